@@ -113,7 +113,7 @@ func AppendCommand(entry []byte, kind Kind, payload []byte) []byte {
 	if len(entry) == 0 {
 		entry = append(entry, make([]byte, entryHeaderBytes)...)
 	}
-	return wire.AppendBytes(append(entry, byte(kind)), payload)
+	return wire.AppendBytes(wire.AppendUints(entry, uint64(kind)), payload)
 }
 
 // Stamp completes an entry that holds a command. Every member must know version, and each of the

@@ -158,7 +158,7 @@ func TestALeaderWhoseClockIsBehindGoesOnServing(t *testing.T) {
 }
 
 func TestSkippingAheadPassesWhatWasLost(t *testing.T) {
-	lost, kept := newLog(t), newLog(t)
+	lost, kept := newLogAt(t, Version4), newLogAt(t, Version4)
 	lost.flood(time.Minute)
 	kept.now = lost.now
 	require.NoError(t, kept.command(SkipAhead, wire.AppendUints(nil, 7)).Err)
@@ -219,10 +219,12 @@ func TestAStoresSlackMovesTimestampsAtMostOnceAfterARestore(t *testing.T) {
 		l.registerBound(id, bound)
 		return l.counters.LastTimestamp >= bound
 	}
+	l.registerBound(1, 1)
 	require.False(t, restart(1))
 	l.Refound(Floors{Timestamp: counters.TimestampAt(l.now + 3*time.Hour.Milliseconds())}, Founding{Vouched: true, KeepFeeds: true}, time.UnixMilli(l.now))
 	require.True(t, restart(1))
 	require.False(t, restart(1))
 	l.now += 5 * time.Hour.Milliseconds()
+	require.True(t, restart(2), "however late a store comes, its numbers may be the lost cluster's")
 	require.False(t, restart(2))
 }

@@ -186,7 +186,9 @@ func TestEachStepOfAMoveHappensOnceWhateverIsRepeatedOrRestarted(t *testing.T) {
 func TestAStoreIsDownWhenSilentAndRemovedForGood(t *testing.T) {
 	l, left, _ := newOrderedLog(t)
 	require.NoError(t, l.registerAt("s:1", 10))
-	removal := func(id uint64) error { return l.message(RemoveStore, &quarryv1.RemoveStoreRequest{Store: id}) }
+	removal := func(id uint64) error {
+		return l.message(RemoveStore, &quarryv1.RemoveStoreRequest{Store: id, GiveUpKeys: true})
+	}
 	require.ErrorContains(t, removal(1), "drain it first")
 	l.serve(29 * time.Second)
 	l.ordersFor(3)
@@ -203,13 +205,7 @@ func TestAStoreIsDownWhenSilentAndRemovedForGood(t *testing.T) {
 	require.ErrorContains(t, l.registerAt("s:1", 20), "has been removed")
 	late := left
 	late.Term++
-	l.announce(late)
-
-	l.orderSteps(left, stepOf(recreate, 3))
-	require.Len(t, l.ordersFor(3), 1)
-	left.Leader, left.Peers, left.Epoch.Version = 3, []uint64{3}, 2
-	l.announce(left)
-	require.Equal(t, quarryv1.Order_OUTCOME_DONE, l.lastOutcome())
+	require.Equal(t, region.Invalid, l.answers(late)[0].Verdict)
 }
 
 func BenchmarkTickWithEveryOrderPending(b *testing.B) {

@@ -78,7 +78,7 @@ func TestHistoryFromBeforeARestoreIsInDoubtUntilSomeoneVouches(t *testing.T) {
 	require.Equal(t, l.DescribeRetention().GetRestoredAt(), doubt())
 	require.NoError(t, l.message(SetRetention, &quarryv1.SetRetentionRequest{LostPoint: consumed}))
 	require.Equal(t, consumed, doubt())
-	require.NoError(t, l.command(SkipAhead, []byte{1}).Err)
+	l.Refound(Floors{}, Founding{Vouched: true, KeepFeeds: true}, time.UnixMilli(l.now))
 	for id := range uint64(3) {
 		require.Greater(t, doubt(), consumed, "the word was given for another loss")
 		require.NoError(t, l.message(RegisterStore, &quarryv1.RegisterStoreRequest{Store: &quarryv1.Store{Id: id + 1, Address: "s:1", InheritsExpiry: true}}))

@@ -32,7 +32,7 @@ func TestACopyTakesRoomForTwoReportsWhateverEndsItsOrder(t *testing.T) {
 		},
 		"its store is removed": func(l *log, _ *quarryv1.Order, _ region.Report) {
 			l.serve(30 * time.Second)
-			l.call(RemoveStore, &quarryv1.RemoveStoreRequest{Store: 1}, new(quarryv1.RemoveStoreResponse))
+			l.call(RemoveStore, &quarryv1.RemoveStoreRequest{Store: 1, GiveUpKeys: true}, new(quarryv1.RemoveStoreResponse))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -82,7 +82,7 @@ func TestRemovedStoresDoNotLengthenThePeriodOfReports(t *testing.T) {
 	require.Greater(t, period(), usual)
 	l.serve(30 * time.Second)
 	for id := uint64(100); id < 200; id++ {
-		require.NoError(t, l.message(RemoveStore, &quarryv1.RemoveStoreRequest{Store: id}))
+		require.NoError(t, l.message(RemoveStore, &quarryv1.RemoveStoreRequest{Store: id, GiveUpKeys: true}))
 	}
 	require.Equal(t, usual, period())
 	l.reload()

@@ -33,12 +33,12 @@ type bounds struct {
 func (t *Table) passBounds(at rules.Step, id uint64, used counters.Floors) error {
 	// A closed cluster may be shown another folder of the store.
 	counts := t.gate.closed || t.byID[id] == nil || !t.byID[id].bounded
-	from := max(counters.TimestampAt(at.Now), t.gate.accepted)
+	furthest := max(counters.Later(max(counters.TimestampAt(at.Now), t.gate.accepted), maxLead), t.counters.LastTimestamp)
 	if !counts {
-		from = max(from, t.counters.LastTimestamp)
+		furthest = max(furthest, counters.Later(t.counters.LastTimestamp, counters.MaxSlack))
 	}
 	var ahead counters.Floors
-	if used.Timestamp > max(t.counters.LastTimestamp, counters.Later(from, maxLead)) {
+	if used.Timestamp > furthest {
 		ahead.Timestamp = used.Timestamp
 	}
 	if used.ID > max(t.counters.LastID, counters.UsualIDFloor(at.Now+maxLead.Milliseconds())) {
