@@ -861,8 +861,10 @@ type Subscription struct {
 	// feed ends with OUT_OF_RANGE. Saves then renew nothing, and after one more retention window the
 	// checkpoint holds nothing back. Saving a later checkpoint that retention has not passed clears it.
 	HistoryExpired bool `protobuf:"varint,8,opt,name=history_expired,json=historyExpired,proto3" json:"history_expired,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Its subscriber is to begin with the range's contents. It is set when creating, and ends once the checkpoint has risen.
+	WithContents  bool `protobuf:"varint,210,opt,name=with_contents,json=withContents,proto3" json:"with_contents,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Subscription) Reset() {
@@ -947,6 +949,13 @@ func (x *Subscription) GetOwner() string {
 func (x *Subscription) GetHistoryExpired() bool {
 	if x != nil {
 		return x.HistoryExpired
+	}
+	return false
+}
+
+func (x *Subscription) GetWithContents() bool {
+	if x != nil {
+		return x.WithContents
 	}
 	return false
 }
@@ -1606,7 +1615,7 @@ const file_quarry_v1_feed_registry_proto_rawDesc = "" +
 	"\aservers\x18\x01 \x03(\v2\x15.quarry.v1.FeedServerR\aservers\x12-\n" +
 	"\x06shards\x18\x02 \x01(\v2\x15.quarry.v1.FeedShardsR\x06shards\x12\x18\n" +
 	"\aregions\x18\x03 \x01(\x04R\aregions\x12/\n" +
-	"\amissing\x18\x04 \x03(\v2\x15.quarry.v1.FeedServerR\amissing\"\x97\x02\n" +
+	"\amissing\x18\x04 \x03(\v2\x15.quarry.v1.FeedServerR\amissing\"\xbd\x02\n" +
 	"\fSubscription\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
 	"\x05range\x18\x02 \x01(\v2\x13.quarry.v1.KeyRangeR\x05range\x12\x1e\n" +
@@ -1618,7 +1627,8 @@ const file_quarry_v1_feed_registry_proto_rawDesc = "" +
 	"\x0eexpires_millis\x18\x05 \x01(\x03R\rexpiresMillis\x12#\n" +
 	"\rfencing_token\x18\x06 \x01(\x06R\ffencingToken\x12\x14\n" +
 	"\x05owner\x18\a \x01(\tR\x05owner\x12'\n" +
-	"\x0fhistory_expired\x18\b \x01(\bR\x0ehistoryExpired\"\xaa\x02\n" +
+	"\x0fhistory_expired\x18\b \x01(\bR\x0ehistoryExpired\x12$\n" +
+	"\rwith_contents\x18\xd2\x01 \x01(\bR\fwithContents\"\xaa\x02\n" +
 	"\x17SaveSubscriptionRequest\x12;\n" +
 	"\fsubscription\x18\x01 \x01(\v2\x17.quarry.v1.SubscriptionR\fsubscription\x12\x1d\n" +
 	"\n" +
