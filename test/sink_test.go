@@ -202,6 +202,28 @@ func TestASinkToAWebhookUnderFaults(t *testing.T) {
 	testSinkUnderFaults(t, toWebhook(t, func([]byte) int { return []int{200, 200, 200, 200, 200, 200, 429, 503}[rng.IntN(8)] }))
 }
 
+func TestASinkSendsContentsUntilTheyHaveAllArrived(t *testing.T) {
+	t.Parallel()
+	c, _, store := startFed(t, "", 1)
+	store.put([]byte("old"), []byte("a"))
+	var truth []region.Change
+	write := func(value, key string) region.Timestamp {
+		truth = append(truth, region.Change{Key: []byte(key), Value: []byte(value), Timestamp: store.put([]byte(value), []byte(key))})
+		return truth[len(truth)-1].Timestamp
+	}
+	write("new", "a")
+	write("poison", "b")
+	c.quarry("subscription", "create", "out", "--contents")
+	picky := toWebhook(t, func([]byte) int { return http.StatusBadRequest })
+	fails(t, "400 Bad Request", c.aimed(append([]string{"sink", "out"}, picky.flags...)...)...)
+	to := toFolder(t)
+	for _, value := range []string{"one", "two"} {
+		running := c.startSink(to)
+		to.check(t, to.awaitMarkers(t, write(value, "a")), truth)
+		require.NoError(t, running.Cancel())
+	}
+}
+
 func TestASinkWaitsForItsDestinationAndSkipsNothing(t *testing.T) {
 	t.Parallel()
 	c, _, store := startFed(t, "", 1)

@@ -27,10 +27,11 @@ type subscriptionCmd struct {
 type subscriptionCreateCmd struct {
 	clusterFlags
 	rangeFlags
-	Name  string        `arg:""`
-	After moment        `placeholder:"WHEN" help:"Start after this: a timestamp, a time, or how long ago. Default: now."`
-	TTL   time.Duration `name:"ttl" default:"24h" placeholder:"DURATION" help:"Drop it after this long without a subscriber. Default: ${default}."`
-	Owner string        `placeholder:"NAME" help:"With TLS, the name of the certificate that may consume it, which is that of the folder it was issued to. Default: the first to do so."`
+	Name     string        `arg:""`
+	After    moment        `placeholder:"WHEN" help:"Start after this: a timestamp, a time, or how long ago. Default: now."`
+	Contents bool          `help:"Have its sink or subscriber begin with the range as it stands at the start."`
+	TTL      time.Duration `name:"ttl" default:"24h" placeholder:"DURATION" help:"Drop it after this long without a subscriber. Default: ${default}."`
+	Owner    string        `placeholder:"NAME" help:"With TLS, the name of the certificate that may consume it, which is that of the folder it was issued to. Default: the first to do so."`
 }
 
 func (cmd *subscriptionCreateCmd) Validate() error {
@@ -54,10 +55,13 @@ func (cmd *subscriptionCreateCmd) Run(ctx context.Context, env *Env) error {
 			return err
 		}
 		saved, err := c.CreateSubscription(ctx, client.NamedSubscription{
-			Name: cmd.Name, Range: keys, Checkpoint: region.Timestamp(cmd.After), TTL: cmd.TTL, Owner: cmd.Owner,
+			Name: cmd.Name, Range: keys, Checkpoint: region.Timestamp(cmd.After), TTL: cmd.TTL, Owner: cmd.Owner, WithContents: cmd.Contents,
 		})
 		if err != nil {
 			return err
+		}
+		if saved.WithContents != cmd.Contents {
+			return errors.Join(errors.New("--contents needs every replica to be upgraded"), c.DropSubscription(ctx, cmd.Name))
 		}
 		return printSubscriptions(env, []client.NamedSubscription{saved})
 	})

@@ -62,13 +62,16 @@ type NamedSubscription struct {
 	// HistoryExpired says that its subscriber has found changes after the checkpoint to be gone. It is
 	// then not renewed, and soon holds nothing back, unless it is resumed from a later timestamp.
 	HistoryExpired bool
+	// WithContents has each subscriber begin with the range's contents, until one has consumed them and the checkpoint
+	// has risen. It is set when creating.
+	WithContents bool
 }
 
 func subscriptionFromProto(s *quarryv1.Subscription) NamedSubscription {
 	return NamedSubscription{
 		Name: s.GetName(), Range: wire.RangeFromProto(s.GetRange()), Checkpoint: region.Timestamp(s.GetCheckpoint()),
 		TTL: time.Duration(s.GetTtlMillis()) * time.Millisecond, Expires: time.UnixMilli(s.GetExpiresMillis()),
-		FencingToken: s.GetFencingToken(), Owner: s.GetOwner(), HistoryExpired: s.GetHistoryExpired(),
+		FencingToken: s.GetFencingToken(), Owner: s.GetOwner(), HistoryExpired: s.GetHistoryExpired(), WithContents: s.GetWithContents(),
 	}
 }
 
@@ -113,7 +116,7 @@ func (c *Client) saveSubscription(ctx context.Context, s NamedSubscription, requ
 	}
 	request.Subscription = &quarryv1.Subscription{
 		Name: s.Name, Range: wire.RangeToProto(s.Range), Checkpoint: uint64(s.Checkpoint), TtlMillis: s.TTL.Milliseconds(),
-		FencingToken: s.FencingToken, Owner: s.Owner, HistoryExpired: s.HistoryExpired,
+		FencingToken: s.FencingToken, Owner: s.Owner, HistoryExpired: s.HistoryExpired, WithContents: s.WithContents,
 	}
 	if last, ok := c.resumes.Load(s.Name); ok && last.(rankedToken).token == s.FencingToken {
 		request.Rank = last.(rankedToken).rank

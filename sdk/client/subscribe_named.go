@@ -50,6 +50,7 @@ func (s *Subscription) resumeNamed() error {
 		return err
 	}
 	s.options.Range, s.resolved = saved.Range, cmp.Or(s.options.After, saved.Checkpoint)
+	s.inContents = s.inContents || saved.WithContents && s.resolved <= saved.Checkpoint
 	if s.options.Peek {
 		return nil
 	}

@@ -47,6 +47,7 @@ func (t *Table) SaveSubscription(s rules.Step, request *quarryv1.SaveSubscriptio
 	}
 	ttl := cmp.Or(given.GetTtlMillis(), old.GetTtlMillis(), defaultTTL)
 	saved := &quarryv1.Subscription{Name: name, Range: wire.RangeToProto(keys), Checkpoint: checkpoint, TtlMillis: ttl, ExpiresMillis: s.Now + ttl}
+	saved.WithContents = old == nil && s.Version >= rules.Version6 && given.GetWithContents() || old.GetWithContents() && checkpoint == old.GetCheckpoint()
 	if s.Version >= rules.Version2 {
 		if err := t.renewLease(s, request, old, saved); err != nil {
 			return nil, err
@@ -67,7 +68,7 @@ func (t *Table) SaveSubscription(s rules.Step, request *quarryv1.SaveSubscriptio
 func describeSubscription(s *quarryv1.Subscription, expiresMillis int64) *quarryv1.Subscription {
 	return &quarryv1.Subscription{
 		Name: s.GetName(), Range: s.GetRange(), Checkpoint: s.GetCheckpoint(), TtlMillis: s.GetTtlMillis(), ExpiresMillis: expiresMillis,
-		Owner: s.GetOwner(), HistoryExpired: s.GetHistoryExpired(),
+		Owner: s.GetOwner(), HistoryExpired: s.GetHistoryExpired(), WithContents: s.GetWithContents(),
 	}
 }
 
