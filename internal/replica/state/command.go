@@ -47,7 +47,7 @@ type handler func(m *Machine, s rules.Step, payload []byte) error
 
 // commandTable says how each kind is run. Reports take another path, and Once is unwrapped.
 var commandTable = map[Kind]struct {
-	// since is the first version whose log may hold the kind.
+	// since is the first version whose log may hold the kind, if that is later than version 5.
 	since Version
 	// run is called with the tables locked.
 	run handler
@@ -55,44 +55,44 @@ var commandTable = map[Kind]struct {
 	// the map locked instead of the tables, and changes it through Machine.writer.
 	before func(m *Machine, s rules.Step, payload []byte)
 }{
-	Reports:    {since: Version1},
-	Once:       {since: Version5},
-	Settle:     {since: Version5, run: (*Machine).settleWrite},
-	Tick:       {since: Version2, run: (*Machine).tick},
-	ResetRange: {since: Version2, run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.resetRange) }, before: (*Machine).beforeReset},
+	Reports:    {},
+	Once:       {},
+	Settle:     {run: (*Machine).settleWrite},
+	Tick:       {run: (*Machine).tick},
+	ResetRange: {run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.resetRange) }, before: (*Machine).beforeReset},
 
-	AllocateIDs:        {since: Version1, run: (*Machine).allocateIDs},
-	AllocateTimestamps: {since: Version1, run: (*Machine).allocateTimestamps},
+	AllocateIDs:        {run: (*Machine).allocateIDs},
+	AllocateTimestamps: {run: (*Machine).allocateTimestamps},
 
-	RegisterStore:  {since: Version1, run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.stores.Register) }},
-	SetStoreLabels: {since: Version4, run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.stores.SetLabels) }},
-	ReportStore:    {since: Version4, run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.stores.Report) }},
-	DrainStore:     {since: Version4, run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.stores.Drain) }},
-	RemoveStore:    {since: Version4, run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.stores.Remove) }},
+	RegisterStore:  {run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.stores.Register) }},
+	SetStoreLabels: {run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.stores.SetLabels) }},
+	ReportStore:    {run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.stores.Report) }},
+	DrainStore:     {run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.stores.Drain) }},
+	RemoveStore:    {run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.stores.Remove) }},
 	NameStores:     {since: Version6, run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.registry.NameStores) }},
 	RaiseFloors:    {since: Version6, run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.registry.RaiseFloors) }},
 
-	AddOrders:   {since: Version4, run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.orders.Add) }},
-	CancelOrder: {since: Version4, run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.orders.Cancel) }},
+	AddOrders:   {run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.orders.Add) }},
+	CancelOrder: {run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.orders.Cancel) }},
 
-	RegisterFeedServer: {since: Version1, run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.feeds.RegisterServer) }},
-	DismissFeedServer:  {since: Version4, run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.feeds.DismissServer) }},
-	RenewFeedLease:     {since: Version2, run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.feeds.RenewServerLease) }},
-	AssignFeedShards: {since: Version2, run: func(m *Machine, s rules.Step, p []byte) error {
+	RegisterFeedServer: {run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.feeds.RegisterServer) }},
+	DismissFeedServer:  {run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.feeds.DismissServer) }},
+	RenewFeedLease:     {run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.feeds.RenewServerLease) }},
+	AssignFeedShards: {run: func(m *Machine, s rules.Step, p []byte) error {
 		return runMessage(m, m.timed(s), p, m.feeds.AssignShards)
 	}},
-	SaveSubscription: {since: Version1, run: func(m *Machine, s rules.Step, p []byte) error {
+	SaveSubscription: {run: func(m *Machine, s rules.Step, p []byte) error {
 		if m.closed() {
 			return refusal.ErrClosed
 		}
 		return runMessage(m, m.timed(s), p, m.feeds.SaveSubscription)
 	}},
-	DropSubscription: {since: Version1, run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.feeds.DropSubscription) }},
-	SetRetention:     {since: Version1, run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.feeds.SetRetention) }},
+	DropSubscription: {run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.feeds.DropSubscription) }},
+	SetRetention:     {run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.feeds.SetRetention) }},
 
-	SkipAhead:   {since: Version2, run: onOldStores((*oldstores.Table).SkipAhead)},
-	OpenLineage: {since: Version5, run: onOldStores((*oldstores.Table).OpenLineage)},
-	CallStore:   {since: Version5, run: onOldStores((*oldstores.Table).CallStore)},
+	SkipAhead:   {run: onOldStores((*oldstores.Table).SkipAhead)},
+	OpenLineage: {run: onOldStores((*oldstores.Table).OpenLineage)},
+	CallStore:   {run: onOldStores((*oldstores.Table).CallStore)},
 }
 
 // KnownAt says whether the log may hold commands of a kind at a cluster version.

@@ -117,7 +117,7 @@ func TestRestoringTwiceWhenTheCountersAreAhead(t *testing.T) {
 		},
 		"the floor is among reported IDs": func(l *log) Floors {
 			ranges := wire.Decode(wire.AppendUints(nil, 1<<50, 1<<60, 1<<60+5, 1<<61))
-			sections := l.counters.Sections(Newest)
+			sections := l.counters.Sections()
 			sections[slices.IndexFunc(sections, func(s rules.Section) bool { return s.Capture != nil })].Load(&ranges)
 			return Floors{}
 		},

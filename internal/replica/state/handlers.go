@@ -75,8 +75,7 @@ func (m *Machine) allocateTimestamps(s rules.Step, payload []byte) (err error) {
 }
 
 func (m *Machine) tick(s rules.Step, payload []byte) error {
-	// A new leader may propose the same tick as the last one did.
-	if d := wire.Decode(payload); s.Version >= Version4 && d.More() && int64(d.Uint()) != m.feeds.Uptime {
+	if m.tickRepeats(payload) {
 		return nil
 	}
 	m.feeds.Tick(m.timed(s))
@@ -85,4 +84,10 @@ func (m *Machine) tick(s rules.Step, payload []byte) error {
 	}
 	m.orders.SettleAll()
 	return nil
+}
+
+// tickRepeats says whether a new leader has proposed the same tick as the last one did.
+func (m *Machine) tickRepeats(payload []byte) bool {
+	d := wire.Decode(payload)
+	return d.More() && int64(d.Uint()) != m.feeds.Uptime
 }

@@ -87,12 +87,15 @@ func (m *Machine) Apply(position uint64, entry []byte, explain bool) ([]Result, 
 	m.enterVersion(version)
 	m.results = slices.Grow(m.results, len(m.commands))[:len(m.commands)]
 	s := rules.Step{Position: position, Version: version, Now: now}
-	if m.explaining = explain; m.old != nil {
+	if m.explaining = explain; version == Version5 {
 		s.Rank = m.old.Rank(position)
 	}
-	// The tables go first, without the tree's lock, so orders see the map as it was before the entry. Version 1
-	// ends the map's rounds by the clock of any entry.
-	if forMap := m.runOnTables(s); forMap || version == Version1 {
+	// The tables go first, without the tree's lock, so orders see the map as it was before the entry.
+	runOnTables := m.runOnTables
+	if version < Version5 {
+		runOnTables = m.replay
+	}
+	if runOnTables(s) {
 		m.changeMap(s)
 	} else {
 		m.Map.Pass(position)
@@ -106,9 +109,9 @@ func (m *Machine) Apply(position uint64, entry []byte, explain bool) ([]Result, 
 // runOnTables runs the commands that leave the map alone, and checks reports against the tables. It
 // reports whether any command is left for changeMap.
 func (m *Machine) runOnTables(s rules.Step) (forMap bool) {
-	if m.feeds.SweepDue(s) {
+	if m.feeds.Swept == 0 {
 		m.mu.Lock()
-		m.feeds.SweepByClock(s.Now)
+		m.feeds.Begin(s.Now)
 		m.mu.Unlock()
 	}
 	for i := range m.commands {
@@ -116,6 +119,7 @@ func (m *Machine) runOnTables(s rules.Step) (forMap bool) {
 		c := &m.commands[i]
 		if c.kind == Reports {
 			m.checkReports(s, c)
+			c.idsLeft = m.counters.NoteReportedIDs(m.batch.Reports[c.first:c.end])
 			c.forMap, forMap = true, true
 			continue
 		}

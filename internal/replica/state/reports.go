@@ -32,9 +32,6 @@ func (m *Machine) checkReports(s rules.Step, c *command) {
 		}
 	}
 	c.breaks = m.breaks[first:]
-	if s.Version >= Version2 {
-		c.idsLeft = m.counters.NoteReportedIDs(s.Version, reports[c.first:c.end])
-	}
 }
 
 // applyReports judges a command's checked reports in order. Heartbeats go to the tree in runs, which

@@ -19,9 +19,9 @@ func keysToReset(request *quarryv1.ResetRangeRequest) (region.Range, error) {
 }
 
 // beforeReset does the tables' part of a reset, which cannot be done under the map's lock.
-func (m *Machine) beforeReset(s rules.Step, payload []byte) {
+func (m *Machine) beforeReset(_ rules.Step, payload []byte) {
 	request := new(quarryv1.ResetRangeRequest)
-	if s.Version < Version5 || proto.Unmarshal(payload, request) != nil {
+	if proto.Unmarshal(payload, request) != nil {
 		return
 	}
 	if _, err := keysToReset(request); err != nil {

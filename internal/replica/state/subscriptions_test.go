@@ -228,3 +228,15 @@ func TestASubscriberOutlastsTheUpgrade(t *testing.T) {
 	require.NoError(t, l.save(saving{caller: "ann", token: 7, checkpoint: base + 2}))
 	require.ErrorIs(t, l.save(saving{caller: "ann", token: 8, checkpoint: base + 3}), refusal.Fenced)
 }
+
+func TestARankFromVersion5UnfencesNobody(t *testing.T) {
+	const earlier, later = 11, 12
+	l := newLogAt(t, Version5)
+	require.NoError(t, l.subscribe("s", 0, time.Hour))
+	require.NoError(t, l.message(SaveSubscription, &quarryv1.SaveSubscriptionRequest{Subscription: &quarryv1.Subscription{Name: "s"}, ResumeToken: earlier}))
+	rank := l.position
+	l.version = Version6
+	require.NoError(t, l.message(SaveSubscription, &quarryv1.SaveSubscriptionRequest{Subscription: &quarryv1.Subscription{Name: "s"}, ResumeToken: later}))
+	err := l.message(SaveSubscription, &quarryv1.SaveSubscriptionRequest{Subscription: &quarryv1.Subscription{Name: "s", FencingToken: earlier}, Rank: rank})
+	require.ErrorIs(t, err, refusal.Fenced)
+}

@@ -79,6 +79,6 @@ func (t *tables) useRegistry() {
 
 // sections are whatever a snapshot has beside its first numbers, its lists and the map.
 func (t *tables) sections() []rules.Section {
-	return slices.Concat(t.counters.Sections(t.version), t.feeds.Sections(t.version), t.orders.Sections(), t.writes.Sections(), t.stores.Sections(),
-		[]rules.Section{{Number: 81, Since: Version5, Save: t.saveAncestors, Load: t.loadAncestors}})
+	return slices.Concat(t.counters.Sections(), t.feeds.Sections(), t.orders.Sections(), t.writes.Sections(), t.stores.Sections(),
+		[]rules.Section{{Number: 81, Save: t.saveAncestors, Load: t.loadAncestors}})
 }

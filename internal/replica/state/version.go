@@ -26,12 +26,7 @@ func (m *Machine) enterVersion(version Version) {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.version < Version2 {
-		m.counters.NoteIDsInMap(m.Map)
-	}
-	if m.version == Version2 {
-		m.counters.FreeFutureIDs(m.Map)
-	}
+	m.leaveEarlyVersion()
 	if m.old.Enter(version); version >= Version6 {
 		kept := m.old.Retire()
 		m.useRegistry()

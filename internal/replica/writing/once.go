@@ -50,7 +50,7 @@ func isOutcome(err error) bool {
 // gets that outcome. A handler need only return what WriteMessage gave it, or else refuse.
 func (s *Service) Once(ctx context.Context, method string, call Call, request []byte) (proto.Message, error) {
 	ids := metadata.ValueFromIncomingContext(ctx, wire.WriteIDHeader)
-	if len(ids) == 0 || !state.KnownAt(state.Once, s.version()) {
+	if len(ids) == 0 {
 		return call(ctx, request)
 	}
 	id, err := wire.ParseWriteID(ids[0])

@@ -14,7 +14,7 @@ import (
 // maxLeadMillis is how far ahead of the clock timestamps may be taken without drawing on their bucket.
 const maxLeadMillis = 1000
 
-// From version 2 on the counters rise no faster than these rates. That is what lets a cluster that
+// The counters rise no faster than these rates. That is what lets a cluster that
 // has lost its latest state start above all that it can have handed out: see floors.go.
 var (
 	// A billion IDs a second last 500 years.
@@ -37,11 +37,11 @@ type Table struct {
 }
 
 // Sections are the counters' part of a snapshot.
-func (t *Table) Sections(version rules.Version) []rules.Section {
+func (t *Table) Sections() []rules.Section {
 	return []rules.Section{
-		{Number: 1, Since: rules.Version2, Save: func() []byte { return t.saveCounters(version) }, Load: t.loadCounters},
-		{Number: 61, Since: rules.Version5, Save: t.saveAhead, Load: t.loadAhead},
-		{Number: 80, Since: rules.Version5, Capture: t.captureReportedIDs, Load: t.loadReportedIDs},
+		{Number: 1, Save: t.saveCounters, Load: t.loadCounters},
+		{Number: 61, Save: t.saveAhead, Load: t.loadAhead},
+		{Number: 80, Capture: t.captureReportedIDs, Load: t.loadReportedIDs},
 	}
 }
 
@@ -64,12 +64,10 @@ func (t *Table) AllocateTimestamps(s rules.Step, payload []byte) (first uint64, 
 	if err := checkRoom(last, count); err != nil {
 		return 0, err
 	}
-	if s.Version >= rules.Version2 {
-		t.timestampBucket.refill(timestampRate, s.Now)
-		if last+count > uint64(TimestampAt(s.Now+maxLeadMillis)) {
-			if err := t.timestampBucket.take(timestampRate, count); err != nil {
-				return 0, err
-			}
+	t.timestampBucket.refill(timestampRate, s.Now)
+	if last+count > uint64(TimestampAt(s.Now+maxLeadMillis)) {
+		if err := t.timestampBucket.take(timestampRate, count); err != nil {
+			return 0, err
 		}
 	}
 	t.LastTimestamp = region.Timestamp(last + count)
@@ -82,11 +80,9 @@ func (t *Table) TakeIDs(s rules.Step, count uint64) (first uint64, err error) {
 	if err := checkRoom(last, count); err != nil {
 		return 0, err
 	}
-	if s.Version >= rules.Version2 {
-		t.idBucket.refill(idRate, s.Now)
-		if err := t.idBucket.take(idRate, count); err != nil {
-			return 0, err
-		}
+	t.idBucket.refill(idRate, s.Now)
+	if err := t.idBucket.take(idRate, count); err != nil {
+		return 0, err
 	}
 	t.LastID = last + count
 	t.reported.forgetUpTo(t.LastID)
@@ -96,12 +92,10 @@ func (t *Table) TakeIDs(s rules.Step, count uint64) (first uint64, err error) {
 // CatchUp keeps timestamps near the clock. They follow it forwards only.
 func (t *Table) CatchUp(s rules.Step, retention region.Timestamp) {
 	t.LastTimestamp = max(t.LastTimestamp, retention, TimestampAt(s.Now))
-	if s.Version >= rules.Version5 {
-		// A restore counts from the bucket's clock.
-		t.timestampBucket.refill(timestampRate, s.Now)
-		if t.LastTimestamp > TimestampAt(s.Now+maxLeadMillis) {
-			t.Ahead.Until = t.LastTimestamp
-		}
+	// A restore counts from the bucket's clock.
+	t.timestampBucket.refill(timestampRate, s.Now)
+	if t.LastTimestamp > TimestampAt(s.Now+maxLeadMillis) {
+		t.Ahead.Until = t.LastTimestamp
 	}
 }
 
@@ -124,19 +118,14 @@ func checkRoom(last, count uint64) error {
 	return nil
 }
 
-// saveCounters encodes what version 2 added to the counters.
-func (t *Table) saveCounters(version rules.Version) []byte {
+func (t *Table) saveCounters() []byte {
 	ids, timestamps := t.idBucket, t.timestampBucket
-	buf := wire.AppendUints(nil, ids.used, uint64(ids.clock), timestamps.used, uint64(timestamps.clock), t.Recovery)
-	if version < rules.Version5 {
-		buf = t.reported.appendTo(buf)
-	}
-	return buf
+	return wire.AppendUints(nil, ids.used, uint64(ids.clock), timestamps.used, uint64(timestamps.clock), t.Recovery)
 }
 
 func (t *Table) loadCounters(d *wire.Decoder) {
 	t.idBucket = bucket{used: d.Uint(), clock: int64(d.Uint())}
 	t.timestampBucket = bucket{used: d.Uint(), clock: int64(d.Uint())}
 	t.Recovery = d.Uint()
-	t.loadReportedIDs(d)
+	t.loadReportedIDs(d) // Before format 5 they had no section of their own.
 }

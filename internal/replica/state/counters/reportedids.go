@@ -1,19 +1,15 @@
 package counters
 
 import (
-	"math"
-	"slices"
-
 	"github.com/tidwall/btree"
 
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
-	"quarry.example/quarry/server/internal/replica/regionmap"
 	"quarry.example/quarry/server/internal/replica/state/rules"
 )
 
 // MaxReportedRanges is how many ranges any report can make. Past it, only a report that is saved adds one, which its
-// store's allowance pays for. Before version 5, the nearer half of the ranges were joined instead.
+// store's allowance pays for.
 const MaxReportedRanges = 4096
 
 // reportedIDs covers every ID above the counter that stores have reported without being given it,
@@ -26,12 +22,10 @@ type reportedIDs struct {
 
 // NoteReportedIDs takes no account of verdicts while there is room: a store that names an ID is using it.
 // It reports whether any are left for NoteSavedIDs.
-func (t *Table) NoteReportedIDs(version rules.Version, reports []region.Report) (left bool) {
+func (t *Table) NoteReportedIDs(reports []region.Report) (left bool) {
 	for i := range reports {
 		switch r := &reports[i]; {
 		case r.ID <= t.LastID || r.Short:
-		case version < rules.Version5:
-			t.reported.addOrJoin(r.ID)
 		case t.reported.firsts.Len() < MaxReportedRanges:
 			t.reported.add(r.ID)
 		default:
@@ -48,25 +42,6 @@ func (t *Table) NoteSavedIDs(reports []region.Report, verdicts []region.Verdict)
 			t.reported.add(r.ID)
 		}
 	}
-}
-
-// NoteIDsInMap catches up with what was reported under version 1. It has to scan the map only
-// if a store has used an ID that the counter has yet to reach.
-func (t *Table) NoteIDsInMap(regions *regionmap.Map) {
-	regions.Read(func(r *regionmap.Reader) {
-		if r.HighestID() <= t.LastID {
-			return
-		}
-		r.Scan(region.Range{}, func(span *region.Span) bool {
-			if span.ID > t.LastID {
-				t.reported.addOrJoin(span.ID)
-			}
-			return true
-		})
-		for _, id := range r.DepartedAbove(t.LastID) {
-			t.reported.addOrJoin(id)
-		}
-	})
 }
 
 // from visits in order the ranges that end at id or after, until visit returns false.
@@ -86,31 +61,6 @@ func (s *reportedIDs) add(id uint64) {
 	if !covered {
 		s.firsts.Delete(id - 1)
 		s.firsts.Set(to, from)
-	}
-}
-
-// addOrJoin is add before version 5, which closes the narrower half of the gaps when there are too many.
-func (s *reportedIDs) addOrJoin(id uint64) {
-	if s.add(id); s.firsts.Len() <= MaxReportedRanges {
-		return
-	}
-	lasts, firsts := s.firsts.KeyValues()
-	gaps := make([]uint64, len(lasts)-1)
-	for i := range gaps {
-		gaps[i] = firsts[i+1] - lasts[i]
-	}
-	sorted, half := slices.Sorted(slices.Values(gaps)), len(gaps)/2
-	median := sorted[half]
-	// Of the gaps as wide as the median, only some may close, or evenly spread IDs would leave none.
-	ties := half - slices.Index(sorted, median)
-	for i, gap := range gaps {
-		if gap == median && ties > 0 {
-			ties--
-		} else if gap >= median {
-			continue
-		}
-		first, _ := s.firsts.Delete(lasts[i])
-		s.firsts.Set(lasts[i+1], first)
 	}
 }
 
@@ -163,7 +113,7 @@ func (s *reportedIDs) appendTo(buf []byte) []byte {
 	return buf
 }
 
-// captureReportedIDs is for version 5 on, when the ranges may be too many to encode between two entries.
+// captureReportedIDs allows for ranges that are too many to encode between two entries.
 func (t *Table) captureReportedIDs() func() []byte {
 	ranges := reportedIDs{*t.reported.firsts.Copy()}
 	return func() []byte { return ranges.appendTo(nil) }
@@ -173,21 +123,5 @@ func (t *Table) loadReportedIDs(d *wire.Decoder) {
 	for d.More() && d.Err() == nil {
 		first := d.Uint()
 		t.reported.firsts.Load(d.Uint(), first)
-	}
-}
-
-// FreeFutureIDs tells the map which IDs the counter has yet to hand out. Version 2 may have counted
-// them among those that have left the map.
-func (t *Table) FreeFutureIDs(regions *regionmap.Map) {
-	used := t.LastID
-	t.reported.from(0, func(first, last uint64) bool {
-		if first-1 > used {
-			regions.MarkUnused(used+1, first-1)
-		}
-		used = max(used, last)
-		return true
-	})
-	if used < math.MaxUint64 {
-		regions.MarkUnused(used+1, math.MaxUint64)
 	}
 }

@@ -20,7 +20,6 @@ import (
 const (
 	MaxFeedServers = 1 << 10
 	feedServerLife = 30_000
-	sweepEvery     = 1000
 	defaultWindow  = 10 * 60_000
 	longestPeriod  = 3650 * defaultTTL
 )
@@ -31,10 +30,9 @@ type Table struct {
 	subscriptions *btree.Map[string, *quarryv1.Subscription]
 	Retention     region.Timestamp
 	Window        int64
-	// Swept is the leader's clock at the last sweep.
+	// Swept is the leader's clock at the last tick, or 0 before the first entry.
 	Swept int64
 
-	// The rest is from version 2 on. What dates from version 1 counts as renewed at uptime 0.
 	Uptime         int64
 	timeline       timeline
 	serversRenewed map[string]int64
@@ -42,12 +40,12 @@ type Table struct {
 	// tombstones are the names last dropped or expired under version 2, oldest first.
 	tombstones []string
 	shards     shardTable
-	// RestoredAt is the first timestamp after the last restore or forced recovery, from version 3 on.
+	// RestoredAt is the first timestamp after the last restore.
 	// Checkpoints and the retention point may have been anywhere up to it before they fell back.
 	RestoredAt region.Timestamp
-	// lostPoint, if set, is an administrator's word that the point had not passed it. It is from version 4 on.
+	// lostPoint, if set, is an administrator's word that the point had not passed it.
 	lostPoint region.Timestamp
-	// missing are the feed servers that fell silent without stopping cleanly. It is from version 4 on.
+	// missing are the feed servers that fell silent without stopping cleanly.
 	missing map[string]*quarryv1.FeedServer
 }
 
@@ -60,54 +58,42 @@ func New() *Table {
 	}
 }
 
-// SweepDue says whether to sweep before an entry's commands. From version 2 on ticks do it, but for
-// a new cluster's first entry.
-func (t *Table) SweepDue(s rules.Step) bool {
-	if s.Version >= rules.Version2 {
-		return t.Swept == 0
-	}
-	return s.Now/sweepEvery != t.Swept/sweepEvery
-}
-
-// SweepByClock drops what has expired by the leader's clock, and raises the retention point.
-func (t *Table) SweepByClock(now int64) {
+// Begin sets a new cluster's retention point by the clock of its first entry. After that, ticks move it.
+func (t *Table) Begin(now int64) {
 	t.Swept = now
-	maps.DeleteFunc(t.servers, func(_ string, s *quarryv1.FeedServer) bool { return now-s.GetHeardMillis() > feedServerLife })
-	for _, s := range t.subscriptions.Values() {
-		if now > s.GetExpiresMillis() {
-			t.subscriptions.Delete(s.GetName())
-		}
-	}
 	t.raiseRetention(region.TimestampAt(time.UnixMilli(now - t.Window)))
 }
 
-// Tick is SweepByClock in uptime. A renewal can come just before a tick, so that one does not count.
+// Tick adds a period to the uptime, drops what has expired, and raises the retention point.
 func (t *Table) Tick(s rules.Step) {
+	t.advance(s)
+	// The window starts once a change is captured, so whoever waited for a range has all of it to catch up in.
+	captured := t.shards.tick(sample{t.Uptime, s.Timestamp}, recentSamples)
+	// It starts again if they have to wait once more: for a store's history, or for any feed server at all.
+	if t.shards.unserved() {
+		captured = min(captured, max(t.Retention, t.shards.givenUp(t.Uptime)))
+	}
+	t.timeline.lower(captured)
+	t.timeline.add(sample{t.Uptime, captured}, t.Window, recentSamples)
+	t.raiseRetention(t.timeline.trim(t.Uptime - t.Window))
+}
+
+// advance does not count its own period towards expiry, since a renewal can come just before a tick.
+func (t *Table) advance(s rules.Step) {
 	t.Swept = s.Now
 	for _, address := range slices.Sorted(maps.Keys(t.servers)) {
 		if t.Uptime-t.serversRenewed[address] >= feedServerLife {
-			t.noteMissing(s.Version, t.servers[address])
+			t.noteMissing(t.servers[address])
 			delete(t.servers, address)
 			delete(t.serversRenewed, address)
 		}
 	}
 	for _, named := range t.subscriptions.Values() {
 		if t.timeLeft(named) <= 0 {
-			t.remove(s.Version, named.GetName())
+			t.remove(named.GetName())
 		}
 	}
 	t.Uptime += rules.TickMillis
-	// The window starts once a change is captured, so whoever waited for a range has all of it to catch up in.
-	captured := t.shards.tick(s.Version, t.Uptime, s.Timestamp)
-	if s.Version >= rules.Version5 {
-		// It starts again if they have to wait once more: for a store's history, or for any feed server at all.
-		if t.shards.unserved() {
-			captured = min(captured, max(t.Retention, t.shards.givenUp(t.Uptime)))
-		}
-		t.timeline.lower(captured)
-	}
-	t.timeline.add(s.Version, sample{t.Uptime, captured}, t.Window)
-	t.raiseRetention(t.timeline.trim(t.Uptime - t.Window))
 }
 
 // raiseRetention moves the retention point towards point, as far as subscriptions allow.
@@ -132,25 +118,23 @@ func (t *Table) RegisterServer(s rules.Step, request *quarryv1.RegisterFeedServe
 	}
 	t.servers[address] = &quarryv1.FeedServer{Address: address, HeardMillis: s.Now}
 	delete(t.missing, address)
-	if s.Version >= rules.Version2 {
-		t.serversRenewed[address] = t.Uptime
-	}
+	t.serversRenewed[address] = t.Uptime
 	return &quarryv1.RegisterFeedServerResponse{}, nil
 }
 
 // SetRetention changes how much history is kept.
-func (t *Table) SetRetention(s rules.Step, request *quarryv1.SetRetentionRequest) (*quarryv1.SetRetentionResponse, error) {
-	if s.Version >= rules.Version4 && request.GetLostPoint() != 0 {
+func (t *Table) SetRetention(_ rules.Step, request *quarryv1.SetRetentionRequest) (*quarryv1.SetRetentionResponse, error) {
+	if request.GetLostPoint() != 0 {
 		return &quarryv1.SetRetentionResponse{}, t.setLostPoint(region.Timestamp(request.GetLostPoint()))
 	}
 	window := request.GetWindowMillis()
-	if s.Version >= rules.Version5 && request.GetKeepWindow() {
+	if request.GetKeepWindow() {
 		window = t.Window
 	}
-	if window < sweepEvery || window > longestPeriod {
+	if window < rules.TickMillis || window > longestPeriod {
 		return nil, refusal.Invalid.Because("history is kept for between a second and ten years, not %d ms", window)
 	}
-	if s.Version >= rules.Version2 && request.MaxWaitMillis != nil {
+	if request.MaxWaitMillis != nil {
 		wait := request.GetMaxWaitMillis()
 		if wait < 0 || wait > longestPeriod {
 			return nil, refusal.Invalid.Because("retention waits for capture for between no time and ten years, not %d ms", wait)
@@ -158,11 +142,7 @@ func (t *Table) SetRetention(s rules.Step, request *quarryv1.SetRetentionRequest
 		t.shards.maxWait = wait
 	}
 	t.Window = window
-	if s.Version == rules.Version1 {
-		t.SweepByClock(s.Now)
-	} else {
-		t.raiseRetention(t.timeline.trim(t.Uptime - window))
-	}
+	t.raiseRetention(t.timeline.trim(t.Uptime - window))
 	return &quarryv1.SetRetentionResponse{}, nil
 }
 

@@ -11,8 +11,8 @@ import (
 )
 
 // noteMissing remembers a feed server whose listing has run out, until it returns or is dismissed.
-func (t *Table) noteMissing(version rules.Version, server *quarryv1.FeedServer) {
-	if version >= rules.Version4 && len(t.missing) < MaxFeedServers {
+func (t *Table) noteMissing(server *quarryv1.FeedServer) {
+	if len(t.missing) < MaxFeedServers {
 		t.missing[server.GetAddress()] = server
 	}
 }

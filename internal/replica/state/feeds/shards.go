@@ -20,8 +20,6 @@ const (
 	// serverLeaseMillis is how much uptime a feed server's lease lasts.
 	serverLeaseMillis = 3 * rules.TickMillis
 	defaultMaxWait    = 60 * 60_000
-	// captureMarginV2 is a second, in timestamps that follow the clock.
-	captureMarginV2 = region.Timestamp(1000 << 18)
 )
 
 // shardTable says which feed server captures which keys, and how far it has got. Leases only place
@@ -48,22 +46,18 @@ func newShardTable() shardTable {
 }
 
 // tick ends lapsed leases, and returns how far every key has been captured, or waited for in vain.
-func (t *shardTable) tick(version rules.Version, uptime int64, newest region.Timestamp) region.Timestamp {
-	maps.DeleteFunc(t.leases, func(_ string, l serverLease) bool { return uptime-l.renewed > serverLeaseMillis })
-	t.newest.add(version, sample{uptime, newest}, t.maxWait)
-	givenUp := t.newest.trim(uptime - t.maxWait)
-	captured, waiting := newest, false
+func (t *shardTable) tick(now sample, recent int) region.Timestamp {
+	maps.DeleteFunc(t.leases, func(_ string, l serverLease) bool { return now.uptime-l.renewed > serverLeaseMillis })
+	t.newest.add(now, t.maxWait, recent)
+	givenUp := t.newest.trim(now.uptime - t.maxWait)
+	captured, waiting := now.timestamp, false
 	for _, s := range t.shards {
-		awaited, found := shard.OldestAfter(s.GetProgress(), givenUp)
+		_, found := shard.OldestAfter(s.GetProgress(), givenUp)
 		waiting = waiting || found
-		if version >= rules.Version3 {
-			// Progress is a summary, in which a range that has been given up can hide one that has not. So
-			// only the shard's holder may leave it out. Other servers may have stopped a tick short of that one.
-			oldest, _ := shard.OldestAfter(s.GetProgress(), 0)
-			captured = min(captured, max(t.newest.tickBefore(oldest), givenUp))
-		} else if found {
-			captured = min(captured, awaited-min(awaited, captureMarginV2))
-		}
+		// Progress is a summary, in which a range that has been given up can hide one that has not. So
+		// only the shard's holder may leave it out. Other servers may have stopped a tick short of that one.
+		oldest, _ := shard.OldestAfter(s.GetProgress(), 0)
+		captured = min(captured, max(t.newest.tickBefore(oldest), givenUp))
 	}
 	if !waiting && t.unserved() {
 		t.generation, t.shards = t.generation+1, nil

@@ -11,11 +11,11 @@ import (
 )
 
 // Sections are the table's part of a snapshot, beside its lists.
-func (t *Table) Sections(version rules.Version) []rules.Section {
+func (t *Table) Sections() []rules.Section {
 	return []rules.Section{
-		{Number: 30, Since: rules.Version2, Save: func() []byte { return t.saveFeeds(version) }, Load: func(d *wire.Decoder) { t.loadFeeds(version, d) }},
-		{Number: 32, Since: rules.Version2, Save: t.shards.saveShards, Load: t.shards.loadShards},
-		{Number: 50, Since: rules.Version4, Save: t.saveMissingServers, Load: t.loadMissingServers},
+		{Number: 30, Save: t.saveFeeds, Load: t.loadFeeds},
+		{Number: 32, Save: t.shards.saveShards, Load: t.shards.loadShards},
+		{Number: 50, Save: t.saveMissingServers, Load: t.loadMissingServers},
 	}
 }
 
@@ -55,8 +55,8 @@ func (t *Table) LoadRanks(d *wire.Decoder) {
 }
 
 // saveFeeds writes uptime, the timeline and the tombstones, and then one item for each feed server
-// and subscription, in their lists' order. Version 3 adds restoredAt, and version 4 lostPoint.
-func (t *Table) saveFeeds(version rules.Version) []byte {
+// and subscription, in their lists' order. RestoredAt and lostPoint end it, from formats 3 and 4 on.
+func (t *Table) saveFeeds() []byte {
 	buf := t.timeline.appendTo(wire.AppendUints(nil, uint64(t.Uptime)))
 	buf = wire.AppendUints(buf, uint64(len(t.tombstones)))
 	for _, name := range t.tombstones {
@@ -68,16 +68,10 @@ func (t *Table) saveFeeds(version rules.Version) []byte {
 	for _, name := range t.subscriptions.Keys() {
 		buf = wire.AppendUints(buf, uint64(t.leases[name].renewed), uint64(t.leases[name].flags))
 	}
-	if version >= rules.Version3 {
-		buf = wire.AppendUints(buf, uint64(t.RestoredAt))
-	}
-	if version >= rules.Version4 {
-		buf = wire.AppendUints(buf, uint64(t.lostPoint))
-	}
-	return buf
+	return wire.AppendUints(buf, uint64(t.RestoredAt), uint64(t.lostPoint))
 }
 
-func (t *Table) loadFeeds(version rules.Version, d *wire.Decoder) {
+func (t *Table) loadFeeds(d *wire.Decoder) {
 	t.Uptime = int64(d.Uint())
 	t.timeline = readTimeline(d)
 	rules.ReadEach(d, func() { t.tombstones = append(t.tombstones, string(d.Bytes())) })
@@ -87,10 +81,10 @@ func (t *Table) loadFeeds(version rules.Version, d *wire.Decoder) {
 	for _, name := range t.subscriptions.Keys() {
 		t.leases[name] = subscriptionLease{renewed: int64(d.Uint()), flags: leaseFlags(d.Uint())}
 	}
-	if version >= rules.Version3 {
+	if d.More() {
 		t.RestoredAt = region.Timestamp(d.Uint())
 	}
-	if version >= rules.Version4 {
+	if d.More() {
 		t.lostPoint = region.Timestamp(d.Uint())
 	}
 }

@@ -14,7 +14,7 @@ type subscriptionLease struct {
 	// renewed is the uptime of the last save that renewed it.
 	renewed int64
 	flags   leaseFlags
-	// rank is that of its creation or last resume, from version 5 on.
+	// rank is that of its creation or last resume. Only version 5 uses it.
 	rank uint64
 }
 
@@ -22,7 +22,7 @@ type subscriptionLease struct {
 type leaseFlags uint8
 
 const (
-	// leaseHeld lasts from a resume with a token until its release. Versions 3 and 4 do not keep it.
+	// leaseHeld lasts from a resume with a token until its release.
 	leaseHeld leaseFlags = 1 << iota
 	// leaseRemade says that a subscriber of an earlier subscription with this name may still be saving. Only version 2 uses it.
 	leaseRemade
@@ -36,59 +36,55 @@ const NoticeMillis = 5000
 // renewLease checks that the caller may turn old, which is nil for a new subscription, into saved,
 // and gives saved its owner and fencing token. The request's caller is empty for an administrator.
 func (t *Table) renewLease(s rules.Step, request *quarryv1.SaveSubscriptionRequest, old, saved *quarryv1.Subscription) error {
-	name, caller, owner := saved.GetName(), request.GetCaller(), request.GetSubscription().GetOwner()
-	flags, rank, renewed := t.leases[name].flags, t.leases[name].rank, t.Uptime
-	err := checkOwner(request, old, saved, flags)
+	lease, given := t.leases[saved.GetName()], request.GetSubscription()
+	err := checkOwner(request, old, saved, lease.flags)
 	if err != nil {
 		return err
 	}
-	saved.Owner = cmp.Or(owner, old.GetOwner(), claimant(s.Version, request, old, saved))
-	if s.Version >= rules.Version5 && saved.GetOwner() != old.GetOwner() {
-		flags &^= leaseCreatedByOwner
+	if saved.Owner = cmp.Or(given.GetOwner(), old.GetOwner(), claimant(request, old, saved)); saved.GetOwner() != old.GetOwner() {
+		lease.flags &^= leaseCreatedByOwner
 	}
-	switch {
-	case old == nil:
-		// Both terms only rise, and the timestamp does so across a restore too.
-		saved.FencingToken = uint64(s.Timestamp) + s.Position
-		if caller != "" {
-			flags |= leaseCreatedByOwner
-		}
-		if t.takeTombstone(name) {
-			flags |= leaseRemade
-		}
-	case s.Version == rules.Version2:
-		saved.FencingToken, flags, err = fenceV2(request, old, flags)
-	default:
-		saved.FencingToken, err = fence(request, old, saved)
+	if old == nil {
+		t.create(s, request, saved)
+		return nil
+	}
+	saved.FencingToken, err = fence(request, old, saved)
+	if request.GetResumeToken() != 0 {
+		lease.rank = s.Rank
+	} else if s.Version == rules.Version5 && given.GetFencingToken() != 0 && request.GetRank() > lease.rank {
 		// Only a resume that a forced recovery has lost outranks the last.
-		if given := request.GetSubscription().GetFencingToken(); s.Version >= rules.Version5 && given != 0 && request.GetRank() > rank && request.GetResumeToken() == 0 {
-			saved.FencingToken, rank, err = given, request.GetRank(), nil
-		}
-		if !t.noteProgress(request, old, saved) {
-			renewed = t.leases[name].renewed
-		} else if s.Version >= rules.Version5 && flags&leaseHeld != 0 {
-			renewed += t.notice(request, old, saved)
-		}
-		if s.Version >= rules.Version5 {
-			flags = flags.after(request)
+		saved.FencingToken, lease.rank, err = given.GetFencingToken(), request.GetRank(), nil
+	}
+	if err != nil {
+		return err
+	}
+	if t.noteProgress(request, old, saved) {
+		if lease.renewed = t.Uptime; lease.flags&leaseHeld != 0 {
+			lease.renewed += t.notice(request, old, saved)
 		}
 	}
-	if s.Version >= rules.Version5 && (old == nil || request.GetResumeToken() != 0) {
-		rank = s.Rank
+	lease.flags = lease.flags.after(request)
+	t.leases[saved.GetName()] = lease
+	return nil
+}
+
+// create gives a new subscription its first token and lease.
+func (t *Table) create(s rules.Step, request *quarryv1.SaveSubscriptionRequest, saved *quarryv1.Subscription) {
+	// Both terms only rise, and the timestamp does so across a restore too.
+	saved.FencingToken = uint64(s.Timestamp) + s.Position
+	lease := subscriptionLease{renewed: t.Uptime, flags: t.takeTombstone(saved.GetName()), rank: s.Rank}
+	if request.GetCaller() != "" {
+		lease.flags |= leaseCreatedByOwner
 	}
-	if err == nil {
-		t.leases[name] = subscriptionLease{renewed, flags, rank}
-	}
-	return err
+	t.leases[saved.GetName()] = lease
 }
 
 // claimant returns whom a save makes the owner of a subscription that has none.
-func claimant(version rules.Version, request *quarryv1.SaveSubscriptionRequest, old, saved *quarryv1.Subscription) string {
-	resumes := request.GetResumeToken() != 0
+func claimant(request *quarryv1.SaveSubscriptionRequest, old, saved *quarryv1.Subscription) string {
 	switch {
-	case old == nil, version < rules.Version5 && (resumes || request.GetSubscription().GetCheckpoint() != 0):
+	case old == nil:
 		return request.GetCaller()
-	case version >= rules.Version5 && (resumes || saved.GetCheckpoint() > old.GetCheckpoint()):
+	case request.GetResumeToken() != 0 || saved.GetCheckpoint() > old.GetCheckpoint():
 		return cmp.Or(request.GetCaller(), request.GetAdministrator())
 	default:
 		return ""

@@ -7,6 +7,7 @@ import (
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/ops/keytext"
 	"quarry.example/quarry/server/internal/replica/state/rules"
 )
 
@@ -18,20 +19,47 @@ const (
 // SaveSubscription creates, resumes or renews a named subscription.
 func (t *Table) SaveSubscription(s rules.Step, request *quarryv1.SaveSubscriptionRequest) (*quarryv1.SaveSubscriptionResponse, error) {
 	given := request.GetSubscription()
+	name := given.GetName()
+	old, _ := t.subscriptions.Get(name)
+	saved, err := t.draft(s, request, old)
+	if err == nil && old == nil {
+		err = t.checkRoomForKeys(given)
+	}
+	if err == nil {
+		err = t.renewLease(s, request, old, saved)
+	}
+	if err != nil {
+		return nil, err
+	}
+	t.subscriptions.Set(name, saved)
+	answer := describeSubscription(saved, s.Now+t.timeLeft(saved))
+	if old == nil || request.GetResumeToken() != 0 || given.GetFencingToken() != 0 {
+		answer.FencingToken = saved.GetFencingToken()
+	}
+	return &quarryv1.SaveSubscriptionResponse{Subscription: answer, Rank: t.leases[name].rank * rules.Bit(request.GetResumeToken() != 0)}, nil
+}
+
+// draft returns what a save makes of old, which is nil for a new subscription, but for its owner and its token.
+func (t *Table) draft(s rules.Step, request *quarryv1.SaveSubscriptionRequest, old *quarryv1.Subscription) (*quarryv1.Subscription, error) {
+	given := request.GetSubscription()
 	if err := validateSubscription(s, given); err != nil {
 		return nil, err
 	}
-	name, keys := given.GetName(), wire.RangeFromProto(given.GetRange())
-	old, _ := t.subscriptions.Get(name)
-	checkpoint := given.GetCheckpoint()
+	name, keys, checkpoint := given.GetName(), wire.RangeFromProto(given.GetRange()), given.GetCheckpoint()
+	oldKeys, bySubscriber := wire.RangeFromProto(old.GetRange()), request.GetResumeToken() != 0 || given.GetFencingToken() != 0
+	if bySubscriber && given.GetRange() == nil && s.Version >= rules.Version6 {
+		keys = oldKeys
+	}
 	switch {
-	case old != nil && s.Version >= rules.Version5 && request.GetMustNotExist():
+	case old != nil && request.GetMustNotExist():
 		return nil, refusal.Invalid.Because("the subscription %q exists already", name)
-	case old != nil && !keys.Equal(wire.RangeFromProto(old.GetRange())):
-		return nil, refusal.Invalid.Because("the subscription %q exists with another range; drop it to change that", name)
-	case old != nil:
+	case old != nil && keys.Equal(oldKeys):
 		checkpoint = max(checkpoint, old.GetCheckpoint())
-	case request.GetMustExist(), s.Version >= rules.Version2 && request.GetResumeToken() != 0, s.Version >= rules.Version3 && given.GetFencingToken() != 0:
+	case old != nil && s.Version >= rules.Version6:
+		return nil, refusal.Invalid.Because("the subscription %q has the range %s: give that range, or use another name for other keys", name, keytext.Range(oldKeys))
+	case old != nil:
+		return nil, refusal.Invalid.Because("the subscription %q exists with another range; drop it to change that", name)
+	case request.GetMustExist(), bySubscriber:
 		return nil, noSubscription(name)
 	case t.subscriptions.Len() == MaxSubscriptions:
 		return nil, refusal.Invalid.Because("the cluster already has its limit of %d named subscriptions", MaxSubscriptions)
@@ -40,27 +68,8 @@ func (t *Table) SaveSubscription(s rules.Step, request *quarryv1.SaveSubscriptio
 	case region.Timestamp(checkpoint) < t.Retention:
 		return nil, refusal.Expired.Because("the checkpoint %d is before the retention point %d", checkpoint, t.Retention)
 	}
-	if old == nil && s.Version >= rules.Version5 {
-		if err := t.checkRoomForKeys(given); err != nil {
-			return nil, err
-		}
-	}
 	ttl := cmp.Or(given.GetTtlMillis(), old.GetTtlMillis(), defaultTTL)
-	saved := &quarryv1.Subscription{Name: name, Range: wire.RangeToProto(keys), Checkpoint: checkpoint, TtlMillis: ttl, ExpiresMillis: s.Now + ttl}
-	if s.Version >= rules.Version2 {
-		if err := t.renewLease(s, request, old, saved); err != nil {
-			return nil, err
-		}
-	}
-	t.subscriptions.Set(name, saved)
-	if s.Version == rules.Version1 {
-		return &quarryv1.SaveSubscriptionResponse{Subscription: saved}, nil
-	}
-	answer := describeSubscription(saved, s.Now+t.timeLeft(saved))
-	if old == nil || request.GetResumeToken() != 0 || given.GetFencingToken() != 0 {
-		answer.FencingToken = saved.GetFencingToken()
-	}
-	return &quarryv1.SaveSubscriptionResponse{Subscription: answer, Rank: t.leases[name].rank * rules.Bit(request.GetResumeToken() != 0)}, nil
+	return &quarryv1.Subscription{Name: name, Range: wire.RangeToProto(keys), Checkpoint: checkpoint, TtlMillis: ttl, ExpiresMillis: s.Now + ttl}, nil
 }
 
 // describeSubscription leaves out the token, with which any reader could pass for the subscriber.
@@ -77,9 +86,9 @@ func validateSubscription(s rules.Step, given *quarryv1.Subscription) error {
 		return refusal.Invalid.Because("a subscription's name has 1 to %d bytes, not %d", rules.MaxTextBytes, len(given.GetName()))
 	case ttl < 0 || ttl > longestPeriod:
 		return refusal.Invalid.Because("a subscription's expiry cannot be negative, or more than ten years")
-	case s.Version >= rules.Version2 && ttl > 0 && ttl < rules.TickMillis:
+	case ttl > 0 && ttl < rules.TickMillis:
 		return refusal.Invalid.Because("a subscription's TTL is at least a second, not %d ms", ttl)
-	case s.Version >= rules.Version2 && len(given.GetOwner()) > rules.MaxTextBytes:
+	case len(given.GetOwner()) > rules.MaxTextBytes:
 		return refusal.Invalid.Because("an owner's name has at most %d bytes, not %d", rules.MaxTextBytes, len(given.GetOwner()))
 	case region.Timestamp(given.GetCheckpoint()) > s.Timestamp:
 		return refusal.Invalid.Because("the checkpoint %d is in the future: the newest timestamp is %d", given.GetCheckpoint(), s.Timestamp)
@@ -93,23 +102,19 @@ func noSubscription(name string) error {
 }
 
 // DropSubscription forgets a named subscription.
-func (t *Table) DropSubscription(s rules.Step, request *quarryv1.DropSubscriptionRequest) (*quarryv1.DropSubscriptionResponse, error) {
+func (t *Table) DropSubscription(_ rules.Step, request *quarryv1.DropSubscriptionRequest) (*quarryv1.DropSubscriptionResponse, error) {
 	name := request.GetName()
 	if _, found := t.subscriptions.Delete(name); !found {
 		return nil, noSubscription(name)
 	}
-	t.remove(s.Version, name)
+	t.remove(name)
 	return &quarryv1.DropSubscriptionResponse{}, nil
 }
 
-func (t *Table) remove(version rules.Version, name string) {
+func (t *Table) remove(name string) {
 	t.subscriptions.Delete(name)
 	delete(t.leases, name)
-	if version == rules.Version2 {
-		t.addTombstone(name)
-	} else {
-		t.tombstones = nil
-	}
+	t.tombstones = nil
 }
 
 // timeLeft is how much more uptime the subscription can go without a save.

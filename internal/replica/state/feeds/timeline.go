@@ -12,7 +12,7 @@ import (
 const (
 	// SamplesPerWindow bounds a timeline. The retention point trails by up to one sample more than the window.
 	SamplesPerWindow = 1024
-	// recentSamples is how many of the last ticks all have a sample, from version 3 on.
+	// recentSamples is how many of the last ticks all have a sample.
 	recentSamples = 16
 )
 
@@ -25,12 +25,10 @@ type sample struct {
 	timestamp region.Timestamp
 }
 
-func (l *timeline) add(version rules.Version, now sample, window int64) {
+// add keeps every one of the recent samples, and thins out those before.
+func (l *timeline) add(now sample, window int64, recent int) {
 	*l = append(*l, now)
-	aged := len(*l) - 1
-	if version >= rules.Version3 {
-		aged -= recentSamples
-	}
+	aged := len(*l) - 1 - recent
 	if aged > 0 && (*l)[aged].uptime-(*l)[aged-1].uptime < window/SamplesPerWindow {
 		*l = slices.Delete(*l, aged, aged+1)
 	}

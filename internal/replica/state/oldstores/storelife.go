@@ -39,15 +39,13 @@ func (t *storeTable) isDown(s *store) bool { return t.silence(s) >= downAfter }
 // list returns a store as callers see it.
 func (old *Table) list(s *store) *quarryv1.Store {
 	record := s.current().describe()
-	if old.version >= rules.Version4 {
-		record.Unowned, record.SilentMillis, record.Down = !s.hasOwner(), old.stores.silence(s), old.stores.isDown(s)
-		record.CapacityBytes, record.AvailableBytes, record.TakesOrders = s.status.capacity, s.status.available, s.status.takesOrders
-		record.AvailableBytes -= min(s.status.available, s.status.takenBefore)
-		// A process that died before its first report leaves a store whose silence still means that it is lost.
-		missed := record.GetSilentMillis() > wire.TwoStoreReports(len(old.stores.sorted)-old.stores.removed).Milliseconds()
-		record.TakesOrders = record.GetTakesOrders() || missed && s.status.tookOrders
-		old.roll.describe(s, record)
-	}
+	record.Unowned, record.SilentMillis, record.Down = !s.hasOwner(), old.stores.silence(s), old.stores.isDown(s)
+	record.CapacityBytes, record.AvailableBytes, record.TakesOrders = s.status.capacity, s.status.available, s.status.takesOrders
+	record.AvailableBytes -= min(s.status.available, s.status.takenBefore)
+	// A process that died before its first report leaves a store whose silence still means that it is lost.
+	missed := record.GetSilentMillis() > wire.TwoStoreReports(len(old.stores.sorted)-old.stores.removed).Milliseconds()
+	record.TakesOrders = record.GetTakesOrders() || missed && s.status.tookOrders
+	old.roll.describe(s, record)
 	return record
 }
 

@@ -85,7 +85,7 @@ func (t *storeTable) hear(at rules.Step, id uint64) bool {
 
 // Register takes a registration.
 func (old *Table) Register(s rules.Step, request *quarryv1.RegisterStoreRequest) (*quarryv1.RegisterStoreResponse, error) {
-	response := &quarryv1.RegisterStoreResponse{SessionKept: s.Version >= rules.Version2}
+	response := &quarryv1.RegisterStoreResponse{SessionKept: true}
 	if s.Version < rules.Version3 {
 		return response, old.stores.register(s, request)
 	}
@@ -228,9 +228,8 @@ func (s heardStore) describe() *quarryv1.Store {
 // Page returns, in order, up to limit of the stores whose ID is above afterID and whose record changed after
 // the position changedAfter, and whether there are more.
 func (old *Table) Page(afterID, changedAfter uint64, withRemoved bool, limit int) (page []*quarryv1.Store, more bool) {
-	// A watch hears of every removal. Nodes act on one in the whole list, so there it waits for the roll call,
-	// which says whether the map is whole.
-	listsRemoved := changedAfter != 0 || withRemoved && old.version >= rules.Version5
+	// A watch hears of every removal.
+	listsRemoved := changedAfter != 0 || withRemoved
 	if old.stores.changed <= changedAfter {
 		return nil, false
 	}

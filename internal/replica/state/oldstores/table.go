@@ -119,15 +119,15 @@ func (old *Table) LoadRecord(record *quarryv1.Store) { old.stores.put(record) }
 // Sections are the table's part of a snapshot, beside its records.
 func (old *Table) Sections() []rules.Section {
 	return []rules.Section{
-		{Number: 31, Since: rules.Version2, Save: old.saveSessions, Load: old.loadSessions},
-		{Number: 40, Since: rules.Version4, Save: old.saveOwners, Load: old.loadOwners},
-		{Number: 41, Since: rules.Version4, Save: old.saveStatuses, Load: old.loadStatuses},
-		{Number: 60, Since: rules.Version5, Save: old.saveRanks, Load: old.loadRanks},
-		{Number: 65, Since: rules.Version5, Save: old.saveRoll, Load: old.loadRoll},
-		{Number: 66, Since: rules.Version5, Save: old.saveTools, Load: old.loadTools},
-		{Number: 67, Since: rules.Version5, Save: old.saveTookOrders, Load: old.loadTookOrders},
-		{Number: 68, Since: rules.Version5, Save: old.saveDisplaced, Load: old.loadDisplaced},
-		{Number: 69, Since: rules.Version5, Save: old.saveRoomTaken, Load: old.loadRoomTaken},
-		{Number: 74, Since: rules.Version5, Save: old.saveEdited, Load: old.loadEdited},
+		{Number: 31, Save: old.saveSessions, Load: old.loadSessions},
+		{Number: 40, Save: old.saveOwners, Load: old.loadOwners},
+		{Number: 41, Save: old.saveStatuses, Load: old.loadStatuses},
+		{Number: 60, Save: old.saveRanks, Load: old.loadRanks},
+		{Number: 65, Save: old.saveRoll, Load: old.loadRoll},
+		{Number: 66, Save: old.saveTools, Load: old.loadTools},
+		{Number: 67, Save: old.saveTookOrders, Load: old.loadTookOrders},
+		{Number: 68, Save: old.saveDisplaced, Load: old.loadDisplaced},
+		{Number: 69, Save: old.saveRoomTaken, Load: old.loadRoomTaken},
+		{Number: 74, Save: old.saveEdited, Load: old.loadEdited},
 	}
 }

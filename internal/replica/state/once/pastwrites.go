@@ -130,7 +130,7 @@ func (t *Table) dropAnswer(c *callerWrites, w *pastWrite) {
 
 // Sections are the table's part of a snapshot.
 func (t *Table) Sections() []rules.Section {
-	return []rules.Section{{Number: 75, Since: rules.Version5, Save: t.savePastWrites, Load: t.loadPastWrites}}
+	return []rules.Section{{Number: 75, Save: t.savePastWrites, Load: t.loadPastWrites}}
 }
 
 func (t *Table) savePastWrites() []byte {

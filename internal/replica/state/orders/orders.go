@@ -349,7 +349,7 @@ func (t *Table) OfRegion(id uint64) (o *quarryv1.Order, found bool) {
 
 // Sections are the table's part of a snapshot.
 func (t *Table) Sections() []rules.Section {
-	return []rules.Section{{Number: 42, Since: rules.Version4, Save: t.saveOrders, Load: t.loadOrders}}
+	return []rules.Section{{Number: 42, Save: t.saveOrders, Load: t.loadOrders}}
 }
 
 func (t *Table) saveOrders() []byte {
