@@ -1,0 +1,106 @@
+package ledger_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/ledger"
+	"quarry.example/quarry/region"
+)
+
+var whole = region.Region{ID: 1, Range: rangeOf(0, keyCount), Epoch: region.Epoch{Version: 1}, Leader: 1, Term: 1, Peers: []uint64{1, 2}}
+
+// registered returns a new folder of cluster 1 that has adopted its first plan.
+func registered(id uint64, grants ...client.Grant) ledger.Ledger {
+	l := ledger.Ledger{}.Register(ledger.Session{Store: id, Cluster: 1, Registration: 1}, false).Next
+	return l.Adopt(&client.Plan{PlanName: client.PlanName{Cluster: 1, Generation: 1}, Grants: grants}).Next
+}
+
+// surveyed returns a folder that has answered a survey, and has adopted a plan that leaves it alone.
+func surveyed(t *testing.T, l ledger.Ledger, survey uint64, roster ...uint64) ledger.Ledger {
+	edit, err := l.Join(survey)
+	require.NoError(t, err)
+	return edit.Next.Adopt(&client.Plan{PlanName: client.PlanName{Cluster: l.Session.Cluster, Generation: survey, Roster: roster}}).Next
+}
+
+func TestAFolderSavesNothingInAnotherClusterUntilItJoinsItsSurvey(t *testing.T) {
+	own := surveyed(t, registered(1, client.Grant{Region: whole}), 5, 1, 2)
+	visitor := own.Register(ledger.Session{Store: 1, Cluster: 2, Registration: 7}, true).Next
+	require.Equal(t, own.Folder, visitor.Discard(9).Next.Folder)
+	require.False(t, visitor.Active())
+	for _, survey := range []uint64{4, 5} {
+		_, err := visitor.Join(survey)
+		require.Error(t, err)
+	}
+
+	joined, err := visitor.Join(6)
+	require.NoError(t, err)
+	require.EqualValues(t, 2, joined.Next.Cluster)
+	require.EqualValues(t, 7, joined.Next.Registration)
+	require.False(t, joined.Next.Resume().Next.Active(), "only a plan lets it serve")
+	require.False(t, joined.Next.Register(own.Session, false).Next.Active(), "nor does it serve the old cluster")
+
+	planned := surveyed(t, visitor, 6, 1)
+	require.True(t, planned.Active())
+	require.Equal(t, []uint64{1}, planned.Claims[0].Peers)
+}
+
+func TestNoClaimOutlastsAPlanThatDidNotAskForIt(t *testing.T) {
+	l := registered(1, client.Grant{Region: whole}).Adopt(&client.Plan{PlanName: client.PlanName{Cluster: 1, Generation: 3}}).Next
+	require.Equal(t, []client.Claim{{Region: whole, Spare: true, Generation: 1}}, l.List())
+	require.True(t, l.Vacant())
+}
+
+func TestAClaimThatAPlanKeptIsASpareAfterItsReceipt(t *testing.T) {
+	released, err := registered(1, client.Grant{Region: whole}).Release(whole, 2, 77)
+	require.NoError(t, err)
+	require.False(t, released.Next.Vacant())
+	forgotten, err := released.Next.Forget(released.Next.Claims[0])
+	require.NoError(t, err)
+	require.Equal(t, []region.Range{whole.Range}, forgotten.Clear)
+
+	kept := surveyed(t, released.Next, 2, 1, 2)
+	forgotten, err = kept.Forget(kept.Claims[0])
+	require.NoError(t, err)
+	require.Empty(t, forgotten.Clear)
+	require.Equal(t, []client.Claim{{Region: kept.Claims[0].Region, Spare: true, Generation: 1}}, forgotten.Next.List())
+}
+
+func TestWhatWasDiscardedTravelsWithARegion(t *testing.T) {
+	offer, err := registered(1, client.Grant{Region: whole}).Discard(9).Next.Offer(whole, 2)
+	require.NoError(t, err)
+	taken, err := registered(2).Take(&offer, false)
+	require.NoError(t, err)
+	gone, some := taken.Next.Expired(region.Range{}, 8)
+	require.True(t, some)
+	require.Equal(t, whole.Range, gone)
+	_, some = taken.Next.Expired(region.Range{}, 9)
+	require.False(t, some)
+
+	offer.Cluster++
+	require.ErrorContains(t, registered(2).Admit(&offer), "another cluster")
+}
+
+func TestAnEarlierFolderMovesNothingUntilItsFirstPlan(t *testing.T) {
+	led, refused, leaving := whole, whole, whole
+	led.Range, refused.Range, leaving.Range, leaving.Leader, leaving.Term = rangeOf(0, 1), rangeOf(1, 2), rangeOf(2, 3), 2, 2
+	earlier := ledger.Earlier{Store: 1, Regions: []ledger.EarlierRegion{{Region: leaving, Leaving: true}, {Region: refused}, {Region: led}}}
+	l, _ := earlier.Import()
+	l = l.Register(ledger.Session{Store: 1, Cluster: 1, Registration: 1}, false).Next
+	l = l.Doubt(map[*ledger.Claim]bool{l.Claims[1]: true}).Next
+	require.Equal(t, []client.Claim{{Region: led}, {Region: refused, Doubted: true}, {Region: leaving, Taker: 2}}, l.List())
+	_, err := l.Release(led, 2, 77)
+	require.ErrorContains(t, err, "quarry survey")
+	_, err = l.Send(l.Claims[2])
+	require.ErrorContains(t, err, "quarry survey")
+
+	l = surveyed(t, l, 1, 1, 2)
+	require.Equal(t, ledger.Spare, l.Claims[1].State)
+	require.Equal(t, l.Claims, l.Doubt(map[*ledger.Claim]bool{l.Claims[0]: true}).Next.Claims, "the map only routes now")
+	sent, err := l.Send(l.Claims[2])
+	require.NoError(t, err)
+	_, receipts := (&ledger.Earlier{Store: 2, Taken: []region.Region{{ID: leaving.ID, Term: leaving.Term}}}).Import()
+	require.Equal(t, []uint64{sent.Move}, receipts)
+}
