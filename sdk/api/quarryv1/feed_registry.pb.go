@@ -766,7 +766,7 @@ func (*ListFeedServersRequest) Descriptor() ([]byte, []int) {
 type ListFeedServersResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Servers []*FeedServer          `protobuf:"bytes,1,rep,name=servers,proto3" json:"servers,omitempty"`
-	// Absent until every replica runs a version that has shards. Progress here lists no lagging ranges:
+	// Progress here lists no lagging ranges:
 	// its captured covers them.
 	Shards *FeedShards `protobuf:"bytes,2,opt,name=shards,proto3" json:"shards,omitempty"`
 	// How many regions the map has.
@@ -965,7 +965,8 @@ type SaveSubscriptionRequest struct {
 	Subscription *Subscription          `protobuf:"bytes,1,opt,name=subscription,proto3" json:"subscription,omitempty"`
 	// Refuse with NOT_FOUND rather than create it, if it was dropped or has expired.
 	MustExist bool `protobuf:"varint,2,opt,name=must_exist,json=mustExist,proto3" json:"must_exist,omitempty"`
-	// Take the subscription over, with this random number as its fencing token. Implies must_exist.
+	// Take the subscription over, with this random number as its fencing token. Implies must_exist. A save with this
+	// or a fencing token may leave the range out, which keeps the saved one.
 	ResumeToken uint64 `protobuf:"fixed64,3,opt,name=resume_token,json=resumeToken,proto3" json:"resume_token,omitempty"`
 	// This is the subscriber's last save.
 	Release bool `protobuf:"varint,4,opt,name=release,proto3" json:"release,omitempty"`
@@ -973,10 +974,9 @@ type SaveSubscriptionRequest struct {
 	Caller string `protobuf:"bytes,5,opt,name=caller,proto3" json:"caller,omitempty"`
 	// And this, if that is an administrator's. caller is then empty.
 	Administrator string `protobuf:"bytes,75,opt,name=administrator,proto3" json:"administrator,omitempty"`
-	// Refuse if there is a subscription of this name, from cluster version 5.
+	// Refuse if there is a subscription of this name.
 	MustNotExist bool `protobuf:"varint,80,opt,name=must_not_exist,json=mustNotExist,proto3" json:"must_not_exist,omitempty"`
-	// The rank of the resume that gave the fencing token. If a forced recovery has lost that resume, the
-	// token holds all the same, unless another subscriber has resumed later.
+	// Only cluster version 5 reads this. Leave it unset.
 	Rank          uint64 `protobuf:"fixed64,60,opt,name=rank,proto3" json:"rank,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1072,7 +1072,7 @@ type SaveSubscriptionResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The subscription as it now stands.
 	Subscription *Subscription `protobuf:"bytes,1,opt,name=subscription,proto3" json:"subscription,omitempty"`
-	// Set for a resume, from cluster version 5 on. It is higher for each, across forced recoveries too.
+	// Only cluster version 5 sets this.
 	Rank          uint64 `protobuf:"fixed64,60,opt,name=rank,proto3" json:"rank,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1346,7 +1346,7 @@ func (*GetRetentionRequest) Descriptor() ([]byte, []int) {
 
 type GetRetentionResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Stores keep every change after this timestamp. Only a restore or a forced recovery lowers it.
+	// Stores keep every change after this timestamp. Only a restore lowers it.
 	Point uint64 `protobuf:"varint,1,opt,name=point,proto3" json:"point,omitempty"`
 	// The least history that is kept.
 	WindowMillis int64 `protobuf:"varint,2,opt,name=window_millis,json=windowMillis,proto3" json:"window_millis,omitempty"`
@@ -1454,7 +1454,7 @@ type SetRetentionRequest struct {
 	// If not 0, the administrator's word that the cluster lost before the last restore never moved its
 	// retention point past this timestamp. Feeds may then start from it. Nothing else is changed.
 	LostPoint uint64 `protobuf:"varint,3,opt,name=lost_point,json=lostPoint,proto3" json:"lost_point,omitempty"`
-	// Ignore window_millis, from cluster version 5.
+	// Ignore window_millis.
 	KeepWindow    bool `protobuf:"varint,80,opt,name=keep_window,json=keepWindow,proto3" json:"keep_window,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

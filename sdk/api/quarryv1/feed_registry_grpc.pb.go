@@ -46,7 +46,7 @@ type FeedRegistryServiceClient interface {
 	DismissFeedServer(ctx context.Context, in *DismissFeedServerRequest, opts ...grpc.CallOption) (*DismissFeedServerResponse, error)
 	// Lists the feed servers, in order of address, and their shards.
 	ListFeedServers(ctx context.Context, in *ListFeedServersRequest, opts ...grpc.CallOption) (*ListFeedServersResponse, error)
-	// Creates a named subscription, or raises its checkpoint and renews it. Only a restore or a forced recovery lowers one.
+	// Creates a named subscription, or raises its checkpoint and renews it. Only a restore lowers one.
 	// A subscriber first calls it with resume_token, and then gives that token in each save.
 	SaveSubscription(ctx context.Context, in *SaveSubscriptionRequest, opts ...grpc.CallOption) (*SaveSubscriptionResponse, error)
 	// Lists one page of named subscriptions, in order of name.
@@ -173,7 +173,7 @@ type FeedRegistryServiceServer interface {
 	DismissFeedServer(context.Context, *DismissFeedServerRequest) (*DismissFeedServerResponse, error)
 	// Lists the feed servers, in order of address, and their shards.
 	ListFeedServers(context.Context, *ListFeedServersRequest) (*ListFeedServersResponse, error)
-	// Creates a named subscription, or raises its checkpoint and renews it. Only a restore or a forced recovery lowers one.
+	// Creates a named subscription, or raises its checkpoint and renews it. Only a restore lowers one.
 	// A subscriber first calls it with resume_token, and then gives that token in each save.
 	SaveSubscription(context.Context, *SaveSubscriptionRequest) (*SaveSubscriptionResponse, error)
 	// Lists one page of named subscriptions, in order of name.
