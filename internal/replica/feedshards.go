@@ -32,9 +32,6 @@ func (s *Server) placeFeedShards(ctx context.Context) {
 			continue
 		}
 		directory := s.state.FeedDirectory()
-		if directory.GetShards() == nil {
-			continue
-		}
 		var regions []region.Part
 		if len(directory.GetServers()) > 1 {
 			// While the size index is being built, the plan does without it.

@@ -8,8 +8,6 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/topology"
@@ -32,14 +30,7 @@ func (c *Client) BackupAndKeep(ctx context.Context, to io.Writer, keep func() er
 		return err
 	}
 	// The backup is good whether or not this arrives. At worst, an alert asks for another.
-	confirm := func(s clusterClient, ctx context.Context, request *quarryv1.ConfirmBackupRequest, options ...grpc.CallOption) (any, error) {
-		_, err := s.ConfirmBackup(ctx, request, options...)
-		if status.Code(err) == codes.Unimplemented {
-			err = nil // The last release has counted the backup by itself.
-		}
-		return nil, err
-	}
-	_, _ = unary(ctx, c, anyReplica, quarryv1.NewClusterServiceClient, confirm, &quarryv1.ConfirmBackupRequest{})
+	_, _ = unary(ctx, c, anyReplica, quarryv1.NewClusterServiceClient, clusterClient.ConfirmBackup, &quarryv1.ConfirmBackupRequest{})
 	return nil
 }
 

@@ -14,7 +14,6 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"errors"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -93,8 +92,6 @@ type Client struct {
 	reporter  atomic.Pointer[Reporter]
 	feedConns feedConns
 	placement placement
-	// resumes has, by name, the rankedToken of each subscription that it has resumed.
-	resumes sync.Map
 }
 
 // New returns a client, without waiting for the cluster.

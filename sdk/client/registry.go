@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
 	"unicode/utf8"
@@ -83,13 +82,6 @@ func (c *Client) SaveSubscription(ctx context.Context, s NamedSubscription) (Nam
 
 // CreateSubscription is SaveSubscription for a new one. If the name is taken, that is ErrInvalid.
 func (c *Client) CreateSubscription(ctx context.Context, s NamedSubscription) (NamedSubscription, error) {
-	// A cluster in mid-upgrade would save over it.
-	switch _, err := c.Subscription(ctx, s.Name); {
-	case err == nil:
-		return NamedSubscription{}, refusal.Invalid.Because("the subscription %q exists already", s.Name)
-	case !errors.Is(err, ErrNotFound):
-		return NamedSubscription{}, err
-	}
 	return c.saveSubscription(ctx, s, &quarryv1.SaveSubscriptionRequest{MustNotExist: true})
 }
 
@@ -118,13 +110,7 @@ func (c *Client) saveSubscription(ctx context.Context, s NamedSubscription, requ
 		Name: s.Name, Range: wire.RangeToProto(s.Range), Checkpoint: uint64(s.Checkpoint), TtlMillis: s.TTL.Milliseconds(),
 		FencingToken: s.FencingToken, Owner: s.Owner, HistoryExpired: s.HistoryExpired, WithContents: s.WithContents,
 	}
-	if last, ok := c.resumes.Load(s.Name); ok && last.(rankedToken).token == s.FencingToken {
-		request.Rank = last.(rankedToken).rank
-	}
 	response, err := unary(ctx, c, leaderOnly, quarryv1.NewFeedRegistryServiceClient, registryClient.SaveSubscription, request)
-	if response.GetRank() != 0 {
-		c.resumes.Store(s.Name, rankedToken{request.GetResumeToken(), response.GetRank()})
-	}
 	return subscriptionFromProto(response.GetSubscription()), err
 }
 
@@ -206,6 +192,3 @@ func (c *Client) SetLostPoint(ctx context.Context, point region.Timestamp) error
 	_, err := unary(ctx, c, leaderOnly, quarryv1.NewFeedRegistryServiceClient, registryClient.SetRetention, request)
 	return err
 }
-
-// rankedToken is a resume of a named subscription.
-type rankedToken struct{ token, rank uint64 }

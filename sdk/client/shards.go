@@ -56,12 +56,7 @@ func (c *Client) SetRetentionLimits(ctx context.Context, window, maxWait time.Du
 
 // SetMaxWait sets how long retention waits for capture, and leaves the window as it is.
 func (c *Client) SetMaxWait(ctx context.Context, maxWait time.Duration) error {
-	// A cluster in mid-upgrade takes the window that is given.
-	limits, err := c.RetentionLimits(ctx)
-	if err != nil {
-		return err
-	}
-	request := &quarryv1.SetRetentionRequest{WindowMillis: limits.Window.Milliseconds(), KeepWindow: true, MaxWaitMillis: new(maxWait.Milliseconds())}
-	_, err = unary(ctx, c, leaderOnly, quarryv1.NewFeedRegistryServiceClient, registryClient.SetRetention, request)
+	request := &quarryv1.SetRetentionRequest{KeepWindow: true, MaxWaitMillis: new(maxWait.Milliseconds())}
+	_, err := unary(ctx, c, leaderOnly, quarryv1.NewFeedRegistryServiceClient, registryClient.SetRetention, request)
 	return err
 }

@@ -79,10 +79,7 @@ func (c *Client) ResumeSubscription(ctx context.Context, name string) (NamedSubs
 		return NamedSubscription{}, err
 	}
 	request := &quarryv1.SaveSubscriptionRequest{MustExist: true, ResumeToken: newToken()}
-	saved, err := c.saveSubscription(ctx, NamedSubscription{Name: name, Range: listed.Range}, request)
-	// Cluster version 1 answers with no token.
-	saved.FencingToken = request.GetResumeToken()
-	return saved, err
+	return c.saveSubscription(ctx, NamedSubscription{Name: name, Range: listed.Range}, request)
 }
 
 // run saves until ctx ends or the subscription is no longer this subscriber's.

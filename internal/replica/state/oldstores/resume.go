@@ -14,6 +14,9 @@ import (
 // runs on. So answers with timestamps name the last one, and a client that sees a new one resumes: it registers
 // its stores again, with its bounds.
 
+// ErrUnknownSession refuses timestamps to a session that must first resume. Clients of that release know it by its cause.
+var ErrUnknownSession = refusal.Fenced.Because("this process owns no store, perhaps since a forced recovery lost its registration, so it must stop writing")
+
 // ranks has, by store and then by session, the rank of the last registration of each session that the store lists.
 type ranks map[uint64]map[uint64]uint64
 
@@ -40,7 +43,7 @@ func (old *Table) checkKnown(s rules.Step, payload []byte) error {
 	d := wire.Decode(payload)
 	_, session := d.Uint(), d.Uint()
 	if _, fenced := old.stores.fenced[session]; session != 0 && !fenced && old.stores.bound[session] == 0 {
-		return wire.ErrUnknownSession
+		return ErrUnknownSession
 	}
 	return nil
 }

@@ -19,10 +19,6 @@ func ReadWeight(length int) int { return length + 192 }
 
 var errLargeLookup = refusal.Invalid.Because("a lookup of over %d queries or %d KiB must go straight to a replica", SmallLookupQueries, smallLookupBytes>>10)
 
-// ErrUnknownSession refuses timestamps to a session that must first resume. Clients know it by its cause, since
-// gateways pass that on, and older clients stop at its reason.
-var ErrUnknownSession = refusal.Fenced.Because("this process owns no store, perhaps since a forced recovery lost its registration, so it must stop writing")
-
 // CheckCount refuses the body of an allocation unless it is a count, and perhaps a store's session and mark.
 func CheckCount(body []byte) error {
 	d := Decode(body)
