@@ -60,9 +60,7 @@ func TestFileDatesAloneDoNotPutTimestampsYearsAhead(t *testing.T) {
 		require.NoError(t, os.Chtimes(file, time.Time{}, time.Date(2021, 1, 1, 0, 0, 0, 0, time.UTC)))
 	}
 	dir := t.TempDir()
-	recovering := []string{"recover", survivor.DataDir, "--yes", "--data", firstReplica(dir)}
-	fails(t, "--time-floor", recovering...)
-	succeeds(t, append(recovering, "--time-floor", time.Now().Add(time.Minute).Format(time.RFC3339))...)
-	_, timestamp := startCluster(t, localcluster.Config{Dir: dir, Replicas: 1}).issue()
+	succeeds(t, "recover", survivor.DataDir, "--data", firstReplica(dir))
+	_, timestamp := startCluster(t, localcluster.Config{Dir: dir, Replicas: 1}).open().issue()
 	require.Less(t, time.Until(timestamp.Time()), 71*time.Second)
 }

@@ -45,7 +45,7 @@ func TestRestoringABackup(t *testing.T) {
 
 	dir := t.TempDir()
 	restore := []string{"restore", backup, "--data", firstReplica(dir)}
-	fails(t, "confirm the floors", restore...)
+	fails(t, "goes with --time-floor", append(restore, "--keep-feeds")...)
 	fails(t, "too low", append(restore, "--id-floor=1", "--yes")...)
 	fails(t, "too early", append(restore, "--time-floor=2020-01-01T00:00:00Z", "--yes")...)
 	fails(t, "far in the future", append(restore, "--id-floor=5000", "--time-floor=2200-01-01T00:00:00Z")...)
@@ -88,9 +88,10 @@ func TestRecoveringAfterAMajorityIsLost(t *testing.T) {
 	}
 
 	// Any of the new replicas may be the one that holds the state.
-	succeeds(t, "recover", survivor.DataDir, "--yes", "--data", filepath.Join(dir, "meta-3"))
+	succeeds(t, "recover", survivor.DataDir, "--data", filepath.Join(dir, "meta-3"))
 	recovered := startCluster(t, localcluster.Config{Dir: dir})
 	load.finish(recovered, recovered.Endpoints()...)
+	recovered.open()
 	id, timestamp := recovered.issue()
 	require.Greater(t, id, lastID+1000)
 	require.Greater(t, timestamp, lastTimestamp)

@@ -1,16 +1,17 @@
 package test
 
 import (
-	"context"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/internal/transport/dial"
 	"quarry.example/quarry/internal/transport/security"
+	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/ops/localcluster"
 	"quarry.example/quarry/storefeed"
 )
@@ -47,38 +48,65 @@ func TestAFencedProcessWithTwoStoresLosesNoChangeInSilence(t *testing.T) {
 	require.Equal(t, 1, changes)
 }
 
-func TestAToolCanStillChangeLabelsAfterAStoreHasRestarted(t *testing.T) {
+// The tool makes the calls of a successor that does not name the process which it replaces.
+func TestAToolThatRegistersALiveStoreFencesNobody(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, localcluster.Config{Replicas: 1, Unpinned: true})
-	first, second := client.Store{ID: 1, Address: "store-1.invalid:7600"}, client.Store{ID: 2, Address: "store-2.invalid:7600"}
-	c.startNodeBehind(first.ID, func(string) string { return first.Address }).stop()
-	c.startNodeBehind(second.ID, func(string) string { return second.Address })
-
-	tool, labels := c.newClient(c.Endpoints()...), map[string]string{"zone": "west"}
-	require.NoError(t, tool.RegisterStore(t.Context(), client.Store{ID: first.ID, Address: first.Address, Labels: labels}))
-	c.registered(first)
-
-	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
-	defer cancel()
-	second.Labels = labels
-	require.NoError(t, tool.RegisterStore(ctx, second))
+	c := startCluster(t, alone)
+	live := c.registered(client.Store{ID: 1, Address: "store.invalid:1"})
+	stores, err := c.Client.Stores(t.Context())
+	require.NoError(t, err)
+	conn, err := dial.GRPC(c.Endpoints()[0], nil, security.Replica)
+	require.NoError(t, err)
+	defer conn.Close()
+	built := &quarryv1.Store{Id: 1, Address: stores[0].Address, Labels: map[string]string{"rack": "7"}}
+	listed := &quarryv1.Store{Id: 1, Address: stores[0].Address, Position: stores[0].Position}
+	for session, record := range []*quarryv1.Store{built, listed} {
+		require.NoError(t, takeTimestamp(t, live))
+		service, request := quarryv1.NewMapServiceClient(conn), &quarryv1.RegisterStoreRequest{Store: record, Session: uint64(session + 1)}
+		require.ErrorContains(t, errorOf(service.RegisterStore(t.Context(), request)), "SetStoreLabels")
+		require.NoError(t, errorOf(service.AllocateTimestamps(t.Context(), &quarryv1.AllocateTimestampsRequest{Count: 1, Session: request.GetSession()})))
+	}
+	c.quarry("store", "label", "1", "rack=7")
+	require.NoError(t, takeTimestamp(t, live))
 }
 
-func TestAToolThatChangesLabelsAndSubscribesFencesNobody(t *testing.T) {
+func TestOnlyTheNewestFolderOfAStoreRegisters(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, localcluster.Config{Replicas: 1, Unpinned: true})
-	_, err := c.StartFeed()
+	c := startCluster(t, alone)
+	gateway, store := c.startGateway(), client.Store{ID: 1, Address: "store.invalid:1"}
+	first := c.newClient(c.Replicas[0].Addr, c.Replicas[0].Addr)
+	registration, err := first.RegisterFolder(t.Context(), store, client.Folder{})
 	require.NoError(t, err)
-	live, tool := c.startNode(1), c.newClient(c.Endpoints()...)
-	stores, err := tool.Stores(t.Context())
-	require.NoError(t, err)
-	store := stores[0]
-	store.Labels = map[string]string{"zone": "west"}
-	require.NoError(t, tool.RegisterStore(t.Context(), store))
-	feed, err := tool.Subscribe(t.Context(), client.SubscribeOptions{})
-	require.NoError(t, err)
-	defer feed.Close()
-	require.NoError(t, takeTimestamp(t, live.client))
+	const saves = 200
+	var writers errgroup.Group
+	for save := range uint64(saves) {
+		writers.Go(func() error {
+			mark := region.Mark{Registration: registration, Saves: save + 1}
+			if save%2 == 0 {
+				return errorOf(first.TimestampAfter(t.Context(), mark))
+			}
+			return first.SaveMark(t.Context(), mark)
+		})
+	}
+	require.NoError(t, writers.Wait())
+	newest := client.Folder{ClusterID: first.ClusterID(), Mark: region.Mark{Registration: registration, Saves: saves}}
+	require.Eventually(t, func() bool {
+		_, metrics := get(t, nil, "http://"+gateway.HTTPAddr+"/metrics")
+		return first.SaveMark(t.Context(), region.Mark{Registration: registration}) == nil && someForwarded.MatchString(metrics)
+	}, patience, 10*time.Millisecond, "marks pass through a gateway")
+	c.Replicas[0].Kill()
+	require.NoError(t, c.Replicas[0].Start())
+
+	older, foreign, second := newest, newest, c.newClient(c.Endpoints()...)
+	older.Mark.Saves--
+	foreign.ClusterID++
+	for _, folder := range []client.Folder{{}, older, foreign} {
+		require.ErrorIs(t, errorOf(second.RegisterFolder(t.Context(), store, folder)), client.ErrOldFolder)
+	}
+	require.ErrorIs(t, second.TakeOverStore(t.Context(), store), client.ErrInvalid)
+	require.NoError(t, takeTimestamp(t, first))
+	require.NoError(t, errorOf(second.RegisterFolder(t.Context(), store, newest)))
+	require.ErrorIs(t, first.SaveMark(t.Context(), newest.Mark), client.ErrFenced)
 }
 
 func TestNoFeedTrustsAStoreThatCannotBeFenced(t *testing.T) {

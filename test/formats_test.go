@@ -200,7 +200,7 @@ func TestEarlierFormatsAreRead(t *testing.T) {
 		})
 		t.Run(filepath.Base(sample)+"/backup", func(t *testing.T) {
 			dir := t.TempDir()
-			succeeds(t, "restore", filepath.Join(sample, "backup"), "--yes", "--data", firstReplica(dir))
+			succeeds(t, "restore", filepath.Join(sample, "backup"), vouched(), "--data", firstReplica(dir))
 			check(t, dir, true, sampleRegions[:2])
 		})
 	}

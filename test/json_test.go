@@ -30,7 +30,7 @@ func TestJSONHasNoNumberThatADoubleRounds(t *testing.T) {
 	const large = 1<<60 + 1
 	backup, dir := filepath.Join(t.TempDir(), "backup"), t.TempDir()
 	startCluster(t, localcluster.Config{Replicas: 1}).quarry("backup", backup)
-	requireExact(t, succeeds(t, "restore", backup, "--yes", "--json", "--data", firstReplica(dir)))
+	requireExact(t, succeeds(t, "restore", backup, vouched(), "--json", "--data", firstReplica(dir)))
 	c, _, _ := startFed(t, dir, large)
 	c.startNode(large + 1)
 	c.quarry("subscription", "create", "audit")

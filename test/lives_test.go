@@ -67,7 +67,7 @@ func TestEachRestoreStartsAboveAllEarlierLives(t *testing.T) {
 		} else {
 			succeeds(t, "restore", source, "--yes", "--data", firstReplica(dir))
 		}
-		life = startCluster(t, localcluster.Config{Dir: dir, Replicas: 1})
+		life = startCluster(t, localcluster.Config{Dir: dir, Replicas: 1}).open()
 		id, timestamp := life.issue()
 		require.Greater(t, id, lastID+1000, "life %d", i)
 		require.Greater(t, timestamp, lastTimestamp, "life %d", i)

@@ -61,7 +61,7 @@ func TestNamedSubscribersAfterARestore(t *testing.T) {
 	oldFeed.Kill()
 	old.Replicas[0].Kill()
 
-	succeeds(t, "restore", backup, "--yes", "--data", firstReplica(dir))
+	succeeds(t, "restore", backup, vouched(), "--keep-feeds", "--data", firstReplica(dir))
 	c := startCluster(t, localcluster.Config{Replicas: 1, Dir: dir})
 	store := c.startNode(2)
 	store.versions, store.discarded = oldStore.versions, oldStore.discarded

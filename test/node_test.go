@@ -30,6 +30,8 @@ type node struct {
 	mu        sync.Mutex
 	versions  []region.Change // in commit order
 	discarded region.Timestamp
+	// inheritsExpiry is what it registers with.
+	inheritsExpiry bool
 }
 
 // startNode registers a store that owns nothing yet.
@@ -38,16 +40,20 @@ func (c *cluster) startNode(id uint64) *node {
 }
 
 // startNodeBehind registers the address that front gives for the node's own.
-func (c *cluster) startNodeBehind(id uint64, front func(address string) string) *node {
+func (c *cluster) startNodeBehind(id uint64, front func(address string) string, prepare ...func(*node)) *node {
 	n := &node{t: c.t, id: id, client: c.newClient(c.Endpoints()...)}
 	n.feed = storefeed.New(id, n)
-	n.timestamp()
+	for _, p := range prepare {
+		p(n)
+	}
+	// Any call tells the client its cluster's ID.
+	require.NoError(c.t, errorOf(n.client.Stores(c.t.Context())))
 	server := storefeed.NewServer(n.client.ClusterID())
 	server.Add(n.feed)
 	ctx, cancel := context.WithCancel(c.t.Context())
 	address, err := server.Listen(ctx, storefeed.ListenConfig{Address: "127.0.0.1:0"})
 	require.NoError(c.t, err)
-	require.NoError(c.t, n.client.RegisterStore(ctx, client.Store{ID: id, Address: front(address)}))
+	require.NoError(c.t, n.client.TakeOverStore(ctx, client.Store{ID: id, Address: front(address), InheritsExpiry: n.inheritsExpiry}))
 	var ticking sync.WaitGroup
 	ticking.Go(func() {
 		for ; ctx.Err() == nil; time.Sleep(storefeed.TickInterval) {

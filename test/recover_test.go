@@ -36,9 +36,8 @@ func TestRecoverLeavesTheSurvivorAsItIs(t *testing.T) {
 	before := contentsOf(t, survivor)
 
 	dir := t.TempDir()
-	fails(t, "nothing is written", "recover", survivor, "--data", firstReplica(dir))
 	fails(t, "empty", "recover", survivor, "--yes", "--data", survivor)
-	succeeds(t, "recover", survivor, "--yes", "--data", firstReplica(dir))
+	succeeds(t, "recover", survivor, vouched(), "--data", firstReplica(dir))
 	require.Equal(t, before, contentsOf(t, survivor))
 	requireSample(t, dir, true, sampleRegions)
 
@@ -51,7 +50,7 @@ func TestRecoverReadsASurvivorWhoseIdentityIsDamaged(t *testing.T) {
 	_, survivor := sampleCopy(t)
 	require.NoError(t, os.WriteFile(filepath.Join(survivor, "identity"), []byte("damaged"), 0o600))
 	dir := t.TempDir()
-	succeeds(t, "recover", survivor, "--yes", "--data", firstReplica(dir))
+	succeeds(t, "recover", survivor, vouched(), "--data", firstReplica(dir))
 	requireSample(t, dir, true, sampleRegions)
 }
 

@@ -1,7 +1,6 @@
 package test
 
 import (
-	"context"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -20,18 +19,17 @@ func TestAStoreIsNotRemovedWhileItHasACopyThatTheMapDoesNotShow(t *testing.T) {
 	const id = 9
 	store := c.newClient(c.Endpoints()...)
 	require.NoError(t, store.RegisterStore(t.Context(), client.Store{ID: id, Address: "store.invalid:1"}))
-	var kept atomic.Pointer[[]region.Region]
-	kept.Store(&[]region.Region{{Range: region.Range{End: []byte("m")}}})
+	var vacant atomic.Bool
 	var reports atomic.Bool
 	go func() {
 		_ = store.RunStore(t.Context(), client.StoreConfig{
 			ID: id, OnDraining: func(bool) { reports.Store(true) },
-			RollCall: func(context.Context, uint64) ([]region.Region, error) { return *kept.Load(), nil },
+			Vacant: func() (region.Mark, bool) { return region.Mark{}, vacant.Load() },
 		})
 	}()
 	require.Eventually(t, reports.Load, patience, 10*time.Millisecond)
 	require.NoError(t, c.Client.DrainStore(t.Context(), id))
-	require.ErrorContains(t, c.Client.RemoveStore(t.Context(), id), "still has data")
-	kept.Store(new([]region.Region))
+	require.ErrorContains(t, c.Client.RemoveStore(t.Context(), id), "has not said that it holds nothing")
+	vacant.Store(true)
 	require.NoError(t, c.Client.RemoveStore(t.Context(), id))
 }

@@ -21,7 +21,7 @@ import (
 // registered returns the client of a process that has registered a store, and taken a timestamp.
 func (c *cluster) registered(store client.Store) *client.Client {
 	process := c.newClient(c.Endpoints()...)
-	require.NoError(c.t, process.RegisterStore(c.t.Context(), store))
+	require.NoError(c.t, process.TakeOverStore(c.t.Context(), store))
 	require.NoError(c.t, takeTimestamp(c.t, process))
 	return process
 }
@@ -43,8 +43,7 @@ func TestAStoreThatIsReplacedUnderTheSameNameIsFenced(t *testing.T) {
 
 	store.Labels = map[string]string{"zone": "west"}
 	for range 2 {
-		tool := c.newClient(c.Endpoints()...)
-		require.NoError(t, tool.RegisterStore(t.Context(), store))
+		require.NoError(t, c.Client.SetStoreLabels(t.Context(), store.ID, store.Labels))
 		require.NoError(t, takeTimestamp(t, second), "changing labels fences nobody")
 	}
 

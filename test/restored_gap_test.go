@@ -31,7 +31,7 @@ func TestAMoveAfterARestoreIsNoSilentGap(t *testing.T) {
 			oldFeed.Kill()
 			old.Replicas[0].Kill()
 
-			succeeds(t, "restore", backup, "--yes", "--data", firstReplica(dir))
+			succeeds(t, "restore", backup, vouched(), "--keep-feeds", "--data", firstReplica(dir))
 			c := startCluster(t, localcluster.Config{Replicas: 1, Dir: dir})
 			store, next := c.startNode(2), c.startNode(3)
 			store.versions, store.discarded = oldStore.versions, oldStore.discarded

@@ -67,6 +67,10 @@ func run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	// A restored cluster gives no timestamp until it knows how far the lost one got.
+	if _, err := cluster.Timestamp(ctx); err != nil {
+		return err
+	}
 	retention, err := cluster.RetentionLimits(ctx)
 	if err != nil {
 		return err

@@ -73,8 +73,8 @@ func (r *retention) check(ctx context.Context, request *storewire.Scan, answer *
 			answer.Failure = fmt.Sprintf("timestamp %d has fallen behind the retention point, %d (%s), so stores may have discarded changes from key %.64q on",
 				asked.After, point, point.Time().UTC().Format(time.RFC3339), part.Keys.Start)
 			if restored {
-				answer.Failure = fmt.Sprintf("the cluster was restored, and the lost one may have let stores discard changes up to %d (%s); "+
-					"an administrator who knows how far it did can say so with `quarry subscription retention --lost-point`", point, point.Time().UTC().Format(time.RFC3339))
+				answer.Failure = fmt.Sprintf("the cluster was restored, so stores may lack changes up to %d (%s); "+
+					"if it was opened with --keep-feeds, an administrator who knows how far the lost one let them discard can say so with `quarry subscription retention --lost-point`", point, point.Time().UTC().Format(time.RFC3339))
 			}
 		}
 	}

@@ -83,7 +83,9 @@ func Make(answers []Answer) (*Plan, error) {
 			}
 		}
 	}
-	slices.SortFunc(claims, func(a, b Held) int { return cmp.Or(bytes.Compare(a.Range.Start, b.Range.Start), cmp.Compare(a.Store, b.Store)) })
+	slices.SortFunc(claims, func(a, b Held) int {
+		return cmp.Or(bytes.Compare(a.Range.Start, b.Range.Start), cmp.Compare(a.Store, b.Store))
+	})
 	p := &Plan{Kept: claims}
 	if answers[0].KeepsClaims {
 		var err error

@@ -145,7 +145,7 @@ func TestFeedsGoOnOnlyOnTheOperatorsWord(t *testing.T) {
 	require.Zero(t, open(l.snapshot(), l.now, true).DescribeRetention().GetDoubtfulUntil())
 	l = open(l.snapshot(), l.now, false)
 	first := l.DescribeRetention().GetRestoredAt()
-	require.NoError(t, l.message(SetRetention, &quarryv1.SetRetentionRequest{LostPoint: 1}))
+	require.ErrorContains(t, l.message(SetRetention, &quarryv1.SetRetentionRequest{LostPoint: 1}), "--keep-feeds")
 	require.Equal(t, first, l.DescribeRetention().GetDoubtfulUntil())
 	require.Equal(t, first, open(l.snapshot(), l.now+1000, true).DescribeRetention().GetDoubtfulUntil(), "the word covers one restore")
 }

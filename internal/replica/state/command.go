@@ -88,7 +88,7 @@ var commandTable = map[Kind]struct {
 		return runMessage(m, m.timed(s), p, m.feeds.SaveSubscription)
 	}},
 	DropSubscription: {run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.feeds.DropSubscription) }},
-	SetRetention:     {run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.feeds.SetRetention) }},
+	SetRetention:     {run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.setRetention) }},
 
 	SkipAhead:   {run: onOldStores((*oldstores.Table).SkipAhead)},
 	OpenLineage: {run: onOldStores((*oldstores.Table).OpenLineage)},

@@ -7,6 +7,7 @@ import (
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/server/internal/replica/state/counters"
+	"quarry.example/quarry/server/internal/replica/state/rules"
 	"quarry.example/quarry/server/internal/replica/state/stores"
 )
 
@@ -81,6 +82,14 @@ func (m *Machine) Closure() *quarryv1.Closure {
 		return nil
 	}
 	return m.registry.Closure()
+}
+
+// setRetention takes no word on discarded history while feeds expire for another reason.
+func (m *Machine) setRetention(s rules.Step, request *quarryv1.SetRetentionRequest) (*quarryv1.SetRetentionResponse, error) {
+	if request.GetLostPoint() != 0 && m.registry != nil && m.registry.FeedsExpiredUntil() >= max(m.feeds.RestoredAt, m.feeds.Retention+1) {
+		return nil, refusal.Invalid.Because("no feed can go on from before the restore, since the stores were not named with --keep-feeds")
+	}
+	return m.feeds.SetRetention(s, request)
 }
 
 // Descend notes, before Refound, which cluster the state was rescued from. It is not replicated.

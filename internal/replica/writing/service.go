@@ -47,7 +47,9 @@ func (s *Service) Bind(node *consensus.Node) {
 	// What arrives in one sweep shares an entry.
 	s.node, s.wake = node, poll.Main.NewTimer(node.Wake).AfterSweep
 	// Every member knows version 5: the node refuses any other.
-	s.version = func() state.Version { return max(state.Version(node.AgreedVersion()), s.state.Version(), state.Version5) }
+	s.version = func() state.Version {
+		return max(state.Version(node.AgreedVersion()), s.state.Version(), state.Version5)
+	}
 }
 
 // Propose sends a short command to the log, if this replica leads. Unless it is refused, to gets exactly one reply.
