@@ -143,7 +143,7 @@ func (c *cluster) advised(wanted string) {
 	}, patience, 10*time.Millisecond)
 	require.NotContains(c.t, status, "Healthy")
 	quoted := strings.Split(status, "`")
-	succeeds(c.t, strings.Fields(quoted[len(quoted)-2])[1:]...)
+	succeeds(c.t, strings.Fields(strings.ReplaceAll(quoted[len(quoted)-2], "'", ""))[1:]...)
 }
 
 // Whatever the lost members' clocks did, nothing is left of it but the store's bound.
