@@ -16,7 +16,7 @@ import (
 )
 
 // The last commits of earlier cluster versions. These tests need a clone that has them.
-var releases = map[state.Version]string{state.Version1: "8bd4cbb", state.Version2: "5e95b76", state.Version3: "bf9db47", state.Version4: "94ca7c1"}
+var releases = map[state.Version]string{state.Version1: "8bd4cbb", state.Version2: "5e95b76", state.Version3: "bf9db47", state.Version4: "94ca7c1", state.Version5: "30a1359"}
 
 func checkOutRelease(t *testing.T, version state.Version) (dir string) {
 	dir = t.TempDir()
