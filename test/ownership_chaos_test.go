@@ -112,11 +112,15 @@ type ownedKey struct {
 }
 
 func startOwners(t *testing.T, binary string, seed uint64) *owners {
+	return newOwners(t, binary, seed, localcluster.Config{Replicas: 1, Unpinned: true})
+}
+
+func newOwners(t *testing.T, binary string, seed uint64, config localcluster.Config) *owners {
 	o := &owners{
 		t: t, rng: rand.New(rand.NewPCG(seed, 0)), binary: binary, nodes: map[uint64]*program{}, dirs: map[uint64]string{},
 		host: fmt.Sprintf("127.43.%d.%d", rand.IntN(256), 1+rand.IntN(254)), port: 10_000 + rand.IntN(20_000),
 	}
-	o.now.Store(startCluster(t, localcluster.Config{Replicas: 1, Unpinned: true}))
+	o.now.Store(startCluster(t, config))
 	_, err := o.now.Load().StartFeed()
 	require.NoError(t, err)
 	o.startNode(1)

@@ -81,9 +81,9 @@ func (o *owners) requireValue(key, want string) {
 	}
 }
 
-func (o *owners) requireUnserved(node uint64) {
+func (o *owners) requireUnserved(node uint64, key string) {
 	o.t.Helper()
-	require.Never(o.t, func() bool { _, answered := o.get(node, "x"); return answered }, timeToErr, 20*time.Millisecond)
+	require.Never(o.t, func() bool { _, answered := o.get(node, key); return answered }, timeToErr, 20*time.Millisecond)
 }
 
 func (o *owners) quarry(args ...string) string { return o.now.Load().quarry(args...) }
@@ -179,7 +179,7 @@ func (o *owners) ownOldFolder() {
 	o.giveUp(2)
 	o.dirs[4] = first
 	o.startNode(4, "-rejoin")
-	o.requireUnserved(4)
+	o.requireUnserved(4, "x")
 	fails(o.t, "--give-up-keys", o.now.Load().aimed("survey")...)
 	o.survey()
 	o.requireValue("x", "old")
@@ -203,7 +203,7 @@ func (o *owners) twoOldFolders() {
 	o.dirs[1] = first
 	o.restore(o.backups[0], 1, 2)
 	o.startNode(1)
-	o.requireUnserved(1)
+	o.requireUnserved(1, "x")
 	o.startNode(2)
 	o.survey()
 	o.requireValue("x", "old")
@@ -288,7 +288,7 @@ func (o *owners) removedStoreReturns(named bool) {
 	if named {
 		o.restore(o.backups[1], 1, 2, 3)
 		o.startNode(2)
-		o.requireUnserved(2)
+		o.requireUnserved(2, "x")
 	} else {
 		o.restore(o.backups[1], 1, 3)
 	}
@@ -356,7 +356,7 @@ func (o *owners) takerIsLost() {
 	o.beginMove("x", 2, takerBeforeParcel)
 	o.kill(2)
 	o.giveUp(2)
-	o.requireUnserved(1)
+	o.requireUnserved(1, "x")
 	o.survey()
 	o.requireValue("x", "old")
 }
@@ -385,7 +385,7 @@ func (o *owners) lateRegionAndPausedStore() {
 	defer cancel()
 	require.NotZero(o.t, cli.Run(ctx, o.now.Load().aimed("survey", "--give-up-keys"), io.Discard, io.Discard), "silence is no answer")
 	require.False(o.t, arrives())
-	o.requireUnserved(other)
+	o.requireUnserved(other, "x")
 	sleeper.Kill()
 	o.startNode(owner)
 	o.survey()

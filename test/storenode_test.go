@@ -250,8 +250,11 @@ func TestStorenodeCannotStartWithoutAWriteThatItConfirmed(t *testing.T) {
 	s.requireOld(1, before)
 	s.requireOld(1, newFolder())
 	first.await(t, "confirmed")
-	s.start(1, first.folder.copy()).await(t, "confirmed")
-	require.ErrorIs(t, first.put(t.Context(), "fenced"), client.ErrFenced)
+	s.start(1, first.folder.copy())
+	_, _, err := first.Get(t.Context(), []byte("x"))
+	require.Error(t, err)
+	require.Error(t, first.put(t.Context(), "fenced"))
+	require.ErrorIs(t, first.Wait(), client.ErrFenced)
 }
 
 func TestStorenodeCannotStartWithoutAMoveThatItTookPartIn(t *testing.T) {
@@ -325,6 +328,21 @@ func TestStorenodeRaisesItsBoundBeforeItTakesARegion(t *testing.T) {
 	require.Never(t, second.keepsData, timeToErr, 10*time.Millisecond)
 	resume()
 	second.await(t, "later")
+}
+
+func TestStorenodeStopsOnAWriteThatMayBeOnDisk(t *testing.T) {
+	s, first, _ := startStorenodes(t)
+	broken := errors.New("the sync has failed")
+	first.folder.around.Store(new(func(b storenode.Batch, saved bool) error {
+		if saved && len(b.Changes) > 0 {
+			return broken
+		}
+		return nil
+	}))
+	require.ErrorIs(t, first.put(t.Context(), "in doubt"), broken)
+	_, _, err := first.Get(t.Context(), []byte("x"))
+	require.ErrorIs(t, err, storenode.ErrNotLeader)
+	s.start(1, first.folder.copy()).await(t, "in doubt")
 }
 
 func TestStorenodeStopsOnASaveThatFailsAndShowsNothingOfIt(t *testing.T) {

@@ -26,10 +26,10 @@
 //  7. Register the store before the first Tick, and take timestamps through the client that did. If
 //     that says ErrFenced, another process has the store's ID: Release every key, so that no open
 //     write can be stamped. Answer a read only after taking one.
-//  8. Adopt and serve a region only once the map has saved this store as its leader. If the map calls
-//     it outdated as it is now, Release it, but keep its data and go on reporting it.
-//  9. Delete a region that has been handed over only once the map shows that. Take it back only once
-//     the cluster lists its taker as removed, and the map shows that this never led it.
+//  8. Know from the stores' own records who owns a region: the map only routes. Delete a region that
+//     has been handed over only once its next owner has saved it.
+//  9. Never serve from an old copy of the store's data. A replicated store catches up with its peers
+//     first. One that keeps a single copy gives the replicas its marks, as package storenode does.
 //  10. Answer a read with the last committed value, though Storage may show an open write's.
 //
 // All methods of a Store are safe for concurrent use, never wait for the network, the disk or

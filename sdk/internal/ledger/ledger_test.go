@@ -68,6 +68,18 @@ func TestAClaimThatAPlanKeptIsASpareAfterItsReceipt(t *testing.T) {
 	require.Equal(t, []client.Claim{{Region: kept.Claims[0].Region, Spare: true, Generation: 1}}, forgotten.Next.List())
 }
 
+func TestAMoveIsNamedByItsOwnIDAndGuardedByItsEpoch(t *testing.T) {
+	l, stale := registered(1, client.Grant{Region: whole}), whole
+	released, err := l.Release(whole, 2, 77)
+	require.NoError(t, err)
+	require.EqualValues(t, 77, released.Next.Claims[0].Move)
+	stale.Epoch.ConfVer++
+	_, err = l.Release(stale, 2, 78)
+	require.ErrorIs(t, err, client.ErrOutdated)
+	_, err = released.Next.Release(whole, 2, 78)
+	require.ErrorIs(t, err, client.ErrOutdated)
+}
+
 func TestWhatWasDiscardedTravelsWithARegion(t *testing.T) {
 	offer, err := registered(1, client.Grant{Region: whole}).Discard(9).Next.Offer(whole, 2)
 	require.NoError(t, err)

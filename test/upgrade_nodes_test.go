@@ -1,0 +1,111 @@
+//go:build upgrade
+
+package test
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/server/internal/ops/localcluster"
+	"quarry.example/quarry/server/internal/replica/state"
+)
+
+// Three moves are under way on earlier example nodes: one region has not arrived, one has had no receipt, and one is from
+// a node that is still old when its taker is new.
+func TestUpgradeExampleNodesInTheMiddleOfMoves(t *testing.T) {
+	t.Parallel()
+	replica, node := buildRelease(t, state.Version5), buildExample(t, "node")
+	for _, from := range []state.Version{state.Version4, state.Version5} {
+		t.Run("from "+releases[from], func(t *testing.T) {
+			t.Parallel()
+			dir := checkOutRelease(t, from)
+			output(t, exec.CommandContext(t.Context(), "go", "build", "-C", dir, "-trimpath", "-o", "old-node", "./examples/node"))
+			upgradeNodes(t, replica, filepath.Join(dir, "old-node"), node)
+		})
+	}
+}
+
+func upgradeNodes(t *testing.T, oldReplica, oldNode, newNode string) {
+	o := newOwners(t, oldNode, 0, localcluster.Config{Replicas: 1, Unpinned: true, Binary: oldReplica})
+	o.startNode(4)
+	before := o.put("old")
+	o.split("x", "k10", "k20", "k30")
+	stale := o.copyFolder(1)
+	o.move("k00", 4)
+	o.await("a write", func() bool { return o.write(o.keys[0], 4) })
+	o.beginMove("k10", 2, takerBeforeParcel)
+	o.beginMove("k20", 3, takerBeforeReceipt)
+	o.await("a write", func() bool { return o.write(o.keys[20], 3) })
+
+	// A new program on old replicas leaves the folder as it was.
+	o.kill(4)
+	o.binary = newNode
+	o.requireRefused(4, o.dirs[4], "upgraded")
+	o.binary = oldNode
+	o.startNode(4)
+
+	current, err := os.Executable()
+	require.NoError(t, err)
+	c := o.now.Load()
+	for _, p := range c.Processes() {
+		p.Stop()
+		p.SetBinary(current)
+		require.NoError(t, p.Start())
+	}
+	o.await("the cluster's new version", func() bool { return c.clusterVersion() == state.Newest })
+	upgrade := func(id uint64) {
+		o.kill(id)
+		o.binary = newNode
+		o.startNode(id)
+	}
+	upgrade(2)
+	o.requireValue("x", "old")
+	o.requireUnserved(2, "k10")
+	fails(t, "1", c.aimed("survey", "--timeout=3s")...)
+	o.kill(1)
+	for _, id := range []uint64{3, 4} {
+		upgrade(id)
+	}
+	o.startNode(1)
+	o.requireValue("x", "old")
+	fails(t, "quarry survey", c.aimed("order", "move", fmt.Sprint(o.regionOf("x").ID), "1", "2")...)
+
+	o.quarry("survey")
+	o.move("x", 2)
+	for _, k := range o.keys {
+		o.requireValue(k.name, k.confirmed)
+	}
+	require.NoError(t, o.replay(before))
+	o.requireOld(1, stale)
+	o.kill(3)
+	o.binary = oldNode
+	o.requireRefused(3, o.dirs[3], "unmarshal")
+}
+
+// An earlier node served only what the map had saved, and so must one that has been upgraded, until the first survey.
+func TestUpgradeServesNoOutdatedCopyOfAnExampleNode(t *testing.T) {
+	t.Parallel()
+	dir := checkOutRelease(t, state.Version5)
+	output(t, exec.CommandContext(t.Context(), "go", "build", "-C", dir, "-trimpath", "-o", "old-node", "./examples/node"))
+	o := newOwners(t, filepath.Join(dir, "old-node"), 0, localcluster.Config{Replicas: 1, Unpinned: true})
+	o.put("old")
+	stale := o.copyFolder(1)
+	o.move("x", 2)
+	before := o.put("new")
+	o.kill(1, 2, 3)
+	o.binary, o.dirs[1] = buildExample(t, "node"), stale
+	o.startNode(1)
+	o.requireUnserved(1, "x")
+	o.giveUp(2)
+	o.giveUp(3)
+	fails(t, "--give-up-keys", o.now.Load().aimed("survey")...)
+	o.survey()
+	o.requireValue("x", "old")
+	require.ErrorIs(t, o.replay(before), client.ErrExpired)
+}
