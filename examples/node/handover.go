@@ -29,7 +29,11 @@ func (n *node) Offer(ctx context.Context, store uint64, manifest []byte) error {
 }
 
 func (n *node) Send(ctx context.Context, store uint64, keys region.Range, manifest func() ([]byte, error)) error {
+	// A store that is down is tried often, so the history is read only once it answers.
 	var p parcel
+	if err := n.call(ctx, store, http.MethodHead, &p); err != nil {
+		return err
+	}
 	err := n.engine.versions(keys, func(c region.Change) error {
 		p.History = append(p.History, c)
 		return nil
@@ -74,7 +78,7 @@ func (n *node) url(address string) string {
 	return "http://" + address
 }
 
-// call offers a parcel to a store with PUT, and sends it with POST.
+// call asks whether a store runs with HEAD, offers it a parcel with PUT, and sends it with POST.
 func (n *node) call(ctx context.Context, store uint64, method string, p *parcel) error {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()

@@ -24,6 +24,7 @@ const (
 
 func (n *node) routes() http.Handler {
 	mux := http.NewServeMux()
+	mux.HandleFunc(fmt.Sprint("HEAD /stores/", n.id), func(http.ResponseWriter, *http.Request) {})
 	mux.HandleFunc(fmt.Sprint("PUT /stores/", n.id), fromPeer(n.awaitVacancy))
 	mux.HandleFunc(fmt.Sprint("POST /stores/", n.id), fromPeer(n.take))
 	byMethod := map[string]http.HandlerFunc{http.MethodGet: n.routed(n.get), http.MethodHead: n.routed(n.get), http.MethodPut: n.routed(n.write), http.MethodDelete: n.routed(n.write)}

@@ -198,6 +198,8 @@ func (n *Node) discard() {
 	}
 	defer n.changing.free()
 	if n.commit(n.view.Load().Discard(point), n.config.Engine.Save) == nil {
+		// A read that passes over an open write needs the value before it.
+		n.awaitWrites()
 		_ = n.fatal(n.config.Engine.Discard(n.view.Load().Discarded))
 	}
 }
