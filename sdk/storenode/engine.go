@@ -37,12 +37,14 @@ type Batch struct {
 	Records map[string][]byte
 }
 
-// These describe a folder from before stores kept claims. See Config.Earlier.
-type (
-	Earlier       = ledger.Earlier
-	EarlierRegion = ledger.EarlierRegion
-	Horizon       = ledger.Horizon
-)
+// Earlier is a folder from before stores kept claims. See Config.Earlier.
+type Earlier = ledger.Earlier
+
+// EarlierRegion is a region that such a folder led, or had released.
+type EarlierRegion = ledger.EarlierRegion
+
+// Horizon says that the history of some keys is whole only from Since on.
+type Horizon = ledger.Horizon
 
 // The names of records, whose values are JSON. A format that this release could misread must have another folderRecord.
 const (

@@ -86,7 +86,9 @@ func testBatches(t *testing.T, e storenode.Engine) {
 		return slices.ContainsFunc(second.Clear, func(keys region.Range) bool { return keys.Contains(c.Key) })
 	}), second.Changes...)
 	want.sort()
-	compare(t, "History after a Clear", want, false, func(yield func(region.Change) error) error { return e.History(region.Range{}, 0, math.MaxUint64, yield) })
+	compare(t, "History after a Clear", want, false, func(yield func(region.Change) error) error {
+		return e.History(region.Range{}, 0, math.MaxUint64, yield)
+	})
 }
 
 // engineStorage refuses what has been discarded, as a storenode.Node does.
