@@ -80,13 +80,14 @@ func runScript(t *testing.T, script string, env ...string) {
 	require.NoError(t, err, "%s", printed)
 }
 
-const operationsPage = "../docs/operations.md"
+// The second page goes on in the shell of the first.
+const operationsPage, recoveryPage = "../docs/operations.md", "../docs/recovery.md"
 
 func TestTheOperationsManual(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("it needs a loopback address of its own, to stay clear of any cluster on the manual's ports")
 	}
-	runScript(t, strings.ReplaceAll(script(t, operationsPage), "127.0.0.1", ownLoopback()))
+	runScript(t, strings.ReplaceAll(script(t, operationsPage)+script(t, recoveryPage), "127.0.0.1", ownLoopback()))
 }
 
 func TestTheOtherPagesAgainstTheDemo(t *testing.T) {
@@ -96,7 +97,7 @@ func TestTheOtherPagesAgainstTheDemo(t *testing.T) {
 	pages, err := filepath.Glob("../docs/*.md")
 	require.NoError(t, err)
 	for _, page := range append(pages, "../README.md") {
-		if blocks := script(t, page); blocks != "" && page != operationsPage {
+		if blocks := script(t, page); blocks != "" && page != operationsPage && page != recoveryPage {
 			t.Run(filepath.Base(page), func(t *testing.T) {
 				runScript(t, aim.Replace(blocks), "QUARRY_ENDPOINTS="+strings.Join(d.Endpoints, ","))
 			})

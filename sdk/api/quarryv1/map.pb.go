@@ -91,18 +91,13 @@ type RegisterStoreRequest struct {
 	// ID that it has used. The cluster hands out only numbers above those used, even after a restore.
 	HighestTimestamp uint64 `protobuf:"varint,3,opt,name=highest_timestamp,json=highestTimestamp,proto3" json:"highest_timestamp,omitempty"`
 	HighestRegionId  uint64 `protobuf:"varint,4,opt,name=highest_region_id,json=highestRegionId,proto3" json:"highest_region_id,omitempty"`
-	// Repeats a registration whose session was not kept. It changes no address or label, and is
-	// ABORTED if another process has registered the store since.
-	Confirm bool `protobuf:"varint,5,opt,name=confirm,proto3" json:"confirm,omitempty"`
-	// Repeats a registration, with fresh bounds, after a forced recovery that may have lost it. If it was
-	// kept, only the bounds count. It is ABORTED if the store's process is one that registered later.
-	Resume bool `protobuf:"varint,60,opt,name=resume,proto3" json:"resume,omitempty"`
-	// With resume: the rank in the answer to the registration.
-	Rank uint64 `protobuf:"fixed64,61,opt,name=rank,proto3" json:"rank,omitempty"`
+	// These three are only for cluster version 5 and its stored logs, which repeated registrations.
+	Confirm bool   `protobuf:"varint,5,opt,name=confirm,proto3" json:"confirm,omitempty"`
+	Resume  bool   `protobuf:"varint,60,opt,name=resume,proto3" json:"resume,omitempty"`
+	Rank    uint64 `protobuf:"fixed64,61,opt,name=rank,proto3" json:"rank,omitempty"`
 	// The session has registered a store before, so it may have been fenced, however long ago.
 	RegisteredBefore bool `protobuf:"varint,65,opt,name=registered_before,json=registeredBefore,proto3" json:"registered_before,omitempty"`
-	// Set by the replica if the caller has an administrator's certificate, and so may be a tool. It then
-	// gets no timestamps while the store's process takes them or calls ReportStore.
+	// Set by the replica, for cluster version 5: the caller has an administrator's certificate.
 	ByAdmin bool `protobuf:"varint,62,opt,name=by_admin,json=byAdmin,proto3" json:"by_admin,omitempty"`
 	// The registration of the process that this one replaces, from ListStores. At the same address, that one is then
 	// fenced at once.
@@ -287,9 +282,9 @@ func (x *Folder) GetForeign() bool {
 
 type RegisterStoreResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// False at cluster version 1, which fences nobody.
+	// Always true.
 	SessionKept bool `protobuf:"varint,1,opt,name=session_kept,json=sessionKept,proto3" json:"session_kept,omitempty"`
-	// From cluster version 5 on, higher for each registration, across forced recoveries too.
+	// Only at cluster version 5.
 	Rank uint64 `protobuf:"fixed64,60,opt,name=rank,proto3" json:"rank,omitempty"`
 	// Higher than the store's earlier registrations, and than its folder's. The folder's next mark starts with it.
 	Registration  uint64 `protobuf:"varint,130,opt,name=registration,proto3" json:"registration,omitempty"`
