@@ -27,6 +27,8 @@ type (
 	Status = core.Status
 	// Member is a replica of the cluster, as Status lists it.
 	Member = core.MemberStatus
+	// Seen is a log position that a client has been told of.
+	Seen = core.Seen
 	// Phase is how far a replica has come since it started.
 	Phase = core.Phase
 )
@@ -81,6 +83,8 @@ type Config struct {
 	// one that is not yet a member.
 	Dial   func(ctx context.Context, replicaID uint64, addr string) (net.Conn, error)
 	Logger *slog.Logger
+	// Seen returns the highest log position that a connected client has been told of. It is called with the Node's lock held.
+	Seen func() Seen
 	// NewestVersion is the last cluster version that the application knows.
 	NewestVersion int
 
@@ -104,6 +108,9 @@ const (
 
 func (c Config) withDefaults() Config {
 	c.NewestVersion = max(c.NewestVersion, firstVersion)
+	if c.Seen == nil {
+		c.Seen = func() Seen { return Seen{} }
+	}
 	c.Logger = cmp.Or(c.Logger, slog.Default())
 	c.ElectionTimeout = cmp.Or(c.ElectionTimeout, 400*time.Millisecond)
 	c.PipelineDepth = cmp.Or(c.PipelineDepth, 4)

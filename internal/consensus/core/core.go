@@ -12,6 +12,7 @@
 package core
 
 import (
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"time"
@@ -50,6 +51,8 @@ type Config struct {
 	Logger  *slog.Logger
 	// AllowedFor reports whether the state has allowed for an earlier release's forced recovery. It is called beside ApplyQueue.
 	AllowedFor func(fork uint64) bool
+	// Seen returns the highest position that a connected client has been told of.
+	Seen func() Seen
 	// Seed must be random, and new at each start.
 	Seed uint64
 	// ElectionTicks is how long a leader may at first be silent before it is replaced.
@@ -160,7 +163,7 @@ func newCore(config Config) *Core {
 	c.acks = &acknowledger{clock: c.clock, raft: c.raft, maxLagBytes: c.snapshots.maxLagBytes, send: c.send}
 	c.rollCall = &rollCall{clock: c.clock, raft: c.raft, members: c.members, send: c.send, peers: map[uint64]attendance{}}
 	c.sealer = &sealer{
-		folder: config.Folder, logger: logger, identity: c.identity, raft: c.raft, members: c.members, guard: c.guard,
+		host: host, folder: config.Folder, logger: logger, identity: c.identity, raft: c.raft, members: c.members, guard: c.guard,
 		election: c.election, rollCall: c.rollCall, heard: &Testimony{Seen: map[uint64]Sighting{}, Exact: true},
 	}
 	c.recovery = &recovery{
@@ -169,7 +172,8 @@ func newCore(config Config) *Core {
 	}
 	c.responder = &recoveryResponder{
 		incarnation: c.incarnation, identity: c.identity, raft: c.raft, members: c.members, guard: c.guard,
-		writer: c.writer, election: c.election, transfer: c.transfer, snapshots: c.snapshots, sealer: c.sealer, send: c.send,
+		writer: c.writer, election: c.election, transfer: c.transfer, snapshots: c.snapshots, sealer: c.sealer,
+		recovery: c.recovery, seen: config.Seen, send: c.send,
 	}
 	return c
 }
@@ -179,6 +183,11 @@ func (c *Core) startRaft() error {
 	stored, err := openStored(c.config.Folder, c.config.SegmentBytes, c.random.Uint64(), c.identity.markDamaged)
 	if err != nil {
 		return err
+	}
+	if stored.Last.Index == 0 {
+		if err := c.identity.markUnserved(); err != nil {
+			return errors.Join(err, stored.log.Close())
+		}
 	}
 	log := newStorage(stored, c.identity.Forks.last().Term, c.config.CacheBytes, c.snapshots.describe)
 	if err := c.raft.start(c.identity.ID, log, c.config.ElectionTicks); err != nil {
@@ -235,6 +244,7 @@ func (c *Core) Stop(cause error) {
 	c.transfer.finish(ErrStopped)
 	c.reconfig.finish(ErrStopped)
 	c.snapshots.answerPins(ErrStopped)
+	c.recovery.answerOperator("", ErrStopped)
 }
 
 // Stopped returns what was given to Stop. It may be called outside Do.

@@ -59,7 +59,7 @@ func (f *forkCheck) done() bool {
 // refuseOtherSide refuses a replica with other forks. If those have served, this one stops for good,
 // even with a leader: it may be among a majority of members whose addition was lost.
 func (c *Core) refuseOtherSide(g Greeting) error {
-	if g.ForkServed && g.Forks.descendFrom(c.identity.Forks) {
+	if g.ForkServed && g.Forks.descendFrom(c.identity.Forks) && !c.recovery.savingIdentity() {
 		givenUp := c.identity.identity
 		givenUp.GivenUpFor = g.Forks
 		c.Stop(errors.Join(errGivenUp, c.identity.save(givenUp)))

@@ -26,7 +26,9 @@ type identity struct {
 	Claimed uint64 `json:",omitempty"`
 	// Damaged is set from when damage is found until the replica has caught up.
 	Damaged bool
-	Forks   forks `json:"Lineage,omitempty"`
+	// Unserved is set from when the folder is found empty until then too.
+	Unserved bool  `json:",omitempty"`
+	Forks    forks `json:"Lineage,omitempty"`
 	// GivenUpFor and Aside each say that a forced recovery has given this history up.
 	GivenUpFor forks     `json:",omitempty"`
 	Aside      *struct{} `json:",omitempty"`
@@ -92,8 +94,16 @@ func (s *identityStore) markDamaged(cause error) error {
 	return saveIdentity(s.folder, s.identity)
 }
 
+func (s *identityStore) markUnserved() error {
+	if s.Unserved {
+		return nil
+	}
+	s.Unserved = true
+	return saveIdentity(s.folder, s.identity)
+}
+
 func (s *identityStore) clearDamage(done func()) {
-	if !s.Damaged {
+	if !s.Damaged && !s.Unserved {
 		done()
 		return
 	}
@@ -153,7 +163,7 @@ func (c *Core) Handshake(g Greeting) error {
 }
 
 func (g Greeting) addressee() identity {
-	return identity{Cluster: g.Cluster, ID: g.To, Claimed: g.Membership.Version, Forks: g.Forks}
+	return identity{Cluster: g.Cluster, ID: g.To, Claimed: g.Membership.Version, Unserved: true, Forks: g.Forks}
 }
 
 // claimedInError reports whether this replica still holds nothing, and has its ID from an older membership

@@ -40,6 +40,8 @@ type recovery struct {
 	attempt  *recoveryAttempt
 	obstacle string // why the last round that took long could not finish
 	fencedAt int
+	// statement is nil unless the operator has vouched for this incarnation.
+	statement *statement
 	// finishing says that the replica has caught up, and at most waits for its disk.
 	finishing bool
 }
@@ -66,6 +68,7 @@ func (r *recovery) tick() {
 	age := r.clock.since(r.attempt.began)
 	if age >= responseTicks {
 		r.obstacle = r.attempt.obstacle(r.raft.id, r.members.newest)
+		r.reportStuck()
 	}
 	if age >= attemptTicks {
 		r.beginAttempt()
@@ -109,7 +112,8 @@ func (r *recovery) receive(from uint64, response RecoveryResponse) {
 		r.beginAttempt()
 		return
 	}
-	if a.obstacle(r.raft.id, r.members.newest) != "" {
+	if obstacle := a.obstacle(r.raft.id, r.members.newest); obstacle != "" {
+		r.withdrawIfContradicted(obstacle)
 		return
 	}
 	if a.request.Fencing {
@@ -133,7 +137,8 @@ func (r *recovery) enterRaft() {
 		r.sealer.observeFence(a.answers, sealed)
 	}
 	r.election.schedule(staggerTicks)
-	r.logger.Info("catching up", "disk_proved_current", r.guard.proved, "fence", r.guard.fencingTerm, "min_term", minLog.Term, "min_index", minLog.Index)
+	r.answerOperator("", nil)
+	r.logger.Info("catching up", "disk_proved_current", r.guard.proved, "vouched_for", r.statement != nil, "fence", r.guard.fencingTerm, "min_term", minLog.Term, "min_index", minLog.Index)
 	r.maybeFinish()
 }
 
@@ -144,6 +149,7 @@ func (r *recovery) maybeFinish() {
 		return
 	}
 	r.finishing, r.attempt = true, nil
+	r.answerOperator("", nil)
 	r.writer.afterSync(func() {
 		r.identity.clearDamage(func() {
 			r.guard.recovered = true
@@ -151,3 +157,6 @@ func (r *recovery) maybeFinish() {
 		})
 	})
 }
+
+// savingIdentity reports whether maybeFinish may yet write the identity file.
+func (r *recovery) savingIdentity() bool { return r.finishing && !r.guard.recovered }

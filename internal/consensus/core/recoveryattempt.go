@@ -40,6 +40,14 @@ type RecoveryResponse struct {
 	Fence uint64 `json:",omitempty"`
 	// Damaged says that its disk is known to have lost something, or is empty.
 	Damaged bool
+	// Unserved says that its folder was empty, and it has not served since.
+	Unserved bool `json:",omitempty"`
+	// Vouched says that the operator has vouched for this incarnation.
+	Vouched bool `json:",omitempty"`
+	// Witnesses could still testify to its last seal. Vouched counts only in an attempt that they answer too.
+	Witnesses []uint64 `json:",omitempty"`
+	// Seen is the highest position that a client which is connected to it has been told of.
+	Seen Seen `json:",omitzero"`
 	// Founding says that it holds the state the cluster was founded on, and
 	// knows of nothing committed since.
 	Founding bool
@@ -134,6 +142,9 @@ func (a *recoveryAttempt) obstacle(self uint64, committed Membership) string {
 	sealed := a.provedSeals(committed)
 	// Its own answer says Recovered only in a further attempt, after its seal was proved.
 	current := func(id uint64) bool { _, proved := sealed[id]; return proved || a.answers[id].Recovered }
+	counts := func(id uint64) bool {
+		return current(id) || a.answers[id].Vouched && len(a.unseenBy(id)) == 0
+	}
 	for _, m := range a.memberships(committed) {
 		if m.hasMajority(current) {
 			continue
@@ -141,9 +152,12 @@ func (a *recoveryAttempt) obstacle(self uint64, committed Membership) string {
 		silent := m.voters(func(id uint64) bool { return !a.answered(id) })
 		damaged := func(id uint64) bool { return a.answers[id].Damaged }
 		switch {
+		case len(silent) > 0 && !m.hasMajority(counts):
+			return a.advise(self, m, silent, counts)
 		case len(silent) > 0:
-			return fmt.Sprintf("cannot prove that its disk is up to date without an answer from replicas %v: start them, or if they are gone for good, "+
-				"stop every replica and found a new cluster with %s", silent, recoverCommand)
+			if contradiction := a.contradiction(); contradiction != "" {
+				return contradiction
+			}
 		case a.minLog(m).Index == 0:
 			return "no voter holds any state: stop every replica, and found a new cluster with " + recoverCommand + " on a learner's folder, or with `quarry restore`"
 		case m.hasMajority(damaged) && !a.founding(m):

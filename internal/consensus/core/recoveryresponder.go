@@ -14,6 +14,8 @@ type recoveryResponder struct {
 	transfer    *leaderTransfer
 	snapshots   *snapshots
 	sealer      *sealer
+	recovery    *recovery
+	seen        func() Seen
 	send        func(Message)
 }
 
@@ -46,9 +48,10 @@ func (r *recoveryResponder) describeSelf(nonce uint64) *RecoveryResponse {
 	snapshot, state, log := r.snapshots.current, r.raft.state, r.raft.log
 	return &RecoveryResponse{
 		Nonce: nonce, Incarnation: r.incarnation, Term: state.Term, Last: log.last,
-		Recovered: r.guard.current(),
-		Damaged:   r.identity.Damaged || log.last.Index == 0,
-		Founding:  snapshot.Term == foundingTerm && state.Commit == snapshot.Index && !r.identity.Damaged && len(r.identity.Forks) == 0,
+		Recovered: r.guard.current(), Vouched: r.recovery.statement != nil, Witnesses: r.recovery.testifying(),
+		Unserved: r.identity.Unserved, Seen: r.seen(),
+		Damaged:  r.identity.Damaged || log.last.Index == 0,
+		Founding: snapshot.Term == foundingTerm && state.Commit == snapshot.Index && !r.identity.Damaged && len(r.identity.Forks) == 0,
 
 		Fenced: r.guard.fenced, Fence: r.guard.fencingTerm, Seal: r.sealer.seal, Testimony: r.sealer.testimony,
 		Membership: r.members.newest, Pending: log.pendingMemberships(),

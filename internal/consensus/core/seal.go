@@ -39,6 +39,7 @@ type sealRecord struct {
 
 // sealer keeps this replica's seal, and what it can say of the others'.
 type sealer struct {
+	host     Host
 	folder   disk.Folder
 	logger   *slog.Logger
 	identity *identityStore
@@ -50,6 +51,8 @@ type sealer struct {
 
 	// seal is the one that this incarnation started with, until it is fenced.
 	seal *Seal
+	// left is the seal in the folder, even if a crash has followed it, until a fence spends it. It has no Term if it is unreadable.
+	left *Seal
 	// testimony is nil while the replica has no seal and is not fenced.
 	testimony *Testimony
 	// heard is what this incarnation alone has seen.
@@ -60,14 +63,29 @@ type sealer struct {
 func (s *sealer) load(mark wal.Mark) error {
 	var record sealRecord
 	switch _, err := blockfile.Check(s.folder, sealFile, &record); {
-	case errors.Is(err, fs.ErrNotExist), errors.Is(err, disk.ErrDamaged), errors.Is(err, disk.ErrNewerFormat):
+	case errors.Is(err, fs.ErrNotExist):
+	case errors.Is(err, disk.ErrDamaged), errors.Is(err, disk.ErrNewerFormat):
+		s.left = &Seal{}
 	case err != nil:
 		return err
 	case record.Log == mark && !s.identity.Damaged:
-		s.seal, s.testimony = &record.Seal, record.Testimony
+		s.seal, s.left, s.testimony = &record.Seal, &record.Seal, record.Testimony
 		s.members.learn(record.Membership)
+	default:
+		s.left = &record.Seal
 	}
 	return nil
+}
+
+// unspent returns the witnesses that could approve a copy of this folder as it was at its last clean stop.
+func (s *sealer) unspent() []uint64 {
+	switch {
+	case s.left == nil:
+		return nil
+	case s.left.Term == 0:
+		return s.rollCall.others()
+	}
+	return slices.Clone(s.left.Witnesses)
 }
 
 // observeRequest follows each request of a recovering replica, this one's included.
@@ -98,7 +116,10 @@ func (s *sealer) observeFence(answers, sealed map[uint64]RecoveryResponse) {
 			testimony.Seen[id] = heard.of(id).and(Sighting{Earlier: earlier})
 		}
 	}
-	s.seal, s.testimony = nil, testimony
+	if s.left != nil {
+		s.host.Run(FileQueue, func() error { return removeAll(s.folder, []string{sealFile}) }, nil)
+	}
+	s.seal, s.left, s.testimony = nil, nil, testimony
 }
 
 // inherit keeps what a proved seal says of the other voters. That can lack only what an incarnation saw which was

@@ -138,9 +138,10 @@ func (s *snapshots) finishWrite(file SnapshotFile) {
 
 // compactionLimit is the last index that may be dropped. A leader keeps what its slowest follower
 // needs, but past maxLagBytes only what follows the current snapshot, which is about to be replaced.
+// A follower keeps that much, so that once it leads it can go on from a snapshot that its predecessor sent.
 func (s *snapshots) compactionLimit() uint64 {
 	if !s.raft.isLeader() {
-		return s.raft.log.last.Index
+		return s.current.Index
 	}
 	slowest := slices.Min(slices.Collect(maps.Values(s.raft.matches())))
 	if s.raft.log.wal.Bytes() < s.maxLagBytes() {

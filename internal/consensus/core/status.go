@@ -49,6 +49,8 @@ type Status struct {
 	Incarnation uint64
 	// Seeded says that the folder holds state to found a cluster on.
 	Seeded bool
+	// Vouchable says that it has no leader, and that its disk was not found empty or damaged since it last served.
+	Vouchable bool
 	// Proved says that witnesses proved the seal that it started with.
 	Proved bool
 }
@@ -117,6 +119,7 @@ func (c *Core) Status() Status {
 	if !c.raft.started() {
 		return s
 	}
+	s.Vouchable = !c.recovery.finishing && !c.raft.hasLeader() && c.recovery.vouchable()
 	s.LogBytes = c.raft.log.wal.Bytes()
 	matches := c.raft.matches()
 	for _, m := range c.members.newest.Members {

@@ -35,6 +35,10 @@ type replica struct {
 	voted       bool
 	// standing says that it is the candidate or leader of its term; leading, that it won.
 	standing, leading bool
+	// trusted says that the operator has vouched for this incarnation, which then counts as recovered in rounds.
+	trusted bool
+	// swapped is known to the checker only: this incarnation began on another disk than the last one left.
+	swapped bool
 	// damaged and everHeld are known to the checker only: the disk has lost
 	// something, and the highest term that any of its incarnations has held.
 	damaged  bool
@@ -70,8 +74,20 @@ type rule struct {
 	anyAnswerers bool // count replicas that have not themselves recovered
 }
 
+// word is what an operator makes sure of before vouching.
+type word uint8
+
+const (
+	sameSinceServing word = iota // the disk has lost nothing since its replica last served
+	sameSinceCrash               // it is the disk that the last process left
+	unchecked
+	heardByClients // as unchecked, but waiting clients have seen every commit, and some answering log must reach them
+	savedOnDisk    // as sameSinceServing, but the word outlasts the process
+)
+
 type model struct {
 	rule
+	word           word
 	size           int
 	terms, crashes uint8
 }
@@ -112,6 +128,7 @@ func (m model) successors(s state, next func(state)) {
 		m.finishRound(s, i, next)
 		m.finishRecovery(s, i, next)
 		m.crash(s, i, next)
+		m.vouch(s, i, next)
 		for j := range m.size {
 			if s.replicas[j].term < s.replicas[i].term {
 				n := s // any message can carry a term, however late
@@ -190,15 +207,17 @@ func (m model) crash(s state, i int, next func(state)) {
 			damaged++
 		}
 	}
-	restart := func(term uint8, l log, voted, lost bool) {
+	restart := func(term uint8, l log, voted, swapped bool) {
 		n := s
-		n.replicas[i] = replica{stage: learning, term: term, log: l, voted: voted, damaged: lost, everHeld: old.everHeld, eligible: m.all()}
+		n.replicas[i] = replica{stage: learning, term: term, log: l, voted: voted, damaged: swapped || old.damaged, everHeld: old.everHeld, eligible: m.all()}
+		n.replicas[i].swapped = swapped && m.word == sameSinceCrash
+		n.replicas[i].trusted = old.trusted && m.word == savedOnDisk
 		if m.noRecovery {
 			n.replicas[i].stage, n.replicas[i].eligible = recovered, 0
 		}
 		next(n)
 	}
-	restart(old.term, old.log, old.voted, old.damaged)
+	restart(old.term, old.log, old.voted, false)
 	if m.majority(damaged) {
 		return
 	}
@@ -212,6 +231,14 @@ func (m model) crash(s state, i int, next func(state)) {
 	}
 }
 
+func (m model) vouch(s state, i int, next func(state)) {
+	r := &s.replicas[i]
+	if r.stage != recovered && !r.trusted && (!r.damaged || m.word == unchecked || m.word == heardByClients || m.word == sameSinceCrash && !r.swapped) {
+		r.trusted = true
+		next(s)
+	}
+}
+
 func (m model) answer(s state, asker, peer int, next func(state)) {
 	a, p := &s.replicas[asker], &s.replicas[peer]
 	if a.inRaft() || !a.eligible.has(peer) || a.answered.has(peer) {
@@ -219,7 +246,7 @@ func (m model) answer(s state, asker, peer int, next func(state)) {
 	}
 	p.adopt(a.level)
 	a.answered |= 1 << peer
-	if p.stage == recovered || m.anyAnswerers {
+	if p.stage == recovered || p.trusted || m.anyAnswerers {
 		a.vouched |= 1 << peer
 	}
 	a.highest = max(a.highest, p.term)
@@ -231,7 +258,13 @@ func (m model) answer(s state, asker, peer int, next func(state)) {
 
 func (m model) finishRound(s state, i int, next func(state)) {
 	r := &s.replicas[i]
+	if r.trusted {
+		r.vouched |= 1 << i
+	}
 	if r.inRaft() || !m.majority(r.vouched.size()) && r.answered|1<<i != m.all() {
+		return
+	}
+	if m.word == heardByClients && r.stage == fencing && r.minLog < s.committed.last() {
 		return
 	}
 	r.adopt(r.level)
@@ -266,6 +299,7 @@ func (m model) finishRecovery(s state, i int, next func(state)) {
 	}
 	if r.stage == fenced && caughtUp {
 		r.stage, r.damaged, r.minLog = recovered, false, 0
+		r.swapped, r.trusted = false, r.trusted && m.word == savedOnDisk
 		next(s)
 	}
 }

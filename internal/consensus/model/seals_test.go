@@ -21,6 +21,8 @@ type sealedDisk struct {
 	// seal is the seal's term, or 0 for none, and named are its witnesses.
 	seal  uint8
 	named set
+	// unspent are the witnesses of a seal that was left since the last fence. It outlasts a crash, as a copy of the seal does.
+	unspent set
 	// earlier is the highest term that each replica's earlier incarnations asked for, and latest its present one.
 	earlier, latest [maxReplicas]uint8
 }
@@ -30,6 +32,9 @@ type sealingReplica struct {
 	fence uint8 // 0 until it is fenced
 	// current says that it was fenced as a member of the current set, or has caught up since.
 	current bool
+	// trusted says that the operator has vouched for this incarnation, and crashed which witnesses could not testify then.
+	trusted bool
+	crashed set
 	// The rest is known to the checker only. lastFence is that of its last incarnation to be fenced.
 	damaged   bool
 	lastFence uint8
@@ -61,6 +66,9 @@ type sealRule struct {
 	dropOwn       bool // a proved witness takes over only the others' testimony
 	fewSources    bool // it takes over from however few
 	unprovedHeir  bool // a witness takes over though its own seal was not proved
+	wordIsSeal    bool // a replica that is vouched for inherits testimony, as one with a proved seal does
+	pastWitnesses bool // a replica goes on by the operator's word, unseen by a witness that can still testify
+	othersPass    bool // only the replica that was vouched for waits for its witnesses
 	forgetAny     bool // witnesses forget an incarnation that stopped cleanly, though it was fenced
 }
 
@@ -172,6 +180,11 @@ func (m sealModel) successors(s sealingState, next func(sealingState)) {
 	})
 	for i := range m.size {
 		m.restart(s, i, next)
+		if r := &s.replicas[i]; !r.current && !r.damaged && !r.trusted {
+			n := s
+			n.replicas[i].trusted, n.replicas[i].crashed = true, r.unspent&^testifying(&s, r.unspent)
+			next(n)
+		}
 	}
 }
 
@@ -201,7 +214,14 @@ func (m sealModel) recover(s sealingState, i int, answered set, next func(sealin
 	if again && s.replicas[i].log >= s.replicas[i].fence || s.attempt == m.attempts {
 		return
 	}
-	current := m.currentAmong(&s, answered)
+	proved := m.currentAmong(&s, answered)
+	current := proved
+	for j := range answered.members {
+		// A word counts only if each witness of that replica's last seal sees this attempt, or has crashed.
+		if r := &s.replicas[j]; r.trusted && (r.unspent&^(answered|r.crashed) == 0 || m.pastWitnesses || m.othersPass && j != i) {
+			current |= 1 << j
+		}
+	}
 	everyone := answered.size() == m.size
 	if current.size() < m.quorum() && !everyone {
 		return
@@ -211,9 +231,12 @@ func (m sealModel) recover(s sealingState, i int, answered set, next func(sealin
 	for j := range answered.members {
 		r := &s.replicas[j]
 		fence, log = max(fence, r.term+1), max(log, r.log)
-		if current.has(j) && !r.current && r.seal < r.lastFence {
+		if proved.has(j) && !r.current && r.seal < r.lastFence {
 			s.violation = 1
 		}
+	}
+	if m.wordIsSeal {
+		proved = current
 	}
 	ask := func(s *sealingState, j int) {
 		s.replicas[j].term, s.replicas[j].latest[i] = fence, fence
@@ -231,7 +254,7 @@ func (m sealModel) recover(s sealingState, i int, answered set, next func(sealin
 		if s.replicas[j].lastFence >= fence {
 			s.violation = 3
 		} else if j != i && !again {
-			m.rebuild(&s, i, j, answered, current, fence)
+			m.rebuild(&s, i, j, answered, proved, fence)
 			if m.checkMemory && max(r.earlier[j], r.latest[j]) < r.witnessed[j] {
 				s.violation = 4
 			}
@@ -247,14 +270,14 @@ func (m sealModel) recover(s sealingState, i int, answered set, next func(sealin
 		s.bySeal = 1
 	}
 	r.fence, r.lastFence, r.current = fence, fence, current.has(i)
-	r.seal, r.named, r.earlier[i], r.latest[i] = 0, 0, 0, 0
+	r.seal, r.named, r.unspent, r.earlier[i], r.latest[i] = 0, 0, 0, 0, 0
 	next(s)
 }
 
 // start begins a new incarnation of replica i on a disk.
 func (m sealModel) start(s sealingState, i int, disk sealedDisk) sealingState {
 	r := &s.replicas[i]
-	r.sealedDisk, r.fence, r.current = disk, 0, false
+	r.sealedDisk, r.fence, r.current, r.trusted, r.crashed = disk, 0, false, false, 0
 	for j := range m.size {
 		for _, d := range []*sealedDisk{&s.replicas[j].sealedDisk, &s.replicas[j].kept} {
 			d.earlier[i], d.latest[i] = max(d.earlier[i], d.latest[i]), 0
@@ -268,7 +291,7 @@ func (m sealModel) stopCleanly(s sealingState, i int, next func(sealingState)) {
 	m.subsets(m.quorum()-1, func(named set) {
 		r := s.replicas[i]
 		if r.current && !named.has(i) && named.size() == m.quorum()-1 {
-			r.seal, r.named = max(r.fence, r.log), named
+			r.seal, r.named, r.unspent = max(r.fence, r.log), named, named
 		} else if r.seal == 0 || r.named != named {
 			return
 		}
@@ -295,7 +318,7 @@ func (m sealModel) restart(s sealingState, i int, next func(sealingState)) {
 	s.restarts++
 	m.stopCleanly(s, i, next)
 	r := s.replicas[i]
-	crashed := sealedDisk{term: r.term, log: r.log}
+	crashed := sealedDisk{term: r.term, log: r.log, unspent: r.unspent}
 	if m.keepSeal {
 		crashed, crashed.term, crashed.log = r.kept, r.term, r.log
 	}
@@ -415,6 +438,9 @@ func TestWeakerSealsFail(t *testing.T) {
 		"an heir that asks nobody":                  {sealRule: sealRule{keepProved: true}, size: 5, checkMemory: true},
 		"an heir that asks too few":                 {sealRule: sealRule{fewSources: true}, size: 5, checkMemory: true},
 		"an heir that drops its own testimony":      {sealRule: sealRule{dropOwn: true}, size: 5, checkMemory: true},
+		"a word taken for a proved seal":            {sealRule: sealRule{wordIsSeal: true}, size: 5, checkMemory: true},
+		"a word that passes a witness by":           {sealRule: sealRule{pastWitnesses: true}, size: 3},
+		"a word that others take unwitnessed":       {sealRule: sealRule{othersPass: true}, size: 3},
 		"an unproved heir":                          {sealRule: sealRule{unprovedHeir: true}, size: 5, checkMemory: true},
 	} {
 		t.Run(name, func(t *testing.T) {

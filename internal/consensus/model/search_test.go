@@ -127,3 +127,21 @@ func TestWeakerRulesFail(t *testing.T) {
 		})
 	}
 }
+
+// Clients' positions catch many false words, but are no proof: the last case still fails.
+func TestWeakerWordsFail(t *testing.T) {
+	for name, m := range map[string]model{
+		"unchecked":               {word: unchecked, crashes: 1},
+		"only since the crash":    {word: sameSinceCrash, crashes: 2},
+		"saved on disk":           {word: savedOnDisk, crashes: 2},
+		"checked only by clients": {word: heardByClients, crashes: 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m.size, m.terms = 3, 3
+			r := m.search()
+			t.Logf("%s after %d states", r.violation, r.states)
+			require.NotEmpty(t, r.violation)
+		})
+	}
+}

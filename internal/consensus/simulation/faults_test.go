@@ -113,6 +113,7 @@ var faults = []fault{
 		}
 	}},
 	{"rot", (*storm).rot},
+	{"vouching", (*storm).vouchTruly},
 	{"handover", func(s *storm, r *replica) {
 		to := uint64(s.random.IntN(len(s.replicas) + 1))
 		r.command(func(c *core.Core) { c.TransferLeadership(to, func(error) {}) })
@@ -211,7 +212,7 @@ func runSeed(t *testing.T, seed uint64) *world { return newStorm(t, seed).rage()
 func newStorm(t *testing.T, seed uint64) *storm {
 	size := []int{3, 5, 3, 5, 3, 3, 5, 1, 2, 4}[seed%10]
 	s := &storm{world: newWorld(t, seed, size), voters: size, raging: true}
-	s.changes = s.chance(0.3)
+	s.changes, s.clientsWait = s.chance(0.3), seed%4 == 0
 	// Each seed has its own mix, so that rare combinations come up.
 	for len(s.faults) == 0 {
 		s.faults = slices.DeleteFunc(slices.Clone(faults), func(fault) bool { return s.chance(0.5) })

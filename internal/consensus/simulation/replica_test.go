@@ -34,6 +34,9 @@ type replica struct {
 	// damaged says that its disk has lost something that it has yet to regain.
 	damaged bool
 	retired bool
+	// id is the last that it ran with. sealed says that its disk may have a seal for the next start.
+	id     uint64
+	sealed bool
 	// forked says that a test has written a forced recovery into its past.
 	forked bool
 	// clockOffset is how wrong its wall clock is, and tickStretch its timers.
@@ -84,7 +87,7 @@ func (r *replica) start() {
 	}
 	p := &process{replica: r, greeted: map[uint64]*process{}, sending: map[*pb.Message]bool{}}
 	p.app = newApplication(p)
-	r.process = p
+	r.process, r.sealed = p, false
 	if r.sealedAfter != nil {
 		p.diskFences = r.sealedAfter[r.sealHash()]
 	}
@@ -95,7 +98,7 @@ func (r *replica) start() {
 	var err error
 	// Everything is tiny, so that segments, snapshots and the cache turn over.
 	p.core, err = core.Open(core.Config{
-		Folder: r.disk, Host: p, Machine: p.app, AllowedFor: p.app.allowedFor, Logger: logger, Seed: r.random.Uint64(),
+		Folder: r.disk, Host: p, Machine: p.app, AllowedFor: p.app.allowedFor, Seen: r.seen, Logger: logger, Seed: r.random.Uint64(),
 		ElectionTicks: electionTicks, PipelineDepth: 1 + r.random.IntN(4),
 		SegmentBytes: 2048, CacheBytes: 1024, SnapshotBytes: snapshotBytes,
 	})
@@ -151,6 +154,7 @@ func (p *process) stopCleanly() {
 		p.stopped(err)
 	}
 	p.kill()
+	p.sealed = true
 	if p.sealedAfter == nil {
 		p.sealedAfter = map[uint64]int{}
 	}
@@ -191,7 +195,7 @@ func (r *replica) losePower() {
 // replaceDisk stops the replica and gives it an old or empty disk.
 func (r *replica) replaceDisk(with *memdisk.Disk) {
 	r.kill()
-	r.disk, r.damaged = with, true
+	r.disk, r.damaged, r.sealed = with, true, true
 }
 
 func (r *replica) restartEmpty() {
@@ -290,6 +294,7 @@ func (p *process) do(event func()) {
 		return
 	}
 	p.checkFence()
+	p.id = p.core.View().ID
 	if p.damaged && p.serving() {
 		p.damaged = false
 	}

@@ -89,7 +89,7 @@ func TestAnOldOrEmptyVoterCannotEraseACommit(t *testing.T) {
 			a.replaceDisk(old)
 			a.start()
 			w.requireNoService()
-			require.Contains(t, a.status().Reason, "cannot prove")
+			require.Contains(t, a.status().Reason, "start them")
 			w.converge(w.replicas...)
 		})
 	}

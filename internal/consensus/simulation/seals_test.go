@@ -46,7 +46,7 @@ func (w *world) requireCopyRefused(old *memdisk.Disk, a, b, c *replica) {
 	a.replaceDisk(old)
 	a.start()
 	w.requireNoService()
-	require.Contains(w.t, a.status().Reason, "cannot prove")
+	require.Contains(w.t, a.status().Reason, "start them")
 	w.converge(w.replicas...)
 }
 

@@ -32,6 +32,8 @@ type world struct {
 	replicas []*replica
 	network  network
 	oracle   oracle
+	// clientsWait says that a client which has seen every acknowledgement is connected to each replica.
+	clientsWait bool
 	// version is the cluster version of the entries that clients write.
 	version state.Version
 }

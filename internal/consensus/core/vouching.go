@@ -1,0 +1,135 @@
+package core
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// Seen is a log position that a client has been told of.
+type Seen struct {
+	Position uint64
+	Client   string
+}
+
+// statement is the operator's word that this replica's disk has lost nothing since it last served.
+// It lasts for this incarnation, and is never saved. journal/vouching.md has the argument.
+type statement struct {
+	// crashed are witnesses of its last seal that can no longer testify.
+	crashed []uint64
+	// done is the command's, until it has been answered.
+	done   func(waitsFor string, err error)
+	madeAt int
+}
+
+// vouch makes the replica count as one that has recovered, in its own attempts and in the others'.
+func (r *recovery) vouch(crashed []uint64, done func(waitsFor string, err error)) {
+	switch {
+	case r.finishing || r.raft.hasLeader():
+		done("", Refused("it has found the others, so nothing needs vouching for"))
+	case !r.vouchable():
+		done("", Refused("its data folder was found empty or damaged since it last served: start the other replicas, "+
+			"or if they are gone for good, found a new cluster with %s on the folder that has the most", recoverCommand))
+	default:
+		r.answerOperator("", Refused("the command was given again"))
+		r.statement = &statement{crashed: crashed, done: done, madeAt: r.clock.now}
+		r.beginAttempt()
+	}
+}
+
+func (r *recovery) vouchable() bool { return !r.identity.Damaged && !r.identity.Unserved }
+
+// answerOperator ends the command, if one is under way. A refusal withdraws its statement.
+func (r *recovery) answerOperator(waitsFor string, refusal error) {
+	if r.statement == nil || r.statement.done == nil {
+		return
+	}
+	done := r.statement.done
+	r.statement.done = nil
+	if refusal != nil {
+		r.statement = nil
+	}
+	done(waitsFor, refusal)
+}
+
+// reportStuck answers the operator, once a round has had all its time since the statement.
+func (r *recovery) reportStuck() {
+	if r.statement == nil || r.statement.done == nil || r.clock.since(r.statement.madeAt) < attemptTicks {
+		return
+	}
+	if unseen := r.attempt.unseenBy(r.raft.id); len(unseen) > 0 {
+		own, _ := r.members.newest.Member(r.raft.id)
+		r.answerOperator("", Refused("it has not recovered since a clean stop, and replicas %v, which witnessed that stop, do not answer. "+
+			"One that is only cut off or cleanly stopped could later approve an old copy of this folder, so start or reconnect it. "+
+			"If they have crashed, or will never run on their folders again, say so: %s", unseen, vouchCommand(own, slices.Concat(r.statement.crashed, unseen))))
+	}
+	r.answerOperator(r.obstacle, nil)
+}
+
+// withdrawIfContradicted takes back a statement that this round shows to be false, or to rest on one that is.
+func (r *recovery) withdrawIfContradicted(obstacle string) {
+	if r.statement != nil && obstacle == r.attempt.contradiction() {
+		r.answerOperator("", Refused("%s", obstacle))
+		r.statement = nil
+	}
+}
+
+// testifying returns the witnesses of its last seal that the operator has not said to have crashed.
+func (r *recovery) testifying() []uint64 {
+	if r.statement == nil {
+		return nil
+	}
+	return slices.DeleteFunc(r.sealer.unspent(), func(id uint64) bool { return slices.Contains(r.statement.crashed, id) })
+}
+
+// unseenBy returns the witnesses of a replica's last seal that could testify later, and know nothing of this attempt.
+func (a *recoveryAttempt) unseenBy(id uint64) []uint64 {
+	return slices.DeleteFunc(slices.Clone(a.answers[id].Witnesses), a.answered)
+}
+
+// contradiction says which waiting client has seen more of the log than any answer holds, if one has.
+// Silence proves nothing, so this only catches some false statements.
+func (a *recoveryAttempt) contradiction() string {
+	var seen Seen
+	var longest uint64
+	for _, answer := range a.answers {
+		longest = max(longest, answer.Last.Index)
+		if answer.Seen.Position > seen.Position {
+			seen = answer.Seen
+		}
+	}
+	if seen.Position <= longest {
+		return ""
+	}
+	return fmt.Sprintf("the client at %s has seen log position %d, and no replica that answers has more than %d, so a disk that was vouched for has lost writes: "+
+		"start the other replicas, or if they are gone for good, stop every replica and found a new cluster with %s", seen.Client, seen.Position, longest, recoverCommand)
+}
+
+// advise says what the operator can do about voters that are silent, when those that count are no majority.
+func (a *recoveryAttempt) advise(self uint64, m Membership, silent []uint64, counts func(id uint64) bool) string {
+	vouchable := func(id uint64) bool {
+		answer, answered := a.answers[id]
+		return answered && !counts(id) && !answer.Damaged && !answer.Unserved
+	}
+	if !m.hasMajority(func(id uint64) bool { return counts(id) || vouchable(id) }) {
+		return fmt.Sprintf("it has no majority of sound disks without replicas %v: start them, or if they are gone for good, "+
+			"stop every replica and found a new cluster with %s", silent, recoverCommand)
+	}
+	next, whose := m.voters(vouchable)[0], "its"
+	if vouchable(self) {
+		next = self
+	} else {
+		whose = fmt.Sprintf("replica %d's", next)
+	}
+	member, _ := m.Member(next)
+	return fmt.Sprintf("it cannot prove that %s disk is up to date without an answer from replicas %v: start them, "+
+		"or if that disk has lost nothing since it last served, run %s", whose, silent, vouchCommand(member, nil))
+}
+
+func vouchCommand(m Member, crashed []uint64) string {
+	command := "`quarry member vouch " + m.Address
+	if len(crashed) > 0 {
+		command += " --crashed " + strings.ReplaceAll(strings.Trim(fmt.Sprint(crashed), "[]"), " ", ",")
+	}
+	return command + "`"
+}
