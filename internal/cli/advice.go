@@ -9,14 +9,14 @@ import (
 
 var (
 	advisedCommand   = regexp.MustCompile("`quarry [^`]+")
-	takesNoEndpoints = regexp.MustCompile("^`quarry (init|recover|meta|member force-recover)\\b")
+	takesNoEndpoints = regexp.MustCompile("^`quarry (init|recover|meta|member vouch)\\b")
 )
 
 // aimAdvice gives the commands that stand in backquotes the flags which this one needed, so that they can be pasted.
 func (f *endpointFlags) aimAdvice(env *Env, advice string) string {
 	return advisedCommand.ReplaceAllStringFunc(advice, func(command string) string {
 		endpoints := strings.Join(f.Endpoints, ",")
-		if endpoints != cmp.Or(os.Getenv(envPrefix+"_ENDPOINTS"), usualEndpoints) && !takesNoEndpoints.MatchString(command) {
+		if endpoints != "" && endpoints != cmp.Or(os.Getenv(envPrefix+"_ENDPOINTS"), usualEndpoints) && !takesNoEndpoints.MatchString(command) {
 			command += " --endpoints " + shellWord(endpoints)
 		}
 		if env.TLSDir != os.Getenv(envPrefix+"_TLS") {

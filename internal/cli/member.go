@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"time"
 
 	"quarry.example/quarry/client"
@@ -16,6 +17,9 @@ import (
 // catchUpTimeout is how long a command waits for a new member to copy the map.
 const catchUpTimeout = 10 * time.Minute
 
+// replayTimeout is how long a replica that has just started may take to read its own folder.
+const replayTimeout = 2 * time.Minute
+
 type memberCmd struct {
 	List     memberListCmd     `cmd:"" help:"List the replicas."`
 	Add      memberAddCmd      `cmd:"" help:"Add a running replica whose disk is empty, and wait until it has caught up."`
@@ -23,6 +27,7 @@ type memberCmd struct {
 	Replace  memberReplaceCmd  `cmd:"" help:"Add a replica at a new address, then remove an old one."`
 	Move     memberMoveCmd     `cmd:"" help:"Record that a replica, with its data folder, now runs at another address."`
 	Transfer memberTransferCmd `cmd:"" help:"Hand the leadership to another replica."`
+	Vouch    memberVouchCmd    `cmd:"" help:"State that a replica's disk has lost nothing since it last served, so that it goes on without those that are gone."`
 }
 
 // done reports a change to one member.
@@ -208,4 +213,49 @@ func checkSuccessor(replicas survey.Replicas, id uint64) error {
 		return fmt.Errorf("member %d is %s: %s", id, member.State(), member.Trouble())
 	}
 	return nil
+}
+
+type memberVouchCmd struct {
+	Address string   `arg:"" help:"HOST:PORT of the replica that waits. Never vouch for a disk that was restored from a copy or a snapshot: acknowledged writes can be lost."`
+	Crashed []uint64 `env:"-" placeholder:"ID" help:"Also state that these members, which witnessed its last clean stop, have crashed or will never run on their folders again. The command says when it needs this."`
+}
+
+type vouchResult struct {
+	Address    string    `json:"address"`
+	LastServed time.Time `json:"last_served,omitzero"`
+	WaitsFor   string    `json:"waits_for,omitempty"`
+}
+
+func (cmd *memberVouchCmd) Run(ctx context.Context, env *Env) error {
+	if err := consensus.CheckAddress(cmd.Address); err != nil {
+		return err
+	}
+	c, err := connect(env, []string{cmd.Address}, replayTimeout)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	aim := func(advice string) string { return new(endpointFlags).aimAdvice(env, strings.Map(printable, advice)) }
+	response, err := c.Vouch(ctx, cmd.Address, cmd.Crashed...)
+	if errors.Is(err, client.ErrInvalid) {
+		return errors.New(aim(err.Error()))
+	} else if err != nil {
+		return err
+	}
+	result := vouchResult{Address: cmd.Address, WaitsFor: aim(response.GetWaitsFor())}
+	if millis := response.GetLastServedMillis(); millis != 0 {
+		result.LastServed = time.UnixMilli(millis).UTC()
+	}
+	return env.Print(result, result.write)
+}
+
+func (r vouchResult) write(w io.Writer) {
+	if !r.LastServed.IsZero() {
+		fmt.Fprintf(w, "The disk of %s last served at %s.\n", r.Address, r.LastServed.Format(time.RFC3339))
+	}
+	if r.WaitsFor != "" {
+		fmt.Fprintf(w, "It counts until its process ends, but %s.\n", r.WaitsFor)
+		return
+	}
+	fmt.Fprintf(w, "%s goes on with the replicas that answer. Replace any that is gone for good, with \"quarry member replace\".\n", r.Address)
 }

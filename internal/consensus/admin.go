@@ -113,7 +113,7 @@ func (n *Node) AddMember(ctx context.Context, addr string, learner bool) (uint64
 	if r.Seeded || r.Cluster != 0 && !n.mayKeepFolder(r, addr) {
 		return 0, core.Refused("the data folder of %s is not empty (replica %d of cluster %d)", addr, r.ID, r.Cluster)
 	}
-	if max(r.Newest, firstVersion) < n.config.NewestVersion {
+	if r.Newest < n.config.NewestVersion {
 		return 0, core.Refused("%s runs an older version of Quarry than the leader: upgrade it first", addr)
 	}
 	var id uint64
@@ -145,9 +145,6 @@ func (n *Node) MoveMember(ctx context.Context, id uint64, addr string) error {
 	}
 	if _, _, isSelf := n.Leader(); !isSelf {
 		return ErrNotLeader
-	}
-	if max(n.app.Version(), n.AgreedVersion()) < movesVersion {
-		return core.Refused("a member can change its address from cluster version %d on: upgrade every replica first", movesVersion)
 	}
 	moved, err := n.probe(ctx, addr)
 	if err != nil {
@@ -193,4 +190,10 @@ func (n *Node) Vouch(ctx context.Context, crashed []uint64) (waitsFor string, er
 		return "", err
 	}
 	return <-obstacles, nil
+}
+
+// AwaitReplay returns once the replica has applied all that it knows to be committed.
+func (n *Node) AwaitReplay(ctx context.Context) error {
+	commit := n.Status().Commit
+	return n.poll(ctx, func() bool { return n.Status().Applied >= commit })
 }

@@ -61,25 +61,6 @@ func (r *ReadBatch) Wait(ctx context.Context) (index uint64, err error) {
 	}
 }
 
-// Passed reports whether Wait would succeed at once.
-func (r *ReadBatch) Passed() bool {
-	select {
-	case <-r.done:
-		return r.err == nil
-	default:
-		return false
-	}
-}
-
-func (r *ReadBatch) failed() bool {
-	select {
-	case <-r.done:
-		return r.err != nil
-	default:
-		return false
-	}
-}
-
 const (
 	// readInterval is the least time between batches while writes go on.
 	readInterval = time.Millisecond

@@ -87,6 +87,8 @@ type Config struct {
 	Seen func() Seen
 	// NewestVersion is the last cluster version that the application knows.
 	NewestVersion int
+	// OldestVersion is the least that another member must know.
+	OldestVersion int
 
 	// ElectionTimeout is how long a leader may at first be silent before it is replaced.
 	// From there it follows the delays between replicas: see core.Config.ElectionTicks.
@@ -107,7 +109,6 @@ const (
 )
 
 func (c Config) withDefaults() Config {
-	c.NewestVersion = max(c.NewestVersion, firstVersion)
 	if c.Seen == nil {
 		c.Seen = func() Seen { return Seen{} }
 	}

@@ -76,12 +76,12 @@ func (n *Node) runLink(ctx context.Context, l *link) {
 		retry := time.After(wait)
 		if h.Membership.Removed(l.id) {
 			retry = nil
-			n.clocks.forget(l.id)
 		}
 		c, _, err := n.connect(ctx, l.address, h, helloTimeout)
 		if err == nil {
 			n.notify(func() { l.failure = nil })
 			err, wait = l.stream(ctx, c, func(c *peerConn) error { return n.awaitPing(c, l.id) }), minRedial
+			n.clock.Forget(l.id)
 		}
 		n.notify(func() {
 			if l.failure == nil || errors.Is(err, ErrRefused) && l.failure.Error() != err.Error() {
@@ -103,29 +103,11 @@ func (n *Node) runLink(ctx context.Context, l *link) {
 
 func (n *Node) awaitPing(c *peerConn, from uint64) error {
 	var p ping
-	began, longest := time.Now(), n.longestSilence()
-	if err := c.expect(opPing, &p, longest); err != nil {
+	if err := c.expect(opPing, &p, n.longestSilence()); err != nil {
 		return err
 	}
-	now := time.Now()
-	// Before the first ping comes the handshake.
-	fresh, err := judgePing(now.Sub(began), now.Round(0).Sub(c.looked)-helloTimeout, longest)
-	c.looked = now
-	if fresh && !p.Clock.IsZero() {
-		n.hearClock(c, from, p.Clock.Sub(now))
-	}
-	return err
-}
-
-var errSlept = errors.New("this replica slept, or its clock jumped, while it waited for a ping")
-
-// judgePing goes by the wait for a ping. One that was there already may be of any age. So may all that follow one
-// which this process slept through, so their connection must end. Only the wall clock counts a sleep of the whole machine.
-func judgePing(waited, byWallClock, longest time.Duration) (fresh bool, err error) {
-	if max(waited, byWallClock) >= longest {
-		return false, errSlept
-	}
-	return waited > core.TickInterval, nil
+	n.clock.Hear(from, p.Clock.UnixMilli(), time.Since(n.opened))
+	return nil
 }
 
 func (n *Node) longestSilence() time.Duration {

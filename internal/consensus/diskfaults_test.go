@@ -49,6 +49,39 @@ func TestADiskThatCannotTakeTheLeadersSnapshotEndsRun(t *testing.T) {
 	r.stop = nil
 }
 
+// tidiedFolder has someone delete the first snapshots that are written to it, before they are whole.
+type tidiedFolder struct {
+	disk.Folder
+	left *atomic.Int32
+}
+
+func (f tidiedFolder) Rename(from, to string) error {
+	if strings.HasPrefix(from, "snapshot-") && strings.HasSuffix(from, blockfile.PartialSuffix) && f.left.Add(-1) >= 0 {
+		_ = f.Remove(from) // Then the rename fails.
+	}
+	return f.Folder.Rename(from, to)
+}
+
+func TestASnapshotThatIsDeletedBeforeItIsWholeIsStartedAgain(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	total := c.fill()
+	r, app, folder := c.followers()[0], &counter{}, tidiedFolder{memdisk.New(), new(atomic.Int32)}
+	require.NoError(t, r.stop())
+	folder.left.Store(1)
+	node, err := open(r.config.withDefaults(), app, folder)
+	require.NoError(t, err)
+	r.run(node, app)
+	require.Equal(t, total, r.read(), "the leader's snapshot")
+	require.Negative(t, folder.left.Load())
+
+	require.NoError(t, c.leader().write(1))
+	folder.left.Store(1)
+	_, err = node.Backup(t.Context(), io.Discard)
+	require.NoError(t, err, "its own snapshot")
+	require.Negative(t, folder.left.Load())
+}
+
 func TestAMissingSnapshotIsWrittenAgain(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3)

@@ -20,7 +20,6 @@ func (c cluster) move(t *testing.T, id uint64, address string) (err error) {
 
 func TestAReplicaCanMoveBeforeAnythingIsWritten(t *testing.T) {
 	r := newReplica(t)
-	r.config.NewestVersion = movesVersion
 	c := cluster{r.start()}
 	c.init()
 	require.NoError(t, c.move(t, 1, r.address))
@@ -30,7 +29,6 @@ func TestAReplicaMovesWithItsFolder(t *testing.T) {
 	var c cluster
 	for range 3 {
 		r := newReplica(t)
-		r.reached, r.config.NewestVersion = movesVersion, movesVersion
 		c = append(c, r.start())
 	}
 	c.init()
@@ -40,7 +38,6 @@ func TestAReplicaMovesWithItsFolder(t *testing.T) {
 	require.ErrorContains(t, leader.node.MoveMember(t.Context(), id, newReplica(t).start().address), "does not have the data folder")
 
 	moved := newReplica(t)
-	moved.reached, moved.config.NewestVersion = movesVersion, movesVersion
 	require.NoError(t, old.stop())
 	require.NoError(t, os.CopyFS(moved.config.Dir, os.DirFS(old.config.Dir)))
 	moved.start()

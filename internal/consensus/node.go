@@ -15,6 +15,7 @@ import (
 	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/server/internal/consensus/core"
 	"quarry.example/quarry/server/internal/consensus/disk"
+	"quarry.example/quarry/server/internal/consensus/quorumtime"
 )
 
 const (
@@ -36,7 +37,9 @@ type Node struct {
 	unlock func() error
 	syncs  *syncTimes
 	pacer  *rate.Limiter
-	clocks *clocks
+	// opened is where the monotonic clock starts.
+	opened time.Time
+	clock  quorumtime.Clock
 
 	// alive ends when the core has stopped.
 	alive context.Context
@@ -50,6 +53,8 @@ type Node struct {
 	core     *core.Core
 	links    map[uint64]*link
 	versions versions
+	// votersVersion is that of the membership which the clock has.
+	votersVersion uint64
 
 	view      atomic.Pointer[core.View]
 	gate      atomic.Int32 // the core.Gate
@@ -81,7 +86,7 @@ func Open(config Config, app Application) (*Node, error) {
 
 func open(config Config, app Application, folder disk.Folder) (*Node, error) {
 	n := &Node{
-		config: config, app: app, folder: folder, unlock: func() error { return nil }, syncs: &syncTimes{},
+		config: config, app: app, folder: folder, unlock: func() error { return nil }, syncs: &syncTimes{}, opened: time.Now(),
 		pacer: rate.NewLimiter(rate.Limit(config.BackgroundBytesPerSecond), 4*disk.TrickleBytes),
 		links: map[uint64]*link{}, done: make(chan struct{}), idle: wake.NewSignal(), propose: wake.NewSignal(), read: wake.NewSignal(),
 	}
@@ -92,10 +97,6 @@ func open(config Config, app Application, folder disk.Folder) (*Node, error) {
 		n.queues[i] = &workQueue{wake: wake.NewSignal()}
 	}
 	var err error
-	if n.clocks, err = loadClocks(folder); err != nil {
-		config.Logger.Warn("forgetting how far the other replicas' clocks were ahead", "error", err)
-		n.clocks.changed.Raise()
-	}
 	// Links start dialling as soon as the core names its peers.
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -126,6 +127,7 @@ func (n *Node) do(event func()) error {
 		n.view.Store(new(view))
 	}
 	n.agreeVersion()
+	n.followVoters()
 	if n.core.Idle() {
 		n.idle.Raise()
 	}
@@ -151,7 +153,6 @@ func (n *Node) Run(ctx context.Context) error {
 	n.spawn(n.runTicks)
 	n.spawn(n.runProposer)
 	n.spawn(n.runReads)
-	n.spawn(n.runClocks)
 	select {
 	case <-ctx.Done():
 		n.transferBeforeStop(context.WithoutCancel(ctx))

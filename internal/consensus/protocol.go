@@ -48,7 +48,7 @@ type hello struct {
 	Purpose purpose
 	core.Greeting
 	Founders []string
-	// Newest is the last cluster version that the sender knows, or 0 for the first.
+	// Newest is the last cluster version that the sender knows.
 	Newest int
 	// Term is the sender's, and Index the snapshot's.
 	Term, Index uint64
@@ -68,7 +68,7 @@ type reply struct {
 }
 
 type ping struct {
-	// Clock is the sender's, or zero from an earlier release.
+	// Clock is the sender's.
 	Clock time.Time
 }
 
@@ -115,13 +115,11 @@ type peerConn struct {
 	unread  []wire.Frame // arrived along with one that expect returned
 	unwatch func() bool
 	renewed time.Time
-	looked  time.Time  // when it was made or last gave a ping, so that no sleep falls between two waits
-	catchUp *ReadBatch // began at a ping that would have lowered a lead
 }
 
 // newPeerConn wraps conn, and closes it when ctx ends.
 func newPeerConn(ctx context.Context, conn net.Conn) *peerConn {
-	return &peerConn{conn: conn, frames: wire.NewFrameReader(conn), looked: time.Now(), unwatch: context.AfterFunc(ctx, func() { _ = conn.Close() })}
+	return &peerConn{conn: conn, frames: wire.NewFrameReader(conn), unwatch: context.AfterFunc(ctx, func() { _ = conn.Close() })}
 }
 
 func (c *peerConn) close() {

@@ -6,13 +6,6 @@ import (
 	"quarry.example/quarry/server/internal/consensus/core"
 )
 
-const (
-	// firstVersion is the cluster version of a replica that names none.
-	firstVersion = 1
-	// movesVersion is the first in which every replica follows a member to a new address.
-	movesVersion = 4
-)
-
 // versions is what this replica has heard of the other members' binaries.
 type versions struct {
 	// newest is, by member, the last cluster version that it knew when it last
@@ -23,7 +16,10 @@ type versions struct {
 
 // meetVersion records what a member knows, and refuses one that could not apply the log.
 func (n *Node) meetVersion(id uint64, newest int) error {
-	newest = max(newest, firstVersion)
+	if newest < n.config.OldestVersion {
+		return core.Refused("replica %d runs a release that is too old to work with this one: "+
+			"upgrade every replica to the release of cluster version %d first", id, n.config.OldestVersion)
+	}
 	n.notify(func() { n.versions.newest[id] = newest })
 	if reached := n.app.Version(); newest < reached {
 		return core.Refused("replica %d knows cluster version %d, and the cluster is at %d: run the newer version of Quarry on it", id, newest, reached)

@@ -93,3 +93,15 @@ func TestAMemberThatDiedDuringAnUpgradeHoldsTheVersionBack(t *testing.T) {
 	c[1].start()
 	eventually(t, func() bool { return c.leader().node.AgreedVersion() == 2 })
 }
+
+func TestAMemberFromBeforeTheLastReleaseIsToldToGoThroughIt(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	for _, r := range c[1:] {
+		r.config.OldestVersion = 5
+		r.restartAt(6, 0)
+	}
+	eventually(t, func() bool {
+		return strings.Contains(c[0].node.CheckHealth(t.Context()).Reason, "upgrade every replica to the release of cluster version 5 first")
+	})
+}

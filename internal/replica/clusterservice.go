@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"time"
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/server/internal/consensus"
@@ -24,6 +25,9 @@ func (s clusterService) Status(ctx context.Context, request *quarryv1.StatusRequ
 		status.Members[i].Match = m.Match
 	}
 	status.Serving, status.Phase, status.Reason, status.Unreachable = health.Serving, health.State, health.Reason, health.Unreachable
+	if stamp := s.writes.LastStamp(); node.Vouchable && node.Applied >= node.Commit && stamp != 0 {
+		status.Reason += "; its disk last served at " + time.UnixMilli(stamp).UTC().Format(time.RFC3339)
+	}
 	if !status.Serving && status.Leader == status.Id {
 		status.Leader = 0 // It may have been deposed without hearing of it.
 	}
@@ -72,4 +76,13 @@ func (s clusterService) TransferLeader(ctx context.Context, request *quarryv1.Tr
 		}
 	}
 	return &quarryv1.TransferLeaderResponse{}, consensus.Refusal(s.node.TransferLeadership(ctx, request.GetId()))
+}
+
+func (s clusterService) Vouch(ctx context.Context, request *quarryv1.VouchRequest) (*quarryv1.VouchResponse, error) {
+	if err := s.node.AwaitReplay(ctx); err != nil {
+		return nil, consensus.Refusal(err)
+	}
+	lastServed := s.writes.LastStamp()
+	waitsFor, err := s.node.Vouch(ctx, request.GetCrashed())
+	return &quarryv1.VouchResponse{LastServedMillis: lastServed, WaitsFor: waitsFor}, consensus.Refusal(err)
 }

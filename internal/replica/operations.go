@@ -82,6 +82,7 @@ func (s *Server) listOperations() []operation {
 		{method: pb.ClusterService_AddMember_FullMethodName, maxBytes: command, call: s.writes.ChangingMembers(call(cluster.AddMember))},
 		{method: pb.ClusterService_MoveMember_FullMethodName, maxBytes: command, call: s.writes.ChangingMembers(call(cluster.MoveMember))},
 		{method: pb.ClusterService_RemoveMember_FullMethodName, maxBytes: command, call: s.writes.ChangingMembers(call(cluster.RemoveMember))},
+		{method: pb.ClusterService_Vouch_FullMethodName, maxBytes: command, call: call(cluster.Vouch)},
 		{method: pb.ClusterService_TransferLeader_FullMethodName, maxBytes: command, call: s.writes.ChangingMembers(call(cluster.TransferLeader))},
 		{method: pb.ClusterService_Backup_FullMethodName, maxBytes: readBytes, stream: cluster.backup},
 		{method: pb.ClusterService_ConfirmBackup_FullMethodName, maxBytes: command, call: call(cluster.ConfirmBackup)},

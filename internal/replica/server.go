@@ -29,6 +29,7 @@ import (
 	"quarry.example/quarry/server/internal/replica/state"
 	"quarry.example/quarry/server/internal/replica/writing"
 	"quarry.example/quarry/server/internal/transport/budget"
+	"quarry.example/quarry/server/internal/transport/framedserver"
 	"quarry.example/quarry/server/internal/transport/port"
 )
 
@@ -73,13 +74,17 @@ type Server struct {
 // Open prepares a replica. With an empty data folder it will wait to be made part of a cluster.
 func Open(config Config) (*Server, error) {
 	s := &Server{state: state.New(config.Logger), operations: map[string]*operation{}, detours: detours{via: maps.Clone(config.PeerVia)}}
+	s.topology.seen = map[*framedserver.Conn]uint64{}
 	s.writes = writing.New(s.state)
 	var err error
 	if s.port, err = port.Listen(config.Listen, config.TLS, grpcOptions...); err != nil {
 		s.state.Map.Close()
 		return nil, err
 	}
-	s.node, err = consensus.Open(consensus.Config{Dir: config.Dir, Dial: s.peerDialler(config.TLS), Logger: config.Logger, NewestVersion: int(state.Newest)}, s.writes)
+	s.node, err = consensus.Open(consensus.Config{
+		Dir: config.Dir, Dial: s.peerDialler(config.TLS), Logger: config.Logger, Seen: s.topology.highestSeen,
+		OldestVersion: int(state.Newest - 1), NewestVersion: int(state.Newest),
+	}, s.writes)
 	if err != nil {
 		s.state.Map.Close()
 		return nil, errors.Join(err, s.port.Close())

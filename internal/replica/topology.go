@@ -32,6 +32,8 @@ type topology struct {
 	status   []byte
 	self     uint64
 	watchers map[*framedserver.Conn]framedserver.Ticket
+	// seen is the highest log position that each client had been told of when it last asked.
+	seen map[*framedserver.Conn]uint64
 }
 
 // role returns the part of the replica's status that clients route by: cheap, and needing no lock that
@@ -90,7 +92,12 @@ func (t *topology) ask(conn *framedserver.Conn, ticket framedserver.Ticket, body
 		t.refresh()
 		t.mu.Lock()
 	}
-	if d := wire.Decode(body); d.More() && d.Uint() == t.digest {
+	d := wire.Decode(body)
+	unchanged := d.More() && d.Uint() == t.digest
+	if d.More() {
+		t.seen[conn] = d.Uint()
+	}
+	if unchanged {
 		earlier, watching := t.watchers[conn]
 		t.watchers[conn], ticket = ticket, earlier
 		if !watching {
@@ -111,4 +118,17 @@ func (t *topology) leave(conn *framedserver.Conn) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	delete(t.watchers, conn)
+	delete(t.seen, conn)
+}
+
+// highestSeen lets clients that wait for this replica show that a disk has lost writes.
+func (t *topology) highestSeen() (highest consensus.Seen) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for conn, position := range t.seen {
+		if position > highest.Position {
+			highest = consensus.Seen{Position: position, Client: conn.From}
+		}
+	}
+	return highest
 }

@@ -105,7 +105,7 @@ func New(config Config) (*Client, error) {
 	}
 	c := &Client{config: config, writes: writeIDs{client: rand.Text()}}
 	c.life, c.stop = context.WithCancelCause(context.Background())
-	c.pool = newPool(c.life, config)
+	c.pool = newPool(c.life, config, c.writes.highest.Load)
 	newLane := func(kind laneKind) *lane {
 		kind.timeout = config.Timeout
 		return c.pool.newLane(c.life, kind)

@@ -37,6 +37,12 @@ func (c *Client) Init(ctx context.Context) (clusterID uint64, err error) {
 	return response.GetClusterId(), err
 }
 
+// Vouch states that the disk of the replica at address has lost nothing since that replica last served. If that is
+// false, acknowledged writes can be lost. crashed are witnesses of its last clean stop that a refusal has asked about.
+func (c *Client) Vouch(ctx context.Context, address string, crashed ...uint64) (*quarryv1.VouchResponse, error) {
+	return direct(ctx, c, address, clusterClient.Vouch, &quarryv1.VouchRequest{Crashed: crashed})
+}
+
 // onLeader makes a call that may take long, so a try has no time limit of its own.
 func onLeader[Request proto.Message, Response any](
 	ctx context.Context, c *Client, call method[clusterClient, Request, Response], request Request,

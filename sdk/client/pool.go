@@ -32,6 +32,8 @@ type pool struct {
 	config Config
 	// view is nil until the first call.
 	view atomic.Pointer[view]
+	// seen returns the highest log position that the client has been told of. Replicas hold an operator's vouching against it.
+	seen func() uint64
 
 	mu      sync.Mutex
 	state   *topology.State
@@ -65,8 +67,8 @@ type view struct {
 	replace context.CancelFunc
 }
 
-func newPool(life context.Context, config Config) *pool {
-	p := &pool{life: life, config: config, state: topology.New(topology.Config{
+func newPool(life context.Context, config Config, seen func() uint64) *pool {
+	p := &pool{life: life, config: config, seen: seen, state: topology.New(topology.Config{
 		Endpoints: config.Endpoints, OnlyEndpoints: config.OnlyEndpoints, ClusterID: config.ClusterID, Timeout: config.Timeout, Seed: rand.Uint64(),
 	})}
 	p.timer = time.AfterFunc(time.Hour, func() { p.step(func(time.Time) {}) })
@@ -158,7 +160,7 @@ func (p *pool) step(event func(now time.Time)) *view {
 	for _, ask := range orders.Asks {
 		var body []byte
 		if ask.Watch {
-			body = wire.AppendUints(nil, ask.Topology)
+			body = wire.AppendUints(nil, ask.Topology, p.seen())
 		} else {
 			p.links[ask.Way].answersAtPing = p.links[ask.Way].Answers()
 		}

@@ -90,6 +90,9 @@ func (f *frame) answered(body []byte, err error) {
 		position, exceptions, err = wire.DecodeVerdicts(body, len(f.reports))
 		err = refusal.Invalid.If(err)
 	}
+	if err == nil {
+		r.client.writes.see(position)
+	}
 	if r.lane.life.Err() != nil {
 		return
 	}

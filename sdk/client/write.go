@@ -25,6 +25,8 @@ type writeIDs struct {
 	client string
 	count  atomic.Uint64
 	heard  atomic.Pointer[heardPosition]
+	// highest is the highest position in any answer, to reports too.
+	highest atomic.Uint64
 }
 
 type heardPosition struct {
@@ -36,7 +38,14 @@ func (w *writeIDs) hear(trailer metadata.MD) {
 	for _, text := range trailer[wire.PositionTrailer] {
 		if position, err := strconv.ParseUint(text, 10, 64); err == nil {
 			w.heard.Store(&heardPosition{position, time.Now()})
+			w.see(position)
 		}
+	}
+}
+
+func (w *writeIDs) see(position uint64) {
+	for seen := w.highest.Load(); position > seen && !w.highest.CompareAndSwap(seen, position); {
+		seen = w.highest.Load()
 	}
 }
 

@@ -15,16 +15,30 @@ import (
 // crash such files are rubbish.
 const PartialSuffix = ".partial"
 
+// ErrVanished says that someone deleted a file while it was being written. The disk is not at fault.
+var ErrVanished = errors.New("the unfinished file was deleted")
+
+func vanished(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return ErrVanished
+	}
+	return err
+}
+
 // SpareFile is a retired file whose space the next large one takes over. Freeing
 // and allocating that much space would stall the log's syncs.
 const SpareFile = "spare"
 
 // Retire disposes of a large file that is no longer read, if it is still there. Calls must not overlap.
 func Retire(folder disk.Folder, name string, pace disk.Pace) error {
-	if err := retire(folder, name, pace); !errors.Is(err, fs.ErrNotExist) {
-		return err
+	return unlessGone(retire(folder, name, pace))
+}
+
+func unlessGone(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
 	}
-	return nil
+	return err
 }
 
 func retire(folder disk.Folder, name string, pace disk.Pace) error {
@@ -70,7 +84,7 @@ func SaveLarge(folder disk.Folder, name string, pace disk.Pace, write func(io.Wr
 	}
 	f, err := folder.Open(name + PartialSuffix)
 	if err != nil {
-		return 0, err
+		return 0, vanished(err)
 	}
 	return fill(folder, f, name, pace, write)
 }
@@ -82,10 +96,10 @@ func fill(folder disk.Folder, f disk.File, name string, pace disk.Pace, write fu
 		err = errors.Join(f.Truncate(w.Written), f.Sync())
 	}
 	if err = errors.Join(err, f.Close()); err != nil {
-		return 0, errors.Join(err, disk.RemoveSlowly(folder, name+PartialSuffix, disk.Unpaced))
+		return 0, errors.Join(err, unlessGone(disk.RemoveSlowly(folder, name+PartialSuffix, disk.Unpaced)))
 	}
 	if err := folder.Rename(name+PartialSuffix, name); err != nil {
-		return 0, err
+		return 0, vanished(err)
 	}
 	return w.Written, folder.Sync()
 }

@@ -79,10 +79,7 @@ func OwnsName(name string) bool {
 		strings.HasPrefix(name, snapshotPrefix) || strings.HasPrefix(name, wal.FilePrefix) || strings.HasSuffix(name, blockfile.PartialSuffix)
 }
 
-// ClocksFile is kept by the Host, since the core has no wall clock.
-const ClocksFile = "member-clocks"
-
-var singleFiles = []string{identityFile, sealFile, seedFile, ClocksFile, disk.LockFile, blockfile.SpareFile}
+var singleFiles = []string{identityFile, sealFile, seedFile, disk.LockFile, blockfile.SpareFile}
 
 func isUnfinished(name string) bool {
 	name, partial := strings.CutSuffix(name, blockfile.PartialSuffix)

@@ -68,6 +68,9 @@ func (m Membership) voters(keep func(id uint64) bool) (ids []uint64) {
 	return ids
 }
 
+// Voters returns the IDs of the members that vote.
+func (m Membership) Voters() []uint64 { return m.voters(everyone) }
+
 func everyone(uint64) bool { return true }
 
 func (m Membership) hasMajority(counts func(id uint64) bool) bool {

@@ -112,18 +112,30 @@ func (s *snapshots) tick() {
 	file := SnapshotFile{snapshotHeader: header, name: snapshotName(header.Index, s.random.Uint64())}
 	s.host.Run(ApplyQueue, func() error {
 		captured := s.machine.Snapshot()
+		vanished := false
 		s.host.Run(FileQueue, func() (err error) {
 			defer captured.Close()
 			file.bytes, err = blockfile.SaveLarge(s.folder, file.name, s.host.Pace, func(w io.Writer) error {
 				return blockfile.Write(w, header, captured)
 			})
-			if err != nil {
+			if vanished = errors.Is(err, blockfile.ErrVanished); err != nil && !vanished {
 				return fmt.Errorf("write a snapshot: %w", err)
 			}
 			return nil
-		}, func() { s.finishWrite(file) })
+		}, func() {
+			if vanished {
+				s.writeAgain()
+			} else {
+				s.finishWrite(file)
+			}
+		})
 		return nil
 	}, nil)
+}
+
+func (s *snapshots) writeAgain() {
+	s.logger.Warn("the snapshot was deleted while it was being written; starting it again")
+	s.writing, s.logBytes = false, s.logBytes+s.dueAt
 }
 
 func (s *snapshots) finishWrite(file SnapshotFile) {

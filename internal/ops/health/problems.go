@@ -52,7 +52,7 @@ func (seen Observation) Problems() []Problem {
 	problems := append([]Problem{}, replicaProblems(seen.Replicas)...)
 	leader, led := seen.Replicas.Leader()
 	if !led {
-		return slices.Insert(problems, 0, Replicas.problem("No replica leads, so nothing can be saved or read."))
+		return slices.Concat([]Problem{Replicas.problem("No replica leads, so nothing can be saved or read.")}, problems, majorityProblems(seen.Replicas))
 	}
 	if seen.Closure != nil {
 		return append(problems, seen.closureProblem())
@@ -72,6 +72,24 @@ func (seen Observation) Problems() []Problem {
 	}
 	ofStores := storeProblems(seen.Stores, leader.Status.GetRegions())
 	return slices.Concat(problems, ofStores, seen.feedProblems(len(ofStores) > 0))
+}
+
+// majorityProblems names the way back when too few voters answer. One that is restarting has advice of its own.
+func majorityProblems(replicas survey.Replicas) []Problem {
+	var voters, answering int
+	for _, r := range replicas {
+		if r.ID != 0 && !r.Learner {
+			voters++
+			if r.Status != nil {
+				answering++
+			}
+		}
+	}
+	if voters == 0 || 2*answering > voters {
+		return nil
+	}
+	return []Problem{Replicas.problem("Only %d of %d voters answer, which is no majority. Start the others. If they are gone for good, stop every replica, "+
+		"and found a new cluster with `quarry recover ITS_DATA_FOLDER --data EMPTY_FOLDER` on the one that has applied the most.", answering, voters)}
 }
 
 func replicaProblems(replicas survey.Replicas) (problems []Problem) {

@@ -123,6 +123,12 @@ func Stamp(entry []byte, version Version, nowMillis int64) {
 	binary.LittleEndian.PutUint64(entry[1:], uint64(nowMillis))
 }
 
+// StampOf returns the time with which an entry was stamped, if it has one.
+func StampOf(entry []byte) (millis int64, stamped bool) {
+	_, millis, _, err := openEntry(entry)
+	return millis, err == nil
+}
+
 func openEntry(entry []byte) (version Version, nowMillis int64, commands wire.Decoder, err error) {
 	if len(entry) < entryHeaderBytes {
 		return 0, 0, commands, wire.ErrMalformed

@@ -38,6 +38,10 @@ type proposals struct {
 	wake    func()
 	// version returns what to stamp entries with. It never falls.
 	version func() state.Version
+	// stamp returns the time for a new entry, and followStamp takes that of another process's.
+	stamp       func() int64
+	followStamp func(int64)
+	lastStamp   atomic.Int64
 	// bytes is the memory of the commands that bypassed the fair queue and are not yet answered.
 	bytes atomic.Int64
 
@@ -101,8 +105,7 @@ func (p *proposals) gather(kind state.Kind, payload []byte, a asker) {
 
 // Next hands a batch to the consensus node: in turn the oldest that waits, and steps from the fair queue.
 func (p *proposals) Next() (data []byte, waiter any) {
-	now := time.Now()
-	b, steps := p.take(now)
+	b, steps := p.take(time.Now())
 	if len(steps) > 0 {
 		b = spareBatches.Get().(*batch)
 	}
@@ -114,7 +117,7 @@ func (p *proposals) Next() (data []byte, waiter any) {
 	if b == nil {
 		return nil, nil
 	}
-	state.Stamp(b.entry, p.version(), now.UnixMilli())
+	state.Stamp(b.entry, p.version(), p.stamp())
 	return b.entry, b
 }
 
@@ -152,6 +155,12 @@ func (p *proposals) release(b *batch) {
 // Apply runs a committed entry, and only then answers its askers.
 func (p *proposals) Apply(index uint64, data []byte, waiter any) error {
 	b, mine := waiter.(*batch)
+	if stamp, stamped := state.StampOf(data); stamped {
+		p.lastStamp.Store(stamp)
+		if !mine {
+			p.followStamp(stamp)
+		}
+	}
 	results, err := p.state.Apply(index, data, mine)
 	if !mine {
 		return err
@@ -200,6 +209,9 @@ func (p *proposals) Lost(waiter any, err error) {
 		a.replier.Flush()
 	}
 }
+
+// LastStamp returns the time of the last entry that this process has applied, in Unix milliseconds, or 0.
+func (p *proposals) LastStamp() int64 { return p.lastStamp.Load() }
 
 // Version returns the cluster version in force.
 func (p *proposals) Version() int { return int(p.state.Version()) }

@@ -50,6 +50,7 @@ func (s *Service) Bind(node *consensus.Node) {
 	s.version = func() state.Version {
 		return max(state.Version(node.AgreedVersion()), s.state.Version(), state.Version5)
 	}
+	s.stamp, s.followStamp = node.Stamp, node.FollowStamp
 }
 
 // Propose sends a short command to the log, if this replica leads. Unless it is refused, to gets exactly one reply.

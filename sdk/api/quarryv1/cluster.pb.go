@@ -1048,6 +1048,105 @@ func (*TransferLeaderResponse) Descriptor() ([]byte, []int) {
 	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{14}
 }
 
+type VouchRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Members that witnessed its last clean stop, and have crashed or will never run on their folders again.
+	Crashed       []uint64 `protobuf:"varint,1,rep,packed,name=crashed,proto3" json:"crashed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VouchRequest) Reset() {
+	*x = VouchRequest{}
+	mi := &file_quarry_v1_cluster_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VouchRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VouchRequest) ProtoMessage() {}
+
+func (x *VouchRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_quarry_v1_cluster_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
+func (*VouchRequest) Descriptor() ([]byte, []int) {
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *VouchRequest) GetCrashed() []uint64 {
+	if x != nil {
+		return x.Crashed
+	}
+	return nil
+}
+
+type VouchResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// When the last entry that it has applied was written, in Unix milliseconds, or 0 if that is not known.
+	LastServedMillis int64 `protobuf:"varint,1,opt,name=last_served_millis,json=lastServedMillis,proto3" json:"last_served_millis,omitempty"`
+	// What it still waits for. Empty if it has gone on.
+	WaitsFor      string `protobuf:"bytes,2,opt,name=waits_for,json=waitsFor,proto3" json:"waits_for,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VouchResponse) Reset() {
+	*x = VouchResponse{}
+	mi := &file_quarry_v1_cluster_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VouchResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VouchResponse) ProtoMessage() {}
+
+func (x *VouchResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_quarry_v1_cluster_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
+func (*VouchResponse) Descriptor() ([]byte, []int) {
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *VouchResponse) GetLastServedMillis() int64 {
+	if x != nil {
+		return x.LastServedMillis
+	}
+	return 0
+}
+
+func (x *VouchResponse) GetWaitsFor() string {
+	if x != nil {
+		return x.WaitsFor
+	}
+	return ""
+}
+
 type BackupRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The caller's clock, in Unix milliseconds. It goes into the backup, where it shows a restore how
@@ -1061,7 +1160,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_quarry_v1_cluster_proto_msgTypes[15]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1073,7 +1172,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_cluster_proto_msgTypes[15]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1086,7 +1185,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{15}
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *BackupRequest) GetClockMillis() int64 {
@@ -1111,7 +1210,7 @@ type ConfirmBackupRequest struct {
 
 func (x *ConfirmBackupRequest) Reset() {
 	*x = ConfirmBackupRequest{}
-	mi := &file_quarry_v1_cluster_proto_msgTypes[16]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1123,7 +1222,7 @@ func (x *ConfirmBackupRequest) String() string {
 func (*ConfirmBackupRequest) ProtoMessage() {}
 
 func (x *ConfirmBackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_cluster_proto_msgTypes[16]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1136,7 +1235,7 @@ func (x *ConfirmBackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmBackupRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmBackupRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{16}
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 type ConfirmBackupResponse struct {
@@ -1147,7 +1246,7 @@ type ConfirmBackupResponse struct {
 
 func (x *ConfirmBackupResponse) Reset() {
 	*x = ConfirmBackupResponse{}
-	mi := &file_quarry_v1_cluster_proto_msgTypes[17]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1159,7 +1258,7 @@ func (x *ConfirmBackupResponse) String() string {
 func (*ConfirmBackupResponse) ProtoMessage() {}
 
 func (x *ConfirmBackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_cluster_proto_msgTypes[17]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1172,7 +1271,7 @@ func (x *ConfirmBackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmBackupResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmBackupResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{17}
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 type BackupResponse struct {
@@ -1185,7 +1284,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_quarry_v1_cluster_proto_msgTypes[18]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1197,7 +1296,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_cluster_proto_msgTypes[18]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1210,7 +1309,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{18}
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *BackupResponse) GetChunk() []byte {
@@ -1300,14 +1399,19 @@ const file_quarry_v1_cluster_proto_rawDesc = "" +
 	"\x14RemoveMemberResponse\"'\n" +
 	"\x15TransferLeaderRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\"\x18\n" +
-	"\x16TransferLeaderResponse\"U\n" +
+	"\x16TransferLeaderResponse\"(\n" +
+	"\fVouchRequest\x12\x18\n" +
+	"\acrashed\x18\x01 \x03(\x04R\acrashed\"Z\n" +
+	"\rVouchResponse\x12,\n" +
+	"\x12last_served_millis\x18\x01 \x01(\x03R\x10lastServedMillis\x12\x1b\n" +
+	"\twaits_for\x18\x02 \x01(\tR\bwaitsFor\"U\n" +
 	"\rBackupRequest\x12!\n" +
 	"\fclock_millis\x18\x01 \x01(\x03R\vclockMillis\x12!\n" +
 	"\fwill_confirm\x18\x02 \x01(\bR\vwillConfirm\"\x16\n" +
 	"\x14ConfirmBackupRequest\"\x17\n" +
 	"\x15ConfirmBackupResponse\"&\n" +
 	"\x0eBackupResponse\x12\x14\n" +
-	"\x05chunk\x18\x01 \x01(\fR\x05chunk2\xd8\x04\n" +
+	"\x05chunk\x18\x01 \x01(\fR\x05chunk2\x94\x05\n" +
 	"\x0eClusterService\x12=\n" +
 	"\x06Status\x12\x18.quarry.v1.StatusRequest\x1a\x19.quarry.v1.StatusResponse\x127\n" +
 	"\x04Init\x12\x16.quarry.v1.InitRequest\x1a\x17.quarry.v1.InitResponse\x12F\n" +
@@ -1315,7 +1419,8 @@ const file_quarry_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"MoveMember\x12\x1c.quarry.v1.MoveMemberRequest\x1a\x1d.quarry.v1.MoveMemberResponse\x12O\n" +
 	"\fRemoveMember\x12\x1e.quarry.v1.RemoveMemberRequest\x1a\x1f.quarry.v1.RemoveMemberResponse\x12U\n" +
-	"\x0eTransferLeader\x12 .quarry.v1.TransferLeaderRequest\x1a!.quarry.v1.TransferLeaderResponse\x12?\n" +
+	"\x0eTransferLeader\x12 .quarry.v1.TransferLeaderRequest\x1a!.quarry.v1.TransferLeaderResponse\x12:\n" +
+	"\x05Vouch\x12\x17.quarry.v1.VouchRequest\x1a\x18.quarry.v1.VouchResponse\x12?\n" +
 	"\x06Backup\x12\x18.quarry.v1.BackupRequest\x1a\x19.quarry.v1.BackupResponse0\x01\x12R\n" +
 	"\rConfirmBackup\x12\x1f.quarry.v1.ConfirmBackupRequest\x1a .quarry.v1.ConfirmBackupResponseB$Z\"quarry.example/quarry/api/quarryv1b\x06proto3"
 
@@ -1331,7 +1436,7 @@ func file_quarry_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_quarry_v1_cluster_proto_rawDescData
 }
 
-var file_quarry_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_quarry_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_quarry_v1_cluster_proto_goTypes = []any{
 	(*Member)(nil),                 // 0: quarry.v1.Member
 	(*SlowestSync)(nil),            // 1: quarry.v1.SlowestSync
@@ -1348,10 +1453,12 @@ var file_quarry_v1_cluster_proto_goTypes = []any{
 	(*RemoveMemberResponse)(nil),   // 12: quarry.v1.RemoveMemberResponse
 	(*TransferLeaderRequest)(nil),  // 13: quarry.v1.TransferLeaderRequest
 	(*TransferLeaderResponse)(nil), // 14: quarry.v1.TransferLeaderResponse
-	(*BackupRequest)(nil),          // 15: quarry.v1.BackupRequest
-	(*ConfirmBackupRequest)(nil),   // 16: quarry.v1.ConfirmBackupRequest
-	(*ConfirmBackupResponse)(nil),  // 17: quarry.v1.ConfirmBackupResponse
-	(*BackupResponse)(nil),         // 18: quarry.v1.BackupResponse
+	(*VouchRequest)(nil),           // 15: quarry.v1.VouchRequest
+	(*VouchResponse)(nil),          // 16: quarry.v1.VouchResponse
+	(*BackupRequest)(nil),          // 17: quarry.v1.BackupRequest
+	(*ConfirmBackupRequest)(nil),   // 18: quarry.v1.ConfirmBackupRequest
+	(*ConfirmBackupResponse)(nil),  // 19: quarry.v1.ConfirmBackupResponse
+	(*BackupResponse)(nil),         // 20: quarry.v1.BackupResponse
 }
 var file_quarry_v1_cluster_proto_depIdxs = []int32{
 	0,  // 0: quarry.v1.StatusResponse.members:type_name -> quarry.v1.Member
@@ -1363,18 +1470,20 @@ var file_quarry_v1_cluster_proto_depIdxs = []int32{
 	9,  // 6: quarry.v1.ClusterService.MoveMember:input_type -> quarry.v1.MoveMemberRequest
 	11, // 7: quarry.v1.ClusterService.RemoveMember:input_type -> quarry.v1.RemoveMemberRequest
 	13, // 8: quarry.v1.ClusterService.TransferLeader:input_type -> quarry.v1.TransferLeaderRequest
-	15, // 9: quarry.v1.ClusterService.Backup:input_type -> quarry.v1.BackupRequest
-	16, // 10: quarry.v1.ClusterService.ConfirmBackup:input_type -> quarry.v1.ConfirmBackupRequest
-	4,  // 11: quarry.v1.ClusterService.Status:output_type -> quarry.v1.StatusResponse
-	6,  // 12: quarry.v1.ClusterService.Init:output_type -> quarry.v1.InitResponse
-	8,  // 13: quarry.v1.ClusterService.AddMember:output_type -> quarry.v1.AddMemberResponse
-	10, // 14: quarry.v1.ClusterService.MoveMember:output_type -> quarry.v1.MoveMemberResponse
-	12, // 15: quarry.v1.ClusterService.RemoveMember:output_type -> quarry.v1.RemoveMemberResponse
-	14, // 16: quarry.v1.ClusterService.TransferLeader:output_type -> quarry.v1.TransferLeaderResponse
-	18, // 17: quarry.v1.ClusterService.Backup:output_type -> quarry.v1.BackupResponse
-	17, // 18: quarry.v1.ClusterService.ConfirmBackup:output_type -> quarry.v1.ConfirmBackupResponse
-	11, // [11:19] is the sub-list for method output_type
-	3,  // [3:11] is the sub-list for method input_type
+	15, // 9: quarry.v1.ClusterService.Vouch:input_type -> quarry.v1.VouchRequest
+	17, // 10: quarry.v1.ClusterService.Backup:input_type -> quarry.v1.BackupRequest
+	18, // 11: quarry.v1.ClusterService.ConfirmBackup:input_type -> quarry.v1.ConfirmBackupRequest
+	4,  // 12: quarry.v1.ClusterService.Status:output_type -> quarry.v1.StatusResponse
+	6,  // 13: quarry.v1.ClusterService.Init:output_type -> quarry.v1.InitResponse
+	8,  // 14: quarry.v1.ClusterService.AddMember:output_type -> quarry.v1.AddMemberResponse
+	10, // 15: quarry.v1.ClusterService.MoveMember:output_type -> quarry.v1.MoveMemberResponse
+	12, // 16: quarry.v1.ClusterService.RemoveMember:output_type -> quarry.v1.RemoveMemberResponse
+	14, // 17: quarry.v1.ClusterService.TransferLeader:output_type -> quarry.v1.TransferLeaderResponse
+	16, // 18: quarry.v1.ClusterService.Vouch:output_type -> quarry.v1.VouchResponse
+	20, // 19: quarry.v1.ClusterService.Backup:output_type -> quarry.v1.BackupResponse
+	19, // 20: quarry.v1.ClusterService.ConfirmBackup:output_type -> quarry.v1.ConfirmBackupResponse
+	12, // [12:21] is the sub-list for method output_type
+	3,  // [3:12] is the sub-list for method input_type
 	3,  // [3:3] is the sub-list for extension type_name
 	3,  // [3:3] is the sub-list for extension extendee
 	0,  // [0:3] is the sub-list for field type_name
@@ -1391,7 +1500,7 @@ func file_quarry_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quarry_v1_cluster_proto_rawDesc), len(file_quarry_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

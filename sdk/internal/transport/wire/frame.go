@@ -36,7 +36,7 @@ const (
 	OpRefused    Op = iota // none; a reason byte and the cause
 	OpDone                 // none; as its request says below
 	OpHello                // the cluster's ID and the replica's, or 0 for either; never answered
-	OpStatus               // empty, or a topology to wait for a change of; a protobuf StatusResponse
+	OpStatus               // empty, or a topology to wait for a change of and the highest position seen; a protobuf StatusResponse
 	OpReport               // reports; verdicts
 	OpIDs                  // a count; the first ID
 	OpTimestamps           // a count, perhaps a store's session, and then perhaps its mark; the first timestamp, or 0 if only the mark was taken

@@ -1,0 +1,84 @@
+// Package quorumtime gives the time with which a leader stamps log entries, so that a minority of the
+// voters' clocks can move it neither forwards nor back. journal/quorum-time.md has the argument.
+//
+// It reads no clock itself. Times are Unix milliseconds, and elapsed is the caller's monotonic clock.
+package quorumtime
+
+import (
+	"slices"
+	"sync"
+	"time"
+)
+
+// Lateness is how far a reading may be behind its clock, having crossed the network. Within it the leader
+// goes by its own clock, so that stamps do not follow every delay. No single clock can move them further.
+const Lateness = time.Second
+
+// Clock is one replica's. The zero value is ready, and its methods are safe for concurrent use.
+type Clock struct {
+	mu     sync.Mutex
+	self   uint64
+	voters []uint64
+	// readings and last are times less the monotonic clock, so they advance with it.
+	readings map[uint64]int64
+	last     int64
+}
+
+// SetVoters says whose clocks count.
+func (c *Clock) SetVoters(self uint64, voters []uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.self, c.voters = self, voters
+}
+
+// Hear takes a reading of another member's clock. It counts until the next, or until Forget.
+func (c *Clock) Hear(member uint64, reading int64, elapsed time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.readings == nil {
+		c.readings = map[uint64]int64{}
+	}
+	c.readings[member] = reading - elapsed.Milliseconds()
+}
+
+// Forget drops the reading of a member that has fallen silent.
+func (c *Clock) Forget(member uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	delete(c.readings, member)
+}
+
+// Follow takes the stamp of another leader's entry, as it is applied.
+func (c *Clock) Follow(stamp int64, elapsed time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.last = stamp - elapsed.Milliseconds()
+}
+
+// Stamp returns the time, given this replica's own clock. That is the last stamp advanced by the monotonic
+// clock, unless a majority of the voters' clocks have passed it, or a majority have yet to reach it.
+func (c *Clock) Stamp(own int64, elapsed time.Duration) int64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	own -= elapsed.Milliseconds()
+	known := make([]int64, 0, 8)
+	for _, id := range c.voters {
+		if reading, heard := c.readings[id]; id == c.self {
+			known = append(known, own)
+		} else if heard {
+			known = append(known, reading)
+		}
+	}
+	if majority := len(c.voters)/2 + 1; len(known) >= majority {
+		slices.Sort(known)
+		reached, unpassed := known[len(known)-majority], known[majority-1]
+		if c.last > unpassed+Lateness.Milliseconds() {
+			c.last = unpassed
+		}
+		c.last = max(c.last, reached)
+		if own <= reached+Lateness.Milliseconds() {
+			c.last = max(c.last, own)
+		}
+	}
+	return c.last + elapsed.Milliseconds()
+}
