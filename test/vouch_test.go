@@ -88,7 +88,7 @@ func TestFourOfFiveComeBackThoughTheVotersChangedAfterTwoStops(t *testing.T) {
 	first := c.Replicas
 	first[4].Stop()
 	first[3].Stop()
-	added, err := c.AddReplica()
+	added, err := c.StartSpareReplica()
 	require.NoError(t, err)
 	c.quarry("member", "replace", "3", added.Addr)
 	load.waitForProgress()
@@ -153,7 +153,7 @@ func TestAnEmptiedReplicaAndOneThatLagsNeverServeBesideTheAbsent(t *testing.T) {
 	absent, emptied, lagging := []*localcluster.Process{c.Replicas[0]}, c.Replicas[1], c.Replicas[2]
 	lagging.Kill()
 	for range 2 {
-		added, err := c.AddReplica()
+		added, err := c.StartSpareReplica()
 		require.NoError(t, err)
 		c.quarry("member", "add", added.Addr)
 		absent = append(absent, added)

@@ -112,6 +112,7 @@ func (c Config) withDefaults() Config {
 	if c.Seen == nil {
 		c.Seen = func() Seen { return Seen{} }
 	}
+	c.NewestVersion = cmp.Or(c.NewestVersion, 1)
 	c.Logger = cmp.Or(c.Logger, slog.Default())
 	c.ElectionTimeout = cmp.Or(c.ElectionTimeout, 400*time.Millisecond)
 	c.PipelineDepth = cmp.Or(c.PipelineDepth, 4)
