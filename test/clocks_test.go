@@ -75,7 +75,14 @@ func (c clockedCluster) recoverThird(bound region.Timestamp) region.Timestamp {
 	next.Replicas[0].AddEnv(c.clocks[2].Env...)
 	restartAfterACrash(c.t, next.Replicas...)
 	next.waitHealthy()
-	next.openWith(client.Store{ID: 1, Address: "store.invalid:7600", HighestTimestamp: bound})
+	require.NoError(c.t, next.Client.NameStores(c.t.Context(), []uint64{1}, false))
+	store := client.Store{ID: 1, Address: "store.invalid:7600", HighestTimestamp: bound}
+	if err := next.Client.RegisterStore(c.t.Context(), store); err != nil {
+		// A bound that is far ahead needs the operator's consent.
+		require.ErrorContains(c.t, err, "raise-floors")
+		next.quarry("raise-floors", "--time-floor", bound.Time().Add(time.Second).Format(time.RFC3339))
+		require.NoError(c.t, next.Client.RegisterStore(c.t.Context(), store))
+	}
 	return next.timestamp()
 }
 

@@ -78,6 +78,8 @@ type sealModel struct {
 	restarts, attempts uint8
 	// checkMemory holds witnesses to what the argument needs of them, which fails many steps before a seal goes wrong.
 	checkMemory bool
+	// vouching lets an operator vouch for any disk that has lost nothing. Fewer recoveries then rest on seals.
+	vouching bool
 }
 
 func (m sealModel) quorum() int { return m.size/2 + 1 }
@@ -180,7 +182,7 @@ func (m sealModel) successors(s sealingState, next func(sealingState)) {
 	})
 	for i := range m.size {
 		m.restart(s, i, next)
-		if r := &s.replicas[i]; !r.current && !r.damaged && !r.trusted {
+		if r := &s.replicas[i]; m.vouching && !r.current && !r.damaged && !r.trusted {
 			n := s
 			n.replicas[i].trusted, n.replicas[i].crashed = true, r.unspent&^testifying(&s, r.unspent)
 			next(n)
@@ -409,7 +411,7 @@ func (m sealModel) wander(walks int) (r result) {
 
 func TestSeals(t *testing.T) {
 	t.Parallel()
-	r := sealModel{size: *replicasFlag, restarts: uint8(*sealRestartsFlag), attempts: uint8(*termsFlag)}.search()
+	r := sealModel{size: *replicasFlag, restarts: uint8(*sealRestartsFlag), attempts: uint8(*termsFlag), vouching: true}.search()
 	t.Logf("%d states", r.states)
 	require.Empty(t, r.violation)
 	require.NotZero(t, r.recoveries)
@@ -417,12 +419,14 @@ func TestSeals(t *testing.T) {
 
 func TestSealsOnRandomWalks(t *testing.T) {
 	for size := 2; size <= maxReplicas; size++ {
-		t.Run(fmt.Sprint(size), func(t *testing.T) {
-			t.Parallel()
-			r := sealModel{size: size, restarts: 60, attempts: 60, checkMemory: true}.wander(*walksFlag)
-			t.Logf("%d steps", r.states)
-			require.Empty(t, r.violation)
-		})
+		for _, vouching := range []bool{false, true} {
+			t.Run(fmt.Sprint(size, " vouching=", vouching), func(t *testing.T) {
+				t.Parallel()
+				r := sealModel{size: size, restarts: 60, attempts: 60, checkMemory: true, vouching: vouching}.wander(*walksFlag)
+				t.Logf("%d steps", r.states)
+				require.Empty(t, r.violation)
+			})
+		}
 	}
 }
 
@@ -438,9 +442,9 @@ func TestWeakerSealsFail(t *testing.T) {
 		"an heir that asks nobody":                  {sealRule: sealRule{keepProved: true}, size: 5, checkMemory: true},
 		"an heir that asks too few":                 {sealRule: sealRule{fewSources: true}, size: 5, checkMemory: true},
 		"an heir that drops its own testimony":      {sealRule: sealRule{dropOwn: true}, size: 5, checkMemory: true},
-		"a word taken for a proved seal":            {sealRule: sealRule{wordIsSeal: true}, size: 5, checkMemory: true},
-		"a word that passes a witness by":           {sealRule: sealRule{pastWitnesses: true}, size: 3},
-		"a word that others take unwitnessed":       {sealRule: sealRule{othersPass: true}, size: 3},
+		"a word taken for a proved seal":            {sealRule: sealRule{wordIsSeal: true}, vouching: true, size: 5, checkMemory: true},
+		"a word that passes a witness by":           {sealRule: sealRule{pastWitnesses: true}, vouching: true, size: 3},
+		"a word that others take unwitnessed":       {sealRule: sealRule{othersPass: true}, vouching: true, size: 3},
 		"an unproved heir":                          {sealRule: sealRule{unprovedHeir: true}, size: 5, checkMemory: true},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -17,6 +17,7 @@ var (
 	termsFlag    = flag.Uint("terms", 3, "highest term in TestBound")
 	crashesFlag  = flag.Uint("crashes", 1, "restarts in TestBound")
 	withoutFlag  = flag.String("without", "", "part of the rule that TestBound leaves out")
+	wordFlag     = flag.String("word", "", "less that the operator makes sure of before vouching, in TestBound")
 
 	sealRestartsFlag = flag.Uint("restarts", 1, "restarts in TestSeals, after the first clean stops")
 	walksFlag        = flag.Int("walks", 2000, "walks in TestSealsOnRandomWalks")
@@ -104,7 +105,7 @@ func (m model) requireSafe(t *testing.T) {
 
 func TestBound(t *testing.T) {
 	t.Parallel()
-	model{rule: weakerRules[*withoutFlag], size: *replicasFlag, terms: uint8(*termsFlag), crashes: uint8(*crashesFlag)}.requireSafe(t)
+	model{rule: weakerRules[*withoutFlag], word: weakerWords[*wordFlag], size: *replicasFlag, terms: uint8(*termsFlag), crashes: uint8(*crashesFlag)}.requireSafe(t)
 }
 
 // Five replicas have ten million states even within two terms, so by default only
@@ -128,20 +129,14 @@ func TestWeakerRulesFail(t *testing.T) {
 	}
 }
 
-// Clients' positions catch many false words, but are no proof: the last case still fails.
-func TestWeakerWordsFail(t *testing.T) {
-	for name, m := range map[string]model{
-		"unchecked":               {word: unchecked, crashes: 1},
-		"only since the crash":    {word: sameSinceCrash, crashes: 2},
-		"saved on disk":           {word: savedOnDisk, crashes: 2},
-		"checked only by clients": {word: heardByClients, crashes: 1},
-	} {
+var weakerWords = map[string]word{"unchecked": unchecked, "clients": heardByClients, "sinceCrash": sameSinceCrash, "saved": savedOnDisk}
+
+// Clients' positions catch many false words, but are no proof. The other weaker words fail only after two restarts: see TestBound's flags.
+func TestAFalseWordFails(t *testing.T) {
+	for _, name := range []string{"unchecked", "clients"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			m.size, m.terms = 3, 3
-			r := m.search()
-			t.Logf("%s after %d states", r.violation, r.states)
-			require.NotEmpty(t, r.violation)
+			require.NotEmpty(t, model{word: weakerWords[name], size: 3, terms: 3, crashes: 1}.search().violation)
 		})
 	}
 }
