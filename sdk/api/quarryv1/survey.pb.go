@@ -308,9 +308,8 @@ type AnswerPage struct {
 	// Up to 512 KiB. A store's claims do not overlap, though its spares may.
 	Claims []*Claim `protobuf:"bytes,2,rep,name=claims,proto3" json:"claims,omitempty"`
 	Last   bool     `protobuf:"varint,3,opt,name=last,proto3" json:"last,omitempty"`
-	// On the last page: whether the store keeps claims, and the last plan that it has saved.
-	KeepsClaims   bool      `protobuf:"varint,4,opt,name=keeps_claims,json=keepsClaims,proto3" json:"keeps_claims,omitempty"`
-	Plan          *PlanName `protobuf:"bytes,5,opt,name=plan,proto3" json:"plan,omitempty"`
+	// On the last page: the last plan that the store has saved.
+	Plan          *PlanName `protobuf:"bytes,4,opt,name=plan,proto3" json:"plan,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -362,13 +361,6 @@ func (x *AnswerPage) GetClaims() []*Claim {
 func (x *AnswerPage) GetLast() bool {
 	if x != nil {
 		return x.Last
-	}
-	return false
-}
-
-func (x *AnswerPage) GetKeepsClaims() bool {
-	if x != nil {
-		return x.KeepsClaims
 	}
 	return false
 }
@@ -889,7 +881,7 @@ type GetSurveyResponse struct {
 	Awaited []uint64 `protobuf:"varint,4,rep,packed,name=awaited,proto3" json:"awaited,omitempty"`
 	// Those of them that are up, but whose program answers no surveys.
 	Unable []uint64 `protobuf:"varint,5,rep,packed,name=unable,proto3" json:"unable,omitempty"`
-	// Once all have answered, one of these is set: why there can be no plan, or what it would do.
+	// Why there can be no plan until the operator acts. Or else, soon after all have answered, what the plan would do.
 	Obstacle      string       `protobuf:"bytes,6,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
 	Plan          *PlanSummary `protobuf:"bytes,7,opt,name=plan,proto3" json:"plan,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -980,9 +972,11 @@ type PlanSummary struct {
 	// How many claims or copies stay as they are, and how many claims become spares.
 	Kept      uint64 `protobuf:"varint,1,opt,name=kept,proto3" json:"kept,omitempty"`
 	Outranked uint64 `protobuf:"varint,2,opt,name=outranked,proto3" json:"outranked,omitempty"`
-	// How many ranges have no owner, and the first 100 of them.
-	Lost          uint64      `protobuf:"varint,3,opt,name=lost,proto3" json:"lost,omitempty"`
-	FirstLost     []*LostKeys `protobuf:"bytes,4,rep,name=first_lost,json=firstLost,proto3" json:"first_lost,omitempty"`
+	// How many ranges have no owner, and the first of them: at most 100.
+	Lost      uint64      `protobuf:"varint,3,opt,name=lost,proto3" json:"lost,omitempty"`
+	FirstLost []*LostKeys `protobuf:"bytes,4,rep,name=first_lost,json=firstLost,proto3" json:"first_lost,omitempty"`
+	// A plan that is made again, as from a new answer, has another.
+	Id            uint64 `protobuf:"fixed64,5,opt,name=id,proto3" json:"id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1043,6 +1037,13 @@ func (x *PlanSummary) GetFirstLost() []*LostKeys {
 		return x.FirstLost
 	}
 	return nil
+}
+
+func (x *PlanSummary) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
 }
 
 type LostKeys struct {
@@ -1108,8 +1109,9 @@ func (x *LostKeys) GetFromSpare() bool {
 }
 
 type FinishSurveyRequest struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Survey uint64                 `protobuf:"varint,1,opt,name=survey,proto3" json:"survey,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Its ID.
+	Plan uint64 `protobuf:"fixed64,1,opt,name=plan,proto3" json:"plan,omitempty"`
 	// Accept the loss of the keys that have no owner, and grant them anew. Their feeds expire.
 	GiveUpKeys    bool `protobuf:"varint,2,opt,name=give_up_keys,json=giveUpKeys,proto3" json:"give_up_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1146,9 +1148,9 @@ func (*FinishSurveyRequest) Descriptor() ([]byte, []int) {
 	return file_quarry_v1_survey_proto_rawDescGZIP(), []int{18}
 }
 
-func (x *FinishSurveyRequest) GetSurvey() uint64 {
+func (x *FinishSurveyRequest) GetPlan() uint64 {
 	if x != nil {
-		return x.Survey
+		return x.Plan
 	}
 	return 0
 }
@@ -1162,7 +1164,6 @@ func (x *FinishSurveyRequest) GetGiveUpKeys() bool {
 
 type FinishSurveyResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Plan          *PlanSummary           `protobuf:"bytes,1,opt,name=plan,proto3" json:"plan,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1195,13 +1196,6 @@ func (x *FinishSurveyResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use FinishSurveyResponse.ProtoReflect.Descriptor instead.
 func (*FinishSurveyResponse) Descriptor() ([]byte, []int) {
 	return file_quarry_v1_survey_proto_rawDescGZIP(), []int{19}
-}
-
-func (x *FinishSurveyResponse) GetPlan() *PlanSummary {
-	if x != nil {
-		return x.Plan
-	}
-	return nil
 }
 
 type AbandonSurveyRequest struct {
@@ -1313,14 +1307,13 @@ const file_quarry_v1_survey_proto_rawDesc = "" +
 	"\asession\x18\x02 \x01(\x06R\asession\x12\x16\n" +
 	"\x06survey\x18\x03 \x01(\x04R\x06survey\x12\x16\n" +
 	"\x06joined\x18\x04 \x01(\x04R\x06joined\x12)\n" +
-	"\x04page\x18\x05 \x01(\v2\x15.quarry.v1.AnswerPageR\x04page\"\xae\x01\n" +
+	"\x04page\x18\x05 \x01(\v2\x15.quarry.v1.AnswerPageR\x04page\"\x8b\x01\n" +
 	"\n" +
 	"AnswerPage\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12(\n" +
 	"\x06claims\x18\x02 \x03(\v2\x10.quarry.v1.ClaimR\x06claims\x12\x12\n" +
-	"\x04last\x18\x03 \x01(\bR\x04last\x12!\n" +
-	"\fkeeps_claims\x18\x04 \x01(\bR\vkeepsClaims\x12'\n" +
-	"\x04plan\x18\x05 \x01(\v2\x13.quarry.v1.PlanNameR\x04plan\"J\n" +
+	"\x04last\x18\x03 \x01(\bR\x04last\x12'\n" +
+	"\x04plan\x18\x04 \x01(\v2\x13.quarry.v1.PlanNameR\x04plan\"J\n" +
 	"\x14AnswerSurveyResponse\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x1a\n" +
 	"\bcomplete\x18\x02 \x01(\bR\bcomplete\"H\n" +
@@ -1357,24 +1350,24 @@ const file_quarry_v1_survey_proto_rawDesc = "" +
 	"\aawaited\x18\x04 \x03(\x04R\aawaited\x12\x16\n" +
 	"\x06unable\x18\x05 \x03(\x04R\x06unable\x12\x1a\n" +
 	"\bobstacle\x18\x06 \x01(\tR\bobstacle\x12*\n" +
-	"\x04plan\x18\a \x01(\v2\x16.quarry.v1.PlanSummaryR\x04plan\"\x87\x01\n" +
+	"\x04plan\x18\a \x01(\v2\x16.quarry.v1.PlanSummaryR\x04plan\"\x97\x01\n" +
 	"\vPlanSummary\x12\x12\n" +
 	"\x04kept\x18\x01 \x01(\x04R\x04kept\x12\x1c\n" +
 	"\toutranked\x18\x02 \x01(\x04R\toutranked\x12\x12\n" +
 	"\x04lost\x18\x03 \x01(\x04R\x04lost\x122\n" +
 	"\n" +
-	"first_lost\x18\x04 \x03(\v2\x13.quarry.v1.LostKeysR\tfirstLost\"j\n" +
+	"first_lost\x18\x04 \x03(\v2\x13.quarry.v1.LostKeysR\tfirstLost\x12\x0e\n" +
+	"\x02id\x18\x05 \x01(\x06R\x02id\"j\n" +
 	"\bLostKeys\x12)\n" +
 	"\x05range\x18\x01 \x01(\v2\x13.quarry.v1.KeyRangeR\x05range\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\x04R\x05store\x12\x1d\n" +
 	"\n" +
-	"from_spare\x18\x03 \x01(\bR\tfromSpare\"O\n" +
-	"\x13FinishSurveyRequest\x12\x16\n" +
-	"\x06survey\x18\x01 \x01(\x04R\x06survey\x12 \n" +
+	"from_spare\x18\x03 \x01(\bR\tfromSpare\"K\n" +
+	"\x13FinishSurveyRequest\x12\x12\n" +
+	"\x04plan\x18\x01 \x01(\x06R\x04plan\x12 \n" +
 	"\fgive_up_keys\x18\x02 \x01(\bR\n" +
-	"giveUpKeys\"B\n" +
-	"\x14FinishSurveyResponse\x12*\n" +
-	"\x04plan\x18\x01 \x01(\v2\x16.quarry.v1.PlanSummaryR\x04plan\".\n" +
+	"giveUpKeys\"\x16\n" +
+	"\x14FinishSurveyResponse\".\n" +
 	"\x14AbandonSurveyRequest\x12\x16\n" +
 	"\x06survey\x18\x01 \x01(\x04R\x06survey\"\x17\n" +
 	"\x15AbandonSurveyResponse2\xa8\x04\n" +
@@ -1441,26 +1434,25 @@ var file_quarry_v1_survey_proto_depIdxs = []int32{
 	16, // 10: quarry.v1.GetSurveyResponse.plan:type_name -> quarry.v1.PlanSummary
 	17, // 11: quarry.v1.PlanSummary.first_lost:type_name -> quarry.v1.LostKeys
 	23, // 12: quarry.v1.LostKeys.range:type_name -> quarry.v1.KeyRange
-	16, // 13: quarry.v1.FinishSurveyResponse.plan:type_name -> quarry.v1.PlanSummary
-	12, // 14: quarry.v1.SurveyService.BeginSurvey:input_type -> quarry.v1.BeginSurveyRequest
-	14, // 15: quarry.v1.SurveyService.GetSurvey:input_type -> quarry.v1.GetSurveyRequest
-	18, // 16: quarry.v1.SurveyService.FinishSurvey:input_type -> quarry.v1.FinishSurveyRequest
-	20, // 17: quarry.v1.SurveyService.AbandonSurvey:input_type -> quarry.v1.AbandonSurveyRequest
-	3,  // 18: quarry.v1.SurveyService.AnswerSurvey:input_type -> quarry.v1.AnswerSurveyRequest
-	8,  // 19: quarry.v1.SurveyService.GetPlan:input_type -> quarry.v1.GetPlanRequest
-	10, // 20: quarry.v1.SurveyService.ClaimFirst:input_type -> quarry.v1.ClaimFirstRequest
-	13, // 21: quarry.v1.SurveyService.BeginSurvey:output_type -> quarry.v1.BeginSurveyResponse
-	15, // 22: quarry.v1.SurveyService.GetSurvey:output_type -> quarry.v1.GetSurveyResponse
-	19, // 23: quarry.v1.SurveyService.FinishSurvey:output_type -> quarry.v1.FinishSurveyResponse
-	21, // 24: quarry.v1.SurveyService.AbandonSurvey:output_type -> quarry.v1.AbandonSurveyResponse
-	5,  // 25: quarry.v1.SurveyService.AnswerSurvey:output_type -> quarry.v1.AnswerSurveyResponse
-	9,  // 26: quarry.v1.SurveyService.GetPlan:output_type -> quarry.v1.GetPlanResponse
-	11, // 27: quarry.v1.SurveyService.ClaimFirst:output_type -> quarry.v1.ClaimFirstResponse
-	21, // [21:28] is the sub-list for method output_type
-	14, // [14:21] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	12, // 13: quarry.v1.SurveyService.BeginSurvey:input_type -> quarry.v1.BeginSurveyRequest
+	14, // 14: quarry.v1.SurveyService.GetSurvey:input_type -> quarry.v1.GetSurveyRequest
+	18, // 15: quarry.v1.SurveyService.FinishSurvey:input_type -> quarry.v1.FinishSurveyRequest
+	20, // 16: quarry.v1.SurveyService.AbandonSurvey:input_type -> quarry.v1.AbandonSurveyRequest
+	3,  // 17: quarry.v1.SurveyService.AnswerSurvey:input_type -> quarry.v1.AnswerSurveyRequest
+	8,  // 18: quarry.v1.SurveyService.GetPlan:input_type -> quarry.v1.GetPlanRequest
+	10, // 19: quarry.v1.SurveyService.ClaimFirst:input_type -> quarry.v1.ClaimFirstRequest
+	13, // 20: quarry.v1.SurveyService.BeginSurvey:output_type -> quarry.v1.BeginSurveyResponse
+	15, // 21: quarry.v1.SurveyService.GetSurvey:output_type -> quarry.v1.GetSurveyResponse
+	19, // 22: quarry.v1.SurveyService.FinishSurvey:output_type -> quarry.v1.FinishSurveyResponse
+	21, // 23: quarry.v1.SurveyService.AbandonSurvey:output_type -> quarry.v1.AbandonSurveyResponse
+	5,  // 24: quarry.v1.SurveyService.AnswerSurvey:output_type -> quarry.v1.AnswerSurveyResponse
+	9,  // 25: quarry.v1.SurveyService.GetPlan:output_type -> quarry.v1.GetPlanResponse
+	11, // 26: quarry.v1.SurveyService.ClaimFirst:output_type -> quarry.v1.ClaimFirstResponse
+	20, // [20:27] is the sub-list for method output_type
+	13, // [13:20] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_quarry_v1_survey_proto_init() }

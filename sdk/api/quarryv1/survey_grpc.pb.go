@@ -39,10 +39,10 @@ type SurveyServiceClient interface {
 	BeginSurvey(ctx context.Context, in *BeginSurveyRequest, opts ...grpc.CallOption) (*BeginSurveyResponse, error)
 	// Says who has yet to answer, and once all have, what the plan would do.
 	GetSurvey(ctx context.Context, in *GetSurveyRequest, opts ...grpc.CallOption) (*GetSurveyResponse, error)
-	// Commits the plan. It is INVALID_ARGUMENT if that needs a consent that is not given, and NOT_FOUND if the survey
-	// has ended or an answer is missing.
+	// Starts to commit the plan that GetSurvey has shown. GetSurvey then says when that is done. It is NOT_FOUND if the
+	// leader no longer has that plan.
 	FinishSurvey(ctx context.Context, in *FinishSurveyRequest, opts ...grpc.CallOption) (*FinishSurveyResponse, error)
-	// Ends a survey with no plan, so that regions move again.
+	// Ends a survey with no plan, so that regions move again. In a closed cluster it does nothing.
 	AbandonSurvey(ctx context.Context, in *AbandonSurveyRequest, opts ...grpc.CallOption) (*AbandonSurveyResponse, error)
 	// Gives the leader one page of what a store holds. Repeats are harmless.
 	AnswerSurvey(ctx context.Context, in *AnswerSurveyRequest, opts ...grpc.CallOption) (*AnswerSurveyResponse, error)
@@ -142,10 +142,10 @@ type SurveyServiceServer interface {
 	BeginSurvey(context.Context, *BeginSurveyRequest) (*BeginSurveyResponse, error)
 	// Says who has yet to answer, and once all have, what the plan would do.
 	GetSurvey(context.Context, *GetSurveyRequest) (*GetSurveyResponse, error)
-	// Commits the plan. It is INVALID_ARGUMENT if that needs a consent that is not given, and NOT_FOUND if the survey
-	// has ended or an answer is missing.
+	// Starts to commit the plan that GetSurvey has shown. GetSurvey then says when that is done. It is NOT_FOUND if the
+	// leader no longer has that plan.
 	FinishSurvey(context.Context, *FinishSurveyRequest) (*FinishSurveyResponse, error)
-	// Ends a survey with no plan, so that regions move again.
+	// Ends a survey with no plan, so that regions move again. In a closed cluster it does nothing.
 	AbandonSurvey(context.Context, *AbandonSurveyRequest) (*AbandonSurveyResponse, error)
 	// Gives the leader one page of what a store holds. Repeats are harmless.
 	AnswerSurvey(context.Context, *AnswerSurveyRequest) (*AnswerSurveyResponse, error)
