@@ -54,6 +54,7 @@ type commands struct {
 	Order       orderCmd       `cmd:"" group:"operate" help:"Tell stores to split, merge or move a region, or list what they have been told."`
 	Dismiss     dismissCmd     `cmd:"" group:"operate" help:"Forget a feed server that is gone for good."`
 	Rebalance   rebalanceCmd   `cmd:"" group:"operate" help:"Plan the moves that repair, drain and even out the stores, and carry them out."`
+	Survey      surveyCmd      `cmd:"" group:"operate" help:"Ask every store what it holds, to open a restored cluster or to make lost keys anew."`
 	ResetRange  resetRangeCmd  `cmd:"" group:"operate" help:"Make the map forget a range that a wrong report took, so that its true owners get back in."`
 	Backup      backupCmd      `cmd:"" group:"operate" help:"Save a consistent copy of a running cluster to a file."`
 	Restore     restoreCmd     `cmd:"" group:"operate" help:"Prepare a new cluster from a backup."`

@@ -39,7 +39,7 @@ const readBytes = 4 * region.MaxKeyBytes
 func (s *Server) listOperations() []operation {
 	const longest, command = region.MaxMessageBytes, framedserver.LargeBytes
 	maps, feeds, cluster, repair := mapService{Server: s}, feedRegistryService{s}, clusterService{s}, repairService{s}
-	stores := newStoreService(s)
+	stores, surveys := newStoreService(s), surveyService{s}
 	return []operation{
 		{method: pb.MapService_Report_FullMethodName, frame: wire.OpReport, maxBytes: longest, writes: true, stream: maps.reportStream},
 		{method: pb.MapService_RegisterStore_FullMethodName, maxBytes: command, writes: true, call: call(maps.RegisterStore)},
@@ -73,6 +73,14 @@ func (s *Server) listOperations() []operation {
 		{method: pb.StoreService_CancelOrder_FullMethodName, maxBytes: command, call: call(stores.CancelOrder)},
 		{method: pb.StoreService_ListOrders_FullMethodName, maxBytes: readBytes, read: reading.List(stores.ListOrders)},
 
+		{method: pb.SurveyService_BeginSurvey_FullMethodName, maxBytes: readBytes, call: call(surveys.BeginSurvey)},
+		{method: pb.SurveyService_GetSurvey_FullMethodName, maxBytes: readBytes, call: call(surveys.GetSurvey)},
+		{method: pb.SurveyService_FinishSurvey_FullMethodName, maxBytes: readBytes, call: call(surveys.FinishSurvey)},
+		{method: pb.SurveyService_AbandonSurvey_FullMethodName, maxBytes: readBytes, call: call(surveys.AbandonSurvey)},
+		{method: pb.SurveyService_AnswerSurvey_FullMethodName, maxBytes: command, writes: true, call: call(surveys.AnswerSurvey)},
+		{method: pb.SurveyService_GetPlan_FullMethodName, maxBytes: readBytes, read: reading.List(surveys.GetPlan)},
+		{method: pb.SurveyService_ClaimFirst_FullMethodName, maxBytes: readBytes, writes: true, call: call(surveys.ClaimFirst)},
+
 		{method: pb.RepairService_ResetRange_FullMethodName, maxBytes: command, call: call(repair.ResetRange)},
 		{method: pb.RepairService_NameStores_FullMethodName, maxBytes: command, call: call(repair.NameStores)},
 		{method: pb.RepairService_RaiseFloors_FullMethodName, maxBytes: command, call: call(repair.RaiseFloors)},
@@ -92,6 +100,7 @@ func (s *Server) listOperations() []operation {
 // services are the gRPC services whose methods the operations are.
 var services = []*grpc.ServiceDesc{
 	&pb.MapService_ServiceDesc, &pb.FeedRegistryService_ServiceDesc, &pb.StoreService_ServiceDesc, &pb.RepairService_ServiceDesc, &pb.ClusterService_ServiceDesc,
+	&pb.SurveyService_ServiceDesc,
 }
 
 func (o *operation) checkLength(length int) error {

@@ -27,6 +27,7 @@ import (
 	"quarry.example/quarry/server/internal/replica/reading"
 	"quarry.example/quarry/server/internal/replica/shardplan"
 	"quarry.example/quarry/server/internal/replica/state"
+	"quarry.example/quarry/server/internal/replica/surveying"
 	"quarry.example/quarry/server/internal/replica/writing"
 	"quarry.example/quarry/server/internal/transport/budget"
 	"quarry.example/quarry/server/internal/transport/framedserver"
@@ -59,6 +60,7 @@ type Server struct {
 	topology topology
 	gateways gateways
 	planner  shardplan.Planner
+	surveyor *surveying.Surveyor
 	detours  detours
 	// opened is node, for the connections that it dials while it is being opened.
 	opened atomic.Pointer[consensus.Node]
@@ -91,6 +93,7 @@ func Open(config Config) (*Server, error) {
 	}
 	s.opened.Store(s.node)
 	s.writes.Bind(s.node)
+	s.surveyor = surveying.New(s.state, surveyService{s})
 	s.reads = reading.New(s.node, s.state)
 	s.topology.describe = func() *quarryv1.StatusResponse { return s.role(s.node.Status()) }
 	for _, op := range s.listOperations() {
@@ -143,6 +146,7 @@ func (s *Server) Run(ctx context.Context) error {
 	running.Go(func() { s.gateways.expire(serving) })
 	running.Go(func() { s.countUptime(serving) })
 	running.Go(func() { s.placeFeedShards(serving) })
+	running.Go(func() { s.surveyor.Run(serving) })
 	return s.node.Run(ctx)
 }
 

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -77,7 +76,8 @@ func (r *respondent) follow(ctx context.Context, state *quarryv1.SurveyState) er
 	switch standing := r.holder.Standing(); {
 	case state.GetSurvey() != 0:
 		return r.answer(ctx, cluster, state.GetSurvey(), standing)
-	case standing.Paused && standing.Cluster == cluster:
+	case standing.Paused && (standing.Cluster == cluster || !standing.KeepsClaims):
+		// Only a cluster without claims can follow a restore and ask no survey.
 		return r.holder.Resume(ctx)
 	default:
 		return nil
@@ -117,7 +117,7 @@ func answerPage(claims []Claim, offset uint64, standing Standing) *quarryv1.Answ
 		listed.Region.Id = r.ID
 		page.Claims, size = append(page.Claims, listed), size+proto.Size(listed)
 	}
-	page.Last, page.KeepsClaims = true, standing.KeepsClaims
-	page.Plan = &quarryv1.PlanName{Cluster: standing.Plan.Cluster, Generation: standing.Plan.Generation, Roster: slices.Clone(standing.Plan.Roster)}
+	page.Last = true
+	page.Plan = &quarryv1.PlanName{Cluster: standing.Plan.Cluster, Generation: standing.Plan.Generation, Roster: standing.Plan.Roster}
 	return page
 }

@@ -57,10 +57,11 @@ func (w *writeIDs) next() wire.WriteID {
 	return id
 }
 
-// mayRepeat says whether a write is a report or an allocation, of which a second try is as good as the first.
+// mayRepeat says whether a second try of a call to the leader is as good as the first.
 func mayRepeat(request any) bool {
 	switch request.(type) {
-	case *quarryv1.ReportStoreRequest, *quarryv1.AllocateTimestampsRequest:
+	case *quarryv1.ReportStoreRequest, *quarryv1.AllocateTimestampsRequest,
+		*quarryv1.AnswerSurveyRequest, *quarryv1.GetSurveyRequest, *quarryv1.FinishSurveyRequest:
 		return true
 	default:
 		return false

@@ -5,32 +5,40 @@ import (
 	"fmt"
 	"strings"
 
+	"quarry.example/quarry/client"
 	"quarry.example/quarry/server/internal/replica/state/counters"
 	"quarry.example/quarry/server/internal/replica/state/stores"
 )
 
-// closureProblem says what a closed cluster waits for, and names the next command.
-func (seen Observation) closureProblem() Problem {
+// ClosureAdvice says what a closed cluster waits for, and names the next command.
+func ClosureAdvice(c *client.Closure, registered []client.Store) string {
 	const closed = "The cluster was restored, and is closed"
-	c := seen.Closure
 	var known, silent []uint64
-	for _, s := range seen.Stores {
+	for _, s := range registered {
 		if known = append(known, s.ID); s.Awaited {
 			silent = append(silent, s.ID)
 		}
 	}
 	switch {
 	case c.AheadStore != 0:
-		return Stores.problem(closed+": %s.", stores.AheadAdvice(c.AheadStore, counters.Floors{ID: c.AheadFloors.RegionID, Timestamp: c.AheadFloors.Timestamp}))
+		return fmt.Sprintf(closed+": %s.", stores.AheadAdvice(c.AheadStore, counters.Floors{ID: c.AheadFloors.RegionID, Timestamp: c.AheadFloors.Timestamp}))
 	case c.Named == 0 && len(silent) > 0:
-		return Stores.problem(closed+". These stores have yet to register: %s. Restart them, and then name every store that is left: `quarry survey --stores %s`.", StoreList(silent), StoreList(known))
+		return fmt.Sprintf(closed+". These stores have yet to register: %s. Restart them, and then name every store that is left: `quarry survey --stores %s`.", StoreList(silent), StoreList(known))
 	case c.Named == 0:
-		return Stores.problem(closed+". Name every store that is left, with any that have yet to start: `quarry survey --stores %s`.", StoreList(known))
+		return fmt.Sprintf(closed+". Name every store that is left, with any that have yet to start: `quarry survey --stores %s`.", StoreList(known))
 	case len(c.Awaited) > 0:
-		return Stores.problem(closed+" until these stores have registered: %s. Restart them, or if one is gone for good, run `quarry store remove %d --give-up-keys`.", StoreList(c.Awaited), c.Awaited[0])
+		return fmt.Sprintf(closed+" until these stores have registered: %s. Restart them, or if one is gone for good, run `quarry store remove %d --give-up-keys`.", StoreList(c.Awaited), c.Awaited[0])
 	default:
-		return Stores.problem(closed + " until a survey has found out who owns what: run `quarry survey`.")
+		return closed + " until a survey has found out who owns what: run `quarry survey`."
 	}
+}
+
+func (seen Observation) closureProblem() Problem {
+	registered := make([]client.Store, len(seen.Stores))
+	for i, s := range seen.Stores {
+		registered[i] = s.Store
+	}
+	return Problem{Part: Stores, Text: ClosureAdvice(seen.Closure, registered)}
 }
 
 // StoreList writes rising IDs as the flag --stores takes them, such as 1-3,7.

@@ -1,6 +1,8 @@
 package regionmap
 
 import (
+	"bytes"
+
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/replica/regiontree"
 )
@@ -24,6 +26,28 @@ func (m *Map) Read(read func(*Reader)) {
 	r.view.Of(m.tree)
 	read(r)
 	r.view.Release()
+}
+
+// spansPerHold is how many spans Walk visits before it lets reports in.
+const spansPerHold = 1024
+
+// Walk is Scan over any number of spans, in short holds. The map can change between those.
+func (m *Map) Walk(keys region.Range, visit func(*region.Span) bool) {
+	for more := true; more; {
+		m.Read(func(r *Reader) {
+			seen := 0
+			more = false
+			r.Scan(keys, func(span *region.Span) bool {
+				if !visit(span) {
+					return false
+				}
+				if seen++; seen == spansPerHold && len(span.Range.End) > 0 && keys.EndsAfter(span.Range.End) {
+					keys.Start, more = bytes.Clone(span.Range.End), true
+				}
+				return !more
+			})
+		})
+	}
 }
 
 // Position returns the last position applied. It can rise during a hold, by entries that change nothing.

@@ -40,6 +40,12 @@ const (
 	CallStore          Kind = 80  // a store's ID, as a varint; nothing
 	NameStores         Kind = 130 // again the gRPC messages of the same name
 	RaiseFloors        Kind = 131
+	BeginSurvey        Kind = 150
+	AbandonSurvey      Kind = 151
+	ClaimFirst         Kind = 152
+	RenumberSurvey     Kind = 153 // those of AnswerSurvey
+	AddPlanPiece       Kind = 154 // from surveys.NewPiece; nothing
+	CommitPlan         Kind = 155 // from surveys.NewCommit; nothing
 )
 
 // handler runs a command, and appends its reply to Machine.replies.
@@ -66,11 +72,18 @@ var commandTable = map[Kind]struct {
 
 	RegisterStore:  {run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.stores.Register) }},
 	SetStoreLabels: {run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.stores.SetLabels) }},
-	ReportStore:    {run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.stores.Report) }},
+	ReportStore:    {run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.reportStore) }},
 	DrainStore:     {run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.stores.Drain) }},
 	RemoveStore:    {run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.stores.Remove) }},
 	NameStores:     {since: Version6, run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.registry.NameStores) }},
 	RaiseFloors:    {since: Version6, run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.registry.RaiseFloors) }},
+
+	BeginSurvey:    {since: Version6, run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.surveys.Begin) }},
+	AbandonSurvey:  {since: Version6, run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.surveys.Abandon) }},
+	ClaimFirst:     {since: Version6, run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.surveys.ClaimFirst) }},
+	RenumberSurvey: {since: Version6, run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.surveys.Renumber) }},
+	AddPlanPiece:   {since: Version6, run: func(m *Machine, _ rules.Step, p []byte) error { return m.surveys.AddPiece(p) }},
+	CommitPlan:     {since: Version6, run: func(m *Machine, s rules.Step, p []byte) error { return m.surveys.Commit(m.timed(s), p) }},
 
 	AddOrders:   {run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.orders.Add) }},
 	CancelOrder: {run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.orders.Cancel) }},

@@ -81,6 +81,8 @@ func (m *Machine) tick(s rules.Step, payload []byte) error {
 	m.feeds.Tick(m.timed(s))
 	if m.old != nil {
 		m.old.Tick(s, m.feeds.Uptime)
+	} else {
+		m.surveys.Tick()
 	}
 	m.orders.SettleAll()
 	return nil

@@ -44,6 +44,7 @@ func (m *Machine) Refound(floors Floors, how Founding, now time.Time) {
 	m.counters.Refound(floors, now.UnixMilli(), m.feeds.Uptime)
 	m.counters.Recovery = 0
 	m.registry.Refound(how)
+	m.surveys.Refound()
 	m.feeds.NoteLoss(m.counters.LastTimestamp)
 	// Stores may know later orders by the next numbers. No cluster has given out one for each microsecond.
 	unused := uint64(max(m.counters.LastTimestamp.Time().UnixMilli()-EpochMillis, 0)) * 1000

@@ -13,6 +13,7 @@ import (
 	"quarry.example/quarry/server/internal/replica/state/orders"
 	"quarry.example/quarry/server/internal/replica/state/rules"
 	"quarry.example/quarry/server/internal/replica/state/stores"
+	"quarry.example/quarry/server/internal/replica/state/surveys"
 )
 
 // tables is the state other than the map.
@@ -26,6 +27,8 @@ type tables struct {
 	stores   storeTable
 	old      *oldstores.Table
 	registry *stores.Table
+	// surveys is nil while registry is.
+	surveys *surveys.Table
 	// pardons is how the tree asks old about a report, and is nil with it.
 	pardons func(*region.Report) bool
 	// ancestors are the IDs of the clusters that this one was restored from, oldest first.
@@ -62,7 +65,7 @@ type storeTable interface {
 func newTables(version Version, regions *regionmap.Map) tables {
 	t := tables{version: version, counters: new(counters.Table), feeds: feeds.New(), orders: orders.New(version, regions), writes: once.New()}
 	if version >= Version6 {
-		t.useRegistry()
+		t.useRegistry(regions)
 		return t
 	}
 	t.old = oldstores.New(version, regions, t.counters, t.feeds, t.orders)
@@ -71,14 +74,15 @@ func newTables(version Version, regions *regionmap.Map) tables {
 }
 
 // useRegistry puts an empty store table of version 6 in force.
-func (t *tables) useRegistry() {
+func (t *tables) useRegistry(regions *regionmap.Map) {
 	t.registry = stores.New(t.counters, t.feeds, t.orders)
+	t.surveys = surveys.New(t.registry, t.counters, t.feeds, regions)
 	t.stores, t.orders.Stores = t.registry, t.registry
 	t.old, t.orders.Recreations, t.pardons = nil, nil, nil
 }
 
 // sections are whatever a snapshot has beside its first numbers, its lists and the map.
 func (t *tables) sections() []rules.Section {
-	return slices.Concat(t.counters.Sections(), t.feeds.Sections(), t.orders.Sections(), t.writes.Sections(), t.stores.Sections(),
+	return slices.Concat(t.counters.Sections(), t.feeds.Sections(), t.orders.Sections(), t.writes.Sections(), t.stores.Sections(), t.surveys.Sections(),
 		[]rules.Section{{Number: 81, Save: t.saveAncestors, Load: t.loadAncestors}})
 }

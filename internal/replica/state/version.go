@@ -29,7 +29,7 @@ func (m *Machine) enterVersion(version Version) {
 	m.leaveEarlyVersion()
 	if m.old.Enter(version); version >= Version6 {
 		kept := m.old.Retire()
-		m.useRegistry()
+		m.useRegistry(m.Map)
 		m.registry.Convert(kept)
 	}
 	m.orders.Enter(version)

@@ -3,7 +3,6 @@
 package storelife
 
 import (
-	"bytes"
 	"context"
 	"math"
 	"slices"
@@ -11,11 +10,8 @@ import (
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/region"
-	"quarry.example/quarry/server/internal/replica/regionmap"
 	"quarry.example/quarry/server/internal/replica/state"
 )
-
-const spansPerHold = 1024
 
 // cluster is the stores that have not been removed, and what each store holds.
 type cluster struct {
@@ -42,22 +38,12 @@ func (c cluster) obeys(store uint64) bool {
 
 // findSpan returns the first span that is wanted, or nil.
 func findSpan(ctx context.Context, m *state.Machine, wanted func(*region.Span) bool) (found *region.Span, err error) {
-	for next, more := []byte(nil), true; more && ctx.Err() == nil; {
-		m.Map.Read(func(r *regionmap.Reader) {
-			seen := 0
-			more = false
-			r.Scan(region.Range{Start: next}, func(span *region.Span) bool {
-				if wanted(span) {
-					found = new(span.CloneSpan())
-					return false
-				}
-				if seen++; seen == spansPerHold && len(span.Range.End) > 0 {
-					next, more = bytes.Clone(span.Range.End), true
-				}
-				return !more
-			})
-		})
-	}
+	m.Map.Walk(region.Range{}, func(span *region.Span) bool {
+		if wanted(span) {
+			found = new(span.CloneSpan())
+		}
+		return found == nil && ctx.Err() == nil
+	})
 	return found, refusal.Unavailable.If(ctx.Err())
 }
 

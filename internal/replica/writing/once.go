@@ -55,7 +55,7 @@ func (s *Service) Once(ctx context.Context, method string, call Call, request []
 	}
 	id, err := wire.ParseWriteID(ids[0])
 	if err == nil {
-		err = s.mayPropose(state.Once)
+		err = s.MayPropose(state.Once)
 	}
 	if err != nil {
 		return nil, err
@@ -86,7 +86,7 @@ func (s *Service) writeAnswering(ctx context.Context, kind state.Kind, payload [
 
 func (s *Service) writeOnce(ctx context.Context, t *try, kind state.Kind, payload []byte) ([]byte, error) {
 	t.logged = true
-	if err := s.mayPropose(kind); err != nil {
+	if err := s.MayPropose(kind); err != nil {
 		return nil, err
 	}
 	return s.Write(ctx, state.Once, t.Try(kind, payload))

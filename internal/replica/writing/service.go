@@ -55,7 +55,7 @@ func (s *Service) Bind(node *consensus.Node) {
 
 // Propose sends a short command to the log, if this replica leads. Unless it is refused, to gets exactly one reply.
 func (s *Service) Propose(kind state.Kind, payload []byte, to framedserver.Replier, ticket framedserver.Ticket) error {
-	if err := cmp.Or(checkLength(payload, shortCommandBytes), s.mayPropose(kind)); err != nil {
+	if err := cmp.Or(checkLength(payload, shortCommandBytes), s.MayPropose(kind)); err != nil {
 		return err
 	}
 	return s.submit(kind, payload, to, ticket)
@@ -80,8 +80,8 @@ func callerOf(ctx context.Context) string {
 	return host + " " + security.PeerOf(ctx).Holder()
 }
 
-// mayPropose says why this replica cannot take a command of this kind now, if it cannot.
-func (s *Service) mayPropose(kind state.Kind) error {
+// MayPropose says why this replica cannot take a command of this kind now, if it cannot.
+func (s *Service) MayPropose(kind state.Kind) error {
 	switch id, address, self := s.node.Leader(); {
 	case self && !state.KnownAt(kind, s.version()):
 		return refusal.NotReady.Because("this needs every replica to run the new version of Quarry: `quarry status` shows which do not")
@@ -97,7 +97,7 @@ func (s *Service) mayPropose(kind state.Kind) error {
 // ProposeReports is Propose for a batch of reports, of which only the caller's own reach the log.
 // Those are judged when they are applied.
 func (s *Service) ProposeReports(from *Sender, payload []byte, to framedserver.Replier, ticket framedserver.Ticket) error {
-	if err := s.mayPropose(state.Reports); err != nil {
+	if err := s.MayPropose(state.Reports); err != nil {
 		return err
 	}
 	return s.submitReports(from, payload, to, ticket)
@@ -155,7 +155,7 @@ func (s *Service) writeLong(ctx context.Context, kind state.Kind, payload []byte
 		return nil, consensus.Refusal(err)
 	}
 	defer release()
-	if err := cmp.Or(checkLength(payload, framedserver.LargeBytes), s.mayPropose(kind)); err != nil {
+	if err := cmp.Or(checkLength(payload, framedserver.LargeBytes), s.MayPropose(kind)); err != nil {
 		return nil, err
 	}
 	if err := s.submitLong(maphash.String(accountSeed, caller), kind, payload, f); err != nil {

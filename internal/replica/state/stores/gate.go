@@ -75,15 +75,24 @@ func (t *Table) Roster() (roster []Member) {
 		}
 	}
 	for _, id := range ids {
-		switch s := t.byID[id]; {
-		case s != nil && s.removed:
-		case s == nil || s.awaited && t.gate.closed:
-			roster = append(roster, Member{ID: id})
-		default:
-			roster = append(roster, Member{id, s.registration, s.keepsClaims, s.draining, t.isDown(s)})
+		if member, listed := t.Member(id); listed {
+			roster = append(roster, member)
 		}
 	}
 	return roster
+}
+
+// Member says whether a store is on the roster.
+func (t *Table) Member(id uint64) (member Member, listed bool) {
+	_, named := slices.BinarySearch(t.gate.named, id)
+	switch s := t.byID[id]; {
+	case s != nil && s.removed, t.gate.closed && !named:
+		return Member{}, false
+	case s == nil || s.awaited && t.gate.closed:
+		return Member{ID: id}, named
+	default:
+		return Member{id, s.registration, s.keepsClaims, s.draining, t.isDown(s)}, true
+	}
 }
 
 // awaited returns the stores on the roster that have yet to register.

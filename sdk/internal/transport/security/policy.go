@@ -55,6 +55,11 @@ var policy = map[string][]Role{
 	"/quarry.v1.StoreService/ReportStore":    {Store},
 	"/quarry.v1.StoreService/ListOrders":     Roles,
 
+	"/quarry.v1.SurveyService/AnswerSurvey": {Store},
+	"/quarry.v1.SurveyService/GetPlan":      {Store},
+	"/quarry.v1.SurveyService/ClaimFirst":   {Store},
+	"/quarry.v1.SurveyService/GetSurvey":    Roles,
+
 	"/quarry.v1.ClusterService/Status": Roles,
 
 	"/quarry.v1.FeedRegistryService/RegisterFeedServer": {Feed},

@@ -1,0 +1,188 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/wake"
+	"quarry.example/quarry/server/internal/ops/health"
+	"quarry.example/quarry/server/internal/ops/keytext"
+)
+
+type surveyCmd struct {
+	clusterFlags
+	Stores     storeIDs      `env:"-" placeholder:"IDS" help:"After a restore: every store that is left, such as 1-600,700."`
+	KeepFeeds  bool          `env:"-" help:"With --stores: state that each is on its newest folder and was never given up, so that feeds may go on."`
+	GiveUpKeys bool          `env:"-" help:"Accept the loss of the keys that have no owner, which are made anew, and of the stores that --stores leaves out."`
+	Wait       time.Duration `default:"1m" help:"How long to wait for the stores. No region moves meanwhile."`
+}
+
+func (cmd *surveyCmd) Validate() error {
+	if cmd.KeepFeeds && len(cmd.Stores) == 0 {
+		return errors.New("--keep-feeds goes with --stores")
+	}
+	if cmd.Wait < time.Second || cmd.Wait > time.Hour {
+		return errors.New("--wait is from 1s to 1h")
+	}
+	return nil
+}
+
+func (cmd *surveyCmd) Run(ctx context.Context, env *Env) error {
+	return cmd.withClient(env, func(c *client.Client) error {
+		progress := &awaiting{to: env.Stderr, shown: time.Now()}
+		closure, err := c.Closure(ctx)
+		restored := closure != nil
+		switch {
+		case err != nil:
+		case restored:
+			closure, err = cmd.gather(ctx, c, progress)
+		case len(cmd.Stores) > 0:
+			err = errors.New("the cluster is open, so a survey asks every store that has not been removed: leave out --stores")
+		}
+		if err != nil {
+			return err
+		}
+		if restored && closure == nil && !cmd.GiveUpKeys {
+			return env.Print(map[string]any{"opened": true}, func(w io.Writer) {
+				fmt.Fprintln(w, "The cluster is open: every store that was named has registered, and none keeps claims.")
+			})
+		}
+		waiting, stop := context.WithCancelCause(ctx)
+		defer stop(nil)
+		deadline := time.Now().Add(cmd.Wait)
+		status, err := c.Survey(waiting, client.SurveyConfig{Wait: cmd.Wait, GiveUpKeys: cmd.GiveUpKeys, OnStatus: func(status client.SurveyStatus) {
+			// A closed cluster would wait for good.
+			if progress.show("answer", status.Awaited); closure != nil && len(status.Awaited) > 0 && time.Now().After(deadline) {
+				stop(client.ErrUnanswered)
+			}
+		}})
+		if err != nil {
+			return explainSurvey(err, status, closure != nil)
+		}
+		return printPlan(env, status, restored)
+	})
+}
+
+// gather names a closed cluster's stores, and waits for them to register. It returns nil if that has opened the cluster.
+func (cmd *surveyCmd) gather(ctx context.Context, c *client.Client, progress *awaiting) (*client.Closure, error) {
+	if len(cmd.Stores) > 0 {
+		if err := c.NameStores(ctx, cmd.Stores, cmd.KeepFeeds); err != nil {
+			return nil, err
+		}
+	}
+	for deadline := time.Now().Add(cmd.Wait); ; {
+		closure, err := c.Closure(ctx)
+		if closure == nil {
+			return nil, err
+		}
+		if closure.Named > 0 && len(closure.Awaited) == 0 {
+			return closure, cmd.checkLeftOut(ctx, c, closure)
+		}
+		if closure.Named == 0 || slices.Contains(closure.Awaited, closure.AheadStore) || time.Now().After(deadline) {
+			stores, err := c.Stores(ctx)
+			return nil, cmp.Or(err, errors.New(health.ClosureAdvice(closure, stores)))
+		}
+		if progress.show("register", closure.Awaited); !wake.Sleep(ctx, 100*time.Millisecond) {
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// checkLeftOut asks for consent even if no key would be left without an owner, since an older copy may stand in for a newer one.
+func (cmd *surveyCmd) checkLeftOut(ctx context.Context, c *client.Client, closure *client.Closure) error {
+	stores, err := c.Stores(ctx)
+	if err != nil || cmd.GiveUpKeys || len(stores) <= closure.Named {
+		return err
+	}
+	var known, left []uint64
+	for _, s := range stores {
+		if known = append(known, s.ID); !slices.Contains(cmd.Stores, s.ID) {
+			left = append(left, s.ID)
+		}
+	}
+	which := plural(uint64(len(stores)-closure.Named), "store") + " not named"
+	if len(cmd.Stores) > 0 {
+		which = "these stores: " + health.StoreList(left)
+	}
+	return fmt.Errorf("the cluster is still closed. Opening it would give up for good, with whatever only they hold, %s.\n"+
+		"Name them too, with \"quarry survey --stores %s\", or accept that by adding --give-up-keys", which, health.StoreList(known))
+}
+
+// awaiting says now and then which stores are being waited for.
+type awaiting struct {
+	to    io.Writer
+	shown time.Time
+}
+
+func (a *awaiting) show(what string, stores []uint64) {
+	if len(stores) > 0 && time.Since(a.shown) > 3*time.Second {
+		a.shown = time.Now()
+		fmt.Fprintf(a.to, "Waiting for %s to %s: %s\n", plural(uint64(len(stores)), "store"), what, health.StoreList(stores))
+	}
+}
+
+// explainSurvey says why there is no plan, and names the next command.
+func explainSurvey(err error, status client.SurveyStatus, closed bool) error {
+	outcome, mend := "nothing has changed", `start it, and run "quarry survey" again`
+	if closed {
+		outcome, mend = "the cluster is still closed", "add it to --stores"
+	}
+	switch {
+	case errors.Is(err, client.ErrKeysLost):
+		return fmt.Errorf("%s, since no store owns the keys of %s:\n%s"+
+			"If a store that has them is missing, %s. Otherwise accept their loss with \"quarry survey --give-up-keys\": their feeds then expire",
+			outcome, plural(uint64(status.Plan.Lost), "range"), listLost(status.Plan, "would go"), mend)
+	case !errors.Is(err, client.ErrUnanswered):
+		return err
+	case len(status.Unable) > 0:
+		return fmt.Errorf("%s, since the program of these stores answers no surveys: %s. Upgrade or remove them", outcome, health.StoreList(status.Unable))
+	case len(status.Awaited) > 0:
+		return fmt.Errorf("%s, since these stores have not answered: %s. Start them and run \"quarry survey\" again, or if one is gone for good, \"quarry store remove %d --give-up-keys\" first",
+			outcome, health.StoreList(status.Awaited), status.Awaited[0])
+	default:
+		return fmt.Errorf("%s, since the survey ended before its plan was saved: run it again, with a longer --wait", outcome)
+	}
+}
+
+func listLost(plan *client.PlanSummary, verb string) string {
+	var lines strings.Builder
+	for _, lost := range plan.FirstLost {
+		start := "empty"
+		if lost.FromSpare {
+			start = "from its copy, which may be old"
+		}
+		fmt.Fprintf(&lines, "  %s %s to store %d, %s\n", keytext.Range(lost.Range), verb, lost.Store, start)
+	}
+	if more := plan.Lost - len(plan.FirstLost); more > 0 {
+		fmt.Fprintf(&lines, "  and %s more\n", count(uint64(more)))
+	}
+	return lines.String()
+}
+
+func printPlan(env *Env, status client.SurveyStatus, opened bool) error {
+	// Another administrator may have finished the survey unseen.
+	plan, lost := cmp.Or(status.Plan, new(client.PlanSummary)), []map[string]any{}
+	for _, keys := range plan.FirstLost {
+		lost = append(lost, map[string]any{"start": Key(keys.Range.Start), "end": Key(keys.Range.End), "store": jsonID(keys.Store), "from_spare": keys.FromSpare})
+	}
+	result := map[string]any{
+		"generation": jsonID(status.Generation), "opened": opened, "stores": status.Stores, "kept": plan.Kept, "outranked": plan.Outranked, "lost": plan.Lost, "first_lost": lost,
+	}
+	return env.Print(result, func(w io.Writer) {
+		fmt.Fprintf(w, "Survey %d asked %s. Its plan keeps %s as they are, and makes spares of %s.\n",
+			status.Generation, plural(uint64(status.Stores), "store"), plural(uint64(plan.Kept), "region"), count(uint64(plan.Outranked)))
+		if plan.Lost > 0 {
+			fmt.Fprintf(w, "These keys are made anew, and their feeds expire:\n%s", listLost(plan, "goes"))
+		}
+		if opened {
+			fmt.Fprintln(w, "The cluster is open.")
+		}
+	})
+}

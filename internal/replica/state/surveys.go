@@ -1,0 +1,66 @@
+package state
+
+import (
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/server/internal/replica/state/rules"
+	"quarry.example/quarry/server/internal/replica/state/stores"
+)
+
+func (m *Machine) reportStore(s rules.Step, request *quarryv1.ReportStoreRequest) (*quarryv1.ReportStoreResponse, error) {
+	response, err := m.stores.Report(s, request)
+	if err == nil && m.surveys != nil {
+		m.surveys.Hear(request, response)
+	}
+	return response, err
+}
+
+// SurveyView is what a leader needs to conduct a survey, as of one log position.
+type SurveyView struct {
+	*quarryv1.SurveyState
+	Closed, HasClaims bool
+	// These are set while a survey is under way. Unable are the stores that have said that they answer none.
+	Roster []stores.Member
+	Unable []uint64
+}
+
+// Survey is empty before version 6.
+func (m *Machine) Survey() SurveyView {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	if m.surveys == nil {
+		return SurveyView{}
+	}
+	view := SurveyView{SurveyState: m.surveys.State(), Closed: m.registry.Closed(), HasClaims: m.registry.HasClaims()}
+	if view.GetSurvey() != 0 {
+		view.Roster, view.Unable = m.registry.Roster(), m.surveys.Unable()
+	}
+	return view
+}
+
+// Respondent returns where surveys stand, and a store's place on the roster. It fails unless session is that store's process.
+func (m *Machine) Respondent(store, session uint64) (*quarryv1.SurveyState, stores.Member, error) {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	if m.surveys == nil {
+		return nil, stores.Member{}, refusal.NotFound.Because("there is no survey")
+	}
+	member, listed := m.registry.Member(store)
+	err := m.registry.CheckProcess(store, session)
+	if err == nil && (!listed || member.Registration == 0) {
+		err = refusal.NotFound.Because("store %d has not been named, or has not registered", store)
+	}
+	return m.surveys.State(), member, err
+}
+
+// PlanPage returns a page of a store's part of the last plan. The state does not know its cluster's ID.
+func (m *Machine) PlanPage(cluster, store uint64, index int) *quarryv1.GetPlanResponse {
+	m.mu.RLock()
+	if m.surveys == nil {
+		m.mu.RUnlock()
+		return &quarryv1.GetPlanResponse{}
+	}
+	finish := m.surveys.Page(store, index)
+	m.mu.RUnlock()
+	return finish(cluster)
+}

@@ -1,0 +1,169 @@
+// Package surveys is the replicated part of surveys: which one is under way, and the last plan. The stores' answers are not
+// in the log. The leader holds them, makes the plan, logs it in pieces, and commits those with one short command.
+package surveys
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/server/internal/replica/regionmap"
+	"quarry.example/quarry/server/internal/replica/state/counters"
+	"quarry.example/quarry/server/internal/replica/state/feeds"
+	"quarry.example/quarry/server/internal/replica/state/rules"
+	"quarry.example/quarry/server/internal/replica/state/stores"
+)
+
+const usualWait, longestWait = time.Minute, time.Hour
+
+// MaxJoined is the highest number that a store can move a survey past, so that none can use the numbers up.
+const MaxJoined = 1 << 48
+
+// ErrOver refuses what belongs to a survey that has ended.
+var ErrOver = refusal.NotFound.Because("that survey has ended")
+
+// Table is the state of surveys.
+type Table struct {
+	// number is the last survey's. Unless it has ended, it runs until the uptime deadline, or while the cluster is closed.
+	number   uint64
+	ended    bool
+	deadline int64
+	// unable has the stores whose last report during it said that they answer none.
+	unable map[uint64]bool
+	draft  draft
+	plan   committed
+	// restored says that keys may have had owners which no table shows.
+	restored bool
+
+	stores   *stores.Table
+	counters *counters.Table
+	feeds    *feeds.Table
+	regions  *regionmap.Map
+}
+
+// New returns a table that has had no survey.
+func New(s *stores.Table, c *counters.Table, f *feeds.Table, regions *regionmap.Map) *Table {
+	return &Table{ended: true, unable: map[uint64]bool{}, stores: s, counters: c, feeds: f, regions: regions}
+}
+
+// Refound follows a restore. The last plan was another cluster's, so no store is to adopt it here.
+func (t *Table) Refound() {
+	t.end()
+	t.plan, t.restored = committed{}, true
+}
+
+// State says which survey is under way, and which plan is the last.
+func (t *Table) State() *quarryv1.SurveyState {
+	return &quarryv1.SurveyState{Survey: t.running(), Generation: t.plan.generation}
+}
+
+// running returns 0 if no survey is. A cluster never closes again, so one that has passed its deadline stays over.
+func (t *Table) running() uint64 {
+	if t.ended || t.feeds.Uptime >= t.deadline && !t.stores.Closed() {
+		return 0
+	}
+	return t.number
+}
+
+func (t *Table) check(survey uint64) error {
+	if survey == 0 || survey != t.running() {
+		return ErrOver
+	}
+	return nil
+}
+
+func (t *Table) end() {
+	t.ended, t.draft = true, draft{}
+	clear(t.unable)
+}
+
+// Begin starts a survey unless one is under way, and sets its deadline.
+func (t *Table) Begin(_ rules.Step, request *quarryv1.BeginSurveyRequest) (*quarryv1.BeginSurveyResponse, error) {
+	wait := cmp.Or(request.GetWaitMillis(), usualWait.Milliseconds())
+	switch {
+	case wait < 0 || wait > longestWait.Milliseconds():
+		return nil, refusal.Invalid.Because("a survey waits for at most an hour")
+	case len(t.stores.Roster()) > 0:
+	case t.stores.Closed():
+		return nil, refusal.Invalid.Because("the cluster is closed: name the stores that are left, with `quarry survey --stores`")
+	default:
+		return nil, refusal.Invalid.Because("there is no store to ask: start one")
+	}
+	if t.running() == 0 {
+		t.end()
+		t.number, t.ended = t.number+1, false
+	}
+	t.deadline = t.feeds.Uptime + wait
+	return &quarryv1.BeginSurveyResponse{Survey: t.number}, nil
+}
+
+// Renumber begins a survey again, above the number that a store has joined in another cluster.
+func (t *Table) Renumber(_ rules.Step, request *quarryv1.AnswerSurveyRequest) (*quarryv1.AnswerSurveyResponse, error) {
+	if err := t.check(request.GetSurvey()); err != nil {
+		return nil, err
+	}
+	t.number, t.draft = max(t.number, min(request.GetJoined(), MaxJoined))+1, draft{}
+	return &quarryv1.AnswerSurveyResponse{}, nil
+}
+
+// Abandon ends a survey with no plan, unless the cluster is closed, where no store would gain by that.
+func (t *Table) Abandon(_ rules.Step, request *quarryv1.AbandonSurveyRequest) (*quarryv1.AbandonSurveyResponse, error) {
+	if t.check(request.GetSurvey()) == nil && !t.stores.Closed() {
+		t.end()
+	}
+	return &quarryv1.AbandonSurveyResponse{}, nil
+}
+
+// Tick frees what a survey that has passed its deadline has left.
+func (t *Table) Tick() {
+	if !t.ended && t.running() == 0 {
+		t.end()
+	}
+}
+
+// Hear adds to the answer to a store's report.
+func (t *Table) Hear(request *quarryv1.ReportStoreRequest, response *quarryv1.ReportStoreResponse) {
+	if t.running() != 0 && !request.GetAnswersSurveys() {
+		t.unable[request.GetStore()] = true
+	} else {
+		delete(t.unable, request.GetStore())
+	}
+	if request.GetAnswersSurveys() {
+		response.Surveys = t.State()
+	}
+}
+
+// Unable returns, in order, the stores that have said during this survey that they answer none.
+func (t *Table) Unable() []uint64 { return slices.Sorted(maps.Keys(t.unable)) }
+
+// Sections are the table's part of a snapshot. Before version 6 t is nil.
+func (t *Table) Sections() []rules.Section {
+	if t == nil {
+		return nil
+	}
+	return []rules.Section{{Number: 150, Since: rules.Version6, Capture: t.capture, Load: t.load}}
+}
+
+func (t *Table) capture() func() []byte {
+	head := wire.AppendUints(nil, t.number, rules.Bit(t.ended), uint64(t.deadline), rules.Bit(t.restored))
+	head = appendIDs(head, t.Unable())
+	// Pages are only ever added to the end of a list.
+	draft, plan := t.draft, t.plan
+	draft.parts = maps.Clone(draft.parts)
+	return func() []byte { return plan.appendTo(draft.appendTo(head)) }
+}
+
+func (t *Table) load(d *wire.Decoder) {
+	t.number, t.ended, t.deadline, t.restored = d.Uint(), d.Uint() != 0, int64(d.Uint()), d.Uint() != 0
+	rules.ReadEach(d, func() { t.unable[d.Uint()] = true })
+	t.draft.load(d)
+	t.plan.load(d)
+}
+
+func appendIDs(buf []byte, ids []uint64) []byte {
+	return wire.AppendUints(wire.AppendUints(buf, uint64(len(ids))), ids...)
+}

@@ -1,0 +1,160 @@
+// Package surveying is the leader's part in a survey. It holds the stores' answers in memory, makes the plan once it has
+// them all, and logs that when the operator says so. A new leader has no answers, so the stores give them again.
+//
+// Nothing here need be up to date, or even on the leader: the command that commits a plan checks what it was made from.
+// The caller must call Run.
+package surveying
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/wake"
+	"quarry.example/quarry/server/internal/replica/plan"
+	"quarry.example/quarry/server/internal/replica/state"
+	"quarry.example/quarry/server/internal/replica/state/stores"
+)
+
+// Log is the replica's consensus node.
+type Log interface {
+	// Write runs a command, and waits for its result.
+	Write(ctx context.Context, kind state.Kind, payload []byte) ([]byte, error)
+	ClusterID() uint64
+	Leads() bool
+}
+
+// Surveyor is one replica's. It is safe for concurrent use.
+type Surveyor struct {
+	state   *state.Machine
+	log     Log
+	changed wake.Signal
+
+	// mu guards the rest, which belongs to survey.
+	mu     sync.Mutex
+	survey uint64
+	lists  map[uint64]*list
+	// bytes is the memory of all lists.
+	bytes int
+	draft *draft
+}
+
+// New returns a Surveyor that has no answers.
+func New(machine *state.Machine, log Log) *Surveyor {
+	return &Surveyor{state: machine, log: log, changed: wake.NewSignal(), lists: map[uint64]*list{}}
+}
+
+// enter drops what belongs to any other survey. The caller holds mu.
+func (s *Surveyor) enter(survey uint64) {
+	if survey != s.survey {
+		s.survey, s.lists, s.bytes, s.draft = survey, map[uint64]*list{}, 0, nil
+	}
+}
+
+// view reads the state, and drops the draft if that no longer fits. The caller holds mu.
+func (s *Surveyor) view() state.SurveyView {
+	view := s.state.Survey()
+	s.enter(view.GetSurvey())
+	sameProcess := func(a, b stores.Member) bool { return a.ID == b.ID && a.Registration == b.Registration }
+	if s.draft != nil && !slices.EqualFunc(s.draft.roster, view.Roster, sameProcess) {
+		s.draft = nil
+	}
+	return view
+}
+
+// listOf returns what a store's present process has sent, or nil. The caller holds mu.
+func (s *Surveyor) listOf(member stores.Member) *list {
+	if l := s.lists[member.ID]; l != nil && l.registration == member.Registration {
+		return l
+	}
+	return nil
+}
+
+// Status says who has yet to answer, or what the plan would do.
+func (s *Surveyor) Status() *quarryv1.GetSurveyResponse {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	view := s.view()
+	status := &quarryv1.GetSurveyResponse{State: view.SurveyState, HasClaims: view.HasClaims, Stores: uint32(len(view.Roster))}
+	for _, member := range view.Roster {
+		l := s.listOf(member)
+		if l != nil && l.refused != nil {
+			status.Obstacle = fmt.Sprintf("the answer of store %d is refused, since %s: mend the store and restart it, or give it up", member.ID, refusal.From(l.refused).Cause)
+		}
+		if l == nil || !l.complete {
+			status.Awaited = append(status.Awaited, member.ID)
+			if _, unable := slices.BinarySearch(view.Unable, member.ID); unable && !member.Down {
+				status.Unable = append(status.Unable, member.ID)
+			}
+		}
+	}
+	if s.draft != nil {
+		status.Plan, status.Obstacle = s.draft.summary, s.draft.obstacle
+	}
+	return status
+}
+
+// Finish has the plan committed in the background.
+func (s *Surveyor) Finish(request *quarryv1.FinishSurveyRequest) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch s.view(); {
+	case s.draft == nil || s.draft.summary == nil || s.draft.summary.GetId() != request.GetPlan():
+		return refusal.NotFound.Because("the leader no longer has that plan")
+	case s.draft.summary.GetLost() > 0 && !request.GetGiveUpKeys():
+		return refusal.Invalid.Because("some keys have no owner, and the plan needs consent to give them up")
+	}
+	s.draft.approved = true
+	s.changed.Raise()
+	return nil
+}
+
+// Run makes and commits plans until ctx ends. It also notices the end of a survey, and a change of roster.
+func (s *Surveyor) Run(ctx context.Context) {
+	for s.changed.Wait(ctx, time.Second) {
+		s.Step(ctx)
+	}
+}
+
+// Step does what is due.
+func (s *Surveyor) Step(ctx context.Context) {
+	s.mu.Lock()
+	view := s.view()
+	if !s.log.Leads() {
+		s.enter(0)
+	}
+	answers, d := s.answers(view.Roster), s.draft
+	approved := d != nil && d.approved
+	s.mu.Unlock()
+	switch {
+	case approved:
+		// Whatever the outcome, this plan is done with. If the survey goes on, the operator is shown the next.
+		_ = d.commit(ctx, s.log)
+		d = nil
+	case d == nil && answers != nil:
+		d = newDraft(view, answers, s.state.Map)
+	default:
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.survey == view.GetSurvey() {
+		s.draft = d
+	}
+}
+
+// answers is nil unless every store has given one. The caller holds mu.
+func (s *Surveyor) answers(roster []stores.Member) (answers []plan.Answer) {
+	for _, member := range roster {
+		l := s.listOf(member)
+		if l == nil || !l.complete {
+			return nil
+		}
+		answers = append(answers, plan.Answer{Store: member.ID, KeepsClaims: member.KeepsClaims, Draining: member.Draining, Plan: l.plan, Claims: l.claims})
+	}
+	return answers
+}

@@ -1,0 +1,139 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/internal/wake"
+	"quarry.example/quarry/region"
+)
+
+const surveyPoll = 100 * time.Millisecond
+
+// The causes for which Survey ends with no plan.
+var (
+	// ErrUnanswered means that some stores have not answered in time, or cannot.
+	ErrUnanswered = errors.New("not every store has answered")
+	// ErrKeysLost means that some keys have no owner, and GiveUpKeys was not set.
+	ErrKeysLost = errors.New("some keys have no owner")
+)
+
+// SurveyConfig is for Survey.
+type SurveyConfig struct {
+	// Wait is how long a cluster that serves waits for the answers: a minute if it is 0, and at most an hour. No region
+	// moves meanwhile. A closed cluster waits for good.
+	Wait time.Duration
+	// GiveUpKeys accepts the loss of the keys that have no owner. They are granted anew, from the best spare or empty, and their feeds expire.
+	GiveUpKeys bool
+	// OnStatus, if set, is called ten times a second.
+	OnStatus func(SurveyStatus)
+}
+
+// SurveyStatus says where the cluster stands in surveys.
+type SurveyStatus struct {
+	// Survey is the number of the one under way, and Generation that of the last whose plan this cluster committed. Either may be 0.
+	Survey, Generation uint64
+	// HasClaims says that the cluster's stores keep claims.
+	HasClaims bool
+	// Stores is how many the survey asks. Awaited have yet to answer, and Unable are those of them whose program answers no surveys.
+	Stores          int
+	Awaited, Unable []uint64
+	// Obstacle says why there can be no plan until the operator acts.
+	Obstacle string
+	// Plan is set soon after every store has answered.
+	Plan *PlanSummary
+}
+
+// PlanSummary says what a plan does.
+type PlanSummary struct {
+	// Kept is how many claims or copies stay as they are, Outranked how many claims become spares, and Lost how many ranges have no owner.
+	Kept, Outranked, Lost int
+	// FirstLost has up to 100 of those.
+	FirstLost []LostKeys
+	id        uint64
+}
+
+// LostKeys have no owner.
+type LostKeys struct {
+	Range region.Range
+	// Store is granted them. FromSpare says that it has a copy to start from, which may be old.
+	Store     uint64
+	FromSpare bool
+}
+
+// SurveyStatus asks the leader.
+func (c *Client) SurveyStatus(ctx context.Context) (SurveyStatus, error) {
+	r, err := unary(ctx, c, leaderOnly, quarryv1.NewSurveyServiceClient, quarryv1.SurveyServiceClient.GetSurvey, new(quarryv1.GetSurveyRequest))
+	status := SurveyStatus{
+		Survey: r.GetState().GetSurvey(), Generation: r.GetState().GetGeneration(), HasClaims: r.GetHasClaims(),
+		Stores: int(r.GetStores()), Awaited: r.GetAwaited(), Unable: r.GetUnable(), Obstacle: r.GetObstacle(),
+	}
+	if p := r.GetPlan(); p != nil {
+		status.Plan = &PlanSummary{Kept: int(p.GetKept()), Outranked: int(p.GetOutranked()), Lost: int(p.GetLost()), id: p.GetId()}
+		for _, lost := range p.GetFirstLost() {
+			status.Plan.FirstLost = append(status.Plan.FirstLost, LostKeys{wire.RangeFromProto(lost.GetRange()), lost.GetStore(), lost.GetFromSpare()})
+		}
+	}
+	return status, err
+}
+
+// Survey asks every store what it holds, and commits the plan, which opens a closed cluster. It takes up a survey that is
+// under way, and outlasts a change of leader. It is for administrators.
+//
+// It returns the survey's last status. After an error it has tried to abandon the survey, unless the cluster is closed. An
+// Obstacle is ErrInvalid. The stores adopt the plan within one of their reports.
+func (c *Client) Survey(ctx context.Context, config SurveyConfig) (SurveyStatus, error) {
+	request := &quarryv1.BeginSurveyRequest{WaitMillis: config.Wait.Milliseconds()}
+	begun, err := unary(ctx, c, leaderOnly, quarryv1.NewSurveyServiceClient, quarryv1.SurveyServiceClient.BeginSurvey, request)
+	if err != nil {
+		return SurveyStatus{}, err
+	}
+	last := SurveyStatus{Survey: begun.GetSurvey()}
+	if err = c.conduct(ctx, config, &last); err != nil {
+		// Its deadline ends it otherwise.
+		request := &quarryv1.AbandonSurveyRequest{Survey: last.Survey}
+		_, _ = unary(context.WithoutCancel(ctx), c, leaderOnly, quarryv1.NewSurveyServiceClient, quarryv1.SurveyServiceClient.AbandonSurvey, request)
+	}
+	return last, err
+}
+
+// conduct keeps in last the survey's status from before it ended.
+func (c *Client) conduct(ctx context.Context, config SurveyConfig, last *SurveyStatus) error {
+	for {
+		status, err := c.SurveyStatus(ctx)
+		switch {
+		case err != nil:
+			return err
+		case status.Generation >= last.Survey:
+			last.Generation, last.HasClaims = status.Generation, status.HasClaims
+			return nil
+		case status.Survey == 0:
+			return ErrUnanswered
+		}
+		if *last = status; config.OnStatus != nil {
+			config.OnStatus(status)
+		}
+		switch {
+		case status.Obstacle != "":
+			return fmt.Errorf("%w: %s", ErrInvalid, status.Obstacle)
+		case len(status.Unable) > 0:
+			return ErrUnanswered
+		case status.Plan == nil:
+		case status.Plan.Lost > 0 && !config.GiveUpKeys:
+			return ErrKeysLost
+		default:
+			request := &quarryv1.FinishSurveyRequest{Plan: status.Plan.id, GiveUpKeys: config.GiveUpKeys}
+			_, err := unary(ctx, c, leaderOnly, quarryv1.NewSurveyServiceClient, quarryv1.SurveyServiceClient.FinishSurvey, request)
+			if err != nil && !errors.Is(err, ErrNotFound) {
+				return err
+			}
+		}
+		if !wake.Sleep(ctx, surveyPoll) {
+			return context.Cause(ctx)
+		}
+	}
+}
