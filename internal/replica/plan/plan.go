@@ -148,11 +148,11 @@ func checkOneKind(answers []Answer) error {
 }
 
 // checkNoRivals refuses two stores that have gone on apart, each under a plan that left the other out. Both may have
-// confirmed writes to the same keys, and no rank says which matter.
+// confirmed writes to the same keys, and no rank says which matter. One cluster's plans follow each other.
 func checkNoRivals(answers []Answer) error {
 	for i, a := range answers {
 		for _, b := range answers[:i] {
-			if (a.Plan.Cluster != b.Plan.Cluster || a.Plan.Generation != b.Plan.Generation) && a.Plan.omits(b.Store) && b.Plan.omits(a.Store) {
+			if a.Plan.Cluster != b.Plan.Cluster && a.Plan.omits(b.Store) && b.Plan.omits(a.Store) {
 				return fmt.Errorf("stores %d and %d have gone on apart, in clusters %d and %d, each without the other: leave one side out of --stores",
 					b.Store, a.Store, b.Plan.Cluster, a.Plan.Cluster)
 			}
