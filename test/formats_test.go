@@ -190,7 +190,7 @@ func TestEarlierFormatsAreRead(t *testing.T) {
 				stores, err := c.AllStores(t.Context())
 				require.NoError(t, err)
 				require.True(t, stores[3].GivenUp)
-				require.Equal(t, found, stores[3].GiveUpUnconfirmed)
+				require.Equal(t, found, stores[3].Restored)
 			}
 		}
 		t.Run(filepath.Base(sample)+"/data", func(t *testing.T) {

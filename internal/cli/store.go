@@ -12,7 +12,7 @@ import (
 type storeCmd struct {
 	Label  storeLabelCmd  `cmd:"" help:"Set or delete labels of a store, until it next starts."`
 	Drain  storeDrainCmd  `cmd:"" help:"Mark a store as one that \"quarry rebalance\" is to empty."`
-	Remove storeRemoveCmd `cmd:"" help:"Remove for good a store that has been drained, or is down."`
+	Remove storeRemoveCmd `cmd:"" help:"Remove for good a store that has been drained, or give up one that is down."`
 }
 
 type storeArgument struct {
@@ -63,12 +63,12 @@ func (cmd *storeDrainCmd) Run(ctx context.Context, env *Env) error {
 
 type storeRemoveCmd struct {
 	storeArgument
-	GiveUpKeys bool `env:"-" help:"Accept the loss of the keys of which it has the last copy. Repeat it if a reset or restore comes before they are made anew."`
+	GiveUpKeys bool `env:"-" help:"Accept the loss of the keys of which it has the last copy. A store that is down needs this."`
 }
 
 func (cmd *storeRemoveCmd) Run(ctx context.Context, env *Env) error {
 	if cmd.GiveUpKeys {
-		return cmd.change(ctx, env, (*client.Client).GiveUpStore, `is removed. "quarry rebalance --apply" makes its lost regions anew, empty, and feeds then go on`)
+		return cmd.change(ctx, env, (*client.Client).GiveUpStore, `is removed. If it had the last copy of some keys, "quarry survey" lists them, and says how to make them anew`)
 	}
 	return cmd.change(ctx, env, (*client.Client).RemoveStore, "is removed. Stop its process and delete its data")
 }

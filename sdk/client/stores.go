@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"quarry.example/quarry/api/quarryv1"
-	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 )
 
@@ -36,52 +35,29 @@ type Store struct {
 
 	// The rest is set in answers too. A planner empties a store that is Draining. Only AllStores and a map watch show one that is Removed.
 	Draining, Removed bool
-	// GivenUp says that it was removed with its keys. GiveUpUnconfirmed says that this was before the last reset,
-	// restore or forced recovery, and has not been repeated, so nothing may be done on the strength of it.
-	GivenUp, GiveUpUnconfirmed bool
-	// Awaited says that it has yet to answer the roll call that followed the last of those. Unaccounted says that
-	// it has not said since then that the map shows all that it holds.
-	Awaited, Unaccounted bool
-	// Kept is set only by AllStores: the range, epoch and term of the copies that it named in its last answer.
-	Kept []region.Region
-	// Displaced is likewise what the map showed it to lead, and dropped without its word, until it has answered since the
-	// last reset. One may stand for several, or with term 0 for any store's. A store that was given up keeps them for good.
-	Displaced []region.Region
-	// ForgottenAt is set only by AllStores too, and the same for every store. It changes with each reset, restore or forced recovery.
-	ForgottenAt uint64
-	// LostAt is, if it was given up, at least the number of each roll call from before that, or before the last of its regions
-	// was displaced. ForgottenAt is the number of a roll call too.
-	LostAt uint64
-	// Restored is the same for every store too. It says that there has been a restore or forced recovery, so stores may be missing from the list.
+	// GivenUp says that it was removed with its keys.
+	GivenUp bool
+	// Awaited says that it has yet to register since a restore.
+	Awaited bool
+	// Unaccounted says that a reset or restore has made the map forget keys, so that it may hold more than the map shows.
+	Unaccounted bool
+	// Restored is the same for every store. It says that there has been a restore, so stores may be missing from the list.
 	Restored bool
-	// RestoredAt is then, unless it is 0, between the numbers of the roll calls from before the last of those and of the later ones.
-	RestoredAt uint64
 	// Silent is how long the cluster has served without hearing of the store. From 30 s on it is Down.
 	Silent time.Duration
 	Down   bool
 	// These are what it last said through RunStore, less the room that orders have taken since. Capacity is 0 if that is unknown.
-	SwapsPeers                    bool
-	Capacity, Available           uint64
-	TakesOrders, AnswersRollCalls bool
-}
-
-func regionsFromProto(given []*quarryv1.Region) (regions []region.Region) {
-	for _, r := range given {
-		regions = append(regions, wire.RegionFromProto(r))
-	}
-	return regions
+	Capacity, Available     uint64
+	TakesOrders, SwapsPeers bool
 }
 
 func storeFromProto(s *quarryv1.Store) Store {
 	return Store{
 		ID: s.GetId(), Address: s.GetAddress(), Labels: s.GetLabels(), Heard: time.UnixMilli(s.GetHeardMillis()),
-		KeepsClaims:    s.GetKeepsClaims(),
 		InheritsExpiry: s.GetInheritsExpiry(), Unowned: s.GetUnowned(), Position: s.GetPosition(), Draining: s.GetDraining(), Removed: s.GetRemoved(),
 		Silent: time.Duration(s.GetSilentMillis()) * time.Millisecond, Down: s.GetDown(),
 		Capacity: s.GetCapacityBytes(), Available: s.GetAvailableBytes(), TakesOrders: s.GetTakesOrders(), SwapsPeers: s.GetSwapsPeers(),
-		GivenUp: s.GetGivenUp(), GiveUpUnconfirmed: s.GetGiveUpUnconfirmed(), Awaited: s.GetAwaited(), Unaccounted: s.GetUnaccounted(),
-		Kept: regionsFromProto(s.GetKept()), Displaced: regionsFromProto(s.GetDisplaced()), ForgottenAt: s.GetForgottenAt(), AnswersRollCalls: s.GetAnswersRollCalls(),
-		LostAt: s.GetLostAt(), Restored: s.GetRestored(), RestoredAt: s.GetRestoredAt(),
+		GivenUp: s.GetGivenUp(), Awaited: s.GetAwaited(), Unaccounted: s.GetUnaccounted(), Restored: s.GetRestored(), KeepsClaims: s.GetKeepsClaims(),
 	}
 }
 
@@ -176,15 +152,14 @@ func (c *Client) drainStore(ctx context.Context, request *quarryv1.DrainStoreReq
 	return err
 }
 
-// RemoveStore removes for good a store that has been drained, or one that is down, leads no region and
-// can have the last copy of no key. A store that keeps claims must itself have said that it has none: see
-// StoreConfig.Vacant. Its ID cannot be used again.
+// RemoveStore removes for good a store that has been drained. Its ID cannot be used again. One that keeps claims must itself
+// have said that it has none: see StoreConfig.Vacant. Any other must be up, and the map must show its keys elsewhere.
 func (c *Client) RemoveStore(ctx context.Context, store uint64) error {
 	return c.removeStore(ctx, &quarryv1.RemoveStoreRequest{Store: store})
 }
 
-// GiveUpStore is RemoveStore that accepts the loss of the keys of which the store has the last copy. A
-// planner then makes them anew, empty, and feeds go on. If a reset, restore or forced recovery comes first, repeat it.
+// GiveUpStore is RemoveStore for a store that is down, too. It accepts the loss of the keys of which the store has the last
+// copy. A survey then finds those, and can make them anew.
 func (c *Client) GiveUpStore(ctx context.Context, store uint64) error {
 	return c.removeStore(ctx, &quarryv1.RemoveStoreRequest{Store: store, GiveUpKeys: true})
 }
@@ -213,12 +188,6 @@ func (c *Client) Stores(ctx context.Context) ([]Store, error) {
 // cluster has yet to hear of it, as when it is newer than a backup that was restored.
 func (c *Client) AllStores(ctx context.Context) ([]Store, error) {
 	return c.listStores(ctx, &quarryv1.ListStoresRequest{WithRemoved: true})
-}
-
-// MapIsWhole says, of the result of AllStores, that the map has heard all that it will of what a reset, restore
-// or forced recovery made it forget: no store is awaited, and no give-up is unconfirmed.
-func MapIsWhole(stores []Store) bool {
-	return !slices.ContainsFunc(stores, func(s Store) bool { return s.Awaited || s.GiveUpUnconfirmed })
 }
 
 func (c *Client) listStores(ctx context.Context, request *quarryv1.ListStoresRequest) (stores []Store, _ error) {
