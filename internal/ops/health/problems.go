@@ -62,7 +62,7 @@ func (seen Observation) Problems() []Problem {
 	}
 	if len(seen.RemovedLeaders) > 0 {
 		problems = append(problems, Map.problem("Store %d has been removed, and no store serves the regions that it led. "+
-			"Another peer must take over, or `quarry rebalance --apply` make them anew.", seen.RemovedLeaders[0]))
+			"Another peer must take over, or else `quarry survey` lists the keys that are lost.", seen.RemovedLeaders[0]))
 	}
 	if seen.StoresErr != nil {
 		problems = append(problems, Stores.problem("The stores' state is unknown: %v.", seen.StoresErr))

@@ -533,28 +533,20 @@ type Store struct {
 	SwapsPeers     bool   `protobuf:"varint,170,opt,name=swaps_peers,json=swapsPeers,proto3" json:"swaps_peers,omitempty"`
 	// It was removed with give_up_keys.
 	GivenUp bool `protobuf:"varint,65,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
-	// That was before the last reset, restore or forced recovery, and has not been repeated.
-	GiveUpUnconfirmed bool `protobuf:"varint,66,opt,name=give_up_unconfirmed,json=giveUpUnconfirmed,proto3" json:"give_up_unconfirmed,omitempty"`
-	// It is not removed, and has yet to answer the roll call that followed the last of those.
+	// It is not removed, and has yet to register since a restore.
 	Awaited bool `protobuf:"varint,67,opt,name=awaited,proto3" json:"awaited,omitempty"`
-	// Since the last of those it has not said that the map shows all that it holds.
+	// A reset or restore has made the map forget keys, so it may hold more than the map shows.
 	Unaccounted bool `protobuf:"varint,68,opt,name=unaccounted,proto3" json:"unaccounted,omitempty"`
-	// What it last said in ReportStore.
-	AnswersRollCalls bool `protobuf:"varint,115,opt,name=answers_roll_calls,json=answersRollCalls,proto3" json:"answers_roll_calls,omitempty"`
-	// Only in a list with_removed: the copies that it named in its last answer to a roll call, unless it is removed.
-	Kept []*Region `protobuf:"bytes,116,rep,name=kept,proto3" json:"kept,omitempty"`
-	// Likewise, until it has answered since the last reset: the range, epoch and term of what the map showed it to lead, and
-	// dropped without its word. One may stand for several, or with term 0 for any store's. A store that was given up keeps them for good.
-	Displaced []*Region `protobuf:"bytes,117,rep,name=displaced,proto3" json:"displaced,omitempty"`
-	// Likewise, and the same for every store: a number that changes with each reset, restore or forced recovery.
-	ForgottenAt uint64 `protobuf:"varint,118,opt,name=forgotten_at,json=forgottenAt,proto3" json:"forgotten_at,omitempty"`
-	// Likewise, if it was given up: at least the number of each roll call from before that, or before the last of its regions
-	// was displaced. forgotten_at is the number of a roll call too.
-	LostAt uint64 `protobuf:"varint,119,opt,name=lost_at,json=lostAt,proto3" json:"lost_at,omitempty"`
-	// Likewise, and the same for every store: there has been a restore or forced recovery, so stores may be missing from the list.
+	// The same for every store: there has been a restore, so stores may be missing from the list.
 	Restored bool `protobuf:"varint,120,opt,name=restored,proto3" json:"restored,omitempty"`
-	// Likewise, if restored is set: roll calls from before the last of those have lower numbers, and later ones higher. 0 is unknown.
-	RestoredAt uint64 `protobuf:"varint,121,opt,name=restored_at,json=restoredAt,proto3" json:"restored_at,omitempty"`
+	// These are set only at cluster version 5, for its roll calls.
+	GiveUpUnconfirmed bool      `protobuf:"varint,66,opt,name=give_up_unconfirmed,json=giveUpUnconfirmed,proto3" json:"give_up_unconfirmed,omitempty"`
+	AnswersRollCalls  bool      `protobuf:"varint,115,opt,name=answers_roll_calls,json=answersRollCalls,proto3" json:"answers_roll_calls,omitempty"`
+	Kept              []*Region `protobuf:"bytes,116,rep,name=kept,proto3" json:"kept,omitempty"`
+	Displaced         []*Region `protobuf:"bytes,117,rep,name=displaced,proto3" json:"displaced,omitempty"`
+	ForgottenAt       uint64    `protobuf:"varint,118,opt,name=forgotten_at,json=forgottenAt,proto3" json:"forgotten_at,omitempty"`
+	LostAt            uint64    `protobuf:"varint,119,opt,name=lost_at,json=lostAt,proto3" json:"lost_at,omitempty"`
+	RestoredAt        uint64    `protobuf:"varint,121,opt,name=restored_at,json=restoredAt,proto3" json:"restored_at,omitempty"`
 	// The number of its process's registration. A later one is higher.
 	Registration uint64 `protobuf:"varint,130,opt,name=registration,proto3" json:"registration,omitempty"`
 	// It registered with a folder, and so keeps claims.
@@ -705,13 +697,6 @@ func (x *Store) GetGivenUp() bool {
 	return false
 }
 
-func (x *Store) GetGiveUpUnconfirmed() bool {
-	if x != nil {
-		return x.GiveUpUnconfirmed
-	}
-	return false
-}
-
 func (x *Store) GetAwaited() bool {
 	if x != nil {
 		return x.Awaited
@@ -722,6 +707,20 @@ func (x *Store) GetAwaited() bool {
 func (x *Store) GetUnaccounted() bool {
 	if x != nil {
 		return x.Unaccounted
+	}
+	return false
+}
+
+func (x *Store) GetRestored() bool {
+	if x != nil {
+		return x.Restored
+	}
+	return false
+}
+
+func (x *Store) GetGiveUpUnconfirmed() bool {
+	if x != nil {
+		return x.GiveUpUnconfirmed
 	}
 	return false
 }
@@ -759,13 +758,6 @@ func (x *Store) GetLostAt() uint64 {
 		return x.LostAt
 	}
 	return 0
-}
-
-func (x *Store) GetRestored() bool {
-	if x != nil {
-		return x.Restored
-	}
-	return false
 }
 
 func (x *Store) GetRestoredAt() uint64 {
@@ -948,16 +940,16 @@ const file_quarry_v1_region_proto_rawDesc = "" +
 	"\ftakes_orders\x18\x0e \x01(\bR\vtakesOrders\x12 \n" +
 	"\vswaps_peers\x18\xaa\x01 \x01(\bR\n" +
 	"swapsPeers\x12\x19\n" +
-	"\bgiven_up\x18A \x01(\bR\agivenUp\x12.\n" +
-	"\x13give_up_unconfirmed\x18B \x01(\bR\x11giveUpUnconfirmed\x12\x18\n" +
+	"\bgiven_up\x18A \x01(\bR\agivenUp\x12\x18\n" +
 	"\aawaited\x18C \x01(\bR\aawaited\x12 \n" +
-	"\vunaccounted\x18D \x01(\bR\vunaccounted\x12,\n" +
+	"\vunaccounted\x18D \x01(\bR\vunaccounted\x12\x1a\n" +
+	"\brestored\x18x \x01(\bR\brestored\x12.\n" +
+	"\x13give_up_unconfirmed\x18B \x01(\bR\x11giveUpUnconfirmed\x12,\n" +
 	"\x12answers_roll_calls\x18s \x01(\bR\x10answersRollCalls\x12%\n" +
 	"\x04kept\x18t \x03(\v2\x11.quarry.v1.RegionR\x04kept\x12/\n" +
 	"\tdisplaced\x18u \x03(\v2\x11.quarry.v1.RegionR\tdisplaced\x12!\n" +
 	"\fforgotten_at\x18v \x01(\x04R\vforgottenAt\x12\x17\n" +
-	"\alost_at\x18w \x01(\x04R\x06lostAt\x12\x1a\n" +
-	"\brestored\x18x \x01(\bR\brestored\x12\x1f\n" +
+	"\alost_at\x18w \x01(\x04R\x06lostAt\x12\x1f\n" +
 	"\vrestored_at\x18y \x01(\x04R\n" +
 	"restoredAt\x12#\n" +
 	"\fregistration\x18\x82\x01 \x01(\x04R\fregistration\x12\"\n" +

@@ -158,8 +158,7 @@ type SetStoreLabelsRequest struct {
 	// Replace them only if they are now as expected.
 	Compare  bool              `protobuf:"varint,65,opt,name=compare,proto3" json:"compare,omitempty"`
 	Expected map[string]string `protobuf:"bytes,66,rep,name=expected,proto3" json:"expected,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// If any are named, only these labels are meant to be set or deleted. The others then yield to those of a
-	// registration that a forced recovery has lost, once it is resumed.
+	// Only for cluster version 5.
 	Changed       []string `protobuf:"bytes,67,rep,name=changed,proto3" json:"changed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -712,8 +711,7 @@ func (*DrainStoreResponse) Descriptor() ([]byte, []int) {
 type RemoveStoreRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Store uint64                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
-	// Accept the loss of the keys of which it has the last copy. A planner then makes them anew, empty. It can be
-	// repeated for a store that has been removed, and must be after a reset, restore or forced recovery.
+	// Accept the loss of the keys of which it has the last copy. A survey can then make them anew.
 	GiveUpKeys bool `protobuf:"varint,2,opt,name=give_up_keys,json=giveUpKeys,proto3" json:"give_up_keys,omitempty"`
 	// Refuse unless the store is down. The leader sets this if its checks rested on that.
 	OnlyIfDown    bool `protobuf:"varint,65,opt,name=only_if_down,json=onlyIfDown,proto3" json:"only_if_down,omitempty"`

@@ -40,7 +40,7 @@ type StoreServiceClient interface {
 	ReportStore(ctx context.Context, in *ReportStoreRequest, opts ...grpc.CallOption) (*ReportStoreResponse, error)
 	// Marks a store as one that a planner is to empty, or as up again. A drain that cannot finish is INVALID_ARGUMENT.
 	DrainStore(ctx context.Context, in *DrainStoreRequest, opts ...grpc.CallOption) (*DrainStoreResponse, error)
-	// Removes for good a store that has been drained, or is down.
+	// Removes for good a store that has been drained, or gives up one that is down.
 	RemoveStore(ctx context.Context, in *RemoveStoreRequest, opts ...grpc.CallOption) (*RemoveStoreResponse, error)
 	// Saves orders. Each is accepted or refused by itself. Repeating one that is pending adds nothing.
 	AddOrders(ctx context.Context, in *AddOrdersRequest, opts ...grpc.CallOption) (*AddOrdersResponse, error)
@@ -140,7 +140,7 @@ type StoreServiceServer interface {
 	ReportStore(context.Context, *ReportStoreRequest) (*ReportStoreResponse, error)
 	// Marks a store as one that a planner is to empty, or as up again. A drain that cannot finish is INVALID_ARGUMENT.
 	DrainStore(context.Context, *DrainStoreRequest) (*DrainStoreResponse, error)
-	// Removes for good a store that has been drained, or is down.
+	// Removes for good a store that has been drained, or gives up one that is down.
 	RemoveStore(context.Context, *RemoveStoreRequest) (*RemoveStoreResponse, error)
 	// Saves orders. Each is accepted or refused by itself. Repeating one that is pending adds nothing.
 	AddOrders(context.Context, *AddOrdersRequest) (*AddOrdersResponse, error)
