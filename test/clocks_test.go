@@ -105,6 +105,7 @@ func TestOneWrongClockMovesNoTimestamp(t *testing.T) {
 				c.waitHealthy()
 			}
 			requireNear(t, c.clocks[0], c.timestampFrom(3))
+			c.awaitAdvice("The clock of replica " + c.Replicas[2].Addr + " is off by")
 			c.awaitTime(c.clocks[1]) // Time does not stand still either.
 			requireNear(t, c.clocks[0], c.timestampFrom(1))
 			c.clocks[2].Step(-wrong)

@@ -1,6 +1,8 @@
 package test
 
 import (
+	"context"
+	"fmt"
 	"os"
 	"regexp"
 	"strings"
@@ -138,6 +140,12 @@ func TestAWaitingStoreRefutesVouchingForAnOldCopy(t *testing.T) {
 	load := c.startLoad()
 	copied := c.loseWrites(load)
 	c.awaitAdvice("quarry member vouch")
+	require.Eventually(t, func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+		defer cancel()
+		_, err := load.client.Timestamp(ctx)
+		return strings.Contains(fmt.Sprint(err), copied.Addr+" is recovering")
+	}, patience, 10*time.Millisecond, "the store waits for it")
 	succeeds(t, "member", "vouch", c.Replicas[2].Addr)
 	fails(t, "has seen log position", "member", "vouch", copied.Addr)
 	require.NoError(t, c.Replicas[0].Start())
@@ -145,7 +153,7 @@ func TestAWaitingStoreRefutesVouchingForAnOldCopy(t *testing.T) {
 	load.finish(c, c.Endpoints()...)
 }
 
-// A forced recovery took an empty replica for a vote, and the absent could then serve beside it.
+// The two know nothing of a growth to five voters, of which the absent are a majority.
 func TestAnEmptiedReplicaAndOneThatLagsNeverServeBesideTheAbsent(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, localcluster.Config{Unpinned: true})

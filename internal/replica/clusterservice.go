@@ -38,6 +38,9 @@ func (s clusterService) Status(ctx context.Context, request *quarryv1.StatusRequ
 	status.IndexMismatches, status.Reports = stats.AuditMismatches, s.state.ReportCount()
 	status.OverloadRefusals, status.Lookups, status.SizeQueries = s.writes.Overloads.Load(), s.reads.Lookups.Load(), s.reads.Sizes.Load()
 	status.NetworkWaitMicros = uint32(s.writes.NetworkWait().Microseconds())
+	if health.Serving {
+		status.ClockErrorMillis = time.Now().UnixMilli() - s.node.Stamp()
+	}
 	status.LastBackupMillis = s.lastBackupMillis.Load()
 	if request.GetSyncs() {
 		status.ReportLatency, status.ReportLatencySumMicros = s.writes.Latency()

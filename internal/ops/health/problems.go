@@ -19,6 +19,8 @@ const (
 	busyMapRegions = 100
 	// maxFeedLag is about ten times a working feed's lag.
 	maxFeedLag = 3 * time.Second
+	// maxClockError is half of what a restore allows for.
+	maxClockError = 5 * time.Second
 )
 
 // Part is where the cause of a problem lies.
@@ -106,6 +108,9 @@ func replicaProblems(replicas survey.Replicas) (problems []Problem) {
 			problems = append(problems, Replicas.problem("Replica %s is %s.", r.Address, r.State()))
 		case !r.Status.GetIndexReady():
 			problems = append(problems, Replicas.problem("Replica %s is building its size index.", r.Address))
+		case clockError(r) > maxClockError:
+			problems = append(problems, Replicas.problem("The clock of replica %s is off by %v from the time that the voters agree on. Set it before another goes wrong.",
+				r.Address, clockError(r).Round(time.Second)))
 		case r.Status.GetStuck():
 			problems = append(problems, Replicas.problem("Replica %s is slow to answer reads.", r.Address))
 		case slices.ContainsFunc(r.Status.GetUnreachable(), func(id uint64) bool { voter, _ := replicas.Member(id); return voter.Status.GetServing() }):
@@ -114,6 +119,10 @@ func replicaProblems(replicas survey.Replicas) (problems []Problem) {
 		}
 	}
 	return problems
+}
+
+func clockError(r survey.Replica) time.Duration {
+	return (time.Duration(r.Status.GetClockErrorMillis()) * time.Millisecond).Abs()
 }
 
 // Overdue reports whether the store should have been heard from by now. One that takes orders reports even with no region.

@@ -226,8 +226,8 @@ func (rs Replicas) Healthy() bool {
 	})
 }
 
-// isMember reports whether a replica takes itself for member. One whose addition a forced recovery has
-// lost may have the same ID, but for another address.
+// isMember reports whether a replica takes itself for member. One whose addition an earlier release's
+// forced recovery lost may have the same ID, but for another address.
 func isMember(status *quarryv1.StatusResponse, member *quarryv1.Member) bool {
 	elsewhere := func(m *quarryv1.Member) bool {
 		return m.GetId() == member.GetId() && m.GetAddress() != member.GetAddress()

@@ -327,8 +327,10 @@ type StatusResponse struct {
 	LastBackupMillis int64 `protobuf:"varint,55,opt,name=last_backup_millis,json=lastBackupMillis,proto3" json:"last_backup_millis,omitempty"`
 	// How much of the median store's round trip has lately been spent outside this replica: on the network and in gateways.
 	NetworkWaitMicros uint32 `protobuf:"varint,54,opt,name=network_wait_micros,json=networkWaitMicros,proto3" json:"network_wait_micros,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// How far its machine's clock is ahead of the time that the voters agree on, or if negative behind. 0 unless it serves.
+	ClockErrorMillis int64 `protobuf:"zigzag64,190,opt,name=clock_error_millis,json=clockErrorMillis,proto3" json:"clock_error_millis,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *StatusResponse) Reset() {
@@ -609,6 +611,13 @@ func (x *StatusResponse) GetLastBackupMillis() int64 {
 func (x *StatusResponse) GetNetworkWaitMicros() uint32 {
 	if x != nil {
 		return x.NetworkWaitMicros
+	}
+	return 0
+}
+
+func (x *StatusResponse) GetClockErrorMillis() int64 {
+	if x != nil {
+		return x.ClockErrorMillis
 	}
 	return 0
 }
@@ -1339,7 +1348,8 @@ const file_quarry_v1_cluster_proto_rawDesc = "" +
 	"\fupper_micros\x18\x01 \x01(\x03R\vupperMicros\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\"%\n" +
 	"\rStatusRequest\x12\x14\n" +
-	"\x05syncs\x18\x01 \x01(\bR\x05syncs\"\xe0\t\n" +
+	"\x05syncs\x18\x01 \x01(\bR\x05syncs\"\x8f\n" +
+	"\n" +
 	"\x0eStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x12\x0e\n" +
@@ -1379,7 +1389,8 @@ const file_quarry_v1_cluster_proto_rawDesc = "" +
 	"\x0fcluster_version\x18( \x01(\rR\x0eclusterVersion\x12%\n" +
 	"\x0enewest_version\x18) \x01(\rR\rnewestVersion\x12,\n" +
 	"\x12last_backup_millis\x187 \x01(\x03R\x10lastBackupMillis\x12.\n" +
-	"\x13network_wait_micros\x186 \x01(\rR\x11networkWaitMicrosJ\x04\b4\x105J\x04\b5\x106J\x04\b=\x10>\"+\n" +
+	"\x13network_wait_micros\x186 \x01(\rR\x11networkWaitMicros\x12-\n" +
+	"\x12clock_error_millis\x18\xbe\x01 \x01(\x12R\x10clockErrorMillisJ\x04\b4\x105J\x04\b5\x106J\x04\b=\x10>\"+\n" +
 	"\vInitRequest\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\"-\n" +
 	"\fInitResponse\x12\x1d\n" +
