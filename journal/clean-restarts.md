@@ -81,9 +81,10 @@ one is believed, and catches them in 20 and 2 seeds of 200.
 - A crash, or a second kill, while another voter is dead. Nothing shows that such a disk is current.
 - Of three: a witness that dies after the stop. Only one of the two pairs may be allowed, and nobody knows in advance which. Likewise, of three that all
   stopped, only the last two can go on alone.
-- Of five: the four that come back, if two of them stopped before a change of voters. That is [a bug](bugs/CO7.md).
+- Of five: the four that come back, if two of them stopped before a change of voters. [No rule can prove that safe](bugs/CO7.md).
 - Of five: two dead, and two more stopped at once. Both could be old copies.
-- A forced recovery may bypass a seal's witness. It begins a [lineage](lineages.md), in which no earlier seal counts.
+
+In each case the operator can [vouch](vouching.md) for the disks.
 
 ## A new address
 

@@ -1,5 +1,7 @@
 # Lineages: what a forced recovery leaves behind
 
+Lineages and the forced recovery have since been deleted: see [vouching.md](vouching.md).
+
 ## The problem
 
 A forced recovery may go on from a log that lacks committed entries. The same terms and indexes then name other entries

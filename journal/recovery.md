@@ -63,7 +63,7 @@ A majority of empty or detectably damaged disks is refused too, though every vot
 exception is a cluster that has committed nothing since its founding.
 
 Where no round can complete (three replicas, one dead, another restarting) the status says who is
-missing and names `quarry member force-recover`, which goes on with any reachable majority, in a new [lineage](lineages.md). After a
+missing and names [`quarry member vouch`](vouching.md). After a
 clean stop, [a seal](clean-restarts.md) spares the operator that.
 
 ## What it costs

@@ -1,5 +1,7 @@
 # CK1: one clock that starts years fast leaves timestamps years ahead (open)
 
+The saved leads have since been replaced by [a majority's time](../quorum-time.md).
+
 **Found by** a model, from a lead in [TT1](TT1.md).
 
 **How it showed.** A replica started with its clock 5 years fast, which was put right within seconds. As a follower it did no harm. If it led meanwhile, timestamps stayed in 2032.

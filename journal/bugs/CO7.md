@@ -1,5 +1,7 @@
 # CO7, TI9: four of five might not go on after clean stops (one order is open)
 
+Ended since: the operator can [vouch](../vouching.md), and nothing is lost.
+
 **Found by** models acting as testers.
 
 **How it showed.** E stops. A restarts. The other four stop, and A, B, C and E start. All stayed `recovering` until D started. Nothing was lost.

@@ -1,5 +1,7 @@
 # TT1: a pause of the survivor's machine took timestamps back after a forced recovery
 
+The saved leads have since been replaced by [a majority's time](../quorum-time.md).
+
 **Found by** a model acting as a tester of the fixes.
 
 **How it showed.** The leader's clock was 10 minutes fast. The survivor's machine was suspended for 200 s, and the others were lost. After `force-recover`, timestamps went back by 120 s.

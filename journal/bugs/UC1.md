@@ -9,4 +9,4 @@ The test brought that about by a mistake of its own. Two snapshots at one index 
 
 **Test.** `TestAFileThatGoesWhileItIsRetiredIsNoError`.
 
-**Not changed (UD5).** A replica exits with the cause if the `.partial` file that it is writing is deleted, as it does after any failed write. It loses nothing, and starts again.
+**Fixed later (UD5).** A replica exited if the `.partial` file that it was writing was deleted. It now starts that snapshot again, its own or the leader's. A folder that is gone still stops it, since then the file cannot be created.

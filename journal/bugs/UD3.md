@@ -1,5 +1,7 @@
 # UD3: two boots with an unset clock take timestamps back (partly fixed)
 
+The saved leads have since been replaced by [a majority's time](../quorum-time.md).
+
 **Found by** a model acting as a tester of the fixes.
 
 **How it showed.** The leader was 10 minutes fast. The survivor booted in 1970, heard it, was off for 115 s while the others were lost, and booted in 1970 again. Its clock was set. After `force-recover`, timestamps went back by 42 s.

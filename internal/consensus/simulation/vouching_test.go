@@ -201,6 +201,60 @@ func TestAWitnessOfTheLastSealMustAnswerOrHaveCrashed(t *testing.T) {
 	}
 }
 
+// b would be fenced in a term that only a had saved, and a copy of a's sealed folder could then forget it.
+func TestAStatementCountsForOthersOnlyWithItsWitnessToo(t *testing.T) {
+	scenario(t, 3, func(t *testing.T, w *world) {
+		a, b, witness := w.replicas[0], w.replicas[1], w.replicas[2]
+		w.run(200 * ms)
+		w.isolate(b)
+		w.stopCleanly(a)
+		w.reconnect()
+		w.isolate(witness)
+		b.crashAndRestart()
+		a.start()
+		_, err := b.vouch()
+		require.NoError(t, err)
+		_, err = a.vouch()
+		require.ErrorContains(t, err, "--crashed 3")
+		require.Equal(t, core.Recovering, b.status().Phase)
+	})
+}
+
+// One replica after another restarts, cleanly or not, or on a sealed copy, while a minority is cut off.
+func TestSeedsWithVouchingBesideSealedCopies(t *testing.T) {
+	eachSeed(t, func(t *testing.T, seed uint64) {
+		size := 3 + 2*int(seed%4/3)
+		s := &storm{world: newServingWorld(t, seed, size), voters: size}
+		stop := s.load(30 * ms)
+		r := s.replicas[0]
+		for range 25 {
+			if s.chance(0.4) {
+				r = pick(s.world, s.replicas)
+			}
+			switch p := r.process; {
+			case len(r.copies) > 0 && s.chance(0.4) && s.mayDamage(r):
+				r.replaceDisk(r.copies[len(r.copies)-1].Copy())
+			case p != nil && s.chance(0.7):
+				s.stopCleanly(r)
+				r.copies = append(r.copies, r.disk.Copy())
+			default:
+				r.losePower()
+			}
+			s.reconnect()
+			for _, other := range s.shuffled(s.replicas)[:size/2] {
+				s.isolate(other)
+			}
+			r.start()
+			s.vouchTruly(nil)
+			s.run(s.upTo(600 * ms))
+		}
+		stop()
+		s.reconnect()
+		start(s.replicas...)
+		s.converge(s.replicas...)
+	})
+}
+
 // Only a bare majority is within reach for long spells, so that recoveries depend on the operator.
 func TestSeedsWithVouching(t *testing.T) {
 	eachSeed(t, func(t *testing.T, seed uint64) {
