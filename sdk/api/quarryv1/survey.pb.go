@@ -88,7 +88,10 @@ type Claim struct {
 	// For a spare: its folder's generation when it was last a claim.
 	Generation uint64 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
 	// A newer copy may exist, or may have. The plan makes it a spare.
-	Doubted       bool `protobuf:"varint,5,opt,name=doubted,proto3" json:"doubted,omitempty"`
+	Doubted bool `protobuf:"varint,5,opt,name=doubted,proto3" json:"doubted,omitempty"`
+	// The timestamp that was taken when any of its keys was last released by a store, or 0. Claims rank by generation,
+	// then by this, and then by epoch and term.
+	Released      uint64 `protobuf:"varint,6,opt,name=released,proto3" json:"released,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -156,6 +159,13 @@ func (x *Claim) GetDoubted() bool {
 		return x.Doubted
 	}
 	return false
+}
+
+func (x *Claim) GetReleased() uint64 {
+	if x != nil {
+		return x.Released
+	}
+	return 0
 }
 
 // Names a plan, and says which stores it asked.
@@ -1287,7 +1297,7 @@ const file_quarry_v1_survey_proto_rawDesc = "" +
 	"\x06survey\x18\x01 \x01(\x04R\x06survey\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
-	"generation\"\x98\x01\n" +
+	"generation\"\xb4\x01\n" +
 	"\x05Claim\x12)\n" +
 	"\x06region\x18\x01 \x01(\v2\x11.quarry.v1.RegionR\x06region\x12\x14\n" +
 	"\x05taker\x18\x02 \x01(\x04R\x05taker\x12\x14\n" +
@@ -1295,7 +1305,8 @@ const file_quarry_v1_survey_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x04 \x01(\x04R\n" +
 	"generation\x12\x18\n" +
-	"\adoubted\x18\x05 \x01(\bR\adoubted\"\\\n" +
+	"\adoubted\x18\x05 \x01(\bR\adoubted\x12\x1a\n" +
+	"\breleased\x18\x06 \x01(\x04R\breleased\"\\\n" +
 	"\bPlanName\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1e\n" +
 	"\n" +
