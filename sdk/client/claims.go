@@ -53,6 +53,9 @@ type Claim struct {
 	Region region.Region
 	// Taker is the store to which the claim is leaving, or 0.
 	Taker uint64
+	// Released is a timestamp that was taken when it last began to leave a store, or 0 if it never has since it was granted.
+	// It travels with the claim, the pieces of a split inherit it, and a merge takes the later one.
+	Released region.Timestamp
 	// Spare says that this is a copy that nobody serves. It keeps the Generation that its folder had when it was last a claim.
 	Spare      bool
 	Generation uint64

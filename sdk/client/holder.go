@@ -113,7 +113,7 @@ func answerPage(claims []Claim, offset uint64, standing Standing) *quarryv1.Answ
 			return page
 		}
 		r := &claim.Region
-		listed := &quarryv1.Claim{Region: wire.CopyToProto(r), Taker: claim.Taker, Spare: claim.Spare, Generation: claim.Generation, Doubted: claim.Doubted}
+		listed := &quarryv1.Claim{Region: wire.CopyToProto(r), Taker: claim.Taker, Spare: claim.Spare, Generation: claim.Generation, Doubted: claim.Doubted, Released: uint64(claim.Released)}
 		listed.Region.Id = r.ID
 		page.Claims, size = append(page.Claims, listed), size+proto.Size(listed)
 	}

@@ -38,8 +38,10 @@ type Claim struct {
 	ID    uint64
 	// Generation is that of the store's last plan, unless this is a spare.
 	Generation uint64
-	Epoch      region.Epoch
-	Term       uint64
+	// Released is when any of its keys last left a store, or 0.
+	Released region.Timestamp
+	Epoch    region.Epoch
+	Term     uint64
 	// Taker is the store to which it is leaving, or 0.
 	Taker uint64
 	// Spare says that nobody serves it. Doubted says that its store has reason to think that a newer copy exists, or did.
@@ -97,10 +99,10 @@ func Make(answers []Answer) (*Plan, error) {
 	return p, nil
 }
 
-// compare ranks two copies of a key. Epochs can repeat after a loss, so the later plan's counts for more. Of a region
-// that is on both its giver and its taker, the taker's is better.
+// compare ranks two copies of a key. Epochs come last, since they repeat after a loss, and a folder that was set aside may
+// have a split that never counted. Of a region that is on both its giver and its taker, the taker's is better.
 func compare(a, b Held) int {
-	return cmp.Or(cmp.Compare(a.Generation, b.Generation), a.Epoch.Compare(b.Epoch), cmp.Compare(a.Term, b.Term),
+	return cmp.Or(cmp.Compare(a.Generation, b.Generation), cmp.Compare(a.Released, b.Released), a.Epoch.Compare(b.Epoch), cmp.Compare(a.Term, b.Term),
 		cmp.Compare(min(b.Taker, 1), min(a.Taker, 1)), cmp.Compare(b.Store, a.Store))
 }
 

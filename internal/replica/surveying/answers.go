@@ -10,6 +10,7 @@ import (
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/replica/plan"
 	"quarry.example/quarry/server/internal/replica/state"
 	"quarry.example/quarry/server/internal/replica/state/stores"
@@ -103,7 +104,7 @@ func (s *Surveyor) add(l *list, page *quarryv1.AnswerPage, keepsClaims bool) err
 		size += claimBytes + len(r.Range.Start) + len(r.Range.End)
 		l.claims = append(l.claims, plan.Claim{
 			Range: r.Range, ID: r.ID, Generation: given.GetGeneration(), Epoch: r.Epoch, Term: r.Term,
-			Taker: given.GetTaker(), Spare: given.GetSpare(), Doubted: given.GetDoubted(),
+			Released: region.Timestamp(given.GetReleased()), Taker: given.GetTaker(), Spare: given.GetSpare(), Doubted: given.GetDoubted(),
 		})
 	}
 	if l.bytes, s.bytes = l.bytes+size, s.bytes+size; l.bytes > maxListBytes || s.bytes > maxListsBytes {

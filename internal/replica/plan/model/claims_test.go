@@ -22,6 +22,7 @@ const (
 	registrationVoidsAnswer
 	parcelHasGeneration
 	generationRanksFirst
+	releaseRanks
 	doubtListed
 	grantExpires
 	expiryTravels
@@ -90,6 +91,7 @@ func TestThePromiseHolds(t *testing.T) {
 		{deep: true, name: "an old giver and two surveys", stores: 2, keys: 1, moves: 1, giveUps: 1, restores: 1, surveys: 2, copied: 0b01},
 		{deep: true, name: "a restore with an old taker", stores: 2, keys: 1, moves: 2, giveUps: 1, restores: 1, surveys: 1, copied: 0b10},
 		{deep: true, name: "a restore with an old split", stores: 2, keys: 2, moves: 1, reshapes: 1, restores: 1, surveys: 1, copied: 0b01},
+		{deep: true, name: "a restore with an old merge", stores: 2, keys: 2, moves: 2, reshapes: 2, restores: 1, surveys: 1, copied: 0b01},
 		{deep: true, name: "two restores of three", stores: 3, keys: 1, moves: 2, giveUps: 1, restores: 2, surveys: 2},
 		{deep: true, name: "splits and two moves", stores: 2, keys: 2, moves: 2, reshapes: 2, giveUps: 1, restores: 1, surveys: 2},
 		{deep: true, name: "two old majorities", stores: 2, keys: 1, moves: 1, giveUps: 1, restores: 2, surveys: 2, oldClusterRuns: true},
@@ -118,6 +120,7 @@ func TestEachRuleIsNeeded(t *testing.T) {
 		{name: "a registration voids an answer", without: registrationVoidsAnswer, flaw: lostWrite, stores: 2, keys: 1, moves: 1, restores: 1, surveys: 1, copied: 0b01},
 		{name: "a parcel has a generation", without: parcelHasGeneration, flaw: twoOwners, stores: 3, keys: 1, moves: 1, giveUps: 1, surveys: 1},
 		{name: "the generation ranks first", without: generationRanksFirst, flaw: lostWrite, stores: 2, keys: 1, moves: 1, giveUps: 1, restores: 1, surveys: 2},
+		{name: "a release outranks a split", without: releaseRanks, flaw: lostWrite, stores: 3, keys: 2, moves: 1, reshapes: 1, giveUps: 1, surveys: 1, copied: 0b001, joiners: 0b100},
 		{name: "doubt is listed", without: doubtListed, flaw: lostWrite, stores: 3, keys: 1, moves: 1, giveUps: 2, surveys: 1, upgraded: true},
 		{name: "a grant expires feeds", without: grantExpires, flaw: silentGap, stores: 2, keys: 1, giveUps: 1, surveys: 1},
 		{name: "expiry travels", without: expiryTravels, flaw: silentGap, stores: 3, keys: 1, moves: 1, giveUps: 1, surveys: 1},

@@ -29,15 +29,15 @@ const (
 // claim is what a folder or a parcel has of one key. A field called a ghost is the checker's, and no rule reads it.
 type claim struct {
 	holding       holding
-	generation    uint8 // For a spare.
+	generation    uint8 // For a spare, and for one that is leaving, that in which it was released.
+	released      uint8 // When, counted in moves.
 	version, term uint8
 	move          uint8 // The move by which it is leaving.
-	outlived      bool  // It was leaving when a plan was saved, so a receipt makes it a spare.
 	doubted       bool  // It is from before claims, and the map refuses it.
 	commit        uint8 // The timestamp of its last write.
 	expires       bool  // It was granted after the subscriber's position.
 	complete      bool  // Ghost: it has every confirmed write.
-	removed       bool  // Ghost: so it had when its store was removed.
+	removed       bool  // Ghost: so it had when its store was removed, or when it left.
 }
 
 type planName struct {

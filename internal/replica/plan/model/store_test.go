@@ -118,7 +118,7 @@ func (w world) rejoin(i int) {
 // demote makes a claim a spare, which keeps its rank.
 func (c *claim) demote(generation uint8) {
 	if c.holding > spare {
-		c.holding, c.generation, c.move, c.outlived, c.doubted = spare, generation, 0, false, false
+		c.holding, c.generation, c.move, c.doubted = spare, generation, 0, false
 	}
 }
 
@@ -215,7 +215,8 @@ func (w world) reshape(i int) {
 	disk := w.save(w.step(load, "store %d splits or merges", i), i)
 	disk.merged = !disk.merged
 	for k := range disk.claims {
-		disk.claims[k].version, disk.claims[k].term = version, max(a.term, b.term)
+		c := &disk.claims[k]
+		c.version, c.term, c.released = version, max(a.term, b.term), max(a.released, b.released)
 	}
 }
 
@@ -232,7 +233,7 @@ func (w world) release(i, key int) {
 		disk := w.save(n, i)
 		for k := range w.keys {
 			if c := &disk.claims[k]; k == key || disk.merged {
-				c.holding, c.move, c.term = leaving, n.moved, c.term+1
+				c.holding, c.move, c.term, c.generation, c.released = leaving, n.moved, c.term+1, disk.plan.generation, n.moved+1
 			}
 		}
 		n.moves[n.moved] = move{giver: uint8(i), taker: uint8(taker)}
@@ -244,7 +245,7 @@ func (w world) release(i, key int) {
 func (f *folder) leavingBy(m int) (parcel [maxKeys]claim, some bool) {
 	for k, c := range f.claims {
 		if c.holding == leaving && int(c.move) == m {
-			c.outlived = false
+			c.generation = 0
 			parcel[k], some = c, true
 		}
 	}
@@ -262,8 +263,10 @@ func (w world) give(i, m int) {
 		n.moves[m].receipt = false
 		disk := w.save(n, i)
 		for k := range disk.claims {
-			if c := &disk.claims[k]; parcel[k].holding != absent && c.outlived {
-				c.demote(disk.plan.generation)
+			if c := &disk.claims[k]; parcel[k].holding != absent && c.generation != disk.plan.generation {
+				// The receipt may be for a copy that has been given up since.
+				c.demote(c.generation)
+				c.removed = c.complete
 			} else if parcel[k].holding != absent {
 				*c, disk.merged = claim{}, false
 			}

@@ -98,6 +98,9 @@ func (w world) listed(a *answer, k int) plan.Claim {
 	if c.holding == spare {
 		listed.Generation = uint64(c.generation)
 	}
+	if w.without != releaseRanks {
+		listed.Released = region.Timestamp(c.released)
+	}
 	if w.without == generationRanksFirst {
 		listed.Generation = 0
 	}
@@ -222,7 +225,7 @@ func (w world) adopt(i int) {
 		if part.outranked.has(k) || c.plan.omits.has(i) {
 			mine.demote(disk.plan.generation)
 		}
-		mine.outlived, mine.doubted = mine.holding == leaving, false
+		mine.doubted = false
 		if part.standIns.has(k) {
 			mine.complete = n.beginHistory(i, k)
 		}
