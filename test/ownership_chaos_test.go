@@ -345,7 +345,7 @@ func (o *owners) restore(backup string, roster ...uint64) {
 
 func (o *owners) survey() { o.quarry("survey", "--give-up-keys") }
 
-// giveUp is for a store that has been killed. Draining it saves the wait until it is down.
+// giveUp is for a store that has been killed. If the map gives it nothing, draining it saves the wait until it is down.
 func (o *owners) giveUp(id uint64) {
 	o.await("the store to be given up", func() bool {
 		_ = o.client().DrainStore(o.t.Context(), id)

@@ -294,7 +294,7 @@ func (o *owners) removedStoreReturns(named bool) {
 	}
 	o.startNode(1)
 	o.startNode(3)
-	o.quarry("survey")
+	o.quarry("survey", fmt.Sprint("--give-up-keys=", !named))
 	if !named {
 		o.requireRefused(2, o.dirs[2], "store 2")
 	}

@@ -67,7 +67,7 @@ func upgradeNodes(t *testing.T, oldReplica, oldNode, newNode string) {
 	upgrade(2)
 	o.requireValue("x", "old")
 	o.requireUnserved(2, "k10")
-	fails(t, "1", c.aimed("survey", "--timeout=3s")...)
+	fails(t, "1", c.aimed("survey", "--wait=3s")...)
 	o.kill(1)
 	for _, id := range []uint64{3, 4} {
 		upgrade(id)

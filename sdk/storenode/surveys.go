@@ -34,8 +34,8 @@ func (h holder) Adopt(ctx context.Context, plan client.Plan) error {
 	if err != nil {
 		return err
 	}
-	if len(plan.Outranked) > 0 || plan.LostBefore != 0 && len(plan.Grants) > 0 {
-		h.config.Logger.Warn("a survey has changed what the store owns", "store", h.config.Store.ID, "survey", plan.Generation, "granted", len(plan.Grants))
+	if plan.LostBefore != 0 && len(plan.Grants) > 0 {
+		h.config.Logger.Warn("a survey has granted the store keys that were lost", "store", h.config.Store.ID, "survey", plan.Generation, "regions", len(plan.Grants))
 	}
 	h.running.Go(h.heartbeat)
 	return nil

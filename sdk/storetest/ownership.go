@@ -270,7 +270,7 @@ func (s *suite) fence(id uint64) {
 	s.commit(id, lastKey)
 	victim, successor := s.stores[id-1], connect(s.T, s.endpoint)
 	if next := (client.Store{ID: id, Address: victim.Address}); s.keepsClaims() {
-		_, err := successor.RegisterFolder(s.Context(), next, client.Folder{ClusterID: s.client.ClusterID(), Mark: region.Mark{Registration: 1 << 20}})
+		_, err := successor.RegisterFolder(s.Context(), next, client.Folder{ClusterID: s.client.ClusterID(), Mark: region.Mark{Registration: 1 << 62}})
 		must(s.T, err)
 	} else {
 		must(s.T, successor.TakeOverStore(s.Context(), next))
