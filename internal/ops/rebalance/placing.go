@@ -170,14 +170,7 @@ func (p *planner) place(index int, purpose Purpose) {
 		r.obstacle = crowded
 		return
 	}
-	for giver := p.mostCrowded(peers); r.obstacle == noObstacle && r.lagging == 0 && giver >= 0; giver = p.mostCrowded(peers) {
-		others := without(slices.Clone(peers), giver)
-		if store := p.bestTaker(others, bytes); store < 0 || p.crowding(others, store) >= p.knownCrowding(others, giver) {
-			r.obstacle = noTaker
-		} else {
-			peers = append(others, store)
-		}
-	}
+	peers = p.spreadOut(r, peers)
 	if r.obstacle == noTaker && r.unmeasured && p.bestTaker(peers, 0) >= 0 {
 		r.obstacle = unmeasured
 	}

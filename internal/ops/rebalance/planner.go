@@ -59,8 +59,9 @@ type planner struct {
 	loads  []load
 	// lightest has the working stores, in order of the bytes that they hold.
 	lightest []place
-	// sites has the working stores, grouped by site.
-	sites [][]place
+	// sites has the working stores, grouped by site, and resting those that are resting.
+	sites   [][]place
+	resting []place
 	// holding says that repairs are held back.
 	holding bool
 	// inferred says that Peers was not given.

@@ -63,6 +63,9 @@ func (p *planner) locateStores() {
 				s.doubt |= 1
 			}
 		}
+		if s.condition == resting {
+			p.resting = append(p.resting, place(i))
+		}
 		if s.condition != working {
 			continue
 		}
@@ -134,6 +137,19 @@ func (p *planner) mostCrowded(peers []place) place {
 	return best
 }
 
+// spreadOut replaces peers until they are as far apart as they can be, unless something holds their region up.
+func (p *planner) spreadOut(r *entry, peers []place) []place {
+	for giver := p.mostCrowded(peers); r.obstacle == noObstacle && r.lagging == 0 && giver >= 0; giver = p.mostCrowded(peers) {
+		others := without(slices.Clone(peers), giver)
+		if store := p.bestTaker(others, int64(r.room)); store >= 0 && p.crowding(others, store) < p.knownCrowding(others, giver) {
+			peers = append(without(peers, giver), store)
+		} else {
+			r.obstacle = noTaker
+		}
+	}
+	return peers
+}
+
 // crowdsNeedlessly says whether a drain would leave peers closer together than they were, although a store that stays
 // could keep them apart, if only it answered or had room.
 func (p *planner) crowdsNeedlessly(old, peers []place) bool {
@@ -141,12 +157,14 @@ func (p *planner) crowdsNeedlessly(old, peers []place) bool {
 		return false
 	}
 	for _, joiner := range peers {
+		if slices.Contains(old, joiner) {
+			continue
+		}
 		others := without(slices.Clone(peers), joiner)
-		for i := range p.stores {
-			stays := p.loads[i].condition == working || p.loads[i].condition == resting
-			if stays && !slices.Contains(old, joiner) && !slices.Contains(peers, place(i)) && p.crowding(others, place(i)) < p.knownCrowding(others, joiner) {
-				return true
-			}
+		own := p.knownCrowding(others, joiner)
+		better := func(store place) bool { return !slices.Contains(peers, store) && p.crowding(others, store) < own }
+		if least, found := p.leastCrowding(others, peers, 0); found && least < own || slices.ContainsFunc(p.resting, better) {
+			return true
 		}
 	}
 	return false

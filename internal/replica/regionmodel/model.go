@@ -87,13 +87,10 @@ func (m *Model) report(r region.Report, nowMillis int64) region.Verdict {
 		return region.Outdated
 	case r.Short:
 		r.Range, r.Peers = held.Range, held.Peers
-		if !possibleRoles(&r.Region) {
-			return region.Invalid
-		}
 	}
-	if r.Roles = r.Roles.Clone(); r.Roles != nil {
-		r.Roles = &region.Roles{Learners: slices.Sorted(slices.Values(r.Learners())), Lagging: slices.Sorted(slices.Values(r.Lagging()))}
-	}
+	r.Roles = r.Roles.Clone()
+	slices.Sort(r.Learners())
+	slices.Sort(r.Lagging())
 	if inPlace {
 		if r.Epoch == held.Epoch {
 			if !slices.Equal(slices.Sorted(slices.Values(r.Peers)), slices.Sorted(slices.Values(held.Peers))) {
@@ -101,7 +98,7 @@ func (m *Model) report(r region.Report, nowMillis int64) region.Verdict {
 			}
 			r.Peers = held.Peers
 		}
-		if !r.Range.Equal(held.Range) || !slices.Contains(r.Peers, r.Leader) {
+		if !r.Range.Equal(held.Range) || !slices.Contains(r.Peers, r.Leader) || !possibleRoles(&r.Region) {
 			return region.Invalid
 		}
 		if r.Compare(&newest) == 0 {
