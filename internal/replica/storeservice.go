@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"slices"
 
 	"golang.org/x/sync/semaphore"
 
@@ -36,6 +37,7 @@ func (s storeService) ReportStore(ctx context.Context, request *quarryv1.ReportS
 	if err := security.PeerOf(ctx).SpeaksFor(request.GetStore()); err != nil {
 		return nil, err
 	}
+	request.SwapsPeers = request.GetSwapsPeers() && s.state.Version() >= state.Version6
 	return writing.WriteMessage(ctx, s.writes, state.ReportStore, request, new(quarryv1.ReportStoreResponse))
 }
 
@@ -81,6 +83,11 @@ func (s storeService) catchUp(ctx context.Context) error {
 }
 
 func (s storeService) AddOrders(ctx context.Context, request *quarryv1.AddOrdersRequest) (*quarryv1.AddOrdersResponse, error) {
+	for _, o := range request.GetOrders() {
+		if s.state.Version() < state.Version6 && slices.ContainsFunc(o.GetSteps(), func(step *quarryv1.OrderStep) bool { return step.GetLeaving() != 0 }) {
+			return nil, refusal.NotReady.Because("a swap of peers needs every replica to run the new version of Quarry: `quarry status` shows which do not")
+		}
+	}
 	return writing.WriteMessage(ctx, s.writes, state.AddOrders, request, new(quarryv1.AddOrdersResponse))
 }
 
