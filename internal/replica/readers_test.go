@@ -55,7 +55,7 @@ func TestADefaultClientReadsEverythingInPages(t *testing.T) {
 	var registering errgroup.Group
 	for id := range uint64(stores) {
 		registering.Go(func() error {
-			return failure(service.RegisterStore(ctx, &quarryv1.RegisterStoreRequest{Store: &quarryv1.Store{Id: id + 1, Address: "store:1", Labels: labels}}))
+			return failure(service.RegisterStore(ctx, &quarryv1.RegisterStoreRequest{Store: &quarryv1.Store{Id: id + 1, Address: "store:1", Labels: labels}, Session: 1}))
 		})
 	}
 	require.NoError(t, registering.Wait())

@@ -179,6 +179,14 @@ func labelling(zone string) action {
 
 func draining(ctx context.Context, _ *store, c *client.Client) error { return c.DrainStore(ctx, 4) }
 
+func naming(ctx context.Context, _ *store, c *client.Client) error {
+	return c.NameStores(ctx, []uint64{4}, false)
+}
+
+func raising(ctx context.Context, _ *store, c *client.Client) error {
+	return c.RaiseFloors(ctx, client.Floors{RegionID: 1 << 30})
+}
+
 func undraining(ctx context.Context, _ *store, c *client.Client) error { return c.CancelDrain(ctx, 4) }
 
 func removing(ctx context.Context, _ *store, c *client.Client) error { return c.RemoveStore(ctx, 4) }
@@ -253,6 +261,8 @@ var writes = map[string]struct {
 	"order":        {method: quarryv1.StoreService_AddOrders_FullMethodName, before: []action{reporting, obeying}, write: ordering, after: []action{cancelling}},
 	"cancel":       {method: quarryv1.StoreService_CancelOrder_FullMethodName, before: []action{reporting, obeying, ordering}, write: cancelling},
 	"reset":        {method: quarryv1.RepairService_ResetRange_FullMethodName, before: []action{reporting}, write: resetting, after: []action{reporting}},
+	"name stores":  {method: quarryv1.RepairService_NameStores_FullMethodName, write: naming, refused: client.ErrInvalid},
+	"raise floors": {method: quarryv1.RepairService_RaiseFloors_FullMethodName, write: raising},
 	"add a member": {method: quarryv1.ClusterService_AddMember_FullMethodName, write: addingALearner, after: []action{removingTheLearner}},
 	"remove no member": {
 		method: quarryv1.ClusterService_RemoveMember_FullMethodName, write: removingTheLearner, refused: client.ErrInvalid, after: []action{addingALearner},

@@ -106,7 +106,7 @@ func TestImpossibleOrdersAreRefusedWithTheCause(t *testing.T) {
 		"store 4 takes no orders": steps(stepOf(addPeer, 4)),
 		"not its leader":          steps(stepOf(transfer, 2), stepOf(dropPeer, 2)),
 		"must be a peer":          steps(stepOf(transfer, 3)),
-		"have been removed":       steps(stepOf(recreate, 3)),
+		"numbered 6":              steps(stepOf(recreate, 3)),
 	} {
 		require.Contains(t, l.order(o).GetCause(), cause)
 	}
