@@ -1393,7 +1393,10 @@ type ListStoresRequest struct {
 	// 1,024 if 0 or more than that.
 	Limit uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
 	// List those that have been removed too. A store that is missing even then is one that the cluster has not heard of.
-	WithRemoved   bool `protobuf:"varint,65,opt,name=with_removed,json=withRemoved,proto3" json:"with_removed,omitempty"`
+	WithRemoved bool `protobuf:"varint,150,opt,name=with_removed,json=withRemoved,proto3" json:"with_removed,omitempty"`
+	// The same, from programs for cluster version 5, whose stores infer from the list who owns keys. Once a reset or restore
+	// has made the map forget any, that is unsound at version 6, and the call is INVALID_ARGUMENT.
+	WithRemoved_5 bool `protobuf:"varint,65,opt,name=with_removed_5,json=withRemoved5,proto3" json:"with_removed_5,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1445,6 +1448,13 @@ func (x *ListStoresRequest) GetLimit() uint32 {
 func (x *ListStoresRequest) GetWithRemoved() bool {
 	if x != nil {
 		return x.WithRemoved
+	}
+	return false
+}
+
+func (x *ListStoresRequest) GetWithRemoved_5() bool {
+	if x != nil {
+		return x.WithRemoved_5
 	}
 	return false
 }
@@ -2188,11 +2198,12 @@ const file_quarry_v1_map_proto_rawDesc = "" +
 	"\aremoved\x18\x03 \x03(\x04R\aremoved\x12+\n" +
 	"\aregions\x18\x04 \x03(\v2\x11.quarry.v1.RegionR\aregions\x12(\n" +
 	"\x06stores\x18\x05 \x03(\v2\x10.quarry.v1.StoreR\x06stores\x12\x1a\n" +
-	"\brecovery\x18\x06 \x01(\x04R\brecovery\"b\n" +
+	"\brecovery\x18\x06 \x01(\x04R\brecovery\"\x89\x01\n" +
 	"\x11ListStoresRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\rR\x05limit\x12!\n" +
-	"\fwith_removed\x18A \x01(\bR\vwithRemoved\"\x81\x01\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\"\n" +
+	"\fwith_removed\x18\x96\x01 \x01(\bR\vwithRemoved\x12$\n" +
+	"\x0ewith_removed_5\x18A \x01(\bR\fwithRemoved5\"\x81\x01\n" +
 	"\x12ListStoresResponse\x12(\n" +
 	"\x06stores\x18\x01 \x03(\v2\x10.quarry.v1.StoreR\x06stores\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\x12-\n" +

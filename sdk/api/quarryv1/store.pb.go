@@ -36,7 +36,7 @@ const (
 	OrderStep_KIND_ADD_PEER OrderStep_Kind = 4
 	// Drop store, which is a learner or a peer other than the leader. For a peer it raises conf_ver.
 	OrderStep_KIND_REMOVE_PEER OrderStep_Kind = 5
-	// Goes to store, since the keys have been given up: lead the region anew, empty, at a higher version. It is an order's only step.
+	// Only at cluster version 5: lead keys that were given up anew. Later, a survey grants them.
 	OrderStep_KIND_RECREATE OrderStep_Kind = 6
 	// KIND_ADD_PEER for store and KIND_REMOVE_PEER for leaving at once, as by joint consensus.
 	OrderStep_KIND_SWAP_PEER OrderStep_Kind = 7
@@ -287,11 +287,11 @@ type ReportStoreRequest struct {
 	SwapsPeers bool `protobuf:"varint,170,opt,name=swaps_peers,json=swapsPeers,proto3" json:"swaps_peers,omitempty"`
 	// At most 4,096, or 256 before cluster version 5.
 	Declined []*Declined `protobuf:"bytes,6,rep,name=declined,proto3" json:"declined,omitempty"`
-	// A store that does not is taken to have answered once it has been heard from for 30 s, and to keep every region of which it is a peer.
+	// These two are read only at cluster version 5, for its roll calls.
 	AnswersRollCalls bool            `protobuf:"varint,65,opt,name=answers_roll_calls,json=answersRollCalls,proto3" json:"answers_roll_calls,omitempty"`
 	Answer           *RollCallAnswer `protobuf:"bytes,66,opt,name=answer,proto3" json:"answer,omitempty"`
-	// The store follows the SurveyState in the response.
-	AnswersSurveys bool `protobuf:"varint,150,opt,name=answers_surveys,json=answersSurveys,proto3" json:"answers_surveys,omitempty"`
+	// From a store that answers surveys.
+	Surveys *Respondent `protobuf:"bytes,150,opt,name=surveys,proto3" json:"surveys,omitempty"`
 	// From a store with a folder: its word that at this mark it has no claim, and is waiting for no survey's plan. It
 	// can be removed until the replicas are given a higher mark.
 	VacantAt *Mark `protobuf:"bytes,130,opt,name=vacant_at,json=vacantAt,proto3" json:"vacant_at,omitempty"`
@@ -394,11 +394,11 @@ func (x *ReportStoreRequest) GetAnswer() *RollCallAnswer {
 	return nil
 }
 
-func (x *ReportStoreRequest) GetAnswersSurveys() bool {
+func (x *ReportStoreRequest) GetSurveys() *Respondent {
 	if x != nil {
-		return x.AnswersSurveys
+		return x.Surveys
 	}
-	return false
+	return nil
 }
 
 func (x *ReportStoreRequest) GetVacantAt() *Mark {
@@ -415,13 +415,11 @@ func (x *ReportStoreRequest) GetOccupied() bool {
 	return false
 }
 
-// A store's word that, since it was told of a roll call, the map has saved a report of each region that it leads.
+// Only for cluster version 5: a store's word that the map has all that it leads, and the other copies that it has.
 type RollCallAnswer struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	RollCall uint64                 `protobuf:"varint,1,opt,name=roll_call,json=rollCall,proto3" json:"roll_call,omitempty"`
-	// The range, epoch and term of every other copy that it has. Those keys are not made anew, and no older copy of them
-	// is put to use. At most 1,024, and 256 KiB: join some if there are more, under the newest epoch and term among them.
-	Kept          []*Region `protobuf:"bytes,2,rep,name=kept,proto3" json:"kept,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RollCall      uint64                 `protobuf:"varint,1,opt,name=roll_call,json=rollCall,proto3" json:"roll_call,omitempty"`
+	Kept          []*Region              `protobuf:"bytes,2,rep,name=kept,proto3" json:"kept,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -540,7 +538,7 @@ type ReportStoreResponse struct {
 	Draining   bool  `protobuf:"varint,3,opt,name=draining,proto3" json:"draining,omitempty"`
 	// An order that the store has been told of is left out, though it is pending. Otherwise one that is missing has ended.
 	Cut bool `protobuf:"varint,65,opt,name=cut,proto3" json:"cut,omitempty"`
-	// The roll call that the store is to answer, or 0.
+	// Only at cluster version 5: the roll call that the store is to answer, or 0.
 	RollCall      uint64       `protobuf:"varint,66,opt,name=roll_call,json=rollCall,proto3" json:"roll_call,omitempty"`
 	Surveys       *SurveyState `protobuf:"bytes,150,opt,name=surveys,proto3" json:"surveys,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -881,7 +879,6 @@ func (x *OrderStep) GetLeaving() uint64 {
 type Order struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The guard: the present step may be carried out only at this epoch and term. To add an order, give those and the ID.
-	// To recreate a gap, give its range and no ID.
 	Region *Region `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
 	// For a merge, the neighbour, with its guard.
 	Other *Region `protobuf:"bytes,2,opt,name=other,proto3" json:"other,omitempty"`
@@ -904,7 +901,7 @@ type Order struct {
 	Detail string `protobuf:"bytes,12,opt,name=detail,proto3" json:"detail,omitempty"`
 	// Rises with each order that ends.
 	EndNumber uint64 `protobuf:"varint,13,opt,name=end_number,json=endNumber,proto3" json:"end_number,omitempty"`
-	// For a recreation of a gap or of an unconfirmed region: what the map must go on holding there. Its ID is 0 for a gap.
+	// Only at cluster version 5: the gap or unconfirmed region that a recreation replaces.
 	Replaces      *Region `protobuf:"bytes,65,opt,name=replaces,proto3" json:"replaces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1391,7 +1388,7 @@ const file_quarry_v1_store_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"4\n" +
 	"\x16SetStoreLabelsResponse\x12\x1a\n" +
-	"\bdiffered\x18A \x01(\bR\bdiffered\"\xe1\x03\n" +
+	"\bdiffered\x18A \x01(\bR\bdiffered\"\xe9\x03\n" +
 	"\x12ReportStoreRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x06R\asession\x12%\n" +
@@ -1402,8 +1399,8 @@ const file_quarry_v1_store_proto_rawDesc = "" +
 	"swapsPeers\x12/\n" +
 	"\bdeclined\x18\x06 \x03(\v2\x13.quarry.v1.DeclinedR\bdeclined\x12,\n" +
 	"\x12answers_roll_calls\x18A \x01(\bR\x10answersRollCalls\x121\n" +
-	"\x06answer\x18B \x01(\v2\x19.quarry.v1.RollCallAnswerR\x06answer\x12(\n" +
-	"\x0fanswers_surveys\x18\x96\x01 \x01(\bR\x0eanswersSurveys\x12-\n" +
+	"\x06answer\x18B \x01(\v2\x19.quarry.v1.RollCallAnswerR\x06answer\x120\n" +
+	"\asurveys\x18\x96\x01 \x01(\v2\x15.quarry.v1.RespondentR\asurveys\x12-\n" +
 	"\tvacant_at\x18\x82\x01 \x01(\v2\x0f.quarry.v1.MarkR\bvacantAt\x12\x1b\n" +
 	"\boccupied\x18\x83\x01 \x01(\bR\boccupied\"T\n" +
 	"\x0eRollCallAnswer\x12\x1b\n" +
@@ -1538,49 +1535,51 @@ var file_quarry_v1_store_proto_goTypes = []any{
 	(*ListOrdersResponse)(nil),     // 20: quarry.v1.ListOrdersResponse
 	nil,                            // 21: quarry.v1.SetStoreLabelsRequest.LabelsEntry
 	nil,                            // 22: quarry.v1.SetStoreLabelsRequest.ExpectedEntry
-	(*Mark)(nil),                   // 23: quarry.v1.Mark
-	(*Region)(nil),                 // 24: quarry.v1.Region
-	(*SurveyState)(nil),            // 25: quarry.v1.SurveyState
-	(Refusal_Reason)(0),            // 26: quarry.v1.Refusal.Reason
+	(*Respondent)(nil),             // 23: quarry.v1.Respondent
+	(*Mark)(nil),                   // 24: quarry.v1.Mark
+	(*Region)(nil),                 // 25: quarry.v1.Region
+	(*SurveyState)(nil),            // 26: quarry.v1.SurveyState
+	(Refusal_Reason)(0),            // 27: quarry.v1.Refusal.Reason
 }
 var file_quarry_v1_store_proto_depIdxs = []int32{
 	21, // 0: quarry.v1.SetStoreLabelsRequest.labels:type_name -> quarry.v1.SetStoreLabelsRequest.LabelsEntry
 	22, // 1: quarry.v1.SetStoreLabelsRequest.expected:type_name -> quarry.v1.SetStoreLabelsRequest.ExpectedEntry
 	6,  // 2: quarry.v1.ReportStoreRequest.declined:type_name -> quarry.v1.Declined
 	5,  // 3: quarry.v1.ReportStoreRequest.answer:type_name -> quarry.v1.RollCallAnswer
-	23, // 4: quarry.v1.ReportStoreRequest.vacant_at:type_name -> quarry.v1.Mark
-	24, // 5: quarry.v1.RollCallAnswer.kept:type_name -> quarry.v1.Region
-	13, // 6: quarry.v1.ReportStoreResponse.orders:type_name -> quarry.v1.Order
-	25, // 7: quarry.v1.ReportStoreResponse.surveys:type_name -> quarry.v1.SurveyState
-	0,  // 8: quarry.v1.OrderStep.kind:type_name -> quarry.v1.OrderStep.Kind
-	24, // 9: quarry.v1.Order.region:type_name -> quarry.v1.Region
-	24, // 10: quarry.v1.Order.other:type_name -> quarry.v1.Region
-	12, // 11: quarry.v1.Order.steps:type_name -> quarry.v1.OrderStep
-	1,  // 12: quarry.v1.Order.outcome:type_name -> quarry.v1.Order.Outcome
-	24, // 13: quarry.v1.Order.replaces:type_name -> quarry.v1.Region
-	13, // 14: quarry.v1.AddOrdersRequest.orders:type_name -> quarry.v1.Order
-	26, // 15: quarry.v1.AddedOrder.reason:type_name -> quarry.v1.Refusal.Reason
-	15, // 16: quarry.v1.AddOrdersResponse.added:type_name -> quarry.v1.AddedOrder
-	13, // 17: quarry.v1.ListOrdersResponse.orders:type_name -> quarry.v1.Order
-	2,  // 18: quarry.v1.StoreService.SetStoreLabels:input_type -> quarry.v1.SetStoreLabelsRequest
-	4,  // 19: quarry.v1.StoreService.ReportStore:input_type -> quarry.v1.ReportStoreRequest
-	8,  // 20: quarry.v1.StoreService.DrainStore:input_type -> quarry.v1.DrainStoreRequest
-	10, // 21: quarry.v1.StoreService.RemoveStore:input_type -> quarry.v1.RemoveStoreRequest
-	14, // 22: quarry.v1.StoreService.AddOrders:input_type -> quarry.v1.AddOrdersRequest
-	17, // 23: quarry.v1.StoreService.CancelOrder:input_type -> quarry.v1.CancelOrderRequest
-	19, // 24: quarry.v1.StoreService.ListOrders:input_type -> quarry.v1.ListOrdersRequest
-	3,  // 25: quarry.v1.StoreService.SetStoreLabels:output_type -> quarry.v1.SetStoreLabelsResponse
-	7,  // 26: quarry.v1.StoreService.ReportStore:output_type -> quarry.v1.ReportStoreResponse
-	9,  // 27: quarry.v1.StoreService.DrainStore:output_type -> quarry.v1.DrainStoreResponse
-	11, // 28: quarry.v1.StoreService.RemoveStore:output_type -> quarry.v1.RemoveStoreResponse
-	16, // 29: quarry.v1.StoreService.AddOrders:output_type -> quarry.v1.AddOrdersResponse
-	18, // 30: quarry.v1.StoreService.CancelOrder:output_type -> quarry.v1.CancelOrderResponse
-	20, // 31: quarry.v1.StoreService.ListOrders:output_type -> quarry.v1.ListOrdersResponse
-	25, // [25:32] is the sub-list for method output_type
-	18, // [18:25] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	23, // 4: quarry.v1.ReportStoreRequest.surveys:type_name -> quarry.v1.Respondent
+	24, // 5: quarry.v1.ReportStoreRequest.vacant_at:type_name -> quarry.v1.Mark
+	25, // 6: quarry.v1.RollCallAnswer.kept:type_name -> quarry.v1.Region
+	13, // 7: quarry.v1.ReportStoreResponse.orders:type_name -> quarry.v1.Order
+	26, // 8: quarry.v1.ReportStoreResponse.surveys:type_name -> quarry.v1.SurveyState
+	0,  // 9: quarry.v1.OrderStep.kind:type_name -> quarry.v1.OrderStep.Kind
+	25, // 10: quarry.v1.Order.region:type_name -> quarry.v1.Region
+	25, // 11: quarry.v1.Order.other:type_name -> quarry.v1.Region
+	12, // 12: quarry.v1.Order.steps:type_name -> quarry.v1.OrderStep
+	1,  // 13: quarry.v1.Order.outcome:type_name -> quarry.v1.Order.Outcome
+	25, // 14: quarry.v1.Order.replaces:type_name -> quarry.v1.Region
+	13, // 15: quarry.v1.AddOrdersRequest.orders:type_name -> quarry.v1.Order
+	27, // 16: quarry.v1.AddedOrder.reason:type_name -> quarry.v1.Refusal.Reason
+	15, // 17: quarry.v1.AddOrdersResponse.added:type_name -> quarry.v1.AddedOrder
+	13, // 18: quarry.v1.ListOrdersResponse.orders:type_name -> quarry.v1.Order
+	2,  // 19: quarry.v1.StoreService.SetStoreLabels:input_type -> quarry.v1.SetStoreLabelsRequest
+	4,  // 20: quarry.v1.StoreService.ReportStore:input_type -> quarry.v1.ReportStoreRequest
+	8,  // 21: quarry.v1.StoreService.DrainStore:input_type -> quarry.v1.DrainStoreRequest
+	10, // 22: quarry.v1.StoreService.RemoveStore:input_type -> quarry.v1.RemoveStoreRequest
+	14, // 23: quarry.v1.StoreService.AddOrders:input_type -> quarry.v1.AddOrdersRequest
+	17, // 24: quarry.v1.StoreService.CancelOrder:input_type -> quarry.v1.CancelOrderRequest
+	19, // 25: quarry.v1.StoreService.ListOrders:input_type -> quarry.v1.ListOrdersRequest
+	3,  // 26: quarry.v1.StoreService.SetStoreLabels:output_type -> quarry.v1.SetStoreLabelsResponse
+	7,  // 27: quarry.v1.StoreService.ReportStore:output_type -> quarry.v1.ReportStoreResponse
+	9,  // 28: quarry.v1.StoreService.DrainStore:output_type -> quarry.v1.DrainStoreResponse
+	11, // 29: quarry.v1.StoreService.RemoveStore:output_type -> quarry.v1.RemoveStoreResponse
+	16, // 30: quarry.v1.StoreService.AddOrders:output_type -> quarry.v1.AddOrdersResponse
+	18, // 31: quarry.v1.StoreService.CancelOrder:output_type -> quarry.v1.CancelOrderResponse
+	20, // 32: quarry.v1.StoreService.ListOrders:output_type -> quarry.v1.ListOrdersResponse
+	26, // [26:33] is the sub-list for method output_type
+	19, // [19:26] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_quarry_v1_store_proto_init() }

@@ -76,6 +76,61 @@ func (x *SurveyState) GetGeneration() uint64 {
 	return 0
 }
 
+// What a store that answers surveys says in each ReportStore.
+type Respondent struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The stores to which it has claims that are leaving: at most 256 of them.
+	Takers []uint64 `protobuf:"varint,1,rep,packed,name=takers,proto3" json:"takers,omitempty"`
+	// It has a claim that is doubted.
+	Doubts        bool `protobuf:"varint,2,opt,name=doubts,proto3" json:"doubts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Respondent) Reset() {
+	*x = Respondent{}
+	mi := &file_quarry_v1_survey_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Respondent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Respondent) ProtoMessage() {}
+
+func (x *Respondent) ProtoReflect() protoreflect.Message {
+	mi := &file_quarry_v1_survey_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Respondent.ProtoReflect.Descriptor instead.
+func (*Respondent) Descriptor() ([]byte, []int) {
+	return file_quarry_v1_survey_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Respondent) GetTakers() []uint64 {
+	if x != nil {
+		return x.Takers
+	}
+	return nil
+}
+
+func (x *Respondent) GetDoubts() bool {
+	if x != nil {
+		return x.Doubts
+	}
+	return false
+}
+
 // A store's record that it has some keys. One that keeps no claims gives only the range and epoch of each copy.
 type Claim struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -98,7 +153,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_quarry_v1_survey_proto_msgTypes[1]
+	mi := &file_quarry_v1_survey_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -110,7 +165,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_survey_proto_msgTypes[1]
+	mi := &file_quarry_v1_survey_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -123,7 +178,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_survey_proto_rawDescGZIP(), []int{1}
+	return file_quarry_v1_survey_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Claim) GetRegion() *Region {
@@ -181,7 +236,7 @@ type PlanName struct {
 
 func (x *PlanName) Reset() {
 	*x = PlanName{}
-	mi := &file_quarry_v1_survey_proto_msgTypes[2]
+	mi := &file_quarry_v1_survey_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -193,7 +248,7 @@ func (x *PlanName) String() string {
 func (*PlanName) ProtoMessage() {}
 
 func (x *PlanName) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_survey_proto_msgTypes[2]
+	mi := &file_quarry_v1_survey_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -206,7 +261,7 @@ func (x *PlanName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanName.ProtoReflect.Descriptor instead.
 func (*PlanName) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_survey_proto_rawDescGZIP(), []int{2}
+	return file_quarry_v1_survey_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *PlanName) GetCluster() uint64 {
@@ -247,7 +302,7 @@ type AnswerSurveyRequest struct {
 
 func (x *AnswerSurveyRequest) Reset() {
 	*x = AnswerSurveyRequest{}
-	mi := &file_quarry_v1_survey_proto_msgTypes[3]
+	mi := &file_quarry_v1_survey_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -259,7 +314,7 @@ func (x *AnswerSurveyRequest) String() string {
 func (*AnswerSurveyRequest) ProtoMessage() {}
 
 func (x *AnswerSurveyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_survey_proto_msgTypes[3]
+	mi := &file_quarry_v1_survey_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -272,7 +327,7 @@ func (x *AnswerSurveyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnswerSurveyRequest.ProtoReflect.Descriptor instead.
 func (*AnswerSurveyRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_survey_proto_rawDescGZIP(), []int{3}
+	return file_quarry_v1_survey_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *AnswerSurveyRequest) GetStore() uint64 {
@@ -326,7 +381,7 @@ type AnswerPage struct {
 
 func (x *AnswerPage) Reset() {
 	*x = AnswerPage{}
-	mi := &file_quarry_v1_survey_proto_msgTypes[4]
+	mi := &file_quarry_v1_survey_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -338,7 +393,7 @@ func (x *AnswerPage) String() string {
 func (*AnswerPage) ProtoMessage() {}
 
 func (x *AnswerPage) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_survey_proto_msgTypes[4]
+	mi := &file_quarry_v1_survey_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -351,7 +406,7 @@ func (x *AnswerPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnswerPage.ProtoReflect.Descriptor instead.
 func (*AnswerPage) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_survey_proto_rawDescGZIP(), []int{4}
+	return file_quarry_v1_survey_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *AnswerPage) GetOffset() uint64 {
@@ -393,7 +448,7 @@ type AnswerSurveyResponse struct {
 
 func (x *AnswerSurveyResponse) Reset() {
 	*x = AnswerSurveyResponse{}
-	mi := &file_quarry_v1_survey_proto_msgTypes[5]
+	mi := &file_quarry_v1_survey_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -405,7 +460,7 @@ func (x *AnswerSurveyResponse) String() string {
 func (*AnswerSurveyResponse) ProtoMessage() {}
 
 func (x *AnswerSurveyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_survey_proto_msgTypes[5]
+	mi := &file_quarry_v1_survey_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -418,7 +473,7 @@ func (x *AnswerSurveyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnswerSurveyResponse.ProtoReflect.Descriptor instead.
 func (*AnswerSurveyResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_survey_proto_rawDescGZIP(), []int{5}
+	return file_quarry_v1_survey_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AnswerSurveyResponse) GetOffset() uint64 {
@@ -448,7 +503,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_quarry_v1_survey_proto_msgTypes[6]
+	mi := &file_quarry_v1_survey_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -460,7 +515,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_survey_proto_msgTypes[6]
+	mi := &file_quarry_v1_survey_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -473,7 +528,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_survey_proto_rawDescGZIP(), []int{6}
+	return file_quarry_v1_survey_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Grant) GetRegion() *Region {
@@ -502,7 +557,7 @@ type PlanPage struct {
 
 func (x *PlanPage) Reset() {
 	*x = PlanPage{}
-	mi := &file_quarry_v1_survey_proto_msgTypes[7]
+	mi := &file_quarry_v1_survey_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -514,7 +569,7 @@ func (x *PlanPage) String() string {
 func (*PlanPage) ProtoMessage() {}
 
 func (x *PlanPage) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_survey_proto_msgTypes[7]
+	mi := &file_quarry_v1_survey_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -527,7 +582,7 @@ func (x *PlanPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanPage.ProtoReflect.Descriptor instead.
 func (*PlanPage) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_survey_proto_rawDescGZIP(), []int{7}
+	return file_quarry_v1_survey_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PlanPage) GetOutranked() []*KeyRange {
@@ -555,7 +610,7 @@ type GetPlanRequest struct {
 
 func (x *GetPlanRequest) Reset() {
 	*x = GetPlanRequest{}
-	mi := &file_quarry_v1_survey_proto_msgTypes[8]
+	mi := &file_quarry_v1_survey_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -567,7 +622,7 @@ func (x *GetPlanRequest) String() string {
 func (*GetPlanRequest) ProtoMessage() {}
 
 func (x *GetPlanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_survey_proto_msgTypes[8]
+	mi := &file_quarry_v1_survey_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -580,7 +635,7 @@ func (x *GetPlanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPlanRequest.ProtoReflect.Descriptor instead.
 func (*GetPlanRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_survey_proto_rawDescGZIP(), []int{8}
+	return file_quarry_v1_survey_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetPlanRequest) GetStore() uint64 {
@@ -612,7 +667,7 @@ type GetPlanResponse struct {
 
 func (x *GetPlanResponse) Reset() {
 	*x = GetPlanResponse{}
-	mi := &file_quarry_v1_survey_proto_msgTypes[9]
+	mi := &file_quarry_v1_survey_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -624,7 +679,7 @@ func (x *GetPlanResponse) String() string {
 func (*GetPlanResponse) ProtoMessage() {}
 
 func (x *GetPlanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_survey_proto_msgTypes[9]
+	mi := &file_quarry_v1_survey_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -637,7 +692,7 @@ func (x *GetPlanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPlanResponse.ProtoReflect.Descriptor instead.
 func (*GetPlanResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_survey_proto_rawDescGZIP(), []int{9}
+	return file_quarry_v1_survey_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetPlanResponse) GetPlan() *PlanName {
@@ -678,7 +733,7 @@ type ClaimFirstRequest struct {
 
 func (x *ClaimFirstRequest) Reset() {
 	*x = ClaimFirstRequest{}
-	mi := &file_quarry_v1_survey_proto_msgTypes[10]
+	mi := &file_quarry_v1_survey_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -690,7 +745,7 @@ func (x *ClaimFirstRequest) String() string {
 func (*ClaimFirstRequest) ProtoMessage() {}
 
 func (x *ClaimFirstRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_survey_proto_msgTypes[10]
+	mi := &file_quarry_v1_survey_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -703,7 +758,7 @@ func (x *ClaimFirstRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimFirstRequest.ProtoReflect.Descriptor instead.
 func (*ClaimFirstRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_survey_proto_rawDescGZIP(), []int{10}
+	return file_quarry_v1_survey_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ClaimFirstRequest) GetStore() uint64 {
@@ -728,7 +783,7 @@ type ClaimFirstResponse struct {
 
 func (x *ClaimFirstResponse) Reset() {
 	*x = ClaimFirstResponse{}
-	mi := &file_quarry_v1_survey_proto_msgTypes[11]
+	mi := &file_quarry_v1_survey_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -740,7 +795,7 @@ func (x *ClaimFirstResponse) String() string {
 func (*ClaimFirstResponse) ProtoMessage() {}
 
 func (x *ClaimFirstResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_survey_proto_msgTypes[11]
+	mi := &file_quarry_v1_survey_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -753,7 +808,7 @@ func (x *ClaimFirstResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimFirstResponse.ProtoReflect.Descriptor instead.
 func (*ClaimFirstResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_survey_proto_rawDescGZIP(), []int{11}
+	return file_quarry_v1_survey_proto_rawDescGZIP(), []int{12}
 }
 
 type BeginSurveyRequest struct {
@@ -766,7 +821,7 @@ type BeginSurveyRequest struct {
 
 func (x *BeginSurveyRequest) Reset() {
 	*x = BeginSurveyRequest{}
-	mi := &file_quarry_v1_survey_proto_msgTypes[12]
+	mi := &file_quarry_v1_survey_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -778,7 +833,7 @@ func (x *BeginSurveyRequest) String() string {
 func (*BeginSurveyRequest) ProtoMessage() {}
 
 func (x *BeginSurveyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_survey_proto_msgTypes[12]
+	mi := &file_quarry_v1_survey_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -791,7 +846,7 @@ func (x *BeginSurveyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginSurveyRequest.ProtoReflect.Descriptor instead.
 func (*BeginSurveyRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_survey_proto_rawDescGZIP(), []int{12}
+	return file_quarry_v1_survey_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *BeginSurveyRequest) GetWaitMillis() int64 {
@@ -810,7 +865,7 @@ type BeginSurveyResponse struct {
 
 func (x *BeginSurveyResponse) Reset() {
 	*x = BeginSurveyResponse{}
-	mi := &file_quarry_v1_survey_proto_msgTypes[13]
+	mi := &file_quarry_v1_survey_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -822,7 +877,7 @@ func (x *BeginSurveyResponse) String() string {
 func (*BeginSurveyResponse) ProtoMessage() {}
 
 func (x *BeginSurveyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_survey_proto_msgTypes[13]
+	mi := &file_quarry_v1_survey_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -835,7 +890,7 @@ func (x *BeginSurveyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginSurveyResponse.ProtoReflect.Descriptor instead.
 func (*BeginSurveyResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_survey_proto_rawDescGZIP(), []int{13}
+	return file_quarry_v1_survey_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *BeginSurveyResponse) GetSurvey() uint64 {
@@ -853,7 +908,7 @@ type GetSurveyRequest struct {
 
 func (x *GetSurveyRequest) Reset() {
 	*x = GetSurveyRequest{}
-	mi := &file_quarry_v1_survey_proto_msgTypes[14]
+	mi := &file_quarry_v1_survey_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -865,7 +920,7 @@ func (x *GetSurveyRequest) String() string {
 func (*GetSurveyRequest) ProtoMessage() {}
 
 func (x *GetSurveyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_survey_proto_msgTypes[14]
+	mi := &file_quarry_v1_survey_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -878,7 +933,7 @@ func (x *GetSurveyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSurveyRequest.ProtoReflect.Descriptor instead.
 func (*GetSurveyRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_survey_proto_rawDescGZIP(), []int{14}
+	return file_quarry_v1_survey_proto_rawDescGZIP(), []int{15}
 }
 
 type GetSurveyResponse struct {
@@ -892,15 +947,17 @@ type GetSurveyResponse struct {
 	// Those of them that are up, but whose program answers no surveys.
 	Unable []uint64 `protobuf:"varint,5,rep,packed,name=unable,proto3" json:"unable,omitempty"`
 	// Why there can be no plan until the operator acts. Or else, soon after all have answered, what the plan would do.
-	Obstacle      string       `protobuf:"bytes,6,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
-	Plan          *PlanSummary `protobuf:"bytes,7,opt,name=plan,proto3" json:"plan,omitempty"`
+	Obstacle string       `protobuf:"bytes,6,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
+	Plan     *PlanSummary `protobuf:"bytes,7,opt,name=plan,proto3" json:"plan,omitempty"`
+	// Why a survey is due, in a cluster with claims or with stores that are ready to keep them.
+	Due           string `protobuf:"bytes,8,opt,name=due,proto3" json:"due,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetSurveyResponse) Reset() {
 	*x = GetSurveyResponse{}
-	mi := &file_quarry_v1_survey_proto_msgTypes[15]
+	mi := &file_quarry_v1_survey_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -912,7 +969,7 @@ func (x *GetSurveyResponse) String() string {
 func (*GetSurveyResponse) ProtoMessage() {}
 
 func (x *GetSurveyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_survey_proto_msgTypes[15]
+	mi := &file_quarry_v1_survey_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -925,7 +982,7 @@ func (x *GetSurveyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSurveyResponse.ProtoReflect.Descriptor instead.
 func (*GetSurveyResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_survey_proto_rawDescGZIP(), []int{15}
+	return file_quarry_v1_survey_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetSurveyResponse) GetState() *SurveyState {
@@ -977,6 +1034,13 @@ func (x *GetSurveyResponse) GetPlan() *PlanSummary {
 	return nil
 }
 
+func (x *GetSurveyResponse) GetDue() string {
+	if x != nil {
+		return x.Due
+	}
+	return ""
+}
+
 type PlanSummary struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// How many claims or copies stay as they are, and how many claims become spares.
@@ -993,7 +1057,7 @@ type PlanSummary struct {
 
 func (x *PlanSummary) Reset() {
 	*x = PlanSummary{}
-	mi := &file_quarry_v1_survey_proto_msgTypes[16]
+	mi := &file_quarry_v1_survey_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1005,7 +1069,7 @@ func (x *PlanSummary) String() string {
 func (*PlanSummary) ProtoMessage() {}
 
 func (x *PlanSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_survey_proto_msgTypes[16]
+	mi := &file_quarry_v1_survey_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1018,7 +1082,7 @@ func (x *PlanSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanSummary.ProtoReflect.Descriptor instead.
 func (*PlanSummary) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_survey_proto_rawDescGZIP(), []int{16}
+	return file_quarry_v1_survey_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PlanSummary) GetKept() uint64 {
@@ -1069,7 +1133,7 @@ type LostKeys struct {
 
 func (x *LostKeys) Reset() {
 	*x = LostKeys{}
-	mi := &file_quarry_v1_survey_proto_msgTypes[17]
+	mi := &file_quarry_v1_survey_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1081,7 +1145,7 @@ func (x *LostKeys) String() string {
 func (*LostKeys) ProtoMessage() {}
 
 func (x *LostKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_survey_proto_msgTypes[17]
+	mi := &file_quarry_v1_survey_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1094,7 +1158,7 @@ func (x *LostKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostKeys.ProtoReflect.Descriptor instead.
 func (*LostKeys) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_survey_proto_rawDescGZIP(), []int{17}
+	return file_quarry_v1_survey_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LostKeys) GetRange() *KeyRange {
@@ -1130,7 +1194,7 @@ type FinishSurveyRequest struct {
 
 func (x *FinishSurveyRequest) Reset() {
 	*x = FinishSurveyRequest{}
-	mi := &file_quarry_v1_survey_proto_msgTypes[18]
+	mi := &file_quarry_v1_survey_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1142,7 +1206,7 @@ func (x *FinishSurveyRequest) String() string {
 func (*FinishSurveyRequest) ProtoMessage() {}
 
 func (x *FinishSurveyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_survey_proto_msgTypes[18]
+	mi := &file_quarry_v1_survey_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1155,7 +1219,7 @@ func (x *FinishSurveyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishSurveyRequest.ProtoReflect.Descriptor instead.
 func (*FinishSurveyRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_survey_proto_rawDescGZIP(), []int{18}
+	return file_quarry_v1_survey_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FinishSurveyRequest) GetPlan() uint64 {
@@ -1180,7 +1244,7 @@ type FinishSurveyResponse struct {
 
 func (x *FinishSurveyResponse) Reset() {
 	*x = FinishSurveyResponse{}
-	mi := &file_quarry_v1_survey_proto_msgTypes[19]
+	mi := &file_quarry_v1_survey_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1192,7 +1256,7 @@ func (x *FinishSurveyResponse) String() string {
 func (*FinishSurveyResponse) ProtoMessage() {}
 
 func (x *FinishSurveyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_survey_proto_msgTypes[19]
+	mi := &file_quarry_v1_survey_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1205,7 +1269,7 @@ func (x *FinishSurveyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishSurveyResponse.ProtoReflect.Descriptor instead.
 func (*FinishSurveyResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_survey_proto_rawDescGZIP(), []int{19}
+	return file_quarry_v1_survey_proto_rawDescGZIP(), []int{20}
 }
 
 type AbandonSurveyRequest struct {
@@ -1217,7 +1281,7 @@ type AbandonSurveyRequest struct {
 
 func (x *AbandonSurveyRequest) Reset() {
 	*x = AbandonSurveyRequest{}
-	mi := &file_quarry_v1_survey_proto_msgTypes[20]
+	mi := &file_quarry_v1_survey_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1229,7 +1293,7 @@ func (x *AbandonSurveyRequest) String() string {
 func (*AbandonSurveyRequest) ProtoMessage() {}
 
 func (x *AbandonSurveyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_survey_proto_msgTypes[20]
+	mi := &file_quarry_v1_survey_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1242,7 +1306,7 @@ func (x *AbandonSurveyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonSurveyRequest.ProtoReflect.Descriptor instead.
 func (*AbandonSurveyRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_survey_proto_rawDescGZIP(), []int{20}
+	return file_quarry_v1_survey_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AbandonSurveyRequest) GetSurvey() uint64 {
@@ -1260,7 +1324,7 @@ type AbandonSurveyResponse struct {
 
 func (x *AbandonSurveyResponse) Reset() {
 	*x = AbandonSurveyResponse{}
-	mi := &file_quarry_v1_survey_proto_msgTypes[21]
+	mi := &file_quarry_v1_survey_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1272,7 +1336,7 @@ func (x *AbandonSurveyResponse) String() string {
 func (*AbandonSurveyResponse) ProtoMessage() {}
 
 func (x *AbandonSurveyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_survey_proto_msgTypes[21]
+	mi := &file_quarry_v1_survey_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1285,7 +1349,7 @@ func (x *AbandonSurveyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonSurveyResponse.ProtoReflect.Descriptor instead.
 func (*AbandonSurveyResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_survey_proto_rawDescGZIP(), []int{21}
+	return file_quarry_v1_survey_proto_rawDescGZIP(), []int{22}
 }
 
 var File_quarry_v1_survey_proto protoreflect.FileDescriptor
@@ -1297,7 +1361,11 @@ const file_quarry_v1_survey_proto_rawDesc = "" +
 	"\x06survey\x18\x01 \x01(\x04R\x06survey\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
-	"generation\"\xb4\x01\n" +
+	"generation\"<\n" +
+	"\n" +
+	"Respondent\x12\x16\n" +
+	"\x06takers\x18\x01 \x03(\x04R\x06takers\x12\x16\n" +
+	"\x06doubts\x18\x02 \x01(\bR\x06doubts\"\xb4\x01\n" +
 	"\x05Claim\x12)\n" +
 	"\x06region\x18\x01 \x01(\v2\x11.quarry.v1.RegionR\x06region\x12\x14\n" +
 	"\x05taker\x18\x02 \x01(\x04R\x05taker\x12\x14\n" +
@@ -1352,7 +1420,7 @@ const file_quarry_v1_survey_proto_rawDesc = "" +
 	"waitMillis\"-\n" +
 	"\x13BeginSurveyResponse\x12\x16\n" +
 	"\x06survey\x18\x01 \x01(\x04R\x06survey\"\x12\n" +
-	"\x10GetSurveyRequest\"\xf2\x01\n" +
+	"\x10GetSurveyRequest\"\x84\x02\n" +
 	"\x11GetSurveyResponse\x12,\n" +
 	"\x05state\x18\x01 \x01(\v2\x16.quarry.v1.SurveyStateR\x05state\x12\x1d\n" +
 	"\n" +
@@ -1361,7 +1429,8 @@ const file_quarry_v1_survey_proto_rawDesc = "" +
 	"\aawaited\x18\x04 \x03(\x04R\aawaited\x12\x16\n" +
 	"\x06unable\x18\x05 \x03(\x04R\x06unable\x12\x1a\n" +
 	"\bobstacle\x18\x06 \x01(\tR\bobstacle\x12*\n" +
-	"\x04plan\x18\a \x01(\v2\x16.quarry.v1.PlanSummaryR\x04plan\"\x97\x01\n" +
+	"\x04plan\x18\a \x01(\v2\x16.quarry.v1.PlanSummaryR\x04plan\x12\x10\n" +
+	"\x03due\x18\b \x01(\tR\x03due\"\x97\x01\n" +
 	"\vPlanSummary\x12\x12\n" +
 	"\x04kept\x18\x01 \x01(\x04R\x04kept\x12\x1c\n" +
 	"\toutranked\x18\x02 \x01(\x04R\toutranked\x12\x12\n" +
@@ -1404,61 +1473,62 @@ func file_quarry_v1_survey_proto_rawDescGZIP() []byte {
 	return file_quarry_v1_survey_proto_rawDescData
 }
 
-var file_quarry_v1_survey_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_quarry_v1_survey_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_quarry_v1_survey_proto_goTypes = []any{
 	(*SurveyState)(nil),           // 0: quarry.v1.SurveyState
-	(*Claim)(nil),                 // 1: quarry.v1.Claim
-	(*PlanName)(nil),              // 2: quarry.v1.PlanName
-	(*AnswerSurveyRequest)(nil),   // 3: quarry.v1.AnswerSurveyRequest
-	(*AnswerPage)(nil),            // 4: quarry.v1.AnswerPage
-	(*AnswerSurveyResponse)(nil),  // 5: quarry.v1.AnswerSurveyResponse
-	(*Grant)(nil),                 // 6: quarry.v1.Grant
-	(*PlanPage)(nil),              // 7: quarry.v1.PlanPage
-	(*GetPlanRequest)(nil),        // 8: quarry.v1.GetPlanRequest
-	(*GetPlanResponse)(nil),       // 9: quarry.v1.GetPlanResponse
-	(*ClaimFirstRequest)(nil),     // 10: quarry.v1.ClaimFirstRequest
-	(*ClaimFirstResponse)(nil),    // 11: quarry.v1.ClaimFirstResponse
-	(*BeginSurveyRequest)(nil),    // 12: quarry.v1.BeginSurveyRequest
-	(*BeginSurveyResponse)(nil),   // 13: quarry.v1.BeginSurveyResponse
-	(*GetSurveyRequest)(nil),      // 14: quarry.v1.GetSurveyRequest
-	(*GetSurveyResponse)(nil),     // 15: quarry.v1.GetSurveyResponse
-	(*PlanSummary)(nil),           // 16: quarry.v1.PlanSummary
-	(*LostKeys)(nil),              // 17: quarry.v1.LostKeys
-	(*FinishSurveyRequest)(nil),   // 18: quarry.v1.FinishSurveyRequest
-	(*FinishSurveyResponse)(nil),  // 19: quarry.v1.FinishSurveyResponse
-	(*AbandonSurveyRequest)(nil),  // 20: quarry.v1.AbandonSurveyRequest
-	(*AbandonSurveyResponse)(nil), // 21: quarry.v1.AbandonSurveyResponse
-	(*Region)(nil),                // 22: quarry.v1.Region
-	(*KeyRange)(nil),              // 23: quarry.v1.KeyRange
+	(*Respondent)(nil),            // 1: quarry.v1.Respondent
+	(*Claim)(nil),                 // 2: quarry.v1.Claim
+	(*PlanName)(nil),              // 3: quarry.v1.PlanName
+	(*AnswerSurveyRequest)(nil),   // 4: quarry.v1.AnswerSurveyRequest
+	(*AnswerPage)(nil),            // 5: quarry.v1.AnswerPage
+	(*AnswerSurveyResponse)(nil),  // 6: quarry.v1.AnswerSurveyResponse
+	(*Grant)(nil),                 // 7: quarry.v1.Grant
+	(*PlanPage)(nil),              // 8: quarry.v1.PlanPage
+	(*GetPlanRequest)(nil),        // 9: quarry.v1.GetPlanRequest
+	(*GetPlanResponse)(nil),       // 10: quarry.v1.GetPlanResponse
+	(*ClaimFirstRequest)(nil),     // 11: quarry.v1.ClaimFirstRequest
+	(*ClaimFirstResponse)(nil),    // 12: quarry.v1.ClaimFirstResponse
+	(*BeginSurveyRequest)(nil),    // 13: quarry.v1.BeginSurveyRequest
+	(*BeginSurveyResponse)(nil),   // 14: quarry.v1.BeginSurveyResponse
+	(*GetSurveyRequest)(nil),      // 15: quarry.v1.GetSurveyRequest
+	(*GetSurveyResponse)(nil),     // 16: quarry.v1.GetSurveyResponse
+	(*PlanSummary)(nil),           // 17: quarry.v1.PlanSummary
+	(*LostKeys)(nil),              // 18: quarry.v1.LostKeys
+	(*FinishSurveyRequest)(nil),   // 19: quarry.v1.FinishSurveyRequest
+	(*FinishSurveyResponse)(nil),  // 20: quarry.v1.FinishSurveyResponse
+	(*AbandonSurveyRequest)(nil),  // 21: quarry.v1.AbandonSurveyRequest
+	(*AbandonSurveyResponse)(nil), // 22: quarry.v1.AbandonSurveyResponse
+	(*Region)(nil),                // 23: quarry.v1.Region
+	(*KeyRange)(nil),              // 24: quarry.v1.KeyRange
 }
 var file_quarry_v1_survey_proto_depIdxs = []int32{
-	22, // 0: quarry.v1.Claim.region:type_name -> quarry.v1.Region
-	4,  // 1: quarry.v1.AnswerSurveyRequest.page:type_name -> quarry.v1.AnswerPage
-	1,  // 2: quarry.v1.AnswerPage.claims:type_name -> quarry.v1.Claim
-	2,  // 3: quarry.v1.AnswerPage.plan:type_name -> quarry.v1.PlanName
-	22, // 4: quarry.v1.Grant.region:type_name -> quarry.v1.Region
-	23, // 5: quarry.v1.PlanPage.outranked:type_name -> quarry.v1.KeyRange
-	6,  // 6: quarry.v1.PlanPage.grants:type_name -> quarry.v1.Grant
-	2,  // 7: quarry.v1.GetPlanResponse.plan:type_name -> quarry.v1.PlanName
-	7,  // 8: quarry.v1.GetPlanResponse.page:type_name -> quarry.v1.PlanPage
+	23, // 0: quarry.v1.Claim.region:type_name -> quarry.v1.Region
+	5,  // 1: quarry.v1.AnswerSurveyRequest.page:type_name -> quarry.v1.AnswerPage
+	2,  // 2: quarry.v1.AnswerPage.claims:type_name -> quarry.v1.Claim
+	3,  // 3: quarry.v1.AnswerPage.plan:type_name -> quarry.v1.PlanName
+	23, // 4: quarry.v1.Grant.region:type_name -> quarry.v1.Region
+	24, // 5: quarry.v1.PlanPage.outranked:type_name -> quarry.v1.KeyRange
+	7,  // 6: quarry.v1.PlanPage.grants:type_name -> quarry.v1.Grant
+	3,  // 7: quarry.v1.GetPlanResponse.plan:type_name -> quarry.v1.PlanName
+	8,  // 8: quarry.v1.GetPlanResponse.page:type_name -> quarry.v1.PlanPage
 	0,  // 9: quarry.v1.GetSurveyResponse.state:type_name -> quarry.v1.SurveyState
-	16, // 10: quarry.v1.GetSurveyResponse.plan:type_name -> quarry.v1.PlanSummary
-	17, // 11: quarry.v1.PlanSummary.first_lost:type_name -> quarry.v1.LostKeys
-	23, // 12: quarry.v1.LostKeys.range:type_name -> quarry.v1.KeyRange
-	12, // 13: quarry.v1.SurveyService.BeginSurvey:input_type -> quarry.v1.BeginSurveyRequest
-	14, // 14: quarry.v1.SurveyService.GetSurvey:input_type -> quarry.v1.GetSurveyRequest
-	18, // 15: quarry.v1.SurveyService.FinishSurvey:input_type -> quarry.v1.FinishSurveyRequest
-	20, // 16: quarry.v1.SurveyService.AbandonSurvey:input_type -> quarry.v1.AbandonSurveyRequest
-	3,  // 17: quarry.v1.SurveyService.AnswerSurvey:input_type -> quarry.v1.AnswerSurveyRequest
-	8,  // 18: quarry.v1.SurveyService.GetPlan:input_type -> quarry.v1.GetPlanRequest
-	10, // 19: quarry.v1.SurveyService.ClaimFirst:input_type -> quarry.v1.ClaimFirstRequest
-	13, // 20: quarry.v1.SurveyService.BeginSurvey:output_type -> quarry.v1.BeginSurveyResponse
-	15, // 21: quarry.v1.SurveyService.GetSurvey:output_type -> quarry.v1.GetSurveyResponse
-	19, // 22: quarry.v1.SurveyService.FinishSurvey:output_type -> quarry.v1.FinishSurveyResponse
-	21, // 23: quarry.v1.SurveyService.AbandonSurvey:output_type -> quarry.v1.AbandonSurveyResponse
-	5,  // 24: quarry.v1.SurveyService.AnswerSurvey:output_type -> quarry.v1.AnswerSurveyResponse
-	9,  // 25: quarry.v1.SurveyService.GetPlan:output_type -> quarry.v1.GetPlanResponse
-	11, // 26: quarry.v1.SurveyService.ClaimFirst:output_type -> quarry.v1.ClaimFirstResponse
+	17, // 10: quarry.v1.GetSurveyResponse.plan:type_name -> quarry.v1.PlanSummary
+	18, // 11: quarry.v1.PlanSummary.first_lost:type_name -> quarry.v1.LostKeys
+	24, // 12: quarry.v1.LostKeys.range:type_name -> quarry.v1.KeyRange
+	13, // 13: quarry.v1.SurveyService.BeginSurvey:input_type -> quarry.v1.BeginSurveyRequest
+	15, // 14: quarry.v1.SurveyService.GetSurvey:input_type -> quarry.v1.GetSurveyRequest
+	19, // 15: quarry.v1.SurveyService.FinishSurvey:input_type -> quarry.v1.FinishSurveyRequest
+	21, // 16: quarry.v1.SurveyService.AbandonSurvey:input_type -> quarry.v1.AbandonSurveyRequest
+	4,  // 17: quarry.v1.SurveyService.AnswerSurvey:input_type -> quarry.v1.AnswerSurveyRequest
+	9,  // 18: quarry.v1.SurveyService.GetPlan:input_type -> quarry.v1.GetPlanRequest
+	11, // 19: quarry.v1.SurveyService.ClaimFirst:input_type -> quarry.v1.ClaimFirstRequest
+	14, // 20: quarry.v1.SurveyService.BeginSurvey:output_type -> quarry.v1.BeginSurveyResponse
+	16, // 21: quarry.v1.SurveyService.GetSurvey:output_type -> quarry.v1.GetSurveyResponse
+	20, // 22: quarry.v1.SurveyService.FinishSurvey:output_type -> quarry.v1.FinishSurveyResponse
+	22, // 23: quarry.v1.SurveyService.AbandonSurvey:output_type -> quarry.v1.AbandonSurveyResponse
+	6,  // 24: quarry.v1.SurveyService.AnswerSurvey:output_type -> quarry.v1.AnswerSurveyResponse
+	10, // 25: quarry.v1.SurveyService.GetPlan:output_type -> quarry.v1.GetPlanResponse
+	12, // 26: quarry.v1.SurveyService.ClaimFirst:output_type -> quarry.v1.ClaimFirstResponse
 	20, // [20:27] is the sub-list for method output_type
 	13, // [13:20] is the sub-list for method input_type
 	13, // [13:13] is the sub-list for extension type_name
@@ -1478,7 +1548,7 @@ func file_quarry_v1_survey_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quarry_v1_survey_proto_rawDesc), len(file_quarry_v1_survey_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
