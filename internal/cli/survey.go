@@ -20,7 +20,8 @@ type surveyCmd struct {
 	clusterFlags
 	Stores     storeIDs      `env:"-" placeholder:"IDS" help:"After a restore: every store that is left, such as 1-600,700."`
 	KeepFeeds  bool          `env:"-" help:"With --stores: state that each is on its newest folder and was never given up, so that feeds may go on."`
-	GiveUpKeys bool          `env:"-" help:"Accept the loss of the keys that have no owner, which are made anew, and of the stores that --stores leaves out."`
+	GiveUpKeys bool          `env:"-" help:"Accept the loss of the keys that have no owner, which are made anew. It implies --yes."`
+	Yes        bool          `env:"-" help:"With --stores: confirm that every other store is gone for good."`
 	Wait       time.Duration `default:"1m" help:"How long to wait for the stores. No region moves meanwhile."`
 }
 
@@ -73,6 +74,9 @@ func (cmd *surveyCmd) Run(ctx context.Context, env *Env) error {
 // gather names a closed cluster's stores, and waits for them to register. It returns nil if that has opened the cluster.
 func (cmd *surveyCmd) gather(ctx context.Context, c *client.Client, progress *awaiting) (*client.Closure, error) {
 	if len(cmd.Stores) > 0 {
+		if err := cmd.checkLeftOut(ctx, c); err != nil {
+			return nil, err
+		}
 		if err := c.NameStores(ctx, cmd.Stores, cmd.KeepFeeds); err != nil {
 			return nil, err
 		}
@@ -83,7 +87,7 @@ func (cmd *surveyCmd) gather(ctx context.Context, c *client.Client, progress *aw
 			return nil, err
 		}
 		if closure.Named > 0 && len(closure.Awaited) == 0 {
-			return closure, cmd.checkLeftOut(ctx, c, closure)
+			return closure, nil
 		}
 		if closure.Named == 0 || slices.Contains(closure.Awaited, closure.AheadStore) || time.Now().After(deadline) {
 			stores, err := c.Stores(ctx)
@@ -96,23 +100,20 @@ func (cmd *surveyCmd) gather(ctx context.Context, c *client.Client, progress *aw
 }
 
 // checkLeftOut asks for consent even if no key would be left without an owner, since an older copy may stand in for a newer one.
-func (cmd *surveyCmd) checkLeftOut(ctx context.Context, c *client.Client, closure *client.Closure) error {
+func (cmd *surveyCmd) checkLeftOut(ctx context.Context, c *client.Client) error {
 	stores, err := c.Stores(ctx)
-	if err != nil || cmd.GiveUpKeys || len(stores) <= closure.Named {
-		return err
-	}
-	var known, left []uint64
+	var left []uint64
 	for _, s := range stores {
-		if known = append(known, s.ID); !slices.Contains(cmd.Stores, s.ID) {
+		if _, named := slices.BinarySearch(cmd.Stores, s.ID); !named {
 			left = append(left, s.ID)
 		}
 	}
-	which := plural(uint64(len(stores)-closure.Named), "store") + " not named"
-	if len(cmd.Stores) > 0 {
-		which = "these stores: " + health.StoreList(left)
+	if err != nil || len(left) == 0 || cmd.Yes || cmd.GiveUpKeys {
+		return err
 	}
-	return fmt.Errorf("the cluster is still closed. Opening it would give up for good, with whatever only they hold, %s.\n"+
-		"Name them too, with \"quarry survey --stores %s\", or accept that by adding --give-up-keys", which, health.StoreList(known))
+	return fmt.Errorf("nothing is changed, since --stores leaves out these stores: %s. Whatever only they hold would be lost.\n"+
+		"Name them too, with \"quarry survey --stores %s\", or if they are gone for good, add --yes",
+		health.StoreList(left), health.StoreList(slices.Sorted(slices.Values(append(left, cmd.Stores...)))))
 }
 
 // awaiting says now and then which stores are being waited for.

@@ -51,9 +51,14 @@ func (s mapService) AllocateTimestamps(ctx context.Context, request *quarryv1.Al
 	return &quarryv1.AllocateTimestampsResponse{First: first}, err
 }
 
-func (s mapService) ListStores(request *quarryv1.ListStoresRequest) *quarryv1.ListStoresResponse {
-	stores, more := reading.TrimPage(s.state.ListStores(request.GetAfter(), request.GetWithRemoved(), pageLimit(request.GetLimit(), reading.StoresPerPage)))
-	return &quarryv1.ListStoresResponse{Stores: stores, More: more, Closure: s.state.Closure()}
+func (s mapService) ListStores(request *quarryv1.ListStoresRequest) (*quarryv1.ListStoresResponse, error) {
+	infers := request.GetWithRemoved_5()
+	stores, more := reading.TrimPage(s.state.ListStores(request.GetAfter(), request.GetWithRemoved() || infers, pageLimit(request.GetLimit(), reading.StoresPerPage)))
+	// Such a store then serves no region that it has loaded or had refused, takes none, and keeps whatever is leaving.
+	if infers && len(stores) > 0 && stores[0].GetUnaccounted() && s.state.Version() >= state.Version6 {
+		return nil, refusal.Invalid.Because("the map has been reset or restored, so it no longer shows who owns keys: upgrade this program, and then run `quarry survey`")
+	}
+	return &quarryv1.ListStoresResponse{Stores: stores, More: more, Closure: s.state.Closure()}, nil
 }
 
 func pageLimit(asked, most uint32) int {

@@ -52,7 +52,7 @@ func (s *Server) listOperations() []operation {
 		{method: pb.MapService_Size_FullMethodName, frame: wire.OpSize, maxBytes: readBytes, read: s.reads.Size},
 		{method: pb.MapService_Cut_FullMethodName, maxBytes: readBytes, read: s.reads.Cut},
 		{method: pb.MapService_StoreTotals_FullMethodName, maxBytes: readBytes, read: s.reads.StoreTotals},
-		{method: pb.MapService_ListStores_FullMethodName, maxBytes: readBytes, read: reading.List(maps.ListStores)},
+		{method: pb.MapService_ListStores_FullMethodName, maxBytes: readBytes, read: reading.Try(maps.ListStores)},
 		{method: pb.MapService_Watch_FullMethodName, maxBytes: readBytes, stream: watch},
 
 		{method: pb.FeedRegistryService_RegisterFeedServer_FullMethodName, maxBytes: command, writes: true, call: call(feeds.RegisterFeedServer)},

@@ -36,6 +36,10 @@ type Standing struct {
 	Paused bool
 	// Plan is the last that it adopted.
 	Plan PlanName
+	// Takers are the stores to which it has claims that are leaving, and Doubts says that it has one that is Doubted. From
+	// these `quarry status` tells when a survey is due.
+	Takers []uint64
+	Doubts bool
 }
 
 // PlanName names a plan, and says which stores it asked.

@@ -2,16 +2,18 @@ package client
 
 import (
 	"context"
+	"sync/atomic"
 
 	"google.golang.org/protobuf/proto"
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/region"
 )
 
-// answerPageBytes is the size at which a page of an answer ends.
-const answerPageBytes = 256 << 10
+// A page of an answer ends at answerPageBytes, and a report names up to maxTakers.
+const answerPageBytes, maxTakers = 256 << 10, 256
 
 // ClaimFirst has the cluster's first plan grant every key to a store that this client has registered, if the cluster has
 // never had a region, a plan or a restore. Otherwise it does nothing, so a store with no plan may call it at every start.
@@ -61,6 +63,19 @@ type respondent struct {
 	// listed is the survey for which claims were listed. Every page of an answer comes from that one list.
 	listed uint64
 	claims []Claim
+}
+
+// run follows the newest state whenever it is told, until ctx ends.
+func (r *respondent) run(ctx context.Context, told wake.Signal, newest *atomic.Pointer[quarryv1.SurveyState]) {
+	for {
+		select {
+		case <-told:
+			// What fails is tried again after the next report. The leader shows the operator why it refused an answer.
+			_ = r.follow(ctx, newest.Load())
+		case <-ctx.Done():
+			return
+		}
+	}
 }
 
 // follow acts on what the cluster last told the store. Each call must be given a later state than the last.
@@ -113,7 +128,9 @@ func answerPage(claims []Claim, offset uint64, standing Standing) *quarryv1.Answ
 			return page
 		}
 		r := &claim.Region
-		listed := &quarryv1.Claim{Region: wire.CopyToProto(r), Taker: claim.Taker, Spare: claim.Spare, Generation: claim.Generation, Doubted: claim.Doubted, Released: uint64(claim.Released)}
+		listed := &quarryv1.Claim{
+			Region: wire.CopyToProto(r), Released: uint64(claim.Released), Taker: claim.Taker, Spare: claim.Spare, Generation: claim.Generation, Doubted: claim.Doubted,
+		}
 		listed.Region.Id = r.ID
 		page.Claims, size = append(page.Claims, listed), size+proto.Size(listed)
 	}

@@ -20,7 +20,7 @@ const orderBytesPerCall = 512 << 10
 // StepKind says what a step of an order does.
 type StepKind uint8
 
-// The kinds of step. Split, Merge and Recreate can only be an order's last.
+// The kinds of step. Split and Merge can only be an order's last.
 const (
 	// Split cuts the region at Keys, or with none in the middle. It raises the version.
 	Split = StepKind(quarryv1.OrderStep_KIND_SPLIT)
@@ -35,9 +35,6 @@ const (
 	RemovePeer = StepKind(quarryv1.OrderStep_KIND_REMOVE_PEER)
 	// SwapPeer is AddPeer for Store and RemovePeer for Leaving at once, as by joint consensus. Only stores that say they can are given it.
 	SwapPeer = StepKind(quarryv1.OrderStep_KIND_SWAP_PEER)
-	// Recreate goes to Store, for keys that have been given up. It is to lead the region anew, empty, at a higher
-	// version, and to refuse reads of its history from before that. To add the order for a gap, give that as the region.
-	Recreate = StepKind(quarryv1.OrderStep_KIND_RECREATE)
 )
 
 func (k StepKind) String() string { return enumWords(quarryv1.OrderStep_Kind(k).String()) }
@@ -87,8 +84,6 @@ type Order struct {
 
 	// The rest is set in answers.
 	ID uint64
-	// Replaces is the unconfirmed region that a Recreate is for, if any. Region then has a new ID and no peers, as it does for a gap.
-	Replaces uint64
 	// Index is that of the present step, and Store is to carry it out.
 	Index     int
 	Store     uint64
@@ -110,7 +105,7 @@ func orderFromProto(o *quarryv1.Order) Order {
 	order := Order{
 		Region: wire.RegionFromProto(o.GetRegion()), Other: wire.RegionFromProto(o.GetOther()), ID: o.GetId(), Index: int(o.GetStep()), Store: o.GetStore(),
 		Added: time.UnixMilli(o.GetAddedMillis()), Cancelled: o.GetCancelled(), Outcome: Outcome(o.GetOutcome()), Detail: o.GetDetail(), EndNumber: o.GetEndNumber(),
-		Replaces: o.GetReplaces().GetId(), Delivered: o.GetDelivered(),
+		Delivered: o.GetDelivered(),
 	}
 	for _, s := range o.GetSteps() {
 		order.Steps = append(order.Steps, Step{StepKind(s.GetKind()), s.GetStore(), s.GetKeys(), s.GetLeaving()})
@@ -123,9 +118,6 @@ func (o *Order) toProto() *quarryv1.Order {
 		return &quarryv1.Region{Id: r.ID, Epoch: &quarryv1.Epoch{Version: r.Epoch.Version, ConfVer: r.Epoch.ConfVer}, Term: r.Term}
 	}
 	order := &quarryv1.Order{Region: guard(&o.Region)}
-	if o.Region.ID == 0 {
-		order.Region.Range = wire.RangeToProto(o.Region.Range)
-	}
 	if o.Other.ID != 0 {
 		order.Other = guard(&o.Other)
 	}

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -40,15 +41,6 @@ type StoreConfig struct {
 	Obey func(ctx context.Context, order Order) error
 	// SwapsPeers says that Obey can carry out SwapPeer, which moves are then made of.
 	SwapsPeers bool
-	// RollCall reports every region that the store leads, waits for the verdicts, and returns the range, epoch and term of every other
-	// copy that it has: one that is leaving, one whose report was not saved, or a follower's that has no live leader.
-	// Those are not made anew. It is called after a reset, restore or forced recovery and before keys are made
-	// anew, one call at a time, and again if it fails. Roll calls' numbers rise.
-	//
-	// A store that sets it promises to serve a region that arrives only once the map has saved it.
-	// If it is nil, the store is taken to have answered once it has been heard from for 30 s, and to have a copy of
-	// every region that names it as a peer.
-	RollCall func(ctx context.Context, number uint64) (kept []region.Region, err error)
 	// Holder answers surveys and adopts their plans. If it is nil, no survey can end until the store has been removed.
 	Holder Holder
 }
@@ -66,15 +58,14 @@ type obedience struct {
 type storeRun struct {
 	StoreConfig
 	steps   map[stepName]*obedience
-	roll    *rollCall
 	running sync.WaitGroup
-	// finished is raised when a call of Obey returns, or a roll call has its answer.
+	// finished is raised when a call of Obey returns.
 	finished wake.Signal
 }
 
 // RunStore tells the cluster that a store is alive and how full it is, and passes it its orders, each step
 // once. It outlasts any outage, and returns when ctx ends, the client is closed, or the store has been replaced
-// or removed, which is ErrFenced. It waits for its calls of Obey and RollCall.
+// or removed, which is ErrFenced. It waits for its calls of Obey and of the Holder.
 func (c *Client) RunStore(ctx context.Context, config StoreConfig) error {
 	r := &storeRun{StoreConfig: config, steps: map[stepName]*obedience{}, finished: wake.NewSignal()}
 	defer r.running.Wait()
@@ -84,17 +75,7 @@ func (c *Client) RunStore(ctx context.Context, config StoreConfig) error {
 	var surveys atomic.Pointer[quarryv1.SurveyState]
 	told := wake.NewSignal()
 	if r.Holder != nil {
-		r.running.Go(func() {
-			respondent := &respondent{client: c, store: r.ID, holder: r.Holder}
-			for ctx.Err() == nil {
-				select {
-				case <-told:
-					// What fails is tried again after the next report. The leader shows the operator why it refused an answer.
-					_ = respondent.follow(ctx, surveys.Load())
-				case <-ctx.Done():
-				}
-			}
-		})
+		r.running.Go(func() { (&respondent{client: c, store: r.ID, holder: r.Holder}).run(ctx, told, &surveys) })
 	}
 	var orders []*quarryv1.Order
 	for period, pause := time.Second, time.Second; ; pause = min(2*pause, period) {
@@ -105,7 +86,6 @@ func (c *Client) RunStore(ctx context.Context, config StoreConfig) error {
 			case err == nil:
 				orders, period = response.GetOrders(), time.Duration(response.GetNextMillis())*time.Millisecond
 				r.take(ctx, response)
-				r.attend(ctx, response.GetRollCall())
 				surveys.Store(response.GetSurveys())
 				told.Raise()
 			case ctx.Err() == nil && !refusal.Retryable(err):
@@ -125,7 +105,12 @@ func (c *Client) RunStore(ctx context.Context, config StoreConfig) error {
 }
 
 func (r *storeRun) request(orders []*quarryv1.Order) (request *quarryv1.ReportStoreRequest, ok bool) {
-	request = &quarryv1.ReportStoreRequest{Store: r.ID, TakesOrders: r.Obey != nil, SwapsPeers: r.SwapsPeers, AnswersRollCalls: r.RollCall != nil, Answer: r.roll.result(), AnswersSurveys: r.Holder != nil}
+	request = &quarryv1.ReportStoreRequest{Store: r.ID, TakesOrders: r.Obey != nil, SwapsPeers: r.SwapsPeers}
+	if r.Holder != nil {
+		standing := r.Holder.Standing()
+		takers := slices.Compact(slices.Sorted(slices.Values(standing.Takers)))
+		request.Surveys = &quarryv1.Respondent{Takers: takers[:min(len(takers), maxTakers)], Doubts: standing.Doubts}
+	}
 	if r.Capacity != nil {
 		total, available, err := r.Capacity()
 		if err != nil {

@@ -3,6 +3,7 @@
 package health
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"maps"
@@ -15,6 +16,7 @@ import (
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/server/internal/ops/survey"
+	"quarry.example/quarry/server/internal/replica/state"
 )
 
 // observeTimeout is how long a frozen server can hold up an observation.
@@ -31,6 +33,8 @@ type Observation struct {
 	RemovedLeaders []uint64
 	// Closure is nil unless the cluster was restored, and has yet to open.
 	Closure *client.Closure
+	// Survey says whether one is under way or due.
+	Survey client.SurveyStatus
 	// These say why a list is unknown.
 	FeedsErr, StoresErr error
 }
@@ -69,10 +73,14 @@ func (o *Observer) Observe(ctx context.Context) Observation {
 			}
 		})
 		seen.Replicas = o.Replicas(ctx)
-		if _, led := seen.Replicas.Leader(); !led {
+		var err error
+		if leader, led := seen.Replicas.Leader(); !led {
 			cancel()
+		} else if leader.Status.GetClusterVersion() >= uint32(state.Version6) {
+			seen.Survey, err = o.Client.SurveyStatus(ctx)
 		}
 		asking.Wait()
+		seen.StoresErr = cmp.Or(seen.StoresErr, err)
 		return seen, nil
 	})
 	return shared.(Observation)

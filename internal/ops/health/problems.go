@@ -57,12 +57,13 @@ func (seen Observation) Problems() []Problem {
 		return slices.Concat([]Problem{Replicas.problem("No replica leads, so nothing can be saved or read.")}, problems, majorityProblems(seen.Replicas))
 	}
 	if seen.Closure != nil {
-		return append(problems, seen.closureProblem())
+		return slices.Concat(problems, []Problem{seen.closureProblem()}, surveyProblems(seen.Survey))
 	}
+	problems = append(problems, surveyProblems(seen.Survey)...)
 	if leader.Status.GetGaps() > 0 && leader.Status.GetRegions()+leader.Status.GetStores() > 0 {
-		problems = append(problems, Map.problem("The map has a gap: some keys are in no region. `quarry scan --gaps` lists them."))
+		problems = append(problems, Map.problem("The map has a gap: some keys are in no region. `quarry scan --gaps` lists them, and if no store reports them, `quarry survey` finds out whether they are lost."))
 	}
-	if len(seen.RemovedLeaders) > 0 {
+	if len(seen.RemovedLeaders) > 0 && seen.Survey.Due == "" {
 		problems = append(problems, Map.problem("Store %d has been removed, and no store serves the regions that it led. "+
 			"Another peer must take over, or else `quarry survey` lists the keys that are lost.", seen.RemovedLeaders[0]))
 	}

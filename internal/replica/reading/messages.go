@@ -26,9 +26,20 @@ func Append(out []byte, m proto.Message) ([]byte, error) {
 
 // List makes an Open of a function that lists from the state's tables.
 func List[T any, Request Message[T], Response proto.Message](answer func(Request) Response) Open {
+	return Try(func(request Request) (Response, error) { return answer(request), nil })
+}
+
+// Try is List for a function that can refuse.
+func Try[T any, Request Message[T], Response proto.Message](answer func(Request) (Response, error)) Open {
 	return func(_ Codec, body []byte) (Read, error) {
 		request, err := Decode[T, Request](body)
-		return Read{job: budget.Job{Large: true}, answer: func(out []byte) ([]byte, error) { return Append(out, answer(request)) }}, err
+		return Read{job: budget.Job{Large: true}, answer: func(out []byte) ([]byte, error) {
+			response, err := answer(request)
+			if err != nil {
+				return out, err
+			}
+			return Append(out, response)
+		}}, err
 	}
 }
 

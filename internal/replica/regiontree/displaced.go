@@ -7,7 +7,7 @@ import (
 )
 
 // A region is displaced if it leaves the map in a way that its own peers could not have brought about: by a reset, or by
-// the report of a stranger. Its leader may then still have the data. This starts with Rules5.
+// the report of a stranger. Its leader may then still have the data. Only Rules5 keep track of that.
 
 // Displaced returns the regions that the last entry begun has displaced, without their peers. One with no leader stands for whatever
 // any store has in its range, at a lower version.
@@ -37,7 +37,7 @@ func (t *Tree) displaceAny(keys region.Range, highest uint64) {
 // regions that come of it have the same peers.
 func (t *Tree) noteSuccessor(r *region.Report, slot uint32) {
 	held := t.records.At(slot)
-	if t.rules < Rules5 || held.kind() != Region || t.leaderOf(held) == r.Leader {
+	if t.rules != Rules5 || held.kind() != Region || t.leaderOf(held) == r.Leader {
 		return
 	}
 	if !slices.Contains(t.peersOf(held), r.Leader) || held.id != r.ID && !slices.Contains(r.Peers, t.leaderOf(held)) {
@@ -56,7 +56,7 @@ func (t *Tree) noteOverlap(r *region.Report, own uint32) {
 		}
 	}
 	// A wide report visits none of the rest.
-	if t.overlap.wide && t.rules >= Rules5 {
+	if t.overlap.wide && t.rules == Rules5 {
 		t.displaceAny(r.Range, t.overlap.highest)
 	}
 }

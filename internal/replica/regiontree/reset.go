@@ -53,7 +53,7 @@ func (t *Tree) Reset(keys region.Range) (done Reset) {
 	}
 	for _, slot := range slots {
 		// A gap with a floor is what is left of some store's region.
-		if span := t.records.At(slot); t.rules >= Rules5 && (span.kind() == Region || span.version > 0) {
+		if span := t.records.At(slot); t.rules == Rules5 && (span.kind() == Region || span.version > 0) {
 			t.displace(slot)
 		}
 	}

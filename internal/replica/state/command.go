@@ -74,7 +74,7 @@ var commandTable = map[Kind]struct {
 	SetStoreLabels: {run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.stores.SetLabels) }},
 	ReportStore:    {run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.reportStore) }},
 	DrainStore:     {run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.stores.Drain) }},
-	RemoveStore:    {run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.stores.Remove) }},
+	RemoveStore:    {run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.removeStore) }},
 	NameStores:     {since: Version6, run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.registry.NameStores) }},
 	RaiseFloors:    {since: Version6, run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.registry.RaiseFloors) }},
 

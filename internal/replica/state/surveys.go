@@ -15,6 +15,24 @@ func (m *Machine) reportStore(s rules.Step, request *quarryv1.ReportStoreRequest
 	return response, err
 }
 
+func (m *Machine) removeStore(s rules.Step, request *quarryv1.RemoveStoreRequest) (*quarryv1.RemoveStoreResponse, error) {
+	response, err := m.stores.Remove(s, request)
+	if err == nil && m.surveys != nil {
+		m.surveys.NoteRemoval(request)
+	}
+	return response, err
+}
+
+// SurveyDue says why a survey is needed, if the tables show that.
+func (m *Machine) SurveyDue() string {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	if m.surveys == nil {
+		return ""
+	}
+	return m.surveys.Due()
+}
+
 // SurveyView is what a leader needs to conduct a survey, as of one log position.
 type SurveyView struct {
 	*quarryv1.SurveyState

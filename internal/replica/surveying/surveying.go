@@ -79,7 +79,7 @@ func (s *Surveyor) Status() *quarryv1.GetSurveyResponse {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	view := s.view()
-	status := &quarryv1.GetSurveyResponse{State: view.SurveyState, HasClaims: view.HasClaims, Stores: uint32(len(view.Roster))}
+	status := &quarryv1.GetSurveyResponse{State: view.SurveyState, HasClaims: view.HasClaims, Stores: uint32(len(view.Roster)), Due: s.state.SurveyDue()}
 	for _, member := range view.Roster {
 		l := s.listOf(member)
 		if l != nil && l.refused != nil {

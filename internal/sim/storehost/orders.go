@@ -59,8 +59,6 @@ func (o obeyer) obey(ctx context.Context, s *store, order *client.Order) (err er
 	run.locked(func() {
 		row, other := o.guarded(&order.Region), o.guarded(&order.Other)
 		switch {
-		case step.Kind == client.Recreate:
-			finish(errors.New("a simulated store keeps its regions on its host, and makes none anew"))
 		case row == nil || step.Kind == client.Merge && other == nil:
 			finish(client.ErrOutdated)
 		case ctx.Err() != nil:

@@ -12,6 +12,7 @@ type Export struct {
 	// Changed is the last position at which any store's record changed.
 	Changed uint64
 	// Unaccounted says that some store has yet to say that the map shows all that it holds, since a reset or restore.
+	// Or one was given up, and only this table would keep an older copy of its keys from being served as if nothing were lost.
 	Unaccounted bool
 	// Leases has the uptime until which each session is live.
 	Leases map[uint64]int64
@@ -52,7 +53,8 @@ func (old *Table) Retire() Export {
 		all.Fenced = append(all.Fenced, FencedSession{session, old.stores.fenced[session]})
 	}
 	for _, s := range old.stores.sorted {
-		all.Unaccounted = all.Unaccounted || old.roll.unaccounted(s) && !s.record.GetRemoved()
+		all.Unaccounted = all.Unaccounted || old.roll.unaccounted(s) && !s.record.GetRemoved() ||
+			s.roll.givenUp && (len(s.displaced.regions) > 0 && old.lastReset != 0 || old.roll.missingFrom != 0)
 		all.Stores = append(all.Stores, ExportedStore{
 			Record: s.current().describe(), Sessions: s.sessions, Owned: s.hasOwner(),
 			LeasedUntil: s.leasedUntil.Load(), Registered: s.status.registered, BoundsKnown: s.boundsKnown,

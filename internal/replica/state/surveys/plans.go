@@ -105,8 +105,7 @@ func (t *Table) Commit(at rules.Step, payload []byte) (err error) {
 	if plan.hasClaims {
 		t.stores.AdoptClaims()
 	}
-	t.plan = plan
-	t.end()
+	t.adopt(plan)
 	return nil
 }
 
@@ -138,8 +137,7 @@ func (t *Table) ClaimFirst(at rules.Step, request *quarryv1.ClaimFirstRequest) (
 		return nil, err
 	}
 	t.number++
-	t.plan = committed{generation: t.number, firstID: id, hasClaims: true, roster: idsOf(t.stores.Roster()), parts: parts{store: {page}}}
-	t.end()
+	t.adopt(committed{generation: t.number, firstID: id, hasClaims: true, roster: idsOf(t.stores.Roster()), parts: parts{store: {page}}})
 	return &quarryv1.ClaimFirstResponse{}, nil
 }
 

@@ -4,6 +4,7 @@ package surveys
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -34,8 +35,12 @@ type Table struct {
 	deadline int64
 	// unable has the stores whose last report during it said that they answer none.
 	unable map[uint64]bool
-	draft  draft
-	plan   committed
+	// stranded has those whose last report showed a claim that only a plan can settle. givenUp is the last that was
+	// given up since the last plan, or 0.
+	stranded map[uint64]bool
+	givenUp  uint64
+	draft    draft
+	plan     committed
 	// restored says that keys may have had owners which no table shows.
 	restored bool
 
@@ -47,13 +52,13 @@ type Table struct {
 
 // New returns a table that has had no survey.
 func New(s *stores.Table, c *counters.Table, f *feeds.Table, regions *regionmap.Map) *Table {
-	return &Table{ended: true, unable: map[uint64]bool{}, stores: s, counters: c, feeds: f, regions: regions}
+	return &Table{ended: true, unable: map[uint64]bool{}, stranded: map[uint64]bool{}, stores: s, counters: c, feeds: f, regions: regions}
 }
 
 // Refound follows a restore. The last plan was another cluster's, so no store is to adopt it here.
 func (t *Table) Refound() {
-	t.end()
-	t.plan, t.restored = committed{}, true
+	t.adopt(committed{})
+	t.restored = true
 }
 
 // State says which survey is under way, and which plan is the last.
@@ -79,6 +84,12 @@ func (t *Table) check(survey uint64) error {
 func (t *Table) end() {
 	t.ended, t.draft = true, draft{}
 	clear(t.unable)
+}
+
+func (t *Table) adopt(plan committed) {
+	t.end()
+	t.plan, t.givenUp = plan, 0
+	clear(t.stranded)
 }
 
 // Begin starts a survey unless one is under way, and sets its deadline.
@@ -127,13 +138,41 @@ func (t *Table) Tick() {
 
 // Hear adds to the answer to a store's report.
 func (t *Table) Hear(request *quarryv1.ReportStoreRequest, response *quarryv1.ReportStoreResponse) {
-	if t.running() != 0 && !request.GetAnswersSurveys() {
-		t.unable[request.GetStore()] = true
-	} else {
-		delete(t.unable, request.GetStore())
-	}
-	if request.GetAnswersSurveys() {
+	respondent := request.GetSurveys()
+	removed := func(id uint64) bool { return t.stores.Standing(id).Removed }
+	mark(t.unable, request.GetStore(), respondent == nil && t.running() != 0)
+	mark(t.stranded, request.GetStore(), respondent.GetDoubts() || slices.ContainsFunc(respondent.GetTakers(), removed))
+	if respondent != nil {
 		response.Surveys = t.State()
+	}
+}
+
+func mark(set map[uint64]bool, id uint64, in bool) {
+	if in {
+		set[id] = true
+	} else {
+		delete(set, id)
+	}
+}
+
+// NoteRemoval follows the removal of a store.
+func (t *Table) NoteRemoval(request *quarryv1.RemoveStoreRequest) {
+	if delete(t.stranded, request.GetStore()); request.GetGiveUpKeys() && t.stores.HasClaims() {
+		t.givenUp = request.GetStore()
+	}
+}
+
+// Due says why a survey is needed, if the tables show that.
+func (t *Table) Due() string {
+	switch {
+	case t.givenUp != 0:
+		return fmt.Sprintf("store %d has been given up, so some keys may have no owner", t.givenUp)
+	case len(t.stranded) > 0:
+		return fmt.Sprintf("store %d has a region that nobody serves, which was leaving for a store that has been removed, or is outdated", slices.Min(slices.Collect(maps.Keys(t.stranded))))
+	case !t.stores.HasClaims() && slices.ContainsFunc(t.stores.Roster(), func(m stores.Member) bool { return m.KeepsClaims }):
+		return "stores that have been upgraded move no region until all have been, and have answered a first survey"
+	default:
+		return ""
 	}
 }
 
@@ -149,8 +188,8 @@ func (t *Table) Sections() []rules.Section {
 }
 
 func (t *Table) capture() func() []byte {
-	head := wire.AppendUints(nil, t.number, rules.Bit(t.ended), uint64(t.deadline), rules.Bit(t.restored))
-	head = appendIDs(head, t.Unable())
+	head := wire.AppendUints(nil, t.number, rules.Bit(t.ended), uint64(t.deadline), rules.Bit(t.restored), t.givenUp)
+	head = appendIDs(appendIDs(head, t.Unable()), slices.Sorted(maps.Keys(t.stranded)))
 	// Pages are only ever added to the end of a list.
 	draft, plan := t.draft, t.plan
 	draft.parts = maps.Clone(draft.parts)
@@ -158,8 +197,9 @@ func (t *Table) capture() func() []byte {
 }
 
 func (t *Table) load(d *wire.Decoder) {
-	t.number, t.ended, t.deadline, t.restored = d.Uint(), d.Uint() != 0, int64(d.Uint()), d.Uint() != 0
+	t.number, t.ended, t.deadline, t.restored, t.givenUp = d.Uint(), d.Uint() != 0, int64(d.Uint()), d.Uint() != 0, d.Uint()
 	rules.ReadEach(d, func() { t.unable[d.Uint()] = true })
+	rules.ReadEach(d, func() { t.stranded[d.Uint()] = true })
 	t.draft.load(d)
 	t.plan.load(d)
 }

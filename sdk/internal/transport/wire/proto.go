@@ -24,7 +24,7 @@ func RegionToProto(s *region.Span) *quarryv1.Region {
 	}
 }
 
-// CopyToProto converts what a roll call names of r, sharing its keys.
+// CopyToProto converts the range, epoch and term of r, sharing its keys.
 func CopyToProto(r *region.Region) *quarryv1.Region {
 	return RegionToProto(&region.Span{Region: region.Region{Range: r.Range, Epoch: r.Epoch, Term: r.Term}})
 }
