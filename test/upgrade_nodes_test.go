@@ -93,15 +93,35 @@ func TestUpgradeServesNoOutdatedCopyOfAnExampleNode(t *testing.T) {
 	t.Parallel()
 	dir := checkOutRelease(t, state.Version5)
 	output(t, exec.CommandContext(t.Context(), "go", "build", "-C", dir, "-trimpath", "-o", "old-node", "./examples/node"))
-	o := newOwners(t, filepath.Join(dir, "old-node"), 0, localcluster.Config{Replicas: 1, Unpinned: true})
+	node := buildExample(t, "node")
+	for _, reset := range []bool{false, true} {
+		t.Run(fmt.Sprint("reset=", reset), func(t *testing.T) {
+			t.Parallel()
+			upgradeOutdatedNode(t, filepath.Join(dir, "old-node"), node, reset)
+		})
+	}
+}
+
+func upgradeOutdatedNode(t *testing.T, oldNode, newNode string, reset bool) {
+	o := startOwners(t, oldNode, 0)
 	o.put("old")
 	stale := o.copyFolder(1)
 	o.move("x", 2)
 	before := o.put("new")
 	o.kill(1, 2, 3)
-	o.binary, o.dirs[1] = buildExample(t, "node"), stale
+	if reset {
+		o.quarry("reset-range", "--all", "--yes")
+	}
+	o.binary, o.dirs[1] = newNode, stale
 	o.startNode(1)
 	o.requireUnserved(1, "x")
+	if reset {
+		o.startNode(2)
+		o.startNode(3)
+		o.quarry("survey")
+		o.requireValue("x", "new")
+		return
+	}
 	o.giveUp(2)
 	o.giveUp(3)
 	fails(t, "--give-up-keys", o.now.Load().aimed("survey")...)

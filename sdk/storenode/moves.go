@@ -43,8 +43,12 @@ func (n *Node) offer(ctx context.Context, order *client.Order) error {
 }
 
 func (n *Node) release(ctx context.Context, order *client.Order) error {
+	now, err := n.Timestamp(ctx)
+	if err != nil {
+		return err
+	}
 	return n.change(ctx, func(l *ledger.Ledger) (ledger.Edit, error) {
-		edit, err := l.Release(order.Region, order.Step().Store, rand.Uint64())
+		edit, err := l.Release(order.Region, order.Step().Store, rand.Uint64(), now)
 		return edit, cmp.Or(err, ctx.Err())
 	})
 }

@@ -70,6 +70,9 @@ func (n *Node) obey(ctx context.Context, order *client.Order) (err error) {
 	if err := n.view.Load().Guard(old...); err != nil {
 		return err
 	}
+	if n.view.Load().waiting {
+		return fmt.Errorf("%w: the store has been upgraded, and does not serve the region", ledger.ErrWait)
+	}
 	switch step, r := order.Step(), &next[0]; step.Kind {
 	case client.TransferLeader:
 		if err := n.offer(ctx, order); err != nil {

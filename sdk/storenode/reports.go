@@ -24,6 +24,7 @@ type reports struct {
 	// unanswered has, by tag, each message that waits for its verdicts.
 	unanswered sync.Map
 	tags       atomic.Uint64
+	warnForgot sync.Once
 }
 
 // led is a region that the store owns. Its Claim never changes: a new epoch is a new led.
@@ -187,7 +188,7 @@ func (n *Node) heartbeat() {
 }
 
 // heedMap is for regions from an earlier release, in which the map said who owns keys. Until the first plan, those that it
-// refuses are doubted, and the others are served.
+// refuses are doubted, and the others are served. A map that has forgotten saves any copy, so then none is.
 func (n *Node) heedMap(ctx context.Context) error {
 	v := n.view.Load()
 	if !v.Planless() || len(v.led) == 0 {
@@ -206,12 +207,22 @@ func (n *Node) heedMap(ctx context.Context) error {
 			return fmt.Errorf("the map has given no verdict on region %d", r.ID)
 		}
 	}
+	stores, err := n.config.Client.Stores(ctx)
+	if err != nil {
+		return err
+	}
+	forgot := slices.ContainsFunc(stores, func(s client.Store) bool { return s.Unaccounted })
+	if forgot && v.waiting {
+		n.warnForgot.Do(func() {
+			n.config.Logger.Warn("the map has been reset, so a store that is upgraded serves nothing until `quarry survey` has run", "store", n.config.Store.ID)
+		})
+	}
 	if err := n.changing.take(ctx); err != nil {
 		return err
 	}
 	defer n.changing.free()
-	err := n.commit(n.view.Load().Doubt(refused), n.config.Engine.Save)
-	if v = n.view.Load(); err != nil || !v.waiting {
+	err = n.commit(n.view.Load().Doubt(refused), n.config.Engine.Save)
+	if v = n.view.Load(); err != nil || !v.waiting || forgot {
 		return err
 	}
 	return n.show(v, v.after(&v.Ledger, false))

@@ -37,6 +37,9 @@ type Claim struct {
 	State State
 	// Move is the random ID of the move by which it is leaving.
 	Move uint64 `json:",omitempty"`
+	// Released is a timestamp from when its keys last began to leave a store. It ranks before the epoch, which a copy of
+	// a folder can raise by a split that was never shown.
+	Released region.Timestamp `json:",omitempty"`
 	// Generation is the folder's when the claim began to leave, or when it became a spare.
 	Generation uint64    `json:",omitempty"`
 	Horizons   []Horizon `json:",omitempty"`
@@ -136,7 +139,7 @@ func (c *Claim) asSpare(generation uint64) *Claim {
 	if c.State == Spare {
 		return c
 	}
-	return &Claim{Region: c.Region, State: Spare, Generation: generation, Horizons: c.Horizons}
+	return &Claim{Region: c.Region, State: Spare, Released: c.Released, Generation: generation, Horizons: c.Horizons}
 }
 
 // each returns l with what change makes of each claim, which must keep its keys.

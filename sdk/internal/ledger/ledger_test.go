@@ -54,7 +54,7 @@ func TestNoClaimOutlastsAPlanThatDidNotAskForIt(t *testing.T) {
 }
 
 func TestAClaimThatAPlanKeptIsASpareAfterItsReceipt(t *testing.T) {
-	released, err := registered(1, client.Grant{Region: whole}).Release(whole, 2, 77)
+	released, err := registered(1, client.Grant{Region: whole}).Release(whole, 2, 77, 0)
 	require.NoError(t, err)
 	require.False(t, released.Next.Vacant())
 	forgotten, err := released.Next.Forget(released.Next.Claims[0])
@@ -70,14 +70,37 @@ func TestAClaimThatAPlanKeptIsASpareAfterItsReceipt(t *testing.T) {
 
 func TestAMoveIsNamedByItsOwnIDAndGuardedByItsEpoch(t *testing.T) {
 	l, stale := registered(1, client.Grant{Region: whole}), whole
-	released, err := l.Release(whole, 2, 77)
+	released, err := l.Release(whole, 2, 77, 0)
 	require.NoError(t, err)
 	require.EqualValues(t, 77, released.Next.Claims[0].Move)
 	stale.Epoch.ConfVer++
-	_, err = l.Release(stale, 2, 78)
+	_, err = l.Release(stale, 2, 78, 0)
 	require.ErrorIs(t, err, client.ErrOutdated)
-	_, err = released.Next.Release(whole, 2, 78)
+	_, err = released.Next.Release(whole, 2, 78, 0)
 	require.ErrorIs(t, err, client.ErrOutdated)
+}
+
+func TestARegionKeepsTheTimeOfItsLastRelease(t *testing.T) {
+	low, high := whole, whole
+	low.ID, low.Range, high.Range = 2, rangeOf(0, 1), rangeOf(1, keyCount)
+	giver, taker := registered(1, client.Grant{Region: low}, client.Grant{Region: high}), registered(2)
+	var taken []region.Region
+	for i, r := range []region.Region{low, high} {
+		released, err := giver.Release(r, 2, r.ID, region.Timestamp(9-i))
+		require.NoError(t, err)
+		sent, err := released.Next.Send(released.Next.Claims[i])
+		require.NoError(t, err)
+		edit, err := taker.Take(&sent, false)
+		require.NoError(t, err)
+		taker, taken = edit.Next, append(taken, sent.Region)
+	}
+	merged, err := taker.Reshape(taken, []region.Region{whole})
+	require.NoError(t, err)
+	split, err := merged.Next.Reshape([]region.Region{whole}, taken)
+	require.NoError(t, err)
+	for _, spare := range split.Next.Register(ledger.Session{Store: 3, Cluster: 1}, false).Next.List() {
+		require.EqualValues(t, 9, spare.Released)
+	}
 }
 
 func TestWhatWasDiscardedTravelsWithARegion(t *testing.T) {
@@ -103,7 +126,7 @@ func TestAnEarlierFolderMovesNothingUntilItsFirstPlan(t *testing.T) {
 	l = l.Register(ledger.Session{Store: 1, Cluster: 1, Registration: 1}, false).Next
 	l = l.Doubt(map[*ledger.Claim]bool{l.Claims[1]: true}).Next
 	require.Equal(t, []client.Claim{{Region: led}, {Region: refused, Doubted: true}, {Region: leaving, Taker: 2}}, l.List())
-	_, err := l.Release(led, 2, 77)
+	_, err := l.Release(led, 2, 77, 0)
 	require.ErrorContains(t, err, "quarry survey")
 	_, err = l.Send(l.Claims[2])
 	require.ErrorContains(t, err, "quarry survey")

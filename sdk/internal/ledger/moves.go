@@ -56,21 +56,24 @@ func (l Ledger) Reshape(old, next []region.Region) (Edit, error) {
 	claims := make([]*Claim, len(next))
 	for i, r := range next {
 		claims[i] = &Claim{Region: r, State: Owned, Horizons: l.horizons(r.Range)}
+		for _, parent := range l.Overlapping(r.Range) {
+			claims[i].Released = max(claims[i].Released, parent.Released)
+		}
 	}
 	return Edit{Next: l.put(region.Range{Start: next[0].Range.Start, End: next[len(next)-1].Range.End}, claims...)}, nil
 }
 
 // Offer returns the manifest with which a region would be released to a taker.
 func (l Ledger) Offer(guard region.Region, taker uint64) (Manifest, error) {
-	edit, err := l.Release(guard, taker, 0)
+	edit, err := l.Release(guard, taker, 0, 0)
 	if err != nil {
 		return Manifest{}, err
 	}
 	return edit.Next.Send(edit.Next.Overlapping(guard.Range)[0])
 }
 
-// Release begins a move. It is never undone, except by a plan.
-func (l Ledger) Release(guard region.Region, taker, move uint64) (Edit, error) {
+// Release begins a move. It is never undone, except by a plan. now must have been taken since the region came here.
+func (l Ledger) Release(guard region.Region, taker, move uint64, now region.Timestamp) (Edit, error) {
 	if err := l.Guard(guard); err != nil {
 		return Edit{}, err
 	}
@@ -79,6 +82,7 @@ func (l Ledger) Release(guard region.Region, taker, move uint64) (Edit, error) {
 	}
 	c := *l.Overlapping(guard.Range)[0]
 	c.Leader, c.Term, c.State, c.Move, c.Generation = taker, c.Term+1, Leaving, move, l.Plan.Generation
+	c.Released = now
 	return Edit{Next: l.put(c.Range, &c)}, nil
 }
 
@@ -131,7 +135,7 @@ func (l Ledger) Take(m *Manifest, taken bool) (Edit, error) {
 	if err := l.Admit(m); err != nil {
 		return Edit{}, err
 	}
-	c := &Claim{Region: m.Region, State: Owned, Horizons: m.Horizons}
+	c := &Claim{Region: m.Region, State: Owned, Released: m.Released, Horizons: m.Horizons}
 	return Edit{Next: l.put(c.Range, c), Clear: l.spares(c.Range), Receipts: []uint64{m.Move}}, nil
 }
 

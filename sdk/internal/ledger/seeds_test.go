@@ -148,7 +148,7 @@ func (w *world) release(s *store, c *ledger.Claim, taker *store) {
 	} else {
 		named = c.Region
 	}
-	if edit, err := s.Release(named, taker.Store, w.Uint64()); err == nil {
+	if edit, err := s.Release(named, taker.Store, w.Uint64(), region.Timestamp(w.next())); err == nil {
 		s.save(edit)
 	}
 }
@@ -254,7 +254,8 @@ func (w *world) best(k int, among func(*client.Claim) bool) (best listed) {
 		for i := range w.answers[s] {
 			l := listed{&w.answers[s][i], s}
 			if l.Region.Range.Contains(key(k)) && among(l.Claim) && (best.by == nil ||
-				cmp.Or(cmp.Compare(generation(l), generation(best)), l.Region.CompareState(&best.Region), cmp.Compare(best.Taker, l.Taker)) > 0) {
+				cmp.Or(cmp.Compare(generation(l), generation(best)), cmp.Compare(l.Released, best.Released),
+					l.Region.CompareState(&best.Region), cmp.Compare(best.Taker, l.Taker)) > 0) {
 				best = l
 			}
 		}

@@ -26,7 +26,7 @@ func (l Ledger) Join(survey uint64) (Edit, error) {
 func (l Ledger) List() []client.Claim {
 	list := make([]client.Claim, len(l.Claims))
 	for i, c := range l.Claims {
-		switch list[i].Region = c.Region; c.State {
+		switch list[i].Region, list[i].Released = c.Region, c.Released; c.State {
 		case Leaving:
 			list[i].Taker = c.Leader
 		case Spare:
