@@ -10,7 +10,12 @@ import (
 // holder is the Node's client.Holder.
 type holder struct{ *Node }
 
-func (h holder) Standing() client.Standing { return h.view.Load().Standing() }
+func (h holder) Standing() client.Standing {
+	v := h.view.Load()
+	standing := v.Standing()
+	standing.Doubts = standing.Doubts || v.waiting && len(v.led) > 0
+	return standing
+}
 
 func (h holder) Join(ctx context.Context, cluster, survey uint64) ([]client.Claim, error) {
 	if err := h.heedMap(ctx); err != nil {

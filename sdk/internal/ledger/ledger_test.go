@@ -126,6 +126,7 @@ func TestAnEarlierFolderMovesNothingUntilItsFirstPlan(t *testing.T) {
 	l = l.Register(ledger.Session{Store: 1, Cluster: 1, Registration: 1}, false).Next
 	l = l.Doubt(map[*ledger.Claim]bool{l.Claims[1]: true}).Next
 	require.Equal(t, []client.Claim{{Region: led}, {Region: refused, Doubted: true}, {Region: leaving, Taker: 2}}, l.List())
+	require.Equal(t, client.Standing{KeepsClaims: true, Cluster: 1, Takers: []uint64{2}, Doubts: true}, l.Standing())
 	_, err := l.Release(led, 2, 77, 0)
 	require.ErrorContains(t, err, "quarry survey")
 	_, err = l.Send(l.Claims[2])

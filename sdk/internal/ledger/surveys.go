@@ -9,7 +9,14 @@ import (
 
 // Standing is client.Holder's.
 func (l Ledger) Standing() client.Standing {
-	return client.Standing{KeepsClaims: true, Cluster: l.Cluster, Survey: l.Survey, Paused: l.Paused, Plan: l.Plan}
+	standing := client.Standing{KeepsClaims: true, Cluster: l.Cluster, Survey: l.Survey, Paused: l.Paused, Plan: l.Plan}
+	for _, c := range l.Claims {
+		if c.State == Leaving && !slices.Contains(standing.Takers, c.Leader) {
+			standing.Takers = append(standing.Takers, c.Leader)
+		}
+		standing.Doubts = standing.Doubts || c.State == Doubted
+	}
+	return standing
 }
 
 // Join comes before the store lists its claims. From then on the folder belongs to this process's cluster.
