@@ -61,7 +61,7 @@ func TestThirdPartyReleaseInstalls(t *testing.T) {
 		require.Contains(t, in("", filepath.Join(bin, "quarry"), "--version"), "quarry "+version+",", name)
 
 		program := t.TempDir()
-		require.NoError(t, os.CopyFS(program, os.DirFS("testdata/programs/released-store")))
+		require.NoError(t, os.CopyFS(program, os.DirFS("../examples/store")))
 		goIn(program, "mod", "init", "example.com/outside")
 		goIn(program, "get", "quarry.example/quarry@"+version)
 		goIn(program, "build")

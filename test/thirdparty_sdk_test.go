@@ -43,7 +43,3 @@ func TestThirdPartyProgramKeepsItsOwnRaft(t *testing.T) {
 	require.NotContains(t, modules, "prometheus/client_golang")
 }
 
-// The program is examples/store as it was released. Don't bring it up to date.
-func TestThirdPartyReleasedStoreStillBuilds(t *testing.T) {
-	buildForLinuxAndWindows(t, outsideModule(t, "testdata/programs/released-store"))
-}

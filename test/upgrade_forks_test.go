@@ -5,6 +5,7 @@ package test
 import (
 	"os"
 	"os/exec"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -14,9 +15,41 @@ import (
 	"quarry.example/quarry/server/internal/replica/state"
 )
 
+// forceRecovery has the last release go on from the only disk that is left.
+func forceRecovery(t *testing.T, released string, emptied, survivor *localcluster.Process) {
+	require.NoError(t, emptied.Wipe())
+	restartAfterACrash(t, emptied, survivor)
+	require.Eventually(t, func() bool {
+		return exec.CommandContext(t.Context(), released, "member", "force-recover", emptied.Addr, "--accept-data-loss").Run() == nil
+	}, patience, 10*time.Millisecond)
+}
+
+// To write it again: go test ./test -tags upgrade -run ReleasedSample -add-format v5-30a1359
+func TestWriteTheReleasedSample(t *testing.T) {
+	if *addFormat != "v5-"+lastRelease {
+		t.Skip("only for -add-format")
+	}
+	released := buildRelease(t)
+	c := startCluster(t, localcluster.Config{Binary: released, Unpinned: true})
+	c.issue()
+	for _, p := range c.Replicas {
+		p.Kill()
+	}
+	forceRecovery(t, released, c.Replicas[1], c.Replicas[0])
+	c.issue()
+	c.quarry("member", "remove", "3")
+	c.quarry("member", "transfer", "1")
+	c.quarry("member", "remove", "2")
+	writeSample(c, filepath.Join(formatsDir, *addFormat), func() {
+		stores, err := c.Client.Stores(t.Context())
+		require.NoError(t, err)
+		require.True(t, stores[0].Awaited, "a roll call is under way")
+	})
+}
+
 func TestUpgradeOfAClusterThatWentThroughAForcedRecovery(t *testing.T) {
 	t.Parallel()
-	released := buildRelease(t, state.Version5)
+	released := buildRelease(t)
 	current, err := os.Executable()
 	require.NoError(t, err)
 	c := startCluster(t, localcluster.Config{Binary: released, Unpinned: true})
@@ -29,11 +62,7 @@ func TestUpgradeOfAClusterThatWentThroughAForcedRecovery(t *testing.T) {
 	emptied.Kill()
 	lost := t.TempDir()
 	require.NoError(t, os.CopyFS(lost, os.DirFS(absent.DataDir)))
-	require.NoError(t, emptied.Wipe())
-	restartAfterACrash(t, emptied, survivor)
-	require.Eventually(t, func() bool {
-		return exec.CommandContext(t.Context(), released, "member", "force-recover", emptied.Addr, "--accept-data-loss").Run() == nil
-	}, patience, 10*time.Millisecond)
+	forceRecovery(t, released, emptied, survivor)
 	load := c.startLoad()
 
 	// An empty replica of either release learns of the fork from the other's.

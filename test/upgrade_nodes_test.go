@@ -5,8 +5,6 @@ package test
 import (
 	"fmt"
 	"os"
-	"os/exec"
-	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -20,18 +18,8 @@ import (
 // a node that is still old when its taker is new.
 func TestUpgradeExampleNodesInTheMiddleOfMoves(t *testing.T) {
 	t.Parallel()
-	replica, node := buildRelease(t, state.Version5), buildExample(t, "node")
-	for _, from := range []state.Version{state.Version4, state.Version5} {
-		t.Run("from "+releases[from], func(t *testing.T) {
-			t.Parallel()
-			dir := checkOutRelease(t, from)
-			output(t, exec.CommandContext(t.Context(), "go", "build", "-C", dir, "-trimpath", "-o", "old-node", "./examples/node"))
-			upgradeNodes(t, replica, filepath.Join(dir, "old-node"), node)
-		})
-	}
-}
-
-func upgradeNodes(t *testing.T, oldReplica, oldNode, newNode string) {
+	dir := checkOutRelease(t)
+	oldReplica, oldNode, newNode := buildIn(t, dir, "./cmd/quarry"), buildIn(t, dir, "./examples/node"), buildExample(t, "node")
 	o := newOwners(t, oldNode, 0, localcluster.Config{Replicas: 1, Unpinned: true, Binary: oldReplica})
 	o.startNode(4)
 	before := o.put("old")
@@ -91,13 +79,11 @@ func upgradeNodes(t *testing.T, oldReplica, oldNode, newNode string) {
 // An earlier node served only what the map had saved, and so must one that has been upgraded, until the first survey.
 func TestUpgradeServesNoOutdatedCopyOfAnExampleNode(t *testing.T) {
 	t.Parallel()
-	dir := checkOutRelease(t, state.Version5)
-	output(t, exec.CommandContext(t.Context(), "go", "build", "-C", dir, "-trimpath", "-o", "old-node", "./examples/node"))
-	node := buildExample(t, "node")
+	oldNode, node := buildIn(t, checkOutRelease(t), "./examples/node"), buildExample(t, "node")
 	for _, reset := range []bool{false, true} {
 		t.Run(fmt.Sprint("reset=", reset), func(t *testing.T) {
 			t.Parallel()
-			upgradeOutdatedNode(t, filepath.Join(dir, "old-node"), node, reset)
+			upgradeOutdatedNode(t, oldNode, node, reset)
 		})
 	}
 }

@@ -16,7 +16,7 @@ import (
 
 func TestUpgradeKeepsRolesFromWhoeverCannotReadThem(t *testing.T) {
 	t.Parallel()
-	released := buildRelease(t, state.Version5)
+	released := buildRelease(t)
 	current, err := os.Executable()
 	require.NoError(t, err)
 	c := startCluster(t, localcluster.Config{Binary: released, Unpinned: true})

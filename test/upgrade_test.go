@@ -3,6 +3,8 @@
 package test
 
 import (
+	"errors"
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
@@ -15,19 +17,25 @@ import (
 	"quarry.example/quarry/server/internal/replica/state"
 )
 
-// The last commits of earlier cluster versions. These tests need a clone that has them.
-var releases = map[state.Version]string{state.Version1: "8bd4cbb", state.Version2: "5e95b76", state.Version3: "bf9db47", state.Version4: "94ca7c1", state.Version5: "30a1359"}
+// lastRelease is the only one that a cluster can be upgraded from while it runs. These tests need a clone that has it.
+const lastRelease = "30a1359"
 
-func checkOutRelease(t *testing.T, version state.Version) (dir string) {
+var oldLogs = flag.String("old-logs", "100", "how many seeded logs both releases apply")
+
+func checkOutRelease(t *testing.T) (dir string) {
 	dir = t.TempDir()
-	output(t, exec.CommandContext(t.Context(), "sh", "-ec", `git -C .. archive "$1" | tar -x -C "$2"`, "sh", releases[version], dir))
+	output(t, exec.CommandContext(t.Context(), "sh", "-ec", `git -C .. archive "$1" | tar -x -C "$2"`, "sh", lastRelease, dir))
 	return dir
 }
 
-func buildRelease(t *testing.T, version state.Version) (binary string) {
-	dir := checkOutRelease(t, version)
-	output(t, exec.CommandContext(t.Context(), "go", "build", "-C", dir, "-trimpath", "./cmd/quarry"))
-	return filepath.Join(dir, "quarry")
+func buildIn(t *testing.T, dir, program string) (binary string) {
+	binary = filepath.Join(t.TempDir(), filepath.Base(program))
+	output(t, exec.CommandContext(t.Context(), "go", "build", "-C", dir, "-trimpath", "-o", binary, program))
+	return binary
+}
+
+func buildRelease(t *testing.T) (binary string) {
+	return buildIn(t, checkOutRelease(t), "./cmd/quarry")
 }
 
 func (c *cluster) restartAs(p *localcluster.Process, binary string, l *load) {
@@ -49,24 +57,35 @@ func (c *cluster) clusterVersion() (version state.Version) {
 
 func TestUpgradeLeavesTheCommandWorkingOnTheLastRelease(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, localcluster.Config{Replicas: 1, Binary: buildRelease(t, state.Newest-1)})
+	c := startCluster(t, localcluster.Config{Replicas: 1, Binary: buildRelease(t)})
 	c.quarry("subscription", "create", "audit")
 	fails(t, "exists already", c.aimed("subscription", "create", "audit", "--ttl=1s")...)
 	require.Contains(t, c.quarry("subscription", "retention", "--max-wait=6h"), "6h")
 	output(t, command(t, "", "quarry", c.aimed("backup", filepath.Join(t.TempDir(), "backup"), "--timeout=1h")...))
 }
 
-func TestUpgradeOneReplicaAtATimeUnderLoad(t *testing.T) {
-	for version, commit := range releases {
-		t.Run("from "+commit, func(t *testing.T) {
-			t.Parallel()
-			upgradeUnderLoad(t, version)
-		})
-	}
+// The store is compiled against today's SDK, as its owner's next build would be.
+func TestUpgradeLeavesTheReleasedExampleStoreCompiling(t *testing.T) {
+	t.Parallel()
+	dir := checkOutRelease(t)
+	today, err := filepath.Abs("../sdk")
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(os.RemoveAll(filepath.Join(dir, "sdk")), os.Symlink(today, filepath.Join(dir, "sdk"))))
+	buildIn(t, dir, "./examples/store")
 }
 
-func upgradeUnderLoad(t *testing.T, from state.Version) {
-	released := buildRelease(t, from)
+func TestUpgradeAppliesOldLogsAsTheLastReleaseDoes(t *testing.T) {
+	t.Parallel()
+	const program = "./testdata/programs/replay"
+	dir := checkOutRelease(t)
+	require.NoError(t, os.CopyFS(filepath.Join(dir, "replay"), os.DirFS(program)))
+	pipeline := exec.CommandContext(t.Context(), "sh", "-c", `"$1" record "$2" | "$3" check`, "sh", buildIn(t, dir, "./replay"), *oldLogs, buildIn(t, ".", program))
+	require.Equal(t, *oldLogs+" logs agree\n", output(t, pipeline))
+}
+
+func TestUpgradeOneReplicaAtATimeUnderLoad(t *testing.T) {
+	t.Parallel()
+	released, from := buildRelease(t), state.Version5
 	current, err := os.Executable()
 	require.NoError(t, err)
 	c := startCluster(t, localcluster.Config{Binary: released, TLS: true})
