@@ -46,7 +46,7 @@ The commits before and after, run in turn on a shared machine whose load average
 | `BenchmarkContended`, entries of 1,280, unlimited, millions a second | 5.0, 4.5, 5.0, 6.3, 3.2 | 4.3, 4.3, 3.8, 4.3, 3.4 |
 | The same entries decoded and applied alone on one core, 200,000 regions: ns a report in the fastest tenth | 120, 110, 108, 103, 110, 116, 170, 104 | 108, 126, 107, 111, 130, 111, 109, 115 |
 
-The fourth row looks like a loss, but its runs before differ twofold, and it shares three busy cores with five other goroutines. The fifth was made to settle that: its medians are 110 and 111, and its best runs 103 and 107.
+The fourth row looks like a loss, but its runs before differ twofold, and it shares three busy cores with four other goroutines. The fifth was made to settle that: its medians are 110 and 111, and its best runs 103 and 107.
 So the cost is between nothing and 4%, and a quiet machine has yet to say which. A full report is no dearer, and a lookup's request is one byte longer.
 
 ## Orders
