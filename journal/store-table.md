@@ -20,7 +20,8 @@ And a store that was down could be removed on the evidence of the map, which for
 | **Wait, unless the caller has the folder or names the registration** | Chosen. Existing stores keep working and pay the wait. `storenode` and `TakeOverStore` pay nothing |
 
 At the same address only the old session's own calls count as life. Reports of regions name no session, so a successor that
-reports before it registers would otherwise wait for itself. A store that only sends heartbeats therefore never waits.
+reports before it registers would otherwise wait for itself. A store that only sends heartbeats therefore waits only just after its last start.
+At first a registration did not count as life, as in version 5. An existing test then showed that a tool could fence a process before its first timestamp.
 Naming the registration, rather than setting a flag, keeps a delayed request of a dead process from fencing its successor.
 
 ## Marks

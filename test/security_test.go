@@ -88,7 +88,9 @@ func TestAnAdministratorsToolFencesNoLiveStore(t *testing.T) {
 	c := startCluster(t, localcluster.Config{Replicas: 1, TLS: true, Unpinned: true})
 	process, tool, record := c.holder(security.Store), c.holder(security.Admin), client.Store{ID: 1, Address: "store.invalid:7600"}
 	require.NoError(t, process.RegisterStore(t.Context(), record))
-	require.NoError(t, tool.RegisterStore(t.Context(), record))
+	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+	defer cancel()
+	require.Error(t, tool.RegisterStore(ctx, record))
 	_, err := process.Timestamp(t.Context())
 	require.NoError(t, err)
 }

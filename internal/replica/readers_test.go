@@ -53,9 +53,10 @@ func TestADefaultClientReadsEverythingInPages(t *testing.T) {
 		labels[fmt.Sprintf("%256d", i)] = strings.Repeat("v", 256)
 	}
 	var registering errgroup.Group
-	for id := range uint64(stores) {
+	// The first has been registered with the regions.
+	for id := range uint64(stores - 1) {
 		registering.Go(func() error {
-			return failure(service.RegisterStore(ctx, &quarryv1.RegisterStoreRequest{Store: &quarryv1.Store{Id: id + 1, Address: "store:1", Labels: labels}, Session: 1}))
+			return failure(service.RegisterStore(ctx, &quarryv1.RegisterStoreRequest{Store: &quarryv1.Store{Id: id + 2, Address: "store:1", Labels: labels}}))
 		})
 	}
 	require.NoError(t, registering.Wait())

@@ -65,7 +65,7 @@ func storeFromProto(s *quarryv1.Store) Store {
 // registered before any report names it as a peer. Tools call SetStoreLabels.
 //
 // The store's last process is fenced by it, for good: its calls for timestamps are ErrFenced. That needs it to have
-// taken no timestamp and not to have called RunStore for 3 seconds, and for a new address, the store to have sent no
+// made no call to register, for a timestamp or from RunStore for 3 seconds, and for a new address, the store to have sent no
 // report. The call waits for that, and is ErrUnavailable if the store stays live.
 func (c *Client) RegisterStore(ctx context.Context, store Store) error {
 	_, err := c.register(ctx, registerRequest(store))

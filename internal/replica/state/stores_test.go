@@ -99,6 +99,8 @@ func TestOnlyASuccessorReplacesALiveProcess(t *testing.T) {
 func TestReportsKeepAStoreFromMovingButNotFromRestarting(t *testing.T) {
 	l := newLog(t)
 	require.NoError(t, l.registerAt("s:1", 10))
+	require.ErrorIs(t, l.registerAt("s:1", 20), refusal.Unavailable, "it is only starting")
+	l.serve(3 * time.Second)
 	l.announce(report(1, "a", "b"))
 	require.ErrorIs(t, l.registerAt("b:1", 20), refusal.Unavailable)
 	require.ErrorIs(t, l.registerAt("b:1", 0), refusal.Unavailable)
@@ -110,9 +112,11 @@ func TestReportsKeepAStoreFromMovingButNotFromRestarting(t *testing.T) {
 func TestAFenceOutlastsTheTableOfFences(t *testing.T) {
 	const original, second = 10, 20
 	l := newLog(t)
-	require.NoError(t, errors.Join(l.registerAt("s:1", original), l.registerAt("s:1", second)))
+	require.NoError(t, l.registerAt("s:1", original))
+	l.serve(3 * time.Second)
+	require.NoError(t, l.registerAt("s:1", second))
 	for restart := range uint64(1<<16 + 2) {
-		require.NoError(t, l.message(RegisterStore, &quarryv1.RegisterStoreRequest{Store: &quarryv1.Store{Id: 2, Address: "s:1"}, Session: 100 + restart}))
+		require.NoError(t, l.message(RegisterStore, &quarryv1.RegisterStoreRequest{Store: &quarryv1.Store{Id: 2, Address: "s:1"}, Session: 100 + restart, Replaces: l.position}))
 	}
 	require.ErrorIs(t, l.timestampFor(original), refusal.Fenced)
 	again := &quarryv1.RegisterStoreRequest{Store: &quarryv1.Store{Id: 1, Address: "s:1"}, Session: original, RegisteredBefore: true}

@@ -54,7 +54,7 @@ func (t *Table) Report(at rules.Step, request *quarryv1.ReportStoreRequest) (*qu
 	s := t.byID[request.GetStore()]
 	t.Hear(at, s.id)
 	if own := t.running[s.session]; own != nil {
-		own.liveUntil = t.feeds.Uptime + lease
+		t.renew(own)
 		// A process that has yet to save has only its predecessor's mark, which says nothing new.
 		if mark := wire.MarkFromProto(request.GetVacantAt()); s.keepsClaims {
 			s.vacant = mark.Registration == s.registration && own.takeMark(mark) == nil && mark == s.mark

@@ -111,9 +111,7 @@ func (t *Table) AdmitTimestamps(at rules.Step, payload []byte) (served bool, err
 			return false, err
 		}
 	}
-	if own != nil {
-		own.liveUntil = t.feeds.Uptime + lease
-	}
+	t.renew(own)
 	switch {
 	case t.gate.closed && marked:
 		return false, nil
@@ -123,6 +121,13 @@ func (t *Table) AdmitTimestamps(at rules.Step, payload []byte) (served bool, err
 		t.prove(at, own)
 	}
 	return !marked || count > 0, nil
+}
+
+// renew notes a sign of life from a process, which may be nil.
+func (t *Table) renew(own *process) {
+	if own != nil {
+		own.liveUntil = t.feeds.Uptime + lease
+	}
 }
 
 func (t *Table) prove(at rules.Step, own *process) {

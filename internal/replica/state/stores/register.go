@@ -44,6 +44,7 @@ func (t *Table) Register(at rules.Step, request *quarryv1.RegisterStoreRequest) 
 		s.setLabels(given.GetLabels())
 		t.announce(at, s)
 	}
+	t.renew(t.running[s.session])
 	s.awaited, s.bounded = false, s.bounded || used.Timestamp != 0
 	t.openIfHeard()
 	return &quarryv1.RegisterStoreResponse{SessionKept: true, Registration: s.registration}, nil
