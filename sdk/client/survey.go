@@ -122,7 +122,7 @@ func (c *Client) conduct(ctx context.Context, config SurveyConfig, last *SurveyS
 		switch {
 		case status.Obstacle != "":
 			return fmt.Errorf("%w: %s", ErrInvalid, status.Obstacle)
-		case len(status.Unable) > 0:
+		case len(status.Unable) > 0 && len(status.Unable) == len(status.Awaited):
 			return ErrUnanswered
 		case status.Plan == nil:
 		case status.Plan.Lost > 0 && !config.GiveUpKeys:

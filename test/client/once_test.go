@@ -115,8 +115,9 @@ func (s *store) saved() (all []any) {
 	orders, err3 := s.Orders(ctx)
 	limits, err4 := s.RetentionLimits(ctx)
 	servers, err5 := s.FeedServers(ctx)
-	require.NoError(s, errors.Join(err1, err2, err3, err4, err5))
-	return append(all, orders, limits, servers, s.members(), describe(s.T, s.Client, region.Range{}, region.Filter{}))
+	survey, err6 := s.SurveyStatus(ctx)
+	require.NoError(s, errors.Join(err1, err2, err3, err4, err5, err6))
+	return append(all, survey, orders, limits, servers, s.members(), describe(s.T, s.Client, region.Range{}, region.Filter{}))
 }
 
 func (s *store) members() (all []string) {
@@ -186,6 +187,18 @@ func naming(ctx context.Context, _ *store, c *client.Client) error {
 func raising(ctx context.Context, _ *store, c *client.Client) error {
 	return c.RaiseFloors(ctx, client.Floors{RegionID: 1 << 30})
 }
+
+// surveying asks stores that never answer, and so abandons its survey.
+func surveying(ctx context.Context, _ *store, c *client.Client) error {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	if _, err := c.Survey(ctx, client.SurveyConfig{OnStatus: func(client.SurveyStatus) { stop() }}); !errors.Is(err, context.Canceled) {
+		return err
+	}
+	return nil
+}
+
+func claiming(ctx context.Context, _ *store, c *client.Client) error { return c.ClaimFirst(ctx, 4) }
 
 func undraining(ctx context.Context, _ *store, c *client.Client) error { return c.CancelDrain(ctx, 4) }
 
@@ -263,6 +276,9 @@ var writes = map[string]struct {
 	"reset":        {method: quarryv1.RepairService_ResetRange_FullMethodName, before: []action{reporting}, write: resetting, after: []action{reporting}},
 	"name stores":  {method: quarryv1.RepairService_NameStores_FullMethodName, write: naming, refused: client.ErrInvalid},
 	"raise floors": {method: quarryv1.RepairService_RaiseFloors_FullMethodName, write: raising},
+	"survey":       {method: quarryv1.SurveyService_BeginSurvey_FullMethodName, write: surveying},
+	"abandon":      {method: quarryv1.SurveyService_AbandonSurvey_FullMethodName, write: surveying},
+	"claim":        {method: quarryv1.SurveyService_ClaimFirst_FullMethodName, write: claiming, refused: client.ErrNotFound, after: []action{registering}},
 	"add a member": {method: quarryv1.ClusterService_AddMember_FullMethodName, write: addingALearner, after: []action{removingTheLearner}},
 	"remove no member": {
 		method: quarryv1.ClusterService_RemoveMember_FullMethodName, write: removingTheLearner, refused: client.ErrInvalid, after: []action{addingALearner},

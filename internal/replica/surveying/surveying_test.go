@@ -307,7 +307,7 @@ func BenchmarkSurvey(b *testing.B) {
 	for _, r := range regions {
 		c.report(r)
 	}
-	c.restore(stores[:400]...)
+	c.restore(slices.DeleteFunc(stores, func(id uint64) bool { return id%3 == 0 })...)
 	var before, after runtime.MemStats
 	for b.Loop() {
 		runtime.GC()

@@ -230,6 +230,8 @@ func (w world) release(i, key int) {
 			continue
 		}
 		n := w.step(load, "store %d releases key %d to %d", i, key, taker)
+		// The request for the timestamp of the release carries the mark, so no other folder has an earlier release still to come.
+		n.lodge(i)
 		disk := w.save(n, i)
 		for k := range w.keys {
 			if c := &disk.claims[k]; k == key || disk.merged {
