@@ -1158,9 +1158,6 @@ func (x *VouchResponse) GetWaitsFor() string {
 
 type BackupRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The caller's clock, in Unix milliseconds. It goes into the backup, where it shows a restore how
-	// far the leader's clock was ahead.
-	ClockMillis int64 `protobuf:"varint,1,opt,name=clock_millis,json=clockMillis,proto3" json:"clock_millis,omitempty"`
 	// The backup counts as taken only at ConfirmBackup. Otherwise it counts once it is sent.
 	WillConfirm   bool `protobuf:"varint,2,opt,name=will_confirm,json=willConfirm,proto3" json:"will_confirm,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1195,13 +1192,6 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
 	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{17}
-}
-
-func (x *BackupRequest) GetClockMillis() int64 {
-	if x != nil {
-		return x.ClockMillis
-	}
-	return 0
 }
 
 func (x *BackupRequest) GetWillConfirm() bool {
@@ -1415,10 +1405,9 @@ const file_quarry_v1_cluster_proto_rawDesc = "" +
 	"\acrashed\x18\x01 \x03(\x04R\acrashed\"Z\n" +
 	"\rVouchResponse\x12,\n" +
 	"\x12last_served_millis\x18\x01 \x01(\x03R\x10lastServedMillis\x12\x1b\n" +
-	"\twaits_for\x18\x02 \x01(\tR\bwaitsFor\"U\n" +
+	"\twaits_for\x18\x02 \x01(\tR\bwaitsFor\"8\n" +
 	"\rBackupRequest\x12!\n" +
-	"\fclock_millis\x18\x01 \x01(\x03R\vclockMillis\x12!\n" +
-	"\fwill_confirm\x18\x02 \x01(\bR\vwillConfirm\"\x16\n" +
+	"\fwill_confirm\x18\x02 \x01(\bR\vwillConfirmJ\x04\b\x01\x10\x02\"\x16\n" +
 	"\x14ConfirmBackupRequest\"\x17\n" +
 	"\x15ConfirmBackupResponse\"&\n" +
 	"\x0eBackupResponse\x12\x14\n" +
