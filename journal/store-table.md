@@ -51,3 +51,7 @@ being deleted. Such a store must now be given up. That loses no key by itself: k
 
 `TestNoFolderRegistersWithoutEverySaveThatWasShown` copies, starts and saves to folders at random, and requires a refusal exactly
 when a folder lacks a save that was shown. `TestAToolThatRegistersALiveStoreFencesNobody` is the tool's case, on a real replica.
+
+Applying a short heartbeat costs the same as in release 30a1359. Entries of 64 stores' frames, with 20 heartbeats each, were applied 6,000 times on one
+core of a busy machine, in four alternating runs. The first percentile was 53.6 to 55.2 ns a heartbeat before, and 53.8 to 56.1 after. The medians were 56 to 105 and 57 to 99.
+`BenchmarkContended` was tried first, and was too noisy to say: 5.7, 2.6 and 3.9 million a second before, and 3.3, 2.6 and 3.1 after.

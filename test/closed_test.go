@@ -3,6 +3,7 @@ package test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"path/filepath"
 	"strings"
@@ -46,12 +47,12 @@ func (c *cluster) open(stores ...client.Store) *cluster {
 	if len(stores) == 0 {
 		stores = []client.Store{{ID: 1, Address: "127.0.0.1:1"}}
 	}
-	var ids []uint64
+	var ids []string
 	for _, s := range stores {
 		require.NoError(c.t, c.newClient(c.Endpoints()...).RegisterStore(c.t.Context(), s))
-		ids = append(ids, s.ID)
+		ids = append(ids, fmt.Sprint(s.ID))
 	}
-	require.NoError(c.t, c.Client.NameStores(c.t.Context(), ids, false))
+	require.Contains(c.t, c.quarry("survey", "--stores", strings.Join(ids, ",")), "The cluster is open")
 	return c
 }
 
@@ -230,7 +231,7 @@ func TestFeedsGoOnAfterARestoreOnlyIfTheyAreKept(t *testing.T) {
 			store := c.startNodeBehind(1, func(address string) string { return address }, func(n *node) {
 				n.versions, n.inheritsExpiry = oldStore.versions, true
 			})
-			require.NoError(t, c.Client.NameStores(t.Context(), []uint64{1}, keep))
+			c.quarry("survey", "--stores=1", fmt.Sprint("--keep-feeds=", keep))
 			store.lead(storefeed.Handover{}, 2)
 			for range 2 {
 				if got := <-outcomes; keep {
