@@ -64,7 +64,6 @@ func writeSample(c *cluster, dir string, last func()) {
 		require.NoError(t, c.Client.DropSubscription(t.Context(), "dropped"))
 		if i == 0 {
 			writePlacement(t, c)
-			require.NoError(t, c.Client.GiveUpStore(t.Context(), removedStore))
 			c.quarry("backup", filepath.Join(dir, "backup"))
 		}
 	}
@@ -73,10 +72,12 @@ func writeSample(c *cluster, dir string, last func()) {
 	require.NoError(t, os.CopyFS(filepath.Join(dir, "data"), os.DirFS(c.Replicas[0].DataDir)))
 }
 
-// writePlacement leaves store 2 draining, a store removed, and an order ended and one pending for the first region.
+// writePlacement leaves store 2 draining, a store given up, and an order ended and one pending for the first region.
 func writePlacement(t *testing.T, c *cluster) {
 	c.registered(client.Store{ID: removedStore, Address: "127.0.0.1:8"})
-	require.NoError(t, errors.Join(c.Client.DrainStore(t.Context(), removedStore), c.Client.RemoveStore(t.Context(), removedStore)))
+	require.NoError(t, c.Client.DrainStore(t.Context(), removedStore))
+	// During a roll call it must first be down.
+	require.Eventually(t, func() bool { return c.Client.GiveUpStore(t.Context(), removedStore) == nil }, patience, 4*time.Second)
 	running, stop := context.WithCancel(t.Context())
 	defer stop()
 	for _, id := range []uint64{1, 2} {
