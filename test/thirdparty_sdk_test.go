@@ -42,4 +42,3 @@ func TestThirdPartyProgramKeepsItsOwnRaft(t *testing.T) {
 	require.NotContains(t, modules, "pebble")
 	require.NotContains(t, modules, "prometheus/client_golang")
 }
-

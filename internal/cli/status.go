@@ -127,9 +127,8 @@ func newStatusResult(seen health.Observation) *statusResult {
 	for _, r := range replicas {
 		var newestVersion uint32
 		if r.Status != nil {
-			// A replica of the first version names none.
-			newestVersion = max(r.Status.GetNewestVersion(), 1)
-			result.Version = max(result.Version, r.Status.GetClusterVersion(), 1)
+			newestVersion = r.Status.GetNewestVersion()
+			result.Version = max(result.Version, r.Status.GetClusterVersion())
 		}
 		sync, _ := survey.RecentSyncs(r.Status)
 		result.Replicas = append(result.Replicas, replicaResult{

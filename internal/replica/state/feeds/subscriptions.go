@@ -12,6 +12,7 @@ import (
 )
 
 const (
+	// MaxSubscriptions is how many named subscriptions a cluster may have.
 	MaxSubscriptions = 1 << 14
 	defaultTTL       = 24 * 60 * 60_000
 )

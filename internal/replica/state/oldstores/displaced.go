@@ -17,7 +17,10 @@ import (
 // stays, and tells whoever has an older copy that writes were lost.
 
 // Past either limit, a store's displaced regions are joined into one.
-const MaxDisplaced, maxDisplacedBytes = 256, 16 << 10
+const (
+	MaxDisplaced      = 256
+	maxDisplacedBytes = 16 << 10
+)
 
 // displacement is what has been taken from one store.
 type displacement struct {

@@ -9,9 +9,12 @@ import (
 	"quarry.example/quarry/internal/transport/refusal"
 )
 
-// A table's count of records and the limits on each would together allow more than a replica has. So from
-// Version5 on, records of over UsualBytes share BulkBytes. A usual one is never refused because of them.
-const UsualBytes, BulkBytes = 1 << 10, 32 << 20
+// A table's count of records and the limits on each would together allow more than a replica has. So
+// records of over UsualBytes share BulkBytes. A usual one is never refused because of them.
+const (
+	UsualBytes = 1 << 10
+	BulkBytes  = 32 << 20
+)
 
 // CheckBulk says why a table has no room for a record of this size beside the others, if it has none.
 func CheckBulk(what string, size int, others iter.Seq[int]) error {
