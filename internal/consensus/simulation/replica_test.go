@@ -64,7 +64,6 @@ type process struct {
 	app         *application
 	pausedUntil time.Duration
 	frozen      bool
-	onThaw      []func()
 	work        [core.Queues][]job
 	peers       []core.Member
 	// greeted is the process of each peer that has accepted a connection from this one.
@@ -251,28 +250,17 @@ func (r *replica) pause(d time.Duration) {
 
 func (p *process) paused() bool { return p.frozen || p.now < p.pausedUntil }
 
-// freeze pauses the replica until thaw.
+// freeze pauses the replica for good.
 func (r *replica) freeze() {
 	if r.process != nil {
 		r.process.frozen = true
 	}
 }
 
-func (r *replica) thaw() {
-	if p := r.process; p != nil {
-		for _, f := range p.onThaw {
-			p.later(p.upTo(ms), f)
-		}
-		p.frozen, p.onThaw = false, nil
-	}
-}
-
 // whenRunning runs f now, or after a pause, or never if the process dies first.
 func (p *process) whenRunning(f func()) {
 	switch {
-	case p.process != p:
-	case p.frozen:
-		p.onThaw = append(p.onThaw, f)
+	case p.process != p, p.frozen:
 	case p.now < p.pausedUntil:
 		p.after(p.pausedUntil-p.now+p.upTo(ms), func() { p.whenRunning(f) })
 	default:

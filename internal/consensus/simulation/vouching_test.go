@@ -220,11 +220,11 @@ func TestAStatementCountsForOthersOnlyWithItsWitnessToo(t *testing.T) {
 	})
 }
 
-// One replica after another restarts, cleanly or not, or on a sealed copy, while a minority is cut off.
+// One replica after another restarts, cleanly or not, or on a sealed copy, while a minority is cut off. In some seeds the voters change too.
 func TestSeedsWithVouchingBesideSealedCopies(t *testing.T) {
 	eachSeed(t, func(t *testing.T, seed uint64) {
 		size := 3 + 2*int(seed%4/3)
-		s := &storm{world: newServingWorld(t, seed, size), voters: size}
+		s := &storm{world: newServingWorld(t, seed, size), voters: size, changes: seed%3 == 2}
 		stop := s.load(30 * ms)
 		r := s.replicas[0]
 		for range 25 {
@@ -247,11 +247,13 @@ func TestSeedsWithVouchingBesideSealedCopies(t *testing.T) {
 			r.start()
 			s.vouchTruly(nil)
 			s.run(s.upTo(600 * ms))
+			if leader := s.findLeader(); s.changes && leader != nil {
+				s.changeMembership(leader)
+				s.run(s.upTo(100 * ms))
+			}
 		}
 		stop()
-		s.reconnect()
-		start(s.replicas...)
-		s.converge(s.replicas...)
+		s.converge(s.heal()...)
 	})
 }
 
