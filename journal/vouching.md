@@ -18,7 +18,8 @@ The rounds, the fence and the floor stay as they were. Such a disk holds every t
 - The seal file now stays until the next fence. While it is there, the statement counts only in an attempt that the seal's witnesses answer too, apart from those that the operator says have crashed.
 - It is no proved seal, so the replica keeps and inherits no testimony, and leaves no seal until it has recovered.
 - A Go client sends the highest position that it has been told of, with each request for a replica's status. Every answer carries the highest among the clients that are still connected.
-  An attempt that needs a statement fails if that is beyond every answering log. The refusal names the client, and ends when that leaves, so a wrong number blocks nothing for good.
+  If a majority answers and that is beyond every log, each of them withdraws its statement. The refusal names the client, and ends when that leaves, so a wrong number blocks nothing for good.
+  The command waits until the process is 1.5 s old, since clients dial again within a second.
 
 ## Options
 
@@ -36,6 +37,9 @@ The rounds, the fence and the floor stay as they were. Such a disk holds every t
 A stops cleanly, names C, starts again and is vouched for. B is fenced with A's answer alone, in a term that only those two have saved. A copy of A's sealed folder then starts beside C,
 which truly says that A was never fenced. The copy has forgotten B's term. So the witnesses travel in A's answer, and whoever counts it must hear from them.
 
+At first a client counted only against a majority of statements. A test on real processes then found a race: the sound replica saw the contradiction first and withdrew its true statement,
+and the old copy, now short of a majority, kept its false one.
+
 ## The checks
 
 | Check | Bounds | Result |
@@ -43,7 +47,7 @@ which truly says that A was never fenced. The copy has forgotten B's term. So th
 | The first model, with vouching at any stage before recovery | 3 replicas, 3 terms, 1 restart; 5, 1, 1 | Safe in 667,026 and 161,489 states |
 | The seals' model | 3 replicas, 3 attempts, 1 further restart | Safe in 7,400,870 states |
 | Its random walks | 2 to 5 replicas, 200,000 walks of 60 steps each | Safe. It also shows that true statements leave every commit in some answer, so clients refuse none of them |
-| `TestSeeds`, with vouching among its faults, and waiting clients in a quarter | SEEDS | Pass |
+| `TestSeeds`, with vouching among its faults, and waiting clients in a quarter | Seeds 0 to 9,999 | Pass |
 | `TestSeedsWithVouching` | 300 seeds | Pass |
 | `TestSeedsWithVouchingInAChangeOfVoters` | 300 seeds | Pass. With statements ignored, 52 of 60 stall |
 | `TestSeedsWithVouchingBesideSealedCopies` | 1,500 seeds, a third with changes of voters | Pass |

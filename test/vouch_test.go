@@ -1,8 +1,6 @@
 package test
 
 import (
-	"context"
-	"fmt"
 	"os"
 	"regexp"
 	"strings"
@@ -124,7 +122,7 @@ func (c *cluster) loseWrites(l *load) (copied *localcluster.Process) {
 	copied.Resume()
 	l.waitForProgress()
 	lagging.Kill()
-	l.waitForProgress()
+	announce(c.t, l.client, regionOf(1<<40, "z", "zz", loadStore, 0))
 	dead.Kill()
 	copied.Kill()
 	require.NoError(c.t, os.RemoveAll(copied.DataDir))
@@ -139,14 +137,8 @@ func TestAWaitingStoreRefutesVouchingForAnOldCopy(t *testing.T) {
 	c := startCluster(t, localcluster.Config{Unpinned: true})
 	load := c.startLoad()
 	copied := c.loseWrites(load)
-	c.awaitAdvice("quarry member vouch")
-	require.Eventually(t, func() bool {
-		ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
-		defer cancel()
-		_, err := load.client.Timestamp(ctx)
-		return strings.Contains(fmt.Sprint(err), copied.Addr+" is recovering")
-	}, patience, 10*time.Millisecond, "the store waits for it")
-	succeeds(t, "member", "vouch", c.Replicas[2].Addr)
+	c.awaitAdvice("has seen log position")
+	fails(t, "has seen log position", "member", "vouch", c.Replicas[2].Addr)
 	fails(t, "has seen log position", "member", "vouch", copied.Addr)
 	require.NoError(t, c.Replicas[0].Start())
 	c.waitHealthy()

@@ -192,8 +192,12 @@ func (n *Node) Vouch(ctx context.Context, crashed []uint64) (waitsFor string, er
 	return <-obstacles, nil
 }
 
-// AwaitReplay returns once the replica has applied all that it knows to be committed.
-func (n *Node) AwaitReplay(ctx context.Context) error {
+// clientsReturn is longer than a waiting client takes to dial a replica again.
+const clientsReturn = 1500 * time.Millisecond
+
+// AwaitEvidence returns once the replica has applied all that it knows to be committed, and
+// clients have had time to say what they have seen. Call it before Vouch.
+func (n *Node) AwaitEvidence(ctx context.Context) error {
 	commit := n.Status().Commit
-	return n.poll(ctx, func() bool { return n.Status().Applied >= commit })
+	return n.poll(ctx, func() bool { return n.Status().Applied >= commit && time.Since(n.opened) >= clientsReturn })
 }

@@ -82,7 +82,7 @@ func (s clusterService) TransferLeader(ctx context.Context, request *quarryv1.Tr
 }
 
 func (s clusterService) Vouch(ctx context.Context, request *quarryv1.VouchRequest) (*quarryv1.VouchResponse, error) {
-	if err := s.node.AwaitReplay(ctx); err != nil {
+	if err := s.node.AwaitEvidence(ctx); err != nil {
 		return nil, consensus.Refusal(err)
 	}
 	lastServed := s.writes.LastStamp()

@@ -68,6 +68,7 @@ func (r *recovery) tick() {
 	age := r.clock.since(r.attempt.began)
 	if age >= responseTicks {
 		r.obstacle = r.attempt.obstacle(r.raft.id, r.members.newest)
+		r.withdrawIfContradicted()
 		r.reportStuck()
 	}
 	if age >= attemptTicks {
@@ -112,8 +113,7 @@ func (r *recovery) receive(from uint64, response RecoveryResponse) {
 		r.beginAttempt()
 		return
 	}
-	if obstacle := a.obstacle(r.raft.id, r.members.newest); obstacle != "" {
-		r.withdrawIfContradicted(obstacle)
+	if a.obstacle(r.raft.id, r.members.newest) != "" {
 		return
 	}
 	if a.request.Fencing {

@@ -152,12 +152,11 @@ func (a *recoveryAttempt) obstacle(self uint64, committed Membership) string {
 		silent := m.voters(func(id uint64) bool { return !a.answered(id) })
 		damaged := func(id uint64) bool { return a.answers[id].Damaged }
 		switch {
+		case len(silent) > 0 && m.hasMajority(a.answered) && a.contradiction() != "":
+			return a.contradiction()
 		case len(silent) > 0 && !m.hasMajority(counts):
 			return a.advise(self, m, silent, counts)
-		case len(silent) > 0:
-			if contradiction := a.contradiction(); contradiction != "" {
-				return contradiction
-			}
+		case len(silent) > 0: // The operator's word is enough.
 		case a.minLog(m).Index == 0:
 			return "no voter holds any state: stop every replica, and found a new cluster with " + recoverCommand + " on a learner's folder, or with `quarry restore`"
 		case m.hasMajority(damaged) && !a.founding(m):

@@ -66,10 +66,10 @@ func (r *recovery) reportStuck() {
 	r.answerOperator(r.obstacle, nil)
 }
 
-// withdrawIfContradicted takes back a statement that this round shows to be false, or to rest on one that is.
-func (r *recovery) withdrawIfContradicted(obstacle string) {
-	if r.statement != nil && obstacle == r.attempt.contradiction() {
-		r.answerOperator("", Refused("%s", obstacle))
+// withdrawIfContradicted takes back a statement, so that it does not take effect once the client has left.
+func (r *recovery) withdrawIfContradicted() {
+	if r.statement != nil && r.obstacle != "" && r.obstacle == r.attempt.contradiction() {
+		r.answerOperator("", Refused("%s", r.obstacle))
 		r.statement = nil
 	}
 }
@@ -101,7 +101,7 @@ func (a *recoveryAttempt) contradiction() string {
 	if seen.Position <= longest {
 		return ""
 	}
-	return fmt.Sprintf("the client at %s has seen log position %d, and no replica that answers has more than %d, so a disk that was vouched for has lost writes: "+
+	return fmt.Sprintf("the client at %s has seen log position %d, and no replica that answers has more than %d, so their disks lack writes and vouching cannot help: "+
 		"start the other replicas, or if they are gone for good, stop every replica and found a new cluster with %s", seen.Client, seen.Position, longest, recoverCommand)
 }
 

@@ -172,6 +172,39 @@ func TestAWaitingClientRefutesAFalseStatement(t *testing.T) {
 	})
 }
 
+// A client may arrive between two commands. No statement may then be left, to take effect when it has gone.
+func TestAWaitingClientWithdrawsEveryStatement(t *testing.T) {
+	scenario(t, 3, func(t *testing.T, w *world) {
+		absent, others := w.leader()
+		w.run(200 * ms)
+		copied, lagging := others[0], others[1]
+		old := copied.disk.Copy()
+		w.isolate(lagging)
+		w.commit()
+		w.run(50 * ms)
+		absent.losePower()
+		lagging.crashAndRestart()
+		w.reconnect()
+		copied.replaceDisk(old)
+		copied.start()
+		_, err := lagging.vouch()
+		require.NoError(t, err)
+		w.clientsWait = true
+		// The sound replica is the first to see the contradiction.
+		until := w.now + 100*ms
+		w.network.hold = func(m core.Message, _ func()) bool {
+			return w.now < until && m.From == copied.status().ID && m.RecoveryRequest != nil
+		}
+		_, err = copied.vouch()
+		require.ErrorContains(t, err, "the client at a-store has seen")
+		w.run(time.Second)
+		w.clientsWait = false
+		_, err = lagging.vouch()
+		require.NoError(t, err)
+		w.requireNoService()
+	})
+}
+
 func TestAWitnessOfTheLastSealMustAnswerOrHaveCrashed(t *testing.T) {
 	for _, crashedSince := range []bool{false, true} {
 		scenario(t, 3, func(t *testing.T, w *world) {
