@@ -52,7 +52,7 @@ func (c *cluster) open(stores ...client.Store) *cluster {
 		require.NoError(c.t, c.newClient(c.Endpoints()...).RegisterStore(c.t.Context(), s))
 		ids = append(ids, fmt.Sprint(s.ID))
 	}
-	require.Contains(c.t, c.quarry("survey", "--stores", strings.Join(ids, ",")), "The cluster is open")
+	require.Contains(c.t, c.quarry("survey", "--yes", "--stores", strings.Join(ids, ",")), "The cluster is open")
 	return c
 }
 
