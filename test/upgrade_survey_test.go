@@ -7,13 +7,12 @@ import (
 	"path/filepath"
 	"testing"
 
-	"quarry.example/quarry/server/internal/replica/state"
 )
 
 // These replicas keep no record of what a reset took from whom, by which an earlier node knew to wait.
 func TestUpgradeLetsNoEarlierNodeServeAnOldCopyAfterAReset(t *testing.T) {
 	t.Parallel()
-	dir := checkOutRelease(t, state.Version5)
+	dir := checkOutRelease(t)
 	output(t, exec.CommandContext(t.Context(), "go", "build", "-C", dir, "-trimpath", "-o", "old-node", "./examples/node"))
 	o := startOwners(t, filepath.Join(dir, "old-node"), 0)
 	o.put("old")
