@@ -6,7 +6,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"testing"
-
 )
 
 // These replicas keep no record of what a reset took from whom, by which an earlier node knew to wait.
