@@ -13,7 +13,7 @@ type Holder interface {
 	// Standing returns what the store has saved of surveys.
 	Standing() Standing
 	// Join saves Cluster, Survey and Paused, and returns all that the store holds, in any order. It is called again for
-	// the same survey if the process or the leader is new, and must then list the same.
+	// the same survey if the process or the leader is new.
 	//
 	// A store that is paused goes on serving. It takes no copy of keys that it did not list, and one that keeps claims neither
 	// releases, deletes, splits nor merges any.

@@ -79,6 +79,16 @@ func TestAfterARestoreTheMapTakesEveryOwnersReport(t *testing.T) {
 	}
 }
 
+func TestARouteToAnotherStoreAtTheSameEpochIsReset(t *testing.T) {
+	c, owned := newCluster(t, 1, 2), stripes(1, 4, 1)
+	require.True(t, c.report(stripes(1, 4, 2)[0]))
+	c.restore(1, 2)
+	s := c.begin()
+	c.answer(s, owned)
+	c.finish(s)
+	require.True(t, c.report(owned[0]))
+}
+
 func TestAGrantComesAfterAllThatALostStoreCanHaveUsed(t *testing.T) {
 	c, regions := newCluster(t, 1, 2), stripes(2, 4, 1, 2)
 	regions[1].Epoch.Version = 5000
