@@ -11,6 +11,8 @@ commits it. [ownership.md](../docs/ownership.md) has the rules.
 
 ## Choices
 
+Those that were turned down were worked through on paper, and not built.
+
 | Question | Chosen | Turned down, and why |
 |---|---|---|
 | A claim that is outranked for some of its keys | It becomes a spare whole | Trimming it. A newer copy of part of a region shows that the rest has had a successor too, so keeping the rest hid a loss from feeds in a cluster that serves. It also needed new IDs for the pieces, and receipts for parts of a move |
@@ -24,13 +26,13 @@ commits it. [ownership.md](../docs/ownership.md) has the rules.
 | Expiry of granted keys' feeds | A timestamp in the plan, which travels with the region | A table on the replicas, which feed servers would have to read in step with the map |
 | Replicated stores | The same survey. Any copy keeps its keys from being granted | Keeping roll calls for them |
 
-## What the model found
+## What the model found or confirmed
 
 The model takes its plans from the real function. Its quick part takes 15 CPU-seconds. With `-deep` it takes DEEP.
 
 - **Epochs do not rank claims.** A store splits a region and crashes before the replicas have its mark. It restarts on a copy from just before, confirms a write, and
   releases the region. The folder that was set aside now has the higher version, and won the survey, as a spare or after a restore (15 and 19 steps). An earlier model had
-  old folders and splits, but never both. Ranking by term first fails likewise on a merge, which takes its neighbour's term. So each release now takes a timestamp, which ranks before the epoch.
+  old folders and splits, but never both. On paper, ranking by term first fails likewise on a merge, which takes its neighbour's term. So each release now takes a timestamp, which ranks before the epoch.
 - **That timestamp's request must carry the mark.** The model at first took it for free, and after 41 million states two folders of one store had each released the region, the abandoned one later.
 - **A copy of a named store's folder can still serve an old majority.** Nothing can tell it not to, so the second exception now says so.
 - **A folder must save nothing in another cluster until it joins a survey there.** An old copy otherwise raises its mark, and returns with it (6 steps).

@@ -27,8 +27,9 @@ func randomAnswers(r *rand.Rand) (answers []Answer) {
 	for store := range uint64(1 + r.IntN(4)) {
 		a := Answer{Store: store + 1, KeepsClaims: keepsClaims, Draining: r.IntN(3) == 0}
 		for _, spare := range []bool{false, true} {
-			for start, end := 0, 0; start < testKeys; start = end {
-				if end = start + 1 + r.IntN(testKeys-start); r.IntN(3) == 0 {
+			for end := 0; end < testKeys; {
+				start := end
+				if end += 1 + r.IntN(testKeys-start); r.IntN(3) == 0 {
 					a.Claims = append(a.Claims, Claim{
 						Range: keys(start, end), Spare: spare, Doubted: r.IntN(9) == 0, Taker: r.Uint64N(6) * r.Uint64N(2),
 						Generation: r.Uint64N(2), Released: region.Timestamp(r.IntN(2)), Epoch: region.Epoch{Version: r.Uint64N(3)}, Term: r.Uint64N(2),

@@ -93,7 +93,6 @@ func (d *draft) encode(p *plan.Plan, regions *regionmap.Map) error {
 	d.pieces = [][]byte{surveys.NewPiece(d.survey, d.summary.GetId(), 0)}
 	total := 0
 	for _, member := range d.roster {
-		// Messages that are written one after another read as one.
 		var entries []*quarryv1.PlanPage
 		for _, keys := range outranked[member.ID] {
 			entries = append(entries, &quarryv1.PlanPage{Outranked: []*quarryv1.KeyRange{wire.RangeToProto(keys)}})
@@ -103,6 +102,7 @@ func (d *draft) encode(p *plan.Plan, regions *regionmap.Map) error {
 		}
 		var page []byte
 		for i, entry := range entries {
+			// Messages that are written one after another read as one.
 			var err error
 			if page, err = (proto.MarshalOptions{}).MarshalAppend(page, entry); err != nil {
 				return err
