@@ -33,9 +33,6 @@ type Floors struct {
 	Timestamp region.Timestamp
 }
 
-// LastClock returns the latest reading of a leader's clock that the counters have seen, in Unix milliseconds.
-func (t *Table) LastClock() int64 { return max(t.idBucket.clock, t.timestampBucket.clock) }
-
 // TimestampBurst is how many timestamps can be taken ahead of the clock at once.
 func TimestampBurst() uint64 { return timestampRate.burst }
 
