@@ -50,6 +50,7 @@ type scenario struct {
 	joiners                                     set  // A store that can join later, on another's old folder.
 	resets, clocks                              bool // With clocks there must be one key.
 	removals                                    bool // Stores are removed by their own word, and none is given up.
+	returned                                    bool // Key 1 is a region of its own that has been away, which counts as one move.
 	upgraded                                    bool // The three folders are from before claims.
 	oldClusterRuns                              bool // A restore leaves the last cluster with a majority.
 	amends                                      bool // A closed cluster's roster can change, and a new leader loses the lists.
@@ -91,7 +92,8 @@ func TestThePromiseHolds(t *testing.T) {
 		{deep: true, name: "an old giver and two surveys", stores: 2, keys: 1, moves: 1, giveUps: 1, restores: 1, surveys: 2, copied: 0b01},
 		{deep: true, name: "a restore with an old taker", stores: 2, keys: 1, moves: 2, giveUps: 1, restores: 1, surveys: 1, copied: 0b10},
 		{deep: true, name: "a restore with an old split", stores: 2, keys: 2, moves: 1, reshapes: 1, restores: 1, surveys: 1, copied: 0b01},
-		{deep: true, name: "a restore with an old merge", stores: 2, keys: 2, moves: 2, reshapes: 2, restores: 1, surveys: 1, copied: 0b01},
+		{deep: true, name: "a restore with an old merge", stores: 2, keys: 2, moves: 2, reshapes: 1, restores: 1, surveys: 1, copied: 0b01, returned: true},
+		{deep: true, name: "a restore with an old release", stores: 2, keys: 1, moves: 2, restores: 1, surveys: 1, copied: 0b01},
 		{deep: true, name: "two restores of three", stores: 3, keys: 1, moves: 2, giveUps: 1, restores: 2, surveys: 2},
 		{deep: true, name: "splits and two moves", stores: 2, keys: 2, moves: 2, reshapes: 2, giveUps: 1, restores: 1, surveys: 2},
 		{deep: true, name: "two old majorities", stores: 2, keys: 1, moves: 1, giveUps: 1, restores: 2, surveys: 2, oldClusterRuns: true},

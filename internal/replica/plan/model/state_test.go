@@ -134,6 +134,9 @@ func (sc *scenario) initial() (s state) {
 		first.claims[k] = claim{holding: owned, complete: true}
 	}
 	first.merged = sc.keys == 2
+	if sc.returned {
+		first.merged, first.claims[1].term, first.claims[1].released, s.moved = false, 2, 1, 1
+	}
 	if sc.upgraded {
 		// The key is on its way from store 0 to store 1, and store 2 has what it once had.
 		first.claims[0].holding, first.claims[0].term = leaving, 2

@@ -222,7 +222,7 @@ func (w world) adopt(i int) {
 	disk := w.save(n, i)
 	for k := range w.keys {
 		mine := &disk.claims[k]
-		if part.outranked.has(k) || c.plan.omits.has(i) {
+		if part.outranked.has(k) || disk.joined != c.plan.generation {
 			mine.demote(disk.plan.generation)
 		}
 		mine.doubted = false
