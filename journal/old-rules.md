@@ -60,7 +60,10 @@ which start at each version and rise to 5. Under this release it replays each fr
 From version 5 on the answers, the reads and the snapshots must be the same bytes, and all replays must agree after entering version 6.
 2,000 logs agreed. CI runs 100. Once, the other way round, 30a1359 replayed 300 logs from this release's snapshots, and they agreed too.
 
-Its second log found a fault. A leader of 30a1359 logs a batch of reports unread, and so could log one with version 6's flag for roles.
+Also once, three replicas of each of the four earlier releases were killed under load, after a backup from one of them, and started again as this
+release. Each then had every acknowledged report. While only one ran this release, it refused the others as too old.
+
+The second seeded log found a fault. A leader of 30a1359 logs a batch of reports unread, and so could log one with version 6's flag for roles.
 Old replicas refused it as malformed, and upgraded ones saved it. So the logs also carry fields and kinds of step that only version 6 knows.
 
 To see what it misses, each of 31 comparisons outside `oldstores` and the tree was forced true, and then false. With 300 logs, 53 of those
