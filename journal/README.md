@@ -23,7 +23,13 @@ says where its figures were taken. The product's own are in [performance.md](../
 | [consensus-parts.md](consensus-parts.md) | Breaking up the consensus core, and its new names |
 | [elections.md](elections.md) | An election timeout that follows the network |
 | [log-storage.md](log-storage.md) | Where the log lives: segments, Pebble or etcd's WAL |
-| [lineages.md](lineages.md) | What a forced recovery leaves behind, so that nothing more is lost |
+| [lineages.md](lineages.md) | The forced recovery, which vouching has replaced |
+| [vouching.md](vouching.md) | One command for a crash beside a dead replica |
+| [quorum-time.md](quorum-time.md) | Stamps that one clock cannot move |
+| [store-table.md](store-table.md) | One process for each store, folders' marks, and removal on a store's own word |
+| [closed-clusters.md](closed-clusters.md) | A restored cluster asks its stores, and guesses at no clock |
+| [surveys.md](surveys.md) | Asking every store who owns what, and what the model found |
+| [old-rules.md](old-rules.md) | How logs of earlier cluster versions are applied |
 | [recovery.md](recovery.md) | Recovering from an old or empty disk, and the model that checks the rule |
 | [clean-restarts.md](clean-restarts.md) | Proving that a cleanly stopped disk is current, without every voter |
 | [cluster-version.md](cluster-version.md) | Turning new commands and rules on during a rolling upgrade |
@@ -44,6 +50,8 @@ says where its figures were taken. The product's own are in [performance.md](../
 | [health.md](health.md) | One verdict for status, dashboard and metrics; renewing certificates |
 | [authorisation.md](authorisation.md) | Knowing who calls and who answers, without failing open |
 | [placement.md](placement.md) | Orders in the log, one planner, and the kit for storage nodes |
+| [roles.md](roles.md) | Learners, lagging peers and swaps |
+| [spreading.md](spreading.md) | Missing labels, and a half-reported map |
 | [modules.md](modules.md) | A module of their own for the public packages |
 | [release.md](release.md) | A release that `go install` takes |
 
@@ -55,6 +63,8 @@ says where its figures were taken. The product's own are in [performance.md](../
 | [store-safety.md](store-safety.md) | Discarded history after a move, replaced stores, and timestamps after a restore |
 | [attaching.md](attaching.md) | Attaching beside live events, and why a takeover stalled |
 | [parallel-frontier.md](parallel-frontier.md) | The roofline of attaching; zones that work side by side, and lanes by who waits; gated imports |
+| [stopping-keys.md](stopping-keys.md) | A key's order while its capture stops |
+| [sinks.md](sinks.md) | The order of sync, checkpoint and marker; fencing a frozen sink |
 | [feed-fanout.md](feed-fanout.md) | Serving thousands of subscribers from one log |
 | [feed-serving.md](feed-serving.md) | Credit in bytes, one memory limit, and history in pages |
 | [feed-pacing.md](feed-pacing.md) | Turns for subscribers that catch up; why the resolved lag stays above 150 ms |

@@ -5,7 +5,7 @@
 // Each folder here has cases, named TestID_What, that assert a promise and so are expected to fail, and controls that leave
 // the trigger out, named TestID_Control. Some are races, so a case that passes is only reported, as is one whose control
 // fails, which shows nothing. The command fails if a test gives no verdict, if a case has no control in its folder, or
-// if the README's known issues do not name its bug. When a bug is fixed, delete its case.
+// if docs/known-issues.md does not name its bug. When a bug is fixed, delete its case.
 package main
 
 import (
@@ -46,11 +46,11 @@ func run(ctx context.Context, wanted []string) error {
 	if err != nil {
 		return err
 	}
-	readme, err := os.ReadFile("README.md")
+	listed, err := os.ReadFile("docs/known-issues.md")
 	if err != nil {
 		return err
 	}
-	_, issues, _ := strings.Cut(string(readme), "\n## Known issues\n")
+	_, issues, _ := strings.Cut(string(listed), "\n## Known issues\n")
 	programs, err := os.MkdirTemp("", "known")
 	if err != nil {
 		return err
@@ -123,7 +123,7 @@ func (f folder) judge(issues string) (err error) {
 	for _, name := range slices.Sorted(maps.Keys(f)) {
 		c := f[name]
 		if !c.control && !regexp.MustCompile(`\b`+c.bug+`\b`).MatchString(issues) {
-			err = errors.Join(err, fmt.Errorf("the README's known issues do not name %s", c.bug))
+			err = errors.Join(err, fmt.Errorf("docs/known-issues.md does not name %s", c.bug))
 		}
 		switch controlled, passed := f.controls(c.bug); {
 		case c.verdict == "":
