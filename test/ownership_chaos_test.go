@@ -115,7 +115,8 @@ func startOwners(t *testing.T, binary string, seed uint64) *owners {
 	return newOwners(t, binary, seed, localcluster.Config{Replicas: 1, Unpinned: true})
 }
 
-func newOwners(t *testing.T, binary string, seed uint64, config localcluster.Config) *owners {
+// placeOwners starts no node.
+func placeOwners(t *testing.T, binary string, seed uint64, config localcluster.Config) *owners {
 	o := &owners{
 		t: t, rng: rand.New(rand.NewPCG(seed, 0)), binary: binary, nodes: map[uint64]*program{}, dirs: map[uint64]string{},
 		host: fmt.Sprintf("127.43.%d.%d", rand.IntN(256), 1+rand.IntN(254)), port: 10_000 + rand.IntN(20_000),
@@ -123,13 +124,19 @@ func newOwners(t *testing.T, binary string, seed uint64, config localcluster.Con
 	o.now.Store(startCluster(t, config))
 	_, err := o.now.Load().StartFeed()
 	require.NoError(t, err)
+	return o
+}
+
+func newOwners(t *testing.T, binary string, seed uint64, config localcluster.Config) *owners {
+	o := placeOwners(t, binary, seed, config)
 	o.startNode(1)
 	for i := range 40 {
 		o.keys = append(o.keys, &ownedKey{name: fmt.Sprintf("k%02d", i)})
 		o.await("the first writes", func() bool { return o.write(o.keys[i], 1) })
 	}
-	o.live, err = o.client().Subscribe(t.Context(), client.SubscribeOptions{Contents: true})
+	live, err := o.client().Subscribe(t.Context(), client.SubscribeOptions{Contents: true})
 	require.NoError(t, err)
+	o.live = live
 	o.backUp()
 	o.startNode(2)
 	o.startNode(3)
@@ -153,8 +160,10 @@ func (o *owners) await(what string, happened func() bool) {
 }
 
 func (o *owners) nodeFlags(id uint64, dir string, more []string) []string {
-	return append(more, fmt.Sprint("-id=", id), fmt.Sprint("-first=", id == 1), "-data", dir,
-		"-http", o.address(id, 0), "-listen", o.address(id, 1), "-endpoints", o.now.Load().Endpoints()[0])
+	return append([]string{
+		fmt.Sprint("-id=", id), fmt.Sprint("-first=", id == 1), "-data", dir,
+		"-http", o.address(id, 0), "-listen", o.address(id, 1), "-endpoints", o.now.Load().Endpoints()[0],
+	}, more...)
 }
 
 // startNode returns once the node serves HTTP, and has reported.

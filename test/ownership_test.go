@@ -18,6 +18,7 @@ import (
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/cli"
+	"quarry.example/quarry/server/internal/ops/localcluster"
 )
 
 // Each case once lost a write, gave an old value or hid a loss from feeds. Example nodes 1 to 3 run, and the first has every key.
@@ -38,6 +39,7 @@ func TestOwnership(t *testing.T) {
 		"TF5, a region that left for a lost store comes back":  (*owners).takerIsLost,
 		"UM1, a late region and a paused store lose no write":  (*owners).lateRegionAndPausedStore,
 		"KB10, a tool that registers a store fences nobody":    (*owners).toolRegisters,
+		"folders outlive a cluster that has no backup":         (*owners).noBackup,
 		"a store that has answered never returns to its first": (*owners).noWayBack,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -412,4 +414,36 @@ func (o *owners) noWayBack() {
 	o.kill(1)
 	o.now.Store(old)
 	o.requireRefused(1, o.dirs[1], "cluster")
+}
+
+func (o *owners) noBackup() {
+	o.split("x", "m")
+	o.move("x", 2)
+	o.kill(1, 2, 3)
+	o.now.Store(startCluster(o.t, localcluster.Config{Replicas: 1, Unpinned: true}))
+	o.requireRefused(1, o.dirs[1], "cluster")
+	for _, id := range []uint64{4, 5} {
+		o.dirs[id] = o.dirs[id-3]
+		o.startNode(id, "-rejoin", "-first")
+	}
+	o.survey()
+	o.requireValue("x", "old")
+	o.requireValue(o.keys[0].name, o.keys[0].confirmed)
+}
+
+// The folders are from the program of 94ca7c1, and have the value k00 at the key k00, and so on. Store 1 had sent the keys
+// from k10 to store 2, which never got them, and those from k20 to store 3, whose receipt was lost. That then wrote k20 again.
+func TestExampleNodesOpenFoldersOfAnEarlierReleaseInTheMiddleOfMoves(t *testing.T) {
+	t.Parallel()
+	o := placeOwners(t, buildExample(t, "node"), 0, localcluster.Config{Replicas: 1, Unpinned: true})
+	for id := uint64(1); id <= 3; id++ {
+		o.dirs[id] = t.TempDir()
+		require.NoError(t, os.CopyFS(o.dirs[id], os.DirFS(fmt.Sprint("testdata/nodes/94ca7c1/", id))))
+		o.startNode(id)
+	}
+	o.requireValue("k00", "k00")
+	o.quarry("survey")
+	for key, value := range map[string]string{"k00": "k00", "k10": "k10", "k20": "again", "k21": "k21", "k30": "k30"} {
+		o.requireValue(key, value)
+	}
 }

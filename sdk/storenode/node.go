@@ -34,7 +34,7 @@ type Config struct {
 	Engine Engine
 	// Courier moves regions. If it is nil, orders to move one are declined.
 	Courier Courier
-	// First asks for every key, if the cluster is new. Otherwise it does nothing.
+	// First asks for every key, if the cluster is new and the folder has no data. Otherwise it does nothing.
 	First bool
 	// Rejoin lets the folder of a store that has been given up start under a new ID. Its data becomes spares, which a
 	// survey can grant if their keys have no owner.

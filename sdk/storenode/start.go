@@ -53,7 +53,8 @@ func (n *Node) start() error {
 	if err := n.register(store, stores); err != nil {
 		return err
 	}
-	if n.config.First && n.view.Load().Active() && n.view.Load().Planless() {
+	// The first claim starts empty, so it would wipe a folder that has data.
+	if v := n.view.Load(); n.config.First && v.Active() && v.Planless() && len(v.Claims) == 0 {
 		if err := c.ClaimFirst(n.life, store.ID); err != nil {
 			return err
 		}
