@@ -1,4 +1,4 @@
-# UM1: a forced recovery hides a recreation that is under way (open)
+# UM1: a forced recovery hides a recreation that is under way
 
 **Found by** a model acting as a tester of the fix for [UF3](UF1-UF4.md), on real processes.
 
@@ -7,6 +7,6 @@ their taker confirmed writes. The paused store resumed, and 18 of 27 of those wr
 
 **Cause.** A forced recovery ends pending orders, though their stores may be at work. So `Take` finds no order to refuse the region for, and the old giver names no copy.
 
-**Not fixed.** No fix was tried. Making no gap anew while a store takes orders but answers no roll calls would remove the cause.
+**Fix.** Only a [survey's plan](../surveys.md) makes keys anew, and silence is no answer to a survey. A store takes no region that was sent before its last plan, or in another cluster.
 
-**Test.** None is in the repository.
+**Test.** `TestOwnership/UM1`. It replays a region from a store that was given up, before, during and after a restore through which the new owner is paused. Its nodes are all of this release.
