@@ -48,6 +48,9 @@ names one store, since the others register later. Plans of one cluster follow ea
 It seemed that a store built for version 5 would be safe on newer replicas, only slower. It is not: after a reset it waits for records of displaced regions, and with none it serves
 an old copy. Making up records that hold it back needed a case for each of its paths. All of them begin by listing the stores with the removed ones, so that one call is refused once the map has forgotten anything.
 
+A restore could leave keys with no owner and no sign of it: a kept claim was leaving, its taker had passed it on to a lost store, and the backup's route hid the gap. The model knew that this takes a
+second survey, but not that nothing would ask for one. The routes of claims that are leaving are now reset too.
+
 ## Cost
 
 `BenchmarkSurvey`, on two shared cores of an AMD EPYC: 2 million regions on 600 stores, restored without a third of them.

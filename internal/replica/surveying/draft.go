@@ -34,7 +34,7 @@ type draft struct {
 	summary  *quarryv1.PlanSummary
 	obstacle string
 	pieces   [][]byte
-	// resets are the keys whose routes would refuse their owners.
+	// resets are the keys whose routes no owner may confirm.
 	resets []region.Range
 	// approved is guarded by the Surveyor's mu.
 	approved bool
@@ -53,7 +53,8 @@ func newDraft(view state.SurveyView, answers []plan.Answer, regions *regionmap.M
 	// Elsewhere the map follows the owners, and may be ahead of their answers.
 	if view.Closed && view.HasClaims {
 		for _, kept := range p.Kept {
-			if refuses(regions, kept) {
+			// One that is leaving may turn out to have no owner, and a route would hide that.
+			if kept.Taker != 0 || refuses(regions, kept) {
 				d.resets = appendRange(d.resets, kept.Range)
 			}
 		}

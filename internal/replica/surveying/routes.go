@@ -40,7 +40,7 @@ func refuses(regions *regionmap.Map, claim plan.Held) (refused bool) {
 	own := region.Region{Epoch: claim.Epoch, Term: claim.Term}
 	regions.Walk(claim.Range, func(span *region.Span) bool {
 		// An old folder may also have gone another way from the backup's state, to the same epoch.
-		same := span.ID == claim.ID && span.Range.Equal(claim.Range) && (span.Epoch != claim.Epoch || span.Leader == cmp.Or(claim.Taker, claim.Store))
+		same := span.ID == claim.ID && span.Range.Equal(claim.Range) && (span.Epoch != claim.Epoch || span.Leader == claim.Store)
 		refused = span.Epoch.Version >= claim.Epoch.Version && (!same || span.CompareState(&own) > 0)
 		return !refused
 	})

@@ -89,6 +89,21 @@ func TestARouteToAnotherStoreAtTheSameEpochIsReset(t *testing.T) {
 	require.True(t, c.report(owned[0]))
 }
 
+// Its taker may have had it already, and passed it on to a store that is lost. Then only the gap shows that nobody owns it.
+func TestNoRouteIsKeptForAClaimThatIsLeaving(t *testing.T) {
+	c, r := newCluster(t, 1, 2), stripes(1, 4, 1)[0]
+	require.True(t, c.report(r))
+	c.restore(1, 2)
+	s := c.begin()
+	leaving := &quarryv1.Claim{Region: &quarryv1.Region{Id: r.ID, Range: new(quarryv1.KeyRange), Epoch: &quarryv1.Epoch{Version: 1, ConfVer: 1}, Term: 1}, Taker: 2}
+	_, err := s.Answer(t.Context(), c.page(1, &quarryv1.AnswerPage{Claims: []*quarryv1.Claim{leaving}, Last: true}))
+	require.NoError(t, err)
+	c.answer(s, nil)
+	require.EqualValues(t, 1, s.Status().GetPlan().GetKept())
+	c.finish(s)
+	require.Zero(t, c.Map.Stats().Regions)
+}
+
 func TestAGrantComesAfterAllThatALostStoreCanHaveUsed(t *testing.T) {
 	c, regions := newCluster(t, 1, 2), stripes(2, 4, 1, 2)
 	regions[1].Epoch.Version = 5000
