@@ -33,7 +33,7 @@ Other work kept the machine's load average at 43 to 52 for the first three pairs
 | 6 | 2.46 → 3.66 | 73.2 → 8.9 | 7,384 → 5,342 | 7.5 → 10.3 | 21.5 → 30.3 |
 | Median | 2.34 → 3.51 | 6.1 → 8.4 | 7,812 → 5,402 | 7.1 → 10.3 | 21.0 → 29.0 |
 
-A lone write takes half as long again, and 64 writers get 31% less done. That fits a write that waited for two syncs in turn, the replicas' and its own, and now waits for three.
+A lone write takes half as long again, and 64 writers get 31% less done. The mark must reach the replicas' disks, so it costs a sync as well as a round trip.
 The comparison is of two commits, so it includes whatever else changed between them.
 
 Two cheaper ways were turned down by the model, and not timed. Sending the mark before the save locks out a store that crashes between the two. Confirming without waiting

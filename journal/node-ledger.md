@@ -1,6 +1,6 @@
 # A node's ownership as a ledger
 
-**The problem.** `storenode` worked out what it owned from the map's verdicts, from lists of stores and from roll calls. Eight atomic flags a region and five locks held the state,
+**The problem.** `storenode` worked out what it owned from the map's verdicts, from lists of stores and from roll calls. Five flags a region and five locks held the state,
 and only tests with processes could reach it. Each patch for an old folder brought a new loss. [Surveys](surveys.md) and [marks](marks.md) replace the rules, and this is how the store keeps them.
 
 ## Choices
