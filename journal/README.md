@@ -29,6 +29,8 @@ says where its figures were taken. The product's own are in [performance.md](../
 | [store-table.md](store-table.md) | One process for each store, folders' marks, and removal on a store's own word |
 | [closed-clusters.md](closed-clusters.md) | A restored cluster asks its stores, and guesses at no clock |
 | [surveys.md](surveys.md) | Asking every store who owns what, and what the model found |
+| [marks.md](marks.md) | Who counts a folder's saves, and what marks cost a write |
+| [node-ledger.md](node-ledger.md) | A node's ownership as a pure ledger |
 | [old-rules.md](old-rules.md) | How logs of earlier cluster versions are applied |
 | [recovery.md](recovery.md) | Recovering from an old or empty disk, and the model that checks the rule |
 | [clean-restarts.md](clean-restarts.md) | Proving that a cleanly stopped disk is current, without every voter |
