@@ -41,6 +41,8 @@ func TestOwnership(t *testing.T) {
 		"KB10, a tool that registers a store fences nobody":    (*owners).toolRegisters,
 		"folders outlive a cluster that has no backup":         (*owners).noBackup,
 		"a store that has answered never returns to its first": (*owners).noWayBack,
+		"a folder older than the backup is only a spare":       (*owners).folderOlderThanTheBackup,
+		"keys whose receipt is old are not lost unnoticed":     (*owners).oldReceipt,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -446,4 +448,44 @@ func TestExampleNodesOpenFoldersOfAnEarlierReleaseInTheMiddleOfMoves(t *testing.
 	for key, value := range map[string]string{"k00": "k00", "k10": "k10", "k20": "again", "k21": "k21", "k30": "k30"} {
 		o.requireValue(key, value)
 	}
+}
+
+func (o *owners) folderOlderThanTheBackup() {
+	o.dirs[4] = o.copyFolder(1)
+	o.put("new")
+	o.backUp()
+	o.restore(o.backups[1], 1, 2, 4)
+	o.requireRefused(1, o.dirs[4], "has been at")
+	o.giveUp(1)
+	o.startNode(2)
+	o.startNode(4, "-rejoin")
+	o.kill(4)
+	o.startNode(4)
+	fails(o.t, "from its copy", o.now.Load().aimed("survey")...)
+	o.survey()
+	o.requireValue("x", "old")
+}
+
+// oldReceipt has x leave store 1, which gets no receipt, and go on from 2 to 3, which is lost.
+func (o *owners) oldReceipt() {
+	o.beginMove("x", 2, takerBeforeReceipt)
+	o.kill(1)
+	o.reconnect(2)
+	o.await("x to move on", func() bool {
+		r := o.regionOf("x")
+		_, _ = o.client().AddOrder(o.t.Context(), client.Order{Region: r, Steps: client.MoveSteps(&r, []uint64{3}, 3)})
+		return len(r.Peers) == 1 && r.Leader == 3
+	})
+	o.restore(o.backups[0], 1, 2)
+	o.startNode(1)
+	o.startNode(2)
+	o.survey()
+	o.await("x to be served", func() bool {
+		if _, status, _ := run(o.t, o.now.Load().aimed("status")...); strings.Contains(status, "`quarry survey") {
+			o.survey()
+		}
+		_, answered := o.get(1, "x")
+		return answered
+	})
+	o.requireValue("x", "old")
 }

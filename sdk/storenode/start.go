@@ -160,7 +160,7 @@ func (n *Node) checkNewStore(f *folder, stores []client.Store) error {
 		return fmt.Errorf("the data folder is that of store %d: start it with that ID, or if that store has been given up, let it rejoin", f.Store)
 	case f.Store != 0 && slices.ContainsFunc(stores, func(s client.Store) bool { return s.ID == f.Store }):
 		return fmt.Errorf("the data folder is that of store %d, which has not been given up: first run `quarry store remove %[1]d --give-up-keys`", f.Store)
-	case closure != nil:
+	case f.Store == 0 && closure != nil:
 		return fmt.Errorf("%w: the cluster has been restored, and the data folder is not that of store %d: start it on its own folder, "+
 			"or leave it out of the survey and start this node with a new ID afterwards", client.ErrOldFolder, id)
 	case slices.ContainsFunc(stores, func(s client.Store) bool { return s.ID == id && (s.TakesOrders || s.Capacity > 0) }):

@@ -154,11 +154,12 @@ func (l Ledger) each(change func(*Claim) *Claim) Ledger {
 // Register begins a process. A folder saves nothing in another cluster until it joins a survey there: an old copy could
 // otherwise raise its mark in that one, and return with it. A closed cluster counts as another, to a folder that names none.
 //
-// Under another store's ID, all that the folder has becomes spares.
+// Under another store's ID, all that the folder has becomes spares, and it belongs to this cluster at once. Surveys there
+// must still rise above its own, or those spares would outrank later copies.
 func (l Ledger) Register(session Session, closed bool) Edit {
 	if l.Store != 0 && l.Store != session.Store {
 		l = l.each(func(c *Claim) *Claim { return c.asSpare(l.Plan.Generation) })
-		l.Folder = Folder{RegionID: l.RegionID, Discarded: l.Discarded}
+		l.Folder = Folder{Cluster: session.Cluster, Home: session.Cluster, Survey: max(l.Survey, l.Plan.Generation), RegionID: l.RegionID, Discarded: l.Discarded}
 	}
 	l.Session = session
 	if l.Cluster == 0 && !closed {

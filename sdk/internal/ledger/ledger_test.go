@@ -103,6 +103,14 @@ func TestARegionKeepsTheTimeOfItsLastRelease(t *testing.T) {
 	}
 }
 
+func TestSurveysRiseAboveTheSparesOfAFolderThatRejoins(t *testing.T) {
+	own := registered(1, client.Grant{Region: whole})
+	rejoined := own.Register(ledger.Session{Store: 3, Cluster: 2}, true).Next
+	require.True(t, rejoined.List()[0].Spare)
+	require.GreaterOrEqual(t, rejoined.Standing().Survey, rejoined.List()[0].Generation)
+	require.EqualValues(t, 2, rejoined.Cluster, "it is saved at once, so the store can restart in a closed cluster")
+}
+
 func TestWhatWasDiscardedTravelsWithARegion(t *testing.T) {
 	offer, err := registered(1, client.Grant{Region: whole}).Discard(9).Next.Offer(whole, 2)
 	require.NoError(t, err)

@@ -89,6 +89,7 @@ func TestThePromiseHolds(t *testing.T) {
 		{deep: true, name: "old folders and two moves", stores: 2, keys: 1, moves: 2, copied: 0b11},
 		{deep: true, name: "an old folder and a survey", stores: 3, keys: 1, moves: 1, giveUps: 1, surveys: 1, copied: 0b001},
 		{deep: true, name: "spares of split regions", stores: 3, keys: 2, moves: 1, reshapes: 1, giveUps: 1, surveys: 1, copied: 0b001, joiners: 0b100},
+		{deep: true, name: "an old folder joins a closed cluster", stores: 3, keys: 1, giveUps: 1, restores: 1, surveys: 2, copied: 0b001, joiners: 0b100},
 		{deep: true, name: "an old giver and two surveys", stores: 2, keys: 1, moves: 1, giveUps: 1, restores: 1, surveys: 2, copied: 0b01},
 		{deep: true, name: "a restore with an old taker", stores: 2, keys: 1, moves: 2, giveUps: 1, restores: 1, surveys: 1, copied: 0b10},
 		{deep: true, name: "a restore with an old split", stores: 2, keys: 2, moves: 1, reshapes: 1, restores: 1, surveys: 1, copied: 0b01},

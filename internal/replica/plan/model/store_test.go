@@ -99,12 +99,13 @@ func (w world) start(i, c int) {
 func (w world) rejoin(i int) {
 	s := w.from
 	for j := range w.stores {
-		if !s.unborn.has(j) || s.clusters[s.newest].closed {
+		// Its store must have been given up, which matters only if a restore can take that store's old folder.
+		if !s.unborn.has(j) || w.restores > 0 && s.clusters[s.newest].roster.has(i) {
 			continue
 		}
 		n := w.step(fault, "the other folder of %d joins as store %d", i, j)
 		was := s.stores[i].shelf
-		disk := folder{exists: true, cluster: s.newest, plan: planName{cluster: s.newest}, bound: was.bound, claims: was.claims, merged: was.merged}
+		disk := folder{exists: true, cluster: s.newest, joined: was.joined, plan: planName{cluster: s.newest}, bound: was.bound, claims: was.claims, merged: was.merged}
 		for k := range disk.claims {
 			if w.without != rejoinsAsSpares {
 				disk.claims[k].demote(was.plan.generation)

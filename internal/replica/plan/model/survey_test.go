@@ -191,7 +191,7 @@ func (w world) answer(i int) {
 	st, c := &w.from.stores[i], w.from.clusterOf(i)
 	switch {
 	case !c.surveying || c.answered.has(i) || w.from.owesPlan(i) && w.without != planBeforeAnswer || !w.mayJoin(&st.disk, int(st.cluster)):
-	case st.disk.joined != c.survey || st.disk.cluster != st.cluster:
+	case st.disk.joined != c.survey || st.disk.cluster != st.cluster || !st.disk.paused:
 		n := w.step(automatic, "store %d joins survey %d", i, int(c.survey))
 		disk := w.save(n, i)
 		disk.cluster, disk.joined, disk.paused = st.cluster, c.survey, true

@@ -34,6 +34,9 @@ type Founding struct {
 func (t *Table) Refound(how Founding) {
 	t.processes = newProcesses()
 	t.forgetful, t.mapForgot = true, true
+	for _, s := range t.sorted {
+		s.restoredMark = t.leastMark(s)
+	}
 	t.gate = gate{restored: true, closed: true, expiresFeeds: !how.KeepFeeds, expiredUntil: t.FeedsExpiredUntil()}
 	t.gate.accepted = t.counters.LastTimestamp
 	for _, s := range t.sorted {
@@ -47,6 +50,15 @@ func (t *Table) Refound(how Founding) {
 
 // Closed says whether the cluster refuses timestamps and IDs.
 func (t *Table) Closed() bool { return t.gate.closed }
+
+// leastMark is that below which a folder lacks something that the store has shown. A closed cluster shows nothing, so
+// there a newer folder can still replace one that has answered.
+func (t *Table) leastMark(s *store) region.Mark {
+	if t.gate.closed {
+		return s.restoredMark
+	}
+	return s.mark
+}
 
 // HasClaims says whether the cluster's stores keep claims. A backup may be from before they did, so in a closed
 // cluster one such store is enough.

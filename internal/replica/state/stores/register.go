@@ -76,7 +76,8 @@ func (t *Table) checkCaller(s *store, request *quarryv1.RegisterStoreRequest) er
 func (t *Table) checkFolder(s *store, request *quarryv1.RegisterStoreRequest) error {
 	const join = "start it on its newest folder, or if that is lost, give the store up and let this folder join under a new ID"
 	id, folder, own := request.GetStore().GetId(), request.GetFolder(), t.running[request.GetSession()]
-	mark := wire.MarkFromProto(folder.GetMark())
+	// A closed cluster's stores all come from other clusters.
+	mark, foreign := wire.MarkFromProto(folder.GetMark()), folder.GetForeign() && !t.gate.closed
 	switch {
 	case folder == nil && s != nil && own != nil && own.folder == s:
 	case folder == nil && (t.adopted || s != nil && s.keepsClaims):
@@ -84,14 +85,12 @@ func (t *Table) checkFolder(s *store, request *quarryv1.RegisterStoreRequest) er
 	case folder == nil:
 	case request.GetSession() == 0 || own != nil && own.folder != nil && own.folder != s || mark.Registration > math.MaxInt64:
 		return refusal.Invalid.Because("a folder needs a session that has registered no other, and a mark that a cluster has issued")
-	case t.gate.closed:
-		// The backup knows nothing of the newest folders. The survey ranks whatever they hold.
-	case folder.GetForeign() && t.gate.restored && !t.adopted:
+	case foreign && t.gate.restored && !t.adopted:
 		return refusal.OldFolder.Because("store %d's folder belongs to cluster %d, and this one opened without a survey: restore it again, without --time-floor", id, folder.GetClusterId())
-	case folder.GetForeign():
+	case foreign:
 		return refusal.OldFolder.Because("store %d's folder belongs to another cluster, %d: if that one is gone, let the folder join under a new ID", id, folder.GetClusterId())
-	case s != nil && mark.Compare(s.mark) < 0:
-		return refusal.OldFolder.Because("store %d's folder has the mark %v, and the store has been at %v: %s", id, mark, s.mark, join)
+	case s != nil && mark.Compare(t.leastMark(s)) < 0:
+		return refusal.OldFolder.Because("store %d's folder has the mark %v, and the store has been at %v: %s", id, mark, t.leastMark(s), join)
 	}
 	return nil
 }

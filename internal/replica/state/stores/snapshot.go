@@ -55,7 +55,7 @@ func (t *Table) saveStores() []byte {
 			liveUntil = own.liveUntil
 		}
 		buf = wire.AppendUints(buf, uint64(s.leasedUntil.Load()), uint64(s.registered), s.session, rules.Bit(s.proven), rules.Bit(s.awaited), rules.Bit(s.bounded),
-			s.mark.Registration, s.mark.Saves, rules.Bit(s.vacant),
+			s.mark.Registration, s.mark.Saves, s.restoredMark.Registration, s.restoredMark.Saves, rules.Bit(s.vacant),
 			s.capacity, s.available, s.taken, s.takenBefore, rules.Bit(s.takesOrders), rules.Bit(s.tookOrders), rules.Bit(s.occupied), rules.Bit(s.swapsPeers),
 			uint64(liveUntil))
 	}
@@ -64,12 +64,13 @@ func (t *Table) saveStores() []byte {
 
 func (t *Table) loadStores(d *wire.Decoder) {
 	set := func() bool { return d.Uint() != 0 }
+	mark := func() region.Mark { return region.Mark{Registration: d.Uint(), Saves: d.Uint()} }
 	t.adopted, t.mapForgot, t.forgetful = set(), set(), set()
 	rules.ReadEach(d, func() { t.fence(d.Uint(), d.Uint()) })
 	for _, s := range t.sorted {
 		s.leasedUntil.Store(int64(d.Uint()))
 		s.registered, s.session, s.proven, s.awaited, s.bounded = int64(d.Uint()), d.Uint(), set(), set(), set()
-		s.mark, s.vacant = region.Mark{Registration: d.Uint(), Saves: d.Uint()}, set()
+		s.mark, s.restoredMark, s.vacant = mark(), mark(), set()
 		s.status = status{d.Uint(), d.Uint(), d.Uint(), d.Uint(), set(), set(), set(), set()}
 		t.resume(s, int64(d.Uint()))
 	}

@@ -73,6 +73,8 @@ type store struct {
 	// mark is the highest that its folder has given. vacant is its word that it had no claim then.
 	mark   region.Mark
 	vacant bool
+	// restoredMark is the mark that the last restore found.
+	restoredMark region.Mark
 	status
 }
 
