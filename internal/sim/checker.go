@@ -242,7 +242,9 @@ func (c *checker) syncHosts(ctx context.Context) (marks []truth.Mark, err error)
 
 // nextBriefing takes the samples whose turn has come, and moves the horizon up to those that are left.
 func (c *checker) nextBriefing() ledger.Briefing {
-	b := ledger.Briefing{Cutoffs: c.director.allCutoffs(), Slack: c.slack(), SteadyFor: c.Workload.Limits.SizeExactWithin.Duration()}
+	b := ledger.Briefing{
+		Cutoffs: c.director.allCutoffs(), Slack: c.slack(), SteadyFor: c.Workload.Limits.SizeExactWithin.Duration(), Partial: !c.crew.whole(),
+	}
 	horizon := c.complete - longestSample
 	c.samples = slices.DeleteFunc(c.samples, func(s ledger.Sample) bool {
 		switch {
@@ -296,7 +298,7 @@ func (c *checker) syncLoads(ctx context.Context, news []truth.News, marks []trut
 }
 
 func (c *checker) briefLoads(ctx context.Context, b *routers.Briefing) error {
-	c.waiting = 0
+	c.waiting, b.Partial = 0, !c.crew.whole()
 	return ask(ctx, c, c.crew.checkingLoads(), "Sync", func(p *process) any {
 		if !p.shares.HasRouters() {
 			return &routers.Briefing{}

@@ -248,8 +248,16 @@ func TestALostHostIsNamedAndVoidsTheRun(t *testing.T) {
 		})
 	}()
 	outcome, said := simRun(t.Context(), t, `{"duration_s": 3, "cluster": {"stores": 2, "regions": 100}, "heartbeats": {"interval_s": 1},
-		"load": [{"kind": "split", "per_s": 20, "from_s": 0.5}]}`, "--fleet", coordinator, "--endpoints", cluster.Endpoints[0])
+		"delivery": {"late_fraction": 0.5, "late_ms": 1000},
+		"load": [{"kind": "split", "per_s": 20, "from_s": 0.5}, {"kind": "move", "per_s": 200}, {"kind": "lookup", "per_s": 1000}]}`,
+		"--fleet", coordinator, "--endpoints", cluster.Endpoints[0])
 	require.True(t, outcome.Void, said)
+	for _, limit := range outcome.Limits {
+		if limit.Name == string(measure.WrongAnswers) || limit.Name == string(measure.StaleEpochLookups) {
+			require.Zero(t, limit.Measured, said)
+			require.False(t, limit.Held, said)
+		}
+	}
 	require.Len(t, outcome.LostHosts, 1, said)
 	require.Contains(t, outcome.LostHosts[0], "store_host")
 	require.NotZero(t, outcome.Heartbeat.AnsweredPerS, said)

@@ -478,3 +478,17 @@ func TestACensusFindsGapsAndOverlaps(t *testing.T) {
 		require.EqualValues(t, 1, census.Sheet.Counts[measure.AckedLost], name)
 	}
 }
+
+func TestAReportMayHaveBeenOutdatedByALostHost(t *testing.T) {
+	for partial, wrong := range map[bool]uint64{false: 1, true: 0} {
+		clock, keys := measure.NewClock(), keyspace.New(workload.Default(), 1)
+		inbox, l := ledger.NewInbox(clock, keys), ledger.New(keys)
+		var r region.Report
+		keys.Fill(&r.Region, 0)
+		tag := inbox.Sending([]region.Report{r}, time.Now(), false)
+		inbox.Answered(1, func(int) ledger.Answer { return ledger.Answer{Tag: tag, Verdict: region.Outdated} })
+		l.Enter(inbox.Take(nil))
+		l.Brief(&ledger.Briefing{Horizon: time.Hour, Partial: partial})
+		require.Equal(t, wrong, l.Harvest().Sheet.Counts[measure.WrongAnswers])
+	}
+}

@@ -28,6 +28,8 @@ type Briefing struct {
 	Slack time.Duration
 	// SteadyFor is the workload's size_exact_within_s.
 	SteadyFor time.Duration
+	// Partial says that some host is lost, so that a life may have been replaced without any news of it.
+	Partial bool
 }
 
 // Brief takes in a briefing, and returns the host's share of the truth for each of its samples.
@@ -102,7 +104,7 @@ func (l *Ledger) settle(b *Briefing) {
 			if l.schedule != nil && r.Due >= l.schedule.Load.From {
 				judged++
 			}
-			l.judge(r, b.Cutoffs)
+			l.judge(r, b)
 			l.takeSize(r)
 		}
 		if r.Timed && (r.Judged || r.Answered == measure.Never) && !l.mayMatter(r, b.Horizon) {
@@ -149,7 +151,7 @@ func (l *Ledger) takeSize(r *report) {
 	life.Counter, s.Bytes, s.Keys = r.Counter, r.Bytes, r.Keys
 }
 
-func (l *Ledger) judge(r *report, cutoffs []Cutoff) {
+func (l *Ledger) judge(r *report, b *Briefing) {
 	end := l.endOf(r.Life)
 	wrong := func(why string) {
 		l.sheet.Fault(measure.WrongAnswers, "store %d's report of region %d, sent at %v, was answered %q at position %d by replica %d, %s",
@@ -160,12 +162,15 @@ func (l *Ledger) judge(r *report, cutoffs []Cutoff) {
 		if r.Behind || end.Acked < r.Sent-l.slack {
 			wrong("though a newer one had been acknowledged")
 		}
-		for _, cutoff := range cutoffs {
+		for _, cutoff := range b.Cutoffs {
 			if cutoff.Replica == uint64(r.Replica) && cutoff.Covers(r.Sent-l.slack, r.Answered+l.slack) {
 				l.sheet.Fault(measure.MinorityAcks, "replica %d, cut off since %v, acknowledged a report sent at %v", r.Replica, cutoff.From, r.Sent)
 			}
 		}
 	case region.Outdated:
+		if b.Partial {
+			return
+		}
 		l.sheet.Counts[measure.CheckedOutdated]++
 		if !r.Overtaken && end.Sent > r.Answered+l.slack {
 			wrong("though no newer one had been sent")

@@ -41,6 +41,7 @@ const (
 	PartialSizeAnswers Counter = "partial_size_answers"
 	InexactSizeAnswers Counter = "inexact_size_answers"
 	FeedMissing        Counter = "feed_missing"
+	FeedSkipped        Counter = "feed_skipped"
 	FeedOutOfOrder     Counter = "feed_out_of_order"
 	FeedAfterResolved  Counter = "feed_after_resolved"
 	FeedResolvedBack   Counter = "feed_resolved_back"

@@ -36,7 +36,8 @@ type FeedWaits struct {
 
 // FeedFaults are the counts that the subscribers' final check makes.
 var FeedFaults = []measure.Counter{
-	measure.FeedMissing, measure.FeedOutOfOrder, measure.FeedAfterResolved, measure.FeedResolvedBack, measure.FeedWrongContents, measure.FeedUndrained,
+	measure.FeedMissing, measure.FeedSkipped, measure.FeedOutOfOrder, measure.FeedAfterResolved, measure.FeedResolvedBack,
+	measure.FeedWrongContents, measure.FeedUndrained,
 }
 
 // audience is the index of a cohort, or everyone.
@@ -94,10 +95,11 @@ func (r *Run) addFeedLimits(add addLimit) {
 	// Whether changes were asked for takes long to work out, and matters only if there were none.
 	noChanges := none(counts[measure.CheckedChanges] == 0 && r.asksForChanges(everyone.has), 0, "changes")
 	blind := map[measure.Counter]string{
-		measure.FeedMissing: noChanges, measure.FeedOutOfOrder: noChanges, measure.FeedAfterResolved: noChanges,
+		measure.FeedMissing: noChanges, measure.FeedSkipped: noChanges, measure.FeedOutOfOrder: noChanges, measure.FeedAfterResolved: noChanges,
 	}
 	allowed := map[measure.Counter]uint64{
-		measure.FeedMissing: limits.FeedMissing, measure.FeedOutOfOrder: limits.FeedOutOfOrder, measure.FeedAfterResolved: limits.FeedAfterResolved,
+		measure.FeedMissing: limits.FeedMissing, measure.FeedSkipped: limits.FeedMissing,
+		measure.FeedOutOfOrder: limits.FeedOutOfOrder, measure.FeedAfterResolved: limits.FeedAfterResolved,
 	}
 	for _, counter := range FeedFaults {
 		add(string(counter), new(float64(allowed[counter])), float64(counts[counter]), blind[counter])

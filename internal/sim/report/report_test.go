@@ -73,6 +73,7 @@ func TestEachLimitCanBeMissed(t *testing.T) {
 			}
 		}},
 		{"never drained", "drain_s", func(r *report.Run) { r.Drain = measure.Never }},
+		{"a gap", "feed_skipped", func(r *report.Run) { r.Sheet.Counts[measure.FeedSkipped] = 1 }},
 		{"undrained without a limit", "feed_undrained", func(r *report.Run) { r.Sheet.Counts[measure.FeedUndrained] = 1 }},
 		{"a resolved timestamp goes back", "feed_resolved_back", func(r *report.Run) { r.Sheet.Counts[measure.FeedResolvedBack] = 1 }},
 		{"a healthy range stays behind", "converge_s", func(r *report.Run) { record(r, measure.Convergence, 0, 16*second, 1) }},
@@ -87,7 +88,7 @@ func TestEachLimitCanBeMissed(t *testing.T) {
 		{"one fault", "minority_acks", func(r *report.Run) { r.Sheet.Fault(measure.MinorityAcks, "once") }},
 		{"a skipped check", "acked_lost", func(r *report.Run) { r.Skipped["acked_lost"] = "not checked" }},
 		{"no lookup checked", "stale_epoch_lookups", func(r *report.Run) { r.Sheet.Counts[measure.CheckedLookups] = 0 }},
-		{"no change checked", "feed_missing feed_out_of_order feed_after_resolved", func(r *report.Run) { r.Sheet.Counts[measure.CheckedChanges] = 0 }},
+		{"no change checked", "feed_missing feed_skipped feed_out_of_order feed_after_resolved", func(r *report.Run) { r.Sheet.Counts[measure.CheckedChanges] = 0 }},
 	} {
 		r := goodRun(t)
 		c.spoil(r)
@@ -101,7 +102,7 @@ func TestEachLimitCanBeMissed(t *testing.T) {
 }
 
 func TestOnlyTrafficThatTheFileAsksForIsMissed(t *testing.T) {
-	const feedChecks = "delivery_p99_ms feed_missing feed_out_of_order feed_after_resolved"
+	const feedChecks = "delivery_p99_ms feed_missing feed_skipped feed_out_of_order feed_after_resolved"
 	for _, c := range []struct {
 		name, missed string
 		change       func(*report.Run)

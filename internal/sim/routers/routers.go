@@ -150,6 +150,8 @@ type Briefing struct {
 	Complete time.Duration
 	// Slack is how far two clocks may differ.
 	Slack time.Duration
+	// Partial says that some host is lost, and with it the news of regions that answers may rightly hold.
+	Partial bool
 }
 
 // Findings is what Check found, and what only the coordinator can check.
@@ -172,6 +174,9 @@ func (g *Group) Check(b *Briefing) Findings {
 		t := tally{Findings: &f, waits: f.Sheet.Series(measure.OfLoad(e.index)), lateness: f.Sheet.Series(measure.RouterLateness)}
 		for _, r := range e.routers {
 			r.collect(&t)
+			if b.Partial {
+				r.unchecked = nil
+			}
 			r.check(&t, b.Complete-b.Slack)
 			for _, n := range r.unchecked {
 				f.Waiting += len(n.calls) - n.checkedCalls

@@ -33,7 +33,10 @@ type Result struct {
 	Checked, CheckedContents uint64
 	// Missing is a lower bound: a digest that is wrong with the right count, or too high a count,
 	// adds one.
-	Missing                                 uint64
+	Missing uint64
+	// Skipped is the same, up to each subscriber's last resolved timestamp. It leaves out what one that
+	// is merely behind has yet to get.
+	Skipped                                 uint64
 	OutOfOrder, AfterResolved, ResolvedBack uint64
 	// WrongContents, Undrained and Expired count subscribers.
 	WrongContents, Undrained, Expired uint64
@@ -81,10 +84,9 @@ type audit struct {
 	cuts     [][]byte
 	expected map[*Cohort]*expectation
 	cohorts  []*expectation
-	// expired has what those subscribers were owed before they expired.
-	expired map[*subscriber]*digest
-	// troubles are by cell.
-	troubles []troubles
+	// outages and longWrites are by cell.
+	outages    []troubles
+	longWrites []longWrites
 	// committed has the commit time of each sampled change, by fingerprint.
 	committed map[uint64]int64
 	// aheadMicros is the lead of the clock whose journal is being read.
@@ -95,25 +97,26 @@ type audit struct {
 type expectation struct {
 	after, end region.Timestamp
 	cells      []digest
+	// stops are the timestamps through which the cohort's subscribers have resolved, in order. upTo has,
+	// for each of them, the writes that it is the first to pass, by cell. The result adds in those before.
+	stops []region.Timestamp
+	upTo  [][]digest
 	// before is the keys as they stood at after, and nil unless the cohort asks for contents.
 	before   snapshot
 	contents []digest
 }
 
 func newAudit(g *Group) *audit {
-	a := &audit{group: g, cuts: [][]byte{nil}, expected: map[*Cohort]*expectation{}, expired: map[*subscriber]*digest{}, committed: map[uint64]int64{}}
+	a := &audit{group: g, cuts: [][]byte{nil}, expected: map[*Cohort]*expectation{}, committed: map[uint64]int64{}}
 	for _, s := range g.subscribers {
 		a.cuts = append(a.cuts, s.keys.Start, s.keys.End)
-		if s.expired {
-			a.expired[s] = new(digest)
-		}
 		for _, arrival := range s.arrivals {
 			a.committed[arrival.fingerprint] = 0
 		}
 	}
 	slices.SortFunc(a.cuts, bytes.Compare)
 	a.cuts = slices.CompactFunc(a.cuts, bytes.Equal)
-	a.troubles = make([]troubles, len(a.cuts))
+	a.outages, a.longWrites = make([]troubles, len(a.cuts)), make([]longWrites, len(a.cuts))
 	for i := range g.config.Cohorts {
 		e := &expectation{cells: make([]digest, len(a.cuts))}
 		e.after, e.end = g.config.window(&g.config.Cohorts[i])
@@ -121,6 +124,13 @@ func newAudit(g *Group) *audit {
 			e.before = snapshot{}
 		}
 		a.expected[&g.config.Cohorts[i]], a.cohorts = e, append(a.cohorts, e)
+	}
+	for _, s := range g.subscribers {
+		e := a.expected[s.cohort]
+		through, _ := s.stream.settled()
+		if i, known := slices.BinarySearch(e.stops, through); !known {
+			e.stops, e.upTo = slices.Insert(e.stops, i, through), append(e.upTo, make([]digest, len(a.cuts)))
+		}
 	}
 	for i := range g.lags {
 		g.lags[i].cells = a.cellsOf(g.subscribers[g.lags[i].subscriber].keys)
@@ -153,17 +163,15 @@ func (a *audit) Write(w writetruth.Write) {
 	for _, e := range a.cohorts {
 		if e.after < w.Timestamp && w.Timestamp <= e.end {
 			e.cells[cell].add(digest{1, w.Fingerprint})
+			if stop, _ := slices.BinarySearch(e.stops, w.Timestamp); stop < len(e.stops) {
+				e.upTo[stop][cell].add(digest{1, w.Fingerprint})
+			}
 		} else if e.before != nil && w.Timestamp <= e.after {
 			e.before.write(&w, cell)
 		}
 	}
-	for s, owed := range a.expired {
-		if a.expected[s.cohort].after < w.Timestamp && w.Timestamp <= s.stream.end && s.keys.Contains(w.Key) {
-			owed.add(digest{1, w.Fingerprint})
-		}
-	}
 	if stamped := w.Timestamp.Time().UnixMicro(); w.CommittedMicros-stamped > longWriteMicros {
-		a.trouble(cells{cell, cell + 1}, trouble{stamped, w.CommittedMicros})
+		a.longWrites[cell].add(stamped, w.CommittedMicros)
 	}
 	if _, sampled := a.committed[w.Fingerprint]; sampled {
 		a.committed[w.Fingerprint] = w.CommittedMicros
@@ -177,7 +185,9 @@ func (a *audit) Outage(o writetruth.Outage) {
 		o.ToMicros -= a.aheadMicros
 	}
 	in, from := a.cellsOf(o.Range), o.FromMicros-a.aheadMicros
-	a.trouble(in, trouble{from, o.ToMicros})
+	for cell := in.first; cell < in.end; cell++ {
+		a.outages[cell] = a.outages[cell].with(trouble{from, o.ToMicros})
+	}
 	a.hold(in, region.TimestampAt(time.UnixMicro(from)), o.ToMicros)
 }
 
@@ -205,17 +215,17 @@ func (a *audit) time(recorder Recorder) {
 			}
 		}
 	}
-	troublesIn := map[cells]troubles{}
+	healthIn := map[cells]*health{}
 	for _, sample := range a.group.lags {
 		s, at := a.group.subscribers[sample.subscriber], time.UnixMicro(sample.micros)
 		timed := !s.untimed.Load()
 		if timed && sample.connected {
 			recorder.Lag(s.cohort.Index, at, elapsed(sample.safeMicros, sample.micros))
 		}
-		if _, known := troublesIn[sample.cells]; !known {
-			troublesIn[sample.cells] = a.troublesOf(sample.cells)
+		if healthIn[sample.cells] == nil {
+			healthIn[sample.cells] = a.healthOf(sample.cells)
 		}
-		since := max(sample.resolved.Time().UnixMicro(), sample.readingMicros, troublesIn[sample.cells].healthySince(sample.micros))
+		since := max(sample.readingMicros, healthIn[sample.cells].freeSince(sample.resolved.Time().UnixMicro(), sample.micros))
 		recorder.Convergence(s.cohort.Index, timed, at, elapsed(since, sample.micros))
 	}
 }
@@ -228,9 +238,18 @@ func sumOf(digests []digest, in cells) (sum digest) {
 }
 
 func (a *audit) result() Result {
-	r := Result{Undrained: a.group.undrained, Expired: uint64(len(a.expired))}
+	r := Result{Undrained: a.group.undrained}
 	for _, e := range a.cohorts {
 		e.contents = e.before.digests(len(a.cuts))
+		for stop := 1; stop < len(e.upTo); stop++ {
+			for cell, earlier := range e.upTo[stop-1] {
+				e.upTo[stop][cell].add(earlier)
+			}
+		}
+	}
+	// A gap is named before the examples are used up on those who are merely behind.
+	for _, s := range a.group.subscribers {
+		a.judgeSettled(s, &r)
 	}
 	for _, s := range a.group.subscribers {
 		a.judgeChanges(s, &r)
@@ -246,16 +265,32 @@ func (a *audit) result() Result {
 	return r
 }
 
+// settled returns what a subscriber got and was owed, up to its last resolved timestamp.
+func (a *audit) settled(s *subscriber) (got, want digest) {
+	e := a.expected[s.cohort]
+	through, got := s.stream.settled()
+	stop, _ := slices.BinarySearch(e.stops, through)
+	return got, sumOf(e.upTo[stop], a.cellsOf(s.keys))
+}
+
+func (a *audit) judgeSettled(s *subscriber, r *Result) {
+	if got, want := a.settled(s); got != want {
+		r.Skipped += shortfall(got, want)
+		r.note(s, "up to its resolved timestamp, got %d changes with digest %x, of %d with digest %x", got.count, got.sum, want.count, want.sum)
+	}
+}
+
 func (a *audit) judgeChanges(s *subscriber, r *Result) {
 	got, want := s.stream.delivered, sumOf(a.expected[s.cohort].cells, a.cellsOf(s.keys))
 	if s.expired {
-		want = *a.expired[s]
+		r.Expired++
+		got, want = a.settled(s)
 	}
 	if s.failure != nil {
 		r.note(s, "its subscription failed: %v", s.failure)
 	}
 	if got != want || s.failure != nil {
-		r.Missing += max(want.count-min(got.count, want.count), 1)
+		r.Missing += shortfall(got, want)
 		r.note(s, "got %d changes with digest %x, of %d with digest %x", got.count, got.sum, want.count, want.sum)
 	}
 	if s.stream.example != "" {
@@ -263,6 +298,9 @@ func (a *audit) judgeChanges(s *subscriber, r *Result) {
 	}
 	r.Checked += want.count
 }
+
+// shortfall is how many changes a wrong digest lacks, or at least 1.
+func shortfall(got, want digest) uint64 { return max(want.count-min(got.count, want.count), 1) }
 
 func (a *audit) judgeContents(s *subscriber, r *Result) {
 	got, want := s.contents.delivered, sumOf(a.expected[s.cohort].contents, a.cellsOf(s.keys))

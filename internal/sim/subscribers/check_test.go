@@ -168,6 +168,38 @@ func TestConvergenceRunsFromTheEndOfTheRangesOwnTrouble(t *testing.T) {
 	require.Equal(t, []time.Duration{0, 4 * time.Second, 0, 3 * time.Second, 0, 7 * time.Second}, recorded.behind)
 }
 
+func TestWritesThatASubscriberHasNotReachedDoNotExcuseIt(t *testing.T) {
+	b := newBench(t, workload.Cohort{Rewind: 60})
+	for millis := 0; millis < 30_000; millis += 150 {
+		b.commit("c@"+strconv.Itoa(millis)+"=held", millis+200)
+	}
+	for _, resolved := range []int{-50_000, 29_000} {
+		b.resolved.Store(uint64(ts(resolved)))
+		b.group.sampleLag(0, at(29_100).UnixMicro())
+	}
+	_, recorded := b.judge(t)
+	require.Equal(t, []time.Duration{29_100 * time.Millisecond, 0}, recorded.behind)
+}
+
+func TestAGapIsCountedApartFromWhatIsStillToCome(t *testing.T) {
+	for history, want := range map[string][2]uint64{
+		"":                    {4, 0},
+		"b@1=x c@2=x 2":       {2, 0},
+		"b@1=x c@2=x e@4=x 2": {1, 0},
+		"b@1=x e@4=x 2":       {2, 1},
+		"b@1=x c@2=y 2":       {2, 1},
+		"b@1=x c@2=x e@4=x 9": {1, 1},
+	} {
+		b := newBench(t, workload.Cohort{})
+		for word := range strings.FieldsSeq("b@1=x c@2=x d@3=x e@4=x") {
+			b.commit(word, 5)
+		}
+		b.deliver(history, 10)
+		result, _ := b.judge(t)
+		require.Equal(t, want, [2]uint64{result.Missing, result.Skipped}, history)
+	}
+}
+
 func TestContentsAreHeldAgainstTheWritesBeforeTheStart(t *testing.T) {
 	for history, wrong := range map[string]uint64{
 		"b@2=y e@1=x 5 b@6=z 9":       0,

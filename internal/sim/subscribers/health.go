@@ -2,16 +2,22 @@ package subscribers
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 )
 
-// longWriteMicros is how long a write must stay open to count as trouble for its keys.
-const longWriteMicros = 100_000
+const (
+	// longWriteMicros is how long a write must stay open to count as trouble for its keys.
+	longWriteMicros = 100_000
+	// reachMicros is how far short of an open write's timestamp a subscriber may stand and yet be held by it.
+	// One that is further behind has plenty to read meanwhile.
+	reachMicros = 1_000_000
+)
 
 // trouble is a time, in Unix microseconds, in which a range could not be expected to advance.
 type trouble struct{ from, to int64 }
 
-// troubles are in order, and apart.
+// troubles are in the order of their beginnings, and of their ends.
 type troubles []trouble
 
 func (all troubles) with(t trouble) troubles {
@@ -32,23 +38,45 @@ func (all troubles) healthySince(micros int64) int64 {
 	return all[begun-1].to
 }
 
-// trouble notes one in some cells.
-func (a *audit) trouble(in cells, t trouble) {
-	for cell := in.first; cell < in.end; cell++ {
-		a.troubles[cell] = a.troubles[cell].with(t)
+// longWrites has the last commit among the long writes that were stamped in each tenth of a second.
+type longWrites map[int64]int64
+
+func (all *longWrites) add(stamped, committed int64) {
+	if *all == nil {
+		*all = longWrites{}
 	}
+	stamped -= stamped % longWriteMicros
+	(*all)[stamped] = max((*all)[stamped], committed)
 }
 
-// troublesOf joins those of some cells, and the outages of all feeds.
-func (a *audit) troublesOf(in cells) (all troubles) {
-	config := &a.group.config
+// health is what may rightly hold a range back. An outage stops even the reading of the past, but
+// an open write stops only those who have reached it.
+type health struct{ outages, writes troubles }
+
+// freeSince returns since when nothing has kept a subscriber from passing the timestamp that it has resolved.
+func (h *health) freeSince(resolved, now int64) int64 {
+	return max(resolved, h.outages.healthySince(now), h.writes.healthySince(resolved+reachMicros))
+}
+
+// healthOf joins the troubles of some cells, and the outages of all feeds.
+func (a *audit) healthOf(in cells) *health {
+	config, h := &a.group.config, new(health)
 	for _, outage := range config.Outages {
-		all = all.with(trouble{config.Epoch.Add(outage[0].Duration()).UnixMicro(), config.Epoch.Add(outage[1].Duration()).UnixMicro()})
+		h.outages = h.outages.with(trouble{config.Epoch.Add(outage[0].Duration()).UnixMicro(), config.Epoch.Add(outage[1].Duration()).UnixMicro()})
 	}
-	for _, ofCell := range a.troubles[in.first:in.end] {
-		for _, t := range ofCell {
-			all = all.with(t)
+	var writes longWrites
+	for cell := in.first; cell < in.end; cell++ {
+		for _, t := range a.outages[cell] {
+			h.outages = h.outages.with(t)
+		}
+		for stamped, committed := range a.longWrites[cell] {
+			writes.add(stamped, committed)
 		}
 	}
-	return all
+	var last int64
+	for _, stamped := range slices.Sorted(maps.Keys(writes)) {
+		last = max(last, writes[stamped])
+		h.writes = append(h.writes, trouble{stamped, last})
+	}
+	return h
 }

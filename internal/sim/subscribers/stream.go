@@ -74,14 +74,15 @@ func (s *stream) resolve(ts region.Timestamp) {
 	s.recent.forget(s.resolved)
 }
 
-// expire ends the stream at its resolved timestamp, since only that much was promised.
-func (s *stream) expire() {
+// settled returns the last timestamp up to which the stream was promised everything, and what it got up to there.
+func (s *stream) settled() (through region.Timestamp, got digest) {
+	got = s.delivered
 	for n := s.recent.tail + 1; n <= s.recent.last; n++ {
 		if a := s.recent.at(n); s.resolved < a.timestamp && a.timestamp <= s.end {
-			s.delivered.count, s.delivered.sum = s.delivered.count-1, s.delivered.sum-a.fingerprint
+			got.count, got.sum = got.count-1, got.sum-a.fingerprint
 		}
 	}
-	s.end = min(s.end, s.resolved)
+	return min(s.end, s.resolved), got
 }
 
 func (s *stream) blame(c *region.Change, what string, other region.Timestamp) {

@@ -95,7 +95,6 @@ func (s *subscriber) fail(ctx context.Context, err error) {
 	case err == nil || ctx.Err() != nil || refusal.Retryable(err):
 	case s.cohort.MayExpire && errors.Is(err, client.ErrExpired):
 		s.expired = true
-		s.stream.expire()
 	default:
 		s.failure = err
 	}
