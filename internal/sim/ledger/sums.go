@@ -142,54 +142,88 @@ func (l *Ledger) presenceAt(i int32, at moment) (p presence, steady bool) {
 	return p, steady
 }
 
+// query is a sample, and its share so far.
+type query struct {
+	*Sample
+	*Share
+	// first and last are the slots that its range touches.
+	first, last  int32
+	steadyBefore time.Duration
+}
+
+// shares reads the lives once for all samples, a page at a time and in the order in which they lie
+// in memory, since it is cache misses and wrongly predicted branches that cost.
 func (l *Ledger) shares(samples []Sample) []Share {
 	if len(samples) == 0 {
 		return nil
 	}
 	l.chainReports()
-	shares := make([]Share, len(samples))
+	shares, queries := make([]Share, len(samples)), make([]query, len(samples))
 	for i := range samples {
-		shares[i] = l.share(&samples[i])
+		first, last := l.keys.Touched(samples[i].Range)
+		queries[i] = query{&samples[i], &shares[i], int32(first), int32(last), samples[i].Sent - l.steadyFor - l.slack}
+	}
+	plain := make([]int32, 0, pageItems)
+	for from := 0; from < len(l.Sizes); from += pageItems {
+		plain = plain[:0]
+		for i := from; i < min(from+pageItems, len(l.Sizes)); i++ {
+			alarm.Yield(i)
+			if l.latest[i] != settled {
+				for q := range queries {
+					l.addOne(&queries[q], int32(i))
+				}
+			} else if l.Sizes[i].Changed != measure.Never {
+				plain = append(plain, int32(i))
+			}
+		}
+		for q := range queries {
+			l.addSettled(&queries[q], plain)
+		}
 	}
 	return shares
 }
 
-// share takes the lives in the order in which they lie in memory, since it is cache misses that cost.
-func (l *Ledger) share(sample *Sample) (share Share) {
-	firstSlot, lastSlot := l.keys.Touched(sample.Range)
-	first, last := int32(firstSlot), int32(lastSlot)
-	steadyBefore := sample.Sent - l.steadyFor - l.slack
-	var sure Totals
-	for i := range l.Sizes {
-		alarm.Yield(i)
-		s := &l.Sizes[i]
-		if s.Last < first || s.First > last || l.latest[i] == settled && s.Changed == measure.Never {
-			continue
+// addSettled adds lives of which Sizes tells all. Their slots place nearly all of them, without a
+// branch: a difference that is shifted right is all ones if it is negative, and otherwise 0.
+func (l *Ledger) addSettled(q *query, lives []int32) {
+	var bytes, keys, regions, steady uint64
+	sizes, first, last := l.Sizes, q.first, q.last
+	for _, i := range lives {
+		s := &sizes[i]
+		inside := ((first - s.First) & (s.Last - last)) >> 31
+		if outside := ((s.Last - first) | (last - s.First)) >> 31; inside|outside == 0 {
+			l.addOne(q, i)
 		}
-		inside, steady := uint64(1), true
-		if s.First <= first || s.Last >= last {
-			if r := l.rangeOf(int32(i)); !r.Overlaps(sample.Range) {
-				continue
-			} else if !within(r, sample.Range) {
-				inside = 0
-			}
-		}
-		if l.latest[i] == settled {
-			sure.add(Totals{s.Bytes, s.Keys, 1, inside * s.Bytes})
-		} else {
-			var p presence
-			if p, steady = l.presenceAt(int32(i), moment{sample.Answer.Position, sample.Answered + l.slack}); !p.Possible {
-				continue
-			}
-			share.High.add(Totals{p.HighBytes, p.HighKeys, 1, inside * p.HighBytes})
-			if p.Sure {
-				share.Low.add(Totals{p.LowBytes, p.LowKeys, 1, inside * p.LowBytes})
-			}
-		}
-		if steady && s.Changed < steadyBefore {
-			share.SteadyBytes += s.Bytes
+		mask := uint64(inside)
+		bytes, keys, regions = bytes+s.Bytes&mask, keys+s.Keys&mask, regions-mask
+		steady += s.Bytes & mask & uint64((s.Changed-q.steadyBefore)>>63)
+	}
+	sure := Totals{bytes, keys, regions, bytes}
+	q.Add(Share{Low: sure, High: sure, SteadyBytes: steady})
+}
+
+// addOne adds any life.
+func (l *Ledger) addOne(q *query, i int32) {
+	s, inside := &l.Sizes[i], uint64(1)
+	if s.Last < q.first || s.First > q.last {
+		return
+	}
+	if s.First <= q.first || s.Last >= q.last {
+		if r := l.rangeOf(i); !r.Overlaps(q.Range) {
+			return
+		} else if !within(r, q.Range) {
+			inside = 0
 		}
 	}
-	share.Add(Share{Low: sure, High: sure})
-	return share
+	p, steady := l.presenceAt(i, moment{q.Answer.Position, q.Answered + l.slack})
+	if !p.Possible {
+		return
+	}
+	q.High.add(Totals{p.HighBytes, p.HighKeys, 1, inside * p.HighBytes})
+	if p.Sure {
+		q.Low.add(Totals{p.LowBytes, p.LowKeys, 1, inside * p.LowBytes})
+	}
+	if steady && s.Changed < q.steadyBefore {
+		q.SteadyBytes += s.Bytes
+	}
 }
