@@ -58,7 +58,7 @@ func (a alphabet) appendNoise(key []byte, n int, seed uint64) []byte {
 }
 
 func (a alphabet) spells(key []byte) bool {
-	return !slices.ContainsFunc(key, func(b byte) bool { return uint64(b-a.first) >= a.base })
+	return a == anyBytes || !slices.ContainsFunc(key, func(b byte) bool { return uint64(b-a.first) >= a.base })
 }
 
 // digit returns key's digit at i, which is 0 past its end.
@@ -109,10 +109,9 @@ func (g *group) strideOf(a alphabet, key []byte) uint64 {
 // roomyStride is how many keys a slot has room for in its opening number, suffix length permitting.
 const roomyStride = 1 << 16
 
-func (m *Map) newGroup(rng *rand.Rand, shared []byte, index, regions int) group {
+func (m *Map) newGroup(rng *rand.Rand, index, regions int) group {
 	keys := &m.workload.Keys
-	digits, values := m.alphabet.digitsFor(uint64(keys.Groups))
-	stride := values / uint64(keys.Groups)
+	shared, digits, stride := m.groupNumbers.prefix, m.groupNumbers.digits, m.groupNumbers.stride
 	prefix := m.alphabet.appendNumber(bytes.Clone(shared), digits, uint64(index)*stride+rng.Uint64N(stride))
 	length := min(keys.GroupPrefixBytes.Int(rng), workload.MaxInitialKeyBytes-len(shared))
 	g := group{prefix: m.alphabet.appendNoise(prefix, length-digits, rng.Uint64())}
@@ -121,6 +120,7 @@ func (m *Map) newGroup(rng *rand.Rand, shared []byte, index, regions int) group 
 	if keys.Suffix == workload.SuffixCounter {
 		suffix = m.suffixLength(&g, rng.Uint64())
 	}
+	var values uint64
 	g.digits, values = m.alphabet.digitsFor(uint64(regions))
 	for ; g.digits < suffix && values/uint64(regions) < roomyStride; g.digits++ {
 		values *= m.alphabet.base
@@ -171,6 +171,11 @@ func (m *Map) appendInGroup(key []byte, index, slot int, salt uint64) []byte {
 // no such key.
 func (m *Map) AppendBetween(key []byte, rng *rand.Rand, r region.Range) (_ []byte, ok bool) {
 	first, last := m.Touched(r)
+	return m.AppendBetweenSlots(key, rng, r, first, last)
+}
+
+// AppendBetweenSlots is AppendBetween for a caller that knows which slots r touches.
+func (m *Map) AppendBetweenSlots(key []byte, rng *rand.Rand, r region.Range, first, last int) (_ []byte, ok bool) {
 	if last-first > 1 {
 		return m.AppendKeyIn(key, rng, first+1+rng.IntN(last-first-1)), true
 	}

@@ -11,7 +11,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
-	"sort"
 
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/sim/workload"
@@ -31,6 +30,8 @@ type Map struct {
 	origin   Origin
 	alphabet alphabet
 	groups   []group
+	// groupNumbers describes the numbers that follow the shared prefix, and keep the groups in order.
+	groupNumbers group
 	// groupStarts and storeStarts each end with the number of regions.
 	groupStarts []int
 	storeStarts []int
@@ -68,9 +69,11 @@ func NewAt(w *workload.Workload, origin Origin) *Map {
 	if w.HasSickStores() {
 		shared, m.end = append([]byte{'m'}, shared[min(len(shared), 1):]...), []byte{'n'}
 	}
+	digits, values := m.alphabet.digitsFor(uint64(w.Keys.Groups))
+	m.groupNumbers = group{prefix: shared, digits: digits, stride: values / uint64(w.Keys.Groups)}
 	for g := range counts {
 		counts[g]++
-		m.groups = append(m.groups, m.newGroup(rng, shared, g, counts[g]))
+		m.groups = append(m.groups, m.newGroup(rng, g, counts[g]))
 	}
 	m.groupStarts = starts(counts)
 	return m
@@ -220,7 +223,10 @@ func (m *Map) SpanRange(span workload.Span) region.Range { return m.Range(m.Slot
 
 // SlotOf returns the slot that holds key.
 func (m *Map) SlotOf(key []byte) int {
-	g := max(sort.Search(len(m.groups), func(g int) bool { return bytes.Compare(m.groups[g].prefix, key) > 0 })-1, 0)
+	g := int(min(m.groupNumbers.strideOf(m.alphabet, key), uint64(len(m.groups)-1)))
+	for g > 0 && bytes.Compare(m.groups[g].prefix, key) > 0 {
+		g--
+	}
 	first, count := m.groupStarts[g], m.groupStarts[g+1]-m.groupStarts[g]
 	var scratch [128]byte
 	// The number that opens the key's suffix is in the stride of its slot or of the next.

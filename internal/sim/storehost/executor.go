@@ -19,6 +19,8 @@ const (
 	backoffStep = 2 * time.Millisecond
 	// maxWaiting is how many tasks may wait for one handover, or for region IDs.
 	maxWaiting = 1 << 16
+	// keyRoom is how much longer than its region's start a new key may be without growing.
+	keyRoom = 24
 )
 
 // Work counts one load entry's splits, merges, moves or transactions since the host was opened.
@@ -155,7 +157,11 @@ func (e *executor) randomKeyIn(t *task, row *table.Row) []byte {
 	if len(t.span.End) > 0 && keys.EndsAfter(t.span.End) {
 		keys.End = t.span.End
 	}
-	key, ok := e.keys.AppendBetween(nil, e.rng, keys)
+	first, last := row.Slot(), row.Slot()
+	if !e.regions.fillsItsSlot(row) {
+		first, last = e.keys.Touched(keys)
+	}
+	key, ok := e.keys.AppendBetweenSlots(make([]byte, 0, len(keys.Start)+keyRoom), e.rng, keys, first, last)
 	if !ok {
 		return append([]byte{}, keys.Start...)
 	}

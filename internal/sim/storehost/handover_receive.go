@@ -73,7 +73,7 @@ func (r *receiver) Copy(ctx context.Context, request *simpb.CopyRequest) (*simpb
 	return &simpb.CopyResponse{}, r.batches.updateAndWait(ctx, func() error {
 		for i, version := range request.GetVersions() {
 			change := versionFromProto(version)
-			r.history.add(&change)
+			r.history.add(&change, r.regions.keys.SlotOf(change.Key))
 			r.run.yield(i)
 		}
 		return nil

@@ -53,9 +53,7 @@ type versionIndex struct {
 	cells []atomic.Uint64
 }
 
-func (x *versionIndex) cell(key []byte) *atomic.Uint64 {
-	return &x.cells[x.keys.SlotOf(key)%len(x.cells)]
-}
+func (x *versionIndex) cell(slot int) *atomic.Uint64 { return &x.cells[slot%len(x.cells)] }
 
 // raise is safe only for one writer at a time.
 func raise(cell *atomic.Uint64, ts region.Timestamp) { cell.Store(max(cell.Load(), uint64(ts))) }
@@ -64,21 +62,21 @@ func raise(cell *atomic.Uint64, ts region.Timestamp) { cell.Store(max(cell.Load(
 func (h *history) buildIndex(keys *keyspace.Map) error {
 	h.index = &versionIndex{keys: keys, cells: make([]atomic.Uint64, min(keys.Regions(), maxIndexCells))}
 	var key []byte
-	cell := h.index.cell(key)
+	cell := h.index.cell(0)
 	return h.disk.History(region.Range{}, 0, disk.Newest, func(change region.Change) error {
 		if !bytes.Equal(key, change.Key) {
-			key, cell = append(key[:0], change.Key...), h.index.cell(change.Key)
+			key, cell = append(key[:0], change.Key...), h.index.cell(keys.SlotOf(change.Key))
 		}
 		raise(cell, change.Timestamp)
 		return nil
 	})
 }
 
-// add puts a version in the open batch.
-func (h *history) add(change *region.Change) {
+// add puts a version in the open batch. The slot is that of its key.
+func (h *history) add(change *region.Change, slot int) {
 	h.batches.open.AddVersion(change)
 	raise(&h.batches.newestVersion, change.Timestamp)
-	raise(h.index.cell(change.Key), change.Timestamp)
+	raise(h.index.cell(slot), change.Timestamp)
 }
 
 // mayHave reports whether keys may have a version later than after.

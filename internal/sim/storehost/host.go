@@ -134,7 +134,7 @@ func (h *Host) assemble(ctx context.Context, cfg *Config, record *simpb.SimHostR
 		sizes: sizer{rng: rng, table: h.regions.table, usual: &w.Cluster.RegionBytes, changedFraction: w.Heartbeats.ChangedFraction},
 	}
 	h.writes = &writeSet{
-		run: run, batches: h.batches, history: h.history, regions: h.regions, counts: counts, enabled: cfg.Feeds,
+		run: run, batches: h.batches, history: h.history, regions: h.regions, counts: counts, enabled: cfg.Feeds, queues: newQueues(),
 		ids: idSequence{last: incarnation<<incarnationShift + uint64(cfg.Index), stride: uint64(w.Cluster.StoreHosts)},
 	}
 	h.stamper = &timestamper{

@@ -42,13 +42,18 @@ type regionSet struct {
 func newRegionSet(keys *keyspace.Map, incarnation uint64, stores *storeSet, batches *batchWriter, observer WriteObserver) *regionSet {
 	return &regionSet{
 		keys: keys, incarnation: incarnation, stores: stores, batches: batches, observer: observer,
-		table: table.New(), everLed: keys.NewSlotSet(), hints: make([]table.Handle, min(keys.Regions(), maxHints)),
+		table: table.New(keys.SlotOf), everLed: keys.NewSlotSet(), hints: make([]table.Handle, min(keys.Regions(), maxHints)),
 	}
 }
 
 func (set *regionSet) leaderOf(row *table.Row) *store { return set.stores.byID[uint64(row.Leader)] }
 
 func (set *regionSet) hint(slot int) *table.Handle { return &set.hints[slot%len(set.hints)] }
+
+// fillsItsSlot reports whether a region has never split or merged.
+func (set *regionSet) fillsItsSlot(row *table.Row) bool {
+	return row.Epoch.Version == set.keys.InitialVersion() && row.ID == set.keys.ID(row.Slot())
+}
 
 // add puts a region in the table and in its leader's schedule.
 func (set *regionSet) add(row table.Row, keys region.Range) *table.Row {

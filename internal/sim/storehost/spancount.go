@@ -51,6 +51,9 @@ func (c *spanCount) randomLocal(t *table.Table, rng *rand.Rand) *table.Row {
 	if c.local(t) == 0 {
 		return nil
 	}
+	if c.end-c.first == t.Len() {
+		return t.Random(rng)
+	}
 	return t.Nth(c.first + rng.IntN(c.end-c.first))
 }
 

@@ -1,6 +1,7 @@
 package storehost
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -38,6 +39,8 @@ type write struct {
 	result chan<- error
 
 	queue *keyQueue
+	// slot is that of its key.
+	slot int
 	// after is an exclusive lower bound on its commit timestamp.
 	after region.Timestamp
 }
@@ -62,7 +65,7 @@ type writeSet struct {
 	// enabled is false on a host without feeds, which takes no writes.
 	enabled bool
 
-	queues    btree.Map[string, *keyQueue]
+	queues    *btree.BTreeG[queueItem]
 	openBytes int
 	// newestSeen is the latest timestamp that the host has seen, so any asked for from now on is later.
 	newestSeen region.Timestamp
@@ -98,7 +101,10 @@ func (set *writeSet) begin(w *write, row *table.Row) error {
 	if err := s.feed.Begin(w.txn, w.Key); err != nil {
 		return refusal.Invalid.If(err)
 	}
-	w.after = set.newestSeen
+	w.after, w.slot = set.newestSeen, row.Slot()
+	if !set.regions.fillsItsSlot(row) {
+		w.slot = set.regions.keys.SlotOf(w.Key)
+	}
 	set.enqueue(w).store = s
 	return nil
 }
@@ -144,7 +150,7 @@ func (set *writeSet) commitReady(q *keyQueue, now time.Time) {
 		if w.Timestamp == 0 || w.holdEnd.After(now) {
 			return
 		}
-		set.history.add(&w.Change)
+		set.history.add(&w.Change, w.slot)
 		set.batches.afterCommit(w.Change, func() { set.publish(w) })
 	}
 }
@@ -164,10 +170,10 @@ func (set *writeSet) publish(w *write) {
 
 func (set *writeSet) enqueue(w *write) *keyQueue {
 	// Most keys have no other open write, and so cost one search.
-	q := &keyQueue{key: string(w.Key)}
-	if earlier, found := set.queues.Set(q.key, q); found {
-		q = earlier
-		set.queues.Set(q.key, q)
+	q := &keyQueue{key: w.Key}
+	if earlier, found := set.queues.Set(queueItem{w.slot, q}); found {
+		q = earlier.keyQueue
+		set.queues.Set(earlier)
 	}
 	set.openBytes += w.bytes()
 	w.queue = q
@@ -179,14 +185,26 @@ func (set *writeSet) dequeue(w *write) {
 	set.openBytes -= w.bytes()
 	w.queue.remove(w)
 	if len(w.queue.writes) == 0 {
-		set.queues.Delete(w.queue.key)
+		set.queues.Delete(queueItem{w.slot, w.queue})
 	}
+}
+
+// queueItem is a queue in the order of keys. Its slot spares nearly every comparison two cache misses.
+type queueItem struct {
+	slot int
+	*keyQueue
+}
+
+func newQueues() *btree.BTreeG[queueItem] {
+	return btree.NewBTreeGOptions(func(a, b queueItem) bool {
+		return a.slot < b.slot || a.slot == b.slot && a.keyQueue != b.keyQueue && bytes.Compare(a.key, b.key) < 0
+	}, btree.Options{NoLocks: true, Degree: 8})
 }
 
 // keyQueue holds one key's open writes, ordered by their lower bounds. An unstamped write may yet get
 // any later timestamp, so it blocks those behind it.
 type keyQueue struct {
-	key    string
+	key    []byte
 	store  *store
 	writes []*write
 	// saving is how many of the first writes are on their way to disk.

@@ -14,9 +14,10 @@ import (
 
 func (set *writeSet) queuesIn(keys region.Range) iter.Seq[*keyQueue] {
 	return func(yield func(*keyQueue) bool) {
-		set.queues.Ascend(string(keys.Start), func(key string, q *keyQueue) bool {
-			return (len(keys.End) == 0 || key < string(keys.End)) && yield(q)
-		})
+		if set.queues.Len() > 0 {
+			from := queueItem{set.regions.keys.SlotOf(keys.Start), &keyQueue{key: keys.Start}}
+			set.queues.Ascend(from, func(q queueItem) bool { return keys.EndsAfter(q.key) && yield(q.keyQueue) })
+		}
 	}
 }
 
@@ -83,7 +84,7 @@ func (set *writeSet) receive(open []*simpb.SimOpenWrite) {
 	now := time.Now()
 	for _, message := range open {
 		w := writeFromProto(message)
-		w.after, w.holdEnd = w.Timestamp-1, now.Add(w.hold)
+		w.slot, w.after, w.holdEnd = set.regions.keys.SlotOf(w.Key), w.Timestamp-1, now.Add(w.hold)
 		set.observe(w.Timestamp)
 		set.holdEnds.add(w.holdEnd, set.enqueue(w))
 	}

@@ -9,6 +9,7 @@ package table
 import (
 	"bytes"
 	"iter"
+	"math/rand/v2"
 	"sort"
 
 	"github.com/tidwall/btree"
@@ -59,7 +60,17 @@ type Row struct {
 	Leaderless bool
 
 	handle Handle
+	slot   int32
 	keys   keyRef
+}
+
+// Slot returns the slot of the row's start.
+func (r *Row) Slot() int { return int(r.slot) }
+
+// item is a row in the order of keys. Its slot spares nearly every comparison two cache misses.
+type item struct {
+	slot   int32
+	handle Handle
 }
 
 // Handle returns the row's handle.
@@ -71,18 +82,24 @@ type Table struct {
 	handles Handle
 	free    []Handle
 	keys    arena
-	ordered *btree.BTreeG[Handle]
+	ordered *btree.BTreeG[item]
+	slotOf  func(key []byte) int
 	sought  []byte
 	changes uint64
 }
 
-// New returns an empty table.
-func New() *Table {
-	t := &Table{}
-	t.ordered = btree.NewBTreeGOptions(func(a, b Handle) bool {
-		return bytes.Compare(t.start(a), t.start(b)) < 0
+// New returns an empty table. slotOf gives each key a number, which is never lower for a later key.
+func New(slotOf func(key []byte) int) *Table {
+	t := &Table{slotOf: slotOf}
+	t.ordered = btree.NewBTreeGOptions(func(a, b item) bool {
+		return a.slot < b.slot || a.slot == b.slot && bytes.Compare(t.start(a.handle), t.start(b.handle)) < 0
 	}, btree.Options{NoLocks: true})
 	return t
+}
+
+func (t *Table) probeFor(key []byte) item {
+	t.sought = key
+	return item{int32(t.slotOf(key)), probe}
 }
 
 func (t *Table) start(handle Handle) []byte {
@@ -111,7 +128,7 @@ func (t *Table) Add(row Row, keys region.Range) *Row {
 // Place is the first half of Add, for loading many regions. They lie in memory in the order in which
 // they are placed, and cannot be found by key until they are indexed.
 func (t *Table) Place(row Row, keys region.Range) *Row {
-	row.handle, row.keys = t.takeHandle(), t.keys.put(keys)
+	row.handle, row.slot, row.keys = t.takeHandle(), int32(t.slotOf(keys.Start)), t.keys.put(keys)
 	added := t.Row(row.handle)
 	*added = row
 	return added
@@ -119,7 +136,7 @@ func (t *Table) Place(row Row, keys region.Range) *Row {
 
 // Index is the second half of Add. It is quickest in key order.
 func (t *Table) Index(handle Handle) {
-	t.ordered.Load(handle)
+	t.ordered.Load(item{t.Row(handle).slot, handle})
 	t.changes++
 }
 
@@ -138,7 +155,7 @@ func (t *Table) takeHandle() Handle {
 
 // Remove takes a region out of the table.
 func (t *Table) Remove(r *Row) {
-	t.ordered.Delete(r.handle)
+	t.ordered.Delete(item{r.slot, r.handle})
 	t.keys.release(r.keys)
 	t.free = append(t.free, r.handle)
 	*r = Row{}
@@ -147,9 +164,8 @@ func (t *Table) Remove(r *Row) {
 
 // Find returns the region that holds key, or nil.
 func (t *Table) Find(key []byte) (found *Row) {
-	t.sought = key
-	t.ordered.Descend(probe, func(handle Handle) bool {
-		if r := t.Row(handle); t.Range(r).EndsAfter(key) {
+	t.ordered.Descend(t.probeFor(key), func(it item) bool {
+		if r := t.Row(it.handle); t.Range(r).EndsAfter(key) {
 			found = r
 		}
 		return false
@@ -176,8 +192,7 @@ func (t *Table) FindNear(key []byte, hint *Handle) *Row {
 // meanwhile.
 func (t *Table) From(key []byte) iter.Seq[*Row] {
 	return func(yield func(*Row) bool) {
-		t.sought = key
-		t.ordered.Ascend(probe, func(handle Handle) bool { return yield(t.Row(handle)) })
+		t.ordered.Ascend(t.probeFor(key), func(it item) bool { return yield(t.Row(it.handle)) })
 	}
 }
 
@@ -197,8 +212,17 @@ func (t *Table) Len() int { return t.ordered.Len() }
 
 // Nth returns the region with n others before it in key order.
 func (t *Table) Nth(n int) *Row {
-	handle, _ := t.ordered.GetAt(n)
-	return t.Row(handle)
+	it, _ := t.ordered.GetAt(n)
+	return t.Row(it.handle)
+}
+
+// Random returns any region, each as likely as the others. There must be one.
+func (t *Table) Random(rng *rand.Rand) *Row {
+	// A handle costs no search, and is nearly always in use.
+	if r := t.Row(Handle(rng.Uint32N(uint32(t.handles)))); r.ID != 0 {
+		return r
+	}
+	return t.Nth(rng.IntN(t.Len()))
 }
 
 // Ranks says which regions overlap keys: Nth(first) up to, but not including, Nth(end).

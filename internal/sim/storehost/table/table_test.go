@@ -26,7 +26,7 @@ func cell(n int) region.Range {
 
 func TestAgreesWithAnArrayOfCells(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 2))
-	table := New()
+	table := New(func(key []byte) int { return int(append(key[:len(key):len(key)], 0)[0]) / 8 })
 	var model [cells]*Row
 	var hints [cells]Handle
 	for id := range uint64(3000) {
@@ -47,6 +47,9 @@ func TestAgreesWithAnArrayOfCells(t *testing.T) {
 			return slices.DeleteFunc(slices.Clone(rows), func(r *Row) bool { return r == nil })
 		}
 		require.True(t, slices.Equal(held(model[low:]), slices.Collect(table.From(cell(low).Start))))
+		if table.Len() > 0 {
+			require.True(t, slices.Contains(model[:], table.Random(rng)))
+		}
 		first, end := table.Ranks(region.Range{Start: inside, End: cell(high).End})
 		require.Len(t, held(model[:low]), first)
 		require.Len(t, held(model[:high+1]), end)
