@@ -57,7 +57,7 @@ func (f *scratchFlags) withScratch(env *Env, work func(dir string) error) error 
 }
 
 type simRunCmd struct {
-	Workload     string   `arg:"" help:"A workload file, or a built-in one: map, rated, rated-ticked, routers, fanout, firehose, faults, takeover, crowd or tenfold."`
+	Workload     string   `arg:"" help:"A workload file, or a built-in one: map, rated, rated-ticked, tenfold, routers, fanout, firehose, ingest, catchup, faults, takeover, zone, crowd, overload, slow-leader, slow-follower, slow-gateway or slow-feed."`
 	Report       string   `placeholder:"FILE" help:"Write the full report here, as JSON."`
 	Seed         *uint64  `help:"Use this seed instead of the file's."`
 	Duration     seconds  `placeholder:"SECONDS" help:"Run the load this long instead, such as 20 or 30m."`

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -44,13 +43,15 @@ func newDirector(r *run) *director {
 	return d
 }
 
-// checkEvents refuses the events that need processes which this run does not start.
-func (r *run) checkEvents() error {
+// prepareEvents refuses the events that need processes which this run does not start, and splits those of zones.
+func (r *run) prepareEvents() error {
 	for i, e := range r.Workload.Events {
-		if len(r.Endpoints) > 0 && slices.Contains([]string{workload.TargetLeader, workload.TargetFollower, workload.TargetReplicas}, e.Target) {
+		if len(r.Endpoints) > 0 && (e.HitsReplicas() || e.Target == workload.TargetZone) {
 			return fmt.Errorf("events[%d]: the target %q needs replicas that the run starts, so it cannot be used with --endpoints", i, e.Target)
 		}
 	}
+	r.Workload = r.Workload.WithZonesSplit()
+	r.result.Workload = r.Workload
 	return nil
 }
 
@@ -130,7 +131,9 @@ func (d *director) begin(ctx context.Context, index int, at time.Duration) (happ
 	switch {
 	case event.Do == workload.Quiesce:
 		return d.quiesce(ctx, active, at)
-	case event.Do == workload.Resize:
+	case event.Do == workload.Resize || event.Do == workload.Surge:
+	case event.Ails():
+		return d.ail(ctx, index, rng)
 	case event.Target == workload.TargetStores:
 		active.Stores = d.keys.StoresHit(index)
 		h.hit = fmt.Sprintf("%d stores", len(active.Stores))
@@ -232,15 +235,11 @@ func (d *director) quiesce(ctx context.Context, active worker.Active, at time.Du
 
 // afflict gives each of some processes a fault.
 func (d *director) afflict(fault string, victims []*process) (happening, error) {
-	var names []string
-	for _, p := range victims {
-		names = append(names, p.name)
-	}
 	change := func(by int) error {
 		return d.crew.tolerate(victims, func(p *process) error { return d.changeFault(p, fault, by) })
 	}
 	return happening{
-		hit: strings.Join(names, ", "), undo: func() error { return change(-1) },
+		hit: namesOf(victims), undo: func() error { return change(-1) },
 		blocksChecks: func() bool {
 			role := victims[0].role
 			return d.tooFewRun(role) || role == localcluster.RoleMeta && !d.commits()

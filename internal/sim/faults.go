@@ -25,6 +25,8 @@ type faults struct {
 	kills, pauses, isolations int
 	// cuts has the stores that a feed server is cut off from, by event.
 	cuts map[int][]uint64
+	// ailments are the events that make it slow.
+	ailments []*workload.Event
 	// changing is held while the process is made to match the counts.
 	changing sync.Mutex
 	// felt says that a fault has been brought about, and not only counted.
@@ -68,8 +70,10 @@ func (d *director) commits() bool {
 // resolve finds the processes that a target stands for just now.
 func (d *director) resolve(ctx context.Context, target string, rng *rand.Rand) ([]*process, error) {
 	anyOf := func(processes []*process) []*process {
-		if sound := d.those(processes, (*faults).sound); len(sound) > 0 {
-			processes = sound
+		for _, better := range []func(*faults) bool{(*faults).sound, func(f *faults) bool { return len(f.ailments) == 0 }} {
+			if preferred := d.those(processes, better); len(preferred) > 0 {
+				processes = preferred
+			}
 		}
 		return processes[rng.IntN(len(processes)):][:1]
 	}
@@ -78,7 +82,9 @@ func (d *director) resolve(ctx context.Context, target string, rng *rand.Rand) (
 		return d.crew.replicas, nil
 	case workload.TargetStoreHost:
 		return anyOf(d.crew.hosts), nil
-	case workload.TargetFeedServer:
+	case workload.TargetGateway:
+		return anyOf(d.crew.gateways), nil
+	case workload.TargetFeedServer, workload.TargetCapturer:
 		return anyOf(d.crew.feeds), nil
 	}
 	leader, err := d.findLeader(ctx)

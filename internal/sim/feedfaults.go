@@ -17,11 +17,11 @@ func (r *run) hitsFeedServers() bool {
 	return slices.ContainsFunc(r.Workload.Events, func(e workload.Event) bool { return e.HitsFeedServer() })
 }
 
-// storesToCut returns the addresses of the stores that events may cut a process off from, by ID.
+// storesToCut returns the addresses of the stores that events may cut a process off from, or slow its way to, by ID.
 func (r *run) storesToCut(p *process) map[uint64]string {
 	addresses := map[uint64]string{}
 	for i := range r.Workload.Events {
-		if p.role == localcluster.RoleFeed && r.Workload.Events[i].CutsStores() {
+		if e := &r.Workload.Events[i]; p.role == localcluster.RoleFeed && (e.CutsStores() || e.HitsFeedServer() && e.AilsNetwork()) {
 			keys := keyspace.New(r.Workload, 0)
 			for _, store := range keys.StoresHit(i) {
 				addresses[store] = r.crew.hosts[keys.HostOf(store)].address
@@ -31,18 +31,23 @@ func (r *run) storesToCut(p *process) map[uint64]string {
 	return addresses
 }
 
-func (d *director) afflictFeedServer(ctx context.Context, index int, rng *rand.Rand) (happening, error) {
+// victimsOf finds the servers that an event is done to.
+func (d *director) victimsOf(ctx context.Context, index int, rng *rand.Rand) ([]*process, error) {
 	event := &d.Workload.Events[index]
-	victims, err := d.resolve(ctx, workload.TargetFeedServer, rng)
-	if err != nil {
-		return happening{}, err
-	}
 	if event.Target == workload.TargetCapturer {
 		if capturer := d.findCapturer(ctx, event.Span); capturer != nil {
-			victims = []*process{capturer}
-		} else {
-			d.notef("events[%d] found no feed server that captures its span, and hit another", index)
+			return []*process{capturer}, nil
 		}
+		d.notef("events[%d] found no feed server that captures its span, and hit another", index)
+	}
+	return d.resolve(ctx, event.Target, rng)
+}
+
+func (d *director) afflictFeedServer(ctx context.Context, index int, rng *rand.Rand) (happening, error) {
+	event := &d.Workload.Events[index]
+	victims, err := d.victimsOf(ctx, index, rng)
+	if err != nil {
+		return happening{}, err
 	}
 	if !event.CutsStores() {
 		return d.afflict(event.Do, victims)

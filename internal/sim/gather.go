@@ -20,8 +20,9 @@ import (
 // besideReplicas are the roles of a run's other processes, in the order that they start.
 var besideReplicas = []string{localcluster.RoleGateway, localcluster.RoleStoreHost, localcluster.RoleFeed, localcluster.RoleLoad}
 
-func (r *run) isolates() bool {
-	return slices.ContainsFunc(r.Workload.Events, func(e workload.Event) bool { return e.Do == workload.Isolate && !e.HitsFeedServer() })
+// detoursPeers reports whether the replicas must reach each other through proxies.
+func (r *run) detoursPeers() bool {
+	return r.rigOf(localcluster.RoleMeta).Front || slices.ContainsFunc(r.Workload.Events, func(e workload.Event) bool { return e.Do == workload.Isolate && !e.HitsFeedServer() })
 }
 
 // gatherHere starts every process on this machine.
@@ -29,7 +30,10 @@ func (r *run) gatherHere() (err error) {
 	proxies := map[uint64]map[uint64]*keeper.Proxy{}
 	config := localcluster.Config{Dir: r.Dir, Replicas: r.Workload.Cluster.Replicas, TLS: r.Secure, Binary: r.ServerBinary}
 	config.ReplicaCores = r.Workload.Cluster.ReplicaCores
-	if r.isolates() {
+	config.Prepare = func(p *localcluster.Process) error {
+		return r.keeperOf(p.Name).Prepare(r.ctx, p, r.rigOf(p.Role), "")
+	}
+	if r.detoursPeers() {
 		config.PeerVia = func(from, to uint64, address string) (string, error) {
 			proxy, err := keeper.NewProxy(r.ctx, address)
 			if err != nil {
@@ -56,7 +60,9 @@ func (r *run) gatherHere() (err error) {
 	}
 	for i, replica := range cluster.Replicas {
 		r.progressf("%s listens at %s, and serves HTTP at %s.", replica.Name, replica.Addr, replica.HTTPAddr)
-		if err := r.keepHere(r.crew.add(replica.Role, replica.Name, replica.Addr), &keeper.Keeper{Process: replica, Proxies: proxies[uint64(i+1)]}); err != nil {
+		k := r.keeperOf(replica.Name)
+		k.Proxies = proxies[uint64(i+1)]
+		if err := r.keepHere(r.crew.add(replica.Role, replica.Name, replica.Addr), k); err != nil {
 			return err
 		}
 	}
@@ -85,7 +91,7 @@ func (r *run) spawnHere(cluster *localcluster.Cluster) error {
 	for _, role := range besideReplicas {
 		for index := range wanted[role] {
 			p := r.crew.add(role, fmt.Sprintf("%s-%d", role, index+1), "")
-			k := new(keeper.Keeper)
+			k := r.keeperOf(p.name)
 			detours, err := k.Detour(r.ctx, role, r.storesToCut(p))
 			if err != nil {
 				return err
@@ -95,7 +101,7 @@ func (r *run) spawnHere(cluster *localcluster.Cluster) error {
 					child.SetBinary(self)
 				}
 				place := keeper.Place{Role: role, Coordinator: r.crew.port.Address(), Listen: child.Addr, TLSDir: r.TLSDir}
-				return append(place.Args(child, keeper.Launch{Index: index, Endpoints: endpoints}), detours...)
+				return append(place.Args(child, keeper.Launch{Index: index, Endpoints: endpoints, Rig: r.rigOf(role)}), detours...)
 			}})
 			if err != nil {
 				return err
@@ -110,9 +116,18 @@ func (r *run) spawnHere(cluster *localcluster.Cluster) error {
 	return nil
 }
 
+// keeperOf returns the keeper of a process on this machine.
+func (r *run) keeperOf(name string) *keeper.Keeper {
+	if r.keepers[name] == nil {
+		r.keepers[name] = new(keeper.Keeper)
+	}
+	return r.keepers[name]
+}
+
 // keepHere gives a process a keeper inside the coordinator, reached as a fleet's would be.
 func (r *run) keepHere(p *process, k *keeper.Keeper) error {
 	k.TLS = r.TLS
+	context.AfterFunc(r.ctx, k.Close)
 	near, far := net.Pipe()
 	p.keeper = r.newLink(near)
 	return worker.ServeConn(far, k)
@@ -162,9 +177,11 @@ func (r *run) gatherFleet() error {
 	}
 	shareLoad(r.Workload, r.crew.loads)
 	launch := func(p *process) error {
-		order := keeper.Launch{Index: p.index, Endpoints: r.assignment.Endpoints, Proxied: r.storesToCut(p), ReplicaCores: r.Workload.Cluster.ReplicaCores}
+		order := keeper.Launch{
+			Index: p.index, Endpoints: r.assignment.Endpoints, Proxied: r.storesToCut(p), ReplicaCores: r.Workload.Cluster.ReplicaCores, Rig: r.rigOf(p.role),
+		}
 		for _, peer := range r.crew.replicas {
-			if r.isolates() && p.role == localcluster.RoleMeta && peer != p {
+			if r.detoursPeers() && p.role == localcluster.RoleMeta && peer != p {
 				order.Proxied[uint64(peer.index+1)] = peer.address
 			}
 		}

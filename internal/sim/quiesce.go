@@ -61,6 +61,10 @@ func (r *run) drainStores(ctx context.Context) (lastCommit region.Timestamp, err
 		if quiet || err != nil {
 			return lastCommit, err
 		}
+		// A handover to a lost host never finishes.
+		if slices.ContainsFunc(r.crew.hosts, func(h *process) bool { return h.lost.Load() }) {
+			return lastCommit, errIncomplete
+		}
 	}
 	return lastCommit, fmt.Errorf("the stores' last reports and handovers were not finished within %v", drainWait)
 }

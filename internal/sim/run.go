@@ -22,6 +22,7 @@ import (
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/ops/survey"
+	"quarry.example/quarry/server/internal/sim/keeper"
 	"quarry.example/quarry/server/internal/sim/keyspace"
 	"quarry.example/quarry/server/internal/sim/measure"
 	"quarry.example/quarry/server/internal/sim/report"
@@ -76,6 +77,8 @@ type run struct {
 	clock  *measure.Clock
 	client *client.Client
 	crew   *crew
+	// keepers are those of the processes on this machine, by name.
+	keepers map[string]*keeper.Keeper
 	// pinging limits how many clocks are read at once.
 	pinging chan struct{}
 
@@ -91,7 +94,7 @@ type run struct {
 }
 
 func newRun(ctx context.Context, config Config) *run {
-	r := &run{Config: config, clock: measure.NewClock(), pinging: make(chan struct{}, pingedAtOnce)}
+	r := &run{Config: config, clock: measure.NewClock(), keepers: map[string]*keeper.Keeper{}, pinging: make(chan struct{}, pingedAtOnce)}
 	r.ctx, r.fail = context.WithCancelCause(ctx)
 	r.result = report.Run{Workload: config.Workload, Skipped: map[string]string{}}
 	r.crew = newCrew(r)
@@ -108,7 +111,7 @@ func Run(ctx context.Context, config Config) (*report.Report, error) {
 	if config.Listen != "" {
 		gather = r.gatherFleet
 	}
-	if err := r.take(r.checkEvents, gather, r.awaitGateways, r.claimMap, r.setRetention, r.loadMap, r.prepareAbusers, r.startWatches, r.measureWallClocks, r.startLoad, r.runLoad, r.finish); err != nil {
+	if err := r.take(r.prepareEvents, gather, r.awaitGateways, r.claimMap, r.setRetention, r.loadMap, r.prepareAbusers, r.startWatches, r.measureWallClocks, r.startLoad, r.runLoad, r.finish); err != nil {
 		return nil, err
 	}
 	return r.result.Report(), nil

@@ -82,6 +82,9 @@ type Config struct {
 	// PeerVia, if set, returns the address through which replica from dials replica to, whose own
 	// address is given. Replica IDs start at 1.
 	PeerVia func(from, to uint64, address string) (string, error)
+	// Prepare, if set, is given each process before its first start. It may call HoldDiskCalls, and
+	// put a proxy's address in the Addr of a replica or of a process whose arguments use ListenAddr.
+	Prepare func(*Process) error
 }
 
 // Spec describes a process to Spawn.
@@ -239,6 +242,7 @@ func (c *Cluster) newProcess(spec Spec) (p *Process, err error) {
 	if p.Addr, err = c.book.reserve(name, c.usualPort(kind.port, index)); err != nil {
 		return nil, err
 	}
+	p.ListenAddr = p.Addr
 	if p.HTTPAddr, err = c.book.reserve(name+" http", c.usualPort(kind.httpPort, index)); err != nil {
 		return nil, err
 	}
@@ -255,6 +259,11 @@ func (c *Cluster) newProcess(spec Spec) (p *Process, err error) {
 		// Where there are enough, each founding replica has cores that no other replica uses.
 		if cpus := usableCPUs(); !c.config.Unpinned && index < c.config.Replicas && len(cpus) >= c.config.Replicas*replicaCores {
 			p.cpus = cpus[index*replicaCores:][:replicaCores]
+		}
+	}
+	if c.config.Prepare != nil {
+		if err := c.config.Prepare(p); err != nil {
+			return nil, err
 		}
 	}
 	c.processes = append(c.processes, p)

@@ -30,6 +30,8 @@ type Process struct {
 	Name, Role string
 	// Addr is a loopback address reserved for the process, and HTTPAddr a second one.
 	Addr, HTTPAddr string
+	// ListenAddr differs from Addr only behind a proxy.
+	ListenAddr string
 	// DataDir is its disk, and LogPath takes its output.
 	DataDir, LogPath string
 
@@ -37,6 +39,8 @@ type Process struct {
 	args    []string
 	env     []string
 	cpus    []int
+	// diskDelay is nil unless the process's calls to its disk are held.
+	diskDelay func() time.Duration
 
 	mu     sync.Mutex
 	binary string
@@ -79,7 +83,13 @@ func (p *Process) Start() error {
 	run := &life{ended: make(chan struct{})}
 	started := make(chan error)
 	go func() {
-		err := startChild(cmd, p.cpus)
+		var err error
+		if p.diskDelay != nil {
+			err = holdDiskCalls(p.Role == RoleFeed, p.diskDelay)
+		}
+		if err == nil {
+			err = startChild(cmd, p.cpus)
+		}
 		started <- err
 		if err == nil {
 			p.reap(cmd, run)
@@ -98,6 +108,10 @@ func (p *Process) SetBinary(path string) {
 	defer p.mu.Unlock()
 	p.binary = path
 }
+
+// HoldDiskCalls has each sync of the process wait for as long as delay says, and also each read and
+// write of a feed server's log, which is never synced. It is for Config.Prepare, and needs Linux.
+func (p *Process) HoldDiskCalls(delay func() time.Duration) { p.diskDelay = delay }
 
 // AddEnv adds to the environment of the next Start.
 func (p *Process) AddEnv(variables ...string) {
@@ -223,10 +237,10 @@ func UsageOf(pid int) (usage Usage) {
 	return usage
 }
 
-// WaitListening returns once the process accepts connections on Addr.
+// WaitListening returns once the process accepts connections.
 func (p *Process) WaitListening(ctx context.Context) error {
 	for {
-		conn, err := new(net.Dialer).DialContext(ctx, "tcp", p.Addr)
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", p.ListenAddr)
 		if err == nil {
 			return conn.Close()
 		}

@@ -14,7 +14,7 @@ import (
 const waitTimeout = 2 * time.Minute
 
 func replicaArgs(p *Process) []string {
-	return []string{"meta", "--data", p.DataDir, "--listen", p.Addr, "--http", p.HTTPAddr}
+	return []string{"meta", "--data", p.DataDir, "--listen", p.ListenAddr, "--http", p.HTTPAddr}
 }
 
 func (c *Cluster) startReplicas() error {

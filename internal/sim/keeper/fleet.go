@@ -32,6 +32,7 @@ type Launch struct {
 	Proxied map[uint64]string
 	// ReplicaCores is how many a replica may use.
 	ReplicaCores int
+	Rig
 }
 
 // Args returns the command line of a process.
@@ -48,7 +49,14 @@ func (place *Place) Args(p *localcluster.Process, launch Launch) []string {
 	default:
 		args = []string{"sim", "child", data, "--role=" + place.Role, "--index=" + strconv.Itoa(launch.Index), "--coordinator=" + place.Coordinator}
 	}
-	args = append(args, "--listen="+place.Listen, "--insecure="+strconv.FormatBool(place.Insecure))
+	listen := place.Listen
+	if launch.Front {
+		listen = p.ListenAddr
+	}
+	args = append(args, "--listen="+listen, "--insecure="+strconv.FormatBool(place.Insecure))
+	if launch.Front && place.Role != localcluster.RoleMeta {
+		args = append(args, "--advertise="+place.Listen)
+	}
 	if place.TLSDir != "" {
 		args = append(args, "--tls="+place.TLSDir)
 	}
@@ -61,17 +69,23 @@ type Machine struct {
 	place   Place
 	name    string
 	cluster *localcluster.Cluster
+	rig     Rig
 }
 
 // Serve offers the coordinator one process, with its data and log in dir, and looks after it until
 // the run is over. It fails if the process crashes.
 func Serve(ctx context.Context, place Place, name, dir string, tlsConfig *tls.Config) error {
-	cluster, err := localcluster.New(ctx, localcluster.Config{Dir: dir, Unpinned: true})
+	m := &Machine{Keeper: Keeper{TLS: tlsConfig}, place: place, name: name}
+	cluster, err := localcluster.New(ctx, localcluster.Config{Dir: dir, Unpinned: true, Prepare: func(p *localcluster.Process) error {
+		return m.Prepare(m.cluster.Context(), p, m.rig, place.Listen)
+	}})
 	if err != nil {
 		return err
 	}
 	defer cluster.Close()
-	return worker.Serve(cluster.Context(), place.Coordinator, tlsConfig, &Machine{Keeper: Keeper{TLS: tlsConfig}, place: place, name: name, cluster: cluster})
+	defer m.Close()
+	m.cluster = cluster
+	return worker.Serve(cluster.Context(), place.Coordinator, tlsConfig, m)
 }
 
 // Identify introduces the machine.
@@ -89,7 +103,8 @@ func (m *Machine) Launch(launch Launch, _ *worker.None) error {
 	if err != nil {
 		return err
 	}
-	m.Process, err = m.cluster.Spawn(localcluster.Spec{Role: m.place.Role, Cores: launch.ReplicaCores, Args: func(p *localcluster.Process) []string {
+	m.rig = launch.Rig
+	_, err = m.cluster.Spawn(localcluster.Spec{Role: m.place.Role, Cores: launch.ReplicaCores, Args: func(p *localcluster.Process) []string {
 		return append(m.place.Args(p, launch), detours...)
 	}})
 	return err

@@ -1,5 +1,5 @@
-// Package keeper does a workload's events to one process: it kills, freezes, wipes, rolls back and
-// isolates it. On one machine the coordinator has a Keeper for each process. In a fleet each machine
+// Package keeper does a workload's events to one process: it kills, freezes, wipes, rolls back,
+// isolates and slows it. On one machine the coordinator has a Keeper for each process. In a fleet each machine
 // runs its own, which the coordinator reaches by net/rpc; so the methods have that package's form.
 // A Keeper runs only this program, in the role that its own command line gave it.
 package keeper
@@ -13,6 +13,8 @@ import (
 	"net/http"
 	"os"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"quarry.example/quarry/server/internal/ops/localcluster"
@@ -26,6 +28,15 @@ type Keeper struct {
 	Proxies map[uint64]*Proxy
 	// TLS is an administrator's, for taking profiles.
 	TLS *tls.Config
+
+	// front carries the connections that others make to the process, if events may slow them.
+	front     *Proxy
+	diskDelay atomic.Int64
+
+	mu sync.Mutex
+	// paused says that an order has frozen the process, and starving that a goroutine does so for the share stopped of the time.
+	paused, starving bool
+	stopped          float64
 }
 
 // Order is something to do to the process.
@@ -46,7 +57,10 @@ const (
 
 // Do carries out an order.
 func (k *Keeper) Do(order Order, _ *struct{}) error {
+	k.mu.Lock()
+	defer k.mu.Unlock()
 	p := k.Process
+	k.paused = order == Pause
 	earlier := p.DataDir + ".earlier"
 	switch order {
 	case Kill:

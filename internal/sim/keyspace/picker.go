@@ -112,10 +112,11 @@ func (m *Map) CohortRanges(index int) []region.Range {
 }
 
 // StoresHit draws the stores that one of the workload's events stops, slows, or cuts a feed server
-// off from. With a span they are among its initial leaders, except that history is slow wherever its keys go.
+// off from. With a span they are among its initial leaders, except that history is slow wherever its keys go,
+// and a slow feed server is so to all.
 func (m *Map) StoresHit(index int) (ids []uint64) {
 	event, leads := &m.workload.Events[index], map[uint64]bool{}
-	anyStore := event.Span == workload.Everything || event.Target == workload.TargetHistory
+	anyStore := event.Span == workload.Everything || event.Target == workload.TargetHistory || event.Ails()
 	for slot, end := m.Slots(event.Span); !anyStore && slot < end; slot++ {
 		leads[m.Leader(slot)] = true
 	}

@@ -49,7 +49,7 @@ func (r *Run) Report() *Report {
 		Workload: w.Name, Seed: w.Seed, DurationS: float64(w.Duration), SetupS: seconds(r.Schedule.Load.From),
 		Heartbeat: r.latency(measure.Heartbeat), Notice: r.latency(measure.Notice),
 		Lookup: r.latency(measure.Lookup), Size: r.latency(measure.Size), Scan: r.latency(measure.Scan),
-		Feed: r.feed(),
+		Feed: r.feed(), Surge: r.surge(),
 		Lateness: Lateness{
 			StoresP99MS:  Millis(r.whole(measure.StoreLateness).Judged.Quantile(0.99)),
 			RoutersP99MS: Millis(r.whole(measure.RouterLateness).Judged.Quantile(0.99)),
@@ -180,7 +180,8 @@ func (r *Run) series() (series []Step) {
 		p99 := func(metric measure.Metric) float64 { return Millis(r.step(metric, step).All().Quantile(0.99)) }
 		reports := r.step(measure.Heartbeat, step).All()
 		series = append(series, Step{
-			FromS: seconds(r.stepStart(step)), Reports: reports.Count(), HeartbeatP99MS: p99(measure.Heartbeat),
+			FromS: seconds(r.stepStart(step)), Reports: reports.Count(), ReportsAnswered: r.step(measure.Heartbeat, step).Answered,
+			HeartbeatP99MS: p99(measure.Heartbeat),
 			HeartbeatMaxMS: Millis(reports.Quantile(1)), KeysAnswered: r.step(measure.Lookup, step).Answered,
 			LookupP99MS: p99(measure.Lookup), SizeP99MS: p99(measure.Size), DeliveryP99MS: p99(measure.Delivery), ResolvedLagP99MS: p99(measure.ResolvedLag),
 			LatenessP99MS: max(p99(measure.StoreLateness), p99(measure.RouterLateness)), SlowestSyncMS: r.slowestSync(step, step+1),

@@ -54,6 +54,7 @@ func (r *Run) limits() (all []Limit) {
 	count(measure.MinorityAcks, limits.MinorityAcks, noReports)
 	count(measure.PartialSizeAnswers, limits.PartialSizeAnswers, noSums)
 	count(measure.InexactSizeAnswers, limits.InexactSizeAnswers, noSums)
+	r.addSurgeLimits(add)
 	r.addFeedLimits(add)
 	count(measure.StaleWatches, 0, cmp.Or(none(true, counts[measure.CheckedWatchedRegions], "watched regions"),
 		none(r.changedRoutes(), counts[measure.CheckedWatchedChanges], "watched changes")))

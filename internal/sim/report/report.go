@@ -26,6 +26,7 @@ type Report struct {
 	Size      Latency  `json:"size"`
 	Scan      Latency  `json:"scan"`
 	Feed      Feed     `json:"feed"`
+	Surge     *Surge   `json:"surge,omitempty"`
 	Load      []Load   `json:"load"`
 	Abusers   []Abuser `json:"abusers"`
 
@@ -123,10 +124,11 @@ type Window struct {
 }
 
 // Step is the figures of about a second, grace periods included. They are of the work that fell due in
-// it, except for KeysAnswered.
+// it, except for ReportsAnswered and KeysAnswered.
 type Step struct {
 	FromS            float64 `json:"from_s"`
 	Reports          uint64  `json:"reports"`
+	ReportsAnswered  uint64  `json:"reports_answered"`
 	HeartbeatP99MS   float64 `json:"heartbeat_p99_ms"`
 	HeartbeatMaxMS   float64 `json:"heartbeat_max_ms"`
 	KeysAnswered     uint64  `json:"keys_answered"`

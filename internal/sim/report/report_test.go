@@ -196,3 +196,18 @@ func TestSeriesCountKeysWhenTheyAreAnswered(t *testing.T) {
 	series := outcome.Load[1].Series
 	require.Equal(t, []report.LoadStep{{FromS: 3, P99MS: 2000}, {FromS: 4}, {FromS: 5, Answered: 50}, {FromS: 6}, {FromS: 7, P99MS: report.Endless}}, series[3:8])
 }
+
+func TestASurgeIsJudgedDespiteItsGrace(t *testing.T) {
+	r := goodRun(t)
+	r.Workload.Limits.SurgeShortfall, r.Workload.Limits.SurgeLookupP99 = new(0.1), new(100.0)
+	require.Equal(t, "surge_shortfall surge_lookup_p99_ms", missed(r.Report()), "there was no surge")
+	r.Workload.Events = append(r.Workload.Events, workload.Event{At: 50, For: new(workload.Seconds(2)), Do: workload.Surge})
+	require.Empty(t, missed(r.Report()))
+
+	record(r, measure.Heartbeat, 50*second, time.Millisecond, 1000)
+	record(r, measure.Lookup, 51*second, 200*time.Millisecond, 1000)
+	r.Sheet.Series(measure.Heartbeat).RecordFailure(r.Schedule, 51*second, 51*second, 5000)
+	outcome := r.Report()
+	require.Equal(t, "surge_shortfall surge_lookup_p99_ms", missed(outcome))
+	require.Equal(t, []float64{4000, 1500, 2000}, []float64{outcome.Surge.OfferedPerS, outcome.Surge.AnsweredPerS, outcome.Surge.BestPerS})
+}

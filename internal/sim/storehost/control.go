@@ -66,6 +66,12 @@ func (h *Host) Resize(span workload.Span, bytes workload.Dist) (undo func()) {
 	return func() { h.run.locked(func() { r.undone = true }) }
 }
 
+// Surge has heartbeats fall due factor times as often, until undo is called. Surges that overlap multiply.
+func (h *Host) Surge(factor float64) (undo func()) {
+	h.run.locked(func() { h.reporting.hasten(factor) })
+	return func() { h.run.locked(func() { h.reporting.hasten(1 / factor) }) }
+}
+
 // StopStores kills or pauses those of the stores that are on this host. A killed store loses its
 // connections and its unanswered reports. A paused one keeps both, and does nothing new. With a
 // takeover, each of their regions goes to a live store after a time drawn from it, in milliseconds.

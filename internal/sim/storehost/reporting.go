@@ -135,6 +135,14 @@ func (r *reporting) restartHeartbeats() {
 	}
 }
 
+func (r *reporting) hasten(factor float64) {
+	r.nextHeartbeats = timerQueue[*store]{}
+	for _, s := range r.stores.all {
+		s.schedule.Hasten(factor, r.clock.elapsed())
+		r.scheduleHeartbeat(s)
+	}
+}
+
 func (r *reporting) scheduleHeartbeat(s *store) {
 	if due := s.schedule.Due(); due < r.clock.end {
 		r.nextHeartbeats.add(r.clock.zero.Add(due), s)

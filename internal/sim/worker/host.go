@@ -170,6 +170,8 @@ func (h *Host) SetEvents(active []Active, _ *None) error {
 		switch event := &h.workload.Events[a.Index]; {
 		case event.Do == workload.Resize:
 			return h.stores.Resize(event.Span, *event.RegionBytes)
+		case event.Do == workload.Surge:
+			return h.stores.Surge(event.Factor)
 		case event.Target == workload.TargetStores:
 			h.stores.StopStores(a.Stores, event.Do == workload.Pause, event.TakeoverMillis)
 			return func() { h.stores.ReturnStores(a.Stores) }

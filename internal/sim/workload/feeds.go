@@ -82,6 +82,8 @@ func (e *Event) CutsStores() bool { return e.Do == Isolate && e.HitsFeedServer()
 // ShareOf returns the event's fraction of a count, rounded up.
 func (e *Event) ShareOf(count int) int { return int(math.Ceil(e.Fraction*float64(count) - 1e-9)) }
 
+func (e *Event) onlySlows() bool { return e.Ails() && e.Do != OneWayCut }
+
 func (e *Event) end() Seconds {
 	if e.For == nil {
 		return maxSeconds
@@ -97,7 +99,7 @@ func (w *Workload) FeedOutages() (outages [][2]Seconds) {
 		replicas, feedServers, end := 0, 0, e.end()
 		for j := range w.Events {
 			switch other := &w.Events[j]; {
-			case other.At > e.At || other.end() < e.At:
+			case other.At > e.At || other.end() < e.At || other.onlySlows():
 			case other.Target == TargetLeader || other.Target == TargetFollower:
 				// A replica that has restarted may wait to hear from one that is still away.
 				replicas, end = replicas+1, max(end, other.end())
@@ -106,6 +108,7 @@ func (w *Workload) FeedOutages() (outages [][2]Seconds) {
 			}
 		}
 		switch {
+		case e.onlySlows():
 		case e.Target == TargetReplicas, e.Target == TargetStoreHost, e.Target == TargetHistory && e.Do == Pause,
 			e.HitsFeedServer() && feedServers >= w.Cluster.FeedServers:
 			outages = append(outages, [2]Seconds{e.At, e.end()})

@@ -158,13 +158,17 @@ func (l *Load) validate(p problems, w *Workload) {
 
 // targetsOf lists what each kind of event can be done to.
 var targetsOf = map[string][]string{
-	Kill:     {TargetLeader, TargetFollower, TargetReplicas, TargetStores, TargetStoreHost, TargetSubscribers, TargetFeedServer, TargetCapturer},
-	Pause:    {TargetLeader, TargetFollower, TargetReplicas, TargetStores, TargetStoreHost, TargetSubscribers, TargetFeedServer, TargetCapturer, TargetHistory},
+	Kill:     {TargetLeader, TargetFollower, TargetReplicas, TargetStores, TargetStoreHost, TargetSubscribers, TargetFeedServer, TargetCapturer, TargetGateway, TargetZone},
+	Pause:    {TargetLeader, TargetFollower, TargetReplicas, TargetStores, TargetStoreHost, TargetSubscribers, TargetFeedServer, TargetCapturer, TargetGateway, TargetZone, TargetHistory},
 	Wipe:     {TargetLeader, TargetFollower, TargetFeedServer, TargetCapturer},
 	Rollback: {TargetLeader, TargetFollower, TargetFeedServer, TargetCapturer},
 	Isolate:  {TargetLeader, TargetFollower, TargetReplicas, TargetFeedServer, TargetCapturer},
 	Slow:     {TargetHistory},
+	Delay:    servers, Lose: servers, OneWayCut: servers, Starve: servers,
+	SlowDisk: {TargetLeader, TargetFollower, TargetReplicas, TargetFeedServer, TargetCapturer},
 }
+
+var servers = []string{TargetLeader, TargetFollower, TargetReplicas, TargetFeedServer, TargetCapturer, TargetGateway}
 
 func (e *Event) validate(p problems, w *Workload) {
 	between(p, "at_s", e.At, 0, maxSeconds)
@@ -173,18 +177,19 @@ func (e *Event) validate(p problems, w *Workload) {
 	}
 	between(p, "grace_s", e.Grace, 0, maxSeconds)
 	between(p, "fraction", e.Fraction, 0, 1)
-	p.oneOf("do", e.Do, Kill, Wipe, Rollback, Pause, Isolate, Slow, Resize, Quiesce)
+	p.oneOf("do", e.Do, Kill, Wipe, Rollback, Pause, Isolate, Slow, Resize, Quiesce, Surge, Delay, Lose, OneWayCut, Starve, SlowDisk)
 	if targets, ok := targetsOf[e.Do]; ok {
 		p.oneOf("target", e.Target, targets...)
-	} else if e.Do == Resize || e.Do == Quiesce {
+	} else if e.Do == Resize || e.Do == Quiesce || e.Do == Surge {
 		p.refuse(e.Target != "" && e.Target != TargetStores, "target", "%s acts on all stores, not on %q", e.Do, e.Target)
 	}
 	stops := e.Do == Kill || e.Do == Pause
 	stores, subscribers := stops && e.Target == TargetStores, stops && e.Target == TargetSubscribers
-	p.refuse(e.TakeoverMillis != nil && !stores, "takeover_ms", `only for the target "stores"`)
+	p.refuse(e.TakeoverMillis != nil && !stores && e.Target != TargetZone, "takeover_ms", `only for the targets "stores" and "zone"`)
 	p.refuse(e.Fraction != 1 && !stores && !subscribers && !e.CutsStores() && e.Target != TargetHistory, "fraction",
 		`only for the targets "stores", "subscribers" and "history", and to isolate a feed server`)
 	e.validateSlowness(p)
+	e.validateLevels(p)
 	p.refuse(e.Cohort != nil && !subscribers, "cohort", `only for the target "subscribers"`)
 	if e.Cohort != nil {
 		p.refuse(*e.Cohort < 0 || *e.Cohort >= len(w.Subscribers), "cohort", "there is no subscribers[%d]", *e.Cohort)
@@ -195,6 +200,7 @@ func (e *Event) validate(p problems, w *Workload) {
 	p.refuse(e.Target == TargetFollower && w.Cluster.Replicas == 1, "target", "a single replica has no follower")
 	p.refuse((e.Do == Wipe || e.Do == Rollback) && e.Target == TargetLeader && w.Cluster.Replicas == 1, "do", "a single replica has no peer to catch up from")
 	p.refuse(e.HitsFeedServer() && w.Cluster.FeedServers == 0, "target", "there is no feed server")
+	p.refuse(e.Target == TargetGateway && w.Cluster.Gateways == 0, "target", "there is no gateway")
 	p.refuse(subscribers && len(w.Subscribers) == 0, "target", "there are no subscribers")
 }
 
@@ -204,6 +210,9 @@ func (l *Limits) validate(p problems) {
 	p.optional("heartbeat_p99_ms", l.HeartbeatP99, maxSeconds*1000)
 	p.optional("lookup_p99_ms", l.LookupP99, maxSeconds*1000)
 	p.optional("size_p99_ms", l.SizeP99, maxSeconds*1000)
+	p.optional("surge_shortfall", l.SurgeShortfall, 1)
+	p.optional("surge_lookup_p99_ms", l.SurgeLookupP99, maxSeconds*1000)
+	p.optional("surge_notice_p99_ms", l.SurgeNoticeP99, maxSeconds*1000)
 	l.FeedLimits.validate(p)
 	p.optional("feed_server_peak_rss_mib", l.FeedServerPeakRSS, maxRate)
 	p.optional("history_mib", l.HistoryMiB, maxRate)

@@ -201,6 +201,14 @@ const (
 	Slow     = "slow"
 	Resize   = "resize"
 	Quiesce  = "quiesce"
+	Surge    = "surge"
+
+	// These make a server slow, not dead.
+	Delay     = "delay"
+	Lose      = "lose"
+	OneWayCut = "cut"
+	Starve    = "starve"
+	SlowDisk  = "slow_disk"
 )
 
 // What an event is done to.
@@ -212,6 +220,9 @@ const (
 	TargetStoreHost   = "store_host"
 	TargetSubscribers = "subscribers"
 	TargetFeedServer  = "feed_server"
+	TargetGateway     = "gateway"
+	// TargetZone is a third of the stores, the leader, a feed server and a gateway.
+	TargetZone = "zone"
 	// TargetCapturer is the feed server that captures the middle of the event's span.
 	TargetCapturer = "capturer"
 	// TargetHistory is the stores' reads of history and contents in the event's span.
@@ -237,6 +248,9 @@ type Event struct {
 	// Call is what each slow read waits, and BytesPerSecond what a store's slow reads yield in all, unless 0.
 	Call           Millis  `json:"call_ms"`
 	BytesPerSecond float64 `json:"bytes_per_s"`
+	Ailment
+	// Factor is how many times as often heartbeats fall due in a surge.
+	Factor float64 `json:"factor"`
 }
 
 // Limits is what a run must hold to pass. A nil limit is not checked.
@@ -250,6 +264,9 @@ type Limits struct {
 	ReplicaPeakRSS     *float64 `json:"replica_peak_rss_mib"`
 	Elections          *float64 `json:"elections"`
 	SizeExactWithin    Seconds  `json:"size_exact_within_s"`
+	SurgeShortfall     *float64 `json:"surge_shortfall"`
+	SurgeLookupP99     *float64 `json:"surge_lookup_p99_ms"`
+	SurgeNoticeP99     *float64 `json:"surge_notice_p99_ms"`
 	FeedLimits
 	FeedServerPeakRSS *float64 `json:"feed_server_peak_rss_mib"`
 	HistoryMiB        *float64 `json:"history_mib"`

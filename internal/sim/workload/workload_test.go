@@ -53,11 +53,24 @@ func TestMistakesAreNamed(t *testing.T) {
 		`{"events":[{"do":"isolate","target":"stores"}]}`:                       "events[0].target: want one of",
 		`{"cluster":{"replicas":1},"events":[{"do":"wipe","target":"leader"}]}`: "events[0].do: a single replica",
 		`{"load":[{"kind":"write","per_s":1,"value_bytes":1e7}]}`:               "load[0].value_bytes: want 0 to",
+		`{"events":[{"do":"delay","target":"leader"}]}`:                         "events[0].delay_ms: needed",
+		`{"events":[{"do":"kill","target":"leader","delay_ms":1}]}`:             "events[0].delay_ms: not for kill",
+		`{"events":[{"do":"cut","target":"leader","direction":"up"}]}`:          "events[0].direction: want one of",
+		`{"events":[{"do":"kill","target":"gateway"}]}`:                         "events[0].target: there is no gateway",
 		`{"events":[{"do":"resize"}]}`:                                          "events[0].region_bytes: needed",
 	} {
 		_, err := workload.Parse([]byte(text))
 		require.ErrorContains(t, err, want, text)
 	}
+}
+
+func TestASlowServerExcusesNoFeed(t *testing.T) {
+	w, err := workload.Parse([]byte(`{"cluster": {"feed_servers": 1}, "events": [
+		{"at_s": 1, "for_s": 9, "do": "delay", "target": "replicas", "delay_ms": 5},
+		{"at_s": 1, "for_s": 9, "do": "starve", "target": "follower", "stopped_fraction": 0.5}, {"at_s": 2, "for_s": 1, "do": "kill", "target": "leader"},
+		{"at_s": 20, "for_s": 1, "do": "cut", "target": "feed_server", "direction": "in"}]}`))
+	require.NoError(t, err)
+	require.Equal(t, [][2]workload.Seconds{{20, 21}}, w.FeedOutages())
 }
 
 func TestDistsHaveTheirShape(t *testing.T) {

@@ -2,7 +2,10 @@
 // count from the start of the load. The caller serialises all calls.
 package schedule
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // Vacant is the member in a turn whose region has left.
 const Vacant = ^uint32(0)
@@ -57,6 +60,13 @@ func (s *Schedule) SkipTo(now time.Duration) {
 	for s.turnTime() < now {
 		s.Take()
 	}
+}
+
+// Hasten divides the periods by factor, from now on. Each turn keeps its place in the current one.
+func (s *Schedule) Hasten(factor float64, now time.Duration) {
+	shorter := func(d time.Duration) time.Duration { return time.Duration(math.Round(float64(d) / factor)) }
+	s.start = now - shorter(now-s.start)
+	s.timing.Interval, s.timing.Window = max(shorter(s.timing.Interval), 1), shorter(s.timing.Window)
 }
 
 // Due returns the time at which the next turn is due.

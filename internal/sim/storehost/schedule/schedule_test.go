@@ -56,3 +56,12 @@ func TestAnEmptyScheduleTakesMembersLater(t *testing.T) {
 	r.Add(5)
 	require.Equal(t, map[uint32][]time.Duration{5: {1200, 1300}}, turns(r, 1400))
 }
+
+func TestASurgeSkipsAndRepeatsNoTurn(t *testing.T) {
+	r := fourMembers(Timing{Interval: 1000, Window: 1000})
+	turns(r, 400)
+	r.Hasten(10, 400)
+	require.Equal(t, map[uint32][]time.Duration{2: {410, 510}, 3: {435}, 0: {460}, 1: {485}}, turns(r, 520))
+	r.Hasten(0.1, 520)
+	require.Equal(t, map[uint32][]time.Duration{3: {670}, 0: {920}}, turns(r, 1000))
+}
