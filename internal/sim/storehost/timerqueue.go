@@ -1,54 +1,60 @@
 package storehost
 
-import (
-	"container/heap"
-	"time"
-)
+import "time"
 
-// timerQueue is a priority queue of items by the time at which they are due.
-type timerQueue[T any] struct{ entries entries[T] }
+// timersBegin is what a timerQueue counts from, since whole numbers compare many times faster than times.
+var timersBegin = time.Now()
+
+// timerQueue is a priority queue of items by the time at which they are due. It is a heap in which
+// each entry has four children. container/heap would make several calls for each step.
+type timerQueue[T any] struct{ entries []entry[T] }
+
+type entry[T any] struct {
+	at   time.Duration
+	item T
+}
+
+const heapChildren = 4
 
 func (t *timerQueue[T]) add(at time.Time, item T) {
-	t.entries = append(t.entries, entry[T]{at, item})
-	heap.Fix(&t.entries, len(t.entries)-1)
+	added, i := entry[T]{at.Sub(timersBegin), item}, len(t.entries)
+	t.entries = append(t.entries, added)
+	for parent := (i - 1) / heapChildren; i > 0 && t.entries[parent].at > added.at; i, parent = parent, (parent-1)/heapChildren {
+		t.entries[i] = t.entries[parent]
+	}
+	t.entries[i] = added
 }
 
 func (t *timerQueue[T]) empty() bool { return len(t.entries) == 0 }
 
 // earliest returns the first item's time, if that is before limit, and otherwise limit.
 func (t *timerQueue[T]) earliest(limit time.Time) time.Time {
-	if t.empty() || limit.Before(t.entries[0].at) {
+	if t.empty() || limit.Sub(timersBegin) < t.entries[0].at {
 		return limit
 	}
-	return t.entries[0].at
+	return timersBegin.Add(t.entries[0].at)
 }
 
 // take removes the first item, unless its time is after now.
 func (t *timerQueue[T]) take(now time.Time) (item T, at time.Time, ok bool) {
-	if t.empty() || t.entries[0].at.After(now) {
+	if t.empty() || t.entries[0].at > now.Sub(timersBegin) {
 		return item, at, false
 	}
-	first := t.entries[0]
-	heap.Pop(&t.entries)
-	return first.item, first.at, true
-}
-
-type entry[T any] struct {
-	at   time.Time
-	item T
-}
-
-// entries is a heap. No entry passes through an interface value, which would allocate.
-type entries[T any] []entry[T]
-
-func (e *entries[T]) Len() int           { return len(*e) }
-func (e *entries[T]) Less(i, j int) bool { return (*e)[i].at.Before((*e)[j].at) }
-func (e *entries[T]) Swap(i, j int)      { (*e)[i], (*e)[j] = (*e)[j], (*e)[i] }
-func (e *entries[T]) Push(any)           { panic("timerQueue.add appends by itself") }
-
-func (e *entries[T]) Pop() any {
-	last := len(*e) - 1
-	(*e)[last] = entry[T]{}
-	*e = (*e)[:last]
-	return nil
+	first, last := t.entries[0], len(t.entries)-1
+	i := 0
+	for child := 1; child < last; child = i*heapChildren + 1 {
+		least := child
+		for other := child + 1; other < min(child+heapChildren, last); other++ {
+			if t.entries[other].at < t.entries[least].at {
+				least = other
+			}
+		}
+		if t.entries[least].at >= t.entries[last].at {
+			break
+		}
+		t.entries[i], i = t.entries[least], least
+	}
+	t.entries[i] = t.entries[last]
+	t.entries[last], t.entries = entry[T]{}, t.entries[:last]
+	return first.item, timersBegin.Add(first.at), true
 }

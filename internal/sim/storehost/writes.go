@@ -39,6 +39,11 @@ type write struct {
 	result chan<- error
 
 	queue *keyQueue
+	// own is the memory of its queue, unless the key already had one.
+	own struct {
+		keyQueue
+		first [1]*write
+	}
 	// slot is that of its key.
 	slot int
 	// after is an exclusive lower bound on its commit timestamp.
@@ -170,7 +175,8 @@ func (set *writeSet) publish(w *write) {
 
 func (set *writeSet) enqueue(w *write) *keyQueue {
 	// Most keys have no other open write, and so cost one search.
-	q := &keyQueue{key: w.Key}
+	q := &w.own.keyQueue
+	q.key, q.writes = w.Key, w.own.first[:0]
 	if earlier, found := set.queues.Set(queueItem{w.slot, q}); found {
 		q = earlier.keyQueue
 		set.queues.Set(earlier)
