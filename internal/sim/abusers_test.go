@@ -8,6 +8,7 @@ import (
 )
 
 func TestEveryAbuserGetsItsWorkDoneAndTheChecksStayExact(t *testing.T) {
+	t.Parallel()
 	outcome, said := simRun(t.Context(), t, strings.Replace(small, `"stores": 6`, `"stores": 6, "gateways": 1`, 1)+`"duration_s": 5, "limits": {"replica_peak_rss_mib": 4096}, "abusers": [
 		{"kind": "scan", "batch": 100, "pause_s": 0.05}, {"kind": "scan", "batch": 100, "pause_s": 0.05, "protocol": "framed"},
 		{"kind": "filtered_scan", "pause_s": 0.05}, {"kind": "cut", "pause_s": 0.05}, {"kind": "watch", "clients": 2},
@@ -33,17 +34,22 @@ func TestEveryAbuserGetsItsWorkDoneAndTheChecksStayExact(t *testing.T) {
 }
 
 func TestAbusersThatAreAwayForMuchOfTheirTimeVoidTheRun(t *testing.T) {
+	t.Parallel()
 	outcome, said := simRun(t.Context(), t, small+`"duration_s": 3, "abusers": [{"kind": "size", "protocol": "framed", "pause_s": 0.05}],
 		"events": [{"at_s": 1, "do": "kill", "target": "replicas", "for_s": 1.5}]}`)
 	require.Contains(t, strings.Join(outcome.VoidReasons, "\n"), "abusers[0] (size) were at work for", said)
 }
 
 func TestStoresOnPlainGRPCOutliveTheirLeader(t *testing.T) {
+	t.Parallel()
 	for tick, secure := range map[string]string{"0": "--secure=false", "10": "--secure"} {
-		workload := strings.Replace(small, `"tick_ms": 50`, `"protocol": "grpc", "tick_ms": `+tick, 1)
-		outcome, said := simRun(t.Context(), t, workload+`"duration_s": 3, "events": [{"at_s": 1, "do": "kill", "target": "leader", "for_s": 1}]}`, secure)
-		requireRight(t, outcome, said)
-		require.Equal(t, outcome.Heartbeat.OfferedPerS, outcome.Heartbeat.AnsweredPerS, said)
-		require.NotZero(t, outcome.Elections)
+		t.Run(secure, func(t *testing.T) {
+			t.Parallel()
+			workload := strings.Replace(small, `"tick_ms": 50`, `"protocol": "grpc", "tick_ms": `+tick, 1)
+			outcome, said := simRun(t.Context(), t, workload+`"duration_s": 3, "events": [{"at_s": 1, "do": "kill", "target": "leader", "for_s": 1}]}`, secure)
+			requireRight(t, outcome, said)
+			require.Equal(t, outcome.Heartbeat.OfferedPerS, outcome.Heartbeat.AnsweredPerS, said)
+			require.NotZero(t, outcome.Elections)
+		})
 	}
 }

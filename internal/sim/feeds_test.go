@@ -12,6 +12,7 @@ import (
 // feed that gets past it from one that never does, and say nothing about speed. Each of the eight
 // stores leads one region, and the first is the one in trouble.
 func TestTroubleStaysInItsOwnRange(t *testing.T) {
+	t.Parallel()
 	const cluster = `"cluster": {"replicas": 1, "stores": 8, "regions": 8, "store_hosts": 1, `
 	for name, workload := range map[string]string{
 		"stores are taken over and come back": `"duration_s": 6,

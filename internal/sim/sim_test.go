@@ -91,6 +91,7 @@ func requireRight(t *testing.T, outcome report.Report, said string) {
 }
 
 func TestEveryEventOnOneMachine(t *testing.T) {
+	t.Parallel()
 	outcome, said := simRun(t.Context(), t, small+`"duration_s": 11, "events": [
 		{"at_s": 0.5, "do": "resize", "span": [0, 0.5], "region_bytes": 0, "for_s": 2},
 		{"at_s": 0.5, "do": "kill", "target": "subscribers", "fraction": 0.5, "for_s": 1},
@@ -112,6 +113,7 @@ func TestEveryEventOnOneMachine(t *testing.T) {
 }
 
 func TestEveryKindOfSubscriberUnderEveryFeedEvent(t *testing.T) {
+	t.Parallel()
 	var cohorts []string
 	for _, protocol := range []string{"framed", "grpc"} {
 		for _, kind := range []string{
@@ -138,6 +140,7 @@ func TestEveryKindOfSubscriberUnderEveryFeedEvent(t *testing.T) {
 
 // Feed servers know of the retention point some 4 s late. It has long passed both late starts, but for the name's checkpoint.
 func TestStoresReallyDiscardHistory(t *testing.T) {
+	t.Parallel()
 	outcome, said := simRun(t.Context(), t, `{"duration_s": 15, "cluster": {"replicas": 1, "stores": 2, "regions": 10, "retention_s": 1},
 		"load": [{"kind": "write", "per_s": 100}],
 		"subscribers": [{"from_s": 13, "rewind_s": 12, "may_expire": true}, {"from_s": 13, "rewind_s": 9, "named": true}, {}]}`)
@@ -146,6 +149,7 @@ func TestStoresReallyDiscardHistory(t *testing.T) {
 }
 
 func TestWorkThatAHostWasTooSlowToBeginVoidsTheRun(t *testing.T) {
+	t.Parallel()
 	outcome, said := simRun(t.Context(), t, `{"duration_s": 0.5, "cluster": {"replicas": 1, "stores": 1, "regions": 100},
 		"load": [{"kind": "write", "per_s": 1e7}]}`)
 	require.Greater(t, outcome.Load[0].OfferedPerS, 7e6, said)
@@ -153,6 +157,7 @@ func TestWorkThatAHostWasTooSlowToBeginVoidsTheRun(t *testing.T) {
 }
 
 func TestCrowdedWatchesAndRouteCachesEndWithThePresentMap(t *testing.T) {
+	t.Parallel()
 	outcome, said := simRun(t.Context(), t, `{"duration_s": 4, "cluster": {"replicas": 1, "stores": 6, "store_hosts": 2, "regions": 8000},
 		"heartbeats": {"interval_s": 1, "tick_ms": 50}, "watches": {"count": 40, "route_caches": 4},
 		"load": [{"kind": "split", "per_s": 20, "batch": 100}, {"kind": "merge", "per_s": 100}, {"kind": "move", "per_s": 300}]}`)
@@ -161,6 +166,7 @@ func TestCrowdedWatchesAndRouteCachesEndWithThePresentMap(t *testing.T) {
 }
 
 func TestOverlappingEventsLeaveTheChecksPossible(t *testing.T) {
+	t.Parallel()
 	for name, events := range map[string]string{
 		"a quiesce under a frozen host": `{"at_s": 1, "do": "pause", "target": "store_host", "for_s": 1.5}, {"at_s": 1.2, "do": "quiesce", "for_s": 0.1}`,
 		"a restart that needs a replica that is gone for good": `{"at_s": 1, "do": "kill", "target": "follower"},
@@ -170,6 +176,7 @@ func TestOverlappingEventsLeaveTheChecksPossible(t *testing.T) {
 			{"at_s": 1, "do": "kill", "target": "stores", "fraction": 0.8, "takeover_ms": 2000}`,
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			outcome, said := simRun(t.Context(), t, small+`"duration_s": 3, "limits": {"drain_s": 30}, "events": [`+events+`]}`)
 			requireRight(t, outcome, said)
 		})
@@ -207,6 +214,7 @@ func startFleet(t *testing.T, roles ...string) (coordinator string, stops []cont
 }
 
 func TestAFleetRunsEventsOnItsOwnMachines(t *testing.T) {
+	t.Parallel()
 	coordinator, _ := startFleet(t, "meta", "meta", "meta", "feed", "feed", "store_host", "store_host", "load", "load", "load")
 	outcome, said := simRun(t.Context(), t, small+`"duration_s": 4, "events": [
 		{"at_s": 1, "do": "isolate", "target": "leader", "for_s": 1},
@@ -217,6 +225,7 @@ func TestAFleetRunsEventsOnItsOwnMachines(t *testing.T) {
 }
 
 func TestAFleetRunsThroughGateways(t *testing.T) {
+	t.Parallel()
 	coordinator, _ := startFleet(t, "meta", "meta", "meta", "gateway", "gateway", "feed", "feed", "store_host", "store_host", "load")
 	outcome, said := simRun(t.Context(), t, small+`"duration_s": 4, "events": [
 		{"at_s": 1, "do": "isolate", "target": "leader", "for_s": 1},
@@ -227,6 +236,7 @@ func TestAFleetRunsThroughGateways(t *testing.T) {
 }
 
 func TestAMissingWorkerIsNamed(t *testing.T) {
+	t.Parallel()
 	coordinator, _ := startFleet(t, "load")
 	outcome, said := simRun(t.Context(), t, `{"cluster": {"store_hosts": 2}}`, "--fleet", coordinator, "--fleet-wait", "1s")
 	require.True(t, outcome.Void)
@@ -234,6 +244,7 @@ func TestAMissingWorkerIsNamed(t *testing.T) {
 }
 
 func TestALostHostIsNamedAndVoidsTheRun(t *testing.T) {
+	t.Parallel()
 	cluster := replicatest.Start(t, 1)
 	coordinator, stops := startFleet(t, "store_host", "store_host", "load")
 	// The first split shows that the load has begun.
@@ -264,6 +275,7 @@ func TestALostHostIsNamedAndVoidsTheRun(t *testing.T) {
 }
 
 func TestARunningClusterCanBeUsedAgainUnlessItHasRealStores(t *testing.T) {
+	t.Parallel()
 	cluster := replicatest.Start(t, 1)
 	flags := []string{"--endpoints", strings.Join(cluster.Endpoints, ","), "--duration", "1.5"}
 	for _, seed := range []string{"1", "2"} {
@@ -293,6 +305,7 @@ func TestARunTakesNoClusterFromTheEnvironmentOrAConfigFile(t *testing.T) {
 }
 
 func TestAReportReplacesNoOtherKindOfFile(t *testing.T) {
+	t.Parallel()
 	const workload = `{"duration_s": 0.1, "cluster": {"replicas": 1, "stores": 1, "regions": 10}}`
 	file := filepath.Join(t.TempDir(), "workload.json")
 	require.NoError(t, os.WriteFile(file, []byte(workload), 0o600))
@@ -303,6 +316,7 @@ func TestAReportReplacesNoOtherKindOfFile(t *testing.T) {
 }
 
 func TestAMinorityAcknowledgesNothing(t *testing.T) {
+	t.Parallel()
 	outcome, said := simRun(t.Context(), t, `{"duration_s": 4, "cluster": {"stores": 20, "regions": 200}, "heartbeats": {"interval_s": 1},
 		"events": [{"at_s": 0.5, "do": "isolate", "target": "replicas", "for_s": 3}]}`)
 	minority := slices.IndexFunc(outcome.Limits, func(l report.Limit) bool { return l.Name == string(measure.MinorityAcks) })
