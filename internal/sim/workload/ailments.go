@@ -12,11 +12,10 @@ const (
 	DirectionOut = "out"
 )
 
-const (
-	// usualStall is the least time after which Linux sends a lost packet again, if no later one shows the loss.
-	usualStall Millis = 200
-	maxFactor         = 1000
-)
+// usualStall is the least time after which Linux sends a lost packet again, if no later one shows the loss.
+const usualStall Millis = 200
+
+const maxFactor = 1000
 
 // Ailment is the fields of the events that make a server slow, not dead.
 type Ailment struct {

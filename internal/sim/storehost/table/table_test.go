@@ -26,7 +26,7 @@ func cell(n int) region.Range {
 
 func TestAgreesWithAnArrayOfCells(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 2))
-	table := New(func(key []byte) int { return int(append(key[:len(key):len(key)], 0)[0]) / 8 })
+	table := New(func(key []byte) int { return int(append(slices.Clip(key), 0)[0]) / 8 })
 	var model [cells]*Row
 	var hints [cells]Handle
 	for id := range uint64(3000) {
