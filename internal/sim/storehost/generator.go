@@ -19,6 +19,9 @@ import (
 const (
 	// minGenerateInterval is the least time between two looks at the streams.
 	minGenerateInterval = time.Millisecond
+	// One step of the event loop draws at most drawsPerStep tasks from a stream, and begins at most
+	// tasksPerStep. With more, a host that is behind would open writes faster than it can finish them.
+	drawsPerStep, tasksPerStep = 512, itemsPerYield / 2
 	// overdue is how far behind the generator may be at a halt. Work due before that counts as not done.
 	overdue = 100 * time.Millisecond
 	// leastDrawRate is the rate down to which a host thins a uniform stream to its own share. The
@@ -86,8 +89,8 @@ func newStreams(w *workload.Workload, keys *keyspace.Map) (streams []*stream) {
 func (g *generator) generate(now, limit time.Time) time.Time {
 	elapsed := now.Sub(g.clock.zero)
 	for _, s := range g.streams {
-		// With more than a stint, a host that is behind would open writes faster than it can finish them.
-		for n, began := 1, time.Now(); s.next <= elapsed && s.next < s.until && (n%itemsPerLook > 0 || time.Since(began) < stint); n++ {
+		enough := g.executor.attempts + tasksPerStep
+		for n := 0; n < drawsPerStep && g.executor.attempts < enough && s.next <= elapsed && s.next < s.until; n++ {
 			g.offerNext(s)
 			g.advance(s)
 		}

@@ -97,7 +97,7 @@ func (r *receiver) Adopt(ctx context.Context, request *simpb.AdoptRequest) (*sim
 		for i, arrival := range arrivals {
 			response.Adoptions = append(response.Adoptions, r.adopt(&reports[i].Region, arrival, r.receipts[from]))
 			// The batch may close while the lock is yielded, and no region may be saved without its receipt.
-			if i%itemsPerLook == 0 || i == len(arrivals)-1 {
+			if i%itemsPerYield == itemsPerYield-1 || i == len(arrivals)-1 {
 				r.batches.open.SetReceipts(from, r.receipts[from])
 			}
 			r.run.yield(i)

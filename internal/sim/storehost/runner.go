@@ -9,10 +9,8 @@ import (
 )
 
 const (
-	// A long job lets the event loop have the lock after a stint. Each such change of hands wakes a
-	// thread, which costs as much as several writes. It reads the clock once in itemsPerLook.
-	stint        = 200 * time.Microsecond
-	itemsPerLook = 8
+	// itemsPerYield is how many items a long job handles before it lets the event loop have the lock.
+	itemsPerYield = 32
 	// pollInterval is how often await looks again.
 	pollInterval = 2 * time.Millisecond
 )
@@ -31,8 +29,6 @@ type runner struct {
 	turnstile sync.Mutex
 	// mu guards the state of every part. Critical sections are short, since heartbeats wait for it.
 	mu sync.Mutex
-	// stintEnds is when the job that has the lock must yield.
-	stintEnds time.Time
 	// timers holds retries and takeovers.
 	timers timerQueue[func()]
 	// jobs counts the goroutines that Drain waits for.
@@ -83,12 +79,9 @@ func (r *runner) lockedInTurn(do func()) {
 // yield is called with the index of each item of a long job. Every so often it lets the event loop
 // have the lock. A plain unlock would not, since the job would win it straight back.
 func (r *runner) yield(item int) {
-	if item == 0 {
-		r.stintEnds = time.Now().Add(stint)
-	} else if item%itemsPerLook == 0 && time.Until(r.stintEnds) < 0 {
+	if item%itemsPerYield == itemsPerYield-1 {
 		r.mu.Unlock()
 		r.lockWithPriority()
-		r.stintEnds = time.Now().Add(stint)
 	}
 }
 
