@@ -71,6 +71,9 @@ func (r *Run) Report() *Report {
 	if late := max(report.Lateness.StoresP99MS, report.Lateness.RoutersP99MS); late > Millis(maxLateness) {
 		report.VoidReasons = append(report.VoidReasons, fmt.Sprintf("the simulator's own p99 lateness was %.2f ms, past %v", late, maxLateness))
 	}
+	if s := report.Surge; s != nil && s.LatenessP99MS > Millis(measure.Patience) {
+		report.VoidReasons = append(report.VoidReasons, fmt.Sprintf("the stores fell %.0f ms behind their surge", s.LatenessP99MS))
+	}
 	if counts[measure.Unchecked] > 0 {
 		report.VoidReasons = append(report.VoidReasons, "some answers could not be checked: "+strings.Join(r.Sheet.Examples[measure.Unchecked], "; "))
 	}

@@ -210,4 +210,7 @@ func TestASurgeIsJudgedDespiteItsGrace(t *testing.T) {
 	outcome := r.Report()
 	require.Equal(t, "surge_shortfall surge_lookup_p99_ms", missed(outcome))
 	require.Equal(t, []float64{4000, 1500, 2000}, []float64{outcome.Surge.OfferedPerS, outcome.Surge.AnsweredPerS, outcome.Surge.BestPerS})
+	require.False(t, outcome.Void)
+	record(r, measure.StoreLateness, 51*second, 2*second, 1000)
+	require.True(t, r.Report().Void)
 }

@@ -17,13 +17,15 @@ type Surge struct {
 	BestPerS    float64 `json:"best_per_s"`
 	LookupP99MS float64 `json:"lookup_p99_ms"`
 	NoticeP99MS float64 `json:"notice_p99_ms"`
+	// LatenessP99MS is the stores' own. Past a second they were not offering what was due, and the run is void.
+	LatenessP99MS float64 `json:"lateness_p99_ms"`
 
 	lookups, notices uint64
 }
 
 // surge returns nil if no step lies in one.
 func (r *Run) surge() *Surge {
-	var reports, lookups, notices measure.Slice
+	var reports, lookups, notices, lateness measure.Slice
 	var length time.Duration
 	var best uint64
 	for step := range r.steps() {
@@ -34,6 +36,7 @@ func (r *Run) surge() *Surge {
 		}) {
 			length += r.Schedule.Step
 			reports.Merge(slice)
+			lateness.Merge(r.step(measure.StoreLateness, step))
 			lookups.Merge(r.step(measure.Lookup, step))
 			notices.Merge(r.step(measure.Notice, step))
 		}
@@ -44,7 +47,7 @@ func (r *Run) surge() *Surge {
 	return &Surge{
 		OfferedPerS: rate(reports.All().Count(), length), AnsweredPerS: rate(reports.Answered, length), BestPerS: rate(best, r.Schedule.Step),
 		LookupP99MS: Millis(lookups.All().Quantile(0.99)), NoticeP99MS: Millis(notices.All().Quantile(0.99)),
-		lookups: lookups.All().Count(), notices: notices.All().Count(),
+		LatenessP99MS: Millis(lateness.All().Quantile(0.99)), lookups: lookups.All().Count(), notices: notices.All().Count(),
 	}
 }
 

@@ -28,6 +28,13 @@ type Schedule struct {
 	// The current period began at start with length turns, of which next have been taken.
 	start        time.Duration
 	length, next int
+	// paces are the changes that the turns have yet to reach.
+	paces []pace
+}
+
+type pace struct {
+	factor float64
+	from   time.Duration
 }
 
 // New returns an empty Schedule. Add the first members, then call SkipTo.
@@ -55,6 +62,9 @@ func (s *Schedule) Members() []uint32 { return s.members }
 
 // SkipTo skips the turns before now.
 func (s *Schedule) SkipTo(now time.Duration) {
+	for len(s.paces) > 0 {
+		s.nextPace()
+	}
 	s.start = roundUp(now, s.timing.Interval, s.timing.Offset) - s.timing.Interval
 	s.length, s.next = len(s.members), 0
 	for s.turnTime() < now {
@@ -62,10 +72,23 @@ func (s *Schedule) SkipTo(now time.Duration) {
 	}
 }
 
-// Hasten divides the periods by factor, from now on. Each turn keeps its place in the current one.
-func (s *Schedule) Hasten(factor float64, now time.Duration) {
-	shorter := func(d time.Duration) time.Duration { return time.Duration(math.Round(float64(d) / factor)) }
-	s.start = now - shorter(now-s.start)
+// Hasten divides the periods by factor, from a time on. Turns that were due before it keep their times.
+func (s *Schedule) Hasten(factor float64, from time.Duration) {
+	s.paces = append(s.paces, pace{factor, from})
+	s.changePace()
+}
+
+func (s *Schedule) changePace() {
+	for len(s.paces) > 0 && s.paces[0].from <= s.turnTime() {
+		s.nextPace()
+	}
+}
+
+// nextPace leaves each turn its place in the current period.
+func (s *Schedule) nextPace() {
+	p := s.paces[0]
+	shorter := func(d time.Duration) time.Duration { return time.Duration(math.Round(float64(d) / p.factor)) }
+	s.paces, s.start = s.paces[1:], p.from-shorter(p.from-s.start)
 	s.timing.Interval, s.timing.Window = max(shorter(s.timing.Interval), 1), shorter(s.timing.Window)
 }
 
@@ -92,6 +115,7 @@ func (s *Schedule) Take() uint32 {
 		s.start += s.timing.Interval
 		s.length, s.next = len(s.members), 0
 	}
+	s.changePace()
 	return member
 }
 

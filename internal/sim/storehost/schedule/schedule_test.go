@@ -57,11 +57,9 @@ func TestAnEmptyScheduleTakesMembersLater(t *testing.T) {
 	require.Equal(t, map[uint32][]time.Duration{5: {1200, 1300}}, turns(r, 1400))
 }
 
-func TestASurgeSkipsAndRepeatsNoTurn(t *testing.T) {
+func TestASurgeSkipsAndRepeatsNoTurnHoweverLateTheyAreTaken(t *testing.T) {
 	r := fourMembers(Timing{Interval: 1000, Window: 1000})
-	turns(r, 400)
 	r.Hasten(10, 400)
-	require.Equal(t, map[uint32][]time.Duration{2: {410, 510}, 3: {435}, 0: {460}, 1: {485}}, turns(r, 520))
 	r.Hasten(0.1, 520)
-	require.Equal(t, map[uint32][]time.Duration{3: {670}, 0: {920}}, turns(r, 1000))
+	require.Equal(t, map[uint32][]time.Duration{0: {0, 460, 920}, 1: {250, 485}, 2: {410, 510}, 3: {435, 670}}, turns(r, 1000))
 }
