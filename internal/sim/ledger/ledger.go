@@ -10,6 +10,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"sort"
 	"time"
 
 	"quarry.example/quarry/region"
@@ -36,11 +37,15 @@ type Ledger struct {
 	marks           []truth.Mark
 	sheet           *measure.Sheet
 	until           time.Duration
+	// openFrom is a tag below which every report is answered or in doubt.
+	openFrom uint64
 	// slack and steadyFor are those of the last briefing.
 	slack, steadyFor time.Duration
 
 	// The rest is working space.
 	scratch region.Region
+	// heartbeats and notices are the sheet's series, while notes are entered.
+	heartbeats, notices measure.Series
 	// latest holds the index of each life's last listed report, while sums are being made.
 	latest []int32
 }
@@ -136,13 +141,14 @@ func (l *Ledger) Enter(n *Notes) {
 		l.enterSent(note, &r)
 		lateness.Record(l.schedule, note.due, note.at, 1)
 	}
+	l.heartbeats, l.notices = l.sheet.Series(measure.Heartbeat), l.sheet.Series(measure.Notice)
 	for i := range n.answers.count {
 		alarm.Yield(i)
 		l.enterAnswer(n.answers.at(i))
 	}
 	for i := range n.skipped.count {
 		note := n.skipped.at(i)
-		l.sheet.Series(measure.Heartbeat).RecordFailure(l.schedule, note.due, note.due, uint64(note.count))
+		l.heartbeats.RecordFailure(l.schedule, note.due, note.due, uint64(note.count))
 	}
 	if len(n.abandoned) > 0 {
 		lastTags := map[uint32]uint64{}
@@ -226,10 +232,14 @@ func (l *Ledger) find(tag uint64) *report {
 			return &l.Reports[i]
 		}
 	}
-	if i, ok := slices.BinarySearchFunc(l.Reports, tag, func(r report, tag uint64) int { return cmp.Compare(r.Tag, tag) }); ok {
+	if i, ok := l.search(tag); ok {
 		return &l.Reports[i]
 	}
 	return nil
+}
+
+func (l *Ledger) search(tag uint64) (i int, found bool) {
+	return sort.Find(len(l.Reports), func(i int) int { return cmp.Compare(tag, l.Reports[i].Tag) })
 }
 
 func (l *Ledger) enterAnswer(note *answerNote) {
@@ -240,6 +250,7 @@ func (l *Ledger) enterAnswer(note *answerNote) {
 	life := &l.Lives[r.Life]
 	r.Answered, r.Verdict, r.Position, r.Replica = note.at, note.Verdict, note.Position, uint16(note.Replica)
 	r.Overtaken, r.Doubted = life.Sent > r.Counter, false
+	l.timeAnswer(r)
 	if note.Retried || note.Verdict == region.Superseded {
 		l.doubt(r)
 	}
@@ -295,17 +306,19 @@ type Harvest struct {
 // Harvest returns what is new.
 func (l *Ledger) Harvest() Harvest {
 	h := Harvest{Marks: l.marks, Complete: l.until, Listed: len(l.Reports)}
-	for i := range l.Reports {
+	for i, _ := l.search(l.openFrom); i < len(l.Reports); i++ {
 		alarm.Yield(i)
-		switch r := &l.Reports[i]; {
-		case r.Answered != measure.Never || r.Doubted:
-		case r.Sent < l.until-longestWait:
-			l.doubt(r)
-		default:
-			h.Complete = min(h.Complete, r.Sent)
+		r := &l.Reports[i]
+		l.openFrom = r.Tag
+		if r.Answered != measure.Never || r.Doubted {
+			continue
 		}
+		if r.Sent >= l.until-longestWait {
+			h.Complete = min(h.Complete, r.Sent)
+			break
+		}
+		l.doubt(r)
 	}
-	l.timeAnswers()
 	h.Records = make([]truth.Record, 0, len(l.changed))
 	for i := range l.changed {
 		alarm.Yield(len(h.Records))

@@ -49,22 +49,17 @@ func (l *Ledger) Brief(b *Briefing) []Share {
 	return shares
 }
 
-// timeAnswers records the latencies of the reports that have been answered since the last call.
-func (l *Ledger) timeAnswers() {
-	all, notices := l.sheet.Series(measure.Heartbeat), l.sheet.Series(measure.Notice)
-	for i := range l.Reports {
-		alarm.Yield(i)
-		r := &l.Reports[i]
-		if r.Timed || r.Answered == measure.Never {
-			continue
-		}
-		r.Timed = true
-		all.Record(l.schedule, r.Due, r.Answered, 1)
-		if r.Notice {
-			notices.Record(l.schedule, r.Due, r.Answered, 1)
-		}
-		l.checkGrace(r, r.Answered)
+// timeAnswer records the latency of a report that has just been answered, unless it was abandoned.
+func (l *Ledger) timeAnswer(r *report) {
+	if r.Timed {
+		return
 	}
+	r.Timed = true
+	l.heartbeats.Record(l.schedule, r.Due, r.Answered, 1)
+	if r.Notice {
+		l.notices.Record(l.schedule, r.Due, r.Answered, 1)
+	}
+	l.checkGrace(r, r.Answered)
 }
 
 func (l *Ledger) checkGrace(r *report, answered time.Duration) {
@@ -80,7 +75,6 @@ func (l *Ledger) checkGrace(r *report, answered time.Duration) {
 
 // GiveUp records every report that is still open as never answered.
 func (l *Ledger) GiveUp() {
-	l.timeAnswers()
 	for i := range l.Reports {
 		alarm.Yield(i)
 		if r := &l.Reports[i]; !r.Timed {
