@@ -59,6 +59,9 @@ func (l *Ledger) timeAnswer(r *report) {
 	if r.Notice {
 		l.notices.Record(l.schedule, r.Due, r.Answered, 1)
 	}
+	if !r.saved() {
+		l.sheet.Series(measure.Unsaved).Record(l.schedule, r.Due, r.Answered, 1)
+	}
 	l.checkGrace(r, r.Answered)
 }
 

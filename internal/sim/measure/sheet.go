@@ -8,8 +8,10 @@ type Metric string
 // The waits that are measured.
 const (
 	// Heartbeat is every report. Notice is those of them that told of a split, merge or move.
-	Heartbeat   Metric = "heartbeat"
-	Notice      Metric = "notice"
+	Heartbeat Metric = "heartbeat"
+	Notice    Metric = "notice"
+	// Unsaved is the reports that were answered as outdated or superseded.
+	Unsaved     Metric = "unsaved"
 	Lookup      Metric = "lookup"
 	Size        Metric = "size"
 	Scan        Metric = "scan"

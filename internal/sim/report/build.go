@@ -183,7 +183,7 @@ func (r *Run) series() (series []Step) {
 		p99 := func(metric measure.Metric) float64 { return Millis(r.step(metric, step).All().Quantile(0.99)) }
 		reports := r.step(measure.Heartbeat, step).All()
 		series = append(series, Step{
-			FromS: seconds(r.stepStart(step)), Reports: reports.Count(), ReportsAnswered: r.step(measure.Heartbeat, step).Answered,
+			FromS: seconds(r.stepStart(step)), Reports: reports.Count(), ReportsSaved: r.savedIn(step),
 			HeartbeatP99MS: p99(measure.Heartbeat),
 			HeartbeatMaxMS: Millis(reports.Quantile(1)), KeysAnswered: r.step(measure.Lookup, step).Answered,
 			LookupP99MS: p99(measure.Lookup), SizeP99MS: p99(measure.Size), DeliveryP99MS: p99(measure.Delivery), ResolvedLagP99MS: p99(measure.ResolvedLag),

@@ -124,11 +124,11 @@ type Window struct {
 }
 
 // Step is the figures of about a second, grace periods included. They are of the work that fell due in
-// it, except for ReportsAnswered and KeysAnswered.
+// it, except for ReportsSaved and KeysAnswered.
 type Step struct {
 	FromS            float64 `json:"from_s"`
 	Reports          uint64  `json:"reports"`
-	ReportsAnswered  uint64  `json:"reports_answered"`
+	ReportsSaved     uint64  `json:"reports_saved"`
 	HeartbeatP99MS   float64 `json:"heartbeat_p99_ms"`
 	HeartbeatMaxMS   float64 `json:"heartbeat_max_ms"`
 	KeysAnswered     uint64  `json:"keys_answered"`

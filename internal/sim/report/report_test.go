@@ -205,11 +205,12 @@ func TestASurgeIsJudgedDespiteItsGrace(t *testing.T) {
 	require.Empty(t, missed(r.Report()))
 
 	record(r, measure.Heartbeat, 50*second, time.Millisecond, 1000)
+	record(r, measure.Unsaved, 51*second, time.Millisecond, 500)
 	record(r, measure.Lookup, 51*second, 200*time.Millisecond, 1000)
 	r.Sheet.Series(measure.Heartbeat).RecordFailure(r.Schedule, 51*second, 51*second, 5000)
 	outcome := r.Report()
 	require.Equal(t, "surge_shortfall surge_lookup_p99_ms", missed(outcome))
-	require.Equal(t, []float64{4000, 1500, 2000}, []float64{outcome.Surge.OfferedPerS, outcome.Surge.AnsweredPerS, outcome.Surge.BestPerS})
+	require.Equal(t, []float64{4000, 1250, 2000}, []float64{outcome.Surge.OfferedPerS, outcome.Surge.SavedPerS, outcome.Surge.BestPerS})
 	require.False(t, outcome.Void)
 	record(r, measure.StoreLateness, 51*second, 2*second, 1000)
 	require.True(t, r.Report().Void)

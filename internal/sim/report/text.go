@@ -26,7 +26,7 @@ func (r *Report) WriteText(w io.Writer) {
 			Figure(r.Feed.WritesPerS), Figure(r.Feed.DeliveriesPerS), r.Feed.Repeats, r.Feed.Reconnects)
 	}
 	if s := r.Surge; s != nil {
-		fmt.Fprintf(w, "\nSurge: %s reports a second were offered and %s answered, against %s at best\n", Figure(s.OfferedPerS), Figure(s.AnsweredPerS), Figure(s.BestPerS))
+		fmt.Fprintf(w, "\nSurge: %s reports a second were offered and %s saved, against %s at best\n", Figure(s.OfferedPerS), Figure(s.SavedPerS), Figure(s.BestPerS))
 	}
 	if len(r.Events) > 0 {
 		fmt.Fprintln(w, "\nAT S\tEVENT\tACK PAUSE MS")
