@@ -110,3 +110,56 @@ stores were 2.8, 1.8 and 2.4 ms late against 3.0, 2.8 and 2.8, and routers 2.1, 
 My first version kept all timed work on the loop. With a quarter of `tenfold` on six nearly full cores, stores were then 102 and 208 ms late, against 53 and 34 with a thread
 of their own. Work that outlasts 0.25 ms now goes on beside the loop until it has caught up. On those full cores that gave 475 and 11 ms against 84, which shows only the noise.
 With one such host, it gave 2.7, 4.9 and 7.5 ms against 2.8, 3.7 and 7.9. The tables above are from before this change.
+
+## A third less, and 8 µs a write
+
+**Both aims were missed.** A store host costs about an eighth less, load workers the same, and a write about 22 µs where it cost 28.
+
+The runs had four cores of a machine whose load average was 30 to 100, with one replica and one host. Builds took turns, three runs each. Unchanged
+processes varied by a fifth from run to run, so a difference under a tenth means little. Figures are the host's cores.
+
+| Change, each on top of the last | An eighth of `rated` | A twentieth of `tenfold` |
+|---|---|---|
+| 30a1359 | 0.55, 0.61, 0.52 | 0.49, 0.52, 0.49 |
+| **One pass for all size samples, without branches** | 0.53, 0.48, 0.51 | 0.43, 0.42, 0.41 |
+| Later, on a quieter machine: 30a1359 | 0.71, 0.71, 0.68 | 0.57, 0.46, 0.58 |
+| That pass, and the first three changes for writes below | 0.60, 0.66, 0.52 | 0.48, 0.50, 0.50 |
+| With huge pages (not kept) | 0.57, 0.61, 0.68 | 0.48, 0.54, 0.47 |
+| With half the processors instead (not kept) | 0.61, 0.62, 0.64 | 0.55, 0.49, 0.54 |
+| Later again: 30a1359 | | 0.57, 0.55, 0.58 |
+| All that was kept but the next | | 0.48, 0.48, 0.51 |
+| **One pass over the listed reports a round, not three** | | 0.48, 0.50, 0.42 |
+
+The last gains nothing that shows here. It was kept because the passes grow with a backlog, which was not measured by itself.
+
+**Expect less at full size.** The samples' budget is for the whole map, so the one host of these runs had four to six times a full run's share of it.
+Summing took 27% of the host at 30a1359, which is thus about a twentieth at full size while the cluster keeps up. Sums by blocks of slots would make it
+free, but `partial_size_answers` needs each region's time of change, and rounding those would check less.
+
+| 25,000 writes a second, no reads | Shaped like `ingest` | Like `firehose` |
+|---|---|---|
+| No writes | 0.25, 0.27, 0.28 | |
+| Before | 0.95, 0.97, 1.02 | 0.79, 0.90, 0.76 |
+| **Regions and open writes ordered by slot first; a random region by its handle** | 0.88, 0.84, 0.80 | 0.87, 0.83, 0.69 |
+| **Two allocations fewer, and a heap of plain numbers** | 0.83, 0.90, 0.70 | 0.76, 0.78, 0.78 |
+| The lock passed every 0.2 ms, not every 32 items (`experiments/simcost/lock-by-time.patch`) | 0.87, 0.86, 0.70 | 0.79, 0.73, 0.86 |
+| And huge pages (`experiments/simcost/huge-pages.patch`) | 0.78, 0.84, 0.84 | 0.80, 0.67, 0.93 |
+
+That is 28 µs a write down to 22 for uniform writes, and 22 down to 20 for skewed ones. At 40,000 a second a profile had 18 µs:
+
+| Part | µs | Why |
+|---|---|---|
+| `storefeed` | 6.4 | `Begin` takes 3.3, three quarters of it cache misses in `keymap.seek`. `Commit` and `Stamp` each find the write again in a Go map. |
+| Pebble | 5.5 | Half is the memtable's skip list. The rest is flushes, compactions and the log. |
+| The simulator's own | about 6 | Nothing over 1: the key, the row, the queue, the journal, the scheduler. |
+
+One miss of a row cost 0.7 µs on this machine. **Wrong guesses:** that this was the page tables' doing, and that the lock's changes of hands capped the rate.
+Whether the kernel granted the huge pages was not confirmed. Reaching 8 µs needs both a cheaper `storefeed` and a history that is appended to a log and indexed in bulk.
+
+### What is left is the client's and the kernel's
+
+- A host of `rated` spends a third in system calls, mostly one write for each store's message. A worker of lookups spends over half there.
+- Subscribers spend 60% reading their sockets, with a goroutine for each connection.
+- The scanner runs back to back, so what it saves becomes more scans. A quarter of it is `wire.SpanList.Decode`.
+- In the coordinator, `RouteCache.Locate` and the decoding of watches take a sixth each.
+- A host that is behind spends 11% in the client's `backlog.coalesce`, 10% collecting garbage, 13% entering notes and 9% on sums.
