@@ -13,3 +13,6 @@ The overall `converge_s` still leaves out rewound, capped and paused subscribers
 
 `BenchmarkTakeover` never ended because a capture believes an heir only once the map names it, and the benchmark's map did not. It now takes over
 82,000 ranges a second, at 36 µs of CPU each, in one run on four busy cores.
+
+A fourth showed on a starved machine. The final probes of sizes gave up after 0.3 s each, so a cluster that was merely slow missed `size_exact_within_s`.
+Their wait now doubles, up to 3 s, while none is answered.

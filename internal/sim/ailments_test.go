@@ -1,12 +1,16 @@
 package sim_test
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"quarry.example/quarry/server/internal/ops/localcluster"
+	"quarry.example/quarry/server/internal/sim/keeper"
 	"quarry.example/quarry/server/internal/sim/report"
 )
 
@@ -33,6 +37,19 @@ func TestASlowServerIsFelt(t *testing.T) {
 			require.GreaterOrEqual(t, test.wait(&outcome), test.least, said)
 		})
 	}
+}
+
+func TestTheFinalChecksWaitForADistantCluster(t *testing.T) {
+	t.Parallel()
+	cluster, err := localcluster.Start(t.Context(), localcluster.Config{Dir: t.TempDir(), Replicas: 1, Unpinned: true, Prepare: func(p *localcluster.Process) error {
+		k := new(keeper.Keeper)
+		far := keeper.Way{Delay: 170 * time.Millisecond}
+		return errors.Join(k.Prepare(t.Context(), p, keeper.Rig{Front: true}, ""), k.Ail(keeper.Ailments{In: far, Out: far}, nil))
+	}})
+	require.NoError(t, err)
+	defer cluster.Close()
+	outcome, said := simRun(t.Context(), t, `{"duration_s": 0.5, "cluster": {"stores": 1, "regions": 2}}`, "--endpoints", cluster.Endpoints()[0])
+	requireHeld(t, outcome, said)
 }
 
 const everyAilment = `"duration_s": 5, "events": [

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"quarry.example/quarry/client"
@@ -125,17 +126,27 @@ func (r *run) probeSizes(ctx context.Context, q *quiet) {
 	width := workload.Uniform(1, float64(r.keys.Regions()))
 	picker, rng := r.keys.NewPicker(&workload.Where{Span: workload.Everything, Width: &width}), r.Workload.Rand("probes")
 	patience := r.Workload.Limits.SizeExactWithin.Duration() + readyWait/4
+	// A replica that hangs must not space the probes out, but on a slow machine some answer must be waited for.
+	wait := longestSample
 	for done, giveUp := false, r.clock.Now()+patience; !done && r.clock.Now() < giveUp && r.crew.whole() && r.sleepUntil(ctx, r.clock.Now()+probePause); {
 		began := r.clock.Now()
 		var asking sync.WaitGroup
+		var answers atomic.Int64
 		for _, address := range r.watcher.addresses() {
 			for _, keys := range []region.Range{r.keys.SpanRange(workload.Everything), picker.NextRange(rng, 0)} {
 				if c := clients[address]; c != nil {
-					asking.Go(func() { r.probe(ctx, c, keys) })
+					asking.Go(func() {
+						if r.probe(ctx, c, keys, wait) {
+							answers.Add(1)
+						}
+					})
 				}
 			}
 		}
 		asking.Wait()
+		if answers.Load() == 0 {
+			wait = min(2*wait, lateAfter)
+		}
 		r.sleepUntil(ctx, r.clock.Now()+probePause)
 		r.checker.rounds(2)
 		r.checker.locked(func() { done = q.lastRight > began && q.lastWrong < began || r.checker.newestMark().At != q.At })
@@ -146,8 +157,8 @@ func (r *run) probeSizes(ctx context.Context, q *quiet) {
 }
 
 // probe has one answer checked. A refusal is no answer, so it is not a wrong one.
-func (r *run) probe(ctx context.Context, c *client.Client, keys region.Range) {
-	ctx, cancel := context.WithTimeout(ctx, longestSample)
+func (r *run) probe(ctx context.Context, c *client.Client, keys region.Range, wait time.Duration) (answered bool) {
+	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
 	sample := ledger.Sample{Range: keys, Sent: r.clock.Now()}
 	var err error
@@ -155,6 +166,7 @@ func (r *run) probe(ctx context.Context, c *client.Client, keys region.Range) {
 		sample.Answered = r.clock.Now()
 		r.checker.locked(func() { r.checker.samples = append(r.checker.samples, sample) })
 	}
+	return err == nil
 }
 
 // takeCensus has the load workers scan the map, and compares that with what the ledgers expect.
