@@ -83,6 +83,8 @@ says where its figures were taken. The product's own are in [performance.md](../
 | [feed-faults.md](feed-faults.md) | Making the simulator see a feed that stalls |
 | [simulator-lateness.md](simulator-lateness.md) | Keeping the simulator on time |
 | [simulator-cost.md](simulator-cost.md) | What the simulator costs, and why that could not be halved |
+| [misleading-verdicts.md](misleading-verdicts.md) | Lost hosts, gaps behind undrained subscribers, and stuck ones that seemed current |
+| [slow-servers-in-the-simulator.md](slow-servers-in-the-simulator.md) | Slow servers, lost zones and surges without privileges, and what they show |
 | [independent-check.md](independent-check.md) | The check from outside: its design, runs and findings |
 
 | Measuring | |
