@@ -37,7 +37,7 @@ func (cmd *raiseFloorsCmd) Run(ctx context.Context, env *Env) error {
 			return err
 		}
 		return env.Print(map[string]any{"id_floor": jsonID(floors.RegionID), "time_floor": clock(floors.Timestamp)}, func(w io.Writer) {
-			fmt.Fprintln(w, `The floors are raised. Restart the store if it has stopped: "quarry status" then says if anything else is needed.`)
+			fmt.Fprintln(w, `The floors are raised, which no earlier backup shows, so take another. Restart the store if it has stopped: "quarry status" then says if anything else is needed.`)
 		})
 	})
 }

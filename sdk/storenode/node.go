@@ -150,9 +150,6 @@ func retry(ctx context.Context, again func(error) bool, try func() error) error 
 
 func mustWait(err error) bool { return errors.Is(err, ledger.ErrWait) }
 
-// boundAhead is how far past a timestamp the saved bound is put, so that it is seldom written.
-const boundAhead = 5 * time.Second
-
 // Timestamp returns a new timestamp, which the saved bound covers.
 func (n *Node) Timestamp(ctx context.Context) (region.Timestamp, error) {
 	if !n.view.Load().Active() {
@@ -167,7 +164,7 @@ func (n *Node) Timestamp(ctx context.Context) (region.Timestamp, error) {
 	if err := context.Cause(n.life); err != nil || uint64(now) <= n.bound.Load() {
 		return now, err
 	}
-	bound := region.TimestampAt(now.Time().Add(boundAhead))
+	bound := roundUp(now, time.Now())
 	if _, err := n.config.Engine.Save(Batch{Records: map[string][]byte{boundRecord: encode(bound)}}); n.fatal(err) != nil {
 		return 0, err
 	}

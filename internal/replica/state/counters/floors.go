@@ -33,11 +33,20 @@ type Floors struct {
 	Timestamp region.Timestamp
 }
 
-// TimestampBurst is how many timestamps can be taken ahead of the clock at once.
-func TimestampBurst() uint64 { return timestampRate.burst }
-
-// TimestampFloorRise is how far a floor that is ahead of the clock rises in a time.
-func TimestampFloorRise(millis int64) uint64 { return timestampRate.floorRise(millis) }
+// WaitForFloor says how long a store's bound must wait, so that its slack takes no timestamp past the floor of the next
+// restore. One that is further ahead than that is not slack, and does not wait. last is the floor that this cluster was given.
+func (t *Table) WaitForFloor(bound, last region.Timestamp, uptime, now int64) (wait time.Duration, must bool) {
+	served := uptime - t.Ahead.Uptime
+	usual := Later(TimestampAt(max(now, t.Ahead.Clock+served)), FloorLead)
+	// A floor that is far ahead rises slowly. Callers may add a burst to the bound.
+	risen := rules.Add(uint64(last), timestampRate.floorRise(served))
+	raised := region.Timestamp(risen - min(risen, timestampRate.burst))
+	if bound <= max(usual, raised, t.LastTimestamp) || bound > Later(max(usual, region.Timestamp(risen)), MaxSlack) {
+		return 0, false
+	}
+	millis := min(uint64(bound-usual)/uint64(TimestampAt(1)), uint64(bound-raised)/timestampRate.floorRise(1))
+	return (time.Duration(millis) * time.Millisecond).Round(time.Second), true
+}
 
 // SafeFloors returns floors of at least least, and above all that can have been handed out until now.
 func (t *Table) SafeFloors(least Floors, lead time.Duration, now int64) Floors {

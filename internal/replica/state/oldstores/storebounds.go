@@ -25,18 +25,11 @@ func (old *Table) forgotten(s *store, used counters.Floors, now int64) (counters
 	return used, old.checkBelowNextFloor(used.Timestamp, now)
 }
 
-// checkBelowNextFloor keeps a store's slack from taking timestamps past the floor of the next restore. That takes a bound
-// from an earlier cluster that started at about the same floor as this one. One that is further ahead is not slack.
 func (old *Table) checkBelowNextFloor(bound region.Timestamp, now int64) error {
-	served := old.feeds.Uptime - old.counters.Ahead.Uptime
-	usual := counters.Later(counters.TimestampAt(max(now, old.counters.Ahead.Clock+served)), counters.FloorLead)
-	// A floor that is far ahead rises slowly. Callers may add a burst to the bound.
-	risen := rules.Add(uint64(old.feeds.RestoredAt), counters.TimestampFloorRise(served))
-	raised := region.Timestamp(risen - min(risen, counters.TimestampBurst()))
-	if old.version < rules.Version5 || bound <= max(usual, raised, old.counters.LastTimestamp) || bound > counters.Later(max(usual, region.Timestamp(risen)), counters.MaxSlack) {
+	wait, must := old.counters.WaitForFloor(bound, old.feeds.RestoredAt, old.feeds.Uptime, now)
+	if old.version < rules.Version5 || !must {
 		return nil
 	}
-	millis := min(uint64(bound-usual)/uint64(counters.TimestampAt(1)), uint64(bound-raised)/counters.TimestampFloorRise(1))
 	return refusal.Unavailable.Because("the store's highest timestamp is further ahead than a restore allows for: it can register in %v, or at once after a restore with --time-floor %s",
-		(time.Duration(millis) * time.Millisecond).Round(time.Second), bound.Time().Add(time.Second).UTC().Format(time.RFC3339))
+		wait, bound.Time().Add(time.Second).UTC().Format(time.RFC3339))
 }

@@ -48,6 +48,10 @@ func (t *Table) passBounds(at rules.Step, id uint64, used counters.Floors) error
 		return t.refuseBounds(id, ahead)
 	}
 	if counts {
+		if wait, must := t.counters.WaitForFloor(used.Timestamp, t.gate.accepted, t.feeds.Uptime, at.Now); must {
+			return refusal.Unavailable.Because("store %d's highest timestamp is further ahead than a restore allows for: it can register in %v, "+
+				"or at once after `quarry raise-floors%s`", id, wait, floorFlags(counters.Floors{Timestamp: used.Timestamp}))
+		}
 		t.pass(used)
 	}
 	if t.gate.aheadStore == id {
@@ -73,14 +77,17 @@ func (t *Table) refuseBounds(id uint64, ahead counters.Floors) error {
 
 // AheadAdvice says what to do about a store whose bounds are too far ahead.
 func AheadAdvice(id uint64, ahead counters.Floors) string {
-	var flags string
+	return fmt.Sprintf("store %d has used a number that was never handed out here, and is over an hour ahead: if the store is right, accept that for good with `quarry raise-floors%s`", id, floorFlags(ahead))
+}
+
+func floorFlags(ahead counters.Floors) (flags string) {
 	if ahead.Timestamp != 0 {
 		flags = " --time-floor " + ahead.Timestamp.Time().Add(time.Second).UTC().Format(time.RFC3339)
 	}
 	if ahead.ID != 0 {
 		flags += fmt.Sprint(" --id-floor ", ahead.ID)
 	}
-	return fmt.Sprintf("store %d has used a number that was never handed out here, and is over an hour ahead: if the store is right, accept that for good with `quarry raise-floors%s`", id, flags)
+	return flags
 }
 
 // RaiseFloors moves the counters forward on the operator's word.
