@@ -27,10 +27,9 @@ type StoreConfig struct {
 	Capacity func() (total, available uint64, err error)
 	// OnDraining, if set, is called after each report with whether the store is being drained.
 	OnDraining func(draining bool)
-	// Vacant is for a store that has called RegisterFolder, which cannot be removed without it except by being given up. It is
-	// called before each report. It returns the folder's saved mark, and whether at that mark the store has no claim, not even
-	// one that is leaving, and is waiting for no survey's plan. The word holds until the replicas are given a higher mark.
-	// Any other store may set it too, with the zero mark, so as not to be removed while it holds data that the map does not show.
+	// Vacant is called before each report, and says whether the store holds nothing. Without that word it can only be given up.
+	// A store that has called RegisterFolder returns its saved mark too, at which it must have no claim, not even one that is
+	// leaving, and be waiting for no survey's plan. Its word holds until the replicas are given a higher mark.
 	Vacant func() (mark region.Mark, vacant bool)
 	// Obey carries out an order's present step, and announces the result. If it is nil the store is given no orders.
 	//
@@ -121,8 +120,6 @@ func (r *storeRun) request(orders []*quarryv1.Order) (request *quarryv1.ReportSt
 	if r.Vacant != nil {
 		if mark, vacant := r.Vacant(); vacant {
 			request.VacantAt = wire.MarkToProto(mark)
-		} else {
-			request.Occupied = true
 		}
 	}
 	for _, o := range orders {

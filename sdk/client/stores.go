@@ -152,8 +152,8 @@ func (c *Client) drainStore(ctx context.Context, request *quarryv1.DrainStoreReq
 	return err
 }
 
-// RemoveStore removes for good a store that has been drained. Its ID cannot be used again. One that keeps claims must itself
-// have said that it has none: see StoreConfig.Vacant. Any other must be up, and the map must show its keys elsewhere.
+// RemoveStore removes for good a store that has been drained. Its ID cannot be used again. It must itself have said that it
+// holds nothing: see StoreConfig.Vacant. Unless it keeps claims, it must be up too, and the map must show its keys elsewhere.
 func (c *Client) RemoveStore(ctx context.Context, store uint64) error {
 	return c.removeStore(ctx, &quarryv1.RemoveStoreRequest{Store: store})
 }

@@ -202,7 +202,7 @@ func claiming(ctx context.Context, _ *store, c *client.Client) error { return c.
 
 func undraining(ctx context.Context, _ *store, c *client.Client) error { return c.CancelDrain(ctx, 4) }
 
-func removing(ctx context.Context, _ *store, c *client.Client) error { return c.RemoveStore(ctx, 4) }
+func removing(ctx context.Context, _ *store, c *client.Client) error { return c.GiveUpStore(ctx, 4) }
 
 func reporting(_ context.Context, s *store, _ *client.Client) error {
 	s.save(piece(1, "a", "z", 1, 10))

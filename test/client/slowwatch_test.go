@@ -30,7 +30,7 @@ func TestARouteCacheForgetsARemovedStore(t *testing.T) {
 		awaitLeader(t, cache, nil, leader)
 	}
 	require.NoError(t, s.DrainStore(t.Context(), 9))
-	require.NoError(t, s.RemoveStore(t.Context(), 9))
+	require.NoError(t, s.GiveUpStore(t.Context(), 9))
 	require.EventuallyWithT(t, func(c *assert.CollectT) {
 		_, err := cache.Address(t.Context(), 9)
 		require.ErrorIs(c, err, client.ErrNotFound)

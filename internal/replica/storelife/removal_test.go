@@ -124,13 +124,39 @@ func TestADrainedStoreIsRemovedOnlyIfTheMapShowsItsKeysElsewhere(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			r := newReplica(t)
 			row.before(r)
-			r.send(state.ReportStore, &quarryv1.ReportStoreRequest{Store: 2})
+			r.send(state.ReportStore, &quarryv1.ReportStoreRequest{Store: 2, VacantAt: new(quarryv1.Mark)})
 			r.send(state.DrainStore, &quarryv1.DrainStoreRequest{Store: 2})
 			if err := r.remove(false); row.refusal == "" {
 				require.NoError(t, err)
 			} else {
 				require.ErrorContains(t, err, row.refusal)
 			}
+		})
+	}
+}
+
+func TestAStoreThatIsUpIsRemovedOnlyOnItsOwnWord(t *testing.T) {
+	say := func(r *replica, vacantAt *quarryv1.Mark) {
+		r.send(state.ReportStore, &quarryv1.ReportStoreRequest{Store: 2, VacantAt: vacantAt})
+	}
+	for name, after := range map[string]func(*replica){
+		"its last report does not say so": func(r *replica) { say(r, nil) },
+		"it has fallen silent":            (*replica).silence,
+		"it has another process": func(r *replica) {
+			r.send(state.RegisterStore, &quarryv1.RegisterStoreRequest{Store: &quarryv1.Store{Id: 2, Address: "s:1"}, Session: 7})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := newReplica(t)
+			say(r, new(quarryv1.Mark))
+			r.report(2, "m", "", 1, 2)
+			// A wrong report takes its keys, so the map shows them all elsewhere.
+			r.report(3, "m", "", 50, 1)
+			r.send(state.DrainStore, &quarryv1.DrainStoreRequest{Store: 2})
+			after(r)
+			require.ErrorContains(t, r.remove(false), "--give-up-keys")
+			require.NoError(t, r.remove(true))
 		})
 	}
 }

@@ -38,6 +38,10 @@ func (o obeyer) start() {
 					})
 					return 0, 0, err
 				},
+				Vacant: func() (_ region.Mark, vacant bool) {
+					run.locked(func() { vacant = s.schedule.Len() == 0 })
+					return region.Mark{}, vacant
+				},
 				Obey: func(ctx context.Context, order client.Order) error { return o.obey(ctx, s, &order) },
 			})
 			run.locked(func() { s.draining = true })

@@ -292,11 +292,9 @@ type ReportStoreRequest struct {
 	Answer           *RollCallAnswer `protobuf:"bytes,66,opt,name=answer,proto3" json:"answer,omitempty"`
 	// From a store that answers surveys.
 	Surveys *Respondent `protobuf:"bytes,150,opt,name=surveys,proto3" json:"surveys,omitempty"`
-	// From a store with a folder: its word that at this mark it has no claim, and is waiting for no survey's plan. It
-	// can be removed until the replicas are given a higher mark.
-	VacantAt *Mark `protobuf:"bytes,130,opt,name=vacant_at,json=vacantAt,proto3" json:"vacant_at,omitempty"`
-	// It holds data, whatever the map shows, and so cannot be removed without being given up.
-	Occupied      bool `protobuf:"varint,131,opt,name=occupied,proto3" json:"occupied,omitempty"`
+	// The store's word that it holds nothing, without which it can only be given up. One with a folder has no claim at this
+	// mark and is waiting for no survey's plan, and its word holds until the replicas are given a higher one. Any other gives an empty mark.
+	VacantAt      *Mark `protobuf:"bytes,130,opt,name=vacant_at,json=vacantAt,proto3" json:"vacant_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -406,13 +404,6 @@ func (x *ReportStoreRequest) GetVacantAt() *Mark {
 		return x.VacantAt
 	}
 	return nil
-}
-
-func (x *ReportStoreRequest) GetOccupied() bool {
-	if x != nil {
-		return x.Occupied
-	}
-	return false
 }
 
 // Only for cluster version 5: a store's word that the map has all that it leads, and the other copies that it has.
@@ -1388,7 +1379,7 @@ const file_quarry_v1_store_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"4\n" +
 	"\x16SetStoreLabelsResponse\x12\x1a\n" +
-	"\bdiffered\x18A \x01(\bR\bdiffered\"\xe9\x03\n" +
+	"\bdiffered\x18A \x01(\bR\bdiffered\"\xd4\x03\n" +
 	"\x12ReportStoreRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x06R\asession\x12%\n" +
@@ -1401,8 +1392,7 @@ const file_quarry_v1_store_proto_rawDesc = "" +
 	"\x12answers_roll_calls\x18A \x01(\bR\x10answersRollCalls\x121\n" +
 	"\x06answer\x18B \x01(\v2\x19.quarry.v1.RollCallAnswerR\x06answer\x120\n" +
 	"\asurveys\x18\x96\x01 \x01(\v2\x15.quarry.v1.RespondentR\asurveys\x12-\n" +
-	"\tvacant_at\x18\x82\x01 \x01(\v2\x0f.quarry.v1.MarkR\bvacantAt\x12\x1b\n" +
-	"\boccupied\x18\x83\x01 \x01(\bR\boccupied\"T\n" +
+	"\tvacant_at\x18\x82\x01 \x01(\v2\x0f.quarry.v1.MarkR\bvacantAtJ\x06\b\x83\x01\x10\x84\x01\"T\n" +
 	"\x0eRollCallAnswer\x12\x1b\n" +
 	"\troll_call\x18\x01 \x01(\x04R\brollCall\x12%\n" +
 	"\x04kept\x18\x02 \x03(\v2\x11.quarry.v1.RegionR\x04kept\"N\n" +

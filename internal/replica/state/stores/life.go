@@ -16,9 +16,7 @@ type status struct {
 	taken, takenBefore uint64
 	// tookOrders is takesOrders as of its last report, which a new process does not clear.
 	takesOrders, tookOrders bool
-	// occupied says that it holds data, whatever the map shows.
-	occupied   bool
-	swapsPeers bool
+	swapsPeers              bool
 }
 
 func errRemoved(id uint64) error {
@@ -53,15 +51,14 @@ func (t *Table) Report(at rules.Step, request *quarryv1.ReportStoreRequest) (*qu
 	}
 	s := t.byID[request.GetStore()]
 	t.Hear(at, s.id)
-	if own := t.running[s.session]; own != nil {
-		t.renew(own)
-		// A process that has yet to save has only its predecessor's mark, which says nothing new.
-		if mark := wire.MarkFromProto(request.GetVacantAt()); s.keepsClaims {
-			s.vacant = mark.Registration == s.registration && own.takeMark(mark) == nil && mark == s.mark
-		}
+	own := t.running[s.session]
+	t.renew(own)
+	s.vacant = request.GetVacantAt() != nil
+	// A process that has yet to save has only its predecessor's mark, which says nothing new.
+	if mark := wire.MarkFromProto(request.GetVacantAt()); s.keepsClaims {
+		s.vacant = mark.Registration == s.registration && own.takeMark(mark) == nil && mark == s.mark
 	}
-	s.takesOrders, s.tookOrders, s.occupied = request.GetTakesOrders(), request.GetTakesOrders(), request.GetOccupied()
-	s.swapsPeers = request.GetSwapsPeers()
+	s.takesOrders, s.tookOrders, s.swapsPeers = request.GetTakesOrders(), request.GetTakesOrders(), request.GetSwapsPeers()
 	t.orders.SettleOf(at, s.id, request.GetDeclined())
 	s.capacity, s.available = request.GetCapacityBytes(), request.GetAvailableBytes()
 	s.takenBefore, s.taken = s.taken, 0

@@ -53,6 +53,7 @@ func (t *Table) Register(at rules.Step, request *quarryv1.RegisterStoreRequest) 
 // succeed gives a store a new process, and fences the last.
 func (t *Table) succeed(at rules.Step, s *store, request *quarryv1.RegisterStoreRequest) {
 	t.release(s, s.session != request.GetSession())
+	s.vacant = s.vacant && s.keepsClaims
 	s.session, s.keepsClaims = request.GetSession(), request.GetFolder() != nil
 	s.registration = max(at.Position, s.registration+1, request.GetFolder().GetMark().GetRegistration()+1)
 	s.takesOrders = false

@@ -42,11 +42,12 @@ func (t *Table) CheckVacant(id uint64) error {
 	case !t.exists(id):
 	case t.gate.closed:
 		return refusal.Invalid.Because("the cluster is closed, so nothing shows what store %d holds: %s", id, giveUp)
-	case s.vacant:
+	case s.vacant && s.keepsClaims:
 	case t.isDown(s):
 		return refusal.Invalid.Because("store %d is down, and may have the last copy of some keys: start it and drain it, or %s", id, giveUp)
-	case s.keepsClaims || s.occupied:
-		return refusal.Invalid.Because("store %d has not said that it holds nothing: let its regions leave and any survey end, or accept their loss with --give-up-keys", id)
+	case !s.vacant:
+		return refusal.Invalid.Because("store %d has not said that it holds nothing: let its regions leave and any survey end, "+
+			"or if its program never says so, accept the loss of what it holds with --give-up-keys", id)
 	}
 	return nil
 }

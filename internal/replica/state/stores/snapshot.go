@@ -56,7 +56,7 @@ func (t *Table) saveStores() []byte {
 		}
 		buf = wire.AppendUints(buf, uint64(s.leasedUntil.Load()), uint64(s.registered), s.session, rules.Bit(s.proven), rules.Bit(s.awaited), rules.Bit(s.bounded),
 			s.mark.Registration, s.mark.Saves, s.restoredMark.Registration, s.restoredMark.Saves, rules.Bit(s.vacant),
-			s.capacity, s.available, s.taken, s.takenBefore, rules.Bit(s.takesOrders), rules.Bit(s.tookOrders), rules.Bit(s.occupied), rules.Bit(s.swapsPeers),
+			s.capacity, s.available, s.taken, s.takenBefore, rules.Bit(s.takesOrders), rules.Bit(s.tookOrders), rules.Bit(s.swapsPeers),
 			uint64(liveUntil))
 	}
 	return buf
@@ -71,7 +71,7 @@ func (t *Table) loadStores(d *wire.Decoder) {
 		s.leasedUntil.Store(int64(d.Uint()))
 		s.registered, s.session, s.proven, s.awaited, s.bounded = int64(d.Uint()), d.Uint(), set(), set(), set()
 		s.mark, s.restoredMark, s.vacant = mark(), mark(), set()
-		s.status = status{d.Uint(), d.Uint(), d.Uint(), d.Uint(), set(), set(), set(), set()}
+		s.status = status{d.Uint(), d.Uint(), d.Uint(), d.Uint(), set(), set(), set()}
 		t.resume(s, int64(d.Uint()))
 	}
 }

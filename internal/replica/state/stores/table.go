@@ -70,7 +70,7 @@ type store struct {
 	// awaited says that it has not registered since the cluster was restored. bounded says that the counters are
 	// past all that it used elsewhere: it has given its bounds, or been content with a timestamp.
 	awaited, bounded bool
-	// mark is the highest that its folder has given. vacant is its word that it had no claim then.
+	// mark is the highest that its folder has given. vacant is its word that it held nothing then, or without a folder, at its last report.
 	mark   region.Mark
 	vacant bool
 	// restoredMark is the mark that the last restore found.

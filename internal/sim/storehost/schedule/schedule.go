@@ -57,6 +57,9 @@ func (s *Schedule) Remove(turn uint32) {
 	s.vacant = append(s.vacant, turn)
 }
 
+// Len returns how many members there are.
+func (s *Schedule) Len() int { return len(s.members) - len(s.vacant) }
+
 // Members returns the member in each turn. The caller must not change the slice.
 func (s *Schedule) Members() []uint32 { return s.members }
 
