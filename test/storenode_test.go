@@ -257,6 +257,17 @@ func TestStorenodeCannotStartWithoutAWriteThatItConfirmed(t *testing.T) {
 	require.ErrorIs(t, first.Wait(), client.ErrFenced)
 }
 
+func TestStorenodeCannotAnswerWithAnEmptyFolderForAStoreFromBeforeClaims(t *testing.T) {
+	t.Parallel()
+	s := &storenodes{cluster: startCluster(t, alone)}
+	s.registered(client.Store{ID: 2, Address: "store.invalid:2"})
+	s.claim(region.Region{ID: 1, Epoch: region.Epoch{Version: 1}, Leader: 2, Term: 1, Peers: []uint64{2}})
+	s.requireOld(2, newFolder())
+	s.quarry("reset-range", "--all", "--yes")
+	s.requireOld(2, newFolder())
+	s.start(3, newFolder())
+}
+
 func TestStorenodeCannotStartWithoutAMoveThatItTookPartIn(t *testing.T) {
 	s, first, second := startStorenodes(t)
 	order := s.transfer(first)
@@ -384,7 +395,7 @@ func TestStorenodeIsRemovedOnlyOnItsOwnWord(t *testing.T) {
 
 func TestStorenodeThatRestartsAnnouncesASplitWhole(t *testing.T) {
 	s, first, _ := startStorenodes(t)
-	const count = 1000
+	const count = 3000
 	split := client.Step{Kind: client.Split}
 	for i := range count - 1 {
 		split.Keys = append(split.Keys, fmt.Appendf(nil, "k%04d", i))

@@ -163,7 +163,7 @@ func (n *Node) checkNewStore(f *folder, stores []client.Store) error {
 	case f.Store == 0 && closure != nil:
 		return fmt.Errorf("%w: the cluster has been restored, and the data folder is not that of store %d: start it on its own folder, "+
 			"or leave it out of the survey and start this node with a new ID afterwards", client.ErrOldFolder, id)
-	case slices.ContainsFunc(stores, func(s client.Store) bool { return s.ID == id && (s.TakesOrders || s.Capacity > 0) }):
+	case slices.ContainsFunc(stores, func(s client.Store) bool { return s.ID == id && (!s.KeepsClaims || s.TakesOrders || s.Capacity > 0) }):
 		return fmt.Errorf("%w: store %d has run before, and this folder has none of its data: start it on its own folder, "+
 			"or if that is lost, run `quarry store remove %[2]d --give-up-keys` and start this node with a new ID", client.ErrOldFolder, id)
 	default:

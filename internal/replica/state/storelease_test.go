@@ -146,9 +146,10 @@ func TestOnlyAStoreThatWasNotReplacedIsConfirmed(t *testing.T) {
 }
 
 func TestAddressesThatCannotBeDialledAreRefused(t *testing.T) {
-	l := newLogAt(t, Version5)
-	for _, address := range []string{"a", "a:", "a:0", "a:65536", "a:x", " a:1", "tcp//a:1"} {
-		require.ErrorIs(t, l.registerAt(address, 0), refusal.Invalid, address)
+	for _, l := range []*log{newLogAt(t, Version5), newLog(t)} {
+		for _, address := range []string{"a", "a:", "a:0", "a:65536", "a:x", " a:1", "tcp//a:1"} {
+			require.ErrorIs(t, l.registerAt(address, 0), refusal.Invalid, address)
+		}
 	}
 }
 
