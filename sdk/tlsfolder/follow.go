@@ -20,7 +20,8 @@ const checkEvery = time.Second
 // Other code that dials sees only the first credentials.
 //
 // A listener of the program's own gets them through GetConfigForClient. Any other setting may be
-// changed, on the result or on a Clone, and holds as it would with Load.
+// changed, on the result or on a Clone, and holds as it would with Load. For other authorities,
+// put another pool in place: the one that is there stands for the folder's, and must not be added to.
 //
 // Files that cannot be used are logged, and passed over until they can. So are those for another role
 // or store, and those that have none of the hosts at which a server or a store was reached.

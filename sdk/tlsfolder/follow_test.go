@@ -139,3 +139,15 @@ func TestTheSettingsOfACloneHold(t *testing.T) {
 		})
 	}
 }
+
+func TestACloneKeepsItsOwnAuthoritiesAndCertificates(t *testing.T) {
+	f, other := follow(t), follow(t)
+	listener := f.config.Clone()
+	listener.ClientCAs = other.config.ClientCAs
+	listener.Certificates = append(listener.Certificates[:1:1], other.config.Certificates[0])
+	other.config.RootCAs = f.config.RootCAs
+	state, err := other.handshake(listener)
+	require.NoError(t, err)
+	security.OnDistrust(t.Context(), listener, &state, func() { t.Error("a caller that the listener trusts was cut off") })
+	require.Len(t, security.Current(listener).Certificates, 2)
+}

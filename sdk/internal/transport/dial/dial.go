@@ -73,7 +73,7 @@ func Framed(ctx context.Context, address string, tlsConfig *tls.Config, server s
 		config.ServerName = cmp.Or(config.ServerName, host)
 		secured := tls.Client(conn, config)
 		conn, err = secured, secured.HandshakeContext(ctx)
-		security.OnDistrust(open, tlsConfig, new(secured.ConnectionState()), func() { _ = socket.Close() })
+		security.OnDistrustOfServer(open, tlsConfig, new(secured.ConnectionState()), func() { _ = socket.Close() })
 	}
 	if err == nil {
 		_, err = io.WriteString(conn, protocol)

@@ -13,10 +13,23 @@ import (
 )
 
 // OnDistrust calls end if the authority that a handshake relied on stops being trusted before open
-// ends. Every connection is given to it, whether it was dialled or accepted.
+// ends. Every connection that was accepted is given to it.
 func OnDistrust(open context.Context, config *tls.Config, state *tls.ConnectionState, end func()) {
+	if config != nil && isFollowed(config, config.ClientCAs) {
+		onDistrust(open, config, state, end)
+	}
+}
+
+// OnDistrustOfServer is OnDistrust for a connection that was dialled.
+func OnDistrustOfServer(open context.Context, config *tls.Config, state *tls.ConnectionState, end func()) {
+	if config != nil && isFollowed(config, config.RootCAs) {
+		onDistrust(open, config, state, end)
+	}
+}
+
+func onDistrust(open context.Context, config *tls.Config, state *tls.ConnectionState, end func()) {
 	now := newest(config)
-	if now == nil || len(state.VerifiedChains) == 0 || open.Err() != nil {
+	if len(state.VerifiedChains) == 0 || open.Err() != nil {
 		return
 	}
 	if !now.trusts(state.VerifiedChains) {
@@ -27,7 +40,7 @@ func OnDistrust(open context.Context, config *tls.Config, state *tls.ConnectionS
 	forget := context.AfterFunc(open, release)
 	context.AfterFunc(either, func() {
 		forget()
-		OnDistrust(open, config, state, end)
+		onDistrust(open, config, state, end)
 	})
 }
 

@@ -57,6 +57,11 @@ func newest(config *tls.Config) *Credentials {
 	return nil
 }
 
+// isFollowed says whether one of config's pools is renewed.
+func isFollowed(config *tls.Config, pool *x509.CertPool) bool {
+	return newest(config) != nil && pool == config.Certificates[0].PrivateKey.(RenewedKey).FirstPool
+}
+
 // Current returns config with its newest credentials. Every handshake must begin with it.
 func Current(config *tls.Config) *tls.Config {
 	now := newest(config)
@@ -65,11 +70,11 @@ func Current(config *tls.Config) *tls.Config {
 	}
 	config = config.Clone()
 	for _, pool := range []**x509.CertPool{&config.RootCAs, &config.ClientCAs} {
-		if *pool == config.Certificates[0].PrivateKey.(RenewedKey).FirstPool {
+		if isFollowed(config, *pool) {
 			*pool = now.Pool
 		}
 	}
-	config.Certificates = []tls.Certificate{now.Pair}
+	config.Certificates = append([]tls.Certificate{now.Pair}, config.Certificates[1:]...)
 	// A ticket would outlast the credentials that it was issued under.
 	config.SessionTicketsDisabled = true
 	return config
