@@ -70,3 +70,8 @@ The trial store was changed to name roles, and to swap by joint consensus. A che
 | A zone is lost for good | 36 regions are repaired by swaps |
 
 Adding a fourth peer by hand beside one in its zone still makes a region that stops with that zone. The replicas know nothing of zones.
+
+## Stale roles beyond one answer
+
+A model that wrote none of this found one way past the check. A store's report brings the roles of its first 256 orders up to date. If those are then held, as all are when one store is wedged,
+later ones come into turn, and were judged by the roles that they had at the last tick. Delivery now reads the map's roles itself.

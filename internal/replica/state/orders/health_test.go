@@ -1,6 +1,7 @@
 package orders
 
 import (
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -262,4 +263,22 @@ func TestNoStepThatIsDeliveredCostsARegionItsHealthyMajority(t *testing.T) {
 		}
 	}
 	require.Greater(t, removals, 1000)
+}
+
+func TestOrdersBeyondOneAnswerAreJudgedByPresentRoles(t *testing.T) {
+	s := newScene(t, rules.Version6)
+	var all []region.Report
+	s.r.Epoch.Version++
+	for i := range uint64(PerAnswer + 1) {
+		s.r.ID, s.r.Range = i+2, region.Range{Start: fmt.Appendf(nil, "%04d", i), End: fmt.Appendf(nil, "%04d", i+1)}
+		s.report([]uint64{1, 2, 3}, nil, nil)
+		require.Empty(t, s.order(stepOf(drop, 3)))
+		all = append(all, s.r)
+	}
+	for _, s.r = range all {
+		s.report([]uint64{1, 2, 3}, nil, []uint64{2})
+	}
+	s.SettleOf(s.at, 1, nil)
+	told, _ := s.Deliver(s.at, 1)
+	require.Empty(t, told)
 }

@@ -257,7 +257,11 @@ func (t *Table) Deliver(at rules.Step, store uint64) (orders []*quarryv1.Order, 
 			break
 		}
 		if !o.GetDelivered() {
-			if at.Version >= rules.Version5 && (t.awaitedBy(o) != 0 || t.heldFor(o) != "" || !t.stands(o)) {
+			if at.Version >= rules.Version5 && (t.awaitedBy(o) != 0 || !t.stands(o)) {
+				continue
+			}
+			// SettleOf has not seen those that came into turn as it held others.
+			if o = t.withPresentRoles(o); at.Version >= rules.Version5 && t.heldFor(o) != "" {
 				continue
 			}
 			o = proto.CloneOf(o)
