@@ -33,3 +33,15 @@ Either would deliver a key's later change without the earlier. So lengths are ch
 That leaves one round of requests in flight. What arrives meanwhile forms the next, so a slower broker gets larger batches.
 
 A webhook's refusal names no change, so the request is halved until one is left. That also finds a length which the webhook takes. Redirects are not followed: Go would repeat the POST as a GET, and take its 200 for an acknowledgement.
+
+## What a tester found
+
+A model that wrote none of it read the code, and tried the manual on processes.
+
+| Steps | Got | Now |
+|---|---|---|
+| Two subscriptions into one destination | One's markers passed the other's changes, which the reader's rule then dropped | A marker speaks for one subscription. Records and requests name theirs. A folder's lines are `quarry watch`'s, so it takes only one |
+| `--after` a time before the checkpoint | The replay moved no checkpoint, so a restart would leave a gap in it | Refused |
+| A sink is replaced while its destination is down and its queue full | It stayed, to send its old changes later | It waits on the subscription's context too, and exits |
+| A broker has too few replicas | Nothing in the log | The reason is logged. The client's informational level was tried first: it has a line for each flush, and not the reason |
+| `file://localhost/x`, or `%20` in such a URL | Files went to `./localhost/x`, or to a name with `%20` | It is parsed as a URL |

@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -63,8 +64,8 @@ func parseLines(t *testing.T, text []byte) (arrivals []arrival) {
 }
 
 func toFolder(t *testing.T) destination {
-	dir := filepath.Join(t.TempDir(), "new", "changes")
-	return destination{flags: []string{"--to", dir}, fenced: true, read: func() [][]arrival {
+	dir := filepath.Join(t.TempDir(), "new", "my changes")
+	return destination{flags: []string{"--to", (&url.URL{Scheme: "file", Path: dir}).String()}, fenced: true, read: func() [][]arrival {
 		names, err := filepath.Glob(filepath.Join(dir, "[0-9]*"))
 		require.NoError(t, err)
 		var all []arrival
@@ -83,7 +84,7 @@ func toWebhook(t *testing.T, status func(body []byte) int) destination {
 	var taken []byte
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		body, err := io.ReadAll(r.Body)
-		if err != nil || !assert.Equal(t, "Bearer a,b", r.Header.Get("Authorization")) {
+		if err != nil || !assert.Equal(t, []string{"Bearer a,b", "out"}, []string{r.Header.Get("Authorization"), r.Header.Get("Quarry-Subscription")}) {
 			w.WriteHeader(http.StatusBadGateway)
 			return
 		}
@@ -324,15 +325,61 @@ func TestASinkNamesWhatIsWrongWithItsFlags(t *testing.T) {
 	t.Parallel()
 	c, _, _ := startFed(t, "", 1)
 	for flags, cause := range map[string]string{
-		"--to=changes":                          "or a folder as ./PATH",
-		"--to=s3://bucket":                      "give kafka://",
-		"--to=kafka://127.0.0.1:1":              "give kafka://",
-		"--to=kafka://me:secret@127.0.0.1:1/t":  "--user",
-		"--to=kafka://127.0.0.1:1/t --user=me":  "go together",
-		"--to=http://127.0.0.1:1 --header=oops": "a name, a colon and a value",
-		"--to=./changes --header=A:b":           "headers are for a webhook",
-		"--to=http://127.0.0.1:1":               client.ErrNotFound.Error(),
+		"--to=changes":             "or a folder as ./PATH",
+		"--to=s3://bucket":         "give kafka://",
+		"--to=file://host/changes": "file:///PATH",
+		"--to=kafka://127.0.0.1:1,kafka://127.0.0.1:2/t": "give kafka://",
+		"--to=kafka://127.0.0.1:1":                       "give kafka://",
+		"--to=kafka://me:secret@127.0.0.1:1/t":           "--user",
+		"--to=kafka://127.0.0.1:1/t --user=me":           "go together",
+		"--to=http://127.0.0.1:1 --header=oops":          "a name, a colon and a value",
+		"--to=./changes --header=A:b":                    "headers are for a webhook",
+		"--to=http://127.0.0.1:1":                        client.ErrNotFound.Error(),
 	} {
 		fails(t, cause, c.aimed(append([]string{"sink", "out"}, strings.Fields(flags)...)...)...)
 	}
+}
+
+func TestASinkTakesNoFolderOfAnotherSubscription(t *testing.T) {
+	t.Parallel()
+	c, _, store := startFed(t, "", 1)
+	c.quarry("subscription", "create", "other")
+	c.quarry("subscription", "create", "out")
+	to := toFolder(t)
+	c.startSink(to)
+	to.awaitMarkers(t, store.put(nil, []byte("k")))
+	fails(t, "is for another subscription", c.aimed(append([]string{"sink", "other"}, to.flags...)...)...)
+	to.awaitMarkers(t, store.put(nil, []byte("k")))
+}
+
+// A restart would go on from the checkpoint, and leave a gap.
+func TestASinkDoesNotStartBeforeItsCheckpoint(t *testing.T) {
+	t.Parallel()
+	c, _, store := startFed(t, "", 1)
+	earlier := store.put(nil, []byte("k"))
+	c.quarry("subscription", "create", "out")
+	picky := toWebhook(t, func([]byte) int { return http.StatusBadRequest })
+	fails(t, "never goes back", c.aimed(append([]string{"sink", "out", fmt.Sprint("--after=", earlier)}, picky.flags...)...)...)
+}
+
+func TestASinkThatWaitsForItsDestinationLearnsThatItWasReplaced(t *testing.T) {
+	t.Parallel()
+	c, _, store := startFed(t, "", 1)
+	c.quarry("subscription", "create", "out")
+	var down atomic.Bool
+	running := c.startSink(toWebhook(t, func(body []byte) int {
+		if len(body) > 1<<20 {
+			down.Store(true)
+			return http.StatusServiceUnavailable
+		}
+		return http.StatusOK
+	}))
+	for range 4 {
+		store.put(bytes.Repeat([]byte("v"), region.MaxValueBytes), []byte("k"))
+		require.Eventually(t, down.Load, patience, 10*time.Millisecond)
+	}
+	_, err := c.Client.ResumeSubscription(t.Context(), "out")
+	require.NoError(t, err)
+	defer time.AfterFunc(patience, func() { _ = running.Process.Kill() }).Stop()
+	require.ErrorContains(t, running.Wait(), "exit status")
 }

@@ -48,6 +48,8 @@ func parseRecords(t *testing.T, printed *bytes.Buffer, partitions [][]arrival) [
 		var header string
 		line, err := printed.ReadString('\n')
 		require.NoError(t, err)
+		line, named := strings.CutSuffix(line, ",quarry-subscription=out\n")
+		require.True(t, named, line)
 		_, err = fmt.Sscan(strings.Replace(line, "=", " ", 1), &partition, &keyBytes, &valueBytes, &header, &a.Timestamp)
 		require.NoError(t, err, line)
 		if a.Key, a.Value, a.Deleted = printed.Next(keyBytes), printed.Next(max(valueBytes, 0)), valueBytes < 0; header == "quarry-resolved" {

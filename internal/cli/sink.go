@@ -26,7 +26,7 @@ type sinkCmd struct {
 	httpFlags
 	Name          string        `arg:"" help:"A subscription from \"quarry subscription create\"."`
 	To            string        `required:"" placeholder:"URL" help:"kafka://HOST:PORT,.../TOPIC, kafka+tls://..., a webhook's https://..., or a folder as ./PATH or file:///PATH."`
-	After         moment        `placeholder:"WHEN" help:"Move the checkpoint here first, and so leave out all before: a timestamp, a time, or how long ago."`
+	After         moment        `placeholder:"WHEN" help:"Move the checkpoint forward to here first, and so leave out all before: a timestamp, a time, or how long ago."`
 	ResolvedEvery time.Duration `placeholder:"DURATION" help:"Least time between two resolved timestamps, and so between two checkpoints. Default: 1s, and 10s for a folder."`
 	MaxBytes      int           `default:"1000000" placeholder:"BYTES" help:"Longest batch for Kafka, or request for a webhook. Default: ${default}."`
 	User          string        `help:"Kafka's SASL user."`
@@ -78,7 +78,9 @@ func (cmd *sinkCmd) Run(ctx context.Context, env *Env) error {
 }
 
 func (cmd *sinkCmd) destination(env *Env) (config sink.Config, err error) {
-	config = sink.Config{URL: cmd.To, User: cmd.User, Password: cmd.Password, SASL: cmd.SASL, Header: http.Header{}, MaxBytes: cmd.MaxBytes, Logger: env.Logger}
+	config = sink.Config{
+		URL: cmd.To, Subscription: cmd.Name, User: cmd.User, Password: cmd.Password, SASL: cmd.SASL, Header: http.Header{}, MaxBytes: cmd.MaxBytes, Logger: env.Logger,
+	}
 	for _, header := range cmd.Header {
 		name, value, found := strings.Cut(header, ":")
 		if name, value = strings.TrimSpace(name), strings.TrimSpace(value); !found || !httpguts.ValidHeaderFieldName(name) || !httpguts.ValidHeaderFieldValue(value) {

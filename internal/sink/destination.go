@@ -21,6 +21,8 @@ import (
 // Config describes a destination.
 type Config struct {
 	URL string
+	// Subscription is named to every reader, since a marker speaks only for its own.
+	Subscription string
 	// TLS is for kafka+tls and https. It is nil for the system's authorities, and no certificate.
 	TLS *tls.Config
 	// User, Password and SASL are Kafka's, and Header a webhook's.
@@ -39,6 +41,8 @@ func (c Config) Destination() (Destination, time.Duration, error) {
 	scheme, rest, isURL := strings.Cut(strings.TrimSpace(c.URL), "://")
 	if scheme = strings.ToLower(scheme); !isURL && (filepath.IsAbs(c.URL) || strings.HasPrefix(c.URL, ".")) {
 		scheme, rest = "file", c.URL
+	} else if scheme == "file" {
+		rest = localPath(rest)
 	}
 	if err := c.checkFor(scheme); err != nil {
 		return nil, 0, err
@@ -48,7 +52,7 @@ func (c Config) Destination() (Destination, time.Duration, error) {
 		return nil, 0, errURL
 	case scheme == "file":
 		// Each marker is a file.
-		return &folder{dir: filepath.Clean(rest)}, 10 * time.Second, nil
+		return &folder{dir: filepath.Clean(rest), subscription: c.Subscription}, 10 * time.Second, nil
 	case scheme == "http", scheme == "https":
 		if parsed, err := url.Parse(scheme + "://" + rest); err != nil || parsed.Host == "" {
 			return nil, 0, errURL
@@ -60,6 +64,15 @@ func (c Config) Destination() (Destination, time.Duration, error) {
 	default:
 		return nil, 0, errURL
 	}
+}
+
+// localPath returns the folder that the rest of a file URL names, or nothing if it has more than that.
+func localPath(rest string) string {
+	parsed, err := url.Parse("file://" + rest)
+	if err != nil || parsed.Host != "" && parsed.Host != "localhost" || strings.ContainsAny(rest, "?#") {
+		return ""
+	}
+	return parsed.Path
 }
 
 // checkFor refuses a setting that would do nothing, as it may be meant to protect.
@@ -83,7 +96,7 @@ func (c Config) kafka(rest string, secure bool) (Destination, error) {
 	if strings.ContainsAny(rest, "@?") {
 		return nil, errors.New("a Kafka URL has only brokers and a topic: the rest are flags, such as --user")
 	}
-	if topic = strings.TrimSuffix(topic, "/"); hosts == "" || topic == "" {
+	if topic = strings.TrimSuffix(topic, "/"); hosts == "" || topic == "" || strings.Contains(topic, "/") {
 		return nil, errURL
 	}
 	options := []kgo.Opt{kgo.SeedBrokers(strings.FieldsFunc(hosts, func(r rune) bool { return r == ',' || r == ' ' })...)}
@@ -101,5 +114,5 @@ func (c Config) kafka(rest string, secure bool) (Destination, error) {
 		}
 		options = append(options, kgo.SASL(mechanism))
 	}
-	return &kafka{options: options, topic: topic, maxBytes: c.MaxBytes, logger: c.Logger}, nil
+	return &kafka{options: options, topic: topic, subscription: []byte(c.Subscription), maxBytes: c.MaxBytes, logger: c.Logger}, nil
 }

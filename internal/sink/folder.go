@@ -2,7 +2,9 @@ package sink
 
 import (
 	"bufio"
+	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"os"
@@ -14,8 +16,8 @@ import (
 
 const (
 	// fileBytes is how many bytes of keys and values end a file before a resolved timestamp does.
-	fileBytes     = 64 << 20
-	stagingPrefix = ".staging-"
+	fileBytes                  = 64 << 20
+	stagingPrefix, ownerPrefix = ".staging-", ".subscription-"
 )
 
 // folder writes files of lines, whose names sort in the order in which they appear.
@@ -23,9 +25,9 @@ const (
 // Each is written in the run's own staging folder, and then moved into place. A run removes
 // the staging folders of earlier ones, so a sink that was frozen and replaced can add nothing.
 type folder struct {
-	dir, staging string
-	run          region.Timestamp
-	files        int
+	dir, staging, subscription string
+	run                        region.Timestamp
+	files                      int
 
 	// file is nil between two.
 	file    *os.File
@@ -35,11 +37,15 @@ type folder struct {
 
 func (f *folder) Open(_ context.Context, run region.Timestamp, owns func() error) error {
 	f.run, f.staging, f.buffer = run, filepath.Join(f.dir, fmt.Sprint(stagingPrefix, uint64(run))), bufio.NewWriterSize(nil, 256<<10)
-	if err := makeDurably(f.staging); err != nil {
+	// It looks before it leaves its name, so as not to keep the owner out, and after, in case two have begun at once.
+	if _, err := f.list(); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	if err := cmp.Or(makeDurably(filepath.Join(f.dir, f.owner())), makeDurably(f.staging)); err != nil {
 		return err
 	}
 	// Only what was there before owns succeeded is known to be an earlier run's.
-	entries, err := os.ReadDir(f.dir)
+	entries, err := f.list()
 	if err == nil {
 		err = owns()
 	}
@@ -49,6 +55,22 @@ func (f *folder) Open(_ context.Context, run region.Timestamp, owns func() error
 		}
 	}
 	return err
+}
+
+// owner is the name of the entry that keeps other subscriptions out.
+func (f *folder) owner() string {
+	return fmt.Sprintf("%s%.8x", ownerPrefix, sha256.Sum256([]byte(f.subscription)))
+}
+
+// list refuses another subscription's folder, whose markers would pass this one's changes.
+func (f *folder) list() ([]os.DirEntry, error) {
+	entries, err := os.ReadDir(f.dir)
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name(), ownerPrefix) && entry.Name() != f.owner() {
+			return nil, fmt.Errorf("%s is for another subscription: give each a folder of its own, or remove this one first", f.dir)
+		}
+	}
+	return entries, err
 }
 
 func (f *folder) Write(ctx context.Context, changes []region.Change) error {

@@ -9,7 +9,9 @@ import (
 	"math"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
+	"time"
 
 	"github.com/cenkalti/backoff/v5"
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -20,10 +22,10 @@ import (
 )
 
 const (
-	timestampHeader, resolvedHeader = "quarry-timestamp", "quarry-resolved"
-	// resolvedKey is that of every marker, since a compacted topic takes no record without one.
-	resolvedKey = "\xffquarry-resolved"
-	// recordBytes is more than a batch of one record has beside its key and value.
+	timestampHeader, resolvedHeader, subscriptionHeader = "quarry-timestamp", "quarry-resolved", "quarry-subscription"
+	// resolvedKey and the subscription's name are the key of every marker, since a compacted topic takes no record without one.
+	resolvedKey = "\xffquarry-resolved "
+	// recordBytes is more than a batch of one record has beside its key, its value and the subscription's name.
 	recordBytes = 256
 )
 
@@ -32,10 +34,11 @@ const (
 // A call's records are all buffered before any is sent, and all answered before it returns. The client
 // fails a partition's buffered records together, so none gets past one that a broker has refused.
 type kafka struct {
-	options  []kgo.Opt
-	topic    string
-	maxBytes int
-	logger   *slog.Logger
+	options      []kgo.Opt
+	topic        string
+	subscription []byte
+	maxBytes     int
+	logger       *slog.Logger
 
 	client *kgo.Client
 	// partitions is fixed for the run, so that each key stays in one, and all of them get every marker.
@@ -47,6 +50,8 @@ func (k *kafka) Open(ctx context.Context, _ region.Timestamp, _ func() error) (e
 	k.client, err = kgo.NewClient(append(k.options,
 		kgo.ClientID("quarry"), kgo.DefaultProduceTopic(k.topic), kgo.RecordPartitioner(kgo.ManualPartitioner()), kgo.WithLogger(kafkaLog{k.logger}),
 		kgo.ManualFlushing(), kgo.MaxBufferedRecords(math.MaxInt32), kgo.ProducerBatchMaxBytes(int32(k.maxBytes)),
+		// A refused batch waits for new metadata, by default for 5 s.
+		kgo.MetadataMinAge(time.Second),
 	)...)
 	if err != nil {
 		return err
@@ -74,15 +79,15 @@ func (k *kafka) Open(ctx context.Context, _ region.Timestamp, _ func() error) (e
 
 func (k *kafka) Write(ctx context.Context, changes []region.Change) error {
 	// The client would fail such a record by itself, and go on with the next.
-	if long := slices.IndexFunc(changes, func(c region.Change) bool { return size(&c)+recordBytes > k.maxBytes }); long >= 0 {
+	if long := slices.IndexFunc(changes, func(c region.Change) bool { return size(&c)+len(k.subscription)+recordBytes > k.maxBytes }); long >= 0 {
 		return refused(&changes[long], fmt.Errorf("it does not fit --max-bytes, which is %d: raise that, and the topic's max.message.bytes", k.maxBytes))
 	}
-	records, headers, digits := make([]kgo.Record, len(changes)), make([]kgo.RecordHeader, len(changes)), make([]byte, 0, 20*len(changes))
+	records, headers, digits := make([]kgo.Record, len(changes)), make([][2]kgo.RecordHeader, len(changes)), make([]byte, 0, 20*len(changes))
 	for i, c := range changes {
 		start := len(digits)
 		digits = strconv.AppendUint(digits, uint64(c.Timestamp), 10)
-		headers[i] = kgo.RecordHeader{Key: timestampHeader, Value: digits[start:]}
-		if records[i] = (kgo.Record{Key: c.Key, Headers: headers[i : i+1]}); !c.Deleted {
+		headers[i] = k.headers(timestampHeader, digits[start:])
+		if records[i] = (kgo.Record{Key: c.Key, Headers: headers[i][:]}); !c.Deleted {
 			records[i].Value = c.Value
 		}
 		records[i].Partition = int32(k.byKey.Partition(&records[i], k.partitions))
@@ -98,12 +103,17 @@ func (k *kafka) Write(ctx context.Context, changes []region.Change) error {
 	return refused(&region.Change{Key: failed.Key, Value: failed.Value, Timestamp: region.Timestamp(timestamp)}, err)
 }
 
+func (k *kafka) headers(kind string, timestamp []byte) [2]kgo.RecordHeader {
+	return [2]kgo.RecordHeader{{Key: kind, Value: timestamp}, {Key: subscriptionHeader, Value: k.subscription}}
+}
+
 func (*kafka) Sync(context.Context) error { return nil }
 
 func (k *kafka) Mark(ctx context.Context, resolved region.Timestamp) error {
 	records, digits := make([]kgo.Record, k.partitions), strconv.AppendUint(nil, uint64(resolved), 10)
+	key, headers := append([]byte(resolvedKey), k.subscription...), k.headers(resolvedHeader, digits)
 	for i := range records {
-		records[i] = kgo.Record{Key: []byte(resolvedKey), Value: digits, Headers: []kgo.RecordHeader{{Key: resolvedHeader, Value: digits}}, Partition: int32(i)}
+		records[i] = kgo.Record{Key: key, Value: digits, Headers: headers[:], Partition: int32(i)}
 	}
 	_, err := k.produce(ctx, records)
 	return err
@@ -142,11 +152,13 @@ func (k *kafka) Close() {
 	}
 }
 
-// kafkaLog passes on the client's warnings, which say why it retries.
+// kafkaLog passes on the client's warnings, and a broker's reason for a retry, which only its account of each request has.
 type kafkaLog struct{ *slog.Logger }
 
-func (kafkaLog) Level() kgo.LogLevel { return kgo.LogLevelWarn }
+func (kafkaLog) Level() kgo.LogLevel { return kgo.LogLevelDebug }
 
-func (l kafkaLog) Log(_ kgo.LogLevel, message string, pairs ...any) {
-	l.Warn("Kafka: "+message, pairs...)
+func (l kafkaLog) Log(level kgo.LogLevel, message string, pairs ...any) {
+	if level <= kgo.LogLevelWarn || message == "produced" && strings.Contains(fmt.Sprint(pairs...), "retrying@") {
+		l.Warn("Kafka: "+message, pairs...)
+	}
 }

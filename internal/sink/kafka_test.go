@@ -1,14 +1,18 @@
 package sink_test
 
 import (
+	"bytes"
+	"cmp"
 	"crypto/rand"
 	"log/slog"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kfake"
 	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/sink"
@@ -27,7 +31,7 @@ func startBrokers(t *testing.T, options ...kfake.Opt) brokers {
 }
 
 func (b brokers) open(topic string, config sink.Config) (sink.Destination, error) {
-	config.URL, config.MaxBytes, config.Logger = "kafka://"+strings.Join(b.ListenAddrs(), ", ")+"/"+topic, 100_000, slog.New(slog.DiscardHandler)
+	config.URL, config.MaxBytes, config.Logger = "kafka://"+strings.Join(b.ListenAddrs(), ", ")+"/"+topic, 100_000, cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	to, _, err := config.Destination()
 	require.NoError(b.t, err)
 	b.t.Cleanup(to.Close)
@@ -46,21 +50,21 @@ func (b brokers) records() (all []*kgo.Record) {
 
 func TestKafkaTellsADeleteFromAnEmptyValue(t *testing.T) {
 	b := startBrokers(t)
-	to, err := b.open("changes", sink.Config{})
+	to, err := b.open("changes", sink.Config{Subscription: "users"})
 	require.NoError(t, err)
 	require.NoError(t, to.Write(t.Context(), []region.Change{{Key: []byte{}, Value: []byte{}, Timestamp: 7}, {Key: []byte{}, Value: []byte{}, Timestamp: 8, Deleted: true}}))
 	records := b.records()
 	require.Equal(t, [][]byte{{}, {}, {}, nil}, [][]byte{records[0].Key, records[0].Value, records[1].Key, records[1].Value})
-	require.Equal(t, []kgo.RecordHeader{{Key: "quarry-timestamp", Value: []byte("8")}}, records[1].Headers)
+	require.Equal(t, []kgo.RecordHeader{{Key: "quarry-timestamp", Value: []byte("8")}, {Key: "quarry-subscription", Value: []byte("users")}}, records[1].Headers)
 }
 
 func TestNothingGetsPastAChangeThatKafkaRefuses(t *testing.T) {
-	for bytes, advice := range map[int]string{90_000: "max.message.bytes", 200_000: "does not fit --max-bytes"} {
+	for longest, advice := range map[int]string{90_000: "max.message.bytes", 200_000: "does not fit --max-bytes"} {
 		b := startBrokers(t, kfake.BrokerConfigs(map[string]string{"message.max.bytes": "80000"}))
 		to, err := b.open("changes", sink.Config{})
 		require.NoError(t, err)
 		var changes []region.Change
-		for i, length := range []int{30_000, bytes, 30_000, 75_000, 30_000, 75_000, 1} {
+		for i, length := range []int{30_000, longest, 30_000, 75_000, 30_000, 75_000, 1} {
 			changes = append(changes, region.Change{Key: []byte("k"), Value: make([]byte, length), Timestamp: region.Timestamp(i + 1)})
 			_, _ = rand.Read(changes[i].Value)
 		}
@@ -82,4 +86,22 @@ func TestKafkaTakesEachKindOfSASL(t *testing.T) {
 func TestAMistypedTopicIsNotCreated(t *testing.T) {
 	_, err := startBrokers(t, kfake.AllowAutoTopicCreation()).open("chagnes", sink.Config{})
 	require.ErrorContains(t, err, `no Kafka topic "chagnes"`)
+}
+
+func TestTheLogSaysWhyKafkaIsTriedAgain(t *testing.T) {
+	b := startBrokers(t)
+	b.ControlKey(kmsg.Produce.Int16(), func(request kmsg.Request) (kmsg.Response, error, bool) {
+		response, topic := request.ResponseKind().(*kmsg.ProduceResponse), request.(*kmsg.ProduceRequest).Topics[0]
+		response.Topics = []kmsg.ProduceResponseTopic{{
+			Topic: topic.Topic, TopicID: topic.TopicID, Partitions: []kmsg.ProduceResponseTopicPartition{{ErrorCode: kerr.NotEnoughReplicas.Code}},
+		}}
+		return response, nil, true
+	})
+	var log bytes.Buffer
+	to, err := b.open("changes", sink.Config{Logger: slog.New(slog.NewTextHandler(&log, nil))})
+	require.NoError(t, err)
+	require.NoError(t, to.Mark(t.Context(), 1))
+	to.Close()
+	require.Contains(t, log.String(), kerr.NotEnoughReplicas.Message)
+	require.Len(t, b.records(), 1)
 }

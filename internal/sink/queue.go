@@ -34,20 +34,19 @@ func newQueue() *queue {
 	return &queue{batches: make(chan queued, queueBatches), room: semaphore.NewWeighted(queueBytes)}
 }
 
-func (q *queue) fill(ctx context.Context, feed *client.Subscription) error {
+// fill returns why the feed has ended, even while the queue is full.
+func (q *queue) fill(feed *client.Subscription) error {
 	for {
 		batch, err := feed.Next()
 		if err != nil {
 			return err
 		}
 		own := clone(batch)
-		if err := q.room.Acquire(ctx, own.weight()); err != nil {
-			return err
-		}
-		select {
-		case q.batches <- own:
-		case <-ctx.Done():
-			return ctx.Err()
+		if q.room.Acquire(feed.Context(), own.weight()) == nil {
+			select {
+			case q.batches <- own:
+			case <-feed.Context().Done():
+			}
 		}
 	}
 }

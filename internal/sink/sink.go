@@ -42,7 +42,7 @@ type Sink struct {
 	To            Destination
 	ResolvedEvery time.Duration
 	Logger        *slog.Logger
-	// After, unless 0, becomes the checkpoint.
+	// After, unless 0, becomes the checkpoint, and may not be before it.
 	After region.Timestamp
 
 	changes, bytes, checkpoint atomic.Uint64
@@ -67,7 +67,14 @@ func (s *Sink) Stats() Stats {
 }
 
 // Run takes the subscription over, and goes on until ctx ends or something fails for good.
-func (s *Sink) Run(ctx context.Context) (err error) {
+func (s *Sink) Run(ctx context.Context) error {
+	saved, err := s.Client.Subscription(ctx, s.Name)
+	if err != nil {
+		return err
+	}
+	if s.After != 0 && s.After < saved.Checkpoint {
+		return fmt.Errorf("the checkpoint is at %d, and never goes back: leave --after out, or create another subscription with it", saved.Checkpoint)
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	feed, err := s.Client.Subscribe(ctx, client.SubscribeOptions{
 		Name: s.Name, After: s.After, ManualCheckpoint: true, ResolvedEvery: s.ResolvedEvery,
@@ -78,18 +85,10 @@ func (s *Sink) Run(ctx context.Context) (err error) {
 	}
 	defer func() { _ = feed.Close() }() // It has no checkpoint to save.
 	defer s.To.Close()
-	var saved client.NamedSubscription
-	if err := s.askCluster(ctx, func() (err error) { saved, err = s.Client.Subscription(ctx, s.Name); return err }); err != nil {
-		return err
-	}
 	saved = client.NamedSubscription{Name: s.Name, Range: saved.Range, Checkpoint: feed.After(), FencingToken: feed.FencingToken()}
 	s.checkpoint.Store(uint64(saved.Checkpoint))
-	if err := s.open(ctx, saved); err != nil {
-		return err
-	}
-	s.Logger.Info("sending changes", "subscription", s.Name, "after", saved.Checkpoint)
 	waiting := newQueue()
-	group.Go(func() error { return waiting.fill(ctx, feed) })
+	group.Go(func() error { return waiting.fill(feed) })
 	group.Go(func() error { return s.drain(ctx, waiting, saved) })
 	return group.Wait()
 }
@@ -103,6 +102,10 @@ func (s *Sink) open(ctx context.Context, saved client.NamedSubscription) error {
 }
 
 func (s *Sink) drain(ctx context.Context, waiting *queue, saved client.NamedSubscription) error {
+	if err := s.open(ctx, saved); err != nil {
+		return err
+	}
+	s.Logger.Info("sending changes", "subscription", s.Name, "after", saved.Checkpoint)
 	for {
 		batch, size, err := waiting.take(ctx)
 		if err == nil && len(batch.Changes) > 0 {

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"maps"
 	"net/http"
+	"net/url"
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
@@ -29,13 +30,15 @@ type webhook struct {
 	logger   *slog.Logger
 }
 
-func newWebhook(url string, config Config) *webhook {
+func newWebhook(address string, config Config) *webhook {
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.TLSClientConfig = config.TLS
 	// A redirect would be followed with a GET, whose success says nothing of the changes.
 	stay := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
+	header := http.Header{"Content-Type": {"application/x-ndjson"}, "Quarry-Subscription": {url.PathEscape(config.Subscription)}}
+	maps.Copy(header, config.Header)
 	return &webhook{
-		url: url, header: config.Header, maxBytes: config.MaxBytes, logger: config.Logger,
+		url: address, header: header, maxBytes: config.MaxBytes, logger: config.Logger,
 		client: &http.Client{Transport: transport, Timeout: requestTimeout, CheckRedirect: stay},
 	}
 }
@@ -95,7 +98,6 @@ func (w *webhook) post(ctx context.Context, body []byte) error {
 		if err != nil {
 			return backoff.Permanent(err)
 		}
-		request.Header.Set("Content-Type", "application/x-ndjson")
 		maps.Copy(request.Header, w.header)
 		response, err := w.client.Do(request)
 		if err != nil {

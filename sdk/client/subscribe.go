@@ -117,6 +117,9 @@ func (c *Client) Subscribe(ctx context.Context, options SubscribeOptions) (*Subs
 // After returns the timestamp after which the feed started.
 func (s *Subscription) After() region.Timestamp { return s.options.After }
 
+// Context ends when the subscription does, so that a consumer that is busy elsewhere can stop. Next then says why.
+func (s *Subscription) Context() context.Context { return s.ctx }
+
 // Reconnects returns how often the feed server has been lost. It is safe for concurrent use.
 func (s *Subscription) Reconnects() uint64 { return s.reconnects.Load() }
 
