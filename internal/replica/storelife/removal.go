@@ -15,8 +15,8 @@ import (
 	"quarry.example/quarry/server/internal/replica/state"
 )
 
-// CheckRemoval says why the map shows that a store which is up is still needed. One that is down is judged by its own
-// word alone, when the removal is applied. down says that this check holds only while the store is down.
+// CheckRemoval says why the map shows that a store is still needed. Its own word is judged when the removal is applied.
+// down says that this check holds only while the store is down.
 func CheckRemoval(ctx context.Context, m *state.Machine, id uint64, giveUpKeys bool) (down bool, err error) {
 	// Orders go first: a draining store gets no new ones, so what they bring it shows here or in the map.
 	pending, _ := m.Orders(0, math.MaxInt)
@@ -27,6 +27,9 @@ func CheckRemoval(ctx context.Context, m *state.Machine, id uint64, giveUpKeys b
 	c, err := survey(ctx, m)
 	s, regions := c.stores[id], c.totals[id].PeerRegions
 	switch {
+	case err == nil && s.GetDown() && !giveUpKeys && (regions > 0 || arriving) && m.CheckVacant(id) == nil:
+		return true, refusal.Invalid.Because("store %d is down, and a region is on its way there: start it and drain it, "+
+			"or if it is gone for good, give it up with --give-up-keys", id)
 	case err != nil || s == nil || s.GetDown():
 		return s.GetDown(), err
 	case regions > 0:

@@ -160,3 +160,24 @@ func TestAStoreThatIsUpIsRemovedOnlyOnItsOwnWord(t *testing.T) {
 		})
 	}
 }
+
+// The giver cannot know that its region never arrived, so it could serve it again only once its keys were given up.
+func TestAStoreThatIsDownAndEmptyIsNotRemovedWhileARegionIsOnItsWayThere(t *testing.T) {
+	for name, moving := range map[string]bool{"on its way": true, "none is": false} {
+		t.Run(name, func(t *testing.T) {
+			r := newReplica(t)
+			r.send(state.RegisterStore, &quarryv1.RegisterStoreRequest{Store: &quarryv1.Store{Id: 2, Address: "s:1"}, Session: 7, Folder: new(quarryv1.Folder)})
+			mark := &quarryv1.Mark{Registration: r.position, Saves: 1}
+			r.apply(state.AllocateTimestamps, wire.AppendUints(nil, 0, 7, mark.GetRegistration(), mark.GetSaves()))
+			r.send(state.ReportStore, &quarryv1.ReportStoreRequest{Store: 2, Session: 7, VacantAt: mark})
+			if moving {
+				r.report(2, "m", "", 1, 1, 2)
+			}
+			r.silence()
+			if moving {
+				require.ErrorContains(t, r.remove(false), "a region is on its way there")
+			}
+			require.NoError(t, r.remove(moving))
+		})
+	}
+}
