@@ -253,7 +253,7 @@ func TestARemovalThatRestedOnSilenceIsRefusedOnceTheStoreIsBack(t *testing.T) {
 }
 
 func TestAnOrderThatAStoreKnowsStaysInItsList(t *testing.T) {
-	for _, version := range []Version{Version4, Version5} {
+	for _, version := range []Version{Version4, Version5, Newest} {
 		l := newLogAt(t, version)
 		l.ordersFor(1)
 		l.ordersFor(2)

@@ -73,8 +73,13 @@ func TestAStoreThatReportsKeepsItsAddressThoughOthersRegisterThere(t *testing.T)
 }
 
 func TestADeposedStoreGetsNoTimestamps(t *testing.T) {
+	for _, version := range []Version{Version5, Newest} {
+		depose(t, newLogAt(t, version))
+	}
+}
+
+func depose(t *testing.T, l *log) {
 	const original, second = 10, 20
-	l := newLogAt(t, Version5)
 	require.NoError(t, l.registerAt("a:1", original))
 	require.NoError(t, l.timestampFor(original))
 	require.NoError(t, l.registerAt("a:2", original), "a process can move its own store")

@@ -21,6 +21,8 @@ func (t *Table) Convert(old oldstores.Export) {
 		s.leasedUntil.Store(from.LeasedUntil)
 		s.status = status{capacity: from.Capacity, available: from.Available, taken: from.Taken, takenBefore: from.TakenBefore, takesOrders: from.TakesOrders, tookOrders: from.TookOrders}
 		if len(from.Sessions) == 0 {
+			// Its process may have given one at version 1, which kept none.
+			t.forgetful = t.forgetful || !from.Record.GetRemoved()
 			continue
 		}
 		session := soleSession(from, func(session uint64) bool { return old.Leases[session] > t.feeds.Uptime })
