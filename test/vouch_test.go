@@ -4,11 +4,13 @@ import (
 	"os"
 	"regexp"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"quarry.example/quarry/client"
 	"quarry.example/quarry/server/internal/ops/localcluster"
 )
 
@@ -78,6 +80,42 @@ func TestTwoCommandsEndALossOfPowerThatOneReplicaDidNotSurvive(t *testing.T) {
 	require.Contains(t, succeeds(t, "member", "vouch", c.Replicas[1].Addr), "`quarry member vouch "+c.Replicas[2].Addr)
 	succeeds(t, "member", "vouch", c.Replicas[2].Addr)
 	load.finish(c, c.Endpoints()[1:]...)
+}
+
+func TestFeedServersAndMapWatchesOutlastVouching(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{Unpinned: true})
+	server, err := c.StartFeed()
+	require.NoError(t, err)
+	store, watcher := c.newClient(c.Endpoints()...), c.newClient(c.Endpoints()...)
+	require.NoError(t, store.RegisterStore(t.Context(), client.Store{ID: 1, Address: "127.0.0.1:1"}))
+	var clears, position atomic.Uint64
+	ended := make(chan error, 1)
+	go func() {
+		ended <- watcher.WatchMap(t.Context(), client.MapWatch{}, func(update client.MapUpdate) error {
+			if update.Clear {
+				clears.Add(1)
+			}
+			position.Store(update.Position)
+			return nil
+		})
+	}()
+	awaitChange := func(version uint64) {
+		before, changed := position.Load(), regionOf(1, "", "", 1, 0)
+		changed.Epoch.Version = version
+		announce(t, store, changed)
+		require.Eventually(t, func() bool { return position.Load() > before || len(ended) > 0 }, patience, 10*time.Millisecond)
+		require.Empty(t, ended)
+	}
+	awaitChange(1)
+	c.Replicas[0].Kill()
+	restartAfterACrash(t, c.Replicas[1:]...)
+	c.awaitAdvice("quarry member vouch")
+	succeeds(t, "member", "vouch", c.Replicas[1].Addr)
+	succeeds(t, "member", "vouch", c.Replicas[2].Addr)
+	awaitChange(2)
+	require.EqualValues(t, 1, clears.Load(), "the watch goes on from where it was")
+	require.NotZero(t, server.PID(), server.LogTail())
 }
 
 func TestFourOfFiveComeBackThoughTheVotersChangedAfterTwoStops(t *testing.T) {

@@ -192,3 +192,32 @@ func (w *world) addLearner() {
 	leader.command(func(c *core.Core) { c.AddMember(address, true, func(uint64, error) {}) })
 	w.run(300 * ms)
 }
+
+func TestReplicasThatWereReplacedWhileDownAreToldByAMemberThatHasForgottenThem(t *testing.T) {
+	scenario(t, 3, func(_ *testing.T, w *world) {
+		a, replaced := w.leader()
+		members := []*replica{a}
+		for _, r := range replaced {
+			id := r.status().ID
+			r.kill()
+			members = append(members, w.join(false))
+			w.order(func(c *core.Core, done func(error)) { c.RemoveMember(id, done) })
+		}
+		w.converge(members...)
+		a.takeSnapshot()
+		w.run(time.Second)
+		a.kill()
+		a.start()
+		w.converge(members...)
+		// Whoever still has their addresses is out of reach.
+		for _, r := range replaced {
+			for _, other := range members[1:] {
+				w.network.cut[[2]*replica{other, r}] = true
+			}
+			r.start()
+		}
+		for _, r := range replaced {
+			w.await("word of the removal", func() bool { return r.status().Phase == core.Removed })
+		}
+	})
+}

@@ -149,6 +149,30 @@ func TestAFolderThatWasEmptyOrDamagedCannotBeVouchedFor(t *testing.T) {
 	}
 }
 
+func TestNoStatementHelpsWhenMostDisksAreEmpty(t *testing.T) {
+	scenario(t, 3, func(t *testing.T, w *world) {
+		survivor, emptied := w.leader()
+		w.commit()
+		for _, r := range emptied {
+			r.replaceDisk(memdisk.New())
+		}
+		start(emptied...)
+		w.run(time.Second)
+		for _, r := range emptied {
+			_, err := r.vouch()
+			require.ErrorContains(t, err, "found empty or damaged")
+		}
+		survivor.losePower()
+		survivor.start()
+		w.run(time.Second)
+		waitsFor, err := survivor.vouch()
+		require.NoError(t, err)
+		require.Contains(t, waitsFor, "a majority, have lost data")
+		w.requireNoService()
+		require.Contains(t, survivor.status().Reason, "quarry recover")
+	})
+}
+
 func TestAWaitingClientRefutesAFalseStatement(t *testing.T) {
 	scenario(t, 3, func(t *testing.T, w *world) {
 		w.clientsWait = true
