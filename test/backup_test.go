@@ -3,7 +3,6 @@ package test
 import (
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
@@ -46,7 +45,7 @@ func TestRestoringABackup(t *testing.T) {
 
 	dir := t.TempDir()
 	restore := []string{"restore", backup, "--data", firstReplica(dir)}
-	fails(t, "confirm the floors", restore...)
+	fails(t, "goes with --time-floor", append(restore, "--keep-feeds")...)
 	fails(t, "too low", append(restore, "--id-floor=1", "--yes")...)
 	fails(t, "too early", append(restore, "--time-floor=2020-01-01T00:00:00Z", "--yes")...)
 	fails(t, "far in the future", append(restore, "--id-floor=5000", "--time-floor=2200-01-01T00:00:00Z")...)
@@ -89,9 +88,10 @@ func TestRecoveringAfterAMajorityIsLost(t *testing.T) {
 	}
 
 	// Any of the new replicas may be the one that holds the state.
-	succeeds(t, "recover", survivor.DataDir, "--yes", "--data", filepath.Join(dir, "meta-3"))
+	succeeds(t, "recover", survivor.DataDir, "--data", filepath.Join(dir, "meta-3"))
 	recovered := startCluster(t, localcluster.Config{Dir: dir})
 	load.finish(recovered, recovered.Endpoints()...)
+	recovered.open()
 	id, timestamp := recovered.issue()
 	require.Greater(t, id, lastID+1000)
 	require.Greater(t, timestamp, lastTimestamp)
@@ -102,26 +102,4 @@ func requireRestoredFrom(t *testing.T, restored, old *cluster) {
 	ancestors, err := restored.Client.RestoredFrom(t.Context())
 	require.NoError(t, err)
 	require.Equal(t, []uint64{old.Client.ClusterID()}, ancestors)
-}
-
-func TestForcingAStuckReplicaToRecover(t *testing.T) {
-	c := startCluster(t, localcluster.Config{})
-	load := c.startLoad()
-	load.stop()
-	// With one replica dead for good, another cannot prove after a restart that its disk is current.
-	c.Replicas[2].Kill()
-	c.Replicas[1].Kill()
-	require.NoError(t, c.Replicas[1].Start())
-	require.Eventually(t, func() bool {
-		code, table, _ := run(t, c.aimed("status")...)
-		return code != 0 && strings.Contains(table, "quarry member force-recover")
-	}, patience, 10*time.Millisecond)
-	// The reason must still stand after recovery has started over.
-	code, table, _ := run(t, c.aimed("status", "--wait=2s")...)
-	require.NotZero(t, code)
-	require.Contains(t, table, "quarry member force-recover")
-
-	fails(t, "--accept-data-loss", "member", "force-recover", c.Replicas[1].Addr)
-	succeeds(t, "member", "force-recover", c.Replicas[1].Addr, "--accept-data-loss")
-	load.finish(c, c.Endpoints()[:2]...)
 }

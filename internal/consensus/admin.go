@@ -1,9 +1,7 @@
 package consensus
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -115,7 +113,7 @@ func (n *Node) AddMember(ctx context.Context, addr string, learner bool) (uint64
 	if r.Seeded || r.Cluster != 0 && !n.mayKeepFolder(r, addr) {
 		return 0, core.Refused("the data folder of %s is not empty (replica %d of cluster %d)", addr, r.ID, r.Cluster)
 	}
-	if max(r.Newest, firstVersion) < n.config.NewestVersion {
+	if r.Newest < n.config.NewestVersion {
 		return 0, core.Refused("%s runs an older version of Quarry than the leader: upgrade it first", addr)
 	}
 	var id uint64
@@ -148,9 +146,6 @@ func (n *Node) MoveMember(ctx context.Context, id uint64, addr string) error {
 	if _, _, isSelf := n.Leader(); !isSelf {
 		return ErrNotLeader
 	}
-	if max(n.app.Version(), n.AgreedVersion()) < movesVersion {
-		return core.Refused("a member can change its address from cluster version %d on: upgrade every replica first", movesVersion)
-	}
 	moved, err := n.probe(ctx, addr)
 	if err != nil {
 		return err
@@ -181,19 +176,28 @@ func (n *Node) TransferLeadership(ctx context.Context, id uint64) error {
 	return n.command(ctx, func(done func(error)) { n.core.TransferLeadership(id, done) })
 }
 
-// ForceRecover lets a replica that cannot prove its recovery safe go on with
-// whichever majority it can reach. What only the others held is lost. It returns once they have a leader.
-func (n *Node) ForceRecover(ctx context.Context) error {
-	if err := n.command(ctx, func(done func(error)) { done(n.core.ForceRecover()) }); err != nil {
-		return err
+// Vouch takes the operator's word that this replica's disk has lost nothing since it last served, and that the
+// crashed witnesses of its last clean stop cannot testify. It returns what the replica still waits for, if anything.
+func (n *Node) Vouch(ctx context.Context, crashed []uint64) (waitsFor string, err error) {
+	obstacles := make(chan string, 1)
+	err = n.command(ctx, func(done func(error)) {
+		n.core.Vouch(crashed, func(obstacle string, err error) {
+			obstacles <- obstacle
+			done(err)
+		})
+	})
+	if err != nil {
+		return "", err
 	}
-	window, cancel := context.WithTimeout(ctx, core.ForceRecoverTicks*core.TickInterval)
-	defer cancel()
-	led := func() bool { v := n.view.Load(); return v.Phase != Recovering && v.Leader != 0 }
-	if err := n.poll(window, led); !errors.Is(err, context.DeadlineExceeded) {
-		return err
-	}
-	refusal := errors.New("the replicas that answer have elected no leader yet: see `quarry status`, and repeat this command if it still says so")
-	n.notify(func() { refusal = cmp.Or(n.core.ForceRefusal(), refusal) })
-	return cmp.Or(ctx.Err(), core.Refused("%w", refusal))
+	return <-obstacles, nil
+}
+
+// clientsReturn is longer than a waiting client takes to dial a replica again.
+const clientsReturn = 1500 * time.Millisecond
+
+// AwaitEvidence returns once the replica has applied all that it knows to be committed, and
+// clients have had time to say what they have seen. Call it before Vouch.
+func (n *Node) AwaitEvidence(ctx context.Context) error {
+	commit := n.Status().Commit
+	return n.poll(ctx, func() bool { return n.Status().Applied >= commit && time.Since(n.opened) >= clientsReturn })
 }

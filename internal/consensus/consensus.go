@@ -27,6 +27,8 @@ type (
 	Status = core.Status
 	// Member is a replica of the cluster, as Status lists it.
 	Member = core.MemberStatus
+	// Seen is a log position that a client has been told of.
+	Seen = core.Seen
 	// Phase is how far a replica has come since it started.
 	Phase = core.Phase
 )
@@ -48,7 +50,7 @@ var (
 	ErrStopped            = core.ErrStopped
 	ErrAlreadyInitialised = core.ErrAlreadyInitialised
 	ErrRefused            = core.ErrRefused
-	ErrSetAside           = core.ErrSetAside
+	ErrReopen             = core.ErrReopen
 )
 
 // MaxEntryBytes is the most that Application.Next may return.
@@ -67,7 +69,9 @@ type Application interface {
 	// Version returns the cluster version that the log has reached. A replica
 	// that does not know it is refused. It may be called from any goroutine.
 	Version() int
-	core.Opener
+	// AllowedFor reports whether the state has allowed for what an earlier release's forced
+	// recovery lost. It may be called from any goroutine, and with the Node's lock held.
+	AllowedFor(fork uint64) bool
 	StateMachine
 }
 
@@ -79,8 +83,12 @@ type Config struct {
 	// one that is not yet a member.
 	Dial   func(ctx context.Context, replicaID uint64, addr string) (net.Conn, error)
 	Logger *slog.Logger
+	// Seen returns the highest log position that a connected client has been told of. It is called with the Node's lock held.
+	Seen func() Seen
 	// NewestVersion is the last cluster version that the application knows.
 	NewestVersion int
+	// OldestVersion is the least that another member must know.
+	OldestVersion int
 
 	// ElectionTimeout is how long a leader may at first be silent before it is replaced.
 	// From there it follows the delays between replicas: see core.Config.ElectionTicks.
@@ -101,7 +109,10 @@ const (
 )
 
 func (c Config) withDefaults() Config {
-	c.NewestVersion = max(c.NewestVersion, firstVersion)
+	if c.Seen == nil {
+		c.Seen = func() Seen { return Seen{} }
+	}
+	c.NewestVersion = cmp.Or(c.NewestVersion, 1)
 	c.Logger = cmp.Or(c.Logger, slog.Default())
 	c.ElectionTimeout = cmp.Or(c.ElectionTimeout, 400*time.Millisecond)
 	c.PipelineDepth = cmp.Or(c.PipelineDepth, 4)

@@ -48,7 +48,7 @@ type hello struct {
 	Purpose purpose
 	core.Greeting
 	Founders []string
-	// Newest is the last cluster version that the sender knows, or 0 for the first.
+	// Newest is the last cluster version that the sender knows.
 	Newest int
 	// Term is the sender's, and Index the snapshot's.
 	Term, Index uint64
@@ -63,13 +63,12 @@ type reply struct {
 	Newest      int // as in hello
 	// Empty says that it holds no state, even if it has been given an ID.
 	Empty bool
-	// KnowsLineages is false for a release that would take any lineage's log for its own.
-	KnowsLineages bool
+	// KeepsForksApart is always set. A replica of cluster version 5 that has forks asks for it.
+	KeepsForksApart bool `json:"KnowsLineages"`
 }
 
 type ping struct {
-	Prevailing core.Lineage `json:",omitempty"`
-	// Clock is the sender's, or zero from an earlier release.
+	// Clock is the sender's.
 	Clock time.Time
 }
 
@@ -116,13 +115,11 @@ type peerConn struct {
 	unread  []wire.Frame // arrived along with one that expect returned
 	unwatch func() bool
 	renewed time.Time
-	looked  time.Time  // when it was made or last gave a ping, so that no sleep falls between two waits
-	catchUp *ReadBatch // began at a ping that would have lowered a lead
 }
 
 // newPeerConn wraps conn, and closes it when ctx ends.
 func newPeerConn(ctx context.Context, conn net.Conn) *peerConn {
-	return &peerConn{conn: conn, frames: wire.NewFrameReader(conn), looked: time.Now(), unwatch: context.AfterFunc(ctx, func() { _ = conn.Close() })}
+	return &peerConn{conn: conn, frames: wire.NewFrameReader(conn), unwatch: context.AfterFunc(ctx, func() { _ = conn.Close() })}
 }
 
 func (c *peerConn) close() {

@@ -39,7 +39,7 @@ const readBytes = 4 * region.MaxKeyBytes
 func (s *Server) listOperations() []operation {
 	const longest, command = region.MaxMessageBytes, framedserver.LargeBytes
 	maps, feeds, cluster, repair := mapService{Server: s}, feedRegistryService{s}, clusterService{s}, repairService{s}
-	stores := newStoreService(s)
+	stores, surveys := newStoreService(s), surveyService{s}
 	return []operation{
 		{method: pb.MapService_Report_FullMethodName, frame: wire.OpReport, maxBytes: longest, writes: true, stream: maps.reportStream},
 		{method: pb.MapService_RegisterStore_FullMethodName, maxBytes: command, writes: true, call: call(maps.RegisterStore)},
@@ -52,7 +52,7 @@ func (s *Server) listOperations() []operation {
 		{method: pb.MapService_Size_FullMethodName, frame: wire.OpSize, maxBytes: readBytes, read: s.reads.Size},
 		{method: pb.MapService_Cut_FullMethodName, maxBytes: readBytes, read: s.reads.Cut},
 		{method: pb.MapService_StoreTotals_FullMethodName, maxBytes: readBytes, read: s.reads.StoreTotals},
-		{method: pb.MapService_ListStores_FullMethodName, maxBytes: readBytes, read: reading.List(maps.ListStores)},
+		{method: pb.MapService_ListStores_FullMethodName, maxBytes: readBytes, read: reading.Try(maps.ListStores)},
 		{method: pb.MapService_Watch_FullMethodName, maxBytes: readBytes, stream: watch},
 
 		{method: pb.FeedRegistryService_RegisterFeedServer_FullMethodName, maxBytes: command, writes: true, call: call(feeds.RegisterFeedServer)},
@@ -73,15 +73,25 @@ func (s *Server) listOperations() []operation {
 		{method: pb.StoreService_CancelOrder_FullMethodName, maxBytes: command, call: call(stores.CancelOrder)},
 		{method: pb.StoreService_ListOrders_FullMethodName, maxBytes: readBytes, read: reading.List(stores.ListOrders)},
 
+		{method: pb.SurveyService_BeginSurvey_FullMethodName, maxBytes: readBytes, call: call(surveys.BeginSurvey)},
+		{method: pb.SurveyService_GetSurvey_FullMethodName, maxBytes: readBytes, call: call(surveys.GetSurvey)},
+		{method: pb.SurveyService_FinishSurvey_FullMethodName, maxBytes: readBytes, call: call(surveys.FinishSurvey)},
+		{method: pb.SurveyService_AbandonSurvey_FullMethodName, maxBytes: readBytes, call: call(surveys.AbandonSurvey)},
+		{method: pb.SurveyService_AnswerSurvey_FullMethodName, maxBytes: command, writes: true, call: call(surveys.AnswerSurvey)},
+		{method: pb.SurveyService_GetPlan_FullMethodName, maxBytes: readBytes, read: reading.List(surveys.GetPlan)},
+		{method: pb.SurveyService_ClaimFirst_FullMethodName, maxBytes: readBytes, writes: true, call: call(surveys.ClaimFirst)},
+
 		{method: pb.RepairService_ResetRange_FullMethodName, maxBytes: command, call: call(repair.ResetRange)},
+		{method: pb.RepairService_NameStores_FullMethodName, maxBytes: command, call: call(repair.NameStores)},
+		{method: pb.RepairService_RaiseFloors_FullMethodName, maxBytes: command, call: call(repair.RaiseFloors)},
 
 		{method: pb.ClusterService_Status_FullMethodName, frame: wire.OpStatus, maxBytes: readBytes, call: call(cluster.Status)},
 		{method: pb.ClusterService_Init_FullMethodName, maxBytes: command, call: call(cluster.Init)},
 		{method: pb.ClusterService_AddMember_FullMethodName, maxBytes: command, call: s.writes.ChangingMembers(call(cluster.AddMember))},
 		{method: pb.ClusterService_MoveMember_FullMethodName, maxBytes: command, call: s.writes.ChangingMembers(call(cluster.MoveMember))},
 		{method: pb.ClusterService_RemoveMember_FullMethodName, maxBytes: command, call: s.writes.ChangingMembers(call(cluster.RemoveMember))},
+		{method: pb.ClusterService_Vouch_FullMethodName, maxBytes: command, call: call(cluster.Vouch)},
 		{method: pb.ClusterService_TransferLeader_FullMethodName, maxBytes: command, call: s.writes.ChangingMembers(call(cluster.TransferLeader))},
-		{method: pb.ClusterService_ForceRecover_FullMethodName, maxBytes: command, call: call(cluster.ForceRecover)},
 		{method: pb.ClusterService_Backup_FullMethodName, maxBytes: readBytes, stream: cluster.backup},
 		{method: pb.ClusterService_ConfirmBackup_FullMethodName, maxBytes: command, call: call(cluster.ConfirmBackup)},
 	}
@@ -90,6 +100,7 @@ func (s *Server) listOperations() []operation {
 // services are the gRPC services whose methods the operations are.
 var services = []*grpc.ServiceDesc{
 	&pb.MapService_ServiceDesc, &pb.FeedRegistryService_ServiceDesc, &pb.StoreService_ServiceDesc, &pb.RepairService_ServiceDesc, &pb.ClusterService_ServiceDesc,
+	&pb.SurveyService_ServiceDesc,
 }
 
 func (o *operation) checkLength(length int) error {

@@ -27,8 +27,10 @@ import (
 	"quarry.example/quarry/server/internal/replica/reading"
 	"quarry.example/quarry/server/internal/replica/shardplan"
 	"quarry.example/quarry/server/internal/replica/state"
+	"quarry.example/quarry/server/internal/replica/surveying"
 	"quarry.example/quarry/server/internal/replica/writing"
 	"quarry.example/quarry/server/internal/transport/budget"
+	"quarry.example/quarry/server/internal/transport/framedserver"
 	"quarry.example/quarry/server/internal/transport/port"
 )
 
@@ -58,6 +60,7 @@ type Server struct {
 	topology topology
 	gateways gateways
 	planner  shardplan.Planner
+	surveyor *surveying.Surveyor
 	detours  detours
 	// opened is node, for the connections that it dials while it is being opened.
 	opened atomic.Pointer[consensus.Node]
@@ -73,19 +76,24 @@ type Server struct {
 // Open prepares a replica. With an empty data folder it will wait to be made part of a cluster.
 func Open(config Config) (*Server, error) {
 	s := &Server{state: state.New(config.Logger), operations: map[string]*operation{}, detours: detours{via: maps.Clone(config.PeerVia)}}
+	s.topology.seen = map[*framedserver.Conn]uint64{}
 	s.writes = writing.New(s.state)
 	var err error
 	if s.port, err = port.Listen(config.Listen, config.TLS, grpcOptions...); err != nil {
 		s.state.Map.Close()
 		return nil, err
 	}
-	s.node, err = consensus.Open(consensus.Config{Dir: config.Dir, Dial: s.peerDialler(config.TLS), Logger: config.Logger, NewestVersion: int(state.Newest)}, s.writes)
+	s.node, err = consensus.Open(consensus.Config{
+		Dir: config.Dir, Dial: s.peerDialler(config.TLS), Logger: config.Logger, Seen: s.topology.highestSeen,
+		OldestVersion: int(state.Newest - 1), NewestVersion: int(state.Newest),
+	}, s.writes)
 	if err != nil {
 		s.state.Map.Close()
 		return nil, errors.Join(err, s.port.Close())
 	}
 	s.opened.Store(s.node)
 	s.writes.Bind(s.node)
+	s.surveyor = surveying.New(s.state, surveyService{s})
 	s.reads = reading.New(s.node, s.state)
 	s.topology.describe = func() *quarryv1.StatusResponse { return s.role(s.node.Status()) }
 	for _, op := range s.listOperations() {
@@ -122,7 +130,7 @@ func (s *Server) peerDialler(config *tls.Config) func(context.Context, uint64, s
 func (s *Server) Address() string { return s.port.Address() }
 
 // Run serves until ctx ends or the replica cannot go on. A leader hands over before it stops.
-// After consensus.ErrSetAside the caller must open and run it again.
+// After consensus.ErrReopen the caller must open and run it again.
 func (s *Server) Run(ctx context.Context) error {
 	defer s.state.Map.Close()
 	var running sync.WaitGroup
@@ -138,6 +146,7 @@ func (s *Server) Run(ctx context.Context) error {
 	running.Go(func() { s.gateways.expire(serving) })
 	running.Go(func() { s.countUptime(serving) })
 	running.Go(func() { s.placeFeedShards(serving) })
+	running.Go(func() { s.surveyor.Run(serving) })
 	return s.node.Run(ctx)
 }
 

@@ -14,7 +14,6 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"errors"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -45,6 +44,11 @@ var (
 	ErrExpired error = refusal.Expired
 	// ErrFenced means that another process has taken over the caller's subscription or store.
 	ErrFenced error = refusal.Fenced
+	// ErrOldFolder means that a store's data folder is an old copy, or another cluster's.
+	ErrOldFolder error = refusal.OldFolder
+	// ErrClusterClosed means that the cluster was founded by a restore or recovery, and has yet to hear from its stores.
+	// It is an ErrNotReady too.
+	ErrClusterClosed error = refusal.ErrClosed
 	// ErrOutdated means that the map holds something newer than a report.
 	ErrOutdated = errors.New("outdated")
 	// ErrClosed means that the Client or Reporter was closed.
@@ -88,8 +92,6 @@ type Client struct {
 	reporter  atomic.Pointer[Reporter]
 	feedConns feedConns
 	placement placement
-	// resumes has, by name, the rankedToken of each subscription that it has resumed.
-	resumes sync.Map
 }
 
 // New returns a client, without waiting for the cluster.
@@ -103,7 +105,7 @@ func New(config Config) (*Client, error) {
 	}
 	c := &Client{config: config, writes: writeIDs{client: rand.Text()}}
 	c.life, c.stop = context.WithCancelCause(context.Background())
-	c.pool = newPool(c.life, config)
+	c.pool = newPool(c.life, config, c.writes.highest.Load)
 	newLane := func(kind laneKind) *lane {
 		kind.timeout = config.Timeout
 		return c.pool.newLane(c.life, kind)

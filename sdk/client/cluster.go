@@ -8,11 +8,7 @@ import (
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/framed"
-	"quarry.example/quarry/internal/transport/refusal"
 )
-
-// lineagesVersion is the first cluster version whose forced recoveries mark where the log forks.
-const lineagesVersion = 5
 
 type clusterClient = quarryv1.ClusterServiceClient
 
@@ -41,19 +37,10 @@ func (c *Client) Init(ctx context.Context) (clusterID uint64, err error) {
 	return response.GetClusterId(), err
 }
 
-// ForceRecover tells the replica at address to trust a disk that it cannot prove current. If the
-// disk is old, acknowledged writes can be lost. A replica of a release before cluster version 5 is
-// refused, since it would also lose writes that come afterwards.
-func (c *Client) ForceRecover(ctx context.Context, address string) error {
-	status, err := c.Status(ctx, address)
-	if err != nil {
-		return err
-	}
-	if status.GetNewestVersion() < lineagesVersion {
-		return refusal.Invalid.Because("%s runs an earlier release of Quarry: start it and the other replicas with this one, and repeat this command", address)
-	}
-	_, err = direct(ctx, c, address, clusterClient.ForceRecover, &quarryv1.ForceRecoverRequest{})
-	return err
+// Vouch states that the disk of the replica at address has lost nothing since that replica last served. If that is
+// false, acknowledged writes can be lost. crashed are witnesses of its last clean stop that a refusal has asked about.
+func (c *Client) Vouch(ctx context.Context, address string, crashed ...uint64) (*quarryv1.VouchResponse, error) {
+	return direct(ctx, c, address, clusterClient.Vouch, &quarryv1.VouchRequest{Crashed: crashed})
 }
 
 // onLeader makes a call that may take long, so a try has no time limit of its own.

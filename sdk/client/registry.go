@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
 	"unicode/utf8"
@@ -62,13 +61,16 @@ type NamedSubscription struct {
 	// HistoryExpired says that its subscriber has found changes after the checkpoint to be gone. It is
 	// then not renewed, and soon holds nothing back, unless it is resumed from a later timestamp.
 	HistoryExpired bool
+	// WithContents has each subscriber begin with the range's contents, until one has consumed them and the checkpoint
+	// has risen. It is set when creating.
+	WithContents bool
 }
 
 func subscriptionFromProto(s *quarryv1.Subscription) NamedSubscription {
 	return NamedSubscription{
 		Name: s.GetName(), Range: wire.RangeFromProto(s.GetRange()), Checkpoint: region.Timestamp(s.GetCheckpoint()),
 		TTL: time.Duration(s.GetTtlMillis()) * time.Millisecond, Expires: time.UnixMilli(s.GetExpiresMillis()),
-		FencingToken: s.GetFencingToken(), Owner: s.GetOwner(), HistoryExpired: s.GetHistoryExpired(),
+		FencingToken: s.GetFencingToken(), Owner: s.GetOwner(), HistoryExpired: s.GetHistoryExpired(), WithContents: s.GetWithContents(),
 	}
 }
 
@@ -80,13 +82,6 @@ func (c *Client) SaveSubscription(ctx context.Context, s NamedSubscription) (Nam
 
 // CreateSubscription is SaveSubscription for a new one. If the name is taken, that is ErrInvalid.
 func (c *Client) CreateSubscription(ctx context.Context, s NamedSubscription) (NamedSubscription, error) {
-	// A cluster in mid-upgrade would save over it.
-	switch _, err := c.Subscription(ctx, s.Name); {
-	case err == nil:
-		return NamedSubscription{}, refusal.Invalid.Because("the subscription %q exists already", s.Name)
-	case !errors.Is(err, ErrNotFound):
-		return NamedSubscription{}, err
-	}
 	return c.saveSubscription(ctx, s, &quarryv1.SaveSubscriptionRequest{MustNotExist: true})
 }
 
@@ -113,15 +108,9 @@ func (c *Client) saveSubscription(ctx context.Context, s NamedSubscription, requ
 	}
 	request.Subscription = &quarryv1.Subscription{
 		Name: s.Name, Range: wire.RangeToProto(s.Range), Checkpoint: uint64(s.Checkpoint), TtlMillis: s.TTL.Milliseconds(),
-		FencingToken: s.FencingToken, Owner: s.Owner, HistoryExpired: s.HistoryExpired,
-	}
-	if last, ok := c.resumes.Load(s.Name); ok && last.(rankedToken).token == s.FencingToken {
-		request.Rank = last.(rankedToken).rank
+		FencingToken: s.FencingToken, Owner: s.Owner, HistoryExpired: s.HistoryExpired, WithContents: s.WithContents,
 	}
 	response, err := unary(ctx, c, leaderOnly, quarryv1.NewFeedRegistryServiceClient, registryClient.SaveSubscription, request)
-	if response.GetRank() != 0 {
-		c.resumes.Store(s.Name, rankedToken{request.GetResumeToken(), response.GetRank()})
-	}
 	return subscriptionFromProto(response.GetSubscription()), err
 }
 

@@ -90,6 +90,9 @@ func (f *frame) answered(body []byte, err error) {
 		position, exceptions, err = wire.DecodeVerdicts(body, len(f.reports))
 		err = refusal.Invalid.If(err)
 	}
+	if err == nil {
+		r.client.writes.see(position)
+	}
 	if r.lane.life.Err() != nil {
 		return
 	}
@@ -97,7 +100,6 @@ func (f *frame) answered(body []byte, err error) {
 		r.takeBack(f)
 		return
 	}
-	r.client.followRecovery()
 	if err != nil {
 		// This may be the goroutine that called Flush, holding a lock that OnAnswers takes.
 		go func() {

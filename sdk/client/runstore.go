@@ -3,12 +3,15 @@ package client
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/region"
 )
@@ -24,22 +27,21 @@ type StoreConfig struct {
 	Capacity func() (total, available uint64, err error)
 	// OnDraining, if set, is called after each report with whether the store is being drained.
 	OnDraining func(draining bool)
+	// Vacant is called before each report, and says whether the store holds nothing. Without that word it can only be given up.
+	// A store that has called RegisterFolder returns its saved mark too, at which it must have no claim, not even one that is
+	// leaving, and be waiting for no survey's plan. Its word holds until the replicas are given a higher mark.
+	Vacant func() (mark region.Mark, vacant bool)
 	// Obey carries out an order's present step, and announces the result. If it is nil the store is given no orders.
 	//
 	// It must compare the guard with the region in the same atomic change that carries out the step, and
 	// return ErrOutdated if they differ, which leaves it to the region's next report to end the order. Any other
 	// error declines the order, and promises that the step has not happened and never will. ctx ends if the order
-	// is cancelled or has ended. Calls for different orders overlap.
+	// is cancelled or has ended, or the step is given again under a newer guard. Calls may overlap.
 	Obey func(ctx context.Context, order Order) error
-	// RollCall reports every region that the store leads, waits for the verdicts, and returns the range, epoch and term of every other
-	// copy that it has: one that is leaving, one whose report was not saved, or a follower's that has no live leader.
-	// Those are not made anew. It is called after a reset, restore or forced recovery and before keys are made
-	// anew, one call at a time, and again if it fails. Roll calls' numbers rise.
-	//
-	// A store that sets it promises to serve a region that arrives only once the map has saved it.
-	// If it is nil, the store is taken to have answered once it has been heard from for 30 s, and to have a copy of
-	// every region that names it as a peer.
-	RollCall func(ctx context.Context, number uint64) (kept []region.Region, err error)
+	// SwapsPeers says that Obey can carry out SwapPeer, which moves are then made of.
+	SwapsPeers bool
+	// Holder answers surveys and adopts their plans. If it is nil, no survey can end until the store has been removed.
+	Holder Holder
 }
 
 // stepName is one step of an order, under one guard.
@@ -55,37 +57,38 @@ type obedience struct {
 type storeRun struct {
 	StoreConfig
 	steps   map[stepName]*obedience
-	roll    *rollCall
 	running sync.WaitGroup
-	// finished is raised when a call of Obey returns, or a roll call has its answer.
+	// finished is raised when a call of Obey returns.
 	finished wake.Signal
 }
 
 // RunStore tells the cluster that a store is alive and how full it is, and passes it its orders, each step
 // once. It outlasts any outage, and returns when ctx ends, the client is closed, or the store has been replaced
-// or removed, which is ErrFenced. It waits for its calls of Obey and RollCall.
+// or removed, which is ErrFenced. It waits for its calls of Obey and of the Holder.
 func (c *Client) RunStore(ctx context.Context, config StoreConfig) error {
 	r := &storeRun{StoreConfig: config, steps: map[stepName]*obedience{}, finished: wake.NewSignal()}
 	defer r.running.Wait()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer context.AfterFunc(c.life, func() { cancel(ErrClosed) })()
+	var surveys atomic.Pointer[quarryv1.SurveyState]
+	told := wake.NewSignal()
+	if r.Holder != nil {
+		r.running.Go(func() { (&respondent{client: c, store: r.ID, holder: r.Holder}).run(ctx, told, &surveys) })
+	}
 	var orders []*quarryv1.Order
 	for period, pause := time.Second, time.Second; ; pause = min(2*pause, period) {
 		if request, ok := r.request(orders); ok {
 			request.Session = c.timestamps.session.Load()
-			recovery := c.timestamps.recovery.Load()
 			response, err := unary(ctx, c, leaderOnly, quarryv1.NewStoreServiceClient, quarryv1.StoreServiceClient.ReportStore, request)
 			switch {
 			case err == nil:
-				c.followRecovery()
 				orders, period = response.GetOrders(), time.Duration(response.GetNextMillis())*time.Millisecond
 				r.take(ctx, response)
-				r.attend(ctx, response.GetRollCall())
+				surveys.Store(response.GetSurveys())
+				told.Raise()
 			case ctx.Err() == nil && !refusal.Retryable(err):
-				if err := c.unlessRecovered(ctx, err, recovery); err != nil {
-					return err
-				}
+				return err
 			}
 		}
 		select {
@@ -101,13 +104,23 @@ func (c *Client) RunStore(ctx context.Context, config StoreConfig) error {
 }
 
 func (r *storeRun) request(orders []*quarryv1.Order) (request *quarryv1.ReportStoreRequest, ok bool) {
-	request = &quarryv1.ReportStoreRequest{Store: r.ID, TakesOrders: r.Obey != nil, AnswersRollCalls: r.RollCall != nil, Answer: r.roll.result()}
+	request = &quarryv1.ReportStoreRequest{Store: r.ID, TakesOrders: r.Obey != nil, SwapsPeers: r.SwapsPeers}
+	if r.Holder != nil {
+		standing := r.Holder.Standing()
+		takers := slices.Compact(slices.Sorted(slices.Values(standing.Takers)))
+		request.Surveys = &quarryv1.Respondent{Takers: takers[:min(len(takers), maxTakers)], Doubts: standing.Doubts}
+	}
 	if r.Capacity != nil {
 		total, available, err := r.Capacity()
 		if err != nil {
 			return nil, false
 		}
 		request.CapacityBytes, request.AvailableBytes = total, min(available, total)
+	}
+	if r.Vacant != nil {
+		if mark, vacant := r.Vacant(); vacant {
+			request.VacantAt = wire.MarkToProto(mark)
+		}
 	}
 	for _, o := range orders {
 		step := r.steps[stepName{o.GetId(), o.GetSerial()}]

@@ -4,12 +4,9 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"quarry.example/quarry/api/quarryv1"
-	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 )
 
@@ -24,53 +21,34 @@ type Store struct {
 	// HighestTimestamp and HighestRegionID are for RegisterStore: at least the highest timestamp that the
 	// store has committed or ticked at, and the highest region ID that it has used. The cluster hands out only numbers
 	// above those, even if it was restored with floors that were too low. The timestamp may be rounded up by a minute.
-	// Round one that is far ahead of the clock by milliseconds, since slack on top of it adds up over restores.
 	HighestTimestamp region.Timestamp
 	HighestRegionID  uint64
 	// InheritsExpiry promises that the store learns, with any keys that arrive, how far their history had been
 	// discarded, and refuses reads from before that. If all stores do, feeds can go on from before a restore.
 	InheritsExpiry bool
-	// Unowned is set in answers: no process has registered the store and then taken a timestamp. It could
-	// not be fenced, so feed servers take nothing from it.
+	// Unowned is set in answers: the store has no process that could be fenced, so feed servers take nothing from it.
 	Unowned bool
+	// KeepsClaims is set in answers: it registered with RegisterFolder.
+	KeepsClaims bool
 	// Position is set in answers. It changes with the store's address, labels or process.
 	Position uint64
 
 	// The rest is set in answers too. A planner empties a store that is Draining. Only AllStores and a map watch show one that is Removed.
 	Draining, Removed bool
-	// GivenUp says that it was removed with its keys. GiveUpUnconfirmed says that this was before the last reset,
-	// restore or forced recovery, and has not been repeated, so nothing may be done on the strength of it.
-	GivenUp, GiveUpUnconfirmed bool
-	// Awaited says that it has yet to answer the roll call that followed the last of those. Unaccounted says that
-	// it has not said since then that the map shows all that it holds.
-	Awaited, Unaccounted bool
-	// Kept is set only by AllStores: the range, epoch and term of the copies that it named in its last answer.
-	Kept []region.Region
-	// Displaced is likewise what the map showed it to lead, and dropped without its word, until it has answered since the
-	// last reset. One may stand for several, or with term 0 for any store's. A store that was given up keeps them for good.
-	Displaced []region.Region
-	// ForgottenAt is set only by AllStores too, and the same for every store. It changes with each reset, restore or forced recovery.
-	ForgottenAt uint64
-	// LostAt is, if it was given up, at least the number of each roll call from before that, or before the last of its regions
-	// was displaced. ForgottenAt is the number of a roll call too.
-	LostAt uint64
-	// Restored is the same for every store too. It says that there has been a restore or forced recovery, so stores may be missing from the list.
+	// GivenUp says that it was removed with its keys.
+	GivenUp bool
+	// Awaited says that it has yet to register since a restore.
+	Awaited bool
+	// Unaccounted says that a reset or restore has made the map forget keys, so that it may hold more than the map shows.
+	Unaccounted bool
+	// Restored is the same for every store. It says that there has been a restore, so stores may be missing from the list.
 	Restored bool
-	// RestoredAt is then, unless it is 0, between the numbers of the roll calls from before the last of those and of the later ones.
-	RestoredAt uint64
 	// Silent is how long the cluster has served without hearing of the store. From 30 s on it is Down.
 	Silent time.Duration
 	Down   bool
 	// These are what it last said through RunStore, less the room that orders have taken since. Capacity is 0 if that is unknown.
-	Capacity, Available           uint64
-	TakesOrders, AnswersRollCalls bool
-}
-
-func regionsFromProto(given []*quarryv1.Region) (regions []region.Region) {
-	for _, r := range given {
-		regions = append(regions, wire.RegionFromProto(r))
-	}
-	return regions
+	Capacity, Available     uint64
+	TakesOrders, SwapsPeers bool
 }
 
 func storeFromProto(s *quarryv1.Store) Store {
@@ -78,55 +56,53 @@ func storeFromProto(s *quarryv1.Store) Store {
 		ID: s.GetId(), Address: s.GetAddress(), Labels: s.GetLabels(), Heard: time.UnixMilli(s.GetHeardMillis()),
 		InheritsExpiry: s.GetInheritsExpiry(), Unowned: s.GetUnowned(), Position: s.GetPosition(), Draining: s.GetDraining(), Removed: s.GetRemoved(),
 		Silent: time.Duration(s.GetSilentMillis()) * time.Millisecond, Down: s.GetDown(),
-		Capacity: s.GetCapacityBytes(), Available: s.GetAvailableBytes(), TakesOrders: s.GetTakesOrders(),
-		GivenUp: s.GetGivenUp(), GiveUpUnconfirmed: s.GetGiveUpUnconfirmed(), Awaited: s.GetAwaited(), Unaccounted: s.GetUnaccounted(),
-		Kept: regionsFromProto(s.GetKept()), Displaced: regionsFromProto(s.GetDisplaced()), ForgottenAt: s.GetForgottenAt(), AnswersRollCalls: s.GetAnswersRollCalls(),
-		LostAt: s.GetLostAt(), Restored: s.GetRestored(), RestoredAt: s.GetRestoredAt(),
+		Capacity: s.GetCapacityBytes(), Available: s.GetAvailableBytes(), TakesOrders: s.GetTakesOrders(), SwapsPeers: s.GetSwapsPeers(),
+		GivenUp: s.GetGivenUp(), Awaited: s.GetAwaited(), Unaccounted: s.GetUnaccounted(), Restored: s.GetRestored(), KeepsClaims: s.GetKeepsClaims(),
 	}
-}
-
-// registrar is what a client remembers of the stores that it has registered.
-type registrar struct {
-	// token names this client in its registrations. It becomes the session once one has succeeded.
-	token, session atomic.Uint64
-	// unconfirmed has, by ID, the address of each store that was registered while the cluster kept no
-	// sessions. confirmable is set once an answer with timestamps says that it can be told of them.
-	unconfirmed sync.Map
-	confirmable atomic.Bool
 }
 
 // RegisterStore is for a store's own process: it adds the store, or takes it over. A store must be
 // registered before any report names it as a peer. Tools call SetStoreLabels.
 //
-// This client owns the store from the next timestamp that it takes. Whichever had it before is fenced by
-// then, for good: its calls for timestamps are ErrFenced. A new address needs the store to have sent no report,
-// and the other client to have taken no timestamp, for 3 seconds. The call waits for that, and is
-// ErrUnavailable if the store stays live. With a record that Stores returned, or an administrator's certificate, this
-// client's timestamps wait likewise. After a forced recovery the client repeats the registration by itself, once it reports or takes a timestamp.
+// The store's last process is fenced by it, for good: its calls for timestamps are ErrFenced. That needs it to have
+// made no call to register, for a timestamp or from RunStore for 3 seconds, and for a new address, the store to have sent no
+// report. The call waits for that, and is ErrUnavailable if the store stays live.
 func (c *Client) RegisterStore(ctx context.Context, store Store) error {
-	r := &c.timestamps.registrar
-	r.token.CompareAndSwap(0, newToken())
-	recovery := c.timestamps.recovery.Load()
-	response, err := c.register(ctx, c.registration(store))
+	_, err := c.register(ctx, registerRequest(store))
+	return err
+}
+
+// TakeOverStore is RegisterStore for a process that knows itself to be the store's successor, as by a lock on its
+// data. At the same address it fences the last process at once, even if that is live.
+func (c *Client) TakeOverStore(ctx context.Context, store Store) error {
+	list := &quarryv1.ListStoresRequest{After: store.ID - 1, Limit: 1}
+	page, err := unary(ctx, c, anyReplica, quarryv1.NewMapServiceClient, quarryv1.MapServiceClient.ListStores, list)
 	if err != nil {
 		return err
 	}
-	c.timestamps.remember(store, response.GetRank(), recovery)
-	r.session.Store(r.token.Load())
-	if response.GetSessionKept() {
-		r.unconfirmed.Delete(store.ID)
-	} else {
-		r.unconfirmed.Store(store.ID, store.Address)
+	request := registerRequest(store)
+	if listed := page.GetStores(); len(listed) > 0 && listed[0].GetId() == store.ID {
+		request.Replaces = listed[0].GetRegistration()
 	}
-	return nil
+	_, err = c.register(ctx, request)
+	return err
 }
 
-// registration covers the numbers that this client was given too, which a forced recovery may have lost.
-func (c *Client) registration(store Store) *quarryv1.RegisterStoreRequest {
+func registerRequest(store Store) *quarryv1.RegisterStoreRequest {
 	return &quarryv1.RegisterStoreRequest{
-		Store:            &quarryv1.Store{Id: store.ID, Address: store.Address, Labels: store.Labels, InheritsExpiry: store.InheritsExpiry, Position: store.Position},
-		HighestTimestamp: max(uint64(store.HighestTimestamp), c.timestamps.highest.Load()), HighestRegionId: max(store.HighestRegionID, c.ids.highest.Load()),
+		Store:            &quarryv1.Store{Id: store.ID, Address: store.Address, Labels: store.Labels, InheritsExpiry: store.InheritsExpiry},
+		HighestTimestamp: uint64(store.HighestTimestamp), HighestRegionId: store.HighestRegionID,
 	}
+}
+
+func (c *Client) register(ctx context.Context, request *quarryv1.RegisterStoreRequest) (registration uint64, err error) {
+	a := c.timestamps
+	request.Session, request.RegisteredBefore = a.token, a.session.Load() != 0
+	response, err := unary(ctx, c, leaderOnly, quarryv1.NewMapServiceClient, quarryv1.MapServiceClient.RegisterStore, request)
+	if err == nil {
+		a.session.Store(a.token)
+	}
+	return response.GetRegistration(), err
 }
 
 // SetStoreLabels replaces a store's labels until it next registers. Whoever runs the store is unaffected.
@@ -144,7 +120,7 @@ func (c *Client) ChangeStoreLabels(ctx context.Context, store uint64, changes ma
 		if err != nil {
 			return err
 		}
-		request := &quarryv1.SetStoreLabelsRequest{Store: store, Labels: map[string]string{}, Compare: true, Changed: slices.Sorted(maps.Keys(changes))}
+		request := &quarryv1.SetStoreLabelsRequest{Store: store, Labels: map[string]string{}, Compare: true}
 		if at := slices.IndexFunc(stores, func(s Store) bool { return s.ID == store }); at >= 0 {
 			request.Expected = stores[at].Labels
 		}
@@ -176,14 +152,14 @@ func (c *Client) drainStore(ctx context.Context, request *quarryv1.DrainStoreReq
 	return err
 }
 
-// RemoveStore removes for good a store that has been drained, or one that is down, leads no region and
-// can have the last copy of no key. Its ID cannot be used again.
+// RemoveStore removes for good a store that has been drained. Its ID cannot be used again. It must itself have said that it
+// holds nothing: see StoreConfig.Vacant. Unless it keeps claims, it must be up too, and the map must show its keys elsewhere.
 func (c *Client) RemoveStore(ctx context.Context, store uint64) error {
 	return c.removeStore(ctx, &quarryv1.RemoveStoreRequest{Store: store})
 }
 
-// GiveUpStore is RemoveStore that accepts the loss of the keys of which the store has the last copy. A
-// planner then makes them anew, empty, and feeds go on. If a reset, restore or forced recovery comes first, repeat it.
+// GiveUpStore is RemoveStore for a store that is down, too. It accepts the loss of the keys of which the store has the last
+// copy. A survey then finds those, and can make them anew.
 func (c *Client) GiveUpStore(ctx context.Context, store uint64) error {
 	return c.removeStore(ctx, &quarryv1.RemoveStoreRequest{Store: store, GiveUpKeys: true})
 }
@@ -203,28 +179,6 @@ func (c *Client) anonymousTimestamp(ctx context.Context) (region.Timestamp, erro
 	return region.Timestamp(response.GetFirst()), err
 }
 
-func (c *Client) register(ctx context.Context, request *quarryv1.RegisterStoreRequest) (*quarryv1.RegisterStoreResponse, error) {
-	request.Session, request.RegisteredBefore = c.timestamps.token.Load(), c.timestamps.session.Load() != 0
-	return unary(ctx, c, leaderOnly, quarryv1.NewMapServiceClient, quarryv1.MapServiceClient.RegisterStore, request)
-}
-
-// confirmStores runs before timestamps are used. Once the cluster has been upgraded, it tells it which
-// stores are this client's, and fails if one of them has been replaced meanwhile.
-func (c *Client) confirmStores(ctx context.Context) error {
-	r := &c.timestamps.registrar
-	if !r.confirmable.Load() {
-		return nil
-	}
-	for id, address := range r.unconfirmed.Range {
-		_, err := c.register(ctx, &quarryv1.RegisterStoreRequest{Store: &quarryv1.Store{Id: id.(uint64), Address: address.(string)}, Confirm: true})
-		if err != nil {
-			return err
-		}
-		r.unconfirmed.Delete(id)
-	}
-	return nil
-}
-
 // Stores returns every store that is registered and not removed, in order of ID.
 func (c *Client) Stores(ctx context.Context) ([]Store, error) {
 	return c.listStores(ctx, new(quarryv1.ListStoresRequest))
@@ -234,12 +188,6 @@ func (c *Client) Stores(ctx context.Context) ([]Store, error) {
 // cluster has yet to hear of it, as when it is newer than a backup that was restored.
 func (c *Client) AllStores(ctx context.Context) ([]Store, error) {
 	return c.listStores(ctx, &quarryv1.ListStoresRequest{WithRemoved: true})
-}
-
-// MapIsWhole says, of the result of AllStores, that the map has heard all that it will of what a reset, restore
-// or forced recovery made it forget: no store is awaited, and no give-up is unconfirmed.
-func MapIsWhole(stores []Store) bool {
-	return !slices.ContainsFunc(stores, func(s Store) bool { return s.Awaited || s.GiveUpUnconfirmed })
 }
 
 func (c *Client) listStores(ctx context.Context, request *quarryv1.ListStoresRequest) (stores []Store, _ error) {

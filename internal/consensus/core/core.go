@@ -12,6 +12,7 @@
 package core
 
 import (
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"time"
@@ -47,8 +48,11 @@ type Config struct {
 	Folder  disk.Folder
 	Host    Host
 	Machine StateMachine
-	Opener  Opener
 	Logger  *slog.Logger
+	// AllowedFor reports whether the state has allowed for an earlier release's forced recovery. It is called beside ApplyQueue.
+	AllowedFor func(fork uint64) bool
+	// Seen returns the highest position that a connected client has been told of.
+	Seen func() Seen
 	// Seed must be random, and new at each start.
 	Seed uint64
 	// ElectionTicks is how long a leader may at first be silent before it is replaced.
@@ -95,9 +99,7 @@ type Core struct {
 	sealer    *sealer
 	recovery  *recovery
 	responder *recoveryResponder
-	opening   *opening
-	forcing   *forcing
-	yielder   *yielder
+	forkCheck *forkCheck
 
 	readResponder *readResponder
 }
@@ -124,7 +126,7 @@ func newCore(config Config) *Core {
 	c.outbox = &outbox{host: host}
 	c.identity = &identityStore{folder: config.Folder, host: host, logger: logger}
 	c.raft = &raftNode{logger: logger, clock: c.clock, nextProbe: map[uint64]int{}, onRoleChange: c.handleRoleChange, onReady: c.handleReady}
-	c.members = &members{clock: c.clock, raft: c.raft, addPeer: host.AddPeer, dropPeers: host.DropPeers, send: c.send, prevailing: c.Prevailing}
+	c.members = &members{clock: c.clock, raft: c.raft, addPeer: host.AddPeer, send: c.send}
 	c.timeout = newElectionTimeout(c.clock, config.ElectionTicks)
 	c.detector = &failureDetector{clock: c.clock, raft: c.raft, timeout: c.timeout, lastHeard: map[uint64]int{}}
 	c.writer = &logWriter{host: host, clock: c.clock, raft: c.raft}
@@ -137,10 +139,10 @@ func newCore(config Config) *Core {
 		logger: logger, clock: c.clock, raft: c.raft,
 		members: c.members, detector: c.detector, writer: c.writer, transfer: c.transfer,
 	}
-	c.opening = &opening{opener: config.Opener, identity: c.identity, raft: c.raft}
+	c.forkCheck = &forkCheck{identity: c.identity, allowedFor: config.AllowedFor}
 	c.proposals = &proposals{
 		host: host, machine: config.Machine, depth: uint64(config.PipelineDepth), clock: c.clock, raft: c.raft,
-		timeout: c.timeout, writer: c.writer, transfer: c.transfer, opening: c.opening,
+		timeout: c.timeout, writer: c.writer, transfer: c.transfer, forkCheck: c.forkCheck,
 	}
 	c.reconfig = &reconfiguration{
 		logger: logger, clock: c.clock, raft: c.raft,
@@ -161,26 +163,18 @@ func newCore(config Config) *Core {
 	c.acks = &acknowledger{clock: c.clock, raft: c.raft, maxLagBytes: c.snapshots.maxLagBytes, send: c.send}
 	c.rollCall = &rollCall{clock: c.clock, raft: c.raft, members: c.members, send: c.send, peers: map[uint64]attendance{}}
 	c.sealer = &sealer{
-		folder: config.Folder, logger: logger, identity: c.identity, raft: c.raft, members: c.members, guard: c.guard,
+		host: host, folder: config.Folder, logger: logger, identity: c.identity, raft: c.raft, members: c.members, guard: c.guard,
 		election: c.election, rollCall: c.rollCall, heard: &Testimony{Seen: map[uint64]Sighting{}, Exact: true},
 	}
 	c.recovery = &recovery{
 		incarnation: c.incarnation, sealer: c.sealer, logger: logger, random: random, clock: c.clock, identity: c.identity, raft: c.raft,
-		members: c.members, guard: c.guard, writer: c.writer, election: c.election, opening: c.opening, addPeer: host.AddPeer, send: c.send,
+		members: c.members, guard: c.guard, writer: c.writer, election: c.election, forkCheck: c.forkCheck, addPeer: host.AddPeer, send: c.send,
 	}
 	c.responder = &recoveryResponder{
 		incarnation: c.incarnation, identity: c.identity, raft: c.raft, members: c.members, guard: c.guard,
-		writer: c.writer, election: c.election, transfer: c.transfer, snapshots: c.snapshots, sealer: c.sealer, send: c.send,
+		writer: c.writer, election: c.election, transfer: c.transfer, snapshots: c.snapshots, sealer: c.sealer,
+		recovery: c.recovery, seen: config.Seen, send: c.send,
 	}
-	c.forcing = &forcing{
-		incarnation: c.incarnation, random: random, clock: c.clock, identity: c.identity, raft: c.raft,
-		members: c.members, recovery: c.recovery, send: c.send, enter: c.enterLineage,
-	}
-	c.yielder = &yielder{
-		logger: logger, random: random, clock: c.clock, identity: c.identity, raft: c.raft,
-		members: c.members, recovery: c.recovery, reads: c.reads, send: c.send, stop: c.Stop,
-	}
-	c.forcing.parted = c.yielder.parted
 	return c
 }
 
@@ -190,7 +184,12 @@ func (c *Core) startRaft() error {
 	if err != nil {
 		return err
 	}
-	log := newStorage(stored, c.identity.Lineage.last().Term, c.config.CacheBytes, c.snapshots.describe)
+	if stored.Last.Index == 0 {
+		if err := c.identity.markUnserved(); err != nil {
+			return errors.Join(err, stored.log.Close())
+		}
+	}
+	log := newStorage(stored, c.identity.Forks.last().Term, c.config.CacheBytes, c.snapshots.describe)
 	if err := c.raft.start(c.identity.ID, log, c.config.ElectionTicks); err != nil {
 		return err
 	}
@@ -222,7 +221,6 @@ func (c *Core) Do(event func()) (stopped error) {
 	event()
 	for c.raft.started() && c.stopped == nil {
 		c.raft.drainReady()
-		c.opening.advance()
 		c.proposals.advance()
 		c.transfer.advance()
 		c.reads.advance()
@@ -246,6 +244,7 @@ func (c *Core) Stop(cause error) {
 	c.transfer.finish(ErrStopped)
 	c.reconfig.finish(ErrStopped)
 	c.snapshots.answerPins(ErrStopped)
+	c.recovery.answerOperator("", ErrStopped)
 }
 
 // Stopped returns what was given to Stop. It may be called outside Do.
@@ -276,7 +275,6 @@ func (c *Core) Tick() {
 	}
 	c.outbox.tick()
 	c.recovery.tick()
-	c.forcing.tick()
 	c.timeout.decay()
 	if c.raft.isLeader() {
 		c.tickLeader()

@@ -43,19 +43,16 @@ func (c *Core) MoveMember(id uint64, address string, done func(error)) {
 // transfers its leadership and answers ErrNotLeader, so that its successor is asked.
 func (c *Core) RemoveMember(id uint64, done func(error)) { c.reconfig.remove(id, done) }
 
-// ForceRecover lets recovery go on, for ForceRecoverTicks, with whichever majority
-// can be reached. If they prove nothing, they enter a new Lineage.
-func (c *Core) ForceRecover() error {
-	if phase := c.phase(); phase != Recovering && phase != CatchingUp && (phase != Serving || c.yielder.parted() == 0) {
-		return Refused("this replica is not recovering: it is %s", phase)
+// Vouch takes the operator's word that this disk has lost nothing since its replica last served, and that the
+// crashed replicas can no longer testify to its last Seal. done is called once the replica goes on, or with what
+// it still waits for, or with a refusal. Only a refusal withdraws the statement.
+func (c *Core) Vouch(crashed []uint64, done func(waitsFor string, err error)) {
+	if phase := c.phase(); phase != Recovering && phase != CatchingUp {
+		done("", Refused("this replica is not recovering: it is %s", phase))
+		return
 	}
-	c.forcing.begin()
-	return nil
+	c.recovery.vouch(crashed, done)
 }
-
-// ForceRefusal says why the last ForceRecover has found no way on, if it knows. It may be called
-// outside Do, though not during it.
-func (c *Core) ForceRefusal() error { return c.forcing.refusal }
 
 // BeginRollCall says that this replica is stopping, and asks which voters could witness a Seal.
 // Without it, Seal names those last heard from.

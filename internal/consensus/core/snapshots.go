@@ -112,18 +112,30 @@ func (s *snapshots) tick() {
 	file := SnapshotFile{snapshotHeader: header, name: snapshotName(header.Index, s.random.Uint64())}
 	s.host.Run(ApplyQueue, func() error {
 		captured := s.machine.Snapshot()
+		vanished := false
 		s.host.Run(FileQueue, func() (err error) {
 			defer captured.Close()
 			file.bytes, err = blockfile.SaveLarge(s.folder, file.name, s.host.Pace, func(w io.Writer) error {
 				return blockfile.Write(w, header, captured)
 			})
-			if err != nil {
+			if vanished = errors.Is(err, blockfile.ErrVanished); err != nil && !vanished {
 				return fmt.Errorf("write a snapshot: %w", err)
 			}
 			return nil
-		}, func() { s.finishWrite(file) })
+		}, func() {
+			if vanished {
+				s.writeAgain()
+			} else {
+				s.finishWrite(file)
+			}
+		})
 		return nil
 	}, nil)
+}
+
+func (s *snapshots) writeAgain() {
+	s.logger.Warn("the snapshot was deleted while it was being written; starting it again")
+	s.writing, s.logBytes = false, s.logBytes+s.dueAt
 }
 
 func (s *snapshots) finishWrite(file SnapshotFile) {
@@ -138,9 +150,10 @@ func (s *snapshots) finishWrite(file SnapshotFile) {
 
 // compactionLimit is the last index that may be dropped. A leader keeps what its slowest follower
 // needs, but past maxLagBytes only what follows the current snapshot, which is about to be replaced.
+// A follower keeps that much, so that once it leads it can go on from a snapshot that its predecessor sent.
 func (s *snapshots) compactionLimit() uint64 {
 	if !s.raft.isLeader() {
-		return s.raft.log.last.Index
+		return s.current.Index
 	}
 	slowest := slices.Min(slices.Collect(maps.Values(s.raft.matches())))
 	if s.raft.log.wal.Bytes() < s.maxLagBytes() {

@@ -19,6 +19,8 @@ const (
 	busyMapRegions = 100
 	// maxFeedLag is about ten times a working feed's lag.
 	maxFeedLag = 3 * time.Second
+	// maxClockError is half of what a restore allows for.
+	maxClockError = 5 * time.Second
 )
 
 // Part is where the cause of a problem lies.
@@ -52,14 +54,18 @@ func (seen Observation) Problems() []Problem {
 	problems := append([]Problem{}, replicaProblems(seen.Replicas)...)
 	leader, led := seen.Replicas.Leader()
 	if !led {
-		return slices.Insert(problems, 0, Replicas.problem("No replica leads, so nothing can be saved or read."))
+		return slices.Concat([]Problem{Replicas.problem("No replica leads, so nothing can be saved or read.")}, problems, majorityProblems(seen.Replicas))
 	}
+	if seen.Closure != nil {
+		return slices.Concat(problems, []Problem{seen.closureProblem()}, surveyProblems(seen.Survey))
+	}
+	problems = append(problems, surveyProblems(seen.Survey)...)
 	if leader.Status.GetGaps() > 0 && leader.Status.GetRegions()+leader.Status.GetStores() > 0 {
-		problems = append(problems, Map.problem("The map has a gap: some keys are in no region. `quarry scan --gaps` lists them."))
+		problems = append(problems, Map.problem("The map has a gap: some keys are in no region. `quarry scan --gaps` lists them, and if no store reports them, `quarry survey` finds out whether they are lost."))
 	}
-	if len(seen.RemovedLeaders) > 0 {
+	if len(seen.RemovedLeaders) > 0 && seen.Survey.Due == "" {
 		problems = append(problems, Map.problem("Store %d has been removed, and no store serves the regions that it led. "+
-			"Another peer must take over, or `quarry rebalance --apply` make them anew.", seen.RemovedLeaders[0]))
+			"Another peer must take over, or else `quarry survey` lists the keys that are lost.", seen.RemovedLeaders[0]))
 	}
 	if seen.StoresErr != nil {
 		problems = append(problems, Stores.problem("The stores' state is unknown: %v.", seen.StoresErr))
@@ -69,6 +75,24 @@ func (seen Observation) Problems() []Problem {
 	}
 	ofStores := storeProblems(seen.Stores, leader.Status.GetRegions())
 	return slices.Concat(problems, ofStores, seen.feedProblems(len(ofStores) > 0))
+}
+
+// majorityProblems names the way back when too few voters answer. One that is restarting has advice of its own.
+func majorityProblems(replicas survey.Replicas) []Problem {
+	var voters, answering int
+	for _, r := range replicas {
+		if r.ID != 0 && !r.Learner {
+			voters++
+			if r.Status != nil {
+				answering++
+			}
+		}
+	}
+	if voters == 0 || 2*answering > voters {
+		return nil
+	}
+	return []Problem{Replicas.problem("Only %d of %d voters answer, which is no majority. Start the others. If they are gone for good, stop every replica, "+
+		"and found a new cluster with `quarry recover ITS_DATA_FOLDER --data EMPTY_FOLDER` on the one that has applied the most.", answering, voters)}
 }
 
 func replicaProblems(replicas survey.Replicas) (problems []Problem) {
@@ -85,6 +109,9 @@ func replicaProblems(replicas survey.Replicas) (problems []Problem) {
 			problems = append(problems, Replicas.problem("Replica %s is %s.", r.Address, r.State()))
 		case !r.Status.GetIndexReady():
 			problems = append(problems, Replicas.problem("Replica %s is building its size index.", r.Address))
+		case clockError(r) > maxClockError:
+			problems = append(problems, Replicas.problem("The clock of replica %s is off by %v from the time that the voters agree on. Set it before another goes wrong.",
+				r.Address, clockError(r).Round(time.Second)))
 		case r.Status.GetStuck():
 			problems = append(problems, Replicas.problem("Replica %s is slow to answer reads.", r.Address))
 		case slices.ContainsFunc(r.Status.GetUnreachable(), func(id uint64) bool { voter, _ := replicas.Member(id); return voter.Status.GetServing() }):
@@ -93,6 +120,10 @@ func replicaProblems(replicas survey.Replicas) (problems []Problem) {
 		}
 	}
 	return problems
+}
+
+func clockError(r survey.Replica) time.Duration {
+	return (time.Duration(r.Status.GetClockErrorMillis()) * time.Millisecond).Abs()
 }
 
 // Overdue reports whether the store should have been heard from by now. One that takes orders reports even with no region.

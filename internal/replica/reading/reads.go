@@ -30,13 +30,21 @@ func (s *Service) Scan(c Codec, body []byte) (Read, error) {
 	request, err := Decode[quarryv1.ScanRequest](body)
 	keys, filter := wire.RangeFromProto(request.GetRange()), wire.FilterFromProto(request.GetFilter())
 	spans := min(cmp.Or(int(request.GetLimit()), defaultPageSpans), region.MaxBatch)
+	var extras wire.Extras
+	if request.GetMarkUnmeasured() {
+		extras |= wire.MarkUnmeasured
+	}
+	if request.GetWithRoles() {
+		extras |= wire.WithRoles
+	}
 	return Read{
-		job: budget.Job{Keys: spans, Large: spans > spansPerHold || filter != region.Filter{}},
+		job:    budget.Job{Keys: spans, Large: spans > spansPerHold || filter != region.Filter{}},
+		routes: true,
 		answer: func(out []byte) ([]byte, error) {
 			skips := pageSkips
 			next := s.walk(keys, func(span *region.Span) bool {
 				if filter.Keeps(span) {
-					out, spans = c.appendSpan(out, span, span.Unmeasured && request.GetMarkUnmeasured()), spans-1
+					out, spans = c.appendSpan(out, span, extras), spans-1
 				} else {
 					skips--
 				}
@@ -53,7 +61,7 @@ func (s *Service) Scan(c Codec, body []byte) (Read, error) {
 // Size is the Open of a size query.
 func (s *Service) Size(c Codec, request []byte) (Read, error) {
 	keys, err := c.decodeSize(request)
-	return Read{needs: needsSizes, answer: func(out []byte) ([]byte, error) {
+	return Read{needs: needsSizes, routes: true, answer: func(out []byte) ([]byte, error) {
 		s.Sizes.Add(1)
 		size, err := s.state.Map.Size(context.Background(), 0, keys)
 		return c.appendSize(out, size), err
@@ -67,7 +75,7 @@ func (s *Service) Cut(_ Codec, body []byte) (Read, error) {
 	if request.GetPaged() {
 		limit = pageBytes
 	}
-	return Read{job: budget.Job{Keys: count, Large: count > smallCutParts}, needs: needsSizes, answer: func(out []byte) ([]byte, error) {
+	return Read{job: budget.Job{Keys: count, Large: count > smallCutParts}, needs: needsSizes, routes: true, answer: func(out []byte) ([]byte, error) {
 		// Each key between two parts is in the answer twice.
 		parts, next, position, err := s.state.Map.CutSome(context.Background(), 0, keys, count, limit/2)
 		if err != nil {

@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"maps"
 	"math/big"
+	"reflect"
 	"slices"
 
 	"quarry.example/quarry/region"
@@ -87,6 +88,9 @@ func (m *Model) report(r region.Report, nowMillis int64) region.Verdict {
 	case r.Short:
 		r.Range, r.Peers = held.Range, held.Peers
 	}
+	r.Roles = r.Roles.Clone()
+	slices.Sort(r.Learners())
+	slices.Sort(r.Lagging())
 	if inPlace {
 		if r.Epoch == held.Epoch {
 			if !slices.Equal(slices.Sorted(slices.Values(r.Peers)), slices.Sorted(slices.Values(held.Peers))) {
@@ -94,7 +98,7 @@ func (m *Model) report(r region.Report, nowMillis int64) region.Verdict {
 			}
 			r.Peers = held.Peers
 		}
-		if !r.Range.Equal(held.Range) || !slices.Contains(r.Peers, r.Leader) {
+		if !r.Range.Equal(held.Range) || !slices.Contains(r.Peers, r.Leader) || !possibleRoles(&r.Region) {
 			return region.Invalid
 		}
 		if r.Compare(&newest) == 0 {
@@ -102,7 +106,7 @@ func (m *Model) report(r region.Report, nowMillis int64) region.Verdict {
 			case r.Leader != held.Leader:
 				return region.Invalid
 			case r.Counter == 0:
-			case r.Bytes == held.Bytes && r.Keys == held.Keys:
+			case r.Bytes == held.Bytes && r.Keys == held.Keys && reflect.DeepEqual(r.Roles, held.Roles):
 				return region.Saved
 			default:
 				return region.Invalid
@@ -119,6 +123,17 @@ func (m *Model) report(r region.Report, nowMillis int64) region.Verdict {
 	}
 	m.spans, m.reset, m.newest[r.ID] = spans, reset, r
 	return region.Saved
+}
+
+// possibleRoles takes it that neither list has a store twice.
+func possibleRoles(r *region.Region) bool {
+	for _, store := range r.Learners() {
+		if slices.Contains(r.Peers, store) {
+			return false
+		}
+	}
+	copies := slices.Concat(r.Peers, r.Learners())
+	return !slices.ContainsFunc(r.Lagging(), func(store uint64) bool { return store == r.Leader || !slices.Contains(copies, store) })
 }
 
 func (m *Model) wasReset(r region.Range) bool {

@@ -3,17 +3,20 @@ package state
 import (
 	"encoding/binary"
 
+	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/server/internal/replica/state/oldstores"
+	"quarry.example/quarry/server/internal/replica/state/rules"
 )
 
 // Kind says what a command does. The values are stored in the log.
-type Kind uint8
+type Kind = rules.Kind
 
 // The kinds, with the payload of each command and its result.
 const (
 	Reports            Kind = 1 // a wire report batch; wire verdicts
 	AllocateIDs        Kind = 2 // a varint count; the first, as a varint
-	AllocateTimestamps Kind = 3 // likewise, and each may go on as storelease.go says
+	AllocateTimestamps Kind = 3 // likewise, and each may go on as the store table says
 	RegisterStore      Kind = 4 // the rest take and give the gRPC messages of the same name
 	RegisterFeedServer Kind = 5
 	SaveSubscription   Kind = 6
@@ -31,50 +34,86 @@ const (
 	AddOrders          Kind = 44
 	CancelOrder        Kind = 45
 	DismissFeedServer  Kind = 50
-	OpenLineage        Kind = 60 // the lineage's ID and a lead in milliseconds, as varints; nothing
-	Once               Kind = 75 // from Write.Try; that of the command in it
-	Settle             Kind = 76 // an Outcome, or nothing; that outcome
-	CallStore          Kind = 80 // a store's ID, as a varint; nothing
+	OpenLineage        Kind = 60  // the lineage's ID and a lead in milliseconds, as varints; nothing
+	Once               Kind = 75  // from once.Write.Try; that of the command in it
+	Settle             Kind = 76  // a once.Outcome, or nothing; that outcome
+	CallStore          Kind = 80  // a store's ID, as a varint; nothing
+	NameStores         Kind = 130 // again the gRPC messages of the same name
+	RaiseFloors        Kind = 131
+	BeginSurvey        Kind = 150
+	AbandonSurvey      Kind = 151
+	ClaimFirst         Kind = 152
+	RenumberSurvey     Kind = 153 // those of AnswerSurvey
+	AddPlanPiece       Kind = 154 // from surveys.NewPiece; nothing
+	CommitPlan         Kind = 155 // from surveys.NewCommit; nothing
 )
 
-// commandTable has each kind's first version, and the function that runs it with the tables locked
-// and appends its reply to Machine.replies. Reports take another path, and Once is unwrapped.
+// handler runs a command, and appends its reply to Machine.replies.
+type handler func(m *Machine, s rules.Step, payload []byte) error
+
+// commandTable says how each kind is run. Reports take another path, and Once is unwrapped.
 var commandTable = map[Kind]struct {
+	// since is the first version whose log may hold the kind, if that is later than version 5.
 	since Version
-	run   func(m *Machine, s step, payload []byte) error
+	// run is called with the tables locked.
+	run handler
+	// before, if set, is called with the tables locked. run is then called after the entry's other commands, with
+	// the map locked instead of the tables, and changes it through Machine.writer.
+	before func(m *Machine, s rules.Step, payload []byte)
 }{
-	Reports:            {since: Version1},
-	Once:               {since: Version5},
-	Settle:             {Version5, (*Machine).settleWrite},
-	AllocateIDs:        {Version1, (*Machine).allocateIDs},
-	AllocateTimestamps: {Version1, (*Machine).allocateTimestamps},
-	RegisterStore:      {Version1, func(m *Machine, s step, p []byte) error { return runMessage(m, s, p, m.registerStore) }},
-	RegisterFeedServer: {Version1, func(m *Machine, s step, p []byte) error { return runMessage(m, s, p, m.feeds.registerServer) }},
-	SaveSubscription:   {Version1, (*Machine).saveSubscription},
-	DropSubscription:   {Version1, func(m *Machine, s step, p []byte) error { return runMessage(m, s, p, m.feeds.drop) }},
-	ResetRange:         {Version2, func(m *Machine, s step, p []byte) error { return runMessage(m, s, p, resetRange) }},
-	SetRetention:       {Version1, func(m *Machine, s step, p []byte) error { return runMessage(m, s, p, m.feeds.setRetention) }},
-	RenewFeedLease:     {Version2, func(m *Machine, s step, p []byte) error { return runMessage(m, s, p, m.feeds.renewServerLease) }},
-	AssignFeedShards:   {Version2, (*Machine).assignShards},
-	Tick:               {Version2, (*Machine).tick},
-	SkipAhead:          {Version2, (*Machine).skipAhead},
-	SetStoreLabels:     {Version4, func(m *Machine, s step, p []byte) error { return runMessage(m, s, p, m.setStoreLabels) }},
-	ReportStore:        {Version4, func(m *Machine, s step, p []byte) error { return runMessage(m, s, p, m.reportStore) }},
-	DrainStore:         {Version4, func(m *Machine, s step, p []byte) error { return runMessage(m, s, p, m.drainStore) }},
-	RemoveStore:        {Version4, func(m *Machine, s step, p []byte) error { return runMessage(m, s, p, m.removeStore) }},
-	AddOrders:          {Version4, func(m *Machine, s step, p []byte) error { return runMessage(m, s, p, m.addOrders) }},
-	CancelOrder:        {Version4, func(m *Machine, s step, p []byte) error { return runMessage(m, s, p, m.cancelOrder) }},
-	DismissFeedServer:  {Version4, func(m *Machine, s step, p []byte) error { return runMessage(m, s, p, m.feeds.dismissServer) }},
-	OpenLineage:        {Version5, (*Machine).openLineage},
-	CallStore:          {Version5, (*Machine).callStore},
+	Reports:    {},
+	Once:       {},
+	Settle:     {run: (*Machine).settleWrite},
+	Tick:       {run: (*Machine).tick},
+	ResetRange: {run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.resetRange) }, before: (*Machine).beforeReset},
+
+	AllocateIDs:        {run: (*Machine).allocateIDs},
+	AllocateTimestamps: {run: (*Machine).allocateTimestamps},
+
+	RegisterStore:  {run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.stores.Register) }},
+	SetStoreLabels: {run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.stores.SetLabels) }},
+	ReportStore:    {run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.reportStore) }},
+	DrainStore:     {run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.stores.Drain) }},
+	RemoveStore:    {run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.removeStore) }},
+	NameStores:     {since: Version6, run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.registry.NameStores) }},
+	RaiseFloors:    {since: Version6, run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.registry.RaiseFloors) }},
+
+	BeginSurvey:    {since: Version6, run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.surveys.Begin) }},
+	AbandonSurvey:  {since: Version6, run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.surveys.Abandon) }},
+	ClaimFirst:     {since: Version6, run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.surveys.ClaimFirst) }},
+	RenumberSurvey: {since: Version6, run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.surveys.Renumber) }},
+	AddPlanPiece:   {since: Version6, run: func(m *Machine, _ rules.Step, p []byte) error { return m.surveys.AddPiece(p) }},
+	CommitPlan:     {since: Version6, run: func(m *Machine, s rules.Step, p []byte) error { return m.surveys.Commit(m.timed(s), p) }},
+
+	AddOrders:   {run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.orders.Add) }},
+	CancelOrder: {run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.orders.Cancel) }},
+
+	RegisterFeedServer: {run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.feeds.RegisterServer) }},
+	DismissFeedServer:  {run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.feeds.DismissServer) }},
+	RenewFeedLease:     {run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.feeds.RenewServerLease) }},
+	AssignFeedShards: {run: func(m *Machine, s rules.Step, p []byte) error {
+		return runMessage(m, m.timed(s), p, m.feeds.AssignShards)
+	}},
+	SaveSubscription: {run: func(m *Machine, s rules.Step, p []byte) error {
+		if m.closed() {
+			return refusal.ErrClosed
+		}
+		return runMessage(m, m.timed(s), p, m.feeds.SaveSubscription)
+	}},
+	DropSubscription: {run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.feeds.DropSubscription) }},
+	SetRetention:     {run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.setRetention) }},
+
+	SkipAhead:   {run: onOldStores((*oldstores.Table).SkipAhead)},
+	OpenLineage: {run: onOldStores((*oldstores.Table).OpenLineage)},
+	CallStore:   {run: onOldStores((*oldstores.Table).CallStore)},
 }
 
-// KnownAt says whether the log may hold commands of this kind at a cluster version.
-func (k Kind) KnownAt(version Version) bool {
-	if k == Reports {
+// KnownAt says whether the log may hold commands of a kind at a cluster version.
+func KnownAt(kind Kind, version Version) bool {
+	if kind == Reports {
 		return true
 	}
-	row, known := commandTable[k]
+	row, known := commandTable[kind]
 	return known && row.since <= version
 }
 
@@ -87,7 +126,7 @@ func AppendCommand(entry []byte, kind Kind, payload []byte) []byte {
 	if len(entry) == 0 {
 		entry = append(entry, make([]byte, entryHeaderBytes)...)
 	}
-	return wire.AppendBytes(append(entry, byte(kind)), payload)
+	return wire.AppendBytes(wire.AppendUints(entry, uint64(kind)), payload)
 }
 
 // Stamp completes an entry that holds a command. Every member must know version, and each of the
@@ -97,10 +136,16 @@ func Stamp(entry []byte, version Version, nowMillis int64) {
 	binary.LittleEndian.PutUint64(entry[1:], uint64(nowMillis))
 }
 
+// StampOf returns the time with which an entry was stamped, if it has one.
+func StampOf(entry []byte) (millis int64, stamped bool) {
+	_, millis, _, err := openEntry(entry)
+	return millis, err == nil
+}
+
 func openEntry(entry []byte) (version Version, nowMillis int64, commands wire.Decoder, err error) {
 	if len(entry) < entryHeaderBytes {
 		return 0, 0, commands, wire.ErrMalformed
 	}
 	version = Version(entry[0])
-	return version, int64(binary.LittleEndian.Uint64(entry[1:])), wire.Decode(entry[entryHeaderBytes:]), version.check()
+	return version, int64(binary.LittleEndian.Uint64(entry[1:])), wire.Decode(entry[entryHeaderBytes:]), version.Check()
 }

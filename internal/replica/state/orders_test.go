@@ -13,6 +13,7 @@ import (
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/replica/state/orders"
 )
 
 const (
@@ -66,7 +67,7 @@ func (l *log) lastOutcome() quarryv1.Order_Outcome {
 	if pending, _ := l.Orders(0, 1); len(pending) > 0 {
 		return pending[0].GetOutcome()
 	}
-	ended, _ := l.EndedOrders(l.orders.endCount-1, 1)
+	ended, _ := l.EndedOrders(l.orders.EndCount-1, 1)
 	return ended[0].GetOutcome()
 }
 
@@ -105,7 +106,7 @@ func TestImpossibleOrdersAreRefusedWithTheCause(t *testing.T) {
 		"store 4 takes no orders": steps(stepOf(addPeer, 4)),
 		"not its leader":          steps(stepOf(transfer, 2), stepOf(dropPeer, 2)),
 		"must be a peer":          steps(stepOf(transfer, 3)),
-		"have been removed":       steps(stepOf(recreate, 3)),
+		"numbered 6":              steps(stepOf(recreate, 3)),
 	} {
 		require.Contains(t, l.order(o).GetCause(), cause)
 	}
@@ -150,7 +151,7 @@ func TestEachStepOfAMoveHappensOnceWhateverIsRepeatedOrRestarted(t *testing.T) {
 		var received []*quarryv1.Order
 		var done []uint32
 		history := []region.Report{truth}
-		for l.orders.pending.Len() > 0 {
+		for l.orders.Count() > 0 {
 			switch rng.IntN(8) {
 			case 0:
 				l.reload()
@@ -167,9 +168,9 @@ func TestEachStepOfAMoveHappensOnceWhateverIsRepeatedOrRestarted(t *testing.T) {
 			default:
 				for _, o := range received {
 					if sameEpoch(o.GetRegion(), guardOf(truth)) && o.GetRegion().GetTerm() == truth.Term {
-						truth.Peers = slices.DeleteFunc(slices.Clone(truth.Peers), func(peer uint64) bool { return peer == presentStep(o).GetStore() })
-						if presentStep(o).GetKind() == addPeer {
-							truth.Peers = append(truth.Peers, presentStep(o).GetStore())
+						truth.Peers = slices.DeleteFunc(slices.Clone(truth.Peers), func(peer uint64) bool { return peer == orders.PresentStep(o).GetStore() })
+						if orders.PresentStep(o).GetKind() == addPeer {
+							truth.Peers = append(truth.Peers, orders.PresentStep(o).GetStore())
 						}
 						truth.Epoch.ConfVer++
 						done, history = append(done, o.GetStep()), append(history, truth)
@@ -185,7 +186,9 @@ func TestEachStepOfAMoveHappensOnceWhateverIsRepeatedOrRestarted(t *testing.T) {
 func TestAStoreIsDownWhenSilentAndRemovedForGood(t *testing.T) {
 	l, left, _ := newOrderedLog(t)
 	require.NoError(t, l.registerAt("s:1", 10))
-	removal := func(id uint64) error { return l.message(RemoveStore, &quarryv1.RemoveStoreRequest{Store: id}) }
+	removal := func(id uint64) error {
+		return l.message(RemoveStore, &quarryv1.RemoveStoreRequest{Store: id, GiveUpKeys: true})
+	}
 	require.ErrorContains(t, removal(1), "drain it first")
 	l.serve(29 * time.Second)
 	l.ordersFor(3)
@@ -202,19 +205,13 @@ func TestAStoreIsDownWhenSilentAndRemovedForGood(t *testing.T) {
 	require.ErrorContains(t, l.registerAt("s:1", 20), "has been removed")
 	late := left
 	late.Term++
-	l.announce(late)
-
-	l.orderSteps(left, stepOf(recreate, 3))
-	require.Len(t, l.ordersFor(3), 1)
-	left.Leader, left.Peers, left.Epoch.Version = 3, []uint64{3}, 2
-	l.announce(left)
-	require.Equal(t, quarryv1.Order_OUTCOME_DONE, l.lastOutcome())
+	require.Equal(t, region.Invalid, l.answers(late)[0].Verdict)
 }
 
 func BenchmarkTickWithEveryOrderPending(b *testing.B) {
 	l := newLog(b)
 	l.ordersFor(1)
-	for id := range uint64(maxOrders) {
+	for id := range uint64(orders.MaxPending) {
 		r := report(id+1, string(wire.AppendUints(nil, id/128, id%128)), string(wire.AppendUints(nil, id/128, id%128, 0)))
 		l.announce(r)
 		l.orderSteps(r, stepOf(split, 0))

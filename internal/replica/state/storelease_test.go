@@ -11,6 +11,7 @@ import (
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/replica/state/oldstores"
 )
 
 func (l *log) registerAt(address string, session uint64) error {
@@ -38,9 +39,9 @@ func TestALiveStoreKeepsItsAddress(t *testing.T) {
 		"reports":    func(l *log) error { return l.command(Reports, heartbeat).Err },
 	} {
 		t.Run(name, func(t *testing.T) {
-			l := newLog(t)
+			l := newLogAt(t, Version5)
 			require.NoError(t, l.registerAt("a:1", original))
-			for tool := range uint64(2 * maxStoreSessions) {
+			for tool := range uint64(2 * oldstores.MaxStoreSessions) {
 				require.NoError(t, signOfLife(l))
 				require.NoError(t, l.relabel(100+tool))
 				l.now += time.Hour.Milliseconds()
@@ -57,9 +58,9 @@ func TestALiveStoreKeepsItsAddress(t *testing.T) {
 // Each registration fences the process before it, so only reports can show that the store lives.
 func TestAStoreThatReportsKeepsItsAddressThoughOthersRegisterThere(t *testing.T) {
 	heartbeat, _ := encode([]region.Report{report(1, "a", "b")})
-	l := newLog(t)
+	l := newLogAt(t, Version5)
 	require.NoError(t, l.registerAt("a:1", 10))
-	for other := range uint64(2 * maxStoreSessions) {
+	for other := range uint64(2 * oldstores.MaxStoreSessions) {
 		require.NoError(t, l.command(Reports, heartbeat).Err)
 		require.NoError(t, l.registerAt("a:1", 100+other))
 		l.now += time.Hour.Milliseconds()
@@ -72,8 +73,13 @@ func TestAStoreThatReportsKeepsItsAddressThoughOthersRegisterThere(t *testing.T)
 }
 
 func TestADeposedStoreGetsNoTimestamps(t *testing.T) {
+	for _, version := range []Version{Version5, Newest} {
+		depose(t, newLogAt(t, version))
+	}
+}
+
+func depose(t *testing.T, l *log) {
 	const original, second = 10, 20
-	l := newLog(t)
 	require.NoError(t, l.registerAt("a:1", original))
 	require.NoError(t, l.timestampFor(original))
 	require.NoError(t, l.registerAt("a:2", original), "a process can move its own store")
@@ -97,7 +103,7 @@ func TestAStoreThatIsReplacedAtItsAddressGetsNoTimestamps(t *testing.T) {
 		"with the same labels": func(l *log) error { return l.registerAt("a:1", second) },
 		"with other labels":    func(l *log) error { return errors.Join(l.relabel(second), l.timestampFor(second)) },
 		"after many tools": func(l *log) (err error) {
-			for tool := range uint64(2 * maxStoreSessions) {
+			for tool := range uint64(2 * oldstores.MaxStoreSessions) {
 				err = errors.Join(err, l.relabel(100+tool))
 			}
 			return errors.Join(err, l.registerAt("a:1", second), l.timestampFor(second))
@@ -105,20 +111,20 @@ func TestAStoreThatIsReplacedAtItsAddressGetsNoTimestamps(t *testing.T) {
 		"before the upgrade": func(l *log) error {
 			l.version = Version2
 			err := errors.Join(l.registerAt("a:1", second), l.timestampFor(second), l.timestampFor(original))
-			l.version = Newest
+			l.version = Version5
 			return errors.Join(err, l.timestampFor(second))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			l := newLogAt(t, Version2)
 			require.NoError(t, l.registerAt("a:1", original))
-			l.version = Newest
+			l.version = Version5
 			require.NoError(t, replace(l))
 			require.ErrorIs(t, l.timestampFor(original), refusal.Fenced)
 			require.NoError(t, l.timestampFor(second))
 			require.ErrorIs(t, l.registerAt("a:1", original), refusal.Fenced)
 			require.ErrorIs(t, l.timestampFor(original), refusal.Fenced)
-			require.Empty(t, l.stores.claims)
+			require.False(t, l.listed(1).GetUnowned())
 		})
 	}
 }
@@ -137,7 +143,7 @@ func TestOnlyAStoreThatWasNotReplacedIsConfirmed(t *testing.T) {
 	} {
 		l := newLogAt(t, Version1)
 		require.NoError(t, l.registerAt("a:1", original))
-		l.version = Newest
+		l.version = Version5
 		require.NoError(t, l.registerAt(row.address, row.session))
 		confirmation := &quarryv1.RegisterStoreRequest{Store: &quarryv1.Store{Id: 1, Address: "a:1"}, Session: original, Confirm: true}
 		require.ErrorIs(t, l.message(RegisterStore, confirmation), row.want, "registered again "+name)
@@ -145,17 +151,18 @@ func TestOnlyAStoreThatWasNotReplacedIsConfirmed(t *testing.T) {
 }
 
 func TestAddressesThatCannotBeDialledAreRefused(t *testing.T) {
-	l := newLog(t)
-	for _, address := range []string{"a", "a:", "a:0", "a:65536", "a:x", " a:1", "tcp//a:1"} {
-		require.ErrorIs(t, l.registerAt(address, 0), refusal.Invalid, address)
+	for _, l := range []*log{newLogAt(t, Version5), newLog(t)} {
+		for _, address := range []string{"a", "a:", "a:0", "a:65536", "a:x", " a:1", "tcp//a:1"} {
+			require.ErrorIs(t, l.registerAt(address, 0), refusal.Invalid, address)
+		}
 	}
 }
 
 func TestAFenceOutlastsAnyNumberOfOthers(t *testing.T) {
 	const original, second = 10, 20
-	l := newLog(t)
+	l := newLogAt(t, Version5)
 	require.NoError(t, errors.Join(l.registerAt("a:1", original), l.timestampFor(original), l.registerAt("a:1", second)))
-	for restart := range uint64(maxStores + 2) {
+	for restart := range uint64(oldstores.MaxStores + 2) {
 		sick := &quarryv1.RegisterStoreRequest{Store: &quarryv1.Store{Id: 2, Address: "s:1"}, Session: 100 + restart}
 		require.NoError(t, l.message(RegisterStore, sick))
 	}
@@ -165,7 +172,7 @@ func TestAFenceOutlastsAnyNumberOfOthers(t *testing.T) {
 
 func TestAStoreHasAnOwnerOnlyOnceItCanBeFenced(t *testing.T) {
 	const original, second = 10, 20
-	l := newLog(t)
+	l := newLogAt(t, Version5)
 	unowned := func() bool {
 		stores, _ := l.Stores(0, 0, 1)
 		return stores[0].GetUnowned()

@@ -10,7 +10,6 @@ import (
 	"context"
 	"hash/maphash"
 	"net"
-	"time"
 
 	"golang.org/x/sync/singleflight"
 	"google.golang.org/grpc/peer"
@@ -47,12 +46,16 @@ func New(machine *state.Machine) *Service {
 func (s *Service) Bind(node *consensus.Node) {
 	// What arrives in one sweep shares an entry.
 	s.node, s.wake = node, poll.Main.NewTimer(node.Wake).AfterSweep
-	s.version = func() state.Version { return max(state.Version(node.AgreedVersion()), s.state.Version()) }
+	// Every member knows version 5: the node refuses any other.
+	s.version = func() state.Version {
+		return max(state.Version(node.AgreedVersion()), s.state.Version(), state.Version5)
+	}
+	s.stamp, s.followStamp = node.Stamp, node.FollowStamp
 }
 
 // Propose sends a short command to the log, if this replica leads. Unless it is refused, to gets exactly one reply.
 func (s *Service) Propose(kind state.Kind, payload []byte, to framedserver.Replier, ticket framedserver.Ticket) error {
-	if err := cmp.Or(checkLength(payload, shortCommandBytes), s.mayPropose(kind)); err != nil {
+	if err := cmp.Or(checkLength(payload, shortCommandBytes), s.MayPropose(kind)); err != nil {
 		return err
 	}
 	return s.submit(kind, payload, to, ticket)
@@ -77,10 +80,10 @@ func callerOf(ctx context.Context) string {
 	return host + " " + security.PeerOf(ctx).Holder()
 }
 
-// mayPropose says why this replica cannot take a command of this kind now, if it cannot.
-func (s *Service) mayPropose(kind state.Kind) error {
+// MayPropose says why this replica cannot take a command of this kind now, if it cannot.
+func (s *Service) MayPropose(kind state.Kind) error {
 	switch id, address, self := s.node.Leader(); {
-	case self && !kind.KnownAt(s.version()):
+	case self && !state.KnownAt(kind, s.version()):
 		return refusal.NotReady.Because("this needs every replica to run the new version of Quarry: `quarry status` shows which do not")
 	case self:
 		return nil
@@ -94,19 +97,16 @@ func (s *Service) mayPropose(kind state.Kind) error {
 // ProposeReports is Propose for a batch of reports, of which only the caller's own reach the log.
 // Those are judged when they are applied.
 func (s *Service) ProposeReports(from *Sender, payload []byte, to framedserver.Replier, ticket framedserver.Ticket) error {
-	if err := s.mayPropose(state.Reports); err != nil {
+	if err := s.MayPropose(state.Reports); err != nil {
 		return err
 	}
 	return s.submitReports(from, payload, to, ticket)
 }
 
-// Opening returns the entry with which the log goes on after a forced recovery.
-func (s *Service) Opening(lineage uint64) []byte {
-	return state.Opening(lineage, time.Now().UnixMilli(), uint64(s.node.ClockLead().Milliseconds()))
+// AllowedFor reports whether the log has opened an earlier release's fork. No entry raises the cluster version before that.
+func (s *Service) AllowedFor(fork uint64) bool {
+	return s.state.Version() > state.Version5 || s.state.Recovery() == fork
 }
-
-// Opened names the last such entry that has been applied.
-func (s *Service) Opened() uint64 { return s.state.Recovery() }
 
 // future is a Replier for a caller that waits.
 type future struct {
@@ -155,7 +155,7 @@ func (s *Service) writeLong(ctx context.Context, kind state.Kind, payload []byte
 		return nil, consensus.Refusal(err)
 	}
 	defer release()
-	if err := cmp.Or(checkLength(payload, framedserver.LargeBytes), s.mayPropose(kind)); err != nil {
+	if err := cmp.Or(checkLength(payload, framedserver.LargeBytes), s.MayPropose(kind)); err != nil {
 		return nil, err
 	}
 	if err := s.submitLong(maphash.String(accountSeed, caller), kind, payload, f); err != nil {

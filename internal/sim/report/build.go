@@ -49,7 +49,7 @@ func (r *Run) Report() *Report {
 		Workload: w.Name, Seed: w.Seed, DurationS: float64(w.Duration), SetupS: seconds(r.Schedule.Load.From),
 		Heartbeat: r.latency(measure.Heartbeat), Notice: r.latency(measure.Notice),
 		Lookup: r.latency(measure.Lookup), Size: r.latency(measure.Size), Scan: r.latency(measure.Scan),
-		Feed: r.feed(),
+		Feed: r.feed(), Surge: r.surge(),
 		Lateness: Lateness{
 			StoresP99MS:  Millis(r.whole(measure.StoreLateness).Judged.Quantile(0.99)),
 			RoutersP99MS: Millis(r.whole(measure.RouterLateness).Judged.Quantile(0.99)),
@@ -70,6 +70,9 @@ func (r *Run) Report() *Report {
 	r.addLoad(report)
 	if late := max(report.Lateness.StoresP99MS, report.Lateness.RoutersP99MS); late > Millis(maxLateness) {
 		report.VoidReasons = append(report.VoidReasons, fmt.Sprintf("the simulator's own p99 lateness was %.2f ms, past %v", late, maxLateness))
+	}
+	if s := report.Surge; s != nil && s.LatenessP99MS > Millis(measure.Patience) {
+		report.VoidReasons = append(report.VoidReasons, fmt.Sprintf("the stores fell %.0f ms behind their surge", s.LatenessP99MS))
 	}
 	if counts[measure.Unchecked] > 0 {
 		report.VoidReasons = append(report.VoidReasons, "some answers could not be checked: "+strings.Join(r.Sheet.Examples[measure.Unchecked], "; "))
@@ -180,7 +183,8 @@ func (r *Run) series() (series []Step) {
 		p99 := func(metric measure.Metric) float64 { return Millis(r.step(metric, step).All().Quantile(0.99)) }
 		reports := r.step(measure.Heartbeat, step).All()
 		series = append(series, Step{
-			FromS: seconds(r.stepStart(step)), Reports: reports.Count(), HeartbeatP99MS: p99(measure.Heartbeat),
+			FromS: seconds(r.stepStart(step)), Reports: reports.Count(), ReportsSaved: r.savedIn(step),
+			HeartbeatP99MS: p99(measure.Heartbeat),
 			HeartbeatMaxMS: Millis(reports.Quantile(1)), KeysAnswered: r.step(measure.Lookup, step).Answered,
 			LookupP99MS: p99(measure.Lookup), SizeP99MS: p99(measure.Size), DeliveryP99MS: p99(measure.Delivery), ResolvedLagP99MS: p99(measure.ResolvedLag),
 			LatenessP99MS: max(p99(measure.StoreLateness), p99(measure.RouterLateness)), SlowestSyncMS: r.slowestSync(step, step+1),

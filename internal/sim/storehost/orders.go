@@ -38,6 +38,10 @@ func (o obeyer) start() {
 					})
 					return 0, 0, err
 				},
+				Vacant: func() (_ region.Mark, vacant bool) {
+					run.locked(func() { vacant = s.schedule.Len() == 0 })
+					return region.Mark{}, vacant
+				},
 				Obey: func(ctx context.Context, order client.Order) error { return o.obey(ctx, s, &order) },
 			})
 			run.locked(func() { s.draining = true })
@@ -59,8 +63,6 @@ func (o obeyer) obey(ctx context.Context, s *store, order *client.Order) (err er
 	run.locked(func() {
 		row, other := o.guarded(&order.Region), o.guarded(&order.Other)
 		switch {
-		case step.Kind == client.Recreate:
-			finish(errors.New("a simulated store keeps its regions on its host, and makes none anew"))
 		case row == nil || step.Kind == client.Merge && other == nil:
 			finish(client.ErrOutdated)
 		case ctx.Err() != nil:

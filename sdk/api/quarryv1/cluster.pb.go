@@ -293,8 +293,6 @@ type StatusResponse struct {
 	Gateways []string `protobuf:"bytes,29,rep,name=gateways,proto3" json:"gateways,omitempty"`
 	// Only in the Go client's framed form of this call: a digest of the answer, to wait for a change of.
 	Topology uint64 `protobuf:"fixed64,51,opt,name=topology,proto3" json:"topology,omitempty"`
-	// Names the last forced recovery, or is 0. When it changes, stores resume their registrations.
-	Recovery uint64 `protobuf:"fixed64,61,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	Commit   uint64 `protobuf:"varint,9,opt,name=commit,proto3" json:"commit,omitempty"`
 	Applied  uint64 `protobuf:"varint,10,opt,name=applied,proto3" json:"applied,omitempty"`
 	// Changes of leader seen since this process started.
@@ -329,8 +327,10 @@ type StatusResponse struct {
 	LastBackupMillis int64 `protobuf:"varint,55,opt,name=last_backup_millis,json=lastBackupMillis,proto3" json:"last_backup_millis,omitempty"`
 	// How much of the median store's round trip has lately been spent outside this replica: on the network and in gateways.
 	NetworkWaitMicros uint32 `protobuf:"varint,54,opt,name=network_wait_micros,json=networkWaitMicros,proto3" json:"network_wait_micros,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// How far its machine's clock is ahead of the time that the voters agree on, or if negative behind. 0 unless it serves.
+	ClockErrorMillis int64 `protobuf:"zigzag64,190,opt,name=clock_error_millis,json=clockErrorMillis,proto3" json:"clock_error_millis,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *StatusResponse) Reset() {
@@ -450,13 +450,6 @@ func (x *StatusResponse) GetGateways() []string {
 func (x *StatusResponse) GetTopology() uint64 {
 	if x != nil {
 		return x.Topology
-	}
-	return 0
-}
-
-func (x *StatusResponse) GetRecovery() uint64 {
-	if x != nil {
-		return x.Recovery
 	}
 	return 0
 }
@@ -618,6 +611,13 @@ func (x *StatusResponse) GetLastBackupMillis() int64 {
 func (x *StatusResponse) GetNetworkWaitMicros() uint32 {
 	if x != nil {
 		return x.NetworkWaitMicros
+	}
+	return 0
+}
+
+func (x *StatusResponse) GetClockErrorMillis() int64 {
+	if x != nil {
+		return x.ClockErrorMillis
 	}
 	return 0
 }
@@ -1057,26 +1057,28 @@ func (*TransferLeaderResponse) Descriptor() ([]byte, []int) {
 	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{14}
 }
 
-type ForceRecoverRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+type VouchRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Members that witnessed its last clean stop, and have crashed or will never run on their folders again.
+	Crashed       []uint64 `protobuf:"varint,1,rep,packed,name=crashed,proto3" json:"crashed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ForceRecoverRequest) Reset() {
-	*x = ForceRecoverRequest{}
+func (x *VouchRequest) Reset() {
+	*x = VouchRequest{}
 	mi := &file_quarry_v1_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ForceRecoverRequest) String() string {
+func (x *VouchRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ForceRecoverRequest) ProtoMessage() {}
+func (*VouchRequest) ProtoMessage() {}
 
-func (x *ForceRecoverRequest) ProtoReflect() protoreflect.Message {
+func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_quarry_v1_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1088,31 +1090,42 @@ func (x *ForceRecoverRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ForceRecoverRequest.ProtoReflect.Descriptor instead.
-func (*ForceRecoverRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
+func (*VouchRequest) Descriptor() ([]byte, []int) {
 	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{15}
 }
 
-type ForceRecoverResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+func (x *VouchRequest) GetCrashed() []uint64 {
+	if x != nil {
+		return x.Crashed
+	}
+	return nil
+}
+
+type VouchResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// When the last entry that it has applied was written, in Unix milliseconds, or 0 if that is not known.
+	LastServedMillis int64 `protobuf:"varint,1,opt,name=last_served_millis,json=lastServedMillis,proto3" json:"last_served_millis,omitempty"`
+	// What it still waits for. Empty if it has gone on.
+	WaitsFor      string `protobuf:"bytes,2,opt,name=waits_for,json=waitsFor,proto3" json:"waits_for,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ForceRecoverResponse) Reset() {
-	*x = ForceRecoverResponse{}
+func (x *VouchResponse) Reset() {
+	*x = VouchResponse{}
 	mi := &file_quarry_v1_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ForceRecoverResponse) String() string {
+func (x *VouchResponse) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ForceRecoverResponse) ProtoMessage() {}
+func (*VouchResponse) ProtoMessage() {}
 
-func (x *ForceRecoverResponse) ProtoReflect() protoreflect.Message {
+func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 	mi := &file_quarry_v1_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1124,16 +1137,27 @@ func (x *ForceRecoverResponse) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ForceRecoverResponse.ProtoReflect.Descriptor instead.
-func (*ForceRecoverResponse) Descriptor() ([]byte, []int) {
+// Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
+func (*VouchResponse) Descriptor() ([]byte, []int) {
 	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *VouchResponse) GetLastServedMillis() int64 {
+	if x != nil {
+		return x.LastServedMillis
+	}
+	return 0
+}
+
+func (x *VouchResponse) GetWaitsFor() string {
+	if x != nil {
+		return x.WaitsFor
+	}
+	return ""
 }
 
 type BackupRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The caller's clock, in Unix milliseconds. It goes into the backup, where it shows a restore how
-	// far the leader's clock was ahead.
-	ClockMillis int64 `protobuf:"varint,1,opt,name=clock_millis,json=clockMillis,proto3" json:"clock_millis,omitempty"`
 	// The backup counts as taken only at ConfirmBackup. Otherwise it counts once it is sent.
 	WillConfirm   bool `protobuf:"varint,2,opt,name=will_confirm,json=willConfirm,proto3" json:"will_confirm,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1168,13 +1192,6 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
 	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{17}
-}
-
-func (x *BackupRequest) GetClockMillis() int64 {
-	if x != nil {
-		return x.ClockMillis
-	}
-	return 0
 }
 
 func (x *BackupRequest) GetWillConfirm() bool {
@@ -1321,7 +1338,8 @@ const file_quarry_v1_cluster_proto_rawDesc = "" +
 	"\fupper_micros\x18\x01 \x01(\x03R\vupperMicros\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\"%\n" +
 	"\rStatusRequest\x12\x14\n" +
-	"\x05syncs\x18\x01 \x01(\bR\x05syncs\"\xf6\t\n" +
+	"\x05syncs\x18\x01 \x01(\bR\x05syncs\"\x8f\n" +
+	"\n" +
 	"\x0eStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x12\x0e\n" +
@@ -1336,8 +1354,7 @@ const file_quarry_v1_cluster_proto_rawDesc = "" +
 	"\x05stuck\x18\x1e \x01(\bR\x05stuck\x12+\n" +
 	"\amembers\x18\b \x03(\v2\x11.quarry.v1.MemberR\amembers\x12\x1a\n" +
 	"\bgateways\x18\x1d \x03(\tR\bgateways\x12\x1a\n" +
-	"\btopology\x183 \x01(\x06R\btopology\x12\x1a\n" +
-	"\brecovery\x18= \x01(\x06R\brecovery\x12\x16\n" +
+	"\btopology\x183 \x01(\x06R\btopology\x12\x16\n" +
 	"\x06commit\x18\t \x01(\x04R\x06commit\x12\x18\n" +
 	"\aapplied\x18\n" +
 	" \x01(\x04R\aapplied\x12\x1c\n" +
@@ -1362,7 +1379,8 @@ const file_quarry_v1_cluster_proto_rawDesc = "" +
 	"\x0fcluster_version\x18( \x01(\rR\x0eclusterVersion\x12%\n" +
 	"\x0enewest_version\x18) \x01(\rR\rnewestVersion\x12,\n" +
 	"\x12last_backup_millis\x187 \x01(\x03R\x10lastBackupMillis\x12.\n" +
-	"\x13network_wait_micros\x186 \x01(\rR\x11networkWaitMicrosJ\x04\b4\x105J\x04\b5\x106\"+\n" +
+	"\x13network_wait_micros\x186 \x01(\rR\x11networkWaitMicros\x12-\n" +
+	"\x12clock_error_millis\x18\xbe\x01 \x01(\x12R\x10clockErrorMillisJ\x04\b4\x105J\x04\b5\x106J\x04\b=\x10>\"+\n" +
 	"\vInitRequest\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\"-\n" +
 	"\fInitResponse\x12\x1d\n" +
@@ -1382,16 +1400,18 @@ const file_quarry_v1_cluster_proto_rawDesc = "" +
 	"\x14RemoveMemberResponse\"'\n" +
 	"\x15TransferLeaderRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\"\x18\n" +
-	"\x16TransferLeaderResponse\"\x15\n" +
-	"\x13ForceRecoverRequest\"\x16\n" +
-	"\x14ForceRecoverResponse\"U\n" +
+	"\x16TransferLeaderResponse\"(\n" +
+	"\fVouchRequest\x12\x18\n" +
+	"\acrashed\x18\x01 \x03(\x04R\acrashed\"Z\n" +
+	"\rVouchResponse\x12,\n" +
+	"\x12last_served_millis\x18\x01 \x01(\x03R\x10lastServedMillis\x12\x1b\n" +
+	"\twaits_for\x18\x02 \x01(\tR\bwaitsFor\"8\n" +
 	"\rBackupRequest\x12!\n" +
-	"\fclock_millis\x18\x01 \x01(\x03R\vclockMillis\x12!\n" +
-	"\fwill_confirm\x18\x02 \x01(\bR\vwillConfirm\"\x16\n" +
+	"\fwill_confirm\x18\x02 \x01(\bR\vwillConfirmJ\x04\b\x01\x10\x02\"\x16\n" +
 	"\x14ConfirmBackupRequest\"\x17\n" +
 	"\x15ConfirmBackupResponse\"&\n" +
 	"\x0eBackupResponse\x12\x14\n" +
-	"\x05chunk\x18\x01 \x01(\fR\x05chunk2\xa9\x05\n" +
+	"\x05chunk\x18\x01 \x01(\fR\x05chunk2\x94\x05\n" +
 	"\x0eClusterService\x12=\n" +
 	"\x06Status\x12\x18.quarry.v1.StatusRequest\x1a\x19.quarry.v1.StatusResponse\x127\n" +
 	"\x04Init\x12\x16.quarry.v1.InitRequest\x1a\x17.quarry.v1.InitResponse\x12F\n" +
@@ -1399,8 +1419,8 @@ const file_quarry_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"MoveMember\x12\x1c.quarry.v1.MoveMemberRequest\x1a\x1d.quarry.v1.MoveMemberResponse\x12O\n" +
 	"\fRemoveMember\x12\x1e.quarry.v1.RemoveMemberRequest\x1a\x1f.quarry.v1.RemoveMemberResponse\x12U\n" +
-	"\x0eTransferLeader\x12 .quarry.v1.TransferLeaderRequest\x1a!.quarry.v1.TransferLeaderResponse\x12O\n" +
-	"\fForceRecover\x12\x1e.quarry.v1.ForceRecoverRequest\x1a\x1f.quarry.v1.ForceRecoverResponse\x12?\n" +
+	"\x0eTransferLeader\x12 .quarry.v1.TransferLeaderRequest\x1a!.quarry.v1.TransferLeaderResponse\x12:\n" +
+	"\x05Vouch\x12\x17.quarry.v1.VouchRequest\x1a\x18.quarry.v1.VouchResponse\x12?\n" +
 	"\x06Backup\x12\x18.quarry.v1.BackupRequest\x1a\x19.quarry.v1.BackupResponse0\x01\x12R\n" +
 	"\rConfirmBackup\x12\x1f.quarry.v1.ConfirmBackupRequest\x1a .quarry.v1.ConfirmBackupResponseB$Z\"quarry.example/quarry/api/quarryv1b\x06proto3"
 
@@ -1433,8 +1453,8 @@ var file_quarry_v1_cluster_proto_goTypes = []any{
 	(*RemoveMemberResponse)(nil),   // 12: quarry.v1.RemoveMemberResponse
 	(*TransferLeaderRequest)(nil),  // 13: quarry.v1.TransferLeaderRequest
 	(*TransferLeaderResponse)(nil), // 14: quarry.v1.TransferLeaderResponse
-	(*ForceRecoverRequest)(nil),    // 15: quarry.v1.ForceRecoverRequest
-	(*ForceRecoverResponse)(nil),   // 16: quarry.v1.ForceRecoverResponse
+	(*VouchRequest)(nil),           // 15: quarry.v1.VouchRequest
+	(*VouchResponse)(nil),          // 16: quarry.v1.VouchResponse
 	(*BackupRequest)(nil),          // 17: quarry.v1.BackupRequest
 	(*ConfirmBackupRequest)(nil),   // 18: quarry.v1.ConfirmBackupRequest
 	(*ConfirmBackupResponse)(nil),  // 19: quarry.v1.ConfirmBackupResponse
@@ -1450,7 +1470,7 @@ var file_quarry_v1_cluster_proto_depIdxs = []int32{
 	9,  // 6: quarry.v1.ClusterService.MoveMember:input_type -> quarry.v1.MoveMemberRequest
 	11, // 7: quarry.v1.ClusterService.RemoveMember:input_type -> quarry.v1.RemoveMemberRequest
 	13, // 8: quarry.v1.ClusterService.TransferLeader:input_type -> quarry.v1.TransferLeaderRequest
-	15, // 9: quarry.v1.ClusterService.ForceRecover:input_type -> quarry.v1.ForceRecoverRequest
+	15, // 9: quarry.v1.ClusterService.Vouch:input_type -> quarry.v1.VouchRequest
 	17, // 10: quarry.v1.ClusterService.Backup:input_type -> quarry.v1.BackupRequest
 	18, // 11: quarry.v1.ClusterService.ConfirmBackup:input_type -> quarry.v1.ConfirmBackupRequest
 	4,  // 12: quarry.v1.ClusterService.Status:output_type -> quarry.v1.StatusResponse
@@ -1459,7 +1479,7 @@ var file_quarry_v1_cluster_proto_depIdxs = []int32{
 	10, // 15: quarry.v1.ClusterService.MoveMember:output_type -> quarry.v1.MoveMemberResponse
 	12, // 16: quarry.v1.ClusterService.RemoveMember:output_type -> quarry.v1.RemoveMemberResponse
 	14, // 17: quarry.v1.ClusterService.TransferLeader:output_type -> quarry.v1.TransferLeaderResponse
-	16, // 18: quarry.v1.ClusterService.ForceRecover:output_type -> quarry.v1.ForceRecoverResponse
+	16, // 18: quarry.v1.ClusterService.Vouch:output_type -> quarry.v1.VouchResponse
 	20, // 19: quarry.v1.ClusterService.Backup:output_type -> quarry.v1.BackupResponse
 	19, // 20: quarry.v1.ClusterService.ConfirmBackup:output_type -> quarry.v1.ConfirmBackupResponse
 	12, // [12:21] is the sub-list for method output_type

@@ -25,7 +25,7 @@ const (
 	ClusterService_MoveMember_FullMethodName     = "/quarry.v1.ClusterService/MoveMember"
 	ClusterService_RemoveMember_FullMethodName   = "/quarry.v1.ClusterService/RemoveMember"
 	ClusterService_TransferLeader_FullMethodName = "/quarry.v1.ClusterService/TransferLeader"
-	ClusterService_ForceRecover_FullMethodName   = "/quarry.v1.ClusterService/ForceRecover"
+	ClusterService_Vouch_FullMethodName          = "/quarry.v1.ClusterService/Vouch"
 	ClusterService_Backup_FullMethodName         = "/quarry.v1.ClusterService/Backup"
 	ClusterService_ConfirmBackup_FullMethodName  = "/quarry.v1.ClusterService/ConfirmBackup"
 )
@@ -49,9 +49,9 @@ type ClusterServiceClient interface {
 	RemoveMember(ctx context.Context, in *RemoveMemberRequest, opts ...grpc.CallOption) (*RemoveMemberResponse, error)
 	// Hands leadership to another replica. Call the leader.
 	TransferLeader(ctx context.Context, in *TransferLeaderRequest, opts ...grpc.CallOption) (*TransferLeaderResponse, error)
-	// Tells a replica that cannot prove its disk current to trust it. If the disk is old,
-	// acknowledged writes can be lost.
-	ForceRecover(ctx context.Context, in *ForceRecoverRequest, opts ...grpc.CallOption) (*ForceRecoverResponse, error)
+	// States that the disk of the replica that is called has lost nothing since it last served. It then counts
+	// towards the majority that a restart must consult. A false statement can lose acknowledged writes.
+	Vouch(ctx context.Context, in *VouchRequest, opts ...grpc.CallOption) (*VouchResponse, error)
 	// Streams a consistent copy of the replicated state.
 	Backup(ctx context.Context, in *BackupRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[BackupResponse], error)
 	// Says that a backup has been saved whole. Call any replica.
@@ -126,10 +126,10 @@ func (c *clusterServiceClient) TransferLeader(ctx context.Context, in *TransferL
 	return out, nil
 }
 
-func (c *clusterServiceClient) ForceRecover(ctx context.Context, in *ForceRecoverRequest, opts ...grpc.CallOption) (*ForceRecoverResponse, error) {
+func (c *clusterServiceClient) Vouch(ctx context.Context, in *VouchRequest, opts ...grpc.CallOption) (*VouchResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(ForceRecoverResponse)
-	err := c.cc.Invoke(ctx, ClusterService_ForceRecover_FullMethodName, in, out, cOpts...)
+	out := new(VouchResponse)
+	err := c.cc.Invoke(ctx, ClusterService_Vouch_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -184,9 +184,9 @@ type ClusterServiceServer interface {
 	RemoveMember(context.Context, *RemoveMemberRequest) (*RemoveMemberResponse, error)
 	// Hands leadership to another replica. Call the leader.
 	TransferLeader(context.Context, *TransferLeaderRequest) (*TransferLeaderResponse, error)
-	// Tells a replica that cannot prove its disk current to trust it. If the disk is old,
-	// acknowledged writes can be lost.
-	ForceRecover(context.Context, *ForceRecoverRequest) (*ForceRecoverResponse, error)
+	// States that the disk of the replica that is called has lost nothing since it last served. It then counts
+	// towards the majority that a restart must consult. A false statement can lose acknowledged writes.
+	Vouch(context.Context, *VouchRequest) (*VouchResponse, error)
 	// Streams a consistent copy of the replicated state.
 	Backup(*BackupRequest, grpc.ServerStreamingServer[BackupResponse]) error
 	// Says that a backup has been saved whole. Call any replica.
@@ -219,8 +219,8 @@ func (UnimplementedClusterServiceServer) RemoveMember(context.Context, *RemoveMe
 func (UnimplementedClusterServiceServer) TransferLeader(context.Context, *TransferLeaderRequest) (*TransferLeaderResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method TransferLeader not implemented")
 }
-func (UnimplementedClusterServiceServer) ForceRecover(context.Context, *ForceRecoverRequest) (*ForceRecoverResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "method ForceRecover not implemented")
+func (UnimplementedClusterServiceServer) Vouch(context.Context, *VouchRequest) (*VouchResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Vouch not implemented")
 }
 func (UnimplementedClusterServiceServer) Backup(*BackupRequest, grpc.ServerStreamingServer[BackupResponse]) error {
 	return status.Error(codes.Unimplemented, "method Backup not implemented")
@@ -357,20 +357,20 @@ func _ClusterService_TransferLeader_Handler(srv interface{}, ctx context.Context
 	return interceptor(ctx, in, info, handler)
 }
 
-func _ClusterService_ForceRecover_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(ForceRecoverRequest)
+func _ClusterService_Vouch_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(VouchRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(ClusterServiceServer).ForceRecover(ctx, in)
+		return srv.(ClusterServiceServer).Vouch(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: ClusterService_ForceRecover_FullMethodName,
+		FullMethod: ClusterService_Vouch_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(ClusterServiceServer).ForceRecover(ctx, req.(*ForceRecoverRequest))
+		return srv.(ClusterServiceServer).Vouch(ctx, req.(*VouchRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -436,8 +436,8 @@ var ClusterService_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _ClusterService_TransferLeader_Handler,
 		},
 		{
-			MethodName: "ForceRecover",
-			Handler:    _ClusterService_ForceRecover_Handler,
+			MethodName: "Vouch",
+			Handler:    _ClusterService_Vouch_Handler,
 		},
 		{
 			MethodName: "ConfirmBackup",

@@ -766,7 +766,7 @@ func (*ListFeedServersRequest) Descriptor() ([]byte, []int) {
 type ListFeedServersResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Servers []*FeedServer          `protobuf:"bytes,1,rep,name=servers,proto3" json:"servers,omitempty"`
-	// Absent until every replica runs a version that has shards. Progress here lists no lagging ranges:
+	// Progress here lists no lagging ranges:
 	// its captured covers them.
 	Shards *FeedShards `protobuf:"bytes,2,opt,name=shards,proto3" json:"shards,omitempty"`
 	// How many regions the map has.
@@ -861,8 +861,10 @@ type Subscription struct {
 	// feed ends with OUT_OF_RANGE. Saves then renew nothing, and after one more retention window the
 	// checkpoint holds nothing back. Saving a later checkpoint that retention has not passed clears it.
 	HistoryExpired bool `protobuf:"varint,8,opt,name=history_expired,json=historyExpired,proto3" json:"history_expired,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Its subscriber is to begin with the range's contents. It is set when creating, and ends once the checkpoint has risen.
+	WithContents  bool `protobuf:"varint,210,opt,name=with_contents,json=withContents,proto3" json:"with_contents,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Subscription) Reset() {
@@ -951,12 +953,20 @@ func (x *Subscription) GetHistoryExpired() bool {
 	return false
 }
 
+func (x *Subscription) GetWithContents() bool {
+	if x != nil {
+		return x.WithContents
+	}
+	return false
+}
+
 type SaveSubscriptionRequest struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Subscription *Subscription          `protobuf:"bytes,1,opt,name=subscription,proto3" json:"subscription,omitempty"`
 	// Refuse with NOT_FOUND rather than create it, if it was dropped or has expired.
 	MustExist bool `protobuf:"varint,2,opt,name=must_exist,json=mustExist,proto3" json:"must_exist,omitempty"`
-	// Take the subscription over, with this random number as its fencing token. Implies must_exist.
+	// Take the subscription over, with this random number as its fencing token. Implies must_exist. A save with this
+	// or a fencing token may leave the range out, which keeps the saved one.
 	ResumeToken uint64 `protobuf:"fixed64,3,opt,name=resume_token,json=resumeToken,proto3" json:"resume_token,omitempty"`
 	// This is the subscriber's last save.
 	Release bool `protobuf:"varint,4,opt,name=release,proto3" json:"release,omitempty"`
@@ -964,10 +974,9 @@ type SaveSubscriptionRequest struct {
 	Caller string `protobuf:"bytes,5,opt,name=caller,proto3" json:"caller,omitempty"`
 	// And this, if that is an administrator's. caller is then empty.
 	Administrator string `protobuf:"bytes,75,opt,name=administrator,proto3" json:"administrator,omitempty"`
-	// Refuse if there is a subscription of this name, from cluster version 5.
+	// Refuse if there is a subscription of this name.
 	MustNotExist bool `protobuf:"varint,80,opt,name=must_not_exist,json=mustNotExist,proto3" json:"must_not_exist,omitempty"`
-	// The rank of the resume that gave the fencing token. If a forced recovery has lost that resume, the
-	// token holds all the same, unless another subscriber has resumed later.
+	// Only cluster version 5 reads this. Leave it unset.
 	Rank          uint64 `protobuf:"fixed64,60,opt,name=rank,proto3" json:"rank,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1063,7 +1072,7 @@ type SaveSubscriptionResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The subscription as it now stands.
 	Subscription *Subscription `protobuf:"bytes,1,opt,name=subscription,proto3" json:"subscription,omitempty"`
-	// Set for a resume, from cluster version 5 on. It is higher for each, across forced recoveries too.
+	// Only cluster version 5 sets this.
 	Rank          uint64 `protobuf:"fixed64,60,opt,name=rank,proto3" json:"rank,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1337,7 +1346,7 @@ func (*GetRetentionRequest) Descriptor() ([]byte, []int) {
 
 type GetRetentionResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Stores keep every change after this timestamp. Only a restore or a forced recovery lowers it.
+	// Stores keep every change after this timestamp. Only a restore lowers it.
 	Point uint64 `protobuf:"varint,1,opt,name=point,proto3" json:"point,omitempty"`
 	// The least history that is kept.
 	WindowMillis int64 `protobuf:"varint,2,opt,name=window_millis,json=windowMillis,proto3" json:"window_millis,omitempty"`
@@ -1445,7 +1454,7 @@ type SetRetentionRequest struct {
 	// If not 0, the administrator's word that the cluster lost before the last restore never moved its
 	// retention point past this timestamp. Feeds may then start from it. Nothing else is changed.
 	LostPoint uint64 `protobuf:"varint,3,opt,name=lost_point,json=lostPoint,proto3" json:"lost_point,omitempty"`
-	// Ignore window_millis, from cluster version 5.
+	// Ignore window_millis.
 	KeepWindow    bool `protobuf:"varint,80,opt,name=keep_window,json=keepWindow,proto3" json:"keep_window,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1606,7 +1615,7 @@ const file_quarry_v1_feed_registry_proto_rawDesc = "" +
 	"\aservers\x18\x01 \x03(\v2\x15.quarry.v1.FeedServerR\aservers\x12-\n" +
 	"\x06shards\x18\x02 \x01(\v2\x15.quarry.v1.FeedShardsR\x06shards\x12\x18\n" +
 	"\aregions\x18\x03 \x01(\x04R\aregions\x12/\n" +
-	"\amissing\x18\x04 \x03(\v2\x15.quarry.v1.FeedServerR\amissing\"\x97\x02\n" +
+	"\amissing\x18\x04 \x03(\v2\x15.quarry.v1.FeedServerR\amissing\"\xbd\x02\n" +
 	"\fSubscription\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
 	"\x05range\x18\x02 \x01(\v2\x13.quarry.v1.KeyRangeR\x05range\x12\x1e\n" +
@@ -1618,7 +1627,8 @@ const file_quarry_v1_feed_registry_proto_rawDesc = "" +
 	"\x0eexpires_millis\x18\x05 \x01(\x03R\rexpiresMillis\x12#\n" +
 	"\rfencing_token\x18\x06 \x01(\x06R\ffencingToken\x12\x14\n" +
 	"\x05owner\x18\a \x01(\tR\x05owner\x12'\n" +
-	"\x0fhistory_expired\x18\b \x01(\bR\x0ehistoryExpired\"\xaa\x02\n" +
+	"\x0fhistory_expired\x18\b \x01(\bR\x0ehistoryExpired\x12$\n" +
+	"\rwith_contents\x18\xd2\x01 \x01(\bR\fwithContents\"\xaa\x02\n" +
 	"\x17SaveSubscriptionRequest\x12;\n" +
 	"\fsubscription\x18\x01 \x01(\v2\x17.quarry.v1.SubscriptionR\fsubscription\x12\x1d\n" +
 	"\n" +

@@ -47,6 +47,8 @@ const (
 	// This try was not run, and the cluster cannot say what became of others with its quarry-write-id.
 	// If none can have been saved, try with a new ID. FAILED_PRECONDITION.
 	Refusal_REASON_FORGOTTEN Refusal_Reason = 10
+	// The store's data folder is an old copy, or another cluster's. FAILED_PRECONDITION.
+	Refusal_REASON_OLD_FOLDER Refusal_Reason = 11
 )
 
 // Enum value maps for Refusal_Reason.
@@ -63,6 +65,7 @@ var (
 		8:  "REASON_EXPIRED",
 		9:  "REASON_FENCED",
 		10: "REASON_FORGOTTEN",
+		11: "REASON_OLD_FOLDER",
 	}
 	Refusal_Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":   0,
@@ -76,6 +79,7 @@ var (
 		"REASON_EXPIRED":       8,
 		"REASON_FENCED":        9,
 		"REASON_FORGOTTEN":     10,
+		"REASON_OLD_FOLDER":    11,
 	}
 )
 
@@ -103,7 +107,7 @@ func (x Refusal_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Refusal_Reason.Descriptor instead.
 func (Refusal_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_quarry_v1_region_proto_rawDescGZIP(), []int{6, 0}
+	return file_quarry_v1_region_proto_rawDescGZIP(), []int{7, 0}
 }
 
 // The keys from start up to, but not including, end. Keys are arbitrary bytes, at most 16 KiB.
@@ -226,7 +230,7 @@ type Region struct {
 	Leader uint64 `protobuf:"varint,4,opt,name=leader,proto3" json:"leader,omitempty"`
 	// Rises with each new leader, and when a leader restarts.
 	Term uint64 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
-	// The stores that hold a copy; at most 16.
+	// The stores that hold a copy and vote. With the learners, at most 16.
 	Peers []uint64 `protobuf:"varint,6,rep,packed,name=peers,proto3" json:"peers,omitempty"`
 	Bytes uint64   `protobuf:"varint,7,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	Keys  uint64   `protobuf:"varint,8,opt,name=keys,proto3" json:"keys,omitempty"`
@@ -236,8 +240,13 @@ type Region struct {
 	// Only in a scan with mark_unmeasured: no report at this version has had a size, so bytes and keys
 	// are left over from other keys, or 0.
 	MarkedUnmeasured bool `protobuf:"varint,10,opt,name=marked_unmeasured,json=markedUnmeasured,proto3" json:"marked_unmeasured,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The stores that are being given a copy, and do not vote. They are not among the peers.
+	// Every report, a short one too, replaces this list and the next. Neither needs a new conf_ver.
+	Learners []uint64 `protobuf:"varint,170,rep,packed,name=learners,proto3" json:"learners,omitempty"`
+	// The peers and learners that the leader has not seen to be caught up, lately and in its term.
+	Lagging       []uint64 `protobuf:"varint,171,rep,packed,name=lagging,proto3" json:"lagging,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Region) Reset() {
@@ -338,6 +347,20 @@ func (x *Region) GetMarkedUnmeasured() bool {
 		return x.MarkedUnmeasured
 	}
 	return false
+}
+
+func (x *Region) GetLearners() []uint64 {
+	if x != nil {
+		return x.Learners
+	}
+	return nil
+}
+
+func (x *Region) GetLagging() []uint64 {
+	if x != nil {
+		return x.Lagging
+	}
+	return nil
 }
 
 // Keys that no region covers.
@@ -507,30 +530,27 @@ type Store struct {
 	CapacityBytes  uint64 `protobuf:"varint,12,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
 	AvailableBytes uint64 `protobuf:"varint,13,opt,name=available_bytes,json=availableBytes,proto3" json:"available_bytes,omitempty"`
 	TakesOrders    bool   `protobuf:"varint,14,opt,name=takes_orders,json=takesOrders,proto3" json:"takes_orders,omitempty"`
+	SwapsPeers     bool   `protobuf:"varint,170,opt,name=swaps_peers,json=swapsPeers,proto3" json:"swaps_peers,omitempty"`
 	// It was removed with give_up_keys.
 	GivenUp bool `protobuf:"varint,65,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
-	// That was before the last reset, restore or forced recovery, and has not been repeated.
-	GiveUpUnconfirmed bool `protobuf:"varint,66,opt,name=give_up_unconfirmed,json=giveUpUnconfirmed,proto3" json:"give_up_unconfirmed,omitempty"`
-	// It is not removed, and has yet to answer the roll call that followed the last of those.
+	// It is not removed, and has yet to register since a restore.
 	Awaited bool `protobuf:"varint,67,opt,name=awaited,proto3" json:"awaited,omitempty"`
-	// Since the last of those it has not said that the map shows all that it holds.
+	// A reset or restore has made the map forget keys, so it may hold more than the map shows.
 	Unaccounted bool `protobuf:"varint,68,opt,name=unaccounted,proto3" json:"unaccounted,omitempty"`
-	// What it last said in ReportStore.
-	AnswersRollCalls bool `protobuf:"varint,115,opt,name=answers_roll_calls,json=answersRollCalls,proto3" json:"answers_roll_calls,omitempty"`
-	// Only in a list with_removed: the copies that it named in its last answer to a roll call, unless it is removed.
-	Kept []*Region `protobuf:"bytes,116,rep,name=kept,proto3" json:"kept,omitempty"`
-	// Likewise, until it has answered since the last reset: the range, epoch and term of what the map showed it to lead, and
-	// dropped without its word. One may stand for several, or with term 0 for any store's. A store that was given up keeps them for good.
-	Displaced []*Region `protobuf:"bytes,117,rep,name=displaced,proto3" json:"displaced,omitempty"`
-	// Likewise, and the same for every store: a number that changes with each reset, restore or forced recovery.
-	ForgottenAt uint64 `protobuf:"varint,118,opt,name=forgotten_at,json=forgottenAt,proto3" json:"forgotten_at,omitempty"`
-	// Likewise, if it was given up: at least the number of each roll call from before that, or before the last of its regions
-	// was displaced. forgotten_at is the number of a roll call too.
-	LostAt uint64 `protobuf:"varint,119,opt,name=lost_at,json=lostAt,proto3" json:"lost_at,omitempty"`
-	// Likewise, and the same for every store: there has been a restore or forced recovery, so stores may be missing from the list.
+	// The same for every store: there has been a restore, so stores may be missing from the list.
 	Restored bool `protobuf:"varint,120,opt,name=restored,proto3" json:"restored,omitempty"`
-	// Likewise, if restored is set: roll calls from before the last of those have lower numbers, and later ones higher. 0 is unknown.
-	RestoredAt    uint64 `protobuf:"varint,121,opt,name=restored_at,json=restoredAt,proto3" json:"restored_at,omitempty"`
+	// These are set only at cluster version 5, for its roll calls.
+	GiveUpUnconfirmed bool      `protobuf:"varint,66,opt,name=give_up_unconfirmed,json=giveUpUnconfirmed,proto3" json:"give_up_unconfirmed,omitempty"`
+	AnswersRollCalls  bool      `protobuf:"varint,115,opt,name=answers_roll_calls,json=answersRollCalls,proto3" json:"answers_roll_calls,omitempty"`
+	Kept              []*Region `protobuf:"bytes,116,rep,name=kept,proto3" json:"kept,omitempty"`
+	Displaced         []*Region `protobuf:"bytes,117,rep,name=displaced,proto3" json:"displaced,omitempty"`
+	ForgottenAt       uint64    `protobuf:"varint,118,opt,name=forgotten_at,json=forgottenAt,proto3" json:"forgotten_at,omitempty"`
+	LostAt            uint64    `protobuf:"varint,119,opt,name=lost_at,json=lostAt,proto3" json:"lost_at,omitempty"`
+	RestoredAt        uint64    `protobuf:"varint,121,opt,name=restored_at,json=restoredAt,proto3" json:"restored_at,omitempty"`
+	// The number of its process's registration. A later one is higher.
+	Registration uint64 `protobuf:"varint,130,opt,name=registration,proto3" json:"registration,omitempty"`
+	// It registered with a folder, and so keeps claims.
+	KeepsClaims   bool `protobuf:"varint,131,opt,name=keeps_claims,json=keepsClaims,proto3" json:"keeps_claims,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -663,16 +683,16 @@ func (x *Store) GetTakesOrders() bool {
 	return false
 }
 
-func (x *Store) GetGivenUp() bool {
+func (x *Store) GetSwapsPeers() bool {
 	if x != nil {
-		return x.GivenUp
+		return x.SwapsPeers
 	}
 	return false
 }
 
-func (x *Store) GetGiveUpUnconfirmed() bool {
+func (x *Store) GetGivenUp() bool {
 	if x != nil {
-		return x.GiveUpUnconfirmed
+		return x.GivenUp
 	}
 	return false
 }
@@ -687,6 +707,20 @@ func (x *Store) GetAwaited() bool {
 func (x *Store) GetUnaccounted() bool {
 	if x != nil {
 		return x.Unaccounted
+	}
+	return false
+}
+
+func (x *Store) GetRestored() bool {
+	if x != nil {
+		return x.Restored
+	}
+	return false
+}
+
+func (x *Store) GetGiveUpUnconfirmed() bool {
+	if x != nil {
+		return x.GiveUpUnconfirmed
 	}
 	return false
 }
@@ -726,16 +760,78 @@ func (x *Store) GetLostAt() uint64 {
 	return 0
 }
 
-func (x *Store) GetRestored() bool {
+func (x *Store) GetRestoredAt() uint64 {
 	if x != nil {
-		return x.Restored
+		return x.RestoredAt
+	}
+	return 0
+}
+
+func (x *Store) GetRegistration() uint64 {
+	if x != nil {
+		return x.Registration
+	}
+	return 0
+}
+
+func (x *Store) GetKeepsClaims() bool {
+	if x != nil {
+		return x.KeepsClaims
 	}
 	return false
 }
 
-func (x *Store) GetRestoredAt() uint64 {
+// Dates the contents of a store's data folder. Marks are compared by registration, and then by saves.
+type Mark struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The number that RegisterStore gave the process that made the last save.
+	Registration uint64 `protobuf:"varint,1,opt,name=registration,proto3" json:"registration,omitempty"`
+	// Rises with each save, in the order in which the storage engine commits them.
+	Saves         uint64 `protobuf:"varint,2,opt,name=saves,proto3" json:"saves,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Mark) Reset() {
+	*x = Mark{}
+	mi := &file_quarry_v1_region_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Mark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Mark) ProtoMessage() {}
+
+func (x *Mark) ProtoReflect() protoreflect.Message {
+	mi := &file_quarry_v1_region_proto_msgTypes[6]
 	if x != nil {
-		return x.RestoredAt
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Mark.ProtoReflect.Descriptor instead.
+func (*Mark) Descriptor() ([]byte, []int) {
+	return file_quarry_v1_region_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Mark) GetRegistration() uint64 {
+	if x != nil {
+		return x.Registration
+	}
+	return 0
+}
+
+func (x *Mark) GetSaves() uint64 {
+	if x != nil {
+		return x.Saves
 	}
 	return 0
 }
@@ -752,7 +848,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_quarry_v1_region_proto_msgTypes[6]
+	mi := &file_quarry_v1_region_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -764,7 +860,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_region_proto_msgTypes[6]
+	mi := &file_quarry_v1_region_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -777,7 +873,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_region_proto_rawDescGZIP(), []int{6}
+	return file_quarry_v1_region_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Refusal) GetReason() Refusal_Reason {
@@ -804,7 +900,7 @@ const file_quarry_v1_region_proto_rawDesc = "" +
 	"\x03end\x18\x02 \x01(\fR\x03end\"<\n" +
 	"\x05Epoch\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x19\n" +
-	"\bconf_ver\x18\x02 \x01(\x04R\aconfVer\"\xa7\x02\n" +
+	"\bconf_ver\x18\x02 \x01(\x04R\aconfVer\"\xdf\x02\n" +
 	"\x06Region\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12)\n" +
 	"\x05range\x18\x02 \x01(\v2\x13.quarry.v1.KeyRangeR\x05range\x12&\n" +
@@ -816,14 +912,16 @@ const file_quarry_v1_region_proto_rawDesc = "" +
 	"\x04keys\x18\b \x01(\x04R\x04keys\x12!\n" +
 	"\fheard_millis\x18\t \x01(\x03R\vheardMillis\x12+\n" +
 	"\x11marked_unmeasured\x18\n" +
-	" \x01(\bR\x10markedUnmeasured\"F\n" +
+	" \x01(\bR\x10markedUnmeasured\x12\x1b\n" +
+	"\blearners\x18\xaa\x01 \x03(\x04R\blearners\x12\x19\n" +
+	"\alagging\x18\xab\x01 \x03(\x04R\alagging\"F\n" +
 	"\x03Gap\x12)\n" +
 	"\x05range\x18\x01 \x01(\v2\x13.quarry.v1.KeyRangeR\x05range\x12\x14\n" +
 	"\x05floor\x18\x02 \x01(\x04R\x05floor\"_\n" +
 	"\x04Span\x12+\n" +
 	"\x06region\x18\x01 \x01(\v2\x11.quarry.v1.RegionH\x00R\x06region\x12\"\n" +
 	"\x03gap\x18\x02 \x01(\v2\x0e.quarry.v1.GapH\x00R\x03gapB\x06\n" +
-	"\x04kind\"\x8c\a\n" +
+	"\x04kind\"\xf7\a\n" +
 	"\x05Store\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x124\n" +
@@ -839,25 +937,32 @@ const file_quarry_v1_region_proto_rawDesc = "" +
 	"\x04down\x18\v \x01(\bR\x04down\x12%\n" +
 	"\x0ecapacity_bytes\x18\f \x01(\x04R\rcapacityBytes\x12'\n" +
 	"\x0favailable_bytes\x18\r \x01(\x04R\x0eavailableBytes\x12!\n" +
-	"\ftakes_orders\x18\x0e \x01(\bR\vtakesOrders\x12\x19\n" +
-	"\bgiven_up\x18A \x01(\bR\agivenUp\x12.\n" +
-	"\x13give_up_unconfirmed\x18B \x01(\bR\x11giveUpUnconfirmed\x12\x18\n" +
+	"\ftakes_orders\x18\x0e \x01(\bR\vtakesOrders\x12 \n" +
+	"\vswaps_peers\x18\xaa\x01 \x01(\bR\n" +
+	"swapsPeers\x12\x19\n" +
+	"\bgiven_up\x18A \x01(\bR\agivenUp\x12\x18\n" +
 	"\aawaited\x18C \x01(\bR\aawaited\x12 \n" +
-	"\vunaccounted\x18D \x01(\bR\vunaccounted\x12,\n" +
+	"\vunaccounted\x18D \x01(\bR\vunaccounted\x12\x1a\n" +
+	"\brestored\x18x \x01(\bR\brestored\x12.\n" +
+	"\x13give_up_unconfirmed\x18B \x01(\bR\x11giveUpUnconfirmed\x12,\n" +
 	"\x12answers_roll_calls\x18s \x01(\bR\x10answersRollCalls\x12%\n" +
 	"\x04kept\x18t \x03(\v2\x11.quarry.v1.RegionR\x04kept\x12/\n" +
 	"\tdisplaced\x18u \x03(\v2\x11.quarry.v1.RegionR\tdisplaced\x12!\n" +
 	"\fforgotten_at\x18v \x01(\x04R\vforgottenAt\x12\x17\n" +
-	"\alost_at\x18w \x01(\x04R\x06lostAt\x12\x1a\n" +
-	"\brestored\x18x \x01(\bR\brestored\x12\x1f\n" +
+	"\alost_at\x18w \x01(\x04R\x06lostAt\x12\x1f\n" +
 	"\vrestored_at\x18y \x01(\x04R\n" +
-	"restoredAt\x1a9\n" +
+	"restoredAt\x12#\n" +
+	"\fregistration\x18\x82\x01 \x01(\x04R\fregistration\x12\"\n" +
+	"\fkeeps_claims\x18\x83\x01 \x01(\bR\vkeepsClaims\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xdf\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"@\n" +
+	"\x04Mark\x12\"\n" +
+	"\fregistration\x18\x01 \x01(\x04R\fregistration\x12\x14\n" +
+	"\x05saves\x18\x02 \x01(\x04R\x05saves\"\xf6\x02\n" +
 	"\aRefusal\x121\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x19.quarry.v1.Refusal.ReasonR\x06reason\x12%\n" +
-	"\x0eleader_address\x18\x02 \x01(\tR\rleaderAddress\"\xf9\x01\n" +
+	"\x0eleader_address\x18\x02 \x01(\tR\rleaderAddress\"\x90\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eREASON_INVALID\x10\x01\x12\x16\n" +
@@ -870,7 +975,8 @@ const file_quarry_v1_region_proto_rawDesc = "" +
 	"\x0eREASON_EXPIRED\x10\b\x12\x11\n" +
 	"\rREASON_FENCED\x10\t\x12\x14\n" +
 	"\x10REASON_FORGOTTEN\x10\n" +
-	"B$Z\"quarry.example/quarry/api/quarryv1b\x06proto3"
+	"\x12\x15\n" +
+	"\x11REASON_OLD_FOLDER\x10\vB$Z\"quarry.example/quarry/api/quarryv1b\x06proto3"
 
 var (
 	file_quarry_v1_region_proto_rawDescOnce sync.Once
@@ -885,7 +991,7 @@ func file_quarry_v1_region_proto_rawDescGZIP() []byte {
 }
 
 var file_quarry_v1_region_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_quarry_v1_region_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_quarry_v1_region_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_quarry_v1_region_proto_goTypes = []any{
 	(Refusal_Reason)(0), // 0: quarry.v1.Refusal.Reason
 	(*KeyRange)(nil),    // 1: quarry.v1.KeyRange
@@ -894,8 +1000,9 @@ var file_quarry_v1_region_proto_goTypes = []any{
 	(*Gap)(nil),         // 4: quarry.v1.Gap
 	(*Span)(nil),        // 5: quarry.v1.Span
 	(*Store)(nil),       // 6: quarry.v1.Store
-	(*Refusal)(nil),     // 7: quarry.v1.Refusal
-	nil,                 // 8: quarry.v1.Store.LabelsEntry
+	(*Mark)(nil),        // 7: quarry.v1.Mark
+	(*Refusal)(nil),     // 8: quarry.v1.Refusal
+	nil,                 // 9: quarry.v1.Store.LabelsEntry
 }
 var file_quarry_v1_region_proto_depIdxs = []int32{
 	1, // 0: quarry.v1.Region.range:type_name -> quarry.v1.KeyRange
@@ -903,7 +1010,7 @@ var file_quarry_v1_region_proto_depIdxs = []int32{
 	1, // 2: quarry.v1.Gap.range:type_name -> quarry.v1.KeyRange
 	3, // 3: quarry.v1.Span.region:type_name -> quarry.v1.Region
 	4, // 4: quarry.v1.Span.gap:type_name -> quarry.v1.Gap
-	8, // 5: quarry.v1.Store.labels:type_name -> quarry.v1.Store.LabelsEntry
+	9, // 5: quarry.v1.Store.labels:type_name -> quarry.v1.Store.LabelsEntry
 	3, // 6: quarry.v1.Store.kept:type_name -> quarry.v1.Region
 	3, // 7: quarry.v1.Store.displaced:type_name -> quarry.v1.Region
 	0, // 8: quarry.v1.Refusal.reason:type_name -> quarry.v1.Refusal.Reason
@@ -929,7 +1036,7 @@ func file_quarry_v1_region_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quarry_v1_region_proto_rawDesc), len(file_quarry_v1_region_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

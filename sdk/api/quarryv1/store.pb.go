@@ -29,14 +29,17 @@ const (
 	OrderStep_KIND_SPLIT OrderStep_Kind = 1
 	// Merge with the order's other region, which has the same peers and leader. Raises the version. It must be the last step.
 	OrderStep_KIND_MERGE OrderStep_Kind = 2
-	// Make store, which is a peer, the leader. Raises the term.
+	// Make store, which is a healthy peer, the leader. Raises the term.
 	OrderStep_KIND_TRANSFER_LEADER OrderStep_Kind = 3
-	// Make store a peer. Raises conf_ver, once it has the data.
+	// Make store a peer. Raises conf_ver. It is done once store is among the peers and not lagging. If store
+	// first becomes a learner at a new conf_ver, the step is sent again under that.
 	OrderStep_KIND_ADD_PEER OrderStep_Kind = 4
-	// Drop the peer store, which is not the leader. Raises conf_ver.
+	// Drop store, which is a learner or a peer other than the leader. For a peer it raises conf_ver.
 	OrderStep_KIND_REMOVE_PEER OrderStep_Kind = 5
-	// Goes to store, since the keys have been given up: lead the region anew, empty, at a higher version. It is an order's only step.
+	// Only at cluster version 5: lead keys that were given up anew. Later, a survey grants them.
 	OrderStep_KIND_RECREATE OrderStep_Kind = 6
+	// KIND_ADD_PEER for store and KIND_REMOVE_PEER for leaving at once, as by joint consensus.
+	OrderStep_KIND_SWAP_PEER OrderStep_Kind = 7
 )
 
 // Enum value maps for OrderStep_Kind.
@@ -49,6 +52,7 @@ var (
 		4: "KIND_ADD_PEER",
 		5: "KIND_REMOVE_PEER",
 		6: "KIND_RECREATE",
+		7: "KIND_SWAP_PEER",
 	}
 	OrderStep_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED":     0,
@@ -58,6 +62,7 @@ var (
 		"KIND_ADD_PEER":        4,
 		"KIND_REMOVE_PEER":     5,
 		"KIND_RECREATE":        6,
+		"KIND_SWAP_PEER":       7,
 	}
 )
 
@@ -153,8 +158,7 @@ type SetStoreLabelsRequest struct {
 	// Replace them only if they are now as expected.
 	Compare  bool              `protobuf:"varint,65,opt,name=compare,proto3" json:"compare,omitempty"`
 	Expected map[string]string `protobuf:"bytes,66,rep,name=expected,proto3" json:"expected,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// If any are named, only these labels are meant to be set or deleted. The others then yield to those of a
-	// registration that a forced recovery has lost, once it is resumed.
+	// Only for cluster version 5.
 	Changed       []string `protobuf:"bytes,67,rep,name=changed,proto3" json:"changed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -279,13 +283,20 @@ type ReportStoreRequest struct {
 	CapacityBytes  uint64 `protobuf:"varint,3,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
 	AvailableBytes uint64 `protobuf:"varint,4,opt,name=available_bytes,json=availableBytes,proto3" json:"available_bytes,omitempty"`
 	TakesOrders    bool   `protobuf:"varint,5,opt,name=takes_orders,json=takesOrders,proto3" json:"takes_orders,omitempty"`
+	// It can carry out KIND_SWAP_PEER.
+	SwapsPeers bool `protobuf:"varint,170,opt,name=swaps_peers,json=swapsPeers,proto3" json:"swaps_peers,omitempty"`
 	// At most 4,096, or 256 before cluster version 5.
 	Declined []*Declined `protobuf:"bytes,6,rep,name=declined,proto3" json:"declined,omitempty"`
-	// A store that does not is taken to have answered once it has been heard from for 30 s, and to keep every region of which it is a peer.
+	// These two are read only at cluster version 5, for its roll calls.
 	AnswersRollCalls bool            `protobuf:"varint,65,opt,name=answers_roll_calls,json=answersRollCalls,proto3" json:"answers_roll_calls,omitempty"`
 	Answer           *RollCallAnswer `protobuf:"bytes,66,opt,name=answer,proto3" json:"answer,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// From a store that answers surveys.
+	Surveys *Respondent `protobuf:"bytes,150,opt,name=surveys,proto3" json:"surveys,omitempty"`
+	// The store's word that it holds nothing, without which it can only be given up. One with a folder has no claim at this
+	// mark and is waiting for no survey's plan, and its word holds until the replicas are given a higher one. Any other gives an empty mark.
+	VacantAt      *Mark `protobuf:"bytes,130,opt,name=vacant_at,json=vacantAt,proto3" json:"vacant_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReportStoreRequest) Reset() {
@@ -353,6 +364,13 @@ func (x *ReportStoreRequest) GetTakesOrders() bool {
 	return false
 }
 
+func (x *ReportStoreRequest) GetSwapsPeers() bool {
+	if x != nil {
+		return x.SwapsPeers
+	}
+	return false
+}
+
 func (x *ReportStoreRequest) GetDeclined() []*Declined {
 	if x != nil {
 		return x.Declined
@@ -374,13 +392,25 @@ func (x *ReportStoreRequest) GetAnswer() *RollCallAnswer {
 	return nil
 }
 
-// A store's word that, since it was told of a roll call, the map has saved a report of each region that it leads.
+func (x *ReportStoreRequest) GetSurveys() *Respondent {
+	if x != nil {
+		return x.Surveys
+	}
+	return nil
+}
+
+func (x *ReportStoreRequest) GetVacantAt() *Mark {
+	if x != nil {
+		return x.VacantAt
+	}
+	return nil
+}
+
+// Only for cluster version 5: a store's word that the map has all that it leads, and the other copies that it has.
 type RollCallAnswer struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	RollCall uint64                 `protobuf:"varint,1,opt,name=roll_call,json=rollCall,proto3" json:"roll_call,omitempty"`
-	// The range, epoch and term of every other copy that it has. Those keys are not made anew, and no older copy of them
-	// is put to use. At most 1,024, and 256 KiB: join some if there are more, under the newest epoch and term among them.
-	Kept          []*Region `protobuf:"bytes,2,rep,name=kept,proto3" json:"kept,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RollCall      uint64                 `protobuf:"varint,1,opt,name=roll_call,json=rollCall,proto3" json:"roll_call,omitempty"`
+	Kept          []*Region              `protobuf:"bytes,2,rep,name=kept,proto3" json:"kept,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -499,8 +529,9 @@ type ReportStoreResponse struct {
 	Draining   bool  `protobuf:"varint,3,opt,name=draining,proto3" json:"draining,omitempty"`
 	// An order that the store has been told of is left out, though it is pending. Otherwise one that is missing has ended.
 	Cut bool `protobuf:"varint,65,opt,name=cut,proto3" json:"cut,omitempty"`
-	// The roll call that the store is to answer, or 0.
-	RollCall      uint64 `protobuf:"varint,66,opt,name=roll_call,json=rollCall,proto3" json:"roll_call,omitempty"`
+	// Only at cluster version 5: the roll call that the store is to answer, or 0.
+	RollCall      uint64       `protobuf:"varint,66,opt,name=roll_call,json=rollCall,proto3" json:"roll_call,omitempty"`
+	Surveys       *SurveyState `protobuf:"bytes,150,opt,name=surveys,proto3" json:"surveys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -568,6 +599,13 @@ func (x *ReportStoreResponse) GetRollCall() uint64 {
 		return x.RollCall
 	}
 	return 0
+}
+
+func (x *ReportStoreResponse) GetSurveys() *SurveyState {
+	if x != nil {
+		return x.Surveys
+	}
+	return nil
 }
 
 type DrainStoreRequest struct {
@@ -662,8 +700,7 @@ func (*DrainStoreResponse) Descriptor() ([]byte, []int) {
 type RemoveStoreRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Store uint64                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
-	// Accept the loss of the keys of which it has the last copy. A planner then makes them anew, empty. It can be
-	// repeated for a store that has been removed, and must be after a reset, restore or forced recovery.
+	// Accept the loss of the keys of which it has the last copy. A survey can then make them anew.
 	GiveUpKeys bool `protobuf:"varint,2,opt,name=give_up_keys,json=giveUpKeys,proto3" json:"give_up_keys,omitempty"`
 	// Refuse unless the store is down. The leader sets this if its checks rested on that.
 	OnlyIfDown    bool `protobuf:"varint,65,opt,name=only_if_down,json=onlyIfDown,proto3" json:"only_if_down,omitempty"`
@@ -764,7 +801,9 @@ type OrderStep struct {
 	Kind  OrderStep_Kind         `protobuf:"varint,1,opt,name=kind,proto3,enum=quarry.v1.OrderStep_Kind" json:"kind,omitempty"`
 	Store uint64                 `protobuf:"varint,2,opt,name=store,proto3" json:"store,omitempty"`
 	// Rising, inside the region, and at most 64 KiB in all.
-	Keys          [][]byte `protobuf:"bytes,3,rep,name=keys,proto3" json:"keys,omitempty"`
+	Keys [][]byte `protobuf:"bytes,3,rep,name=keys,proto3" json:"keys,omitempty"`
+	// For a swap, the peer whose place store takes. It is not the leader.
+	Leaving       uint64 `protobuf:"varint,170,opt,name=leaving,proto3" json:"leaving,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -820,11 +859,17 @@ func (x *OrderStep) GetKeys() [][]byte {
 	return nil
 }
 
+func (x *OrderStep) GetLeaving() uint64 {
+	if x != nil {
+		return x.Leaving
+	}
+	return 0
+}
+
 // Steps for one region, which are given to its leader one at a time.
 type Order struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The guard: the present step may be carried out only at this epoch and term. To add an order, give those and the ID.
-	// To recreate a gap, give its range and no ID.
 	Region *Region `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
 	// For a merge, the neighbour, with its guard.
 	Other *Region `protobuf:"bytes,2,opt,name=other,proto3" json:"other,omitempty"`
@@ -847,7 +892,7 @@ type Order struct {
 	Detail string `protobuf:"bytes,12,opt,name=detail,proto3" json:"detail,omitempty"`
 	// Rises with each order that ends.
 	EndNumber uint64 `protobuf:"varint,13,opt,name=end_number,json=endNumber,proto3" json:"end_number,omitempty"`
-	// For a recreation of a gap or of an unconfirmed region: what the map must go on holding there. Its ID is 0 for a gap.
+	// Only at cluster version 5: the gap or unconfirmed region that a recreation replaces.
 	Replaces      *Region `protobuf:"bytes,65,opt,name=replaces,proto3" json:"replaces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1320,7 +1365,7 @@ var File_quarry_v1_store_proto protoreflect.FileDescriptor
 
 const file_quarry_v1_store_proto_rawDesc = "" +
 	"\n" +
-	"\x15quarry/v1/store.proto\x12\tquarry.v1\x1a\x16quarry/v1/region.proto\"\xeb\x02\n" +
+	"\x15quarry/v1/store.proto\x12\tquarry.v1\x1a\x16quarry/v1/region.proto\x1a\x16quarry/v1/survey.proto\"\xeb\x02\n" +
 	"\x15SetStoreLabelsRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12D\n" +
 	"\x06labels\x18\x02 \x03(\v2,.quarry.v1.SetStoreLabelsRequest.LabelsEntryR\x06labels\x12\x18\n" +
@@ -1334,30 +1379,35 @@ const file_quarry_v1_store_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"4\n" +
 	"\x16SetStoreLabelsResponse\x12\x1a\n" +
-	"\bdiffered\x18A \x01(\bR\bdiffered\"\xc9\x02\n" +
+	"\bdiffered\x18A \x01(\bR\bdiffered\"\xd4\x03\n" +
 	"\x12ReportStoreRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x06R\asession\x12%\n" +
 	"\x0ecapacity_bytes\x18\x03 \x01(\x04R\rcapacityBytes\x12'\n" +
 	"\x0favailable_bytes\x18\x04 \x01(\x04R\x0eavailableBytes\x12!\n" +
-	"\ftakes_orders\x18\x05 \x01(\bR\vtakesOrders\x12/\n" +
+	"\ftakes_orders\x18\x05 \x01(\bR\vtakesOrders\x12 \n" +
+	"\vswaps_peers\x18\xaa\x01 \x01(\bR\n" +
+	"swapsPeers\x12/\n" +
 	"\bdeclined\x18\x06 \x03(\v2\x13.quarry.v1.DeclinedR\bdeclined\x12,\n" +
 	"\x12answers_roll_calls\x18A \x01(\bR\x10answersRollCalls\x121\n" +
-	"\x06answer\x18B \x01(\v2\x19.quarry.v1.RollCallAnswerR\x06answer\"T\n" +
+	"\x06answer\x18B \x01(\v2\x19.quarry.v1.RollCallAnswerR\x06answer\x120\n" +
+	"\asurveys\x18\x96\x01 \x01(\v2\x15.quarry.v1.RespondentR\asurveys\x12-\n" +
+	"\tvacant_at\x18\x82\x01 \x01(\v2\x0f.quarry.v1.MarkR\bvacantAtJ\x06\b\x83\x01\x10\x84\x01\"T\n" +
 	"\x0eRollCallAnswer\x12\x1b\n" +
 	"\troll_call\x18\x01 \x01(\x04R\brollCall\x12%\n" +
 	"\x04kept\x18\x02 \x03(\v2\x11.quarry.v1.RegionR\x04kept\"N\n" +
 	"\bDeclined\x12\x14\n" +
 	"\x05order\x18\x01 \x01(\x04R\x05order\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x14\n" +
-	"\x05cause\x18\x03 \x01(\tR\x05cause\"\xab\x01\n" +
+	"\x05cause\x18\x03 \x01(\tR\x05cause\"\xde\x01\n" +
 	"\x13ReportStoreResponse\x12(\n" +
 	"\x06orders\x18\x01 \x03(\v2\x10.quarry.v1.OrderR\x06orders\x12\x1f\n" +
 	"\vnext_millis\x18\x02 \x01(\x03R\n" +
 	"nextMillis\x12\x1a\n" +
 	"\bdraining\x18\x03 \x01(\bR\bdraining\x12\x10\n" +
 	"\x03cut\x18A \x01(\bR\x03cut\x12\x1b\n" +
-	"\troll_call\x18B \x01(\x04R\brollCall\"A\n" +
+	"\troll_call\x18B \x01(\x04R\brollCall\x121\n" +
+	"\asurveys\x18\x96\x01 \x01(\v2\x16.quarry.v1.SurveyStateR\asurveys\"A\n" +
 	"\x11DrainStoreRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x16\n" +
 	"\x06cancel\x18\x02 \x01(\bR\x06cancel\"\x14\n" +
@@ -1368,11 +1418,12 @@ const file_quarry_v1_store_proto_rawDesc = "" +
 	"giveUpKeys\x12 \n" +
 	"\fonly_if_down\x18A \x01(\bR\n" +
 	"onlyIfDown\"\x15\n" +
-	"\x13RemoveStoreResponse\"\xf9\x01\n" +
+	"\x13RemoveStoreResponse\"\xa8\x02\n" +
 	"\tOrderStep\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.quarry.v1.OrderStep.KindR\x04kind\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\x04R\x05store\x12\x12\n" +
-	"\x04keys\x18\x03 \x03(\fR\x04keys\"\x92\x01\n" +
+	"\x04keys\x18\x03 \x03(\fR\x04keys\x12\x19\n" +
+	"\aleaving\x18\xaa\x01 \x01(\x04R\aleaving\"\xa6\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -1382,7 +1433,8 @@ const file_quarry_v1_store_proto_rawDesc = "" +
 	"\x14KIND_TRANSFER_LEADER\x10\x03\x12\x11\n" +
 	"\rKIND_ADD_PEER\x10\x04\x12\x14\n" +
 	"\x10KIND_REMOVE_PEER\x10\x05\x12\x11\n" +
-	"\rKIND_RECREATE\x10\x06\"\xcb\x04\n" +
+	"\rKIND_RECREATE\x10\x06\x12\x12\n" +
+	"\x0eKIND_SWAP_PEER\x10\a\"\xcb\x04\n" +
 	"\x05Order\x12)\n" +
 	"\x06region\x18\x01 \x01(\v2\x11.quarry.v1.RegionR\x06region\x12'\n" +
 	"\x05other\x18\x02 \x01(\v2\x11.quarry.v1.RegionR\x05other\x12*\n" +
@@ -1473,45 +1525,51 @@ var file_quarry_v1_store_proto_goTypes = []any{
 	(*ListOrdersResponse)(nil),     // 20: quarry.v1.ListOrdersResponse
 	nil,                            // 21: quarry.v1.SetStoreLabelsRequest.LabelsEntry
 	nil,                            // 22: quarry.v1.SetStoreLabelsRequest.ExpectedEntry
-	(*Region)(nil),                 // 23: quarry.v1.Region
-	(Refusal_Reason)(0),            // 24: quarry.v1.Refusal.Reason
+	(*Respondent)(nil),             // 23: quarry.v1.Respondent
+	(*Mark)(nil),                   // 24: quarry.v1.Mark
+	(*Region)(nil),                 // 25: quarry.v1.Region
+	(*SurveyState)(nil),            // 26: quarry.v1.SurveyState
+	(Refusal_Reason)(0),            // 27: quarry.v1.Refusal.Reason
 }
 var file_quarry_v1_store_proto_depIdxs = []int32{
 	21, // 0: quarry.v1.SetStoreLabelsRequest.labels:type_name -> quarry.v1.SetStoreLabelsRequest.LabelsEntry
 	22, // 1: quarry.v1.SetStoreLabelsRequest.expected:type_name -> quarry.v1.SetStoreLabelsRequest.ExpectedEntry
 	6,  // 2: quarry.v1.ReportStoreRequest.declined:type_name -> quarry.v1.Declined
 	5,  // 3: quarry.v1.ReportStoreRequest.answer:type_name -> quarry.v1.RollCallAnswer
-	23, // 4: quarry.v1.RollCallAnswer.kept:type_name -> quarry.v1.Region
-	13, // 5: quarry.v1.ReportStoreResponse.orders:type_name -> quarry.v1.Order
-	0,  // 6: quarry.v1.OrderStep.kind:type_name -> quarry.v1.OrderStep.Kind
-	23, // 7: quarry.v1.Order.region:type_name -> quarry.v1.Region
-	23, // 8: quarry.v1.Order.other:type_name -> quarry.v1.Region
-	12, // 9: quarry.v1.Order.steps:type_name -> quarry.v1.OrderStep
-	1,  // 10: quarry.v1.Order.outcome:type_name -> quarry.v1.Order.Outcome
-	23, // 11: quarry.v1.Order.replaces:type_name -> quarry.v1.Region
-	13, // 12: quarry.v1.AddOrdersRequest.orders:type_name -> quarry.v1.Order
-	24, // 13: quarry.v1.AddedOrder.reason:type_name -> quarry.v1.Refusal.Reason
-	15, // 14: quarry.v1.AddOrdersResponse.added:type_name -> quarry.v1.AddedOrder
-	13, // 15: quarry.v1.ListOrdersResponse.orders:type_name -> quarry.v1.Order
-	2,  // 16: quarry.v1.StoreService.SetStoreLabels:input_type -> quarry.v1.SetStoreLabelsRequest
-	4,  // 17: quarry.v1.StoreService.ReportStore:input_type -> quarry.v1.ReportStoreRequest
-	8,  // 18: quarry.v1.StoreService.DrainStore:input_type -> quarry.v1.DrainStoreRequest
-	10, // 19: quarry.v1.StoreService.RemoveStore:input_type -> quarry.v1.RemoveStoreRequest
-	14, // 20: quarry.v1.StoreService.AddOrders:input_type -> quarry.v1.AddOrdersRequest
-	17, // 21: quarry.v1.StoreService.CancelOrder:input_type -> quarry.v1.CancelOrderRequest
-	19, // 22: quarry.v1.StoreService.ListOrders:input_type -> quarry.v1.ListOrdersRequest
-	3,  // 23: quarry.v1.StoreService.SetStoreLabels:output_type -> quarry.v1.SetStoreLabelsResponse
-	7,  // 24: quarry.v1.StoreService.ReportStore:output_type -> quarry.v1.ReportStoreResponse
-	9,  // 25: quarry.v1.StoreService.DrainStore:output_type -> quarry.v1.DrainStoreResponse
-	11, // 26: quarry.v1.StoreService.RemoveStore:output_type -> quarry.v1.RemoveStoreResponse
-	16, // 27: quarry.v1.StoreService.AddOrders:output_type -> quarry.v1.AddOrdersResponse
-	18, // 28: quarry.v1.StoreService.CancelOrder:output_type -> quarry.v1.CancelOrderResponse
-	20, // 29: quarry.v1.StoreService.ListOrders:output_type -> quarry.v1.ListOrdersResponse
-	23, // [23:30] is the sub-list for method output_type
-	16, // [16:23] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	23, // 4: quarry.v1.ReportStoreRequest.surveys:type_name -> quarry.v1.Respondent
+	24, // 5: quarry.v1.ReportStoreRequest.vacant_at:type_name -> quarry.v1.Mark
+	25, // 6: quarry.v1.RollCallAnswer.kept:type_name -> quarry.v1.Region
+	13, // 7: quarry.v1.ReportStoreResponse.orders:type_name -> quarry.v1.Order
+	26, // 8: quarry.v1.ReportStoreResponse.surveys:type_name -> quarry.v1.SurveyState
+	0,  // 9: quarry.v1.OrderStep.kind:type_name -> quarry.v1.OrderStep.Kind
+	25, // 10: quarry.v1.Order.region:type_name -> quarry.v1.Region
+	25, // 11: quarry.v1.Order.other:type_name -> quarry.v1.Region
+	12, // 12: quarry.v1.Order.steps:type_name -> quarry.v1.OrderStep
+	1,  // 13: quarry.v1.Order.outcome:type_name -> quarry.v1.Order.Outcome
+	25, // 14: quarry.v1.Order.replaces:type_name -> quarry.v1.Region
+	13, // 15: quarry.v1.AddOrdersRequest.orders:type_name -> quarry.v1.Order
+	27, // 16: quarry.v1.AddedOrder.reason:type_name -> quarry.v1.Refusal.Reason
+	15, // 17: quarry.v1.AddOrdersResponse.added:type_name -> quarry.v1.AddedOrder
+	13, // 18: quarry.v1.ListOrdersResponse.orders:type_name -> quarry.v1.Order
+	2,  // 19: quarry.v1.StoreService.SetStoreLabels:input_type -> quarry.v1.SetStoreLabelsRequest
+	4,  // 20: quarry.v1.StoreService.ReportStore:input_type -> quarry.v1.ReportStoreRequest
+	8,  // 21: quarry.v1.StoreService.DrainStore:input_type -> quarry.v1.DrainStoreRequest
+	10, // 22: quarry.v1.StoreService.RemoveStore:input_type -> quarry.v1.RemoveStoreRequest
+	14, // 23: quarry.v1.StoreService.AddOrders:input_type -> quarry.v1.AddOrdersRequest
+	17, // 24: quarry.v1.StoreService.CancelOrder:input_type -> quarry.v1.CancelOrderRequest
+	19, // 25: quarry.v1.StoreService.ListOrders:input_type -> quarry.v1.ListOrdersRequest
+	3,  // 26: quarry.v1.StoreService.SetStoreLabels:output_type -> quarry.v1.SetStoreLabelsResponse
+	7,  // 27: quarry.v1.StoreService.ReportStore:output_type -> quarry.v1.ReportStoreResponse
+	9,  // 28: quarry.v1.StoreService.DrainStore:output_type -> quarry.v1.DrainStoreResponse
+	11, // 29: quarry.v1.StoreService.RemoveStore:output_type -> quarry.v1.RemoveStoreResponse
+	16, // 30: quarry.v1.StoreService.AddOrders:output_type -> quarry.v1.AddOrdersResponse
+	18, // 31: quarry.v1.StoreService.CancelOrder:output_type -> quarry.v1.CancelOrderResponse
+	20, // 32: quarry.v1.StoreService.ListOrders:output_type -> quarry.v1.ListOrdersResponse
+	26, // [26:33] is the sub-list for method output_type
+	19, // [19:26] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_quarry_v1_store_proto_init() }
@@ -1520,6 +1578,7 @@ func file_quarry_v1_store_proto_init() {
 		return
 	}
 	file_quarry_v1_region_proto_init()
+	file_quarry_v1_survey_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

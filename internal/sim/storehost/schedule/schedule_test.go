@@ -56,3 +56,10 @@ func TestAnEmptyScheduleTakesMembersLater(t *testing.T) {
 	r.Add(5)
 	require.Equal(t, map[uint32][]time.Duration{5: {1200, 1300}}, turns(r, 1400))
 }
+
+func TestASurgeSkipsAndRepeatsNoTurnHoweverLateTheyAreTaken(t *testing.T) {
+	r := fourMembers(Timing{Interval: 1000, Window: 1000})
+	r.Hasten(10, 400)
+	r.Hasten(0.1, 520)
+	require.Equal(t, map[uint32][]time.Duration{0: {0, 460, 920}, 1: {250, 485}, 2: {410, 510}, 3: {435, 670}}, turns(r, 1000))
+}

@@ -1,0 +1,47 @@
+package storenode
+
+import (
+	"context"
+
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/ledger"
+)
+
+// holder is the Node's client.Holder.
+type holder struct{ *Node }
+
+func (h holder) Standing() client.Standing {
+	v := h.view.Load()
+	standing := v.Standing()
+	standing.Doubts = standing.Doubts || v.waiting && len(v.led) > 0
+	return standing
+}
+
+func (h holder) Join(ctx context.Context, cluster, survey uint64) ([]client.Claim, error) {
+	if err := h.heedMap(ctx); err != nil {
+		return nil, err
+	}
+	err := h.change(ctx, func(l *ledger.Ledger) (ledger.Edit, error) {
+		if cluster != l.Session.Cluster {
+			return ledger.Edit{}, h.fatal(client.ErrWrongCluster)
+		}
+		return l.Join(survey)
+	})
+	return h.view.Load().List(), err
+}
+
+func (h holder) Resume(ctx context.Context) error {
+	return h.change(ctx, func(l *ledger.Ledger) (ledger.Edit, error) { return l.Resume(), nil })
+}
+
+func (h holder) Adopt(ctx context.Context, plan client.Plan) error {
+	err := h.change(ctx, func(l *ledger.Ledger) (ledger.Edit, error) { return l.Adopt(&plan), nil })
+	if err != nil {
+		return err
+	}
+	if plan.LostBefore != 0 && len(plan.Grants) > 0 {
+		h.config.Logger.Warn("a survey has granted the store keys that were lost", "store", h.config.Store.ID, "survey", plan.Generation, "regions", len(plan.Grants))
+	}
+	h.running.Go(h.heartbeat)
+	return nil
+}
