@@ -2,7 +2,7 @@
 // which plans come from package plan itself. Each rule is also taken out, which must give a counterexample.
 //
 //	go test ./internal/replica/plan/model -v            prints the counterexamples
-//	go test ./internal/replica/plan/model -deep -timeout 1h    adds larger clusters, in about 8 GiB
+//	go test ./internal/replica/plan/model -deep -timeout 1h    adds larger clusters, in about 9 GiB with GOMEMLIMIT=8GiB
 //
 // Raft, and the fencing of a store's earlier process, are taken as given.
 package model
