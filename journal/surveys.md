@@ -28,7 +28,7 @@ Those that were turned down were worked through on paper, and not built.
 
 ## What the model found or confirmed
 
-The model takes its plans from the real function. Its quick part takes 15 CPU-seconds, and 25 on a busy machine. With `-deep` it visits 113 million states in about 7 minutes and 9 GiB, and the promise holds in each.
+The model takes its plans from the real function. Its quick part takes 15 CPU-seconds, and 25 on a busy machine. With `-deep` it visits 114 million states in 8 minutes and 9 GiB, and finds only the counterexamples that it expects.
 Two keys with two moves, two reshapes, an old folder and a restore did not fit in memory, so three smaller scenarios stand for that.
 
 - **Epochs do not rank claims.** A store splits a region and crashes before the replicas have its mark. It restarts on a copy from just before, confirms a write, and
