@@ -56,3 +56,21 @@ func TestMadeUpIDsCostNoOthers(t *testing.T) {
 		})
 	}
 }
+
+// The verdicts are working space, which a replica that has just started does not share with the others.
+func TestAnInvalidReportLeavesNoIDToTheVerdictsOfEarlierEntries(t *testing.T) {
+	for _, earlier := range []region.Report{report(1, "a", "b"), report(2, "a", "b")} {
+		l := newLog(t)
+		next := l.allocate(AllocateIDs, 10) + 10
+		l.announce(report(1, "a", "b"))
+		var madeUp [][]region.Report
+		for i := range uint64(counters.MaxReportedRanges) {
+			madeUp = append(madeUp, []region.Report{report(1<<40+2*i, "a", "b")})
+		}
+		body, _ := encode(madeUp...)
+		require.NoError(t, l.command(Reports, body).Err)
+		l.announce(earlier)
+		require.Equal(t, region.Invalid, l.answers(report(next, "n", "m"))[0].Verdict)
+		require.Equal(t, next, l.allocate(AllocateIDs, 1))
+	}
+}

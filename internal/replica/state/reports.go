@@ -46,7 +46,7 @@ func (m *Machine) applyReports(s rules.Step, c *command) (count int, err error) 
 		m.saveHeartbeats(c, run, b.start)
 		run = b.end
 		if b.cause != nil {
-			m.refuse(c, b)
+			m.refuse(s, c, b)
 			continue
 		}
 		m.writer.Pieces(m.batch.Reports[b.start:b.end], m.verdicts[b.start:b.end])
@@ -102,7 +102,11 @@ func (m *Machine) check(s rules.Step, pieces []region.Report, heard *uint64) err
 	return nil
 }
 
-func (m *Machine) refuse(c *command, b runBreak) {
+func (m *Machine) refuse(s rules.Step, c *command, b runBreak) {
+	// Version 5 leaves an earlier entry's verdicts there, and must do as its own release does.
+	for i := b.start; i < b.end && s.Version >= Version6; i++ {
+		m.verdicts[i] = region.Invalid
+	}
 	for i := b.start; i < b.end && m.explaining; i++ {
 		m.except(&wire.Exception{Index: i - c.first, Verdict: region.Invalid, Cause: b.cause.Error()})
 	}
