@@ -284,3 +284,12 @@ func BenchmarkStream(b *testing.B) {
 		}
 	}
 }
+
+func TestAWriteThatHasYetToBeginExcusesNobody(t *testing.T) {
+	b := newBench(t, workload.Cohort{})
+	b.commit("c@1900=held", 5000)
+	b.resolved.Store(uint64(ts(1000)))
+	b.group.sampleLag(0, at(1800).UnixMicro())
+	_, recorded := b.judge(t)
+	require.Equal(t, []time.Duration{800 * time.Millisecond}, recorded.behind)
+}

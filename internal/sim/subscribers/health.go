@@ -55,7 +55,7 @@ type health struct{ outages, writes troubles }
 
 // freeSince returns since when nothing has kept a subscriber from passing the timestamp that it has resolved.
 func (h *health) freeSince(resolved, now int64) int64 {
-	return max(resolved, h.outages.healthySince(now), h.writes.healthySince(resolved+reachMicros))
+	return max(resolved, h.outages.healthySince(now), h.writes.healthySince(min(resolved+reachMicros, now)))
 }
 
 // healthOf joins the troubles of some cells, and the outages of all feeds.
