@@ -126,8 +126,9 @@ func start(ctx context.Context, s settings) (n *node, err error) {
 		Store:  client.Store{ID: s.id, Labels: labels},
 		Listen: storefeed.ListenConfig{Address: s.listen, TLS: n.tls},
 		Capacity: func() (total, available uint64, err error) {
+			// What other programs keep on the disk is no part of this store's capacity.
 			usage, err := vfs.Default.GetDiskUsage(s.dir)
-			return usage.TotalBytes, usage.AvailBytes, err
+			return n.engine.db.Metrics().DiskSpaceUsage() + usage.AvailBytes, usage.AvailBytes, err
 		},
 	})
 	if err != nil {
