@@ -223,11 +223,26 @@ func (s *suite) restart(victim *store, written bool) {
 	s.awaitStores()
 }
 
+// awaitFeed waits until a feed of every key has been resolved past now.
+func (s *suite) awaitFeed() {
+	ctx, cancel := context.WithTimeout(s.Context(), patience)
+	defer cancel()
+	feed, err := s.client.Subscribe(ctx, client.SubscribeOptions{})
+	must(s.T, err)
+	defer feed.Close()
+	for batch := (client.Batch{}); batch.Resolved <= feed.After(); {
+		if batch, err = feed.Next(); err != nil {
+			s.Fatalf("a feed never resolved after a restart (obligations 3 and 5): %v", err)
+		}
+	}
+}
+
 // crash restarts a store that takes writes, and then each end of a move.
 func (s *suite) crash() {
 	for _, written := range []bool{false, true} {
 		s.restart(s.stores[s.at(lastKey).Leader-1], written)
-		// What it finishes of its old writes has time to show.
+		// What it finishes of its old writes has time to show, once feeds have gone on.
+		s.awaitFeed()
 		time.Sleep(6 * storefeed.TickInterval)
 	}
 	for round := range 4 {
