@@ -16,6 +16,11 @@
 | `TestAFloodOnManyConnectionsIsRefusedToItsStoreAlone` | The same, in 2 of 2 | The same limits. Only a lost connection goes to `stalltest.Run`, and a refusal for overload fails at once | 2 of 2 |
 | `TestTheOtherPagesAgainstTheDemo` | A load average of 270: Ctrl-C came before `quarry watch` had begun | Its 2 s count from when the command says that it has | Run only on a busy machine |
 | `TestThirdPartyInstallRunsOutsideTheCheckout` | The same: compiling took over 2 minutes | Compiling has no limit but the test's | The same |
+| `TestEveryEventOnOneMachine` | Starvation: it measured no pause in the one second after its last event | That one assertion is `TestAnEventIsGivenThePauseThatItCauses`, with 7 s after the event and no quiesce | Both 2 of 2, under stops of 1.5 to 3 s |
+| `TestARunningClusterCanBeUsedAgainUnlessItHasRealStores` | A stop that swallowed its run of 1.5 s | It runs for 6 s | The same |
+| `TestASlowServerIsFelt`, `TestASurgeComesAndGoes` | Not reproduced. They had about a second to spare | They run for 8 and 14 s, not 2 and 6. A cut must still last half the run. The surge lasts 7 s, not 3, and has 5.5 s to end, not 1.5 | The same, before the cut's least length was raised |
+
+The simulator's events keep to the real clock, so its tests have only been given more room: a longer stop still fails them.
 
 `TestAFrozenRelayIsGivenUpAtBothEndsOfItsLinks` is new, on a simulated clock, since the tests on sockets no longer reach that timeout. It fails if either end waits longer.
 
@@ -25,7 +30,15 @@
 | `keep-a-removed-route` | The same | `TestARouteThatLeftTheMapIsDroppedAndNotFilledInAgain` |
 | `keep-a-pooled-slice` | A replica's test, in three | `TestChangedIDsAreTheCallersToKeep` |
 
+`node-5-forget-writes-in-doubt` went unseen in 2 of 8 runs, presumably when its late write came before a feed server had attached, which is harmless. The patch now waits until a feed has gone on,
+and so does `storetest` before its next fault. It was then caught in 15 of 15. The other bugs that `TestNodeConforms` catches also need processes, and have one try.
+
 The earlier tests stay in the suite. But CI no longer shows that the simulator's own checks see the first two bugs in running processes.
+
+## A disk that is nearly full
+
+The planner fills no store into its last tenth, and `examples/node` gave the whole disk as its capacity, so tests of moves failed on a machine whose disk was 90% full. Its capacity is now its own data plus the free space.
+A flag would have served only tests. On a disk that was 91% full, `TestNodesFillAndDrainWhileAnythingIsKilledOrPaused` had not ended after 70 s, and now passes in 32. The upgrade tests' old nodes still need a tenth free, and CI keeps them in memory.
 
 ## The client's timeouts
 
@@ -51,14 +64,12 @@ the timeouts of imports, history reads and leases. The replica's and the gateway
 
 ## Left
 
-Under stops of 1.5 to 3 s every few seconds, without `-race`, the packages that run servers passed once, but for the last three rows.
+Under stops of 1.5 to 3 s every few seconds, without `-race`, the packages that run servers passed once, but for the last two rows and one test that has since been changed.
 
 | Test | Fails when |
 |---|---|
 | `TestASplitIsAnsweredThoughAPingBehindItIsLate`, `TestTheLongestMessageIsSavedBesideOtherWrites` | The machine runs them some 20 to 50 times slower throughout, and cannot carry the 1 MiB a second that servers ask of a sender. Stops of 13 s did not fail them |
 | `TestEveryAbuserGetsItsWorkDoneAndTheChecksStayExact`, `TestTroubleStaysInItsOwnRange` | Not reproduced, starved or under stops of 2 to 4 s. They are unchanged, and the second still has a limit of 6 s in real time |
 | `TestGatewayFeeds` | Under `-race` and `nice`, at load averages over 110, in 2 of 2 runs: too few writes in a minute. Each try has 400 ms. Starvation is presumed, and a fault of the product is not ruled out |
-| `TestEveryEventOnOneMachine` | Starved, it measured no pause after its last event, which presumably came after the load had ended |
-| `TestARunningClusterCanBeUsedAgainUnlessItHasRealStores` | A stop swallows its whole run of 1.5 s |
 | `TestEveryKindOfSubscriberUnderEveryFeedEvent` | A stop leaves one of its counts of traffic at 0 |
 | `TestAReplicaThatIsCutOffSaysSoAtOnce` | A stop falls within its reading of the metrics |

@@ -26,12 +26,12 @@ func TestASlowServerIsFelt(t *testing.T) {
 		"loss":      {`"lose", "loss_fraction": 1, "stall_ms": 100`, func(r *report.Report) float64 { return r.Heartbeat.P50MS }, 200},
 		"disk":      {`"slow_disk", "delay_ms": 200`, func(r *report.Report) float64 { return r.Heartbeat.P50MS }, 200},
 		"starving":  {`"starve", "stopped_fraction": 0.9`, func(r *report.Report) float64 { return r.Heartbeat.P99MS }, 80},
-		"a cut in":  {`"cut", "direction": "in"`, func(r *report.Report) float64 { return r.AckPauseMS }, 1000},
-		"a cut out": {`"cut", "direction": "out"`, func(r *report.Report) float64 { return r.AckPauseMS }, 1000},
+		"a cut in":  {`"cut", "direction": "in"`, func(r *report.Report) float64 { return r.AckPauseMS }, 4000},
+		"a cut out": {`"cut", "direction": "out"`, func(r *report.Report) float64 { return r.AckPauseMS }, 4000},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			outcome, said := simRun(t.Context(), t, `{"duration_s": 2, "cluster": {"replicas": 1, "stores": 2, "store_hosts": 1, "regions": 100},
+			outcome, said := simRun(t.Context(), t, `{"duration_s": 8, "cluster": {"replicas": 1, "stores": 2, "store_hosts": 1, "regions": 100},
 				"heartbeats": {"interval_s": 1}, "events": [{"target": "replicas", "do": `+test.event+`}]}`)
 			requireHeld(t, outcome, said)
 			require.GreaterOrEqual(t, test.wait(&outcome), test.least, said)
@@ -98,9 +98,9 @@ func TestAZoneIsLostAndComesBack(t *testing.T) {
 
 func TestASurgeComesAndGoes(t *testing.T) {
 	t.Parallel()
-	outcome, said := simRun(t.Context(), t, `{"duration_s": 6, "cluster": {"replicas": 1, "stores": 2, "regions": 100},
-		"heartbeats": {"interval_s": 1}, "events": [{"at_s": 0.5, "do": "surge", "factor": 50, "for_s": 3}]}`)
+	outcome, said := simRun(t.Context(), t, `{"duration_s": 14, "cluster": {"replicas": 1, "stores": 2, "regions": 100},
+		"heartbeats": {"interval_s": 1}, "events": [{"at_s": 0.5, "do": "surge", "factor": 50, "for_s": 7}]}`)
 	requireHeld(t, outcome, said)
 	require.Greater(t, outcome.Surge.OfferedPerS, 1000.0, said)
-	require.Less(t, outcome.Series[5].Reports, uint64(1000), said)
+	require.Less(t, outcome.Series[13].Reports, uint64(1000), said)
 }

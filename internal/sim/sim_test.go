@@ -109,7 +109,14 @@ func TestEveryEventOnOneMachine(t *testing.T) {
 	requireRight(t, outcome, said)
 	require.Len(t, outcome.Events, 12)
 	require.NotZero(t, outcome.Elections)
-	require.Greater(t, outcome.Events[11].AckPauseMS, 100.0)
+}
+
+// The load goes on for long after the event, and no quiesce can hide the pause.
+func TestAnEventIsGivenThePauseThatItCauses(t *testing.T) {
+	t.Parallel()
+	outcome, said := simRun(t.Context(), t, small+`"duration_s": 8, "events": [{"at_s": 1, "do": "kill", "target": "replicas"}]}`)
+	requireHeld(t, outcome, said)
+	require.Greater(t, outcome.Events[0].AckPauseMS, 100.0, said)
 }
 
 func TestEveryKindOfSubscriberUnderEveryFeedEvent(t *testing.T) {
@@ -277,7 +284,7 @@ func TestALostHostIsNamedAndVoidsTheRun(t *testing.T) {
 func TestARunningClusterCanBeUsedAgainUnlessItHasRealStores(t *testing.T) {
 	t.Parallel()
 	cluster := replicatest.Start(t, 1)
-	flags := []string{"--endpoints", strings.Join(cluster.Endpoints, ","), "--duration", "1.5"}
+	flags := []string{"--endpoints", strings.Join(cluster.Endpoints, ","), "--duration", "6"}
 	for _, seed := range []string{"1", "2"} {
 		outcome, said := simRun(t.Context(), t, small+`"name": "again"}`, append(flags, "--seed", seed)...)
 		requireRight(t, outcome, said)
