@@ -28,6 +28,7 @@ says where its figures were taken. The product's own are in [performance.md](../
 | [quorum-time.md](quorum-time.md) | Stamps that one clock cannot move |
 | [store-table.md](store-table.md) | One process for each store, folders' marks, and removal on a store's own word |
 | [closed-clusters.md](closed-clusters.md) | A restored cluster asks its stores, and guesses at no clock |
+| [reading-ownership.md](reading-ownership.md) | What a stranger found in ownership and recovery, and what held |
 | [surveys.md](surveys.md) | Asking every store who owns what, and what the model found |
 | [marks.md](marks.md) | Who counts a folder's saves, and what marks cost a write |
 | [node-ledger.md](node-ledger.md) | A node's ownership as a pure ledger |

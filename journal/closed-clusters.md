@@ -23,9 +23,8 @@ of the backup, the [clock formula](counters.md) and those bounds. Nothing else i
 
 ## What was given up
 
-The waits for rounded bounds also protected numbers that only a router held. Without them, this can repeat a timestamp: a store's bound lifts a
-restored cluster above the formula, no surviving store then sees a later timestamp, and an older backup is restored within that lead.
-A store that ticks and rounds its bound up covers the routers too, which `TestRestoresOfOneBackupRiseThoughAStoreRoundsUpItsBound` checks.
+The waits for rounded bounds, at first. They also protected numbers that only a router held, and a timestamp could then repeat with no clock wrong, so
+[they are back](reading-ownership.md).
 
 Letting the floor rise from a bound, as it does from a typed floor, was worked through on paper. It closes that case, but starts every restore
 up to 113 s further ahead, which is past the formula of the next one. That trades a rare gap for a common one.
