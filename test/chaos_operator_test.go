@@ -1,0 +1,346 @@
+package test
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"math"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/server/internal/cli"
+)
+
+// forever is when a call returns whose effect may be yet to come.
+const forever = time.Duration(math.MaxInt64)
+
+// await fails the run if something stays undone. pending returns what that is, or nothing.
+func (w *chaos) await(pending func() string) {
+	w.t.Helper()
+	// Counting the tries too keeps a stall of the machine from failing it.
+	for began, tries := time.Now(), 0; ; tries++ {
+		what := pending()
+		if what == "" {
+			return
+		}
+		if time.Since(began) > patience && tries > 20 {
+			for _, line := range []string{"status", "stores", "scan", "order list", "lag"} {
+				w.attempt(strings.Fields(line)...)
+			}
+			w.t.Fatal("stuck, waiting for ", what)
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
+}
+
+// quarry runs a command for some time at most, and returns all that it printed.
+func (w *chaos) quarry(limit time.Duration, args ...string) (ok bool, stdout, stderr string) {
+	ctx, cancel := context.WithTimeout(w.t.Context(), limit)
+	defer cancel()
+	if !slices.Contains(args, "vouch") {
+		args = w.current.Load().aimed(slices.Clip(args)...)
+	}
+	var out, errs bytes.Buffer
+	ok = cli.Run(ctx, args, &out, &errs) == 0
+	return ok, out.String(), errs.String()
+}
+
+// attempt is for a command whose outcome does not matter, given while the replicas may be down.
+func (w *chaos) attempt(args ...string) {
+	_, stdout, stderr := w.quarry(time.Second, args...)
+	w.say("quarry %v: %s", args, strings.TrimSpace(stdout+stderr))
+}
+
+func (w *chaos) operate(args ...string) (ok bool, printed string) {
+	ok, stdout, stderr := w.quarry(patience, args...)
+	w.say("quarry %v: %s", args, strings.TrimSpace(stdout+stderr))
+	return ok, map[bool]string{true: stdout, false: stderr}[ok]
+}
+
+type verdict struct {
+	Healthy  bool
+	Ready    bool   `json:"replicas_ready"`
+	Leader   uint64 `json:",string"`
+	Problems []struct{ Text string }
+}
+
+func (w *chaos) status() (v verdict) {
+	_, stdout, _ := w.quarry(patience, "status", "--json")
+	_ = json.Unmarshal([]byte(stdout), &v)
+	return v
+}
+
+// advised returns the first command of some kind that a text names, without its endpoints. For a gap, the status offers a survey.
+func advised(text any, kind string) []string {
+	return strings.Fields(regexp.MustCompile("quarry " + kind + "( [^-`\" ][^`\" ]*| --(stores|crashed|time-floor|id-floor)[ =][^`\" ]+| --yes)*").FindString(fmt.Sprint(text)))
+}
+
+func (w *chaos) closure() (closure *client.Closure) {
+	w.await(func() (_ string) {
+		var err error
+		if closure, err = w.current.Load().Client.Closure(w.t.Context()); err != nil {
+			return err.Error()
+		}
+		return ""
+	})
+	return closure
+}
+
+func (w *chaos) backUp() {
+	path := filepath.Join(w.t.TempDir(), "backup")
+	if ok, _, _ := w.quarry(patience, "backup", path); ok {
+		w.backups = append(w.backups, path)
+	}
+}
+
+// reset takes whole regions, so it may be wider than was asked. Without an answer it may be of any keys, and may come late.
+func (w *chaos) reset(keys keyRange) (done bool) {
+	ctx, cancel := context.WithTimeout(w.t.Context(), time.Second)
+	defer cancel()
+	e := keysEvent{during: during{w.now(), forever}}
+	taken, _, err := w.current.Load().Client.ResetRange(ctx, keys.bytes())
+	if w.say("reset %v: %v", keys, err); err == nil {
+		e.ret, e.keys = w.now(), keyRange{string(taken.Start), string(taken.End)}
+	}
+	w.resets = append(w.resets, e)
+	return err == nil
+}
+
+// mendReplicas vouches for sound disks when it is asked to. It starts a dead replica only once the others serve without it.
+func (w *chaos) mendReplicas() {
+	c := w.current.Load()
+	if c.setClock != nil {
+		c.setClock()
+		c.setClock = nil
+	}
+	w.await(func() string {
+		for _, p := range c.Processes() {
+			if p.Resume(); p != c.dead {
+				require.NoError(w.t, p.Start())
+			}
+		}
+		v := w.status()
+		line := advised(v, "member vouch")
+		switch {
+		case v.Ready:
+			c.aged = nil
+			return ""
+		case v.Leader != 0:
+			c.dead = nil
+		case len(line) == 0 || c.aged != nil && line[3] == c.aged.Addr:
+		case len(line) == 4 || c.dead != nil && line[5] == fmt.Sprint(1+slices.Index(c.Replicas, c.dead)):
+			if ok, refusal := w.operate(line[1:]...); !ok && c.dead != nil && strings.Contains(refusal, "--crashed "+fmt.Sprint(1+slices.Index(c.Replicas, c.dead))+"`") {
+				w.operate(advised(refusal, "member vouch")[1:]...)
+			}
+		}
+		return fmt.Sprint("the replicas: ", v.Problems)
+	})
+}
+
+// mend ends the faults, and does as the status says until it is healthy and everything serves.
+func (w *chaos) mend() {
+	w.say("the operator comes")
+	w.mendReplicas()
+	if w.rng.IntN(2) == 0 {
+		w.backUp()
+	}
+	// Some moves stay half done through the first survey.
+	relayed, surveyed := slices.Sorted(maps.Keys(w.holding)), w.rng.IntN(2) == 0
+	since, dismissed := w.now(), 0
+	w.await(func() string {
+		for _, n := range w.nodes {
+			w.start(n)
+		}
+		v := w.status()
+		if w.closure() == nil {
+			w.giveUp()
+			// The status would ask for this after 30 s.
+			for ; dismissed < len(w.formerFeeds); dismissed++ {
+				w.quarry(time.Second, "dismiss", w.formerFeeds[dismissed])
+			}
+			w.wrong = slices.DeleteFunc(w.wrong, w.reset)
+			if surveyed || len(advised(v, "survey")) == 0 {
+				relayed = slices.DeleteFunc(relayed, w.bypassRelay)
+			}
+		}
+		if line := advised(v, "(raise-floors|dismiss)"); len(line) > 0 && !slices.Contains(line, w.current.Load().feed.Addr) {
+			w.operate(line[1:]...)
+		} else if len(advised(v, "survey")) > 0 {
+			w.survey("5s")
+			surveyed = true
+		}
+		waiting := w.unserved(since)
+		if v.Healthy && len(waiting)+len(w.wrong)+len(relayed)+len(w.lost) == 0 {
+			return ""
+		}
+		return fmt.Sprint(waiting, ", while the status says ", v.Problems)
+	})
+	w.endSurveys()
+	w.settle()
+	w.removeRetiring()
+	w.replaceNodes()
+	w.backUp()
+}
+
+// settle notes that whatever was asked of the cluster has happened by now, and ends what is left of an old one.
+func (w *chaos) settle() {
+	for i := range w.restores {
+		w.restores[i].ret = min(w.restores[i].ret, w.now())
+	}
+	for i := range w.resets {
+		w.resets[i].ret = min(w.resets[i].ret, w.now())
+	}
+	for i := range w.grants {
+		w.grants[i].ret = min(w.grants[i].ret, w.now())
+	}
+	if w.former != nil {
+		w.former.kill()
+	}
+	w.say("everything serves")
+}
+
+func (w *chaos) bypassRelay(store uint64) (done bool) {
+	if done = w.nodes[store] == nil; !done {
+		done, _ = w.operate("store", "label", fmt.Sprint(store), "http="+w.address(store, 0))
+	}
+	w.note(func() { delete(w.holding, store) })
+	return done
+}
+
+// giveUp mostly saves the 30 s until a store counts as down, by leaving it nothing in the map.
+func (w *chaos) giveUp() {
+	for _, id := range slices.Sorted(maps.Keys(w.lost)) {
+		n := w.lost[id]
+		w.await(func() string {
+			if !w.patient {
+				w.operate("store", "drain", fmt.Sprint(id))
+				w.reset(keyRange{})
+				w.cancelOrders()
+			}
+			if ok, _, refusal := w.quarry(patience, "store", "remove", fmt.Sprint(id), "--give-up-keys"); !ok {
+				time.Sleep(200 * time.Millisecond)
+				return refusal
+			}
+			return ""
+		})
+		w.say("store %d is given up", id)
+		delete(w.lost, id)
+		n.signal(syscall.SIGCONT)
+		w.strays = append(w.strays, n)
+	}
+	if len(w.strays) > 0 && w.rng.IntN(2) == 0 {
+		w.rejoin()
+	}
+}
+
+func (w *chaos) cancelOrders() {
+	c := w.current.Load().Client
+	orders, _ := c.Orders(w.t.Context())
+	for _, order := range orders {
+		_ = c.CancelOrder(w.t.Context(), order.ID)
+	}
+}
+
+// rejoin starts any folder of a store that was given up, under a new ID.
+func (w *chaos) rejoin() {
+	n := w.strays[0]
+	n.kill()
+	w.strays = w.strays[1:]
+	w.addNode(anyOf(w, append(n.copies, n.dir)), true)
+}
+
+func (w *chaos) addNode(dir string, rejoin bool) {
+	n := &chaosNode{id: w.lastStore.Add(1), dir: dir, rejoin: rejoin}
+	w.say("store %d joins, on the folder of another: %v", n.id, rejoin)
+	w.await(func() string { return map[bool]string{false: "a new store to start"}[w.starts(n)] })
+	n.rejoin, w.nodes[n.id] = false, n
+}
+
+func (w *chaos) replaceNodes() {
+	for len(w.nodes) < 3 {
+		w.addNode(w.t.TempDir(), false)
+	}
+}
+
+// removeRetiring loses nothing, so no grant is made for it.
+func (w *chaos) removeRetiring() {
+	n := w.nodes[w.retiring]
+	if w.retiring = 0; n == nil {
+		return
+	}
+	w.replaceNodes()
+	w.await(func() string {
+		w.operate("store", "drain", fmt.Sprint(n.id))
+		w.quarry(3*time.Second, "rebalance", "--apply", "--peers=1")
+		if ok, refusal := w.operate("store", "remove", fmt.Sprint(n.id)); !ok {
+			return refusal
+		}
+		return ""
+	})
+	delete(w.nodes, n.id)
+	w.strays = append(w.strays, n)
+	w.replaceNodes()
+}
+
+// survey gives keys up only when a first survey has said that it must, and records what the second says of them.
+func (w *chaos) survey(wait string) {
+	line := []string{"survey", "--json", "--wait=" + wait}
+	if w.closure() != nil {
+		roster := strings.ReplaceAll(strings.Trim(fmt.Sprint(slices.Sorted(maps.Keys(w.nodes))), "[]"), " ", ",")
+		line = append(line, "--yes", "--stores="+roster, fmt.Sprint("--keep-feeds=", w.restores[len(w.restores)-1].keptFeeds))
+	}
+	var ok bool
+	var printed string
+	if w.meanwhile(func() { ok, printed = w.operate(line...) }); ok || !strings.Contains(printed, "survey --give-up-keys") {
+		return
+	}
+	if w.silent == 0 {
+		w.t.Error("a survey finds keys that are lost, and no store is")
+	}
+	if w.rng.IntN(2) == 0 {
+		w.repeatParcels()
+	}
+	all := grant{keysEvent{during: during{w.now(), forever}}, w.silent}
+	var plan struct {
+		Lost  int
+		First []struct{ Start, End string } `json:"first_lost"`
+	}
+	if w.meanwhile(func() { ok, printed = w.operate(append(line, "--give-up-keys")...) }); !ok || json.Unmarshal([]byte(printed), &plan) != nil || plan.Lost > len(plan.First) {
+		w.grants = append(w.grants, all)
+		return
+	}
+	for _, keys := range plan.First {
+		w.grants = append(w.grants, grant{keysEvent{during{all.call, w.now()}, keyRange{keys.Start, keys.End}}, w.silent})
+	}
+	w.repeatParcels()
+}
+
+// requireOneOwnerEach ends with each key served by the store that the map names, and by no other.
+func (w *chaos) requireOneOwnerEach() {
+	w.calm.Store(true)
+	for i := range chaosKeys {
+		w.await(func() string {
+			span, err := w.current.Load().Client.Locate(w.t.Context(), []byte(chaosKey(i)))
+			if err != nil || w.nodes[span.Leader] == nil {
+				return fmt.Sprint("a route to ", chaosKey(i))
+			}
+			for id := range w.nodes {
+				if w.access(w.t.Context(), access{store: id, key: chaosKey(i)}) != span.Leader {
+					return fmt.Sprintf("store %d to agree that store %d has %s", id, span.Leader, chaosKey(i))
+				}
+			}
+			return ""
+		})
+	}
+	since := w.now()
+	w.await(func() string { return strings.Join(w.unserved(since), ", ") })
+}
