@@ -158,6 +158,9 @@ func (w *chaos) mend() {
 	since, dismissed := w.now(), 0
 	w.await(func() string {
 		for _, n := range w.nodes {
+			if !n.runs() && w.closure() != nil {
+				w.makeWayFor(n)
+			}
 			w.start(n)
 		}
 		v := w.status()
@@ -171,6 +174,9 @@ func (w *chaos) mend() {
 			if surveyed || len(advised(v, "survey")) == 0 {
 				relayed = slices.DeleteFunc(relayed, w.bypassRelay)
 			}
+		}
+		if len(advised(v, "store remove")) > 0 {
+			w.giveUp()
 		}
 		if line := advised(v, "(raise-floors|dismiss)"); len(line) > 0 && !slices.Contains(line, w.current.Load().feed.Addr) {
 			w.operate(line[1:]...)
@@ -237,7 +243,8 @@ func (w *chaos) giveUp() {
 		n.signal(syscall.SIGCONT)
 		w.strays = append(w.strays, n)
 	}
-	if len(w.strays) > 0 && w.rng.IntN(2) == 0 {
+	// A folder's bounds may wait for the operator's consent.
+	if len(w.strays) > 0 && w.rng.IntN(2) == 0 && (w.closure() == nil || !w.jumped) {
 		w.rejoin()
 	}
 }
@@ -255,19 +262,33 @@ func (w *chaos) rejoin() {
 	n := w.strays[0]
 	n.kill()
 	w.strays = w.strays[1:]
-	w.addNode(anyOf(w, append(n.copies, n.dir)), true)
+	w.addNode(anyOf(w, append(n.copies, n.dir)), append(n.formerIDs, n.id)...)
 }
 
-func (w *chaos) addNode(dir string, rejoin bool) {
-	n := &chaosNode{id: w.lastStore.Add(1), dir: dir, rejoin: rejoin}
-	w.say("store %d joins, on the folder of another: %v", n.id, rejoin)
-	w.await(func() string { return map[bool]string{false: "a new store to start"}[w.starts(n)] })
-	n.rejoin, w.nodes[n.id] = false, n
+func (w *chaos) addNode(dir string, formerIDs ...uint64) {
+	n := &chaosNode{id: w.lastStore.Add(1), dir: dir, formerIDs: formerIDs}
+	w.say("store %d joins, on a folder of %v", n.id, formerIDs)
+	w.await(func() string {
+		if w.starts(n) {
+			return ""
+		}
+		w.makeWayFor(n)
+		return "a new store to start"
+	})
+	w.nodes[n.id] = n
+}
+
+// makeWayFor does as a node says that cannot rejoin, since a restored cluster lists the store whose folder it has.
+func (w *chaos) makeWayFor(n *chaosNode) {
+	for _, id := range n.formerIDs {
+		w.attempt("store", "drain", fmt.Sprint(id))
+		w.attempt("store", "remove", fmt.Sprint(id), "--give-up-keys")
+	}
 }
 
 func (w *chaos) replaceNodes() {
 	for len(w.nodes) < 3 {
-		w.addNode(w.t.TempDir(), false)
+		w.addNode(w.t.TempDir())
 	}
 }
 

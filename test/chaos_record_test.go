@@ -271,7 +271,11 @@ func (r *record) checkStream(s *stream, byKey map[string][]access, stamps []stam
 		}
 	}
 	lost := slices.ContainsFunc(r.grants, func(g grant) bool { return g.between(s.during, s.during) && g.keys.meets(s.keys) })
-	restored := slices.ContainsFunc(r.restores, func(e restoration) bool { return e.between(s.during, s.during) && !e.keptFeeds })
+	restored := slices.ContainsFunc(r.restores, func(e restoration) bool {
+		// A cluster that is replaced while it is still closed has not been told to keep them.
+		replaced := slices.ContainsFunc(r.restores, func(next restoration) bool { return e.call < next.call && next.call < e.ret })
+		return e.between(s.during, s.during) && (!e.keptFeeds || replaced)
+	})
 	if s.expired && !lost && !restored {
 		fail("%s expired, and none of its keys was given up", name)
 	}

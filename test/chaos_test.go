@@ -89,6 +89,8 @@ type chaos struct {
 	host   string
 	// patient makes the operator wait until a lost store counts as down.
 	patient bool
+	// jumped says that most clocks have been ahead.
+	jumped bool
 
 	current   atomic.Pointer[era]
 	lastStore atomic.Uint64
@@ -142,7 +144,8 @@ type chaosNode struct {
 	dir string
 	// copies are old folders.
 	copies []string
-	rejoin bool
+	// formerIDs are those of the stores whose folder it has rejoined on.
+	formerIDs []uint64
 
 	process *os.Process
 	ended   chan struct{}
@@ -168,7 +171,7 @@ func startChaos(t *testing.T, binary string, seed uint64) *chaos {
 	w.startRelay()
 	w.current.Store(w.found(t.TempDir()))
 	w.backUp()
-	w.addNode(t.TempDir(), false)
+	w.addNode(t.TempDir())
 	return w
 }
 
@@ -213,7 +216,7 @@ func (w *chaos) start(n *chaosNode) {
 		n.signal(syscall.SIGCONT)
 		return
 	}
-	cmd := exec.CommandContext(w.t.Context(), w.binary, fmt.Sprint("-id=", n.id), "-first", fmt.Sprint("-rejoin=", n.rejoin), "-data", n.dir,
+	cmd := exec.CommandContext(w.t.Context(), w.binary, fmt.Sprint("-id=", n.id), "-first", fmt.Sprint("-rejoin=", len(n.formerIDs) > 0), "-data", n.dir,
 		"-http", w.address(n.id, 0), "-listen", w.address(n.id, 1), "-endpoints", strings.Join(w.current.Load().Endpoints(), ","))
 	cmd.Stderr = w.t.Output()
 	require.NoError(w.t, cmd.Start())
@@ -497,6 +500,7 @@ func (w *chaos) jumpClocks() {
 		}
 	}
 	if by.Abs() < years {
+		w.jumped = true
 		for _, clock := range c.clocks {
 			clock.Step(by)
 		}
@@ -548,9 +552,8 @@ func (w *chaos) beginSurvey() {
 
 // mendByHalf gives stores up and surveys while others may be down. The next fault comes before all have the plan.
 func (w *chaos) mendByHalf() {
-	if w.mendReplicas(); w.closure() == nil {
-		w.giveUp()
-	}
+	w.mendReplicas()
+	w.giveUp()
 	w.survey("2s")
 	if w.rng.IntN(2) == 0 {
 		anyOf(w, []func(){w.restore, w.loseNode, w.crashNode, w.startOldFolder})()
