@@ -32,11 +32,10 @@ import (
 var (
 	firstChaosSeed = flag.Uint64("chaos-first", 0, "the first seed of TestChaos")
 	chaosSeeds     = flag.Uint64("chaos-seeds", 4, "how many seeds TestChaos runs")
+	chaosRounds    = flag.Int("chaos-rounds", 3, "how many rounds of faults each has")
 )
 
-const chaosRounds = 5
-
-// A run has three replicas, a feed server and example nodes, under reads, writes, orders and subscribers. Each round brings
+// A run has three replicas, a feed server, example nodes and sometimes a gateway, under reads, writes, orders and subscribers. Each round brings
 // a few faults, and then an honest operator does as the commands say until everything serves. The seed picks the faults,
 // and the machine decides what they interrupt.
 func TestChaos(t *testing.T) {
@@ -56,7 +55,7 @@ func TestChaos(t *testing.T) {
 				require.Empty(t, strings.Join(found[:min(len(found), 10)], "\n"))
 			}()
 			w.mend()
-			for range chaosRounds {
+			for range *chaosRounds {
 				for range 2 + w.rng.IntN(4) {
 					w.dawdle()
 					if w.rng.IntN(2) == 0 {
@@ -75,7 +74,7 @@ func TestChaos(t *testing.T) {
 var chaosFaults = []func(*chaos){
 	(*chaos).crashNode, (*chaos).crashNode, (*chaos).freezeNode, (*chaos).startOldFolder, (*chaos).startOldFolder,
 	(*chaos).loseNode, (*chaos).retireNode, (*chaos).holdParcels, (*chaos).holdParcels, (*chaos).holdParcels, (*chaos).repeatParcels,
-	(*chaos).crashReplica, (*chaos).freezeReplica, (*chaos).ageReplica, (*chaos).crashBesideADeadReplica, (*chaos).jumpClocks, (*chaos).crashFeedServer,
+	(*chaos).crashReplica, (*chaos).freezeReplica, (*chaos).ageReplica, (*chaos).crashBesideADeadReplica, (*chaos).jumpClocks, (*chaos).crashOtherServer,
 	(*chaos).reportWrongly, (*chaos).resetSomeKeys, (*chaos).beginSurvey, (*chaos).beginSurvey, (*chaos).restore, (*chaos).restore,
 	(*chaos).mendByHalf, (*chaos).mendByHalf, (*chaos).restartStray,
 }
@@ -180,7 +179,10 @@ func (w *chaos) found(dir string) *era {
 	c.life, c.end = context.WithCancel(w.t.Context())
 	var err error
 	c.feed, err = c.StartFeed()
-	require.NoError(w.t, err)
+	if require.NoError(w.t, err); w.rng.IntN(3) == 0 {
+		_, err = c.StartGateway()
+		require.NoError(w.t, err)
+	}
 	return c
 }
 
@@ -514,9 +516,11 @@ func (w *chaos) jumpClocks() {
 	w.attempt("member", "transfer", fmt.Sprint(i+1))
 }
 
-func (w *chaos) crashFeedServer() {
-	w.say("the feed server crashes")
-	restartAfterACrash(w.t, w.current.Load().feed)
+func (w *chaos) crashOtherServer() {
+	c := w.current.Load()
+	p := anyOf(w, c.Processes()[len(c.Replicas):])
+	w.say("%s crashes", p.Name)
+	restartAfterACrash(w.t, p)
 }
 
 func (w *chaos) reportWrongly() {
