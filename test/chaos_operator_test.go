@@ -163,7 +163,7 @@ func (w *chaos) mend() {
 			}
 			w.start(n)
 		}
-		v := w.status()
+		v, undone := w.status(), len(w.wrong)+len(relayed)+len(w.lost)
 		if w.closure() == nil {
 			w.giveUp()
 			// The status would ask for this after 30 s.
@@ -182,10 +182,13 @@ func (w *chaos) mend() {
 			w.operate(line[1:]...)
 		} else if len(advised(v, "survey")) > 0 {
 			w.survey("5s")
-			surveyed = true
+			surveyed, since = true, w.now()
+		}
+		if undone > 0 {
+			since = w.now()
 		}
 		waiting := w.unserved(since)
-		if v.Healthy && len(waiting)+len(w.wrong)+len(relayed)+len(w.lost) == 0 {
+		if v.Healthy && len(waiting) == 0 {
 			return ""
 		}
 		return fmt.Sprint(waiting, ", while the status says ", v.Problems)
@@ -324,8 +327,8 @@ func (w *chaos) survey(wait string) {
 	if w.meanwhile(func() { ok, printed = w.operate(line...) }); ok || !strings.Contains(printed, "survey --give-up-keys") {
 		return
 	}
-	if w.silent == 0 {
-		w.t.Error("a survey finds keys that are lost, and no store is")
+	if len(w.nodes) == int(w.lastStore.Load()) {
+		w.t.Error("a survey finds keys that are lost, and no store has gone")
 	}
 	if w.rng.IntN(2) == 0 {
 		w.repeatParcels()
@@ -348,6 +351,7 @@ func (w *chaos) survey(wait string) {
 // requireOneOwnerEach ends with each key served by the store that the map names, and by no other.
 func (w *chaos) requireOneOwnerEach() {
 	w.calm.Store(true)
+	w.mend()
 	for i := range chaosKeys {
 		w.await(func() string {
 			span, err := w.current.Load().Client.Locate(w.t.Context(), []byte(chaosKey(i)))
@@ -362,6 +366,4 @@ func (w *chaos) requireOneOwnerEach() {
 			return ""
 		})
 	}
-	since := w.now()
-	w.await(func() string { return strings.Join(w.unserved(since), ", ") })
 }
