@@ -62,6 +62,7 @@ func (w *chaos) startClients() (stop func()) {
 	for _, keys := range watched {
 		clients.Go(func() { w.subscribe(ctx, keys) })
 	}
+	clients.Go(func() { every(ctx, 300*time.Millisecond, func() { w.replay(ctx) }) })
 	for _, call := range []func(context.Context, *client.Client){w.takeTimestamp, w.lookUp, w.orderAnything} {
 		clients.Go(func() {
 			every(ctx, 30*time.Millisecond, func() {
@@ -170,46 +171,65 @@ var watched = []keyRange{{}, {"k00", "k01"}, {"k02", "k03"}, {"k04", "k06"}, {"k
 // subscribe keeps a copy as the manual says: it resumes from the last resolved timestamp, and starts afresh when that has expired.
 func (w *chaos) subscribe(ctx context.Context, keys keyRange) {
 	var s *stream
-	var resolved region.Timestamp
 	every(ctx, 50*time.Millisecond, func() {
-		c := w.current.Load()
-		session, cancel := context.WithCancel(ctx)
-		defer cancel()
-		defer context.AfterFunc(c.life, cancel)()
-		options := client.SubscribeOptions{Range: keys.bytes(), After: resolved}
-		if resolved == 0 {
+		if s == nil || s.expired || s.resolved() == 0 {
 			call := w.now()
-			now, err := c.Client.Timestamp(session)
+			now, err := w.current.Load().Client.Timestamp(ctx)
 			if err != nil {
 				return
 			}
-			s = &stream{during: during{call: call}, keys: keys, after: now}
-			w.note(func() { w.streams = append(w.streams, s) })
-			options.After, options.Contents = now, true
+			s = w.newStream(keys, stamp{during: during{call: call}, at: now})
 		}
-		feed, err := c.Client.Subscribe(session, options)
-		if err == nil {
-			defer feed.Close()
-		}
-		// Some sessions are short, so that history is read too.
-		for batches := 20 << rand.N(8); err == nil && batches > 0; batches-- {
-			var batch client.Batch
-			batch, err = feed.Next()
-			for _, change := range batch.Changes {
-				s.events = append(s.events, event{string(change.Key), string(change.Value), change.Timestamp})
-			}
-			if batch.Resolved != 0 {
-				s.events, resolved = append(s.events, event{at: batch.Resolved}), max(resolved, batch.Resolved)
-				w.note(func() { w.resolved[keys] = resolved })
-			}
-		}
-		if s.ret, s.expired = w.now(), errors.Is(err, client.ErrExpired); s.expired {
-			w.say("the feed of %v: %v", keys, err)
-			resolved = 0
-		} else if err != nil && session.Err() == nil {
-			w.note(func() { w.feedErrors[keys] = err })
-		}
+		// Some sessions are short, so that it also resumes.
+		batches := 20 << rand.N(8)
+		err := w.follow(ctx, s, func(resolved region.Timestamp) bool {
+			w.note(func() { w.resolved[keys] = max(w.resolved[keys], resolved) })
+			batches--
+			return batches > 0
+		})
+		w.note(func() { w.feedErrors[keys] = err })
 	})
+}
+
+// replay reads one key's feed from any timestamp of the run until the latest, as a subscriber does that has been away.
+func (w *chaos) replay(ctx context.Context) {
+	var taken []stamp
+	if w.note(func() { taken = w.stamps }); len(taken) > 0 {
+		i := rand.N(chaosKeys)
+		s := w.newStream(keyRange{chaosKey(i), chaosKey(i + 1)}, taken[rand.N(len(taken))])
+		_ = w.follow(ctx, s, func(resolved region.Timestamp) bool { return resolved < taken[len(taken)-1].at })
+	}
+}
+
+func (w *chaos) newStream(keys keyRange, from stamp) *stream {
+	s := &stream{during: from.during, keys: keys, after: from.at}
+	w.note(func() { w.streams = append(w.streams, s) })
+	return s
+}
+
+// follow adds one subscription to a stream. It lasts while more says so, and no longer than its cluster.
+func (w *chaos) follow(ctx context.Context, s *stream, more func(resolved region.Timestamp) bool) error {
+	c := w.current.Load()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(c.life, cancel)()
+	feed, err := c.Client.Subscribe(ctx, client.SubscribeOptions{Range: s.keys.bytes(), After: max(s.after, s.resolved()), Contents: s.resolved() == 0})
+	if err == nil {
+		defer feed.Close()
+	}
+	for wanted := true; err == nil && wanted; {
+		var batch client.Batch
+		batch, err = feed.Next()
+		for _, change := range batch.Changes {
+			s.events = append(s.events, event{string(change.Key), string(change.Value), change.Timestamp})
+		}
+		if batch.Resolved != 0 {
+			s.events = append(s.events, event{at: batch.Resolved})
+		}
+		wanted = more(batch.Resolved)
+	}
+	s.ret, s.expired = w.now(), errors.Is(err, client.ErrExpired)
+	return err
 }
 
 // unserved lists the keys that no store has served, and the feeds that have not passed a timestamp taken, since some time.

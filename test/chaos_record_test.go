@@ -94,6 +94,8 @@ type grant struct {
 type restoration struct {
 	during
 	keptFeeds bool
+	// savedClosed says that its state may have been saved before it was told to keep them.
+	savedClosed bool
 }
 
 // stream is what a subscriber got from its contents on, through reconnects and restores.
@@ -103,6 +105,15 @@ type stream struct {
 	after   region.Timestamp
 	events  []event
 	expired bool
+}
+
+func (s *stream) resolved() (highest region.Timestamp) {
+	for _, e := range s.events {
+		if e.key == "" {
+			highest = max(highest, e.at)
+		}
+	}
+	return highest
 }
 
 // event is a change, or with no key, a resolved timestamp.
@@ -271,11 +282,7 @@ func (r *record) checkStream(s *stream, byKey map[string][]access, stamps []stam
 		}
 	}
 	lost := slices.ContainsFunc(r.grants, func(g grant) bool { return g.between(s.during, s.during) && g.keys.meets(s.keys) })
-	restored := slices.ContainsFunc(r.restores, func(e restoration) bool {
-		// A cluster that is replaced while it is still closed has not been told to keep them.
-		replaced := slices.ContainsFunc(r.restores, func(next restoration) bool { return e.call < next.call && next.call < e.ret })
-		return e.between(s.during, s.during) && (!e.keptFeeds || replaced)
-	})
+	restored := slices.ContainsFunc(r.restores, func(e restoration) bool { return e.between(s.during, s.during) && (!e.keptFeeds || e.savedClosed) })
 	if s.expired && !lost && !restored {
 		fail("%s expired, and none of its keys was given up", name)
 	}

@@ -23,6 +23,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/spoil"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/cli"
 	"quarry.example/quarry/server/internal/ops/localcluster"
@@ -31,7 +32,7 @@ import (
 
 var (
 	firstChaosSeed = flag.Uint64("chaos-first", 0, "the first seed of TestChaos")
-	chaosSeeds     = flag.Uint64("chaos-seeds", 4, "how many seeds TestChaos runs")
+	chaosSeeds     = flag.Uint64("chaos-seeds", map[bool]uint64{false: 4, true: 1}[spoil.Enabled], "how many seeds TestChaos runs; the race detector makes each far dearer")
 	chaosRounds    = flag.Int("chaos-rounds", 3, "how many rounds of faults each has")
 )
 
@@ -598,6 +599,7 @@ func (w *chaos) restore() {
 	if w.rng.IntN(2) == 0 && survivor != old.aged {
 		line = []string{"recover", survivor.DataDir}
 		survivor.Kill()
+		w.noteSaving()
 	}
 	w.say("%v, and the old cluster runs on: %v", line, runsOn)
 	w.endSurveys()
@@ -620,7 +622,7 @@ func (w *chaos) restore() {
 	if runsOn {
 		w.silent = w.now()
 	}
-	w.wrong, w.restores = nil, append(w.restores, restoration{during{call, forever}, w.rng.IntN(2) == 0})
+	w.wrong, w.restores = nil, append(w.restores, restoration{during: during{call, forever}, keptFeeds: w.rng.IntN(2) == 0})
 }
 
 // retire leaves out the stores that are lost or given up. Those that are only frozen may wake.
