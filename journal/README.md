@@ -30,6 +30,7 @@ says where its figures were taken. The product's own are in [performance.md](../
 | [closed-clusters.md](closed-clusters.md) | A restored cluster asks its stores, and guesses at no clock |
 | [reading-ownership.md](reading-ownership.md) | What a stranger found in ownership and recovery, and what held |
 | [surveys.md](surveys.md) | Asking every store who owns what, and what the model found |
+| [cost-of-claims.md](cost-of-claims.md) | What those changes cost a whole cluster |
 | [marks.md](marks.md) | Who counts a folder's saves, and what marks cost a write |
 | [node-ledger.md](node-ledger.md) | A node's ownership as a pure ledger |
 | [old-rules.md](old-rules.md) | How logs of earlier cluster versions are applied |
