@@ -16,6 +16,7 @@ Each was seen to fail before its change.
 | A timestamp that only a router held could repeat, with no clock wrong: after two quick restores, or once 15 new stores had each rounded their bound up by 5 s | Version 5's wait for a rounded bound had been dropped, and its tests weakened | One wait serves both versions. `storenode` again rounds up by only 10 ms while timestamps are far ahead, so it seldom waits |
 | A store that never says what it holds was removed after a wrong report had taken its keys | Its silence counted as a word | It must say that it holds nothing, or be given up |
 | An empty disk could answer for a store from before claims that had never reported on itself | The check went by that report | Any ID that was registered without a folder counts |
+| A replicated store that came back on an empty disk was told to make its granted keys anew again | The last plan stays, and such a store has no mark | Only a disk that joined the survey gets its grants. A copy taken during that survey still would |
 
 The authors found two more at the same time: the first claim of a new cluster wiped a rejoined folder's spares, and a backup's route hid that a leaving claim had no owner.
 

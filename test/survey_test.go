@@ -70,7 +70,7 @@ func TestKeysOfReplicatedStoresAreMadeAnewOnlyOnceAllHaveAnswered(t *testing.T) 
 	first.held[0].Region.Range.Start, first.held[1999].Region.Range.End = []byte("m"), []byte("x")
 	first.held = append(first.held, client.Claim{Region: region.Region{Range: region.Range{End: []byte("k")}, Epoch: region.Epoch{Version: 9}}})
 	c.runHolder(1, first)
-	c.runHolder(2, second)
+	stopSecond := c.runHolder(2, second)
 	awaitResumed := func() {
 		require.Eventually(t, func() bool { return !first.Standing().Paused && !second.Standing().Paused }, patience, 10*time.Millisecond)
 	}
@@ -105,6 +105,13 @@ func TestKeysOfReplicatedStoresAreMadeAnewOnlyOnceAllHaveAnswered(t *testing.T) 
 	granted := second.plans[0].Grants[0].Region
 	require.True(t, granted.Range.Equal(region.Range{Start: []byte("x")}))
 	c.claim(granted)
+
+	// By now the region may have writes, and peers that keep them.
+	stopSecond()
+	empty := new(copies)
+	c.runHolder(2, empty)
+	require.Eventually(t, func() bool { return empty.Standing().Plan.Generation != 0 }, patience, 10*time.Millisecond)
+	require.Empty(t, empty.plans[0].Grants, "a store that comes back on an empty disk makes them anew a second time")
 }
 
 func TestLeavingAStoreOutOfARestoreNeedsConsent(t *testing.T) {

@@ -45,9 +45,14 @@ func (c *Client) AdoptPlan(ctx context.Context, store uint64, holder Holder) err
 		for _, grant := range response.GetPage().GetGrants() {
 			plan.Grants = append(plan.Grants, Grant{wire.RegionFromProto(grant.GetRegion()), grant.GetSpare()})
 		}
-		if !response.GetMore() {
-			return holder.Adopt(ctx, plan)
+		if response.GetMore() {
+			continue
 		}
+		// Without marks, this may be an empty or older disk of a store that has carried its grants out.
+		if standing := holder.Standing(); !standing.KeepsClaims && !plan.is(standing.Cluster, standing.Survey) {
+			plan.Grants = nil
+		}
+		return holder.Adopt(ctx, plan)
 	}
 }
 

@@ -490,7 +490,7 @@ func (x *AnswerSurveyResponse) GetComplete() bool {
 	return false
 }
 
-// Keys that a plan gives to a store.
+// Keys that a plan gives to a store. One without claims must ignore them unless its disk joined the plan's survey.
 type Grant struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// It has a new ID, and the store is its only peer.
