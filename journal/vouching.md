@@ -65,7 +65,7 @@ The list of forks stays in the `identity` file and in greetings, since a rolling
 |---|---|
 | Of the side that served | It goes on. An empty replica takes the forks of whoever greets it |
 | Of a side that was given up, and knows it or was being set aside | It is not opened, and the error says to start with an empty one |
-| The same, but it does not know | It refuses the other side. Greeted by a descendant that has served, it saves that and stops |
+| The same, but it does not know | It refuses the other side. Once it has met a descendant that has served, whichever called, it saves that and stops |
 | Of a fork that was never finished | It does not serve, since the counters were never raised. Its status names the earlier release, or `quarry recover` |
 
 One thing is worse. A member that was given up used to count as an empty disk, and be refilled by itself. Now someone must empty it.

@@ -77,10 +77,13 @@ func TestUpgradeOfAClusterThatWentThroughAForcedRecovery(t *testing.T) {
 	restartAfterACrash(t, c.Replicas...)
 	c.waitHealthy()
 
-	// The history that was given up stops at the first call, and does not start again.
+	// The history that was given up stops at the first call, and does not start again. Nobody calls a member whose
+	// addition was lost, which the last address stands for.
 	absent.Stop()
-	for range 2 {
-		printed, err := command(t, "", "quarry", "meta", "--data", lost, "--listen", absent.Addr).CombinedOutput()
+	uncalled := t.TempDir()
+	require.NoError(t, os.CopyFS(uncalled, os.DirFS(lost)))
+	for _, start := range [][2]string{{lost, absent.Addr}, {lost, absent.Addr}, {uncalled, absent.HTTPAddr}} {
+		printed, err := command(t, "", "quarry", "meta", "--data", start[0], "--listen", start[1]).CombinedOutput()
 		require.Error(t, err)
 		require.Contains(t, string(printed), "a forced recovery has given up the history in this data folder")
 	}

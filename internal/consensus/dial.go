@@ -188,6 +188,9 @@ func (n *Node) connect(ctx context.Context, address string, h hello, timeout tim
 	if err == nil {
 		r, err = c.awaitReply(timeout)
 	}
+	if r.Cluster == h.Cluster && h.Purpose == forMessages {
+		n.notify(func() { n.core.Meet(r.Side) })
+	}
 	if err == nil && h.Purpose == forMessages {
 		err = n.meetVersion(h.To, r.Newest)
 	}

@@ -65,6 +65,7 @@ type reply struct {
 	Empty bool
 	// KeepsForksApart is always set. A replica of cluster version 5 that has forks asks for it.
 	KeepsForksApart bool `json:"KnowsLineages"`
+	core.Side
 }
 
 type ping struct {

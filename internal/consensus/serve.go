@@ -77,6 +77,7 @@ func (n *Node) reply(c *peerConn, refused error) error {
 	s := n.Status()
 	r := reply{Cluster: s.ClusterID, ID: s.ID, Incarnation: s.Incarnation, Phase: s.Phase, Seeded: s.Seeded, Newest: n.config.NewestVersion, KeepsForksApart: true}
 	r.Empty = s.SnapshotIndex == 0
+	n.notify(func() { r.Side = n.core.Side() })
 	if refused != nil {
 		r.Refusal = refused.Error()
 	}

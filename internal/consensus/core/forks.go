@@ -56,14 +56,32 @@ func (f *forkCheck) done() bool {
 	return true
 }
 
-// refuseOtherSide refuses a replica with other forks. If those have served, this one stops for good,
-// even with a leader: it may be among a majority of members whose addition was lost.
-func (c *Core) refuseOtherSide(g Greeting) error {
-	if g.ForkServed && g.Forks.descendFrom(c.identity.Forks) && !c.recovery.savingIdentity() {
+// Side says which side of the forks a replica is on.
+type Side struct {
+	Forks forks `json:"Lineage"`
+	// ForkServed says that the state has allowed for the last of the Forks.
+	ForkServed bool `json:",omitempty"`
+}
+
+// Side returns this replica's. It may be called outside Do, though not during it.
+func (c *Core) Side() Side {
+	return Side{Forks: c.identity.Forks, ForkServed: len(c.identity.Forks) > 0 && c.forkCheck.done()}
+}
+
+// Meet takes the side of another replica of this cluster, whichever has called. If that has given this history up and
+// has served, this one stops for good, even with a leader: it may be among a majority of members whose addition was lost.
+func (c *Core) Meet(other Side) {
+	// An empty replica has no history, and changes sides when it is greeted.
+	if other.ForkServed && other.Forks.descendFrom(c.identity.Forks) && c.raft.log.last.Index != 0 && !c.recovery.savingIdentity() {
 		givenUp := c.identity.identity
-		givenUp.GivenUpFor = g.Forks
+		givenUp.GivenUpFor = other.Forks
 		c.Stop(errors.Join(errGivenUp, c.identity.save(givenUp)))
 	}
+}
+
+// refuseOtherSide refuses a replica with other forks.
+func (c *Core) refuseOtherSide(g Greeting) error {
+	c.Meet(g.Side)
 	return Refused("a forced recovery has parted replicas %d and %d: stop the one whose history was given up, "+
 		"move its data folder away, and start it with an empty one", g.From, g.To)
 }

@@ -118,17 +118,12 @@ func (s *identityStore) clearDamage(done func()) {
 type Greeting struct {
 	Cluster, From, To uint64
 	Membership        Membership
-	Forks             forks `json:"Lineage"`
-	// ForkServed says that the state has allowed for the last of the Forks.
-	ForkServed bool `json:",omitempty"`
+	Side
 }
 
 // Greeting returns this replica's to another. It may be called outside Do, though not during it.
 func (c *Core) Greeting(to uint64) Greeting {
-	return Greeting{
-		Cluster: c.identity.Cluster, From: c.identity.ID, To: to, Membership: c.members.newest,
-		Forks: c.identity.Forks, ForkServed: len(c.identity.Forks) > 0 && c.forkCheck.done(),
-	}
+	return Greeting{Cluster: c.identity.Cluster, From: c.identity.ID, To: to, Membership: c.members.newest, Side: c.Side()}
 }
 
 // Handshake checks a new connection. A replica with an empty folder becomes the one that is expected.
