@@ -87,6 +87,9 @@ says where its figures were taken. The product's own are in [performance.md](../
 | [simulator-cost.md](simulator-cost.md) | What the simulator costs, and why that could not be halved |
 | [misleading-verdicts.md](misleading-verdicts.md) | Lost hosts, gaps behind undrained subscribers, and stuck ones that seemed current |
 | [slow-servers-in-the-simulator.md](slow-servers-in-the-simulator.md) | Slow servers, lost zones and surges without privileges, and what they show |
+| [old-cases.md](old-cases.md) | The earlier bugs' cases and old clusters against version 6 |
+| [ci.md](ci.md) | CI in lanes of cores |
+| [stalls.md](stalls.md) | Tests that a stall of the machine cannot fail, and those that it still can |
 | [independent-check.md](independent-check.md) | The check from outside: its design, runs and findings |
 
 | Measuring | |

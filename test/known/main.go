@@ -50,7 +50,7 @@ func run(ctx context.Context, wanted []string) error {
 	if err != nil {
 		return err
 	}
-	_, issues, _ := strings.Cut(string(listed), "\n## Known issues\n")
+	issues := string(listed)
 	programs, err := os.MkdirTemp("", "known")
 	if err != nil {
 		return err
