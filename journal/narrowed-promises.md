@@ -10,7 +10,7 @@ A model that wrote none of the code compared the manual of v0.4.0 with today's. 
 | A feed server that is cut off sends its subscribers away | One that has lost only its peers [keeps some](../docs/feed-servers.md#when-something-fails) | They are not passed back and forth |
 | A feed server's disk stays within nine eighths of `--log-disk` | [Slow frames](../docs/feed-servers.md#memory-and-limits) are outside it | Slow stores hold no shared memory |
 | A process at the same address fences the last at once | [Not with an `admin` certificate](../docs/storefeed.md#replacing-a-stores-process), or a record from the list | A tool stops no healthy store |
-| Keys that were given up are made anew | Those that the map cannot place [wait while any store is down](../docs/placement.md#when-the-map-cannot-tell) | A live copy is not overwritten |
+| Keys that were given up are made anew | Those that the map cannot place [wait while any store is down](../docs/ownership.md#surveys) | A live copy is not overwritten |
 | A region has one order | [A second](../docs/placement.md#orders) beside a cancelled merge | A dead store's order stops no repair |
 | The planner mends the count of peers | An extra one stays [without `--peers`](../docs/placement.md#the-planner) | It drops no copy that is wanted |
 | A renewed certificate needs no restart | It does if it [keeps none of the old hosts](../docs/operations.md#renewing-certificates) | A wrong file breaks no server |
