@@ -31,13 +31,15 @@ The authors found two more at the same time: the first claim of a new cluster wi
 
 - Subscribers that were live, named, begun during the loss or resumed from before it all expired when keys were granted anew. Those of other keys, and later ones, went on.
 - Plans of 400,001 grants, and of 601 with keys of 16 KiB, passed whole through the log, restarts of every replica and the pages of the client.
-- By reading only: the new tables' snapshots have all that their commands read, and a recreation that outlasts version 5 is listed in the first survey, since that needs its store's answer.
+- A state that was reloaded from its snapshot before each command gave the same answers and bytes as one that never was: 120 seeds of 250 random steps on stores, floors and surveys, through restores and the start of version 6. That test was not kept.
+- By reading only: a recreation that outlasts version 5 is listed in the first survey, since that needs its store's answer.
 
 ## Left as it is
 
 - A tool can fence a store without claims whose process has made no call for 3 s. That process then stops, so it costs time and no answer.
 - An order's step is judged by its stores' last reports when it is delivered, and not again. Only the store can judge it at the moment that it acts.
 - No earlier backup shows what `quarry raise-floors` did, so the command says to take another.
+- A closed cluster's uptime runs, and it refuses saves of subscriptions. So one can reach its TTL meanwhile, and its subscriber is then told that it is gone.
 
 ## A wrong guess
 
