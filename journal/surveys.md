@@ -52,6 +52,10 @@ an old copy. Making up records that hold it back needed a case for each of its p
 A restore could leave keys with no owner and no sign of it: a kept claim was leaving, its taker had passed it on to a lost store, and the backup's route hid the gap. The model knew that this takes a
 second survey, but not that nothing would ask for one. The routes of claims that are leaving are now reset too.
 
+Since the map no longer decides who owns keys, a wrong report that named a live store left the status healthy while routers reached no key. Only the owner knows better, so its report now says
+when the map has refused a region that it serves twice running. Moves and splits replace the region, and the count with it, so no timer is needed. Counting refusals on the replicas was turned down: it
+touches the heartbeat's path, and cannot tell an owner from a stale leader. So was sending the range, which can take 32 KiB in every report. The store logs it.
+
 ## Cost
 
 `BenchmarkSurvey`, on two shared cores of an AMD EPYC: 2 million regions on 600 stores, restored without a third of them.

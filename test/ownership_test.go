@@ -18,6 +18,7 @@ import (
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/cli"
+	"quarry.example/quarry/server/internal/ops/health"
 	"quarry.example/quarry/server/internal/ops/localcluster"
 )
 
@@ -43,6 +44,7 @@ func TestOwnership(t *testing.T) {
 		"a store that has answered never returns to its first": (*owners).noWayBack,
 		"a folder older than the backup is only a spare":       (*owners).folderOlderThanTheBackup,
 		"keys whose receipt is old are not lost unnoticed":     (*owners).oldReceipt,
+		"the status leads out of a wrong report":               (*owners).statusAfterAWrongReport,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -330,6 +332,24 @@ func (o *owners) manyRefusedRegions() {
 	o.kill(3)
 	o.startNode(3)
 	o.requireValue("x", "mine")
+}
+
+func (o *owners) statusAfterAWrongReport() {
+	refusing := func() bool { return strings.Contains(o.quarry("status"), "keeps refusing") }
+	for i, cut := range []string{"c", "f", "m", "p"} {
+		o.split("x", cut)
+		require.False(o.t, refusing())
+		o.move("x", uint64(2+i%2))
+		require.False(o.t, refusing())
+	}
+	o.now.Load().claim(region.Region{ID: 1 << 20, Epoch: region.Epoch{Version: 99}, Leader: 2, Term: 1, Peers: []uint64{2}})
+	o.await("the status to name the stores and the remedy", func() bool {
+		status := o.quarry("status")
+		return strings.Contains(status, "their keys: "+health.StoreList([]uint64{1, 2, 3})) && strings.Contains(status, "`quarry reset-range --all")
+	})
+	o.quarry("reset-range", "--all", "--yes")
+	o.await("the status to be healthy", func() bool { return strings.Contains(o.quarry("status"), "Healthy.") })
+	o.requireValue("x", "old")
 }
 
 func (o *owners) resetDuringAMove() {

@@ -40,6 +40,9 @@ type Standing struct {
 	// these `quarry status` tells when a survey is due.
 	Takers []uint64
 	Doubts bool
+	// Refused says that the map keeps refusing a region that the store serves, so that `quarry status` names the remedy. Leave
+	// out a single refusal, and one of a region that has changed since: moves and splits cause those.
+	Refused bool
 }
 
 // PlanName names a plan, and says which stores it asked.

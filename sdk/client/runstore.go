@@ -108,7 +108,7 @@ func (r *storeRun) request(orders []*quarryv1.Order) (request *quarryv1.ReportSt
 	if r.Holder != nil {
 		standing := r.Holder.Standing()
 		takers := slices.Compact(slices.Sorted(slices.Values(standing.Takers)))
-		request.Surveys = &quarryv1.Respondent{Takers: takers[:min(len(takers), maxTakers)], Doubts: standing.Doubts}
+		request.Surveys = &quarryv1.Respondent{Takers: takers[:min(len(takers), maxTakers)], Doubts: standing.Doubts, Refused: standing.Refused}
 	}
 	if r.Capacity != nil {
 		total, available, err := r.Capacity()

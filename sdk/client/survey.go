@@ -41,6 +41,8 @@ type SurveyStatus struct {
 	HasClaims bool
 	// Due says why a survey is needed, if the cluster can tell.
 	Due string
+	// Refused are the stores that are up, and say that the map keeps refusing a region that they serve.
+	Refused []uint64
 	// Stores is how many the survey asks. Awaited have yet to answer, and Unable are those of them whose program answers no surveys.
 	Stores          int
 	Awaited, Unable []uint64
@@ -71,7 +73,7 @@ type LostKeys struct {
 func (c *Client) SurveyStatus(ctx context.Context) (SurveyStatus, error) {
 	r, err := unary(ctx, c, leaderOnly, quarryv1.NewSurveyServiceClient, quarryv1.SurveyServiceClient.GetSurvey, new(quarryv1.GetSurveyRequest))
 	status := SurveyStatus{
-		Survey: r.GetState().GetSurvey(), Generation: r.GetState().GetGeneration(), HasClaims: r.GetHasClaims(), Due: r.GetDue(),
+		Survey: r.GetState().GetSurvey(), Generation: r.GetState().GetGeneration(), HasClaims: r.GetHasClaims(), Due: r.GetDue(), Refused: r.GetRefused(),
 		Stores: int(r.GetStores()), Awaited: r.GetAwaited(), Unable: r.GetUnable(), Obstacle: r.GetObstacle(),
 	}
 	if p := r.GetPlan(); p != nil {

@@ -33,8 +33,10 @@ type led struct {
 	counter, bytes, keys atomic.Uint64
 	// measured says that bytes and keys are up to date.
 	measured atomic.Bool
-	// known says that the map has saved it at some time, and refused that it did not save its last report.
-	known, refused atomic.Bool
+	// known says that the map has saved it at some time.
+	known atomic.Bool
+	// refusals counts its reports that the map has refused since it last saved one.
+	refusals atomic.Uint64
 	// outdated says that the map has ever held something newer.
 	outdated atomic.Bool
 	// unanswered counts its reports that wait for a verdict.
@@ -203,7 +205,7 @@ func (n *Node) heedMap(ctx context.Context) error {
 	refused := map[*ledger.Claim]bool{}
 	for _, r := range v.led {
 		known := r.known.Load()
-		if refused[r.Claim] = r.outdated.Load() || !known; !known && !r.refused.Load() {
+		if refused[r.Claim] = r.outdated.Load() || !known; !known && r.refusals.Load() == 0 {
 			return fmt.Errorf("the map has given no verdict on region %d", r.ID)
 		}
 	}
@@ -251,15 +253,16 @@ func (n *Node) note(r *led, a *client.Answer) {
 	saved := a.Verdict == region.Saved || a.Held != nil && ledger.SameState(&a.Held.Region, &r.Region) && a.Held.Leader == r.Leader
 	if saved {
 		r.known.Store(true)
-	} else if a.Verdict == region.Outdated {
+		if r.refusals.Swap(0) > 0 && n.view.Load().Has(r.Claim) {
+			n.config.Logger.Info("the map has saved a region that it had refused", "store", r.Leader, "region", r.ID)
+		}
+		return
+	}
+	if a.Verdict == region.Outdated {
 		r.outdated.Store(true)
 	}
-	switch {
-	case r.refused.Swap(!saved) != saved || !n.view.Load().Has(r.Claim):
-	case saved:
-		n.config.Logger.Info("the map has saved a region that it had refused", "store", r.Leader, "region", r.ID)
-	default:
+	if r.refusals.Add(1) == 1 && n.view.Load().Has(r.Claim) {
 		n.config.Logger.Warn("the map refuses a region of this store, so routers cannot find it: if that lasts, run `quarry reset-range`",
-			"store", r.Leader, "region", r.ID, "cause", a.Err)
+			"store", r.Leader, "region", r.ID, "from", string(r.Range.Start), "to", string(r.Range.End), "cause", a.Err)
 	}
 }

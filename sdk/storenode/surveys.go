@@ -2,6 +2,7 @@ package storenode
 
 import (
 	"context"
+	"slices"
 
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/internal/ledger"
@@ -14,6 +15,7 @@ func (h holder) Standing() client.Standing {
 	v := h.view.Load()
 	standing := v.Standing()
 	standing.Doubts = standing.Doubts || v.waiting && len(v.led) > 0
+	standing.Refused = slices.ContainsFunc(v.served, func(r *led) bool { return r.refusals.Load() > 1 })
 	return standing
 }
 

@@ -63,6 +63,10 @@ func (seen Observation) Problems() []Problem {
 	if leader.Status.GetGaps() > 0 && leader.Status.GetRegions()+leader.Status.GetStores() > 0 {
 		problems = append(problems, Map.problem("The map has a gap: some keys are in no region. `quarry scan --gaps` lists them, and if no store reports them, `quarry survey` finds out whether they are lost."))
 	}
+	if refused := seen.Survey.Refused; len(refused) > 0 {
+		problems = append(problems, Map.problem("The map keeps refusing regions that these stores own, so routers cannot find their keys: %s. Their logs give the keys and the cause. "+
+			"Mend or stop any store that has sent a wrong report, and run `quarry reset-range --all`, or give it only those keys.", StoreList(refused)))
+	}
 	if len(seen.RemovedLeaders) > 0 && seen.Survey.Due == "" {
 		problems = append(problems, Map.problem("Store %d has been removed, and no store serves the regions that it led. "+
 			"Another peer must take over, or else `quarry survey` lists the keys that are lost.", seen.RemovedLeaders[0]))

@@ -33,6 +33,16 @@ func (m *Machine) SurveyDue() string {
 	return m.surveys.Due()
 }
 
+// RefusedStores returns the stores that say that the map keeps refusing their regions.
+func (m *Machine) RefusedStores() []uint64 {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	if m.surveys == nil {
+		return nil
+	}
+	return m.surveys.Refused()
+}
+
 // SurveyView is what a leader needs to conduct a survey, as of one log position.
 type SurveyView struct {
 	*quarryv1.SurveyState

@@ -80,6 +80,7 @@ func (s *Surveyor) Status() *quarryv1.GetSurveyResponse {
 	defer s.mu.Unlock()
 	view := s.view()
 	status := &quarryv1.GetSurveyResponse{State: view.SurveyState, HasClaims: view.HasClaims, Stores: uint32(len(view.Roster)), Due: s.state.SurveyDue()}
+	status.Refused = s.state.RefusedStores()
 	for _, member := range view.Roster {
 		l := s.listOf(member)
 		if l != nil && l.refused != nil {

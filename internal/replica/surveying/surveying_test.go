@@ -321,6 +321,22 @@ func TestAStoresReportShowsThatASurveyIsDue(t *testing.T) {
 	}
 }
 
+func TestAStoreCountsAsRefusedWhileItIsUpAndSaysSo(t *testing.T) {
+	c := newCluster(t, 1, 2)
+	say := func(refused bool) []uint64 {
+		c.do(state.ReportStore, &quarryv1.ReportStoreRequest{Store: 1, Session: 1, Surveys: &quarryv1.Respondent{Refused: refused}})
+		c.reload()
+		return c.RefusedStores()
+	}
+	require.Equal(t, []uint64{1}, say(true))
+	require.Empty(t, say(false))
+	say(true)
+	c.tick(30)
+	require.Empty(t, c.RefusedStores())
+	c.do(state.RemoveStore, &quarryv1.RemoveStoreRequest{Store: 1, GiveUpKeys: true})
+	require.Empty(t, c.RefusedStores())
+}
+
 // BenchmarkSurvey has 2 million regions on 600 stores, of which a third are lost.
 func BenchmarkSurvey(b *testing.B) {
 	var stores []uint64

@@ -82,7 +82,9 @@ type Respondent struct {
 	// The stores to which it has claims that are leaving: at most 256 of them.
 	Takers []uint64 `protobuf:"varint,1,rep,packed,name=takers,proto3" json:"takers,omitempty"`
 	// It has a claim that is doubted.
-	Doubts        bool `protobuf:"varint,2,opt,name=doubts,proto3" json:"doubts,omitempty"`
+	Doubts bool `protobuf:"varint,2,opt,name=doubts,proto3" json:"doubts,omitempty"`
+	// The map keeps refusing a region that it serves.
+	Refused       bool `protobuf:"varint,3,opt,name=refused,proto3" json:"refused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -127,6 +129,13 @@ func (x *Respondent) GetTakers() []uint64 {
 func (x *Respondent) GetDoubts() bool {
 	if x != nil {
 		return x.Doubts
+	}
+	return false
+}
+
+func (x *Respondent) GetRefused() bool {
+	if x != nil {
+		return x.Refused
 	}
 	return false
 }
@@ -950,7 +959,9 @@ type GetSurveyResponse struct {
 	Obstacle string       `protobuf:"bytes,6,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
 	Plan     *PlanSummary `protobuf:"bytes,7,opt,name=plan,proto3" json:"plan,omitempty"`
 	// Why a survey is due, in a cluster with claims or with stores that are ready to keep them.
-	Due           string `protobuf:"bytes,8,opt,name=due,proto3" json:"due,omitempty"`
+	Due string `protobuf:"bytes,8,opt,name=due,proto3" json:"due,omitempty"`
+	// The stores that are up, and whose last report said that the map keeps refusing a region that they serve. Rising.
+	Refused       []uint64 `protobuf:"varint,9,rep,packed,name=refused,proto3" json:"refused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1039,6 +1050,13 @@ func (x *GetSurveyResponse) GetDue() string {
 		return x.Due
 	}
 	return ""
+}
+
+func (x *GetSurveyResponse) GetRefused() []uint64 {
+	if x != nil {
+		return x.Refused
+	}
+	return nil
 }
 
 type PlanSummary struct {
@@ -1361,11 +1379,12 @@ const file_quarry_v1_survey_proto_rawDesc = "" +
 	"\x06survey\x18\x01 \x01(\x04R\x06survey\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
-	"generation\"<\n" +
+	"generation\"V\n" +
 	"\n" +
 	"Respondent\x12\x16\n" +
 	"\x06takers\x18\x01 \x03(\x04R\x06takers\x12\x16\n" +
-	"\x06doubts\x18\x02 \x01(\bR\x06doubts\"\xb4\x01\n" +
+	"\x06doubts\x18\x02 \x01(\bR\x06doubts\x12\x18\n" +
+	"\arefused\x18\x03 \x01(\bR\arefused\"\xb4\x01\n" +
 	"\x05Claim\x12)\n" +
 	"\x06region\x18\x01 \x01(\v2\x11.quarry.v1.RegionR\x06region\x12\x14\n" +
 	"\x05taker\x18\x02 \x01(\x04R\x05taker\x12\x14\n" +
@@ -1420,7 +1439,7 @@ const file_quarry_v1_survey_proto_rawDesc = "" +
 	"waitMillis\"-\n" +
 	"\x13BeginSurveyResponse\x12\x16\n" +
 	"\x06survey\x18\x01 \x01(\x04R\x06survey\"\x12\n" +
-	"\x10GetSurveyRequest\"\x84\x02\n" +
+	"\x10GetSurveyRequest\"\x9e\x02\n" +
 	"\x11GetSurveyResponse\x12,\n" +
 	"\x05state\x18\x01 \x01(\v2\x16.quarry.v1.SurveyStateR\x05state\x12\x1d\n" +
 	"\n" +
@@ -1430,7 +1449,8 @@ const file_quarry_v1_survey_proto_rawDesc = "" +
 	"\x06unable\x18\x05 \x03(\x04R\x06unable\x12\x1a\n" +
 	"\bobstacle\x18\x06 \x01(\tR\bobstacle\x12*\n" +
 	"\x04plan\x18\a \x01(\v2\x16.quarry.v1.PlanSummaryR\x04plan\x12\x10\n" +
-	"\x03due\x18\b \x01(\tR\x03due\"\x97\x01\n" +
+	"\x03due\x18\b \x01(\tR\x03due\x12\x18\n" +
+	"\arefused\x18\t \x03(\x04R\arefused\"\x97\x01\n" +
 	"\vPlanSummary\x12\x12\n" +
 	"\x04kept\x18\x01 \x01(\x04R\x04kept\x12\x1c\n" +
 	"\toutranked\x18\x02 \x01(\x04R\toutranked\x12\x12\n" +

@@ -39,8 +39,10 @@ type Table struct {
 	// given up since the last plan, or 0.
 	stranded map[uint64]bool
 	givenUp  uint64
-	draft    draft
-	plan     committed
+	// refused has the stores whose last report said that the map keeps refusing a region that they serve.
+	refused map[uint64]bool
+	draft   draft
+	plan    committed
 	// restored says that keys may have had owners which no table shows.
 	restored bool
 
@@ -52,7 +54,8 @@ type Table struct {
 
 // New returns a table that has had no survey.
 func New(s *stores.Table, c *counters.Table, f *feeds.Table, regions *regionmap.Map) *Table {
-	return &Table{ended: true, unable: map[uint64]bool{}, stranded: map[uint64]bool{}, stores: s, counters: c, feeds: f, regions: regions}
+	return &Table{ended: true, unable: map[uint64]bool{}, stranded: map[uint64]bool{}, refused: map[uint64]bool{},
+		stores: s, counters: c, feeds: f, regions: regions}
 }
 
 // Refound follows a restore. The last plan was another cluster's, so no store is to adopt it here.
@@ -142,6 +145,7 @@ func (t *Table) Hear(request *quarryv1.ReportStoreRequest, response *quarryv1.Re
 	removed := func(id uint64) bool { return t.stores.Standing(id).Removed }
 	mark(t.unable, request.GetStore(), respondent == nil && t.running() != 0)
 	mark(t.stranded, request.GetStore(), respondent.GetDoubts() || slices.ContainsFunc(respondent.GetTakers(), removed))
+	mark(t.refused, request.GetStore(), respondent.GetRefused())
 	if respondent != nil {
 		response.Surveys = t.State()
 	}
@@ -157,6 +161,7 @@ func mark(set map[uint64]bool, id uint64, in bool) {
 
 // NoteRemoval follows the removal of a store.
 func (t *Table) NoteRemoval(request *quarryv1.RemoveStoreRequest) {
+	delete(t.refused, request.GetStore())
 	if delete(t.stranded, request.GetStore()); request.GetGiveUpKeys() && t.stores.HasClaims() {
 		t.givenUp = request.GetStore()
 	}
@@ -179,6 +184,11 @@ func (t *Table) Due() string {
 // Unable returns, in order, the stores that have said during this survey that they answer none.
 func (t *Table) Unable() []uint64 { return slices.Sorted(maps.Keys(t.unable)) }
 
+// Refused returns, in order, the stores that say that the map keeps refusing their regions. One that is down cannot say when that is over.
+func (t *Table) Refused() []uint64 {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(t.refused)), func(id uint64) bool { return t.stores.Standing(id).Down })
+}
+
 // Sections are the table's part of a snapshot. Before version 6 t is nil.
 func (t *Table) Sections() []rules.Section {
 	if t == nil {
@@ -190,6 +200,7 @@ func (t *Table) Sections() []rules.Section {
 func (t *Table) capture() func() []byte {
 	head := wire.AppendUints(nil, t.number, rules.Bit(t.ended), uint64(t.deadline), rules.Bit(t.restored), t.givenUp)
 	head = appendIDs(appendIDs(head, t.Unable()), slices.Sorted(maps.Keys(t.stranded)))
+	head = appendIDs(head, slices.Sorted(maps.Keys(t.refused)))
 	// Pages are only ever added to the end of a list.
 	draft, plan := t.draft, t.plan
 	draft.parts = maps.Clone(draft.parts)
@@ -200,6 +211,7 @@ func (t *Table) load(d *wire.Decoder) {
 	t.number, t.ended, t.deadline, t.restored, t.givenUp = d.Uint(), d.Uint() != 0, int64(d.Uint()), d.Uint() != 0, d.Uint()
 	rules.ReadEach(d, func() { t.unable[d.Uint()] = true })
 	rules.ReadEach(d, func() { t.stranded[d.Uint()] = true })
+	rules.ReadEach(d, func() { t.refused[d.Uint()] = true })
 	t.draft.load(d)
 	t.plan.load(d)
 }
