@@ -34,7 +34,7 @@ PL9 and PL5's control first failed too. The machine's disk had under a tenth fre
 survey could serve the region again only with `--give-up-keys`. The removal is now refused while the map or an order shows the move, so the operator can first reconnect the store.
 
 If that taker is dead for good, the region comes back from the giver's copy and its feeds expire. Version 5 kept them (PL14), by inferring from the map that the taker had never served.
-A plan could know it too, if the taker had said that it was empty and no store had been given up. That needs a rule in the model, and was not built.
+A plan could know it too, if the taker had said that it was empty and no store had been given up. That needs a rule in the model, and was not built: it is a [known issue](../docs/known-issues.md).
 
 **Replicas could differ, in 30a1359 too.** The seeded logs of [old-rules.md](old-rules.md) reach no table's limit, so they were run on builds of both releases whose limits were cut to between 1 and 40.
 Log 179 gave two states, under either release alone. Past 4,096 ranges of reported IDs, an ID is noted only if its report is saved, and an invalid report had no verdict but the one that an
@@ -47,8 +47,13 @@ The answer to a greeting now carries the forks too. Members that still run 30a13
 **A session from version 1 was never fenced.** That version kept none, and clients used to confirm theirs after an upgrade. Going straight to version 6, such a process took timestamps beside its successor.
 A cluster with such a store now refuses sessions that it does not know.
 
-**One thing is worse, and stays.** After a reset, an old copy that is reported twice keeps out a newer region whose ID the reset took, until the range is reset again. Version 5 let that region back
-if its store answered roll calls, from the record of displaced regions. [The manual](../docs/operations.md#after-a-wrong-report) gives the remedy.
+**An old copy could keep out a region that a reset took.** Once the copy had been reported twice, the keys lost the reset's mark, and the newer region met its own tombstone. Version 5 let it back
+from the record of displaced regions. In version 6 the reset writes that tombstone one version lower: nothing has succeeded the region, so only its earlier versions are known to be old. It must still be newer than
+all that holds its keys. The price is that a wrong report which the reset took gets in again if it is repeated, since the map cannot tell it from an owner. The status then says so.
+A pending sweep would have raised the tombstone again, on some replicas sooner than on others, so the reset finishes it first in that case.
+
+Letting every ID return at the version of its tombstone was tried too. It matched the model, and would also help an owner that a wrong report evicted before the reset. But with no reset at all, a store
+could then bring an ID back on other keys with a lower conf_ver, against P2, and `TestResetWaivesTombstonesOnlyInItsOwnRange` failed. So such an owner still needs a second reset, or one of every key (RS1).
 
 ## Old clusters
 

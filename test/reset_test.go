@@ -65,3 +65,15 @@ func TestResettingARangeAfterAWrongReport(t *testing.T) {
 	require.Equal(t, http.StatusOK, status, answer)
 	announce(t, admin.Client, owners...)
 }
+
+func TestAnOldCopyDoesNotKeepOutARegionThatAResetTook(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{Replicas: 1})
+	old, owner := regionOf(1, "", "", 1, 10), regionOf(2, "", "", 2, 10)
+	owner.Epoch.Version = 3
+	announce(t, c.Client, old, owner)
+	c.quarry("reset-range", "--all", "--yes")
+	announce(t, c.Client, old)
+	old.Term++
+	announce(t, c.Client, old, owner)
+}

@@ -170,6 +170,12 @@ func (m *Model) Reset(r region.Range) {
 			return !live
 		})
 	}
+	for _, s := range m.spans[from:to] {
+		if !s.IsGap() {
+			// It may return as it was, but no older.
+			m.newest[s.ID] = region.Report{Region: region.Region{Epoch: region.Epoch{Version: s.Epoch.Version - 1}}}
+		}
+	}
 	m.spans = slices.Replace(m.spans, from, to, gap(m.spans[from].Range.Start, m.spans[to-1].Range.End, 0))
 	m.reset[string(m.spans[from].Range.Start)] = true
 }

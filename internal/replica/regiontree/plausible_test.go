@@ -1,6 +1,7 @@
 package regiontree
 
 import (
+	"fmt"
 	"math"
 	"strings"
 	"testing"
@@ -124,6 +125,37 @@ func TestResetWaivesTombstonesOnlyInItsOwnRange(t *testing.T) {
 	s.expect("saved, saved", at(3, "m-p", 5), at(4, "p-", 5))
 	s.expect("saved", at(3, "m-p", 5, sized(1, 1)))
 	s.expect("outdated by gap m-p v6", at(1, "m-p", 6))
+}
+
+func TestARegionThatAResetTookReplacesAnOlderCopy(t *testing.T) {
+	for rules, answer := range map[Rules]string{Rules5: "outdated by gap m- v5", Rules6: "saved"} {
+		s := newLegacyScene(t)
+		s.tree.Upgrade(rules)
+		s.send(at(9, "-m", 1), at(3, "m-", 5))
+		s.tree.Reset(at(0, "n-o", 0).Range)
+		s.expect("saved", at(8, "m-", 3))
+		s.expect("saved", at(8, "m-", 3, sized(1, 1)))
+		s.restart()
+		require.Contains(t, s.send(at(3, "m-", 4)), "outdated")
+		require.Contains(t, s.send(at(3, "-m", 4)), "outdated")
+		s.expect(answer, at(3, "m-", 5))
+	}
+}
+
+func TestASweepDoesNotRaiseTheTombstoneOfAReset(t *testing.T) {
+	s := newScene(t)
+	s.tree.sweeper.debt = 1 << 20
+	for i := range uint64(900) {
+		s.expect("saved", at(i+1, fmt.Sprintf("%03d-%03d", i, i+1), 5))
+	}
+	s.expect("saved", at(1000, "-", 9))
+	for range 2 {
+		s.tree.Reset(at(0, "a-b", 0).Range)
+		s.expect("saved", at(801, "800-801", 5))
+	}
+	s.tree.Reset(at(0, "800-801", 0).Range)
+	s.tree.sweepDownTo(0)
+	require.EqualValues(t, 4, s.tree.tombstones.lastVersion(801))
 }
 
 func TestAWaivedTombstoneDoesNotComeBack(t *testing.T) {

@@ -65,7 +65,7 @@ func (t *Tree) Reset(keys region.Range) (done Reset) {
 		}
 		if span.kind() == Region {
 			if t.rules >= Rules4 {
-				t.tombstones.recent.push(tombstone{id: span.id, version: span.version})
+				t.tombstones.recent.push(t.tombstoneOfReset(span))
 			}
 			t.vacate(slot)
 			done.Regions++
@@ -84,6 +84,19 @@ func (t *Tree) Reset(keys region.Range) (done Reset) {
 	t.joinGaps(slots[0])
 	clear(t.accounts)
 	return done
+}
+
+// tombstoneOfReset is for a region that a Reset takes. Nothing has succeeded it, so from Rules6 on only its earlier
+// versions are kept out. Once its keys have lost their mark, it can still replace anything older there.
+func (t *Tree) tombstoneOfReset(span *record) tombstone {
+	if t.rules < Rules6 || span.version == 1 {
+		return tombstone{id: span.id, version: span.version}
+	}
+	if t.tombstones.recent.byID[span.id].version >= span.version {
+		// Sweeping an earlier tombstone later would raise the version again.
+		t.sweepDownTo(0)
+	}
+	return tombstone{id: span.id, version: span.version - 1}
 }
 
 // overlapWasReset reports whether t.overlap starts and ends in keys that a Reset has marked.
