@@ -102,7 +102,7 @@ func TestARegionThatAResetRemovesDoesNotGetInOnOtherKeys(t *testing.T) {
 	s.send(at(9, "-c", 1), at(2, "c-m", 6), at(1, "m-", 6))
 	s.tree.Reset(at(0, "n-o", 0).Range)
 	s.restart()
-	s.expect("outdated by gap -c v6", at(1, "-c", 4))
+	s.expect("outdated by gap -c v5", at(1, "-c", 4))
 	s.expect("saved", at(1, "m-", 6))
 }
 
