@@ -20,8 +20,8 @@ import (
 // host that fails between those steps can leave a transaction partly committed.
 
 const (
-	// groupTimeout bounds a group of transactions up to its timestamps.
-	groupTimeout = time.Second
+	// stampTimeout is how long a group's open writes wait for their timestamps.
+	stampTimeout = time.Second
 	// maxGroupKeys and maxGroupBytes bound a transaction and a group, so that their messages stay within their limits.
 	maxGroupKeys  = region.MaxBatch
 	maxGroupBytes = region.MaxMessageBytes / 2
@@ -50,6 +50,14 @@ type coordinator struct {
 type txnGroup struct {
 	transactions []*transaction
 	keys, bytes  int
+}
+
+// openTimeout is longer for a large transaction, which a busy host would otherwise begin again and again.
+func (g *txnGroup) openTimeout() time.Duration {
+	if slices.ContainsFunc(g.transactions, func(txn *transaction) bool { return len(txn.writes) > itemsPerStep }) {
+		return slowCallTimeout
+	}
+	return quickCallTimeout
 }
 
 type transaction struct {
@@ -101,10 +109,12 @@ func (c *coordinator) commit(g *txnGroup) {
 		return
 	}
 	defer c.room.Release(keys)
-	ctx, cancel := context.WithTimeout(c.run.ctx, groupTimeout)
+	// No write is open yet, so the lookup can take its time. Giving it up would only queue another behind it.
+	hosts := c.route(g)
+	timeout := g.openTimeout()
+	inParallel(hosts, func(host *hostWrites) { c.openWrites(host, timeout) })
+	ctx, cancel := context.WithTimeout(c.run.ctx, stampTimeout)
 	defer cancel()
-	hosts := c.route(ctx, g)
-	inParallel(hosts, c.openWrites)
 	for _, host := range hosts {
 		for i, txn := range host.transactions {
 			if i >= len(host.tickets) || host.tickets[i] == 0 {
@@ -131,14 +141,14 @@ func (c *coordinator) commit(g *txnGroup) {
 }
 
 // route looks up each key's leader, and sorts the writes by host. A transaction with a key in a gap fails.
-func (c *coordinator) route(ctx context.Context, g *txnGroup) map[int]*hostWrites {
+func (c *coordinator) route(g *txnGroup) map[int]*hostWrites {
 	var queries []region.Query
 	for _, txn := range g.transactions {
 		for _, w := range txn.writes {
 			queries = append(queries, region.Query{Key: w.GetVersion().GetKey()})
 		}
 	}
-	spans, err := c.client.Lookup(ctx, queries)
+	spans, err := c.client.Lookup(c.run.ctx, queries)
 	hosts := map[int]*hostWrites{}
 	for _, txn := range g.transactions {
 		if err != nil {
@@ -172,9 +182,9 @@ func inParallel(hosts map[int]*hostWrites, do func(*hostWrites)) {
 	calls.Wait()
 }
 
-func (c *coordinator) openWrites(host *hostWrites) {
+func (c *coordinator) openWrites(host *hostWrites, timeout time.Duration) {
 	// A failure leaves the writes without tickets.
-	response, _ := call(c.peers, host.store, quickCallTimeout, simpb.SimHostServiceClient.OpenWrites, &simpb.OpenWritesRequest{Writes: host.writes})
+	response, _ := call(c.peers, host.store, timeout, simpb.SimHostServiceClient.OpenWrites, &simpb.OpenWritesRequest{Writes: host.writes})
 	host.tickets = response.GetTickets()
 }
 

@@ -1,6 +1,9 @@
 package storehost
 
 import (
+	"bytes"
+	"fmt"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -8,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/region"
 )
 
 // deafObserver keeps every answer from the stores until hearing is closed.
@@ -43,4 +47,29 @@ func TestStoresSkipHeartbeatsOnlyWhileTooManyAreUnanswered(t *testing.T) {
 	c.until("heartbeats are sent again", func() bool { return deaf.answered.Load() > 3*limit })
 	c.quiesce()
 	c.requireSameMap()
+}
+
+func TestALargeTransactionCommitsOnAHostThatIsAlwaysSlow(t *testing.T) {
+	c := startCluster(t, `"cluster": {"stores": 2, "store_hosts": 2, "regions": 10}`)
+	c.start()
+	near, far := c.hosts[0], c.hosts[1]
+	var start []byte
+	far.Regions(func(r *region.Report) { start = bytes.Clone(r.Range.Start) })
+	c.until("a try succeeds", func() bool {
+		ended := make(chan struct{})
+		txn := &transaction{onEnd: func() { close(ended) }}
+		far.run.locked(func() {
+			near.run.locked(func() {
+				id := near.executor.txnIDs.next()
+				for i := range itemsPerStep + 1 {
+					txn.writes = append(txn.writes, writeToProto(&write{Change: region.Change{Key: fmt.Append(slices.Clip(start), "\x00", i)}, txn: id}))
+				}
+				near.executor.coordinator.submit(txn)
+			})
+			time.Sleep(3 * quickCallTimeout)
+		})
+		<-ended
+		return !txn.failed
+	})
+	c.until("it is saved", func() bool { return far.LastCommit() != 0 })
 }

@@ -11,7 +11,8 @@ import (
 )
 
 // ticketTTL is how long a participant waits for a timestamp before it takes the coordinator for dead.
-const ticketTTL = 3 * groupTimeout
+// It counts from the deadline for opening the writes, until which the coordinator may wait for other hosts.
+const ticketTTL = 5 * stampTimeout / 2
 
 // participant opens and stamps writes for coordinators, on this host or another.
 type participant struct {
@@ -44,7 +45,8 @@ func (p *participant) OpenWrites(ctx context.Context, request *simpb.OpenWritesR
 			}
 		})
 	}
-	time.AfterFunc(ticketTTL, abort)
+	deadline, _ := ctx.Deadline()
+	time.AfterFunc(max(time.Until(deadline), 0)+ticketTTL, abort)
 	return &simpb.OpenWritesResponse{Tickets: tickets}, nil
 }
 
