@@ -2,9 +2,9 @@ package test
 
 import (
 	"context"
+	"io"
 	"os"
 	"os/exec"
-	"os/signal"
 	"path/filepath"
 	"regexp"
 	"runtime"
@@ -25,9 +25,7 @@ const inDocs = "RUN_FROM_DOCS"
 func runFromDocs(args []string) int {
 	switch args[0] {
 	case "watch":
-		ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
-		defer stop()
-		return cli.Run(ctx, args, os.Stdout, interrupter{})
+		defer interruptOnceBegun()()
 	case "up", "sim":
 		// These have tests of their own, at a size that suits a test. Here only their flags are checked.
 		ended, cancel := context.WithCancel(context.Background())
@@ -40,12 +38,24 @@ func runFromDocs(args []string) int {
 	return cli.Main(args)
 }
 
-// interrupter presses Ctrl-C a moment after a command has said that it has begun.
-type interrupter struct{}
-
-func (interrupter) Write(said []byte) (int, error) {
-	time.AfterFunc(2*time.Second, func() { _ = syscall.Kill(os.Getpid(), syscall.SIGINT) })
-	return os.Stderr.Write(said)
+// interruptOnceBegun presses Ctrl-C a moment after the command has said that it has begun. flush passes on its last words.
+func interruptOnceBegun() (flush func()) {
+	heard, said, err := os.Pipe()
+	if err != nil {
+		panic(err)
+	}
+	stderr, ended := os.Stderr, make(chan struct{})
+	os.Stderr = said
+	go func() {
+		defer close(ended)
+		_, _ = io.CopyN(stderr, heard, 1)
+		time.AfterFunc(2*time.Second, func() { _ = syscall.Kill(os.Getpid(), syscall.SIGINT) })
+		_, _ = io.Copy(stderr, heard)
+	}()
+	return func() {
+		_ = said.Close()
+		<-ended
+	}
 }
 
 // preamble stands in for the go command: CI builds and tests anyway.

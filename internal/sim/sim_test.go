@@ -116,7 +116,7 @@ func TestAnEventIsGivenThePauseThatItCauses(t *testing.T) {
 	t.Parallel()
 	outcome, said := simRun(t.Context(), t, small+`"duration_s": 8, "events": [{"at_s": 1, "do": "kill", "target": "replicas"}]}`)
 	requireHeld(t, outcome, said)
-	require.Greater(t, outcome.Events[0].AckPauseMS, 100.0, said)
+	require.Greater(t, outcome.Events[0].AckPauseMS, 700.0, said)
 }
 
 func TestEveryKindOfSubscriberUnderEveryFeedEvent(t *testing.T) {

@@ -99,6 +99,9 @@ func TestARouteIsStaleIfItOutlivesItsRegion(t *testing.T) {
 	}
 	require.True(t, settled(8*time.Second, &m.union, &m.initial[2]))
 	require.False(t, settled(8*time.Second, &m.initial[1], &m.initial[2]), "replaced")
+	sheet := measure.NewSheet()
+	m.Finish(10, 8*time.Second, 0, sheet)
+	require.EqualValues(t, 1, sheet.Counts[measure.StaleRoutes], "the run's verdict has the route that was merged away")
 	require.False(t, settled(8*time.Second, &m.union, &m.union), "another key's region")
 	require.False(t, settled(10*time.Second, &m.union, &m.initial[2]), "not asked lately")
 }
