@@ -136,7 +136,7 @@ func (f *feedClients) timestamp() region.Timestamp {
 
 // write makes one try at a put or delete, on the store that the map names.
 func (f *feedClients) write(rng *rand.Rand) {
-	ctx, cancel := context.WithTimeout(f.ctx, tryTimeout)
+	ctx, cancel := f.patientTry()
 	defer cancel()
 	key, deleted := []byte(oneOf(rng, f.keys[:1+rng.IntN(len(f.keys))])), rng.IntN(10) == 0
 	value := fmt.Appendf(nil, "%d%*s", rng.Uint64(), 1<<rng.IntN(13), "")
