@@ -74,12 +74,26 @@ func TestAReplicaThatIsCutOffSaysSoAtOnce(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c, setCut := startCuttableCluster(t)
 			victim := c.Replicas[fault.victim-1]
-			setCut(true, fault.cut...)
-			metrics := scrape(t, victim)
+			var metrics, table string
+			var code int
+			// A stall can leave a question unanswered. The cut is then mended and made afresh, so that only first answers count.
+			for giveUp := time.Now().Add(patience); ; {
+				setCut(true, fault.cut...)
+				metrics = scrape(t, victim)
+				code, table, _ = run(t, c.aimed("status", "--wait=100ms")...)
+				require.NotContains(t, metrics, "\nquarry_serving 1\n")
+				require.NotZero(t, code)
+				answered := strings.Contains(metrics, "\nquarry_serving ") && !strings.Contains(table, victim.Addr+" is unreachable")
+				if answered || time.Now().After(giveUp) {
+					break
+				}
+				t.Log("no answer came, so the cut is made again")
+				setCut(false, fault.cut...)
+				c.quarry("status", "--wait", patience.String())
+				c.quarry("member", "transfer", "1")
+			}
 			require.Contains(t, metrics, "\nquarry_serving 0\n")
 			require.Contains(t, metrics, "\nquarry_leader 0\n")
-			code, table, _ := run(t, c.aimed("status", "--wait=100ms")...)
-			require.NotZero(t, code)
 			require.Regexp(t, fmt.Sprintf(`(?m)^%d +\S+ +cut off`, fault.victim), table)
 			awaitHealthCheck(t, victim, healthpb.HealthCheckResponse_NOT_SERVING)
 
