@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"strings"
 	"time"
 
 	"quarry.example/quarry/client"
@@ -69,12 +71,23 @@ func (c *Cluster) found() (err error) {
 		return err
 	}
 	if replicas.Newest().GetClusterId() == 0 {
-		if _, err := c.Client.Init(c.ctx); err != nil {
+		if err := c.init(); err != nil {
 			return fmt.Errorf("founding the cluster: %w", err)
 		}
 	}
 	_, err = c.WaitUntil(survey.Replicas.Healthy)
 	return err
+}
+
+// init asks again if one replica gave up waiting for another. All have just answered, so the machine has stalled.
+func (c *Cluster) init() error {
+	for giveUp := time.Now().Add(waitTimeout); ; {
+		_, err := c.Client.Init(c.ctx)
+		// The cause has come over the network, as text.
+		if err == nil || !strings.Contains(err.Error(), os.ErrDeadlineExceeded.Error()) || time.Now().After(giveUp) {
+			return err
+		}
+	}
 }
 
 // WaitUntil surveys the replicas until they are as wanted, for example survey.Replicas.Healthy.
