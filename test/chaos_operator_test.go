@@ -26,12 +26,14 @@ const forever = time.Duration(math.MaxInt64)
 // await fails the run if something stays undone. pending returns what that is, or nothing.
 func (w *chaos) await(pending func() string) {
 	w.t.Helper()
+	defer w.overdue.Store(false)
 	// Counting the tries too keeps a stall of the machine from failing it.
 	for began, tries := time.Now(), 0; ; tries++ {
 		what := pending()
 		if what == "" {
 			return
 		}
+		w.overdue.Store(time.Since(began) > patience/4)
 		if time.Since(began) > patience && tries > 20 {
 			for _, line := range []string{"status", "stores", "scan", "order list", "lag"} {
 				w.attempt(strings.Fields(line)...)
@@ -42,9 +44,17 @@ func (w *chaos) await(pending func() string) {
 	}
 }
 
+// within bounds one of the operator's calls. On a starved machine none is brief, and only patience may limit progress.
+func (w *chaos) within(limit time.Duration) (context.Context, context.CancelFunc) {
+	if w.overdue.Load() {
+		limit = max(limit, patience/10)
+	}
+	return context.WithTimeout(w.t.Context(), limit)
+}
+
 // quarry runs a command for some time at most, and returns all that it printed.
 func (w *chaos) quarry(limit time.Duration, args ...string) (ok bool, stdout, stderr string) {
-	ctx, cancel := context.WithTimeout(w.t.Context(), limit)
+	ctx, cancel := w.within(limit)
 	defer cancel()
 	if !slices.Contains(args, "vouch") {
 		args = w.current.Load().aimed(slices.Clip(args)...)
@@ -111,7 +121,7 @@ func (w *chaos) backUp() {
 
 // reset takes whole regions, so it may be wider than was asked. Without an answer it may be of any keys, and may come late.
 func (w *chaos) reset(keys keyRange) (done bool) {
-	ctx, cancel := context.WithTimeout(w.t.Context(), time.Second)
+	ctx, cancel := w.within(time.Second)
 	defer cancel()
 	e := keysEvent{during: during{w.now(), forever}}
 	taken, _, err := w.current.Load().Client.ResetRange(ctx, keys.bytes())

@@ -95,6 +95,8 @@ type chaos struct {
 	current   atomic.Pointer[era]
 	lastStore atomic.Uint64
 	calm      atomic.Bool
+	// overdue says that the operator has long been waiting for something, and so gives brief commands more time.
+	overdue atomic.Bool
 
 	mu sync.Mutex
 	record
