@@ -109,7 +109,35 @@ func BenchmarkContended(b *testing.B) {
 	}
 }
 
+// BenchmarkAlone applies entries and steps the index in turn, on one goroutine. It reports the median cost of each, which
+// a busy machine disturbs little.
+func BenchmarkAlone(b *testing.B) {
+	l, t := newLog(b), &traffic{grid: regionmodel.Grid{Regions: *benchRegions}, rng: rand.New(rand.NewPCG(1, 2)), counter: 1, frames: 16}
+	t.load(l)
+	var applying, indexing []time.Duration
+	for b.Loop() {
+		entry := t.entry(l.now)
+		l.position++
+		start := time.Now()
+		if _, err := l.Apply(l.position, entry, true); err != nil {
+			b.Fatal(err)
+		}
+		applied := time.Now()
+		l.Map.Step()
+		applying, indexing = append(applying, applied.Sub(start)), append(indexing, time.Since(applied))
+	}
+	for unit, times := range map[string][]time.Duration{"apply-ns/report": applying, "index-ns/report": indexing} {
+		slices.Sort(times)
+		b.ReportMetric(float64(times[len(times)/2])/float64(t.frames*frameReports), unit)
+	}
+}
+
 func contend(b *testing.B, l *log, t *traffic, millions int, snapshots bool) {
+	// These are made beforehand, so that making them neither takes a core nor sets the pace.
+	entries := make([][]byte, b.N)
+	for i := range entries {
+		entries[i] = t.entry(l.now)
+	}
 	ctx, stop := context.WithCancel(b.Context())
 	var others sync.WaitGroup
 	repeat := func(pause time.Duration, step func()) {
@@ -119,13 +147,11 @@ func contend(b *testing.B, l *log, t *traffic, millions int, snapshots bool) {
 			}
 		})
 	}
-	entries := make(chan []byte, 256)
-	repeat(0, func() { t.offer(ctx, entries, l.now) })
 	others.Go(func() { l.Map.Run(ctx) })
 	var waits, sizes, lookups []time.Duration
 	repeat(time.Millisecond, func() {
 		start := time.Now()
-		_, _ = l.Map.Size(ctx, l.Map.Stats().Position, region.Range{})
+		_, _ = l.Map.Size(ctx, l.Map.Position(), region.Range{})
 		sizes = append(sizes, time.Since(start))
 	})
 	repeat(time.Millisecond, func() { lookups = scanAndLookUp(l.Map, t.grid, lookups) })
@@ -135,16 +161,18 @@ func contend(b *testing.B, l *log, t *traffic, millions int, snapshots bool) {
 	}
 
 	reports := t.frames * frameReports
+	b.ResetTimer()
 	due := time.Now()
-	for b.Loop() {
+	for _, entry := range entries {
 		due = due.Add(time.Duration(reports) * time.Microsecond / time.Duration(millions))
 		time.Sleep(time.Until(due))
 		l.position++
-		if _, err := l.Apply(l.position, <-entries, true); err != nil {
+		if _, err := l.Apply(l.position, entry, true); err != nil {
 			b.Fatal(err)
 		}
 		waits = append(waits, time.Since(due))
 	}
+	b.StopTimer()
 	stop()
 	others.Wait()
 	b.ReportMetric(float64(b.N*reports)/b.Elapsed().Seconds()/1e6, "M/s")
@@ -155,16 +183,13 @@ func contend(b *testing.B, l *log, t *traffic, millions int, snapshots bool) {
 	require.Zero(b, l.Map.Stats().AuditMismatches)
 }
 
-func (t *traffic) offer(ctx context.Context, entries chan<- []byte, now int64) {
+func (t *traffic) entry(now int64) []byte {
 	entry := make([]byte, 0, t.frames*frameReports*24)
 	for range t.frames {
 		entry = AppendCommand(entry, Reports, t.frame())
 	}
 	Stamp(entry, Newest, now)
-	select {
-	case entries <- entry:
-	case <-ctx.Done():
-	}
+	return entry
 }
 
 // scanAndLookUp reads a page of 1,024 spans and 32 single keys, in the holds that a server takes.
@@ -203,6 +228,9 @@ func (s *sink) Write(p []byte) (int, error) {
 }
 
 func p99(times []time.Duration) float64 {
+	if len(times) == 0 {
+		return 0
+	}
 	slices.Sort(times)
 	return times[len(times)*99/100].Seconds() * 1000
 }
