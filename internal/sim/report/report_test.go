@@ -73,6 +73,7 @@ func TestEachLimitCanBeMissed(t *testing.T) {
 			}
 		}},
 		{"never drained", "drain_s", func(r *report.Run) { r.Drain = measure.Never }},
+		{"a gap", "feed_skipped", func(r *report.Run) { r.Sheet.Counts[measure.FeedSkipped] = 1 }},
 		{"undrained without a limit", "feed_undrained", func(r *report.Run) { r.Sheet.Counts[measure.FeedUndrained] = 1 }},
 		{"a resolved timestamp goes back", "feed_resolved_back", func(r *report.Run) { r.Sheet.Counts[measure.FeedResolvedBack] = 1 }},
 		{"a healthy range stays behind", "converge_s", func(r *report.Run) { record(r, measure.Convergence, 0, 16*second, 1) }},
@@ -87,7 +88,7 @@ func TestEachLimitCanBeMissed(t *testing.T) {
 		{"one fault", "minority_acks", func(r *report.Run) { r.Sheet.Fault(measure.MinorityAcks, "once") }},
 		{"a skipped check", "acked_lost", func(r *report.Run) { r.Skipped["acked_lost"] = "not checked" }},
 		{"no lookup checked", "stale_epoch_lookups", func(r *report.Run) { r.Sheet.Counts[measure.CheckedLookups] = 0 }},
-		{"no change checked", "feed_missing feed_out_of_order feed_after_resolved", func(r *report.Run) { r.Sheet.Counts[measure.CheckedChanges] = 0 }},
+		{"no change checked", "feed_missing feed_skipped feed_out_of_order feed_after_resolved", func(r *report.Run) { r.Sheet.Counts[measure.CheckedChanges] = 0 }},
 	} {
 		r := goodRun(t)
 		c.spoil(r)
@@ -101,7 +102,7 @@ func TestEachLimitCanBeMissed(t *testing.T) {
 }
 
 func TestOnlyTrafficThatTheFileAsksForIsMissed(t *testing.T) {
-	const feedChecks = "delivery_p99_ms feed_missing feed_out_of_order feed_after_resolved"
+	const feedChecks = "delivery_p99_ms feed_missing feed_skipped feed_out_of_order feed_after_resolved"
 	for _, c := range []struct {
 		name, missed string
 		change       func(*report.Run)
@@ -194,4 +195,23 @@ func TestSeriesCountKeysWhenTheyAreAnswered(t *testing.T) {
 	require.Empty(t, outcome.Load[0].Series)
 	series := outcome.Load[1].Series
 	require.Equal(t, []report.LoadStep{{FromS: 3, P99MS: 2000}, {FromS: 4}, {FromS: 5, Answered: 50}, {FromS: 6}, {FromS: 7, P99MS: report.Endless}}, series[3:8])
+}
+
+func TestASurgeIsJudgedDespiteItsGrace(t *testing.T) {
+	r := goodRun(t)
+	r.Workload.Limits.SurgeShortfall, r.Workload.Limits.SurgeLookupP99 = new(0.1), new(100.0)
+	require.Equal(t, "surge_shortfall surge_lookup_p99_ms", missed(r.Report()), "there was no surge")
+	r.Workload.Events = append(r.Workload.Events, workload.Event{At: 50, For: new(workload.Seconds(2)), Do: workload.Surge})
+	require.Empty(t, missed(r.Report()))
+
+	record(r, measure.Heartbeat, 50*second, time.Millisecond, 1000)
+	record(r, measure.Unsaved, 51*second, time.Millisecond, 500)
+	record(r, measure.Lookup, 51*second, 200*time.Millisecond, 1000)
+	r.Sheet.Series(measure.Heartbeat).RecordFailure(r.Schedule, 51*second, 51*second, 5000)
+	outcome := r.Report()
+	require.Equal(t, "surge_shortfall surge_lookup_p99_ms", missed(outcome))
+	require.Equal(t, []float64{4000, 1250, 2000}, []float64{outcome.Surge.OfferedPerS, outcome.Surge.SavedPerS, outcome.Surge.BestPerS})
+	require.False(t, outcome.Void)
+	record(r, measure.StoreLateness, 51*second, 2*second, 1000)
+	require.True(t, r.Report().Void)
 }
