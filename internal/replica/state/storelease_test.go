@@ -73,8 +73,13 @@ func TestAStoreThatReportsKeepsItsAddressThoughOthersRegisterThere(t *testing.T)
 }
 
 func TestADeposedStoreGetsNoTimestamps(t *testing.T) {
+	for _, version := range []Version{Version5, Newest} {
+		depose(t, newLogAt(t, version))
+	}
+}
+
+func depose(t *testing.T, l *log) {
 	const original, second = 10, 20
-	l := newLogAt(t, Version5)
 	require.NoError(t, l.registerAt("a:1", original))
 	require.NoError(t, l.timestampFor(original))
 	require.NoError(t, l.registerAt("a:2", original), "a process can move its own store")
@@ -146,9 +151,10 @@ func TestOnlyAStoreThatWasNotReplacedIsConfirmed(t *testing.T) {
 }
 
 func TestAddressesThatCannotBeDialledAreRefused(t *testing.T) {
-	l := newLogAt(t, Version5)
-	for _, address := range []string{"a", "a:", "a:0", "a:65536", "a:x", " a:1", "tcp//a:1"} {
-		require.ErrorIs(t, l.registerAt(address, 0), refusal.Invalid, address)
+	for _, l := range []*log{newLogAt(t, Version5), newLog(t)} {
+		for _, address := range []string{"a", "a:", "a:0", "a:65536", "a:x", " a:1", "tcp//a:1"} {
+			require.ErrorIs(t, l.registerAt(address, 0), refusal.Invalid, address)
+		}
 	}
 }
 
