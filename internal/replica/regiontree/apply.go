@@ -87,7 +87,13 @@ func (t *Tree) Hinted(reports []region.Report, hints []Hint, verdicts []region.V
 		t.warmKeys(reports[start:], slots)
 		for i, own := range slots {
 			r := &reports[start+i]
-			if t.records.At(own).id != r.ID || t.Sweeping() {
+			held := t.records.At(own)
+			if !t.Sweeping() && t.isPlain(r, held) {
+				t.updatePlain(r, own)
+				verdicts[start+i] = region.Saved
+				continue
+			}
+			if held.id != r.ID || t.Sweeping() {
 				t.near, own = cmp.Or(own, t.near), t.slotOf(r.ID)
 			}
 			verdicts[start+i] = t.apply(r, own)

@@ -8,6 +8,7 @@ import (
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/replica/regionmodel"
 )
 
@@ -57,4 +58,31 @@ func encodeMessage(message regionmodel.Message) []byte {
 		encoder.Add(&message.Reports[i], message.Pieces && i > 0)
 	}
 	return encoder.Buf
+}
+
+// A store's later heartbeats in a frame take a short path, which must refuse whatever its first would be refused for.
+func TestHeartbeatIsRefusedWhereverItStandsInItsFrame(t *testing.T) {
+	for name, spoil := range map[string]func(*region.Report){
+		"ID":       func(r *region.Report) { r.ID = 0 },
+		"version":  func(r *region.Report) { r.Epoch.Version = 0 },
+		"leader":   func(r *region.Report) { r.Leader = 0 },
+		"stranger": func(r *region.Report) { r.Leader = 99 },
+		"learner":  func(r *region.Report) { r.Roles = &region.Roles{Learners: []uint64{99}} },
+		"epoch":    func(r *region.Report) { r.Epoch.Version = region.MaxSequence + 1 },
+		"conf_ver": func(r *region.Report) { r.Epoch.ConfVer = region.MaxSequence + 1 },
+		"term":     func(r *region.Report) { r.Term = region.MaxSequence + 1 },
+		"counter":  func(r *region.Report) { r.Counter = region.MaxSequence + 1 },
+		"bytes":    func(r *region.Report) { r.Bytes = region.MaxRegionSize + 1 },
+		"keys":     func(r *region.Report) { r.Keys = region.MaxRegionSize + 1 },
+	} {
+		l, good := newLog(t), regionmodel.Grid{}.Heartbeat(0, 1)
+		bad := good
+		spoil(&bad)
+		result := l.command(Reports, encodeMessage(regionmodel.Message{Reports: []region.Report{bad, good, bad}}))
+		_, refused, err := wire.DecodeVerdicts(result.Body, 3)
+		require.NoError(t, err)
+		require.Len(t, refused, 3, name)
+		require.Equal(t, []region.Verdict{region.Invalid, region.SendInFull, region.Invalid},
+			[]region.Verdict{refused[0].Verdict, refused[1].Verdict, refused[2].Verdict}, name)
+	}
 }
