@@ -31,18 +31,22 @@ type Resized struct {
 // root, so they climb together, a level at a time.
 func (t *Tree) Resize(changes []Resized) {
 	var all [MaxResizes]link
+	var ups [MaxResizes]*link
+	var weights [MaxResizes]*Weight
 	links := all[:len(changes)]
 	for i := range changes {
-		slab.Prefetch(t.leaf(changes[i].Leaf))
+		ups[i] = &t.leaf(changes[i].Leaf).link
 	}
+	slab.PrefetchAll(ups[:len(changes)])
 	for i := range changes {
-		links[i] = t.leaf(changes[i].Leaf).link
+		links[i] = *ups[i]
 		b := t.branches.At(links[i].parent)
-		slab.Prefetch(&b.link)
-		slab.Prefetch(&b.weights[links[i].at].Bytes)
+		ups[i], weights[i] = &b.link, &b.weights[links[i].at]
 		t.total.Bytes += changes[i].Bytes
 		t.total.Keys += changes[i].Keys
 	}
+	slab.PrefetchAll(ups[:len(changes)])
+	slab.PrefetchAll(weights[:len(changes)])
 	// Every leaf is equally deep.
 	for len(links) > 0 && links[0].parent != 0 {
 		for i, at := range links {

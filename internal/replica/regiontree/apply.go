@@ -66,9 +66,11 @@ func (t *Tree) guessByID(reports []region.Report, hints []Hint) {
 	}
 	for start := 0; start < len(hints); start += 4 * warmGroup {
 		group := hints[start:min(start+4*warmGroup, len(hints))]
-		for _, hash := range group {
-			t.ids.warm(hash)
+		var probes [4 * warmGroup]*[usualProbe]cell
+		for i, hash := range group {
+			probes[i] = t.ids.probe(hash)
 		}
+		slab.PrefetchAll(probes[:len(group)])
 		for i, hash := range group {
 			group[i] = t.ids.guess(hash)
 		}
@@ -80,14 +82,16 @@ func (t *Tree) Hinted(reports []region.Report, hints []Hint, verdicts []region.V
 	last := t.records.Len() - 1
 	for start := 0; start < len(reports); start += 2 * warmGroup {
 		slots := hints[start:min(start+2*warmGroup, len(reports))]
+		var records [2 * warmGroup]*record
 		for i := range slots {
 			slots[i] = min(slots[i], last)
-			slab.Prefetch(t.records.At(slots[i]))
+			records[i] = t.records.At(slots[i])
 		}
+		slab.PrefetchAll(records[:len(slots)])
 		t.warmKeys(reports[start:], slots)
 		for i, own := range slots {
 			r := &reports[start+i]
-			held := t.records.At(own)
+			held := records[i]
 			if !t.Sweeping() && t.isPlain(r, held) {
 				t.updatePlain(r, own)
 				verdicts[start+i] = region.Saved

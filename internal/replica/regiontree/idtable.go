@@ -61,10 +61,12 @@ func (t *idTable) segmentOf(hash uint32) uint32 { return t.directory[uint64(hash
 
 func (t *idTable) cellsOf(hash uint32) *[segmentCells]cell { return t.segments.At(t.segmentOf(hash)) }
 
-// warm fetches the cells where a hash belongs. A probe often runs on into the next cache line.
-func (t *idTable) warm(hash uint32) {
-	slab.Prefetch((*[usualProbe]cell)(t.cellsOf(hash)[min(hash%segmentCells, segmentCells-usualProbe):]))
+// probe returns the cells where a hash belongs, which often run on into the next cache line.
+func (t *idTable) probe(hash uint32) *[usualProbe]cell {
+	return (*[usualProbe]cell)(t.cellsOf(hash)[min(hash%segmentCells, segmentCells-usualProbe):])
 }
+
+func (t *idTable) warm(hash uint32) { slab.Prefetch(t.probe(hash)) }
 
 // guess returns the first slot filed under hash, or 0, without reading any record.
 func (t *idTable) guess(hash uint32) uint32 {

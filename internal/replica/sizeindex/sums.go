@@ -116,12 +116,14 @@ func (s *sums) prepare(batch *regiontree.Batch) {
 
 // resize takes in a few slots that have changed only in size, as nearly all have.
 func (s *sums) resize(sizes []regiontree.Size) {
+	var entries [keytree.MaxResizes]*entry
 	for i := range sizes {
-		slab.Prefetch(s.entries.At(sizes[i].Slot))
+		entries[i] = s.entries.At(sizes[i].Slot)
 	}
+	slab.PrefetchAll(entries[:len(sizes)])
 	changes := make([]keytree.Resized, 0, keytree.MaxResizes)
-	for _, size := range sizes {
-		e := s.entries.At(size.Slot)
+	for i, size := range sizes {
+		e := entries[i]
 		if e.kind != regiontree.Region {
 			// Only a damaged index has no region here, which the audit will find.
 			continue

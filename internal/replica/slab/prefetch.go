@@ -9,3 +9,10 @@ func Prefetch[T any](item *T) { prefetch(unsafe.Pointer(item), unsafe.Sizeof(*it
 
 // PrefetchBytes is Prefetch for a run of bytes.
 func PrefetchBytes(b []byte) { prefetch(unsafe.Pointer(unsafe.SliceData(b)), uintptr(len(b))) }
+
+// PrefetchAll is Prefetch for many items of up to 128 bytes. With no other work between them, more of their misses overlap.
+func PrefetchAll[T any](items []*T) {
+	if len(items) > 0 {
+		prefetchAll(unsafe.Pointer(&items[0]), len(items), unsafe.Sizeof(*items[0])-1)
+	}
+}

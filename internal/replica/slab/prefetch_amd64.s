@@ -16,3 +16,23 @@ test:
 	CMPQ AX, BX
 	JB   line
 	RET
+
+// func prefetchAll(pointers unsafe.Pointer, count int, last uintptr)
+TEXT ·prefetchAll(SB), NOSPLIT, $0-24
+	MOVQ pointers+0(FP), AX
+	MOVQ count+8(FP), BX
+	MOVQ last+16(FP), DX
+
+item:
+	MOVQ       (AX), CX
+	PREFETCHT1 (CX)
+	PREFETCHT1 (CX)(DX*1)
+	CMPQ       DX, $64
+	JBE        next
+	PREFETCHT1 64(CX)
+
+next:
+	ADDQ $8, AX
+	DECQ BX
+	JNZ  item
+	RET

@@ -16,3 +16,23 @@ test:
 	CMP R1, R0
 	BLO line
 	RET
+
+// func prefetchAll(pointers unsafe.Pointer, count int, last uintptr)
+TEXT ·prefetchAll(SB), NOSPLIT, $0-24
+	MOVD pointers+0(FP), R0
+	MOVD count+8(FP), R1
+	MOVD last+16(FP), R2
+
+item:
+	MOVD.P 8(R0), R3
+	ADD    R2, R3, R4
+	PRFM   (R3), PLDL2KEEP
+	PRFM   (R4), PLDL2KEEP
+	CMP    $64, R2
+	BLS    next
+	PRFM   64(R3), PLDL2KEEP
+
+next:
+	SUB  $1, R1
+	CBNZ R1, item
+	RET

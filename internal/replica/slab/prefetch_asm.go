@@ -8,3 +8,8 @@ import "unsafe"
 //
 //go:noescape
 func prefetch(from unsafe.Pointer, size uintptr)
+
+// prefetchAll asks for the bytes from 0 to last after each of count pointers. last is below 128, and count above 0.
+//
+//go:noescape
+func prefetchAll(pointers unsafe.Pointer, count int, last uintptr)
