@@ -22,6 +22,13 @@ type treeLock struct {
 	// writers counts those that hold the lock or wait for it.
 	writers  atomic.Int32
 	released signal
+	// errand is a read that waits for the writer.
+	errand atomic.Pointer[errand]
+}
+
+type errand struct {
+	read func()
+	done chan struct{}
 }
 
 func (l *treeLock) Lock() {
@@ -34,7 +41,31 @@ func (l *treeLock) Lock() {
 func (l *treeLock) Unlock() {
 	l.rw.Unlock()
 	l.writers.Add(-1)
+	l.runErrand()
 	l.released.raise()
+}
+
+// Between has read called under the read lock: at once, or else by the writer as it leaves. So the writer
+// never waits for the caller to be woken. It serves one goroutine at a time.
+func (l *treeLock) Between(read func()) {
+	e := &errand{read: read, done: make(chan struct{})}
+	l.errand.Store(e)
+	l.runErrand()
+	<-e.done
+}
+
+// runErrand fails to get the lock only if a writer has yet to leave, which will try again.
+func (l *treeLock) runErrand() {
+	if l.errand.Load() == nil || !l.rw.TryRLock() {
+		return
+	}
+	e := l.errand.Swap(nil)
+	if e != nil {
+		e.read()
+	}
+	if l.rw.RUnlock(); e != nil {
+		close(e.done)
+	}
 }
 
 func (l *treeLock) RLock() {

@@ -40,3 +40,21 @@ func TestReadersGetPastATirelessWriterAndSeeWholeChanges(t *testing.T) {
 	done.Store(true)
 	writing.Wait()
 }
+
+// An errand is left at any moment of a writer's turn, and no later writer comes to its rescue.
+func TestErrandIsRunOnceAndBetweenChanges(t *testing.T) {
+	var lock treeLock
+	var first, second, errands int
+	for range 20_000 {
+		var writing sync.WaitGroup
+		lock.Lock()
+		first++
+		writing.Go(func() {
+			second++
+			lock.Unlock()
+		})
+		lock.Between(func() { errands += 1 + first - second })
+		writing.Wait()
+	}
+	assert.Equal(t, first, errands)
+}

@@ -45,7 +45,7 @@ type Map struct {
 // and resets.
 func New(logger *slog.Logger) *Map {
 	m := &Map{logger: logger, detached: wake.NewSignal(), tree: regiontree.New()}
-	m.index = sizeindex.New(m.hold, logger)
+	m.index = sizeindex.New(m.lend, logger)
 	m.writer.reads = &m.reads
 	m.readers.New = func() any { return &Reader{m: m} }
 	return m
@@ -61,11 +61,19 @@ func (m *Map) unlock() {
 	m.mu.Unlock()
 }
 
-func (m *Map) hold(read func(*regiontree.Tree)) (position uint64) {
+func (m *Map) hold(read func(*regiontree.Tree)) {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
 	read(m.tree)
-	return m.position.Load()
+}
+
+// lend is the index's Source.
+func (m *Map) lend(read func(*regiontree.Tree)) (position uint64) {
+	m.mu.Between(func() {
+		read(m.tree)
+		position = m.position.Load()
+	})
+	return position
 }
 
 // logChanges reports whether watchers have anything new to read.

@@ -23,8 +23,8 @@ import (
 // ErrNotReady refuses a query while the index is being built.
 var ErrNotReady = errors.New("the size index is being built")
 
-// Source lends the index the tree. It must keep the tree from changing during the call to read,
-// and returns a log position at which the tree was in that state.
+// Source lends the index the tree. It must keep the tree from changing during the call to read, which
+// may be on another goroutine, and returns a log position at which the tree was in that state.
 type Source func(read func(*regiontree.Tree)) (position uint64)
 
 // Index is the size index of one tree.
