@@ -179,8 +179,9 @@ func (t *Tree) resize(slot uint32, held *record, bytes, keys uint64) {
 	if bytes != held.bytes || keys != held.keys {
 		t.total.Bytes += bytes - held.bytes
 		t.total.Keys += keys - held.keys
+		t.keepSize(slot, held)
 		held.bytes, held.keys = bytes, keys
-		t.markDirty(slot, held, dirtResized)
+		t.markResized(slot, held)
 	}
 }
 
@@ -270,7 +271,7 @@ func (t *Tree) vacate(slot uint32) {
 	t.order.Reweigh(held.leaf, keytree.Weight{}.Minus(gapToRegion))
 	t.total = t.total.Minus(held.weight())
 	t.total.Gaps++
-	*held = record{version: held.version, counter: holder, heard: held.heard.forGap(), leaf: held.leaf, mark: held.mark, dirt: held.dirt}
+	t.overwrite(slot, held, record{version: held.version, counter: holder, heard: held.heard.forGap(), leaf: held.leaf, mark: held.mark})
 	t.markDirty(slot, held, dirtRouted)
 }
 
@@ -291,7 +292,7 @@ func (t *Tree) unfile(slot uint32, held *record) {
 // addGap starts a store's gap at a key where no span starts, probably in the leaf near.
 func (t *Tree) addGap(start []byte, store, floor uint64, heard heard, near keytree.Leaf) uint32 {
 	slot, gap := t.records.Alloc()
-	*gap = record{version: floor, counter: t.gapHolder(store), heard: heard, dirt: gap.dirt}
+	t.overwrite(slot, gap, record{version: floor, counter: t.gapHolder(store), heard: heard})
 	t.count(start, gap)
 	t.order.InsertNear(start, slot, near)
 	t.markDirty(slot, gap, dirtMoved)
@@ -331,7 +332,7 @@ func (t *Tree) dropGap(slot uint32) {
 
 // release frees the slot of a span that is no longer in the order.
 func (t *Tree) release(slot uint32, span *record) {
-	*span = record{dirt: span.dirt}
+	t.overwrite(slot, span, record{})
 	t.markDirty(slot, span, dirtMoved)
 	t.records.Release(slot)
 }

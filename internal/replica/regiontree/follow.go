@@ -7,28 +7,20 @@ import (
 	"quarry.example/quarry/server/internal/replica/slab"
 )
 
-// A slot is in the dirty set while it has any of these marks.
+// A slot that has changed in more than size is in the dirty set while it has any of these marks.
 const (
-	// dirtResized says that the slot's bytes or keys have changed.
-	dirtResized = 1 << iota
-	// dirtRouted says that its kind, peers or leader may have.
-	dirtRouted
+	// dirtRouted says that its kind, peers or leader may have changed.
+	dirtRouted = 1 << iota
 	// dirtMoved says that it has been given or relieved of a start key.
 	dirtMoved
 )
 
-// A batch's limit counts sizes. Whatever takes longer to copy counts as several.
+// A batch's limit counts slots. Whatever takes longer to copy counts as several.
 const (
 	// findCost is for finding the key of a slot.
 	findCost        = 8
 	keyBytesPerSlot = 512
 )
-
-// Size is the current size of a slot in which nothing else has changed since it was last taken.
-type Size struct {
-	Slot        uint32
-	Bytes, Keys uint64
-}
 
 // Extent is the current state of one slot, as far as sizes go.
 type Extent struct {
@@ -51,11 +43,10 @@ type Batch struct {
 	// starts within one of these ranges, but not at its start. Each of those slots is or will be dirty.
 	Emptied []region.Range
 	Extents []Extent
-	// Sizes is filled only by TakeDirty, which puts no slot into both lists.
-	Sizes []Size
 	// Slots is above every slot in the batch.
 	Slots uint32
 
+	cut     *cut
 	cursor  keytree.Cursor
 	members members
 	keys    []byte
@@ -65,7 +56,7 @@ type Batch struct {
 func (b *Batch) reset(t *Tree) {
 	clear(b.Emptied)
 	b.Slots, b.Emptied = t.records.Len(), b.Emptied[:0]
-	b.Extents, b.Sizes, b.keys, b.peers = spoil.Slice(b.Extents), spoil.Slice(b.Sizes), spoil.Slice(b.keys), spoil.Slice(b.peers)
+	b.Extents, b.keys, b.peers = spoil.Slice(b.Extents), spoil.Slice(b.keys), spoil.Slice(b.peers)
 }
 
 func (b *Batch) hasRoom(limit int) bool { return len(b.Extents)+len(b.keys)/keyBytesPerSlot < limit }
@@ -89,8 +80,8 @@ func (b *Batch) addWithKey(t *Tree, slot uint32) {
 	b.add(t, slot, r.kind() != Unused && b.cursor.Find(t.order, r.leaf, slot))
 }
 
-// markDirty puts a slot into the dirty set. The set holds a slot once, however often it changes,
-// so it is never larger than the tree.
+// markDirty puts a slot into the dirty set. Each part of the set holds a slot once, however often it changes,
+// so neither is ever larger than the tree.
 func (t *Tree) markDirty(slot uint32, r *record, dirt uint8) {
 	if r.dirt == 0 {
 		t.dirty.Push(slot)
@@ -99,19 +90,22 @@ func (t *Tree) markDirty(slot uint32, r *record, dirt uint8) {
 }
 
 // Backlog returns how many slots and ranges TakeDirty has yet to give. It counts as the follower's call.
-func (t *Tree) Backlog() int { return int(t.dirty.Len()) + len(t.sweeper.lists) - t.sweeper.told }
+func (t *Tree) Backlog() int {
+	return int(t.dirty.Len()) + int(t.resized.slots.Len()) + len(t.sweeper.lists) - t.sweeper.told
+}
 
-// TakeDirty moves up to limit slots from the dirty set into b. If none are left, a follower that
-// has applied every batch in order matches the tree at its current position.
+// TakeDirty moves up to limit slots from each part of the dirty set into b. If none are left, a follower that
+// has applied every batch in order matches the tree at its current position. It must be done with b's Sizes before it calls again.
 func (t *Tree) TakeDirty(b *Batch, limit int) {
 	b.reset(t)
+	b.cut = t.takeResized(limit)
 	for s := &t.sweeper; s.told < len(s.lists) && limit > 0; s.told++ {
 		b.Emptied = append(b.Emptied, s.lists[s.told].keys)
 		limit--
 	}
 	for t.dirty.Len() > 0 && limit > 0 {
 		var all [warmGroup]uint32
-		slots := all[:min(warmGroup, t.Backlog(), limit)]
+		slots := all[:min(warmGroup, int(t.dirty.Len()), limit)]
 		for i := range slots {
 			slots[i] = t.dirty.Pop()
 			slab.Prefetch(t.records.At(slots[i]))
@@ -137,8 +131,6 @@ func (b *Batch) take(t *Tree, slot uint32) (cost int) {
 	switch {
 	case r.kind() == Unused || t.listOf(slot) != nil:
 		b.Extents = append(b.Extents, Extent{Slot: slot})
-	case dirt == dirtResized:
-		b.Sizes = append(b.Sizes, Size{Slot: slot, Bytes: r.bytes, Keys: r.keys})
 	case dirt&dirtMoved == 0:
 		b.add(t, slot, false)
 	default:

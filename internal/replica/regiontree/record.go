@@ -28,18 +28,19 @@ func (k Kind) Weight(bytes, keys uint64) keytree.Weight {
 	}
 }
 
-// record is one span, in 80 bytes. Its start key is in the order, and it ends where the next one
+// record is one span, in 88 bytes. Its start key is in the order, and it ends where the next one
 // starts. A gap has only a version, its floor; a cycle; and in place of a counter, the store that holds it.
 //
 // The follower writes dirt and the snapshotter writes mark while others read, so readers must take
 // the fields that they need and never copy a whole record.
 type record struct {
 	id, version, confVer, term, counter uint64
-	bytes, keys                         uint64
-	peers                               slab.List
-	leaf                                keytree.Leaf
-	mark                                snapshotMark
-	heard                               heard
+	load
+	peers  slab.List
+	leaf   keytree.Leaf
+	ticket ticket
+	mark   snapshotMark
+	heard  heard
 	// leader is the leader's place among the peers, and the bit withRoles.
 	leader uint8
 	dirt   uint8

@@ -7,6 +7,7 @@
 // The caller brackets each log entry with Begin and End, passes only reports that have passed
 // their Validate, and calls Free when done. Reports are only borrowed. Changes must run alone.
 // Between them any number of Views may read, together with one follower (see Batch) and one Snapshotter.
+// Only Batch.Sizes may run beside a change.
 // While the tree is Sweeping the Snapshotter must wait, and somebody must call Sweep.
 package regiontree
 
@@ -53,7 +54,9 @@ type Tree struct {
 	// compactionCredit is what compaction may still spend in this entry, in lookups of IDs.
 	compactionCredit int
 
+	// dirty and resized are the two parts of the dirty set.
 	dirty       slab.Array[uint32]
+	resized     resizedSet
 	rerouted    []uint64
 	evictions   []Eviction
 	displaced   []region.Region
@@ -110,6 +113,7 @@ func newEmpty() *Tree {
 	t.order = keytree.New(&t.pool, &t.records)
 	t.ids = newIDTable(&t.pool, &t.records)
 	t.dirty = slab.NewArray[uint32](&t.pool)
+	t.resized = resizedSet{slots: slab.NewArray[uint32](&t.pool), cut: new(cut)}
 	return t
 }
 

@@ -25,14 +25,15 @@ type rig struct {
 	*Index
 	lock sync.RWMutex
 	tree *regiontree.Tree
-	// beforeHold runs whenever the index is about to read the tree.
-	beforeHold func()
+	// beforeHold runs whenever the index is about to read the tree, and afterHold when it has.
+	beforeHold, afterHold func()
 }
 
 func newRig(t *testing.T) *rig {
-	r := &rig{T: t, tree: regiontree.New(), beforeHold: func() {}}
+	r := &rig{T: t, tree: regiontree.New(), beforeHold: func() {}, afterHold: func() {}}
 	r.Index = New(func(read func(*regiontree.Tree)) uint64 {
 		r.beforeHold()
+		defer r.afterHold()
 		r.lock.RLock()
 		defer r.lock.RUnlock()
 		read(r.tree)
@@ -196,6 +197,67 @@ func TestOnlyWholeStatesArePublished(t *testing.T) {
 			require.Zero(t, r.Stats().Mismatches)
 		}
 	}
+}
+
+// The tree changes after each hold, before the worker has read the sizes of what it took. Regions
+// change again, leave the map and lose their slots to others.
+func TestSizesAreThoseOfThePositionTaken(t *testing.T) {
+	for seed := range uint64(6) {
+		r, rng := newRig(t), rand.New(rand.NewPCG(seed, 0))
+		world, model := regionmodel.NewWorld(seed, 60), regionmodel.New()
+		r.tree.Upgrade(regiontree.NewestRules)
+		r.build()
+		var want, taken []region.StoreTotal
+		storm := func() {
+			for range rng.IntN(12) {
+				message := regionmodel.Message{Reports: world.Next().Reports}
+				if rng.IntN(200) == 0 {
+					message = world.Lie()
+				}
+				model.Apply(message, 1)
+				r.apply(message.Reports...)
+			}
+			for r.tree.Sweeping() {
+				r.tree.Sweep()
+			}
+			want = model.StoreTotals()
+		}
+		storm()
+		r.afterHold = func() {
+			taken = want
+			storm()
+		}
+		for range 300 {
+			r.Audit()
+			totals, _, err := r.StoreTotals(t.Context(), 0)
+			require.NoError(t, err)
+			require.ElementsMatch(t, taken, totals)
+		}
+	}
+}
+
+// A slot's new size is still to be taken when a wide report detaches it.
+func TestSizeOfADetachedRegionCountsForNothing(t *testing.T) {
+	r := newRig(t)
+	r.tree.Upgrade(regiontree.NewestRules)
+	grid := r.load(5000)
+	r.build()
+	for i := range grid.Regions {
+		r.apply(grid.Heartbeat(i, 2))
+	}
+	wide := grid.Report(0)
+	wide.Range.End, wide.Epoch.Version = grid.Key(4000), 2
+	r.apply(wide)
+	r.Step()
+	require.True(t, r.tree.Sweeping())
+	size, err := r.Size(t.Context(), r.tree.Position(), everything)
+	require.NoError(t, err)
+	for r.tree.Sweeping() {
+		r.tree.Sweep()
+	}
+	require.Equal(t, r.tree.Total().Bytes, size.Bytes)
+	r.auditPass()
+	require.Zero(t, r.Stats().Mismatches)
 }
 
 func TestWorkerCatchesUpWithATreeThatOutrunsItsUsualHold(t *testing.T) {

@@ -74,11 +74,11 @@ func (s *sums) apply(batch *regiontree.Batch) {
 	for _, keys := range batch.Emptied {
 		s.empty(keys)
 	}
-	for sizes := range slices.Chunk(batch.Sizes, keytree.MaxResizes) {
-		s.resize(sizes)
-	}
 	for extents := range slices.Chunk(batch.Extents, keytree.MaxSeeks) {
 		s.change(extents)
+	}
+	for sizes := range slices.Chunk(batch.Sizes(), keytree.MaxResizes) {
+		s.resize(sizes)
 	}
 }
 
@@ -124,8 +124,8 @@ func (s *sums) resize(sizes []regiontree.Size) {
 	changes := make([]keytree.Resized, 0, keytree.MaxResizes)
 	for i, size := range sizes {
 		e := entries[i]
-		if e.kind != regiontree.Region {
-			// Only a damaged index has no region here, which the audit will find.
+		if e.kind != regiontree.Region || s.isDetached(e) {
+			// The slot has changed in more than size, and comes as an extent too.
 			continue
 		}
 		bytes, keys := size.Bytes-e.bytes, size.Keys-e.keys
@@ -164,7 +164,7 @@ func (s *sums) remove(slot uint32) {
 	switch e := s.entries.At(slot); {
 	case e.kind == regiontree.Unused:
 		return
-	case s.detached > 0 && s.order.Tag(e.leaf) != 0:
+	case s.isDetached(e):
 		s.order.Forget(e.leaf)
 		s.detached--
 	default:
@@ -172,6 +172,8 @@ func (s *sums) remove(slot uint32) {
 	}
 	s.unset(slot)
 }
+
+func (s *sums) isDetached(e *entry) bool { return s.detached > 0 && s.order.Tag(e.leaf) != 0 }
 
 // empty takes the entries that start within keys, but not at its start, out of the order and its sums.
 func (s *sums) empty(keys region.Range) {
