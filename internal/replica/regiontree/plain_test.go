@@ -2,6 +2,7 @@ package regiontree
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -46,7 +47,7 @@ func TestShortPathAgreesWithTheRules(t *testing.T) {
 		for position := range uint64(200) {
 			reports := world.Next().Reports
 			for range rng.IntN(8) {
-				reports = append(reports[:len(reports):len(reports)], nearlyPlain(rng, world.Regions[rng.IntN(len(world.Regions))]))
+				reports = append(slices.Clip(reports), nearlyPlain(rng, world.Regions[rng.IntN(len(world.Regions))]))
 			}
 			before, snapshotter := finish(ruled.NewSnapshotter()), both.NewSnapshotter()
 			got, want := make([]region.Verdict, len(reports)), make([]region.Verdict, len(reports))

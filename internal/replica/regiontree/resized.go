@@ -24,6 +24,9 @@ type Size struct {
 // has to take a record's ticket back. The numbers wrap, so a ticket counts only if that place holds its slot.
 type ticket = uint32
 
+// firstTicket makes the numbers wrap at once, where tests see it.
+const firstTicket = 1<<32 - 100
+
 // resizedSet is the part of the dirty set that has changed only in size.
 type resizedSet struct {
 	slots slab.Array[uint32]

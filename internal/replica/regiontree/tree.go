@@ -113,7 +113,7 @@ func newEmpty() *Tree {
 	t.order = keytree.New(&t.pool, &t.records)
 	t.ids = newIDTable(&t.pool, &t.records)
 	t.dirty = slab.NewArray[uint32](&t.pool)
-	t.resized = resizedSet{slots: slab.NewArray[uint32](&t.pool), cut: new(cut)}
+	t.resized = resizedSet{slots: slab.NewArray[uint32](&t.pool), first: firstTicket, cut: new(cut)}
 	return t
 }
 

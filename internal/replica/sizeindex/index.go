@@ -1,9 +1,9 @@
 // Package sizeindex answers questions about the sizes of key ranges from a copy of the region
 // tree that has subtree sums and a lock of its own, so that no query can delay a report.
 //
-// A worker follows the tree's dirty set. It reloads the current state of each dirty slot in short
-// holds of the tree, and publishes only states that the tree really had: every answer is exact
-// for the log position that it names. A slow audit compares the two, and rebuilds on a mismatch.
+// A worker follows the tree's dirty set. It reloads the current state of each dirty slot, routes in short
+// holds of the tree and sizes with none, and publishes only states that the tree really had: every answer is
+// exact for the log position that it names. A slow audit compares the two, and rebuilds on a mismatch.
 //
 // The caller either runs Run, or calls Step and Audit itself; calls Applied or Passed after
 // every log entry; and replaces the tree only inside Rebuild. Everything may be called concurrently.

@@ -12,8 +12,8 @@ const (
 	// holdSlots is how many spans a build copies in one hold of the tree, and how many dirty slots
 	// are worth waking the worker for.
 	holdSlots = 512
-	// reloadSlots is how many dirty slots it reloads in one hold, in about a third of a millisecond.
-	// It gets only one hold for each log entry, so this is more than a usual entry makes dirty.
+	// reloadSlots is how many dirty slots it takes in one hold.
+	// It may get only one hold for each log entry, so this is more than a usual entry makes dirty.
 	reloadSlots = 8192
 	// maxReloadSlots bounds the longer holds that it takes when the dirty set stops shrinking.
 	maxReloadSlots = 4 * reloadSlots
