@@ -82,13 +82,16 @@ func (s *snapshotScan) Applied(int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.load(func(t *regiontree.Tree) { t.TakeDirty(&s.batch, math.MaxInt) })
+	for _, x := range s.batch.Sizes() {
+		if where := s.places[x.Slot]; where.used {
+			span := &s.own(where.page).spans[where.at]
+			span.bytes, span.keys = x.Bytes, x.Keys
+		}
+	}
 }
 
 func (s *snapshotScan) load(fill func(*regiontree.Tree)) {
 	s.position = s.source(fill)
-	for _, x := range s.batch.Sizes {
-		s.set(sized{x.Slot, regiontree.Region, x.Bytes, x.Keys})
-	}
 	// A start key may pass from one slot to another, so all that move leave first.
 	for _, x := range s.batch.Extents {
 		for int(x.Slot) >= len(s.places) {
