@@ -66,9 +66,11 @@ func (t *Tree) guessByID(reports []region.Report, hints []Hint) {
 	}
 	for start := 0; start < len(hints); start += 4 * warmGroup {
 		group := hints[start:min(start+4*warmGroup, len(hints))]
-		for _, hash := range group {
-			t.ids.warm(hash)
+		var probes [4 * warmGroup]*[usualProbe]cell
+		for i, hash := range group {
+			probes[i] = t.ids.probe(hash)
 		}
+		slab.PrefetchAll(probes[:len(group)])
 		for i, hash := range group {
 			group[i] = t.ids.guess(hash)
 		}
@@ -80,14 +82,22 @@ func (t *Tree) Hinted(reports []region.Report, hints []Hint, verdicts []region.V
 	last := t.records.Len() - 1
 	for start := 0; start < len(reports); start += 2 * warmGroup {
 		slots := hints[start:min(start+2*warmGroup, len(reports))]
+		var records [2 * warmGroup]*record
 		for i := range slots {
 			slots[i] = min(slots[i], last)
-			slab.Prefetch(t.records.At(slots[i]))
+			records[i] = t.records.At(slots[i])
 		}
+		slab.PrefetchAll(records[:len(slots)])
 		t.warmKeys(reports[start:], slots)
 		for i, own := range slots {
 			r := &reports[start+i]
-			if t.records.At(own).id != r.ID || t.Sweeping() {
+			held := records[i]
+			if !t.Sweeping() && t.isPlain(r, held) {
+				t.updatePlain(r, own)
+				verdicts[start+i] = region.Saved
+				continue
+			}
+			if held.id != r.ID || t.Sweeping() {
 				t.near, own = cmp.Or(own, t.near), t.slotOf(r.ID)
 			}
 			verdicts[start+i] = t.apply(r, own)
@@ -169,8 +179,9 @@ func (t *Tree) resize(slot uint32, held *record, bytes, keys uint64) {
 	if bytes != held.bytes || keys != held.keys {
 		t.total.Bytes += bytes - held.bytes
 		t.total.Keys += keys - held.keys
+		t.keepSize(slot, held)
 		held.bytes, held.keys = bytes, keys
-		t.markDirty(slot, held, dirtResized)
+		t.markResized(slot, held)
 	}
 }
 
@@ -260,7 +271,7 @@ func (t *Tree) vacate(slot uint32) {
 	t.order.Reweigh(held.leaf, keytree.Weight{}.Minus(gapToRegion))
 	t.total = t.total.Minus(held.weight())
 	t.total.Gaps++
-	*held = record{version: held.version, counter: holder, heard: held.heard.forGap(), leaf: held.leaf, mark: held.mark, dirt: held.dirt}
+	t.overwrite(slot, held, record{version: held.version, counter: holder, heard: held.heard.forGap(), leaf: held.leaf, mark: held.mark})
 	t.markDirty(slot, held, dirtRouted)
 }
 
@@ -281,7 +292,7 @@ func (t *Tree) unfile(slot uint32, held *record) {
 // addGap starts a store's gap at a key where no span starts, probably in the leaf near.
 func (t *Tree) addGap(start []byte, store, floor uint64, heard heard, near keytree.Leaf) uint32 {
 	slot, gap := t.records.Alloc()
-	*gap = record{version: floor, counter: t.gapHolder(store), heard: heard, dirt: gap.dirt}
+	t.overwrite(slot, gap, record{version: floor, counter: t.gapHolder(store), heard: heard})
 	t.count(start, gap)
 	t.order.InsertNear(start, slot, near)
 	t.markDirty(slot, gap, dirtMoved)
@@ -321,7 +332,7 @@ func (t *Tree) dropGap(slot uint32) {
 
 // release frees the slot of a span that is no longer in the order.
 func (t *Tree) release(slot uint32, span *record) {
-	*span = record{dirt: span.dirt}
+	t.overwrite(slot, span, record{})
 	t.markDirty(slot, span, dirtMoved)
 	t.records.Release(slot)
 }
