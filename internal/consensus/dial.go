@@ -42,16 +42,17 @@ type link struct {
 	redial  wake.Signal
 	failure error // why it is down; guarded by the Node's lock
 
-	mu        sync.Mutex
-	connected bool
-	queue     []core.Message
-	bytes     int // of the entries in queue
+	mu          sync.Mutex
+	connected   bool
+	takesProbes bool
+	queue       []core.Message
+	bytes       int // of the entries in queue
 }
 
 func (l *link) enqueue(m core.Message) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.connected && len(l.queue) < maxQueuedMessages && l.bytes < maxQueuedBytes {
+	if l.connected && (m.Probe == nil || l.takesProbes) && len(l.queue) < maxQueuedMessages && l.bytes < maxQueuedBytes {
 		for _, e := range m.Raft.GetEntries() {
 			l.bytes += len(e.GetData())
 		}
@@ -60,10 +61,10 @@ func (l *link) enqueue(m core.Message) {
 	}
 }
 
-func (l *link) setConnected(connected bool) {
+func (l *link) setConnected(connected, takesProbes bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.connected, l.queue, l.bytes = connected, nil, 0
+	l.connected, l.takesProbes, l.queue, l.bytes = connected, takesProbes, nil, 0
 }
 
 func (n *Node) runLink(ctx context.Context, l *link) {
@@ -77,10 +78,10 @@ func (n *Node) runLink(ctx context.Context, l *link) {
 		if h.Membership.Removed(l.id) {
 			retry = nil
 		}
-		c, _, err := n.connect(ctx, l.address, h, helloTimeout)
+		c, r, err := n.connect(ctx, l.address, h, helloTimeout)
 		if err == nil {
 			n.notify(func() { l.failure = nil })
-			err, wait = l.stream(ctx, c, func(c *peerConn) error { return n.awaitPing(c, l.id) }), minRedial
+			err, wait = l.stream(ctx, c, r.TakesProbes, func(c *peerConn) error { return n.awaitPing(c, l.id) }), minRedial
 			n.clock.Forget(l.id)
 		}
 		n.notify(func() {
@@ -128,7 +129,7 @@ func (n *Node) helloTo(l *link, p purpose) (hello, bool) {
 }
 
 // stream writes queued messages until the connection fails, and closes it.
-func (l *link) stream(ctx context.Context, c *peerConn, awaitPing func(*peerConn) error) error {
+func (l *link) stream(ctx context.Context, c *peerConn, takesProbes bool, awaitPing func(*peerConn) error) error {
 	// Only pings come back. Without them a connection across a partition would
 	// sit out TCP's backoff long after the network had healed.
 	ctx, closed := context.WithCancelCause(ctx)
@@ -143,8 +144,8 @@ func (l *link) stream(ctx context.Context, c *peerConn, awaitPing func(*peerConn
 	})
 	defer reader.Wait()
 	defer c.close()
-	l.setConnected(true)
-	defer l.setConnected(false)
+	l.setConnected(true, takesProbes)
+	defer l.setConnected(false, false)
 	var batch []core.Message
 	var buffer []byte
 	for {

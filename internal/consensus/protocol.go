@@ -16,7 +16,7 @@ import (
 )
 
 // A connection carries package wire's frames. Raft's messages are protocol
-// buffers; the rest are rare, and JSON. The dialler sends a hello, gets a reply,
+// buffers; the rest are few, and JSON. The dialler sends a hello, gets a reply,
 // and goes on according to its purpose.
 const (
 	protocolVersion = 1
@@ -32,6 +32,7 @@ const (
 	opHello
 	opReply
 	opPing
+	opProbe
 )
 
 type purpose string
@@ -65,6 +66,8 @@ type reply struct {
 	Empty bool
 	// KeepsForksApart is always set. A replica of cluster version 5 that has forks asks for it.
 	KeepsForksApart bool `json:"KnowsLineages"`
+	// TakesProbes is always set. A release without it ends a connection that carries one.
+	TakesProbes bool
 }
 
 type ping struct {
@@ -79,6 +82,8 @@ func appendJSON(b []byte, op wire.Op, body any) ([]byte, error) {
 
 func appendMessage(b []byte, m core.Message) ([]byte, error) {
 	switch {
+	case m.Probe != nil:
+		return appendJSON(b, opProbe, m.Probe)
 	case m.RecoveryRequest != nil:
 		return appendJSON(b, opRecoveryRequest, m.RecoveryRequest)
 	case m.RecoveryResponse != nil:
@@ -96,6 +101,9 @@ func decodeMessage(frame wire.Frame) (m core.Message, err error) {
 	case opRaft:
 		m.Raft = &pb.Message{}
 		err = proto.Unmarshal(frame.Body, m.Raft)
+	case opProbe:
+		m.Probe = &core.Probe{}
+		err = json.Unmarshal(frame.Body, m.Probe)
 	case opRecoveryRequest:
 		m.RecoveryRequest = &core.RecoveryRequest{}
 		err = json.Unmarshal(frame.Body, m.RecoveryRequest)

@@ -76,7 +76,7 @@ func (n *Node) handshake(h hello) error {
 func (n *Node) reply(c *peerConn, refused error) error {
 	s := n.Status()
 	r := reply{Cluster: s.ClusterID, ID: s.ID, Incarnation: s.Incarnation, Phase: s.Phase, Seeded: s.Seeded, Newest: n.config.NewestVersion, KeepsForksApart: true}
-	r.Empty = s.SnapshotIndex == 0
+	r.Empty, r.TakesProbes = s.SnapshotIndex == 0, true
 	if refused != nil {
 		r.Refusal = refused.Error()
 	}

@@ -53,6 +53,8 @@ type Config struct {
 	AllowedFor func(fork uint64) bool
 	// Seen returns the highest position that a connected client has been told of.
 	Seen func() Seen
+	// Elapsed reads a monotonic clock. It only tells which voter is quickest.
+	Elapsed func() time.Duration
 	// Seed must be random, and new at each start.
 	Seed uint64
 	// ElectionTicks is how long a leader may at first be silent before it is replaced.
@@ -87,6 +89,7 @@ type Core struct {
 	writer    *logWriter
 	election  *election
 	transfer  *leaderTransfer
+	slowness  *slowness
 	monitor   *leaderMonitor
 	proposals *proposals
 	reconfig  *reconfiguration
@@ -135,9 +138,13 @@ func newCore(config Config) *Core {
 		members: c.members, guard: c.guard, timeout: c.timeout, detector: c.detector, writer: c.writer,
 	}
 	c.transfer = &leaderTransfer{clock: c.clock, raft: c.raft, members: c.members, timeout: c.timeout, detector: c.detector}
+	c.slowness = &slowness{
+		clock: c.clock, raft: c.raft, writer: c.writer, serving: func() bool { return c.phase() == Serving }, others: map[uint64]heardStanding{},
+		prober: &prober{elapsed: config.Elapsed, clock: c.clock, raft: c.raft, members: c.members, send: c.send, trips: map[uint64]tripSum{}},
+	}
 	c.monitor = &leaderMonitor{
 		logger: logger, clock: c.clock, raft: c.raft,
-		members: c.members, detector: c.detector, writer: c.writer, transfer: c.transfer,
+		members: c.members, detector: c.detector, writer: c.writer, transfer: c.transfer, slowness: c.slowness,
 	}
 	c.forkCheck = &forkCheck{identity: c.identity, allowedFor: config.AllowedFor}
 	c.proposals = &proposals{
@@ -276,6 +283,7 @@ func (c *Core) Tick() {
 	c.outbox.tick()
 	c.recovery.tick()
 	c.timeout.decay()
+	c.slowness.tick()
 	if c.raft.isLeader() {
 		c.tickLeader()
 	} else {

@@ -100,4 +100,5 @@ type Message struct {
 	Raft             *pb.Message
 	RecoveryRequest  *RecoveryRequest
 	RecoveryResponse *RecoveryResponse
+	Probe            *Probe
 }

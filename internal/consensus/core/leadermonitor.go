@@ -23,6 +23,7 @@ type leaderMonitor struct {
 	detector *failureDetector
 	writer   *logWriter
 	transfer *leaderTransfer
+	slowness *slowness
 
 	// keptUpAt is when no follower was last known to be ahead of this leader's disk.
 	keptUpAt int
@@ -37,6 +38,7 @@ type leaderMonitor struct {
 // tick returns the reason to step down, if there is one.
 func (l *leaderMonitor) tick() (reason string) {
 	l.checkApplying()
+	l.checkWaits()
 	hasQuorum, writing := l.detector.checkQuorum(l.members.current), l.writer.writeTicks()
 	switch {
 	case !hasQuorum:
@@ -59,6 +61,16 @@ func (l *leaderMonitor) tick() (reason string) {
 		}
 	}
 	return ""
+}
+
+func (l *leaderMonitor) checkWaits() {
+	id := l.slowness.successor()
+	if id == raft.None || l.transfer.checkSuccessor(id) != nil {
+		return
+	}
+	l.logger.Warn("handing over because another voter is quicker", "to", id, "wait", l.slowness.mean().wait, "theirs", l.slowness.standing(id).Offer)
+	l.slowness.observeHandover()
+	l.transfer.request(id, func(error) {})
 }
 
 func (l *leaderMonitor) checkApplying() {

@@ -99,6 +99,7 @@ func (r *replica) start() {
 	p.core, err = core.Open(core.Config{
 		Folder: r.disk, Host: p, Machine: p.app, AllowedFor: p.app.allowedFor, Seen: r.seen, Logger: logger, Seed: r.random.Uint64(),
 		ElectionTicks: electionTicks, PipelineDepth: 1 + r.random.IntN(4),
+		Elapsed:      func() time.Duration { return r.now },
 		SegmentBytes: 2048, CacheBytes: 1024, SnapshotBytes: snapshotBytes,
 	})
 	if err != nil {

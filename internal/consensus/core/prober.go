@@ -1,0 +1,101 @@
+package core
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+const (
+	// probeInterval, in ticks, shares no factor with the 100 ms of a CPU quota.
+	probeInterval = 3
+	// waitWindow is how long round trips are averaged for. A voter that gives no answer in one counts as taking all of it.
+	waitWindow = 500 * time.Millisecond
+)
+
+// Probe times a round trip between two voters. One that is no answer also says how its sender is doing.
+type Probe struct {
+	// Sent is on the clock of whoever began the round trip.
+	Sent   time.Duration
+	Answer bool `json:",omitempty"`
+	Standing
+}
+
+// prober measures what this replica would add to a commit if it led, disks aside. It reads a real
+// clock, since ticks stop when the process does.
+type prober struct {
+	elapsed func() time.Duration
+	clock   *clock
+	raft    *raftNode
+	members *members
+	send    func(Message)
+
+	began, tickedAt time.Duration
+	trips           map[uint64]tripSum
+	// stalled is the integral, in square seconds, of how long a request would have waited for this process to run.
+	stalled float64
+}
+
+type tripSum struct {
+	total, least time.Duration
+	count        int
+}
+
+// window is the mean waits of one waitWindow.
+type window struct {
+	// wait is the round trip to a majority, plus the wait for this process to run.
+	wait time.Duration
+	// excess is the part of that which is not distance, but stalls, queues and lost packets.
+	excess time.Duration
+}
+
+func (p *prober) receive(from uint64, probe Probe) {
+	if !probe.Answer {
+		p.send(Message{To: from, Probe: &Probe{Sent: probe.Sent, Answer: true}})
+	} else if trip := p.elapsed() - probe.Sent; trip >= 0 { // Otherwise it answers an earlier incarnation.
+		sum := p.trips[from]
+		p.trips[from] = tripSum{sum.total + trip, min(cmp.Or(sum.least, trip), trip), sum.count + 1}
+	}
+}
+
+// tick sends the probes that are due, and returns a window if one has ended.
+func (p *prober) tick(own Standing) (ended window, ok bool) {
+	now := p.elapsed()
+	if p.tickedAt == 0 {
+		p.began, p.tickedAt = now, now
+	}
+	late := max(now-p.tickedAt-TickInterval, 0).Seconds()
+	p.tickedAt, p.stalled = now, p.stalled+late*late/2
+	if p.clock.now%probeInterval == 0 && p.members.selfVotes() {
+		for _, id := range p.others() {
+			p.send(Message{To: id, Probe: &Probe{Sent: now, Standing: own}})
+		}
+	}
+	if now-p.began < waitWindow {
+		return window{}, false
+	}
+	stall := time.Duration(p.stalled / (now - p.began).Seconds() * float64(time.Second))
+	ended = p.majorityTrip()
+	ended.wait, ended.excess = ended.wait+stall, ended.excess+stall
+	p.began, p.stalled = now, 0
+	clear(p.trips)
+	return ended, true
+}
+
+func (p *prober) others() []uint64 {
+	return p.members.current.voters(func(id uint64) bool { return id != p.raft.id })
+}
+
+// majorityTrip is the mean round trip to the last voter that this one needs for a majority.
+func (p *prober) majorityTrip() window {
+	trips := []window{{}}
+	for _, id := range p.others() {
+		sum, mean := p.trips[id], waitWindow
+		if sum.count > 0 {
+			mean = sum.total / time.Duration(sum.count)
+		}
+		trips = append(trips, window{wait: mean, excess: mean - sum.least})
+	}
+	slices.SortStableFunc(trips, func(a, b window) int { return cmp.Compare(a.wait, b.wait) })
+	return trips[len(trips)/2]
+}

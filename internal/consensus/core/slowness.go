@@ -1,0 +1,149 @@
+package core
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+)
+
+const (
+	// A voter is slow if the best of its last judgedWindows is over slowFactor times another's mean, and slowMargin more.
+	judgedWindows = 6
+	slowFactor    = 2
+	slowMargin    = 5 * time.Millisecond
+	// A cost of leading stands until no leader has been slow for calmTicks, and for longestCostTicks at most.
+	calmTicks        = int(time.Minute / TickInterval)
+	longestCostTicks = 10 * calmTicks
+)
+
+// Standing is what a voter tells the others of its waits.
+type Standing struct {
+	// Offer is its mean wait, or 0 if it is not fit to lead.
+	Offer time.Duration `json:",omitempty"`
+	Slow  bool          `json:",omitempty"`
+	// CostOfLeading is the wait at which it handed over, unless it has been slow since.
+	CostOfLeading time.Duration `json:",omitempty"`
+}
+
+// slowness compares this voter's waits with the others', to find a leader that is slow but not dead.
+// No answer's correctness depends on it. journal/slow-leaders.md has the reasons for its rule.
+//
+// An overloaded leader looks like a sick one, and so would each successor. So one that hands over
+// presumes that leading was the cause, and nobody hands over at such a wait until it proves slow as a follower too.
+type slowness struct {
+	clock  *clock
+	raft   *raftNode
+	prober *prober
+	writer *logWriter
+	// serving says that this replica has caught up since it started.
+	serving func() bool
+
+	windows []window // the newest last
+	own     Standing
+	others  map[uint64]heardStanding
+	// committed is the commit index at the end of the last window.
+	committed uint64
+	// handedOverAt is when this replica last did so for being slow, and windowsSince how many have ended since.
+	handedOverAt, windowsSince int
+	slowLeaderAt               int
+}
+
+type heardStanding struct {
+	Standing
+	at int
+}
+
+func (s *slowness) receive(from uint64, probe Probe) {
+	if !probe.Answer {
+		s.others[from] = heardStanding{probe.Standing, s.clock.now}
+	}
+	s.prober.receive(from, probe)
+}
+
+// standing is another voter's, or nothing if that has been silent for a window.
+func (s *slowness) standing(id uint64) Standing {
+	if heard := s.others[id]; s.clock.since(heard.at) <= int(waitWindow/TickInterval) {
+		return heard.Standing
+	}
+	return Standing{}
+}
+
+func (s *slowness) tick() {
+	ended, ok := s.prober.tick(s.own)
+	if !ok {
+		return
+	}
+	keepsUp := s.serving() && s.raft.applied.Index >= s.committed && s.writer.writeTicks() < slowDiskTicks
+	s.committed = s.raft.state.Commit
+	if s.windows = append(s.windows, ended); len(s.windows) < judgedWindows {
+		return
+	}
+	s.windows = s.windows[len(s.windows)-judgedWindows:]
+	id, offer := s.quickest()
+	s.own.Offer, s.own.Slow = 0, id != raft.None && s.clearlySlowerThan(offer)
+	// Distance would stay the same if it led, but stalls and losses would grow with its traffic.
+	if mean := s.mean(); keepsUp && mean.excess < slowMargin {
+		s.own.Offer = mean.wait
+	}
+	s.reviseCostOfLeading()
+}
+
+func (s *slowness) reviseCostOfLeading() {
+	if s.standing(s.raft.leader).Slow {
+		s.slowLeaderAt = s.clock.now
+	}
+	s.windowsSince++
+	stillSlow := s.own.Slow && s.windowsSince >= judgedWindows/2
+	if stillSlow || s.clock.since(s.slowLeaderAt) > calmTicks || s.clock.since(s.handedOverAt) > longestCostTicks {
+		s.own.CostOfLeading = 0
+	}
+}
+
+func (s *slowness) mean() (mean window) {
+	for _, w := range s.windows {
+		mean.wait += w.wait / judgedWindows
+		mean.excess += w.excess / judgedWindows
+	}
+	return mean
+}
+
+func (s *slowness) clearlySlowerThan(wait time.Duration) bool {
+	for _, w := range s.windows {
+		if w.wait <= slowFactor*wait+slowMargin {
+			return false
+		}
+	}
+	return true
+}
+
+// quickest is the other voter with the best offer, if any has made one.
+func (s *slowness) quickest() (id uint64, offer time.Duration) {
+	for _, other := range s.prober.others() {
+		if o := s.standing(other).Offer; o != 0 && (id == raft.None || o < offer) {
+			id, offer = other, o
+		}
+	}
+	return id, offer
+}
+
+// successor is the voter that would be clearly quicker as the leader, if there is one.
+func (s *slowness) successor() uint64 {
+	// Round trips that outlast a window are a full network's. Its queues follow the leader, and a handover would take seconds.
+	if !s.own.Slow || s.windows[judgedWindows-1].wait >= waitWindow {
+		return raft.None
+	}
+	id, expected := s.quickest()
+	expected = max(expected, s.own.CostOfLeading)
+	for _, other := range s.prober.others() {
+		expected = max(expected, s.standing(other).CostOfLeading)
+	}
+	if !s.clearlySlowerThan(expected) {
+		return raft.None
+	}
+	return id
+}
+
+func (s *slowness) observeHandover() {
+	s.own.CostOfLeading = s.mean().wait
+	s.handedOverAt, s.slowLeaderAt, s.windowsSince = s.clock.now, s.clock.now, 0
+}
