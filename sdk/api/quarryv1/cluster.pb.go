@@ -329,8 +329,10 @@ type StatusResponse struct {
 	NetworkWaitMicros uint32 `protobuf:"varint,54,opt,name=network_wait_micros,json=networkWaitMicros,proto3" json:"network_wait_micros,omitempty"`
 	// How far its machine's clock is ahead of the time that the voters agree on, or if negative behind. 0 unless it serves.
 	ClockErrorMillis int64 `protobuf:"zigzag64,190,opt,name=clock_error_millis,json=clockErrorMillis,proto3" json:"clock_error_millis,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set while this voter is clearly slower than another.
+	Slowness      *Slowness `protobuf:"bytes,230,opt,name=slowness,proto3" json:"slowness,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StatusResponse) Reset() {
@@ -622,6 +624,76 @@ func (x *StatusResponse) GetClockErrorMillis() int64 {
 	return 0
 }
 
+func (x *StatusResponse) GetSlowness() *Slowness {
+	if x != nil {
+		return x.Slowness
+	}
+	return nil
+}
+
+// Mean waits for a round trip to a majority of the voters, over the last 3 s.
+type Slowness struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	WaitMicros uint32                 `protobuf:"varint,1,opt,name=wait_micros,json=waitMicros,proto3" json:"wait_micros,omitempty"`
+	// The quickest other voter's.
+	QuickestMicros uint32 `protobuf:"varint,2,opt,name=quickest_micros,json=quickestMicros,proto3" json:"quickest_micros,omitempty"`
+	// Whether distance alone explains it, and not stalls, queues or lost packets.
+	Distant       bool `protobuf:"varint,3,opt,name=distant,proto3" json:"distant,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Slowness) Reset() {
+	*x = Slowness{}
+	mi := &file_quarry_v1_cluster_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Slowness) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Slowness) ProtoMessage() {}
+
+func (x *Slowness) ProtoReflect() protoreflect.Message {
+	mi := &file_quarry_v1_cluster_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Slowness.ProtoReflect.Descriptor instead.
+func (*Slowness) Descriptor() ([]byte, []int) {
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Slowness) GetWaitMicros() uint32 {
+	if x != nil {
+		return x.WaitMicros
+	}
+	return 0
+}
+
+func (x *Slowness) GetQuickestMicros() uint32 {
+	if x != nil {
+		return x.QuickestMicros
+	}
+	return 0
+}
+
+func (x *Slowness) GetDistant() bool {
+	if x != nil {
+		return x.Distant
+	}
+	return false
+}
+
 type InitRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Where the replicas reach each other, as host:port. They become members 1, 2 and so on.
@@ -632,7 +704,7 @@ type InitRequest struct {
 
 func (x *InitRequest) Reset() {
 	*x = InitRequest{}
-	mi := &file_quarry_v1_cluster_proto_msgTypes[5]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -644,7 +716,7 @@ func (x *InitRequest) String() string {
 func (*InitRequest) ProtoMessage() {}
 
 func (x *InitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_cluster_proto_msgTypes[5]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -657,7 +729,7 @@ func (x *InitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitRequest.ProtoReflect.Descriptor instead.
 func (*InitRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{5}
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *InitRequest) GetAddresses() []string {
@@ -676,7 +748,7 @@ type InitResponse struct {
 
 func (x *InitResponse) Reset() {
 	*x = InitResponse{}
-	mi := &file_quarry_v1_cluster_proto_msgTypes[6]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -688,7 +760,7 @@ func (x *InitResponse) String() string {
 func (*InitResponse) ProtoMessage() {}
 
 func (x *InitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_cluster_proto_msgTypes[6]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -701,7 +773,7 @@ func (x *InitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitResponse.ProtoReflect.Descriptor instead.
 func (*InitResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{6}
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *InitResponse) GetClusterId() uint64 {
@@ -722,7 +794,7 @@ type AddMemberRequest struct {
 
 func (x *AddMemberRequest) Reset() {
 	*x = AddMemberRequest{}
-	mi := &file_quarry_v1_cluster_proto_msgTypes[7]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -734,7 +806,7 @@ func (x *AddMemberRequest) String() string {
 func (*AddMemberRequest) ProtoMessage() {}
 
 func (x *AddMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_cluster_proto_msgTypes[7]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -747,7 +819,7 @@ func (x *AddMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddMemberRequest.ProtoReflect.Descriptor instead.
 func (*AddMemberRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{7}
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AddMemberRequest) GetAddress() string {
@@ -773,7 +845,7 @@ type AddMemberResponse struct {
 
 func (x *AddMemberResponse) Reset() {
 	*x = AddMemberResponse{}
-	mi := &file_quarry_v1_cluster_proto_msgTypes[8]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -785,7 +857,7 @@ func (x *AddMemberResponse) String() string {
 func (*AddMemberResponse) ProtoMessage() {}
 
 func (x *AddMemberResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_cluster_proto_msgTypes[8]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -798,7 +870,7 @@ func (x *AddMemberResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddMemberResponse.ProtoReflect.Descriptor instead.
 func (*AddMemberResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{8}
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AddMemberResponse) GetId() uint64 {
@@ -818,7 +890,7 @@ type MoveMemberRequest struct {
 
 func (x *MoveMemberRequest) Reset() {
 	*x = MoveMemberRequest{}
-	mi := &file_quarry_v1_cluster_proto_msgTypes[9]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -830,7 +902,7 @@ func (x *MoveMemberRequest) String() string {
 func (*MoveMemberRequest) ProtoMessage() {}
 
 func (x *MoveMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_cluster_proto_msgTypes[9]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -843,7 +915,7 @@ func (x *MoveMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveMemberRequest.ProtoReflect.Descriptor instead.
 func (*MoveMemberRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{9}
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *MoveMemberRequest) GetId() uint64 {
@@ -868,7 +940,7 @@ type MoveMemberResponse struct {
 
 func (x *MoveMemberResponse) Reset() {
 	*x = MoveMemberResponse{}
-	mi := &file_quarry_v1_cluster_proto_msgTypes[10]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -880,7 +952,7 @@ func (x *MoveMemberResponse) String() string {
 func (*MoveMemberResponse) ProtoMessage() {}
 
 func (x *MoveMemberResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_cluster_proto_msgTypes[10]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -893,7 +965,7 @@ func (x *MoveMemberResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveMemberResponse.ProtoReflect.Descriptor instead.
 func (*MoveMemberResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{10}
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 type RemoveMemberRequest struct {
@@ -905,7 +977,7 @@ type RemoveMemberRequest struct {
 
 func (x *RemoveMemberRequest) Reset() {
 	*x = RemoveMemberRequest{}
-	mi := &file_quarry_v1_cluster_proto_msgTypes[11]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -917,7 +989,7 @@ func (x *RemoveMemberRequest) String() string {
 func (*RemoveMemberRequest) ProtoMessage() {}
 
 func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_cluster_proto_msgTypes[11]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -930,7 +1002,7 @@ func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberRequest.ProtoReflect.Descriptor instead.
 func (*RemoveMemberRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{11}
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RemoveMemberRequest) GetId() uint64 {
@@ -948,7 +1020,7 @@ type RemoveMemberResponse struct {
 
 func (x *RemoveMemberResponse) Reset() {
 	*x = RemoveMemberResponse{}
-	mi := &file_quarry_v1_cluster_proto_msgTypes[12]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -960,7 +1032,7 @@ func (x *RemoveMemberResponse) String() string {
 func (*RemoveMemberResponse) ProtoMessage() {}
 
 func (x *RemoveMemberResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_cluster_proto_msgTypes[12]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -973,7 +1045,7 @@ func (x *RemoveMemberResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberResponse.ProtoReflect.Descriptor instead.
 func (*RemoveMemberResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{12}
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 type TransferLeaderRequest struct {
@@ -986,7 +1058,7 @@ type TransferLeaderRequest struct {
 
 func (x *TransferLeaderRequest) Reset() {
 	*x = TransferLeaderRequest{}
-	mi := &file_quarry_v1_cluster_proto_msgTypes[13]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -998,7 +1070,7 @@ func (x *TransferLeaderRequest) String() string {
 func (*TransferLeaderRequest) ProtoMessage() {}
 
 func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_cluster_proto_msgTypes[13]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1011,7 +1083,7 @@ func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{13}
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TransferLeaderRequest) GetId() uint64 {
@@ -1029,7 +1101,7 @@ type TransferLeaderResponse struct {
 
 func (x *TransferLeaderResponse) Reset() {
 	*x = TransferLeaderResponse{}
-	mi := &file_quarry_v1_cluster_proto_msgTypes[14]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1041,7 +1113,7 @@ func (x *TransferLeaderResponse) String() string {
 func (*TransferLeaderResponse) ProtoMessage() {}
 
 func (x *TransferLeaderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_cluster_proto_msgTypes[14]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1054,7 +1126,7 @@ func (x *TransferLeaderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderResponse.ProtoReflect.Descriptor instead.
 func (*TransferLeaderResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{14}
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 type VouchRequest struct {
@@ -1067,7 +1139,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_quarry_v1_cluster_proto_msgTypes[15]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1079,7 +1151,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_cluster_proto_msgTypes[15]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1092,7 +1164,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{15}
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *VouchRequest) GetCrashed() []uint64 {
@@ -1114,7 +1186,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_quarry_v1_cluster_proto_msgTypes[16]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1126,7 +1198,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_cluster_proto_msgTypes[16]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1139,7 +1211,7 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{16}
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *VouchResponse) GetLastServedMillis() int64 {
@@ -1166,7 +1238,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_quarry_v1_cluster_proto_msgTypes[17]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1178,7 +1250,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_cluster_proto_msgTypes[17]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1191,7 +1263,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{17}
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *BackupRequest) GetWillConfirm() bool {
@@ -1209,7 +1281,7 @@ type ConfirmBackupRequest struct {
 
 func (x *ConfirmBackupRequest) Reset() {
 	*x = ConfirmBackupRequest{}
-	mi := &file_quarry_v1_cluster_proto_msgTypes[18]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1221,7 +1293,7 @@ func (x *ConfirmBackupRequest) String() string {
 func (*ConfirmBackupRequest) ProtoMessage() {}
 
 func (x *ConfirmBackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_cluster_proto_msgTypes[18]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1234,7 +1306,7 @@ func (x *ConfirmBackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmBackupRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmBackupRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{18}
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 type ConfirmBackupResponse struct {
@@ -1245,7 +1317,7 @@ type ConfirmBackupResponse struct {
 
 func (x *ConfirmBackupResponse) Reset() {
 	*x = ConfirmBackupResponse{}
-	mi := &file_quarry_v1_cluster_proto_msgTypes[19]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1257,7 +1329,7 @@ func (x *ConfirmBackupResponse) String() string {
 func (*ConfirmBackupResponse) ProtoMessage() {}
 
 func (x *ConfirmBackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_cluster_proto_msgTypes[19]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1270,7 +1342,7 @@ func (x *ConfirmBackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmBackupResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmBackupResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{19}
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 type BackupResponse struct {
@@ -1283,7 +1355,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_quarry_v1_cluster_proto_msgTypes[20]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1295,7 +1367,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_cluster_proto_msgTypes[20]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1308,7 +1380,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{20}
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *BackupResponse) GetChunk() []byte {
@@ -1338,7 +1410,7 @@ const file_quarry_v1_cluster_proto_rawDesc = "" +
 	"\fupper_micros\x18\x01 \x01(\x03R\vupperMicros\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\"%\n" +
 	"\rStatusRequest\x12\x14\n" +
-	"\x05syncs\x18\x01 \x01(\bR\x05syncs\"\x8f\n" +
+	"\x05syncs\x18\x01 \x01(\bR\x05syncs\"\xc1\n" +
 	"\n" +
 	"\x0eStatusResponse\x12\x1d\n" +
 	"\n" +
@@ -1380,7 +1452,13 @@ const file_quarry_v1_cluster_proto_rawDesc = "" +
 	"\x0enewest_version\x18) \x01(\rR\rnewestVersion\x12,\n" +
 	"\x12last_backup_millis\x187 \x01(\x03R\x10lastBackupMillis\x12.\n" +
 	"\x13network_wait_micros\x186 \x01(\rR\x11networkWaitMicros\x12-\n" +
-	"\x12clock_error_millis\x18\xbe\x01 \x01(\x12R\x10clockErrorMillisJ\x04\b4\x105J\x04\b5\x106J\x04\b=\x10>\"+\n" +
+	"\x12clock_error_millis\x18\xbe\x01 \x01(\x12R\x10clockErrorMillis\x120\n" +
+	"\bslowness\x18\xe6\x01 \x01(\v2\x13.quarry.v1.SlownessR\bslownessJ\x04\b4\x105J\x04\b5\x106J\x04\b=\x10>\"n\n" +
+	"\bSlowness\x12\x1f\n" +
+	"\vwait_micros\x18\x01 \x01(\rR\n" +
+	"waitMicros\x12'\n" +
+	"\x0fquickest_micros\x18\x02 \x01(\rR\x0equickestMicros\x12\x18\n" +
+	"\adistant\x18\x03 \x01(\bR\adistant\"+\n" +
 	"\vInitRequest\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\"-\n" +
 	"\fInitResponse\x12\x1d\n" +
@@ -1436,57 +1514,59 @@ func file_quarry_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_quarry_v1_cluster_proto_rawDescData
 }
 
-var file_quarry_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_quarry_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_quarry_v1_cluster_proto_goTypes = []any{
 	(*Member)(nil),                 // 0: quarry.v1.Member
 	(*SlowestSync)(nil),            // 1: quarry.v1.SlowestSync
 	(*LatencyBucket)(nil),          // 2: quarry.v1.LatencyBucket
 	(*StatusRequest)(nil),          // 3: quarry.v1.StatusRequest
 	(*StatusResponse)(nil),         // 4: quarry.v1.StatusResponse
-	(*InitRequest)(nil),            // 5: quarry.v1.InitRequest
-	(*InitResponse)(nil),           // 6: quarry.v1.InitResponse
-	(*AddMemberRequest)(nil),       // 7: quarry.v1.AddMemberRequest
-	(*AddMemberResponse)(nil),      // 8: quarry.v1.AddMemberResponse
-	(*MoveMemberRequest)(nil),      // 9: quarry.v1.MoveMemberRequest
-	(*MoveMemberResponse)(nil),     // 10: quarry.v1.MoveMemberResponse
-	(*RemoveMemberRequest)(nil),    // 11: quarry.v1.RemoveMemberRequest
-	(*RemoveMemberResponse)(nil),   // 12: quarry.v1.RemoveMemberResponse
-	(*TransferLeaderRequest)(nil),  // 13: quarry.v1.TransferLeaderRequest
-	(*TransferLeaderResponse)(nil), // 14: quarry.v1.TransferLeaderResponse
-	(*VouchRequest)(nil),           // 15: quarry.v1.VouchRequest
-	(*VouchResponse)(nil),          // 16: quarry.v1.VouchResponse
-	(*BackupRequest)(nil),          // 17: quarry.v1.BackupRequest
-	(*ConfirmBackupRequest)(nil),   // 18: quarry.v1.ConfirmBackupRequest
-	(*ConfirmBackupResponse)(nil),  // 19: quarry.v1.ConfirmBackupResponse
-	(*BackupResponse)(nil),         // 20: quarry.v1.BackupResponse
+	(*Slowness)(nil),               // 5: quarry.v1.Slowness
+	(*InitRequest)(nil),            // 6: quarry.v1.InitRequest
+	(*InitResponse)(nil),           // 7: quarry.v1.InitResponse
+	(*AddMemberRequest)(nil),       // 8: quarry.v1.AddMemberRequest
+	(*AddMemberResponse)(nil),      // 9: quarry.v1.AddMemberResponse
+	(*MoveMemberRequest)(nil),      // 10: quarry.v1.MoveMemberRequest
+	(*MoveMemberResponse)(nil),     // 11: quarry.v1.MoveMemberResponse
+	(*RemoveMemberRequest)(nil),    // 12: quarry.v1.RemoveMemberRequest
+	(*RemoveMemberResponse)(nil),   // 13: quarry.v1.RemoveMemberResponse
+	(*TransferLeaderRequest)(nil),  // 14: quarry.v1.TransferLeaderRequest
+	(*TransferLeaderResponse)(nil), // 15: quarry.v1.TransferLeaderResponse
+	(*VouchRequest)(nil),           // 16: quarry.v1.VouchRequest
+	(*VouchResponse)(nil),          // 17: quarry.v1.VouchResponse
+	(*BackupRequest)(nil),          // 18: quarry.v1.BackupRequest
+	(*ConfirmBackupRequest)(nil),   // 19: quarry.v1.ConfirmBackupRequest
+	(*ConfirmBackupResponse)(nil),  // 20: quarry.v1.ConfirmBackupResponse
+	(*BackupResponse)(nil),         // 21: quarry.v1.BackupResponse
 }
 var file_quarry_v1_cluster_proto_depIdxs = []int32{
 	0,  // 0: quarry.v1.StatusResponse.members:type_name -> quarry.v1.Member
 	1,  // 1: quarry.v1.StatusResponse.slowest_syncs:type_name -> quarry.v1.SlowestSync
 	2,  // 2: quarry.v1.StatusResponse.report_latency:type_name -> quarry.v1.LatencyBucket
-	3,  // 3: quarry.v1.ClusterService.Status:input_type -> quarry.v1.StatusRequest
-	5,  // 4: quarry.v1.ClusterService.Init:input_type -> quarry.v1.InitRequest
-	7,  // 5: quarry.v1.ClusterService.AddMember:input_type -> quarry.v1.AddMemberRequest
-	9,  // 6: quarry.v1.ClusterService.MoveMember:input_type -> quarry.v1.MoveMemberRequest
-	11, // 7: quarry.v1.ClusterService.RemoveMember:input_type -> quarry.v1.RemoveMemberRequest
-	13, // 8: quarry.v1.ClusterService.TransferLeader:input_type -> quarry.v1.TransferLeaderRequest
-	15, // 9: quarry.v1.ClusterService.Vouch:input_type -> quarry.v1.VouchRequest
-	17, // 10: quarry.v1.ClusterService.Backup:input_type -> quarry.v1.BackupRequest
-	18, // 11: quarry.v1.ClusterService.ConfirmBackup:input_type -> quarry.v1.ConfirmBackupRequest
-	4,  // 12: quarry.v1.ClusterService.Status:output_type -> quarry.v1.StatusResponse
-	6,  // 13: quarry.v1.ClusterService.Init:output_type -> quarry.v1.InitResponse
-	8,  // 14: quarry.v1.ClusterService.AddMember:output_type -> quarry.v1.AddMemberResponse
-	10, // 15: quarry.v1.ClusterService.MoveMember:output_type -> quarry.v1.MoveMemberResponse
-	12, // 16: quarry.v1.ClusterService.RemoveMember:output_type -> quarry.v1.RemoveMemberResponse
-	14, // 17: quarry.v1.ClusterService.TransferLeader:output_type -> quarry.v1.TransferLeaderResponse
-	16, // 18: quarry.v1.ClusterService.Vouch:output_type -> quarry.v1.VouchResponse
-	20, // 19: quarry.v1.ClusterService.Backup:output_type -> quarry.v1.BackupResponse
-	19, // 20: quarry.v1.ClusterService.ConfirmBackup:output_type -> quarry.v1.ConfirmBackupResponse
-	12, // [12:21] is the sub-list for method output_type
-	3,  // [3:12] is the sub-list for method input_type
-	3,  // [3:3] is the sub-list for extension type_name
-	3,  // [3:3] is the sub-list for extension extendee
-	0,  // [0:3] is the sub-list for field type_name
+	5,  // 3: quarry.v1.StatusResponse.slowness:type_name -> quarry.v1.Slowness
+	3,  // 4: quarry.v1.ClusterService.Status:input_type -> quarry.v1.StatusRequest
+	6,  // 5: quarry.v1.ClusterService.Init:input_type -> quarry.v1.InitRequest
+	8,  // 6: quarry.v1.ClusterService.AddMember:input_type -> quarry.v1.AddMemberRequest
+	10, // 7: quarry.v1.ClusterService.MoveMember:input_type -> quarry.v1.MoveMemberRequest
+	12, // 8: quarry.v1.ClusterService.RemoveMember:input_type -> quarry.v1.RemoveMemberRequest
+	14, // 9: quarry.v1.ClusterService.TransferLeader:input_type -> quarry.v1.TransferLeaderRequest
+	16, // 10: quarry.v1.ClusterService.Vouch:input_type -> quarry.v1.VouchRequest
+	18, // 11: quarry.v1.ClusterService.Backup:input_type -> quarry.v1.BackupRequest
+	19, // 12: quarry.v1.ClusterService.ConfirmBackup:input_type -> quarry.v1.ConfirmBackupRequest
+	4,  // 13: quarry.v1.ClusterService.Status:output_type -> quarry.v1.StatusResponse
+	7,  // 14: quarry.v1.ClusterService.Init:output_type -> quarry.v1.InitResponse
+	9,  // 15: quarry.v1.ClusterService.AddMember:output_type -> quarry.v1.AddMemberResponse
+	11, // 16: quarry.v1.ClusterService.MoveMember:output_type -> quarry.v1.MoveMemberResponse
+	13, // 17: quarry.v1.ClusterService.RemoveMember:output_type -> quarry.v1.RemoveMemberResponse
+	15, // 18: quarry.v1.ClusterService.TransferLeader:output_type -> quarry.v1.TransferLeaderResponse
+	17, // 19: quarry.v1.ClusterService.Vouch:output_type -> quarry.v1.VouchResponse
+	21, // 20: quarry.v1.ClusterService.Backup:output_type -> quarry.v1.BackupResponse
+	20, // 21: quarry.v1.ClusterService.ConfirmBackup:output_type -> quarry.v1.ConfirmBackupResponse
+	13, // [13:22] is the sub-list for method output_type
+	4,  // [4:13] is the sub-list for method input_type
+	4,  // [4:4] is the sub-list for extension type_name
+	4,  // [4:4] is the sub-list for extension extendee
+	0,  // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_quarry_v1_cluster_proto_init() }
@@ -1500,7 +1580,7 @@ func file_quarry_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quarry_v1_cluster_proto_rawDesc), len(file_quarry_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
