@@ -69,6 +69,8 @@ type replicaResult struct {
 	// NewestVersion is the last cluster version that its binary knows, or 0 if it did not answer.
 	NewestVersion uint32 `json:"newest_version"`
 	Trouble       string `json:"trouble,omitempty"`
+	// Distance is set if it is much farther from a majority than another voter. That may be meant, so it is no problem.
+	Distance string `json:"distance,omitempty"`
 }
 
 func (cmd *statusCmd) Run(ctx context.Context, env *Env) error {
@@ -118,7 +120,7 @@ func newStatusResult(seen health.Observation) *statusResult {
 		Regions: newest.GetRegions(), Gaps: newest.GetGaps(), Stores: newest.GetStores(), Gateways: leader.Status.GetGateways(),
 	}
 	result.NetworkWaitMS = float64(leader.Status.GetNetworkWaitMicros()) / 1000
-	result.NeedsGateways = result.NetworkWaitMS >= longestNetworkWaitMS
+	result.NeedsGateways = result.NetworkWaitMS >= longestNetworkWaitMS && leader.Status.GetSlowness() == nil
 	for _, store := range seen.Stores {
 		if store.Draining {
 			result.DrainingStores++
@@ -130,10 +132,14 @@ func newStatusResult(seen health.Observation) *statusResult {
 			newestVersion = r.Status.GetNewestVersion()
 			result.Version = max(result.Version, r.Status.GetClusterVersion())
 		}
+		var distance string
+		if slow := r.Status.GetSlowness(); slow.GetDistant() {
+			distance = health.Waits(slow)
+		}
 		sync, _ := survey.RecentSyncs(r.Status)
 		result.Replicas = append(result.Replicas, replicaResult{
 			SyncMS: float64(sync.Microseconds()) / 1000,
-			ID:     r.ID, Address: r.Address, State: r.State(), Trouble: r.Trouble(), NewestVersion: newestVersion,
+			ID:     r.ID, Address: r.Address, State: r.State(), Trouble: r.Trouble(), NewestVersion: newestVersion, Distance: distance,
 			Term: r.Status.GetTerm(), Applied: r.Status.GetApplied(),
 			IndexReady: r.Status.GetIndexReady(), IndexBacklog: r.Status.GetIndexBacklog(),
 		})
@@ -178,6 +184,9 @@ func (s *statusResult) write(w io.Writer) {
 	for _, r := range s.Replicas {
 		if s.Leader != 0 && r.ID == 0 {
 			fmt.Fprintf(w, "%s is no member: %s\n", text(r.Address), r.Trouble)
+		}
+		if r.Distance != "" {
+			fmt.Fprintf(w, "Replica %s is far from the others: %s.\n", text(r.Address), r.Distance)
 		}
 	}
 	if s.Healthy {

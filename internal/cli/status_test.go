@@ -26,3 +26,15 @@ func TestStatusAsksForGatewaysWhenTheLeadersReportsWaitOnTheNetwork(t *testing.T
 		require.Contains(t, text.String(), c.advice)
 	}
 }
+
+func TestStatusNamesADistantLeaderAndAsksForNoGateways(t *testing.T) {
+	slow := &quarryv1.Slowness{WaitMicros: 30_000, QuickestMicros: 400, Distant: true}
+	result := newStatusResult(health.Observation{Replicas: survey.Replicas{
+		{ID: 1, Address: "far:1", Status: &quarryv1.StatusResponse{Id: 1, Leader: 1, Serving: true, IndexReady: true, NetworkWaitMicros: 30_000, Slowness: slow}},
+	}})
+	var text strings.Builder
+	result.write(&text)
+	require.Contains(t, text.String(), "Replica far:1 is far from the others: it takes 30.0 ms to reach a majority, and another voter 0.4 ms.")
+	require.NotContains(t, text.String(), "add gateways")
+	require.True(t, result.Healthy)
+}

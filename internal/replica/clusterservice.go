@@ -41,6 +41,9 @@ func (s clusterService) Status(ctx context.Context, request *quarryv1.StatusRequ
 	if health.Serving {
 		status.ClockErrorMillis = time.Now().UnixMilli() - s.node.Stamp()
 	}
+	if slow := node.Slowness; slow != nil {
+		status.Slowness = &quarryv1.Slowness{WaitMicros: uint32(slow.Wait.Microseconds()), QuickestMicros: uint32(slow.Quickest.Microseconds()), Distant: slow.Distant}
+	}
 	status.LastBackupMillis = s.lastBackupMillis.Load()
 	if request.GetSyncs() {
 		status.ReportLatency, status.ReportLatencySumMicros = s.writes.Latency()

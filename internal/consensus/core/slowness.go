@@ -25,6 +25,14 @@ type Standing struct {
 	CostOfLeading time.Duration `json:",omitempty"`
 }
 
+// Slowness describes a voter that is clearly slower than another.
+type Slowness struct {
+	// Wait is its mean wait for a majority, and Quickest the best of the others'.
+	Wait, Quickest time.Duration
+	// Distant says that distance explains it, and not stalls, queues or lost packets.
+	Distant bool
+}
+
 // slowness compares this voter's waits with the others', to find a leader that is slow but not dead.
 // No answer's correctness depends on it. journal/slow-leaders.md has the reasons for its rule.
 //
@@ -126,10 +134,24 @@ func (s *slowness) quickest() (id uint64, offer time.Duration) {
 	return id, offer
 }
 
+// slowNotCutOff leaves out round trips that outlast a window. Those are a cut's, or a full
+// network's, whose queues follow the leader and would make a handover take seconds.
+func (s *slowness) slowNotCutOff() bool {
+	return s.own.Slow && s.windows[judgedWindows-1].wait < waitWindow
+}
+
+func (s *slowness) describe() *Slowness {
+	id, quickest := s.quickest()
+	if id == raft.None || !s.slowNotCutOff() {
+		return nil
+	}
+	mean := s.mean()
+	return &Slowness{Wait: mean.wait, Quickest: quickest, Distant: mean.excess <= slowFactor*quickest+slowMargin}
+}
+
 // successor is the voter that would be clearly quicker as the leader, if there is one.
 func (s *slowness) successor() uint64 {
-	// Round trips that outlast a window are a full network's. Its queues follow the leader, and a handover would take seconds.
-	if !s.own.Slow || s.windows[judgedWindows-1].wait >= waitWindow {
+	if !s.slowNotCutOff() {
 		return raft.None
 	}
 	id, expected := s.quickest()

@@ -53,6 +53,8 @@ type Status struct {
 	Vouchable bool
 	// Proved says that witnesses proved the seal that it started with.
 	Proved bool
+	// Slowness is nil unless this voter is clearly slower than another.
+	Slowness *Slowness
 }
 
 // MemberStatus is a member and, if the leader is asked, how it is doing.
@@ -120,7 +122,7 @@ func (c *Core) Status() Status {
 		return s
 	}
 	s.Vouchable = !c.recovery.finishing && !c.raft.hasLeader() && c.recovery.vouchable()
-	s.LogBytes = c.raft.log.wal.Bytes()
+	s.LogBytes, s.Slowness = c.raft.log.wal.Bytes(), c.slowness.describe()
 	matches := c.raft.matches()
 	for _, m := range c.members.newest.Members {
 		status := MemberStatus{Member: m}

@@ -178,3 +178,24 @@ func TestSlownessThatComesOfLeadingCostsOneHandover(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyTheSlowVoterSaysSoAndOnlyWhileItIs(t *testing.T) {
+	for name, fault := range slownesses {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, 3, func(t *testing.T, w *world) {
+				_, followers := w.leader()
+				slow := followers[0]
+				fault(w, func(r *replica) bool { return r == slow })
+				for _, wait := range []time.Duration{5 * time.Second, 1500 * ms} {
+					w.electionsDuring(wait)
+					for _, r := range w.replicas {
+						said := r.status().Slowness
+						require.Equal(t, r == slow, said != nil, r.address)
+						require.True(t, said == nil || said.Distant == (name == "15 ms away"), "%+v", said)
+					}
+					slow = nil
+				}
+			})
+		})
+	}
+}

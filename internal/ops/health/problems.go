@@ -117,9 +117,16 @@ func replicaProblems(replicas survey.Replicas) (problems []Problem) {
 		case slices.ContainsFunc(r.Status.GetUnreachable(), func(id uint64) bool { voter, _ := replicas.Member(id); return voter.Status.GetServing() }):
 			// A voter that does not serve has a line of its own.
 			problems = append(problems, Replicas.problem("Replica %s serves, but %s.", r.Address, r.Trouble()))
+		case r.Status.GetSlowness() != nil && !r.Status.GetSlowness().GetDistant():
+			problems = append(problems, Replicas.problem("Replica %s is slow: %s. Look for a lack of cores, a full link or lost packets.", r.Address, Waits(r.Status.GetSlowness())))
 		}
 	}
 	return problems
+}
+
+// Waits compares a slow replica with the quickest.
+func Waits(s *quarryv1.Slowness) string {
+	return fmt.Sprintf("it takes %.1f ms to reach a majority, and another voter %.1f ms", float64(s.GetWaitMicros())/1000, float64(s.GetQuickestMicros())/1000)
 }
 
 func clockError(r survey.Replica) time.Duration {

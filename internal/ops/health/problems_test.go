@@ -48,7 +48,8 @@ func TestEachFailureIsNamedOnceAndBlamedOnItsCause(t *testing.T) {
 			"`quarry member move 2 new:1`": func(o *Observation) {
 				o.Replicas[1].FoundAt, o.Replicas[1].Status.Serving, o.Replicas[0].Status.Unreachable = "new:1", false, []uint64{2}
 			},
-			"serves, but": func(o *Observation) { o.Replicas[1].Status.Unreachable = []uint64{3} },
+			"is slow: it takes 12.0 ms": func(o *Observation) { o.Replicas[1].Status.Slowness = &quarryv1.Slowness{WaitMicros: 12_000} },
+			"serves, but":               func(o *Observation) { o.Replicas[1].Status.Unreachable = []uint64{3} },
 		},
 		Map: {"has a gap": func(o *Observation) { o.Replicas[0].Status.Gaps = 1 }},
 		Stores: {
