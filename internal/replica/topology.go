@@ -40,10 +40,12 @@ type topology struct {
 // applying takes. Its Serving says only that the replica has caught up since it started: clients go by
 // Behind and Stuck as well.
 func (s *Server) role(node consensus.Status) *quarryv1.StatusResponse {
+	// A read on a distant follower crosses the distance twice. Unlike stalls, that does not move with the readers.
+	distant := node.Slowness != nil && node.Slowness.Distant
 	status := &quarryv1.StatusResponse{
 		ClusterId: node.ClusterID, Id: node.ID, Leader: node.Leader, Term: node.Term,
 		Serving: node.Phase == consensus.Serving, Phase: node.Phase.String(), Reason: node.Reason,
-		Behind: s.reads.Behind(), Stuck: s.reads.Stuck(), Gateways: s.gateways.list(),
+		Behind: s.reads.Behind() || distant, Stuck: s.reads.Stuck(), Gateways: s.gateways.list(),
 	}
 	for _, m := range node.Members {
 		status.Members = append(status.Members, &quarryv1.Member{Id: m.ID, Address: m.Address, Learner: m.Learner, Joining: m.Joining})

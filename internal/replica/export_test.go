@@ -1,0 +1,4 @@
+package replica
+
+// Role is Server.role.
+var Role = (*Server).role
