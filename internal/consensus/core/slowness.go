@@ -11,6 +11,9 @@ const (
 	judgedWindows = 6
 	slowFactor    = 2
 	slowMargin    = 5 * time.Millisecond
+	// A voter is no successor while over maxRoughShare of about its last roughWindows were rough.
+	roughWindows  = 20
+	maxRoughShare = 0.2
 	// A cost of leading stands until no leader has been slow for calmTicks, and for longestCostTicks at most.
 	calmTicks        = int(time.Minute / TickInterval)
 	longestCostTicks = 10 * calmTicks
@@ -49,6 +52,9 @@ type slowness struct {
 	windows []window // the newest last
 	own     Standing
 	others  map[uint64]heardStanding
+	// roughShare is the recent share of windows with an excess of slowMargin. A quiet link loses
+	// few packets, so it takes longer than judgedWindows to tell that it loses none.
+	roughShare float64
 	// committed is the commit index at the end of the last window.
 	committed uint64
 	// handedOverAt is when this replica last did so for being slow, and windowsSince how many have ended since.
@@ -83,6 +89,10 @@ func (s *slowness) tick() {
 	}
 	keepsUp := s.serving() && s.raft.applied.Index >= s.committed && s.writer.writeTicks() < slowDiskTicks
 	s.committed = s.raft.state.Commit
+	s.roughShare -= s.roughShare / roughWindows
+	if ended.excess >= slowMargin {
+		s.roughShare += 1.0 / roughWindows
+	}
 	if s.windows = append(s.windows, ended); len(s.windows) < judgedWindows {
 		return
 	}
@@ -90,7 +100,7 @@ func (s *slowness) tick() {
 	id, offer := s.quickest()
 	s.own.Offer, s.own.Slow = 0, id != raft.None && s.clearlySlowerThan(offer)
 	// Distance would stay the same if it led, but stalls and losses would grow with its traffic.
-	if mean := s.mean(); keepsUp && mean.excess < slowMargin {
+	if mean := s.mean(); keepsUp && mean.excess < slowMargin && s.roughShare < maxRoughShare {
 		s.own.Offer = mean.wait
 	}
 	s.reviseCostOfLeading()

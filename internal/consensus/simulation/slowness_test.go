@@ -116,7 +116,8 @@ func TestASlowLeaderPassesOverVotersThatWouldBeNoBetter(t *testing.T) {
 func TestTheLeaderStaysForTenMinutesWhenNoVoterIsClearlyQuicker(t *testing.T) {
 	t.Parallel()
 	cases := map[string]func(w *world){
-		"calm": func(*world) {},
+		"calm":          func(*world) {},
+		"all losing 1%": func(w *world) { losing(0.01)(w, everyReplica) },
 		"a busy machine": func(w *world) {
 			stopping(func(w *world) (_, _ time.Duration) {
 				stopped := w.upTo(pick(w, []time.Duration{5 * ms, 5 * ms, 20 * ms, 100 * ms}))
