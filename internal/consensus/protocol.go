@@ -68,6 +68,7 @@ type reply struct {
 	KeepsForksApart bool `json:"KnowsLineages"`
 	// TakesProbes is always set. A release without it ends a connection that carries one.
 	TakesProbes bool
+	core.Side
 }
 
 type ping struct {
