@@ -17,10 +17,11 @@ Probes carry the sender's mean of the last six waits.
 |---|---|
 | The best against the mean | One stall, however long, spoils at most two of six. The burden of proof is on the change |
 | Twice | A store beside the old leader pays the way to the new one and then its commit. Under twice, that can eat most of the gain |
-| 5 ms | A heartbeat can wait out four such trips (15 ms each way gave 133), so less does not threaten its 20 ms |
+| 5 ms | A heartbeat can wait out four such trips (15 ms each way gave 133), so less hardly threatens its 20 ms |
 | Followers probe each other | The leader's own links cannot say whether it is slow or all are |
 | The process's own stalls count, on a real clock | Ticks stop with the process. Two voters that are stopped in step would look quick to each other |
 | A voter is no successor if 5 ms of its wait are more than distance, which is its quickest round trip | Stalls and losses would grow with its traffic. With every server starved or losing packets, nobody is left |
+| Nor if that was so in a fifth of about the last 10 s | A quiet link that loses 1% is now and then clean for 3 s |
 | Nor if it is catching up, or lags in writing or applying | Its round trips say nothing of those, and the older rules would hand the leadership back |
 | No handover at a wait over half a second | That is [a full network](elections.md#a-full-network), whose queues follow the leader, and a handover would stop writes for seconds |
 
@@ -35,3 +36,51 @@ Probes are a new kind of frame, sent only to a replica whose reply to the handsh
 | The read index's round trip, which followers time already | It always goes through the leader, so it has nothing to compare with |
 | Stores' round trips | They rise with distance and with load, and no store has a figure for another leader. They would see a slow way to the clients alone, which probes do not |
 | Doubling the patience after each handover | Two true faults in a row would wait for it, and overload would still cost several |
+
+## What it gains
+
+`slow-leader` at a tenth of its map and load, with its first three faults for 11 s each, on six shared cores of a machine whose load average was 40 to 390. Old and new ran alternately.
+Figures are the p99 of the median second after the first five, in ms, for each of three runs. Each fault cost exactly one handover.
+
+| | 15 ms away | 5% lost | Stopped half the time |
+|---|---|---|---|
+| Heartbeats, before | 147, 137, 136 | 594, 684, 664 | 68, 58, 51 |
+| With the handover alone | 7, 9, 7 | 10, 10, 10 | 11, 11, 7 |
+| Lookups, before | 90, 71, 68 | 571, 550, 542 | 74, 57, 54 |
+| With the handover alone | **126, 125, 127** | 9, 16, 9 | 56, 55, 56 |
+| Later, on a quieter machine: heartbeats, before | 128, 131, 130 | 664, 629, 586 | 50, 54, 54 |
+| As shipped | 10, 5, 4 | 8, 8, 13 | 4, 3, 5 |
+| Lookups, before | 65, 65, 64 | 562, 515, 506 | 56, 55, 56 |
+| As shipped | 8, 6, 4 | 8, 7, 11 | **52, 52, 54** |
+
+Heartbeats were quick again from the fourth or fifth second, and once, under loss, the sixth. Of the six new runs, one missed the heartbeats' limit for its worst window, and all missed the lookups'.
+An earlier build, on cores that tests were filling too, handed over as well, but heartbeats then had 49, 37 and 27.
+
+**The handover made lookups worse under delay.** A leader takes no reads, but as a follower the distant replica took half, and each crossed the distance twice. So a voter whose
+slowness is only distance now tells clients that it is behind. That alone, with the delay only: lookups 128, 132 and 134 before, and 14, 10 and 21 after. Heartbeats had 10, 11 and 13, and then 13, 11 and 19.
+The price is that a cluster with one distant follower reads from the other until that is behind too. Stalls do not send readers away, since readers may be their cause
+([client-pool.md](client-pool.md#wrong-guesses) has what following them did).
+
+## Does it flap?
+
+Ten simulated minutes each. Calm, a busy machine, replicas 40 and 70 ms apart, and every server far away, starved or losing 5% cause no handover, with three replicas or five, on one seed each.
+Slowness that follows the leader costs one in three minutes, and by design another every ten.
+
+| Wrong guess | What happened | Now |
+|---|---|---|
+| If all lose packets, all look alike | A leader's links carry more, so they lose more. With all losing 5% there were 1 and 4 handovers, with three and five replicas | What is more than distance rules a successor out. Before, only its own stalls did |
+| Three seconds show that a link is clean | With all losing 1%: 3, 1 and 3 handovers, on three seeds | The share of rough windows: none on three seeds of three replicas, and **one on one of two seeds of five** |
+
+## The status
+
+Each voter applies the rule to itself. One that stalls or loses packets is a problem. One that is only distant is named, but the cluster stays healthy, since a replica in
+another city may be meant. While the leader is slow, the status does not ask for gateways.
+
+## What remains
+
+| What | What is known |
+|---|---|
+| Real packet loss was not tried | The simulator's proxy stalls for 200 ms at each loss. TCP mends a busy link between replicas much sooner than a store's quiet one, so 1% may stay under the 5 ms. The kernel's count of retransmissions would be better evidence |
+| A slow way between the leader and clients only | No voter sees it |
+| Readers stay on a starved follower, and routers on a slow gateway | Not built. The design: when a lane's waits are long, ping the present way and the others a dozen times each, and apply the same rule. Pings are outside the read budget, so a crowd's own queue would not move it, and they risk no heartbeat. A way that was left must be compared again, or half the readers' capacity stays unused |
+| The cost of probes | Each of three voters sends about 130 small messages a second more. Its share of the cores was not measured, nor was the rule run under `rated` or `overload` |
