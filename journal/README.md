@@ -13,6 +13,7 @@ says where its figures were taken. The product's own are in [performance.md](../
 | [size-index.md](size-index.md) | Five designs for size queries, and what the separate index buys |
 | [map-snapshots.md](map-snapshots.md) | Snapshots of the map without a pause |
 | [read-lock.md](read-lock.md) | Lookups beside applying: a lock with short turns, against none |
+| [applying.md](applying.md) | A short path for heartbeats, and an index that takes no turn |
 | [tenfold.md](tenfold.md) | Two million heartbeats a second at 20 million regions |
 
 | Replicas and clients | |
@@ -22,6 +23,7 @@ says where its figures were taken. The product's own are in [performance.md](../
 | [liveness.md](liveness.md) | Status and changes of membership rest on proof from after the request |
 | [consensus-parts.md](consensus-parts.md) | Breaking up the consensus core, and its new names |
 | [elections.md](elections.md) | An election timeout that follows the network |
+| [slow-leaders.md](slow-leaders.md) | When a leader that is slow but not dead hands over |
 | [log-storage.md](log-storage.md) | Where the log lives: segments, Pebble or etcd's WAL |
 | [lineages.md](lineages.md) | The forced recovery, which vouching has replaced |
 | [vouching.md](vouching.md) | One command for a crash beside a dead replica |
@@ -87,6 +89,7 @@ says where its figures were taken. The product's own are in [performance.md](../
 | [simulator-cost.md](simulator-cost.md) | What the simulator costs, and why that could not be halved |
 | [misleading-verdicts.md](misleading-verdicts.md) | Lost hosts, gaps behind undrained subscribers, and stuck ones that seemed current |
 | [slow-servers-in-the-simulator.md](slow-servers-in-the-simulator.md) | Slow servers, lost zones and surges without privileges, and what they show |
+| [ownership-chaos.md](ownership-chaos.md) | Ownership and recovery under a seeded mix of every fault |
 | [old-cases.md](old-cases.md) | The earlier bugs' cases and old clusters against version 6 |
 | [ci.md](ci.md) | CI in lanes of cores |
 | [stalls.md](stalls.md) | Tests that a stall of the machine cannot fail, and those that it still can |

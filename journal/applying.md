@@ -76,3 +76,18 @@ Three planted bugs (`reload-*`, `resize-*`) are caught on every run, by tests th
    come after it, and would free `mark`, which brings a record back to 80 bytes.
 3. **The worker** spends a third of its time on stores' totals, which are 96 bytes a store with the audit's recount. Flat out, size p99 is 5 to 30 ms.
 4. Records laid out by store, and anything at 20 million regions, were not measured.
+
+## On a quiet machine
+
+`BenchmarkContended` with entries of 1,280 reports and 8 million regions, on 8 cores of a 32-core virtual machine that did nothing else. The builds ran in turn, three times. Rates are millions of reports a second.
+
+| Each with those above | Without a snapshot | With one |
+|---|---|---|
+| Before (30679773) | 2.54, 2.56, 2.83 | 1.96, 2.42, 2.61 |
+| The short path | 3.22, 3.51, 2.95 | 3.07, 2.41, 3.16 |
+| Prefetching in one loop | 3.68, 3.21, 4.08 | 3.21, 2.87, 3.45 |
+| The dirty set handed over as an entry ends | 4.05, 2.86, 2.77 | 3.43, 2.31, 2.14 |
+| Sizes reloaded without the lock | 4.51, 3.60, 4.26 | 3.25, 2.76, 3.26 |
+
+Together they give 1.4 to 1.8 times without a snapshot, and 1.1 to 1.7 with one. The handover by itself was worse in two runs of three: it puts the copying of sizes on the applying goroutine, which the last step takes off again.
+Beside a snapshot the last two steps together gain nothing over the first two, so the snapshot is the bottleneck now.
