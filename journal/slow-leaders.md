@@ -71,6 +71,14 @@ Slowness that follows the leader costs one in three minutes, and by design anoth
 | If all lose packets, all look alike | A leader's links carry more, so they lose more. With all losing 5% there were 1 and 4 handovers, with three and five replicas | What is more than distance rules a successor out. Before, only its own stalls did |
 | Three seconds show that a link is clean | With all losing 1%: 3, 1 and 3 handovers, on three seeds | The share of rough windows: none on three seeds of three replicas, and **one on one of two seeds of five** |
 
+A review by a model that had written none of this found three more, all in the seeded simulation. Each has a test.
+
+| Wrong guess | What happened | Now |
+|---|---|---|
+| A disk matters only once a write has taken 0.5 s | A distant leader handed over to followers whose writes took 300 or 700 ms. That cost up to 27 elections a minute and 9 s without a write, against none and 1.3 s without the rule | An offer includes how long the log's writes take: no election. The age of the write in progress alone still left 8 on one seed, and an idle disk looked quick. One that slows while nothing is written can still cost up to three |
+| A slow voter that comes to lead should hand over at once | It handed straight back to the leader that had given way, as one does to stop or be removed | It leads for six windows first |
+| The mean excess tells distance from sickness | One stall of 250 ms made a distant voter a problem | The best window tells |
+
 ## The status
 
 Each voter applies the rule to itself. One that stalls or loses packets is a problem. One that is only distant is named, but the cluster stays healthy, since a replica in

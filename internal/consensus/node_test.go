@@ -302,6 +302,7 @@ func FuzzPeerFrames(f *testing.F) {
 			decoded, err := decodeMessage(again[0])
 			require.NoError(t, err)
 			require.True(t, proto.Equal(m.Raft, decoded.Raft))
+			require.Equal(t, m.Probe, decoded.Probe)
 			require.Equal(t, m.RecoveryRequest, decoded.RecoveryRequest)
 			require.Equal(t, m.RecoveryResponse, decoded.RecoveryResponse)
 		}

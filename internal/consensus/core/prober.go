@@ -47,6 +47,8 @@ type window struct {
 	wait time.Duration
 	// excess is the part of that which is not distance, but stalls, queues and lost packets.
 	excess time.Duration
+	// disk is no part of wait. It is how long the log's writes took, which slowness fills in.
+	disk time.Duration
 }
 
 func (p *prober) receive(from uint64, probe Probe) {

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -21,7 +22,7 @@ const (
 
 // Standing is what a voter tells the others of its waits.
 type Standing struct {
-	// Offer is its mean wait, or 0 if it is not fit to lead.
+	// Offer is its mean wait, its disk's included, or 0 if it is not fit to lead.
 	Offer time.Duration `json:",omitempty"`
 	Slow  bool          `json:",omitempty"`
 	// CostOfLeading is the wait at which it handed over, unless it has been slow since.
@@ -60,6 +61,10 @@ type slowness struct {
 	// handedOverAt is when this replica last did so for being slow, and windowsSince how many have ended since.
 	handedOverAt, windowsSince int
 	slowLeaderAt               int
+	// windowsLed is how many have ended since this replica last did not lead.
+	windowsLed int
+	// writing sums, over this window's ticks, how many whole ticks the log's writes were taking.
+	writing, ticks int
 }
 
 type heardStanding struct {
@@ -83,10 +88,17 @@ func (s *slowness) standing(id uint64) Standing {
 }
 
 func (s *slowness) tick() {
+	if !s.raft.isLeader() {
+		s.windowsLed = 0
+	}
+	s.writing, s.ticks = s.writing+max(s.writer.writeTicks(), s.writer.lastTicks, 1)-1, s.ticks+1
 	ended, ok := s.prober.tick(s.own)
 	if !ok {
 		return
 	}
+	ended.disk = time.Duration(s.writing) * TickInterval / time.Duration(s.ticks)
+	s.writing, s.ticks = 0, 0
+	s.windowsLed++
 	keepsUp := s.serving() && s.raft.applied.Index >= s.committed && s.writer.writeTicks() < slowDiskTicks
 	s.committed = s.raft.state.Commit
 	s.roughShare -= s.roughShare / roughWindows
@@ -101,7 +113,7 @@ func (s *slowness) tick() {
 	s.own.Offer, s.own.Slow = 0, id != raft.None && s.clearlySlowerThan(offer)
 	// Distance would stay the same if it led, but stalls and losses would grow with its traffic.
 	if mean := s.mean(); keepsUp && mean.excess < slowMargin && s.roughShare < maxRoughShare {
-		s.own.Offer = mean.wait
+		s.own.Offer = mean.wait + mean.disk
 	}
 	s.reviseCostOfLeading()
 }
@@ -121,6 +133,7 @@ func (s *slowness) mean() (mean window) {
 	for _, w := range s.windows {
 		mean.wait += w.wait / judgedWindows
 		mean.excess += w.excess / judgedWindows
+		mean.disk += w.disk / judgedWindows
 	}
 	return mean
 }
@@ -155,13 +168,15 @@ func (s *slowness) describe() *Slowness {
 	if id == raft.None || !s.slowNotCutOff() {
 		return nil
 	}
-	mean := s.mean()
-	return &Slowness{Wait: mean.wait, Quickest: quickest, Distant: mean.excess <= slowFactor*quickest+slowMargin}
+	// As for being slow at all, the best window counts: one stall or lost packet does not make a distant voter sick.
+	distant := slices.ContainsFunc(s.windows, func(w window) bool { return w.excess <= slowFactor*quickest+slowMargin })
+	return &Slowness{Wait: s.mean().wait, Quickest: quickest, Distant: distant}
 }
 
-// successor is the voter that would be clearly quicker as the leader, if there is one.
+// successor is the voter that would be clearly quicker as the leader, if there is one. A new leader
+// names none: the last may have given way in order to stop or be removed, and would still look quick.
 func (s *slowness) successor() uint64 {
-	if !s.slowNotCutOff() {
+	if s.windowsLed < judgedWindows || !s.slowNotCutOff() {
 		return raft.None
 	}
 	id, expected := s.quickest()

@@ -19,6 +19,7 @@ type logWriter struct {
 	current, next batch
 	busy          bool
 	began         int // of the current write
+	lastTicks     int // how long the one before it took
 	// preparing says that the next segment is being written in advance.
 	preparing bool
 }
@@ -84,7 +85,7 @@ func (w *logWriter) finishWrite(last uint64) {
 	}
 	w.raft.log.synced(last)
 	after := w.current.after
-	w.current, w.busy = batch{}, false
+	w.current, w.busy, w.lastTicks = batch{}, false, w.writeTicks()
 	for _, f := range after {
 		f()
 	}

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/server/internal/consensus/core"
 )
 
 // slowLinks adds to each message's way, in order as on a TCP connection.
@@ -199,4 +201,48 @@ func TestOnlyTheSlowVoterSaysSoAndOnlyWhileItIs(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A leader that stops, or is being removed, gives way to the voter with the longest log, which may be a slow one.
+func TestASlowSuccessorGivesTheLastLeaderTimeToLeave(t *testing.T) {
+	scenario(t, 3, func(t *testing.T, w *world) {
+		leaving, followers := w.leader()
+		slow := followers[0]
+		away(15*ms)(w, only(slow))
+		w.run(settle)
+		require.NoError(t, leaving.request(func(c *core.Core, done func(error)) { c.TransferLeadership(slow.id, done) }))
+		w.run(2 * time.Second)
+		require.True(t, slow.leads())
+		require.EqualValues(t, 1, w.electionsDuring(3*time.Second))
+	})
+}
+
+func TestADistantLeaderDoesNotTradePlacesWithSlowDisks(t *testing.T) {
+	for _, delay := range []time.Duration{300 * ms, 700 * ms} {
+		t.Run(delay.String(), func(t *testing.T) {
+			scenario(t, 3, func(t *testing.T, w *world) {
+				leader, followers := w.leader()
+				for _, r := range followers {
+					r.diskDelay = delay
+				}
+				away(15*ms)(w, only(leader))
+				require.Zero(t, w.electionsDuring(20*time.Second))
+			})
+		})
+	}
+}
+
+func TestADistantVoterIsNotCalledSickForOneStall(t *testing.T) {
+	scenario(t, 3, func(t *testing.T, w *world) {
+		_, followers := w.leader()
+		far := followers[0]
+		away(15*ms)(w, only(far))
+		w.run(settle)
+		far.pause(250 * ms)
+		for range 8 {
+			w.run(500 * ms)
+			said := far.status().Slowness
+			require.True(t, said == nil || said.Distant, "%+v", said)
+		}
+	})
 }
