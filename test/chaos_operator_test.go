@@ -26,14 +26,15 @@ const forever = time.Duration(math.MaxInt64)
 // await fails the run if something stays undone. pending returns what that is, or nothing.
 func (w *chaos) await(pending func() string) {
 	w.t.Helper()
-	defer w.overdue.Store(false)
+	outside := w.overdue.Load()
+	defer w.overdue.Store(outside)
 	// Counting the tries too keeps a stall of the machine from failing it.
 	for began, tries := time.Now(), 0; ; tries++ {
 		what := pending()
 		if what == "" {
 			return
 		}
-		w.overdue.Store(time.Since(began) > patience/4)
+		w.overdue.Store(outside || time.Since(began) > patience/4)
 		if time.Since(began) > patience && tries > 20 {
 			for _, line := range []string{"status", "stores", "scan", "order list", "lag"} {
 				w.attempt(strings.Fields(line)...)
