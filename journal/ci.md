@@ -29,7 +29,7 @@ Each was from a fresh clone with empty Go, linter and npm caches, on 32 cores, u
 The longest job is the README's command: 683 s and 974 s. It goes first, and is the floor on the whole. If it outgrows the budget, give it a wider lane.
 
 In the first run three of `test/independent`'s clusters, of a dozen processes each, shared a lane that other work was using too. The writers of `TestGatewayFeeds` took up to a minute between faults,
-and at last longer. No check of safety failed. Starvation is the presumed cause. Each test of that package, and of `internal/sim`, now has a lane to itself, with the same limits. That did not save it in the second run. Alone on five cores it passed in 11 s.
+and at last longer. No check of safety failed. The cause was [starvation](stalls.md#starvation). Each test of that package, and of `internal/sim`, now has a lane to itself, with the same limits, and its subtests take turns there. The lane did not save it in the second run. Alone on five cores it passed in 11 s.
 
 ## Not chosen
 

@@ -20,7 +20,7 @@
 | `TestARunningClusterCanBeUsedAgainUnlessItHasRealStores` | A stop that swallowed its run of 1.5 s | It runs for 6 s | The same |
 | `TestASlowServerIsFelt`, `TestASurgeComesAndGoes` | Not reproduced. They had about a second to spare | They run for 8 and 14 s, not 2 and 6. A cut must still last half the run. The surge lasts 7 s, not 3, and has 5.5 s to end, not 1.5 | The same, before the cut's least length was raised |
 
-The simulator's events keep to the real clock, so its tests have only been given more room: a longer stop still fails them.
+The simulator's events keep to the real clock, so its tests have only been given more room: a longer stop still fails them. A surge that lasted 75% too long would now pass, where the margin was 50%.
 
 `TestAFrozenRelayIsGivenUpAtBothEndsOfItsLinks` is new, on a simulated clock, since the tests on sockets no longer reach that timeout. It fails if either end waits longer.
 
@@ -33,7 +33,38 @@ The simulator's events keep to the real clock, so its tests have only been given
 `node-5-forget-writes-in-doubt` went unseen in 2 of 8 runs, presumably when its late write came before a feed server had attached, which is harmless. The patch now waits until a feed has gone on,
 and so does `storetest` before its next fault. It was then caught in 15 of 15. The other bugs that `TestNodeConforms` catches also need processes, and have one try.
 
-The earlier tests stay in the suite. But CI no longer shows that the simulator's own checks see the first two bugs in running processes.
+The earlier tests stay in the suite. That the simulator's own checks would see the first two bugs is shown link by link:
+
+| Bug | The check is fed | It finds the fault | The run fails |
+|---|---|---|---|
+| `acknowledge-in-a-minority` | `TestTheLedgersAreToldWhenAReplicaIsInAMinority`, which is new | `TestEachBugIsCaughtByItsCheck` | `TestEachLimitCanBeMissed` |
+| `keep-a-removed-route` | `TestCrowdedWatchesAndRouteCachesEndWithThePresentMap`, with processes | `TestARouteIsStaleIfItOutlivesItsRegion` | The same |
+
+## Starvation
+
+Whole runs of CI beside other load failed tests that stops had not. Most were then run under `-race` on one or two cores, often beside spinning processes.
+
+| Test | Cause | Change | Afterwards |
+|---|---|---|---|
+| `TestTroubleStaysInItsOwnRange` | A fault of the simulated stores. A transaction of 1,000 keys had 1 s for its lookup and 0.5 s to open, and was tried 40 times. The replica went on with the abandoned lookups, so no later one was answered in time | The lookup has no deadline of its own, since nothing is open yet. A transaction of over 256 keys has 5 s to open. The first change alone only moved the timeouts to the opening | It had failed 2 of 2, and passed 2 of 2, in 20 s. `TestALargeTransactionCommitsOnAHostThatIsAlwaysSlow` fails without the change |
+| `TestOverlappingEventsLeaveTheChecksPossible` | Its four clusters, of 13 processes each, shared a lane. They took up to 91 s to start. It was not reproduced | Subtests take turns in a lane that one test has to itself | Passed on three cores, under stops |
+| `TestChaos` | Its operator's commands had 1 s each, so a store was never removed. No check of safety failed | They have 12 s once a wait has lasted 30 s | It had failed 2 of 2 at that removal. It now gets past it, and passed on one core without spinning processes |
+| `TestEveryAbuserGetsItsWorkDoneAndTheChecksStayExact` | Its run of 5 s ended before some abuser's first answer | If so, every other limit must hold, and a run of 20 s must then meet them all | One starved run needed the longer one, and passed |
+| `TestGatewayFeeds` | Only writes that took under 400 ms counted as progress | Once a wait has lasted about 5 s, the tries grow with it | See below |
+
+On one core `TestGatewayFeeds` stalled before its first fault: a lookup took 270 ms and the put the rest of the 400. With no deadline, nearly every write succeeded, in about 1.2 s. Given more cores, the unchanged test went on
+within three seconds. So the writes were slow and not stuck, and the killed host had no part in it. The stores that "kept stopping" are stopped by the test itself, about one a second on each host.
+
+The longer tries only help if the starvation ends. Where it lasted, the test still failed in 5 of 5 runs, four of them because the feed of every key was not resolved within a minute. The stores split, merge and move
+30 times a second however slow the machine is, and that feed stood still for 90 s and more. In the one run that was then given more cores, it caught up in 13 s and every check passed. Why it makes no headway at all
+was not found. A whole run of CI at a load average of about 300 failed in the same way. The unchanged test passed on two cores beside 6 spinning processes, and failed beside 16.
+
+Two more failed under stops of 1.5 to 3 s, about every second:
+
+- `TestAReplicaThatIsCutOffSaysSoAtOnce` got no answer to `quarry status`. It now mends the cut and makes it afresh, so that still only first answers count. A wrong answer fails it at once.
+- Founding a local cluster failed if the stop fell within one replica's probe of another, which any test with processes could meet. It now asks again after a timeout. This was seen once, and has no test.
+
+The tests of ownership, vouching, clocks, sinks, roles and surveys passed unchanged, once under stops and once beside four spinning processes.
 
 ## A disk that is nearly full
 
@@ -64,12 +95,9 @@ the timeouts of imports, history reads and leases. The replica's and the gateway
 
 ## Left
 
-Under stops of 1.5 to 3 s every few seconds, without `-race`, the packages that run servers passed once, but for the last two rows and one test that has since been changed.
-
 | Test | Fails when |
 |---|---|
 | `TestASplitIsAnsweredThoughAPingBehindItIsLate`, `TestTheLongestMessageIsSavedBesideOtherWrites` | The machine runs them some 20 to 50 times slower throughout, and cannot carry the 1 MiB a second that servers ask of a sender. Stops of 13 s did not fail them |
-| `TestEveryAbuserGetsItsWorkDoneAndTheChecksStayExact`, `TestTroubleStaysInItsOwnRange` | Not reproduced, starved or under stops of 2 to 4 s. They are unchanged, and the second still has a limit of 6 s in real time |
-| `TestGatewayFeeds` | Under `-race` and `nice`, at load averages over 110, in 2 of 2 runs: too few writes in a minute. Each try has 400 ms. Starvation is presumed, and a fault of the product is not ruled out |
-| `TestEveryKindOfSubscriberUnderEveryFeedEvent` | A stop leaves one of its counts of traffic at 0 |
-| `TestAReplicaThatIsCutOffSaysSoAtOnce` | A stop falls within its reading of the metrics |
+| `TestTroubleStaysInItsOwnRange` | Not under stops of 1.5 to 3 s. But it still has a limit of 6 s in real time |
+| `TestGatewayFeeds`, and presumably `TestFeeds` | Under `-race`, its dozen processes get about one core for over a minute |
+| `TestEveryKindOfSubscriberUnderEveryFeedEvent` | A stop leaves one of its counts of traffic at 0. That was seen once, and not in a second run |
