@@ -67,6 +67,17 @@ Three planted bugs (`reload-*`, `resize-*`) are caught on every run, by tests th
   No difference shows, though noise this large could hide 5%.
 - A smaller struct for plain heartbeats was not built. I estimate 10 ns, for a second order of reports in every function.
 
+## A second reading
+
+A model that wrote none of this looked for a wrong verdict, an inexact size, a lost mark, freed memory and a deadlock, and found none. Only `resize`, `overwrite` and the
+decoder of a new tree write a size. The race detector sees just a pool's first 6 MiB, so it checks the cut on small maps only.
+
+- `TestSizesAreExactThroughEvictionsResetsAndRestores` adds entries that resize more than a cut holds, with the audit running. Without `keepSize` in `resize` it failed 2 runs of 5.
+- Eight simulator runs, five of them under the race detector, mixed splits, merges, wide reports and wiped replicas, with takeovers in seven and resets in one. None had a wrong size, an audit's finding or a race.
+  All were void as timings, and three under the detector overran their grace. In one of those, on three crowded cores, watches were still behind at the end. That seed on six cores held every limit.
+- `TestReplicasAgreeHoweverFarTheyHaveSwept` now runs the newest rules, and resets regions that returned while unswept. Comparing snapshots missed a reset that skips its sweep,
+  since they hold the queues of tombstones and not the versions looked up. It now compares those too, and catches that. The rules as they are agreed on 150 more seeds.
+
 ## What is left, in order
 
 1. **Snapshots** cost a quarter to a half of the rate. In one profile their steps held the lock for 1.8 s of 7.7, while applying ran for 4.1. Without a frozen tree of keys, a step

@@ -1,6 +1,8 @@
 package regionmap
 
 import (
+	"context"
+	"math/rand/v2"
 	"sync"
 	"testing"
 
@@ -45,4 +47,71 @@ func TestSizesAreExactForTheirPositionWhileApplyingRuns(t *testing.T) {
 		asker.Wait()
 		t.real.auditAll(4 * len(t.world.Regions))
 	})
+}
+
+// One entry resizes more regions than a cut holds, so tickets are reused, and the tree is replaced under the worker. Scans say what is right.
+func TestSizesAreExactThroughEvictionsResetsAndRestores(t *testing.T) {
+	for seed := range max(*seeds/15, 1) {
+		grid, r, rng := regionmodel.Grid{Regions: 12_000}, newReplica(t), rand.New(rand.NewPCG(seed, 6))
+		keys, versions := region.Range{Start: grid.Key(100), End: grid.Key(grid.Regions - 100)}, make([]uint64, grid.Regions)
+		want, got := map[uint64]region.Size{0: {}}, map[region.Size]bool{}
+		r.run()
+		ctx, stop := context.WithCancel(t.Context())
+		var asker sync.WaitGroup
+		asker.Go(func() {
+			for ; ctx.Err() == nil; r.index.Audit() {
+				if size, err := r.Size(ctx, 0, keys); err == nil {
+					got[region.Size{Position: size.Position, Bytes: size.Bytes, Keys: size.Keys, Regions: size.Regions}] = true
+				}
+			}
+		})
+		for round := range uint64(40) {
+			from, to := rng.IntN(grid.Regions/8), grid.Regions-rng.IntN(grid.Regions)>>rng.IntN(4)
+			to = max(to, from+1)
+			var reports []region.Report
+			switch wide := grid.Report(from); {
+			case round%8 == 0:
+				for i := from; i < to; i++ {
+					reports, versions[i] = append(reports, grid.Report(i)), round+1
+					reports[i-from].Epoch.Version = round + 1
+				}
+			case round%8 > 4 && rng.IntN(3) == 0:
+				wide.ID, wide.Range.End, wide.Epoch.Version = 1<<30+round, grid.Key(to), round+1
+				reports = append(reports, wide)
+			default:
+				for i := from; i < to; i++ {
+					beat := grid.Heartbeat(i, round+2)
+					beat.Epoch.Version, beat.Bytes = max(versions[i], 1), rng.Uint64N(1<<20)
+					reports = append(reports, beat)
+				}
+			}
+			scan := func() {
+				size := region.Size{Position: r.position}
+				r.Read(func(reader *Reader) {
+					reader.Scan(keys, func(span *region.Span) bool {
+						size.Bytes, size.Keys, size.Regions = size.Bytes+span.Bytes, size.Keys+span.Keys, size.Regions+min(span.ID, 1)
+						return true
+					})
+				})
+				want[r.position] = size
+			}
+			r.report(reports...)
+			scan()
+			switch rng.IntN(12) {
+			case 0:
+				r.restore(r)
+			case 1, 2:
+				r.position++
+				r.Apply(r.position, r.now, func(w *Writer) { w.Reset(region.Range{Start: grid.Key(from), End: grid.Key(to)}) })
+				scan()
+			}
+		}
+		r.auditAll(2 * grid.Regions)
+		r.Close()
+		stop()
+		asker.Wait()
+		for size := range got {
+			assert.Equal(t, want[size.Position], size, "seed %d", seed)
+		}
+	}
 }

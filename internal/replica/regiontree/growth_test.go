@@ -97,13 +97,18 @@ func TestOneGapDoesNotKeepAnyNumberOfTombstonesExact(t *testing.T) {
 }
 
 func TestARegionThatAResetRemovesDoesNotGetInOnOtherKeys(t *testing.T) {
-	s := newScene(t)
-	// Region 1 once had the keys before c, at a version that the map has not caught up with.
-	s.send(at(9, "-c", 1), at(2, "c-m", 6), at(1, "m-", 6))
-	s.tree.Reset(at(0, "n-o", 0).Range)
-	s.restart()
-	s.expect("outdated by gap -c v5", at(1, "-c", 4))
-	s.expect("saved", at(1, "m-", 6))
+	for rules, floor := range map[Rules]uint64{Rules4: 6, Rules5: 6, NewestRules: 5} {
+		s := newLegacyScene(t)
+		s.tree.Upgrade(rules)
+		// Region 1 once had the keys before c, at a version that the map has not caught up with.
+		s.send(at(9, "-c", 1), at(2, "c-m", 6), at(1, "m-", 6))
+		s.tree.Reset(at(0, "n-o", 0).Range)
+		s.restart()
+		for version := uint64(4); version <= floor; version++ {
+			s.expect(fmt.Sprint("outdated by gap -c v", floor), at(1, "-c", version))
+		}
+		s.expect("saved", at(1, "m-", 6))
+	}
 }
 
 func TestALongKeyIsChargedForBothItsCopiesAndRefundedInFull(t *testing.T) {

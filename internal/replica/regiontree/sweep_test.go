@@ -145,15 +145,16 @@ func (s *scene) verdicts(message regionmodel.Message) []region.Verdict {
 // The lazy replica sweeps only what it must. The eager one sweeps everything at once, and is often
 // restored, which gives its order another shape.
 func TestReplicasAgreeHoweverFarTheyHaveSwept(t *testing.T) {
-	for seed := range uint64(8) {
+	for i, rules := range []Rules{Rules2, Rules3, Rules2, Rules3, Rules2, Rules3, Rules2, Rules3, Rules4, Rules5, NewestRules, NewestRules, NewestRules, NewestRules} {
+		seed := uint64(i)
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			traffic := wideTraffic{grid: regionmodel.Grid{Regions: 4000}, rng: rand.New(rand.NewPCG(seed, 1)), huge: seed >= 4}
-			rules := Rules2 + Rules(seed%2)
+			traffic := wideTraffic{grid: regionmodel.Grid{Regions: 4000}, rng: rand.New(rand.NewPCG(seed, 1)), huge: seed/4%2 == 1}
 			lazy, eager := gridScene(t, traffic.grid, rules), gridScene(t, traffic.grid, rules)
 			lazy.tree.limits.tombstones, eager.tree.limits.tombstones = 500, 500
 			var snapshotter *Snapshotter
 			var want []byte
+			var pieces []region.Report
 			behind := 0
 			for i := range 300 {
 				if i%50 == 0 {
@@ -167,6 +168,18 @@ func TestReplicasAgreeHoweverFarTheyHaveSwept(t *testing.T) {
 					keys := cover(traffic.grid, 1, i, i+3, 1).Range
 					require.Equal(t, eager.tree.Reset(keys), lazy.tree.Reset(keys))
 				}
+				if message.Pieces {
+					pieces = message.Reports
+				} else if rules >= Rules4 && len(pieces) > 0 && i%3 == 0 {
+					// A region that may be waiting for the sweep returns after a reset, as it was or a version off, and is reset itself.
+					back := pieces[traffic.rng.IntN(len(pieces))]
+					back.Epoch.Version = max(back.Epoch.Version+traffic.rng.Uint64N(5)/2-1, 1)
+					again := regionmodel.Message{Reports: []region.Report{back}}
+					eager.tree.sweepDownTo(0)
+					require.Equal(t, eager.tree.Reset(back.Range), lazy.tree.Reset(back.Range))
+					require.Equal(t, eager.verdicts(again), lazy.verdicts(again), "message %d", i)
+					require.Equal(t, eager.tree.Reset(back.Range), lazy.tree.Reset(back.Range))
+				}
 				eager.tree.sweepDownTo(0)
 				behind += int(bit(lazy.tree.Sweeping()))
 				switch i % 10 {
@@ -177,6 +190,12 @@ func TestReplicasAgreeHoweverFarTheyHaveSwept(t *testing.T) {
 					checker, got := snapshotter.Checker(), finish(snapshotter)
 					require.True(t, bytes.Equal(want, got), "message %d", i)
 					require.NoError(t, checker.Check(got, false))
+					// A snapshot has the queues of tombstones, and not what the rules look up.
+					for id := range uint64(traffic.grid.Regions) {
+						if want, got := eager.tree.tombstones.lastVersion(id+1), lazy.tree.tombstones.lastVersion(id+1); want != got {
+							t.Fatalf("after message %d, region %d left at version %d on one replica and %d on the other", i, id+1, want, got)
+						}
+					}
 				}
 			}
 			require.Greater(t, behind, 20)
