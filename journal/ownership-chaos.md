@@ -35,7 +35,7 @@ Each had five rounds of two to five faults, but for four under the race detector
 
 Runs that were cut short to start a newer test are not counted. Four of the first six hung until the operator learned to dismiss feed servers.
 
-The checker catches 16 doctored records. With four seeds each, it caught `node-claims-take-twice` in one (a lost write), `node-surveys-expiry-stays-behind` in one (an
+The checker catches 17 doctored records. With four seeds each, it caught `node-claims-take-twice` in one (a lost write), `node-surveys-expiry-stays-behind` in one (an
 untold loss), and `node-4-hand-over-without-history` in three (gaps). So a few seeds are a weak net for a rare fault.
 That is why `TestNoKeyIsLostOrHasTwoOwners` stays: it loses a node at each step of a move every time.
 
@@ -47,5 +47,5 @@ No loss, wrong answer or silent gap.
 |---|---|---|
 | Reading, then a case on real processes | A region left store 1, its receipt was lost, and it moved on to a store that was lost. After a restore the survey kept the leaving claim, which an old receipt then made a spare. The backup's route hid the gap, so the status never asked for the second survey | A plan keeps no route from a backup for a claim that is leaving. `TestOwnership` has the case, and `TestChaos` now often loses a store while moves are held |
 | The same | After a wrong report that named a live store, the status said "Healthy" while routers reached no key | The status now names stores whose regions the map keeps refusing |
-| Seed 395 | `recover` read a cluster that was still closed, and feeds expired in spite of `--keep-feeds` | Left, since that state cannot know how its cluster opened later. The manual says so, and the check allows it |
+| Seed 395 | `recover` read a cluster that was still closed, and feeds expired in spite of `--keep-feeds` | Left, since that state cannot know how its cluster opened later. The manual says so, and the check allows it for a feed that spans both restores. At first a backup that was never used excused expiry too |
 | Seeds 181 and 2239 | The operator ignored advice to give a store up in a closed cluster, and trusted a status from before a give-up | Faults of the test, both mended |

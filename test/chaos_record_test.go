@@ -282,7 +282,12 @@ func (r *record) checkStream(s *stream, byKey map[string][]access, stamps []stam
 		}
 	}
 	lost := slices.ContainsFunc(r.grants, func(g grant) bool { return g.between(s.during, s.during) && g.keys.meets(s.keys) })
-	restored := slices.ContainsFunc(r.restores, func(e restoration) bool { return e.between(s.during, s.during) && (!e.keptFeeds || e.savedClosed) })
+	restored := false
+	for i, e := range r.restores {
+		// What was saved of a closed cluster matters only once a later one may have been founded on it.
+		refounded := e.savedClosed && i+1 < len(r.restores) && r.restores[i+1].between(s.during, s.during)
+		restored = restored || e.between(s.during, s.during) && (!e.keptFeeds || refounded)
+	}
 	if s.expired && !lost && !restored {
 		fail("%s expired, and none of its keys was given up", name)
 	}
@@ -344,6 +349,10 @@ func TestDoctoredChaosRecordsAreCaught(t *testing.T) {
 		{"nobody wrote there", func(r *record) { r.streams[0].events[1].at++ }},
 		{"never had the value", func(r *record) { r.accesses[1].commit, r.streams[0].events[1] = 0, event{at: 21} }},
 		{"none of its keys was given up", func(r *record) { r.streams[0].expired = true }},
+		{"none of its keys was given up", func(r *record) { r.streams[0].expired, r.restores = true, []restoration{{at(4), true, true}} }},
+		{"", func(r *record) {
+			r.streams[0].expired, r.restores = true, []restoration{{at(4), true, true}, {at(5), true, false}}
+		}},
 	} {
 		r := &record{
 			accesses: []access{{at(1), 1, "k", "old", true, 10}, {at(2), 1, "k", "new", true, 20}, {at(3), 2, "k", "new", false, 0}, {at(6), 3, "k", "new", false, 0}},
