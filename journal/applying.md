@@ -76,7 +76,7 @@ decoder of a new tree write a size. The race detector sees just a pool's first 6
 - Eight simulator runs, five of them under the race detector, mixed splits, merges, wide reports and wiped replicas, with takeovers in seven and resets in one. None had a wrong size, an audit's finding or a race.
   All were void as timings, and three under the detector overran their grace. In one of those, on three crowded cores, watches were still behind at the end. That seed on six cores held every limit.
 - `TestReplicasAgreeHoweverFarTheyHaveSwept` now runs the newest rules, and resets regions that returned while unswept. Comparing snapshots missed a reset that skips its sweep,
-  since they hold the queues of tombstones and not the versions looked up. It now compares those too, and catches that. The rules as they are agreed on 150 more seeds.
+  since they hold the queues of tombstones and not the versions looked up. It now compares those too, and catches that. The rules as they are agreed on 125 more seeds.
 
 ## What is left, in order
 
