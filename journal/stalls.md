@@ -48,8 +48,8 @@ Whole runs of CI beside other load failed tests that stops had not. Most were th
 |---|---|---|---|
 | `TestTroubleStaysInItsOwnRange` | A fault of the simulated stores. A transaction of 1,000 keys had 1 s for its lookup and 0.5 s to open, and was tried 40 times. The replica went on with the abandoned lookups, so no later one was answered in time | The lookup has no deadline of its own, since nothing is open yet. A transaction of over 256 keys has 5 s to open. The first change alone only moved the timeouts to the opening | It had failed 2 of 2, and passed 2 of 2, in 20 s. `TestALargeTransactionCommitsOnAHostThatIsAlwaysSlow` fails without the change |
 | `TestOverlappingEventsLeaveTheChecksPossible` | Its four clusters, of 13 processes each, shared a lane. They took up to 91 s to start. It was not reproduced | Subtests take turns in a lane that one test has to itself | Passed on three cores, under stops |
-| `TestChaos` | Its operator's commands had 1 s each, so a store was never removed. No check of safety failed | They have 12 s once a wait has lasted 30 s | It had failed 2 of 2 at that removal. It now gets past it, and passed on one core without spinning processes |
-| `TestEveryAbuserGetsItsWorkDoneAndTheChecksStayExact` | Its run of 5 s ended before some abuser's first answer | If so, every other limit must hold, and a run of 20 s must then meet them all | One starved run needed the longer one, and passed |
+| `TestChaos` | Its operator's commands had 1 s each, so a store was never removed. No check of safety failed | They have 12 s once a wait has lasted 30 s | On one core beside four spinning processes it had failed 1 of 1, and passed 2 of 2 |
+| `TestEveryAbuserGetsItsWorkDoneAndTheChecksStayExact` | Its run of 5 s ended before some abuser's first answer | If so, every other limit must hold, and a run of 20 s must then meet them all | 2 of 2 starved runs needed the longer one, and passed |
 | `TestGatewayFeeds` | Only writes that took under 400 ms counted as progress | Once a wait has lasted about 5 s, the tries grow with it | See below |
 
 On one core `TestGatewayFeeds` stalled before its first fault: a lookup took 270 ms and the put the rest of the 400. With no deadline, nearly every write succeeded, in about 1.2 s. Given more cores, the unchanged test went on
