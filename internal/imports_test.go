@@ -82,8 +82,7 @@ func checkFile(t *testing.T, name string, file *ast.File) {
 		case *ast.ImportSpec:
 			imported, isServers := strings.CutPrefix(strings.Trim(node.Path.Value, `"`), "quarry.example/quarry/server/")
 			assert.True(t, !isServers || mayImport(name, imported), "%s imports %s", name, imported)
-			// The tree's one lock is that of the sizes which its follower reads while it changes.
-			if isPure && (name != "internal/replica/regiontree/resized.go" || imported != "sync") {
+			if isPure {
 				assert.Contains(t, pureImports, strings.TrimPrefix(imported, "quarry.example/quarry/"), name)
 			}
 		case *ast.GoStmt, *ast.ChanType:

@@ -81,7 +81,7 @@ func (s *snapshotScan) Rebuild(replace func()) {
 func (s *snapshotScan) Applied(int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.load(func(t *regiontree.Tree) { t.TakeDirty(&s.batch, math.MaxInt) })
+	s.load(func(t *regiontree.Tree) { t.TakeDirty(&s.batch, math.MaxInt, new(sync.Mutex)) })
 	for _, x := range s.batch.Sizes() {
 		if where := s.places[x.Slot]; where.used {
 			span := &s.own(where.page).spans[where.at]

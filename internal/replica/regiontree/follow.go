@@ -96,9 +96,10 @@ func (t *Tree) Backlog() int {
 
 // TakeDirty moves up to limit slots from each part of the dirty set into b. If none are left, a follower that
 // has applied every batch in order matches the tree at its current position. It must be done with b's Sizes before it calls again.
-func (t *Tree) TakeDirty(b *Batch, limit int) {
+// Until then Sizes, and changes to the slots that it has yet to read, take mu for a moment.
+func (t *Tree) TakeDirty(b *Batch, limit int, mu Mutex) {
 	b.reset(t)
-	b.cut = t.takeResized(limit)
+	b.cut = t.takeResized(limit, mu)
 	for s := &t.sweeper; s.told < len(s.lists) && limit > 0; s.told++ {
 		b.Emptied = append(b.Emptied, s.lists[s.told].keys)
 		limit--

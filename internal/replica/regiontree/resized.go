@@ -2,7 +2,6 @@ package regiontree
 
 import (
 	"slices"
-	"sync"
 
 	"quarry.example/quarry/server/internal/replica/slab"
 )
@@ -20,6 +19,12 @@ type Size struct {
 	Bytes, Keys uint64
 }
 
+// Mutex is the follower's, since the tree has no lock of its own.
+type Mutex interface {
+	Lock()
+	Unlock()
+}
+
 // ticket is a place in the dirty set. Places are numbered on from one cut to the next, so nobody
 // has to take a record's ticket back. The numbers wrap, so a ticket counts only if that place holds its slot.
 type ticket = uint32
@@ -34,7 +39,7 @@ type resizedSet struct {
 	// taken has the slots of the last cut, from the ticket firstTaken on.
 	taken      []uint32
 	firstTaken ticket
-	// cut is apart, so that its mutex shares no cache line with what each heartbeat needs.
+	// cut is apart, so that what the follower writes shares no cache line with what each heartbeat needs.
 	cut *cut
 }
 
@@ -44,7 +49,7 @@ type cut struct {
 	records slab.Array[record]
 	slots   []uint32
 
-	mu    sync.Mutex
+	mu    Mutex
 	read  []bool
 	sizes []Size
 }
@@ -74,7 +79,7 @@ func (t *Tree) overwrite(slot uint32, r *record, with record) {
 }
 
 // takeResized moves up to limit slots into a new cut. It touches no record.
-func (t *Tree) takeResized(limit int) *cut {
+func (t *Tree) takeResized(limit int, mu Mutex) *cut {
 	s, c := &t.resized, t.resized.cut
 	count := min(limit, int(s.slots.Len()))
 	s.taken = slices.Grow(s.taken[:0], count)[:count]
@@ -84,7 +89,7 @@ func (t *Tree) takeResized(limit int) *cut {
 	if s.firstTaken = s.first + s.slots.Len(); s.slots.Len() == 0 {
 		s.first += ticket(count)
 	}
-	c.records, c.slots = t.records.Array, s.taken
+	c.records, c.slots, c.mu = t.records.Array, s.taken, mu
 	c.read, c.sizes = slices.Grow(c.read[:0], count)[:count], slices.Grow(c.sizes[:0], count)[:count]
 	clear(c.read)
 	return c

@@ -301,7 +301,7 @@ func TestAuditFindsAPlantedMismatchAndRebuilds(t *testing.T) {
 	for name, plant := range map[string]func(*rig){
 		"lost change": func(r *rig) {
 			r.apply(regionmodel.Grid{}.Heartbeat(5, 2))
-			r.tree.TakeDirty(&regiontree.Batch{}, 1)
+			r.tree.TakeDirty(&regiontree.Batch{}, 1, new(sync.Mutex))
 		},
 		"size":       func(r *rig) { r.sums.entries.At(slot).bytes++ },
 		"leader":     func(r *rig) { r.sums.entries.At(slot).leader++ },

@@ -2,6 +2,7 @@ package sizeindex
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"quarry.example/quarry/server/internal/replica/keytree"
@@ -24,6 +25,8 @@ const (
 // worker is the state of whoever holds Index.working.
 type worker struct {
 	batch regiontree.Batch
+	// reloading is held to read the sizes of batch's slots.
+	reloading sync.Mutex
 	// usualHold is reloadSlots, except in tests of what takes many holds.
 	usualHold int
 	// draft is the index being built, and from the key that the build has reached.
@@ -130,7 +133,7 @@ func (x *Index) catchUp(s *sums, atPosition func(*regiontree.Tree), beforeChange
 	for backlog != 0 {
 		before := backlog
 		position = x.source(func(t *regiontree.Tree) {
-			t.TakeDirty(batch, limit)
+			t.TakeDirty(batch, limit, &x.worker.reloading)
 			backlog = t.Backlog()
 			x.backlog.Store(int64(backlog))
 			if backlog == 0 && atPosition != nil {
