@@ -45,3 +45,14 @@ A model that wrote none of it read the code, and tried the manual on processes.
 | A sink is replaced while its destination is down and its queue full | It stayed, to send its old changes later | It waits on the subscription's context too, and exits |
 | A broker has too few replicas | Nothing in the log | The reason is logged. The client's informational level was tried first: it has a line for each flush, and not the reason |
 | `file://localhost/x`, or `%20` in such a URL | Files went to `./localhost/x`, or to a name with `%20` | It is parsed as a URL |
+
+## Cost
+
+One run each, with changes of about 300 bytes and the sink on two cores. The machine was full of other work, so the simulated stores offered under half of the 200,000 a second that was asked for.
+
+| To | Changes a second | CPU for each | Memory |
+|---|---|---|---|
+| A folder | 90,000 | 4.4 µs | 88 MiB |
+| `kfake`, with 8 partitions | 77,000 | 2.2 µs | 96 MiB |
+
+At that cost 200,000 a second would take 0.9 and 0.4 cores, but that rate has not been shown.
