@@ -546,3 +546,37 @@ At 8eb6113, with a load average of about 50 on 22 cores, two tests failed in the
 The step now runs these packages one at a time. That lightens the machine, and changes nothing in the servers.
 
 The second guess, that other packages were to blame, was wrong too. On a quiet machine the first test failed again, and named this cause. It shared its process with 45 other parallel tests, and now runs before them. Which of the two conditions for giving way was met, a stuck beat or silent peers, was not established then; [KB12](bugs/KB12.md) has the cause.
+
+## After claims, vouching and sinks
+
+Run by another language model that wrote none of the service. Besides `test/independent` and the simulator, it used a checker of its own, which is not in the repository.
+That records what clients send and get back while real processes fail under load, and holds the record against the manual.
+
+| Promise that is new or changed | How it was checked |
+|---|---|
+| Vouching for a sound disk loses nothing, and nothing expires | One dead and one crashed; all crashed, and the third returns on an old disk; one that missed the last writes is vouched for too. The usual checks of the map and feeds apply |
+| A restored cluster hands out no timestamp or ID until every named store has registered, and then only higher ones | `restore` and `recover` from data that is 1 to 10 s old, under load. Each replica is asked before the naming, with one store missing, and after the leader is killed |
+| Feeds from before a restore expire. With `--keep-feeds` they go on or expire, and never have a gap | Go and gRPC subscribers resume where they were. Stores really discard history |
+| A sink misses nothing, keeps each key's order, and sends a marker only after all that it covers. A second one takes over | Two folders and two webhooks, with and without contents, read by the manual's rule. Sinks are killed, stopped, and frozen and replaced. Webhooks refuse, hang up and answer late. A dropped request or file makes the check fail |
+| A slow server costs time, never a right answer | Starved and delayed replicas and feed servers, and slow disks, also beside a kill or a cut |
+| `TakeOverStore` fences the last process; a node is removed on its own word | Processes replace each other, and example nodes are drained and removed, under faults |
+| A loaded cluster upgrades from 30a1359 | In the changelog's order, with faults after every step, and one replica going back |
+| A key's changes keep their order while shards move | `hot-range-order`, and a variant with 600,000 regions, six hot ranges and faults, on three cores |
+
+**No run showed a loss, a wrong answer or a gap.** One pass is 13 jobs, and takes 7 minutes on 7 cores of a busy machine.
+
+| Commit | Seed | Run | Result |
+|---|---|---|---|
+| 8fc9270c | 5600 | Restores with sinks; the upgrade | Passed |
+| 738ea04f | 5601 | One pass | Five jobs passed. Four failed since the checker gave `member vouch` a flag that it lacks, so they checked no vouching. In the outage that this caused, a sink outlived SIGTERM by 20 s. `hot-range-order` missed `converge_s`, with 25.6 s against 15, while other tests shared its cores |
+| The code of 7a626591 | 5602 | One pass, with the flag mended | Nine jobs passed, and no limit was missed |
+
+The other four jobs of each pass are the simulator's. All were void, since it was late on three cores, so they say nothing about speed. Their counts were all 0.
+
+Not checked here: wrong clocks, peers' roles and swaps, surveys and restores of stores with claims, giving up keys, Kafka, and every promise of speed or memory.
+
+| Test that was changed | As strict? |
+|---|---|
+| The feed writers' tries in `test/independent` (a4fa9df8) | On safety, yes. **A little weaker on time**: after a wait of 4.8 s, writes that take over 400 ms count as progress |
+| `TestAReplicaThatIsCutOffSaysSoAtOnce` (738ea04f) | A first answer that says "serving" still fails. **A little weaker on time**: a replica that answers after only some cuts now passes |
+| Large transactions in simulated stores (da0a76f2) | Yes: no check changes, and no load is lighter |
