@@ -101,3 +101,10 @@ the timeouts of imports, history reads and leases. The replica's and the gateway
 | `TestTroubleStaysInItsOwnRange` | Not under stops of 1.5 to 3 s. But it still has a limit of 6 s in real time |
 | `TestGatewayFeeds`, and presumably `TestFeeds` | Under `-race`, its dozen processes get about one core for over a minute |
 | `TestEveryKindOfSubscriberUnderEveryFeedEvent` | A stop leaves one of its counts of traffic at 0. That was seen once, and not in a second run |
+
+## Two later changes
+
+`TestEveryAbuser…` now makes one run of 20 s. The second run that it made after a miss was a retry.
+
+`TestHistoryIsNotReadPastAnOpenWrite` failed once in a whole run, and not in a rerun by itself. By reading, a new server's status was read between the starts of its two shards, when it rightly covered only the one
+without the open write. The test now waits until the server is held by that write, and checks later that it still is. Before, a status of 0 passed too.

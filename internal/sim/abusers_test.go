@@ -1,19 +1,15 @@
 package sim_test
 
 import (
-	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"quarry.example/quarry/server/internal/sim/measure"
-	"quarry.example/quarry/server/internal/sim/report"
 )
 
 func TestEveryAbuserGetsItsWorkDoneAndTheChecksStayExact(t *testing.T) {
 	t.Parallel()
-	workload := strings.Replace(small, `"stores": 6`, `"stores": 6, "gateways": 1`, 1) + `"duration_s": 5, "limits": {"replica_peak_rss_mib": 4096}, "abusers": [
+	outcome, said := simRun(t.Context(), t, strings.Replace(small, `"stores": 6`, `"stores": 6, "gateways": 1`, 1)+`"duration_s": 20, "limits": {"replica_peak_rss_mib": 4096}, "abusers": [
 		{"kind": "scan", "batch": 100, "pause_s": 0.05}, {"kind": "scan", "batch": 100, "pause_s": 0.05, "protocol": "framed"},
 		{"kind": "filtered_scan", "pause_s": 0.05}, {"kind": "cut", "pause_s": 0.05}, {"kind": "watch", "clients": 2},
 		{"kind": "lookup", "batch": 100, "pause_s": 0.05}, {"kind": "lookup", "batch": 100, "pause_s": 0.05, "protocol": "gateway"},
@@ -23,18 +19,7 @@ func TestEveryAbuserGetsItsWorkDoneAndTheChecksStayExact(t *testing.T) {
 		{"kind": "flood", "batch": 100, "pause_s": 0.05}, {"kind": "flood", "batch": 100, "pause_s": 0.05, "protocol": "gateway", "key_bytes": 100},
 		{"kind": "evict", "batch": 500, "pause_s": 0.5, "clients": 2}, {"kind": "evict", "batch": 500, "pause_s": 0.5, "protocol": "framed"},
 		{"kind": "outdated", "batch": 10, "pause_s": 0.2, "clients": 2}, {"kind": "outdated", "batch": 10, "pause_s": 0.2, "protocol": "framed"}
-	]}`
-	flags := []string{"--replica-cores=2", "--load-workers=1"}
-	outcome, said := simRun(t.Context(), t, workload, flags...)
-	// A busy machine can let the run end before some abuser's first answer. All else must hold even then.
-	if slices.ContainsFunc(outcome.Abusers, func(a report.Abuser) bool {
-		return int(a.ServedClients) < a.Clients && a.Kind != "oversized_lookup" || a.DonePerS+a.RefusedPerS == 0
-	}) {
-		outcome.Limits = slices.DeleteFunc(outcome.Limits, func(l report.Limit) bool { return l.Name == string(measure.StarvedAbusers) })
-		requireHeld(t, outcome, said)
-		t.Log("an abuser was not served, so a longer run is made:\n", said)
-		outcome, said = simRun(t.Context(), t, workload, append(flags, "--duration=20")...)
-	}
+	]}`, "--replica-cores=2", "--load-workers=1")
 	requireRight(t, outcome, said)
 	require.Len(t, outcome.Abusers, 18)
 	for _, a := range outcome.Abusers {

@@ -154,13 +154,17 @@ func TestHistoryIsNotReadPastAnOpenWrite(t *testing.T) {
 	for late.status().GetChanges() < 2 {
 		last = w.write(1, 1, 1)
 	}
-	require.LessOrEqual(t, late.status().GetResolved(), uint64(before))
+	// It starts its shards one by one, and its status covers only those that it has.
+	late.await("capturing the open write", func(s *quarryv1.FeedStatusResponse) bool {
+		return s.GetResolved() != 0 && s.GetResolved() <= uint64(before)
+	})
 	stream, err := late.Subscribe(w.ctx, &quarryv1.SubscribeRequest{Range: wire.RangeToProto(keys(0, 100)), After: uint64(w.start)})
 	require.NoError(t, err)
 	for response := new(quarryv1.SubscribeResponse); response.GetResolved() < uint64(last); {
 		response, err = stream.Recv()
 		require.NoError(t, err)
 	}
+	require.LessOrEqual(t, late.status().GetResolved(), uint64(before))
 	commit()
 	held.expect(last)
 }
