@@ -81,6 +81,9 @@ func (c *session) start(ctx context.Context, frame wire.Frame, ticket framedserv
 	}
 	switch frame.Op {
 	case wire.OpTrip:
+		if err := wire.CheckCount(frame.Body); err != nil {
+			return err
+		}
 		d := wire.Decode(frame.Body)
 		median := s.writes.NoteTrip(time.Duration(min(d.Uint(), 1<<32)) * time.Microsecond)
 		c.conn.Reply(ticket, wire.AppendUints(nil, uint64(median.Microseconds())), nil)
