@@ -55,7 +55,7 @@ func (s *Service) Bind(node *consensus.Node) {
 
 // Propose sends a short command to the log, if this replica leads. Unless it is refused, to gets exactly one reply.
 func (s *Service) Propose(kind state.Kind, payload []byte, to framedserver.Replier, ticket framedserver.Ticket) error {
-	if err := cmp.Or(checkLength(payload, shortCommandBytes), s.MayPropose(kind)); err != nil {
+	if err := cmp.Or(checkLength(payload, shortCommandBytes), state.ScreenAllocation(kind, payload), s.MayPropose(kind)); err != nil {
 		return err
 	}
 	return s.submit(kind, payload, to, ticket)
@@ -166,6 +166,9 @@ func (s *Service) writeLong(ctx context.Context, kind state.Kind, payload []byte
 
 // WriteMessage is Write for the commands that are gRPC messages.
 func WriteMessage[Response proto.Message](ctx context.Context, s *Service, kind state.Kind, request proto.Message, response Response) (Response, error) {
+	if err := state.Screen(request); err != nil {
+		return response, err
+	}
 	payload, err := proto.Marshal(request)
 	if err != nil {
 		return response, refusal.Invalid.If(err)

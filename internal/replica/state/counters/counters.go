@@ -47,7 +47,7 @@ func (t *Table) Sections() []rules.Section {
 
 // AllocateIDs hands out as many IDs as the payload's varint says.
 func (t *Table) AllocateIDs(s rules.Step, payload []byte) (first uint64, err error) {
-	count, err := decodeCount(payload, region.MaxIDs)
+	count, err := DecodeCount(payload, region.MaxIDs)
 	if err != nil {
 		return 0, err
 	}
@@ -56,7 +56,7 @@ func (t *Table) AllocateIDs(s rules.Step, payload []byte) (first uint64, err err
 
 // AllocateTimestamps hands out as many timestamps as the payload's first varint says. Call CatchUp first.
 func (t *Table) AllocateTimestamps(s rules.Step, payload []byte) (first uint64, err error) {
-	count, err := decodeCount(payload, region.MaxTimestamps)
+	count, err := DecodeCount(payload, region.MaxTimestamps)
 	if err != nil {
 		return 0, err
 	}
@@ -102,7 +102,8 @@ func (t *Table) CatchUp(s rules.Step, retention region.Timestamp) {
 // TimestampAt returns the first timestamp of a Unix millisecond.
 func TimestampAt(millis int64) region.Timestamp { return region.TimestampAt(time.UnixMilli(millis)) }
 
-func decodeCount(payload []byte, most uint64) (uint64, error) {
+// DecodeCount returns how many numbers an allocation asks for.
+func DecodeCount(payload []byte, most uint64) (uint64, error) {
 	d := wire.Decode(payload)
 	count := d.Uint()
 	if count == 0 || count > most {

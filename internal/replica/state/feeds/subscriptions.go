@@ -43,7 +43,7 @@ func (t *Table) SaveSubscription(s rules.Step, request *quarryv1.SaveSubscriptio
 // draft returns what a save makes of old, which is nil for a new subscription, but for its owner and its token.
 func (t *Table) draft(s rules.Step, request *quarryv1.SaveSubscriptionRequest, old *quarryv1.Subscription) (*quarryv1.Subscription, error) {
 	given := request.GetSubscription()
-	if err := validateSubscription(s, given); err != nil {
+	if err := ValidateSubscription(given, s.Timestamp); err != nil {
 		return nil, err
 	}
 	name, keys, checkpoint := given.GetName(), wire.RangeFromProto(given.GetRange()), given.GetCheckpoint()
@@ -82,7 +82,8 @@ func describeSubscription(s *quarryv1.Subscription, expiresMillis int64) *quarry
 	}
 }
 
-func validateSubscription(s rules.Step, given *quarryv1.Subscription) error {
+// ValidateSubscription refuses what no subscription can be, while no timestamp is past newest.
+func ValidateSubscription(given *quarryv1.Subscription, newest region.Timestamp) error {
 	switch ttl := given.GetTtlMillis(); {
 	case given.GetName() == "" || len(given.GetName()) > rules.MaxTextBytes:
 		return refusal.Invalid.Because("a subscription's name has 1 to %d bytes, not %d", rules.MaxTextBytes, len(given.GetName()))
@@ -92,8 +93,8 @@ func validateSubscription(s rules.Step, given *quarryv1.Subscription) error {
 		return refusal.Invalid.Because("a subscription's TTL is at least a second, not %d ms", ttl)
 	case len(given.GetOwner()) > rules.MaxTextBytes:
 		return refusal.Invalid.Because("an owner's name has at most %d bytes, not %d", rules.MaxTextBytes, len(given.GetOwner()))
-	case region.Timestamp(given.GetCheckpoint()) > s.Timestamp:
-		return refusal.Invalid.Because("the checkpoint %d is in the future: the newest timestamp is %d", given.GetCheckpoint(), s.Timestamp)
+	case region.Timestamp(given.GetCheckpoint()) > newest:
+		return refusal.Invalid.Because("the checkpoint %d is in the future: the newest timestamp is %d", given.GetCheckpoint(), newest)
 	default:
 		return refusal.Invalid.If(wire.RangeFromProto(given.GetRange()).Validate())
 	}

@@ -125,8 +125,8 @@ func (t *Table) End(o *quarryv1.Order, outcome quarryv1.Order_Outcome, detail st
 
 // Add takes or refuses each of a request's orders.
 func (t *Table) Add(at rules.Step, request *quarryv1.AddOrdersRequest) (*quarryv1.AddOrdersResponse, error) {
-	if len(request.GetOrders()) > ordersPerCall {
-		return nil, refusal.Invalid.Because("%d orders are past the limit of %d in one call", len(request.GetOrders()), ordersPerCall)
+	if err := ValidateCount(len(request.GetOrders())); err != nil {
+		return nil, err
 	}
 	response := &quarryv1.AddOrdersResponse{}
 	for _, given := range request.GetOrders() {
@@ -379,4 +379,12 @@ func (t *Table) EndArrivals(store uint64) {
 			t.End(o, quarryv1.Order_OUTCOME_DECLINED, fmt.Sprintf("store %d is draining", store))
 		}
 	}
+}
+
+// ValidateCount refuses more orders than one call may add.
+func ValidateCount(orders int) error {
+	if orders > ordersPerCall {
+		return refusal.Invalid.Because("%d orders are past the limit of %d in one call", orders, ordersPerCall)
+	}
+	return nil
 }

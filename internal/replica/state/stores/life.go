@@ -41,13 +41,21 @@ func (t *Table) CheckProcess(id, session uint64) error {
 	return nil
 }
 
+// ValidateReport refuses a report that no store can make.
+func ValidateReport(request *quarryv1.ReportStoreRequest) error {
+	if request.GetAvailableBytes() > request.GetCapacityBytes() || len(request.GetDeclined()) > orders.MaxPending {
+		return refusal.Invalid.Because("a store's report has no more room than capacity, and declines at most %d orders", orders.MaxPending)
+	}
+	return nil
+}
+
 // Report takes a store's word on itself, and answers with its orders.
 func (t *Table) Report(at rules.Step, request *quarryv1.ReportStoreRequest) (*quarryv1.ReportStoreResponse, error) {
 	if err := t.CheckProcess(request.GetStore(), request.GetSession()); err != nil {
 		return nil, err
 	}
-	if request.GetAvailableBytes() > request.GetCapacityBytes() || len(request.GetDeclined()) > orders.MaxPending {
-		return nil, refusal.Invalid.Because("a store's report has no more room than capacity, and declines at most %d orders", orders.MaxPending)
+	if err := ValidateReport(request); err != nil {
+		return nil, err
 	}
 	s := t.byID[request.GetStore()]
 	t.Hear(at, s.id)

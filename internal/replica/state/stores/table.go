@@ -92,14 +92,19 @@ func (t *Table) find(id uint64) (*store, error) {
 	return t.byID[id], nil
 }
 
-func (t *Table) checkRoomFor(id uint64) error {
-	switch {
-	case id == 0:
+// ValidateID refuses the one ID that no store can have.
+func ValidateID(id uint64) error {
+	if id == 0 {
 		return refusal.Invalid.Because("store ID 0 is not allowed")
-	case t.byID[id] == nil && len(t.sorted) == maxStores:
-		return refusal.Invalid.Because("the cluster already has its limit of %d stores", maxStores)
 	}
 	return nil
+}
+
+func (t *Table) checkRoomFor(id uint64) error {
+	if t.byID[id] == nil && len(t.sorted) == maxStores {
+		return refusal.Invalid.Because("the cluster already has its limit of %d stores", maxStores)
+	}
+	return ValidateID(id)
 }
 
 // add returns a store, which it makes if the ID is new.
