@@ -215,3 +215,13 @@ func TestASurgeIsJudgedDespiteItsGrace(t *testing.T) {
 	record(r, measure.StoreLateness, 51*second, 2*second, 1000)
 	require.True(t, r.Report().Void)
 }
+
+func TestASurgeFailsIfItIsTooMildOrOneLookupIsRefused(t *testing.T) {
+	r := goodRun(t)
+	r.Workload.Limits.SurgeCapacity, r.Workload.Limits.SurgeLookupMax = new(0.5), new(1000.0)
+	r.Workload.Events = append(r.Workload.Events, workload.Event{At: 50, For: new(workload.Seconds(2)), Do: workload.Surge})
+	require.Equal(t, "surge_capacity", missed(r.Report()))
+	r.Sheet.Series(measure.Heartbeat).RecordFailure(r.Schedule, 51*second, 51*second, 5000)
+	r.Sheet.Series(measure.Lookup).RecordFailure(r.Schedule, 51*second, 51*second, 1)
+	require.Equal(t, "surge_lookup_max_ms", missed(r.Report()))
+}

@@ -16,6 +16,7 @@ type Surge struct {
 	// BestPerS is the most reports that were saved in any step of the run.
 	BestPerS    float64 `json:"best_per_s"`
 	LookupP99MS float64 `json:"lookup_p99_ms"`
+	LookupMaxMS float64 `json:"lookup_max_ms"`
 	NoticeP99MS float64 `json:"notice_p99_ms"`
 	// LatenessP99MS is the stores' own. Past a second they were not offering what was due, and the run is void.
 	LatenessP99MS float64 `json:"lateness_p99_ms"`
@@ -52,7 +53,7 @@ func (r *Run) surge() *Surge {
 	}
 	return &Surge{
 		OfferedPerS: rate(reports.All().Count(), length), SavedPerS: rate(saved, length), BestPerS: rate(best, r.Schedule.Step),
-		LookupP99MS: Millis(lookups.All().Quantile(0.99)), NoticeP99MS: Millis(notices.All().Quantile(0.99)),
+		LookupP99MS: Millis(lookups.All().Quantile(0.99)), LookupMaxMS: Millis(lookups.All().Quantile(1)), NoticeP99MS: Millis(notices.All().Quantile(0.99)),
 		LatenessP99MS: Millis(lateness.All().Quantile(0.99)), lookups: lookups.All().Count(), notices: notices.All().Count(),
 	}
 }
@@ -60,6 +61,8 @@ func (r *Run) surge() *Surge {
 func (r *Run) addSurgeLimits(add addLimit) {
 	limits, s := &r.Workload.Limits, cmp.Or(r.surge(), new(Surge))
 	add("surge_shortfall", limits.SurgeShortfall, 1-s.SavedPerS/max(s.BestPerS, 1), none(s.OfferedPerS == 0, 0, "reports of a surge"))
+	add("surge_capacity", limits.SurgeCapacity, s.BestPerS/max(s.OfferedPerS, 1), none(s.OfferedPerS == 0, 0, "reports of a surge"))
 	add("surge_lookup_p99_ms", limits.SurgeLookupP99, s.LookupP99MS, none(true, s.lookups, "lookups in a surge"))
+	add("surge_lookup_max_ms", limits.SurgeLookupMax, s.LookupMaxMS, none(true, s.lookups, "lookups in a surge"))
 	add("surge_notice_p99_ms", limits.SurgeNoticeP99, s.NoticeP99MS, none(true, s.notices, "splits, merges or moves in a surge"))
 }

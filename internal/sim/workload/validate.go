@@ -212,6 +212,8 @@ func (l *Limits) validate(p problems) {
 	p.optional("size_p99_ms", l.SizeP99, maxSeconds*1000)
 	p.optional("surge_shortfall", l.SurgeShortfall, 1)
 	p.optional("surge_lookup_p99_ms", l.SurgeLookupP99, maxSeconds*1000)
+	p.optional("surge_lookup_max_ms", l.SurgeLookupMax, maxSeconds*1000)
+	p.optional("surge_capacity", l.SurgeCapacity, 1)
 	p.optional("surge_notice_p99_ms", l.SurgeNoticeP99, maxSeconds*1000)
 	l.FeedLimits.validate(p)
 	p.optional("feed_server_peak_rss_mib", l.FeedServerPeakRSS, maxRate)

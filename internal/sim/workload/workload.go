@@ -266,6 +266,8 @@ type Limits struct {
 	SizeExactWithin    Seconds  `json:"size_exact_within_s"`
 	SurgeShortfall     *float64 `json:"surge_shortfall"`
 	SurgeLookupP99     *float64 `json:"surge_lookup_p99_ms"`
+	SurgeLookupMax     *float64 `json:"surge_lookup_max_ms"`
+	SurgeCapacity      *float64 `json:"surge_capacity"`
 	SurgeNoticeP99     *float64 `json:"surge_notice_p99_ms"`
 	FeedLimits
 	FeedServerPeakRSS *float64 `json:"feed_server_peak_rss_mib"`
