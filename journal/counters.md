@@ -65,3 +65,18 @@ In a profile of `BenchmarkContended`, looking for unallocated IDs among the repo
 - A clock that ran over 10 s fast, unless the backup shows it or a store says so: see [store-safety.md](store-safety.md).
 - A higher floor typed at an earlier restore, unless this state descends from that one.
 - What a cluster at version 1 handed out after its backup, since it has no rates.
+
+## Replicas that differed under version 5
+
+Past 4,096 ranges, version 5 noted an invalid report's ID by whatever verdict an earlier entry had left in working space. A replica that had just started could so skip an ID that the others did not, and a failover then handed one out twice.
+Version 6 clears the verdict, but a difference that had already arisen would have lasted for good.
+
+On leaving version 5, each replica now sets its ranges aside and hands out no ID. The leader proposes its own counter and ranges within 0.1 s, and all adopt them. Reports in between are noted whatever the counter is, so that all note the same.
+
+| Option | Why not |
+|---|---|
+| Clear the verdict under version 5 too | The new binary would then differ from the released one beside it every time, and not only after a start |
+| Round every counter up to 2³² | It needs no command, but every upgraded cluster would pay for longer IDs in each heartbeat |
+| Put the leader's counter in each allocation | The ranges would still differ, and with them the last allocation before a failover |
+
+While version 5 is in force, a cluster has that release's fault. No later binary can change how the released one applies the log.

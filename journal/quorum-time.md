@@ -39,3 +39,19 @@ It ran before the package was connected. My first bound for a step back, one sec
 - If most clocks were fast, as in TT1 and UD3, a recovery covers what stores have seen, by their bounds. A timestamp that only a router or a lost store holds can be above the new floor.
 - If all clocks are put back by less than a second, stamps stay that far ahead.
 - A wrong clock no longer shows in timestamps, and a second one could make a majority. So `quarry status` now names a replica whose clock is off by over five seconds.
+
+## Why no restore can cover a timestamp that only its holder has seen
+
+Take two histories with the same backup. In the first, nothing happens after it. In the second, most clocks jump by some amount, one router takes a timestamp, and the cluster is lost before any store has taken another.
+The backup, the stores and the restoring machine's clock are the same in both, so the new cluster must choose the same floor in both, and the jump can be longer than any floor.
+Only the holder knows, so the holder is asked: that is `--time-floor`. A Go client refuses the new cluster, so no client's own timestamps ever go back.
+
+| Way round it | Why not |
+|---|---|
+| Follow no jump of the clocks without an operator's consent | After every replica has restarted, a jump cannot be told from the time that they were down. Each long outage would need an operator |
+| Catch up with the clocks slowly | At any pace above the true one, timestamps still get ahead without limit |
+| Hand out nothing past the bounds that stores have saved | A cluster with no store up would stop, and the stores that saved them may be among the lost |
+| Give each cluster low bits of its own | Timestamps would not repeat, but would still go back. Ranges could no longer be consecutive |
+| Give each cluster high bits of its own | Two restores of one backup cannot be ordered without a clock, and timestamps would not tell the date |
+
+`TestARecoveryStartsAboveTheGivenFloorWhereNothingShowsThatClocksJumped` shows both the limit and the remedy.

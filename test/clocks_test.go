@@ -63,19 +63,22 @@ func (c clockedCluster) awaitTime(of clockshim.Clock) (reached region.Timestamp)
 
 // recoverThird founds a cluster on the third replica's machine, and returns its first timestamp.
 // The one store has saved bound, which may be 0.
-func (c clockedCluster) recoverThird(bound region.Timestamp) region.Timestamp {
+func (c clockedCluster) recoverThird(bound region.Timestamp, flags ...string) region.Timestamp {
 	for _, p := range c.Replicas {
 		p.Kill()
 	}
 	dir := c.t.TempDir()
 	recovering := command(c.t, "", "quarry", "recover", c.Replicas[2].DataDir, "--data", firstReplica(dir), "--yes")
+	recovering.Args = append(recovering.Args, flags...)
 	recovering.Env = append(recovering.Environ(), c.clocks[2].Env...)
 	output(c.t, recovering)
 	next := startCluster(c.t, localcluster.Config{Dir: dir, Replicas: 1, Unpinned: true})
 	next.Replicas[0].AddEnv(c.clocks[2].Env...)
 	restartAfterACrash(c.t, next.Replicas...)
 	next.waitHealthy()
-	require.NoError(c.t, next.Client.NameStores(c.t.Context(), []uint64{1}, false))
+	if len(flags) == 0 {
+		require.NoError(c.t, next.Client.NameStores(c.t.Context(), []uint64{1}, false))
+	}
 	store := client.Store{ID: 1, Address: "store.invalid:7600", HighestTimestamp: bound}
 	if err := next.Client.RegisterStore(c.t.Context(), store); err != nil {
 		// A bound that is far ahead needs the operator's consent.
@@ -179,4 +182,17 @@ func TestARecoveryStartsAboveAStoresBoundThoughMostClocksWereFast(t *testing.T) 
 			require.Greater(t, c.recoverThird(last), last)
 		})
 	}
+}
+
+// Neither the survivor nor a store knows that most clocks jumped. Whoever holds the timestamp must say so.
+func TestARecoveryStartsAboveTheGivenFloorWhereNothingShowsThatClocksJumped(t *testing.T) {
+	t.Parallel()
+	c := startClockedCluster(t)
+	c.timestampFrom(1)
+	c.Replicas[2].Kill()
+	c.stepAll(day)
+	last := c.awaitTime(c.clocks[0])
+	c.clocks[2].Step(-day)
+	require.Less(t, c.recoverThird(0), last, "the limit in docs/recovery.md is gone")
+	require.Greater(t, c.recoverThird(0, "--time-floor", last.Time().Add(time.Second).Format(time.RFC3339)), last)
 }

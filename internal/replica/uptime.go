@@ -12,7 +12,7 @@ import (
 const uptimeStep = state.TickPeriod / 10
 
 // countUptime has a tick proposed for each period in which the cluster has had a leader, until ctx ends.
-// Every replica counts, so a new leader goes on where the last one stopped.
+// Every replica counts, so a new leader goes on where the last one stopped. It also finishes an upgrade.
 func (s *Server) countUptime(ctx context.Context) {
 	var served time.Duration
 	var uptime int64
@@ -32,7 +32,14 @@ func (s *Server) countUptime(ctx context.Context) {
 		if applied := s.state.Uptime(); applied != uptime {
 			served, uptime = 0, applied
 		}
-		if !leads || served < state.TickPeriod {
+		if !leads {
+			continue
+		}
+		if ids := s.state.UnsharedIDs(); ids != nil {
+			// A failure is tried again at the next step.
+			_, _ = s.writes.Write(ctx, state.AdoptIDs, ids)
+		}
+		if served < state.TickPeriod {
 			continue
 		}
 		// A tick that is lost only delays expiry.

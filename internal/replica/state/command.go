@@ -46,6 +46,7 @@ const (
 	RenumberSurvey     Kind = 153 // those of AnswerSurvey
 	AddPlanPiece       Kind = 154 // from surveys.NewPiece; nothing
 	CommitPlan         Kind = 155 // from surveys.NewCommit; nothing
+	AdoptIDs           Kind = 210 // from UnsharedIDs; nothing
 )
 
 // handler runs a command, and appends its reply to Machine.replies.
@@ -69,6 +70,7 @@ var commandTable = map[Kind]struct {
 
 	AllocateIDs:        {run: (*Machine).allocateIDs},
 	AllocateTimestamps: {run: (*Machine).allocateTimestamps},
+	AdoptIDs:           {since: Version6, run: (*Machine).adoptIDs},
 
 	RegisterStore:  {run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.stores.Register) }},
 	SetStoreLabels: {run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.stores.SetLabels) }},

@@ -41,6 +41,7 @@ func (m *Machine) Refound(floors Floors, how Founding, now time.Time) {
 	m.enterVersion(Newest)
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	m.counters.AdoptIDs(m.counters.UnsharedIDs(), m.Map)
 	m.counters.Refound(floors, now.UnixMilli(), m.feeds.Uptime)
 	m.counters.Recovery = 0
 	m.registry.Refound(how)

@@ -3,10 +3,12 @@ package state
 import (
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/replica/state/counters"
 )
@@ -72,5 +74,44 @@ func TestAnInvalidReportLeavesNoIDToTheVerdictsOfEarlierEntries(t *testing.T) {
 		l.announce(earlier)
 		require.Equal(t, region.Invalid, l.answers(report(next, "n", "m"))[0].Verdict)
 		require.Equal(t, next, l.allocate(AllocateIDs, 1))
+	}
+}
+
+func TestReplicasThatDifferedUnderVersion5HandOutTheSameIDsAfterIt(t *testing.T) {
+	for _, ranges := range []uint64{counters.MaxReportedRanges, counters.MaxSharedRanges + 1} {
+		leader, follower := newLogAt(t, Version5), newLogAt(t, Version5)
+		const next, madeUp = 11, 1 << 40
+		for l, earlier := range map[*log]region.Report{leader: report(1, "a", "b"), follower: report(2, "a", "b")} {
+			l.allocate(AllocateIDs, next-1)
+			l.announce(report(1, "a", "b"))
+			var reports [][]region.Report
+			for i := range ranges {
+				reports = append(reports, []region.Report{report(madeUp+2*i, fmt.Sprintf("c%07d", i), fmt.Sprintf("c%07d", i+1))})
+			}
+			for part := range slices.Chunk(reports, 4096) {
+				body, _ := encode(part...)
+				require.NoError(t, l.command(Reports, body).Err)
+			}
+			l.announce(earlier)
+			l.answers(report(next, "n", "m"))
+		}
+		last := leader.allocate(AllocateIDs, 1)
+		require.Less(t, follower.allocate(AllocateIDs, 1), last)
+
+		for _, l := range []*log{leader, follower} {
+			l.version = Version6
+			require.ErrorContains(t, l.command(AllocateIDs, wire.AppendUints(nil, 1)).Err, "upgrade")
+			l.announce(report(last, "x", "y"))
+			l.announce(report(last+1, "y", "z"))
+			l.reload()
+		}
+		payload := leader.UnsharedIDs()
+		for _, l := range []*log{leader, follower} {
+			require.NoError(t, l.command(AdoptIDs, payload).Err)
+			require.Equal(t, last+2, l.allocate(AllocateIDs, 1))
+			require.NoError(t, l.command(AdoptIDs, payload).Err)
+			require.Equal(t, last+3, l.allocate(AllocateIDs, 1))
+			require.EqualValues(t, ranges, field(l.counters, "reported", "firsts", "count").Int())
+		}
 	}
 }

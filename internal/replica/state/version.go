@@ -19,6 +19,18 @@ const (
 // Version returns the cluster version in force. It takes no lock.
 func (m *Machine) Version() Version { return max(Version(m.publishedVersion.Load()), Version1) }
 
+// UnsharedIDs returns the payload of the AdoptIDs command that the leader is to propose, or nil.
+func (m *Machine) UnsharedIDs() []byte {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return m.counters.UnsharedIDs()
+}
+
+func (m *Machine) adoptIDs(_ rules.Step, payload []byte) error {
+	m.counters.AdoptIDs(payload, m.Map)
+	return nil
+}
+
 // enterVersion puts a version in force, between two entries.
 func (m *Machine) enterVersion(version Version) {
 	if version == m.version {
@@ -28,6 +40,9 @@ func (m *Machine) enterVersion(version Version) {
 	defer m.mu.Unlock()
 	m.leaveEarlyVersion()
 	if m.old.Enter(version); version >= Version6 {
+		if m.version == Version5 {
+			m.counters.SetIDsAside()
+		}
 		kept := m.old.Retire()
 		m.useRegistry(m.Map)
 		m.registry.Convert(kept)

@@ -31,7 +31,10 @@ type Table struct {
 
 	idBucket, timestampBucket bucket
 	reported                  reportedIDs
-	Ahead                     Ahead
+	// unshared is what reported was under version 5, until AdoptIDs. passedID is the highest ID given to Pass meanwhile.
+	unshared *reportedIDs
+	passedID uint64
+	Ahead    Ahead
 	// Recovery names the last forced recovery, or is 0: by its lineage, or before version 5 by its Raft term.
 	Recovery uint64
 }
@@ -42,6 +45,7 @@ func (t *Table) Sections() []rules.Section {
 		{Number: 1, Save: t.saveCounters, Load: t.loadCounters},
 		{Number: 61, Save: t.saveAhead, Load: t.loadAhead},
 		{Number: 80, Capture: t.captureReportedIDs, Load: t.loadReportedIDs},
+		{Number: 300, Since: rules.Version6, Save: t.saveUnshared, Load: t.loadUnshared},
 	}
 }
 
@@ -76,6 +80,9 @@ func (t *Table) AllocateTimestamps(s rules.Step, payload []byte) (first uint64, 
 
 // TakeIDs hands out count IDs in a row.
 func (t *Table) TakeIDs(s rules.Step, count uint64) (first uint64, err error) {
+	if t.unshared != nil {
+		return 0, errUnshared
+	}
 	last := t.reported.skip(t.LastID, count)
 	if err := checkRoom(last, count); err != nil {
 		return 0, err

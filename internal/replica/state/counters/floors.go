@@ -111,6 +111,9 @@ func (t *Table) Raise(floors Floors, now int64) {
 // Pass moves the counters past numbers that may be in use.
 func (t *Table) Pass(used Floors) {
 	t.LastID, t.LastTimestamp = max(t.LastID, used.ID), max(t.LastTimestamp, used.Timestamp)
+	if t.unshared != nil {
+		t.passedID = max(t.passedID, used.ID)
+	}
 }
 
 // scale saturates, since clocks can give any number.

@@ -53,21 +53,23 @@ func (s *reportedIDs) addOrJoin(id uint64) {
 	}
 }
 
-// NoteIDsInMap catches up with what was reported under version 1. It has to scan the map only
-// if a store has used an ID that the counter has yet to reach.
-func (t *Table) NoteIDsInMap(regions *regionmap.Map) {
+// NoteIDsInMap catches up with what was reported under version 1.
+func (t *Table) NoteIDsInMap(regions *regionmap.Map) { t.visitIDsInMap(regions, t.reported.addOrJoin) }
+
+// visitIDsInMap has to scan the map only if a store has used an ID that the counter has yet to reach.
+func (t *Table) visitIDsInMap(regions *regionmap.Map, visit func(id uint64)) {
 	regions.Read(func(r *regionmap.Reader) {
 		if r.HighestID() <= t.LastID {
 			return
 		}
 		r.Scan(region.Range{}, func(span *region.Span) bool {
 			if span.ID > t.LastID {
-				t.reported.addOrJoin(span.ID)
+				visit(span.ID)
 			}
 			return true
 		})
 		for _, id := range r.DepartedAbove(t.LastID) {
-			t.reported.addOrJoin(id)
+			visit(id)
 		}
 	})
 }

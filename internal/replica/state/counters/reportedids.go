@@ -25,7 +25,7 @@ type reportedIDs struct {
 func (t *Table) NoteReportedIDs(reports []region.Report) (left bool) {
 	for i := range reports {
 		switch r := &reports[i]; {
-		case r.ID <= t.LastID || r.Short:
+		case r.Short || r.ID <= t.notedAbove():
 		case t.reported.firsts.Len() < MaxReportedRanges:
 			t.reported.add(r.ID)
 		default:
@@ -38,7 +38,7 @@ func (t *Table) NoteReportedIDs(reports []region.Report) (left bool) {
 // NoteSavedIDs notes the IDs of the reports that were saved.
 func (t *Table) NoteSavedIDs(reports []region.Report, verdicts []region.Verdict) {
 	for i := range reports {
-		if r := &reports[i]; r.ID > t.LastID && !r.Short && verdicts[i] == region.Saved {
+		if r := &reports[i]; !r.Short && r.ID > t.notedAbove() && verdicts[i] == region.Saved {
 			t.reported.add(r.ID)
 		}
 	}
@@ -119,9 +119,11 @@ func (t *Table) captureReportedIDs() func() []byte {
 	return func() []byte { return ranges.appendTo(nil) }
 }
 
-func (t *Table) loadReportedIDs(d *wire.Decoder) {
+func (t *Table) loadReportedIDs(d *wire.Decoder) { t.reported.load(d) }
+
+func (s *reportedIDs) load(d *wire.Decoder) {
 	for d.More() && d.Err() == nil {
 		first := d.Uint()
-		t.reported.firsts.Load(d.Uint(), first)
+		s.firsts.Load(d.Uint(), first)
 	}
 }
