@@ -20,9 +20,12 @@ const (
 	// longestDelay is how long a heartbeat waits for others to share its message. See journal/sending.md.
 	longestDelay      = 3 * time.Millisecond
 	defaultMaxPending = 1 << 18
-	// maxFrames is the most messages that a Reporter has unanswered. All but the first must be full. A long split
-	// counts as several, since a server that has had its credit's worth would read no ping behind the next.
+	// maxFrames is the most messages that a Reporter has unanswered, but for one of announcements behind heartbeats. A long
+	// split counts as several, since a server that has had its credit's worth would read no ping behind the next.
 	maxFrames = 8
+	// A message that takes lateAfter longer than the quickest has been waiting in a queue. More messages would only
+	// lengthen that, where no newer report can stand for an older, until they were refused. See journal/overload.md.
+	lateAfter = 50 * time.Millisecond
 	// A backlog that has lasted this long is coalesced, as after a failure. A leader that is slow and
 	// refuses nothing would otherwise be left with every report that it fell behind by.
 	farBehind = time.Second
@@ -42,6 +45,7 @@ type ReporterConfig struct {
 // Reporter sends one store's reports, and retries each until it is answered. None of its methods
 // wait for the network. While a message is unanswered, later reports wait to share the next, even if
 // asked to go at once, unless they fill one. So it sends fewer messages whenever anything on the way is slow.
+// Announcements do not wait for heartbeats, so a heartbeat that is held up can be outdated by a later one.
 //
 // It keeps the keys, peers and roles of each report without copying them, so they must not change until
 // the report is answered.
@@ -52,12 +56,17 @@ type Reporter struct {
 	stop   context.CancelCauseFunc
 	// pumps counts the calls of pump whose work is not done.
 	pumps atomic.Int32
+	// slow says that the last answer was late, leaving out those to announcements that may have gone ahead.
+	slow atomic.Bool
 
 	mu      sync.Mutex
 	backlog backlog
-	// pending counts the reports without an answer, and frames holds the messages without one.
-	pending int
-	frames  []*frame
+	// frames holds the messages without an answer, and sent counts their reports.
+	frames []*frame
+	sent   int
+	// quickest is the least time that leader has taken to answer.
+	quickest time.Duration
+	leader   uint64
 	// due says that the backlog should go as soon as there is room.
 	due bool
 	// recovering holds the backlog back until the lane is ready again.
@@ -89,13 +98,13 @@ func (c *Client) NewReporter(config ReporterConfig) *Reporter {
 }
 
 // rideOnReports sends the allocations that are queued on conn in one message with the heartbeats that
-// wait. If a short message of those is unanswered, they leave when its answer comes.
+// wait. If a short message of those is unanswered, they leave when its answer comes, unless answers are late.
 func (c *Client) rideOnReports(conn *framed.Conn) {
 	r := c.reporter.Load()
 	if r != nil {
 		r.Flush()
 	}
-	if r == nil || !r.lane.awaitsShort(conn) {
+	if r == nil || r.slow.Load() || !r.lane.awaitsShort(conn) {
 		conn.Flush()
 	}
 }
@@ -125,7 +134,8 @@ func (r *Reporter) Heartbeat(report *region.Report, tag uint64) error {
 		return err
 	}
 	r.backlog.add(&entry)
-	full := !r.due && len(r.backlog.queue) >= frameReports
+	r.release()
+	full := !r.due && r.backlog.len() >= frameReports
 	if !r.timing && !r.due {
 		r.timing = true
 		r.timer.Set(r.config.MaxDelay)
@@ -154,6 +164,7 @@ func (r *Reporter) Announce(pieces []region.Report, tag uint64) error {
 		for i := range pieces {
 			r.backlog.add(&queued{Report: pieces[i], tag: tag, piece: int32(i), inGroup: len(pieces) > 1})
 		}
+		r.release()
 	}
 	r.mu.Unlock()
 	r.Flush()
@@ -190,22 +201,21 @@ func (r *Reporter) admit(count int) error {
 	case count > r.config.MaxPending:
 		return refusal.Invalid.Because("the reporter's MaxPending is %d, so it can never take %d at once", r.config.MaxPending, count)
 	}
-	if r.lane.troubled.Load() || !r.behindSince.IsZero() && time.Since(r.behindSince) > farBehind {
-		r.coalesce(r.pending+count > r.config.MaxPending)
+	if !r.backlog.coalescing && (r.lane.troubled.Load() || !r.behindSince.IsZero() && time.Since(r.behindSince) > farBehind) {
+		r.backlog.coalesce()
+		r.release()
 	}
-	if r.pending+count > r.config.MaxPending || len(r.backlog.released) > r.config.MaxPending {
+	if r.sent+r.backlog.len()+count > r.config.MaxPending || len(r.backlog.released) > r.config.MaxPending {
 		return errBacklogFull
 	}
-	r.pending += count
-	if r.next == nil && r.backlog.empty() {
+	if r.next == nil && r.backlog.len() == 0 {
 		r.next = spareFrames.Get().(*frame)
 		r.backlog.queue, r.next.reports = r.next.reports, nil
 	}
 	return nil
 }
 
-func (r *Reporter) coalesce(pressed bool) {
-	r.pending -= r.backlog.coalesce(pressed)
+func (r *Reporter) release() {
 	if len(r.backlog.released) > 0 && !r.releasing {
 		// This may be the goroutine that called Heartbeat, holding a lock that OnAnswers takes.
 		r.releasing = true
@@ -250,27 +260,23 @@ func (r *Reporter) pump() {
 func (r *Reporter) nextFrame() *frame {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.due = r.due && !r.backlog.empty()
+	r.due = r.due && r.backlog.len() > 0
 	if !r.due || r.recovering {
 		return nil
 	}
 	defer func() {
-		if r.backlog.empty() {
+		if r.backlog.len() == 0 {
 			r.behindSince = time.Time{}
 		} else if r.behindSince.IsZero() {
 			r.behindSince = time.Now()
 		}
 	}()
-	// After a failure one message tests the way, and the rest wait here, where they can be coalesced.
-	open := 0
-	for _, f := range r.frames {
-		open += f.counts
-	}
-	if open >= maxFrames || open > 0 && (!r.backlog.fillsMessage() || r.lane.troubled.Load()) {
+	reports := r.sendable()
+	if len(reports) == 0 {
 		return nil
 	}
-	reports := r.backlog.peek()
-	if !keepSizesAhead(reports, r.frames) {
+	atRisk := sizesAtRisk(reports)
+	if atRisk != nil && slices.ContainsFunc(r.frames, func(f *frame) bool { return slices.ContainsFunc(f.reports, atRisk) }) {
 		return nil
 	}
 	f := r.next
@@ -278,19 +284,57 @@ func (r *Reporter) nextFrame() *frame {
 	if f == nil {
 		f = spareFrames.Get().(*frame)
 	}
-	f.reporter, f.reports = r, r.backlog.take(len(reports), f.reports)
-	f.counts, r.frames = messagesWorth(f.reports), append(r.frames, f)
+	f.fill(r, r.backlog.take(len(reports), f.reports), atRisk)
+	r.frames, r.sent = append(r.frames, f), r.sent+len(f.reports)
 	return f
 }
 
+// sendable returns the reports of the next message, unless that must wait for an answer.
+func (r *Reporter) sendable() []queued {
+	open, awaited := 0, contents(0)
+	for _, f := range r.frames {
+		open, awaited = open+f.counts, awaited|f.contents
+	}
+	late := r.slow.Load() || open > 0 && r.leader != 0 && time.Since(r.frames[0].call.began) > r.quickest+lateAfter
+	next, fills := r.backlog.next(late)
+	switch {
+	// After a failure one message tests the way, and the rest wait here, where they can be coalesced.
+	case open > 0 && r.lane.troubled.Load():
+		return nil
+	case next&awaited == 0 && (open < maxFrames || next == announcements):
+		return r.backlog.peek()
+	case !fills || late || open >= maxFrames:
+		return nil
+	}
+	// Announcements keep their order, and the leader may let a few go ahead.
+	if reports := r.backlog.peek(); awaited&announcements == 0 || !wire.MayGoAhead(len(reports), countFull(reports)) {
+		return reports
+	}
+	return nil
+}
+
+// noteWait takes the time that a message was unanswered.
+func (r *Reporter) noteWait(f *frame) {
+	wait := time.Since(f.call.sentAt)
+	if r.leader != f.call.replica || wait < r.quickest {
+		r.leader, r.quickest = f.call.replica, wait
+	}
+	if late := wait > r.quickest+lateAfter; late || f.contents != announcements || len(f.reports) >= frameReports {
+		r.slow.Store(late)
+	}
+}
+
 func (r *Reporter) removeFrame(f *frame) {
-	r.frames = slices.DeleteFunc(r.frames, func(other *frame) bool { return other == f })
+	r.frames, r.sent = slices.DeleteFunc(r.frames, func(other *frame) bool { return other == f }), r.sent-len(f.reports)
 }
 
 // takeBack returns a message's reports to the backlog, where newer ones can stand for them.
 func (r *Reporter) takeBack(f *frame) {
 	r.mu.Lock()
-	r.backlog.putBack(f.reports, f.call.maybeDone)
+	for i := range f.reports {
+		r.backlog.putBack(&f.reports[i], f.call.maybeDone)
+	}
+	r.release()
 	r.removeFrame(f)
 	first := !r.recovering
 	r.due, r.recovering = true, true
@@ -302,7 +346,8 @@ func (r *Reporter) takeBack(f *frame) {
 
 func (r *Reporter) resume() {
 	r.mu.Lock()
-	r.coalesce(false)
+	r.backlog.coalesce()
+	r.release()
 	r.recovering = r.lane.life.Err() != nil
 	r.mu.Unlock()
 	r.pump()
@@ -320,14 +365,16 @@ func (r *Reporter) deliver(f *frame, judge func(index int, a *Answer)) {
 		judge(i, &answers[last])
 		if answers[last].Verdict == region.SendInFull {
 			answers, q.Short, r.due = answers[:last], false, true
-			r.backlog.putBack(f.reports[i:i+1], false)
-			continue
+			r.backlog.putBack(q, false)
+		} else if q.replaced != nil {
+			r.due = r.due || answers[last].Verdict == region.Invalid
+			answers = r.backlog.settleReplaced(answers, q)
 		}
-		var revived int
-		answers, revived = r.backlog.settleSuperseded(answers, q)
-		r.pending += revived - 1
-		r.due = r.due || revived > 0
 	}
+	if f.call.answeredOn != nil {
+		r.noteWait(f)
+	}
+	r.release()
 	r.removeFrame(f)
 	r.mu.Unlock()
 	if len(answers) > 0 && r.config.OnAnswers != nil {

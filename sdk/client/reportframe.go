@@ -2,6 +2,7 @@ package client
 
 import (
 	"errors"
+	"slices"
 	"sync"
 
 	"quarry.example/quarry/internal/transport/refusal"
@@ -17,7 +18,8 @@ type frame struct {
 	answers  []Answer
 	call     *call
 	// counts is how much it takes of maxFrames.
-	counts int
+	counts   int
+	contents contents
 }
 
 // messagesWorth returns how many full messages these reports would make. Only a split or merge by itself can be longer than one.
@@ -44,32 +46,32 @@ func (f *frame) encode() []byte {
 	return f.body
 }
 
-// keepSizesAhead readies the next message so that none of its unmeasured reports can overtake a
-// measured one of the same region, which would then be outdated and its size lost. It reports
-// whether the message may go before those in flight are answered.
-func keepSizesAhead(next []queued, inFlight []*frame) (mayGo bool) {
-	unmeasured := map[uint64]bool{}
+// sizesAtRisk returns a test for the measured reports that an unmeasured one in next must not overtake, since they would
+// be outdated and their sizes lost. It returns nil if next has no such report.
+func sizesAtRisk(next []queued) func(queued) bool {
+	var unmeasured []uint64
 	for i := range next {
 		if next[i].Unmeasured {
-			unmeasured[next[i].ID] = true
+			unmeasured = append(unmeasured, next[i].ID)
 		}
 	}
-	if len(unmeasured) == 0 {
-		return true
+	if unmeasured == nil {
+		return nil
 	}
-	atRisk := func(q *queued) bool { return !q.Unmeasured && unmeasured[q.ID] }
-	for _, f := range inFlight {
-		for i := range f.reports {
-			if atRisk(&f.reports[i]) {
-				return false
-			}
-		}
+	ids := slices.Sorted(slices.Values(unmeasured))
+	return func(q queued) bool {
+		_, found := slices.BinarySearch(ids, q.ID)
+		return found && !q.Unmeasured
 	}
+}
+
+func (f *frame) fill(r *Reporter, reports []queued, atRisk func(queued) bool) {
 	// A short one might have to be sent again in full.
-	for i := range next {
-		next[i].Short = next[i].Short && !atRisk(&next[i])
+	for i := 0; atRisk != nil && i < len(reports); i++ {
+		reports[i].Short = reports[i].Short && !atRisk(reports[i])
 	}
-	return true
+	f.reporter, f.reports = r, reports
+	f.counts, f.contents = messagesWorth(reports), contentsOf(len(reports), countFull(reports))
 }
 
 // recycle empties f and keeps it for another message, unless it is unusually large.

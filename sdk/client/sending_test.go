@@ -186,3 +186,26 @@ func requireOrderWhileConnected(t *testing.T) error {
 	}
 	return nil
 }
+
+func TestBehindALateMessageOnlyAnAnnouncementIsSent(t *testing.T) {
+	held, c := startHoldingReplica(t)
+	answered := make(chan struct{}, 10)
+	reporter := c.NewReporter(client.ReporterConfig{OnAnswers: func([]client.Answer) { answered <- struct{}{} }})
+	report := func(id uint64) region.Report {
+		return region.Report{Region: region.Region{ID: id, Epoch: region.Epoch{Version: 1}, Leader: 1, Peers: []uint64{1}}}
+	}
+	began := time.Now()
+	require.NoError(t, reporter.Heartbeat(new(report(1)), 0))
+	(<-held).answer(t)
+	<-answered
+	quickest := time.Since(began)
+	require.NoError(t, reporter.Heartbeat(new(report(2)), 0))
+	<-held
+	time.Sleep(quickest + 51*time.Millisecond)
+	for id := range uint64(3 * wire.WholeBatchReports) {
+		require.NoError(t, reporter.Heartbeat(new(report(10+id)), 0))
+	}
+	require.NoError(t, reporter.Announce([]region.Report{report(3)}, 0))
+	next := <-held
+	require.Equal(t, []any{1, uint64(3)}, []any{next.reports, next.first})
+}

@@ -112,9 +112,9 @@ func (q *Queue[T]) Store(id uint64, now time.Time) *Store[T] {
 	return q.stores[id]
 }
 
-// Bypass reports whether a message is light, and if so charges for it.
+// Bypass reports whether a message is light, and if so charges for it. It would overtake any steps that the store has waiting.
 func (q *Queue[T]) Bypass(s *Store[T], cost int, now time.Time) bool {
-	if len(s.steps) > 0 || s.all.Debt(now)+timeAt(storeRate, cost) > lightBurst {
+	if s.all.Debt(now)+timeAt(storeRate, cost) > lightBurst {
 		return false
 	}
 	s.all.Charge(now, timeAt(storeRate, cost), lightBurst)

@@ -25,6 +25,8 @@ type Sender struct {
 	*framedserver.Sender
 	// Gateway says that it carries many stores' messages, and so is never paused.
 	Gateway bool
+	// Unordered says that its announcements may go ahead of its earlier reports.
+	Unordered bool
 	// store is who its last message was charged to.
 	store uint64
 }
@@ -76,10 +78,11 @@ func (p *proposals) submitReports(from *Sender, payload []byte, to replier, tick
 
 	p.mu.Lock()
 	store := p.heavy.storeFor(from, id, a.arrived)
-	light := p.bytes.Load() <= reportQueueBytes && p.heavy.queue.Bypass(store, reports.Cost(), a.arrived)
+	ahead := from.Unordered && wire.MayGoAhead(reports.Count, reports.Full) && p.bytes.Load() <= reportQueueBytes*3/2
+	light := (ahead || store.Bytes() == 0 && p.bytes.Load() <= reportQueueBytes) && p.heavy.queue.Bypass(store, reports.Cost(), a.arrived)
 	if light {
 		a.replier = reports.To
-		p.gather(state.Reports, reports.Payload, a)
+		p.gather(state.Reports, reports.Payload, a, ahead)
 	} else {
 		err = p.admitHeavy(from, store, len(payload))
 	}

@@ -17,8 +17,8 @@ import (
 const (
 	// entryBytes ends a log entry, which bounds one hold of the tree's lock: about 4,000 heartbeats.
 	entryBytes = 64 << 10
-	// reportQueueBytes is how much may bypass the fair queue and not yet be applied. Commands other
-	// than reports are small and few, and get twice that, so that they survive a flood of reports.
+	// reportQueueBytes is how much may bypass the fair queue and not yet be applied. Announcements get half as much
+	// again, and commands other than reports twice as much, so that they survive a flood of reports.
 	reportQueueBytes = 16 << 20
 	// commandOverhead is what a queued command takes beyond its payload.
 	commandOverhead = 64
@@ -85,19 +85,27 @@ func (p *proposals) submit(kind state.Kind, payload []byte, to replier, ticket f
 	}
 	a := asker{replier: to, ticket: ticket, arrived: time.Now()}
 	p.mu.Lock()
-	p.gather(kind, payload, a)
+	p.gather(kind, payload, a, true)
 	p.mu.Unlock()
 	p.wake()
 	return nil
 }
 
-// gather adds a command to the last waiting batch. The caller holds mu.
-func (p *proposals) gather(kind state.Kind, payload []byte, a asker) {
-	if len(p.waiting) == 0 || len(p.waiting[len(p.waiting)-1].entry) >= entryBytes {
+// gather adds a command to the last waiting batch. One that goes ahead joins the first that has room, and such commands
+// may double a batch, so they keep their own order and leave half of the log to the rest. The caller holds mu.
+func (p *proposals) gather(kind state.Kind, payload []byte, a asker, ahead bool) {
+	at, room := max(len(p.waiting)-1, 0), entryBytes
+	if ahead {
+		at, room = 0, 2*entryBytes
+	}
+	for at < len(p.waiting) && len(p.waiting[at].entry) >= room {
+		at++
+	}
+	if at == len(p.waiting) {
 		p.waiting = append(p.waiting, spareBatches.Get().(*batch))
 		p.begun++
 	}
-	b := p.waiting[len(p.waiting)-1]
+	b := p.waiting[at]
 	b.entry, b.askers = state.AppendCommand(b.entry, kind, payload), append(b.askers, a)
 	b.bytes += len(payload) + commandOverhead
 	p.bytes.Add(int64(len(payload) + commandOverhead))

@@ -176,3 +176,35 @@ func TestLongCommandsTakeTurnsAndAreRefusedToTheirCallerAlone(t *testing.T) {
 	require.Less(t, bytes, 2*len(long), "only one long command may be in the log")
 	require.True(t, slices.ContainsFunc(batches, func(b *batch) bool { return len(b.askers) == 2 }), "the heartbeats wait for none of the rest")
 }
+
+func heartbeatsOf(store uint64) []byte {
+	var encoder wire.ReportEncoder
+	for i := range uint64(wire.WholeBatchReports) {
+		encoder.Add(&region.Report{Region: region.Region{ID: 1<<40 + i, Leader: store, Bytes: 1 << 40}, Short: true}, false)
+	}
+	return encoder.Buf
+}
+
+func TestAnnouncementsAndCommandsGoAheadOfABacklogOfHeartbeats(t *testing.T) {
+	const stores = 2000
+	p, from := newTestProposals(), newTestSender()
+	from.Gateway, from.Unordered = true, true
+	for store := range uint64(stores) {
+		require.NoError(t, p.submitReports(from, heartbeatsOf(store+1), nil, framedserver.Ticket{}))
+	}
+	require.NotZero(t, p.heavy.queue.Store(stores, time.Now()).Bytes(), "the last stores have to take turns")
+	require.NoError(t, p.submitReports(from, batchOf(stores, 2, 10, true), nil, framedserver.Ticket{ID: 1}))
+	require.NoError(t, p.submit(state.AllocateTimestamps, []byte{1}, nil, framedserver.Ticket{ID: 2}))
+	require.NoError(t, p.submitReports(from, batchOf(100, 1, 10, false), nil, framedserver.Ticket{ID: 3}))
+	from.Unordered = false
+	require.NoError(t, p.submitReports(from, batchOf(101, 1, 10, false), nil, framedserver.Ticket{ID: 4}))
+
+	var ahead []uint32
+	batches, _ := takeAll(p)
+	for _, a := range slices.Concat(batches[0].askers, batches[1].askers) {
+		if a.ticket.ID != 0 {
+			ahead = append(ahead, a.ticket.ID)
+		}
+	}
+	require.Equal(t, []uint32{1, 2, 3}, ahead)
+}
