@@ -149,7 +149,7 @@ func newCore(config Config) *Core {
 	c.forkCheck = &forkCheck{identity: c.identity, allowedFor: config.AllowedFor}
 	c.proposals = &proposals{
 		host: host, machine: config.Machine, depth: uint64(config.PipelineDepth), clock: c.clock, raft: c.raft,
-		timeout: c.timeout, writer: c.writer, transfer: c.transfer, forkCheck: c.forkCheck,
+		timeout: c.timeout, writer: c.writer, transfer: c.transfer, forkCheck: c.forkCheck, slowness: c.slowness,
 	}
 	c.reconfig = &reconfiguration{
 		logger: logger, clock: c.clock, raft: c.raft,

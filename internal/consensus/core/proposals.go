@@ -1,6 +1,10 @@
 package core
 
-import "quarry.example/quarry/server/internal/consensus/wal"
+import (
+	"time"
+
+	"quarry.example/quarry/server/internal/consensus/wal"
+)
 
 // graceTicks is how long a replica that has just stopped leading keeps its
 // proposals. Most changes of leader are planned and take a few milliseconds,
@@ -8,10 +12,11 @@ import "quarry.example/quarry/server/internal/consensus/wal"
 const graceTicks = 15
 
 const (
-	// LargeProposalBytes is the size from which proposals are limited only by maxPipelineBytes. Small
+	// LargeProposalBytes is the size from which proposals are limited only by pipelineBytes. Small
 	// ones are held back so that they gather, which for large ones would only cap the throughput.
 	LargeProposalBytes = 32 << 10
-	maxPipelineBytes   = 4 << 20
+	// The pipeline holds leastPipelineBytes, and as much more as pipelineRate a second comes to while an entry is on the wire or the disks.
+	leastPipelineBytes, maxPipelineBytes, pipelineRate = 768 << 10, 4 << 20, 64 << 20
 )
 
 // Gate is the backpressure on proposals: what would become of one made now.
@@ -35,6 +40,7 @@ type proposals struct {
 	writer    *logWriter
 	transfer  *leaderTransfer
 	forkCheck *forkCheck
+	slowness  *slowness
 
 	held       []proposal // not yet in the log
 	logged     []proposal // in the log, in order
@@ -88,9 +94,17 @@ func (p *proposals) pipelineFull() bool {
 	last := p.raft.log.last.Index
 	uncommitted, unapplied := last-p.raft.state.Commit, last-p.raft.applied.Index
 	if p.lastBytes >= LargeProposalBytes {
-		return unapplied*uint64(p.lastBytes) >= maxPipelineBytes
+		return unapplied*uint64(p.lastBytes) >= p.pipelineBytes()
 	}
 	return uncommitted >= p.depth || unapplied >= 2*p.depth
+}
+
+// pipelineBytes is how much may be in the log and not yet applied. Every read and every later write waits for that, so it
+// follows distance and slow disks, but not queues.
+func (p *proposals) pipelineBytes() uint64 {
+	mean := p.slowness.mean()
+	travel := min(max(mean.wait-mean.excess, 0)+2*mean.disk, time.Second)
+	return min(leastPipelineBytes+uint64(travel*pipelineRate/time.Second), maxPipelineBytes)
 }
 
 func (p *proposals) add(data []byte, waiter any) {
