@@ -1,0 +1,49 @@
+# Falling behind must not make a report dearer
+
+**What ships:** a reporter that is behind keeps one place in line for each region, and one message of heartbeats with the leader. Announcements and
+other commands go ahead of heartbeats, in the reporter and on the leader. The log's pipeline is no longer than distance and disks need.
+
+## The problem
+
+`overload` offers replicas of one core more heartbeats than they can save. At first it offered 2.0 million a second. The cluster saved 1.9 million in
+the surge's second second, and then less the longer it lasted: 1.07 million on average. Splits waited 7 s. Profiles of that run, and reading, gave these causes.
+
+| Suspect | Finding |
+|---|---|
+| Coalescing | **The main loop.** Whenever a backlog had grown by half it was copied, with a new map of all of it. That and its garbage took 10 of a store host's 33 s, under the lock that answers need. So stores that were behind were slow to send |
+| The window | A store kept 8 messages with the leader, where nothing can replace a stale report. For 6,000 stores that is 370 MB, against room for 48. The rest is refused, put back, sorted and sent again. This is arithmetic: 600 stores do not reach it |
+| One line for everything | A split or a timestamp waited behind its store's backlog, 16 MiB on the leader and 4 MiB in the log. Meanwhile other stores' heartbeats of the new epoch are asked for in full |
+| Handovers of the lead | None in any run |
+| The fair queue | Not in the profile's first 90 lines |
+
+That run also showed that the workload offered only 1.04 times the best rate. It now offers 5 million a second, fails if that is under twice the best, and fails if one lookup is refused.
+
+## What each change gains
+
+A surge of 4.5 million a second for 15 s, with 20 store hosts, on a virtual machine of 32 cores. Three runs each, alternately. The first of the old runs was void, its stores 4 s late.
+
+| | Before | The reporter, and going ahead | And the shorter pipeline |
+|---|---|---|---|
+| Saved, millions a second | 0.59, 0.94, 0.74 | 1.36, 1.23, 1.27 | 1.07, 1.16, 1.36 |
+| The best second | 1.07, 1.29, 1.21 | 1.88, 1.72, 1.66 | 1.47, 1.79, 1.79 |
+| Splits, merges and moves: p99, ms | 6,980, 4,981, 6,554 | 459, 537, 492 | 381, 307, 245 |
+| Lookups: p99, ms | 291, 285, 215 | 705, 518, 639 | 610, 815, 340 |
+| Seconds until under 20 ms | 11, 3, 3 | 2, 2, 1 | 2, 2, 1 |
+| A store host's cores | 1.04, 0.68, 0.75 | 0.49, 0.52, 0.50 | 0.54, 0.54, 0.48 |
+| Its peak, MiB | 1,219, 751, 790 | 450, 438, 407 | 433, 413, 424 |
+
+**The aim of 90% of the best second is missed:** 65 to 76%. The rate no longer sinks, but it swings by half every three or four seconds. That is how often the
+log calls for a snapshot, which takes the same core. The best second is one without.
+
+**Lookups are slower,** though none is refused. My reading is that the leader now runs at full speed while a follower writes its snapshot, so that follower falls behind in applying.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Make the periodic pass cheaper | Not built. It keeps the newest report in the newest's place, so under a lasting overload some regions need never reach the front |
+| Index every report by region, always | Not built: a map operation for each heartbeat on the usual path. Reports are filed only once one has to go out of turn |
+| A store's waiting heartbeats go ahead with its split | Keeps every order, but 10,000 splits and moves a second would carry 5 million heartbeats with them |
+| A second queue on the leader for what goes ahead | It would reorder messages of one sweep on an idle leader. Joining the first waiting entry in place of the last changes nothing until two wait |
+| A window for the log that widens while entries get no slower | Built: `experiments/overload/timed-window.patch`. In a model with commits of 30 ms it stuck at three quarters of the rate, since a wide window never measures the unloaded time again. The probes between replicas already know the distance, whatever the load |
+| Overload on two cores, by stopping a replica for 90% of the time | Failed: old and new both saved next to nothing, because other work had those cores too |
