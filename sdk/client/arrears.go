@@ -199,5 +199,6 @@ func (a *arrears) supersede(by, q *queued) {
 		a.released, a.superseded = append(a.released, waiting[0].tag), a.superseded-1
 		waiting = append(waiting[:0], waiting[1:]...)
 	}
-	*by.replaced, a.superseded = append(waiting, *q), a.superseded+1
+	waiting = append(waiting, *q)
+	*by.replaced, a.superseded = waiting, a.superseded+1
 }
