@@ -13,7 +13,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 )
 
@@ -40,7 +39,7 @@ type Stats struct {
 type Budget struct {
 	limits   Limits
 	work     func([]*Job) (blocked time.Duration)
-	requests *semaphore.Weighted
+	requests Room
 	accepts  *rate.Limiter
 
 	mu    sync.Mutex
@@ -50,8 +49,6 @@ type Budget struct {
 	readers, writers map[*Client]struct{}
 	// openBytes is what the readers take, and writerBytes the writers.
 	openBytes, writerBytes int
-	// admitting counts those who wait for room for a request.
-	admitting int
 	// crowdedUntil is a second after a connection was last closed to make room.
 	crowdedUntil time.Time
 }
@@ -60,8 +57,7 @@ type Budget struct {
 // on several goroutines at once, and says how long it waited for locks. It must not wait for the network.
 func New(limits Limits, work func([]*Job) (blocked time.Duration)) *Budget {
 	b := &Budget{
-		limits: limits, work: work, requests: semaphore.NewWeighted(int64(limits.RequestBytes)),
-		accepts: rate.NewLimiter(crowdedAccepts, crowdedAccepts/20),
+		limits: limits, work: work, accepts: rate.NewLimiter(crowdedAccepts, crowdedAccepts/20),
 		readers: map[*Client]struct{}{}, writers: map[*Client]struct{}{},
 	}
 	b.lanes[small].answerLimit, b.lanes[large].answerLimit = 2*limits.AnswerBytes, limits.AnswerBytes

@@ -3,8 +3,6 @@ package budget
 import (
 	"context"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 )
 
 const (
@@ -24,7 +22,6 @@ const (
 type Client struct {
 	budget     *Budget
 	disconnect context.CancelFunc
-	requests   *semaphore.Weighted
 
 	// The rest is guarded by the budget's lock.
 	queues [2]queue
@@ -48,7 +45,7 @@ func ClientOf(ctx context.Context) *Client {
 // it has been.
 func (b *Budget) Join(ctx context.Context) (_ context.Context, leave func()) {
 	ctx, disconnect := context.WithCancel(ctx)
-	c := &Client{budget: b, disconnect: disconnect, requests: semaphore.NewWeighted(clientRequestBytes), in: &b.readers}
+	c := &Client{budget: b, disconnect: disconnect, in: &b.readers}
 	now := time.Now()
 	for i := range c.queues {
 		c.queues[i] = queue{client: c, lane: &b.lanes[i], credit: firstCredit, creditAt: now}

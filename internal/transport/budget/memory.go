@@ -27,12 +27,7 @@ func (c *Client) Admit(ctx context.Context, length int, deadline time.Time) (rel
 		defer cancel()
 	}
 	b := c.budget
-	own, shared := int64(min(length, clientRequestBytes)), int64(min(length, b.limits.RequestBytes))
-	if err = c.requests.Acquire(ctx, own); err == nil {
-		if err = b.awaitRequestRoom(ctx, shared); err != nil {
-			c.requests.Release(own)
-		}
-	}
+	giveBack, err := b.requests.Take(ctx, length, Share{c, clientRequestBytes}, Share{Bytes: b.limits.RequestBytes})
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if err != nil {
@@ -43,26 +38,11 @@ func (c *Client) Admit(ctx context.Context, length int, deadline time.Time) (rel
 	}
 	c.requestBytes, c.moved = c.requestBytes+length, time.Now()
 	return func() {
-		b.requests.Release(shared)
-		c.requests.Release(own)
+		giveBack()
 		b.mu.Lock()
 		defer b.mu.Unlock()
 		c.requestBytes -= length
 	}, nil
-}
-
-func (b *Budget) awaitRequestRoom(ctx context.Context, length int64) error {
-	if b.requests.TryAcquire(length) {
-		return nil
-	}
-	count := func(waiters int) {
-		b.mu.Lock()
-		defer b.mu.Unlock()
-		b.admitting += waiters
-	}
-	count(1)
-	defer count(-1)
-	return b.requests.Acquire(ctx, length)
 }
 
 // Owe adds to the memory that answers take while they wait to be written to the client, or takes
@@ -101,13 +81,14 @@ func (c *Client) backedUp() bool {
 func (b *Budget) evictStalled() {
 	b.mu.Lock()
 	defer b.unlock()
-	if !b.answersAreTight() && b.admitting == 0 {
+	tight, admitting := b.answersAreTight(), b.requests.short(Share{Bytes: b.limits.RequestBytes})
+	if !tight && !admitting {
 		return
 	}
-	now, tight := time.Now(), b.answersAreTight()
+	now := time.Now()
 	for _, clients := range []map[*Client]struct{}{b.readers, b.writers} {
 		for c := range clients {
-			holds := c.answerBytes > 0 && tight || c.requestBytes > 0 && b.admitting > 0
+			holds := c.answerBytes > 0 && tight || c.requestBytes > 0 && admitting
 			served := (c.queues[small].in != nil || c.queues[large].in != nil) && !c.backedUp()
 			if holds && !served && now.Sub(c.moved) > b.limits.Stall {
 				b.evict(c)

@@ -3,6 +3,7 @@ package framedserver
 import (
 	"context"
 	"maps"
+	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/server/internal/transport/bucket"
+	"quarry.example/quarry/server/internal/transport/budget"
 )
 
 const (
@@ -19,6 +21,9 @@ const (
 	StoreBytes = 2<<20 + 256<<10
 	// ShortBytes is the longest batch that is read without waiting for room.
 	ShortBytes = 64 << 10
+	// A batch keeps its room for as long as its link takes to carry it. So one connection has only
+	// connectionRoom, and all that come from one host for the same stores have hostRoom.
+	allRoom, hostRoom, connectionRoom = 32 << 20, 8 << 20, 2 << 20
 	// Refusing a batch means reading it, which would otherwise take every core. So a store's refused
 	// batches are read at refusedRate, refusalPause apart. A new connection has no pause to serve, so a
 	// refused batch also keeps its room for that long.
@@ -30,7 +35,7 @@ const (
 // Intake bounds the memory of the long batches of reports that a server is reading, and the rate of
 // those that it refuses.
 type Intake struct {
-	medium, large, commands *room
+	medium, large, commands budget.Room
 
 	mu sync.Mutex
 	// paused holds what each store owes for its refusals. swept is how many were left when those that
@@ -41,12 +46,12 @@ type Intake struct {
 
 // NewIntake returns one server's Intake.
 func NewIntake() *Intake {
-	return &Intake{medium: newRoom(), large: newRoom(), commands: newRoom(), paused: map[uint64]bucket.Bucket{}}
+	return &Intake{paused: map[uint64]bucket.Bucket{}}
 }
 
 // AwaitCommand waits until a caller's unanswered commands, with one more of this length, are within what a store may have waiting.
 func (in *Intake) AwaitCommand(ctx context.Context, caller string, length int) (release func(), err error) {
-	return in.commands.takeOf(ctx, int64(length), claimant{address: caller, bytes: connectionRoom})
+	return in.commands.Take(ctx, length, budget.Share{Holder: caller, Bytes: connectionRoom})
 }
 
 func readingTime(length int) time.Duration { return time.Duration(length) * time.Second / refusedRate }
@@ -98,11 +103,17 @@ func (s *Sender) Admit(ctx context.Context, length int) (release func(), err err
 	if length <= ShortBytes {
 		return func() {}, nil
 	}
-	room, size := s.Intake.medium, int64(length)
+	room := &s.Intake.medium
 	if length > LargeBytes {
-		room = s.Intake.large
+		room = &s.Intake.large
 	}
-	giveBack, err := room.take(ctx, s, size)
+	type origin struct {
+		address string
+		stores  security.Stores
+	}
+	host, _, _ := net.SplitHostPort(s.From)
+	giveBack, err := room.Take(ctx, length, budget.Share{Holder: origin{s.From, s.Caller.Stores}, Bytes: connectionRoom},
+		budget.Share{Holder: origin{host, s.Caller.Stores}, Bytes: hostRoom}, budget.Share{Bytes: allRoom})
 	if err != nil {
 		return nil, err
 	}

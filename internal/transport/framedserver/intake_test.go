@@ -87,8 +87,6 @@ func TestASlowLinkTakesOnlyItsShareOfTheRoom(t *testing.T) {
 				stop()
 				sending.Wait()
 				require.Zero(t, waited, name)
-				require.Empty(t, intake.medium.shares)
-				require.Empty(t, intake.large.shares)
 			})
 		}
 	}
