@@ -95,7 +95,8 @@ type sighting[T any] struct {
 
 // Store returns a store's account. Ask again each time: one that is not Busy may be replaced.
 func (q *Queue[T]) Store(id uint64, now time.Time) *Store[T] {
-	const fewStores = 4096
+	// Nearly every account is idle at any moment, so a cluster with more stores than this would make them anew all the time.
+	const fewStores = 1 << 16
 	if s := q.stores[id]; s != nil {
 		return s
 	}

@@ -25,10 +25,8 @@ var reportBatches = sync.Pool{New: func() any { return new(wire.ReportBatch) }}
 type Reports struct {
 	Payload []byte
 	To      Replier
-	// Count is how many reports it held when it arrived, and Full how many of those had their keys.
-	Count, Full int
-	// Roles says that some of them named learners or lagging peers.
-	Roles bool
+	// The Outline is of the batch as it arrived.
+	wire.Outline
 }
 
 // StoreOf returns the store that a batch is charged to: the leader of its first report, unless the
@@ -45,17 +43,19 @@ func StoreOf(caller security.Identity, payload []byte) uint64 {
 // rest, with a Replier that turns the answer to those into the whole batch's and gives it to to.
 // A batch that is malformed, denied in full or still too long is refused.
 func ScreenReports(caller security.Identity, payload []byte, to Replier) (Reports, error) {
-	batch, _ := reportBatches.Get().(*wire.ReportBatch)
-	defer recycle(batch)
-	if err := batch.Decode(payload); err != nil {
+	own := true
+	outline, err := wire.Skim(payload, func(leader uint64) { own = own && (leader == 0 || caller.SpeaksFor(leader) == nil) })
+	if err != nil {
 		return Reports{}, refusal.Invalid.If(err)
 	}
-	all := Reports{Payload: payload, To: to, Count: len(batch.Reports), Full: countFull(batch.Reports), Roles: batch.HasRoles()}
-	tooLong := len(payload) > wire.MaxBatchBytes
-	if !tooLong && speaksForAll(caller, batch.Reports) == nil {
+	all, tooLong := Reports{Payload: payload, To: to, Outline: outline}, len(payload) > wire.MaxBatchBytes
+	if own && !tooLong {
 		return all, nil
 	}
 
+	batch, _ := reportBatches.Get().(*wire.ReportBatch)
+	defer recycle(batch)
+	_ = batch.Decode(payload) // It has been skimmed.
 	s := &screened{Replier: to}
 	var rest wire.ReportEncoder
 	denied := 0
@@ -91,15 +91,6 @@ func ScreenReports(caller security.Identity, payload []byte, to Replier) (Report
 func recycle(batch *wire.ReportBatch) {
 	clear(batch.Reports)
 	reportBatches.Put(batch)
-}
-
-func countFull(reports []region.Report) (full int) {
-	for i := range reports {
-		if !reports[i].Short {
-			full++
-		}
-	}
-	return full
 }
 
 func speaksForAll(caller security.Identity, reports []region.Report) error {

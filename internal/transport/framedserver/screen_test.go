@@ -1,6 +1,8 @@
 package framedserver
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -55,4 +57,23 @@ func TestADeniedReportIsTakenOutAndAnsweredAlone(t *testing.T) {
 
 	_, err = ScreenReports(caller, batchOf([]uint64{9}, []uint64{1, 9}), to)
 	require.ErrorIs(t, err, refusal.Denied)
+}
+
+func BenchmarkScreenReports(b *testing.B) {
+	const batches, each = 1000, 83
+	for _, short := range []bool{true, false} {
+		random, encoders := rand.New(rand.NewPCG(1, 1)), make([]wire.ReportEncoder, batches)
+		for i := range batches * each {
+			size, store := random.Uint64N(1<<29), uint64(i/each+1)
+			encoders[i/each].Add(&region.Report{Short: short, Counter: 20, Region: region.Region{
+				ID: random.Uint64N(20e6), Range: region.Range{Start: make([]byte, 30), End: make([]byte, 30)}, Leader: store, Peers: []uint64{store, 500, 600}, Bytes: size, Keys: size / 100,
+			}}, false)
+		}
+		b.Run(fmt.Sprint("short=", short), func(b *testing.B) {
+			for i := 0; b.Loop(); i++ {
+				_, _ = ScreenReports(security.Unchecked(), encoders[i%batches].Buf, nil)
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*each), "ns/report")
+		})
+	}
 }

@@ -40,8 +40,10 @@ func (r *Reports) Slices() []Reports {
 	first, full := 0, 0
 	for i := range batch.Reports {
 		encoder.Add(&batch.Reports[i], batch.Joined[i])
-		full += countFull(batch.Reports[i : i+1])
-		part := Reports{Payload: encoder.Buf, Count: i + 1 - first, Full: full}
+		if !batch.Reports[i].Short {
+			full++
+		}
+		part := Reports{Payload: encoder.Buf, Outline: wire.Outline{Count: i + 1 - first, Full: full}}
 		if i+1 < len(batch.Reports) && (batch.Joined[i+1] || part.Cost() < sliceCost) {
 			continue
 		}

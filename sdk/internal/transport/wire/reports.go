@@ -21,6 +21,11 @@ const (
 	flagsEnd
 )
 
+// After its flags a report has its ID, version, conf_ver, term and counter.
+const numbersBeforeLeader = 5
+
+var errLongBatch = fmt.Errorf("the batch is past the limit of %d reports", region.MaxBatch)
+
 // MaxBatchBytes is the longest batch of reports that fits in a log entry. Valid reports that make
 // the longest gRPC message take less: it has over 500 of them, each at least 7 bytes shorter here.
 const MaxBatchBytes = region.MaxMessageBytes - 1<<10 - 16
@@ -35,6 +40,13 @@ func CheckBatchBytes(length int) error {
 
 // CheckPiecesFit refuses a split or merge that is too long for a batch.
 func CheckPiecesFit(pieces []region.Report) error {
+	most := 0
+	for i := range pieces {
+		most += MaxReportBytes(&pieces[i])
+	}
+	if most <= MaxBatchBytes {
+		return nil
+	}
 	var encoder ReportEncoder
 	length := 0
 	for i := range pieces {
@@ -93,7 +105,6 @@ func MaxReportBytes(r *region.Report) int {
 
 // FirstLeader returns the leader in a batch's first report, or 0 if it has none.
 func FirstLeader(batch []byte) uint64 {
-	const numbersBeforeLeader = 5
 	d := Decode(batch)
 	if d.Uint()&flagNewLeader == 0 {
 		return 0
@@ -143,7 +154,7 @@ func (b *ReportBatch) Append(body []byte) error {
 	var leader uint64
 	for d.More() {
 		if len(b.Reports)-first == region.MaxBatch {
-			return fmt.Errorf("the batch is past the limit of %d reports", region.MaxBatch)
+			return errLongBatch
 		}
 		flags := d.Uint()
 		if flags >= flagsEnd || flags&flagRoles != 0 && b.NoRoles || flags&flagJoined != 0 && len(b.Reports) == first {
@@ -170,9 +181,6 @@ func (b *ReportBatch) Append(body []byte) error {
 	}
 	return d.Err()
 }
-
-// HasRoles reports whether any report in the batch names roles.
-func (b *ReportBatch) HasRoles() bool { return len(b.lists.roles) > 0 }
 
 // WithoutRoles returns a well-formed batch with no roles in it, as cluster version 5 needs it.
 func WithoutRoles(body []byte) []byte {

@@ -131,6 +131,7 @@ func FuzzReports(f *testing.F) {
 	_, body := randomReports(rand.New(rand.NewPCG(4, 4)), 3)
 	f.Add(body)
 	f.Fuzz(func(t *testing.T, body []byte) {
+		requireSkimAgrees(t, body)
 		var first, second ReportBatch
 		if first.Decode(body) != nil {
 			return
@@ -193,4 +194,34 @@ func TestARefusalThatQuotesBytesKeepsItsReasonOverGRPC(t *testing.T) {
 	_, err := proto.Marshal(sent.Proto())
 	require.NoError(t, err)
 	require.ErrorIs(t, refusal.From(sent.Err()), refusal.Fenced)
+}
+
+func requireSkimAgrees(t *testing.T, body []byte) {
+	var batch ReportBatch
+	skimmed, decoded := []uint64{0}, []uint64{0}
+	got, err := Skim(body, func(leader uint64) { skimmed = append(skimmed, leader) })
+	require.Equal(t, batch.Decode(body), err)
+	if err != nil {
+		return
+	}
+	want := Outline{Count: len(batch.Reports)}
+	for _, r := range batch.Reports {
+		if decoded, want.Roles = append(decoded, r.Leader), want.Roles || r.Roles != nil; !r.Short {
+			want.Full++
+		}
+	}
+	require.Equal(t, want, got)
+	require.Equal(t, slices.Compact(decoded), slices.Compact(skimmed))
+}
+
+func TestSkimmingAgreesWithDecodingOnDamagedBatchesToo(t *testing.T) {
+	rng := rand.New(rand.NewPCG(7, 7))
+	for range 3000 {
+		_, body := randomReports(rng, 1+rng.IntN(5))
+		requireSkimAgrees(t, body)
+		requireSkimAgrees(t, body[:rng.IntN(len(body))])
+		body[rng.IntN(min(len(body), 80))] ^= 1 << rng.IntN(8)
+		requireSkimAgrees(t, body)
+	}
+	requireSkimAgrees(t, bytes.Repeat([]byte{flagShort | flagUnmeasured, 1, 1, 1, 1, 1}, region.MaxBatch+1))
 }
