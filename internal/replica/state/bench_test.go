@@ -19,7 +19,13 @@ import (
 	"quarry.example/quarry/server/internal/replica/regionmodel"
 )
 
-var benchRegions = flag.Int("regions", 2_000_000, "how many regions the benchmark loads")
+var (
+	benchRegions = flag.Int("regions", 2_000_000, "how many regions the benchmarks load")
+	benchPrefix  = flag.Int("prefix", 0, "how many more bytes all keys share")
+	benchHot     = flag.Int("hot", 1, "splits fall in one part of the keys in this many")
+	// Stores that report their regions in key order, 64 at a time, fill about this stretch together.
+	benchStretch = flag.Int("stretch", 64*benchStores, "how many neighbouring regions are loaded in random order")
+)
 
 const (
 	benchStores  = 6000
@@ -37,6 +43,11 @@ type traffic struct {
 	frames int
 	// halved holds the regions that have split, as they will be when merged again.
 	halved []region.Report
+}
+
+func newTraffic() *traffic {
+	grid := regionmodel.Grid{Regions: *benchRegions, Prefix: make([]byte, *benchPrefix)}
+	return &traffic{grid: grid, rng: rand.New(rand.NewPCG(1, 2)), counter: 1, frames: 16}
 }
 
 func (t *traffic) full(i int) region.Report {
@@ -59,7 +70,7 @@ func (t *traffic) frame() []byte {
 	}
 	switch {
 	case t.counter%6 == 0:
-		whole := t.full(t.rng.IntN(groups)*restless*benchStores + store)
+		whole := t.full(t.rng.IntN(max(groups / *benchHot, 1))*restless*benchStores + store)
 		whole.Epoch.Version = t.counter
 		left, right, middle := whole, whole, append(slices.Clone(whole.Range.Start), 0)
 		left.ID, left.Range.End, right.Range.Start = uint64(t.grid.Regions)+t.counter, middle, middle
@@ -74,30 +85,55 @@ func (t *traffic) frame() []byte {
 	return e.Buf
 }
 
-func (t *traffic) load(l *log) {
+// load returns the time that applying and the index took.
+func (t *traffic) load(l *log) (applying, indexing time.Duration) {
 	for id := range uint64(benchStores) {
 		require.NoError(l, l.message(RegisterStore, &quarryv1.RegisterStoreRequest{Store: &quarryv1.Store{Id: id + 1, Address: "s:1"}}))
 	}
-	// Shuffling a stretch at a time scatters neighbours' records, and loads faster than a full shuffle.
-	const stretch = 100_000
-	for first := 0; first < t.grid.Regions; first += stretch {
-		for group := range slices.Chunk(t.rng.Perm(min(stretch, t.grid.Regions-first)), 1000) {
+	l.counters.LastID = 1 << 40
+	for first := 0; first < t.grid.Regions; first += *benchStretch {
+		for group := range slices.Chunk(t.rng.Perm(min(*benchStretch, t.grid.Regions-first)), 1000) {
 			var e wire.ReportEncoder
 			for _, i := range group {
 				e.Add(new(t.full(first+i)), false)
 			}
-			require.NoError(l, l.command(Reports, e.Buf).Err)
+			entry := AppendCommand(nil, Reports, e.Buf)
+			Stamp(entry, Newest, l.now)
+			applied, indexed := applyAndIndex(l, entry)
+			applying, indexing = applying+applied, indexing+indexed
 		}
 	}
+	return applying, indexing
+}
+
+func applyAndIndex(l *log, entry []byte) (applying, indexing time.Duration) {
+	l.position++
+	start := time.Now()
+	_, err := l.Apply(l.position, entry, true)
+	applied := time.Now()
+	require.NoError(l, err)
 	for building := true; building; {
 		building = l.Map.Step()
+	}
+	return applied.Sub(start), time.Since(applied)
+}
+
+// BenchmarkFirstLoad reports what each region of a new map costs.
+func BenchmarkFirstLoad(b *testing.B) {
+	for b.Loop() {
+		l := newLog(b)
+		applying, indexing := newTraffic().load(l)
+		b.ReportMetric(float64(applying)/float64(*benchRegions), "apply-ns/region")
+		b.ReportMetric(float64(indexing)/float64(*benchRegions), "index-ns/region")
+		b.ReportMetric(float64(l.Map.Stats().MemoryBytes)/float64(*benchRegions), "B/region")
+		l.Map.Close()
 	}
 }
 
 // BenchmarkContended applies entries on a schedule while everything else that takes the tree's
 // lock runs too: the index's worker, size queries, a scanner, lookups and, in half the cases, snapshots.
 func BenchmarkContended(b *testing.B) {
-	l, t := newLog(b), &traffic{grid: regionmodel.Grid{Regions: *benchRegions}, rng: rand.New(rand.NewPCG(1, 2)), counter: 1}
+	l, t := newLog(b), newTraffic()
 	t.load(l)
 	for _, t.frames = range []int{6, 16, 44} {
 		for _, snapshots := range []bool{false, true} {
@@ -112,31 +148,28 @@ func BenchmarkContended(b *testing.B) {
 // BenchmarkAlone applies entries and steps the index in turn, on one goroutine. It reports the median cost of each, which
 // a busy machine disturbs little.
 func BenchmarkAlone(b *testing.B) {
-	l, t := newLog(b), &traffic{grid: regionmodel.Grid{Regions: *benchRegions}, rng: rand.New(rand.NewPCG(1, 2)), counter: 1, frames: 16}
+	l, t := newLog(b), newTraffic()
 	t.load(l)
-	var applying, indexing []time.Duration
-	for b.Loop() {
-		entry := t.entry(l.now)
-		l.position++
-		start := time.Now()
-		if _, err := l.Apply(l.position, entry, true); err != nil {
-			b.Fatal(err)
+	alone := func(b *testing.B, frame func() []byte) {
+		var applying, indexing []time.Duration
+		for b.Loop() {
+			applied, indexed := applyAndIndex(l, t.entry(l.now, frame))
+			applying, indexing = append(applying, applied), append(indexing, indexed)
 		}
-		applied := time.Now()
-		l.Map.Step()
-		applying, indexing = append(applying, applied.Sub(start)), append(indexing, time.Since(applied))
+		for unit, times := range map[string][]time.Duration{"apply-ns/report": applying, "index-ns/report": indexing} {
+			slices.Sort(times)
+			b.ReportMetric(float64(times[len(times)/2])/float64(t.frames*frameReports), unit)
+		}
 	}
-	for unit, times := range map[string][]time.Duration{"apply-ns/report": applying, "index-ns/report": indexing} {
-		slices.Sort(times)
-		b.ReportMetric(float64(times[len(times)/2])/float64(t.frames*frameReports), unit)
-	}
+	b.Run("heartbeats", func(b *testing.B) { alone(b, t.frame) })
+	b.Run("takeovers", func(b *testing.B) { alone(b, t.takenOver) })
 }
 
 func contend(b *testing.B, l *log, t *traffic, millions int, snapshots bool) {
 	// These are made beforehand, so that making them neither takes a core nor sets the pace.
 	entries := make([][]byte, b.N)
 	for i := range entries {
-		entries[i] = t.entry(l.now)
+		entries[i] = t.entry(l.now, t.frame)
 	}
 	ctx, stop := context.WithCancel(b.Context())
 	var others sync.WaitGroup
@@ -183,10 +216,10 @@ func contend(b *testing.B, l *log, t *traffic, millions int, snapshots bool) {
 	require.Zero(b, l.Map.Stats().AuditMismatches)
 }
 
-func (t *traffic) entry(now int64) []byte {
+func (t *traffic) entry(now int64, frame func() []byte) []byte {
 	entry := make([]byte, 0, t.frames*frameReports*24)
 	for range t.frames {
-		entry = AppendCommand(entry, Reports, t.frame())
+		entry = AppendCommand(entry, Reports, frame())
 	}
 	Stamp(entry, Newest, now)
 	return entry

@@ -13,13 +13,12 @@ import (
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/replica/regionmap"
-	"quarry.example/quarry/server/internal/replica/regionmodel"
 )
 
 // BenchmarkReadersBesideApplying applies entries on a schedule beside one goroutine that looks up single
 // keys, as the event loop does, and some that look up 64 at a time without pause. It reports how long each side takes.
 func BenchmarkReadersBesideApplying(b *testing.B) {
-	l, t := newLog(b), &traffic{grid: regionmodel.Grid{Regions: *benchRegions}, rng: rand.New(rand.NewPCG(1, 2)), counter: 1}
+	l, t := newLog(b), newTraffic()
 	t.load(l)
 	queries := make([]region.Query, 1<<18)
 	for i := range queries {
