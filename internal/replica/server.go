@@ -64,7 +64,7 @@ type Server struct {
 	detours  detours
 	// opened is node, for the connections that it dials while it is being opened.
 	opened atomic.Pointer[consensus.Node]
-	// mapRegions is at most a second old. Every subscriber asks for it, and must not take the tree's lock.
+	// mapRegions is at most a second old.
 	mapRegions       atomic.Uint64
 	lastBackupMillis atomic.Int64
 

@@ -1,9 +1,9 @@
 package keytree
 
 // builtKeys leaves room in a built leaf, so that the first inserts do not all split.
-const builtKeys = leafKeys * 7 / 8
+const builtKeys = Fanout * 7 / 8
 
-// Builder fills an empty tree from keys in ascending order, much faster than Insert.
+// Builder fills an empty tree from keys in ascending order, much faster than InsertRun.
 type Builder struct {
 	tree *Tree
 	// last is the last leaf written.
@@ -18,7 +18,7 @@ type Builder struct {
 // NewBuilder returns a builder for t, which must not be used until Flush.
 func NewBuilder(t *Tree) *Builder { return &Builder{tree: t} }
 
-// Add appends a key above all those added before. The slot must already have its weight.
+// Add appends a key above all those added before. The slot must already have its summary.
 func (b *Builder) Add(key []byte, slot uint32) {
 	shared := SharedPrefix(b.key, key)
 	b.key = append(b.key[:shared], key[shared:]...)
@@ -33,14 +33,17 @@ func (b *Builder) Add(key []byte, slot uint32) {
 
 // Flush puts every key added so far into the tree.
 func (b *Builder) Flush() {
-	switch {
-	case len(b.draft.headers) == 0:
+	if len(b.draft.headers) == 0 {
 		return
-	case b.last == 0:
-		b.last = b.tree.descend(nil)
-	default:
-		b.last = b.tree.addLeaf(b.last, b.separator)
 	}
-	b.tree.fill(b.last, &b.draft)
+	if t, left := b.tree, b.last; left == 0 {
+		b.last = t.root
+		t.fill(b.last, &b.draft)
+	} else {
+		b.last = t.addNode(node{})
+		t.fill(b.last, &b.draft)
+		t.Add(t.table.At(left).parent, t.table.At(b.last).Summary)
+		t.addAfter(left, b.last, b.separator)
+	}
 	b.draft.reset()
 }

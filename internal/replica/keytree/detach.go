@@ -1,7 +1,5 @@
 package keytree
 
-import "quarry.example/quarry/server/internal/replica/slab"
-
 // Entry names a slot and the leaf that it lies in.
 type Entry struct {
 	Slot uint32
@@ -9,26 +7,26 @@ type Entry struct {
 }
 
 // Detach takes the slots between first and last, of which there must be one, out of the tree, in time
-// that does not depend on their number. It returns their weight and the first of their leaves. Those
+// that does not depend on their number. It returns their count and the first of their leaves. Those
 // stay readable, as a list of their own, until each has been given to Discard. tag must not be 0.
-func (t *Tree) Detach(first, last Entry, tag uint32) (head Leaf, weight Weight) {
+func (t *Tree) Detach(first, last Entry, tag uint32) (head Leaf, count Count) {
 	right := t.splitAt(last, 0)
 	t.splitAt(first, 1)
-	left, before := first.Leaf, t.total
+	left, before := first.Leaf, t.table.At(t.root).Count
 
-	head = t.leaf(left).next
-	t.leaf(head).previous, t.leaf(t.leaf(right).previous).next = 0, 0
-	t.leaf(left).next, t.leaf(right).previous = right, left
-	var room [2 * usualHeight]siblings
-	for _, run := range t.between(room[:0], left, right) {
-		for at := run.from; at < run.to; at++ {
-			*t.linkOf(t.branches.At(run.parent), at) = link{at: tag}
-		}
-		t.dropChildren(run)
+	head = t.table.At(left).next
+	t.chain(0, head)
+	t.chain(t.table.At(right).previous, 0)
+	t.chain(left, right)
+	for _, id := range t.between(left, right) {
+		t.disown(id, tag)
 	}
-	t.summarise(left)
-	t.summarise(right)
-	return head, before.Minus(t.total)
+	for _, id := range [...]Leaf{left, right} {
+		for id = t.table.At(id).parent; id != 0; id = t.table.At(id).parent {
+			t.table.At(id).Summary = t.summarise(id)
+		}
+	}
+	return head, before.Minus(t.table.At(t.root).Count)
 }
 
 // splitAt makes a leaf start at the entry, or with offset 1 after it. If the entry's leaf had to be
@@ -41,54 +39,30 @@ func (t *Tree) splitAt(e Entry, offset int) Leaf {
 	}
 	t.draft.reset()
 	t.draft.addRun(&p, 0, len(p.headers))
-	return t.split(e.Leaf, &t.draft, cut)
-}
-
-// summarise computes afresh what is recorded of each branch above a leaf.
-func (t *Tree) summarise(id Leaf) {
-	b := t.branches.At(t.leaf(id).parent)
-	for b.parent != 0 {
-		parent := t.branches.At(b.parent)
-		parent.weights[b.at], parent.highest[b.at] = b.weightBefore(b.count), b.highestOfAll()
-		b = parent
-	}
-	t.total = b.weightBefore(b.count)
+	return t.split(e.Leaf, cut)
 }
 
 // Tag returns the tag with which a leaf was detached, or 0 if it is in the tree.
-func (t *Tree) Tag(id Leaf) uint32 {
-	at := t.leaf(id).link
-	for at.parent != 0 {
-		at = t.branches.At(at.parent).link
+func (v *View) Tag(id Leaf) uint32 {
+	n := node{parent: id}
+	for n.parent != 0 {
+		v.nodes.Get(n.parent, &n)
 	}
-	return at.at
+	return n.tag
 }
 
-// Discard frees the first leaf of a detached list, and returns the next, or 0.
+// Discard frees the first leaf of a detached list, and returns the next, or 0. Nobody reads the
+// page of a detached branch, so its keys only count the children that are left.
 func (t *Tree) Discard(head Leaf) (next Leaf) {
-	l := t.leaf(head)
-	for id := l.parent; id != 0; {
-		b := t.branches.At(id)
-		b.count--
-		if b.count > 0 {
-			break
+	next = t.table.At(head).next
+	for id := head; ; {
+		parent := t.table.At(id).parent
+		if t.release(id); parent == 0 {
+			return next
 		}
-		t.arena.Release(b.separators)
-		t.branches.Release(id)
-		id = b.parent
-	}
-	t.arena.Release(l.block)
-	l.block = slab.Block{} // It may still be warmed, after its page has gone.
-	t.leaves.Release(uint32(head))
-	return l.next
-}
-
-// Forget is for a caller that does not read detached leaves. Called once for each slot of a leaf, in
-// any order, it discards the leaf.
-func (t *Tree) Forget(id Leaf) {
-	l := t.leaf(id)
-	l.count--
-	if l.count == 0 {
-		t.Discard(id)
+		id = parent
+		if t.edit(id).keys--; t.table.At(id).keys > 0 {
+			return next
+		}
 	}
 }

@@ -6,9 +6,11 @@ import (
 	"math/bits"
 	"slices"
 	"unsafe"
+
+	"quarry.example/quarry/server/internal/replica/slab"
 )
 
-// header describes one key of a leaf: the length of the prefix that it shares with the key before
+// header describes one key of a page: the length of the prefix that it shares with the key before
 // it, and of the suffix that follows. Keys are under 64 KiB.
 type header struct {
 	slot           uint32
@@ -17,22 +19,55 @@ type header struct {
 
 const headerBytes = int(unsafe.Sizeof(header{}))
 
-// page is a leaf's contents. With the headers kept together, passing over a key does not wait for
+// page is a node's contents. With the headers kept together, passing over a key does not wait for
 // a load that depends on the key before it.
 type page struct {
 	headers  []header
 	suffixes []byte
 }
 
-func pageOf(block []byte, count int) page {
+func pageOf(block []byte, count uint16) page {
 	headers := unsafe.Slice((*header)(unsafe.Pointer(unsafe.SliceData(block))), count)
-	return page{headers: headers, suffixes: block[count*headerBytes:]}
+	return page{headers: headers, suffixes: block[int(count)*headerBytes:]}
 }
 
 func (p *page) size() int { return len(p.headers)*headerBytes + len(p.suffixes) }
 
+// reaches reports whether a page has limit keys, or too many bytes.
+func (p *page) reaches(limit int) bool {
+	return len(p.headers) >= limit || len(p.headers) >= 4 && p.size() > pageBytes
+}
+
+func (p *page) copyTo(block []byte) {
+	to := pageOf(block, uint16(len(p.headers)))
+	copy(to.headers, p.headers)
+	copy(to.suffixes, p.suffixes)
+}
+
+// warm fetches a stored page's first cache lines together, which are all of one with ordinary keys.
+func (p *page) warm() {
+	const warmBytes = 1024
+	slab.PrefetchBytes(unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(p.headers))), min(p.size(), warmBytes)))
+}
+
+func (p *page) appendSlots(dst []uint32) []uint32 {
+	for _, h := range p.headers {
+		dst = append(dst, h.slot)
+	}
+	return dst
+}
+
+// childFor returns the child of a branch where key belongs.
+func (p *page) childFor(key []byte) uint32 {
+	count, _, _ := p.search(key)
+	return p.headers[count-1].slot
+}
+
 // offset returns where the suffix of key i starts.
 func (p *page) offset(i int) (offset int) {
+	if i == len(p.headers) {
+		return len(p.suffixes)
+	}
 	for _, h := range p.headers[:i] {
 		offset += int(h.length)
 	}
@@ -70,25 +105,23 @@ func (p *page) key(dst []byte, i int) (key []byte, end int) {
 // it, and whether that one equals it. It spells out no key: one that shares more with its
 // predecessor than key does is still below key, and one that shares less is above it.
 func (p *page) search(key []byte) (count, shared int, exact bool) {
-	offset := 0
-	for i, h := range p.headers {
-		if int(h.shared) < shared {
-			return i, shared, false
+	headers, suffixes, offset := p.headers, p.suffixes, 0
+	for count < len(headers) && int(headers[count].shared) == shared {
+		suffix, rest := suffixes[offset:offset+int(headers[count].length)], key[shared:]
+		n := SharedPrefix(suffix, rest)
+		if n < len(suffix) && (n == len(rest) || suffix[n] > rest[n]) {
+			break
 		}
-		if int(h.shared) == shared {
-			suffix, rest := p.suffixes[offset:offset+int(h.length)], key[shared:]
-			n := SharedPrefix(suffix, rest)
-			if n < len(suffix) && (n == len(rest) || suffix[n] > rest[n]) {
-				return i, shared, false
-			}
-			shared += n
-			if shared == len(key) {
-				return i + 1, shared, true
-			}
+		count, shared, offset = count+1, shared+n, offset+len(suffix)
+		if shared == len(key) {
+			return count, shared, true
 		}
-		offset += int(h.length)
+		// One comparison passes over a key that shares more, or as much and then has a lower byte.
+		for bar := shared<<8 - int(key[shared]); count < len(headers) && int(headers[count].shared)<<8-int(suffixes[offset]) > bar; count++ {
+			offset += int(headers[count].length)
+		}
 	}
-	return len(p.headers), shared, false
+	return count, shared, false
 }
 
 // longRun is the length from which a vectorised comparison is worth its call.
@@ -127,17 +160,23 @@ func (p *page) addRun(other *page, from, to int) {
 	p.suffixes = append(p.suffixes, other.suffixes[other.offset(from):other.offset(to)]...)
 }
 
-// insert makes p a copy of old with a key added at place i, as search found it.
-func (p *page) insert(old *page, i, shared int, key []byte, slot uint32) {
+// insert makes p a copy of old with keys added at place i, as search found it for the first.
+func (p *page) insert(old *page, i, shared int, keys [][]byte, slots []uint32) {
 	p.reset()
 	p.addRun(old, 0, i)
-	p.add(slot, shared, key[shared:])
+	rest := old.suffixes[len(p.suffixes):]
+	key := keys[0]
+	for j, slot := range slots {
+		if j > 0 {
+			key, shared = keys[j], SharedPrefix(key, keys[j])
+		}
+		p.add(slot, shared, key[shared:])
+	}
 	if i < len(old.headers) {
-		next := old.headers[i]
-		suffix := old.suffixes[old.offset(i):][:next.length]
-		more := SharedPrefix(suffix, key[next.shared:])
-		p.add(next.slot, int(next.shared)+more, suffix[more:])
-		p.addRun(old, i+1, len(old.headers))
+		more := SharedPrefix(rest[:old.headers[i].length], key[old.headers[i].shared:])
+		p.headers, p.suffixes = append(p.headers, old.headers[i:]...), append(p.suffixes, rest[more:]...)
+		p.headers[i+len(keys)].shared += uint16(more)
+		p.headers[i+len(keys)].length -= uint16(more)
 	}
 }
 

@@ -1,11 +1,9 @@
 package keytree
 
-import "quarry.example/quarry/server/internal/replica/slab"
-
 // MaxSeeks is the most keys that SeekMany takes at once.
 const MaxSeeks = 32
 
-// Spot is an entry of a tree, until the tree next changes.
+// Spot is an entry of a View.
 type Spot struct {
 	Slot uint32
 	leaf Leaf
@@ -14,63 +12,50 @@ type Spot struct {
 
 // SeekMany finds, for each key, the last key that is not above it, which must exist. A search is a
 // chain of cache misses and little else; taking each step for all keys together overlaps them.
-func (t *Tree) SeekMany(keys [][]byte, spots []Spot) {
-	var leaves [MaxSeeks]Leaf
-	t.FindLeaves(keys, leaves[:])
-	for i, leaf := range leaves[:len(keys)] {
-		p := t.page(leaf)
+func (v *View) SeekMany(keys [][]byte, spots []Spot) {
+	var all [MaxSeeks]uint32
+	var n node
+	ids := all[:len(keys)]
+	for i := range ids {
+		ids[i] = v.root
+	}
+	v.nodes.Get(v.root, &n)
+	for level := n.level; level > 0; level-- {
+		for i, id := range ids {
+			p := v.open(id, &n)
+			ids[i] = p.childFor(keys[i])
+		}
+		// Higher nodes are few enough to stay in the cache.
+		if level <= 3 {
+			v.Warm(ids)
+		}
+	}
+	for i, leaf := range ids {
+		p := v.open(leaf, &n)
 		count, _, _ := p.search(keys[i])
 		if count == 0 {
-			leaf = t.leaf(leaf).previous
-			p = t.page(leaf)
+			leaf = n.previous
+			p = v.open(leaf, &n)
 			count = len(p.headers)
 		}
 		spots[i] = Spot{Slot: p.headers[count-1].slot, leaf: leaf, at: count - 1}
 	}
 }
 
-// FindLeaves finds and fetches the leaf where each of up to MaxSeeks keys belongs.
-func (t *Tree) FindLeaves(keys [][]byte, leaves []Leaf) {
-	var allNodes [MaxSeeks]uint32
-	var known [MaxSeeks]bounds
-	nodes := allNodes[:len(keys)]
-	for i := range nodes {
-		nodes[i] = t.root
-	}
-	for bottom := len(keys) == 0; !bottom; {
-		bottom = t.branches.At(nodes[0]).bottom
-		if bottom {
-			t.warmBranches(nodes)
+// Warm fetches some leaves together, which may be 0.
+func (v *View) Warm(ids []Leaf) {
+	var n node
+	v.nodes.Warm(ids)
+	for i, id := range ids {
+		if i == 0 || id != ids[i-1] {
+			p := v.open(id, &n)
+			p.warm()
 		}
-		for i, id := range nodes {
-			b := t.branches.At(id)
-			nodes[i] = b.children[b.childFor(t.arena.Bytes(b.separators), keys[i], &known[i])]
-		}
-	}
-	for i, id := range nodes {
-		leaves[i] = Leaf(id)
-		slab.Prefetch(t.leaf(Leaf(id)))
-	}
-	for _, id := range nodes {
-		warm(t.arena.Bytes(t.leaf(Leaf(id)).block))
-	}
-}
-
-// warmBranches fetches what a search reads of each branch, which is all but the summaries.
-func (t *Tree) warmBranches(ids []uint32) {
-	for _, id := range ids {
-		b := t.branches.At(id)
-		slab.Prefetch(&b.separators)
-		slab.Prefetch(&b.ends)
-		slab.Prefetch(&b.children)
-	}
-	for _, id := range ids {
-		warm(t.arena.Bytes(t.branches.At(id).separators))
 	}
 }
 
 // Go moves to a spot.
-func (c *Cursor) Go(t *Tree, spot Spot) {
-	c.enter(t, spot.leaf)
+func (c *Cursor) Go(v *View, spot Spot) {
+	c.enter(v, spot.leaf)
 	c.jump(spot.at)
 }

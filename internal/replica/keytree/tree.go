@@ -1,146 +1,200 @@
-// Package keytree is a pointer-free B+tree that keeps numbered slots in the order of their keys,
-// with the sum of their weights and the highest of their versions in every subtree. The region tree
-// and the size index each keep their boundaries in one.
+// Package keytree is a pointer-free B+tree that keeps numbered slots in the order of their keys. One goroutine
+// changes it, while others read the Views that it has frozen.
 //
-// A leaf is one block of front-coded keys, no larger than its contents. Shared prefixes therefore
-// cost no memory, and sparse leaves need no merging: a node is removed when it is empty.
+// Each node is one page of front-coded keys, no larger than its contents. Shared prefixes therefore
+// cost no memory, and sparse nodes need no merging: one is removed when it is empty. A page is copied when it first changes after
+// a Freeze. Its node keeps its number, so nothing above it is copied.
 //
 // The caller numbers its slots from 1, gives each a different key, remembers the Leaf that each
-// was last placed in, and reports every change of weight or version. Reads may run together; a
-// change must run alone, and invalidates every Cursor.
+// was last placed in, and reports every change of count or version. A change invalidates every Cursor of the tree's own View.
 package keytree
 
 import "quarry.example/quarry/server/internal/replica/slab"
 
-// Weight is what the tree adds up. Its arithmetic wraps, so a difference can be added.
-type Weight struct {
-	Bytes, Keys, Regions, Gaps uint64
+// Count is how many slots there are of each kind. Its arithmetic wraps, so a difference can be added.
+type Count struct {
+	Regions, Gaps uint32
 }
 
-// Plus returns the sum of two weights.
-func (w Weight) Plus(other Weight) Weight {
-	return Weight{w.Bytes + other.Bytes, w.Keys + other.Keys, w.Regions + other.Regions, w.Gaps + other.Gaps}
+func (c Count) plus(other Count) Count { return Count{c.Regions + other.Regions, c.Gaps + other.Gaps} }
+
+// Minus returns the difference of two counts.
+func (c Count) Minus(other Count) Count { return Count{c.Regions - other.Regions, c.Gaps - other.Gaps} }
+
+// Summary is what the tree keeps of the slots in each subtree.
+type Summary struct {
+	Count
+	// Highest is the highest of their versions.
+	Highest uint64
 }
 
-// Minus returns the difference of two weights.
-func (w Weight) Minus(other Weight) Weight {
-	return Weight{w.Bytes - other.Bytes, w.Keys - other.Keys, w.Regions - other.Regions, w.Gaps - other.Gaps}
-}
-
-// Leaf names a leaf of the tree.
-type Leaf uint32
+// Leaf is the number of a node at the bottom of the tree.
+type Leaf = uint32
 
 // Owner holds what the slots stand for.
 type Owner interface {
 	// Place records that slot now lies in leaf.
 	Place(slot uint32, leaf Leaf)
-	// Weigh returns the slot's weight.
-	Weigh(slot uint32) Weight
+	Summary(slot uint32) Summary
+	// Warm fetches some slots together.
+	Warm(slots []uint32)
+}
+
+// View is a tree's keys at one moment.
+type View struct {
+	nodes  slab.Frozen[node]
+	blocks [tiers]slab.Blocks
+	root   uint32
 }
 
 // Tree is an ordered set of keys, each with a slot.
 type Tree struct {
-	owner    Owner
-	versions Versioned
-	arena    *slab.Arena
-	leaves   slab.Table[leaf]
-	branches slab.Table[branch]
-	root     uint32
-	total    Weight
+	// View follows every change, and is only for the goroutine that makes them.
+	View
+	owner  Owner
+	arenas [tiers]*slab.Arena
+	unused [tiers][]uint32
+	table  slab.Versioned[node]
 
 	// Working space for changes.
 	draft, half page
 	key         []byte
-}
-
-// link is a node's place in its parent. The root's is zero. The top of a detached subtree has
-// parent 0, and its tag for a place.
-type link struct {
-	parent, at uint32
+	slots       []uint32
 }
 
 // New returns an empty tree.
 func New(pool *slab.Pool, owner Owner) *Tree {
-	t := &Tree{owner: owner, arena: slab.NewArena(pool), leaves: slab.NewTable[leaf](pool), branches: slab.NewTable[branch](pool)}
-	t.versions, _ = owner.(Versioned)
-	first, _ := t.leaves.Alloc()
-	t.newRoot(first, true)
+	t := &Tree{owner: owner, table: slab.NewVersioned[node](pool)}
+	for tier := range tiers {
+		t.arenas[tier] = slab.NewArena(pool)
+		t.blocks[tier] = t.arenas[tier].Blocks
+	}
+	t.root = t.addNode(node{})
 	return t
 }
 
-// Insert gives key to slot. If another slot has that key, nothing changes and that slot is
-// returned; otherwise the result is 0.
-func (t *Tree) Insert(key []byte, slot uint32) (holder uint32) { return t.InsertNear(key, slot, 0) }
-
-// InsertNear is Insert, and saves the descent if key falls among those of the given leaf, or 0 for none.
-func (t *Tree) InsertNear(key []byte, slot uint32, id Leaf) (holder uint32) {
-	p := t.page(id)
-	at, shared, exact := p.search(key)
-	if at == 0 || at == len(p.headers) {
-		id = t.descend(key)
-		p = t.page(id)
-		at, shared, exact = p.search(key)
+// Freeze returns the keys as they are now. They can be read until Reclaim is given a later View.
+func (t *Tree) Freeze() View {
+	v := View{nodes: t.table.Freeze(), root: t.root}
+	for tier, arena := range t.arenas {
+		v.blocks[tier] = arena.Blocks
 	}
-	if exact {
-		return p.headers[at-1].slot
-	}
-	t.draft.insert(&p, at, shared, key, slot)
-	t.owner.Place(slot, id)
-	t.Reweigh(id, t.owner.Weigh(slot))
-	if t.versions != nil {
-		t.Raise(id, t.versions.Version(slot))
-	}
-	if t.draft.reaches(leafKeys + 1) {
-		t.split(id, &t.draft, len(t.draft.headers)/2)
-	} else {
-		t.store(id, &t.draft)
-	}
-	return 0
+	return v
 }
 
-// Remove takes slot, which must still have its weight and version, out of its leaf.
-func (t *Tree) Remove(id Leaf, slot uint32) {
-	t.Reweigh(id, Weight{}.Minus(t.owner.Weigh(slot)))
+// Reclaim frees what only Views from before oldest need, and returns the bytes that are kept for the rest.
+func (t *Tree) Reclaim(oldest *View) (kept uint64) {
+	for tier, arena := range t.arenas {
+		kept += arena.Reclaim(&oldest.blocks[tier])
+	}
+	return kept + t.table.Reclaim(&oldest.nodes)
+}
+
+// Run is a few new keys in ascending order, with none of the tree's among them. The keys are only borrowed.
+type Run struct {
+	keys  [][]byte
+	slots []uint32
+	bytes int
+}
+
+// Add appends a key to a run that is not full.
+func (r *Run) Add(key []byte, slot uint32) {
+	r.keys, r.slots, r.bytes = append(r.keys, key), append(r.slots, slot), r.bytes+len(key)
+}
+
+// IsFull reports whether one more key could be too much for a leaf's two halves.
+func (r *Run) IsFull() bool { return len(r.keys) == builtKeys || r.bytes > pageBytes/4 }
+
+// Last returns the slot added last.
+func (r *Run) Last() uint32 { return r.slots[len(r.slots)-1] }
+
+// InsertRun moves a run's keys into the tree. It saves the descent if they belong in the leaf near, which may be 0.
+func (t *Tree) InsertRun(run *Run, near Leaf) {
+	for done := 0; done < len(run.keys); {
+		done += t.insert(run.keys[done:], run.slots[done:], near)
+	}
+	clear(run.keys)
+	*run = Run{keys: run.keys[:0], slots: run.slots[:0]}
+}
+
+// insert takes all keys of a run if they belong in one leaf, and otherwise the first.
+func (t *Tree) insert(keys [][]byte, slots []uint32, id Leaf) (count int) {
 	p := t.page(id)
+	at, shared, _ := p.search(keys[0])
+	if at == 0 || at == len(p.headers) && !t.reaches(id, keys[0]) {
+		id = t.descend(keys[0])
+		p = t.page(id)
+		at, shared, _ = p.search(keys[0])
+	}
+	if count = len(keys); count > 1 && at == len(p.headers) && !t.reaches(id, keys[count-1]) {
+		count = 1
+	}
+	t.draft.insert(&p, at, shared, keys[:count], slots[:count])
+	var sum Summary
+	for _, slot := range slots[:count] {
+		t.owner.Place(slot, id)
+		sum = sum.with(t.owner.Summary(slot))
+	}
+	t.Add(id, sum)
+	t.storeOrSplit(id, at)
+	return count
+}
+
+// reaches reports whether a key that is above a node's own belongs in it.
+func (v *View) reaches(id uint32, key []byte) bool {
+	var n node
+	for v.nodes.Get(id, &n); n.parent != 0; {
+		parent := n.parent
+		if p := v.open(parent, &n); p.headers[len(p.headers)-1].slot != id {
+			return p.childFor(key) == id
+		}
+		id = parent
+	}
+	return true
+}
+
+// Remove takes slot, which must still have its summary, out of its leaf.
+func (t *Tree) Remove(id Leaf, slot uint32) {
+	gone, p := t.owner.Summary(slot), t.page(id)
+	t.Add(id, Summary{Count: Count{}.Minus(gone.Count)})
 	t.draft.remove(&p, p.find(slot))
 	t.store(id, &t.draft)
-	if t.versions != nil {
-		t.Lower(id, t.versions.Version(slot))
-	}
-	if l := t.leaf(id); l.count == 0 && (l.previous != 0 || l.next != 0) {
-		t.dropLeaf(id)
+	t.Lower(id, gone.Highest)
+	if n := t.table.At(id); n.keys == 0 && (n.previous != 0 || n.next != 0) {
+		t.chain(n.previous, n.next)
+		t.dropNode(id)
 	}
 }
 
 // Neighbours returns the slots before and after slot in key order, or 0 where there is none.
 func (t *Tree) Neighbours(id Leaf, slot uint32) (before, after uint32) {
-	l, p := t.leaf(id), t.page(id)
+	n, p := t.table.At(id), t.page(id)
 	at := p.find(slot)
 	if at > 0 {
 		before = p.headers[at-1].slot
-	} else if l.previous != 0 {
-		before = t.lastSlot(l.previous)
+	} else if n.previous != 0 {
+		headers := t.page(n.previous).headers
+		before = headers[len(headers)-1].slot
 	}
 	if at+1 < len(p.headers) {
 		after = p.headers[at+1].slot
-	} else if l.next != 0 {
-		after = t.page(l.next).headers[0].slot
+	} else if n.next != 0 {
+		after = t.page(n.next).headers[0].slot
 	}
 	return before, after
 }
 
 // descend returns the leaf where key belongs. Every key in that leaf may be greater.
-func (t *Tree) descend(key []byte) Leaf {
-	var known bounds
-	for b := t.branches.At(t.root); ; {
-		separators := t.arena.Bytes(b.separators)
-		if b.bottom {
-			warm(separators)
+func (v *View) descend(key []byte) Leaf {
+	var n node
+	for id := v.root; ; {
+		p := v.open(id, &n)
+		if n.level <= 1 {
+			p.warm()
 		}
-		child := b.children[b.childFor(separators, key, &known)]
-		if b.bottom {
-			return Leaf(child)
+		if n.level == 0 {
+			return id
 		}
-		b = t.branches.At(child)
+		id = p.childFor(key)
 	}
 }

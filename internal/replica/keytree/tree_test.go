@@ -20,6 +20,10 @@ type fixture struct {
 	keys    [][]byte
 	leaves  []Leaf
 	weights []Weight
+	// view is the last frozen, and sums follows that. counted has the leaf in which it counts each slot.
+	view    View
+	sums    *Sums
+	counted []Leaf
 }
 
 // newFixture numbers the keys in order, from 1.
@@ -28,70 +32,114 @@ func newFixture(t *testing.T, keys [][]byte) *fixture {
 	keys = slices.Insert(slices.CompactFunc(keys, bytes.Equal), 0, nil)
 	f := &fixture{T: t, keys: keys, leaves: make([]Leaf, len(keys)), weights: make([]Weight, len(keys))}
 	f.tree = New(&f.pool, f)
+	f.view, f.counted = f.tree.Freeze(), make([]Leaf, len(keys))
+	f.sums = NewSums(&f.pool, &f.view, scale{})
 	t.Cleanup(f.pool.Free)
 	return f
 }
 
 func (f *fixture) Place(slot uint32, leaf Leaf) { f.leaves[slot] = leaf }
 
-func (f *fixture) Weigh(slot uint32) Weight { return f.weights[slot] }
+func (*fixture) Summary(slot uint32) Summary { return Summary{Count{Regions: 1}, uint64(slot % 1000)} }
+
+func (*fixture) Warm([]uint32) {}
+
+type scale struct{}
+
+func (scale) Weigh(slot uint32) Weight { return weightOf(slot) }
+
+func (scale) Warm([Fanout]uint32, int) {}
+
+// freeze makes the tree as it is the one that check reads, and frees what only earlier ones had.
+func (f *fixture) freeze() {
+	f.view = f.tree.Freeze()
+	f.sums.Follow(&f.view)
+	var want Summary
+	for slot := range uint32(len(f.keys)) {
+		if leaf := f.leaves[slot]; leaf != f.counted[slot] {
+			f.sums.Add(f.counted[slot], Weight{}.Minus(weightOf(slot)))
+			f.sums.Add(leaf, weightOf(slot))
+			f.counted[slot] = leaf
+		}
+		if f.leaves[slot] != 0 {
+			want = Summary{Count{Regions: want.Regions + 1}, max(want.Highest, f.Summary(slot).Highest)}
+		}
+	}
+	require.Equal(f, want, f.tree.table.At(f.tree.root).Summary)
+	require.Zero(f, f.tree.Reclaim(&f.view))
+}
 
 func weightOf(slot uint32) Weight { return Weight{Bytes: uint64(slot % 7), Regions: 1} }
 
 // set puts a slot in the tree or takes it out.
 func (f *fixture) set(slot uint32, present bool) {
 	switch was := f.weights[slot].Regions == 1; {
-	case present && was:
-		require.Equal(f, slot, f.tree.Insert(f.keys[slot], 0))
+	case present == was:
 	case present:
 		f.weights[slot] = weightOf(slot)
-		require.Zero(f, f.tree.Insert(f.keys[slot], slot))
+		var run Run
+		run.Add(f.keys[slot], slot)
+		f.tree.InsertRun(&run, f.leaves[slot-1-slot%3*slot/4])
 	case was:
 		f.tree.Remove(f.leaves[slot], slot)
-		f.weights[slot] = Weight{}
+		f.weights[slot], f.leaves[slot] = Weight{}, 0
 	}
 }
 
-// check asks every question about every key, present or not.
+// check reads the last frozen view, which later changes must have left alone, and then a new one.
 func (f *fixture) check() {
+	f.checkView()
+	f.freeze()
+	f.checkView()
+	var last uint32
+	for slot, leaf := range f.leaves {
+		if leaf == 0 {
+			continue
+		}
+		before, _ := f.tree.Neighbours(leaf, uint32(slot))
+		if require.Equal(f, last, before); last != 0 {
+			_, after := f.tree.Neighbours(f.leaves[last], last)
+			require.EqualValues(f, slot, after)
+		}
+		last = uint32(slot)
+	}
+}
+
+// checkView asks every question about every key, present or not.
+func (f *fixture) checkView() {
 	var walk, c Cursor
 	var last uint32
 	var total Weight
-	walk.Below(f.tree, nil)
+	walk.Below(&f.view, nil)
 	must := func(ok bool, what string, slot uint32) {
 		if !ok {
 			f.Fatalf("%s is wrong at slot %d", what, slot)
 		}
 	}
 	on := func(c *Cursor, slot uint32) bool {
-		return c.Slot == slot && c.Leaf == f.leaves[slot] && bytes.Equal(c.Key, f.keys[slot])
+		return c.Slot == slot && c.Leaf == f.counted[slot] && bytes.Equal(c.Key, f.keys[slot])
 	}
 	for slot := uint32(1); int(slot) < len(f.keys); slot++ {
-		key, present := f.keys[slot], f.weights[slot].Regions == 1
-		must(c.Below(f.tree, key) == (last != 0) && (last == 0 || on(&c, last)), "Below", slot)
+		key, present := f.keys[slot], f.counted[slot] != 0
+		must(c.Below(&f.view, key) == (last != 0) && (last == 0 || on(&c, last)), "Below", slot)
 		if present {
 			must(walk.Next() && on(&walk, slot), "Next", slot)
-			must(c.Find(f.tree, f.leaves[slot], slot) && on(&c, slot), "Find", slot)
-			must(c.Select(f.tree, func(w Weight) uint64 { return w.Regions }, total.Regions) == total && on(&c, slot), "Select", slot)
-			before, _ := f.tree.Neighbours(f.leaves[slot], slot)
-			must(before == last, "Neighbours", slot)
-			if last != 0 {
-				_, after := f.tree.Neighbours(f.leaves[last], last)
-				must(after == slot && f.tree.AddsUp(f.leaves[slot]), "Neighbours or AddsUp", slot)
-			}
-			last, total = slot, total.Plus(f.weights[slot])
+			must(c.Find(&f.view, f.counted[slot], slot) && on(&c, slot), "Find", slot)
+			must(c.Select(f.sums, func(w Weight) uint64 { return w.Regions }, total.Regions) == total && on(&c, slot), "Select", slot)
+			must(f.sums.AddsUp(f.counted[slot]) && f.sums.AddsUp(slot%f.sums.Nodes()), "AddsUp", slot)
+			last, total = slot, total.Plus(weightOf(slot))
 		}
-		must(c.SeekLE(f.tree, key) == (last != 0) && (last == 0 || on(&c, last)), "SeekLE", slot)
-		for _, near := range []Leaf{0, f.leaves[last], walk.Leaf} {
-			must(c.SeekLENear(f.tree, key, near) == (last != 0) && (last == 0 || on(&c, last)), "SeekLENear", slot)
+		must(c.SeekLE(&f.view, key) == (last != 0) && (last == 0 || on(&c, last)), "SeekLE", slot)
+		for _, near := range []Leaf{0, f.counted[last], walk.Leaf} {
+			must(c.SeekLENear(&f.view, key, near) == (last != 0) && (last == 0 || on(&c, last)), "SeekLENear", slot)
 		}
 		if last != 0 {
-			floor, before, exact := f.tree.Rank(key)
-			must(floor == last && before == total.Minus(f.weights[last]) && exact == present, "Rank", slot)
+			floor, before, exact := f.sums.Rank(key)
+			must(floor == last && before == total.Minus(weightOf(last)) && exact == present, "Rank", slot)
 		}
 	}
 	require.False(f, walk.Next())
-	require.Equal(f, total, f.tree.Total())
+	require.Equal(f, total, f.sums.Total())
 }
 
 func TestTreeMatchesASortedList(t *testing.T) {
@@ -126,6 +174,18 @@ func TestTreeMatchesASortedList(t *testing.T) {
 				}
 				f.check()
 			}
+			var run Run
+			for slot := uint32(1); slot <= slots; slot++ {
+				if f.weights[slot].Regions == 1 || run.IsFull() {
+					f.tree.InsertRun(&run, f.leaves[slot])
+				}
+				if f.weights[slot].Regions == 0 {
+					f.weights[slot] = weightOf(slot)
+					run.Add(f.keys[slot], slot)
+				}
+			}
+			f.tree.InsertRun(&run, 0)
+			f.check()
 			for _, present := range []bool{false, true} {
 				for slot := range slots {
 					f.set(slots-slot, present)
@@ -147,6 +207,9 @@ func TestMemoryIsReusedAsKeysMoveOn(t *testing.T) {
 		f.set(slot, true)
 		if slot > window {
 			f.set(slot-window, false)
+		}
+		if slot%3000 == 0 {
+			f.freeze()
 		}
 		if slot == 2*window {
 			early = f.pool.Bytes()
@@ -171,5 +234,5 @@ func TestADiscardedLeafMayStillBeWarmed(t *testing.T) {
 		head = f.tree.Discard(head)
 	}
 	require.Less(t, f.pool.Bytes(), full/2)
-	require.NotPanics(t, func() { f.tree.Warm(f.leaves, true) })
+	require.NotPanics(t, func() { f.tree.Warm(f.leaves) })
 }

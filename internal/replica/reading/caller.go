@@ -48,7 +48,7 @@ type Read struct {
 	// routes says that it reads the map, which a closed cluster may refuse.
 	routes bool
 	// answer appends the encoded answer to out, and never waits for the network. It is nil for a
-	// lookup that shares a hold of the tree with others.
+	// lookup that shares a read of the map with others.
 	answer func(out []byte) ([]byte, error)
 
 	transport *Transport

@@ -36,8 +36,8 @@ func (s *Service) Lookup(c Codec, request []byte) (r Read, err error) {
 	if len(request) <= budget.SmallRequestBytes {
 		err = withQueries(c, request, func(queries []region.Query, paged bool) error {
 			r.job.Keys, r.job.Large = len(queries), !wire.SmallLookup(len(queries), len(request))
-			// A page may have to end after any hold.
-			shared = !r.job.Large && (!paged || len(queries) <= lookupsPerHold)
+			// A page may have to end after any read of the map.
+			shared = !r.job.Large && (!paged || len(queries) <= lookupsPerRead)
 			return nil
 		})
 	}
@@ -50,8 +50,7 @@ func (s *Service) Lookup(c Codec, request []byte) (r Read, err error) {
 func (s *Service) lookUpAlone(c Codec, request, out []byte) ([]byte, error) {
 	extras := wire.ExtrasAsked(request)
 	err := withQueries(c, request, func(queries []region.Query, paged bool) error {
-		// These holds come back to back, so nearly every entry has to wait one out.
-		for chunk := range slices.Chunk(queries, lookupsPerHold/2) {
+		for chunk := range slices.Chunk(queries, lookupsPerRead/2) {
 			s.Lookups.Add(uint64(len(chunk)))
 			s.state.Map.Read(func(r *regionmap.Reader) {
 				r.Lookup(chunk, func(span *region.Span) { out = c.appendSpan(out, span, extras) })

@@ -13,14 +13,14 @@ import (
 )
 
 const (
-	// Applying waits for readers, so a hold of the tree's lock covers at most this many.
-	lookupsPerHold, spansPerHold = 64, 128
-	defaultPageSpans             = 1024
-	// A page ends early after this many bytes, or this many spans that a filter dropped. With a hold's
+	// A long answer is measured after each lookupsPerRead spans.
+	lookupsPerRead   = 64
+	defaultPageSpans = 1024
+	// A page ends early after this many bytes, or this many spans that a filter dropped. With a read's
 	// worth of the longest keys on top, it is within the 4 MiB that gRPC clients take by default.
 	pageBytes, pageSkips = 1 << 20, 1 << 15
-	// smallCutParts is the most parts of a small cut.
-	smallCutParts = 32
+	// These are the most parts of a small cut, and spans of a small scan.
+	smallCutParts, smallScanSpans = 32, 128
 	// cutBytes is the longest answer to a cut that is not paged, and what the Go client takes.
 	cutBytes = 2 * region.MaxMessageBytes
 )
@@ -38,7 +38,7 @@ func (s *Service) Scan(c Codec, body []byte) (Read, error) {
 		extras |= wire.WithRoles
 	}
 	return Read{
-		job:    budget.Job{Keys: spans, Large: spans > spansPerHold || filter != region.Filter{}},
+		job:    budget.Job{Keys: spans, Large: spans > smallScanSpans || filter != region.Filter{}},
 		routes: true,
 		answer: func(out []byte) ([]byte, error) {
 			skips := pageSkips

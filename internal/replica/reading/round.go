@@ -1,7 +1,6 @@
 package reading
 
 import (
-	"slices"
 	"sync"
 	"time"
 
@@ -58,12 +57,12 @@ func (s *Service) answerRound(round []*budget.Job) (blocked time.Duration) {
 			w.reuse(out)
 		}
 	}
-	return s.answerLookups(w)
+	s.answerLookups(w)
+	return 0
 }
 
-// answerLookups looks up the keys of many reads together. Their cache misses then overlap, and
-// applying has few holds of the tree to wait for.
-func (s *Service) answerLookups(w *scratch) (blocked time.Duration) {
+// answerLookups looks up the keys of many reads together. Their cache misses then overlap.
+func (s *Service) answerLookups(w *scratch) {
 	for _, r := range w.lookups {
 		w.queries, _, _ = r.transport.codec.decodeLookup(w.queries, r.request) // It has been checked.
 		for codec := (askedCodec{r.transport.codec, wire.ExtrasAsked(r.request)}); len(w.codecs) < len(w.queries); {
@@ -78,13 +77,7 @@ func (s *Service) answerLookups(w *scratch) (blocked time.Duration) {
 		ends = append(ends, len(out))
 	}
 	s.Lookups.Add(uint64(len(w.queries)))
-	for some := range slices.Chunk(w.queries, lookupsPerHold) {
-		asked := time.Now()
-		s.state.Map.Read(func(r *regionmap.Reader) {
-			blocked += time.Since(asked)
-			r.Lookup(some, encode)
-		})
-	}
+	s.state.Map.Read(func(r *regionmap.Reader) { r.Lookup(w.queries, encode) })
 	first := 0
 	for _, r := range w.lookups {
 		r.answered(out[ends[first]:ends[first+r.job.Keys]], nil)
@@ -94,7 +87,6 @@ func (s *Service) answerLookups(w *scratch) (blocked time.Duration) {
 	clear(w.queries)
 	clear(w.lookups)
 	w.queries, w.codecs, w.ends, w.lookups = w.queries[:0], w.codecs[:0], ends, w.lookups[:0]
-	return blocked
 }
 
 func (w *scratch) reuse(out []byte) {

@@ -155,17 +155,23 @@ func (w *watcher) beginRound() (afresh bool) {
 }
 
 func (w *watcher) appendChanged(out []byte) []byte {
-	var span region.Span
 	for round := w.round; len(round.changed) > 0 && len(out) < pageBytes; {
+		queries := make([]region.Query, 0, lookupsPerRead/2)
+		for _, id := range round.changed[:min(cap(queries), len(round.changed))] {
+			queries = append(queries, region.Query{By: region.ByID, ID: id})
+		}
 		w.state.Map.Read(func(r *regionmap.Reader) {
-			for held := 0; held < lookupsPerHold && len(round.changed) > 0 && len(out) < pageBytes; held++ {
-				if id := round.changed[0]; r.ByID(id, &span) {
-					out = appendRegion(out, watchRegions, &span, false)
-				} else {
-					out = protowire.AppendVarint(protowire.AppendTag(out, watchRemoved, protowire.VarintType), id)
+			r.Lookup(queries, func(span *region.Span) {
+				switch {
+				case len(out) >= pageBytes:
+					return
+				case span != nil:
+					out = appendRegion(out, watchRegions, span, false)
+				default:
+					out = protowire.AppendVarint(protowire.AppendTag(out, watchRemoved, protowire.VarintType), round.changed[0])
 				}
 				round.changed = round.changed[1:]
-			}
+			})
 		})
 	}
 	return out

@@ -118,6 +118,7 @@ func (m *bench) heartbeats(b *testing.B, short bool) {
 		m.Apply(m.position, m.now, func(w *Writer) { w.tree.Heartbeats(reports, verdicts) })
 		applied := time.Now()
 		m.Step()
+		m.followSnapshot()
 		tree, index = tree+applied.Sub(start), index+time.Since(applied)
 	}
 	require.Equal(b, region.Saved, slices.Max(verdicts))
@@ -272,7 +273,7 @@ func BenchmarkEviction(b *testing.B) {
 			timed("lookup-ms", func() {
 				r.Read(func(reader *Reader) {
 					reader.Lookup([]region.Query{{Key: wide.Range.End}}, func(*region.Span) {})
-					sweeping = r.tree.Sweeping()
+					sweeping = reader.state.Sweeping
 				})
 			})
 			timed("size-ms", func() {

@@ -4,17 +4,16 @@ import "sort"
 
 // maxChanges is how many routing changes are kept for watchers, in 4 MiB. A watcher that falls
 // further behind has to scan the map again.
-const maxChanges = 1 << 18
+const maxChanges, blockChanges = 1 << 18, 1 << 8
 
-// changeLog is a ring of the latest routing changes, in order of position.
+// changeLog has the latest routing changes, in order of position. Sealed ones are never overwritten, so a copy can share them.
 type changeLog struct {
-	ring []change
-	// oldest is where the ring starts, once it is full.
-	oldest int
+	blocks []*[blockChanges]change
+	length int
 	// completeAfter is the position after which no change is missing.
 	completeAfter uint64
 
-	// unsealed counts the last changes, which have no position yet, and may be more than the ring holds.
+	// unsealed counts the last changes, which have no position yet, and may be more than the log holds.
 	// A mass eviction's IDs come in while later entries are applied, so all these share one position.
 	unsealed int
 	// sealedAt is the last position before them.
@@ -34,23 +33,25 @@ func (l *changeLog) open(position uint64) {
 
 func (l *changeLog) add(ids []uint64) {
 	for _, id := range ids {
-		if len(l.ring) < maxChanges {
-			l.ring = append(l.ring, change{id: id})
-			continue
+		if l.length == maxChanges+blockChanges {
+			l.completeAfter = max(l.completeAfter, l.at(blockChanges-1).position)
+			l.blocks, l.length = l.blocks[1:], l.length-blockChanges
 		}
-		l.completeAfter = max(l.completeAfter, l.ring[l.oldest].position)
-		l.ring[l.oldest] = change{id: id}
-		l.oldest = (l.oldest + 1) % maxChanges
+		if l.length%blockChanges == 0 {
+			l.blocks = append(l.blocks, new([blockChanges]change))
+		}
+		l.at(l.length).id = id
+		l.length++
 	}
 	l.unsealed += len(ids)
 }
 
 // seal gives the unsealed changes their position, and reports whether there were any.
 func (l *changeLog) seal(position uint64) bool {
-	if l.unsealed > maxChanges {
+	if l.unsealed > l.length {
 		l.completeAfter = position
 	}
-	for i := l.sealed(); i < len(l.ring); i++ {
+	for i := l.sealed(); i < l.length; i++ {
 		l.at(i).position = position
 	}
 	count := l.unsealed
@@ -58,13 +59,13 @@ func (l *changeLog) seal(position uint64) bool {
 	return count > 0
 }
 
-func (l *changeLog) sealed() int { return max(len(l.ring)-l.unsealed, 0) }
+func (l *changeLog) sealed() int { return max(l.length-l.unsealed, 0) }
 
-func (l *changeLog) at(i int) *change { return &l.ring[(l.oldest+i)%maxChanges] }
+func (l *changeLog) at(i int) *change { return &l.blocks[i/blockChanges][i%blockChanges] }
 
 // ChangesUpTo returns the position that Changes can reach. It trails Position after a mass eviction.
 func (r *Reader) ChangesUpTo() uint64 {
-	if log := &r.m.changes; log.unsealed > 0 {
+	if log := &r.state.changes; log.unsealed > 0 {
 		return log.sealedAt
 	}
 	return r.Position()
@@ -75,7 +76,7 @@ func (r *Reader) ChangesUpTo() uint64 {
 // so the last position may take it past limit. ok is false if the changes since after are no longer
 // all known. The IDs are the caller's to keep.
 func (r *Reader) Changes(after uint64, limit int) (ids []uint64, upTo uint64, ok bool) {
-	log := &r.m.changes
+	log := &r.state.changes
 	if after < log.completeAfter {
 		return nil, after, false
 	}

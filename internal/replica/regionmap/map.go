@@ -1,9 +1,9 @@
-// Package regionmap is one replica's region map, safe for concurrent use: the region tree behind
-// its lock, the size index that follows it, the log of routing changes, and snapshots.
+// Package regionmap is one replica's region map, safe for concurrent use: the region tree,
+// the size index that follows it, the log of routing changes, and snapshots.
 //
 // One goroutine applies the log: it calls Apply or Pass for every entry in order, and Snapshot and
-// Restore between entries. Any goroutine may read. The functions given to Apply and Read run under the
-// tree's lock, so they must be short, must not block, and must not call the Map. Size queries are
+// Restore between entries. Each entry publishes a frozen state, which any goroutine may read without a lock.
+// The functions given to Apply and Read must not block, and must not call the Map. Size queries are
 // refused until Run, or Step, has built the index.
 package regionmap
 
@@ -13,88 +13,89 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/ops/keytext"
 	"quarry.example/quarry/server/internal/replica/regiontree"
 	"quarry.example/quarry/server/internal/replica/sizeindex"
+	"quarry.example/quarry/server/internal/replica/slab"
 )
 
 // Map is the region map at the last position applied.
 type Map struct {
-	// mu keeps a whole entry from those who need the tree at a log position: the index and snapshots.
-	// reads keeps each report or split from Readers. Changing the tree or the changes takes both, mu first.
-	mu      treeLock
-	reads   readLock
-	tree    *regiontree.Tree
-	changes changeLog
-	// position is ahead of the tree's after entries that were passed. It needs no lock for those.
-	position atomic.Uint64
+	// mu is for those who change the tree: whoever applies the log, and the sweeper. No reader takes it.
+	mu       sync.Mutex
+	tree     *regiontree.Tree
+	changes  changeLog
+	position uint64
+	// maxKept is maxKeptBytes, except in tests.
+	maxKept uint64
+
+	published slab.Epochs[state]
+	// snapshot is the one that is open, if any.
+	snapshot atomic.Pointer[Snapshot]
 
 	logger  *slog.Logger
 	index   *sizeindex.Index
 	changed signal
 	writer  Writer
 	readers sync.Pool
-	// detached wakes the sweeper.
-	detached wake.Signal
+	chores  wake.Signal
+}
+
+// state is the map at one position.
+type state struct {
+	regiontree.State
+	position uint64
+	changes  changeLog
 }
 
 // New returns an empty map at position 0. logger receives the audit's findings, mass evictions
 // and resets.
 func New(logger *slog.Logger) *Map {
-	m := &Map{logger: logger, detached: wake.NewSignal(), tree: regiontree.New()}
-	m.index = sizeindex.New(m.lend, logger)
-	m.writer.reads = &m.reads
-	m.readers.New = func() any { return &Reader{m: m} }
+	m := &Map{logger: logger, chores: wake.NewSignal(), maxKept: maxKeptBytes, tree: regiontree.New()}
+	m.index = sizeindex.New(m.pin, logger)
+	m.readers.New = func() any { return new(Reader) }
+	m.publish()
 	return m
 }
 
-func (m *Map) lock() {
-	m.mu.Lock()
-	m.reads.Lock()
+// pin is the index's Source.
+func (m *Map) pin() sizeindex.Pinned {
+	epoch := m.published.Pin()
+	return sizeindex.Pinned{State: &epoch.State.State, Position: epoch.State.position, Pin: epoch}
 }
 
-func (m *Map) unlock() {
-	m.reads.Unlock()
-	m.mu.Unlock()
+func (m *Map) publish() (edits uint64) {
+	s := state{State: m.tree.Freeze(), position: m.position, changes: m.changes}
+	m.published.Publish(&s)
+	return s.Edits()
 }
 
-func (m *Map) hold(read func(*regiontree.Tree)) {
-	m.mu.RLock()
-	defer m.mu.RUnlock()
-	read(m.tree)
-}
-
-// lend is the index's Source.
-func (m *Map) lend(read func(*regiontree.Tree)) (position uint64) {
-	m.mu.Between(func() {
-		read(m.tree)
-		position = m.position.Load()
-	})
-	return position
-}
-
-// logChanges reports whether watchers have anything new to read.
-func (m *Map) logChanges(rerouted []uint64) (news bool) {
+// publishAndUnlock ends a change, and returns the bytes that are kept for readers of earlier states.
+func (m *Map) publishAndUnlock(rerouted []uint64) (kept uint64) {
 	m.changes.add(rerouted)
-	return !m.tree.Sweeping() && m.changes.seal(m.position.Load())
-}
+	news := !m.tree.Sweeping() && m.changes.seal(m.position)
+	edits := m.publish()
+	oldest, _ := m.published.Oldest()
+	if kept = m.tree.Reclaim(&oldest.State); m.tree.Sweeping() || kept > followBytes && m.snapshot.Load() != nil {
+		m.chores.Raise()
+	}
+	m.mu.Unlock()
 
-// Guess fills in a hint for each report, for Writer.Hinted. It is for the goroutine that applies the log.
-func (m *Map) Guess(reports []region.Report, hints []regiontree.Hint) {
-	m.hold(func(t *regiontree.Tree) { t.Guess(reports, hints) })
+	m.index.Applied(edits)
+	if news {
+		m.changed.raise()
+	}
+	return kept
 }
-
-// stepReports is how many heartbeats are applied between two looks for waiting Readers.
-const stepReports = 128
 
 // Writer changes the map during one log entry. The reports given to it must have passed
 // region.Report.Validate or region.ValidatePieces, and are only borrowed.
 type Writer struct {
-	tree  *regiontree.Tree
-	reads *readLock
+	tree *regiontree.Tree
 	// resets are this entry's, to be logged once the lock is free.
 	resets []regiontree.Reset
 }
@@ -109,18 +110,19 @@ func (w *Writer) Reset(keys region.Range) regiontree.Reset {
 	return done
 }
 
+// Guess fills in a hint for each report.
+func (w *Writer) Guess(reports []region.Report, hints []regiontree.Hint) {
+	w.tree.Guess(reports, hints)
+}
+
 // Hinted judges and applies independent reports, short or full, in order, and fills in one verdict
-// for each. hints are what Map.Guess gave for the reports, at any earlier position.
+// for each. hints are what Guess gave for the reports, at any earlier time.
 func (w *Writer) Hinted(reports []region.Report, hints []regiontree.Hint, verdicts []region.Verdict) {
-	for start := 0; start < len(reports); start += stepReports {
-		w.reads.Yield()
-		w.tree.Hinted(reports[start:min(start+stepReports, len(reports))], hints[start:], verdicts[start:])
-	}
+	w.tree.Hinted(reports, hints, verdicts)
 }
 
 // Pieces judges and applies one split or merge, and fills in one verdict for each piece.
 func (w *Writer) Pieces(pieces []region.Report, verdicts []region.Verdict) {
-	w.reads.Yield()
 	w.tree.Pieces(pieces, verdicts)
 }
 
@@ -144,27 +146,18 @@ func (w *Writer) Explain(r *region.Report, verdict region.Verdict) (held region.
 }
 
 // Apply moves the map to the entry at position, which the leader stamped with nowMillis. Readers
-// may see its first reports meanwhile, but never part of a split. change may be nil. An entry without a stamp passes 0.
+// see none of it meanwhile, and all of it once Apply returns. change may be nil. An entry without a stamp passes 0.
 func (m *Map) Apply(position uint64, nowMillis int64, change func(*Writer)) {
-	m.lock()
-	m.changes.open(m.position.Load())
+	m.mu.Lock()
+	m.changes.open(m.position)
 	m.tree.Begin(position, nowMillis)
 	if change != nil {
 		m.writer.tree = m.tree
 		change(&m.writer)
 	}
-	m.position.Store(position)
-	news := m.logChanges(m.tree.End())
-	backlog, evictions := m.tree.Backlog(), m.tree.MassEvictions()
-	if m.tree.Sweeping() {
-		m.detached.Raise()
-	}
-	m.unlock()
-
-	m.index.Applied(backlog)
-	if news {
-		m.changed.raise()
-	}
+	m.position = position
+	evictions := m.tree.MassEvictions()
+	m.boundKept(m.publishAndUnlock(m.tree.End()))
 	for i := range evictions {
 		by := &evictions[i].By
 		m.logger.Warn(`one report evicted many regions; if it was wrong, stop its store and run "quarry reset-range"`,
@@ -184,14 +177,36 @@ func (m *Map) MarkUnused(first, last uint64) {
 	m.tree.MarkUnused(first, last)
 }
 
-// Pass moves the map past an entry that it has no part in, without taking the tree's lock.
-func (m *Map) Pass(position uint64) {
-	m.position.Store(position)
-	m.index.Passed()
+// DepartedAbove returns, in order, the IDs above floor that have left the map and are remembered
+// one by one. It takes long, and is meant for an upgrade.
+func (m *Map) DepartedAbove(floor uint64) []uint64 {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.tree.DepartedAbove(floor)
 }
 
-// Position returns the last position applied. It takes no lock.
-func (m *Map) Position() uint64 { return m.position.Load() }
+// Unconfirm marks every region, between entries, as one that no report has confirmed.
+func (m *Map) Unconfirm() {
+	for from, more := uint32(0), true; more; more = from != 0 {
+		m.mu.Lock()
+		from = m.tree.Unconfirm(from)
+		m.boundKept(m.publishAndUnlock(nil))
+	}
+}
+
+// Pass moves the map past an entry that it has no part in.
+func (m *Map) Pass(position uint64) {
+	m.mu.Lock()
+	m.position = position
+	m.publishAndUnlock(nil)
+}
+
+// Position returns the last position applied.
+func (m *Map) Position() uint64 {
+	epoch := m.published.Pin()
+	defer epoch.Unpin()
+	return epoch.State.position
+}
 
 // Restore replaces the whole map by a snapshot taken at position, and reads nothing past its end.
 // Size queries are refused until the index has been built again, and an open Snapshot fails. On an
@@ -213,21 +228,27 @@ func (m *Map) Close() {
 }
 
 func (m *Map) replace(tree *regiontree.Tree) {
-	m.lock()
+	if s := m.snapshot.Load(); s != nil {
+		s.Close()
+	}
+	m.mu.Lock()
 	old := m.tree
-	m.tree, m.changes = tree, changeLog{completeAfter: tree.Position()}
-	m.position.Store(tree.Position())
-	m.unlock()
+	m.tree, m.position, m.changes = tree, tree.Position(), changeLog{completeAfter: tree.Position()}
+	m.publish()
+	for _, alone := m.published.Oldest(); !alone; _, alone = m.published.Oldest() {
+		time.Sleep(readerPoll)
+	}
+	m.mu.Unlock()
 	old.Free()
 	m.changed.raise()
 }
 
 // Run sweeps after mass evictions, and builds the size index, keeps it fresh and audits it, until ctx ends.
 func (m *Map) Run(ctx context.Context) {
-	var sweeper sync.WaitGroup
-	sweeper.Go(func() { m.runSweeper(ctx) })
+	var chores sync.WaitGroup
+	chores.Go(func() { m.runChores(ctx) })
 	m.index.Run(ctx)
-	sweeper.Wait()
+	chores.Wait()
 }
 
 // Step stands in for Run where no goroutine is wanted. It does a little of the sweeping or of the
@@ -249,7 +270,7 @@ type Stats struct {
 	// IndexReady says that size queries are answered, at IndexPosition.
 	IndexReady    bool
 	IndexPosition uint64
-	// IndexBacklog is the number of spans that the index has yet to reload.
+	// IndexBacklog is at least the number of spans that the index has yet to reload.
 	IndexBacklog int
 	// AuditMismatches counts the times the index was found wrong, and rebuilt.
 	AuditMismatches uint64
@@ -258,13 +279,13 @@ type Stats struct {
 // Stats returns the map's figures.
 func (m *Map) Stats() Stats {
 	index := m.index.Stats()
-	m.mu.RLock()
-	defer m.mu.RUnlock()
-	total := m.tree.Total()
+	epoch := m.published.Pin()
+	defer epoch.Unpin()
+	s, total := &epoch.State, epoch.State.Total
 	return Stats{
 		Regions: total.Regions, Gaps: total.Gaps, Bytes: total.Bytes, Keys: total.Keys,
-		Position: m.position.Load(), DepartedIDs: m.tree.Departed(), MemoryBytes: m.tree.Bytes() + index.Bytes,
-		IndexReady: index.Ready, IndexPosition: index.Position, IndexBacklog: index.Backlog,
+		Position: s.position, DepartedIDs: s.Departed, MemoryBytes: s.Bytes + index.Bytes,
+		IndexReady: index.Ready, IndexPosition: index.Position, IndexBacklog: m.index.Backlog(&s.State),
 		AuditMismatches: index.Mismatches,
 	}
 }

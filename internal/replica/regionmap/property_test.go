@@ -73,7 +73,7 @@ func (t *trial) checkLookups() {
 		if held {
 			require.Equal(t, want, span)
 		}
-		require.Equal(t, t.model.Size(everything).Regions, r.m.tree.Total().Regions)
+		require.Equal(t, t.model.Size(everything).Regions, r.state.Total.Regions)
 	})
 }
 

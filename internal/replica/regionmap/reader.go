@@ -7,31 +7,31 @@ import (
 	"quarry.example/quarry/server/internal/replica/regiontree"
 )
 
-// Reader reads the map in one state: at Position, perhaps with the next entry's first reports. The slices in its spans are only lent: they are valid until
-// it reads another span, or the hold ends.
+// Reader reads the map as it was at Position. The slices in its spans are only lent: they are valid until
+// it reads another span, or Read returns.
 type Reader struct {
-	m    *Map
-	view regiontree.View
-	span region.Span
+	state *state
+	view  regiontree.View
+	span  region.Span
 }
 
-// Read calls read during one hold of the tree's read lock. Reports wait meanwhile, so a long job
-// must be divided into holds of a few hundred spans. A reader that waits keeps its core busy, so only a
-// few goroutines may call it at once.
+// Read calls read with the map at the last position applied. It neither waits for applying nor delays it, but
+// whatever changes meanwhile is kept twice, so a long job must be divided.
 func (m *Map) Read(read func(*Reader)) {
 	r := m.readers.Get().(*Reader)
 	defer m.readers.Put(r)
-	m.reads.RLock()
-	defer m.reads.RUnlock()
-	r.view.Of(m.tree)
+	epoch := m.published.Pin()
+	defer epoch.Unpin()
+	r.state = &epoch.State
+	r.view.Of(&r.state.State)
 	read(r)
 	r.view.Release()
 }
 
-// spansPerHold is how many spans Walk visits before it lets reports in.
-const spansPerHold = 1024
+// spansPerRead is how many spans Walk visits at one position.
+const spansPerRead = 1024
 
-// Walk is Scan over any number of spans, in short holds. The map can change between those.
+// Walk is Scan over any number of spans, in short Reads. The map can change between those.
 func (m *Map) Walk(keys region.Range, visit func(*region.Span) bool) {
 	for more := true; more; {
 		m.Read(func(r *Reader) {
@@ -41,7 +41,7 @@ func (m *Map) Walk(keys region.Range, visit func(*region.Span) bool) {
 				if !visit(span) {
 					return false
 				}
-				if seen++; seen == spansPerHold && len(span.Range.End) > 0 && keys.EndsAfter(span.Range.End) {
+				if seen++; seen == spansPerRead && len(span.Range.End) > 0 && keys.EndsAfter(span.Range.End) {
 					keys.Start, more = bytes.Clone(span.Range.End), true
 				}
 				return !more
@@ -50,8 +50,8 @@ func (m *Map) Walk(keys region.Range, visit func(*region.Span) bool) {
 	}
 }
 
-// Position returns the last position applied. It can rise during a hold, by entries that change nothing.
-func (r *Reader) Position() uint64 { return r.m.position.Load() }
+// Position returns the last position that had been applied when the Read began.
+func (r *Reader) Position() uint64 { return r.state.position }
 
 // Lookup calls visit with the answer to each query in order, or with nil where there is none. It
 // is faster than asking one by one. visit must not look up other spans.
@@ -69,8 +69,7 @@ func (r *Reader) Scan(keys region.Range, visit func(*region.Span) bool) {
 }
 
 // HighestID returns at least every ID that is in the map or has left it.
-func (r *Reader) HighestID() uint64 { return r.m.tree.HighestID() }
+func (r *Reader) HighestID() uint64 { return r.state.HighestID }
 
-// DepartedAbove returns, in order, the IDs above floor that have left the map and are remembered
-// one by one. It takes long, and is meant for an upgrade.
-func (r *Reader) DepartedAbove(floor uint64) []uint64 { return r.m.tree.DepartedAbove(floor) }
+// TrustedVersion returns the highest version that the map's history accounts for.
+func (r *Reader) TrustedVersion() uint64 { return r.state.TrustedVersion }

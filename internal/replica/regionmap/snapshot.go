@@ -4,9 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 
 	"quarry.example/quarry/internal/spoil"
 	"quarry.example/quarry/server/internal/replica/regiontree"
+	"quarry.example/quarry/server/internal/replica/slab"
 )
 
 // writeBytes is how much of a snapshot is gathered for one write.
@@ -20,10 +22,12 @@ var errSnapshotAbandoned = errors.New("the region map's snapshot was abandoned")
 // that changes is kept until it has been written.
 type Snapshot struct {
 	m       *Map
-	tree    *regiontree.Tree
 	checker *regiontree.Checker
-	// snapshotter is nil once the snapshot is closed. The map's lock guards it.
+
+	// mu guards the snapshotter, and the state that it has reached. That is nil once the snapshot is closed.
+	mu          sync.Mutex
 	snapshotter *regiontree.Snapshotter
+	reached     *slab.Epoch[state]
 }
 
 // Snapshot fixes the map's current state, without copying it. The last Snapshot must be closed.
@@ -31,22 +35,24 @@ func (m *Map) Snapshot() *Snapshot {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	snapshotter := m.tree.NewSnapshotter()
-	return &Snapshot{m: m, tree: m.tree, snapshotter: snapshotter, checker: snapshotter.Checker()}
+	s := &Snapshot{m: m, snapshotter: snapshotter, checker: snapshotter.Checker(), reached: m.published.Pin()}
+	m.snapshot.Store(s)
+	return s
 }
 
-// WriteTo writes the snapshot, once, while entries go on being applied. It holds the tree's lock
-// only briefly and never while it writes, so w may be slow. Equal maps give equal bytes.
+// WriteTo writes the snapshot, once, while entries go on being applied. They never wait for it,
+// so w may be slow. Equal maps give equal bytes.
 //
-// Each part is checked first, outside the lock. If the map proves damaged, WriteTo fails before the
+// Each part is checked first. If the map proves damaged, WriteTo fails before the
 // last part, and the caller must keep its earlier snapshot and its log.
 func (s *Snapshot) WriteTo(w io.Writer) (written int64, err error) {
+	for s.awaitsSweep() {
+		s.m.sweep()
+	}
 	var buffer []byte
 	for more := true; more; {
 		if buffer, more, err = s.step(buffer); err != nil {
 			return written, err
-		}
-		if len(buffer) < writeBytes && more {
-			continue
 		}
 		if err := s.checker.Check(buffer, more); err != nil {
 			return written, fmt.Errorf("the region map is damaged in memory: %w", err)
@@ -61,29 +67,54 @@ func (s *Snapshot) WriteTo(w io.Writer) (written int64, err error) {
 	return written, nil
 }
 
+func (s *Snapshot) awaitsSweep() bool {
+	s.m.mu.Lock()
+	defer s.m.mu.Unlock()
+	return s.m.snapshot.Load() == s && s.snapshotter.AwaitsSweep()
+}
+
 func (s *Snapshot) step(buffer []byte) (_ []byte, more bool, err error) {
-	for s.m.mu.RLock(); s.m.tree.Sweeping(); s.m.mu.RLock() {
-		s.m.mu.RUnlock()
-		s.m.sweep()
-	}
-	defer s.m.mu.RUnlock()
-	if s.snapshotter == nil || s.m.tree != s.tree {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.follow(); s.reached == nil {
 		return nil, false, errSnapshotAbandoned
 	}
-	buffer, more = s.snapshotter.Step(buffer)
+	for more = true; more && len(buffer) < writeBytes; {
+		buffer, more = s.snapshotter.Step(buffer)
+	}
 	return buffer, more, nil
+}
+
+func (m *Map) followSnapshot() {
+	if s := m.snapshot.Load(); s != nil {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.follow()
+	}
+}
+
+func (s *Snapshot) follow() {
+	if s.reached != nil {
+		latest := s.m.published.Pin()
+		s.snapshotter.Follow(&latest.State.State)
+		s.reached.Unpin()
+		s.reached = latest
+	}
 }
 
 // Close releases the snapshot. It may be called at any time, and more than once.
 func (s *Snapshot) Close() {
 	s.m.mu.Lock()
-	snapshotter := s.snapshotter
-	s.snapshotter = nil
-	if snapshotter != nil {
-		snapshotter.Detach()
+	open := s.m.snapshot.CompareAndSwap(s, nil)
+	if open {
+		s.snapshotter.Detach()
 	}
 	s.m.mu.Unlock()
-	if snapshotter != nil {
-		snapshotter.Free()
+	if open {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.reached.Unpin()
+		s.reached = nil
+		s.snapshotter.Free()
 	}
 }

@@ -1,12 +1,18 @@
 package regionmap
 
 import (
+	"bytes"
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/replica/regionmodel"
@@ -114,4 +120,79 @@ func TestSizesAreExactThroughEvictionsResetsAndRestores(t *testing.T) {
 			assert.Equal(t, want[size.Position], size, "seed %d", seed)
 		}
 	}
+}
+
+// readsAs reports whether every way of reading gives these spans.
+func readsAs(t *testing.T, r *Reader, want []region.Span) bool {
+	var got []region.Span
+	keep := func(span *region.Span) {
+		if span != nil {
+			got = append(got, span.CloneSpan())
+		}
+	}
+	r.Scan(everything, func(span *region.Span) bool { keep(span); return true })
+	var byKey, byID []region.Query
+	var regions []region.Span
+	for _, span := range want {
+		if byKey = append(byKey, region.Query{Key: span.Range.Start}); !span.IsGap() {
+			byID, regions = append(byID, region.Query{By: region.ByID, ID: span.ID}), append(regions, span)
+		}
+	}
+	r.Lookup(append(byKey, byID...), keep)
+	return assert.Equal(t, slices.Concat(want, want, regions), got, "at position %d", r.Position())
+}
+
+// Slots, nodes and pages pass to other regions all the time. One reader races with applying, and another stays at a position while entries go by.
+func TestReadersSeeExactlyTheirPositionWhileApplyingRuns(t *testing.T) {
+	forEachSeed(t, func(t *trial) {
+		messages, spans := make([]regionmodel.Message, 900), [][]region.Span{t.model.Spans(everything)}
+		for i := range messages {
+			if messages[i] = t.world.Next(); i%300 == 299 {
+				messages[i] = t.world.Lie()
+			}
+			t.model.Apply(messages[i], t.real.now)
+			spans = append(spans, t.model.Spans(everything))
+		}
+		t.real.run()
+		var done atomic.Bool
+		var racer sync.WaitGroup
+		racer.Go(func() {
+			for right := true; right && !done.Load(); {
+				t.real.Read(func(r *Reader) { right = readsAs(t.T, r, spans[r.Position()]) })
+			}
+		})
+		for some := range slices.Chunk(messages, 30) {
+			t.real.Read(func(r *Reader) {
+				for _, message := range some {
+					t.real.deliver(message)
+				}
+				readsAs(t.T, r, spans[r.Position()])
+			})
+		}
+		done.Store(true)
+		racer.Wait()
+	})
+}
+
+// Neither the index nor the snapshot has a goroutine here, and a reader stands still for a second.
+func TestWhatIsKeptForStalledReadersIsBounded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, grid := loaded(t, 1000)
+		r.publish()
+		r.maxKept = 64 << 10
+		want, snapshot, start := r.encode(), r.Snapshot(), time.Now()
+		defer snapshot.Close()
+		go r.Read(func(*Reader) { time.Sleep(time.Second) })
+		synctest.Wait()
+		for i := range 5 * grid.Regions {
+			r.report(grid.Heartbeat(i%grid.Regions, uint64(i+2)))
+			oldest, _ := r.published.Oldest()
+			require.LessOrEqual(t, r.tree.Reclaim(&oldest.State), r.maxKept)
+			require.True(t, i > 100 || time.Since(start) == 0, "applying waited with little kept")
+		}
+		var got bytes.Buffer
+		_, err := snapshot.WriteTo(&got)
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(want, got.Bytes()))
+	})
 }

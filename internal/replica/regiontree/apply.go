@@ -11,25 +11,26 @@ import (
 	"quarry.example/quarry/server/internal/replica/slab"
 )
 
-// warmGroup is how many spans have their memory fetched together.
-const warmGroup = 64
+const guessGroup = 2 * slab.WarmGroup
 
 // Hint is a guess at the slot of a report's region or, for a new one, of the span where it starts. A wrong one costs only time.
 type Hint = uint32
 
 // Heartbeats judges and applies independent reports in order, and fills in their verdicts.
 func (t *Tree) Heartbeats(reports []region.Report, verdicts []region.Verdict) {
-	var hints [warmGroup]Hint
-	for group := range slices.Chunk(reports, warmGroup) {
+	var hints [slab.WarmGroup]Hint
+	for group := range slices.Chunk(reports, slab.WarmGroup) {
 		t.Guess(group, hints[:])
 		t.Hinted(group, hints[:], verdicts)
 		verdicts = verdicts[len(group):]
 	}
 }
 
-// Guess fills in a hint for each report. It counts as a read.
+// Guess fills in a hint for each report.
 func (t *Tree) Guess(reports []region.Report, hints []Hint) {
-	t.guessByID(reports, hints)
+	for start := 0; start < len(reports); start += guessGroup {
+		t.guessByID(reports[start:min(start+guessGroup, len(reports))], hints[start:])
+	}
 	t.guessByKey(reports, hints[:len(reports)])
 }
 
@@ -60,19 +61,23 @@ func (t *Tree) guessByKey(reports []region.Report, hints []Hint) {
 // guessByID finds the regions that the map has. A heartbeat is two dependent cache misses and little
 // else, and this is the first.
 func (t *Tree) guessByID(reports []region.Report, hints []Hint) {
-	hints = hints[:len(reports)]
-	for i := range hints {
-		hints[i] = t.ids.hash(reports[i].ID)
+	var hashes, buckets [guessGroup]uint32
+	var places [guessGroup]uint8
+	for i := range reports {
+		hashes[i] = t.ids.hash(reports[i].ID)
+		buckets[i], places[i] = t.ids.home(hashes[i]), uint8(i)
 	}
-	for start := 0; start < len(hints); start += 4 * warmGroup {
-		group := hints[start:min(start+4*warmGroup, len(hints))]
-		var probes [4 * warmGroup]*[usualProbe]cell
-		for i, hash := range group {
-			probes[i] = t.ids.probe(hash)
-		}
-		slab.PrefetchAll(probes[:len(group)])
-		for i, hash := range group {
-			group[i] = t.ids.guess(hash)
+	// Those that lie past a full bucket go round again.
+	for left := len(reports); left > 0; {
+		searched := places[:left]
+		t.ids.buckets.Warm(buckets[:left])
+		left = 0
+		for i, place := range searched {
+			b := t.ids.buckets.At(buckets[i])
+			if hints[place] = b.guess(hashes[place]); hints[place] == 0 && b.isFull() {
+				buckets[left], places[left] = following(buckets[i]), place
+				left++
+			}
 		}
 	}
 }
@@ -80,51 +85,64 @@ func (t *Tree) guessByID(reports []region.Report, hints []Hint) {
 // Hinted is Heartbeats with a hint for each report, which it may overwrite.
 func (t *Tree) Hinted(reports []region.Report, hints []Hint, verdicts []region.Verdict) {
 	last := t.records.Len() - 1
-	for start := 0; start < len(reports); start += 2 * warmGroup {
-		slots := hints[start:min(start+2*warmGroup, len(reports))]
-		var records [2 * warmGroup]*record
+	for start := 0; start < len(reports); start += slab.WarmGroup {
+		slots := hints[start:min(start+slab.WarmGroup, len(reports))]
 		for i := range slots {
 			slots[i] = min(slots[i], last)
-			records[i] = t.records.At(slots[i])
 		}
-		slab.PrefetchAll(records[:len(slots)])
+		t.records.Warm(slots)
 		t.warmKeys(reports[start:], slots)
-		for i, own := range slots {
-			r := &reports[start+i]
-			held := records[i]
-			if !t.Sweeping() && t.isPlain(r, held) {
-				t.updatePlain(r, own)
-				verdicts[start+i] = region.Saved
-				continue
+		t.applyGroup(reports[start:start+len(slots)], slots, verdicts[start:])
+	}
+}
+
+func (t *Tree) applyGroup(reports []region.Report, hints []Hint, verdicts []region.Verdict) {
+	for i := 0; i < len(reports); i++ {
+		r, own := &reports[i], hints[i]
+		held := t.records.At(own)
+		if !t.Sweeping() && t.isPlain(r, held) {
+			t.updatePlain(r, own)
+			verdicts[i] = region.Saved
+			continue
+		}
+		if held.id != r.ID || t.Sweeping() {
+			t.near, own = cmp.Or(own, t.near), t.slotOf(r.ID)
+		}
+		ruling := t.apply(r, own)
+		if verdicts[i] = ruling.verdict; ruling.effect == reshapes && !t.overlap.sameEnd {
+			for range t.carve(reports[i+1:], r.Range.End) {
+				i++
+				verdicts[i] = region.Saved
 			}
-			if held.id != r.ID || t.Sweeping() {
-				t.near, own = cmp.Or(own, t.near), t.slotOf(r.ID)
-			}
-			verdicts[start+i] = t.apply(r, own)
 		}
 	}
 }
 
-// warmKeys fetches the leaves that the full reports of a group will be compared with. Each is two
-// more cache misses, and a takeover brings a hundred thousand at once.
+// warmKeys fetches the leaves that the full reports of a group will be compared with, and for new regions their
+// neighbours and their places in the ID table. A takeover or a first load brings millions at once.
 func (t *Tree) warmKeys(reports []region.Report, slots []Hint) {
-	leaves, reshaping := make([]keytree.Leaf, 0, 2*warmGroup), false
+	leaves, homes, beside := t.warming[0][:0], t.warming[1][:0], t.warming[2][:0]
 	for i, slot := range slots {
-		if r := &reports[i]; !r.Short && slot != 0 {
+		if r := &reports[i]; !r.Short {
 			held := t.records.At(slot)
-			leaves = append(leaves, held.leaf)
-			if held.id != r.ID {
-				t.ids.warm(t.ids.hash(r.ID))
-			}
-			if !reshaping && (r.Epoch.Version > held.version || held.id != r.ID) {
-				reshaping, t.near = true, slot
+			if leaves = append(leaves, held.leaf); held.id != r.ID {
+				homes = append(homes, t.ids.home(t.ids.hash(r.ID)))
 			}
 		}
 	}
-	t.order.Warm(leaves, reshaping)
+	t.ids.buckets.Warm(homes)
+	t.order.Warm(leaves)
+	for i := 0; i < len(slots) && len(homes) > 0; i++ {
+		if held := t.records.At(slots[i]); held.kind() == Gap && !t.Sweeping() {
+			before, after := t.order.Neighbours(held.leaf, slots[i])
+			beside = append(beside, before, after)
+		}
+	}
+	t.records.Warm(beside)
+	t.warming = [...][]uint32{leaves, homes, beside}
 }
 
-func (t *Tree) apply(r *region.Report, own uint32) region.Verdict {
+func (t *Tree) apply(r *region.Report, own uint32) ruling {
 	ruling := t.judge(r, own)
 	switch {
 	case ruling.effect == inPlace:
@@ -136,26 +154,26 @@ func (t *Tree) apply(r *region.Report, own uint32) region.Verdict {
 	case ruling.verdict == region.Outdated && ruling.obstacle == 0:
 		t.holdFloor(r.ID)
 	}
-	return ruling.verdict
+	return ruling
 }
 
 // update takes in a newer report with an unchanged range.
 func (t *Tree) update(r *region.Report, slot uint32) {
-	held := t.edit(slot)
+	held := t.records.Edit(slot)
 	t.refund(held)
 	if r.Epoch.ConfVer != held.confVer || r.Term != held.term || r.Leader != t.leaderOf(held) {
 		t.noteSuccessor(r, slot)
-		if from, price := t.handOver(slot, held, r.Leader); price > 0 {
-			t.claims.move(from, r.Leader, price)
-		}
-		t.route(r, slot, held)
+		from, to := t.handOver(held, t.stores.number(r.Leader))
+		lower(&from.claim, held.price()*bit(from != to))
+		to.claim += held.price() * bit(from != to)
+		t.route(r, held)
 	} else if (r.Roles != nil || held.hasRoles()) && !t.sameRoles(r, held) {
 		t.seat(held, t.peersOf(held), r.Leader, r.Roles)
 		t.rerouted = append(t.rerouted, r.ID)
 	}
 	unmeasured := r.Unmeasured && held.heard.unmeasured()
 	if !r.Unmeasured {
-		t.resize(slot, held, r.Bytes, r.Keys)
+		t.resize(held, r.Bytes, r.Keys)
 	}
 	t.charge(held)
 	if t.hear(r, held); unmeasured {
@@ -164,25 +182,20 @@ func (t *Tree) update(r *region.Report, slot uint32) {
 }
 
 // route takes in a report's epoch, peers, roles, leader and term.
-func (t *Tree) route(r *region.Report, slot uint32, held *record) {
+func (t *Tree) route(r *region.Report, held *record) {
 	peers := r.Peers
 	if r.Epoch == (region.Epoch{Version: held.version, ConfVer: held.confVer}) {
 		peers = t.peersOf(held)
 	}
 	t.seat(held, peers, r.Leader, r.Roles)
 	held.version, held.confVer, held.term = r.Epoch.Version, r.Epoch.ConfVer, r.Term
-	t.markDirty(slot, held, dirtRouted)
 	t.rerouted = append(t.rerouted, r.ID)
 }
 
-func (t *Tree) resize(slot uint32, held *record, bytes, keys uint64) {
-	if bytes != held.bytes || keys != held.keys {
-		t.total.Bytes += bytes - held.bytes
-		t.total.Keys += keys - held.keys
-		t.keepSize(slot, held)
-		held.bytes, held.keys = bytes, keys
-		t.markResized(slot, held)
-	}
+func (t *Tree) resize(held *record, bytes, keys uint64) {
+	t.total.Bytes += bytes - held.bytes
+	t.total.Keys += keys - held.keys
+	held.bytes, held.keys = bytes, keys
 }
 
 func (t *Tree) hear(r *region.Report, held *record) {
@@ -247,32 +260,31 @@ func (t *Tree) reshape(r *region.Report, own uint32) {
 
 // occupy turns a gap into the region reported.
 func (t *Tree) occupy(r *region.Report, slot uint32, bytes, keys uint64) {
-	held := t.edit(slot)
+	held := t.records.Edit(slot)
 	held.id = r.ID
 	t.floors.add(held.version, -1)
-	t.total = t.total.Plus(gapToRegion)
-	t.order.Reweigh(held.leaf, gapToRegion)
-	t.order.Raise(held.leaf, r.Epoch.Version)
+	t.total.Regions++
+	t.total.Gaps--
+	t.order.Add(held.leaf, keytree.Summary{Count: gapToRegion, Highest: r.Epoch.Version})
 	t.file(r.ID, slot)
-	t.handOver(slot, held, r.Leader)
-	t.route(r, slot, held)
-	t.resize(slot, held, bytes, keys)
+	t.handOver(held, t.stores.number(r.Leader))
+	t.route(r, held)
+	t.resize(held, bytes, keys)
 	t.charge(held)
 	t.hear(r, held)
 }
 
 // vacate turns a region into a gap that remembers its version.
 func (t *Tree) vacate(slot uint32) {
-	held := t.edit(slot)
-	holder := t.gapHolder(t.leaderOf(held))
-	t.handOver(slot, held, holder)
+	held := t.records.Edit(slot)
+	holder := t.gapHolder(t.leaderNumber(held))
+	t.handOver(held, holder)
 	t.unfile(slot, held)
 	t.floors.add(held.version, +1)
-	t.order.Reweigh(held.leaf, keytree.Weight{}.Minus(gapToRegion))
+	t.order.Add(held.leaf, keytree.Summary{Count: regionToGap})
 	t.total = t.total.Minus(held.weight())
 	t.total.Gaps++
-	t.overwrite(slot, held, record{version: held.version, counter: holder, heard: held.heard.forGap(), leaf: held.leaf, mark: held.mark})
-	t.markDirty(slot, held, dirtRouted)
+	*held = record{version: held.version, counter: holder, heard: held.heard.forGap(), leaf: held.leaf, keyBytes: held.keyBytes}
 }
 
 // file enters a region in the ID table.
@@ -286,25 +298,23 @@ func (t *Tree) unfile(slot uint32, held *record) {
 	t.refund(held)
 	t.rerouted = append(t.rerouted, held.id)
 	t.ids.remove(held.id, slot)
-	t.peers.ReleaseList(held.peers)
+	t.peers.RetireList(held.peers)
 }
 
 // addGap starts a store's gap at a key where no span starts, probably in the leaf near.
 func (t *Tree) addGap(start []byte, store, floor uint64, heard heard, near keytree.Leaf) uint32 {
 	slot, gap := t.records.Alloc()
-	t.overwrite(slot, gap, record{version: floor, counter: t.gapHolder(store), heard: heard})
-	t.count(start, gap)
-	t.order.InsertNear(start, slot, near)
-	t.markDirty(slot, gap, dirtMoved)
-	if t.snapshotter != nil {
-		gap.mark = t.snapshotter.done
+	*gap = record{version: floor, counter: t.gapHolder(t.stores.number(store)), heard: heard, keyBytes: uint16(len(start))}
+	t.count(gap)
+	if t.run.Add(start, slot); !t.carving {
+		t.order.InsertRun(&t.run, near)
 	}
 	return slot
 }
 
 // count adds a new span to the sums.
-func (t *Tree) count(start []byte, span *record) {
-	t.holdings.add(t.holderOf(span), priceOfSpan(start))
+func (t *Tree) count(span *record) {
+	t.stores.books[t.holderOf(span)].holdings += span.price()
 	t.total = t.total.Plus(span.newWeight())
 	if span.id == 0 {
 		t.floors.add(span.version, +1)
@@ -316,24 +326,14 @@ func (t *Tree) count(start []byte, span *record) {
 
 // dropGap gives a gap's keys to the span before it.
 func (t *Tree) dropGap(slot uint32) {
-	gap := t.edit(slot)
-	if t.snapshotter != nil {
-		t.snapshotter.dropping(slot, gap)
-	}
-	t.holdings.subtract(t.holderOf(gap), t.priceAt(gap.leaf, slot))
+	gap := t.records.At(slot)
+	lower(&t.stores.books[t.holderOf(gap)].holdings, gap.price())
 	t.total.Gaps--
 	t.floors.add(gap.version, -1)
 	if t.isFresh(gap) {
 		t.tombstones.reported--
 	}
 	t.order.Remove(gap.leaf, slot)
-	t.release(slot, gap)
-}
-
-// release frees the slot of a span that is no longer in the order.
-func (t *Tree) release(slot uint32, span *record) {
-	t.overwrite(slot, span, record{})
-	t.markDirty(slot, span, dirtMoved)
 	t.records.Release(slot)
 }
 
@@ -351,18 +351,9 @@ func (t *Tree) joinGaps(slot uint32) {
 			continue
 		}
 		if t.isFresh(first) && !t.isFresh(second) {
-			t.edit(pair[0]).heard = second.heard
+			t.records.Edit(pair[0]).heard = second.heard
 			t.tombstones.reported--
 		}
 		t.dropGap(pair[1])
 	}
-}
-
-// edit returns a record that is about to change.
-func (t *Tree) edit(slot uint32) *record {
-	r := t.records.At(slot)
-	if t.snapshotter != nil {
-		t.snapshotter.preserve(r)
-	}
-	return r
 }

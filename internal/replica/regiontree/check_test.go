@@ -11,6 +11,16 @@ import (
 	"quarry.example/quarry/server/internal/replica/regionmodel"
 )
 
+// stepSpans is about what one step of a snapshotter writes.
+const stepSpans = stepLeaves * 28
+
+// catchUp has a snapshotter follow its tree, which then frees every earlier state.
+func catchUp(c *Snapshotter) {
+	state := c.tree.Freeze()
+	c.Follow(&state)
+	c.tree.Reclaim(&state)
+}
+
 // check takes a snapshot and checks it. It calls between before each step.
 func check(t *testing.T, tree *Tree, between func()) error {
 	snapshotter := tree.NewSnapshotter()
@@ -22,6 +32,7 @@ func check(t *testing.T, tree *Tree, between func()) error {
 		require.Less(t, steps, 1000, "the snapshotter does not end")
 		between()
 		tree.sweepDownTo(0)
+		catchUp(snapshotter)
 		part, more = snapshotter.Step(part[:0])
 		if err := checker.Check(part, more); err != nil {
 			return err
@@ -39,11 +50,13 @@ func TestCheckerPassesASoundTreeThatGoesOnChanging(t *testing.T) {
 		}
 		play(tree, world.Lie())
 	}
+	var most uint64
 	for range 40 {
+		most = max(most, tree.Total().Regions)
 		require.NoError(t, check(t, tree, advance))
 		play(tree, world.Settle())
 	}
-	require.Greater(t, tree.Total().Regions, uint64(2*stepSpans), "the snapshotters took too few steps")
+	require.Greater(t, most, uint64(2*stepSpans), "the snapshotters took too few steps")
 }
 
 func TestCheckerFindsDamage(t *testing.T) {
@@ -53,15 +66,14 @@ func TestCheckerFindsDamage(t *testing.T) {
 		damage func(t *Tree, slot uint32, r *record)
 		found  string
 	}{
-		"a size":               {func(_ *Tree, _ uint32, r *record) { r.bytes ^= 1 << 40 }, miscounted},
-		"a key count":          {func(_ *Tree, _ uint32, r *record) { r.keys++ }, miscounted},
-		"another region's ID":  {func(_ *Tree, _ uint32, r *record) { r.id = 2 }, miscounted},
-		"a cycle":              {func(_ *Tree, _ uint32, r *record) { r.heard[0] ^= 1 }, miscounted},
-		"a mark of being done": {func(_ *Tree, _ uint32, r *record) { r.mark++ }, miscounted},
-		"a lost span":          {func(t *Tree, slot uint32, r *record) { t.order.Remove(r.leaf, slot) }, miscounted},
-		"too low a count":      {func(t *Tree, _ uint32, _ *record) { t.total.Regions -= 2 * stepSpans }, miscounted},
-		"a leader":             {func(_ *Tree, _ uint32, r *record) { r.leader = 3 }, "is led by peer 3 of 3"},
-		"a wiped record":       {func(_ *Tree, _ uint32, r *record) { *r = record{} }, "do not match its length"},
+		"a size":              {func(_ *Tree, _ uint32, r *record) { r.bytes ^= 1 << 40 }, miscounted},
+		"a key count":         {func(_ *Tree, _ uint32, r *record) { r.keys++ }, miscounted},
+		"another region's ID": {func(_ *Tree, _ uint32, r *record) { r.id = 2 }, miscounted},
+		"a cycle":             {func(_ *Tree, _ uint32, r *record) { r.heard[0] ^= 1 }, miscounted},
+		"a lost span":         {func(t *Tree, slot uint32, r *record) { t.order.Remove(r.leaf, slot) }, miscounted},
+		"too low a count":     {func(t *Tree, _ uint32, _ *record) { t.total.Regions -= 2 * stepSpans }, miscounted},
+		"a leader":            {func(_ *Tree, _ uint32, r *record) { r.leader = 3 }, "is led by peer 3 of 3"},
+		"a wiped record":      {func(_ *Tree, _ uint32, r *record) { *r = record{} }, "do not match its length"},
 		"a lost first span": {func(t *Tree, _ uint32, _ *record) {
 			first := t.ids.find(1)
 			t.order.Remove(t.records.At(first).leaf, first)

@@ -34,7 +34,7 @@ type decoder struct {
 	trusted, beforeCycle, ripe uint64
 	debt                       uint64
 	lingering                  loads
-	accounts                   accounts
+	accounts                   map[uint64]account
 	refunds                    refunds
 	skipped, claims            ledger
 
@@ -49,7 +49,7 @@ type decoder struct {
 }
 
 func newDecoder(source Source) *decoder {
-	return &decoder{source: source, accounts: accounts{}, fields: fields{data: make([]byte, maxSpanBytes)}}
+	return &decoder{source: source, accounts: map[uint64]account{}, fields: fields{data: make([]byte, maxSpanBytes)}}
 }
 
 func (d *decoder) numbers(targets ...*uint64) (err error) {
@@ -126,7 +126,7 @@ func (d *decoder) run() (r run, err error) {
 	return r, nil
 }
 
-// span reads the next span into an empty record, all but its key, peers and roles.
+// span reads the next span into an empty record, all but its key, peers and roles. A gap's holder is still an ID.
 func (d *decoder) span(r *record) error {
 	number := d.total.Regions + d.total.Gaps
 	err := d.loadFields()
@@ -231,11 +231,13 @@ type fields struct {
 }
 
 func (f *fields) number() uint64 {
-	n, size := binary.Uvarint(f.data[f.at:])
-	if size <= 0 {
-		f.broken = true
-		return 0
+	var n uint64
+	for at, shift := f.at, uint(0); at < len(f.data) && shift < 64; at, shift = at+1, shift+7 {
+		if n |= uint64(f.data[at]&0x7f) << shift; f.data[at] < 0x80 {
+			f.at = at + 1
+			return n
+		}
 	}
-	f.at += size
-	return n
+	f.broken = true
+	return 0
 }

@@ -2,9 +2,6 @@ package regiontree
 
 import "slices"
 
-// HighestID returns at least every ID that is in the map or has a tombstone. It may differ between replicas.
-func (t *Tree) HighestID() uint64 { return t.highestID }
-
 // MarkUnused takes the IDs from first to last, none of which was ever reported, out of the runs that
 // Rules2 has joined across them. It counts as a change.
 func (t *Tree) MarkUnused(first, last uint64) { t.tombstones.runs.remove(first, last) }

@@ -20,12 +20,10 @@ func (t *Tree) Pardon(pardons func(*region.Report) bool) { t.pardons = pardons }
 func (t *Tree) pardoned(r *region.Report) bool { return t.pardons != nil && t.pardons(r) }
 
 func (t *Tree) displace(slot uint32) {
-	var span region.Span
-	t.view.Of(t)
-	if t.view.bySlot(slot, &span); span.IsGap() {
+	if span := t.spanAt(slot); span.IsGap() {
 		t.displaceAny(span.Range, span.Epoch.Version)
 	} else {
-		t.displaced = append(t.displaced, region.Region{ID: span.ID, Range: span.Range.Clone(), Epoch: span.Epoch, Leader: span.Leader, Term: span.Term})
+		t.displaced = append(t.displaced, region.Region{ID: span.ID, Range: span.Range, Epoch: span.Epoch, Leader: span.Leader, Term: span.Term})
 	}
 }
 

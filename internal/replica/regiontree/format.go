@@ -2,9 +2,10 @@ package regiontree
 
 import (
 	"encoding/binary"
+	"maps"
+	"slices"
 
 	"quarry.example/quarry/region"
-	"quarry.example/quarry/server/internal/replica/slab"
 )
 
 // A snapshot is unsigned varints and key bytes. Whoever stores it adds the checksum.
@@ -49,11 +50,20 @@ func (c *Snapshotter) appendHeader(dst []byte) []byte {
 			dst = appendNumbers(dst, store, c.lingering[store].bytes, c.lingering[store].keys)
 		}
 	}
+	accounts, claims := map[uint64]account{}, ledger{}
+	for number, b := range c.books {
+		if claims.add(c.state.stores[number], b.claim); b.account.bytes > 0 {
+			accounts[c.state.stores[number]] = b.account
+		}
+	}
 	if c.rules >= Rules4 {
-		dst = c.accounts.appendTo(dst)
+		dst = appendNumbers(dst, uint64(len(accounts)))
+		for _, store := range slices.Sorted(maps.Keys(accounts)) {
+			dst = appendNumbers(dst, store, accounts[store].bytes, uint64(accounts[store].millis))
+		}
 	}
 	if c.rules >= Rules5 {
-		for _, l := range [...]*ledger{&c.refunds.accounts, &c.refunds.holdings, &m.skipped, &c.claims} {
+		for _, l := range [...]*ledger{&c.refunds.accounts, &c.refunds.holdings, &m.skipped, &claims} {
 			dst = l.appendTo(dst)
 		}
 	}
@@ -84,13 +94,13 @@ func (c *Snapshotter) appendTombstones(dst []byte) []byte {
 	return dst
 }
 
-func (c *Snapshotter) appendState(dst []byte, r *record, lists *slab.Arena) []byte {
-	peers, roles := c.members.of(r, lists)
+func (c *Snapshotter) appendState(dst []byte, r *record) []byte {
+	peers, roles := c.members.of(r, &c.state.peers, c.state.stores)
 	marks := resetShape*bit(r.heard.wasReset()) + unmeasuredShape*bit(r.heard.unmeasured()) + rolesShape*bit(roles != nil)
 	dst = appendNumbers(dst, bit(r.heard.cycle())+2*uint64(len(peers))+marks, r.version)
 	if r.kind() == Gap {
 		if c.rules >= Rules5 {
-			dst = appendNumbers(dst, r.counter)
+			dst = appendNumbers(dst, c.state.stores[r.counter])
 		}
 		return dst
 	}

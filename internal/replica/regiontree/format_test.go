@@ -63,7 +63,6 @@ func TestCaptureIsOfItsFirstMomentWhateverFollows(t *testing.T) {
 			}
 		}
 		advance(4000)
-		tree.lastMark = maxLastMark - 3
 		for cycle := range 8 {
 			for _, message := range owed {
 				play(twin, message)
@@ -72,7 +71,9 @@ func TestCaptureIsOfItsFirstMomentWhateverFollows(t *testing.T) {
 			snapshotter, abandon := tree.NewSnapshotter(), cycle%3 == 2
 			var encoded []byte
 			for steps, more := 0, true; more && (!abandon || steps < 6); steps++ {
-				advance(60)
+				advance(30)
+				catchUp(snapshotter)
+				advance(30)
 				encoded, more = snapshotter.Step(encoded)
 			}
 			snapshotter.Detach()
@@ -82,7 +83,6 @@ func TestCaptureIsOfItsFirstMomentWhateverFollows(t *testing.T) {
 			}
 		}
 		require.Greater(t, tree.Total().Regions, uint64(2*stepSpans), "the snapshotters took too few steps")
-		require.Less(t, tree.lastMark, snapshotMark(maxLastMark), "the marks never started over")
 	}
 }
 
@@ -98,6 +98,7 @@ func TestCaptureWritesAReplacedSpanOnce(t *testing.T) {
 		left.Epoch.Version += 20
 		right.Epoch.Version += 20
 		play(tree, regionmodel.Message{Reports: []region.Report{merged, left, right}})
+		catchUp(snapshotter)
 		require.True(t, bytes.Equal(want, finish(snapshotter)), "region %d", at)
 		tree.Free()
 	}
@@ -128,7 +129,7 @@ func TestStalledCaptureKeepsEachSpanOnce(t *testing.T) {
 			reports[i] = grid.Heartbeat(i, counter+2)
 		}
 		play(tree, regionmodel.Message{Reports: reports})
-		if counter == 0 {
+		if catchUp(snapshotter); counter == 0 {
 			held = snapshotter.pool.Bytes()
 		}
 	}
@@ -159,7 +160,7 @@ func FuzzRestore(f *testing.F) {
 		}
 		var end []byte
 		var spans uint64
-		view := View{tree: tree}
+		view := View{state: new(tree.Freeze())}
 		view.Scan(region.Range{}, &region.Span{}, func(span *region.Span) bool {
 			require.NoError(t, span.Range.Validate())
 			require.True(t, bytes.Equal(end, span.Range.Start))

@@ -3,7 +3,6 @@ package regiontree
 import (
 	"fmt"
 	"maps"
-	"slices"
 
 	"quarry.example/quarry/region"
 )
@@ -32,20 +31,8 @@ type account struct {
 	millis int64
 }
 
-// accounts has those that were not empty when they last changed, by store.
-type accounts map[uint64]account
-
-func (a accounts) at(store uint64, nowMillis int64) uint64 {
-	held := a[store]
-	return held.bytes - min(held.bytes, uint64(max(nowMillis-held.millis, 0))*forgivenPerMilli)
-}
-
-func (a accounts) appendTo(dst []byte) []byte {
-	dst = appendNumbers(dst, uint64(len(a)))
-	for _, store := range slices.Sorted(maps.Keys(a)) {
-		dst = appendNumbers(dst, store, a[store].bytes, uint64(a[store].millis))
-	}
-	return dst
+func (a account) at(nowMillis int64) uint64 {
+	return a.bytes - min(a.bytes, uint64(max(nowMillis-a.millis, 0))*forgivenPerMilli)
 }
 
 // growth is what a report that reshapes the map adds, and what it frees apart from whole spans.
@@ -57,15 +44,15 @@ type growth struct {
 	skips, joins bool
 }
 
-// priceOfKey counts the rest of a long key twice, since the tree and the size index each keep it.
-func priceOfKey(key []byte) uint64 { return uint64(len(key) + max(len(key)-shortKeyBytes, 0)) }
+// priceOfKey counts the rest of a long key twice, which leaves room for a copy in a snapshot or a branch.
+func priceOfKey(length int) uint64 { return uint64(length + max(length-shortKeyBytes, 0)) }
 
 // keyPrice is what an account is charged for a key.
 func (t *Tree) keyPrice(key []byte) uint64 {
 	if t.rules < Rules5 {
 		return uint64(len(key))
 	}
-	return priceOfKey(key)
+	return priceOfKey(len(key))
 }
 
 // priceGrowth fills in t.growth for a report over t.overlap, and refuses one that its store cannot afford.
@@ -90,10 +77,11 @@ func (t *Tree) priceGrowth(r *region.Report, own uint32) error {
 }
 
 func (t *Tree) checkAllowance(store uint64, g *growth) error {
-	if g.bytes == 0 || t.admitted || t.withinClaim(store, g) {
+	b := t.stores.book(store)
+	if g.bytes == 0 || t.admitted || t.withinClaim(b, g) {
 		return nil
 	}
-	if t.accounts.at(store, t.now)+g.bytes > t.limits.allowance {
+	if b.account.at(t.now)+g.bytes > t.limits.allowance {
 		return fmt.Errorf("store %d has used up its allowance for growing the map: it has made too many regions or gaps, "+
 			"or left too many IDs unused between those that it reports", store)
 	}
@@ -110,7 +98,7 @@ func (t *Tree) chargeGrowth(store, spansBefore uint64) {
 	}
 	g := &t.growth
 	t.enter(store, g.bytes, g.freedBytes+(spansBefore+g.spans-t.spans())*spanPrice)
-	t.raiseClaim(store)
+	t.raiseClaim(t.stores.book(store))
 	if t.rules >= Rules5 && g.skips {
 		t.tombstones.skipped.add(store, 1)
 	} else if g.joins {
@@ -119,11 +107,9 @@ func (t *Tree) chargeGrowth(store, spansBefore uint64) {
 }
 
 func (t *Tree) enter(store, added, freed uint64) {
-	if owed := t.accounts.at(store, t.now) + added; owed > freed {
-		t.accounts[store] = account{bytes: owed - freed, millis: t.now}
-	} else {
-		delete(t.accounts, store)
-	}
+	a := &t.stores.book(store).account
+	*a = account{bytes: a.at(t.now) + added, millis: t.now}
+	lower(&a.bytes, freed)
 }
 
 // refunds is the price of what wide reports have detached. Only the sweep sees that, so it is paid when the
@@ -135,26 +121,22 @@ type refunds struct {
 
 func (r *refunds) clone() refunds { return refunds{maps.Clone(r.accounts), maps.Clone(r.holdings)} }
 
-// noteRefunds is for the first leaf of a list, which is about to be swept.
-func (t *Tree) noteRefunds(list *detachedList) {
-	c := &t.priced
-	c.First(t.order, list.head)
-	for more := true; more && c.Leaf == list.head; more = c.Next() {
-		holder := t.holderOf(t.records.At(c.Slot))
-		if t.rules < Rules5 {
-			t.holdings.subtract(holder, priceOfSpan(c.Key))
-			continue
-		}
-		t.sweeper.refunds.add(list.store, holder, c.Key)
-		if s := t.snapshotter; s != nil && s != list.snapshotter {
-			s.refunds.add(list.store, holder, c.Key)
-		}
+// noteRefund is for a span of a list, which is being swept.
+func (t *Tree) noteRefund(list *detachedList, span *record) {
+	holder := t.holderOf(span)
+	if t.rules < Rules5 {
+		lower(&t.stores.books[holder].holdings, span.price())
+		return
+	}
+	t.sweeper.refunds.add(list.store, t.stores.ids[holder], span)
+	if s := t.snapshotter; s != nil && s != list.snapshotter {
+		s.refunds.add(list.store, t.stores.ids[holder], span)
 	}
 }
 
-func (r *refunds) add(merger, holder uint64, start []byte) {
-	r.accounts.add(merger, priceOfKey(start))
-	r.holdings.add(holder, priceOfSpan(start))
+func (r *refunds) add(merger, holder uint64, span *record) {
+	r.accounts.add(merger, priceOfKey(int(span.keyBytes)))
+	r.holdings.add(holder, span.price())
 }
 
 func (t *Tree) payRefunds() {
@@ -162,7 +144,7 @@ func (t *Tree) payRefunds() {
 		t.enter(store, 0, bytes)
 	}
 	for store, bytes := range t.sweeper.refunds.holdings {
-		t.holdings.subtract(store, bytes)
+		lower(&t.stores.book(store).holdings, bytes)
 	}
 	t.sweeper.refunds = refunds{}
 }

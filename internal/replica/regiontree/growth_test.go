@@ -115,9 +115,9 @@ func TestALongKeyIsChargedForBothItsCopiesAndRefundedInFull(t *testing.T) {
 	s, key := newScene(t), strings.Repeat("k", 1000)
 	s.expect("saved", at(1, "-", 1))
 	s.expect("saved, saved", at(1, "-"+key, 2), at(2, key+"-", 2))
-	require.EqualValues(t, spanPrice+2*len(key)-shortKeyBytes, s.tree.accounts[1].bytes)
+	require.EqualValues(t, spanPrice+2*len(key)-shortKeyBytes, s.tree.stores.book(1).account.bytes)
 	s.expect("saved", at(1, "-", 3))
-	require.Empty(t, s.tree.accounts)
+	require.Zero(t, s.tree.stores.book(1).account.bytes)
 }
 
 func TestAWideMergeIsRefundedInFullWhateverTheSweepsPace(t *testing.T) {
@@ -131,7 +131,7 @@ func TestAWideMergeIsRefundedInFullWhateverTheSweepsPace(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := newScene(t)
 			s.expect("saved, saved", at(1, "-z", 1), at(2, "z-", 1))
-			owed := s.tree.accounts[1].bytes
+			owed := s.tree.stores.book(1).account.bytes
 			for i := range count {
 				s.expect("saved", at(uint64(3+i), key(i)+"-z", uint64(2+i)))
 			}
@@ -141,7 +141,7 @@ func TestAWideMergeIsRefundedInFullWhateverTheSweepsPace(t *testing.T) {
 				meanwhile(s)
 				s.expect("saved", at(2, "z-", 1))
 			}
-			require.Equal(t, owed, s.tree.accounts[1].bytes)
+			require.Equal(t, owed, s.tree.stores.book(1).account.bytes)
 		})
 	}
 }

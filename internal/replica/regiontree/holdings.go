@@ -1,10 +1,6 @@
 package regiontree
 
-import (
-	"fmt"
-
-	"quarry.example/quarry/server/internal/replica/keytree"
-)
+import "fmt"
 
 // A store's account bounds how fast it grows the map, and its holdings bound how far. They are the price of what the
 // map keeps for it now, so time takes nothing off them, and whoever merges or takes over its regions does.
@@ -20,51 +16,48 @@ import (
 const runPrice = 32
 
 // holderOf returns the store that a span counts against, or 0 for none.
-func (t *Tree) holderOf(span *record) uint64 {
+func (t *Tree) holderOf(span *record) storeNumber {
 	if span.peers.Len() == 0 {
 		return span.counter
 	}
-	return t.leaderOf(span)
+	return t.leaderNumber(span)
 }
 
 // gapHolder is 0 under earlier rules, whose snapshots cannot say who holds a gap.
-func (t *Tree) gapHolder(store uint64) uint64 { return store * bit(t.rules >= Rules5) }
+func (t *Tree) gapHolder(store storeNumber) storeNumber { return store * bit(t.rules >= Rules5) }
 
 // priceOfSpan is 0 for the first, which no report has added.
-func priceOfSpan(start []byte) uint64 { return bit(len(start) > 0)*spanPrice + priceOfKey(start) }
+func priceOfSpan(keyBytes int) uint64 { return bit(keyBytes > 0)*spanPrice + priceOfKey(keyBytes) }
 
-func (t *Tree) priceAt(leaf keytree.Leaf, slot uint32) uint64 {
-	t.priced.Find(t.order, leaf, slot)
-	return priceOfSpan(t.priced.Key)
-}
+func (r *record) price() uint64 { return priceOfSpan(int(r.keyBytes)) }
 
-// handOver moves the price of a span, which is about to change, to another store.
-func (t *Tree) handOver(slot uint32, span *record, to uint64) (from, price uint64) {
-	if from = t.holderOf(span); from != to {
-		price = t.priceAt(span.leaf, slot)
-		t.holdings.move(from, to, price)
+// handOver moves the price of a span, which is about to change, to a store, and returns the books of both.
+func (t *Tree) handOver(span *record, store storeNumber) (from, to *book) {
+	if from, to = &t.stores.books[t.holderOf(span)], &t.stores.books[store]; from != to {
+		lower(&from.holdings, span.price())
+		to.holdings += span.price()
 	}
-	return from, price
+	return from, to
 }
 
 // raiseClaim waits for the debt to end. Until then the holdings have both a wide report and what it
 // replaced, so a store could raise its claim by merging.
-func (t *Tree) raiseClaim(store uint64) {
-	if held, claim := t.holdings[store], t.claims[store]; held > claim && t.sweeper.debt == 0 {
-		t.claims.add(store, held-claim)
+func (t *Tree) raiseClaim(b *book) {
+	if t.sweeper.debt == 0 {
+		b.claim = max(b.claim, b.holdings)
 	}
 }
 
 // withinClaim reports whether a store only regains what it has lost. A claim is to spans, so it covers no skipped ID.
-func (t *Tree) withinClaim(store uint64, g *growth) bool {
-	return t.rules >= Rules5 && !g.skips && t.holdings[store]+g.kept <= t.claims[store]+g.replaced
+func (t *Tree) withinClaim(b *book, g *growth) bool {
+	return t.rules >= Rules5 && !g.skips && b.holdings+g.kept <= b.claim+g.replaced
 }
 
 // checkHoldings refuses to let a store add bytes to the map that it has no room for.
 func (t *Tree) checkHoldings(store, bytes uint64) error {
 	// Other stores may have used the IDs that it skipped.
 	runs := min(t.tombstones.skipped[store], uint64(t.tombstones.runs.count))
-	if t.holdings[store]+runs*runPrice+bytes > t.limits.allowance {
+	if t.stores.book(store).holdings+runs*runPrice+bytes > t.limits.allowance {
 		return fmt.Errorf("store %d holds as much of the map as one store may: merge its regions or move them to other stores, "+
 			"and reset the keys of gaps that it has left, or all keys if it has left many IDs unused", store)
 	}

@@ -99,7 +99,7 @@ func overfullStore(t *testing.T, upgraded bool) *scene {
 		s.expect("saved", nth(i, 1))
 	}
 	s.tree.Upgrade(Rules5)
-	require.Greater(t, s.tree.holdings[1], s.tree.limits.allowance)
+	require.Greater(t, s.tree.stores.book(1).holdings, s.tree.limits.allowance)
 	return s
 }
 
@@ -165,7 +165,7 @@ func TestAStoreGainsNoRoomByMergingAndSplitting(t *testing.T) {
 			width = 1 + rng.IntN(499)
 		}
 		s.send(at(1+n, key(from)+"-"+key(from+width), 1+n))
-		require.LessOrEqual(t, s.tree.holdings[1], s.tree.limits.allowance)
+		require.LessOrEqual(t, s.tree.stores.book(1).holdings, s.tree.limits.allowance)
 	}
 }
 
@@ -205,8 +205,10 @@ func TestReplicasAgreeOnTheHoldings(t *testing.T) {
 					continue
 				}
 				behind += int(bit(lazy.tree.Sweeping()))
-				require.Equal(t, eager.tree.holdings, lazy.tree.holdings, "message %d", i)
-				require.Equal(t, eager.tree.claims, lazy.tree.claims, "message %d", i)
+				for _, store := range lazy.tree.stores.ids {
+					want, got := eager.tree.stores.book(store), lazy.tree.stores.book(store)
+					require.True(t, want.holdings == got.holdings && want.claim == got.claim, "message %d, store %d", i, store)
+				}
 				if i%7 == 0 {
 					require.True(t, bytes.Equal(finish(eager.tree.NewSnapshotter()), finish(lazy.tree.NewSnapshotter())), "message %d", i)
 				}

@@ -3,160 +3,197 @@ package regiontree
 import (
 	"hash/maphash"
 	"math/bits"
+	"slices"
 
 	"quarry.example/quarry/server/internal/replica/slab"
 )
 
 const (
-	segmentCells = 1024
-	segmentLimit = segmentCells * 13 / 16
-	usualProbe   = 6
+	// bucketCells fill a cache line, with their stamp.
+	bucketCells, segmentBuckets = 7, 128
+	// The segments start to split when they have usualFill IDs each, and have all split by lastFill.
+	usualFill, lastFill = 640, 704
 )
 
-// idTable finds a region's slot by its ID. It is an extendible hash table: a hash's top bits choose
-// a segment and its low bits a cell, so growing splits one segment, never the whole table. Its
-// layout differs between replicas, and nothing may depend on it.
+// idTable finds a region's slot by its ID. An ID lies in its home bucket, or after full ones that follow that in its segment. The table grows
+// by linear hashing: segments split one at a time, in order. Its layout differs between replicas, and nothing may depend on it.
 type idTable struct {
-	// seeds are random, so that no choice of IDs can crowd one segment.
-	seeds   [2]uint64
+	idLayout
 	records *records
-	// directory has 1<<depth entries, each the number of a segment.
-	directory []uint32
-	depth     uint8
-	segments  slab.Array[[segmentCells]cell]
-	fills     []fill
+	buckets slab.Versioned[bucket]
 	// sum adds up the IDs, for the Checker.
-	sum uint64
+	count, sum uint64
 }
+
+// idLayout says where an ID belongs.
+type idLayout struct {
+	// seeds are random, so that no choice of IDs can crowd one segment.
+	seeds [2]uint64
+	// mask covers the numbers of the buckets, of which there are length.
+	mask, length uint32
+}
+
+// bucket has its cells in use first.
+type bucket [bucketCells]cell
 
 // cell holds an ID's hash and its slot, or slot 0 if it is empty. The ID itself is in the record.
 type cell struct {
 	hash, slot uint32
 }
 
-// fill is a segment's number of cells in use, and of top bits that all its hashes share.
-type fill struct {
-	count uint16
-	depth uint8
+func (b *bucket) isFull() bool { return b[bucketCells-1].slot != 0 }
+
+// guess returns a slot filed under hash, or 0. It has no branch to mispredict.
+func (b *bucket) guess(hash uint32) (slot uint32) {
+	for _, c := range b {
+		if c.hash == hash {
+			slot = c.slot
+		}
+	}
+	return slot
 }
 
 func newIDTable(pool *slab.Pool, records *records) idTable {
 	seed := maphash.MakeSeed()
-	t := idTable{
-		seeds: [2]uint64{maphash.Comparable(seed, 0), maphash.Comparable(seed, 1)}, records: records,
-		directory: []uint32{0}, segments: slab.NewArray[[segmentCells]cell](pool), fills: []fill{{}},
-	}
-	t.segments.Grow(1)
+	layout := idLayout{seeds: [2]uint64{maphash.Comparable(seed, 0), maphash.Comparable(seed, 1)}, mask: segmentBuckets - 1, length: segmentBuckets}
+	t := idTable{idLayout: layout, records: records, buckets: slab.NewVersioned[bucket](pool)}
+	t.buckets.Grow(t.length)
 	return t
 }
 
 // hash is wyhash's two folded multiplications. Unlike maphash's chain of calls, it is inlined.
-func (t *idTable) hash(id uint64) uint32 {
-	high, low := bits.Mul64(id^t.seeds[0], id^t.seeds[1])
+func (l *idLayout) hash(id uint64) uint32 {
+	high, low := bits.Mul64(id^l.seeds[0], id^l.seeds[1])
 	high, low = bits.Mul64(high^low, 0x9e3779b97f4a7c15)
 	return uint32(high ^ low)
 }
 
-func (t *idTable) segmentOf(hash uint32) uint32 { return t.directory[uint64(hash)<<t.depth>>32] }
-
-func (t *idTable) cellsOf(hash uint32) *[segmentCells]cell { return t.segments.At(t.segmentOf(hash)) }
-
-// probe returns the cells where a hash belongs, which often run on into the next cache line.
-func (t *idTable) probe(hash uint32) *[usualProbe]cell {
-	return (*[usualProbe]cell)(t.cellsOf(hash)[min(hash%segmentCells, segmentCells-usualProbe):])
-}
-
-func (t *idTable) warm(hash uint32) { slab.Prefetch(t.probe(hash)) }
-
-// guess returns the first slot filed under hash, or 0, without reading any record.
-func (t *idTable) guess(hash uint32) uint32 {
-	cells := t.cellsOf(hash)
-	for at := hash; ; at++ {
-		if c := cells[at%segmentCells]; c.hash == hash || c.slot == 0 {
-			return c.slot
-		}
+func (l *idLayout) home(hash uint32) uint32 {
+	at := hash & l.mask
+	if at >= l.length {
+		at &= l.mask >> 1
 	}
+	return at
 }
+
+// following returns the next bucket, around its segment.
+func following(at uint32) uint32 { return at - at%segmentBuckets + (at+1)%segmentBuckets }
 
 // find returns the slot of the region with this ID, or 0.
 func (t *idTable) find(id uint64) uint32 {
 	hash := t.hash(id)
-	cells := t.cellsOf(hash)
-	for at := hash; ; at++ {
-		if c := cells[at%segmentCells]; c.slot == 0 || c.hash == hash && t.records.At(c.slot).id == id {
-			return c.slot
+	for at := t.home(hash); ; at = following(at) {
+		b := t.buckets.At(at)
+		for _, c := range b {
+			if c.hash == hash && t.records.At(c.slot).id == id {
+				return c.slot
+			}
+		}
+		if !b.isFull() {
+			return 0
+		}
+	}
+}
+
+// find is the table's, and copies the record that it finds.
+func (s *State) find(id uint64, into *record) uint32 {
+	var b bucket
+	hash := s.layout.hash(id)
+	for at := s.layout.home(hash); ; at = following(at) {
+		s.buckets.Get(at, &b)
+		for _, c := range &b {
+			if c.hash != hash {
+				continue
+			}
+			if s.records.Get(c.slot, into); into.id == id {
+				return c.slot
+			}
+		}
+		if !b.isFull() {
+			return 0
 		}
 	}
 }
 
 // add files an ID that is not in the table.
 func (t *idTable) add(id uint64, slot uint32) {
-	hash := t.hash(id)
-	for t.fills[t.segmentOf(hash)].count >= segmentLimit {
-		t.split(hash)
+	t.count, t.sum = t.count+1, t.sum+id
+	for t.reserve(t.count); !t.put(cell{t.hash(id), slot}); {
+		t.split()
 	}
-	t.put(cell{hash, slot})
-	t.sum += id
 }
 
-func (t *idTable) put(c cell) {
-	segment := t.segmentOf(c.hash)
-	cells, at := t.segments.At(segment), c.hash
-	for cells[at%segmentCells].slot != 0 {
-		at++
+// reserve makes room for so many IDs in all.
+func (t *idTable) reserve(count uint64) {
+	for {
+		segments := uint64(t.length / segmentBuckets)
+		before := uint64(1) << (bits.Len64(segments) - 1)
+		if count <= before*usualFill+(segments-before)*(lastFill-usualFill) {
+			return
+		}
+		t.split()
 	}
-	cells[at%segmentCells] = c
-	t.fills[segment].count++
+}
+
+// put fails if it would leave its segment without a bucket that ends a search, which is all but impossible.
+func (t *idTable) put(c cell) bool {
+	at := t.roomFrom(t.home(c.hash))
+	free := slices.Index(t.buckets.At(at)[:], cell{})
+	if free == bucketCells-1 && t.roomFrom(following(at)) == at {
+		return false
+	}
+	t.buckets.Edit(at)[free] = c
+	return true
+}
+
+func (t *idTable) roomFrom(at uint32) uint32 {
+	for t.buckets.At(at).isFull() {
+		at = following(at)
+	}
+	return at
 }
 
 // remove takes back an add.
 func (t *idTable) remove(id uint64, slot uint32) {
 	t.unfile(id, slot)
-	t.sum -= id
+	t.count, t.sum = t.count-1, t.sum-id
 }
 
-// unfile deletes an ID's cell, if it still has it, and closes the hole so that probes need no tombstones.
+// unfile deletes an ID's cell, if it still has it, and closes the hole so that searches need no tombstones.
 func (t *idTable) unfile(id uint64, slot uint32) {
-	hash := t.hash(id)
-	cells, hole := t.cellsOf(hash), hash
-	for ; cells[hole%segmentCells].slot != slot; hole++ {
-		if cells[hole%segmentCells].slot == 0 {
-			return
+	const none = 1<<32 - 1
+	for at, hole, more := t.home(t.hash(id)), uint32(none), true; more; at = following(at) {
+		b := t.buckets.At(at)
+		more = b.isFull()
+		i := slices.IndexFunc(b[:], func(c cell) bool {
+			return c.slot == slot || hole != none && c.slot != 0 && (at-c.hash)%segmentBuckets >= (at-hole)%segmentBuckets
+		})
+		if i < 0 {
+			continue
 		}
-	}
-	for at := hole + 1; cells[at%segmentCells].slot != 0; at++ {
-		if c := cells[at%segmentCells]; (at-c.hash)%segmentCells >= at-hole {
-			cells[hole%segmentCells], hole = c, at
+		if hole != none {
+			t.buckets.Edit(hole)[bucketCells-1] = b[i]
 		}
+		_, hole = slices.Delete(t.buckets.Edit(at)[:], i, i+1), at
 	}
-	cells[hole%segmentCells] = cell{}
-	t.fills[t.segmentOf(hash)].count--
 }
 
-// split shares the segment that holds hash with a new one.
-func (t *idTable) split(hash uint32) {
-	segment := t.segmentOf(hash)
-	depth := t.fills[segment].depth + 1
-	if depth > t.depth {
-		doubled := make([]uint32, 2*len(t.directory))
-		for i := range doubled {
-			doubled[i] = t.directory[i/2]
-		}
-		t.directory, t.depth = doubled, depth
+// split shares the next segment with a new one.
+func (t *idTable) split() {
+	t.mask |= t.length
+	first := t.length & (t.mask >> 1)
+	t.length += segmentBuckets
+	t.buckets.Grow(t.length)
+	var old [segmentBuckets]bucket
+	for i := range old {
+		b := t.buckets.Edit(first + uint32(i))
+		old[i], *b = *b, bucket{}
 	}
-	added := t.segments.Len()
-	t.segments.Grow(added + 1)
-	t.fills[segment] = fill{depth: depth}
-	t.fills = append(t.fills, fill{depth: depth})
-	upperHalf := (hash>>(32-depth) | 1) << (t.depth - depth)
-	for i := range uint32(1) << (t.depth - depth) {
-		t.directory[upperHalf+i] = added
-	}
-	cells := *t.segments.At(segment)
-	clear(t.segments.At(segment)[:])
-	for _, c := range &cells {
-		if c.slot != 0 {
-			t.put(c)
+	for i := range old {
+		for _, c := range &old[i] {
+			if c.slot != 0 {
+				t.put(c)
+			}
 		}
 	}
 }

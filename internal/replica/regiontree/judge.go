@@ -115,6 +115,11 @@ func (t *Tree) judgeReshape(r *region.Report, own uint32) ruling {
 	if obstacle := t.survey(r, own); obstacle != 0 {
 		return outdatedBy(obstacle)
 	}
+	return t.judgeOverlap(r, own)
+}
+
+// judgeOverlap is judgeReshape after a survey that met no obstacle.
+func (t *Tree) judgeOverlap(r *region.Report, own uint32) ruling {
 	o, held := &t.overlap, t.records.At(own)
 	switch {
 	case own == 0 && r.Epoch.Version <= t.tombstones.lastVersion(r.ID) && !t.overlapWasReset() && !t.pardoned(r):
@@ -142,7 +147,7 @@ func overflows(r *region.Report, restBytes, restKeys uint64) bool {
 func (t *Tree) overflowsExactly(r *region.Report, own uint32, replaces bool) bool {
 	t.sweepDownTo(0)
 	c, rest := &t.cursor, t.total.Minus(t.records.At(own).weight())
-	for more := replaces && c.SeekLE(t.order, r.Range.Start); more; more = c.Next() && r.Range.EndsAfter(c.Key) {
+	for more := replaces && c.SeekLE(&t.order.View, r.Range.Start); more; more = c.Next() && r.Range.EndsAfter(c.Key) {
 		t.visits++
 		if c.Slot != own {
 			rest = rest.Minus(t.records.At(c.Slot).weight())
@@ -153,7 +158,7 @@ func (t *Tree) overflowsExactly(r *region.Report, own uint32, replaces bool) boo
 
 func (t *Tree) hasRange(slot uint32, r region.Range) bool {
 	c := &t.cursor
-	c.Find(t.order, t.records.At(slot).leaf, slot)
+	c.Find(&t.order.View, t.records.At(slot).leaf, slot)
 	if !bytes.Equal(c.Key, r.Start) {
 		return false
 	}
@@ -186,8 +191,7 @@ func (t *Tree) Explain(r *region.Report, verdict region.Verdict) (held region.Sp
 	}
 	own := t.slotOf(r.ID)
 	if obstacle := cmp.Or(t.judge(r, own).obstacle, own); obstacle != 0 {
-		view := View{tree: t}
-		view.bySlot(obstacle, &held)
+		held = t.spanAt(obstacle)
 	} else {
 		held.Range, held.Epoch.Version = r.Range.Clone(), t.tombstones.lastVersion(r.ID)
 	}

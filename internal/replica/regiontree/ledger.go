@@ -27,11 +27,6 @@ func (l *ledger) subtract(store, amount uint64) {
 	}
 }
 
-func (l *ledger) move(from, to, amount uint64) {
-	l.subtract(from, amount)
-	l.add(to, amount)
-}
-
 func (l *ledger) appendTo(dst []byte) []byte {
 	dst = appendNumbers(dst, uint64(len(*l)))
 	for _, store := range slices.Sorted(maps.Keys(*l)) {

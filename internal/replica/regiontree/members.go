@@ -26,8 +26,11 @@ type members struct {
 }
 
 // of returns a region's peers, and its roles or nil. They are valid until the next call.
-func (m *members) of(r *record, lists *slab.Arena) (peers []uint64, _ *region.Roles) {
+func (m *members) of(r *record, lists *slab.Blocks, ids []uint64) (peers []uint64, _ *region.Roles) {
 	list := lists.AppendList(m.list[:0], r.peers)
+	for i, number := range list[:len(list)-int(bit(r.hasRoles()))] {
+		list[i] = ids[number]
+	}
 	if !r.hasRoles() {
 		return list, nil
 	}
@@ -47,27 +50,36 @@ func cutLast(list []uint64, count uint64) (rest, last []uint64) {
 
 // peersOf returns a region's peers, which are valid until the next use of t.members.
 func (t *Tree) peersOf(r *record) []uint64 {
-	peers, _ := t.members.of(r, t.peers)
+	peers, _ := t.members.of(r, &t.peers.Blocks, t.stores.ids)
 	return peers
 }
 
-func (t *Tree) leaderOf(r *record) uint64 { return t.peers.Item(r.peers, int(r.leaderPlace())) }
+func (t *Tree) leaderOf(r *record) uint64 { return t.stores.ids[t.leaderNumber(r)] }
+
+func (t *Tree) leaderNumber(r *record) storeNumber {
+	return t.peers.Item(r.peers, int(r.leaderPlace()))
+}
 
 // seat gives a region its peers, leader and roles.
 func (t *Tree) seat(r *record, peers []uint64, leader uint64, roles *region.Roles) {
 	var space [maxList]uint64
 	r.leader = uint8(slices.Index(peers, leader))
+	list := append(space[:0], peers...)
 	if !roles.Empty() {
 		r.leader |= withRoles
-		peers = append(space[:0], peers...)
 		for _, stores := range [...][]uint64{roles.Learners, roles.Lagging} {
-			peers = append(peers, stores...)
-			slices.Sort(peers[len(peers)-len(stores):])
+			list = append(list, stores...)
+			slices.Sort(list[len(list)-len(stores):])
 		}
-		peers = append(peers, uint64(len(roles.Learners)*maxList+len(roles.Lagging)))
 	}
-	t.peers.ReleaseList(r.peers)
-	r.peers = t.peers.PutList(peers)
+	for i, id := range list {
+		list[i] = t.stores.number(id)
+	}
+	if r.hasRoles() {
+		list = append(list, uint64(len(roles.Learners)*maxList+len(roles.Lagging)))
+	}
+	t.peers.RetireList(r.peers)
+	r.peers = t.peers.PutList(list)
 }
 
 // sameRoles reports whether held has the roles that r names, in any order. For a plain heartbeat it reads no list.
@@ -75,7 +87,7 @@ func (t *Tree) sameRoles(r *region.Report, held *record) bool {
 	if !held.hasRoles() {
 		return r.Roles.Empty()
 	}
-	_, roles := t.members.of(held, t.peers)
+	_, roles := t.members.of(held, &t.peers.Blocks, t.stores.ids)
 	return sameStores(roles.Learners, r.Learners()) && sameStores(roles.Lagging, r.Lagging())
 }
 

@@ -35,5 +35,5 @@ func TestImpossibleRolesAreInvalidInAShortReportToo(t *testing.T) {
 	s.restart()
 	require.Equal(t, most.Roles, s.region(1).Roles)
 	require.Contains(t, s.send(at(1, "a-z", 1, sized(1, 10), short)), "a change of roles must raise the counter")
-	require.EqualValues(t, 88, unsafe.Sizeof(record{}), "roles take no room in a record")
+	require.EqualValues(t, 80, unsafe.Sizeof(record{}), "roles take no room in a record")
 }

@@ -15,6 +15,8 @@ type overlap struct {
 	wide bool
 	// sameStart and sameEnd say that the range starts and ends where a span does.
 	sameStart, sameEnd bool
+	// end is where the last of them ends.
+	end []byte
 	// highest is the highest of their versions and floors.
 	highest uint64
 	// innerKeyBytes is the price of the start keys after the first, that are not left to the sweep.
@@ -30,8 +32,8 @@ func (t *Tree) survey(r *region.Report, own uint32) (obstacle uint32) {
 	if t.listOf(t.near) != nil {
 		t.near = 0
 	}
-	c.SeekLENear(t.order, r.Range.Start, t.records.At(cmp.Or(own, t.near)).leaf)
-	*o = overlap{slots: o.slots[:0], sameStart: bytes.Equal(c.Key, r.Range.Start)}
+	c.SeekLENear(&t.order.View, r.Range.Start, t.records.At(cmp.Or(own, t.near)).leaf)
+	*o = overlap{slots: o.slots[:0], end: o.end[:0], sameStart: bytes.Equal(c.Key, r.Range.Start)}
 	for {
 		t.visits++
 		version, leaf := t.records.At(c.Slot).version, c.Leaf
@@ -40,12 +42,15 @@ func (t *Tree) survey(r *region.Report, own uint32) (obstacle uint32) {
 		}
 		o.slots, o.highest = append(o.slots, c.Slot), max(o.highest, version)
 		if more := c.Next(); !more || !r.Range.EndsAfter(c.Key) {
-			o.sameEnd = !more && len(r.Range.End) == 0 || more && bytes.Equal(c.Key, r.Range.End)
+			if more {
+				o.end = append(o.end, c.Key...)
+			}
+			o.sameEnd = bytes.Equal(o.end, r.Range.End)
 			break
 		}
 		if len(o.slots) < t.limits.narrow {
 			o.innerKeyBytes += t.keyPrice(c.Key)
-			o.narrowPrice += priceOfSpan(c.Key)
+			o.narrowPrice += priceOfSpan(len(c.Key))
 		} else if c.Leaf != leaf {
 			t.skip(r, leaf)
 		}
@@ -55,21 +60,33 @@ func (t *Tree) survey(r *region.Report, own uint32) (obstacle uint32) {
 		o.slots = append(o.slots[:1], o.slots[len(o.slots)-1])
 	}
 	if o.wide && t.rules >= Rules5 {
-		t.last.Find(t.order, t.records.At(o.slots[1]).leaf, o.slots[1])
+		t.last.Find(&t.order.View, t.records.At(o.slots[1]).leaf, o.slots[1])
 		o.innerKeyBytes = t.keyPrice(t.last.Key)
 	}
 	return 0
 }
 
+// surveyInside stands in for survey, if it succeeds. It is for a report that starts in slot, whose span reaches as far as
+// the last survey did. It takes only a new region that is newer than that span and ends inside it.
+func (t *Tree) surveyInside(r *region.Report, slot uint32, sameStart bool) bool {
+	o, version := &t.overlap, t.records.At(slot).version
+	if r.Short || len(r.Range.End) == 0 || !(region.Range{End: o.end}).EndsAfter(r.Range.End) ||
+		version >= r.Epoch.Version || t.slotOf(r.ID) != 0 || overflows(r, t.total.Bytes, t.total.Keys) {
+		return false
+	}
+	*o = overlap{slots: append(o.slots[:0], slot), end: o.end, sameStart: sameStart, highest: version}
+	return true
+}
+
 // skip moves a survey that has finished a leaf to the next one that holds an obstacle or the range's end.
 func (t *Tree) skip(r *region.Report, finished keytree.Leaf) {
 	if len(r.Range.End) == 0 {
-		t.last.Last(t.order)
+		t.last.Last(&t.order.View)
 	} else {
-		t.last.Below(t.order, r.Range.End)
+		t.last.Below(&t.order.View, r.Range.End)
 	}
 	stop, highest := t.order.Skip(finished, t.last.Leaf, r.Epoch.Version)
 	t.overlap.highest = max(t.overlap.highest, highest)
-	t.warmLeaf(stop)
-	t.cursor.First(t.order, stop)
+	t.cursor.First(&t.order.View, stop)
+	t.records.Warm(t.cursor.AppendRest(make([]uint32, 0, keytree.Fanout)))
 }

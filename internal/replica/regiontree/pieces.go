@@ -41,7 +41,7 @@ func (t *Tree) Pieces(pieces []region.Report, verdicts []region.Verdict) {
 	t.admitted = false
 	for _, i := range unmeasured {
 		if slot := t.slotOf(pieces[i].ID); slot != 0 && verdicts[i] == region.Saved {
-			t.edit(slot).heard.markUnmeasured(true)
+			t.records.Edit(slot).heard.markUnmeasured(true)
 		}
 	}
 }
@@ -52,8 +52,16 @@ func (t *Tree) judgeWhole(pieces []region.Report) error {
 	joined := false
 	for i := range pieces {
 		piece := &pieces[i]
+		if i%guessGroup == 0 {
+			t.guessByID(pieces[i:min(i+guessGroup, len(pieces))], make([]Hint, guessGroup))
+		}
+		var ruling ruling
 		own := t.slotOf(piece.ID)
-		ruling := t.judge(piece, own)
+		if joined && !t.overlap.sameEnd && t.surveyInside(piece, t.near, false) {
+			ruling = t.judgeOverlap(piece, 0)
+		} else {
+			ruling = t.judge(piece, own)
+		}
 		if ruling.cause != nil {
 			return ruling.cause
 		}
@@ -100,7 +108,7 @@ func (s *piecesSum) addSize(t *Tree, piece *region.Report, held *record) error {
 func (s *piecesSum) addGrowth(t *Tree, piece *region.Report, joined bool) error {
 	var paid uint64
 	if joined && !t.overlap.sameStart {
-		paid = priceOfSpan(piece.Range.Start)
+		paid = priceOfSpan(len(piece.Range.Start))
 	}
 	s.growth.bytes += t.growth.bytes - paid
 	s.growth.kept += t.growth.kept - paid

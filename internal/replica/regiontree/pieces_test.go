@@ -70,7 +70,7 @@ func TestARegionIsUnmeasuredUntilAReportAtItsVersionHasASize(t *testing.T) {
 	expect(false)
 	s.expect("saved, saved", split...)
 	s.expect("saved", at(1, "-m", 2, unmeasured))
-	s.tree.Unconfirm()
+	s.tree.Unconfirm(0)
 	expect(true, true)
 	s.expect("saved", at(2, "m-", 2))
 	s.expect("saved, saved", split...)

@@ -13,7 +13,7 @@ func (t *Tree) isPlain(r *region.Report, held *record) bool {
 
 // updatePlain is all that update does for a plain heartbeat.
 func (t *Tree) updatePlain(r *region.Report, slot uint32) {
-	held := t.edit(slot)
-	t.resize(slot, held, r.Bytes, r.Keys)
+	held := t.records.Edit(slot)
+	t.resize(held, r.Bytes, r.Keys)
 	t.hear(r, held)
 }

@@ -1,6 +1,7 @@
 package regiontree
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -55,14 +56,14 @@ func TestShortPathAgreesWithTheRules(t *testing.T) {
 			ruled.Begin(position+1, both.now)
 			both.Heartbeats(reports, got)
 			for i := range reports {
-				want[i] = ruled.apply(&reports[i], ruled.slotOf(reports[i].ID))
+				want[i] = ruled.apply(&reports[i], ruled.slotOf(reports[i].ID)).verdict
 			}
 			require.Equal(t, want, got)
 			require.Equal(t, ruled.End(), both.End())
 			require.Equal(t, before, finish(snapshotter), "seed %d, position %d", seed, position)
 			ruled.sweepDownTo(0)
-			require.Equal(t, []any{ruled.total, ruled.largeLoads, ruled.tombstones.reported, ruled.Backlog()},
-				[]any{both.total, both.largeLoads, both.tombstones.reported, both.Backlog()})
+			require.Equal(t, []any{ruled.total, ruled.largeLoads, ruled.tombstones.reported},
+				[]any{both.total, both.largeLoads, both.tombstones.reported})
 		}
 	}
 }
@@ -73,4 +74,27 @@ func TestPlainHeartbeatCannotOverflowTheTotal(t *testing.T) {
 	s.expect("saved", at(1, "-m", 1, sized(1, 1<<64-100)))
 	s.expect("saved", at(2, "m-", 1, sized(1, 10)))
 	require.Contains(t, s.send(at(2, "m-", 1, sized(2, 100), short)), "overflow")
+}
+
+// One tree takes long runs of neighbours together, and its twin one by one.
+func TestCarvingAgreesWithTheRules(t *testing.T) {
+	for seed := range uint64(2 * NewestRules) {
+		traffic := wideTraffic{grid: regionmodel.Grid{Regions: 500}, rng: rand.New(rand.NewPCG(seed, 4)), huge: seed%4 == 1}
+		rules := Rules1 + Rules(seed)%NewestRules
+		both, ruled := gridScene(t, traffic.grid, rules), gridScene(t, traffic.grid, rules)
+		both.tree.limits.allowance, ruled.tree.limits.allowance = 300<<(seed/6*20), 300<<(seed/6*20)
+		for i := range 60 {
+			reports := traffic.next().Reports
+			ruled.tree.Begin(ruled.tree.Position()+1, ruled.now)
+			var want []region.Verdict
+			for j := range reports {
+				reports[j].Epoch.Version -= min(reports[j].Epoch.Version-1, 3*bit(traffic.rng.IntN(50) == 0))
+				want = append(want, ruled.tree.apply(&reports[j], ruled.tree.slotOf(reports[j].ID)).verdict)
+			}
+			ruled.tree.End()
+			require.Equal(t, want, both.verdicts(regionmodel.Message{Reports: reports}))
+			require.True(t, bytes.Equal(finish(ruled.tree.NewSnapshotter()), finish(both.tree.NewSnapshotter())), "seed %d, message %d", seed, i)
+		}
+		require.Less(t, both.tree.visits, ruled.tree.visits)
+	}
 }

@@ -28,22 +28,19 @@ func (k Kind) Weight(bytes, keys uint64) keytree.Weight {
 	}
 }
 
-// record is one span, in 88 bytes. Its start key is in the order, and it ends where the next one
-// starts. A gap has only a version, its floor; a cycle; and in place of a counter, the store that holds it.
-//
-// The follower writes dirt and the snapshotter writes mark while others read, so readers must take
-// the fields that they need and never copy a whole record.
+// record is one span, in 80 bytes. Its start key is in the order, and it ends where the next one
+// starts. A gap has only a version, its floor; a cycle; and in place of a counter, the number of the store that holds it.
 type record struct {
 	id, version, confVer, term, counter uint64
 	load
-	peers  slab.List
-	leaf   keytree.Leaf
-	ticket ticket
-	mark   snapshotMark
-	heard  heard
+	// peers has the stores' numbers.
+	peers slab.List
+	leaf  keytree.Leaf
+	// keyBytes is the length of the start key.
+	keyBytes uint16
+	heard    heard
 	// leader is the leader's place among the peers, and the bit withRoles.
 	leader uint8
-	dirt   uint8
 }
 
 func (r *record) kind() Kind {
@@ -104,14 +101,19 @@ func bit(b bool) uint64 {
 // records tells the order about the spans. They are only counted there: sums of sizes would cost every
 // heartbeat a climb to the root, and are the size index's job.
 type records struct {
-	slab.Table[record]
+	slab.Versioned[record]
 }
 
-func (r *records) Place(slot uint32, leaf keytree.Leaf) { r.At(slot).leaf = leaf }
+func (r *records) Place(slot uint32, leaf keytree.Leaf) { r.Edit(slot).leaf = leaf }
 
-func (r *records) Weigh(slot uint32) keytree.Weight { return max(r.At(slot).kind(), Gap).Weight(0, 0) }
+func (r *records) Summary(slot uint32) keytree.Summary {
+	span := r.At(slot)
+	regions := uint32(bit(span.id != 0))
+	return keytree.Summary{Count: keytree.Count{Regions: regions, Gaps: 1 - regions}, Highest: span.version}
+}
 
-func (r *records) Version(slot uint32) uint64 { return r.At(slot).version }
-
-// gapToRegion is how the order's weight changes when a gap becomes a region.
-var gapToRegion = Region.Weight(0, 0).Minus(Gap.Weight(0, 0))
+// How the order's count changes when a span changes its kind.
+var (
+	gapToRegion = keytree.Count{Regions: 1}.Minus(keytree.Count{Gaps: 1})
+	regionToGap = keytree.Count{}.Minus(gapToRegion)
+)

@@ -28,14 +28,14 @@ type Reset struct {
 // Rules2. Any reset empties the stores' accounts, since the owners must report their regions anew.
 func (t *Tree) Reset(keys region.Range) (done Reset) {
 	c := &t.cursor
-	c.SeekLE(t.order, keys.Start)
+	c.SeekLE(&t.order.View, keys.Start)
 	start := bytes.Clone(c.Key)
-	for n := 0; n < resetSpans && c.Below(t.order, start) && t.records.At(c.Slot).kind() == Gap; n++ {
+	for n := 0; n < resetSpans && c.Below(&t.order.View, start) && t.records.At(c.Slot).kind() == Gap; n++ {
 		start = append(start[:0], c.Key...)
 	}
 	done.Range.Start = start
 
-	c.SeekLE(t.order, start)
+	c.SeekLE(&t.order.View, start)
 	slots := []uint32{c.Slot}
 	for taken := 0; c.Next(); slots = append(slots, c.Slot) {
 		if bytes.Compare(c.Key, keys.Start) > 0 {
@@ -74,7 +74,7 @@ func (t *Tree) Reset(keys region.Range) (done Reset) {
 			t.dropGap(slot)
 		}
 	}
-	gap := t.edit(slots[0])
+	gap := t.records.Edit(slots[0])
 	floor := gap.version
 	gap.version = 0
 	gap.heard.markReset(t.rules >= Rules3)
@@ -82,7 +82,9 @@ func (t *Tree) Reset(keys region.Range) (done Reset) {
 	t.floors.add(0, +1)
 	t.order.Lower(gap.leaf, floor)
 	t.joinGaps(slots[0])
-	clear(t.accounts)
+	for i := range t.stores.books {
+		t.stores.books[i].account = account{}
+	}
 	return done
 }
 

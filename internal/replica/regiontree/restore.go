@@ -4,9 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 
 	"quarry.example/quarry/server/internal/replica/keytree"
+	"quarry.example/quarry/server/internal/replica/slab"
 )
 
 // Restore builds the tree that a Snapshotter encoded at position. It reads nothing past the
@@ -28,36 +28,46 @@ func (t *Tree) restore(d *decoder) error {
 	if err := d.header(); err != nil {
 		return err
 	}
-	t.rules, t.trusted, t.accounts = d.rules, d.trusted, d.accounts
+	t.rules, t.trusted = d.rules, d.trusted
 	t.sweeper.debt, t.sweeper.lingering, t.sweeper.refunds = d.debt, d.lingering, d.refunds
-	t.holdings, t.claims = maps.Clone(d.refunds.holdings), d.claims
+	for store, account := range d.accounts {
+		t.stores.book(store).account = account
+	}
+	for store, claim := range d.claims {
+		t.stores.book(store).claim = claim
+	}
+	for store, unpaid := range d.refunds.holdings {
+		t.stores.book(store).holdings = unpaid
+	}
 	if err := t.tombstones.restore(d); err != nil {
 		return err
 	}
 	t.highestID = max(t.tombstones.older.highestID(), t.tombstones.recent.highestID(), d.lastID)
 	order := keytree.NewBuilder(t.order)
-	for left := d.spans; left > 0; left -= min(left, warmGroup) {
-		first := t.records.Len()
-		for range min(left, warmGroup) {
-			slot, r := t.records.Alloc()
-			if err := d.span(r); err != nil {
-				return err
-			}
-			if len(d.peers) > 0 {
-				t.seat(r, d.peers, d.peers[r.leader], &d.roles)
-			}
-			t.count(d.key, r)
-			t.charge(r)
-			if t.rules == Rules1 {
-				t.trust(r.version)
-			}
-			order.Add(d.key, slot)
+	for range d.spans {
+		slot, r := t.records.Alloc()
+		if err := d.span(r); err != nil {
+			return err
 		}
-		if err := t.fileIDs(first); err != nil {
+		if r.keyBytes = uint16(len(d.key)); len(d.peers) > 0 {
+			t.seat(r, d.peers, d.peers[r.leader], &d.roles)
+		} else {
+			r.counter = t.stores.number(r.counter)
+		}
+		t.count(r)
+		t.charge(r)
+		if t.rules == Rules1 {
+			t.trust(r.version)
+		}
+		order.Add(d.key, slot)
+	}
+	order.Flush()
+	t.ids.reserve(t.total.Regions)
+	for first := uint32(0); first < t.records.Len(); first += slab.WarmGroup {
+		if err := t.fileIDs(first, min(first+slab.WarmGroup, t.records.Len())); err != nil {
 			return err
 		}
 	}
-	order.Flush()
 	return nil
 }
 
@@ -94,13 +104,14 @@ func (d *tombstoneQueue) restore(from *decoder, count uint64) error {
 	return nil
 }
 
-// fileIDs enters the regions from slot first on in the ID table, together so that the cache misses
-// overlap.
-func (t *Tree) fileIDs(first uint32) error {
-	for slot := first; slot < t.records.Len(); slot++ {
-		t.ids.warm(t.ids.hash(t.records.At(slot).id))
+// fileIDs enters the regions in some slots in the ID table, together so that the cache misses overlap.
+func (t *Tree) fileIDs(first, end uint32) error {
+	homes := make([]uint32, 0, slab.WarmGroup)
+	for slot := first; slot < end; slot++ {
+		homes = append(homes, t.ids.home(t.ids.hash(t.records.At(slot).id)))
 	}
-	for slot := first; slot < t.records.Len(); slot++ {
+	t.ids.buckets.Warm(homes)
+	for slot := first; slot < end; slot++ {
 		if r := t.records.At(slot); r.kind() == Region {
 			if t.ids.find(r.id) != 0 {
 				return fmt.Errorf("region %d appears twice", r.id)

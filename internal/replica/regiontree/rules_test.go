@@ -92,7 +92,7 @@ func (s *scene) expect(answer string, reports ...region.Report) {
 }
 
 func (s *scene) spans() (spans []region.Span) {
-	view := View{tree: s.tree}
+	view := View{state: new(s.tree.Freeze())}
 	view.Scan(region.Range{}, &region.Span{}, func(span *region.Span) bool {
 		spans = append(spans, span.CloneSpan())
 		return true
@@ -110,7 +110,7 @@ func (s *scene) expectMap(want string) {
 }
 
 func (s *scene) region(id uint64) (span region.Span) {
-	view := View{tree: s.tree}
+	view := View{state: new(s.tree.Freeze())}
 	require.True(s, view.ByID(id, &span))
 	return span
 }

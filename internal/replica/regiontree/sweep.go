@@ -54,7 +54,7 @@ type detachedList struct {
 	snapshotter *Snapshotter
 }
 
-// Sweeping reports whether detached spans remain. Until none do, a Snapshotter must wait,
+// Sweeping reports whether detached spans remain. Until none do,
 // End's IDs are incomplete, and Total includes the bytes and keys that remain.
 func (t *Tree) Sweeping() bool { return len(t.sweeper.lists) > 0 }
 
@@ -71,7 +71,8 @@ func (t *Tree) Sweep() (rerouted []uint64) {
 // detach takes away the spans between first and last, which are the outermost that r touches.
 func (t *Tree) detach(r *region.Report, first, last uint32) {
 	s, queue := &t.sweeper, &t.tombstones.recent
-	head, weight := t.order.Detach(t.entry(first), t.entry(last), s.swept+uint32(len(s.lists))+1)
+	head, count := t.order.Detach(t.entry(first), t.entry(last), s.swept+uint32(len(s.lists))+1)
+	weight := keytree.Weight{Regions: uint64(count.Regions), Gaps: uint64(count.Gaps)}
 	next := queue.reserve(int(weight.Regions))
 	s.lists = append(s.lists, detachedList{keys: r.Range.Clone(), store: r.Leader, head: head, tombstones: *queue, next: next, snapshotter: t.snapshotter})
 	t.total = t.total.Minus(weight)
@@ -121,8 +122,8 @@ func (t *Tree) pay(spans uint64) {
 		t.payRefunds()
 	}
 	if s.debt == 0 && paid > 0 {
-		for store := range t.holdings {
-			t.raiseClaim(store)
+		for i := range t.stores.books {
+			t.raiseClaim(&t.stores.books[i])
 		}
 	}
 }
@@ -136,12 +137,15 @@ func (t *Tree) sweepDownTo(spans uint64) {
 func (t *Tree) sweepLeaf() {
 	s := &t.sweeper
 	list := &s.lists[0]
-	t.warmLeaf(t.order.Ahead(list.head))
-	for slot := range t.order.Slots(list.head) {
-		t.ids.warm(t.ids.hash(t.records.At(slot).id))
+	t.swept.First(&t.order.View, list.head)
+	slots, homes := t.swept.AppendRest(make([]uint32, 0, keytree.Fanout)), make([]uint32, 0, keytree.Fanout)
+	t.records.Warm(slots)
+	t.swept.WarmNext()
+	for _, slot := range slots {
+		homes = append(homes, t.ids.home(t.ids.hash(t.records.At(slot).id)))
 	}
-	t.noteRefunds(list)
-	for slot := range t.order.Slots(list.head) {
+	t.ids.buckets.Warm(homes)
+	for _, slot := range slots {
 		t.sweepSpan(list, slot)
 	}
 	list.head = t.order.Discard(list.head)
@@ -158,10 +162,8 @@ func (t *Tree) sweepLeaf() {
 func (t *Tree) sweepSpan(list *detachedList, slot uint32) {
 	span := t.records.At(slot)
 	gone := census{total: keytree.Weight{Bytes: span.bytes, Keys: span.keys}, reported: bit(t.isFresh(span)), idSum: span.id}
-	if c := t.snapshotter; c != nil && c == list.snapshotter {
-		c.preserve(span)
-		c.dropping(slot, span)
-	} else if c != nil {
+	t.noteRefund(list, span)
+	if c := t.snapshotter; c != nil && c != list.snapshotter {
 		c.census.subtract(gone)
 		t.linger(&c.lingering, span)
 	}
@@ -177,7 +179,7 @@ func (t *Tree) sweepSpan(list *detachedList, slot uint32) {
 	t.total, t.tombstones.reported = t.total.Minus(gone.total), t.tombstones.reported-gone.reported
 	t.sweeper.spans--
 	t.visits++
-	t.release(slot, span)
+	t.records.Release(slot)
 }
 
 // linger keeps a swept region counting against its leader.

@@ -217,7 +217,7 @@ func TestWideReportsMatchTheModel(t *testing.T) {
 				require.Equal(t, model.Apply(message, s.now), s.verdicts(message), "message %d", i)
 				require.Equal(t, model.Spans(region.Range{}), s.spans())
 				require.Equal(t, model.Size(region.Range{}).Regions, s.tree.Total().Regions)
-				view := View{tree: s.tree}
+				view := View{state: new(s.tree.Freeze())}
 				for id := range uint64(traffic.grid.Regions) {
 					_, held := model.ByID(id + 1)
 					require.Equal(t, held, view.ByID(id+1, new(region.Span)))
@@ -248,4 +248,21 @@ func TestWideReportsAreAsReleasedUntilTheUpgrade(t *testing.T) {
 		digest.Write(finish(s.tree.NewSnapshotter()))
 	}
 	require.Equal(t, "dca97ed6908c40e574978735", fmt.Sprintf("%x", digest.Sum(nil)[:12]))
+}
+
+func TestAStateOutlivesTheReuseOfItsNodesAndSlots(t *testing.T) {
+	grid := regionmodel.Grid{Regions: 3000}
+	s := gridScene(t, grid, NewestRules)
+	view, spans := View{state: new(s.tree.Freeze())}, s.spans()
+	s.expect("saved", cover(grid, 1<<30, 1, grid.Regions-1, 2))
+	s.tree.sweepDownTo(0)
+	for i := grid.Regions - 2; i >= 0; i -= 2 {
+		s.expect("saved", cover(grid, uint64(i+2), i, i+2, 3))
+	}
+	for _, want := range spans {
+		var got region.Span
+		require.True(t, view.ByID(want.ID, &got))
+		require.Equal(t, want, got)
+		view.Lookup([]region.Query{{Key: want.Range.Start}}, &got, func(got *region.Span) { require.Equal(t, want, *got) })
+	}
 }

@@ -48,10 +48,13 @@ type tombstones struct {
 	skipped ledger
 }
 
-// floors counts the gaps that have each floor, those yet to be swept included.
+// floors counts the gaps that have each floor above 0, those yet to be swept included.
 type floors map[uint64]int
 
 func (f floors) add(floor uint64, gaps int) {
+	if floor == 0 {
+		return
+	}
 	if f[floor] += gaps; f[floor] == 0 {
 		delete(f, floor)
 	}

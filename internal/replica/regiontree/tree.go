@@ -5,15 +5,12 @@
 // the version only rises, short of a Reset, and from that the rules in judge.go follow.
 //
 // The caller brackets each log entry with Begin and End, passes only reports that have passed
-// their Validate, and calls Free when done. Reports are only borrowed. Changes must run alone.
-// Between them any number of Views may read, together with one follower (see Batch) and one Snapshotter.
-// Only Batch.Sizes may run beside a change.
-// While the tree is Sweeping the Snapshotter must wait, and somebody must call Sweep.
+// their Validate, and calls Free when done. Reports are only borrowed. The tree's methods must run alone.
+// Everything else reads a State that Freeze gave, on any goroutine: Views, the size index and a Snapshotter.
+// The caller says with Reclaim when those have moved on. While the tree is Sweeping, somebody must call Sweep.
 package regiontree
 
 import (
-	"maps"
-
 	"quarry.example/quarry/internal/spoil"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/replica/keytree"
@@ -38,12 +35,6 @@ type Tree struct {
 	trusted uint64
 	// largeLoads has, by store, the sum of the large regions that it leads.
 	largeLoads loads
-	// accounts has, by store, what its reports have added to the map.
-	accounts accounts
-	// holdings has, by store, the price of its spans, and of those whose refund is yet to be paid.
-	holdings ledger
-	// claims has, by store, the holdings that it may always return to. It counts from Rules5 on.
-	claims ledger
 	// highestID is at least every ID that is in the map or has a tombstone.
 	highestID uint64
 
@@ -54,23 +45,19 @@ type Tree struct {
 	// compactionCredit is what compaction may still spend in this entry, in lookups of IDs.
 	compactionCredit int
 
-	// dirty and resized are the two parts of the dirty set.
-	dirty       slab.Array[uint32]
-	resized     resizedSet
 	rerouted    []uint64
 	evictions   []Eviction
 	displaced   []region.Region
 	pardons     func(*region.Report) bool
 	invalid     map[reportName]error
 	snapshotter *Snapshotter
-	// lastMark is at least the mark of every record, while no snapshotter is attached.
-	lastMark snapshotMark
 
 	// admitted says that the reports are pieces which have met the stores' limits together.
 	admitted bool
 
-	// view reads the regions that are displaced.
-	view View
+	// run has the keys of new gaps, which have no leaf yet. While carving, they wait there.
+	run     keytree.Run
+	carving bool
 
 	// Working space for judging.
 	members members
@@ -78,11 +65,14 @@ type Tree struct {
 	overlap overlap
 	growth  growth
 	last    keytree.Cursor
-	priced  keytree.Cursor
+	swept   keytree.Cursor
+	warming [3][]uint32
 	// near is a slot, in any state, that the next new ID is likely to lie beside.
 	near uint32
 	// visits counts the spans walked over or swept and the IDs looked up, so that tests can bound the work.
 	visits uint64
+
+	stores stores
 }
 
 // limits are part of the rules, so only tests may choose others.
@@ -107,13 +97,12 @@ func New() *Tree {
 }
 
 func newEmpty() *Tree {
-	t := &Tree{rules: Rules1, limits: usualLimits, floors: floors{}, accounts: accounts{}, invalid: map[reportName]error{}}
-	t.records.Table = slab.NewTable[record](&t.pool)
+	t := &Tree{rules: Rules1, limits: usualLimits, floors: floors{}, invalid: map[reportName]error{}}
+	t.stores = stores{ids: []uint64{0}, books: []book{{}}, numbers: map[uint64]storeNumber{}}
+	t.records.Versioned = slab.NewVersioned[record](&t.pool)
 	t.peers = slab.NewArena(&t.pool)
 	t.order = keytree.New(&t.pool, &t.records)
 	t.ids = newIDTable(&t.pool, &t.records)
-	t.dirty = slab.NewArray[uint32](&t.pool)
-	t.resized = resizedSet{slots: slab.NewArray[uint32](&t.pool), first: firstTicket, cut: new(cut)}
 	return t
 }
 
@@ -139,7 +128,9 @@ func (t *Tree) Upgrade(to Rules) {
 	if t.rules < Rules5 && to >= Rules5 {
 		// Until now a sweep has lowered the holdings at each replica's own pace.
 		t.sweepDownTo(0)
-		t.claims = maps.Clone(t.holdings)
+		for i, b := range t.stores.books {
+			t.stores.books[i].claim = b.holdings
+		}
 	}
 	t.rules = max(t.rules, min(to, NewestRules))
 }
@@ -176,26 +167,3 @@ func (t *Tree) spans() uint64 { return t.total.Regions + t.total.Gaps }
 
 // Departed returns how many tombstones, and runs of them, the tree keeps.
 func (t *Tree) Departed() int { return t.tombstones.records() }
-
-// Bytes returns how much memory the spans take.
-func (t *Tree) Bytes() int { return t.pool.Bytes() }
-
-// warm keeps the records fetched a leaf ahead of a walk that is at leaf. last is the leaf of the
-// walk's previous call, or 0. It reports whether the walk has entered another leaf.
-func (t *Tree) warm(last *keytree.Leaf, leaf keytree.Leaf) (entered bool) {
-	if leaf == *last {
-		return false
-	}
-	if *last == 0 {
-		t.warmLeaf(leaf)
-	}
-	t.warmLeaf(t.order.Ahead(leaf))
-	*last = leaf
-	return true
-}
-
-func (t *Tree) warmLeaf(leaf keytree.Leaf) {
-	for slot := range t.order.Slots(leaf) {
-		slab.Prefetch(t.records.At(slot))
-	}
-}

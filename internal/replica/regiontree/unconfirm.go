@@ -1,16 +1,18 @@
 package regiontree
 
-// Unconfirm forgets when each region was reported, so that it is unconfirmed until its next report. It visits
-// every span, and counts as a change.
-func (t *Tree) Unconfirm() {
-	c := &t.cursor
-	for more := c.SeekLE(t.order, nil); more; more = c.Next() {
-		span := t.edit(c.Slot)
-		unmeasured := span.heard.unmeasured()
-		span.heard = span.heard.forGap()
-		span.heard.markUnmeasured(unmeasured)
-	}
-}
+// unconfirmSlots is the work of one Unconfirm.
+const unconfirmSlots = 1 << 16
 
-// TrustedVersion returns the highest version that the map's history accounts for.
-func (t *Tree) TrustedVersion() uint64 { return t.trusted }
+// Unconfirm forgets when the regions in some slots were reported, so that each is unconfirmed until its next report. It
+// starts from slot 0, and returns where to go on, or 0 at the end. It counts as a change.
+func (t *Tree) Unconfirm(from uint32) (next uint32) {
+	for next = from; next < min(from+unconfirmSlots, t.records.Len()); next++ {
+		if t.records.At(next).kind() == Region {
+			span := t.records.Edit(next)
+			unmeasured := span.heard.unmeasured()
+			span.heard = span.heard.forGap()
+			span.heard.markUnmeasured(unmeasured)
+		}
+	}
+	return next % t.records.Len()
+}

@@ -4,20 +4,21 @@ import (
 	"quarry.example/quarry/internal/spoil"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/replica/keytree"
-	"quarry.example/quarry/server/internal/replica/slab"
 )
 
-// View reads spans out of a tree. It serves one goroutine, and allocates nothing once it is warm.
+// View reads spans out of a State. It serves one goroutine, and allocates nothing once it is warm.
 // A span's slices belong to the View, and are valid until its next call.
 type View struct {
-	tree    *Tree
+	state   *State
 	cursor  keytree.Cursor
+	record  record
 	start   []byte
+	slots   []uint32
 	members members
 }
 
-// Of points the view at t.
-func (v *View) Of(t *Tree) { v.tree = t }
+// Of points the view at s.
+func (v *View) Of(s *State) { v.state = s }
 
 // Release takes back the slices that the view has lent in spans.
 func (v *View) Release() {
@@ -29,49 +30,80 @@ func (v *View) Release() {
 // visit must not use the View.
 func (v *View) Lookup(queries []region.Query, span *region.Span, visit func(*region.Span)) {
 	for len(queries) > 0 {
-		var found bool
-		switch q := queries[0]; q.By {
+		count := 1
+		for count < min(len(queries), keytree.MaxSeeks) && queries[count].By == queries[0].By {
+			count++
+		}
+		switch run := queries[:count]; run[0].By {
 		case region.ByID:
-			found = v.ByID(q.ID, span)
+			v.warmIDs(run)
+			for i := range run {
+				visit(found(v.ByID(run[i].ID, span), span))
+			}
 		case region.BeforeKey:
-			found = v.previous(q.Key, span)
+			for i := range run {
+				visit(found(v.previous(run[i].Key, span), span))
+			}
 		default:
-			queries = queries[v.locateRun(queries, span, visit):]
-			continue
+			v.locate(run, span, visit)
 		}
-		queries = queries[1:]
-		if found {
-			visit(span)
-		} else {
-			visit(nil)
-		}
+		queries = queries[count:]
 	}
 }
 
-// locateRun answers the leading queries by key together, and returns how many those were.
-func (v *View) locateRun(queries []region.Query, span *region.Span, visit func(*region.Span)) (count int) {
+func found(ok bool, span *region.Span) *region.Span {
+	if ok {
+		return span
+	}
+	return nil
+}
+
+// locate answers queries by key together.
+func (v *View) locate(queries []region.Query, span *region.Span, visit func(*region.Span)) {
 	var keys [keytree.MaxSeeks][]byte
 	var spots [keytree.MaxSeeks]keytree.Spot
-	for ; count < min(len(queries), len(keys)) && queries[count].By == region.ByKey; count++ {
-		keys[count] = queries[count].Key
+	for i := range queries {
+		keys[i] = queries[i].Key
 	}
-	v.tree.order.SeekMany(keys[:count], spots[:count])
-	for _, spot := range spots[:count] {
-		slab.Prefetch(v.tree.records.At(spot.Slot))
+	v.state.Keys.SeekMany(keys[:len(queries)], spots[:])
+	v.slots = v.slots[:0]
+	for i := range queries {
+		v.slots = append(v.slots, spots[i].Slot)
 	}
-	for _, spot := range spots[:count] {
-		v.cursor.Go(v.tree.order, spot)
+	v.state.Warm(v.slots)
+	for i := range queries {
+		v.cursor.Go(&v.state.Keys, spots[i])
 		v.read(span)
 		visit(span)
 	}
-	return count
+}
+
+// warmIDs fetches what queries by ID need, a step at a time for them all.
+func (v *View) warmIDs(queries []region.Query) {
+	var all [keytree.MaxSeeks]uint32
+	var b bucket
+	s, numbers := v.state, all[:len(queries)]
+	for i := range numbers {
+		numbers[i] = s.layout.home(s.layout.hash(queries[i].ID))
+	}
+	s.buckets.Warm(numbers)
+	for i, home := range numbers {
+		s.buckets.Get(home, &b)
+		numbers[i] = b.guess(s.layout.hash(queries[i].ID))
+	}
+	s.Warm(numbers)
+	for i, slot := range numbers {
+		s.records.Get(slot, &v.record)
+		numbers[i] = v.record.leaf
+	}
+	s.Keys.Warm(numbers)
 }
 
 // previous finds the span before the one that holds key, if there is one.
 func (v *View) previous(key []byte, span *region.Span) bool {
-	v.cursor.SeekLE(v.tree.order, key)
+	v.cursor.SeekLE(&v.state.Keys, key)
 	v.start = append(v.start[:0], v.cursor.Key...)
-	if !v.cursor.Below(v.tree.order, v.start) {
+	if !v.cursor.Below(&v.state.Keys, v.start) {
 		return false
 	}
 	v.read(span)
@@ -80,8 +112,8 @@ func (v *View) previous(key []byte, span *region.Span) bool {
 
 // ByID finds a region by its ID, if the map holds it.
 func (v *View) ByID(id uint64, span *region.Span) bool {
-	slot := v.tree.ids.find(id)
-	if slot == 0 || v.tree.listOf(slot) != nil {
+	slot := v.state.find(id, &v.record)
+	if slot == 0 || v.state.Sweeping && v.state.Keys.Tag(v.record.leaf) != 0 {
 		return false
 	}
 	v.bySlot(slot, span)
@@ -92,29 +124,34 @@ func (v *View) ByID(id uint64, span *region.Span) bool {
 // returns false. visit must not use the View.
 func (v *View) Scan(r region.Range, span *region.Span, visit func(*region.Span) bool) {
 	c := &v.cursor
-	c.SeekLE(v.tree.order, r.Start)
+	c.SeekLE(&v.state.Keys, r.Start)
 	for warmed := keytree.Leaf(0); ; {
-		v.tree.warm(&warmed, c.Leaf)
+		if c.Leaf != warmed {
+			v.slots, warmed = c.AppendRest(v.slots[:0]), c.Leaf
+			v.state.Warm(v.slots)
+			c.WarmNext()
+		}
 		if more := v.read(span); !visit(span) || !more || !r.EndsAfter(c.Key) {
 			return
 		}
 	}
 }
 
+// bySlot describes the span whose record is in v.record.
 func (v *View) bySlot(slot uint32, span *region.Span) {
-	v.cursor.Find(v.tree.order, v.tree.records.At(slot).leaf, slot)
+	v.cursor.Find(&v.state.Keys, v.record.leaf, slot)
 	v.read(span)
 }
 
 // read describes the span at the cursor, and moves to the next one if there is one.
 func (v *View) read(span *region.Span) (more bool) {
-	c := &v.cursor
-	r := v.tree.records.At(c.Slot)
+	c, r := &v.cursor, &v.record
+	v.state.records.Get(c.Slot, r)
 	span.ID, span.Epoch, span.Term = r.id, region.Epoch{Version: r.version, ConfVer: r.confVer}, r.term
 	span.Bytes, span.Keys, span.HeardMillis, span.Unmeasured = r.bytes, r.keys, r.heard.millis(), r.heard.unmeasured()
 	span.Range, span.Peers, span.Roles, span.Leader = region.Range{}, nil, nil, 0
 	if r.kind() == Region {
-		span.Peers, span.Roles = v.members.of(r, v.tree.peers)
+		span.Peers, span.Roles = v.members.of(r, &v.state.peers, v.state.stores)
 		span.Leader = span.Peers[r.leaderPlace()]
 	}
 	if len(c.Key) > 0 {

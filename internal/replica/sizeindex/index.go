@@ -1,11 +1,11 @@
-// Package sizeindex answers questions about the sizes of key ranges from a copy of the region
-// tree that has subtree sums and a lock of its own, so that no query can delay a report.
+// Package sizeindex answers questions about the sizes of key ranges from a copy of the regions' sizes, which has
+// subtree sums and a lock of its own, so that no query can delay a report. It shares the tree's frozen keys.
 //
-// A worker follows the tree's dirty set. It reloads the current state of each dirty slot, routes in short
-// holds of the tree and sizes with none, and publishes only states that the tree really had: every answer is
+// A worker follows the tree's dirty set. It reloads the current state of each dirty slot, with no lock of
+// the tree's, and publishes only states that the tree really had: every answer is
 // exact for the log position that it names. A slow audit compares the two, and rebuilds on a mismatch.
 //
-// The caller either runs Run, or calls Step and Audit itself; calls Applied or Passed after
+// The caller either runs Run, or calls Step and Audit itself; calls Applied after
 // every log entry; and replaces the tree only inside Rebuild. Everything may be called concurrently.
 package sizeindex
 
@@ -23,9 +23,15 @@ import (
 // ErrNotReady refuses a query while the index is being built.
 var ErrNotReady = errors.New("the size index is being built")
 
-// Source lends the index the tree. It must keep the tree from changing during the call to read, which
-// may be on another goroutine, and returns a log position at which the tree was in that state.
-type Source func(read func(*regiontree.Tree)) (position uint64)
+// Source gives the index the tree's latest state.
+type Source func() Pinned
+
+// Pinned is the tree's state at a log position, which is kept until it is unpinned.
+type Pinned struct {
+	*regiontree.State
+	Position uint64
+	Pin      interface{ Unpin() }
+}
 
 // Index is the size index of one tree.
 type Index struct {
@@ -45,10 +51,13 @@ type Index struct {
 
 	// working admits one of Step, Audit and Rebuild at a time.
 	working sync.Mutex
-	worker  worker
+	// draft is the index being built.
+	draft *sums
 
-	backlog, bytes atomic.Int64
-	mismatches     atomic.Uint64
+	// followed is the tree's count of edits, as far as the worker has come.
+	followed   atomic.Uint64
+	bytes      atomic.Int64
+	mismatches atomic.Uint64
 }
 
 // publication is the state of the index as queries see it.
@@ -71,7 +80,7 @@ func (s *sums) progress() progress {
 	if s == nil {
 		return progress{}
 	}
-	return progress{ready: true, storeTotals: s.detached == 0, position: s.position}
+	return progress{ready: true, storeTotals: !s.from.Sweeping, position: s.from.Position}
 }
 
 func (p progress) reaches(least progress) bool {
@@ -83,15 +92,15 @@ type Stats struct {
 	Ready bool
 	// Position is the published log position.
 	Position uint64
-	// Backlog is the number of dirty slots, and Bytes the memory in use.
-	Backlog, Bytes int
+	// Bytes is the memory in use.
+	Bytes int
 	// Mismatches counts the audit's findings.
 	Mismatches uint64
 }
 
 // New returns an index that is not yet built.
 func New(source Source, logger *slog.Logger) *Index {
-	x := &Index{source: source, logger: logger, wake: wake.NewSignal(), worker: worker{usualHold: reloadSlots}}
+	x := &Index{source: source, logger: logger, wake: wake.NewSignal()}
 	x.published.Store(&publication{replaced: make(chan struct{})})
 	return x
 }
@@ -99,25 +108,19 @@ func New(source Source, logger *slog.Logger) *Index {
 // Stats returns the index's figures without waiting for anything.
 func (x *Index) Stats() Stats {
 	p := x.published.Load()
-	return Stats{
-		Ready: p.ready, Position: p.position, Backlog: int(x.backlog.Load()), Bytes: int(x.bytes.Load()),
-		Mismatches: x.mismatches.Load(),
-	}
+	return Stats{Ready: p.ready, Position: p.position, Bytes: int(x.bytes.Load()), Mismatches: x.mismatches.Load()}
 }
 
-// Applied tells the index that the tree has taken an entry, and now has backlog dirty slots. It
+// Backlog returns at least how many spans of a state the index has yet to load.
+func (x *Index) Backlog(state *regiontree.State) int {
+	return int(min(state.Edits()-min(x.followed.Load(), state.Edits()), state.Total.Regions+state.Total.Gaps))
+}
+
+// Applied tells the index that its Source has a later state, with this count of edits. It
 // never blocks. Waking the worker costs more than a few heartbeats do, so it does that only for a
-// waiting query or a few hundred slots.
-func (x *Index) Applied(backlog int) {
-	x.backlog.Store(int64(backlog))
-	if backlog >= holdSlots || x.wanted.Load() {
-		x.wake.Raise()
-	}
-}
-
-// Passed tells the index that the log's position has advanced, and nothing else has changed.
-func (x *Index) Passed() {
-	if x.wanted.Load() {
+// waiting query or many dirty slots.
+func (x *Index) Applied(edits uint64) {
+	if edits-x.followed.Load() >= wakeSlots || x.wanted.Load() {
 		x.wake.Raise()
 	}
 }
@@ -169,5 +172,5 @@ func (x *Index) tryRead(least progress, query func(*sums)) (position uint64, ok 
 		return 0, false
 	}
 	query(x.sums)
-	return x.sums.position, true
+	return x.sums.from.Position, true
 }

@@ -19,11 +19,11 @@ import (
 
 var everything region.Range
 
-// rig is a tree, its lock and its index.
+// rig is a tree, its lock and its index. Nothing is reclaimed.
 type rig struct {
 	*testing.T
 	*Index
-	lock sync.RWMutex
+	lock sync.Mutex
 	tree *regiontree.Tree
 	// beforeHold runs whenever the index is about to read the tree, and afterHold when it has.
 	beforeHold, afterHold func()
@@ -31,27 +31,27 @@ type rig struct {
 
 func newRig(t *testing.T) *rig {
 	r := &rig{T: t, tree: regiontree.New(), beforeHold: func() {}, afterHold: func() {}}
-	r.Index = New(func(read func(*regiontree.Tree)) uint64 {
+	r.Index = New(func() Pinned {
 		r.beforeHold()
 		defer r.afterHold()
-		r.lock.RLock()
-		defer r.lock.RUnlock()
-		read(r.tree)
-		return r.tree.Position()
+		r.lock.Lock()
+		defer r.lock.Unlock()
+		return Pinned{State: new(r.tree.Freeze()), Position: r.tree.Position(), Pin: r}
 	}, slog.New(slog.DiscardHandler))
-	r.worker.usualHold = holdSlots
 	t.Cleanup(func() { r.Rebuild(r.tree.Free) })
 	return r
 }
+
+func (*rig) Unpin() {}
 
 func (r *rig) apply(reports ...region.Report) {
 	r.lock.Lock()
 	r.tree.Begin(r.tree.Position()+1, 1)
 	r.tree.Heartbeats(reports, make([]region.Verdict, len(reports)))
 	r.tree.End()
-	backlog := r.tree.Backlog()
+	state := r.tree.Freeze()
 	r.lock.Unlock()
-	r.Applied(backlog)
+	r.Applied(state.Edits())
 }
 
 func (r *rig) load(regions int) regionmodel.Grid {
@@ -108,7 +108,7 @@ func (r *rig) auditPass() {
 
 func TestQueriesAreRefusedBeforeAndDuringEveryBuild(t *testing.T) {
 	r := newRig(t)
-	r.load(5 * holdSlots)
+	r.load(5 * buildSlots)
 	for range 2 {
 		steps := 0
 		for r.requireRefusal(); r.Step(); steps++ {
@@ -125,17 +125,19 @@ func TestQueryThatHoldsTheLockDelaysNoReport(t *testing.T) {
 	r := newRig(t)
 	grid := r.load(2000)
 	r.build()
-	defer r.startWorker()()
+	stop, reloads := r.startWorker(), r.sums.reloads
+	defer stop()
 	_, err := r.read(t.Context(), progress{}, func(s *sums) {
 		before := s.size(everything)
 		for i := range 50 * grid.Regions {
 			r.apply(grid.Heartbeat(i%grid.Regions, uint64(i+2)))
 		}
 		require.Equal(t, before, s.size(everything))
-		require.LessOrEqual(t, r.Stats().Backlog, grid.Regions, "changes of one region are not coalesced")
 	})
 	require.NoError(t, err)
 	r.requireExact()
+	stop()
+	require.LessOrEqual(t, r.sums.reloads-reloads, grid.Regions, "changes of one region are not coalesced")
 }
 
 func TestQueryWaitsForItsPositionAndNotForATick(t *testing.T) {
@@ -191,7 +193,7 @@ func TestOnlyWholeStatesArePublished(t *testing.T) {
 			}
 			holds = 0
 			r.build()
-			require.Greater(t, holds, 1)
+			require.Greater(t, holds, 1-round%2)
 			r.requireExact()
 			r.auditPass()
 			require.Zero(t, r.Stats().Mismatches)
@@ -260,12 +262,12 @@ func TestSizeOfADetachedRegionCountsForNothing(t *testing.T) {
 	require.Zero(t, r.Stats().Mismatches)
 }
 
-func TestWorkerCatchesUpWithATreeThatOutrunsItsUsualHold(t *testing.T) {
+func TestWorkerCatchesUpWithATreeThatNeverRests(t *testing.T) {
 	r := newRig(t)
-	grid, next := r.load(20*holdSlots), 0
+	grid, next := r.load(20*buildSlots), 0
 	r.build()
 	r.beforeHold = func() {
-		for range 3 * holdSlots {
+		for range 3 * buildSlots {
 			next++
 			r.apply(grid.Heartbeat(next%grid.Regions, uint64(next+1)))
 		}
@@ -276,8 +278,7 @@ func TestWorkerCatchesUpWithATreeThatOutrunsItsUsualHold(t *testing.T) {
 
 func TestManySizesAtOnce(t *testing.T) {
 	r := newRig(t)
-	r.worker.usualHold = reloadSlots
-	grid := r.load(48 * keytree.MaxResizes)
+	grid := r.load(6144)
 	r.build()
 	for round := range uint64(3) {
 		for i := range grid.Regions {
@@ -293,28 +294,22 @@ func TestManySizesAtOnce(t *testing.T) {
 
 func TestAuditFindsAPlantedMismatchAndRebuilds(t *testing.T) {
 	const slot = 700
-	extent := func(r *rig) *regiontree.Extent {
-		var batch regiontree.Batch
-		r.tree.LoadSlots(&batch, slot, 1)
-		return &batch.Extents[0]
+	leafOf := func(r *rig, slot uint32) keytree.Leaf {
+		place, _, _ := r.sums.from.Load(slot)
+		return place.Leaf
 	}
 	for name, plant := range map[string]func(*rig){
 		"lost change": func(r *rig) {
 			r.apply(regionmodel.Grid{}.Heartbeat(5, 2))
-			r.tree.TakeDirty(&regiontree.Batch{}, 1, new(sync.Mutex))
+			r.sums.from = r.source()
 		},
-		"size":       func(r *rig) { r.sums.entries.At(slot).bytes++ },
-		"leader":     func(r *rig) { r.sums.entries.At(slot).leader++ },
-		"lost span":  func(r *rig) { r.sums.remove(slot) },
-		"store sums": func(r *rig) { r.sums.stores[7].total.PeerBytes++ },
-		"start key": func(r *rig) {
-			x := extent(r)
-			x.Start = append(x.Start, 0)
-			r.sums.move(x, 0)
-		},
+		"size":       func(r *rig) { r.sums.sizes.At(slot).bytes++ },
+		"leader":     func(r *rig) { r.sums.ahead[7].leaderRegions++ },
+		"lost span":  func(r *rig) { *r.sums.sizes.kinds.At(slot) = regiontree.Unused },
+		"store sums": func(r *rig) { r.sums.ahead[7].peerBytes++ },
 		"subtree sums that cancel out": func(r *rig) {
-			r.sums.order.Reweigh(r.sums.entries.At(slot).leaf, keytree.Weight{Bytes: 1})
-			r.sums.order.Reweigh(r.sums.entries.At(1).leaf, keytree.Weight{}.Minus(keytree.Weight{Bytes: 1}))
+			r.sums.order.Add(leafOf(r, slot), keytree.Weight{Bytes: 1})
+			r.sums.order.Add(leafOf(r, 1), keytree.Weight{}.Minus(keytree.Weight{Bytes: 1}))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -340,7 +335,7 @@ func TestRunAuditsByItself(t *testing.T) {
 		r := newRig(t)
 		r.load(1000)
 		r.build()
-		r.sums.entries.At(900).keys++
+		r.sums.sizes.At(900).keys++
 		defer r.startWorker()()
 		time.Sleep(time.Second)
 		synctest.Wait()

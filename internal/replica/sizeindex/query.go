@@ -41,10 +41,13 @@ func (x *Index) CutSome(ctx context.Context, minPosition uint64, r region.Range,
 // or later.
 func (x *Index) StoreTotals(ctx context.Context, minPosition uint64) (totals []region.StoreTotal, position uint64, err error) {
 	position, err = x.read(ctx, progress{position: minPosition, storeTotals: true}, func(s *sums) {
-		totals = make([]region.StoreTotal, 0, len(s.stores))
-		for i := range s.stores {
-			if total := s.stores[i].total; total.PeerRegions > 0 {
-				totals = append(totals, total)
+		totals = make([]region.StoreTotal, 0, len(s.ahead))
+		for number, a := range s.ahead {
+			if b := s.behind[number]; a.peerRegions+b.peerRegions > 0 {
+				totals = append(totals, region.StoreTotal{
+					Store: s.from.Stores()[number], PeerBytes: a.peerBytes + b.peerBytes, PeerRegions: uint64(a.peerRegions + b.peerRegions),
+					LeaderBytes: a.leaderBytes + b.leaderBytes, LeaderKeys: a.leaderKeys + b.leaderKeys, LeaderRegions: uint64(a.leaderRegions + b.leaderRegions),
+				})
 			}
 		}
 	})
@@ -73,7 +76,7 @@ func (s *sums) edgeAt(key []byte) edge {
 	if exact {
 		return edge{before, before}
 	}
-	return edge{before, before.Plus(s.entries.Weigh(slot))}
+	return edge{before, before.Plus(s.sizes.Weigh(slot))}
 }
 
 func (s *sums) size(r region.Range) region.Size {
@@ -115,7 +118,7 @@ func (s *sums) nearestRank(cursor *keytree.Cursor, from, to keytree.Weight, n ui
 	}
 	target := from.Bytes + (to.Bytes-from.Bytes)/n
 	before := cursor.Select(s.order, bytesOf, target)
-	if target-before.Bytes > s.entries.At(cursor.Slot).bytes/2 {
+	if target-before.Bytes > s.sizes.At(cursor.Slot).bytes/2 {
 		return before.Regions + 1
 	}
 	return before.Regions

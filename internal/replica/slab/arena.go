@@ -24,11 +24,22 @@ type Block struct {
 // Len returns the block's length in bytes.
 func (b Block) Len() int { return int(b.length) }
 
+// Blocks reads an Arena. A copy of it reads the blocks that the arena then had, on any goroutine, if they are
+// retired rather than changed or released.
+type Blocks struct {
+	pages        [][]byte
+	retiredBytes uint64
+}
+
 // Arena stores byte blocks of up to 1 MiB. A released block is reused for another of its size class,
 // and once much has been released, for any.
 type Arena struct {
-	pool  *Pool
-	pages [][]byte
+	Blocks
+	pool *Pool
+	// retired holds the blocks that readers may still have, oldest first from firstRetired on. reclaimed counts the bytes of earlier ones.
+	retired      []Block
+	firstRetired int
+	reclaimed    uint64
 	// rest is the free run that new blocks are cut from.
 	rest run
 	// released holds each class's first free block, which starts with the next one's address.
@@ -43,20 +54,32 @@ type Arena struct {
 // NewArena returns an empty arena.
 func NewArena(pool *Pool) *Arena {
 	// Page 0 is empty, so that address 0 names no block.
-	return &Arena{pool: pool, pages: [][]byte{nil}}
+	return &Arena{pool: pool, Blocks: Blocks{pages: [][]byte{nil}}}
 }
 
-// Bytes returns the block's contents, valid until it is exchanged or released.
-func (a *Arena) Bytes(b Block) []byte {
+// Bytes returns the block's contents, valid until it is released.
+func (a *Blocks) Bytes(b Block) []byte {
 	offset := b.address & (1<<offsetBits - 1) * unit
 	return a.pages[b.address>>offsetBits][offset : offset+b.length]
 }
 
-// Put stores a copy of data.
-func (a *Arena) Put(data []byte) Block {
-	b := a.alloc(len(data))
-	copy(a.Bytes(b), data)
-	return b
+// Retire releases a block, once Reclaim is given a copy of Blocks from after this call.
+func (a *Arena) Retire(b Block) {
+	if b.length > 0 {
+		a.retired, a.retiredBytes = append(a.retired, b), a.retiredBytes+uint64(b.length)
+	}
+}
+
+// Reclaim releases what was retired before oldest was copied, and returns the bytes of the rest.
+func (a *Arena) Reclaim(oldest *Blocks) (kept uint64) {
+	for ; a.reclaimed < oldest.retiredBytes; a.firstRetired++ {
+		a.Release(a.retired[a.firstRetired])
+		a.reclaimed += uint64(a.retired[a.firstRetired].length)
+	}
+	if a.firstRetired > len(a.retired)/2 {
+		a.retired, a.firstRetired = append(a.retired[:0], a.retired[a.firstRetired:]...), 0
+	}
+	return a.retiredBytes - a.reclaimed
 }
 
 // Release frees a block.
@@ -76,26 +99,8 @@ func (a *Arena) Release(b Block) {
 	a.released[class] = b.address
 }
 
-// Renew exchanges a block for one of the given length, whose contents are arbitrary.
-func (a *Arena) Renew(b Block, length int) Block {
-	// The block released last is the first to be reused, so one that still fits stays where it is.
-	a.Release(b)
-	return a.alloc(length)
-}
-
-// Splice replaces bytes [from, to) of a block by data. The result takes the block's place.
-func (a *Arena) Splice(b Block, from, to int, data []byte) Block {
-	old := a.Bytes(b)
-	result := a.alloc(len(old) - (to - from) + len(data))
-	contents := a.Bytes(result)
-	copy(contents, old[:from])
-	copy(contents[from:], data)
-	copy(contents[from+len(data):], old[to:])
-	a.Release(b)
-	return result
-}
-
-func (a *Arena) alloc(length int) Block {
+// Alloc returns a block whose contents are arbitrary. The block released last is the first to be reused.
+func (a *Arena) Alloc(length int) Block {
 	if length == 0 {
 		return Block{}
 	}

@@ -43,39 +43,15 @@ func (a *Array[T]) Pop() T {
 	return *a.At(a.length)
 }
 
-// Table is an Array whose items are allocated and released by number. Number 0 is never
-// allocated, so it can stand for "none".
-type Table[T any] struct {
-	Array[T]
-	released Array[uint32]
-}
-
-// NewTable returns an empty table. T must hold no pointers.
-func NewTable[T any](pool *Pool) Table[T] {
-	t := Table[T]{Array: NewArray[T](pool), released: NewArray[uint32](pool)}
-	t.Grow(1)
-	return t
-}
-
-// Alloc returns an unused item and its number. A reused item is as it was when released.
-func (t *Table[T]) Alloc() (uint32, *T) {
-	number := t.length
-	if t.released.Len() > 0 {
-		number = t.released.Pop()
-	} else {
-		t.Grow(number + 1)
+// Warm fetches some items together.
+func (a *Array[T]) Warm(numbers []uint32) {
+	var items [WarmGroup / 2]*T
+	for len(numbers) > 0 {
+		group := numbers[:min(len(numbers), len(items))]
+		numbers = numbers[len(group):]
+		for i, number := range group {
+			items[i] = a.At(number)
+		}
+		PrefetchAll(items[:len(group)])
 	}
-	return number, t.At(number)
 }
-
-// Upcoming returns a number that Alloc will soon reuse, for prefetching, or 0.
-func (t *Table[T]) Upcoming() uint32 {
-	const soon = 8
-	if t.released.Len() < soon {
-		return 0
-	}
-	return *t.released.At(t.released.Len() - soon)
-}
-
-// Release lets Alloc use an item again.
-func (t *Table[T]) Release(number uint32) { t.released.Push(number) }

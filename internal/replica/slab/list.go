@@ -40,30 +40,22 @@ func (a *Arena) PutList(items []uint64) List {
 		}
 		return l
 	}
-	b := a.alloc(len(items) * itemBytes)
+	b := a.Alloc(len(items) * itemBytes)
 	for i, item := range items {
 		binary.LittleEndian.PutUint64(a.Bytes(b)[i*itemBytes:], item)
 	}
 	return listIn(b)
 }
 
-// CopyList stores a copy of another arena's list.
-func (a *Arena) CopyList(from *Arena, l List) List {
-	if l&spilled == 0 {
-		return l
-	}
-	return listIn(a.Put(from.Bytes(l.block())))
-}
-
-// ReleaseList frees a list.
-func (a *Arena) ReleaseList(l List) {
+// RetireList is Retire for a list.
+func (a *Arena) RetireList(l List) {
 	if l&spilled != 0 {
-		a.Release(l.block())
+		a.Retire(l.block())
 	}
 }
 
 // Item returns item i of a list.
-func (a *Arena) Item(l List, i int) uint64 {
+func (a *Blocks) Item(l List, i int) uint64 {
 	if l&spilled != 0 {
 		return binary.LittleEndian.Uint64(a.Bytes(l.block())[i*itemBytes:])
 	}
@@ -71,7 +63,7 @@ func (a *Arena) Item(l List, i int) uint64 {
 }
 
 // AppendList appends a list's items to dst.
-func (a *Arena) AppendList(dst []uint64, l List) []uint64 {
+func (a *Blocks) AppendList(dst []uint64, l List) []uint64 {
 	for i := range l.Len() {
 		dst = append(dst, a.Item(l, i))
 	}

@@ -1,8 +1,9 @@
 // Package slab provides pointer-free storage that grows without copying and that the garbage
-// collector never visits: arrays, tables of numbered items and an arena of byte blocks.
+// collector never visits: arrays, tables of numbered items and an arena of byte blocks. Tables and arenas
+// can be read as they were, beside the one goroutine that changes them, and Epochs says how long that is needed.
 //
 // Everything draws its memory from a Pool. The caller must store no Go pointer in an item, must
-// synchronise access, and must call Pool.Free when done, after which no item, pointer or slice
+// synchronise any other access, and must call Pool.Free when done, after which no item, pointer or slice
 // obtained from the pool may be used.
 package slab
 

@@ -28,7 +28,7 @@ func TestReleasedMemoryServesBlocksOfOtherLengths(t *testing.T) {
 				data, blocks := make([]byte, roundBytes), make([]Block, roundBytes/length)
 				_, _ = source.Read(data)
 				for i := range blocks {
-					blocks[i] = arena.Put(data[i*length:][:length])
+					blocks[i] = put(arena, data[i*length:][:length])
 				}
 				for n, i := range rng.Perm(len(blocks)) {
 					want := data[i*length:][:length]

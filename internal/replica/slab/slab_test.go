@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"math"
 	"math/rand/v2"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -33,7 +32,7 @@ func TestItemsKeepTheirPlaceAsAnArrayOutgrowsTheHeap(t *testing.T) {
 }
 
 func TestTableReusesNumbersButNeverZero(t *testing.T) {
-	table := NewTable[int](newPool(t))
+	table := NewVersioned[int](newPool(t))
 	first, _ := table.Alloc()
 	second, _ := table.Alloc()
 	table.Release(first)
@@ -53,6 +52,12 @@ func TestEachSizeClassHasOneSizeAndWastesLittle(t *testing.T) {
 	}
 }
 
+func put(arena *Arena, data []byte) Block {
+	block := arena.Alloc(len(data))
+	copy(arena.Bytes(block), data)
+	return block
+}
+
 func TestBlocksKeepTheirBytesAndAreReused(t *testing.T) {
 	source, pool := rand.NewChaCha8([32]byte{}), newPool(t)
 	rng, arena := rand.New(source), NewArena(pool)
@@ -63,14 +68,15 @@ func TestBlocksKeepTheirBytesAndAreReused(t *testing.T) {
 		_, _ = source.Read(data)
 		written += len(data)
 		require.True(t, bytes.Equal(want[i], arena.Bytes(blocks[i])))
-		if rng.IntN(2) == 0 {
-			from := rng.IntN(len(want[i]) + 1)
-			to := from + rng.IntN(len(want[i])-from+1)
-			blocks[i], want[i] = arena.Splice(blocks[i], from, to, data), slices.Replace(want[i], from, to, data...)
+		if before := arena.Blocks; rng.IntN(2) == 0 {
+			arena.Retire(blocks[i])
+			require.EqualValues(t, len(want[i]), arena.Reclaim(&before))
+			arena.Release(put(arena, make([]byte, len(want[i]))))
+			require.True(t, bytes.Equal(want[i], before.Bytes(blocks[i])))
 		} else {
-			blocks[i], want[i] = arena.Renew(blocks[i], len(data)), data
-			copy(arena.Bytes(blocks[i]), data)
+			arena.Release(blocks[i])
 		}
+		blocks[i], want[i] = put(arena, data), data
 	}
 	require.Less(t, pool.Bytes(), written/8)
 }
@@ -83,6 +89,6 @@ func TestListsHoldAnyNumbers(t *testing.T) {
 		for i, item := range items {
 			require.Equal(t, item, arena.Item(list, i))
 		}
-		arena.ReleaseList(list)
+		arena.RetireList(list)
 	}
 }

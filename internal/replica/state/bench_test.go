@@ -2,6 +2,7 @@ package state
 
 import (
 	"context"
+	"encoding/binary"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -24,7 +25,7 @@ var (
 	benchPrefix  = flag.Int("prefix", 0, "how many more bytes all keys share")
 	benchHot     = flag.Int("hot", 1, "splits fall in one part of the keys in this many")
 	// Stores that report their regions in key order, 64 at a time, fill about this stretch together.
-	benchStretch = flag.Int("stretch", 64*benchStores, "how many neighbouring regions are loaded in random order")
+	benchStretch = flag.Int("stretch", 64*benchStores, "how many neighbouring regions the stores load in turn")
 )
 
 const (
@@ -92,18 +93,28 @@ func (t *traffic) load(l *log) (applying, indexing time.Duration) {
 	}
 	l.counters.LastID = 1 << 40
 	for first := 0; first < t.grid.Regions; first += *benchStretch {
-		for group := range slices.Chunk(t.rng.Perm(min(*benchStretch, t.grid.Regions-first)), 1000) {
+		var order []int
+		for _, store := range t.rng.Perm(benchStores) {
+			for i := store; i < min(*benchStretch, t.grid.Regions-first); i += benchStores {
+				order = append(order, i)
+			}
+		}
+		for group := range slices.Chunk(order, 1024) {
 			var e wire.ReportEncoder
 			for _, i := range group {
 				e.Add(new(t.full(first+i)), false)
 			}
-			entry := AppendCommand(nil, Reports, e.Buf)
-			Stamp(entry, Newest, l.now)
-			applied, indexed := applyAndIndex(l, entry)
+			applied, indexed := applyAndIndex(l, entryOf(l.now, e.Buf))
 			applying, indexing = applying+applied, indexing+indexed
 		}
 	}
 	return applying, indexing
+}
+
+func entryOf(now int64, reports []byte) []byte {
+	entry := AppendCommand(nil, Reports, reports)
+	Stamp(entry, Newest, now)
+	return entry
 }
 
 func applyAndIndex(l *log, entry []byte) (applying, indexing time.Duration) {
@@ -128,6 +139,29 @@ func BenchmarkFirstLoad(b *testing.B) {
 		b.ReportMetric(float64(l.Map.Stats().MemoryBytes)/float64(*benchRegions), "B/region")
 		l.Map.Close()
 	}
+}
+
+// BenchmarkSplitAndEvict has one store split a region in as many pieces as it may, and replace them by one, again and again.
+func BenchmarkSplitAndEvict(b *testing.B) {
+	l, t := newLog(b), newTraffic()
+	t.load(l)
+	key := func(i uint64) []byte { return binary.BigEndian.AppendUint64(t.grid.Key(7), i) }
+	piece, took := t.full(7), map[uint64][]time.Duration{}
+	for b.Loop() {
+		for _, width := range []uint64{1, region.MaxPieces} {
+			var e wire.ReportEncoder
+			piece.Epoch.Version++
+			for i := uint64(0); i < region.MaxPieces; i += width {
+				piece.ID, piece.Range = 1<<32+2*width+i, region.Range{Start: key(i), End: key(i + width)}
+				e.Add(&piece, i > 0)
+			}
+			applied, _ := applyAndIndex(l, entryOf(l.now, e.Buf))
+			took[width] = append(took[width], applied)
+		}
+	}
+	b.ReportMetric(p99(took[1]), "split-p99-ms")
+	b.ReportMetric(took[1][b.N/2].Seconds()*1000, "split-p50-ms")
+	b.ReportMetric(p99(took[region.MaxPieces]), "evict-p99-ms")
 }
 
 // BenchmarkContended applies entries on a schedule while everything else that takes the tree's

@@ -19,16 +19,15 @@ import (
 	"quarry.example/quarry/server/internal/replica/state/oldstores"
 )
 
-// Taking the tree's lock here would deadlock.
 func TestCommandsThatLeaveTheMapAloneDoNotWaitForItsReaders(t *testing.T) {
 	l := newLog(t)
-	l.Map.Read(func(r *regionmap.Reader) {
+	l.Map.Read(func(*regionmap.Reader) {
 		l.allocate(AllocateIDs, 1)
 		l.allocate(AllocateTimestamps, 1)
 		require.NoError(t, l.subscribe("audit", 0, time.Hour))
 		require.NoError(t, l.command(Tick, nil).Err)
 		require.NoError(t, l.message(RegisterStore, &quarryv1.RegisterStoreRequest{Store: &quarryv1.Store{Id: 9, Address: "s:1"}}))
-		require.Equal(t, l.position, r.Position())
+		require.Equal(t, l.position, l.Map.Position())
 	})
 }
 

@@ -90,7 +90,7 @@ func (m *Machine) Apply(position uint64, entry []byte, explain bool) ([]Result, 
 	if m.explaining = explain; version == Version5 {
 		s.Rank = m.old.Rank(position)
 	}
-	// The tables go first, without the tree's lock, so orders see the map as it was before the entry.
+	// The tables go first, so orders see the map as it was before the entry.
 	runOnTables := m.runOnTables
 	if version < Version5 {
 		runOnTables = m.replay
@@ -144,6 +144,7 @@ func (m *Machine) changeMap(s rules.Step) {
 		m.writer = w
 		w.Upgrade(regiontree.Rules(s.Version))
 		w.Pardon(m.pardons)
+		w.Guess(m.batch.Reports, m.hints)
 		for i := range m.commands {
 			if c := &m.commands[i]; c.forMap {
 				m.results[i] = m.run(s, c)

@@ -28,8 +28,7 @@ type command struct {
 	idsLeft bool
 }
 
-// prepare reads an entry's commands into m.commands and its reports into m.batch, and does all
-// that needs no change to the map, whose readers go on meanwhile.
+// prepare reads an entry's commands into m.commands and its reports into m.batch.
 func (m *Machine) prepare(version Version, entry *wire.Decoder) error {
 	// A command keeps its whole entry alive.
 	clear(m.commands)
@@ -54,8 +53,5 @@ func (m *Machine) prepare(version Version, entry *wire.Decoder) error {
 	}
 	count := len(m.batch.Reports)
 	m.hints, m.verdicts = slices.Grow(m.hints[:0], count)[:count], slices.Grow(m.verdicts[:0], count)[:count]
-	if count > 0 {
-		m.Map.Guess(m.batch.Reports, m.hints)
-	}
 	return nil
 }

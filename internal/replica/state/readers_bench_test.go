@@ -47,13 +47,15 @@ func BenchmarkReadersBesideApplying(b *testing.B) {
 	}
 }
 
-// takenOver returns full reports of regions in a new term.
+// takenOver returns a store's full reports of regions that it leads in a new term.
 func (t *traffic) takenOver() []byte {
 	var e wire.ReportEncoder
 	t.counter++
+	store := t.rng.IntN(benchStores)
 	for range frameReports {
-		r := t.full(t.rng.IntN(t.grid.Regions))
-		r.Term = t.counter
+		row := t.rng.IntN(t.grid.Regions / benchStores)
+		r := t.full(row*benchStores + (store+2*benchStores-row%(benchStores/3)-2)%benchStores)
+		r.Leader, r.Term = r.Peers[1], t.counter
 		e.Add(&r, false)
 	}
 	return e.Buf

@@ -58,8 +58,9 @@ func (t *Table) NoteIDsInMap(regions *regionmap.Map) { t.visitIDsInMap(regions, 
 
 // visitIDsInMap has to scan the map only if a store has used an ID that the counter has yet to reach.
 func (t *Table) visitIDsInMap(regions *regionmap.Map, visit func(id uint64)) {
+	above := false
 	regions.Read(func(r *regionmap.Reader) {
-		if r.HighestID() <= t.LastID {
+		if above = r.HighestID() > t.LastID; !above {
 			return
 		}
 		r.Scan(region.Range{}, func(span *region.Span) bool {
@@ -68,10 +69,12 @@ func (t *Table) visitIDsInMap(regions *regionmap.Map, visit func(id uint64)) {
 			}
 			return true
 		})
-		for _, id := range r.DepartedAbove(t.LastID) {
+	})
+	if above {
+		for _, id := range regions.DepartedAbove(t.LastID) {
 			visit(id)
 		}
-	})
+	}
 }
 
 // FreeFutureIDs tells the map which IDs the counter has yet to hand out. Version 2 may have counted

@@ -1,0 +1,51 @@
+package regionmap
+
+import (
+	"context"
+	"runtime"
+	"time"
+)
+
+const (
+	// followBytes is how much may be kept for an open snapshot before it is made to follow the tree.
+	followBytes = 4 << 20
+	// maxKeptBytes is the most that is kept for readers of earlier positions, after an entry. It is about three million reports.
+	maxKeptBytes = 256 << 20
+	// readerPoll is how often the map looks for a reader to finish, in the rare cases that it must.
+	readerPoll = 100 * time.Microsecond
+)
+
+// runChores sweeps, and keeps a snapshot that waits for its writer from holding on to an old state.
+func (m *Map) runChores(ctx context.Context) {
+	for ctx.Err() == nil {
+		if m.followSnapshot(); m.sweep() {
+			continue
+		}
+		select {
+		case <-m.chores:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// sweep takes one short hold to clear away what wide reports have detached, and reports whether there was anything.
+func (m *Map) sweep() (swept bool) {
+	if m.Read(func(r *Reader) { swept = r.state.Sweeping }); swept {
+		m.mu.Lock()
+		m.publishAndUnlock(m.tree.Sweep())
+		// An entry that is waiting goes next.
+		runtime.Gosched()
+	}
+	return swept
+}
+
+// boundKept waits for the readers of old states, if one has had no processor for so long that too much is kept for it.
+func (m *Map) boundKept(kept uint64) {
+	for kept > m.maxKept {
+		m.index.Step()
+		m.followSnapshot()
+		time.Sleep(readerPoll)
+		m.mu.Lock()
+		kept = m.publishAndUnlock(nil)
+	}
+}
