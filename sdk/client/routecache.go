@@ -1,200 +1,209 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"sync"
-
-	"github.com/tidwall/btree"
 
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/region"
 )
 
-// RouteCache answers "which store has this key" from memory. It fills itself by lookups, and a
-// watch of the map drops each region as soon as it changes. An answer can therefore be a few
+// routesPerFill is the most keys that a route cache looks up in one round, and the most regions that it loads in one page.
+const routesPerFill = 4096
+
+// RouteCache answers "which store has this key" from memory, and such an answer never waits. It fills itself by
+// lookups, and a watch of the map updates or drops each region as soon as it changes. An answer can therefore be a few
 // milliseconds old, or older while the cluster is out of reach: when a store turns a request away,
 // call Forget and ask again.
 type RouteCache struct {
 	// invalid is set if the cache was made with a capacity that cannot be.
-	invalid  error
-	client   *Client
-	capacity int
+	invalid error
+	client  *Client
+	routes  *routeTable
+	// starting ends with the watch's first update, which clears the table, or with the watch.
+	starting context.Context
 
-	mu        sync.RWMutex
-	byStart   *btree.BTreeG[*region.Region]
-	byID      map[uint64]*region.Region
-	addresses map[uint64]string
-	fills     map[*fill]struct{}
+	mu sync.Mutex
+	// misses wait for the next round of lookups. One that joined a round under way could get what it has just forgotten.
+	misses map[string]*miss
+	asking bool
 }
 
-// fill is a lookup under way. Its answer is not kept if the watch has meanwhile reported a change
-// to that region, since no later update would remove it.
-type fill struct {
-	cleared bool
-	changed map[uint64]struct{}
+// miss is a key that some callers wait for.
+type miss struct {
+	done  chan struct{}
+	found *region.Region
+	err   error
 }
 
 // NewRouteCache returns a cache of at most capacity regions, which stays fresh until ctx ends.
 func (c *Client) NewRouteCache(ctx context.Context, capacity int) *RouteCache {
-	rc := &RouteCache{
-		client: c, capacity: capacity,
-		byStart: btree.NewBTreeGOptions(func(a, b *region.Region) bool {
-			return bytes.Compare(a.Range.Start, b.Range.Start) < 0
-		}, btree.Options{NoLocks: true}),
-		byID: map[uint64]*region.Region{}, addresses: map[uint64]string{}, fills: map[*fill]struct{}{},
-	}
+	starting, started := context.WithCancel(ctx)
+	rc := &RouteCache{client: c, routes: newRouteTable(capacity), starting: starting, misses: map[string]*miss{}}
 	if capacity < 0 {
 		rc.invalid = refusal.Invalid.Because("the route cache's capacity is negative: %d", capacity)
 	}
 	go func() {
-		_ = c.WatchMap(ctx, MapWatch{ChangesOnly: true}, rc.apply)
-		// Without its watch the cache would go stale, so from here on it only passes lookups through.
-		rc.mu.Lock()
-		defer rc.mu.Unlock()
-		rc.capacity = 0
-		rc.clear()
+		defer started()
+		// Without its watch the cache would go stale, so from then on it only passes lookups through.
+		defer rc.routes.close()
+		_ = c.WatchMap(ctx, MapWatch{ChangesOnly: true}, func(update MapUpdate) error {
+			rc.routes.apply(update)
+			started()
+			return nil
+		})
 	}()
 	return rc
 }
 
 // Locate returns the region that holds key, which the caller must not change. Its size is not kept
-// fresh. A key in a gap is ErrNotFound.
+// fresh. A key in a gap is ErrNotFound. Callers that miss the same key share a lookup.
 func (rc *RouteCache) Locate(ctx context.Context, key []byte) (*region.Region, error) {
-	rc.mu.RLock()
-	cached := rc.holder(key)
-	rc.mu.RUnlock()
-	if cached != nil {
+	if cached := rc.routes.locate(key); cached != nil {
 		return cached, nil
 	}
 	if rc.invalid != nil {
 		return nil, rc.invalid
 	}
-	f := &fill{changed: map[uint64]struct{}{}}
-	rc.mu.Lock()
-	rc.fills[f] = struct{}{}
-	rc.mu.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, rc.client.lookups.timeout)
+	defer cancel()
+	m := rc.join(key)
+	if m == nil {
+		return nil, errTooManyCalls
+	}
+	select {
+	case <-m.done:
+		return m.found, m.err
+	case <-ctx.Done():
+		return nil, rc.client.lookups.gaveUp(ctx)
+	}
+}
 
-	span, err := rc.client.Locate(ctx, key)
-
+// join returns nil if too many keys wait already.
+func (rc *RouteCache) join(key []byte) *miss {
 	rc.mu.Lock()
 	defer rc.mu.Unlock()
-	delete(rc.fills, f)
+	m := rc.misses[string(key)]
+	if m == nil && len(rc.misses) < maxCalls {
+		m = &miss{done: make(chan struct{})}
+		rc.misses[string(key)] = m
+	}
+	if !rc.asking {
+		rc.asking = true
+		go func() {
+			for round := rc.nextRound(); len(round) > 0; round = rc.nextRound() {
+				rc.lookUp(round)
+			}
+		}()
+	}
+	return m
+}
+
+func (rc *RouteCache) nextRound() map[string]*miss {
+	rc.mu.Lock()
+	defer rc.mu.Unlock()
+	round := make(map[string]*miss, min(len(rc.misses), routesPerFill))
+	for key, m := range rc.misses {
+		delete(rc.misses, key)
+		if round[key] = m; len(round) == routesPerFill {
+			break
+		}
+	}
+	rc.asking = len(round) > 0
+	return round
+}
+
+func (rc *RouteCache) lookUp(round map[string]*miss) {
+	rc.routes.fill(func() (found []*region.Region) {
+		var answers sync.WaitGroup
+		var asked []*miss
+		for key, m := range round {
+			// The last round may have brought its region.
+			if m.found = rc.routes.locate([]byte(key)); m.found != nil {
+				continue
+			}
+			answers.Add(1)
+			asked = append(asked, m)
+			rc.client.LookupFunc(context.Background(), []region.Query{{By: region.ByKey, Key: []byte(key)}}, func(spans []region.Span, err error) {
+				defer answers.Done()
+				switch {
+				case err != nil:
+					m.err = err
+				case spans[0].IsGap():
+					m.err = refusal.NotFound.Because("no region holds the key %.64q", key)
+				default:
+					m.found = new(spans[0].Clone())
+				}
+			})
+		}
+		answers.Wait()
+		for _, m := range asked {
+			if m.found != nil {
+				found = append(found, m.found)
+			}
+		}
+		return found
+	})
+	for _, m := range round {
+		close(m.done)
+	}
+}
+
+// Load fills the cache with the regions that touch keys, far more quickly than misses would. It stops once it has read
+// as many as the cache holds.
+func (rc *RouteCache) Load(ctx context.Context, keys region.Range) (err error) {
+	if rc.invalid != nil {
+		return rc.invalid
+	}
+	waiting, cancel := context.WithTimeout(ctx, rc.client.lookups.timeout)
+	defer cancel()
+	select {
+	case <-rc.starting.Done():
+	case <-waiting.Done():
+		return tooLate(waiting, nil)
+	}
+	for room := rc.routes.capacity; room > 0; {
+		var page Page
+		rc.routes.fill(func() (found []*region.Region) {
+			page, err = rc.client.ScanPage(ctx, keys, region.Filter{}, min(room, routesPerFill))
+			for i := range page.Spans {
+				if !page.Spans[i].IsGap() {
+					found = append(found, new(page.Spans[i].Clone()))
+				}
+			}
+			room -= len(found)
+			return found
+		})
+		if keys.Start = page.Next; len(page.Next) == 0 {
+			break
+		}
+	}
+	return err
+}
+
+// Store returns a store's address and labels, which the caller must not change, or ErrNotFound. Its other
+// fields are not kept fresh.
+func (rc *RouteCache) Store(ctx context.Context, id uint64) (Store, error) {
+	if cached := (*rc.routes.stores.Load())[id]; cached != nil {
+		return *cached, nil
+	}
+	stores, err := rc.client.Stores(ctx)
 	if err != nil {
-		return nil, err
+		return Store{}, err
 	}
-	if span.IsGap() {
-		return nil, refusal.NotFound.Because("no region holds the key %.64q", key)
+	for _, s := range stores {
+		if s.ID == id {
+			return s, nil
+		}
 	}
-	if _, changed := f.changed[span.ID]; !changed && !f.cleared {
-		rc.keep(&span.Region)
-	}
-	return &span.Region, nil
+	return Store{}, refusal.NotFound.Because("store %d is not registered", id)
 }
 
 // Address returns where a store can be reached, or ErrNotFound.
 func (rc *RouteCache) Address(ctx context.Context, store uint64) (string, error) {
-	rc.mu.RLock()
-	address := rc.addresses[store]
-	rc.mu.RUnlock()
-	if address != "" {
-		return address, nil
-	}
-	stores, err := rc.client.Stores(ctx)
-	if err != nil {
-		return "", err
-	}
-	for _, s := range stores {
-		if s.ID == store {
-			return s.Address, nil
-		}
-	}
-	return "", refusal.NotFound.Because("store %d is not registered", store)
+	s, err := rc.Store(ctx, store)
+	return s.Address, err
 }
 
 // Forget drops the region that holds key, so that the next Locate asks the cluster.
-func (rc *RouteCache) Forget(key []byte) {
-	rc.mu.Lock()
-	defer rc.mu.Unlock()
-	if cached := rc.holder(key); cached != nil {
-		rc.drop(cached.ID)
-	}
-}
-
-func (rc *RouteCache) holder(key []byte) (found *region.Region) {
-	rc.byStart.Descend(&region.Region{Range: region.Range{Start: key}}, func(r *region.Region) bool {
-		if r.Range.Contains(key) {
-			found = r
-		}
-		return false
-	})
-	return found
-}
-
-// keep adds r in place of what it overlaps, and makes room by dropping arbitrary regions.
-func (rc *RouteCache) keep(r *region.Region) {
-	stale := []uint64{r.ID}
-	if first := rc.holder(r.Range.Start); first != nil {
-		stale = append(stale, first.ID)
-	}
-	rc.byStart.Ascend(r, func(other *region.Region) bool {
-		if !other.Range.Overlaps(r.Range) {
-			return false
-		}
-		stale = append(stale, other.ID)
-		return true
-	})
-	for _, id := range stale {
-		rc.drop(id)
-	}
-	rc.byID[r.ID] = r
-	rc.byStart.Set(r)
-	if len(rc.byID) > rc.capacity {
-		for id := range rc.byID {
-			rc.drop(id)
-			break
-		}
-	}
-}
-
-func (rc *RouteCache) drop(id uint64) {
-	if cached := rc.byID[id]; cached != nil {
-		delete(rc.byID, id)
-		rc.byStart.Delete(cached)
-	}
-}
-
-func (rc *RouteCache) clear() {
-	rc.byStart.Clear()
-	clear(rc.byID)
-	clear(rc.addresses)
-	for f := range rc.fills {
-		f.cleared = true
-	}
-}
-
-func (rc *RouteCache) apply(update MapUpdate) error {
-	rc.mu.Lock()
-	defer rc.mu.Unlock()
-	if update.Clear {
-		rc.clear()
-	}
-	changed := update.Removed
-	for i := range update.Regions {
-		changed = append(changed, update.Regions[i].ID)
-	}
-	for _, id := range changed {
-		rc.drop(id)
-		for f := range rc.fills {
-			f.changed[id] = struct{}{}
-		}
-	}
-	for _, s := range update.Stores {
-		if s.Removed {
-			delete(rc.addresses, s.ID)
-		} else {
-			rc.addresses[s.ID] = s.Address
-		}
-	}
-	return nil
-}
+func (rc *RouteCache) Forget(key []byte) { rc.routes.forget(key) }
