@@ -101,6 +101,7 @@ says where its figures were taken. The product's own are in [performance.md](../
 | [retention.md](retention.md) | Retention through second outages, fast clocks and restores; the SQLite copy |
 | [subscriptions.md](subscriptions.md) | Uptime in place of clocks, fencing tokens and store leases |
 | [map-watch.md](map-watch.md) | How the map watch lost changes, and how the simulator checks it |
+| [route-cache.md](route-cache.md) | Hits without a lock, shared misses, and loading a range ahead |
 | [read-budget.md](read-budget.md) | One table of operations, and three designs for what readers may take |
 | [storehost.md](storehost.md) | The parts of a simulated store host |
 | [crowd.md](crowd.md) | Abusers in the simulator, and overload that outlasts its cause |
