@@ -1,6 +1,10 @@
+//go:build ignore
+
 // Package sizedesigns holds the ways of answering size queries that lost to the separate index.
 // It has the shape of package sizeindex, so that compare.sh can build a quarry binary with it in
 // that package's place. The variable SIZE_DESIGN then chooses among them.
+//
+// They compete for a lock that the tree no longer has, so they are not built. Check out 8bd4cbb to run them.
 package sizedesigns
 
 import (

@@ -42,19 +42,22 @@ type layout interface {
 }
 
 type slabTree struct {
-	tree *regiontree.Tree
-	view regiontree.View
-	span region.Span
+	tree  *regiontree.Tree
+	state regiontree.State
+	view  regiontree.View
+	span  region.Span
 }
 
 func (t *slabTree) apply(reports []region.Report, verdicts []region.Verdict) {
 	t.tree.Begin(t.tree.Position()+1, 1)
 	t.tree.Heartbeats(reports, verdicts)
 	t.tree.End()
+	t.state = t.tree.Freeze()
+	t.tree.Reclaim(&t.state)
 }
 
 func (t *slabTree) locate(key []byte) uint64 {
-	t.view.Of(t.tree)
+	t.view.Of(&t.state)
 	t.view.Lookup([]region.Query{{Key: key}}, &t.span, func(*region.Span) {})
 	return t.span.ID
 }
