@@ -125,7 +125,8 @@ func TestQueryThatHoldsTheLockDelaysNoReport(t *testing.T) {
 	r := newRig(t)
 	grid := r.load(2000)
 	r.build()
-	stop, reloads := r.startWorker(), r.sums.reloads
+	reloads := r.sums.reloads
+	stop := r.startWorker()
 	defer stop()
 	_, err := r.read(t.Context(), progress{}, func(s *sums) {
 		before := s.size(everything)
