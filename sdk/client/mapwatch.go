@@ -5,6 +5,9 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/encoding"
+	"google.golang.org/grpc/encoding/proto"
+	"google.golang.org/grpc/mem"
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/refusal"
@@ -77,17 +80,18 @@ func (c *Client) WatchMap(ctx context.Context, from MapWatch, apply func(MapUpda
 func (c *Client) followMap(ctx context.Context, from MapWatch, updates mapUpdates) error {
 	p := &pulse{patience: watchPatience}
 	return c.persist(ctx, anyReplica, p, func(ctx context.Context, conn *grpc.ClientConn) error {
-		stream, err := quarryv1.NewMapServiceClient(conn).Watch(ctx, &quarryv1.WatchRequest{After: from.After, Recovery: from.Recovery, ChangesOnly: from.ChangesOnly})
+		request := &quarryv1.WatchRequest{After: from.After, Recovery: from.Recovery, ChangesOnly: from.ChangesOnly}
+		stream, err := quarryv1.NewMapServiceClient(conn).Watch(ctx, request, grpc.ForceCodecV2(watchCodec{encoding.GetCodecV2(proto.Name)}))
 		for err == nil {
-			var response *quarryv1.WatchResponse
-			if response, err = stream.Recv(); err != nil {
+			var update MapUpdate
+			if err = stream.RecvMsg(&update); err != nil {
 				break
 			}
 			p.answered()
-			if err = updates.put(ctx, updateFromProto(response)); err != nil {
+			if err = updates.put(ctx, update); err != nil {
 				break
 			}
-			from.After, from.Recovery = response.GetPosition(), response.GetRecovery()
+			from.After, from.Recovery = update.Position, update.Recovery
 			if from.After > 0 && c.pool.look().spares(p.replica) {
 				return errWatchOnLeader
 			}
@@ -97,16 +101,18 @@ func (c *Client) followMap(ctx context.Context, from MapWatch, updates mapUpdate
 	})
 }
 
-func updateFromProto(response *quarryv1.WatchResponse) MapUpdate {
-	update := MapUpdate{
-		Position: response.GetPosition(), Recovery: response.GetRecovery(), Clear: response.GetClear(), Removed: response.GetRemoved(),
-		Regions: make([]region.Region, len(response.GetRegions())),
-	}
-	for i, r := range response.GetRegions() {
-		update.Regions[i] = wire.RegionFromProto(r)
-	}
-	for _, s := range response.GetStores() {
+// watchCodec reads a watch's responses as MapUpdates.
+type watchCodec struct{ encoding.CodecV2 }
+
+func (watchCodec) Unmarshal(data mem.BufferSlice, into any) error {
+	message := data.MaterializeToBuffer(mem.DefaultBufferPool())
+	defer message.Free()
+	var rest quarryv1.WatchResponse
+	regions, err := wire.DecodeWatch(message.ReadOnlyData(), &rest)
+	update, _ := into.(*MapUpdate)
+	*update = MapUpdate{Position: rest.GetPosition(), Recovery: rest.GetRecovery(), Clear: rest.GetClear(), Removed: rest.GetRemoved(), Regions: regions}
+	for _, s := range rest.GetStores() {
 		update.Stores = append(update.Stores, storeFromProto(s))
 	}
-	return update
+	return err
 }
