@@ -94,7 +94,7 @@ func (s *Store) release(keys region.Range) (promised region.Timestamp, open hold
 	// Feed servers keep the holds on keys that leave, until the next owner's replace them.
 	s.stream.publish(&storewire.Event{Kind: storewire.Leave, Keys: keys})
 	open = s.held.Cut(keys)
-	for _, write := range s.takeYoung(func(key string, _ region.Timestamp) bool { return keys.Contains([]byte(key)) }) {
+	for _, write := range s.takeYoung(func(key []byte, _ region.Timestamp) bool { return keys.Contains(key) }) {
 		open.Set(write)
 	}
 	for _, c := range s.scans {

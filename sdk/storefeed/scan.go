@@ -302,7 +302,7 @@ func (c *scan) onlyCommitted(yield func(region.Change) error) func(region.Change
 			return nil
 		}
 		c.store.mu.Lock()
-		_, saving := c.store.saving[changeName{string(change.Key), change.Timestamp}]
+		saving := c.store.isSaving(&change)
 		aborted := slices.Contains(c.aborted, changeName{string(change.Key), change.Timestamp})
 		c.store.mu.Unlock()
 		if saving {

@@ -1,6 +1,7 @@
 package storefeed
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -43,9 +44,9 @@ type Store struct {
 	owned *keymap.Map[bool]
 	// Each open write has the latest timestamp that it is known to commit after. It is young until a
 	// tick passes it, so most writes cost feed servers nothing, and is held from then on.
-	young map[writeName]region.Timestamp
+	young youngWrites
 	held  holdtree.Tree
-	// saving has the transaction of each open write that has been stamped. Storage may show its change already.
+	// saving has the transaction of each held write that has been stamped.
 	saving map[changeName]uint64
 	// tick is the latest timestamp promised here, and floor the highest promised here or by an
 	// earlier owner of any range.
@@ -58,11 +59,6 @@ type Store struct {
 	closed  bool
 }
 
-type writeName struct {
-	txn uint64
-	key string
-}
-
 type changeName struct {
 	key    string
 	commit region.Timestamp
@@ -72,7 +68,7 @@ type changeName struct {
 func New(id uint64, storage Storage) *Store {
 	return &Store{
 		id: id, storage: storage, attachTurns: newTurns(), readTurns: newTurns(),
-		owned: keymap.New(false, nil), young: map[writeName]region.Timestamp{}, saving: map[changeName]uint64{},
+		owned: keymap.New(false, nil), saving: map[changeName]uint64{},
 		stream: stream{head: storewire.Cursor{Run: rand.Uint64() | 1}, chunks: make([]chunk, 1)},
 	}
 }
@@ -91,8 +87,8 @@ func (s *Store) Begin(txn uint64, key []byte) error {
 	if _, _, open := s.find(txn, key); open {
 		return nil
 	}
-	if after := max(s.floor, s.stamped); len(s.young) < maxYoung {
-		s.young[writeName{txn, string(key)}] = after
+	if after := max(s.floor, s.stamped); len(s.young.writes) < maxYoung {
+		s.young.add(txn, key, after)
 	} else {
 		s.hold(holdtree.Hold{Key: string(key), Txn: txn, After: after})
 	}
@@ -104,18 +100,18 @@ func (s *Store) Begin(txn uint64, key []byte) error {
 func (s *Store) Stamp(txn uint64, key []byte, commit region.Timestamp) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	after, held, err := s.mayCommit(txn, key, commit)
+	after, young, err := s.mayCommit(txn, key, commit)
 	if err != nil {
 		return err
+	}
+	if s.stamped = max(s.stamped, commit-1); young >= 0 {
+		s.young.writes[young].after, s.young.writes[young].stamped = commit-1, true
+		return nil
 	}
 	name := string(key)
 	s.unstamp(txn, name, after)
 	s.saving[changeName{name, commit}] = txn
-	if s.stamped = max(s.stamped, commit-1); held {
-		s.hold(holdtree.Hold{Key: name, Txn: txn, After: commit - 1})
-	} else {
-		s.young[writeName{txn, name}] = commit - 1
-	}
+	s.hold(holdtree.Hold{Key: name, Txn: txn, After: commit - 1})
 	return nil
 }
 
@@ -126,13 +122,12 @@ func (s *Store) Commit(txn uint64, change region.Change) error {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	after, held, err := s.mayCommit(txn, change.Key, change.Timestamp)
+	after, young, err := s.mayCommit(txn, change.Key, change.Timestamp)
 	if err != nil {
 		return err
 	}
 	s.stream.publish(&storewire.Event{Kind: storewire.Commit, Change: change})
-	s.unstamp(txn, string(change.Key), after)
-	s.forget(txn, change.Key, held)
+	s.forget(txn, change.Key, after, young)
 	return nil
 }
 
@@ -140,16 +135,15 @@ func (s *Store) Commit(txn uint64, change region.Change) error {
 func (s *Store) Abort(txn uint64, key []byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	after, held, open := s.find(txn, key)
+	after, young, open := s.find(txn, key)
 	if !open {
 		return
 	}
-	if s.unstamp(txn, string(key), after) {
+	if s.forget(txn, key, after, young) {
 		for _, c := range s.scans {
 			c.aborted = append(c.aborted, changeName{string(key), after + 1})
 		}
 	}
-	s.forget(txn, key, held)
 }
 
 // Tick promises that no key of the store will be committed at or before now, except by the writes
@@ -162,7 +156,7 @@ func (s *Store) Tick(now region.Timestamp) {
 		return
 	}
 	s.tick, s.floor = now, max(s.floor, now)
-	for _, passed := range s.takeYoung(func(_ string, after region.Timestamp) bool { return after < now }) {
+	for _, passed := range s.takeYoung(func(_ []byte, after region.Timestamp) bool { return after < now }) {
 		s.hold(passed)
 	}
 	s.stream.publish(&storewire.Event{Kind: storewire.Tick, Change: region.Change{Timestamp: now}})
@@ -203,27 +197,39 @@ func (s *Store) firstOwned(keys region.Range) (region.Range, bool) {
 	return region.Range{}, false
 }
 
-func (s *Store) find(txn uint64, key []byte) (after region.Timestamp, held, open bool) {
-	if after, open = s.young[writeName{txn, string(key)}]; open {
-		return after, false, true
+// find also returns the write's place among the young ones, or -1 if it is held.
+func (s *Store) find(txn uint64, key []byte) (after region.Timestamp, young int, open bool) {
+	if young = s.young.index(txn, key); young >= 0 {
+		return s.young.writes[young].after, young, true
 	}
 	after, open = s.held.Get(key, txn)
-	return after, open, open
+	return after, young, open
 }
 
 // mayCommit checks that a write is open and may commit at the timestamp, and returns what find does.
-func (s *Store) mayCommit(txn uint64, key []byte, commit region.Timestamp) (after region.Timestamp, held bool, err error) {
-	switch after, held, open := s.find(txn, key); {
+func (s *Store) mayCommit(txn uint64, key []byte, commit region.Timestamp) (after region.Timestamp, young int, err error) {
+	switch after, young, open := s.find(txn, key); {
 	case !open:
-		return 0, false, ErrNotOpen
+		return 0, 0, ErrNotOpen
 	case commit <= after:
-		return 0, false, ErrPromised
+		return 0, 0, ErrPromised
 	default:
-		return after, held, nil
+		return after, young, nil
 	}
 }
 
-// unstamp takes a write out of saving, and says whether it was there.
+// isSaving reports whether a change is that of an open write, which Storage may show already.
+func (s *Store) isSaving(change *region.Change) bool {
+	for i := range s.young.writes {
+		if w := &s.young.writes[i]; w.after+1 == change.Timestamp && w.stamped && bytes.Equal(w.key, change.Key) {
+			return true
+		}
+	}
+	_, saving := s.saving[changeName{string(change.Key), change.Timestamp}]
+	return saving
+}
+
+// unstamp takes a held write out of saving, and says whether it was there.
 func (s *Store) unstamp(txn uint64, key string, after region.Timestamp) bool {
 	name := changeName{key, after + 1}
 	owner, stamped := s.saving[name]
@@ -233,13 +239,16 @@ func (s *Store) unstamp(txn uint64, key string, after region.Timestamp) bool {
 	return stamped
 }
 
-// takeYoung removes some young writes. They come in a fixed order, so that the same calls give the
+// takeYoung removes some young writes, to be held. They come in a fixed order, so that the same calls give the
 // same stream.
-func (s *Store) takeYoung(wanted func(key string, after region.Timestamp) bool) (taken []holdtree.Hold) {
-	for name, after := range s.young {
-		if wanted(name.key, after) {
-			taken = append(taken, holdtree.Hold{Key: name.key, Txn: name.txn, After: after})
-			delete(s.young, name)
+func (s *Store) takeYoung(wanted func(key []byte, after region.Timestamp) bool) (taken []holdtree.Hold) {
+	for i := len(s.young.writes) - 1; i >= 0; i-- {
+		if w := &s.young.writes[i]; wanted(w.key, w.after) {
+			hold := holdtree.Hold{Key: string(w.key), Txn: w.txn, After: w.after}
+			if taken = append(taken, hold); w.stamped {
+				s.saving[changeName{hold.Key, w.after + 1}] = w.txn
+			}
+			s.young.remove(i)
 		}
 	}
 	slices.SortFunc(taken, func(a, b holdtree.Hold) int { return cmp.Or(cmp.Compare(a.Txn, b.Txn), cmp.Compare(a.Key, b.Key)) })
@@ -252,11 +261,14 @@ func (s *Store) hold(write holdtree.Hold) {
 	s.stream.publish(&storewire.Event{Kind: storewire.Hold, Txn: write.Txn, Change: region.Change{Key: []byte(write.Key), Timestamp: write.After}})
 }
 
-func (s *Store) forget(txn uint64, key []byte, held bool) {
-	if !held {
-		delete(s.young, writeName{txn, string(key)})
-		return
+// forget closes a write, given what find returned, and says whether it had been stamped.
+func (s *Store) forget(txn uint64, key []byte, after region.Timestamp, young int) (stamped bool) {
+	if young >= 0 {
+		stamped = s.young.writes[young].stamped
+		s.young.remove(young)
+		return stamped
 	}
 	s.held.Delete(key, txn)
 	s.stream.publish(&storewire.Event{Kind: storewire.Unhold, Txn: txn, Change: region.Change{Key: key}})
+	return s.unstamp(txn, string(key), after)
 }
