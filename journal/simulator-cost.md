@@ -143,7 +143,7 @@ free, but `partial_size_answers` needs each region's time of change, and roundin
 | **Regions and open writes ordered by slot first; a random region by its handle** | 0.88, 0.84, 0.80 | 0.87, 0.83, 0.69 |
 | **Two allocations fewer, and a heap of plain numbers** | 0.83, 0.90, 0.70 | 0.76, 0.78, 0.78 |
 | The lock passed every 0.2 ms, not every 32 items (`experiments/simcost/lock-by-time.patch`) | 0.87, 0.86, 0.70 | 0.79, 0.73, 0.86 |
-| And huge pages (`experiments/simcost/huge-pages.patch`) | 0.78, 0.84, 0.84 | 0.80, 0.67, 0.93 |
+| And huge pages | 0.78, 0.84, 0.84 | 0.80, 0.67, 0.93 |
 
 That is 28 µs a write down to 22 for uniform writes, and 22 down to 20 for skewed ones. At 40,000 a second a profile had 18 µs:
 

@@ -100,6 +100,9 @@ func (cmd *simRunCmd) workload() (*workload.Workload, error) {
 	}
 	w.Seed = *cmp.Or(cmd.Seed, &w.Seed)
 	w.Duration = cmp.Or(workload.Seconds(cmd.Duration), w.Duration)
+	if cmd.Fleet == "" {
+		w.Cluster.StoreHosts = w.HostsOnOneMachine()
+	}
 	w.Cluster.StoreHosts = cmp.Or(int(cmd.StoreHosts), w.Cluster.StoreHosts)
 	w.Cluster.Gateways = cmp.Or(int(cmd.Gateways), w.Cluster.Gateways)
 	w.Cluster.ReplicaCores = cmp.Or(int(cmd.ReplicaCores), w.Cluster.ReplicaCores)

@@ -92,6 +92,8 @@ type happening struct {
 	// hit names what the target turned out to be.
 	hit  string
 	undo func() error
+	// killed are the replicas that it killed.
+	killed []*process
 	// blocksChecks says whether the final checks need the event undone. It may be nil.
 	blocksChecks func() bool
 }
@@ -106,7 +108,9 @@ func (d *director) play(ctx context.Context, index int, at time.Duration, loadEn
 		return err
 	}
 	d.progressf("%4.0f s  %s %s", float64(event.At), event.Do, h.hit)
+	var place int
 	d.record(func(result *report.Run) {
+		place = len(result.Events)
 		result.Events = append(result.Events, report.Event{Do: event.Do, Target: event.Target, AtS: float64(event.At), Hit: h.hit})
 	})
 	var over <-chan time.Time
@@ -121,7 +125,13 @@ func (d *director) play(ctx context.Context, index int, at time.Duration, loadEn
 		}
 		d.notef("events[%d] was undone when the load ended, for the final checks", index)
 	}
-	return h.undo()
+	undone := d.clock.Now()
+	if err := h.undo(); err != nil || len(h.killed) == 0 {
+		return err
+	}
+	took := d.timeReturn(ctx, h.killed, undone)
+	d.record(func(result *report.Run) { result.Events[place].ReplicaReturnS = report.Seconds(took) })
+	return nil
 }
 
 func (d *director) begin(ctx context.Context, index int, at time.Duration) (happening, error) {
@@ -238,8 +248,12 @@ func (d *director) afflict(fault string, victims []*process) (happening, error) 
 	change := func(by int) error {
 		return d.crew.tolerate(victims, func(p *process) error { return d.changeFault(p, fault, by) })
 	}
+	var killed []*process
+	if victims[0].role == localcluster.RoleMeta && fault != workload.Pause && fault != workload.Isolate {
+		killed = victims
+	}
 	return happening{
-		hit: namesOf(victims), undo: func() error { return change(-1) },
+		hit: namesOf(victims), killed: killed, undo: func() error { return change(-1) },
 		blocksChecks: func() bool {
 			role := victims[0].role
 			return d.tooFewRun(role) || role == localcluster.RoleMeta && !d.commits()

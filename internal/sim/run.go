@@ -22,6 +22,7 @@ import (
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/ops/survey"
+	"quarry.example/quarry/server/internal/sim/alarm"
 	"quarry.example/quarry/server/internal/sim/keeper"
 	"quarry.example/quarry/server/internal/sim/keyspace"
 	"quarry.example/quarry/server/internal/sim/measure"
@@ -249,12 +250,14 @@ func (r *run) loadMap() (err error) {
 	if err := each(r.crew.hosts, func(h *process) error { return h.call(r.ctx, "Open", none, nil) }); err != nil {
 		return err
 	}
+	began := r.clock.Now()
 	if err := each(r.crew.hosts, func(h *process) error { return h.call(r.ctx, "ReportAll", none, nil) }); err != nil {
 		return err
 	}
 	if _, err := r.waitUntil(survey.Replicas.Healthy); err != nil {
 		return err
 	}
+	r.progressf("The replicas took %.1f s to save and index them.", (r.clock.Now() - began).Seconds())
 	if err := each(r.crew.loads, r.enlist); err != nil {
 		return err
 	}
@@ -291,6 +294,14 @@ func (r *run) runLoad() error {
 	load := r.result.Schedule.Load
 	r.progressf("Set up in %.1f s. Running %q for %v.", load.From.Seconds(), r.Workload.Name, r.Workload.Duration.Duration())
 	r.sleepUntil(r.ctx, load.From)
+	// Events may need proxies, which run here and must not wait for the checks.
+	if len(r.Workload.Events) == 0 {
+		var economizing sync.WaitGroup
+		defer economizing.Wait()
+		ctx, cancel := context.WithCancel(r.ctx)
+		defer cancel()
+		economizing.Go(func() { alarm.Economize(ctx) })
+	}
 	var running errgroup.Group
 	running.Go(r.director.bringOnEvents)
 	running.Go(r.measureProcesses)

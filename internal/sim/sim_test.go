@@ -111,6 +111,17 @@ func TestEveryEventOnOneMachine(t *testing.T) {
 	require.NotZero(t, outcome.Elections)
 }
 
+func TestAStuckReaderOfThePastAndARestartAreTimed(t *testing.T) {
+	t.Parallel()
+	outcome, said := simRun(t.Context(), t, `{"duration_s": 6, "cluster": {"stores": 2, "regions": 50, "store_hosts": 1, "feed_servers": 1},
+		"heartbeats": {"interval_s": 1, "order": "random"}, "load": [{"kind": "write", "per_s": 200, "to_s": 1}],
+		"subscribers": [{"from_s": 3, "rewind_s": 3, "named": true, "read_per_s": 1}], "limits": {"replica_return_s": 100},
+		"events": [{"at_s": 1, "do": "kill", "target": "replicas", "for_s": 0.1}]}`)
+	requireRight(t, outcome, said)
+	require.Positive(t, outcome.Events[0].ReplicaReturnS, said)
+	require.Positive(t, outcome.Feed.Cohorts[0].ConvergeS, said)
+}
+
 // The load goes on for long after the event, and no quiesce can hide the pause.
 func TestAnEventIsGivenThePauseThatItCauses(t *testing.T) {
 	t.Parallel()

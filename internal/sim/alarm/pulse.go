@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// turn is how long a pulse may keep the loop: half of the time between two of its sweeps.
-	turn = 250 * time.Microsecond
+	// turn is how long a pulse may keep the loop. Going on beside it costs another thread's wake-up, with cold caches.
+	turn = 750 * time.Microsecond
 	// longestSleep is how soon the end of a pulse's context is noticed.
 	longestSleep = 50 * time.Millisecond
 )
@@ -19,7 +19,7 @@ const (
 //
 // It runs on the goroutine that serves the process's clients, and shares their wake-ups, each of which
 // costs as much as several messages. So a step may be half a millisecond late. Work that outlasts its
-// turn there goes on beside the loop, until it has caught up.
+// turn there goes on beside the loop, until it has caught up, if there is a processor for that.
 func Pulse(ctx context.Context, step func(now time.Time) (next time.Time), ended func()) {
 	p := &pulse{ctx: ctx, step: step, ended: ended, next: time.Now()}
 	p.timer = poll.Main.NewTimer(func() { p.run(true) })
@@ -38,7 +38,7 @@ func (p *pulse) run(onLoop bool) {
 	began := time.Now()
 	for now := began; p.ctx.Err() == nil && !p.next.IsZero(); now = time.Now() {
 		switch inTurn := now.Sub(began) < turn; {
-		case p.next.After(now) || inTurn && p.next.After(began):
+		case p.next.After(now) || inTurn && p.next.After(began) || !inTurn && alone.Load():
 			p.timer.Set(min(p.next.Sub(now), longestSleep))
 			return
 		case onLoop && !inTurn:

@@ -35,8 +35,11 @@ func (a alphabet) digitsFor(n uint64) (digits int, values uint64) {
 func (a alphabet) appendNumber(key []byte, digits int, value uint64) []byte {
 	key = slices.Grow(key, digits)[:len(key)+digits]
 	for i := len(key) - 1; i >= len(key)-digits; i-- {
-		key[i] = a.first + byte(value%a.base)
-		value /= a.base
+		if a == anyBytes { // This spares a division.
+			key[i], value = byte(value), value>>8
+		} else {
+			key[i], value = a.first+byte(value%a.base), value/a.base
+		}
 	}
 	return key
 }

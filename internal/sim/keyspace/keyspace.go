@@ -9,8 +9,8 @@ import (
 	"bytes"
 	"iter"
 	"math"
+	"math/bits"
 	"math/rand/v2"
-	"slices"
 
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/sim/workload"
@@ -105,8 +105,12 @@ func starts(counts []int) []int {
 
 // partOf returns the part that holds item i, given the parts' starts.
 func partOf(starts []int, i int) int {
-	after, _ := slices.BinarySearch(starts, i+1)
-	return after - 1
+	// The search has no branch to mispredict: a difference that is shifted right is all ones if it is negative.
+	part := 0
+	for left := len(starts); left > 1; left -= left / 2 {
+		part += left / 2 &^ ((i - starts[part+left/2]) >> (bits.UintSize - 1))
+	}
+	return part
 }
 
 // hash returns a number fixed by the seed, a slot and what the number is for.
@@ -141,13 +145,18 @@ func (m *Map) InitialSlot(r *region.Region) (slot int, ok bool) {
 
 // Fill makes r a slot's initial region, reusing r's slices.
 func (m *Map) Fill(r *region.Region, slot int) {
+	m.FillShape(r, slot)
+	r.Bytes = m.Bytes(slot)
+	r.Keys = r.Bytes / BytesPerKey
+}
+
+// FillShape is Fill for all but the size.
+func (m *Map) FillShape(r *region.Region, slot int) {
 	r.ID, r.Epoch, r.Term = m.ID(slot), m.initialEpoch(), initialTerm
 	r.Range.Start = m.AppendStart(r.Range.Start[:0], slot)
 	r.Range.End = m.AppendStart(r.Range.End[:0], slot+1)
 	r.Peers = m.AppendPeers(r.Peers[:0], slot)
 	r.Leader = r.Peers[0]
-	r.Bytes = m.Bytes(slot)
-	r.Keys = r.Bytes / BytesPerKey
 }
 
 // Bytes returns a slot's initial size.
@@ -183,6 +192,14 @@ func (m *Map) LedBy(store uint64) iter.Seq[int] {
 
 // HostOf returns the index of the store host that runs a store.
 func (m *Map) HostOf(store uint64) int { return int(store-1) % m.workload.Cluster.StoreHosts }
+
+// OnHost returns how many initial regions the stores of a host lead.
+func (m *Map) OnHost(host int) (regions int) {
+	for i := host; i < m.workload.Cluster.Stores; i += m.workload.Cluster.StoreHosts {
+		regions += m.storeStarts[i+1] - m.storeStarts[i]
+	}
+	return regions
+}
 
 // End returns where the last slot ends. That is the end of the keyspace, unless the workload has
 // sick stores: the keys from there on are theirs.

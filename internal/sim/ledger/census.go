@@ -45,6 +45,7 @@ type Expected struct {
 // eachExpected visits the lives that the map may hold once everything sent has been answered.
 func (l *Ledger) eachExpected(visit func(district int, e Expected)) {
 	l.chainReports()
+	defer l.unchain()
 	for i := range l.Lives {
 		life, s := &l.Lives[i], &l.Sizes[i]
 		if p, _ := l.presenceAt(int32(i), latest); p.Possible {

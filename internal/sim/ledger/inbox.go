@@ -33,6 +33,8 @@ type Inbox struct {
 
 // Notes is what an Inbox took down.
 type Notes struct {
+	sendings pages[sendingNote]
+	// sent holds the reports of all sendings, in order.
 	sent pages[sentNote]
 	// keys and peers hold those of the sent reports, in order, except for initial regions'.
 	keys      []byte
@@ -44,19 +46,27 @@ type Notes struct {
 	until time.Duration
 }
 
-type sentNote struct {
-	name                        truth.Name
-	tag, store                  uint64
-	counter, bytes, keys        uint64
-	due, at                     time.Duration
-	slot                        int32
-	startLen, endLen, peerCount uint16
-	notice                      bool
+// sendingNote is what the reports of one call of Sending share.
+type sendingNote struct {
+	firstTag uint64
+	due, at  time.Duration
+	count    int
+	notice   bool
 }
 
+type sentNote struct {
+	name                        truth.Name
+	counter, bytes, keys        uint64
+	store                       uint32
+	slot                        int32
+	startLen, endLen, peerCount uint16
+}
+
+// answerNote is count answers that differ only in their tags, which are consecutive.
 type answerNote struct {
 	Answer
-	at time.Duration
+	count uint64
+	at    time.Duration
 }
 
 type skipNote struct {
@@ -78,14 +88,12 @@ func NewInbox(clock *measure.Clock, keys *keyspace.Map) *Inbox {
 func (in *Inbox) Sending(reports []region.Report, due time.Time, notice bool) (firstTag uint64) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	n, now := in.notes, in.clock.Now()
+	n := in.notes
+	n.sendings.add(sendingNote{firstTag: in.lastTag + 1, due: in.clock.Of(due), at: in.clock.Now(), count: len(reports), notice: notice})
 	for i := range reports {
 		r := &reports[i]
 		in.lastTag++
-		note := sentNote{
-			name: truth.NameOf(&r.Region), tag: in.lastTag, store: r.Leader, counter: r.Counter, bytes: r.Bytes, keys: r.Keys,
-			due: in.clock.Of(due), at: now, slot: truth.NoSlot, notice: notice,
-		}
+		note := sentNote{name: truth.NameOf(&r.Region), store: uint32(r.Leader), counter: r.Counter, bytes: r.Bytes, keys: r.Keys, slot: truth.NoSlot}
 		if slot, ok := in.keys.InitialSlot(&r.Region); ok {
 			note.slot = int32(slot)
 		} else {
@@ -110,8 +118,14 @@ func (in *Inbox) Answered(count int, answer func(i int) Answer) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	now := in.clock.Now()
-	for i := range count {
-		in.notes.answers.add(answerNote{answer(i), now})
+	var next Answer
+	for i, all := 0, &in.notes.answers; i < count; i++ {
+		if a := answer(i); i == 0 || a != next {
+			all.add(answerNote{Answer: a, at: now})
+			next = a
+		}
+		all.at(all.count-1).count++
+		next.Tag++
 	}
 }
 
@@ -134,7 +148,7 @@ func (in *Inbox) Take(spare *Notes) *Notes {
 func (in *Inbox) Hold(spare *Notes) *Notes {
 	fresh := new(Notes)
 	if spare != nil {
-		*fresh = Notes{sent: spare.sent.emptied(), answers: spare.answers.emptied()}
+		*fresh = Notes{sendings: spare.sendings.emptied(), sent: spare.sent.emptied(), answers: spare.answers.emptied()}
 		// Buffers that grew for a burst are let go.
 		if len(spare.keys) >= cap(spare.keys)/8 {
 			fresh.keys, fresh.peers = spare.keys[:0], spare.peers[:0]

@@ -30,8 +30,8 @@ type Ledger struct {
 	schedule *measure.Schedule
 	index    map[uint64]int32 // of lives, by their names' hashes
 	free     []int32
-	// inTurn is the last life that was reported in the order of the initial map's reports.
-	inTurn int32
+	// inTurn is the last initial life that each store reported. Its length is a prime, so that few of a host's stores share one.
+	inTurn [8191]int32
 	// changed holds the lives with milestones to tell, and ending those that something replaces.
 	changed, ending map[int32]struct{}
 	marks           []truth.Mark
@@ -48,6 +48,8 @@ type Ledger struct {
 	heartbeats, notices measure.Series
 	// latest holds the index of each life's last listed report, while sums are being made.
 	latest []int32
+	// touched keeps the compiler from leaving out the reads of touch.
+	touched int32
 }
 
 // State is the lives that the host has reported, and its recent reports.
@@ -126,25 +128,21 @@ func Adopt(keys *keyspace.Map, state State) *Ledger {
 	return l
 }
 
+// Reserve makes room for so many lives, and a few more. Call it first.
+func (l *Ledger) Reserve(lives int) {
+	lives += lives / 16
+	l.Lives, l.Sizes, l.index = make([]life, 0, lives), make([]size, 0, lives), make(map[uint64]int32, lives)
+}
+
 // Start says when the load runs. The initial map's reports must all have been entered.
 func (l *Ledger) Start(schedule *measure.Schedule) { l.schedule = schedule }
 
 // Enter works through notes.
 func (l *Ledger) Enter(n *Notes) {
-	keys, peers := n.keys, n.peers
-	lateness := l.sheet.Series(measure.StoreLateness)
-	for i := range n.sent.count {
-		alarm.Yield(i)
-		note := n.sent.at(i)
-		r := region.Region{Range: region.Range{Start: keys[:note.startLen], End: keys[note.startLen:][:note.endLen]}, Peers: peers[:note.peerCount]}
-		keys, peers = keys[note.startLen+note.endLen:], peers[note.peerCount:]
-		l.enterSent(note, &r)
-		lateness.Record(l.schedule, note.due, note.at, 1)
-	}
+	l.enterSendings(n)
 	l.heartbeats, l.notices = l.sheet.Series(measure.Heartbeat), l.sheet.Series(measure.Notice)
 	for i := range n.answers.count {
-		alarm.Yield(i)
-		l.enterAnswer(n.answers.at(i))
+		l.enterAnswers(n.answers.at(i))
 	}
 	for i := range n.skipped.count {
 		note := n.skipped.at(i)
@@ -160,43 +158,63 @@ func (l *Ledger) Enter(n *Notes) {
 	l.until = n.until
 }
 
-func (l *Ledger) enterSent(note *sentNote, shape *region.Region) {
-	i := l.lifeOf(note, shape)
-	life := &l.Lives[i]
-	life.Sent = max(life.Sent, note.counter)
-	life.Reports++
-	l.Reports = append(withRoom(l.Reports), report{
-		Tag: note.tag, Counter: note.counter, Bytes: note.bytes, Keys: note.keys, Due: note.due, Sent: note.at, Answered: measure.Never,
-		Life: i, Store: uint32(note.store), Behind: life.Acked > note.counter, Notice: note.notice,
-	})
+func (l *Ledger) enterSendings(n *Notes) {
+	keys, peers, next := n.keys, n.peers, 0
+	lateness := l.sheet.Series(measure.StoreLateness)
+	for s := range n.sendings.count {
+		sending := n.sendings.at(s)
+		for piece := range sending.count {
+			alarm.Yield(next)
+			note := n.sent.at(next)
+			next++
+			i, known := l.lifeOf(note)
+			if !known {
+				shape := region.Region{Range: region.Range{Start: keys[:note.startLen], End: keys[note.startLen:][:note.endLen]}, Peers: peers[:note.peerCount]}
+				i = l.addLife(note, &shape, sending.at)
+			}
+			keys, peers = keys[int(note.startLen)+int(note.endLen):], peers[note.peerCount:]
+			life := &l.Lives[i]
+			life.Sent = max(life.Sent, note.counter)
+			life.Reports++
+			l.Reports = append(withRoom(l.Reports), report{
+				Tag: sending.firstTag + uint64(piece), Counter: note.counter, Bytes: note.bytes, Keys: note.keys,
+				Due: sending.due, Sent: sending.at, Answered: measure.Never,
+				Life: i, Store: note.store, Behind: life.Acked > note.counter, Notice: sending.notice,
+			})
+		}
+		if sending.count > 0 {
+			lateness.Record(l.schedule, sending.due, sending.at, uint64(sending.count))
+		}
+	}
 }
 
-// lifeOf finds or adds a report's life. A store goes round its regions in the order in which it first
-// reported them, so most follow the one before, and need no cache miss in the index.
-func (l *Ledger) lifeOf(note *sentNote, shape *region.Region) int32 {
-	hash := note.name.Hash()
-	if next := l.inTurn + 1; int(next) < len(l.Lives) && l.Lives[next].Used && l.Lives[next].NameHash == hash {
-		l.inTurn = next
-		return next
+// lifeOf finds a report's life. A store goes round its regions in the order in which it first
+// reported them, so most follow its last one closely, and need no cache miss in the index.
+func (l *Ledger) lifeOf(note *sentNote) (i int32, known bool) {
+	const lookAhead = 3
+	hash, inTurn := note.name.Hash(), &l.inTurn[note.store%uint32(len(l.inTurn))]
+	for i = *inTurn + 1; i <= *inTurn+lookAhead && int(i) < len(l.Lives) && note.slot != truth.NoSlot; i++ {
+		if l.Lives[i].NameHash == hash && l.Lives[i].Used {
+			*inTurn = i
+			return i, true
+		}
 	}
-	i, known := l.index[hash]
-	if !known {
-		return l.addLife(note, shape)
+	i, known = l.index[hash]
+	// A late report is of a life that its store has passed.
+	if known && l.Lives[i].Initial && note.counter > l.Lives[i].Sent && (i > *inTurn || int(*inTurn-i) > len(l.Lives)/2) {
+		*inTurn = i
 	}
-	if l.Lives[i].Initial {
-		l.inTurn = i
-	}
-	return i
+	return i, known
 }
 
-func (l *Ledger) addLife(note *sentNote, shape *region.Region) int32 {
+func (l *Ledger) addLife(note *sentNote, shape *region.Region, sent time.Duration) int32 {
 	first, last := int(note.slot), int(note.slot)
 	if note.slot == truth.NoSlot {
-		shape.ID, shape.Epoch, shape.Term, shape.Leader = note.name.ID, note.name.Epoch, note.name.Term, note.store
+		shape.ID, shape.Epoch, shape.Term, shape.Leader = note.name.ID, note.name.Epoch, note.name.Term, uint64(note.store)
 		first, last = l.keys.Touched(shape.Range)
 	} else {
 		shape = &l.scratch
-		l.keys.Fill(shape, first)
+		l.keys.FillShape(shape, first)
 	}
 	if len(l.free) == 0 {
 		l.free = append(l.free, int32(len(l.Lives)))
@@ -212,7 +230,7 @@ func (l *Ledger) addLife(note *sentNote, shape *region.Region) int32 {
 		l.Lives[i].Initial = false
 		l.Stories[i] = &story{Region: shape.Clone(), Milestones: truth.Unsent, End: truth.Unsent}
 		milestones := truth.Unsent
-		milestones.Sent = note.at
+		milestones.Sent = sent
 		l.tell(i, milestones)
 	}
 	return i
@@ -225,13 +243,18 @@ func (l *Ledger) tell(i int32, milestones truth.Milestones) {
 	}
 }
 
-func (l *Ledger) find(tag uint64) *report {
-	// Recent tags are consecutive.
-	if n := uint64(len(l.Reports)); n > 0 {
-		if i := n - 1 - (l.Reports[n-1].Tag - tag); i < n && l.Reports[i].Tag == tag {
-			return &l.Reports[i]
+// touch brings the lives of some reports into the processor's cache. In a loop of their own, the misses overlap.
+func (l *Ledger) touch(first, count int, sizes bool) {
+	var sum int32
+	for i := first; i < min(first+count, len(l.Reports)); i++ {
+		if sum += l.Lives[l.Reports[i].Life].Reports; sizes {
+			sum += l.Sizes[l.Reports[i].Life].First
 		}
 	}
+	l.touched = sum
+}
+
+func (l *Ledger) find(tag uint64) *report {
 	if i, ok := l.search(tag); ok {
 		return &l.Reports[i]
 	}
@@ -239,29 +262,65 @@ func (l *Ledger) find(tag uint64) *report {
 }
 
 func (l *Ledger) search(tag uint64) (i int, found bool) {
+	// Recent tags are consecutive.
+	if n := uint64(len(l.Reports)); n > 0 {
+		if i := n - 1 - (l.Reports[n-1].Tag - tag); i < n && l.Reports[i].Tag == tag {
+			return int(i), true
+		}
+	}
 	return sort.Find(len(l.Reports), func(i int) int { return cmp.Compare(tag, l.Reports[i].Tag) })
 }
 
-func (l *Ledger) enterAnswer(note *answerNote) {
-	r := l.find(note.Tag)
-	if r == nil || r.Answered != measure.Never {
-		return
+func (l *Ledger) enterAnswers(note *answerNote) {
+	// Reports that were due together and answered together are timed together.
+	var timed *report
+	var alike uint64
+	var saved bool
+	if first, listed := l.search(note.Tag); listed && note.count > 1 {
+		l.touch(first, int(note.count), false)
 	}
+	for tag := note.Tag; tag < note.Tag+note.count; tag++ {
+		alarm.Yield(int(tag))
+		r := l.find(tag)
+		if r == nil || r.Answered != measure.Never {
+			continue
+		}
+		l.enterAnswer(r, note)
+		saved = r.saved()
+		if r.Timed { // It was abandoned.
+			continue
+		}
+		if timed == nil || r.Due != timed.Due || r.Notice != timed.Notice {
+			l.timeAnswers(timed, alike)
+			timed, alike = r, 0
+		}
+		alike++
+		r.Timed = true
+		l.checkGrace(r, r.Answered)
+	}
+	l.timeAnswers(timed, alike)
+	if saved {
+		l.mark(note)
+	}
+}
+
+func (l *Ledger) enterAnswer(r *report, note *answerNote) {
 	life := &l.Lives[r.Life]
 	r.Answered, r.Verdict, r.Position, r.Replica = note.at, note.Verdict, note.Position, uint16(note.Replica)
 	r.Overtaken, r.Doubted = life.Sent > r.Counter, false
-	l.timeAnswer(r)
 	if note.Retried || note.Verdict == region.Superseded {
 		l.doubt(r)
 	}
-	if !r.saved() {
-		return
+	if r.saved() {
+		life.Acked = max(life.Acked, r.Counter)
+		milestones := truth.Unsent
+		milestones.Acked, milestones.Position = note.at, note.Position
+		l.tell(r.Life, milestones)
 	}
-	life.Acked = max(life.Acked, r.Counter)
-	milestones := truth.Unsent
-	milestones.Acked, milestones.Position = note.at, note.Position
-	l.tell(r.Life, milestones)
+}
 
+// mark notes that a position has been acknowledged.
+func (l *Ledger) mark(note *answerNote) {
 	at := note.at.Truncate(truth.MarkStep) + truth.MarkStep
 	if len(l.marks) == 0 || l.marks[len(l.marks)-1].At != at {
 		l.marks = append(l.marks, truth.Mark{At: at})
@@ -340,7 +399,7 @@ func (l *Ledger) rangeOf(i int32) region.Range {
 	if !l.Lives[i].Initial {
 		return l.Stories[i].Region.Range
 	}
-	l.keys.Fill(&l.scratch, int(l.Sizes[i].First))
+	l.keys.FillShape(&l.scratch, int(l.Sizes[i].First))
 	return l.scratch.Range
 }
 

@@ -97,12 +97,11 @@ const (
 	noReport = -1
 )
 
-// chainReports links each life to its listed reports.
+// chainReports links each life to its listed reports, until unchain.
 func (l *Ledger) chainReports() {
-	l.latest = slices.Grow(l.latest[:0], cap(l.Lives))[:len(l.Lives)]
-	for i := range l.latest {
-		alarm.Yield(i)
-		l.latest[i] = settled
+	for l.latest = slices.Grow(l.latest, cap(l.Lives)-len(l.latest)); len(l.latest) < len(l.Lives); {
+		alarm.Yield(len(l.latest))
+		l.latest = append(l.latest, settled)
 	}
 	for i := range l.ending {
 		l.latest[i] = noReport
@@ -111,6 +110,17 @@ func (l *Ledger) chainReports() {
 		alarm.Yield(i)
 		r := &l.Reports[i]
 		r.earlier, l.latest[r.Life] = l.latest[r.Life], int32(i)
+	}
+}
+
+// unchain leaves every life settled again.
+func (l *Ledger) unchain() {
+	for i := range l.ending {
+		l.latest[i] = settled
+	}
+	for i := range l.Reports {
+		alarm.Yield(i)
+		l.latest[l.Reports[i].Life] = settled
 	}
 }
 
@@ -158,6 +168,7 @@ func (l *Ledger) shares(samples []Sample) []Share {
 		return nil
 	}
 	l.chainReports()
+	defer l.unchain()
 	shares, queries := make([]Share, len(samples)), make([]query, len(samples))
 	for i := range samples {
 		first, last := l.keys.Touched(samples[i].Range)

@@ -49,20 +49,18 @@ func (l *Ledger) Brief(b *Briefing) []Share {
 	return shares
 }
 
-// timeAnswer records the latency of a report that has just been answered, unless it was abandoned.
-func (l *Ledger) timeAnswer(r *report) {
-	if r.Timed {
+// timeAnswers records the latency of count reports like r, which have just been answered.
+func (l *Ledger) timeAnswers(r *report, count uint64) {
+	if count == 0 {
 		return
 	}
-	r.Timed = true
-	l.heartbeats.Record(l.schedule, r.Due, r.Answered, 1)
+	l.heartbeats.Record(l.schedule, r.Due, r.Answered, count)
 	if r.Notice {
-		l.notices.Record(l.schedule, r.Due, r.Answered, 1)
+		l.notices.Record(l.schedule, r.Due, r.Answered, count)
 	}
 	if !r.saved() {
-		l.sheet.Series(measure.Unsaved).Record(l.schedule, r.Due, r.Answered, 1)
+		l.sheet.Series(measure.Unsaved).Record(l.schedule, r.Due, r.Answered, count)
 	}
-	l.checkGrace(r, r.Answered)
 }
 
 func (l *Ledger) checkGrace(r *report, answered time.Duration) {
@@ -92,10 +90,14 @@ func (l *Ledger) GiveUp() {
 // settle judges the answers from before the horizon, moves their sizes into Sizes, and forgets what
 // no check can need again.
 func (l *Ledger) settle(b *Briefing) {
+	const touchedAtOnce = 128
 	kept, judged := l.Reports[:0], uint64(0)
 	for i := range l.Reports {
 		alarm.Yield(i)
 		r := &l.Reports[i]
+		if i%touchedAtOnce == 0 && r.Sent < b.Horizon {
+			l.touch(i, touchedAtOnce, true)
+		}
 		if r.Answered < b.Horizon && !r.Judged {
 			r.Judged = true
 			if l.schedule != nil && r.Due >= l.schedule.Load.From {

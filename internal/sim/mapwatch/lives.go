@@ -90,7 +90,7 @@ func (ls *lives) find(s truth.Sighting) (l *life, ok bool) {
 func sight(keys *keyspace.Map, r, scratch *region.Region) truth.Sighting {
 	s := truth.Sight(keys, r)
 	if s.Slot != truth.NoSlot {
-		keys.Fill(scratch, int(s.Slot))
+		keys.FillShape(scratch, int(s.Slot))
 		if truth.Print(scratch) != s.Print {
 			s.Slot = truth.NoSlot
 		}

@@ -2,9 +2,12 @@ package mapwatch
 
 import (
 	"context"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/region"
@@ -50,41 +53,49 @@ func newWatch(g *Group, index int) *watch {
 }
 
 func (w *watch) follow(ctx context.Context, c *client.Client) {
-	type arrival struct {
-		client.MapUpdate
-		at time.Duration
-	}
-	// Reducing a whole map takes as long as receiving it, so the two overlap.
-	arrivals := make(chan arrival, 4)
-	var err error
-	go func() {
-		defer close(arrivals)
-		err = c.WatchMap(ctx, client.MapWatch{ChangesOnly: !w.whole}, func(u client.MapUpdate) error {
-			arrivals <- arrival{u, w.Clock.Now()}
-			return nil
-		})
-	}()
 	var once sync.Once
-	var scratch region.Region
-	for a := range arrivals {
-		w.note(a.MapUpdate, a.at, &scratch)
-		if a.Position > 0 {
-			once.Do(func() { w.started <- nil })
+	// Reducing a whole map takes longer than receiving it, so its pages are reduced side by side.
+	var pages []*update
+	var reducing errgroup.Group
+	reducing.SetLimit(runtime.GOMAXPROCS(0))
+	err := c.WatchMap(ctx, client.MapWatch{ChangesOnly: !w.whole}, func(u client.MapUpdate) error {
+		at := w.Clock.Now()
+		if u.Position == 0 {
+			page := new(update)
+			pages = append(pages, page)
+			reducing.Go(func() error {
+				*page = w.reduce(u, at)
+				return nil
+			})
+			return nil
 		}
-	}
+		err := reducing.Wait()
+		for _, page := range pages {
+			w.note(*page)
+		}
+		pages = nil
+		w.note(w.reduce(u, at))
+		once.Do(func() { w.started <- nil })
+		return err
+	})
 	once.Do(func() { w.started <- err })
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.failure = err
 }
 
-func (w *watch) note(u client.MapUpdate, at time.Duration, scratch *region.Region) {
+func (w *watch) reduce(u client.MapUpdate, at time.Duration) update {
+	var scratch region.Region
 	noted := update{at: at, position: u.Position, clear: u.Clear, removed: u.Removed, regions: make([]truth.Sighting, 0, len(u.Regions))}
 	for i := range u.Regions {
 		if r := &u.Regions[i]; !w.Keys.IsSick(r.Range) {
-			noted.regions = append(noted.regions, sight(w.Keys, r, scratch))
+			noted.regions = append(noted.regions, sight(w.Keys, r, &scratch))
 		}
 	}
+	return noted
+}
+
+func (w *watch) note(noted update) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.arrived = append(w.arrived, noted)

@@ -66,8 +66,8 @@ func TestAWatchIsStaleIfItPassesAChangeWithoutIt(t *testing.T) {
 			if w.whole {
 				opening.Regions = m.initial[:]
 			}
-			w.note(opening, time.Second, new(region.Region))
-			w.note(c.then, 7*time.Second, new(region.Region))
+			w.note(w.reduce(opening, time.Second))
+			w.note(w.reduce(c.then, 7*time.Second))
 			m.watches = []*watch{w}
 			m.Check(m.news, 8*time.Second, time.Millisecond, sheet)
 			m.Finish(10, 0, time.Millisecond, sheet)
@@ -81,8 +81,8 @@ func TestAWatchIsCheckedHoweverFarBehindItIs(t *testing.T) {
 	w := newWatch(m.Group, 0)
 	m.watches = []*watch{w}
 	m.Check(m.news, time.Hour, 0, sheet)
-	w.note(client.MapUpdate{Position: 5, Clear: true, Regions: m.initial[:]}, time.Hour, new(region.Region))
-	w.note(client.MapUpdate{Position: 10, Removed: []uint64{m.initial[1].ID}, Regions: []region.Region{m.union}}, time.Hour, new(region.Region))
+	w.note(w.reduce(client.MapUpdate{Position: 5, Clear: true, Regions: m.initial[:]}, time.Hour))
+	w.note(w.reduce(client.MapUpdate{Position: 10, Removed: []uint64{m.initial[1].ID}, Regions: []region.Region{m.union}}, time.Hour))
 	m.Check(nil, 2*time.Hour, 0, sheet)
 	require.Empty(t, sheet.Examples)
 	require.Len(t, m.lives.byPrint, 1)

@@ -46,7 +46,7 @@ type Run struct {
 func (r *Run) Report() *Report {
 	w, counts := r.Workload, r.Sheet.Counts
 	report := &Report{
-		Workload: w.Name, Seed: w.Seed, DurationS: float64(w.Duration), SetupS: seconds(r.Schedule.Load.From),
+		Workload: w.Name, Seed: w.Seed, DurationS: float64(w.Duration), SetupS: Seconds(r.Schedule.Load.From),
 		Heartbeat: r.latency(measure.Heartbeat), Notice: r.latency(measure.Notice),
 		Lookup: r.latency(measure.Lookup), Size: r.latency(measure.Size), Scan: r.latency(measure.Scan),
 		Feed: r.feed(), Surge: r.surge(),
@@ -116,7 +116,7 @@ func (r *Run) loadSeries(entry int) (series []LoadStep) {
 	}
 	for step := range r.steps() {
 		slice := r.step(measure.OfLoad(entry), step)
-		series = append(series, LoadStep{FromS: seconds(r.stepStart(step)), Answered: slice.Answered, P99MS: Millis(slice.All().Quantile(0.99))})
+		series = append(series, LoadStep{FromS: Seconds(r.stepStart(step)), Answered: slice.Answered, P99MS: Millis(slice.All().Quantile(0.99))})
 	}
 	return series
 }
@@ -170,7 +170,7 @@ func (r *Run) windows() (windows []Window) {
 	for first := 0; first < r.steps(); first += r.Schedule.StepsPerWindow {
 		p99 := func(metric measure.Metric) float64 { return Millis(r.window(metric, first).Judged.Quantile(0.99)) }
 		windows = append(windows, Window{
-			FromS: seconds(r.stepStart(first)), HeartbeatP99MS: p99(measure.Heartbeat), LookupP99MS: p99(measure.Lookup),
+			FromS: Seconds(r.stepStart(first)), HeartbeatP99MS: p99(measure.Heartbeat), LookupP99MS: p99(measure.Lookup),
 			SizeP99MS: p99(measure.Size), DeliveryP99MS: p99(measure.Delivery), ResolvedLagP99MS: p99(measure.ResolvedLag),
 			SlowestSyncMS: r.slowestSync(first, first+r.Schedule.StepsPerWindow),
 		})
@@ -183,7 +183,7 @@ func (r *Run) series() (series []Step) {
 		p99 := func(metric measure.Metric) float64 { return Millis(r.step(metric, step).All().Quantile(0.99)) }
 		reports := r.step(measure.Heartbeat, step).All()
 		series = append(series, Step{
-			FromS: seconds(r.stepStart(step)), Reports: reports.Count(), ReportsSaved: r.savedIn(step),
+			FromS: Seconds(r.stepStart(step)), Reports: reports.Count(), ReportsSaved: r.savedIn(step),
 			HeartbeatP99MS: p99(measure.Heartbeat),
 			HeartbeatMaxMS: Millis(reports.Quantile(1)), KeysAnswered: r.step(measure.Lookup, step).Answered,
 			LookupP99MS: p99(measure.Lookup), SizeP99MS: p99(measure.Size), DeliveryP99MS: p99(measure.Delivery), ResolvedLagP99MS: p99(measure.ResolvedLag),

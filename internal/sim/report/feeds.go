@@ -74,7 +74,7 @@ func (r *Run) feedWaits(of audience) FeedWaits {
 	return FeedWaits{
 		DeliveryP99MS: Millis(r.worstP99(delivery)), DeliveryMaxMS: Millis(r.whole(delivery).Judged.Quantile(1)),
 		ResolvedLagP99MS: Millis(r.worstP99(lag)), ResolvedLagMaxMS: Millis(r.whole(lag).Judged.Quantile(1)),
-		ConvergeS: seconds(r.whole(of.part(measure.Convergence)).Judged.Quantile(1)),
+		ConvergeS: Seconds(r.whole(of.part(measure.Convergence)).Judged.Quantile(1)),
 	}
 }
 
@@ -87,7 +87,7 @@ func (r *Run) addFeedLimits(add addLimit) {
 	for i := range r.Workload.Subscribers {
 		r.addWaitLimits(add, audience(i), fmt.Sprintf("subscribers[%d].", i), &r.Workload.Subscribers[i].Limits)
 	}
-	add(Drain, limits.Drain, seconds(r.Drain), "")
+	add(Drain, limits.Drain, Seconds(r.Drain), "")
 	peak := r.peakRSS("feed")
 	add("feed_server_peak_rss_mib", limits.FeedServerPeakRSS, mebibytes(peak), none(true, peak, "figures of a feed server's memory"))
 	add("history_mib", limits.HistoryMiB, mebibytes(counts[measure.HistoryBytes]), "")
@@ -116,13 +116,19 @@ func (r *Run) addWaitLimits(add addLimit, of audience, prefix string, limits *wo
 	add(prefix+"delivery_max_ms", limits.DeliveryMax, waits.DeliveryMaxMS, noDeliveries)
 	add(prefix+"resolved_lag_p99_ms", limits.ResolvedLagP99, waits.ResolvedLagP99MS, noResolved)
 	add(prefix+"resolved_lag_max_ms", limits.ResolvedLagMax, waits.ResolvedLagMaxMS, noResolved)
-	add(prefix+"converge_s", limits.Converge, waits.ConvergeS, none(r.hasSubscribers(timed), seen(measure.Convergence), "subscribers"))
+	// A cohort that is capped, rewound or given contents counts towards its own limit.
+	converging := func(cohort int) bool { return timed(cohort) || int(of) == cohort && !r.mayBeHit(cohort) }
+	add(prefix+"converge_s", limits.Converge, waits.ConvergeS, none(r.hasSubscribers(converging), seen(measure.Convergence), "subscribers"))
 }
 
 // timed reports whether a cohort counts towards the delivery and lag limits. Killed and paused
 // subscribers are left out one by one, so a cohort that an event can hit is not relied on.
 func (r *Run) timed(index int) bool {
-	return r.Workload.Subscribers[index].IsLive() && !slices.ContainsFunc(r.Workload.Events, func(e workload.Event) bool {
+	return r.Workload.Subscribers[index].IsLive() && !r.mayBeHit(index)
+}
+
+func (r *Run) mayBeHit(index int) bool {
+	return slices.ContainsFunc(r.Workload.Events, func(e workload.Event) bool {
 		return e.Target == workload.TargetSubscribers && (e.Cohort == nil || *e.Cohort == index)
 	})
 }

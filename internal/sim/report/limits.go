@@ -43,11 +43,16 @@ func (r *Run) limits() (all []Limit) {
 	add("unanswered_fraction", limits.UnansweredFraction, max(r.unanswered(measure.Lookup), r.unanswered(measure.Size)), "")
 	peak := r.peakRSS("meta")
 	add("replica_peak_rss_mib", limits.ReplicaPeakRSS, float64(peak>>20), none(true, peak, "replicas' processes"))
+	var slowestReturn float64
+	for _, e := range r.Events {
+		slowestReturn = max(slowestReturn, e.ReplicaReturnS)
+	}
+	add("replica_return_s", limits.ReplicaReturn, slowestReturn, none(slowestReturn == 0, 0, "restarts of a replica"))
 	add("elections", limits.Elections, float64(r.Elections), "")
 	if len(r.Workload.Abusers) > 0 {
 		add(string(measure.StarvedAbusers), new(0.0), float64(r.starvedAbusers()), "")
 	}
-	add(SizeExactWithin, new(float64(limits.SizeExactWithin)), seconds(r.SizeExactAfter), noSums)
+	add(SizeExactWithin, new(float64(limits.SizeExactWithin)), Seconds(r.SizeExactAfter), noSums)
 
 	count(measure.AckedLost, limits.AckedLost, none(true, counts[measure.CheckedMapRegions], "regions of the map"))
 	count(measure.StaleEpochLookups, limits.StaleEpochLookups, none(r.asksFor(workload.Lookup), counts[measure.CheckedLookups], "lookups"))

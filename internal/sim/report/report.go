@@ -96,6 +96,8 @@ type Event struct {
 	Hit string `json:"hit"`
 	// AckPauseMS is the longest time without an acknowledgement from this event to the next.
 	AckPauseMS float64 `json:"ack_pause_ms"`
+	// ReplicaReturnS is how long the replicas that it killed took to serve again, once restarted.
+	ReplicaReturnS float64 `json:"replica_return_s,omitzero"`
 }
 
 // Process is what one process used. CPUCores is its mean over the load.
@@ -151,7 +153,7 @@ func Millis(d time.Duration) float64 {
 	return math.Ceil(float64(d)/1e3) / 1e3
 }
 
-func seconds(d time.Duration) float64 {
+func Seconds(d time.Duration) float64 {
 	if d == measure.Never {
 		return Endless
 	}

@@ -72,6 +72,13 @@ func TestEachLimitCanBeMissed(t *testing.T) {
 				delete(r.Sheet.Series(measure.Lookup), step)
 			}
 		}},
+		{"a rewound cohort that never read", "subscribers[0].converge_s", func(r *report.Run) {
+			r.Workload.Subscribers[0].Rewind, r.Workload.Subscribers[0].Limits.Converge = 5, new(15.0)
+		}},
+		{"a replica that came back slowly", "replica_return_s", func(r *report.Run) {
+			r.Workload.Limits.ReplicaReturn, r.Events = new(15.0), []report.Event{{ReplicaReturnS: 16}, {ReplicaReturnS: 1}}
+		}},
+		{"no replica came back", "replica_return_s", func(r *report.Run) { r.Workload.Limits.ReplicaReturn = new(15.0) }},
 		{"never drained", "drain_s", func(r *report.Run) { r.Drain = measure.Never }},
 		{"a gap", "feed_skipped", func(r *report.Run) { r.Sheet.Counts[measure.FeedSkipped] = 1 }},
 		{"undrained without a limit", "feed_undrained", func(r *report.Run) { r.Sheet.Counts[measure.FeedUndrained] = 1 }},

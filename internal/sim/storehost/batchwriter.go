@@ -124,10 +124,7 @@ func (b *batchWriter) saveOpenBatch() error {
 	if len(commits) > 0 {
 		b.observer.Saved(record.GetBatch(), time.Now())
 	}
-	for i, do := range callbacks {
-		do()
-		b.run.yield(i)
-	}
+	b.run.each(len(callbacks), func(i int) { callbacks[i]() })
 	b.saved = record.GetBatch()
 	return nil
 }

@@ -35,17 +35,25 @@ type parcel[Request, Answer any] struct {
 	answers []Answer
 	err     error
 	done    chan struct{}
+	// leave fires at leaveAt, which is as long as every request may wait for others.
+	leave   *time.Timer
+	leaveAt time.Time
 }
 
-// ask sends a request to a store's host, and waits for its answer.
-func (c *courier[Request, Answer]) ask(store uint64, request Request) (answer Answer, err error) {
+// ask sends a request to a store's host, and waits for its answer. It lingers for others to share its call.
+func (c *courier[Request, Answer]) ask(store uint64, request Request, linger time.Duration) (answer Answer, err error) {
 	host, bytes := c.keys.HostOf(store), proto.Size(request)
+	leaveAt := time.Now().Add(linger)
 	c.mu.Lock()
 	parcels, served := c.waiting[host]
 	if len(parcels) == 0 || parcels[len(parcels)-1].bytes > courierBytes {
-		parcels = append(parcels, &parcel[Request, Answer]{done: make(chan struct{})})
+		parcels = append(parcels, &parcel[Request, Answer]{done: make(chan struct{}), leave: time.NewTimer(linger), leaveAt: leaveAt})
 	}
 	p := parcels[len(parcels)-1]
+	if leaveAt.Before(p.leaveAt) {
+		p.leaveAt = leaveAt
+		p.leave.Reset(linger)
+	}
 	place := len(p.requests)
 	p.requests, p.bytes, c.waiting[host] = append(p.requests, request), p.bytes+bytes, parcels
 	c.mu.Unlock()
@@ -71,6 +79,7 @@ func (c *courier[Request, Answer]) serve(host int, store uint64) {
 	}
 }
 
+// next returns the first parcel for a host once it is time to leave, or nil if there is none.
 func (c *courier[Request, Answer]) next(host int) *parcel[Request, Answer] {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -79,7 +88,10 @@ func (c *courier[Request, Answer]) next(host int) *parcel[Request, Answer] {
 		delete(c.waiting, host)
 		return nil
 	}
-	c.waiting[host] = parcels[1:]
+	c.mu.Unlock()
+	<-parcels[0].leave.C
+	c.mu.Lock()
+	c.waiting[host] = c.waiting[host][1:]
 	return parcels[0]
 }
 

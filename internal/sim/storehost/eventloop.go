@@ -15,6 +15,7 @@ const (
 
 // startEventLoop begins all that happens at a set time: heartbeats, tasks, commits and timers.
 func (h *Host) startEventLoop() {
+	h.run.looping = true
 	h.run.goroutines.Add(1)
 	alarm.Pulse(h.run.ctx, func(now time.Time) (next time.Time) {
 		h.run.lockedInTurn(func() { next = h.step(now) })
@@ -35,6 +36,9 @@ func (h *Host) step(now time.Time) time.Time {
 	}
 	h.writes.commitDue(now)
 	h.run.fireTimers(now)
+	if h.run.doChores(); len(h.run.chores) > 0 {
+		return h.clock.zero
+	}
 	return h.reporting.delayed.earliest(h.run.timers.earliest(next))
 }
 

@@ -69,6 +69,7 @@ type executor struct {
 	mover       *mover
 	stamper     *timestamper
 	coordinator *coordinator
+	values      *valuePool
 	txnIDs      *idSequence
 
 	counts    workCounts

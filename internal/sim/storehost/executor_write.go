@@ -1,7 +1,6 @@
 package storehost
 
 import (
-	"bytes"
 	"encoding/binary"
 	"math/rand/v2"
 	"slices"
@@ -17,7 +16,7 @@ func (e *executor) transact(t *task, row *table.Row) {
 	if key == nil {
 		key = e.randomKeyIn(t, row)
 	}
-	first := &write{Change: randomChange(e.rng, t, key), hold: t.HoldMillis.Millis(e.rng), credit: uint32(t.index + 1)}
+	first := &write{Change: randomChange(e.rng, t, key, e.values), lent: true, hold: t.HoldMillis.Millis(e.rng), credit: uint32(t.index + 1)}
 	count := min(t.Batch.Int(e.rng), maxGroupKeys)
 	if count <= 1 {
 		// A host with too many open writes leaves the task undone, which voids the run.
@@ -79,7 +78,7 @@ func (p *txnPlan) fill(rng *rand.Rand) *transaction {
 		if seen[string(key)] {
 			continue
 		}
-		w := &write{Change: randomChange(rng, p.task, key), hold: p.first.hold, txn: p.first.txn}
+		w := &write{Change: randomChange(rng, p.task, key, nil), hold: p.first.hold, txn: p.first.txn}
 		if txn.bytes+w.bytes() > maxGroupBytes {
 			break
 		}
@@ -89,13 +88,16 @@ func (p *txnPlan) fill(rng *rand.Rand) *transaction {
 	return txn
 }
 
-// randomChange makes a value of one random word, repeated, which keeps the host's compactions small.
-func randomChange(rng *rand.Rand, t *task, key []byte) region.Change {
+// randomChange makes a value of one random word, repeated, which takes little of the host's disk.
+func randomChange(rng *rand.Rand, t *task, key []byte, values *valuePool) region.Change {
 	if chance(rng, t.DeleteFraction) {
 		return region.Change{Key: key, Deleted: true}
 	}
 	var word [8]byte
 	binary.BigEndian.PutUint64(word[:], rng.Uint64())
-	length := min(t.ValueBytes.Int(rng), region.MaxValueBytes)
-	return region.Change{Key: key, Value: bytes.Repeat(word[:], length/len(word)+1)[:length]}
+	value := values.take(min(t.ValueBytes.Int(rng), region.MaxValueBytes))
+	for done := copy(value, word[:]); done < len(value); {
+		done += copy(value[done:], value[:done])
+	}
+	return region.Change{Key: key, Value: value}
 }

@@ -47,7 +47,7 @@ func newHistory(run *runner, d *disk.Disk, batches *batchWriter) *history {
 
 // versionIndex has, for each slot of the initial map, an upper bound on its versions' timestamps.
 // A feed server that connects asks for every region's recent history, which is nearly always empty,
-// and the disk is far too slow at saying so.
+// and the disk would search each of its runs.
 type versionIndex struct {
 	keys  *keyspace.Map
 	cells []atomic.Uint64
@@ -74,7 +74,7 @@ func (h *history) buildIndex(keys *keyspace.Map) error {
 
 // add puts a version in the open batch. The slot is that of its key.
 func (h *history) add(change *region.Change, slot int) {
-	h.batches.open.AddVersion(change)
+	h.batches.open.AddVersion(change, slot)
 	raise(&h.batches.newestVersion, change.Timestamp)
 	raise(h.index.cell(slot), change.Timestamp)
 }

@@ -72,7 +72,7 @@ type Host struct {
 // the stores and serves the port. ctx bounds only the opening.
 func Open(ctx context.Context, cfg Config) (*Host, error) {
 	cfg.setDefaults()
-	d, record, err := disk.Open(cfg.Dir, cfg.identity(), cfg.Logger)
+	d, record, err := disk.Open(cfg.Dir, cfg.identity(), cfg.Keys.SlotOf, cfg.Logger)
 	if err != nil {
 		return nil, errors.Join(err, cfg.Port.Close())
 	}
@@ -134,7 +134,7 @@ func (h *Host) assemble(ctx context.Context, cfg *Config, record *simpb.SimHostR
 		sizes: sizer{rng: rng, table: h.regions.table, usual: &w.Cluster.RegionBytes, changedFraction: w.Heartbeats.ChangedFraction},
 	}
 	h.writes = &writeSet{
-		run: run, batches: h.batches, history: h.history, regions: h.regions, counts: counts, enabled: cfg.Feeds, queues: newQueues(),
+		run: run, batches: h.batches, history: h.history, regions: h.regions, counts: counts, enabled: cfg.Feeds,
 		ids: idSequence{last: incarnation<<incarnationShift + uint64(cfg.Index), stride: uint64(w.Cluster.StoreHosts)},
 	}
 	h.stamper = &timestamper{
@@ -160,7 +160,7 @@ func (h *Host) assemble(ctx context.Context, cfg *Config, record *simpb.SimHostR
 	}
 	h.executor = &executor{
 		run: run, clock: h.clock, rng: rng, client: cfg.Client, peers: h.peers, keys: keys, stores: h.stores, regions: h.regions,
-		topology: topology, mover: mover, stamper: h.stamper, coordinator: coordinator, txnIDs: &h.writes.ids,
+		topology: topology, mover: mover, stamper: h.stamper, coordinator: coordinator, txnIDs: &h.writes.ids, values: &h.writes.values,
 		counts: counts, backlogs: map[*move]*backlog{},
 	}
 	h.generator = &generator{

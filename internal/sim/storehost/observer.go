@@ -10,8 +10,8 @@ import (
 // ReportObserver is told of every report before the metadata service can see it. What it is given is
 // valid only during the call. It must be quick, and must not call the host.
 type ReportObserver interface {
-	// Sending is called with each report, in full, as its leader hands it to the client. An
-	// announcement is any report but a heartbeat. A late report or a duplicate is due when its delay
+	// Sending is called with an announcement's pieces, or with some heartbeats, in full, as their
+	// leader hands them to the client. A late report or a duplicate is due when its delay
 	// ends. The pieces' answers carry consecutive tags from firstTag.
 	Sending(pieces []region.Report, due time.Time, announcement bool) (firstTag uint64)
 	// Skipped counts heartbeats that were never sent, because too many reports were unanswered.

@@ -2,6 +2,7 @@ package storehost
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"quarry.example/quarry/api/quarryv1"
@@ -105,17 +106,14 @@ func (set *regionSet) describe(report *region.Report, row *table.Row) {
 		set.peerArena = make([]uint64, itemsPerStep*table.MaxPeers)
 	}
 	peers := set.peerArena[:0:table.MaxPeers]
-	set.peerArena = set.peerArena[table.MaxPeers:]
 	for _, peer := range row.Peers {
 		if peer != 0 {
 			peers = append(peers, uint64(peer))
 		}
 	}
-	report.Counter = row.Counter
-	report.Region = region.Region{
-		ID: row.ID, Range: set.table.Range(row), Epoch: row.Epoch, Leader: uint64(row.Leader), Term: row.Term,
-		Peers: peers, Bytes: row.Bytes, Keys: row.Bytes / keyspace.BytesPerKey,
-	}
+	report.Counter, set.peerArena = row.Counter, set.peerArena[len(peers):]
+	report.ID, report.Range, report.Epoch, report.Term = row.ID, set.table.Range(row), row.Epoch, row.Term
+	report.Leader, report.Peers, report.Bytes, report.Keys = uint64(row.Leader), slices.Clip(peers), row.Bytes, row.Bytes/keyspace.BytesPerKey
 }
 
 // nextReport makes a region's next report, in a slice that the next call reuses.

@@ -43,13 +43,17 @@ type reporting struct {
 	// delayed holds late, duplicate and outdated reports until they are due.
 	delayed timerQueue[outgoing]
 	sent    uint64
+
+	// The rest is working space for one store's heartbeats.
+	members []uint32
+	rows    []*table.Row
+	reports [itemsPerStep]region.Report
 }
 
-// outgoing is a report on its way to the client.
+// outgoing is an announcement, or some heartbeats, on the way to the client.
 type outgoing struct {
-	via    *reporter
-	pieces []region.Report
-	// announcement is false for a heartbeat.
+	via          *reporter
+	pieces       []region.Report
 	announcement bool
 }
 
@@ -124,7 +128,11 @@ func (r *reporting) announce(rows ...*table.Row) {
 		r.regions.save(row, nil)
 		o.pieces = append(o.pieces, r.regions.nextReport(row)...)
 	}
-	r.batches.afterSave(func() { r.sendUnreliably(o, time.Now()) })
+	r.batches.afterSave(func() {
+		if now := time.Now(); !r.holdBack(o, now) {
+			r.send(o, now)
+		}
+	})
 }
 
 func (r *reporting) restartHeartbeats() {
@@ -157,23 +165,42 @@ func (r *reporting) sendHeartbeats(now time.Time) {
 		if !ok {
 			return
 		}
-		room, skipped := r.roomOf(s), 0
-		for due := s.schedule.Due(); s.schedule.Due() == due && taken < maxBurst; taken++ {
-			switch row := r.reportable(s.schedule.Take()); {
-			case row == nil || !s.live():
-			case room <= 0:
-				skipped++
-			default:
-				r.sizes.update(row)
-				r.sendUnreliably(outgoing{via: s.reporter, pieces: r.regions.nextReport(row)}, at)
+		r.members = s.schedule.TakeDue(r.members[:0], maxBurst-taken)
+		taken += len(r.members)
+		// In a loop of their own, the rows' cache misses overlap.
+		r.rows = r.rows[:0]
+		for _, member := range r.members {
+			if row := r.reportable(member); row != nil {
+				r.rows = append(r.rows, row)
 			}
 		}
-		if skipped > 0 {
-			r.observer.Skipped(skipped, at)
+		switch {
+		case len(r.rows) == 0 || !s.live():
+		case r.roomOf(s) <= 0:
+			r.observer.Skipped(len(r.rows), at)
+		default:
+			for rows := range slices.Chunk(r.rows, itemsPerStep) {
+				r.heartbeat(s.reporter, rows, at)
+			}
 		}
 		r.flush(s.reporter)
 		r.scheduleHeartbeat(s)
 	}
+}
+
+// heartbeat reports some of one store's regions.
+func (r *reporting) heartbeat(via *reporter, rows []*table.Row, due time.Time) {
+	count := 0
+	r.regions.table.Touch(rows)
+	for _, row := range rows {
+		r.sizes.update(row)
+		row.Counter++
+		r.regions.describe(&r.reports[count], row)
+		if !r.holdBack(outgoing{via: via, pieces: r.reports[count : count+1]}, due) {
+			count++
+		}
+	}
+	r.send(outgoing{via: via, pieces: r.reports[:count]}, due)
 }
 
 // roomOf returns how many more of a store's reports may wait. One heartbeat of each region always may,
@@ -183,17 +210,16 @@ func (r *reporting) roomOf(s *store) int {
 	return max(r.maxUnanswered*regions/max(r.regions.table.Len(), 1), regions) - int(s.reporter.unanswered.Load())
 }
 
-// sendUnreliably sends a report now or later, once or twice, as the workload says.
-func (r *reporting) sendUnreliably(o outgoing, due time.Time) {
-	if chance(r.rng, r.delivery.LateFraction) {
+// holdBack makes a report late, or sends it again later, as the workload says. Unless it is late, the caller sends it.
+func (r *reporting) holdBack(o outgoing, due time.Time) (late bool) {
+	if late = chance(r.rng, r.delivery.LateFraction); late {
 		due = due.Add(r.delivery.LateMillis.Millis(r.rng))
 		r.delay(o, due)
-	} else {
-		r.send(o, due)
 	}
 	if chance(r.rng, r.delivery.DuplicateFraction) {
 		r.delay(o, due.Add(r.delivery.LateMillis.Millis(r.rng)))
 	}
+	return late
 }
 
 func (r *reporting) delay(o outgoing, until time.Time) {
@@ -245,15 +271,22 @@ func (r *reporting) send(o outgoing, due time.Time) {
 	tag := r.observer.Sending(o.pieces, due, o.announcement)
 	r.sent++
 	o.via.unanswered.Add(int64(len(o.pieces)))
-	var err error
 	if o.announcement {
-		err = o.via.Announce(o.pieces, tag)
-	} else {
-		err = o.via.Heartbeat(&o.pieces[0], tag)
+		r.handedOver(o.via, len(o.pieces), o.via.Announce(o.pieces, tag))
+		return
 	}
-	if errors.Is(err, client.ErrOverloaded) {
-		o.via.unanswered.Add(-int64(len(o.pieces)))
-	} else {
+	for i := range o.pieces {
+		r.handedOver(o.via, 1, o.via.Heartbeat(&o.pieces[i], tag+uint64(i)))
+	}
+}
+
+// handedOver takes the client's word on some reports.
+func (r *reporting) handedOver(via *reporter, count int, err error) {
+	switch {
+	case err == nil:
+	case errors.Is(err, client.ErrOverloaded):
+		via.unanswered.Add(-int64(count))
+	default:
 		r.run.must(err)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 )
@@ -33,6 +34,16 @@ type runner struct {
 	timers timerQueue[func()]
 	// jobs counts the goroutines that Drain waits for.
 	jobs int
+	// looping says that the event loop has started, and chores are what has been left to it.
+	looping bool
+	chores  []*chore
+}
+
+// chore is a call of each that waits for the event loop.
+type chore struct {
+	do          func(item int)
+	next, count int
+	done        chan error
 }
 
 func newRunner(ctx context.Context) *runner {
@@ -83,6 +94,36 @@ func (r *runner) yield(item int) {
 		r.mu.Unlock()
 		r.lockWithPriority()
 	}
+}
+
+// each does the items of a long job in order, and may release the lock meanwhile. It leaves many to the
+// event loop: on a busy host, passing the lock to and fro would take as long as the work.
+func (r *runner) each(count int, do func(item int)) {
+	if count <= itemsPerStep || !r.looping {
+		for i := range count {
+			do(i)
+			r.yield(i)
+		}
+		return
+	}
+	c := &chore{do: do, count: count, done: make(chan error)}
+	r.chores = append(r.chores, c)
+	r.mu.Unlock()
+	_ = r.receive(r.ctx, c.done) // If the host has stopped, the rest is dropped.
+	r.lockWithPriority()
+	c.count = c.next
+}
+
+func (r *runner) doChores() {
+	r.chores = slices.DeleteFunc(r.chores, func(c *chore) bool {
+		for end := min(c.next+2*itemsPerYield, c.count); c.next < end; c.next++ {
+			c.do(c.next)
+		}
+		if c.next == c.count {
+			close(c.done)
+		}
+		return c.next == c.count
+	})
 }
 
 // spawn starts a loop that ends with the host. It needs no lock.

@@ -80,6 +80,9 @@ func timingOf(w *workload.Workload, store uint64) schedule.Timing {
 		t.Offset = time.Duration(rng.Float64() * float64(t.Interval))
 	}
 	t.TickOffset = time.Duration(rng.Float64() * float64(t.Tick))
+	if w.Heartbeats.Order == workload.OrderRandom {
+		t.Shuffle = rng
+	}
 	return t
 }
 

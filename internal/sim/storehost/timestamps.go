@@ -7,6 +7,7 @@ import (
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/sim/alarm"
 	"quarry.example/quarry/server/internal/sim/storehost/table"
 	"quarry.example/quarry/storefeed"
 )
@@ -17,6 +18,8 @@ const (
 	minTimestampInterval = 10 * time.Millisecond
 	// maxTimestamps is the most timestamps in one request.
 	maxTimestamps = 1 << 16
+	// ticksAtOnce is how many stores tick before the event loop has a turn. Each then writes to every feed server.
+	ticksAtOnce = 4
 )
 
 // timestamper fetches timestamps in bulk, for transactions of one key and for the feeds' ticks.
@@ -74,25 +77,26 @@ func (t *timestamper) fetch(tickDue bool) {
 		return // The next tick tries again.
 	}
 	t.run.locked(func() {
-		for i := range count {
-			t.writes.stamp(t.unstamped[i], first+region.Timestamp(i))
-			t.run.yield(i)
-		}
+		t.run.each(count, func(i int) { t.writes.stamp(t.unstamped[i], first+region.Timestamp(i)) })
 		t.unstamped = slices.Delete(t.unstamped, 0, count)
-		if tickDue {
-			t.tick(first + region.Timestamp(count))
-		}
 	})
+	if tickDue {
+		t.tick(first + region.Timestamp(count))
+	}
 }
 
 // tick advances every live store's resolved timestamp. A real store would first confirm that it
-// still leads its regions; here the table is the truth.
+// still leads its regions; here the table is the truth. It is called without the lock.
 func (t *timestamper) tick(now region.Timestamp) {
-	t.writes.observe(now)
-	for i, s := range t.stores.all {
-		if s.live() {
-			s.feed.Tick(now)
-		}
-		t.run.yield(i)
+	for stores := range slices.Chunk(t.stores.all, ticksAtOnce) {
+		t.run.locked(func() {
+			t.writes.observe(now)
+			for _, s := range stores {
+				if s.live() {
+					s.feed.Tick(now)
+				}
+			}
+		})
+		alarm.Rest()
 	}
 }

@@ -1,11 +1,7 @@
 package storehost
 
 import (
-	"bytes"
-	"slices"
 	"time"
-
-	"github.com/tidwall/btree"
 
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/region"
@@ -35,6 +31,8 @@ type write struct {
 	holdEnd time.Time
 	// credit is one more than the index of the load entry that the commit counts for, or 0.
 	credit uint32
+	// lent says that its value is from the pool.
+	lent bool
 	// result, if not nil, takes the outcome. Such a write stays on its host.
 	result chan<- error
 
@@ -70,12 +68,13 @@ type writeSet struct {
 	// enabled is false on a host without feeds, which takes no writes.
 	enabled bool
 
-	queues    *btree.BTreeG[queueItem]
+	queues    queueSet
 	openBytes int
 	// newestSeen is the latest timestamp that the host has seen, so any asked for from now on is later.
 	newestSeen region.Timestamp
 	// holdEnds has a key's queue at the time when one of its writes may commit.
 	holdEnds timerQueue[*keyQueue]
+	values   valuePool
 	// ids names transactions and tickets.
 	ids idSequence
 }
@@ -171,16 +170,14 @@ func (set *writeSet) publish(w *write) {
 	if w.result != nil {
 		w.result <- nil
 	}
+	if w.lent {
+		set.values.give(w.Value)
+	}
 }
 
 func (set *writeSet) enqueue(w *write) *keyQueue {
-	// Most keys have no other open write, and so cost one search.
-	q := &w.own.keyQueue
-	q.key, q.writes = w.Key, w.own.first[:0]
-	if earlier, found := set.queues.Set(queueItem{w.slot, q}); found {
-		q = earlier.keyQueue
-		set.queues.Set(earlier)
-	}
+	w.own.key, w.own.writes = w.Key, w.own.first[:0]
+	q := set.queues.add(queueItem{w.slot, &w.own.keyQueue})
 	set.openBytes += w.bytes()
 	w.queue = q
 	q.insert(w)
@@ -191,51 +188,6 @@ func (set *writeSet) dequeue(w *write) {
 	set.openBytes -= w.bytes()
 	w.queue.remove(w)
 	if len(w.queue.writes) == 0 {
-		set.queues.Delete(queueItem{w.slot, w.queue})
-	}
-}
-
-// queueItem is a queue in the order of keys. Its slot spares nearly every comparison two cache misses.
-type queueItem struct {
-	slot int
-	*keyQueue
-}
-
-func newQueues() *btree.BTreeG[queueItem] {
-	return btree.NewBTreeGOptions(func(a, b queueItem) bool {
-		return a.slot < b.slot || a.slot == b.slot && a.keyQueue != b.keyQueue && bytes.Compare(a.key, b.key) < 0
-	}, btree.Options{NoLocks: true, Degree: 8})
-}
-
-// keyQueue holds one key's open writes, ordered by their lower bounds. An unstamped write may yet get
-// any later timestamp, so it blocks those behind it.
-type keyQueue struct {
-	key    []byte
-	store  *store
-	writes []*write
-	// saving is how many of the first writes are on their way to disk.
-	saving int
-	// frozen stops commits while the key's region is handed over.
-	frozen bool
-}
-
-func (q *keyQueue) insert(w *write) {
-	at := len(q.writes)
-	for at > q.saving && q.writes[at-1].after > w.after {
-		at--
-	}
-	q.writes = slices.Insert(q.writes, at, w)
-}
-
-func (q *keyQueue) remove(w *write) {
-	if q.writes[0] == w {
-		q.writes[0], q.writes = nil, q.writes[1:]
-		return
-	}
-	for i, other := range slices.Backward(q.writes) {
-		if other == w {
-			q.writes = slices.Delete(q.writes, i, i+1)
-			return
-		}
+		set.queues.remove(queueItem{w.slot, w.queue})
 	}
 }

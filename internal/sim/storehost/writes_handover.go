@@ -13,12 +13,11 @@ import (
 // Open writes move with their region. This file finds them by range, and carries them over.
 
 func (set *writeSet) queuesIn(keys region.Range) iter.Seq[*keyQueue] {
-	return func(yield func(*keyQueue) bool) {
-		if set.queues.Len() > 0 {
-			from := queueItem{set.regions.keys.SlotOf(keys.Start), &keyQueue{key: keys.Start}}
-			set.queues.Ascend(from, func(q queueItem) bool { return keys.EndsAfter(q.key) && yield(q.keyQueue) })
-		}
+	first, last := 0, -1
+	if set.queues.count > 0 {
+		first, last = set.regions.keys.Touched(keys)
 	}
+	return set.queues.in(keys, first, last)
 }
 
 // openIn lists the open writes of a range, as the feed library wants them.

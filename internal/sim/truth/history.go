@@ -113,7 +113,7 @@ func (h *History) enterSlots(first, last int) {
 	for slot := first; slot <= last; slot++ {
 		if !h.entered.Has(slot) {
 			h.entered.Add(slot)
-			h.keys.Fill(&initial, slot)
+			h.keys.FillShape(&initial, slot)
 			h.settle(h.newLife(&initial, Milestones{}, slot, slot+1))
 		}
 	}

@@ -141,7 +141,7 @@ func (v *View) CheckRegion(s Sighting, sent, answered time.Duration, sheet *meas
 
 func (v *View) initialPrint(slot int) uint64 {
 	if v.initial[slot] == 0 {
-		v.keys.Fill(&v.scratch, slot)
+		v.keys.FillShape(&v.scratch, slot)
 		v.initial[slot] = Print(&v.scratch)
 	}
 	return v.initial[slot]

@@ -53,11 +53,13 @@ func (h *Host) Assign(a *Assignment, _ *None) error {
 	if err := h.assign(a); err != nil {
 		return err
 	}
+	useHugePages(plainHeapBytes + hostBytesPerRegion*h.keys.OnHost(h.config.Index))
 	debug.SetGCPercent(hostGCPercent)
 	h.inbox, h.ledger = ledger.NewInbox(h.clock, h.keys), ledger.New(h.keys)
 	if a.Zero > 0 {
 		h.ledger.Start(measure.NewSchedule(h.workload, a.Zero))
 	}
+	h.ledger.Reserve(h.keys.OnHost(h.config.Index))
 	return alarm.Prompt()
 }
 
@@ -122,6 +124,7 @@ func (h *Host) Start(zero time.Duration, _ *None) error {
 	h.enter()
 	h.ledger.Start(measure.NewSchedule(h.workload, zero))
 	h.stores.Start(h.clock.Local(zero))
+	h.economize(zero)
 	return nil
 }
 
@@ -142,6 +145,7 @@ func (h *Host) Rejoin(c Comeback, _ *None) error {
 		if err := h.stores.ReportAll(h.ctx); err != nil {
 			h.fail(err)
 		}
+		h.economize(h.assigned.Zero)
 	}()
 	return nil
 }

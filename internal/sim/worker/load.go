@@ -32,8 +32,11 @@ type Load struct {
 
 // Assign connects the routers.
 func (l *Load) Assign(a *Assignment, _ *None) (err error) {
-	if err := l.assign(a); err != nil || !a.HasRouters() {
+	if err := l.assign(a); err != nil {
 		return err
+	}
+	if useHugePages(plainHeapBytes); !a.HasRouters() {
+		return nil
 	}
 	defer warmHeap()
 	if a.Paced.Of > 0 {
@@ -60,6 +63,10 @@ func (l *Load) Start(zero time.Duration, _ *None) error {
 	}
 	if l.routers != nil {
 		l.routers.Start(l.schedule)
+	}
+	// Those that call back to back would call less often.
+	if l.abusers == nil && l.assigned.Eager.Of == 0 {
+		l.economize(zero)
 	}
 	return nil
 }

@@ -15,6 +15,7 @@ import (
 
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/server/internal/ops/localcluster"
+	"quarry.example/quarry/server/internal/sim/alarm"
 	"quarry.example/quarry/server/internal/sim/keyspace"
 	"quarry.example/quarry/server/internal/sim/measure"
 	"quarry.example/quarry/server/internal/sim/workload"
@@ -117,6 +118,15 @@ func (b *base) assign(a *Assignment) (err error) {
 	b.keys = keyspace.NewAt(b.workload, a.Origin)
 	b.client, err = b.connect()
 	return err
+}
+
+// economize spares the machine's cores until the load ends.
+func (b *base) economize(zero time.Duration) {
+	ctx, cancel := context.WithTimeout(b.ctx, measure.NewSchedule(b.workload, zero).Load.To-b.clock.Now())
+	go func() {
+		defer cancel()
+		alarm.Economize(ctx)
+	}()
 }
 
 func (b *base) connect() (*client.Client, error) { return client.New(b.clientConfig()) }

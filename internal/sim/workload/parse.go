@@ -56,7 +56,11 @@ func Parse(data []byte) (*Workload, error) {
 		}
 		return nil, err
 	}
+	var given struct {
+		Cluster map[string]any `json:"cluster"`
+	}
 	w := Default()
+	w.Cluster.MoreHosts = json.Unmarshal(whole, &given) == nil && given.Cluster["store_hosts"] == nil
 	if err := decodeObject(whole, w); err != nil {
 		return nil, err
 	}

@@ -110,6 +110,7 @@ func (k *Keys) validate(p problems, regions int) {
 
 func (h *Heartbeats) validate(p problems) {
 	between(p, "interval_s", h.Interval, 0.001, maxSeconds)
+	p.oneOf("order", h.Order, OrderStable, OrderRandom)
 	p.oneOf("phase", h.Phase, PhaseSpread, PhasePerStore, PhaseAligned)
 	p.oneOf("protocol", h.Protocol, ProtocolFramed, ProtocolGRPC)
 	between(p, "burst_ms", h.Burst, 0, Millis(h.Interval*1000))
@@ -217,6 +218,7 @@ func (l *Limits) validate(p problems) {
 	p.optional("feed_server_peak_rss_mib", l.FeedServerPeakRSS, maxRate)
 	p.optional("history_mib", l.HistoryMiB, maxRate)
 	p.optional("unanswered_fraction", l.UnansweredFraction, 1)
+	p.optional("replica_return_s", l.ReplicaReturn, maxSeconds)
 	p.optional("drain_s", l.Drain, maxSeconds)
 	p.optional("replica_peak_rss_mib", l.ReplicaPeakRSS, maxRate)
 	p.optional("elections", l.Elections, maxRate)

@@ -46,6 +46,8 @@ type Cluster struct {
 	// ReplicaCores is how many each replica may use.
 	ReplicaCores int `json:"replica_cores"`
 	Stores       int `json:"stores"`
+	// MoreHosts lets a heavy load on one machine have more than StoreHosts. It is the default unless the file gives that.
+	MoreHosts bool `json:"more_hosts"`
 	// StoreHosts is never more than Stores.
 	StoreHosts  int `json:"store_hosts"`
 	FeedServers int `json:"feed_servers"`
@@ -85,11 +87,19 @@ const (
 	PhaseAligned  = "aligned"
 )
 
+// The orders in which a store goes through its regions.
+const (
+	OrderStable = "stable"
+	OrderRandom = "random"
+)
+
 // Heartbeats is when regions report.
 type Heartbeats struct {
 	Interval Seconds `json:"interval_s"`
 	Phase    string  `json:"phase"`
 	Burst    Millis  `json:"burst_ms"`
+	// Order is OrderStable, or OrderRandom for a new one in each period.
+	Order string `json:"order"`
 	// Tick is the stores' timer. With 0, each heartbeat is due by itself.
 	Tick            Millis  `json:"tick_ms"`
 	ChangedFraction float64 `json:"changed_fraction"`
@@ -262,6 +272,7 @@ type Limits struct {
 	UnansweredFraction *float64 `json:"unanswered_fraction"`
 	Drain              *float64 `json:"drain_s"`
 	ReplicaPeakRSS     *float64 `json:"replica_peak_rss_mib"`
+	ReplicaReturn      *float64 `json:"replica_return_s"`
 	Elections          *float64 `json:"elections"`
 	SizeExactWithin    Seconds  `json:"size_exact_within_s"`
 	SurgeShortfall     *float64 `json:"surge_shortfall"`
@@ -317,7 +328,7 @@ func Default() *Workload {
 			RegionBytes: Fixed(64 << 20),
 		},
 		Keys:       Keys{Groups: 1, GroupPrefixBytes: Fixed(4), Suffix: SuffixRandom, SuffixBytes: Fixed(16)},
-		Heartbeats: Heartbeats{Interval: 10, Phase: PhaseSpread, Protocol: ProtocolFramed},
+		Heartbeats: Heartbeats{Interval: 10, Phase: PhaseSpread, Order: OrderStable, Protocol: ProtocolFramed},
 		Delivery:   Delivery{LateMillis: Fixed(200)},
 		Watches:    Watches{Count: 12, RouteCaches: 3},
 		Limits:     Limits{Window: 10, SizeExactWithin: 5, FeedLimits: FeedLimits{Converge: new(15.0)}},

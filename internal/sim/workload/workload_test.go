@@ -125,3 +125,15 @@ func TestAFieldGivenTwiceIsRefused(t *testing.T) {
 	_, err := workload.Parse([]byte(`{"cluster": {"stores": 6, "regions": 100, "stores": 60}}`))
 	require.EqualError(t, err, `cluster: the field "stores" is there twice`)
 }
+
+func TestAHeavyLoadGetsMoreHostsUnlessThatWouldChangeIt(t *testing.T) {
+	const heavy = `{"heartbeats": {"tick_ms": 250}, "cluster": {"stores": 6000, "regions": 20000000`
+	for file, hosts := range map[string]int{
+		`{}`: 8, heavy + `}}`: 16, heavy + `, "store_hosts": 8}}`: 8,
+		heavy + `}, "events": [{"at_s": 1, "do": "kill", "target": "store_host"}]}`: 8,
+	} {
+		w, err := workload.Parse([]byte(file))
+		require.NoError(t, err)
+		require.Equal(t, hosts, w.HostsOnOneMachine(), file)
+	}
+}

@@ -1,7 +1,9 @@
 package disk
 
 import (
+	"bytes"
 	"cmp"
+	"context"
 	"errors"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -14,14 +16,21 @@ import (
 // Batch is a set of updates that reach the disk together or not at all. It copies what it is given,
 // and keeps any error for Commit.
 type Batch struct {
-	disk    *Disk
-	batch   *pebble.Batch
-	scratch []byte
-	err     error
+	disk  *Disk
+	batch *pebble.Batch
+	// block is its versions.
+	block []byte
+	err   error
 }
 
 // NewBatch returns an empty batch.
-func (d *Disk) NewBatch() *Batch { return &Batch{disk: d, batch: d.db.NewBatch()} }
+func (d *Disk) NewBatch() *Batch {
+	b := &Batch{disk: d, batch: d.db.NewBatch()}
+	if spare := d.spare.Swap(nil); spare != nil {
+		b.block = *spare
+	}
+	return b
+}
 
 // SetRegion replaces a region's record.
 func (b *Batch) SetRegion(id uint64, record *simpb.SimRegionRecord) {
@@ -43,23 +52,28 @@ func (b *Batch) setRecord(prefix byte, id uint64, record proto.Message) {
 	b.err = cmp.Or(b.err, err, b.batch.Set(recordKey(prefix, id), value, nil))
 }
 
-// AddVersion saves one version of a key.
-func (b *Batch) AddVersion(change *region.Change) {
-	b.scratch = appendVersionKey(b.scratch[:0], change.Key, change.Timestamp)
-	keyLen := len(b.scratch)
-	if !change.Deleted {
-		b.scratch = append(append(b.scratch, putMark), change.Value...)
-	}
-	b.err = cmp.Or(b.err, b.batch.Set(b.scratch[:keyLen], b.scratch[keyLen:], nil))
+// AddVersion saves one version of a key, which lies in that slot.
+func (b *Batch) AddVersion(change *region.Change, slot int) {
+	b.block = appendVersion(b.block, change, slot)
 }
 
-// Commit saves the batch and the host's record with one sync. The batch cannot be used again.
+// Commit saves the batch and the host's record with one sync, and only then shows its versions to
+// reads: a feed must never carry a change that a crash could take back. The batch cannot be used again.
 func (b *Batch) Commit(host *simpb.SimHostRecord) error {
+	d := b.disk
 	b.setRecord(hostPrefix, 0, host)
-	if b.err == nil {
-		b.disk.committing.Lock()
-		defer b.disk.committing.Unlock()
+	if len(b.block) > 0 {
+		d.lastBlock++
+		b.err = cmp.Or(b.err, b.batch.Set(recordKey(blockPrefix, d.lastBlock), b.block, nil))
+	}
+	if b.err = cmp.Or(b.err, context.Cause(d.life)); b.err == nil {
 		b.err = b.batch.Commit(pebble.Sync)
+	}
+	if b.err == nil && len(b.block) > 0 {
+		d.show(d.lastBlock, bytes.Clone(b.block))
+	}
+	if cap(b.block) <= youngBytes {
+		d.spare.Store(new(b.block[:0]))
 	}
 	return errors.Join(b.err, b.batch.Close())
 }

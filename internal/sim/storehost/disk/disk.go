@@ -1,5 +1,9 @@
-// Package disk is one store host's durable state, in Pebble: the regions that differ from the
+// Package disk is one store host's durable state: the regions that differ from the
 // initial map, the handovers it has taken, and the versions of every key written.
+//
+// All but the versions is in Pebble. A batch's versions go there too, but as one block, which makes them durable
+// with the rest and costs no search. Once there are enough they are sorted into a file, called a run, and the blocks
+// are deleted. Each run covers a stretch of time, so a read of recent history opens few.
 //
 // Versions are immutable, so copies of them can be saved in any order and any number
 // of times. The caller commits one Batch at a time, and must not use the Disk after a failed
@@ -7,20 +11,24 @@
 package disk
 
 import (
+	"bytes"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	"quarry.example/quarry/server/internal/sim/simpb"
 )
 
 const (
-	format = 1
+	format = 2
 	// memtableBytes is large so that a host at full load flushes only every few seconds: it shares
 	// its disk with the replicas whose syncs are being measured.
 	memtableBytes = 32 << 20
@@ -28,6 +36,7 @@ const (
 
 // The first byte of a database key says what it holds.
 const (
+	blockPrefix    = 'b'
 	hostPrefix     = 'h'
 	receiptsPrefix = 'a'
 	regionPrefix   = 'r'
@@ -36,15 +45,27 @@ const (
 
 // Disk is an open data folder.
 type Disk struct {
-	db *pebble.DB
-	// committing keeps reads from starting during a commit. Pebble shows a batch before it has
-	// synced it, and a feed must never carry a change that a crash could take back.
-	committing sync.RWMutex
+	db     *pebble.DB
+	dir    string
+	slotOf func(key []byte) int
+	// life ends with the first failure of background, which seals young lists.
+	life       context.Context
+	background *errgroup.Group
+	// lastBlock is the number of the last block committed, and spare the memory that it was gathered in.
+	lastBlock uint64
+	spare     atomic.Pointer[[]byte]
+	// sealing is held to make runs of young lists, and merging to replace runs.
+	sealing, merging sync.Mutex
+
+	mu sync.RWMutex
+	// young ends with the open list.
+	young []*young
+	runs  []*run
 }
 
 // Open opens or creates the folder of the host with this identity, and returns the record of the
-// incarnation that now begins.
-func Open(dir, identity string, logger *slog.Logger) (*Disk, *simpb.SimHostRecord, error) {
+// incarnation that now begins. slotOf gives each key a number for good, which is never lower for a later key.
+func Open(dir, identity string, slotOf func(key []byte) int, logger *slog.Logger) (*Disk, *simpb.SimHostRecord, error) {
 	db, err := pebble.Open(dir, &pebble.Options{
 		FormatMajorVersion:    pebble.FormatTableFormatV6,
 		MemTableSize:          memtableBytes,
@@ -54,10 +75,22 @@ func Open(dir, identity string, logger *slog.Logger) (*Disk, *simpb.SimHostRecor
 	if err != nil {
 		return nil, nil, fmt.Errorf("open %s: %w", dir, err)
 	}
-	d := &Disk{db: db}
+	d := &Disk{db: db, dir: dir, slotOf: slotOf, young: []*young{newYoung()}}
+	d.background, d.life = errgroup.WithContext(context.Background())
+	d.background.SetLimit(maxSealing)
 	host, err := d.beginIncarnation(identity)
+	if err == nil {
+		d.runs, err = openRuns(dir)
+	}
+	if err == nil {
+		err = d.values(blockPrefix, func(number uint64, block []byte) error {
+			d.young[0].add(number, bytes.Clone(block))
+			d.lastBlock = number
+			return nil
+		})
+	}
 	if err != nil {
-		return nil, nil, errors.Join(fmt.Errorf("%s: %w", dir, err), db.Close())
+		return nil, nil, errors.Join(fmt.Errorf("%s: %w", dir, err), d.Close())
 	}
 	return d, host, nil
 }
@@ -71,16 +104,26 @@ func (d *Disk) beginIncarnation(identity string) (*simpb.SimHostRecord, error) {
 	switch {
 	case err != nil:
 		return nil, err
-	case host.GetFormat() != format:
-		return nil, fmt.Errorf("the folder has format %d, and this version reads only format %d", host.GetFormat(), format)
+	case host.GetFormat() > format:
+		return nil, fmt.Errorf("the folder has format %d, and this version reads only those up to %d", host.GetFormat(), format)
 	case host.GetIdentity() != identity:
 		return nil, fmt.Errorf("the folder belongs to %s, not to %s", host.GetIdentity(), identity)
 	}
-	return host, d.NewBatch().Commit(host)
+	batch := d.NewBatch()
+	if host.GetFormat() < format {
+		host.Format, batch.err = format, d.migrate(batch)
+	}
+	return host, batch.Commit(host)
 }
 
 // Close releases the folder. Every read must have ended.
-func (d *Disk) Close() error { return d.db.Close() }
+func (d *Disk) Close() error {
+	err := d.background.Wait()
+	for _, r := range d.runs {
+		r.release()
+	}
+	return errors.Join(err, d.db.Close())
+}
 
 // Regions visits the saved region records.
 func (d *Disk) Regions(visit func(id uint64, record *simpb.SimRegionRecord)) error {
@@ -97,16 +140,25 @@ func records[T any, P interface {
 	proto.Message
 }](d *Disk, prefix byte, visit func(uint64, P),
 ) error {
+	return d.values(prefix, func(id uint64, value []byte) error {
+		record := P(new(T))
+		err := proto.Unmarshal(value, record)
+		if err == nil {
+			visit(id, record)
+		}
+		return err
+	})
+}
+
+func (d *Disk) values(prefix byte, decode func(id uint64, value []byte) error) error {
 	it, err := d.db.NewIter(&pebble.IterOptions{LowerBound: recordKey(prefix, 0), UpperBound: []byte{prefix + 1}})
 	if err != nil {
 		return err
 	}
 	for it.First(); it.Valid(); it.Next() {
-		record := P(new(T))
-		if err := proto.Unmarshal(it.Value(), record); err != nil {
+		if err := decode(binary.BigEndian.Uint64(it.Key()[1:]), it.Value()); err != nil {
 			return errors.Join(fmt.Errorf("record %x is damaged: %w", it.Key(), err), it.Close())
 		}
-		visit(binary.BigEndian.Uint64(it.Key()[1:]), record)
 	}
 	return it.Close()
 }

@@ -4,6 +4,7 @@ package schedule
 
 import (
 	"math"
+	"math/rand/v2"
 	"time"
 )
 
@@ -18,6 +19,8 @@ type Timing struct {
 	Window time.Duration
 	// Tick, if not 0, delays each turn until the store's timer fires, as it does at TickOffset.
 	Tick, TickOffset time.Duration
+	// Shuffle, if not nil, draws a new order of the turns for each period.
+	Shuffle *rand.Rand
 }
 
 // Schedule gives each of its members one turn in every period.
@@ -28,6 +31,8 @@ type Schedule struct {
 	// The current period began at start with length turns, of which next have been taken.
 	start        time.Duration
 	length, next int
+	// order begins with the turns that a shuffled period has taken.
+	order []uint32
 	// paces are the changes that the turns have yet to reach.
 	paces []pace
 }
@@ -111,7 +116,7 @@ func (s *Schedule) turnTime() time.Duration {
 func (s *Schedule) Take() uint32 {
 	member := Vacant
 	if s.next < s.length {
-		member = s.members[s.next]
+		member = s.members[s.nextTurn()]
 	}
 	s.next++
 	if s.next >= s.length {
@@ -120,6 +125,26 @@ func (s *Schedule) Take() uint32 {
 	}
 	s.changePace()
 	return member
+}
+
+func (s *Schedule) nextTurn() int {
+	if s.timing.Shuffle == nil {
+		return s.next
+	}
+	for len(s.order) < s.length {
+		s.order = append(s.order, uint32(len(s.order)))
+	}
+	drawn := s.next + s.timing.Shuffle.IntN(s.length-s.next)
+	s.order[s.next], s.order[drawn] = s.order[drawn], s.order[s.next]
+	return int(s.order[s.next])
+}
+
+// TakeDue takes the next turn and those that are due with it, up to most, and appends their members.
+func (s *Schedule) TakeDue(members []uint32, most int) []uint32 {
+	for due := s.Due(); most > 0 && s.turnTime() <= due; most-- {
+		members = append(members, s.Take())
+	}
+	return members
 }
 
 // roundUp returns the first time, not before t, that is a whole number of periods from offset.

@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -62,4 +63,17 @@ func TestASurgeSkipsAndRepeatsNoTurnHoweverLateTheyAreTaken(t *testing.T) {
 	r.Hasten(10, 400)
 	r.Hasten(0.1, 520)
 	require.Equal(t, map[uint32][]time.Duration{0: {0, 460, 920}, 1: {250, 485}, 2: {410, 510}, 3: {435, 670}}, turns(r, 1000))
+}
+
+func TestAShuffledPeriodHasEachMemberOnceInANewOrder(t *testing.T) {
+	r := New(Timing{Interval: 100, Shuffle: rand.New(rand.NewPCG(1, 2))})
+	for member := range uint32(50) {
+		r.Add(member)
+	}
+	r.SkipTo(0)
+	first := r.TakeDue(nil, 1000)
+	second := r.TakeDue(r.TakeDue(nil, 20), 1000)
+	require.ElementsMatch(t, r.Members(), first)
+	require.ElementsMatch(t, first, second)
+	require.NotEqual(t, first, second)
 }

@@ -86,6 +86,8 @@ type Table struct {
 	slotOf  func(key []byte) int
 	sought  []byte
 	changes uint64
+	// touched keeps the compiler from leaving out the reads of Touch.
+	touched byte
 }
 
 // New returns an empty table. slotOf gives each key a number, which is never lower for a later key.
@@ -114,6 +116,17 @@ func (t *Table) Row(handle Handle) *Row { return &t.pages[handle/pageRows][handl
 
 // Range returns a row's keys, which the caller must not change.
 func (t *Table) Range(r *Row) region.Range { return t.keys.get(r.keys) }
+
+// Touch brings the keys of some rows into the processor's cache, all at once.
+func (t *Table) Touch(rows []*Row) {
+	var sum byte
+	for _, r := range rows {
+		if keys, middle := t.keys.chunks[r.keys.chunk].keys, int(r.keys.offset)+int(r.keys.startLen); middle < len(keys) {
+			sum += keys[r.keys.offset] + keys[middle]
+		}
+	}
+	t.touched = sum
+}
 
 // Changes counts the additions and removals so far.
 func (t *Table) Changes() uint64 { return t.changes }
