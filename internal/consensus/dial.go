@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"sync"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"quarry.example/quarry/internal/transport/packets"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/server/internal/consensus/core"
@@ -42,8 +44,9 @@ type link struct {
 	redial  wake.Signal
 	failure error // why it is down; guarded by the Node's lock
 
-	mu          sync.Mutex
-	connected   bool
+	mu sync.Mutex
+	// conn is nil while it is down.
+	conn        net.Conn
 	takesProbes bool
 	queue       []core.Message
 	bytes       int // of the entries in queue
@@ -52,7 +55,7 @@ type link struct {
 func (l *link) enqueue(m core.Message) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.connected && (m.Probe == nil || l.takesProbes) && len(l.queue) < maxQueuedMessages && l.bytes < maxQueuedBytes {
+	if l.conn != nil && (m.Probe == nil || l.takesProbes) && len(l.queue) < maxQueuedMessages && l.bytes < maxQueuedBytes {
 		for _, e := range m.Raft.GetEntries() {
 			l.bytes += len(e.GetData())
 		}
@@ -61,10 +64,21 @@ func (l *link) enqueue(m core.Message) {
 	}
 }
 
-func (l *link) setConnected(connected, takesProbes bool) {
+func (l *link) setConnected(conn net.Conn, takesProbes bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.connected, l.takesProbes, l.queue, l.bytes = connected, takesProbes, nil, 0
+	l.conn, l.takesProbes, l.queue, l.bytes = conn, takesProbes, nil, 0
+}
+
+// packetsTo is called by the core, and so under the Node's lock.
+func (n *Node) packetsTo(id uint64) packets.Count {
+	l := n.links[id]
+	if l == nil {
+		return packets.Count{}
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return packets.Of(l.conn)
 }
 
 func (n *Node) runLink(ctx context.Context, l *link) {
@@ -144,8 +158,8 @@ func (l *link) stream(ctx context.Context, c *peerConn, takesProbes bool, awaitP
 	})
 	defer reader.Wait()
 	defer c.close()
-	l.setConnected(true, takesProbes)
-	defer l.setConnected(false, false)
+	l.setConnected(c.conn, takesProbes)
+	defer l.setConnected(nil, false)
 	var batch []core.Message
 	var buffer []byte
 	for {

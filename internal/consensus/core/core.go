@@ -19,6 +19,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"quarry.example/quarry/internal/transport/packets"
 	"quarry.example/quarry/server/internal/consensus/disk"
 )
 
@@ -55,6 +56,8 @@ type Config struct {
 	Seen func() Seen
 	// Elapsed reads a monotonic clock. It only tells which voter is quickest.
 	Elapsed func() time.Duration
+	// Packets counts those on the connection to another replica, for the same purpose.
+	Packets func(to uint64) packets.Count
 	// Seed must be random, and new at each start.
 	Seed uint64
 	// ElectionTicks is how long a leader may at first be silent before it is replaced.
@@ -140,7 +143,10 @@ func newCore(config Config) *Core {
 	c.transfer = &leaderTransfer{clock: c.clock, raft: c.raft, members: c.members, timeout: c.timeout, detector: c.detector}
 	c.slowness = &slowness{
 		clock: c.clock, raft: c.raft, writer: c.writer, serving: func() bool { return c.phase() == Serving }, others: map[uint64]heardStanding{},
-		prober: &prober{elapsed: config.Elapsed, clock: c.clock, raft: c.raft, members: c.members, send: c.send, trips: map[uint64]tripSum{}},
+		prober: &prober{
+			elapsed: config.Elapsed, packets: config.Packets, clock: c.clock, raft: c.raft, members: c.members, send: c.send,
+			trips: map[uint64]tripSum{}, losses: map[uint64]linkLoss{},
+		},
 	}
 	c.monitor = &leaderMonitor{
 		logger: logger, clock: c.clock, raft: c.raft,

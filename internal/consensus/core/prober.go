@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"quarry.example/quarry/internal/transport/packets"
 )
 
 const (
@@ -18,6 +20,8 @@ type Probe struct {
 	// Sent is on the clock of whoever began the round trip.
 	Sent   time.Duration
 	Answer bool `json:",omitempty"`
+	// Loss is the share of the sender's packets to the recipient that have lately been lost.
+	Loss float64 `json:",omitempty"`
 	Standing
 }
 
@@ -29,9 +33,15 @@ type prober struct {
 	raft    *raftNode
 	members *members
 	send    func(Message)
+	packets func(to uint64) packets.Count
 
 	began, tickedAt time.Duration
 	trips           map[uint64]tripSum
+	// losses are those of one term, since leading may have been their cause.
+	losses map[uint64]linkLoss
+	term   uint64
+	// alert says that some link was rough in the last window. Probes then go with every tick, or a quiet link that is no better could look clean.
+	alert bool
 	// stalled is the integral, in square seconds, of how long a request would have waited for this process to run.
 	stalled float64
 }
@@ -53,6 +63,9 @@ type window struct {
 
 func (p *prober) receive(from uint64, probe Probe) {
 	if !probe.Answer {
+		loss := p.losses[from]
+		loss.back = probe.Loss
+		p.losses[from] = loss
 		p.send(Message{To: from, Probe: &Probe{Sent: probe.Sent, Answer: true}})
 	} else if trip := p.elapsed() - probe.Sent; trip >= 0 { // Otherwise it answers an earlier incarnation.
 		sum := p.trips[from]
@@ -68,9 +81,13 @@ func (p *prober) tick(own Standing) (ended window, ok bool) {
 	}
 	late := max(now-p.tickedAt-TickInterval, 0).Seconds()
 	p.tickedAt, p.stalled = now, p.stalled+late*late/2
-	if p.clock.now%probeInterval == 0 && p.members.selfVotes() {
+	if p.term != p.raft.state.Term {
+		p.term = p.raft.state.Term
+		clear(p.losses)
+	}
+	if (p.alert || p.clock.now%probeInterval == 0) && p.members.selfVotes() {
 		for _, id := range p.others() {
-			p.send(Message{To: id, Probe: &Probe{Sent: now, Standing: own}})
+			p.send(Message{To: id, Probe: &Probe{Sent: now, Loss: p.losses[id].there, Standing: own}})
 		}
 	}
 	if now-p.began < waitWindow {
@@ -88,13 +105,17 @@ func (p *prober) others() []uint64 {
 	return p.members.current.voters(func(id uint64) bool { return id != p.raft.id })
 }
 
-// majorityTrip is the mean round trip to the last voter that this one needs for a majority.
+// majorityTrip ends each link's window, and returns the mean round trip to the last voter that this one needs for a majority.
 func (p *prober) majorityTrip() window {
 	trips := []window{{}}
+	p.alert = false
 	for _, id := range p.others() {
 		sum, mean := p.trips[id], waitWindow
 		if sum.count > 0 {
-			mean = sum.total / time.Duration(sum.count)
+			loss := p.losses[id]
+			loss.endWindow(p.packets(id))
+			p.losses[id], mean = loss, sum.total/time.Duration(sum.count)+loss.cost()
+			p.alert = p.alert || mean-sum.least >= slowMargin
 		}
 		trips = append(trips, window{wait: mean, excess: mean - sum.least})
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"quarry.example/quarry/internal/transport/packets"
 	"quarry.example/quarry/server/internal/consensus/blockfile"
 	"quarry.example/quarry/server/internal/consensus/core"
 	"quarry.example/quarry/server/internal/consensus/disk"
@@ -26,6 +27,8 @@ const (
 
 // replica is a machine, which outlives the processes that run on it.
 type replica struct {
+	// packets counts those that it has sent, by recipient.
+	packets map[uint64]packets.Count
 	*world
 	address string
 	disk    *memdisk.Disk
@@ -99,7 +102,7 @@ func (r *replica) start() {
 	p.core, err = core.Open(core.Config{
 		Folder: r.disk, Host: p, Machine: p.app, AllowedFor: p.app.allowedFor, Seen: r.seen, Logger: logger, Seed: r.random.Uint64(),
 		ElectionTicks: electionTicks, PipelineDepth: 1 + r.random.IntN(4),
-		Elapsed:      func() time.Duration { return r.now },
+		Elapsed: func() time.Duration { return r.now }, Packets: func(to uint64) packets.Count { return r.packets[to] },
 		SegmentBytes: 2048, CacheBytes: 1024, SnapshotBytes: snapshotBytes,
 	})
 	if err != nil {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"quarry.example/quarry/internal/transport/packets"
 	"quarry.example/quarry/server/internal/consensus/core"
 )
 
@@ -43,6 +44,23 @@ func losing(share float64) slowness {
 		}
 		return 0
 	})
+}
+
+// mending loses packets that TCP sends again so soon that only its counts show it.
+func mending(share float64) slowness {
+	return func(w *world, slow func(*replica) bool) {
+		for _, r := range w.replicas {
+			r.packets = map[uint64]packets.Count{}
+		}
+		w.slowLinks(func(from, to *replica) time.Duration {
+			count := from.packets[to.id]
+			if count.Sent++; (slow(from) || slow(to)) && w.chance(share) {
+				count.Lost++
+			}
+			from.packets[to.id] = count
+			return 0
+		})
+	}
 }
 
 // stopping stops each replica again and again, out of step with the others.
@@ -104,6 +122,21 @@ func TestEachLeaderThatTurnsSlowHandsOverOnce(t *testing.T) {
 	}
 }
 
+func TestALeaderHandsOverForLossesThatItsRoundTripsDoNotShow(t *testing.T) {
+	scenario(t, 3, func(t *testing.T, w *world) {
+		var lossy *replica
+		mending(0.05)(w, func(r *replica) bool { return r == lossy })
+		w.run(settle)
+		for range 3 {
+			lossy, _ = w.leader()
+			require.EqualValues(t, 1, w.electionsDuring(5*time.Second))
+			require.Zero(t, w.electionsDuring(10*time.Second))
+			lossy = nil
+			require.Zero(t, w.electionsDuring(5*time.Second))
+		}
+	})
+}
+
 func TestASlowLeaderPassesOverVotersThatWouldBeNoBetter(t *testing.T) {
 	scenario(t, 5, func(t *testing.T, w *world) {
 		leader, followers := w.leader()
@@ -118,8 +151,12 @@ func TestASlowLeaderPassesOverVotersThatWouldBeNoBetter(t *testing.T) {
 func TestTheLeaderStaysForTenMinutesWhenNoVoterIsClearlyQuicker(t *testing.T) {
 	t.Parallel()
 	cases := map[string]func(w *world){
-		"calm":          func(*world) {},
-		"all losing 1%": func(w *world) { losing(0.01)(w, everyReplica) },
+		"calm":                          func(*world) {},
+		"all losing 1%":                 func(w *world) { losing(0.01)(w, everyReplica) },
+		"all losing 1%, mended at once": func(w *world) { mending(0.01)(w, everyReplica) },
+		"the leader losing a burst now and then": func(w *world) {
+			mending(0.5)(w, func(r *replica) bool { return r.status().Leader == r.id && w.now%(20*time.Second) < 50*ms })
+		},
 		"a busy machine": func(w *world) {
 			stopping(func(w *world) (_, _ time.Duration) {
 				stopped := w.upTo(pick(w, []time.Duration{5 * ms, 5 * ms, 20 * ms, 100 * ms}))
@@ -168,7 +205,7 @@ func TestASlowFollowerCausesNoHandover(t *testing.T) {
 
 func TestSlownessThatComesOfLeadingCostsOneHandover(t *testing.T) {
 	t.Parallel()
-	for name, fault := range map[string]slowness{"full links": away(15 * ms), "short of cores": starved} {
+	for name, fault := range map[string]slowness{"full links": away(15 * ms), "full queues": mending(0.05), "short of cores": starved} {
 		longScenario(t, name, func(t *testing.T, w *world) {
 			var broken *replica
 			overloaded := true

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package packets
+
+func read(uintptr) Count { return Count{} }
