@@ -82,8 +82,8 @@ func (c *session) start(ctx context.Context, frame wire.Frame, ticket framedserv
 	switch frame.Op {
 	case wire.OpTrip:
 		d := wire.Decode(frame.Body)
-		median := s.writes.NoteTrip(time.Duration(min(d.Uint(), 1<<32)) * time.Microsecond)
-		c.conn.Reply(ticket, wire.AppendUints(nil, uint64(median.Microseconds())), nil)
+		s.writes.NoteTrip(time.Duration(min(d.Uint(), 1<<32)) * time.Microsecond)
+		c.conn.Reply(ticket, nil, nil)
 		return nil
 	case wire.OpGateway:
 		if err := s.gateways.announce(c, string(frame.Body)); err != nil {

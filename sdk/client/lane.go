@@ -78,6 +78,9 @@ type lane struct {
 	// waited for nothing but room in the window, while others were answered.
 	heardOn               *framed.Conn
 	heardAt, crowdedSince time.Time
+	// overtaken has answered nothing since a read of overtakenAt was answered elsewhere. Until it does, the rival gets the reads.
+	overtaken   *framed.Conn
+	overtakenAt time.Time
 	// redials counts the lane's own connections that were given up for silence since that answer.
 	own     map[*link]*framed.Conn
 	redials int
@@ -181,18 +184,24 @@ func (l *lane) whenReady(ready func()) {
 func (l *lane) route(now time.Time) (*view, *link, error) {
 	v := l.pool.use(now)
 	choice := v.choice(l.audience)
-	way := wayOf(choice.Direct)
-	if l.gateways {
-		way.Gateway = choice.Gateway
-	}
-	switch to := v.links[way]; {
+	switch to := v.links[l.via(choice.Way())]; {
 	case l.life.Err() != nil:
 		return v, nil, ErrClosed
 	case to == nil:
 		return v, nil, cmp.Or(choice.Err, errNoAnswer)
+	case to.Conn == l.overtaken:
+		return v, cmp.Or(v.links[l.via(choice.Rival)], to), nil
 	default:
 		return v, to, nil
 	}
+}
+
+// via leaves out a way's gateway, unless gateways carry this kind of call.
+func (l *lane) via(way topology.Way) topology.Way {
+	if !l.gateways {
+		way.Gateway = ""
+	}
+	return way
 }
 
 // send sends the calls that wait, as far as there is room.
@@ -235,7 +244,9 @@ func (l *lane) send(now time.Time) {
 		case !l.transmit(c, l.connOn(to), now):
 			continue
 		default:
-			c.replica = v.choice(l.audience).Direct.ID
+			if c.replica = v.choice(l.audience).Direct.ID; l.compares(v.choice(l.audience)) {
+				l.checkBy(now.Add(topology.OverdueAfter), now)
+			}
 		}
 		if (*from)[0] = nil; len(*from) == 1 {
 			*from = (*from)[:0]
@@ -273,13 +284,19 @@ func (l *lane) transmit(c *call, conn *framed.Conn, now time.Time) bool {
 		l.failedOn(conn, err, now)
 		return false
 	}
+	l.flushLater(conn)
+	c.message, c.sentAt, c.index = message{on: conn, written: number}, now, len(l.sent)
+	l.last, l.queuedWeight = c.message, 0
+	l.sent, l.weight = append(l.sent, c), l.weight+c.weight()
+	return true
+}
+
+// flushLater has unlock write what is queued on conn.
+func (l *lane) flushLater(conn *framed.Conn) {
 	if l.unflushed != nil && l.unflushed != conn {
 		go l.unflushed.Flush()
 	}
-	c.message, c.sentAt, c.index = message{on: conn, written: number}, now, len(l.sent)
-	l.last, l.unflushed, l.queuedWeight = c.message, conn, 0
-	l.sent, l.weight = append(l.sent, c), l.weight+c.weight()
-	return true
+	l.unflushed = conn
 }
 
 // withdraw takes a call out of sent.
@@ -323,6 +340,9 @@ func (c *call) Answered(from *framed.Conn, body []byte, err error) {
 	l, now := c.lane, time.Now()
 	var done func([]byte, error)
 	l.mu.Lock()
+	if from == l.overtaken {
+		l.overtaken = nil
+	}
 	switch {
 	case c.on != from:
 	case errors.Is(err, ErrWrongCluster):

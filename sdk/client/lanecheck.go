@@ -32,8 +32,14 @@ func (l *lane) check() {
 	defer l.unlock()
 	now := time.Now()
 	l.checkAt = time.Time{}
+	if l.overtaken != nil && now.Sub(l.overtakenAt) >= topology.StallAfter {
+		l.overtakenAt = now
+		l.pool.doubt(wayOf(l.overtaken.Target))
+	}
 	if len(l.sent) > 0 {
-		l.checkStall(now)
+		oldest := slices.MinFunc(l.sent, func(a, b *call) int { return a.sentAt.Compare(b.sentAt) })
+		l.checkOverdue(oldest, now)
+		l.checkStall(oldest, now)
 	} else if _, _, err := l.route(now); err != nil && len(l.again)+len(l.queue) > 0 {
 		l.pool.doubt(topology.Way{})
 	}
@@ -46,8 +52,7 @@ func (l *lane) check() {
 
 // checkStall moves the calls from the oldest one's way if that has gone quiet and the pool
 // then prefers another. A frozen process keeps its connections open, and so does one that is only slow: the pool tells them apart.
-func (l *lane) checkStall(now time.Time) {
-	oldest := slices.MinFunc(l.sent, func(a, b *call) int { return a.sentAt.Compare(b.sentAt) })
+func (l *lane) checkStall(oldest *call, now time.Time) {
 	conn, quiet := oldest.on, now.Sub(oldest.sentAt)
 	if conn == l.heardOn {
 		quiet = min(quiet, now.Sub(l.heardAt))

@@ -109,7 +109,7 @@ func (p *pool) use(now time.Time) *view {
 	return p.step(func(now time.Time) { p.renewAt = p.state.Use(now) })
 }
 
-// doubt takes a way on which a call is overdue or has failed, or the zero Way for a call that has none.
+// doubt takes a way on which a call has stalled or failed, or the zero Way for a call that has none.
 func (p *pool) doubt(way topology.Way) *view {
 	return p.step(func(now time.Time) {
 		if l := p.links[way]; l != nil && l.Err() != nil {
@@ -165,6 +165,9 @@ func (p *pool) step(event func(now time.Time)) *view {
 			p.links[ask.Way].answersAtPing = p.links[ask.Way].Answers()
 		}
 		go p.links[ask.Way].Send(wire.OpStatus, body, &statusCall{pool: p, ask: ask})
+	}
+	if len(orders.Races) > 0 {
+		go p.race(orders.Races, p.links)
 	}
 	for _, target := range orders.Probes {
 		l := p.links[wayOf(target)]

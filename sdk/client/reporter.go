@@ -80,7 +80,7 @@ type Reporter struct {
 func (c *Client) NewReporter(config ReporterConfig) *Reporter {
 	config.MaxDelay, config.MaxPending = min(cmp.Or(config.MaxDelay, longestDelay), longestDelay), cmp.Or(config.MaxPending, defaultMaxPending)
 	life, stop := context.WithCancelCause(c.life)
-	r := &Reporter{config: config, client: c, stop: stop, trips: trips{pool: c.pool}}
+	r := &Reporter{config: config, client: c, stop: stop}
 	r.lane = c.pool.newLane(life, laneKind{audience: leaderOnly, gateways: true, window: math.MaxInt, handsBack: true})
 	r.timer = poll.Main.NewTimer(r.expire)
 	// A connection has one store's share of the leader, so a client's further Reporters get their own.

@@ -10,7 +10,6 @@ import (
 
 // trips tells the leader of the mean round trip of a store's short messages, from which it knows whether gateways are needed.
 type trips struct {
-	pool  *pool
 	due   time.Time
 	sum   time.Duration
 	count int
@@ -23,22 +22,10 @@ func (t *trips) note(answered *call) {
 	}
 	t.sum, t.count = t.sum+now.Sub(answered.sentAt), t.count+1
 	if now.After(t.due) {
-		told := toldTrip{pool: t.pool, micros: uint64(t.sum.Microseconds()) / uint64(t.count)}
-		answered.answeredOn.Send(wire.OpTrip, wire.AppendUints(nil, told.micros), told)
+		answered.answeredOn.Send(wire.OpTrip, wire.AppendUints(nil, uint64(t.sum.Microseconds())/uint64(t.count)), t)
 		t.due, t.sum, t.count = now.Add(wire.TripPeriod), 0, 0
 	}
 }
 
-type toldTrip struct {
-	pool   *pool
-	micros uint64
-}
-
-// Answered may leave a gateway that is slower than the median store's. The chance is the part of the trip that
-// is excess, so a gateway sheds stores in proportion, and they do not all go at once.
-func (t toldTrip) Answered(from *framed.Conn, body []byte, err error) {
-	d := wire.Decode(body)
-	if median := d.Uint(); err == nil && median > 0 && from.Target.Gateway != "" && rand.N(t.micros+1) > median {
-		t.pool.step(func(time.Time) { t.pool.state.LeaveGateway(wayOf(from.Target)) })
-	}
-}
+// Answered implements framed.Exchange.
+func (*trips) Answered(*framed.Conn, []byte, error) {}

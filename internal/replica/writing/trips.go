@@ -18,18 +18,17 @@ type trips struct {
 	told  []time.Duration
 	// reports and sumMicros are the histogram's as of began.
 	reports, sumMicros uint64
-	// median is the last period's, and outside how much of it was not spent here.
-	median, outside time.Duration
+	// outside is how much of the last period's median was not spent here.
+	outside time.Duration
 }
 
-// NoteTrip takes a store's mean round trip, and returns the median store's, or 0.
-func (s *Service) NoteTrip(trip time.Duration) (median time.Duration) {
+// NoteTrip takes a store's mean round trip.
+func (s *Service) NoteTrip(trip time.Duration) {
 	t := s.lockTrips()
 	defer t.mu.Unlock()
 	if len(t.told) < mostTrips {
 		t.told = append(t.told, trip)
 	}
-	return t.median
 }
 
 // NetworkWait returns how much of the median store's round trip has lately been spent outside this replica.
@@ -48,11 +47,10 @@ func (s *Service) lockTrips() *trips {
 		return t
 	}
 	reports, sumMicros := s.latency.total()
-	t.median, t.outside = 0, 0
+	t.outside = 0
 	if len(t.told) > 0 && reports > t.reports && age < 2*wire.TripPeriod {
 		slices.Sort(t.told)
-		t.median = t.told[len(t.told)/2]
-		t.outside = max(t.median-time.Duration((sumMicros-t.sumMicros)/(reports-t.reports))*time.Microsecond, 0)
+		t.outside = max(t.told[len(t.told)/2]-time.Duration((sumMicros-t.sumMicros)/(reports-t.reports))*time.Microsecond, 0)
 	}
 	t.began, t.told, t.reports, t.sumMicros = time.Now(), t.told[:0], reports, sumMicros
 	return t

@@ -22,7 +22,6 @@ func TestTheNetworksWaitIsTheMedianTripLessTheTimeSpentHere(t *testing.T) {
 		}
 		period(2*time.Millisecond, 900, 11, 12, 3, 13)
 		require.Equal(t, 10*time.Millisecond, s.NetworkWait(), "one slow store does not count")
-		require.Equal(t, 12*time.Millisecond, s.NoteTrip(31*time.Millisecond))
 
 		period(30*time.Millisecond, 31, 31)
 		require.Equal(t, time.Millisecond, s.NetworkWait(), "nor does a slow disk")

@@ -18,7 +18,9 @@ const (
 	firstOverloadPause, longestOverloadPause = 100 * time.Millisecond, time.Second
 	// successesPerMove pay for sending one call twice.
 	successesPerMove = 10
-	mostDoublings    = 10
+	// A copy of a read costs as much if it is answered first, and otherwise successesPerCopy. So many copies may be unpaid.
+	successesPerCopy, unpaidCopies = 100, 64
+	mostDoublings                  = 10
 )
 
 // DeadAfter is how long a ping may go unanswered before its connection is replaced, so that a call with this timeout
@@ -41,6 +43,8 @@ type Retry struct {
 	failures int
 	// moves counts the times that calls were taken from a way that had stalled, since unpaid was last 0.
 	moves, unpaid int
+	// owed is how many successes the copies still cost.
+	owed int
 	// way is the one that failed last, which gets no call before resume.
 	way    Way
 	resume time.Time
@@ -65,11 +69,24 @@ func (r *Retry) Moved(calls int) {
 	r.moves, r.unpaid = min(r.moves+1, mostDoublings/2), r.unpaid+calls*successesPerMove
 }
 
+// MayCopy reports whether an overdue read may be sent on a second way too, and if so counts it.
+func (r *Retry) MayCopy() bool {
+	if r.owed >= unpaidCopies*successesPerCopy {
+		return false
+	}
+	r.owed += successesPerCopy
+	return true
+}
+
+// CopyWon says that a copy was answered first.
+func (r *Retry) CopyWon() { r.owed = max(r.owed-successesPerCopy+successesPerMove, 0) }
+
 // Succeeded takes a final answer, which may be a refusal.
 func (r *Retry) Succeeded() {
 	if r.failures /= 2; r.room > 0 {
 		r.room++
 	}
+	r.owed = max(r.owed-1, 0)
 	if r.unpaid = max(r.unpaid-1, 0); r.unpaid == 0 {
 		r.moves = 0
 	}

@@ -3,15 +3,18 @@
 //
 // Tell the State of each event, then call Step, carry out its orders, and call it again at the time
 // that it names. The State asks each replica for its status once, and then waits for the replica to
-// push the next. It asks again only to tell a frozen replica from a slow one, when a call is overdue.
+// push the next. It asks again only to tell a frozen replica from a slow one, when a call has stalled.
+// Among the ways that are not dead, package choice finds the quick one.
 package topology
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
 
 	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/choice"
 	"quarry.example/quarry/internal/transport/framed"
 	"quarry.example/quarry/internal/transport/refusal"
 )
@@ -51,9 +54,8 @@ type State struct {
 	activeUntil, doubtUntil time.Time
 	// reader is the address that the last Step chose for reads.
 	reader string
-	// favourite is the gateway that comes before the others, if any, and candidate takes its place once it has answered.
-	favourite string
-	candidate Way
+	// reads and writes choose among the ways that are not dead.
+	reads, writes contest
 }
 
 // path is a Way, and what is known of it.
@@ -64,6 +66,8 @@ type path struct {
 	// status is the last answer, and failure what has gone wrong since.
 	status  *quarryv1.StatusResponse
 	failure error
+	// gateways are those of the status, in this client's order.
+	gateways []string
 
 	// keptUntil is how long it keeps the client's reads though it is behind. Followers that are short of
 	// cores are behind by turns, and a crowd that followed that would keep them so.
@@ -101,6 +105,7 @@ func (s *State) deadAt(p *path) time.Time {
 // New returns a State that knows only the endpoints.
 func New(config Config) *State {
 	s := &State{config: config, random: rand.New(rand.NewPCG(config.Seed, 0))}
+	s.reads.Chooser, s.writes.Chooser = choice.New[Way](config.Seed), choice.New[Way](^config.Seed)
 	for _, address := range config.Endpoints {
 		s.add(Way{Address: address}).seed = true
 	}
@@ -132,7 +137,7 @@ func (s *State) Use(now time.Time) (again time.Time) {
 	return now.Add(activeFor / 2)
 }
 
-// Doubt says that a call on this way is overdue or was refused, or with the zero Way that a call has none.
+// Doubt says that a call on this way has stalled or was refused, or with the zero Way that a call has none.
 func (s *State) Doubt(way Way, now time.Time) {
 	for _, p := range s.paths {
 		if now.After(s.doubtUntil) {
@@ -158,21 +163,6 @@ func (s *State) MetStranger(address string, refused error, now time.Time) {
 	if p := s.find(Way{Address: address}); p != nil {
 		s.fail(p, refused, now)
 	}
-}
-
-// LeaveGateway says that this way's gateway is slow. Another is drawn, and gets the calls once it has answered.
-func (s *State) LeaveGateway(slow Way) {
-	replica := s.find(Way{Address: slow.Address})
-	if replica == nil || len(replica.status.GetGateways()) == 0 {
-		return
-	}
-	for _, p := range s.paths {
-		if p.Gateway != "" && p.Gateway != slow.Gateway {
-			p.close()
-		}
-	}
-	gateways := replica.status.GetGateways()
-	s.candidate = Way{slow.Address, gateways[s.random.IntN(len(gateways))]}
 }
 
 // Answered takes the outcome of an Ask. An error, which may also be that of the way's connection, closes the way.
@@ -229,6 +219,7 @@ func (s *State) admit(p *path, status *quarryv1.StatusResponse) error {
 		return err
 	}
 	p.ID = status.GetId()
+	p.gateways = slices.SortedFunc(slices.Values(status.GetGateways()), func(a, b string) int { return cmp.Compare(s.rank(a), s.rank(b)) })
 	if !status.GetServing() || s.config.OnlyEndpoints {
 		return nil
 	}

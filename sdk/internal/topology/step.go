@@ -21,9 +21,10 @@ type Orders struct {
 	View
 	// Open lists the ways that are to have a connection. Any other's must be closed, and its answers dropped.
 	// So must that of a way in Dial, which gets a new one.
-	Open []Way
-	Dial []framed.Target
-	Asks []Ask
+	Open  []Way
+	Dial  []framed.Target
+	Asks  []Ask
+	Races []Race
 	// Probes are open ways whose ping is long overdue, though calls have no better one. Each is to be asked on a
 	// second connection, and the first closed if only the second answers.
 	Probes []framed.Target
@@ -69,6 +70,7 @@ func (s *State) Step(now time.Time) Orders {
 		o.wakeAt(p.keptUntil, now)
 		p.doubted, p.trial = false, false
 	}
+	s.orderRaces(&o, now)
 	return o
 }
 

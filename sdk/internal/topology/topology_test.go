@@ -36,7 +36,7 @@ func TestAClientFindsWhatWorksAfterAnyFaultsAndThenAsksNothing(t *testing.T) {
 		require.Equal(t, "r2", v.Leader.Direct.Address, "seed %d", seed)
 		require.NotEqualValues(t, 2, v.Reader.Direct.ID, "seed %d", seed)
 		require.False(t, w.servers[v.Reader.Direct.Address].behind, "seed %d", seed)
-		require.Equal(t, []health{up, up}, []health{w.healthOf(v.Leader.way()), w.healthOf(v.Reader.way())}, "seed %d", seed)
+		require.Equal(t, []health{up, up}, []health{w.healthOf(v.Leader.Way()), w.healthOf(v.Reader.Way())}, "seed %d", seed)
 
 		for _, s := range w.servers {
 			s.health = up
@@ -92,9 +92,9 @@ func TestFollowersThatAreBrieflySilentKeepTheirReads(t *testing.T) {
 func TestAFrozenLeaderDrawsOnePingAndNoCrowd(t *testing.T) {
 	w := newWorld(Config{Endpoints: []string{"r1"}}, 3, 24)
 	w.run(time.Second, nil)
-	way := w.orders.Leader.way()
+	way := w.orders.Leader.Way()
 	w.servers["r1"].health, w.asks = frozen, 0
-	w.run(5*time.Second, func() { require.Equal(t, way, w.orders.Leader.way()) })
+	w.run(5*time.Second, func() { require.Equal(t, way, w.orders.Leader.Way()) })
 	require.Equal(t, 2, w.asks, "one each way")
 	w.elect(2)
 	w.run(10*time.Millisecond, nil)
@@ -165,52 +165,16 @@ func TestAClientStaysWithAFollowerThatIsBehindOnlyNowAndThen(t *testing.T) {
 	require.NotEqual(t, home, w.orders.Reader.Direct.Address)
 }
 
-func TestASlowGatewayIsLeftOnlyForOneThatHasAnswered(t *testing.T) {
-	w := newWorld(Config{Endpoints: []string{"r1"}}, 3, 24)
-	w.run(time.Second, nil)
-	used := map[string]bool{}
-	for round := range 40 {
-		before := w.orders.Leader.way()
-		w.LeaveGateway(before)
-		candidate := w.servers[w.candidate.Gateway]
-		if round%2 == 0 && w.candidate != before {
-			candidate.health = frozen
-			w.run(time.Second, func() { require.Equal(t, before, w.orders.Leader.way()) })
-			candidate.health = up
-		}
-		want := w.candidate
-		w.run(time.Second, func() { require.NotEmpty(t, w.orders.Leader.Gateway) })
-		require.Equal(t, want, w.orders.Leader.way())
-		require.LessOrEqual(t, len(w.orders.Open), 3+4, "ways that were left are closed")
-		used[want.Gateway] = true
-	}
-	require.Greater(t, len(used), 12)
-}
-
-func TestAGatewayThatWasDrawnIsLeftAloneOnceItIsUnlisted(t *testing.T) {
-	w := newWorld(Config{Endpoints: []string{"r1"}}, 3, 2)
-	w.run(time.Second, nil)
-	for slow := w.orders.Leader.way(); w.candidate == (Way{}) || w.candidate == slow; {
-		w.LeaveGateway(slow)
-	}
-	w.servers["g0"].health, w.servers["g1"].health, w.gateways = dead, dead, nil
-	w.elect(1)
-	w.run(time.Second, nil)
-	w.asks = 0
-	w.run(time.Second, nil)
-	require.Zero(t, w.asks)
-}
-
 func TestAClientThatIsCutFromTheLeaderGoesOnThroughItsGateway(t *testing.T) {
 	w := newWorld(Config{Endpoints: []string{"r1"}}, 3, 2)
 	w.run(time.Second, nil)
-	way := w.orders.Leader.way()
+	way := w.orders.Leader.Way()
 	w.servers["r1"].cut = true
-	w.run(3*time.Second, func() { require.Equal(t, way, w.orders.Leader.way()) })
+	w.run(3*time.Second, func() { require.Equal(t, way, w.orders.Leader.Way()) })
 	require.Error(t, w.orders.Leader.Err, "calls that gateways do not carry have no way")
 	w.servers["r1"].health = dead
 	w.run(time.Second, nil)
-	require.Zero(t, w.orders.Leader.way())
+	require.Zero(t, w.orders.Leader.Way())
 }
 
 func TestOnlyASilentReplicaThatCallsWaitForIsProbedAndRarely(t *testing.T) {

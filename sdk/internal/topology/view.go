@@ -37,7 +37,13 @@ type Choice struct {
 	// Gateway is for the calls that gateways carry. It may be empty. If it is set, those can go on despite Err.
 	Gateway string
 	Err     error
+	// Rival is the next best way, or zero. It may have no connection yet. Overdue does nothing before DeafUntil.
+	Rival     Way
+	DeafUntil time.Time
 }
+
+// Way returns the way for the calls that gateways carry.
+func (c *Choice) Way() Way { return Way{c.Direct.Address, c.Gateway} }
 
 // fitness ranks a replica for reads, the best first.
 type fitness int
@@ -121,28 +127,31 @@ func (p *path) unlisted() int {
 	return 1
 }
 
-func (s *State) choose(gateways bool, now time.Time) View {
+func (s *State) choose(active bool, now time.Time) View {
 	id, term := s.leader()
 	replicas := slices.DeleteFunc(slices.Clone(s.paths), func(p *path) bool { return p.Gateway != "" })
 	slices.SortStableFunc(replicas, func(a, b *path) int {
 		return cmp.Or(cmp.Compare(a.fitness(id, term, now), b.fitness(id, term, now)),
 			cmp.Compare(s.rank(strconv.FormatUint(a.ID, 10)), s.rank(strconv.FormatUint(b.ID, 10))), a.unlisted()-b.unlisted())
 	})
-	choice := func(i int) Choice {
-		if i < 0 || s.mixed != nil || replicas[i].trouble() != nil {
+	choice := func(c *contest, among []*path) Choice {
+		if len(among) == 0 || s.mixed != nil || among[0].trouble() != nil {
 			return Choice{Err: cmp.Or(s.mixed, summarize(replicas))}
 		}
-		c := Choice{Direct: replicas[i].Target}
-		if c.Direct.ClusterID = s.config.ClusterID; gateways && !s.config.OnlyEndpoints {
-			c.Gateway = s.chooseGateway(replicas[i], now)
+		if !active {
+			among = among[:1]
 		}
-		return c
+		return s.pick(c, among, active && !s.config.OnlyEndpoints, now)
 	}
 	leader := slices.IndexFunc(replicas, func(p *path) bool {
 		return p.ID == id && p.trouble() == nil && (p.status.GetLeader() == id || p.status.GetTerm() < term)
 	})
-	v := View{ClusterID: s.config.ClusterID, Leader: choice(leader), Reader: choice(0), settled: replicas[0].fitness(id, term, now) == prompt}
-	if leader < 0 && gateways && s.mixed == nil {
+	best := replicas[0].fitness(id, term, now)
+	readers := slices.DeleteFunc(slices.Clone(replicas), func(p *path) bool { return p.fitness(id, term, now) != best })
+	readers = slices.CompactFunc(readers, func(a, b *path) bool { return a.ID == b.ID })
+	v := View{ClusterID: s.config.ClusterID, settled: best == prompt}
+	v.Leader, v.Reader = choice(&s.writes, replicas[max(leader, 0):leader+1]), choice(&s.reads, readers)
+	if leader < 0 && active && s.mixed == nil {
 		if p := s.wayRound(id, now); p != nil {
 			v.Leader.Direct, v.Leader.Gateway = framed.Target{Address: p.Address, ID: id, ClusterID: v.ClusterID}, p.Gateway
 		}
@@ -164,29 +173,25 @@ func (s *State) wayRound(member uint64, now time.Time) *path {
 	return nil
 }
 
+// try has a way to a known replica connected.
+func (s *State) try(way Way) *path {
+	p := s.add(way)
+	p.ID, p.trial = s.find(Way{Address: way.Address}).ID, true
+	return p
+}
+
+// broken reports whether a way through a gateway is dead. A ping goes all the way, so
+// its silence is the gateway's only if the replica has answered its own.
+func (p *path) broken(replica *path, now time.Time) bool {
+	return p.failure != nil || p.silent(now) && (replica.pinged.IsZero() || p.pinged.Add(StallAfter).Before(replica.pinged))
+}
+
 // chooseGateway returns the client's first choice among the replica's gateways that work, if any does,
 // and has the ones before it tried.
 func (s *State) chooseGateway(replica *path, now time.Time) string {
-	try := func(gateway string) *path {
-		p := s.add(Way{replica.Address, gateway})
-		p.ID, p.trial = replica.ID, true
-		return p
-	}
-	if s.candidate.Address == replica.Address && slices.Contains(replica.status.GetGateways(), s.candidate.Gateway) {
-		if p := try(s.candidate.Gateway); p.open && p.pinged.IsZero() {
-			s.favourite, s.candidate = p.Gateway, Way{}
-		}
-	}
-	ranked := slices.SortedFunc(slices.Values(replica.status.GetGateways()), func(a, b string) int { return cmp.Compare(s.rank(a), s.rank(b)) })
-	if i := slices.Index(ranked, s.favourite); i > 0 {
-		ranked = slices.Insert(slices.Delete(ranked, i, i+1), 0, s.favourite)
-	}
-	for i, gateway := range ranked {
-		p := try(gateway)
-		switch {
-		case p.failure != nil:
-		// A ping goes all the way, so its silence is the gateway's only if the replica has answered its own.
-		case p.silent(now) && (replica.pinged.IsZero() || p.pinged.Add(StallAfter).Before(replica.pinged)):
+	for i, gateway := range replica.gateways {
+		switch p := s.try(Way{replica.Address, gateway}); {
+		case p.broken(replica, now):
 		case p.status != nil || i < trustedGateways:
 			return gateway
 		default:

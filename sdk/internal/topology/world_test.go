@@ -118,8 +118,6 @@ func (w *world) step() {
 	w.asked, w.asks = append(w.asked, w.orders.Asks...), w.asks+len(w.orders.Asks)
 }
 
-func (c *Choice) way() Way { return Way{c.Direct.Address, c.Gateway} }
-
 func (w *world) run(length time.Duration, each func()) {
 	for end := w.now.Add(length); w.now.Before(end); w.now = w.now.Add(time.Millisecond) {
 		for _, s := range w.servers {
@@ -164,8 +162,8 @@ func (w *world) answer() {
 func (w *world) call() {
 	w.Use(w.now)
 	for _, choice := range []Choice{w.orders.Leader, w.orders.Reader} {
-		if choice.Err != nil || w.healthOf(choice.way()) != up {
-			w.Doubt(choice.way(), w.now)
+		if choice.Err != nil || w.healthOf(choice.Way()) != up {
+			w.Doubt(choice.Way(), w.now)
 		}
 	}
 	w.step()

@@ -44,7 +44,7 @@ const (
 	OpScan                 // a protobuf ScanRequest; the next key and spans
 	OpSize                 // a range; a size
 	OpGateway              // where clients reach the gateway that sends it, and perhaps a space and more; a protobuf StatusResponse
-	OpTrip                 // how many microseconds the sender's reports have lately taken to be answered; the same of the median store, or 0
+	OpTrip                 // how many microseconds the sender's reports have lately taken to be answered; empty
 )
 
 // GatewayPeriod is how often a gateway sends OpGateway to each replica.

@@ -1,0 +1,110 @@
+package topology
+
+import (
+	"slices"
+	"time"
+
+	"quarry.example/quarry/internal/choice"
+)
+
+const (
+	// OverdueAfter is half of what a heartbeat or lookup may take, which leaves time for another way.
+	OverdueAfter = 10 * time.Millisecond
+	// mostWays is how many a client compares, for the leader and for reads.
+	mostWays = 4
+	// A rival is dialled at some time within dialSpread. One stall makes every client's call overdue, and their handshakes would be the next.
+	dialSpread = time.Second
+)
+
+// Race is a probe to send on a way. It must do no harm, and for reads it must be one, since they wait for more than pings do.
+type Race struct {
+	Way
+	ForReads bool
+	number   uint64
+}
+
+// contest chooses among the ways that one kind of call could take.
+type contest struct {
+	*choice.Chooser[Way]
+	plan choice.Plan[Way]
+	// dialAt is when to connect to the rival, or zero.
+	dialAt time.Time
+}
+
+func (s *State) contest(forReads bool) *contest {
+	if forReads {
+		return &s.reads
+	}
+	return &s.writes
+}
+
+// Overdue says that a short call has waited for OverdueAfter, and still does.
+func (s *State) Overdue(forReads bool, now time.Time) {
+	c := s.contest(forReads)
+	if p := s.find(c.plan.Rival); p != nil && p.open && p.status != nil {
+		c.Overdue()
+	} else if c.dialAt.IsZero() {
+		c.dialAt = now.Add(time.Duration(s.random.Int64N(int64(dialSpread))))
+	}
+}
+
+// Raced says that a Race has been answered, and not with a refusal.
+func (s *State) Raced(race Race, now time.Time) {
+	s.contest(race.ForReads).Answered(race.number, race.Way, now)
+}
+
+// waysTo lists ways to replicas that are equally fit, the preferred first. Each differs from the one before
+// in both replica and gateway, if there are two, so that no one slow server spoils both sides of a race.
+func (s *State) waysTo(replicas []*path, gateways bool, now time.Time) []Way {
+	ways := []Way{{Address: replicas[0].Address}}
+	if gateways {
+		ways[0].Gateway = s.chooseGateway(replicas[0], now)
+	}
+	for i := 1; i < mostWays; i++ {
+		replica := replicas[i%len(replicas)]
+		var working []string
+		if gateways {
+			working = slices.DeleteFunc(slices.Clone(replica.gateways), func(gateway string) bool {
+				p := s.find(Way{replica.Address, gateway})
+				return p != nil && p.broken(replica, now)
+			})
+		}
+		if len(working) < 2 {
+			working = append(working, "")
+		}
+		if way := (Way{replica.Address, working[i%len(working)]}); !slices.Contains(ways, way) {
+			ways = append(ways, way)
+		}
+	}
+	return ways
+}
+
+// pick returns the quickest way to one of replicas.
+func (s *State) pick(c *contest, replicas []*path, gateways bool, now time.Time) Choice {
+	c.plan = c.Step(s.waysTo(replicas, gateways, now), now)
+	s.try(c.plan.Use)
+	if c.plan.Race != 0 || !c.dialAt.IsZero() && !now.Before(c.dialAt) {
+		c.dialAt = time.Time{}
+		s.try(c.plan.Rival)
+	}
+	chosen := Choice{Direct: s.find(Way{Address: c.plan.Use.Address}).Target, Gateway: c.plan.Use.Gateway, DeafUntil: c.plan.DeafUntil}
+	if chosen.Direct.ClusterID = s.config.ClusterID; c.plan.Rival != c.plan.Use {
+		chosen.Rival = c.plan.Rival
+	}
+	return chosen
+}
+
+// orderRaces follows the rest of a Step, which has opened their ways.
+func (s *State) orderRaces(o *Orders, now time.Time) {
+	for _, forReads := range []bool{false, true} {
+		c := s.contest(forReads)
+		for _, way := range []Way{c.plan.Use, c.plan.Rival} {
+			if c.plan.Race != 0 && slices.Contains(o.Open, way) {
+				o.Races = append(o.Races, Race{way, forReads, c.plan.Race})
+			}
+		}
+		c.plan.Race = 0
+		o.wakeAt(c.plan.Next, now)
+		o.wakeAt(c.dialAt, now)
+	}
+}
