@@ -82,8 +82,9 @@ type lane struct {
 	overtaken   *framed.Conn
 	overtakenAt time.Time
 	// redials counts the lane's own connections that were given up for silence since that answer.
-	own     map[*link]*framed.Conn
-	redials int
+	own       map[*link]*framed.Conn
+	redials   int
+	standByAt time.Time
 	// The lane is checked by its timer, which is due at checkAt unless that is zero, and when awaited ends.
 	timer   *poll.Timer
 	checkAt time.Time
@@ -99,6 +100,11 @@ type lane struct {
 func (p *pool) newLane(life context.Context, kind laneKind) *lane {
 	l := &lane{laneKind: kind, life: life, pool: p}
 	l.timer, l.refusing = poll.Main.NewTimer(l.check), poll.Main.NewTimer(l.deliverRefused)
+	if kind.handsBack && p.config.TLS != nil {
+		p.mu.Lock()
+		p.state.StandBy()
+		p.mu.Unlock()
+	}
 	if l.flush == nil {
 		l.flush = (*framed.Conn).Flush
 	}

@@ -43,6 +43,7 @@ func (l *lane) check() {
 	} else if _, _, err := l.route(now); err != nil && len(l.again)+len(l.queue) > 0 {
 		l.pool.doubt(topology.Way{})
 	}
+	l.standBy(now)
 	l.expire(now)
 	l.send(now)
 	if len(l.again)+len(l.queue)+len(l.sent) > 0 {

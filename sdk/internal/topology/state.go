@@ -56,6 +56,7 @@ type State struct {
 	reader string
 	// reads and writes choose among the ways that are not dead.
 	reads, writes contest
+	standsBy      bool
 }
 
 // path is a Way, and what is known of it.
@@ -136,6 +137,9 @@ func (s *State) Use(now time.Time) (again time.Time) {
 	s.activeUntil = now.Add(activeFor)
 	return now.Add(activeFor / 2)
 }
+
+// StandBy has a way kept open to each replica that may lead next, so that a failover waits for no handshake.
+func (s *State) StandBy() { s.standsBy = true }
 
 // Doubt says that a call on this way has stalled or was refused, or with the zero Way that a call has none.
 func (s *State) Doubt(way Way, now time.Time) {

@@ -27,6 +27,8 @@ const (
 type View struct {
 	ClusterID      uint64
 	Leader, Reader Choice
+	// Heirs are the ways that would be the Leader's after an election, if the State stands by.
+	Heirs []Way
 	// settled says that no better reader could turn up.
 	settled bool
 }
@@ -151,6 +153,11 @@ func (s *State) choose(active bool, now time.Time) View {
 	readers = slices.CompactFunc(readers, func(a, b *path) bool { return a.ID == b.ID })
 	v := View{ClusterID: s.config.ClusterID, settled: best == prompt}
 	v.Leader, v.Reader = choice(&s.writes, replicas[max(leader, 0):leader+1]), choice(&s.reads, readers)
+	for _, p := range replicas {
+		if active && s.standsBy && p.listed && p.ID != id && p.trouble() == nil {
+			v.Heirs = append(v.Heirs, Way{p.Address, s.chooseGateway(p, now)})
+		}
+	}
 	if leader < 0 && active && s.mixed == nil {
 		if p := s.wayRound(id, now); p != nil {
 			v.Leader.Direct, v.Leader.Gateway = framed.Target{Address: p.Address, ID: id, ClusterID: v.ClusterID}, p.Gateway

@@ -21,7 +21,7 @@ type renewedCredentials struct {
 func (c renewedCredentials) ClientHandshake(ctx context.Context, authority string, conn net.Conn) (net.Conn, credentials.AuthInfo, error) {
 	open, closed := context.WithCancel(context.Background())
 	conn = closeNoted{conn, closed}
-	config := security.Expect(c.config, c.server)
+	config := security.ExpectAt(c.config, c.server, authority)
 	secured, info, err := credentials.NewTLS(config).ClientHandshake(ctx, cmp.Or(config.ServerName, authority), conn)
 	if err == nil {
 		security.OnDistrustOfServer(open, c.config, new(info.(credentials.TLSInfo).State), func() { _ = conn.Close() })

@@ -68,7 +68,7 @@ func Framed(ctx context.Context, address string, tlsConfig *tls.Config, server s
 	socket := &poll.Socket{TCPConn: raw.(*net.TCPConn), OnClose: closed}
 	var conn net.Conn = socket
 	if tlsConfig != nil {
-		config := security.Expect(tlsConfig, server)
+		config := security.ExpectAt(tlsConfig, server, address)
 		host, _, _ := net.SplitHostPort(address) // It has been dialled.
 		config.ServerName = cmp.Or(config.ServerName, host)
 		secured := tls.Client(conn, config)

@@ -47,7 +47,9 @@ func onDistrust(open context.Context, config *tls.Config, state *tls.ConnectionS
 // Accept makes a server's handshake on raw, which it closes if the caller's authority is dropped
 // before open ends.
 func Accept(open context.Context, raw net.Conn, config *tls.Config) (*tls.Conn, error) {
-	secured := tls.Server(raw, Current(config))
+	current := Current(config).Clone()
+	resume(config, current, "")
+	secured := tls.Server(raw, current)
 	if err := secured.HandshakeContext(context.WithValue(context.WithoutCancel(open), isCurrent{}, true)); err != nil {
 		return nil, err
 	}

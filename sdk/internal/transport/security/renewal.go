@@ -46,12 +46,16 @@ type RenewedKey struct {
 	FirstPool *x509.CertPool
 }
 
-// newest returns nil for a config that is never renewed.
-func newest(config *tls.Config) *Credentials {
-	if config == nil || len(config.Certificates) == 0 {
-		return nil
+func renewedKey(config *tls.Config) (key RenewedKey, renewed bool) {
+	if config != nil && len(config.Certificates) > 0 {
+		key, renewed = config.Certificates[0].PrivateKey.(RenewedKey)
 	}
-	if key, renewed := config.Certificates[0].PrivateKey.(RenewedKey); renewed {
+	return key, renewed
+}
+
+// newest reads the folder. It returns nil for a config that is never renewed.
+func newest(config *tls.Config) *Credentials {
+	if key, renewed := renewedKey(config); renewed {
 		return key.Newest()
 	}
 	return nil
@@ -59,7 +63,8 @@ func newest(config *tls.Config) *Credentials {
 
 // isFollowed says whether one of config's pools is renewed.
 func isFollowed(config *tls.Config, pool *x509.CertPool) bool {
-	return newest(config) != nil && pool == config.Certificates[0].PrivateKey.(RenewedKey).FirstPool
+	key, renewed := renewedKey(config)
+	return renewed && pool == key.FirstPool
 }
 
 // Current returns config with its newest credentials. Every handshake must begin with it.
@@ -75,7 +80,7 @@ func Current(config *tls.Config) *tls.Config {
 		}
 	}
 	config.Certificates = append([]tls.Certificate{now.Pair}, config.Certificates[1:]...)
-	// A ticket would outlast the credentials that it was issued under.
+	// A ticket would outlast the credentials that it was issued under, unless resume sees to it.
 	config.SessionTicketsDisabled = true
 	return config
 }
