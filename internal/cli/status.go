@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 	"unicode"
@@ -41,6 +43,8 @@ type statusResult struct {
 	Version uint32 `json:"cluster_version"`
 	// Gateways are those that can reach the leader.
 	Gateways []string `json:"gateways,omitempty"`
+	// SlowGateways has the waits of each that is clearly slower than most. Clients go round it, so it is no problem.
+	SlowGateways map[string]string `json:"slow_gateways,omitempty"`
 	// NetworkWaitMS is how much of the median store's round trip is spent outside the leader.
 	NetworkWaitMS float64 `json:"network_wait_ms"`
 	NeedsGateways bool    `json:"needs_gateways"`
@@ -121,6 +125,10 @@ func newStatusResult(seen health.Observation) *statusResult {
 	}
 	result.NetworkWaitMS = float64(leader.Status.GetNetworkWaitMicros()) / 1000
 	result.NeedsGateways = result.NetworkWaitMS >= longestNetworkWaitMS && leader.Status.GetSlowness() == nil
+	result.SlowGateways = map[string]string{}
+	for address, slow := range leader.Status.GetSlowGateways() {
+		result.SlowGateways[address] = fmt.Sprintf("it takes %.1f ms to reach the leader, and others %.1f ms", float64(slow.GetWaitMicros())/1000, float64(slow.GetUsualMicros())/1000)
+	}
 	for _, store := range seen.Stores {
 		if store.Draining {
 			result.DrainingStores++
@@ -175,6 +183,9 @@ func (s *statusResult) write(w io.Writer) {
 	}
 	if len(s.Gateways) > 0 {
 		fmt.Fprintf(w, "\nGateways: %s\n", text(strings.Join(s.Gateways, ", ")))
+	}
+	for _, address := range slices.Sorted(maps.Keys(s.SlowGateways)) {
+		fmt.Fprintf(w, "Gateway %s is slow: %s. Look for distance, a lack of cores or lost packets.\n", text(address), s.SlowGateways[address])
 	}
 	if s.NeedsGateways {
 		fmt.Fprintf(w, "\nStores' reports spend %g ms on the network. Unless that is distance, a server has too many packets: add gateways, up to one on every twelfth store machine.\n", s.NetworkWaitMS)

@@ -3,7 +3,9 @@ package gateway
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -57,11 +59,15 @@ func (r *replicas) name(ctx context.Context, address string) {
 func (r *replicas) keep(ctx context.Context, address string) {
 	var l *link
 	var trouble string
-	for tick := time.Tick(wire.GatewayPeriod); ctx.Err() == nil && !r.forget(address); <-tick {
+	var waited wait
+	for due := time.Now(); ctx.Err() == nil && !r.forget(address); time.Sleep(time.Until(due)) {
 		if l == nil {
 			l = dialLink(ctx, address, r.config)
 		}
-		status, err := l.announce(r.config.Advertise)
+		status, err := l.announce(fmt.Sprintf(wire.GatewayAnnouncement, r.config.Advertise, waited.total().Microseconds()))
+		waited.note(time.Since(due), l.conn)
+		// A steady period could keep in step with a CPU quota, and never meet its stops.
+		due = time.Now().Add(wire.GatewayPeriod/2 + rand.N(wire.GatewayPeriod))
 		if err == nil {
 			r.learn(ctx, l, status)
 			trouble = ""

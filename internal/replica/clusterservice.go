@@ -37,7 +37,7 @@ func (s clusterService) Status(ctx context.Context, request *quarryv1.StatusRequ
 	status.IndexReady, status.IndexPosition, status.IndexBacklog = stats.IndexReady, stats.IndexPosition, uint64(stats.IndexBacklog)
 	status.IndexMismatches, status.Reports = stats.AuditMismatches, s.state.ReportCount()
 	status.OverloadRefusals, status.Lookups, status.SizeQueries = s.writes.Overloads.Load(), s.reads.Lookups.Load(), s.reads.Sizes.Load()
-	status.NetworkWaitMicros = uint32(s.writes.NetworkWait().Microseconds())
+	status.NetworkWaitMicros, status.SlowGateways = uint32(s.writes.NetworkWait().Microseconds()), s.gateways.slow()
 	if health.Serving {
 		status.ClockErrorMillis = time.Now().UnixMilli() - s.node.Stamp()
 	}

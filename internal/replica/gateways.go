@@ -1,12 +1,15 @@
 package replica
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/choice"
 	"quarry.example/quarry/internal/transport/hostport"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
@@ -35,17 +38,21 @@ type gateway struct {
 	// silent counts periods in which this replica ran. By the clock, one that was frozen would
 	// find every gateway gone, and send all their clients to itself.
 	silent int
+	// wait is its own figure for a round trip here, or 0 if it gives none.
+	wait time.Duration
 }
 
 // announce lists a gateway, or keeps it listed.
 func (g *gateways) announce(from *session, announcement string) error {
-	address, _, _ := strings.Cut(announcement, " ")
+	var address string
+	var micros uint32
+	_, _ = fmt.Sscanf(announcement, wire.GatewayAnnouncement, &address, &micros) // The wait may be left out.
 	if hostport.CheckAdvertised(address) != nil || len(address) > maxGatewayAddressBytes {
 		return refusal.Invalid.Because("the gateway's address %.64q is not host:port", address)
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	entry := gateway{address: address, session: from, ready: from.introduced}
+	entry := gateway{address: address, session: from, ready: from.introduced, wait: time.Duration(micros) * time.Microsecond}
 	switch i := slices.IndexFunc(g.entries, func(e gateway) bool { return e.session == from }); {
 	case i >= 0:
 		g.entries[i] = entry
@@ -86,4 +93,19 @@ func (g *gateways) list() (addresses []string) {
 	}
 	slices.Sort(addresses)
 	return slices.Compact(addresses)
+}
+
+// slow returns the gateways whose wait is clearly longer than the median one's.
+func (g *gateways) slow() map[string]*quarryv1.SlowGateway {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	timed := slices.DeleteFunc(slices.Clone(g.entries), func(e gateway) bool { return e.wait == 0 })
+	slices.SortFunc(timed, func(a, b gateway) int { return cmp.Compare(a.wait, b.wait) })
+	slow := map[string]*quarryv1.SlowGateway{}
+	for _, e := range timed {
+		if usual := timed[(len(timed)-1)/2].wait; choice.ClearlySlower(e.wait, usual) {
+			slow[e.address] = &quarryv1.SlowGateway{WaitMicros: uint32(e.wait.Microseconds()), UsualMicros: uint32(usual.Microseconds())}
+		}
+	}
+	return slow
 }

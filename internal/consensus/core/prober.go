@@ -20,8 +20,8 @@ type Probe struct {
 	// Sent is on the clock of whoever began the round trip.
 	Sent   time.Duration
 	Answer bool `json:",omitempty"`
-	// Loss is the share of the sender's packets to the recipient that have lately been lost.
-	Loss float64 `json:",omitempty"`
+	// Loss is the cost of the sender's lost packets to the recipient.
+	Loss time.Duration `json:",omitempty"`
 	Standing
 }
 
@@ -44,6 +44,12 @@ type prober struct {
 	alert bool
 	// stalled is the integral, in square seconds, of how long a request would have waited for this process to run.
 	stalled float64
+}
+
+// linkLoss is this voter's own figure for a link, and the other end's.
+type linkLoss struct {
+	there packets.Loss
+	back  time.Duration
 }
 
 type tripSum struct {
@@ -87,7 +93,7 @@ func (p *prober) tick(own Standing) (ended window, ok bool) {
 	}
 	if (p.alert || p.clock.now%probeInterval == 0) && p.members.selfVotes() {
 		for _, id := range p.others() {
-			p.send(Message{To: id, Probe: &Probe{Sent: now, Loss: p.losses[id].there, Standing: own}})
+			p.send(Message{To: id, Probe: &Probe{Sent: now, Loss: p.losses[id].there.Cost, Standing: own}})
 		}
 	}
 	if now-p.began < waitWindow {
@@ -113,8 +119,8 @@ func (p *prober) majorityTrip() window {
 		sum, mean := p.trips[id], waitWindow
 		if sum.count > 0 {
 			loss := p.losses[id]
-			loss.endWindow(p.packets(id))
-			p.losses[id], mean = loss, sum.total/time.Duration(sum.count)+loss.cost()
+			loss.there.EndWindow(p.packets(id))
+			p.losses[id], mean = loss, sum.total/time.Duration(sum.count)+(loss.there.Cost+loss.back)/2
 			p.alert = p.alert || mean-sum.least >= slowMargin
 		}
 		trips = append(trips, window{wait: mean, excess: mean - sum.least})

@@ -330,7 +330,9 @@ type StatusResponse struct {
 	// How far its machine's clock is ahead of the time that the voters agree on, or if negative behind. 0 unless it serves.
 	ClockErrorMillis int64 `protobuf:"zigzag64,190,opt,name=clock_error_millis,json=clockErrorMillis,proto3" json:"clock_error_millis,omitempty"`
 	// Set while this voter is clearly slower than another.
-	Slowness      *Slowness `protobuf:"bytes,230,opt,name=slowness,proto3" json:"slowness,omitempty"`
+	Slowness *Slowness `protobuf:"bytes,230,opt,name=slowness,proto3" json:"slowness,omitempty"`
+	// By address, the gateways that are clearly slower than most.
+	SlowGateways  map[string]*SlowGateway `protobuf:"bytes,250,rep,name=slow_gateways,json=slowGateways,proto3" json:"slow_gateways,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -631,7 +633,68 @@ func (x *StatusResponse) GetSlowness() *Slowness {
 	return nil
 }
 
-// Mean waits for a round trip to a majority of the voters, over the last 3 s.
+func (x *StatusResponse) GetSlowGateways() map[string]*SlowGateway {
+	if x != nil {
+		return x.SlowGateways
+	}
+	return nil
+}
+
+// Recent mean waits for a round trip to a replica, with a cost added for lost packets.
+type SlowGateway struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	WaitMicros uint32                 `protobuf:"varint,1,opt,name=wait_micros,json=waitMicros,proto3" json:"wait_micros,omitempty"`
+	// The median gateway's.
+	UsualMicros   uint32 `protobuf:"varint,2,opt,name=usual_micros,json=usualMicros,proto3" json:"usual_micros,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SlowGateway) Reset() {
+	*x = SlowGateway{}
+	mi := &file_quarry_v1_cluster_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SlowGateway) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SlowGateway) ProtoMessage() {}
+
+func (x *SlowGateway) ProtoReflect() protoreflect.Message {
+	mi := &file_quarry_v1_cluster_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SlowGateway.ProtoReflect.Descriptor instead.
+func (*SlowGateway) Descriptor() ([]byte, []int) {
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *SlowGateway) GetWaitMicros() uint32 {
+	if x != nil {
+		return x.WaitMicros
+	}
+	return 0
+}
+
+func (x *SlowGateway) GetUsualMicros() uint32 {
+	if x != nil {
+		return x.UsualMicros
+	}
+	return 0
+}
+
+// Mean waits for a round trip to a majority of the voters, over the last 3 s, with a cost added for lost packets.
 type Slowness struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	WaitMicros uint32                 `protobuf:"varint,1,opt,name=wait_micros,json=waitMicros,proto3" json:"wait_micros,omitempty"`
@@ -645,7 +708,7 @@ type Slowness struct {
 
 func (x *Slowness) Reset() {
 	*x = Slowness{}
-	mi := &file_quarry_v1_cluster_proto_msgTypes[5]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -657,7 +720,7 @@ func (x *Slowness) String() string {
 func (*Slowness) ProtoMessage() {}
 
 func (x *Slowness) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_cluster_proto_msgTypes[5]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -670,7 +733,7 @@ func (x *Slowness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slowness.ProtoReflect.Descriptor instead.
 func (*Slowness) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{5}
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Slowness) GetWaitMicros() uint32 {
@@ -704,7 +767,7 @@ type InitRequest struct {
 
 func (x *InitRequest) Reset() {
 	*x = InitRequest{}
-	mi := &file_quarry_v1_cluster_proto_msgTypes[6]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -716,7 +779,7 @@ func (x *InitRequest) String() string {
 func (*InitRequest) ProtoMessage() {}
 
 func (x *InitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_cluster_proto_msgTypes[6]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -729,7 +792,7 @@ func (x *InitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitRequest.ProtoReflect.Descriptor instead.
 func (*InitRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{6}
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *InitRequest) GetAddresses() []string {
@@ -748,7 +811,7 @@ type InitResponse struct {
 
 func (x *InitResponse) Reset() {
 	*x = InitResponse{}
-	mi := &file_quarry_v1_cluster_proto_msgTypes[7]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -760,7 +823,7 @@ func (x *InitResponse) String() string {
 func (*InitResponse) ProtoMessage() {}
 
 func (x *InitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_cluster_proto_msgTypes[7]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -773,7 +836,7 @@ func (x *InitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitResponse.ProtoReflect.Descriptor instead.
 func (*InitResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{7}
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *InitResponse) GetClusterId() uint64 {
@@ -794,7 +857,7 @@ type AddMemberRequest struct {
 
 func (x *AddMemberRequest) Reset() {
 	*x = AddMemberRequest{}
-	mi := &file_quarry_v1_cluster_proto_msgTypes[8]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -806,7 +869,7 @@ func (x *AddMemberRequest) String() string {
 func (*AddMemberRequest) ProtoMessage() {}
 
 func (x *AddMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_cluster_proto_msgTypes[8]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -819,7 +882,7 @@ func (x *AddMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddMemberRequest.ProtoReflect.Descriptor instead.
 func (*AddMemberRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{8}
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AddMemberRequest) GetAddress() string {
@@ -845,7 +908,7 @@ type AddMemberResponse struct {
 
 func (x *AddMemberResponse) Reset() {
 	*x = AddMemberResponse{}
-	mi := &file_quarry_v1_cluster_proto_msgTypes[9]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -857,7 +920,7 @@ func (x *AddMemberResponse) String() string {
 func (*AddMemberResponse) ProtoMessage() {}
 
 func (x *AddMemberResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_cluster_proto_msgTypes[9]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -870,7 +933,7 @@ func (x *AddMemberResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddMemberResponse.ProtoReflect.Descriptor instead.
 func (*AddMemberResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{9}
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AddMemberResponse) GetId() uint64 {
@@ -890,7 +953,7 @@ type MoveMemberRequest struct {
 
 func (x *MoveMemberRequest) Reset() {
 	*x = MoveMemberRequest{}
-	mi := &file_quarry_v1_cluster_proto_msgTypes[10]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -902,7 +965,7 @@ func (x *MoveMemberRequest) String() string {
 func (*MoveMemberRequest) ProtoMessage() {}
 
 func (x *MoveMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_cluster_proto_msgTypes[10]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -915,7 +978,7 @@ func (x *MoveMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveMemberRequest.ProtoReflect.Descriptor instead.
 func (*MoveMemberRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{10}
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *MoveMemberRequest) GetId() uint64 {
@@ -940,7 +1003,7 @@ type MoveMemberResponse struct {
 
 func (x *MoveMemberResponse) Reset() {
 	*x = MoveMemberResponse{}
-	mi := &file_quarry_v1_cluster_proto_msgTypes[11]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -952,7 +1015,7 @@ func (x *MoveMemberResponse) String() string {
 func (*MoveMemberResponse) ProtoMessage() {}
 
 func (x *MoveMemberResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_cluster_proto_msgTypes[11]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -965,7 +1028,7 @@ func (x *MoveMemberResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveMemberResponse.ProtoReflect.Descriptor instead.
 func (*MoveMemberResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{11}
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 type RemoveMemberRequest struct {
@@ -977,7 +1040,7 @@ type RemoveMemberRequest struct {
 
 func (x *RemoveMemberRequest) Reset() {
 	*x = RemoveMemberRequest{}
-	mi := &file_quarry_v1_cluster_proto_msgTypes[12]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -989,7 +1052,7 @@ func (x *RemoveMemberRequest) String() string {
 func (*RemoveMemberRequest) ProtoMessage() {}
 
 func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_cluster_proto_msgTypes[12]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1002,7 +1065,7 @@ func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberRequest.ProtoReflect.Descriptor instead.
 func (*RemoveMemberRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{12}
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RemoveMemberRequest) GetId() uint64 {
@@ -1020,7 +1083,7 @@ type RemoveMemberResponse struct {
 
 func (x *RemoveMemberResponse) Reset() {
 	*x = RemoveMemberResponse{}
-	mi := &file_quarry_v1_cluster_proto_msgTypes[13]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1032,7 +1095,7 @@ func (x *RemoveMemberResponse) String() string {
 func (*RemoveMemberResponse) ProtoMessage() {}
 
 func (x *RemoveMemberResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_cluster_proto_msgTypes[13]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1045,7 +1108,7 @@ func (x *RemoveMemberResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberResponse.ProtoReflect.Descriptor instead.
 func (*RemoveMemberResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{13}
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 type TransferLeaderRequest struct {
@@ -1058,7 +1121,7 @@ type TransferLeaderRequest struct {
 
 func (x *TransferLeaderRequest) Reset() {
 	*x = TransferLeaderRequest{}
-	mi := &file_quarry_v1_cluster_proto_msgTypes[14]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1070,7 +1133,7 @@ func (x *TransferLeaderRequest) String() string {
 func (*TransferLeaderRequest) ProtoMessage() {}
 
 func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_cluster_proto_msgTypes[14]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1083,7 +1146,7 @@ func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{14}
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TransferLeaderRequest) GetId() uint64 {
@@ -1101,7 +1164,7 @@ type TransferLeaderResponse struct {
 
 func (x *TransferLeaderResponse) Reset() {
 	*x = TransferLeaderResponse{}
-	mi := &file_quarry_v1_cluster_proto_msgTypes[15]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1113,7 +1176,7 @@ func (x *TransferLeaderResponse) String() string {
 func (*TransferLeaderResponse) ProtoMessage() {}
 
 func (x *TransferLeaderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_cluster_proto_msgTypes[15]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1126,7 +1189,7 @@ func (x *TransferLeaderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderResponse.ProtoReflect.Descriptor instead.
 func (*TransferLeaderResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{15}
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 type VouchRequest struct {
@@ -1139,7 +1202,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_quarry_v1_cluster_proto_msgTypes[16]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1151,7 +1214,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_cluster_proto_msgTypes[16]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1164,7 +1227,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{16}
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *VouchRequest) GetCrashed() []uint64 {
@@ -1186,7 +1249,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_quarry_v1_cluster_proto_msgTypes[17]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1198,7 +1261,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_cluster_proto_msgTypes[17]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1211,7 +1274,7 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{17}
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *VouchResponse) GetLastServedMillis() int64 {
@@ -1238,7 +1301,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_quarry_v1_cluster_proto_msgTypes[18]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1250,7 +1313,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_cluster_proto_msgTypes[18]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1263,7 +1326,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{18}
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *BackupRequest) GetWillConfirm() bool {
@@ -1281,7 +1344,7 @@ type ConfirmBackupRequest struct {
 
 func (x *ConfirmBackupRequest) Reset() {
 	*x = ConfirmBackupRequest{}
-	mi := &file_quarry_v1_cluster_proto_msgTypes[19]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1293,7 +1356,7 @@ func (x *ConfirmBackupRequest) String() string {
 func (*ConfirmBackupRequest) ProtoMessage() {}
 
 func (x *ConfirmBackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_cluster_proto_msgTypes[19]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1306,7 +1369,7 @@ func (x *ConfirmBackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmBackupRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmBackupRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{19}
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 type ConfirmBackupResponse struct {
@@ -1317,7 +1380,7 @@ type ConfirmBackupResponse struct {
 
 func (x *ConfirmBackupResponse) Reset() {
 	*x = ConfirmBackupResponse{}
-	mi := &file_quarry_v1_cluster_proto_msgTypes[20]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1329,7 +1392,7 @@ func (x *ConfirmBackupResponse) String() string {
 func (*ConfirmBackupResponse) ProtoMessage() {}
 
 func (x *ConfirmBackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_cluster_proto_msgTypes[20]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1342,7 +1405,7 @@ func (x *ConfirmBackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmBackupResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmBackupResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{20}
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 type BackupResponse struct {
@@ -1355,7 +1418,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_quarry_v1_cluster_proto_msgTypes[21]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1367,7 +1430,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_cluster_proto_msgTypes[21]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1380,7 +1443,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{21}
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *BackupResponse) GetChunk() []byte {
@@ -1410,8 +1473,7 @@ const file_quarry_v1_cluster_proto_rawDesc = "" +
 	"\fupper_micros\x18\x01 \x01(\x03R\vupperMicros\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\"%\n" +
 	"\rStatusRequest\x12\x14\n" +
-	"\x05syncs\x18\x01 \x01(\bR\x05syncs\"\xc1\n" +
-	"\n" +
+	"\x05syncs\x18\x01 \x01(\bR\x05syncs\"\xed\v\n" +
 	"\x0eStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x12\x0e\n" +
@@ -1453,7 +1515,15 @@ const file_quarry_v1_cluster_proto_rawDesc = "" +
 	"\x12last_backup_millis\x187 \x01(\x03R\x10lastBackupMillis\x12.\n" +
 	"\x13network_wait_micros\x186 \x01(\rR\x11networkWaitMicros\x12-\n" +
 	"\x12clock_error_millis\x18\xbe\x01 \x01(\x12R\x10clockErrorMillis\x120\n" +
-	"\bslowness\x18\xe6\x01 \x01(\v2\x13.quarry.v1.SlownessR\bslownessJ\x04\b4\x105J\x04\b5\x106J\x04\b=\x10>\"n\n" +
+	"\bslowness\x18\xe6\x01 \x01(\v2\x13.quarry.v1.SlownessR\bslowness\x12Q\n" +
+	"\rslow_gateways\x18\xfa\x01 \x03(\v2+.quarry.v1.StatusResponse.SlowGatewaysEntryR\fslowGateways\x1aW\n" +
+	"\x11SlowGatewaysEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12,\n" +
+	"\x05value\x18\x02 \x01(\v2\x16.quarry.v1.SlowGatewayR\x05value:\x028\x01J\x04\b4\x105J\x04\b5\x106J\x04\b=\x10>\"Q\n" +
+	"\vSlowGateway\x12\x1f\n" +
+	"\vwait_micros\x18\x01 \x01(\rR\n" +
+	"waitMicros\x12!\n" +
+	"\fusual_micros\x18\x02 \x01(\rR\vusualMicros\"n\n" +
 	"\bSlowness\x12\x1f\n" +
 	"\vwait_micros\x18\x01 \x01(\rR\n" +
 	"waitMicros\x12'\n" +
@@ -1514,59 +1584,63 @@ func file_quarry_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_quarry_v1_cluster_proto_rawDescData
 }
 
-var file_quarry_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_quarry_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_quarry_v1_cluster_proto_goTypes = []any{
 	(*Member)(nil),                 // 0: quarry.v1.Member
 	(*SlowestSync)(nil),            // 1: quarry.v1.SlowestSync
 	(*LatencyBucket)(nil),          // 2: quarry.v1.LatencyBucket
 	(*StatusRequest)(nil),          // 3: quarry.v1.StatusRequest
 	(*StatusResponse)(nil),         // 4: quarry.v1.StatusResponse
-	(*Slowness)(nil),               // 5: quarry.v1.Slowness
-	(*InitRequest)(nil),            // 6: quarry.v1.InitRequest
-	(*InitResponse)(nil),           // 7: quarry.v1.InitResponse
-	(*AddMemberRequest)(nil),       // 8: quarry.v1.AddMemberRequest
-	(*AddMemberResponse)(nil),      // 9: quarry.v1.AddMemberResponse
-	(*MoveMemberRequest)(nil),      // 10: quarry.v1.MoveMemberRequest
-	(*MoveMemberResponse)(nil),     // 11: quarry.v1.MoveMemberResponse
-	(*RemoveMemberRequest)(nil),    // 12: quarry.v1.RemoveMemberRequest
-	(*RemoveMemberResponse)(nil),   // 13: quarry.v1.RemoveMemberResponse
-	(*TransferLeaderRequest)(nil),  // 14: quarry.v1.TransferLeaderRequest
-	(*TransferLeaderResponse)(nil), // 15: quarry.v1.TransferLeaderResponse
-	(*VouchRequest)(nil),           // 16: quarry.v1.VouchRequest
-	(*VouchResponse)(nil),          // 17: quarry.v1.VouchResponse
-	(*BackupRequest)(nil),          // 18: quarry.v1.BackupRequest
-	(*ConfirmBackupRequest)(nil),   // 19: quarry.v1.ConfirmBackupRequest
-	(*ConfirmBackupResponse)(nil),  // 20: quarry.v1.ConfirmBackupResponse
-	(*BackupResponse)(nil),         // 21: quarry.v1.BackupResponse
+	(*SlowGateway)(nil),            // 5: quarry.v1.SlowGateway
+	(*Slowness)(nil),               // 6: quarry.v1.Slowness
+	(*InitRequest)(nil),            // 7: quarry.v1.InitRequest
+	(*InitResponse)(nil),           // 8: quarry.v1.InitResponse
+	(*AddMemberRequest)(nil),       // 9: quarry.v1.AddMemberRequest
+	(*AddMemberResponse)(nil),      // 10: quarry.v1.AddMemberResponse
+	(*MoveMemberRequest)(nil),      // 11: quarry.v1.MoveMemberRequest
+	(*MoveMemberResponse)(nil),     // 12: quarry.v1.MoveMemberResponse
+	(*RemoveMemberRequest)(nil),    // 13: quarry.v1.RemoveMemberRequest
+	(*RemoveMemberResponse)(nil),   // 14: quarry.v1.RemoveMemberResponse
+	(*TransferLeaderRequest)(nil),  // 15: quarry.v1.TransferLeaderRequest
+	(*TransferLeaderResponse)(nil), // 16: quarry.v1.TransferLeaderResponse
+	(*VouchRequest)(nil),           // 17: quarry.v1.VouchRequest
+	(*VouchResponse)(nil),          // 18: quarry.v1.VouchResponse
+	(*BackupRequest)(nil),          // 19: quarry.v1.BackupRequest
+	(*ConfirmBackupRequest)(nil),   // 20: quarry.v1.ConfirmBackupRequest
+	(*ConfirmBackupResponse)(nil),  // 21: quarry.v1.ConfirmBackupResponse
+	(*BackupResponse)(nil),         // 22: quarry.v1.BackupResponse
+	nil,                            // 23: quarry.v1.StatusResponse.SlowGatewaysEntry
 }
 var file_quarry_v1_cluster_proto_depIdxs = []int32{
 	0,  // 0: quarry.v1.StatusResponse.members:type_name -> quarry.v1.Member
 	1,  // 1: quarry.v1.StatusResponse.slowest_syncs:type_name -> quarry.v1.SlowestSync
 	2,  // 2: quarry.v1.StatusResponse.report_latency:type_name -> quarry.v1.LatencyBucket
-	5,  // 3: quarry.v1.StatusResponse.slowness:type_name -> quarry.v1.Slowness
-	3,  // 4: quarry.v1.ClusterService.Status:input_type -> quarry.v1.StatusRequest
-	6,  // 5: quarry.v1.ClusterService.Init:input_type -> quarry.v1.InitRequest
-	8,  // 6: quarry.v1.ClusterService.AddMember:input_type -> quarry.v1.AddMemberRequest
-	10, // 7: quarry.v1.ClusterService.MoveMember:input_type -> quarry.v1.MoveMemberRequest
-	12, // 8: quarry.v1.ClusterService.RemoveMember:input_type -> quarry.v1.RemoveMemberRequest
-	14, // 9: quarry.v1.ClusterService.TransferLeader:input_type -> quarry.v1.TransferLeaderRequest
-	16, // 10: quarry.v1.ClusterService.Vouch:input_type -> quarry.v1.VouchRequest
-	18, // 11: quarry.v1.ClusterService.Backup:input_type -> quarry.v1.BackupRequest
-	19, // 12: quarry.v1.ClusterService.ConfirmBackup:input_type -> quarry.v1.ConfirmBackupRequest
-	4,  // 13: quarry.v1.ClusterService.Status:output_type -> quarry.v1.StatusResponse
-	7,  // 14: quarry.v1.ClusterService.Init:output_type -> quarry.v1.InitResponse
-	9,  // 15: quarry.v1.ClusterService.AddMember:output_type -> quarry.v1.AddMemberResponse
-	11, // 16: quarry.v1.ClusterService.MoveMember:output_type -> quarry.v1.MoveMemberResponse
-	13, // 17: quarry.v1.ClusterService.RemoveMember:output_type -> quarry.v1.RemoveMemberResponse
-	15, // 18: quarry.v1.ClusterService.TransferLeader:output_type -> quarry.v1.TransferLeaderResponse
-	17, // 19: quarry.v1.ClusterService.Vouch:output_type -> quarry.v1.VouchResponse
-	21, // 20: quarry.v1.ClusterService.Backup:output_type -> quarry.v1.BackupResponse
-	20, // 21: quarry.v1.ClusterService.ConfirmBackup:output_type -> quarry.v1.ConfirmBackupResponse
-	13, // [13:22] is the sub-list for method output_type
-	4,  // [4:13] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	6,  // 3: quarry.v1.StatusResponse.slowness:type_name -> quarry.v1.Slowness
+	23, // 4: quarry.v1.StatusResponse.slow_gateways:type_name -> quarry.v1.StatusResponse.SlowGatewaysEntry
+	5,  // 5: quarry.v1.StatusResponse.SlowGatewaysEntry.value:type_name -> quarry.v1.SlowGateway
+	3,  // 6: quarry.v1.ClusterService.Status:input_type -> quarry.v1.StatusRequest
+	7,  // 7: quarry.v1.ClusterService.Init:input_type -> quarry.v1.InitRequest
+	9,  // 8: quarry.v1.ClusterService.AddMember:input_type -> quarry.v1.AddMemberRequest
+	11, // 9: quarry.v1.ClusterService.MoveMember:input_type -> quarry.v1.MoveMemberRequest
+	13, // 10: quarry.v1.ClusterService.RemoveMember:input_type -> quarry.v1.RemoveMemberRequest
+	15, // 11: quarry.v1.ClusterService.TransferLeader:input_type -> quarry.v1.TransferLeaderRequest
+	17, // 12: quarry.v1.ClusterService.Vouch:input_type -> quarry.v1.VouchRequest
+	19, // 13: quarry.v1.ClusterService.Backup:input_type -> quarry.v1.BackupRequest
+	20, // 14: quarry.v1.ClusterService.ConfirmBackup:input_type -> quarry.v1.ConfirmBackupRequest
+	4,  // 15: quarry.v1.ClusterService.Status:output_type -> quarry.v1.StatusResponse
+	8,  // 16: quarry.v1.ClusterService.Init:output_type -> quarry.v1.InitResponse
+	10, // 17: quarry.v1.ClusterService.AddMember:output_type -> quarry.v1.AddMemberResponse
+	12, // 18: quarry.v1.ClusterService.MoveMember:output_type -> quarry.v1.MoveMemberResponse
+	14, // 19: quarry.v1.ClusterService.RemoveMember:output_type -> quarry.v1.RemoveMemberResponse
+	16, // 20: quarry.v1.ClusterService.TransferLeader:output_type -> quarry.v1.TransferLeaderResponse
+	18, // 21: quarry.v1.ClusterService.Vouch:output_type -> quarry.v1.VouchResponse
+	22, // 22: quarry.v1.ClusterService.Backup:output_type -> quarry.v1.BackupResponse
+	21, // 23: quarry.v1.ClusterService.ConfirmBackup:output_type -> quarry.v1.ConfirmBackupResponse
+	15, // [15:24] is the sub-list for method output_type
+	6,  // [6:15] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_quarry_v1_cluster_proto_init() }
@@ -1580,7 +1654,7 @@ func file_quarry_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quarry_v1_cluster_proto_rawDesc), len(file_quarry_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -110,7 +110,8 @@ func TestACrowdThatSlowsWhereverItGoesSettles(t *testing.T) {
 		return time.Duration(max(c.users[way]-[ways]int{10, 26, 26}[way], 0)) * 5 * ms
 	}
 	eachSeed(t, func(t *testing.T, c *crowd) {
-		first, then := c.run(time.Minute, queueing), c.run(3*time.Minute, queueing)
+		c.run(time.Minute, queueing)
+		then := c.run(3*time.Minute, queueing)
 		require.Less(t, then.moves, clients)
 		require.Less(t, then.late, then.calls/100)
 	})

@@ -24,6 +24,8 @@ type server struct {
 	behind, stuck bool
 	// cut says that only gateways reach it.
 	cut bool
+	// slow makes calls through it overdue, and races take slowRace.
+	slow bool
 	// leader and term are what a replica last heard, while it was up.
 	leader, term uint64
 }
@@ -42,6 +44,8 @@ type world struct {
 	orders Orders
 	asked  []Ask
 	asks   int
+	// races are answered at their times.
+	races  map[Race]time.Time
 	probed []string
 	// calling says that the client makes framed calls.
 	calling bool
@@ -51,7 +55,7 @@ func replicaAt(id uint64) string { return "r" + string(rune('0'+id)) }
 
 func newWorld(config Config, replicas, gateways int) *world {
 	config.Timeout = 10 * time.Second
-	w := &world{State: New(config), now: time.Unix(1e9, 0), servers: map[string]*server{}, leader: 1, term: 1, calling: true}
+	w := &world{State: New(config), now: time.Unix(1e9, 0), servers: map[string]*server{}, races: map[Race]time.Time{}, leader: 1, term: 1, calling: true}
 	for id := range uint64(replicas) {
 		w.members, w.servers[replicaAt(id+1)] = append(w.members, id+1), new(server)
 	}
@@ -112,10 +116,22 @@ func (w *world) step() {
 			w.balanced = w.members[w.random.IntN(len(w.members))]
 		}
 	}
+	for _, race := range w.orders.Races {
+		if w.races[race] = w.now; w.isSlow(race.Way) {
+			w.races[race] = w.now.Add(slowRace)
+		}
+	}
 	for _, target := range w.orders.Probes {
 		w.probed = append(w.probed, target.Address)
 	}
 	w.asked, w.asks = append(w.asked, w.orders.Asks...), w.asks+len(w.orders.Asks)
+}
+
+const slowRace = 30 * time.Millisecond
+
+func (w *world) isSlow(way Way) bool {
+	_, replica := w.replica(way.Address)
+	return replica.slow || way.Gateway != "" && w.servers[way.Gateway].slow
 }
 
 func (w *world) run(length time.Duration, each func()) {
@@ -140,6 +156,13 @@ func (w *world) run(length time.Duration, each func()) {
 
 // answer gives the client one answer, if any is due.
 func (w *world) answer() {
+	for race, at := range w.races {
+		if w.now.After(at) && w.healthOf(race.Way) == up {
+			delete(w.races, race)
+			w.Raced(race, w.now)
+			w.step()
+		}
+	}
 	for i, ask := range w.asked {
 		var err error
 		switch w.healthOf(ask.Way) {
@@ -161,9 +184,11 @@ func (w *world) answer() {
 // call doubts the ways on which calls would fail or stall.
 func (w *world) call() {
 	w.Use(w.now)
-	for _, choice := range []Choice{w.orders.Leader, w.orders.Reader} {
+	for i, choice := range []Choice{w.orders.Leader, w.orders.Reader} {
 		if choice.Err != nil || w.healthOf(choice.Way()) != up {
 			w.Doubt(choice.Way(), w.now)
+		} else if w.isSlow(choice.Way()) {
+			w.Overdue(i == 1, w.now)
 		}
 	}
 	w.step()

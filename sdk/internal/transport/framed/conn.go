@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"quarry.example/quarry/internal/transport/dial"
+	"quarry.example/quarry/internal/transport/packets"
 	"quarry.example/quarry/internal/transport/poll"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/security"
@@ -190,6 +191,13 @@ func (c *Conn) giveUpAfter(silence time.Duration) *time.Timer {
 
 // Answers returns how many have come.
 func (c *Conn) Answers() uint64 { return c.answers.Load() }
+
+// Packets counts those that have been sent.
+func (c *Conn) Packets() packets.Count {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return packets.Of(c.socket)
+}
 
 // Written returns the number of the last message that was written.
 func (c *Conn) Written() uint64 { return c.writes.Load() }

@@ -4,22 +4,45 @@ package packets
 import (
 	"crypto/tls"
 	"net"
-	"syscall"
+	"time"
 )
 
 // Count is of the packets with data that one end has sent since it connected. Both numbers wrap, and
 // Lost falls when a packet turns out to have been only late.
 type Count struct{ Sent, Lost uint32 }
 
-// Of returns the zero Count unless conn is an open TCP connection on Linux, or TLS over one.
+// Of returns the zero Count unless conn is an open poll.Socket on Linux, or TLS over one.
 func Of(conn net.Conn) (count Count) {
 	if secured, ok := conn.(*tls.Conn); ok {
 		conn = secured.NetConn()
 	}
-	if socket, ok := conn.(syscall.Conn); ok {
-		if raw, err := socket.SyscallConn(); err == nil {
-			_ = raw.Control(func(fd uintptr) { count = read(fd) })
-		}
+	if socket, ok := conn.(interface{ Control(func(fd uintptr)) }); ok {
+		socket.Control(func(fd uintptr) { count = read(fd) })
 	}
 	return count
+}
+
+const (
+	// lossCost turns a share of lost packets into a wait. TCP mends a busy link at once, so round trips hardly show
+	// a loss that stalls a store's quiet connection for 200 ms. At half a percent that is its 99th percentile, and counts as 20 ms.
+	lossCost = 4 * time.Second
+	// The share is of about the last lossWindows. One counts for worstLoss at most, so that a burst is soon forgotten.
+	lossWindows, worstLoss = 3, 0.01
+)
+
+// Loss follows what one end of a link loses.
+type Loss struct {
+	// Cost is the wait that its recent losses count as.
+	Cost    time.Duration
+	counted Count
+}
+
+// EndWindow takes the link's Count, about twice a second.
+func (l *Loss) EndWindow(count Count) {
+	// A count that has fallen is a new connection's.
+	if l.counted.Sent > 0 && count.Sent > l.counted.Sent {
+		share := float64(int32(count.Lost-l.counted.Lost)) / float64(count.Sent-l.counted.Sent)
+		l.Cost = max(l.Cost+(time.Duration(min(share, worstLoss)*float64(lossCost))-l.Cost)/lossWindows, 0)
+	}
+	l.counted = count
 }

@@ -62,6 +62,17 @@ func (s *Socket) join(loop *Loop) error {
 	return errors.Join(s.TCPConn.Close(), loop.watch(s))
 }
 
+// Control lends use the socket's descriptor, unless it has been closed.
+func (s *Socket) Control(use func(fd uintptr)) {
+	s.open.RLock()
+	defer s.open.RUnlock()
+	if s.loop.Load() != nil && !s.closed {
+		use(uintptr(s.fd))
+	} else if raw, err := s.SyscallConn(); err == nil {
+		_ = raw.Control(use)
+	}
+}
+
 // Move gives an adopted socket that is not lent to another loop.
 func (s *Socket) Move(to *Loop) {
 	var err error

@@ -47,7 +47,10 @@ const (
 	OpTrip                 // how many microseconds the sender's reports have lately taken to be answered; empty
 )
 
-// GatewayPeriod is how often a gateway sends OpGateway to each replica.
+// GatewayAnnouncement is the format of OpGateway: the address, and how many microseconds the last ones took to be answered.
+const GatewayAnnouncement = "%s wait=%d"
+
+// GatewayPeriod is about how often a gateway sends OpGateway to each replica.
 const GatewayPeriod = 50 * time.Millisecond
 
 // TripPeriod is how often a store that reports sends OpTrip.

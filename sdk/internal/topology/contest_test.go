@@ -1,0 +1,73 @@
+package topology
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestCallsGoRoundAnyOneSlowFollowerOrGatewayAndComeBack(t *testing.T) {
+	for seed := range uint64(8) {
+		w := newWorld(Config{Endpoints: []string{"r1"}, Seed: seed}, 3+2*int(seed%2), int(seed/2))
+		w.run(time.Second, nil)
+		home := w.orders.View
+		for _, name := range append([]string{"r2", "r3"}, w.gateways...) {
+			w.servers[name].slow = true
+			w.run(5*time.Second, nil)
+			w.run(10*time.Second, func() {
+				if w.isSlow(w.orders.Leader.Way()) || w.isSlow(w.orders.Reader.Way()) || w.orders.Reader.Direct.ID == 1 {
+					t.Fatalf("seed %d, with %s slow: %+v", seed, name, w.orders.View)
+				}
+			})
+			w.servers[name].slow = false
+		}
+		w.run(3*time.Minute, nil)
+		require.Equal(t, []Way{home.Leader.Way(), home.Reader.Way()}, []Way{w.orders.Leader.Way(), w.orders.Reader.Way()}, "seed %d", seed)
+	}
+}
+
+func TestASlowGatewayIsLeftOnlyForOneThatHasBeenQuicker(t *testing.T) {
+	for _, others := range []server{{health: frozen}, {health: dead}, {slow: true}} {
+		w := newWorld(Config{Endpoints: []string{"r1"}}, 3, 24)
+		w.run(time.Second, nil)
+		first := w.orders.Leader.Way()
+		for _, gateway := range w.gateways {
+			*w.servers[gateway] = others
+		}
+		*w.servers[first.Gateway] = server{slow: true}
+		w.run(10*time.Second, func() { require.Equal(t, first, w.orders.Leader.Way()) })
+	}
+}
+
+func TestAFailoverNeedsNoNewConnectionForReportsIfTheClientStandsBy(t *testing.T) {
+	for next := uint64(2); next <= 5; next++ {
+		w := newWorld(Config{Endpoints: []string{"r1"}}, 5, 3)
+		w.StandBy()
+		w.run(time.Second, nil)
+		before := w.orders
+		w.servers["r1"].health = dead
+		w.elect(next)
+		w.run(20*time.Millisecond, nil)
+		require.Equal(t, next, w.orders.Leader.Direct.ID)
+		require.Contains(t, before.Open, w.orders.Leader.Way())
+		require.Contains(t, before.Heirs, w.orders.Leader.Way())
+	}
+}
+
+func TestCopiesAreOneInAHundredReadsOrOneInTenIfTheyWin(t *testing.T) {
+	const reads = 100_000
+	for win, most := range map[bool]int{false: reads / 100, true: reads / 10} {
+		var r Retry
+		copies := 0
+		for range reads {
+			if r.MayCopy() {
+				if copies++; win {
+					r.CopyWon()
+				}
+			}
+			r.Succeeded()
+		}
+		require.InEpsilon(t, most, copies, 0.1)
+	}
+}
