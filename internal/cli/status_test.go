@@ -38,3 +38,12 @@ func TestStatusNamesADistantLeaderAndAsksForNoGateways(t *testing.T) {
 	require.NotContains(t, text.String(), "add gateways")
 	require.True(t, result.Healthy)
 }
+
+func TestStatusNamesASlowGateway(t *testing.T) {
+	slow := map[string]*quarryv1.SlowGateway{"far:2": {WaitMicros: 30_000, UsualMicros: 400}}
+	var text strings.Builder
+	newStatusResult(health.Observation{Replicas: survey.Replicas{
+		{ID: 1, Status: &quarryv1.StatusResponse{Id: 1, Leader: 1, Serving: true, SlowGateways: slow}},
+	}}).write(&text)
+	require.Contains(t, text.String(), "Gateway far:2 is slow: it takes 30.0 ms to reach the leader, and others 0.4 ms.")
+}

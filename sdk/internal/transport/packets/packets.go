@@ -27,7 +27,7 @@ const (
 	// a loss that stalls a store's quiet connection for 200 ms. At half a percent that is its 99th percentile, and counts as 20 ms.
 	lossCost = 4 * time.Second
 	// The share is of about the last lossWindows. One counts for worstLoss at most, so that a burst is soon forgotten.
-	lossWindows, worstLoss = 3, 0.01
+	lossWindows, worstLoss = 2, 0.01
 )
 
 // Loss follows what one end of a link loses.

@@ -1,6 +1,7 @@
 package security
 
 import (
+	"bytes"
 	"crypto/tls"
 	"crypto/x509"
 	"runtime"
@@ -25,7 +26,7 @@ type sessions struct {
 }
 
 type trust struct {
-	certificate      string
+	chain            string
 	servers, callers *x509.CertPool
 }
 
@@ -35,12 +36,12 @@ var sessionsOf sync.Map
 // resume lets one handshake, with a copy of config that has its newest credentials, take up an earlier session.
 func resume(config, current *tls.Config, address string) {
 	// A session would skip these callbacks, which may withdraw a certificate at any time.
-	current.SessionTicketsDisabled = config.SessionTicketsDisabled || len(current.Certificates) == 0 || len(current.Certificates[0].Certificate) == 0 ||
+	current.SessionTicketsDisabled = config.SessionTicketsDisabled || len(current.Certificates) == 0 ||
 		config.VerifyPeerCertificate != nil || config.GetCertificate != nil || config.GetClientCertificate != nil
 	if current.SessionTicketsDisabled {
 		return
 	}
-	key, under := weak.Make(config), trust{string(current.Certificates[0].Certificate[0]), current.RootCAs, current.ClientCAs}
+	key, under := weak.Make(config), trust{string(bytes.Join(current.Certificates[0].Certificate, nil)), current.RootCAs, current.ClientCAs}
 	found, _ := sessionsOf.Load(key)
 	s, _ := found.(*sessions)
 	if s == nil || s.under != under {
