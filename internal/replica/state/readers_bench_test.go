@@ -13,13 +13,12 @@ import (
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/replica/regionmap"
-	"quarry.example/quarry/server/internal/replica/regionmodel"
 )
 
 // BenchmarkReadersBesideApplying applies entries on a schedule beside one goroutine that looks up single
 // keys, as the event loop does, and some that look up 64 at a time without pause. It reports how long each side takes.
 func BenchmarkReadersBesideApplying(b *testing.B) {
-	l, t := newLog(b), &traffic{grid: regionmodel.Grid{Regions: *benchRegions}, rng: rand.New(rand.NewPCG(1, 2)), counter: 1}
+	l, t := newLog(b), newTraffic()
 	t.load(l)
 	queries := make([]region.Query, 1<<18)
 	for i := range queries {
@@ -48,13 +47,15 @@ func BenchmarkReadersBesideApplying(b *testing.B) {
 	}
 }
 
-// takenOver returns full reports of regions in a new term.
+// takenOver returns a store's full reports of regions that it leads in a new term.
 func (t *traffic) takenOver() []byte {
 	var e wire.ReportEncoder
 	t.counter++
+	store := t.rng.IntN(benchStores)
 	for range frameReports {
-		r := t.full(t.rng.IntN(t.grid.Regions))
-		r.Term = t.counter
+		row := t.rng.IntN(t.grid.Regions / benchStores)
+		r := t.full(row*benchStores + (store+2*benchStores-row%(benchStores/3)-2)%benchStores)
+		r.Leader, r.Term = r.Peers[1], t.counter
 		e.Add(&r, false)
 	}
 	return e.Buf

@@ -44,10 +44,13 @@ const (
 	OpScan                 // a protobuf ScanRequest; the next key and spans
 	OpSize                 // a range; a size
 	OpGateway              // where clients reach the gateway that sends it, and perhaps a space and more; a protobuf StatusResponse
-	OpTrip                 // how many microseconds the sender's reports have lately taken to be answered; the same of the median store, or 0
+	OpTrip                 // how many microseconds the sender's reports have lately taken to be answered; empty
 )
 
-// GatewayPeriod is how often a gateway sends OpGateway to each replica.
+// GatewayAnnouncement is the format of OpGateway: the address, and how many microseconds the last ones took to be answered.
+const GatewayAnnouncement = "%s wait=%d"
+
+// GatewayPeriod is about how often a gateway sends OpGateway to each replica.
 const GatewayPeriod = 50 * time.Millisecond
 
 // TripPeriod is how often a store that reports sends OpTrip.
