@@ -3,20 +3,20 @@ package reading
 import (
 	"cmp"
 	"slices"
-	"sync"
 
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/replica/regionmap"
 	"quarry.example/quarry/server/internal/transport/budget"
+	"quarry.example/quarry/server/internal/transport/buffers"
 )
 
-var spareQueries = sync.Pool{New: func() any { return new([]region.Query) }}
+var spareQueries = make(buffers.Spares[[]region.Query], 2*budget.MostWorkers)
 
 // withQueries lends use a lookup's queries, if they are valid.
 func withQueries(c Codec, request []byte, use func(queries []region.Query, paged bool) error) error {
-	spare, _ := spareQueries.Get().(*[]region.Query)
+	spare := spareQueries.Get()
 	defer spareQueries.Put(spare)
 	queries, paged, err := c.decodeLookup(*spare, request)
 	if err = cmp.Or(err, wire.ValidateQueries(queries)); err == nil {

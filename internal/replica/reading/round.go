@@ -1,7 +1,6 @@
 package reading
 
 import (
-	"sync"
 	"time"
 
 	"quarry.example/quarry/internal/spoil"
@@ -9,6 +8,7 @@ import (
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/replica/regionmap"
 	"quarry.example/quarry/server/internal/transport/budget"
+	"quarry.example/quarry/server/internal/transport/buffers"
 )
 
 // scratchBytes is the largest buffer that is kept for later answers.
@@ -31,17 +31,15 @@ type askedCodec struct {
 }
 
 // Small rounds are many, and would otherwise each come to hold a large one's buffer.
-var smallScratch, largeScratch = sync.Pool{New: newScratch}, sync.Pool{New: newScratch}
-
-func newScratch() any { return new(scratch) }
+var smallScratch, largeScratch = make(buffers.Spares[scratch], budget.MostWorkers), make(buffers.Spares[scratch], budget.MostWorkers)
 
 // answerRound answers the reads that are still wanted.
 func (s *Service) answerRound(round []*budget.Job) (blocked time.Duration) {
-	pool := &smallScratch
+	pool := smallScratch
 	if len(round) == 1 && round[0].Large {
-		pool = &largeScratch
+		pool = largeScratch
 	}
-	w, _ := pool.Get().(*scratch)
+	w := pool.Get()
 	defer pool.Put(w)
 	closed := s.state.CheckRoutes()
 	for _, job := range round {

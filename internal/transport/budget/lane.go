@@ -13,8 +13,8 @@ import (
 const small, large = 0, 1
 
 const (
-	// mostWorkers bounds the memory of answers that are being made, which can be 50 MB each.
-	mostWorkers = 8
+	// MostWorkers bounds the memory of answers that are being made, which can be 50 MB each.
+	MostWorkers = 8
 	// A job weighs jobWeight and one more for each key, and the write to each client writeWeight.
 	jobWeight, writeWeight = 1, 10
 	// A client's turn ends at turnWeight, and so does a round. A lane gets a worker for each workerWeight that waits.
@@ -46,7 +46,7 @@ type lane struct {
 func (l *lane) clients() int { return len(l.light) + len(l.heavy) }
 
 func (l *lane) slots() int {
-	return min(max(int(math.Ceil(l.cores)), int(l.cores*l.workersPerCore)), mostWorkers)
+	return min(max(int(math.Ceil(l.cores)), int(l.cores*l.workersPerCore)), MostWorkers)
 }
 
 func (l *lane) rest(now time.Time) time.Duration { return l.spent.Debt(now) - burst }

@@ -3,12 +3,12 @@ package framedserver
 import (
 	"cmp"
 	"slices"
-	"sync"
 
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/transport/buffers"
 )
 
 // Replier receives the answer to a request. Answers may come in any order, and several at once.
@@ -19,7 +19,7 @@ type Replier interface {
 	Flush()
 }
 
-var reportBatches = sync.Pool{New: func() any { return new(wire.ReportBatch) }}
+var reportBatches = make(buffers.Spares[wire.ReportBatch], 4)
 
 // Reports is a batch on its way to the log, and who gets the answer to it.
 type Reports struct {
@@ -53,7 +53,7 @@ func ScreenReports(caller security.Identity, payload []byte, to Replier) (Report
 		return all, nil
 	}
 
-	batch, _ := reportBatches.Get().(*wire.ReportBatch)
+	batch := reportBatches.Get()
 	defer recycle(batch)
 	_ = batch.Decode(payload) // It has been skimmed.
 	s := &screened{Replier: to}

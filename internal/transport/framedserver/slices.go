@@ -30,7 +30,7 @@ func (r *Reports) Slices() []Reports {
 		whole.Payload = bytes.Clone(r.Payload)
 		return []Reports{whole}
 	}
-	batch, _ := reportBatches.Get().(*wire.ReportBatch)
+	batch := reportBatches.Get()
 	defer recycle(batch)
 	_ = batch.Decode(r.Payload) // It has been screened.
 
