@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -18,7 +17,7 @@ func TestAProbeWaitsForATurnAndIsAnsweredWithoutOne(t *testing.T) {
 	s, err := listen(Config{Listen: "127.0.0.1:0", Logger: slog.New(slog.DiscardHandler)}, nil, func() {})
 	require.NoError(t, err)
 	// It has no share, so it gives no turn.
-	reads := budget.New(budget.Limits{Connections: 8, OpenBytes: 1 << 20}, func([]*budget.Job) time.Duration { return 0 })
+	reads := budget.New(budget.Limits{Connections: 8, OpenBytes: 1 << 20}, func([]*budget.Job) {})
 	s.listener.Join = reads.Join
 	s.handleProbes(func(context.Context) bool { return true })
 	var serving sync.WaitGroup

@@ -34,7 +34,7 @@ type askedCodec struct {
 var smallScratch, largeScratch = make(buffers.Spares[scratch], budget.MostWorkers), make(buffers.Spares[scratch], budget.MostWorkers)
 
 // answerRound answers the reads that are still wanted.
-func (s *Service) answerRound(round []*budget.Job) (blocked time.Duration) {
+func (s *Service) answerRound(round []*budget.Job) {
 	pool := smallScratch
 	if len(round) == 1 && round[0].Large {
 		pool = largeScratch
@@ -56,7 +56,6 @@ func (s *Service) answerRound(round []*budget.Job) (blocked time.Duration) {
 		}
 	}
 	s.answerLookups(w)
-	return 0
 }
 
 // answerLookups looks up the keys of many reads together. Their cache misses then overlap.

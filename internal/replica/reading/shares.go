@@ -3,6 +3,7 @@ package reading
 import (
 	"context"
 	"runtime"
+	"runtime/metrics"
 	"time"
 
 	"quarry.example/quarry/internal/transport/accept"
@@ -44,6 +45,21 @@ func (s *Service) adjustShares(ctx context.Context) {
 			reports, reported = count, time.Now()
 		}
 		_, _, leads := s.node.Leader()
-		s.Budget.SetShares(shares(float64(runtime.GOMAXPROCS(0)), time.Since(reported) < protectFor, leads))
+		protects := time.Since(reported) < protectFor
+		s.Budget.SetShares(shares(float64(runtime.GOMAXPROCS(0)), protects, leads))
+		if protects && leads {
+			s.Budget.YieldWhile(congested)
+		} else {
+			s.Budget.YieldWhile(nil)
+		}
 	}
+}
+
+// congested reports whether goroutines are queueing for the cores. Go has no priorities, so each step of a report then queues too.
+// A gRPC call costs several times its usual price during a garbage collection, and no fixed share allows for that.
+func congested() bool {
+	const usualBurst = 8
+	waiting := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
+	metrics.Read(waiting)
+	return waiting[0].Value.Uint64() > uint64(max(runtime.GOMAXPROCS(0), usualBurst))
 }

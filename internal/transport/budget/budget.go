@@ -38,13 +38,14 @@ type Stats struct {
 // Budget is one server's.
 type Budget struct {
 	limits   Limits
-	work     func([]*Job) (blocked time.Duration)
+	work     func([]*Job)
 	requests Room
 	accepts  *rate.Limiter
 
-	mu    sync.Mutex
-	lanes [2]lane
-	stats Stats
+	mu        sync.Mutex
+	lanes     [2]lane
+	stats     Stats
+	congested func() bool
 	// readers and writers hold the open connections.
 	readers, writers map[*Client]struct{}
 	// openBytes is what the readers take, and writerBytes the writers.
@@ -54,14 +55,13 @@ type Budget struct {
 }
 
 // New returns a budget that does no job until SetShares is called. work does the jobs of one round,
-// on several goroutines at once, and says how long it waited for locks. It must not wait for the network.
-func New(limits Limits, work func([]*Job) (blocked time.Duration)) *Budget {
+// on several goroutines at once. It must not wait for the network.
+func New(limits Limits, work func([]*Job)) *Budget {
 	b := &Budget{
 		limits: limits, work: work, accepts: rate.NewLimiter(crowdedAccepts, crowdedAccepts/20),
 		readers: map[*Client]struct{}{}, writers: map[*Client]struct{}{},
 	}
 	b.lanes[small].answerLimit, b.lanes[large].answerLimit = 2*limits.AnswerBytes, limits.AnswerBytes
-	b.lanes[small].workersPerCore, b.lanes[large].workersPerCore = 1.6, 1
 	return b
 }
 
@@ -70,6 +70,13 @@ func (b *Budget) SetShares(smallCores, largeCores float64) {
 	b.mu.Lock()
 	defer b.unlock()
 	b.lanes[small].cores, b.lanes[large].cores = smallCores, largeCores
+}
+
+// YieldWhile has readers get much less than their shares whenever congested, unless it is nil, reports true.
+func (b *Budget) YieldWhile(congested func() bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.congested = congested
 }
 
 // Stats returns the figures as they are now.

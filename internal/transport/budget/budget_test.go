@@ -48,12 +48,11 @@ func work(ctx context.Context, cost time.Duration) (time.Duration, error) {
 	return time.Since(asked) - cost, err
 }
 
-func sleepThrough(round []*Job) time.Duration {
+func sleepThrough(round []*Job) {
 	for _, job := range round {
 		cost, _ := job.Task.(time.Duration)
 		time.Sleep(cost)
 	}
-	return 0
 }
 
 // flood has a new client read without pause on so many streams, and returns the work that it gets.
@@ -200,14 +199,13 @@ func TestARoundThatWasDescheduledDoesNotStopItsLaneForLong(t *testing.T) {
 func TestWaitingJobsOfManyClientsShareRounds(t *testing.T) {
 	const clients, jobsEach = 100, 1000
 	var rounds, turns int
-	b := New(limits, func(round []*Job) time.Duration {
+	b := New(limits, func(round []*Job) {
 		rounds++
 		for i, job := range round {
 			if i == 0 || job.Client != round[i-1].Client {
 				turns++
 			}
 		}
-		return 0
 	})
 	b.SetShares(1, 1)
 	var accounts []*Client
@@ -272,4 +270,19 @@ func TestLightClientsCannotStarveOneThatHasFallenBehind(t *testing.T) {
 		require.Greater(t, r.Stats().Waiting, 10_000)
 		require.Greater(t, behind.Load()-before, int64(10*time.Millisecond))
 	})
+}
+
+func TestCongestionSlowsAllButTheSmallReadsThatStartNoGoroutine(t *testing.T) {
+	for job, slower := range map[*Job]float64{{Large: true}: congestedPrice, {Outside: time.Millisecond}: 7.4, {}: 1} {
+		run(t, limits, func(t *testing.T, r *rig) {
+			done := map[bool]float64{}
+			for _, congested := range []bool{true, false} {
+				r.YieldWhile(func() bool { return congested })
+				for ctx, end := r.join(), time.Now().Add(time.Second); time.Now().Before(end); done[congested]++ {
+					require.NoError(t, ClientOf(ctx).Do(ctx, &Job{Large: job.Large, Outside: job.Outside, Task: 100 * time.Microsecond}, time.Time{}))
+				}
+			}
+			require.InEpsilon(t, slower, done[false]/done[true], 0.1)
+		})
+	}
 }

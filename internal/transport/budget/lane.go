@@ -4,6 +4,7 @@ import (
 	"container/heap"
 	"math"
 	"runtime"
+	"slices"
 	"time"
 
 	"quarry.example/quarry/server/internal/transport/bucket"
@@ -22,14 +23,14 @@ const (
 	// A lane rests once it is burst ahead of its share. A round that would put it further ahead than
 	// longestDebt was descheduled.
 	burst, longestDebt = time.Millisecond, 400 * time.Millisecond
+	// While the cores are congested, large jobs and work outside the rounds count so many times. Small jobs on frames start no goroutine, and go on.
+	congestedPrice = 8
 )
 
 // lane is the clients that have jobs of one size, and the workers that do them in rounds.
 type lane struct {
 	// cores is its share.
 	cores float64
-	// workersPerCore is above 1 where workers spend much of their time waiting for a lock, which is not charged.
-	workersPerCore float64
 	// answerLimit is how many unwritten bytes, of all clients, stop the lane.
 	answerLimit int
 
@@ -46,7 +47,7 @@ type lane struct {
 func (l *lane) clients() int { return len(l.light) + len(l.heavy) }
 
 func (l *lane) slots() int {
-	return min(max(int(math.Ceil(l.cores)), int(l.cores*l.workersPerCore)), MostWorkers)
+	return min(int(math.Ceil(l.cores)), MostWorkers)
 }
 
 func (l *lane) rest(now time.Time) time.Duration { return l.spent.Debt(now) - burst }
@@ -112,8 +113,13 @@ type charge struct {
 func (b *Budget) runRound(l *lane, r *round) {
 	began := time.Now()
 	weight := r.take(l, began)
+	congested := b.congested
 	b.unlock()
-	blocked := b.work(r.jobs)
+	price := time.Duration(1)
+	if congested != nil && slices.ContainsFunc(r.jobs, func(j *Job) bool { return j.Large || j.Outside > 0 }) && congested() {
+		price = congestedPrice
+	}
+	b.work(r.jobs)
 	jobs := r.jobs
 	for i := range r.charges {
 		c := &r.charges[i]
@@ -126,12 +132,15 @@ func (b *Budget) runRound(l *lane, r *round) {
 	worked := time.Since(began)
 	b.mu.Lock()
 
-	total := max(worked-blocked, 0)
+	total := worked
+	if l == &b.lanes[large] {
+		total *= price
+	}
 	for _, c := range r.charges {
 		c.queue.used += worked*time.Duration(c.weight)/time.Duration(weight) + c.outside
 		c.queue.credit -= c.outside
 		c.queue.place()
-		total += c.outside
+		total += price * c.outside
 	}
 	l.spent.Charge(began, time.Duration(float64(total)/l.cores), worked+longestDebt)
 }

@@ -21,11 +21,10 @@ func TestHealthReflectionAndUnknownMethodsWaitForATurnAndAreNeverRefusedOne(t *t
 	t.Parallel()
 	var mu sync.Mutex
 	var done uint64
-	reads := budget.New(budget.Limits{Connections: 8, OpenBytes: 1 << 20, AnswerBytes: 1 << 20}, func(jobs []*budget.Job) time.Duration {
+	reads := budget.New(budget.Limits{Connections: 8, OpenBytes: 1 << 20, AnswerBytes: 1 << 20}, func(jobs []*budget.Job) {
 		mu.Lock()
 		defer mu.Unlock()
 		done += uint64(len(jobs))
-		return 0
 	})
 	asked := func() uint64 {
 		mu.Lock()
