@@ -23,6 +23,30 @@ must first help, and gRPC makes one for each call.
 I had guessed that assists were the whole cause. But the median heartbeat is 19 ms in `crowd` while the median lookup is 7, and floods alone raise heartbeats and hardly lookups.
 That points at the log, which floods fill with 20 MB a second, and at the snapshots that follow. It was not confirmed.
 
+## Readers give way to congestion
+
+Once reads took no lock, the abusers of `crowd` were run in groups, beside 100,000 heartbeats a second on a tick and no feeds, on 14 busy cores. With all of them the median
+heartbeat was 5 ms, and nearly every second had a collection of 100 ms. Assists took three cores meanwhile, the collector's own workers two, and the load five, of the leader's eight.
+Go has no priorities, and hardly polls the network while every core is busy.
+
+So before a round that has a large job or a gRPC call, the leader asks the runtime how many goroutines are waiting for a core. Past eight, or one for each core, those count eight times.
+Unlike holding heavy clients, that stops nobody, and needs no guess at who is heavy or why the cores are short. Each row is one run of 16 s. Only the factor of 8 was tried.
+
+| | Heartbeat p99 of the median second; of the first, ms | Seconds over 20 ms | Abusers' sizes a second |
+|---|---|---|---|
+| Before | 50; 49 | 14 | 10,600 |
+| Long buffers are kept across collections | 55; 106 | 15 | 10,400 |
+| And whole rounds count eight times, on every replica | 12; 34, and 14; 60 | 2 or 3 | 4,000 and 3,800 |
+| **Instead only large jobs and gRPC's charges do, on the leader** | 15; 62 | 3 | 5,700 |
+
+- **The cost** is that a crowd gets half as much, and its watches a third or less. The last row ships because it leaves routers on frames and all followers alone.
+- **Less garbage alone gained nothing.** Collections came every 1.7 s in place of 1.2. What is left is spread over gRPC's calls and answers.
+- **The first second still misses**, while 5,700 connections open and the heap grows fivefold. `crowd` itself was not run with this.
+- **`grpc-single` is unchanged.** At half its size a third of the leader's time is system calls, and Quarry's own receiving a twentieth.
+
+Long reads and long reports now wait for memory in one kind of `budget.Room`. The three things that close a connection to make room were not joined: the lobby goes by age,
+a pool by size, and the budget spares writers. Accepting faster would shorten [a dialling store's wait](bugs/KB15.md), but also its time to report before it is closed again, so that was not built.
+
 ## Connections that carry nothing
 
 A connection was given up after 10 s of silence, which was also a call's timeout. It is now given up when a ping on it has had no answer for half of the timeout, on frames and on gRPC.

@@ -33,9 +33,12 @@ A surge of 4.5 million a second for 15 s, with 20 store hosts, on a virtual mach
 | Its peak, MiB | 1,219, 751, 790 | 450, 438, 407 | 433, 413, 424 |
 
 **The aim of 90% of the best second is missed:** 65 to 76%. The rate no longer sinks, but it swings by half every three or four seconds. That is how often the
-log calls for a snapshot, which takes the same core. The best second is one without.
+log calls for a snapshot, which takes the same core, so I blamed those. **That is not shown.** On 14 busy cores, where the stores were 0.2 to 0.4 s late, one run
+saved 66% of its best second, and one without snapshots 74%, at the same mean of 1.4 million. Snapshots were 8% of the leader's time. So they are not put off
+under overload, which would lengthen the restart that may follow it.
 
 **Lookups are slower,** though none is refused. My reading is that the leader now runs at full speed while a follower writes its snapshot, so that follower falls behind in applying.
+In those two runs lookups had 479 ms with snapshots, and 233 without.
 
 ## Options
 
@@ -47,3 +50,22 @@ log calls for a snapshot, which takes the same core. The best second is one with
 | A second queue on the leader for what goes ahead | It would reorder messages of one sweep on an idle leader. Joining the first waiting entry in place of the last changes nothing until two wait |
 | A window for the log that widens while entries get no slower | Built: `experiments/overload/timed-window.patch`. In a model with commits of 30 ms it stuck at three quarters of the rate, since a wide window never measures the unloaded time again. The probes between replicas already know the distance, whatever the load |
 | Overload on two cores, by stopping a replica for 90% of the time | Failed: old and new both saved next to nothing, because other work had those cores too |
+
+## What the path costs when nothing is behind
+
+These are profiles of the leader on 14 busy cores, in cores. *A third* is `tenfold` with 2,000 stores and 670,000 reports a second. `rated` ran without its feeds.
+
+| | A third | `rated` |
+|---|---|---|
+| All of the leader | 1.44 | 1.67 |
+| Writing answers, which is the kernel's TCP | 0.34 | 0.79 |
+| Reading sockets | 0.08 | 0.14 |
+| Screening, queueing and gathering | 0.08 | 0.08 |
+
+So the path's own code is a twentieth of the leader, and only fewer messages would save much. [The rule for sending](sending.md) trades those against waiting, and is unchanged.
+In a store, `Heartbeat` took 150 ns at a third. At `rated` it took 360, half of it a cache miss to compare the region's keys.
+
+Screening now skips over numbers instead of decoding them: 20, 28 and 32 ns for a heartbeat against 36, 34 and 70, alternately on busy cores (`BenchmarkScreenReports`).
+
+**Applying paces the first load.** Four million regions took 23 s: 2 to open the hosts, 17 at 240,000 a second with the applying goroutine 82% busy, and 4 for the simulator
+to get ready afterwards. Clients' sockets took a quarter of a core meanwhile.
