@@ -117,7 +117,7 @@ func TestAStuckReaderOfThePastAndARestartAreTimed(t *testing.T) {
 		"heartbeats": {"interval_s": 1, "order": "random"}, "load": [{"kind": "write", "per_s": 200, "to_s": 1}],
 		"subscribers": [{"from_s": 3, "rewind_s": 3, "named": true, "read_per_s": 1}], "limits": {"replica_return_s": 100},
 		"events": [{"at_s": 1, "do": "kill", "target": "replicas", "for_s": 0.1}]}`)
-	requireRight(t, outcome, said)
+	requireHeld(t, outcome, said)
 	require.Positive(t, outcome.Events[0].ReplicaReturnS, said)
 	require.Positive(t, outcome.Feed.Cohorts[0].ConvergeS, said)
 }

@@ -153,6 +153,7 @@ func Millis(d time.Duration) float64 {
 	return math.Ceil(float64(d)/1e3) / 1e3
 }
 
+// Seconds is Millis in seconds.
 func Seconds(d time.Duration) float64 {
 	if d == measure.Never {
 		return Endless
