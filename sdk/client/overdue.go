@@ -21,7 +21,10 @@ func (l *lane) checkOverdue(oldest *call, now time.Time) {
 		return
 	}
 	if !now.Before(choice.DeafUntil) {
-		l.pool.step(func(now time.Time) { l.pool.state.Overdue(l.audience == anyReplica, now) })
+		l.pool.step(func(now time.Time) {
+			l.pool.overdueOn = oldest.on
+			l.pool.state.Overdue(l.audience == anyReplica, now)
+		})
 	}
 	other := v.links[l.via(choice.Rival)]
 	if other != nil && other.Conn == oldest.on {
@@ -73,14 +76,19 @@ type raceCall struct {
 	race topology.Race
 }
 
-// race sends the two sides of each race together. A lookup of no keys waits for all that any other does.
-func (p *pool) race(races []topology.Race, links map[topology.Way]*link) {
+// race sends the two sides of each race together. One goes behind the overdue call, if there is one, since a lost packet holds up only its own
+// connection. A lookup of no keys waits for all that any other does.
+func (p *pool) race(races []topology.Race, links map[topology.Way]*link, overdueOn *framed.Conn) {
 	for _, race := range races {
 		op, body := wire.OpStatus, []byte(nil)
 		if race.ForReads {
 			op, body = wire.OpLookup, wire.AppendQueries(nil, nil)
 		}
-		links[race.Way].Send(op, body, raceCall{p, race})
+		conn := links[race.Way].Conn
+		if overdueOn != nil && wayOf(overdueOn.Target) == race.Way {
+			conn = overdueOn
+		}
+		conn.Send(op, body, raceCall{p, race})
 	}
 }
 

@@ -17,7 +17,7 @@ import (
 	"quarry.example/quarry/region"
 )
 
-// member answers pings at once, and everything else too unless it is mute or late. Member 1 leads.
+// member answers probes at once, and size queries too unless it is mute or late. Member 1 leads.
 type member struct {
 	mute, late atomic.Bool
 	sizes      atomic.Int64
@@ -25,7 +25,7 @@ type member struct {
 
 func (m *member) serve(conn net.Conn, status []byte) {
 	defer conn.Close()
-	answers := map[wire.Op][]byte{wire.OpStatus: status, wire.OpSize: wire.AppendSize(nil, region.Size{}), wire.OpReport: wire.AppendUints(nil, 7)}
+	answers := map[wire.Op][]byte{wire.OpStatus: status, wire.OpSize: wire.AppendSize(nil, region.Size{})}
 	_, err := io.ReadFull(conn, make([]byte, len(wire.Protocol)))
 	for reader := wire.NewFrameReader(conn); err == nil; {
 		var frame wire.Frame
@@ -34,7 +34,7 @@ func (m *member) serve(conn net.Conn, status []byte) {
 				time.Sleep(time.Millisecond)
 			}
 		}
-		if frame.Op == wire.OpStatus && len(frame.Body) == 0 || frame.Op > wire.OpStatus && !m.mute.Load() {
+		if frame.Op == wire.OpStatus && len(frame.Body) == 0 || frame.Op == wire.OpLookup || frame.Op == wire.OpSize && !m.mute.Load() {
 			_, _ = conn.Write(wire.AppendFrame(nil, frame.ID, wire.OpDone, answers[frame.Op])) // The next read fails too.
 		}
 	}

@@ -40,6 +40,8 @@ type pool struct {
 	links   map[topology.Way]*link
 	timer   *time.Timer
 	renewAt time.Time
+	// overdueOn is set by an event that tells of an overdue call.
+	overdueOn *framed.Conn
 }
 
 // link is a way's shared connection. Any others on that way last no longer.
@@ -167,8 +169,9 @@ func (p *pool) step(event func(now time.Time)) *view {
 		go p.links[ask.Way].Send(wire.OpStatus, body, &statusCall{pool: p, ask: ask})
 	}
 	if len(orders.Races) > 0 {
-		go p.race(orders.Races, p.links)
+		go p.race(orders.Races, p.links, p.overdueOn)
 	}
+	p.overdueOn = nil
 	for _, target := range orders.Probes {
 		l := p.links[wayOf(target)]
 		go p.probe(l, target, l.answersAtPing)

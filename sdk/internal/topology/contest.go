@@ -43,6 +43,8 @@ func (s *State) Overdue(forReads bool, now time.Time) {
 	c := s.contest(forReads)
 	if p := s.find(c.plan.Rival); p != nil && p.open && p.status != nil {
 		c.Overdue()
+		// Or probes and copies would pile up on a rival that is frozen.
+		p.doubted = p.doubted || p.racing
 	} else if c.dialAt.IsZero() {
 		c.dialAt = now.Add(time.Duration(s.random.Int64N(int64(dialSpread))))
 	}
@@ -50,6 +52,9 @@ func (s *State) Overdue(forReads bool, now time.Time) {
 
 // Raced says that a Race has been answered, and not with a refusal.
 func (s *State) Raced(race Race, now time.Time) {
+	if p := s.find(race.Way); p != nil {
+		p.racing = false
+	}
 	s.contest(race.ForReads).Answered(race.number, race.Way, now)
 }
 
@@ -99,8 +104,8 @@ func (s *State) orderRaces(o *Orders, now time.Time) {
 	for _, forReads := range []bool{false, true} {
 		c := s.contest(forReads)
 		for _, way := range []Way{c.plan.Use, c.plan.Rival} {
-			if c.plan.Race != 0 && slices.Contains(o.Open, way) {
-				o.Races = append(o.Races, Race{way, forReads, c.plan.Race})
+			if p := s.find(way); c.plan.Race != 0 && p.open {
+				p.racing, o.Races = true, append(o.Races, Race{way, forReads, c.plan.Race})
 			}
 		}
 		c.plan.Race = 0

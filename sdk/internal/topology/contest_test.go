@@ -71,3 +71,11 @@ func TestCopiesAreOneInAHundredReadsOrOneInTenIfTheyWin(t *testing.T) {
 		require.InEpsilon(t, most, copies, 0.1)
 	}
 }
+
+func TestAFrozenFollowerStopsBeingTheRival(t *testing.T) {
+	w := newWorld(Config{Endpoints: []string{"r1"}}, 3, 0)
+	w.run(time.Second, nil)
+	w.servers[w.orders.Reader.Direct.Address].slow, w.servers[w.orders.Reader.Rival.Address].health = true, frozen
+	w.run(time.Second, nil)
+	require.Zero(t, w.orders.Reader.Rival)
+}

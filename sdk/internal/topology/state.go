@@ -87,6 +87,8 @@ type path struct {
 	givenUp int
 	// doubted asks for a ping, and trial for a connection to a gateway.
 	doubted, trial bool
+	// racing says that its last Race is unanswered.
+	racing bool
 	// heard is when it last answered or failed, and repeats how often in a row that was no news.
 	heard   time.Time
 	repeats int

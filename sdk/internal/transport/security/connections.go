@@ -28,10 +28,10 @@ func OnDistrustOfServer(open context.Context, config *tls.Config, state *tls.Con
 }
 
 func onDistrust(open context.Context, config *tls.Config, state *tls.ConnectionState, end func()) {
-	now := newest(config)
 	if len(state.VerifiedChains) == 0 || open.Err() != nil {
 		return
 	}
+	now := newest(config)
 	if !now.trusts(state.VerifiedChains) {
 		end()
 		return
