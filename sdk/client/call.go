@@ -36,8 +36,8 @@ type call struct {
 	replica    uint64
 	answeredOn *framed.Conn
 	maybeDone  bool
-	// copied says that it has been sent on a second way too.
-	copied bool
+	// chased says that it was overdue, and has been followed by a copy or a ping.
+	chased bool
 }
 
 // message is one write on a connection.

@@ -250,7 +250,7 @@ func (l *lane) send(now time.Time) {
 		case !l.transmit(c, l.connOn(to), now):
 			continue
 		default:
-			if c.replica = v.choice(l.audience).Direct.ID; l.compares(v.choice(l.audience)) {
+			if c.replica = v.choice(l.audience).Direct.ID; l.inAHurry() {
 				l.checkBy(now.Add(topology.OverdueAfter), now)
 			}
 		}

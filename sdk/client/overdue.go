@@ -8,16 +8,24 @@ import (
 	"quarry.example/quarry/internal/transport/wire"
 )
 
-// checkOverdue has the pool compare ways if the oldest call is overdue, and sends overdue reads on the other way too.
-// Long messages take long on any way.
+// checkOverdue acts once the oldest call is overdue: it has the pool compare ways, and sends reads on the other way too.
 func (l *lane) checkOverdue(oldest *call, now time.Time) {
-	v := l.pool.use(now)
-	choice := v.choice(l.audience)
-	if !l.compares(choice) {
+	if !l.inAHurry() {
 		return
 	}
 	if due := oldest.sentAt.Add(topology.OverdueAfter); now.Before(due) {
 		l.checkBy(due, now)
+		return
+	}
+	// TCP takes 200 ms to miss the last packet of a quiet connection, either way, and misses it at once if another follows.
+	if !l.short && !oldest.chased && l.retry.MayNudge(now) {
+		oldest.chased = true
+		_, _ = oldest.on.Queue(wire.OpStatus, nil, unheeded{}) // The call hears of a failure.
+		l.flushLater(oldest.on)
+	}
+	v := l.pool.use(now)
+	choice := v.choice(l.audience)
+	if choice.Rival == (topology.Way{}) {
 		return
 	}
 	if !now.Before(choice.DeafUntil) {
@@ -34,18 +42,21 @@ func (l *lane) checkOverdue(oldest *call, now time.Time) {
 		return
 	}
 	for _, c := range l.sent {
-		if c.on == oldest.on && !c.copied && c.done != nil && l.retry.MayCopy() {
-			c.copied = true
+		if c.on == oldest.on && !c.chased && c.done != nil && l.retry.MayCopy() {
+			c.chased = true
 			_, _ = other.Queue(c.op, c.body, copyOf{c}) // The first may still be answered.
 			l.flushLater(other.Conn)
 		}
 	}
 }
 
-// compares reports whether the lane's calls have a second way, and are short enough to tell anything of the first.
-func (l *lane) compares(choice *topology.Choice) bool {
-	return choice.Rival != topology.Way{} && (l.short || l.audience == leaderOnly) && l.weight < fullWeight
-}
+// inAHurry reports whether the unanswered calls are short reads or writes. Long ones take long on any way.
+func (l *lane) inAHurry() bool { return (l.short || l.audience == leaderOnly) && l.weight < fullWeight }
+
+// unheeded is a request whose answer is of no use.
+type unheeded struct{}
+
+func (unheeded) Answered(*framed.Conn, []byte, error) {}
 
 // copyOf is a read on its second way. Only a whole answer counts there, and only if it comes first.
 type copyOf struct{ *call }

@@ -18,14 +18,16 @@ import (
 )
 
 // member answers probes at once, and size queries too unless it is mute or late. Member 1 leads.
+// A ping that follows a report is only counted.
 type member struct {
-	mute, late atomic.Bool
-	sizes      atomic.Int64
+	mute, late   atomic.Bool
+	sizes, pings atomic.Int64
 }
 
 func (m *member) serve(conn net.Conn, status []byte) {
 	defer conn.Close()
 	answers := map[wire.Op][]byte{wire.OpStatus: status, wire.OpSize: wire.AppendSize(nil, region.Size{})}
+	reported, pings := false, int64(0)
 	_, err := io.ReadFull(conn, make([]byte, len(wire.Protocol)))
 	for reader := wire.NewFrameReader(conn); err == nil; {
 		var frame wire.Frame
@@ -34,7 +36,13 @@ func (m *member) serve(conn net.Conn, status []byte) {
 				time.Sleep(time.Millisecond)
 			}
 		}
-		if frame.Op == wire.OpStatus && len(frame.Body) == 0 || frame.Op == wire.OpLookup || frame.Op == wire.OpSize && !m.mute.Load() {
+		ping := frame.Op == wire.OpStatus && len(frame.Body) == 0
+		if reported = reported || frame.Op == wire.OpReport; reported && ping {
+			pings++
+			m.pings.Store(pings)
+			continue
+		}
+		if ping || frame.Op == wire.OpLookup || frame.Op == wire.OpSize && !m.mute.Load() {
 			_, _ = conn.Write(wire.AppendFrame(nil, frame.ID, wire.OpDone, answers[frame.Op])) // The next read fails too.
 		}
 	}
@@ -93,4 +101,11 @@ func TestReadsThatAreAnsweredOnBothWaysEndOnceAndFewAreCopied(t *testing.T) {
 	}
 	require.EqualValues(t, rounds*calls, ended.Load())
 	require.Less(t, members[1].sizes.Load()+members[2].sizes.Load(), int64(rounds*calls*3/2))
+}
+
+func TestAnOverdueReportIsFollowedByAPingBeforeItHasStalled(t *testing.T) {
+	members, c := startMembers(t)
+	reporter := c.NewReporter(client.ReporterConfig{})
+	require.NoError(t, reporter.Heartbeat(&region.Report{Region: region.Region{ID: 1, Epoch: region.Epoch{Version: 1}, Leader: 1, Peers: []uint64{1}}}, 0))
+	require.Eventually(t, func() bool { return members[0].pings.Load() >= 2 }, 25*time.Second, time.Millisecond, "a stall alone causes one")
 }

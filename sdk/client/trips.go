@@ -4,7 +4,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"quarry.example/quarry/internal/transport/framed"
 	"quarry.example/quarry/internal/transport/wire"
 )
 
@@ -22,10 +21,7 @@ func (t *trips) note(answered *call) {
 	}
 	t.sum, t.count = t.sum+now.Sub(answered.sentAt), t.count+1
 	if now.After(t.due) {
-		answered.answeredOn.Send(wire.OpTrip, wire.AppendUints(nil, uint64(t.sum.Microseconds())/uint64(t.count)), t)
+		answered.answeredOn.Send(wire.OpTrip, wire.AppendUints(nil, uint64(t.sum.Microseconds())/uint64(t.count)), unheeded{})
 		t.due, t.sum, t.count = now.Add(wire.TripPeriod), 0, 0
 	}
 }
-
-// Answered implements framed.Exchange.
-func (*trips) Answered(*framed.Conn, []byte, error) {}

@@ -79,3 +79,14 @@ func TestAFrozenFollowerStopsBeingTheRival(t *testing.T) {
 	w.run(time.Second, nil)
 	require.Zero(t, w.orders.Reader.Rival)
 }
+
+func TestWritesThatAreAlwaysOverdueCostAPingASecond(t *testing.T) {
+	var r Retry
+	pings := 0
+	for at := range int64(60_000) {
+		if r.MayNudge(time.UnixMilli(at)) {
+			pings++
+		}
+	}
+	require.Equal(t, 60+spareNudges, pings)
+}

@@ -20,7 +20,9 @@ const (
 	successesPerMove = 10
 	// A copy of a read costs as much if it is answered first, and otherwise successesPerCopy. So many copies may be unpaid.
 	successesPerCopy, unpaidCopies = 100, 64
-	mostDoublings                  = 10
+	// Overdue writes are followed by one ping in each nudgePeriod, after the first spareNudges.
+	nudgePeriod, spareNudges = time.Second, 4
+	mostDoublings            = 10
 )
 
 // DeadAfter is how long a ping may go unanswered before its connection is replaced, so that a call with this timeout
@@ -44,7 +46,8 @@ type Retry struct {
 	// moves counts the times that calls were taken from a way that had stalled, since unpaid was last 0.
 	moves, unpaid int
 	// owed is how many successes the copies still cost.
-	owed int
+	owed         int
+	nudgesPaidAt time.Time
 	// way is the one that failed last, which gets no call before resume.
 	way    Way
 	resume time.Time
@@ -75,6 +78,16 @@ func (r *Retry) MayCopy() bool {
 		return false
 	}
 	r.owed += successesPerCopy
+	return true
+}
+
+// MayNudge reports whether a ping may follow an overdue write, and if so counts it.
+func (r *Retry) MayNudge(now time.Time) bool {
+	unpaid := max(r.nudgesPaidAt.Sub(now), 0)
+	if unpaid >= spareNudges*nudgePeriod {
+		return false
+	}
+	r.nudgesPaidAt = now.Add(unpaid + nudgePeriod)
 	return true
 }
 
