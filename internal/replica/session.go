@@ -41,7 +41,7 @@ func (s *Server) serveFrames(ctx context.Context, accepted net.Conn) {
 	if err != nil {
 		return
 	}
-	c := &session{caller: s.newCaller(reading.OverFrames, client), conn: conn, sender: writing.Sender{Sender: &conn.Sender}}
+	c := &session{caller: s.newCaller(reading.OverFrames, client), conn: conn, sender: writing.Sender{Sender: &conn.Sender, Unordered: true}}
 	defer s.gateways.leave(c)
 	defer s.topology.leave(conn)
 	conn.Serve(ctx, c)
@@ -81,6 +81,9 @@ func (c *session) start(ctx context.Context, frame wire.Frame, ticket framedserv
 	}
 	switch frame.Op {
 	case wire.OpTrip:
+		if err := wire.CheckCount(frame.Body); err != nil {
+			return err
+		}
 		d := wire.Decode(frame.Body)
 		s.writes.NoteTrip(time.Duration(min(d.Uint(), 1<<32)) * time.Microsecond)
 		c.conn.Reply(ticket, nil, nil)
