@@ -113,14 +113,20 @@ func (p *pool) use(now time.Time) *view {
 
 // doubt takes a way on which a call has stalled or failed, or the zero Way for a call that has none.
 func (p *pool) doubt(way topology.Way) *view {
-	return p.step(func(now time.Time) {
-		if l := p.links[way]; l != nil && l.Err() != nil {
-			p.state.Answered(topology.Ask{Way: way}, nil, l.Err(), now)
-		} else if l != nil {
-			p.state.Sending(way, l.ArrivedBy())
-		}
-		p.state.Doubt(way, now)
-	})
+	p.mu.Lock()
+	now, news := time.Now(), false
+	if l := p.links[way]; l != nil && l.Err() != nil {
+		p.state.Answered(topology.Ask{Way: way}, nil, l.Err(), now)
+		news = true
+	} else if l != nil {
+		p.state.Sending(way, l.ArrivedBy())
+	}
+	news = p.state.Doubt(way, now) || news
+	p.mu.Unlock()
+	if !news {
+		return p.look()
+	}
+	return p.step(func(time.Time) {})
 }
 
 // unlessStranger returns the error of a try at address. If another cluster has refused it, the address is

@@ -144,16 +144,23 @@ func (s *State) Use(now time.Time) (again time.Time) {
 func (s *State) StandBy() { s.standsBy = true }
 
 // Doubt says that a call on this way has stalled or was refused, or with the zero Way that a call has none.
-func (s *State) Doubt(way Way, now time.Time) {
+// It needs no Step unless it is news, so calls that go on waiting cost little.
+func (s *State) Doubt(way Way, now time.Time) (news bool) {
 	for _, p := range s.paths {
 		if now.After(s.doubtUntil) {
-			p.repeats = 0
+			p.repeats, news = 0, true
 		}
 		if p.way() == way || p.way() == (Way{Address: way.Address}) {
-			p.doubted = true
+			p.doubted = p.mayPing(now)
+			news = news || p.doubted
 		}
 	}
 	s.doubtUntil = now.Add(doubtFor)
+	return news
+}
+
+func (p *path) mayPing(now time.Time) bool {
+	return p.open && p.pinged.IsZero() && now.Sub(p.heard) >= StallAfter
 }
 
 // Sending says until when a long request may hold up the pings on this way.

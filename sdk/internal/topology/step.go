@@ -115,7 +115,7 @@ func (s *State) tend(p *path, o *Orders, now time.Time) {
 	due := p.heard.Add(backoff(firstPause, longest, p.repeats, p.jitter))
 	switch {
 	case !p.pinged.IsZero():
-	case p.open && p.doubted && now.Sub(p.heard) >= StallAfter:
+	case p.doubted && p.mayPing(now):
 		p.pinged, o.Asks = now, append(o.Asks, Ask{Way: p.way()})
 	case p.open && (p.watching || p.Gateway != ""):
 	case now.Before(due) && p.repeats > 0:
