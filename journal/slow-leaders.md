@@ -79,6 +79,20 @@ A review by a model that had written none of this found three more, all in the s
 | A slow voter that comes to lead should hand over at once | It handed straight back to the leader that had given way, as one does to stop or be removed | It leads for six windows first |
 | The mean excess tells distance from sickness | One stall of 250 ms made a distant voter a problem | The best window tells |
 
+## Real packet loss
+
+The figures above are from a proxy that stalls for 200 ms at each loss. With packets really dropped, **a leader that lost 1% or 5% never handed over**, and heartbeats had 88 and 301 ms: TCP mends a busy link at the next packet.
+So each voter now reads the kernel's count of resent packets, and probes carry the figure to the other end. Each 0.1% counts as 4 ms of wait. The leader then handed over once in each of six runs, and heartbeats had 5 to 6 ms after 5 s.
+
+| Tried | Outcome |
+|---|---|
+| A share over four windows, each counting for 2% at most | A burst of 50 ms outlasted the six windows, and cost a handover |
+| Three windows and 1% | The same, on one seed of nine |
+| **Two windows and 1%** | None on six seeds, that one included |
+| Probes at every tick while any link is rough | With all losing 1%, no handover on nine seeds, six of them with five replicas |
+
+Real processes on two crowded cores had no election in ten calm minutes, nor in ten with all three replicas distant, lossy and starved in turn, nor in ten with all really losing 1% and then 5%.
+
 ## The status
 
 Each voter applies the rule to itself. One that stalls or loses packets is a problem. One that is only distant is named, but the cluster stays healthy, since a replica in
@@ -88,7 +102,5 @@ another city may be meant. While the leader is slow, the status does not ask for
 
 | What | What is known |
 |---|---|
-| Real packet loss was not tried | The simulator's proxy stalls for 200 ms at each loss. TCP mends a busy link between replicas much sooner than a store's quiet one, so 1% may stay under the 5 ms. The kernel's count of retransmissions would be better evidence |
 | A slow way between the leader and clients only | No voter sees it |
-| Readers stay on a starved follower, and routers on a slow gateway | Not built. The design: when a lane's waits are long, ping the present way and the others a dozen times each, and apply the same rule. Pings are outside the read budget, so a crowd's own queue would not move it, and they risk no heartbeat. A way that was left must be compared again, or half the readers' capacity stays unused |
 | The cost of probes | Each of three voters sends about 130 small messages a second more. Its share of the cores was not measured, nor was the rule run under `rated` or `overload` |
