@@ -50,7 +50,7 @@ The old ones are single runs on two crowded cores, whose calm seconds had 12 to 
 The simulator's stores share a client, so a run tests their leaving a gateway only if that client was on it. Races and copies were not timed apart.
 The ping alone took heartbeats from 82 to under 36 in the 4 s before a leader that lost 1% handed over, in one run each.
 
-A calm `rated` had 13.6, 18.4 and 10.5 ms before, and 23.6, 11.5 and 14.7 after, in alternate runs of 12 s on 32 cores. They rank exactly as the time that the host took from them does. All but one were void.
+A calm `rated` had 13.6, 18.4 and 10.5 ms before, and 23.6, 11.5 and 14.7 after, in alternate runs of 12 s on 32 cores. The worst lost over three times as much time to its host as any other. All but one were void.
 
 ## Does it flap?
 

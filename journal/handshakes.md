@@ -9,7 +9,7 @@ Under TLS a failover's second had a heartbeat p99 of about 500 ms, against about
 | A store's shared connections go to every replica. But one through a gateway, or a further Reporter's, was made only after the election, and 600 handshakes took their turns on one core | Under TLS a client that reports keeps such a way open to each follower. Further Reporters make theirs at random times within 3 s |
 | Stores drew a gateway every 2 s, each time with a new connection. That this made the spike was never shown | [They move only from a slow one](choosing-ways.md) |
 | No session was resumed, though a gRPC connection closes after 3 idle seconds | Sessions with replicas, gateways and feed servers are |
-| Each end read its three files five times for each connection | Twice |
+| Each end read its three files six times for each connection | Twice |
 | A call that waited for a handshake recomputed the client's view every 40 to 64 ms | Only news does. For 500 subscribers that connect together on two busy cores, that fell from 1.25 s to 0.41, in one run each. Their handshakes took 1.37 |
 
 ## Resuming safely
