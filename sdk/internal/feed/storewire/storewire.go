@@ -16,6 +16,9 @@ import (
 // since a node that shares its port may have it built in.
 const Protocol = "QSF1"
 
+// Revision is the ID of a Hello, and of the store's Batches and Answers. A reader that knows of no revision ignores it.
+const Revision = 1
+
 // KeepAlive is the longest that a store is silent while it is followed or scanned.
 const KeepAlive = 250 * time.Millisecond
 
@@ -31,7 +34,7 @@ const (
 
 // AppendHello appends the frame that names the store wanted.
 func AppendHello(buf []byte, cluster, store uint64) []byte {
-	return wire.AppendFrame(buf, 0, OpHello, wire.AppendUints(nil, cluster, store))
+	return wire.AppendFrame(buf, Revision, OpHello, wire.AppendUints(nil, cluster, store))
 }
 
 // AppendFollow appends the frame that asks for the events after a cursor.
