@@ -419,3 +419,18 @@ func TestARegionThatMovesOnBeforeEachAnswerArrivesStillAdvances(t *testing.T) {
 		require.Equal(t, now, s.left.Resolved())
 	}
 }
+
+func TestOwnersAreTheStoresThatKeysAreAttachedTo(t *testing.T) {
+	s := newScene(t)
+	s.split(leftKey)
+	s.release(s.regionOf(leftKey))
+	s.step()
+	owners := s.feed.frontier.Owners(region.Range{}, 10)
+	require.Len(t, owners, len(s.regions))
+	for i, r := range s.regions {
+		require.True(t, r.keys().Equal(owners[i].Range))
+		require.Equal(t, s.ownerOf(r.lo), owners[i].Leader)
+		require.Equal(t, r.owner == nil, owners[i].IsGap())
+	}
+	require.Equal(t, owners[:2], s.feed.frontier.Owners(region.Range{}, 2))
+}
