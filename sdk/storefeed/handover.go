@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"iter"
 	"slices"
 
 	"quarry.example/quarry/internal/feed/holdtree"
@@ -15,6 +16,10 @@ import (
 // and save as it likes. For a range with no open writes, Handover{Range: keys} is complete.
 type Handover struct {
 	Range region.Range
+	// Epoch and Term are the region's under its new owner, which sets them: Release does not. By them feed servers
+	// tell that owner from a deposed one. Without them, a takeover's feeds wait for its report to reach the map.
+	Epoch region.Epoch
+	Term  uint64
 	// Promised is the highest timestamp that any earlier owner promised. The new owner refuses to
 	// stamp a new write at or below it.
 	Promised region.Timestamp
@@ -31,6 +36,33 @@ type OpenWrite struct {
 	After region.Timestamp
 }
 
+// tenure is one more than the rank with which keys were adopted.
+type tenure storewire.Rank
+
+const notOwned tenure = 0
+
+// ownedIn yields the stretches of keys that the store owns. If they are not to be ranked, neighbours are joined.
+func (s *Store) ownedIn(keys region.Range, ranked bool) iter.Seq2[region.Range, storewire.Rank] {
+	return func(yield func(region.Range, storewire.Rank) bool) {
+		run, last := keys, notOwned
+		for piece, t := range s.owned.Pieces(keys) {
+			if !ranked {
+				t = min(t, 1)
+			}
+			if t != last {
+				if last != notOwned && !yield(run, storewire.Rank(last-1)) {
+					return
+				}
+				run.Start, last = piece.Start, t
+			}
+			run.End = piece.End
+		}
+		if last != notOwned {
+			yield(run, storewire.Rank(last-1))
+		}
+	}
+}
+
 // Adopt makes the store the owner of a range, and opens the writes that came with it.
 func (s *Store) Adopt(handover Handover) error {
 	if err := handover.validate(); err != nil {
@@ -40,17 +72,17 @@ func (s *Store) Adopt(handover Handover) error {
 	for _, write := range handover.Open {
 		open.Set(holdtree.Hold{Key: string(write.Key), Txn: write.Txn, After: write.After})
 	}
-	return s.adopt(handover.Range, handover.Promised, open)
+	return s.adopt(handover.Range, storewire.RankOf(handover.Epoch, handover.Term), handover.Promised, open)
 }
 
 // adopt is the part of Adopt that needs the lock. It takes no longer for a large transaction.
-func (s *Store) adopt(keys region.Range, promised region.Timestamp, open holdtree.Tree) error {
+func (s *Store) adopt(keys region.Range, rank storewire.Rank, promised region.Timestamp, open holdtree.Tree) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if _, some := s.firstOwned(keys); some {
 		return ErrOwned
 	}
-	s.owned.Set(keys, true)
+	s.owned.Set(keys, tenure(rank+1))
 	s.floor = max(s.floor, promised)
 	s.held.Paste(keys.Start, open)
 	s.stream.publish(&storewire.Event{Kind: storewire.Offer, Keys: keys})
@@ -90,7 +122,7 @@ func (s *Store) release(keys region.Range) (promised region.Timestamp, open hold
 	if !keys.EndsAfter(keys.Start) {
 		return s.floor, open
 	}
-	s.owned.Set(keys, false)
+	s.owned.Set(keys, notOwned)
 	// Feed servers keep the holds on keys that leave, until the next owner's replace them.
 	s.stream.publish(&storewire.Event{Kind: storewire.Leave, Keys: keys})
 	open = s.held.Cut(keys)

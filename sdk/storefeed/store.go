@@ -40,7 +40,7 @@ type Store struct {
 	attachTurns, readTurns *turns
 
 	mu    sync.Mutex
-	owned *keymap.Map[bool]
+	owned *keymap.Map[tenure]
 	// Each open write has the latest timestamp that it is known to commit after. It is young until a
 	// tick passes it, so most writes cost feed servers nothing, and is held from then on.
 	young map[writeName]region.Timestamp
@@ -72,7 +72,7 @@ type changeName struct {
 func New(id uint64, storage Storage) *Store {
 	return &Store{
 		id: id, storage: storage, attachTurns: newTurns(), readTurns: newTurns(),
-		owned: keymap.New(false, nil), young: map[writeName]region.Timestamp{}, saving: map[changeName]uint64{},
+		owned: keymap.New(notOwned, nil), young: map[writeName]region.Timestamp{}, saving: map[changeName]uint64{},
 		stream: stream{head: storewire.Cursor{Run: rand.Uint64() | 1}, chunks: make([]chunk, 1)},
 	}
 }
@@ -85,7 +85,7 @@ func (s *Store) Begin(txn uint64, key []byte) error {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !s.owned.At(key) {
+	if s.owned.At(key) == notOwned {
 		return ErrNotOwned
 	}
 	if _, _, open := s.find(txn, key); open {
@@ -195,10 +195,8 @@ func (s *Store) resolved(keys region.Range) region.Timestamp {
 
 // firstOwned returns the first stretch of keys that the store owns.
 func (s *Store) firstOwned(keys region.Range) (region.Range, bool) {
-	for piece, owned := range s.owned.Pieces(keys) {
-		if owned {
-			return piece, true
-		}
+	for owned := range s.ownedIn(keys, false) {
+		return owned, true
 	}
 	return region.Range{}, false
 }

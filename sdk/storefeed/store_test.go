@@ -166,7 +166,7 @@ func BenchmarkLargeTransaction(b *testing.B) {
 	b.Run("move", func(b *testing.B) {
 		for keys := keysOf("key01", "key09"); b.Loop(); {
 			_, open := store.release(keys)
-			require.NoError(b, store.adopt(keys, 0, open))
+			require.NoError(b, store.adopt(keys, 0, 0, open))
 		}
 	})
 }

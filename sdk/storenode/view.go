@@ -27,11 +27,15 @@ type view struct {
 
 // find returns the served region that holds key, or nil.
 func (v *view) find(key []byte) *led {
-	served := v.served
-	if i := sort.Search(len(served), func(i int) bool { return served[i].Range.EndsAfter(key) }); i < len(served) && served[i].Range.Contains(key) {
-		return served[i]
+	if from := v.servedFrom(key); len(from) > 0 && from[0].Range.Contains(key) {
+		return from[0]
 	}
 	return nil
+}
+
+// servedFrom returns the served regions that end after key.
+func (v *view) servedFrom(key []byte) []*led {
+	return v.served[sort.Search(len(v.served), func(i int) bool { return v.served[i].Range.EndsAfter(key) }):]
 }
 
 // after returns the view of the next ledger, but for its mark.
@@ -148,7 +152,12 @@ func (n *Node) show(old, next *view) (err error) {
 	meanwhile.Ledger = next.Ledger
 	n.view.Store(&meanwhile)
 	for _, keys := range keysOnlyIn(next, old) {
-		err = errors.Join(err, n.feed.Adopt(storefeed.Handover{Range: keys}))
+		for _, r := range next.servedFrom(keys.Start) {
+			if !r.Range.Overlaps(keys) {
+				break
+			}
+			err = errors.Join(err, n.feed.Adopt(storefeed.Handover{Range: keymap.Clip(keys, r.Range), Epoch: r.Epoch, Term: r.Term}))
+		}
 	}
 	n.view.Store(next)
 	for _, c := range without(next.leaving(), old.leaving()) {

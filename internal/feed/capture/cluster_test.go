@@ -80,7 +80,7 @@ func (c *testCluster) start() {
 		c.server.Add(c.stores[i])
 	}
 	for i, leader := range c.leaders {
-		require.NoError(c.tb, c.stores[leader].Adopt(storefeed.Handover{Range: c.regions(i, i+1)}))
+		require.NoError(c.tb, c.stores[leader].Adopt(storefeed.Handover{Range: c.regions(i, i+1), Epoch: region.Epoch{Version: 1}, Term: 1}))
 	}
 	if c.address = "memory"; c.inMemory {
 		return

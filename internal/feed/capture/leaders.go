@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 
-	"quarry.example/quarry/internal/feed/keymap"
 	"quarry.example/quarry/internal/feed/storewire"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/feed/frontier"
@@ -20,9 +19,21 @@ const (
 	listingCalls = 8
 )
 
-// findLeaders tells a scan who leads the keys of its answer, as the map has it now.
+// unmapped is the keys of a part that have yet to be looked up.
+type unmapped struct {
+	part *storewire.Part
+	keys region.Range
+}
+
+// findLeaders tells a scan what the map has for the parts of its answer that are in doubt.
 func (c *Capture) findLeaders(ctx context.Context, scan *frontier.Scan, parts []storewire.Part) error {
-	for some := range slices.Chunk(parts, lookupKeys) {
+	var doubted []unmapped
+	for i := range parts {
+		if scan.Doubts(&parts[i]) {
+			doubted = append(doubted, unmapped{&parts[i], parts[i].Keys})
+		}
+	}
+	for some := range slices.Chunk(doubted, lookupKeys) {
 		if err := c.askingMap.Acquire(ctx, int64(len(some))); err != nil {
 			return err
 		}
@@ -36,14 +47,11 @@ func (c *Capture) findLeaders(ctx context.Context, scan *frontier.Scan, parts []
 
 // lookUp finds the next region of every part in one call, round after round, since most parts have few.
 // Once that has cost as much as listing the rest of each would, it does that.
-func (c *Capture) lookUp(ctx context.Context, scan *frontier.Scan, parts []storewire.Part) error {
-	left, queries := make([]region.Range, 0, len(parts)), make([]region.Query, len(parts))
-	for i := range parts {
-		left = append(left, parts[i].Keys)
-	}
+func (c *Capture) lookUp(ctx context.Context, scan *frontier.Scan, left []unmapped) error {
+	queries := make([]region.Query, len(left))
 	for calls := 0; len(left) > calls/listingCalls; calls++ {
-		for i, keys := range left {
-			queries[i] = firstKey(keys)
+		for i := range left {
+			queries[i] = firstKey(left[i].keys)
 		}
 		spans, err := c.config.Cluster.Lookup(ctx, queries[:len(left)])
 		if err != nil {
@@ -51,19 +59,19 @@ func (c *Capture) lookUp(ctx context.Context, scan *frontier.Scan, parts []store
 		}
 		asked := left
 		left = left[:0]
-		for i, keys := range asked {
-			if rest, some := noteLeaders(scan, keys, spans[i:i+1]); some {
+		for i, rest := range asked {
+			if rest.pass(scan, spans[i:i+1]) {
 				left = append(left, rest)
 			}
 		}
 	}
 	for _, rest := range left {
 		for some := true; some; {
-			spans, err := firstRegions(ctx, c.config.Cluster, rest, pageRegions)
+			spans, err := firstRegions(ctx, c.config.Cluster, rest.keys, pageRegions)
 			if err != nil {
 				return err
 			}
-			rest, some = noteLeaders(scan, rest, spans)
+			some = rest.pass(scan, spans)
 		}
 	}
 	return nil
@@ -73,15 +81,15 @@ func firstKey(keys region.Range) region.Query {
 	return region.Query{By: region.ByKey, Key: keys.Start[:min(len(keys.Start), region.MaxKeyBytes)]}
 }
 
-// noteLeaders returns the keys that follow spans, if there are any.
-func noteLeaders(scan *frontier.Scan, keys region.Range, spans []region.Span) (rest region.Range, some bool) {
+// pass gives a scan the spans that the keys begin with, and reports whether any keys follow those.
+func (u *unmapped) pass(scan *frontier.Scan, spans []region.Span) (some bool) {
 	for i := range spans {
-		if span := &spans[i]; span.Range.Overlaps(keys) {
-			scan.LedBy(keymap.Clip(keys, span.Range), span.Leader)
-			if keys.Start = span.Range.End; len(keys.Start) == 0 || !keys.EndsAfter(keys.Start) {
-				return keys, false
+		if span := &spans[i]; span.Range.Overlaps(u.keys) {
+			scan.Mapped(u.part, span)
+			if u.keys.Start = span.Range.End; len(u.keys.Start) == 0 || !u.keys.EndsAfter(u.keys.Start) {
+				return false
 			}
 		}
 	}
-	return keys, true
+	return true
 }

@@ -161,7 +161,7 @@ func (l *link) scan(p *path, scan *frontier.Scan) {
 	charge := &storewire.Charge{Pools: []*storewire.Pool{l.longAnswers, c.longAnswers}}
 	answer, err := ask(p.ctx, c.config.Routes, c.retention, l.store, &scan.Scan, c.Room(scan, charge))
 	overdue.Stop()
-	if answered(); err == nil && scan.AskMap {
+	if answered(); err == nil {
 		if err = c.findLeaders(p.ctx, scan, answer.Parts); err != nil {
 			answer = nil
 		}

@@ -22,7 +22,7 @@ const (
 
 // roster keeps one link for each registered store. It learns from the map which stores to talk
 // to and when; what each one owns, it takes from that store's own stream, where that is ordered
-// with the changes. The map says that only where two stores offer the same keys.
+// with the changes. The map says that only where ranks cannot.
 type roster struct {
 	capture *Capture
 	group   *errgroup.Group

@@ -22,7 +22,7 @@ type takeover struct {
 	now region.Timestamp
 }
 
-// newTakeover names the heirs in the map, without which a capture believes none of them.
+// newTakeover leaves the frozen stores connected, and their heirs out of the map.
 func newTakeover(tb testing.TB, stores, regions int) *takeover {
 	c, rng, deposed := newTestCluster(tb, stores, regions), rand.New(rand.NewPCG(1, 0)), stores/3
 	t := &takeover{running: startCapture(tb, c, 1), inherited: map[*storefeed.Store][]storefeed.Handover{}}
@@ -31,8 +31,8 @@ func newTakeover(tb testing.TB, stores, regions int) *takeover {
 	defer c.mu.Unlock()
 	for i, leader := range c.leaders {
 		if heir := deposed + rng.IntN(stores-deposed); int(leader) < deposed {
-			c.leaders[i], t.ranges = uint16(heir), t.ranges+1
-			t.inherited[c.stores[heir]] = append(t.inherited[c.stores[heir]], storefeed.Handover{Range: c.regions(i, i+1)})
+			t.ranges++
+			t.inherited[c.stores[heir]] = append(t.inherited[c.stores[heir]], storefeed.Handover{Range: c.regions(i, i+1), Epoch: region.Epoch{Version: 1}, Term: 2})
 		}
 	}
 	c.clock++
@@ -61,7 +61,7 @@ func (t *takeover) run() (adopting time.Duration) {
 	return adopting
 }
 
-func TestACaptureGetsPastFrozenStoresOnceTheyAreTakenOver(t *testing.T) {
+func TestACaptureGetsPastFrozenStoresBeforeTheirHeirsReport(t *testing.T) {
 	frozen := newTakeover(t, 6, 600)
 	require.Less(t, frozen.Advance(), frozen.now)
 	frozen.run()

@@ -21,11 +21,10 @@ type attaching struct {
 	later []storewire.Event
 	// found is where the keys in hand stand.
 	found []standing
-	// claimants are those of the keys in hand. leader is theirs in the map, or 0 for a gap, or if the map was not asked.
-	claimants claimants
-	leader    uint64
-	// disputed, once it is needed, is the source for keys that a rival claims too. They stand as the answer has them.
-	disputed *source
+	// rank is the store's for the keys in hand, and word the map's, if that was asked.
+	rank  storewire.Rank
+	word  word
+	asked bool
 	// declined is a partial part that the stream may not take, and so must not go on reading.
 	declined *storewire.Part
 }
@@ -47,7 +46,7 @@ func (s *Stream) ApplyAnswer(lane Lane) bool {
 	s.tick(answer.Tick)
 	a := attaching{Stream: s, scan: scan, to: s.source}
 	if scan.lostThrough > answer.Position {
-		a.to = f.sources.add(s.store, CatchingUp, answer.Tick, nil)
+		a.to = f.sources.add(s.store, CatchingUp, answer.Tick)
 		defer a.to.retire()
 	} else {
 		s.filter = max(s.filter, scan.version)
@@ -62,7 +61,7 @@ func (s *Stream) ApplyAnswer(lane Lane) bool {
 	// Keys that have left again still get as far as the answer, or a region that keeps moving never would.
 	left := attaching{Stream: s, scan: scan}
 	if !scan.void.isEmpty() {
-		left.to = f.sources.add(s.store, InTransit, answer.Tick, nil)
+		left.to = f.sources.add(s.store, InTransit, answer.Tick)
 		defer left.to.retire()
 	}
 	for i := range answer.Parts {
@@ -74,12 +73,14 @@ func (s *Stream) ApplyAnswer(lane Lane) bool {
 		for keys, n := range scan.void.needs.Pieces(part.Keys) {
 			if n == none {
 				a.applyPart(part, keys)
-			} else if part.Outcome == storewire.Complete {
+				continue
+			}
+			if part.Outcome == storewire.Complete {
 				left.applyPart(part, keys)
 			}
+			s.refused.Set(keys, 0)
 		}
 	}
-	a.disputed.retire()
 	s.busy = answer.Full
 	if s.finish(scan, answer.Covered, answer.Next); a.declined != nil {
 		s.forget(a.declined.Keys)
@@ -101,37 +102,25 @@ func (a *attaching) applyPart(part *storewire.Part, keys region.Range) {
 	default:
 		a.applyRead(part, keys)
 	}
-	if a.to.cause() != InTransit {
-		a.claim(keys)
-	}
 }
 
-// applyRead applies some of a part that has been read, or has expired, in stretches that have one leader and the same claimants.
+// applyRead applies some of a part that has been read, or has expired, in stretches of which the map says one thing.
 func (a *attaching) applyRead(part *storewire.Part, keys region.Range) {
-	var room [1]claimed
-	for _, c := range a.frontier.claimsIn(room[:0], keys) {
-		if a.claimants = c.claimants; a.scan.leaders == nil {
-			a.applyStretch(part, c.keys)
-			continue
+	a.rank, a.word, a.asked = part.Rank, word{leader: a.store}, a.scan.Doubts(part)
+	if a.scan.words == nil {
+		a.applyStretch(part, keys)
+		return
+	}
+	for keys, said := range a.scan.words.Pieces(keys) {
+		// A region's rank rises as it splits and merges, of which only the map is told.
+		if a.rank, a.word = part.Rank, said; said.leader == a.store {
+			a.rank = max(a.rank, said.rank)
 		}
-		for keys, leader := range a.scan.leaders.Pieces(c.keys) {
-			a.leader = leader
-			a.applyStretch(part, keys)
-		}
+		a.applyStretch(part, keys)
 	}
 }
 
 func (a *attaching) applyStretch(part *storewire.Part, keys region.Range) {
-	if rival := a.claimants.rival(a.store); rival != nil && a.to.cause() != InTransit {
-		if a.disputed == nil {
-			a.disputed = a.frontier.sources.add(a.store, Disputed, a.scan.answer.Tick, nil)
-		}
-		to, later := a.to, a.later
-		a.to, a.later = a.disputed, nil
-		defer func() { a.to, a.later = to, later }()
-		a.source.postpone(keys)
-		a.source.await(rival)
-	}
 	for z, keys := range a.frontier.zonesIn(keys) {
 		a.found = z.standings(a.found, keys, never, stepPieces)
 		switch part.Outcome {
@@ -145,12 +134,6 @@ func (a *attaching) applyStretch(part *storewire.Part, keys region.Range) {
 	}
 }
 
-// outranked reports whether a piece is attached to a live store that has ticked later than this one.
-// Then this one may have been deposed, and must not disturb the keys.
-func (s *Stream) outranked(other *source) bool {
-	return other.cause() == Ticking && other.tick.get() > s.source.tick.get()
-}
-
 // lacks reports whether a piece is captured, and not attached to the stream.
 func (s *Stream) lacks(p piece) bool { return p.source != stopped && p.source != s.source.slot }
 
@@ -159,19 +142,11 @@ func (a *attaching) mayTake(z *zone, at *standing, keys region.Range) bool {
 	if !a.lacks(at.piece) {
 		return false
 	}
-	had := a.frontier.sources.at(at.source)
-	// The owner of keys that have had none may have yet to be heard, however long ago they were started.
-	doubted := had.cause() == Ticking || a.claimants.needMap(a.store) || at.source == unclaimed && a.leader != 0
-	if doubted && a.leader != a.store && a.leader != 0 && a.to.cause() != InTransit {
-		z.addClaim(at.keys, a.source, max(a.frontier.newest.get(), 1))
+	wins := a.wins(z, at)
+	if !wins && a.to.cause() != InTransit {
+		a.source.postpone(keys)
 	}
-	if a.outranked(had) || doubted && a.leader != a.store {
-		if a.source.postpone(keys); had.cause() == Ticking {
-			a.source.await(had)
-		}
-		return false
-	}
-	return true
+	return wins
 }
 
 // attach gives the stream those of a zone's keys that it may take: first their history, then the live
@@ -183,18 +158,15 @@ func (a *attaching) attach(z *zone, keys region.Range, part *storewire.Part) {
 	}
 	for _, t := range a.found {
 		had := a.frontier.sources.at(t.source)
-		if a.to.cause() == InTransit && (had.cause() == Ticking || had.tick.get() >= a.to.tick.get()) || !a.mayTake(z, &t, keys) {
+		if a.to.cause() == InTransit && (had.cause() == Ticking && a.rank <= t.rank || had.tick.get() >= a.to.tick.get()) || !a.mayTake(z, &t, keys) {
 			continue
-		}
-		if a.frontier.claimedRanges.Load() > 0 && a.to.cause() != InTransit {
-			z.award(t.keys, a.source, a.to != a.source)
 		}
 		a.replay(part, t.keys, t.stood)
 		// Each key's floor becomes exactly where it stood: any higher would drop a change, and any lower
 		// would repeat one that was resolved.
 		had.postpone(keys)
 		a.to.highestFloor.raise(t.stood)
-		z.pieces.Set(t.keys, piece{a.to.slot, t.stood})
+		z.pieces.Set(t.keys, piece{a.to.slot, t.stood, a.rank})
 		a.replaceHolds(z, t.keys, part.Holds)
 		first := sort.Search(len(a.later), func(i int) bool { return bytes.Compare(a.later[i].Key, t.keys.Start) >= 0 })
 		for i := first; i < len(a.later) && t.keys.EndsAfter(a.later[i].Key); i++ {

@@ -5,7 +5,7 @@
 // Every key is attached to one source: a store's stream, or what was left of one when it broke or
 // gave the key up. A key is resolved as far as its source's latest tick, unless it is held. So a
 // tick is one assignment, and a key whose source has ended stays where it was. A key changes source
-// only when a scan has replayed its history from where it stood. Where two stores offer it, the map decides.
+// only when a scan has replayed its history from where it stood. Of two stores that offer it, the later owner gets it.
 //
 // The keys are cut into zones of a few thousand regions. Each has its own lock, and nobody but Advance holds
 // two, so the streams work side by side. Each Stream is used by one goroutine at a time, and so are
@@ -21,6 +21,7 @@ import (
 	"sync/atomic"
 
 	"quarry.example/quarry/internal/feed/keymap"
+	"quarry.example/quarry/internal/feed/storewire"
 	"quarry.example/quarry/region"
 )
 
@@ -53,8 +54,6 @@ type Frontier struct {
 	stoppedIn uint64
 
 	sources sources
-	// claimedRanges counts those that have claimants, in all zones. Nearly always there are none.
-	claimedRanges atomic.Int64
 	// first and newest are the first tick heard and the latest, of any store.
 	first, newest rising
 	// scans counts those under way, and largeScans and keptBytes what they have of their shared budgets.
@@ -69,6 +68,8 @@ type piece struct {
 	// floor is a timestamp through which the keys' changes need not be delivered, though their source
 	// may be further behind.
 	floor region.Timestamp
+	// rank is that with which the source's store had the keys.
+	rank storewire.Rank
 }
 
 // start is how keys came to be captured: from after, when the newest tick was at.
@@ -82,10 +83,10 @@ func New(out Output) *Frontier {
 	f := &Frontier{out: out, captured: keymap.New(start{}, nil)}
 	f.version.Store(1)
 	f.sources.all.Store(new([]*source))
-	f.sources.add(0, Unclaimed, 0, nil) // stopped
-	f.sources.add(0, Unclaimed, 0, nil) // unclaimed
+	f.sources.add(0, Unclaimed, 0) // stopped
+	f.sources.add(0, Unclaimed, 0) // unclaimed
 	first := &zone{frontier: f}
-	first.pieces, first.claims = keymap.New(piece{source: stopped}, first.count), keymap.New(nil, f.countClaimed)
+	first.pieces = keymap.New(piece{source: stopped}, first.count)
 	f.directory, f.tidied, f.reordered = keymap.New(first, nil), first, true
 	return f
 }
@@ -121,7 +122,6 @@ func (f *Frontier) Stop(keys region.Range) {
 	f.mu.Unlock()
 	for z, keys := range f.zonesIn(keys) {
 		z.pieces.Set(keys, piece{source: stopped})
-		z.claims.Set(keys, nil)
 		z.cutHolds(keys)
 	}
 	f.mu.Lock()

@@ -71,9 +71,6 @@ func (c *cluster) answer(s *Stream, scan *Scan, owns []region.Range) bool {
 			}
 		}
 	}
-	if scan.AskMap {
-		scan.LedBy(region.Range{}, s.store)
-	}
 	s.Answer(scan, answer)
 	return s.ApplyAnswer(scan.lane)
 }

@@ -92,10 +92,6 @@ func (s *Stream) wantDeferred() {
 
 // triage gives offers their lanes.
 func (s *Stream) triage() {
-	// If the store that had them was heard late, deferred keys need not wait for a tick.
-	if s.source.nudged.Swap(false) && s.source.deferrals.Load() <= fewDeferred {
-		s.wantDeferred()
-	}
 	d := wire.Decode(s.offers)
 	for s.offers = nil; d.More(); {
 		keys := d.Range()

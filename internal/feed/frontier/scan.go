@@ -42,12 +42,12 @@ const (
 // Scan is a request that a stream needs made. Pass it back with Answer.
 type Scan struct {
 	storewire.Scan
-	// AskMap says that the keys may be another store's. Call LedBy for all those in the answer.
-	AskMap  bool
-	leaders *keymap.Map[uint64]
+	store uint64
+	// words, unless nil, has what the map says against the answer, or adds to it.
+	words *keymap.Map[word]
 
 	lane            Lane
-	needs           []need
+	needs           []needed
 	keyBytes, steps int
 	// overdue says that it no longer counts against its lane, and divided that its regions are read apart beside it.
 	overdue, divided bool
@@ -64,6 +64,12 @@ type Scan struct {
 	answer *storewire.Answer
 	// finished, unless it is nil, is called once the answer is no longer held.
 	finished func()
+}
+
+// needed is why a range is in a scan, and the least rank with which its keys need no word from the map.
+type needed struct {
+	need
+	rank storewire.Rank
 }
 
 // The states of Scan.large.
@@ -105,12 +111,13 @@ func (s *Stream) NextScan(in Lane) *Scan {
 	if lane.wanted.isEmpty() || s.source.cause() != Ticking || lane.scans == laneScans {
 		return nil
 	}
-	scan := &Scan{Scan: storewire.Scan{MaxBytes: smallScanBytes, MaxParts: 1}, lane: in, version: f.Version(), lostThrough: s.cursor.Position}
+	scan := &Scan{store: s.store, lane: in, version: f.Version(), lostThrough: s.cursor.Position}
+	scan.Scan = storewire.Scan{Through: storewire.WithRanks, MaxBytes: smallScanBytes, MaxParts: 1}
 	if in != Slow {
 		scan.MaxParts = min(max(sharedParts/int(f.scans.Load()+1), leastParts), storewire.MaxRanges)
 	}
 	room := min(lane.wanted.ranges, scan.MaxParts)
-	scan.Ranges, scan.needs = make([]storewire.Asked, 0, room), make([]need, 0, room)
+	scan.Ranges, scan.needs = make([]storewire.Asked, 0, room), make([]needed, 0, room)
 	taken := region.Range{Start: lane.next, End: s.fill(scan, lane)}
 	lane.wanted.remove(taken)
 	if lane.next = taken.End; !lane.wanted.isEmpty() {
@@ -143,10 +150,9 @@ func (s *Stream) fill(scan *Scan, lane *lane) (rest []byte) {
 					return part.Start
 				case !began.captured:
 				case n == fresh || f.justStarted(began):
-					scan.AskMap = true
-					scan.add(storewire.Asked{Keys: part, Purpose: storewire.Attach, After: began.after}, fresh)
+					scan.add(storewire.Asked{Keys: part, Purpose: storewire.Attach, After: began.after}, needed{fresh, noRankSuffices})
 				default:
-					scan.add(storewire.Asked{Keys: part, Purpose: storewire.List}, n)
+					scan.add(storewire.Asked{Keys: part, Purpose: storewire.List}, needed{need: n})
 				}
 			}
 		default:
@@ -185,10 +191,11 @@ func (s *Stream) fillOwned(scan *Scan, keys region.Range, n need) (rest []byte) 
 				scan.keyBytes += len(at.keys.End) - len(scan.Ranges[last].Keys.End)
 				scan.Ranges[last].Keys.End, scan.Ranges[last].After = at.keys.End, min(scan.Ranges[last].After, at.stood)
 			default:
-				scan.add(storewire.Asked{Keys: at.keys, Purpose: storewire.Attach, After: at.stood}, n)
+				scan.add(storewire.Asked{Keys: at.keys, Purpose: storewire.Attach, After: at.stood}, needed{need: n})
 				joinable, unheld = true, at.unheld
 			}
-			scan.AskMap = scan.AskMap || s.doubted(z, &at)
+			least := &scan.needs[len(scan.needs)-1].rank
+			*least = max(*least, s.rankNeeded(&at))
 		}
 		z.mu.Unlock()
 		keys, more = after(keys, found[len(found)-1].keys)
@@ -202,7 +209,7 @@ func (c *Scan) full(joins bool) bool {
 	return c.steps > stepPieces || !joins && len(c.Ranges) == c.MaxParts || c.keyBytes > storewire.MaxKeyBytes
 }
 
-func (c *Scan) add(asked storewire.Asked, n need) {
+func (c *Scan) add(asked storewire.Asked, n needed) {
 	c.Ranges, c.needs = append(c.Ranges, asked), append(c.needs, n)
 	c.keyBytes += len(asked.Keys.Start) + len(asked.Keys.End)
 }
@@ -304,7 +311,7 @@ func (s *Stream) finish(scan *Scan, first int, key []byte) {
 		if i == first {
 			keys.Start = key
 		}
-		s.want(scan.lane, keys, scan.needs[i])
+		s.want(scan.lane, keys, scan.needs[i].need)
 	}
 	s.scans = slices.DeleteFunc(s.scans, func(other *Scan) bool { return other == scan })
 	if scan.finished != nil {

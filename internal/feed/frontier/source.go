@@ -35,8 +35,8 @@ func (r *rising) raise(to region.Timestamp) {
 type source struct {
 	slot  uint32
 	store uint64
-	// wake is its stream's, and nil if it can never advance.
-	wake func(Lane)
+	// advances says that it is a stream's.
+	advances bool
 	// state is a Cause, which is Ticking while events arrive. tickedIn is the round of the last tick.
 	state, tickedIn atomic.Uint32
 	// highestFloor is the highest floor of any piece ever attached.
@@ -51,21 +51,13 @@ type source struct {
 	mu        sync.Mutex
 	deferred  []region.Range
 	deferrals atomic.Int32
-	// waiters have deferred keys that this source may be about to leave. They are nudged when it leaves any.
-	waiters []*source
-	nudged  atomic.Bool
-	// challenged are keys that others have claimed since the last tick.
-	challenged   *keymap.Map[bool]
-	isChallenged atomic.Bool
-	// alone is shared by all the keys that only this source claims.
-	alone claimants
 }
 
 func (s *source) cause() Cause { return Cause(s.state.Load()) }
 
 // postpone defers keys, if the source can advance.
 func (s *source) postpone(keys region.Range) {
-	if s.wake == nil || s.deferrals.Load() > fewDeferred {
+	if !s.advances || s.deferrals.Load() > fewDeferred {
 		return
 	}
 	s.mu.Lock()
@@ -83,14 +75,6 @@ func (s *source) takeDeferred() (named []region.Range, all bool) {
 	return named, s.deferrals.Swap(0) > fewDeferred
 }
 
-func (s *source) await(other *source) {
-	other.mu.Lock()
-	defer other.mu.Unlock()
-	if !slices.Contains(other.waiters, s) {
-		other.waiters = append(slices.DeleteFunc(other.waiters, func(w *source) bool { return w.retired.Load() }), s)
-	}
-}
-
 // left notes that the store has given keys up.
 func (s *source) left(keys region.Range) {
 	s.mu.Lock()
@@ -99,11 +83,6 @@ func (s *source) left(keys region.Range) {
 		s.deferred = slices.DeleteFunc(s.deferred, func(d region.Range) bool { return d.Overlaps(keys) && keymap.Clip(d, keys).Equal(d) })
 		s.deferrals.Store(int32(len(s.deferred)))
 	}
-	for _, waiter := range s.waiters {
-		waiter.nudged.Store(true)
-		waiter.wake(Urgent)
-	}
-	s.waiters = nil
 }
 
 // sources numbers them densely, so that pieces can name them without pointers.
@@ -117,9 +96,8 @@ type sources struct {
 func (t *sources) at(slot uint32) *source { return (*t.all.Load())[slot] }
 
 // add must not be called with a zone locked.
-func (t *sources) add(store uint64, state Cause, tick region.Timestamp, wake func(Lane)) *source {
-	s := &source{store: store, wake: wake}
-	s.alone = claimants{{source: s}}
+func (t *sources) add(store uint64, state Cause, tick region.Timestamp) *source {
+	s := &source{store: store, advances: state == Ticking}
 	s.state.Store(uint32(state))
 	s.tick.raise(tick)
 	t.mu.Lock()

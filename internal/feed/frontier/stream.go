@@ -40,6 +40,8 @@ type Stream struct {
 	overdue int
 	// apart, unless nil, has the IDs of the regions that are each read by themselves.
 	apart *keymap.Map[uint64]
+	// refused has, for keys that the map has given to another, the newest tick when it first did, and 0 for the rest.
+	refused *keymap.Map[region.Timestamp]
 	// busy says that the last answer was full.
 	busy bool
 }
@@ -51,7 +53,7 @@ var changeBuffers = sync.Pool{New: func() any { return new([]byte) }}
 func (f *Frontier) Follow(store uint64, wake func(Lane)) *Stream {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	s := &Stream{frontier: f, store: store, wake: wake}
+	s := &Stream{frontier: f, store: store, wake: wake, refused: keymap.New[region.Timestamp](0, nil)}
 	f.streams = append(f.streams, s)
 	return s
 }
@@ -144,7 +146,7 @@ func (s *Stream) restart(at storewire.Cursor) {
 	for i := range s.lanes {
 		s.lanes[i].wanted = rangeSet{}
 	}
-	s.source = s.frontier.sources.add(s.store, Ticking, 0, s.wake)
+	s.source = s.frontier.sources.add(s.store, Ticking, 0)
 	s.want(Backlog, region.Range{}, survey)
 }
 
@@ -170,7 +172,6 @@ func (s *Stream) apply(event *storewire.Event, encoded []byte) {
 			s.apart = nil
 		}
 	case storewire.Offer:
-		s.claim(event.Keys)
 		s.offer(event.Keys)
 	case storewire.Leave:
 		s.leave(event.Keys)
@@ -237,9 +238,6 @@ func (s *Stream) tick(now region.Timestamp) {
 	s.flush()
 	s.transit.retire()
 	s.transit = nil
-	if now > s.source.tick.get() {
-		s.holdChallenged()
-	}
 	s.source.tick.raise(now)
 	s.source.tickedIn.Store(f.round.Load())
 	f.newest.raise(now)
@@ -250,18 +248,22 @@ func (s *Stream) tick(now region.Timestamp) {
 func (s *Stream) leave(keys region.Range) {
 	defer s.source.left(keys)
 	s.forget(keys)
-	s.withdraw(keys)
+	scanned := false
 	for _, scan := range s.scans {
 		if i := scan.rangeAt(keys.Start); i < len(scan.Ranges) && scan.Ranges[i].Keys.Overlaps(keys) {
 			scan.void.add(keys, owned)
+			scanned = true
 		}
+	}
+	if !scanned {
+		s.refused.Set(keys, 0)
 	}
 	// A deposed store that returns leaves thousands of ranges at once, and has none of them.
 	if s.source.zones.Load() == 0 {
 		return
 	}
 	if s.transit == nil {
-		s.transit = s.frontier.sources.add(s.store, InTransit, s.source.tick.get(), nil)
+		s.transit = s.frontier.sources.add(s.store, InTransit, s.source.tick.get())
 	}
 	for z, keys := range s.frontier.zonesIn(keys) {
 		z.transfer(keys, s.source, s.transit)

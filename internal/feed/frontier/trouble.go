@@ -38,7 +38,7 @@ func (s *Stream) Divide(scan *Scan, regions []region.Span) {
 		s.offer(scan.Ranges[0].Keys)
 	} else {
 		// Fresh keys would be read again even once they are attached.
-		s.want(scan.lane, scan.Ranges[0].Keys, max(scan.needs[0], survey))
+		s.want(scan.lane, scan.Ranges[0].Keys, max(scan.needs[0].need, survey))
 	}
 }
 
@@ -65,8 +65,8 @@ func (s *Stream) moveOn(scan *Scan) {
 	var next []byte
 	switch {
 	case scan.answer.Covered == len(scan.Ranges):
-	case scan.AskMap && s.source.deferrals.Load() > 0:
-		// Disputed keys are wanted again at every tick, so keys that were passed over might never have their turn.
+	case scan.words != nil && s.source.deferrals.Load() > 0:
+		// Refused keys are wanted again at every tick, so keys that were passed over might never have their turn.
 		next = bytes.Clone(scan.answer.Next)
 	case endsInAPart(scan.answer):
 		// Zones end where watches do. So a watch waits for one answer of each backlog that is not its own, and not for all of it.

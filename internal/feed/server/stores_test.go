@@ -5,6 +5,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -37,6 +38,7 @@ type store struct {
 	feed *storefeed.Store
 	// disconnect ends the store's connections and its ticks, and hang only its ticks.
 	disconnect, hang func()
+	reads            atomic.Int64
 }
 
 func newFleet(t *testing.T) *fleet {
@@ -118,6 +120,7 @@ func (w *world) record(key []byte, ts region.Timestamp) region.Change {
 }
 
 func (s *store) History(keys region.Range, after, through region.Timestamp, yield func(region.Change) error) error {
+	s.reads.Add(1)
 	point, _, err := s.client.Retention(s.ctx)
 	changes := s.truth(keys, after, through)
 	if slices.ContainsFunc(changes, func(c region.Change) bool { return c.Timestamp <= point }) {

@@ -314,9 +314,11 @@ func (l *link) serve() {
 			last.Outcome, last.Changes, last.Holds = storewire.Slow, nil, nil
 		}
 	}
-	if scan.AskMap {
+	for i := 0; err == nil && i < len(answer.Parts); i++ {
 		for key := range allKeys {
-			scan.LedBy(span{key, key + 1}.keys(), w.leaderOf(key))
+			if part := &answer.Parts[i]; scan.Doubts(part) && (span{key, key + 1}).keys().Overlaps(part.Keys) {
+				scan.Mapped(part, w.mapped(key))
+			}
 		}
 	}
 	l.answers = append(l.answers, answered{scan, answer})

@@ -71,6 +71,9 @@ func newStorm(t *testing.T, seed uint64) *storm {
 	s.pace = pick(s, []region.Timestamp{10, region.TimestampAt(time.UnixMilli(20)), region.TimestampAt(time.UnixMilli(400))})
 	s.pieceBytes = pick(s, []int{0, 60, 300, 1 << 20})
 	s.overdue = func() bool { return s.oneIn(4) }
+	// Stores give their terms, or none, or only some do.
+	terms := rand.New(rand.NewPCG(seed, 1))
+	s.told = []func(uint64) uint64{trueTerm, noTerm, func(term uint64) uint64 { return term * terms.Uint64N(2) }}[seed%3]
 	// The map is often out of date, or has a gap.
 	s.leaderOf = func(key int) uint64 {
 		if !s.calm && s.oneIn(4) {

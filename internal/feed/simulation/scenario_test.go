@@ -25,8 +25,9 @@ type scene struct {
 
 const leftKey, middle, rightKey = 2, 6, 8
 
-func newScene(t *testing.T) *scene {
-	w := newWorld(t, 3)
+func newScene(t *testing.T) *scene { return sceneIn(newWorld(t, 3)) }
+
+func sceneIn(w *world) *scene {
 	s := &scene{world: w, a: w.nodes[0], b: w.nodes[1], c: w.nodes[2], feed: w.addFeed().start(region.Range{}, w.clock)}
 	w.split(middle)
 	w.move(w.regionOf(rightKey), s.b)

@@ -61,13 +61,16 @@ type world struct {
 	overdue    func() bool
 	// leaderOf is what the map says.
 	leaderOf func(key int) uint64
+	// told is the term that a node gives Adopt, for the true one. It gives no rank with 0.
+	told func(term uint64) uint64
 }
 
 type modelRegion struct {
 	span
 	// owner is nil while the region is in transit with handover.
-	owner    *node
-	handover storefeed.Handover
+	owner         *node
+	handover      storefeed.Handover
+	version, term uint64
 }
 
 type node struct {
@@ -76,6 +79,8 @@ type node struct {
 	store *storefeed.Store
 	// disk is the history of the keys that the node believes it owns.
 	disk [][]region.Change
+	// reported is the region that it last led each key in.
+	reported []modelRegion
 	// lost are the ranges taken over from it, which it finds out when it next confirms.
 	lost []span
 	// taken is a timestamp on its way to being a tick.
@@ -103,13 +108,13 @@ type write struct {
 func newWorld(t *testing.T, nodes int) *world {
 	w := &world{t: t, clock: 1, pace: 10, committed: make([][]region.Change, len(allKeys))}
 	w.meanwhile, w.pieceBytes, w.overdue = func() {}, math.MaxInt, func() bool { return false }
-	w.leaderOf = w.ownerOf
+	w.leaderOf, w.told = w.ownerOf, trueTerm
 	for id := range uint64(nodes) {
-		n := &node{world: w, id: id + 1, disk: make([][]region.Change, len(allKeys))}
+		n := &node{world: w, id: id + 1, disk: make([][]region.Change, len(allKeys)), reported: make([]modelRegion, len(allKeys))}
 		n.store = storefeed.New(n.id, n)
 		w.nodes = append(w.nodes, n)
 	}
-	w.regions = []*modelRegion{{span: everything, handover: storefeed.Handover{Range: everything.keys()}}}
+	w.regions = []*modelRegion{{span: everything, version: 1, term: 1, handover: storefeed.Handover{Range: everything.keys()}}}
 	w.adopt(w.regions[0], w.nodes[0])
 	return w
 }
@@ -138,20 +143,40 @@ func (w *world) ownerOf(key int) uint64 {
 	return 0
 }
 
+func (w *world) report() {
+	for _, r := range w.regions {
+		for key := r.lo; key < r.hi && r.owner != nil; key++ {
+			r.owner.reported[key] = *r
+		}
+	}
+}
+
+// mapped returns the last report, by the leader that the map names, of a key and those up to the next.
+func (w *world) mapped(key int) *region.Span {
+	found := &region.Span{Region: region.Region{Range: span{key, key + 1}.keys(), Leader: w.leaderOf(key)}}
+	if found.Leader != 0 {
+		r := w.nodes[found.Leader-1].reported[key]
+		found.ID, found.Epoch.Version, found.Term = 1, r.version, r.term
+	}
+	return found
+}
+
 // served reports whether the region has a running owner.
 func (r *modelRegion) served() bool { return r.owner != nil && !r.owner.paused }
 
 func (w *world) split(at int) {
 	if r := w.regionOf(at); r.served() && at > r.lo {
-		w.regions = slices.Insert(w.regions, slices.Index(w.regions, r)+1, &modelRegion{span: span{at, r.hi}, owner: r.owner})
-		r.hi = at
+		w.regions = slices.Insert(w.regions, slices.Index(w.regions, r)+1, &modelRegion{span: span{at, r.hi}, owner: r.owner, version: r.version + 1, term: r.term})
+		r.hi, r.version = at, r.version+1
+		w.report()
 	}
 }
 
 func (w *world) merge(left *modelRegion) {
 	if i := slices.Index(w.regions, left) + 1; i < len(w.regions) && left.served() && w.regions[i].owner == left.owner {
-		left.hi = w.regions[i].hi
+		left.hi, left.version = w.regions[i].hi, max(left.version, w.regions[i].version)+1
 		w.regions = slices.Delete(w.regions, i, i+1)
+		w.report()
 	}
 }
 
@@ -174,7 +199,9 @@ func (w *world) adopt(r *modelRegion, n *node) {
 	for key := r.lo; key < r.hi; key++ {
 		n.disk[key] = slices.Clone(w.committed[key])
 	}
-	r.owner = n
+	r.owner, r.term = n, r.term+1
+	r.handover.Epoch.Version, r.handover.Term = r.version, w.told(r.term)
+	w.report()
 	w.must(n.store.Adopt(r.handover))
 }
 

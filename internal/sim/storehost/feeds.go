@@ -40,7 +40,7 @@ func (f *feeds) start(s *store, released func(*table.Row) bool) {
 	f.regions.eachLedBy(s, func(row *table.Row) {
 		if !released(row) {
 			keys := f.regions.table.Range(row)
-			f.adopt(s, storefeed.Handover{Range: keys, Open: f.writes.openIn(keys)})
+			f.adopt(s, row, storefeed.Handover{Range: keys, Open: f.writes.openIn(keys)})
 		}
 	})
 	f.server.Add(s.feed)
@@ -59,8 +59,9 @@ func (f *feeds) release(row *table.Row) storefeed.Handover {
 	return s.feed.Release(keys)
 }
 
-// adopt gives a range, with its open writes, to a store's feed.
-func (f *feeds) adopt(s *store, handover storefeed.Handover) {
+// adopt gives a region, with its open writes, to a store's feed.
+func (f *feeds) adopt(s *store, row *table.Row, handover storefeed.Handover) {
+	handover.Epoch, handover.Term = row.Epoch, row.Term
 	// A killed store gets a new feed when it returns.
 	if s.feed != nil && (s.live() || !s.outage.killed) {
 		f.run.must(s.feed.Adopt(handover))

@@ -63,7 +63,7 @@ func (t *topology) changeLeader(row *table.Row, to *store) {
 	from.schedule.Remove(row.Turn)
 	elect(row, to.id)
 	row.Turn = to.schedule.Add(uint32(row.Handle()))
-	t.feeds.adopt(to, handover)
+	t.feeds.adopt(to, row, handover)
 	t.regions.markLed(row)
 }
 

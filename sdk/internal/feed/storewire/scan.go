@@ -88,7 +88,9 @@ type Answer struct {
 	Covered int
 	Next    []byte
 	// Full says that the answer ended for want of room for changes.
-	Full    bool
+	Full bool
+	// Ranked says that the parts have ranks, which they may only if the scan asked for them.
+	Ranked  bool
 	Failure string
 }
 
@@ -98,6 +100,7 @@ type Part struct {
 	Asked   int
 	Keys    region.Range
 	Outcome Outcome
+	Rank    Rank
 	// Changes are as package feedwire has them, in key order and each key's oldest first.
 	Changes []byte
 	Holds   []holdtree.Hold
@@ -127,13 +130,19 @@ func (s *Scan) Decode(body []byte) error {
 	return d.Err()
 }
 
+// The flags of an encoded Answer.
+const fullFlag, rankedFlag = 1, 2
+
 // AppendAnswer appends a, without a frame's header.
 func AppendAnswer(buf []byte, a *Answer) []byte {
-	var full uint64
+	var flags uint64
 	if a.Full {
-		full = 1
+		flags |= fullFlag
 	}
-	buf = wire.AppendUints(buf, a.Run, a.Position, uint64(a.Tick), uint64(a.Covered), full, uint64(len(a.Parts)))
+	if a.Ranked {
+		flags |= rankedFlag
+	}
+	buf = wire.AppendUints(buf, a.Run, a.Position, uint64(a.Tick), uint64(a.Covered), flags, uint64(len(a.Parts)))
 	buf = wire.AppendBytes(wire.AppendBytes(buf, a.Next), []byte(a.Failure))
 	for i := range a.Parts {
 		p := &a.Parts[i]
@@ -141,6 +150,9 @@ func AppendAnswer(buf []byte, a *Answer) []byte {
 		buf = wire.AppendUints(buf, uint64(p.Asked), uint64(p.Outcome), uint64(len(p.Holds)))
 		for _, hold := range p.Holds {
 			buf = wire.AppendUints(wire.AppendBytes(buf, []byte(hold.Key)), hold.Txn, uint64(hold.After))
+		}
+		if a.Ranked {
+			buf = wire.AppendUints(buf, uint64(p.Rank))
 		}
 	}
 	return buf
@@ -150,7 +162,9 @@ func AppendAnswer(buf []byte, a *Answer) []byte {
 func (a *Answer) Decode(body []byte, s *Scan) error {
 	d := wire.Decode(body)
 	*a = Answer{Cursor: Cursor{d.Uint(), d.Uint()}, Tick: region.Timestamp(d.Uint())}
-	a.Covered, a.Full = int(min(d.Uint(), uint64(len(s.Ranges)))), d.Uint() != 0
+	a.Covered = int(min(d.Uint(), uint64(len(s.Ranges))))
+	flags := d.Uint()
+	a.Full, a.Ranked = flags&fullFlag != 0, flags&rankedFlag != 0
 	a.Parts = make([]Part, 0, min(d.Uint(), 2*MaxRanges))
 	// Next is kept for the following scan, and must not keep the changes in memory.
 	a.Next, a.Failure = bytes.Clone(d.Bytes()), string(d.Bytes())
@@ -161,6 +175,9 @@ func (a *Answer) Decode(body []byte, s *Scan) error {
 		p := Part{Keys: readKeys(&d), Changes: d.Bytes(), Asked: int(min(d.Uint(), MaxRanges)), Outcome: Outcome(d.Uint())}
 		for holds := d.Uint(); holds > 0 && d.Err() == nil; holds-- {
 			p.Holds = append(p.Holds, holdtree.Hold{Key: string(d.Bytes()), Txn: d.Uint(), After: region.Timestamp(d.Uint())})
+		}
+		if a.Ranked {
+			p.Rank = min(Rank(d.Uint()), MaxRank)
 		}
 		if n := len(a.Parts); !p.answers(s) || n > 0 && a.Parts[n-1].Keys.EndsAfter(p.Keys.Start) {
 			d.Fail()

@@ -1,7 +1,6 @@
 package server_test
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -9,7 +8,6 @@ import (
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/client"
-	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/feed/changelog"
 	"quarry.example/quarry/server/internal/feed/frontier"
@@ -24,22 +22,21 @@ func (f *fleet) usurp(keys region.Range) *store {
 	return s
 }
 
-func (f *feedServer) disputes(keys region.Range) bool {
-	lag, err := f.Lag(f.world.ctx, &quarryv1.LagRequest{Range: wire.RangeToProto(keys)})
-	return err == nil && slices.ContainsFunc(lag.GetHolders(), func(h *quarryv1.Holder) bool { return h.GetCause() == frontier.Disputed.String() })
+// awaitRefusal returns once a server has read the usurper's history often enough to have judged an answer.
+func (s *store) awaitRefusal() {
+	s.await("the usurper's offer", func() bool { return s.reads.Load() > 2*int64(frontier.Lanes) })
 }
 
 func TestFeedsFollowTheMapWhereTwoStoresOfferTheSameKeys(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t)
-	s := f.serve()
+	f.serve()
 	all := f.follow(client.SubscribeOptions{})
 	f.stores[0].put(0, 1)
 	all.expect(f.stores[1].put(6000, 1))
 
 	usurper := f.usurp(keys(4000, 7000))
-	f.await("the dispute", func() bool { return s.disputes(keys(4000, 5000)) && s.disputes(keys(5000, 7000)) })
-	require.False(t, s.disputes(keys(0, 4000)))
+	usurper.awaitRefusal()
 	for range 5 {
 		usurper.put(4999, 2)
 		f.stores[0].put(4999, 1)
@@ -54,7 +51,6 @@ func TestFeedsFollowTheMapWhereTwoStoresOfferTheSameKeys(t *testing.T) {
 	all.expect(f.timestamp())
 
 	usurper.feed.Release(region.Range{})
-	f.await("its end", func() bool { return !s.disputes(region.Range{}) })
 	all.expect(f.stores[0].put(4999, 1))
 }
 
@@ -85,7 +81,7 @@ func TestAGapInTheMapIsNotReadFromAUsurperWhileItsOwnerIsDown(t *testing.T) {
 	t.Parallel()
 	f, s, old := beforeAReset(t)
 	usurper := f.usurp(left)
-	f.await("the dispute", func() bool { return s.disputes(left) })
+	usurper.awaitRefusal()
 	s.awaitResolved(f.timestamp())
 	f.stores[0].disconnect()
 	f.reset()
