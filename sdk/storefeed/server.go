@@ -236,7 +236,7 @@ func (c *scan) serve(ctx context.Context, conn net.Conn, running *sync.WaitGroup
 		case r.err != nil:
 			return r.err
 		case r.answer != nil:
-			_, err := conn.Write(wire.EndFrame(storewire.AppendAnswer(wire.BeginFrame(nil, storewire.Revision, storewire.OpAnswer), r.answer), 0))
+			_, err := conn.Write(wire.EndFrame(storewire.AppendAnswer(wire.BeginFrame(nil, 0, storewire.OpAnswer), r.answer), 0))
 			return err
 		}
 		if _, err := conn.Write(wire.AppendFrame(nil, 0, storewire.OpWorking, nil)); err != nil {

@@ -150,7 +150,7 @@ func (f *follower) run(ctx context.Context, to io.Writer) error {
 		if err != nil {
 			return err
 		}
-		out = wire.EndFrame(storewire.AppendBatch(wire.BeginFrame(out, storewire.Revision, storewire.OpBatch), &batch), 0)
+		out = append(storewire.AppendBatchHead(out, 0, storewire.OpBatch, &batch, len(batch.Events)), batch.Events...)
 		if _, err := to.Write(out); err != nil {
 			return err
 		}

@@ -35,9 +35,9 @@ type Routes interface {
 	// Follow passes on a store's batches, from a cursor if it can, until the path fails, deliver does,
 	// or ctx ends. A batch is only lent. One may overlap those before it; a gap is safe, but costly.
 	Follow(ctx context.Context, store uint64, from storewire.Cursor, deliver func(*storewire.Batch) error) error
-	// Scan takes an encoded storewire.Scan to a store, and returns its encoded Answer, which it receives
-	// only once that fits the room. It waits for as long as the store is alive and ctx lasts.
-	Scan(ctx context.Context, store uint64, request []byte, room storewire.Room) (answer []byte, err error)
+	// Scan takes an encoded storewire.Scan to a store, and returns its encoded Answer, as receive has read it.
+	// It waits for as long as the store is alive and ctx lasts.
+	Scan(ctx context.Context, store uint64, request []byte, receive storewire.Receive) (answer []byte, err error)
 	// Want says which keys' events are needed from now on. It must not block. A batch that leaves
 	// others out must have the version that it went by as its Filter.
 	Want(version uint64, keys []region.Range)
@@ -57,8 +57,9 @@ type Capture struct {
 	config    Config
 	retention *retention
 	// askingMap bounds the parts whose leaders are being looked up.
-	askingMap   *semaphore.Weighted
-	longAnswers *storewire.Pool
+	askingMap *semaphore.Weighted
+	// answers is for the long ones that attach keys, until they have been applied.
+	answers pool
 	// turns bounds the goroutines that work in each lane. Go's scheduler has no priorities, so otherwise
 	// live events and the more urgent lanes would queue behind every store's backlog.
 	turns [frontier.Lanes]chan struct{}
@@ -71,7 +72,6 @@ type Capture struct {
 // New returns a capture that has no keys, and has yet to Run.
 func New(config Config) *Capture {
 	c := &Capture{Frontier: frontier.New(config.Output), config: config, retention: newRetention(config.Cluster, true), askingMap: semaphore.NewWeighted(askedParts)}
-	c.longAnswers = storewire.NewPool(longBytes)
 	for lane := range c.turns {
 		c.turns[lane] = make(chan struct{}, max(runtime.GOMAXPROCS(0)*3/4, 1))
 	}

@@ -1,7 +1,6 @@
 package capture
 
 import (
-	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -12,7 +11,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
 	"quarry.example/quarry/client"
@@ -30,16 +28,17 @@ const (
 	maxIdleConns = 4
 	// slowestDial is the longest that a store is left alone after a dial has failed.
 	slowestDial = time.Second
+	// shortBytes is the longest batch that is not charged.
+	shortBytes = 2 * storewire.PartBytes
 )
 
 // Direct is the Routes that connect straight to each store. It must be closed.
 type Direct struct {
-	// Dir takes the long frames that arrive slowly. By default it is the system's temporary folder.
-	Dir string
 	// Timeouts may be changed before the first call.
 	Timeouts timeouts.Set
 
-	spools  *spools
+	// batches is for the long ones, until they have been delivered.
+	batches pool
 	cluster Cluster
 	connect func(ctx context.Context, host string, store uint64) (net.Conn, error)
 	listing singleflight.Group
@@ -63,8 +62,6 @@ type address struct {
 	failure            error
 	downSince, retryAt time.Time
 	idle               []*storeConn
-	// The store's streams and its scans each have a share of spareBytes, so that readers keep no live batch out.
-	streamSpare, scanSpare *semaphore.Weighted
 }
 
 // storeConn is a connection whose reads fail when the store is silent.
@@ -72,8 +69,16 @@ type storeConn struct {
 	wire.Impatient
 	listed context.Context
 	reader *wire.FrameReader
-	direct *Direct
-	spare  *semaphore.Weighted
+	// received, unless it is nil, counts the bytes read.
+	received *atomic.Uint64
+}
+
+func (c *storeConn) Read(p []byte) (int, error) {
+	n, err := c.Impatient.Read(p)
+	if c.received != nil {
+		c.received.Add(uint64(n))
+	}
+	return n, err
 }
 
 // NewDirect returns routes to the stores that cluster lists. tlsConfig is nil for plain TCP.
@@ -81,7 +86,7 @@ func NewDirect(cluster Cluster, tlsConfig *tls.Config) *Direct {
 	connect := func(ctx context.Context, host string, store uint64) (net.Conn, error) {
 		return dial.Framed(ctx, host, tlsConfig, security.StoreID(store), storewire.Protocol)
 	}
-	return &Direct{Timeouts: timeouts.Default, spools: newSpools(), cluster: cluster, connect: connect, stores: map[uint64]*address{}}
+	return &Direct{Timeouts: timeouts.Default, cluster: cluster, connect: connect, stores: map[uint64]*address{}}
 }
 
 // Known returns how many stores it has addresses for.
@@ -96,74 +101,77 @@ func (*Direct) Want(uint64, []region.Range) {}
 
 // Follow implements Routes.
 func (d *Direct) Follow(ctx context.Context, store uint64, from storewire.Cursor, deliver func(*storewire.Batch) error) error {
-	return d.FollowWithin(ctx, store, from, nil, nil, deliver)
+	return d.Stream(ctx, store, from, nil, func(batch *storewire.Batch, _ bool) error { return deliver(batch) })
 }
 
-// FollowWithin is Follow that charges a long batch to memory, from before it is received until it has been delivered.
-// It calls heard, unless that is nil, as each read from the store ends.
-func (d *Direct) FollowWithin(ctx context.Context, store uint64, from storewire.Cursor, memory []*storewire.Pool, heard func(), deliver func(*storewire.Batch) error) error {
-	conn, err := d.dial(ctx, store, d.Timeouts.Failure, true)
+// Stream is Follow that adds each byte to received as it comes, unless that is nil. last says that nothing had come after
+// the batch. A store writes each batch at once, so on a way that is too narrow for it that is next to never so.
+func (d *Direct) Stream(ctx context.Context, store uint64, from storewire.Cursor, received *atomic.Uint64, deliver func(batch *storewire.Batch, last bool) error) error {
+	conn, err := d.dial(ctx, store, d.Timeouts.Failure)
 	if err != nil {
 		return err
 	}
 	defer conn.Close()
-	conn.reader.BacklogBytes = 64 << 10
-	conn.Waiting = func(begins bool) {
-		if !begins && heard != nil {
-			heard()
-		}
-	}
+	conn.reader.BacklogBytes, conn.received = storewire.PartBytes, received
+	ctx, end := context.WithCancelCause(ctx)
+	defer end(nil)
 	var batch storewire.Batch
-	charge := storewire.Charge{Pools: memory}
-	defer charge.Release()
-	room := charge.Room(storewire.ShortBytes)
-	return conn.exchange(ctx, storewire.AppendFollow(nil, from), func() error {
+	long := charge{pool: &d.batches, giveWay: func() { end(errNoRoom) }}
+	defer long.release()
+	return conn.exchange(ctx, storewire.AppendFollow(nil, from), func(ctx context.Context) error {
 		for {
-			frame, err := conn.next(ctx, room)
+			frame, err := conn.next(ctx, storewire.OpBatch, shortBytes, func(ctx context.Context, length int, body io.Reader) ([]byte, error) {
+				return long.receive(ctx, length, body, long.take)
+			})
 			if err != nil {
 				return err
 			}
 			if frame.Op != storewire.OpBatch || batch.Decode(frame.Body) != nil {
 				return wire.ErrMalformed
 			}
-			if err := deliver(&batch); err != nil {
+			// Nothing is read past the end of a long one.
+			short := len(frame.Body) <= shortBytes
+			if err := deliver(&batch, short && !conn.reader.Buffered()); err != nil {
 				return err
 			}
-			if len(frame.Body) > room.Bytes {
+			if !short {
 				batch = storewire.Batch{}
-				charge.Release()
+				long.release()
 			}
 		}
 	})
 }
 
 // Scan implements Routes. Each scan has a connection to itself, so it delays no other, nor any event.
-func (d *Direct) Scan(ctx context.Context, store uint64, request []byte, room storewire.Room) ([]byte, error) {
-	return d.scan(ctx, store, request, room, d.Timeouts.Failure)
+func (d *Direct) Scan(ctx context.Context, store uint64, request []byte, receive storewire.Receive) ([]byte, error) {
+	return d.scan(ctx, store, request, receive, d.Timeouts.Failure)
 }
 
 // TryScan is Scan, but gives a silent store up much sooner.
-func (d *Direct) TryScan(ctx context.Context, store uint64, request []byte, room storewire.Room) ([]byte, error) {
-	return d.scan(ctx, store, request, room, d.Timeouts.Detour)
+func (d *Direct) TryScan(ctx context.Context, store uint64, request []byte, receive storewire.Receive) ([]byte, error) {
+	return d.scan(ctx, store, request, receive, d.Timeouts.Detour)
 }
 
-func (d *Direct) scan(ctx context.Context, store uint64, request []byte, room storewire.Room, silence time.Duration) (answer []byte, err error) {
+func (d *Direct) scan(ctx context.Context, store uint64, request []byte, receive storewire.Receive, silence time.Duration) (_ []byte, err error) {
 	for {
 		conn := d.takeIdle(store)
 		fresh := conn == nil
 		if fresh {
-			if conn, err = d.dial(ctx, store, silence, false); err != nil {
+			if conn, err = d.dial(ctx, store, silence); err != nil {
 				return nil, err
 			}
 		}
 		conn.Limit = silence
-		err = conn.exchange(ctx, wire.AppendFrame(nil, 0, storewire.OpScan, request), func() (err error) {
-			answer, err = conn.receiveAnswer(ctx, room)
+		var frame wire.Frame
+		err = conn.exchange(ctx, wire.AppendFrame(nil, 0, storewire.OpScan, request), func(ctx context.Context) (err error) {
+			for err == nil && frame.Op != storewire.OpAnswer {
+				frame, err = conn.next(ctx, storewire.OpAnswer, 0, receive)
+			}
 			return err
 		})
 		if err == nil {
 			d.keepIdle(store, conn)
-			return answer, nil
+			return frame.Body, nil
 		}
 		_ = conn.Close()
 		// An idle connection may have been closed by a store that is well.
@@ -173,34 +181,37 @@ func (d *Direct) scan(ctx context.Context, store uint64, request []byte, room st
 	}
 }
 
-// exchange sends a request, and calls receive. After an error, c is unusable.
-func (c *storeConn) exchange(ctx context.Context, request []byte, receive func() error) (err error) {
-	hangUp := func() { _ = c.Close() }
-	defer context.AfterFunc(c.listed, hangUp)()
-	detach := context.AfterFunc(ctx, hangUp)
+// exchange sends a request, and calls receive with a context that also ends with the store's process. After an error, c is unusable.
+func (c *storeConn) exchange(ctx context.Context, request []byte, receive func(context.Context) error) (err error) {
+	ctx, end := context.WithCancelCause(ctx)
+	defer end(nil)
+	defer context.AfterFunc(c.listed, func() { end(net.ErrClosed) })()
+	detach := context.AfterFunc(ctx, func() { _ = c.Close() })
 	defer func() {
 		if !detach() {
-			err = ctx.Err()
+			err = context.Cause(ctx)
 		}
 	}()
 	_ = c.SetWriteDeadline(time.Now().Add(c.Limit))
 	// A store that refuses closes the connection, so a failed write leaves the read to find the cause.
 	_, _ = c.Write(request)
-	return receive()
+	return receive(ctx)
 }
 
-// next receives a frame once there is room for it. A refusal is an error.
-func (c *storeConn) next(ctx context.Context, room storewire.Room) (wire.Frame, error) {
-	_, length, err := c.reader.Peek()
-	var frame wire.Frame
+// next returns a frame. If that has the op given and is longer than short, receive reads it. Any other is
+// only lent. A refusal is an error.
+func (c *storeConn) next(ctx context.Context, wanted wire.Op, short int, receive storewire.Receive) (frame wire.Frame, err error) {
+	op, length, err := c.reader.Peek()
 	switch {
 	case err != nil:
-	case room.Grow == nil || length <= room.Bytes:
-		frame, err = c.reader.One()
-	default:
+	case op == wanted && length > short:
 		var body io.Reader
 		frame, _, body = c.reader.Open()
-		frame.Body, err = c.receiveLong(ctx, body, length, room)
+		frame.Body, err = receive(ctx, length, body)
+	case length > shortBytes:
+		err = wire.ErrMalformed
+	default:
+		frame, err = c.reader.One()
 	}
 	if err == nil {
 		err = frame.Err()
@@ -208,23 +219,8 @@ func (c *storeConn) next(ctx context.Context, room storewire.Room) (wire.Frame, 
 	return frame, err
 }
 
-func (c *storeConn) receiveAnswer(ctx context.Context, room storewire.Room) ([]byte, error) {
-	for {
-		switch frame, err := c.next(ctx, room); {
-		case err != nil:
-			return nil, err
-		case frame.Op != storewire.OpAnswer:
-		case len(frame.Body) <= leastBytes:
-			return bytes.Clone(frame.Body), nil
-		default:
-			c.reader = wire.NewFrameReader(c) // The buffer that grew goes with the answer.
-			return frame.Body, nil
-		}
-	}
-}
-
 // dial opens a connection to a store. The store's refusal, if any, is its first frame.
-func (d *Direct) dial(ctx context.Context, store uint64, silence time.Duration, follows bool) (*storeConn, error) {
+func (d *Direct) dial(ctx context.Context, store uint64, silence time.Duration) (*storeConn, error) {
 	at, err := d.find(ctx, store)
 	if err != nil {
 		return nil, err
@@ -240,10 +236,7 @@ func (d *Direct) dial(ctx context.Context, store uint64, silence time.Duration, 
 	}
 	// As in exchange, a failure shows in the first read.
 	_, _ = conn.Write(storewire.AppendHello(nil, d.cluster.ClusterID(), store))
-	c := &storeConn{Impatient: wire.Impatient{Conn: conn, Limit: silence}, listed: at.listed, direct: d, spare: at.scanSpare}
-	if follows {
-		c.spare = at.streamSpare
-	}
+	c := &storeConn{Impatient: wire.Impatient{Conn: conn, Limit: silence}, listed: at.listed}
 	c.reader = wire.NewFrameReader(c)
 	return c, nil
 }
@@ -296,7 +289,7 @@ func (d *Direct) Stores(ctx context.Context) ([]client.Store, error) {
 	for _, store := range stores {
 		a := before[store.ID]
 		if a == nil || !sameProcess(a.store, store) {
-			a = &address{store: store, streamSpare: semaphore.NewWeighted(storeSpareBytes), scanSpare: semaphore.NewWeighted(storeSpareBytes)}
+			a = &address{store: store}
 			a.listed, a.unlist = context.WithCancel(context.Background())
 		}
 		d.stores[store.ID] = a

@@ -33,8 +33,8 @@ type fetch struct {
 	idle     []*visit
 	answered chan *call
 	asking   sync.WaitGroup
-	// held is the fetch's share of the reader's memory, and heldLong of that for long answers.
-	held, heldLong int
+	// giveWay ends the fetch, for others that need its memory.
+	giveWay func()
 }
 
 // visit is what is read from one store.
@@ -48,10 +48,16 @@ type visit struct {
 	failure  string
 	// err says why no more will come.
 	err error
-	// unanswered says that the last scan got no answer.
-	unanswered bool
-	// partsLong is what parts hold of the memory for long answers.
-	partsLong int
+	// unanswered says that the last scan got no answer, and refused that there was no memory to read it ahead.
+	unanswered, refused bool
+	// answers are the charges for parts, oldest first.
+	answers []heldAnswer
+}
+
+// heldAnswer is the memory of an answer that has so many parts yet to be taken.
+type heldAnswer struct {
+	*charge
+	parts int
 }
 
 // stretch is some keys of one store.
@@ -61,25 +67,27 @@ type stretch struct {
 }
 
 func (r *fetch) run(ctx context.Context, regions int) error {
-	if regions > 1 && r.reserve(regions*regionBytes) {
-		r.held = regions * regionBytes
-	} else {
+	ctx, cancel := context.WithCancelCause(ctx)
+	r.giveWay = func() { cancel(errNoRoom) }
+	planned := r.newCharge()
+	if regions > 1 && !planned.takeSpare(regions*regionBytes) {
 		regions = 1
 	}
-	ctx, cancel := context.WithCancel(ctx)
 	defer func() {
-		cancel()
+		cancel(nil)
 		for r.asking.Wait(); len(r.answered) > 0; {
 			r.receive(<-r.answered)
 		}
-		r.longMemory.Release(int64(r.heldLong))
-		r.memory.Release(int64(r.held))
+		for _, s := range r.stretches {
+			for ; len(s.answers) > 0; s.answers = s.answers[1:] {
+				s.answers[0].release()
+			}
+		}
+		planned.release()
 	}()
 	spans, err := r.locate(ctx, regions)
 	spans = r.bridge(ctx, spans, regions)
-	spare := max(r.held-len(spans)*regionBytes, 0)
-	r.held -= spare
-	r.memory.Release(int64(spare))
+	planned.shrink(len(spans) * regionBytes)
 	if r.plan(spans); len(r.stretches) == 0 {
 		return errors.Join(err, errMissed)
 	}
@@ -95,6 +103,8 @@ func (r *fetch) run(ctx context.Context, regions int) error {
 	}
 	return nil
 }
+
+func (r *fetch) newCharge() *charge { return &charge{pool: &r.memory, giveWay: r.giveWay} }
 
 // plan shares out the spans.
 func (r *fetch) plan(spans []region.Span) {
@@ -146,14 +156,14 @@ func (r *fetch) await(ctx context.Context, head *visit) error {
 	if len(head.parts) > 0 {
 		return nil
 	}
-	shortages, wait := r.shortages.Load(), recheckEvery
+	shortages, wait := r.memory.shortages.Load(), recheckEvery
 	for recheck := time.After(wait); len(head.parts) == 0 && head.err == nil; {
 		r.idle = slices.DeleteFunc(r.idle, func(v *visit) bool { return v.err != nil || r.start(ctx, v, v == head) })
 		select {
 		case c := <-r.answered:
 			r.receive(c)
 		case <-recheck:
-			if r.held > 0 && (r.stopped.Load() > 0 || len(r.stretches) > 1 && r.shortages.Load() != shortages) || r.heldLong > 0 && r.longWaiters.Load() > 0 {
+			if len(r.stretches) > 1 && r.memory.shortages.Load() != shortages {
 				return errNoRoom
 			}
 			asking, cancel := context.WithTimeout(ctx, wait)
@@ -165,29 +175,20 @@ func (r *fetch) await(ctx context.Context, head *visit) error {
 			recheck = time.After(wait)
 		}
 	}
-	return ctx.Err()
+	return context.Cause(ctx)
 }
 
 // start makes a visit's next scan if there is memory for it. The head needs none, for leastBytes.
 func (r *fetch) start(ctx context.Context, v *visit, head bool) bool {
-	visits := cap(r.answered)
-	c := &call{Reader: r.Reader, visit: v, head: head, alone: visits == 1 && r.held == 0, most: min((readerBytes/2-r.held)/visits, longAnswerBytes)}
-	if !head {
-		if v.share.lastExcess.Load() > int64(c.most) {
-			return false
-		}
-		v.request.MaxBytes = min(v.request.MaxBytes, max(maxFetchBytes/visits, leastBytes))
-	}
-	switch c.reserved = r.allow(v.share, v.request.MaxBytes); {
-	case c.reserved > 0 && head && r.reserve(c.reserved),
-		c.reserved > 0 && !head && r.held <= readerBytes/2 && r.memory.TryAcquire(int64(c.reserved)):
-		v.request.MaxBytes = c.reserved
+	visits, spare := cap(r.answered), r.memory.spare()
+	c := &call{Reader: r.Reader, visit: v, charge: r.newCharge(), head: head, most: min(spare/visits, aheadBytes)}
+	switch {
+	case head:
+		v.request.MaxBytes = min(v.request.MaxBytes, max(spare/4, leastBytes))
+	case c.most < leastBytes || v.share.lastExcess.Load() > int64(c.most) || v.refused:
+		return false
 	default:
-		r.settle(v.share, c.reserved)
-		if c.reserved = 0; !head {
-			return false
-		}
-		v.request.MaxBytes = leastBytes
+		v.request.MaxBytes = min(v.request.MaxBytes, max(min(maxFetchBytes, spare)/visits, leastBytes))
 	}
 	r.asking.Go(func() {
 		c.run(ctx)
@@ -199,8 +200,12 @@ func (r *fetch) start(ctx context.Context, v *visit, head bool) bool {
 // receive takes in the end of a scan.
 func (r *fetch) receive(c *call) {
 	v, answer := c.visit, c.answer
-	r.held, r.heldLong, v.partsLong = r.held+c.reserved, r.heldLong+c.long, v.partsLong+c.long
-	if errors.Is(c.failed, errTooEarly) {
+	if c.failed == nil && len(answer.Parts) > 0 {
+		v.answers = append(v.answers, heldAnswer{c.charge, len(answer.Parts)})
+	} else {
+		c.charge.release()
+	}
+	if v.refused = errors.Is(c.failed, errUncharged); v.refused {
 		r.idle = append(r.idle, v)
 		return
 	}
@@ -235,20 +240,15 @@ func (r *fetch) take(s stretch) error {
 	}
 	part := s.parts[0]
 	s.parts[0], s.parts = storewire.Part{}, s.parts[1:]
+	if s.answers[0].parts--; s.answers[0].parts == 0 {
+		defer s.answers[0].release()
+		s.answers = s.answers[1:]
+	}
 	switch {
 	case part.Outcome == storewire.Expired:
 		return &refusal.Error{Reason: refusal.Expired, Cause: s.failure}
 	case part.Outcome > storewire.Partial:
 		return r.miss(part.Keys.End, errMissed)
-	}
-	switch {
-	case s.partsLong == 0:
-		freed := min(len(part.Changes), r.held)
-		defer r.memory.Release(int64(freed))
-		r.held -= freed
-	case len(s.parts) == 0:
-		defer r.longMemory.Release(int64(s.partsLong))
-		r.heldLong, s.partsLong = r.heldLong-s.partsLong, 0
 	}
 	return r.pass(&part)
 }

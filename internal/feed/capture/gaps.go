@@ -101,7 +101,7 @@ func (r *Reader) survey(ctx context.Context, keys region.Range, regions int) (ow
 			group = &others
 		}
 		group.Go(func() {
-			answer, err := ask(asking, r.routes, r.retention, store.ID, request, storewire.Room{})
+			answer, err := ask(asking, r.routes, r.retention, store.ID, request, storewire.ReceiveAll)
 			mu.Lock()
 			defer mu.Unlock()
 			switch {

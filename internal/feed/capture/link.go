@@ -3,6 +3,7 @@ package capture
 import (
 	"cmp"
 	"context"
+	"io"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -24,9 +25,6 @@ const firstRetry, slowestRetry, unneededRetry = 20 * time.Millisecond, 500 * tim
 // overdueAfter is when a store has left the slow part out of a scan, if that has any other.
 const overdueAfter = 200 * time.Millisecond
 
-// streamTurn is how long a long answer keeps its part of longBytes once it has come.
-const streamTurn = time.Second
-
 // link keeps following one store, and makes the scans that its stream asks for.
 type link struct {
 	capture *Capture
@@ -43,9 +41,6 @@ type link struct {
 	mail   chan *storewire.Batch
 	// separating is set while the map is asked for the regions of a part that failed.
 	separating atomic.Bool
-	// An answer that its scan's budget does not cover waits its turn for longBytes, which are not the Reader's.
-	// longAnswers is one store's share of those: as much as one change takes.
-	longAnswers *storewire.Pool
 
 	// mu guards the rest, and is released by unlock. path is nil between two.
 	mu     sync.Mutex
@@ -158,8 +153,9 @@ func (l *link) scan(p *path, scan *frontier.Scan) {
 	c.announce()
 	asking, answered := context.WithCancel(p.ctx)
 	overdue := time.AfterFunc(overdueAfter, func() { l.overdue(asking, scan) })
-	charge := &storewire.Charge{Pools: []*storewire.Pool{l.longAnswers, c.longAnswers}}
-	answer, err := ask(p.ctx, c.config.Routes, c.retention, l.store, &scan.Scan, c.Room(scan, charge))
+	ctx, giveWay := context.WithCancelCause(p.ctx)
+	memory := &charge{pool: &c.answers, giveWay: func() { giveWay(errNoRoom) }}
+	answer, err := ask(ctx, c.config.Routes, c.retention, l.store, &scan.Scan, c.receiver(scan, memory))
 	overdue.Stop()
 	if answered(); err == nil {
 		if err = c.findLeaders(p.ctx, scan, answer.Parts); err != nil {
@@ -180,17 +176,32 @@ func (l *link) scan(p *path, scan *frontier.Scan) {
 	}
 	l.mu.Lock()
 	defer l.unlock()
-	// An answer waits for its store's stream, which may be slow. It then keeps only that store's own share.
-	waited := time.AfterFunc(streamTurn, func() {
+	// An answer waits for its store's stream, which may be slow. So it may yet have to give way.
+	keep := context.AfterFunc(ctx, func() {
 		l.mu.Lock()
 		defer l.unlock()
-		charge.Keep(1)
+		l.stream.Answer(scan, nil)
 	})
 	l.stream.AfterFinish(scan, func() {
-		waited.Stop()
-		charge.Release()
+		keep()
+		giveWay(nil)
+		memory.release()
 	})
 	l.stream.Answer(scan, answer)
+}
+
+// receiver charges a scan's answer to memory, if it has more than one part.
+func (c *Capture) receiver(scan *frontier.Scan, memory *charge) storewire.Receive {
+	return func(ctx context.Context, length int, body io.Reader) ([]byte, error) {
+		if length <= storewire.PartBytes {
+			return storewire.ReceiveAll(ctx, length, body)
+		}
+		scan.Arriving()
+		return memory.receive(ctx, length, body, func(ctx context.Context, length int) error {
+			defer c.ReleaseLarge(scan)
+			return memory.take(ctx, length)
+		})
+	}
 }
 
 // overdue takes a scan out of its lane. If it reads several regions as one part, it has them read apart too.
@@ -241,8 +252,8 @@ func (l *link) separateFailed(p *path, parts []storewire.Part) {
 }
 
 // ask makes one scan. With an error, the answer is nil.
-func ask(ctx context.Context, routes Routes, kept *retention, store uint64, request *storewire.Scan, room storewire.Room) (*storewire.Answer, error) {
-	body, err := routes.Scan(ctx, store, storewire.AppendScan(nil, request), room)
+func ask(ctx context.Context, routes Routes, kept *retention, store uint64, request *storewire.Scan, receive storewire.Receive) (*storewire.Answer, error) {
+	body, err := routes.Scan(ctx, store, storewire.AppendScan(nil, request), receive)
 	answer := new(storewire.Answer)
 	if err == nil {
 		err = answer.Decode(body, request)

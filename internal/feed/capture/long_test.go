@@ -1,12 +1,9 @@
 package capture
 
 import (
-	"bytes"
 	"context"
 	"log/slog"
-	"math/rand/v2"
 	"net"
-	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -16,11 +13,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quarry.example/quarry/internal/feed/storewire"
+	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/feed/frontier"
 )
 
-const longValueBytes = 2 * longAnswerBytes
+const longValueBytes = 2 * aheadBytes
 
 // countedRoutes counts the bytes of the answers that have been received.
 type countedRoutes struct {
@@ -28,16 +26,10 @@ type countedRoutes struct {
 	received atomic.Int64
 }
 
-func (r *countedRoutes) Scan(ctx context.Context, store uint64, request []byte, room storewire.Room) ([]byte, error) {
-	answer, err := r.Routes.Scan(ctx, store, request, room)
+func (r *countedRoutes) Scan(ctx context.Context, store uint64, request []byte, receive storewire.Receive) ([]byte, error) {
+	answer, err := r.Routes.Scan(ctx, store, request, receive)
 	r.received.Add(int64(len(answer)))
 	return answer, err
-}
-
-func requireAllGivenBack(t *testing.T, r *Reader) {
-	require.True(t, r.memory.TryAcquire(readerBytes))
-	require.True(t, r.unanswered.TryAcquire(askingBytes))
-	require.True(t, r.longMemory.TryAcquire(longBytes))
 }
 
 func TestLongChangesWaitUnreceivedAndHoldUpNoShortOne(t *testing.T) {
@@ -66,7 +58,7 @@ func TestLongChangesWaitUnreceivedAndHoldUpNoShortOne(t *testing.T) {
 			})
 		}
 		synctest.Wait()
-		require.LessOrEqual(t, routes.received.Load(), int64(longBytes))
+		require.LessOrEqual(t, routes.received.Load(), int64(mainBytes+bypassBytes))
 
 		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
 		defer cancel()
@@ -76,7 +68,7 @@ func TestLongChangesWaitUnreceivedAndHoldUpNoShortOne(t *testing.T) {
 		letGo()
 		reading.Wait()
 		require.EqualValues(t, crowd, yielded.Load())
-		requireAllGivenBack(t, r)
+		requireAllGivenBack(t, &r.memory)
 	})
 }
 
@@ -86,14 +78,15 @@ func TestAReadGoesOnWhileOthersHoldAllTheMemoryForShortAnswers(t *testing.T) {
 		c := newCluster(t, 1, 1, true)
 		want := []region.Change{c.open(0, make([]byte, 100<<10))(), c.open(0, make([]byte, 100<<10))()}
 		now, r := c.tick(), newTestReader(t, c)
-		require.True(t, r.memory.TryAcquire(readerBytes))
+		others := &charge{pool: &r.memory}
+		require.True(t, others.tryTake(mainBytes))
 		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
 		defer cancel()
 		var got []region.Change
 		require.NoError(t, r.History(ctx, region.Range{}, 0, now, collect(&got)))
 		require.Equal(t, want, got)
-		r.memory.Release(readerBytes)
-		requireAllGivenBack(t, r)
+		others.release()
+		requireAllGivenBack(t, &r.memory)
 	})
 }
 
@@ -126,7 +119,7 @@ func TestLongChangesOnManyStoresAreReceivedOnce(t *testing.T) {
 		}))
 		require.Equal(t, stores, next)
 		require.LessOrEqual(t, read.Load(), int64(2*stores))
-		requireAllGivenBack(t, r)
+		requireAllGivenBack(t, &r.memory)
 	})
 }
 
@@ -147,7 +140,7 @@ func (c slowRetention) WholeAfter(ctx context.Context) (region.Timestamp, bool, 
 func TestLongChangesOfKeysThatAreAttachedWaitUnreceived(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		const stores, askedForInFull = 48, 8
+		const stores = 48
 		c := slowRetention{newLongValueOnEachStore(t, stores), make(chan struct{})}
 		now, routes := c.tick(), &countedRoutes{Routes: newTestRoutes(t, c.testCluster)}
 		var given atomic.Int64
@@ -159,11 +152,61 @@ func TestLongChangesOfKeysThatAreAttachedWaitUnreceived(t *testing.T) {
 		running.Go(func() { _ = capture.Run(t.Context()) })
 		t.Cleanup(running.Wait)
 		time.Sleep(time.Second)
-		require.Greater(t, routes.received.Load(), int64(longBytes/2))
-		require.Less(t, routes.received.Load(), int64(longBytes+(askedForInFull+1)*longValueBytes))
+		require.Greater(t, routes.received.Load(), int64(mainBytes/2))
+		require.Less(t, routes.received.Load(), int64(mainBytes+bypassBytes))
 		close(c.goOn)
 		require.Eventually(t, func() bool { return capture.Advance() >= now }, time.Minute, 10*time.Millisecond)
 		require.GreaterOrEqual(t, given.Load(), int64(stores))
+	})
+}
+
+// slowStream is a link that carries a store's stream slowly, and its answers at once.
+type slowStream struct {
+	net.Conn
+	follows bool
+}
+
+func (c *slowStream) Write(p []byte) (int, error) {
+	c.follows = wire.Op(p[wire.HeaderBytes-1]) == storewire.OpFollow
+	return c.Conn.Write(p)
+}
+
+func (c *slowStream) Read(p []byte) (int, error) {
+	if c.follows {
+		return pacedLink{c.Conn, 64 << 10}.Read(p)
+	}
+	return c.Conn.Read(p)
+}
+
+func TestAnAnswerThatWaitsForASlowStreamGivesWayAndIsAskedForAgain(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := newLongValueOnEachStore(t, 2)
+		direct := newTestRoutes(t, c)
+		direct.connect = func(ctx context.Context, host string, store uint64) (net.Conn, error) {
+			conn, err := c.pipe(ctx, host, store)
+			return &slowStream{Conn: conn}, err
+		}
+		var given atomic.Int64
+		capture := New(Config{Cluster: c, Routes: direct, Logger: slog.New(slog.DiscardHandler), Output: frontier.Output{
+			Changes: func(encoded []byte) { given.Add(int64(len(encoded) / longValueBytes)) },
+		}})
+		giveBack := leaveOnly(t, &capture.answers, longValueBytes*5/2)
+		var running sync.WaitGroup
+		running.Go(func() { _ = capture.Run(t.Context()) })
+		t.Cleanup(running.Wait)
+		time.Sleep(time.Second)
+		c.open(0, make([]byte, longValueBytes))()
+		now := c.tick()
+		for i := range 2 {
+			capture.Start(c.regions(i, i+1), 1)
+			time.Sleep(2 * turn)
+		}
+		require.EqualValues(t, 1, given.Load(), "the second store's value")
+		require.Eventually(t, func() bool { return capture.Advance() >= now }, time.Minute, 10*time.Millisecond)
+		require.EqualValues(t, 3, given.Load())
+		giveBack()
+		requireAllGivenBack(t, &capture.answers)
 	})
 }
 
@@ -172,13 +215,14 @@ func TestLongLiveBatchesWaitUnreceived(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const stores = 4
 		c := newLongValueOnEachStore(t, stores)
-		direct, memory, goOn := newTestRoutes(t, c), storewire.NewPool(longValueBytes*5/2), make(chan struct{})
+		direct, goOn := newTestRoutes(t, c), make(chan struct{})
+		leaveOnly(t, &direct.batches, longValueBytes*5/2)
 		var delivered atomic.Int64
 		var following sync.WaitGroup
 		t.Cleanup(following.Wait)
 		for store := range uint64(stores) {
 			following.Go(func() {
-				_ = direct.FollowWithin(t.Context(), store+1, storewire.Cursor{}, []*storewire.Pool{memory}, nil, func(batch *storewire.Batch) error {
+				_ = direct.Follow(t.Context(), store+1, storewire.Cursor{}, func(batch *storewire.Batch) error {
 					if len(batch.Events) > longValueBytes {
 						delivered.Add(1)
 						<-goOn
@@ -197,64 +241,4 @@ func TestLongLiveBatchesWaitUnreceived(t *testing.T) {
 		synctest.Wait()
 		require.Equal(t, [2]int64{2, stores}, [2]int64{before, delivered.Load()})
 	})
-}
-
-// slowLink carries 64 KiB a second from a store.
-type slowLink struct{ net.Conn }
-
-func (c slowLink) Read(p []byte) (int, error) {
-	n, err := c.Conn.Read(p[:min(len(p), 4<<10)])
-	time.Sleep(time.Duration(n) * time.Second / (64 << 10))
-	return n, err
-}
-
-func TestSlowStoresKeepNoMemoryFromOthers(t *testing.T) {
-	for name, dir := range map[string]string{"with a disk": t.TempDir(), "without": filepath.Join(t.TempDir(), "missing")} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			synctest.Test(t, func(t *testing.T) {
-				const slow = 3
-				c := newLongValueOnEachStore(t, slow+1)
-				direct, memory := newTestRoutes(t, c), storewire.NewPool(longValueBytes)
-				direct.Dir, direct.connect = dir, func(ctx context.Context, host string, store uint64) (net.Conn, error) {
-					conn, err := c.pipe(ctx, host, store)
-					if store <= slow {
-						conn = slowLink{conn}
-					}
-					return conn, err
-				}
-				r := NewReader(c, direct)
-				require.True(t, r.longMemory.TryAcquire(longBytes-longValueBytes*3/2))
-				var live, read [slow + 1]atomic.Bool
-				var running sync.WaitGroup
-				t.Cleanup(running.Wait)
-				for i := range slow + 1 {
-					value := make([]byte, longValueBytes)
-					_, _ = rand.NewChaCha8([32]byte{byte(i)}).Read(value)
-					running.Go(func() {
-						_ = direct.FollowWithin(t.Context(), uint64(i+1), storewire.Cursor{}, []*storewire.Pool{memory}, nil, func(batch *storewire.Batch) error {
-							live[i].CompareAndSwap(false, len(batch.Events) > len(value) && bytes.Contains(batch.Events, value))
-							return nil
-						})
-					})
-					time.Sleep(10 * time.Millisecond)
-					c.open(i, value)()
-					now := c.tick()
-					running.Go(func() {
-						_ = r.Contents(t.Context(), c.regions(i, i+1), now, func(change *region.Change) error {
-							read[i].Store(bytes.Equal(change.Value, value))
-							return nil
-						})
-					})
-					time.Sleep(time.Second / 2)
-				}
-				require.True(t, live[slow].Load() && read[slow].Load())
-				require.False(t, live[0].Load() || read[0].Load())
-				time.Sleep(time.Minute)
-				for i := range slow {
-					require.True(t, live[i].Load() && read[i].Load())
-				}
-			})
-		})
-	}
 }

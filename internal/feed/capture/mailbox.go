@@ -19,7 +19,7 @@ const (
 // receive applies a batch at once if that is quick. Otherwise another goroutine does, beside other stores'.
 // A long one is not posted, since the mail is not charged for.
 func (l *link) receive(batch *storewire.Batch) {
-	long := len(batch.Events) > storewire.ShortBytes
+	long := len(batch.Events) > shortBytes
 	if long {
 		l.mu.Lock()
 	}

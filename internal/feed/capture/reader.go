@@ -18,15 +18,10 @@ import (
 )
 
 const (
-	// readerBytes is the memory that all the reads of a Reader share. One that finds none left goes on
-	// with a region and leastBytes at a time, so a read that is stuck can slow others but not stop them.
-	readerBytes, leastBytes = 64 << 20, 4 << 10
-	// askingBytes is how much of it may be set aside for answers that have yet to come, and storeBytes how
-	// much for one store's. So stores that hang leave room for the longest change, and one alone slows no other.
-	askingBytes, storeBytes = 48 << 20, 32 << 20
-	// An answer that is longer than was asked for, and than longAnswerBytes, has longBytes instead, and waits its turn
-	// for that. So no short one waits behind it. storeLongs of one store's may be waiting or arriving.
-	longAnswerBytes, longBytes, storeLongs = 1 << 20, 32 << 20, 2
+	// A read that finds no memory goes on with a region and leastBytes at a time, so one that is stuck can slow others but not stop them.
+	leastBytes = 4 << 10
+	// aheadBytes is the longest answer that is read ahead, of those that are longer than was asked for.
+	aheadBytes = 1 << 20
 	// storeScans is how many scans a Reader makes of one store at once: as many as a store serves.
 	storeScans = 32
 	// A read goes in fetches, which grow in regions, as each store's scans do in bytes.
@@ -48,19 +43,15 @@ type Reader struct {
 	routes    Routes
 	retention *retention
 	shares    sync.Map // store ID to *storeShare
-	// memory is readerBytes, unanswered is askingBytes, and longMemory is longBytes.
-	memory, unanswered, longMemory *semaphore.Weighted
-	// shortages counts the times that memory was wanted and not to be had.
-	shortages atomic.Uint64
-	// stopped counts the reads that cannot go on until there is some, and longWaiters those that want longMemory.
-	stopped, longWaiters atomic.Int64
+	memory    pool
 	// surveying lets one survey of the stores be made at a time.
 	surveying *semaphore.Weighted
 }
 
-// storeShare is what is left of one store's storeScans, storeBytes and storeLongs.
+// storeShare is what a Reader keeps for one store.
 type storeShare struct {
-	slots, unanswered, longs *semaphore.Weighted
+	// slots is what is left of storeScans.
+	slots *semaphore.Weighted
 	// lastExcess is the length of its last answer, if that was longer than was asked for. The next may be
 	// too, and a store that is asked for one too early reads it for nothing.
 	lastExcess atomic.Int64
@@ -70,10 +61,7 @@ type storeShare struct {
 
 // NewReader returns a reader.
 func NewReader(cluster Cluster, routes Routes) *Reader {
-	return &Reader{
-		cluster: cluster, routes: routes, retention: newRetention(cluster, false), surveying: semaphore.NewWeighted(1),
-		memory: semaphore.NewWeighted(readerBytes), unanswered: semaphore.NewWeighted(askingBytes), longMemory: semaphore.NewWeighted(longBytes),
-	}
+	return &Reader{cluster: cluster, routes: routes, retention: newRetention(cluster, false), surveying: semaphore.NewWeighted(1)}
 }
 
 // History yields, exactly once, each change to keys that is later than after and no later than
@@ -201,37 +189,7 @@ func (rd *reading) miss(end []byte, why error) error {
 	return nil
 }
 
-// reserve takes memory if it is to be had at once.
-func (r *Reader) reserve(size int) bool {
-	if r.memory.TryAcquire(int64(size)) {
-		return true
-	}
-	r.shortages.Add(1)
-	return false
-}
-
 func (r *Reader) shareOf(store uint64) *storeShare {
-	found, _ := r.shares.LoadOrStore(store, &storeShare{
-		slots: semaphore.NewWeighted(storeScans), unanswered: semaphore.NewWeighted(storeBytes), longs: semaphore.NewWeighted(storeLongs),
-	})
+	found, _ := r.shares.LoadOrStore(store, &storeShare{slots: semaphore.NewWeighted(storeScans)})
 	return found.(*storeShare)
-}
-
-// allow returns how much a store may be asked for: wanted, or as many halvings less as it takes to fit,
-// or 0. The caller passes that to settle once the store has answered.
-func (r *Reader) allow(share *storeShare, wanted int) int {
-	for size := int64(wanted); size >= leastBytes; size /= 2 {
-		if share.unanswered.TryAcquire(size) {
-			if r.unanswered.TryAcquire(size) {
-				return int(size)
-			}
-			share.unanswered.Release(size)
-		}
-	}
-	return 0
-}
-
-func (r *Reader) settle(share *storeShare, allowed int) {
-	share.unanswered.Release(int64(allowed))
-	r.unanswered.Release(int64(allowed))
 }

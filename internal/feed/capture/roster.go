@@ -90,7 +90,6 @@ func (f *roster) link(ctx context.Context, stores []client.Store) {
 		if l == nil {
 			ctx, end := context.WithCancel(ctx)
 			l = &link{capture: f.capture, store: store.ID, alive: wake.NewSignal(), mail: make(chan *storewire.Batch, mailBatches), end: end}
-			l.longAnswers = storewire.NewPool(storewire.MaxChangeBytes)
 			f.group.Go(func() error { l.run(ctx); return nil })
 		} else if !sameProcess(l.listed, store) {
 			l.alive.Raise()

@@ -57,7 +57,7 @@ func TestStoresThatHangInMidReadLeaveMemoryForOthers(t *testing.T) {
 				require.Equal(t, want, got)
 				cancel()
 				waiting.Wait()
-				require.True(t, r.memory.TryAcquire(readerBytes), "all memory is given back")
+				requireAllGivenBack(t, &r.memory)
 			})
 		})
 	}

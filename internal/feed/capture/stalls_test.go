@@ -113,7 +113,7 @@ func TestAbandonedCallsForOneRangeLeaveTurnsForOthers(t *testing.T) {
 					ctx, cancel := context.WithTimeout(t.Context(), patience)
 					defer cancel()
 					request := &storewire.Scan{Ranges: []storewire.Asked{{Keys: c.regions(i, i+1), Purpose: purpose}}, Through: now}
-					_, err := routes.Scan(ctx, 1, storewire.AppendScan(nil, request), storewire.Room{})
+					_, err := routes.Scan(ctx, 1, storewire.AppendScan(nil, request), storewire.ReceiveAll)
 					return err
 				}
 				const each = 250 * time.Millisecond

@@ -148,7 +148,7 @@ func TestTroubledStoresDelayNoReadOfAnother(t *testing.T) {
 		require.Equal(t, c.between(keys, 0, now), got)
 		cancel()
 		waiting.Wait()
-		require.True(t, r.memory.TryAcquire(readerBytes), "all memory is given back")
+		requireAllGivenBack(t, &r.memory)
 	})
 }
 

@@ -1,7 +1,6 @@
 package frontier
 
 import (
-	"context"
 	"encoding/binary"
 	"iter"
 	"slices"
@@ -23,8 +22,6 @@ const (
 	// An answer has smallScanBytes of changes, except that maxLargeScans may have the most allowed.
 	// Half of those are kept for stores whose last answer was full.
 	smallScanBytes, maxLargeScans = 32 << 10, 8
-	// spareAnswerBytes is for what an answer has besides its changes.
-	spareAnswerBytes = 32 << 10
 	// A stream keeps ownKeptBytes of live events, and up to maxKeptBytes while all keep under sharedKeptBytes.
 	ownKeptBytes, maxKeptBytes, sharedKeptBytes = 64 << 10, 32 << 20, 64 << 20
 	// The scans under way share out sharedParts among their answers, which bounds the memory of those.
@@ -53,8 +50,8 @@ type Scan struct {
 	overdue, divided bool
 	// arriving says that a long answer has begun to come, so the store is not stalled.
 	arriving atomic.Bool
-	// large is the state of its share of maxLargeScans.
-	large atomic.Int32
+	// large says that it is one of maxLargeScans.
+	large atomic.Bool
 	// version is that of the captured ranges when the scan was asked for. The live events after position
 	// lostThrough are kept for it: an older filter, or want of memory, has left out none of those.
 	version, lostThrough uint64
@@ -72,30 +69,12 @@ type needed struct {
 	rank storewire.Rank
 }
 
-// The states of Scan.large.
-const (
-	noShare = iota
-	shareSetAside
-	shareInUse
-)
+// Arriving says that a long answer has begun to come. It may be called at any time.
+func (c *Scan) Arriving() { c.arriving.Store(true) }
 
-// Room returns the memory for a scan's answer: its own budget while it has that, and otherwise the charge.
-func (f *Frontier) Room(scan *Scan, charge *storewire.Charge) storewire.Room {
-	grow := func(ctx context.Context, length int) error {
-		scan.arriving.Store(true)
-		if length <= scan.MaxBytes+spareAnswerBytes && (scan.large.CompareAndSwap(shareSetAside, shareInUse) || scan.large.Load() == shareInUse) {
-			return nil
-		}
-		return charge.Grow(ctx, length)
-	}
-	return storewire.Room{Bytes: smallScanBytes + spareAnswerBytes, Grow: grow, Release: func() {
-		f.releaseLarge(scan)
-		charge.Release()
-	}}
-}
-
-func (f *Frontier) releaseLarge(scan *Scan) {
-	if scan.large.Swap(noShare) != noShare {
+// ReleaseLarge lets another scan ask for the most allowed, once this one's answer has memory of its own.
+func (f *Frontier) ReleaseLarge(scan *Scan) {
+	if scan.large.Swap(false) {
 		f.largeScans.Add(-1)
 	}
 }
@@ -128,7 +107,7 @@ func (s *Stream) NextScan(in Lane) *Scan {
 	}
 	if large := f.largeScans.Add(1); large <= maxLargeScans/2 || s.busy && large <= maxLargeScans {
 		scan.MaxBytes = storewire.MaxChangeBytes
-		scan.large.Store(shareSetAside)
+		scan.large.Store(true)
 	} else {
 		f.largeScans.Add(-1)
 	}
@@ -323,7 +302,7 @@ func (s *Stream) finish(scan *Scan, first int, key []byte) {
 		s.lanes[scan.lane].scans--
 	}
 	s.frontier.scans.Add(-1)
-	s.frontier.releaseLarge(scan)
+	s.frontier.ReleaseLarge(scan)
 	s.retain(func(position uint64, _ []byte) bool {
 		return slices.ContainsFunc(s.scans, func(c *Scan) bool { return position > c.lostThrough })
 	})

@@ -14,8 +14,8 @@ import (
 // lane for another. The store itself ends a scan of several, without the part that is slow.
 // Either gives up its share of maxLargeScans, unless the answer has begun to come. It reports whether the scan is one to Divide.
 func (s *Stream) Overdue(scan *Scan) bool {
-	if scan.large.CompareAndSwap(shareSetAside, noShare) {
-		s.frontier.largeScans.Add(-1)
+	if !scan.arriving.Load() {
+		s.frontier.ReleaseLarge(scan)
 	}
 	if len(scan.Ranges) > 1 || scan.overdue || s.overdue == maxOverdue || !slices.Contains(s.scans, scan) {
 		return false

@@ -28,9 +28,11 @@ func pipedWorld(t *testing.T, servers int) *world {
 	for _, s := range w.servers {
 		for _, relay := range w.servers {
 			l := newLink(relay.config.Address)
-			if relay != s {
-				l.scans = quarryv1.NewFeedRelayServiceClient(nil)
+			if relay == s {
+				running.Go(func() { _ = s.connectLocal(t.Context(), l) })
+				continue
 			}
+			l.scans = quarryv1.NewFeedRelayServiceClient(nil)
 			near, far := net.Pipe()
 			running.Go(func() { relay.servePeer(t.Context(), freezable{far, t.Context().Done(), &relay.frozen, &relay.slow}) })
 			running.Go(func() { _ = l.run(t.Context(), s.Mesh, near) })

@@ -21,38 +21,37 @@ func echoFrame(overflowed bool) []byte {
 	return wire.AppendFrame(nil, 0, opPing, []byte{echoKeptUp})
 }
 
-// gauge tells whether a link is slow: whether its reader has waited as long as it would for a silent relay, for
-// one echo or while the relay's queue kept overflowing. A backlog of the reader's own is no wait. A link stays slow for detourTime, since it
-// looks well as soon as it carries nothing.
+// gauge tells whether a link is slow: whether its reader has waited as long as it would for a silent relay, and
+// had no prompt echo. The link may be long or narrow, or the relay starved. A backlog of the reader's own is no
+// wait. A link stays slow for detourTime, since a narrow one looks well as soon as it carries nothing.
 type gauge struct {
 	timeouts timeouts.Set
-	// waited is since the last probe or echo.
-	waited, slowUntil time.Duration
-	// round is the wait since echoedAt, and starved that of the rounds in a row in which the queue overflowed.
-	round, echoedAt, starved time.Duration
-	probing                  bool
+	// round is the wait since the last echo, which came at echoedAt, and behind that since the last prompt one.
+	round, echoedAt, behind, slowUntil time.Duration
+	// probed, unless it is 0, is how far into the round the probe was sent.
+	probed time.Duration
 }
 
 // wait takes in a read, and says whether to send a probe.
 func (g *gauge) wait(began, now time.Duration) (probe, slow bool) {
 	// A longer wait is the relay's silence, or a pause of this process.
 	wait := min(now-began, g.timeouts.Hedge)
-	g.waited, g.round = g.waited+wait, g.round+wait
-	switch {
-	case !g.probing && g.waited >= g.timeouts.Hedge:
-		g.probing, g.waited, probe = true, 0, true
-	case max(g.waited, g.starved) >= g.timeouts.Failure:
-		g.slowUntil = now + detourTime
+	if g.round, g.behind = g.round+wait, g.behind+wait; g.behind >= g.timeouts.Failure {
+		g.slowUntil, g.behind = now+detourTime, 0
+	}
+	if g.probed == 0 && g.round >= g.timeouts.Hedge {
+		g.probed, probe = g.round, true
 	}
 	return probe, now < g.slowUntil
 }
 
+// echo takes in one. It counts as prompt only if the link has carried all that the relay had for it.
 func (g *gauge) echo(overflowed bool, now time.Duration) {
-	// A reader that mostly works overflows the queue itself, and even its reads take some time.
-	if g.starved += g.round; !overflowed || 2*g.round < now-g.echoedAt {
-		g.starved = 0
+	// A reader that mostly works overflows the queue itself.
+	if g.round-g.probed < g.timeouts.Prompt && (!overflowed || 2*g.round < now-g.echoedAt) {
+		g.behind = 0
 	}
-	g.probing, g.waited, g.round, g.echoedAt = false, 0, 0, now
+	g.round, g.probed, g.echoedAt = 0, 0, now
 }
 
 // passedOver returns the slow links, unless they are most. Then it is this server's network that is full, and

@@ -33,7 +33,7 @@ func passOverASlowRelay(t *testing.T) {
 	w.expect(here)
 	for store := range uint64(testStores) {
 		here.Want(store+1, nil) // The slow link confirms no filter in time.
-		_, err := here.Scan(t.Context(), store, []byte("x"), storewire.Room{})
+		_, err := here.Scan(t.Context(), store, []byte("x"), storewire.ReceiveAll)
 		require.NoError(t, err)
 	}
 }
@@ -60,10 +60,13 @@ func TestOnlyWaitingForAnEchoMakesALinkSlow(t *testing.T) {
 		wait, work      time.Duration
 		reads, echoes   int
 		overflows, slow bool
+		// away is how many reads pass before an echo.
+		away int
 	}{
 		"echoes stop":                       {wait: read, reads: 50, echoes: 1, slow: true},
 		"the relay's queue overflows":       {wait: read, reads: 50, echoes: 50, overflows: true, slow: true},
 		"the reader makes it overflow":      {wait: read, work: 2 * read, reads: 50, echoes: 50, overflows: true},
+		"the relay is far away":             {wait: read, reads: 35, echoes: 50, away: 2, slow: true},
 		"they go on":                        {wait: read, reads: 50, echoes: 50},
 		"the reader has a backlog":          {work: time.Second, reads: 50, echoes: 1},
 		"the reader is paused now and then": {wait: time.Minute, reads: 4, echoes: 1},
@@ -71,8 +74,11 @@ func TestOnlyWaitingForAnEchoMakesALinkSlow(t *testing.T) {
 		g := gauge{timeouts: timeouts.Default}
 		var now time.Duration
 		var probe, slow bool
-		for range c.reads {
-			if probe, slow = g.wait(now, now+c.wait); probe && c.echoes > 0 {
+		for i, due := 0, -1; i < c.reads; i++ {
+			if probe, slow = g.wait(now, now+c.wait); probe {
+				due = i + c.away
+			}
+			if i == due && c.echoes > 0 {
 				g.echo(c.overflows, now+c.wait)
 				c.echoes--
 			}
@@ -90,10 +96,10 @@ func TestOnlyWaitingForAnEchoMakesALinkSlow(t *testing.T) {
 func TestAnEchoSaysWhetherTheQueueHasOverflowedSinceTheLast(t *testing.T) {
 	t.Parallel()
 	p := &peer{out: newOutbox()}
-	require.False(t, p.out.offer([]byte("batch"), 0))
+	require.False(t, p.out.offer(0, []byte("batch")))
 	for _, overflowed := range []bool{true, false} {
 		require.NoError(t, p.handle(t.Context(), wire.Frame{Op: opPing, Body: []byte{1}}))
-		require.Equal(t, echoFrame(overflowed), p.out.take(nil))
+		require.Equal(t, echoFrame(overflowed), p.out.take()[0])
 	}
 }
 

@@ -2,238 +2,262 @@ package relay
 
 import (
 	"context"
-	"errors"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"quarry.example/quarry/internal/feed/storewire"
 	"quarry.example/quarry/internal/transport/wire"
-	"quarry.example/quarry/internal/wake"
+	"quarry.example/quarry/server/internal/feed/beat"
 	"quarry.example/quarry/server/internal/feed/timeouts"
 )
 
-// arrivingBytes is for the long batches of all live streams, while they arrive.
-const arrivingBytes = 32 << 20
-
-var errCaughtUp = errors.New("the follower has joined the live stream")
-
-// hub shares one live stream from each store among the servers that follow it through this relay.
+// hub shares the connections to each store among the servers that follow it through this relay.
 //
-// A live stream waits for nobody. A follower that is behind it, or whose queue is full, reads from the
-// store's ring on a connection of its own, at its own pace, and joins again once it has caught up.
+// A follower takes the first of a store's streams that leaves it no gap, and opens another if there is none. So the
+// first is live, and the rest are catching up with it. A stream goes at the pace of its quickest follower. One whose
+// queue is full drops out, and looks for a stream again once it has room.
 type hub struct {
 	stores   Stores
 	timeouts timeouts.Set
-	arriving *storewire.Pool
 	running  sync.WaitGroup
 
 	mu      sync.Mutex
-	streams map[uint64]*stream
+	sources map[uint64]*source
 }
 
-// stream is a store's live events.
-type stream struct {
+// source is a store that has followers.
+type source struct {
 	store uint64
-	stop  context.CancelCauseFunc
-	// heard is closed by the first batch, and life ends with the store's failure.
-	heard chan struct{}
-	life  context.Context
+	// users counts them, under the hub's lock.
+	users int
+	// mu guards the streams, and their followers.
+	mu      sync.Mutex
+	streams []*stream
+}
 
-	mu sync.Mutex
-	at storewire.Cursor
-	// followers says of each whether it is joined. They come and go under the hub's lock too.
-	followers map[*follower]bool
-	silent    bool
+// stream is one connection to a store.
+type stream struct {
+	*source
+	stop      context.CancelFunc
+	at        storewire.Cursor
+	followers []*follower
 }
 
 // follower is one peer's interest in one store.
 type follower struct {
-	peer *peer
-	id   uint32
-	// at belongs to the stream while the follower is joined.
-	at      storewire.Cursor
-	evicted wake.Signal
+	peer   *peer
+	id     uint32
+	at     storewire.Cursor
+	stream *stream
+	// dropped says that it has lost its stream: with nil, if it should look for another.
+	dropped chan error
 }
-
-// scratch is space for one batch.
-type scratch struct{ events, frame []byte }
 
 // follow sends the store's events to f until ctx ends or the store is lost.
-func (h *hub) follow(ctx context.Context, store uint64, f *follower) error {
-	s := h.acquire(store, f)
-	defer h.release(s, f)
-	for next := (<-chan struct{})(s.heard); ; next = f.evicted {
+func (h *hub) follow(ctx context.Context, store uint64, f *follower) (err error) {
+	src := h.use(store, 1)
+	defer h.use(store, -1)
+	for err == nil {
+		if err = h.place(ctx, src, f); err != nil {
+			break
+		}
 		select {
-		case <-next:
-		case <-s.life.Done():
-			return context.Cause(s.life)
+		case err = <-f.dropped:
 		case <-ctx.Done():
-			return ctx.Err()
-		}
-		if err := f.peer.out.awaitRoom(ctx, f.peer.catchUpLimit()); err != nil {
-			return err
-		}
-		if s.join(f) {
-			continue
-		}
-		if err := h.catchUp(ctx, s, f); !errors.Is(err, errCaughtUp) {
-			return err
+			err = ctx.Err()
 		}
 	}
+	src.mu.Lock()
+	defer src.mu.Unlock()
+	f.moveTo(nil)
+	return err
 }
 
-func (h *hub) catchUp(ctx context.Context, s *stream, f *follower) error {
+func (h *hub) use(store uint64, users int) *source {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	src := h.sources[store]
+	if src == nil {
+		src = &source{store: store}
+		h.sources[store] = src
+	}
+	if src.users += users; src.users == 0 {
+		delete(h.sources, store)
+	}
+	return src
+}
+
+// relayed returns how many stores this relay is connected to, or connecting.
+func (h *hub) relayed() int {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return len(h.sources)
+}
+
+// place gives f a stream. One that is opened beside another takes one of the peer's catchUps, until it has caught up.
+func (h *hub) place(ctx context.Context, src *source, f *follower) error {
+	select {
+	case <-f.peer.out.room(f.peer.catchUpLimit()):
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	src.mu.Lock()
+	if len(src.streams) == 0 {
+		h.open(src, f.at, func() {})
+	}
+	joined := f.join(src.streams)
+	src.mu.Unlock()
+	if joined {
+		return nil
+	}
 	if err := f.peer.catchUps.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	defer f.peer.catchUps.Release(1)
-	var space scratch
-	return h.stores.FollowWithin(ctx, s.store, f.at, []*storewire.Pool{f.peer.arriving}, nil, func(batch *storewire.Batch) error {
-		for {
-			sent, err := f.send(batch, &space, f.peer.catchUpLimit())
-			if err == nil && !sent {
-				err = f.peer.out.awaitRoom(ctx, f.peer.catchUpLimit())
-			}
-			switch {
-			case err != nil:
-				return err
-			case sent && s.join(f):
-				return errCaughtUp
-			case sent:
-				return nil
-			}
-		}
-	})
-}
-
-func (h *hub) acquire(store uint64, f *follower) *stream {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	s := h.streams[store]
-	if s == nil || s.life.Err() != nil {
-		s = &stream{store: store, heard: make(chan struct{}), followers: map[*follower]bool{}}
-		s.life, s.stop = context.WithCancelCause(context.Background())
-		h.streams[store] = s
-		h.running.Go(func() { s.stop(s.run(h)) })
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.followers[f] = false; s.silent {
-		f.warn()
-	}
-	return s
-}
-
-func (h *hub) release(s *stream, f *follower) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if delete(s.followers, f); len(s.followers) > 0 {
-		return
-	}
-	if h.streams[s.store] == s {
-		delete(h.streams, s.store)
-	}
-	s.stop(nil)
-}
-
-// liveStreams returns how many stores this relay is connected to, or connecting.
-func (h *hub) liveStreams() (count int) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	for _, s := range h.streams {
-		if s.life.Err() == nil {
-			count++
-		}
-	}
-	return count
-}
-
-func (s *stream) run(h *hub) error {
-	var space scratch
-	hear := sync.OnceFunc(func() { close(s.heard) })
-	watchdog := time.AfterFunc(h.timeouts.Hedge, s.warn)
-	defer watchdog.Stop()
-	// A long batch that is arriving is no silence: other relays would fetch it again, over the same narrow link. But
-	// if such batches take most of the time, this relay's way may be the slow one. They use up grace, and others restore it.
-	last, grace := time.Now(), h.timeouts.Failure
-	heard := func() {
-		if time.Since(last) < grace {
-			watchdog.Reset(h.timeouts.Hedge)
-		}
-	}
-	return h.stores.FollowWithin(s.life, s.store, storewire.Cursor{}, []*storewire.Pool{h.arriving}, heard, func(batch *storewire.Batch) error {
-		defer hear()
-		watchdog.Reset(h.timeouts.Hedge)
-		took := time.Since(last)
-		if last = last.Add(took); took > h.timeouts.Hedge {
-			grace = max(grace-took, 0)
-		} else {
-			grace = min(grace+took, h.timeouts.Failure)
-		}
-		return s.broadcast(batch, &space)
-	})
-}
-
-// warn tells the followers that the store is silent. They cannot tell that from a backlog of their own.
-func (s *stream) warn() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.silent = true
-	for f := range s.followers {
-		f.warn()
-	}
-}
-
-func (f *follower) warn() { f.peer.out.put(wire.AppendFrame(nil, f.id, opSilent, nil)) }
-
-func (s *stream) broadcast(batch *storewire.Batch, space *scratch) error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.at, s.silent = storewire.Cursor{Run: batch.Run, Position: batch.To}, false
-	for f, joined := range s.followers {
-		if !joined || f.at.Run == batch.Run && f.at.Position > batch.To {
-			continue
-		}
-		sent, err := f.send(batch, space, f.peer.liveLimit())
-		if err != nil {
-			return err
-		}
-		if !sent {
-			s.followers[f] = false
-			f.evicted.Raise()
-		}
+	caughtUp := sync.OnceFunc(func() { f.peer.catchUps.Release(1) })
+	src.mu.Lock()
+	defer src.mu.Unlock()
+	if f.join(src.streams) {
+		caughtUp()
+	} else {
+		f.moveTo(h.open(src, f.at, caughtUp))
 	}
 	return nil
 }
 
-// join adds f to the live stream, unless that would leave it a gap.
-func (s *stream) join(f *follower) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.followers[f] = f.at == storewire.Cursor{} || f.at.Run == s.at.Run && f.at.Position >= s.at.Position
-	if s.followers[f] && s.silent {
-		f.warn()
+// join moves f to the first of some streams that leaves it no gap, and reports whether there is one.
+func (f *follower) join(streams []*stream) bool {
+	first := slices.IndexFunc(streams, func(s *stream) bool {
+		return f.at == storewire.Cursor{} || f.at.Run == s.at.Run && f.at.Position >= s.at.Position
+	})
+	if first >= 0 {
+		f.moveTo(streams[first])
 	}
-	return s.followers[f]
+	return first >= 0
 }
 
-// send queues the peer's part of a batch, unless limit bytes are waiting already.
-func (f *follower) send(batch *storewire.Batch, space *scratch, limit int) (sent bool, err error) {
-	part := *batch
-	if len(batch.Events) > storewire.ShortBytes {
-		space = new(scratch) // A stream keeps nothing of a long batch.
-	}
-	if want := f.peer.filter.Load(); want.version != 0 {
-		if space.events, err = storewire.AppendWanted(wire.Recycle(space.events), batch.Events, want.wants); err != nil {
-			return false, err
+// moveTo gives f another stream, or none. The one that it leaves ends with its last follower.
+func (f *follower) moveTo(next *stream) {
+	if s := f.stream; s != nil {
+		// Its caller may be going through the followers.
+		if s.followers = slices.DeleteFunc(slices.Clone(s.followers), func(other *follower) bool { return other == f }); len(s.followers) == 0 {
+			s.streams = slices.DeleteFunc(s.streams, func(other *stream) bool { return other == s })
+			s.stop()
 		}
-		part.Filter, part.Events = want.version, space.events
 	}
-	space.frame = wire.EndFrame(storewire.AppendBatch(wire.BeginFrame(wire.Recycle(space.frame), f.id, opBatch), &part), 0)
-	if sent = f.peer.out.offer(space.frame, limit); sent {
-		f.at = storewire.Cursor{Run: batch.Run, Position: batch.To}
+	if f.stream = next; next != nil {
+		next.followers = append(next.followers, f)
 	}
-	return sent, nil
+}
+
+func (f *follower) drop(why error) {
+	f.moveTo(nil)
+	f.dropped <- why
+}
+
+func (h *hub) open(src *source, from storewire.Cursor, caughtUp func()) *stream {
+	ctx, stop := context.WithCancel(context.Background())
+	s := &stream{source: src, stop: stop, at: from}
+	src.streams = append(src.streams, s)
+	h.running.Go(func() {
+		defer caughtUp()
+		err := s.run(ctx, h, from, caughtUp)
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		for _, f := range s.followers {
+			f.drop(err)
+		}
+	})
+	return s
+}
+
+// run passes the store's batches on. After each hedge timeout in which it has never had all that the store has sent,
+// it tells its followers how much did come. They could not tell a slow way from a backlog of their own.
+func (s *stream) run(ctx context.Context, h *hub, from storewire.Cursor, caughtUp func()) error {
+	var received atomic.Uint64
+	late := time.NewTicker(h.timeouts.Hedge)
+	defer late.Stop()
+	h.running.Go(func() {
+		for {
+			select {
+			case <-late.C:
+				s.warn(received.Swap(0))
+			case <-ctx.Done():
+				return
+			}
+		}
+	})
+	return h.stores.Stream(ctx, s.store, from, &received, func(batch *storewire.Batch, last bool) error {
+		room, err := s.broadcast(batch)
+		for ; room != nil; room, err = s.broadcast(batch) {
+			late.Reset(h.timeouts.Hedge)
+			select {
+			case <-room:
+			case <-time.After(beat.Every): // Another follower may have room by then.
+			}
+		}
+		if last {
+			late.Reset(h.timeouts.Hedge)
+			received.Store(0)
+			caughtUp()
+		}
+		return err
+	})
+}
+
+func (s *stream) warn(received uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, f := range s.followers {
+		f.peer.out.put(wire.AppendFrame(nil, f.id, opLate, wire.AppendUints(nil, received)))
+	}
+}
+
+// broadcast sends each follower its part of a batch. If none has room it does nothing, and returns when to try again.
+func (s *stream) broadcast(batch *storewire.Batch) (room <-chan struct{}, err error) {
+	cut := cutters.Get().(*cutter)
+	defer cut.recycle()
+	cut.Reset(batch.Events)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.followers) == 0 {
+		return nil, context.Canceled
+	}
+	before, limit := s.streams[:slices.Index(s.streams, s)], s.followers[0].peer.liveLimit()
+	if len(before) > 0 {
+		limit = s.followers[0].peer.catchUpLimit()
+	}
+	var unsent []*follower
+	to := storewire.Cursor{Run: batch.Run, Position: batch.To}
+	for _, f := range s.followers {
+		if f.at.Run == to.Run && f.at.Position > to.Position {
+			continue
+		}
+		// The store no longer has the stream's position, but may have this follower's.
+		if f.at.Run == to.Run && f.at.Position < batch.From && f.at != s.at {
+			f.drop(nil)
+			continue
+		}
+		frame, err := cut.frame(f.id, *batch, f.peer.filter.Load())
+		switch {
+		case err != nil:
+			return nil, err
+		case f.peer.out.offer(limit, frame...):
+			f.at = to
+		default:
+			unsent = append(unsent, f)
+		}
+	}
+	if len(unsent) > 0 && len(unsent) == len(s.followers) {
+		return unsent[0].peer.out.room(limit), nil
+	}
+	for _, f := range unsent {
+		f.drop(nil)
+	}
+	s.at = to
+	for _, f := range s.followers {
+		f.join(before)
+	}
+	return nil, nil
 }

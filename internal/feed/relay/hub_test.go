@@ -1,61 +1,124 @@
 package relay
 
 import (
-	"bytes"
 	"context"
-	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"quarry.example/quarry/internal/feed/storewire"
-	"quarry.example/quarry/internal/transport/wire"
+	"golang.org/x/time/rate"
 )
 
-// pacedStore sends batches that take these times in turn, with some bytes every tenth of a second but in the last mute of each.
-type pacedStore struct {
-	Stores
-	tenths []int
-	mute   int
+// narrow is a link from the first store, which the streams that take it share.
+type narrow struct {
+	*rate.Limiter
+	frozen  atomic.Bool
+	carried atomic.Int64
 }
 
-func (s pacedStore) FollowWithin(ctx context.Context, _ uint64, _ storewire.Cursor, _ []*storewire.Pool, heard func(), deliver func(*storewire.Batch) error) error {
-	for i := 0; ctx.Err() == nil; i++ {
-		for left := s.tenths[i%len(s.tenths)]; left > 0; left-- {
-			if time.Sleep(time.Second / 10); left > s.mute {
-				heard()
-			}
+const packetBytes, narrowRate = 4 << 10, 256 << 10
+
+func newNarrow(servers ...*server) *narrow {
+	n := &narrow{Limiter: rate.NewLimiter(narrowRate, packetBytes)}
+	for _, s := range servers {
+		s.way.Store(n)
+	}
+	return n
+}
+
+func (n *narrow) carry(ctx context.Context, bytes int, received *atomic.Uint64) error {
+	for ; bytes > 0; bytes -= packetBytes {
+		for n.frozen.Load() {
+			time.Sleep(10 * time.Millisecond)
 		}
-		if err := deliver(new(storewire.Batch)); err != nil {
+		packet := min(bytes, packetBytes)
+		if err := n.WaitN(ctx, packet); err != nil {
 			return err
 		}
+		n.carried.Add(int64(packet))
+		received.Add(uint64(packet))
 	}
-	return ctx.Err()
+	return nil
 }
 
-func TestLongBatchesAreTakenForSilenceOnlyIfTheyTakeMostOfTheTime(t *testing.T) {
+func settledWorld(t *testing.T) *world {
+	w := pipedWorld(t, 4)
+	w.follow()
+	w.expect(w.servers...)
+	w.awaitOneStreamEach()
+	return w
+}
+
+// behind returns how many writes the server that lacks most is short of.
+func (w *world) behind() (writes int64) {
+	for _, s := range w.servers {
+		writes = max(writes, testStores*w.commits-s.commits.Load()/2)
+	}
+	return writes
+}
+
+func TestARelayWhoseWayToAStoreIsSlowIsLeftUntilItRecovers(t *testing.T) {
 	t.Parallel()
-	for name, c := range map[string]struct {
-		tenths []int
-		mute   int
-		warned bool
-	}{
-		"some among short ones":        {append(slices.Repeat([]int{1}, 30), 20), 0, false},
-		"as rare, but with no bytes":   {append(slices.Repeat([]int{1}, 30), 7), 7, true},
-		"as rare, and its bytes stop":  {append(slices.Repeat([]int{1}, 30), 10), 7, true},
-		"one after another":            {[]int{13}, 0, true},
-		"with short ones in a backlog": {[]int{13, 0}, 0, true},
-		"one that goes on":             {[]int{1000}, 0, true},
-	} {
-		synctest.Test(t, func(t *testing.T) {
-			h, f := &New(Config{Stores: pacedStore{tenths: c.tenths, mute: c.mute}}).hub, &follower{peer: &peer{out: newOutbox()}}
-			s := h.acquire(1, f)
-			time.Sleep(time.Minute)
-			h.release(s, f)
-			h.running.Wait()
-			require.Equal(t, c.warned, bytes.HasPrefix(f.peer.out.take(nil), wire.AppendFrame(nil, 0, opSilent, nil)), name)
+	synctest.Test(t, func(t *testing.T) {
+		w := settledWorld(t)
+		var relay *server
+		for _, s := range w.servers {
+			if s.members.Load().ranked(0)[0].address == s.config.Address {
+				relay = s
+			}
+		}
+		newNarrow(relay).SetLimit(3 * packetBytes)
+		for tenths := range 100 {
+			w.write(packetBytes)
+			if time.Sleep(time.Second / 10); tenths > 10 {
+				require.Zero(t, w.behind(), "after %d tenths of a second", tenths)
+			}
+		}
+		relay.way.Store(nil)
+		w.await(func() bool {
+			return relay.Status().RelayedStores == relay.firstChoices() && w.connections.Load() == testStores
+		})
+	})
+}
+
+func TestABurstCrossesAStoresNarrowLinkAboutOnce(t *testing.T) {
+	for name, hiccup := range map[string]time.Duration{"at a steady pace": 0, "with a hiccup": 2 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				const seconds = 6
+				w := settledWorld(t)
+				link := newNarrow(w.servers...)
+				for range seconds {
+					w.write(narrowRate / 2)
+				}
+				time.Sleep(time.Second / 4)
+				link.frozen.Store(true)
+				time.Sleep(hiccup)
+				link.frozen.Store(false)
+				w.expect(w.servers...)
+				require.Less(t, link.carried.Load(), int64(seconds*narrowRate*5/4))
+				w.awaitOneStreamEach()
+			})
 		})
 	}
+}
+
+func TestServersThatAreBehindShareACatchUp(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const behind = narrowRate / 4
+		w := pipedWorld(t, 4)
+		w.servers[0].follow()
+		w.write(behind / 2)
+		w.expect(w.servers[0])
+		link := newNarrow(w.servers...)
+		for _, s := range w.servers[1:] {
+			s.follow()
+		}
+		w.expect(w.servers...)
+		require.Less(t, link.carried.Load(), int64(behind*5/4))
+	})
 }

@@ -10,6 +10,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/feed/storewire"
 	"quarry.example/quarry/internal/transport/dial"
@@ -31,6 +34,8 @@ type link struct {
 	quiet atomic.Bool
 	// slow is its gauge's verdict.
 	slow atomic.Bool
+	// batch belongs to its reader.
+	batch storewire.Batch
 
 	mu     sync.Mutex
 	lastID uint32
@@ -67,16 +72,19 @@ func newLink(address string) *link {
 	return &link{address: address, seed: hash.Sum64(), out: newOutbox(), attempts: map[uint32]*attempt{}}
 }
 
+// connectLocal links this server to its own relay. Each reads the other's queue.
 func (m *Mesh) connectLocal(ctx context.Context, l *link) error {
-	near, far := net.Pipe()
-	var serving sync.WaitGroup
-	defer serving.Wait()
-	serving.Go(func() { m.servePeer(ctx, far) })
-	return l.run(ctx, m, near)
+	p := m.newPeer()
+	defer p.close()
+	m.linkUp(l)
+	both, ctx := errgroup.WithContext(ctx)
+	both.Go(func() error { return l.out.passTo(ctx, func(frame wire.Frame) error { return p.handle(ctx, frame) }) })
+	both.Go(func() error { return p.out.passTo(ctx, l.receive) })
+	return l.lose(m, both.Wait())
 }
 
 func (m *Mesh) connectRemote(ctx context.Context, l *link) error {
-	scans, err := dial.GRPC(l.address, m.config.TLS, security.Feed)
+	scans, err := dial.GRPC(l.address, m.config.TLS, security.Feed, grpc.WithStaticStreamWindowSize(2*storewire.PartBytes), grpc.WithStaticConnWindowSize(queueBytes))
 	if err != nil {
 		return err
 	}
@@ -99,10 +107,9 @@ func (l *link) run(ctx context.Context, m *Mesh, conn net.Conn) error {
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
 	l.out.put(wire.AppendFrame(nil, 0, opHello, wire.AppendUints(nil, m.config.ClusterID())))
-	writing.Go(func() { l.out.write(ctx, conn) })
+	writing.Go(func() { l.out.writeTo(ctx, conn) })
 
 	up := sync.OnceFunc(func() { m.linkUp(l) })
-	var batch storewire.Batch
 	watchdog := time.AfterFunc(m.config.Timeouts.Hedge, func() { m.mark(&l.quiet, true) })
 	defer watchdog.Stop()
 	delay := gauge{timeouts: m.config.Timeouts}
@@ -116,10 +123,6 @@ func (l *link) run(ctx context.Context, m *Mesh, conn net.Conn) error {
 		if watchdog.Stop(); l.quiet.Load() {
 			m.mark(&l.quiet, false)
 		}
-		// This server's own relay has no network to be slow.
-		if l.scans == nil {
-			return
-		}
 		probe, slow := delay.wait(began, m.clock())
 		if probe {
 			l.out.put(probeFrame)
@@ -129,22 +132,20 @@ func (l *link) run(ctx context.Context, m *Mesh, conn net.Conn) error {
 		}
 	}
 	err := readFrames(&wire.Impatient{Conn: conn, Limit: m.config.Timeouts.Failure, Waiting: waiting}, func(frame wire.Frame) error {
-		if frame.ID != 0 {
-			return l.receive(frame, &batch)
+		if frame.Op != opPing {
+			return l.receive(frame)
 		}
-		if frame.Op == opWant {
-			l.confirm(1)
-		}
-		if frame.Op == opPing && len(frame.Body) > 0 {
+		if m.hear(m.clock()); len(frame.Body) > 0 {
 			delay.echo(frame.Body[0] == echoOverflowed, m.clock())
-		} else if frame.Op == opPing {
-			up()
 		}
-		if frame.Op == opPing && l.scans != nil {
-			m.hear(m.clock())
-		}
-		return frame.Err()
+		up()
+		return nil
 	})
+	return l.lose(m, err)
+}
+
+// lose ends all that goes by the link, and returns err.
+func (l *link) lose(m *Mesh, err error) error {
 	m.linkDown(l)
 	l.confirm(math.MaxInt)
 	l.mu.Lock()
@@ -156,22 +157,26 @@ func (l *link) run(ctx context.Context, m *Mesh, conn net.Conn) error {
 	return err
 }
 
-func (l *link) receive(frame wire.Frame, batch *storewire.Batch) error {
+func (l *link) receive(frame wire.Frame) error {
 	l.mu.Lock()
 	a := l.attempts[frame.ID]
 	l.mu.Unlock()
 	switch {
+	case frame.Op == opWant:
+		l.confirm(1)
+	case frame.ID == 0:
+		return frame.Err()
 	case a == nil:
-	case frame.Op == opSilent:
-		a.silent.Store(true)
-		a.route.news.Raise()
+	case frame.Op == opLate:
+		d := wire.Decode(frame.Body)
+		a.warn(d.Uint())
 	case frame.Op != opBatch:
 		a.fail(fmt.Errorf("through %s: %w", l.address, frame.Err()))
 	default:
-		if err := batch.Decode(frame.Body); err != nil {
+		if err := l.batch.Decode(frame.Body); err != nil {
 			return err
 		}
-		a.deliver(batch)
+		a.deliver(&l.batch)
 	}
 	return nil
 }

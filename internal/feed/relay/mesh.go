@@ -20,7 +20,6 @@ import (
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/feed/storewire"
-	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/feed/timeouts"
@@ -28,16 +27,13 @@ import (
 
 // Stores is the direct way to the stores, as capture.Direct describes it.
 type Stores interface {
-	FollowWithin(ctx context.Context, store uint64, from storewire.Cursor, memory []*storewire.Pool, heard func(), deliver func(*storewire.Batch) error) error
-	Scan(ctx context.Context, store uint64, request []byte, room storewire.Room) ([]byte, error)
-	TryScan(ctx context.Context, store uint64, request []byte, room storewire.Room) ([]byte, error)
+	Stream(ctx context.Context, store uint64, from storewire.Cursor, received *atomic.Uint64, deliver func(batch *storewire.Batch, last bool) error) error
+	Scan(ctx context.Context, store uint64, request []byte, receive storewire.Receive) ([]byte, error)
+	TryScan(ctx context.Context, store uint64, request []byte, receive storewire.Receive) ([]byte, error)
 }
 
 // detourTime is how long scans go through relays, once one has got through only that way.
 const detourTime = time.Minute
-
-// relayingBytes is for the answers to other servers' scans, while they arrive, but those of up to shortAnswerBytes.
-const relayingBytes, shortAnswerBytes = 16 << 20, 8 << 10
 
 // Config sets up a Mesh.
 type Config struct {
@@ -68,7 +64,6 @@ type Mesh struct {
 	heard atomic.Int64
 	// detourUntil is the clock at which scans go straight to the stores again.
 	detourUntil atomic.Int64
-	relaying    *storewire.Pool
 
 	mu sync.Mutex
 	// want is the last opWant frame.
@@ -101,19 +96,11 @@ func (m *members) ranked(store uint64) []*link {
 	return slices.SortedFunc(slices.Values(m.links), func(a, b *link) int { return cmp.Compare(rank(b), rank(a)) })
 }
 
-// path is the way that a store's scans take: the relay that carries its events, or else none.
-type path struct {
-	via *link
-	// inUse ends when the store leaves a path that has failed.
-	inUse context.Context
-	end   context.CancelFunc
-}
-
 // New returns a mesh that has yet to Run.
 func New(config Config) *Mesh {
 	config.Timeouts = cmp.Or(config.Timeouts, timeouts.Default)
-	m := &Mesh{config: config, began: time.Now(), servers: make(chan []string, 1), paths: map[uint64]*path{}, relaying: storewire.NewPool(relayingBytes)}
-	m.hub = hub{stores: config.Stores, timeouts: config.Timeouts, streams: map[uint64]*stream{}, arriving: storewire.NewPool(arrivingBytes)}
+	m := &Mesh{config: config, began: time.Now(), servers: make(chan []string, 1), paths: map[uint64]*path{}}
+	m.hub = hub{stores: config.Stores, timeouts: config.Timeouts, sources: map[uint64]*source{}}
 	m.members.Store(&members{changed: make(chan struct{})})
 	return m
 }
@@ -216,101 +203,6 @@ func (m *Mesh) Want(version uint64, keys []region.Range) {
 	}
 }
 
-// setPath sends the store's later scans another way. Those under way follow only if theirs has failed.
-func (m *Mesh) setPath(store uint64, via *link, failed bool) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	old := m.pathLocked(store)
-	switch {
-	case old.via == via:
-	case failed:
-		old.end()
-		delete(m.paths, store)
-		m.pathLocked(store).via = via
-	default:
-		m.paths[store] = &path{via: via, inUse: old.inUse, end: old.end}
-	}
-}
-
-func (m *Mesh) pathLocked(store uint64) *path {
-	if m.paths[store] == nil {
-		inUse, end := context.WithCancel(context.Background())
-		m.paths[store] = &path{inUse: inUse, end: end}
-	}
-	return m.paths[store]
-}
-
-// Scan goes straight to the store, which costs a third as much as a relay. Failing that it takes the path
-// of the store's events, and then any other. It starts again if the events' path fails them.
-func (m *Mesh) Scan(ctx context.Context, store uint64, request []byte, room storewire.Room) ([]byte, error) {
-	for {
-		m.mu.Lock()
-		p := m.pathLocked(store)
-		m.mu.Unlock()
-		answer, err := m.scanOn(ctx, p, store, request, room)
-		if err == nil || ctx.Err() != nil || p.inUse.Err() == nil {
-			return answer, err
-		}
-	}
-}
-
-func (m *Mesh) scanOn(ctx context.Context, p *path, store uint64, request []byte, room storewire.Room) ([]byte, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	defer context.AfterFunc(p.inUse, cancel)()
-	if p.via == nil {
-		return m.config.Stores.Scan(ctx, store, request, room)
-	}
-	if err := p.via.awaitFilter(ctx); err != nil {
-		return nil, err
-	}
-	mayDetour := p.via.scans != nil && m.clock() >= time.Duration(m.detourUntil.Load())
-	if mayDetour {
-		if answer, err := m.config.Stores.TryScan(ctx, store, request, room); err == nil {
-			return answer, nil
-		}
-	}
-	answer, err := m.scanThrough(ctx, p.via, store, request, room)
-	if err == nil {
-		if mayDetour {
-			m.detourUntil.Store(int64(m.clock() + detourTime))
-		}
-		return answer, nil
-	}
-	// A relay may keep a store's stream, and yet be unable to open another connection to it.
-	for _, other := range m.members.Load().ranked(store) {
-		if other != p.via && !other.quiet.Load() && ctx.Err() == nil {
-			if answer, err := m.scanThrough(ctx, other, store, request, room); err == nil {
-				return answer, nil
-			}
-		}
-	}
-	return nil, err
-}
-
-func (m *Mesh) scanThrough(ctx context.Context, relay *link, store uint64, request []byte, room storewire.Room) ([]byte, error) {
-	if relay.scans == nil {
-		return m.config.Stores.Scan(ctx, store, request, room)
-	}
-	asked := &quarryv1.RelayScanRequest{Store: store, Request: request, MaxAnswerBytes: uint32(room.Bytes)}
-	// An answer that is refused twice grows with its keys' writes, and only room that grows faster overtakes it.
-	for growth := 1; ; growth = 2 {
-		response, err := relay.scans.RelayScan(ctx, asked)
-		if err != nil {
-			return nil, refusal.From(err)
-		}
-		length := min(growth*int(response.GetAnswerBytes()), region.MaxMessageBytes)
-		if length == 0 {
-			return response.GetAnswer(), nil
-		}
-		if err := room.Fit(ctx, length); err != nil {
-			return nil, err
-		}
-		// The next answer begins with other numbers, which may be longer.
-		asked.MaxAnswerBytes = uint32(length + shortAnswerBytes)
-	}
-}
-
 // Status is what a mesh is doing.
 type Status struct {
 	// RelayedStores is how many stores this server is the relay of.
@@ -321,7 +213,7 @@ type Status struct {
 
 // Status returns the present figures.
 func (m *Mesh) Status() Status {
-	return Status{RelayedStores: m.hub.liveStreams(), Peers: max(len(m.members.Load().links)-1, 0)}
+	return Status{RelayedStores: m.hub.relayed(), Peers: max(len(m.members.Load().links)-1, 0)}
 }
 
 // Reaches reports whether a server has been heard lately, on a link that is not passed over.

@@ -2,7 +2,9 @@ package relay
 
 import (
 	"context"
+	"math"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,7 +20,11 @@ const (
 	smallWriteBytes = 64 << 10
 	// pingEvery is the longest that a connection goes without a write.
 	pingEvery = 100 * time.Millisecond
+	// chunkBytes is the size of a queue's buffers. A longer frame has one of its own.
+	chunkBytes = 256 << 10
 )
+
+var chunks = sync.Pool{New: func() any { return new([chunkBytes]byte) }}
 
 // outbox queues frames for one connection, so that whoever makes them never waits for its other end.
 type outbox struct {
@@ -26,54 +32,71 @@ type outbox struct {
 	// overflowed is set whenever a frame finds no room.
 	overflowed atomic.Bool
 
-	mu  sync.Mutex
-	buf []byte
-	// drained is closed when buf is next emptied. It is nil while nobody waits for that.
+	mu sync.Mutex
+	// Each of chunks has whole frames. bytes is the size of them all.
+	chunks [][]byte
+	bytes  int
+	// drained is closed when the queue is next emptied. It is nil while nobody waits for that.
 	drained chan struct{}
 }
 
 func newOutbox() *outbox { return &outbox{wake: wake.NewSignal()} }
 
-// offer queues a copy of frame, unless limit bytes are waiting already.
-func (o *outbox) offer(frame []byte, limit int) bool {
+// offer queues a copy of the frame that has these pieces, unless limit bytes are waiting already.
+func (o *outbox) offer(limit int, frame ...[]byte) bool {
+	length := 0
+	for _, piece := range frame {
+		length += len(piece)
+	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if len(o.buf) >= limit {
+	if o.bytes >= limit {
 		o.overflowed.Store(true)
 		return false
 	}
-	o.buf = append(o.buf, frame...)
+	last := len(o.chunks) - 1
+	if last < 0 || len(o.chunks[last])+length > cap(o.chunks[last]) {
+		o.chunks, o.bytes, last = append(o.chunks, newChunk(length)), o.bytes+max(length, chunkBytes), last+1
+	}
+	chunk := o.chunks[last]
+	for _, piece := range frame {
+		chunk = append(chunk, piece...)
+	}
+	o.chunks[last] = chunk
 	o.wake.Raise()
 	return true
 }
 
-// put queues a control frame. Each answers or ends something that is itself bounded.
-func (o *outbox) put(frame []byte) { o.offer(frame, 1<<31-1) }
+func newChunk(least int) []byte {
+	if least > chunkBytes {
+		return make([]byte, 0, least)
+	}
+	return chunks.Get().(*[chunkBytes]byte)[:0]
+}
 
-// awaitRoom returns once fewer than limit bytes are waiting.
-func (o *outbox) awaitRoom(ctx context.Context, limit int) error {
+// put queues a control frame. Each answers or ends something that is itself bounded.
+func (o *outbox) put(frame []byte) { o.offer(math.MaxInt, frame) }
+
+// room returns a channel that is closed once fewer than limit bytes are waiting.
+func (o *outbox) room(limit int) <-chan struct{} {
 	o.mu.Lock()
-	if len(o.buf) < limit {
-		o.mu.Unlock()
-		return ctx.Err()
+	defer o.mu.Unlock()
+	if o.bytes < limit {
+		now := make(chan struct{})
+		close(now)
+		return now
 	}
 	if o.drained == nil {
 		o.drained = make(chan struct{})
 	}
-	drained := o.drained
-	o.mu.Unlock()
-	select {
-	case <-drained:
-	case <-ctx.Done():
-	}
-	return ctx.Err()
+	return o.drained
 }
 
-// take swaps what is waiting for an empty buffer.
-func (o *outbox) take(spare []byte) (waiting []byte) {
+// take empties the queue.
+func (o *outbox) take() (waiting [][]byte) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	waiting, o.buf = o.buf, spare
+	waiting, o.chunks, o.bytes = o.chunks, nil, 0
 	if o.drained != nil {
 		close(o.drained)
 		o.drained = nil
@@ -81,30 +104,42 @@ func (o *outbox) take(spare []byte) (waiting []byte) {
 	return waiting
 }
 
-// write empties the outbox into conn until ctx ends or a write fails, and then closes conn.
-func (o *outbox) write(ctx context.Context, conn net.Conn) {
+// writeTo empties the outbox into conn until ctx ends or a write fails, and then closes conn.
+func (o *outbox) writeTo(ctx context.Context, conn net.Conn) {
 	defer conn.Close()
+	_ = o.drain(ctx, func(chunk []byte) error {
+		_, err := conn.Write(chunk)
+		return err
+	})
+}
+
+// passTo is for a reader in this process. It lends handle each frame where it lies.
+func (o *outbox) passTo(ctx context.Context, handle func(wire.Frame) error) error {
+	return o.drain(ctx, func(chunk []byte) error { return wire.EachIn(chunk, handle) })
+}
+
+func (o *outbox) drain(ctx context.Context, send func(chunk []byte) error) error {
 	idle := time.NewTimer(0)
 	defer idle.Stop()
-	var spare []byte
 	for {
 		select {
 		case <-o.wake:
 		case <-idle.C:
 			o.put(wire.AppendFrame(nil, 0, opPing, nil))
 		case <-ctx.Done():
-			return
+			return ctx.Err()
 		}
-		out := o.take(spare)
-		if len(out) > 0 {
-			if _, err := conn.Write(out); err != nil {
-				return
+		sent := 0
+		for out := o.take(); len(out) > 0; out = slices.Delete(out, 0, 1) {
+			if err := send(out[0]); err != nil {
+				return err
+			}
+			if sent += len(out[0]); cap(out[0]) == chunkBytes {
+				chunks.Put((*[chunkBytes]byte)(spoil.Slice(out[0])[:chunkBytes]))
 			}
 			idle.Reset(pingEvery)
 		}
-		spare = spoil.Slice(out)
-		if len(out) > 0 && len(out) < smallWriteBytes {
-			spare = wire.Recycle(spare)
+		if sent > 0 && sent < smallWriteBytes {
 			time.Sleep(beat.Until(time.Now(), beat.Relay, beat.Every))
 		}
 	}

@@ -8,12 +8,10 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/feed/storewire"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/internal/transport/wire"
-	"quarry.example/quarry/internal/wake"
 )
 
 const (
@@ -33,10 +31,7 @@ type peer struct {
 	out      *outbox
 	filter   atomic.Pointer[filter]
 	catchUps *semaphore.Weighted
-	// arriving is for the long batches of its catch-ups, which wait for the peer.
-	arriving *storewire.Pool
 
-	greeted bool
 	running sync.WaitGroup
 	mu      sync.Mutex
 	follows map[uint32]context.CancelFunc
@@ -56,18 +51,27 @@ func (m *Mesh) Serve(ctx context.Context, conn net.Conn) {
 	m.servePeer(ctx, conn)
 }
 
-func (m *Mesh) servePeer(ctx context.Context, conn net.Conn) {
+// newPeer returns a peer, which must be closed once the context of its frames has ended.
+func (m *Mesh) newPeer() *peer {
 	m.peers.Add(1)
-	defer m.peers.Add(-1)
 	p := &peer{mesh: m, out: newOutbox(), catchUps: semaphore.NewWeighted(maxCatchUps), follows: map[uint32]context.CancelFunc{}}
-	p.arriving = storewire.NewPool(storewire.MaxChangeBytes)
 	p.filter.Store(new(filter))
-	defer p.running.Wait()
+	return p
+}
+
+func (p *peer) close() {
+	p.running.Wait()
+	p.mesh.peers.Add(-1)
+}
+
+func (m *Mesh) servePeer(ctx context.Context, conn net.Conn) {
+	p, greeted := m.newPeer(), false
+	defer p.close()
 	defer conn.Close()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	_ = readFrames(&wire.Impatient{Conn: conn, Limit: m.config.Timeouts.Failure}, func(frame wire.Frame) error {
-		if p.greeted {
+		if greeted {
 			return p.handle(ctx, frame)
 		}
 		if d := wire.Decode(frame.Body); frame.Op != opHello || d.Uint() != m.config.ClusterID() {
@@ -75,8 +79,8 @@ func (m *Mesh) servePeer(ctx context.Context, conn net.Conn) {
 			_, _ = conn.Write(wire.AppendRefusal(nil, 0, err))
 			return err
 		}
-		p.greeted = true
-		p.running.Go(func() { p.out.write(ctx, conn) })
+		greeted = true
+		p.running.Go(func() { p.out.writeTo(ctx, conn) })
 		return nil
 	})
 }
@@ -108,7 +112,7 @@ func (p *peer) handle(ctx context.Context, frame wire.Frame) error {
 func (p *peer) follow(ctx context.Context, frame wire.Frame) error {
 	d := wire.Decode(frame.Body)
 	store, from := d.Uint(), storewire.Cursor{Run: d.Uint(), Position: d.Uint()}
-	f := &follower{peer: p, id: frame.ID, at: from, evicted: wake.NewSignal()}
+	f := &follower{peer: p, id: frame.ID, at: from, dropped: make(chan error, 1)}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if d.Err() != nil || p.follows[f.id] != nil || len(p.follows) == maxFollows {
@@ -132,28 +136,4 @@ func (p *peer) forget(id uint32) {
 		cancel()
 		delete(p.follows, id)
 	}
-}
-
-// RelayScan implements quarryv1.FeedRelayServiceServer.
-func (m *Mesh) RelayScan(ctx context.Context, request *quarryv1.RelayScanRequest) (*quarryv1.RelayScanResponse, error) {
-	ctx, refuse := context.WithCancel(ctx)
-	defer refuse()
-	charge := storewire.Charge{Pools: []*storewire.Pool{m.relaying}}
-	defer charge.Release()
-	var tooLong uint32
-	room := storewire.Room{Bytes: shortAnswerBytes, Release: charge.Release, Grow: func(ctx context.Context, length int) error {
-		if most := request.GetMaxAnswerBytes(); most != 0 && uint32(length) > most {
-			tooLong = uint32(length)
-			refuse()
-		}
-		return charge.Grow(ctx, length)
-	}}
-	answer, err := m.config.Stores.Scan(ctx, request.GetStore(), request.GetRequest(), room)
-	if tooLong > 0 {
-		return &quarryv1.RelayScanResponse{AnswerBytes: tooLong}, nil
-	}
-	if err != nil {
-		return nil, refusal.From(err)
-	}
-	return &quarryv1.RelayScanResponse{Answer: answer}, nil
 }

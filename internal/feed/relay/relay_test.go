@@ -1,10 +1,13 @@
 package relay
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"sync"
@@ -50,15 +53,18 @@ type server struct {
 	slow atomic.Bool
 	// shutOut makes the stores refuse its scans, while their streams go on.
 	shutOut atomic.Bool
-	// growth is how much longer each answer to its scans is than the last.
-	growth atomic.Int64
+	// way, unless it is nil, is its link from the first store.
+	way atomic.Pointer[narrow]
+	// answered counts the bytes that it has read of answers. With breaks, the next of those ends half way.
+	answered atomic.Int64
+	breaks   atomic.Bool
 	// reading, while locked, stalls deliveries to this server.
 	reading sync.RWMutex
 	// busyUntil stalls them until a time, in Unix nanoseconds, as a lock cannot on a simulated clock.
 	busyUntil atomic.Int64
 	// commits counts those that came in order and without a gap.
-	commits, scans atomic.Int64
-	ended          chan error
+	commits atomic.Int64
+	ended   chan error
 }
 
 // newWorld's servers hedge as usual, but give up no link for silence, since a stall of the machine would cost them all at once.
@@ -95,6 +101,7 @@ func (w *world) serve(cluster uint64) *server {
 	listening.Handle(Protocol, func(ctx context.Context, conn net.Conn) {
 		s.Serve(ctx, freezable{conn, ctx.Done(), &s.frozen, &s.slow})
 	})
+	listening.GRPC.Allow(quarryv1.FeedRelayService_RelayScan_FullMethodName, port.Allowance{RequestBytes: region.MaxMessageBytes, OwnAccount: true})
 	quarryv1.RegisterFeedRelayServiceServer(listening.GRPC, s.Mesh)
 	ctx, cancel := context.WithCancel(w.Context())
 	var running sync.WaitGroup
@@ -136,7 +143,7 @@ func (c freezable) Write(p []byte) (int, error) {
 
 type direct struct{ *server }
 
-func (d direct) FollowWithin(ctx context.Context, _ uint64, from storewire.Cursor, _ []*storewire.Pool, _ func(), deliver func(*storewire.Batch) error) error {
+func (d direct) Stream(ctx context.Context, store uint64, from storewire.Cursor, received *atomic.Uint64, deliver func(*storewire.Batch, bool) error) error {
 	w := d.world
 	w.dials.Add(1)
 	w.connections.Add(1)
@@ -146,8 +153,14 @@ func (d direct) FollowWithin(ctx context.Context, _ uint64, from storewire.Curso
 			return refusal.Unavailable.Because("connection refused")
 		}
 		batch := w.after(&at)
+		if way := d.way.Load(); way != nil && store == 0 {
+			if err := way.carry(ctx, len(batch.Events), received); err != nil {
+				return err
+			}
+		}
 		if !d.cut.Load() {
-			if err := deliver(&batch); err != nil {
+			last := len(w.after(&storewire.Cursor{Run: batch.Run, Position: batch.To}).Events) == 0
+			if err := deliver(&batch, last); err != nil {
 				return err
 			}
 			at.Position = batch.To
@@ -159,7 +172,7 @@ func (d direct) FollowWithin(ctx context.Context, _ uint64, from storewire.Curso
 	return ctx.Err()
 }
 
-func (d direct) Scan(ctx context.Context, _ uint64, request []byte, room storewire.Room) ([]byte, error) {
+func (d direct) Scan(ctx context.Context, _ uint64, request []byte, receive storewire.Receive) ([]byte, error) {
 	if d.cut.Load() {
 		<-ctx.Done()
 		return nil, ctx.Err()
@@ -167,17 +180,26 @@ func (d direct) Scan(ctx context.Context, _ uint64, request []byte, room storewi
 	if d.shutOut.Load() {
 		return nil, refusal.Unavailable.Because("connection refused")
 	}
-	answer := slices.Concat(request, make([]byte, d.scans.Add(1)*d.growth.Load()))
 	if len(request) == 0 {
 		return nil, refusal.Expired.Because("discarded")
 	}
-	return answer, room.Fit(ctx, len(answer))
+	if d.breaks.Swap(false) {
+		if _, err := receive(ctx, len(request), bytes.NewReader(request[:len(request)/2])); ctx.Err() != nil {
+			return nil, err
+		}
+	}
+	return receive(ctx, len(request), io.TeeReader(bytes.NewReader(request), d))
 }
 
-func (d direct) TryScan(ctx context.Context, store uint64, request []byte, room storewire.Room) ([]byte, error) {
+func (d direct) Write(p []byte) (int, error) {
+	d.answered.Add(int64(len(p)))
+	return len(p), nil
+}
+
+func (d direct) TryScan(ctx context.Context, store uint64, request []byte, receive storewire.Receive) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeouts.Default.Hedge)
 	defer cancel()
-	return d.Scan(ctx, store, request, room)
+	return d.Scan(ctx, store, request, receive)
 }
 
 func (w *world) after(at *storewire.Cursor) storewire.Batch {
@@ -296,7 +318,7 @@ func TestAFailedRelayCostsNoEventAndGetsItsStoresBack(t *testing.T) {
 				trouble(s).Store(true)
 				w.expect(w.servers...)
 				for store := range uint64(testStores) {
-					answer, err := s.Scan(t.Context(), store, []byte("x"), storewire.Room{})
+					answer, err := s.Scan(t.Context(), store, []byte("x"), storewire.ReceiveAll)
 					require.NoError(t, err)
 					require.Equal(t, "x", string(answer))
 				}
@@ -321,44 +343,42 @@ func TestAScanGoesThroughAnyServerThatCanDialItsStore(t *testing.T) {
 	for _, s := range w.servers {
 		for store := range uint64(testStores) {
 			w.await(func() bool {
-				answer, err := s.Scan(t.Context(), store, []byte("x"), storewire.Room{})
+				answer, err := s.Scan(t.Context(), store, []byte("x"), storewire.ReceiveAll)
 				return err == nil && string(answer) == "x"
 			})
 		}
 	}
 }
 
-func TestARelayedAnswerIsReceivedOnlyOnceThereIsRoomForIt(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, 2)
-	w.follow()
-	w.expect(w.servers...)
-	w.servers[0].shutOut.Store(true)
-	long := make([]byte, 32<<10)
-	w.await(func() bool {
-		granted := 0
-		answer, err := w.servers[0].Scan(t.Context(), 1, long, storewire.Room{Bytes: 1 << 10, Grow: func(_ context.Context, length int) error {
-			granted = length
-			return nil
-		}})
-		return err == nil && len(answer) == len(long) && granted == len(long)
-	})
+// relayedScan returns a long answer, a relay, and a scan for the one through the other.
+func relayedScan(t *testing.T) ([]byte, *server, func(storewire.Receive) ([]byte, error)) {
+	w, long := newWorld(t, 2), make([]byte, 32*storewire.PartBytes)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(long)
+	links := w.servers[0].members.Load().links
+	via := links[slices.IndexFunc(links, func(l *link) bool { return l.scans != nil })]
+	return long, w.servers[1], func(receive storewire.Receive) ([]byte, error) {
+		return w.servers[0].scanThrough(t.Context(), via, 1, long, receive)
+	}
 }
 
-func TestARelayedAnswerThatKeepsGrowingIsReceived(t *testing.T) {
+func TestARelayedAnswerLeavesItsStoreOnlyAsItIsRead(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, 2)
-	here, relay := w.servers[0], w.servers[1]
-	relay.growth.Store(4 * shortAnswerBytes)
-	links, granted, asked := here.members.Load().links, 0, 0
-	via := links[slices.IndexFunc(links, func(l *link) bool { return l.scans != nil })]
-	answer, err := here.scanThrough(t.Context(), via, 1, []byte("x"), storewire.Room{Bytes: 1 << 10, Grow: func(_ context.Context, length int) error {
-		granted, asked = length, asked+1
-		require.Less(t, asked, 3)
-		return nil
-	}})
+	long, relay, scan := relayedScan(t)
+	answer, err := scan(func(ctx context.Context, length int, body io.Reader) ([]byte, error) {
+		time.Sleep(100 * time.Millisecond)
+		require.Less(t, relay.answered.Load(), int64(len(long)/4))
+		return storewire.ReceiveAll(ctx, length, body)
+	})
 	require.NoError(t, err)
-	require.GreaterOrEqual(t, granted, len(answer))
+	require.True(t, bytes.Equal(long, answer))
+}
+
+func TestARelayedAnswerThatBreaksOffIsJoinedToNoOther(t *testing.T) {
+	t.Parallel()
+	_, relay, scan := relayedScan(t)
+	relay.breaks.Store(true)
+	_, err := scan(storewire.ReceiveAll)
+	require.ErrorIs(t, err, refusal.Unavailable)
 }
 
 func TestAServerWhoseLeaseHasLapsedRelaysNothing(t *testing.T) {
@@ -376,30 +396,43 @@ func TestAServerWhoseLeaseHasLapsedRelaysNothing(t *testing.T) {
 	}
 }
 
+func (s *server) followers() (all []*follower) {
+	s.hub.mu.Lock()
+	defer s.hub.mu.Unlock()
+	for _, src := range s.hub.sources {
+		src.mu.Lock()
+		for _, stream := range src.streams {
+			all = append(all, stream.followers...)
+		}
+		src.mu.Unlock()
+	}
+	return all
+}
+
 func TestAStalledServerDelaysNoOtherAndMissesNothing(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 3)
 	w.follow()
 	w.expect(w.servers...)
 	stalled := w.servers[0]
+	var followers []*follower
+	for _, s := range w.servers {
+		followers = append(followers, s.followers()...)
+	}
 	stalled.reading.Lock()
 	// Each relay has about three times its queue for the stalled server.
 	for range 40 {
 		w.write(128 << 10)
 		w.expect(w.servers[1:]...)
 	}
-	for _, s := range w.servers {
-		s.hub.mu.Lock()
-		for _, live := range s.hub.streams {
-			live.mu.Lock()
-			for f := range live.followers {
-				f.peer.out.mu.Lock()
-				require.Less(t, len(f.peer.out.buf), queueBytes/3+300<<10)
-				f.peer.out.mu.Unlock()
-			}
-			live.mu.Unlock()
+	for _, f := range followers {
+		f.peer.out.mu.Lock()
+		queued := 0
+		for _, chunk := range f.peer.out.chunks {
+			queued += len(chunk)
 		}
-		s.hub.mu.Unlock()
+		f.peer.out.mu.Unlock()
+		require.Less(t, queued, queueBytes/3+300<<10)
 	}
 	stalled.reading.Unlock()
 	w.expect(w.servers...)
@@ -412,23 +445,15 @@ func TestAScanNeverOvertakesTheFilterBeforeIt(t *testing.T) {
 	s := w.servers[0]
 	s.follow()
 	w.expect(s)
-	var followed *follower
+	followed := s.followers()[0]
 	w.await(func() bool {
-		s.hub.mu.Lock()
-		defer s.hub.mu.Unlock()
-		live := s.hub.streams[1]
-		live.mu.Lock()
-		for followed = range live.followers {
-			break
-		}
-		live.mu.Unlock()
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		return s.pathLocked(1).via != nil
 	})
 	for version := uint64(1); version < 50; version++ {
 		s.Want(version, []region.Range{{Start: []byte("b")}})
-		_, err := s.Scan(t.Context(), 1, []byte("x"), storewire.Room{})
+		_, err := s.Scan(t.Context(), 1, []byte("x"), storewire.ReceiveAll)
 		require.NoError(t, err)
 		require.Equal(t, version, followed.peer.filter.Load().version)
 	}
@@ -441,7 +466,7 @@ func TestAFollowEndsOnlyWhenEveryRelayHasLostTheStore(t *testing.T) {
 	w.servers[0].dead.Store(true)
 	w.servers[1].dead.Store(true)
 	w.expect(w.servers...)
-	_, err := w.servers[0].Scan(t.Context(), 1, nil, storewire.Room{})
+	_, err := w.servers[0].Scan(t.Context(), 1, nil, storewire.ReceiveAll)
 	require.ErrorIs(t, err, refusal.Expired)
 	w.servers[2].dead.Store(true)
 	for range testStores {

@@ -11,20 +11,27 @@ import (
 	"quarry.example/quarry/internal/wake"
 )
 
-// retryAfter is how soon a relay that failed is asked for the same store again.
+// retryAfter is how soon a relay that failed is asked for the same store again, and the pause between two trials.
 const retryAfter = 2 * time.Second
 
+// A late attempt gives way to a later relay's only if that is so many times as quick.
+const muchQuicker = 4
+
 // route follows one store through the best relay that carries it. A silent attempt is hedged and
-// not given up, so a slow path still gets through, and a better relay takes the store back by
-// delivering. Attempts may overlap, which costs only repeats.
+// not given up, and a better relay takes the store back by delivering. Attempts may overlap, which costs only repeats.
+//
+// While an attempt is late but not silent, the other relays get a trial each. The narrow part may be the store's own
+// link, so only one late attempt is kept. All of a relay's followers hear the same of it, and so choose alike.
 type route struct {
 	mesh  *Mesh
 	store uint64
 	news  wake.Signal
 	// attempts are by relay. One that has failed stays until it is tried again.
 	attempts map[*link]*attempt
-	current  atomic.Pointer[attempt]
-	at       atomic.Pointer[storewire.Cursor]
+	// trialAt is when the next trial may begin.
+	trialAt time.Time
+	current atomic.Pointer[attempt]
+	at      atomic.Pointer[storewire.Cursor]
 
 	// mu makes deliveries take turns. deliver is nil once Follow has returned.
 	mu      sync.Mutex
@@ -37,11 +44,22 @@ type attempt struct {
 	route *route
 	link  *link
 	id    uint32
-	// heard is set by the first batch that was news, and silent from the relay's warning until the next.
-	heard, silent atomic.Bool
-	failure       atomic.Pointer[failure]
+	// provenAt is when it may replace the others. If the relay's last attempt was too slow, that is once it has had time to say so again.
+	provenAt time.Time
+	// heard is set by the first batch that was news.
+	heard atomic.Bool
+	// warning is the relay's last. The next news ends one of silence, and any other lapses.
+	warning atomic.Pointer[warning]
+	failure atomic.Pointer[failure]
 }
 
+// warning says how many bytes came from the store in a hedge timeout.
+type warning struct {
+	bytes  uint64
+	lapses time.Time
+}
+
+// failure has no error if the attempt was ended for being slow.
 type failure struct {
 	err error
 	at  time.Time
@@ -74,18 +92,35 @@ func (r *route) steer(order, slow []*link) (retry <-chan time.Time, err error) {
 	if refused := r.refused.Load(); refused != nil {
 		return nil, *refused
 	}
+	r.keepOnly(order)
 	best := slices.IndexFunc(order, func(l *link) bool { return r.attempts[l].works() })
+	if best < 0 {
+		best = r.bestLate(order)
+	}
 	if best < 0 {
 		// A slow link may take minutes to say anything, and the others are tried again meanwhile.
 		best = slices.IndexFunc(order, func(l *link) bool { return slices.Contains(slow, l) && r.attempts[l].isHopeful() })
 	}
 	if best < 0 {
-		r.keepOnly(order)
-		return nil, r.hedge(order)
+		return time.After(r.mesh.config.Timeouts.Hedge), r.hedge(order)
 	}
 	now := r.attempts[order[best]]
 	if before := r.current.Swap(now); before != now {
-		r.mesh.setPath(r.store, now.link, !before.works() || slices.Contains(slow, before.link))
+		r.mesh.setPath(r.store, now.link, !before.isHopeful() || slices.Contains(slow, before.link))
+	}
+	for l, a := range r.attempts {
+		if a != now && a.latePace() > 0 {
+			l.unfollow(a)
+			a.fail(nil)
+			r.trialAt = time.Now().Add(retryAfter)
+		}
+	}
+	if now.latePace() > 0 {
+		r.tryAnother(order, now)
+		return time.After(r.mesh.config.Timeouts.Hedge), nil
+	}
+	if wait := time.Until(now.provenAt); wait > 0 {
+		return time.After(wait), nil
 	}
 	r.keepOnly(order[:best+1])
 	for _, better := range order[:best] {
@@ -99,14 +134,36 @@ func (r *route) steer(order, slow []*link) (retry <-chan time.Time, err error) {
 	return retry, nil
 }
 
+// bestLate returns the index of the first late attempt than which none is much quicker, or -1.
+func (r *route) bestLate(order []*link) int {
+	var quickest uint64
+	for _, a := range r.attempts {
+		quickest = max(quickest, a.latePace())
+	}
+	return slices.IndexFunc(order, func(l *link) bool { return r.attempts[l].latePace() > quickest/muchQuicker })
+}
+
+// tryAnother gives a trial to the relay that has gone longest without, unless one is under way.
+func (r *route) tryAnother(order []*link, late *attempt) {
+	if time.Now().Before(r.trialAt) || slices.ContainsFunc(order, func(l *link) bool { return l != late.link && r.attempts[l].isHopeful() }) {
+		return
+	}
+	if due := slices.DeleteFunc(slices.Clone(order), func(l *link) bool { return !r.attempts[l].isDue() || l.quiet.Load() }); len(due) > 0 {
+		r.begin(slices.MinFunc(due, func(a, b *link) int { return r.attempts[a].endedAt().Compare(r.attempts[b].endedAt()) }))
+	}
+}
+
 // hedge tries one more relay, unless one has yet to have its chance. It fails if all have.
 func (r *route) hedge(order []*link) (err error) {
 	r.current.Store(nil)
 	failed := 0
-	for _, a := range r.attempts {
-		if f := a.failure.Load(); f != nil {
+	for l, a := range r.attempts {
+		switch f := a.failure.Load(); {
+		case f != nil && f.err == nil:
+			delete(r.attempts, l)
+		case f != nil:
 			failed, err = failed+1, f.err
-		} else if a.isHopeful() {
+		case a.isHopeful():
 			return nil
 		}
 	}
@@ -120,10 +177,12 @@ func (r *route) hedge(order []*link) (err error) {
 }
 
 func (r *route) begin(l *link) {
-	if old := r.attempts[l]; old != nil {
-		l.unfollow(old)
-	}
 	a := &attempt{route: r, link: l}
+	if old := r.attempts[l]; old != nil {
+		if l.unfollow(old); old.failure.Load().err == nil {
+			a.provenAt = time.Now().Add(2 * r.mesh.config.Timeouts.Hedge)
+		}
+	}
 	r.attempts[l] = a
 	l.follow(a, r.store, *r.at.Load())
 }
@@ -146,13 +205,39 @@ func (r *route) close() {
 }
 
 func (a *attempt) isHopeful() bool {
-	return a != nil && a.failure.Load() == nil && !a.silent.Load() && !a.link.quiet.Load()
+	return a != nil && a.failure.Load() == nil && !a.warning.Load().isOfSilence() && !a.link.quiet.Load()
 }
 
-func (a *attempt) works() bool { return a.isHopeful() && a.heard.Load() }
+func (w *warning) isOfSilence() bool { return w != nil && w.bytes == 0 }
+
+// latePace is 0 unless the attempt is hopeful and late.
+func (a *attempt) latePace() uint64 {
+	if !a.isHopeful() {
+		return 0
+	}
+	if w := a.warning.Load(); w != nil && time.Now().Before(w.lapses) {
+		return w.bytes
+	}
+	return 0
+}
+
+func (a *attempt) works() bool { return a.isHopeful() && a.heard.Load() && a.latePace() == 0 }
 
 func (a *attempt) isDue() bool {
-	return a == nil || a.failure.Load() != nil && time.Since(a.failure.Load().at) > retryAfter
+	return a == nil || a.failure.Load() != nil && time.Since(a.endedAt()) >= retryAfter
+}
+
+// endedAt is for an attempt that has failed, or for none.
+func (a *attempt) endedAt() time.Time {
+	if a == nil {
+		return time.Time{}
+	}
+	return a.failure.Load().at
+}
+
+func (a *attempt) warn(bytes uint64) {
+	a.warning.Store(&warning{bytes, time.Now().Add(a.route.mesh.config.Timeouts.Hedge * 3 / 2)})
+	a.route.news.Raise()
 }
 
 func (a *attempt) fail(err error) {
@@ -173,8 +258,8 @@ func (a *attempt) deliver(batch *storewire.Batch) {
 		return
 	}
 	r.mesh.hear(r.mesh.clock())
-	a.heard.Store(true)
-	if wasSilent := a.silent.Swap(false); wasSilent || r.current.Load() != a {
+	w := a.warning.Load()
+	if wasHeard := a.heard.Swap(true); w.isOfSilence() && a.warning.CompareAndSwap(w, nil) || !wasHeard || r.current.Load() != a {
 		r.news.Raise()
 	}
 	r.mu.Lock()

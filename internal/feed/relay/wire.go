@@ -3,7 +3,9 @@ package relay
 import (
 	"bytes"
 	"sort"
+	"sync"
 
+	"quarry.example/quarry/internal/feed/storewire"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 )
@@ -18,7 +20,7 @@ const (
 	opFollow                      // to the relay: a store, a run and a position
 	opUnfollow                    // to the relay: nothing
 	opBatch                       // from the relay: a storewire.Batch
-	opSilent                      // from the relay: nothing. The store has not spoken for the hedge timeout
+	opLate                        // from the relay: how many bytes came in a hedge timeout that it spent behind the store
 	opPing                        // either way: nothing. If one to the relay has a body, it answers with an echo
 )
 
@@ -56,6 +58,33 @@ func decodeFilter(body []byte) (*filter, error) {
 func (f *filter) wants(key []byte) bool {
 	at := sort.Search(len(f.ranges), func(i int) bool { return f.ranges[i].EndsAfter(key) })
 	return at < len(f.ranges) && bytes.Compare(f.ranges[at].Start, key) <= 0
+}
+
+// cutter makes the frames of one batch.
+type cutter struct {
+	storewire.Cutter
+	head   []byte
+	pieces [][]byte
+}
+
+var cutters = sync.Pool{New: func() any { return new(cutter) }}
+
+func (c *cutter) recycle() {
+	c.Reset(nil)
+	clear(c.pieces)
+	cutters.Put(c)
+}
+
+// frame returns the pieces of the frame that has what a filter wants. They are valid until the next call.
+func (c *cutter) frame(id uint32, batch storewire.Batch, want *filter) (_ [][]byte, err error) {
+	clear(c.pieces)
+	length := len(batch.Events)
+	if c.pieces, batch.Filter = append(c.pieces[:0], nil, batch.Events), want.version; want.version != 0 {
+		c.pieces, length, err = c.Cut(c.pieces[:1], want.wants)
+	}
+	c.head = storewire.AppendBatchHead(c.head[:0], id, opBatch, &batch, length)
+	c.pieces[0] = c.head
+	return c.pieces, err
 }
 
 // readFrames passes each frame to handle until that or the connection fails.

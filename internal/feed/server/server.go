@@ -151,7 +151,7 @@ func newServer(config Config) *Server {
 		direct: capture.NewDirect(config.Cluster, config.TLS), log: changelog.New(config.Dir, changelog.Never, config.Limits),
 		memory: newMemory(Budget{Total: config.MemoryBytes, Log: config.Limits.MemoryBytes}), turns: newTurns(),
 	}
-	s.direct.Dir, s.direct.Timeouts = config.Dir, config.Timeouts
+	s.direct.Timeouts = config.Timeouts
 	s.mesh = relay.New(relay.Config{
 		Stores: s.direct, Address: config.Advertise, ClusterID: s.cluster.ClusterID, TLS: config.TLS, Timeouts: config.Timeouts, Logger: config.Logger,
 	})

@@ -239,7 +239,10 @@ func (l *link) flush() {
 			return
 		}
 		batch.Filter = l.filter
-		events, err := storewire.AppendWanted(nil, batch.Events, l.wants)
+		var cutter storewire.Cutter
+		cutter.Reset(batch.Events)
+		pieces, _, err := cutter.Cut(nil, l.wants)
+		events := slices.Concat(pieces...)
 		w.must(err)
 		w.said = crc32.Update(w.said, crc32.IEEETable, events)
 		rest := batch

@@ -15,6 +15,8 @@ type Set struct {
 	// Hedge is how long a relay may wait for a store, or a server for a relay, before the next relay is tried
 	// too. Only waiting counts, never a backlog: hedging adds load, and would turn a busy moment into a collapse.
 	Hedge time.Duration
+	// Prompt is the longest round trip to a relay that is as good as any.
+	Prompt time.Duration
 	// Stuck is how long a server may go without a seal or a change, or without a word from any store or peer,
 	// before it gives way to the others. Only its own running time counts: one that is only busy would pass
 	// its overload on, and one that was paused is well again.
@@ -30,5 +32,5 @@ var Default = From(3 * time.Second)
 
 // From returns the timeouts that go with a failure timeout.
 func From(failure time.Duration) Set {
-	return Set{Failure: failure, Detour: failure / 6, Hedge: failure / 6, Stuck: failure / 4, Stranded: failure / 3, Replicas: failure / 3}
+	return Set{Failure: failure, Detour: failure / 6, Hedge: failure / 6, Prompt: failure / 30, Stuck: failure / 4, Stranded: failure / 3, Replicas: failure / 3}
 }

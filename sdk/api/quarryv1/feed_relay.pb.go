@@ -25,11 +25,9 @@ type RelayScanRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Store uint64                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
 	// In the stores' own encoding, as is the answer.
-	Request []byte `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
-	// If not 0, the longest answer that the caller has memory for.
-	MaxAnswerBytes uint32 `protobuf:"varint,3,opt,name=max_answer_bytes,json=maxAnswerBytes,proto3" json:"max_answer_bytes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	Request       []byte `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RelayScanRequest) Reset() {
@@ -76,18 +74,11 @@ func (x *RelayScanRequest) GetRequest() []byte {
 	return nil
 }
 
-func (x *RelayScanRequest) GetMaxAnswerBytes() uint32 {
-	if x != nil {
-		return x.MaxAnswerBytes
-	}
-	return 0
-}
-
 type RelayScanResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Answer []byte                 `protobuf:"bytes,1,opt,name=answer,proto3" json:"answer,omitempty"`
-	// If not 0, the answer is left out, because it is this long.
-	AnswerBytes   uint32 `protobuf:"varint,2,opt,name=answer_bytes,json=answerBytes,proto3" json:"answer_bytes,omitempty"`
+	// How much of the answer follows this part.
+	BytesLeft     uint32 `protobuf:"varint,2,opt,name=bytes_left,json=bytesLeft,proto3" json:"bytes_left,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -129,9 +120,9 @@ func (x *RelayScanResponse) GetAnswer() []byte {
 	return nil
 }
 
-func (x *RelayScanResponse) GetAnswerBytes() uint32 {
+func (x *RelayScanResponse) GetBytesLeft() uint32 {
 	if x != nil {
-		return x.AnswerBytes
+		return x.BytesLeft
 	}
 	return 0
 }
@@ -140,16 +131,16 @@ var File_quarry_v1_feed_relay_proto protoreflect.FileDescriptor
 
 const file_quarry_v1_feed_relay_proto_rawDesc = "" +
 	"\n" +
-	"\x1aquarry/v1/feed_relay.proto\x12\tquarry.v1\"l\n" +
+	"\x1aquarry/v1/feed_relay.proto\x12\tquarry.v1\"H\n" +
 	"\x10RelayScanRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x18\n" +
-	"\arequest\x18\x02 \x01(\fR\arequest\x12(\n" +
-	"\x10max_answer_bytes\x18\x03 \x01(\rR\x0emaxAnswerBytes\"N\n" +
+	"\arequest\x18\x02 \x01(\fR\arequestJ\x04\b\x03\x10\x04\"J\n" +
 	"\x11RelayScanResponse\x12\x16\n" +
-	"\x06answer\x18\x01 \x01(\fR\x06answer\x12!\n" +
-	"\fanswer_bytes\x18\x02 \x01(\rR\vanswerBytes2Z\n" +
-	"\x10FeedRelayService\x12F\n" +
-	"\tRelayScan\x12\x1b.quarry.v1.RelayScanRequest\x1a\x1c.quarry.v1.RelayScanResponseB$Z\"quarry.example/quarry/api/quarryv1b\x06proto3"
+	"\x06answer\x18\x01 \x01(\fR\x06answer\x12\x1d\n" +
+	"\n" +
+	"bytes_left\x18\x02 \x01(\rR\tbytesLeft2\\\n" +
+	"\x10FeedRelayService\x12H\n" +
+	"\tRelayScan\x12\x1b.quarry.v1.RelayScanRequest\x1a\x1c.quarry.v1.RelayScanResponse0\x01B$Z\"quarry.example/quarry/api/quarryv1b\x06proto3"
 
 var (
 	file_quarry_v1_feed_relay_proto_rawDescOnce sync.Once

@@ -28,8 +28,8 @@ const (
 //
 // Between feed servers only. Stores' live events take a framed protocol on the same port.
 type FeedRelayServiceClient interface {
-	// Passes one catch-up scan on to a store.
-	RelayScan(ctx context.Context, in *RelayScanRequest, opts ...grpc.CallOption) (*RelayScanResponse, error)
+	// Passes one catch-up scan on to a store, and its answer back in parts.
+	RelayScan(ctx context.Context, in *RelayScanRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[RelayScanResponse], error)
 }
 
 type feedRelayServiceClient struct {
@@ -40,15 +40,24 @@ func NewFeedRelayServiceClient(cc grpc.ClientConnInterface) FeedRelayServiceClie
 	return &feedRelayServiceClient{cc}
 }
 
-func (c *feedRelayServiceClient) RelayScan(ctx context.Context, in *RelayScanRequest, opts ...grpc.CallOption) (*RelayScanResponse, error) {
+func (c *feedRelayServiceClient) RelayScan(ctx context.Context, in *RelayScanRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[RelayScanResponse], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(RelayScanResponse)
-	err := c.cc.Invoke(ctx, FeedRelayService_RelayScan_FullMethodName, in, out, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &FeedRelayService_ServiceDesc.Streams[0], FeedRelayService_RelayScan_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
-	return out, nil
+	x := &grpc.GenericClientStream[RelayScanRequest, RelayScanResponse]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
 }
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type FeedRelayService_RelayScanClient = grpc.ServerStreamingClient[RelayScanResponse]
 
 // FeedRelayServiceServer is the server API for FeedRelayService service.
 // All implementations must embed UnimplementedFeedRelayServiceServer
@@ -56,8 +65,8 @@ func (c *feedRelayServiceClient) RelayScan(ctx context.Context, in *RelayScanReq
 //
 // Between feed servers only. Stores' live events take a framed protocol on the same port.
 type FeedRelayServiceServer interface {
-	// Passes one catch-up scan on to a store.
-	RelayScan(context.Context, *RelayScanRequest) (*RelayScanResponse, error)
+	// Passes one catch-up scan on to a store, and its answer back in parts.
+	RelayScan(*RelayScanRequest, grpc.ServerStreamingServer[RelayScanResponse]) error
 	mustEmbedUnimplementedFeedRelayServiceServer()
 }
 
@@ -68,8 +77,8 @@ type FeedRelayServiceServer interface {
 // pointer dereference when methods are called.
 type UnimplementedFeedRelayServiceServer struct{}
 
-func (UnimplementedFeedRelayServiceServer) RelayScan(context.Context, *RelayScanRequest) (*RelayScanResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "method RelayScan not implemented")
+func (UnimplementedFeedRelayServiceServer) RelayScan(*RelayScanRequest, grpc.ServerStreamingServer[RelayScanResponse]) error {
+	return status.Error(codes.Unimplemented, "method RelayScan not implemented")
 }
 func (UnimplementedFeedRelayServiceServer) mustEmbedUnimplementedFeedRelayServiceServer() {}
 func (UnimplementedFeedRelayServiceServer) testEmbeddedByValue()                          {}
@@ -92,23 +101,16 @@ func RegisterFeedRelayServiceServer(s grpc.ServiceRegistrar, srv FeedRelayServic
 	s.RegisterService(&FeedRelayService_ServiceDesc, srv)
 }
 
-func _FeedRelayService_RelayScan_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(RelayScanRequest)
-	if err := dec(in); err != nil {
-		return nil, err
+func _FeedRelayService_RelayScan_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(RelayScanRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
 	}
-	if interceptor == nil {
-		return srv.(FeedRelayServiceServer).RelayScan(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: FeedRelayService_RelayScan_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(FeedRelayServiceServer).RelayScan(ctx, req.(*RelayScanRequest))
-	}
-	return interceptor(ctx, in, info, handler)
+	return srv.(FeedRelayServiceServer).RelayScan(m, &grpc.GenericServerStream[RelayScanRequest, RelayScanResponse]{ServerStream: stream})
 }
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type FeedRelayService_RelayScanServer = grpc.ServerStreamingServer[RelayScanResponse]
 
 // FeedRelayService_ServiceDesc is the grpc.ServiceDesc for FeedRelayService service.
 // It's only intended for direct use with grpc.RegisterService,
@@ -116,12 +118,13 @@ func _FeedRelayService_RelayScan_Handler(srv interface{}, ctx context.Context, d
 var FeedRelayService_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "quarry.v1.FeedRelayService",
 	HandlerType: (*FeedRelayServiceServer)(nil),
-	Methods: []grpc.MethodDesc{
+	Methods:     []grpc.MethodDesc{},
+	Streams: []grpc.StreamDesc{
 		{
-			MethodName: "RelayScan",
-			Handler:    _FeedRelayService_RelayScan_Handler,
+			StreamName:    "RelayScan",
+			Handler:       _FeedRelayService_RelayScan_Handler,
+			ServerStreams: true,
 		},
 	},
-	Streams:  []grpc.StreamDesc{},
 	Metadata: "quarry/v1/feed_relay.proto",
 }

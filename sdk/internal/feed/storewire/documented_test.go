@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 )
 
@@ -22,6 +21,6 @@ func TestTheDocumentedBatchIsWhatAStoreSends(t *testing.T) {
 	block, _, _ = strings.Cut(block, "```")
 	events := AppendEvent(nil, 0, &Event{Kind: Commit, Change: region.Change{Key: []byte("k"), Value: []byte("v"), Timestamp: 5}})
 	events = AppendEvent(events, uint64(len(events)), &Event{Kind: Tick, Change: region.Change{Timestamp: 6}})
-	frame := wire.AppendFrame(nil, 0, OpBatch, AppendBatch(nil, &Batch{Run: 7, To: uint64(len(events)), Events: events}))
+	frame := append(AppendBatchHead(nil, 0, OpBatch, &Batch{Run: 7, To: uint64(len(events))}, len(events)), events...)
 	require.Equal(t, hex.EncodeToString(frame), strings.Join(strings.Fields(block), ""))
 }

@@ -7,6 +7,8 @@
 package storewire
 
 import (
+	"context"
+	"io"
 	"time"
 
 	"quarry.example/quarry/internal/transport/wire"
@@ -16,11 +18,22 @@ import (
 // since a node that shares its port may have it built in.
 const Protocol = "QSF1"
 
-// Revision is the ID of a Hello, and of the store's Batches and Answers. A reader that knows of no revision ignores it.
-const Revision = 1
-
 // KeepAlive is the longest that a store is silent while it is followed or scanned.
 const KeepAlive = 250 * time.Millisecond
+
+// PartBytes is how much of a frame a feed server reads before it has memory for the rest, and how much a relay passes on at once.
+const PartBytes = 64 << 10
+
+// Receive reads the body of a frame, and may first wait for memory. It is called again if the request is made again,
+// so it refuses an answer by ending the context of the whole request.
+type Receive func(ctx context.Context, length int, body io.Reader) ([]byte, error)
+
+// ReceiveAll is the Receive that charges nothing.
+func ReceiveAll(_ context.Context, length int, body io.Reader) ([]byte, error) {
+	all := make([]byte, length)
+	_, err := io.ReadFull(body, all)
+	return all, err
+}
 
 // The frames, with their bodies. Ops 1 to 25 were those of an earlier protocol, and are refused.
 const (
@@ -34,7 +47,7 @@ const (
 
 // AppendHello appends the frame that names the store wanted.
 func AppendHello(buf []byte, cluster, store uint64) []byte {
-	return wire.AppendFrame(buf, Revision, OpHello, wire.AppendUints(nil, cluster, store))
+	return wire.AppendFrame(buf, 0, OpHello, wire.AppendUints(nil, cluster, store))
 }
 
 // AppendFollow appends the frame that asks for the events after a cursor.

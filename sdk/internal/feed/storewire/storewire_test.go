@@ -1,6 +1,7 @@
 package storewire
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -37,11 +38,13 @@ func TestFilteredEventsKeepTheirPositions(t *testing.T) {
 			want, positions = append(want, event), append(positions, sent.To)
 		}
 	}
-	var err error
-	sent.Events, err = AppendWanted(nil, sent.Events, func(key []byte) bool { return string(key) == "k" })
+	var cutter Cutter
+	cutter.Reset(sent.Events)
+	pieces, length, err := cutter.Cut(nil, func(key []byte) bool { return string(key) == "k" })
 	require.NoError(t, err)
+	sent.Events = slices.Concat(pieces...)
 	var got Batch
-	require.NoError(t, got.Decode(AppendBatch(nil, &sent)))
+	require.NoError(t, got.Decode(append(AppendBatchHead(nil, 0, OpBatch, &sent, length), sent.Events...)[wire.HeaderBytes:]))
 	require.Equal(t, sent, got)
 	for i := range want {
 		var event Event

@@ -26,12 +26,15 @@ type Batch struct {
 	Events []byte
 }
 
-// AppendBatch appends b, without a frame's header.
-func AppendBatch(buf []byte, b *Batch) []byte {
-	return wire.AppendBytes(wire.AppendUints(buf, b.Run, b.From, b.To-b.From, b.Filter), b.Events)
+// AppendBatchHead appends a frame that has b, as far as its events. So many bytes of those must follow.
+func AppendBatchHead(buf []byte, id uint32, op wire.Op, b *Batch, eventBytes int) []byte {
+	start := len(buf)
+	buf = wire.AppendUints(wire.BeginFrame(buf, id, op), b.Run, b.From, b.To-b.From, b.Filter, uint64(eventBytes))
+	binary.LittleEndian.PutUint32(buf[start:], uint32(len(buf)-start-wire.HeaderBytes+eventBytes))
+	return buf
 }
 
-// Decode sets b from what AppendBatch wrote.
+// Decode sets b from a frame's body.
 func (b *Batch) Decode(body []byte) error {
 	d := wire.Decode(body)
 	*b = Batch{Run: d.Uint(), From: d.Uint(), To: d.Uint(), Filter: d.Uint(), Events: d.Bytes()}
@@ -127,20 +130,46 @@ func (e *Event) Read(events []byte) int {
 	return size
 }
 
-// AppendWanted appends events, less the commits, holds and unholds of keys that are not wanted.
-func AppendWanted(buf, events []byte, wanted func(key []byte) bool) ([]byte, error) {
-	var e Event
-	for len(events) > 0 {
-		size := e.Read(events)
+// Cutter cuts one batch's events for several readers. It decodes them once, and copies none. The zero value is ready.
+type Cutter struct {
+	events []byte
+	// keyed has the events that concern one key, of the first so many bytes.
+	keyed   []keyedEvent
+	decoded int
+}
+
+type keyedEvent struct {
+	key        []byte
+	start, end int
+}
+
+// Reset gives it the events to cut, and lets go of the last.
+func (c *Cutter) Reset(events []byte) {
+	clear(c.keyed)
+	*c = Cutter{events: events, keyed: c.keyed[:0]}
+}
+
+// Cut appends the events to pieces, less the commits, holds and unholds of keys that are not wanted. It returns their length too.
+func (c *Cutter) Cut(pieces [][]byte, wanted func(key []byte) bool) (_ [][]byte, length int, err error) {
+	for e := new(Event); c.decoded < len(c.events); {
+		size := e.Read(c.events[c.decoded:])
 		if size == 0 {
-			return buf, wire.ErrMalformed
+			return pieces, 0, wire.ErrMalformed
 		}
-		if !e.HasKey() || wanted(e.Key) {
-			buf = append(buf, events[:size]...)
+		if c.decoded += size; e.HasKey() {
+			c.keyed = append(c.keyed, keyedEvent{e.Key, c.decoded - size, c.decoded})
 		}
-		events = events[size:]
 	}
-	return buf, nil
+	from, length := 0, len(c.events)
+	for i := range c.keyed {
+		if e := &c.keyed[i]; !wanted(e.key) {
+			if from < e.start {
+				pieces = append(pieces, c.events[from:e.start])
+			}
+			from, length = e.end, length-(e.end-e.start)
+		}
+	}
+	return append(pieces, c.events[from:]), length, nil
 }
 
 func readKeys(d *wire.Decoder) region.Range {

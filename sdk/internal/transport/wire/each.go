@@ -18,6 +18,16 @@ func (r *FrameReader) Each(handle func(Frame) error) error {
 	}
 }
 
+// EachIn is Each for whole frames that are in memory.
+func EachIn(frames []byte, handle func(Frame) error) error {
+	r := FrameReader{unread: frames}
+	_, err := r.split(len(frames))
+	for i := 0; i < len(r.frames) && err == nil; i++ {
+		err = handle(r.frames[i])
+	}
+	return err
+}
+
 // Impatient is a connection whose reads fail if they wait too long. Time between reads does not count, so
 // a busy reader never blames the other end.
 type Impatient struct {
