@@ -67,7 +67,7 @@ func (c *call) fit(length int) bool {
 		excess = length
 	}
 	if c.share.lastExcess.Store(int64(excess)); c.head {
-		return length <= max(c.paid, leastBytes+slack) || c.charge.tryTake(length)
+		return length <= max(c.paid, leastBytes+slack) || excess == 0 && c.charge.takeSpare(length) || c.charge.tryTake(length)
 	}
 	return excess <= c.most && c.charge.takeSpare(length)
 }

@@ -35,6 +35,8 @@ type fetch struct {
 	asking   sync.WaitGroup
 	// giveWay ends the fetch, for others that need its memory.
 	giveWay func()
+	// held is the length of the answers that have parts yet to be taken.
+	held int
 }
 
 // visit is what is read from one store.
@@ -57,7 +59,7 @@ type visit struct {
 // heldAnswer is the memory of an answer that has so many parts yet to be taken.
 type heldAnswer struct {
 	*charge
-	parts int
+	length, parts int
 }
 
 // stretch is some keys of one store.
@@ -72,6 +74,7 @@ func (r *fetch) run(ctx context.Context, regions int) error {
 	planned := r.newCharge()
 	if regions > 1 && !planned.takeSpare(regions*regionBytes) {
 		regions = 1
+		r.shortages.Add(1)
 	}
 	defer func() {
 		cancel(nil)
@@ -156,14 +159,14 @@ func (r *fetch) await(ctx context.Context, head *visit) error {
 	if len(head.parts) > 0 {
 		return nil
 	}
-	shortages, wait := r.memory.shortages.Load(), recheckEvery
+	shortages, wait := r.shortages.Load(), recheckEvery
 	for recheck := time.After(wait); len(head.parts) == 0 && head.err == nil; {
 		r.idle = slices.DeleteFunc(r.idle, func(v *visit) bool { return v.err != nil || r.start(ctx, v, v == head) })
 		select {
 		case c := <-r.answered:
 			r.receive(c)
 		case <-recheck:
-			if len(r.stretches) > 1 && r.memory.shortages.Load() != shortages {
+			if len(r.stretches) > 1 && r.shortages.Load() != shortages {
 				return errNoRoom
 			}
 			asking, cancel := context.WithTimeout(ctx, wait)
@@ -180,15 +183,19 @@ func (r *fetch) await(ctx context.Context, head *visit) error {
 
 // start makes a visit's next scan if there is memory for it. The head needs none, for leastBytes.
 func (r *fetch) start(ctx context.Context, v *visit, head bool) bool {
-	visits, spare := cap(r.answered), r.memory.spare()
-	c := &call{Reader: r.Reader, visit: v, charge: r.newCharge(), head: head, most: min(spare/visits, aheadBytes)}
+	// A fetch reads ahead until it has half of spareBytes, or they are all taken.
+	visits, spare := cap(r.answered), r.memory.spareLeft()
+	ahead := min(spareBytes/2-r.held, spare) / visits
+	c := &call{Reader: r.Reader, visit: v, charge: r.newCharge(), head: head, most: min(ahead, aheadBytes)}
 	switch {
+	case head && v.request.MaxBytes > spare/2:
+		v.request.MaxBytes = max(spare/2, leastBytes)
+		r.shortages.Add(1)
 	case head:
-		v.request.MaxBytes = min(v.request.MaxBytes, max(spare/4, leastBytes))
-	case c.most < leastBytes || v.share.lastExcess.Load() > int64(c.most) || v.refused:
+	case ahead <= 0 || v.share.lastExcess.Load() > int64(c.most) || v.refused:
 		return false
 	default:
-		v.request.MaxBytes = min(v.request.MaxBytes, max(min(maxFetchBytes, spare)/visits, leastBytes))
+		v.request.MaxBytes = min(v.request.MaxBytes, max(min(maxFetchBytes/visits, ahead), leastBytes))
 	}
 	r.asking.Go(func() {
 		c.run(ctx)
@@ -201,7 +208,7 @@ func (r *fetch) start(ctx context.Context, v *visit, head bool) bool {
 func (r *fetch) receive(c *call) {
 	v, answer := c.visit, c.answer
 	if c.failed == nil && len(answer.Parts) > 0 {
-		v.answers = append(v.answers, heldAnswer{c.charge, len(answer.Parts)})
+		v.answers, r.held = append(v.answers, heldAnswer{c.charge, c.length, len(answer.Parts)}), r.held+c.length
 	} else {
 		c.charge.release()
 	}
@@ -242,7 +249,7 @@ func (r *fetch) take(s stretch) error {
 	s.parts[0], s.parts = storewire.Part{}, s.parts[1:]
 	if s.answers[0].parts--; s.answers[0].parts == 0 {
 		defer s.answers[0].release()
-		s.answers = s.answers[1:]
+		s.answers, r.held = s.answers[1:], r.held-s.answers[0].length
 	}
 	switch {
 	case part.Outcome == storewire.Expired:

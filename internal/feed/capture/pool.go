@@ -17,9 +17,11 @@ import (
 const (
 	// A pool gives out mainBytes in turn. The oldest charges, up to keptBytes, never give way, so that slow ones end too.
 	// That leaves room for the longest frame.
-	mainBytes, keptBytes = 70 << 20, 40 << 20
+	mainBytes, keptBytes = 54 << 20, 26 << 20
 	// A frame that would have to wait may take half of what is left of bypassBytes. So none waits behind much longer ones.
 	bypassBytes = 10 << 20
+	// spareBytes is for work that can make do with less, and so never waits. Long or slow frames take none of it.
+	spareBytes = 64 << 20
 	// A charge is slow if it lasts longer than turn. While any frame waits, the pool looks for those every reviewEvery.
 	turn, reviewEvery = time.Second, 100 * time.Millisecond
 )
@@ -30,14 +32,11 @@ var errNoRoom = errors.New("the feed server needs the memory for a quicker store
 // the store until the frame has been charged in full. When memory is short, slow charges give way to quicker
 // ones, and their frames are asked for again. The zero value is ready.
 type pool struct {
-	// shortages rises whenever memory is wanted and not to be had.
-	shortages atomic.Uint64
-
 	mu sync.Mutex
 	// holders have main between them, and are the oldest first, as are waiters.
-	holders      list.List
-	waiters      []*charge
-	main, bypass int
+	holders             list.List
+	waiters             []*charge
+	main, bypass, spare int
 	// Turns go to the oldest waiter and to the quickest alternately. So nobody starves, or waits for a whole crowd that came before.
 	oldestNext bool
 	reviewing  bool
@@ -93,35 +92,36 @@ func (c *charge) lasts() time.Duration {
 	return time.Duration(float64(took) * float64(c.bytes) / float64(max(c.bytes-int(c.missing.Load()), 1)))
 }
 
-// spare returns how much may be taken for work that nobody waits for yet.
-func (p *pool) spare() int {
+// spareLeft returns what is left of spareBytes.
+func (p *pool) spareLeft() int {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if len(p.waiters) > 0 {
-		return 0
-	}
-	return max(keptBytes-p.main, 0)
+	return spareBytes - p.spare
 }
 
-// takeSpare takes bytes if they are spare. Like the other ways to take, it first releases what it had.
+// takeSpare takes bytes if they are spare. Like the other ways to take, it first gives back what it had.
 func (c *charge) takeSpare(bytes int) bool {
 	c.pool.mu.Lock()
 	defer c.pool.mu.Unlock()
-	return c.takeWithin(bytes, keptBytes, 0)
+	c.giveBack()
+	if c.bytes = bytes; c.pool.spare+bytes <= spareBytes {
+		c.grant(&c.pool.spare)
+	}
+	return c.account != nil
 }
 
 // tryTake takes bytes if that needs no wait.
 func (c *charge) tryTake(bytes int) bool {
 	c.pool.mu.Lock()
 	defer c.pool.mu.Unlock()
-	return c.takeWithin(bytes, mainBytes, bypassBytes)
+	return c.takeNow(bytes)
 }
 
 // take waits its turn for bytes.
 func (c *charge) take(ctx context.Context, bytes int) error {
 	p := c.pool
 	p.mu.Lock()
-	if c.takeWithin(bytes, mainBytes, bypassBytes) {
+	if c.takeNow(bytes) {
 		p.mu.Unlock()
 		return nil
 	}
@@ -137,16 +137,14 @@ func (c *charge) take(ctx context.Context, bytes int) error {
 	}
 }
 
-func (c *charge) takeWithin(bytes, main, bypass int) bool {
+func (c *charge) takeNow(bytes int) bool {
 	p := c.pool
 	c.giveBack()
 	switch c.bytes = bytes; {
-	case len(p.waiters) == 0 && p.main+bytes <= main:
+	case len(p.waiters) == 0 && p.main+bytes <= mainBytes:
 		c.grant(&p.main)
-	case p.bypass+2*bytes <= bypass:
+	case p.bypass+2*bytes <= bypassBytes:
 		c.grant(&p.bypass)
-	default:
-		p.shortages.Add(1)
 	}
 	return c.account != nil
 }
@@ -228,7 +226,6 @@ func (p *pool) review() {
 	if p.reviewing = false; len(p.waiters) == 0 {
 		return
 	}
-	p.shortages.Add(1)
 	var slow []*charge
 	waiter, older := p.waiters[p.quickest()], 0
 	for at := p.holders.Front(); at != nil; at = at.Next() {

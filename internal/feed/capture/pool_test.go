@@ -113,7 +113,7 @@ func receiveBesideSlowStores(t *testing.T, rate time.Duration) {
 func TestTheOldestSlowChargesNeverGiveWay(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		const each = 10 << 20
+		const each = 2 << 20
 		var p pool
 		var gaveWay atomic.Int64
 		for range mainBytes / each {

@@ -44,6 +44,8 @@ type Reader struct {
 	retention *retention
 	shares    sync.Map // store ID to *storeShare
 	memory    pool
+	// shortages counts the times that a read has made do with less than it wanted.
+	shortages atomic.Uint64
 	// surveying lets one survey of the stores be made at a time.
 	surveying *semaphore.Weighted
 }

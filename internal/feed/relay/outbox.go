@@ -33,7 +33,7 @@ type outbox struct {
 	overflowed atomic.Bool
 
 	mu sync.Mutex
-	// Each of chunks has whole frames. bytes is the size of them all.
+	// Each of chunks has whole frames. bytes counts those, and the room that is left between them.
 	chunks [][]byte
 	bytes  int
 	// drained is closed when the queue is next emptied. It is nil while nobody waits for that.
@@ -56,13 +56,16 @@ func (o *outbox) offer(limit int, frame ...[]byte) bool {
 	}
 	last := len(o.chunks) - 1
 	if last < 0 || len(o.chunks[last])+length > cap(o.chunks[last]) {
-		o.chunks, o.bytes, last = append(o.chunks, newChunk(length)), o.bytes+max(length, chunkBytes), last+1
+		o.chunks, last = append(o.chunks, newChunk(length)), last+1
+		if last > 0 {
+			o.bytes += cap(o.chunks[last-1]) - len(o.chunks[last-1])
+		}
 	}
 	chunk := o.chunks[last]
 	for _, piece := range frame {
 		chunk = append(chunk, piece...)
 	}
-	o.chunks[last] = chunk
+	o.chunks[last], o.bytes = chunk, o.bytes+length
 	o.wake.Raise()
 	return true
 }

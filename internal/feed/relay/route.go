@@ -93,7 +93,7 @@ func (r *route) steer(order, slow []*link) (retry <-chan time.Time, err error) {
 		return nil, *refused
 	}
 	r.keepOnly(order)
-	best := slices.IndexFunc(order, func(l *link) bool { return r.attempts[l].works() })
+	best := slices.IndexFunc(order, func(l *link) bool { return r.attempts[l].works() && !slices.Contains(slow, l) })
 	if best < 0 {
 		best = r.bestLate(order)
 	}
