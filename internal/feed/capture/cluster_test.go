@@ -38,6 +38,7 @@ type testCluster struct {
 	address string
 	stores  []*storefeed.Store
 	leaders []uint16 // indexes of stores
+	borders []byte   // each region's keyOf
 	history []region.Change
 	// discarded is the timestamp through which history is gone.
 	discarded region.Timestamp
@@ -64,6 +65,7 @@ func newTestCluster(tb testing.TB, stores, regions int) *testCluster {
 func newCluster(tb testing.TB, stores, regions int, inMemory bool) *testCluster {
 	c := &testCluster{tb: tb, inMemory: inMemory, updates: make(chan client.MapUpdate), clock: 1, stores: make([]*storefeed.Store, stores)}
 	for i := range regions {
+		c.borders = append(c.borders, keyOf(i)...)
 		c.leaders = append(c.leaders, uint16(uint64(i)*2654435761>>8%uint64(stores)))
 	}
 	c.start()
@@ -101,12 +103,17 @@ func (c *testCluster) pipe(ctx context.Context, _ string, store uint64) (net.Con
 	return near, nil
 }
 
+func (c *testCluster) border(i int) []byte {
+	size := len(c.borders) / len(c.leaders)
+	return slices.Clip(c.borders[i*size:][:size])
+}
+
 func (c *testCluster) regions(from, to int) (keys region.Range) {
 	if from > 0 {
-		keys.Start = keyOf(from)
+		keys.Start = c.border(from)
 	}
 	if to < len(c.leaders) {
-		keys.End = keyOf(to)
+		keys.End = c.border(to)
 	}
 	return keys
 }

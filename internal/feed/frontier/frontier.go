@@ -86,6 +86,7 @@ func New(out Output) *Frontier {
 	f.sources.add(0, Unclaimed, 0) // stopped
 	f.sources.add(0, Unclaimed, 0) // unclaimed
 	first := &zone{frontier: f}
+	first.lane.Store(int32(Backlog))
 	first.pieces = keymap.New(piece{source: stopped}, first.count)
 	f.directory, f.tidied, f.reordered = keymap.New(first, nil), first, true
 	return f

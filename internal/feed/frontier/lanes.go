@@ -11,9 +11,9 @@ type Lane int
 
 // The lanes.
 const (
-	// Urgent keys are watched, and were healthy a moment ago.
+	// Urgent keys are watched, and their zone was healthy a moment ago.
 	Urgent Lane = iota
-	// Watched keys were already behind.
+	// Watched keys are in a zone that was already behind, and so were all its watches.
 	Watched
 	// Backlog has the keys that nobody watches, and the search for what a store owns.
 	Backlog
@@ -23,7 +23,7 @@ const (
 	Lanes
 )
 
-// healthyRounds is for how many calls of Advance after its last tick a store counts as healthy: three ticks' time.
+// healthyRounds is by how many calls of Advance a healthy zone may trail the newest tick: three ticks' time.
 const healthyRounds = 20
 
 // lane has keys that the store may own and that are not attached. Requests go through them in order, from next.
@@ -105,22 +105,18 @@ func (s *Stream) triage() {
 	}
 }
 
-// laneOf goes by the first piece of each zone. It returns Lanes for keys that are not captured.
+// laneOf returns the most urgent of the lanes of the keys' zones, or Lanes if they are not captured. It looks at
+// no piece, which would be a quarter of the cost of attaching it.
 func (f *Frontier) laneOf(keys region.Range) Lane {
+	f.directoryMu.RLock()
+	defer f.directoryMu.RUnlock()
 	lane := Lanes
 	for part, began := range f.captured.Pieces(keys) {
 		if !began.captured {
 			continue
 		}
-		for z, keys := range f.zonesIn(part) {
-			if lane = min(lane, Backlog); !z.watched.Load() {
-				continue
-			}
-			had := f.sources.at(z.pieces.At(keys.Start).source)
-			if had.cause() == InTransit || had.cause() == Ticking && f.round.Load()-had.tickedIn.Load() <= healthyRounds {
-				return Urgent
-			}
-			lane = Watched
+		for _, z := range f.directory.Pieces(part) {
+			lane = min(lane, Lane(z.lane.Load()))
 		}
 	}
 	return lane

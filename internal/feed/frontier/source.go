@@ -37,8 +37,8 @@ type source struct {
 	store uint64
 	// advances says that it is a stream's.
 	advances bool
-	// state is a Cause, which is Ticking while events arrive. tickedIn is the round of the last tick.
-	state, tickedIn atomic.Uint32
+	// state is a Cause, which is Ticking while events arrive.
+	state atomic.Uint32
 	// highestFloor is the highest floor of any piece ever attached.
 	tick, highestFloor rising
 	// zones counts those in which it has pieces. Once it is retired it is given no more.

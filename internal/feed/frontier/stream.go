@@ -239,7 +239,6 @@ func (s *Stream) tick(now region.Timestamp) {
 	s.transit.retire()
 	s.transit = nil
 	s.source.tick.raise(now)
-	s.source.tickedIn.Store(f.round.Load())
 	f.newest.raise(now)
 	f.first.value.CompareAndSwap(0, uint64(now))
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"quarry.example/quarry/region"
 )
@@ -34,9 +33,10 @@ type watching struct {
 	toggledMu sync.Mutex
 	toggled   []*Watch
 	// round counts the calls of Advance, and spent what this one has used of admitPieces.
-	round   atomic.Uint32
-	spent   int
-	watches []*Watch
+	round, spent int
+	// newestIn has the newest tick as of each of the last rounds.
+	newestIn [healthyRounds]region.Timestamp
+	watches  []*Watch
 	// By a source's slot: its tick, and how many views have it. ranked has those that are in any, furthest behind first.
 	ticks           []region.Timestamp
 	viewed          []int32
@@ -119,7 +119,7 @@ func (f *Frontier) dismiss(w *Watch) {
 func (f *Frontier) Advance() region.Timestamp {
 	f.advancing.Lock()
 	defer f.advancing.Unlock()
-	f.round.Add(1)
+	f.round++
 	f.admitWatches()
 	f.tidy()
 	f.touchedMu.Lock()
@@ -138,11 +138,20 @@ func (f *Frontier) Advance() region.Timestamp {
 		lowest = f.ticks[f.ranked[i]]
 	}
 	f.minima = slices.Grow(f.minima[:0], 2*n)[:2*n]
+	past := &f.newestIn[f.round%healthyRounds]
 	for i, z := range f.ordered {
-		if lowest = min(lowest, z.held); z.watched.Load() {
-			f.minima[n+i] = min(z.held, f.lowestTick(z.slots))
+		lane := Backlog
+		if lowest = min(lowest, z.held); z.watched {
+			tick := f.lowestTick(z.slots)
+			if f.minima[n+i], lane = min(z.held, tick), Watched; tick >= *past {
+				lane = Urgent
+			}
+		}
+		if z.lane.Load() != int32(lane) {
+			z.lane.Store(int32(lane))
 		}
 	}
+	*past = f.newest.get()
 	for i := n - 1; i > 0; i-- {
 		f.minima[i] = min(f.minima[2*i], f.minima[2*i+1])
 	}
@@ -229,7 +238,7 @@ func (f *Frontier) reorder() {
 	}
 	for i, z := range f.ordered {
 		covering[i+1] += covering[i]
-		z.watched.Store(covering[i] > 0)
+		z.watched = covering[i] > 0
 	}
 }
 

@@ -37,8 +37,8 @@ type zoning struct {
 type zone struct {
 	view
 	frontier *Frontier
-	// watched says that a watch covers it.
-	watched atomic.Bool
+	// lane is the Lane for offers of its keys.
+	lane atomic.Int32
 
 	mu   sync.Mutex
 	keys region.Range
@@ -55,6 +55,8 @@ type zone struct {
 	// its place in key order.
 	previous, next *zone
 	watches, index int
+	// watched says that a watch covers it.
+	watched bool
 }
 
 // lockZone returns the zone that has key, locked.
@@ -174,7 +176,7 @@ func (f *Frontier) cut(key []byte) *zone {
 		right.next.previous = right
 	}
 	right.pieces, right.holds, left.keys.End = left.pieces.Split(key, right.count), left.cutHolds(right.keys), right.keys.Start
-	right.watched.Store(left.watched.Load())
+	right.lane.Store(left.lane.Load())
 	f.file(right.keys, right)
 	f.spent += right.size
 	return right
