@@ -152,10 +152,14 @@ func (l *link) scan(p *path, scan *frontier.Scan) {
 	c := l.capture
 	c.announce()
 	asking, answered := context.WithCancel(p.ctx)
-	overdue := time.AfterFunc(overdueAfter, func() { l.overdue(asking, scan) })
+	var received atomic.Bool
+	overdue := time.AfterFunc(overdueAfter, func() { l.overdue(asking, scan, received.Load()) })
 	ctx, giveWay := context.WithCancelCause(p.ctx)
 	memory := &charge{pool: &c.answers, giveWay: func() { giveWay(errNoRoom) }}
-	answer, err := ask(ctx, c.config.Routes, c.retention, l.store, &scan.Scan, c.receiver(scan, memory))
+	answer, err := ask(ctx, c.config.Routes, c.retention, l.store, &scan.Scan, func(ctx context.Context, length int, body io.Reader) ([]byte, error) {
+		defer received.Store(true)
+		return c.receiver(scan, memory)(ctx, length, body)
+	})
 	overdue.Stop()
 	if answered(); err == nil {
 		if err = c.findLeaders(p.ctx, scan, answer.Parts); err != nil {
@@ -205,18 +209,21 @@ func (c *Capture) receiver(scan *frontier.Scan, memory *charge) storewire.Receiv
 }
 
 // overdue takes a scan out of its lane. If it reads several regions as one part, it has them read apart too.
-func (l *link) overdue(ctx context.Context, scan *frontier.Scan) {
+func (l *link) overdue(ctx context.Context, scan *frontier.Scan, answered bool) {
 	l.mu.Lock()
-	divides := l.stream.Overdue(scan)
+	divides := l.stream.Overdue(scan, answered)
 	l.unlock()
 	cluster, keys := l.capture.config.Cluster, scan.Ranges[0].Keys
 	for ; divides; divides = wake.Sleep(ctx, slowestRetry) {
-		// Most scans are of one region, or of more than the store has. A lookup tells, for less than a listing.
+		// Most scans are of one region, or of more than the store has. Two lookups tell, for less than a listing.
 		first, err := cluster.Lookup(ctx, []region.Query{firstKey(keys)})
 		if err == nil && keymap.Clip(keys, first[0].Range).Equal(keys) {
 			return
 		}
 		if err != nil || first[0].Leader != l.store {
+			continue
+		}
+		if next, err := cluster.Lookup(ctx, []region.Query{{Key: first[0].Range.End}}); err != nil || next[0].Leader != l.store && !next[0].IsGap() {
 			continue
 		}
 		if regions, err := firstRegions(ctx, cluster, keys, pageRegions); err == nil {
@@ -246,7 +253,7 @@ func (l *link) separateFailed(p *path, parts []storewire.Part) {
 		if regions, err := firstRegions(p.ctx, l.capture.config.Cluster, keys, pageRegions); err == nil {
 			l.mu.Lock()
 			defer l.unlock()
-			l.stream.ReadApart(regions)
+			l.stream.ReadApart(keys, regions)
 		}
 	})
 }

@@ -144,3 +144,23 @@ func TestALargeOpenTransactionHoldsUpNoLaterWatchThatIsBeingAttached(t *testing.
 		require.Less(t, reads.Load(), int64(answers/2))
 	})
 }
+
+func TestADamagedRegionCostsNoCallForEachNeighbour(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const regions, damaged = 1000, 700
+		c := newCluster(t, 1, regions, true)
+		c.damaged = [][]byte{keyOf(damaged)}
+		var calls atomic.Int64
+		c.onRead = func(region.Range) { calls.Add(1) }
+		r := startCapture(t, c, 1)
+		before, after := r.Watch(c.regions(0, damaged)), r.Watch(c.regions(damaged+1, regions))
+		var now region.Timestamp
+		for range 10 {
+			now = c.tick()
+			time.Sleep(100 * time.Millisecond)
+			r.Advance()
+		}
+		require.Equal(t, now, min(before.Resolved(), after.Resolved()))
+		require.Less(t, calls.Load(), int64(regions/10))
+	})
+}

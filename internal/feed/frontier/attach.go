@@ -98,6 +98,7 @@ func (a *attaching) applyPart(part *storewire.Part, keys region.Range) {
 	case part.Outcome == storewire.Slow:
 		a.wantOnlyIn(Slow, keys, owned)
 	case part.Outcome > storewire.Partial && part.Outcome != storewire.Expired:
+		a.narrow(keys)
 		a.source.postpone(keys)
 	default:
 		a.applyRead(part, keys)

@@ -38,8 +38,8 @@ type Stream struct {
 	kept  []byte
 	// overdue counts the scans that have left their lanes.
 	overdue int
-	// apart, unless nil, has the IDs of the regions that are each read by themselves.
-	apart *keymap.Map[uint64]
+	// apart, unless nil, cuts the keys into stretches that are each read by themselves. regions has the IDs of those that have failed.
+	apart, regions *keymap.Map[uint64]
 	// refused has, for keys that the map has given to another, the newest tick when it first did, and 0 for the rest.
 	refused *keymap.Map[region.Timestamp]
 	// busy says that the last answer was full.
@@ -169,7 +169,7 @@ func (s *Stream) apply(event *storewire.Event, encoded []byte) {
 	case storewire.Tick:
 		s.tick(event.Timestamp)
 		if s.wantDeferred(); s.apart != nil && s.settled() {
-			s.apart = nil
+			s.apart, s.regions = nil, nil
 		}
 	case storewire.Offer:
 		s.offer(event.Keys)

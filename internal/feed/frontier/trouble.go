@@ -10,21 +10,21 @@ import (
 	"quarry.example/quarry/region"
 )
 
-// Overdue says that a scan's store is taking long. The scan goes on, but one of a single range makes room in its
-// lane for another. The store itself ends a scan of several, without the part that is slow.
-// Either gives up its share of maxLargeScans, unless the answer has begun to come. It reports whether the scan is one to Divide.
-func (s *Stream) Overdue(scan *Scan) bool {
+// Overdue says that a scan is taking long. It goes on, but makes room in its lane for another if it is of a single
+// range, or waits only for the replicas. The store itself ends a scan of several, without the part that is slow.
+// Any gives up its share of maxLargeScans, unless the answer has begun to come. It reports whether the scan is one to Divide.
+func (s *Stream) Overdue(scan *Scan, answered bool) bool {
 	if !scan.arriving.Load() {
 		s.frontier.ReleaseLarge(scan)
 	}
-	if len(scan.Ranges) > 1 || scan.overdue || s.overdue == maxOverdue || !slices.Contains(s.scans, scan) {
+	if len(scan.Ranges) > 1 && !answered || scan.overdue || s.overdue == maxOverdue || !slices.Contains(s.scans, scan) {
 		return false
 	}
 	scan.overdue = true
 	s.overdue++
 	s.lanes[scan.lane].scans--
 	s.wake(scan.lane)
-	return scan.Ranges[0].Purpose == storewire.Attach
+	return scan.Ranges[0].Purpose == storewire.Attach && !answered
 }
 
 // Divide has the regions of an overdue scan read apart beside it, since only one of them may be stalled.
@@ -34,7 +34,7 @@ func (s *Stream) Divide(scan *Scan, regions []region.Span) {
 		return
 	}
 	scan.divided = true
-	if s.ReadApart(regions); scan.lane == Slow {
+	if s.apart = withRegions(s.apart, regions); scan.lane == Slow {
 		s.offer(scan.Ranges[0].Keys)
 	} else {
 		// Fresh keys would be read again even once they are attached.
@@ -79,14 +79,37 @@ func (s *Stream) moveOn(scan *Scan) {
 	}
 }
 
-// ReadApart has each of some regions read by itself, until all of the store's keys are attached. A store
-// reads neighbours as one part, and fails them all if it cannot read one.
-func (s *Stream) ReadApart(regions []region.Span) {
-	if s.apart == nil {
-		s.apart = keymap.New[uint64](0, nil)
+// ReadApart names the regions of keys that have failed to be read. A store reads neighbours as one part, and fails
+// them all if it cannot read one. So each failure cuts the part smaller, until all of the store's keys are attached.
+func (s *Stream) ReadApart(failed region.Range, regions []region.Span) {
+	s.regions = withRegions(s.regions, regions)
+	s.narrow(failed)
+}
+
+func withRegions(ids *keymap.Map[uint64], regions []region.Span) *keymap.Map[uint64] {
+	if ids == nil {
+		ids = keymap.New[uint64](0, nil)
 	}
 	for i := range regions {
-		s.apart.Set(regions[i].Range, regions[i].ID)
+		ids.Set(regions[i].Range, regions[i].ID)
+	}
+	return ids
+}
+
+// narrow has keys that have failed read in about failedParts, of whole regions.
+func (s *Stream) narrow(failed region.Range) {
+	const failedParts = 8
+	if s.regions == nil {
+		return
+	}
+	s.apart = withRegions(s.apart, nil)
+	each, passed, first := max(s.regions.Count(failed)/failedParts, 1), 0, uint64(0)
+	for keys, id := range s.regions.Pieces(failed) {
+		if passed%each == 0 || id == 0 || first == 0 {
+			first = id
+		}
+		s.apart.Set(keys, first)
+		passed++
 	}
 }
 

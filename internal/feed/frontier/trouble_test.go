@@ -19,7 +19,7 @@ func TestWhatADividedScanLeavesIsReadOnce(t *testing.T) {
 			c.apply(s, storewire.Event{Kind: storewire.Leave, Keys: all})
 			s.want(lane, all, owned)
 			divided := s.NextScan(lane)
-			require.True(t, s.Overdue(divided))
+			require.True(t, s.Overdue(divided, false))
 			s.Divide(divided, []region.Span{{Region: region.Region{ID: 1, Range: c.regions(0, 1)}}, {Region: region.Region{ID: 2, Range: c.regions(1, 2)}}})
 			beside := nextScan(s)
 			require.Len(t, beside.Ranges, 2)
