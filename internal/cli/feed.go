@@ -26,12 +26,12 @@ type feedCmd struct {
 	clusterFlags
 	listenFlags
 	httpFlags
-	Data      string            `required:"" type:"path" placeholder:"FOLDER" help:"Folder for the changes that slow subscribers have yet to read. Nothing in it outlives the process."`
+	Data      string            `required:"" type:"path" placeholder:"FOLDER" help:"Folder for the log of recent changes. Nothing in it outlives the process."`
 	Listen    string            `default:"127.0.0.1:7500" placeholder:"HOST:PORT" help:"Address to listen on. Default: ${default}."`
 	Advertise string            `placeholder:"HOST:PORT" help:"Address at which subscribers reach this server. Default: that of --listen."`
 	Memory    byteSize          `placeholder:"SIZE" help:"Most memory for the whole process. Default: 1.5GiB, and more if --log-memory is over 256MiB."`
 	LogMemory byteSize          `placeholder:"SIZE" help:"How much of it holds the most recent changes. Default: a sixth."`
-	LogDisk   byteSize          `default:"4GiB" placeholder:"SIZE" help:"Most to keep on disk behind that. Default: ${default}."`
+	LogDisk   byteSize          `default:"64GiB" placeholder:"SIZE" help:"Most to keep on disk, for subscribers that are behind. The log never takes more than it leaves free. Default: ${default}."`
 	StoreVia  map[uint64]string `placeholder:"ID=HOST:PORT" mapsep:"," help:"Dial this store through another address, such as a proxy's."`
 }
 

@@ -1,6 +1,9 @@
 package changelog
 
-import "quarry.example/quarry/region"
+import (
+	"quarry.example/quarry/internal/feed/keymap"
+	"quarry.example/quarry/region"
+)
 
 // Start says that the caller will append every change to keys that is later than base. It must come
 // before those changes, and before any resolved timestamp that rests on them. The base of keys that
@@ -43,15 +46,40 @@ func (l *Log) rebase(keys region.Range, change func(region.Timestamp) region.Tim
 func (l *Log) Base(keys region.Range) region.Timestamp {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
-	return max(l.dropped, l.startedAfter(keys))
-}
-
-// startedAfter is Base, had no block been dropped. The caller holds mu.
-func (l *Log) startedAfter(keys region.Range) (base region.Timestamp) {
+	base := l.lost
 	for _, piece := range l.bases.Pieces(keys) {
-		if base = max(base, piece); base == Never {
-			break
-		}
+		base = max(base, piece)
 	}
 	return base
+}
+
+// rebase brings started up to date. The caller holds the log's mu.
+func (c *Cursor) rebase() {
+	c.started, c.rebased = 0, c.log.rebased
+	for keys, base := range c.log.bases.Pieces(c.keys) {
+		if c.supplied == nil || !keys.Overlaps(c.supplied.Keys) || !keymap.Clip(keys, c.supplied.Keys).Equal(keys) {
+			c.started = max(c.started, base)
+		}
+	}
+}
+
+// lacking returns the Progress of a cursor some of whose keys were started later than after.
+func (c *Cursor) lacking(after region.Timestamp) (p Progress) {
+	c.log.mu.RLock()
+	defer c.log.mu.RUnlock()
+	for keys, base := range c.log.bases.Pieces(c.keys) {
+		if base <= after {
+			continue
+		}
+		if p.Base == 0 {
+			p.Lacking.Start = keys.Start
+		}
+		p.Base, p.Lacking.End = max(p.Base, base), keys.End
+	}
+	// Keys that were stopped a moment ago may have been started since.
+	if p.Base == 0 {
+		return Progress{Base: c.started, Lacking: c.keys}
+	}
+	p.Lacking = p.Lacking.Clone()
+	return p
 }

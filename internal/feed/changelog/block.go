@@ -23,6 +23,8 @@ type Block struct {
 	heads []head
 	// gates has each change's, as far as the last that has one.
 	gates []region.Timestamp
+	// origins has each change's, if the block is a piece of a segment.
+	origins []byte
 
 	oldest, newest region.Timestamp
 }
@@ -33,9 +35,12 @@ type head [2]uint64
 const headBytes = 16
 
 func headOf(key []byte) head {
-	var padded [headBytes]byte
-	copy(padded[:], key)
-	return head{binary.BigEndian.Uint64(padded[:]), binary.BigEndian.Uint64(padded[8:])}
+	if len(key) < headBytes {
+		var padded [headBytes]byte
+		copy(padded[:], key)
+		key = padded[:]
+	}
+	return head{binary.BigEndian.Uint64(key), binary.BigEndian.Uint64(key[8:])}
 }
 
 func (h head) compare(other head) int {
@@ -46,8 +51,10 @@ func (h head) compare(other head) int {
 }
 
 // NewBlock takes over a well-formed run of encoded changes that is already in key order.
-func NewBlock(run []byte) *Block {
-	b := &Block{data: run, starts: []uint32{0}, oldest: Never}
+func NewBlock(run []byte) *Block { return newBlock(run, 0) }
+
+func newBlock(run []byte, expected int) *Block {
+	b := &Block{data: run, starts: make([]uint32, 1, expected+1), heads: make([]head, 0, expected), oldest: Never}
 	var c region.Change
 	for n := feedwire.ReadChange(run, &c); n > 0; n = feedwire.ReadChange(run, &c) {
 		run = run[n:]
@@ -98,7 +105,7 @@ func (b *Block) ReadFrom(out *Batch, w Window, from Position) (reached Position,
 		c := b.change(i)
 		return cmp.Or(bytes.Compare(c.Key, from.Key), cmp.Compare(c.Timestamp, from.After)) > 0
 	})
-	next, done := b.read(out, w, 0, first)
+	next, done := b.read(out, w, 0, anyOrigin, first)
 	if next == first {
 		return from, done
 	}
@@ -106,19 +113,32 @@ func (b *Block) ReadFrom(out *Batch, w Window, from Position) (reached Position,
 	return Position{Key: bytes.Clone(last.Key), After: last.Timestamp}, done
 }
 
+// origins selects the changes of a segment by where they were.
+type origins struct{ first, last origin }
+
+var anyOrigin = origins{0, math.MaxUint32}
+
+func (b *Block) isAmong(i int, some origins) bool {
+	if some == anyOrigin {
+		return true
+	}
+	at := binary.NativeEndian.Uint32(b.origins[originBytes*i:])
+	return some.first <= at && at <= some.last
+}
+
 // read fills out with the changes in w, from index from on. It returns the index to go on from.
-func (b *Block) read(out *Batch, w Window, gate region.Timestamp, from int) (next int, done bool) {
+func (b *Block) read(out *Batch, w Window, gate region.Timestamp, among origins, from int) (next int, done bool) {
 	if b.newest <= w.After {
 		return from, true
 	}
 	next, end := b.share(w.Keys, from)
-	if b.oldest > w.After && b.newest <= w.Through && next >= len(b.gates) && out.Withhold == nil {
+	if b.oldest > w.After && b.newest <= w.Through && next >= len(b.gates) && among == anyOrigin && out.Withhold == nil {
 		next += b.copyOut(out, next, end)
 		return next, next == end
 	}
 	for ; next < end; next++ {
 		c := b.change(next)
-		wanted := c.Timestamp > w.After && c.Timestamp <= w.Through && (next >= len(b.gates) || b.gates[next] <= gate)
+		wanted := c.Timestamp > w.After && c.Timestamp <= w.Through && b.isAmong(next, among) && (next >= len(b.gates) || b.gates[next] <= gate)
 		if wanted && (out.Withhold == nil || !out.Withhold(c.Key)) && b.copyOut(out, next, next+1) == 0 {
 			break
 		}

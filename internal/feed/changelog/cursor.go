@@ -1,7 +1,7 @@
 package changelog
 
 import (
-	"errors"
+	"math"
 	"sort"
 	"sync/atomic"
 	"time"
@@ -9,69 +9,89 @@ import (
 	"quarry.example/quarry/region"
 )
 
-// blocksPerRead bounds the work of a Read that finds little in its range.
-const blocksPerRead = 64
+const (
+	// entriesPerRead bounds the work of a Read that finds little in its range.
+	entriesPerRead = 64
+	// diskWait is how long one Read waits for the disk. Its goroutine serves live subscribers too.
+	diskWait = 2 * time.Millisecond
+)
 
 // Cursor is one reader's place in a log. One goroutine uses it at a time.
 type Cursor struct {
+	// Wake, if set, is called on another goroutine when the disk has given what a Read did not wait for.
+	Wake func()
+
 	log  *Log
 	keys region.Range
-	// next is the number of the block to read next, and index is where to go on within it.
-	next  atomic.Uint64
-	index int
-	// dropped is the log's when the cursor was placed. started is the base of its keys, as of the
-	// log's count rebased.
-	dropped, started region.Timestamp
-	required         region.Timestamp
-	rebased          uint64
+	// next is the number of the block to read next, and within where to go on in that.
+	next atomic.Uint64
+	within
+	// started is the base of the keys that are not supplied, as of the log's count rebased.
+	started  region.Timestamp
+	required region.Timestamp
+	rebased  uint64
+	// supplied, unless it is nil, is what the reader has got elsewhere. The cursor reads nothing later meanwhile.
+	supplied *Window
 
-	// The last Read or Skip passed lastRead blocks, and saw the log's tail at end. reached is the newest
-	// timestamp up to the cursor's next block, or Never if there was none.
+	// The last Read or Skip passed lastRead entries, and saw the log's tail at end. reached is the newest
+	// timestamp up to the cursor's next entry, or Never if there was none.
 	lastRead int
 	end      uint64
 	reached  region.Timestamp
 	survey   survey
+	// deadline ends the present Read's wait for the disk. It is zero until that begins.
+	deadline time.Time
+}
+
+// within is a place in an entry.
+type within struct {
+	// index is of the change that comes next in the block, and atLarge says that a Pin has refused that.
+	index   int
+	atLarge bool
+	// Once the block has left memory those stay, and say which changes of its segment are left. The cursor
+	// is then at one of a piece's.
+	piece, inPiece int
 }
 
 // Open returns a cursor for the changes to keys that are later than after.
 func (l *Log) Open(keys region.Range, after region.Timestamp) *Cursor {
 	c := &Cursor{log: l, keys: keys}
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	c.started, c.rebased = l.startedAfter(keys), l.rebased
-	c.place(after)
-	l.cursors.open.Store(c, nil)
-	l.cursors.count.Add(1)
+	c.place(after, nil)
+	l.cursors.Store(c, nil)
 	return c
 }
 
-// place puts the cursor at the first block with anything later than after. The caller holds the
-// log's mu.
-func (c *Cursor) place(after region.Timestamp) {
+// place puts the cursor at the first entry with anything later than after.
+func (c *Cursor) place(after region.Timestamp, supplied *Window) {
 	l := c.log
-	next := l.first + uint64(sort.Search(len(l.entries), func(i int) bool { return l.entries[i].ceiling > after }))
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	var next uint64
+	for _, entries := range [][]entry{l.segments, l.blocks} {
+		if i := sort.Search(len(entries), func(i int) bool { return entries[i].ceiling > after }); i > 0 {
+			next = max(next, entries[i-1].end)
+		}
+	}
 	c.next.Store(next)
-	c.index, c.dropped, c.survey = 0, l.dropped, survey{}
-	l.cursors.placed(next)
+	c.within, c.survey, c.supplied = within{}, survey{}, supplied
+	c.rebase()
 }
+
+// Supply says that the reader has got the changes in w elsewhere, as Progress.Lacking asked of it. w.After is
+// the reader's after. The cursor reads the other keys as far as w.Through before it asks for more.
+func (c *Cursor) Supply(w Window) { c.place(w.After, &w) }
 
 // Require has the cursor read the changes that are gated by base or earlier, and nothing before it has come as far as base.
 // If that is news, the cursor goes back to after: it may have passed such changes, and they are not appended again.
 func (c *Cursor) Require(base, after region.Timestamp) {
-	if base <= c.required {
-		return
+	if base > c.required {
+		c.required = base
+		c.place(after, nil)
 	}
-	c.log.mu.RLock()
-	defer c.log.mu.RUnlock()
-	c.required = base
-	c.place(after)
 }
 
 // Close lets the log forget what only this cursor needed.
-func (c *Cursor) Close() {
-	c.log.cursors.open.Delete(c)
-	c.log.cursors.count.Add(-1)
-}
+func (c *Cursor) Close() { c.log.cursors.Delete(c) }
 
 // Progress is where a Read left its cursor.
 type Progress struct {
@@ -79,39 +99,61 @@ type Progress struct {
 	// the Read began.
 	Through region.Timestamp
 	// More says that further changes are in the log. Blocked says that none could be read yet, because
-	// the disk was taken or a Pin refused.
+	// the disk was taken or slow, or a Pin refused.
 	More, Blocked bool
 	// Since is when the first of those further changes could be read.
 	Since time.Time
-	// Base, unless it is 0, says that nothing was read because the log has only the changes later
-	// than this. The caller must get the others elsewhere, and then read again.
-	Base region.Timestamp
+	// Base, unless it is 0, says that nothing was read because the log lacks changes up to this, all of them
+	// to keys in Lacking. The caller gets some or all of those elsewhere. It then reads again, from a later
+	// timestamp or after a Supply.
+	Base    region.Timestamp
+	Lacking region.Range
 }
 
 // Read fills out, which must be empty, with the cursor's next changes that are later than after.
 // That must not fall from one call to the next. Read never waits for another reader.
 func (c *Cursor) Read(out *Batch, after region.Timestamp) Progress {
-	var room [blocksPerRead + 1]upcoming
-	ahead, openOldest := c.peek(room[:], after)
-	if base := max(c.dropped, c.started, c.required); base > after {
-		return Progress{Base: base}
+	if c.supplied != nil && c.supplied.Through <= after {
+		c.place(after, nil)
+	}
+	if c.supplied == nil {
+		return c.read(out, Window{c.keys, after, Never})
+	}
+	progress := c.read(out, Window{c.keys, after, c.supplied.Through})
+	progress.More = progress.More || progress.Through >= c.supplied.Through
+	progress.Through = min(progress.Through, c.supplied.Through)
+	return progress
+}
+
+func (c *Cursor) read(out *Batch, w Window) Progress {
+	var room [entriesPerRead + 1]upcoming
+	ahead, openOldest := c.peek(room[:0])
+	if c.required > w.After {
+		return Progress{Base: max(c.required, c.started), Lacking: c.keys}
+	}
+	if c.started > w.After {
+		return c.lacking(w.After)
 	}
 	read := 0
-	for ; read < min(len(ahead), blocksPerRead); read++ {
-		block, err := ahead[read].load(c.log.disk)
-		if err != nil {
-			if !errors.Is(err, errDiskTaken) {
-				c.log.dropThrough(c.next.Load() + uint64(read))
-			}
+	for c.deadline = (time.Time{}); read < min(len(ahead), entriesPerRead); read++ {
+		e := &ahead[read]
+		done := e.ceiling <= w.After
+		switch {
+		case done:
+		case e.block != nil:
+			c.index, done = e.block.read(out, w, c.required, anyOrigin, c.index)
+			c.atLarge = !done && out.Size() == 0
+		case e.segment != nil:
+			done = c.readSegment(out, e.segment, w)
+		case read == 0:
+			return Progress{Base: e.ceiling, Lacking: c.keys}
+		}
+		if !done {
 			break
 		}
-		var done bool
-		if c.index, done = block.read(out, Window{c.keys, after, Never}, c.required, c.index); !done {
-			break
-		}
-		c.index = 0
+		c.next.Store(e.end)
+		c.within = within{}
 	}
-	c.next.Add(uint64(read))
 	if c.lastRead, c.reached = read, Never; read == len(ahead) {
 		return Progress{Through: before(openOldest)}
 	}
@@ -120,41 +162,63 @@ func (c *Cursor) Read(out *Batch, after region.Timestamp) Progress {
 	return Progress{Through: before(min(openOldest, next.lowest)), More: true, Blocked: read == 0 && out.Size() == 0, Since: next.sealed}
 }
 
+// readSegment reads what the cursor had not when the segment's blocks left memory.
+func (c *Cursor) readSegment(out *Batch, s *segment, w Window) (done bool) {
+	first, end := s.share(c.keys)
+	for {
+		left := origins{originOf(c.next.Load()-s.first, c.index), math.MaxUint32}
+		// The reader may be in the middle of a large change, so that one comes first.
+		if c.atLarge {
+			left.last = left.first
+		}
+		for c.piece = max(c.piece, first); c.piece < end; c.piece, c.inPiece = c.piece+1, 0 {
+			block := c.load(s, c.piece, end)
+			if block == nil {
+				return false
+			}
+			if c.inPiece, done = block.read(out, w, 0, left, c.inPiece); !done {
+				return false
+			}
+		}
+		if !c.atLarge {
+			return true
+		}
+		c.within = within{index: c.index + 1}
+	}
+}
+
+func (c *Cursor) load(s *segment, piece, end int) *Block {
+	if c.deadline.IsZero() {
+		c.deadline = time.Now().Add(diskWait)
+	}
+	return c.log.disk.load(pieceName{s, piece}, end, c.deadline, c.Wake)
+}
+
 func before(ts region.Timestamp) region.Timestamp { return max(ts, 1) - 1 }
 
 // upcoming is what a reader needs of an entry.
 type upcoming struct {
 	block           *Block
-	spill           *spill
+	segment         *segment
+	end             uint64
 	ceiling, lowest region.Timestamp
 	sealed          time.Time
 }
 
-func (u upcoming) load(d *disk) (*Block, error) {
-	if u.block != nil {
-		return u.block, nil
-	}
-	return d.read(u.spill)
-}
-
-// peek brings the cursor's bases up to date. It returns the entries that come next, and the oldest
+// peek brings the cursor's base up to date. It fills room with the entries that come next, and returns the oldest
 // timestamp that is in no entry yet.
-func (c *Cursor) peek(room []upcoming, after region.Timestamp) ([]upcoming, region.Timestamp) {
+func (c *Cursor) peek(room []upcoming) (ahead []upcoming, openOldest region.Timestamp) {
 	l := c.log
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	if c.rebased != l.rebased {
-		c.started, c.rebased = l.startedAfter(c.keys), l.rebased
+		c.rebase()
 	}
-	if c.next.Load() < l.first {
-		c.place(after)
+	for e := range l.entriesFrom(c.next.Load()) {
+		if room = append(room, upcoming{e.block, e.segment, e.end, e.ceiling, e.lowest, e.sealed}); len(room) == cap(room) {
+			break
+		}
 	}
-	entries := l.entries[c.next.Load()-l.first:]
-	room = room[:min(len(room), len(entries))]
-	for i := range room {
-		room[i] = upcoming{entries[i].block, entries[i].spill, entries[i].ceiling, entries[i].lowest, entries[i].sealed}
-	}
-	openOldest, end := l.tail()
-	c.end = end
+	openOldest, c.end = l.tail()
 	return room, openOldest
 }

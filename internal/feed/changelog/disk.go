@@ -1,46 +1,48 @@
 package changelog
 
 import (
-	"encoding/binary"
-	"errors"
-	"hash/crc32"
 	"io"
 	"os"
+	"runtime"
 	"slices"
+	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 	"weak"
-
-	"golang.org/x/sync/semaphore"
-
-	"quarry.example/quarry/region"
 )
 
-// diskReaders is how many cursors read from disk at once. Each reads one block.
-const diskReaders = 2
-
-// hungAfter is how long a read may take before its block counts as unreadable. Its cursor's goroutine serves
-// other subscribers too, and the stores have the same changes.
-const hungAfter = 3 * time.Second
-
-var (
-	castagnoli   = crc32.MakeTable(crc32.Castagnoli)
-	errDamaged   = errors.New("a block on disk fails its checksum")
-	errDiskTaken = errors.New("other cursors are reading the disk")
-	errDiskHung  = errors.New("a read of the disk has not returned")
+const (
+	// diskReaders is how many reads are made at once. Each takes pieces in a row, until it has readBytes.
+	diskReaders, readBytes = 4, 256 << 10
+	// hungAfter is how long a read may take before its segment counts as unreadable. The stores have the same changes.
+	hungAfter = 3 * time.Second
+	// A file takes segments until it has this share of the log, or twice that while another is being closed.
+	fileShare = 16
 )
 
-// disk holds blocks in files that have no name, so that they vanish however the process ends. No
-// other process reads them, which is why their checksums stay in memory and they need no version.
+// disk holds segments in files that have no name, so that they vanish however the process ends.
 type disk struct {
-	dir       string
-	fileBytes int64
-	current   *file
-	// made has the files that write has yet to see closed.
+	dir string
+	// failed is told of a segment that cannot be read.
+	failed func(*segment)
+
+	// The next three belong to whoever writes. made has the files that it has yet to see closed.
+	current *file
 	made    []*file
-	readers *semaphore.Weighted
-	// hung counts the readers that have been given up, and still have their places.
-	hung atomic.Int64
+	writer  segmentWriter
+
+	mu sync.Mutex
+	// loaded has the pieces that are in memory, until they are collected. Their readers share them.
+	loaded map[pieceName]weak.Pointer[Block]
+	// reading has the first piece of each read under way, and hung counts those that have been given up.
+	reading map[pieceName]bool
+	hung    int
+}
+
+type pieceName struct {
+	segment *segment
+	index   int
 }
 
 // storage is an *os.File.
@@ -51,7 +53,7 @@ type storage interface {
 	Stat() (os.FileInfo, error)
 }
 
-// file is closed when the last block in it is dropped.
+// file is closed when the last segment in it is dropped.
 type file struct {
 	storage
 	size   int64
@@ -69,18 +71,19 @@ func (f *file) release() {
 	}
 }
 
-// spill locates a block on disk.
-type spill struct {
-	file           *file
-	offset         int64
-	size, checksum uint32
-	// gates is how many follow the changes.
-	gates  uint32
-	loaded atomic.Pointer[weak.Pointer[Block]]
+func (f *file) isDropped() bool { return f.users.Load() == 0 }
+
+func (f *file) isClosed() bool {
+	select {
+	case <-f.closed:
+		return true
+	default:
+		return false
+	}
 }
 
-func newDisk(dir string, fileBytes int64) *disk {
-	return &disk{dir: dir, fileBytes: fileBytes, readers: semaphore.NewWeighted(diskReaders)}
+func newDisk(dir string, failed func(*segment)) *disk {
+	return &disk{dir: dir, failed: failed, loaded: map[pieceName]weak.Pointer[Block]{}, reading: map[pieceName]bool{}}
 }
 
 func (d *disk) close() {
@@ -90,96 +93,121 @@ func (d *disk) close() {
 	}
 }
 
-// awaitDropped returns once the files that nothing uses have given their space back.
-func (d *disk) awaitDropped() {
-	d.made = slices.DeleteFunc(d.made, func(f *file) bool {
-		dropped := f.users.Load() == 0
-		if dropped {
+func (d *disk) free() (bytes int64, err error) {
+	var stat syscall.Statfs_t
+	err = syscall.Statfs(d.dir, &stat)
+	return int64(stat.Bavail * uint64(stat.Bsize)), os.NewSyscallError("statfs", err)
+}
+
+// write saves blocks as a segment, beside used bytes of others. The caller releases the segment's file once.
+func (d *disk) write(first uint64, blocks []*Block, used int64) (*segment, error) {
+	d.made = slices.DeleteFunc(d.made, (*file).isClosed)
+	if slices.ContainsFunc(d.made, (*file).isDropped) {
+		used *= 2
+	}
+	if d.current == nil || d.current.size >= used/fileShare {
+		if err := d.nextFile(); err != nil {
+			return nil, err
+		}
+	}
+	s := &segment{first: first, file: d.current, offset: d.current.size}
+	if err := d.writer.write(s, blocks); err != nil {
+		d.close()
+		return nil, err
+	}
+	s.file.size += s.diskBytes()
+	s.file.users.Add(1)
+	return s, nil
+}
+
+// nextFile makes one, once those that nothing uses have given their space back.
+func (d *disk) nextFile() error {
+	d.close()
+	for _, f := range d.made {
+		if f.isDropped() {
 			<-f.closed
 		}
-		return dropped
-	})
-}
-
-func (b *Block) spilledBytes() int { return len(b.data) + 8*len(b.gates) }
-
-// write saves a block. The caller releases the spill's file once.
-func (d *disk) write(block *Block) (*spill, error) {
-	data, err := binary.Append(slices.Clip(block.data), binary.NativeEndian, block.gates)
+	}
+	created, err := os.CreateTemp(d.dir, "changes-*")
 	if err != nil {
-		return nil, err
+		return err
 	}
-	if d.current == nil || d.current.size >= d.fileBytes {
-		d.close()
-		d.awaitDropped()
-		created, err := os.CreateTemp(d.dir, "changes-*")
-		if err != nil {
-			return nil, err
-		}
-		d.current = &file{storage: created, closed: make(chan struct{})}
-		d.made = append(d.made, d.current)
-		d.current.users.Add(1)
-		if err := os.Remove(created.Name()); err != nil {
-			return nil, err
-		}
-	}
-	f := d.current
-	if _, err := f.WriteAt(data, f.size); err != nil {
-		d.close()
-		return nil, err
-	}
-	spilled := &spill{file: f, offset: f.size, size: uint32(len(data)), gates: uint32(len(block.gates)), checksum: crc32.Checksum(data, castagnoli)}
-	spilled.loaded.Store(new(weak.Make(block)))
-	f.size += int64(len(data))
-	f.users.Add(1)
-	return spilled, nil
+	d.current = &file{storage: created, closed: make(chan struct{})}
+	d.made = append(d.made, d.current)
+	d.current.users.Add(1)
+	return os.Remove(created.Name())
 }
 
-// read returns a spilled block. Its readers share one copy, for as long as that stays in memory.
-func (d *disk) read(s *spill) (*Block, error) {
-	if block := s.loaded.Load().Value(); block != nil {
-		return block, nil
+// load returns a piece, and reads ahead as far as end at most. It returns nil if the disk is taken, or has not
+// given the piece by the deadline. In that last case it calls late, if there is one, when the read ends.
+func (d *disk) load(name pieceName, end int, deadline time.Time, late func()) *Block {
+	d.mu.Lock()
+	block, allHung := d.loaded[name].Value(), d.hung == diskReaders
+	begins := block == nil && !d.reading[name] && len(d.reading) < diskReaders
+	if begins {
+		d.reading[name] = true
 	}
-	if d.hung.Load() == diskReaders {
-		return nil, errDiskHung
+	d.mu.Unlock()
+	if block == nil && allHung {
+		d.failed(name.segment)
 	}
-	if !d.readers.TryAcquire(1) {
-		return nil, errDiskTaken
+	if !begins {
+		return block
 	}
-	var block *Block
-	done := make(chan error, 1)
+	done, left := make(chan *Block), make(chan struct{})
+	defer close(left)
 	go func() {
-		var err error
-		block, err = s.read()
-		d.readers.Release(1)
-		done <- err
+		select {
+		case done <- d.read(name, end):
+		case <-left:
+			if late != nil {
+				late()
+			}
+		}
 	}()
 	select {
-	case err := <-done:
-		return block, err
-	case <-time.After(hungAfter):
-		d.hung.Add(1)
-		go func() {
-			<-done //nolint:errcheck // Its block has been dropped.
-			d.hung.Add(-1)
-		}()
-		return nil, errDiskHung
+	case block = <-done:
+	case <-time.After(time.Until(deadline)):
 	}
+	return block
 }
 
-func (s *spill) read() (*Block, error) {
-	data := make([]byte, s.size)
-	if _, err := s.file.ReadAt(data, s.offset); err != nil {
-		return nil, err
+func (d *disk) read(first pieceName, end int) (firstBlock *Block) {
+	s := first.segment
+	overdue := time.AfterFunc(hungAfter, func() {
+		d.mu.Lock()
+		d.hung++
+		d.mu.Unlock()
+		d.failed(s)
+	})
+	for i := first.index; i == first.index || i < end && s.pieces[i].end-s.before(first.index).end <= readBytes; i++ {
+		block, err := s.read(i)
+		if err != nil {
+			d.failed(s)
+			break
+		}
+		if d.remember(pieceName{s, i}, block); firstBlock == nil {
+			firstBlock = block
+		}
 	}
-	if crc32.Checksum(data, castagnoli) != s.checksum {
-		return nil, errDamaged
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if delete(d.reading, first); !overdue.Stop() {
+		d.hung--
 	}
-	block := NewBlock(data[:s.size-8*s.gates])
-	block.gates = make([]region.Timestamp, s.gates)
-	if _, err := binary.Decode(data[len(block.data):], binary.NativeEndian, block.gates); err != nil {
-		return nil, err
-	}
-	s.loaded.Store(new(weak.Make(block)))
-	return block, nil
+	return firstBlock
+}
+
+func (d *disk) remember(name pieceName, block *Block) {
+	pointer := weak.Make(block)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.loaded[name] = pointer
+	runtime.AddCleanup(block, func(name pieceName) {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		if d.loaded[name] == pointer {
+			delete(d.loaded, name)
+		}
+	}, name)
 }

@@ -3,9 +3,9 @@ package changelog
 import "quarry.example/quarry/region"
 
 const (
-	// A survey may search searchesPerBlock blocks for each that its cursor has read, so it costs a bounded
+	// A survey may search searchesPerEntry entries for each that its cursor has read, so it costs a bounded
 	// multiple of the reading. One step passes at most surveySteps entries that need no search.
-	searchesPerBlock, surveySteps = 8, 4096
+	searchesPerEntry, surveySteps = 8, 4096
 )
 
 // survey goes ahead of a cursor, to learn whether the old changes that it has yet to pass are to its own keys.
@@ -21,6 +21,9 @@ type survey struct {
 //
 // That is often further than through, which stops at any key's oldest change, and it is so even while other keys' keep coming.
 func (c *Cursor) Resolve(promised, through, after region.Timestamp) region.Timestamp {
+	if c.supplied != nil {
+		promised = min(promised, c.supplied.Through)
+	}
 	if through >= promised {
 		return promised
 	}
@@ -37,38 +40,63 @@ func (c *Cursor) Resolve(promised, through, after region.Timestamp) region.Times
 func (c *Cursor) advanceSurvey(after region.Timestamp) bool {
 	s := &c.survey
 	s.next = max(s.next, c.next.Load())
-	for searches := min(searchesPerBlock*c.lastRead, blocksPerRead); s.next < s.end && searches > 0; searches-- {
+	for searches := min(searchesPerEntry*c.lastRead, entriesPerRead); s.next < s.end && searches > 0; searches-- {
 		suspect, found := c.log.nextSuspect(s)
 		if !found {
 			break
 		}
-		block, err := suspect.load(c.log.disk)
-		if err != nil {
+		oldest, known := c.oldestIn(&suspect, after)
+		if !known {
 			break
 		}
-		s.bound, s.next = min(s.bound, before(block.oldestIn(c.keys, after))), s.next+1
+		s.bound, s.next = min(s.bound, before(oldest)), suspect.end
 	}
 	return s.next >= s.end
 }
 
-// nextSuspect moves a survey on to a block that has a change, to any key, at or before its bound.
-func (l *Log) nextSuspect(s *survey) (suspect upcoming, found bool) {
+// nextSuspect moves a survey on to an entry that has a change, to any key, at or before its bound.
+func (l *Log) nextSuspect(s *survey) (suspect entry, found bool) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
-	if s.next < l.first {
-		return upcoming{}, false
-	}
-	sealed := l.first + uint64(len(l.entries))
-	for last := min(s.end, sealed, s.next+surveySteps); s.next < last; s.next++ {
-		switch e := &l.entries[s.next-l.first]; {
+	steps := 0
+	for e := range l.entriesFrom(s.next) {
+		switch steps++; {
+		case s.next >= s.end || steps > surveySteps:
+			return entry{}, false
 		case e.oldest <= s.bound:
-			return upcoming{block: e.block, spill: e.spill}, true
+			return *e, true
 		case e.lowest > s.bound:
-			s.next = min(s.end, sealed)
-			return upcoming{}, false
+			s.next = min(s.end, l.end())
+			return entry{}, false
 		}
+		s.next = e.end
 	}
-	return upcoming{}, false
+	return entry{}, false
+}
+
+// oldestIn returns a timestamp that none of an entry's changes is before, of those to the cursor's keys that are
+// later than after and within the survey's bound. Of a segment, it reads only the two pieces that have other keys too.
+func (c *Cursor) oldestIn(e *entry, after region.Timestamp) (oldest region.Timestamp, known bool) {
+	if e.block != nil {
+		return e.block.oldestIn(c.keys, after), true
+	}
+	if e.segment == nil {
+		return e.oldest, true
+	}
+	oldest = Never
+	first, end := e.segment.share(c.keys)
+	for i := first; i < end; i++ {
+		inPiece := e.segment.pieces[i].oldest
+		if inPiece <= c.survey.bound && (i == first || i == end-1) {
+			block := c.load(e.segment, i, i+1)
+			if block == nil {
+				return 0, false
+			}
+			inPiece = block.oldestIn(c.keys, after)
+		}
+		oldest = min(oldest, inPiece)
+	}
+	return oldest, true
 }
 
 // oldestIn returns the oldest timestamp that is later than after, of the changes to keys, or Never.

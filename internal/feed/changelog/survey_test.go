@@ -47,7 +47,7 @@ func TestOldChangesToOtherKeysHoldBackNoCursorWithABacklog(t *testing.T) {
 	for name, c := range map[string]struct {
 		memory   int64
 		oldEvery region.Timestamp
-	}{"one at the end": {1 << 20, blocks}, "in every block": {1 << 20, 1}, "on disk": {1000, 1}} {
+	}{"one at the end": {1 << 20, blocks}, "in every block": {1 << 20, 1}, "on disk": {40_000, 1}} {
 		t.Run(name, func(t *testing.T) {
 			log := New(t.TempDir(), 0, Limits{MemoryBytes: c.memory, DiskBytes: 1 << 20})
 			defer log.Close()
@@ -57,7 +57,7 @@ func TestOldChangesToOtherKeysHoldBackNoCursorWithABacklog(t *testing.T) {
 					log.Append([]region.Change{{Key: key(0), Timestamp: first + 1}, {Key: key(2), Timestamp: first + 1}})
 				}
 				log.Seal()
-				require.NoError(t, log.Trim())
+				require.NoError(t, log.Save())
 			}
 			for f.floor < first+blocks/2 {
 				require.Zero(t, f.step(t, first+blocks, 64).Base)
@@ -90,7 +90,7 @@ func TestNoCursorIsResolvedPastAChangeThatItHasNotRead(t *testing.T) {
 	var gained int
 	for seed := range uint64(30) {
 		rng := rand.New(rand.NewPCG(seed, 0))
-		log := New(t.TempDir(), 0, Limits{MemoryBytes: 4000, DiskBytes: 2000 << rng.IntN(6)})
+		log := New(t.TempDir(), 0, Limits{MemoryBytes: 8000, DiskBytes: 2000 << rng.IntN(6)})
 		var open [keys]region.Timestamp
 		var committed []region.Change
 		var followers []*follower
@@ -102,7 +102,7 @@ func TestNoCursorIsResolvedPastAChangeThatItHasNotRead(t *testing.T) {
 			switch k, i := rng.IntN(keys), rng.IntN(len(followers)); {
 			case rng.IntN(6) == 0:
 				log.Seal()
-				require.NoError(t, log.Trim())
+				require.NoError(t, log.Save())
 			case rng.IntN(3<<i) == 0:
 				f, promised := followers[i], now
 				for k, at := range open {

@@ -32,9 +32,9 @@ type sweptBlock struct {
 func (s *Sweep) Begin(l *Log) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
-	end := l.first + uint64(len(l.entries))
-	s.first, s.end = max(s.end, l.first+uint64(l.onDisk), end-min(end, sweptBlocks)), end
-	for _, e := range l.entries[s.first-l.first:] {
+	end := l.end()
+	s.first, s.end = max(s.end, l.first, end-min(end, sweptBlocks)), end
+	for _, e := range l.blocks[s.first-l.first:] {
 		s.blocks = append(s.blocks, sweptBlock{Block: e.block})
 	}
 	openOldest, tail := l.tail()
@@ -51,7 +51,7 @@ func (s *Sweep) End() {
 // Skip does what c.Read would, if that is to read nothing and reach the end of the log. It returns
 // the Progress's Through. Cursors must come in the order of their ranges' starts.
 func (s *Sweep) Skip(c *Cursor, after region.Timestamp) (through region.Timestamp, skipped bool) {
-	if next := c.next.Load(); next < s.first || next > s.end || c.rebased != s.rebased || max(c.dropped, c.started, c.required) > after {
+	if next := c.next.Load(); next < s.first || next > s.end || c.rebased != s.rebased || max(c.started, c.required) > after || c.supplied != nil {
 		return 0, false
 	}
 	if !s.exhausted && bytes.Compare(s.key, c.keys.Start) < 0 {

@@ -57,7 +57,7 @@ func (f *follower) expectAt(s *feedServer, ts region.Timestamp) {
 func (w *world) settle(n int) (all, others []*feedServer) {
 	var captures []*fakeCapture
 	for range n {
-		all = append(all, w.serve(changelog.Limits{MemoryBytes: w.logBytes}))
+		all = append(all, w.serve(changelog.Limits{MemoryBytes: w.logBytes, DiskBytes: w.logBytes}))
 		captures = append(captures, w.newest)
 	}
 	w.await("settling", func() bool {

@@ -37,8 +37,8 @@ import (
 	"quarry.example/quarry/server/internal/transport/port"
 )
 
-// DefaultDiskBytes is the default limit on the log's files.
-const DefaultDiskBytes = 4 << 30
+// DefaultDiskBytes is the default limit on the log's files: the default retention window, at 100 MiB a second.
+const DefaultDiskBytes = 64 << 30
 
 const (
 	// refreshEvery is how often the time, the feed servers and the retention point are read.
@@ -66,7 +66,7 @@ type Config struct {
 	Listen, Advertise string
 	// TLS is nil for plain TCP.
 	TLS *tls.Config
-	// Dir takes the part of the log that does not fit in memory.
+	// Dir takes the log's files.
 	Dir string
 	// MemoryBytes is the limit for the whole process, and Limits bounds the log. Zero is the default.
 	MemoryBytes int64
@@ -194,7 +194,7 @@ func (s *Server) Run(ctx context.Context) error {
 	running.Go(func() error { return s.source.capture.Run(alive) })
 	for _, run := range []func(context.Context){
 		s.mesh.Run, s.source.advance, s.source.watch, s.port.Serve,
-		s.repeat(0, "spilling the log to disk", s.trim),
+		s.repeat(0, "saving the log to disk", s.saveLog),
 		s.repeat(refreshEvery, "reading the feed registry", s.refresh),
 		s.repeat(registerEvery, "registering", s.register),
 		s.repeat(renewEvery, "measuring progress", s.measure),
@@ -231,10 +231,10 @@ func (s *Server) join(ctx context.Context) error {
 	}
 }
 
-func (s *Server) trim(ctx context.Context) error {
+func (s *Server) saveLog(ctx context.Context) error {
 	select {
-	case <-s.log.Full():
-		return s.log.Trim()
+	case <-s.log.Unsaved():
+		return s.log.Save()
 	case <-ctx.Done():
 		return nil
 	}
@@ -259,6 +259,7 @@ func (s *Server) refresh(ctx context.Context) error {
 	s.source.sightings.note(v.now)
 	v.cutoff = s.source.sightings.ago(laggingAfter)
 	s.source.view.Store(&v)
+	s.log.Forget(v.retention)
 	var peers, lapsed []string
 	for _, server := range v.directory.GetServers() {
 		if peers = append(peers, server.GetAddress()); !server.GetLeased() {

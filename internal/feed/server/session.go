@@ -78,6 +78,7 @@ func (s *Server) newSession(keys region.Range, after region.Timestamp, early boo
 	n.phase.Store(&phaseLive)
 	// The cursor is opened even while history is read, so that the log keeps what will come next.
 	n.cursor = s.log.Open(n.span.keys, after)
+	n.cursor.Wake = wake
 	return n
 }
 
@@ -157,7 +158,7 @@ func (s *session) next(out *changelog.Batch) (more bool, err error) {
 			s.awaitStores()
 			return s.readAhead(out, progress.Base), nil
 		default:
-			s.startWindow(min(available, (min(progress.Base, available)-1)|(grain-1)+1))
+			s.startWindow(progress.Lacking, min(available, (min(progress.Base, available)-1)|(grain-1)+1))
 		}
 	}
 	if !s.query.contents {
@@ -199,9 +200,9 @@ func (s *session) awaitIfHeld(available region.Timestamp) {
 	}
 }
 
-func (s *session) startWindow(through region.Timestamp) {
-	window := changelog.Window{Keys: s.span.keys, After: s.floor &^ (grain - 1), Through: min(through, s.reachEnd())}
-	s.query, s.given = &query{Window: s.server.past.join(window), from: changelog.Position{Key: s.span.keys.Start}}, 0
+func (s *session) startWindow(keys region.Range, through region.Timestamp) {
+	window := changelog.Window{Keys: keys, After: s.floor &^ (grain - 1), Through: min(through, s.reachEnd())}
+	s.query, s.given = &query{Window: s.server.past.join(window), from: changelog.Position{Key: keys.Start}}, 0
 }
 
 // reachEnd returns the first multiple of reach after the floor.
@@ -270,7 +271,13 @@ func (s *session) nextPage() {
 	case p.last && q.soFar:
 		s.query = nil
 	case p.last:
-		if s.floor, s.query = q.Through, nil; s.given < windowBytes/4 && s.reach < longestReach {
+		if q.contents || q.Keys.Equal(s.span.keys) {
+			s.floor = q.Through
+		} else {
+			// The log has the other keys, and the floor rises as those are read.
+			s.cursor.Supply(changelog.Window{Keys: q.Keys, After: s.floor, Through: q.Through})
+		}
+		if s.query = nil; s.given < windowBytes/4 && s.reach < longestReach {
 			s.reach *= 2
 		}
 	case !q.contents && !q.soFar && s.given >= windowBytes:
