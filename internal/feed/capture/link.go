@@ -25,6 +25,9 @@ const firstRetry, slowestRetry, unneededRetry = 20 * time.Millisecond, 500 * tim
 // overdueAfter is when a store has left the slow part out of a scan, if that has any other.
 const overdueAfter = 200 * time.Millisecond
 
+// A scan costs as much as about fewParts. So a lane that is not urgent rests after one of fewer, while offers gather.
+const fewParts, laneRest = 16, 60 * time.Millisecond
+
 // link keeps following one store, and makes the scans that its stream asks for.
 type link struct {
 	capture *Capture
@@ -35,7 +38,8 @@ type link struct {
 	// alive is signalled when the map shows that the store has reported.
 	alive wake.Signal
 	// wakes counts those that each lane has yet to answer. A goroutine serves it while there are any.
-	wakes [frontier.Lanes]atomic.Int32
+	wakes   [frontier.Lanes]atomic.Int32
+	resting [frontier.Lanes]atomic.Bool
 	// costly says that the last batch took longer than worthWaking.
 	costly atomic.Bool
 	mail   chan *storewire.Batch
@@ -138,17 +142,26 @@ func (l *link) wake(lane frontier.Lane) {
 	}
 }
 
-// serve takes one step in a lane.
-func (l *link) serve(lane frontier.Lane) {
-	if l.applyMail(); l.stream.ApplyAnswer(lane) {
-		return
-	}
-	if scan, p := l.stream.NextScan(lane), l.path; scan != nil {
-		p.scans.Go(func() { l.scan(p, scan) })
+func (l *link) rest(lane frontier.Lane) {
+	if !l.resting[lane].Swap(true) {
+		time.AfterFunc(laneRest, func() {
+			l.resting[lane].Store(false)
+			l.wake(lane)
+		})
 	}
 }
 
-func (l *link) scan(p *path, scan *frontier.Scan) {
+// serve takes one step in a lane.
+func (l *link) serve(lane frontier.Lane) {
+	if l.applyMail(); l.stream.ApplyAnswer(lane) || l.resting[lane].Load() {
+		return
+	}
+	if scan, p := l.stream.NextScan(lane), l.path; scan != nil {
+		p.scans.Go(func() { l.scan(p, lane, scan) })
+	}
+}
+
+func (l *link) scan(p *path, lane frontier.Lane, scan *frontier.Scan) {
 	c := l.capture
 	c.announce()
 	asking, answered := context.WithCancel(p.ctx)
@@ -177,6 +190,9 @@ func (l *link) scan(p *path, scan *frontier.Scan) {
 	}
 	if err == nil {
 		l.separateFailed(p, answer.Parts)
+		if (lane == frontier.Watched || lane == frontier.Backlog) && answer.Covered == len(scan.Ranges) && len(answer.Parts) < fewParts {
+			l.rest(lane)
+		}
 	}
 	l.mu.Lock()
 	defer l.unlock()
