@@ -25,6 +25,7 @@ type Cluster interface {
 	WatchMap(ctx context.Context, from client.MapWatch, apply func(client.MapUpdate) error) error
 	ScanPage(ctx context.Context, keys region.Range, filter region.Filter, limit int) (client.Page, error)
 	Lookup(ctx context.Context, queries []region.Query) ([]region.Span, error)
+	Size(ctx context.Context, keys region.Range) (region.Size, error)
 	WholeAfter(ctx context.Context) (point region.Timestamp, restored bool, err error)
 }
 
@@ -49,6 +50,7 @@ type Config struct {
 	Routes  Routes
 	Logger  *slog.Logger
 	Output  frontier.Output
+	Regions RegionMemory
 }
 
 // Capture fills a frontier from the stores. Its caller uses all of that but the streams.
@@ -63,6 +65,8 @@ type Capture struct {
 	// turns bounds the goroutines that work in each lane. Go's scheduler has no priorities, so otherwise
 	// live events and the more urgent lanes would queue behind every store's backlog.
 	turns [frontier.Lanes]chan struct{}
+	// limit is the memory that regions have now. It belongs to Advance.
+	limit int64
 
 	// announced is the last version given to Routes.Want.
 	announcing sync.Mutex
@@ -75,6 +79,8 @@ func New(config Config) *Capture {
 	for lane := range c.turns {
 		c.turns[lane] = make(chan struct{}, max(runtime.GOMAXPROCS(0)*3/4, 1))
 	}
+	c.limit = config.Regions.Own
+	c.fit()
 	return c
 }
 
@@ -89,8 +95,9 @@ func (c *Capture) announce() {
 	}
 }
 
-// Advance is the frontier's, and must be called regularly, watches or not.
+// Advance is the frontier's, and must be called regularly by one goroutine, watches or not.
 func (c *Capture) Advance() region.Timestamp {
+	c.fit()
 	defer c.announce()
 	return c.Frontier.Advance()
 }

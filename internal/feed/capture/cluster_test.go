@@ -208,6 +208,10 @@ func (*testCluster) WholeAfter(context.Context) (region.Timestamp, bool, error) 
 	return 0, false, nil
 }
 
+func (c *testCluster) Size(context.Context, region.Range) (region.Size, error) {
+	return region.Size{Regions: uint64(len(c.leaders))}, nil
+}
+
 func (c *testCluster) Stores(context.Context) (stores []client.Store, _ error) {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
@@ -282,6 +286,10 @@ func newTestRoutes(tb testing.TB, cluster Cluster) *Direct {
 }
 
 func startCapture(tb testing.TB, cluster Cluster, after region.Timestamp) *running {
+	return startCaptureWithin(tb, cluster, after, RegionMemory{})
+}
+
+func startCaptureWithin(tb testing.TB, cluster Cluster, after region.Timestamp, memory RegionMemory) *running {
 	r := &running{tb: tb, ended: make(chan error, 1)}
 	seen := map[region.Timestamp]bool{}
 	onExpired := func(keys region.Range, _ region.Timestamp) {
@@ -290,7 +298,7 @@ func startCapture(tb testing.TB, cluster Cluster, after region.Timestamp) *runni
 		r.expired = append(r.expired, keys.Clone())
 	}
 	logger := slog.New(slog.NewTextHandler(&r.lost, nil))
-	r.Capture = New(Config{Cluster: cluster, Routes: newTestRoutes(tb, cluster), Logger: logger, Output: frontier.Output{Expired: onExpired, Changes: func(encoded []byte) {
+	r.Capture = New(Config{Cluster: cluster, Routes: newTestRoutes(tb, cluster), Logger: logger, Regions: memory, Output: frontier.Output{Expired: onExpired, Changes: func(encoded []byte) {
 		changes, _ := feedwire.ReadChanges(nil, encoded)
 		r.mu.Lock()
 		defer r.mu.Unlock()

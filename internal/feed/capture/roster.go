@@ -39,6 +39,7 @@ func (c *Capture) Run(ctx context.Context) error {
 	f := &roster{capture: c, group: group, relist: wake.NewSignal(), links: map[uint64]*link{}}
 	group.Go(func() error { return f.listStores(ctx) })
 	group.Go(func() error { return f.watchMap(ctx) })
+	group.Go(func() error { c.complain(ctx); return nil })
 	return group.Wait()
 }
 

@@ -17,6 +17,7 @@ package frontier
 
 import (
 	"bytes"
+	"math"
 	"sync"
 	"sync/atomic"
 
@@ -58,6 +59,8 @@ type Frontier struct {
 	first, newest rising
 	// scans counts those under way, and largeScans and keptBytes what they have of their shared budgets.
 	scans, largeScans, keptBytes atomic.Int64
+	// pieceBytes is what the pieces take, and pieceLimit the most that they may.
+	pieceBytes, pieceLimit atomic.Int64
 	zoning
 	watching
 }
@@ -82,6 +85,7 @@ type start struct {
 func New(out Output) *Frontier {
 	f := &Frontier{out: out, captured: keymap.New(start{}, nil)}
 	f.version.Store(1)
+	f.Limit(math.MaxInt64)
 	f.sources.all.Store(new([]*source))
 	f.sources.add(0, Unclaimed, 0) // stopped
 	f.sources.add(0, Unclaimed, 0) // unclaimed

@@ -26,11 +26,13 @@ const (
 	Unclaimed
 	// CatchingUp keys are being read from their store's history, while more is written to them.
 	CatchingUp
+	// NoMemory keys cannot be attached within the Limit.
+	NoMemory
 )
 
 // String returns the cause in words.
 func (c Cause) String() string {
-	return [...]string{"waiting for the store's tick", "open transaction", "in transit", "store unreachable", "no store", "catching up"}[c]
+	return [...]string{"waiting for the store's tick", "open transaction", "in transit", "store unreachable", "no store", "catching up", "feed server out of memory"}[c]
 }
 
 // Holder is something that holds a range back.
@@ -76,7 +78,11 @@ func (f *Frontier) Holders(keys region.Range, limit int) (holders []Holder) {
 		for part, p := range z.pieces.Pieces(keys) {
 			if s := f.sources.at(p.source); isNew(p.source) {
 				seen[s] = true
-				add(Holder{Cause: s.cause(), Resolved: cmp.Or(s.tick.get(), p.floor), Keys: part.Clone(), Store: s.store})
+				cause := s.cause()
+				if cause == Unclaimed && f.Full() || cause != Ticking && f.overLimit() {
+					cause = NoMemory
+				}
+				add(Holder{Cause: cause, Resolved: cmp.Or(s.tick.get(), p.floor), Keys: part.Clone(), Store: s.store})
 			}
 		}
 	}

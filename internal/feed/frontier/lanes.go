@@ -124,8 +124,9 @@ func (f *Frontier) laneOf(keys region.Range) Lane {
 
 // rangeSet is some keys, each with a need. The zero value is empty.
 type rangeSet struct {
-	needs  *keymap.Map[need]
-	ranges int
+	needs *keymap.Map[need]
+	// ranges counts them all, and offered those with that need.
+	ranges, offered int
 }
 
 func (r *rangeSet) isEmpty() bool { return r.ranges == 0 }
@@ -133,9 +134,12 @@ func (r *rangeSet) isEmpty() bool { return r.ranges == 0 }
 // add raises the keys' need. The set must not be copied afterwards.
 func (r *rangeSet) add(keys region.Range, least need) {
 	if r.needs == nil {
-		r.needs = keymap.New(none, func(n need, delta int) {
+		r.needs = keymap.New(none, func(n need, delta, _ int) {
 			if n != none {
 				r.ranges += delta
+			}
+			if n == offered {
+				r.offered += delta
 			}
 		})
 	}

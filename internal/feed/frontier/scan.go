@@ -87,7 +87,7 @@ func (s *Stream) NextScan(in Lane) *Scan {
 	if in == Urgent && s.source != nil {
 		s.triage()
 	}
-	if lane.wanted.isEmpty() || s.source.cause() != Ticking || lane.scans == laneScans {
+	if lane.wanted.isEmpty() || s.source.cause() != Ticking || lane.scans == laneScans || f.overLimit() {
 		return nil
 	}
 	scan := &Scan{store: s.store, lane: in, version: f.Version(), lostThrough: s.cursor.Position}
@@ -118,17 +118,20 @@ func (s *Stream) NextScan(in Lane) *Scan {
 
 // fill adds a lane's keys to a scan until it is full, and returns the first one left, or nil.
 func (s *Stream) fill(scan *Scan, lane *lane) (rest []byte) {
-	f := s.frontier
+	// A store lists its ranges no faster than they are attached, or the lists could take as much memory as the pieces.
+	f, listed := s.frontier, s.lanes[Urgent].wanted.offered+s.lanes[Watched].wanted.offered+s.lanes[Backlog].wanted.offered
 	for keys, n := range s.wantedIn(lane) {
 		switch n {
 		case none:
 		case fresh, survey:
 			for part, began := range f.captured.Pieces(keys) {
-				switch {
+				switch isFresh := n == fresh || f.justStarted(began); {
 				case scan.full(false):
 					return part.Start
 				case !began.captured:
-				case n == fresh || f.justStarted(began):
+				case isFresh && f.Full(), !isFresh && listed > laneScans*scan.MaxParts:
+					s.shelved.add(part, n)
+				case isFresh:
 					scan.add(storewire.Asked{Keys: part, Purpose: storewire.Attach, After: began.after}, needed{fresh, noRankSuffices})
 				default:
 					scan.add(storewire.Asked{Keys: part, Purpose: storewire.List}, needed{need: n})
@@ -306,5 +309,6 @@ func (s *Stream) finish(scan *Scan, first int, key []byte) {
 	s.retain(func(position uint64, _ []byte) bool {
 		return slices.ContainsFunc(s.scans, func(c *Scan) bool { return position > c.lostThrough })
 	})
+	s.unshelve()
 	s.wake(scan.lane)
 }

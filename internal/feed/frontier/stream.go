@@ -33,6 +33,8 @@ type Stream struct {
 	// offers are encoded ranges that have yet to be given a lane.
 	offers []byte
 	lanes  [Lanes]lane
+	// shelved are keys that wait for memory, until the next tick or answer.
+	shelved rangeSet
 	// scans are those under way, and kept the live events that their answers may lack, each after its position.
 	scans []*Scan
 	kept  []byte
@@ -141,7 +143,7 @@ func (s *Stream) restart(at storewire.Cursor) {
 	s.disconnect()
 	s.source.retire()
 	s.transit.retire()
-	s.cursor, s.filter, s.transit, s.offers = at, 0, nil, nil
+	s.cursor, s.filter, s.transit, s.offers, s.shelved = at, 0, nil, nil, rangeSet{}
 	// A lane keeps its place, or a store that keeps overrunning its stream might never be read past its first keys.
 	for i := range s.lanes {
 		s.lanes[i].wanted = rangeSet{}
@@ -168,6 +170,12 @@ func (s *Stream) apply(event *storewire.Event, encoded []byte) {
 		z.mu.Unlock()
 	case storewire.Tick:
 		s.tick(event.Timestamp)
+		s.unshelve()
+		for lane := range Lanes {
+			if !s.lanes[lane].wanted.isEmpty() {
+				s.wake(lane) // There may be memory again.
+			}
+		}
 		if s.wantDeferred(); s.apart != nil && s.settled() {
 			s.apart, s.regions = nil, nil
 		}
@@ -201,7 +209,7 @@ func (s *Stream) commit(event *storewire.Event, encoded []byte) {
 
 // settled reports whether all the captured keys that the store owns are attached to it, but for those that are stopping.
 func (s *Stream) settled() bool {
-	pending := len(s.scans) + len(s.offers) + int(s.source.deferrals.Load())
+	pending := len(s.scans) + len(s.offers) + s.shelved.ranges + int(s.source.deferrals.Load())
 	for i := range s.lanes {
 		pending += s.lanes[i].wanted.ranges
 	}

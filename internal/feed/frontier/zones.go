@@ -100,7 +100,10 @@ func (z *zone) cutHolds(keys region.Range) holdtree.Tree {
 }
 
 // count keeps the counts current as pieces come and go.
-func (z *zone) count(p piece, delta int) {
+func (z *zone) count(p piece, delta, bytes int) {
+	if bytes != 0 {
+		z.frontier.pieceBytes.Add(int64(bytes))
+	}
 	if z.size += delta; z.size > zonePieces {
 		z.touch()
 	}

@@ -202,10 +202,10 @@ func TestABudgetFitsItsLimit(t *testing.T) {
 	t.Parallel()
 	budget, err := server.NewBudget(0, 0)
 	require.NoError(t, err)
-	require.Equal(t, server.Budget{Total: 1536 << 20, Log: 256 << 20}, budget)
+	require.Equal(t, server.Budget{Total: 1536 << 20, Log: 128 << 20}, budget)
 	budget, err = server.NewBudget(0, 2304<<20)
 	require.NoError(t, err)
-	require.EqualValues(t, 4608<<20, budget.Total)
+	require.EqualValues(t, 4800<<20, budget.Total)
 	_, err = server.NewBudget(1<<30, 1<<30)
 	require.ErrorContains(t, err, "needs 1.9 GiB")
 }

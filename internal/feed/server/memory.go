@@ -3,20 +3,22 @@ package server
 import (
 	"cmp"
 	"fmt"
+	"log/slog"
 	"sync"
 
 	"github.com/dustin/go-humanize"
 	"golang.org/x/sync/semaphore"
 
 	"quarry.example/quarry/internal/spoil"
+	"quarry.example/quarry/server/internal/feed/capture"
 )
 
 const (
 	// DefaultMemoryBytes is the default limit for the whole process.
 	DefaultMemoryBytes = 1536 << 20
-	// captureReserve is for the frontier, the relays' queues, and answers to scans.
+	// captureReserve is for open writes, the relays' queues, and answers to scans.
 	captureReserve = 256 << 20
-	// leastServing is the least that must be left for subscribers.
+	// leastServing is the least that must be left for regions and subscribers.
 	leastServing = 112 << 20
 )
 
@@ -38,11 +40,11 @@ type Budget struct {
 // NewBudget fills in the defaults of a limit and of the log's share, either of which may be 0. A log
 // that is larger than its default raises a limit that is not given.
 func NewBudget(total, log int64) (Budget, error) {
-	const logShare = 6
+	const logShare = 12
 	b := Budget{Total: cmp.Or(total, DefaultMemoryBytes+max(log-DefaultMemoryBytes/logShare, 0)*3/2)}
-	if b.Log = cmp.Or(log, b.Total/logShare); b.serving() < leastServing {
+	if b.Log = cmp.Or(log, b.Total/logShare); b.rest() < leastServing {
 		return Budget{}, fmt.Errorf("%s of memory is too little: with a log of %s, a feed server needs %s", humanize.IBytes(uint64(b.Total)),
-			humanize.IBytes(uint64(b.Log)), humanize.IBytes(uint64(b.Total-b.serving()+leastServing)))
+			humanize.IBytes(uint64(b.Log)), humanize.IBytes(uint64(b.Total-b.rest()+leastServing)))
 	}
 	return b, nil
 }
@@ -51,7 +53,22 @@ func NewBudget(total, log int64) (Budget, error) {
 // for the collector's overshoot.
 func (b Budget) Runtime() int64 { return b.Total - max(b.Total/8, 96<<20) }
 
-func (b Budget) serving() int64 { return b.Total - b.Log*3/2 - captureReserve }
+func (b Budget) rest() int64 { return b.Total - b.Log*3/2 - captureReserve }
+
+// Of restParts, regions have ownParts to themselves, and may borrow up to mostParts from the subscribers.
+const restParts, ownParts, mostParts = 17, 3, 8
+
+func (b Budget) serving() int64 { return b.rest() / restParts * (restParts - ownParts) }
+
+func (b Budget) regions(subscribers *semaphore.Weighted, logger *slog.Logger) capture.RegionMemory {
+	part := b.rest() / restParts
+	return capture.RegionMemory{Own: ownParts * part, Most: mostParts * part, Lender: subscribers, Short: func(regions, lacking int64) {
+		// The log takes an eighth of whatever is added.
+		needed := b.Total + lacking*restParts/mostParts*8/7
+		logger.Error("feeds stand still, since this server has no memory for more regions: raise --memory, or add servers",
+			"regions", regions, "needs_at_least", fmt.Sprintf("--memory=%dMiB", needed>>20+1))
+	}}
+}
 
 // memory is the shares of a Budget that serving uses. Each is taken only by one kind of buffer, so
 // that subscribers which fill one delay nobody who needs another.

@@ -159,7 +159,8 @@ func newServer(config Config) *Server {
 		ways := routes{s.mesh, s.direct}
 		reader := capture.NewReader(s.cluster, ways)
 		reader.Live = s.isLive
-		config.Stores = realStores{reader, capture.Config{Cluster: s.cluster, Routes: ways, Logger: config.Logger}}
+		regions := Budget{Total: config.MemoryBytes, Log: config.Limits.MemoryBytes}.regions(s.memory.subscribers, config.Logger)
+		config.Stores = realStores{reader, capture.Config{Cluster: s.cluster, Routes: ways, Logger: config.Logger, Regions: regions}}
 	}
 	var life context.Context
 	life, s.hangUp = context.WithCancel(context.Background())

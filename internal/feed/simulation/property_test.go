@@ -3,6 +3,7 @@ package simulation
 import (
 	"flag"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -240,11 +241,17 @@ func (s *storm) faultStep() {
 		l.answers[0].answer = nil
 	case fault == 14 && s.oneIn(4):
 		s.discarded = max(s.discarded, s.past())
+	case fault == 15:
+		// It has no memory for regions, or none for new keys, or enough again.
+		f.frontier.Limit([]int64{0, f.frontier.RegionBytes() - 1, math.MaxInt64}[min(r.hi%8, 2)])
 	}
 }
 
 // heal ends the faults and handovers, except that sick, unless it is nil, is frozen.
 func (s *storm) heal(sick *node) {
+	for _, f := range s.feeds {
+		f.frontier.Limit(math.MaxInt64)
+	}
 	for _, n := range s.nodes {
 		n.paused, n.failing = n == sick, false
 	}

@@ -15,7 +15,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -196,14 +195,6 @@ func (p *process) kill() {
 		_ = p.cmd.Wait()
 		p.cmd = nil
 	}
-}
-
-// peakMiB returns the most memory that the process has had resident.
-func (p *process) peakMiB() int {
-	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", p.pid.Load()))
-	_, rest, _ := strings.Cut(string(status), "VmHWM:")
-	kib, _ := strconv.Atoi(strings.Fields(rest + " 0")[0])
-	return kib >> 10
 }
 
 func quarry(ctx context.Context, t *testing.T, args ...string) *exec.Cmd {

@@ -18,7 +18,7 @@ import (
 // Map cuts the keyspace into pieces, each with one value. Neighbours never have equal values.
 type Map[V comparable] struct {
 	leaves  []filed[V]
-	observe func(value V, delta int)
+	observe Observer[V]
 	// end is where the keys end that Split has left it, or empty.
 	end []byte
 }
@@ -53,11 +53,14 @@ func (f *filed[V]) startsAfter(p prefix, key []byte) bool {
 	}
 }
 
-// New returns a map in which every key has the value initial. If observe is not nil, it is called
-// with 1 for each piece that appears and with -1 for each that goes, and must not use the map.
-func New[V comparable](initial V, observe func(value V, delta int)) *Map[V] {
+// Observer is called with 1 for each piece that appears and with -1 for each that goes, and with about how many
+// bytes the map grows by. It must not use the map.
+type Observer[V comparable] func(value V, delta, bytes int)
+
+// New returns a map in which every key has the value initial. observe may be nil.
+func New[V comparable](initial V, observe Observer[V]) *Map[V] {
 	if observe == nil {
-		observe = func(V, int) {}
+		observe = func(V, int, int) {}
 	}
 	m := &Map[V]{leaves: []filed[V]{{leaf: new(leaf[V])}}, observe: observe}
 	m.insert(m.leaves[0].leaf, 0, nil, initial)
@@ -136,8 +139,8 @@ func (m *Map[V]) Update(keys region.Range, change func(V) V) {
 			m.cut(at, keys.End)
 		}
 		if before, after := *at.value(), change(*at.value()); after != before {
-			m.observe(after, 1)
-			m.observe(before, -1)
+			m.observe(after, 1, 0)
+			m.observe(before, -1, 0)
 			*at.value() = after
 		}
 		at = m.join(at).next()
@@ -150,14 +153,13 @@ func (m *Map[V]) Update(keys region.Range, change func(V) V) {
 
 // Split moves the keys from key on, which must not be the first, to a new map. From then on each map
 // must be given only its own keys. The pieces that move go from one observer to the other.
-func (m *Map[V]) Split(key []byte, observe func(value V, delta int)) *Map[V] {
+func (m *Map[V]) Split(key []byte, observe Observer[V]) *Map[V] {
 	at := m.seek(key)
 	if !bytes.Equal(at.key(), key) {
 		at = m.cut(at, key)
 	}
 	if at.index > 0 {
-		m.file(at.leaf.split(at.index, 0))
-		at.leaf.entries, at.leaf.heads = slices.Clone(at.leaf.entries), slices.Clone(at.leaf.heads)
+		m.file(at.leaf.split(at.index))
 	}
 	i := m.find(key)
 	right, first := &Map[V]{leaves: slices.Clone(m.leaves[i:]), observe: observe, end: m.end}, m.leaves[i].leaf
@@ -174,11 +176,11 @@ func (m *Map[V]) Join(right *Map[V]) {
 	m.join(cursor[V]{leaf: first})
 }
 
-func (m *Map[V]) handOver(from, to func(value V, delta int)) {
+func (m *Map[V]) handOver(from, to Observer[V]) {
 	for _, f := range m.leaves {
 		for i := range f.leaf.entries {
-			to(f.leaf.entries[i].value, 1)
-			from(f.leaf.entries[i].value, -1)
+			to(f.leaf.entries[i].value, 1, f.leaf.cost(i))
+			from(f.leaf.entries[i].value, -1, -f.leaf.cost(i))
 		}
 	}
 }
@@ -218,7 +220,7 @@ func (m *Map[V]) cut(at cursor[V], key []byte) cursor[V] {
 
 func (m *Map[V]) insert(l *leaf[V], index int, key []byte, value V) {
 	l.insert(index, key, value)
-	m.observe(value, 1)
+	m.observe(value, 1, l.cost(index))
 }
 
 // join makes the piece part of the one before it if their values are equal, and returns the piece
@@ -228,7 +230,7 @@ func (m *Map[V]) join(at cursor[V]) cursor[V] {
 	if before.leaf == nil || *before.value() != *at.value() {
 		return at
 	}
-	m.observe(*at.value(), -1)
+	m.observe(*at.value(), -1, -at.leaf.cost(at.index))
 	if at.index > 0 {
 		at.leaf.remove(at.index)
 		return before
@@ -244,7 +246,7 @@ func (m *Map[V]) join(at cursor[V]) cursor[V] {
 
 func (m *Map[V]) splitIfFull(l *leaf[V]) {
 	if len(l.entries) > leafEntries {
-		m.file(l.split(len(l.entries)/2, leafEntries+2))
+		m.file(l.split(len(l.entries) / 2))
 	}
 }
 

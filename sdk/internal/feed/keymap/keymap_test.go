@@ -34,7 +34,7 @@ func TestMapMatchesAnArray(t *testing.T) {
 		rng := rand.New(rand.NewPCG(seed, 0))
 		var model [cells]int
 		var observed [4]int
-		m := New(0, func(value, delta int) { observed[value] += delta })
+		m := New(0, func(value, delta, _ int) { observed[value] += delta })
 		for step := range 3000 {
 			longest := 3
 			if step%500 == 499 {
@@ -102,10 +102,10 @@ func TestSplitMapsEachKeepTheirOwnKeysAndJoinAgain(t *testing.T) {
 	const keys = 1000
 	rng, truth, counts := rand.New(rand.NewPCG(1, 2)), make([]int, keys), [2]int{}
 	name := func(i int) []byte { return fmt.Appendf(nil, "%04d", i) }
-	whole := New(0, func(_, delta int) { counts[0] += delta })
+	whole := New(0, func(_, delta, _ int) { counts[0] += delta })
 	for range 200 {
 		cut := 1 + rng.IntN(keys-1)
-		halves := [2]*Map[int]{whole, whole.Split(name(cut), func(_, delta int) { counts[1] += delta })}
+		halves := [2]*Map[int]{whole, whole.Split(name(cut), func(_, delta, _ int) { counts[1] += delta })}
 		for side, bounds := range [2][2]int{{0, cut}, {cut, keys}} {
 			for range 20 {
 				from := bounds[0] + rng.IntN(bounds[1]-bounds[0])

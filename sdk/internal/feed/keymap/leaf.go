@@ -4,12 +4,16 @@ import (
 	"bytes"
 	"encoding/binary"
 	"slices"
+	"unsafe"
 
 	"quarry.example/quarry/region"
 )
 
 // leafEntries is the size past which a leaf is split. An insertion moves half of it.
 const leafEntries = 64
+
+// spareEntries is how many more entries a full leaf is given room for, with their keys.
+const spareEntries = 8
 
 // leaf is a run of consecutive pieces.
 type leaf[V comparable] struct {
@@ -54,7 +58,11 @@ func (l *leaf[V]) search(key []byte) int {
 func (l *leaf[V]) insert(i int, key []byte, value V) {
 	if len(key) > cap(l.arena)-len(l.arena) {
 		live := l.keyBytes() + len(key)
-		l.repack(live + live/2)
+		l.repack(live + live*spareEntries/max(len(l.entries), 2*spareEntries))
+	}
+	if n := len(l.entries); n == cap(l.entries) {
+		l.entries = append(slices.Grow([]entry[V](nil), n+spareEntries), l.entries...)
+		l.heads = append(make([]uint32, 0, cap(l.entries)), l.heads...)
 	}
 	l.entries = slices.Insert(l.entries, i, entry[V]{uint32(len(l.arena)), uint32(len(key)), value})
 	l.arena = append(l.arena, key...)
@@ -100,12 +108,16 @@ func (l *leaf[V]) remove(i int) {
 	}
 }
 
-// split moves the entries from one on to a new leaf with room for so many, and returns it.
-func (l *leaf[V]) split(from, room int) *leaf[V] {
-	right := &leaf[V]{arena: l.arena, previous: l, next: l.next}
-	right.entries = append(make([]entry[V], 0, room), l.entries[from:]...)
-	right.repack(right.keyBytes() * cap(right.entries) / len(right.entries))
-	l.entries = l.entries[:from]
+// cost returns about how much memory an entry takes, with its share of the leaf and of the room to spare.
+func (l *leaf[V]) cost(i int) int {
+	return (int(unsafe.Sizeof(l.entries[i])+unsafe.Sizeof(l.heads[i])) + len(l.key(i))) * 6 / 5
+}
+
+// split moves the entries from one on to a new leaf, and returns it.
+func (l *leaf[V]) split(from int) *leaf[V] {
+	right := &leaf[V]{arena: l.arena, entries: slices.Clone(l.entries[from:]), previous: l, next: l.next}
+	right.repack(right.keyBytes())
+	l.entries, l.heads = slices.Clone(l.entries[:from]), nil
 	l.repack(l.keyBytes())
 	l.abbreviate()
 	right.abbreviate()

@@ -1,0 +1,33 @@
+package frontier
+
+import "quarry.example/quarry/region"
+
+// spareShare is the part of the limit that is kept for keys that are attached already, and split as they move.
+const spareShare = 32
+
+// Limit bounds the memory for regions. Past it no more are attached, but for those of the scans under way.
+func (f *Frontier) Limit(bytes int64) { f.pieceLimit.Store(bytes) }
+
+// RegionBytes returns the least limit with which more keys would be started.
+func (f *Frontier) RegionBytes() int64 {
+	used := f.pieceBytes.Load()
+	return used + used/spareShare
+}
+
+// Full reports whether the limit is too low for that.
+func (f *Frontier) Full() bool { return f.RegionBytes() > f.pieceLimit.Load() }
+
+func (f *Frontier) overLimit() bool { return f.pieceBytes.Load() > f.pieceLimit.Load() }
+
+// unshelve wants again the keys that had to wait.
+func (s *Stream) unshelve() {
+	if s.shelved.isEmpty() {
+		return
+	}
+	for keys, n := range s.shelved.needs.Pieces(region.Range{}) {
+		if n != none {
+			s.want(Backlog, keys, n)
+		}
+	}
+	s.shelved = rangeSet{}
+}
