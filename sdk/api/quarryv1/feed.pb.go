@@ -120,7 +120,14 @@ type SubscribeRequest struct {
 	LastResort bool `protobuf:"varint,100,opt,name=last_resort,json=lastResort,proto3" json:"last_resort,omitempty"`
 	// With peer, on a framed connection: read no history. Where the server's log does not reach back far enough, it
 	// says so, and goes on from where the log begins.
-	LogOnly       bool `protobuf:"varint,45,opt,name=log_only,json=logOnly,proto3" json:"log_only,omitempty"`
+	LogOnly bool `protobuf:"varint,45,opt,name=log_only,json=logOnly,proto3" json:"log_only,omitempty"`
+	// These three are for the Go client's own protocol too, since it merges the shards itself.
+	// Refuse, now or later, unless this server captures the whole range.
+	Direct bool `protobuf:"varint,270,opt,name=direct,proto3" json:"direct,omitempty"`
+	// Send no changes, and only one timestamp: how far this server has the range resolved, once that is past after.
+	Probe bool `protobuf:"varint,271,opt,name=probe,proto3" json:"probe,omitempty"`
+	// Refuse if this server's log does not reach back to after, since another's may.
+	UnlessHistory bool `protobuf:"varint,272,opt,name=unless_history,json=unlessHistory,proto3" json:"unless_history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -228,6 +235,27 @@ func (x *SubscribeRequest) GetLastResort() bool {
 func (x *SubscribeRequest) GetLogOnly() bool {
 	if x != nil {
 		return x.LogOnly
+	}
+	return false
+}
+
+func (x *SubscribeRequest) GetDirect() bool {
+	if x != nil {
+		return x.Direct
+	}
+	return false
+}
+
+func (x *SubscribeRequest) GetProbe() bool {
+	if x != nil {
+		return x.Probe
+	}
+	return false
+}
+
+func (x *SubscribeRequest) GetUnlessHistory() bool {
+	if x != nil {
+		return x.UnlessHistory
 	}
 	return false
 }
@@ -853,7 +881,7 @@ const file_quarry_v1_feed_proto_rawDesc = "" +
 	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12\x18\n" +
-	"\adeleted\x18\x04 \x01(\bR\adeleted\"\xf9\x02\n" +
+	"\adeleted\x18\x04 \x01(\bR\adeleted\"\xd1\x03\n" +
 	"\x10SubscribeRequest\x12)\n" +
 	"\x05range\x18\x01 \x01(\v2\x13.quarry.v1.KeyRangeR\x05range\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x122\n" +
@@ -867,7 +895,10 @@ const file_quarry_v1_feed_proto_rawDesc = "" +
 	"\x11takes_credit_back\x18\t \x01(\bR\x0ftakesCreditBack\x12\x1f\n" +
 	"\vlast_resort\x18d \x01(\bR\n" +
 	"lastResort\x12\x19\n" +
-	"\blog_only\x18- \x01(\bR\alogOnly\"\x93\x01\n" +
+	"\blog_only\x18- \x01(\bR\alogOnly\x12\x17\n" +
+	"\x06direct\x18\x8e\x02 \x01(\bR\x06direct\x12\x15\n" +
+	"\x05probe\x18\x8f\x02 \x01(\bR\x05probe\x12&\n" +
+	"\x0eunless_history\x18\x90\x02 \x01(\bR\runlessHistory\"\x93\x01\n" +
 	"\x11SubscribeResponse\x12+\n" +
 	"\achanges\x18\x01 \x03(\v2\x11.quarry.v1.ChangeR\achanges\x12\x1a\n" +
 	"\bresolved\x18\x02 \x01(\x04R\bresolved\x12\x14\n" +
