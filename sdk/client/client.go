@@ -89,9 +89,8 @@ type Client struct {
 	lookups, sizes, largeLookups, scans *lane
 	ids, timestamps                     *allocator
 	// reporter is the one that shares its connection with the allocators.
-	reporter  atomic.Pointer[Reporter]
-	feedConns feedConns
-	placement placement
+	reporter    atomic.Pointer[Reporter]
+	feedServers feedServers
 }
 
 // New returns a client, without waiting for the cluster.

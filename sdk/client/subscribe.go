@@ -1,16 +1,19 @@
 package client
 
 import (
-	"bytes"
 	"context"
+	"errors"
 	"maps"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
-	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/feed/feedwire"
+	"quarry.example/quarry/internal/feed/merge"
+	"quarry.example/quarry/internal/spoil"
 	"quarry.example/quarry/internal/transport/refusal"
-	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/region"
 )
 
@@ -53,8 +56,8 @@ type Batch struct {
 	Resolved region.Timestamp
 }
 
-// Subscription is a feed of changes. It shares a connection with the client's others, and holds none of
-// them up if it is not read. It moves to another feed server by itself.
+// Subscription is a feed of changes. It shares connections with the client's others, and holds none of
+// them up if it is not read. It takes each key from a feed server that captures it, and moves to another by itself.
 // One goroutine uses it at a time; cancel its context to interrupt Next.
 type Subscription struct {
 	client  *Client
@@ -62,18 +65,17 @@ type Subscription struct {
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
 
-	stream *feedStream
-	// placeAt is when to check again that the stream is on the right server. That waits for a resolved
-	// timestamp, because a move starts again from the last one.
-	justResolved bool
-	placeAt      time.Time
-	reconnects   atomic.Uint64
-	// resolved is where to resume.
-	resolved region.Timestamp
-	told     toldResolved
-	// inContents lasts until the first resolved timestamp. lastKey is nil until a key has come.
-	inContents bool
-	lastKey    []byte
+	feed *merge.Feed
+	// news is raised by its streams, by the end of ctx, and by timer at due.
+	news  wake.Signal
+	timer *time.Timer
+	due   time.Time
+
+	reconnects atomic.Uint64
+	parts      feedwire.Parts
+	// decoded is the last batch's changes, and told the last resolved timestamp that a batch had.
+	decoded *[]region.Change
+	told    region.Timestamp
 	// newest has the timestamp of each key's last change, for Deduplicate.
 	newest map[string]region.Timestamp
 	named  *checkpointer
@@ -89,22 +91,25 @@ func (c *Client) Subscribe(ctx context.Context, options SubscribeOptions) (*Subs
 		return nil, refusal.Invalid.Because("Peek and ManualCheckpoint are for a named subscription, and Name is empty")
 	}
 	options.Range = options.Range.Clone()
-	s := &Subscription{client: c, options: options, resolved: options.After, inContents: options.Contents}
+	s := &Subscription{client: c, options: options, news: wake.NewSignal()}
+	s.timer = time.AfterFunc(0, s.news.Raise)
 	s.ctx, s.cancel = context.WithCancelCause(ctx)
 	unhook := context.AfterFunc(c.life, func() { s.cancel(ErrClosed) })
-	context.AfterFunc(s.ctx, func() { unhook() })
+	context.AfterFunc(s.ctx, func() {
+		unhook()
+		s.news.Raise()
+	})
 	if options.Deduplicate {
 		s.newest = map[string]region.Timestamp{}
 	}
 	var err error
 	if options.Name != "" {
 		err = s.resumeNamed()
-	} else if s.resolved == 0 {
-		s.resolved, err = c.anonymousTimestamp(ctx)
+	} else if options.After == 0 {
+		s.options.After, err = c.anonymousTimestamp(ctx)
 	}
 	if err == nil {
-		s.options.After = s.resolved
-		err = s.connect("", time.Now().Add(c.config.Timeout))
+		err = s.connect()
 	}
 	if err != nil {
 		err = s.explain(err)
@@ -131,69 +136,58 @@ func (s *Subscription) Next() (Batch, error) {
 		s.markConsumed()
 	}
 	for s.ctx.Err() == nil {
-		if s.justResolved {
-			s.justResolved = false
-			s.followPlacement()
-		}
-		batch, err := s.stream.read(s.told.due(s.options.ResolvedEvery))
-		if err != nil {
-			s.recover(err)
-			continue
-		}
-		if batch.Changes = s.dropRepeats(batch.Changes); batch.Resolved != 0 {
-			s.resolved, s.inContents = batch.Resolved, false
-			maps.DeleteFunc(s.newest, func(_ string, ts region.Timestamp) bool { return ts <= s.resolved })
-		}
-		s.justResolved = batch.Resolved != 0
-		if batch.Resolved = s.told.next(batch.Resolved, s.options.ResolvedEvery); batch.Resolved != 0 || len(batch.Changes) > 0 {
+		if batch, err := s.read(); err != nil {
+			s.cancel(err)
+		} else if batch.Resolved != 0 || len(batch.Changes) > 0 {
+			s.told = max(s.told, batch.Resolved)
 			return batch, nil
 		}
 	}
 	return Batch{}, s.explain(context.Cause(s.ctx))
 }
 
-// recover moves to another feed server, or ends the subscription.
-func (s *Subscription) recover(err error) {
-	s.stream.close()
-	if s.ctx.Err() == nil && refusal.Retryable(err) {
-		s.reconnects.Add(1)
-		if s.options.OnLost != nil {
-			s.options.OnLost(err)
-		}
-		err = s.connect(s.stream.Address(), time.Time{})
-	}
-	if err != nil {
-		s.cancel(err)
-	}
-}
+// The process's subscriptions share the room for decoded changes, so one that waits holds none.
+var decodedPool = sync.Pool{New: func() any { return new([]region.Change) }}
 
-func (s *Subscription) dropRepeats(changes []region.Change) []region.Change {
+// read returns the next batch, or waits for news and returns an empty one.
+func (s *Subscription) read() (Batch, error) {
+	if s.decoded != nil {
+		clear(*s.decoded) // or the pool would keep their values alive
+		*s.decoded = spoil.Slice(*s.decoded)
+		decodedPool.Put(s.decoded)
+		s.decoded = nil
+	}
+	contents := s.feed.InContents()
+	m, some, err := s.feed.Read(time.Now())
 	switch {
-	case s.inContents:
-		return slices.DeleteFunc(changes, func(c region.Change) bool {
-			if s.lastKey != nil && bytes.Equal(c.Key, s.lastKey) {
-				return true
-			}
-			s.lastKey = append(make([]byte, 0, len(c.Key)), c.Key...)
-			return false
-		})
-	case s.newest != nil:
-		return slices.DeleteFunc(changes, func(c region.Change) bool {
-			if c.Timestamp <= s.newest[string(c.Key)] {
-				return true
-			}
-			s.newest[string(c.Key)] = c.Timestamp
-			return false
-		})
+	case errors.Is(err, merge.ErrTorn):
+		s.parts = feedwire.Parts{}
+		return Batch{}, nil
+	case err != nil:
+		return Batch{}, err
+	case !some:
+		s.await()
+		return Batch{}, nil
 	}
-	return changes
+	s.decoded = decodedPool.Get().(*[]region.Change)
+	*s.decoded, err = feedwire.ReadChanges(*s.decoded, s.parts.Join(m.Changes, m.Part))
+	batch := Batch{Changes: *s.decoded, Resolved: m.Resolved}
+	if s.newest != nil && !contents {
+		s.dropRepeats(&batch)
+	}
+	return batch, err
 }
 
-func (s *Subscription) request() *quarryv1.SubscribeRequest {
-	return &quarryv1.SubscribeRequest{
-		Range: wire.RangeToProto(s.options.Range), After: uint64(s.resolved), Label: s.options.Name,
-		Contents: s.inContents, ContentsFrom: s.lastKey, ClusterId: s.client.ClusterID(), TakesCreditBack: true,
-		ResolvedEveryMillis: uint32(min(max(s.options.ResolvedEvery, 0), resumePointEvery).Milliseconds()),
+func (s *Subscription) dropRepeats(batch *Batch) {
+	batch.Changes = slices.DeleteFunc(batch.Changes, func(c region.Change) bool {
+		if c.Timestamp <= s.newest[string(c.Key)] {
+			return true
+		}
+		s.newest[string(c.Key)] = c.Timestamp
+		return false
+	})
+	if batch.Resolved != 0 {
+		maps.DeleteFunc(s.newest, func(_ string, ts region.Timestamp) bool { return ts <= batch.Resolved })
 	}
 }
 
@@ -201,8 +195,8 @@ func (s *Subscription) request() *quarryv1.SubscribeRequest {
 // all that can fail.
 func (s *Subscription) Close() error {
 	s.cancel(ErrClosed)
-	if s.stream != nil {
-		s.stream.close()
+	if s.timer.Stop(); s.feed != nil {
+		s.feed.Close()
 	}
 	if s.named == nil {
 		return nil

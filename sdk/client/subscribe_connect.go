@@ -3,72 +3,145 @@ package client
 import (
 	"cmp"
 	"context"
-	"errors"
 	"math/rand/v2"
+	"sync"
 	"time"
 
-	"github.com/cenkalti/backoff/v5"
-	"google.golang.org/protobuf/proto"
-
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/feed/feedconn"
+	"quarry.example/quarry/internal/feed/merge"
 	"quarry.example/quarry/internal/transport/refusal"
 )
 
-// placementEvery is about how often a subscription checks that it is on the right server.
-const placementEvery = time.Second
+const (
+	// The feed servers are listed again after urgentListing while a subscription has no server. Otherwise it takes calmListing
+	// and checksPerListing checks: thousands of clients that all listed each second would take a core from the replicas.
+	urgentListing, calmListing, checksPerListing = 500 * time.Millisecond, time.Second, 20
+	// listingPatience is how long a new subscription waits for a fresh list when there is an old one. Feeds must be
+	// able to start while the metadata service is away.
+	listingPatience = 100 * time.Millisecond
+)
 
-// connect tries feed servers until one accepts, or until giveUp unless that is zero.
-func (s *Subscription) connect(avoid string, giveUp time.Time) error {
-	pauses := backoff.ExponentialBackOff{InitialInterval: 20 * time.Millisecond, RandomizationFactor: 0.5, Multiplier: 1.6, MaxInterval: 500 * time.Millisecond}
-	for {
-		address, err := s.client.placeFeed(s.ctx, s.options.Range, "", avoid)
-		if err == nil {
-			if err = s.open(address); err == nil {
-				return nil
-			}
-			avoid = address
-			// An address on the list may since have been taken by another cluster's server.
-			if errors.Is(err, ErrWrongCluster) {
-				err = refusal.Unavailable.If(err)
-			}
+// feedServers is what a client's subscriptions share.
+type feedServers struct {
+	directory merge.Directory
+
+	mu   sync.Mutex
+	pool *feedconn.Pool
+	// listing is closed when the one under way ends, and is nil if none is. The last ended at listed, and failed if err is set.
+	listing chan struct{}
+	listed  time.Time
+	err     error
+	// checks counts those since the last listing, from a random start that keeps clients apart.
+	checks int
+}
+
+func (c *Client) feedPool() *feedconn.Pool {
+	c.feedServers.mu.Lock()
+	defer c.feedServers.mu.Unlock()
+	if c.feedServers.pool == nil {
+		c.feedServers.pool = feedconn.NewPool(c.life, c.config.TLS)
+	}
+	return c.feedServers.pool
+}
+
+// listFeedServers starts to read the list if it is old. done is nil if it is not being read.
+func (c *Client) listFeedServers(urgent bool) (done <-chan struct{}, known bool) {
+	f := &c.feedServers
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.checks++
+	if age := time.Since(f.listed); f.listing == nil && (urgent && age > urgentListing || age > calmListing && f.checks >= checksPerListing) {
+		f.listing = make(chan struct{})
+		go func() {
+			list, err := c.FeedDirectory(c.life)
+			f.directory.Update(list)
+			f.mu.Lock()
+			defer f.mu.Unlock()
+			close(f.listing)
+			f.listing, f.listed, f.err, f.checks = nil, time.Now(), err, rand.N(checksPerListing/2)
+		}()
+	}
+	return f.listing, !f.listed.IsZero()
+}
+
+func (f *feedServers) listingError() error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.err
+}
+
+// connect returns once every key has a server that has accepted it.
+func (s *Subscription) connect() error {
+	giveUp := time.Now().Add(s.client.config.Timeout)
+	s.awaitListing()
+	s.feed = merge.New(merge.Config{
+		Keys: s.options.Range, After: s.options.After, Contents: s.options.Contents, ResolvedEvery: s.options.ResolvedEvery,
+		Directory: &s.client.feedServers.directory, Network: feedNetwork{s}, Seed: rand.Uint64(), Lost: s.lost,
+	}, time.Now())
+	for ; s.ctx.Err() == nil; s.await() {
+		if accepted, err := s.feed.Accepted(time.Now()); accepted || err != nil {
+			return err
 		}
-		if s.ctx.Err() != nil {
-			return context.Cause(s.ctx)
+		if time.Now().After(giveUp) {
+			silent := refusal.Unavailable.Because("a feed server has neither accepted nor refused the subscription")
+			return refusal.From(cmp.Or(s.client.feedServers.listingError(), s.feed.Trouble(), silent))
 		}
-		if !refusal.Retryable(err) || !giveUp.IsZero() && time.Now().After(giveUp) {
-			return refusal.From(err)
-		}
-		select {
-		case <-time.After(pauses.NextBackOff()):
-		case <-s.ctx.Done():
-		}
+	}
+	return context.Cause(s.ctx)
+}
+
+func (s *Subscription) awaitListing() {
+	var impatient <-chan time.Time
+	listed, known := s.client.listFeedServers(true)
+	if listed == nil {
+		return
+	} else if known {
+		impatient = time.After(listingPatience)
+	}
+	select {
+	case <-listed:
+	case <-impatient:
+	case <-s.ctx.Done():
 	}
 }
 
-// open goes on from the last resolved timestamp at a server, and returns once that has accepted.
-func (s *Subscription) open(address string) error {
-	request, err := proto.Marshal(s.request())
-	if err != nil {
-		return refusal.Invalid.If(err)
+// await returns when the feed may have something to do.
+func (s *Subscription) await() {
+	if due := s.feed.Due(); !due.Equal(s.due) {
+		s.due = due
+		s.timer.Reset(time.Until(due))
 	}
-	stream := s.client.openStream(s.ctx, address, request)
-	if accepted, err := stream.await(time.After(s.client.config.Timeout)); !accepted {
-		stream.close()
-		return cmp.Or[error](err, refusal.Unavailable.Because("the feed server at %s has neither accepted nor refused the subscription", address))
-	}
-	s.stream = stream
-	return nil
+	<-s.news
 }
 
-// followPlacement moves the subscription if its range now belongs on another server. It leaves the
-// old one only once the new one has accepted, and waits only for a server that is known to answer.
-func (s *Subscription) followPlacement() {
-	if time.Until(s.placeAt) > 0 {
+func (s *Subscription) lost(err error) {
+	if s.ctx.Err() != nil {
 		return
 	}
-	s.placeAt = time.Now().Add(placementEvery/2 + rand.N(placementEvery))
-	old := s.stream
-	address, err := s.client.placeFeed(s.ctx, s.options.Range, old.Address(), "")
-	if err == nil && address != old.Address() && s.client.feedPool().Answers(address) && s.open(address) == nil {
-		old.close()
+	if s.reconnects.Add(1); s.options.OnLost != nil {
+		s.options.OnLost(err)
+	}
+}
+
+// feedNetwork is a subscription's merge.Network.
+type feedNetwork struct{ *Subscription }
+
+func (n feedNetwork) Open(server string, request *quarryv1.SubscribeRequest) merge.Stream {
+	request.Label, request.ClusterId = n.options.Name, n.client.ClusterID()
+	return n.client.feedPool().Stream(n.ctx, server, request, func(bool) { n.news.Raise() })
+}
+
+func (n feedNetwork) Probe(server string, request *quarryv1.SubscribeRequest) merge.Probe {
+	request.ClusterId = n.client.ClusterID()
+	return n.client.feedPool().Stream(n.ctx, server, request, func(bool) { n.news.Raise() })
+}
+
+func (n feedNetwork) Refresh(urgent bool) {
+	// The servers that are listed may be of a cluster that is gone.
+	if listing, _ := n.client.listFeedServers(urgent); urgent && listing == nil {
+		if err := n.client.feedServers.listingError(); err != nil && !refusal.Retryable(err) {
+			n.cancel(err)
+		}
 	}
 }

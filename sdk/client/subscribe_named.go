@@ -49,13 +49,13 @@ func (s *Subscription) resumeNamed() error {
 	if err != nil {
 		return err
 	}
-	s.options.Range, s.resolved = saved.Range, cmp.Or(s.options.After, saved.Checkpoint)
-	s.inContents = s.inContents || saved.WithContents && s.resolved <= saved.Checkpoint
+	s.options.Range, s.options.After = saved.Range, cmp.Or(s.options.After, saved.Checkpoint)
+	s.options.Contents = s.options.Contents || saved.WithContents && s.options.After <= saved.Checkpoint
 	if s.options.Peek {
 		return nil
 	}
-	if s.resolved > saved.Checkpoint {
-		consumed := NamedSubscription{Name: saved.Name, Range: saved.Range, Checkpoint: s.resolved, FencingToken: saved.FencingToken}
+	if s.options.After > saved.Checkpoint {
+		consumed := NamedSubscription{Name: saved.Name, Range: saved.Range, Checkpoint: s.options.After, FencingToken: saved.FencingToken}
 		if _, err := s.client.RenewSubscription(s.ctx, consumed); err != nil {
 			return err
 		}
@@ -127,7 +127,11 @@ func (s *Subscription) explain(err error) error {
 		advice = "if the cluster was restored and this subscriber had got further, resume after the last resolved timestamp that it dealt with; " +
 			"otherwise drop the subscription, create it again and start with the range's contents"
 	}
-	if s.named != nil && s.resolved >= s.named.saved.Checkpoint {
+	resolved := s.options.After
+	if s.feed != nil {
+		resolved = s.feed.Resolved()
+	}
+	if s.named != nil && resolved >= s.named.saved.Checkpoint {
 		s.named.expired.Store(true)
 	}
 	// A store need not say more than that its history has expired.
@@ -135,7 +139,7 @@ func (s *Subscription) explain(err error) error {
 		advice = cause + "; " + advice
 	}
 	return refusal.Expired.Because("changes to %s after timestamp %d (%s) are no longer all kept: %s",
-		describeKeys(s.options.Range), s.resolved, s.resolved.Time().UTC().Format(time.RFC3339), advice)
+		describeKeys(s.options.Range), resolved, resolved.Time().UTC().Format(time.RFC3339), advice)
 }
 
 func describeKeys(keys region.Range) string {
@@ -151,7 +155,7 @@ func describeKeys(keys region.Range) string {
 
 func (s *Subscription) markConsumed() {
 	if s.named != nil {
-		s.named.consumed.Store(uint64(s.told.last))
+		s.named.consumed.Store(uint64(s.told))
 	}
 }
 

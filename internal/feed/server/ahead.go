@@ -30,7 +30,6 @@ func (s *session) readAhead(out *changelog.Batch, base region.Timestamp) (more b
 	a, patience := s.ahead, laggingAfter
 	if a != nil && (!s.findFreed() || time.Since(a.began) < a.patience) {
 		out.Withhold = a.withheld.At
-		a.cursor.Require(s.span.gate(), max(a.base, s.floor))
 		progress := a.cursor.Read(out, max(a.base, s.floor))
 		if s.late = progress.More && time.Since(progress.Since) > lateAfter; progress.Base == 0 {
 			return progress.More && !progress.Blocked

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quarry.example/quarry/api/quarryv1"
-	"quarry.example/quarry/internal/feed/feedconn"
 	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/feed/timeouts"
@@ -41,24 +40,5 @@ func TestProgressStaysForASubscriberThatIsAboutToBeSentAway(t *testing.T) {
 		b.subscribe(&quarryv1.SubscribeRequest{After: logBase}, 0)
 		time.Sleep(timeouts.Default.Stranded * 3 / 4)
 		require.EqualValues(t, logBase, b.lease.progress(&measurement{now: 3 * logBase}).GetCaptured())
-	})
-}
-
-// An import that had to fail first would end with its subscriber, which is sent away sooner.
-func TestAServerThatReachesNoOtherCapturesANewSubscribersKeysAtOnce(t *testing.T) {
-	onBench(t, func(t *testing.T, b *bench) {
-		s := b.source
-		s.mu.Lock()
-		s.detach([]region.Range{{}})
-		s.routing.shards[0].servers = []string{"the holder", "the standby"}
-		s.clusterID, s.peers = func() uint64 { return 1 }, feedconn.NewPool(b.ctx, nil)
-		s.mu.Unlock()
-		s.noPeers.Store(noPeerChecks)
-		sub, err := b.admitOne()
-		require.NoError(t, err)
-		defer b.dismiss(sub)
-		time.Sleep(timeouts.Default.Stranded / 2)
-		require.NoError(t, s.mayExport(region.Range{}, false))
-		require.EqualValues(t, logBase, sub.available())
 	})
 }

@@ -208,8 +208,8 @@ func (b *bench) tickFor(d time.Duration) (resolved region.Timestamp) {
 	return resolved
 }
 
-func (b *bench) admitOne() (*subscriber, error) {
-	return b.admit(b.ctx, &quarryv1.SubscribeRequest{After: logBase}, new(sender), nil)
+func (b *bench) admitOne() (reader, error) {
+	return b.admit(b.ctx, &quarryv1.SubscribeRequest{After: logBase, Direct: true}, new(sender), nil)
 }
 
 func oneKey(k byte) *quarryv1.KeyRange {
@@ -267,7 +267,7 @@ func TestAFullServerRefusesUntilOneLeaves(t *testing.T) {
 		}
 		require.ErrorIs(t, err, refusal.Overloaded)
 		require.Greater(t, b.subscriberCount.Load(), int64(20_000))
-		b.dismiss(first)
+		first.dismiss()
 		_, err = b.admitOne()
 		require.NoError(t, err)
 	})

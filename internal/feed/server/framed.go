@@ -82,7 +82,7 @@ type request struct {
 // verdict is how a subscription's admission ended.
 type verdict struct {
 	on       *subscription
-	admitted *subscriber
+	admitted reader
 	refused  error
 }
 
@@ -149,13 +149,13 @@ func (m *mux) submit(ctx context.Context, r request) {
 	select {
 	case m.requests <- r:
 	case <-ctx.Done():
-		r.discard(m.server)
+		r.discard()
 	}
 }
 
-func (v verdict) discard(s *Server) {
+func (v verdict) discard() {
 	if v.admitted != nil {
-		s.dismiss(v.admitted)
+		v.admitted.dismiss()
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"quarry.example/quarry/internal/feed/feedwire"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/wake"
+	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/transport/port"
 )
 
@@ -30,8 +31,10 @@ func grpcOptions() []grpc.ServerOption {
 // grpcSubscription is a subscriber over gRPC. Its credit is HTTP/2's: it has one send buffer in gRPC's queue at
 // a time, with a message or a part of one, and holds nothing else while it waits for its link.
 type grpcSubscription struct {
-	*subscriber
+	*proxy
 	stream grpc.ServerStream
+	// told is the last resolved timestamp sent, or the start.
+	told region.Timestamp
 	// sentAt is the time of the last message, and resumableAt of the last to carry a point to resume from.
 	sentAt, resumableAt time.Time
 }
@@ -50,23 +53,26 @@ func (s *Server) Subscribe(request *quarryv1.SubscribeRequest, stream quarryv1.F
 		return err
 	}
 	defer remove()
+	if err := s.check(ctx, request); err != nil {
+		return err
+	}
 	wakeup := wake.NewSignal()
-	sub, err := s.admit(ctx, request, from, func() { wakeup.Raise() })
+	sub, err := s.newProxy(request, from, wakeup.Raise)
 	if err != nil {
 		return err
 	}
-	defer s.dismiss(sub)
-	first := &quarryv1.SubscribeResponse{After: uint64(sub.floor)}
+	defer sub.dismiss()
+	first := &quarryv1.SubscribeResponse{After: request.GetAfter()}
 	if request.GetContents() {
-		first = &quarryv1.SubscribeResponse{ContentsAt: uint64(sub.floor)}
+		first = &quarryv1.SubscribeResponse{ContentsAt: request.GetAfter()}
 	}
 	if err := stream.Send(first); err != nil {
 		return err
 	}
-	g := &grpcSubscription{subscriber: sub, stream: stream, sentAt: time.Now()}
+	g := &grpcSubscription{proxy: sub, stream: stream, told: region.Timestamp(request.GetAfter()), sentAt: time.Now()}
 	err = g.run(ctx, wakeup)
 	// No refusal can be told within a message. A call that the client has ended needs none.
-	if sub.large.left() > 0 && sub.large.sent > 0 && ctx.Err() == nil {
+	if sub.inParts && ctx.Err() == nil {
 		port.Disconnect(ctx)
 		<-ctx.Done()
 	}
@@ -110,9 +116,6 @@ func (g *grpcSubscription) run(ctx context.Context, wakeup <-chan struct{}) erro
 				return err
 			}
 		}
-		if g.stranded(time.Now()) {
-			return errStranded
-		}
 		pace.adjust(g.server.usualPeriod())
 		due.Reset(pace.wait(time.Now()))
 		select {
@@ -130,29 +133,25 @@ func (g *grpcSubscription) step(ctx context.Context) (more bool, err error) {
 	buffers := g.server.memory.grpc
 	buf := buffers.borrow()
 	defer func() { buffers.giveBack(buf, err == nil) }()
-	changes, more, err := g.nextBatch((*buf)[: 0 : cap(*buf)-feedwire.ResolvedBytes])
-	now := time.Now()
-	if large := g.large; err == nil && large.left() > 0 {
-		part := port.Part{First: large.sent == 0, Length: large.length}
-		*buf = (*buf)[:len(g.nextPart(*buf, now))]
-		if turn.end(); len(*buf) == 0 {
-			return more, nil
-		}
-		return true, g.send(ctx, *buf, &part)
+	now, goesOn := time.Now(), g.inParts
+	m, more, err := g.read((*buf)[:0:cap(*buf)-feedwire.ResolvedBytes], now)
+	if turn.end(); err != nil || goesOn && len(m.Changes) == 0 {
+		return more, err
 	}
-	if turn.end(); err != nil {
-		return false, err
+	if *buf = (*buf)[:len(m.Changes)]; goesOn {
+		return true, g.send(ctx, *buf, &port.Part{})
+	} else if m.Part {
+		return true, g.send(ctx, *buf, &port.Part{First: true, Length: feedwire.ChangeBytes(*buf)})
 	}
-	*buf = (*buf)[:len(changes)]
-	if resolved := g.resolve(now); resolved != 0 {
-		*buf = feedwire.AppendResolved(*buf, resolved)
+	if m.Resolved != 0 {
+		*buf, g.told = feedwire.AppendResolved(*buf, m.Resolved), m.Resolved
 	}
 	if len(*buf) == 0 && now.Before(g.keepAliveAt()) {
 		return more, nil
 	}
 	// While resolvedEvery holds a timestamp back, retention can pass the last one told.
-	if g.told != 0 && g.floor > g.told && now.Sub(g.resumableAt) >= streamKeepAlive/2 {
-		*buf, g.resumableAt = feedwire.AppendAfter(*buf, g.floor), now
+	if floor := g.feed.Resolved(); m.Resolved == 0 && floor > g.told && !g.feed.InContents() && now.Sub(g.resumableAt) >= streamKeepAlive/2 {
+		*buf, g.resumableAt = feedwire.AppendAfter(*buf, floor), now
 	}
 	return more, g.send(ctx, *buf, nil)
 }

@@ -22,6 +22,7 @@ func (s *Server) FeedStatus(context.Context, *quarryv1.FeedStatusRequest) (*quar
 		LogAfter: uint64(usage.Base), LogMemoryBytes: uint64(usage.MemoryBytes), LogDiskBytes: uint64(usage.DiskBytes),
 		Subscribers: uint32(s.subscriberCount.Load()), SentBytes: s.sentBytes.Load(), HistoryReads: s.past.reads.Load(),
 	}
+	status.ImportedRanges = uint32(s.passedOn.Load())
 	s.source.describe(status)
 	return status, nil
 }

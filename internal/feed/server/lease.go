@@ -90,7 +90,7 @@ func (s *Server) renew(ctx context.Context) error {
 	}
 	s.lease.generation, s.lease.inherited = response.GetGeneration(), response.GetShard().GetProgress()
 	s.lease.adopted = sighting{s.source.view.Load().now, time.Now()}
-	s.source.adopt(newLayout(directory.GetShards()), response.GetShard())
+	s.source.adopt(directory.GetShards(), response.GetShard())
 	s.config.Logger.Info("the shards have changed", "generation", s.lease.generation, "holds_one", response.GetShard() != nil)
 	return nil
 }

@@ -41,7 +41,7 @@ type mux struct {
 	// reading is the goroutines that send requests.
 	reading sync.WaitGroup
 	pace    pacer
-	// peer says that the connection carries imports, on which all of another server's subscribers wait.
+	// peer says that the connection is from another server's proxies, which have rounds of their own to wait for.
 	peer  bool
 	sweep changelog.Sweep
 
@@ -63,9 +63,12 @@ type mux struct {
 	wakeup  wake.Signal
 }
 
-// subscription is a subscriber on a mux. Until that is admitted it is nil, and only credit is counted.
+// subscription is a reader on a mux. Until that is admitted it is nil, and only credit is counted.
 type subscription struct {
-	*subscriber
+	reader
+	// direct is the reader, if that is a subscriber. start is its first key.
+	direct *subscriber
+	start  []byte
 	id     uint32
 	credit int64
 	// spent is the credit used since the last keep-alive.
@@ -80,7 +83,7 @@ type subscription struct {
 
 func newMux(s *Server, conn net.Conn) *mux {
 	startsFirst := func(a, b *subscription) bool {
-		return cmp.Or(bytes.Compare(a.span.keys.Start, b.span.keys.Start), cmp.Compare(a.id, b.id)) < 0
+		return cmp.Or(bytes.Compare(a.start, b.start), cmp.Compare(a.id, b.id)) < 0
 	}
 	return &mux{
 		sender: sender{address: conn.RemoteAddr().String()}, server: s, conn: conn, pace: pacer{moment: rand.Float64()},
@@ -154,7 +157,7 @@ func (m *mux) catchUp() {
 // close dismisses every subscriber. Requests must no longer be read.
 func (m *mux) close() {
 	for len(m.requests) > 0 {
-		(<-m.requests).discard(m.server)
+		(<-m.requests).discard()
 	}
 	for _, sub := range m.byID {
 		m.remove(sub)
@@ -167,18 +170,23 @@ func (m *mux) close() {
 func (m *mux) handle(r request) {
 	switch sub := m.byID[r.id]; {
 	case r.on != nil && r.on != sub:
-		r.discard(m.server)
+		r.discard()
 	case r.refused != nil:
 		m.remove(sub)
 		m.refuse(r.id, r.refused)
 	case r.admitted != nil:
-		sub.subscriber, m.peer = r.admitted, r.admitted.peer
+		sub.reader = r.admitted
+		if sub.direct, _ = r.admitted.(*subscriber); sub.direct != nil {
+			sub.start, m.peer = sub.direct.span.keys.Start, sub.direct.proxied
+		}
 		m.byStart.Set(sub)
 		m.send(r.id, feedwire.OpBatch, m.room(), 0)
 		m.enqueue(sub)
 	case sub != nil && r.credit > 0:
 		if sub.credit += r.credit; sub.credit <= r.credit {
-			sub.movedAt = time.Now()
+			if sub.direct != nil {
+				sub.direct.movedAt = time.Now()
+			}
 			m.enqueue(sub)
 		}
 	case sub != nil:
@@ -190,18 +198,20 @@ func (m *mux) handle(r request) {
 }
 
 func (m *mux) remove(sub *subscription) {
-	if delete(m.byID, sub.id); sub.subscriber == nil {
+	if delete(m.byID, sub.id); sub.reader == nil {
 		return
 	}
 	m.byStart.Delete(sub)
 	sub.closed = true
-	m.server.dismiss(sub.subscriber)
+	sub.dismiss()
 }
 
 func (m *mux) enqueue(sub *subscription) {
 	switch {
+	case sub.reader == nil || sub.closed:
+		return
 	case sub.inBacklog:
-	case sub.catchingUp() && !sub.peer:
+	case sub.catchingUp():
 		m.behind = append(m.behind, sub)
 	default:
 		m.backlog = append(m.backlog, sub)
@@ -251,12 +261,12 @@ func (m *mux) round() {
 	}
 	m.sweep.Begin(m.server.log)
 	for _, sub := range due {
-		sub.idle = sub.large == nil && sub.skip(&m.sweep, sub.resolvable)
+		sub.idle = sub.direct != nil && sub.direct.large == nil && sub.direct.skip(&m.sweep, sub.resolvable)
 	}
 	m.sweep.End()
 	for _, sub := range due {
 		if sub.idle {
-			m.finishBatch(sub, m.room(), now)
+			m.sendMessage(sub, feedwire.Message{Changes: m.room(), Resolved: sub.direct.resolve(now)})
 		} else {
 			m.step(sub, now)
 		}
@@ -266,7 +276,7 @@ func (m *mux) round() {
 // dismissStranded ends a round.
 func (m *mux) dismissStranded(due []*subscription, now time.Time) {
 	for _, sub := range due {
-		if !sub.closed && sub.stranded(now) {
+		if !sub.closed && sub.direct != nil && sub.direct.stranded(now) {
 			m.remove(sub)
 			m.refuse(sub.id, errStranded)
 		}
@@ -278,8 +288,11 @@ func (m *mux) dismissStranded(due []*subscription, now time.Time) {
 func (m *mux) dueSubscriptions() []*subscription {
 	m.due = m.due[:0]
 	m.byStart.Scan(func(sub *subscription) bool {
-		if !sub.inBacklog && sub.credit > 0 {
-			sub.resolvable, m.due = sub.available(), append(m.due, sub)
+		if sub.inBacklog || sub.credit <= 0 {
+			return true
+		}
+		if m.due = append(m.due, sub); sub.direct != nil {
+			sub.resolvable = sub.direct.available()
 		}
 		return true
 	})

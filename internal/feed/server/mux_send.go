@@ -1,13 +1,11 @@
 package server
 
 import (
-	"errors"
 	"time"
 
 	"quarry.example/quarry/internal/feed/feedwire"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
-	"quarry.example/quarry/server/internal/feed/changelog"
 )
 
 // step sends a subscription its next message, if it has one and the credit for it.
@@ -17,51 +15,29 @@ func (m *mux) step(sub *subscription, now time.Time) {
 	}
 	room := m.room()
 	room = room[:0:min(int64(cap(room)), max(sub.credit, feedwire.Overdraft))]
-	changes, more, err := sub.nextBatch(room)
-	if base, skips := errors.AsType[beforeLogError](err); skips && sub.large == nil && region.Timestamp(base) != changelog.Never {
-		sub.floor, more, err = region.Timestamp(base), true, nil
-		m.send(sub.id, feedwire.OpSkip, nil, sub.floor)
-	} else if err == nil && sub.large.left() == 0 {
-		m.finishBatch(sub, changes, now)
-	}
-	// A part goes as soon as its change is found, since the block may not stay until the next step.
-	// A peer gets the parts together, or it might have to hold one such change for each import.
-	for err == nil && m.sendPart(sub, room, now) {
-		if more = true; !sub.peer {
-			break
-		}
-		room = m.room()
-	}
-	switch {
-	case err != nil:
+	message, more, err := sub.read(room, now)
+	if err != nil {
 		m.remove(sub)
 		m.refuse(sub.id, err)
-	case sub.credit <= 0:
-		sub.phase.Store(&phaseStalled)
-	case more:
+		return
+	}
+	if m.sendMessage(sub, message); sub.credit > 0 && more {
 		m.enqueue(sub)
+	} else if sub.credit <= 0 && sub.direct != nil {
+		sub.direct.phase.Store(&phaseStalled)
 	}
 }
 
-func (m *mux) finishBatch(sub *subscription, changes []byte, now time.Time) {
-	if resolved := sub.resolve(now); resolved != 0 || len(changes) > 0 {
-		sub.credit, sub.spent = sub.credit-int64(len(changes)), sub.spent+int64(len(changes))
-		m.send(sub.id, feedwire.OpBatch, changes, resolved)
+// sendMessage sends one whose changes have been put in the room, unless it is empty.
+func (m *mux) sendMessage(sub *subscription, message feedwire.Message) {
+	op, size := feedwire.OpBatch, int64(len(message.Changes))
+	if message.Part {
+		op = feedwire.OpPart
 	}
-}
-
-// sendPart sends some more of a large change, and reports whether any was at hand.
-func (m *mux) sendPart(sub *subscription, room []byte, now time.Time) bool {
-	part, op := sub.nextPart(room, now), feedwire.OpPart
-	if len(part) == 0 {
-		return false
+	if message.Resolved != 0 || size > 0 {
+		sub.credit, sub.spent = sub.credit-size, sub.spent+size
+		m.send(sub.id, op, message.Changes, message.Resolved)
 	}
-	if sub.large.left() == 0 {
-		op = feedwire.OpBatch
-	}
-	sub.credit, sub.spent = sub.credit-int64(len(part)), sub.spent+int64(len(part))
-	m.send(sub.id, op, part, 0)
-	return true
 }
 
 // returnCredit hands back what a subscription would not use in a second, for its client's others.

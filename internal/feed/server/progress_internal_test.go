@@ -63,7 +63,7 @@ func TestWhoeverIsAdmittedFinishes(t *testing.T) {
 					if contents {
 						request.After, request.Contents = logBase, true
 					}
-					read, pause := []reader{b.readFramed, b.readGRPC}[rng.IntN(2)], time.Duration(1+rng.IntN(600_000))*time.Microsecond
+					read, pause := []readToEnd{b.readFramed, b.readGRPC}[rng.IntN(2)], time.Duration(1+rng.IntN(600_000))*time.Microsecond
 					if i%10 == 1 {
 						b.serving.Go(func() { _, _ = read(request, 100*time.Hour) })
 						continue
@@ -91,8 +91,8 @@ func TestWhoeverIsAdmittedFinishes(t *testing.T) {
 
 var errNotAdmitted = errors.New("not admitted")
 
-// reader counts a subscription's distinct changes until it is resolved to logBase. It pauses at each message.
-type reader func(request *quarryv1.SubscribeRequest, pause time.Duration) (changes int, err error)
+// readToEnd counts a subscription's distinct changes until it is resolved to logBase. It pauses at each message.
+type readToEnd func(request *quarryv1.SubscribeRequest, pause time.Duration) (changes int, err error)
 
 func (b *bench) readGRPC(request *quarryv1.SubscribeRequest, pause time.Duration) (int, error) {
 	ctx, cancel := context.WithCancel(b.ctx)

@@ -1,8 +1,8 @@
 // Package server is the feed server. It fills one shared log of changes, and serves subscribers
 // from it over gRPC and over the Go client's framed protocol.
 //
-// A server captures the shard that it holds the lease of and one other, and imports from its peers whatever
-// else its subscribers need. Leases only place work: any number of servers may capture one range.
+// A server captures the shard that it holds the lease of and one other, and its log has only those. The Go client
+// merges the shards itself. For other subscribers a proxy does, with the same code. Leases only place work: any number of servers may capture one range.
 // A server keeps nothing that the stores cannot give again, so it may be
 // killed at any moment, and a subscriber may resume on any other.
 package server
@@ -88,7 +88,9 @@ type Server struct {
 	direct *capture.Direct
 	mesh   *relay.Mesh
 	source *source
-	// hangUp ends the connections that carry imports.
+	// peers has the proxies' connections, which hangUp ends. passedOn counts their streams.
+	peers    *feedconn.Pool
+	passedOn atomic.Int64
 	hangUp   context.CancelFunc
 	lease    lease
 	measured atomic.Pointer[measurement]
@@ -125,7 +127,7 @@ func Listen(config Config) (*Server, error) {
 	config.Advertise = cmp.Or(config.Advertise, listening.Address())
 	s := newServer(config)
 	s.port = listening
-	// Each store is followed and scanned, and each peer relays and exports.
+	// Each store is followed and scanned, and each peer relays and serves proxies.
 	listening.KeepBack = func() int { return 2 * (s.direct.Known() + len(s.source.view.Load().directory.GetServers())) }
 	// Contents go on from a key of a store's, which can be longer than a region's.
 	listening.GRPC.Allow(quarryv1.FeedService_Subscribe_FullMethodName, port.Allowance{RequestBytes: region.MaxMessageBytes, OwnAccount: true})
@@ -164,7 +166,7 @@ func newServer(config Config) *Server {
 	}
 	var life context.Context
 	life, s.hangUp = context.WithCancel(context.Background())
-	s.source = newSource(config, s.log, s.mesh, feedconn.NewPool(life, config.TLS))
+	s.source, s.peers = newSource(config, s.log, s.mesh), feedconn.NewPool(life, config.TLS)
 	s.past = newPast(config.Stores, &s.memory)
 	return s
 }
@@ -222,7 +224,7 @@ func (s *Server) join(ctx context.Context) error {
 			err = s.refresh(ctx)
 		}
 		if err == nil {
-			err = cmp.Or(s.source.review(ctx), s.register(ctx))
+			err = s.register(ctx)
 		}
 		if err == nil || ctx.Err() != nil || !refusal.Retryable(err) {
 			return err
@@ -261,6 +263,7 @@ func (s *Server) refresh(ctx context.Context) error {
 	v.cutoff = s.source.sightings.ago(laggingAfter)
 	s.source.view.Store(&v)
 	s.log.Forget(v.retention)
+	s.source.servers.Update(v.directory)
 	var peers, lapsed []string
 	for _, server := range v.directory.GetServers() {
 		if peers = append(peers, server.GetAddress()); !server.GetLeased() {

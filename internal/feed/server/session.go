@@ -31,8 +31,6 @@ type session struct {
 	cursor *changelog.Cursor
 	// wake asks for a step soon. It is called on other goroutines, and must not wait.
 	wake func()
-	// logOnly says that it reads no history. next then fails with a beforeLogError.
-	logOnly bool
 
 	// query is what is left of the contents or of a window of history, or nil. page begins it.
 	query *query
@@ -60,11 +58,6 @@ type session struct {
 	phase atomic.Pointer[string]
 }
 
-// beforeLogError says that the log has only the changes later than this.
-type beforeLogError region.Timestamp
-
-func (beforeLogError) Error() string { return "the feed server's log does not reach back far enough" }
-
 var (
 	phaseContents = "reading the contents"
 	phaseHistory  = "reading the stores' history"
@@ -73,8 +66,8 @@ var (
 	phaseStalled  = "not reading fast enough"
 )
 
-func (s *Server) newSession(keys region.Range, after region.Timestamp, early bool, wake func()) *session {
-	n := &session{server: s, span: s.source.acquire(keys, after, early), floor: after, wake: wake, reach: longestReach, waitingSince: time.Now()}
+func (s *Server) newSession(sp *span, after region.Timestamp, wake func()) *session {
+	n := &session{server: s, span: sp, floor: after, wake: wake, reach: longestReach, waitingSince: time.Now()}
 	n.phase.Store(&phaseLive)
 	// The cursor is opened even while history is read, so that the log keeps what will come next.
 	n.cursor = s.log.Open(n.span.keys, after)
@@ -87,7 +80,6 @@ func (s *session) close() {
 	s.dropAhead()
 	s.dropOverdue()
 	s.releaseScan()
-	s.server.source.release(s.span)
 	if s.page != nil {
 		s.server.past.leave(s.page, s)
 	}
@@ -131,7 +123,6 @@ func (s *session) available() region.Timestamp { return s.span.resolved() }
 func (s *session) next(out *changelog.Batch) (more bool, err error) {
 	available := s.available()
 	if s.awaitIfHeld(available); s.query == nil {
-		s.cursor.Require(s.span.gate(), s.floor)
 		progress := s.cursor.Read(out, s.floor)
 		s.late = progress.More && time.Since(progress.Since) > lateAfter
 		if progress.Base == 0 {
@@ -143,9 +134,6 @@ func (s *session) next(out *changelog.Batch) (more bool, err error) {
 				s.phase.Store(&phaseBehind)
 			}
 			return progress.More && !progress.Blocked, nil
-		}
-		if s.logOnly {
-			return false, beforeLogError(progress.Base)
 		}
 		if !s.reserveScan() {
 			return false, errFull
@@ -173,10 +161,9 @@ func (s *session) next(out *changelog.Batch) (more bool, err error) {
 // skip is next for a session that has nothing to read, and reports whether this is one. The range must
 // have been resolved through available before the sweep began.
 func (s *session) skip(sweep *changelog.Sweep, available region.Timestamp) bool {
-	if s.awaitIfHeld(available); s.query != nil {
+	if s.awaitIfHeld(available); s.query != nil || s.span.lost.Load() {
 		return false
 	}
-	s.cursor.Require(s.span.gate(), s.floor)
 	through, skipped := sweep.Skip(s.cursor, s.floor)
 	if skipped {
 		s.floor = max(s.floor, s.cursor.Resolve(available, through, s.floor))

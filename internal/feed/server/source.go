@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"hash/maphash"
 	"runtime"
 	"slices"
 	"sync"
@@ -12,8 +11,8 @@ import (
 	"github.com/tidwall/btree"
 
 	"quarry.example/quarry/api/quarryv1"
-	"quarry.example/quarry/internal/feed/feedconn"
 	"quarry.example/quarry/internal/feed/keymap"
+	"quarry.example/quarry/internal/feed/merge"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/region"
@@ -28,16 +27,14 @@ const noReplicaChecks, noPeerChecks = 3, 6
 
 var errGivingWay = refusal.Unavailable.Because("this feed server is stuck or cut off from the stores, and gives way to the others")
 
-// source fills the log. It captures the shard that the server holds and the one that it stands by for,
-// and imports from the other servers whatever else its subscribers need.
+// source fills the log. It captures the shard that the server holds and the one that it stands by for.
 type source struct {
-	address   string
-	log       *changelog.Log
-	capture   Capture
-	mesh      *relay.Mesh
-	peers     *feedconn.Pool
-	repeats   repeatFilter
-	clusterID func() uint64
+	address string
+	log     *changelog.Log
+	capture Capture
+	mesh    *relay.Mesh
+	// servers says who captures what, for proxies.
+	servers merge.Directory
 	// stuckBeats is the timeout Stuck, in beats.
 	stuckBeats int64
 
@@ -55,21 +52,16 @@ type source struct {
 	checkedView         *view
 	checkedTick         region.Timestamp
 
-	mu      sync.Mutex
-	duties  *keymap.Map[duty]
-	spans   *btree.BTreeG[*span]
-	imports map[[2]string]*importer
-	// imported is how far the log has each key that is imported, at least, and 0 for the others. Gated
-	// imports count as 1, since not every reader can use them.
-	imported *keymap.Map[region.Timestamp]
-	// assigned is the layout last adopted. Imports go by routing, which is the last to have settled, if any has.
-	assigned, routing layout
-	everSettled       bool
-	settledFor        int
-	// ranges and importCount count what is captured and imported, and shard is nil if the server holds none.
+	mu     sync.Mutex
+	duties *keymap.Map[duty]
+	spans  *btree.BTreeG[*span]
+	// generation is that of the shards last adopted. Other keys than theirs are kept for keepFor more reviews.
+	generation uint64
+	keepFor    int
+	// ranges counts those that are captured, and shard is nil if the server holds none.
 	// They are changed under mu, and read without it, so that a stuck server can still say what it is doing.
-	ranges, importCount atomic.Int64
-	shard               atomic.Pointer[region.Range]
+	ranges atomic.Int64
+	shard  atomic.Pointer[region.Range]
 }
 
 // view is what the metadata service last said.
@@ -84,14 +76,13 @@ func (v *view) ago(d time.Duration) region.Timestamp {
 	return max(region.TimestampAt(v.now.Time().Add(-d)), 1)
 }
 
-func newSource(config Config, log *changelog.Log, mesh *relay.Mesh, peers *feedconn.Pool) *source {
+func newSource(config Config, log *changelog.Log, mesh *relay.Mesh) *source {
 	s := &source{
-		address: config.Advertise, clusterID: config.Cluster.ClusterID, log: log, mesh: mesh, peers: peers,
+		address: config.Advertise, log: log, mesh: mesh,
 		duties: keymap.New(uncaptured, nil), spans: btree.NewBTreeGOptions((*span).before, btree.Options{NoLocks: true}),
-		imported: keymap.New[region.Timestamp](0, nil), imports: map[[2]string]*importer{}, routing: newLayout(nil),
 	}
 	s.stuckBeats = int64(config.Timeouts.Stuck / beat.Every)
-	s.repeats.seed = maphash.MakeSeed()
+	s.setDuty(region.Range{}, uncaptured)
 	s.view.Store(new(view))
 	s.capture = config.Stores.NewCapture(frontier.Output{Changes: s.append, Expired: s.skip})
 	return s
@@ -102,10 +93,6 @@ func (s *source) append(encoded []byte) {
 	s.changes.Add(uint64(count))
 	s.writes.add(encoded, count)
 	s.idle.Store(0)
-}
-
-func (s *source) appendImported(encoded []byte, gate region.Timestamp) {
-	s.repeats.pass(encoded, gate, func(run []byte) { s.changes.Add(uint64(s.log.AppendEncoded(run, gate))) })
 }
 
 // skip gives up on changes that a store has discarded. Only subscribers that need them are refused.
@@ -174,7 +161,7 @@ func (s *source) describe(status *quarryv1.FeedStatusResponse) {
 	status.Resolved, status.Changes, status.ExpiredRanges = s.resolved.Load(), s.changes.Load(), s.expiries.Load()
 	status.OvertakenMillis = s.sightings.overtaken(region.Timestamp(status.GetResolved()))
 	status.RelayedStores, status.Peers, status.GivingWay = uint32(relaying.RelayedStores), uint32(relaying.Peers), !s.healthy()
-	status.CapturedRanges, status.ImportedRanges = uint32(s.ranges.Load()), uint32(s.importCount.Load())
+	status.CapturedRanges = uint32(s.ranges.Load())
 	if shard := s.shard.Load(); shard != nil {
 		status.Shard = &quarryv1.KeyRange{Start: shard.Start, End: shard.End}
 	}

@@ -9,11 +9,14 @@ import (
 	"time"
 
 	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/feed/feedwire"
+	"quarry.example/quarry/internal/feed/merge"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/feed/changelog"
+	"quarry.example/quarry/server/internal/feed/frontier"
 )
 
 const (
@@ -32,10 +35,10 @@ type subscriber struct {
 	label         string
 	sender        *sender
 	resolvedEvery time.Duration
-	// peer says that it is another feed server, which imports the range.
-	peer bool
-	// charged is what it holds of the memory for subscribers.
-	charged int64
+	// proxied says that it is a piece of a proxy, here or on another server. That is what counts as a subscriber.
+	proxied bool
+	// release gives back its span and its memory.
+	release func()
 	// large is a change that is being sent in parts, or nil.
 	large *largeChange
 
@@ -48,66 +51,124 @@ type subscriber struct {
 	sentThrough atomic.Uint64
 }
 
-// admit checks a request and makes its subscriber, which the caller must dismiss.
-func (s *Server) admit(ctx context.Context, request *quarryv1.SubscribeRequest, sender *sender, wake func()) (*subscriber, error) {
+// reader makes the messages of one subscription. It never waits.
+type reader interface {
+	// read puts the next message's changes at the start of room. more says that another call would get further at once.
+	read(room []byte, now time.Time) (m feedwire.Message, more bool, err error)
+	// catchingUp says whether the next read must wait for a turn.
+	catchingUp() bool
+	dismiss()
+}
+
+// admit checks a request and makes its reader, which the caller must dismiss.
+func (s *Server) admit(ctx context.Context, request *quarryv1.SubscribeRequest, sender *sender, wake func()) (reader, error) {
+	switch err := s.check(ctx, request); {
+	case err != nil:
+		return nil, err
+	case request.GetProbe():
+		return asReader(s.newProbe(request))
+	case request.GetDirect() || request.GetPeer():
+		return asReader(s.newSubscriber(request, sender, wake))
+	default:
+		return asReader(s.newProxy(request, sender, wake))
+	}
+}
+
+func asReader[R reader](made R, err error) (reader, error) {
+	if err != nil {
+		return nil, err
+	}
+	return made, nil
+}
+
+// check refuses a request that cannot be served, and fills in its start.
+func (s *Server) check(ctx context.Context, request *quarryv1.SubscribeRequest) error {
 	keys, after := wire.RangeFromProto(request.GetRange()), region.Timestamp(request.GetAfter())
 	if err := keys.Validate(); err != nil {
-		return nil, refusal.Invalid.If(err)
+		return refusal.Invalid.If(err)
 	}
 	if n := len(request.GetLabel()); n > maxLabelBytes {
-		return nil, refusal.Invalid.Because("a label of %d bytes is past the limit of %d", n, maxLabelBytes)
+		return refusal.Invalid.Because("a label of %d bytes is past the limit of %d", n, maxLabelBytes)
 	}
 	if len(request.GetContentsFrom()) > 0 && request.GetContents() && after == 0 {
-		return nil, refusal.Invalid.Because("contents that go on from a key must be read at the same timestamp: give the first message's contents_at as after")
+		return refusal.Invalid.Because("contents that go on from a key must be read at the same timestamp: give the first message's contents_at as after")
 	}
 	if id := request.GetClusterId(); id != 0 && id != s.cluster.ClusterID() {
-		return nil, refusal.WrongCluster.Because("the feed server at %s belongs to cluster %d, not %d", s.Address(), s.cluster.ClusterID(), id)
+		return refusal.WrongCluster.Because("the feed server at %s belongs to cluster %d, not %d", s.Address(), s.cluster.ClusterID(), id)
 	}
 	if !s.source.healthy() {
-		return nil, errGivingWay
+		return errGivingWay
 	}
 	if request.GetPeer() {
 		if err := security.PeerOf(ctx).May(security.OpCapture); err != nil {
-			return nil, err
-		}
-		if err := s.source.mayExport(keys, request.GetLastResort()); err != nil {
-			return nil, err
+			return err
 		}
 	}
 	after, err := s.startAfter(ctx, after)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	if point := s.source.view.Load().retention; after < point {
-		return nil, refusal.Expired.Because("timestamp %d (%s) is before the retention point, %d (%s)",
+		return refusal.Expired.Because("timestamp %d (%s) is before the retention point, %d (%s)",
 			after, after.Time().UTC().Format(time.RFC3339), point, point.Time().UTC().Format(time.RFC3339))
 	}
+	request.After = uint64(after)
+	s.source.startUnsharded(after)
+	return nil
+}
 
-	// The span, the frontier and the queries each keep a copy of the keys.
-	charge := int64(subscriptionBytes + 4*(len(keys.Start)+len(keys.End)+len(request.GetContentsFrom())))
+// chargeFor returns a subscription's memory. The span, the frontier and the queries each keep a copy of the keys.
+func chargeFor(request *quarryv1.SubscribeRequest) int64 {
+	return int64(subscriptionBytes + 4*(len(request.GetRange().GetStart())+len(request.GetRange().GetEnd())+len(request.GetContentsFrom())))
+}
+
+// hold sets aside the memory for a request, and acquires its span.
+func (s *Server) hold(request *quarryv1.SubscribeRequest) (sp *span, release func(), err error) {
+	keys, charge := wire.RangeFromProto(request.GetRange()), chargeFor(request)
 	if !s.memory.subscribers.TryAcquire(charge) {
-		return nil, errFull
+		return nil, nil, errFull
 	}
+	if sp, err = s.source.acquire(keys); err != nil {
+		s.memory.subscribers.Release(charge)
+		return nil, nil, err
+	}
+	return sp, func() {
+		s.source.release(sp)
+		s.memory.subscribers.Release(charge)
+	}, nil
+}
+
+// newSubscriber serves a request from this server's own capture.
+func (s *Server) newSubscriber(request *quarryv1.SubscribeRequest, sender *sender, wake func()) (*subscriber, error) {
+	sp, release, err := s.hold(request)
+	if err != nil {
+		return nil, err
+	}
+	after := region.Timestamp(request.GetAfter())
 	sub := &subscriber{
-		session: s.newSession(keys, after, request.GetPeer() && request.GetLastResort(), wake),
-		label:   request.GetLabel(), sender: sender, charged: charge, peer: request.GetPeer(), movedAt: time.Now(),
+		session: s.newSession(sp, after, wake),
+		label:   request.GetLabel(), sender: sender, release: release, proxied: request.GetPeer(), movedAt: time.Now(),
 		resolvedEvery: time.Duration(request.GetResolvedEveryMillis()) * time.Millisecond,
 	}
-	if sub.logOnly = sub.peer && request.GetLogOnly(); request.GetContents() {
-		sub.startContents(slices.MaxFunc([][]byte{keys.Start, request.GetContentsFrom()}, bytes.Compare))
-	} else if sub.told = after; sub.peer {
-		// Its own subscribers may be further back, and need to know how far history is whole.
-		sub.told = 1
+	if request.GetContents() {
+		sub.startContents(slices.MaxFunc([][]byte{sp.keys.Start, request.GetContentsFrom()}, bytes.Compare))
+	} else {
+		sub.told = after
 	}
 	sub.sentThrough.Store(uint64(after))
-	if s.subscribers.Store(sub, nil); !sub.peer {
+	if s.subscribers.Store(sub, nil); !sub.proxied {
 		s.subscriberCount.Add(1)
 	}
-	if (request.GetContents() || !sub.logOnly && s.log.Base(keys) > after) && !sub.reserveScan() {
-		s.dismiss(sub)
-		return nil, errFull
+	switch history := s.log.Base(sp.keys) > after; {
+	case history && request.GetUnlessHistory():
+		err = merge.ErrShortLog
+	case (history || request.GetContents()) && !sub.reserveScan():
+		err = errFull
+	default:
+		return sub, nil
 	}
-	return sub, nil
+	sub.dismiss()
+	return nil, err
 }
 
 // reached reports whether a feed may start after a timestamp, as far as is known without the replicas.
@@ -139,23 +200,45 @@ func (s *Server) startAfter(ctx context.Context, after region.Timestamp) (region
 	return after, nil
 }
 
-func (s *Server) dismiss(sub *subscriber) {
-	sub.large.letGo()
-	sub.close()
-	if s.subscribers.Delete(sub); !sub.peer {
-		s.subscriberCount.Add(-1)
+func (s *subscriber) dismiss() {
+	s.large.letGo()
+	s.close()
+	if s.server.subscribers.Delete(s); !s.proxied {
+		s.server.subscriberCount.Add(-1)
 	}
-	s.memory.subscribers.Release(sub.charged)
+	s.release()
+}
+
+func (s *subscriber) read(room []byte, now time.Time) (m feedwire.Message, more bool, err error) {
+	// A part goes as soon as its change is found, since the block may not stay until the next step.
+	m, more, err = s.readWhole(room, now)
+	more = err == nil && s.readPart(&m, room, now) || more
+	return m, more, err
+}
+
+// readWhole is read, but gives nothing while a large change comes next.
+func (s *subscriber) readWhole(room []byte, now time.Time) (m feedwire.Message, more bool, err error) {
+	if s.span.lost.Load() && len(s.large.unsent()) == 0 {
+		return m, false, merge.ErrElsewhere
+	}
+	if m.Changes, more, err = s.nextBatch(room); err == nil && s.large.left() == 0 {
+		m.Resolved = s.resolve(now)
+	}
+	return m, more, err
+}
+
+// readPart makes m some more of a large change, if any is at hand.
+func (s *subscriber) readPart(m *feedwire.Message, room []byte, now time.Time) bool {
+	part := s.nextPart(room, now)
+	if len(part) > 0 {
+		*m = feedwire.Message{Changes: part, Part: s.large.left() > 0}
+	}
+	return len(part) > 0
 }
 
 // resolve returns the resolved timestamp that should follow what has been produced, or 0.
 func (s *subscriber) resolve(now time.Time) region.Timestamp {
-	promised := s.floor
-	if s.peer {
-		// The floor begins at the request's timestamp, which no store may have promised yet.
-		promised = min(promised, s.available())
-	}
-	if s.inContents() || promised <= s.told {
+	if s.inContents() || s.floor <= s.told {
 		return 0
 	}
 	if s.sentThrough.Swap(uint64(s.floor)) != uint64(s.floor) {
@@ -164,8 +247,8 @@ func (s *subscriber) resolve(now time.Time) region.Timestamp {
 	if s.resolvedEvery > 0 && now.Sub(s.toldAt) < s.resolvedEvery {
 		return 0
 	}
-	s.told, s.toldAt = promised, now
-	return promised
+	s.told, s.toldAt = s.floor, now
+	return s.floor
 }
 
 // produce is session.next, counted.
@@ -188,8 +271,13 @@ func (s *subscriber) stranded(now time.Time) bool {
 	if !source.cutOff() || now.Sub(s.movedAt) <= s.server.config.Timeouts.Stranded {
 		return false
 	}
-	// A read of keys that are live here needs no other server, and would only start afresh at one that may be cut off too.
-	return s.query == nil || s.available() < source.view.Load().cutoff || source.noReplicas.Load() >= noReplicaChecks
+	if source.noReplicas.Load() >= noReplicaChecks {
+		return true
+	}
+	// Keys that are live here, or wait for a transaction, need no other server. A read would only start afresh at one that may be cut off too.
+	s.movedAt = now
+	return s.available() < source.view.Load().cutoff &&
+		!slices.ContainsFunc(source.capture.Holders(s.span.keys, 1), func(h frontier.Holder) bool { return h.Cause == frontier.OpenWrite })
 }
 
 // slowest returns the subscribers that overlap keys and are furthest behind what their ranges allow.

@@ -18,7 +18,6 @@ import (
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/internal/wake"
-	"quarry.example/quarry/region"
 )
 
 const (
@@ -33,24 +32,6 @@ const (
 	readBytes = 64 << 10
 )
 
-// Receiver takes what a server sends one subscription. Its methods are called on the connection's
-// goroutine, and must not wait for the subscriber.
-type Receiver interface {
-	// Receive is lent a batch. The first is empty, and says that the server has accepted. If part is
-	// set, changes is a piece of one change, and the next batch goes on with it.
-	Receive(changes []byte, resolved region.Timestamp, part bool)
-	// TakeBack is given credit that the server will not use, if the request allowed that.
-	TakeBack(credit int)
-	// Fail says that nothing more will come.
-	Fail(err error)
-}
-
-// Skipper is a Receiver whose request is log_only.
-type Skipper interface {
-	// Skip says that the batches which follow may leave out changes at or before through.
-	Skip(through region.Timestamp)
-}
-
 // Pool is safe for concurrent use.
 type Pool struct {
 	life context.Context
@@ -58,6 +39,10 @@ type Pool struct {
 
 	mu        sync.Mutex
 	byAddress map[string]*conn
+
+	// lent is how much of feedBudget the streams have.
+	lending sync.Mutex
+	lent    int
 }
 
 // NewPool returns a pool whose connections end with life. tlsConfig is nil for plain TCP.
@@ -77,61 +62,42 @@ type conn struct {
 	unsent wake.Signal
 
 	mu        sync.Mutex // taken after the pool's
-	receivers map[uint32]Receiver
+	receivers map[uint32]*Stream
 	lastID    uint32
 	outgoing  []byte
 }
 
-// Subscription is one subscription on one connection.
-type Subscription struct {
-	conn *conn
-	id   uint32
-}
-
-// Open sends an encoded SubscribeRequest to a server, without waiting for a connection.
-func (p *Pool) Open(address string, request []byte, to Receiver) Subscription {
+func (p *Pool) open(address string, request []byte, s *Stream) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	c := p.conn(address)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.lastID = max(c.lastID+1, 1)
-	c.receivers[c.lastID] = to
+	s.conn, s.id, c.receivers[c.lastID] = c, c.lastID, s
 	c.queue(wire.AppendFrame(c.outgoing, c.lastID, feedwire.OpSubscribe, request))
-	return Subscription{c, c.lastID}
 }
 
-// Answers reports whether a server has been heard on a connection that is still open. If there is
-// none, it starts one.
-func (p *Pool) Answers(address string) bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.conn(address).heard.Load()
+// grant lets the server send a stream more bytes of changes.
+func (c *conn) grant(id uint32, bytes int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.queue(feedwire.AppendCredit(c.outgoing, id, bytes))
 }
 
-// Address returns the server's.
-func (s Subscription) Address() string { return s.conn.address }
-
-// Grant lets the server send more bytes of changes.
-func (s Subscription) Grant(bytes int) {
-	s.conn.mu.Lock()
-	defer s.conn.mu.Unlock()
-	s.conn.queue(feedwire.AppendCredit(s.conn.outgoing, s.id, bytes))
-}
-
-// Close ends the subscription. A call of its Receiver may still be under way.
-func (s Subscription) Close() {
-	s.conn.mu.Lock()
-	defer s.conn.mu.Unlock()
-	delete(s.conn.receivers, s.id)
-	s.conn.queue(wire.AppendFrame(s.conn.outgoing, s.id, feedwire.OpCancel, nil))
+// cancel ends a stream. A frame may still be on its way to it.
+func (c *conn) cancel(id uint32) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	delete(c.receivers, id)
+	c.queue(wire.AppendFrame(c.outgoing, id, feedwire.OpCancel, nil))
 }
 
 // conn returns the connection to a server, which may be new. The caller holds mu.
 func (p *Pool) conn(address string) *conn {
 	c := p.byAddress[address]
 	if c == nil {
-		c = &conn{address: address, pool: p, unsent: wake.NewSignal(), receivers: map[uint32]Receiver{}}
+		c = &conn{address: address, pool: p, unsent: wake.NewSignal(), receivers: map[uint32]*Stream{}}
 		c.ctx, c.stop = context.WithCancel(p.life)
 		p.byAddress[address] = c
 		go func() {
@@ -201,10 +167,6 @@ func (c *conn) deliver(frame wire.Frame) {
 	}
 	c.mu.Lock()
 	to := c.receivers[frame.ID]
-	skipper, skips := to.(Skipper)
-	if frame.Op == feedwire.OpSkip && !skips {
-		err = wire.ErrMalformed
-	}
 	if err != nil {
 		delete(c.receivers, frame.ID)
 	}
@@ -212,13 +174,11 @@ func (c *conn) deliver(frame wire.Frame) {
 	switch {
 	case to == nil:
 	case err != nil:
-		to.Fail(err)
+		to.fail(err)
 	case frame.Op == feedwire.OpCredit:
-		to.TakeBack(int(credit))
-	case frame.Op == feedwire.OpSkip:
-		skipper.Skip(resolved)
+		to.takeBack(int(credit))
 	default:
-		to.Receive(changes, resolved, frame.Op == feedwire.OpPart)
+		to.receive(changes, resolved, frame.Op == feedwire.OpPart)
 	}
 }
 
@@ -249,7 +209,7 @@ func (c *conn) end(err error) {
 	c.mu.Unlock()
 	err = fmt.Errorf("feed server %s: %w", c.address, err)
 	for _, to := range receivers {
-		to.Fail(err)
+		to.fail(err)
 	}
 }
 

@@ -7,15 +7,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/api/quarryv1"
 )
-
-// failures is a Receiver that hears only that its connection has ended.
-type failures struct {
-	Receiver
-	ended chan struct{}
-}
-
-func (f failures) Fail(error) { f.ended <- struct{}{} }
 
 func TestAServerThatHangsUpIsDialledNoFasterForBeingAskedFor(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -28,10 +22,11 @@ func TestAServerThatHangsUpIsDialledNoFasterForBeingAskedFor(t *testing.T) {
 			_ = conn.Close()
 		}
 	}()
-	pool, to, began := NewPool(t.Context(), nil), failures{ended: make(chan struct{})}, time.Now()
+	pool, ended, began := NewPool(t.Context(), nil), make(chan struct{}), time.Now()
 	for range 10 {
-		pool.Open(listener.Addr().String(), nil, to)
-		<-to.ended
+		s := pool.Stream(t.Context(), listener.Addr().String(), new(quarryv1.SubscribeRequest), func(bool) { ended <- struct{}{} })
+		<-ended
+		s.Close()
 	}
 	require.LessOrEqual(t, dials.Load(), int64(time.Since(began)/shortestLife))
 }

@@ -90,7 +90,7 @@ func (p *Parts) Join(data []byte, part bool) (whole []byte) {
 		return data
 	}
 	if p.begun == nil {
-		p.begun = make([]byte, 0, changeBytes(data))
+		p.begun = make([]byte, 0, ChangeBytes(data))
 	}
 	if p.begun = append(p.begun, data...); !part {
 		whole, p.begun = p.begun, nil
@@ -98,9 +98,9 @@ func (p *Parts) Join(data []byte, part bool) (whole []byte) {
 	return whole
 }
 
-// changeBytes returns the length of the change that data is the beginning of, or of the longest
+// ChangeBytes returns the length of the change that data is the beginning of, or of the longest
 // message if it says more than that. It returns 0 if data is too short to say.
-func changeBytes(data []byte) int {
+func ChangeBytes(data []byte) int {
 	if len(data) == 0 {
 		return 0
 	}
@@ -109,6 +109,18 @@ func changeBytes(data []byte) int {
 		return 0
 	}
 	return 1 + n + int(min(length, region.MaxMessageBytes))
+}
+
+// LastKey returns the last key that is whole in a run of changes, which may be cut short.
+func LastKey(run []byte) (last []byte, some bool) {
+	for size := ChangeBytes(run); size > 0; size = ChangeBytes(run) {
+		_, n := binary.Uvarint(run[1:])
+		if key, read := field(run[min(n+keyAt, len(run)):], tagKey); read > 0 {
+			last, some = key, true
+		}
+		run = run[min(size, len(run)):]
+	}
+	return last, some
 }
 
 // field reads a byte string with the given tag. It returns the length read, which is 0 on failure.

@@ -25,7 +25,6 @@ const (
 	OpCredit                       // from the client: how many more bytes it has room for; from the server: how many it hands back
 	OpCancel                       // from the client: empty
 	OpKeepAlive                    // empty, with ID 0
-	OpSkip                         // as an empty OpBatch, but changes up to its timestamp may be left out from here on; only if the request is log_only
 )
 
 const (
@@ -39,19 +38,27 @@ const (
 	HeaderBytes = 17
 )
 
-// PutHeader turns frame, which is HeaderBytes of room followed by encoded changes, into an OpBatch,
-// OpPart or OpSkip frame.
+// Message is what one batch says: whole changes and then perhaps a resolved timestamp, or else some of one long change.
+type Message struct {
+	Changes  []byte
+	Resolved region.Timestamp
+	// Part says that the next message goes on with the change.
+	Part bool
+}
+
+// PutHeader turns frame, which is HeaderBytes of room followed by encoded changes, into an OpBatch
+// or OpPart frame.
 func PutHeader(frame []byte, id uint32, op wire.Op, resolved region.Timestamp) {
 	binary.LittleEndian.AppendUint64(wire.BeginFrame(frame[:0], id, op), uint64(resolved))
 	wire.EndFrame(frame, 0)
 }
 
-// ReadBatch splits an OpBatch, OpPart or OpSkip frame. The error is the server's refusal, if the frame is one.
+// ReadBatch splits an OpBatch or OpPart frame. The error is the server's refusal, if the frame is one.
 func ReadBatch(frame wire.Frame) (changes []byte, resolved region.Timestamp, err error) {
 	if err := frame.Err(); err != nil {
 		return nil, 0, err
 	}
-	if frame.Op != OpBatch && frame.Op != OpPart && frame.Op != OpSkip || len(frame.Body) < 8 {
+	if frame.Op != OpBatch && frame.Op != OpPart || len(frame.Body) < 8 {
 		return nil, 0, wire.ErrMalformed
 	}
 	return frame.Body[8:], region.Timestamp(binary.LittleEndian.Uint64(frame.Body)), nil

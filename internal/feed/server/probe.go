@@ -1,0 +1,48 @@
+package server
+
+import (
+	"time"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/feed/feedwire"
+	"quarry.example/quarry/internal/feed/merge"
+	"quarry.example/quarry/region"
+)
+
+// probe says how far a range is resolved here, once that is past a timestamp. Subscribers compare servers by it.
+type probe struct {
+	span            *span
+	after, resolved region.Timestamp
+	answered        time.Time
+	release         func()
+}
+
+func (s *Server) newProbe(request *quarryv1.SubscribeRequest) (*probe, error) {
+	sp, release, err := s.hold(request)
+	return &probe{span: sp, after: region.Timestamp(request.GetAfter()), release: release}, err
+}
+
+// Answer implements merge.Probe.
+func (p *probe) Answer() (region.Timestamp, time.Time, error) {
+	if p.span.lost.Load() {
+		return 0, time.Time{}, merge.ErrElsewhere
+	}
+	if resolved := p.span.resolved(); p.resolved == 0 && resolved > p.after {
+		p.resolved, p.answered = resolved, time.Now()
+	}
+	return p.resolved, p.answered, nil
+}
+
+// Close implements merge.Probe.
+func (p *probe) Close() { p.release() }
+
+func (p *probe) read([]byte, time.Time) (m feedwire.Message, more bool, err error) {
+	if p.resolved == 0 {
+		m.Resolved, _, err = p.Answer()
+	}
+	return m, false, err
+}
+
+func (*probe) catchingUp() bool { return false }
+
+func (p *probe) dismiss() { p.release() }

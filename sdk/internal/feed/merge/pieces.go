@@ -1,0 +1,189 @@
+package merge
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/region"
+)
+
+const (
+	// A search that has tried every server waits half as long as it has lasted, within these.
+	shortestPause, longestPause = 20 * time.Millisecond, 500 * time.Millisecond
+	// searchPatience is how long keys' own servers may all refuse, as they do until they have seen new shards.
+	searchPatience = time.Second
+	// resumePointEvery is the least often that resolved timestamps are asked for, whatever ResolvedEvery is.
+	// A piece resumes from the last one, and retention waits only for a point within a second of what was captured.
+	resumePointEvery = 500 * time.Millisecond
+	// sparePieces is how many more pieces than it needs a feed may have, after moves that only ever cut them.
+	sparePieces = 8
+)
+
+// The refusals of a server that is well.
+var (
+	// ErrElsewhere answers a direct request.
+	ErrElsewhere = refusal.Unavailable.Because("this feed server does not capture these keys")
+	// ErrShortLog answers one that is unless_history.
+	ErrShortLog = refusal.NotReady.Because("this feed server's log does not reach back that far")
+)
+
+var errNoServer = refusal.Unavailable.Because("no feed server is running")
+
+// search is how far a piece has come in looking for a server.
+type search struct {
+	// began is when it first failed. tried are the offers that have since the last pause.
+	began time.Time
+	tried []offer
+}
+
+func (s *search) isPatient(now time.Time) bool {
+	return s.began.IsZero() || now.Sub(s.began) < searchPatience
+}
+
+func (s *search) untried(o *offer) bool {
+	return !slices.ContainsFunc(s.tried, func(t offer) bool {
+		return t.server == o.server && (t.generation == o.generation || o.indirect)
+	})
+}
+
+// check reports whether a piece's stream is accepted, and deals with its failure.
+func (f *Feed) check(p *piece, now time.Time) bool {
+	if p.stream == nil {
+		return false
+	}
+	accepted, err := p.stream.State()
+	if err == nil {
+		return accepted
+	}
+	if f.hangUp(p); accepted {
+		p.search = search{}
+	}
+	p.search = search{cmp.Or(p.search.began, now), append(slices.Clip(p.search.tried), p.offer)}
+	switch p.retryAt = now; {
+	case errors.Is(err, ErrShortLog):
+	case errors.Is(err, ErrElsewhere):
+		f.trouble, p.retryAt = err, now.Add(shortestPause)
+	// An address on the list may since have been taken by another cluster's server.
+	case refusal.Retryable(err) || errors.Is(err, refusal.WrongCluster):
+		f.config.Directory.avoid(p.server, now.Add(avoidFailed), now)
+		if f.trouble = err; !refusal.Retryable(err) {
+			f.trouble = refusal.Unavailable.If(err)
+		}
+		if accepted && f.config.Lost != nil {
+			f.config.Lost(err)
+		}
+	default:
+		f.err = err
+	}
+	f.config.Network.Refresh(true)
+	f.reviewAt = earlier(f.reviewAt, p.retryAt)
+	return false
+}
+
+// reopen finds servers for a piece that has none.
+func (f *Feed) reopen(p *piece, now time.Time) {
+	if len(f.pieces) > sparePieces {
+		if whole := f.cover(f.config.Keys, now, isDirect); len(f.pieces) > len(whole)+sparePieces {
+			f.move(whole, piece{}, now)
+			return
+		}
+	}
+	patient := p.search.isPatient(now)
+	places := f.cover(p.keys, now, func(o *offer) bool {
+		return p.search.untried(o) && (!o.indirect || !patient && f.config.Unserved == nil)
+	})
+	for _, left := range places {
+		if left.server == "" && !patient && f.config.Unserved != nil {
+			f.config.Unserved(left.keys)
+		}
+	}
+	f.move(places, piece{search: p.search}, now)
+}
+
+func (f *Feed) cover(keys region.Range, now time.Time, allowed func(*offer) bool) []place {
+	return f.config.Directory.cover(keys, f.config.Seed, now, allowed)
+}
+
+// move gives the keys of some neighbouring pieces to new ones, which are made from a pattern. One that has its place already stays.
+func (f *Feed) move(places []place, pattern piece, now time.Time) {
+	all := region.Range{Start: places[0].keys.Start, End: places[len(places)-1].keys.End}
+	var moved []*piece
+	for _, to := range places {
+		if i := slices.IndexFunc(f.pieces, to.has); i >= 0 {
+			moved = append(moved, f.pieces[i])
+			continue
+		}
+		p := pattern
+		p.place, p.resolved, p.resolvedAt = to, math.MaxUint64, now
+		for _, old := range f.pieces {
+			if old.keys.Overlaps(to.keys) {
+				p.resolved = min(p.resolved, old.resolved)
+			}
+		}
+		moved = append(moved, &p)
+	}
+	first := slices.IndexFunc(f.pieces, func(p *piece) bool { return p.keys.Overlaps(all) })
+	end := first
+	for ; end < len(f.pieces) && f.pieces[end].keys.Overlaps(all); end++ {
+		if !slices.Contains(moved, f.pieces[end]) {
+			f.hangUp(f.pieces[end])
+		}
+	}
+	f.pieces = slices.Concat(f.pieces[:first], moved, f.pieces[end:])
+	for _, p := range moved {
+		if p.stream == nil {
+			f.open(p, now)
+		}
+	}
+}
+
+func (to place) has(p *piece) bool {
+	return p.stream != nil && p.server == to.server && p.indirect == to.indirect && p.keys.Equal(to.keys)
+}
+
+// open starts a piece's stream, or its pause if it has no server left to try.
+func (f *Feed) open(p *piece, now time.Time) {
+	if p.server == "" {
+		p.search, f.trouble = search{began: cmp.Or(p.search.began, now)}, cmp.Or(f.trouble, errNoServer)
+		p.retryAt = now.Add(f.spread(min(max(now.Sub(p.search.began)/2, shortestPause), longestPause)))
+		f.reviewAt = earlier(f.reviewAt, p.retryAt)
+		f.config.Network.Refresh(true)
+		return
+	}
+	request := &quarryv1.SubscribeRequest{
+		Range: wire.RangeToProto(p.keys), After: uint64(p.resolved), Direct: !p.indirect, ResolvedEveryMillis: uint32(f.askedEvery().Milliseconds()),
+	}
+	if request.Contents = f.owesContents(p); request.Contents && bytes.Compare(f.contentsFrom, p.keys.Start) > 0 {
+		request.ContentsFrom = f.contentsFrom
+	}
+	request.UnlessHistory = p.search.isPatient(now) && allSound(f.cover(p.keys, now, func(o *offer) bool { return o.server != p.server && p.search.untried(o) }))
+	p.stream = f.config.Network.Open(p.server, request)
+}
+
+func (f *Feed) askedEvery() time.Duration {
+	return min(max(f.config.ResolvedEvery, 0), resumePointEvery)
+}
+
+// spread returns from half of d to one and a half times it, so that a crowd of feeds does not act as one.
+func (f *Feed) spread(d time.Duration) time.Duration {
+	return d/2 + time.Duration(f.config.Seed%uint64(d))
+}
+
+func (f *Feed) hangUp(p *piece) {
+	if p.race != nil {
+		p.race.end()
+	}
+	if p.stream != nil {
+		p.stream.Close()
+	}
+	if p.stream, p.race = nil, nil; f.inParts == p {
+		f.inParts, f.begun, f.torn = nil, nil, true
+	}
+}

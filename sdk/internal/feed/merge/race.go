@@ -1,0 +1,186 @@
+package merge
+
+import (
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/choice"
+	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/region"
+)
+
+const (
+	// lateAfter is how old a resolved timestamp gets, at most, while all is well: a store's tick and a server's round, with some to spare.
+	lateAfter   = 300 * time.Millisecond
+	reviewEvery = 200 * time.Millisecond
+	// A stream that has given nothing for dryAfter has nothing to lose by a move.
+	dryAfter = time.Second
+	// Probes that nobody answers stand for so long. Keys that are held everywhere then cost the servers nothing more.
+	longestStand = 8 * time.Second
+	// homingEvery is about how often a feed checks that it is on the servers that it would choose now.
+	homingEvery = time.Second
+)
+
+// review does whatever is due besides reading.
+func (f *Feed) review(now time.Time) {
+	racing := func(p *piece) bool { return p.race != nil && p.race.running }
+	if f.err != nil || now.Before(f.reviewAt) && !slices.ContainsFunc(f.pieces, racing) {
+		return
+	}
+	f.reviewAt = now.Add(reviewEvery)
+	calm := !f.inContents
+	for _, p := range f.pieces {
+		late := now.Sub(p.resolvedAt) > lateAfter+f.askedEvery() || f.isOld(p.resolved, p, now)
+		switch calm = calm && !late && p.stream != nil; {
+		case !slices.Contains(f.pieces, p):
+		case p.stream != nil:
+			f.compare(p, late, now)
+		case now.Before(p.retryAt):
+			f.reviewAt = earlier(f.reviewAt, p.retryAt)
+		default:
+			f.reopen(p, now)
+		}
+	}
+	f.goHome(calm, now)
+}
+
+func (f *Feed) isOld(resolved region.Timestamp, p *piece, now time.Time) bool {
+	return now.Sub(resolved.Time())-p.leastLag > lateAfter+f.askedEvery()
+}
+
+// race finds out whether a late piece would be less so elsewhere. Both its server and the others that have its keys are asked to say
+// when they are resolved as far as either has been. So an open transaction, slow history or a slow subscriber moves nothing.
+type race struct {
+	chooser *choice.Chooser[int]
+	rivals  []place
+	// probes are those of the server in use, and of the rivals.
+	probes  [2]probes
+	number  uint64
+	began   time.Time
+	running bool
+	// deafUntil is the chooser's, and furthest the best answer so far.
+	deafUntil time.Time
+	furthest  region.Timestamp
+}
+
+const inUse, rival = 0, 1
+
+func (r *race) end() {
+	r.probes[inUse].close()
+	r.probes[rival].close()
+}
+
+func (f *Feed) compare(p *piece, late bool, now time.Time) {
+	if p.race == nil && !late {
+		return
+	} else if p.race == nil {
+		p.race = &race{chooser: choice.New[int](f.config.Seed)}
+	}
+	r, flowing := p.race, now.Sub(p.readAt) < dryAfter
+	standing := f.collect(r) && now.Sub(r.began) < longestStand
+	if late && !standing && !r.running && !now.Before(r.deafUntil) {
+		rivals := f.cover(p.keys, now, func(o *offer) bool { return isDirect(o) && o.server != p.server })
+		// On a narrow link of the subscriber's own, whichever connection carries the changes is the slower.
+		if !slices.ContainsFunc(rivals, func(to place) bool { return to.server == "" || flowing && (p.fled || to.avoided) }) {
+			r.rivals = rivals
+			r.chooser.Overdue()
+		}
+	}
+	plan := r.chooser.Step([]int{inUse, rival}, now)
+	switch r.running, r.deafUntil = plan.Use == inUse && !plan.Next.IsZero(), plan.DeafUntil; {
+	case plan.Use == rival && f.inParts == p && flowing:
+		r.running = true
+	case plan.Use == rival:
+		f.config.Directory.avoid(p.server, now.Add(avoidSlow), now)
+		f.move(r.rivals, piece{fled: true}, now)
+	case plan.Race != 0:
+		r.end()
+		after := max(p.resolved+1, r.furthest) - 1
+		r.number, r.began, r.probes = plan.Race, now, [2]probes{f.probe([]place{p.place}, after), f.probe(r.rivals, after)}
+	case !r.running && !late:
+		r.end()
+	}
+	if r.deafUntil.After(now) {
+		f.reviewAt = earlier(f.reviewAt, r.deafUntil)
+	}
+}
+
+// collect gives the chooser the answers that have come, and reports whether both sides are still thinking.
+func (f *Feed) collect(r *race) (standing bool) {
+	standing = true
+	for side, asked := range r.probes {
+		resolved, at, err := asked.answer()
+		if standing = standing && len(asked) > 0 && resolved == 0 && err == nil; resolved != 0 {
+			r.furthest = max(r.furthest, resolved)
+			r.chooser.Answered(r.number, side, at)
+		}
+		if errors.Is(err, ErrElsewhere) {
+			f.config.Network.Refresh(true)
+		}
+	}
+	return standing
+}
+
+// probes are answered once they all are.
+type probes []Probe
+
+func (f *Feed) probe(places []place, after region.Timestamp) (asked probes) {
+	for _, at := range places {
+		request := &quarryv1.SubscribeRequest{Range: wire.RangeToProto(at.keys), After: uint64(after), Direct: true, Probe: true}
+		asked = append(asked, f.config.Network.Probe(at.server, request))
+	}
+	return asked
+}
+
+func (ps *probes) answer() (least region.Timestamp, last time.Time, err error) {
+	if len(*ps) > 0 {
+		least = math.MaxUint64
+	}
+	for _, p := range *ps {
+		resolved, at, failure := p.Answer()
+		if least, err = min(least, resolved), errors.Join(err, failure); at.After(last) {
+			last = at
+		}
+	}
+	return least, last, err
+}
+
+func (ps *probes) close() {
+	for _, p := range *ps {
+		p.Close()
+	}
+	*ps = nil
+}
+
+// homing takes a feed that is up to date back to the servers that it would choose now, once they have shown that they are too.
+// That evens out the load after a server's return, and joins the pieces that moves have cut.
+type homing struct {
+	due    time.Time
+	places []place
+	probes probes
+}
+
+func (f *Feed) homingPause() time.Duration { return f.spread(homingEvery) }
+
+func (f *Feed) goHome(calm bool, now time.Time) {
+	h := &f.homing
+	if resolved, at, _ := h.probes.answer(); resolved != 0 && calm && f.inParts == nil && !f.isOld(resolved, f.pieces[0], at) {
+		h.probes.close()
+		f.move(h.places, piece{}, now)
+	}
+	if now.Before(h.due) {
+		return
+	}
+	f.config.Network.Refresh(false)
+	if h.due = now.Add(f.homingPause()); h.probes != nil {
+		h.probes.close()
+		h.due = now.Add(f.spread(avoidFailed))
+	} else if calm {
+		if h.places = f.cover(f.config.Keys, now, isDirect); allSound(h.places) {
+			h.probes = f.probe(slices.DeleteFunc(slices.Clone(h.places), func(to place) bool { return slices.ContainsFunc(f.pieces, to.has) }), f.Resolved())
+		}
+	}
+}
