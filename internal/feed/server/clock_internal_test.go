@@ -48,7 +48,7 @@ func onBench(t *testing.T, test func(*testing.T, *bench)) {
 		ctx, cancel := context.WithCancel(t.Context())
 		b := &bench{ctx: ctx, beforeYield: func(ctx context.Context, _ *region.Change) error { return ctx.Err() }}
 		limits := changelog.Limits{MemoryBytes: 1 << 20}
-		b.Server = newServer(Config{Cluster: new(client.Client), Stores: b, Dir: t.TempDir(), MemoryBytes: captureReserve + leastServing + 2<<20, Limits: limits})
+		b.Server = newServer(Config{Cluster: new(client.Client), Advertise: "bench", Stores: b, Dir: t.TempDir(), MemoryBytes: captureReserve + leastServing + 2<<20, Limits: limits})
 		b.source.view.Store(&view{now: logBase})
 		b.source.attach(region.Range{}, logBase)
 		b.source.caughtUp()
@@ -398,8 +398,12 @@ func TestLongHistoryIsResolvedOnTheWay(t *testing.T) {
 	})
 }
 
-// admitTo gives a mux that has yet to run its subscription 1.
+// admitTo gives a mux that has yet to run its subscription 1, as the Go client would ask for it.
 func (b *bench) admitTo(m *mux, request []byte) error {
+	request, err := proto.MarshalOptions{}.MarshalAppend(slices.Clip(request), &quarryv1.SubscribeRequest{Direct: true})
+	if err != nil {
+		return err
+	}
 	if err := m.open(b.ctx, wire.Frame{ID: 1, Body: request}); err != nil {
 		return err
 	}

@@ -24,6 +24,7 @@ var (
 // TestAnyInterleaving takes random steps, and checks every delivery and resolved timestamp against
 // the truth. Now and then it requires every healthy range to catch up while writes go on. Then it
 // lets the cluster settle, and requires each watch to be exactly as far as its own range allows.
+// All the while, subscribers merge shards that move, and are held to the same truth.
 func TestAnyInterleaving(t *testing.T) {
 	for seed := *first; seed < *first+*seeds; seed++ {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
@@ -42,15 +43,19 @@ func TestASeedReplaysExactly(t *testing.T) {
 // runSeed returns a checksum of all that stores and feed servers said to each other.
 func runSeed(t *testing.T, seed uint64) uint32 {
 	s := newStorm(t, seed)
+	a := newAudience(s.world, seed)
 	for range 4 {
 		for range 1000 {
 			s.step()
+			a.step()
 		}
 		if s.oneIn(2) {
 			s.converge()
 		}
 		s.settle()
+		a.settle()
 	}
+	a.leave()
 	require.NotZero(t, s.lastTxn)
 	return s.said
 }
