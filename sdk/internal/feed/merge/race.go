@@ -61,7 +61,7 @@ type race struct {
 	number  uint64
 	began   time.Time
 	running bool
-	// deafUntil is the chooser's, and furthest the best answer so far.
+	// deafUntil is the chooser's, and furthest the best answer of the last race.
 	deafUntil time.Time
 	furthest  region.Timestamp
 }
@@ -98,7 +98,12 @@ func (f *Feed) compare(p *piece, late bool, now time.Time) {
 		f.move(r.rivals, piece{fled: true}, now)
 	case plan.Race != 0:
 		r.end()
-		after := max(p.resolved+1, r.furthest) - 1
+		needed := p.resolved + 1
+		if f.owesContents(p) {
+			needed = max(p.resolved, 2)
+		}
+		after := max(needed, r.furthest) - 1
+		r.furthest = 0
 		r.number, r.began, r.probes = plan.Race, now, [2]probes{f.probe([]place{p.place}, after), f.probe(r.rivals, after)}
 	case !r.running && !late:
 		r.end()
