@@ -21,6 +21,9 @@ const (
 	// To win, a plan takes leastGainShare off the heaviest shard, and no less than leastGain.
 	leastGainShare = 0.1
 	leastGain      = 200
+	// Keys that move leave their log behind. So for awaitPlans after a server is lost, as in a restart, the boundaries
+	// stay for its return, unless that gives a shard over busyLoad.
+	awaitPlans, busyLoad = 120, 300_000
 )
 
 // Planner is safe for concurrent use. The zero value is ready.
@@ -32,6 +35,9 @@ type Planner struct {
 	// candidate is the first keys of the plan on trial, and wins is how often it has won.
 	candidate [][]byte
 	wins      int
+	// whole is the shards from before a server was lost, and awaiting counts down the plans for which they are kept.
+	whole    *quarryv1.FeedShards
+	awaiting int
 }
 
 // Note keeps a server's latest report.
@@ -56,6 +62,9 @@ func (p *Planner) Plan(directory *quarryv1.ListFeedServersResponse, regions []re
 		return nil
 	}
 	load := newProfile(p.load, regions)
+	if plan, kept := p.keepBoundaries(table, servers, vacant, load); kept {
+		return plan
+	}
 	if vacant || complete && len(servers) > len(table.GetShards()) {
 		return p.adopt(table, load.cut(len(servers)), servers)
 	}
@@ -75,6 +84,32 @@ func (p *Planner) Plan(directory *quarryv1.ListFeedServersResponse, regions []re
 		return nil
 	}
 	return p.adopt(table, p.candidate, servers)
+}
+
+// keepBoundaries gives each shard of a server that is away to its neighbour, so that no other server loses a key, and gives
+// it back on its return. It reports false if the shards should be placed afresh. The plan is nil if it changes nothing.
+func (p *Planner) keepBoundaries(table *quarryv1.FeedShards, servers []string, vacant bool, load profile) (plan *quarryv1.FeedShards, kept bool) {
+	if p.awaiting == 0 && vacant {
+		p.whole, p.awaiting = table, awaitPlans
+	}
+	var starts [][]byte
+	var holders []string
+	for _, held := range p.whole.GetShards() {
+		if slices.Contains(servers, held.GetServer()) {
+			starts, holders = append(starts, held.GetRange().GetStart()), append(holders, held.GetServer())
+			starts[0] = nil
+		}
+	}
+	same := slices.EqualFunc(table.GetShards(), holders, func(held *quarryv1.FeedShard, holder string) bool { return held.GetServer() == holder })
+	allBack := same && len(holders) == len(p.whole.GetShards())
+	if p.awaiting--; p.awaiting <= 0 || allBack || len(holders) < len(servers) || load.heaviest(starts) > busyLoad {
+		p.whole, p.awaiting = nil, 0
+		return nil, false
+	}
+	if same {
+		return nil, true
+	}
+	return p.adopt(table, starts, holders), true
 }
 
 // isCatchingUp says whether a holder is still taking up its last shard. Its load is then not what it will be.

@@ -176,6 +176,25 @@ func TestALapsedShardIsHandedOverAtOnce(t *testing.T) {
 	require.Len(t, c.shares, 4)
 }
 
+func TestAServerThatRestartsMovesNoBoundary(t *testing.T) {
+	for away := range 4 {
+		c := newCluster(t, 4, rand.New(rand.NewPCG(7, 8)).Uint64)
+		c.rate = 200_000
+		c.run(10)
+		before := c.directory.GetShards().GetShards()
+		c.directory.Servers[away].Leased = false
+		require.Equal(t, 1, c.run(60))
+		require.Len(t, c.shares, 3)
+		c.directory.Servers[away].Leased = true
+		require.Equal(t, 1, c.run(5))
+		require.Equal(t, fmt.Sprint(before), fmt.Sprint(c.directory.GetShards().GetShards()))
+
+		c.directory.Servers[away].Leased = false
+		c.run(140)
+		require.Less(t, slices.Max(c.shares), 0.4, "one that stays away is not waited for")
+	}
+}
+
 func TestTheMapPlacesShardsBeforeAnyWrite(t *testing.T) {
 	c := newCluster(t, 2, nil)
 	parts := []region.Part{{Regions: 5}, {Range: region.Range{Start: []byte("m")}, Regions: 5}}
