@@ -30,6 +30,7 @@ func TestAnyInterleaving(t *testing.T) {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			t.Parallel()
 			runSeed(t, seed)
+			runOnTime(t, seed)
 		})
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -34,7 +35,7 @@ type audience struct {
 }
 
 func newAudience(w *world, seed uint64) *audience {
-	// Timestamps are on time by some of these clocks, so that feeds also move to even out the load.
+	// Half of these clocks are behind the timestamps.
 	a := &audience{world: w, rng: rand.New(rand.NewPCG(seed, 2)), now: time.UnixMilli(0).Add(-time.Duration(seed%2) * time.Hour)}
 	a.moveShards()
 	a.list(true)
@@ -42,6 +43,92 @@ func newAudience(w *world, seed uint64) *audience {
 		a.subscribers = append(a.subscribers, a.subscribe())
 	}
 	return a
+}
+
+// newCalmAudience is one whose stores are well, so that only the servers can make a subscriber late.
+func newCalmAudience(t *testing.T, seed uint64) *audience {
+	w := newWorld(t, 1)
+	w.pace = region.TimestampAt(time.UnixMilli(20))
+	w.addFeed()
+	return newAudience(w, seed)
+}
+
+func (a *audience) write() {
+	a.put(a.rng.IntN(len(allKeys)))
+	a.now = a.clock.Time()
+}
+
+// runOnTime is for the moves that only subscribers which are up to date make. Those join pieces.
+func runOnTime(t *testing.T, seed uint64) {
+	a := newCalmAudience(t, seed)
+	for range 6 {
+		a.moveShards()
+		a.list(true)
+		a.cruise(2 * time.Second)
+	}
+	a.settle()
+	a.leave()
+}
+
+// cruise goes on without faults.
+func (a *audience) cruise(d time.Duration) {
+	for end := a.clock.Time().Add(d); a.clock.Time().Before(end); {
+		a.write()
+		for _, s := range a.streams {
+			for range 8 * a.rng.IntN(2) {
+				s.step()
+			}
+		}
+		for _, s := range a.subscribers {
+			for s.read() {
+			}
+		}
+	}
+}
+
+func TestSubscribersLeaveAServerThatStandsStillAndComeBack(t *testing.T) {
+	for seed := range uint64(10) {
+		a := newCalmAudience(t, seed)
+		servers := func() (inUse []string) {
+			for _, s := range a.streams {
+				if !s.request.GetProbe() {
+					inUse = append(inUse, s.server)
+				}
+			}
+			return inUse
+		}
+		a.cruise(10 * time.Second)
+		before := servers()
+		a.stuck = before[0]
+		a.cruise(3 * time.Second)
+		require.NotContains(t, servers(), a.stuck)
+		a.cruise(40 * time.Second)
+		require.NotContains(t, servers(), a.stuck)
+		a.stuck = ""
+		a.cruise(20 * time.Second)
+		require.ElementsMatch(t, before, servers())
+	}
+}
+
+func TestAnOpenWriteMovesNoSubscriber(t *testing.T) {
+	a := newCalmAudience(t, 0)
+	a.cruise(10 * time.Second)
+	before := slices.Clone(a.streams)
+	for key := range allKeys {
+		a.writes = append(a.writes, &write{txn: &txn{commit: a.timestamp()}, key: key})
+	}
+	for range 1000 {
+		a.now = a.now.Add(50 * time.Millisecond)
+		for _, s := range a.streams {
+			s.step()
+		}
+		for _, s := range a.subscribers {
+			s.read()
+		}
+	}
+	for _, s := range before {
+		require.True(t, slices.Contains(a.streams, s))
+	}
 }
 
 func (a *audience) oneIn(n int) bool { return a.rng.IntN(n) == 0 }

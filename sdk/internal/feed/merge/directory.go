@@ -143,6 +143,9 @@ func (d *Directory) cover(keys region.Range, seed uint64, now time.Time, allowed
 			}
 		}
 	}
+	used := func(c *place) bool {
+		return slices.ContainsFunc(places, func(p place) bool { return p.server == c.server })
+	}
 	better := func(a, b *place) bool {
 		further := compareEnds(a.keys.End, b.keys.End)
 		if len(places) == 0 && !bytes.Equal(a.keys.End, keys.End) && !bytes.Equal(b.keys.End, keys.End) {
@@ -150,7 +153,7 @@ func (d *Directory) cover(keys region.Range, seed uint64, now time.Time, allowed
 		}
 		return cmp.Or(
 			prefer(!a.indirect, !b.indirect), prefer(!a.avoided, !b.avoided), prefer(a.leased, b.leased), prefer(a.ready, b.ready),
-			prefer(a.server == d.self, b.server == d.self), further, cmp.Compare(luck(seed, a.server), luck(seed, b.server)),
+			prefer(a.server == d.self, b.server == d.self), further, prefer(used(a), used(b)), cmp.Compare(luck(seed, a.server), luck(seed, b.server)),
 		) > 0
 	}
 	for rest := keys; ; {
