@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"slices"
 	"sort"
@@ -15,6 +16,8 @@ import (
 	"quarry.example/quarry/internal/feed/holdtree"
 	"quarry.example/quarry/internal/feed/keymap"
 	"quarry.example/quarry/internal/feed/storewire"
+	"quarry.example/quarry/internal/spoil"
+	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 )
 
@@ -41,13 +44,29 @@ type scan struct {
 	// mu guards the rest. It is not held while Storage works.
 	mu     sync.Mutex
 	answer storewire.Answer
-	// changes is those of all the parts, and count how many they are.
-	changes []byte
-	count   int
+	// count is how many changes the parts have.
+	*scanBuffers
+	count int
 	// reading is the number, from 1, of the part that Storage is reading, and noticed that of the one
 	// that it was reading at the last call of skipSlowPart.
 	reading, noticed int
 	ended            bool
+}
+
+// scanBuffers have the changes of all the parts, and the answer's frame.
+type scanBuffers struct{ changes, frame []byte }
+
+var spareBuffers = sync.Pool{New: func() any { return new(scanBuffers) }}
+
+// send writes the answer of a scan that has ended.
+func (c *scan) send(to io.Writer, answer *storewire.Answer) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.frame = wire.EndFrame(storewire.AppendAnswer(wire.BeginFrame(c.frame, 0, storewire.OpAnswer), answer), 0)
+	_, err := to.Write(c.frame)
+	spareBuffers.Put(&scanBuffers{spoil.Slice(c.changes), spoil.Slice(c.frame)})
+	c.scanBuffers = nil
+	return err
 }
 
 // run reads the piece. It ends between two ranges once it is overdue. It returns nil if skipSlowPart
@@ -62,7 +81,7 @@ func (c *scan) run(ctx context.Context, overdue func() bool) (*storewire.Answer,
 	if err := c.begin(); err != nil {
 		return nil, err
 	}
-	c.answer.Parts = make([]storewire.Part, 0, len(c.planned)+1)
+	c.answer.Parts, c.scanBuffers = make([]storewire.Part, 0, len(c.planned)+1), spareBuffers.Get().(*scanBuffers)
 	for i, part := range c.planned {
 		if i > 0 && (overdue() || ctx.Err() != nil) {
 			c.stopAt(part.Asked, part.Keys.Start)

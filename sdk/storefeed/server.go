@@ -236,8 +236,7 @@ func (c *scan) serve(ctx context.Context, conn net.Conn, running *sync.WaitGroup
 		case r.err != nil:
 			return r.err
 		case r.answer != nil:
-			_, err := conn.Write(wire.EndFrame(storewire.AppendAnswer(wire.BeginFrame(nil, 0, storewire.OpAnswer), r.answer), 0))
-			return err
+			return c.send(conn, r.answer)
 		}
 		if _, err := conn.Write(wire.AppendFrame(nil, 0, storewire.OpWorking, nil)); err != nil {
 			return err

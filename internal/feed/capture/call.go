@@ -15,9 +15,12 @@ type call struct {
 	*Reader
 	*visit
 	charge *charge
-	// head says that the fetch waits for it. most is the longest answer that is taken otherwise, unless it was asked for.
-	head bool
-	most int
+	// head says that the fetch waits for it, and alone that it asks no other store.
+	// most is the longest answer that is taken otherwise, unless it was asked for.
+	head, alone bool
+	most        int
+	// keyBytes is about what the keys of a part take.
+	keyBytes int
 	// length is that of its last answer, and paid what it has waited its turn for.
 	length, paid int
 
@@ -61,13 +64,13 @@ func (c *call) ask(ctx context.Context) (*storewire.Answer, error) {
 
 // fit charges for an answer, if that needs no wait.
 func (c *call) fit(length int) bool {
-	// An answer names the ranges again, and regionBytes has paid for that.
-	slack, excess := 2*leastBytes+c.keyBytes+partBytes*len(c.request.Ranges), 0
-	if c.length = length; length > c.request.MaxBytes+slack {
+	parts, excess := c.request.MaxParts, 0
+	if c.length = length; length > c.request.MaxBytes+2*leastBytes+2*parts*c.keyBytes {
 		excess = length
 	}
+	decoded := length + parts*partBytes
 	if c.share.lastExcess.Store(int64(excess)); c.head {
-		return length <= max(c.paid, leastBytes+slack) || excess == 0 && c.charge.takeSpare(length) || c.charge.tryTake(length)
+		return length <= c.paid || c.alone && length <= 3*leastBytes+c.keyBytes || excess == 0 && c.charge.takeSpare(decoded) || c.charge.tryTake(length)
 	}
-	return excess <= c.most && c.charge.takeSpare(length)
+	return excess <= c.most && c.charge.takeSpare(decoded)
 }

@@ -1,7 +1,7 @@
 // Package capture is the half of a feed server that faces the stores. A Capture follows every store's
 // stream, attaches the keys that it has been told to Start, and gives out their changes and the
 // resolved timestamps of watched ranges. A Reader fetches older changes, and the contents of a range,
-// with or without a Capture. Both reach the stores by Routes.
+// from the stores that a Capture follows. Both reach the stores by Routes.
 package capture
 
 import (

@@ -25,6 +25,8 @@ import (
 
 const testClusterID = 42
 
+var inventedValue = make([]byte, 300)
+
 // testCluster is real stores on loopback sockets, and a stand-in for the metadata service. The
 // stores share one history, and region i holds the keys that start with keyOf(i).
 type testCluster struct {
@@ -48,6 +50,8 @@ type testCluster struct {
 	onYield func(region.Change)
 	// onRead, if set, is called for each read of history.
 	onRead func(region.Range)
+	// invented is how many changes each read of history makes up.
+	invented int
 	// damaged are keys whose history cannot be read.
 	damaged [][]byte
 	// inMemory replaces the sockets with pipes, for a test with a fake clock. dead is then a store that
@@ -174,6 +178,11 @@ func (c *testCluster) History(keys region.Range, after, through region.Timestamp
 	}
 	if slices.ContainsFunc(c.damaged, keys.Contains) {
 		return errors.New("a block fails its checksum")
+	}
+	for at := after + 1; at <= region.Timestamp(c.invented) && !bytes.HasSuffix(keys.Start, []byte{0}); at++ {
+		if err := yield(region.Change{Key: keys.Start, Value: inventedValue, Timestamp: at}); err != nil {
+			return err
+		}
 	}
 	for _, change := range c.between(keys, after, through) {
 		if change.Timestamp <= c.discarded {

@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
 	"time"
 
 	"quarry.example/quarry/internal/feed/keymap"
@@ -16,162 +15,176 @@ import (
 )
 
 const (
-	// regionBytes is about what a region costs in a fetch, its changes apart.
-	regionBytes = 512
-	// partBytes is about what a part of an answer takes, its keys and changes apart.
-	partBytes = 16
+	// A fetch looks fewRegions ahead for stores to ask, and then fetchGrowth times as far, up to maxRegions. Each takes regionBytes.
+	fewRegions, maxRegions, regionBytes = 128, 4096, 256
+	// Its first scans ask for firstFetchBytes between them.
+	firstFetchBytes, fetchGrowth = 32 << 10, 16
 	// recheckEvery is how often a fetch that waits for a store looks whether it should go on waiting.
 	recheckEvery = 200 * time.Millisecond
 )
 
-// fetch reads some regions from all their stores side by side, and takes the answers in key order. It reads
-// ahead only while it waits for a store, so little is wasted on a subscriber that stalls.
+// fetch asks each store for all that it has of some keys, side by side, and merges the answers. Each key is taken
+// from the store that capture follows for it, and only if that store's answer says that it had the key throughout.
 type fetch struct {
 	*reading
-	stretches []stretch
-	// idle are the visits that may have more to ask, and answered brings back the others.
+	end []byte
+	// outer, unless it is nil, waits for this fetch to read keys that its own answers lack.
+	outer *fetch
+	// spans say whose the next keys are.
+	spans  []region.Span
+	visits map[uint64]*visit
+	// idle are the visits that may have more to ask, and answered brings back the others, which asking counts.
 	idle     []*visit
 	answered chan *call
-	asking   sync.WaitGroup
+	asking   int
 	// giveWay ends the fetch, for others that need its memory.
 	giveWay func()
-	// held is the length of the answers that have parts yet to be taken.
-	held int
+	// held is the memory of the answers that have parts yet to be taken, and keyBytes about what a part's keys take.
+	held, keyBytes int
+	// share is how much each store may be asked for.
+	share int
+	// shortagesBefore is the reader's count as the present wait began.
+	shortagesBefore uint64
 }
 
-// visit is what is read from one store.
-type visit struct {
-	store uint64
-	share *storeShare
-	// request has the ranges yet to be asked for, and parts what has come and is yet to be taken.
-	request  storewire.Scan
-	keyBytes int
-	parts    []storewire.Part
-	failure  string
-	// err says why no more will come.
-	err error
-	// unanswered says that the last scan got no answer, and refused that there was no memory to read it ahead.
-	unanswered, refused bool
-	// answers are the charges for parts, oldest first.
-	answers []heldAnswer
-}
-
-// heldAnswer is the memory of an answer that has so many parts yet to be taken.
-type heldAnswer struct {
-	*charge
-	length, parts int
-}
-
-// stretch is some keys of one store.
-type stretch struct {
-	*visit
-	keys region.Range
-}
-
-func (r *fetch) run(ctx context.Context, regions int) error {
+// run reads the keys. Unless they are wide, which is more than one region, it needs no spare memory.
+func (f *fetch) run(ctx context.Context, wide bool) error {
 	ctx, cancel := context.WithCancelCause(ctx)
-	r.giveWay = func() { cancel(errNoRoom) }
-	planned := r.newCharge()
-	if regions > 1 && !planned.takeSpare(regions*regionBytes) {
-		regions = 1
-		r.shortages.Add(1)
-	}
+	f.giveWay, f.visits, f.answered = func() { cancel(errNoRoom) }, map[uint64]*visit{}, make(chan *call, fewRegions)
+	located := f.newCharge()
 	defer func() {
-		cancel(nil)
-		for r.asking.Wait(); len(r.answered) > 0; {
-			r.receive(<-r.answered)
+		for cancel(nil); f.asking > 0; {
+			f.receive(<-f.answered)
 		}
-		for _, s := range r.stretches {
-			for ; len(s.answers) > 0; s.answers = s.answers[1:] {
-				s.answers[0].release()
+		for _, v := range f.visits {
+			for _, answer := range v.answers {
+				answer.release()
 			}
 		}
-		planned.release()
+		located.release()
 	}()
-	spans, err := r.locate(ctx, regions)
-	spans = r.bridge(ctx, spans, regions)
-	planned.shrink(len(spans) * regionBytes)
-	if r.plan(spans); len(r.stretches) == 0 {
-		return errors.Join(err, errMissed)
-	}
-	for _, next := range r.stretches {
-		for !r.done && next.keys.Contains(r.left.Keys.Start) {
-			if err := r.await(ctx, next.visit); err != nil {
-				return err
-			}
-			if err := r.take(next); err != nil {
-				return err
+	for regions := fewRegions; !f.reached(f.end); regions = min(regions*fetchGrowth, maxRegions) {
+		if wide && !located.takeSpare(regions*regionBytes) {
+			f.shortages.Add(1)
+			return errNoRoom
+		}
+		f.locate(regions)
+		located.shrink(len(f.spans) * regionBytes)
+		for i := range f.spans {
+			for span := &f.spans[i]; !f.reached(span.Range.End); {
+				if err := f.step(ctx, f.visits[span.Leader], span.Range); err != nil {
+					return err
+				}
 			}
 		}
 	}
 	return nil
 }
 
-func (r *fetch) newCharge() *charge { return &charge{pool: &r.memory, giveWay: r.giveWay} }
+func (f *fetch) newCharge() *charge { return &charge{pool: &f.memory, giveWay: f.giveWay} }
 
-// plan shares out the spans.
-func (r *fetch) plan(spans []region.Span) {
-	visits, left, asked := map[uint64]*visit{}, r.left.Keys, r.left
-	for i := 0; i < len(spans) && spans[i].Range.Contains(left.Start) && left.EndsAfter(left.Start); i++ {
-		v := visits[spans[i].Leader]
-		if v == nil {
-			v = &visit{store: spans[i].Leader, share: r.shareOf(spans[i].Leader), request: storewire.Scan{Through: r.through}}
-			if visits[v.store], r.idle = v, append(r.idle, v); spans[i].IsGap() || r.lost[v.store] {
-				v.err = errMissed
-			}
-		}
-		n, last := len(v.request.Ranges), len(r.stretches)-1
-		if n == storewire.MaxRanges-1 || v.keyBytes > storewire.MaxKeyBytes {
-			break
-		}
-		if asked.Keys = keymap.Clip(left, spans[i].Range); n > 0 && r.stretches[last].visit == v {
-			v.request.Ranges[n-1].Keys.End, r.stretches[last].keys.End = asked.Keys.End, asked.Keys.End
-		} else {
-			r.stretches, v.request.Ranges = append(r.stretches, stretch{v, asked.Keys}), append(v.request.Ranges, asked)
-		}
-		left.Start, v.keyBytes = asked.Keys.End, v.keyBytes+len(asked.Keys.Start)+len(asked.Keys.End)
-		if len(left.Start) == 0 {
-			break
+func (f *fetch) rest() region.Range { return region.Range{Start: f.left.Keys.Start, End: f.end} }
+
+// locate finds the stores of the next regions, and has a visit made to each.
+func (f *fetch) locate(regions int) {
+	f.spans, f.keyBytes = f.owners(f.rest(), regions), 0
+	for i := range f.spans {
+		span := &f.spans[i]
+		if f.keyBytes += 2 * len(span.Range.End); f.visits[span.Leader] == nil {
+			f.visits[span.Leader] = &visit{store: span.Leader, share: f.shareOf(span.Leader)}
+			f.begin(f.visits[span.Leader], span.Range.Start)
 		}
 	}
-	for _, v := range r.idle {
-		v.request.MaxBytes = max(firstFetchBytes/len(visits), leastBytes)
+	f.keyBytes /= len(f.spans)
+}
+
+// begin has a visit ask for the keys from start on.
+func (f *fetch) begin(v *visit, start []byte) {
+	if v.err = errMissed; v.store == 0 || f.lost[v.store] {
+		return
 	}
-	if r.answered = make(chan *call, len(visits)); len(visits) > 0 && r.resumeAfter != 0 {
-		r.idle[0].resume(r.resumeAfter)
+	asked := f.left
+	asked.Keys = region.Range{Start: start, End: f.end}
+	v.request, v.err, v.unanswered, f.idle = storewire.Scan{Ranges: []storewire.Asked{asked}, Through: f.through}, nil, false, append(f.idle, v)
+	if f.resumeAfter != 0 && bytes.Equal(start, f.left.Keys.Start) {
+		v.resume(f.resumeAfter)
 	}
 }
 
-// resume has the first key that is left read from after a timestamp.
-func (v *visit) resume(after region.Timestamp) {
-	first := &v.request.Ranges[0]
-	begun := storewire.Asked{Keys: keymap.Point(first.Keys.Start), Purpose: first.Purpose, After: after}
-	if first.Keys.Start = begun.Keys.End; first.Keys.EndsAfter(begun.Keys.End) {
-		v.request.Ranges = slices.Insert(v.request.Ranges, 0, begun)
-	} else {
-		*first = begun
+// step reads on in keys, which should be the visit's.
+func (f *fetch) step(ctx context.Context, v *visit, keys region.Range) error {
+	if err := f.await(ctx, v); err != nil {
+		return err
+	}
+	next, part := f.left.Keys.Start, v.nextPart()
+	switch {
+	case part == nil:
+		if f.skip != nil && v.unanswered && !errors.Is(v.err, errNoRoom) {
+			f.lost[v.store] = true
+		}
+		err := f.miss(ctx, keys.End, v.err)
+		if err == nil && v.unanswered && !f.reached(f.end) {
+			f.begin(v, f.left.Keys.Start)
+		}
+		return err
+	case !part.Keys.EndsAfter(next):
+	case !part.Keys.Contains(next):
+		return f.miss(ctx, keymap.Clip(keys, region.Range{End: part.Keys.Start}).End, errMissed)
+	case part.Outcome == storewire.Expired:
+		return &refusal.Error{Reason: refusal.Expired, Cause: v.failure}
+	case part.Outcome > storewire.Partial:
+		return f.miss(ctx, keymap.Clip(keys, part.Keys).End, errMissed)
+	default:
+		if err := f.pass(part, keymap.Clip(keys, part.Keys).End); err != nil || part.Outcome == storewire.Complete && !f.reached(part.Keys.End) {
+			return err
+		}
+	}
+	// A fetch first reads ahead only while it waits, so little is wasted on a subscriber that stalls.
+	if f.held -= v.dropPart(); len(f.spans) > fewRegions && v.untaken <= f.share/2 && !v.asking && v.err == nil {
+		f.startIdle(ctx, nil)
+	}
+	return nil
+}
+
+// miss is for the next keys, up to end, when no answer has them. They have usually moved, so they are
+// read by themselves, and what has come of the others stays.
+func (f *fetch) miss(ctx context.Context, end []byte, why error) error {
+	switch {
+	case errors.Is(why, errNoRoom) || errors.Is(why, refusal.Denied) && f.skip == nil || f.outer != nil:
+		return why
+	case f.skip != nil:
+		f.skipTo(end)
+		return nil
+	default:
+		f.shortagesBefore = f.shortages.Load()
+		return f.readTo(ctx, end, f)
 	}
 }
 
-// await waits for the store that has the next keys, for as long as it has them, and reads on from all the
-// others meanwhile. If other reads are short of memory, the fetch gives up what it holds.
-func (r *fetch) await(ctx context.Context, head *visit) error {
-	if len(head.parts) > 0 {
+// isInTheWay reports whether a fetch that waits has read ahead, and other reads have been short of memory meanwhile. f may be nil.
+func (f *fetch) isInTheWay() bool {
+	return f != nil && (len(f.visits) > 1 && f.shortages.Load() != f.shortagesBefore || f.outer.isInTheWay())
+}
+
+// await waits for the store that has the next keys, for as long as it has them, and reads on from all the others meanwhile.
+func (f *fetch) await(ctx context.Context, head *visit) error {
+	if len(head.answers) > 0 {
 		return nil
 	}
-	shortages, wait := r.shortages.Load(), recheckEvery
-	for recheck := time.After(wait); len(head.parts) == 0 && head.err == nil; {
-		r.idle = slices.DeleteFunc(r.idle, func(v *visit) bool { return v.err != nil || r.start(ctx, v, v == head) })
+	wait := recheckEvery
+	f.shortagesBefore = f.shortages.Load()
+	for recheck := time.After(wait); len(head.answers) == 0 && head.err == nil; {
+		f.startIdle(ctx, head)
 		select {
-		case c := <-r.answered:
-			r.receive(c)
+		case c := <-f.answered:
+			for f.receive(c); len(f.answered) > 0; {
+				f.receive(<-f.answered)
+			}
 		case <-recheck:
-			if len(r.stretches) > 1 && r.shortages.Load() != shortages {
+			if f.isInTheWay() {
 				return errNoRoom
 			}
-			asking, cancel := context.WithTimeout(ctx, wait)
-			spans, _ := r.locate(asking, 1)
-			if cancel(); len(spans) > 0 && !spans[0].IsGap() && spans[0].Leader != head.store {
+			if owner := f.owners(f.rest(), 1)[0].Leader; cmp.Or(owner, head.store) != head.store {
 				return errMissed
 			}
 			wait = min(2*wait, 5*recheckEvery)
@@ -181,81 +194,37 @@ func (r *fetch) await(ctx context.Context, head *visit) error {
 	return context.Cause(ctx)
 }
 
-// start makes a visit's next scan if there is memory for it. The head needs none, for leastBytes.
-func (r *fetch) start(ctx context.Context, v *visit, head bool) bool {
-	// A fetch reads ahead until it has half of spareBytes, or they are all taken.
-	visits, spare := cap(r.answered), r.memory.spareLeft()
-	ahead := min(spareBytes/2-r.held, spare) / visits
-	c := &call{Reader: r.Reader, visit: v, charge: r.newCharge(), head: head, most: min(ahead, aheadBytes)}
-	switch {
-	case head && v.request.MaxBytes > spare/2:
-		v.request.MaxBytes = max(spare/2, leastBytes)
-		r.shortages.Add(1)
-	case head:
-	case ahead <= 0 || v.share.lastExcess.Load() > int64(c.most) || v.refused:
-		return false
-	default:
-		v.request.MaxBytes = min(v.request.MaxBytes, max(min(maxFetchBytes/visits, ahead), leastBytes))
-	}
-	r.asking.Go(func() {
-		c.run(ctx)
-		r.answered <- c
+// startIdle makes the head's next scan, and those of the visits that run low if there is memory for them.
+func (f *fetch) startIdle(ctx context.Context, head *visit) {
+	// A visit may hold two answers, so a fetch takes up to two thirds of what the others have left.
+	spare := f.memory.spareLeft()
+	f.share = min((spare+f.held)/3, spare) / len(f.visits)
+	f.idle = slices.DeleteFunc(f.idle, func(v *visit) bool {
+		most := min(f.share, aheadBytes)
+		if v != head && (v.untaken > f.share/2 || f.share == 0 || v.refused || v.share.lastExcess.Load() > int64(most)) {
+			return false
+		}
+		wanted := cmp.Or(v.request.MaxBytes, firstFetchBytes/len(f.visits))
+		if v == head && wanted > spare/2 {
+			f.shortages.Add(1)
+		}
+		v.request.MaxBytes = max(min(wanted, f.share), leastBytes)
+		// A store lists all these parts before it reads any, so they should not be many more than will fit.
+		v.request.MaxParts = min(v.request.MaxBytes/max(f.keyBytes+partBytes, v.partLength/2)+2, storewire.MaxRanges)
+		c := &call{Reader: f.Reader, visit: v, charge: f.newCharge(), head: v == head, alone: len(f.visits) == 1, most: most, keyBytes: f.keyBytes}
+		v.asking, f.asking = true, f.asking+1
+		go func() {
+			c.run(ctx)
+			f.answered <- c
+		}()
+		return true
 	})
-	return true
 }
 
 // receive takes in the end of a scan.
-func (r *fetch) receive(c *call) {
-	v, answer := c.visit, c.answer
-	if c.failed == nil && len(answer.Parts) > 0 {
-		v.answers, r.held = append(v.answers, heldAnswer{c.charge, c.length, len(answer.Parts)}), r.held+c.length
-	} else {
-		c.charge.release()
+func (f *fetch) receive(c *call) {
+	f.asking--
+	if f.held += c.visit.receive(c); c.visit.err == nil {
+		f.idle = append(f.idle, c.visit)
 	}
-	if v.refused = errors.Is(c.failed, errUncharged); v.refused {
-		r.idle = append(r.idle, v)
-		return
-	}
-	if v.err, v.unanswered = c.failed, c.failed != nil; v.unanswered {
-		return
-	}
-	v.parts, v.failure = append(v.parts, answer.Parts...), cmp.Or(answer.Failure, v.failure)
-	if v.request.Ranges = v.request.Ranges[answer.Covered:]; len(v.request.Ranges) == 0 {
-		v.err = errMissed
-		return
-	}
-	v.request.Ranges[0].Keys.Start, r.idle = answer.Next, append(r.idle, v)
-	if n := len(answer.Parts); n > 0 && answer.Parts[n-1].Outcome == storewire.Partial {
-		v.resume(answer.Parts[n-1].Newest())
-	} else if n > 0 && answer.Full && bytes.Equal(answer.Parts[n-1].Keys.Start, answer.Next) {
-		v.err = errMissed // A part of one key has failed.
-	}
-	if answer.Full {
-		v.request.MaxBytes = min(v.request.MaxBytes*fetchGrowth, maxFetchBytes)
-	}
-}
-
-// take passes on what a store has said of the next keys.
-func (r *fetch) take(s stretch) error {
-	if len(s.parts) == 0 || !bytes.Equal(s.parts[0].Keys.Start, r.left.Keys.Start) {
-		if len(s.parts) > 0 && s.keys.Contains(s.parts[0].Keys.Start) {
-			s.keys.End = s.parts[0].Keys.Start
-		} else if r.skip != nil && s.unanswered && !errors.Is(s.err, errNoRoom) {
-			r.lost[s.store] = true
-		}
-		return r.miss(s.keys.End, cmp.Or(s.err, errMissed))
-	}
-	part := s.parts[0]
-	s.parts[0], s.parts = storewire.Part{}, s.parts[1:]
-	if s.answers[0].parts--; s.answers[0].parts == 0 {
-		defer s.answers[0].release()
-		s.answers, r.held = s.answers[1:], r.held-s.answers[0].length
-	}
-	switch {
-	case part.Outcome == storewire.Expired:
-		return &refusal.Error{Reason: refusal.Expired, Cause: s.failure}
-	case part.Outcome > storewire.Partial:
-		return r.miss(part.Keys.End, errMissed)
-	}
-	return r.pass(&part)
 }

@@ -93,3 +93,21 @@ func (u *unmapped) pass(scan *frontier.Scan, spans []region.Span) (some bool) {
 	}
 	return true
 }
+
+// firstRegions asks the map for the regions that keys begin with.
+func firstRegions(ctx context.Context, cluster Cluster, keys region.Range, regions int) ([]region.Span, error) {
+	start := keys.Start
+	// The key after one of the longest is too long to ask the map about. So ask from the one before it.
+	long := len(keys.Start) > region.MaxKeyBytes
+	if long {
+		keys.Start, regions = keys.Start[:region.MaxKeyBytes], max(regions, 2)
+	}
+	if len(keys.End) > region.MaxKeyBytes {
+		keys.End = nil
+	}
+	page, err := cluster.ScanPage(ctx, keys, region.Filter{}, regions)
+	if long && len(page.Spans) > 0 && !page.Spans[0].Range.EndsAfter(start) {
+		return page.Spans[1:], err
+	}
+	return page.Spans, err
+}

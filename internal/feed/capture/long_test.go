@@ -42,7 +42,7 @@ func TestLongChangesWaitUnreceivedAndHoldUpNoShortOne(t *testing.T) {
 		}
 		want := []region.Change{c.open(crowd, value[:100<<10])()}
 		now, routes := c.tick(), &countedRoutes{Routes: newTestRoutes(t, c)}
-		r, goOn := NewReader(c, routes), make(chan struct{})
+		r, goOn := NewReader(c, routes, ownersIn(c)), make(chan struct{})
 		letGo := sync.OnceFunc(func() { close(goOn) })
 		var reading sync.WaitGroup
 		var yielded atomic.Int64
@@ -110,7 +110,7 @@ func TestLongChangesOnManyStoresAreReceivedOnce(t *testing.T) {
 		var read atomic.Int64
 		c.onYield = func(region.Change) { read.Add(1) }
 		now, routes := c.tick(), &countedRoutes{Routes: newTestRoutes(t, c)}
-		r, next := NewReader(c, routes), 0
+		r, next := NewReader(c, routes, ownersIn(c)), 0
 		require.NoError(t, r.Contents(t.Context(), region.Range{}, now, func(change *region.Change) error {
 			require.Equal(t, keyOf(next), change.Key)
 			next++

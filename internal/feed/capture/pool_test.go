@@ -70,7 +70,7 @@ func receiveBesideSlowStores(t *testing.T, rate time.Duration) {
 		}
 		return pacedLink{conn, rate}, err
 	}
-	r := NewReader(c, direct)
+	r := NewReader(c, direct, ownersIn(c))
 	leaveOnly(t, &direct.batches, longValueBytes*3/2)
 	giveBack := leaveOnly(t, &r.memory, longValueBytes*3/2)
 	var live, read [slow + 1]atomic.Bool

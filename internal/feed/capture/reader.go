@@ -6,7 +6,6 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -24,30 +23,25 @@ const (
 	aheadBytes = 1 << 20
 	// storeScans is how many scans a Reader makes of one store at once: as many as a store serves.
 	storeScans = 32
-	// A read goes in fetches, which grow in regions, as each store's scans do in bytes.
-	fetchGrowth, firstFetchRegions, maxFetchRegions = 16, 128, 16384
-	firstFetchBytes, maxFetchBytes                  = 32 << 10, storewire.MaxChangeBytes
 	// maxSkips is how many ranges HistorySoFar leaves out, before it leaves out all the rest.
 	maxSkips = 4096
 )
 
 var errMissed = errors.New("the range has no store that has resolved it yet")
 
-// Reader reads the past from the stores that the map names, or in its gaps from those that own the keys. It is safe
-// for concurrent use. Each store has a budget of its own, so a dead or slow one delays only the reads that need it.
-type Reader struct {
-	// Live, if set, waits for live capture to resolve keys past the present, and reports whether it did before ctx ended.
-	Live func(ctx context.Context, keys region.Range) bool
+// Owners is a frontier's: it says which store has each of the first stretches of keys, or 0 if none has.
+type Owners func(keys region.Range, limit int) []region.Span
 
-	cluster   Cluster
+// Reader reads the past of keys that are captured. It is safe for concurrent use. Each store has a budget
+// of its own, so a dead or slow one delays only the reads that need it.
+type Reader struct {
+	owners    Owners
 	routes    Routes
 	retention *retention
 	shares    sync.Map // store ID to *storeShare
 	memory    pool
 	// shortages counts the times that a read has made do with less than it wanted.
 	shortages atomic.Uint64
-	// surveying lets one survey of the stores be made at a time.
-	surveying *semaphore.Weighted
 }
 
 // storeShare is what a Reader keeps for one store.
@@ -57,13 +51,11 @@ type storeShare struct {
 	// lastExcess is the length of its last answer, if that was longer than was asked for. The next may be
 	// too, and a store that is asked for one too early reads it for nothing.
 	lastExcess atomic.Int64
-	// silentUntil, in Unix nanoseconds, is when surveys wait for it again.
-	silentUntil atomic.Int64
 }
 
 // NewReader returns a reader.
-func NewReader(cluster Cluster, routes Routes) *Reader {
-	return &Reader{cluster: cluster, routes: routes, retention: newRetention(cluster, false), surveying: semaphore.NewWeighted(1)}
+func NewReader(cluster Cluster, routes Routes, owners Owners) *Reader {
+	return &Reader{owners: owners, routes: routes, retention: newRetention(cluster, false)}
 }
 
 // History yields, exactly once, each change to keys that is later than after and no later than
@@ -97,80 +89,68 @@ type reading struct {
 	done                 bool
 	yield                func(*region.Change) error
 	yieldErr             error
+	change               region.Change
 	// progress counts the parts passed. skip, if set, has been called skips times, and for all of the lost stores.
 	progress, skips int
 	skip            func(region.Range)
 	lost            map[uint64]bool
-	// nextSurvey is when the stores may next be asked about a gap in the map.
-	nextSurvey time.Time
 }
 
 func (rd *reading) run(ctx context.Context) error {
 	if keys := rd.left.Keys; !keys.EndsAfter(keys.Start) {
 		return refusal.Invalid.If(keys.Validate())
 	}
+	return rd.readTo(ctx, rd.left.Keys.End, nil)
+}
+
+// reached reports whether all the keys before end have been read.
+func (rd *reading) reached(end []byte) bool {
+	return rd.done || len(end) > 0 && bytes.Compare(rd.left.Keys.Start, end) >= 0
+}
+
+// readTo makes fetches until one reaches end. outer is the fetch that waits for that, or nil.
+func (rd *reading) readTo(ctx context.Context, end []byte, outer *fetch) error {
 	retry := newBackoff()
-	for regions := firstFetchRegions; !rd.done; {
-		before := rd.progress
-		err := (&fetch{reading: rd}).run(ctx, regions)
+	for wide := true; !rd.reached(end); {
+		before, f := rd.progress, &fetch{reading: rd, end: end, outer: outer}
+		if !wide {
+			f.end = rd.owners(f.rest(), 1)[0].Range.End
+		}
+		err := f.run(ctx, wide)
 		if rd.progress > before {
 			retry.Reset()
 		}
-		switch {
-		case rd.yieldErr != nil:
-			return rd.yieldErr
-		case errors.Is(err, refusal.Expired), errors.Is(err, refusal.Denied):
-			return err
+		switch wide = rd.progress > before && !errors.Is(err, errNoRoom); {
 		case err == nil:
-			regions = min(max(regions*fetchGrowth, firstFetchRegions), maxFetchRegions)
-		case !wake.Sleep(ctx, retry.NextBackOff()):
-			return ctx.Err()
-		case rd.progress > before && !errors.Is(err, errNoRoom):
-			regions = firstFetchRegions
-		default:
-			regions = 1
+		case rd.yieldErr != nil, errors.Is(err, refusal.Expired), errors.Is(err, refusal.Denied):
+			return err
+		case outer.isInTheWay():
+			return errNoRoom
+		case len(f.visits) > 0 && !wake.Sleep(ctx, retry.NextBackOff()):
+			return context.Cause(ctx)
 		}
 	}
 	return nil
 }
 
-// locate asks the map for the next regions.
-func (rd *reading) locate(ctx context.Context, regions int) ([]region.Span, error) {
-	return firstRegions(ctx, rd.cluster, rd.left.Keys, regions)
-}
-
-// firstRegions asks the map for the regions that keys begin with.
-func firstRegions(ctx context.Context, cluster Cluster, keys region.Range, regions int) ([]region.Span, error) {
-	start := keys.Start
-	// The key after one of the longest is too long to ask the map about. So ask from the one before it.
-	long := len(keys.Start) > region.MaxKeyBytes
-	if long {
-		keys.Start, regions = keys.Start[:region.MaxKeyBytes], max(regions, 2)
-	}
-	if len(keys.End) > region.MaxKeyBytes {
-		keys.End = nil
-	}
-	page, err := cluster.ScanPage(ctx, keys, region.Filter{}, regions)
-	if long && len(page.Spans) > 0 && !page.Spans[0].Range.EndsAfter(start) {
-		return page.Spans[1:], err
-	}
-	return page.Spans, err
-}
-
-// pass yields a part that continues the read, and moves past it.
-func (rd *reading) pass(part *storewire.Part) error {
-	var change region.Change
+// pass yields what a part has of the next keys, up to end, and moves past that.
+func (rd *reading) pass(part *storewire.Part, end []byte) error {
+	keys := region.Range{Start: rd.left.Keys.Start, End: end}
+	whole := keys.Equal(part.Keys)
 	for rest := part.Changes; len(rest) > 0; {
-		rest = rest[feedwire.ReadChange(rest, &change):]
-		if rd.yieldErr = rd.yield(&change); rd.yieldErr != nil {
+		if rest = rest[feedwire.ReadChange(rest, &rd.change):]; !whole && !keys.Contains(rd.change.Key) {
+			continue
+		}
+		if rd.yieldErr = rd.yield(&rd.change); rd.yieldErr != nil {
 			return rd.yieldErr
 		}
 	}
 	if rd.progress++; part.Outcome == storewire.Partial {
-		rd.resumeAfter = part.Newest()
+		rd.resumeAfter = rd.change.Timestamp
 	} else {
-		rd.moveTo(part.Keys.End)
+		rd.moveTo(end)
 	}
+	rd.change = region.Change{}
 	return nil
 }
 
@@ -178,17 +158,13 @@ func (rd *reading) moveTo(key []byte) {
 	rd.left.Keys.Start, rd.resumeAfter, rd.done = bytes.Clone(key), 0, bytes.Equal(key, rd.left.Keys.End)
 }
 
-// miss is for the next keys, up to end, when they cannot be read now. It returns why, unless they may be skipped.
-func (rd *reading) miss(end []byte, why error) error {
-	if rd.skip == nil || errors.Is(why, errNoRoom) {
-		return why
-	}
+// skipTo leaves out the next keys, up to end.
+func (rd *reading) skipTo(end []byte) {
 	if rd.skips++; rd.skips == maxSkips {
 		end = rd.left.Keys.End
 	}
 	rd.skip(region.Range{Start: rd.left.Keys.Start, End: end}.Clone())
 	rd.moveTo(end)
-	return nil
 }
 
 func (r *Reader) shareOf(store uint64) *storeShare {

@@ -3,6 +3,7 @@ package capture
 import (
 	"context"
 	"errors"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -10,12 +11,24 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/feed/keymap"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/region"
 )
 
 func newTestReader(tb testing.TB, cluster Cluster) *Reader {
-	return NewReader(cluster, newTestRoutes(tb, cluster))
+	return NewReader(cluster, newTestRoutes(tb, cluster), ownersIn(cluster))
+}
+
+// ownersIn stands in for a frontier that agrees with the map.
+func ownersIn(cluster Cluster) Owners {
+	return func(keys region.Range, limit int) []region.Span {
+		page, _ := cluster.ScanPage(context.Background(), keys, region.Filter{}, limit)
+		for i := range page.Spans {
+			page.Spans[i].Range = keymap.Clip(page.Spans[i].Range, keys)
+		}
+		return page.Spans
+	}
 }
 
 func collect(into *[]region.Change) func(*region.Change) error {
@@ -134,11 +147,15 @@ func TestReadsThatCannotSucceed(t *testing.T) {
 	require.Empty(t, got)
 }
 
-// BenchmarkHistory times reading an empty history from 2 million regions on 600 stores.
+// BenchmarkHistory times reading 500,000 regions on 600 stores, with so many changes of 300 bytes in each.
 func BenchmarkHistory(b *testing.B) {
-	c := newTestCluster(b, 600, 2_000_000)
+	c := newTestCluster(b, 600, 500_000)
 	now, r := c.tick(), newTestReader(b, c)
-	for b.Loop() {
-		require.NoError(b, r.History(b.Context(), region.Range{}, 0, now, collect(nil)))
+	for _, c.invented = range []int{0, 1, 16} {
+		b.Run(strconv.Itoa(c.invented), func(b *testing.B) {
+			for b.Loop() {
+				require.NoError(b, r.History(b.Context(), region.Range{}, 0, now, func(*region.Change) error { return nil }))
+			}
+		})
 	}
 }

@@ -21,8 +21,6 @@ type Block struct {
 	starts []uint32 // where each change begins, then where the last ends
 	// heads has the beginning of each key, so that a search seldom leaves the processor's cache.
 	heads []head
-	// gates has each change's, as far as the last that has one.
-	gates []region.Timestamp
 	// origins has each change's, if the block is a piece of a segment.
 	origins []byte
 
@@ -66,7 +64,7 @@ func newBlock(run []byte, expected int) *Block {
 
 // Size returns the bytes of memory that the block holds.
 func (b *Block) Size() int {
-	return cap(b.data) + 4*cap(b.starts) + headBytes*cap(b.heads) + 8*cap(b.gates)
+	return cap(b.data) + 4*cap(b.starts) + headBytes*cap(b.heads)
 }
 
 // Batch receives the changes of one message to a subscriber.
@@ -105,7 +103,7 @@ func (b *Block) ReadFrom(out *Batch, w Window, from Position) (reached Position,
 		c := b.change(i)
 		return cmp.Or(bytes.Compare(c.Key, from.Key), cmp.Compare(c.Timestamp, from.After)) > 0
 	})
-	next, done := b.read(out, w, 0, anyOrigin, first)
+	next, done := b.read(out, w, anyOrigin, first)
 	if next == first {
 		return from, done
 	}
@@ -127,18 +125,18 @@ func (b *Block) isAmong(i int, some origins) bool {
 }
 
 // read fills out with the changes in w, from index from on. It returns the index to go on from.
-func (b *Block) read(out *Batch, w Window, gate region.Timestamp, among origins, from int) (next int, done bool) {
+func (b *Block) read(out *Batch, w Window, among origins, from int) (next int, done bool) {
 	if b.newest <= w.After {
 		return from, true
 	}
 	next, end := b.share(w.Keys, from)
-	if b.oldest > w.After && b.newest <= w.Through && next >= len(b.gates) && among == anyOrigin && out.Withhold == nil {
+	if b.oldest > w.After && b.newest <= w.Through && among == anyOrigin && out.Withhold == nil {
 		next += b.copyOut(out, next, end)
 		return next, next == end
 	}
 	for ; next < end; next++ {
 		c := b.change(next)
-		wanted := c.Timestamp > w.After && c.Timestamp <= w.Through && b.isAmong(next, among) && (next >= len(b.gates) || b.gates[next] <= gate)
+		wanted := c.Timestamp > w.After && c.Timestamp <= w.Through && b.isAmong(next, among)
 		if wanted && (out.Withhold == nil || !out.Withhold(c.Key)) && b.copyOut(out, next, next+1) == 0 {
 			break
 		}

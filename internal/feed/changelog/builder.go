@@ -24,12 +24,12 @@ type builder struct {
 
 // encoded locates one change in a builder.
 type encoded struct {
-	timestamp, gate              region.Timestamp
+	timestamp                    region.Timestamp
 	start, end, keyStart, keyEnd uint32
 }
 
 // add copies in the changes that run begins with, until one is malformed or it has blockBytes.
-func (b *builder) add(run []byte, gate region.Timestamp) (rest []byte, count int, oldest region.Timestamp) {
+func (b *builder) add(run []byte) (rest []byte, count int, oldest region.Timestamp) {
 	var c region.Change
 	rest, oldest = run, Never
 	for start := len(b.data); start < blockBytes; count++ {
@@ -38,7 +38,7 @@ func (b *builder) add(run []byte, gate region.Timestamp) (rest []byte, count int
 			break
 		}
 		keyEnd := start + n - feedwire.BytesAfterKey(&c)
-		b.changes = append(b.changes, encoded{c.Timestamp, gate, uint32(start), uint32(start + n), uint32(keyEnd - len(c.Key)), uint32(keyEnd)})
+		b.changes = append(b.changes, encoded{c.Timestamp, uint32(start), uint32(start + n), uint32(keyEnd - len(c.Key)), uint32(keyEnd)})
 		rest, start, oldest = rest[n:], start+n, min(oldest, c.Timestamp)
 	}
 	b.data = append(b.data, run[:len(run)-len(rest)]...)
@@ -54,9 +54,6 @@ func (b *builder) seal() *Block {
 	block := &Block{starts: make([]uint32, len(b.order)+1), heads: make([]head, len(b.order)), oldest: Never}
 	for i, item := range b.order {
 		c := &b.changes[uint16(item)]
-		if c.gate != 0 {
-			block.gates = append(append(block.gates, make([]region.Timestamp, i-len(block.gates))...), c.gate)
-		}
 		b.sorted = append(b.sorted, b.data[c.start:c.end])
 		block.starts[i+1], block.heads[i] = block.starts[i]+c.end-c.start, headOf(b.key(item))
 		block.oldest, block.newest = min(block.oldest, c.timestamp), max(block.newest, c.timestamp)

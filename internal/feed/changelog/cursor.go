@@ -27,9 +27,8 @@ type Cursor struct {
 	next atomic.Uint64
 	within
 	// started is the base of the keys that are not supplied, as of the log's count rebased.
-	started  region.Timestamp
-	required region.Timestamp
-	rebased  uint64
+	started region.Timestamp
+	rebased uint64
 	// supplied, unless it is nil, is what the reader has got elsewhere. The cursor reads nothing later meanwhile.
 	supplied *Window
 
@@ -81,15 +80,6 @@ func (c *Cursor) place(after region.Timestamp, supplied *Window) {
 // the reader's after. The cursor reads the other keys as far as w.Through before it asks for more.
 func (c *Cursor) Supply(w Window) { c.place(w.After, &w) }
 
-// Require has the cursor read the changes that are gated by base or earlier, and nothing before it has come as far as base.
-// If that is news, the cursor goes back to after: it may have passed such changes, and they are not appended again.
-func (c *Cursor) Require(base, after region.Timestamp) {
-	if base > c.required {
-		c.required = base
-		c.place(after, nil)
-	}
-}
-
 // Close lets the log forget what only this cursor needed.
 func (c *Cursor) Close() { c.log.cursors.Delete(c) }
 
@@ -128,9 +118,6 @@ func (c *Cursor) Read(out *Batch, after region.Timestamp) Progress {
 func (c *Cursor) read(out *Batch, w Window) Progress {
 	var room [entriesPerRead + 1]upcoming
 	ahead, openOldest := c.peek(room[:0])
-	if c.required > w.After {
-		return Progress{Base: max(c.required, c.started), Lacking: c.keys}
-	}
 	if c.started > w.After {
 		return c.lacking(w.After)
 	}
@@ -141,7 +128,7 @@ func (c *Cursor) read(out *Batch, w Window) Progress {
 		switch {
 		case done:
 		case e.block != nil:
-			c.index, done = e.block.read(out, w, c.required, anyOrigin, c.index)
+			c.index, done = e.block.read(out, w, anyOrigin, c.index)
 			c.atLarge = !done && out.Size() == 0
 		case e.segment != nil:
 			done = c.readSegment(out, e.segment, w)
@@ -176,7 +163,7 @@ func (c *Cursor) readSegment(out *Batch, s *segment, w Window) (done bool) {
 			if block == nil {
 				return false
 			}
-			if c.inPiece, done = block.read(out, w, 0, left, c.inPiece); !done {
+			if c.inPiece, done = block.read(out, w, left, c.inPiece); !done {
 				return false
 			}
 		}

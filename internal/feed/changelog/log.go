@@ -99,13 +99,10 @@ func New(dir string, base region.Timestamp, limits Limits) *Log {
 
 // AppendEncoded copies in a run of changes as package feedwire encodes them. It stops at a
 // malformed one, and returns how many it took.
-//
-// Only cursors that Require gate, or a later one, are given them. So a source that starts at gate can overtake
-// one that began earlier, and the readers of that one still find each key's changes in order.
-func (l *Log) AppendEncoded(run []byte, gate region.Timestamp) (count int) {
+func (l *Log) AppendEncoded(run []byte) (count int) {
 	for {
 		l.appending.Lock()
-		rest, added, oldest := l.open.add(run, gate)
+		rest, added, oldest := l.open.add(run)
 		if run, count = rest, count+added; uint64(oldest) < l.openOldest.Load() {
 			l.openOldest.Store(uint64(oldest))
 		}

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"runtime"
-	"slices"
 	"testing"
 	"time"
 
@@ -241,30 +240,6 @@ func TestEachRangeHasItsOwnBase(t *testing.T) {
 	require.Equal(t, Never, log.Base(right))
 	log.Start(right, 30)
 	require.EqualValues(t, 50, log.Base(right))
-}
-
-func TestAGatedChangeIsGivenOnlyToCursorsThatRequireIt(t *testing.T) {
-	for _, memory := range []int64{1 << 20} {
-		log := New(t.TempDir(), 0, Limits{MemoryBytes: memory, DiskBytes: 1 << 20})
-		early, late := log.Open(region.Range{}, 1), log.Open(region.Range{}, 5)
-		late.Require(5, 5)
-		encoded := func(ts region.Timestamp) []byte {
-			return feedwire.AppendChange(nil, &region.Change{Key: []byte("k"), Timestamp: ts})
-		}
-		log.AppendEncoded(encoded(7), 5)
-		log.AppendEncoded(slices.Concat(encoded(3), encoded(7)), 0)
-		log.Seal()
-		require.NoError(t, log.Save())
-		runtime.GC() // so that a spilled block is read back
-		read := func(c *Cursor, after region.Timestamp) []byte {
-			batch := Batch{Changes: make([]byte, 0, 1<<10)}
-			c.Read(&batch, after)
-			return batch.Changes
-		}
-		require.Equal(t, slices.Concat(encoded(3), encoded(7)), read(early, 1))
-		require.Equal(t, slices.Concat(encoded(7), encoded(7)), read(late, 5))
-		log.Close()
-	}
 }
 
 func TestABlockIsNotWrittenPastTheLimitOfTheDisk(t *testing.T) {

@@ -102,9 +102,6 @@ type segmentWriter struct {
 
 // write fills in a segment, and writes it at its offset.
 func (w *segmentWriter) write(s *segment, blocks []*Block) error {
-	if slices.ContainsFunc(blocks, func(b *Block) bool { return len(b.gates) > 0 }) {
-		return errors.New("gated changes are kept only in memory")
-	}
 	*w = segmentWriter{segment: s, buf: w.buf[:0], origins: w.origins[:0]}
 	var last []byte
 	for c := range merge(blocks) {

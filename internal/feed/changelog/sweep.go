@@ -51,7 +51,7 @@ func (s *Sweep) End() {
 // Skip does what c.Read would, if that is to read nothing and reach the end of the log. It returns
 // the Progress's Through. Cursors must come in the order of their ranges' starts.
 func (s *Sweep) Skip(c *Cursor, after region.Timestamp) (through region.Timestamp, skipped bool) {
-	if next := c.next.Load(); next < s.first || next > s.end || c.rebased != s.rebased || max(c.started, c.required) > after || c.supplied != nil {
+	if next := c.next.Load(); next < s.first || next > s.end || c.rebased != s.rebased || c.started > after || c.supplied != nil {
 		return 0, false
 	}
 	if !s.exhausted && bytes.Compare(s.key, c.keys.Start) < 0 {

@@ -44,6 +44,7 @@ func (s *session) readAhead(out *changelog.Batch, base region.Timestamp) (more b
 		patience = 2 * a.patience
 	}
 	s.ahead = &ahead{cursor: s.server.log.Open(s.span.keys, cutoff), base: cutoff, withheld: keymap.New(false, nil), began: time.Now(), patience: patience}
+	s.ahead.cursor.Wake = s.wake
 	s.query = &query{Window: changelog.Window{Keys: s.span.keys, After: s.floor &^ (grain - 1), Through: cutoff}, from: changelog.Position{Key: s.span.keys.Start}, soFar: true}
 	return true
 }

@@ -52,3 +52,12 @@ func TestAHeldSubscriberGetsKeysThatAreFreeAgain(t *testing.T) {
 		})
 	}
 }
+
+func TestAHeldSubscriberGetsHistoryAtAGapInTheMapWhileAnotherStoreIsDown(t *testing.T) {
+	t.Parallel()
+	f, _, old := beforeAReset(t)
+	f.stores[0].open(1, 1)
+	f.stores[1].disconnect()
+	f.reset()
+	f.follow(client.SubscribeOptions{Range: left}).expect(old)
+}

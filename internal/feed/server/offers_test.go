@@ -86,7 +86,7 @@ func TestAGapInTheMapIsNotReadFromAUsurperWhileItsOwnerIsDown(t *testing.T) {
 	f.stores[0].disconnect()
 	f.reset()
 	reader := f.follow(client.SubscribeOptions{Range: left})
-	// It is time for a survey, and for a read of the usurper's empty history.
+	// It is time for a read of the usurper's empty history.
 	f.follow(client.SubscribeOptions{Range: right, After: f.timestamp()}).expect(later(f.timestamp(), 3*time.Second))
 	usurper.feed.Release(region.Range{})
 	f.stores[0].restart()

@@ -70,8 +70,9 @@ type page struct {
 	key pageKey
 	// waiters is guarded by past.mu, and nil once the page is ready or abandoned.
 	waiters map[*session]struct{}
-	// asked is closed when the page first has a waiter.
+	// asked is closed when the page first has a waiter, at askedAt.
 	asked    chan struct{}
+	askedAt  time.Time
 	stopScan context.CancelFunc
 	// hurry, unless it is nil, ends the wait of a page that is read again.
 	hurry context.CancelFunc
@@ -130,6 +131,7 @@ func (p *past) request(q query, s *session) *page {
 	}
 	if found.waiters != nil {
 		if len(found.waiters) == 0 {
+			found.askedAt = time.Now()
 			close(found.asked)
 		}
 		found.waiters[s] = struct{}{}
@@ -146,7 +148,7 @@ func (p *past) awaitAgain(ctx context.Context, bytes int) {
 
 // add makes the page that a scan fills next. The caller holds mu.
 func (p *past) add(q query, stopScan context.CancelFunc) *page {
-	added := &page{key: q.key(), waiters: map[*session]struct{}{}, asked: make(chan struct{}), stopScan: stopScan}
+	added := &page{key: q.key(), waiters: map[*session]struct{}{}, asked: make(chan struct{}), askedAt: time.Now(), stopScan: stopScan}
 	p.pages[added.key] = added
 	return added
 }

@@ -158,11 +158,8 @@ func newServer(config Config) *Server {
 		Stores: s.direct, Address: config.Advertise, ClusterID: s.cluster.ClusterID, TLS: config.TLS, Timeouts: config.Timeouts, Logger: config.Logger,
 	})
 	if config.Stores == nil {
-		ways := routes{s.mesh, s.direct}
-		reader := capture.NewReader(s.cluster, ways)
-		reader.Live = s.isLive
 		regions := Budget{Total: config.MemoryBytes, Log: config.Limits.MemoryBytes}.regions(s.memory.subscribers, config.Logger)
-		config.Stores = realStores{reader, capture.Config{Cluster: s.cluster, Routes: ways, Logger: config.Logger, Regions: regions}}
+		config.Stores = &realStores{config: capture.Config{Cluster: s.cluster, Routes: routes{s.mesh, s.direct}, Logger: config.Logger, Regions: regions}}
 	}
 	var life context.Context
 	life, s.hangUp = context.WithCancel(context.Background())

@@ -8,17 +8,6 @@ import (
 	"quarry.example/quarry/server/internal/feed/changelog"
 )
 
-const (
-	// History is read in windows of time, each in key order, and is resolved only at a window's end. So
-	// a window is halved each time that it has given past.windowBytes. Since every window costs a visit to
-	// each region, the first is as long as it can be, and one that gives little doubles the next.
-	//
-	// A window's ends are multiples of grain, about a second, where they can be. Readers that are near
-	// each other in time then ask the same questions.
-	grain        = region.Timestamp(1 << 28)
-	longestReach = region.Timestamp(1 << 63)
-)
-
 // session is one reader's way through the changes: the contents if it wants them, then the stores'
 // history as far as the log begins, then the log. It knows nothing of transports or timers, and
 // never waits.
@@ -40,9 +29,7 @@ type session struct {
 	// mayScan says that the session has set scanBytes aside, so that its reads never wait for memory
 	// that subscribers hold.
 	mayScan bool
-	// reach is the longest window, a power of two, and given is what this one has given at that length.
-	reach region.Timestamp
-	given int
+	windows
 
 	// ahead is nil unless the session is held behind the log.
 	ahead *ahead
@@ -67,7 +54,7 @@ var (
 )
 
 func (s *Server) newSession(sp *span, after region.Timestamp, wake func()) *session {
-	n := &session{server: s, span: sp, floor: after, wake: wake, reach: longestReach, waitingSince: time.Now()}
+	n := &session{server: s, span: sp, floor: after, wake: wake, windows: windows{reach: longestReach}, waitingSince: time.Now()}
 	n.phase.Store(&phaseLive)
 	// The cursor is opened even while history is read, so that the log keeps what will come next.
 	n.cursor = s.log.Open(n.span.keys, after)
@@ -188,12 +175,9 @@ func (s *session) awaitIfHeld(available region.Timestamp) {
 }
 
 func (s *session) startWindow(keys region.Range, through region.Timestamp) {
-	window := changelog.Window{Keys: keys, After: s.floor &^ (grain - 1), Through: min(through, s.reachEnd())}
-	s.query, s.given = &query{Window: s.server.past.join(window), from: changelog.Position{Key: keys.Start}}, 0
+	window := changelog.Window{Keys: keys, After: s.floor &^ (grain - 1), Through: s.beginWindow(s.floor, through)}
+	s.query = &query{Window: s.server.past.join(window), from: changelog.Position{Key: keys.Start}}
 }
-
-// reachEnd returns the first multiple of reach after the floor.
-func (s *session) reachEnd() region.Timestamp { return s.floor | (s.reach - 1) + 1 }
 
 func (s *session) nextPast(out *changelog.Batch) (more bool, err error) {
 	q, past := s.query, s.server.past
@@ -253,25 +237,21 @@ func (s *session) keepPage(now time.Time, taken float64) {
 
 func (s *session) nextPage() {
 	q, p, windowBytes := s.query, s.page, s.server.past.windowBytes
-	s.page, q.from = nil, p.next
+	s.page, q.from, s.waited = nil, p.next, s.waited+p.readyAt.Sub(p.askedAt)
 	switch {
 	case p.last && q.soFar:
 		s.query = nil
 	case p.last:
+		if s.query = nil; !q.contents {
+			s.endWindow(s.floor, q.Through, windowBytes)
+		}
 		if q.contents || q.Keys.Equal(s.span.keys) {
 			s.floor = q.Through
 		} else {
 			// The log has the other keys, and the floor rises as those are read.
 			s.cursor.Supply(changelog.Window{Keys: q.Keys, After: s.floor, Through: q.Through})
 		}
-		if s.query = nil; s.given < windowBytes/4 && s.reach < longestReach {
-			s.reach *= 2
-		}
-	case !q.contents && !q.soFar && s.given >= windowBytes:
-		// What has been given of the later half is given again in the next window.
-		for s.given = windowBytes / 4; s.reach > grain && (s.reachEnd() >= q.Through || s.reach >= q.Through-s.floor); {
-			s.reach /= 2
-		}
-		q.Through = min(q.Through, s.reachEnd())
+	case !q.contents && !q.soFar:
+		q.Through = s.shortenWindow(s.floor, q.Through, windowBytes)
 	}
 }

@@ -89,7 +89,7 @@ func newSource(config Config, log *changelog.Log, mesh *relay.Mesh) *source {
 }
 
 func (s *source) append(encoded []byte) {
-	count := s.log.AppendEncoded(encoded, 0)
+	count := s.log.AppendEncoded(encoded)
 	s.changes.Add(uint64(count))
 	s.writes.add(encoded, count)
 	s.idle.Store(0)

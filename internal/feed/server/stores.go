@@ -2,13 +2,9 @@ package server
 
 import (
 	"context"
-	"slices"
 
 	"quarry.example/quarry/client"
-	"quarry.example/quarry/internal/feed/keymap"
-	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/region"
-	"quarry.example/quarry/server/internal/feed/beat"
 	"quarry.example/quarry/server/internal/feed/capture"
 	"quarry.example/quarry/server/internal/feed/frontier"
 	"quarry.example/quarry/server/internal/feed/relay"
@@ -49,27 +45,17 @@ type routes struct {
 
 func (r routes) Stores(ctx context.Context) ([]client.Store, error) { return r.direct.Stores(ctx) }
 
-// realStores is the Stores of a running cluster.
+// realStores is the Stores of a running cluster. It reads the past from the stores that its capture follows.
 type realStores struct {
 	*capture.Reader
 	config capture.Config
 }
 
-func (r realStores) NewCapture(out frontier.Output) Capture {
+func (r *realStores) NewCapture(out frontier.Output) Capture {
 	r.config.Output = out
-	return realCapture{capture.New(r.config)}
-}
-
-// isLive is a capture.Reader's Live. It goes by the subscribers' ranges, since whoever reads keys has one that covers them.
-func (s *Server) isLive(ctx context.Context, keys region.Range) bool {
-	now, err := s.cluster.Timestamp(ctx)
-	covering := slices.DeleteFunc(s.source.listSpans(), func(sp *span) bool { return !keymap.Clip(sp.keys, keys).Equal(keys) })
-	for err == nil && wake.Sleep(ctx, beat.Every) {
-		if slices.ContainsFunc(covering, func(sp *span) bool { return sp.resolved() > now }) {
-			return true
-		}
-	}
-	return false
+	c := capture.New(r.config)
+	r.Reader = capture.NewReader(r.config.Cluster, r.config.Routes, c.Owners)
+	return realCapture{c}
 }
 
 type realCapture struct{ *capture.Capture }

@@ -1,0 +1,77 @@
+package capture
+
+import (
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/storefeed"
+)
+
+// Regions move before their owners are looked up, between that and the scans, during those, and in the middle of a key.
+func TestHistoryIsExactAndReadAboutOnceWhileRegionsMove(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(20) {
+		synctest.Test(t, func(t *testing.T) {
+			const regions, moves = 300, 40
+			rng := rand.New(rand.NewPCG(seed, 0))
+			c := newCluster(t, 2+rng.IntN(10), regions, true)
+			for range 3 * regions {
+				c.open(rng.IntN(regions), make([]byte, 1<<rng.IntN(15)))()
+			}
+			var mu sync.Mutex
+			var yielded, moved int
+			c.onYield = func(region.Change) {
+				mu.Lock()
+				defer mu.Unlock()
+				if yielded++; rng.IntN(20) == 0 && moved < moves {
+					c.move((yielded/3 + rng.IntN(30)) % regions)
+					moved++
+				}
+			}
+			var got []region.Change
+			require.NoError(t, newTestReader(t, c).History(t.Context(), region.Range{}, 0, c.tick(), collect(&got)))
+			require.Len(t, got, len(c.history), "seed %d", seed)
+			for i := range got {
+				require.Equal(t, c.history[i].Timestamp, got[i].Timestamp, "seed %d", seed)
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			require.Less(t, yielded, 2*len(got), "seed %d", seed)
+		})
+	}
+}
+
+func TestKeysAreReadOnlyFromTheStoreThatCaptureFollows(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 2, 2, true)
+		c.leaders[0], c.leaders[1] = 0, 1
+		c.start()
+		// The first store's answer has one part for both regions.
+		require.NoError(t, c.stores[0].Adopt(storefeed.Handover{Range: c.regions(1, 2)}))
+		c.put(0, "value")
+		c.put(1, "value")
+		var followed atomic.Bool
+		owners := func(keys region.Range, limit int) []region.Span {
+			spans := ownersIn(c)(keys, limit)
+			if last := &spans[len(spans)-1]; last.Leader == 2 && !followed.Load() {
+				last.Leader = 0
+			}
+			return spans
+		}
+		time.AfterFunc(time.Minute, func() { followed.Store(true) })
+		var whenFollowed []bool
+		require.NoError(t, NewReader(c, newTestRoutes(t, c), owners).History(t.Context(), region.Range{}, 0, c.tick(), func(*region.Change) error {
+			whenFollowed = append(whenFollowed, followed.Load())
+			return nil
+		}))
+		require.Equal(t, []bool{false, true}, whenFollowed)
+	})
+}

@@ -1,0 +1,64 @@
+package server
+
+import (
+	"time"
+
+	"quarry.example/quarry/region"
+)
+
+const (
+	// A window's ends are multiples of grain, about a second, where they can be. Readers that are near
+	// each other in time then ask the same questions.
+	grain        = region.Timestamp(1 << 28)
+	longestReach = region.Timestamp(1 << 63)
+	// goodPace is how many times faster than it was written history should be read.
+	goodPace = 4
+	// A window that is read less than betterPace times as fast as the last shows that longer ones gain little.
+	betterPace = 1.2
+)
+
+// windows chooses the stretches of time in which a session reads history. Each is read in key order, and resolved
+// only at its end, which speaks for short ones. But a store looks at each of its regions for every window, however
+// few have changed. So windows are kept short only while that does not cost the good pace.
+type windows struct {
+	// reach is the longest window, a power of two. The first is as long as it can be.
+	reach region.Timestamp
+	// given is what this one has given at that length, and waited how long the stores have taken over it.
+	given  int
+	waited time.Duration
+	// lastPace is that of the window before.
+	lastPace float64
+}
+
+// beginWindow returns the end of the one that follows floor.
+func (w *windows) beginWindow(floor, through region.Timestamp) region.Timestamp {
+	w.given, w.waited = 0, 0
+	return min(through, w.reachEnd(floor))
+}
+
+// reachEnd returns the first multiple of reach after floor.
+func (w *windows) reachEnd(floor region.Timestamp) region.Timestamp { return floor | (w.reach - 1) + 1 }
+
+func (w *windows) pace(floor, through region.Timestamp) float64 {
+	return through.Time().Sub(floor.Time()).Seconds() / max(w.waited, time.Microsecond).Seconds()
+}
+
+// shortenWindow halves one that has given bytes, and returns its end. What has been given of the later half is given again.
+func (w *windows) shortenWindow(floor, through region.Timestamp, bytes int) region.Timestamp {
+	if w.given < bytes || w.pace(floor, through) < 2*goodPace {
+		return through
+	}
+	for w.given = bytes / 4; w.reach > grain && (w.reachEnd(floor) >= through || w.reach >= through-floor); {
+		w.reach /= 2
+	}
+	return min(through, w.reachEnd(floor))
+}
+
+// endWindow doubles the next, if this one has given little, or if that may bring the good pace.
+func (w *windows) endWindow(floor, through region.Timestamp, bytes int) {
+	pace := w.pace(floor, through)
+	if (w.given < bytes/4 || pace < goodPace && pace > betterPace*w.lastPace) && w.reach < longestReach {
+		w.reach *= 2
+	}
+	w.lastPace = pace
+}

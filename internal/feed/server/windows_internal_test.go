@@ -1,0 +1,61 @@
+package server
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/feed/feedwire"
+	"quarry.example/quarry/internal/wake"
+	"quarry.example/quarry/region"
+)
+
+// manyRegions are stores that take a minute to look at their regions, however little has changed.
+type manyRegions struct{ *bench }
+
+func (m manyRegions) History(ctx context.Context, keys region.Range, after, through region.Timestamp, yield func(*region.Change) error) error {
+	wake.Sleep(ctx, time.Minute)
+	return m.bench.History(ctx, keys, after, through, yield)
+}
+
+func TestHistoryIsReadFasterThanItWasWrittenThoughEachWindowCostsMuch(t *testing.T) {
+	onBench(t, func(t *testing.T, b *bench) {
+		b.past.stores, b.past.windowBytes = manyRegions{b}, 64<<10
+		b.store(32, 256, 1<<10)
+		l := b.subscribe(&quarryv1.SubscribeRequest{After: 1}, 0)
+		time.Sleep(region.Timestamp(logBase).Time().Sub(region.Timestamp(0).Time()) / 2)
+		l.requireCaughtUp(t, len(b.stored))
+	})
+}
+
+func TestAMovedBoundaryCostsHistoryOnlyForTheKeysThatMoved(t *testing.T) {
+	onBench(t, func(t *testing.T, b *bench) {
+		const moved, end = logBase + 40*grain, logBase + 64*grain
+		b.past.windowBytes = 64 << 10
+		b.store(4, 64, 10<<10)
+		b.log.Skip(region.Range{Start: []byte{3}}, moved)
+		for n := range b.stored {
+			c := &b.stored[n%4*64+n/4]
+			if c.Timestamp = logBase + region.Timestamp(n/4+1)*grain; c.Key[0] != 3 || c.Timestamp > moved {
+				c.Value = nil
+				b.log.AppendEncoded(feedwire.AppendChange(nil, c))
+				b.log.Seal()
+			}
+		}
+		b.beforeYield = func(ctx context.Context, c *region.Change) error {
+			if c.Key[0] != 3 {
+				t.Errorf("key %d was read from its store", c.Key[0])
+			}
+			return ctx.Err()
+		}
+		b.resolve(end)
+		b.source.view.Store(&view{now: end})
+		l := b.subscribe(&quarryv1.SubscribeRequest{After: logBase}, 0)
+		time.Sleep(time.Second)
+		require.Equal(t, len(b.stored), l.changes())
+		require.Equal(t, end, l.resolved)
+	})
+}
