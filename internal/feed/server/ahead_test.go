@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"quarry.example/quarry/client"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/feed/server"
 )

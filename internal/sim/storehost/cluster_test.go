@@ -223,7 +223,7 @@ func (c *cluster) follow() (requireSameWrites func()) {
 			end = max(end, h.LastCommit())
 		}
 		c.until("the feed is resolved past the last write", func() bool { return advance() >= end })
-		reader, history := capture.NewReader(c.client, direct), map[string]bool{}
+		reader, history := capture.NewReader(c.client, direct, feed.Owners), map[string]bool{}
 		require.NoError(c.t, reader.History(c.ctx, region.Range{}, after, end, func(change *region.Change) error {
 			history[show(change)] = true
 			return nil
