@@ -10,10 +10,23 @@ import (
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/feed/frontier"
 	"quarry.example/quarry/server/internal/feed/timeouts"
 )
 
 func TestAServerThatReachesNoOtherKeepsAReaderOfKeysThatAreLive(t *testing.T) {
+	readSlowlyWhileApart(t, logBase-1)
+}
+
+func TestAServerThatReachesNoOtherKeepsAReaderThatATransactionHolds(t *testing.T) {
+	readSlowlyWhileApart(t, logBase+1)
+}
+
+func (*stillCapture) Holders(region.Range, int) []frontier.Holder {
+	return []frontier.Holder{{Cause: frontier.OpenWrite}}
+}
+
+func readSlowlyWhileApart(t *testing.T, cutoff region.Timestamp) {
 	onBench(t, func(t *testing.T, b *bench) {
 		b.store(4, 1, 10)
 		b.beforeYield = func(ctx context.Context, _ *region.Change) error {
@@ -21,7 +34,7 @@ func TestAServerThatReachesNoOtherKeepsAReaderOfKeysThatAreLive(t *testing.T) {
 			return ctx.Err()
 		}
 		others := &quarryv1.ListFeedServersResponse{Servers: []*quarryv1.FeedServer{{Address: "other", Leased: true}}}
-		b.source.view.Store(&view{now: logBase, cutoff: logBase - 1, directory: others})
+		b.source.view.Store(&view{now: logBase, cutoff: cutoff, directory: others})
 		b.source.noPeers.Store(noPeerChecks)
 		require.True(t, b.source.cutOff())
 		l := b.subscribe(&quarryv1.SubscribeRequest{After: 1}, 0)

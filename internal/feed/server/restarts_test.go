@@ -30,7 +30,7 @@ func (u unmeasured) Progress(region.Range, region.Timestamp, region.Timestamp, i
 	return nil
 }
 
-func TestAnImportGoesOnWhileBothItsServersCatchUpWithOtherKeys(t *testing.T) {
+func TestAProxyGoesOnWhileBothItsServersCatchUpWithOtherKeys(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
 	servers, others := w.settle(3)

@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"bufio"
 	"fmt"
 	"io"
 	"net"
@@ -13,6 +14,7 @@ import (
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/feed/relay"
 	"quarry.example/quarry/server/internal/feed/server"
 )
 
@@ -37,11 +39,11 @@ type linkedServer struct {
 	slow    atomic.Bool
 }
 
-func (w *world) serveBehindALink() *linkedServer {
+func (w *world) serveBehindALink(sparesRelays bool) *linkedServer {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(w.t, err)
 	// The link holds this port on another address, so no other link's server takes it.
-	s, behind := new(linkedServer), fmt.Sprintf("127.32.0.2:%d", listener.Addr().(*net.TCPAddr).Port)
+	s, behind := &linkedServer{}, fmt.Sprintf("127.32.0.2:%d", listener.Addr().(*net.TCPAddr).Port)
 	w.t.Cleanup(func() {
 		s.slow.Store(false)
 		_ = listener.Close()
@@ -50,9 +52,13 @@ func (w *world) serveBehindALink() *linkedServer {
 		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
 			go func() {
 				defer conn.Close()
+				asked, slow := bufio.NewReader(conn), &s.slow
+				if protocol, _ := asked.Peek(len(relay.Protocol)); sparesRelays && string(protocol) == relay.Protocol {
+					slow = new(atomic.Bool)
+				}
 				if onward, err := net.Dial("tcp", behind); err == nil {
-					go func() { defer onward.Close(); _, _ = io.Copy(onward, conn) }()
-					_, _ = io.Copy(conn, trickle{onward, &s.slow})
+					go func() { defer onward.Close(); _, _ = io.Copy(onward, asked) }()
+					_, _ = io.Copy(conn, trickle{onward, slow})
 				}
 			}()
 		}
@@ -62,21 +68,26 @@ func (w *world) serveBehindALink() *linkedServer {
 	return s
 }
 
-func TestAnImportLeavesAServerWhoseLinkIsSlow(t *testing.T) {
+func TestAProxyLeavesAServerWhoseLinkIsSlow(t *testing.T) {
 	t.Parallel()
-	importBesideSlowLinks(t, 3, false)
+	importBesideSlowLinks(t, 3, false, false)
+}
+
+func TestAProxyLeavesASlowConnectionThoughTheRelaysKeepsUp(t *testing.T) {
+	t.Parallel()
+	importBesideSlowLinks(t, 3, false, true)
 }
 
 func TestKeysAreCapturedIfTheLinksFromBothTheirServersAreSlow(t *testing.T) {
 	t.Parallel()
-	importBesideSlowLinks(t, 4, true)
+	importBesideSlowLinks(t, 4, true, false)
 }
 
-func importBesideSlowLinks(t *testing.T, count int, standbyIsSlow bool) {
+func importBesideSlowLinks(t *testing.T, count int, standbyIsSlow, sparesRelays bool) {
 	w := newWorld(t)
 	var servers []*linkedServer
 	for range count {
-		servers = append(servers, w.serveBehindALink())
+		servers = append(servers, w.serveBehindALink(sparesRelays))
 	}
 	var holder, standby, importer int
 	w.await("settling", func() bool {

@@ -111,16 +111,10 @@ type SubscribeRequest struct {
 	Label string `protobuf:"bytes,6,opt,name=label,proto3" json:"label,omitempty"`
 	// If not 0: refuse with FAILED_PRECONDITION unless the server belongs to this cluster.
 	ClusterId uint64 `protobuf:"varint,7,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	// For feed servers only: the caller imports the range. It is refused unless this server captures it.
+	// For feed servers only: as direct, for a subscriber of the caller's.
 	Peer bool `protobuf:"varint,8,opt,name=peer,proto3" json:"peer,omitempty"`
 	// For the Go client's own protocol only: the server may hand back credit that it is not using.
 	TakesCreditBack bool `protobuf:"varint,9,opt,name=takes_credit_back,json=takesCreditBack,proto3" json:"takes_credit_back,omitempty"`
-	// With peer: the shard's holder and standby have both refused, so one that is still catching up
-	// should give what it has.
-	LastResort bool `protobuf:"varint,100,opt,name=last_resort,json=lastResort,proto3" json:"last_resort,omitempty"`
-	// With peer, on a framed connection: read no history. Where the server's log does not reach back far enough, it
-	// says so, and goes on from where the log begins.
-	LogOnly bool `protobuf:"varint,45,opt,name=log_only,json=logOnly,proto3" json:"log_only,omitempty"`
 	// These three are for the Go client's own protocol too, since it merges the shards itself.
 	// Refuse, now or later, unless this server captures the whole range.
 	Direct bool `protobuf:"varint,270,opt,name=direct,proto3" json:"direct,omitempty"`
@@ -221,20 +215,6 @@ func (x *SubscribeRequest) GetPeer() bool {
 func (x *SubscribeRequest) GetTakesCreditBack() bool {
 	if x != nil {
 		return x.TakesCreditBack
-	}
-	return false
-}
-
-func (x *SubscribeRequest) GetLastResort() bool {
-	if x != nil {
-		return x.LastResort
-	}
-	return false
-}
-
-func (x *SubscribeRequest) GetLogOnly() bool {
-	if x != nil {
-		return x.LogOnly
 	}
 	return false
 }
@@ -881,7 +861,7 @@ const file_quarry_v1_feed_proto_rawDesc = "" +
 	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12\x18\n" +
-	"\adeleted\x18\x04 \x01(\bR\adeleted\"\xd1\x03\n" +
+	"\adeleted\x18\x04 \x01(\bR\adeleted\"\xb8\x03\n" +
 	"\x10SubscribeRequest\x12)\n" +
 	"\x05range\x18\x01 \x01(\v2\x13.quarry.v1.KeyRangeR\x05range\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x122\n" +
@@ -892,13 +872,10 @@ const file_quarry_v1_feed_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\a \x01(\x04R\tclusterId\x12\x12\n" +
 	"\x04peer\x18\b \x01(\bR\x04peer\x12*\n" +
-	"\x11takes_credit_back\x18\t \x01(\bR\x0ftakesCreditBack\x12\x1f\n" +
-	"\vlast_resort\x18d \x01(\bR\n" +
-	"lastResort\x12\x19\n" +
-	"\blog_only\x18- \x01(\bR\alogOnly\x12\x17\n" +
+	"\x11takes_credit_back\x18\t \x01(\bR\x0ftakesCreditBack\x12\x17\n" +
 	"\x06direct\x18\x8e\x02 \x01(\bR\x06direct\x12\x15\n" +
 	"\x05probe\x18\x8f\x02 \x01(\bR\x05probe\x12&\n" +
-	"\x0eunless_history\x18\x90\x02 \x01(\bR\runlessHistory\"\x93\x01\n" +
+	"\x0eunless_history\x18\x90\x02 \x01(\bR\runlessHistoryJ\x04\b-\x10.J\x04\bd\x10eR\vlast_resortR\blog_only\"\x93\x01\n" +
 	"\x11SubscribeResponse\x12+\n" +
 	"\achanges\x18\x01 \x03(\v2\x11.quarry.v1.ChangeR\achanges\x12\x1a\n" +
 	"\bresolved\x18\x02 \x01(\x04R\bresolved\x12\x14\n" +

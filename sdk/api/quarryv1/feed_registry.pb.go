@@ -112,7 +112,7 @@ func (x *FeedServer) GetChangesPerSecond() uint64 {
 }
 
 // The keys that one feed server captures whether or not anyone subscribes. Any server serves any
-// range, but the holder does so at no extra cost.
+// range, but the holder does so at no extra cost, as does the holder of the shard before.
 type FeedShard struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Range *KeyRange              `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`

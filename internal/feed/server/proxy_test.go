@@ -16,8 +16,11 @@ import (
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/feed/feedconn"
+	"quarry.example/quarry/internal/feed/feedwire"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/feed/changelog"
 	"quarry.example/quarry/server/internal/feed/server"
@@ -91,7 +94,7 @@ func TestSubscribersToEveryKeyHaveNoneCapturedAThirdTime(t *testing.T) {
 	require.Equal(t, starts, w.starts.Load())
 }
 
-func TestAnOpenWriteHoldsOnlyTheImportsThatCoverIt(t *testing.T) {
+func TestAnOpenWriteHoldsOnlyTheProxiesThatCoverIt(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
 	_, others := w.settle(3)
@@ -109,7 +112,7 @@ func TestAnOpenWriteHoldsOnlyTheImportsThatCoverIt(t *testing.T) {
 	held.expectAt(others[0], last)
 }
 
-func TestASubscriberThatNeedsHistoryHoldsUpNoLaterOneToItsImport(t *testing.T) {
+func TestASubscriberThatNeedsHistoryHoldsUpNoLaterOneThroughTheSameServer(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
 	_, others := w.settle(3)
@@ -140,7 +143,7 @@ func TestASubscriberThatNeedsHistoryHoldsUpNoLaterOneToItsImport(t *testing.T) {
 	early.expectAt(others[0], last)
 }
 
-func TestOverlappingImportsRepeatNothing(t *testing.T) {
+func TestOverlappingProxiesRepeatNothing(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
 	_, others := w.settle(3)
@@ -159,8 +162,66 @@ func TestOverlappingImportsRepeatNothing(t *testing.T) {
 	require.NoError(t, reading.Wait())
 	for _, f := range followers {
 		f.expect(last)
-		// Two changes may by chance share a place in the filter.
+		// On a busy machine, one may move to the shard's other server.
 		require.Less(t, f.repeats, 3*overlapping)
+	}
+}
+
+func TestSubscribersLeaveAServerThatFallsBehind(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	servers, _ := w.settle(2)
+	var followers []*follower
+	for servers[1].status().GetSubscribers() == 0 {
+		followers = append(followers, w.follow(client.SubscribeOptions{After: w.last()}))
+	}
+	w.newest.stuck.Lock()
+	defer w.newest.stuck.Unlock()
+	overGRPC := w.anywhere(region.Range{}, w.last())
+	last := w.write(10, 10, 10)
+	overGRPC.expectAt(servers[1], last)
+	for _, f := range followers {
+		f.expect(last)
+	}
+}
+
+func TestAProxyMergesContentsAndValuesOfAnyLength(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	servers, _ := w.settle(4)
+	writeEverywhere := func() region.Timestamp {
+		for i := range 128 {
+			w.begin([]byte{byte(2 * i)}, []int{1, 10, 3000, 15_000, 20_000, 40_000, 300_000}[i%7])()
+		}
+		return w.last()
+	}
+	before, at, last := w.last(), writeEverywhere(), writeEverywhere()
+	contents := w.truth(region.Range{}, before-1, at)
+	for _, s := range servers {
+		w.anywhere(region.Range{}, before).expectAt(s, last)
+
+		// This is how a Go client asks that does not merge the shards itself.
+		news := wake.NewSignal()
+		stream := feedconn.NewPool(w.ctx, nil).Stream(w.ctx, s.address, &quarryv1.SubscribeRequest{After: uint64(at), Contents: true}, func(bool) { news.Raise() })
+		var parts feedwire.Parts
+		f, inContents := w.anywhere(region.Range{}, 0), true
+		for f.resolved < last {
+			m, some := stream.Read()
+			_, err := stream.State()
+			if require.NoError(t, err); !some {
+				<-news
+				continue
+			}
+			changes, err := feedwire.ReadChanges(nil, parts.Join(m.Changes, m.Part))
+			require.NoError(t, err)
+			require.NoError(t, f.take(client.Batch{Changes: changes, Resolved: m.Resolved}))
+			if inContents && m.Resolved != 0 {
+				require.Equal(t, at, m.Resolved)
+				require.Equal(t, contents, f.firsts)
+				f, inContents = w.anywhere(region.Range{}, at), false
+			}
+		}
+		f.expect(last)
 	}
 }
 
@@ -262,7 +323,7 @@ func TestPromisesHoldWhileKeysChangeHands(t *testing.T) {
 	}
 }
 
-func TestAnImportThatHasExpiredFailsOnlyThoseWhoNeedWhatIsGone(t *testing.T) {
+func TestExpiryAtAnotherServerFailsOnlyThoseWhoNeedWhatIsGone(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
 	all, others := w.settle(3)
