@@ -167,7 +167,7 @@ func (a *attaching) attach(z *zone, keys region.Range, part *storewire.Part) {
 		// would repeat one that was resolved.
 		had.postpone(keys)
 		a.to.highestFloor.raise(t.stood)
-		z.pieces.Set(t.keys, piece{a.to.slot, t.stood, a.rank})
+		z.pieces.Set(t.keys, piece{source: a.to.slot, floor: t.stood, rank: a.rank})
 		a.replaceHolds(z, t.keys, part.Holds)
 		first := sort.Search(len(a.later), func(i int) bool { return bytes.Compare(a.later[i].Key, t.keys.Start) >= 0 })
 		for i := first; i < len(a.later) && t.keys.EndsAfter(a.later[i].Key); i++ {

@@ -68,6 +68,8 @@ type Frontier struct {
 // piece is what the keys of one stretch have in common.
 type piece struct {
 	source uint32
+	// named, unless 0, is the store that the map has named for unclaimed keys.
+	named uint32
 	// floor is a timestamp through which the keys' changes need not be delivered, though their source
 	// may be further behind.
 	floor region.Timestamp
@@ -75,10 +77,10 @@ type piece struct {
 	rank storewire.Rank
 }
 
-// start is how keys came to be captured: from after, when the newest tick was at.
+// start is how keys came to be captured: from after, when the newest tick was at. named says that Name has had them.
 type start struct {
-	captured  bool
-	after, at region.Timestamp
+	captured, named bool
+	after, at       region.Timestamp
 }
 
 // New returns a frontier that captures nothing yet.
@@ -109,7 +111,7 @@ func (f *Frontier) Start(keys region.Range, after region.Timestamp) {
 	}
 	for _, part := range started {
 		f.version.Add(1)
-		f.captured.Set(part, start{true, after, f.newest.get()})
+		f.captured.Set(part, start{true, false, after, f.newest.get()})
 		for z, keys := range f.zonesIn(part) {
 			z.pieces.Set(keys, piece{source: unclaimed, floor: after})
 		}

@@ -2,6 +2,7 @@ package frontier
 
 import (
 	"cmp"
+	"math"
 
 	"quarry.example/quarry/internal/feed/keymap"
 	"quarry.example/quarry/internal/feed/storewire"
@@ -24,9 +25,15 @@ type word struct {
 	rank   storewire.Rank
 }
 
+func wordOf(span *region.Span) word {
+	return word{span.Leader, storewire.RankOf(span.Epoch, span.Term)}
+}
+
 // rankNeeded returns the least rank with which the store gets a piece without the map's word.
 func (s *Stream) rankNeeded(at *standing) storewire.Rank {
 	switch had := s.frontier.sources.at(at.source); {
+	case uint64(at.named) == s.store:
+		return 0
 	case at.rank != 0 && had.store == s.store:
 		return at.rank
 	case at.rank != 0:
@@ -67,7 +74,7 @@ func (a *attaching) wins(z *zone, at *standing) bool {
 	case !a.asked:
 		return false
 	case a.word.leader == 0:
-		return at.source == unclaimed && at.rank == 0 && a.firstRefusal(at.keys) == 0
+		return at.source == unclaimed && at.named == 0 && a.firstRefusal(at.keys) == 0
 	case named && had.cause() != Ticking, a.word.rank != 0 && a.rank > max(a.word.rank, at.rank):
 		// The first is how keys go on when a survey has started their ranks again.
 		return true
@@ -78,15 +85,40 @@ func (a *attaching) wins(z *zone, at *standing) bool {
 		if tick := a.source.tick.get(); tick >= had.tick.get() || tick > cmp.Or(a.firstRefusal(at.keys), never) {
 			return true
 		}
-	case a.word.rank != 0 && at.source == unclaimed:
-		// The named leader's heirs need not ask again, or keys that move often might never be named in time.
-		z.pieces.Update(at.keys, func(p piece) piece { return piece{p.source, p.floor, max(p.rank, a.word.rank-1)} })
-		return false
+	case at.source == unclaimed:
+		z.name(at.keys, a.word)
 	}
 	if now := max(a.frontier.newest.get(), 1); !ranked {
 		a.refused.Update(at.keys, func(first region.Timestamp) region.Timestamp { return cmp.Or(first, now) })
 	}
 	return false
+}
+
+// name lets the leader of unclaimed keys, and its heirs, have them without asking the map again. Otherwise
+// keys that move often might never be named in time.
+func (z *zone) name(keys region.Range, said word) {
+	z.pieces.Update(keys, func(p piece) piece {
+		if p.source == unclaimed && said.leader <= math.MaxUint32 {
+			p.named, p.rank = uint32(said.leader), said.rank
+		}
+		return p
+	})
+}
+
+// Name takes in a page of the map, for keys that have been started. It is optional, and spares a lookup of
+// each region. Keys that it has wrong, or in a gap, are attached a tick later.
+func (f *Frontier) Name(keys region.Range, page []region.Span) {
+	for i := 0; i < len(page) && page[i].Range.Overlaps(keys); i++ {
+		for z, keys := range f.zonesIn(keymap.Clip(keys, page[i].Range)) {
+			z.name(keys, wordOf(&page[i]))
+		}
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.captured.Update(keymap.Clip(keys, region.Range{End: page[len(page)-1].Range.End}), func(began start) start {
+		began.named = began.captured
+		return began
+	})
 }
 
 // Doubts reports whether the map must be asked about a part of the scan's answer. If so, give
@@ -97,7 +129,7 @@ func (c *Scan) Doubts(part *storewire.Part) bool {
 
 // Mapped notes a region or gap of the map that overlaps a part.
 func (c *Scan) Mapped(part *storewire.Part, span *region.Span) {
-	said := word{span.Leader, storewire.RankOf(span.Epoch, span.Term)}
+	said := wordOf(span)
 	if said.leader == c.store && (part.Rank == 0 || said.rank <= part.Rank) {
 		return
 	}
