@@ -108,7 +108,7 @@ func (s *Subscription) awaitListing() {
 
 // await returns when the feed may have something to do.
 func (s *Subscription) await() {
-	if due := s.feed.Due(); !due.Equal(s.due) {
+	if due := s.feed.Due(); !due.Equal(s.due) || time.Until(due) <= 0 {
 		s.due = due
 		s.timer.Reset(time.Until(due))
 	}

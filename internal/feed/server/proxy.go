@@ -229,7 +229,7 @@ func (r *remoteStream) Read() (m feedwire.Message, some bool) {
 		taken = min(most, r.owed)
 		r.owed -= taken
 	}
-	m.Changes, m.Part, r.rest.Changes = append(room, data[:taken]...), r.owed > 0, data[taken:]
+	m.Changes, m.Part, r.rest.Changes = room[:copy(room[:taken], data)], r.owed > 0, data[taken:]
 	return m, true
 }
 

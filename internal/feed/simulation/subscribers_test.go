@@ -136,7 +136,8 @@ func (a *audience) oneIn(n int) bool { return a.rng.IntN(n) == 0 }
 func (a *audience) moveShards() {
 	a.table = &quarryv1.FeedShards{Generation: a.table.GetGeneration() + 1}
 	holders := a.rng.Perm(len(serverNames))[:2+a.rng.IntN(len(serverNames)-1)]
-	lasts, lo := append(a.rng.Perm(len(allKeys) - 1)[:len(holders)-1], len(allKeys)-1), 0
+	lasts, lo := a.rng.Perm(len(allKeys) - 1)[:len(holders)], 0
+	lasts[0] = len(allKeys) - 1
 	for i, last := range slices.Sorted(slices.Values(lasts)) {
 		a.table.Shards = append(a.table.Shards, &quarryv1.FeedShard{Range: wire.RangeToProto(span{lo, last + 1}.keys()), Server: serverNames[holders[i]]})
 		lo = last + 1
@@ -185,7 +186,8 @@ func (a *audience) step() {
 		}
 	}
 	i := a.rng.IntN(len(a.subscribers))
-	for a.subscribers[i].read() && !a.oneIn(4) {
+	for more := true; more; {
+		more = a.subscribers[i].read() && !a.oneIn(4)
 	}
 	switch event := a.rng.IntN(400); {
 	case event < 2:
