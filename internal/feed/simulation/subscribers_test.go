@@ -28,10 +28,11 @@ type audience struct {
 	now       time.Time
 	directory merge.Directory
 	// table is the true one, which the directory hears of late.
-	table       *quarryv1.FeedShards
-	stuck       string
-	subscribers []*subscriber
-	streams     []*modelStream
+	table *quarryv1.FeedShards
+	// stuck is a server that stands still, and behind one that is a second late.
+	stuck, behind string
+	subscribers   []*subscriber
+	streams       []*modelStream
 }
 
 func newAudience(w *world, seed uint64) *audience {
@@ -110,6 +111,19 @@ func TestSubscribersLeaveAServerThatStandsStillAndComeBack(t *testing.T) {
 	}
 }
 
+func TestSubscribersReturnAtOnceIfTheOtherServerFallsBehind(t *testing.T) {
+	a := newCalmAudience(t, 0)
+	for len(a.table.GetShards()) != 2 {
+		a.moveShards()
+	}
+	a.list(true)
+	for _, shard := range slices.Repeat(a.table.GetShards(), 2) {
+		a.behind = shard.GetServer()
+		a.cruise(4 * time.Second)
+		require.False(t, slices.ContainsFunc(a.streams, func(s *modelStream) bool { return s.server == a.behind && !s.request.GetProbe() }))
+	}
+}
+
 func TestAnOpenWriteMovesNoSubscriber(t *testing.T) {
 	a := newCalmAudience(t, 0)
 	a.cruise(10 * time.Second)
@@ -165,6 +179,9 @@ func (a *audience) captures(server string, keys []int) bool {
 // available returns how far a server has keys resolved. Where its frontier does not capture them, that is as far as can be.
 func (a *audience) available(server string, keys []int) region.Timestamp {
 	resolved, f := a.clock, a.feeds[slices.Index(serverNames, server)%len(a.feeds)]
+	if server == a.behind {
+		resolved -= min(resolved, region.TimestampAt(time.UnixMilli(1000)))
+	}
 	for _, key := range keys {
 		if f.keys[key].captured {
 			resolved = min(resolved, f.keys[key].resolved)

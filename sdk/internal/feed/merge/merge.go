@@ -102,9 +102,9 @@ type piece struct {
 	readAt, resolvedAt time.Time
 	// leastLag is below 0 if timestamps have been ahead of the clock.
 	leastLag time.Duration
-	// fled says that it has left a slow server, and been resolved no further since.
-	fled bool
-	race *race
+	// fled says that it has left a slow server, and been late ever since. advanced says that resolved has risen.
+	fled, advanced bool
+	race           *race
 }
 
 // New opens a feed's streams.
@@ -206,7 +206,7 @@ func (f *Feed) pass(p *piece, m feedwire.Message, now time.Time) feedwire.Messag
 		f.inParts = p
 	}
 	if m.Resolved > p.resolved {
-		p.resolved, p.resolvedAt, p.fled = m.Resolved, now, false
+		p.resolved, p.resolvedAt, p.advanced = m.Resolved, now, true
 		p.leastLag = min(p.leastLag, now.Sub(m.Resolved.Time()))
 	}
 	if f.inContents {

@@ -74,7 +74,7 @@ func (r *race) end() {
 }
 
 func (f *Feed) compare(p *piece, late bool, now time.Time) {
-	if p.race == nil && !late {
+	if p.fled = p.fled && (late || !p.advanced); p.race == nil && !late {
 		return
 	} else if p.race == nil {
 		p.race = &race{chooser: choice.New[int](f.config.Seed)}
@@ -84,7 +84,8 @@ func (f *Feed) compare(p *piece, late bool, now time.Time) {
 	if late && !standing && !r.running && !now.Before(r.deafUntil) {
 		rivals := f.cover(p.keys, now, func(o *offer) bool { return isDirect(o) && o.server != p.server })
 		// On a narrow link of the subscriber's own, whichever connection carries the changes is the slower.
-		if !slices.ContainsFunc(rivals, func(to place) bool { return to.server == "" || flowing && (p.fled || to.avoided) }) {
+		// So a move that has not helped is not soon undone.
+		if !slices.ContainsFunc(rivals, func(to place) bool { return to.server == "" || flowing && p.fled && (!p.advanced || to.avoided) }) {
 			r.rivals = rivals
 			r.chooser.Overdue()
 		}
