@@ -178,7 +178,7 @@ func TestANewFeedGivesNoKeysAgainstTheMapHoweverLongTheirLeaderTakes(t *testing.
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			withAndWithoutRanks(t, func(t *testing.T, s *scene) {
+			withAndWithoutRanks(t, func(_ *testing.T, s *scene) {
 				s.c.usurp(s.left.span)
 				s.feed = s.addFeed().start(region.Range{}, s.clock)
 				left := s.feed.watch(s.left.span)
@@ -191,7 +191,7 @@ func TestANewFeedGivesNoKeysAgainstTheMapHoweverLongTheirLeaderTakes(t *testing.
 }
 
 func TestAStoreThatTheMapRefusedGetsNoKeysWhenTheirLeaderIsOutOfReach(t *testing.T) {
-	withAndWithoutRanks(t, func(t *testing.T, s *scene) {
+	withAndWithoutRanks(t, func(_ *testing.T, s *scene) {
 		s.outlast(s.b)
 		s.c.usurp(s.left.span)
 		s.write(leftKey, s.c)
@@ -202,7 +202,7 @@ func TestAStoreThatTheMapRefusedGetsNoKeysWhenTheirLeaderIsOutOfReach(t *testing
 }
 
 func TestAStoreThatTheMapRefusedIsNotTakenForTheHeirOfALeaderThatIsHeardLate(t *testing.T) {
-	withAndWithoutRanks(t, func(t *testing.T, s *scene) {
+	withAndWithoutRanks(t, func(_ *testing.T, s *scene) {
 		s.outlast(s.b)
 		s.c.usurp(s.left.span)
 		s.write(leftKey, s.c)
