@@ -165,12 +165,11 @@ func (l *link) scan(p *path, lane frontier.Lane, scan *frontier.Scan) {
 	c := l.capture
 	c.announce()
 	asking, answered := context.WithCancel(p.ctx)
-	var received atomic.Bool
-	overdue := time.AfterFunc(overdueAfter, func() { l.overdue(asking, scan, received.Load()) })
+	overdue := time.AfterFunc(overdueAfter, func() { l.overdue(asking, scan) })
 	ctx, giveWay := context.WithCancelCause(p.ctx)
 	memory := &charge{pool: &c.answers, giveWay: func() { giveWay(errNoRoom) }}
 	answer, err := ask(ctx, c.config.Routes, c.retention, l.store, &scan.Scan, func(ctx context.Context, length int, body io.Reader) ([]byte, error) {
-		defer received.Store(true)
+		defer answered()
 		return c.receiver(scan, memory)(ctx, length, body)
 	})
 	overdue.Stop()
@@ -224,10 +223,11 @@ func (c *Capture) receiver(scan *frontier.Scan, memory *charge) storewire.Receiv
 	}
 }
 
-// overdue takes a scan out of its lane. If it reads several regions as one part, it has them read apart too.
-func (l *link) overdue(ctx context.Context, scan *frontier.Scan, answered bool) {
+// overdue takes a scan out of its lane. If it reads several regions as one part, it has them read apart too,
+// unless the store answers first, which ends ctx.
+func (l *link) overdue(ctx context.Context, scan *frontier.Scan) {
 	l.mu.Lock()
-	divides := l.stream.Overdue(scan, answered)
+	divides := l.stream.Overdue(scan, ctx.Err() != nil)
 	l.unlock()
 	cluster, keys := l.capture.config.Cluster, scan.Ranges[0].Keys
 	for ; divides; divides = wake.Sleep(ctx, slowestRetry) {

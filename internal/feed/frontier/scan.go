@@ -162,8 +162,8 @@ func (s *Stream) fillOwned(scan *Scan, keys region.Range, n need) (rest []byte) 
 		z := s.frontier.lockZone(keys.Start)
 		found := z.standings(room[:], keymap.Clip(keys, z.keys), never, stepPieces)
 		for _, at := range found {
-			last := len(scan.Ranges) - 1
-			joins := joinable && n != exact && at.unheld.Time().Sub(unheld.Time()).Abs() <= sameStanding
+			last, needs := len(scan.Ranges)-1, needed{n, s.rankNeeded(&at)}
+			joins := joinable && n != exact && scan.needs[last] == needs && at.unheld.Time().Sub(unheld.Time()).Abs() <= sameStanding
 			switch {
 			case scan.full(joins):
 				z.mu.Unlock()
@@ -175,11 +175,9 @@ func (s *Stream) fillOwned(scan *Scan, keys region.Range, n need) (rest []byte) 
 				scan.keyBytes += len(at.keys.End) - len(scan.Ranges[last].Keys.End)
 				scan.Ranges[last].Keys.End, scan.Ranges[last].After = at.keys.End, min(scan.Ranges[last].After, at.stood)
 			default:
-				scan.add(storewire.Asked{Keys: at.keys, Purpose: storewire.Attach, After: at.stood}, needed{need: n})
+				scan.add(storewire.Asked{Keys: at.keys, Purpose: storewire.Attach, After: at.stood}, needs)
 				joinable, unheld = true, at.unheld
 			}
-			least := &scan.needs[len(scan.needs)-1].rank
-			*least = max(*least, s.rankNeeded(&at))
 		}
 		z.mu.Unlock()
 		keys, more = after(keys, found[len(found)-1].keys)

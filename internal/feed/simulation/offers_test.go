@@ -375,3 +375,17 @@ func TestAStartLooksUpNoRegionThatHasBeenListed(t *testing.T) {
 		require.Equal(t, s.step(), whole.Resolved())
 	})
 }
+
+func TestNeighboursOfDifferentRanksAreTakenOverWithoutTheMap(t *testing.T) {
+	s := newScene(t)
+	s.leaderOf = func(int) uint64 { t.Fatal("the map was asked"); return 0 }
+	for _, lost := range s.regions {
+		s.depose(lost, true)
+	}
+	s.regionOf(rightKey).version += 10
+	s.adopt(s.regionOf(rightKey), s.a)
+	s.feed.sync()
+	s.adopt(s.regionOf(leftKey), s.c)
+	s.move(s.regionOf(rightKey), s.c)
+	require.Equal(t, s.step(), s.whole.Resolved())
+}

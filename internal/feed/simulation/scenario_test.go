@@ -435,3 +435,17 @@ func TestOwnersAreTheStoresThatKeysAreAttachedTo(t *testing.T) {
 	}
 	require.Equal(t, owners[:2], s.feed.frontier.Owners(region.Range{}, 2))
 }
+
+func TestKeysThatWaitForMemoryGetNoChangeBeforeTheirHistory(t *testing.T) {
+	s := newScene(t)
+	s.feed = s.addFeed().start(region.Range{}, s.clock)
+	whole := s.feed.watch(everything)
+	s.put(leftKey)
+	s.feed.frontier.Limit(s.feed.frontier.RegionBytes() - 1)
+	s.feed.sync()
+	s.put(leftKey)
+	s.step()
+	require.Zero(t, whole.Resolved())
+	s.feed.frontier.Limit(1 << 20)
+	require.Equal(t, s.step(), whole.Resolved())
+}
