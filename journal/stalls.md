@@ -57,7 +57,7 @@ within three seconds. So the writes were slow and not stuck, and the killed host
 
 The longer tries only help if the starvation ends. Where it lasted, the test still failed in 5 of 5 runs, four of them because the feed of every key was not resolved within a minute. The stores split, merge and move
 30 times a second however slow the machine is, and that feed stood still for 90 s and more. In the one run that was then given more cores, it caught up in 13 s and every check passed. Why it makes no headway at all
-was not found. A whole run of CI at a load average of about 300 failed in the same way. The unchanged test passed on two cores beside 6 spinning processes, and failed beside 16.
+was [found later](ranks.md#the-stall-under-starvation). A whole run of CI at a load average of about 300 failed in the same way. The unchanged test passed on two cores beside 6 spinning processes, and failed beside 16.
 
 Two more failed under stops of 1.5 to 3 s, about every second:
 

@@ -1,7 +1,5 @@
 # KB4: many regions take a feed server past `--memory`
 
-**Partly fixed.** The frontier still has no bound.
-
 **Found by** a model reading the records of [a run](../parallel-frontier.md#the-cases) with 20 million regions on eight servers. Two reached 1.9 GiB, against 1.5, with 7.8 million reported.
 
 **Cause.** There are two. A server keeps a boundary for every region that the stores own in its two shards, with no limit. And shards were placed by the map's regions, which
@@ -12,7 +10,23 @@ Two real servers with 60,000 regions and an empty map then took half each. The r
 
 **Cost.** 64 more keys in each renewal, which stay out of the log, and a visit to each zone.
 
-**Tests.** `TestShardsFollowRegionsThatTheMapHasYetToBeToldOf` and `TestStretchesAreCountedAndCutEvenly`. What is open is `TestKB4_` in test/known/capture.
+**Tests.** `TestShardsFollowRegionsThatTheMapHasYetToBeToldOf` and `TestStretchesAreCountedAndCutEvenly`.
 
-**Why the first is open.** No cure was built. A server could stop attaching keys at a limit, but their feeds would then stand still and, after retention's cap, expire: worse than the memory, where the machine has it.
-Forgetting the boundaries of keys that are settled would bound it, but a commit, a hold and a leave each ask the frontier whose key it is. That is a new design, in the code that P7 rests on.
+**Fix of the first.** The frontier counts its pieces' bytes, and asks for no more keys past a limit. A thirty-second of that is kept for attached keys that split as they move.
+A region took 90 bytes once it had a rank, and takes 79 now that a leaf grows by eight entries at a time. `TestRegionBytesAreWhatTheHeapHolds` holds the count to the heap.
+A store that has restarted also lists its ranges no faster than they are attached, since those lists were a second copy of the keys.
+
+| Where the memory comes from | Verdict |
+|---|---|
+| A fixed third of `--memory` | It would cost every server over half its subscribers, though few have so many regions |
+| **Half of the log's share, and then the subscribers', 4 MiB at a time** | The log is on disk now. Five million regions leave subscribers about 180 MiB by default |
+
+| When they do not fit | Verdict |
+|---|---|
+| Exit | The other servers get larger shards, and exit too |
+| **Stand still, and say what is needed** | What is attached goes on, and a move of the shards can cure it. Keys that wait past retention's cap expire |
+
+The known case has 600 MB of keys and `--memory 512MiB`, so they cannot fit. The server peaked at 261 and 273 MiB, and `quarry lag` named the cause. Its figure for `--memory` was far too low there, since
+it goes by the map's count and that case reports no region. `TestRegionsWaitForMemoryAndSayHowMuch` replaces the case.
+
+**Left.** Scans under way can pass the limit by their answers. Open writes, and offers that wait for a scan, are not counted.

@@ -20,8 +20,8 @@ wanted as fresh, which would read them again once they are attached.
 
 **Test.** `TestASlowScanLeavesItsRegionsTogether` in internal/feed/capture.
 
-**Left.** By the code, a read that *fails* once still has its first regions read apart until all the store's keys are attached. Joining them again after each good answer was dropped on paper: beside
-real damage every round would then wait for a failure and a tick. Halving the failed stretch would suit both.
+**A read that failed** once had the same effect: a call for each of up to 1,024 regions. Joining them again after each good answer was dropped on paper, since beside
+real damage every round would wait for a failure and a tick. So was halving by the map: only one failed part is looked up at a time, so the neighbours of many damaged regions would wait for hundreds of ticks.
 
-Halving was then dropped on paper too. Only one failed part is looked up at a time, chosen at random, so the neighbours of many damaged regions would wait for hundreds of ticks where they wait for one.
-`go run ./test/known TN5` shows what is left.
+The stream now keeps the regions of that one listing, and cuts every part that fails in about eight by itself. Neighbours wait up to four ticks, where they waited one.
+`TestADamagedRegionCostsNoCallForEachNeighbour` allows 100 calls for 1,000 regions.
