@@ -72,6 +72,13 @@ func TestEachLimitCanBeMissed(t *testing.T) {
 				delete(r.Sheet.Series(measure.Lookup), step)
 			}
 		}},
+		{"a rewound cohort that never read", "subscribers[0].converge_s", func(r *report.Run) {
+			r.Workload.Subscribers[0].Rewind, r.Workload.Subscribers[0].Limits.Converge = 5, new(15.0)
+		}},
+		{"a replica that came back slowly", "replica_return_s", func(r *report.Run) {
+			r.Workload.Limits.ReplicaReturn, r.Events = new(15.0), []report.Event{{ReplicaReturnS: 16}, {ReplicaReturnS: 1}}
+		}},
+		{"no replica came back", "replica_return_s", func(r *report.Run) { r.Workload.Limits.ReplicaReturn = new(15.0) }},
 		{"never drained", "drain_s", func(r *report.Run) { r.Drain = measure.Never }},
 		{"a gap", "feed_skipped", func(r *report.Run) { r.Sheet.Counts[measure.FeedSkipped] = 1 }},
 		{"undrained without a limit", "feed_undrained", func(r *report.Run) { r.Sheet.Counts[measure.FeedUndrained] = 1 }},
@@ -214,4 +221,14 @@ func TestASurgeIsJudgedDespiteItsGrace(t *testing.T) {
 	require.False(t, outcome.Void)
 	record(r, measure.StoreLateness, 51*second, 2*second, 1000)
 	require.True(t, r.Report().Void)
+}
+
+func TestASurgeFailsIfItIsTooMildOrOneLookupIsRefused(t *testing.T) {
+	r := goodRun(t)
+	r.Workload.Limits.SurgeCapacity, r.Workload.Limits.SurgeLookupMax = new(0.5), new(1000.0)
+	r.Workload.Events = append(r.Workload.Events, workload.Event{At: 50, For: new(workload.Seconds(2)), Do: workload.Surge})
+	require.Equal(t, "surge_capacity", missed(r.Report()))
+	r.Sheet.Series(measure.Heartbeat).RecordFailure(r.Schedule, 51*second, 51*second, 5000)
+	r.Sheet.Series(measure.Lookup).RecordFailure(r.Schedule, 51*second, 51*second, 1)
+	require.Equal(t, "surge_lookup_max_ms", missed(r.Report()))
 }
