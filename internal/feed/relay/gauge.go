@@ -22,7 +22,7 @@ func echoFrame(overflowed bool) []byte {
 }
 
 // gauge tells whether a link is slow: whether its reader has waited as long as it would for a silent relay, and
-// had no prompt echo. The link may be long or narrow, or the relay starved. A backlog of the reader's own is no
+// had no prompt echo, or whether it keeps stalling. The link may be long, narrow or lossy, or the relay starved. A backlog of the reader's own is no
 // wait. A link stays slow for detourTime, since a narrow one looks well as soon as it carries nothing.
 type gauge struct {
 	timeouts timeouts.Set
@@ -30,14 +30,21 @@ type gauge struct {
 	round, echoedAt, behind, slowUntil time.Duration
 	// probed, unless it is 0, is how far into the round the probe was sent.
 	probed time.Duration
+	// stalled is the waits that a ping should have ended, less a tenth of the others.
+	stalled time.Duration
 }
 
 // wait takes in a read, and says whether to send a probe.
 func (g *gauge) wait(began, now time.Duration) (probe, slow bool) {
 	// A longer wait is the relay's silence, or a pause of this process.
 	wait := min(now-began, g.timeouts.Hedge)
-	if g.round, g.behind = g.round+wait, g.behind+wait; g.behind >= g.timeouts.Failure {
-		g.slowUntil, g.behind = now+detourTime, 0
+	if wait > pingEvery+g.timeouts.Prompt/2 && wait < g.timeouts.Hedge {
+		g.stalled += wait
+	} else {
+		g.stalled = max(g.stalled-wait/10, 0)
+	}
+	if g.round, g.behind = g.round+wait, g.behind+wait; g.behind >= g.timeouts.Failure || g.stalled > g.timeouts.Hedge {
+		g.slowUntil, g.behind, g.stalled = now+detourTime, 0, 0
 	}
 	if g.probed == 0 && g.round >= g.timeouts.Hedge {
 		g.probed, probe = g.round, true

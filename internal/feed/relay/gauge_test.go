@@ -67,6 +67,7 @@ func TestOnlyWaitingForAnEchoMakesALinkSlow(t *testing.T) {
 		"the relay's queue overflows":       {wait: read, reads: 50, echoes: 50, overflows: true, slow: true},
 		"the reader makes it overflow":      {wait: read, work: 2 * read, reads: 50, echoes: 50, overflows: true},
 		"the relay is far away":             {wait: read, reads: 35, echoes: 50, away: 2, slow: true},
+		"the link keeps stalling":           {wait: 2 * read, reads: 5, echoes: 50, slow: true},
 		"they go on":                        {wait: read, reads: 50, echoes: 50},
 		"the reader has a backlog":          {work: time.Second, reads: 50, echoes: 1},
 		"the reader is paused now and then": {wait: time.Minute, reads: 4, echoes: 1},
