@@ -25,7 +25,7 @@ import (
 
 func TestBatchesDoNotQueueForAStreamThatIsInUse(t *testing.T) {
 	const batches = mailBatches
-	l := &link{stream: New(Config{}).Follow(1, func(frontier.Lane) {}), path: new(path), mail: make(chan *storewire.Batch, mailBatches)}
+	l := &link{stream: New(Config{}).Follow(1, func(frontier.Lane) {}), path: &path{ctx: t.Context()}, mail: make(chan *storewire.Batch, mailBatches)}
 	l.mu.Lock()
 	for position := range uint64(batches) {
 		l.receive(&storewire.Batch{Run: 1, From: position, To: position + 1})
@@ -35,7 +35,7 @@ func TestBatchesDoNotQueueForAStreamThatIsInUse(t *testing.T) {
 }
 
 func TestNoScanGoesAheadOfLiveEvents(t *testing.T) {
-	l := &link{path: new(path), mail: make(chan *storewire.Batch, mailBatches)}
+	l := &link{path: &path{ctx: t.Context()}, mail: make(chan *storewire.Batch, mailBatches)}
 	var replayedAt []uint64
 	c := New(Config{Output: frontier.Output{Changes: func([]byte) { replayedAt = append(replayedAt, l.stream.Cursor().Position) }}})
 	c.Start(region.Range{}, 1)

@@ -153,7 +153,8 @@ func (l *link) rest(lane frontier.Lane) {
 
 // serve takes one step in a lane.
 func (l *link) serve(lane frontier.Lane) {
-	if l.applyMail(); l.stream.ApplyAnswer(lane) || l.resting[lane].Load() {
+	// On a path that has ended, scans would fail and be made again without pause.
+	if l.applyMail(); l.stream.ApplyAnswer(lane) || l.resting[lane].Load() || l.path != nil && l.path.ctx.Err() != nil {
 		return
 	}
 	if scan, p := l.stream.NextScan(lane), l.path; scan != nil {
