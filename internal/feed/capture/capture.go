@@ -1,7 +1,7 @@
 // Package capture is the half of a feed server that faces the stores. A Capture follows every store's
 // stream, attaches the keys that it has been told to Start, and gives out their changes and the
 // resolved timestamps of watched ranges. A Reader fetches older changes, and the contents of a range,
-// with or without a Capture. Both reach the stores by Routes.
+// from the stores that a Capture follows. Both reach the stores by Routes.
 package capture
 
 import (
@@ -25,6 +25,7 @@ type Cluster interface {
 	WatchMap(ctx context.Context, from client.MapWatch, apply func(client.MapUpdate) error) error
 	ScanPage(ctx context.Context, keys region.Range, filter region.Filter, limit int) (client.Page, error)
 	Lookup(ctx context.Context, queries []region.Query) ([]region.Span, error)
+	Size(ctx context.Context, keys region.Range) (region.Size, error)
 	WholeAfter(ctx context.Context) (point region.Timestamp, restored bool, err error)
 }
 
@@ -35,9 +36,9 @@ type Routes interface {
 	// Follow passes on a store's batches, from a cursor if it can, until the path fails, deliver does,
 	// or ctx ends. A batch is only lent. One may overlap those before it; a gap is safe, but costly.
 	Follow(ctx context.Context, store uint64, from storewire.Cursor, deliver func(*storewire.Batch) error) error
-	// Scan takes an encoded storewire.Scan to a store, and returns its encoded Answer, which it receives
-	// only once that fits the room. It waits for as long as the store is alive and ctx lasts.
-	Scan(ctx context.Context, store uint64, request []byte, room storewire.Room) (answer []byte, err error)
+	// Scan takes an encoded storewire.Scan to a store, and returns its encoded Answer, as receive has read it.
+	// It waits for as long as the store is alive and ctx lasts.
+	Scan(ctx context.Context, store uint64, request []byte, receive storewire.Receive) (answer []byte, err error)
 	// Want says which keys' events are needed from now on. It must not block. A batch that leaves
 	// others out must have the version that it went by as its Filter.
 	Want(version uint64, keys []region.Range)
@@ -49,6 +50,7 @@ type Config struct {
 	Routes  Routes
 	Logger  *slog.Logger
 	Output  frontier.Output
+	Regions RegionMemory
 }
 
 // Capture fills a frontier from the stores. Its caller uses all of that but the streams.
@@ -57,11 +59,16 @@ type Capture struct {
 	config    Config
 	retention *retention
 	// askingMap bounds the parts whose leaders are being looked up.
-	askingMap   *semaphore.Weighted
-	longAnswers *storewire.Pool
+	askingMap *semaphore.Weighted
+	// answers is for the long ones that attach keys, until they have been applied.
+	answers pool
 	// turns bounds the goroutines that work in each lane. Go's scheduler has no priorities, so otherwise
 	// live events and the more urgent lanes would queue behind every store's backlog.
 	turns [frontier.Lanes]chan struct{}
+	// started has keys for nameLeaders.
+	started chan region.Range
+	// limit is the memory that regions have now. It belongs to Advance.
+	limit int64
 
 	// announced is the last version given to Routes.Want.
 	announcing sync.Mutex
@@ -71,10 +78,11 @@ type Capture struct {
 // New returns a capture that has no keys, and has yet to Run.
 func New(config Config) *Capture {
 	c := &Capture{Frontier: frontier.New(config.Output), config: config, retention: newRetention(config.Cluster, true), askingMap: semaphore.NewWeighted(askedParts)}
-	c.longAnswers = storewire.NewPool(longBytes)
 	for lane := range c.turns {
 		c.turns[lane] = make(chan struct{}, max(runtime.GOMAXPROCS(0)*3/4, 1))
 	}
+	c.started, c.limit = make(chan region.Range, pageRegions), config.Regions.Own
+	c.fit()
 	return c
 }
 
@@ -89,8 +97,9 @@ func (c *Capture) announce() {
 	}
 }
 
-// Advance is the frontier's, and must be called regularly, watches or not.
+// Advance is the frontier's, and must be called regularly by one goroutine, watches or not.
 func (c *Capture) Advance() region.Timestamp {
+	c.fit()
 	defer c.announce()
 	return c.Frontier.Advance()
 }

@@ -5,7 +5,7 @@
 // Every key is attached to one source: a store's stream, or what was left of one when it broke or
 // gave the key up. A key is resolved as far as its source's latest tick, unless it is held. So a
 // tick is one assignment, and a key whose source has ended stays where it was. A key changes source
-// only when a scan has replayed its history from where it stood. Where two stores offer it, the map decides.
+// only when a scan has replayed its history from where it stood. Of two stores that offer it, the later owner gets it.
 //
 // The keys are cut into zones of a few thousand regions. Each has its own lock, and nobody but Advance holds
 // two, so the streams work side by side. Each Stream is used by one goroutine at a time, and so are
@@ -17,10 +17,12 @@ package frontier
 
 import (
 	"bytes"
+	"math"
 	"sync"
 	"sync/atomic"
 
 	"quarry.example/quarry/internal/feed/keymap"
+	"quarry.example/quarry/internal/feed/storewire"
 	"quarry.example/quarry/region"
 )
 
@@ -53,12 +55,12 @@ type Frontier struct {
 	stoppedIn uint64
 
 	sources sources
-	// claimedRanges counts those that have claimants, in all zones. Nearly always there are none.
-	claimedRanges atomic.Int64
 	// first and newest are the first tick heard and the latest, of any store.
 	first, newest rising
 	// scans counts those under way, and largeScans and keptBytes what they have of their shared budgets.
 	scans, largeScans, keptBytes atomic.Int64
+	// pieceBytes is what the pieces take, and pieceLimit the most that they may.
+	pieceBytes, pieceLimit atomic.Int64
 	zoning
 	watching
 }
@@ -66,26 +68,32 @@ type Frontier struct {
 // piece is what the keys of one stretch have in common.
 type piece struct {
 	source uint32
+	// named, unless 0, is the store that the map has named for unclaimed keys.
+	named uint32
 	// floor is a timestamp through which the keys' changes need not be delivered, though their source
 	// may be further behind.
 	floor region.Timestamp
+	// rank is that with which the source's store had the keys.
+	rank storewire.Rank
 }
 
-// start is how keys came to be captured: from after, when the newest tick was at.
+// start is how keys came to be captured: from after, when the newest tick was at. named says that Name has had them.
 type start struct {
-	captured  bool
-	after, at region.Timestamp
+	captured, named bool
+	after, at       region.Timestamp
 }
 
 // New returns a frontier that captures nothing yet.
 func New(out Output) *Frontier {
 	f := &Frontier{out: out, captured: keymap.New(start{}, nil)}
 	f.version.Store(1)
+	f.Limit(math.MaxInt64)
 	f.sources.all.Store(new([]*source))
-	f.sources.add(0, Unclaimed, 0, nil) // stopped
-	f.sources.add(0, Unclaimed, 0, nil) // unclaimed
+	f.sources.add(0, Unclaimed, 0) // stopped
+	f.sources.add(0, Unclaimed, 0) // unclaimed
 	first := &zone{frontier: f}
-	first.pieces, first.claims = keymap.New(piece{source: stopped}, first.count), keymap.New(nil, f.countClaimed)
+	first.lane.Store(int32(Backlog))
+	first.pieces = keymap.New(piece{source: stopped}, first.count)
 	f.directory, f.tidied, f.reordered = keymap.New(first, nil), first, true
 	return f
 }
@@ -103,7 +111,7 @@ func (f *Frontier) Start(keys region.Range, after region.Timestamp) {
 	}
 	for _, part := range started {
 		f.version.Add(1)
-		f.captured.Set(part, start{true, after, f.newest.get()})
+		f.captured.Set(part, start{true, false, after, f.newest.get()})
 		for z, keys := range f.zonesIn(part) {
 			z.pieces.Set(keys, piece{source: unclaimed, floor: after})
 		}
@@ -121,7 +129,6 @@ func (f *Frontier) Stop(keys region.Range) {
 	f.mu.Unlock()
 	for z, keys := range f.zonesIn(keys) {
 		z.pieces.Set(keys, piece{source: stopped})
-		z.claims.Set(keys, nil)
 		z.cutHolds(keys)
 	}
 	f.mu.Lock()

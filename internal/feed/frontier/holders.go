@@ -26,13 +26,13 @@ const (
 	Unclaimed
 	// CatchingUp keys are being read from their store's history, while more is written to them.
 	CatchingUp
-	// Disputed keys are offered by more than one store, and go on only as far as the map confirms.
-	Disputed
+	// NoMemory keys cannot be attached within the Limit.
+	NoMemory
 )
 
 // String returns the cause in words.
 func (c Cause) String() string {
-	return [...]string{"waiting for the store's tick", "open transaction", "in transit", "store unreachable", "no store", "catching up", "offered by two stores"}[c]
+	return [...]string{"waiting for the store's tick", "open transaction", "in transit", "store unreachable", "no store", "catching up", "feed server out of memory"}[c]
 }
 
 // Holder is something that holds a range back.
@@ -78,9 +78,36 @@ func (f *Frontier) Holders(keys region.Range, limit int) (holders []Holder) {
 		for part, p := range z.pieces.Pieces(keys) {
 			if s := f.sources.at(p.source); isNew(p.source) {
 				seen[s] = true
-				add(Holder{Cause: s.cause(), Resolved: cmp.Or(s.tick.get(), p.floor), Keys: part.Clone(), Store: s.store})
+				cause := s.cause()
+				if cause == Unclaimed && f.Full() || cause != Ticking && f.overLimit() {
+					cause = NoMemory
+				}
+				add(Holder{Cause: cause, Resolved: cmp.Or(s.tick.get(), p.floor), Keys: part.Clone(), Store: s.store})
 			}
 		}
 	}
 	return holders
+}
+
+// Owners returns the first stretches of keys, up to limit, each with the store that it is attached to as its Leader.
+// Keys that are in transit, have had no store or are not captured are gaps. Stores do not know their regions' IDs,
+// so the others all have ID 1.
+func (f *Frontier) Owners(keys region.Range, limit int) (spans []region.Span) {
+	for z, keys := range f.zonesIn(keys) {
+		for part, p := range z.pieces.Pieces(keys) {
+			var store uint64
+			if s := f.sources.at(p.source); s.cause() != InTransit {
+				store = s.store
+			}
+			switch n := len(spans); {
+			case n > 0 && spans[n-1].Leader == store:
+				spans[n-1].Range.End = part.End
+			case n == limit:
+				return spans
+			default:
+				spans = append(spans, region.Span{Region: region.Region{ID: min(store, 1), Range: part, Leader: store}})
+			}
+		}
+	}
+	return spans
 }

@@ -1,7 +1,6 @@
 package frontier
 
 import (
-	"context"
 	"encoding/binary"
 	"iter"
 	"slices"
@@ -23,8 +22,6 @@ const (
 	// An answer has smallScanBytes of changes, except that maxLargeScans may have the most allowed.
 	// Half of those are kept for stores whose last answer was full.
 	smallScanBytes, maxLargeScans = 32 << 10, 8
-	// spareAnswerBytes is for what an answer has besides its changes.
-	spareAnswerBytes = 32 << 10
 	// A stream keeps ownKeptBytes of live events, and up to maxKeptBytes while all keep under sharedKeptBytes.
 	ownKeptBytes, maxKeptBytes, sharedKeptBytes = 64 << 10, 32 << 20, 64 << 20
 	// The scans under way share out sharedParts among their answers, which bounds the memory of those.
@@ -42,19 +39,19 @@ const (
 // Scan is a request that a stream needs made. Pass it back with Answer.
 type Scan struct {
 	storewire.Scan
-	// AskMap says that the keys may be another store's. Call LedBy for all those in the answer.
-	AskMap  bool
-	leaders *keymap.Map[uint64]
+	store uint64
+	// words, unless nil, has what the map says against the answer, or adds to it.
+	words *keymap.Map[word]
 
 	lane            Lane
-	needs           []need
+	needs           []needed
 	keyBytes, steps int
 	// overdue says that it no longer counts against its lane, and divided that its regions are read apart beside it.
 	overdue, divided bool
 	// arriving says that a long answer has begun to come, so the store is not stalled.
 	arriving atomic.Bool
-	// large is the state of its share of maxLargeScans.
-	large atomic.Int32
+	// large says that it is one of maxLargeScans.
+	large atomic.Bool
 	// version is that of the captured ranges when the scan was asked for. The live events after position
 	// lostThrough are kept for it: an older filter, or want of memory, has left out none of those.
 	version, lostThrough uint64
@@ -66,30 +63,18 @@ type Scan struct {
 	finished func()
 }
 
-// The states of Scan.large.
-const (
-	noShare = iota
-	shareSetAside
-	shareInUse
-)
-
-// Room returns the memory for a scan's answer: its own budget while it has that, and otherwise the charge.
-func (f *Frontier) Room(scan *Scan, charge *storewire.Charge) storewire.Room {
-	grow := func(ctx context.Context, length int) error {
-		scan.arriving.Store(true)
-		if length <= scan.MaxBytes+spareAnswerBytes && (scan.large.CompareAndSwap(shareSetAside, shareInUse) || scan.large.Load() == shareInUse) {
-			return nil
-		}
-		return charge.Grow(ctx, length)
-	}
-	return storewire.Room{Bytes: smallScanBytes + spareAnswerBytes, Grow: grow, Release: func() {
-		f.releaseLarge(scan)
-		charge.Release()
-	}}
+// needed is why a range is in a scan, and the least rank with which its keys need no word from the map.
+type needed struct {
+	need
+	rank storewire.Rank
 }
 
-func (f *Frontier) releaseLarge(scan *Scan) {
-	if scan.large.Swap(noShare) != noShare {
+// Arriving says that a long answer has begun to come. It may be called at any time.
+func (c *Scan) Arriving() { c.arriving.Store(true) }
+
+// ReleaseLarge lets another scan ask for the most allowed, once this one's answer has memory of its own.
+func (f *Frontier) ReleaseLarge(scan *Scan) {
+	if scan.large.Swap(false) {
 		f.largeScans.Add(-1)
 	}
 }
@@ -102,15 +87,16 @@ func (s *Stream) NextScan(in Lane) *Scan {
 	if in == Urgent && s.source != nil {
 		s.triage()
 	}
-	if lane.wanted.isEmpty() || s.source.cause() != Ticking || lane.scans == laneScans {
+	if lane.wanted.isEmpty() || s.source.cause() != Ticking || lane.scans == laneScans || f.overLimit() {
 		return nil
 	}
-	scan := &Scan{Scan: storewire.Scan{MaxBytes: smallScanBytes, MaxParts: 1}, lane: in, version: f.Version(), lostThrough: s.cursor.Position}
+	scan := &Scan{store: s.store, lane: in, version: f.Version(), lostThrough: s.cursor.Position}
+	scan.Scan = storewire.Scan{Through: storewire.WithRanks, MaxBytes: smallScanBytes, MaxParts: 1}
 	if in != Slow {
 		scan.MaxParts = min(max(sharedParts/int(f.scans.Load()+1), leastParts), storewire.MaxRanges)
 	}
 	room := min(lane.wanted.ranges, scan.MaxParts)
-	scan.Ranges, scan.needs = make([]storewire.Asked, 0, room), make([]need, 0, room)
+	scan.Ranges, scan.needs = make([]storewire.Asked, 0, room), make([]needed, 0, room)
 	taken := region.Range{Start: lane.next, End: s.fill(scan, lane)}
 	lane.wanted.remove(taken)
 	if lane.next = taken.End; !lane.wanted.isEmpty() {
@@ -121,7 +107,7 @@ func (s *Stream) NextScan(in Lane) *Scan {
 	}
 	if large := f.largeScans.Add(1); large <= maxLargeScans/2 || s.busy && large <= maxLargeScans {
 		scan.MaxBytes = storewire.MaxChangeBytes
-		scan.large.Store(shareSetAside)
+		scan.large.Store(true)
 	} else {
 		f.largeScans.Add(-1)
 	}
@@ -132,21 +118,25 @@ func (s *Stream) NextScan(in Lane) *Scan {
 
 // fill adds a lane's keys to a scan until it is full, and returns the first one left, or nil.
 func (s *Stream) fill(scan *Scan, lane *lane) (rest []byte) {
-	f := s.frontier
+	// A store lists its ranges no faster than they are attached, or the lists could take as much memory as the pieces.
+	f, listed := s.frontier, s.lanes[Urgent].wanted.offered+s.lanes[Watched].wanted.offered+s.lanes[Backlog].wanted.offered
 	for keys, n := range s.wantedIn(lane) {
 		switch n {
 		case none:
 		case fresh, survey:
 			for part, began := range f.captured.Pieces(keys) {
-				switch {
+				switch isFresh := n == fresh || f.justStarted(began); {
 				case scan.full(false):
 					return part.Start
 				case !began.captured:
-				case n == fresh || f.justStarted(began):
-					scan.AskMap = true
-					scan.add(storewire.Asked{Keys: part, Purpose: storewire.Attach, After: began.after}, fresh)
+				case isFresh && began.named:
+					scan.add(storewire.Asked{Keys: part, Purpose: storewire.Attach, After: began.after}, needed{need: fresh})
+				case isFresh && f.Full(), !isFresh && listed > laneScans*scan.MaxParts:
+					s.shelved.add(part, n)
+				case isFresh:
+					scan.add(storewire.Asked{Keys: part, Purpose: storewire.Attach, After: began.after}, needed{fresh, noRankSuffices})
 				default:
-					scan.add(storewire.Asked{Keys: part, Purpose: storewire.List}, n)
+					scan.add(storewire.Asked{Keys: part, Purpose: storewire.List}, needed{need: n})
 				}
 			}
 		default:
@@ -172,8 +162,8 @@ func (s *Stream) fillOwned(scan *Scan, keys region.Range, n need) (rest []byte) 
 		z := s.frontier.lockZone(keys.Start)
 		found := z.standings(room[:], keymap.Clip(keys, z.keys), never, stepPieces)
 		for _, at := range found {
-			last := len(scan.Ranges) - 1
-			joins := joinable && n != exact && at.unheld.Time().Sub(unheld.Time()).Abs() <= sameStanding
+			last, needs := len(scan.Ranges)-1, needed{n, s.rankNeeded(&at)}
+			joins := joinable && n != exact && scan.needs[last] == needs && at.unheld.Time().Sub(unheld.Time()).Abs() <= sameStanding
 			switch {
 			case scan.full(joins):
 				z.mu.Unlock()
@@ -185,10 +175,9 @@ func (s *Stream) fillOwned(scan *Scan, keys region.Range, n need) (rest []byte) 
 				scan.keyBytes += len(at.keys.End) - len(scan.Ranges[last].Keys.End)
 				scan.Ranges[last].Keys.End, scan.Ranges[last].After = at.keys.End, min(scan.Ranges[last].After, at.stood)
 			default:
-				scan.add(storewire.Asked{Keys: at.keys, Purpose: storewire.Attach, After: at.stood}, n)
+				scan.add(storewire.Asked{Keys: at.keys, Purpose: storewire.Attach, After: at.stood}, needs)
 				joinable, unheld = true, at.unheld
 			}
-			scan.AskMap = scan.AskMap || s.doubted(z, &at)
 		}
 		z.mu.Unlock()
 		keys, more = after(keys, found[len(found)-1].keys)
@@ -202,7 +191,7 @@ func (c *Scan) full(joins bool) bool {
 	return c.steps > stepPieces || !joins && len(c.Ranges) == c.MaxParts || c.keyBytes > storewire.MaxKeyBytes
 }
 
-func (c *Scan) add(asked storewire.Asked, n need) {
+func (c *Scan) add(asked storewire.Asked, n needed) {
 	c.Ranges, c.needs = append(c.Ranges, asked), append(c.needs, n)
 	c.keyBytes += len(asked.Keys.Start) + len(asked.Keys.End)
 }
@@ -304,7 +293,7 @@ func (s *Stream) finish(scan *Scan, first int, key []byte) {
 		if i == first {
 			keys.Start = key
 		}
-		s.want(scan.lane, keys, scan.needs[i])
+		s.want(scan.lane, keys, scan.needs[i].need)
 	}
 	s.scans = slices.DeleteFunc(s.scans, func(other *Scan) bool { return other == scan })
 	if scan.finished != nil {
@@ -316,9 +305,10 @@ func (s *Stream) finish(scan *Scan, first int, key []byte) {
 		s.lanes[scan.lane].scans--
 	}
 	s.frontier.scans.Add(-1)
-	s.frontier.releaseLarge(scan)
+	s.frontier.ReleaseLarge(scan)
 	s.retain(func(position uint64, _ []byte) bool {
 		return slices.ContainsFunc(s.scans, func(c *Scan) bool { return position > c.lostThrough })
 	})
+	s.unshelve()
 	s.wake(scan.lane)
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"quarry.example/quarry/client"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/feed/server"
 )
@@ -51,4 +52,13 @@ func TestAHeldSubscriberGetsKeysThatAreFreeAgain(t *testing.T) {
 			held.expectAt(s, commit())
 		})
 	}
+}
+
+func TestAHeldSubscriberGetsHistoryAtAGapInTheMapWhileAnotherStoreIsDown(t *testing.T) {
+	t.Parallel()
+	f, _, old := beforeAReset(t)
+	f.stores[0].open(1, 1)
+	f.stores[1].disconnect()
+	f.reset()
+	f.follow(client.SubscribeOptions{Range: left}).expect(old)
 }

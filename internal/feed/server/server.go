@@ -1,8 +1,8 @@
 // Package server is the feed server. It fills one shared log of changes, and serves subscribers
 // from it over gRPC and over the Go client's framed protocol.
 //
-// A server captures the shard that it holds the lease of and one other, and imports from its peers whatever
-// else its subscribers need. Leases only place work: any number of servers may capture one range.
+// A server captures the shard that it holds the lease of and one other, and its log has only those. The Go client
+// merges the shards itself. For other subscribers a proxy does, with the same code. Leases only place work: any number of servers may capture one range.
 // A server keeps nothing that the stores cannot give again, so it may be
 // killed at any moment, and a subscriber may resume on any other.
 package server
@@ -37,8 +37,8 @@ import (
 	"quarry.example/quarry/server/internal/transport/port"
 )
 
-// DefaultDiskBytes is the default limit on the log's files.
-const DefaultDiskBytes = 4 << 30
+// DefaultDiskBytes is the default limit on the log's files: the default retention window, at 100 MiB a second.
+const DefaultDiskBytes = 64 << 30
 
 const (
 	// refreshEvery is how often the time, the feed servers and the retention point are read.
@@ -66,7 +66,7 @@ type Config struct {
 	Listen, Advertise string
 	// TLS is nil for plain TCP.
 	TLS *tls.Config
-	// Dir takes the part of the log that does not fit in memory.
+	// Dir takes the log's files.
 	Dir string
 	// MemoryBytes is the limit for the whole process, and Limits bounds the log. Zero is the default.
 	MemoryBytes int64
@@ -88,7 +88,9 @@ type Server struct {
 	direct *capture.Direct
 	mesh   *relay.Mesh
 	source *source
-	// hangUp ends the connections that carry imports.
+	// peers has the proxies' connections, which hangUp ends. passedOn counts their streams.
+	peers    *feedconn.Pool
+	passedOn atomic.Int64
 	hangUp   context.CancelFunc
 	lease    lease
 	measured atomic.Pointer[measurement]
@@ -125,7 +127,7 @@ func Listen(config Config) (*Server, error) {
 	config.Advertise = cmp.Or(config.Advertise, listening.Address())
 	s := newServer(config)
 	s.port = listening
-	// Each store is followed and scanned, and each peer relays and exports.
+	// Each store is followed and scanned, and each peer relays and serves proxies.
 	listening.KeepBack = func() int { return 2 * (s.direct.Known() + len(s.source.view.Load().directory.GetServers())) }
 	// Contents go on from a key of a store's, which can be longer than a region's.
 	listening.GRPC.Allow(quarryv1.FeedService_Subscribe_FullMethodName, port.Allowance{RequestBytes: region.MaxMessageBytes, OwnAccount: true})
@@ -151,19 +153,17 @@ func newServer(config Config) *Server {
 		direct: capture.NewDirect(config.Cluster, config.TLS), log: changelog.New(config.Dir, changelog.Never, config.Limits),
 		memory: newMemory(Budget{Total: config.MemoryBytes, Log: config.Limits.MemoryBytes}), turns: newTurns(),
 	}
-	s.direct.Dir, s.direct.Timeouts = config.Dir, config.Timeouts
+	s.direct.Timeouts = config.Timeouts
 	s.mesh = relay.New(relay.Config{
 		Stores: s.direct, Address: config.Advertise, ClusterID: s.cluster.ClusterID, TLS: config.TLS, Timeouts: config.Timeouts, Logger: config.Logger,
 	})
 	if config.Stores == nil {
-		ways := routes{s.mesh, s.direct}
-		reader := capture.NewReader(s.cluster, ways)
-		reader.Live = s.isLive
-		config.Stores = realStores{reader, capture.Config{Cluster: s.cluster, Routes: ways, Logger: config.Logger}}
+		regions := Budget{Total: config.MemoryBytes, Log: config.Limits.MemoryBytes}.regions(s.memory.subscribers, config.Logger)
+		config.Stores = &realStores{config: capture.Config{Cluster: s.cluster, Routes: routes{s.mesh, s.direct}, Logger: config.Logger, Regions: regions}}
 	}
 	var life context.Context
 	life, s.hangUp = context.WithCancel(context.Background())
-	s.source = newSource(config, s.log, s.mesh, feedconn.NewPool(life, config.TLS))
+	s.source, s.peers = newSource(config, s.log, s.mesh), feedconn.NewPool(life, config.TLS)
 	s.past = newPast(config.Stores, &s.memory)
 	return s
 }
@@ -194,7 +194,7 @@ func (s *Server) Run(ctx context.Context) error {
 	running.Go(func() error { return s.source.capture.Run(alive) })
 	for _, run := range []func(context.Context){
 		s.mesh.Run, s.source.advance, s.source.watch, s.port.Serve,
-		s.repeat(0, "spilling the log to disk", s.trim),
+		s.repeat(0, "saving the log to disk", s.saveLog),
 		s.repeat(refreshEvery, "reading the feed registry", s.refresh),
 		s.repeat(registerEvery, "registering", s.register),
 		s.repeat(renewEvery, "measuring progress", s.measure),
@@ -221,7 +221,7 @@ func (s *Server) join(ctx context.Context) error {
 			err = s.refresh(ctx)
 		}
 		if err == nil {
-			err = cmp.Or(s.source.review(ctx), s.register(ctx))
+			err = s.register(ctx)
 		}
 		if err == nil || ctx.Err() != nil || !refusal.Retryable(err) {
 			return err
@@ -231,10 +231,10 @@ func (s *Server) join(ctx context.Context) error {
 	}
 }
 
-func (s *Server) trim(ctx context.Context) error {
+func (s *Server) saveLog(ctx context.Context) error {
 	select {
-	case <-s.log.Full():
-		return s.log.Trim()
+	case <-s.log.Unsaved():
+		return s.log.Save()
 	case <-ctx.Done():
 		return nil
 	}
@@ -259,6 +259,8 @@ func (s *Server) refresh(ctx context.Context) error {
 	s.source.sightings.note(v.now)
 	v.cutoff = s.source.sightings.ago(laggingAfter)
 	s.source.view.Store(&v)
+	s.log.Forget(v.retention)
+	s.source.servers.Update(v.directory)
 	var peers, lapsed []string
 	for _, server := range v.directory.GetServers() {
 		if peers = append(peers, server.GetAddress()); !server.GetLeased() {
