@@ -3,6 +3,7 @@ package capture
 import (
 	"cmp"
 	"context"
+	"io"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -24,8 +25,8 @@ const firstRetry, slowestRetry, unneededRetry = 20 * time.Millisecond, 500 * tim
 // overdueAfter is when a store has left the slow part out of a scan, if that has any other.
 const overdueAfter = 200 * time.Millisecond
 
-// streamTurn is how long a long answer keeps its part of longBytes once it has come.
-const streamTurn = time.Second
+// A scan costs as much as about fewParts. So a lane that is not urgent rests after one of fewer, while offers gather.
+const fewParts, laneRest = 16, 60 * time.Millisecond
 
 // link keeps following one store, and makes the scans that its stream asks for.
 type link struct {
@@ -37,15 +38,13 @@ type link struct {
 	// alive is signalled when the map shows that the store has reported.
 	alive wake.Signal
 	// wakes counts those that each lane has yet to answer. A goroutine serves it while there are any.
-	wakes [frontier.Lanes]atomic.Int32
+	wakes   [frontier.Lanes]atomic.Int32
+	resting [frontier.Lanes]atomic.Bool
 	// costly says that the last batch took longer than worthWaking.
 	costly atomic.Bool
 	mail   chan *storewire.Batch
 	// separating is set while the map is asked for the regions of a part that failed.
 	separating atomic.Bool
-	// An answer that its scan's budget does not cover waits its turn for longBytes, which are not the Reader's.
-	// longAnswers is one store's share of those: as much as one change takes.
-	longAnswers *storewire.Pool
 
 	// mu guards the rest, and is released by unlock. path is nil between two.
 	mu     sync.Mutex
@@ -143,25 +142,39 @@ func (l *link) wake(lane frontier.Lane) {
 	}
 }
 
-// serve takes one step in a lane.
-func (l *link) serve(lane frontier.Lane) {
-	if l.applyMail(); l.stream.ApplyAnswer(lane) {
-		return
-	}
-	if scan, p := l.stream.NextScan(lane), l.path; scan != nil {
-		p.scans.Go(func() { l.scan(p, scan) })
+func (l *link) rest(lane frontier.Lane) {
+	if !l.resting[lane].Swap(true) {
+		time.AfterFunc(laneRest, func() {
+			l.resting[lane].Store(false)
+			l.wake(lane)
+		})
 	}
 }
 
-func (l *link) scan(p *path, scan *frontier.Scan) {
+// serve takes one step in a lane.
+func (l *link) serve(lane frontier.Lane) {
+	// On a path that has ended, scans would fail and be made again without pause.
+	if l.applyMail(); l.stream.ApplyAnswer(lane) || l.resting[lane].Load() || l.path != nil && l.path.ctx.Err() != nil {
+		return
+	}
+	if scan, p := l.stream.NextScan(lane), l.path; scan != nil {
+		p.scans.Go(func() { l.scan(p, lane, scan) })
+	}
+}
+
+func (l *link) scan(p *path, lane frontier.Lane, scan *frontier.Scan) {
 	c := l.capture
 	c.announce()
 	asking, answered := context.WithCancel(p.ctx)
 	overdue := time.AfterFunc(overdueAfter, func() { l.overdue(asking, scan) })
-	charge := &storewire.Charge{Pools: []*storewire.Pool{l.longAnswers, c.longAnswers}}
-	answer, err := ask(p.ctx, c.config.Routes, c.retention, l.store, &scan.Scan, c.Room(scan, charge))
+	ctx, giveWay := context.WithCancelCause(p.ctx)
+	memory := &charge{pool: &c.answers, giveWay: func() { giveWay(errNoRoom) }}
+	answer, err := ask(ctx, c.config.Routes, c.retention, l.store, &scan.Scan, func(ctx context.Context, length int, body io.Reader) ([]byte, error) {
+		defer answered()
+		return c.receiver(scan, memory)(ctx, length, body)
+	})
 	overdue.Stop()
-	if answered(); err == nil && scan.AskMap {
+	if answered(); err == nil {
 		if err = c.findLeaders(p.ctx, scan, answer.Parts); err != nil {
 			answer = nil
 		}
@@ -177,35 +190,57 @@ func (l *link) scan(p *path, scan *frontier.Scan) {
 	}
 	if err == nil {
 		l.separateFailed(p, answer.Parts)
+		if (lane == frontier.Watched || lane == frontier.Backlog) && answer.Covered == len(scan.Ranges) && len(answer.Parts) < fewParts {
+			l.rest(lane)
+		}
 	}
 	l.mu.Lock()
 	defer l.unlock()
-	// An answer waits for its store's stream, which may be slow. It then keeps only that store's own share.
-	waited := time.AfterFunc(streamTurn, func() {
+	// An answer waits for its store's stream, which may be slow. So it may yet have to give way.
+	keep := context.AfterFunc(ctx, func() {
 		l.mu.Lock()
 		defer l.unlock()
-		charge.Keep(1)
+		l.stream.Answer(scan, nil)
 	})
 	l.stream.AfterFinish(scan, func() {
-		waited.Stop()
-		charge.Release()
+		keep()
+		giveWay(nil)
+		memory.release()
 	})
 	l.stream.Answer(scan, answer)
 }
 
-// overdue takes a scan out of its lane. If it reads several regions as one part, it has them read apart too.
+// receiver charges a scan's answer to memory, if it has more than one part.
+func (c *Capture) receiver(scan *frontier.Scan, memory *charge) storewire.Receive {
+	return func(ctx context.Context, length int, body io.Reader) ([]byte, error) {
+		if length <= storewire.PartBytes {
+			return storewire.ReceiveAll(ctx, length, body)
+		}
+		scan.Arriving()
+		return memory.receive(ctx, length, body, func(ctx context.Context, length int) error {
+			defer c.ReleaseLarge(scan)
+			return memory.take(ctx, length)
+		})
+	}
+}
+
+// overdue takes a scan out of its lane. If it reads several regions as one part, it has them read apart too,
+// unless the store answers first, which ends ctx.
 func (l *link) overdue(ctx context.Context, scan *frontier.Scan) {
 	l.mu.Lock()
-	divides := l.stream.Overdue(scan)
+	divides := l.stream.Overdue(scan, ctx.Err() != nil)
 	l.unlock()
 	cluster, keys := l.capture.config.Cluster, scan.Ranges[0].Keys
 	for ; divides; divides = wake.Sleep(ctx, slowestRetry) {
-		// Most scans are of one region, or of more than the store has. A lookup tells, for less than a listing.
+		// Most scans are of one region, or of more than the store has. Two lookups tell, for less than a listing.
 		first, err := cluster.Lookup(ctx, []region.Query{firstKey(keys)})
 		if err == nil && keymap.Clip(keys, first[0].Range).Equal(keys) {
 			return
 		}
 		if err != nil || first[0].Leader != l.store {
+			continue
+		}
+		if next, err := cluster.Lookup(ctx, []region.Query{{Key: first[0].Range.End}}); err != nil || next[0].Leader != l.store && !next[0].IsGap() {
 			continue
 		}
 		if regions, err := firstRegions(ctx, cluster, keys, pageRegions); err == nil {
@@ -235,14 +270,14 @@ func (l *link) separateFailed(p *path, parts []storewire.Part) {
 		if regions, err := firstRegions(p.ctx, l.capture.config.Cluster, keys, pageRegions); err == nil {
 			l.mu.Lock()
 			defer l.unlock()
-			l.stream.ReadApart(regions)
+			l.stream.ReadApart(keys, regions)
 		}
 	})
 }
 
 // ask makes one scan. With an error, the answer is nil.
-func ask(ctx context.Context, routes Routes, kept *retention, store uint64, request *storewire.Scan, room storewire.Room) (*storewire.Answer, error) {
-	body, err := routes.Scan(ctx, store, storewire.AppendScan(nil, request), room)
+func ask(ctx context.Context, routes Routes, kept *retention, store uint64, request *storewire.Scan, receive storewire.Receive) (*storewire.Answer, error) {
+	body, err := routes.Scan(ctx, store, storewire.AppendScan(nil, request), receive)
 	answer := new(storewire.Answer)
 	if err == nil {
 		err = answer.Decode(body, request)

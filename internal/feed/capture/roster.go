@@ -22,7 +22,7 @@ const (
 
 // roster keeps one link for each registered store. It learns from the map which stores to talk
 // to and when; what each one owns, it takes from that store's own stream, where that is ordered
-// with the changes. The map says that only where two stores offer the same keys.
+// with the changes. The map says that only where ranks cannot.
 type roster struct {
 	capture *Capture
 	group   *errgroup.Group
@@ -39,6 +39,8 @@ func (c *Capture) Run(ctx context.Context) error {
 	f := &roster{capture: c, group: group, relist: wake.NewSignal(), links: map[uint64]*link{}}
 	group.Go(func() error { return f.listStores(ctx) })
 	group.Go(func() error { return f.watchMap(ctx) })
+	group.Go(func() error { c.complain(ctx); return nil })
+	group.Go(func() error { c.nameLeaders(ctx); return nil })
 	return group.Wait()
 }
 
@@ -90,7 +92,6 @@ func (f *roster) link(ctx context.Context, stores []client.Store) {
 		if l == nil {
 			ctx, end := context.WithCancel(ctx)
 			l = &link{capture: f.capture, store: store.ID, alive: wake.NewSignal(), mail: make(chan *storewire.Batch, mailBatches), end: end}
-			l.longAnswers = storewire.NewPool(storewire.MaxChangeBytes)
 			f.group.Go(func() error { l.run(ctx); return nil })
 		} else if !sameProcess(l.listed, store) {
 			l.alive.Raise()

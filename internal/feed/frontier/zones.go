@@ -37,14 +37,13 @@ type zoning struct {
 type zone struct {
 	view
 	frontier *Frontier
-	// watched says that a watch covers it.
-	watched atomic.Bool
+	// lane is the Lane for offers of its keys.
+	lane atomic.Int32
 
 	mu   sync.Mutex
 	keys region.Range
 	// pieces is nil once the zone has been merged into another.
 	pieces *keymap.Map[piece]
-	claims *keymap.Map[*claimants]
 	holds  holdtree.Tree
 	// sources lists in order those that have pieces here, counts says how many each has, and size how many all have.
 	sources []uint32
@@ -56,6 +55,8 @@ type zone struct {
 	// its place in key order.
 	previous, next *zone
 	watches, index int
+	// watched says that a watch covers it.
+	watched bool
 }
 
 // lockZone returns the zone that has key, locked.
@@ -99,7 +100,10 @@ func (z *zone) cutHolds(keys region.Range) holdtree.Tree {
 }
 
 // count keeps the counts current as pieces come and go.
-func (z *zone) count(p piece, delta int) {
+func (z *zone) count(p piece, delta, bytes int) {
+	if bytes != 0 {
+		z.frontier.pieceBytes.Add(int64(bytes))
+	}
 	if z.size += delta; z.size > zonePieces {
 		z.touch()
 	}
@@ -175,8 +179,7 @@ func (f *Frontier) cut(key []byte) *zone {
 		right.next.previous = right
 	}
 	right.pieces, right.holds, left.keys.End = left.pieces.Split(key, right.count), left.cutHolds(right.keys), right.keys.Start
-	right.claims = left.claims.Split(key, f.countClaimed)
-	right.watched.Store(left.watched.Load())
+	right.lane.Store(left.lane.Load())
 	f.file(right.keys, right)
 	f.spent += right.size
 	return right
@@ -198,7 +201,6 @@ func (f *Frontier) mergeIfSmall(right *zone, limit int) {
 	}
 	f.spent += right.size
 	left.pieces.Join(right.pieces)
-	left.claims.Join(right.claims)
 	left.holds.Paste(right.keys.Start, right.cutHolds(right.keys))
 	left.touch()
 	if left.keys.End, left.next, right.pieces = right.keys.End, right.next, nil; left.next != nil {

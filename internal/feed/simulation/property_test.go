@@ -3,6 +3,7 @@ package simulation
 import (
 	"flag"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -23,11 +24,13 @@ var (
 // TestAnyInterleaving takes random steps, and checks every delivery and resolved timestamp against
 // the truth. Now and then it requires every healthy range to catch up while writes go on. Then it
 // lets the cluster settle, and requires each watch to be exactly as far as its own range allows.
+// All the while, subscribers merge shards that move, and are held to the same truth.
 func TestAnyInterleaving(t *testing.T) {
 	for seed := *first; seed < *first+*seeds; seed++ {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			t.Parallel()
 			runSeed(t, seed)
+			runOnTime(t, seed)
 		})
 	}
 }
@@ -41,15 +44,19 @@ func TestASeedReplaysExactly(t *testing.T) {
 // runSeed returns a checksum of all that stores and feed servers said to each other.
 func runSeed(t *testing.T, seed uint64) uint32 {
 	s := newStorm(t, seed)
+	a := newAudience(s.world, seed)
 	for range 4 {
 		for range 1000 {
 			s.step()
+			a.step()
 		}
 		if s.oneIn(2) {
 			s.converge()
 		}
 		s.settle()
+		a.settle()
 	}
+	a.leave()
 	require.NotZero(t, s.lastTxn)
 	return s.said
 }
@@ -71,6 +78,9 @@ func newStorm(t *testing.T, seed uint64) *storm {
 	s.pace = pick(s, []region.Timestamp{10, region.TimestampAt(time.UnixMilli(20)), region.TimestampAt(time.UnixMilli(400))})
 	s.pieceBytes = pick(s, []int{0, 60, 300, 1 << 20})
 	s.overdue = func() bool { return s.oneIn(4) }
+	// Stores give their terms, or none, or only some do.
+	terms := rand.New(rand.NewPCG(seed, 1))
+	s.told = []func(uint64) uint64{trueTerm, noTerm, func(term uint64) uint64 { return term * terms.Uint64N(2) }}[seed%3]
 	// The map is often out of date, or has a gap.
 	s.leaderOf = func(key int) uint64 {
 		if !s.calm && s.oneIn(4) {
@@ -209,7 +219,11 @@ func (s *storm) rangeStep() {
 	if f := pick(s, s.feeds); s.oneIn(4) {
 		f.stop(s.span())
 	} else {
-		f.start(s.span().keys(), s.past())
+		keys := s.span()
+		f.start(keys.keys(), s.past())
+		if keys.lo%2 == 0 {
+			f.name(keys)
+		}
 	}
 }
 
@@ -237,11 +251,17 @@ func (s *storm) faultStep() {
 		l.answers[0].answer = nil
 	case fault == 14 && s.oneIn(4):
 		s.discarded = max(s.discarded, s.past())
+	case fault == 15:
+		// It has no memory for regions, or none for new keys, or enough again.
+		f.frontier.Limit([]int64{0, f.frontier.RegionBytes() - 1, math.MaxInt64}[min(r.hi%8, 2)])
 	}
 }
 
 // heal ends the faults and handovers, except that sick, unless it is nil, is frozen.
 func (s *storm) heal(sick *node) {
+	for _, f := range s.feeds {
+		f.frontier.Limit(math.MaxInt64)
+	}
 	for _, n := range s.nodes {
 		n.paused, n.failing = n == sick, false
 	}

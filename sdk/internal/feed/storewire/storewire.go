@@ -7,6 +7,8 @@
 package storewire
 
 import (
+	"context"
+	"io"
 	"time"
 
 	"quarry.example/quarry/internal/transport/wire"
@@ -18,6 +20,20 @@ const Protocol = "QSF1"
 
 // KeepAlive is the longest that a store is silent while it is followed or scanned.
 const KeepAlive = 250 * time.Millisecond
+
+// PartBytes is how much of a frame a feed server reads before it has memory for the rest, and how much a relay passes on at once.
+const PartBytes = 64 << 10
+
+// Receive reads the body of a frame, and may first wait for memory. It is called again if the request is made again,
+// so it refuses an answer by ending the context of the whole request.
+type Receive func(ctx context.Context, length int, body io.Reader) ([]byte, error)
+
+// ReceiveAll is the Receive that charges nothing.
+func ReceiveAll(_ context.Context, length int, body io.Reader) ([]byte, error) {
+	all := make([]byte, length)
+	_, err := io.ReadFull(body, all)
+	return all, err
+}
 
 // The frames, with their bodies. Ops 1 to 25 were those of an earlier protocol, and are refused.
 const (
