@@ -115,7 +115,7 @@ func (b *Budget) runRound(l *lane, r *round) {
 	weight := r.take(l, began)
 	congested := b.congested
 	b.unlock()
-	price := time.Duration(1)
+	price := 1
 	if congested != nil && slices.ContainsFunc(r.jobs, func(j *Job) bool { return j.Large || j.Outside > 0 }) && congested() {
 		price = congestedPrice
 	}
@@ -134,13 +134,13 @@ func (b *Budget) runRound(l *lane, r *round) {
 
 	total := worked
 	if l == &b.lanes[large] {
-		total *= price
+		total *= time.Duration(price)
 	}
 	for _, c := range r.charges {
 		c.queue.used += worked*time.Duration(c.weight)/time.Duration(weight) + c.outside
 		c.queue.credit -= c.outside
 		c.queue.place()
-		total += price * c.outside
+		total += time.Duration(price) * c.outside
 	}
 	l.spent.Charge(began, time.Duration(float64(total)/l.cores), worked+longestDebt)
 }
