@@ -39,9 +39,10 @@ Unlike holding heavy clients, that stops nobody, and needs no guess at who is he
 | And whole rounds count eight times, on every replica | 12; 34, and 14; 60 | 2 or 3 | 4,000 and 3,800 |
 | **Instead only large jobs and gRPC's charges do, on the leader** | 15; 62 | 3 | 5,700 |
 
-- **The cost** is that a crowd gets half as much, and its watches a third or less. The last row ships because it leaves routers on frames and all followers alone.
+- **The worst window still misses.** In three runs each, alternately, heartbeats had 59, 58 and 40 ms before, and 28, 21 and 41 after. Lookups had 41, 35 and 35, against 22, 9 and 20. All six were void, the simulator 2.6 to 4.2 ms late.
+- **The cost** is that a crowd gets about half as much, and its watches a third or less. The last row ships because it leaves routers on frames and all followers alone.
 - **Less garbage alone gained nothing.** Collections came every 1.7 s in place of 1.2. What is left is spread over gRPC's calls and answers.
-- **The first second still misses**, while 5,700 connections open and the heap grows fivefold. `crowd` itself was not run with this.
+- **The first second is often the worst**, while 5,700 connections open and the heap grows fivefold. `crowd` itself was not run with this.
 - **`grpc-single` is unchanged.** At half its size a third of the leader's time is system calls, and Quarry's own receiving a twentieth.
 
 Long reads and long reports now wait for memory in one kind of `budget.Room`. The three things that close a connection to make room were not joined: the lobby goes by age,
