@@ -89,7 +89,7 @@ So each voter now reads the kernel's count of resent packets, and probes carry t
 | A share over four windows, each counting for 2% at most | A burst of 50 ms outlasted the six windows, and cost a handover |
 | Three windows and 1% | The same, on one seed of nine |
 | **Two windows and 1%** | None on six seeds, that one included |
-| Probes at every tick while any link is rough | With all losing 1%, no handover on nine seeds, six of them with five replicas |
+| Probes at every tick while any link is rough | With all losing 1%, no handover on nine seeds, six of them with five replicas. Without it, four of the nine had some |
 
 Real processes on two crowded cores had no election in ten calm minutes, nor in ten with all three replicas distant, lossy and starved in turn, nor in ten with all really losing 1% and then 5%.
 

@@ -21,6 +21,7 @@ type Race struct {
 	Way
 	ForReads bool
 	number   uint64
+	sent     time.Time
 }
 
 // contest chooses among the ways that one kind of call could take.
@@ -53,7 +54,7 @@ func (s *State) Overdue(forReads bool, now time.Time) {
 // Raced says that a Race has been answered, and not with a refusal.
 func (s *State) Raced(race Race, now time.Time) {
 	if p := s.find(race.Way); p != nil {
-		p.racing = false
+		p.racing, p.trip = false, min(p.trip, now.Sub(race.sent))
 	}
 	s.contest(race.ForReads).Answered(race.number, race.Way, now)
 }
@@ -105,7 +106,7 @@ func (s *State) orderRaces(o *Orders, now time.Time) {
 		c := s.contest(forReads)
 		for _, way := range []Way{c.plan.Use, c.plan.Rival} {
 			if p := s.find(way); c.plan.Race != 0 && p.open {
-				p.racing, o.Races = true, append(o.Races, Race{way, forReads, c.plan.Race})
+				p.racing, o.Races = true, append(o.Races, Race{way, forReads, c.plan.Race, now})
 			}
 		}
 		c.plan.Race = 0

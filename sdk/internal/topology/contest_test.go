@@ -90,3 +90,20 @@ func TestWritesThatAreAlwaysOverdueCostAPingASecond(t *testing.T) {
 	}
 	require.Equal(t, 60+spareNudges, pings)
 }
+
+func TestAGatewayThatFreezesAgainAfterItsTrialIsLeftAsSoon(t *testing.T) {
+	w := newWorld(Config{Endpoints: []string{"r1"}}, 3, 3)
+	w.run(time.Second, nil)
+	first := w.orders.Leader.Gateway
+	for range 2 {
+		require.Equal(t, first, w.orders.Leader.Gateway)
+		w.servers[first].health = frozen
+		w.run(2*StallAfter+pingSlack, nil)
+		require.NotEqual(t, first, w.orders.Leader.Gateway)
+		w.run(time.Second, nil)
+		*w.servers[first] = server{slow: true}
+		w.run(5*time.Second, nil)
+		w.servers[first].slow = false
+		w.run(time.Minute, nil)
+	}
+}
