@@ -50,6 +50,9 @@ The old ones are single runs on two crowded cores, whose calm seconds had 12 to 
 The simulator's stores share a client, so a run tests their leaving a gateway only if that client was on it. Races and copies were not timed apart.
 The ping alone took heartbeats from 82 to under 36 in the 4 s before a leader that lost 1% handed over, in one run each.
 
+With each fault cut to 11 s, on seven cores, one run of `slow-gateway` passed, with worst windows of 15.2 and 13.8 ms. One of `slow-follower` **missed**, with 20.9 and 9.5.
+Each of its twelve seconds over 20 ms had a sync of 24 to 62 ms, on a shared disk.
+
 A calm `rated` had 13.6, 18.4 and 10.5 ms before, and 23.6, 11.5 and 14.7 after, in alternate runs of 12 s on 32 cores. The worst lost over three times as much time to its host as any other. All but one were void.
 
 ## Does it flap?
