@@ -65,8 +65,6 @@ type Capture struct {
 	// turns bounds the goroutines that work in each lane. Go's scheduler has no priorities, so otherwise
 	// live events and the more urgent lanes would queue behind every store's backlog.
 	turns [frontier.Lanes]chan struct{}
-	// started has keys for nameLeaders.
-	started chan region.Range
 	// limit is the memory that regions have now. It belongs to Advance.
 	limit int64
 
@@ -81,7 +79,7 @@ func New(config Config) *Capture {
 	for lane := range c.turns {
 		c.turns[lane] = make(chan struct{}, max(runtime.GOMAXPROCS(0)*3/4, 1))
 	}
-	c.started, c.limit = make(chan region.Range, pageRegions), config.Regions.Own
+	c.limit = config.Regions.Own
 	c.fit()
 	return c
 }

@@ -13,48 +13,11 @@ const (
 	// askedParts are being looked up at once, lookupKeys to a call, which the replicas count as a small read.
 	// The bound is not on calls, since in a takeover hundreds of stores each have a few parts.
 	askedParts, lookupKeys = 2048, 128
-	// pageRegions is how many more regions of one part are asked for at a time, and namedRegions how many of a start.
-	pageRegions, namedRegions = 1024, 4096
+	// pageRegions is how many more regions of one part are asked for at a time.
+	pageRegions = 1024
 	// listingCalls is how many lookups a listing is worth. It is a large read, and waits behind others' scans of the map.
 	listingCalls = 8
 )
-
-// Start is the frontier's.
-func (c *Capture) Start(keys region.Range, after region.Timestamp) {
-	c.Frontier.Start(keys, after)
-	select {
-	case c.started <- keys.Clone():
-	default:
-	}
-}
-
-// nameLeaders lists the regions of the keys that are started, which costs the replicas far less than looking
-// them up. Nothing waits for it. It leaves off where the map is far from whole.
-func (c *Capture) nameLeaders(ctx context.Context) {
-	for {
-		var keys region.Range
-		select {
-		case keys = <-c.started:
-		case <-ctx.Done():
-			return
-		}
-		for more := true; more && !c.Full(); {
-			page, err := firstRegions(ctx, c.config.Cluster, keys, namedRegions)
-			gaps := 0
-			for i := range page {
-				if page[i].IsGap() {
-					gaps++
-				}
-			}
-			if err != nil || gaps*listingCalls >= len(page) {
-				break
-			}
-			c.Name(keys, page)
-			keys.Start = page[len(page)-1].Range.End
-			more = len(keys.Start) > 0 && keys.EndsAfter(keys.Start)
-		}
-	}
-}
 
 // unmapped is the keys of a part that have yet to be looked up.
 type unmapped struct {

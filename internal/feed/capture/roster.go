@@ -40,7 +40,6 @@ func (c *Capture) Run(ctx context.Context) error {
 	group.Go(func() error { return f.listStores(ctx) })
 	group.Go(func() error { return f.watchMap(ctx) })
 	group.Go(func() error { c.complain(ctx); return nil })
-	group.Go(func() error { c.nameLeaders(ctx); return nil })
 	return group.Wait()
 }
 

@@ -77,10 +77,10 @@ type piece struct {
 	rank storewire.Rank
 }
 
-// start is how keys came to be captured: from after, when the newest tick was at. named says that Name has had them.
+// start is how keys came to be captured: from after, when the newest tick was at.
 type start struct {
-	captured, named bool
-	after, at       region.Timestamp
+	captured  bool
+	after, at region.Timestamp
 }
 
 // New returns a frontier that captures nothing yet.
@@ -111,7 +111,7 @@ func (f *Frontier) Start(keys region.Range, after region.Timestamp) {
 	}
 	for _, part := range started {
 		f.version.Add(1)
-		f.captured.Set(part, start{true, false, after, f.newest.get()})
+		f.captured.Set(part, start{true, after, f.newest.get()})
 		for z, keys := range f.zonesIn(part) {
 			z.pieces.Set(keys, piece{source: unclaimed, floor: after})
 		}

@@ -98,26 +98,10 @@ func (a *attaching) wins(z *zone, at *standing) bool {
 // keys that move often might never be named in time.
 func (z *zone) name(keys region.Range, said word) {
 	z.pieces.Update(keys, func(p piece) piece {
-		if p.source == unclaimed && said.leader <= math.MaxUint32 {
+		if said.leader <= math.MaxUint32 {
 			p.named, p.rank = uint32(said.leader), said.rank
 		}
 		return p
-	})
-}
-
-// Name takes in a page of the map, for keys that have been started. It is optional, and spares a lookup of
-// each region. Keys that it has wrong, or in a gap, are attached a tick later.
-func (f *Frontier) Name(keys region.Range, page []region.Span) {
-	for i := 0; i < len(page) && page[i].Range.Overlaps(keys); i++ {
-		for z, keys := range f.zonesIn(keymap.Clip(keys, page[i].Range)) {
-			z.name(keys, wordOf(&page[i]))
-		}
-	}
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.captured.Update(keymap.Clip(keys, region.Range{End: page[len(page)-1].Range.End}), func(began start) start {
-		began.named = began.captured
-		return began
 	})
 }
 

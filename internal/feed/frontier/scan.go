@@ -129,8 +129,6 @@ func (s *Stream) fill(scan *Scan, lane *lane) (rest []byte) {
 				case scan.full(false):
 					return part.Start
 				case !began.captured:
-				case isFresh && began.named:
-					scan.add(storewire.Asked{Keys: part, Purpose: storewire.Attach, After: began.after}, needed{need: fresh})
 				case isFresh && f.Full(), !isFresh && listed > laneScans*scan.MaxParts:
 					s.shelved.add(part, n)
 				case isFresh:

@@ -87,14 +87,6 @@ func (f *feed) start(keys region.Range, after region.Timestamp) *feed {
 	return f
 }
 
-func (f *feed) name(keys span) {
-	var page []region.Span
-	for key := keys.lo; key < keys.hi; key++ {
-		page = append(page, *f.world.mapped(key))
-	}
-	f.frontier.Name(keys.keys(), page)
-}
-
 func (f *feed) stop(keys span) {
 	f.frontier.Stop(keys.keys())
 	clear(f.keys[keys.lo:keys.hi])

@@ -171,7 +171,6 @@ func TestANewFeedGivesNoKeysAgainstTheMapHoweverLongTheirLeaderTakes(t *testing.
 	for name, meanwhile := range map[string]func(*scene){
 		"the usurper is heard at once": func(s *scene) { s.write(leftKey, s.c) },
 		"it is heard late":             func(s *scene) { s.outlast(s.b) },
-		"the map was listed first":     func(s *scene) { s.feed.name(everything) },
 		"the map is then reset": func(s *scene) {
 			s.write(leftKey, s.c)
 			s.leaderOf = func(int) uint64 { return 0 }
@@ -364,16 +363,6 @@ func TestTermsAtRandomLoseNothing(t *testing.T) {
 			s.settle()
 		})
 	}
-}
-
-func TestAStartLooksUpNoRegionThatHasBeenListed(t *testing.T) {
-	withAndWithoutRanks(t, func(t *testing.T, s *scene) {
-		s.feed = s.addFeed().start(region.Range{}, s.clock)
-		s.feed.name(everything)
-		s.leaderOf = func(int) uint64 { t.Fatal("the map was asked"); return 0 }
-		whole := s.feed.watch(everything)
-		require.Equal(t, s.step(), whole.Resolved())
-	})
 }
 
 func TestNeighboursOfDifferentRanksAreTakenOverWithoutTheMap(t *testing.T) {

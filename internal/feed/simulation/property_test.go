@@ -219,11 +219,7 @@ func (s *storm) rangeStep() {
 	if f := pick(s, s.feeds); s.oneIn(4) {
 		f.stop(s.span())
 	} else {
-		keys := s.span()
-		f.start(keys.keys(), s.past())
-		if keys.lo%2 == 0 {
-			f.name(keys)
-		}
+		f.start(s.span().keys(), s.past())
 	}
 }
 
