@@ -18,8 +18,18 @@ The guess was work that timed out and began again. Hardly any did. A scan took 0
 An answer for keys that have left again is meant to advance them all the same, and a test showed that it did. But in that test the next store's offer had not been heard. Once it had, it was a rival claim, the map named the rival, and
 the answer was thrown away. So a region that moved faster than it was attached never advanced. `TestARegionThatIsOfferedAgainBeforeEachAnswerIsAppliedStillAdvances` fails on the old rule.
 
-With ranks alone, the three servers' captures went on, 3 to 38 s behind. The subscriber still stood, in its first window of history, which is a second cause.
-A scan also held one of its lane's two places while it waited for the replicas, so a region could come and go before it was asked for. It now leaves the lane after 200 ms.
+| Build, one core each | Captures were behind by | The subscriber |
+|---|---|---|
+| Disputes | 110 s, and growing | Stood still |
+| Ranks | 3 to 38 s | Got no resolved timestamp |
+| Also the new reader of history, and a scan leaves its lane while it waits for the replicas. Two runs | Over 160 s in the longer run | In that run it got past two faults, and then stood still |
+| Also fewer lookups. Two runs, read for about 100 s | 1 to 50 s | Got no resolved timestamp |
+
+A trace of one key explained the third row. Answers waited 10 to 20 s to be applied, while their keys were asked for again each second. A scan was still divided after its store had answered, at three calls to the map,
+and one neighbour's high rank had the others looked up.
+
+**The test still failed in all five runs.** What is left is probably the subscriber's history, and was not traced. That is read key by key from the store that capture follows, and a starved capture is seldom attached to a region before it moves again.
+Taking the keys from any store that answers for them, at a rank as high, might cure it.
 
 ## Options
 
@@ -53,3 +63,34 @@ The rule went through the simulation before any process ran it. A third of `Test
 - With terms at random, no seed lost a change, but a few of 750 stood still: a frozen store with too high a rank keeps its keys while it is connected. Letting the map overrule it would also let a late map give keys back to a deposed store that ticks. That stays, and `TestTermsAtRandomLoseNothing` asks only for safety until all have ticked.
 - Dropping the old comparison of ticks let a thawed store without ranks take its keys back by a late map. It now has to tick first.
 - A survey can grant keys at a lower rank than they had, so a lower rank cannot be refused for good. That was found by reading.
+
+## What each change gained
+
+All are single runs on a shared machine, and every simulator run was void for its own lateness.
+
+| Change | Measured by | Before | After |
+|---|---|---|---|
+| Ranks | Lag of `takeover` at a tenth of its size, in ms | 11,141; 8,651 | 6,095; 6,324; 6,259 |
+| | Its delivery p99 on two cores | 2,277 | 197 |
+| An offer's lane goes by its zone, with no search for its piece | A server's CPU for each of 667,000 regions taken over at once, by profile, on one core. Stores and `Advance` are left out | 12.4 µs | 8.5 |
+| Lanes that are behind rest 60 ms after a small scan | Both servers' CPU in scans, in the small `takeover` | 1.0 s | 0.71 |
+
+In that `takeover` each heir's regions come a few at a time, and six processes share two cores' caches. All of capture, ticks and ordinary moves included, then took 25 µs for each region taken over, where it had taken 41. Half is the frontier's.
+Two cold searches remain, one to ask and one to attach. The second could start from the first one's leaf, but a leaf can pass to another zone in between.
+
+## A restart
+
+The replicas and the one feed server are killed, with 2 million regions and everything on three cores. Times are seconds from the kill.
+
+| Build | Lookups return | Feeds return |
+|---|---|---|
+| Disputes | 7 | 26 |
+| Ranks, and no division of a scan that is only queued | 5; 4 | 20; 15 |
+| The same, listing the map first (`experiments/attaching`) | 6; 5 | 24; 17 |
+
+**Feeds do not return with lookups.** The cores are full. A region costs the server about 4.5 µs, its store about 2, and the replicas the rest, while heartbeats take half the machine.
+
+On a busy server nearly every scan of a start was overdue, and each then listed 1,024 regions of other stores: a tenth of the profile. A scan is now divided only if its first two regions are its store's.
+
+A start still looks up each region, since the first store heard may be the wrong one. Listing the map was expected to cost a tenth as much. It did end the lookups, and on two cores it was 4 s quicker. But its one goroutine
+set the pace, the server visited each region twice, and the replicas' CPU hardly fell.
