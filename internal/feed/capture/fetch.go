@@ -224,7 +224,7 @@ func (f *fetch) startIdle(ctx context.Context, head *visit) {
 // receive takes in the end of a scan.
 func (f *fetch) receive(c *call) {
 	f.asking--
-	if f.held += c.visit.receive(c); c.visit.err == nil {
+	if f.held += c.receive(c); c.err == nil {
 		f.idle = append(f.idle, c.visit)
 	}
 }

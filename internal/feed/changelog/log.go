@@ -58,8 +58,9 @@ type Log struct {
 	first            uint64
 	// lost is the newest timestamp in any block that is neither in memory nor on disk.
 	lost region.Timestamp
-	// failedReads counts those of the disk.
+	// failedReads counts those of the disk's present trouble. The log ended at failedAt when that began.
 	failedReads int
+	failedAt    uint64
 	// bases is where each key's capture began, and rebased counts its changes. stoppedBase is the
 	// latest base of any keys stopped.
 	bases       *keymap.Map[region.Timestamp]

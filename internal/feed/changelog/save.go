@@ -137,6 +137,9 @@ func (l *Log) distrust(s *segment) {
 	if l.segments[l.segmentAt(s.first)].segment != s {
 		return
 	}
+	if s.first >= l.failedAt {
+		l.failedReads, l.failedAt = 0, l.end()
+	}
 	next := s.first
 	for range 1 << min(l.failedReads, 20) {
 		i := l.segmentAt(next)
