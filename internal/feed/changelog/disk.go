@@ -50,6 +50,7 @@ type storage interface {
 	io.ReaderAt
 	io.WriterAt
 	io.Closer
+	Fd() uintptr
 	Stat() (os.FileInfo, error)
 }
 
