@@ -75,6 +75,8 @@ func (*counter) AllowedFor(uint64) bool { return true }
 
 func (c *counter) Version() int { return c.version }
 
+func (*counter) Expect(uint64, []byte) {}
+
 func (c *counter) Lost(waiter any, err error) {
 	for _, w := range waiter.([]*write) {
 		w.done <- err

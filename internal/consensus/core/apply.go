@@ -21,6 +21,7 @@ func (c *Core) dispatch(m *pb.Message) {
 	for i, e := range entries {
 		c.raft.dispatched = position(e)
 		c.snapshots.countEntry(e)
+		c.config.Machine.Expect(e.GetIndex(), payload(e))
 		waiters[i] = c.proposals.takeWaiter(position(e))
 		if e.GetType() == pb.EntryConfChange {
 			c.reconfig.applyCommitted(e)

@@ -92,6 +92,13 @@ func (m *Map) publishAndUnlock(rerouted []uint64) (kept uint64) {
 	return kept
 }
 
+// Guess fills in a hint for each report, for Writer.Hinted. Any goroutine may call it.
+func (m *Map) Guess(reports []region.Report, hints []regiontree.Hint) {
+	epoch := m.published.Pin()
+	defer epoch.Unpin()
+	epoch.State.Guess(reports, hints)
+}
+
 // Writer changes the map during one log entry. The reports given to it must have passed
 // region.Report.Validate or region.ValidatePieces, and are only borrowed.
 type Writer struct {
@@ -110,13 +117,8 @@ func (w *Writer) Reset(keys region.Range) regiontree.Reset {
 	return done
 }
 
-// Guess fills in a hint for each report.
-func (w *Writer) Guess(reports []region.Report, hints []regiontree.Hint) {
-	w.tree.Guess(reports, hints)
-}
-
 // Hinted judges and applies independent reports, short or full, in order, and fills in one verdict
-// for each. hints are what Guess gave for the reports, at any earlier time.
+// for each. hints are what Map.Guess gave for the reports, at any earlier position.
 func (w *Writer) Hinted(reports []region.Report, hints []regiontree.Hint, verdicts []region.Verdict) {
 	w.tree.Hinted(reports, hints, verdicts)
 }

@@ -1,7 +1,6 @@
 package regiontree
 
 import (
-	"bytes"
 	"cmp"
 	"math"
 	"slices"
@@ -11,74 +10,13 @@ import (
 	"quarry.example/quarry/server/internal/replica/slab"
 )
 
-const guessGroup = 2 * slab.WarmGroup
-
-// Hint is a guess at the slot of a report's region or, for a new one, of the span where it starts. A wrong one costs only time.
-type Hint = uint32
-
 // Heartbeats judges and applies independent reports in order, and fills in their verdicts.
 func (t *Tree) Heartbeats(reports []region.Report, verdicts []region.Verdict) {
 	var hints [slab.WarmGroup]Hint
 	for group := range slices.Chunk(reports, slab.WarmGroup) {
-		t.Guess(group, hints[:])
+		t.live().Guess(group, hints[:])
 		t.Hinted(group, hints[:], verdicts)
 		verdicts = verdicts[len(group):]
-	}
-}
-
-// Guess fills in a hint for each report.
-func (t *Tree) Guess(reports []region.Report, hints []Hint) {
-	for start := 0; start < len(reports); start += guessGroup {
-		t.guessByID(reports[start:min(start+guessGroup, len(reports))], hints[start:])
-	}
-	t.guessByKey(reports, hints[:len(reports)])
-}
-
-// guessByKey finds where new regions start. Searching for many together overlaps the cache misses, which
-// are most of a first load. One that continues the report before it, as a split's pieces do, needs no search.
-func (t *Tree) guessByKey(reports []region.Report, hints []Hint) {
-	var places [keytree.MaxSeeks]int
-	var keys [keytree.MaxSeeks][]byte
-	var spots [keytree.MaxSeeks]keytree.Spot
-	for next := 0; next < len(hints); {
-		count := 0
-		for ; next < len(hints) && count < len(keys); next++ {
-			if hints[next] != 0 || reports[next].Short {
-				continue
-			}
-			if start := reports[next].Range.Start; next == 0 || !bytes.Equal(start, reports[next-1].Range.End) {
-				places[count], keys[count] = next, start
-				count++
-			}
-		}
-		t.order.SeekMany(keys[:count], spots[:])
-		for i, place := range places[:count] {
-			hints[place] = spots[i].Slot
-		}
-	}
-}
-
-// guessByID finds the regions that the map has. A heartbeat is two dependent cache misses and little
-// else, and this is the first.
-func (t *Tree) guessByID(reports []region.Report, hints []Hint) {
-	var hashes, buckets [guessGroup]uint32
-	var places [guessGroup]uint8
-	for i := range reports {
-		hashes[i] = t.ids.hash(reports[i].ID)
-		buckets[i], places[i] = t.ids.home(hashes[i]), uint8(i)
-	}
-	// Those that lie past a full bucket go round again.
-	for left := len(reports); left > 0; {
-		searched := places[:left]
-		t.ids.buckets.Warm(buckets[:left])
-		left = 0
-		for i, place := range searched {
-			b := t.ids.buckets.At(buckets[i])
-			if hints[place] = b.guess(hashes[place]); hints[place] == 0 && b.isFull() {
-				buckets[left], places[left] = following(buckets[i]), place
-				left++
-			}
-		}
 	}
 }
 

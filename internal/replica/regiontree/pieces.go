@@ -52,8 +52,9 @@ func (t *Tree) judgeWhole(pieces []region.Report) error {
 	joined := false
 	for i := range pieces {
 		piece := &pieces[i]
-		if i%guessGroup == 0 {
-			t.guessByID(pieces[i:min(i+guessGroup, len(pieces))], make([]Hint, guessGroup))
+		// This only fetches the buckets of a long split, which have left the cache since its entry was read.
+		if i%guessGroup == 2 {
+			t.live().guessByID(pieces[i:min(i+guessGroup, len(pieces))], make([]Hint, guessGroup))
 		}
 		var ruling ruling
 		own := t.slotOf(piece.ID)

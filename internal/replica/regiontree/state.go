@@ -40,9 +40,16 @@ func (t *Tree) Reclaim(oldest *State) (kept uint64) {
 	return t.order.Reclaim(&oldest.Keys) + t.records.Reclaim(&oldest.records) + t.peers.Reclaim(&oldest.peers) + t.ids.buckets.Reclaim(&oldest.buckets)
 }
 
-// spanAt returns a copy of a slot's span as it is now, in the middle of an entry too.
+// live returns a State for finding spans in the middle of an entry, until the next change.
+func (t *Tree) live() *State {
+	s := &t.present
+	s.Keys, s.records, s.peers, s.stores, s.layout, s.buckets = t.order.View, t.records.Live(), t.peers.Blocks, t.stores.ids, t.ids.idLayout, t.ids.buckets.Live()
+	return s
+}
+
+// spanAt returns a copy of a slot's span as it is now.
 func (t *Tree) spanAt(slot uint32) (span region.Span) {
-	view := View{state: &State{Keys: t.order.View, records: t.records.Live(), peers: t.peers.Blocks, stores: t.stores.ids}, record: *t.records.At(slot)}
+	view := View{state: t.live(), record: *t.records.At(slot)}
 	view.bySlot(slot, &span)
 	return span
 }

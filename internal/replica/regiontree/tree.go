@@ -60,6 +60,7 @@ type Tree struct {
 	carving bool
 
 	// Working space for judging.
+	present State
 	members members
 	cursor  keytree.Cursor
 	overlap overlap

@@ -23,6 +23,7 @@ import (
 var (
 	benchRegions = flag.Int("regions", 2_000_000, "how many regions the benchmarks load")
 	benchPrefix  = flag.Int("prefix", 0, "how many more bytes all keys share")
+	benchAhead   = flag.Bool("ahead", true, "read an entry that is due while the last is applied")
 	benchHot     = flag.Int("hot", 1, "splits fall in one part of the keys in this many")
 	// Stores that report their regions in key order, 64 at a time, fill about this stretch together.
 	benchStretch = flag.Int("stretch", 64*benchStores, "how many neighbouring regions the stores load in turn")
@@ -92,6 +93,14 @@ func (t *traffic) load(l *log) (applying, indexing time.Duration) {
 		require.NoError(l, l.message(RegisterStore, &quarryv1.RegisterStoreRequest{Store: &quarryv1.Store{Id: id + 1, Address: "s:1"}}))
 	}
 	l.counters.LastID = 1 << 40
+	var waiting []byte
+	queue := func(entry []byte) {
+		if *benchAhead {
+			l.Expect(l.position+2, entry)
+		}
+		applied, indexed := applyAndIndex(l, waiting)
+		applying, indexing, waiting = applying+applied, indexing+indexed, entry
+	}
 	for first := 0; first < t.grid.Regions; first += *benchStretch {
 		var order []int
 		for _, store := range t.rng.Perm(benchStores) {
@@ -104,10 +113,10 @@ func (t *traffic) load(l *log) (applying, indexing time.Duration) {
 			for _, i := range group {
 				e.Add(new(t.full(first+i)), false)
 			}
-			applied, indexed := applyAndIndex(l, entryOf(l.now, e.Buf))
-			applying, indexing = applying+applied, indexing+indexed
+			queue(entryOf(l.now, e.Buf))
 		}
 	}
+	queue(nil)
 	return applying, indexing
 }
 
@@ -230,10 +239,13 @@ func contend(b *testing.B, l *log, t *traffic, millions int, snapshots bool) {
 	reports := t.frames * frameReports
 	b.ResetTimer()
 	due := time.Now()
-	for _, entry := range entries {
-		due = due.Add(time.Duration(reports) * time.Microsecond / time.Duration(millions))
+	for i, entry := range entries {
+		period := time.Duration(reports) * time.Microsecond / time.Duration(millions)
+		due = due.Add(period)
 		time.Sleep(time.Until(due))
-		l.position++
+		if l.position++; *benchAhead && i+1 < len(entries) && time.Since(due) > period {
+			l.Expect(l.position+1, entries[i+1])
+		}
 		if _, err := l.Apply(l.position, entry, true); err != nil {
 			b.Fatal(err)
 		}

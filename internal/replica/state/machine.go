@@ -37,13 +37,13 @@ type Machine struct {
 	// hidesMap says, for them too, that the cluster is closed and has claims.
 	hidesMap atomic.Bool
 
-	// The rest is working space for one entry. hints and verdicts have the indexes of batch.Reports.
-	commands []command
-	batch    wire.ReportBatch
-	hints    []regiontree.Hint
+	ahead lookahead
+
+	// The rest is working space for one entry. verdicts has the indexes of batch.Reports.
+	prepared
 	verdicts []region.Verdict
 	breaks   []runBreak
-	// writer is set while the map is locked, and explaining if the results are wanted.
+	// writer is set while the map changes, and explaining if the results are wanted.
 	writer     *regionmap.Writer
 	explaining bool
 	// replyStart is where the answer to the present command starts in replies.
@@ -75,18 +75,16 @@ func (m *Machine) Apply(position uint64, entry []byte, explain bool) ([]Result, 
 		m.Map.Pass(position)
 		return nil, nil
 	}
-	version, now, commands, err := openEntry(entry)
 	m.results, m.replies = spoil.Slice(m.results), wire.Recycle(m.replies)
-	if err == nil {
-		version = max(version, m.version)
-		err = m.prepare(version, &commands)
-	}
-	if err != nil {
+	if err := m.read(position, entry); err != nil {
 		return nil, fmt.Errorf("log entry %d cannot be applied: %w", position, err)
 	}
+	version, count := m.entryVersion, len(m.batch.Reports)
 	m.enterVersion(version)
+	clear(m.breaks)
+	m.breaks, m.verdicts = m.breaks[:0], slices.Grow(m.verdicts[:0], count)[:count]
 	m.results = slices.Grow(m.results, len(m.commands))[:len(m.commands)]
-	s := rules.Step{Position: position, Version: version, Now: now}
+	s := rules.Step{Position: position, Version: version, Now: m.stamp}
 	if m.explaining = explain; version == Version5 {
 		s.Rank = m.old.Rank(position)
 	}
@@ -136,7 +134,7 @@ func (m *Machine) runOnTables(s rules.Step) (forMap bool) {
 	return forMap
 }
 
-// changeMap runs the rest of an entry under the map's lock.
+// changeMap runs the rest of an entry, and then publishes the map.
 func (m *Machine) changeMap(s rules.Step) {
 	var displaced []region.Region
 	reset := false
@@ -144,7 +142,6 @@ func (m *Machine) changeMap(s rules.Step) {
 		m.writer = w
 		w.Upgrade(regiontree.Rules(s.Version))
 		w.Pardon(m.pardons)
-		w.Guess(m.batch.Reports, m.hints)
 		for i := range m.commands {
 			if c := &m.commands[i]; c.forMap {
 				m.results[i] = m.run(s, c)

@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/server/internal/replica/regionmap"
+	"quarry.example/quarry/server/internal/replica/regiontree"
 	"quarry.example/quarry/server/internal/replica/state/once"
 )
 
@@ -15,7 +17,7 @@ type command struct {
 	payload []byte
 	// write is set once a try of it has been unwrapped into this command.
 	write *once.Write
-	// forMap says that it runs under the map's lock.
+	// forMap says that it runs while the map changes.
 	forMap bool
 	// The rest is for Reports: what is wrong with the payload, or else its part of the entry's batch.
 	malformed  error
@@ -28,14 +30,27 @@ type command struct {
 	idsLeft bool
 }
 
-// prepare reads an entry's commands into m.commands and its reports into m.batch.
-func (m *Machine) prepare(version Version, entry *wire.Decoder) error {
+// prepared is an entry that has been read. hints has the indexes of batch.Reports.
+type prepared struct {
+	entryVersion Version
+	stamp        int64
+	commands     []command
+	batch        wire.ReportBatch
+	hints        []regiontree.Hint
+}
+
+// prepare reads an entry that follows one of the given version, and does all that needs neither the tables nor a change to the map.
+func (p *prepared) prepare(inForce Version, data []byte, regions *regionmap.Map) error {
+	version, stamp, entry, err := openEntry(data)
+	if err != nil {
+		return err
+	}
+	version = max(version, inForce)
 	// A command keeps its whole entry alive.
-	clear(m.commands)
-	clear(m.breaks)
-	m.commands, m.breaks = m.commands[:0], m.breaks[:0]
-	m.batch.Reset()
-	m.batch.NoRoles = version < Version6
+	clear(p.commands)
+	p.entryVersion, p.stamp, p.commands = version, stamp, p.commands[:0]
+	p.batch.Reset()
+	p.batch.NoRoles = version < Version6
 	for entry.More() {
 		kind, payload := entry.Uint(), entry.Bytes()
 		if err := entry.Err(); err != nil {
@@ -44,14 +59,15 @@ func (m *Machine) prepare(version Version, entry *wire.Decoder) error {
 		if kind > math.MaxUint8 || !KnownAt(Kind(kind), version) {
 			return fmt.Errorf("it holds a command of kind %d, which this version of Quarry does not know at cluster version %d", kind, version)
 		}
-		c := command{kind: Kind(kind), payload: payload, first: len(m.batch.Reports)}
+		c := command{kind: Kind(kind), payload: payload, first: len(p.batch.Reports)}
 		if c.kind == Reports {
-			c.malformed = m.batch.Append(payload)
+			c.malformed = p.batch.Append(payload)
 		}
-		c.end = len(m.batch.Reports)
-		m.commands = append(m.commands, c)
+		c.end = len(p.batch.Reports)
+		p.commands = append(p.commands, c)
 	}
-	count := len(m.batch.Reports)
-	m.hints, m.verdicts = slices.Grow(m.hints[:0], count)[:count], slices.Grow(m.verdicts[:0], count)[:count]
+	count := len(p.batch.Reports)
+	p.hints = slices.Grow(p.hints[:0], count)[:count]
+	regions.Guess(p.batch.Reports, p.hints)
 	return nil
 }

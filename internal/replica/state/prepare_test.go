@@ -1,7 +1,9 @@
 package state
 
 import (
+	"bufio"
 	"bytes"
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -50,6 +52,41 @@ func TestLargeEntryActsAsItsCommandsDoOneByOne(t *testing.T) {
 		require.Equal(t, apart.snapshot(), together.snapshot())
 	}
 	require.Greater(t, together.Map.Stats().Regions, uint64(50))
+}
+
+// Entries are read ahead across short ones, a change of version, and a restore that skips some.
+func TestReadingAheadChangesNoOutcome(t *testing.T) {
+	eager, plain, world := newLogAt(t, Version5), newLogAt(t, Version5), regionmodel.NewWorld(1, 300).WithRoles(1)
+	entries, first := make([][]byte, 40), plain.position+1
+	for i := range entries {
+		for len(entries[i]) <= aheadBytes*min(i%5, 1) {
+			entries[i] = AppendCommand(entries[i], Reports, encodeMessage(world.Next()))
+		}
+		// The version in force is the highest so far.
+		Stamp(entries[i], Version5, plain.now)
+	}
+	Stamp(entries[20], Version6, plain.now)
+	for i, entry := range entries {
+		eager.Expect(first+uint64(i), entry)
+	}
+	readAhead := 0
+	for i, entry := range entries {
+		position := first + uint64(i)
+		want, err := plain.Apply(position, entry, true)
+		require.NoError(t, err)
+		if i == 20 || i == 32 {
+			require.NoError(t, eager.Restore(position, bufio.NewReader(bytes.NewReader(plain.snapshot()))))
+			continue
+		}
+		if eager.ahead.position == position {
+			readAhead++
+		}
+		got, err := eager.Apply(position, entry, true)
+		require.NoError(t, err)
+		require.Equal(t, fmt.Sprint(want), fmt.Sprint(got), "entry %d", i)
+	}
+	require.Equal(t, plain.snapshot(), eager.snapshot())
+	require.Greater(t, readAhead, 25)
 }
 
 func encodeMessage(message regionmodel.Message) []byte {

@@ -18,7 +18,7 @@ func keysToReset(request *quarryv1.ResetRangeRequest) (region.Range, error) {
 	return keys, refusal.Invalid.If(keys.Validate())
 }
 
-// beforeReset does the tables' part of a reset, which cannot be done under the map's lock.
+// beforeReset does the tables' part of a reset, which cannot be done while the map changes.
 func (m *Machine) beforeReset(_ rules.Step, payload []byte) {
 	request := new(quarryv1.ResetRangeRequest)
 	if proto.Unmarshal(payload, request) != nil {

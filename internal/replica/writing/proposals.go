@@ -160,6 +160,9 @@ func (p *proposals) release(b *batch) {
 	}
 }
 
+// Expect is the state's.
+func (p *proposals) Expect(index uint64, data []byte) { p.state.Expect(index, data) }
+
 // Apply runs a committed entry, and only then answers its askers.
 func (p *proposals) Apply(index uint64, data []byte, waiter any) error {
 	b, mine := waiter.(*batch)
