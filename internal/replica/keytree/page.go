@@ -47,7 +47,7 @@ func (p *page) copyTo(block []byte) {
 // warm fetches a stored page's first cache lines together, which are all of one with ordinary keys.
 func (p *page) warm() {
 	const warmBytes = 1024
-	slab.PrefetchBytes(unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(p.headers))), min(p.size(), warmBytes)))
+	slab.Prefetch(unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(p.headers))), min(p.size(), warmBytes)))
 }
 
 func (p *page) appendSlots(dst []uint32) []uint32 {

@@ -95,13 +95,28 @@ func (s *Sums) Add(id Leaf, delta Weight) {
 	}
 }
 
-// Warm fetches what Add needs for some leaves, which it overwrites. Higher nodes are few enough to stay in the cache.
-func (s *Sums) Warm(ids []Leaf) {
-	s.nodes.Warm(ids)
-	for i, id := range ids {
-		ids[i] = s.nodes.At(id).parent
+// Size is the part of a Weight that a heartbeat changes.
+type Size struct {
+	Bytes, Keys uint64
+}
+
+// Resize is Add for many changes of size, and overwrites its arguments. Each is a chain of cache misses from its leaf to the
+// root, so they climb together, a level at a time.
+func (s *Sums) Resize(ids []Leaf, deltas []Size) {
+	for len(ids) > 0 {
+		s.nodes.Warm(ids)
+		left := 0
+		for i, id := range ids {
+			n, delta := s.nodes.At(id), deltas[i]
+			n.bytes += delta.Bytes
+			n.keys += delta.Keys
+			if n.parent != 0 {
+				ids[left], deltas[left] = n.parent, delta
+				left++
+			}
+		}
+		ids = ids[:left]
 	}
-	s.nodes.Warm(ids)
 }
 
 // Total returns the weight of every slot together.

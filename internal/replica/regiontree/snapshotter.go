@@ -126,7 +126,7 @@ func (c *Snapshotter) Step(dst []byte) (_ []byte, more bool) {
 	c.aside.Warm(c.group)
 	c.state.Warm(c.group)
 	for _, slot := range c.group {
-		slab.PrefetchBytes(c.arena.Bytes(*c.aside.At(slot)))
+		slab.Prefetch(c.arena.Bytes(*c.aside.At(slot)))
 	}
 	for i := range leaves {
 		for leaf, more := &c.leaves[i], true; more; more = leaf.NextInLeaf() {

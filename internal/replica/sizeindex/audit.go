@@ -42,8 +42,8 @@ func (s *sums) check() error {
 		if got := s.sizes.Weigh(s.audited); got != want {
 			return fmt.Errorf("slot %d weighs %+v in the index and %+v in the tree", s.audited, got, want)
 		}
-		credit(s.ahead, state, place, keytree.Weight{}.Minus(want))
-		credit(s.behind, state, place, want)
+		s.ahead.credit(state, place, keytree.Weight{}.Minus(want))
+		s.behind.credit(state, place, want)
 	}
 	for ; uint64(s.auditedNodes)*uint64(state.Slots()) < uint64(s.audited)*uint64(s.order.Nodes()); s.auditedNodes++ {
 		if !s.order.AddsUp(s.auditedNodes) {
@@ -53,9 +53,9 @@ func (s *sums) check() error {
 	if s.audited < state.Slots() {
 		return nil
 	}
-	for number, left := range s.ahead {
-		if left != (storeTotal{}) {
-			return fmt.Errorf("the total of store %d has %+v more than its regions", state.Stores()[number], left)
+	for number, left := range s.ahead.rest {
+		if left != (storeTotal{}) || s.ahead.peerBytes[number] != 0 {
+			return fmt.Errorf("the total of store %d is not the sum of its regions", state.Stores()[number])
 		}
 	}
 	s.ahead, s.behind, s.audited, s.auditedNodes = s.behind, s.ahead, 0, 0

@@ -304,10 +304,10 @@ func TestAuditFindsAPlantedMismatchAndRebuilds(t *testing.T) {
 			r.apply(regionmodel.Grid{}.Heartbeat(5, 2))
 			r.sums.from = r.source()
 		},
-		"size":       func(r *rig) { r.sums.sizes.At(slot).bytes++ },
-		"leader":     func(r *rig) { r.sums.ahead[7].leaderRegions++ },
+		"size":       func(r *rig) { r.sums.sizes.At(slot).Bytes++ },
+		"leader":     func(r *rig) { r.sums.ahead.rest[7].leaderRegions++ },
 		"lost span":  func(r *rig) { *r.sums.sizes.kinds.At(slot) = regiontree.Unused },
-		"store sums": func(r *rig) { r.sums.ahead[7].peerBytes++ },
+		"store sums": func(r *rig) { r.sums.ahead.peerBytes[7]++ },
 		"subtree sums that cancel out": func(r *rig) {
 			r.sums.order.Add(leafOf(r, slot), keytree.Weight{Bytes: 1})
 			r.sums.order.Add(leafOf(r, 1), keytree.Weight{}.Minus(keytree.Weight{Bytes: 1}))
@@ -336,7 +336,7 @@ func TestRunAuditsByItself(t *testing.T) {
 		r := newRig(t)
 		r.load(1000)
 		r.build()
-		r.sums.sizes.At(900).keys++
+		r.sums.sizes.At(900).Keys++
 		defer r.startWorker()()
 		time.Sleep(time.Second)
 		synctest.Wait()

@@ -41,11 +41,11 @@ func (x *Index) CutSome(ctx context.Context, minPosition uint64, r region.Range,
 // or later.
 func (x *Index) StoreTotals(ctx context.Context, minPosition uint64) (totals []region.StoreTotal, position uint64, err error) {
 	position, err = x.read(ctx, progress{position: minPosition, storeTotals: true}, func(s *sums) {
-		totals = make([]region.StoreTotal, 0, len(s.ahead))
-		for number, a := range s.ahead {
-			if b := s.behind[number]; a.peerRegions+b.peerRegions > 0 {
+		totals = make([]region.StoreTotal, 0, len(s.ahead.rest))
+		for number, a := range s.ahead.rest {
+			if b := s.behind.rest[number]; a.peerRegions+b.peerRegions > 0 {
 				totals = append(totals, region.StoreTotal{
-					Store: s.from.Stores()[number], PeerBytes: a.peerBytes + b.peerBytes, PeerRegions: uint64(a.peerRegions + b.peerRegions),
+					Store: s.from.Stores()[number], PeerBytes: s.ahead.peerBytes[number] + s.behind.peerBytes[number], PeerRegions: uint64(a.peerRegions + b.peerRegions),
 					LeaderBytes: a.leaderBytes + b.leaderBytes, LeaderKeys: a.leaderKeys + b.leaderKeys, LeaderRegions: uint64(a.leaderRegions + b.leaderRegions),
 				})
 			}
@@ -118,7 +118,7 @@ func (s *sums) nearestRank(cursor *keytree.Cursor, from, to keytree.Weight, n ui
 	}
 	target := from.Bytes + (to.Bytes-from.Bytes)/n
 	before := cursor.Select(s.order, bytesOf, target)
-	if target-before.Bytes > s.sizes.At(cursor.Slot).bytes/2 {
+	if target-before.Bytes > s.sizes.At(cursor.Slot).Bytes/2 {
 		return before.Regions + 1
 	}
 	return before.Regions

@@ -16,7 +16,7 @@ type sums struct {
 	sizes sizes
 	order *keytree.Sums
 	// A store's total is in two parts, by its number: for the slots that the audit's pass has yet to reach, and for those below audited.
-	ahead, behind []storeTotal
+	ahead, behind totals
 	audited       uint32
 	// auditedNodes is how far the pass has come among the nodes.
 	auditedNodes uint32
@@ -26,23 +26,31 @@ type sums struct {
 	reloads int
 }
 
-type storeTotal struct {
-	peerBytes, leaderBytes, leaderKeys uint64
-	peerRegions, leaderRegions         uint32
+// totals has the stores', by their numbers. A heartbeat changes only the bytes of its other peers, so those lie close together.
+type totals struct {
+	peerBytes []uint64
+	rest      []storeTotal
 }
 
-type size struct {
-	bytes, keys uint64
+type storeTotal struct {
+	leaderBytes, leaderKeys    uint64
+	peerRegions, leaderRegions uint32
+}
+
+func (t *totals) grow(stores int) {
+	for len(t.rest) < stores {
+		t.peerBytes, t.rest = append(t.peerBytes, 0), append(t.rest, storeTotal{})
+	}
 }
 
 // sizes keeps the kinds apart, since a heartbeat does not change them.
 type sizes struct {
-	slab.Array[size]
+	slab.Array[keytree.Size]
 	kinds slab.Array[regiontree.Kind]
 }
 
 func (s *sizes) Weigh(slot uint32) keytree.Weight {
-	return s.kinds.At(slot).Weight(s.At(slot).bytes, s.At(slot).keys)
+	return s.kinds.At(slot).Weight(s.At(slot).Bytes, s.At(slot).Keys)
 }
 
 func (s *sizes) Warm(slots [keytree.Fanout]uint32, count int) {
@@ -52,7 +60,7 @@ func (s *sizes) Warm(slots [keytree.Fanout]uint32, count int) {
 
 func newSums(from Pinned) *sums {
 	s := &sums{from: from}
-	s.sizes = sizes{slab.NewArray[size](&s.pool), slab.NewArray[regiontree.Kind](&s.pool)}
+	s.sizes = sizes{slab.NewArray[keytree.Size](&s.pool), slab.NewArray[regiontree.Kind](&s.pool)}
 	s.order = keytree.NewSums(&s.pool, &from.Keys, &s.sizes)
 	return s
 }
@@ -61,9 +69,8 @@ func newSums(from Pinned) *sums {
 func (s *sums) grow(state *regiontree.State) {
 	s.sizes.Grow(min(s.loaded, state.Slots()))
 	s.sizes.kinds.Grow(s.sizes.Len())
-	for len(s.ahead) < len(state.Stores()) {
-		s.ahead, s.behind = append(s.ahead, storeTotal{}), append(s.behind, storeTotal{})
-	}
+	s.ahead.grow(len(state.Stores()))
+	s.behind.grow(len(state.Stores()))
 }
 
 // follow reloads the slots that have become dirty by a later state, which it keeps in place of the last.
@@ -107,47 +114,50 @@ func (s *sums) extend() (more bool) {
 
 // reload makes a few slots as they are in a state. Until now they have counted in the given places.
 func (s *sums) reload(state *regiontree.State, slots []uint32, places []regiontree.Place) {
-	var leaves [slab.WarmGroup]keytree.Leaf
-	for i := range slots {
-		leaves[i] = places[i].Leaf
-	}
+	leaves, deltas := make([]keytree.Leaf, 0, slab.WarmGroup), make([]keytree.Size, 0, slab.WarmGroup)
 	s.sizes.Array.Warm(slots)
 	state.Warm(slots)
-	s.order.Warm(leaves[:len(slots)])
 	s.reloads += len(slots)
 	for i, slot := range slots {
 		held := s.sizes.At(slot)
 		place, bytes, keys := state.Load(slot)
-		if place == places[i] {
-			s.add(state, slot, place, keytree.Weight{Bytes: bytes - held.bytes, Keys: keys - held.keys})
+		if place == places[i] && place.Kind == regiontree.Region {
+			delta := keytree.Size{Bytes: bytes - held.Bytes, Keys: keys - held.Keys}
+			leaves, deltas = append(leaves, place.Leaf), append(deltas, delta)
+			s.totalsOf(slot).credit(state, place, keytree.Weight{Bytes: delta.Bytes, Keys: delta.Keys})
 		} else {
-			s.add(s.from.State, slot, places[i], keytree.Weight{}.Minus(places[i].Kind.Weight(held.bytes, held.keys)))
+			s.add(s.from.State, slot, places[i], keytree.Weight{}.Minus(places[i].Kind.Weight(held.Bytes, held.Keys)))
 			s.add(state, slot, place, place.Kind.Weight(bytes, keys))
 			*s.sizes.kinds.At(slot) = place.Kind
 		}
-		*held = size{bytes, keys}
+		*held = keytree.Size{Bytes: bytes, Keys: keys}
 	}
+	s.order.Resize(leaves, deltas)
 }
 
 // add counts more weight for a slot, in a place that it has in a state.
 func (s *sums) add(state *regiontree.State, slot uint32, place regiontree.Place, delta keytree.Weight) {
 	s.order.Add(place.Leaf, delta)
-	totals := s.ahead
-	if slot < s.audited {
-		totals = s.behind
-	}
-	credit(totals, state, place, delta)
+	s.totalsOf(slot).credit(state, place, delta)
 }
 
-func credit(totals []storeTotal, state *regiontree.State, place regiontree.Place, delta keytree.Weight) {
+func (s *sums) totalsOf(slot uint32) *totals {
+	if slot < s.audited {
+		return &s.behind
+	}
+	return &s.ahead
+}
+
+func (t *totals) credit(state *regiontree.State, place regiontree.Place, delta keytree.Weight) {
 	count, leader := state.Voters(place)
 	for i := range count {
-		total := &totals[state.Voter(place, i)]
-		total.peerBytes += delta.Bytes
-		total.peerRegions += uint32(delta.Regions)
+		store := state.Voter(place, i)
+		if t.peerBytes[store] += delta.Bytes; delta.Regions != 0 {
+			t.rest[store].peerRegions += uint32(delta.Regions)
+		}
 	}
 	if count > 0 {
-		total := &totals[state.Voter(place, leader)]
+		total := &t.rest[state.Voter(place, leader)]
 		total.leaderBytes += delta.Bytes
 		total.leaderKeys += delta.Keys
 		total.leaderRegions += uint32(delta.Regions)

@@ -2,13 +2,12 @@ package slab
 
 import "unsafe"
 
-// Prefetch has the processor fetch an item while the caller goes on. Work on scattered items is
+// Prefetch has the processor fetch some items while the caller goes on. Work on scattered items is
 // cache misses and little else, and these overlap only if a tight loop asks for many items before any is
 // used: on a virtual machine even a prefetch waits for its page's address to be translated.
-func Prefetch[T any](item *T) { prefetch(unsafe.Pointer(item), unsafe.Sizeof(*item)) }
-
-// PrefetchBytes is Prefetch for a run of bytes.
-func PrefetchBytes(b []byte) { prefetch(unsafe.Pointer(unsafe.SliceData(b)), uintptr(len(b))) }
+func Prefetch[T any](items []T) {
+	prefetch(unsafe.Pointer(unsafe.SliceData(items)), uintptr(len(items))*unsafe.Sizeof(items[0]))
+}
 
 // PrefetchAll is Prefetch for many items of up to 128 bytes. With no other work between them, more of their misses overlap.
 func PrefetchAll[T any](items []*T) {

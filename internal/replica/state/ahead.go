@@ -7,19 +7,24 @@ const (
 	aheadBytes = 4 << 10
 	// maxExpected is how many entries are remembered. Any beyond that are read when they are applied.
 	maxExpected = 4096
+	// aheadEntries is how many are read ahead. With only one, applying would often wait for it, and wake on a core with cold caches.
+	aheadEntries = 3
 )
 
-// lookahead reads the next entry on another goroutine, while this one is applied. That changes no outcome.
+// lookahead reads the next entries on other goroutines, while this one is applied. That changes no outcome.
 type lookahead struct {
 	mu       sync.Mutex
 	expected []expectedEntry
+	readers  [aheadEntries]aheadReader
+}
 
-	// read has the entry at position, or 0, as it is under version, once reading is done.
-	reading  sync.WaitGroup
+// aheadReader has, once it is done, the entry at position as it reads after one of version.
+type aheadReader struct {
+	done     sync.WaitGroup
 	position uint64
 	version  Version
-	read     prepared
-	err      error
+	prepared
+	err error
 }
 
 type expectedEntry struct {
@@ -39,18 +44,28 @@ func (m *Machine) Expect(position uint64, entry []byte) {
 
 // read prepares the entry at position, unless that has been done, and starts on the next.
 func (m *Machine) read(position uint64, entry []byte) (err error) {
-	a := &m.ahead
-	if a.reading.Wait(); a.position == position && a.version == m.version {
-		m.prepared, a.read, err = a.read, m.prepared, a.err
-	} else {
+	found := false
+	for i := range m.ahead.readers {
+		if r := &m.ahead.readers[i]; r.position == position && r.version == m.version {
+			r.done.Wait()
+			m.prepared, r.prepared, r.position, err, found = r.prepared, m.prepared, 0, r.err, true
+		}
+	}
+	if !found {
 		err = m.prepare(m.version, entry, m.Map)
 	}
-	if a.position > position {
-		return err
-	}
-	if next, found := a.after(position); found {
-		a.position, a.version = next.position, m.entryVersion
-		a.reading.Go(func() { a.err = a.read.prepare(a.version, next.entry, m.Map) })
+	for i := range m.ahead.readers {
+		r := &m.ahead.readers[i]
+		if r.position > position {
+			continue
+		}
+		next, found := m.ahead.after(position)
+		if !found {
+			break
+		}
+		r.done.Wait()
+		r.position, r.version = next.position, m.entryVersion
+		r.done.Go(func() { r.err = r.prepare(r.version, next.entry, m.Map) })
 	}
 	return err
 }

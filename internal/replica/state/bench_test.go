@@ -239,12 +239,14 @@ func contend(b *testing.B, l *log, t *traffic, millions int, snapshots bool) {
 	reports := t.frames * frameReports
 	b.ResetTimer()
 	due := time.Now()
+	expected := 0
 	for i, entry := range entries {
 		period := time.Duration(reports) * time.Microsecond / time.Duration(millions)
 		due = due.Add(period)
 		time.Sleep(time.Until(due))
-		if l.position++; *benchAhead && i+1 < len(entries) && time.Since(due) > period {
-			l.Expect(l.position+1, entries[i+1])
+		l.position++
+		for expected = max(expected, i+1); *benchAhead && expected < min(len(entries), i+8) && time.Since(due) > time.Duration(expected-i)*period; expected++ {
+			l.Expect(l.position+uint64(expected-i), entries[expected])
 		}
 		if _, err := l.Apply(l.position, entry, true); err != nil {
 			b.Fatal(err)

@@ -78,8 +78,10 @@ func TestReadingAheadChangesNoOutcome(t *testing.T) {
 			require.NoError(t, eager.Restore(position, bufio.NewReader(bytes.NewReader(plain.snapshot()))))
 			continue
 		}
-		if eager.ahead.position == position {
-			readAhead++
+		for j := range aheadEntries {
+			if eager.ahead.readers[j].position == position {
+				readAhead++
+			}
 		}
 		got, err := eager.Apply(position, entry, true)
 		require.NoError(t, err)

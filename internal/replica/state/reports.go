@@ -6,6 +6,7 @@ import (
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/replica/slab"
 	"quarry.example/quarry/server/internal/replica/state/rules"
 )
 
@@ -22,6 +23,8 @@ func (m *Machine) checkReports(s rules.Step, c *command) {
 		return
 	}
 	reports, first := m.batch.Reports, len(m.breaks)
+	// Another core may have decoded them.
+	slab.Prefetch(reports[c.first:c.end])
 	var heard uint64
 	for start, end := c.first, c.first+1; start < c.end; start, end = end, end+1 {
 		for end < c.end && m.batch.Joined[end] {
