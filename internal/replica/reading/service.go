@@ -23,9 +23,10 @@ type Service struct {
 	// Lookups counts the keys that have been looked up, and Sizes the size queries.
 	Lookups, Sizes atomic.Uint64
 
-	node  *consensus.Node
-	state *state.Machine
-	probe probe
+	node   *consensus.Node
+	state  *state.Machine
+	probe  probe
+	shared sharedRounds
 	// life ends when Run returns.
 	life context.Context
 	end  context.CancelFunc

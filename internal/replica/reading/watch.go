@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// watchPace is the least time between two rounds of one watcher, so that changes share messages.
+	// watchPace is the beat on which all watchers begin their rounds, so that changes share messages and watchers share rounds.
 	watchPace = 10 * time.Millisecond
 	// watchPulse is how often a watch proves that its replica is in touch with a majority.
 	watchPulse = 200 * time.Millisecond
@@ -38,9 +38,17 @@ type watcher struct {
 	changesOnly bool
 	// after is the position up to which every change has been sent, or 0 before the map has been.
 	after, recovery uint64
-	// round is nil between rounds. behind says that the last one left changes for the next.
-	round  *watchRound
-	behind bool
+	// began is the position whose changes, and earlier ones, it has not asked for. No region that it has is newer than readTo.
+	began, readTo uint64
+	// round is nil between rounds.
+	round *watchRound
+	sequel
+}
+
+// sequel says when a round needs another: at once if it has left changes behind, and otherwise once changed is closed.
+type sequel struct {
+	behind  bool
+	changed <-chan struct{}
 }
 
 // watchRound is what remains to be sent before the watcher is at upTo: changed regions or the map,
@@ -66,13 +74,16 @@ type Stream interface {
 func (c *Caller) Watch(ctx context.Context, request *quarryv1.WatchRequest, x Stream) error {
 	s := c.Service
 	w := &watcher{Service: s, changesOnly: request.GetChangesOnly(), after: request.GetAfter(), recovery: request.GetRecovery()}
-	for {
+	for first := true; ; first = false {
 		position, err := s.node.Barrier(ctx)
 		if err != nil {
 			return refused(err)
 		}
 		if w.after > position && w.recovery == s.state.Recovery() && w.after > s.state.Map.Stats().Position {
 			return refusal.Invalid.Because("the log has not reached position %d", w.after)
+		}
+		if first {
+			w.began, w.readTo = w.after, position
 		}
 		if err := w.follow(ctx, c, x); err != nil {
 			return err
@@ -86,7 +97,6 @@ func (w *watcher) follow(ctx context.Context, c *Caller, x Stream) error {
 	defer cancel()
 	respond, keep := w.respond, x.Keep
 	for sent := false; !sent || pulse.Err() == nil || w.round != nil; sent = true {
-		changed := w.state.Map.Changed()
 		if err := c.Work(ctx, respond, keep); err != nil {
 			return err
 		}
@@ -94,9 +104,9 @@ func (w *watcher) follow(ctx context.Context, c *Caller, x Stream) error {
 			return err
 		}
 		if w.round == nil && !w.behind {
-			time.Sleep(watchPace)
+			time.Sleep(watchPace - time.Duration(time.Now().Nanosecond())%watchPace)
 			select {
-			case <-changed:
+			case <-w.changed:
 			case <-pulse.Done():
 			}
 		}
@@ -111,7 +121,11 @@ func (w *watcher) respond(out []byte) ([]byte, error) {
 	}
 	response := new(quarryv1.WatchResponse)
 	if w.round == nil {
-		response.Clear = w.beginRound()
+		// Positions from before a forced recovery may have been used again.
+		if recovery := w.state.Recovery(); recovery != w.recovery {
+			w.after, w.recovery = 0, recovery
+		}
+		out, response.Clear = w.shared.beginRound(w, out)
 	}
 	round, more := w.round, true
 	out = w.appendChanged(out)
@@ -131,12 +145,9 @@ func (w *watcher) respond(out []byte) ([]byte, error) {
 	return Append(out, response)
 }
 
-// beginRound finds what has changed, and reports whether the watcher must start afresh.
-func (w *watcher) beginRound() (afresh bool) {
-	// Positions from before a forced recovery may have been used again.
-	if recovery := w.state.Recovery(); recovery != w.recovery {
-		w.after, w.recovery = 0, recovery
-	}
+// findChanges begins a round of the watcher's own, and reports whether it must start afresh.
+func (w *watcher) findChanges() (afresh bool) {
+	w.changed = w.state.Map.Changed()
 	round, kept := new(watchRound), false
 	var position, known uint64
 	w.state.Map.Read(func(r *regionmap.Reader) {
@@ -146,7 +157,7 @@ func (w *watcher) beginRound() (afresh bool) {
 		}
 	})
 	if !kept {
-		w.after, round.upTo, round.wholeMap = 0, position, !w.changesOnly
+		w.after, w.began, round.upTo, round.wholeMap = 0, position, position, !w.changesOnly
 	}
 	slices.Sort(round.changed)
 	round.changed = slices.Compact(round.changed)
@@ -161,6 +172,7 @@ func (w *watcher) appendChanged(out []byte) []byte {
 			queries = append(queries, region.Query{By: region.ByID, ID: id})
 		}
 		w.state.Map.Read(func(r *regionmap.Reader) {
+			w.readTo = r.Position()
 			r.Lookup(queries, func(span *region.Span) {
 				switch {
 				case len(out) >= pageBytes:
@@ -188,6 +200,7 @@ func (w *watcher) appendMap(out []byte) []byte {
 		}
 		return skips > 0 && len(out) < limit
 	})
+	w.readTo = w.state.Map.Position()
 	round.wholeMap, round.mapBytes = len(round.mapFrom) > 0, round.mapBytes+len(out)
 	return out
 }
