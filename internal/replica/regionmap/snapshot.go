@@ -4,7 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"runtime"
 	"sync"
+	"time"
 
 	"quarry.example/quarry/internal/spoil"
 	"quarry.example/quarry/server/internal/replica/regiontree"
@@ -51,11 +53,16 @@ func (s *Snapshot) WriteTo(w io.Writer) (written int64, err error) {
 	}
 	var buffer []byte
 	for more := true; more; {
+		began := time.Now()
 		if buffer, more, err = s.step(buffer); err != nil {
 			return written, err
 		}
 		if err := s.checker.Check(buffer, more); err != nil {
 			return written, fmt.Errorf("the region map is damaged in memory: %w", err)
+		}
+		// It takes at most half of the cores. Merely yielding a single one would leave the sockets unread.
+		if runtime.GOMAXPROCS(0) == 1 {
+			time.Sleep(time.Since(began))
 		}
 		n, err := w.Write(buffer)
 		written += int64(n)
