@@ -24,6 +24,7 @@ var (
 	benchRegions = flag.Int("regions", 2_000_000, "how many regions the benchmarks load")
 	benchPrefix  = flag.Int("prefix", 0, "how many more bytes all keys share")
 	benchAhead   = flag.Bool("ahead", true, "read an entry that is due while the last is applied")
+	benchSorted  = flag.Bool("sorted", false, "load in key order, which lays the map out as a restore does")
 	benchHot     = flag.Int("hot", 1, "splits fall in one part of the keys in this many")
 	// Stores that report their regions in key order, 64 at a time, fill about this stretch together.
 	benchStretch = flag.Int("stretch", 64*benchStores, "how many neighbouring regions the stores load in turn")
@@ -107,6 +108,9 @@ func (t *traffic) load(l *log) (applying, indexing time.Duration) {
 			for i := store; i < min(*benchStretch, t.grid.Regions-first); i += benchStores {
 				order = append(order, i)
 			}
+		}
+		if *benchSorted {
+			slices.Sort(order)
 		}
 		for group := range slices.Chunk(order, 1024) {
 			var e wire.ReportEncoder
