@@ -112,5 +112,6 @@ says where its figures were taken. The product's own are in [performance.md](../
 | [figures-8bd4cbb.md](figures-8bd4cbb.md) | What was published for 8bd4cbb and 5e95b76: targets, peers, single calls and fleets |
 | [calls.md](calls.md) | Each call and command timed, and the gaps that showed |
 | [fleet.md](fleet.md) | Runs on many machines, and what they changed |
+| [separate-machines.md](separate-machines.md) | The redesigns of applying and feeds, with a machine for each server |
 | [feed-scaling.md](feed-scaling.md) | Feeds on 1 to 8 machines |
 | [peers.md](peers.md) | Quarry beside etcd |
