@@ -33,13 +33,17 @@ type Stream struct {
 	// offers are encoded ranges that have yet to be given a lane.
 	offers []byte
 	lanes  [Lanes]lane
+	// shelved are keys that wait for memory, until the next tick or answer.
+	shelved rangeSet
 	// scans are those under way, and kept the live events that their answers may lack, each after its position.
 	scans []*Scan
 	kept  []byte
 	// overdue counts the scans that have left their lanes.
 	overdue int
-	// apart, unless nil, has the IDs of the regions that are each read by themselves.
-	apart *keymap.Map[uint64]
+	// apart, unless nil, cuts the keys into stretches that are each read by themselves. regions has the IDs of those that have failed.
+	apart, regions *keymap.Map[uint64]
+	// refused has, for keys that the map has given to another, the newest tick when it first did, and 0 for the rest.
+	refused *keymap.Map[region.Timestamp]
 	// busy says that the last answer was full.
 	busy bool
 }
@@ -51,7 +55,7 @@ var changeBuffers = sync.Pool{New: func() any { return new([]byte) }}
 func (f *Frontier) Follow(store uint64, wake func(Lane)) *Stream {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	s := &Stream{frontier: f, store: store, wake: wake}
+	s := &Stream{frontier: f, store: store, wake: wake, refused: keymap.New[region.Timestamp](0, nil)}
 	f.streams = append(f.streams, s)
 	return s
 }
@@ -139,12 +143,12 @@ func (s *Stream) restart(at storewire.Cursor) {
 	s.disconnect()
 	s.source.retire()
 	s.transit.retire()
-	s.cursor, s.filter, s.transit, s.offers = at, 0, nil, nil
+	s.cursor, s.filter, s.transit, s.offers, s.shelved = at, 0, nil, nil, rangeSet{}
 	// A lane keeps its place, or a store that keeps overrunning its stream might never be read past its first keys.
 	for i := range s.lanes {
 		s.lanes[i].wanted = rangeSet{}
 	}
-	s.source = s.frontier.sources.add(s.store, Ticking, 0, s.wake)
+	s.source = s.frontier.sources.add(s.store, Ticking, 0)
 	s.want(Backlog, region.Range{}, survey)
 }
 
@@ -166,11 +170,16 @@ func (s *Stream) apply(event *storewire.Event, encoded []byte) {
 		z.mu.Unlock()
 	case storewire.Tick:
 		s.tick(event.Timestamp)
+		s.unshelve()
+		for lane := range Lanes {
+			if !s.lanes[lane].wanted.isEmpty() {
+				s.wake(lane) // There may be memory again.
+			}
+		}
 		if s.wantDeferred(); s.apart != nil && s.settled() {
-			s.apart = nil
+			s.apart, s.regions = nil, nil
 		}
 	case storewire.Offer:
-		s.claim(event.Keys)
 		s.offer(event.Keys)
 	case storewire.Leave:
 		s.leave(event.Keys)
@@ -200,7 +209,7 @@ func (s *Stream) commit(event *storewire.Event, encoded []byte) {
 
 // settled reports whether all the captured keys that the store owns are attached to it, but for those that are stopping.
 func (s *Stream) settled() bool {
-	pending := len(s.scans) + len(s.offers) + int(s.source.deferrals.Load())
+	pending := len(s.scans) + len(s.offers) + s.shelved.ranges + int(s.source.deferrals.Load())
 	for i := range s.lanes {
 		pending += s.lanes[i].wanted.ranges
 	}
@@ -237,11 +246,7 @@ func (s *Stream) tick(now region.Timestamp) {
 	s.flush()
 	s.transit.retire()
 	s.transit = nil
-	if now > s.source.tick.get() {
-		s.holdChallenged()
-	}
 	s.source.tick.raise(now)
-	s.source.tickedIn.Store(f.round.Load())
 	f.newest.raise(now)
 	f.first.value.CompareAndSwap(0, uint64(now))
 }
@@ -250,18 +255,22 @@ func (s *Stream) tick(now region.Timestamp) {
 func (s *Stream) leave(keys region.Range) {
 	defer s.source.left(keys)
 	s.forget(keys)
-	s.withdraw(keys)
+	scanned := false
 	for _, scan := range s.scans {
 		if i := scan.rangeAt(keys.Start); i < len(scan.Ranges) && scan.Ranges[i].Keys.Overlaps(keys) {
 			scan.void.add(keys, owned)
+			scanned = true
 		}
+	}
+	if !scanned {
+		s.refused.Set(keys, 0)
 	}
 	// A deposed store that returns leaves thousands of ranges at once, and has none of them.
 	if s.source.zones.Load() == 0 {
 		return
 	}
 	if s.transit == nil {
-		s.transit = s.frontier.sources.add(s.store, InTransit, s.source.tick.get(), nil)
+		s.transit = s.frontier.sources.add(s.store, InTransit, s.source.tick.get())
 	}
 	for z, keys := range s.frontier.zonesIn(keys) {
 		z.transfer(keys, s.source, s.transit)

@@ -239,7 +239,10 @@ func (l *link) flush() {
 			return
 		}
 		batch.Filter = l.filter
-		events, err := storewire.AppendWanted(nil, batch.Events, l.wants)
+		var cutter storewire.Cutter
+		cutter.Reset(batch.Events)
+		pieces, _, err := cutter.Cut(nil, l.wants)
+		events := slices.Concat(pieces...)
 		w.must(err)
 		w.said = crc32.Update(w.said, crc32.IEEETable, events)
 		rest := batch
@@ -314,9 +317,11 @@ func (l *link) serve() {
 			last.Outcome, last.Changes, last.Holds = storewire.Slow, nil, nil
 		}
 	}
-	if scan.AskMap {
+	for i := 0; err == nil && i < len(answer.Parts); i++ {
 		for key := range allKeys {
-			scan.LedBy(span{key, key + 1}.keys(), w.leaderOf(key))
+			if part := &answer.Parts[i]; scan.Doubts(part) && (span{key, key + 1}).keys().Overlaps(part.Keys) {
+				scan.Mapped(part, w.mapped(key))
+			}
 		}
 	}
 	l.answers = append(l.answers, answered{scan, answer})

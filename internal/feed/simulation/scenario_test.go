@@ -25,8 +25,9 @@ type scene struct {
 
 const leftKey, middle, rightKey = 2, 6, 8
 
-func newScene(t *testing.T) *scene {
-	w := newWorld(t, 3)
+func newScene(t *testing.T) *scene { return sceneIn(newWorld(t, 3)) }
+
+func sceneIn(w *world) *scene {
 	s := &scene{world: w, a: w.nodes[0], b: w.nodes[1], c: w.nodes[2], feed: w.addFeed().start(region.Range{}, w.clock)}
 	w.split(middle)
 	w.move(w.regionOf(rightKey), s.b)
@@ -418,4 +419,33 @@ func TestARegionThatMovesOnBeforeEachAnswerArrivesStillAdvances(t *testing.T) {
 		require.Equal(t, written, s.feed.keys[leftKey].delivered)
 		require.Equal(t, now, s.left.Resolved())
 	}
+}
+
+func TestOwnersAreTheStoresThatKeysAreAttachedTo(t *testing.T) {
+	s := newScene(t)
+	s.split(leftKey)
+	s.release(s.regionOf(leftKey))
+	s.step()
+	owners := s.feed.frontier.Owners(region.Range{}, 10)
+	require.Len(t, owners, len(s.regions))
+	for i, r := range s.regions {
+		require.True(t, r.keys().Equal(owners[i].Range))
+		require.Equal(t, s.ownerOf(r.lo), owners[i].Leader)
+		require.Equal(t, r.owner == nil, owners[i].IsGap())
+	}
+	require.Equal(t, owners[:2], s.feed.frontier.Owners(region.Range{}, 2))
+}
+
+func TestKeysThatWaitForMemoryGetNoChangeBeforeTheirHistory(t *testing.T) {
+	s := newScene(t)
+	s.feed = s.addFeed().start(region.Range{}, s.clock)
+	whole := s.feed.watch(everything)
+	s.put(leftKey)
+	s.feed.frontier.Limit(s.feed.frontier.RegionBytes() - 1)
+	s.feed.sync()
+	s.put(leftKey)
+	s.step()
+	require.Zero(t, whole.Resolved())
+	s.feed.frontier.Limit(1 << 20)
+	require.Equal(t, s.step(), whole.Resolved())
 }
