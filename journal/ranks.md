@@ -78,6 +78,18 @@ All are single runs on a shared machine, and every simulator run was void for it
 In that `takeover` each heir's regions come a few at a time, and six processes share two cores' caches. All of capture, ticks and ordinary moves included, then took 25 µs for each region taken over, where it had taken 41. Half is the frontier's.
 Two cold searches remain, one to ask and one to attach. The second could start from the first one's leaf, but a leaf can pass to another zone in between.
 
+## Workloads
+
+One void run each, shortened and scaled down. None was run at full size, and none gave a wrong answer.
+
+| Workload | Worst lag, s | Delivery p99, ms | Simulator's worst lateness, ms |
+|---|---|---|---|
+| `takeover` at a fifth, on 7 cores | 6.4 | 189 | 44 |
+| `zone`, likewise. Feeds were current 0.6 s after the last takeover | 6.4 | 688 | 375 |
+| `firehose`, likewise. Every 3 s a fifth of the stores are down for 1 s | 6.1 | 5,571 | 1,843 |
+| `firehose` at a twentieth, on 2 cores. Every 2 s one store is down for 1 s | 5.4, and 0.7 before any fault | 2,081 | 477 |
+| The same with one replica, and no reads of the map | 1.6 | 77 | 24 |
+
 ## A restart
 
 The replicas and the one feed server are killed, with 2 million regions and everything on three cores. Times are seconds from the kill.
