@@ -143,7 +143,7 @@ free, but `partial_size_answers` needs each region's time of change, and roundin
 | **Regions and open writes ordered by slot first; a random region by its handle** | 0.88, 0.84, 0.80 | 0.87, 0.83, 0.69 |
 | **Two allocations fewer, and a heap of plain numbers** | 0.83, 0.90, 0.70 | 0.76, 0.78, 0.78 |
 | The lock passed every 0.2 ms, not every 32 items (`experiments/simcost/lock-by-time.patch`) | 0.87, 0.86, 0.70 | 0.79, 0.73, 0.86 |
-| And huge pages | 0.78, 0.84, 0.84 | 0.80, 0.67, 0.93 |
+| And huge pages (`experiments/simcost/huge-pages.patch`) | 0.78, 0.84, 0.84 | 0.80, 0.67, 0.93 |
 
 That is 28 µs a write down to 22 for uniform writes, and 22 down to 20 for skewed ones. At 40,000 a second a profile had 18 µs:
 
@@ -154,7 +154,7 @@ That is 28 µs a write down to 22 for uniform writes, and 22 down to 20 for skew
 | The simulator's own | about 6 | Nothing over 1: the key, the row, the queue, the journal, the scheduler. |
 
 One miss of a row cost 0.7 µs on this machine. **Wrong guesses:** that this was the page tables' doing, and that the lock's changes of hands capped the rate.
-Whether the kernel granted the huge pages was not confirmed. Reaching 8 µs needs both a cheaper `storefeed` and a history that is appended to a log and indexed in bulk.
+Whether the kernel granted the huge pages was not confirmed. [Both were redesigned later](simulated-writes.md).
 
 ### What is left is the client's and the kernel's
 
@@ -163,3 +163,51 @@ Whether the kernel granted the huge pages was not confirmed. Reaching 8 µs need
 - The scanner runs back to back, so what it saves becomes more scans. A quarter of it is `wire.SpanList.Decode`.
 - In the coordinator, `RouteCache.Locate` and the decoding of watches take a sixth each.
 - A host that is behind spends 11% in the client's `backlog.coalesce`, 10% collecting garbage, 13% entering notes and 9% on sums.
+
+## One processor for a worker
+
+**A third less was missed again:** `rated` costs about a fifth less, and a host of `tenfold` about a sixth. The last settings were timed only on parts of those loads.
+
+By `perf`, a host of `rated` spends 38% in the kernel, and no function of ours takes 4%. The messages alone, at about 19 µs each, come to 3 of `rated`'s 11 cores. The rest
+is cold caches and waking threads. These are single runs of all of `rated`, for 8 s on 32 cores that did nothing else. Load workers include the coordinator.
+
+| | Hosts, cores | Load workers | p99 lateness of stores; routers, ms |
+|---|---|---|---|
+| Before, five runs | 6.4 to 6.6 | 4.5 to 4.8 | 1.9 to 2.2; 1.8 to 2.3. One was valid |
+| Before, while the machine's host took much of its time | 6.0 | 4.5 | 5.6; 5.6 |
+| Heartbeats in batches, and a watch decoded by hand | 6.3 | 4.6 | 2.2; 2.2 |
+| And two processors each | 6.2 | 4.4 | 2.7; 2.6 |
+| **Or one**, with two for subscribers and the coordinator | 5.0 | 3.8 | 2.3; 1.4 |
+| One for all | 5.0 | 3.9 | 2.2; 1.3 |
+| And each host bound to a core, while the machine's host took much time | 4.9 | 4.3 | 4.8; 3.9 |
+| 11 hosts; one processor under 0.7 cores; feeds tick four stores at a time; huge pages. Three runs | 6.1, 6.6, 6.4 | 3.9, 4.0, 3.9 | 1.7, 1.9, 1.9; 1.3, 1.4, 1.4. All were valid |
+
+A worker looks at its own use five times a second, and takes its other processors back when one is nearly full. The last row saved little, probably because a
+threshold of 0.7 is passed too often, and work on several processors then costs enough to stay there. It is now 0.85. With that, two hosts of a quarter of `rated`'s stores
+took 0.56 cores each against 0.80, and were 1.8 ms late against 2.5. Without huge pages they took 0.50 and were 2.7 ms late, in one run each, so those were dropped again.
+They were granted this time, and cut a lone cache miss from 454 ns to 299.
+
+### `tenfold`
+
+With 6 million regions and 1.5 million heartbeats a second on 32 cores, one run each, the simulator went from 14.4 cores to 11.7 with 13 hosts, and 13.2 with 18. Stores were 28, 2.5 and 2.8 ms late.
+The runs below have a quarter of `tenfold`'s stores and rates, no reads, and seven cores of a busy machine. Each is one run, so the latenesses are weak evidence.
+
+| | Hosts' cores in all | Stores' p99 lateness, ms |
+|---|---|---|
+| Before, two hosts | 2.01 | 2.7 |
+| **Two hosts on four processors.** This includes the client's cheaper reporter | 1.70 | 1.6 |
+| And a turn of 0.75 ms on the loop, not 0.25 | 1.77 | 7.5, from one bad second |
+| Three hosts on one processor each | 1.74 | 5.7 |
+| And a sync gives up its processor at once (`experiments/simcost/yielding-sync.patch`) | 1.55 | 2.7 |
+| Four hosts on one each | 1.84 | 2.4 |
+
+**Wrong guess:** that more and smaller hosts would be both cheaper and on time. Each has its own sweeps, syncs and calls to every other. So a host of over 50,000 heartbeats a second keeps its processors.
+
+These were kept, and not measured apart:
+
+- A store's tick is made, noted and timed as one batch, with its rows and lives fetched ahead. Answers that differ only in their tags share a note.
+- A ledger's lists are made at their final size.
+- Uniform moves and merges on a large map wait to share calls between hosts. Without a bound on how many, two hosts took 1.31 cores against 1.71 before, but were 5.6 ms late against 2.1. A call now leaves at five.
+- The watch of the whole map reduces its pages side by side. Setting up 6 million regions took 8 s besides the replicas' 27, and 33 s in all before, when the two were not timed apart. So no gain in set-up is shown.
+
+Left: subscribers spend 30% in two reads for each message, where the event loop would need one. Routers spend over half in the kernel.

@@ -10,8 +10,8 @@ import (
 const (
 	// lookPeriod is how soon a process that one processor cannot carry gets the others. It is a round of the checks.
 	lookPeriod = 200 * time.Millisecond
-	// fullCores is what one processor can carry on time. With several, the same work takes about a quarter more.
-	fullCores, fullCoresOfSeveral = 0.7, 0.75
+	// fullCores is what one processor can carry. With several, the same work takes about a quarter more.
+	fullCores, fullCoresOfSeveral = 0.85, 0.9
 	// calmLooks is how many looks a process must have been calm for, on average, to go back to one.
 	calmLooks = 10
 )

@@ -8,8 +8,9 @@ import (
 )
 
 const (
-	// turn is how long a pulse may keep the loop. Going on beside it costs another thread's wake-up, with cold caches.
-	turn = 750 * time.Microsecond
+	// turn is how long a pulse may keep the loop: half of the time between two of its sweeps. With one processor
+	// it is more than that time, so that the loop does not rest while the pulse is behind.
+	turn, turnAlone = 250 * time.Microsecond, 750 * time.Microsecond
 	// longestSleep is how soon the end of a pulse's context is noticed.
 	longestSleep = 50 * time.Millisecond
 )
@@ -35,10 +36,13 @@ type pulse struct {
 }
 
 func (p *pulse) run(onLoop bool) {
-	began := time.Now()
+	began, single, length := time.Now(), alone.Load(), turn
+	if single {
+		length = turnAlone
+	}
 	for now := began; p.ctx.Err() == nil && !p.next.IsZero(); now = time.Now() {
-		switch inTurn := now.Sub(began) < turn; {
-		case p.next.After(now) || inTurn && p.next.After(began) || !inTurn && alone.Load():
+		switch inTurn := now.Sub(began) < length; {
+		case p.next.After(now) || inTurn && p.next.After(began) || !inTurn && single:
 			p.timer.Set(min(p.next.Sub(now), longestSleep))
 			return
 		case onLoop && !inTurn:

@@ -14,6 +14,9 @@ import (
 // courierBytes closes a call to further requests. One of any allowed length then still fits in a message.
 const courierBytes = region.MaxMessageBytes / 8
 
+// worthACall requests linger no more. Their answers come together, and many would make heartbeats late.
+const worthACall = 5
+
 // courier carries one kind of request to other hosts. It has one call open to each, no more often than
 // a host syncs, and whatever comes meanwhile shares the next. It needs no lock.
 type courier[Request proto.Message, Answer any] struct {
@@ -50,7 +53,9 @@ func (c *courier[Request, Answer]) ask(store uint64, request Request, linger tim
 		parcels = append(parcels, &parcel[Request, Answer]{done: make(chan struct{}), leave: time.NewTimer(linger), leaveAt: leaveAt})
 	}
 	p := parcels[len(parcels)-1]
-	if leaveAt.Before(p.leaveAt) {
+	if len(p.requests)+1 >= worthACall {
+		p.leave.Reset(0)
+	} else if leaveAt.Before(p.leaveAt) {
 		p.leaveAt = leaveAt
 		p.leave.Reset(linger)
 	}

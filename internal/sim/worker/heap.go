@@ -9,9 +9,6 @@ import (
 // hostGCPercent is low because a store host's heap is mostly tables without pointers, which take no time to mark.
 const hostGCPercent = 30
 
-// A worker's heap is about plainHeapBytes, and a store host's hostBytesPerRegion more.
-const plainHeapBytes, hostBytesPerRegion = 256 << 20, 400
-
 // heapRoom returns how much garbage the collector allows, and how much there is.
 func heapRoom() (room, used uint64) {
 	heap := []metrics.Sample{{Name: "/gc/heap/goal:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}}

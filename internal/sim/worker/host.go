@@ -53,7 +53,6 @@ func (h *Host) Assign(a *Assignment, _ *None) error {
 	if err := h.assign(a); err != nil {
 		return err
 	}
-	useHugePages(plainHeapBytes + hostBytesPerRegion*h.keys.OnHost(h.config.Index))
 	debug.SetGCPercent(hostGCPercent)
 	h.inbox, h.ledger = ledger.NewInbox(h.clock, h.keys), ledger.New(h.keys)
 	if a.Zero > 0 {
@@ -126,6 +125,14 @@ func (h *Host) Start(zero time.Duration, _ *None) error {
 	h.stores.Start(h.clock.Local(zero))
 	h.economize(zero)
 	return nil
+}
+
+// economize leaves a host of many heartbeats its processors: on one it would save a tenth, and be over 2 ms late.
+func (h *Host) economize(zero time.Duration) {
+	const mostPerSecond = 50_000
+	if float64(h.keys.OnHost(h.config.Index)) <= mostPerSecond*float64(h.workload.Heartbeats.Interval) {
+		h.base.economize(zero)
+	}
 }
 
 // Comeback tells a store host what happened while it was killed or frozen.

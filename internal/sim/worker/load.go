@@ -32,11 +32,8 @@ type Load struct {
 
 // Assign connects the routers.
 func (l *Load) Assign(a *Assignment, _ *None) (err error) {
-	if err := l.assign(a); err != nil {
+	if err := l.assign(a); err != nil || !a.HasRouters() {
 		return err
-	}
-	if useHugePages(plainHeapBytes); !a.HasRouters() {
-		return nil
 	}
 	defer warmHeap()
 	if a.Paced.Of > 0 {

@@ -46,7 +46,7 @@ type Cluster struct {
 	// ReplicaCores is how many each replica may use.
 	ReplicaCores int `json:"replica_cores"`
 	Stores       int `json:"stores"`
-	// MoreHosts lets a heavy load on one machine have more than StoreHosts. It is the default unless the file gives that.
+	// MoreHosts lets a load of many writes on one machine have more than StoreHosts. It is the default unless the file gives that.
 	MoreHosts bool `json:"more_hosts"`
 	// StoreHosts is never more than Stores.
 	StoreHosts  int `json:"store_hosts"`

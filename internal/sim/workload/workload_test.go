@@ -127,9 +127,9 @@ func TestAFieldGivenTwiceIsRefused(t *testing.T) {
 }
 
 func TestAHeavyLoadGetsMoreHostsUnlessThatWouldChangeIt(t *testing.T) {
-	const heavy = `{"heartbeats": {"tick_ms": 250}, "cluster": {"stores": 6000, "regions": 20000000`
+	const heavy = `{"load": [{"kind": "write", "per_s": 1e6}], "cluster": {"stores": 600`
 	for file, hosts := range map[string]int{
-		`{}`: 8, heavy + `}}`: 16, heavy + `, "store_hosts": 8}}`: 8,
+		`{}`: 8, heavy + `}}`: 20, heavy + `, "store_hosts": 8}}`: 8,
 		heavy + `}, "events": [{"at_s": 1, "do": "kill", "target": "store_host"}]}`: 8,
 	} {
 		w, err := workload.Parse([]byte(file))
