@@ -6,7 +6,10 @@ import (
 	"crypto/tls"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/singleflight"
 
 	"quarry.example/quarry/internal/transport/security"
 )
@@ -42,6 +45,9 @@ func Follow(ctx context.Context, dir string, logger *slog.Logger) (*tls.Config, 
 type follower struct {
 	dir    string
 	logger *slog.Logger
+	// begun counts the looks of looking.
+	begun   atomic.Uint64
+	looking singleflight.Group
 
 	mu sync.Mutex
 	// seen is what the folder last held, and taken what current came from.
@@ -58,11 +64,26 @@ func (f *follower) adopt(found files, credentials *security.Credentials) {
 	f.taken, f.current = found, credentials
 }
 
+// newest returns the credentials as of a moment after the call began. Callers that wait together share a look,
+// since a crowd that took turns would outlast its handshakes' deadlines, and dial again.
 func (f *follower) newest() *security.Credentials {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.look(false)
-	return f.current
+	for earlier := f.begun.Load(); ; {
+		shared, _, _ := f.looking.Do("", func() (any, error) {
+			number := f.begun.Add(1)
+			f.mu.Lock()
+			defer f.mu.Unlock()
+			f.look(false)
+			return sharedLook{number, f.current}, nil
+		})
+		if look := shared.(sharedLook); look.number > earlier {
+			return look.found
+		}
+	}
+}
+
+type sharedLook struct {
+	number uint64
+	found  *security.Credentials
 }
 
 // look judges the folder's files if they have changed, or if it is to do so again.
