@@ -121,11 +121,14 @@ func (t *Tree) update(r *region.Report, slot uint32) {
 
 // route takes in a report's epoch, peers, roles, leader and term.
 func (t *Tree) route(r *region.Report, held *record) {
-	peers := r.Peers
-	if r.Epoch == (region.Epoch{Version: held.version, ConfVer: held.confVer}) {
-		peers = t.peersOf(held)
+	switch {
+	case r.Epoch != region.Epoch{Version: held.version, ConfVer: held.confVer}:
+		t.seat(held, r.Peers, r.Leader, r.Roles)
+	case r.Roles != nil || held.hasRoles():
+		t.seat(held, t.peersOf(held), r.Leader, r.Roles)
+	default:
+		held.leader = uint8(slices.Index(t.peersOf(held), r.Leader))
 	}
-	t.seat(held, peers, r.Leader, r.Roles)
 	held.version, held.confVer, held.term = r.Epoch.Version, r.Epoch.ConfVer, r.Term
 	t.rerouted = append(t.rerouted, r.ID)
 }

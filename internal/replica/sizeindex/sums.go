@@ -119,26 +119,25 @@ func (s *sums) reload(state *regiontree.State, slots []uint32, places []regiontr
 	state.Warm(slots)
 	s.reloads += len(slots)
 	for i, slot := range slots {
-		held := s.sizes.At(slot)
+		held, was, totals := s.sizes.At(slot), places[i], s.totalsOf(slot)
 		place, bytes, keys := state.Load(slot)
-		if place == places[i] && place.Kind == regiontree.Region {
-			delta := keytree.Size{Bytes: bytes - held.Bytes, Keys: keys - held.Keys}
-			leaves, deltas = append(leaves, place.Leaf), append(deltas, delta)
-			s.totalsOf(slot).credit(state, place, keytree.Weight{Bytes: delta.Bytes, Keys: delta.Keys})
+		delta := keytree.Size{Bytes: bytes - held.Bytes, Keys: keys - held.Keys}
+		if place == was {
+			totals.credit(state, place, keytree.Weight{Bytes: delta.Bytes, Keys: delta.Keys})
 		} else {
-			s.add(s.from.State, slot, places[i], keytree.Weight{}.Minus(places[i].Kind.Weight(held.Bytes, held.Keys)))
-			s.add(state, slot, place, place.Kind.Weight(bytes, keys))
+			totals.credit(s.from.State, was, keytree.Weight{}.Minus(was.Kind.Weight(held.Bytes, held.Keys)))
+			totals.credit(state, place, place.Kind.Weight(bytes, keys))
+		}
+		if place.Leaf != was.Leaf || place.Kind != was.Kind {
+			s.order.Add(was.Leaf, keytree.Weight{}.Minus(was.Kind.Weight(held.Bytes, held.Keys)))
+			s.order.Add(place.Leaf, place.Kind.Weight(bytes, keys))
 			*s.sizes.kinds.At(slot) = place.Kind
+		} else if place.Kind == regiontree.Region {
+			leaves, deltas = append(leaves, place.Leaf), append(deltas, delta)
 		}
 		*held = keytree.Size{Bytes: bytes, Keys: keys}
 	}
 	s.order.Resize(leaves, deltas)
-}
-
-// add counts more weight for a slot, in a place that it has in a state.
-func (s *sums) add(state *regiontree.State, slot uint32, place regiontree.Place, delta keytree.Weight) {
-	s.order.Add(place.Leaf, delta)
-	s.totalsOf(slot).credit(state, place, delta)
 }
 
 func (s *sums) totalsOf(slot uint32) *totals {
