@@ -25,6 +25,8 @@ import (
 
 const testClusterID = 42
 
+var inventedValue = make([]byte, 300)
+
 // testCluster is real stores on loopback sockets, and a stand-in for the metadata service. The
 // stores share one history, and region i holds the keys that start with keyOf(i).
 type testCluster struct {
@@ -38,6 +40,7 @@ type testCluster struct {
 	address string
 	stores  []*storefeed.Store
 	leaders []uint16 // indexes of stores
+	borders []byte   // each region's keyOf
 	history []region.Change
 	// discarded is the timestamp through which history is gone.
 	discarded region.Timestamp
@@ -47,6 +50,8 @@ type testCluster struct {
 	onYield func(region.Change)
 	// onRead, if set, is called for each read of history.
 	onRead func(region.Range)
+	// invented is how many changes each read of history makes up.
+	invented int
 	// damaged are keys whose history cannot be read.
 	damaged [][]byte
 	// inMemory replaces the sockets with pipes, for a test with a fake clock. dead is then a store that
@@ -64,6 +69,7 @@ func newTestCluster(tb testing.TB, stores, regions int) *testCluster {
 func newCluster(tb testing.TB, stores, regions int, inMemory bool) *testCluster {
 	c := &testCluster{tb: tb, inMemory: inMemory, updates: make(chan client.MapUpdate), clock: 1, stores: make([]*storefeed.Store, stores)}
 	for i := range regions {
+		c.borders = append(c.borders, keyOf(i)...)
 		c.leaders = append(c.leaders, uint16(uint64(i)*2654435761>>8%uint64(stores)))
 	}
 	c.start()
@@ -80,7 +86,7 @@ func (c *testCluster) start() {
 		c.server.Add(c.stores[i])
 	}
 	for i, leader := range c.leaders {
-		require.NoError(c.tb, c.stores[leader].Adopt(storefeed.Handover{Range: c.regions(i, i+1)}))
+		require.NoError(c.tb, c.stores[leader].Adopt(storefeed.Handover{Range: c.regions(i, i+1), Epoch: region.Epoch{Version: 1}, Term: 1}))
 	}
 	if c.address = "memory"; c.inMemory {
 		return
@@ -101,12 +107,17 @@ func (c *testCluster) pipe(ctx context.Context, _ string, store uint64) (net.Con
 	return near, nil
 }
 
+func (c *testCluster) border(i int) []byte {
+	size := len(c.borders) / len(c.leaders)
+	return slices.Clip(c.borders[i*size:][:size])
+}
+
 func (c *testCluster) regions(from, to int) (keys region.Range) {
 	if from > 0 {
-		keys.Start = keyOf(from)
+		keys.Start = c.border(from)
 	}
 	if to < len(c.leaders) {
-		keys.End = keyOf(to)
+		keys.End = c.border(to)
 	}
 	return keys
 }
@@ -168,6 +179,11 @@ func (c *testCluster) History(keys region.Range, after, through region.Timestamp
 	if slices.ContainsFunc(c.damaged, keys.Contains) {
 		return errors.New("a block fails its checksum")
 	}
+	for at := after + 1; at <= region.Timestamp(c.invented) && !bytes.HasSuffix(keys.Start, []byte{0}); at++ {
+		if err := yield(region.Change{Key: keys.Start, Value: inventedValue, Timestamp: at}); err != nil {
+			return err
+		}
+	}
 	for _, change := range c.between(keys, after, through) {
 		if change.Timestamp <= c.discarded {
 			return fmt.Errorf("compacted: %w", storefeed.ErrExpired)
@@ -199,6 +215,10 @@ func (c *testCluster) ClusterID() uint64 { return testClusterID }
 
 func (*testCluster) WholeAfter(context.Context) (region.Timestamp, bool, error) {
 	return 0, false, nil
+}
+
+func (c *testCluster) Size(context.Context, region.Range) (region.Size, error) {
+	return region.Size{Regions: uint64(len(c.leaders))}, nil
 }
 
 func (c *testCluster) Stores(context.Context) (stores []client.Store, _ error) {
@@ -275,6 +295,10 @@ func newTestRoutes(tb testing.TB, cluster Cluster) *Direct {
 }
 
 func startCapture(tb testing.TB, cluster Cluster, after region.Timestamp) *running {
+	return startCaptureWithin(tb, cluster, after, RegionMemory{})
+}
+
+func startCaptureWithin(tb testing.TB, cluster Cluster, after region.Timestamp, memory RegionMemory) *running {
 	r := &running{tb: tb, ended: make(chan error, 1)}
 	seen := map[region.Timestamp]bool{}
 	onExpired := func(keys region.Range, _ region.Timestamp) {
@@ -283,7 +307,7 @@ func startCapture(tb testing.TB, cluster Cluster, after region.Timestamp) *runni
 		r.expired = append(r.expired, keys.Clone())
 	}
 	logger := slog.New(slog.NewTextHandler(&r.lost, nil))
-	r.Capture = New(Config{Cluster: cluster, Routes: newTestRoutes(tb, cluster), Logger: logger, Output: frontier.Output{Expired: onExpired, Changes: func(encoded []byte) {
+	r.Capture = New(Config{Cluster: cluster, Routes: newTestRoutes(tb, cluster), Logger: logger, Regions: memory, Output: frontier.Output{Expired: onExpired, Changes: func(encoded []byte) {
 		changes, _ := feedwire.ReadChanges(nil, encoded)
 		r.mu.Lock()
 		defer r.mu.Unlock()

@@ -8,13 +8,25 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quarry.example/quarry/api/quarryv1"
-	"quarry.example/quarry/internal/feed/feedconn"
 	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/feed/frontier"
 	"quarry.example/quarry/server/internal/feed/timeouts"
 )
 
 func TestAServerThatReachesNoOtherKeepsAReaderOfKeysThatAreLive(t *testing.T) {
+	readSlowlyWhileApart(t, logBase-1)
+}
+
+func TestAServerThatReachesNoOtherKeepsAReaderThatATransactionHolds(t *testing.T) {
+	readSlowlyWhileApart(t, logBase+1)
+}
+
+func (*stillCapture) Holders(region.Range, int) []frontier.Holder {
+	return []frontier.Holder{{Cause: frontier.OpenWrite}}
+}
+
+func readSlowlyWhileApart(t *testing.T, cutoff region.Timestamp) {
 	onBench(t, func(t *testing.T, b *bench) {
 		b.store(4, 1, 10)
 		b.beforeYield = func(ctx context.Context, _ *region.Change) error {
@@ -22,7 +34,7 @@ func TestAServerThatReachesNoOtherKeepsAReaderOfKeysThatAreLive(t *testing.T) {
 			return ctx.Err()
 		}
 		others := &quarryv1.ListFeedServersResponse{Servers: []*quarryv1.FeedServer{{Address: "other", Leased: true}}}
-		b.source.view.Store(&view{now: logBase, cutoff: logBase - 1, directory: others})
+		b.source.view.Store(&view{now: logBase, cutoff: cutoff, directory: others})
 		b.source.noPeers.Store(noPeerChecks)
 		require.True(t, b.source.cutOff())
 		l := b.subscribe(&quarryv1.SubscribeRequest{After: 1}, 0)
@@ -41,24 +53,5 @@ func TestProgressStaysForASubscriberThatIsAboutToBeSentAway(t *testing.T) {
 		b.subscribe(&quarryv1.SubscribeRequest{After: logBase}, 0)
 		time.Sleep(timeouts.Default.Stranded * 3 / 4)
 		require.EqualValues(t, logBase, b.lease.progress(&measurement{now: 3 * logBase}).GetCaptured())
-	})
-}
-
-// An import that had to fail first would end with its subscriber, which is sent away sooner.
-func TestAServerThatReachesNoOtherCapturesANewSubscribersKeysAtOnce(t *testing.T) {
-	onBench(t, func(t *testing.T, b *bench) {
-		s := b.source
-		s.mu.Lock()
-		s.detach([]region.Range{{}})
-		s.routing.shards[0].servers = []string{"the holder", "the standby"}
-		s.clusterID, s.peers = func() uint64 { return 1 }, feedconn.NewPool(b.ctx, nil)
-		s.mu.Unlock()
-		s.noPeers.Store(noPeerChecks)
-		sub, err := b.admitOne()
-		require.NoError(t, err)
-		defer b.dismiss(sub)
-		time.Sleep(timeouts.Default.Stranded / 2)
-		require.NoError(t, s.mayExport(region.Range{}, false))
-		require.EqualValues(t, logBase, sub.available())
 	})
 }

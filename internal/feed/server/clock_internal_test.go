@@ -48,7 +48,7 @@ func onBench(t *testing.T, test func(*testing.T, *bench)) {
 		ctx, cancel := context.WithCancel(t.Context())
 		b := &bench{ctx: ctx, beforeYield: func(ctx context.Context, _ *region.Change) error { return ctx.Err() }}
 		limits := changelog.Limits{MemoryBytes: 1 << 20}
-		b.Server = newServer(Config{Cluster: new(client.Client), Stores: b, Dir: t.TempDir(), MemoryBytes: captureReserve + leastServing + 2<<20, Limits: limits})
+		b.Server = newServer(Config{Cluster: new(client.Client), Advertise: "bench", Stores: b, Dir: t.TempDir(), MemoryBytes: captureReserve + leastServing + 2<<20, Limits: limits})
 		b.source.view.Store(&view{now: logBase})
 		b.source.attach(region.Range{}, logBase)
 		b.source.caughtUp()
@@ -208,8 +208,8 @@ func (b *bench) tickFor(d time.Duration) (resolved region.Timestamp) {
 	return resolved
 }
 
-func (b *bench) admitOne() (*subscriber, error) {
-	return b.admit(b.ctx, &quarryv1.SubscribeRequest{After: logBase}, new(sender), nil)
+func (b *bench) admitOne() (reader, error) {
+	return b.admit(b.ctx, &quarryv1.SubscribeRequest{After: logBase, Direct: true}, new(sender), nil)
 }
 
 func oneKey(k byte) *quarryv1.KeyRange {
@@ -267,7 +267,7 @@ func TestAFullServerRefusesUntilOneLeaves(t *testing.T) {
 		}
 		require.ErrorIs(t, err, refusal.Overloaded)
 		require.Greater(t, b.subscriberCount.Load(), int64(20_000))
-		b.dismiss(first)
+		first.dismiss()
 		_, err = b.admitOne()
 		require.NoError(t, err)
 	})
@@ -398,8 +398,12 @@ func TestLongHistoryIsResolvedOnTheWay(t *testing.T) {
 	})
 }
 
-// admitTo gives a mux that has yet to run its subscription 1.
+// admitTo gives a mux that has yet to run its subscription 1, as the Go client would ask for it.
 func (b *bench) admitTo(m *mux, request []byte) error {
+	request, err := proto.MarshalOptions{}.MarshalAppend(slices.Clip(request), &quarryv1.SubscribeRequest{Direct: true})
+	if err != nil {
+		return err
+	}
 	if err := m.open(b.ctx, wire.Frame{ID: 1, Body: request}); err != nil {
 		return err
 	}

@@ -8,17 +8,6 @@ import (
 	"quarry.example/quarry/server/internal/feed/changelog"
 )
 
-const (
-	// History is read in windows of time, each in key order, and is resolved only at a window's end. So
-	// a window is halved each time that it has given past.windowBytes. Since every window costs a visit to
-	// each region, the first is as long as it can be, and one that gives little doubles the next.
-	//
-	// A window's ends are multiples of grain, about a second, where they can be. Readers that are near
-	// each other in time then ask the same questions.
-	grain        = region.Timestamp(1 << 28)
-	longestReach = region.Timestamp(1 << 63)
-)
-
 // session is one reader's way through the changes: the contents if it wants them, then the stores'
 // history as far as the log begins, then the log. It knows nothing of transports or timers, and
 // never waits.
@@ -31,8 +20,6 @@ type session struct {
 	cursor *changelog.Cursor
 	// wake asks for a step soon. It is called on other goroutines, and must not wait.
 	wake func()
-	// logOnly says that it reads no history. next then fails with a beforeLogError.
-	logOnly bool
 
 	// query is what is left of the contents or of a window of history, or nil. page begins it.
 	query *query
@@ -42,9 +29,7 @@ type session struct {
 	// mayScan says that the session has set scanBytes aside, so that its reads never wait for memory
 	// that subscribers hold.
 	mayScan bool
-	// reach is the longest window, a power of two, and given is what this one has given at that length.
-	reach region.Timestamp
-	given int
+	windows
 
 	// ahead is nil unless the session is held behind the log.
 	ahead *ahead
@@ -60,11 +45,6 @@ type session struct {
 	phase atomic.Pointer[string]
 }
 
-// beforeLogError says that the log has only the changes later than this.
-type beforeLogError region.Timestamp
-
-func (beforeLogError) Error() string { return "the feed server's log does not reach back far enough" }
-
 var (
 	phaseContents = "reading the contents"
 	phaseHistory  = "reading the stores' history"
@@ -73,11 +53,12 @@ var (
 	phaseStalled  = "not reading fast enough"
 )
 
-func (s *Server) newSession(keys region.Range, after region.Timestamp, early bool, wake func()) *session {
-	n := &session{server: s, span: s.source.acquire(keys, after, early), floor: after, wake: wake, reach: longestReach, waitingSince: time.Now()}
+func (s *Server) newSession(sp *span, after region.Timestamp, wake func()) *session {
+	n := &session{server: s, span: sp, floor: after, wake: wake, windows: windows{reach: longestReach}, waitingSince: time.Now()}
 	n.phase.Store(&phaseLive)
 	// The cursor is opened even while history is read, so that the log keeps what will come next.
 	n.cursor = s.log.Open(n.span.keys, after)
+	n.cursor.Wake = wake
 	return n
 }
 
@@ -86,7 +67,6 @@ func (s *session) close() {
 	s.dropAhead()
 	s.dropOverdue()
 	s.releaseScan()
-	s.server.source.release(s.span)
 	if s.page != nil {
 		s.server.past.leave(s.page, s)
 	}
@@ -130,7 +110,6 @@ func (s *session) available() region.Timestamp { return s.span.resolved() }
 func (s *session) next(out *changelog.Batch) (more bool, err error) {
 	available := s.available()
 	if s.awaitIfHeld(available); s.query == nil {
-		s.cursor.Require(s.span.gate(), s.floor)
 		progress := s.cursor.Read(out, s.floor)
 		s.late = progress.More && time.Since(progress.Since) > lateAfter
 		if progress.Base == 0 {
@@ -143,9 +122,6 @@ func (s *session) next(out *changelog.Batch) (more bool, err error) {
 			}
 			return progress.More && !progress.Blocked, nil
 		}
-		if s.logOnly {
-			return false, beforeLogError(progress.Base)
-		}
 		if !s.reserveScan() {
 			return false, errFull
 		}
@@ -157,7 +133,7 @@ func (s *session) next(out *changelog.Batch) (more bool, err error) {
 			s.awaitStores()
 			return s.readAhead(out, progress.Base), nil
 		default:
-			s.startWindow(min(available, (min(progress.Base, available)-1)|(grain-1)+1))
+			s.startWindow(progress.Lacking, min(available, (min(progress.Base, available)-1)|(grain-1)+1))
 		}
 	}
 	if !s.query.contents {
@@ -172,10 +148,9 @@ func (s *session) next(out *changelog.Batch) (more bool, err error) {
 // skip is next for a session that has nothing to read, and reports whether this is one. The range must
 // have been resolved through available before the sweep began.
 func (s *session) skip(sweep *changelog.Sweep, available region.Timestamp) bool {
-	if s.awaitIfHeld(available); s.query != nil {
+	if s.awaitIfHeld(available); s.query != nil || s.span.lost.Load() {
 		return false
 	}
-	s.cursor.Require(s.span.gate(), s.floor)
 	through, skipped := sweep.Skip(s.cursor, s.floor)
 	if skipped {
 		s.floor = max(s.floor, s.cursor.Resolve(available, through, s.floor))
@@ -199,13 +174,10 @@ func (s *session) awaitIfHeld(available region.Timestamp) {
 	}
 }
 
-func (s *session) startWindow(through region.Timestamp) {
-	window := changelog.Window{Keys: s.span.keys, After: s.floor &^ (grain - 1), Through: min(through, s.reachEnd())}
-	s.query, s.given = &query{Window: s.server.past.join(window), from: changelog.Position{Key: s.span.keys.Start}}, 0
+func (s *session) startWindow(keys region.Range, through region.Timestamp) {
+	window := changelog.Window{Keys: keys, After: s.floor &^ (grain - 1), Through: s.beginWindow(s.floor, through)}
+	s.query = &query{Window: s.server.past.join(window), from: changelog.Position{Key: keys.Start}}
 }
-
-// reachEnd returns the first multiple of reach after the floor.
-func (s *session) reachEnd() region.Timestamp { return s.floor | (s.reach - 1) + 1 }
 
 func (s *session) nextPast(out *changelog.Batch) (more bool, err error) {
 	q, past := s.query, s.server.past
@@ -265,19 +237,21 @@ func (s *session) keepPage(now time.Time, taken float64) {
 
 func (s *session) nextPage() {
 	q, p, windowBytes := s.query, s.page, s.server.past.windowBytes
-	s.page, q.from = nil, p.next
+	s.page, q.from, s.waited = nil, p.next, s.waited+p.readyAt.Sub(p.askedAt)
 	switch {
 	case p.last && q.soFar:
 		s.query = nil
 	case p.last:
-		if s.floor, s.query = q.Through, nil; s.given < windowBytes/4 && s.reach < longestReach {
-			s.reach *= 2
+		if s.query = nil; !q.contents {
+			s.endWindow(s.floor, q.Through, windowBytes)
 		}
-	case !q.contents && !q.soFar && s.given >= windowBytes:
-		// What has been given of the later half is given again in the next window.
-		for s.given = windowBytes / 4; s.reach > grain && (s.reachEnd() >= q.Through || s.reach >= q.Through-s.floor); {
-			s.reach /= 2
+		if q.contents || q.Keys.Equal(s.span.keys) {
+			s.floor = q.Through
+		} else {
+			// The log has the other keys, and the floor rises as those are read.
+			s.cursor.Supply(changelog.Window{Keys: q.Keys, After: s.floor, Through: q.Through})
 		}
-		q.Through = min(q.Through, s.reachEnd())
+	case !q.contents && !q.soFar:
+		q.Through = s.shortenWindow(s.floor, q.Through, windowBytes)
 	}
 }
