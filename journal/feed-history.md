@@ -8,7 +8,9 @@
 nearly all. Stores yielded under 1 KiB of history, and a scan of the whole map took 13 s. That fits this cause: a subscriber that arrived a moment behind its server's imports needed a window of history, however
 empty, and each window paged through the map at the pace that replicas allow a scan. It was not seen directly, since the one run whose goroutines were sampled did not stall.
 
-A server's [log](feed-log.md) now begins when its capture does, so such a subscriber needs no history.
+A server's [log](feed-log.md) now begins when its capture does, so such a subscriber needs no history. **The same run still stalls, and worse:** with no history read, 656 of 3,000 subscribers never drained,
+and their clients said that the replica had not answered. A dump of one load process had 6,500 goroutines in the queue to read the TLS folder, and 775 subscribers waiting for the list of feed servers.
+Handshakes now share that read, but in one run 663 subscribers still never drained. So the queue was not the whole cause, and the rest was not found. Each subscriber now dials every server, on cores that are nearly full.
 
 ## Reading
 

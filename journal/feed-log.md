@@ -64,4 +64,6 @@ Single runs, with no flags. Both full ones, on 32 cores, were void: the simulato
 |---|---|
 | `catchup` at a fifth of the rate and a quarter of the time, on 7 cores | Drained in 0.1 s, with 5 MiB of history. 30a1359 took 45 s and 840 MiB, on 4 cores |
 | `catchup` | Three minutes were made up in 4.2 s by narrow subscribers and 20 s by the wide one, with 0.6 MiB of history. **Live subscribers missed their limits:** delivery p99 342 ms against 150, and lag 635 against 500. So did lookups, at 97 ms |
+| `catchup` at half the size, 30 s back, with few routers, on 14 cores | Void, and every limit held: live delivery p99 was 80 ms |
+| 400 MiB/s of 1 KiB changes to one server, three runs of 8 s | All of it went to the disk, on 1.1 to 1.4 cores, with delivery p99 of 33 to 35 ms |
 | `firehose`, each of two servers killed for 1 s in turn | Lag of 2.8 s at most |
