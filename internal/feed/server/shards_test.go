@@ -169,19 +169,24 @@ func TestPastTheCapOnlyTheRangeThatWasWaitedForExpires(t *testing.T) {
 	f.follow(client.SubscribeOptions{Range: right, After: f.timestamp()}).expect(f.stores[1].put(6000, 10))
 }
 
-func TestShardsFollowWritesAndSubscribersFollowShards(t *testing.T) {
+func TestShardsFollowWritesAndBothServersHaveSubscribers(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t)
 	servers := []*feedServer{f.serve(), f.serve()}
 	f.awaitShards(2)
-	followers := []*follower{f.follow(client.SubscribeOptions{Range: keys(0, 10)}), f.follow(client.SubscribeOptions{Range: keys(390, 400)})}
+	// Each takes its shard's holder or standby, by chance.
+	var followers []*follower
+	for i := range 32 {
+		followers = append(followers, f.follow(client.SubscribeOptions{Range: keys(i%2*390, i%2*390+10)}))
+	}
 	f.await("splitting the written keys", func() bool {
 		last := f.stores[0].put(0, 400)
 		for _, follower := range followers {
 			follower.expect(last)
 		}
 		boundary := f.shards()[1].GetRange().GetStart()
-		return keys(100, 300).Contains(boundary) && servers[0].status().GetSubscribers() == 1 && servers[1].status().GetSubscribers() == 1
+		first, second := servers[0].status().GetSubscribers(), servers[1].status().GetSubscribers()
+		return keys(100, 300).Contains(boundary) && min(first, second) > 0 && int(first+second) == len(followers)
 	})
 }
 

@@ -85,8 +85,9 @@ type Feed struct {
 	inParts *piece
 	torn    bool
 
-	reviewAt time.Time
-	homing   homing
+	// busyAt is when a review last came late.
+	reviewAt, busyAt time.Time
+	homing           homing
 }
 
 // piece is some of a feed's keys, and where they come from.
@@ -99,7 +100,7 @@ type piece struct {
 	retryAt time.Time
 	search  search
 	// readAt is when the stream last gave anything, and resolvedAt when resolved last rose.
-	readAt, resolvedAt time.Time
+	openedAt, readAt, resolvedAt time.Time
 	// leastLag is below 0 if timestamps have been ahead of the clock.
 	leastLag time.Duration
 	// fled says that it has left a slow server, and been late ever since. advanced says that resolved has risen.

@@ -121,7 +121,7 @@ func (f *Feed) move(places []place, pattern piece, now time.Time) {
 			continue
 		}
 		p := pattern
-		p.place, p.resolved, p.resolvedAt = to, math.MaxUint64, now
+		p.place, p.resolved, p.openedAt, p.resolvedAt = to, math.MaxUint64, now, now
 		for _, old := range f.pieces {
 			if old.keys.Overlaps(to.keys) {
 				p.resolved = min(p.resolved, old.resolved)

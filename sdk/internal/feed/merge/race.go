@@ -18,6 +18,8 @@ const (
 	reviewEvery = 200 * time.Millisecond
 	// A stream that has given nothing for dryAfter has nothing to lose by a move.
 	dryAfter = time.Second
+	// settling is how long a new stream has to catch up.
+	settling = 2 * time.Second
 	// Probes that nobody answers stand for so long. Keys that are held everywhere then cost the servers nothing more.
 	longestStand = 8 * time.Second
 	// homingEvery is about how often a feed checks that it is on the servers that it would choose now.
@@ -29,6 +31,9 @@ func (f *Feed) review(now time.Time) {
 	racing := func(p *piece) bool { return p.race != nil && p.race.running }
 	if f.err != nil || now.Before(f.reviewAt) && !slices.ContainsFunc(f.pieces, racing) {
 		return
+	}
+	if now.Sub(f.reviewAt) > reviewEvery/2 {
+		f.busyAt = now
 	}
 	f.reviewAt = now.Add(reviewEvery)
 	calm := !f.inContents
@@ -81,7 +86,7 @@ func (f *Feed) compare(p *piece, late bool, now time.Time) {
 	}
 	r, flowing := p.race, now.Sub(p.readAt) < dryAfter
 	standing := f.collect(r) && now.Sub(r.began) < longestStand
-	if late && !standing && !r.running && !now.Before(r.deafUntil) {
+	if late && !standing && !r.running && !now.Before(r.deafUntil) && !f.excused(p, now) {
 		rivals := f.cover(p.keys, now, func(o *offer) bool { return isDirect(o) && o.server != p.server })
 		// On a narrow link of the subscriber's own, whichever connection carries the changes is the slower.
 		// So a move that has not helped is not soon undone.
@@ -112,6 +117,15 @@ func (f *Feed) compare(p *piece, late bool, now time.Time) {
 	if r.deafUntil.After(now) {
 		f.reviewAt = earlier(f.reviewAt, r.deafUntil)
 	}
+}
+
+// excused reports whether a late piece has a likelier cause than its server: it has just started, the subscriber is
+// busy, or the feed's other servers are no further. Probes cost connections, and a crowd that is late for want of cores must not add them.
+func (f *Feed) excused(p *piece, now time.Time) bool {
+	elsewhere := func(other *piece) bool { return other.server != p.server }
+	ahead := func(other *piece) bool { return other.resolved.Time().Sub(p.resolved.Time()) > lateAfter }
+	shared := now.Sub(f.busyAt) < dryAfter || slices.ContainsFunc(f.pieces, elsewhere) && !slices.ContainsFunc(f.pieces, ahead)
+	return now.Sub(p.openedAt) < settling || shared && now.Sub(p.resolvedAt) < longestStand
 }
 
 // collect gives the chooser the answers that have come, and reports whether both sides are still thinking.
