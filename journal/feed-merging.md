@@ -49,7 +49,8 @@ Packets are thousands a second at the feed servers, from a sampler that was unre
 
 **Imports win this load, and merging does not carry it.** The 12,000 connections come at once, dials time out, and late pieces' probes
 double the connections. A piece now sends no probe while it is new, its subscriber is busy, or its other servers are as late. That did not
-cure it. Merging ships for catching up and for slow servers. The proxy loses because it fetches every byte again for each subscriber.
+cure it: in one sample the 14 cores were 96% busy, with thousands of goroutines waiting for one.
+Merging ships for catching up and for slow servers. The proxy loses because it fetches every byte again for each subscriber.
 
 With the workloads' own servers, 20 s on 32 cores, one run each:
 
