@@ -34,7 +34,10 @@ func (l *changeLog) open(position uint64) {
 func (l *changeLog) add(ids []uint64) {
 	for _, id := range ids {
 		if l.length == maxChanges+blockChanges {
-			l.completeAfter = max(l.completeAfter, l.at(blockChanges-1).position)
+			// The block may end in unsealed changes.
+			for _, dropped := range l.blocks[0] {
+				l.completeAfter = max(l.completeAfter, dropped.position)
+			}
 			l.blocks, l.length = l.blocks[1:], l.length-blockChanges
 		}
 		if l.length%blockChanges == 0 {

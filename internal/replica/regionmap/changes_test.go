@@ -24,3 +24,18 @@ func TestChangedIDsAreTheCallersToKeep(t *testing.T) {
 		require.Equal(t, moved[1:], last)
 	})
 }
+
+// The IDs of an eviction that is still being swept push earlier changes out of the log, a block at a time.
+func TestAWatcherIsNotTakenPastChangesThatASweepPushedOut(t *testing.T) {
+	reader := Reader{state: &state{position: 3}}
+	log := &reader.state.changes
+	log.add([]uint64{7})
+	log.seal(2)
+	log.open(2)
+	for range 2 * maxChanges / blockChanges {
+		log.add(make([]uint64, blockChanges))
+		if ids, _, ok := reader.Changes(1, 10); ok {
+			require.Equal(t, []uint64{7}, ids)
+		}
+	}
+}

@@ -182,6 +182,9 @@ func (m *Map) MarkUnused(first, last uint64) {
 // DepartedAbove returns, in order, the IDs above floor that have left the map and are remembered
 // one by one. It takes long, and is meant for an upgrade.
 func (m *Map) DepartedAbove(floor uint64) []uint64 {
+	for swept := true; swept; {
+		swept = m.sweep()
+	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return m.tree.DepartedAbove(floor)

@@ -150,3 +150,11 @@ func TestSizesAreExactWhileEvictionsAreSwept(t *testing.T) {
 		r.auditAll(2 * grid.Regions)
 	}
 }
+
+// Replicas make their counters from these, and each sweeps at its own pace.
+func TestDepartedIDsIncludeThoseYetToBeSwept(t *testing.T) {
+	grid, r := regionmodel.Grid{Regions: 2000}, newReplica(t)
+	evictAllButTheEnds(r, grid)
+	require.True(t, r.tree.Sweeping())
+	require.Len(t, r.DepartedAbove(0), grid.Regions-2)
+}
