@@ -1,5 +1,7 @@
 # Applying: a short path, and an index that takes no turn
 
+[frozen-states.md](frozen-states.md) continues this, and replaces the tickets and the locks.
+
 ## The problem
 
 `tenfold` leaves 500 ns for a report on the one goroutine that applies the log, and it took 418 ([tenfold.md](tenfold.md)). The aim is 6 million

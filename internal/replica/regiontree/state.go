@@ -49,7 +49,7 @@ func (t *Tree) live() *State {
 
 // spanAt returns a copy of a slot's span as it is now.
 func (t *Tree) spanAt(slot uint32) (span region.Span) {
-	view := View{state: t.live(), record: *t.records.At(slot)}
-	view.bySlot(slot, &span)
-	return span
+	t.view.state, t.view.record = t.live(), *t.records.At(slot)
+	t.view.bySlot(slot, &span)
+	return span.CloneSpan()
 }

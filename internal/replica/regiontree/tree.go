@@ -61,6 +61,7 @@ type Tree struct {
 
 	// Working space for judging.
 	present State
+	view    View
 	members members
 	cursor  keytree.Cursor
 	overlap overlap
