@@ -196,3 +196,22 @@ func TestWhatIsKeptForStalledReadersIsBounded(t *testing.T) {
 		require.True(t, bytes.Equal(want, got.Bytes()))
 	})
 }
+
+// The map is large enough to have memory outside the heap, which Close gives back to the system.
+func TestAReplacedTreeIsKeptUntilItsReadersAreDone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, grid := loaded(t, 80_000)
+		regions := 0
+		var reading sync.WaitGroup
+		reading.Go(func() {
+			r.Read(func(reader *Reader) {
+				time.Sleep(time.Second)
+				reader.Scan(everything, func(*region.Span) bool { regions++; return true })
+			})
+		})
+		synctest.Wait()
+		r.Close()
+		reading.Wait()
+		require.Equal(t, grid.Regions, regions)
+	})
+}

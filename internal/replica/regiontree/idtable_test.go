@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/server/internal/replica/regionmodel"
 )
 
 // With this many IDs, some are all but sure to have equal hashes.
@@ -29,6 +31,24 @@ func TestIDTableFindsExactlyWhatItHolds(t *testing.T) {
 		for slot, want := range filed {
 			if got := tree.ids.find(uint64(slot) << 20); got != want {
 				require.Equal(t, want, got, "slot %d", slot)
+			}
+		}
+	}
+}
+
+func TestAStateFindsItsIDsThoughTheTableGrows(t *testing.T) {
+	s, grid := newScene(t), regionmodel.Grid{Regions: 8 * usualFill}
+	states := map[int]State{}
+	for i := range grid.Regions {
+		if i%100 == 0 {
+			states[i] = s.tree.Freeze()
+		}
+		s.expect("saved", grid.Report(i))
+	}
+	for held, state := range states {
+		for i := range grid.Regions {
+			if found := state.find(grid.Report(i).ID, new(record)) != 0; found != (i < held) {
+				t.Fatalf("finding region %d among the first %d gave %v", i, held, found)
 			}
 		}
 	}
