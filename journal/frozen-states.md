@@ -72,6 +72,7 @@ to 175, and size p99 flat out from 69 to 94 ms to between 15 and 40. With readin
   measured on a quiet machine. The largest parts left are looking up tombstones, decoding and checking.
 - **A change of leader** reads no ledger's map and rewrites no list. But it comes as a full report, whose keys must be compared: 670 ns against a heartbeat's 144, on two busy cores.
 - **Watchers share rounds**, so a changed route is encoded once. That was tested, and not timed.
+- **Other shapes.** Alone at 6 million regions, a report took 128 to 169 ns. With keys of 100 bytes it took 135 to 161, and with splits crowded into one stretch (`-hot 1000`), 154 to 166.
 
 `tenfold` ran once on one machine, and was void: its stores were 224 ms late, and its median heartbeat waited 138 ms. It took 92 s to set up. In a second run, void too, a restarted follower was not back after 34 s.
 
