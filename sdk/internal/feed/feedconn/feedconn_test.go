@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/feed/feedwire"
 )
 
 func TestAServerThatHangsUpIsDialledNoFasterForBeingAskedFor(t *testing.T) {
@@ -29,4 +30,17 @@ func TestAServerThatHangsUpIsDialledNoFasterForBeingAskedFor(t *testing.T) {
 		s.Close()
 	}
 	require.LessOrEqual(t, dials.Load(), int64(time.Since(began)/shortestLife))
+}
+
+// A feed's contents go on from the key of a change that came in parts, so keys joined to its last part would come twice.
+func TestNothingIsJoinedToTheLastPartOfAChange(t *testing.T) {
+	s := &Stream{arrived: func(bool) {}, window: feedwire.InitialCredit}
+	sent := []feedwire.Message{{Changes: []byte("first part"), Part: true}, {Changes: []byte("last part")}, {Changes: []byte("other keys")}}
+	for _, m := range sent {
+		s.receive(m.Changes, m.Resolved, m.Part)
+	}
+	for _, want := range sent {
+		got, _ := s.Read()
+		require.Equal(t, want, got)
+	}
 }

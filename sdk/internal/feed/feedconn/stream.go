@@ -34,9 +34,9 @@ type Stream struct {
 
 	mu          sync.Mutex
 	first, last *received
-	// unread is the length of their changes.
-	unread   int
-	accepted bool
+	// unread is the length of their changes. inParts says that the last to come ended in the middle of one.
+	unread            int
+	accepted, inParts bool
 	// firstResolved came at answered. It ends the contents, if any.
 	firstResolved region.Timestamp
 	answered      time.Time
@@ -58,7 +58,7 @@ type received struct {
 	data     []byte
 	resolved region.Timestamp
 	part     bool
-	// sealed says that nothing may be joined to it: it is a part, or ends the contents.
+	// sealed says that nothing may be joined to it: it is a part, the last included, or ends the contents.
 	sealed bool
 	next   *received
 }
@@ -144,7 +144,7 @@ func (s *Stream) receive(changes []byte, resolved region.Timestamp, part bool) {
 		s.last, r.part = r, part
 	}
 	r.data, r.resolved = append(r.data, changes...), max(r.resolved, resolved)
-	if r.sealed = part; resolved != 0 && s.firstResolved == 0 {
+	if r.sealed, s.inParts = part || s.inParts, part; resolved != 0 && s.firstResolved == 0 {
 		r.sealed, s.firstResolved, s.answered = true, resolved, time.Now()
 	}
 	s.accepted, s.unread = true, s.unread+len(changes)
