@@ -101,12 +101,13 @@ func (*Direct) Want(uint64, []region.Range) {}
 
 // Follow implements Routes.
 func (d *Direct) Follow(ctx context.Context, store uint64, from storewire.Cursor, deliver func(*storewire.Batch) error) error {
-	return d.Stream(ctx, store, from, nil, func(batch *storewire.Batch, _ bool) error { return deliver(batch) })
+	return d.Stream(ctx, store, from, nil, func(_ context.Context, batch *storewire.Batch, _ bool) error { return deliver(batch) })
 }
 
 // Stream is Follow that adds each byte to received as it comes, unless that is nil. last says that nothing had come after
 // the batch. A store writes each batch at once, so on a way that is too narrow for it that is next to never so.
-func (d *Direct) Stream(ctx context.Context, store uint64, from storewire.Cursor, received *atomic.Uint64, deliver func(batch *storewire.Batch, last bool) error) error {
+// deliver must stop waiting when lent ends, which it does if another store needs the batch's memory.
+func (d *Direct) Stream(ctx context.Context, store uint64, from storewire.Cursor, received *atomic.Uint64, deliver func(lent context.Context, batch *storewire.Batch, last bool) error) error {
 	conn, err := d.dial(ctx, store, d.Timeouts.Failure)
 	if err != nil {
 		return err
@@ -131,7 +132,7 @@ func (d *Direct) Stream(ctx context.Context, store uint64, from storewire.Cursor
 			}
 			// Nothing is read past the end of a long one.
 			short := len(frame.Body) <= shortBytes
-			if err := deliver(&batch, short && !conn.reader.Buffered()); err != nil {
+			if err := deliver(ctx, &batch, short && !conn.reader.Buffered()); err != nil {
 				return err
 			}
 			if !short {

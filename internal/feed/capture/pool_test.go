@@ -165,7 +165,7 @@ func TestAStoreIsHeardWhileALongBatchArrives(t *testing.T) {
 		var received atomic.Uint64
 		ended := make(chan error, 1)
 		go func() {
-			ended <- direct.Stream(t.Context(), 1, storewire.Cursor{}, &received, func(batch *storewire.Batch, last bool) error {
+			ended <- direct.Stream(t.Context(), 1, storewire.Cursor{}, &received, func(_ context.Context, batch *storewire.Batch, last bool) error {
 				if len(batch.Events) > longValueBytes && !last {
 					return io.EOF
 				}
@@ -180,5 +180,32 @@ func TestAStoreIsHeardWhileALongBatchArrives(t *testing.T) {
 		}
 		require.Len(t, ended, 1)
 		require.ErrorIs(t, <-ended, io.EOF)
+	})
+}
+
+func TestALongBatchThatWaitsToBeDeliveredGivesWay(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := newLongValueOnEachStore(t, 2)
+		direct := newTestRoutes(t, c)
+		leaveOnly(t, &direct.batches, longValueBytes*3/2)
+		var delivered atomic.Int64
+		var following sync.WaitGroup
+		t.Cleanup(following.Wait)
+		for i := range 2 {
+			following.Go(func() {
+				_ = direct.Stream(t.Context(), uint64(i+1), storewire.Cursor{}, nil, func(lent context.Context, batch *storewire.Batch, _ bool) error {
+					if len(batch.Events) > longValueBytes {
+						delivered.Add(1)
+						<-lent.Done()
+					}
+					return lent.Err()
+				})
+			})
+			time.Sleep(turn)
+			c.open(i, make([]byte, longValueBytes))()
+		}
+		time.Sleep(turn)
+		require.EqualValues(t, 2, delivered.Load())
 	})
 }

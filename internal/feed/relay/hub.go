@@ -162,14 +162,17 @@ func (h *hub) open(src *source, from storewire.Cursor, caughtUp func()) *stream 
 	src.streams = append(src.streams, s)
 	h.running.Go(func() {
 		defer caughtUp()
-		err := s.run(ctx, h, from, caughtUp)
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		for _, f := range s.followers {
-			f.drop(err)
-		}
+		s.end(s.run(ctx, h, from, caughtUp))
 	})
 	return s
+}
+
+func (s *stream) end(why error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, f := range s.followers {
+		f.drop(why)
+	}
 }
 
 // run passes the store's batches on. After each hedge timeout in which it has never had all that the store has sent,
@@ -188,13 +191,15 @@ func (s *stream) run(ctx context.Context, h *hub, from storewire.Cursor, caughtU
 			}
 		}
 	})
-	return h.stores.Stream(ctx, s.store, from, &received, func(batch *storewire.Batch, last bool) error {
+	return h.stores.Stream(ctx, s.store, from, &received, func(lent context.Context, batch *storewire.Batch, last bool) error {
 		room, err := s.broadcast(batch)
 		for ; room != nil; room, err = s.broadcast(batch) {
 			late.Reset(h.timeouts.Hedge)
 			select {
 			case <-room:
 			case <-time.After(beat.Every): // Another follower may have room by then.
+			case <-lent.Done():
+				s.end(nil)
 			}
 		}
 		if last {

@@ -9,6 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/time/rate"
+
+	"quarry.example/quarry/internal/feed/storewire"
+	"quarry.example/quarry/internal/transport/wire"
 )
 
 // narrow is a link from the first store, which the streams that take it share.
@@ -120,5 +123,44 @@ func TestServersThatAreBehindShareACatchUp(t *testing.T) {
 		}
 		w.expect(w.servers...)
 		require.Less(t, link.carried.Load(), int64(behind*5/4))
+	})
+}
+
+// wantedBack is a store with long batches, whose memory is wanted for another after a second.
+type wantedBack struct {
+	Stores
+	streams atomic.Int64
+}
+
+func (s *wantedBack) Stream(ctx context.Context, _ uint64, at storewire.Cursor, _ *atomic.Uint64, deliver func(context.Context, *storewire.Batch, bool) error) (err error) {
+	s.streams.Add(1)
+	defer s.streams.Add(-1)
+	lent, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	for events := make([]byte, queueBytes/4); err == nil; at.Position++ {
+		err = deliver(lent, &storewire.Batch{Run: 1, From: at.Position, To: at.Position + 1, Events: events}, false)
+	}
+	return err
+}
+
+func TestAStalledServerKeepsNoLongBatchFromOthersAndMissesNone(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		store := new(wantedBack)
+		m := New(Config{Stores: store})
+		f := &follower{peer: m.newPeer(), dropped: make(chan error, 1)}
+		go func() { _ = m.hub.follow(t.Context(), 1, f) }()
+		var batch storewire.Batch
+		for range 2 {
+			time.Sleep(2 * time.Second)
+			require.Zero(t, store.streams.Load())
+			queued := f.peer.out.take()
+			require.NotEmpty(t, queued)
+			for _, frame := range queued {
+				reached := batch.To
+				require.NoError(t, batch.Decode(frame[wire.HeaderBytes:]))
+				require.Equal(t, reached, batch.From)
+			}
+		}
 	})
 }

@@ -27,7 +27,7 @@ import (
 
 // Stores is the direct way to the stores, as capture.Direct describes it.
 type Stores interface {
-	Stream(ctx context.Context, store uint64, from storewire.Cursor, received *atomic.Uint64, deliver func(batch *storewire.Batch, last bool) error) error
+	Stream(ctx context.Context, store uint64, from storewire.Cursor, received *atomic.Uint64, deliver func(lent context.Context, batch *storewire.Batch, last bool) error) error
 	Scan(ctx context.Context, store uint64, request []byte, receive storewire.Receive) ([]byte, error)
 	TryScan(ctx context.Context, store uint64, request []byte, receive storewire.Receive) ([]byte, error)
 }

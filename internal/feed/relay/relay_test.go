@@ -143,7 +143,7 @@ func (c freezable) Write(p []byte) (int, error) {
 
 type direct struct{ *server }
 
-func (d direct) Stream(ctx context.Context, store uint64, from storewire.Cursor, received *atomic.Uint64, deliver func(*storewire.Batch, bool) error) error {
+func (d direct) Stream(ctx context.Context, store uint64, from storewire.Cursor, received *atomic.Uint64, deliver func(context.Context, *storewire.Batch, bool) error) error {
 	w := d.world
 	w.dials.Add(1)
 	w.connections.Add(1)
@@ -160,7 +160,7 @@ func (d direct) Stream(ctx context.Context, store uint64, from storewire.Cursor,
 		}
 		if !d.cut.Load() {
 			last := len(w.after(&storewire.Cursor{Run: batch.Run, Position: batch.To}).Events) == 0
-			if err := deliver(&batch, last); err != nil {
+			if err := deliver(ctx, &batch, last); err != nil {
 				return err
 			}
 			at.Position = batch.To
