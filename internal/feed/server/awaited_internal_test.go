@@ -75,6 +75,16 @@ func TestProgressStaysWhereASubscriberWaitsForHistory(t *testing.T) {
 	}
 }
 
+func TestProgressStaysWhereASubscriberWaitsForContents(t *testing.T) {
+	onBench(t, func(t *testing.T, b *bench) {
+		b.store(4, 1, 10)
+		b.beforeYield = func(context.Context, *region.Change) error { return refusal.Unavailable.Because("the store is away") }
+		b.subscribe(&quarryv1.SubscribeRequest{After: logBase, Contents: true}, 0)
+		time.Sleep(laggingAfter + renewEvery)
+		require.EqualValues(t, logBase, b.lease.progress(&measurement{now: 3 * logBase}).GetCaptured())
+	})
+}
+
 func TestASubscriberThatReadsHistorySlowlyHoldsNoProgress(t *testing.T) {
 	onBench(t, func(t *testing.T, b *bench) {
 		b.store(8, 32, 10<<10)

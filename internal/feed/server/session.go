@@ -186,9 +186,7 @@ func (s *session) nextPast(out *changelog.Batch) (more bool, err error) {
 	}
 	p := s.page
 	if !p.ready.Load() {
-		if !q.contents {
-			s.awaitStores()
-		}
+		s.awaitStores()
 		// The store that holds the range may be down, and then gives no history either.
 		if !q.contents && !q.soFar && time.Since(s.waitingSince) > 2*laggingAfter && s.available() < s.server.source.view.Load().cutoff {
 			s.overdueQuery, s.overduePage, s.query, s.page = q, p, nil, nil
