@@ -79,7 +79,7 @@ func TestAReadGoesOnWhileOthersHoldAllTheMemoryForShortAnswers(t *testing.T) {
 		want := []region.Change{c.open(0, make([]byte, 100<<10))(), c.open(0, make([]byte, 100<<10))()}
 		now, r := c.tick(), newTestReader(t, c)
 		others := &charge{pool: &r.memory}
-		require.True(t, others.tryTake(mainBytes))
+		require.True(t, others.takeSpare(spareBytes))
 		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
 		defer cancel()
 		var got []region.Change

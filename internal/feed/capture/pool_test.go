@@ -33,7 +33,7 @@ func (c pacedLink) Read(p []byte) (int, error) {
 func requireAllGivenBack(t *testing.T, p *pool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	require.Equal(t, [4]int{}, [4]int{p.main, p.bypass, p.holders.Len(), len(p.waiters)})
+	require.Equal(t, [5]int{}, [5]int{p.main, p.bypass, p.spare, p.holders.Len(), len(p.waiters)})
 }
 
 // leaveOnly fills a pool but for so many bytes, with a charge that does not give way.

@@ -55,3 +55,27 @@ func TestProgressStaysForASubscriberThatIsAboutToBeSentAway(t *testing.T) {
 		require.EqualValues(t, logBase, b.lease.progress(&measurement{now: 3 * logBase}).GetCaptured())
 	})
 }
+
+func (*stillCapture) Stop(region.Range) {}
+
+type numbered struct{ Cluster }
+
+func (numbered) ClusterID() uint64 { return 1 }
+
+func TestAServerThatReachesNoOtherCapturesANewSubscribersKeysBeforeItSendsThatAway(t *testing.T) {
+	onBench(t, func(t *testing.T, b *bench) {
+		b.store(4, 1, 10)
+		s, list := b.source, &quarryv1.ListFeedServersResponse{
+			Servers: []*quarryv1.FeedServer{{Address: "the holder", Leased: true, CaughtUp: true}},
+			Shards:  &quarryv1.FeedShards{Shards: []*quarryv1.FeedShard{{Server: "the holder"}}},
+		}
+		b.cluster = numbered{}
+		s.detach([]region.Range{{}})
+		s.view.Store(&view{now: logBase, cutoff: logBase - 1, directory: list})
+		s.servers.Update(list)
+		s.noPeers.Store(noPeerChecks)
+		l := b.subscribe(&quarryv1.SubscribeRequest{After: 1}, 0)
+		time.Sleep(3 * timeouts.Default.Stranded)
+		l.requireCaughtUp(t, len(b.stored))
+	})
+}
