@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// MaxShards is the most servers that hold a shard. Any others import all that they serve.
+	// MaxShards is the most servers that hold a shard. Any others are only proxies and relays.
 	MaxShards = 64
 	// MaxLagging is the most ranges that one shard's progress lists.
 	MaxLagging = 64

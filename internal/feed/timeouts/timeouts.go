@@ -7,7 +7,7 @@ import "time"
 
 // Set is one server's timeouts.
 type Set struct {
-	// Failure is how long a store, a peer or the disk may be silent before it is given up. Stores and peers
+	// Failure is how long a store or a peer may be silent before it is given up. Stores and peers
 	// speak at least four times a second, however slow their disks.
 	Failure time.Duration
 	// Detour is that limit for a scan that has another way to its store.

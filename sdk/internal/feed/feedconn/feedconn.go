@@ -10,7 +10,6 @@ import (
 	"net"
 	"os"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"quarry.example/quarry/internal/feed/feedwire"
@@ -56,7 +55,6 @@ type conn struct {
 	pool    *Pool
 	ctx     context.Context
 	stop    context.CancelFunc
-	heard   atomic.Bool
 	wanted  time.Time // guarded by the pool's lock
 	// unsent is signalled when outgoing has frames.
 	unsent wake.Signal
@@ -152,7 +150,6 @@ func (c *conn) run() error {
 			c.deliver(frame)
 			return nil
 		case frame.Op == feedwire.OpKeepAlive:
-			c.heard.Store(true)
 			c.closeIfUnused()
 		}
 		return frame.Err()

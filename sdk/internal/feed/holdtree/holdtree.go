@@ -64,15 +64,6 @@ func (t *Tree) Lowest(keys region.Range) region.Timestamp {
 	return t.root.lowestIn(keys, len(keys.Start) == 0, len(keys.End) == 0)
 }
 
-// LowestAt is Lowest for one key.
-func (t *Tree) LowestAt(key []byte) region.Timestamp {
-	if t.root == nil {
-		return None
-	}
-	var room [64]byte
-	return t.Lowest(region.Range{Start: key, End: append(append(room[:0], key...), 0)})
-}
-
 // Before yields the holds on keys whose After is earlier than limit, by key and then transaction.
 // The tree must not change meanwhile.
 func (t *Tree) Before(keys region.Range, limit region.Timestamp) iter.Seq[Hold] {
