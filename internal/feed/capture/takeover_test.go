@@ -35,10 +35,12 @@ func newTakeover(tb testing.TB, stores, regions int) *takeover {
 			t.inherited[c.stores[heir]] = append(t.inherited[c.stores[heir]], storefeed.Handover{Range: c.regions(i, i+1), Epoch: region.Epoch{Version: 1}, Term: 2})
 		}
 	}
-	c.clock++
-	t.now = c.clock
-	for _, store := range c.stores[deposed:] {
-		store.Tick(t.now)
+	for range 5 {
+		c.clock++
+		t.now = c.clock
+		for _, store := range c.stores[deposed:] {
+			store.Tick(t.now)
+		}
 	}
 	return t
 }

@@ -25,6 +25,11 @@ type attaching struct {
 	rank  storewire.Rank
 	word  word
 	asked bool
+	// claims are those to the keys in hand, and before the doubt with which they were asked for.
+	claims claimants
+	before doubt
+	// disputed is the source for keys that a rival claims too. They stand as the answer has them.
+	disputed *source
 	// declined is a partial part that the stream may not take, and so must not go on reading.
 	declined *storewire.Part
 }
@@ -73,14 +78,12 @@ func (s *Stream) ApplyAnswer(lane Lane) bool {
 		for keys, n := range scan.void.needs.Pieces(part.Keys) {
 			if n == none {
 				a.applyPart(part, keys)
-				continue
-			}
-			if part.Outcome == storewire.Complete {
+			} else if part.Outcome == storewire.Complete {
 				left.applyPart(part, keys)
 			}
-			s.refused.Set(keys, 0)
 		}
 	}
+	a.disputed.retire()
 	s.busy = answer.Full
 	if s.finish(scan, answer.Covered, answer.Next); a.declined != nil {
 		s.forget(a.declined.Keys)
@@ -102,12 +105,19 @@ func (a *attaching) applyPart(part *storewire.Part, keys region.Range) {
 		a.source.postpone(keys)
 	default:
 		a.applyRead(part, keys)
+		return
+	}
+	if a.to.cause() != InTransit {
+		a.claim(keys, 0)
 	}
 }
 
 // applyRead applies some of a part that has been read, or has expired, in stretches of which the map says one thing.
 func (a *attaching) applyRead(part *storewire.Part, keys region.Range) {
 	a.rank, a.word, a.asked = part.Rank, word{leader: a.store}, a.scan.Doubts(part)
+	if a.before = a.scan.needs[part.Asked].doubt; a.asked && a.disputed == nil && a.to.cause() != InTransit {
+		a.disputed = a.frontier.sources.add(a.store, Disputed, a.scan.answer.Tick)
+	}
 	if a.scan.words == nil {
 		a.applyStretch(part, keys)
 		return
@@ -123,14 +133,25 @@ func (a *attaching) applyRead(part *storewire.Part, keys region.Range) {
 
 func (a *attaching) applyStretch(part *storewire.Part, keys region.Range) {
 	for z, keys := range a.frontier.zonesIn(keys) {
-		a.found = z.standings(a.found, keys, never, stepPieces)
-		switch part.Outcome {
-		case storewire.Expired:
-			a.expire(z, keys, a.scan.Ranges[part.Asked].After)
-		case storewire.Partial:
-			a.raise(z, part)
-		default:
-			a.attach(z, keys, part)
+		for rest, more := keys, true; more; {
+			var some region.Range
+			for first, claims := range z.claims.Pieces(rest) {
+				some, a.claims = first, claims.all()
+				break
+			}
+			rest, more = after(rest, some)
+			a.found = z.standings(a.found, some, never, stepPieces)
+			switch part.Outcome {
+			case storewire.Expired:
+				a.expire(z, some, a.scan.Ranges[part.Asked].After)
+			case storewire.Partial:
+				a.raise(z, part)
+			default:
+				a.attach(z, some, part)
+			}
+		}
+		if a.to.cause() != InTransit {
+			z.claim(keys, claimant{source: a.source, rank: a.rank})
 		}
 	}
 }
@@ -138,16 +159,16 @@ func (a *attaching) applyStretch(part *storewire.Part, keys region.Range) {
 // lacks reports whether a piece is captured, and not attached to the stream.
 func (s *Stream) lacks(p piece) bool { return p.source != stopped && p.source != s.source.slot }
 
-// mayTake reports whether the store should have a piece of keys that it owns. If not yet, it defers keys.
-func (a *attaching) mayTake(z *zone, at *standing, keys region.Range) bool {
+// take returns the source that a piece of keys which the store owns should go to. If none yet, it defers keys.
+func (a *attaching) take(z *zone, at *standing, keys region.Range) *source {
 	if !a.lacks(at.piece) {
-		return false
+		return nil
 	}
-	wins := a.wins(z, at)
-	if !wins && a.to.cause() != InTransit {
+	to := a.award(z, at)
+	if (to == nil || to == a.disputed) && a.to.cause() != InTransit {
 		a.source.postpone(keys)
 	}
-	return wins
+	return to
 }
 
 // attach gives the stream those of a zone's keys that it may take: first their history, then the live
@@ -159,18 +180,26 @@ func (a *attaching) attach(z *zone, keys region.Range, part *storewire.Part) {
 	}
 	for _, t := range a.found {
 		had := a.frontier.sources.at(t.source)
-		if a.to.cause() == InTransit && (had.cause() == Ticking && a.rank <= t.rank || had.tick.get() >= a.to.tick.get()) || !a.mayTake(z, &t, keys) {
+		left := a.to.cause() == InTransit
+		if left && (had.cause() == Ticking || had.tick.get() >= a.to.tick.get()) {
 			continue
+		}
+		to := a.take(z, &t, keys)
+		if to == nil {
+			continue
+		}
+		if !left && len(a.claims) > 0 {
+			z.endClaim(t.keys, a.store, never)
 		}
 		a.replay(part, t.keys, t.stood)
 		// Each key's floor becomes exactly where it stood: any higher would drop a change, and any lower
 		// would repeat one that was resolved.
 		had.postpone(keys)
-		a.to.highestFloor.raise(t.stood)
-		z.pieces.Set(t.keys, piece{source: a.to.slot, floor: t.stood, rank: a.rank})
+		to.highestFloor.raise(t.stood)
+		z.pieces.Set(t.keys, piece{source: to.slot, floor: t.stood, rank: a.rank})
 		a.replaceHolds(z, t.keys, part.Holds)
 		first := sort.Search(len(a.later), func(i int) bool { return bytes.Compare(a.later[i].Key, t.keys.Start) >= 0 })
-		for i := first; i < len(a.later) && t.keys.EndsAfter(a.later[i].Key); i++ {
+		for i := first; to == a.source && i < len(a.later) && t.keys.EndsAfter(a.later[i].Key); i++ {
 			if event := &a.later[i]; event.Kind != storewire.Commit {
 				z.applyHold(event)
 			} else if event.Timestamp > t.stood {
@@ -212,7 +241,7 @@ func (a *attaching) replay(part *storewire.Part, keys region.Range, after region
 // raise takes in the earliest changes of one key, which are all that fitted in the answer.
 func (a *attaching) raise(z *zone, part *storewire.Part) {
 	at, newest := a.found[0], part.Newest()
-	if !a.mayTake(z, &at, at.keys) {
+	if a.take(z, &at, at.keys) == nil {
 		a.declined = part
 		return
 	}
@@ -238,7 +267,7 @@ func (a *attaching) expire(z *zone, keys region.Range, after region.Timestamp) {
 		a.want(a.scan.lane, keys, exact)
 		return
 	}
-	if !a.mayTake(z, &a.found[0], keys) {
+	if a.take(z, &a.found[0], keys) == nil {
 		return
 	}
 	if through <= after {

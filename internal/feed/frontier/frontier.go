@@ -5,7 +5,7 @@
 // Every key is attached to one source: a store's stream, or what was left of one when it broke or
 // gave the key up. A key is resolved as far as its source's latest tick, unless it is held. So a
 // tick is one assignment, and a key whose source has ended stays where it was. A key changes source
-// only when a scan has replayed its history from where it stood. Of two stores that offer it, the later owner gets it.
+// only when a scan has replayed its history from where it stood. While two stores offer it, it goes by the map.
 //
 // The keys are cut into zones of a few thousand regions. Each has its own lock, and nobody but Advance holds
 // two, so the streams work side by side. Each Stream is used by one goroutine at a time, and so are
@@ -68,8 +68,6 @@ type Frontier struct {
 // piece is what the keys of one stretch have in common.
 type piece struct {
 	source uint32
-	// named, unless 0, is the store that the map has named for unclaimed keys.
-	named uint32
 	// floor is a timestamp through which the keys' changes need not be delivered, though their source
 	// may be further behind.
 	floor region.Timestamp
@@ -94,6 +92,7 @@ func New(out Output) *Frontier {
 	first := &zone{frontier: f}
 	first.lane.Store(int32(Backlog))
 	first.pieces = keymap.New(piece{source: stopped}, first.count)
+	first.claims = keymap.New[*claimants](nil, nil)
 	f.directory, f.tidied, f.reordered = keymap.New(first, nil), first, true
 	return f
 }

@@ -26,13 +26,15 @@ const (
 	Unclaimed
 	// CatchingUp keys are being read from their store's history, while more is written to them.
 	CatchingUp
+	// Disputed keys are offered by more than one store, and go on only as far as the map confirms.
+	Disputed
 	// NoMemory keys cannot be attached within the Limit.
 	NoMemory
 )
 
 // String returns the cause in words.
 func (c Cause) String() string {
-	return [...]string{"waiting for the store's tick", "open transaction", "in transit", "store unreachable", "no store", "catching up", "feed server out of memory"}[c]
+	return [...]string{"waiting for the store's tick", "open transaction", "in transit", "store unreachable", "no store", "catching up", "offered by two stores", "feed server out of memory"}[c]
 }
 
 // Holder is something that holds a range back.

@@ -92,6 +92,9 @@ func (s *Stream) wantDeferred() {
 
 // triage gives offers their lanes.
 func (s *Stream) triage() {
+	if s.source.nudged.Swap(false) && s.source.deferrals.Load() <= fewDeferred {
+		s.wantDeferred()
+	}
 	d := wire.Decode(s.offers)
 	for s.offers = nil; d.More(); {
 		keys := d.Range()

@@ -1,8 +1,7 @@
 package frontier
 
 import (
-	"cmp"
-	"math"
+	"slices"
 
 	"quarry.example/quarry/internal/feed/keymap"
 	"quarry.example/quarry/internal/feed/storewire"
@@ -12,11 +11,13 @@ import (
 // This file decides which store gets keys that several offer. Among stores that keep their obligations any choice is
 // safe, since only the owner can tick. But one that has kept keys wrongly ticks too, past the owner's writes.
 //
-// So each piece has the rank with which its store adopted it, and goes to any offer of a higher one. Where ranks do
-// not settle it, the map is asked. A store that is refused, or loses keys, asks for them again after its next tick.
+// So keys with two claimants go only as far as each answer of the store that the map, asked afterwards, names. But an
+// heir needs no map to get keys from stores that have fallen silent. A store that is refused, or loses keys, asks for
+// them again after its next tick.
 
-// noRankSuffices is above every rank.
-const noRankSuffices = storewire.MaxRank + 1
+// silentTicks is how often a store must have ticked since another did, for that one to count as gone. They are
+// counted, and not timed, since no store ticks while the replicas are down.
+const silentTicks = 5
 
 // word is what the map has said of some keys.
 type word struct {
@@ -29,86 +30,122 @@ func wordOf(span *region.Span) word {
 	return word{span.Leader, storewire.RankOf(span.Epoch, span.Term)}
 }
 
-// rankNeeded returns the least rank with which the store gets a piece without the map's word.
-func (s *Stream) rankNeeded(at *standing) storewire.Rank {
-	switch had := s.frontier.sources.at(at.source); {
-	case uint64(at.named) == s.store:
-		return 0
-	case at.rank != 0 && had.store == s.store:
-		return at.rank
-	case at.rank != 0:
-		return at.rank + 1
-	case s.doubtedWithoutRanks(at):
-		return noRankSuffices
-	default:
-		return 0
-	}
+// doubt is what speaks against giving a store some keys on its own word. rank is their last store's.
+type doubt struct {
+	level
+	rank storewire.Rank
 }
 
-// doubtedWithoutRanks reports whether there is any sign that a piece may be another's. The owner of one that
-// has had none may have yet to be heard, however long ago it was started.
-func (s *Stream) doubtedWithoutRanks(at *standing) bool {
-	had := s.frontier.sources.at(at.source)
-	if had.cause() == Ticking || at.source == unclaimed {
-		return true
-	}
-	// If the keys have left their store with no tick since the refusal, this was its heir, heard early.
-	refused := s.firstRefusal(at.keys)
-	return refused != 0 && (had.cause() != InTransit || had.tick.get() > refused)
+type level uint8
+
+const (
+	// own keys were last the store's, and vacant ones are nobody else's.
+	own level = iota
+	vacant
+	// abandoned keys are others' too, but none that has ticked lately.
+	abandoned
+	// contested keys go only by the map, and so do those that it has denied the store.
+	contested
+	denied
+)
+
+// yields reports whether an offer of a rank needs no word from the map.
+func (d doubt) yields(rank storewire.Rank) bool {
+	return d.level == own || d.level == vacant && (rank == 0 || d.rank == 0) || d.level <= abandoned && rank.Succeeds(d.rank)
 }
 
-func (s *Stream) firstRefusal(keys region.Range) (first region.Timestamp) {
-	for _, refused := range s.refused.Pieces(keys) {
-		first = min(cmp.Or(first, refused), cmp.Or(refused, first))
+// doubtOf weighs a piece's source and claimants. Those that adopted it since a timestamp do not contest it.
+func (s *Stream) doubtOf(p piece, claims claimants, through region.Timestamp) doubt {
+	had, d := s.frontier.sources.at(p.source), doubt{vacant, p.rank}
+	silent := func(other *source) bool {
+		return other.tick.get() != 0 && other.tick.get() < s.lastTicks[0]
 	}
-	return first
-}
-
-// wins reports whether the offer in hand is to be given a piece, and remembers a refusal.
-func (a *attaching) wins(z *zone, at *standing) bool {
-	if a.rank >= a.rankNeeded(at) || a.rank == 0 && !a.doubtedWithoutRanks(at) {
-		return true
-	}
-	had, ranked := a.frontier.sources.at(at.source), a.rank != 0 && at.rank != 0
-	switch named := a.word.leader == a.store; {
-	case !a.asked:
-		return false
-	case a.word.leader == 0:
-		return at.source == unclaimed && at.named == 0 && a.firstRefusal(at.keys) == 0
-	case named && had.cause() != Ticking, a.word.rank != 0 && a.rank > max(a.word.rank, at.rank):
-		// The first is how keys go on when a survey has started their ranks again.
-		return true
-	case named && ranked:
-		return a.rank == at.rank
-	case named:
-		// The map may be late. A store that is behind the other shows by its next tick that it is not deposed.
-		if tick := a.source.tick.get(); tick >= had.tick.get() || tick > cmp.Or(a.firstRefusal(at.keys), never) {
-			return true
+	rival := func(gone bool) {
+		if d.level = max(d.level, abandoned); !gone {
+			d.level = contested
 		}
-	case at.source == unclaimed:
-		z.name(at.keys, a.word)
 	}
-	if now := max(a.frontier.newest.get(), 1); !ranked {
-		a.refused.Update(at.keys, func(first region.Timestamp) region.Timestamp { return cmp.Or(first, now) })
+	switch {
+	case p.source == unclaimed:
+		d.level = contested // Its owner may have yet to be heard, however long ago it was started.
+	case had.store == s.store:
+		d.level = own
+	case had.cause() == Ticking:
+		rival(silent(had))
 	}
-	return false
+	mine, latest := claimant{}, had.tick.get()
+	for _, c := range claims {
+		if c.store == s.store {
+			mine = c
+		} else if c.heard != 0 || c.cause() == Ticking {
+			rival(c.since >= through || c.rank != 0 && c.rank <= p.rank && silent(c.source))
+			latest = max(latest, c.tick.get())
+		}
+	}
+	if mine.refused {
+		d.level = denied
+	} else if d.level == abandoned && mine.source != nil && latest > mine.heard {
+		d.level = contested // A store is no heir to one that has ticked since its offer.
+	}
+	return d
 }
 
-// name lets the leader of unclaimed keys, and its heirs, have them without asking the map again. Otherwise
-// keys that move often might never be named in time.
-func (z *zone) name(keys region.Range, said word) {
-	z.pieces.Update(keys, func(p piece) piece {
-		if said.leader <= math.MaxUint32 {
-			p.named, p.rank = uint32(said.leader), said.rank
+// award returns the source to which the offer in hand is to take a piece, or nil.
+func (a *attaching) award(z *zone, at *standing) *source {
+	had, named, left := a.frontier.sources.at(at.source), a.asked && a.word.leader == a.store, a.to.cause() == InTransit
+	through := never
+	if left {
+		through = max(a.to.tick.get(), 1)
+	}
+	d := a.doubtOf(at.piece, a.claims, through)
+	if a.asked && !named {
+		d.rank = max(d.rank, a.word.rank)
+	}
+	switch {
+	case left && a.before.level == denied && !named: // Its claim has ended with the rest.
+		return nil
+	case d.yields(a.rank), at.source == unclaimed && len(a.claims) == 0 && a.asked && a.word.leader == 0:
+		return a.to
+	case at.source == unclaimed && left && a.rank != 0 && a.rank == at.rank:
+		return a.to // The map named it before. Otherwise keys that move often might never be named in time.
+	case !named:
+		a.refuse(z, at)
+		return nil
+	}
+	// The map may be late. While a store with a better rank is connected, neither is believed.
+	rivals, to := append(slices.Clip(a.claims), claimant{source: had, rank: at.rank}), a.to
+	for _, c := range rivals {
+		switch {
+		case c.store == a.store || c.cause() != Ticking:
+		case c.source == had && had.tick.get() > a.source.tick.get():
+			return nil // This one shows by its next tick that it is not deposed.
+		case c.rank.Succeeds(a.rank) && c.since < through:
+			z.endClaim(at.keys, a.store, never)
+			return nil
+		case c.source != had && !left:
+			to = a.disputed
 		}
-		return p
-	})
+	}
+	return to
+}
+
+// refuse remembers that the map has named another.
+func (a *attaching) refuse(z *zone, at *standing) {
+	if !a.asked || a.word.leader == 0 {
+		return
+	}
+	if a.to.cause() != InTransit {
+		z.addClaim(at.keys, claimant{source: a.source, refused: true})
+	}
+	if at.source == unclaimed {
+		z.pieces.Set(at.keys, piece{unclaimed, at.floor, a.word.rank})
+	}
 }
 
 // Doubts reports whether the map must be asked about a part of the scan's answer. If so, give
 // all that it has for those keys to Mapped, and only then call Answer.
 func (c *Scan) Doubts(part *storewire.Part) bool {
-	return part.Rank < c.needs[part.Asked].rank && (part.Outcome <= storewire.Partial || part.Outcome == storewire.Expired)
+	return !c.needs[part.Asked].yields(part.Rank) && (part.Outcome <= storewire.Partial || part.Outcome == storewire.Expired)
 }
 
 // Mapped notes a region or gap of the map that overlaps a part.

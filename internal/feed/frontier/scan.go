@@ -63,10 +63,10 @@ type Scan struct {
 	finished func()
 }
 
-// needed is why a range is in a scan, and the least rank with which its keys need no word from the map.
+// needed is why a range is in a scan, and what spoke against the store when it was asked.
 type needed struct {
 	need
-	rank storewire.Rank
+	doubt
 }
 
 // Arriving says that a long answer has begun to come. It may be called at any time.
@@ -132,7 +132,7 @@ func (s *Stream) fill(scan *Scan, lane *lane) (rest []byte) {
 				case isFresh && f.Full(), !isFresh && listed > laneScans*scan.MaxParts:
 					s.shelved.add(part, n)
 				case isFresh:
-					scan.add(storewire.Asked{Keys: part, Purpose: storewire.Attach, After: began.after}, needed{fresh, noRankSuffices})
+					scan.add(storewire.Asked{Keys: part, Purpose: storewire.Attach, After: began.after}, needed{fresh, doubt{level: contested}})
 				default:
 					scan.add(storewire.Asked{Keys: part, Purpose: storewire.List}, needed{need: n})
 				}
@@ -160,7 +160,10 @@ func (s *Stream) fillOwned(scan *Scan, keys region.Range, n need) (rest []byte) 
 		z := s.frontier.lockZone(keys.Start)
 		found := z.standings(room[:], keymap.Clip(keys, z.keys), never, stepPieces)
 		for _, at := range found {
-			last, needs := len(scan.Ranges)-1, needed{n, s.rankNeeded(&at)}
+			last, needs := len(scan.Ranges)-1, needed{n, doubt{rank: at.rank}}
+			for _, claims := range z.claims.Pieces(at.keys) {
+				needs.level = max(needs.level, s.doubtOf(at.piece, claims.all(), never).level)
+			}
 			joins := joinable && n != exact && scan.needs[last] == needs && at.unheld.Time().Sub(unheld.Time()).Abs() <= sameStanding
 			switch {
 			case scan.full(joins):

@@ -35,8 +35,8 @@ func (r *rising) raise(to region.Timestamp) {
 type source struct {
 	slot  uint32
 	store uint64
-	// advances says that it is a stream's.
-	advances bool
+	// wake is its stream's, and nil if it can never advance.
+	wake func(Lane)
 	// state is a Cause, which is Ticking while events arrive.
 	state atomic.Uint32
 	// highestFloor is the highest floor of any piece ever attached.
@@ -51,13 +51,17 @@ type source struct {
 	mu        sync.Mutex
 	deferred  []region.Range
 	deferrals atomic.Int32
+	// nudged says that a rival has left some of them, so that they need not wait for the tick.
+	nudged atomic.Bool
+	// challenged are keys that others have claimed since the last tick.
+	challenged []region.Range
 }
 
 func (s *source) cause() Cause { return Cause(s.state.Load()) }
 
 // postpone defers keys, if the source can advance.
 func (s *source) postpone(keys region.Range) {
-	if !s.advances || s.deferrals.Load() > fewDeferred {
+	if s.wake == nil || s.deferrals.Load() > fewDeferred {
 		return
 	}
 	s.mu.Lock()
@@ -97,7 +101,7 @@ func (t *sources) at(slot uint32) *source { return (*t.all.Load())[slot] }
 
 // add must not be called with a zone locked.
 func (t *sources) add(store uint64, state Cause, tick region.Timestamp) *source {
-	s := &source{store: store, advances: state == Ticking}
+	s := &source{store: store}
 	s.state.Store(uint32(state))
 	s.tick.raise(tick)
 	t.mu.Lock()

@@ -23,6 +23,8 @@ type Stream struct {
 	cursor   storewire.Cursor
 	// source has the keys that the events since the last gap speak for. It is nil before the first.
 	source *source
+	// lastTicks are the store's latest, oldest first.
+	lastTicks [silentTicks]region.Timestamp
 	// transit has the keys that have left since the last tick, if any.
 	transit *source
 	// filter is the oldest version of the captured ranges that has all the attached keys.
@@ -42,8 +44,6 @@ type Stream struct {
 	overdue int
 	// apart, unless nil, cuts the keys into stretches that are each read by themselves. regions has the IDs of those that have failed.
 	apart, regions *keymap.Map[uint64]
-	// refused has, for keys that the map has given to another, the newest tick when it first did, and 0 for the rest.
-	refused *keymap.Map[region.Timestamp]
 	// busy says that the last answer was full.
 	busy bool
 }
@@ -55,7 +55,7 @@ var changeBuffers = sync.Pool{New: func() any { return new([]byte) }}
 func (f *Frontier) Follow(store uint64, wake func(Lane)) *Stream {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	s := &Stream{frontier: f, store: store, wake: wake, refused: keymap.New[region.Timestamp](0, nil)}
+	s := &Stream{frontier: f, store: store, wake: wake}
 	f.streams = append(f.streams, s)
 	return s
 }
@@ -149,6 +149,7 @@ func (s *Stream) restart(at storewire.Cursor) {
 		s.lanes[i].wanted = rangeSet{}
 	}
 	s.source = s.frontier.sources.add(s.store, Ticking, 0)
+	s.source.wake = s.wake
 	s.want(Backlog, region.Range{}, survey)
 }
 
@@ -180,6 +181,7 @@ func (s *Stream) apply(event *storewire.Event, encoded []byte) {
 			s.apart, s.regions = nil, nil
 		}
 	case storewire.Offer:
+		s.claim(event.Keys, s.source.tick.get())
 		s.offer(event.Keys)
 	case storewire.Leave:
 		s.leave(event.Keys)
@@ -246,6 +248,10 @@ func (s *Stream) tick(now region.Timestamp) {
 	s.flush()
 	s.transit.retire()
 	s.transit = nil
+	if now > s.source.tick.get() {
+		s.holdChallenged()
+		s.lastTicks[copy(s.lastTicks[:], s.lastTicks[1:])] = now
+	}
 	s.source.tick.raise(now)
 	f.newest.raise(now)
 	f.first.value.CompareAndSwap(0, uint64(now))
@@ -255,25 +261,17 @@ func (s *Stream) tick(now region.Timestamp) {
 func (s *Stream) leave(keys region.Range) {
 	defer s.source.left(keys)
 	s.forget(keys)
-	scanned := false
 	for _, scan := range s.scans {
 		if i := scan.rangeAt(keys.Start); i < len(scan.Ranges) && scan.Ranges[i].Keys.Overlaps(keys) {
 			scan.void.add(keys, owned)
-			scanned = true
 		}
-	}
-	if !scanned {
-		s.refused.Set(keys, 0)
-	}
-	// A deposed store that returns leaves thousands of ranges at once, and has none of them.
-	if s.source.zones.Load() == 0 {
-		return
 	}
 	if s.transit == nil {
 		s.transit = s.frontier.sources.add(s.store, InTransit, s.source.tick.get())
 	}
 	for z, keys := range s.frontier.zonesIn(keys) {
 		z.transfer(keys, s.source, s.transit)
+		z.withdraw(keys, s.source)
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"quarry.example/quarry/server/internal/feed/changelog"
 	"quarry.example/quarry/server/internal/feed/frontier"
 	"quarry.example/quarry/server/internal/feed/server"
+	"quarry.example/quarry/storefeed"
 )
 
 // usurp starts a third store, which owns keys that the map gives to others and has none of their changes.
@@ -52,6 +53,22 @@ func TestFeedsFollowTheMapWhereTwoStoresOfferTheSameKeys(t *testing.T) {
 
 	usurper.feed.Release(region.Range{})
 	all.expect(f.stores[0].put(4999, 1))
+}
+
+func TestAStoreWithAHigherRankPassesNoWritesOfALeaderThatTicks(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t)
+	f.stores[0].feed.Release(left)
+	require.NoError(t, f.stores[0].feed.Adopt(storefeed.Handover{Range: left, Epoch: region.Epoch{Version: 1}, Term: 1}))
+	f.serve()
+	all := f.follow(client.SubscribeOptions{})
+	all.expect(f.stores[0].put(0, 1))
+
+	// It is an old copy that has split its regions by itself.
+	require.NoError(t, f.usurp(right).feed.Adopt(storefeed.Handover{Range: left, Epoch: region.Epoch{Version: 9}, Term: 1}))
+	for range 5 {
+		all.expect(f.stores[0].put(0, 1))
+	}
 }
 
 // beforeAReset returns a fleet with a change that only history has, and a server that has all keys live.

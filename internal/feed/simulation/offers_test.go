@@ -12,10 +12,10 @@ import (
 	"quarry.example/quarry/storefeed"
 )
 
-// usurp has a node own keys that are another's, and go on ticking. It had them before any other, and has none of their changes.
+// usurp has a node own keys that are another's, and go on ticking. It has none of their changes.
 func (n *node) usurp(keys span) {
 	clear(n.disk[keys.lo:keys.hi])
-	n.world.must(n.store.Adopt(storefeed.Handover{Range: keys.keys(), Epoch: region.Epoch{Version: 1}, Term: n.world.told(1)}))
+	n.world.must(n.store.Adopt(storefeed.Handover{Range: keys.keys(), Epoch: region.Epoch{Version: 1 + n.world.usurped.version}, Term: n.world.told(1 + n.world.usurped.term)}))
 }
 
 // write commits to a key, and has the nodes tick in turn. The feed hears each tick by itself.
@@ -42,8 +42,36 @@ func withAndWithoutRanks(t *testing.T, test func(*testing.T, *scene)) {
 	})
 }
 
+// withOldCopies also runs it with a usurper that has split its regions, and so has the highest version.
+func withOldCopies(t *testing.T, test func(*testing.T, *scene)) {
+	withAndWithoutRanks(t, test)
+	t.Run("split", func(t *testing.T) {
+		s := newScene(t)
+		s.usurped.version = 100
+		test(t, s)
+	})
+}
+
+// withAnyUsurper also runs it with one that has the highest term too, like an heir.
+func withAnyUsurper(t *testing.T, test func(*testing.T, *scene)) {
+	withOldCopies(t, test)
+	t.Run("split and elected", func(t *testing.T) {
+		s := newScene(t)
+		s.usurped.version, s.usurped.term = 100, 100
+		test(t, s)
+	})
+}
+
+// hearEvents lets the feed hear every stream, but no answer.
+func (s *scene) hearEvents() {
+	for _, l := range s.feed.links {
+		l.flush()
+		l.receive(len(l.batches))
+	}
+}
+
 func TestOfTwoStoresThatOfferKeysTheirOwnerIsFollowed(t *testing.T) {
-	withAndWithoutRanks(t, func(t *testing.T, s *scene) {
+	withOldCopies(t, func(t *testing.T, s *scene) {
 		disputed := s.feed.watch(span{leftKey, middle})
 		s.c.usurp(disputed.span)
 		for range 5 {
@@ -73,7 +101,7 @@ func TestKeysLeaveAStoreThatNeverFindsOutThatItIsDeposed(t *testing.T) {
 }
 
 func TestTheFirstStoreThatANewFeedHearsNeedNotBeAlone(t *testing.T) {
-	withAndWithoutRanks(t, func(t *testing.T, s *scene) {
+	withOldCopies(t, func(t *testing.T, s *scene) {
 		s.c.usurp(s.left.span)
 		s.feed = s.addFeed().start(region.Range{}, s.clock)
 		left := s.feed.watch(s.left.span)
@@ -156,10 +184,22 @@ func (s *scene) outlast(usurper *node) {
 	}
 }
 
+// age lets the capture grow old. Against an heir's term only an owner that ticks is safe.
+func (s *scene) age() {
+	if s.outlast(s.b); s.usurped.term > 0 {
+		s.step()
+	}
+}
+
 // requireRecovery lets every store be heard again. The model has checked that no write was passed meanwhile.
 func (s *scene) requireRecovery(w watch) {
 	s.t.Helper()
-	s.leaderOf = s.ownerOf
+	if s.leaderOf = s.ownerOf; s.usurped.term > 0 {
+		// The map and the ranks disagree, so the keys stand still until then.
+		s.step()
+		s.c.drop(everything)
+		s.feed.sync()
+	}
 	s.step()
 	written := s.write(leftKey, s.a, s.b, s.c)
 	s.step()
@@ -177,7 +217,7 @@ func TestANewFeedGivesNoKeysAgainstTheMapHoweverLongTheirLeaderTakes(t *testing.
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			withAndWithoutRanks(t, func(_ *testing.T, s *scene) {
+			withAnyUsurper(t, func(_ *testing.T, s *scene) {
 				s.c.usurp(s.left.span)
 				s.feed = s.addFeed().start(region.Range{}, s.clock)
 				left := s.feed.watch(s.left.span)
@@ -190,8 +230,8 @@ func TestANewFeedGivesNoKeysAgainstTheMapHoweverLongTheirLeaderTakes(t *testing.
 }
 
 func TestAStoreThatTheMapRefusedGetsNoKeysWhenTheirLeaderIsOutOfReach(t *testing.T) {
-	withAndWithoutRanks(t, func(_ *testing.T, s *scene) {
-		s.outlast(s.b)
+	withAnyUsurper(t, func(_ *testing.T, s *scene) {
+		s.age()
 		s.c.usurp(s.left.span)
 		s.write(leftKey, s.c)
 		s.feed.links[0].drop()
@@ -201,8 +241,8 @@ func TestAStoreThatTheMapRefusedGetsNoKeysWhenTheirLeaderIsOutOfReach(t *testing
 }
 
 func TestAStoreThatTheMapRefusedIsNotTakenForTheHeirOfALeaderThatIsHeardLate(t *testing.T) {
-	withAndWithoutRanks(t, func(_ *testing.T, s *scene) {
-		s.outlast(s.b)
+	withAnyUsurper(t, func(_ *testing.T, s *scene) {
+		s.age()
 		s.c.usurp(s.left.span)
 		s.write(leftKey, s.c)
 		s.tick(s.a)
@@ -213,7 +253,7 @@ func TestAStoreThatTheMapRefusedIsNotTakenForTheHeirOfALeaderThatIsHeardLate(t *
 	})
 }
 
-func TestAnEarlierOwnerGetsNoKeysByAnsweringFirst(t *testing.T) {
+func TestAnOfferIsAClaimBeforeItsStoreHasAnswered(t *testing.T) {
 	// Each case returns the true leader.
 	for name, interrupt := range map[string]func(*scene) *node{
 		"in transit": func(s *scene) *node {
@@ -233,53 +273,55 @@ func TestAnEarlierOwnerGetsNoKeysByAnsweringFirst(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := newScene(t)
-			s.outlast(s.b)
-			s.step()
-			l := s.feed.links[interrupt(s).id-1]
-			l.flush()
-			l.receive(len(l.batches))
-			s.c.usurp(s.left.span)
-			s.outlast(s.c)
-			s.requireRecovery(s.left)
+			withAnyUsurper(t, func(_ *testing.T, s *scene) {
+				s.outlast(s.b)
+				s.step()
+				l := s.feed.links[interrupt(s).id-1]
+				l.flush()
+				l.receive(len(l.batches))
+				s.c.usurp(s.left.span)
+				s.outlast(s.c)
+				s.requireRecovery(s.left)
+			})
 		})
 	}
 }
 
 // A server that is short of cores takes longer over each answer than a region stays on its store.
 func TestARegionThatIsOfferedAgainBeforeEachAnswerIsAppliedStillAdvances(t *testing.T) {
-	withAndWithoutRanks(t, func(t *testing.T, s *scene) {
-		moving := s.regionOf(leftKey)
-		s.move(moving, s.b)
-		s.feed.sync(s.a)
-		hearEvents := func() {
-			for _, l := range s.feed.links {
-				l.flush()
-				l.receive(len(l.batches))
-			}
-		}
-		for hop := range 10 {
-			written, now, next := s.put(leftKey), s.tick(), []*node{s.c, s.b}[hop%2]
-			s.leaderOf = func(int) uint64 { return next.id }
-			l := s.feed.links[moving.owner.id-1]
-			hearEvents()
-			require.True(t, l.ask())
-			l.serve()
-			s.move(moving, next)
-			hearEvents()
-			l.hear(0)
-			l.applyAnswers()
-			require.Equal(t, written, s.feed.keys[leftKey].delivered)
-			require.Equal(t, now, s.left.Resolved())
-		}
-	})
+	s := newScene(t)
+	moving := s.regionOf(leftKey)
+	s.move(moving, s.b)
+	s.feed.sync(s.a)
+	for hop := range 10 {
+		written, now, next := s.put(leftKey), s.tick(), []*node{s.c, s.b}[hop%2]
+		s.leaderOf = func(int) uint64 { return next.id }
+		l := s.feed.links[moving.owner.id-1]
+		s.hearEvents()
+		require.True(t, l.ask())
+		l.serve()
+		s.move(moving, next)
+		s.hearEvents()
+		l.hear(0)
+		l.applyAnswers()
+		require.Equal(t, written, s.feed.keys[leftKey].delivered)
+		require.Equal(t, now, s.left.Resolved())
+	}
+}
+
+// freeze pauses a node for as long as it takes to notice that.
+func (s *scene) freeze(n *node) {
+	n.paused = true
+	for range 5 {
+		s.step()
+	}
 }
 
 func TestATakeoverAsksTheMapNothing(t *testing.T) {
 	s := newScene(t)
 	s.leaderOf = func(int) uint64 { t.Fatal("the map was asked"); return 0 }
 	lost := s.regionOf(leftKey)
-	s.a.paused = true
+	s.freeze(s.a)
 	s.depose(lost, true)
 	s.adopt(lost, s.c)
 	written := s.put(leftKey)
@@ -298,14 +340,6 @@ func TestAMapThatIsLateGivesNoKeysBackToADeposedStoreThatTicks(t *testing.T) {
 	s.feed.sync(s.c)
 	s.outlast(s.a)
 	s.requireRecovery(s.left)
-}
-
-func TestANewFeedWaitsForNoReport(t *testing.T) {
-	s := newScene(t)
-	s.leaderOf = func(int) uint64 { return s.a.id }
-	s.feed = s.addFeed().start(region.Range{}, s.clock)
-	whole := s.feed.watch(everything)
-	require.Equal(t, s.step(), whole.Resolved())
 }
 
 func TestKeysWhoseRanksStartAgainGoByTheMap(t *testing.T) {
@@ -368,13 +402,13 @@ func TestTermsAtRandomLoseNothing(t *testing.T) {
 func TestNeighboursOfDifferentRanksAreTakenOverWithoutTheMap(t *testing.T) {
 	s := newScene(t)
 	s.leaderOf = func(int) uint64 { t.Fatal("the map was asked"); return 0 }
+	s.regionOf(rightKey).version += 10
+	s.move(s.regionOf(rightKey), s.a)
+	s.feed.sync(s.b, s.a)
+	s.freeze(s.a)
 	for _, lost := range s.regions {
 		s.depose(lost, true)
+		s.adopt(lost, s.c)
 	}
-	s.regionOf(rightKey).version += 10
-	s.adopt(s.regionOf(rightKey), s.a)
-	s.feed.sync()
-	s.adopt(s.regionOf(leftKey), s.c)
-	s.move(s.regionOf(rightKey), s.c)
 	require.Equal(t, s.step(), s.whole.Resolved())
 }

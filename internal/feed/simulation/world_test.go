@@ -63,6 +63,8 @@ type world struct {
 	leaderOf func(key int) uint64
 	// told is the term that a node gives Adopt, for the true one. It gives no rank with 0.
 	told func(term uint64) uint64
+	// usurped is how far a usurper has raised the version and term of the first region by itself.
+	usurped struct{ version, term uint64 }
 }
 
 type modelRegion struct {

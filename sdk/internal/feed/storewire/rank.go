@@ -26,3 +26,10 @@ func RankOf(epoch region.Epoch, term uint64) Rank {
 	}
 	return Rank(epoch.Version<<(2*rankBits) | epoch.ConfVer<<rankBits | term)
 }
+
+// Succeeds reports whether r may be that of an heir to the owner at another rank. A store can raise
+// its regions' versions by itself, so that takes a later term.
+func (r Rank) Succeeds(other Rank) bool {
+	const terms = 1<<rankBits - 1
+	return other != 0 && r > other && r&terms > other&terms
+}

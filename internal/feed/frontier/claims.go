@@ -1,0 +1,167 @@
+package frontier
+
+import (
+	"slices"
+
+	"quarry.example/quarry/internal/feed/storewire"
+	"quarry.example/quarry/region"
+)
+
+// A store that offers keys which a connected store has may be its heir, heard early. Or one of the two owns
+// them wrongly, and its ticks would pass the other's writes. So every offer is a claim, until its store has the keys or
+// leaves them, and claimed keys stop before their source's next tick.
+
+// claimant is a store that has offered some keys, and is neither attached to them nor has left them.
+type claimant struct {
+	*source
+	// since is its tick when it adopted them, and rank its rank, if those are known.
+	since region.Timestamp
+	rank  storewire.Rank
+	// heard is the newest tick of any store when the claim was made, or 0 once another has been preferred.
+	heard region.Timestamp
+	// refused says that the map has named another. Even alone, its own word is then not enough.
+	refused bool
+}
+
+// claimants has each store once. It is replaced, never changed.
+type claimants []claimant
+
+func (c *claimants) all() claimants {
+	if c == nil {
+		return nil
+	}
+	return *c
+}
+
+// editClaims gives edit a copy of the claimants of each stretch of keys.
+func (z *zone) editClaims(keys region.Range, edit func(claimants) claimants) {
+	z.claims.Update(keys, func(old *claimants) *claimants {
+		switch next := edit(slices.Clone(old.all())); {
+		case len(next) == 0:
+			return nil
+		case slices.Equal(next, old.all()):
+			return old
+		default:
+			return new(next)
+		}
+	})
+}
+
+// addClaim keeps what is known of the store from an earlier one.
+func (z *zone) addClaim(keys region.Range, c claimant) {
+	c.heard = max(z.frontier.newest.get(), 1)
+	z.editClaims(keys, func(all claimants) claimants {
+		for i, old := range all {
+			if old.store == c.store {
+				all[i] = claimant{c.source, old.since, max(old.rank, c.rank), old.heard, old.refused || c.refused}
+				return all
+			}
+		}
+		return append(all, c)
+	})
+}
+
+// endClaim ends a store's claim. If it had the keys as of a timestamp, those who have claimed them since may be its heirs.
+// If that is never, it has been preferred to them all.
+func (z *zone) endClaim(keys region.Range, store uint64, asOf region.Timestamp) {
+	z.editClaims(keys, func(all claimants) claimants {
+		for i := range all {
+			if c := &all[i]; c.heard >= asOf {
+				c.refused = c.refused && asOf == 0
+			} else if asOf == never {
+				c.refused, c.heard = true, 0
+			}
+		}
+		return slices.DeleteFunc(all, func(c claimant) bool { return c.store == store })
+	})
+}
+
+// withdraw is for a store that leaves keys.
+func (z *zone) withdraw(keys region.Range, giver *source) {
+	claimed := false
+	for _, claims := range z.claims.Pieces(keys) {
+		for _, c := range claims.all() {
+			if claimed = true; c.store != giver.store && c.deferrals.Load() > 0 {
+				c.nudged.Store(true)
+				c.wake(Urgent)
+			}
+		}
+	}
+	if !claimed {
+		return
+	}
+	for part, p := range z.pieces.Pieces(keys) {
+		if z.frontier.sources.at(p.source).store == giver.store {
+			z.endClaim(part, giver.store, giver.tick.get())
+		}
+	}
+	z.endClaim(keys, giver.store, 0)
+}
+
+// claim is for keys that the store owns, as of the stream's position. So a Leave will end it.
+func (s *Stream) claim(keys region.Range, since region.Timestamp) {
+	for z, keys := range s.frontier.zonesIn(keys) {
+		z.claim(keys, claimant{source: s.source, since: since})
+	}
+}
+
+func (z *zone) claim(keys region.Range, c claimant) {
+	for part, p := range z.pieces.Pieces(keys) {
+		if p.source == stopped || p.source == c.slot {
+			continue
+		}
+		z.addClaim(part, c)
+		if had := z.frontier.sources.at(p.source); had.wake != nil && !had.retired.Load() {
+			had.challenge(part)
+		}
+	}
+}
+
+// challenge has the source look at the claims to keys before its next tick, or at all claims if they are many.
+func (s *source) challenge(keys region.Range) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.challenged) <= fewDeferred {
+		s.challenged = append(s.challenged, keys.Clone())
+	}
+}
+
+// holdChallenged moves the keys that a connected store still claims to a source that will never advance.
+func (s *Stream) holdChallenged() {
+	s.source.mu.Lock()
+	challenged := s.source.challenged
+	s.source.challenged = nil
+	s.source.mu.Unlock()
+	if challenged == nil {
+		return
+	}
+	if len(challenged) > fewDeferred {
+		challenged = []region.Range{{}}
+	}
+	held := s.frontier.sources.add(s.store, Disputed, s.source.tick.get())
+	defer held.retire()
+	isRival := func(c claimant) bool { return c.store != s.store && c.cause() == Ticking }
+	for _, keys := range challenged {
+		for z, keys := range s.frontier.zonesIn(keys) {
+			if _, has := slices.BinarySearch(z.sources, s.source.slot); !has {
+				continue
+			}
+			var found []standing
+			for keys, claims := range z.claims.Pieces(keys) {
+				if !slices.ContainsFunc(claims.all(), isRival) {
+					continue
+				}
+				for part, p := range z.pieces.Pieces(keys) {
+					if p.source == s.source.slot {
+						found = append(found, standing{keys: part, piece: p})
+					}
+				}
+			}
+			for _, at := range found {
+				s.source.postpone(at.keys)
+				z.addClaim(at.keys, claimant{source: s.source, rank: at.rank})
+				z.transfer(at.keys, s.source, held)
+			}
+		}
+	}
+}
