@@ -65,8 +65,8 @@ func (s *Stream) moveOn(scan *Scan) {
 	var next []byte
 	switch {
 	case scan.answer.Covered == len(scan.Ranges):
-	case scan.words != nil && s.source.deferrals.Load() > 0:
-		// Refused keys are wanted again at every tick, so keys that were passed over might never have their turn.
+	case s.source.deferrals.Load() > 0 && slices.ContainsFunc(scan.needs, func(n needed) bool { return n.level >= contested || scan.words != nil }):
+		// Disputed keys are wanted again at every tick, so keys that were passed over might never have their turn.
 		next = bytes.Clone(scan.answer.Next)
 	case endsInAPart(scan.answer):
 		// Zones end where watches do. So a watch waits for one answer of each backlog that is not its own, and not for all of it.
