@@ -1,5 +1,7 @@
 # Offers that carry their own rank
 
+The rule that is described here lost writes, and [claims](heirs.md) have since returned beside the ranks.
+
 ## The problem
 
 [Disputes](bugs/PL19-feeds.md) kept a store that owns keys wrongly from passing the true leader's writes. Every offer was a claim, and keys with two claims went only by the map. That had three costs.
