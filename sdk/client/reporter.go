@@ -301,16 +301,11 @@ func (r *Reporter) sendable() []queued {
 	// After a failure one message tests the way, and the rest wait here, where they can be coalesced.
 	case open > 0 && r.lane.troubled.Load():
 		return nil
-	case next&awaited == 0 && (open < maxFrames || next == announcements):
+	case next&awaited == 0 && (open < maxFrames || next == announcements), fills && !late && open < maxFrames:
 		return r.backlog.peek()
-	case !fills || late || open >= maxFrames:
+	default:
 		return nil
 	}
-	// Announcements keep their order, and the leader may let a few go ahead.
-	if reports := r.backlog.peek(); awaited&announcements == 0 || !wire.MayGoAhead(len(reports), countFull(reports)) {
-		return reports
-	}
-	return nil
 }
 
 // noteWait takes the time that a message was unanswered.

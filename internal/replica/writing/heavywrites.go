@@ -25,10 +25,23 @@ type Sender struct {
 	*framedserver.Sender
 	// Gateway says that it carries many stores' messages, and so is never paused.
 	Gateway bool
-	// Unordered says that its announcements may go ahead of its earlier reports.
+	// Unordered says that its announcements may go ahead of its earlier heartbeats.
 	Unordered bool
 	// store is who its last message was charged to.
 	store uint64
+}
+
+// announcer is a connection, or one store of a gateway's. Its announcements keep their order.
+type announcer struct {
+	from  *Sender
+	store uint64
+}
+
+func (s *Sender) announcer(store uint64) announcer {
+	if !s.Gateway {
+		store = 0
+	}
+	return announcer{s, store}
 }
 
 // heavyWrites holds the reports of stores that send much, and other commands that are long. proposals.mu guards it.
@@ -78,10 +91,14 @@ func (p *proposals) submitReports(from *Sender, payload []byte, to replier, tick
 
 	p.mu.Lock()
 	store := p.heavy.storeFor(from, id, a.arrived)
-	ahead := from.Unordered && wire.MayGoAhead(reports.Count, reports.Full) && p.bytes.Load() <= reportQueueBytes*3/2
+	ahead := from.Unordered && reports.Full == reports.Count && p.inTurn[from.announcer(id)] == 0 && p.bytes.Load() <= reportQueueBytes*3/2
 	light := (ahead || store.Bytes() == 0 && p.bytes.Load() <= reportQueueBytes) && p.heavy.queue.Bypass(store, reports.Cost(), a.arrived)
+	if reports.Full > 0 && (!ahead || !light) {
+		a.inTurn = from.announcer(id)
+	}
 	if light {
 		a.replier = reports.To
+		p.countInTurn(&a, 1)
 		p.gather(state.Reports, reports.Payload, a, ahead)
 	} else {
 		err = p.admitHeavy(from, store, len(payload))
@@ -103,7 +120,21 @@ func (p *proposals) queueReports(id uint64, parts []framedserver.Reports, messag
 	store := p.heavy.queue.Store(id, a.arrived)
 	for _, part := range parts {
 		a.replier = part.To
+		p.countInTurn(&a, 1)
 		p.heavy.add(store, heavyCommand{kind: state.Reports, payload: part.Payload, asker: a, messageBytes: messageBytes, after: p.begun}, part.Cost())
+	}
+}
+
+// countInTurn notes that a command has begun or ceased to wait. The caller holds mu.
+func (p *proposals) countInTurn(a *asker, change int) {
+	if a.inTurn.from == nil {
+		return
+	}
+	if p.inTurn == nil {
+		p.inTurn = map[announcer]int{}
+	}
+	if p.inTurn[a.inTurn] += change; p.inTurn[a.inTurn] == 0 {
+		delete(p.inTurn, a.inTurn)
 	}
 }
 

@@ -50,6 +50,8 @@ type proposals struct {
 	// begun counts the batches ever put in waiting.
 	begun int
 	heavy heavyWrites
+	// inTurn counts the waiting commands that have announcements, and did not go ahead. Nor may later ones, until those have gone.
+	inTurn map[announcer]int
 }
 
 // batch is one log entry and the askers of its commands, in order.
@@ -72,6 +74,8 @@ type asker struct {
 	replier replier
 	ticket  framedserver.Ticket
 	arrived time.Time
+	// inTurn is set if the command counts in proposals.inTurn.
+	inTurn announcer
 }
 
 var errOverloaded = refusal.Overloaded.Because("the leader has more than %d MiB of writes waiting", reportQueueBytes>>20)
@@ -135,6 +139,9 @@ func (p *proposals) take(now time.Time) (*batch, []heavyStep) {
 	if !p.heavy.wentLast || len(p.waiting) == 0 {
 		if steps := p.heavy.next(now, p.begun-len(p.waiting), p.wake); len(steps) > 0 {
 			p.heavy.wentLast = true
+			for i := range steps {
+				p.countInTurn(&steps[i].Item.asker, -1)
+			}
 			return nil, steps
 		}
 	}
@@ -143,6 +150,9 @@ func (p *proposals) take(now time.Time) (*batch, []heavyStep) {
 	}
 	b := p.waiting[0]
 	p.waiting[0], p.waiting, p.heavy.wentLast = nil, p.waiting[1:], false
+	for i := 0; i < len(b.askers) && len(p.inTurn) > 0; i++ {
+		p.countInTurn(&b.askers[i], -1)
+	}
 	return b, nil
 }
 
@@ -213,6 +223,9 @@ func (p *proposals) Lost(waiter any, err error) {
 	b, _ := waiter.(*batch)
 	p.mu.Lock()
 	askers := slices.Concat(b.askers, p.heavy.drain())
+	for i := len(b.askers); i < len(askers); i++ {
+		p.countInTurn(&askers[i], -1)
+	}
 	p.mu.Unlock()
 	p.release(b)
 	for _, a := range askers {

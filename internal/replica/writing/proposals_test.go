@@ -208,3 +208,35 @@ func TestAnnouncementsAndCommandsGoAheadOfABacklogOfHeartbeats(t *testing.T) {
 	}
 	require.Equal(t, []uint32{1, 2, 3}, ahead)
 }
+
+func TestNoAnnouncementGoesAheadOfAnEarlierOne(t *testing.T) {
+	for name, earlier := range map[string][]byte{
+		"a long split":             batchOf(1, 600, 10, true),
+		"a split among heartbeats": slices.Concat(batchOf(1, 2, 10, true), heartbeatsOf(1)),
+	} {
+		for _, gateway := range []bool{false, true} {
+			synctest.Test(t, func(t *testing.T) {
+				p, from := newTestProposals(), newTestSender()
+				from.Gateway, from.Unordered = gateway, true
+				orderOf := func(messages ...[]byte) (order []uint32) {
+					for store := range uint64(20) {
+						require.NoError(t, p.submitReports(newTestSender(), heartbeatsOf(store+2), nil, framedserver.Ticket{}))
+					}
+					for i, message := range messages {
+						require.NoError(t, p.submitReports(from, message, nil, framedserver.Ticket{ID: uint32(i + 1)}))
+					}
+					batches, _ := takeAll(p)
+					for _, b := range batches {
+						for _, a := range b.askers {
+							order = append(order, a.ticket.ID)
+						}
+					}
+					time.Sleep(time.Second)
+					return slices.DeleteFunc(order, func(id uint32) bool { return id == 0 })
+				}
+				require.Equal(t, []uint32{1, 2, 3}, orderOf(earlier, batchOf(1, 2, 10, true), batchOf(1, 1, 10, false)), name)
+				require.Equal(t, []uint32{2, 3, 1}, orderOf(heartbeatsOf(1), batchOf(1, 2, 10, true), batchOf(1, 1, 10, false)), "after %s", name)
+			})
+		}
+	}
+}

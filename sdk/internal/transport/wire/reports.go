@@ -122,10 +122,6 @@ const (
 	WholeBatchBytes   = 256 << 10
 )
 
-// MayGoAhead reports whether a leader that is behind may apply a frame before its sender's earlier ones, given how many
-// reports it has, and how many of those are in full.
-func MayGoAhead(reports, full int) bool { return full == reports && reports < WholeBatchReports }
-
 // ReportBatch holds decoded reports, and is reused from one batch to the next.
 type ReportBatch struct {
 	Reports []region.Report
