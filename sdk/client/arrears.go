@@ -7,7 +7,7 @@ import (
 )
 
 // maxSuperseded is how many replaced reports wait for the answer to the one that stands for them, or
-// only one once roomySuperseded wait in all. Past that, the oldest are answered at once.
+// only one once roomySuperseded wait in all. Past that, the oldest are answered at once, but for the newest that has a size.
 const maxSuperseded, roomySuperseded = 8, 4096
 
 // arrears is the backlog of a Reporter that is behind. Announcements go before heartbeats, and otherwise reports go in
@@ -194,11 +194,21 @@ func (a *arrears) supersede(by, q *queued) {
 	if by.replaced == nil {
 		by.replaced = new([]queued)
 	}
-	waiting := *by.replaced
-	if len(waiting) == maxSuperseded || len(waiting) > 0 && a.superseded >= roomySuperseded {
-		a.released, a.superseded = append(a.released, waiting[0].tag), a.superseded-1
-		waiting = append(waiting[:0], waiting[1:]...)
+	waiting, at := *by.replaced, len(*by.replaced)
+	for at > 0 && waiting[at-1].Compare(&q.Report) > 0 {
+		at--
 	}
-	waiting = append(waiting, *q)
-	*by.replaced, a.superseded = waiting, a.superseded+1
+	waiting, a.superseded = slices.Insert(waiting, at, *q), a.superseded+1
+	for len(waiting) > maxSuperseded || len(waiting) > 1 && a.superseded > roomySuperseded {
+		oldest := 0
+		if !waiting[0].Unmeasured && !slices.ContainsFunc(waiting[1:], func(q queued) bool { return !q.Unmeasured }) {
+			oldest = 1
+		}
+		if oldest == len(waiting)-1 {
+			break
+		}
+		a.released, a.superseded = append(a.released, waiting[oldest].tag), a.superseded-1
+		waiting = slices.Delete(waiting, oldest, oldest+1)
+	}
+	*by.replaced = waiting
 }

@@ -1,6 +1,8 @@
 package client
 
 import (
+	"slices"
+
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 )
@@ -160,12 +162,25 @@ func (b *backlog) take(n int, buffer []queued) []queued {
 func (b *backlog) settleReplaced(answers []Answer, answered *queued) []Answer {
 	last := answers[len(answers)-1]
 	b.superseded -= len(*answered.replaced)
+	if last.Verdict == region.Invalid {
+		b.revive(*answered.replaced)
+		return answers
+	}
 	for i := range *answered.replaced {
-		if q := &(*answered.replaced)[i]; last.Verdict == region.Invalid {
-			b.putBack(q, false)
-		} else {
-			answers = append(answers, Answer{Tag: q.tag, Verdict: region.Superseded, Position: last.Position, Replica: last.Replica, Retried: true})
-		}
+		answers = append(answers, Answer{Tag: (*answered.replaced)[i].tag, Verdict: region.Superseded, Position: last.Position, Replica: last.Replica, Retried: true})
 	}
 	return answers
+}
+
+// revive puts replaced reports back, the oldest first. They may have traded places while they were coalesced.
+func (b *backlog) revive(replaced []queued) {
+	var numbers []uint64
+	for i := range replaced {
+		numbers = append(numbers, replaced[i].number)
+	}
+	slices.Sort(numbers)
+	for i := range replaced {
+		replaced[i].number = numbers[i]
+		b.putBack(&replaced[i], false)
+	}
 }

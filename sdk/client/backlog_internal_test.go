@@ -184,3 +184,40 @@ func BenchmarkBacklogThatIsBehind(b *testing.B) {
 		}
 	}
 }
+
+func TestTheNewestReportAndSizeAreSentAfterAnInvalidOne(t *testing.T) {
+	for seed := range uint64(200) {
+		const count = 2 * maxSuperseded
+		random := rand.New(rand.NewPCG(seed, 2))
+		var b backlog
+		b.superseded = random.IntN(2) * roomySuperseded
+		var size, savedSize, saved uint64
+		for counter := uint64(1); counter <= count; counter++ {
+			q := heartbeatOf(1, counter)
+			if q.Unmeasured = counter < count && random.IntN(4) > 0; !q.Unmeasured && counter < count {
+				size = counter
+			}
+			b.add(q)
+		}
+		inFlight := b.takeMessage()
+		for _, i := range random.Perm(count) {
+			b.putBack(&inFlight[i], false)
+			b.coalesce()
+		}
+		for b.len() > 0 {
+			for _, q := range b.takeMessage() {
+				answer := Answer{Verdict: region.Invalid}
+				if q.Counter < count {
+					if answer.Verdict = region.Saved; q.Counter > saved && !q.Unmeasured {
+						savedSize = q.Counter
+					}
+					saved = max(saved, q.Counter)
+				}
+				if q.replaced != nil {
+					b.settleReplaced([]Answer{answer}, &q)
+				}
+			}
+		}
+		require.Equal(t, []uint64{count - 1, size}, []uint64{saved, savedSize}, "seed %d", seed)
+	}
+}

@@ -275,7 +275,7 @@ func (r *Reporter) nextFrame() *frame {
 	if len(reports) == 0 {
 		return nil
 	}
-	atRisk := sizesAtRisk(reports)
+	atRisk := atRiskFrom(reports)
 	if atRisk != nil && slices.ContainsFunc(r.frames, func(f *frame) bool { return slices.ContainsFunc(f.reports, atRisk) }) {
 		return nil
 	}

@@ -46,22 +46,34 @@ func (f *frame) encode() []byte {
 	return f.body
 }
 
-// sizesAtRisk returns a test for the measured reports that an unmeasured one in next must not overtake, since they would
-// be outdated and their sizes lost. It returns nil if next has no such report.
-func sizesAtRisk(next []queued) func(queued) bool {
+// atRiskFrom returns a test for the reports that one in next must not overtake, or nil if there can be none. A measured report
+// would be outdated by an unmeasured one, and its size lost. One at counter 0 would be saved over an announcement of the same epoch and term.
+func atRiskFrom(next []queued) func(queued) bool {
+	type tenure struct {
+		id, term uint64
+		epoch    region.Epoch
+	}
 	var unmeasured []uint64
+	var uncounted map[tenure]bool
 	for i := range next {
-		if next[i].Unmeasured {
-			unmeasured = append(unmeasured, next[i].ID)
+		q := &next[i]
+		if q.Unmeasured {
+			unmeasured = append(unmeasured, q.ID)
+		}
+		if q.Counter == 0 && !q.Short {
+			if uncounted == nil {
+				uncounted = map[tenure]bool{}
+			}
+			uncounted[tenure{q.ID, q.Term, q.Epoch}] = true
 		}
 	}
-	if unmeasured == nil {
+	if unmeasured == nil && uncounted == nil {
 		return nil
 	}
-	ids := slices.Sorted(slices.Values(unmeasured))
+	ids, tenures := slices.Sorted(slices.Values(unmeasured)), uncounted
 	return func(q queued) bool {
 		_, found := slices.BinarySearch(ids, q.ID)
-		return found && !q.Unmeasured
+		return found && !q.Unmeasured || tenures[tenure{q.ID, q.Term, q.Epoch}]
 	}
 }
 

@@ -209,3 +209,25 @@ func TestBehindALateMessageOnlyAnAnnouncementIsSent(t *testing.T) {
 	next := <-held
 	require.Equal(t, []any{1, uint64(3)}, []any{next.reports, next.first})
 }
+
+func TestAnAnnouncementWaitsForAHeartbeatThatItMustNotPass(t *testing.T) {
+	heartbeat := region.Report{Region: region.Region{ID: 1, Epoch: region.Epoch{Version: 1}, Leader: 1, Peers: []uint64{1}}}
+	unmeasured, uncounted := heartbeat, heartbeat
+	unmeasured.Counter, unmeasured.Unmeasured, uncounted.Bytes = 1, true, 200
+	for name, announcement := range map[string]region.Report{"its size would be lost": unmeasured, "the last to arrive is saved": uncounted} {
+		t.Run(name, func(t *testing.T) {
+			held, c := startHoldingReplica(t)
+			answered := make(chan struct{}, 10)
+			reporter := c.NewReporter(client.ReporterConfig{OnAnswers: func([]client.Answer) { answered <- struct{}{} }})
+			require.NoError(t, reporter.Heartbeat(&heartbeat, 0))
+			(<-held).answer(t)
+			<-answered // Until then one message tests the way.
+			require.NoError(t, reporter.Heartbeat(&heartbeat, 0))
+			first := <-held
+			require.NoError(t, reporter.Announce([]region.Report{announcement}, 0))
+			held.requireNone(t)
+			first.answer(t)
+			require.Equal(t, 1, (<-held).reports)
+		})
+	}
+}
