@@ -24,12 +24,17 @@ const (
 	silence = 4 * feedwire.KeepAlive
 	// dialTimeout leaves time for a lost SYN to be sent again.
 	dialTimeout = 1500 * time.Millisecond
+	// longestOpening is how long a connection keeps its place at a server that has yet to speak. Its subscriptions
+	// leave sooner, but a crowd that dialled again each time would keep the server from ever catching up.
+	longestOpening = 10 * time.Second
 	// shortestLife is how long a connection that fails at once stands for all who ask, which spaces the dials of a dead server.
 	shortestLife = 25 * time.Millisecond
 	// linger is how long a connection without subscriptions is kept after it was last asked for.
 	linger    = 3 * time.Second
 	readBytes = 64 << 10
 )
+
+var errUnanswered = errors.New("a new connection has not been answered")
 
 // Pool is safe for concurrent use.
 type Pool struct {
@@ -63,6 +68,8 @@ type conn struct {
 	receivers map[uint32]*Stream
 	lastID    uint32
 	outgoing  []byte
+	// written says that the server may have been sent some frames.
+	written bool
 }
 
 func (p *Pool) open(address string, request []byte, s *Stream) {
@@ -133,19 +140,44 @@ func (c *conn) retire() {
 	}
 }
 
-func (c *conn) run() error {
-	dialing, cancel := context.WithTimeout(c.ctx, dialTimeout)
+func (c *conn) dial(opening context.Context) (net.Conn, error) {
+	dialing, dialled := context.WithCancel(opening)
+	defer dialled()
+	go func() {
+		for wake.Sleep(dialing, dialTimeout) {
+			c.dismiss(errUnanswered)
+		}
+	}()
+	reaching, cancel := context.WithTimeout(dialing, dialTimeout)
 	defer cancel()
-	socket, err := dial.Framed(dialing, c.address, c.pool.tls, security.Feed, feedwire.Protocol)
+	return dial.FramedWithin(reaching, dialing, c.address, c.pool.tls, security.Feed, feedwire.Protocol)
+}
+
+func (c *conn) run() error {
+	opening, opened := context.WithTimeout(c.ctx, longestOpening)
+	defer opened()
+	socket, err := c.dial(opening)
 	if err != nil {
 		return err
 	}
 	context.AfterFunc(c.ctx, func() { _ = socket.Close() })
 	go c.write(socket)
-	reader := wire.NewFrameReader(&silenceLimited{socket: socket})
+	reader := wire.NewFrameReader(&silenceLimited{socket: socket, waitOn: func() bool {
+		if opening.Err() != nil {
+			return false
+		}
+		c.dismiss(errUnanswered)
+		return true
+	}})
+	heard := sync.OnceFunc(func() {
+		opened()
+		c.pool.mu.Lock()
+		defer c.pool.mu.Unlock()
+		c.wanted = time.Now()
+	})
 	reader.BacklogBytes = readBytes
 	return reader.Each(func(frame wire.Frame) error {
-		switch {
+		switch heard(); {
 		case frame.ID != 0:
 			c.deliver(frame)
 			return nil
@@ -189,7 +221,7 @@ func (c *conn) write(socket net.Conn) {
 			return
 		}
 		c.mu.Lock()
-		sending, c.outgoing = c.outgoing, wire.Recycle(sending)
+		sending, c.outgoing, c.written = c.outgoing, wire.Recycle(sending), true
 		c.mu.Unlock()
 		_, err = socket.Write(sending)
 	}
@@ -200,9 +232,17 @@ func (c *conn) end(err error) {
 	c.pool.mu.Lock()
 	c.retire()
 	c.pool.mu.Unlock()
+	c.dismiss(err)
+}
+
+// dismiss fails the subscriptions that the connection has now.
+func (c *conn) dismiss(err error) {
 	c.mu.Lock()
 	receivers := c.receivers
-	c.receivers = nil
+	c.receivers = map[uint32]*Stream{}
+	if !c.written {
+		c.outgoing = nil
+	}
 	c.mu.Unlock()
 	err = fmt.Errorf("feed server %s: %w", c.address, err)
 	for _, to := range receivers {
@@ -210,13 +250,22 @@ func (c *conn) end(err error) {
 	}
 }
 
-// silenceLimited fails a read after silence.
+// silenceLimited fails a read after silence, unless waitOn then says otherwise.
 type silenceLimited struct {
+	waitOn   func() bool
 	socket   net.Conn
 	deadline time.Time
 }
 
-func (s *silenceLimited) Read(p []byte) (n int, err error) {
+func (s *silenceLimited) Read(p []byte) (int, error) {
+	for {
+		if n, err := s.readOnce(p); n > 0 || !errors.Is(err, os.ErrDeadlineExceeded) || !s.waitOn() {
+			return n, err
+		}
+	}
+}
+
+func (s *silenceLimited) readOnce(p []byte) (n int, err error) {
 	// Moving a deadline can wake a thread, so one is kept until it is this much too near.
 	const slack = silence / 5
 	// It takes two deadlines, so that a pause of this process is not taken for the server's silence.

@@ -166,6 +166,8 @@ func (l *Listener) identify(open context.Context, raw net.Conn) (net.Conn, secur
 func (l *Listener) shakeHands(open context.Context, raw net.Conn) (*tls.Conn, error) {
 	var own turn
 	defer own.give()
+	waiting, cancel := context.WithTimeout(open, helloTimeout)
+	defer cancel()
 	socket := poll.SocketOf(raw)
 	charge := socket.OnRead
 	defer func() { socket.BeforeRead, socket.OnRead = nil, charge }()
@@ -173,7 +175,13 @@ func (l *Listener) shakeHands(open context.Context, raw net.Conn) (*tls.Conn, er
 		if err := charge(bytes); err != nil {
 			return err
 		}
-		return own.take(open)
+		if err := own.take(waiting); err != nil {
+			return err
+		}
+		if own.taken == 1 && socket.HungUp() {
+			return io.EOF
+		}
+		return nil
 	}
 	return security.Accept(open, raw, l.tls)
 }

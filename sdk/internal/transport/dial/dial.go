@@ -60,7 +60,12 @@ func CheckEndpoints(endpoints []string) error {
 
 // Framed connects to a server and selects one of its framed protocols.
 func Framed(ctx context.Context, address string, tlsConfig *tls.Config, server security.Server, protocol string) (net.Conn, error) {
-	raw, err := hostNames.dial(ctx, address)
+	return FramedWithin(ctx, ctx, address, tlsConfig, server, protocol)
+}
+
+// FramedWithin is Framed with one context for reaching the host, and another for the handshake, which may wait its turn there.
+func FramedWithin(reaching, ctx context.Context, address string, tlsConfig *tls.Config, server security.Server, protocol string) (net.Conn, error) {
+	raw, err := hostNames.dial(reaching, address)
 	if err != nil {
 		return nil, err
 	}

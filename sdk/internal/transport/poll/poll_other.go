@@ -24,6 +24,9 @@ func (s *Socket) writeAll(p []byte)           { _, _ = s.TCPConn.Write(p) }
 
 func (s *Socket) Read(p []byte) (int, error) { return s.readWaiting(p) }
 
+// HungUp is never known.
+func (*Socket) HungUp() bool { return false }
+
 // Move does nothing.
 func (*Socket) Move(*Loop) {}
 

@@ -73,6 +73,15 @@ func (s *Socket) Control(use func(fd uintptr)) {
 	}
 }
 
+// HungUp reports whether the other end is known to have closed, though what it sent may be unread.
+func (s *Socket) HungUp() (closed bool) {
+	s.Control(func(fd uintptr) {
+		ready, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLRDHUP}}, 0)
+		closed = ready > 0
+	})
+	return closed
+}
+
 // Move gives an adopted socket that is not lent to another loop.
 func (s *Socket) Move(to *Loop) {
 	var err error
