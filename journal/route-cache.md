@@ -8,7 +8,7 @@ and a route that had not changed waited for seconds. Every miss was a lookup of 
 ## The design
 
 - **Hits take no lock.** The B-tree is copied on write, and each change publishes a new root.
-- **Misses go in rounds.** One round is under way, and the keys that are missed meanwhile wait for the next, which first looks in the cache again. So callers share a lookup if they
+- **Misses go in rounds.** Up to 16 are under way, and a key that is missed during its own or past that many waits for the next, which first looks in the cache again. So callers share a lookup if they
   miss one key together, or one region in turn. Changes are noted once for a round. No caller joins a round that has left, which could give it what it has just forgotten.
 - **A new leader or peer updates a cached route** if the version is the same and the watch is not behind the lookup. A split or merge still drops it.
 - **`Load` fills a range by pages of a scan,** each under the rule for a round.
@@ -35,4 +35,4 @@ The parts were not timed apart.
 | One `Lookup` of all a round's keys | One key that is too long would fail the others, and long keys could pass the limit on an answer |
 | Routes packed in pages | It would take perhaps a fifth of the memory, but `Locate` returns a pointer, so each hit would allocate. Memory is **not** improved: the tree's copy of each start costs 24 bytes |
 
-A miss can now wait for two round trips, its own and the round before.
+At first only one round was under way, so a miss could wait for two round trips. On a fleet, eight callers then took about twice as long to fill a cache as with the old code.

@@ -26,7 +26,9 @@ type RouteCache struct {
 	mu sync.Mutex
 	// misses wait for the next round of lookups. One that joined a round under way could get what it has just forgotten.
 	misses map[string]*miss
-	asking bool
+	// asking counts the rounds under way, and asked has their keys.
+	asking int
+	asked  map[string]bool
 }
 
 // miss is a key that some callers wait for.
@@ -39,7 +41,7 @@ type miss struct {
 // NewRouteCache returns a cache of at most capacity regions, which stays fresh until ctx ends.
 func (c *Client) NewRouteCache(ctx context.Context, capacity int) *RouteCache {
 	starting, started := context.WithCancel(ctx)
-	rc := &RouteCache{client: c, routes: newRouteTable(capacity), starting: starting, misses: map[string]*miss{}}
+	rc := &RouteCache{client: c, routes: newRouteTable(capacity), starting: starting, misses: map[string]*miss{}, asked: map[string]bool{}}
 	if capacity < 0 {
 		rc.invalid = refusal.Invalid.Because("the route cache's capacity is negative: %d", capacity)
 	}
@@ -84,14 +86,14 @@ func (rc *RouteCache) join(key []byte) *miss {
 	rc.mu.Lock()
 	defer rc.mu.Unlock()
 	m := rc.misses[string(key)]
-	if m == nil && len(rc.misses) < maxCalls {
-		m = &miss{done: make(chan struct{})}
-		rc.misses[string(key)] = m
+	if m != nil || len(rc.misses) == maxCalls {
+		return m
 	}
-	if !rc.asking {
-		rc.asking = true
+	m = &miss{done: make(chan struct{})}
+	if rc.misses[string(key)] = m; rc.asking < fewWaiters && !rc.asked[string(key)] {
+		rc.asking++
 		go func() {
-			for round := rc.nextRound(); len(round) > 0; round = rc.nextRound() {
+			for round := rc.nextRound(nil); len(round) > 0; round = rc.nextRound(round) {
 				rc.lookUp(round)
 			}
 		}()
@@ -99,17 +101,25 @@ func (rc *RouteCache) join(key []byte) *miss {
 	return m
 }
 
-func (rc *RouteCache) nextRound() map[string]*miss {
+func (rc *RouteCache) nextRound(ended map[string]*miss) map[string]*miss {
 	rc.mu.Lock()
 	defer rc.mu.Unlock()
+	for key := range ended {
+		delete(rc.asked, key)
+	}
 	round := make(map[string]*miss, min(len(rc.misses), routesPerFill))
 	for key, m := range rc.misses {
+		if rc.asked[key] {
+			continue
+		}
 		delete(rc.misses, key)
-		if round[key] = m; len(round) == routesPerFill {
+		if round[key], rc.asked[key] = m, true; len(round) == routesPerFill {
 			break
 		}
 	}
-	rc.asking = len(round) > 0
+	if len(round) == 0 {
+		rc.asking--
+	}
 	return round
 }
 
@@ -124,7 +134,8 @@ func (rc *RouteCache) lookUp(round map[string]*miss) {
 			}
 			answers.Add(1)
 			asked = append(asked, m)
-			rc.client.LookupFunc(context.Background(), []region.Query{{By: region.ByKey, Key: []byte(key)}}, func(spans []region.Span, err error) {
+			queries := []region.Query{{By: region.ByKey, Key: []byte(key)}}
+			answered := func(spans []region.Span, err error) {
 				defer answers.Done()
 				switch {
 				case err != nil:
@@ -134,7 +145,13 @@ func (rc *RouteCache) lookUp(round map[string]*miss) {
 				default:
 					m.found = new(spans[0].Clone())
 				}
-			})
+			}
+			// A call that waits need not share a message.
+			if len(round) == 1 {
+				answered(rc.client.Lookup(context.Background(), queries))
+			} else {
+				rc.client.LookupFunc(context.Background(), queries, answered)
+			}
 		}
 		answers.Wait()
 		for _, m := range asked {
