@@ -42,8 +42,10 @@ type mux struct {
 	reading sync.WaitGroup
 	pace    pacer
 	// peer says that the connection is from another server's proxies, which have rounds of their own to wait for.
-	peer  bool
-	sweep changelog.Sweep
+	peer bool
+	// unmerged counts the subscriptions that hear no other server.
+	unmerged int
+	sweep    changelog.Sweep
 
 	byID    map[uint32]*subscription
 	byStart *btree.BTreeG[*subscription]
@@ -72,8 +74,8 @@ type subscription struct {
 	id     uint32
 	credit int64
 	// spent is the credit used since the last keep-alive.
-	spent         int64
-	returnsCredit bool
+	spent                 int64
+	returnsCredit, merged bool
 	// inBacklog says that the subscription is in backlog or behind, and so is left out of rounds.
 	inBacklog, closed bool
 	// resolvable and idle are this round's.
@@ -139,10 +141,14 @@ func (m *mux) run(ctx context.Context) error {
 }
 
 func (m *mux) period() time.Duration {
-	if m.peer {
-		return periodFor(1, int64(len(m.byID)))
+	switch {
+	case m.peer:
+		return min(periodFor(1, int64(len(m.byID))), longestRound)
+	case m.unmerged == 0:
+		return m.server.usualPeriod(longestMergedRound)
+	default:
+		return m.server.usualPeriod(longestRound)
 	}
-	return m.server.usualPeriod()
 }
 
 // catchUp serves the subscriptions that are behind, up to one write or stepsPerTurn, and ends the turn.
@@ -179,7 +185,9 @@ func (m *mux) handle(r request) {
 		if sub.direct, _ = r.admitted.(*subscriber); sub.direct != nil {
 			sub.start, m.peer = sub.direct.span.keys.Start, sub.direct.proxied
 		}
-		m.byStart.Set(sub)
+		if m.byStart.Set(sub); !sub.merged {
+			m.unmerged++
+		}
 		m.send(r.id, feedwire.OpBatch, m.room(), 0)
 		m.enqueue(sub)
 	case sub != nil && r.credit > 0:
@@ -201,7 +209,9 @@ func (m *mux) remove(sub *subscription) {
 	if delete(m.byID, sub.id); sub.reader == nil {
 		return
 	}
-	m.byStart.Delete(sub)
+	if _, held := m.byStart.Delete(sub); held && !sub.merged {
+		m.unmerged--
+	}
 	sub.closed = true
 	sub.dismiss()
 }

@@ -122,6 +122,8 @@ type SubscribeRequest struct {
 	Probe bool `protobuf:"varint,271,opt,name=probe,proto3" json:"probe,omitempty"`
 	// Refuse if this server's log does not reach back to after, since another's may.
 	UnlessHistory bool `protobuf:"varint,272,opt,name=unless_history,json=unlessHistory,proto3" json:"unless_history,omitempty"`
+	// The subscriber hears other servers too, so a crowded server may send to it half as often.
+	Merged        bool `protobuf:"varint,300,opt,name=merged,proto3" json:"merged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -236,6 +238,13 @@ func (x *SubscribeRequest) GetProbe() bool {
 func (x *SubscribeRequest) GetUnlessHistory() bool {
 	if x != nil {
 		return x.UnlessHistory
+	}
+	return false
+}
+
+func (x *SubscribeRequest) GetMerged() bool {
+	if x != nil {
+		return x.Merged
 	}
 	return false
 }
@@ -861,7 +870,7 @@ const file_quarry_v1_feed_proto_rawDesc = "" +
 	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12\x18\n" +
-	"\adeleted\x18\x04 \x01(\bR\adeleted\"\xb8\x03\n" +
+	"\adeleted\x18\x04 \x01(\bR\adeleted\"\xd1\x03\n" +
 	"\x10SubscribeRequest\x12)\n" +
 	"\x05range\x18\x01 \x01(\v2\x13.quarry.v1.KeyRangeR\x05range\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x122\n" +
@@ -875,7 +884,8 @@ const file_quarry_v1_feed_proto_rawDesc = "" +
 	"\x11takes_credit_back\x18\t \x01(\bR\x0ftakesCreditBack\x12\x17\n" +
 	"\x06direct\x18\x8e\x02 \x01(\bR\x06direct\x12\x15\n" +
 	"\x05probe\x18\x8f\x02 \x01(\bR\x05probe\x12&\n" +
-	"\x0eunless_history\x18\x90\x02 \x01(\bR\runlessHistoryJ\x04\b-\x10.J\x04\bd\x10eR\vlast_resortR\blog_only\"\x93\x01\n" +
+	"\x0eunless_history\x18\x90\x02 \x01(\bR\runlessHistory\x12\x17\n" +
+	"\x06merged\x18\xac\x02 \x01(\bR\x06mergedJ\x04\b-\x10.J\x04\bd\x10eR\vlast_resortR\blog_only\"\x93\x01\n" +
 	"\x11SubscribeResponse\x12+\n" +
 	"\achanges\x18\x01 \x03(\v2\x11.quarry.v1.ChangeR\achanges\x12\x1a\n" +
 	"\bresolved\x18\x02 \x01(\x04R\bresolved\x12\x14\n" +

@@ -159,12 +159,17 @@ func (f *Feed) open(p *piece, now time.Time) {
 	}
 	request := &quarryv1.SubscribeRequest{
 		Range: wire.RangeToProto(p.keys), After: uint64(p.resolved), Direct: !p.indirect, ResolvedEveryMillis: uint32(f.askedEvery().Milliseconds()),
+		Merged: f.hearsOthers(p),
 	}
 	if request.Contents = f.owesContents(p); request.Contents && bytes.Compare(f.contentsFrom, p.keys.Start) > 0 {
 		request.ContentsFrom = f.contentsFrom
 	}
 	request.UnlessHistory = p.search.isPatient(now) && allSound(f.cover(p.keys, now, func(o *offer) bool { return o.server != p.server && p.search.untried(o) }))
 	p.stream = f.config.Network.Open(p.server, request)
+}
+
+func (f *Feed) hearsOthers(p *piece) bool {
+	return slices.ContainsFunc(f.pieces, func(other *piece) bool { return other.server != p.server })
 }
 
 func (f *Feed) askedEvery() time.Duration {

@@ -122,9 +122,8 @@ func (f *Feed) compare(p *piece, late bool, now time.Time) {
 // excused reports whether a late piece has a likelier cause than its server: it has just started, the subscriber is
 // busy, or the feed's other servers are no further. Probes cost connections, and a crowd that is late for want of cores must not add them.
 func (f *Feed) excused(p *piece, now time.Time) bool {
-	elsewhere := func(other *piece) bool { return other.server != p.server }
 	ahead := func(other *piece) bool { return other.resolved.Time().Sub(p.resolved.Time()) > lateAfter }
-	shared := now.Sub(f.busyAt) < dryAfter || slices.ContainsFunc(f.pieces, elsewhere) && !slices.ContainsFunc(f.pieces, ahead)
+	shared := now.Sub(f.busyAt) < dryAfter || f.hearsOthers(p) && !slices.ContainsFunc(f.pieces, ahead)
 	return now.Sub(p.openedAt) < settling || shared && now.Sub(p.resolvedAt) < longestStand
 }
 
@@ -149,7 +148,7 @@ type probes []Probe
 
 func (f *Feed) probe(places []place, after region.Timestamp) (asked probes) {
 	for _, at := range places {
-		request := &quarryv1.SubscribeRequest{Range: wire.RangeToProto(at.keys), After: uint64(after), Direct: true, Probe: true}
+		request := &quarryv1.SubscribeRequest{Range: wire.RangeToProto(at.keys), After: uint64(after), Direct: true, Probe: true, Merged: f.hearsOthers(f.pieces[0])}
 		asked = append(asked, f.config.Network.Probe(at.server, request))
 	}
 	return asked
