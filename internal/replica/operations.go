@@ -61,7 +61,7 @@ func (s *Server) listOperations() []operation {
 		{method: pb.FeedRegistryService_SaveSubscription_FullMethodName, maxBytes: command, call: call(feeds.SaveSubscription)},
 		{method: pb.FeedRegistryService_DropSubscription_FullMethodName, maxBytes: command, call: call(feeds.DropSubscription)},
 		{method: pb.FeedRegistryService_SetRetention_FullMethodName, maxBytes: command, call: call(feeds.SetRetention)},
-		{method: pb.FeedRegistryService_ListFeedServers_FullMethodName, maxBytes: readBytes, read: reading.Small(reading.List(feeds.ListFeedServers))},
+		{method: pb.FeedRegistryService_ListFeedServers_FullMethodName, frame: wire.OpFeedServers, maxBytes: readBytes, read: reading.Small(reading.List(feeds.ListFeedServers))},
 		{method: pb.FeedRegistryService_ListSubscriptions_FullMethodName, maxBytes: readBytes, read: reading.List(feeds.ListSubscriptions)},
 		{method: pb.FeedRegistryService_GetRetention_FullMethodName, maxBytes: readBytes, read: reading.Small(reading.List(feeds.GetRetention))},
 

@@ -33,6 +33,13 @@ func (p *pulse) answered() {
 
 // persist tries a gRPC call until there is a final answer or ctx ends. With a nil pulse, a try is never cut short.
 func (c *Client) persist(ctx context.Context, who audience, p *pulse, try rpc) error {
+	return c.persistAt(ctx, who, p, func(ctx context.Context, replica framed.Target) error { return c.callAt(ctx, replica, try) })
+}
+
+// attempt is one try of a call at a replica, on any transport.
+type attempt func(ctx context.Context, replica framed.Target) error
+
+func (c *Client) persistAt(ctx context.Context, who audience, p *pulse, try attempt) error {
 	var retry topology.Retry
 	// cause is from the last try that ctx did not cut short, which says more than "deadline exceeded".
 	var cause error
@@ -67,9 +74,9 @@ func (c *Client) persist(ctx context.Context, who audience, p *pulse, try rpc) e
 }
 
 // tryOnce cuts a try short if it stalls and the pool then prefers another replica.
-func (c *Client) tryOnce(ctx context.Context, who audience, replica framed.Target, p *pulse, retry *topology.Retry, try rpc) error {
+func (c *Client) tryOnce(ctx context.Context, who audience, replica framed.Target, p *pulse, retry *topology.Retry, try attempt) error {
 	if p == nil {
-		return c.callAt(ctx, replica, try)
+		return try(ctx, replica)
 	}
 	trying, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -94,7 +101,7 @@ func (c *Client) tryOnce(ctx context.Context, who audience, replica framed.Targe
 			next = topology.StallAfter / 2
 		}
 	}()
-	err := c.callAt(trying, replica, try)
+	err := try(trying, replica)
 	if p.answers.Load() {
 		*retry = topology.Retry{} // A stream that has got anywhere resumes from there.
 	}

@@ -3,14 +3,20 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math/rand/v2"
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/feed/feedconn"
 	"quarry.example/quarry/internal/feed/merge"
+	"quarry.example/quarry/internal/topology"
+	"quarry.example/quarry/internal/transport/framed"
 	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/wire"
 )
 
 const (
@@ -54,7 +60,7 @@ func (c *Client) listFeedServers(urgent bool) (done <-chan struct{}, known bool)
 	if age := time.Since(f.listed); f.listing == nil && (urgent && age > urgentListing || age > calmListing && f.checks >= checksPerListing) {
 		f.listing = make(chan struct{})
 		go func() {
-			list, err := c.FeedDirectory(c.life)
+			list, err := c.readFeedServers()
 			f.directory.Update(list)
 			f.mu.Lock()
 			defer f.mu.Unlock()
@@ -63,6 +69,34 @@ func (c *Client) listFeedServers(urgent bool) (done <-chan struct{}, known bool)
 		}()
 	}
 	return f.listing, !f.listed.IsZero()
+}
+
+// readFeedServers is FeedDirectory on the one connection that an idle client keeps. Over gRPC, each listing would cost a handshake.
+func (c *Client) readFeedServers() (list *quarryv1.ListFeedServersResponse, err error) {
+	ctx, cancel := context.WithTimeout(c.life, c.config.Timeout)
+	defer cancel()
+	var body []byte
+	err = c.persistAt(ctx, anyReplica, &pulse{patience: topology.StallAfter}, func(ctx context.Context, replica framed.Target) (err error) {
+		l := c.pool.look().links[wayOf(replica)]
+		if l == nil {
+			return errIdle
+		}
+		body, err = l.CallWithin(ctx, wire.OpFeedServers, nil)
+		if err != nil && ctx.Err() != nil {
+			return errNoAnswer
+		}
+		return err
+	})
+	if errors.Is(err, refusal.Invalid) {
+		return c.FeedDirectory(ctx) // The replica has yet to be upgraded.
+	} else if err != nil {
+		return nil, err
+	}
+	list = new(quarryv1.ListFeedServersResponse)
+	if err := proto.Unmarshal(body, list); err != nil {
+		return nil, refusal.Unavailable.If(err)
+	}
+	return list, nil
 }
 
 func (f *feedServers) listingError() error {
@@ -74,7 +108,10 @@ func (f *feedServers) listingError() error {
 // connect returns once every key has a server that has accepted it.
 func (s *Subscription) connect() error {
 	giveUp := time.Now().Add(s.client.config.Timeout)
-	s.awaitListing()
+	// The feed servers get the whole timeout, or a slow listing would have them dialled only to be hung up on.
+	if s.awaitListing(); s.client.feedServers.listingError() == nil {
+		giveUp = time.Now().Add(s.client.config.Timeout)
+	}
 	s.feed = merge.New(merge.Config{
 		Keys: s.options.Range, After: s.options.After, Contents: s.options.Contents, ResolvedEvery: s.options.ResolvedEvery,
 		Directory: &s.client.feedServers.directory, Network: feedNetwork{s}, Seed: rand.Uint64(), Lost: s.lost,

@@ -9,15 +9,16 @@ import (
 
 // operations names each op as the security policy does.
 var operations = [...]string{
-	wire.OpStatus:     quarryv1.ClusterService_Status_FullMethodName,
-	wire.OpReport:     quarryv1.MapService_Report_FullMethodName,
-	wire.OpIDs:        quarryv1.MapService_AllocateIds_FullMethodName,
-	wire.OpTimestamps: quarryv1.MapService_AllocateTimestamps_FullMethodName,
-	wire.OpLookup:     quarryv1.MapService_Lookup_FullMethodName,
-	wire.OpScan:       quarryv1.MapService_Scan_FullMethodName,
-	wire.OpSize:       quarryv1.MapService_Size_FullMethodName,
-	wire.OpGateway:    security.OpGateway,
-	wire.OpTrip:       quarryv1.MapService_Report_FullMethodName,
+	wire.OpStatus:      quarryv1.ClusterService_Status_FullMethodName,
+	wire.OpReport:      quarryv1.MapService_Report_FullMethodName,
+	wire.OpIDs:         quarryv1.MapService_AllocateIds_FullMethodName,
+	wire.OpTimestamps:  quarryv1.MapService_AllocateTimestamps_FullMethodName,
+	wire.OpLookup:      quarryv1.MapService_Lookup_FullMethodName,
+	wire.OpScan:        quarryv1.MapService_Scan_FullMethodName,
+	wire.OpSize:        quarryv1.MapService_Size_FullMethodName,
+	wire.OpGateway:     security.OpGateway,
+	wire.OpTrip:        quarryv1.MapService_Report_FullMethodName,
+	wire.OpFeedServers: quarryv1.FeedRegistryService_ListFeedServers_FullMethodName,
 }
 
 // Guard knows what the caller on one connection may do.

@@ -229,10 +229,19 @@ func (c *Conn) Send(op wire.Op, body []byte, e Exchange) {
 // Call is Send for a caller that waits, up to DeadAfter. The answer is the caller's to keep.
 func (c *Conn) Call(op wire.Op, body []byte) ([]byte, error) {
 	defer c.giveUpAfter(DeadAfter).Stop()
+	return c.CallWithin(context.Background(), op, body)
+}
+
+// CallWithin is Call for a caller that waits until ctx ends, and leaves the connection open.
+func (c *Conn) CallWithin(ctx context.Context, op wire.Op, body []byte) ([]byte, error) {
 	w := &waiter{done: make(chan error, 1)}
 	c.Send(op, body, w)
-	err := <-w.done
-	return w.body, err
+	select {
+	case err := <-w.done:
+		return w.body, err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
 }
 
 type waiter struct {

@@ -33,18 +33,19 @@ type Op uint8
 
 // The ops, with the body of each request and of its answer.
 const (
-	OpRefused    Op = iota // none; a reason byte and the cause
-	OpDone                 // none; as its request says below
-	OpHello                // the cluster's ID and the replica's, or 0 for either; never answered
-	OpStatus               // empty, or a topology to wait for a change of and the highest position seen; a protobuf StatusResponse
-	OpReport               // reports; verdicts
-	OpIDs                  // a count; the first ID
-	OpTimestamps           // a count, perhaps a store's session, and then perhaps its mark; the first timestamp, or 0 if only the mark was taken
-	OpLookup               // queries; spans
-	OpScan                 // a protobuf ScanRequest; the next key and spans
-	OpSize                 // a range; a size
-	OpGateway              // where clients reach the gateway that sends it, and perhaps a space and more; a protobuf StatusResponse
-	OpTrip                 // how many microseconds the sender's reports have lately taken to be answered; empty
+	OpRefused     Op = iota // none; a reason byte and the cause
+	OpDone                  // none; as its request says below
+	OpHello                 // the cluster's ID and the replica's, or 0 for either; never answered
+	OpStatus                // empty, or a topology to wait for a change of and the highest position seen; a protobuf StatusResponse
+	OpReport                // reports; verdicts
+	OpIDs                   // a count; the first ID
+	OpTimestamps            // a count, perhaps a store's session, and then perhaps its mark; the first timestamp, or 0 if only the mark was taken
+	OpLookup                // queries; spans
+	OpScan                  // a protobuf ScanRequest; the next key and spans
+	OpSize                  // a range; a size
+	OpGateway               // where clients reach the gateway that sends it, and perhaps a space and more; a protobuf StatusResponse
+	OpTrip                  // how many microseconds the sender's reports have lately taken to be answered; empty
+	OpFeedServers           // empty; a protobuf ListFeedServersResponse
 )
 
 // GatewayAnnouncement is the format of OpGateway: the address, and how many microseconds the last ones took to be answered.
