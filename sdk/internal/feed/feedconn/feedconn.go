@@ -143,14 +143,23 @@ func (c *conn) retire() {
 func (c *conn) dial(opening context.Context) (net.Conn, error) {
 	dialing, dialled := context.WithCancel(opening)
 	defer dialled()
+	reaching, unreached := context.WithCancel(dialing)
+	defer unreached()
 	go func() {
-		for wake.Sleep(dialing, dialTimeout) {
-			c.dismiss(errUnanswered)
+		// Time is counted in steps, so that this process's own waits for a core are not held against the server.
+		const steps = 15
+		for step := 1; wake.Sleep(dialing, dialTimeout/steps); step++ {
+			if step%steps == 0 {
+				c.dismiss(errUnanswered)
+				unreached()
+			}
 		}
 	}()
-	reaching, cancel := context.WithTimeout(dialing, dialTimeout)
-	defer cancel()
-	return dial.FramedWithin(reaching, dialing, c.address, c.pool.tls, security.Feed, feedwire.Protocol)
+	socket, err := dial.FramedWithin(reaching, dialing, c.address, c.pool.tls, security.Feed, feedwire.Protocol)
+	if err != nil && reaching.Err() != nil && c.ctx.Err() == nil {
+		err = errUnanswered
+	}
+	return socket, err
 }
 
 func (c *conn) run() error {
