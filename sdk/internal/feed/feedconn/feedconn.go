@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"os"
 	"sync"
 	"time"
 
@@ -20,8 +19,6 @@ import (
 )
 
 const (
-	// silence is about how long a connection waits for a word from its server.
-	silence = 4 * feedwire.KeepAlive
 	// dialTimeout leaves time for a lost SYN to be sent again.
 	dialTimeout = 1500 * time.Millisecond
 	// longestOpening is how long a connection keeps its place at a server that has yet to speak. Its subscriptions
@@ -40,6 +37,7 @@ var errUnanswered = errors.New("a new connection has not been answered")
 type Pool struct {
 	life context.Context
 	tls  *tls.Config
+	gaps gaps
 
 	mu        sync.Mutex
 	byAddress map[string]*conn
@@ -171,7 +169,7 @@ func (c *conn) run() error {
 	}
 	context.AfterFunc(c.ctx, func() { _ = socket.Close() })
 	go c.write(socket)
-	reader := wire.NewFrameReader(&silenceLimited{socket: socket, waitOn: func() bool {
+	reader := wire.NewFrameReader(&silenceLimited{socket: socket, gaps: &c.pool.gaps, waitOn: func() bool {
 		if opening.Err() != nil {
 			return false
 		}
@@ -257,35 +255,4 @@ func (c *conn) dismiss(err error) {
 	for _, to := range receivers {
 		to.fail(err)
 	}
-}
-
-// silenceLimited fails a read after silence, unless waitOn then says otherwise.
-type silenceLimited struct {
-	waitOn   func() bool
-	socket   net.Conn
-	deadline time.Time
-}
-
-func (s *silenceLimited) Read(p []byte) (int, error) {
-	for {
-		if n, err := s.readOnce(p); n > 0 || !errors.Is(err, os.ErrDeadlineExceeded) || !s.waitOn() {
-			return n, err
-		}
-	}
-}
-
-func (s *silenceLimited) readOnce(p []byte) (n int, err error) {
-	// Moving a deadline can wake a thread, so one is kept until it is this much too near.
-	const slack = silence / 5
-	// It takes two deadlines, so that a pause of this process is not taken for the server's silence.
-	for range 2 {
-		if due := time.Now().Add(silence/2 + slack/2); due.Sub(s.deadline) > slack {
-			s.deadline = due
-			_ = s.socket.SetReadDeadline(due)
-		}
-		if n, err = s.socket.Read(p); n > 0 || !errors.Is(err, os.ErrDeadlineExceeded) {
-			break
-		}
-	}
-	return n, err
 }

@@ -88,9 +88,6 @@ type Feed struct {
 	// busyAt is when a review last came late.
 	reviewAt, busyAt time.Time
 	homing           homing
-	// wasCalm says that it has been up to date, some time after it began.
-	began   time.Time
-	wasCalm bool
 }
 
 // piece is some of a feed's keys, and where they come from.
@@ -113,7 +110,7 @@ type piece struct {
 
 // New opens a feed's streams.
 func New(config Config, now time.Time) *Feed {
-	f := &Feed{config: config, told: config.After, inContents: config.Contents, began: now}
+	f := &Feed{config: config, told: config.After, inContents: config.Contents}
 	f.contentsFrom = slices.MaxFunc([][]byte{config.Keys.Start, config.ContentsFrom}, bytes.Compare)
 	f.pieces = []*piece{{place: place{keys: config.Keys}, resolved: config.After}}
 	f.homing.due = now.Add(f.homingPause())

@@ -49,7 +49,6 @@ func (f *Feed) review(now time.Time) {
 			f.reopen(p, now)
 		}
 	}
-	f.wasCalm = f.wasCalm || calm && now.Sub(f.began) > settling/2
 	f.goHome(calm, now)
 }
 
@@ -120,16 +119,14 @@ func (f *Feed) compare(p *piece, late bool, now time.Time) {
 	}
 }
 
-// excused reports whether a late piece has a likelier cause than its server: it has just started, a new feed is still catching up,
-// the subscriber is busy, or the feed's other servers are at least half as late.
-// Probes cost connections, and a crowd that is late for want of cores must not add them.
+// excused reports whether a late piece has a likelier cause than its server: it has just started, the subscriber is
+// busy, or the feed's other servers are at least half as late. Probes cost connections, and a crowd that is late for want of cores must not add them.
 func (f *Feed) excused(p *piece, now time.Time) bool {
 	ahead := func(other *piece) bool {
 		return other.resolved.Time().Sub(p.resolved.Time()) > max(lateAfter, now.Sub(other.resolved.Time())-f.askedEvery())
 	}
 	shared := now.Sub(f.busyAt) < dryAfter || f.hearsOthers(p) && !slices.ContainsFunc(f.pieces, ahead)
-	catchingUp := !f.wasCalm && now.Sub(p.readAt) < settling && now.Sub(f.began) < f.spread(longestStand)
-	return now.Sub(p.openedAt) < settling || catchingUp || shared && now.Sub(p.resolvedAt) < longestStand
+	return now.Sub(p.openedAt) < settling || shared && now.Sub(p.resolvedAt) < longestStand
 }
 
 // collect gives the chooser the answers that have come, and reports whether both sides are still thinking.
