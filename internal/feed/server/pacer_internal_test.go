@@ -62,15 +62,17 @@ func (b *bench) connectWith(t *testing.T, request *quarryv1.SubscribeRequest) *l
 
 func TestOnlyInACrowdIsASubscriberThatHearsOtherServersSentToLessOften(t *testing.T) {
 	for crowd, ratio := range map[int64]time.Duration{100: 1, 2000: 2} {
-		onBench(t, func(t *testing.T, b *bench) {
-			b.senderCount.Add(crowd)
-			merged, other := b.connectWith(t, &quarryv1.SubscribeRequest{After: logBase, Merged: true}), b.connect(t)
-			for range 2000 {
-				b.tickFor(time.Millisecond)
-			}
-			slow, _ := merged.take()
-			usual, _ := other.take()
-			require.Equal(t, ratio*slices.Max(usual), slices.Max(slow))
+		t.Run("", func(t *testing.T) {
+			onBench(t, func(t *testing.T, b *bench) {
+				b.senderCount.Add(crowd)
+				merged, other := b.connectWith(t, &quarryv1.SubscribeRequest{After: logBase, Merged: true}), b.connect(t)
+				for range 2000 {
+					b.tickFor(time.Millisecond)
+				}
+				slow, _ := merged.take()
+				usual, _ := other.take()
+				require.Equal(t, ratio*slices.Max(usual), slices.Max(slow))
+			})
 		})
 	}
 }
