@@ -13,5 +13,5 @@ Some runs mixed in replicas, feed servers, stores and clients of 30a1359. No cha
 **A false alarm.** The judge took the true contents when their first key came, and then saw keys that it did not expect. Now the first shard gives its contents while a later one still waits for an open write that belongs in them.
 So a judge must compare at their end.
 
-**Left.** Each piece of a feed shortens its windows of history only after 64 MiB of its own. So a slow reader of several shards goes longer without a resolved timestamp than it did on one stream, and begins again if its server is lost meanwhile.
-One that took about 170 messages a second, with some 450 MiB to read, got changes but no resolved timestamp for 70 s.
+**Left.** In two runs of three, a gRPC reader that took 130 to 170 messages a second, hundreds of MiB behind, got no resolved timestamp in the 70 s after the last fault. Where that was recorded, changes were still coming.
+In the third run everyone had finished after 42 s. The likely cause is that each piece shortens its windows of history only after 64 MiB of its own, and begins again if its server is lost. It was not traced, nor compared with 30a1359.
