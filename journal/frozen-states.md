@@ -88,6 +88,17 @@ A new region has about ten scattered steps, or 0.3 µs. Its cost is spread thinl
 - **Wrong guess: that prefetches were being dropped.** Loading each item after its prefetch made an entry take 218 µs in place of 195, alternating within one process.
 - Records of 64 bytes were not built. In a probe they saved 4 to 6 ns. Records by store were not built either, since they help only a stable order.
 
+## A second reading
+
+A model that wrote none of this ran the map beside that of d6a3e4a6, for 1,121 seeds and 23 million reports. They had keys of 16 KiB, 16 peers, wrong hints, wide reports, resets,
+restores and stalled snapshots, beside racing readers. Verdicts, reads, sizes and the snapshots' bytes all agreed. Reading found two faults that those maps, of under 30,000 regions, could not show:
+
+- The log of changes drops a block at a time, and took its position from the last change. That has none during a sweep, so an eviction longer than the log took a watcher past the block's earlier changes.
+- The departed IDs that replicas adopt as an upgrade ends lacked those that each had yet to sweep.
+
+Of eleven faults that it planted, the tests missed six. Freeing a tree under its readers, and splitting a segment of IDs without `Edit`, now have tests. These still have none:
+`At` for `Edit` in `joinGaps`, `Unconfirm` and `Pieces`, and `carve` beside a gap of the same floor.
+
 ## What is left
 
 1. A restart restores for about 0.4 µs a region, and then replays up to one and a half times the snapshot's size in log. By estimate that is 13 to 28 s in `tenfold`. To serve in 15 it needs more frequent snapshots, or a restore on several cores.

@@ -15,7 +15,7 @@ KB9, KB10 and KB18 on real processes, and gave each failing case the operator's 
 | OP6 | It forces a recovery, and a store without a folder raises the time | Passes with `raise-floors`, `recover` and `survey --stores` | `TestARestoredClusterPassesWhatAStoreHasUsed` |
 | OP7 | It forces one while upgrading from 8bd4cbb | Passes from 30a1359, with `recover` | `TestEarlierFormatsAreRead`, `TestEveryRestoreStartsAboveEveryEarlierLife` |
 | LE23 | Likewise | Passes from 30a1359, with `member vouch` | `TestUpgradeEveryProcessInTurnUnderLoad`, which has no vouching |
-| OP1, OP8, PL6, PL19, LE9, LE14 | They expect a restored cluster to serve at once | Pass with `survey --stores` | `TestOwnership`, `TestLeavingAStoreOutOfARestoreNeedsConsent`, `TestRestoresOfOneBackupRiseThoughAStoreRoundsUpItsBound` |
+| OP1, OP8, PL6, PL19, LE9, LE14, MA2 | They expect a restored cluster to serve at once | Pass with `survey --stores` | `TestOwnership`, `TestLeavingAStoreOutOfARestoreNeedsConsent`, `TestRestoresOfOneBackupRiseThoughAStoreRoundsUpItsBound` |
 | LE8 | Likewise, with no store | Passes with `restore --time-floor` and `survey --give-up-keys` | `TestFeedCommands` |
 | OP14, PL2, PL4, PL5, PL15 | The planner makes lost keys anew | Pass with `survey --give-up-keys` | `TestOwnership`, `TestFeedsGoOnOnceTheKeysOfALostStoreAreGivenUp` |
 | OP9 | It writes to a secured node over plain HTTP | Passes with a certificate | `TestARenewalCannotLeaveOutTheHosts` |
