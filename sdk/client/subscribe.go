@@ -58,7 +58,7 @@ type Batch struct {
 
 // Subscription is a feed of changes. It shares connections with the client's others, and holds none of
 // them up if it is not read. It takes each key from a feed server that captures it, and moves to another by itself.
-// One goroutine uses it at a time; cancel its context to interrupt Next.
+// One goroutine uses it at a time; another may interrupt Next by Close, or by cancelling its context.
 type Subscription struct {
 	client  *Client
 	options SubscribeOptions
@@ -194,10 +194,9 @@ func (s *Subscription) dropRepeats(batch *Batch) {
 // Close ends the feed. For a named subscription it first saves what has been consumed, and that is
 // all that can fail.
 func (s *Subscription) Close() error {
+	// Its streams end with its context. The feed is left alone, since Next may be using it.
 	s.cancel(ErrClosed)
-	if s.timer.Stop(); s.feed != nil {
-		s.feed.Close()
-	}
+	s.timer.Stop()
 	if s.named == nil {
 		return nil
 	}
