@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"runtime"
+	"runtime/metrics"
 	"testing"
 	"time"
 
@@ -157,6 +158,15 @@ func TestMemoryAndDiskLevelOff(t *testing.T) {
 			}
 		}
 		return total
+	}
+	// A block that an earlier test read back keeps that test's log alive until its cleanup has run.
+	for range 3 {
+		runtime.GC()
+		require.Eventually(t, func() bool {
+			cleanups := []metrics.Sample{{Name: "/gc/cleanups/queued:cleanups"}, {Name: "/gc/cleanups/executed:cleanups"}}
+			metrics.Read(cleanups)
+			return cleanups[0].Value.Uint64() == cleanups[1].Value.Uint64()
+		}, time.Minute, time.Millisecond)
 	}
 	before := heap()
 	log := New(t.TempDir(), 0, Limits{MemoryBytes: memory, DiskBytes: disk})
