@@ -204,7 +204,13 @@ func (d *disk) remember(name pieceName, block *Block) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.loaded[name] = pointer
+	// A cleanup that has yet to run must not keep a whole log in memory.
+	owner := weak.Make(d)
 	runtime.AddCleanup(block, func(name pieceName) {
+		d := owner.Value()
+		if d == nil {
+			return
+		}
 		d.mu.Lock()
 		defer d.mu.Unlock()
 		if d.loaded[name] == pointer {

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"runtime"
-	"runtime/metrics"
 	"testing"
 	"time"
 
@@ -159,15 +158,7 @@ func TestMemoryAndDiskLevelOff(t *testing.T) {
 		}
 		return total
 	}
-	// A block that an earlier test read back keeps that test's log alive until its cleanup has run.
-	for range 3 {
-		runtime.GC()
-		require.Eventually(t, func() bool {
-			cleanups := []metrics.Sample{{Name: "/gc/cleanups/queued:cleanups"}, {Name: "/gc/cleanups/executed:cleanups"}}
-			metrics.Read(cleanups)
-			return cleanups[0].Value.Uint64() == cleanups[1].Value.Uint64()
-		}, time.Minute, time.Millisecond)
-	}
+	runtime.GC() // What earlier tests left in pools takes two.
 	before := heap()
 	log := New(t.TempDir(), 0, Limits{MemoryBytes: memory, DiskBytes: disk})
 	changes, value := make([]region.Change, 16), make([]byte, blockBytes/16)
