@@ -16,6 +16,7 @@ import (
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/feed/relay"
 	"quarry.example/quarry/server/internal/feed/server"
+	"quarry.example/quarry/server/internal/feed/timeouts"
 )
 
 // trickle carries 20 bytes a second while slow is set, which is less than a relay's pings.
@@ -63,7 +64,9 @@ func (w *world) serveBehindALink(sparesRelays bool) *linkedServer {
 			}()
 		}
 	}()
-	s.feedServer = w.serveWith(server.Config{Cluster: stoppedClock{w.client, w}, Stores: w, Listen: behind, Advertise: listener.Addr().String()})
+	usual := timeouts.Default
+	usual.Stuck = patience
+	s.feedServer = w.serveWith(server.Config{Timeouts: usual, Cluster: stoppedClock{w.client, w}, Stores: w, Listen: behind, Advertise: listener.Addr().String()})
 	s.capture = w.newest
 	return s
 }

@@ -328,6 +328,8 @@ func (w *world) serveWith(config server.Config) *feedServer {
 	if config.Timeouts == (timeouts.Set{}) {
 		config.Timeouts = timeouts.Default
 		config.Timeouts.Stuck = patience
+		// Two short stalls would have it pass over a peer for a minute.
+		config.Timeouts.Prompt = patience
 	}
 	s, err := server.Listen(config)
 	require.NoError(w.t, err)
