@@ -158,6 +158,7 @@ func TestMemoryAndDiskLevelOff(t *testing.T) {
 		}
 		return total
 	}
+	runtime.GC() // What earlier tests left in pools takes two.
 	before := heap()
 	log := New(t.TempDir(), 0, Limits{MemoryBytes: memory, DiskBytes: disk})
 	changes, value := make([]region.Change, 16), make([]byte, blockBytes/16)
