@@ -14,9 +14,6 @@ import (
 // courierBytes closes a call to further requests. One of any allowed length then still fits in a message.
 const courierBytes = region.MaxMessageBytes / 8
 
-// worthACall requests linger no more. Their answers come together, and many would make heartbeats late.
-const worthACall = 5
-
 // courier carries one kind of request to other hosts. It has one call open to each, no more often than
 // a host syncs, and whatever comes meanwhile shares the next. It needs no lock.
 type courier[Request proto.Message, Answer any] struct {
@@ -38,27 +35,17 @@ type parcel[Request, Answer any] struct {
 	answers []Answer
 	err     error
 	done    chan struct{}
-	// leave fires at leaveAt, which is as long as every request may wait for others.
-	leave   *time.Timer
-	leaveAt time.Time
 }
 
-// ask sends a request to a store's host, and waits for its answer. It lingers for others to share its call.
-func (c *courier[Request, Answer]) ask(store uint64, request Request, linger time.Duration) (answer Answer, err error) {
+// ask sends a request to a store's host, and waits for its answer.
+func (c *courier[Request, Answer]) ask(store uint64, request Request) (answer Answer, err error) {
 	host, bytes := c.keys.HostOf(store), proto.Size(request)
-	leaveAt := time.Now().Add(linger)
 	c.mu.Lock()
 	parcels, served := c.waiting[host]
 	if len(parcels) == 0 || parcels[len(parcels)-1].bytes > courierBytes {
-		parcels = append(parcels, &parcel[Request, Answer]{done: make(chan struct{}), leave: time.NewTimer(linger), leaveAt: leaveAt})
+		parcels = append(parcels, &parcel[Request, Answer]{done: make(chan struct{})})
 	}
 	p := parcels[len(parcels)-1]
-	if len(p.requests)+1 >= worthACall {
-		p.leave.Reset(0)
-	} else if leaveAt.Before(p.leaveAt) {
-		p.leaveAt = leaveAt
-		p.leave.Reset(linger)
-	}
 	place := len(p.requests)
 	p.requests, p.bytes, c.waiting[host] = append(p.requests, request), p.bytes+bytes, parcels
 	c.mu.Unlock()
@@ -84,7 +71,6 @@ func (c *courier[Request, Answer]) serve(host int, store uint64) {
 	}
 }
 
-// next returns the first parcel for a host once it is time to leave, or nil if there is none.
 func (c *courier[Request, Answer]) next(host int) *parcel[Request, Answer] {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -93,10 +79,7 @@ func (c *courier[Request, Answer]) next(host int) *parcel[Request, Answer] {
 		delete(c.waiting, host)
 		return nil
 	}
-	c.mu.Unlock()
-	<-parcels[0].leave.C
-	c.mu.Lock()
-	c.waiting[host] = c.waiting[host][1:]
+	c.waiting[host] = parcels[1:]
 	return parcels[0]
 }
 

@@ -30,34 +30,12 @@ func TestRequestsThatPileUpShareCallsOfBoundedLength(t *testing.T) {
 		var asking sync.WaitGroup
 		for i := range uint64(5000) {
 			asking.Go(func() {
-				answer, err := c.ask(1, &simpb.SimOffer{Store: i, MergeAt: make([]byte, 1<<10)}, 0)
+				answer, err := c.ask(1, &simpb.SimOffer{Store: i, MergeAt: make([]byte, 1<<10)})
 				assert.NoError(t, err)
 				assert.Equal(t, i, answer)
 			})
 		}
 		asking.Wait()
 		require.Less(t, calls, 6)
-	})
-}
-
-func TestACallLeavesWhenItsLeastPatientRequestMust(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		run, began := newRunner(t.Context()), time.Now()
-		defer run.stop()
-		var left []time.Duration
-		c := newCourier(run, keyspace.New(workload.Default(), 1), func(_ uint64, offers []*simpb.SimOffer) ([]bool, error) {
-			left = append(left, time.Since(began))
-			return make([]bool, len(offers)), nil
-		})
-		var asking sync.WaitGroup
-		for _, linger := range []time.Duration{time.Hour, 3 * time.Second, time.Minute} {
-			asking.Go(func() {
-				_, err := c.ask(1, &simpb.SimOffer{}, linger)
-				assert.NoError(t, err)
-			})
-			time.Sleep(time.Second)
-		}
-		asking.Wait()
-		require.Equal(t, []time.Duration{4 * time.Second}, left)
 	})
 }

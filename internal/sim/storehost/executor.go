@@ -72,9 +72,6 @@ type executor struct {
 	values      *valuePool
 	txnIDs      *idSequence
 
-	// mayLinger is false where an event stops stores, since a takeover waits for a region's handover.
-	mayLinger bool
-
 	counts    workCounts
 	attempts  uint64
 	regionIDs idPool

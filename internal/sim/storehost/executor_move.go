@@ -17,9 +17,6 @@ const (
 	// maxQueuedMoves is some seconds of handovers. Further moves are left undone, which voids the
 	// run, instead of being made for minutes after its end.
 	maxQueuedMoves = 128
-	// A call between hosts costs as much as hundreds of heartbeats. So handovers linger to share
-	// calls, as long as that keeps no more than lingeringShare of the regions that the entry picks from busy.
-	longestLinger, lingeringShare = 500 * time.Millisecond, 1e-4
 )
 
 // backlog is the tasks that depend on one move.
@@ -49,9 +46,6 @@ func (e *executor) merge(t *task, left *table.Row) {
 }
 
 func (e *executor) move(t *task, row *table.Row, mv *move) {
-	if t.Pick == workload.PickUniform && e.mayLinger {
-		mv.linger = workload.Seconds(min(lingeringShare*float64(t.count.total)/t.PerSecond, longestLinger.Seconds())).Duration()
-	}
 	e.backlogOf(mv).cause = t
 	e.mover.start(row, mv)
 }

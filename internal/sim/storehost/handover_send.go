@@ -127,7 +127,7 @@ func (m *mover) offer(mv *move) error {
 		}
 		mv.to.Store, request.Store, request.MergeAt = right.Leader, right.Leader, mv.keys.End
 	}
-	objection, err := m.offers.ask(request.GetStore(), request, mv.linger)
+	objection, err := m.offers.ask(request.GetStore(), request)
 	if objection != "" {
 		return refusal.Unavailable.Because("%s", objection)
 	}
@@ -223,8 +223,7 @@ func (m *mover) send(mv *move) {
 	})
 	var adoption *simpb.SimAdoption
 	arrived := m.retry(mv, func() (err error) {
-		// Those that were offered together are frozen by one sync, and so come within a moment.
-		adoption, err = m.arrivals.ask(mv.to.GetStore(), request, min(mv.linger, time.Millisecond))
+		adoption, err = m.arrivals.ask(mv.to.GetStore(), request)
 		if adoption.GetTooEarly() {
 			return refusal.NotReady.Because("the receiver has yet to hear that these keys had left it")
 		}

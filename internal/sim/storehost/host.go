@@ -32,7 +32,6 @@ package storehost
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/tidwall/btree"
@@ -162,8 +161,7 @@ func (h *Host) assemble(ctx context.Context, cfg *Config, record *simpb.SimHostR
 	h.executor = &executor{
 		run: run, clock: h.clock, rng: rng, client: cfg.Client, peers: h.peers, keys: keys, stores: h.stores, regions: h.regions,
 		topology: topology, mover: mover, stamper: h.stamper, coordinator: coordinator, txnIDs: &h.writes.ids, values: &h.writes.values,
-		mayLinger: !slices.ContainsFunc(w.Events, func(e workload.Event) bool { return w.StoresStopped(&e) > 0 }),
-		counts:    counts, backlogs: map[*move]*backlog{},
+		counts: counts, backlogs: map[*move]*backlog{},
 	}
 	h.generator = &generator{
 		run: run, clock: h.clock, rng: rng, client: cfg.Client, keys: keys, regions: h.regions, executor: h.executor, streams: newStreams(w, keys),

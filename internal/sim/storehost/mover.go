@@ -1,8 +1,6 @@
 package storehost
 
 import (
-	"time"
-
 	"github.com/tidwall/btree"
 
 	"quarry.example/quarry/client"
@@ -45,8 +43,6 @@ type move struct {
 	to *simpb.SimHandover
 	// takeover lets the region leave a stopped store.
 	takeover bool
-	// linger is how long its offer waits for others to the same host. The region takes writes meanwhile.
-	linger time.Duration
 	// onEnd are called in order, under the lock, unless the host closes first.
 	onEnd []func(moveResult)
 
