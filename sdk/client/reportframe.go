@@ -47,7 +47,7 @@ func (f *frame) encode() []byte {
 }
 
 // atRiskFrom returns a test for the reports that one in next must not overtake, or nil if there can be none. A measured report
-// would be outdated by an unmeasured one, and its size lost. One at counter 0 would be saved over an announcement of the same epoch and term.
+// would be outdated by an unmeasured one, and its size lost. A heartbeat at counter 0 would be saved over an announcement of the same epoch and term.
 func atRiskFrom(next []queued) func(queued) bool {
 	type tenure struct {
 		id, term uint64
@@ -73,7 +73,7 @@ func atRiskFrom(next []queued) func(queued) bool {
 	ids, tenures := slices.Sorted(slices.Values(unmeasured)), uncounted
 	return func(q queued) bool {
 		_, found := slices.BinarySearch(ids, q.ID)
-		return found && !q.Unmeasured || tenures[tenure{q.ID, q.Term, q.Epoch}]
+		return found && !q.Unmeasured || q.Short && tenures[tenure{q.ID, q.Term, q.Epoch}]
 	}
 }
 
