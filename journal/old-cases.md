@@ -23,6 +23,8 @@ KB9, KB10 and KB18 on real processes, and gave each failing case the operator's 
 | PL8 | It uses `storenode` for regions with three peers | Not run | `TestAStoreThatDiesBeforeItsFirstReportIsStillExpectedToReport` |
 | PL16 | Two processes have one engine open, which is no longer allowed | Not run | `TestStorenodeCannotStartWithoutAMoveThatItTookPartIn` |
 | LE6 | It passes, but its 66,000 registrations are now refused | | `TestAFenceOutlastsTheTableOfFences` |
+| CL3 | It removes a store that never said that it is empty | Passes with `GiveUpStore` | |
+| LE5, its reset | **A promise that no longer holds**: a wrong report that a reset took gets in again if it is repeated. See the last finding | Fails, as does its control | |
 | PL20, LE21's control | **A regression**: see below | Pass, since the removal is refused | `TestAStoreThatIsDownAndEmptyIsNotRemovedWhileARegionIsOnItsWayThere` |
 | PL14 | **A promise that no longer holds**: see below | The removal is refused. Passes if the taker is started again | `TestOwnership`, case TF5, which lets the feeds expire |
 

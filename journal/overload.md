@@ -69,3 +69,23 @@ Screening now skips over numbers instead of decoding them: 20, 28 and 32 ns for 
 
 **Applying paces the first load.** Four million regions took 23 s: 2 to open the hosts, 17 at 240,000 a second with the applying goroutine 82% busy, and 4 for the simulator
 to get ready afterwards. Clients' sockets took a quarter of a core meanwhile.
+
+## What a second reader found
+
+A model that wrote none of this ran twelve stores that split, merge and flood against three replicas on two cores, and compared the map with their truth after each round.
+
+| Fault | Seen | Mend |
+|---|---|---|
+| A short split passed its store's long one on the leader. Only the new client held it back | With clients of 30a1359 and no failure: 61 times in 20 s, and 6 sizes lost | The leader counts each sender's waiting announcements, and the client's rule is gone. A flag by which clients ask to go ahead would be refused by earlier leaders |
+| At counter 0, an announcement passed its region's heartbeat, which would be saved over it | By reading, and in a test of the client | It waits for that answer, as an unmeasured report does |
+| Replaced reports were kept in the order in which they came back. After an invalid report, an old one was sent in place of the newest | 30 wrong sizes in 20 s of pauses | They are kept in the map's order, with the newest size |
+
+With the mends, one wrong size was left, in a run whose regions could have two invalid reports in a row. That fits the limit in [api.md](../docs/api.md#regions-and-reports), but was not traced.
+With one at most, 21 million reports under pauses had none.
+
+By reading, one case remains. If an unmeasured report shares a message with an invalid one, the size that the invalid one replaced is sent too late, and is answered *outdated*.
+Ending the message there would cost a round trip for each such region.
+
+**`overload` as committed** was run once, on 14 cores of a busy machine. It was void, with stores 3.5 s behind. Of 5.0 million reports a second it saved 1.20, or 70% of its best second.
+In the surge, announcements had a p99 of 373 ms, and lookups 1,401 ms and at most 2,332. None was refused, and no answer was wrong. After it the worst window's heartbeats had 305 ms, in a run whose slowest sync took 549.
+The 20 hosts' peaks came to 41 GiB.

@@ -167,6 +167,7 @@ Whether the kernel granted the huge pages was not confirmed. [Both were redesign
 ## One processor for a worker
 
 **A third less was missed again:** `rated` costs about a fifth less, and a host of `tenfold` about a sixth. The last settings were timed only on parts of those loads.
+**This section's gains include lingering handovers, which were [taken out again](#is-the-traffic-the-same).**
 
 By `perf`, a host of `rated` spends 38% in the kernel, and no function of ours takes 4%. The messages alone, at about 19 µs each, come to 3 of `rated`'s 11 cores. The rest
 is cold caches and waking threads. These are single runs of all of `rated`, for 8 s on 32 cores that did nothing else. Load workers include the coordinator.
@@ -207,7 +208,36 @@ These were kept, and not measured apart:
 
 - A store's tick is made, noted and timed as one batch, with its rows and lives fetched ahead. Answers that differ only in their tags share a note.
 - A ledger's lists are made at their final size.
-- Uniform moves and merges on a large map wait to share calls between hosts. Without a bound on how many, two hosts took 1.31 cores against 1.71 before, but were 5.6 ms late against 2.1. A call now leaves at five.
 - The watch of the whole map reduces its pages side by side. Setting up 6 million regions took 8 s besides the replicas' 27, and 33 s in all before, when the two were not timed apart. So no gain in set-up is shown.
 
 Left: subscribers spend 30% in two reads for each message, where the event loop would need one. Routers spend over half in the kernel.
+
+## Is the traffic the same?
+
+Uniform moves and merges on a large map had been made to linger for up to 0.5 s, so that five could share a call between hosts. Without that bound of five, two hosts took
+1.31 cores against 1.71, but were 5.6 ms late against 2.1.
+
+A model that wrote none of the changes counted what the servers get, with one build of those for all. The load was a quarter of `rated`'s stores, changes and writes, without its reads,
+on one replica and one feed server. Three simulators took turns on seven cores of a busy machine, three runs each. All nine were void. Counts are for a second.
+
+| | Before this section's changes | With lingering | **Without** |
+|---|---|---|---|
+| Reports, thousands | 50.3, 50.4, 50.4 | 50.3, 50.4, 50.4 | 50.4, 50.4, 50.3 |
+| Their messages, thousands | 23.5, 24.7, 21.8 | 23.5, 22.8, 24.5 | 23.1, 24.4, 24.8 |
+| Messages with announcements | 266, 265, 270 | 271, 267, 271 | 265, 268, 267 |
+| Log entries | 764, 1,070, 749 | 835, 844, 1,144 | 770, 998, 1,096 |
+| **Those with announcements** | 176, 180, 180 | 150, 150, 148 | 168, 163, 168 |
+| Stores' batches to the feed server | 2,068, 2,064, 2,076 | 2,073, 2,076, 2,067 | 2,079, 2,063, 2,076 |
+| Its scans of stores | 161, 161, 165 | 164, 161, 163 | 159, 161, 162 |
+| Hosts' cores | 1.48, 1.32, 1.42 | 1.18, 1.11, 1.08 | 1.28, 1.23, 1.24 |
+
+So lingering bunched the map's changes into fewer entries, and no figure counted its wait. It is now `experiments/simcost/lingering-handovers.patch`, though it was half of the hosts' gain here.
+Without it, announcements are still in 7% fewer entries than before, which is not explained. Keeping all processors gave no more messages that showed: 23,300 and 26,800 against 25,500 and 25,300.
+
+A disk that stores a value's word and length spells it out for each read, so feed servers get the same bytes.
+
+Five planted bugs were caught: a lost change, a flipped bit in a value, a size that stays wrong, one that is wrong for a second (92 answers, and 80 by the earlier simulator), and a follower's read without the leader.
+**Wrong guess:** that the defaults would show a dropped heartbeat. With a fixed `region_bytes`, a region that is never split or merged reports the same size each time.
+
+A disk was killed 198 times, 131 of them while it wrote a run, and kept every committed version that no trim had replaced. That shows nothing about a loss of power.
+Five kills of hosts under 24,000 writes a second lost no change either.
