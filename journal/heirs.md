@@ -1,0 +1,56 @@
+# Only an heir to silent stores needs no map
+
+## The problem
+
+[Ranks](ranks.md) replaced [claims](bugs/PL19-feeds.md), and feeds then missed writes that 30a1359 had delivered. A model acting as a tester counted them, with a replica and a feed server as processes.
+
+| Of 200 writes, lost in silence | Claims | Ranks | Both |
+|---|---|---|---|
+| A deposed store ticks, and the map has a gap | 0 | 200 | 0 |
+| An old copy has a higher version | 0 | 199 | 0 |
+| It has a higher term too | 0 | 200 | 0 |
+
+The simulation showed three more. Without ranks, [TL2](bugs/TL1-TL2.md) was back. A new server gave keys to a high rank against the map. And a wrong store's answer was used if it had just released the keys.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Claims alone | Loses none of these, but `takeover` lags by 12 s |
+| No map if the last store has not ticked since the offer | Turned down on paper: that is true of nearly every first answer |
+| No map if its tick trails by half a second | Built. But no store ticks while the replicas are down, so all look silent to the first that does again |
+| **Claims, but for a later term against stores that have missed five of the heir's ticks** | Chosen. A store can raise a version by itself, so that is not enough |
+
+An answer for keys that have left again still advances them, if its store was an heir, and every rival adopted them after its tick. So a starved server advances, though only with ranks.
+
+## Comparing the rules
+
+The same 20,000 random histories, of 40 steps with wrong stores, cut paths and a late map, ran on claims alone and on this rule. Claims lose a write in 4,367, since a wrong store that is heard alone is followed.
+Those that claims lose at the wrong store's next tick are left out of the last column.
+
+| The wrong store has | Lost by this rule | Only by it |
+|---|---|---|
+| No rank, like the others | 4,324 | 0 |
+| Its old rank | 3,209 | 6 |
+| A higher version | 3,224 | 6 |
+| A higher term too | 3,981 | 23 |
+
+In those of them that were read, a wrong store with a later term ticked five times while the keys' store was unheard. A takeover with a late report looks the same, so no rule that spares it the wait can tell. That is RK1.
+
+## What it costs
+
+| | Ranks | Both |
+|---|---|---|
+| Lag of `takeover` in ms, at full size for 40 s on 32 cores. One seed, alternately, and all void for the simulator's lateness | 6,390; 6,259; 6,291 | 6,455; 6,619; 7,340 |
+| Its repeated deliveries. The last was not traced | 5,918; 8,876; 5,452 | 43,060; 8,395; 1,643,518 |
+| `BenchmarkTakeover`, µs of CPU a region, with the stores'. Single runs on busy cores, the second under the profiler | 14 | 25 |
+
+A claim is one more cold search, on the way of live events. A new server again waits for late reports.
+
+## What failed
+
+- Without waking a claimant when its rival leaves, keys stayed disputed for a tick after each move that was heard out of order.
+- A refused claim at first stopped counting once the keys' store had left them. The comparison lost five histories to that.
+- Only connected stores were challenged, so one that came back ticked past the claims made meanwhile.
+- A lane moved on only if the map had contradicted an answer. Keys behind disputed ones stood still in one seed of 2,000.
+- Going by the map in every dispute would give keys back to a deposed store while a report is late. So they stand still while the map and the ranks disagree.
