@@ -10,7 +10,7 @@ empty, and each window paged through the map at the pace that replicas allow a s
 
 A server's [log](feed-log.md) now begins when its capture does, so such a subscriber needs no history. **The same run still stalls, and worse:** with no history read, 656 of 3,000 subscribers never drained,
 and their clients said that the replica had not answered. A dump of one load process had 6,500 goroutines in the queue to read the TLS folder, and 775 subscribers waiting for the list of feed servers.
-Handshakes now share that read, but in one run 663 subscribers still never drained. So the queue was not the whole cause, and the rest was not found. Each subscriber now dials every server, on cores that are nearly full.
+Handshakes now share that read, but in one run 663 subscribers still never drained. So the queue was not the whole cause, and [the rest was found later](feed-merging.md#a-crowd-that-never-got-in). Each subscriber now dials every server, on cores that are nearly full.
 
 ## Reading
 

@@ -37,6 +37,9 @@ type Direct struct {
 	// Timeouts may be changed before the first call.
 	Timeouts timeouts.Set
 
+	// life ends with Close.
+	life context.Context
+	end  context.CancelFunc
 	// batches is for the long ones, until they have been delivered.
 	batches pool
 	cluster Cluster
@@ -86,7 +89,8 @@ func NewDirect(cluster Cluster, tlsConfig *tls.Config) *Direct {
 	connect := func(ctx context.Context, host string, store uint64) (net.Conn, error) {
 		return dial.Framed(ctx, host, tlsConfig, security.StoreID(store), storewire.Protocol)
 	}
-	return &Direct{Timeouts: timeouts.Default, cluster: cluster, connect: connect, stores: map[uint64]*address{}}
+	life, end := context.WithCancel(context.Background())
+	return &Direct{life: life, end: end, Timeouts: timeouts.Default, cluster: cluster, connect: connect, stores: map[uint64]*address{}}
 }
 
 // Known returns how many stores it has addresses for.
@@ -226,17 +230,48 @@ func (d *Direct) dial(ctx context.Context, store uint64, silence time.Duration) 
 	if err != nil {
 		return nil, err
 	}
-	dialling, cancel := context.WithTimeout(ctx, silence)
-	defer cancel()
-	conn, err := d.connect(dialling, at.store.Address, store)
-	if ctx.Err() == nil {
-		d.dialled(at, err)
+	waiting, leave := context.WithTimeout(ctx, silence)
+	defer leave()
+	type result struct {
+		conn *storeConn
+		err  error
 	}
+	done := make(chan result)
+	// A handshake that outlasts a hurried scan is kept for the next, or busy cores would only begin and drop them.
+	dialling, abandon := context.WithTimeout(d.life, max(silence, d.Timeouts.Failure))
+	go func() {
+		defer abandon()
+		conn, err := d.open(dialling, at, silence)
+		select {
+		case done <- result{conn, err}:
+		case <-waiting.Done():
+			if err == nil {
+				d.dialled(at, nil)
+				d.keepIdle(store, conn)
+			}
+		}
+	}()
+	var got result
+	select {
+	case got = <-done:
+	case <-waiting.Done():
+		got.err = waiting.Err()
+	}
+	if ctx.Err() == nil {
+		d.dialled(at, got.err)
+	} else {
+		abandon()
+	}
+	return got.conn, got.err
+}
+
+func (d *Direct) open(dialling context.Context, at address, silence time.Duration) (*storeConn, error) {
+	conn, err := d.connect(dialling, at.store.Address, at.store.ID)
 	if err != nil {
 		return nil, err
 	}
 	// As in exchange, a failure shows in the first read.
-	_, _ = conn.Write(storewire.AppendHello(nil, d.cluster.ClusterID(), store))
+	_, _ = conn.Write(storewire.AppendHello(nil, d.cluster.ClusterID(), at.store.ID))
 	c := &storeConn{Impatient: wire.Impatient{Conn: conn, Limit: silence}, listed: at.listed}
 	c.reader = wire.NewFrameReader(c)
 	return c, nil
@@ -343,8 +378,9 @@ func (d *Direct) keepIdle(store uint64, conn *storeConn) {
 	}
 }
 
-// Close ends the idle connections. Calls under way close theirs when they return.
+// Close ends the dials and the idle connections. Calls under way close theirs when they return.
 func (d *Direct) Close() {
+	d.end()
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.closed = true

@@ -85,7 +85,7 @@ type Feed struct {
 	inParts *piece
 	torn    bool
 
-	// busyAt is when a review last came late.
+	// busyAt is when a review last came late, or found every server late.
 	reviewAt, busyAt time.Time
 	homing           homing
 }

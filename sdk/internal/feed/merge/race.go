@@ -32,13 +32,13 @@ func (f *Feed) review(now time.Time) {
 	if f.err != nil || now.Before(f.reviewAt) && !slices.ContainsFunc(f.pieces, racing) {
 		return
 	}
-	if now.Sub(f.reviewAt) > reviewEvery/2 {
+	if now.Sub(f.reviewAt) > reviewEvery/2 || f.lateEverywhere(now) {
 		f.busyAt = now
 	}
 	f.reviewAt = now.Add(reviewEvery)
 	calm := !f.inContents
 	for _, p := range f.pieces {
-		late := now.Sub(p.resolvedAt) > lateAfter+f.askedEvery() || f.isOld(p.resolved, p, now)
+		late := f.isLate(p, now)
 		switch calm = calm && !late && p.stream != nil; {
 		case !slices.Contains(f.pieces, p):
 		case p.stream != nil:
@@ -50,6 +50,16 @@ func (f *Feed) review(now time.Time) {
 		}
 	}
 	f.goHome(calm, now)
+}
+
+func (f *Feed) isLate(p *piece, now time.Time) bool {
+	return now.Sub(p.resolvedAt) > lateAfter+f.askedEvery() || f.isOld(p.resolved, p, now)
+}
+
+// lateEverywhere reports whether the feed has several servers, and none is on time.
+func (f *Feed) lateEverywhere(now time.Time) bool {
+	return slices.ContainsFunc(f.pieces, func(p *piece) bool { return p.server != f.pieces[0].server }) &&
+		!slices.ContainsFunc(f.pieces, func(p *piece) bool { return !f.isLate(p, now) })
 }
 
 func (f *Feed) isOld(resolved region.Timestamp, p *piece, now time.Time) bool {
@@ -120,11 +130,9 @@ func (f *Feed) compare(p *piece, late bool, now time.Time) {
 }
 
 // excused reports whether a late piece has a likelier cause than its server: it has just started, the subscriber is
-// busy, or the feed's other servers are at least half as late. Probes cost connections, and a crowd that is late for want of cores must not add them.
+// busy, or the feed's other servers are late too. Probes cost connections, and a crowd that is late for want of cores must not add them.
 func (f *Feed) excused(p *piece, now time.Time) bool {
-	ahead := func(other *piece) bool {
-		return other.resolved.Time().Sub(p.resolved.Time()) > max(lateAfter, now.Sub(other.resolved.Time())-f.askedEvery())
-	}
+	ahead := func(other *piece) bool { return other.resolved.Time().Sub(p.resolved.Time()) > lateAfter }
 	shared := now.Sub(f.busyAt) < dryAfter || f.hearsOthers(p) && !slices.ContainsFunc(f.pieces, ahead)
 	return now.Sub(p.openedAt) < settling || shared && now.Sub(p.resolvedAt) < longestStand
 }
