@@ -1,0 +1,43 @@
+package merge
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/feed/feedwire"
+	"quarry.example/quarry/region"
+)
+
+// mute is a Network whose streams and probes give nothing.
+type mute struct{ probes int }
+
+func (m *mute) Open(string, *quarryv1.SubscribeRequest) Stream { return m }
+func (*mute) Refresh(bool)                                     {}
+func (*mute) Read() (feedwire.Message, bool)                   { return feedwire.Message{}, false }
+func (*mute) State() (bool, error)                             { return true, nil }
+func (*mute) Answer() (region.Timestamp, time.Time, error)     { return 0, time.Time{}, nil }
+func (*mute) Close()                                           {}
+
+func (m *mute) Probe(string, *quarryv1.SubscribeRequest) Probe {
+	m.probes++
+	return m
+}
+
+func TestNoRivalIsDialledWhileEveryServerIsLate(t *testing.T) {
+	for lesserLag, probes := range map[time.Duration]bool{100 * time.Millisecond: true, time.Second: false} {
+		d, network, now := new(Directory), new(mute), time.Now()
+		d.Update(listing(1, true, "", "b", "c", "d", ""))
+		f := New(Config{Directory: d, Network: network}, now)
+		for range 50 {
+			now = now.Add(reviewEvery)
+			for i, lag := range []time.Duration{lesserLag, 3 * time.Second} {
+				f.pieces[i].resolved, f.pieces[i].resolvedAt = region.TimestampAt(now.Add(-lag)), now
+			}
+			f.review(now)
+		}
+		require.Equal(t, probes, network.probes > 0)
+	}
+}
