@@ -60,6 +60,35 @@ With the workloads' own servers, 20 s on 32 cores, one run each:
 | `fanout` | 322; 434 | Void. 95; 200 from the fourth second on |
 | `ingest` | 47,186; 19,792 | Void, at 610,000 writes a second. Lag grew from the first second, and the cause was not found |
 
+## A crowd that never got in
+
+Under TLS, with one replica, six servers, 600 stores and 14 cores, about 660 of 3,000 subscribers got nothing in some runs, even after the load.
+Descriptors were not short. With 5,000, up to 5,600 handshakes waited for the replica's one turn. Each loop that was broken showed the next:
+
+| Step | Loop | Change |
+|---|---|---|
+| 1 | A handshake queued anew for each read, and was computed though its caller had left and dialled again | Begun ones go first, and then the newest. A caller that has left costs none |
+| 1 | Listing the servers was a large read, behind scans, with 2,710 refusals | It is a small one |
+| 2 | A dial was dropped after 1.5 s, with its handshake | Its subscriptions leave then, but it keeps its place for 10 s |
+| 3 | Listing took a gRPC connection, and most of `Subscribe`'s timeout | It is a frame, and the servers get a timeout of their own |
+| 4 | With everybody in, a second's silence made 54,000 reconnects | The limit is four times the client's longest recent gap, from 1 to 10 s. A second frozen server is so left later than the first |
+| 5 | Probes connected every subscriber to every server, and scans dropped handshakes with stores after 0.5 s | There is no race while every server is late, unless one is 8 s behind. Those handshakes are kept |
+
+| After step | 3,000: drain, s | Delivery p99, s | 5,000, on a tenth of the map: never drained |
+|---|---|---|---|
+| None | 17.7 | 6.5 | 1,595 |
+| 1 | | | 1,018 |
+| 2, with longer rounds | | | 296 |
+| 3 | | | 5,000 |
+| 4 | 19.3 | 8.7 | At least 2,672 |
+| 5 | 0.7, 1.8 | 2.9, 11.9 | 2,318 |
+
+Each figure is one void run. Without TLS on eight servers, the runs end from step 4 on: delivery p99 was 209 ms for `rated`, and 35 s for `fanout`.
+Excusing a new feed from races was dropped, since it then stayed on a server that was behind from the start.
+
+**5,000 still collapse, in another place.** They now get in, and starve the servers. The shards then changed again and again, history was read,
+and up to 8,000 connections were made a second. Nothing refuses subscribers for want of cores.
+
 ## What the model found
 
 `TestAnyInterleaving` runs the real merging over model servers, and catches five planted bugs. It missed one until it had a phase in which

@@ -58,7 +58,7 @@ func (f *Feed) isLate(p *piece, now time.Time) bool {
 
 // lateEverywhere reports whether the feed has several servers, and none is on time.
 func (f *Feed) lateEverywhere(now time.Time) bool {
-	return slices.ContainsFunc(f.pieces, func(p *piece) bool { return p.server != f.pieces[0].server }) &&
+	return f.hearsOthers(f.pieces[0]) &&
 		!slices.ContainsFunc(f.pieces, func(p *piece) bool { return !f.isLate(p, now) })
 }
 
@@ -132,8 +132,9 @@ func (f *Feed) compare(p *piece, late bool, now time.Time) {
 // excused reports whether a late piece has a likelier cause than its server: it has just started, the subscriber is
 // busy, or the feed's other servers are late too. Probes cost connections, and a crowd that is late for want of cores must not add them.
 func (f *Feed) excused(p *piece, now time.Time) bool {
-	ahead := func(other *piece) bool { return other.resolved.Time().Sub(p.resolved.Time()) > lateAfter }
-	shared := now.Sub(f.busyAt) < dryAfter || f.hearsOthers(p) && !slices.ContainsFunc(f.pieces, ahead)
+	behind := slices.MaxFunc(f.pieces, byResolved).resolved.Time().Sub(p.resolved.Time())
+	// To a subscriber whose clock is fast, every server is always late.
+	shared := now.Sub(f.busyAt) < dryAfter && behind < longestStand || f.hearsOthers(p) && behind <= lateAfter
 	return now.Sub(p.openedAt) < settling || shared && now.Sub(p.resolvedAt) < longestStand
 }
 

@@ -27,13 +27,13 @@ func (m *mute) Probe(string, *quarryv1.SubscribeRequest) Probe {
 }
 
 func TestNoRivalIsDialledWhileEveryServerIsLate(t *testing.T) {
-	for lesserLag, probes := range map[time.Duration]bool{100 * time.Millisecond: true, time.Second: false} {
+	for lags, probes := range map[[2]time.Duration]bool{{0, 3 * time.Second}: true, {time.Second, 3 * time.Second}: false, {time.Second, time.Minute}: true} {
 		d, network, now := new(Directory), new(mute), time.Now()
 		d.Update(listing(1, true, "", "b", "c", "d", ""))
 		f := New(Config{Directory: d, Network: network}, now)
 		for range 50 {
 			now = now.Add(reviewEvery)
-			for i, lag := range []time.Duration{lesserLag, 3 * time.Second} {
+			for i, lag := range lags {
 				f.pieces[i].resolved, f.pieces[i].resolvedAt = region.TimestampAt(now.Add(-lag)), now
 			}
 			f.review(now)
