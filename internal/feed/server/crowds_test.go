@@ -165,7 +165,8 @@ func TestThousandsRewindOverGRPCAndStall(t *testing.T) {
 }
 
 func TestTwentyThousandSubscriptionsShareAConnection(t *testing.T) {
-	w := newWorld(t)
+	// Under the race detector its work alone takes over half a minute of a core.
+	w := newWorldLasting(t, 5*patience)
 	s := w.serve(changelog.Limits{})
 	before := liveBytes()
 	unread := w.follow(client.SubscribeOptions{})

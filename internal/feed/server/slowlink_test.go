@@ -64,9 +64,10 @@ func (w *world) serveBehindALink(sparesRelays bool) *linkedServer {
 			}()
 		}
 	}()
-	usual := timeouts.Default
-	usual.Stuck = patience
-	s.feedServer = w.serveWith(server.Config{Timeouts: usual, Cluster: stoppedClock{w.client, w}, Stores: w, Listen: behind, Advertise: listener.Addr().String()})
+	limits := timeouts.Default
+	// At this Prompt no stall of the machine marks a link. One more slow link would make them most, and then none is passed over.
+	limits.Stuck, limits.Prompt = patience, 2*limits.Hedge
+	s.feedServer = w.serveWith(server.Config{Timeouts: limits, Cluster: stoppedClock{w.client, w}, Stores: w, Listen: behind, Advertise: listener.Addr().String()})
 	s.capture = w.newest
 	return s
 }

@@ -61,8 +61,10 @@ type world struct {
 	newest    *fakeCapture
 }
 
-func newWorld(t testing.TB) *world {
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
+func newWorld(t testing.TB) *world { return newWorldLasting(t, patience) }
+
+func newWorldLasting(t testing.TB, life time.Duration) *world {
+	ctx, cancel := context.WithTimeout(t.Context(), life)
 	t.Cleanup(cancel)
 	replicas := replicatest.Start(t, 1)
 	w := &world{t: t, ctx: ctx, client: replicas.Client(), replicas: replicas, endpoints: replicas.Endpoints, open: map[string]region.Timestamp{}, captures: map[*fakeCapture]struct{}{}}
