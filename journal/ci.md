@@ -37,3 +37,8 @@ and at last longer. No check of safety failed. The cause was [starvation](stalls
 - **`-short` for the README's command.** It would check less. The command has a longer `-timeout` instead. On two cores it took 20 minutes, 704 s of them in `./test`, and only the missing row failed it. The steps `known`, `thirdparty` and `generated` passed on two cores; a whole run there was not made.
 - **A `go test -run` for each shard.** Each would link its binary again.
 - **Building at the lowest priority.** Beside other load the builds, and so every later job, would starve. They run five steps lower.
+
+## The longest jobs first
+
+A later run took 20 min 51 s and 237 CPU-minutes, at load averages of 80 to 200. The README's command took 977 s, and reached `./test` only half way through. A race shard of the consensus simulation took 625 s,
+and began after 543. The command now runs as two jobs, and those shards and the region tree's go before the other race jobs. The gain has not been timed.

@@ -108,3 +108,21 @@ the timeouts of imports, history reads and leases. The replica's and the gateway
 
 `TestHistoryIsNotReadPastAnOpenWrite` failed once in a whole run, and not in a rerun by itself. By reading, a new server's status was read between the starts of its two shards, when it rightly covered only the one
 without the open write. The test now waits until the server is held by that write, and checks later that it still is. Before, a status of 0 passed too.
+
+## After the feeds' redesign
+
+One whole run of CI, and repeats at a low priority, at load averages of 80 to 230 on 32 cores, some of them under stops.
+
+| Test | Cause | Change |
+|---|---|---|
+| `TestASubscriberThatMissedNothingOutlastsTheWindow` | A data race in the client, between `Close` and `Next` | `Close` only cancels the context, with which the streams end |
+| `TestMemoryAndDiskLevelOff` | By reading, a block's pending cleanup kept an earlier test's log on the heap | The cleanup holds the log weakly. Waiting for the runtime's counts of queued and executed cleanups to agree was tried first, and hung in 2 of 40 runs |
+| `TestAFailedRelayCostsNoEventAndGetsItsStoresBack`, `TestSubscribersLeaveAServerThatFallsBehind`, `TestKeysAreCapturedIfTheLinksFromBothTheirServersAreSlow` | By reading, two pauses of 300 ms mark a link slow for a minute, though they are the reader's own | Servers on sockets get a longer `Prompt`, at which that rule never fires. The product still takes such a detour |
+| `TestEveryMethodOfEveryPortIsBounded` | One deadline covered the whole test, which has grown | Each call has its own |
+| `TestTwentyThousandSubscriptionsShareAConnection` | Under `-race` it needs 36 CPU-seconds, and had a minute | It has five |
+| `TestSubscribersThatFillTheMemoryLimitAreAllAnswered` | Each answer had 1 s | It has 5 s |
+| `TestAnInvalidCommandIsRefusedWithoutTheLog` | A stop used up the second that a long request has to find room | It asks again after that refusal |
+| `TestOverlappingProxiesRepeatNothing` | By reading, a proxy that moves within a large value hangs up its gRPC connection | Its readers resume, with the same limit on repeats |
+
+`TestAServerCutOffFromTheReplicasSendsAwayOnlyThoseItCannotServe` still fails if its live feed stands still for a second, since the server then rightly sends it away.
+`TestStalledSubscribersHoldUpNobodyAndMissNothing` and `TestPastTheCapOnlyTheRangeThatWasWaitedForExpires` each failed once under stops of up to 2 s, and are unchanged.

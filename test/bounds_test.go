@@ -74,11 +74,12 @@ func TestEveryMethodOfEveryPortIsBounded(t *testing.T) {
 	require.NoError(t, err)
 	roleless, err := tlsfolder.Load(dir)
 	require.NoError(t, err)
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
-	defer cancel()
+	ctx := t.Context()
 	long := make([]byte, region.MaxMessageBytes+1)
 	// call leaves the call open, so that a server which waits for the rest never answers.
 	call := func(ctx context.Context, conn *grpc.ClientConn, method string, request []byte) error {
+		ctx, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
 		stream, err := conn.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, method, grpc.ForceCodecV2(port.RawCodec()))
 		if err != nil {
 			return err

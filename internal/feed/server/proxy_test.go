@@ -13,6 +13,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/client"
@@ -154,7 +156,14 @@ func TestOverlappingProxiesRepeatNothing(t *testing.T) {
 	for i := range overlapping {
 		f := w.anywhere(keys(0, 10+i), after)
 		followers = append(followers, f)
-		reading.Go(func() error { return f.readAt(others[0], func() bool { return f.resolved >= after+11 }) })
+		reading.Go(func() error {
+			// A proxy that moves in the middle of the large value can only hang up.
+			for {
+				if err := f.readAt(others[0], func() bool { return f.resolved >= after+11 }); status.Code(err) != codes.Unavailable {
+					return err
+				}
+			}
+		})
 	}
 	others[0].await("importing", func(s *quarryv1.FeedStatusResponse) bool { return s.GetImportedRanges() == overlapping })
 	w.write(10, 10, 10)

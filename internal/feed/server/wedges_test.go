@@ -156,7 +156,7 @@ func TestSubscribersThatFillTheMemoryLimitAreAllAnswered(t *testing.T) {
 	// No read begins before the range is resolved, so they all wait.
 	commit := w.begin(key(0), 10)
 	at := w.last()
-	impatient, err := client.New(client.Config{Endpoints: w.endpoints, Timeout: time.Second})
+	impatient, err := client.New(client.Config{Endpoints: w.endpoints, Timeout: 5 * time.Second})
 	require.NoError(t, err)
 	defer impatient.Close()
 	var admitted []*client.Subscription
