@@ -14,6 +14,8 @@ says where its figures were taken. The product's own are in [performance.md](../
 | [map-snapshots.md](map-snapshots.md) | Snapshots of the map without a pause |
 | [read-lock.md](read-lock.md) | Lookups beside applying: a lock with short turns, against none |
 | [applying.md](applying.md) | A short path for heartbeats, and an index that takes no turn |
+| [frozen-states.md](frozen-states.md) | Readers, the index and snapshots on frozen states, with no lock |
+| [overload.md](overload.md) | Why falling behind made reports dearer, and what goes first |
 | [tenfold.md](tenfold.md) | Two million heartbeats a second at 20 million regions |
 
 | Replicas and clients | |
@@ -24,6 +26,8 @@ says where its figures were taken. The product's own are in [performance.md](../
 | [consensus-parts.md](consensus-parts.md) | Breaking up the consensus core, and its new names |
 | [elections.md](elections.md) | An election timeout that follows the network |
 | [slow-leaders.md](slow-leaders.md) | When a leader that is slow but not dead hands over |
+| [choosing-ways.md](choosing-ways.md) | How a client finds the quick follower or gateway |
+| [handshakes.md](handshakes.md) | Keeping TLS handshakes away from heartbeats |
 | [log-storage.md](log-storage.md) | Where the log lives: segments, Pebble or etcd's WAL |
 | [lineages.md](lineages.md) | The forced recovery, which vouching has replaced |
 | [vouching.md](vouching.md) | One command for a crash beside a dead replica |
@@ -77,6 +81,14 @@ says where its figures were taken. The product's own are in [performance.md](../
 | [feed-network.md](feed-network.md) | Feeds on a full network |
 | [feed-shards.md](feed-shards.md) | Shards, leases and relays, against plain sharding by key; retention's wait |
 | [feed-standby.md](feed-standby.md) | A holder and a standby for each key; what wedged; what a feed server spends its CPU on |
+| [feed-log.md](feed-log.md) | A log on disk, merged by key |
+| [feed-history.md](feed-history.md) | History is merged from the stores, without the map |
+| [feed-merging.md](feed-merging.md) | Subscribers merge the shards and leave a slow server, and what that costs a crowd |
+| [long-frames.md](long-frames.md) | One pool for long frames from stores, in which slow ones give way |
+| [relays.md](relays.md) | Leaving slow relays, shared catch-ups, and what relaying costs |
+| [ranks.md](ranks.md) | Offers that carry their epoch and term; the stall under starvation; the cost of attaching |
+| [heirs.md](heirs.md) | Ranks alone lost writes, so offers are claims again, but for an heir to silent stores |
+| [bugs/merged-feeds.md](bugs/merged-feeds.md) | What a stranger found in the redesigned feeds |
 | [feed-shapes.md](feed-shapes.md) | Changes on arrival or sorted, and one tier of servers or two |
 
 | Checking | |
@@ -87,6 +99,7 @@ says where its figures were taken. The product's own are in [performance.md](../
 | [feed-faults.md](feed-faults.md) | Making the simulator see a feed that stalls |
 | [simulator-lateness.md](simulator-lateness.md) | Keeping the simulator on time |
 | [simulator-cost.md](simulator-cost.md) | What the simulator costs, and why that could not be halved |
+| [simulated-writes.md](simulated-writes.md) | What a simulated write costs, and how hosts keep history |
 | [misleading-verdicts.md](misleading-verdicts.md) | Lost hosts, gaps behind undrained subscribers, and stuck ones that seemed current |
 | [slow-servers-in-the-simulator.md](slow-servers-in-the-simulator.md) | Slow servers, lost zones and surges without privileges, and what they show |
 | [ownership-chaos.md](ownership-chaos.md) | Ownership and recovery under a seeded mix of every fault |

@@ -12,3 +12,56 @@ These were written before the machines were borrowed. Each was left by a run on 
 | Do TLS and `takeover` cost heartbeats anything? | Under TLS they had 34 to 41 ms, in void runs, while subscribers made 15,000 handshakes on the replicas' cores |
 
 The smallest fleet that gives each server its own machine, and the simulator room, has 25: three replicas, four feed servers and a coordinator of 8 cores; 8 store hosts, 6 load workers and 3 gateways of 4.
+
+## The machines
+
+They were shared virtual machines, whose network is a user-space tunnel with round trips of 2 ms or more. Hosts withheld up to 39% of a machine's time, and the two worst machines were replaced on the way.
+A probe that only forwards and syncs the rated traffic through three relays had a median of 18 ms and a p99 of 776 before the runs, and 20 and 65 after. Its trial with 6,000 stores did not work, and may have spoilt that first one.
+**So no run here can be held against 20 ms, and every run was void.** Each row is one run. None gave a wrong answer or skipped a change.
+
+Waits are in ms: the median, and the worst window's p99.
+
+## Ten times the load
+
+| `tenfold` | Heartbeats | Lookups | First load, s | Notes |
+|---|---|---|---|---|
+| Without gateways, 120 s | p99 of 457 to 3,375 in the seconds printed | p99 of 74 to 381 | 72 | Up to 2% of the leaders' packets were sent again, and the lead moved twice. My time limit cut off the last check |
+| 7 gateways, 60 s | 26; 169 | 31; 209 | 70 | All 2.02 million a second were saved, with no election. The simulator was 58 ms late |
+
+It no longer collapses: 30a1359 had a median of 4,620 on a like fleet. Replicas took 2.5 to 2.9 cores and 3.8 GiB. On the busiest, applying took 350 ns a report and was busy 71% of the time, the index's worker 57%, and snapshots 47% of a core.
+No scan of the whole map ended within the minute. The whole 120 s, and a replica's return, were not run.
+
+## The rated load, with four feed servers
+
+| `rated-ticked` | Build | Heartbeats | Delivery; lag | Reconnects |
+|---|---|---|---|---|
+| Plain | 30a1359 | 15; 59 | 219; 379 | 0 |
+| | Subscribers merge the shards | 12; 42 | 8,192; 6,783 | 1,034 |
+| | And send fewer probes | 16; 38 | 5,177; 5,177 | 942 |
+| | And get rounds of 150 ms. A tenth of the map | 12; 31 | 322; 410 | 0 |
+| TLS | 30a1359 | 12; 148 | 24,379; 14,615 | 603 |
+| | With those rounds | 13; 34 | 5,046; 4,522 | 3 |
+| | And no probes at all | 12; 29 | 2,490; 2,490, and under 450 from the eleventh second | 2 |
+
+**Merging doubled the packets,** since each subscriber hears two of four servers and rounds were at most 75 ms. A subscription now says that it hears others, and a crowded server may send to it half as often.
+Under TLS, the heartbeats' spike of every other second is gone. Feeds still fell behind, and probes kept them there. [Later changes](feed-merging.md#a-crowd-that-never-got-in) damp those further, and were not run here.
+
+The first three tries showed nothing: setting up took two minutes, past my time limit. Capture needed 35 s, at 150,000 lookups a second. Most of the rest went once the [route cache](route-cache.md) let misses go side by side.
+
+| Other runs | Heartbeats | Delivery; lag | Notes |
+|---|---|---|---|
+| `takeover` | 27; 991 | 7,930; 9,830 | The simulator was 72 ms late, and there was an election. Heartbeats had 70 ms before any fault, so it says little |
+| `ingest`, 20 s | 17; 168 | 68,157; 19,268 | 591,000 writes a second were offered. Servers took 4.3 cores each and read 8 GB of history, and 33 subscribers did not drain. Whether the tunnels or the servers gave way first was not found |
+
+`catchup`, real loss of packets and a cut of power were not run. The fleet was held for 54 minutes, or 120 core-hours.
+
+## Beside that, on one machine
+
+Three runs of 15 s each, in turn, all void. The new build has the longer rounds, and not the later damping.
+
+| | Build | Heartbeats' p99 | Delivery | Replicas' cores | Simulator's cores |
+|---|---|---|---|---|---|
+| `rated` | 30a1359 | 12.4, 11.6, 12.0 | 92, 93, 92 | 6.7 to 6.9 | 11.4 to 11.7 |
+| | New | 19.6, 12.3, 10.9 | 96, 95, 96 | 6.3 to 6.6 | 9.7 to 10.4 |
+| `rated-ticked` on 8 feed servers | 30a1359 | 8.6, 6.6, 7.2 | 92, 80, 80 | 5.0 to 5.1 | 9.6 to 10.1 |
+| | New | 8.8, 35.6, 7.7 | 169, **5,145**, 166 | 4.4 to 4.8 | 9.8 to 11.0 |
