@@ -81,13 +81,14 @@ Descriptors were not short. With 5,000, up to 5,600 handshakes waited for the re
 | 2, with longer rounds | | | 296 |
 | 3 | | | 5,000 |
 | 4 | 19.3 | 8.7 | At least 2,672 |
-| 5 | 0.7, 1.8 | 2.9, 11.9 | 2,318 |
+| 5 | 0.7, 1.8, 0.3 | 2.9, 11.9, 1.5 | 2,318 |
 
 Each figure is one void run. Without TLS on eight servers, the runs end from step 4 on: delivery p99 was 209 ms for `rated`, and 35 s for `fanout`.
 Excusing a new feed from races was dropped, since it then stayed on a server that was behind from the start.
 
 **5,000 still collapse, in another place.** They now get in, and starve the servers. The shards then changed again and again, history was read,
 and up to 8,000 connections were made a second. Nothing refuses subscribers for want of cores.
+A build from before merging delivered nothing to 5,000 during the load, but drained 36 s after it.
 
 ## What the model found
 
