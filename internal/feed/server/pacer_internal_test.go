@@ -71,7 +71,7 @@ func TestOnlyInACrowdIsASubscriberThatHearsOtherServersSentToLessOften(t *testin
 				}
 				slow, _ := merged.take()
 				usual, _ := other.take()
-				require.Equal(t, ratio*slices.Max(usual), slices.Max(slow))
+				require.Equal(t, int64(ratio)*int64(slices.Max(usual)), int64(slices.Max(slow)))
 			})
 		})
 	}
