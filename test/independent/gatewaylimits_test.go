@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"testing"
 	"time"
@@ -36,7 +37,6 @@ func TestGatewayLimits(t *testing.T) {
 	g.requireCredit(r, lookup(16000))
 
 	// The Go client must send each of these where it will be answered.
-	fresh := c.newClient()
 	for _, test := range []struct {
 		keys, keyBytes int
 		forwarded      int64
@@ -45,16 +45,13 @@ func TestGatewayLimits(t *testing.T) {
 		for i := range queries {
 			queries[i] = region.Query{By: region.ByKey, Key: bytes.Repeat([]byte{'k'}, test.keyBytes)}
 		}
-		before := g.forwarded()
-		assert.NoError(t, errorOf(fresh.Lookup(c.ctx, queries)), "%+v", test)
-		assert.Equal(t, test.forwarded, g.forwarded()-before, "%+v", test)
+		g.requireForwarded(fmt.Sprintf("%+v", test), test.forwarded, client.Config{Endpoints: []string{r.address}}, func(fresh *client.Client) error {
+			return errorOf(fresh.Lookup(c.ctx, queries))
+		})
 	}
-	only, err := client.New(client.Config{Endpoints: []string{r.address}, OnlyEndpoints: true})
-	require.NoError(t, err)
-	defer only.Close()
-	before := g.forwarded()
-	assert.NoError(t, errorOf(only.Timestamp(c.ctx)))
-	assert.Equal(t, before, g.forwarded(), "OnlyEndpoints")
+	g.requireForwarded("OnlyEndpoints", 0, client.Config{Endpoints: []string{r.address}, OnlyEndpoints: true}, func(only *client.Client) error {
+		return errorOf(only.Timestamp(c.ctx))
+	})
 
 	const mostGateways = 128
 	more := newCrowd(c.ctx, t)
@@ -67,6 +64,23 @@ func TestGatewayLimits(t *testing.T) {
 	for until := now() + 300*time.Millisecond; now() < until && rest(c.ctx, pace()); {
 		require.LessOrEqual(t, len(c.status(r).GetGateways()), mostGateways)
 	}
+}
+
+// requireForwarded wants exactly so many requests forwarded for each of a new client's first three calls. A call that
+// the machine holds up causes probes, which are forwarded too, so another client is then tried. No call may fail.
+func (g *gateway) requireForwarded(what string, want int64, config client.Config, call func(*client.Client) error) {
+	g.cluster.await(what+" is forwarded as documented", func() bool {
+		fresh, err := client.New(config)
+		require.NoError(g.cluster.t, err)
+		defer fresh.Close()
+		for range 3 {
+			before := g.forwarded()
+			if assert.NoError(g.cluster.t, call(fresh), what); g.forwarded()-before != want {
+				return false
+			}
+		}
+		return true
+	})
 }
 
 func (g *gateway) sendOnOneConnection(ctx context.Context, r *replica, lookup []byte, count int, answers awaitedFrame) {
