@@ -41,4 +41,4 @@ and at last longer. No check of safety failed. The cause was [starvation](stalls
 ## The longest jobs first
 
 A later run took 20 min 51 s and 237 CPU-minutes, at load averages of 80 to 200. The README's command took 977 s, and reached `./test` only half way through. A race shard of the consensus simulation took 625 s,
-and began after 543. The command now runs as two jobs, and those shards and the region tree's go before the other race jobs. The gain has not been timed.
+and began after 543. Those shards and the region tree's now go before the other race jobs. The command stays whole, since CI is to run it as the README gives it. The gain has not been timed.

@@ -65,3 +65,10 @@ Three runs of 15 s each, in turn, all void. The new build has the longer rounds,
 | | New | 19.6, 12.3, 10.9 | 96, 95, 96 | 6.3 to 6.6 | 9.7 to 10.4 |
 | `rated-ticked` on 8 feed servers | 30a1359 | 8.6, 6.6, 7.2 | 92, 80, 80 | 5.0 to 5.1 | 9.6 to 10.1 |
 | | New | 8.8, 35.6, 7.7 | 169, **5,145**, 166 | 4.4 to 4.8 | 9.8 to 11.0 |
+
+The damping was then timed by itself, with the other changes for crowds, in the same way. The host withheld more time during the first two runs without it, so it may not explain the whole difference.
+
+| Delivery p99 | Without | With |
+|---|---|---|
+| `rated-ticked` on 8 feed servers | 479, 3,899, 164 | 164, 254, 165 |
+| `firehose` | 1,892, 1,565, 103 | 106, 105, 105 |
