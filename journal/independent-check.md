@@ -580,3 +580,36 @@ Not checked here: wrong clocks, peers' roles and swaps, surveys and restores of 
 | The feed writers' tries in `test/independent` (a4fa9df8) | On safety, yes. **A little weaker on time**: after a wait of 4.8 s, writes that take over 400 ms count as progress |
 | `TestAReplicaThatIsCutOffSaysSoAtOnce` (738ea04f) | A first answer that says "serving" still fails. **A little weaker on time**: a replica that answers after only some cuts now passes |
 | Large transactions in simulated stores (da0a76f2) | Yes: no check changes, and no load is lighter |
+
+## After frozen states, copied reads and the new feeds (2027-01-08)
+
+Run by another language model that wrote none of the service, with `test/independent`, the simulator, and an outside checker that is not in the repository.
+The load average was 80 to 170 on 32 cores. So every run of the simulator was void, and says nothing about speed.
+
+**No run showed a loss or a wrong answer.** The outside checker did fail when all disks were rolled back, and when a store broke its obligations.
+
+| Promise that is new or rebuilt | How it was checked |
+|---|---|
+| Reads of frozen states, and copied reads, are fresh and exact | The checks of P2, P3, P5 and P6. *Slow servers*: leaders, followers, gateways and feed servers are delayed, starved, cut one way or given slow disks, beside kills |
+| Announcements pass heartbeats, but not each other. Each report has one answer, and a region's newest is saved | *Backlog*: four reporters send bursts of 30,000 through 26 faults. A retried announcement may be outdated |
+| A route cache that is filled by `Load` is never stale for good | Three caches load ranges throughout that run |
+| P7 to P9 hold with standbys, relays, logs on disk and ranks | `hot-range-order`. *Hot faults*: 600,000 regions, six hot ranges in turn, eight faults and rewound subscribers. The checker's storms of feed servers, with long transactions |
+
+Not checked: that no TLS session outlasts a certificate, how soon clients leave slow servers, stores that give false ranks, limits on memory, sinks, restores and upgrades.
+
+| Commit | Seeds | Passed, or every count was 0 and every limit held | Missed |
+|---|---|---|---|
+| 54c277ab | 15100-15110 | The long check (305 faults) but for one test. The checker: plain, vouching, long transactions, shards under TLS. `hot-range-order`; slow servers | Findings 22, 23 and 25 |
+| 3b18934f | 15107, 15200-15221 | `TestFeeds`, `TestGoClient`, `TestTroubleElsewhere`. The checker: members with and without TLS, nodes, wide reports, three runs of long transactions. Backlog; slow servers under TLS; two of three `hot-range-order` on two cores; one of two hot faults | Findings 24 and 25 |
+| c8b43a9b | 15300-15313 | The whole long check (305 faults). The checker: plain, vouching, members with and without TLS, nodes, wide reports, shards under TLS. Backlog; slow servers under TLS; `hot-range-order` on three cores | Findings 25 and 26 |
+
+22. **`TestGatewayLimits` counted two forwarded requests for one lookup.** A lookup that waits 10 ms is now followed by a probe, as the manual says. With the replica paused for 30 ms,
+    13 of 14 lookups counted twice, and otherwise none. The test is unchanged, so it can fail on a busy machine.
+23. **Three runs failed because the checker was out of date.** It called `RegisterStore` where the changelog now asks for `TakeOverStore` or `SetStoreLabels`, and spoke plain HTTP to nodes under TLS.
+    Those calls were mended for the later commits, and no limit was changed.
+24. **`hot-range-order` missed `converge_s`**, with 20 s against 15, while it used 1.9 of its two cores. Every change arrived in order.
+25. **Hot faults missed `drain_s` in three of five runs**, with 26 to 30 s against 15. Every change arrived in order. In two, a store host kept the simulator waiting for 22 and 34 s.
+    In the third, live subscribers stayed within 3.3 s, but those rewound by 30 s took 25.5 s to converge. They probably waited for history, which is not established.
+    A fourth run, on two cores, **checked almost nothing**: three of the simulator's workers gave no answer for 90 s.
+26. **A gRPC subscriber to every key fell 8.4 s behind (P9)** while a shard's holder and standby were both cut off from the other servers for 9 s. Go subscribers lagged 0.8 s.
+    Its server had begun to capture that shard itself, but some keys still had no store after 6.7 s. Neighbouring keys had different stores, so it was probably still attaching thousands of ranges. Nothing was lost.
