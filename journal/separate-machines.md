@@ -72,3 +72,11 @@ The damping was then timed by itself, with the other changes for crowds, in the 
 |---|---|---|
 | `rated-ticked` on 8 feed servers | 479, 3,899, 164 | 164, 254, 165 |
 | `firehose` | 1,892, 1,565, 103 | 106, 105, 105 |
+
+Last, one run each on an idle machine of 32 cores. Both of `tenfold` were void, with the simulator 9 to 10 ms late.
+
+| Workload | Result |
+|---|---|
+| `tenfold`, 120 s | All saved. Heartbeats 7.4; 226. Replicas took 9.1 cores in all, and 3.8 GiB each. The first load took 55 s |
+| `bench/tenfold/restart.json`, 90 s | Heartbeats 7.6; 102. The follower did not serve in the 59 s that were left. The cause was not traced: its replay has to outrun the log |
+| `slow-feed` | Passed, narrowly: lag 498 ms, against 500 |
