@@ -63,6 +63,7 @@ type checker struct {
 	samples           []ledger.Sample
 	budget            sampleBudget
 	gaps              []truth.Gap
+	timestamps        truth.Timestamps
 	// waiting counts the answers that the load workers could not check yet, in the last round.
 	waiting int
 	// marks are those past the horizon, and lastMark is the last one before it.
@@ -135,7 +136,9 @@ func (c *checker) round() error {
 		}
 	}
 	if c.started {
+		asked := c.clock.Now()
 		err = c.syncLoads(ctx, news, marks)
+		c.timestamps.Check(asked-c.slack(), c.slack(), routers.LongestCall, c.sheet)
 	}
 	if c.watches != nil && c.crew.whole() {
 		c.watches.Check(news, c.complete, c.slack(), c.sheet)
@@ -307,6 +310,7 @@ func (c *checker) briefLoads(ctx context.Context, b *routers.Briefing) error {
 	}, func(f *routers.Findings) {
 		c.sheet.Merge(f.Sheet)
 		c.waiting += f.Waiting
+		c.timestamps.Add(f.Grants)
 		c.samples, c.gaps = append(c.samples, f.Samples...), append(c.gaps, f.Gaps...)
 	})
 }

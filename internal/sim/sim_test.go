@@ -38,7 +38,8 @@ const small = `{
 	"load": [
 		{"kind": "split", "per_s": 20, "batch": {"min": 1, "max": 3}}, {"kind": "merge", "per_s": 30}, {"kind": "move", "per_s": 20},
 		{"kind": "write", "per_s": 50, "hold_ms": 5}, {"kind": "lookup", "per_s": 200, "clients": 3, "batch": 5},
-		{"kind": "size", "per_s": 50, "width": {"min": 1, "max": 600}}, {"kind": "scan", "per_s": 10}
+		{"kind": "size", "per_s": 50, "width": {"min": 1, "max": 600}}, {"kind": "scan", "per_s": 10},
+		{"kind": "timestamp", "per_s": 200, "clients": 3, "batch": {"min": 1, "max": 9}}
 	],
 	"subscribers": [{"count": 3}, {"count": 3, "width": 100}],
 `
@@ -83,7 +84,7 @@ func requireRight(t *testing.T, outcome report.Report, said string) {
 	requireHeld(t, outcome, said)
 	for _, counter := range []measure.Counter{
 		measure.CheckedReports, measure.CheckedLookups, measure.CheckedSizes, measure.CheckedChanges,
-		measure.CheckedWatchedChanges, measure.CheckedReplacedRoutes,
+		measure.CheckedWatchedChanges, measure.CheckedReplacedRoutes, measure.CheckedTimestamps,
 	} {
 		require.NotZero(t, outcome.Checked[counter], said)
 	}

@@ -15,6 +15,7 @@ const (
 	Lookup      Metric = "lookup"
 	Size        Metric = "size"
 	Scan        Metric = "scan"
+	Timestamp   Metric = "timestamp"
 	Delivery    Metric = "delivery"
 	ResolvedLag Metric = "resolved_lag"
 	// Convergence is how long a range has been healthy, and behind.
@@ -51,6 +52,7 @@ const (
 	FeedWrongContents  Counter = "feed_wrong_contents"
 	StaleWatches       Counter = "stale_watches"
 	StaleRoutes        Counter = "stale_routes"
+	WrongTimestamps    Counter = "wrong_timestamps"
 	// WrongAnswers counts the verdicts and answers that are wrong in any other way.
 	WrongAnswers Counter = "wrong_answers"
 	// GraceOverruns counts the excused reports that were answered too long after their grace.
@@ -62,6 +64,7 @@ const (
 	CheckedReports        Counter = "reports"
 	CheckedLookups        Counter = "lookups"
 	CheckedSizes          Counter = "sizes"
+	CheckedTimestamps     Counter = "timestamps"
 	CheckedChanges        Counter = "changes"
 	CheckedContents       Counter = "contents"
 	CheckedScanned        Counter = "scanned_regions"

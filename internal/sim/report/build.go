@@ -48,7 +48,7 @@ func (r *Run) Report() *Report {
 	report := &Report{
 		Workload: w.Name, Seed: w.Seed, DurationS: float64(w.Duration), SetupS: Seconds(r.Schedule.Load.From),
 		Heartbeat: r.latency(measure.Heartbeat), Notice: r.latency(measure.Notice),
-		Lookup: r.latency(measure.Lookup), Size: r.latency(measure.Size), Scan: r.latency(measure.Scan),
+		Lookup: r.latency(measure.Lookup), Size: r.latency(measure.Size), Scan: r.latency(measure.Scan), Timestamp: r.latency(measure.Timestamp),
 		Feed: r.feed(), Surge: r.surge(),
 		Lateness: Lateness{
 			StoresP99MS:  Millis(r.whole(measure.StoreLateness).Judged.Quantile(0.99)),
@@ -62,7 +62,7 @@ func (r *Run) Report() *Report {
 	}
 	for _, counter := range []measure.Counter{
 		measure.CheckedReports, measure.CheckedLookups, measure.CheckedSizes, measure.CheckedChanges, measure.CheckedContents, measure.CheckedScanned,
-		measure.CheckedOutdated, measure.CheckedSizeSums, measure.CheckedExactSums, measure.CheckedMapRegions,
+		measure.CheckedOutdated, measure.CheckedSizeSums, measure.CheckedExactSums, measure.CheckedMapRegions, measure.CheckedTimestamps,
 		measure.CheckedWatchedRegions, measure.CheckedWatchedChanges, measure.CheckedRoutes, measure.CheckedReplacedRoutes,
 	} {
 		report.Checked[counter] = counts[counter]

@@ -64,6 +64,7 @@ func (r *Run) limits() (all []Limit) {
 	count(measure.StaleWatches, 0, cmp.Or(none(true, counts[measure.CheckedWatchedRegions], "watched regions"),
 		none(r.changedRoutes(), counts[measure.CheckedWatchedChanges], "watched changes")))
 	count(measure.StaleRoutes, 0, none(true, counts[measure.CheckedRoutes], "cached routes"))
+	count(measure.WrongTimestamps, 0, none(r.asksFor(workload.Timestamp), counts[measure.CheckedTimestamps], "timestamps"))
 	count(measure.WrongAnswers, 0, cmp.Or(none(r.asksFor(workload.Scan), counts[measure.CheckedScanned], "scans"),
 		none(r.asksFor(workload.Size), counts[measure.CheckedSizes], "size answers")))
 	count(measure.GraceOverruns, 0, "")

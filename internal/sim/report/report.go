@@ -25,6 +25,7 @@ type Report struct {
 	Lookup    Latency  `json:"lookup"`
 	Size      Latency  `json:"size"`
 	Scan      Latency  `json:"scan"`
+	Timestamp Latency  `json:"timestamp"`
 	Feed      Feed     `json:"feed"`
 	Surge     *Surge   `json:"surge,omitempty"`
 	Load      []Load   `json:"load"`

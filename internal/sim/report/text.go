@@ -15,9 +15,9 @@ import (
 // WriteText writes the report for a person, in columns separated by tabs.
 func (r *Report) WriteText(w io.Writer) {
 	fmt.Fprintln(w, "\nWORK\tOFFERED/S\tANSWERED/S\tP50 MS\tP99 MS\tWORST WINDOW\tP99.9 MS\tMAX MS")
-	for i, l := range []Latency{r.Heartbeat, r.Notice, r.Lookup, r.Size, r.Scan} {
+	for i, l := range []Latency{r.Heartbeat, r.Notice, r.Lookup, r.Size, r.Scan, r.Timestamp} {
 		if l.OfferedPerS > 0 {
-			fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", []string{"reports", "  splits, merges, moves", "looked-up keys", "sizes", "scans"}[i],
+			fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", []string{"reports", "  splits, merges, moves", "looked-up keys", "sizes", "scans", "timestamps"}[i],
 				Figure(l.OfferedPerS), Figure(l.AnsweredPerS), Figure(l.P50MS), Figure(l.P99MS), Figure(l.WorstWindowP99MS), Figure(l.P999MS), Figure(l.MaxMS))
 		}
 	}

@@ -104,6 +104,9 @@ func (d *driver) issue(r *router, due time.Duration, ended func(error)) {
 		r.lookup(d.pickQueries(elapsed), due, ended)
 	case workload.Size:
 		r.size(d.picker.NextRange(d.rng, elapsed), due, ended)
+	case workload.Timestamp:
+		count := d.pickBatch()
+		go func() { ended(r.timestamps(count, due)) }() // The client bounds how many wait.
 	default:
 		keys := d.picker.NextRange(d.rng, elapsed)
 		select {
@@ -120,10 +123,12 @@ func (d *driver) issue(r *router, due time.Duration, ended func(error)) {
 	}
 }
 
+func (d *driver) pickBatch() int { return min(max(d.entry.Batch.Int(d.rng), 1), region.MaxBatch) }
+
 // pickQueries returns a lookup's keys, in memory of their own, since the answer is held against them.
 func (d *driver) pickQueries(elapsed time.Duration) []region.Query {
 	d.queries, d.keys = d.queries[:0], d.keys[:0]
-	for range min(max(d.entry.Batch.Int(d.rng), 1), region.MaxBatch) {
+	for range d.pickBatch() {
 		start := len(d.keys)
 		switch d.entry.Pick {
 		case workload.PickUniform:

@@ -18,6 +18,7 @@ type notes struct {
 	// sightings holds those of all calls, in order.
 	sightings []truth.Sighting
 	gaps      []truth.Gap
+	grants    []truth.Grant
 	samples   []ledger.Sample
 	wrong     []string
 	failure   error // the last
@@ -30,7 +31,7 @@ type call struct {
 	due, sent, ended time.Duration
 	// position is that of a size answer.
 	position uint64
-	// weight is the number of keys looked up, 0 for a stretch of a scan, and otherwise 1.
+	// weight is the number of keys looked up or timestamps asked for, 0 for a stretch of a scan, and otherwise 1.
 	weight, sightings int32
 	failed            bool
 }

@@ -80,6 +80,15 @@ func (r *router) size(keys region.Range, due time.Duration, ended func(error)) {
 	})
 }
 
+func (r *router) timestamps(count int, due time.Duration) error {
+	c := call{due: due, sent: r.group.Clock.Now(), weight: int32(count)}
+	first, err := r.client.Timestamps(r.group.ctx, uint64(count))
+	r.note(c, err, func(c *call, n *notes) {
+		n.grants = append(n.grants, truth.Grant{First: uint64(first), Last: uint64(first) + uint64(count) - 1, Sent: c.sent, Answered: c.ended})
+	})
+	return err
+}
+
 // surprising picks out the size answers most likely to be wrong, which chance would seldom sample:
 // the first after an outage, and one that jumps.
 func (r *router) surprising(c *call, size region.Size) bool {
@@ -207,6 +216,7 @@ func (r *router) time(n *notes, t *tally) {
 		t.Sheet.Fault(measure.WrongAnswers, "%s", wrong)
 	}
 	t.Gaps, t.Samples = append(t.Gaps, n.gaps...), append(t.Samples, n.samples...)
+	t.Grants = append(t.Grants, n.grants...)
 	t.checked += uint64(len(n.gaps))
 }
 

@@ -1,4 +1,4 @@
-// Package routers issues a load worker's share of a workload's lookups, size queries and scans,
+// Package routers issues a load worker's share of a workload's lookups, size queries, scans and timestamps,
 // each client on its own connection, and checks every answer.
 //
 // Answers are only noted as they arrive. The caller must call Check a few times a second, from one
@@ -26,8 +26,8 @@ const (
 	// lastAnswersWait is how long calls may still take once the load has ended.
 	lastAnswersWait = 10 * time.Second
 	connectAtOnce   = 32
-	// longestCall is how long a call may stay open and still be sure of a check.
-	longestCall = time.Minute
+	// LongestCall is how long a call may stay open and still be sure of a check.
+	LongestCall = time.Minute
 )
 
 // Config says which share of the reads to issue.
@@ -111,6 +111,8 @@ func (r *router) connect(ctx context.Context) (err error) {
 		_, err = r.client.Locate(ctx, nil)
 	case workload.Size:
 		_, err = r.client.Size(ctx, region.Range{})
+	case workload.Timestamp:
+		_, err = r.client.Timestamp(ctx)
 	default:
 		_, err = r.client.ScanPage(ctx, region.Range{}, region.Filter{}, 1)
 	}
@@ -159,6 +161,7 @@ type Findings struct {
 	Sheet   *measure.Sheet
 	Samples []ledger.Sample
 	Gaps    []truth.Gap
+	Grants  []truth.Grant
 	// Waiting counts the calls that have ended, and cannot be checked until there is more news.
 	Waiting int
 }
@@ -169,7 +172,7 @@ func (g *Group) Check(b *Briefing) Findings {
 	g.current.learn(b.News)
 	f := Findings{Sheet: measure.NewSheet()}
 	// The news may be far behind the clock. Every call still to be checked ends after it.
-	horizon := min(b.Complete, g.Clock.Now()) - longestCall
+	horizon := min(b.Complete, g.Clock.Now()) - LongestCall
 	for _, e := range g.entries {
 		t := tally{Findings: &f, waits: f.Sheet.Series(measure.OfLoad(e.index)), lateness: f.Sheet.Series(measure.RouterLateness)}
 		for _, r := range e.routers {
@@ -196,4 +199,5 @@ func (g *Group) Check(b *Briefing) Findings {
 
 var checkedCounters = map[string]measure.Counter{
 	workload.Lookup: measure.CheckedLookups, workload.Size: measure.CheckedSizes, workload.Scan: measure.CheckedScanned,
+	workload.Timestamp: measure.CheckedTimestamps,
 }

@@ -134,12 +134,12 @@ func (w *Where) validate(p problems) {
 }
 
 func (l *Load) validate(p problems, w *Workload) {
-	p.oneOf("kind", l.Kind, Split, Merge, Move, Write, Lookup, Size, Scan)
+	p.oneOf("kind", l.Kind, Split, Merge, Move, Write, Lookup, Size, Scan, Timestamp)
 	l.Where.validate(p)
 	if l.PerSecond != BackToBack {
 		between(p, "per_s", l.PerSecond, 0, maxRate)
 	}
-	p.refuse(l.PerSecond == BackToBack && !l.IsRead(), "per_s", "needed: only lookups, size queries and scans have clients to run back to back")
+	p.refuse(l.PerSecond == BackToBack && !l.IsRead(), "per_s", "needed: only lookups, size queries, scans and timestamps have clients to run back to back")
 	between(p, "clients", l.Clients, 1, maxCount)
 	between(p, "delete_fraction", l.DeleteFraction, 0, 1)
 	between(p, "batch", l.Batch.usual(), 1, region.MaxBatch-1)
@@ -151,7 +151,7 @@ func (l *Load) validate(p problems, w *Workload) {
 		p.refuse(given && !slices.Contains(kinds, l.Kind), field, "only for %s, not for %s", strings.Join(kinds, ", "), l.Kind)
 	}
 	onlyFor("width", l.Width != nil, Size, Scan)
-	onlyFor("batch", l.Batch != plain.Batch, Split, Lookup, Write)
+	onlyFor("batch", l.Batch != plain.Batch, Split, Lookup, Write, Timestamp)
 	onlyFor("value_bytes", l.ValueBytes != plain.ValueBytes, Write)
 	onlyFor("delete_fraction", l.DeleteFraction != 0, Write)
 	onlyFor("hold_ms", l.HoldMillis != plain.HoldMillis, Write)

@@ -161,13 +161,14 @@ func (w *Where) Until(run Seconds) time.Duration {
 
 // The kinds of load.
 const (
-	Split  = "split"
-	Merge  = "merge"
-	Move   = "move"
-	Write  = "write"
-	Lookup = "lookup"
-	Size   = "size"
-	Scan   = "scan"
+	Split     = "split"
+	Merge     = "merge"
+	Move      = "move"
+	Write     = "write"
+	Lookup    = "lookup"
+	Size      = "size"
+	Scan      = "scan"
+	Timestamp = "timestamp"
 )
 
 // BackToBack is the rate of an entry whose clients each start a call when their last one ends.
@@ -187,7 +188,9 @@ type Load struct {
 }
 
 // IsRead reports whether routers issue the entry's work. Stores do the rest.
-func (l *Load) IsRead() bool { return l.Kind == Lookup || l.Kind == Size || l.Kind == Scan }
+func (l *Load) IsRead() bool {
+	return l.Kind == Lookup || l.Kind == Size || l.Kind == Scan || l.Kind == Timestamp
+}
 
 // IsEager reports whether a read keeps a processor busy for long: it is a scan, or runs back to
 // back. The other reads are paced, and must each begin on time.
