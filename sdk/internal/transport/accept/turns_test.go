@@ -28,7 +28,10 @@ func TestHandshakesComputeInTurnsAndOneThatWaitsHasNone(t *testing.T) {
 		return nil, errors.New("that is far enough")
 	}})
 	require.NoError(t, err)
-	go l.Serve(t.Context())
+	// Turns are the process's, so all must be given back before the next test.
+	var serving sync.WaitGroup
+	serving.Go(func() { l.Serve(t.Context()) })
+	t.Cleanup(serving.Wait)
 
 	callers := 16 * mostTurns
 	for range callers {
