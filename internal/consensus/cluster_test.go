@@ -11,6 +11,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -123,6 +124,9 @@ type replica struct {
 	reached int
 	unknown string
 
+	// missCall makes it hang up on its next caller.
+	missCall atomic.Bool
+
 	mu   sync.Mutex
 	node *Node
 	app  *counter
@@ -155,7 +159,7 @@ func (r *replica) accept(listener net.Listener) {
 		if err != nil {
 			return
 		}
-		if node, _ := r.running(); node != nil {
+		if node, _ := r.running(); node != nil && !r.missCall.Swap(false) {
 			go node.ServePeer(conn)
 		} else {
 			_ = conn.Close()

@@ -87,7 +87,7 @@ func (n *Node) runLink(ctx context.Context, l *link) {
 		if !wanted {
 			return
 		}
-		// A removed replica is dialled only when it calls, to be told so.
+		// A removed replica is dialled only while it calls, to be told so.
 		retry := time.After(wait)
 		if h.Membership.Removed(l.id) {
 			retry = nil

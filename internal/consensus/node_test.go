@@ -193,6 +193,7 @@ func TestLearnersReadAndAreNeverCounted(t *testing.T) {
 	require.NoError(t, learner.stop())
 	require.NoError(t, c[0].write(1))
 	require.NoError(t, node.RemoveMember(t.Context(), 2))
+	learner.missCall.Store(true)
 	learner.start()
 	eventually(t, func() bool { return learner.node.Phase() == Removed })
 }

@@ -42,7 +42,7 @@ func (n *Node) serve(c *peerConn) error {
 	}
 	switch h.Purpose {
 	case forMessages:
-		n.spawn(func() { n.ping(c) })
+		n.spawn(func() { n.ping(c, h.From) })
 		defer n.notify(func() { n.core.Disconnected(h.From) })
 		return n.receiveMessages(c, h)
 	case forSnapshot:
@@ -62,13 +62,7 @@ func (n *Node) handshake(h hello) error {
 	case forFounding:
 		return n.core.Found(h.To, h.Founders)
 	case forMessages, forSnapshot:
-		if err := n.core.Handshake(h.Greeting); err != nil {
-			return err
-		}
-		if l := n.links[h.From]; l != nil {
-			l.redial.Raise() // it is evidently up
-		}
-		return nil
+		return n.core.Handshake(h.Greeting)
 	}
 	return fmt.Errorf("it does not know the purpose %q", h.Purpose)
 }
@@ -117,10 +111,16 @@ func (n *Node) receiveMessages(c *peerConn, h hello) error {
 	}
 }
 
-// ping shows the dialler that the connection works, until it does not.
-func (n *Node) ping(c *peerConn) {
+// ping shows the dialler that the connection works, until it does not. For so long the dialler
+// is evidently up, and is called back if its link is down.
+func (n *Node) ping(c *peerConn, dialler uint64) {
 	defer c.close()
 	for c.say(opPing, ping{Clock: time.Now().UTC()}) == nil {
+		n.notify(func() {
+			if l := n.links[dialler]; l != nil {
+				l.redial.Raise()
+			}
+		})
 		select {
 		case <-time.After(n.config.ElectionTimeout):
 		case <-n.alive.Done():
