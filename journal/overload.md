@@ -80,11 +80,12 @@ A model that wrote none of this ran twelve stores that split, merge and flood ag
 | At counter 0, an announcement passed its region's heartbeat, which would be saved over it | By reading, and in a test of the client | It waits for that answer, as an unmeasured report does |
 | Replaced reports were kept in the order in which they came back. After an invalid report, an old one was sent in place of the newest | 30 wrong sizes in 20 s of pauses | They are kept in the map's order, with the newest size |
 
-With the mends, one wrong size was left, in a run whose regions could have two invalid reports in a row. That fits the limit in [api.md](../docs/api.md#regions-and-reports), but was not traced.
-With one at most, 21 million reports under pauses had none.
+Two losses outlasted those mends. A size that an invalid report had replaced was sent too late, if an unmeasured report shared the invalid one's message.
+And nine invalid reports in a row pushed the valid one out of the eight that were kept.
 
-By reading, one case remains. If an unmeasured report shares a message with an invalid one, the size that the invalid one replaced is sent too late, and is answered *outdated*.
-Ending the message there would cost a round trip for each such region.
+**So the rule changed.** All of these came of replacing first and undoing it after a refusal. Now a report replaces another only if they differ in nothing for which the map refuses one,
+and nothing is ever undone. Only the tags of replaced reports are kept. Checking reports at the door would not do, since a wrong range or an unknown learner shows only against the map.
+The price is that a region of over 2 GiB is not coalesced while it grows, since its store may be at its limit. One refusal is not foreseen: that of a map whose sizes total 2^64, which takes hundreds of lying stores.
 
 **`overload` as committed** was run once, on 14 cores of a busy machine. It was void, with stores 3.5 s behind. Of 5.0 million reports a second it saved 1.20, or 70% of its best second.
 In the surge, announcements had a p99 of 373 ms, and lookups 1,401 ms and at most 2,332. None was refused, and no answer was wrong. After it the worst window's heartbeats had 305 ms, in a run whose slowest sync took 549.

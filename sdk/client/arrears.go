@@ -4,11 +4,12 @@ import (
 	"cmp"
 	"slices"
 	"sort"
+
+	"quarry.example/quarry/region"
 )
 
-// maxSuperseded is how many replaced reports wait for the answer to the one that stands for them, or
-// only one once roomySuperseded wait in all. Past that, the oldest are answered at once, but for the newest that has a size.
-const maxSuperseded, roomySuperseded = 8, 4096
+// maxSuperseded is how many replaced reports wait for the answer to the one that stands for them. Earlier ones are answered at once.
+const maxSuperseded = 8
 
 // arrears is the backlog of a Reporter that is behind. Announcements go before heartbeats, and otherwise reports go in
 // the order given. So do those of one region: a heartbeat that an announcement would overtake goes with it, in full.
@@ -21,9 +22,8 @@ type arrears struct {
 	filed           int
 	urgent, routine line
 	coalescing      bool
-	// superseded counts the reports that others stand for, and released has the tags of those that are to be answered now.
-	superseded int
-	released   []uint64
+	// released has the tags of the replaced reports that are to be answered now.
+	released []uint64
 }
 
 // place is a report in a line. One that has left is in no line, or in another.
@@ -101,7 +101,7 @@ func (a *arrears) removeNext(n int) {
 	}
 	l.cut(n)
 	if l.live, a.filed = l.live-n, a.filed-n; a.filed == 0 {
-		*a = arrears{superseded: a.superseded, released: a.released}
+		*a = arrears{released: a.released}
 	}
 }
 
@@ -165,50 +165,39 @@ func (a *arrears) coalesceAt(own []*place, at int) []*place {
 	return own
 }
 
-// standsFor reports whether q makes another report of its region needless. The pieces of a split or merge stay together.
+// standsFor reports whether q makes another report of its region needless: it is newer, and the map would save it wherever
+// it would save the other. So they may differ in nothing for which a report can be invalid. The pieces of a split or merge stay together.
 func (q *queued) standsFor(other *queued) bool {
-	return !q.inGroup && !other.inGroup && q.Leader == other.Leader && q.Epoch == other.Epoch &&
-		q.Compare(&other.Report) > 0 && (!q.Unmeasured || other.Unmeasured)
+	return !q.inGroup && !other.inGroup && q.Compare(&other.Report) > 0 && q.ValidateNumbers() == nil &&
+		q.Epoch == other.Epoch && q.Leader == other.Leader && q.Range.Equal(other.Range) && slices.Equal(q.Peers, other.Peers) &&
+		slices.Equal(q.Learners(), other.Learners()) && slices.Equal(q.Lagging(), other.Lagging()) && q.sizeStandsFor(other)
 }
 
-// absorb leaves in kept's place whichever of two reports stands for the other, if either does.
+func (q *queued) sizeStandsFor(other *queued) bool {
+	if q.Unmeasured {
+		return other.Unmeasured
+	}
+	return max(q.Bytes, q.Keys) < region.LargeRegionSize || !other.Unmeasured && q.Bytes <= other.Bytes && q.Keys <= other.Keys
+}
+
+// absorb leaves in kept's place whichever of two reports stands for the other, if either does. Only the other's tag remains.
 func (a *arrears) absorb(kept, later *queued) bool {
+	needless := later.tag
 	if later.standsFor(kept) {
-		*kept, *later = *later, *kept
-		kept.number, later.number, kept.Short = later.number, kept.number, later.Short
-		kept.replaced, later.replaced = later.replaced, kept.replaced
+		later.Short = kept.Short
+		needless, kept.Report, kept.tag, kept.retried = kept.tag, later.Report, later.tag, later.retried
 	} else if !kept.standsFor(later) {
 		return false
 	}
-	if theirs := later.replaced; theirs != nil {
-		later.replaced, a.superseded = nil, a.superseded-len(*theirs)
-		for i := range *theirs {
-			a.supersede(kept, &(*theirs)[i])
-		}
+	if kept.replaced == nil {
+		kept.replaced = new([]uint64)
 	}
-	a.supersede(kept, later)
+	tags := append(*kept.replaced, needless)
+	if later.replaced != nil {
+		tags = append(tags, *later.replaced...)
+	}
+	over := max(len(tags)-maxSuperseded, 0)
+	a.released = append(a.released, tags[:over]...)
+	*kept.replaced = slices.Delete(tags, 0, over)
 	return true
-}
-
-func (a *arrears) supersede(by, q *queued) {
-	if by.replaced == nil {
-		by.replaced = new([]queued)
-	}
-	waiting, at := *by.replaced, len(*by.replaced)
-	for at > 0 && waiting[at-1].Compare(&q.Report) > 0 {
-		at--
-	}
-	waiting, a.superseded = slices.Insert(waiting, at, *q), a.superseded+1
-	for len(waiting) > maxSuperseded || len(waiting) > 1 && a.superseded > roomySuperseded {
-		oldest := 0
-		if !waiting[0].Unmeasured && !slices.ContainsFunc(waiting[1:], func(q queued) bool { return !q.Unmeasured }) {
-			oldest = 1
-		}
-		if oldest == len(waiting)-1 {
-			break
-		}
-		a.released, a.superseded = append(a.released, waiting[oldest].tag), a.superseded-1
-		waiting = slices.Delete(waiting, oldest, oldest+1)
-	}
-	*by.replaced = waiting
 }

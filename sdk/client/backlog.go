@@ -1,8 +1,6 @@
 package client
 
 import (
-	"slices"
-
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 )
@@ -23,8 +21,8 @@ type queued struct {
 	piece   int32
 	inGroup bool
 	retried bool
-	// replaced holds the reports that it stands for, the oldest first, or is nil.
-	replaced *[]queued
+	// replaced has the tags of the reports that it stands for, or is nil.
+	replaced *[]uint64
 }
 
 // contents is the kinds of report that a message holds. Any that is sent in full counts as an announcement.
@@ -157,30 +155,14 @@ func (b *backlog) take(n int, buffer []queued) []queued {
 	return buffer
 }
 
-// settleReplaced deals with the reports that answered stood for. Its answer is the last in answers, and
-// theirs are appended with the same position. If it was refused they are sent after all.
-func (b *backlog) settleReplaced(answers []Answer, answered *queued) []Answer {
-	last := answers[len(answers)-1]
-	b.superseded -= len(*answered.replaced)
-	if last.Verdict == region.Invalid {
-		b.revive(*answered.replaced)
+// appendSuperseded answers the reports that q stood for. Its own answer is the last in answers.
+func (q *queued) appendSuperseded(answers []Answer) []Answer {
+	if q.replaced == nil {
 		return answers
 	}
-	for i := range *answered.replaced {
-		answers = append(answers, Answer{Tag: (*answered.replaced)[i].tag, Verdict: region.Superseded, Position: last.Position, Replica: last.Replica, Retried: true})
+	last := answers[len(answers)-1]
+	for _, tag := range *q.replaced {
+		answers = append(answers, Answer{Tag: tag, Verdict: region.Superseded, Position: last.Position, Replica: last.Replica, Retried: true})
 	}
 	return answers
-}
-
-// revive puts replaced reports back, the oldest first. They may have traded places while they were coalesced.
-func (b *backlog) revive(replaced []queued) {
-	var numbers []uint64
-	for i := range replaced {
-		numbers = append(numbers, replaced[i].number)
-	}
-	slices.Sort(numbers)
-	for i := range replaced {
-		replaced[i].number = numbers[i]
-		b.putBack(&replaced[i], false)
-	}
 }

@@ -125,11 +125,7 @@ func TestABacklogAnswersEachReportOnceAndKeepsEachRegionsOrderAndSize(t *testing
 					require.Equal(t, q.tag+1-2*uint64(q.piece), message[i+1-2*int(q.piece)].tag, "seed %d: a split is torn", seed)
 					lastAnnounced = q.tag
 				}
-				answers := []Answer{{Tag: q.tag}}
-				if q.replaced != nil {
-					answers = b.settleReplaced(answers, &q)
-				}
-				for _, a := range answers {
+				for _, a := range q.appendSuperseded([]Answer{{Tag: q.tag}}) {
 					answered = append(answered, a.Tag)
 				}
 			}
@@ -162,7 +158,7 @@ func TestABacklogAnswersEachReportOnceAndKeepsEachRegionsOrderAndSize(t *testing
 		answered = slices.Sorted(slices.Values(append(answered, b.released...)))
 		require.Len(t, answered, int(given), "seed %d", seed)
 		require.Len(t, slices.Compact(answered), int(given), "seed %d", seed)
-		require.Equal(t, []any{newest, size, 0}, []any{savedNewest, savedSize, b.superseded}, "seed %d", seed)
+		require.Equal(t, []any{newest, size}, []any{savedNewest, savedSize}, "seed %d", seed)
 	}
 }
 
@@ -177,47 +173,8 @@ func BenchmarkBacklogThatIsBehind(b *testing.B) {
 		if i%turn == turn-1 {
 			buffer, own.released = own.take(len(own.peek()), buffer[:0]), own.released[:0]
 			for j := range buffer {
-				if buffer[j].replaced != nil {
-					own.settleReplaced(answers, &buffer[j])
-				}
+				buffer[j].appendSuperseded(answers)
 			}
 		}
-	}
-}
-
-func TestTheNewestReportAndSizeAreSentAfterAnInvalidOne(t *testing.T) {
-	for seed := range uint64(200) {
-		const count = 2 * maxSuperseded
-		random := rand.New(rand.NewPCG(seed, 2))
-		var b backlog
-		b.superseded = random.IntN(2) * roomySuperseded
-		var size, savedSize, saved uint64
-		for counter := uint64(1); counter <= count; counter++ {
-			q := heartbeatOf(1, counter)
-			if q.Unmeasured = counter < count && random.IntN(4) > 0; !q.Unmeasured && counter < count {
-				size = counter
-			}
-			b.add(q)
-		}
-		inFlight := b.takeMessage()
-		for _, i := range random.Perm(count) {
-			b.putBack(&inFlight[i], false)
-			b.coalesce()
-		}
-		for b.len() > 0 {
-			for _, q := range b.takeMessage() {
-				answer := Answer{Verdict: region.Invalid}
-				if q.Counter < count {
-					if answer.Verdict = region.Saved; q.Counter > saved && !q.Unmeasured {
-						savedSize = q.Counter
-					}
-					saved = max(saved, q.Counter)
-				}
-				if q.replaced != nil {
-					b.settleReplaced([]Answer{answer}, &q)
-				}
-			}
-		}
-		require.Equal(t, []uint64{count - 1, size}, []uint64{saved, savedSize}, "seed %d", seed)
 	}
 }

@@ -361,9 +361,8 @@ func (r *Reporter) deliver(f *frame, judge func(index int, a *Answer)) {
 		if answers[last].Verdict == region.SendInFull {
 			answers, q.Short, r.due = answers[:last], false, true
 			r.backlog.putBack(q, false)
-		} else if q.replaced != nil {
-			r.due = r.due || answers[last].Verdict == region.Invalid
-			answers = r.backlog.settleReplaced(answers, q)
+		} else {
+			answers = q.appendSuperseded(answers)
 		}
 	}
 	if f.call.answeredOn != nil {

@@ -31,6 +31,8 @@ const (
 	MaxEpochJump = 1 << 30
 	// MaxRegionSize is the most bytes, and the most keys, in one region.
 	MaxRegionSize = 1 << 50
+	// LargeRegionSize is the size, in bytes or keys, from which a region may not grow if its store leads too much.
+	LargeRegionSize = 1 << 31
 )
 
 // ValidateKey says why key cannot be used, if it cannot.

@@ -15,7 +15,7 @@ const (
 	versionStep = 1 << 10
 	// largeSize is the size, in bytes or keys, from which a region counts against its leader. The map
 	// has fewer than 2^32 spans, so all smaller regions together fit in half of a 64-bit total.
-	largeSize = 1 << 31
+	largeSize = region.LargeRegionSize
 	// maxLargeLoad is how much one store's large regions may hold before they cannot grow.
 	maxLargeLoad = 1 << 54
 )
