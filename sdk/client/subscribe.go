@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"quarry.example/quarry/internal/feed/commitorder"
 	"quarry.example/quarry/internal/feed/feedwire"
 	"quarry.example/quarry/internal/feed/merge"
 	"quarry.example/quarry/internal/spoil"
@@ -42,6 +43,12 @@ type SubscribeOptions struct {
 	// Deduplicate drops repeats, for the life of this Subscription. It remembers each key that has
 	// changed since the last resolved timestamp.
 	Deduplicate bool
+	// Transactions makes each batch after any contents at most one transaction: all the range's changes of one commit
+	// timestamp, once each, in key order. They come in commit order, and Resolved is that timestamp.
+	Transactions bool
+	// TransactionBytes bounds the memory for those that wait to be resolved, at 256 MiB if it is 0. What does not
+	// fit is read again later. One transaction that is larger ends the feed with ErrInvalid, after all earlier ones.
+	TransactionBytes int
 	// OnLost, if set, is told why a feed server was lost, before another is tried.
 	OnLost func(error)
 }
@@ -79,6 +86,7 @@ type Subscription struct {
 	// newest has the timestamp of each key's last change, for Deduplicate.
 	newest map[string]region.Timestamp
 	named  *checkpointer
+	sorter *commitorder.Sorter
 }
 
 // Subscribe starts a feed, which lasts until ctx ends or it is closed. It returns once a feed server
@@ -89,6 +97,9 @@ func (c *Client) Subscribe(ctx context.Context, options SubscribeOptions) (*Subs
 	}
 	if options.Name == "" && (options.Peek || options.ManualCheckpoint) {
 		return nil, refusal.Invalid.Because("Peek and ManualCheckpoint are for a named subscription, and Name is empty")
+	}
+	if options.TransactionBytes < 0 {
+		return nil, refusal.Invalid.Because("TransactionBytes is negative")
 	}
 	options.Range = options.Range.Clone()
 	s := &Subscription{client: c, options: options, news: wake.NewSignal()}
@@ -135,8 +146,12 @@ func (s *Subscription) Next() (Batch, error) {
 	if !s.options.ManualCheckpoint {
 		s.markConsumed()
 	}
+	read := s.read
+	if s.sorter != nil {
+		read = s.readTransaction
+	}
 	for s.ctx.Err() == nil {
-		if batch, err := s.read(); err != nil {
+		if batch, err := read(); err != nil {
 			s.cancel(err)
 		} else if batch.Resolved != 0 || len(batch.Changes) > 0 {
 			s.told = max(s.told, batch.Resolved)

@@ -11,12 +11,14 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/feed/commitorder"
 	"quarry.example/quarry/internal/feed/feedconn"
 	"quarry.example/quarry/internal/feed/merge"
 	"quarry.example/quarry/internal/topology"
 	"quarry.example/quarry/internal/transport/framed"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/region"
 )
 
 const (
@@ -112,10 +114,7 @@ func (s *Subscription) connect() error {
 	if s.awaitListing(); s.client.feedServers.listingError() == nil {
 		giveUp = time.Now().Add(s.client.config.Timeout)
 	}
-	s.feed = merge.New(merge.Config{
-		Keys: s.options.Range, After: s.options.After, Contents: s.options.Contents, ResolvedEvery: s.options.ResolvedEvery,
-		Directory: &s.client.feedServers.directory, Network: feedNetwork{s}, Seed: rand.Uint64(), Lost: s.lost,
-	}, time.Now())
+	s.open(s.options.After, s.options.Contents)
 	for ; s.ctx.Err() == nil; s.await() {
 		if accepted, err := s.feed.Accepted(time.Now()); accepted || err != nil {
 			return err
@@ -126,6 +125,16 @@ func (s *Subscription) connect() error {
 		}
 	}
 	return context.Cause(s.ctx)
+}
+
+func (s *Subscription) open(after region.Timestamp, contents bool) {
+	if s.options.Transactions {
+		s.sorter = commitorder.New(after, cmp.Or(s.options.TransactionBytes, defaultTransactionBytes))
+	}
+	s.feed = merge.New(merge.Config{
+		Keys: s.options.Range, After: after, Contents: contents, ResolvedEvery: s.options.ResolvedEvery,
+		Directory: &s.client.feedServers.directory, Network: feedNetwork{s}, Seed: rand.Uint64(), Lost: s.lost,
+	}, time.Now())
 }
 
 func (s *Subscription) awaitListing() {
