@@ -1,5 +1,7 @@
 # Only an heir to silent stores needs no map
 
+The exception for heirs lost writes too, and [has been removed](#silence-shows-nothing).
+
 ## The problem
 
 [Ranks](ranks.md) replaced [claims](bugs/PL19-feeds.md), and feeds then missed writes that 30a1359 had delivered. A model acting as a tester counted them, with a replica and a feed server as processes.
@@ -54,3 +56,13 @@ A claim is one more cold search, on the way of live events. A new server again w
 - Only connected stores were challenged, so one that came back ticked past the claims made meanwhile.
 - A lane moved on only if the map had contradicted an answer. Keys behind disputed ones stood still in one seed of 2,000.
 - Going by the map in every dispute would give keys back to a deposed store while a report is late. So they stand still while the map and the ranks disagree.
+
+## Silence shows nothing
+
+RK1 was a gap with no error, which is no price for 5 s of lag. It had a twin that was older than ranks: keys whose store's connection had broken, or whose stream had a gap,
+counted as nobody's, and went to any lone offer with a later term or with no rank. `TestNoStorePassesALeaderThatIsUnheard` lost writes in all three ways.
+
+Keys now change stores without the map only if their last store was heard to leave them. The count of ticks is gone. A takeover again waits for its report.
+
+What remains is a wrong store that is the only one heard: it has the keys already, or first offers them between the giver's Leave and the taker's Offer. Asking the map would not cure the first,
+since the map may be late too. It would cure the second, but every ordinary move would then wait for its report.

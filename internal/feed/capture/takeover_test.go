@@ -22,7 +22,7 @@ type takeover struct {
 	now region.Timestamp
 }
 
-// newTakeover leaves the frozen stores connected, and their heirs out of the map.
+// newTakeover leaves the frozen stores connected, and puts their heirs in the map.
 func newTakeover(tb testing.TB, stores, regions int) *takeover {
 	c, rng, deposed := newTestCluster(tb, stores, regions), rand.New(rand.NewPCG(1, 0)), stores/3
 	t := &takeover{running: startCapture(tb, c, 1), inherited: map[*storefeed.Store][]storefeed.Handover{}}
@@ -32,15 +32,14 @@ func newTakeover(tb testing.TB, stores, regions int) *takeover {
 	for i, leader := range c.leaders {
 		if heir := deposed + rng.IntN(stores-deposed); int(leader) < deposed {
 			t.ranges++
+			c.leaders[i] = uint16(heir)
 			t.inherited[c.stores[heir]] = append(t.inherited[c.stores[heir]], storefeed.Handover{Range: c.regions(i, i+1), Epoch: region.Epoch{Version: 1}, Term: 2})
 		}
 	}
-	for range 5 {
-		c.clock++
-		t.now = c.clock
-		for _, store := range c.stores[deposed:] {
-			store.Tick(t.now)
-		}
+	c.clock++
+	t.now = c.clock
+	for _, store := range c.stores[deposed:] {
+		store.Tick(t.now)
 	}
 	return t
 }
@@ -63,7 +62,7 @@ func (t *takeover) run() (adopting time.Duration) {
 	return adopting
 }
 
-func TestACaptureGetsPastFrozenStoresBeforeTheirHeirsReport(t *testing.T) {
+func TestACaptureGetsPastFrozenStoresThatStayConnected(t *testing.T) {
 	frozen := newTakeover(t, 6, 600)
 	require.Less(t, frozen.Advance(), frozen.now)
 	frozen.run()

@@ -11,13 +11,10 @@ import (
 // This file decides which store gets keys that several offer. Among stores that keep their obligations any choice is
 // safe, since only the owner can tick. But one that has kept keys wrongly ticks too, past the owner's writes.
 //
-// So keys with two claimants go only as far as each answer of the store that the map, asked afterwards, names. But an
-// heir needs no map to get keys from stores that have fallen silent. A store that is refused, or loses keys, asks for
-// them again after its next tick.
-
-// silentTicks is how often a store must have ticked since another did, for that one to count as gone. They are
-// counted, and not timed, since no store ticks while the replicas are down.
-const silentTicks = 5
+// So keys change stores without the map only if their last store was heard to leave them, and nobody else claims them.
+// Silence shows nothing: a leader whose events are held up looks just like one that is dead. Keys with two claimants go
+// only as far as each answer of the store that the map, asked afterwards, names. A store that is refused, or loses keys,
+// asks for them again after its next tick.
 
 // word is what the map has said of some keys.
 type word struct {
@@ -42,8 +39,8 @@ const (
 	// own keys were last the store's, and vacant ones are nobody else's.
 	own level = iota
 	vacant
-	// abandoned keys are others' too, but none that has ticked lately.
-	abandoned
+	// passedOn keys are claimed only by stores that adopted them after this one's answer.
+	passedOn
 	// contested keys go only by the map, and so do those that it has denied the store.
 	contested
 	denied
@@ -51,41 +48,30 @@ const (
 
 // yields reports whether an offer of a rank needs no word from the map.
 func (d doubt) yields(rank storewire.Rank) bool {
-	return d.level == own || d.level == vacant && (rank == 0 || d.rank == 0) || d.level <= abandoned && rank.Succeeds(d.rank)
+	return d.level == own || d.level == vacant && (rank == 0 || d.rank == 0) || d.level <= passedOn && rank.Succeeds(d.rank)
 }
 
 // doubtOf weighs a piece's source and claimants. Those that adopted it since a timestamp do not contest it.
 func (s *Stream) doubtOf(p piece, claims claimants, through region.Timestamp) doubt {
 	had, d := s.frontier.sources.at(p.source), doubt{vacant, p.rank}
-	silent := func(other *source) bool {
-		return other.tick.get() != 0 && other.tick.get() < s.lastTicks[0]
-	}
-	rival := func(gone bool) {
-		if d.level = max(d.level, abandoned); !gone {
-			d.level = contested
-		}
-	}
 	switch {
 	case p.source == unclaimed:
 		d.level = contested // Its owner may have yet to be heard, however long ago it was started.
 	case had.store == s.store:
 		d.level = own
-	case had.cause() == Ticking:
-		rival(silent(had))
+	case had.cause() == Ticking, had.cause() == Disconnected:
+		d.level = contested
 	}
-	mine, latest := claimant{}, had.tick.get()
 	for _, c := range claims {
-		if c.store == s.store {
-			mine = c
-		} else if c.heard != 0 || c.cause() == Ticking {
-			rival(c.since >= through || c.rank != 0 && c.rank <= p.rank && silent(c.source))
-			latest = max(latest, c.tick.get())
+		switch {
+		case c.store == s.store && c.refused:
+			d.level = denied
+		case c.store == s.store, c.heard == 0 && c.cause() != Ticking:
+		case c.since >= through:
+			d.level = max(d.level, passedOn)
+		default:
+			d.level = max(d.level, contested)
 		}
-	}
-	if mine.refused {
-		d.level = denied
-	} else if d.level == abandoned && mine.source != nil && latest > mine.heard {
-		d.level = contested // A store is no heir to one that has ticked since its offer.
 	}
 	return d
 }

@@ -23,8 +23,6 @@ type Stream struct {
 	cursor   storewire.Cursor
 	// source has the keys that the events since the last gap speak for. It is nil before the first.
 	source *source
-	// lastTicks are the store's latest, oldest first.
-	lastTicks [silentTicks]region.Timestamp
 	// transit has the keys that have left since the last tick, if any.
 	transit *source
 	// filter is the oldest version of the captured ranges that has all the attached keys.
@@ -250,7 +248,6 @@ func (s *Stream) tick(now region.Timestamp) {
 	s.transit = nil
 	if now > s.source.tick.get() {
 		s.holdChallenged()
-		s.lastTicks[copy(s.lastTicks[:], s.lastTicks[1:])] = now
 	}
 	s.source.tick.raise(now)
 	f.newest.raise(now)

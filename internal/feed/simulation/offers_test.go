@@ -115,7 +115,6 @@ func TestALoneOfferNeedsNoMap(t *testing.T) {
 	for name, between := range map[string]func(*scene){
 		"heard in order":                 func(s *scene) { s.feed.sync(s.a) },
 		"heard before the giver's leave": func(s *scene) { s.feed.sync(s.c) },
-		"the giver is out of reach":      func(s *scene) { s.feed.links[0].drop(); s.feed.sync(s.c) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			withAndWithoutRanks(t, func(t *testing.T, s *scene) {
@@ -184,13 +183,6 @@ func (s *scene) outlast(usurper *node) {
 	}
 }
 
-// age lets the capture grow old. Against an heir's term only an owner that ticks is safe.
-func (s *scene) age() {
-	if s.outlast(s.b); s.usurped.term > 0 {
-		s.step()
-	}
-}
-
 // requireRecovery lets every store be heard again. The model has checked that no write was passed meanwhile.
 func (s *scene) requireRecovery(w watch) {
 	s.t.Helper()
@@ -231,7 +223,7 @@ func TestANewFeedGivesNoKeysAgainstTheMapHoweverLongTheirLeaderTakes(t *testing.
 
 func TestAStoreThatTheMapRefusedGetsNoKeysWhenTheirLeaderIsOutOfReach(t *testing.T) {
 	withAnyUsurper(t, func(_ *testing.T, s *scene) {
-		s.age()
+		s.outlast(s.b)
 		s.c.usurp(s.left.span)
 		s.write(leftKey, s.c)
 		s.feed.links[0].drop()
@@ -242,7 +234,7 @@ func TestAStoreThatTheMapRefusedGetsNoKeysWhenTheirLeaderIsOutOfReach(t *testing
 
 func TestAStoreThatTheMapRefusedIsNotTakenForTheHeirOfALeaderThatIsHeardLate(t *testing.T) {
 	withAnyUsurper(t, func(_ *testing.T, s *scene) {
-		s.age()
+		s.outlast(s.b)
 		s.c.usurp(s.left.span)
 		s.write(leftKey, s.c)
 		s.tick(s.a)
@@ -309,26 +301,48 @@ func TestARegionThatIsOfferedAgainBeforeEachAnswerIsAppliedStillAdvances(t *test
 	}
 }
 
-// freeze pauses a node for as long as it takes to notice that.
-func (s *scene) freeze(n *node) {
-	n.paused = true
-	for range 5 {
-		s.step()
+// unheard are the ways in which a feed can hear nothing more of a's keys.
+var unheard = map[string]func(*scene){
+	"its events are held up":   func(*scene) {},
+	"its connection is broken": func(s *scene) { s.feed.links[0].drop() },
+	"its stream has a gap":     func(s *scene) { s.disconnect(s.a)() },
+}
+
+func TestNoStorePassesALeaderThatIsUnheard(t *testing.T) {
+	for name, silence := range unheard {
+		t.Run(name, func(t *testing.T) {
+			withAnyUsurper(t, func(_ *testing.T, s *scene) {
+				silence(s)
+				s.outlast(s.c)
+				s.c.usurp(s.left.span)
+				s.outlast(s.c)
+				s.requireRecovery(s.left)
+			})
+		})
 	}
 }
 
-func TestATakeoverAsksTheMapNothing(t *testing.T) {
-	s := newScene(t)
-	s.leaderOf = func(int) uint64 { t.Fatal("the map was asked"); return 0 }
-	lost := s.regionOf(leftKey)
-	s.freeze(s.a)
-	s.depose(lost, true)
-	s.adopt(lost, s.c)
-	written := s.put(leftKey)
-	require.Equal(t, s.step(), s.whole.Resolved())
-	require.Equal(t, written, s.feed.keys[leftKey].delivered)
-	s.a.paused = false
-	require.Equal(t, s.step(), s.whole.Resolved())
+func TestATakeoverWaitsForItsReportAndNoLonger(t *testing.T) {
+	for name, silence := range unheard {
+		t.Run(name, func(t *testing.T) {
+			withAndWithoutRanks(t, func(t *testing.T, s *scene) {
+				lost, stood := s.regionOf(leftKey), s.left.Resolved()
+				silence(s)
+				s.a.paused, s.leaderOf = true, func(int) uint64 { return s.a.id }
+				s.depose(lost, true)
+				s.adopt(lost, s.c)
+				s.outlast(s.c)
+				require.Equal(t, stood, s.left.Resolved())
+
+				s.leaderOf = s.ownerOf
+				written := s.write(leftKey, s.c)
+				require.Greater(t, s.left.Resolved(), written)
+				require.Equal(t, written, s.feed.keys[leftKey].delivered)
+				s.a.paused = false
+				require.Equal(t, s.step(), s.whole.Resolved())
+			})
+		})
+	}
 }
 
 func TestAMapThatIsLateGivesNoKeysBackToADeposedStoreThatTicks(t *testing.T) {
@@ -399,13 +413,12 @@ func TestTermsAtRandomLoseNothing(t *testing.T) {
 	}
 }
 
-func TestNeighboursOfDifferentRanksAreTakenOverWithoutTheMap(t *testing.T) {
+func TestNeighboursOfDifferentRanksAreTakenOverTogether(t *testing.T) {
 	s := newScene(t)
-	s.leaderOf = func(int) uint64 { t.Fatal("the map was asked"); return 0 }
 	s.regionOf(rightKey).version += 10
 	s.move(s.regionOf(rightKey), s.a)
 	s.feed.sync(s.b, s.a)
-	s.freeze(s.a)
+	s.a.paused = true
 	for _, lost := range s.regions {
 		s.depose(lost, true)
 		s.adopt(lost, s.c)
