@@ -2,57 +2,69 @@ package consensus
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
+
+	"quarry.example/quarry/internal/transport/poll"
 )
+
+// One read batch is unanswered at a time, and the next begins with its answer. Where that takes longer than
+// readOverlap, the next begins with whatever the replica does after that long.
+const readOverlap = time.Millisecond
 
 // ReadBatch is one request for a read index, shared by all who were waiting when
 // it began.
 type ReadBatch struct {
+	node   *Node
 	wanted atomic.Bool
 	done   chan struct{}
 	index  uint64
 	err    error
+
+	mu       sync.Mutex
+	finished bool
+	then     []func()
 }
 
-func newReadBatch() *ReadBatch { return &ReadBatch{done: make(chan struct{})} }
-
-func (r *ReadBatch) finish(index uint64, err error) {
-	r.index, r.err = index, err
-	close(r.done)
+// readBatches is a Node's.
+type readBatches struct {
+	next atomic.Pointer[ReadBatch]
+	// due is when next may begin, since the Node was opened.
+	due atomic.Int64
+	// last is guarded by the Node's lock.
+	last *ReadBatch
 }
+
+func (n *Node) newReadBatch() *ReadBatch { return &ReadBatch{node: n, done: make(chan struct{})} }
 
 // Barrier returns once the application holds every entry that was committed,
-// on any replica, before the call; index covers them all. It takes no lock and
-// allocates nothing. It fails with ErrNotReady or ErrUnavailable soon after an
-// election timeout, so ctx needs no deadline.
+// on any replica, before the call; index covers them all. It fails with ErrNotReady or
+// ErrUnavailable soon after an election timeout, so ctx needs no deadline.
 func (n *Node) Barrier(ctx context.Context) (index uint64, err error) {
 	return n.NextReadBatch().Wait(ctx)
 }
 
 // notReady is the batch of a replica that does not serve.
 var notReady = func() *ReadBatch {
-	r := newReadBatch()
+	r := &ReadBatch{done: make(chan struct{})}
+	r.wanted.Store(true)
 	r.finish(0, ErrNotReady)
 	return r
 }()
 
 // NextReadBatch is the first half of Barrier, and never blocks. Callers that get
-// the same ReadBatch may share one Wait.
+// the same ReadBatch may share one Wait or Then.
 func (n *Node) NextReadBatch() *ReadBatch {
 	if n.Phase() != Serving {
 		return notReady
 	}
-	r := n.nextReads.Load()
-	first := !r.wanted.Load() && !r.wanted.Swap(true)
-	if first {
-		n.read.Raise()
-	}
-	return r
+	return n.reads.next.Load()
 }
 
 // Wait is the second half of Barrier.
 func (r *ReadBatch) Wait(ctx context.Context) (index uint64, err error) {
+	r.want()
 	select {
 	case <-r.done:
 		return r.index, r.err
@@ -61,40 +73,52 @@ func (r *ReadBatch) Wait(ctx context.Context) (index uint64, err error) {
 	}
 }
 
-const (
-	// readInterval is the least time between batches while writes go on.
-	readInterval = time.Millisecond
-	// quietAfter is how long the log must stand still before batches follow each
-	// other without a pause: there are then no writes for them to slow down.
-	quietAfter = 20 * time.Millisecond
-)
-
-func (n *Node) runReads() {
-	pause := time.NewTimer(0)
-	defer pause.Stop()
-	var index uint64
-	var moved time.Time
-	for {
-		select {
-		case <-n.read:
-		case <-n.alive.Done():
-			n.nextReads.Load().finish(0, ErrStopped)
-			return
-		}
-		r := n.nextReads.Swap(newReadBatch())
-		if err := n.do(func() { n.core.Read(r.finish) }); err != nil {
-			r.finish(0, err)
-		}
-		pause.Reset(readInterval)
-		select {
-		case <-pause.C:
-		case <-r.done:
-			if r.err != nil || r.index != index {
-				index, moved = r.index, time.Now()
-			}
-			if time.Since(moved) < quietAfter {
-				<-pause.C
-			}
-		}
+// Then is for a caller on a loop. It starts answer once Wait would not wait. All that the loop reads in this sweep can share the batch.
+func (r *ReadBatch) Then(loop *poll.Loop, answer func()) {
+	r.mu.Lock()
+	if r.finished {
+		go answer()
+	} else {
+		r.then = append(r.then, answer)
 	}
+	r.mu.Unlock()
+	loop.NewTimer(r.want).AfterSweep()
+}
+
+// want has the batch begin as soon as it may.
+func (r *ReadBatch) want() {
+	if r.wanted.Load() || r.wanted.Swap(true) {
+		return
+	}
+	if n := r.node; n.readsAreDue() {
+		n.notify(func() {})
+	}
+}
+
+func (n *Node) readsAreDue() bool {
+	return n.reads.next.Load().wanted.Load() && int64(time.Since(n.opened)) >= n.reads.due.Load()
+}
+
+// beginReads runs in the core.
+func (n *Node) beginReads() {
+	r := n.reads.next.Swap(n.newReadBatch())
+	n.reads.last = r
+	n.reads.due.Store(int64(time.Since(n.opened) + readOverlap))
+	n.core.Read(func(index uint64, err error) {
+		if n.reads.last == r {
+			n.reads.due.Store(0)
+		}
+		r.finish(index, err)
+	})
+}
+
+func (r *ReadBatch) finish(index uint64, err error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.index, r.err, r.finished = index, err, true
+	close(r.done)
+	for _, answer := range r.then {
+		go answer()
+	}
+	r.then = nil
 }

@@ -56,13 +56,12 @@ type Node struct {
 	// votersVersion is that of the membership which the clock has.
 	votersVersion uint64
 
-	view      atomic.Pointer[core.View]
-	gate      atomic.Int32 // the core.Gate
-	waiting   atomic.Bool  // the application may have something to propose
-	propose   wake.Signal
-	idle      wake.Signal // no proposal awaits its commit
-	nextReads atomic.Pointer[ReadBatch]
-	read      wake.Signal
+	view    atomic.Pointer[core.View]
+	gate    atomic.Int32 // the core.Gate
+	waiting atomic.Bool  // the application may have something to propose
+	propose wake.Signal
+	idle    wake.Signal // no proposal awaits its commit
+	reads   readBatches
 }
 
 // Open locks and reads the data folder. The application is first called in Run.
@@ -88,10 +87,10 @@ func open(config Config, app Application, folder disk.Folder) (*Node, error) {
 	n := &Node{
 		config: config, app: app, folder: folder, unlock: func() error { return nil }, syncs: &syncTimes{}, opened: time.Now(),
 		pacer: rate.NewLimiter(rate.Limit(config.BackgroundBytesPerSecond), 4*disk.TrickleBytes),
-		links: map[uint64]*link{}, done: make(chan struct{}), idle: wake.NewSignal(), propose: wake.NewSignal(), read: wake.NewSignal(),
+		links: map[uint64]*link{}, done: make(chan struct{}), idle: wake.NewSignal(), propose: wake.NewSignal(),
 	}
 	n.alive, n.end = context.WithCancel(context.Background())
-	n.nextReads.Store(newReadBatch())
+	n.reads.next.Store(n.newReadBatch())
 	n.versions.newest = map[uint64]int{}
 	for i := range n.queues {
 		n.queues[i] = &workQueue{wake: wake.NewSignal()}
@@ -121,7 +120,11 @@ func (n *Node) do(event func()) error {
 	if err := n.core.Do(event); err != nil {
 		return ErrStopped
 	}
+	for n.core.Stopped() == nil && n.readsAreDue() {
+		_ = n.core.Do(n.beginReads) // It has not stopped.
+	}
 	if n.core.Stopped() != nil {
+		n.reads.next.Load().finish(0, ErrStopped)
 		n.end()
 	}
 	if view := n.core.View(); view != *n.view.Load() {
@@ -153,7 +156,6 @@ func (n *Node) Run(ctx context.Context) error {
 	}
 	n.spawn(n.runTicks)
 	n.spawn(n.runProposer)
-	n.spawn(n.runReads)
 	select {
 	case <-ctx.Done():
 		n.transferBeforeStop(context.WithoutCancel(ctx))

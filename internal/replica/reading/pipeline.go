@@ -6,6 +6,7 @@ import (
 	"unsafe"
 
 	"quarry.example/quarry/internal/spoil"
+	"quarry.example/quarry/internal/transport/poll"
 	"quarry.example/quarry/server/internal/consensus"
 	"quarry.example/quarry/server/internal/transport/budget"
 	"quarry.example/quarry/server/internal/transport/framedserver"
@@ -29,7 +30,7 @@ type framedRead struct {
 var spareReads sync.Pool
 
 // Start copies a request, and has it answered unless ctx ends first. If counted, it is part of its connection's memory meanwhile.
-func (c *Caller) Start(ctx context.Context, open Open, request []byte, to framedserver.Replier, ticket framedserver.Ticket, counted bool) {
+func (c *Caller) Start(ctx context.Context, open Open, request []byte, to *framedserver.Conn, ticket framedserver.Ticket, counted bool) {
 	f, ok := spareReads.Get().(*framedRead)
 	if !ok {
 		f = new(framedRead)
@@ -43,11 +44,11 @@ func (c *Caller) Start(ctx context.Context, open Open, request []byte, to framed
 	if counted {
 		r.job.Bytes = int(unsafe.Sizeof(*f)) + cap(f.body)
 	}
-	c.board(r)
+	c.board(r, to.Loop())
 }
 
 // Refuse is Start for a request that is to get a refusal.
-func (c *Caller) Refuse(ctx context.Context, cause error, to framedserver.Replier, ticket framedserver.Ticket) {
+func (c *Caller) Refuse(ctx context.Context, cause error, to *framedserver.Conn, ticket framedserver.Ticket) {
 	c.Start(ctx, func(Codec, []byte) (Read, error) { return Read{}, cause }, nil, to, ticket, true)
 }
 
@@ -68,16 +69,21 @@ type group struct {
 	jobs  []*budget.Job
 }
 
-func (s *Service) board(r *Read) {
+func (s *Service) board(r *Read, loop *poll.Loop) {
 	s.mu.Lock()
-	defer s.mu.Unlock()
-	g := s.boarding[r.needs]
-	if g == nil || g.batch != r.batch {
+	g, what := s.boarding[r.needs], r.needs
+	first := g == nil || g.batch != r.batch
+	if first {
 		g = &group{batch: r.batch}
-		s.boarding[r.needs] = g
-		go s.release(g, r.needs)
+		s.boarding[what] = g
 	}
 	g.jobs = append(g.jobs, &r.job)
+	s.mu.Unlock()
+	if first && g.batch == nil {
+		go s.release(g, what)
+	} else if first {
+		g.batch.Then(loop, func() { s.release(g, what) })
+	}
 }
 
 // release hands a group to the budget once it may be answered.

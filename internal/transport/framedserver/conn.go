@@ -60,10 +60,13 @@ type Conn struct {
 
 	conn       net.Conn
 	socket     *poll.Socket
+	loop       *poll.Loop
 	reader     *wire.FrameReader
 	credit     *[kinds]int64
 	unanswered [kinds]atomic.Int64
 	answered   wake.Signal
+	// reports says that it has carried some.
+	reports bool
 
 	mu  sync.Mutex
 	out *[]byte
@@ -74,7 +77,7 @@ type Conn struct {
 func NewConn(ctx context.Context, conn net.Conn, intake *Intake, loop *poll.Loop, owe func(bytes int)) (*Conn, error) {
 	c := &Conn{
 		Guard: newGuard(security.PeerOf(ctx)), conn: conn, socket: poll.SocketOf(conn), reader: wire.NewFrameReader(conn),
-		credit: &clientCredit, answered: wake.NewSignal(),
+		loop: loop, credit: &clientCredit, answered: wake.NewSignal(),
 	}
 	c.Caller, c.From, c.Intake, c.HangUp = security.PeerOf(ctx), conn.RemoteAddr().String(), intake, func() { _ = c.socket.Close() }
 	c.reader.BacklogBytes = BriefBytes
@@ -86,6 +89,15 @@ func (c *Conn) CarriesOthers() { c.credit = &gatewayCredit }
 
 // UnansweredReads returns how much of its credit for reads is in use.
 func (c *Conn) UnansweredReads() int64 { return c.unanswered[reads].Load() }
+
+// Loop returns the loop that reads the connection.
+func (c *Conn) Loop() *poll.Loop { return c.loop }
+
+// AmidReports says whether the present request has reports unanswered before it, or may have some behind it in its message.
+// Only its Handler may call it.
+func (c *Conn) AmidReports() bool {
+	return c.unanswered[writes].Load() > 0 || c.reports && c.reader.Buffered()
+}
 
 func kindOf(op wire.Op) uint8 {
 	switch op {
@@ -132,8 +144,8 @@ func (c *Conn) beginsToWrite(op wire.Op) bool {
 func (c *Conn) awaitNext(ctx context.Context, h Handler) error {
 	op, length, _ := c.reader.Peek() // It has been read.
 	if c.beginsToWrite(op) {
-		c.Writes = true
-		c.socket.Move(poll.Main)
+		c.Writes, c.loop = true, poll.Main
+		c.socket.Move(c.loop)
 	}
 	for !c.hasCredit(op) && ctx.Err() == nil {
 		select {
@@ -183,6 +195,7 @@ func (c *Conn) handleNext(ctx context.Context, h Handler) error {
 		ticket.weight = int32(len(frame.Body) + WriteOverhead)
 	}
 	c.unanswered[ticket.kind].Add(int64(ticket.weight))
+	c.reports = c.reports || frame.Op == wire.OpReport
 	return h.Handle(ctx, frame, ticket)
 }
 
