@@ -44,7 +44,7 @@ func (s mapService) AllocateTimestamps(ctx context.Context, request *quarryv1.Al
 	if mark := request.GetMark(); mark != nil {
 		numbers = append(numbers, mark.GetRegistration(), mark.GetSaves())
 	}
-	first, err := s.writes.Allocate(ctx, state.AllocateTimestamps, numbers...)
+	first, err := s.timestamps.Allocate(ctx, numbers...)
 	if err == nil && first == 0 && request.GetCount() > 0 {
 		err = refusal.ErrClosed
 	}

@@ -28,6 +28,7 @@ import (
 	"quarry.example/quarry/server/internal/replica/shardplan"
 	"quarry.example/quarry/server/internal/replica/state"
 	"quarry.example/quarry/server/internal/replica/surveying"
+	"quarry.example/quarry/server/internal/replica/timestamps"
 	"quarry.example/quarry/server/internal/replica/writing"
 	"quarry.example/quarry/server/internal/transport/budget"
 	"quarry.example/quarry/server/internal/transport/framedserver"
@@ -62,6 +63,8 @@ type Server struct {
 	planner  shardplan.Planner
 	surveyor *surveying.Surveyor
 	detours  detours
+
+	timestamps *timestamps.Service
 	// opened is node, for the connections that it dials while it is being opened.
 	opened atomic.Pointer[consensus.Node]
 	// mapRegions is at most a second old.
@@ -95,6 +98,7 @@ func Open(config Config) (*Server, error) {
 	s.writes.Bind(s.node)
 	s.surveyor = surveying.New(s.state, surveyService{s})
 	s.reads = reading.New(s.node, s.state)
+	s.timestamps = timestamps.New(s.node, s.state, s.writes)
 	s.topology.describe = func() *quarryv1.StatusResponse { return s.role(s.node.Status()) }
 	for _, op := range s.listOperations() {
 		s.operations[op.method] = &op

@@ -35,6 +35,7 @@ const (
 	CancelOrder        Kind = 45
 	DismissFeedServer  Kind = 50
 	OpenLineage        Kind = 60  // the lineage's ID and a lead in milliseconds, as varints; nothing
+	ReserveTimestamps  Kind = 70  // as AllocateTimestamps, but the first comes from the proposer's window
 	Once               Kind = 75  // from once.Write.Try; that of the command in it
 	Settle             Kind = 76  // a once.Outcome, or nothing; that outcome
 	CallStore          Kind = 80  // a store's ID, as a varint; nothing
@@ -70,6 +71,7 @@ var commandTable = map[Kind]struct {
 
 	AllocateIDs:        {run: (*Machine).allocateIDs},
 	AllocateTimestamps: {run: (*Machine).allocateTimestamps},
+	ReserveTimestamps:  {since: Version6, run: (*Machine).reserveTimestamps},
 	AdoptIDs:           {since: Version6, run: (*Machine).adoptIDs},
 
 	RegisterStore:  {run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.stores.Register) }},

@@ -30,6 +30,7 @@ type Machine struct {
 	// mu guards tables against readers. The applying goroutine reads them without it.
 	mu sync.RWMutex
 	tables
+	window window
 
 	reportCount atomic.Uint64
 	// publishedVersion is the tables' version, for other goroutines.
@@ -67,8 +68,8 @@ func New(logger *slog.Logger) *Machine {
 	return m
 }
 
-// Apply runs the entry at position, which may be empty. If explain is set it returns each
-// command's result, valid until the next call. An error means that the entry cannot be read, so
+// Apply runs the entry at position, which may be empty. explain says that this process proposed it, and
+// it then returns each command's result, valid until the next call. An error means that the entry cannot be read, so
 // the replica must stop.
 func (m *Machine) Apply(position uint64, entry []byte, explain bool) ([]Result, error) {
 	if len(entry) == 0 {
@@ -128,6 +129,7 @@ func (m *Machine) runOnTables(s rules.Step) (forMap bool) {
 		} else {
 			m.results[i] = m.run(s, c)
 		}
+		m.moveWindow(s, c, &m.results[i])
 		m.publishClosure()
 		m.mu.Unlock()
 	}

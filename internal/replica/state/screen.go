@@ -40,12 +40,12 @@ func Screen(request proto.Message) (err error) {
 	return err
 }
 
-// ScreenAllocation is Screen for the payload of AllocateIDs or AllocateTimestamps. It passes any other kind.
+// ScreenAllocation is Screen for the payload of a command that hands out numbers. It passes any other kind.
 func ScreenAllocation(kind Kind, payload []byte) (err error) {
 	switch kind {
 	case AllocateIDs:
 		_, err = counters.DecodeCount(payload, region.MaxIDs)
-	case AllocateTimestamps:
+	case AllocateTimestamps, ReserveTimestamps:
 		// A store may ask for none, in order to give what follows its session.
 		d := wire.Decode(payload)
 		if count, _ := d.Uint(), d.Uint(); count > 0 || !d.More() {

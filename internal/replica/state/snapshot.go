@@ -89,7 +89,7 @@ func (m *Machine) Restore(position uint64, r *bufio.Reader) error {
 	}
 	// The tables go first, because a watch takes the map's position as the tables' too.
 	m.mu.Lock()
-	m.tables = *restored
+	m.tables, m.window = *restored, window{}
 	m.publishClosure()
 	m.mu.Unlock()
 	m.publishedVersion.Store(uint32(restored.version))
