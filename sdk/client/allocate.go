@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
@@ -41,17 +42,35 @@ type allocator struct {
 	// marked says that the client has registered a folder, so that each request carries a mark too.
 	marked atomic.Bool
 
-	mu       sync.Mutex
-	waiting  []*allocation
+	mu      sync.Mutex
+	waiting []*allocation
+	// callers adds up those of waiting.
+	callers  int
 	inFlight bool
 }
 
+// deadlineShare is the part of the timeout by which the callers of one request may have begun apart. All have the last one's deadline.
+const deadlineShare = 32
+
+// allocation is one request, which its callers share. The allocator's lock guards it until it is sent.
 type allocation struct {
-	ctx          context.Context
-	count, first uint64
-	mark         region.Mark
-	done         chan error
+	call
+	opened  time.Time
+	callers int
+	total   uint64
+	mark    region.Mark
+
+	// answered is closed once first or err is set.
+	answered chan struct{}
+	first    uint64
+	err      error
+	// parties counts the callers that have yet to return, and the answer until it has come.
+	parties atomic.Int32
 }
+
+// crowded says that the next request is to wait until this one's callers have all woken. Those that call again can then
+// share it, where the first of them would have kept the others waiting for a round trip.
+func (r *allocation) crowded() bool { return r.callers > fewWaiters }
 
 func newIDAllocator(l *lane) *allocator {
 	return &allocator{lane: l, op: wire.OpIDs, most: region.MaxIDs}
@@ -76,75 +95,111 @@ func (a *allocator) awaitMark(ctx context.Context, count uint64, mark region.Mar
 }
 
 func (a *allocator) join(ctx context.Context, count uint64, mark region.Mark) (uint64, error) {
-	// Its time runs from now, and not from when its request leaves.
-	ctx, cancel := context.WithTimeout(ctx, a.lane.timeout)
-	defer cancel()
-	mine := &allocation{ctx: ctx, count: count, mark: mark, done: make(chan error, 1)}
-	a.mu.Lock()
-	if len(a.waiting) >= maxCalls {
-		a.mu.Unlock()
+	if ctx.Err() != nil {
+		return 0, a.lane.gaveUp(ctx)
+	}
+	r, offset, idle := a.board(count, mark)
+	if r == nil {
 		return 0, errTooManyCalls
 	}
-	a.waiting = append(a.waiting, mine)
-	idle := !a.inFlight
-	a.inFlight = true
-	a.mu.Unlock()
 	if idle {
 		a.sendNext()
 	}
+	defer a.leave(r)
 	select {
-	case err := <-mine.done:
-		return mine.first, err
+	case <-r.answered:
 	case <-ctx.Done():
+		a.withdraw(r)
 		return 0, a.lane.gaveUp(ctx)
+	}
+	switch {
+	case r.err != nil:
+		return 0, r.err
+	case r.first == 0 && count > 0:
+		return 0, ErrClusterClosed // It takes the mark, and hands out nothing.
+	default:
+		return r.first + offset, nil
+	}
+}
+
+// board adds a caller to a request that has yet to leave, unless too many wait. If the allocator was idle, the caller must send it.
+func (a *allocator) board(count uint64, mark region.Mark) (r *allocation, offset uint64, idle bool) {
+	now := time.Now()
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.callers >= maxCalls {
+		return nil, 0, false
+	}
+	if len(a.waiting) > 0 {
+		r = a.waiting[len(a.waiting)-1]
+	}
+	if r == nil || r.total+count > a.most || now.Sub(r.opened) > a.lane.timeout/deadlineShare {
+		r = &allocation{opened: now, answered: make(chan struct{})}
+		r.parties.Store(1)
+		a.waiting = append(a.waiting, r)
+	}
+	if mark.Compare(r.mark) > 0 {
+		r.mark = mark
+	}
+	offset, idle = r.total, !a.inFlight
+	r.total, r.callers, r.deadline = r.total+count, r.callers+1, now.Add(a.lane.timeout)
+	r.parties.Add(1)
+	a.callers, a.inFlight = a.callers+1, true
+	return r, offset, idle
+}
+
+// withdraw drops a request that has yet to leave, if this was its last caller.
+func (a *allocator) withdraw(r *allocation) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if i := slices.Index(a.waiting, r); i >= 0 {
+		if a.callers, r.callers = a.callers-1, r.callers-1; r.callers == 0 {
+			a.waiting = slices.Delete(a.waiting, i, i+1)
+		}
+	}
+}
+
+func (a *allocator) leave(r *allocation) {
+	if r.parties.Add(-1) == 0 && r.crowded() {
+		a.sendNext()
 	}
 }
 
 func (a *allocator) sendNext() {
-	batch, total := a.take()
-	if len(batch) == 0 {
+	r := a.take()
+	if r == nil {
 		return
 	}
-	request := wire.AppendUints(nil, total)
+	r.ctx, r.op, r.body = a.lane.life, a.op, wire.AppendUints(nil, r.total)
 	if session := a.session.Load(); session != 0 {
-		request = wire.AppendUints(request, session)
+		r.body = wire.AppendUints(r.body, session)
 	}
 	if a.marked.Load() {
-		mark := slices.MaxFunc(batch, func(a, b *allocation) int { return a.mark.Compare(b.mark) }).mark
-		request = wire.AppendUints(request, mark.Registration, mark.Saves)
+		r.body = wire.AppendUints(r.body, r.mark.Registration, r.mark.Saves)
 	}
-	a.lane.start(a.lane.life, a.op, request, func(body []byte, err error) {
+	r.done = func(body []byte, err error) {
 		d := wire.Decode(body)
-		next := d.Uint()
-		if err == nil {
-			err = refusal.Unavailable.If(d.Err())
+		if r.first, r.err = d.Uint(), err; err == nil {
+			r.err = refusal.Unavailable.If(d.Err())
 		}
-		for _, w := range batch {
-			switch {
-			case err != nil:
-				w.done <- err
-			case next == 0 && w.count > 0:
-				// A closed cluster takes the mark, and hands out nothing.
-				w.done <- ErrClusterClosed
-			default:
-				w.first, next = next, next+w.count
-				w.done <- nil
-			}
+		if r.crowded() {
+			go close(r.answered) // Waking them all would hold up other clients' answers.
+			a.leave(r)
+		} else {
+			a.sendNext()
+			close(r.answered)
 		}
-		a.sendNext()
-	})
+	}
+	a.lane.add(&r.call)
 }
 
-// take removes the callers that fit in one request. If there are none, the allocator is idle.
-func (a *allocator) take() (batch []*allocation, total uint64) {
+// take removes the next request. If there is none, the allocator is idle.
+func (a *allocator) take() (r *allocation) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	for len(a.waiting) > 0 && total+a.waiting[0].count <= a.most {
-		if w := a.waiting[0]; w.ctx.Err() == nil {
-			batch, total = append(batch, w), total+w.count
-		}
-		a.waiting = a.waiting[1:]
+	if a.inFlight = len(a.waiting) > 0; a.inFlight {
+		r = a.waiting[0]
+		a.waiting, a.callers = slices.Delete(a.waiting, 0, 1), a.callers-r.callers
 	}
-	a.inFlight = len(batch) > 0
-	return batch, total
+	return r
 }

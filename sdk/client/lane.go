@@ -156,7 +156,7 @@ func (l *lane) fail(c *call, err error) {
 
 func (l *lane) add(c *call) {
 	now := time.Now()
-	if c.lane, c.began = l, now; l.timeout > 0 {
+	if c.lane, c.began = l, now; l.timeout > 0 && c.deadline.IsZero() {
 		c.deadline = now.Add(l.timeout)
 		if sooner, limited := c.ctx.Deadline(); limited && sooner.Before(c.deadline) {
 			c.deadline = sooner
