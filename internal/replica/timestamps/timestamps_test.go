@@ -72,6 +72,8 @@ func start(t *testing.T) []*replica {
 	time.Sleep(5 * time.Second)
 	leader, _, _ := replicas[0].node.Leader()
 	replicas[0], replicas[leader-1] = replicas[leader-1], replicas[0]
+	_, err := replicas[0].Allocate(t.Context(), 1) // The first entry puts the newest version in force.
+	require.NoError(t, err)
 	return replicas
 }
 
@@ -126,6 +128,7 @@ func TestAThawedLeaderHandsOutNoOlderTimestamp(t *testing.T) {
 
 		_, _, leads := old.node.Leader()
 		require.True(t, leads, "as far as it knows")
+		require.NotZero(t, old.state.WindowLeft(wire.AppendUints(nil, 1), old.node.Stamp()))
 		stale, err := ask(old)
 		assert.ErrorIs(t, err, refusal.Unavailable, "it handed out %d after %d", stale, after)
 		time.Sleep(time.Second)
