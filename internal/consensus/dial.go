@@ -3,16 +3,11 @@ package consensus
 import (
 	"context"
 	"errors"
-	"fmt"
-	"net"
-	"sync"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"quarry.example/quarry/internal/transport/packets"
-	"quarry.example/quarry/internal/transport/wire"
-	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/server/internal/consensus/core"
 )
 
@@ -25,50 +20,7 @@ const (
 	// The backoff between dials doubles from minRedial to maxRedial.
 	minRedial = 10 * time.Millisecond
 	maxRedial = 200 * time.Millisecond
-	// A link drops messages while its queue is past either limit. Raft sends
-	// again what matters.
-	maxQueuedMessages = 4096
-	maxQueuedBytes    = 8 << 20
-	// writeBytes ends a write, so that a burst fits the buffer that is kept.
-	writeBytes = 64 << 10
 )
-
-// link is the connection on which this replica sends to another. It is kept
-// open even when there is nothing to say, since that is how a wiped replica
-// learns who it is.
-type link struct {
-	id      uint64
-	address string
-	end     context.CancelFunc
-	wake    wake.Signal
-	redial  wake.Signal
-	failure error // why it is down; guarded by the Node's lock
-
-	mu sync.Mutex
-	// conn is nil while it is down.
-	conn        net.Conn
-	takesProbes bool
-	queue       []core.Message
-	bytes       int // of the entries in queue
-}
-
-func (l *link) enqueue(m core.Message) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.conn != nil && (m.Probe == nil || l.takesProbes) && len(l.queue) < maxQueuedMessages && l.bytes < maxQueuedBytes {
-		for _, e := range m.Raft.GetEntries() {
-			l.bytes += len(e.GetData())
-		}
-		l.queue = append(l.queue, m)
-		l.wake.Raise()
-	}
-}
-
-func (l *link) setConnected(conn net.Conn, takesProbes bool) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.conn, l.takesProbes, l.queue, l.bytes = conn, takesProbes, nil, 0
-}
 
 // packetsTo is called by the core, and so under the Node's lock.
 func (n *Node) packetsTo(id uint64) packets.Count {
@@ -78,7 +30,10 @@ func (n *Node) packetsTo(id uint64) packets.Count {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return packets.Of(l.conn)
+	if l.conn == nil {
+		return packets.Count{}
+	}
+	return packets.Of(l.conn.conn)
 }
 
 func (n *Node) runLink(ctx context.Context, l *link) {
@@ -140,52 +95,6 @@ func (n *Node) helloTo(l *link, p purpose) (hello, bool) {
 	}
 	h := hello{Purpose: p, Greeting: n.core.Greeting(l.id)}
 	return h, h.To != h.From
-}
-
-// stream writes queued messages until the connection fails, and closes it.
-func (l *link) stream(ctx context.Context, c *peerConn, takesProbes bool, awaitPing func(*peerConn) error) error {
-	// Only pings come back. Without them a connection across a partition would
-	// sit out TCP's backoff long after the network had healed.
-	ctx, closed := context.WithCancelCause(ctx)
-	var reader sync.WaitGroup
-	reader.Go(func() {
-		var err error
-		for err == nil {
-			err = awaitPing(c)
-		}
-		closed(fmt.Errorf("the connection ended: %w", err))
-		c.close()
-	})
-	defer reader.Wait()
-	defer c.close()
-	l.setConnected(c.conn, takesProbes)
-	defer l.setConnected(nil, false)
-	var batch []core.Message
-	var buffer []byte
-	for {
-		select {
-		case <-l.wake:
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		}
-		clear(batch)
-		l.mu.Lock()
-		batch, l.queue, l.bytes = l.queue, batch[:0], 0
-		l.mu.Unlock()
-		for i, m := range batch {
-			var err error
-			if buffer, err = appendMessage(buffer, m); err != nil {
-				return err
-			}
-			if len(buffer) < writeBytes && i+1 < len(batch) {
-				continue
-			}
-			if _, err := c.Write(buffer); err != nil {
-				return err
-			}
-			buffer = wire.Recycle(buffer)
-		}
-	}
 }
 
 // connect dials a replica and does the handshake. The connection ends with ctx.

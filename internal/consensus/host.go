@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -18,8 +19,8 @@ import (
 type host Node
 
 func (h *host) Send(m core.Message) {
-	if l := h.links[m.To]; l != nil {
-		l.enqueue(m)
+	if l := h.links[m.To]; l != nil && l.enqueue(m) && !slices.Contains(h.unflushed, l) {
+		h.unflushed = append(h.unflushed, l)
 	}
 }
 

@@ -53,6 +53,8 @@ type Node struct {
 	core     *core.Core
 	links    map[uint64]*link
 	versions versions
+	// unflushed are the links that the present event has given messages.
+	unflushed []*link
 	// votersVersion is that of the membership which the clock has.
 	votersVersion uint64
 
@@ -116,7 +118,7 @@ func open(config Config, app Application, folder disk.Folder) (*Node, error) {
 // do runs an event in the core, or returns ErrStopped.
 func (n *Node) do(event func()) error {
 	n.mu.Lock()
-	defer n.mu.Unlock()
+	defer n.unlockAndSend()
 	if err := n.core.Do(event); err != nil {
 		return ErrStopped
 	}
@@ -141,6 +143,15 @@ func (n *Node) do(event func()) error {
 		n.propose.Raise()
 	}
 	return nil
+}
+
+func (n *Node) unlockAndSend() {
+	links := append(make([]*link, 0, 8), n.unflushed...)
+	n.unflushed = n.unflushed[:0]
+	n.mu.Unlock()
+	for _, l := range links {
+		l.flush()
+	}
 }
 
 // notify runs an event that no longer matters once the core has stopped.

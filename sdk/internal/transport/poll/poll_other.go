@@ -15,12 +15,15 @@ var (
 	Background = new(Loop)
 )
 
+// Awaited does nothing.
+func (*Loop) Awaited() {}
+
 type polled struct{}
 
 func (*Socket) join(*Loop) error              { return nil }
 func (s *Socket) close() error                { return s.TCPConn.Close() }
 func (*Socket) writeSome([]byte) (int, error) { return 0, nil }
-func (s *Socket) writeAll(p []byte)           { _, _ = s.TCPConn.Write(p) }
+func (s *Socket) writeAll(p []byte)           { s.writeWaiting(p) }
 
 func (s *Socket) Read(p []byte) (int, error) { return s.readWaiting(p) }
 

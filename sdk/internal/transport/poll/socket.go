@@ -37,12 +37,15 @@ type Socket struct {
 	drained atomic.Pointer[chan struct{}]
 }
 
-// SocketOf returns the Socket beneath conn, which must have one.
+// SocketOf returns the Socket beneath conn, or nil.
 func SocketOf(conn net.Conn) *Socket {
 	if secured, ok := conn.(*tls.Conn); ok {
 		conn = secured.NetConn()
 	}
-	return conn.(interface{ socket() *Socket }).socket()
+	if over, ok := conn.(interface{ socket() *Socket }); ok {
+		return over.socket()
+	}
+	return nil
 }
 
 func (s *Socket) socket() *Socket { return s }
@@ -60,6 +63,16 @@ func (s *Socket) Close() error {
 func (s *Socket) Adopt(loop *Loop, owe func(bytes int)) error {
 	s.owe = owe
 	return s.join(loop)
+}
+
+// NeverWait has Write behave as after Adopt, on a socket that stays with Go's own poller.
+func (s *Socket) NeverWait() { s.owe = func(int) {} }
+
+// writeWaiting writes through Go's own poller. Nothing may follow a write that its deadline has cut short.
+func (s *Socket) writeWaiting(p []byte) {
+	if _, err := s.TCPConn.Write(p); err != nil {
+		_ = s.TCPConn.Close()
+	}
 }
 
 // readWaiting reads through Go's own poller.

@@ -162,7 +162,22 @@ func (s *Socket) use(call uintptr, p []byte) (int, error) {
 	if s.closed {
 		return 0, net.ErrClosed
 	}
-	n, _, errno := unix.RawSyscall6(call, uintptr(s.fd), uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)), unix.MSG_NOSIGNAL, 0, 0)
+	if s.loop.Load() == nil {
+		return s.useUnadopted(call, p)
+	}
+	return transfer(call, uintptr(s.fd), p)
+}
+
+func (s *Socket) useUnadopted(call uintptr, p []byte) (n int, failure error) {
+	raw, err := s.SyscallConn()
+	if err == nil {
+		err = raw.Control(func(fd uintptr) { n, failure = transfer(call, fd, p) })
+	}
+	return n, cmp.Or(err, failure)
+}
+
+func transfer(call, fd uintptr, p []byte) (int, error) {
+	n, _, errno := unix.RawSyscall6(call, fd, uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)), unix.MSG_NOSIGNAL, 0, 0)
 	if errno != 0 {
 		return 0, errno
 	}
@@ -179,6 +194,10 @@ func (s *Socket) writeSome(p []byte) (int, error) {
 }
 
 func (s *Socket) writeAll(p []byte) {
+	if s.loop.Load() == nil {
+		s.writeWaiting(p)
+		return
+	}
 	for {
 		n, err := s.writeSome(p)
 		if n == len(p) || err != nil {
