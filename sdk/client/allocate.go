@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"quarry.example/quarry/internal/transport/poll"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
@@ -178,6 +179,7 @@ func (a *allocator) sendNext() {
 		r.body = wire.AppendUints(r.body, r.mark.Registration, r.mark.Saves)
 	}
 	r.done = func(body []byte, err error) {
+		poll.Main.Awaited()
 		d := wire.Decode(body)
 		if r.first, r.err = d.Uint(), err; err == nil {
 			r.err = refusal.Unavailable.If(d.Err())

@@ -11,9 +11,11 @@ import (
 )
 
 const (
-	// cadence is the least time between two sweeps of a loop that has more than one thing to do in each.
-	// It is added to a message's wait at most once at each end. See journal/event-loop.md.
-	cadence = 500 * time.Microsecond
+	// cadence is the least time between two sweeps of a loop that has fullLoad things to do in a second, or more. With fewer
+	// it rests for so much less. That is added to a message's wait at most once at each end. See journal/event-loop.md.
+	cadence, fullLoad = 500 * time.Microsecond, 100_000
+	// loadPeriod is about how far back a loop's load is averaged.
+	loadPeriod = 10 * time.Millisecond
 	// A goroutine that spends from one to two reliefPeriods on one sweep is relieved by another, so
 	// a callback that waits holds up only its own socket.
 	reliefPeriod = 4 * time.Millisecond
@@ -46,6 +48,8 @@ type Loop struct {
 	sweeping bool
 	began    time.Duration
 	done     int
+	// load is how many it did in a second, lately.
+	load float64
 	// alarm is when a loop that waits will wake by itself, and resting says that nothing may wake it sooner.
 	alarm   time.Duration
 	resting bool
@@ -154,15 +158,25 @@ func (l *Loop) run(keeper int) {
 	}
 }
 
+// Awaited says that the present turn serves a sender which does nothing until it is answered. A rest would only
+// slow such a one down, so its turn counts towards none.
+func (l *Loop) Awaited() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.done = max(l.done-1, 0)
+}
+
 // wait releases the lock until the next sweep is due. A lone request is answered at once, so
 // only a loop that has had several things to do rests.
 func (l *Loop) wait() {
+	l.load += float64(l.done) / loadPeriod.Seconds()
 	if len(l.later) > 0 || l.kernel.overflowed() {
 		return
 	}
-	l.sweeping, l.resting, l.alarm = false, l.done > 1, never
+	rested := l.began + time.Duration(float64(cadence)*min(l.load/fullLoad, 1))
+	l.sweeping, l.resting, l.alarm = false, l.done > 1 && rested > clock(), never
 	if l.resting {
-		l.alarm = l.began + cadence
+		l.alarm = rested
 	} else if len(l.timers) > 0 {
 		l.alarm = l.timers[0].at
 	}
@@ -176,7 +190,9 @@ func (l *Loop) wait() {
 }
 
 func (l *Loop) beginSweep() {
-	l.sweeping, l.began, l.done = true, clock(), 0
+	now := clock()
+	l.load *= math.Exp(float64(l.began-now) / float64(loadPeriod))
+	l.sweeping, l.began, l.done = true, now, 0
 	for _, event := range l.kernel.collect() {
 		if s := l.byFD[event.Fd]; s != nil {
 			if event.Events&^(unix.EPOLLIN|unix.EPOLLOUT) != 0 {
