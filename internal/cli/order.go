@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -46,8 +47,8 @@ func (cmd *orderListCmd) Run(ctx context.Context, env *Env) error {
 			defer fmt.Fprintf(env.Stderr, "There are %s in all: --limit 0 lists them.\n", count(uint64(len(orders))))
 			orders = orders[:cmd.Limit]
 		}
-		return printRows(env, "ORDER\tREGION\tSTORE\tSTEP\tADDED\tSTATE", orders, orderResult, func(w io.Writer, o *client.Order) {
-			fmt.Fprintf(w, "%d\t%d\t%d\t%s\t%s\t%s\n", o.ID, o.Region.ID, o.Store, describeStep(o), ago(o.Added), describeOutcome(o))
+		return printRows(env, "ORDER\tREGION\tSTORE\tSTEP\tPURPOSE\tADDED\tSTATE", orders, orderResult, func(w io.Writer, o *client.Order) {
+			fmt.Fprintf(w, "%d\t%d\t%d\t%s\t%s\t%s\t%s\n", o.ID, o.Region.ID, o.Store, describeStep(o), text(cmp.Or(o.Purpose, "-")), ago(o.Added), describeOutcome(o))
 		})
 	})
 }
@@ -63,7 +64,7 @@ func orderResult(o *client.Order) any {
 	}
 	return map[string]any{
 		"id": jsonID(o.ID), "region": jsonID(o.Region.ID), "other": jsonID(o.Other.ID), "store": jsonID(o.Store), "steps": steps, "step": o.Index,
-		"added": o.Added.UTC(), "cancelled": o.Cancelled, "outcome": o.Outcome.String(), "detail": o.Detail,
+		"added": o.Added.UTC(), "cancelled": o.Cancelled, "outcome": o.Outcome.String(), "detail": o.Detail, "purpose": o.Purpose,
 	}
 }
 

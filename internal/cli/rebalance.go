@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -19,21 +18,14 @@ import (
 type rebalanceCmd struct {
 	clusterFlags
 	rangeFlags
-	Peers      uint          `placeholder:"N" help:"How many peers each region should have. Default: as many as most have, but none loses one."`
-	Spread     []string      `placeholder:"LABEL" help:"Spread each region's peers over the values of these labels, the widest first, or with \"\" over none. Default: zone, if any store has one."`
-	Tolerance  float64       `default:"5" placeholder:"PERCENT" help:"How far a store may stay from the mean. Default: 5."`
-	Silence    time.Duration `default:"5m" positive:"" help:"Replace the peers of a store that has been down for this long."`
-	MaxLost    float64       `default:"10" placeholder:"PERCENT" help:"Hold those repairs back while more of the stores are down. Default: 10."`
-	SplitAbove anySize       `default:"1GiB" placeholder:"SIZE" help:"Split larger regions; 0 splits none. Default: 1GiB."`
-	MergeBelow anySize       `default:"16MiB" placeholder:"SIZE" help:"Merge neighbours that are smaller together; 0 merges none. Default: 16MiB."`
-	Drain      []uint64      `placeholder:"STORE" positive:"" help:"Plan only to empty these stores. \"quarry store drain\" marks one for every plan."`
-	MaxMoves   int           `default:"100000" positive:"" help:"End the plan at this many moves."`
-	Why        uint64        `placeholder:"REGION" env:"-" help:"Only say what is planned for this region, or why nothing is."`
+	Peers  uint     `placeholder:"N" help:"How many peers each region should have where no rule says. Default: as many as most have, but none loses one."`
+	Spread []string `placeholder:"LABEL" help:"Where no rule says, spread each region's peers over the values of these labels, the widest first, or with \"\" over none. Default: zone, if any store has one."`
+	Drain  []uint64 `placeholder:"STORE" positive:"" help:"Plan only to empty these stores. \"quarry store drain\" marks one for every plan."`
+	Why    uint64   `placeholder:"REGION" env:"-" help:"Only say what is planned for this region, or why nothing is."`
 
-	Apply       bool    `help:"Carry the plan out."`
-	KeepRunning bool    `help:"With --apply: go on planning and carrying out, until stopped."`
-	Rate        float64 `default:"200" help:"Most moves a second."`
-	StoreLimit  anySize `default:"1GiB" placeholder:"SIZE" help:"Most that one store may be sending or receiving at once. Default: 1GiB."`
+	Apply       bool `help:"Carry the plan out."`
+	KeepRunning bool `help:"With --apply: go on planning and carrying out, until stopped."`
+	settingFlags
 }
 
 // anySize is a byteSize with no lower limit.
@@ -50,12 +42,6 @@ func (b *anySize) UnmarshalText(typed []byte) error {
 
 func (cmd *rebalanceCmd) Validate() error {
 	switch {
-	case !(cmd.Tolerance >= 0 && cmd.Tolerance <= 100):
-		return errors.New("--tolerance is a percentage, from 0 to 100")
-	case !(cmd.MaxLost >= 0 && cmd.MaxLost <= 100):
-		return errors.New("--max-lost is a percentage, from 0 to 100")
-	case !(cmd.Rate > 0):
-		return errors.New("--rate must be above 0")
 	case cmd.Peers >= region.MaxPeers:
 		return fmt.Errorf("--peers is at most %d, since a move takes one more", region.MaxPeers-1)
 	case cmd.KeepRunning && !cmd.Apply:
@@ -63,7 +49,7 @@ func (cmd *rebalanceCmd) Validate() error {
 	case cmd.Why != 0 && cmd.Apply:
 		return errors.New("--why changes nothing, so leave out --apply")
 	default:
-		return nil
+		return cmd.settings().Validate()
 	}
 }
 
@@ -72,17 +58,10 @@ func (cmd *rebalanceCmd) Run(ctx context.Context, env *Env) error {
 	if err != nil {
 		return err
 	}
-	for i, label := range cmd.Spread {
-		cmd.Spread[i] = strings.TrimSpace(label)
-	}
-	options := rebalance.Options{
-		Range: keys, Drain: cmd.Drain, Peers: int(cmd.Peers), Spread: cmd.Spread, Tolerance: cmd.Tolerance / 100, LostAfter: cmd.Silence, MaxLost: cmd.MaxLost / 100,
-		SplitAbove: uint64(cmd.SplitAbove), MergeBelow: uint64(cmd.MergeBelow), MaxMoves: cmd.MaxMoves,
-	}
-	limits := rebalance.Limits{StoreBytes: uint64(cmd.StoreLimit), PerSecond: cmd.Rate}
+	options := rebalance.Options{Range: keys, Drain: cmd.Drain, Peers: int(cmd.Peers), Spread: trimmed(cmd.Spread), Given: new(cmd.settings())}
 	return cmd.withClient(env, func(c *client.Client) error {
 		if cmd.KeepRunning {
-			return rebalance.Run(ctx, c, options, limits, env.Logger)
+			return rebalance.Run(ctx, c, options, env.Logger)
 		}
 		plan, err := rebalance.Make(ctx, c, options)
 		if err != nil {
@@ -95,7 +74,7 @@ func (cmd *rebalanceCmd) Run(ctx context.Context, env *Env) error {
 			return err
 		}
 		if len(plan.Moves)+len(plan.Stuck) > 0 {
-			err = applyPlan(ctx, env, c, plan, limits)
+			err = applyPlan(ctx, env, c, plan)
 		}
 		for _, b := range plan.DrainBlocked {
 			err = errors.Join(err, fmt.Errorf("a drain is held up by %s, such as %d, where %s", plural(b.Regions, "region"), b.Example, b.Obstacle))
@@ -104,11 +83,11 @@ func (cmd *rebalanceCmd) Run(ctx context.Context, env *Env) error {
 	})
 }
 
-func applyPlan(ctx context.Context, env *Env, c *client.Client, plan *rebalance.Plan, limits rebalance.Limits) error {
+func applyPlan(ctx context.Context, env *Env, c *client.Client, plan *rebalance.Plan) error {
 	bar := progressbar.NewOptions(len(plan.Moves), progressbar.OptionSetWriter(env.Stderr), progressbar.OptionSetVisibility(!env.JSON && len(plan.Moves) > 0),
 		progressbar.OptionSetDescription("Moving"), progressbar.OptionShowCount(), progressbar.OptionThrottle(200*time.Millisecond),
 		progressbar.OptionOnCompletion(func() { fmt.Fprintln(env.Stderr) }))
-	outcome, err := rebalance.Apply(ctx, c, plan, limits, func(o rebalance.Outcome) { _ = bar.Set64(int64(o.Moved + o.Skipped + o.Declined)) })
+	outcome, err := rebalance.Apply(ctx, c, plan, plan.Limits, func(o rebalance.Outcome) { _ = bar.Set64(int64(o.Moved + o.Skipped + o.Declined)) })
 	if err != nil || outcome.Left > 0 {
 		fmt.Fprintln(env.Stderr)
 	}
@@ -116,7 +95,7 @@ func applyPlan(ctx context.Context, env *Env, c *client.Client, plan *rebalance.
 		err = errors.Join(err, fmt.Errorf("%s could not be made; the last cause: %s", plural(outcome.Declined, "move"), text(outcome.Cause)))
 	}
 	if outcome.Left > 0 {
-		err = errors.Join(err, fmt.Errorf("a store came, went or was marked, with %s left: run the command again", plural(outcome.Left, "move")))
+		err = errors.Join(err, fmt.Errorf("a store came, went or was marked, or a rule or setting changed, with %s left: run the command again", plural(outcome.Left, "move")))
 	}
 	result := map[string]uint64{"moved": outcome.Moved, "moved_bytes": outcome.MovedBytes, "skipped": outcome.Skipped, "declined": outcome.Declined, "left": outcome.Left}
 	return errors.Join(err, env.Print(result, func(w io.Writer) {

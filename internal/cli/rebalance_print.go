@@ -71,8 +71,14 @@ func planResult(plan *rebalance.Plan, ranges []region.Range) map[string]any {
 }
 
 func (cmd *rebalanceCmd) describe(w io.Writer, plan *rebalance.Plan, ranges []region.Range) {
+	peers := plural(uint64(plan.Peers), "peer")
+	if plan.Rules > 0 && plan.Peers == 0 {
+		peers = "the peers that its rule asks for"
+	} else if plan.Rules > 0 {
+		peers += ", unless a rule says otherwise"
+	}
 	fmt.Fprintf(w, "The range holds %s in %s, on %s. Each is to have %s.\n\n",
-		humanize.IBytes(plan.Bytes), plural(plan.Regions, "region"), plural(uint64(len(plan.Stores)), "store"), plural(uint64(plan.Peers), "peer"))
+		humanize.IBytes(plan.Bytes), plural(plan.Regions, "region"), plural(uint64(len(plan.Stores)), "store"), peers)
 	describeStores(w, plan.Stores)
 	for _, b := range plan.Blocked {
 		fmt.Fprintf(w, "\nHeld up: %s, such as %d, where %s.\n", plural(b.Regions, "region"), b.Example, b.Obstacle)

@@ -50,10 +50,13 @@ type commands struct {
 
 	Status      statusCmd      `cmd:"" group:"operate" help:"Show the servers, who leads, and what is wrong."`
 	Member      memberCmd      `cmd:"" group:"operate" help:"List, add, remove, replace or move replicas, or hand over the leadership."`
-	Store       storeCmd       `cmd:"" group:"operate" help:"Label, drain or remove a store."`
+	Store       storeCmd       `cmd:"" group:"operate" help:"Label, cordon, drain or remove a store."`
 	Order       orderCmd       `cmd:"" group:"operate" help:"Tell stores to split, merge or move a region, or list what they have been told."`
 	Dismiss     dismissCmd     `cmd:"" group:"operate" help:"Forget a feed server that is gone for good."`
 	Rebalance   rebalanceCmd   `cmd:"" group:"operate" help:"Plan the moves that repair, drain and even out the stores, and carry them out."`
+	Planner     plannerCmd     `cmd:"" group:"operate" help:"Show the planners that keep running, or save their settings."`
+	Rule        ruleCmd        `cmd:"" group:"operate" help:"Say how many peers a range has, and where they and its leaders belong."`
+	Scatter     scatterCmd     `cmd:"" group:"operate" help:"Split a range ahead of an import, and deal its regions out to the stores."`
 	Survey      surveyCmd      `cmd:"" group:"operate" help:"Ask every store what it holds, to open a restored cluster or to make lost keys anew."`
 	ResetRange  resetRangeCmd  `cmd:"" group:"operate" help:"Make the map forget a range that a wrong report took, so that its true owners get back in."`
 	Backup      backupCmd      `cmd:"" group:"operate" help:"Save a consistent copy of a running cluster to a file."`

@@ -7,12 +7,15 @@ import (
 	"strings"
 
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/server/internal/ops/rebalance"
 )
 
 type storeCmd struct {
-	Label  storeLabelCmd  `cmd:"" help:"Set or delete labels of a store, until it next starts."`
-	Drain  storeDrainCmd  `cmd:"" help:"Mark a store as one that \"quarry rebalance\" is to empty."`
-	Remove storeRemoveCmd `cmd:"" help:"Remove for good a store that has been drained, or give up one that is down."`
+	Label    storeLabelCmd    `cmd:"" help:"Set or delete labels of a store, until it next starts."`
+	Cordon   storeCordonCmd   `cmd:"" help:"Move a store's leaders away and give it nothing new, and wait until it can be stopped."`
+	Uncordon storeUncordonCmd `cmd:"" help:"Let a store lead and take regions again."`
+	Drain    storeDrainCmd    `cmd:"" help:"Mark a store as one that \"quarry rebalance\" is to empty."`
+	Remove   storeRemoveCmd   `cmd:"" help:"Remove for good a store that has been drained, or give up one that is down."`
 }
 
 type storeArgument struct {
@@ -47,6 +50,36 @@ func (cmd *storeLabelCmd) Run(ctx context.Context, env *Env) error {
 		}
 		return c.ChangeStoreLabels(ctx, id, labels)
 	}, "has its new labels")
+}
+
+type storeCordonCmd struct {
+	storeArgument
+	waitFlags
+	NoWait bool `env:"-" help:"Only save the cordon, and leave the rest to a running planner."`
+}
+
+func (cmd *storeCordonCmd) Run(ctx context.Context, env *Env) error {
+	if cmd.NoWait {
+		return cmd.change(ctx, env, (*client.Client).CordonStore, "is cordoned")
+	}
+	return cmd.change(ctx, env, func(c *client.Client, ctx context.Context, id uint64) error {
+		if err := c.CordonStore(ctx, id); err != nil {
+			return err
+		}
+		err := cmd.await(ctx, env, func(ctx context.Context, waiting func(string)) error {
+			return rebalance.AwaitCordon(ctx, c, id, waiting)
+		})
+		if err != nil {
+			return fmt.Errorf("store %d was cordoned, but is not ready to be stopped: %w", id, err)
+		}
+		return nil
+	}, `is cordoned, leads nothing, and can be stopped. "quarry store uncordon" ends that`)
+}
+
+type storeUncordonCmd struct{ storeArgument }
+
+func (cmd *storeUncordonCmd) Run(ctx context.Context, env *Env) error {
+	return cmd.change(ctx, env, (*client.Client).UncordonStore, "leads and takes regions again")
 }
 
 type storeDrainCmd struct {

@@ -79,6 +79,9 @@ func describeState(s *client.Store) string {
 	if s.Draining {
 		state += ",draining"
 	}
+	if s.Cordoned {
+		state += ",cordoned"
+	}
 	if s.Unowned {
 		state += ",unowned"
 	}

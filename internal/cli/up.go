@@ -22,6 +22,7 @@ type upCmd struct {
 	Keep        string     `type:"path" placeholder:"FOLDER" help:"Keep data and logs here, and restart from them next time. Default: a temporary folder."`
 	Replicas    uint8      `default:"3" positive:"" help:"Metadata replicas."`
 	FeedServers uint8      `default:"2" help:"Feed servers."`
+	Planners    uint8      `default:"1" help:"Planners, of which all but one stand by. With 0, regions move only when you say so."`
 	Host        netip.Addr `default:"127.0.0.1" help:"The loopback address to listen on. Another one, such as 127.0.0.2, keeps two clusters apart."`
 	Secure      bool       `help:"Use mutual TLS, with certificates made on the spot."`
 }
@@ -73,7 +74,15 @@ func (cmd *upCmd) run(ctx context.Context, env *Env, dir string) error {
 		feeds = append(feeds, feed.Addr)
 	}
 	err = sim.Demo(cluster.Context(), cluster, sim.DemoConfig{Dir: dir, Load: cmd.Demo},
-		func() { printWelcome(env, cluster, feeds) },
+		func() {
+			// They start only now, or they would even out a map that is half reported.
+			for range cmd.Planners {
+				if _, err := cluster.StartPlanner(); err != nil {
+					fmt.Fprintln(env.Stderr, err)
+				}
+			}
+			printWelcome(env, cluster, feeds)
+		},
 		func(line string) { fmt.Fprintln(env.Stderr, line) })
 	return cmp.Or(context.Cause(cluster.Context()), err)
 }
@@ -87,7 +96,11 @@ func printWelcome(env *Env, cluster *localcluster.Cluster, feeds []string) {
 	_ = env.Print(result, func(w io.Writer) {
 		fmt.Fprintln(w)
 		for _, p := range cluster.Processes() {
-			fmt.Fprintf(w, "  %s\t%s\tprocess %d\n", p.Name, p.Addr, p.PID())
+			address := p.Addr
+			if p.Role == localcluster.RolePlanner {
+				address = "-"
+			}
+			fmt.Fprintf(w, "  %s\t%s\tprocess %d\n", p.Name, address, p.PID())
 		}
 		fmt.Fprintf(w, "\nThe cluster is up, until Ctrl-C. Its dashboard is at %s\nTry these in another terminal:\n\n", dashboard)
 		if !strings.HasPrefix(usualEndpoints, endpoints) && !strings.HasPrefix(endpoints, usualEndpoints) {

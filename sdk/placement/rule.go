@@ -40,8 +40,8 @@ type Rule struct {
 	Spread []string
 	// Leaders chooses the stores that lead, when one of them can.
 	Leaders Selector
-	// NoMerge keeps planners from merging regions, and Scatter has them give stores equal numbers of regions, whatever their
-	// sizes. No narrower rule lifts either.
+	// NoMerge keeps planners from merging regions, and Scatter also has them give stores equal numbers of regions, whatever
+	// their sizes. No narrower rule lifts either.
 	NoMerge, Scatter bool
 	// TTL is for how much longer the rule holds, in the cluster's uptime. 0 is for good.
 	TTL time.Duration

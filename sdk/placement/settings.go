@@ -23,6 +23,8 @@ type Settings struct {
 	Rate *float64
 	// StoreLimit is the most bytes that one store may be sending or receiving.
 	StoreLimit *uint64
+	// HotAbove is how many requests a second a store must serve before load is moved off it. 0 is never.
+	HotAbove *uint64
 }
 
 // Or returns s, with other's in place of those that are not set.
@@ -30,6 +32,7 @@ func (s Settings) Or(other Settings) Settings {
 	return Settings{
 		cmp.Or(s.Tolerance, other.Tolerance), cmp.Or(s.Silence, other.Silence), cmp.Or(s.MaxLost, other.MaxLost), cmp.Or(s.SplitAbove, other.SplitAbove),
 		cmp.Or(s.MergeBelow, other.MergeBelow), cmp.Or(s.MaxMoves, other.MaxMoves), cmp.Or(s.Rate, other.Rate), cmp.Or(s.StoreLimit, other.StoreLimit),
+		cmp.Or(s.HotAbove, other.HotAbove),
 	}
 }
 
@@ -37,7 +40,7 @@ func (s Settings) Or(other Settings) Settings {
 func (s Settings) OrDefaults() Settings {
 	return s.Or(Settings{
 		Tolerance: new(5.0), Silence: new(5 * time.Minute), MaxLost: new(10.0), SplitAbove: new(uint64(1 << 30)), MergeBelow: new(uint64(16 << 20)),
-		MaxMoves: new(uint32(100_000)), Rate: new(200.0), StoreLimit: new(uint64(1 << 30)),
+		MaxMoves: new(uint32(100_000)), Rate: new(200.0), StoreLimit: new(uint64(1 << 30)), HotAbove: new(uint64(100)),
 	})
 }
 

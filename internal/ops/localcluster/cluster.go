@@ -30,6 +30,7 @@ const (
 	RoleMeta      = "meta"
 	RoleFeed      = "feed"
 	RoleGateway   = "gateway"
+	RolePlanner   = "planner"
 	RoleStoreHost = "store_host"
 	RoleLoad      = "load"
 )
@@ -50,6 +51,7 @@ var kinds = map[string]struct {
 	RoleMeta:      {security.Replica, 7400, 7480},
 	RoleFeed:      {security.Feed, 7500, 7580},
 	RoleGateway:   {security.Gateway, 7300, 7380},
+	RolePlanner:   {security.Admin, 0, 0},
 	RoleStoreHost: {security.Store, 7600, 0},
 	RoleLoad:      {security.Admin, 0, 0},
 }
@@ -209,6 +211,13 @@ func (c *Cluster) StartFeed() (*Process, error) {
 func (c *Cluster) StartGateway() (*Process, error) {
 	return c.startServer(Spec{Role: RoleGateway, Args: func(p *Process) []string {
 		return []string{"gateway", "--listen", p.Addr, "--http", p.HTTPAddr, "--endpoints", strings.Join(c.Endpoints(), ",")}
+	}})
+}
+
+// StartPlanner starts a planner that keeps running.
+func (c *Cluster) StartPlanner() (*Process, error) {
+	return c.Spawn(Spec{Role: RolePlanner, Args: func(*Process) []string {
+		return []string{"rebalance", "--apply", "--keep-running", "--timeout=10s", "--endpoints", strings.Join(c.Endpoints(), ",")}
 	}})
 }
 

@@ -129,7 +129,7 @@ func (p *Process) reap(cmd *exec.Cmd, run *life) {
 	onStopped, code := p.cluster.config.OnStopped, cmd.ProcessState.ExitCode()
 	switch {
 	case run.expected:
-	case onStopped != nil && code <= 0 && (p.Role == RoleMeta || p.Role == RoleFeed):
+	case onStopped != nil && code <= 0 && (p.Role == RoleMeta || p.Role == RoleFeed || p.Role == RolePlanner):
 		go onStopped(p)
 	case code != 0:
 		p.cluster.fail(fmt.Errorf("%s ended by itself (%s):\n%s", p.Name, cmd.ProcessState, p.LogTail()))

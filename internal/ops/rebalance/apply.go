@@ -40,7 +40,7 @@ type Outcome struct {
 	Skipped, Declined uint64
 	// Cause is that of the last one refused.
 	Cause string
-	// Left counts those that had not ended when a store came, went or was marked. The next plan allows for that.
+	// Left counts those that had not ended when a store came, went or was marked, or the rules or settings changed. The next plan allows for that.
 	Left uint64
 }
 
@@ -81,18 +81,18 @@ func (a *applier) run(ctx context.Context, progress func(Outcome)) (Outcome, err
 	if err := a.cancel(ctx, a.plan.Stuck); err != nil {
 		return a.Outcome, err
 	}
-	for rounds := time.Tick(round); len(a.queue)+len(a.ours) > 0; {
+	for rounds, first := time.Tick(round), true; len(a.queue)+len(a.ours) > 0; first = false {
 		// The orders come first, so that the copy of one which ends meanwhile is not missed in both.
 		pending, err := a.client.Orders(ctx)
-		var stores []client.Store
+		fits := false
 		if err == nil {
-			stores, err = a.client.Stores(ctx)
+			// A plan has one round whatever has become of the rules, or frequent changes would stop repairs.
+			fits, err = a.look(ctx, !first)
 		}
-		if err != nil || !a.plan.Fits(stores) {
+		if !fits {
 			a.Left = uint64(len(a.queue) + len(a.ours))
 			return a.Outcome, err
 		}
-		a.roster = newRoster(stores)
 		if err := a.step(ctx, plainOrders(pending)); err != nil {
 			return a.Outcome, err
 		}
@@ -106,9 +106,22 @@ func (a *applier) run(ctx context.Context, progress func(Outcome)) (Outcome, err
 	return a.Outcome, nil
 }
 
+// look reads the stores, and says whether they, and if asked the rules and settings, are as they were when the plan was made.
+func (a *applier) look(ctx context.Context, atRules bool) (fits bool, _ error) {
+	stores, err := a.client.Stores(ctx)
+	if err != nil {
+		return false, err
+	}
+	if a.roster = newRoster(stores); !atRules {
+		return a.plan.Fits(stores), nil
+	}
+	planners, err := a.client.Planners(ctx)
+	return err == nil && planners.Revision == a.plan.basis.Revision && a.plan.Fits(stores), err
+}
+
 func (a *applier) cancel(ctx context.Context, orders []uint64) error {
 	for _, id := range orders {
-		if err := a.client.CancelOrder(ctx, id); err != nil && !errors.Is(err, client.ErrNotFound) {
+		if err := a.client.CancelPlannedOrder(ctx, a.plan.basis, id); err != nil && !errors.Is(err, client.ErrNotFound) {
 			return err
 		}
 	}
@@ -118,7 +131,8 @@ func (a *applier) cancel(ctx context.Context, orders []uint64) error {
 // Fits says whether the stores are as they were when the plan was made.
 func (p *Plan) Fits(stores []client.Store) bool {
 	return slices.EqualFunc(p.Stores, stores, func(a Store, b client.Store) bool {
-		return a.ID == b.ID && a.TakesOrders == b.TakesOrders && (a.Down == b.Down || !a.TakesOrders) && a.Draining == b.Draining && maps.Equal(a.Labels, b.Labels)
+		return a.ID == b.ID && a.TakesOrders == b.TakesOrders && (a.Down == b.Down || !a.TakesOrders) &&
+			a.Draining == b.Draining && a.Cordoned == b.Cordoned && maps.Equal(a.Labels, b.Labels)
 	})
 }
 
@@ -261,7 +275,7 @@ func (a *applier) order(ctx context.Context, moves []*Move) error {
 			a.Skipped++
 		}
 	}
-	added, err := a.client.AddOrders(ctx, orders)
+	added, err := a.client.AddPlannedOrders(ctx, a.plan.basis, orders)
 	for i, answer := range added {
 		switch m := ordered[i]; {
 		case answer.Err == nil:

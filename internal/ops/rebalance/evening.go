@@ -25,10 +25,17 @@ type band struct {
 	of          func(place) int64
 }
 
-func (p *planner) bandOf(of func(place) int64) *band {
+// heldBand is for the bytes that stores hold, as if all had the mean capacity. Leading takes no room, so ledBand is for plain bytes.
+func (p *planner) heldBand() *band {
+	return p.bandOf(p.heldBy, func(store place) int64 { return p.loads[store].held })
+}
+
+func (p *planner) ledBand() *band { return p.bandOf(p.ledBy, p.ledBy) }
+
+func (p *planner) bandOf(of, bytes func(place) int64) *band {
 	var sum float64
 	for _, store := range p.lightest {
-		sum += float64(of(store))
+		sum += float64(bytes(store))
 	}
 	mean := sum / float64(max(len(p.lightest), 1))
 	b := &band{
@@ -44,7 +51,13 @@ func (p *planner) bandOf(of func(place) int64) *band {
 func (b *band) sheds(store place) bool { return b.over[store] && b.of(store) > b.high }
 func (b *band) needs(store place) bool { return b.under[store] && b.of(store) < b.low }
 
-func (p *planner) heldBy(store place) int64 { return p.loads[store].held }
+// heldWith returns what a store of the mean capacity would hold, to be as full as this one with so many bytes more.
+func (p *planner) heldWith(store place, bytes int64) int64 {
+	s := &p.loads[store]
+	return int64(min(float64(s.held+bytes)*s.scale, 1<<62))
+}
+
+func (p *planner) heldBy(store place) int64 { return p.heldWith(store, 0) }
 func (p *planner) ledBy(store place) int64  { return p.loads[store].led }
 
 // untilSettled repeats a pass until it finds nothing to move, as the next plan then will. Only the sum of a region's
@@ -58,7 +71,7 @@ func (p *planner) untilSettled(pass func()) {
 
 // evenBytes moves peers.
 func (p *planner) evenBytes() {
-	b := p.bandOf(p.heldBy)
+	b := p.heldBand()
 	anySheds := func() bool { return slices.ContainsFunc(p.lightest, b.sheds) }
 	anyNeeds := func() bool { return slices.ContainsFunc(p.lightest, b.needs) }
 	// A move that helps both of its stores comes first, so that the fewest bytes move.
@@ -88,7 +101,10 @@ func (p *planner) movePeers(wanted func() bool, gives func(place) bool, below fu
 		slices.SortStableFunc(givers, func(a, b place) int { return cmp.Compare(p.heldBy(b), p.heldBy(a)) })
 		for _, giver := range givers {
 			others, bytes := without(append(space[:0], peers...), giver), int64(r.bytes)
-			taker := p.taker(others, bytes, min(below(giver), p.heldBy(giver)-bytes), p.crowding(others, giver))
+			k, held := p.policyOf(r).reach, p.heldBy(giver)
+			taker := p.taker(k, others, bytes, min(below(giver), held), k.crowding(others, giver), func(store place) bool {
+				return p.heldWith(store, bytes) < held && (leader != giver || p.mayLead(r, store))
+			})
 			if taker < 0 {
 				failures[giver]++
 				continue
@@ -105,7 +121,7 @@ func (p *planner) movePeers(wanted func() bool, gives func(place) bool, below fu
 
 // evenLeaders hands regions to other peers, which moves no data.
 func (p *planner) evenLeaders() {
-	b := p.bandOf(p.ledBy)
+	b := p.ledBand()
 	wanted := func() bool {
 		return slices.ContainsFunc(p.lightest, func(store place) bool { return b.sheds(store) || b.needs(store) })
 	}
@@ -115,13 +131,13 @@ func (p *planner) evenLeaders() {
 			peers, leader := p.now(r)
 			to, bytes := leader, int64(r.bytes)
 			for _, peer := range peers {
-				if p.loads[peer].condition == working && p.ledBy(peer) < p.ledBy(to) {
+				if p.ledBy(peer) < p.ledBy(to) && p.mayLead(r, peer) {
 					to = peer
 				}
 			}
-			// Later passes also make room for those that no direct move has helped.
+			// Later passes also make room for those that no direct move has helped. Stores that a rule prefers may all be above the mean.
 			helps := b.sheds(leader) && p.ledBy(to)+bytes <= b.high || b.needs(to) && p.ledBy(leader)-bytes >= b.low ||
-				pass > 1 && p.ledBy(leader) > b.mean && p.ledBy(to) < b.mean && p.ledBy(leader)-p.ledBy(to) > b.high-b.mean
+				(pass > 1 && p.ledBy(leader) > b.mean && p.ledBy(to) < b.mean || p.policyOf(r).preferred != nil) && p.ledBy(leader)-p.ledBy(to) > b.high-b.mean
 			if !helps || bytes == 0 || p.ledBy(leader)-p.ledBy(to) <= bytes {
 				return true
 			}
@@ -134,21 +150,23 @@ func (p *planner) evenLeaders() {
 
 // reshape splits and merges the regions that have no other move.
 func (p *planner) reshape() {
-	held, led := p.bandOf(p.heldBy), p.bandOf(p.ledBy)
+	held, led := p.heldBand(), p.ledBand()
 	// A merge must not make a region that is split again, or one too coarse to even out stores with.
 	p.small = min(p.MergeBelow, uint64(p.Tolerance*float64(led.mean)/4))
 	large := uint64(math.MaxUint64)
 	if p.SplitAbove > 0 {
 		p.small, large = min(p.small, p.SplitAbove/4), p.SplitAbove
 	}
-	free := func(r *entry) bool { return r.obstacle == noObstacle && r.change == 0 && r.learners == 0 }
+	free := func(r *entry) bool {
+		return r.obstacle == noObstacle && r.change == 0 && r.learners == 0 && !r.pinned && !p.policyOf(r).noMerge
+	}
 	for i := 0; i < len(p.regions) && !p.cut; i++ {
 		r := &p.regions[i]
 		switch {
-		case r.bytes > large && p.maySplit(r):
+		case r.bytes > large && !r.unmeasured && p.maySplit(r):
 			p.set(i, Split, p.peersOf(r), r.leader)
 		case !free(r):
-		case i+1 < len(p.regions) && p.regions[i+1].follows && free(&p.regions[i+1]) && r.bytes+p.regions[i+1].bytes < p.small:
+		case i+1 < len(p.regions) && p.regions[i+1].follows && p.regions[i+1].piece == r.piece && free(&p.regions[i+1]) && r.bytes+p.regions[i+1].bytes < p.small:
 			mover, stays := i, &p.regions[i+1]
 			if r.bytes > stays.bytes {
 				mover, stays = i+1, r
@@ -166,7 +184,7 @@ func (p *planner) reshape() {
 
 // maySplit includes the regions that lack only a store to go to, which their halves may find, or a number of peers.
 func (p *planner) maySplit(r *entry) bool {
-	return r.change == 0 && !r.unmeasured && (r.obstacle == noObstacle || r.obstacle == noTaker || r.obstacle == morePeers) &&
+	return r.change == 0 && (r.obstacle == noObstacle || r.obstacle == noTaker || r.obstacle == ruleUnmet || r.obstacle == unmeasured || r.obstacle == morePeers) &&
 		!slices.ContainsFunc(p.peersOf(r), func(at place) bool { return p.loads[at].silent }) && !r.unconfirmed && r.lagging == 0
 }
 
@@ -175,12 +193,12 @@ func (p *planner) keepsEven(r, neighbour *entry, held, led *band) bool {
 	bytes, from, to := int64(r.bytes), p.peersOf(r), p.peersOf(neighbour)
 	for _, store := range to {
 		s := &p.loads[store]
-		if !slices.Contains(from, store) && (s.condition != working || bytes > 0 && (s.held+bytes > held.high || bytes > s.room)) {
+		if !slices.Contains(from, store) && (s.condition != working || bytes > 0 && (p.heldWith(store, bytes) > held.high || bytes > s.room)) {
 			return false
 		}
 	}
 	for _, store := range from {
-		if !slices.Contains(to, store) && bytes > 0 && p.heldBy(store)-bytes < held.low {
+		if !slices.Contains(to, store) && bytes > 0 && p.heldWith(store, -bytes) < held.low {
 			return false
 		}
 	}

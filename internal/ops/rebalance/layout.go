@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"math"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
 
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/placement"
 	"quarry.example/quarry/region"
 )
 
@@ -19,6 +21,8 @@ const scanParts = 8
 type layout struct {
 	stores []client.Store
 	orders []client.Order
+	saved  client.Placement
+	index  placement.Index
 	// regions is in key order.
 	regions []entry
 	// peers has every region's peers and then its learners, as indexes of stores.
@@ -47,18 +51,21 @@ type entry struct {
 	leader place
 	// change is its index among the planner's changes, counted from 1.
 	change uint32
-	// lagging has a bit for each peer that is, by its place among them.
-	lagging         uint16
+	// lagging has a bit for each peer that is, by its place among them, and stalled for those of them that are to be replaced.
+	lagging, stalled uint16
+	// piece is that of the index which has its first key, and edges counts the later ones that start inside it.
+	piece           uint16
+	edges           uint8
 	count, learners uint8
 	obstacle        Obstacle
-	// follows says that it starts where the one before it ends.
-	follows bool
+	// follows says that it starts where the one before it ends, and pinned that it is not to be evened out or merged.
+	follows, pinned bool
 	// unconfirmed and unmeasured are as for a span.
 	unconfirmed, unmeasured bool
 }
 
 func newLayout(stores []client.Store, orders []client.Order) *layout {
-	l := &layout{orders: plainOrders(orders), places: map[uint64]place{}}
+	l := &layout{orders: plainOrders(orders), index: placement.NewIndex(nil), places: map[uint64]place{}}
 	for _, s := range stores {
 		if !s.Removed {
 			l.stores = append(l.stores, s)
@@ -81,13 +88,18 @@ func (l *layout) peersOf(r *entry) []place { return l.peers[r.first : r.first+ui
 
 func (l *layout) learnersOf(r *entry) []place { return l.peers[r.first+uint32(r.count):][:r.learners] }
 
-func (l *layout) isLagging(r *entry, store place) bool {
+func (l *layout) isLagging(r *entry, store place) bool { return l.isAmong(r, r.lagging, store) }
+
+// isAmong says whether a store is one of those of a region's peers that have a bit.
+func (l *layout) isAmong(r *entry, bits uint16, store place) bool {
 	at := slices.Index(l.peersOf(r), store)
-	return at >= 0 && r.lagging>>at&1 != 0
+	return at >= 0 && bits>>at&1 != 0
 }
 
 func (l *layout) add(r *region.Region, follows bool) {
 	e := entry{id: r.ID, bytes: r.Bytes, epoch: r.Epoch, first: uint32(len(l.peers)), count: uint8(len(r.Peers)), follows: follows}
+	first, end := l.index.Find(r.Range)
+	e.piece, e.edges, e.pinned = uint16(first), uint8(min(end-first-1, math.MaxUint8)), end > first+1
 	for i, peer := range r.Peers {
 		if l.peers = append(l.peers, l.placeOf(peer)); peer == r.Leader {
 			e.leader = l.peers[len(l.peers)-1]
@@ -125,10 +137,16 @@ func readLayout(ctx context.Context, c *client.Client, keys region.Range) (*layo
 	if err := errors.Join(ordersErr, cutErr); err != nil {
 		return nil, err
 	}
+	saved, err := c.Placement(ctx)
+	if err != nil {
+		return nil, err
+	}
+	index := placement.NewIndex(saved.Rules)
 	pieces, regions := make([]*layout, len(parts)), 0
 	scans, scanning := errgroup.WithContext(ctx)
 	for i, part := range parts {
 		pieces[i], regions = newLayout(nil, nil), regions+int(part.Regions)
+		pieces[i].index = index
 		scans.Go(func() error { return pieces[i].scan(scanning, c, part, i == 0) })
 	}
 	if err := scans.Wait(); err != nil {
@@ -140,6 +158,7 @@ func readLayout(ctx context.Context, c *client.Client, keys region.Range) (*layo
 		return nil, err
 	}
 	l := newLayout(stores, orders)
+	l.saved, l.index = saved, index
 	l.regions = slices.Grow(l.regions, regions+regions/100)
 	for _, piece := range pieces {
 		l.join(piece)

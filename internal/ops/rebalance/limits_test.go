@@ -120,6 +120,12 @@ func (l planLog) Handle(_ context.Context, r slog.Record) error {
 	return nil
 }
 
+func hourly() Options {
+	options := usual
+	options.Limits = Limits{StoreBytes: 1 << 30, PerSecond: 1.0 / 3600}
+	return options
+}
+
 func TestAnOutageDoesNotLengthenThePlanThatWaitedForIt(t *testing.T) {
 	t.Parallel()
 	l, followed := lopsided(t), false
@@ -129,7 +135,7 @@ func TestAnOutageDoesNotLengthenThePlanThatWaitedForIt(t *testing.T) {
 	l.Stop(0)
 	ended := make(chan error, 1)
 	// At this rate a plan is never finished, so only the end of its life has it logged.
-	go func() { ended <- Run(ctx, l.client, usual, Limits{StoreBytes: 1 << 30, PerSecond: 1.0 / 3600}, logger) }()
+	go func() { ended <- Run(ctx, l.client, hourly(), logger) }()
 	time.Sleep(3 * time.Second)
 	l.Restart(0)
 	require.NoError(t, <-ended)
@@ -146,7 +152,7 @@ func TestTheRateHoldsAcrossPlans(t *testing.T) {
 			stop()
 		}
 	}})
-	require.NoError(t, Run(ctx, l.client, usual, Limits{StoreBytes: 1 << 30, PerSecond: 1.0 / 3600}, logger))
+	require.NoError(t, Run(ctx, l.client, hourly(), logger))
 	pending, err := l.client.Orders(t.Context())
 	require.NoError(t, err)
 	ended, err := l.client.EndedOrders(t.Context(), 0)

@@ -11,50 +11,106 @@ import (
 // stride spreads the moves over the keys: taking them from the start would leave the first keys on too few stores.
 const stride = 61
 
+// safePeers is the fewest that outlast the loss of one. To give a region more than that is no repair, and waits behind those.
+const safePeers = 3
+
 // eachMovable visits the measured regions that nothing holds up, from all over the range, until visit returns false or the plan is full.
 func (p *planner) eachMovable(visit func(index int, r *entry) bool) {
 	for offset := range stride {
 		for i := offset; i < len(p.regions); i += stride {
-			if r := &p.regions[i]; r.obstacle == noObstacle && !r.unmeasured && (p.cut || !visit(i, r)) {
+			if r := &p.regions[i]; r.obstacle == noObstacle && !r.unmeasured && !r.pinned && (p.cut || !visit(i, r)) {
 				return
 			}
 		}
 	}
 }
 
-// placeAll gives each region its number of peers, on stores that stay, as far apart as can be.
+// placeAll gives each region the peers and the leader that its rule asks for, on stores that stay, as far apart as can be.
 func (p *planner) placeAll() {
 	var misplaced [Spread + 1][]int
 	for i := range p.regions {
 		r := &p.regions[i]
-		if r.obstacle == noObstacle {
-			purpose := p.examine(r)
-			if purpose != 0 && (len(p.Drain) == 0 || slices.ContainsFunc(p.peersOf(r), p.isToBeEmptied) || slices.ContainsFunc(p.learnersOf(r), p.isToBeEmptied)) {
-				misplaced[purpose] = append(misplaced[purpose], i)
-			}
+		if r.obstacle != noObstacle {
+			continue
 		}
+		purpose := p.examine(r)
+		if p.loads[r.leader].shunned && p.plansFor(Cordon) && (purpose != Repair || !p.plansFor(Repair)) && p.needsOtherLeader(r) {
+			purpose = Cordon
+		}
+		if purpose != 0 && (p.plansFor(purpose) || len(p.Drain) > 0 && slices.ContainsFunc(p.peers[r.first:][:r.count+r.learners], p.isToBeEmptied)) {
+			misplaced[purpose] = append(misplaced[purpose], i)
+		}
+	}
+	p.repair(misplaced[Repair])
+	for _, i := range misplaced[Cordon] {
+		p.handOver(i, Cordon)
 	}
 	// Small regions must not use up the only room that a large one fits into.
 	slices.SortStableFunc(misplaced[Drain], func(a, b int) int { return cmp.Compare(p.regions[b].room, p.regions[a].room) })
-	for purpose, indexes := range misplaced {
-		// Nor must those that are given more room than they are likely to need.
-		var doubtful []int
-		for _, i := range indexes {
-			if r := &p.regions[i]; p.mostRoom(r) > r.room {
-				doubtful = append(doubtful, i)
-			} else {
-				p.place(i, Purpose(purpose))
+	for purpose := Drain; purpose <= Spread; purpose++ {
+		for _, i := range p.surestFirst(misplaced[purpose]) {
+			// Past the plan's end, only a drain needs to know what holds it up.
+			if !p.cut || purpose == Drain {
+				p.place(i, purpose)
 			}
 		}
-		for _, i := range doubtful {
-			p.place(i, Purpose(purpose))
+	}
+	for i := 0; i < len(p.regions) && p.plansFor(Rule); i++ {
+		switch r := &p.regions[i]; {
+		case !p.needsOtherLeader(r):
+		case p.loads[r.leader].shunned:
+			p.handOver(i, Cordon)
+		default:
+			p.handOver(i, Rule)
 		}
+	}
+}
+
+// surestFirst puts those regions last that are given more room than they are likely to need.
+func (p *planner) surestFirst(indexes []int) []int {
+	var doubtful []int
+	sure := slices.DeleteFunc(indexes, func(i int) bool {
+		r := &p.regions[i]
+		if p.mostRoom(r) > r.room {
+			doubtful = append(doubtful, i)
+		}
+		return p.mostRoom(r) > r.room
+	})
+	return append(sure, doubtful...)
+}
+
+// repair has the stores take turns, each with as much as it can receive at once. The lightest would otherwise get every
+// copy, and the regions would wait for that one store. Later plans even out what this leaves.
+func (p *planner) repair(indexes []int) {
+	enqueue := func(store place, bytes uint64) {
+		p.update(store, func(s *load) {
+			s.queued += int64(bytes)
+			s.turns = int64(uint64(s.queued) / max(p.StoreBytes, 1))
+		})
+	}
+	for store := range p.loads {
+		enqueue(place(store), 0)
+	}
+	for _, i := range p.surestFirst(indexes) {
+		p.place(i, Repair)
+		r := &p.regions[i]
+		r.pinned = r.pinned || r.stalled != 0
+		peers, _ := p.now(r)
+		for _, peer := range peers {
+			if !slices.Contains(p.peersOf(r), peer) {
+				enqueue(peer, r.bytes)
+				p.backlog = p.backlog || p.loads[peer].turns > 0
+			}
+		}
+	}
+	for store := range p.loads {
+		p.update(place(store), func(s *load) { s.turns = 0 })
 	}
 }
 
 // examine returns what a region needs most, or 0, and notes what holds it up.
 func (p *planner) examine(r *entry) (need Purpose) {
-	peers := p.peersOf(r)
+	k, peers, wanted := p.policyOf(r), p.peersOf(r), p.peersFor(r)
 	var conditions [lost + 1]int
 	removed := 0
 	for _, peer := range peers {
@@ -69,7 +125,7 @@ func (p *planner) examine(r *entry) (need Purpose) {
 		r.obstacle = leaderTakesNoOrders
 	case !p.loads[leader].obeys:
 		r.obstacle = leaderDown
-	case conditions[lost] > 0 || len(peers) != p.peersFor(r):
+	case conditions[lost] > 0 || r.stalled != 0 || len(peers) > wanted || len(peers) < min(wanted, safePeers):
 		return Repair
 	case conditions[draining] > 0 || slices.ContainsFunc(p.learnersOf(r), p.isToBeEmptied):
 		return Drain
@@ -81,7 +137,11 @@ func (p *planner) examine(r *entry) (need Purpose) {
 		r.obstacle = peerDown
 	case r.lagging != 0:
 		r.obstacle = peerLagging
-	case p.mostCrowded(peers) >= 0:
+	case r.edges > 0:
+		// It is split first.
+	case len(peers) < wanted || slices.ContainsFunc(peers, func(peer place) bool { return !k.allowed[peer] }) || !slices.ContainsFunc(peers, k.prefers):
+		return Rule
+	case p.mostCrowded(k.reach, peers) >= 0:
 		return Spread
 	case r.unmeasured:
 		r.obstacle = unmeasured
@@ -91,40 +151,93 @@ func (p *planner) examine(r *entry) (need Purpose) {
 	return 0
 }
 
-// mostSurplus returns the peer to drop first: one that is lost, down, silent, lagging or draining, in that order, or else
-// the fullest of the most crowded.
-func (p *planner) mostSurplus(r *entry, peers []place) place {
+// mostSurplus returns the one of some peers to drop first: one that is lost, down, silent, lagging, draining or against the rule, in
+// that order, or else the fullest of the most crowded.
+func (p *planner) mostSurplus(r *entry, peers, among []place) place {
+	k := p.policyOf(r)
 	rank := func(peer place) int {
 		s := &p.loads[peer]
-		return slices.Index([]bool{s.condition == lost, s.silent && !s.obeys, s.silent, p.isLagging(r, peer), s.condition == draining, true}, true)
+		return slices.Index([]bool{s.condition == lost, s.silent && !s.obeys, s.silent, p.isLagging(r, peer), s.condition == draining, !k.allowed[peer], true}, true)
 	}
-	return slices.MinFunc(peers, func(a, b place) int {
-		return cmp.Or(cmp.Compare(rank(a), rank(b)), cmp.Compare(p.crowding(peers, b), p.crowding(peers, a)), cmp.Compare(p.heldBy(b), p.heldBy(a)))
+	favour := func(peer place) int { return slices.Index([]bool{!k.prefers(peer), true}, true) }
+	return slices.MinFunc(among, func(a, b place) int {
+		return cmp.Or(rank(a)-rank(b), cmp.Compare(k.crowding(peers, b), k.crowding(peers, a)), favour(a)-favour(b), cmp.Compare(p.heldBy(b), p.heldBy(a)))
 	})
 }
 
-// taker returns the lightest store that can join peers, holds less than below, and is at most so crowded beside them, or -1.
-func (p *planner) taker(peers []place, bytes, below int64, most crowding) place {
+// taker returns the lightest store that suits, can join peers, holds less than below, and is at most so crowded beside them, or -1.
+func (p *planner) taker(k *reach, peers []place, bytes, below int64, most crowding, suits func(place) bool) place {
 	for _, store := range p.lightest {
-		s := &p.loads[store]
-		if s.held >= below {
+		if p.heldBy(store) >= below {
 			break
 		}
-		if bytes <= s.room && p.crowding(peers, store) <= most && !slices.Contains(peers, store) {
+		if k.allowed[store] && bytes <= p.loads[store].room && suits(store) && k.crowding(peers, store) <= most && !slices.Contains(peers, store) {
 			return store
 		}
 	}
 	return -1
 }
 
-// bestTaker is the taker that is least crowded.
-func (p *planner) bestTaker(peers []place, bytes int64) place {
-	for least, found := p.leastCrowding(peers, peers, 0); found; least, found = p.leastCrowding(peers, peers, least+1) {
-		if store := p.taker(peers, bytes, math.MaxInt64, least); store >= 0 {
+// bestTaker is the taker that is least crowded. A stalled peer does not replace itself.
+func (p *planner) bestTaker(k *reach, r *entry, peers []place, bytes int64) place {
+	for least, found := k.leastCrowding(peers, peers, 0); found; least, found = k.leastCrowding(peers, peers, least+1) {
+		if store := p.taker(k, peers, bytes, math.MaxInt64, least, func(store place) bool { return r.stalled == 0 || !p.isAmong(r, r.stalled, store) }); store >= 0 {
 			return store
 		}
 	}
 	return -1
+}
+
+// fill adds takers to a region's peers until they are as many as wanted, or there is none.
+func (p *planner) fill(k *reach, r *entry, peers []place, wanted int) []place {
+	for len(peers) < wanted {
+		store := p.bestTaker(k, r, peers, int64(p.mostRoom(r)))
+		if store < 0 && p.mostRoom(r) > r.room {
+			store = p.bestTaker(k, r, peers, int64(r.room))
+		}
+		if store < 0 {
+			break
+		}
+		peers = append(peers, store)
+	}
+	return peers
+}
+
+// choosePeers returns as many as a region is to have, or as near to that as can be. No copy is dropped that has not been replaced.
+func (p *planner) choosePeers(r *entry, peers []place) []place {
+	k, wanted := p.policyOf(r), p.peersFor(r)
+	for len(peers) > wanted {
+		peers = without(peers, p.mostSurplus(r, peers, peers))
+	}
+	var live, dead []place
+	peers = slices.DeleteFunc(peers, func(peer place) bool {
+		switch s := &p.loads[peer]; {
+		case s.condition == lost || p.isAmong(r, r.stalled, peer):
+			dead = append(dead, peer)
+		case s.leaving() || !k.allowed[peer] && r.edges == 0:
+			live = append(live, peer)
+		default:
+			return false
+		}
+		return true
+	})
+	switch peers = p.fill(k.reach, r, peers, wanted); {
+	case len(peers) == wanted:
+		return peers
+	case k.reach != k.anywhere:
+		r.obstacle = ruleUnmet
+	case k.peers == 0 && len(peers) >= p.Peers:
+		r.obstacle = morePeers
+	default:
+		r.obstacle = noTaker
+	}
+	// A copy on the wrong store is better than none.
+	peers = append(p.fill(k.anywhere, r, append(peers, live...), min(wanted, max(int(r.count), safePeers))), dead...)
+	for leaving := append(live, dead...); len(peers) > wanted; {
+		surplus := p.mostSurplus(r, peers, leaving)
+		peers, leaving = without(peers, surplus), without(leaving, surplus)
+	}
+	return peers
 }
 
 func (p *planner) place(index int, purpose Purpose) {
@@ -134,44 +247,18 @@ func (p *planner) place(index int, purpose Purpose) {
 		r.room = p.mostRoom(r)
 	}
 	var space [2 * region.MaxPeers]place
-	old, bytes, wanted := p.peersOf(r), int64(r.room), p.peersFor(r)
-	peers := append(space[:0], old...)
-	for len(peers) > wanted {
-		peers = without(peers, p.mostSurplus(r, peers))
-	}
-	leaving := slices.DeleteFunc(slices.Clone(peers), func(at place) bool { return !p.loads[at].leaving() })
-	peers = slices.DeleteFunc(peers, func(at place) bool { return p.loads[at].leaving() })
-	for len(peers) < wanted {
-		store := p.bestTaker(peers, int64(p.mostRoom(r)))
-		if store < 0 && p.mostRoom(r) > r.room {
-			store = p.bestTaker(peers, bytes)
-		}
-		if store < 0 {
-			if r.obstacle = noTaker; len(peers) >= p.Peers {
-				r.obstacle = morePeers
-			}
-			break
-		}
-		peers = append(peers, store)
-	}
-	// No copy is dropped that has not been replaced. A lost one is the first to go.
-	for _, kept := range []condition{draining, lost} {
-		for _, peer := range leaving {
-			if len(peers) < wanted && p.loads[peer].condition == kept {
-				peers = append(peers, peer)
-			}
-		}
-	}
-	if r.lagging != 0 && p.realCopies(r, peers) < min(p.realCopies(r, old), wanted) {
+	k, old := p.policyOf(r), p.peersOf(r)
+	peers := p.choosePeers(r, append(space[:0], old...))
+	if r.lagging != 0 && p.realCopies(r, peers) < min(p.realCopies(r, old), p.peersFor(r)) {
 		r.obstacle = peerLagging
 		return
 	}
-	if purpose == Drain && p.crowdsNeedlessly(old, peers) {
+	if (purpose == Drain || purpose == Rule) && k.crowdsNeedlessly(old, peers) {
 		r.obstacle = crowded
 		return
 	}
-	peers = p.spreadOut(r, peers)
-	if r.obstacle == noTaker && r.unmeasured && p.bestTaker(peers, 0) >= 0 {
+	peers = p.withPreferred(r, p.spreadOut(r, peers))
+	if (r.obstacle == noTaker || r.obstacle == ruleUnmet) && r.unmeasured && p.bestTaker(k.reach, r, peers, 0) >= 0 {
 		r.obstacle = unmeasured
 	}
 	leader := p.leaderAmong(r, peers)
@@ -185,20 +272,4 @@ func (p *planner) place(index int, purpose Purpose) {
 // realCopies counts those of peers that are neither lagging nor lost.
 func (p *planner) realCopies(r *entry, peers []place) int {
 	return len(slices.DeleteFunc(slices.Clone(peers), func(at place) bool { return p.isLagging(r, at) || p.loads[at].condition == lost }))
-}
-
-// leaderAmong keeps the present leader if it stays. Otherwise it returns the working peer that leads least and is not lagging, or -1.
-func (p *planner) leaderAmong(r *entry, peers []place) place {
-	best, present := place(-1), r.leader
-	if slices.Contains(peers, present) {
-		if best = present; !p.loads[present].leaving() {
-			return present
-		}
-	}
-	for _, peer := range peers {
-		if p.loads[peer].condition == working && !p.isLagging(r, peer) && (best < 0 || p.loads[best].leaving() || p.loads[peer].led < p.loads[best].led) {
-			best = peer
-		}
-	}
-	return best
 }

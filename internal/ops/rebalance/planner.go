@@ -16,9 +16,10 @@ type condition uint8
 const (
 	// working stores take and give up regions.
 	working condition = iota
-	// fixed stores take no orders, and resting ones are silent. Both keep what they have.
+	// fixed stores take no orders, and resting ones are silent. They keep what they have, as cordoned ones do.
 	fixed
 	resting
+	cordoned
 	// draining and lost stores are to hold nothing.
 	draining
 	lost
@@ -31,8 +32,14 @@ type load struct {
 	obeys bool
 	// silent says that its copies cannot be counted on.
 	silent bool
-	site
+	// shunned says that it is to lead nothing.
+	shunned   bool
 	held, led int64
+	// scale is the mean capacity over its own. Stores are evened out by held times that.
+	scale float64
+	// queued is the bytes that pending orders and this plan's repairs bring it. turns is how many times its limit that is,
+	// while repairs are planned, and otherwise 0.
+	queued, turns int64
 	// room is how much more it may be given. What leaves it makes none, since that may be the last to happen.
 	room int64
 	// unexplained is the most that the unmeasured regions which it leads can hold.
@@ -50,6 +57,8 @@ type change struct {
 	// other is the neighbour in a merge, and otherEpoch is its epoch.
 	other      uint64
 	otherEpoch region.Epoch
+	// keys are where it is to be split.
+	keys [][]byte
 }
 
 type planner struct {
@@ -57,16 +66,17 @@ type planner struct {
 	Options
 	roster roster
 	loads  []load
-	// lightest has the working stores, in order of the bytes that they hold.
+	// lightest has the working stores, in order of their turns, and then of how full they are.
 	lightest []place
-	// sites has the working stores, grouped by site, and resting those that are resting.
-	sites   [][]place
-	resting []place
+	// policies has one for each piece of the index.
+	policies []policy
+	// ordered has, by ID, the regions with a pending order, as that will leave them.
+	ordered map[uint64]change
 	// holding says that repairs are held back.
 	holding bool
-	// inferred says that Peers was not given.
-	inferred bool
-	// byPeers counts the regions by their number of peers.
+	// backlog says that some must wait their turn, so nothing is copied to even out stores.
+	backlog bool
+	// byPeers counts, by their number of peers, the regions for which nothing gives one.
 	byPeers [region.MaxPeers + 1]int
 	changes []change
 	// revisions counts the calls of set.
@@ -77,14 +87,15 @@ type planner struct {
 }
 
 func (l *layout) plan(options Options) (*Plan, error) {
-	p := &planner{layout: l, Options: options, roster: newRoster(l.stores), loads: make([]load, len(l.ids))}
+	p := &planner{layout: l, Options: options, roster: newRoster(l.stores), loads: make([]load, len(l.ids)), ordered: map[uint64]change{}}
 	if err := errors.Join(p.judgeStores(), p.chooseLabels()); err != nil {
 		return nil, err
 	}
-	p.locateStores()
+	p.makePolicies()
+	p.weighStores()
 	l.estimateSizes()
 	p.noteUnexplained()
-	plan := &Plan{Regions: uint64(len(l.regions)), layout: l}
+	plan := &Plan{Regions: uint64(len(l.regions)), Rules: len(l.saved.Rules), Limits: p.Limits, basis: client.PlanBasis{Revision: l.saved.Revision}, layout: l}
 	for i := range l.regions {
 		r := &l.regions[i]
 		p.count(l.peersOf(r), r.leader, int64(r.bytes))
@@ -93,16 +104,22 @@ func (l *layout) plan(options Options) (*Plan, error) {
 	arriving := arrivals(l.orders)
 	for i, s := range l.stores {
 		plan.Stores = append(plan.Stores, Store{Store: s, Held: uint64(p.loads[i].held), Led: uint64(p.loads[i].led)})
-		p.loads[i].room = roomOf(&s) - arriving[s.ID]
+		p.loads[i].room, p.loads[i].queued = roomOf(&s)-arriving[s.ID], arriving[s.ID]
 	}
 	plan.Stuck = p.countOrders()
-	p.inferred, p.Peers = p.Peers == 0, cmp.Or(p.Peers, p.usualPeers())
+	p.Peers = cmp.Or(p.Peers, p.usualPeers())
 	slices.SortFunc(p.lightest, p.compareHeld)
 
 	p.placeAll()
-	if plan.Filling = l.filling; len(p.Drain) == 0 && !l.filling {
-		p.resume(l.unordered)
-		p.untilSettled(p.evenBytes)
+	if p.plansFor(Scatter) {
+		p.splitAtEdges()
+		p.scatter()
+	}
+	if plan.Filling = l.filling; p.plansFor(EvenBytes) && !l.filling {
+		if !p.backlog {
+			p.resume(l.unordered)
+			p.untilSettled(p.evenBytes)
+		}
 		p.untilSettled(p.evenLeaders)
 		p.reshape()
 	}
@@ -112,10 +129,32 @@ func (l *layout) plan(options Options) (*Plan, error) {
 	return plan, nil
 }
 
+// plansFor says whether the plan has moves for a purpose, apart from those that empty the stores of Drain.
+func (p *planner) plansFor(purpose Purpose) bool {
+	return len(p.Drain) == 0 && (p.Only == 0 || p.Only == purpose)
+}
+
+// weighStores takes a store that gives no capacity to have the mean of the others'.
+func (p *planner) weighStores() {
+	var sum, known float64
+	for _, store := range p.lightest {
+		if capacity := p.stores[store].Capacity; capacity > 0 {
+			sum, known = sum+float64(capacity), known+1
+		}
+	}
+	for i := range p.loads {
+		if p.loads[i].scale = 1; i < len(p.stores) && p.stores[i].Capacity > 0 && known > 0 {
+			p.loads[i].scale = sum / known / float64(p.stores[i].Capacity)
+		}
+	}
+}
+
 // usualPeers returns how many peers most regions have once their orders are done, or the higher of two such numbers.
 func (p *planner) usualPeers() (usual int) {
 	for i := range p.regions {
-		p.byPeers[p.regions[i].count]++
+		if r := &p.regions[i]; p.policyOf(r).peers == 0 {
+			p.byPeers[r.count]++
+		}
 	}
 	for peers, regions := range p.byPeers {
 		if regions > 0 && regions >= p.byPeers[usual] {
@@ -123,14 +162,6 @@ func (p *planner) usualPeers() (usual int) {
 		}
 	}
 	return usual
-}
-
-// peersFor returns how many peers a region is to have. A number that was only inferred never takes one away.
-func (p *planner) peersFor(r *entry) int {
-	if p.inferred {
-		return max(p.Peers, min(int(r.count), region.MaxPeers-1))
-	}
-	return p.Peers
 }
 
 func (p *planner) judgeStores() error {
@@ -150,7 +181,7 @@ func (p *planner) judgeStores() error {
 			continue
 		}
 		store := &p.stores[i]
-		s.silent = p.roster.isSilent(store.ID)
+		s.silent, s.shunned = p.roster.isSilent(store.ID), store.Cordoned
 		if s.condition, s.obeys = p.conditionOf(store), store.TakesOrders && !store.Down; s.condition == working {
 			p.lightest = append(p.lightest, place(i))
 		}
@@ -177,6 +208,8 @@ func (p *planner) conditionOf(s *client.Store) condition {
 		return fixed
 	case p.roster.isSilent(s.ID):
 		return resting
+	case s.Cordoned:
+		return cordoned
 	default:
 		return working
 	}
@@ -230,8 +263,11 @@ func (p *planner) countSteps(r *entry, steps []client.Step) {
 		}
 	}
 	p.count(peers, leader, int64(r.bytes))
-	p.byPeers[r.count]--
-	p.byPeers[min(len(peers), region.MaxPeers)]++
+	p.ordered[r.id] = change{peers: peers, leader: leader}
+	if p.policyOf(r).peers == 0 {
+		p.byPeers[r.count]--
+		p.byPeers[min(len(peers), region.MaxPeers)]++
+	}
 }
 
 func without(peers []place, peer place) []place {
@@ -261,7 +297,7 @@ func (p *planner) set(index int, purpose Purpose, peers []place, leader place) *
 	p.revisions++
 	bytes := int64(r.bytes)
 	shift := func(peer place, copies int64) {
-		if p.shift(peer, copies*bytes); !slices.Contains(p.peersOf(r), peer) {
+		if p.update(peer, func(s *load) { s.held += copies * bytes }); !slices.Contains(p.peersOf(r), peer) {
 			p.loads[peer].room -= copies * int64(r.room)
 		}
 	}
@@ -283,21 +319,21 @@ func (p *planner) set(index int, purpose Purpose, peers []place, leader place) *
 }
 
 func (p *planner) compareHeld(a, b place) int {
-	if order := cmp.Compare(p.loads[a].held, p.loads[b].held); order != 0 {
+	if order := cmp.Or(cmp.Compare(p.loads[a].turns, p.loads[b].turns), cmp.Compare(p.heldBy(a), p.heldBy(b))); order != 0 {
 		return order
 	}
 	return cmp.Compare(a, b)
 }
 
-// shift adds to what a store holds, and keeps lightest in order.
-func (p *planner) shift(store place, bytes int64) {
+// update changes a store's load, and keeps lightest in order.
+func (p *planner) update(store place, change func(*load)) {
 	if p.loads[store].condition != working {
-		p.loads[store].held += bytes
+		change(&p.loads[store])
 		return
 	}
 	at, _ := slices.BinarySearchFunc(p.lightest, store, p.compareHeld)
 	p.lightest = slices.Delete(p.lightest, at, at+1)
-	p.loads[store].held += bytes
+	change(&p.loads[store])
 	at, _ = slices.BinarySearchFunc(p.lightest, store, p.compareHeld)
 	p.lightest = slices.Insert(p.lightest, at, store)
 }
@@ -305,7 +341,7 @@ func (p *planner) shift(store place, bytes int64) {
 // isUndone says whether evening out has brought a region back to where it is.
 func (p *planner) isUndone(c *change) bool {
 	r := &p.regions[c.index]
-	return (c.purpose == EvenBytes || c.purpose == EvenLeaders) && c.leader == r.leader && firstMissing(c.peers, p.peersOf(r), -1) < 0
+	return c.purpose >= Scatter && c.purpose <= EvenLeaders && c.leader == r.leader && firstMissing(c.peers, p.peersOf(r), -1) < 0
 }
 
 // byUrgency groups the changes by purpose. Those planned one after another have the same lightest store, and
@@ -345,7 +381,7 @@ func (p *planner) describe(plan *Plan) {
 				Purpose: c.purpose, Region: r.id, Other: c.other, Bytes: r.bytes, Peers: slices.Clip(ids[first:]), Leader: p.ids[c.leader],
 				room: r.room, epoch: r.epoch, otherEpoch: c.otherEpoch, below: p.small, sender: p.ids[r.leader], joining: ids[first : first+joining],
 				silent: p.silentAmong(p.peersOf(r)), From: p.ids[firstMissing(p.peersOf(r), c.peers, r.leader)], To: p.ids[firstMissing(c.peers, p.peersOf(r), c.leader)],
-				shed: p.shedBy(r, c.peers),
+				shed: p.shedBy(r, c.peers), keys: c.keys,
 			})
 		}
 	}
@@ -379,7 +415,7 @@ func (p *planner) isToBeEmptied(store place) bool {
 // too if its number of peers was given.
 func (p *planner) shedBy(r *entry, peers []place) (ids []uint64) {
 	for _, learner := range p.learnersOf(r) {
-		if (p.loads[learner].leaving() || !p.inferred) && !slices.Contains(peers, learner) {
+		if (p.loads[learner].leaving() || !p.keepsPeers(r)) && !slices.Contains(peers, learner) {
 			ids = append(ids, p.ids[learner])
 		}
 	}

@@ -14,7 +14,7 @@ import (
 	"quarry.example/quarry/region"
 )
 
-var usual = Options{Tolerance: 0.05, LostAfter: time.Minute, MaxLost: 0.1, MaxMoves: math.MaxInt}
+var usual = Options{Tolerance: 0.05, LostAfter: time.Minute, MaxLost: 0.1, MaxMoves: math.MaxInt, Limits: Limits{StoreBytes: 1 << 30}}
 
 // world is a cluster that obeys at once.
 type world struct {

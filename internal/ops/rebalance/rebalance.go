@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/placement"
 	"quarry.example/quarry/region"
 )
 
@@ -18,21 +19,40 @@ type Options struct {
 	Range region.Range
 	// Drain lists stores that are to hold nothing in the range. If there are any, nothing else is planned.
 	Drain []uint64
+	// Only is Cordon or Scatter if nothing else is to be planned, and otherwise 0.
+	Only Purpose
+	// Peers and Spread hold where no saved rule sets them.
+	//
 	// Peers is how many a region should have. If it is 0, that is as many as most have, and none loses one.
 	Peers int
 	// Spread is the labels over whose values each region's peers are spread, the widest first. Each must be some
 	// store's. If it is nil, that is "zone" if any store has one.
 	Spread []string
+
+	// Given, if it is set, has each plan take the rest of the options from it, or else from the cluster's settings.
+	Given *placement.Settings
 	// Tolerance is how far a store may stay from the mean, as a share of it.
 	Tolerance float64
-	// LostAfter is how long a store may be down before its peers are replaced. If more than the share MaxLost
+	// LostAfter is how long a store may be down, or a peer lagging, before it is replaced. If more than the share MaxLost
 	// of the stores is down, none is taken for lost, unless it is the only one.
 	LostAfter time.Duration
 	MaxLost   float64
 	// SplitAbove is the size past which a region is split, and MergeBelow that under which two are merged. 0 is never.
 	SplitAbove, MergeBelow uint64
+	// HotAbove is how many requests a second a store must serve before load is moved off it. 0 is never.
+	HotAbove uint64
 	// MaxMoves ends the plan.
 	MaxMoves int
+	Limits
+}
+
+func (o *Options) takeSettings(saved placement.Settings) {
+	if o.Given != nil {
+		s := o.Given.Or(saved).OrDefaults()
+		o.Tolerance, o.LostAfter, o.MaxLost, o.MaxMoves = *s.Tolerance/100, *s.Silence, *s.MaxLost/100, int(*s.MaxMoves)
+		o.HotAbove = *s.HotAbove
+		o.SplitAbove, o.MergeBelow, o.Limits = *s.SplitAbove, *s.MergeBelow, Limits{StoreBytes: *s.StoreLimit, PerSecond: *s.Rate}
+	}
 }
 
 // Purpose is what a move is for. The most urgent comes first.
@@ -41,8 +61,11 @@ type Purpose uint8
 // The purposes.
 const (
 	Repair Purpose = iota + 1
+	Cordon
 	Drain
+	Rule
 	Spread
+	Scatter
 	EvenBytes
 	EvenLeaders
 	Split
@@ -50,7 +73,7 @@ const (
 )
 
 func (p Purpose) String() string {
-	return [...]string{"", "repair", "drain", "spread", "even bytes", "even leaders", "split", "merge"}[p]
+	return [...]string{"", "repair", "cordon", "drain", "rule", "spread", "scatter", "even bytes", "even leaders", "split", "merge"}[p]
 }
 
 // Obstacle is why a region is not being moved, or not as far as it should be.
@@ -69,6 +92,7 @@ const (
 	peerLagging
 	crowded
 	noTaker
+	ruleUnmet
 	morePeers
 	unmeasured
 	planFull
@@ -85,10 +109,11 @@ func (o Obstacle) String() string {
 		peerDown:            "one of its stores is silent, and not yet for long enough to be replaced",
 		repairsHeld:         "so many stores are down that repairs are held back: remove those that are gone for good",
 		unreported:          "no store that is left has reported the keys: start every store that can be started, and run \"quarry survey\"",
-		peerLagging:         "one of its peers is lagging: if it does not catch up, replace it with \"quarry order move\"",
-		crowded:             "only a store that is silent or full could keep its peers apart: start it, add one beside it, or leave that label out of --spread",
+		peerLagging:         "one of its peers is lagging: a running planner replaces one that has not caught up after --silence",
+		crowded:             "only a store that is silent, cordoned or full could keep its peers apart: start it, add one beside it, or leave that label out of --spread",
 		noTaker:             "it needs another store, and none is up, takes orders and has room",
-		morePeers:           "it has more peers than most, and none is dropped unless --peers is given",
+		ruleUnmet:           "its rule cannot be met: too few stores with the labels that it asks for are up, take orders and have room",
+		morePeers:           "it has more peers than most, and none is dropped unless --peers or a rule gives their number",
 		unmeasured:          "its size is not known: no heartbeat has given one since it was made, split or merged",
 		planFull:            "the plan has its most moves",
 	}[o]
@@ -117,6 +142,8 @@ type Move struct {
 	// otherEpoch is that of the neighbour in a merge. The two must be smaller than below together.
 	otherEpoch region.Epoch
 	below      uint64
+	// keys are where it is to be split, if that is not in the middle.
+	keys [][]byte
 	// silent are the peers that did not answer then.
 	silent []uint64
 }
@@ -138,7 +165,8 @@ type Blocked struct {
 // Plan is a list of moves, the most urgent first, and what they lead to.
 type Plan struct {
 	Bytes, Regions uint64
-	// Peers is how many each region is to have.
+	// Peers is how many each region is to have where no rule says, and Rules how many of those are saved.
+	Rules   int
 	Peers   int
 	Stores  []Store
 	Moves   []Move
@@ -151,8 +179,13 @@ type Plan struct {
 	Cut bool
 	// Filling says that stores are still reporting keys which the map lacks, so nothing is evened out, split or merged.
 	Filling bool
+	// Limits are those of its options.
+	Limits Limits
 
+	basis  client.PlanBasis
 	layout *layout
+	// laggards has, for each peer that is lagging, the time of the first plan in a row that found it so.
+	laggards map[laggard]time.Time
 	// gapsChanged is when a plan last found another number of gaps than the one before it.
 	gapsChanged time.Time
 }
@@ -177,18 +210,22 @@ const fillingTime = 30 * time.Second
 
 func (l *layout) planAfter(options Options, last *applier, now time.Time) (*Plan, error) {
 	var changed time.Time
+	var laggards map[laggard]time.Time
 	if last != nil {
+		laggards = last.plan.laggards
 		if changed = last.plan.gapsChanged; l.gaps != last.plan.layout.gaps {
 			changed = now
 		}
-		if last.plan.Fits(l.stores) {
+		if last.plan.Fits(l.stores) && last.plan.basis.Revision == l.saved.Revision {
 			l.unordered = last.queue
 		}
 	}
-	l.filling = l.gaps > 0 && now.Sub(changed) < fillingTime
+	l.filling = l.gaps > 0 && (now.Sub(changed) < fillingTime || l.saved.LatelyReset)
+	options.takeSettings(l.saved.Settings)
+	laggards = l.noteLagging(laggards, now, &options)
 	plan, err := l.plan(options)
 	if err == nil {
-		plan.gapsChanged = changed
+		plan.gapsChanged, plan.laggards = changed, laggards
 	}
 	return plan, err
 }
@@ -216,4 +253,18 @@ func (p *Plan) CopiedBytes() (bytes uint64) {
 		bytes += p.Moves[i].Bytes * uint64(len(p.Moves[i].joining))
 	}
 	return bytes
+}
+
+func (p *Plan) summary() *client.MoveSummary {
+	s := new(client.MoveSummary)
+	for i := range p.Moves {
+		if m := &p.Moves[i]; i == 0 || m.Purpose != p.Moves[i-1].Purpose {
+			s.Moves = append(s.Moves, client.RegionCount{Why: m.Purpose.String(), Example: m.Region})
+		}
+		s.Moves[len(s.Moves)-1].Regions++
+	}
+	for _, b := range p.Blocked {
+		s.HeldUp = append(s.HeldUp, client.RegionCount{Why: b.Obstacle.String(), Regions: b.Regions, Example: b.Example})
+	}
+	return s
 }

@@ -32,13 +32,13 @@ func (p *planner) resumeMove(index int, m *Move) {
 			return
 		}
 		s, kept := &p.loads[at], slices.Contains(planned, at)
-		if s.condition != working && (!kept || id == m.Leader) || !kept && s.room < int64(r.room) {
+		if s.condition != working && (!kept || id == m.Leader) || id == m.Leader && s.shunned || !kept && s.room < int64(r.room) {
 			return
 		}
 		peers = append(peers, at)
 	}
 	leader := p.places[m.Leader]
-	if len(peers) == len(planned) && p.mostCrowded(peers) < 0 && (leader != plannedLeader || firstMissing(peers, planned, -1) >= 0) {
+	if len(peers) == len(planned) && p.mostCrowded(p.policyOf(r).reach, peers) < 0 && (leader != plannedLeader || firstMissing(peers, planned, -1) >= 0) {
 		p.set(index, max(m.Purpose, EvenBytes), peers, leader)
 	}
 }

@@ -2,11 +2,16 @@ package rebalance
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/region"
 )
 
 const (
@@ -16,31 +21,69 @@ const (
 	shortestPlanLife = 2 * time.Second
 )
 
-// Run makes plans and carries them out until ctx ends. It outlasts any outage of the cluster.
-func Run(ctx context.Context, c *client.Client, options Options, limits Limits, logger *slog.Logger) error {
-	var told [obstacles]bool
-	var last *applier
-	pace := limits.newPace()
-	for ctx.Err() == nil {
-		began := time.Now()
-		plan, err := makeAfter(ctx, c, options, last)
-		took := time.Since(began)
-		if err == nil {
-			if plan.Filling && !last.plan.Filling {
-				logger.Info("stores are reporting keys that the map lacks, so evening out waits")
-			}
-			told, last = tellBlocked(logger, plan, told), newApplier(c, plan, limits, pace)
-			err = follow(ctx, last, shortestPlanLife, logger.With("planned_in", took.Round(time.Millisecond)))
-		}
-		if err != nil && ctx.Err() == nil {
-			if !refusal.Retryable(err) {
-				return err
-			}
-			logger.Warn("the cluster does not answer; trying again", "cause", err)
-			time.Sleep(round)
-		}
+// Run makes plans and carries them out until ctx ends, whenever it has the planners' lease. It outlasts any outage of the cluster.
+// One that is only for some keys or stores cannot stand in for another, and so runs without the lease.
+func Run(ctx context.Context, c *client.Client, options Options, logger *slog.Logger) error {
+	l, shares := newLease(), options.Range.Equal(region.Range{}) && len(options.Drain) == 0
+	group, ctx := errgroup.WithContext(ctx)
+	if shares {
+		group.Go(func() error { return l.keep(ctx, c, logger) })
 	}
-	return nil
+	group.Go(func() error {
+		for r := (runner{client: c, options: options, lease: l, logger: logger}); ctx.Err() == nil; {
+			number := l.number.Load()
+			if shares && number == 0 {
+				r.last = nil
+				pause(ctx, round)
+				continue
+			}
+			switch err := r.turn(ctx, number); {
+			case err == nil || ctx.Err() != nil:
+			case errors.Is(err, client.ErrFenced):
+				logger.Warn("this planner's lease has ended, so its orders were refused")
+				l.number.CompareAndSwap(number, 0)
+			case !refusal.Retryable(err):
+				return err
+			default:
+				logger.Warn("the cluster does not answer; trying again", "cause", err)
+				pause(ctx, round)
+			}
+		}
+		return nil
+	})
+	return group.Wait()
+}
+
+// runner is what a running planner keeps from one plan to the next.
+type runner struct {
+	client  *client.Client
+	options Options
+	lease   *lease
+	logger  *slog.Logger
+	last    *applier
+	told    [obstacles]bool
+	// pace is for limits.
+	pace   *rate.Limiter
+	limits Limits
+}
+
+// turn makes one plan under a lease, and follows it.
+func (r *runner) turn(ctx context.Context, lease uint64) error {
+	began := time.Now()
+	plan, err := makeAfter(ctx, r.client, r.options, r.last)
+	if err != nil {
+		return err
+	}
+	plan.basis.Lease = lease
+	r.lease.plan.Store(plan.summary())
+	if plan.Filling && (r.last == nil || !r.last.plan.Filling) {
+		r.logger.Info("stores are reporting keys that the map lacks, so evening out waits")
+	}
+	if r.limits != plan.Limits {
+		r.limits, r.pace = plan.Limits, plan.Limits.newPace()
+	}
+	r.told, r.last = tellBlocked(r.logger, plan, r.told), newApplier(r.client, plan, r.limits, r.pace)
+	return follow(ctx, r.last, shortestPlanLife, r.logger.With("planned_in", time.Since(began).Round(time.Millisecond)))
 }
 
 // tellBlocked logs the obstacles that the last plan did not have, and returns those that this one has.
@@ -73,9 +116,7 @@ func follow(ctx context.Context, a *applier, shortestLife time.Duration, logger 
 	}
 	// One move can call for another, as a split does, so only an idle planner waits out the shortest life.
 	for fits := outcome.Left == 0; fits && err == nil && lives() && (outcome.Moved == 0 || !plan.Cut && time.Since(began) < life); time.Sleep(2 * round) {
-		var stores []client.Store
-		stores, err = a.client.Stores(ctx)
-		fits = plan.Fits(stores)
+		fits, err = a.look(ctx, true)
 	}
 	if ctx.Err() != nil {
 		return nil

@@ -5,12 +5,13 @@ import (
 	"slices"
 
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/placement"
 	"quarry.example/quarry/region"
 )
 
 const (
 	// maxLabels is how many labels a plan can spread over. Each has labelBits of a crowding.
-	maxLabels, labelBits = 8, 6
+	maxLabels, labelBits = placement.MaxSpread, 6
 	usualLabel           = "zone"
 )
 
@@ -44,17 +45,18 @@ func (p *planner) chooseLabels() error {
 	return nil
 }
 
-// locateStores works out each store's site, and groups the working stores by it.
-func (p *planner) locateStores() {
-	first, groups := map[string]place{}, map[site]int{}
-	for i := range p.loads {
-		s, path := &p.loads[i], ""
-		var labels map[string]string
-		if i < len(p.stores) {
-			labels = p.stores[i].Labels
-		}
-		for level, label := range p.Spread {
-			value, has := labels[label]
+// topology is where each store is, by so many labels.
+type topology struct {
+	levels int
+	sites  []site
+}
+
+func (p *planner) locateStores(spread []string) *topology {
+	t, first := &topology{len(spread), make([]site, len(p.loads))}, map[string]place{}
+	for i := range t.sites {
+		s, path := &t.sites[i], ""
+		for level, label := range spread {
+			value, has := p.labelsOf(i)[label]
 			path += fmt.Sprintf("%t%q", has, value)
 			if _, seen := first[path]; !seen || !has {
 				first[path] = place(i)
@@ -63,26 +65,17 @@ func (p *planner) locateStores() {
 				s.doubt |= 1
 			}
 		}
-		if s.condition == resting {
-			p.resting = append(p.resting, place(i))
-		}
-		if s.condition != working {
-			continue
-		}
-		if _, seen := groups[s.site]; !seen {
-			groups[s.site], p.sites = len(p.sites), append(p.sites, nil)
-		}
-		p.sites[groups[s.site]] = append(p.sites[groups[s.site]], place(i))
 	}
+	return t
 }
 
 // knownCrowding is crowding without the doubt. peers may include the store.
-func (p *planner) knownCrowding(peers []place, store place) (sum crowding) {
-	own := &p.loads[store].domains
-	for level := range p.Spread {
+func (t *topology) knownCrowding(peers []place, store place) (sum crowding) {
+	own := &t.sites[store].domains
+	for level := range t.levels {
 		sum <<= labelBits
 		for _, peer := range peers {
-			if peer != store && p.loads[peer].domains[level] == own[level] {
+			if peer != store && t.sites[peer].domains[level] == own[level] {
 				sum += 2
 			}
 		}
@@ -90,26 +83,26 @@ func (p *planner) knownCrowding(peers []place, store place) (sum crowding) {
 	return sum
 }
 
-func (p *planner) crowding(others []place, store place) crowding {
+func (t *topology) crowding(others []place, store place) crowding {
 	if len(others) == 0 {
 		return 0
 	}
-	return p.knownCrowding(others, store) + p.loads[store].doubt
+	return t.knownCrowding(others, store) + t.sites[store].doubt
 }
 
 // totalCrowding falls with each change that spreads peers better.
-func (p *planner) totalCrowding(peers []place) (sum float64) {
+func (t *topology) totalCrowding(peers []place) (sum float64) {
 	for _, peer := range peers {
-		sum += float64(p.knownCrowding(peers, peer))
+		sum += float64(t.knownCrowding(peers, peer))
 	}
 	return sum
 }
 
 // leastCrowding returns the least, from some on, that a working store outside of peers would have beside others.
-func (p *planner) leastCrowding(others, peers []place, from crowding) (least crowding, found bool) {
-	for _, stores := range p.sites {
+func (k *reach) leastCrowding(others, peers []place, from crowding) (least crowding, found bool) {
+	for _, stores := range k.groups {
 		if at := slices.IndexFunc(stores, func(store place) bool { return !slices.Contains(peers, store) }); at >= 0 {
-			if c := p.crowding(others, stores[at]); c >= from && (!found || c < least) {
+			if c := k.crowding(others, stores[at]); c >= from && (!found || c < least) {
 				least, found = c, true
 			}
 			if found && least == from {
@@ -122,15 +115,15 @@ func (p *planner) leastCrowding(others, peers []place, from crowding) (least cro
 
 // mostCrowded returns the peer that a working store would do best to replace, the fullest of equals, or -1 if the peers
 // are as far apart as they can be. A peer is not moved only because its store lacks a label.
-func (p *planner) mostCrowded(peers []place) place {
+func (p *planner) mostCrowded(k *reach, peers []place) place {
 	var space [2 * region.MaxPeers]place
 	best, most := place(-1), crowding(0)
 	for _, peer := range peers {
-		own := p.knownCrowding(peers, peer)
-		if own == 0 || own < most || own == most && p.loads[peer].held <= p.loads[best].held {
+		own := k.knownCrowding(peers, peer)
+		if own == 0 || own < most || own == most && p.heldBy(peer) <= p.heldBy(best) {
 			continue
 		}
-		if least, found := p.leastCrowding(without(append(space[:0], peers...), peer), peers, 0); found && least < own {
+		if least, found := k.leastCrowding(without(append(space[:0], peers...), peer), peers, 0); found && least < own {
 			best, most = peer, own
 		}
 	}
@@ -139,9 +132,10 @@ func (p *planner) mostCrowded(peers []place) place {
 
 // spreadOut replaces peers until they are as far apart as they can be, unless something holds their region up.
 func (p *planner) spreadOut(r *entry, peers []place) []place {
-	for giver := p.mostCrowded(peers); r.obstacle == noObstacle && r.lagging == 0 && giver >= 0; giver = p.mostCrowded(peers) {
+	k := p.policyOf(r).reach
+	for giver := p.mostCrowded(k, peers); r.obstacle == noObstacle && r.lagging == 0 && giver >= 0; giver = p.mostCrowded(k, peers) {
 		others := without(slices.Clone(peers), giver)
-		if store := p.bestTaker(others, int64(r.room)); store >= 0 && p.crowding(others, store) < p.knownCrowding(others, giver) {
+		if store := p.bestTaker(k, r, others, int64(r.room)); store >= 0 && k.crowding(others, store) < k.knownCrowding(others, giver) {
 			peers = append(without(peers, giver), store)
 		} else {
 			r.obstacle = noTaker
@@ -150,10 +144,10 @@ func (p *planner) spreadOut(r *entry, peers []place) []place {
 	return peers
 }
 
-// crowdsNeedlessly says whether a drain would leave peers closer together than they were, although a store that stays
-// could keep them apart, if only it answered or had room.
-func (p *planner) crowdsNeedlessly(old, peers []place) bool {
-	if p.totalCrowding(peers) <= p.totalCrowding(old) {
+// crowdsNeedlessly says whether a move would leave peers closer together than they were, although a store that stays
+// could keep them apart, if only it could take one.
+func (k *reach) crowdsNeedlessly(old, peers []place) bool {
+	if k.totalCrowding(peers) <= k.totalCrowding(old) {
 		return false
 	}
 	for _, joiner := range peers {
@@ -161,9 +155,9 @@ func (p *planner) crowdsNeedlessly(old, peers []place) bool {
 			continue
 		}
 		others := without(slices.Clone(peers), joiner)
-		own := p.knownCrowding(others, joiner)
-		better := func(store place) bool { return !slices.Contains(peers, store) && p.crowding(others, store) < own }
-		if least, found := p.leastCrowding(others, peers, 0); found && least < own || slices.ContainsFunc(p.resting, better) {
+		own := k.knownCrowding(others, joiner)
+		better := func(store place) bool { return !slices.Contains(peers, store) && k.crowding(others, store) < own }
+		if least, found := k.leastCrowding(others, peers, 0); found && least < own || slices.ContainsFunc(k.paused, better) {
 			return true
 		}
 	}

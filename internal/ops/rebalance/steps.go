@@ -22,16 +22,16 @@ func (stores roster) steps(r *region.Region, peers []uint64, leader uint64) []cl
 	return client.SwapSteps(r, peers, leader)
 }
 
-// ranked returns a copy of r in which the peers that are to go first come first, and the silent ones count as lagging.
+// ranked returns a copy of r in which the peers that are to go first come first, and those that cannot be given the lead count as lagging.
 func (stores roster) ranked(r *region.Region) *region.Region {
 	ranked := r.Clone()
 	absence := func(peer uint64) int {
-		return slices.Index([]bool{stores.isDown(peer), stores.isSilent(peer), !r.CaughtUp(peer), true}, true)
+		return slices.Index([]bool{stores.isDown(peer), stores.isSilent(peer), !r.CaughtUp(peer), stores.isCordoned(peer), true}, true)
 	}
 	slices.SortStableFunc(ranked.Peers, func(a, b uint64) int { return cmp.Compare(absence(a), absence(b)) })
 	ranked.Roles = &region.Roles{Learners: r.Learners()}
 	for _, peer := range r.Peers {
-		if stores.isSilent(peer) || !r.CaughtUp(peer) {
+		if stores.isSilent(peer) || stores.isCordoned(peer) || !r.CaughtUp(peer) {
 			ranked.Roles.Lagging = append(ranked.Roles.Lagging, peer)
 		}
 	}
@@ -39,9 +39,9 @@ func (stores roster) ranked(r *region.Region) *region.Region {
 }
 
 func (m *Move) order(r, other *region.Region, stores roster) client.Order {
-	o := client.Order{Region: *r}
-	if m.Purpose == Split {
-		o.Steps = []client.Step{{Kind: client.Split}}
+	o := client.Order{Region: *r, Purpose: m.Purpose.String()}
+	if m.Purpose == Split || m.keys != nil {
+		o.Steps = []client.Step{splitStep(m.keys)}
 		return o
 	}
 	r = stores.ranked(r)
@@ -50,6 +50,18 @@ func (m *Move) order(r, other *region.Region, stores roster) client.Order {
 		o.Other, o.Steps = *other, append(o.Steps, client.Step{Kind: client.Merge})
 	}
 	return o
+}
+
+// splitStep has as many of the keys as one order can.
+func splitStep(keys [][]byte) client.Step {
+	const mostKeys, mostBytes = 1024, 64 << 10
+	step, size := client.Step{Kind: client.Split}, 0
+	for _, key := range keys[:min(len(keys), mostKeys)] {
+		if size += len(key); size <= mostBytes {
+			step.Keys = append(step.Keys, key)
+		}
+	}
+	return step
 }
 
 // dropSurplus takes the peers that nothing replaces out of r, and returns the steps for that and for the learners that are

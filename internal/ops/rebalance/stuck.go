@@ -35,6 +35,8 @@ func (r roster) isSilent(id uint64) bool {
 	return r.isDown(id) || s.TakesOrders && s.Silent > r.twoReports
 }
 
+func (r roster) isCordoned(id uint64) bool { return r.byID[id] != nil && r.byID[id].Cordoned }
+
 // reshapes says whether an order ends with a split or a merge, for which a store may need every peer.
 func reshapes(o *client.Order) bool {
 	last := o.Steps[len(o.Steps)-1].Kind

@@ -39,7 +39,7 @@ type PlacementRule struct {
 	Leaders *StoreSelector `protobuf:"bytes,6,opt,name=leaders,proto3" json:"leaders,omitempty"`
 	// No region is merged, whatever other rules say.
 	NoMerge bool `protobuf:"varint,7,opt,name=no_merge,json=noMerge,proto3" json:"no_merge,omitempty"`
-	// Stores get equal numbers of the range's regions, whatever their sizes.
+	// Likewise, and stores get equal numbers of the range's regions, whatever their sizes.
 	Scatter bool `protobuf:"varint,8,opt,name=scatter,proto3" json:"scatter,omitempty"`
 	// For how much longer the rule holds, in the cluster's uptime. 0 is for good.
 	TtlMillis     int64 `protobuf:"varint,9,opt,name=ttl_millis,json=ttlMillis,proto3" json:"ttl_millis,omitempty"`
@@ -241,6 +241,7 @@ type PlannerSettings struct {
 	MaxMoves         *uint32                `protobuf:"varint,6,opt,name=max_moves,json=maxMoves,proto3,oneof" json:"max_moves,omitempty"`
 	Rate             *float64               `protobuf:"fixed64,7,opt,name=rate,proto3,oneof" json:"rate,omitempty"`
 	StoreLimitBytes  *uint64                `protobuf:"varint,8,opt,name=store_limit_bytes,json=storeLimitBytes,proto3,oneof" json:"store_limit_bytes,omitempty"`
+	HotAbove         *uint64                `protobuf:"varint,9,opt,name=hot_above,json=hotAbove,proto3,oneof" json:"hot_above,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -327,6 +328,13 @@ func (x *PlannerSettings) GetRate() float64 {
 func (x *PlannerSettings) GetStoreLimitBytes() uint64 {
 	if x != nil && x.StoreLimitBytes != nil {
 		return *x.StoreLimitBytes
+	}
+	return 0
+}
+
+func (x *PlannerSettings) GetHotAbove() uint64 {
+	if x != nil && x.HotAbove != nil {
+		return *x.HotAbove
 	}
 	return 0
 }
@@ -1110,7 +1118,7 @@ const file_quarry_v1_placement_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12&\n" +
 	"\x05value\x18\x02 \x01(\v2\x10.quarry.v1.WordsR\x05value:\x028\x01\"\x1d\n" +
 	"\x05Words\x12\x14\n" +
-	"\x05words\x18\x01 \x03(\tR\x05words\"\x83\x04\n" +
+	"\x05words\x18\x01 \x03(\tR\x05words\"\xb3\x04\n" +
 	"\x0fPlannerSettings\x120\n" +
 	"\x11tolerance_percent\x18\x01 \x01(\x01H\x00R\x10tolerancePercent\x88\x01\x01\x12*\n" +
 	"\x0esilence_millis\x18\x02 \x01(\x03H\x01R\rsilenceMillis\x88\x01\x01\x12-\n" +
@@ -1119,7 +1127,8 @@ const file_quarry_v1_placement_proto_rawDesc = "" +
 	"\x11merge_below_bytes\x18\x05 \x01(\x04H\x04R\x0fmergeBelowBytes\x88\x01\x01\x12 \n" +
 	"\tmax_moves\x18\x06 \x01(\rH\x05R\bmaxMoves\x88\x01\x01\x12\x17\n" +
 	"\x04rate\x18\a \x01(\x01H\x06R\x04rate\x88\x01\x01\x12/\n" +
-	"\x11store_limit_bytes\x18\b \x01(\x04H\aR\x0fstoreLimitBytes\x88\x01\x01B\x14\n" +
+	"\x11store_limit_bytes\x18\b \x01(\x04H\aR\x0fstoreLimitBytes\x88\x01\x01\x12 \n" +
+	"\thot_above\x18\t \x01(\x04H\bR\bhotAbove\x88\x01\x01B\x14\n" +
 	"\x12_tolerance_percentB\x11\n" +
 	"\x0f_silence_millisB\x13\n" +
 	"\x11_max_lost_percentB\x14\n" +
@@ -1128,7 +1137,9 @@ const file_quarry_v1_placement_proto_rawDesc = "" +
 	"\n" +
 	"_max_movesB\a\n" +
 	"\x05_rateB\x14\n" +
-	"\x12_store_limit_bytes\"\x15\n" +
+	"\x12_store_limit_bytesB\f\n" +
+	"\n" +
+	"_hot_above\"\x15\n" +
 	"\x13GetPlacementRequest\"\xbd\x01\n" +
 	"\x14GetPlacementResponse\x12.\n" +
 	"\x05rules\x18\x01 \x03(\v2\x18.quarry.v1.PlacementRuleR\x05rules\x126\n" +

@@ -15,7 +15,7 @@ type Planners interface {
 }
 
 func (t *Table) checkLease(plan *quarryv1.PlanBasis) error {
-	if t.version < rules.Version6 {
+	if t.version < rules.Version6 || plan == nil {
 		return nil
 	}
 	return t.Planners.CheckLease(plan.GetLease())

@@ -58,7 +58,7 @@ func selectorFromProto(s *quarryv1.StoreSelector) placement.Selector {
 func SettingsToProto(s placement.Settings) *quarryv1.PlannerSettings {
 	settings := &quarryv1.PlannerSettings{
 		TolerancePercent: s.Tolerance, MaxLostPercent: s.MaxLost, SplitAboveBytes: s.SplitAbove, MergeBelowBytes: s.MergeBelow,
-		MaxMoves: s.MaxMoves, Rate: s.Rate, StoreLimitBytes: s.StoreLimit,
+		MaxMoves: s.MaxMoves, Rate: s.Rate, StoreLimitBytes: s.StoreLimit, HotAbove: s.HotAbove,
 	}
 	if s.Silence != nil {
 		settings.SilenceMillis = new(toMillis(*s.Silence))
@@ -73,7 +73,7 @@ func SettingsFromProto(s *quarryv1.PlannerSettings) placement.Settings {
 	}
 	settings := placement.Settings{
 		Tolerance: s.TolerancePercent, MaxLost: s.MaxLostPercent, SplitAbove: s.SplitAboveBytes, MergeBelow: s.MergeBelowBytes,
-		MaxMoves: s.MaxMoves, Rate: s.Rate, StoreLimit: s.StoreLimitBytes,
+		MaxMoves: s.MaxMoves, Rate: s.Rate, StoreLimit: s.StoreLimitBytes, HotAbove: s.HotAbove,
 	}
 	if s.SilenceMillis != nil {
 		settings.Silence = new(fromMillis(s.GetSilenceMillis()))

@@ -1,0 +1,162 @@
+package rebalance
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/placement"
+	"quarry.example/quarry/region"
+)
+
+// await repeats look until it has nothing to wait for, and tells each new thing that it does wait for.
+func await(ctx context.Context, waiting func(what string), look func() (awaited string, err error)) error {
+	for last := ""; ; pause(ctx, 2*round) {
+		awaited, err := look()
+		switch {
+		case err == nil && awaited == "":
+			return nil
+		case ctx.Err() != nil || errors.Is(err, context.DeadlineExceeded):
+			return fmt.Errorf("stopped waiting for %s: %w", cmp.Or(last, "the cluster"), cmp.Or(ctx.Err(), err))
+		case err != nil:
+			return err
+		case awaited != last:
+			last = awaited
+			waiting(awaited)
+		}
+	}
+}
+
+// lookAt plans for one purpose alone, and carries that out unless a planner is running.
+func lookAt(ctx context.Context, c *client.Client, keys region.Range, only Purpose, planned bool) (*Plan, error) {
+	plan, err := Make(ctx, c, Options{Range: keys, Only: only, Given: new(placement.Settings)})
+	if err != nil || planned {
+		return plan, err
+	}
+	outcome, err := Apply(ctx, c, plan, plan.Limits, func(Outcome) {})
+	if err == nil && outcome.Declined > 0 && outcome.Moved == 0 {
+		err = fmt.Errorf("%d moves could not be made; the last cause: %q", outcome.Declined, outcome.Cause)
+	}
+	return plan, err
+}
+
+// AwaitCordon waits until a cordoned store can be stopped: it leads nothing, no order will change that, and each of its
+// regions of three peers or more has a healthy majority elsewhere. If no planner is running, it moves the leaders itself.
+func AwaitCordon(ctx context.Context, c *client.Client, store uint64, waiting func(what string)) error {
+	return await(ctx, waiting, func() (string, error) {
+		// The orders come first, so that one which ends meanwhile is seen in the map.
+		orders, ordersErr := c.Orders(ctx)
+		stores, storesErr := c.Stores(ctx)
+		planners, err := c.Planners(ctx)
+		if err = cmp.Or(ordersErr, storesErr, err); err != nil {
+			return "", err
+		}
+		led, needy, err := newRoster(stores).reliance(ctx, c, store)
+		coming := slices.IndexFunc(orders, func(o client.Order) bool {
+			return slices.ContainsFunc(o.Steps[o.Index:], func(s client.Step) bool { return s.Store == store && s.Kind != client.RemovePeer })
+		})
+		switch {
+		case err != nil:
+			return "", err
+		case led > 0:
+			if !planners.Active() {
+				_, err = lookAt(ctx, c, region.Range{}, Cordon, false)
+			}
+			return "its regions to get other leaders", err
+		case coming >= 0:
+			return fmt.Sprintf("order %d, which brings it a region, to end", orders[coming].ID), nil
+		case needy != 0:
+			return fmt.Sprintf("region %d to have a majority without it: another peer is silent, lagging or cordoned", needy), nil
+		default:
+			return "", nil
+		}
+	})
+}
+
+// reliance returns how many regions a cordoned store leads, and one that has no majority without it, or 0.
+func (r roster) reliance(ctx context.Context, c *client.Client, store uint64) (led int, needy uint64, _ error) {
+	if !r.isCordoned(store) {
+		return 0, 0, errors.New("its cordon has been ended meanwhile")
+	}
+	for span, err := range c.Scan(ctx, region.Range{}, region.Filter{Store: store}) {
+		if err != nil {
+			return 0, 0, err
+		}
+		if span.Leader == store {
+			if led++; len(span.Peers) == 1 {
+				return 0, 0, fmt.Errorf("region %d has no other peer to lead it: drain the store, or do without those keys while it is stopped", span.ID)
+			}
+		}
+		healthy := slices.DeleteFunc(slices.Clone(span.Peers), func(peer uint64) bool { return r.isSilent(peer) || r.isCordoned(peer) || !span.CaughtUp(peer) })
+		if len(span.Peers) > 2 && 2*len(healthy) <= len(span.Peers) && slices.Contains(span.Peers, store) {
+			needy = span.ID
+		}
+	}
+	return led, needy, nil
+}
+
+// AwaitScatter splits a range at keys, which rise, and waits until its regions are scattered. It must have a rule that asks for
+// that. If no planner is running, it moves them itself.
+func AwaitScatter(ctx context.Context, c *client.Client, keys region.Range, cuts [][]byte, waiting func(what string)) (plan *Plan, _ error) {
+	err := await(ctx, waiting, func() (_ string, err error) {
+		if cuts, err = splitAt(ctx, c, cuts); err != nil || len(cuts) > 0 {
+			return "the range to be split", err
+		}
+		planners, err := c.Planners(ctx)
+		if err == nil {
+			plan, err = lookAt(ctx, c, keys, Scatter, planners.Active())
+		}
+		if err != nil || len(plan.Moves) > 0 || slices.ContainsFunc(plan.Blocked, func(b Blocked) bool { return b.Obstacle == hasOrder }) {
+			return "its regions to be moved", err
+		}
+		// The peers of a new region lag for a moment.
+		if at := slices.IndexFunc(plan.Blocked, func(b Blocked) bool { return b.Obstacle <= peerLagging }); at >= 0 {
+			return fmt.Sprintf("region %d, where %s", plan.Blocked[at].Example, plan.Blocked[at].Obstacle), nil
+		}
+		return "", nil
+	})
+	return plan, err
+}
+
+// splitAt orders one split of each region that has some of the keys inside it. It returns the keys that did not start a region before.
+func splitAt(ctx context.Context, c *client.Client, cuts [][]byte) (left [][]byte, _ error) {
+	if len(cuts) == 0 {
+		return nil, nil
+	}
+	var orders []client.Order
+	for span, err := range c.Scan(ctx, region.Range{Start: cuts[0]}, region.Filter{}) {
+		if err != nil {
+			return nil, err
+		}
+		first := len(left)
+		for ; len(cuts) > 0 && span.Range.EndsAfter(cuts[0]); cuts = cuts[1:] {
+			if !bytes.Equal(cuts[0], span.Range.Start) {
+				left = append(left, cuts[0])
+			}
+		}
+		if len(left) > first && !span.IsGap() && len(orders) < ordersPerCall {
+			orders = append(orders, client.Order{Region: span.Clone(), Purpose: Scatter.String(), Steps: []client.Step{splitStep(left[first:])}})
+		}
+		if len(cuts) == 0 {
+			break
+		}
+	}
+	added, err := c.AddPlannedOrders(ctx, client.PlanBasis{}, orders)
+	for _, a := range added {
+		var ended client.Order
+		if a.Err == nil {
+			ended, a.Err = c.AwaitOrder(ctx, a.ID)
+		}
+		if ended.Outcome == client.OrderDeclined {
+			return nil, fmt.Errorf("a split was declined: %q", ended.Detail)
+		}
+		if a.Err != nil && !errors.Is(a.Err, client.ErrNotFound) && !errors.Is(a.Err, client.ErrOverloaded) {
+			return nil, a.Err
+		}
+	}
+	return left, err
+}
