@@ -145,7 +145,7 @@ func (p *planner) examine(r *entry) (need Purpose) {
 		return Spread
 	case r.unmeasured:
 		r.obstacle = unmeasured
-	case len(peers) > p.Peers:
+	case k.peers == 0 && len(peers) > p.Peers:
 		r.obstacle = morePeers
 	}
 	return 0

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/placement"
 	"quarry.example/quarry/region"
 )
 
@@ -22,6 +23,7 @@ type world struct {
 	stores  []client.Store
 	regions []region.Region
 	orders  []client.Order
+	rules   []placement.Rule
 }
 
 // newWorld has three peers for each region, in different zones if there are any, and sizes of about 64 MiB.
@@ -56,6 +58,7 @@ func (w *world) zone(store uint64) string { return w.stores[store-1].Labels["zon
 
 func (w *world) layout() *layout {
 	l := newLayout(w.stores, w.orders)
+	l.index = placement.NewIndex(w.rules)
 	for i := range w.regions {
 		l.add(&w.regions[i], true)
 	}
@@ -78,7 +81,13 @@ func (w *world) applier(plan *Plan) *applier {
 
 // settle carries out one plan step by step, requires that no other follows, and returns the bytes copied.
 func (w *world) settle(options Options) (copied uint64) {
-	for _, m := range w.plan(options).Moves {
+	copied = w.carryOut(w.plan(options))
+	require.Empty(w, w.plan(options).Moves, "nothing moves back")
+	return copied
+}
+
+func (w *world) carryOut(plan *Plan) (copied uint64) {
+	for _, m := range plan.Moves {
 		r := &w.regions[m.Region-1]
 		least := min(len(r.Peers), len(m.Peers))
 		for _, s := range m.order(r, r, newRoster(w.stores)).Steps {
@@ -97,7 +106,6 @@ func (w *world) settle(options Options) (copied uint64) {
 			}
 		}
 	}
-	require.Empty(w, w.plan(options).Moves, "nothing moves back")
 	return copied
 }
 
@@ -287,9 +295,11 @@ func TestNoStoreHasMoreInFlightThanItsLimit(t *testing.T) {
 // BenchmarkPlan leaves out the scan of the map.
 func BenchmarkPlan(b *testing.B) {
 	for name, change := range map[string]func(*world){
-		"even":        func(*world) {},
-		"60 join":     func(w *world) { w.join(60, 3) },
-		"a zone lost": func(w *world) { w.stop(time.Hour, func(s client.Store) bool { return s.Labels["zone"] == "0" }) },
+		"even":            func(*world) {},
+		"1,000 new rules": (*world).tenants,
+		"1,000 met rules": func(w *world) { w.tenants(); w.carryOut(w.plan(usual)) },
+		"60 join":         func(w *world) { w.join(60, 3) },
+		"a zone lost":     func(w *world) { w.stop(time.Hour, func(s client.Store) bool { return s.Labels["zone"] == "0" }) },
 	} {
 		b.Run(name, func(b *testing.B) {
 			w, options := newWorld(b, 600, 3, 2_000_000), usual
