@@ -26,6 +26,10 @@ http:
       get: /v1/store-totals
     - selector: quarry.v1.StoreService.ListOrders
       get: /v1/orders
+    - selector: quarry.v1.StoreService.GetPlacement
+      get: /v1/placement
+    - selector: quarry.v1.StoreService.ListPlanners
+      get: /v1/planners
     - selector: quarry.v1.FeedRegistryService.ListFeedServers
       get: /v1/feed-servers
     - selector: quarry.v1.FeedRegistryService.ListSubscriptions

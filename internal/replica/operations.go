@@ -72,6 +72,13 @@ func (s *Server) listOperations() []operation {
 		{method: pb.StoreService_AddOrders_FullMethodName, maxBytes: command, call: call(stores.AddOrders)},
 		{method: pb.StoreService_CancelOrder_FullMethodName, maxBytes: command, call: call(stores.CancelOrder)},
 		{method: pb.StoreService_ListOrders_FullMethodName, maxBytes: readBytes, read: reading.List(stores.ListOrders)},
+		{method: pb.StoreService_CordonStore_FullMethodName, maxBytes: readBytes, call: call(stores.CordonStore)},
+		{method: pb.StoreService_SaveRule_FullMethodName, maxBytes: readBytes, call: call(stores.SaveRule)},
+		{method: pb.StoreService_DropRule_FullMethodName, maxBytes: readBytes, call: call(stores.DropRule)},
+		{method: pb.StoreService_SavePlannerSettings_FullMethodName, maxBytes: readBytes, call: call(stores.SavePlannerSettings)},
+		{method: pb.StoreService_RenewPlannerLease_FullMethodName, maxBytes: readBytes, writes: true, call: call(stores.RenewPlannerLease)},
+		{method: pb.StoreService_GetPlacement_FullMethodName, maxBytes: readBytes, read: reading.List(stores.GetPlacement)},
+		{method: pb.StoreService_ListPlanners_FullMethodName, maxBytes: readBytes, read: reading.Small(reading.List(stores.ListPlanners))},
 
 		{method: pb.SurveyService_BeginSurvey_FullMethodName, maxBytes: readBytes, call: call(surveys.BeginSurvey)},
 		{method: pb.SurveyService_GetSurvey_FullMethodName, maxBytes: readBytes, call: call(surveys.GetSurvey)},

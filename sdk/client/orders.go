@@ -81,6 +81,8 @@ type Order struct {
 	// Other is the neighbour in a merge, and a guard too.
 	Other region.Region
 	Steps []Step
+	// Purpose says what it is for, in at most 64 bytes.
+	Purpose string
 
 	// The rest is set in answers.
 	ID uint64
@@ -105,7 +107,7 @@ func orderFromProto(o *quarryv1.Order) Order {
 	order := Order{
 		Region: wire.RegionFromProto(o.GetRegion()), Other: wire.RegionFromProto(o.GetOther()), ID: o.GetId(), Index: int(o.GetStep()), Store: o.GetStore(),
 		Added: time.UnixMilli(o.GetAddedMillis()), Cancelled: o.GetCancelled(), Outcome: Outcome(o.GetOutcome()), Detail: o.GetDetail(), EndNumber: o.GetEndNumber(),
-		Delivered: o.GetDelivered(),
+		Delivered: o.GetDelivered(), Purpose: o.GetPurpose(),
 	}
 	for _, s := range o.GetSteps() {
 		order.Steps = append(order.Steps, Step{StepKind(s.GetKind()), s.GetStore(), s.GetKeys(), s.GetLeaving()})
@@ -117,7 +119,7 @@ func (o *Order) toProto() *quarryv1.Order {
 	guard := func(r *region.Region) *quarryv1.Region {
 		return &quarryv1.Region{Id: r.ID, Epoch: &quarryv1.Epoch{Version: r.Epoch.Version, ConfVer: r.Epoch.ConfVer}, Term: r.Term}
 	}
-	order := &quarryv1.Order{Region: guard(&o.Region)}
+	order := &quarryv1.Order{Region: guard(&o.Region), Purpose: o.Purpose}
 	if o.Other.ID != 0 {
 		order.Other = guard(&o.Other)
 	}
@@ -138,8 +140,12 @@ type AddedOrder struct {
 // not counting a cancelled one that would later have merged with it.
 // Orders with many keys go in several requests: with an error, the answers are for those that went before it.
 func (c *Client) AddOrders(ctx context.Context, orders []Order) ([]AddedOrder, error) {
+	return c.addInParts(ctx, nil, orders)
+}
+
+func (c *Client) addInParts(ctx context.Context, plan *quarryv1.PlanBasis, orders []Order) ([]AddedOrder, error) {
 	var added []AddedOrder
-	request, size := new(quarryv1.AddOrdersRequest), 0
+	request, size := &quarryv1.AddOrdersRequest{Plan: plan}, 0
 	for i := range orders {
 		order := orders[i].toProto()
 		request.Orders, size = append(request.Orders, order), size+proto.Size(order)
@@ -148,7 +154,7 @@ func (c *Client) AddOrders(ctx context.Context, orders []Order) ([]AddedOrder, e
 			if added = append(added, part...); err != nil {
 				return added, err
 			}
-			request, size = new(quarryv1.AddOrdersRequest), 0
+			request, size = &quarryv1.AddOrdersRequest{Plan: plan}, 0
 		}
 	}
 	part, err := c.addOrders(ctx, request)

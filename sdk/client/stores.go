@@ -35,6 +35,8 @@ type Store struct {
 
 	// The rest is set in answers too. A planner empties a store that is Draining. Only AllStores and a map watch show one that is Removed.
 	Draining, Removed bool
+	// Cordoned says that it is to keep its peers, get no more, and lead nothing.
+	Cordoned bool
 	// GivenUp says that it was removed with its keys.
 	GivenUp bool
 	// Awaited says that it has yet to register since a restore.
@@ -55,7 +57,7 @@ func storeFromProto(s *quarryv1.Store) Store {
 	return Store{
 		ID: s.GetId(), Address: s.GetAddress(), Labels: s.GetLabels(), Heard: time.UnixMilli(s.GetHeardMillis()),
 		InheritsExpiry: s.GetInheritsExpiry(), Unowned: s.GetUnowned(), Position: s.GetPosition(), Draining: s.GetDraining(), Removed: s.GetRemoved(),
-		Silent: time.Duration(s.GetSilentMillis()) * time.Millisecond, Down: s.GetDown(),
+		Silent: time.Duration(s.GetSilentMillis()) * time.Millisecond, Down: s.GetDown(), Cordoned: s.GetCordoned(),
 		Capacity: s.GetCapacityBytes(), Available: s.GetAvailableBytes(), TakesOrders: s.GetTakesOrders(), SwapsPeers: s.GetSwapsPeers(),
 		GivenUp: s.GetGivenUp(), Awaited: s.GetAwaited(), Unaccounted: s.GetUnaccounted(), Restored: s.GetRestored(), KeepsClaims: s.GetKeepsClaims(),
 	}
@@ -149,6 +151,22 @@ func (c *Client) CancelDrain(ctx context.Context, store uint64) error {
 
 func (c *Client) drainStore(ctx context.Context, request *quarryv1.DrainStoreRequest) error {
 	_, err := unary(ctx, c, leaderOnly, quarryv1.NewStoreServiceClient, quarryv1.StoreServiceClient.DrainStore, request)
+	return err
+}
+
+// CordonStore readies a store for a reboot: no new order gives it a peer or a region to lead, and a planner moves its
+// leaders away. It does not wait for that.
+func (c *Client) CordonStore(ctx context.Context, store uint64) error {
+	return c.cordonStore(ctx, &quarryv1.CordonStoreRequest{Store: store})
+}
+
+// UncordonStore lets a store lead and take regions again.
+func (c *Client) UncordonStore(ctx context.Context, store uint64) error {
+	return c.cordonStore(ctx, &quarryv1.CordonStoreRequest{Store: store, Cancel: true})
+}
+
+func (c *Client) cordonStore(ctx context.Context, request *quarryv1.CordonStoreRequest) error {
+	_, err := unary(ctx, c, leaderOnly, quarryv1.NewStoreServiceClient, quarryv1.StoreServiceClient.CordonStore, request)
 	return err
 }
 

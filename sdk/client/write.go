@@ -60,7 +60,7 @@ func (w *writeIDs) next() wire.WriteID {
 // mayRepeat says whether a second try of a call to the leader is as good as the first.
 func mayRepeat(request any) bool {
 	switch request.(type) {
-	case *quarryv1.ReportStoreRequest, *quarryv1.AllocateTimestampsRequest,
+	case *quarryv1.ReportStoreRequest, *quarryv1.AllocateTimestampsRequest, *quarryv1.RenewPlannerLeaseRequest,
 		*quarryv1.AnswerSurveyRequest, *quarryv1.GetSurveyRequest, *quarryv1.FinishSurveyRequest:
 		return true
 	default:

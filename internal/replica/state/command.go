@@ -47,6 +47,12 @@ const (
 	AddPlanPiece       Kind = 154 // from surveys.NewPiece; nothing
 	CommitPlan         Kind = 155 // from surveys.NewCommit; nothing
 	AdoptIDs           Kind = 210 // from UnsharedIDs; nothing
+
+	CordonStore         Kind = 220 // again the gRPC messages of the same name
+	SaveRule            Kind = 221
+	DropRule            Kind = 222
+	SavePlannerSettings Kind = 223
+	RenewPlannerLease   Kind = 224
 )
 
 // handler runs a command, and appends its reply to Machine.replies.
@@ -89,6 +95,12 @@ var commandTable = map[Kind]struct {
 
 	AddOrders:   {run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.orders.Add) }},
 	CancelOrder: {run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.orders.Cancel) }},
+
+	CordonStore:         {since: Version6, run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.registry.Cordon) }},
+	SaveRule:            {since: Version6, run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.saveRule) }},
+	DropRule:            {since: Version6, run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.planning.DropRule) }},
+	SavePlannerSettings: {since: Version6, run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.planning.SaveSettings) }},
+	RenewPlannerLease:   {since: Version6, run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.planning.Renew) }},
 
 	RegisterFeedServer: {run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.feeds.RegisterServer) }},
 	DismissFeedServer:  {run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.feeds.DismissServer) }},

@@ -3,6 +3,7 @@ package state
 import (
 	"google.golang.org/protobuf/proto"
 
+	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/server/internal/replica/state/oldstores"
@@ -74,6 +75,10 @@ func (m *Machine) allocateTimestamps(s rules.Step, payload []byte) (err error) {
 	return err
 }
 
+func (m *Machine) saveRule(_ rules.Step, request *quarryv1.SaveRuleRequest) (*quarryv1.SaveRuleResponse, error) {
+	return &quarryv1.SaveRuleResponse{}, m.planning.SaveRule(request, m.registry.LabelsOfStaying())
+}
+
 func (m *Machine) tick(s rules.Step, payload []byte) error {
 	if m.tickRepeats(payload) {
 		return nil
@@ -83,6 +88,7 @@ func (m *Machine) tick(s rules.Step, payload []byte) error {
 		m.old.Tick(s, m.feeds.Uptime)
 	} else {
 		m.surveys.Tick()
+		m.planning.Tick()
 	}
 	m.orders.SettleAll()
 	return nil

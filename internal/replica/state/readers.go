@@ -61,6 +61,20 @@ func (m *Machine) EndedOrders(after uint64, limit int) (page []*quarryv1.Order, 
 	return finish()
 }
 
+// Placement returns the placement rules and the planners' settings, whose contents must not be changed.
+func (m *Machine) Placement() *quarryv1.GetPlacementResponse {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return m.planning.Placement()
+}
+
+// Planners returns those that are alive, and the last plan, which must not be changed.
+func (m *Machine) Planners() *quarryv1.ListPlannersResponse {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return m.planning.Planners()
+}
+
 // FeedServers returns the feed servers in order of address. The records must not be changed.
 func (m *Machine) FeedServers() []*quarryv1.FeedServer {
 	m.mu.RLock()

@@ -50,6 +50,7 @@ func (m *Machine) Refound(floors Floors, how Founding, now time.Time) {
 	// Stores may know later orders by the next numbers. No cluster has given out one for each microsecond.
 	unused := uint64(max(m.counters.LastTimestamp.Time().UnixMilli()-EpochMillis, 0)) * 1000
 	m.orders.LastID, m.orders.EndCount = max(m.orders.LastID, unused), max(m.orders.EndCount, unused)
+	m.planning.Refound(unused)
 	for _, o := range m.orders.Pending() {
 		m.orders.End(o, quarryv1.Order_OUTCOME_OUTDATED, "the cluster was restored: the step may have happened")
 	}

@@ -31,6 +31,7 @@ func (m *Machine) beforeReset(_ rules.Step, payload []byte) {
 		m.old.Forget()
 	} else {
 		m.registry.NoteReset()
+		m.planning.NoteReset()
 	}
 }
 

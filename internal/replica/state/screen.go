@@ -13,6 +13,7 @@ import (
 	"quarry.example/quarry/server/internal/replica/state/counters"
 	"quarry.example/quarry/server/internal/replica/state/feeds"
 	"quarry.example/quarry/server/internal/replica/state/orders"
+	"quarry.example/quarry/server/internal/replica/state/planning"
 	"quarry.example/quarry/server/internal/replica/state/rules"
 	"quarry.example/quarry/server/internal/replica/state/stores"
 )
@@ -28,6 +29,12 @@ func Screen(request proto.Message) (err error) {
 		err = stores.ValidateReport(r)
 	case *quarryv1.AddOrdersRequest:
 		err = orders.ValidateCount(len(r.GetOrders()))
+	case *quarryv1.SaveRuleRequest:
+		err = planning.ValidateRule(r.GetRule())
+	case *quarryv1.SavePlannerSettingsRequest:
+		err = planning.ValidateSettings(r.GetSettings())
+	case *quarryv1.RenewPlannerLeaseRequest:
+		err = planning.ValidateRenewal(r)
 	case *quarryv1.RegisterFeedServerRequest:
 		err = rules.ValidateAddress(Newest, r.GetAddress())
 	case *quarryv1.RenewFeedLeaseRequest:

@@ -11,6 +11,7 @@ import (
 	"quarry.example/quarry/server/internal/replica/state/oldstores"
 	"quarry.example/quarry/server/internal/replica/state/once"
 	"quarry.example/quarry/server/internal/replica/state/orders"
+	"quarry.example/quarry/server/internal/replica/state/planning"
 	"quarry.example/quarry/server/internal/replica/state/rules"
 	"quarry.example/quarry/server/internal/replica/state/stores"
 	"quarry.example/quarry/server/internal/replica/state/surveys"
@@ -22,6 +23,7 @@ type tables struct {
 	counters *counters.Table
 	feeds    *feeds.Table
 	orders   *orders.Table
+	planning *planning.Table
 	writes   *once.Table
 	// stores is the store table in force: old up to version 5, and then registry. The other is nil.
 	stores   storeTable
@@ -64,6 +66,8 @@ type storeTable interface {
 // newTables returns the empty tables of a version.
 func newTables(version Version, regions *regionmap.Map) tables {
 	t := tables{version: version, counters: new(counters.Table), feeds: feeds.New(), orders: orders.New(version, regions), writes: once.New()}
+	t.planning = planning.New(t.feeds)
+	t.orders.Planners = t.planning
 	if version >= Version6 {
 		t.useRegistry(regions)
 		return t
@@ -84,5 +88,5 @@ func (t *tables) useRegistry(regions *regionmap.Map) {
 // sections are whatever a snapshot has beside its first numbers, its lists and the map.
 func (t *tables) sections() []rules.Section {
 	return slices.Concat(t.counters.Sections(), t.feeds.Sections(), t.orders.Sections(), t.writes.Sections(), t.stores.Sections(), t.surveys.Sections(),
-		[]rules.Section{{Number: 81, Save: t.saveAncestors, Load: t.loadAncestors}})
+		t.planning.Sections(), []rules.Section{{Number: 81, Save: t.saveAncestors, Load: t.loadAncestors}})
 }

@@ -521,6 +521,8 @@ type Store struct {
 	Unowned bool `protobuf:"varint,7,opt,name=unowned,proto3" json:"unowned,omitempty"`
 	// The rest is set in answers. A planner empties a store that is draining.
 	Draining bool `protobuf:"varint,8,opt,name=draining,proto3" json:"draining,omitempty"`
+	// No new order gives it a peer or a region to lead, and a planner moves its leaders away.
+	Cordoned bool `protobuf:"varint,360,opt,name=cordoned,proto3" json:"cordoned,omitempty"`
 	// A store that has been removed is shown only to a watch, and in a list with_removed.
 	Removed bool `protobuf:"varint,9,opt,name=removed,proto3" json:"removed,omitempty"`
 	// For how long the cluster has served without hearing of it. From 30 s on it is down.
@@ -637,6 +639,13 @@ func (x *Store) GetUnowned() bool {
 func (x *Store) GetDraining() bool {
 	if x != nil {
 		return x.Draining
+	}
+	return false
+}
+
+func (x *Store) GetCordoned() bool {
+	if x != nil {
+		return x.Cordoned
 	}
 	return false
 }
@@ -921,7 +930,7 @@ const file_quarry_v1_region_proto_rawDesc = "" +
 	"\x04Span\x12+\n" +
 	"\x06region\x18\x01 \x01(\v2\x11.quarry.v1.RegionH\x00R\x06region\x12\"\n" +
 	"\x03gap\x18\x02 \x01(\v2\x0e.quarry.v1.GapH\x00R\x03gapB\x06\n" +
-	"\x04kind\"\xf7\a\n" +
+	"\x04kind\"\x94\b\n" +
 	"\x05Store\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x124\n" +
@@ -930,7 +939,8 @@ const file_quarry_v1_region_proto_rawDesc = "" +
 	"\bposition\x18\x05 \x01(\x04R\bposition\x12'\n" +
 	"\x0finherits_expiry\x18\x06 \x01(\bR\x0einheritsExpiry\x12\x18\n" +
 	"\aunowned\x18\a \x01(\bR\aunowned\x12\x1a\n" +
-	"\bdraining\x18\b \x01(\bR\bdraining\x12\x18\n" +
+	"\bdraining\x18\b \x01(\bR\bdraining\x12\x1b\n" +
+	"\bcordoned\x18\xe8\x02 \x01(\bR\bcordoned\x12\x18\n" +
 	"\aremoved\x18\t \x01(\bR\aremoved\x12#\n" +
 	"\rsilent_millis\x18\n" +
 	" \x01(\x03R\fsilentMillis\x12\x12\n" +

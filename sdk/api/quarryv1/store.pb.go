@@ -90,7 +90,7 @@ func (x OrderStep_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use OrderStep_Kind.Descriptor instead.
 func (OrderStep_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_quarry_v1_store_proto_rawDescGZIP(), []int{10, 0}
+	return file_quarry_v1_store_proto_rawDescGZIP(), []int{12, 0}
 }
 
 type Order_Outcome int32
@@ -148,7 +148,7 @@ func (x Order_Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Order_Outcome.Descriptor instead.
 func (Order_Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_quarry_v1_store_proto_rawDescGZIP(), []int{11, 0}
+	return file_quarry_v1_store_proto_rawDescGZIP(), []int{13, 0}
 }
 
 type SetStoreLabelsRequest struct {
@@ -697,6 +697,95 @@ func (*DrainStoreResponse) Descriptor() ([]byte, []int) {
 	return file_quarry_v1_store_proto_rawDescGZIP(), []int{7}
 }
 
+type CordonStoreRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Store uint64                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
+	// End the cordon instead.
+	Cancel        bool `protobuf:"varint,2,opt,name=cancel,proto3" json:"cancel,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CordonStoreRequest) Reset() {
+	*x = CordonStoreRequest{}
+	mi := &file_quarry_v1_store_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CordonStoreRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CordonStoreRequest) ProtoMessage() {}
+
+func (x *CordonStoreRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_quarry_v1_store_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CordonStoreRequest.ProtoReflect.Descriptor instead.
+func (*CordonStoreRequest) Descriptor() ([]byte, []int) {
+	return file_quarry_v1_store_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *CordonStoreRequest) GetStore() uint64 {
+	if x != nil {
+		return x.Store
+	}
+	return 0
+}
+
+func (x *CordonStoreRequest) GetCancel() bool {
+	if x != nil {
+		return x.Cancel
+	}
+	return false
+}
+
+type CordonStoreResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CordonStoreResponse) Reset() {
+	*x = CordonStoreResponse{}
+	mi := &file_quarry_v1_store_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CordonStoreResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CordonStoreResponse) ProtoMessage() {}
+
+func (x *CordonStoreResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_quarry_v1_store_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CordonStoreResponse.ProtoReflect.Descriptor instead.
+func (*CordonStoreResponse) Descriptor() ([]byte, []int) {
+	return file_quarry_v1_store_proto_rawDescGZIP(), []int{9}
+}
+
 type RemoveStoreRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Store uint64                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
@@ -710,7 +799,7 @@ type RemoveStoreRequest struct {
 
 func (x *RemoveStoreRequest) Reset() {
 	*x = RemoveStoreRequest{}
-	mi := &file_quarry_v1_store_proto_msgTypes[8]
+	mi := &file_quarry_v1_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -722,7 +811,7 @@ func (x *RemoveStoreRequest) String() string {
 func (*RemoveStoreRequest) ProtoMessage() {}
 
 func (x *RemoveStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_store_proto_msgTypes[8]
+	mi := &file_quarry_v1_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -735,7 +824,7 @@ func (x *RemoveStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveStoreRequest.ProtoReflect.Descriptor instead.
 func (*RemoveStoreRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_store_proto_rawDescGZIP(), []int{8}
+	return file_quarry_v1_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RemoveStoreRequest) GetStore() uint64 {
@@ -767,7 +856,7 @@ type RemoveStoreResponse struct {
 
 func (x *RemoveStoreResponse) Reset() {
 	*x = RemoveStoreResponse{}
-	mi := &file_quarry_v1_store_proto_msgTypes[9]
+	mi := &file_quarry_v1_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -779,7 +868,7 @@ func (x *RemoveStoreResponse) String() string {
 func (*RemoveStoreResponse) ProtoMessage() {}
 
 func (x *RemoveStoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_store_proto_msgTypes[9]
+	mi := &file_quarry_v1_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -792,7 +881,7 @@ func (x *RemoveStoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveStoreResponse.ProtoReflect.Descriptor instead.
 func (*RemoveStoreResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_store_proto_rawDescGZIP(), []int{9}
+	return file_quarry_v1_store_proto_rawDescGZIP(), []int{11}
 }
 
 // One change to a region.
@@ -810,7 +899,7 @@ type OrderStep struct {
 
 func (x *OrderStep) Reset() {
 	*x = OrderStep{}
-	mi := &file_quarry_v1_store_proto_msgTypes[10]
+	mi := &file_quarry_v1_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -822,7 +911,7 @@ func (x *OrderStep) String() string {
 func (*OrderStep) ProtoMessage() {}
 
 func (x *OrderStep) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_store_proto_msgTypes[10]
+	mi := &file_quarry_v1_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -835,7 +924,7 @@ func (x *OrderStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderStep.ProtoReflect.Descriptor instead.
 func (*OrderStep) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_store_proto_rawDescGZIP(), []int{10}
+	return file_quarry_v1_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *OrderStep) GetKind() OrderStep_Kind {
@@ -875,6 +964,8 @@ type Order struct {
 	Other *Region `protobuf:"bytes,2,opt,name=other,proto3" json:"other,omitempty"`
 	// 1 to 64.
 	Steps []*OrderStep `protobuf:"bytes,3,rep,name=steps,proto3" json:"steps,omitempty"`
+	// What it is for, in at most 64 bytes.
+	Purpose string `protobuf:"bytes,360,opt,name=purpose,proto3" json:"purpose,omitempty"`
 	// The rest is set in answers.
 	Id uint64 `protobuf:"varint,4,opt,name=id,proto3" json:"id,omitempty"`
 	// The index of the present step, and the store that is to carry it out.
@@ -900,7 +991,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_quarry_v1_store_proto_msgTypes[11]
+	mi := &file_quarry_v1_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -912,7 +1003,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_store_proto_msgTypes[11]
+	mi := &file_quarry_v1_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -925,7 +1016,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_store_proto_rawDescGZIP(), []int{11}
+	return file_quarry_v1_store_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Order) GetRegion() *Region {
@@ -947,6 +1038,13 @@ func (x *Order) GetSteps() []*OrderStep {
 		return x.Steps
 	}
 	return nil
+}
+
+func (x *Order) GetPurpose() string {
+	if x != nil {
+		return x.Purpose
+	}
+	return ""
 }
 
 func (x *Order) GetId() uint64 {
@@ -1026,17 +1124,74 @@ func (x *Order) GetReplaces() *Region {
 	return nil
 }
 
+// What a planner's plan was made under.
+type PlanBasis struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Its lease, or 0 for none. The call is ABORTED if that has ended.
+	Lease uint64 `protobuf:"varint,1,opt,name=lease,proto3" json:"lease,omitempty"`
+	// From GetPlacement. If it has changed, an order that would leave fewer peers or regions is REASON_NOT_FOUND.
+	Revision      uint64 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PlanBasis) Reset() {
+	*x = PlanBasis{}
+	mi := &file_quarry_v1_store_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PlanBasis) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PlanBasis) ProtoMessage() {}
+
+func (x *PlanBasis) ProtoReflect() protoreflect.Message {
+	mi := &file_quarry_v1_store_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PlanBasis.ProtoReflect.Descriptor instead.
+func (*PlanBasis) Descriptor() ([]byte, []int) {
+	return file_quarry_v1_store_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *PlanBasis) GetLease() uint64 {
+	if x != nil {
+		return x.Lease
+	}
+	return 0
+}
+
+func (x *PlanBasis) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
 type AddOrdersRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At most 1,024, in a request of at most 1 MiB.
-	Orders        []*Order `protobuf:"bytes,1,rep,name=orders,proto3" json:"orders,omitempty"`
+	Orders []*Order `protobuf:"bytes,1,rep,name=orders,proto3" json:"orders,omitempty"`
+	// With this, an order for a region that has one is REASON_NOT_FOUND.
+	Plan          *PlanBasis `protobuf:"bytes,360,opt,name=plan,proto3" json:"plan,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AddOrdersRequest) Reset() {
 	*x = AddOrdersRequest{}
-	mi := &file_quarry_v1_store_proto_msgTypes[12]
+	mi := &file_quarry_v1_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1048,7 +1203,7 @@ func (x *AddOrdersRequest) String() string {
 func (*AddOrdersRequest) ProtoMessage() {}
 
 func (x *AddOrdersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_store_proto_msgTypes[12]
+	mi := &file_quarry_v1_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1061,12 +1216,19 @@ func (x *AddOrdersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddOrdersRequest.ProtoReflect.Descriptor instead.
 func (*AddOrdersRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_store_proto_rawDescGZIP(), []int{12}
+	return file_quarry_v1_store_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AddOrdersRequest) GetOrders() []*Order {
 	if x != nil {
 		return x.Orders
+	}
+	return nil
+}
+
+func (x *AddOrdersRequest) GetPlan() *PlanBasis {
+	if x != nil {
+		return x.Plan
 	}
 	return nil
 }
@@ -1083,7 +1245,7 @@ type AddedOrder struct {
 
 func (x *AddedOrder) Reset() {
 	*x = AddedOrder{}
-	mi := &file_quarry_v1_store_proto_msgTypes[13]
+	mi := &file_quarry_v1_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1095,7 +1257,7 @@ func (x *AddedOrder) String() string {
 func (*AddedOrder) ProtoMessage() {}
 
 func (x *AddedOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_store_proto_msgTypes[13]
+	mi := &file_quarry_v1_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1108,7 +1270,7 @@ func (x *AddedOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddedOrder.ProtoReflect.Descriptor instead.
 func (*AddedOrder) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_store_proto_rawDescGZIP(), []int{13}
+	return file_quarry_v1_store_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AddedOrder) GetId() uint64 {
@@ -1141,7 +1303,7 @@ type AddOrdersResponse struct {
 
 func (x *AddOrdersResponse) Reset() {
 	*x = AddOrdersResponse{}
-	mi := &file_quarry_v1_store_proto_msgTypes[14]
+	mi := &file_quarry_v1_store_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1153,7 +1315,7 @@ func (x *AddOrdersResponse) String() string {
 func (*AddOrdersResponse) ProtoMessage() {}
 
 func (x *AddOrdersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_store_proto_msgTypes[14]
+	mi := &file_quarry_v1_store_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1166,7 +1328,7 @@ func (x *AddOrdersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddOrdersResponse.ProtoReflect.Descriptor instead.
 func (*AddOrdersResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_store_proto_rawDescGZIP(), []int{14}
+	return file_quarry_v1_store_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AddOrdersResponse) GetAdded() []*AddedOrder {
@@ -1179,13 +1341,14 @@ func (x *AddOrdersResponse) GetAdded() []*AddedOrder {
 type CancelOrderRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Plan          *PlanBasis             `protobuf:"bytes,360,opt,name=plan,proto3" json:"plan,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CancelOrderRequest) Reset() {
 	*x = CancelOrderRequest{}
-	mi := &file_quarry_v1_store_proto_msgTypes[15]
+	mi := &file_quarry_v1_store_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1197,7 +1360,7 @@ func (x *CancelOrderRequest) String() string {
 func (*CancelOrderRequest) ProtoMessage() {}
 
 func (x *CancelOrderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_store_proto_msgTypes[15]
+	mi := &file_quarry_v1_store_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1210,7 +1373,7 @@ func (x *CancelOrderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelOrderRequest.ProtoReflect.Descriptor instead.
 func (*CancelOrderRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_store_proto_rawDescGZIP(), []int{15}
+	return file_quarry_v1_store_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CancelOrderRequest) GetId() uint64 {
@@ -1218,6 +1381,13 @@ func (x *CancelOrderRequest) GetId() uint64 {
 		return x.Id
 	}
 	return 0
+}
+
+func (x *CancelOrderRequest) GetPlan() *PlanBasis {
+	if x != nil {
+		return x.Plan
+	}
+	return nil
 }
 
 type CancelOrderResponse struct {
@@ -1228,7 +1398,7 @@ type CancelOrderResponse struct {
 
 func (x *CancelOrderResponse) Reset() {
 	*x = CancelOrderResponse{}
-	mi := &file_quarry_v1_store_proto_msgTypes[16]
+	mi := &file_quarry_v1_store_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1240,7 +1410,7 @@ func (x *CancelOrderResponse) String() string {
 func (*CancelOrderResponse) ProtoMessage() {}
 
 func (x *CancelOrderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_store_proto_msgTypes[16]
+	mi := &file_quarry_v1_store_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1253,7 +1423,7 @@ func (x *CancelOrderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelOrderResponse.ProtoReflect.Descriptor instead.
 func (*CancelOrderResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_store_proto_rawDescGZIP(), []int{16}
+	return file_quarry_v1_store_proto_rawDescGZIP(), []int{19}
 }
 
 type ListOrdersRequest struct {
@@ -1267,7 +1437,7 @@ type ListOrdersRequest struct {
 
 func (x *ListOrdersRequest) Reset() {
 	*x = ListOrdersRequest{}
-	mi := &file_quarry_v1_store_proto_msgTypes[17]
+	mi := &file_quarry_v1_store_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1279,7 +1449,7 @@ func (x *ListOrdersRequest) String() string {
 func (*ListOrdersRequest) ProtoMessage() {}
 
 func (x *ListOrdersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_store_proto_msgTypes[17]
+	mi := &file_quarry_v1_store_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1292,7 +1462,7 @@ func (x *ListOrdersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOrdersRequest.ProtoReflect.Descriptor instead.
 func (*ListOrdersRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_store_proto_rawDescGZIP(), []int{17}
+	return file_quarry_v1_store_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListOrdersRequest) GetAfter() uint64 {
@@ -1319,7 +1489,7 @@ type ListOrdersResponse struct {
 
 func (x *ListOrdersResponse) Reset() {
 	*x = ListOrdersResponse{}
-	mi := &file_quarry_v1_store_proto_msgTypes[18]
+	mi := &file_quarry_v1_store_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1331,7 +1501,7 @@ func (x *ListOrdersResponse) String() string {
 func (*ListOrdersResponse) ProtoMessage() {}
 
 func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_store_proto_msgTypes[18]
+	mi := &file_quarry_v1_store_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1344,7 +1514,7 @@ func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOrdersResponse.ProtoReflect.Descriptor instead.
 func (*ListOrdersResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_store_proto_rawDescGZIP(), []int{18}
+	return file_quarry_v1_store_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListOrdersResponse) GetOrders() []*Order {
@@ -1365,7 +1535,7 @@ var File_quarry_v1_store_proto protoreflect.FileDescriptor
 
 const file_quarry_v1_store_proto_rawDesc = "" +
 	"\n" +
-	"\x15quarry/v1/store.proto\x12\tquarry.v1\x1a\x16quarry/v1/region.proto\x1a\x16quarry/v1/survey.proto\"\xeb\x02\n" +
+	"\x15quarry/v1/store.proto\x12\tquarry.v1\x1a\x19quarry/v1/placement.proto\x1a\x16quarry/v1/region.proto\x1a\x16quarry/v1/survey.proto\"\xeb\x02\n" +
 	"\x15SetStoreLabelsRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12D\n" +
 	"\x06labels\x18\x02 \x03(\v2,.quarry.v1.SetStoreLabelsRequest.LabelsEntryR\x06labels\x12\x18\n" +
@@ -1411,7 +1581,11 @@ const file_quarry_v1_store_proto_rawDesc = "" +
 	"\x11DrainStoreRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x16\n" +
 	"\x06cancel\x18\x02 \x01(\bR\x06cancel\"\x14\n" +
-	"\x12DrainStoreResponse\"n\n" +
+	"\x12DrainStoreResponse\"B\n" +
+	"\x12CordonStoreRequest\x12\x14\n" +
+	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x16\n" +
+	"\x06cancel\x18\x02 \x01(\bR\x06cancel\"\x15\n" +
+	"\x13CordonStoreResponse\"n\n" +
 	"\x12RemoveStoreRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12 \n" +
 	"\fgive_up_keys\x18\x02 \x01(\bR\n" +
@@ -1434,11 +1608,12 @@ const file_quarry_v1_store_proto_rawDesc = "" +
 	"\rKIND_ADD_PEER\x10\x04\x12\x14\n" +
 	"\x10KIND_REMOVE_PEER\x10\x05\x12\x11\n" +
 	"\rKIND_RECREATE\x10\x06\x12\x12\n" +
-	"\x0eKIND_SWAP_PEER\x10\a\"\xcb\x04\n" +
+	"\x0eKIND_SWAP_PEER\x10\a\"\xe6\x04\n" +
 	"\x05Order\x12)\n" +
 	"\x06region\x18\x01 \x01(\v2\x11.quarry.v1.RegionR\x06region\x12'\n" +
 	"\x05other\x18\x02 \x01(\v2\x11.quarry.v1.RegionR\x05other\x12*\n" +
-	"\x05steps\x18\x03 \x03(\v2\x14.quarry.v1.OrderStepR\x05steps\x12\x0e\n" +
+	"\x05steps\x18\x03 \x03(\v2\x14.quarry.v1.OrderStepR\x05steps\x12\x19\n" +
+	"\apurpose\x18\xe8\x02 \x01(\tR\apurpose\x12\x0e\n" +
 	"\x02id\x18\x04 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04step\x18\x05 \x01(\rR\x04step\x12\x14\n" +
 	"\x05store\x18\x06 \x01(\x04R\x05store\x12\x16\n" +
@@ -1457,35 +1632,47 @@ const file_quarry_v1_store_proto_rawDesc = "" +
 	"\fOUTCOME_DONE\x10\x01\x12\x14\n" +
 	"\x10OUTCOME_OUTDATED\x10\x02\x12\x14\n" +
 	"\x10OUTCOME_DECLINED\x10\x03\x12\x15\n" +
-	"\x11OUTCOME_CANCELLED\x10\x04\"<\n" +
+	"\x11OUTCOME_CANCELLED\x10\x04\"=\n" +
+	"\tPlanBasis\x12\x14\n" +
+	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\"g\n" +
 	"\x10AddOrdersRequest\x12(\n" +
-	"\x06orders\x18\x01 \x03(\v2\x10.quarry.v1.OrderR\x06orders\"e\n" +
+	"\x06orders\x18\x01 \x03(\v2\x10.quarry.v1.OrderR\x06orders\x12)\n" +
+	"\x04plan\x18\xe8\x02 \x01(\v2\x14.quarry.v1.PlanBasisR\x04plan\"e\n" +
 	"\n" +
 	"AddedOrder\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05cause\x18\x02 \x01(\tR\x05cause\x121\n" +
 	"\x06reason\x18\x03 \x01(\x0e2\x19.quarry.v1.Refusal.ReasonR\x06reason\"@\n" +
 	"\x11AddOrdersResponse\x12+\n" +
-	"\x05added\x18\x01 \x03(\v2\x15.quarry.v1.AddedOrderR\x05added\"$\n" +
+	"\x05added\x18\x01 \x03(\v2\x15.quarry.v1.AddedOrderR\x05added\"O\n" +
 	"\x12CancelOrderRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\"\x15\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12)\n" +
+	"\x04plan\x18\xe8\x02 \x01(\v2\x14.quarry.v1.PlanBasisR\x04plan\"\x15\n" +
 	"\x13CancelOrderResponse\"?\n" +
 	"\x11ListOrdersRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x14\n" +
 	"\x05ended\x18\x02 \x01(\bR\x05ended\"R\n" +
 	"\x12ListOrdersResponse\x12(\n" +
 	"\x06orders\x18\x01 \x03(\v2\x10.quarry.v1.OrderR\x06orders\x12\x12\n" +
-	"\x04more\x18\x02 \x01(\bR\x04more2\xad\x04\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more2\xed\b\n" +
 	"\fStoreService\x12U\n" +
 	"\x0eSetStoreLabels\x12 .quarry.v1.SetStoreLabelsRequest\x1a!.quarry.v1.SetStoreLabelsResponse\x12L\n" +
 	"\vReportStore\x12\x1d.quarry.v1.ReportStoreRequest\x1a\x1e.quarry.v1.ReportStoreResponse\x12I\n" +
 	"\n" +
 	"DrainStore\x12\x1c.quarry.v1.DrainStoreRequest\x1a\x1d.quarry.v1.DrainStoreResponse\x12L\n" +
+	"\vCordonStore\x12\x1d.quarry.v1.CordonStoreRequest\x1a\x1e.quarry.v1.CordonStoreResponse\x12L\n" +
 	"\vRemoveStore\x12\x1d.quarry.v1.RemoveStoreRequest\x1a\x1e.quarry.v1.RemoveStoreResponse\x12F\n" +
 	"\tAddOrders\x12\x1b.quarry.v1.AddOrdersRequest\x1a\x1c.quarry.v1.AddOrdersResponse\x12L\n" +
 	"\vCancelOrder\x12\x1d.quarry.v1.CancelOrderRequest\x1a\x1e.quarry.v1.CancelOrderResponse\x12I\n" +
 	"\n" +
-	"ListOrders\x12\x1c.quarry.v1.ListOrdersRequest\x1a\x1d.quarry.v1.ListOrdersResponseB$Z\"quarry.example/quarry/api/quarryv1b\x06proto3"
+	"ListOrders\x12\x1c.quarry.v1.ListOrdersRequest\x1a\x1d.quarry.v1.ListOrdersResponse\x12C\n" +
+	"\bSaveRule\x12\x1a.quarry.v1.SaveRuleRequest\x1a\x1b.quarry.v1.SaveRuleResponse\x12C\n" +
+	"\bDropRule\x12\x1a.quarry.v1.DropRuleRequest\x1a\x1b.quarry.v1.DropRuleResponse\x12d\n" +
+	"\x13SavePlannerSettings\x12%.quarry.v1.SavePlannerSettingsRequest\x1a&.quarry.v1.SavePlannerSettingsResponse\x12O\n" +
+	"\fGetPlacement\x12\x1e.quarry.v1.GetPlacementRequest\x1a\x1f.quarry.v1.GetPlacementResponse\x12^\n" +
+	"\x11RenewPlannerLease\x12#.quarry.v1.RenewPlannerLeaseRequest\x1a$.quarry.v1.RenewPlannerLeaseResponse\x12O\n" +
+	"\fListPlanners\x12\x1e.quarry.v1.ListPlannersRequest\x1a\x1f.quarry.v1.ListPlannersResponseB$Z\"quarry.example/quarry/api/quarryv1b\x06proto3"
 
 var (
 	file_quarry_v1_store_proto_rawDescOnce sync.Once
@@ -1500,76 +1687,107 @@ func file_quarry_v1_store_proto_rawDescGZIP() []byte {
 }
 
 var file_quarry_v1_store_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_quarry_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_quarry_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_quarry_v1_store_proto_goTypes = []any{
-	(OrderStep_Kind)(0),            // 0: quarry.v1.OrderStep.Kind
-	(Order_Outcome)(0),             // 1: quarry.v1.Order.Outcome
-	(*SetStoreLabelsRequest)(nil),  // 2: quarry.v1.SetStoreLabelsRequest
-	(*SetStoreLabelsResponse)(nil), // 3: quarry.v1.SetStoreLabelsResponse
-	(*ReportStoreRequest)(nil),     // 4: quarry.v1.ReportStoreRequest
-	(*RollCallAnswer)(nil),         // 5: quarry.v1.RollCallAnswer
-	(*Declined)(nil),               // 6: quarry.v1.Declined
-	(*ReportStoreResponse)(nil),    // 7: quarry.v1.ReportStoreResponse
-	(*DrainStoreRequest)(nil),      // 8: quarry.v1.DrainStoreRequest
-	(*DrainStoreResponse)(nil),     // 9: quarry.v1.DrainStoreResponse
-	(*RemoveStoreRequest)(nil),     // 10: quarry.v1.RemoveStoreRequest
-	(*RemoveStoreResponse)(nil),    // 11: quarry.v1.RemoveStoreResponse
-	(*OrderStep)(nil),              // 12: quarry.v1.OrderStep
-	(*Order)(nil),                  // 13: quarry.v1.Order
-	(*AddOrdersRequest)(nil),       // 14: quarry.v1.AddOrdersRequest
-	(*AddedOrder)(nil),             // 15: quarry.v1.AddedOrder
-	(*AddOrdersResponse)(nil),      // 16: quarry.v1.AddOrdersResponse
-	(*CancelOrderRequest)(nil),     // 17: quarry.v1.CancelOrderRequest
-	(*CancelOrderResponse)(nil),    // 18: quarry.v1.CancelOrderResponse
-	(*ListOrdersRequest)(nil),      // 19: quarry.v1.ListOrdersRequest
-	(*ListOrdersResponse)(nil),     // 20: quarry.v1.ListOrdersResponse
-	nil,                            // 21: quarry.v1.SetStoreLabelsRequest.LabelsEntry
-	nil,                            // 22: quarry.v1.SetStoreLabelsRequest.ExpectedEntry
-	(*Respondent)(nil),             // 23: quarry.v1.Respondent
-	(*Mark)(nil),                   // 24: quarry.v1.Mark
-	(*Region)(nil),                 // 25: quarry.v1.Region
-	(*SurveyState)(nil),            // 26: quarry.v1.SurveyState
-	(Refusal_Reason)(0),            // 27: quarry.v1.Refusal.Reason
+	(OrderStep_Kind)(0),                 // 0: quarry.v1.OrderStep.Kind
+	(Order_Outcome)(0),                  // 1: quarry.v1.Order.Outcome
+	(*SetStoreLabelsRequest)(nil),       // 2: quarry.v1.SetStoreLabelsRequest
+	(*SetStoreLabelsResponse)(nil),      // 3: quarry.v1.SetStoreLabelsResponse
+	(*ReportStoreRequest)(nil),          // 4: quarry.v1.ReportStoreRequest
+	(*RollCallAnswer)(nil),              // 5: quarry.v1.RollCallAnswer
+	(*Declined)(nil),                    // 6: quarry.v1.Declined
+	(*ReportStoreResponse)(nil),         // 7: quarry.v1.ReportStoreResponse
+	(*DrainStoreRequest)(nil),           // 8: quarry.v1.DrainStoreRequest
+	(*DrainStoreResponse)(nil),          // 9: quarry.v1.DrainStoreResponse
+	(*CordonStoreRequest)(nil),          // 10: quarry.v1.CordonStoreRequest
+	(*CordonStoreResponse)(nil),         // 11: quarry.v1.CordonStoreResponse
+	(*RemoveStoreRequest)(nil),          // 12: quarry.v1.RemoveStoreRequest
+	(*RemoveStoreResponse)(nil),         // 13: quarry.v1.RemoveStoreResponse
+	(*OrderStep)(nil),                   // 14: quarry.v1.OrderStep
+	(*Order)(nil),                       // 15: quarry.v1.Order
+	(*PlanBasis)(nil),                   // 16: quarry.v1.PlanBasis
+	(*AddOrdersRequest)(nil),            // 17: quarry.v1.AddOrdersRequest
+	(*AddedOrder)(nil),                  // 18: quarry.v1.AddedOrder
+	(*AddOrdersResponse)(nil),           // 19: quarry.v1.AddOrdersResponse
+	(*CancelOrderRequest)(nil),          // 20: quarry.v1.CancelOrderRequest
+	(*CancelOrderResponse)(nil),         // 21: quarry.v1.CancelOrderResponse
+	(*ListOrdersRequest)(nil),           // 22: quarry.v1.ListOrdersRequest
+	(*ListOrdersResponse)(nil),          // 23: quarry.v1.ListOrdersResponse
+	nil,                                 // 24: quarry.v1.SetStoreLabelsRequest.LabelsEntry
+	nil,                                 // 25: quarry.v1.SetStoreLabelsRequest.ExpectedEntry
+	(*Respondent)(nil),                  // 26: quarry.v1.Respondent
+	(*Mark)(nil),                        // 27: quarry.v1.Mark
+	(*Region)(nil),                      // 28: quarry.v1.Region
+	(*SurveyState)(nil),                 // 29: quarry.v1.SurveyState
+	(Refusal_Reason)(0),                 // 30: quarry.v1.Refusal.Reason
+	(*SaveRuleRequest)(nil),             // 31: quarry.v1.SaveRuleRequest
+	(*DropRuleRequest)(nil),             // 32: quarry.v1.DropRuleRequest
+	(*SavePlannerSettingsRequest)(nil),  // 33: quarry.v1.SavePlannerSettingsRequest
+	(*GetPlacementRequest)(nil),         // 34: quarry.v1.GetPlacementRequest
+	(*RenewPlannerLeaseRequest)(nil),    // 35: quarry.v1.RenewPlannerLeaseRequest
+	(*ListPlannersRequest)(nil),         // 36: quarry.v1.ListPlannersRequest
+	(*SaveRuleResponse)(nil),            // 37: quarry.v1.SaveRuleResponse
+	(*DropRuleResponse)(nil),            // 38: quarry.v1.DropRuleResponse
+	(*SavePlannerSettingsResponse)(nil), // 39: quarry.v1.SavePlannerSettingsResponse
+	(*GetPlacementResponse)(nil),        // 40: quarry.v1.GetPlacementResponse
+	(*RenewPlannerLeaseResponse)(nil),   // 41: quarry.v1.RenewPlannerLeaseResponse
+	(*ListPlannersResponse)(nil),        // 42: quarry.v1.ListPlannersResponse
 }
 var file_quarry_v1_store_proto_depIdxs = []int32{
-	21, // 0: quarry.v1.SetStoreLabelsRequest.labels:type_name -> quarry.v1.SetStoreLabelsRequest.LabelsEntry
-	22, // 1: quarry.v1.SetStoreLabelsRequest.expected:type_name -> quarry.v1.SetStoreLabelsRequest.ExpectedEntry
+	24, // 0: quarry.v1.SetStoreLabelsRequest.labels:type_name -> quarry.v1.SetStoreLabelsRequest.LabelsEntry
+	25, // 1: quarry.v1.SetStoreLabelsRequest.expected:type_name -> quarry.v1.SetStoreLabelsRequest.ExpectedEntry
 	6,  // 2: quarry.v1.ReportStoreRequest.declined:type_name -> quarry.v1.Declined
 	5,  // 3: quarry.v1.ReportStoreRequest.answer:type_name -> quarry.v1.RollCallAnswer
-	23, // 4: quarry.v1.ReportStoreRequest.surveys:type_name -> quarry.v1.Respondent
-	24, // 5: quarry.v1.ReportStoreRequest.vacant_at:type_name -> quarry.v1.Mark
-	25, // 6: quarry.v1.RollCallAnswer.kept:type_name -> quarry.v1.Region
-	13, // 7: quarry.v1.ReportStoreResponse.orders:type_name -> quarry.v1.Order
-	26, // 8: quarry.v1.ReportStoreResponse.surveys:type_name -> quarry.v1.SurveyState
+	26, // 4: quarry.v1.ReportStoreRequest.surveys:type_name -> quarry.v1.Respondent
+	27, // 5: quarry.v1.ReportStoreRequest.vacant_at:type_name -> quarry.v1.Mark
+	28, // 6: quarry.v1.RollCallAnswer.kept:type_name -> quarry.v1.Region
+	15, // 7: quarry.v1.ReportStoreResponse.orders:type_name -> quarry.v1.Order
+	29, // 8: quarry.v1.ReportStoreResponse.surveys:type_name -> quarry.v1.SurveyState
 	0,  // 9: quarry.v1.OrderStep.kind:type_name -> quarry.v1.OrderStep.Kind
-	25, // 10: quarry.v1.Order.region:type_name -> quarry.v1.Region
-	25, // 11: quarry.v1.Order.other:type_name -> quarry.v1.Region
-	12, // 12: quarry.v1.Order.steps:type_name -> quarry.v1.OrderStep
+	28, // 10: quarry.v1.Order.region:type_name -> quarry.v1.Region
+	28, // 11: quarry.v1.Order.other:type_name -> quarry.v1.Region
+	14, // 12: quarry.v1.Order.steps:type_name -> quarry.v1.OrderStep
 	1,  // 13: quarry.v1.Order.outcome:type_name -> quarry.v1.Order.Outcome
-	25, // 14: quarry.v1.Order.replaces:type_name -> quarry.v1.Region
-	13, // 15: quarry.v1.AddOrdersRequest.orders:type_name -> quarry.v1.Order
-	27, // 16: quarry.v1.AddedOrder.reason:type_name -> quarry.v1.Refusal.Reason
-	15, // 17: quarry.v1.AddOrdersResponse.added:type_name -> quarry.v1.AddedOrder
-	13, // 18: quarry.v1.ListOrdersResponse.orders:type_name -> quarry.v1.Order
-	2,  // 19: quarry.v1.StoreService.SetStoreLabels:input_type -> quarry.v1.SetStoreLabelsRequest
-	4,  // 20: quarry.v1.StoreService.ReportStore:input_type -> quarry.v1.ReportStoreRequest
-	8,  // 21: quarry.v1.StoreService.DrainStore:input_type -> quarry.v1.DrainStoreRequest
-	10, // 22: quarry.v1.StoreService.RemoveStore:input_type -> quarry.v1.RemoveStoreRequest
-	14, // 23: quarry.v1.StoreService.AddOrders:input_type -> quarry.v1.AddOrdersRequest
-	17, // 24: quarry.v1.StoreService.CancelOrder:input_type -> quarry.v1.CancelOrderRequest
-	19, // 25: quarry.v1.StoreService.ListOrders:input_type -> quarry.v1.ListOrdersRequest
-	3,  // 26: quarry.v1.StoreService.SetStoreLabels:output_type -> quarry.v1.SetStoreLabelsResponse
-	7,  // 27: quarry.v1.StoreService.ReportStore:output_type -> quarry.v1.ReportStoreResponse
-	9,  // 28: quarry.v1.StoreService.DrainStore:output_type -> quarry.v1.DrainStoreResponse
-	11, // 29: quarry.v1.StoreService.RemoveStore:output_type -> quarry.v1.RemoveStoreResponse
-	16, // 30: quarry.v1.StoreService.AddOrders:output_type -> quarry.v1.AddOrdersResponse
-	18, // 31: quarry.v1.StoreService.CancelOrder:output_type -> quarry.v1.CancelOrderResponse
-	20, // 32: quarry.v1.StoreService.ListOrders:output_type -> quarry.v1.ListOrdersResponse
-	26, // [26:33] is the sub-list for method output_type
-	19, // [19:26] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	28, // 14: quarry.v1.Order.replaces:type_name -> quarry.v1.Region
+	15, // 15: quarry.v1.AddOrdersRequest.orders:type_name -> quarry.v1.Order
+	16, // 16: quarry.v1.AddOrdersRequest.plan:type_name -> quarry.v1.PlanBasis
+	30, // 17: quarry.v1.AddedOrder.reason:type_name -> quarry.v1.Refusal.Reason
+	18, // 18: quarry.v1.AddOrdersResponse.added:type_name -> quarry.v1.AddedOrder
+	16, // 19: quarry.v1.CancelOrderRequest.plan:type_name -> quarry.v1.PlanBasis
+	15, // 20: quarry.v1.ListOrdersResponse.orders:type_name -> quarry.v1.Order
+	2,  // 21: quarry.v1.StoreService.SetStoreLabels:input_type -> quarry.v1.SetStoreLabelsRequest
+	4,  // 22: quarry.v1.StoreService.ReportStore:input_type -> quarry.v1.ReportStoreRequest
+	8,  // 23: quarry.v1.StoreService.DrainStore:input_type -> quarry.v1.DrainStoreRequest
+	10, // 24: quarry.v1.StoreService.CordonStore:input_type -> quarry.v1.CordonStoreRequest
+	12, // 25: quarry.v1.StoreService.RemoveStore:input_type -> quarry.v1.RemoveStoreRequest
+	17, // 26: quarry.v1.StoreService.AddOrders:input_type -> quarry.v1.AddOrdersRequest
+	20, // 27: quarry.v1.StoreService.CancelOrder:input_type -> quarry.v1.CancelOrderRequest
+	22, // 28: quarry.v1.StoreService.ListOrders:input_type -> quarry.v1.ListOrdersRequest
+	31, // 29: quarry.v1.StoreService.SaveRule:input_type -> quarry.v1.SaveRuleRequest
+	32, // 30: quarry.v1.StoreService.DropRule:input_type -> quarry.v1.DropRuleRequest
+	33, // 31: quarry.v1.StoreService.SavePlannerSettings:input_type -> quarry.v1.SavePlannerSettingsRequest
+	34, // 32: quarry.v1.StoreService.GetPlacement:input_type -> quarry.v1.GetPlacementRequest
+	35, // 33: quarry.v1.StoreService.RenewPlannerLease:input_type -> quarry.v1.RenewPlannerLeaseRequest
+	36, // 34: quarry.v1.StoreService.ListPlanners:input_type -> quarry.v1.ListPlannersRequest
+	3,  // 35: quarry.v1.StoreService.SetStoreLabels:output_type -> quarry.v1.SetStoreLabelsResponse
+	7,  // 36: quarry.v1.StoreService.ReportStore:output_type -> quarry.v1.ReportStoreResponse
+	9,  // 37: quarry.v1.StoreService.DrainStore:output_type -> quarry.v1.DrainStoreResponse
+	11, // 38: quarry.v1.StoreService.CordonStore:output_type -> quarry.v1.CordonStoreResponse
+	13, // 39: quarry.v1.StoreService.RemoveStore:output_type -> quarry.v1.RemoveStoreResponse
+	19, // 40: quarry.v1.StoreService.AddOrders:output_type -> quarry.v1.AddOrdersResponse
+	21, // 41: quarry.v1.StoreService.CancelOrder:output_type -> quarry.v1.CancelOrderResponse
+	23, // 42: quarry.v1.StoreService.ListOrders:output_type -> quarry.v1.ListOrdersResponse
+	37, // 43: quarry.v1.StoreService.SaveRule:output_type -> quarry.v1.SaveRuleResponse
+	38, // 44: quarry.v1.StoreService.DropRule:output_type -> quarry.v1.DropRuleResponse
+	39, // 45: quarry.v1.StoreService.SavePlannerSettings:output_type -> quarry.v1.SavePlannerSettingsResponse
+	40, // 46: quarry.v1.StoreService.GetPlacement:output_type -> quarry.v1.GetPlacementResponse
+	41, // 47: quarry.v1.StoreService.RenewPlannerLease:output_type -> quarry.v1.RenewPlannerLeaseResponse
+	42, // 48: quarry.v1.StoreService.ListPlanners:output_type -> quarry.v1.ListPlannersResponse
+	35, // [35:49] is the sub-list for method output_type
+	21, // [21:35] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_quarry_v1_store_proto_init() }
@@ -1577,6 +1795,7 @@ func file_quarry_v1_store_proto_init() {
 	if File_quarry_v1_store_proto != nil {
 		return
 	}
+	file_quarry_v1_placement_proto_init()
 	file_quarry_v1_region_proto_init()
 	file_quarry_v1_survey_proto_init()
 	type x struct{}
@@ -1585,7 +1804,7 @@ func file_quarry_v1_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quarry_v1_store_proto_rawDesc), len(file_quarry_v1_store_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   21,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

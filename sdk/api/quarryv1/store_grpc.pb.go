@@ -19,20 +19,27 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	StoreService_SetStoreLabels_FullMethodName = "/quarry.v1.StoreService/SetStoreLabels"
-	StoreService_ReportStore_FullMethodName    = "/quarry.v1.StoreService/ReportStore"
-	StoreService_DrainStore_FullMethodName     = "/quarry.v1.StoreService/DrainStore"
-	StoreService_RemoveStore_FullMethodName    = "/quarry.v1.StoreService/RemoveStore"
-	StoreService_AddOrders_FullMethodName      = "/quarry.v1.StoreService/AddOrders"
-	StoreService_CancelOrder_FullMethodName    = "/quarry.v1.StoreService/CancelOrder"
-	StoreService_ListOrders_FullMethodName     = "/quarry.v1.StoreService/ListOrders"
+	StoreService_SetStoreLabels_FullMethodName      = "/quarry.v1.StoreService/SetStoreLabels"
+	StoreService_ReportStore_FullMethodName         = "/quarry.v1.StoreService/ReportStore"
+	StoreService_DrainStore_FullMethodName          = "/quarry.v1.StoreService/DrainStore"
+	StoreService_CordonStore_FullMethodName         = "/quarry.v1.StoreService/CordonStore"
+	StoreService_RemoveStore_FullMethodName         = "/quarry.v1.StoreService/RemoveStore"
+	StoreService_AddOrders_FullMethodName           = "/quarry.v1.StoreService/AddOrders"
+	StoreService_CancelOrder_FullMethodName         = "/quarry.v1.StoreService/CancelOrder"
+	StoreService_ListOrders_FullMethodName          = "/quarry.v1.StoreService/ListOrders"
+	StoreService_SaveRule_FullMethodName            = "/quarry.v1.StoreService/SaveRule"
+	StoreService_DropRule_FullMethodName            = "/quarry.v1.StoreService/DropRule"
+	StoreService_SavePlannerSettings_FullMethodName = "/quarry.v1.StoreService/SavePlannerSettings"
+	StoreService_GetPlacement_FullMethodName        = "/quarry.v1.StoreService/GetPlacement"
+	StoreService_RenewPlannerLease_FullMethodName   = "/quarry.v1.StoreService/RenewPlannerLease"
+	StoreService_ListPlanners_FullMethodName        = "/quarry.v1.StoreService/ListPlanners"
 )
 
 // StoreServiceClient is the client API for StoreService service.
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// The life of registered stores, and their orders. All but ListOrders go to the leader.
+// The life of registered stores, their orders, and what planners share. Any replica answers a Get or a List, and the rest go to the leader.
 type StoreServiceClient interface {
 	// Replaces a store's labels, and nothing else. It is for tools: whoever runs the store is unaffected.
 	SetStoreLabels(ctx context.Context, in *SetStoreLabelsRequest, opts ...grpc.CallOption) (*SetStoreLabelsResponse, error)
@@ -40,6 +47,8 @@ type StoreServiceClient interface {
 	ReportStore(ctx context.Context, in *ReportStoreRequest, opts ...grpc.CallOption) (*ReportStoreResponse, error)
 	// Marks a store as one that a planner is to empty, or as up again. A drain that cannot finish is INVALID_ARGUMENT.
 	DrainStore(ctx context.Context, in *DrainStoreRequest, opts ...grpc.CallOption) (*DrainStoreResponse, error)
+	// Marks a store as one that is to keep its peers and lead nothing, as before a reboot, or takes that mark away.
+	CordonStore(ctx context.Context, in *CordonStoreRequest, opts ...grpc.CallOption) (*CordonStoreResponse, error)
 	// Removes for good a store that has been drained, or gives up one that is down.
 	RemoveStore(ctx context.Context, in *RemoveStoreRequest, opts ...grpc.CallOption) (*RemoveStoreResponse, error)
 	// Saves orders. Each is accepted or refused by itself. Repeating one that is pending adds nothing.
@@ -48,6 +57,15 @@ type StoreServiceClient interface {
 	CancelOrder(ctx context.Context, in *CancelOrderRequest, opts ...grpc.CallOption) (*CancelOrderResponse, error)
 	// Lists one page of the pending orders, or of the last 4,096 that ended.
 	ListOrders(ctx context.Context, in *ListOrdersRequest, opts ...grpc.CallOption) (*ListOrdersResponse, error)
+	// Adds a placement rule, or replaces the one of its name. A cluster has at most 4,096, of 1 MiB in all.
+	SaveRule(ctx context.Context, in *SaveRuleRequest, opts ...grpc.CallOption) (*SaveRuleResponse, error)
+	DropRule(ctx context.Context, in *DropRuleRequest, opts ...grpc.CallOption) (*DropRuleResponse, error)
+	SavePlannerSettings(ctx context.Context, in *SavePlannerSettingsRequest, opts ...grpc.CallOption) (*SavePlannerSettingsResponse, error)
+	// Returns the rules and the planners' settings.
+	GetPlacement(ctx context.Context, in *GetPlacementRequest, opts ...grpc.CallOption) (*GetPlacementResponse, error)
+	// Says that a planner is alive, and gives it the lease for 4 s of uptime unless another has that.
+	RenewPlannerLease(ctx context.Context, in *RenewPlannerLeaseRequest, opts ...grpc.CallOption) (*RenewPlannerLeaseResponse, error)
+	ListPlanners(ctx context.Context, in *ListPlannersRequest, opts ...grpc.CallOption) (*ListPlannersResponse, error)
 }
 
 type storeServiceClient struct {
@@ -82,6 +100,16 @@ func (c *storeServiceClient) DrainStore(ctx context.Context, in *DrainStoreReque
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(DrainStoreResponse)
 	err := c.cc.Invoke(ctx, StoreService_DrainStore_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *storeServiceClient) CordonStore(ctx context.Context, in *CordonStoreRequest, opts ...grpc.CallOption) (*CordonStoreResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CordonStoreResponse)
+	err := c.cc.Invoke(ctx, StoreService_CordonStore_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -128,11 +156,71 @@ func (c *storeServiceClient) ListOrders(ctx context.Context, in *ListOrdersReque
 	return out, nil
 }
 
+func (c *storeServiceClient) SaveRule(ctx context.Context, in *SaveRuleRequest, opts ...grpc.CallOption) (*SaveRuleResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SaveRuleResponse)
+	err := c.cc.Invoke(ctx, StoreService_SaveRule_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *storeServiceClient) DropRule(ctx context.Context, in *DropRuleRequest, opts ...grpc.CallOption) (*DropRuleResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(DropRuleResponse)
+	err := c.cc.Invoke(ctx, StoreService_DropRule_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *storeServiceClient) SavePlannerSettings(ctx context.Context, in *SavePlannerSettingsRequest, opts ...grpc.CallOption) (*SavePlannerSettingsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SavePlannerSettingsResponse)
+	err := c.cc.Invoke(ctx, StoreService_SavePlannerSettings_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *storeServiceClient) GetPlacement(ctx context.Context, in *GetPlacementRequest, opts ...grpc.CallOption) (*GetPlacementResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GetPlacementResponse)
+	err := c.cc.Invoke(ctx, StoreService_GetPlacement_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *storeServiceClient) RenewPlannerLease(ctx context.Context, in *RenewPlannerLeaseRequest, opts ...grpc.CallOption) (*RenewPlannerLeaseResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RenewPlannerLeaseResponse)
+	err := c.cc.Invoke(ctx, StoreService_RenewPlannerLease_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *storeServiceClient) ListPlanners(ctx context.Context, in *ListPlannersRequest, opts ...grpc.CallOption) (*ListPlannersResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListPlannersResponse)
+	err := c.cc.Invoke(ctx, StoreService_ListPlanners_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // StoreServiceServer is the server API for StoreService service.
 // All implementations must embed UnimplementedStoreServiceServer
 // for forward compatibility.
 //
-// The life of registered stores, and their orders. All but ListOrders go to the leader.
+// The life of registered stores, their orders, and what planners share. Any replica answers a Get or a List, and the rest go to the leader.
 type StoreServiceServer interface {
 	// Replaces a store's labels, and nothing else. It is for tools: whoever runs the store is unaffected.
 	SetStoreLabels(context.Context, *SetStoreLabelsRequest) (*SetStoreLabelsResponse, error)
@@ -140,6 +228,8 @@ type StoreServiceServer interface {
 	ReportStore(context.Context, *ReportStoreRequest) (*ReportStoreResponse, error)
 	// Marks a store as one that a planner is to empty, or as up again. A drain that cannot finish is INVALID_ARGUMENT.
 	DrainStore(context.Context, *DrainStoreRequest) (*DrainStoreResponse, error)
+	// Marks a store as one that is to keep its peers and lead nothing, as before a reboot, or takes that mark away.
+	CordonStore(context.Context, *CordonStoreRequest) (*CordonStoreResponse, error)
 	// Removes for good a store that has been drained, or gives up one that is down.
 	RemoveStore(context.Context, *RemoveStoreRequest) (*RemoveStoreResponse, error)
 	// Saves orders. Each is accepted or refused by itself. Repeating one that is pending adds nothing.
@@ -148,6 +238,15 @@ type StoreServiceServer interface {
 	CancelOrder(context.Context, *CancelOrderRequest) (*CancelOrderResponse, error)
 	// Lists one page of the pending orders, or of the last 4,096 that ended.
 	ListOrders(context.Context, *ListOrdersRequest) (*ListOrdersResponse, error)
+	// Adds a placement rule, or replaces the one of its name. A cluster has at most 4,096, of 1 MiB in all.
+	SaveRule(context.Context, *SaveRuleRequest) (*SaveRuleResponse, error)
+	DropRule(context.Context, *DropRuleRequest) (*DropRuleResponse, error)
+	SavePlannerSettings(context.Context, *SavePlannerSettingsRequest) (*SavePlannerSettingsResponse, error)
+	// Returns the rules and the planners' settings.
+	GetPlacement(context.Context, *GetPlacementRequest) (*GetPlacementResponse, error)
+	// Says that a planner is alive, and gives it the lease for 4 s of uptime unless another has that.
+	RenewPlannerLease(context.Context, *RenewPlannerLeaseRequest) (*RenewPlannerLeaseResponse, error)
+	ListPlanners(context.Context, *ListPlannersRequest) (*ListPlannersResponse, error)
 	mustEmbedUnimplementedStoreServiceServer()
 }
 
@@ -167,6 +266,9 @@ func (UnimplementedStoreServiceServer) ReportStore(context.Context, *ReportStore
 func (UnimplementedStoreServiceServer) DrainStore(context.Context, *DrainStoreRequest) (*DrainStoreResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method DrainStore not implemented")
 }
+func (UnimplementedStoreServiceServer) CordonStore(context.Context, *CordonStoreRequest) (*CordonStoreResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method CordonStore not implemented")
+}
 func (UnimplementedStoreServiceServer) RemoveStore(context.Context, *RemoveStoreRequest) (*RemoveStoreResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RemoveStore not implemented")
 }
@@ -178,6 +280,24 @@ func (UnimplementedStoreServiceServer) CancelOrder(context.Context, *CancelOrder
 }
 func (UnimplementedStoreServiceServer) ListOrders(context.Context, *ListOrdersRequest) (*ListOrdersResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListOrders not implemented")
+}
+func (UnimplementedStoreServiceServer) SaveRule(context.Context, *SaveRuleRequest) (*SaveRuleResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method SaveRule not implemented")
+}
+func (UnimplementedStoreServiceServer) DropRule(context.Context, *DropRuleRequest) (*DropRuleResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method DropRule not implemented")
+}
+func (UnimplementedStoreServiceServer) SavePlannerSettings(context.Context, *SavePlannerSettingsRequest) (*SavePlannerSettingsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method SavePlannerSettings not implemented")
+}
+func (UnimplementedStoreServiceServer) GetPlacement(context.Context, *GetPlacementRequest) (*GetPlacementResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetPlacement not implemented")
+}
+func (UnimplementedStoreServiceServer) RenewPlannerLease(context.Context, *RenewPlannerLeaseRequest) (*RenewPlannerLeaseResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RenewPlannerLease not implemented")
+}
+func (UnimplementedStoreServiceServer) ListPlanners(context.Context, *ListPlannersRequest) (*ListPlannersResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListPlanners not implemented")
 }
 func (UnimplementedStoreServiceServer) mustEmbedUnimplementedStoreServiceServer() {}
 func (UnimplementedStoreServiceServer) testEmbeddedByValue()                      {}
@@ -254,6 +374,24 @@ func _StoreService_DrainStore_Handler(srv interface{}, ctx context.Context, dec 
 	return interceptor(ctx, in, info, handler)
 }
 
+func _StoreService_CordonStore_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CordonStoreRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(StoreServiceServer).CordonStore(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: StoreService_CordonStore_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(StoreServiceServer).CordonStore(ctx, req.(*CordonStoreRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _StoreService_RemoveStore_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(RemoveStoreRequest)
 	if err := dec(in); err != nil {
@@ -326,6 +464,114 @@ func _StoreService_ListOrders_Handler(srv interface{}, ctx context.Context, dec 
 	return interceptor(ctx, in, info, handler)
 }
 
+func _StoreService_SaveRule_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SaveRuleRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(StoreServiceServer).SaveRule(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: StoreService_SaveRule_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(StoreServiceServer).SaveRule(ctx, req.(*SaveRuleRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _StoreService_DropRule_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DropRuleRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(StoreServiceServer).DropRule(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: StoreService_DropRule_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(StoreServiceServer).DropRule(ctx, req.(*DropRuleRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _StoreService_SavePlannerSettings_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SavePlannerSettingsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(StoreServiceServer).SavePlannerSettings(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: StoreService_SavePlannerSettings_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(StoreServiceServer).SavePlannerSettings(ctx, req.(*SavePlannerSettingsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _StoreService_GetPlacement_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetPlacementRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(StoreServiceServer).GetPlacement(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: StoreService_GetPlacement_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(StoreServiceServer).GetPlacement(ctx, req.(*GetPlacementRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _StoreService_RenewPlannerLease_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RenewPlannerLeaseRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(StoreServiceServer).RenewPlannerLease(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: StoreService_RenewPlannerLease_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(StoreServiceServer).RenewPlannerLease(ctx, req.(*RenewPlannerLeaseRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _StoreService_ListPlanners_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListPlannersRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(StoreServiceServer).ListPlanners(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: StoreService_ListPlanners_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(StoreServiceServer).ListPlanners(ctx, req.(*ListPlannersRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // StoreService_ServiceDesc is the grpc.ServiceDesc for StoreService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -346,6 +592,10 @@ var StoreService_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _StoreService_DrainStore_Handler,
 		},
 		{
+			MethodName: "CordonStore",
+			Handler:    _StoreService_CordonStore_Handler,
+		},
+		{
 			MethodName: "RemoveStore",
 			Handler:    _StoreService_RemoveStore_Handler,
 		},
@@ -360,6 +610,30 @@ var StoreService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListOrders",
 			Handler:    _StoreService_ListOrders_Handler,
+		},
+		{
+			MethodName: "SaveRule",
+			Handler:    _StoreService_SaveRule_Handler,
+		},
+		{
+			MethodName: "DropRule",
+			Handler:    _StoreService_DropRule_Handler,
+		},
+		{
+			MethodName: "SavePlannerSettings",
+			Handler:    _StoreService_SavePlannerSettings_Handler,
+		},
+		{
+			MethodName: "GetPlacement",
+			Handler:    _StoreService_GetPlacement_Handler,
+		},
+		{
+			MethodName: "RenewPlannerLease",
+			Handler:    _StoreService_RenewPlannerLease_Handler,
+		},
+		{
+			MethodName: "ListPlanners",
+			Handler:    _StoreService_ListPlanners_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

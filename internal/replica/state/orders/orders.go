@@ -40,7 +40,8 @@ type Table struct {
 	EndCount uint64
 
 	// Stores is the store table in force.
-	Stores Stores
+	Stores   Stores
+	Planners Planners
 	// Recreations is nil unless the store table of version 5 is in force.
 	Recreations Recreations
 	regions     *regionmap.Map
@@ -49,7 +50,7 @@ type Table struct {
 	guardSpan region.Span
 }
 
-// New returns an empty table, whose Stores the caller sets.
+// New returns an empty table, whose Stores and Planners the caller sets.
 func New(version rules.Version, regions *regionmap.Map) *Table {
 	return &Table{version: version, regions: regions, pending: new(btree.Map[uint64, *quarryv1.Order]), byRegion: map[uint64]uint64{}, byStore: map[uint64][]uint64{}}
 }
@@ -106,7 +107,7 @@ func (t *Table) End(o *quarryv1.Order, outcome quarryv1.Order_Outcome, detail st
 	// What is kept has no keys, so that it is small.
 	record := &quarryv1.Order{
 		Id: o.GetId(), Region: &quarryv1.Region{Id: o.GetRegion().GetId(), Bytes: o.GetRegion().GetBytes()}, Step: o.GetStep(), Store: o.GetStore(),
-		AddedMillis: o.GetAddedMillis(), Outcome: outcome, Detail: detail, EndNumber: t.EndCount,
+		AddedMillis: o.GetAddedMillis(), Outcome: outcome, Detail: detail, EndNumber: t.EndCount, Purpose: o.GetPurpose(),
 	}
 	if o.GetOther() != nil {
 		record.Other = &quarryv1.Region{Id: o.GetOther().GetId()}
@@ -125,12 +126,12 @@ func (t *Table) End(o *quarryv1.Order, outcome quarryv1.Order_Outcome, detail st
 
 // Add takes or refuses each of a request's orders.
 func (t *Table) Add(at rules.Step, request *quarryv1.AddOrdersRequest) (*quarryv1.AddOrdersResponse, error) {
-	if err := ValidateCount(len(request.GetOrders())); err != nil {
+	if err := cmp.Or(ValidateCount(len(request.GetOrders())), t.checkLease(request.GetPlan())); err != nil {
 		return nil, err
 	}
 	response := &quarryv1.AddOrdersResponse{}
 	for _, given := range request.GetOrders() {
-		id, err := t.addOrder(at, given)
+		id, err := t.addOrder(at, request.GetPlan(), given)
 		added := &quarryv1.AddedOrder{Id: id}
 		if err != nil {
 			refused := refusal.From(err)
@@ -141,7 +142,10 @@ func (t *Table) Add(at rules.Step, request *quarryv1.AddOrdersRequest) (*quarryv
 	return response, nil
 }
 
-func (t *Table) addOrder(at rules.Step, given *quarryv1.Order) (id uint64, err error) {
+func (t *Table) addOrder(at rules.Step, plan *quarryv1.PlanBasis, given *quarryv1.Order) (id uint64, err error) {
+	if err := t.checkPlanned(plan, given); err != nil {
+		return 0, err
+	}
 	for _, named := range []*quarryv1.Region{given.GetRegion(), given.GetOther()} {
 		// An order that the map shows to be over reserves nothing, and no new one repeats it.
 		if held, reserved := t.pending.Get(t.byRegion[named.GetId()]); reserved && at.Version >= rules.Version5 {
@@ -164,6 +168,11 @@ func (t *Table) addOrder(at rules.Step, given *quarryv1.Order) (id uint64, err e
 		return t.Recreations.AddRecreation(at, given)
 	}
 	o := &quarryv1.Order{Steps: given.GetSteps(), AddedMillis: at.Now}
+	if at.Version >= rules.Version6 {
+		if o.Purpose = given.GetPurpose(); len(o.GetPurpose()) > maxPurposeBytes {
+			return 0, refusal.Invalid.Because("an order's purpose has at most %d bytes", maxPurposeBytes)
+		}
+	}
 	if o.Region, err = t.Guarded(given.GetRegion()); err != nil {
 		return 0, err
 	}
@@ -201,6 +210,9 @@ func (t *Table) Guarded(named *quarryv1.Region) (*quarryv1.Region, error) {
 
 // Cancel ends an order at once, unless its store has been told of it.
 func (t *Table) Cancel(_ rules.Step, request *quarryv1.CancelOrderRequest) (*quarryv1.CancelOrderResponse, error) {
+	if err := t.checkLease(request.GetPlan()); err != nil {
+		return nil, err
+	}
 	o, found := t.pending.Get(request.GetId())
 	switch {
 	case !found:
@@ -361,7 +373,7 @@ func (t *Table) saveOrders() []byte {
 	for _, encoded := range t.ended {
 		buf = wire.AppendBytes(buf, encoded)
 	}
-	// Pending orders have no text.
+	// Their text was decoded from the log.
 	buf, _ = rules.AppendRecords(buf, t.pending.Values())
 	return buf
 }

@@ -75,8 +75,11 @@ func (t *Table) Check(version rules.Version, o *quarryv1.Order) error {
 	return nil
 }
 
-// checkObeyed refuses a step that needs a store which takes no orders.
+// checkObeyed refuses a step that needs a store which takes no orders, or that gives anything to one which is cordoned.
 func (t *Table) checkObeyed(r *quarryv1.Region, s *quarryv1.OrderStep) error {
+	if id := s.GetStore(); id != dropped(s) && t.Stores.Standing(id).Cordoned {
+		return fmt.Errorf("store %d is cordoned", id)
+	}
 	needed := []uint64{r.GetLeader(), s.GetStore()}
 	switch s.GetKind() {
 	case quarryv1.OrderStep_KIND_RECREATE:

@@ -25,6 +25,16 @@ func (t *Table) SetLabels(at rules.Step, request *quarryv1.SetStoreLabelsRequest
 	return &quarryv1.SetStoreLabelsResponse{}, nil
 }
 
+// LabelsOfStaying returns those of each store that is neither draining nor removed.
+func (t *Table) LabelsOfStaying() (labels []map[string]string) {
+	for _, s := range t.sorted {
+		if !s.draining && !s.removed {
+			labels = append(labels, s.labels)
+		}
+	}
+	return labels
+}
+
 func (s *store) setLabels(labels map[string]string) {
 	s.labels, s.labelBytes = labels, labelBytes(labels)
 }

@@ -82,7 +82,9 @@ func (t *Table) Standing(id uint64) orders.Standing {
 	if s == nil {
 		return orders.Standing{}
 	}
-	return orders.Standing{Known: true, Removed: s.removed, Draining: s.draining, Down: t.isDown(s), TakesOrders: s.takesOrders, SwapsPeers: s.swapsPeers}
+	return orders.Standing{
+		Known: true, Removed: s.removed, Draining: s.draining, Cordoned: s.cordoned, Down: t.isDown(s), TakesOrders: s.takesOrders, SwapsPeers: s.swapsPeers,
+	}
 }
 
 // TakeRoom counts a copy against a store's room until its second report from now, which has measured it.
@@ -107,4 +109,14 @@ func (t *Table) Drain(at rules.Step, request *quarryv1.DrainStoreRequest) (*quar
 		t.orders.EndArrivals(s.id)
 	}
 	return &quarryv1.DrainStoreResponse{}, nil
+}
+
+// Cordon starts or ends a cordon. Pending orders go on, since one that ended half way would leave a peer too many.
+func (t *Table) Cordon(at rules.Step, request *quarryv1.CordonStoreRequest) (*quarryv1.CordonStoreResponse, error) {
+	s, err := t.find(request.GetStore())
+	if err == nil && s.cordoned == request.GetCancel() {
+		s.cordoned = !request.GetCancel()
+		t.announce(at, s)
+	}
+	return &quarryv1.CordonStoreResponse{}, err
 }

@@ -54,6 +54,8 @@ var policy = map[string][]Role{
 	"/quarry.v1.StoreService/SetStoreLabels": {Store},
 	"/quarry.v1.StoreService/ReportStore":    {Store},
 	"/quarry.v1.StoreService/ListOrders":     Roles,
+	"/quarry.v1.StoreService/GetPlacement":   Roles,
+	"/quarry.v1.StoreService/ListPlanners":   Roles,
 
 	"/quarry.v1.SurveyService/AnswerSurvey": {Store},
 	"/quarry.v1.SurveyService/GetPlan":      {Store},

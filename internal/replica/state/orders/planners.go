@@ -1,0 +1,50 @@
+package orders
+
+import (
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/server/internal/replica/state/rules"
+)
+
+const maxPurposeBytes = 64
+
+// Planners is what orders need of the planners' table.
+type Planners interface {
+	CheckLease(number uint64) error
+	Revision() uint64
+}
+
+func (t *Table) checkLease(plan *quarryv1.PlanBasis) error {
+	if t.version < rules.Version6 {
+		return nil
+	}
+	return t.Planners.CheckLease(plan.GetLease())
+}
+
+// checkPlanned refuses an order that something has overtaken since its plan. Only one that leaves fewer peers or regions
+// needs the rules to be the same, so that repairs go on however often those change.
+func (t *Table) checkPlanned(plan *quarryv1.PlanBasis, given *quarryv1.Order) error {
+	if t.version < rules.Version6 || plan == nil {
+		return nil
+	}
+	for _, id := range []uint64{given.GetRegion().GetId(), given.GetOther().GetId()} {
+		if held, reserved := t.OfRegion(id); reserved {
+			t.settle(held)
+		}
+		if held, reserved := t.OfRegion(id); reserved {
+			return refusal.NotFound.Because("region %d has been given order %d since the plan", id, held.GetId())
+		}
+	}
+	if plan.GetRevision() == t.Planners.Revision() {
+		return nil
+	}
+	before := t.findRegion(given.GetRegion().GetId())
+	end := before
+	for _, s := range given.GetSteps()[:min(len(given.GetSteps()), maxSteps)] {
+		end = after(end, s)
+	}
+	if given.GetOther() != nil || len(end.GetPeers()) < len(before.GetPeers()) {
+		return refusal.NotFound.Because("the placement rules have changed since the plan")
+	}
+	return nil
+}

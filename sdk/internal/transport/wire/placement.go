@@ -1,0 +1,91 @@
+package wire
+
+import (
+	"math"
+	"time"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/placement"
+)
+
+// RuleToProto converts r, sharing its keys and lists.
+func RuleToProto(r *placement.Rule) *quarryv1.PlacementRule {
+	rule := &quarryv1.PlacementRule{
+		Name: r.Name, Range: RangeToProto(r.Range), Peers: uint32(r.Peers), Require: selectorToProto(r.Require), Leaders: selectorToProto(r.Leaders),
+		NoMerge: r.NoMerge, Scatter: r.Scatter, TtlMillis: toMillis(r.TTL),
+	}
+	if r.Spread != nil {
+		rule.Spread = &quarryv1.Words{Words: r.Spread}
+	}
+	return rule
+}
+
+// RuleFromProto converts r, sharing its keys and lists.
+func RuleFromProto(r *quarryv1.PlacementRule) placement.Rule {
+	rule := placement.Rule{
+		Name: r.GetName(), Range: RangeFromProto(r.GetRange()), Peers: int(r.GetPeers()), Require: selectorFromProto(r.GetRequire()),
+		Leaders: selectorFromProto(r.GetLeaders()), NoMerge: r.GetNoMerge(), Scatter: r.GetScatter(), TTL: fromMillis(r.GetTtlMillis()),
+	}
+	if r.GetSpread() != nil {
+		rule.Spread = append([]string{}, r.GetSpread().GetWords()...)
+	}
+	return rule
+}
+
+func selectorToProto(s placement.Selector) *quarryv1.StoreSelector {
+	if s == nil {
+		return nil
+	}
+	labels := map[string]*quarryv1.Words{}
+	for label, values := range s {
+		labels[label] = &quarryv1.Words{Words: values}
+	}
+	return &quarryv1.StoreSelector{Labels: labels}
+}
+
+func selectorFromProto(s *quarryv1.StoreSelector) placement.Selector {
+	if s == nil {
+		return nil
+	}
+	selector := placement.Selector{}
+	for label, values := range s.GetLabels() {
+		selector[label] = values.GetWords()
+	}
+	return selector
+}
+
+// SettingsToProto converts s, sharing its values.
+func SettingsToProto(s placement.Settings) *quarryv1.PlannerSettings {
+	settings := &quarryv1.PlannerSettings{
+		TolerancePercent: s.Tolerance, MaxLostPercent: s.MaxLost, SplitAboveBytes: s.SplitAbove, MergeBelowBytes: s.MergeBelow,
+		MaxMoves: s.MaxMoves, Rate: s.Rate, StoreLimitBytes: s.StoreLimit,
+	}
+	if s.Silence != nil {
+		settings.SilenceMillis = new(toMillis(*s.Silence))
+	}
+	return settings
+}
+
+// SettingsFromProto converts s, sharing its values.
+func SettingsFromProto(s *quarryv1.PlannerSettings) placement.Settings {
+	if s == nil {
+		return placement.Settings{}
+	}
+	settings := placement.Settings{
+		Tolerance: s.TolerancePercent, MaxLost: s.MaxLostPercent, SplitAbove: s.SplitAboveBytes, MergeBelow: s.MergeBelowBytes,
+		MaxMoves: s.MaxMoves, Rate: s.Rate, StoreLimit: s.StoreLimitBytes,
+	}
+	if s.SilenceMillis != nil {
+		settings.Silence = new(fromMillis(s.GetSilenceMillis()))
+	}
+	return settings
+}
+
+// toMillis does not round a time down to 0, which means none.
+func toMillis(d time.Duration) int64 { return max(d.Milliseconds(), min(int64(d), 1)) }
+
+// fromMillis saturates.
+func fromMillis(millis int64) time.Duration {
+	const most = math.MaxInt64 / time.Millisecond
+	return min(max(time.Duration(millis), -most), most) * time.Millisecond
+}
