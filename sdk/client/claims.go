@@ -76,7 +76,7 @@ type Plan struct {
 	PlanName
 	// Outranked has the keys whose claims become spares. For a store that the plan did not ask, that is every key.
 	Outranked []region.Range
-	// Grants are in key order, and are carried out after that. A store without claims gets them only on a disk that joined the survey.
+	// Grants are in key order, and are carried out after that. A store that gives no marks gets them only on a disk that joined the survey.
 	Grants []Grant
 	// LostBefore is the timestamp before which the history of granted keys is missing. Reads of them from before it must be
 	// storefeed.ErrExpired, on whichever store has them later too. It is 0 in a cluster's first claim.

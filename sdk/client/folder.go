@@ -9,24 +9,28 @@ import (
 	"quarry.example/quarry/region"
 )
 
-// Folder is what the data folder of a store that keeps claims says of itself. A new folder has the zero Folder.
+// Folder is what a store's data folder says of itself. A new one has no ClusterID or Mark.
 type Folder struct {
 	// ClusterID is the cluster that it last saved.
 	ClusterID uint64
 	Mark      region.Mark
+	// Replicated says that the store replicates its regions, and keeps no claims. Its marks then only keep it from
+	// voting from a folder that has forgotten what it promised.
+	Replicated bool
 }
 
-// RegisterFolder is RegisterStore for a store that keeps claims. A client may register one such store.
+// RegisterFolder is RegisterStore for a store that gives marks. A client may register one such store.
 //
 // It is ErrOldFolder if the replicas have been given a higher mark, or if the folder is another cluster's, unless this
-// cluster is closed. Otherwise the same step fences the store's last process, without waiting if the address is the same.
+// cluster is closed, or for a replicated folder, has been restored.
+// Otherwise the same step fences the store's last process, without waiting if the address is the same.
 // It is ErrNotReady until every replica has been upgraded.
 //
 // Every mark that the store saves from now on starts with the number returned. It must show a save to no client,
 // feed or other store until SaveMark or TimestampAfter has succeeded with a mark that covers it.
 func (c *Client) RegisterFolder(ctx context.Context, store Store, folder Folder) (registration uint64, err error) {
 	request := registerRequest(store)
-	request.Folder = &quarryv1.Folder{ClusterId: folder.ClusterID, Mark: wire.MarkToProto(folder.Mark)}
+	request.Folder = &quarryv1.Folder{ClusterId: folder.ClusterID, Mark: wire.MarkToProto(folder.Mark), Replicated: folder.Replicated}
 	registration, err = c.register(ctx, request)
 	if err != nil {
 		return 0, err

@@ -49,7 +49,7 @@ func (c *Client) AdoptPlan(ctx context.Context, store uint64, holder Holder) err
 			continue
 		}
 		// Without marks, this may be an empty or older disk of a store that has carried its grants out.
-		if standing := holder.Standing(); !standing.KeepsClaims && !plan.is(standing.Cluster, standing.Survey) {
+		if standing := holder.Standing(); !standing.KeepsClaims && !c.timestamps.marked.Load() && !plan.is(standing.Cluster, standing.Survey) {
 			plan.Grants = nil
 		}
 		return holder.Adopt(ctx, plan)

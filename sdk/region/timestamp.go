@@ -19,3 +19,13 @@ func TimestampAt(t time.Time) Timestamp {
 
 // Time returns the millisecond that ts belongs to.
 func (ts Timestamp) Time() time.Time { return time.UnixMilli(int64(ts >> logicalBits)) }
+
+// A saved bound on timestamps is put this far ahead, so that it is rarely written.
+const leastSlack, mostSlack = 10 * time.Millisecond, 10 * time.Second
+
+// Bound returns the highest timestamp for a store to save before it uses ts. Those that are far ahead of the clock
+// hardly move, and slack on top of them would add up over restores, each of which allows for it once.
+func (ts Timestamp) Bound(now time.Time) Timestamp {
+	slack := min(max(now.Add(2*mostSlack).Sub(ts.Time()), leastSlack), mostSlack)
+	return TimestampAt(ts.Time().Add(slack))
+}

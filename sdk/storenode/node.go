@@ -164,7 +164,7 @@ func (n *Node) Timestamp(ctx context.Context) (region.Timestamp, error) {
 	if err := context.Cause(n.life); err != nil || uint64(now) <= n.bound.Load() {
 		return now, err
 	}
-	bound := roundUp(now, time.Now())
+	bound := now.Bound(time.Now())
 	if _, err := n.config.Engine.Save(Batch{Records: map[string][]byte{boundRecord: encode(bound)}}); n.fatal(err) != nil {
 		return 0, err
 	}

@@ -102,7 +102,7 @@ type RegisterStoreRequest struct {
 	// The registration of the process that this one replaces, from ListStores. At the same address, that one is then
 	// fenced at once.
 	Replaces uint64 `protobuf:"varint,130,opt,name=replaces,proto3" json:"replaces,omitempty"`
-	// From a store that keeps claims. A session may register one such store. At the same address, the last process is
+	// From a store that gives marks. A session may register one such store. At the same address, the last process is
 	// fenced at once.
 	Folder        *Folder `protobuf:"bytes,131,opt,name=folder,proto3" json:"folder,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -224,7 +224,10 @@ type Folder struct {
 	// It cannot register if the replicas have been given a higher one.
 	Mark *Mark `protobuf:"bytes,2,opt,name=mark,proto3" json:"mark,omitempty"`
 	// Set by the replica: cluster_id names another cluster. Only a closed cluster takes such a folder.
-	Foreign       bool `protobuf:"varint,3,opt,name=foreign,proto3" json:"foreign,omitempty"`
+	Foreign bool `protobuf:"varint,3,opt,name=foreign,proto3" json:"foreign,omitempty"`
+	// The store replicates its regions, and keeps no claims. Its marks only keep it from voting from an old copy. Any
+	// cluster that has been restored takes such a folder, even once it is open.
+	Replicated    bool `protobuf:"varint,390,opt,name=replicated,proto3" json:"replicated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -276,6 +279,13 @@ func (x *Folder) GetMark() *Mark {
 func (x *Folder) GetForeign() bool {
 	if x != nil {
 		return x.Foreign
+	}
+	return false
+}
+
+func (x *Folder) GetReplicated() bool {
+	if x != nil {
+		return x.Replicated
 	}
 	return false
 }
@@ -2123,12 +2133,15 @@ const file_quarry_v1_map_proto_rawDesc = "" +
 	"\x11registered_before\x18A \x01(\bR\x10registeredBefore\x12\x19\n" +
 	"\bby_admin\x18> \x01(\bR\abyAdmin\x12\x1b\n" +
 	"\breplaces\x18\x82\x01 \x01(\x04R\breplaces\x12*\n" +
-	"\x06folder\x18\x83\x01 \x01(\v2\x11.quarry.v1.FolderR\x06folder\"f\n" +
+	"\x06folder\x18\x83\x01 \x01(\v2\x11.quarry.v1.FolderR\x06folder\"\x87\x01\n" +
 	"\x06Folder\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x12#\n" +
 	"\x04mark\x18\x02 \x01(\v2\x0f.quarry.v1.MarkR\x04mark\x12\x18\n" +
-	"\aforeign\x18\x03 \x01(\bR\aforeign\"s\n" +
+	"\aforeign\x18\x03 \x01(\bR\aforeign\x12\x1f\n" +
+	"\n" +
+	"replicated\x18\x86\x03 \x01(\bR\n" +
+	"replicated\"s\n" +
 	"\x15RegisterStoreResponse\x12!\n" +
 	"\fsession_kept\x18\x01 \x01(\bR\vsessionKept\x12\x12\n" +
 	"\x04rank\x18< \x01(\x06R\x04rank\x12#\n" +

@@ -551,10 +551,12 @@ type Store struct {
 	RestoredAt        uint64    `protobuf:"varint,121,opt,name=restored_at,json=restoredAt,proto3" json:"restored_at,omitempty"`
 	// The number of its process's registration. A later one is higher.
 	Registration uint64 `protobuf:"varint,130,opt,name=registration,proto3" json:"registration,omitempty"`
-	// It registered with a folder, and so keeps claims.
-	KeepsClaims   bool `protobuf:"varint,131,opt,name=keeps_claims,json=keepsClaims,proto3" json:"keeps_claims,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// It registered with a folder that is not replicated, and so keeps claims.
+	KeepsClaims bool `protobuf:"varint,131,opt,name=keeps_claims,json=keepsClaims,proto3" json:"keeps_claims,omitempty"`
+	// It registered with a folder that is replicated.
+	ReplicatedFolder bool `protobuf:"varint,390,opt,name=replicated_folder,json=replicatedFolder,proto3" json:"replicated_folder,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Store) Reset() {
@@ -790,6 +792,13 @@ func (x *Store) GetKeepsClaims() bool {
 	return false
 }
 
+func (x *Store) GetReplicatedFolder() bool {
+	if x != nil {
+		return x.ReplicatedFolder
+	}
+	return false
+}
+
 // Dates the contents of a store's data folder. Marks are compared by registration, and then by saves.
 type Mark struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -930,7 +939,7 @@ const file_quarry_v1_region_proto_rawDesc = "" +
 	"\x04Span\x12+\n" +
 	"\x06region\x18\x01 \x01(\v2\x11.quarry.v1.RegionH\x00R\x06region\x12\"\n" +
 	"\x03gap\x18\x02 \x01(\v2\x0e.quarry.v1.GapH\x00R\x03gapB\x06\n" +
-	"\x04kind\"\x94\b\n" +
+	"\x04kind\"\xc2\b\n" +
 	"\x05Store\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x124\n" +
@@ -963,7 +972,8 @@ const file_quarry_v1_region_proto_rawDesc = "" +
 	"\vrestored_at\x18y \x01(\x04R\n" +
 	"restoredAt\x12#\n" +
 	"\fregistration\x18\x82\x01 \x01(\x04R\fregistration\x12\"\n" +
-	"\fkeeps_claims\x18\x83\x01 \x01(\bR\vkeepsClaims\x1a9\n" +
+	"\fkeeps_claims\x18\x83\x01 \x01(\bR\vkeepsClaims\x12,\n" +
+	"\x11replicated_folder\x18\x86\x03 \x01(\bR\x10replicatedFolder\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"@\n" +

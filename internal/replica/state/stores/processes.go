@@ -64,7 +64,7 @@ func (p *processes) bind(s *store) {
 	}
 	own := p.running[s.session]
 	own.stores, own.unproven = append(own.stores, s), own.unproven || !s.proven
-	if s.keepsClaims {
+	if s.keepsClaims || s.replicated {
 		own.folder = s
 	}
 }
@@ -149,7 +149,8 @@ func (p *process) takeMark(mark region.Mark) error {
 	case mark.Registration != p.folder.registration:
 		return refusal.Invalid.Because("the mark %v does not start with %d, the number of store %d's registration", mark, p.folder.registration, p.folder.id)
 	case mark.Compare(p.folder.mark) > 0:
-		p.folder.mark, p.folder.vacant = mark, false
+		// Without claims, the word that a store is vacant lasts until its next report.
+		p.folder.mark, p.folder.vacant = mark, p.folder.vacant && p.folder.replicated
 	}
 	return nil
 }

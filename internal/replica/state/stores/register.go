@@ -2,6 +2,7 @@ package stores
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"math"
 
@@ -28,7 +29,7 @@ func (t *Table) Register(at rules.Step, request *quarryv1.RegisterStoreRequest) 
 	}
 
 	// Only a cluster's first store can show that none has data from before claims.
-	t.adopted = t.adopted || folder != nil && len(t.sorted) == 0
+	t.adopted = t.adopted || keepsClaims(folder) && len(t.sorted) == 0
 	s = t.add(given.GetId())
 	// Only the first since a report is a sign of life, so that a store which keeps failing to start is down.
 	if s.position == 0 || s.registered <= s.leasedUntil.Load()-lease {
@@ -54,12 +55,17 @@ func (t *Table) Register(at rules.Step, request *quarryv1.RegisterStoreRequest) 
 func (t *Table) succeed(at rules.Step, s *store, request *quarryv1.RegisterStoreRequest) {
 	t.release(s, s.session != request.GetSession())
 	s.vacant = s.vacant && s.keepsClaims
-	s.session, s.keepsClaims = request.GetSession(), request.GetFolder() != nil
+	s.session, s.keepsClaims, s.replicated = request.GetSession(), keepsClaims(request.GetFolder()), request.GetFolder().GetReplicated()
 	s.registration = max(at.Position, s.registration+1, request.GetFolder().GetMark().GetRegistration()+1)
 	s.takesOrders = false
 	t.bind(s)
 	t.announce(at, s)
 }
+
+func keepsClaims(folder *quarryv1.Folder) bool { return folder != nil && !folder.GetReplicated() }
+
+// IsReplicated says whether a store registered with a folder that is replicated.
+func (t *Table) IsReplicated(id uint64) bool { return t.byID[id] != nil && t.byID[id].replicated }
 
 // checkCaller refuses a session that has been fenced, and an ID that has been removed.
 func (t *Table) checkCaller(s *store, request *quarryv1.RegisterStoreRequest) error {
@@ -75,23 +81,33 @@ func (t *Table) checkCaller(s *store, request *quarryv1.RegisterStoreRequest) er
 
 // checkFolder refuses a folder that has gone back, and a caller that should have one.
 func (t *Table) checkFolder(s *store, request *quarryv1.RegisterStoreRequest) error {
-	const join = "start it on its newest folder, or if that is lost, give the store up and let this folder join under a new ID"
 	id, folder, own := request.GetStore().GetId(), request.GetFolder(), t.running[request.GetSession()]
 	// A closed cluster's stores all come from other clusters.
 	mark, foreign := wire.MarkFromProto(folder.GetMark()), folder.GetForeign() && !t.gate.closed
+	join := "give the store up and let this folder join under a new ID"
+	if folder.GetReplicated() {
+		// Such a cluster opens without waiting for every store.
+		foreign = foreign && !t.gate.restored
+		join = fmt.Sprintf("run `quarry store remove %d --give-up-keys`, and start an empty folder under a new ID", id)
+	}
 	switch {
 	case folder == nil && s != nil && own != nil && own.folder == s:
-	case folder == nil && (t.adopted || s != nil && s.keepsClaims):
+	case !keepsClaims(folder) && (t.adopted || s != nil && s.keepsClaims):
 		return refusal.Invalid.Because("store %d must register with its folder, since this cluster's stores keep claims: upgrade its program, or to change labels, call SetStoreLabels", id)
+	case s != nil && s.replicated && !folder.GetReplicated():
+		return refusal.Invalid.Because("store %d must register with its replicated folder: to change labels, call SetStoreLabels", id)
 	case folder == nil:
 	case request.GetSession() == 0 || own != nil && own.folder != nil && own.folder != s || mark.Registration > math.MaxInt64:
 		return refusal.Invalid.Because("a folder needs a session that has registered no other, and a mark that a cluster has issued")
 	case foreign && t.gate.restored && !t.adopted:
 		return refusal.OldFolder.Because("store %d's folder belongs to cluster %d, and this one opened without a survey: restore it again, without --time-floor", id, folder.GetClusterId())
+	case foreign && folder.GetReplicated():
+		return refusal.OldFolder.Because("store %d's folder belongs to another cluster, %d: check the endpoints", id, folder.GetClusterId())
 	case foreign:
 		return refusal.OldFolder.Because("store %d's folder belongs to another cluster, %d: if that one is gone, let the folder join under a new ID", id, folder.GetClusterId())
 	case s != nil && mark.Compare(t.leastMark(s)) < 0:
-		return refusal.OldFolder.Because("store %d's folder has the mark %v, and the store has been at %v: %s", id, mark, t.leastMark(s), join)
+		return refusal.OldFolder.Because("store %d's folder has the mark %v, and the store has been at %v: start it on its newest folder, or if that is lost, %s",
+			id, mark, t.leastMark(s), join)
 	}
 	return nil
 }

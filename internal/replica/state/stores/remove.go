@@ -54,7 +54,7 @@ func (t *Table) CheckVacant(id uint64) error {
 
 func (t *Table) remove(at rules.Step, s *store, givenUp bool) {
 	// One that is down may only be cut off, with regions to write to. The process of a drained one may run other stores.
-	t.release(s, t.isDown(s) || s.keepsClaims || t.gate.closed)
+	t.release(s, t.isDown(s) || s.keepsClaims || s.replicated || t.gate.closed)
 	t.removed += int(rules.Bit(!s.removed))
 	s.removed, s.draining, s.cordoned, s.givenUp = true, false, false, s.givenUp || givenUp
 	s.setLabels(nil)

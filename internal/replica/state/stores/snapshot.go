@@ -28,7 +28,7 @@ func (t *Table) LoadRecord(r *quarryv1.Store) {
 	s := t.add(r.GetId())
 	s.record = record{
 		id: r.GetId(), address: r.GetAddress(), position: r.GetPosition(), registration: r.GetRegistration(), cordoned: r.GetCordoned(),
-		inheritsExpiry: r.GetInheritsExpiry(), keepsClaims: r.GetKeepsClaims(), draining: r.GetDraining(), removed: r.GetRemoved(), givenUp: r.GetGivenUp(),
+		inheritsExpiry: r.GetInheritsExpiry(), keepsClaims: r.GetKeepsClaims(), replicated: r.GetReplicatedFolder(), draining: r.GetDraining(), removed: r.GetRemoved(), givenUp: r.GetGivenUp(),
 	}
 	s.setLabels(r.GetLabels())
 	s.heard.Store(r.GetHeardMillis())

@@ -54,8 +54,10 @@ type record struct {
 	// position is where it last changed, and registration numbers its process.
 	position, registration      uint64
 	inheritsExpiry, keepsClaims bool
-	draining, cordoned          bool
-	removed, givenUp            bool
+	// replicated says that it gives marks, and keeps no claims.
+	replicated         bool
+	draining, cordoned bool
+	removed, givenUp   bool
 }
 
 type store struct {
@@ -186,6 +188,6 @@ func (t *Table) list(s *store) *quarryv1.Store {
 func (r *record) toProto(heard int64) *quarryv1.Store {
 	return &quarryv1.Store{
 		Id: r.id, Address: r.address, Labels: r.labels, Position: r.position, Registration: r.registration, HeardMillis: heard,
-		InheritsExpiry: r.inheritsExpiry, KeepsClaims: r.keepsClaims, Draining: r.draining, Cordoned: r.cordoned, Removed: r.removed, GivenUp: r.givenUp,
+		InheritsExpiry: r.inheritsExpiry, KeepsClaims: r.keepsClaims, ReplicatedFolder: r.replicated, Draining: r.draining, Cordoned: r.cordoned, Removed: r.removed, GivenUp: r.givenUp,
 	}
 }

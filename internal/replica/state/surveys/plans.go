@@ -117,14 +117,15 @@ func idsOf(roster []stores.Member) []uint64 {
 	return ids
 }
 
-// ClaimFirst needs no answers, since in a cluster that began with claims, nobody has one before its first plan.
+// ClaimFirst needs no answers, since in a cluster that began with claims, nobody has one before its first plan. Replicated
+// stores that call it must likewise make no region by themselves.
 func (t *Table) ClaimFirst(at rules.Step, request *quarryv1.ClaimFirstRequest) (*quarryv1.ClaimFirstResponse, error) {
 	store, used := request.GetStore(), false
 	if err := t.stores.CheckProcess(store, request.GetSession()); err != nil {
 		return nil, err
 	}
 	t.regions.Read(func(r *regionmap.Reader) { used = r.HighestID() != 0 })
-	if used || t.restored || t.plan.generation != 0 || !t.stores.HasClaims() {
+	if used || t.restored || t.plan.generation != 0 || !t.stores.HasClaims() && !t.stores.IsReplicated(store) {
 		return &quarryv1.ClaimFirstResponse{}, nil
 	}
 	grant := &quarryv1.Grant{Region: &quarryv1.Region{Epoch: &quarryv1.Epoch{Version: 1, ConfVer: 1}}}
@@ -137,7 +138,7 @@ func (t *Table) ClaimFirst(at rules.Step, request *quarryv1.ClaimFirstRequest) (
 		return nil, err
 	}
 	t.number++
-	t.adopt(committed{generation: t.number, firstID: id, hasClaims: true, roster: idsOf(t.stores.Roster()), parts: parts{store: {page}}})
+	t.adopt(committed{generation: t.number, firstID: id, hasClaims: t.stores.HasClaims(), roster: idsOf(t.stores.Roster()), parts: parts{store: {page}}})
 	return &quarryv1.ClaimFirstResponse{}, nil
 }
 
