@@ -17,6 +17,9 @@ http:
     - selector: quarry.v1.MapService.Size
       get: /v1/size
       additional_bindings: [{post: /v1/size, body: "*"}]
+    - selector: quarry.v1.MapService.Sizes
+      post: /v1/sizes
+      body: "*"
     - selector: quarry.v1.MapService.Cut
       get: /v1/cut
       additional_bindings: [{post: /v1/cut, body: "*"}]
@@ -26,6 +29,13 @@ http:
       get: /v1/store-totals
     - selector: quarry.v1.StoreService.ListOrders
       get: /v1/orders
+    - selector: quarry.v1.MonitorService.GetLoad
+      get: /v1/load
+    - selector: quarry.v1.MonitorService.GetHeat
+      get: /v1/heat
+      additional_bindings: [{post: /v1/heat, body: "*"}]
+    - selector: quarry.v1.MonitorService.GetRisk
+      get: /v1/risk
     - selector: quarry.v1.FeedRegistryService.ListFeedServers
       get: /v1/feed-servers
     - selector: quarry.v1.FeedRegistryService.ListSubscriptions

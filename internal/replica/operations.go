@@ -40,6 +40,7 @@ func (s *Server) listOperations() []operation {
 	const longest, command = region.MaxMessageBytes, framedserver.LargeBytes
 	maps, feeds, cluster, repair := mapService{Server: s}, feedRegistryService{s}, clusterService{s}, repairService{s}
 	stores, surveys := newStoreService(s), surveyService{s}
+	observed := monitorService{stores}
 	return []operation{
 		{method: pb.MapService_Report_FullMethodName, frame: wire.OpReport, maxBytes: longest, writes: true, stream: maps.reportStream},
 		{method: pb.MapService_RegisterStore_FullMethodName, maxBytes: command, writes: true, call: call(maps.RegisterStore)},
@@ -50,6 +51,7 @@ func (s *Server) listOperations() []operation {
 		{method: pb.MapService_LookupStream_FullMethodName, maxBytes: longest, stream: readStream(s.reads.Lookup)},
 		{method: pb.MapService_Scan_FullMethodName, frame: wire.OpScan, maxBytes: readBytes, read: s.reads.Scan},
 		{method: pb.MapService_Size_FullMethodName, frame: wire.OpSize, maxBytes: readBytes, read: s.reads.Size},
+		{method: pb.MapService_Sizes_FullMethodName, maxBytes: longest, read: s.reads.ManySizes},
 		{method: pb.MapService_Cut_FullMethodName, maxBytes: readBytes, read: s.reads.Cut},
 		{method: pb.MapService_StoreTotals_FullMethodName, maxBytes: readBytes, read: s.reads.StoreTotals},
 		{method: pb.MapService_ListStores_FullMethodName, maxBytes: readBytes, read: reading.Try(maps.ListStores)},
@@ -66,12 +68,16 @@ func (s *Server) listOperations() []operation {
 		{method: pb.FeedRegistryService_GetRetention_FullMethodName, maxBytes: readBytes, read: reading.Small(reading.List(feeds.GetRetention))},
 
 		{method: pb.StoreService_SetStoreLabels_FullMethodName, maxBytes: command, call: call(stores.SetStoreLabels)},
-		{method: pb.StoreService_ReportStore_FullMethodName, maxBytes: command, writes: true, call: call(stores.ReportStore)},
+		{method: pb.StoreService_ReportStore_FullMethodName, maxBytes: command, writes: true, call: call(observed.ReportStore)},
 		{method: pb.StoreService_DrainStore_FullMethodName, maxBytes: command, call: call(stores.DrainStore)},
 		{method: pb.StoreService_RemoveStore_FullMethodName, maxBytes: command, call: call(stores.RemoveStore)},
 		{method: pb.StoreService_AddOrders_FullMethodName, maxBytes: command, call: call(stores.AddOrders)},
 		{method: pb.StoreService_CancelOrder_FullMethodName, maxBytes: command, call: call(stores.CancelOrder)},
 		{method: pb.StoreService_ListOrders_FullMethodName, maxBytes: readBytes, read: reading.List(stores.ListOrders)},
+
+		{method: pb.MonitorService_GetLoad_FullMethodName, maxBytes: readBytes, read: reading.Try(observed.GetLoad)},
+		{method: pb.MonitorService_GetHeat_FullMethodName, maxBytes: readBytes, read: reading.Try(observed.GetHeat)},
+		{method: pb.MonitorService_GetRisk_FullMethodName, maxBytes: readBytes, read: reading.Small(reading.Try(observed.GetRisk))},
 
 		{method: pb.SurveyService_BeginSurvey_FullMethodName, maxBytes: readBytes, call: call(surveys.BeginSurvey)},
 		{method: pb.SurveyService_GetSurvey_FullMethodName, maxBytes: readBytes, call: call(surveys.GetSurvey)},
@@ -100,7 +106,7 @@ func (s *Server) listOperations() []operation {
 // services are the gRPC services whose methods the operations are.
 var services = []*grpc.ServiceDesc{
 	&pb.MapService_ServiceDesc, &pb.FeedRegistryService_ServiceDesc, &pb.StoreService_ServiceDesc, &pb.RepairService_ServiceDesc, &pb.ClusterService_ServiceDesc,
-	&pb.SurveyService_ServiceDesc,
+	&pb.SurveyService_ServiceDesc, &pb.MonitorService_ServiceDesc,
 }
 
 func (o *operation) checkLength(length int) error {

@@ -24,6 +24,7 @@ import (
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/server/internal/consensus"
+	"quarry.example/quarry/server/internal/replica/monitor"
 	"quarry.example/quarry/server/internal/replica/reading"
 	"quarry.example/quarry/server/internal/replica/shardplan"
 	"quarry.example/quarry/server/internal/replica/state"
@@ -62,6 +63,7 @@ type Server struct {
 	planner  shardplan.Planner
 	surveyor *surveying.Surveyor
 	detours  detours
+	loads    monitor.Loads
 	// opened is node, for the connections that it dials while it is being opened.
 	opened atomic.Pointer[consensus.Node]
 	// mapRegions is at most a second old.
@@ -146,6 +148,7 @@ func (s *Server) Run(ctx context.Context) error {
 	running.Go(func() { s.gateways.expire(serving) })
 	running.Go(func() { s.countUptime(serving) })
 	running.Go(func() { s.placeFeedShards(serving) })
+	running.Go(func() { s.keepHeat(serving) })
 	running.Go(func() { s.surveyor.Run(serving) })
 	return s.node.Run(ctx)
 }

@@ -25,6 +25,8 @@ type StoreConfig struct {
 	ID uint64
 	// Capacity, if set, returns the size of the store's disk and the room left. While it fails, the store does not report.
 	Capacity func() (total, available uint64, err error)
+	// Meter, if set, gives the store's load, by which a planner cools hot spots and takes leaders off a slow store.
+	Meter *Meter
 	// OnDraining, if set, is called after each report with whether the store is being drained.
 	OnDraining func(draining bool)
 	// Vacant is called before each report, and says whether the store holds nothing. Without that word it can only be given up.
@@ -116,6 +118,9 @@ func (r *storeRun) request(orders []*quarryv1.Order) (request *quarryv1.ReportSt
 			return nil, false
 		}
 		request.CapacityBytes, request.AvailableBytes = total, min(available, total)
+	}
+	if r.Meter != nil {
+		request.Load = r.Meter.Report()
 	}
 	if r.Vacant != nil {
 		if mark, vacant := r.Vacant(); vacant {

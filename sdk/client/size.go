@@ -3,6 +3,8 @@ package client
 import (
 	"context"
 
+	"google.golang.org/protobuf/proto"
+
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
@@ -26,6 +28,24 @@ func decodeSize(body []byte, err error) (region.Size, error) {
 	}
 	size, err := wire.DecodeSize(body)
 	return size, refusal.Unavailable.If(err)
+}
+
+// Sizes is Size for up to region.MaxBatch ranges, which may overlap. All the answers are exact at the same log position.
+func (c *Client) Sizes(ctx context.Context, ranges []region.Range) (sizes []region.Size, _ error) {
+	request := new(quarryv1.SizesRequest)
+	for _, keys := range ranges {
+		request.Ranges = append(request.Ranges, wire.RangeToProto(keys))
+	}
+	if length := proto.Size(request); length > region.MaxMessageBytes {
+		return nil, refusal.Invalid.Because("ranges of %d bytes are past the limit of %d", length, region.MaxMessageBytes)
+	}
+	response, err := unary(ctx, c, anyReplica, quarryv1.NewMapServiceClient, quarryv1.MapServiceClient.Sizes, request)
+	for _, s := range response.GetSizes() {
+		sizes = append(sizes, region.Size{
+			Position: s.GetPosition(), Bytes: s.GetBytes(), Keys: s.GetKeys(), Regions: s.GetRegions(), InsideBytes: s.GetInsideBytes(), HasGaps: s.GetHasGaps(),
+		})
+	}
+	return sizes, err
 }
 
 // Cut divides keys, at region boundaries, into n parts of nearly equal bytes, or fewer if there

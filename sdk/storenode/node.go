@@ -52,6 +52,7 @@ type Config struct {
 
 // Node is one running store. It is safe for concurrent use.
 type Node struct {
+	meter   client.Meter
 	config  Config
 	life    context.Context
 	stop    context.CancelCauseFunc

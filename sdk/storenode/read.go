@@ -20,6 +20,7 @@ func (n *Node) Get(ctx context.Context, key []byte) (value []byte, found bool, e
 		value, found, err = n.committed(key, at)
 		// Otherwise the key may have left meanwhile, and its data with it.
 		if v := n.view.Load(); v.find(key) == r && at >= v.Discarded {
+			n.meter.Read(r.ID, key, len(key)+len(value))
 			return value, found, err
 		}
 	}
@@ -44,9 +45,11 @@ func (n *Node) Read(key []byte, read func() error) error {
 		return ErrNotLeader
 	}
 	defer unlock()
-	if _, _, err := n.beginRead(n.life, key); err != nil {
+	r, _, err := n.beginRead(n.life, key)
+	if err != nil {
 		return err
 	}
+	n.meter.Read(r.ID, key, len(key))
 	return read()
 }
 

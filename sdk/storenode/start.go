@@ -68,7 +68,7 @@ func (n *Node) start() error {
 	n.every(n.config.DiscardEvery, n.discard)
 	n.running.Go(func() {
 		n.stop(c.RunStore(n.life, client.StoreConfig{
-			ID: store.ID, Capacity: n.config.Capacity, Obey: n.Obey, Holder: holder{n}, Vacant: n.vacant, OnDraining: n.draining.Store,
+			ID: store.ID, Capacity: n.config.Capacity, Meter: &n.meter, Obey: n.Obey, Holder: holder{n}, Vacant: n.vacant, OnDraining: n.draining.Store,
 		}))
 	})
 	return nil

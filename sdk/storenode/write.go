@@ -37,7 +37,9 @@ func (n *Node) Write(ctx context.Context, changes ...region.Change) (commit regi
 		n.saving.Store(string(change.Key), commit)
 	}
 	// A save that fails may have reached the disk, so its writes stay open until the node has stopped.
+	saved := n.meter.Saving()
 	saves, err := n.config.Engine.Save(Batch{Changes: changes})
+	saved()
 	if n.fatal(err) != nil {
 		return 0, err
 	}
@@ -48,6 +50,7 @@ func (n *Node) Write(ctx context.Context, changes ...region.Change) (commit regi
 		n.saving.Delete(string(change.Key))
 		if r := n.view.Load().find(change.Key); r != nil {
 			r.measured.Store(false)
+			n.meter.Write(r.ID, change.Key, len(change.Key)+len(change.Value))
 		}
 		err = errors.Join(err, n.feed.Commit(txn, change))
 	}

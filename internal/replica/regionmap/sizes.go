@@ -22,6 +22,11 @@ func (m *Map) Size(ctx context.Context, minPosition uint64, r region.Range) (reg
 	return m.index.Size(ctx, minPosition, r)
 }
 
+// Sizes is Size for many ranges at one position.
+func (m *Map) Sizes(ctx context.Context, minPosition uint64, ranges []region.Range) ([]region.Size, error) {
+	return m.index.Sizes(ctx, minPosition, ranges)
+}
+
 // Cut divides the valid range r at region boundaries into n parts of nearly equal bytes, or into
 // its regions if they are fewer. It also returns the position that the parts describe.
 func (m *Map) Cut(ctx context.Context, minPosition uint64, r region.Range, n int) ([]region.Part, uint64, error) {

@@ -19,6 +19,18 @@ func (x *Index) Size(ctx context.Context, minPosition uint64, r region.Range) (s
 	return size, err
 }
 
+// Sizes is Size for many ranges at one position.
+func (x *Index) Sizes(ctx context.Context, minPosition uint64, ranges []region.Range) ([]region.Size, error) {
+	sizes := make([]region.Size, len(ranges))
+	_, err := x.read(ctx, progress{position: minPosition}, func(s *sums) {
+		for i, r := range ranges {
+			sizes[i] = s.size(r)
+			sizes[i].Position = s.from.Position
+		}
+	})
+	return sizes, err
+}
+
 // Cut divides the valid range r at region boundaries into n parts of nearly equal bytes, at
 // minPosition or later. If r has fewer than n regions, each is a part; if it has none, it is one
 // part. Regions of no size are shared out by number.

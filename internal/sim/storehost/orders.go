@@ -29,7 +29,7 @@ func (o obeyer) start() {
 			run.sleep(time.Second * time.Duration(s.id%64) / 64)
 			// A store that has been removed has nothing left to do.
 			_ = o.client.RunStore(run.ctx, client.StoreConfig{
-				ID: s.id, OnDraining: func(draining bool) { run.locked(func() { s.draining = draining }) },
+				ID: s.id, Meter: &s.meter, OnDraining: func(draining bool) { run.locked(func() { s.draining = draining }) },
 				Capacity: func() (total, available uint64, err error) {
 					run.locked(func() {
 						if !s.live() {

@@ -27,6 +27,7 @@ type store struct {
 	// schedule holds the table handles of the regions that the store leads.
 	schedule *schedule.Schedule
 	reporter *reporter
+	meter    client.Meter
 	// feed is nil on a host without feeds.
 	feed *storefeed.Store
 	// brakes slow its reads of history.

@@ -110,6 +110,7 @@ func (set *writeSet) begin(w *write, row *table.Row) error {
 		w.slot = set.regions.keys.SlotOf(w.Key)
 	}
 	set.enqueue(w).store = s
+	s.meter.Write(row.ID, w.Key, len(w.Key)+len(w.Value))
 	return nil
 }
 

@@ -1742,6 +1742,96 @@ func (x *SizeResponse) GetHasGaps() bool {
 	return false
 }
 
+type SizesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 16,384, in any order. They may overlap.
+	Ranges        []*KeyRange `protobuf:"bytes,1,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SizesRequest) Reset() {
+	*x = SizesRequest{}
+	mi := &file_quarry_v1_map_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SizesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SizesRequest) ProtoMessage() {}
+
+func (x *SizesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_quarry_v1_map_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SizesRequest.ProtoReflect.Descriptor instead.
+func (*SizesRequest) Descriptor() ([]byte, []int) {
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *SizesRequest) GetRanges() []*KeyRange {
+	if x != nil {
+		return x.Ranges
+	}
+	return nil
+}
+
+type SizesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each range, all with the same position.
+	Sizes         []*SizeResponse `protobuf:"bytes,1,rep,name=sizes,proto3" json:"sizes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SizesResponse) Reset() {
+	*x = SizesResponse{}
+	mi := &file_quarry_v1_map_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SizesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SizesResponse) ProtoMessage() {}
+
+func (x *SizesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_quarry_v1_map_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SizesResponse.ProtoReflect.Descriptor instead.
+func (*SizesResponse) Descriptor() ([]byte, []int) {
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *SizesResponse) GetSizes() []*SizeResponse {
+	if x != nil {
+		return x.Sizes
+	}
+	return nil
+}
+
 type CutRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Range *KeyRange              `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
@@ -1755,7 +1845,7 @@ type CutRequest struct {
 
 func (x *CutRequest) Reset() {
 	*x = CutRequest{}
-	mi := &file_quarry_v1_map_proto_msgTypes[25]
+	mi := &file_quarry_v1_map_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1767,7 +1857,7 @@ func (x *CutRequest) String() string {
 func (*CutRequest) ProtoMessage() {}
 
 func (x *CutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[25]
+	mi := &file_quarry_v1_map_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1780,7 +1870,7 @@ func (x *CutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutRequest.ProtoReflect.Descriptor instead.
 func (*CutRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{25}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CutRequest) GetRange() *KeyRange {
@@ -1816,7 +1906,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_quarry_v1_map_proto_msgTypes[26]
+	mi := &file_quarry_v1_map_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1828,7 +1918,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[26]
+	mi := &file_quarry_v1_map_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1841,7 +1931,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{26}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Part) GetRange() *KeyRange {
@@ -1884,7 +1974,7 @@ type CutResponse struct {
 
 func (x *CutResponse) Reset() {
 	*x = CutResponse{}
-	mi := &file_quarry_v1_map_proto_msgTypes[27]
+	mi := &file_quarry_v1_map_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1896,7 +1986,7 @@ func (x *CutResponse) String() string {
 func (*CutResponse) ProtoMessage() {}
 
 func (x *CutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[27]
+	mi := &file_quarry_v1_map_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1909,7 +1999,7 @@ func (x *CutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutResponse.ProtoReflect.Descriptor instead.
 func (*CutResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{27}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CutResponse) GetPosition() uint64 {
@@ -1941,7 +2031,7 @@ type StoreTotalsRequest struct {
 
 func (x *StoreTotalsRequest) Reset() {
 	*x = StoreTotalsRequest{}
-	mi := &file_quarry_v1_map_proto_msgTypes[28]
+	mi := &file_quarry_v1_map_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1953,7 +2043,7 @@ func (x *StoreTotalsRequest) String() string {
 func (*StoreTotalsRequest) ProtoMessage() {}
 
 func (x *StoreTotalsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[28]
+	mi := &file_quarry_v1_map_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1966,7 +2056,7 @@ func (x *StoreTotalsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreTotalsRequest.ProtoReflect.Descriptor instead.
 func (*StoreTotalsRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{28}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{30}
 }
 
 type StoreTotal struct {
@@ -1985,7 +2075,7 @@ type StoreTotal struct {
 
 func (x *StoreTotal) Reset() {
 	*x = StoreTotal{}
-	mi := &file_quarry_v1_map_proto_msgTypes[29]
+	mi := &file_quarry_v1_map_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1997,7 +2087,7 @@ func (x *StoreTotal) String() string {
 func (*StoreTotal) ProtoMessage() {}
 
 func (x *StoreTotal) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[29]
+	mi := &file_quarry_v1_map_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2010,7 +2100,7 @@ func (x *StoreTotal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreTotal.ProtoReflect.Descriptor instead.
 func (*StoreTotal) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{29}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *StoreTotal) GetStore() uint64 {
@@ -2065,7 +2155,7 @@ type StoreTotalsResponse struct {
 
 func (x *StoreTotalsResponse) Reset() {
 	*x = StoreTotalsResponse{}
-	mi := &file_quarry_v1_map_proto_msgTypes[30]
+	mi := &file_quarry_v1_map_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2077,7 +2167,7 @@ func (x *StoreTotalsResponse) String() string {
 func (*StoreTotalsResponse) ProtoMessage() {}
 
 func (x *StoreTotalsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[30]
+	mi := &file_quarry_v1_map_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2090,7 +2180,7 @@ func (x *StoreTotalsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreTotalsResponse.ProtoReflect.Descriptor instead.
 func (*StoreTotalsResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{30}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *StoreTotalsResponse) GetPosition() uint64 {
@@ -2224,7 +2314,11 @@ const file_quarry_v1_map_proto_rawDesc = "" +
 	"\x04keys\x18\x03 \x01(\x04R\x04keys\x12\x18\n" +
 	"\aregions\x18\x04 \x01(\x04R\aregions\x12!\n" +
 	"\finside_bytes\x18\x05 \x01(\x04R\vinsideBytes\x12\x19\n" +
-	"\bhas_gaps\x18\x06 \x01(\bR\ahasGaps\"c\n" +
+	"\bhas_gaps\x18\x06 \x01(\bR\ahasGaps\";\n" +
+	"\fSizesRequest\x12+\n" +
+	"\x06ranges\x18\x01 \x03(\v2\x13.quarry.v1.KeyRangeR\x06ranges\">\n" +
+	"\rSizesResponse\x12-\n" +
+	"\x05sizes\x18\x01 \x03(\v2\x17.quarry.v1.SizeResponseR\x05sizes\"c\n" +
 	"\n" +
 	"CutRequest\x12)\n" +
 	"\x05range\x18\x01 \x01(\v2\x13.quarry.v1.KeyRangeR\x05range\x12\x14\n" +
@@ -2258,7 +2352,7 @@ const file_quarry_v1_map_proto_rawDesc = "" +
 	"\rVERDICT_SAVED\x10\x01\x12\x14\n" +
 	"\x10VERDICT_OUTDATED\x10\x02\x12\x18\n" +
 	"\x14VERDICT_SEND_IN_FULL\x10\x03\x12\x13\n" +
-	"\x0fVERDICT_INVALID\x10\x042\xdb\x06\n" +
+	"\x0fVERDICT_INVALID\x10\x042\x97\a\n" +
 	"\n" +
 	"MapService\x12R\n" +
 	"\rRegisterStore\x12\x1f.quarry.v1.RegisterStoreRequest\x1a .quarry.v1.RegisterStoreResponse\x12A\n" +
@@ -2271,7 +2365,8 @@ const file_quarry_v1_map_proto_rawDesc = "" +
 	"\x05Watch\x12\x17.quarry.v1.WatchRequest\x1a\x18.quarry.v1.WatchResponse0\x01\x12I\n" +
 	"\n" +
 	"ListStores\x12\x1c.quarry.v1.ListStoresRequest\x1a\x1d.quarry.v1.ListStoresResponse\x127\n" +
-	"\x04Size\x12\x16.quarry.v1.SizeRequest\x1a\x17.quarry.v1.SizeResponse\x124\n" +
+	"\x04Size\x12\x16.quarry.v1.SizeRequest\x1a\x17.quarry.v1.SizeResponse\x12:\n" +
+	"\x05Sizes\x12\x17.quarry.v1.SizesRequest\x1a\x18.quarry.v1.SizesResponse\x124\n" +
 	"\x03Cut\x12\x15.quarry.v1.CutRequest\x1a\x16.quarry.v1.CutResponse\x12L\n" +
 	"\vStoreTotals\x12\x1d.quarry.v1.StoreTotalsRequest\x1a\x1e.quarry.v1.StoreTotalsResponseB$Z\"quarry.example/quarry/api/quarryv1b\x06proto3"
 
@@ -2288,7 +2383,7 @@ func file_quarry_v1_map_proto_rawDescGZIP() []byte {
 }
 
 var file_quarry_v1_map_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_quarry_v1_map_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_quarry_v1_map_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_quarry_v1_map_proto_goTypes = []any{
 	(Verdict)(0),                       // 0: quarry.v1.Verdict
 	(*RegisterStoreRequest)(nil),       // 1: quarry.v1.RegisterStoreRequest
@@ -2316,72 +2411,78 @@ var file_quarry_v1_map_proto_goTypes = []any{
 	(*Closure)(nil),                    // 23: quarry.v1.Closure
 	(*SizeRequest)(nil),                // 24: quarry.v1.SizeRequest
 	(*SizeResponse)(nil),               // 25: quarry.v1.SizeResponse
-	(*CutRequest)(nil),                 // 26: quarry.v1.CutRequest
-	(*Part)(nil),                       // 27: quarry.v1.Part
-	(*CutResponse)(nil),                // 28: quarry.v1.CutResponse
-	(*StoreTotalsRequest)(nil),         // 29: quarry.v1.StoreTotalsRequest
-	(*StoreTotal)(nil),                 // 30: quarry.v1.StoreTotal
-	(*StoreTotalsResponse)(nil),        // 31: quarry.v1.StoreTotalsResponse
-	(*Store)(nil),                      // 32: quarry.v1.Store
-	(*Mark)(nil),                       // 33: quarry.v1.Mark
-	(*Region)(nil),                     // 34: quarry.v1.Region
-	(*Span)(nil),                       // 35: quarry.v1.Span
-	(*KeyRange)(nil),                   // 36: quarry.v1.KeyRange
+	(*SizesRequest)(nil),               // 26: quarry.v1.SizesRequest
+	(*SizesResponse)(nil),              // 27: quarry.v1.SizesResponse
+	(*CutRequest)(nil),                 // 28: quarry.v1.CutRequest
+	(*Part)(nil),                       // 29: quarry.v1.Part
+	(*CutResponse)(nil),                // 30: quarry.v1.CutResponse
+	(*StoreTotalsRequest)(nil),         // 31: quarry.v1.StoreTotalsRequest
+	(*StoreTotal)(nil),                 // 32: quarry.v1.StoreTotal
+	(*StoreTotalsResponse)(nil),        // 33: quarry.v1.StoreTotalsResponse
+	(*Store)(nil),                      // 34: quarry.v1.Store
+	(*Mark)(nil),                       // 35: quarry.v1.Mark
+	(*Region)(nil),                     // 36: quarry.v1.Region
+	(*Span)(nil),                       // 37: quarry.v1.Span
+	(*KeyRange)(nil),                   // 38: quarry.v1.KeyRange
 }
 var file_quarry_v1_map_proto_depIdxs = []int32{
-	32, // 0: quarry.v1.RegisterStoreRequest.store:type_name -> quarry.v1.Store
+	34, // 0: quarry.v1.RegisterStoreRequest.store:type_name -> quarry.v1.Store
 	2,  // 1: quarry.v1.RegisterStoreRequest.folder:type_name -> quarry.v1.Folder
-	33, // 2: quarry.v1.Folder.mark:type_name -> quarry.v1.Mark
-	34, // 3: quarry.v1.RegionReport.region:type_name -> quarry.v1.Region
+	35, // 2: quarry.v1.Folder.mark:type_name -> quarry.v1.Mark
+	36, // 3: quarry.v1.RegionReport.region:type_name -> quarry.v1.Region
 	4,  // 4: quarry.v1.Report.pieces:type_name -> quarry.v1.RegionReport
 	5,  // 5: quarry.v1.ReportRequest.reports:type_name -> quarry.v1.Report
 	0,  // 6: quarry.v1.ReportAnswer.verdict:type_name -> quarry.v1.Verdict
-	35, // 7: quarry.v1.ReportAnswer.held:type_name -> quarry.v1.Span
+	37, // 7: quarry.v1.ReportAnswer.held:type_name -> quarry.v1.Span
 	7,  // 8: quarry.v1.ReportResponse.answers:type_name -> quarry.v1.ReportAnswer
-	33, // 9: quarry.v1.AllocateTimestampsRequest.mark:type_name -> quarry.v1.Mark
+	35, // 9: quarry.v1.AllocateTimestampsRequest.mark:type_name -> quarry.v1.Mark
 	13, // 10: quarry.v1.LookupRequest.queries:type_name -> quarry.v1.Query
-	35, // 11: quarry.v1.LookupResponse.spans:type_name -> quarry.v1.Span
-	36, // 12: quarry.v1.ScanRequest.range:type_name -> quarry.v1.KeyRange
+	37, // 11: quarry.v1.LookupResponse.spans:type_name -> quarry.v1.Span
+	38, // 12: quarry.v1.ScanRequest.range:type_name -> quarry.v1.KeyRange
 	16, // 13: quarry.v1.ScanRequest.filter:type_name -> quarry.v1.ScanFilter
-	35, // 14: quarry.v1.ScanResponse.spans:type_name -> quarry.v1.Span
-	34, // 15: quarry.v1.WatchResponse.regions:type_name -> quarry.v1.Region
-	32, // 16: quarry.v1.WatchResponse.stores:type_name -> quarry.v1.Store
-	32, // 17: quarry.v1.ListStoresResponse.stores:type_name -> quarry.v1.Store
+	37, // 14: quarry.v1.ScanResponse.spans:type_name -> quarry.v1.Span
+	36, // 15: quarry.v1.WatchResponse.regions:type_name -> quarry.v1.Region
+	34, // 16: quarry.v1.WatchResponse.stores:type_name -> quarry.v1.Store
+	34, // 17: quarry.v1.ListStoresResponse.stores:type_name -> quarry.v1.Store
 	23, // 18: quarry.v1.ListStoresResponse.closure:type_name -> quarry.v1.Closure
-	36, // 19: quarry.v1.SizeRequest.range:type_name -> quarry.v1.KeyRange
-	36, // 20: quarry.v1.CutRequest.range:type_name -> quarry.v1.KeyRange
-	36, // 21: quarry.v1.Part.range:type_name -> quarry.v1.KeyRange
-	27, // 22: quarry.v1.CutResponse.parts:type_name -> quarry.v1.Part
-	30, // 23: quarry.v1.StoreTotalsResponse.totals:type_name -> quarry.v1.StoreTotal
-	1,  // 24: quarry.v1.MapService.RegisterStore:input_type -> quarry.v1.RegisterStoreRequest
-	6,  // 25: quarry.v1.MapService.Report:input_type -> quarry.v1.ReportRequest
-	9,  // 26: quarry.v1.MapService.AllocateIds:input_type -> quarry.v1.AllocateIdsRequest
-	11, // 27: quarry.v1.MapService.AllocateTimestamps:input_type -> quarry.v1.AllocateTimestampsRequest
-	14, // 28: quarry.v1.MapService.Lookup:input_type -> quarry.v1.LookupRequest
-	14, // 29: quarry.v1.MapService.LookupStream:input_type -> quarry.v1.LookupRequest
-	17, // 30: quarry.v1.MapService.Scan:input_type -> quarry.v1.ScanRequest
-	19, // 31: quarry.v1.MapService.Watch:input_type -> quarry.v1.WatchRequest
-	21, // 32: quarry.v1.MapService.ListStores:input_type -> quarry.v1.ListStoresRequest
-	24, // 33: quarry.v1.MapService.Size:input_type -> quarry.v1.SizeRequest
-	26, // 34: quarry.v1.MapService.Cut:input_type -> quarry.v1.CutRequest
-	29, // 35: quarry.v1.MapService.StoreTotals:input_type -> quarry.v1.StoreTotalsRequest
-	3,  // 36: quarry.v1.MapService.RegisterStore:output_type -> quarry.v1.RegisterStoreResponse
-	8,  // 37: quarry.v1.MapService.Report:output_type -> quarry.v1.ReportResponse
-	10, // 38: quarry.v1.MapService.AllocateIds:output_type -> quarry.v1.AllocateIdsResponse
-	12, // 39: quarry.v1.MapService.AllocateTimestamps:output_type -> quarry.v1.AllocateTimestampsResponse
-	15, // 40: quarry.v1.MapService.Lookup:output_type -> quarry.v1.LookupResponse
-	15, // 41: quarry.v1.MapService.LookupStream:output_type -> quarry.v1.LookupResponse
-	18, // 42: quarry.v1.MapService.Scan:output_type -> quarry.v1.ScanResponse
-	20, // 43: quarry.v1.MapService.Watch:output_type -> quarry.v1.WatchResponse
-	22, // 44: quarry.v1.MapService.ListStores:output_type -> quarry.v1.ListStoresResponse
-	25, // 45: quarry.v1.MapService.Size:output_type -> quarry.v1.SizeResponse
-	28, // 46: quarry.v1.MapService.Cut:output_type -> quarry.v1.CutResponse
-	31, // 47: quarry.v1.MapService.StoreTotals:output_type -> quarry.v1.StoreTotalsResponse
-	36, // [36:48] is the sub-list for method output_type
-	24, // [24:36] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	38, // 19: quarry.v1.SizeRequest.range:type_name -> quarry.v1.KeyRange
+	38, // 20: quarry.v1.SizesRequest.ranges:type_name -> quarry.v1.KeyRange
+	25, // 21: quarry.v1.SizesResponse.sizes:type_name -> quarry.v1.SizeResponse
+	38, // 22: quarry.v1.CutRequest.range:type_name -> quarry.v1.KeyRange
+	38, // 23: quarry.v1.Part.range:type_name -> quarry.v1.KeyRange
+	29, // 24: quarry.v1.CutResponse.parts:type_name -> quarry.v1.Part
+	32, // 25: quarry.v1.StoreTotalsResponse.totals:type_name -> quarry.v1.StoreTotal
+	1,  // 26: quarry.v1.MapService.RegisterStore:input_type -> quarry.v1.RegisterStoreRequest
+	6,  // 27: quarry.v1.MapService.Report:input_type -> quarry.v1.ReportRequest
+	9,  // 28: quarry.v1.MapService.AllocateIds:input_type -> quarry.v1.AllocateIdsRequest
+	11, // 29: quarry.v1.MapService.AllocateTimestamps:input_type -> quarry.v1.AllocateTimestampsRequest
+	14, // 30: quarry.v1.MapService.Lookup:input_type -> quarry.v1.LookupRequest
+	14, // 31: quarry.v1.MapService.LookupStream:input_type -> quarry.v1.LookupRequest
+	17, // 32: quarry.v1.MapService.Scan:input_type -> quarry.v1.ScanRequest
+	19, // 33: quarry.v1.MapService.Watch:input_type -> quarry.v1.WatchRequest
+	21, // 34: quarry.v1.MapService.ListStores:input_type -> quarry.v1.ListStoresRequest
+	24, // 35: quarry.v1.MapService.Size:input_type -> quarry.v1.SizeRequest
+	26, // 36: quarry.v1.MapService.Sizes:input_type -> quarry.v1.SizesRequest
+	28, // 37: quarry.v1.MapService.Cut:input_type -> quarry.v1.CutRequest
+	31, // 38: quarry.v1.MapService.StoreTotals:input_type -> quarry.v1.StoreTotalsRequest
+	3,  // 39: quarry.v1.MapService.RegisterStore:output_type -> quarry.v1.RegisterStoreResponse
+	8,  // 40: quarry.v1.MapService.Report:output_type -> quarry.v1.ReportResponse
+	10, // 41: quarry.v1.MapService.AllocateIds:output_type -> quarry.v1.AllocateIdsResponse
+	12, // 42: quarry.v1.MapService.AllocateTimestamps:output_type -> quarry.v1.AllocateTimestampsResponse
+	15, // 43: quarry.v1.MapService.Lookup:output_type -> quarry.v1.LookupResponse
+	15, // 44: quarry.v1.MapService.LookupStream:output_type -> quarry.v1.LookupResponse
+	18, // 45: quarry.v1.MapService.Scan:output_type -> quarry.v1.ScanResponse
+	20, // 46: quarry.v1.MapService.Watch:output_type -> quarry.v1.WatchResponse
+	22, // 47: quarry.v1.MapService.ListStores:output_type -> quarry.v1.ListStoresResponse
+	25, // 48: quarry.v1.MapService.Size:output_type -> quarry.v1.SizeResponse
+	27, // 49: quarry.v1.MapService.Sizes:output_type -> quarry.v1.SizesResponse
+	30, // 50: quarry.v1.MapService.Cut:output_type -> quarry.v1.CutResponse
+	33, // 51: quarry.v1.MapService.StoreTotals:output_type -> quarry.v1.StoreTotalsResponse
+	39, // [39:52] is the sub-list for method output_type
+	26, // [26:39] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_quarry_v1_map_proto_init() }
@@ -2401,7 +2502,7 @@ func file_quarry_v1_map_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quarry_v1_map_proto_rawDesc), len(file_quarry_v1_map_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   31,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -29,6 +29,7 @@ const (
 	MapService_Watch_FullMethodName              = "/quarry.v1.MapService/Watch"
 	MapService_ListStores_FullMethodName         = "/quarry.v1.MapService/ListStores"
 	MapService_Size_FullMethodName               = "/quarry.v1.MapService/Size"
+	MapService_Sizes_FullMethodName              = "/quarry.v1.MapService/Sizes"
 	MapService_Cut_FullMethodName                = "/quarry.v1.MapService/Cut"
 	MapService_StoreTotals_FullMethodName        = "/quarry.v1.MapService/StoreTotals"
 )
@@ -61,6 +62,8 @@ type MapServiceClient interface {
 	ListStores(ctx context.Context, in *ListStoresRequest, opts ...grpc.CallOption) (*ListStoresResponse, error)
 	// Adds up the regions that touch a range.
 	Size(ctx context.Context, in *SizeRequest, opts ...grpc.CallOption) (*SizeResponse, error)
+	// Size for many ranges, all exact at one log position.
+	Sizes(ctx context.Context, in *SizesRequest, opts ...grpc.CallOption) (*SizesResponse, error)
 	// Cuts a range, at region boundaries, into parts of nearly equal bytes.
 	Cut(ctx context.Context, in *CutRequest, opts ...grpc.CallOption) (*CutResponse, error)
 	// Says how much each store holds.
@@ -190,6 +193,16 @@ func (c *mapServiceClient) Size(ctx context.Context, in *SizeRequest, opts ...gr
 	return out, nil
 }
 
+func (c *mapServiceClient) Sizes(ctx context.Context, in *SizesRequest, opts ...grpc.CallOption) (*SizesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SizesResponse)
+	err := c.cc.Invoke(ctx, MapService_Sizes_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *mapServiceClient) Cut(ctx context.Context, in *CutRequest, opts ...grpc.CallOption) (*CutResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(CutResponse)
@@ -238,6 +251,8 @@ type MapServiceServer interface {
 	ListStores(context.Context, *ListStoresRequest) (*ListStoresResponse, error)
 	// Adds up the regions that touch a range.
 	Size(context.Context, *SizeRequest) (*SizeResponse, error)
+	// Size for many ranges, all exact at one log position.
+	Sizes(context.Context, *SizesRequest) (*SizesResponse, error)
 	// Cuts a range, at region boundaries, into parts of nearly equal bytes.
 	Cut(context.Context, *CutRequest) (*CutResponse, error)
 	// Says how much each store holds.
@@ -281,6 +296,9 @@ func (UnimplementedMapServiceServer) ListStores(context.Context, *ListStoresRequ
 }
 func (UnimplementedMapServiceServer) Size(context.Context, *SizeRequest) (*SizeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Size not implemented")
+}
+func (UnimplementedMapServiceServer) Sizes(context.Context, *SizesRequest) (*SizesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Sizes not implemented")
 }
 func (UnimplementedMapServiceServer) Cut(context.Context, *CutRequest) (*CutResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Cut not implemented")
@@ -460,6 +478,24 @@ func _MapService_Size_Handler(srv interface{}, ctx context.Context, dec func(int
 	return interceptor(ctx, in, info, handler)
 }
 
+func _MapService_Sizes_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SizesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MapServiceServer).Sizes(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: MapService_Sizes_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MapServiceServer).Sizes(ctx, req.(*SizesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _MapService_Cut_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(CutRequest)
 	if err := dec(in); err != nil {
@@ -530,6 +566,10 @@ var MapService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Size",
 			Handler:    _MapService_Size_Handler,
+		},
+		{
+			MethodName: "Sizes",
+			Handler:    _MapService_Sizes_Handler,
 		},
 		{
 			MethodName: "Cut",

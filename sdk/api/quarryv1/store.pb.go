@@ -294,7 +294,9 @@ type ReportStoreRequest struct {
 	Surveys *Respondent `protobuf:"bytes,150,opt,name=surveys,proto3" json:"surveys,omitempty"`
 	// The store's word that it holds nothing, without which it can only be given up. One with a folder has no claim at this
 	// mark and is waiting for no survey's plan, and its word holds until the replicas are given a higher one. Any other gives an empty mark.
-	VacantAt      *Mark `protobuf:"bytes,130,opt,name=vacant_at,json=vacantAt,proto3" json:"vacant_at,omitempty"`
+	VacantAt *Mark `protobuf:"bytes,130,opt,name=vacant_at,json=vacantAt,proto3" json:"vacant_at,omitempty"`
+	// Only the leader keeps this, and it is not saved.
+	Load          *LoadReport `protobuf:"bytes,380,opt,name=load,proto3" json:"load,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -402,6 +404,13 @@ func (x *ReportStoreRequest) GetSurveys() *Respondent {
 func (x *ReportStoreRequest) GetVacantAt() *Mark {
 	if x != nil {
 		return x.VacantAt
+	}
+	return nil
+}
+
+func (x *ReportStoreRequest) GetLoad() *LoadReport {
+	if x != nil {
+		return x.Load
 	}
 	return nil
 }
@@ -1365,7 +1374,7 @@ var File_quarry_v1_store_proto protoreflect.FileDescriptor
 
 const file_quarry_v1_store_proto_rawDesc = "" +
 	"\n" +
-	"\x15quarry/v1/store.proto\x12\tquarry.v1\x1a\x16quarry/v1/region.proto\x1a\x16quarry/v1/survey.proto\"\xeb\x02\n" +
+	"\x15quarry/v1/store.proto\x12\tquarry.v1\x1a\x14quarry/v1/load.proto\x1a\x16quarry/v1/region.proto\x1a\x16quarry/v1/survey.proto\"\xeb\x02\n" +
 	"\x15SetStoreLabelsRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12D\n" +
 	"\x06labels\x18\x02 \x03(\v2,.quarry.v1.SetStoreLabelsRequest.LabelsEntryR\x06labels\x12\x18\n" +
@@ -1379,7 +1388,7 @@ const file_quarry_v1_store_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"4\n" +
 	"\x16SetStoreLabelsResponse\x12\x1a\n" +
-	"\bdiffered\x18A \x01(\bR\bdiffered\"\xd4\x03\n" +
+	"\bdiffered\x18A \x01(\bR\bdiffered\"\x80\x04\n" +
 	"\x12ReportStoreRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x06R\asession\x12%\n" +
@@ -1392,7 +1401,8 @@ const file_quarry_v1_store_proto_rawDesc = "" +
 	"\x12answers_roll_calls\x18A \x01(\bR\x10answersRollCalls\x121\n" +
 	"\x06answer\x18B \x01(\v2\x19.quarry.v1.RollCallAnswerR\x06answer\x120\n" +
 	"\asurveys\x18\x96\x01 \x01(\v2\x15.quarry.v1.RespondentR\asurveys\x12-\n" +
-	"\tvacant_at\x18\x82\x01 \x01(\v2\x0f.quarry.v1.MarkR\bvacantAtJ\x06\b\x83\x01\x10\x84\x01\"T\n" +
+	"\tvacant_at\x18\x82\x01 \x01(\v2\x0f.quarry.v1.MarkR\bvacantAt\x12*\n" +
+	"\x04load\x18\xfc\x02 \x01(\v2\x15.quarry.v1.LoadReportR\x04loadJ\x06\b\x83\x01\x10\x84\x01\"T\n" +
 	"\x0eRollCallAnswer\x12\x1b\n" +
 	"\troll_call\x18\x01 \x01(\x04R\brollCall\x12%\n" +
 	"\x04kept\x18\x02 \x03(\v2\x11.quarry.v1.RegionR\x04kept\"N\n" +
@@ -1527,9 +1537,10 @@ var file_quarry_v1_store_proto_goTypes = []any{
 	nil,                            // 22: quarry.v1.SetStoreLabelsRequest.ExpectedEntry
 	(*Respondent)(nil),             // 23: quarry.v1.Respondent
 	(*Mark)(nil),                   // 24: quarry.v1.Mark
-	(*Region)(nil),                 // 25: quarry.v1.Region
-	(*SurveyState)(nil),            // 26: quarry.v1.SurveyState
-	(Refusal_Reason)(0),            // 27: quarry.v1.Refusal.Reason
+	(*LoadReport)(nil),             // 25: quarry.v1.LoadReport
+	(*Region)(nil),                 // 26: quarry.v1.Region
+	(*SurveyState)(nil),            // 27: quarry.v1.SurveyState
+	(Refusal_Reason)(0),            // 28: quarry.v1.Refusal.Reason
 }
 var file_quarry_v1_store_proto_depIdxs = []int32{
 	21, // 0: quarry.v1.SetStoreLabelsRequest.labels:type_name -> quarry.v1.SetStoreLabelsRequest.LabelsEntry
@@ -1538,38 +1549,39 @@ var file_quarry_v1_store_proto_depIdxs = []int32{
 	5,  // 3: quarry.v1.ReportStoreRequest.answer:type_name -> quarry.v1.RollCallAnswer
 	23, // 4: quarry.v1.ReportStoreRequest.surveys:type_name -> quarry.v1.Respondent
 	24, // 5: quarry.v1.ReportStoreRequest.vacant_at:type_name -> quarry.v1.Mark
-	25, // 6: quarry.v1.RollCallAnswer.kept:type_name -> quarry.v1.Region
-	13, // 7: quarry.v1.ReportStoreResponse.orders:type_name -> quarry.v1.Order
-	26, // 8: quarry.v1.ReportStoreResponse.surveys:type_name -> quarry.v1.SurveyState
-	0,  // 9: quarry.v1.OrderStep.kind:type_name -> quarry.v1.OrderStep.Kind
-	25, // 10: quarry.v1.Order.region:type_name -> quarry.v1.Region
-	25, // 11: quarry.v1.Order.other:type_name -> quarry.v1.Region
-	12, // 12: quarry.v1.Order.steps:type_name -> quarry.v1.OrderStep
-	1,  // 13: quarry.v1.Order.outcome:type_name -> quarry.v1.Order.Outcome
-	25, // 14: quarry.v1.Order.replaces:type_name -> quarry.v1.Region
-	13, // 15: quarry.v1.AddOrdersRequest.orders:type_name -> quarry.v1.Order
-	27, // 16: quarry.v1.AddedOrder.reason:type_name -> quarry.v1.Refusal.Reason
-	15, // 17: quarry.v1.AddOrdersResponse.added:type_name -> quarry.v1.AddedOrder
-	13, // 18: quarry.v1.ListOrdersResponse.orders:type_name -> quarry.v1.Order
-	2,  // 19: quarry.v1.StoreService.SetStoreLabels:input_type -> quarry.v1.SetStoreLabelsRequest
-	4,  // 20: quarry.v1.StoreService.ReportStore:input_type -> quarry.v1.ReportStoreRequest
-	8,  // 21: quarry.v1.StoreService.DrainStore:input_type -> quarry.v1.DrainStoreRequest
-	10, // 22: quarry.v1.StoreService.RemoveStore:input_type -> quarry.v1.RemoveStoreRequest
-	14, // 23: quarry.v1.StoreService.AddOrders:input_type -> quarry.v1.AddOrdersRequest
-	17, // 24: quarry.v1.StoreService.CancelOrder:input_type -> quarry.v1.CancelOrderRequest
-	19, // 25: quarry.v1.StoreService.ListOrders:input_type -> quarry.v1.ListOrdersRequest
-	3,  // 26: quarry.v1.StoreService.SetStoreLabels:output_type -> quarry.v1.SetStoreLabelsResponse
-	7,  // 27: quarry.v1.StoreService.ReportStore:output_type -> quarry.v1.ReportStoreResponse
-	9,  // 28: quarry.v1.StoreService.DrainStore:output_type -> quarry.v1.DrainStoreResponse
-	11, // 29: quarry.v1.StoreService.RemoveStore:output_type -> quarry.v1.RemoveStoreResponse
-	16, // 30: quarry.v1.StoreService.AddOrders:output_type -> quarry.v1.AddOrdersResponse
-	18, // 31: quarry.v1.StoreService.CancelOrder:output_type -> quarry.v1.CancelOrderResponse
-	20, // 32: quarry.v1.StoreService.ListOrders:output_type -> quarry.v1.ListOrdersResponse
-	26, // [26:33] is the sub-list for method output_type
-	19, // [19:26] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	25, // 6: quarry.v1.ReportStoreRequest.load:type_name -> quarry.v1.LoadReport
+	26, // 7: quarry.v1.RollCallAnswer.kept:type_name -> quarry.v1.Region
+	13, // 8: quarry.v1.ReportStoreResponse.orders:type_name -> quarry.v1.Order
+	27, // 9: quarry.v1.ReportStoreResponse.surveys:type_name -> quarry.v1.SurveyState
+	0,  // 10: quarry.v1.OrderStep.kind:type_name -> quarry.v1.OrderStep.Kind
+	26, // 11: quarry.v1.Order.region:type_name -> quarry.v1.Region
+	26, // 12: quarry.v1.Order.other:type_name -> quarry.v1.Region
+	12, // 13: quarry.v1.Order.steps:type_name -> quarry.v1.OrderStep
+	1,  // 14: quarry.v1.Order.outcome:type_name -> quarry.v1.Order.Outcome
+	26, // 15: quarry.v1.Order.replaces:type_name -> quarry.v1.Region
+	13, // 16: quarry.v1.AddOrdersRequest.orders:type_name -> quarry.v1.Order
+	28, // 17: quarry.v1.AddedOrder.reason:type_name -> quarry.v1.Refusal.Reason
+	15, // 18: quarry.v1.AddOrdersResponse.added:type_name -> quarry.v1.AddedOrder
+	13, // 19: quarry.v1.ListOrdersResponse.orders:type_name -> quarry.v1.Order
+	2,  // 20: quarry.v1.StoreService.SetStoreLabels:input_type -> quarry.v1.SetStoreLabelsRequest
+	4,  // 21: quarry.v1.StoreService.ReportStore:input_type -> quarry.v1.ReportStoreRequest
+	8,  // 22: quarry.v1.StoreService.DrainStore:input_type -> quarry.v1.DrainStoreRequest
+	10, // 23: quarry.v1.StoreService.RemoveStore:input_type -> quarry.v1.RemoveStoreRequest
+	14, // 24: quarry.v1.StoreService.AddOrders:input_type -> quarry.v1.AddOrdersRequest
+	17, // 25: quarry.v1.StoreService.CancelOrder:input_type -> quarry.v1.CancelOrderRequest
+	19, // 26: quarry.v1.StoreService.ListOrders:input_type -> quarry.v1.ListOrdersRequest
+	3,  // 27: quarry.v1.StoreService.SetStoreLabels:output_type -> quarry.v1.SetStoreLabelsResponse
+	7,  // 28: quarry.v1.StoreService.ReportStore:output_type -> quarry.v1.ReportStoreResponse
+	9,  // 29: quarry.v1.StoreService.DrainStore:output_type -> quarry.v1.DrainStoreResponse
+	11, // 30: quarry.v1.StoreService.RemoveStore:output_type -> quarry.v1.RemoveStoreResponse
+	16, // 31: quarry.v1.StoreService.AddOrders:output_type -> quarry.v1.AddOrdersResponse
+	18, // 32: quarry.v1.StoreService.CancelOrder:output_type -> quarry.v1.CancelOrderResponse
+	20, // 33: quarry.v1.StoreService.ListOrders:output_type -> quarry.v1.ListOrdersResponse
+	27, // [27:34] is the sub-list for method output_type
+	20, // [20:27] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_quarry_v1_store_proto_init() }
@@ -1577,6 +1589,7 @@ func file_quarry_v1_store_proto_init() {
 	if File_quarry_v1_store_proto != nil {
 		return
 	}
+	file_quarry_v1_load_proto_init()
 	file_quarry_v1_region_proto_init()
 	file_quarry_v1_survey_proto_init()
 	type x struct{}

@@ -48,6 +48,7 @@ var policy = map[string][]Role{
 	"/quarry.v1.MapService/Watch":              Roles,
 	"/quarry.v1.MapService/ListStores":         Roles,
 	"/quarry.v1.MapService/Size":               Roles,
+	"/quarry.v1.MapService/Sizes":              Roles,
 	"/quarry.v1.MapService/Cut":                Roles,
 	"/quarry.v1.MapService/StoreTotals":        Roles,
 
@@ -59,6 +60,10 @@ var policy = map[string][]Role{
 	"/quarry.v1.SurveyService/GetPlan":      {Store},
 	"/quarry.v1.SurveyService/ClaimFirst":   {Store},
 	"/quarry.v1.SurveyService/GetSurvey":    Roles,
+
+	"/quarry.v1.MonitorService/GetLoad": Roles,
+	"/quarry.v1.MonitorService/GetHeat": Roles,
+	"/quarry.v1.MonitorService/GetRisk": Roles,
 
 	"/quarry.v1.ClusterService/Status": Roles,
 

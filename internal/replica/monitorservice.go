@@ -1,0 +1,60 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/internal/wake"
+	"quarry.example/quarry/server/internal/replica/monitor"
+	"quarry.example/quarry/server/internal/replica/state"
+)
+
+// monitorService holds the operations on what only the leader knows.
+type monitorService struct{ storeService }
+
+// ReportStore keeps a store's load out of the log. That of a process which is refused does not count.
+func (s monitorService) ReportStore(ctx context.Context, request *quarryv1.ReportStoreRequest) (*quarryv1.ReportStoreResponse, error) {
+	load := request.GetLoad()
+	if err := monitor.Check(load); err != nil {
+		return nil, err
+	}
+	request.Load = nil
+	response, err := s.storeService.ReportStore(ctx, request)
+	if err == nil && load != nil {
+		s.loads.Add(request.GetStore(), load)
+	}
+	return response, err
+}
+
+func (s monitorService) GetLoad(request *quarryv1.GetLoadRequest) (*quarryv1.GetLoadResponse, error) {
+	if err := s.writes.MayPropose(state.Tick); err != nil {
+		return nil, err
+	}
+	return s.loads.Get(request), nil
+}
+
+func (s monitorService) GetHeat(request *quarryv1.GetHeatRequest) (*quarryv1.GetHeatResponse, error) {
+	keys, count := wire.RangeFromProto(request.GetRange()), request.GetParts()
+	if count < 1 || count > monitor.MaxHeatParts {
+		return nil, refusal.Invalid.Because("a heat map has 1 to %d parts, not %d", monitor.MaxHeatParts, count)
+	}
+	if err := cmp.Or(refusal.Invalid.If(keys.Validate()), s.writes.MayPropose(state.Tick)); err != nil {
+		return nil, err
+	}
+	parts, _, err := s.state.Map.Cut(context.Background(), 0, keys, int(count))
+	return s.loads.Heat(parts), refusal.NotReady.If(err)
+}
+
+func (s monitorService) GetRisk(*quarryv1.GetRiskRequest) (*quarryv1.GetRiskResponse, error) {
+	return new(quarryv1.GetRiskResponse), s.writes.MayPropose(state.Tick)
+}
+
+// keepHeat adds to the heat map until ctx ends.
+func (s *Server) keepHeat(ctx context.Context) {
+	for wake.Sleep(ctx, monitor.MomentPeriod) {
+		s.loads.Remember()
+	}
+}
