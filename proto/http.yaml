@@ -36,6 +36,10 @@ http:
       additional_bindings: [{post: /v1/heat, body: "*"}]
     - selector: quarry.v1.MonitorService.GetRisk
       get: /v1/risk
+    - selector: quarry.v1.StoreService.GetPlacement
+      get: /v1/placement
+    - selector: quarry.v1.StoreService.ListPlanners
+      get: /v1/planners
     - selector: quarry.v1.FeedRegistryService.ListFeedServers
       get: /v1/feed-servers
     - selector: quarry.v1.FeedRegistryService.ListSubscriptions

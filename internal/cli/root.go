@@ -46,6 +46,7 @@ type commands struct {
 	Size    sizeCmd    `cmd:"" group:"map" help:"Add up a range of keys, or cut it into equal parts."`
 	Scan    scanCmd    `cmd:"" group:"map" help:"List regions: all of them, one store's, the silent ones, or the gaps."`
 	Largest largestCmd `cmd:"" group:"map" help:"List the largest regions."`
+	Hot     hotCmd     `cmd:"" group:"map" help:"List the regions, or the stores, with the most load."`
 	Stores  storesCmd  `cmd:"" group:"map" help:"List the stores, what they hold and when they were last heard from."`
 
 	Status      statusCmd      `cmd:"" group:"operate" help:"Show the servers, who leads, and what is wrong."`

@@ -39,6 +39,8 @@ type statusResult struct {
 	ReplicasReady bool             `json:"replicas_ready"`
 	// DrainingStores are among Stores.
 	DrainingStores uint64 `json:"draining_stores"`
+	// RegionsAtRisk is nil if that is unknown.
+	RegionsAtRisk map[string]uint64 `json:"regions_at_risk"`
 	// Version is the cluster version in force.
 	Version uint32 `json:"cluster_version"`
 	// Gateways are those that can reach the leader.
@@ -122,6 +124,7 @@ func newStatusResult(seen health.Observation) *statusResult {
 	result := &statusResult{
 		ClusterID: newest.GetClusterId(), Healthy: len(problems) == 0, Problems: problems, ReplicasReady: replicas.Healthy(), Leader: leader.ID, Feeds: feedResults(seen),
 		Regions: newest.GetRegions(), Gaps: newest.GetGaps(), Stores: newest.GetStores(), Gateways: leader.Status.GetGateways(),
+		RegionsAtRisk: seen.Placement.RegionsAtRisk(),
 	}
 	result.NetworkWaitMS = float64(leader.Status.GetNetworkWaitMicros()) / 1000
 	result.NeedsGateways = result.NetworkWaitMS >= longestNetworkWaitMS && leader.Status.GetSlowness() == nil

@@ -3,6 +3,9 @@ package replica
 import (
 	"cmp"
 	"context"
+	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/refusal"
@@ -12,7 +15,7 @@ import (
 	"quarry.example/quarry/server/internal/replica/state"
 )
 
-// monitorService holds the operations on what only the leader knows.
+// monitorService holds the operations on what is observed and not saved.
 type monitorService struct{ storeService }
 
 // ReportStore keeps a store's load out of the log. That of a process which is refused does not count.
@@ -49,7 +52,13 @@ func (s monitorService) GetHeat(request *quarryv1.GetHeatRequest) (*quarryv1.Get
 }
 
 func (s monitorService) GetRisk(*quarryv1.GetRiskRequest) (*quarryv1.GetRiskResponse, error) {
-	return new(quarryv1.GetRiskResponse), s.writes.MayPropose(state.Tick)
+	last := s.census.Load()
+	if last == nil {
+		return nil, refusal.NotReady.Because("this replica has yet to count the regions that are at risk")
+	}
+	risk := proto.CloneOf(last.risk)
+	risk.AgeMillis = time.Since(last.began).Milliseconds()
+	return risk, nil
 }
 
 // keepHeat adds to the heat map until ctx ends.

@@ -64,6 +64,7 @@ type Server struct {
 	surveyor *surveying.Surveyor
 	detours  detours
 	loads    monitor.Loads
+	census   atomic.Pointer[census]
 	// opened is node, for the connections that it dials while it is being opened.
 	opened atomic.Pointer[consensus.Node]
 	// mapRegions is at most a second old.
@@ -149,6 +150,7 @@ func (s *Server) Run(ctx context.Context) error {
 	running.Go(func() { s.countUptime(serving) })
 	running.Go(func() { s.placeFeedShards(serving) })
 	running.Go(func() { s.keepHeat(serving) })
+	running.Go(func() { s.takeCensuses(serving) })
 	running.Go(func() { s.surveyor.Run(serving) })
 	return s.node.Run(ctx)
 }

@@ -3,8 +3,6 @@ package client
 import (
 	"context"
 
-	"google.golang.org/protobuf/proto"
-
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
@@ -35,9 +33,6 @@ func (c *Client) Sizes(ctx context.Context, ranges []region.Range) (sizes []regi
 	request := new(quarryv1.SizesRequest)
 	for _, keys := range ranges {
 		request.Ranges = append(request.Ranges, wire.RangeToProto(keys))
-	}
-	if length := proto.Size(request); length > region.MaxMessageBytes {
-		return nil, refusal.Invalid.Because("ranges of %d bytes are past the limit of %d", length, region.MaxMessageBytes)
 	}
 	response, err := unary(ctx, c, anyReplica, quarryv1.NewMapServiceClient, quarryv1.MapServiceClient.Sizes, request)
 	for _, s := range response.GetSizes() {

@@ -15,6 +15,7 @@ import (
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/ops/survey"
 	"quarry.example/quarry/server/internal/replica/state"
 )
@@ -35,8 +36,10 @@ type Observation struct {
 	Closure *client.Closure
 	// Survey says whether one is under way or due.
 	Survey client.SurveyStatus
+	// Placement is nil if it is unknown, as it is until an upgrade to version 6 has finished.
+	Placement *Placement
 	// These say why a list is unknown.
-	FeedsErr, StoresErr error
+	FeedsErr, StoresErr, PlacementErr error
 }
 
 // Store is a registered store.
@@ -46,6 +49,7 @@ type Store struct {
 	Silence time.Duration
 	// Leads says that it leads a region. One that does not has nothing to report.
 	Leads bool
+	Total region.StoreTotal
 }
 
 // Observer asks a cluster's servers how they are. Concurrent calls share one observation, which must not be changed.
@@ -77,6 +81,7 @@ func (o *Observer) Observe(ctx context.Context) Observation {
 		if leader, led := seen.Replicas.Leader(); !led {
 			cancel()
 		} else if leader.Status.GetClusterVersion() >= uint32(state.Version6) {
+			asking.Go(func() { seen.Placement, seen.PlacementErr = o.placement(ctx) })
 			seen.Survey, err = o.Client.SurveyStatus(ctx)
 		}
 		asking.Wait()
@@ -109,18 +114,18 @@ func (o *Observer) stores(ctx context.Context) (stores []Store, removedLeaders [
 	if err != nil {
 		return nil, nil, err
 	}
-	leads := map[uint64]bool{}
+	totalOf := map[uint64]region.StoreTotal{}
 	for _, total := range totals {
-		if total.LeaderRegions > 0 {
-			leads[total.Store] = true
-		}
+		totalOf[total.Store] = total
 	}
 	stores = make([]Store, len(registered))
 	for i, store := range registered {
-		stores[i] = observeStore(store, asked, leads[store.ID])
-		delete(leads, store.ID)
+		stores[i] = observeStore(store, asked, totalOf[store.ID].LeaderRegions > 0)
+		stores[i].Total = totalOf[store.ID]
+		delete(totalOf, store.ID)
 	}
-	return stores, slices.Sorted(maps.Keys(leads)), nil
+	maps.DeleteFunc(totalOf, func(_ uint64, total region.StoreTotal) bool { return total.LeaderRegions == 0 })
+	return stores, slices.Sorted(maps.Keys(totalOf)), nil
 }
 
 // observeStore takes the longer of two silences. The cluster's own count is free of clocks and of registrations that

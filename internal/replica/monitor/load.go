@@ -1,7 +1,7 @@
-// Package monitor holds what the leader observes and does not save: the stores' load, and a census of the regions
-// that are at risk. A new leader gathers both anew. Nothing here takes a lock that applying needs.
+// Package monitor holds what a replica observes and does not save: the stores' load, which only the leader hears of, and
+// a census of the regions that are at risk. Nothing here takes a lock that applying needs.
 //
-// Everything may be called concurrently. Reports and answers share memory, so neither may be changed.
+// Loads may be called concurrently. Reports and answers share memory, so neither may be changed.
 package monitor
 
 import (

@@ -609,20 +609,20 @@ func (*GetRiskRequest) Descriptor() ([]byte, []int) {
 // A copy is live if its store is neither down nor removed. A region may be in several counts.
 type GetRiskResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// False until this leader has finished a count.
-	Counted bool `protobuf:"varint,1,opt,name=counted,proto3" json:"counted,omitempty"`
-	// How long ago that count began.
-	AgeMillis int64 `protobuf:"varint,2,opt,name=age_millis,json=ageMillis,proto3" json:"age_millis,omitempty"`
+	// How long ago the count began.
+	AgeMillis int64 `protobuf:"varint,1,opt,name=age_millis,json=ageMillis,proto3" json:"age_millis,omitempty"`
 	// They have fewer live copies than they should.
-	LackingCopies *GetRiskResponse_Count `protobuf:"bytes,3,opt,name=lacking_copies,json=lackingCopies,proto3" json:"lacking_copies,omitempty"`
+	LackingCopies *GetRiskResponse_Count `protobuf:"bytes,2,opt,name=lacking_copies,json=lackingCopies,proto3" json:"lacking_copies,omitempty"`
 	// They lack copies, and have one or none left.
-	LastCopy *GetRiskResponse_Count `protobuf:"bytes,4,opt,name=last_copy,json=lastCopy,proto3" json:"last_copy,omitempty"`
+	LastCopy *GetRiskResponse_Count `protobuf:"bytes,3,opt,name=last_copy,json=lastCopy,proto3" json:"last_copy,omitempty"`
 	// No majority of their peers is live.
-	NoMajority *GetRiskResponse_Count `protobuf:"bytes,5,opt,name=no_majority,json=noMajority,proto3" json:"no_majority,omitempty"`
+	NoMajority *GetRiskResponse_Count `protobuf:"bytes,4,opt,name=no_majority,json=noMajority,proto3" json:"no_majority,omitempty"`
 	// A peer on a live store is lagging.
-	Lagging *GetRiskResponse_Count `protobuf:"bytes,6,opt,name=lagging,proto3" json:"lagging,omitempty"`
+	Lagging *GetRiskResponse_Count `protobuf:"bytes,5,opt,name=lagging,proto3" json:"lagging,omitempty"`
 	// They break a placement rule, other than by lacking copies.
-	BreakingRules *GetRiskResponse_Count `protobuf:"bytes,7,opt,name=breaking_rules,json=breakingRules,proto3" json:"breaking_rules,omitempty"`
+	BreakingRules *GetRiskResponse_Count `protobuf:"bytes,6,opt,name=breaking_rules,json=breakingRules,proto3" json:"breaking_rules,omitempty"`
+	// They have not been reported for 5 minutes.
+	Silent        *GetRiskResponse_Count `protobuf:"bytes,7,opt,name=silent,proto3" json:"silent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -655,13 +655,6 @@ func (x *GetRiskResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use GetRiskResponse.ProtoReflect.Descriptor instead.
 func (*GetRiskResponse) Descriptor() ([]byte, []int) {
 	return file_quarry_v1_load_proto_rawDescGZIP(), []int{9}
-}
-
-func (x *GetRiskResponse) GetCounted() bool {
-	if x != nil {
-		return x.Counted
-	}
-	return false
 }
 
 func (x *GetRiskResponse) GetAgeMillis() int64 {
@@ -702,6 +695,13 @@ func (x *GetRiskResponse) GetLagging() *GetRiskResponse_Count {
 func (x *GetRiskResponse) GetBreakingRules() *GetRiskResponse_Count {
 	if x != nil {
 		return x.BreakingRules
+	}
+	return nil
+}
+
+func (x *GetRiskResponse) GetSilent() *GetRiskResponse_Count {
+	if x != nil {
+		return x.Silent
 	}
 	return nil
 }
@@ -864,17 +864,17 @@ const file_quarry_v1_load_proto_rawDesc = "" +
 	"\n" +
 	"age_millis\x18\x01 \x01(\x03R\tageMillis\x12\x14\n" +
 	"\x05loads\x18\x02 \x03(\x02R\x05loads\"\x10\n" +
-	"\x0eGetRiskRequest\"\xd7\x03\n" +
-	"\x0fGetRiskResponse\x12\x18\n" +
-	"\acounted\x18\x01 \x01(\bR\acounted\x12\x1d\n" +
+	"\x0eGetRiskRequest\"\xf7\x03\n" +
+	"\x0fGetRiskResponse\x12\x1d\n" +
 	"\n" +
-	"age_millis\x18\x02 \x01(\x03R\tageMillis\x12G\n" +
-	"\x0elacking_copies\x18\x03 \x01(\v2 .quarry.v1.GetRiskResponse.CountR\rlackingCopies\x12=\n" +
-	"\tlast_copy\x18\x04 \x01(\v2 .quarry.v1.GetRiskResponse.CountR\blastCopy\x12A\n" +
-	"\vno_majority\x18\x05 \x01(\v2 .quarry.v1.GetRiskResponse.CountR\n" +
+	"age_millis\x18\x01 \x01(\x03R\tageMillis\x12G\n" +
+	"\x0elacking_copies\x18\x02 \x01(\v2 .quarry.v1.GetRiskResponse.CountR\rlackingCopies\x12=\n" +
+	"\tlast_copy\x18\x03 \x01(\v2 .quarry.v1.GetRiskResponse.CountR\blastCopy\x12A\n" +
+	"\vno_majority\x18\x04 \x01(\v2 .quarry.v1.GetRiskResponse.CountR\n" +
 	"noMajority\x12:\n" +
-	"\alagging\x18\x06 \x01(\v2 .quarry.v1.GetRiskResponse.CountR\alagging\x12G\n" +
-	"\x0ebreaking_rules\x18\a \x01(\v2 .quarry.v1.GetRiskResponse.CountR\rbreakingRules\x1a;\n" +
+	"\alagging\x18\x05 \x01(\v2 .quarry.v1.GetRiskResponse.CountR\alagging\x12G\n" +
+	"\x0ebreaking_rules\x18\x06 \x01(\v2 .quarry.v1.GetRiskResponse.CountR\rbreakingRules\x128\n" +
+	"\x06silent\x18\a \x01(\v2 .quarry.v1.GetRiskResponse.CountR\x06silent\x1a;\n" +
 	"\x05Count\x12\x18\n" +
 	"\aregions\x18\x01 \x01(\x04R\aregions\x12\x18\n" +
 	"\aexample\x18\x02 \x01(\x04R\aexample2\xd6\x01\n" +
@@ -925,17 +925,18 @@ var file_quarry_v1_load_proto_depIdxs = []int32{
 	11, // 10: quarry.v1.GetRiskResponse.no_majority:type_name -> quarry.v1.GetRiskResponse.Count
 	11, // 11: quarry.v1.GetRiskResponse.lagging:type_name -> quarry.v1.GetRiskResponse.Count
 	11, // 12: quarry.v1.GetRiskResponse.breaking_rules:type_name -> quarry.v1.GetRiskResponse.Count
-	4,  // 13: quarry.v1.MonitorService.GetLoad:input_type -> quarry.v1.GetLoadRequest
-	6,  // 14: quarry.v1.MonitorService.GetHeat:input_type -> quarry.v1.GetHeatRequest
-	8,  // 15: quarry.v1.MonitorService.GetRisk:input_type -> quarry.v1.GetRiskRequest
-	5,  // 16: quarry.v1.MonitorService.GetLoad:output_type -> quarry.v1.GetLoadResponse
-	7,  // 17: quarry.v1.MonitorService.GetHeat:output_type -> quarry.v1.GetHeatResponse
-	9,  // 18: quarry.v1.MonitorService.GetRisk:output_type -> quarry.v1.GetRiskResponse
-	16, // [16:19] is the sub-list for method output_type
-	13, // [13:16] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	11, // 13: quarry.v1.GetRiskResponse.silent:type_name -> quarry.v1.GetRiskResponse.Count
+	4,  // 14: quarry.v1.MonitorService.GetLoad:input_type -> quarry.v1.GetLoadRequest
+	6,  // 15: quarry.v1.MonitorService.GetHeat:input_type -> quarry.v1.GetHeatRequest
+	8,  // 16: quarry.v1.MonitorService.GetRisk:input_type -> quarry.v1.GetRiskRequest
+	5,  // 17: quarry.v1.MonitorService.GetLoad:output_type -> quarry.v1.GetLoadResponse
+	7,  // 18: quarry.v1.MonitorService.GetHeat:output_type -> quarry.v1.GetHeatResponse
+	9,  // 19: quarry.v1.MonitorService.GetRisk:output_type -> quarry.v1.GetRiskResponse
+	17, // [17:20] is the sub-list for method output_type
+	14, // [14:17] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_quarry_v1_load_proto_init() }

@@ -28,13 +28,13 @@ const (
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// What the leader has observed of the stores' load and of the regions' copies. None of it is saved, so a new leader starts afresh.
+// What has been observed of the stores' load and of the regions' copies. Only the leader knows the load, and a new one starts afresh.
 type MonitorServiceClient interface {
 	// Returns the load of each store that has reported one in the last minute, and the hottest regions.
 	GetLoad(ctx context.Context, in *GetLoadRequest, opts ...grpc.CallOption) (*GetLoadResponse, error)
 	// Returns how the load has lain across a range of keys, over the last ten minutes.
 	GetHeat(ctx context.Context, in *GetHeatRequest, opts ...grpc.CallOption) (*GetHeatResponse, error)
-	// Returns the leader's last count of the regions that are at risk.
+	// Returns this replica's last count of the regions that are at risk. It is refused as not ready until there is one.
 	GetRisk(ctx context.Context, in *GetRiskRequest, opts ...grpc.CallOption) (*GetRiskResponse, error)
 }
 
@@ -80,13 +80,13 @@ func (c *monitorServiceClient) GetRisk(ctx context.Context, in *GetRiskRequest, 
 // All implementations must embed UnimplementedMonitorServiceServer
 // for forward compatibility.
 //
-// What the leader has observed of the stores' load and of the regions' copies. None of it is saved, so a new leader starts afresh.
+// What has been observed of the stores' load and of the regions' copies. Only the leader knows the load, and a new one starts afresh.
 type MonitorServiceServer interface {
 	// Returns the load of each store that has reported one in the last minute, and the hottest regions.
 	GetLoad(context.Context, *GetLoadRequest) (*GetLoadResponse, error)
 	// Returns how the load has lain across a range of keys, over the last ten minutes.
 	GetHeat(context.Context, *GetHeatRequest) (*GetHeatResponse, error)
-	// Returns the leader's last count of the regions that are at risk.
+	// Returns this replica's last count of the regions that are at risk. It is refused as not ready until there is one.
 	GetRisk(context.Context, *GetRiskRequest) (*GetRiskResponse, error)
 	mustEmbedUnimplementedMonitorServiceServer()
 }

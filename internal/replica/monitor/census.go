@@ -1,0 +1,119 @@
+package monitor
+
+import (
+	"time"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/placement"
+	"quarry.example/quarry/region"
+)
+
+// regionSilence is how long a region may go unreported.
+const regionSilence = 5 * time.Minute
+
+// Census counts the regions that are at risk, as it is shown each one. It is for one goroutine.
+type Census struct {
+	// judge is nil if there are no rules.
+	judge        *placement.Judge
+	dead, moving map[uint64]bool
+	silentBefore int64
+	// unruled counts, by their live copies, the regions whose number of peers no rule sets. byPeers counts those that are not moving.
+	unruled [region.MaxPeers + 1]tally
+	byPeers [region.MaxPeers + 1]uint64
+	// crowded counts, by their peers, those that break a rule only in that way.
+	crowded [region.MaxPeers + 1]tally
+
+	lacking, lastCopy, noMajority, lagging, breaking, silent tally
+}
+
+type tally struct{ regions, example uint64 }
+
+func (t *tally) addIf(condition bool, more tally) {
+	if condition && more.regions > 0 {
+		t.regions, t.example = t.regions+more.regions, more.example
+	}
+}
+
+func (t *tally) count() *quarryv1.GetRiskResponse_Count {
+	return &quarryv1.GetRiskResponse_Count{Regions: t.regions, Example: t.example}
+}
+
+// NewCensus takes every store, removed ones too, and the pending orders.
+func NewCensus(stores []*quarryv1.Store, orders []*quarryv1.Order, rules []placement.Rule) *Census {
+	c := &Census{dead: map[uint64]bool{}, moving: map[uint64]bool{}, silentBefore: time.Now().Add(-regionSilence).UnixMilli()}
+	labels := map[uint64]map[string]string{}
+	for _, s := range stores {
+		// One that takes no orders need not report on itself, so its silence says nothing.
+		if s.GetRemoved() || s.GetDown() && s.GetTakesOrders() {
+			c.dead[s.GetId()] = true
+		}
+		if !s.GetRemoved() {
+			labels[s.GetId()] = s.GetLabels()
+		}
+	}
+	for _, o := range orders {
+		c.moving[o.GetRegion().GetId()] = true
+	}
+	if len(rules) > 0 {
+		c.judge = placement.NewJudge(rules, labels)
+	}
+	return c
+}
+
+// Count takes one span, and does not keep it.
+func (c *Census) Count(span *region.Span) {
+	if span.IsGap() {
+		return
+	}
+	one, live, lags := tally{1, span.ID}, 0, false
+	for _, peer := range span.Peers {
+		if !c.dead[peer] {
+			live, lags = live+1, lags || span.Roles != nil && !span.CaughtUp(peer)
+		}
+	}
+	c.noMajority.addIf(2*live <= len(span.Peers), one)
+	c.lagging.addIf(lags, one)
+	c.silent.addIf(span.HeardMillis < c.silentBefore, one)
+
+	wanted, breaches := 0, placement.Breach(0)
+	if c.judge != nil {
+		first, _ := c.judge.Index.Find(span.Range)
+		wanted, breaches = c.judge.Index[first].Peers, c.judge.Breaches(&span.Region)&^placement.TooFewPeers
+	}
+	// Half way through a move a region has one peer more, which may be beside the one that it replaces.
+	breaks := breaches&^(placement.TooManyPeers|placement.Crowded) != 0
+	if wanted != 0 {
+		c.breaking.addIf(breaks || breaches != 0 && len(span.Peers) != wanted+1, one)
+		c.countCopies(one, live, wanted)
+		return
+	}
+	c.breaking.addIf(breaks, one)
+	c.crowded[len(span.Peers)].addIf(!breaks && breaches != 0, one)
+	c.unruled[live].addIf(true, one)
+	if !c.moving[span.ID] {
+		c.byPeers[len(span.Peers)]++
+	}
+}
+
+func (c *Census) countCopies(regions tally, live, wanted int) {
+	c.lacking.addIf(live < wanted, regions)
+	c.lastCopy.addIf(live < wanted && live <= 1, regions)
+}
+
+// Finish returns the counts, and may be called once. Where no rule says, a region should have as many peers as most do.
+func (c *Census) Finish() *quarryv1.GetRiskResponse {
+	usual := 1
+	for peers, regions := range c.byPeers {
+		if regions > 0 && regions >= c.byPeers[usual] {
+			usual = peers
+		}
+	}
+	for n := range c.unruled {
+		c.countCopies(c.unruled[n], n, usual)
+		c.breaking.addIf(n != usual+1, c.crowded[n])
+	}
+	return &quarryv1.GetRiskResponse{
+		LackingCopies: c.lacking.count(), LastCopy: c.lastCopy.count(), NoMajority: c.noMajority.count(),
+		Lagging: c.lagging.count(), BreakingRules: c.breaking.count(), Silent: c.silent.count(),
+	}
+}
