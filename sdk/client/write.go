@@ -61,7 +61,7 @@ func (w *writeIDs) next() wire.WriteID {
 func mayRepeat(request any) bool {
 	switch request.(type) {
 	case *quarryv1.ReportStoreRequest, *quarryv1.AllocateTimestampsRequest, *quarryv1.RenewPlannerLeaseRequest,
-		*quarryv1.AnswerSurveyRequest, *quarryv1.GetSurveyRequest, *quarryv1.FinishSurveyRequest:
+		*quarryv1.AnswerSurveyRequest, *quarryv1.GetSurveyRequest, *quarryv1.FinishSurveyRequest, *quarryv1.GetLoadRequest, *quarryv1.GetHeatRequest:
 		return true
 	default:
 		return false

@@ -37,7 +37,6 @@ func ListenReplica(ctx context.Context, config Config, local *replica.Server) (*
 		now, err := status(ctx, &quarryv1.StatusRequest{})
 		return survey.Replica{Address: config.Server, Status: now, Err: err}
 	}
-	var whole clusterMetrics
 	s.metrics.MustRegister(collector(func(ctx context.Context, m *meter) error {
 		measureBudget(m, local.Budget().Stats())
 		now, err := status(ctx, &quarryv1.StatusRequest{Syncs: true})
@@ -49,7 +48,7 @@ func ListenReplica(ctx context.Context, config Config, local *replica.Server) (*
 			return nil
 		}
 		if observer := cluster.connect(ctx); observer != nil {
-			whole.measure(ctx, m, observer)
+			measureCluster(ctx, m, observer)
 		}
 		return nil
 	}))
@@ -61,6 +60,7 @@ func ListenReplica(ctx context.Context, config Config, local *replica.Server) (*
 		routes.RegisterClusterServiceHandlerClient(ctx, s.json, quarryv1.NewClusterServiceClient(s.self)),
 		routes.RegisterMapServiceHandlerClient(ctx, s.json, quarryv1.NewMapServiceClient(s.self)),
 		routes.RegisterStoreServiceHandlerClient(ctx, s.json, quarryv1.NewStoreServiceClient(s.self)),
+		routes.RegisterMonitorServiceHandlerClient(ctx, s.json, leadersLoad{quarryv1.NewMonitorServiceClient(s.self), cluster}),
 		routes.RegisterFeedRegistryServiceHandlerClient(ctx, s.json, quarryv1.NewFeedRegistryServiceClient(s.self)),
 	)
 }
