@@ -17,7 +17,7 @@ import (
 
 // Node is a running store.
 type Node interface {
-	// Write commits one change, and returns its timestamp. While the disk works, its only error is NotLeader.
+	// Write commits one change, and returns its timestamp. While the disk works and there is no election, its only error is NotLeader.
 	Write(ctx context.Context, change region.Change) (region.Timestamp, error)
 	// Obey is the function that the node gave to client.RunStore. The suite calls it with orders that are out of date.
 	Obey(ctx context.Context, order client.Order) error
@@ -46,6 +46,9 @@ type Setting struct {
 	First bool
 	// Disk must be called before each durable write, and with written after it. It may be slow. If it fails, so has the write.
 	Disk func(written bool) error
+	// Hear is for TestReplicatedNode, and must be called once a message from another store has arrived, before it is
+	// heeded. It blocks while the two are cut off from each other.
+	Hear func(from uint64)
 }
 
 // Config says how to run the node under test.
@@ -86,6 +89,7 @@ func (s *suite) addStores(count int) {
 	for range count {
 		id := uint64(len(s.stores) + 1)
 		store := &store{Setting: Setting{ID: id, Endpoints: []string{s.endpoint}, Dir: s.TempDir(), Address: freeAddress(s.T), First: id == 1}}
+		store.Hear = func(from uint64) { s.hear(from, id) }
 		s.stores = append(s.stores, store)
 		s.start(store)
 		s.Cleanup(func() { store.process.Load().Stop() })
@@ -101,6 +105,9 @@ type suite struct {
 	stores []*store
 	// obeyed has the orders of one step that have been carried out.
 	obeyed []client.Order
+	// replicated says that regions elect their leaders. cuts has, for each store that was cut off, a context that ends with that.
+	replicated bool
+	cuts       sync.Map
 }
 
 type store struct {
@@ -205,6 +212,10 @@ func (s *suite) reshape() {
 	s.order(lastKey, s.at(firstKey), client.Step{Kind: client.Merge})
 	s.order(firstKey, region.Region{}, client.Step{Kind: client.Split})
 	s.move(lastKey, 2)
+	s.repeatOrders()
+}
+
+func (s *suite) repeatOrders() {
 	for _, order := range s.obeyed {
 		if err := s.stores[order.Region.Leader-1].process.Load().Obey(s.Context(), order); !errors.Is(err, client.ErrOutdated) {
 			s.Fatalf("an order to %s came a second time, and its answer must be ErrOutdated, not %v", order.Step().Kind, err)

@@ -243,8 +243,7 @@ func (s *suite) outageDuringAMove() {
 	s.mustKeep("before its taker could give a receipt")
 }
 
-// restoreDuringAMove starts store 1 first, on a backup that has not heard of the peers of its regions.
-func (s *suite) restoreDuringAMove(backup string) {
+func (s *suite) restoreAndName(backup string) {
 	for _, store := range s.stores {
 		store.process.Load().Stop()
 	}
@@ -252,6 +251,11 @@ func (s *suite) restoreDuringAMove(backup string) {
 	s.restore(backup)
 	s.client = connect(s.T, s.endpoint)
 	must(s.T, s.client.NameStores(s.Context(), []uint64{1, 2, 3}, false))
+}
+
+// restoreDuringAMove starts store 1 first, on a backup that has not heard of the peers of its regions.
+func (s *suite) restoreDuringAMove(backup string) {
+	s.restoreAndName(backup)
 	s.start(s.stores[0])
 	s.mustRefuse(1, firstKey, "before the stores had all been heard after a restore")
 	s.mustKeep("after a restore")
@@ -268,9 +272,13 @@ func (s *suite) restoreDuringAMove(backup string) {
 // fence takes over the store that leads lastKey, whose node must then commit nothing.
 func (s *suite) fence(id uint64) {
 	s.commit(id, lastKey)
+	s.fenceNow(id)
+}
+
+func (s *suite) fenceNow(id uint64) {
 	victim, successor := s.stores[id-1], connect(s.T, s.endpoint)
-	if next := (client.Store{ID: id, Address: victim.Address}); s.keepsClaims() {
-		_, err := successor.RegisterFolder(s.Context(), next, client.Folder{ClusterID: s.client.ClusterID(), Mark: region.Mark{Registration: 1 << 62}})
+	if next := (client.Store{ID: id, Address: victim.Address}); s.replicated || s.keepsClaims() {
+		_, err := successor.RegisterFolder(s.Context(), next, client.Folder{ClusterID: s.client.ClusterID(), Mark: region.Mark{Registration: 1 << 62}, Replicated: s.replicated})
 		must(s.T, err)
 	} else {
 		must(s.T, successor.TakeOverStore(s.Context(), next))

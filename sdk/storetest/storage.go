@@ -1,4 +1,5 @@
-// Package storetest is the conformance suite for storage nodes. A node calls [TestStorage] or [TestEngine], and [TestNode] from its own tests.
+// Package storetest is the conformance suite for storage nodes. A node calls [TestStorage] or [TestEngine], and [TestNode] or
+// [TestReplicatedNode], from its own tests.
 package storetest
 
 import (

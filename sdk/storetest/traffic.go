@@ -71,15 +71,31 @@ func (t *traffic) write(ctx context.Context, key int, deleted bool) {
 		return
 	}
 	p := t.stores[span.Leader-1].process.Load()
+	if t.replicated {
+		// A leader that is cut off would keep every writer waiting.
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, 2*moment)
+		defer cancel()
+	}
 	switch change.Timestamp, err = p.Write(ctx, change); {
 	case err == nil:
 		t.mu.Lock()
 		defer t.mu.Unlock()
 		t.acknowledged = append(t.acknowledged, change)
-	case ctx.Err() == nil && p.failing.Load() == nil && !errors.Is(err, t.NotLeader):
+	case ctx.Err() == nil && p.failing.Load() == nil && !t.replicated && !errors.Is(err, t.NotLeader):
 		t.Errorf("a write failed though nothing was wrong (obligations 1 and 3): %v", err)
 		t.stop()
 	}
+}
+
+func (t *traffic) awaitMore(writes int) {
+	count := func() int {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		return len(t.acknowledged)
+	}
+	writes += count()
+	await(t.T, "more writes are acknowledged", func() bool { return count() >= writes })
 }
 
 // follow returns a feed's changes up to the end.

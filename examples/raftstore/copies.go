@@ -1,0 +1,161 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"math"
+	"net/http"
+	"slices"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"quarry.example/quarry/region"
+)
+
+// mergedAway is the ConfVer of a region that is no more.
+const mergedAway = math.MaxUint64
+
+// state is what all copies of a region agree on at an entry of its log, apart from users' data. What it points to never changes.
+//
+// A region keeps its first key for life: the left piece of a split has its ID, and so does the left one of a merge. So if
+// another region has that key at a later version, this one has been merged away.
+type state struct {
+	ID      uint64
+	Range   region.Range
+	Epoch   region.Epoch
+	Conf    *pb.ConfState
+	Applied position
+	Frozen  *freeze `json:",omitempty"`
+}
+
+// holdsKeys is false before a copy has arrived and after it has been deleted. The group then only votes, and its ConfVer is the
+// last at which this store was known to be no member. It hears nobody who is not past that, since it has lost what it promised them.
+func (st *state) holdsKeys() bool { return st.Epoch.Version != 0 }
+
+func (st *state) voters() []uint64 {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(st.Conf.GetVoters(), st.Conf.GetVotersOutgoing()))))
+}
+
+func (st *state) members() []uint64 { return append(st.voters(), st.Conf.GetLearners()...) }
+func (st *state) isJoint() bool     { return len(st.Conf.GetVotersOutgoing()) > 0 }
+
+func (st *state) raftSnapshot() *pb.Snapshot {
+	return &pb.Snapshot{Metadata: &pb.SnapshotMetadata{ConfState: proto.CloneOf(st.Conf), Index: new(st.Applied.Index), Term: new(st.Applied.Term)}}
+}
+
+func (s *store) search(key []byte) (int, bool) {
+	return slices.BinarySearchFunc(s.copies, key, func(g *group, key []byte) int { return bytes.Compare(g.Range.Start, key) })
+}
+
+// at returns the copy that has a key, or nil.
+func (s *store) at(key []byte) *group {
+	i, found := s.search(key)
+	if !found {
+		i--
+	}
+	if i < 0 || !s.copies[i].Range.Contains(key) {
+		return nil
+	}
+	return s.copies[i]
+}
+
+func (s *store) list(g *group) {
+	if i, found := s.search(g.Range.Start); !found {
+		s.copies = slices.Insert(s.copies, i, g)
+	}
+}
+
+// find returns the states of some copies, to a goroutine other than the loop.
+func (s *store) find(wanted func(*group) bool) []state {
+	found, _ := ask(s, func() (found []state, _ error) {
+		for _, g := range s.copies {
+			if wanted(g) {
+				found = append(found, g.state)
+			}
+		}
+		return found, nil
+	})
+	return found
+}
+
+// become gives a group a state that did not come from its own log, which is emptied.
+func (g *group) become(st state) {
+	raftLog{g}.erase(g.Cut.Index, g.Last.Index)
+	g.state, g.Cut, g.Last, g.s.mustSync = st, st.Applied, st.Applied, true
+	if g.holdsKeys() {
+		g.s.list(g)
+	}
+}
+
+// reset is become behind Raft's back. The group keeps its term and its vote.
+func (g *group) reset(st state) {
+	hard := g.raft.BasicStatus().HardState
+	if hard.GetTerm() < st.Applied.Term {
+		hard = &pb.HardState{Term: new(st.Applied.Term)}
+	}
+	hard.Commit = new(st.Applied.Index)
+	g.withdraw()
+	g.become(st)
+	g.Hard = hard
+	g.s.put(groupKey(g.ID), &g.record)
+	g.startRaft()
+}
+
+// drop deletes a copy, but not its keys' data. The store is no member of the region at confVer.
+func (g *group) drop(confVer uint64) {
+	g.s.copies = slices.DeleteFunc(g.s.copies, func(other *group) bool { return other == g })
+	g.reset(state{ID: g.ID, Epoch: region.Epoch{ConfVer: confVer}})
+	g.failWrites(errUnknown)
+}
+
+// sweep deletes the copies of regions that have gone on without this store. The map only says whom to ask.
+func (s *store) sweep() {
+	ctx, cancel := context.WithTimeout(s.life, 2*time.Second)
+	defer cancel()
+	for _, mine := range s.find(func(g *group) bool { return g.leaderless > silentTicks }) {
+		span, err := s.cluster.Locate(ctx, mine.Range.Start)
+		if err != nil || span.IsGap() || span.ID == mine.ID && span.Names(s.id) {
+			continue
+		}
+		var theirs state
+		answer, err := s.call(ctx, span.Leader, "copy", bytes.NewReader(mine.Range.Start))
+		if err == nil && json.Unmarshal(answer, &theirs) == nil {
+			s.post(func() { s.group(mine.ID).dropIfLeftOut(theirs) })
+		}
+	}
+}
+
+// serveCopy answers with the state of the copy that has a key.
+func (s *store) serveCopy(w http.ResponseWriter, r *http.Request) error {
+	var key bytes.Buffer
+	if _, err := key.ReadFrom(http.MaxBytesReader(w, r.Body, region.MaxKeyBytes)); err != nil {
+		return err
+	}
+	st, err := ask(s, func() (state, error) {
+		if g := s.at(key.Bytes()); g != nil {
+			return g.state, nil
+		}
+		return state{}, fmt.Errorf("store %d has no copy of the key", s.id)
+	})
+	if err != nil {
+		return err
+	}
+	return json.NewEncoder(w).Encode(st)
+}
+
+// dropIfLeftOut is given another store's copy of this region's first key.
+func (g *group) dropIfLeftOut(theirs state) {
+	switch keys := g.Range; {
+	case !g.holdsKeys():
+	case theirs.ID == g.ID && theirs.Epoch.ConfVer >= g.Epoch.ConfVer && !slices.Contains(theirs.members(), g.s.id):
+		g.drop(theirs.Epoch.ConfVer)
+		clearKeys(g.s.batch, keys)
+	case theirs.ID != g.ID && theirs.Epoch.Version > g.Epoch.Version && !g.mayMerge():
+		g.drop(mergedAway)
+		clearKeys(g.s.batch, keys)
+	}
+}

@@ -1,0 +1,223 @@
+package main
+
+import (
+	"io"
+	"log"
+	"math"
+	"math/rand/v2"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+	"google.golang.org/protobuf/proto"
+
+	"quarry.example/quarry/region"
+)
+
+// A peer with no leader campaigns after one to three times electionTicks.
+const electionTicks = 5
+
+var quietRaft = &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}
+
+// record is what a store saves of a group.
+type record struct {
+	state
+	Hard *pb.HardState
+	// The log has the entries after Cut, through Last.
+	Cut, Last position
+}
+
+// group is this store's part in one region's Raft group. Its ID there is the store's.
+type group struct {
+	record
+	s    *store
+	raft *raft.RawNode
+	// term and leads are Raft's, as last seen by noticeChange.
+	term  uint64
+	leads bool
+
+	// heard has the stores that have spoken in this term and have not withdrawn: a leader's supporters, or a follower's leader.
+	// For a supporter, it has the index at which its copy is frozen, or 0.
+	heard map[uint64]uint64
+	// supported is the leader that may be counting on this store.
+	supported uint64
+	// serving says that the feed has adopted the keys.
+	serving bool
+	// writes have been proposed here, and are kept by their timestamps until their outcome is known.
+	writes map[region.Timestamp]*request
+	// restore saves a snapshot that has arrived, if Raft wants it.
+	restore func()
+
+	// These count ticks.
+	leaderless, untilCampaign, frozenFor int
+	transferring                         bool
+
+	size     measurement
+	reported region.Report
+}
+
+// group returns the group of a region, whether or not the store has a copy.
+func (s *store) group(id uint64) *group {
+	g := s.groups[id]
+	if g == nil {
+		g = &group{s: s, heard: map[uint64]uint64{}, writes: map[region.Timestamp]*request{}}
+		g.ID, s.groups[id], s.folder.RegionID = id, g, max(s.folder.RegionID, id)
+		s.load(groupKey(id), &g.record)
+		g.startRaft()
+	}
+	return g
+}
+
+func (g *group) startRaft() {
+	g.raft = must(raft.NewRawNode(&raft.Config{
+		ID: g.s.id, Storage: raftLog{g}, Applied: g.Applied.Index, Logger: quietRaft,
+		// Only leaders are ticked, so ElectionTick is just how long a transfer may take.
+		HeartbeatTick: 1, ElectionTick: 3 * silentTicks, PreVote: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
+		MaxSizePerMsg: 1 << 20, MaxInflightMsgs: 256, MaxInflightBytes: 16 << 20, MaxUncommittedEntriesSize: 64 << 20,
+		// A leader must apply a split in the turn in which it lets others know of it, since they may then elect the pieces' leaders.
+		MaxCommittedSizePerReady: math.MaxUint64,
+	}))
+	g.term, g.leads = g.Hard.GetTerm(), false
+	g.delayCampaign()
+	g.touch()
+}
+
+func (g *group) touch()         { g.s.touched[g], g.s.awake[g] = true, true }
+func (g *group) delayCampaign() { g.untilCampaign = electionTicks + rand.N(2*electionTicks) }
+
+func (g *group) hears(store uint64) bool {
+	_, heard := g.heard[store]
+	return heard
+}
+
+// isLeader says that this store has won an election, and has applied all that earlier leaders committed.
+func (g *group) isLeader() bool { return g.leads && g.Applied.Term == g.term }
+
+func (g *group) hasLeader() bool { return g.confirmed() != 0 || g.hears(g.raft.BasicStatus().Lead) }
+
+// step takes a message from another store.
+func (g *group) step(e *envelope, m *pb.Message) {
+	kind := m.GetType()
+	switch {
+	case !g.holdsKeys() && e.ConfVer <= g.Epoch.ConfVer, kind == pb.MsgPreVote && g.hasLeader():
+		return
+	case !g.holdsKeys():
+		// The leader may be going by what an earlier copy acknowledged.
+		m.Commit = nil
+	}
+	// Raft refuses only messages that it is safe to drop.
+	_ = g.raft.Step(m)
+	g.noticeChange()
+	if m.GetTerm() == g.term && (e.Supports && g.leads || kind == pb.MsgApp || kind == pb.MsgHeartbeat) {
+		g.heard[m.GetFrom()] = e.FrozenAt
+	}
+	g.touch()
+}
+
+// advance puts what Raft has ready in the turn's batch.
+func (g *group) advance() {
+	if !g.raft.HasReady() {
+		return
+	}
+	s, ready := g.s, g.raft.Ready()
+	changesPeers := slices.ContainsFunc(ready.CommittedEntries, func(e *pb.Entry) bool { return e.GetType() != pb.EntryNormal })
+	for _, m := range ready.Messages {
+		// Followers sync while their leader does. But a peer must not learn of its removal before the leader has saved that.
+		if m.GetType() == pb.MsgApp && !changesPeers {
+			g.send(m)
+		} else {
+			s.whenSaved(func() { g.send(m) })
+		}
+	}
+	if !raft.IsEmptyHardState(ready.HardState) {
+		g.Hard = ready.HardState
+	}
+	if !raft.IsEmptySnap(ready.Snapshot) {
+		g.restore()
+	}
+	raftLog{g}.add(ready.Entries)
+	for _, e := range ready.CommittedEntries {
+		g.apply(e)
+	}
+	if g.Applied.Index >= g.Cut.Index+keptEntries+cutEntries {
+		raftLog{g}.cut(g.Applied.Index - keptEntries)
+	}
+	if !raft.IsEmptyHardState(ready.HardState) || len(ready.Entries)+len(ready.CommittedEntries) > 0 {
+		s.put(groupKey(g.ID), &g.record)
+	}
+	s.mustSync = s.mustSync || ready.MustSync
+	// Raft now takes the batch for saved. Nothing comes of that before the next turn.
+	g.raft.Advance(ready)
+	if g.noticeChange(); g.raft.HasReady() {
+		g.touch()
+	}
+}
+
+func (g *group) send(m *pb.Message) {
+	kind := m.GetType()
+	if kind == pb.MsgSnap {
+		g.sendSnapshot(m.GetTo())
+		return
+	}
+	e := &envelope{Kind: raftMessage, Group: g.ID, ConfVer: g.Epoch.ConfVer, Time: g.s.now, Raft: must(proto.Marshal(m))}
+	if (kind == pb.MsgAppResp || kind == pb.MsgHeartbeatResp) && g.holdsKeys() && m.GetTerm() == g.term && m.GetTo() == g.raft.BasicStatus().Lead {
+		if e.Supports, g.supported = true, m.GetTo(); g.Frozen != nil {
+			e.FrozenAt = g.Frozen.Index
+		}
+	}
+	if l := g.s.link(m.GetTo()); l.isUp() {
+		l.send(e)
+	}
+}
+
+// tick says whether the group must stay awake. One that sleeps sends nothing and has no timer: its links watch for it.
+func (g *group) tick() (busy bool) {
+	if !g.holdsKeys() {
+		if !g.s.touched[g] {
+			delete(g.s.groups, g.ID)
+		}
+		return g.s.touched[g]
+	}
+	g.s.touched[g] = true
+	if g.leaderless++; g.hasLeader() {
+		g.leaderless = 0
+		g.delayCampaign()
+	}
+	if g.Frozen != nil {
+		g.tickFrozen()
+	}
+	if g.leads {
+		busy = g.tickLeader()
+	} else if g.leaderless > 0 {
+		// A leader that has only lost touch answers this with a heartbeat.
+		g.withdrawFrom(g.supported)
+		if g.untilCampaign--; g.untilCampaign <= 0 {
+			g.delayCampaign()
+			_ = g.raft.Campaign()
+		}
+	}
+	return busy || g.leaderless > 0 || g.Frozen != nil
+}
+
+func (g *group) tickLeader() (busy bool) {
+	busy = !g.serving || g.transferring || g.isJoint()
+	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		busy = busy || id != g.s.id && g.s.link(id).isUp() && (!g.hears(id) || p.Match < g.Last.Index)
+	})
+	if busy {
+		g.raft.Tick()
+		g.finishStep()
+	}
+	return busy
+}
+
+// lagging returns the members that this leader does not know to be caught up.
+func (g *group) lagging() (stores []uint64) {
+	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		if id != g.s.id && (!g.hears(id) || p.State != tracker.StateReplicate || p.Match < g.Cut.Index) {
+			stores = append(stores, id)
+		}
+	})
+	return stores
+}

@@ -1,0 +1,216 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"encoding/gob"
+	"errors"
+	"io"
+	"net/http"
+	"slices"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"quarry.example/quarry/region"
+)
+
+const (
+	// A link is down after silentTicks without a ping or without a pong. That decides when to elect, and never what is true.
+	silentTicks = 10
+	// A connection is given up after stalledAfter.
+	stalledAfter = 10 * time.Second
+	maxQueued    = 1 << 14
+)
+
+type kind uint8
+
+const (
+	ping kind = iota
+	pong
+	withdrawal
+	raftMessage
+)
+
+// envelope is one message on a link.
+type envelope struct {
+	Kind kind
+	// Time is the sender's latest timestamp. A pong has that of its ping.
+	Time           region.Timestamp
+	Group, ConfVer uint64
+	Raft           []byte
+	Supports       bool
+	FrozenAt       uint64
+}
+
+// link is all that passes between this store and another, apart from snapshots. Each direction is a stream, which is the
+// body of one HTTP request. A stream never skips a message: it ends instead.
+type link struct {
+	s     *store
+	store uint64
+	// queue feeds the stream that goes out, until hangUp ends its life.
+	queue  chan *envelope
+	life   context.Context
+	hangUp context.CancelFunc
+	// incoming names the only stream that is listened to.
+	incoming *http.Request
+
+	asked, answered      region.Timestamp
+	sincePing, sincePong int
+}
+
+func (s *store) link(store uint64) *link {
+	l := s.links[store]
+	if l == nil {
+		l = &link{s: s, store: store}
+		s.links[store] = l
+		l.dial()
+		l.ping()
+	}
+	return l
+}
+
+func (l *link) isUp() bool { return max(l.sincePing, l.sincePong) < silentTicks }
+
+// setSilence voids what the store has said whenever the link goes down or comes up.
+func (l *link) setSilence(sincePing, sincePong int) {
+	wasUp := l.isUp()
+	if l.sincePing, l.sincePong = sincePing, sincePong; l.isUp() != wasUp {
+		l.void()
+	}
+}
+
+// void takes the store to have withdrawn from every group, and wakes those.
+func (l *link) void() {
+	for _, g := range l.s.groups {
+		if g.hears(l.store) || slices.Contains(g.members(), l.store) {
+			g.forget(l.store)
+		}
+	}
+}
+
+func (l *link) tick() {
+	l.setSilence(l.sincePing+1, l.sincePong+1)
+	if l.life.Err() != nil || l.sincePong%(5*silentTicks) == 0 {
+		l.hangUp()
+		l.dial()
+	}
+	l.ping()
+}
+
+func (l *link) ping() {
+	if l.asked < l.s.now {
+		l.asked = l.s.now
+		l.send(&envelope{Kind: ping, Time: l.asked})
+	}
+}
+
+func (l *link) send(e *envelope) {
+	select {
+	case l.queue <- e:
+	default:
+		l.queue = nil
+		l.hangUp()
+	}
+}
+
+func (l *link) dial() {
+	queue := make(chan *envelope, maxQueued)
+	life, hangUp := context.WithCancel(l.s.life)
+	l.queue, l.life, l.hangUp = queue, life, hangUp
+	l.s.running.Go(func() {
+		defer hangUp()
+		_ = l.s.stream(life, l.store, "link", func(ctx context.Context, w *bufio.Writer) error {
+			out := gob.NewEncoder(w)
+			err := out.Encode(l.s.id)
+			for err == nil {
+				select {
+				case e := <-queue:
+					if err = out.Encode(e); err == nil && len(queue) == 0 {
+						err = w.Flush()
+					}
+				case <-ctx.Done():
+					err = ctx.Err()
+				}
+			}
+			return err
+		})
+	})
+}
+
+// stream calls a store with a body that write makes meanwhile.
+func (s *store) stream(ctx context.Context, store uint64, what string, write func(context.Context, *bufio.Writer) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	body, pipe := io.Pipe()
+	called := make(chan error, 1)
+	go func() {
+		_, err := s.call(ctx, store, what, body)
+		cancel()
+		called <- errors.Join(err, body.Close())
+	}()
+	w := bufio.NewWriterSize(pipe, 32<<10)
+	pipe.CloseWithError(errors.Join(write(ctx, w), w.Flush()))
+	return <-called
+}
+
+// decoder returns a function that reads the next value of a stream.
+func decoder(w http.ResponseWriter, r *http.Request) func(value any) error {
+	in := gob.NewDecoder(r.Body)
+	return func(value any) error {
+		return errors.Join(http.NewResponseController(w).SetReadDeadline(time.Now().Add(stalledAfter)), in.Decode(value))
+	}
+}
+
+func (s *store) serveLink(w http.ResponseWriter, r *http.Request) error {
+	next := decoder(w, r)
+	var from uint64
+	if err := next(&from); err != nil {
+		return err
+	}
+	ctx, hangUp := context.WithCancel(r.Context())
+	defer hangUp()
+	whileCurrent := func(event func(*link)) {
+		s.post(func() {
+			if l := s.link(from); l.incoming == r {
+				event(l)
+			} else {
+				hangUp()
+			}
+		})
+	}
+	s.post(func() {
+		l := s.link(from)
+		l.incoming, l.answered = r, 0
+		l.void()
+	})
+	defer whileCurrent(func(l *link) { l.setSilence(silentTicks, l.sincePong) })
+	for ctx.Err() == nil {
+		e, m := new(envelope), new(pb.Message)
+		if err := next(e); err != nil {
+			return err
+		}
+		if err := proto.Unmarshal(e.Raft, m); err != nil {
+			return err
+		}
+		s.beforeHearing(from)
+		whileCurrent(func(l *link) { l.receive(e, m) })
+	}
+	return ctx.Err()
+}
+
+func (l *link) receive(e *envelope, m *pb.Message) {
+	switch s := l.s; {
+	case e.Kind == ping:
+		l.setSilence(0, l.sincePong)
+		l.send(&envelope{Kind: pong, Time: e.Time})
+	case e.Kind == pong:
+		l.setSilence(l.sincePing, 0)
+		l.answered = e.Time
+	case e.Kind == withdrawal && s.groups[e.Group] != nil:
+		s.groups[e.Group].forget(l.store)
+	case e.Kind == raftMessage && l.isUp():
+		s.cover(e.Time)
+		s.group(e.Group).step(e, m)
+	}
+}

@@ -1,0 +1,126 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/region"
+)
+
+var errNotYet = errors.New("a peer has yet to catch up")
+
+// obey returns once the step is proposed. Raft may then carry it out whatever happens here, so it can be declined only
+// before. Afterwards the region's epoch or term is bound to change, and its report settles the order.
+func (s *store) obey(ctx context.Context, order client.Order) error {
+	keys, err := ask(s, func() (region.Range, error) {
+		if g := s.guarded(order.Region); g != nil {
+			return g.Range, nil
+		}
+		return region.Range{}, client.ErrOutdated
+	})
+	var cut *split
+	if err == nil && order.Step().Kind == client.Split {
+		cut, err = s.planSplit(ctx, keys, order.Step().Keys)
+	}
+	for ; err == nil; time.Sleep(retryPause) {
+		if err = s.do(func() error { return s.begin(ctx, order, cut) }); !errors.Is(err, errNotYet) && !errors.Is(err, raft.ErrProposalDropped) {
+			break
+		}
+		err = nil
+	}
+	if s.life.Err() != nil {
+		return client.ErrOutdated
+	}
+	return err
+}
+
+// guarded returns the group that a guard names, or nil if that does not hold. A joint or frozen region is about to change.
+func (s *store) guarded(guard region.Region) *group {
+	if g := s.groups[guard.ID]; g != nil && g.isLeader() && g.term == guard.Term && g.Epoch == guard.Epoch && !g.isJoint() && g.Frozen == nil {
+		return g
+	}
+	return nil
+}
+
+func (s *store) planSplit(ctx context.Context, keys region.Range, at [][]byte) (*split, error) {
+	if len(at) == 0 {
+		total, _, _, err := s.data.size(keys, math.MaxUint64)
+		if err != nil {
+			return nil, err
+		}
+		_, count, middle, err := s.data.size(keys, total/2+1)
+		if err != nil || count < 2 {
+			return nil, errors.Join(err, errors.New("the region has no key to split at"))
+		}
+		at = [][]byte{middle}
+	}
+	first, err := s.cluster.AllocateIDs(ctx, uint64(len(at)))
+	return &split{at, first}, err
+}
+
+// begin proposes what the step needs next, from where the region is.
+func (s *store) begin(ctx context.Context, order client.Order, cut *split) error {
+	g, other, step := s.guarded(order.Region), s.guarded(order.Other), order.Step()
+	switch {
+	case g == nil, step.Kind == client.Merge && other == nil:
+		return client.ErrOutdated
+	case ctx.Err() != nil:
+		return ctx.Err()
+	case step.Kind == client.Split:
+		s.folder.RegionID = max(s.folder.RegionID, cut.FirstID+uint64(len(cut.Keys))-1)
+		return g.propose(command{Split: cut})
+	case step.Kind == client.Merge && bytes.Compare(g.Range.Start, other.Range.Start) < 0:
+		return beginMerge(g, other)
+	case step.Kind == client.Merge:
+		return beginMerge(other, g)
+	case step.Kind == client.RemovePeer:
+		return g.proposePeers(peerChange(pb.ConfChangeRemoveNode, step.Store))
+	case step.Kind != client.TransferLeader && !slices.Contains(g.members(), step.Store):
+		// The step is given again under the new ConfVer.
+		return g.proposePeers(peerChange(pb.ConfChangeAddLearnerNode, step.Store))
+	case slices.Contains(g.lagging(), step.Store):
+		return errNotYet
+	case step.Kind == client.AddPeer:
+		return g.proposePeers(peerChange(pb.ConfChangeAddNode, step.Store))
+	case step.Kind == client.SwapPeer:
+		return g.proposePeers(peerChange(pb.ConfChangeAddNode, step.Store), peerChange(pb.ConfChangeRemoveNode, step.Leaving))
+	case step.Kind == client.TransferLeader:
+		g.transferring = true
+		g.raft.TransferLeader(step.Store)
+		g.touch()
+		return nil
+	default:
+		return errors.New("the store does not know this kind of step")
+	}
+}
+
+func peerChange(kind pb.ConfChangeType, store uint64) *pb.ConfChangeSingle {
+	return &pb.ConfChangeSingle{Type: &kind, NodeId: &store}
+}
+
+// finishStep is what a leader does about a step that is half done, with or without an order.
+func (g *group) finishStep() {
+	staying := g.Conf.GetVoters()
+	switch {
+	case !g.isLeader() || g.raft.BasicStatus().LeadTransferee != 0:
+	case g.transferring:
+		// Raft has given the transfer up, but cannot promise that it will never happen.
+		g.transferring = g.propose(command{Bump: true}) != nil
+	case g.isJoint() && slices.Contains(staying, g.s.id):
+		_ = g.proposePeers()
+	case g.isJoint():
+		// The peer that is leaving has been elected.
+		lagging := g.lagging()
+		if heir := slices.IndexFunc(staying, func(id uint64) bool { return !slices.Contains(lagging, id) }); heir >= 0 {
+			g.raft.TransferLeader(staying[heir])
+		}
+	}
+}

@@ -1,0 +1,128 @@
+package main
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/gob"
+	"errors"
+	"io"
+	"net/http"
+
+	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"quarry.example/quarry/region"
+)
+
+const maxSnapshotsOut = 4
+
+// snapshot is the head of a stream that has every version of a region's keys. It has a connection of its own, so that it holds up no ping.
+type snapshot struct {
+	From, Term uint64
+	// Plan is the generation of the sender's last plan.
+	Plan     uint64
+	State    state
+	Horizons []horizon
+}
+
+// sendSnapshot is called when the turn is saved, so the disk agrees with the group.
+func (g *group) sendSnapshot(to uint64) {
+	s, l, node := g.s, g.s.link(to), g.raft
+	if !g.leads || !l.isUp() || s.snapshotsOut == maxSnapshotsOut {
+		node.ReportSnapshot(to, raft.SnapshotFailure)
+		return
+	}
+	s.snapshotsOut++
+	head := snapshot{From: s.id, Term: g.term, Plan: s.folder.Standing.Plan.Generation, State: g.state, Horizons: s.folder.Horizons}
+	versions, life := must(s.data.db.NewIter(boundsOf(g.Range))), l.life
+	s.running.Go(func() {
+		outcome := raft.SnapshotFinish
+		if s.stream(life, to, "snapshot", func(_ context.Context, w *bufio.Writer) error {
+			out := gob.NewEncoder(w)
+			return errors.Join(out.Encode(head), drain(versions, func(c region.Change) error { return out.Encode(c) }))
+		}) != nil {
+			outcome = raft.SnapshotFailure
+		}
+		s.post(func() {
+			s.snapshotsOut--
+			node.ReportSnapshot(to, outcome)
+		})
+	})
+}
+
+// serveSnapshot takes one snapshot at a time, and keeps it in memory until all of it can be saved.
+func (s *store) serveSnapshot(w http.ResponseWriter, r *http.Request) error {
+	s.data.replacing.Lock()
+	defer s.data.replacing.Unlock()
+	next, head, versions := decoder(w, r), new(snapshot), new(pebble.Batch)
+	if err := next(head); err != nil {
+		return err
+	}
+	_, err := ask(s, func() ([]*group, error) { return s.admit(head) })
+	for err == nil {
+		var c region.Change
+		if err = next(&c); err == nil {
+			putChange(versions, c)
+		}
+	}
+	// A body that is cut short ends in another error.
+	if !errors.Is(err, io.EOF) {
+		return err
+	}
+	return s.do(func() error {
+		// It gets a turn to itself, so that no split or merge comes between the checks and the save.
+		s.endTurn()
+		defer s.endTurn()
+		return s.install(head, versions)
+	})
+}
+
+// admit says why a snapshot cannot be taken now, or returns the copies of the regions that have been merged into it.
+func (s *store) admit(head *snapshot) (merged []*group, _ error) {
+	st, g, standing := &head.State, s.group(head.State.ID), s.folder.Standing
+	switch {
+	case head.Plan != standing.Plan.Generation, standing.Paused && g.Epoch.Version != st.Epoch.Version:
+		return nil, errors.New("a survey is under way")
+	case !g.holdsKeys() && st.Epoch.ConfVer <= g.Epoch.ConfVer:
+		return nil, errors.New("the store has left the region since")
+	}
+	for _, other := range s.copies {
+		if other == g || !other.Range.Overlaps(st.Range) {
+			continue
+		}
+		if bytes.Compare(other.Range.Start, st.Range.Start) <= 0 || other.Epoch.Version >= st.Epoch.Version {
+			return nil, errors.New("another copy has some of the keys, and has yet to split or be deleted")
+		}
+		merged = append(merged, other)
+	}
+	return merged, context.Cause(s.life)
+}
+
+func (s *store) install(head *snapshot, versions *pebble.Batch) error {
+	merged, err := s.admit(head)
+	if err != nil {
+		return err
+	}
+	g := s.group(head.State.ID)
+	g.restore = func() {
+		if g.holdsKeys() {
+			clearKeys(s.batch, g.Range)
+		}
+		for _, other := range merged {
+			clearKeys(s.batch, other.Range)
+			other.drop(mergedAway)
+		}
+		for _, h := range head.Horizons {
+			s.raise(h)
+		}
+		check(s.batch.Apply(versions, nil))
+		g.become(head.State)
+		g.failWrites(errUnknown)
+	}
+	s.whenSaved(func() { g.restore = nil })
+	g.step(&envelope{ConfVer: head.State.Epoch.ConfVer},
+		&pb.Message{Type: pb.MsgSnap.Enum(), From: &head.From, To: &s.id, Term: &head.Term, Snapshot: head.State.raftSnapshot()})
+	return nil
+}

@@ -1,0 +1,180 @@
+package main
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/storefeed"
+)
+
+const (
+	maxEvents  = 1024
+	retryPause = 20 * time.Millisecond
+)
+
+// store is one process. A single goroutine, the loop, runs all its groups. It works in turns: it handles the events that
+// wait, saves what they changed in one batch, and only then shows the results to anyone.
+type store struct {
+	settings
+	life     context.Context
+	stop     context.CancelCauseFunc
+	running  sync.WaitGroup
+	opened   []func()
+	tls      *tls.Config
+	cluster  *client.Client
+	reporter *client.Reporter
+	meter    client.Meter
+	feed     *storefeed.Store
+	data     *data
+	book     addressBook
+	events   chan func()
+	requests chan *request
+	txns     atomic.Uint64
+	standing atomic.Pointer[client.Standing]
+	vacant   atomic.Bool
+
+	// The rest is the loop's own.
+	folder   folder
+	batch    *pebble.Batch
+	mustSync bool
+	// results are called once the batch is saved.
+	results []func()
+
+	groups map[uint64]*group
+	// copies has the groups that hold keys, in key order. No two overlap.
+	copies []*group
+	// A group is touched until the end of the turn, and awake until a tick finds that it has nothing to do.
+	touched, awake map[*group]bool
+	links          map[uint64]*link
+	reads          []*request
+	// now is the latest timestamp taken, due that of the latest tick, and promised the latest that feeds were given.
+	now, due, promised region.Timestamp
+	snapshotsOut       int
+	reports            uint64
+}
+
+func (s *store) loop() {
+	for s.endTurn(); s.life.Err() == nil; s.endTurn() {
+		if len(s.touched) == 0 {
+			select {
+			case event := <-s.events:
+				event()
+			case <-s.life.Done():
+			}
+		}
+		for left := len(s.events); left > 0 && s.life.Err() == nil; left-- {
+			(<-s.events)()
+		}
+	}
+}
+
+func (s *store) endTurn() {
+	if s.life.Err() != nil {
+		return
+	}
+	touched := s.touched
+	s.touched = map[*group]bool{}
+	for g := range touched {
+		g.advance()
+	}
+	if err := s.save(); err != nil {
+		s.stop(err)
+		return
+	}
+	for _, show := range s.results {
+		show()
+	}
+	s.results = nil
+	for g := range touched {
+		g.serveOrRelease()
+		g.report()
+	}
+	s.answerReads()
+	s.promiseIfAllAnswered()
+	s.vacant.Store(len(s.copies) == 0 && !s.folder.Standing.Paused)
+}
+
+// save commits the turn's batch. If that must be synced, it also gives the replicas its mark, so that no copy of the
+// folder without it can start. Raft is safe only if a peer never forgets a vote or an acknowledgement.
+func (s *store) save() error {
+	batch := s.batch
+	defer func() { _ = batch.Close(); s.batch, s.mustSync = s.data.db.NewIndexedBatch(), false }()
+	if !s.mustSync {
+		return batch.Commit(pebble.NoSync)
+	}
+	s.folder.Mark.Saves++
+	s.put([]byte{folderPrefix}, &s.folder)
+	if err := s.sync(); err != nil {
+		return err
+	}
+	for ; ; time.Sleep(retryPause) {
+		if err := s.cluster.SaveMark(s.life, s.folder.Mark); err == nil || errors.Is(err, client.ErrFenced) || s.life.Err() != nil {
+			return err
+		}
+	}
+}
+
+func (s *store) sync() error {
+	defer s.meter.Saving()()
+	if err := s.aroundSync(false); err != nil {
+		return err
+	}
+	if err := s.batch.Commit(pebble.Sync); err != nil {
+		return err
+	}
+	return s.aroundSync(true)
+}
+
+// whenSaved puts off something that others can see.
+func (s *store) whenSaved(show func()) { s.results = append(s.results, show) }
+
+// post has the loop call event, unless the store stops first.
+func (s *store) post(event func()) {
+	select {
+	case s.events <- event:
+	case <-s.life.Done():
+	}
+}
+
+// ask has the loop call question, and returns the answer once the turn is saved.
+func ask[T any](s *store, question func() (T, error)) (none T, _ error) {
+	answered := make(chan func() (T, error), 1)
+	s.post(func() {
+		answer, err := question()
+		s.whenSaved(func() { answered <- func() (T, error) { return answer, err } })
+	})
+	select {
+	case answer := <-answered:
+		return answer()
+	case <-s.life.Done():
+		return none, context.Cause(s.life)
+	}
+}
+
+// do is ask with no answer.
+func (s *store) do(event func() error) error {
+	_, err := ask(s, func() (any, error) { return nil, event() })
+	return err
+}
+
+// every runs a chore beside the loop, for at most a tenth of the time.
+func (s *store) every(pause time.Duration, chore func()) {
+	s.running.Go(func() {
+		for s.life.Err() == nil {
+			began := time.Now()
+			chore()
+			select {
+			case <-time.After(max(pause, 9*time.Since(began))):
+			case <-s.life.Done():
+			}
+		}
+	})
+}

@@ -1,0 +1,56 @@
+package main
+
+import (
+	"context"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/region"
+)
+
+// holder is the store's client.Holder. A plan grants it only keys of which no store has a copy, as all are in a new cluster.
+type holder struct{ *store }
+
+func (h holder) Standing() client.Standing { return *h.standing.Load() }
+
+// change saves a new standing, together with whatever else edit does.
+func (h holder) change(edit func(*client.Standing)) error {
+	return h.do(func() error {
+		edit(&h.folder.Standing)
+		h.mustSync = true
+		h.whenSaved(func() { h.standing.Store(new(h.folder.Standing)) })
+		return nil
+	})
+}
+
+func (h holder) Join(_ context.Context, cluster, survey uint64) ([]client.Claim, error) {
+	var copies []client.Claim
+	err := h.change(func(standing *client.Standing) {
+		standing.Cluster, standing.Survey, standing.Paused = cluster, survey, true
+		for _, g := range h.copies {
+			copies = append(copies, client.Claim{Region: region.Region{ID: g.ID, Range: g.Range, Epoch: g.Epoch}})
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	return copies, nil
+}
+
+func (h holder) Resume(context.Context) error {
+	return h.change(func(standing *client.Standing) { standing.Paused = false })
+}
+
+func (h holder) Adopt(_ context.Context, plan client.Plan) error {
+	return h.change(func(standing *client.Standing) {
+		standing.Plan, standing.Paused = plan.PlanName, false
+		for _, grant := range plan.Grants {
+			r := grant.Region
+			h.raise(horizon{r.Range, plan.LostBefore})
+			h.group(r.ID).reset(state{ID: r.ID, Range: r.Range, Epoch: r.Epoch, Conf: &pb.ConfState{Voters: r.Peers}, Applied: position{1, r.Term}})
+		}
+	})
+}
+
+func (s *store) isVacant() (region.Mark, bool) { return region.Mark{}, s.vacant.Load() }
