@@ -104,10 +104,12 @@ func TestThirdPartyTools(t *testing.T) {
 	tool("promtool", "test", "rules", "testdata/alerts_test.yml")
 	rules, err := os.ReadFile("../deploy/alerts.yml")
 	require.NoError(t, err)
-	for _, name := range regexp.MustCompile(`quarry_\w+({le="[\d.]+"})?`).FindAllString(string(rules), -1) {
+	panels, err := os.ReadFile("../deploy/grafana.json")
+	require.NoError(t, err)
+	for _, name := range regexp.MustCompile(`quarry_\w+({le="[\d.]+"})?`).FindAllString(string(rules)+string(panels), -1) {
 		// Only a server with TLS has a certificate.
 		if !strings.HasPrefix(name, "quarry_certificate_") {
-			require.Regexp(t, "\n"+regexp.QuoteMeta(name)+"[ {]", metrics, "an alert rule names a metric that no server has")
+			require.Regexp(t, "\n"+regexp.QuoteMeta(name)+"[ {]", metrics, "an alert rule or a panel names a metric that no server has")
 		}
 	}
 

@@ -1,0 +1,23 @@
+# Three replicas in three zones, with feed servers, planners and a backup. See docs/kubernetes.md.
+apiVersion: kustomize.config.k8s.io/v1beta1
+kind: Kustomization
+namespace: quarry
+images:
+  - name: quarry
+    newName: registry.example/quarry
+    newTag: v0.6.0
+resources: [meta.yaml, feed.yaml, planner.yaml, jobs.yaml]
+replacements:
+  # Every pod is confined as the replicas' are.
+  - source: {kind: StatefulSet, name: meta, fieldPath: spec.template.spec.securityContext}
+    targets:
+      - {select: {group: apps}, fieldPaths: [spec.template.spec.securityContext], options: {create: true}}
+      - {select: {kind: CronJob}, fieldPaths: [spec.jobTemplate.spec.template.spec.securityContext], options: {create: true}}
+  - source: {kind: StatefulSet, name: meta, fieldPath: spec.template.spec.containers.0.securityContext}
+    targets:
+      - {select: {group: apps}, fieldPaths: [spec.template.spec.containers.0.securityContext], options: {create: true}}
+      - {select: {kind: CronJob}, fieldPaths: [spec.jobTemplate.spec.template.spec.containers.0.securityContext], options: {create: true}}
+  # The jobs reach the cluster as the planners do.
+  - source: {kind: Deployment, name: planner, fieldPath: spec.template.spec.containers.0.env}
+    targets:
+      - {select: {kind: CronJob}, fieldPaths: [spec.jobTemplate.spec.template.spec.containers.0.env], options: {create: true}}
