@@ -1,7 +1,6 @@
 package test
 
 import (
-	"context"
 	"fmt"
 	"maps"
 	"slices"
@@ -23,23 +22,11 @@ func TestADrainDropsAPeerThatItCannotReplaceOnlyIfTheirNumberIsGiven(t *testing.
 	c := startCluster(t, localcluster.Config{Replicas: 1})
 	reporter := c.Client.NewReporter(client.ReporterConfig{})
 	t.Cleanup(reporter.Close)
-	obey := func(_ context.Context, o client.Order) error {
-		r, step := o.Region.Clone(), o.Step()
-		switch step.Kind {
-		case client.AddPeer:
-			r.Peers, r.Epoch.ConfVer = append(r.Peers, step.Store), r.Epoch.ConfVer+1
-		case client.RemovePeer:
-			r.Peers, r.Epoch.ConfVer = slices.DeleteFunc(r.Peers, func(peer uint64) bool { return peer == step.Store }), r.Epoch.ConfVer+1
-		default:
-			r.Leader, r.Term = step.Store, r.Term+1
-		}
-		return reporter.Announce([]region.Report{{Region: r}}, 0)
-	}
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
 	for id := uint64(1); id <= 4; id++ {
 		require.NoError(t, c.Client.RegisterStore(t.Context(), client.Store{ID: id, Address: "127.0.0.1:1"}))
-		running.Go(func() { _ = c.Client.RunStore(t.Context(), client.StoreConfig{ID: id, Obey: obey}) })
+		running.Go(func() { _ = c.Client.RunStore(t.Context(), client.StoreConfig{ID: id, Obey: c.obeyAtOnce(reporter)}) })
 	}
 	for i := range byte(10) {
 		r := region.Region{ID: uint64(i + 1), Range: region.Range{Start: []byte{i}, End: []byte{i + 1}}, Epoch: region.Epoch{Version: 1}, Leader: 2, Peers: []uint64{1, 2, 3}, Bytes: 1 << 26}

@@ -27,6 +27,7 @@ import (
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/placement"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/replica"
 )
@@ -106,7 +107,7 @@ func (s *store) saved() (all []any) {
 	ctx := s.Context()
 	stores, err1 := s.Stores(ctx)
 	for _, store := range stores {
-		all = append(all, store.ID, store.Labels, store.Draining, store.Position)
+		all = append(all, store.ID, store.Labels, store.Draining, store.Cordoned, store.Position)
 	}
 	subscriptions, err2 := s.Subscriptions(ctx)
 	for _, named := range subscriptions {
@@ -116,8 +117,9 @@ func (s *store) saved() (all []any) {
 	limits, err4 := s.RetentionLimits(ctx)
 	servers, err5 := s.FeedServers(ctx)
 	survey, err6 := s.SurveyStatus(ctx)
-	require.NoError(s, errors.Join(err1, err2, err3, err4, err5, err6))
-	return append(all, survey, orders, limits, servers, s.members(), describe(s.T, s.Client, region.Range{}, region.Filter{}))
+	rules, err7 := s.Placement(ctx)
+	require.NoError(s, errors.Join(err1, err2, err3, err4, err5, err6, err7))
+	return append(all, rules.Revision, survey, orders, limits, servers, s.members(), describe(s.T, s.Client, region.Range{}, region.Filter{}))
 }
 
 func (s *store) members() (all []string) {
@@ -231,6 +233,22 @@ func ordering(ctx context.Context, _ *store, c *client.Client) error {
 	return err
 }
 
+func cordoning(ctx context.Context, _ *store, c *client.Client) error { return c.CordonStore(ctx, 1) }
+
+func uncordoning(ctx context.Context, _ *store, c *client.Client) error {
+	return c.UncordonStore(ctx, 1)
+}
+
+func ruling(ctx context.Context, _ *store, c *client.Client) error {
+	return c.SaveRule(ctx, placement.Rule{Name: "r"})
+}
+
+func unruling(ctx context.Context, _ *store, c *client.Client) error { return c.DropRule(ctx, "r") }
+
+func pacing(ctx context.Context, _ *store, c *client.Client) error {
+	return c.ChangePlannerSettings(ctx, placement.Settings{Rate: new(1.0)})
+}
+
 func cancelling(ctx context.Context, s *store, c *client.Client) error {
 	orders, err := s.Orders(ctx)
 	require.NoError(s, err)
@@ -271,6 +289,10 @@ var writes = map[string]struct {
 	"drain":        {method: quarryv1.StoreService_DrainStore_FullMethodName, before: []action{registering}, write: draining, after: []action{undraining}},
 	"drain nobody": {method: quarryv1.StoreService_DrainStore_FullMethodName, write: draining, refused: client.ErrNotFound, after: []action{registering}},
 	"remove":       {method: quarryv1.StoreService_RemoveStore_FullMethodName, before: []action{registering, draining}, write: removing},
+	"cordon":       {method: quarryv1.StoreService_CordonStore_FullMethodName, before: []action{registering}, write: cordoning, after: []action{uncordoning}},
+	"save a rule":  {method: quarryv1.StoreService_SaveRule_FullMethodName, write: ruling, after: []action{unruling}},
+	"drop a rule":  {method: quarryv1.StoreService_DropRule_FullMethodName, before: []action{ruling}, write: unruling, after: []action{ruling}},
+	"set a rate":   {method: quarryv1.StoreService_SavePlannerSettings_FullMethodName, write: pacing},
 	"order":        {method: quarryv1.StoreService_AddOrders_FullMethodName, before: []action{reporting, obeying}, write: ordering, after: []action{cancelling}},
 	"cancel":       {method: quarryv1.StoreService_CancelOrder_FullMethodName, before: []action{reporting, obeying, ordering}, write: cancelling},
 	"reset":        {method: quarryv1.RepairService_ResetRange_FullMethodName, before: []action{reporting}, write: resetting, after: []action{reporting}},

@@ -1,0 +1,160 @@
+package test
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/ops/localcluster"
+)
+
+// obeyAtOnce carries out steps for stores that have no data.
+func (c *cluster) obeyAtOnce(reporter *client.Reporter) func(context.Context, client.Order) error {
+	return func(_ context.Context, o client.Order) error {
+		pieces, step := []region.Report{{Region: o.Region.Clone()}}, o.Step()
+		switch r := &pieces[0]; step.Kind {
+		case client.AddPeer:
+			r.Peers, r.Epoch.ConfVer = append(r.Peers, step.Store), r.Epoch.ConfVer+1
+		case client.RemovePeer:
+			r.Peers, r.Epoch.ConfVer = slices.DeleteFunc(r.Peers, func(peer uint64) bool { return peer == step.Store }), r.Epoch.ConfVer+1
+		case client.TransferLeader:
+			r.Leader, r.Term = step.Store, r.Term+1
+		case client.Split:
+			r.Epoch.Version, r.Bytes = r.Epoch.Version+1, r.Bytes/uint64(len(step.Keys)+1)
+		default:
+			c.t.Errorf("region %d is told to %v", r.ID, step.Kind)
+		}
+		for i, key := range step.Keys {
+			pieces = append(pieces, pieces[i])
+			pieces[i].Range.End, pieces[i+1].Range.Start, pieces[i+1].ID = key, key, o.ID*1000+uint64(i)
+		}
+		return reporter.Announce(pieces, 0)
+	}
+}
+
+// startZones has nine stores in three zones, of which the last six have SSDs. One region of all keys is on the first three.
+func startZones(t *testing.T, config localcluster.Config) *cluster {
+	c := startCluster(t, config)
+	reporter := c.Client.NewReporter(client.ReporterConfig{})
+	t.Cleanup(reporter.Close)
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	for i := range uint64(9) {
+		labels := map[string]string{"zone": "abc"[i%3:][:1], "disk": []string{"hdd", "ssd", "ssd"}[i/3]}
+		require.NoError(t, c.Client.RegisterStore(t.Context(), client.Store{ID: i + 1, Address: "127.0.0.1:1", Labels: labels}))
+		running.Go(func() {
+			_ = c.Client.RunStore(t.Context(), client.StoreConfig{ID: i + 1, Obey: c.obeyAtOnce(reporter)})
+		})
+	}
+	whole := region.Region{ID: 1, Epoch: region.Epoch{Version: 1}, Leader: 1, Peers: []uint64{1, 2, 3}, Bytes: 900 << 20}
+	require.NoError(t, reporter.Announce([]region.Report{{Region: whole}}, 0))
+	require.Eventually(t, func() bool {
+		_, lookupErr := c.Client.RegionByID(t.Context(), 1)
+		stores, err := c.Client.Stores(t.Context())
+		return lookupErr == nil && err == nil && !slices.ContainsFunc(stores, func(s client.Store) bool { return !s.TakesOrders })
+	}, patience, 10*time.Millisecond)
+	return c
+}
+
+// typed runs a command line, whose calls outlast a stall.
+func (c *cluster) typed(line string) string {
+	c.t.Helper()
+	return c.quarry(append(strings.Fields(line), "--timeout="+patience.String())...)
+}
+
+func (c *cluster) repeatUntil(line string, done func(printed string) bool) {
+	c.t.Helper()
+	for deadline := time.Now().Add(patience); ; time.Sleep(50 * time.Millisecond) {
+		printed := c.typed(line)
+		if done(printed) {
+			return
+		}
+		require.True(c.t, time.Now().Before(deadline), "%s:\n%s", line, printed)
+	}
+}
+
+func (c *cluster) awaitRulesMet() {
+	c.t.Helper()
+	c.repeatUntil("rule list", func(printed string) bool { return !strings.Contains(printed, "unmet") })
+}
+
+func TestAStandbyMeetsTheRulesThatAFrozenPlannerNeverSaw(t *testing.T) {
+	t.Parallel()
+	c := startZones(t, localcluster.Config{Replicas: 1, TLS: true})
+	start := func() *localcluster.Process {
+		p, err := c.StartPlanner()
+		require.NoError(t, err)
+		c.repeatUntil("planner", func(printed string) bool { return strings.Contains(printed, fmt.Sprintln("process", p.PID())) })
+		return p
+	}
+	peersOf := func(key string) []uint64 {
+		span, err := c.Client.Locate(t.Context(), []byte(key))
+		require.NoError(t, err)
+		return span.Peers
+	}
+	c.typed("planner set --merge-below 0")
+	c.typed("rule set default --all --peers 3 --spread zone")
+	fails(t, "only 6 may hold one", c.aimed("rule", "set", "acme", "--prefix=acme/", "--peers=7", "--require=disk=ssd")...)
+	fails(t, "or else --all", c.aimed("rule", "set", "acme", "--peers=1")...)
+	first, second := start(), start()
+
+	first.Pause()
+	c.typed("rule set acme --prefix acme/ --peers 5 --require disk=ssd --leaders zone=b")
+	c.awaitRulesMet()
+	require.Subset(t, []uint64{4, 5, 6, 7, 8, 9}, peersOf("acme/1"))
+
+	first.Resume()
+	second.Stop()
+	c.typed("rule set cold --prefix cold/ --require disk=hdd --leaders zone=c")
+	c.awaitRulesMet()
+	require.ElementsMatch(t, []uint64{1, 2, 3}, peersOf("cold/1"))
+	require.GreaterOrEqual(t, len(peersOf("acme/1")), 5)
+}
+
+func TestARangeIsScatteredAndAStoreCordonedWithNoPlanner(t *testing.T) {
+	t.Parallel()
+	c := startZones(t, localcluster.Config{Replicas: 1})
+	// A store that has missed a report is given nothing, so a stall can call for another run.
+	c.repeatUntil("scatter --prefix import/ --pieces 18 --alphabet 0123456789", func(printed string) bool {
+		require.Contains(t, printed, "in 18 regions")
+		var held [9]int
+		for span, err := range c.Client.Scan(t.Context(), region.Range{Start: []byte("import/"), End: []byte("import0")}, region.Filter{}) {
+			require.NoError(t, err)
+			for _, peer := range span.Peers {
+				held[peer-1]++
+			}
+		}
+		return slices.Min(held[:]) == 6
+	})
+	require.Contains(t, c.typed("scan"), "import/055")
+
+	c.typed("store cordon 1")
+	totals, _, err := c.Client.StoreTotals(t.Context())
+	require.NoError(t, err)
+	require.Zero(t, totals[0].LeaderRegions)
+	require.EqualValues(t, 6+2, totals[0].PeerRegions)
+	fails(t, "store 1 is cordoned", c.aimed("order", "transfer", "1", "1")...)
+	fails(t, "not ready to be stopped", c.aimed("store", "cordon", "2", "--wait=2s")...)
+	c.typed("store uncordon 1")
+	c.typed("store cordon 2")
+
+	c.typed("planner set --rate 7 --silence 1d")
+	c.typed("planner set --split-above 2GiB")
+	backup, dir := filepath.Join(t.TempDir(), "backup"), t.TempDir()
+	c.quarry("backup", backup)
+	succeeds(t, "restore", backup, vouched(), "--data", firstReplica(dir))
+	restored := startCluster(t, localcluster.Config{Dir: dir, Replicas: 1})
+	require.Regexp(t, `--silence 24h0m0s .* "2.0 GiB" .* --rate 7 `, restored.typed("planner"))
+	require.Contains(t, restored.typed("rule list"), "scattered; for 23h")
+	require.Regexp(t, `\n2 +\w+,cordoned`, restored.typed("stores"))
+	require.Contains(t, restored.typed("planner set --reset"), "--rate 200 ")
+}
