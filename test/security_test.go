@@ -20,6 +20,7 @@ import (
 	"quarry.example/quarry/internal/transport/framed"
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/placement"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/ops/localcluster"
 	"quarry.example/quarry/server/internal/ops/survey"
@@ -125,11 +126,16 @@ func (c *cluster) checkRoles() {
 		allowedTo("list a feed server", h.RegisterFeedServer(ctx, "127.0.0.1:1"), security.Feed)
 		allowedTo("move the leadership", h.TransferLeader(ctx, 0))
 		allowedTo("back up", h.Backup(ctx, io.Discard))
+		allowedTo("end a cordon", h.UncordonStore(ctx, 1))
+		allowedTo("save a rule", h.SaveRule(ctx, placement.Rule{Name: "r"}))
+		allowedTo("drop a rule", h.DropRule(ctx, "r"))
+		allowedTo("change the planners' settings", h.SetPlannerSettings(ctx, placement.Settings{}))
+		allowedTo("speak as a planner", h.ReleasePlannerLease(ctx, 1))
 		if role != security.Admin {
 			require.ErrorIs(t, h.RemoveMember(ctx, 3), client.ErrDenied)
 		}
 
-		for _, path := range []string{"/", "/metrics", "/overview", "/v1/status"} {
+		for _, path := range []string{"/", "/metrics", "/overview", "/v1/status", "/v1/placement", "/v1/planners"} {
 			status, body := get(t, h.tls, web+path)
 			require.Equal(t, http.StatusOK, status, "%s: %s: %s", role, path, body)
 		}

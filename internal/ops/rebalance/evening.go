@@ -57,7 +57,7 @@ func (p *planner) heldWith(store place, bytes int64) int64 {
 	return int64(min(float64(s.held+bytes)*s.scale, 1<<62))
 }
 
-func (p *planner) heldBy(store place) int64 { return p.heldWith(store, 0) }
+func (p *planner) heldBy(store place) int64 { return p.loads[store].level }
 func (p *planner) ledBy(store place) int64  { return p.loads[store].led }
 
 // untilSettled repeats a pass until it finds nothing to move, as the next plan then will. Only the sum of a region's

@@ -41,6 +41,7 @@ func (p *planner) placeAll() {
 			misplaced[purpose] = append(misplaced[purpose], i)
 		}
 	}
+	p.changes = make([]change, 0, min(len(slices.Concat(misplaced[:]...)), p.MaxMoves))
 	p.repair(misplaced[Repair])
 	for _, i := range misplaced[Cordon] {
 		p.handOver(i, Cordon)
@@ -180,9 +181,19 @@ func (p *planner) taker(k *reach, peers []place, bytes, below int64, most crowdi
 
 // bestTaker is the taker that is least crowded. A stalled peer does not replace itself.
 func (p *planner) bestTaker(k *reach, r *entry, peers []place, bytes int64) place {
+	if bytes > k.roomiest {
+		return -1
+	}
 	for least, found := k.leastCrowding(peers, peers, 0); found; least, found = k.leastCrowding(peers, peers, least+1) {
 		if store := p.taker(k, peers, bytes, math.MaxInt64, least, func(store place) bool { return r.stalled == 0 || !p.isAmong(r, r.stalled, store) }); store >= 0 {
 			return store
+		}
+	}
+	// Once they are all full, millions of regions need not each try every store.
+	k.roomiest = math.MinInt64
+	for _, stores := range k.groups {
+		for _, store := range stores {
+			k.roomiest = max(k.roomiest, p.loads[store].room)
 		}
 	}
 	return -1

@@ -35,8 +35,9 @@ type load struct {
 	// shunned says that it is to lead nothing.
 	shunned   bool
 	held, led int64
-	// scale is the mean capacity over its own. Stores are evened out by held times that.
+	// scale is the mean capacity over its own. Stores are evened out by level, which is held times that.
 	scale float64
+	level int64
 	// queued is the bytes that pending orders and this plan's repairs bring it. turns is how many times its limit that is,
 	// while repairs are planned, and otherwise 0.
 	queued, turns int64
@@ -92,7 +93,6 @@ func (l *layout) plan(options Options) (*Plan, error) {
 		return nil, err
 	}
 	p.makePolicies()
-	p.weighStores()
 	l.estimateSizes()
 	p.noteUnexplained()
 	plan := &Plan{Regions: uint64(len(l.regions)), Rules: len(l.saved.Rules), Limits: p.Limits, basis: client.PlanBasis{Revision: l.saved.Revision}, layout: l}
@@ -108,7 +108,7 @@ func (l *layout) plan(options Options) (*Plan, error) {
 	}
 	plan.Stuck = p.countOrders()
 	p.Peers = cmp.Or(p.Peers, p.usualPeers())
-	slices.SortFunc(p.lightest, p.compareHeld)
+	p.weighStores()
 
 	p.placeAll()
 	if p.plansFor(Scatter) {
@@ -134,7 +134,7 @@ func (p *planner) plansFor(purpose Purpose) bool {
 	return len(p.Drain) == 0 && (p.Only == 0 || p.Only == purpose)
 }
 
-// weighStores takes a store that gives no capacity to have the mean of the others'.
+// weighStores puts them in order. It takes a store that gives no capacity to have the mean of the others'.
 func (p *planner) weighStores() {
 	var sum, known float64
 	for _, store := range p.lightest {
@@ -146,7 +146,9 @@ func (p *planner) weighStores() {
 		if p.loads[i].scale = 1; i < len(p.stores) && p.stores[i].Capacity > 0 && known > 0 {
 			p.loads[i].scale = sum / known / float64(p.stores[i].Capacity)
 		}
+		p.loads[i].level = p.heldWith(place(i), 0)
 	}
+	slices.SortFunc(p.lightest, p.compareHeld)
 }
 
 // usualPeers returns how many peers most regions have once their orders are done, or the higher of two such numbers.
@@ -319,23 +321,26 @@ func (p *planner) set(index int, purpose Purpose, peers []place, leader place) *
 }
 
 func (p *planner) compareHeld(a, b place) int {
-	if order := cmp.Or(cmp.Compare(p.loads[a].turns, p.loads[b].turns), cmp.Compare(p.heldBy(a), p.heldBy(b))); order != 0 {
-		return order
+	switch x, y := &p.loads[a], &p.loads[b]; {
+	case x.turns != y.turns:
+		return cmp.Compare(x.turns, y.turns)
+	case x.level != y.level:
+		return cmp.Compare(x.level, y.level)
+	default:
+		return int(a - b)
 	}
-	return cmp.Compare(a, b)
 }
 
-// update changes a store's load, and keeps lightest in order.
+// update changes a store's load, and keeps its level and the order of lightest right.
 func (p *planner) update(store place, change func(*load)) {
-	if p.loads[store].condition != working {
-		change(&p.loads[store])
-		return
+	s := &p.loads[store]
+	at, works := slices.BinarySearchFunc(p.lightest, store, p.compareHeld)
+	change(s)
+	if s.level = p.heldWith(store, 0); works {
+		p.lightest = slices.Delete(p.lightest, at, at+1)
+		at, _ = slices.BinarySearchFunc(p.lightest, store, p.compareHeld)
+		p.lightest = slices.Insert(p.lightest, at, store)
 	}
-	at, _ := slices.BinarySearchFunc(p.lightest, store, p.compareHeld)
-	p.lightest = slices.Delete(p.lightest, at, at+1)
-	change(&p.loads[store])
-	at, _ = slices.BinarySearchFunc(p.lightest, store, p.compareHeld)
-	p.lightest = slices.Insert(p.lightest, at, store)
 }
 
 // isUndone says whether evening out has brought a region back to where it is.

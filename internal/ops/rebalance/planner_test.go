@@ -87,10 +87,11 @@ func (w *world) settle(options Options) (copied uint64) {
 }
 
 func (w *world) carryOut(plan *Plan) (copied uint64) {
+	stores := newRoster(w.stores)
 	for _, m := range plan.Moves {
 		r := &w.regions[m.Region-1]
 		least := min(len(r.Peers), len(m.Peers))
-		for _, s := range m.order(r, r, newRoster(w.stores)).Steps {
+		for _, s := range m.order(r, r, stores).Steps {
 			switch s.Kind {
 			case client.AddPeer:
 				r.Peers, copied = append(r.Peers, s.Store), copied+r.Bytes
@@ -298,21 +299,29 @@ func BenchmarkPlan(b *testing.B) {
 		"even":            func(*world) {},
 		"1,000 new rules": (*world).tenants,
 		"1,000 met rules": func(w *world) { w.tenants(); w.carryOut(w.plan(usual)) },
-		"60 join":         func(w *world) { w.join(60, 3) },
-		"a zone lost":     func(w *world) { w.stop(time.Hour, func(s client.Store) bool { return s.Labels["zone"] == "0" }) },
-	} {
-		b.Run(name, func(b *testing.B) {
-			w, options := newWorld(b, 600, 3, 2_000_000), usual
-			options.MaxLost = 1
-			change(w)
-			var plan *Plan
-			for b.Loop() {
-				b.StopTimer()
-				l := w.layout()
-				b.StartTimer()
-				plan, _ = l.plan(options)
+		"1,000 rules, SSDs full": func(w *world) {
+			w.tenants()
+			for i := range 300 {
+				w.stores[i].Capacity = 1 << 40
 			}
-			b.ReportMetric(float64(len(plan.Moves)), "moves")
-		})
+		},
+		"60 join":     func(w *world) { w.join(60, 3) },
+		"a zone lost": func(w *world) { w.stop(time.Hour, func(s client.Store) bool { return s.Labels["zone"] == "0" }) },
+	} {
+		for _, most := range []int{100_000, 2_000_000} {
+			b.Run(fmt.Sprint(name, "/", most), func(b *testing.B) {
+				w, options := newWorld(b, 600, 3, 2_000_000), usual
+				options.MaxLost, options.MaxMoves = 1, most
+				change(w)
+				var plan *Plan
+				for b.Loop() {
+					b.StopTimer()
+					l := w.layout()
+					b.StartTimer()
+					plan, _ = l.plan(options)
+				}
+				b.ReportMetric(float64(len(plan.Moves)), "moves")
+			})
+		}
 	}
 }

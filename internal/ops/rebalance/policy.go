@@ -3,6 +3,7 @@ package rebalance
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 
 	"quarry.example/quarry/placement"
@@ -26,6 +27,8 @@ type reach struct {
 	allowed []bool
 	// staying counts the allowed stores that are not leaving.
 	staying int
+	// roomiest is at least the room of each that is working.
+	roomiest int64
 	// preferred marks those that are to lead. It is nil unless one of them is working.
 	preferred []bool
 	// groups has those that are working, grouped by site, and paused those that are resting or cordoned.
@@ -72,7 +75,7 @@ func (p *planner) makePolicies() {
 }
 
 func (p *planner) newReach(t *topology, require, leaders placement.Selector) *reach {
-	k, groups := &reach{topology: t, allowed: make([]bool, len(p.loads))}, map[site]int{}
+	k, groups := &reach{topology: t, roomiest: math.MaxInt64, allowed: make([]bool, len(p.loads))}, map[site]int{}
 	preferred := make([]bool, len(p.loads))
 	for i := range p.loads {
 		s := &p.loads[i]
