@@ -61,15 +61,29 @@ type applier struct {
 	ended uint64
 	// filled is when each store was last seen to have a copy on its way.
 	filled map[uint64]time.Time
+	// declined has the regions whose move a store has declined, in this plan or an earlier one.
+	declined map[uint64]bool
 	Outcome
 }
 
 func newApplier(c *client.Client, plan *Plan, limits Limits, pace *rate.Limiter) *applier {
-	a := &applier{client: c, plan: plan, limits: limits, pace: pace, ours: map[uint64]uint64{}, filled: map[uint64]time.Time{}}
+	a := &applier{client: c, plan: plan, limits: limits, pace: pace, ours: map[uint64]uint64{}, filled: map[uint64]time.Time{}, declined: map[uint64]bool{}}
 	for i := range plan.Moves {
 		a.queue = append(a.queue, &plan.Moves[i])
 	}
 	return a
+}
+
+// postpone puts last the moves that a store has declined before, or they could use up the rate of every plan. No repair or cordon waits so.
+func (a *applier) postpone(declined map[uint64]bool) {
+	var last []*Move
+	a.queue = slices.DeleteFunc(a.queue, func(m *Move) bool {
+		if declined[m.Region] && m.Purpose > Cordon {
+			last, a.declined[m.Region] = append(last, m), true
+		}
+		return a.declined[m.Region]
+	})
+	a.queue = append(a.queue, last...)
 }
 
 // Apply carries a plan out, and calls progress after each round. The orders that it has added go on if it fails.
@@ -174,7 +188,7 @@ func (a *applier) noteEnded(ctx context.Context, pending []client.Order) error {
 		case o.Outcome == client.OrderDone:
 			a.Moved, a.MovedBytes = a.Moved+1, a.MovedBytes+bytes
 		case o.Outcome == client.OrderDeclined:
-			a.Declined, a.Cause = a.Declined+1, o.Detail
+			a.Declined, a.Cause, a.declined[o.Region.ID] = a.Declined+1, o.Detail, true
 		default:
 			a.Skipped++
 		}

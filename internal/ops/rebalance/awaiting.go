@@ -113,8 +113,9 @@ func AwaitScatter(ctx context.Context, c *client.Client, keys region.Range, cuts
 		if err != nil || len(plan.Moves) > 0 || slices.ContainsFunc(plan.Blocked, func(b Blocked) bool { return b.Obstacle == hasOrder }) {
 			return "its regions to be moved", err
 		}
-		// The peers of a new region lag for a moment.
-		if at := slices.IndexFunc(plan.Blocked, func(b Blocked) bool { return b.Obstacle <= peerLagging }); at >= 0 {
+		// The peers of a new region lag for a moment, and until it has been measured, it may seem too large to move.
+		bounded := slices.ContainsFunc(plan.Stores, func(s Store) bool { return s.Capacity > 0 })
+		if at := slices.IndexFunc(plan.Blocked, func(b Blocked) bool { return b.Obstacle <= peerLagging || b.Obstacle == unmeasured && bounded }); at >= 0 {
 			return fmt.Sprintf("region %d, where %s", plan.Blocked[at].Example, plan.Blocked[at].Obstacle), nil
 		}
 		return "", nil

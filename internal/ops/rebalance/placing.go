@@ -244,7 +244,7 @@ func (p *planner) choosePeers(r *entry, peers []place) []place {
 	}
 	// A copy on the wrong store is better than none.
 	peers = append(p.fill(k.anywhere, r, append(peers, live...), min(wanted, max(int(r.count), safePeers))), dead...)
-	for leaving := append(live, dead...); len(peers) > wanted; {
+	for leaving := slices.Concat(live, dead); len(peers) > wanted; {
 		surplus := p.mostSurplus(r, peers, leaving)
 		peers, leaving = without(peers, surplus), without(leaving, surplus)
 	}

@@ -3,6 +3,7 @@ package rebalance
 import (
 	"encoding/binary"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -229,6 +230,34 @@ func TestAFirstPlanDoesNotEvenOutAMapThatWasLatelyReset(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, plan.Moves, moves)
 	}
+}
+
+func TestMovesThatAreAlwaysDeclinedHoldUpNoOthers(t *testing.T) {
+	t.Parallel()
+	l, options := lopsided(t), usual
+	options.Limits = Limits{StoreBytes: 1 << 30, PerSecond: 1e6}
+	options.Range = region.Range{End: key(3)}
+	options.Drain = l.regions[0].Peers[:1]
+	r := runner{client: l.client, options: options, lease: newLease(), logger: slog.New(slog.DiscardHandler)}
+	for r.last == nil || r.last.Declined == 0 {
+		require.NoError(t, r.turn(t.Context(), 0))
+	}
+	next := newApplier(nil, &Plan{Moves: []Move{{Purpose: Drain, Region: 1}, {Purpose: Merge, Region: 9}}}, Limits{}, nil)
+	next.postpone(r.last.declined)
+	require.EqualValues(t, 9, next.queue[0].Region)
+}
+
+func TestAPlanUnderALeaseThatHasEndedOrdersNothing(t *testing.T) {
+	t.Parallel()
+	l := lopsided(t)
+	number, err := l.client.RenewPlannerLease(t.Context(), 1, "deposed", client.MoveSummary{})
+	require.NoError(t, err)
+	require.NoError(t, l.client.ReleasePlannerLease(t.Context(), 1))
+	for r := (runner{client: l.client, options: hourly(), lease: newLease(), logger: slog.New(slog.DiscardHandler)}); err == nil; {
+		err = r.turn(t.Context(), number)
+		require.Zero(t, len(r.last.ours)+int(r.last.Moved+r.last.Declined))
+	}
+	require.ErrorIs(t, err, client.ErrFenced)
 }
 
 // tenants gives a world rules that each have a thousandth of the regions, and labels of their own.

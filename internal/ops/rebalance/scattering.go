@@ -34,7 +34,7 @@ func (p *planner) scatterAmong(first, end int) {
 			peers, leader = c.peers, c.leader
 		}
 		t.add(peers, leader, 1)
-		if !r.pinned && r.change == 0 && (r.obstacle == noObstacle || r.obstacle == unmeasured || r.obstacle == morePeers) {
+		if !r.pinned && r.change == 0 && r.lagging == 0 && slices.Contains([]Obstacle{noObstacle, unmeasured, morePeers, ruleUnmet}, r.obstacle) {
 			free, r.room = append(free, i), p.mostRoom(r)
 		}
 		r.pinned = true

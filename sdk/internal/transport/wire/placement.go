@@ -86,6 +86,6 @@ func toMillis(d time.Duration) int64 { return max(d.Milliseconds(), min(int64(d)
 
 // fromMillis saturates.
 func fromMillis(millis int64) time.Duration {
-	const most = math.MaxInt64 / time.Millisecond
-	return min(max(time.Duration(millis), -most), most) * time.Millisecond
+	const most = int64(math.MaxInt64 / time.Millisecond)
+	return time.Duration(min(max(millis, -most), most)) * time.Millisecond
 }
