@@ -1,0 +1,1 @@
+# A store whose regions are Raft groups

@@ -1,0 +1,163 @@
+package test
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/transport/security"
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/ops/localcluster"
+	"quarry.example/quarry/tlsfolder"
+)
+
+var raftFaults = flag.Int("raft-faults", 4, "how often stores of examples/raftstore are killed or paused at random")
+
+// raftCluster has nine of examples/raftstore, under TLS. Stores 1 to 3 are one zone, and so on.
+type raftCluster struct {
+	*cluster
+	stores []*localcluster.Process
+}
+
+func zoneOfStore(id uint64) uint64 { return (id - 1) / 3 }
+
+func startRaftStores(t *testing.T) *raftCluster {
+	binary := buildExample(t, "raftstore")
+	c := &raftCluster{cluster: startCluster(t, localcluster.Config{Replicas: 1, Unpinned: true, TLS: true})}
+	for id := uint64(1); id <= 9; id++ {
+		credentials, err := c.Issue(fmt.Sprint("store-", id), security.Identity{Role: security.Store, Stores: security.Stores{First: id, Last: id}})
+		require.NoError(t, err)
+		store, err := c.Spawn(localcluster.Spec{Role: localcluster.RoleStoreHost, Args: func(p *localcluster.Process) []string {
+			p.SetBinary(binary)
+			return []string{
+				fmt.Sprint("-id=", id), fmt.Sprint("-label=zone=", zoneOfStore(id)), "-first",
+				"-data", p.DataDir, "-listen", p.Addr, "-http", p.HTTPAddr, "-tls", credentials, "-endpoints", strings.Join(c.Endpoints(), ","),
+			}
+		}})
+		require.NoError(t, err)
+		c.stores = append(c.stores, store)
+	}
+	for id := uint64(1); id <= 9; id++ {
+		c.awaitStore(id, func(s client.Store) bool { return s.TakesOrders })
+	}
+	return c
+}
+
+// inBackground repeats a step until stop is called, or the test ends.
+func inBackground(t *testing.T, pause time.Duration, step func(context.Context)) (stop func()) {
+	ctx, cancel := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	running.Go(func() { every(ctx, pause, func() { step(ctx) }) })
+	t.Cleanup(running.Wait)
+	return func() { cancel(); running.Wait() }
+}
+
+func (c *raftCluster) regionOf(key int) region.Region {
+	span, _ := c.Client.Locate(c.t.Context(), []byte(checkedKey(key)))
+	return span.Region
+}
+
+// awaitSpread waits until no order is pending, and each region has one healthy peer in each zone.
+func (c *raftCluster) awaitSpread() {
+	c.t.Helper()
+	require.EventuallyWithT(c.t, func(t *assert.CollectT) {
+		orders, err := c.Client.Orders(c.t.Context())
+		require.NoError(t, err)
+		require.Empty(t, orders)
+		for key := range checkedKeys {
+			r, zones := c.regionOf(key), []uint64{}
+			for _, peer := range r.Peers {
+				zones = append(zones, zoneOfStore(peer))
+			}
+			require.True(t, slices.Equal(zones, []uint64{0, 1, 2}) && len(r.Lagging()) == 0, "%+v %+v", r, r.Roles)
+		}
+	}, patience, 50*time.Millisecond)
+}
+
+// orderAtRandom gives a region one step that leaves it a peer in each zone. Many are refused, as when it has an order already.
+func (c *raftCluster) orderAtRandom(ctx context.Context, rng *rand.Rand) {
+	key := rng.IntN(checkedKeys)
+	r, next := c.regionOf(key), c.regionOf((key+5)%checkedKeys)
+	if len(r.Peers) != 3 || len(next.Peers) != 3 {
+		return
+	}
+	order, goal := client.Order{Region: r}, 1+rng.Uint64N(9)
+	if rng.IntN(4) > 0 && next.ID != r.ID {
+		// It moves towards a neighbour, to merge with that.
+		goal = append(slices.DeleteFunc(slices.Clone(next.Peers), func(id uint64) bool { return slices.Contains(r.Peers, id) }), next.Leader)[0]
+	}
+	switch present := r.Peers[zoneOfStore(goal)]; {
+	case rng.IntN(20) == 0:
+		order.Steps = []client.Step{{Kind: client.Split, Keys: [][]byte{[]byte(checkedKey(key))}}}
+	case goal == r.Leader:
+		order.Steps, order.Other = []client.Step{{Kind: client.Merge}}, next
+	case goal == present:
+		order.Steps = []client.Step{{Kind: client.TransferLeader, Store: goal}}
+	case present == r.Leader:
+		order.Steps = []client.Step{{Kind: client.TransferLeader, Store: r.Peers[(zoneOfStore(goal)+1)%3]}}
+	default:
+		order.Steps = []client.Step{{Kind: client.SwapPeer, Store: goal, Leaving: present}}
+	}
+	_, _ = c.Client.AddOrder(ctx, order)
+}
+
+func TestRaftStoresLoseNothingThroughRebootsAndTheLossOfAZone(t *testing.T) {
+	t.Parallel()
+	c := startRaftStores(t)
+	traffic := startCheckedTraffic(c.cluster)
+	c.quarry("rule", "set", "default", "--all", "--peers=3", "--spread=zone")
+	planner := startProgram(t, append([]string{"quarry"}, c.aimed("rebalance", "--apply", "--keep-running")...)...)
+	c.quarry("scatter", "--prefix=k", "--pieces=10", "--alphabet=0123456789")
+	c.awaitSpread()
+	for i, store := range c.stores {
+		c.quarry("store", "cordon", fmt.Sprint(i+1))
+		store.Kill()
+		require.NoError(t, store.Start())
+		c.quarry("store", "uncordon", fmt.Sprint(i+1))
+	}
+	planner.Kill()
+	c.awaitSpread()
+
+	orders, faults := rand.New(rand.NewPCG(1, 0)), rand.New(rand.NewPCG(2, 0))
+	stopOrders := inBackground(t, 10*time.Millisecond, func(ctx context.Context) { c.orderAtRandom(ctx, orders) })
+	require.Eventually(t, func() bool { return len(new(c.regionOf(rand.N(checkedKeys))).Learners()) > 0 }, patience, time.Millisecond)
+	for _, store := range c.stores[:3] {
+		store.Kill()
+	}
+	traffic.awaitEveryKey()
+	for _, store := range c.stores[:3] {
+		require.NoError(t, store.Start())
+	}
+	for range *raftFaults {
+		victims := faults.Perm(9)
+		killed, paused := c.stores[victims[0]], c.stores[victims[1]]
+		killed.Kill()
+		paused.Pause()
+		time.Sleep(time.Duration(faults.IntN(3000)) * time.Millisecond)
+		paused.Resume()
+		require.NoError(t, killed.Start())
+	}
+	stopOrders()
+	c.awaitSpread()
+	traffic.check()
+
+	credentials, err := c.Issue("subscriber", security.Identity{Role: security.Subscriber})
+	require.NoError(t, err)
+	subscriber, err := tlsfolder.Load(credentials)
+	require.NoError(t, err)
+	traffic.http = &http.Client{Transport: &http.Transport{TLSClientConfig: subscriber, DisableKeepAlives: true}}
+	for method, want := range map[string]int{http.MethodGet: http.StatusOK, http.MethodPut: http.StatusForbidden, http.MethodPost: http.StatusForbidden} {
+		require.Eventually(t, func() bool { status, _ := traffic.call(t.Context(), method, 0, ""); return status == want }, patience, time.Millisecond, method)
+	}
+}
