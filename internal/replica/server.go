@@ -24,6 +24,7 @@ import (
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/server/internal/consensus"
+	"quarry.example/quarry/server/internal/replica/monitor"
 	"quarry.example/quarry/server/internal/replica/reading"
 	"quarry.example/quarry/server/internal/replica/shardplan"
 	"quarry.example/quarry/server/internal/replica/state"
@@ -65,6 +66,8 @@ type Server struct {
 	detours  detours
 
 	timestamps *timestamps.Service
+	loads      monitor.Loads
+	census     atomic.Pointer[census]
 	// opened is node, for the connections that it dials while it is being opened.
 	opened atomic.Pointer[consensus.Node]
 	// mapRegions is at most a second old.
@@ -150,6 +153,8 @@ func (s *Server) Run(ctx context.Context) error {
 	running.Go(func() { s.gateways.expire(serving) })
 	running.Go(func() { s.countUptime(serving) })
 	running.Go(func() { s.placeFeedShards(serving) })
+	running.Go(func() { s.keepHeat(serving) })
+	running.Go(func() { s.takeCensuses(serving) })
 	running.Go(func() { s.surveyor.Run(serving) })
 	return s.node.Run(ctx)
 }

@@ -48,17 +48,24 @@ var policy = map[string][]Role{
 	"/quarry.v1.MapService/Watch":              Roles,
 	"/quarry.v1.MapService/ListStores":         Roles,
 	"/quarry.v1.MapService/Size":               Roles,
+	"/quarry.v1.MapService/Sizes":              Roles,
 	"/quarry.v1.MapService/Cut":                Roles,
 	"/quarry.v1.MapService/StoreTotals":        Roles,
 
 	"/quarry.v1.StoreService/SetStoreLabels": {Store},
 	"/quarry.v1.StoreService/ReportStore":    {Store},
 	"/quarry.v1.StoreService/ListOrders":     Roles,
+	"/quarry.v1.StoreService/GetPlacement":   Roles,
+	"/quarry.v1.StoreService/ListPlanners":   Roles,
 
 	"/quarry.v1.SurveyService/AnswerSurvey": {Store},
 	"/quarry.v1.SurveyService/GetPlan":      {Store},
 	"/quarry.v1.SurveyService/ClaimFirst":   {Store},
 	"/quarry.v1.SurveyService/GetSurvey":    Roles,
+
+	"/quarry.v1.MonitorService/GetLoad": Roles,
+	"/quarry.v1.MonitorService/GetHeat": Roles,
+	"/quarry.v1.MonitorService/GetRisk": Roles,
 
 	"/quarry.v1.ClusterService/Status": Roles,
 
