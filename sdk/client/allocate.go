@@ -34,9 +34,10 @@ func (c *Client) Timestamps(ctx context.Context, count uint64) (first region.Tim
 // allocator asks for numbers on behalf of many callers in one message. A caller never joins a
 // request that has already left, which could have been answered before its call began.
 type allocator struct {
-	lane *lane
-	op   wire.Op
-	most uint64
+	lane  *lane
+	op    wire.Op
+	most  uint64
+	start time.Time
 	// token names this client in its registrations. Once one has succeeded it is the session, which goes with each request.
 	token   uint64
 	session atomic.Uint64
@@ -50,35 +51,43 @@ type allocator struct {
 	inFlight bool
 }
 
-// deadlineShare is the part of the timeout by which the callers of one request may have begun apart. All have the last one's deadline.
-const deadlineShare = 32
+const (
+	// deadlineShare is the part of the timeout by which the callers of one request may have begun apart. All have the last one's deadline.
+	deadlineShare = 32
+	// Waiting for a context as well doubles what a caller costs, so those in a crowd do not for this long.
+	crowdPatience = 5 * time.Millisecond
+)
 
 // allocation is one request, which its callers share. The allocator's lock guards it until it is sent.
 type allocation struct {
 	call
-	opened  time.Time
-	callers int
-	total   uint64
-	mark    region.Mark
+	// opened and lastJoined count from the allocator's start.
+	opened, lastJoined time.Duration
+	callers            int
+	total              uint64
+	mark               region.Mark
 
 	// answered is closed once first or err is set.
 	answered chan struct{}
 	first    uint64
 	err      error
-	// parties counts the callers that have yet to return, and the answer until it has come.
+	// crowd is nil until it has had over fewWaiters callers. It is closed after crowdPatience, or by rouse.
+	crowd <-chan struct{}
+	rouse context.CancelFunc
+	// parties counts, once it is sent, the callers that have yet to return, and the answer until it has come.
 	parties atomic.Int32
 }
 
 // crowded says that the next request is to wait until this one's callers have all woken. Those that call again can then
 // share it, where the first of them would have kept the others waiting for a round trip.
-func (r *allocation) crowded() bool { return r.callers > fewWaiters }
+func (r *allocation) crowded() bool { return r.crowd != nil }
 
 func newIDAllocator(l *lane) *allocator {
-	return &allocator{lane: l, op: wire.OpIDs, most: region.MaxIDs}
+	return &allocator{lane: l, start: time.Now(), op: wire.OpIDs, most: region.MaxIDs}
 }
 
 func newTimestampAllocator(l *lane) *allocator {
-	return &allocator{lane: l, op: wire.OpTimestamps, most: region.MaxTimestamps, token: newToken()}
+	return &allocator{lane: l, start: time.Now(), op: wire.OpTimestamps, most: region.MaxTimestamps, token: newToken()}
 }
 
 func (a *allocator) await(ctx context.Context, count uint64) (uint64, error) {
@@ -99,69 +108,102 @@ func (a *allocator) join(ctx context.Context, count uint64, mark region.Mark) (u
 	if ctx.Err() != nil {
 		return 0, a.lane.gaveUp(ctx)
 	}
-	r, offset, idle := a.board(count, mark)
+	mine := a.board(count, mark)
+	r := mine.allocation
 	if r == nil {
 		return 0, errTooManyCalls
 	}
-	if idle {
+	if mine.sends {
 		a.sendNext()
 	}
-	defer a.leave(r)
-	select {
-	case <-r.answered:
-	case <-ctx.Done():
-		a.withdraw(r)
+	if mine.inCrowd {
+		<-r.crowd
+	}
+	if !r.await(ctx) {
+		if !a.withdraw(r) {
+			a.leave(r)
+		}
 		return 0, a.lane.gaveUp(ctx)
 	}
+	a.leave(r)
 	switch {
 	case r.err != nil:
 		return 0, r.err
 	case r.first == 0 && count > 0:
 		return 0, ErrClusterClosed // It takes the mark, and hands out nothing.
 	default:
-		return r.first + offset, nil
+		return r.first + mine.offset, nil
 	}
 }
 
-// board adds a caller to a request that has yet to leave, unless too many wait. If the allocator was idle, the caller must send it.
-func (a *allocator) board(count uint64, mark region.Mark) (r *allocation, offset uint64, idle bool) {
-	now := time.Now()
+// await reports whether the answer came before ctx ended.
+func (r *allocation) await(ctx context.Context) bool {
+	select {
+	case <-r.answered:
+		return true
+	default:
+	}
+	select {
+	case <-r.answered:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// seat is a caller's place in a request.
+type seat struct {
+	*allocation
+	offset uint64
+	// sends says that the allocator was idle.
+	sends, inCrowd bool
+}
+
+// board adds a caller to a request that has yet to leave, unless too many wait.
+func (a *allocator) board(count uint64, mark region.Mark) seat {
+	now := time.Since(a.start)
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.callers >= maxCalls {
-		return nil, 0, false
+		return seat{}
 	}
+	var r *allocation
 	if len(a.waiting) > 0 {
 		r = a.waiting[len(a.waiting)-1]
 	}
-	if r == nil || r.total+count > a.most || now.Sub(r.opened) > a.lane.timeout/deadlineShare {
+	if r == nil || r.total+count > a.most || now-r.opened > a.lane.timeout/deadlineShare {
 		r = &allocation{opened: now, answered: make(chan struct{})}
-		r.parties.Store(1)
 		a.waiting = append(a.waiting, r)
 	}
 	if mark.Compare(r.mark) > 0 {
 		r.mark = mark
 	}
-	offset, idle = r.total, !a.inFlight
-	r.total, r.callers, r.deadline = r.total+count, r.callers+1, now.Add(a.lane.timeout)
-	r.parties.Add(1)
+	if r.callers == fewWaiters && !r.crowded() {
+		patient, rouse := context.WithTimeout(context.Background(), crowdPatience)
+		r.crowd, r.rouse = patient.Done(), rouse
+	}
+	mine := seat{allocation: r, offset: r.total, sends: !a.inFlight, inCrowd: r.crowded()}
+	r.total, r.callers, r.lastJoined = r.total+count, r.callers+1, max(r.lastJoined, now)
 	a.callers, a.inFlight = a.callers+1, true
-	return r, offset, idle
+	return mine
 }
 
-// withdraw drops a request that has yet to leave, if this was its last caller.
-func (a *allocator) withdraw(r *allocation) {
+// withdraw takes a caller off a request, and reports false if that has left. One with no callers is dropped.
+func (a *allocator) withdraw(r *allocation) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if i := slices.Index(a.waiting, r); i >= 0 {
-		if a.callers, r.callers = a.callers-1, r.callers-1; r.callers == 0 {
-			a.waiting = slices.Delete(a.waiting, i, i+1)
-		}
+	i := slices.Index(a.waiting, r)
+	if i < 0 {
+		return false
 	}
+	if a.callers, r.callers = a.callers-1, r.callers-1; r.callers == 0 {
+		a.waiting = slices.Delete(a.waiting, i, i+1)
+	}
+	return true
 }
 
 func (a *allocator) leave(r *allocation) {
-	if r.parties.Add(-1) == 0 && r.crowded() {
+	if r.crowded() && r.parties.Add(-1) == 0 {
 		a.sendNext()
 	}
 }
@@ -171,6 +213,7 @@ func (a *allocator) sendNext() {
 	if r == nil {
 		return
 	}
+	r.deadline = a.start.Add(r.lastJoined).Add(a.lane.timeout)
 	r.ctx, r.op, r.body = a.lane.life, a.op, wire.AppendUints(nil, r.total)
 	if session := a.session.Load(); session != 0 {
 		r.body = wire.AppendUints(r.body, session)
@@ -185,7 +228,8 @@ func (a *allocator) sendNext() {
 			r.err = refusal.Unavailable.If(d.Err())
 		}
 		if r.crowded() {
-			go close(r.answered) // Waking them all would hold up other clients' answers.
+			close(r.answered)
+			go r.rouse() // Waking them all would hold up other clients' answers.
 			a.leave(r)
 		} else {
 			a.sendNext()
@@ -202,6 +246,7 @@ func (a *allocator) take() (r *allocation) {
 	if a.inFlight = len(a.waiting) > 0; a.inFlight {
 		r = a.waiting[0]
 		a.waiting, a.callers = slices.Delete(a.waiting, 0, 1), a.callers-r.callers
+		r.parties.Store(int32(r.callers) + 1)
 	}
 	return r
 }
