@@ -11,9 +11,6 @@ import (
 )
 
 const (
-	// cadence is the least time between two sweeps of a loop that has fullLoad things to do in a second, or more. With fewer
-	// it rests for so much less. That is added to a message's wait at most once at each end. See journal/event-loop.md.
-	cadence, fullLoad = 500 * time.Microsecond, 100_000
 	// loadPeriod is about how far back a loop's load is averaged.
 	loadPeriod = 10 * time.Millisecond
 	// A goroutine that spends from one to two reliefPeriods on one sweep is relieved by another, so
@@ -25,9 +22,9 @@ const (
 // The process's loops, each of which starts when it is first used.
 var (
 	// Main serves all that is in a hurry.
-	Main = new(Loop)
-	// Background serves whatever must not delay that.
-	Background = new(Loop)
+	Main = &Loop{cadence: 500 * time.Microsecond, fullLoad: 40_000}
+	// Background serves whatever must not delay that. Each of its sweeps costs a replica a read barrier.
+	Background = &Loop{cadence: time.Millisecond, fullLoad: 20_000}
 )
 
 var epoch = time.Now()
@@ -36,6 +33,11 @@ func clock() time.Duration { return time.Since(epoch) }
 
 // Loop gives turns to sockets that have something to read, and then to timers that are due.
 type Loop struct {
+	// cadence is the least time between two sweeps when it has fullLoad things to do in a second. With half as many,
+	// it is a quarter of that. It is added to a message's wait at most once at each end. See journal/lookup-waits.md.
+	cadence  time.Duration
+	fullLoad float64
+
 	mu     sync.Mutex
 	kernel *kernel
 	byFD   map[int32]*Socket
@@ -173,7 +175,8 @@ func (l *Loop) wait() {
 	if len(l.later) > 0 || l.kernel.overflowed() {
 		return
 	}
-	rested := l.began + time.Duration(float64(cadence)*min(l.load/fullLoad, 1))
+	share := min(l.load/l.fullLoad, 1)
+	rested := l.began + time.Duration(float64(l.cadence)*share*share)
 	l.sweeping, l.resting, l.alarm = false, l.done > 1 && rested > clock(), never
 	if l.resting {
 		l.alarm = rested
