@@ -13,6 +13,9 @@ import (
 // readOverlap, the next begins with whatever the replica does after that long.
 const readOverlap = time.Millisecond
 
+// FewAnswers take about as long to write as waking a thread does. More than those get a goroutine.
+const FewAnswers = 6
+
 // ReadBatch is one request for a read index, shared by all who were waiting when
 // it began.
 type ReadBatch struct {
@@ -32,8 +35,9 @@ type readBatches struct {
 	next atomic.Pointer[ReadBatch]
 	// due is when next may begin, since the Node was opened.
 	due atomic.Int64
-	// last is guarded by the Node's lock.
-	last *ReadBatch
+	// The Node's lock guards the rest. answers are to be called once it is released.
+	last    *ReadBatch
+	answers []func()
 }
 
 func (n *Node) newReadBatch() *ReadBatch { return &ReadBatch{node: n, done: make(chan struct{})} }
@@ -73,7 +77,8 @@ func (r *ReadBatch) Wait(ctx context.Context) (index uint64, err error) {
 	}
 }
 
-// Then is for a caller on a loop. It starts answer once Wait would not wait. All that the loop reads in this sweep can share the batch.
+// Then is for a caller on a loop. All that the loop reads in this sweep can share the batch. Once Wait would not wait,
+// answer is called by whoever learnt of that, and Raft's next message may be waiting for it: see FewAnswers.
 func (r *ReadBatch) Then(loop *poll.Loop, answer func()) {
 	r.mu.Lock()
 	if r.finished {
@@ -117,8 +122,7 @@ func (r *ReadBatch) finish(index uint64, err error) {
 	defer r.mu.Unlock()
 	r.index, r.err, r.finished = index, err, true
 	close(r.done)
-	for _, answer := range r.then {
-		go answer()
+	if len(r.then) > 0 {
+		r.node.reads.answers, r.then = append(r.node.reads.answers, r.then...), nil
 	}
-	r.then = nil
 }

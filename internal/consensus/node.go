@@ -147,10 +147,14 @@ func (n *Node) do(event func()) error {
 
 func (n *Node) unlockAndSend() {
 	links := append(make([]*link, 0, 8), n.unflushed...)
-	n.unflushed = n.unflushed[:0]
+	answers := n.reads.answers
+	n.unflushed, n.reads.answers = n.unflushed[:0], nil
 	n.mu.Unlock()
 	for _, l := range links {
 		l.flush()
+	}
+	for _, answer := range answers {
+		answer()
 	}
 }
 

@@ -86,18 +86,27 @@ func (s *Service) board(r *Read, loop *poll.Loop) {
 	}
 }
 
-// release hands a group to the budget once it may be answered.
+// release ends the boarding of a group whose batch has ended, and does not wait.
 func (s *Service) release(g *group, what need) {
-	err := s.catchUp(s.life, g.batch, what)
 	s.mu.Lock()
 	if s.boarding[what] == g {
 		s.boarding[what] = nil
 	}
 	s.mu.Unlock()
+	if what == needsTree && len(g.jobs) <= consensus.FewAnswers {
+		s.Budget.WorkBriefly(s.await(g, what))
+	} else {
+		go func() { s.Budget.Work(s.await(g, what)) }()
+	}
+}
+
+// await returns a group's jobs once they may be answered.
+func (s *Service) await(g *group, what need) []*budget.Job {
+	err := s.catchUp(s.life, g.batch, what)
 	for _, job := range g.jobs {
 		if r, _ := job.Task.(*Read); err != nil {
 			r.fail(err)
 		}
 	}
-	s.Budget.Work(g.jobs)
+	return g.jobs
 }

@@ -83,7 +83,7 @@ func (s *Service) Start(loop *poll.Loop, payload []byte, to framedserver.Replier
 	g.requests = append(g.requests, r)
 	s.mu.Unlock()
 	if first {
-		batch.Then(loop, func() { s.answer(g) })
+		batch.Then(loop, func() { s.release(g) })
 	}
 	return nil
 }
@@ -115,12 +115,20 @@ func (s *Service) fitsWindow(payload []byte, now int64) bool {
 	return true
 }
 
-func (s *Service) answer(g *group) {
+func (s *Service) release(g *group) {
 	s.mu.Lock()
 	if s.boarding == g {
 		s.boarding = nil
 	}
 	s.mu.Unlock()
+	if len(g.requests) > consensus.FewAnswers {
+		go s.answer(g)
+	} else {
+		s.answer(g)
+	}
+}
+
+func (s *Service) answer(g *group) {
 	_, failure := g.batch.Wait(context.Background())
 	answered, body := make([]framedserver.Replier, len(g.requests)), make([]byte, 0, binary.MaxVarintLen64)
 	for i := range g.requests {

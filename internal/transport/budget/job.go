@@ -61,20 +61,32 @@ func (b *Budget) Work(jobs []*Job) {
 	}
 }
 
+// WorkBriefly is Work for a caller that must not wait. It does one round if nobody else has jobs waiting, which saves two wake-ups.
+func (b *Budget) WorkBriefly(jobs []*Job) {
+	b.mu.Lock()
+	defer b.unlock()
+	b.pushAndRun(&b.lanes[small], jobs...)
+}
+
+func (b *Budget) pushAndRun(l *lane, jobs ...*Job) {
+	first, now := l.jobs == 0, time.Now()
+	for _, job := range jobs {
+		job.queue().push(job, now)
+	}
+	if first && b.hasWork(l) && l.workers < l.slots() && l.rest(now) <= 0 {
+		l.workers++
+		b.runRound(l, new(round))
+		l.workers--
+	}
+}
+
 // Do sets a job's Client and Done, and waits for its round. If that has not begun by the deadline,
 // unless that is zero, the job is refused as overloaded.
 func (c *Client) Do(ctx context.Context, job *Job, deadline time.Time) error {
 	b, done := c.budget, make(chan struct{})
 	job.Client, job.Done = c, func() { close(done) }
-	q, now := job.queue(), time.Now()
 	b.mu.Lock()
-	q.push(job, now)
-	// With nobody to wait for, the caller is the worker, which saves two wake-ups.
-	if l := q.lane; l.jobs == 1 && b.hasWork(l) && l.workers < l.slots() && l.rest(now) <= 0 {
-		l.workers++
-		b.runRound(l, new(round))
-		l.workers--
-	}
+	b.pushAndRun(job.queue().lane, job)
 	b.unlock()
 
 	var late <-chan time.Time
