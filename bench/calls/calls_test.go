@@ -2,10 +2,11 @@
 // at a time on an otherwise idle cluster of three replicas. Every answer is checked.
 //
 //	go test ./bench/calls -run '^$' -benchtime 100ms -bench .
-//	go test ./bench/calls -run '^$' -benchtime 100ms -bench 'Calls/2000000/quarry/scan'
+//	go test ./bench/calls -run '^$' -benchtime 100ms -bench 'Calls/20000000/quarry/scan' -regions 20000000
 package calls
 
 import (
+	"flag"
 	"fmt"
 	"log/slog"
 	"os"
@@ -38,10 +39,13 @@ func TestMain(m *testing.M) {
 
 type shape struct{ regions, stores, subscriptions int }
 
-var small, large = shape{1000, 10, 10}, shape{2_000_000, 600, 10_000}
+var (
+	small   = shape{1000, 10, 10}
+	regions = flag.Int("regions", 2_000_000, "the large cluster's regions")
+)
 
 func BenchmarkCalls(b *testing.B) {
-	for _, s := range []shape{small, large} {
+	for _, s := range []shape{small, {*regions, max(*regions*3/10_000, small.stores), 10_000}} {
 		b.Run(strconv.Itoa(s.regions), func(b *testing.B) {
 			for _, c := range start(b, s).calls() {
 				b.Run(c.name, func(b *testing.B) {
