@@ -2,6 +2,7 @@
 
 **What ships:** `sdk/internal/transport/poll`, which reads a process's framed sockets and runs its clients' timers from one goroutine, in sweeps 0.5 ms apart.
 It took the replicas from 7.5 cores to 6.5 at the rated load. **The target of 5 is missed**, as are 18 cores in all (20.2) and a p99 of 8 ms (11).
+Rests have since come to [follow the load](lookup-waits.md).
 
 Waits are in ms, as the median and the worst window's p99. Unless stated, runs are `rated` for 10 s on a virtual machine of 32 AMD EPYC cores that did nothing
 else, but whose host was shared. That host's other work moved results more than most changes did, so only alternate runs are compared.

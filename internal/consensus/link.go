@@ -79,10 +79,11 @@ func (l *link) flush() {
 		return
 	}
 	defer c.writing.Unlock()
-	l.write(c)
+	l.write(c, func() error { return nil })
 }
 
-func (l *link) write(c *linkConn) {
+// write calls awaitRoom before each write.
+func (l *link) write(c *linkConn, awaitRoom func() error) {
 	l.mu.Lock()
 	if l.conn == c {
 		c.batch, l.queue, l.bytes = l.queue, c.batch, 0
@@ -92,7 +93,9 @@ func (l *link) write(c *linkConn) {
 	for i := 0; i < len(c.batch) && err == nil; i++ {
 		c.buffer, err = appendMessage(c.buffer, c.batch[i])
 		if err == nil && (len(c.buffer) >= writeBytes || i+1 == len(c.batch)) {
-			_, err = c.Write(c.buffer)
+			if err = awaitRoom(); err == nil {
+				_, err = c.Write(c.buffer)
+			}
 			c.buffer = wire.Recycle(c.buffer)
 		}
 	}
@@ -113,8 +116,10 @@ func (l *link) setConnected(conn *linkConn, takesProbes bool) {
 func (l *link) stream(ctx context.Context, peer *peerConn, takesProbes bool, awaitPing func(*peerConn) error) error {
 	ctx, fail := context.WithCancelCause(ctx)
 	c := &linkConn{peerConn: peer, socket: poll.SocketOf(peer.conn), fail: fail}
+	awaitRoom := ctx.Err
 	if c.socket != nil {
 		c.socket.NeverWait()
+		awaitRoom = func() error { return c.socket.Drained(ctx) }
 	}
 	// Only pings come back. Without them a connection across a partition would
 	// sit out TCP's backoff long after the network had healed.
@@ -137,10 +142,8 @@ func (l *link) stream(ctx context.Context, peer *peerConn, takesProbes bool, awa
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
-		if c.socket == nil || c.socket.Drained(ctx) == nil {
-			c.writing.Lock()
-			l.write(c)
-			c.writing.Unlock()
-		}
+		c.writing.Lock()
+		l.write(c, awaitRoom)
+		c.writing.Unlock()
 	}
 }

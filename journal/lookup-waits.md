@@ -1,0 +1,39 @@
+# What a lookup or a timestamp waits for
+
+## The problem
+
+A lone lookup took 0.3 ms. Beside 25,000 heartbeats and 10,000 timestamps a second, each of 10,000 lookups took 2.4, and PD's 0.6. Nothing was busy: the rest was pacing that had been made for the rated load.
+
+Each wait was found by taking it out. Runs are on a quiet virtual machine of 32 AMD EPYC cores, 8 for each replica and the driver, with 600 stores and 300,000 regions.
+Waits are medians in ms, and each cell has three runs in turn.
+
+| Build | Lookup, mixed | Timestamp, mixed | Lone timestamp | Thousand a second, 200 clients | Million, 12 clients of 256 callers |
+|---|---|---|---|---|---|
+| c2947a21 | 2.63, 2.33, 2.43 | 3.37, 2.94, 3.13 | 0.89, 0.82, 0.85 | 66, 75, 69 | 0.71, 0.81, 0.77 |
+| No pause between barriers, direct writes, and [windows and shared requests](timestamps.md) | 1.22, 1.38, 1.29 | 1.23, 1.36, 1.29 | 0.34, 0.37, 0.39 | 105, 97, 95 | 2.3, 2.1, 2.1 |
+| And loops rest in proportion to their load | 0.83, 0.84, 0.85 | 0.74, 0.72, 0.76 | 0.37, 0.35, 0.39 | 166, 172, 152 | 3.6, 3.5, 2.7 |
+| That, without direct writes | 0.93, 0.90, 0.90 | 0.83, 0.81, 0.81 | 0.41, 0.40, 0.43 | 156, 157, 158 | 2.9, 2.9, 3.1 |
+| That, with loops that never rest | 0.74, 0.77, 0.77 | 0.65, 0.68, 0.68 | 0.35, 0.36, 0.36 | 170, 175, 170 | 3.2, 3.1, 3.3 |
+| That, with a goroutine for each 24 sockets of a sweep. Not kept | 0.82, 0.84, 0.83 | 0.73, 0.74, 0.75 | 0.36, 0.36, 0.39 | 168, 180, 168 | 3.0, 3.2, 2.8 |
+
+| A lookup's 2.4 ms | | Now |
+|---|---|---|
+| The pause of 1 ms between barriers, which Go's timers round up, and the client's wait for its last answer | 1.05 | A batch begins at the end of a sweep, or with the last one's answer. No goroutine or timer is involved |
+| Two loops' rests | 0.55 | A loop rests by its load. Requests for timestamps count for none, since their senders wait |
+| Waking a goroutine to write each Raft message | 0.07 | Whoever made a short one writes it directly, and never waits |
+| Four hops, each of which wakes a thread, as for a lone call | 0.35 | |
+| The barrier under way, the follower's applying, the budget's round and the driver's own lateness. Not timed apart | 0.4 | |
+
+## What it costs at the rated load
+
+Runs of `rated` for 8 s. Waits are the median and p99.
+
+| Build | Heartbeats | Lookups | Replicas' cores | Store hosts; load workers |
+|---|---|---|---|---|
+| c2947a21 | 6.4/13.6, 6.1/11.5, 6.3/12.2 | 3.4/8.6 | 6.1, 6.0, 6.1 | 5.7; 3.9 |
+| No pause between barriers, and the old rests | 6.2/11.7 | 2.3/7.3 | 6.5 | 5.6; 3.9 |
+| Rests in proportion to the load, up to 100,000 a second | 5.8/10.9, 5.8/10.5, 5.9/10.6 | 1.5/5.8 | 7.4, 7.2, 7.3 | 6.8; 4.6 |
+| By its square, up to 30,000, with the goroutines | 6.1/10.6 | 2.0/6.5 | 6.9 | 5.9; 4.3 |
+
+**Wrong guess:** that a barrier with a third of the wake-ups could run at every sweep for nothing. So the readers' loop now keeps sweeps 1 ms apart from 20,000 requests a second,
+and the main one 0.5 ms from 40,000. Below that, a rest falls with the square of the load.
