@@ -48,7 +48,7 @@ func TestFeedCommands(t *testing.T) {
 	}
 
 	fails("no feed server is running", "lag")
-	fails("no feed server is running", "watch", "--timeout=50ms")
+	fails("no feed server is running", "watch", "--timeout=4s")
 	fails("--advertise", "feed", "--data", t.TempDir(), "--listen=0.0.0.0:0", "--insecure")
 	var serving sync.WaitGroup
 	dir := t.TempDir()

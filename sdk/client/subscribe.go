@@ -90,6 +90,7 @@ func (c *Client) Subscribe(ctx context.Context, options SubscribeOptions) (*Subs
 	if options.Name == "" && (options.Peek || options.ManualCheckpoint) {
 		return nil, refusal.Invalid.Because("Peek and ManualCheckpoint are for a named subscription, and Name is empty")
 	}
+	giveUp := time.Now().Add(c.config.Timeout)
 	options.Range = options.Range.Clone()
 	s := &Subscription{client: c, options: options, news: wake.NewSignal()}
 	s.timer = time.AfterFunc(0, s.news.Raise)
@@ -109,7 +110,7 @@ func (c *Client) Subscribe(ctx context.Context, options SubscribeOptions) (*Subs
 		s.options.After, err = c.anonymousTimestamp(ctx)
 	}
 	if err == nil {
-		err = s.connect()
+		err = s.connect(giveUp)
 	}
 	if err != nil {
 		err = s.explain(err)

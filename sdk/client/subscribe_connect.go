@@ -106,11 +106,10 @@ func (f *feedServers) listingError() error {
 }
 
 // connect returns once every key has a server that has accepted it.
-func (s *Subscription) connect() error {
-	giveUp := time.Now().Add(s.client.config.Timeout)
-	// The feed servers get the whole timeout, or a slow listing would have them dialled only to be hung up on.
-	if s.awaitListing(); s.client.feedServers.listingError() == nil {
-		giveUp = time.Now().Add(s.client.config.Timeout)
+func (s *Subscription) connect(giveUp time.Time) error {
+	// A listing that began with the call runs out with it, and has the better account of why.
+	if !s.awaitListing(time.Until(giveUp) + listingPatience) {
+		return refusal.Unavailable.Because("no replica has listed the feed servers in time")
 	}
 	s.feed = merge.New(merge.Config{
 		Keys: s.options.Range, After: s.options.After, Contents: s.options.Contents, ResolvedEvery: s.options.ResolvedEvery,
@@ -128,19 +127,21 @@ func (s *Subscription) connect() error {
 	return context.Cause(s.ctx)
 }
 
-func (s *Subscription) awaitListing() {
-	var impatient <-chan time.Time
+// awaitListing reports false if the client's first listing is still under way after patience.
+func (s *Subscription) awaitListing(patience time.Duration) bool {
 	listed, known := s.client.listFeedServers(true)
 	if listed == nil {
-		return
+		return true
 	} else if known {
-		impatient = time.After(listingPatience)
+		patience = listingPatience
 	}
 	select {
+	case <-time.After(patience):
+		return known
 	case <-listed:
-	case <-impatient:
 	case <-s.ctx.Done():
 	}
+	return true
 }
 
 // await returns when the feed may have something to do.

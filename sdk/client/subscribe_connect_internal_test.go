@@ -4,6 +4,7 @@ import (
 	"io"
 	"net"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -52,5 +53,19 @@ func TestFeedServersAreListedOnTheFirstConnectionUnlessTheReplicaIsOlder(t *test
 		list, err := c.readFeedServers()
 		require.NoError(t, err)
 		require.True(t, proto.Equal(listOf(by), list), list)
+	}
+}
+
+func TestASlowListingComesOutOfSubscribesTimeout(t *testing.T) {
+	const timeout = 10 * time.Second
+	for _, listing := range []time.Duration{timeout * 9 / 10, 2 * timeout} {
+		synctest.Test(t, func(t *testing.T) {
+			c, began := &Client{config: Config{Timeout: timeout}, life: t.Context(), pool: new(pool)}, time.Now()
+			c.feedServers.listing = make(chan struct{})
+			time.AfterFunc(listing, func() { close(c.feedServers.listing) })
+			_, err := c.Subscribe(t.Context(), SubscribeOptions{After: 1})
+			require.ErrorIs(t, err, ErrUnavailable)
+			require.InDelta(t, timeout, time.Since(began), float64(timeout/20))
+		})
 	}
 }
