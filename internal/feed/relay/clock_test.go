@@ -11,11 +11,23 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/server/internal/feed/beat"
 	"quarry.example/quarry/server/internal/feed/timeouts"
 )
 
 // pipedWorld is newWorld for a simulated clock, which stands still while a socket is read.
 func pipedWorld(t *testing.T, servers int) *world {
+	w := pausedWorld(t, servers)
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	for _, s := range w.servers {
+		running.Go(func() { s.Clock.Run(t.Context()) })
+	}
+	return w
+}
+
+// pausedWorld's servers count no time unless their clocks are ticked.
+func pausedWorld(t *testing.T, servers int) *world {
 	w := &world{T: t}
 	for i := range servers {
 		s := &server{world: w, ended: make(chan error, testStores)}
@@ -73,4 +85,23 @@ func TestABacklogOfItsOwnMakesAServerTryNoOtherRelay(t *testing.T) {
 		w.expect(w.servers...)
 		require.Equal(t, before, w.dials.Load())
 	})
+}
+
+func TestALinkIsPassedOverForItsStallsButNotForTheReadersOwnPauses(t *testing.T) {
+	t.Parallel()
+	for _, paused := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			w := pausedWorld(t, 2)
+			here, relay := w.servers[0], w.servers[1]
+			// The relay is heard for 300 ms, and then not for as long.
+			for beats := range 400 {
+				silent := beats/20%2 == 1
+				if relay.frozen.Store(silent); !silent || !paused {
+					here.Clock.Tick()
+				}
+				time.Sleep(beat.Every)
+			}
+			require.Equal(t, !paused, here.PassesOver(relay.config.Address))
+		})
+	}
 }

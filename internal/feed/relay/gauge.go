@@ -22,7 +22,7 @@ func echoFrame(overflowed bool) []byte {
 }
 
 // gauge tells whether a link is slow: whether its reader has waited as long as it would for a silent relay, and
-// had no prompt echo, or whether it keeps stalling. The link may be long, narrow or lossy, or the relay starved. A backlog of the reader's own is no
+// had no prompt echo, or whether it keeps stalling. The link may be long, narrow or lossy, or the relay starved. A backlog or pause of the reader's own is no
 // wait. A link stays slow for detourTime, since a narrow one looks well as soon as it carries nothing.
 type gauge struct {
 	timeouts timeouts.Set
@@ -36,7 +36,7 @@ type gauge struct {
 
 // wait takes in a read, and says whether to send a probe.
 func (g *gauge) wait(began, now time.Duration) (probe, slow bool) {
-	// A longer wait is the relay's silence, or a pause of this process.
+	// A longer wait is the relay's silence.
 	wait := min(now-began, g.timeouts.Hedge)
 	if wait > pingEvery+g.timeouts.Prompt/2 && wait < g.timeouts.Hedge {
 		g.stalled += wait

@@ -116,14 +116,14 @@ func (l *link) run(ctx context.Context, m *Mesh, conn net.Conn) error {
 	var began time.Duration
 	waiting := func(begins bool) {
 		if begins {
-			began = m.clock()
+			began = m.Clock.Now()
 			watchdog.Reset(m.config.Timeouts.Hedge)
 			return
 		}
 		if watchdog.Stop(); l.quiet.Load() {
 			m.mark(&l.quiet, false)
 		}
-		probe, slow := delay.wait(began, m.clock())
+		probe, slow := delay.wait(began, m.Clock.Now())
 		if probe {
 			l.out.put(probeFrame)
 		}
@@ -135,8 +135,8 @@ func (l *link) run(ctx context.Context, m *Mesh, conn net.Conn) error {
 		if frame.Op != opPing {
 			return l.receive(frame)
 		}
-		if m.hear(m.clock()); len(frame.Body) > 0 {
-			delay.echo(frame.Body[0] == echoOverflowed, m.clock())
+		if m.hear(m.Clock.Now()); len(frame.Body) > 0 {
+			delay.echo(frame.Body[0] == echoOverflowed, m.Clock.Now())
 		}
 		up()
 		return nil

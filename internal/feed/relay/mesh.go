@@ -22,6 +22,7 @@ import (
 	"quarry.example/quarry/internal/feed/storewire"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/feed/beat"
 	"quarry.example/quarry/server/internal/feed/timeouts"
 )
 
@@ -53,8 +54,10 @@ type Config struct {
 type Mesh struct {
 	quarryv1.UnimplementedFeedRelayServiceServer
 
+	// Clock is what peers and stores are judged by. Run keeps it going.
+	Clock beat.Clock
+
 	config  Config
-	began   time.Time
 	hub     hub
 	servers chan []string
 	members atomic.Pointer[members]
@@ -99,7 +102,7 @@ func (m *members) ranked(store uint64) []*link {
 // New returns a mesh that has yet to Run.
 func New(config Config) *Mesh {
 	config.Timeouts = cmp.Or(config.Timeouts, timeouts.Default)
-	m := &Mesh{config: config, began: time.Now(), servers: make(chan []string, 1), paths: map[uint64]*path{}}
+	m := &Mesh{config: config, servers: make(chan []string, 1), paths: map[uint64]*path{}}
 	m.hub = hub{stores: config.Stores, timeouts: config.Timeouts, sources: map[uint64]*source{}}
 	m.members.Store(&members{changed: make(chan struct{})})
 	return m
@@ -110,8 +113,6 @@ func (m *Mesh) hear(now time.Duration) {
 		m.heard.Store(int64(now))
 	}
 }
-
-func (m *Mesh) clock() time.Duration { return time.Since(m.began) }
 
 // SetServers says which feed servers there are. Those whose leases have lapsed are the last to be relays:
 // they may be cut off from the replicas, and go on following a store's last process. Calls must not overlap.
@@ -133,6 +134,7 @@ func (m *Mesh) SetServers(addresses []string, lapsed ...string) {
 func (m *Mesh) Run(ctx context.Context) {
 	var running sync.WaitGroup
 	defer running.Wait()
+	running.Go(func() { m.Clock.Run(ctx) })
 	running.Go(func() { m.connect(ctx, m.config.Address) })
 	stops := map[string]context.CancelFunc{}
 	for {
@@ -230,5 +232,5 @@ func (m *Mesh) PassesOver(address string) bool {
 // heard for d.
 func (m *Mesh) Isolated(d time.Duration) bool {
 	heard := m.heard.Load()
-	return heard != 0 && m.clock()-time.Duration(heard) > d
+	return heard != 0 && m.Clock.Now()-time.Duration(heard) > d
 }

@@ -67,7 +67,7 @@ type server struct {
 	ended   chan error
 }
 
-// newWorld's servers hedge as usual, but neither give up nor pass over a link for its silences, which a stall of the machine causes too.
+// newWorld's servers hedge as usual, but give up no link for its silence, which a stall of the machine causes too.
 func newWorld(t *testing.T, servers int) *world {
 	w := &world{T: t}
 	var addresses []string
@@ -94,7 +94,7 @@ func (w *world) serve(cluster uint64) *server {
 	require.NoError(w, err)
 	s := &server{world: w, ended: make(chan error, testStores)}
 	patient := timeouts.Default
-	patient.Failure, patient.Prompt = patience, patience
+	patient.Failure = patience
 	s.Mesh = New(Config{
 		Stores: direct{s}, Address: listening.Address(), ClusterID: func() uint64 { return cluster }, Timeouts: patient, Logger: slog.New(slog.DiscardHandler),
 	})

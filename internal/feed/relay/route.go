@@ -69,7 +69,7 @@ type failure struct {
 func (m *Mesh) Follow(ctx context.Context, store uint64, from storewire.Cursor, deliver func(*storewire.Batch) error) error {
 	r := &route{mesh: m, store: store, news: wake.NewSignal(), attempts: map[*link]*attempt{}, deliver: deliver}
 	r.at.Store(&from)
-	m.heard.CompareAndSwap(0, int64(m.clock()))
+	m.heard.CompareAndSwap(0, max(int64(m.Clock.Now()), 1))
 	defer r.close()
 	for {
 		members := m.members.Load()
@@ -257,7 +257,7 @@ func (a *attempt) deliver(batch *storewire.Batch) {
 	if r.isPast(batch) {
 		return
 	}
-	r.mesh.hear(r.mesh.clock())
+	r.mesh.hear(r.mesh.Clock.Now())
 	w := a.warning.Load()
 	if wasHeard := a.heard.Swap(true); w.isOfSilence() && a.warning.CompareAndSwap(w, nil) || !wasHeard || r.current.Load() != a {
 		r.news.Raise()

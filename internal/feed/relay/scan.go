@@ -68,7 +68,7 @@ func (m *Mesh) scanOn(ctx context.Context, p *path, store uint64, request []byte
 	if err := p.via.awaitFilter(ctx); err != nil {
 		return nil, err
 	}
-	mayDetour := p.via.scans != nil && m.clock() >= time.Duration(m.detourUntil.Load())
+	mayDetour := p.via.scans != nil && m.Clock.Now() >= time.Duration(m.detourUntil.Load())
 	if mayDetour {
 		if answer, err := m.config.Stores.TryScan(ctx, store, request, receive); err == nil {
 			return answer, nil
@@ -77,7 +77,7 @@ func (m *Mesh) scanOn(ctx context.Context, p *path, store uint64, request []byte
 	answer, err := m.scanThrough(ctx, p.via, store, request, receive)
 	if err == nil {
 		if mayDetour {
-			m.detourUntil.Store(int64(m.clock() + detourTime))
+			m.detourUntil.Store(int64(m.Clock.Now() + detourTime))
 		}
 		return answer, nil
 	}

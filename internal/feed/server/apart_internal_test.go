@@ -26,6 +26,13 @@ func (*stillCapture) Holders(region.Range, int) []frontier.Holder {
 	return []frontier.Holder{{Cause: frontier.OpenWrite}}
 }
 
+// losePeers cuts the server off, and has it count time as one that is running.
+func (b *bench) losePeers() {
+	b.source.noPeers.Store(noPeerChecks)
+	b.serving.Go(func() { b.mesh.Clock.Run(b.ctx) })
+	b.serving.Go(func() { b.source.advance(b.ctx) })
+}
+
 func readSlowlyWhileApart(t *testing.T, cutoff region.Timestamp) {
 	onBench(t, func(t *testing.T, b *bench) {
 		b.store(4, 1, 10)
@@ -35,7 +42,7 @@ func readSlowlyWhileApart(t *testing.T, cutoff region.Timestamp) {
 		}
 		others := &quarryv1.ListFeedServersResponse{Servers: []*quarryv1.FeedServer{{Address: "other", Leased: true}}}
 		b.source.view.Store(&view{now: logBase, cutoff: cutoff, directory: others})
-		b.source.noPeers.Store(noPeerChecks)
+		b.losePeers()
 		require.True(t, b.source.cutOff())
 		l := b.subscribe(&quarryv1.SubscribeRequest{After: 1}, 0)
 		time.Sleep(2 * timeouts.Default.Stranded)
@@ -49,7 +56,7 @@ func TestProgressStaysForASubscriberThatIsAboutToBeSentAway(t *testing.T) {
 	onBench(t, func(t *testing.T, b *bench) {
 		others := &quarryv1.ListFeedServersResponse{Servers: []*quarryv1.FeedServer{{Address: "other", Leased: true}}}
 		b.source.view.Store(&view{now: 3 * logBase, cutoff: 2 * logBase, directory: others})
-		b.source.noPeers.Store(noPeerChecks)
+		b.losePeers()
 		b.subscribe(&quarryv1.SubscribeRequest{After: logBase}, 0)
 		time.Sleep(timeouts.Default.Stranded * 3 / 4)
 		require.EqualValues(t, logBase, b.lease.progress(&measurement{now: 3 * logBase}).GetCaptured())
@@ -73,7 +80,7 @@ func TestAServerThatReachesNoOtherCapturesANewSubscribersKeysBeforeItSendsThatAw
 		s.detach([]region.Range{{}})
 		s.view.Store(&view{now: logBase, cutoff: logBase - 1, directory: list})
 		s.servers.Update(list)
-		s.noPeers.Store(noPeerChecks)
+		b.losePeers()
 		l := b.subscribe(&quarryv1.SubscribeRequest{After: 1}, 0)
 		time.Sleep(3 * timeouts.Default.Stranded)
 		l.requireCaughtUp(t, len(b.stored))

@@ -165,8 +165,7 @@ func TestThousandsRewindOverGRPCAndStall(t *testing.T) {
 }
 
 func TestTwentyThousandSubscriptionsShareAConnection(t *testing.T) {
-	// Under the race detector its work alone takes over half a minute of a core.
-	w := newWorldLasting(t, 5*patience)
+	w := newWorld(t)
 	s := w.serve(changelog.Limits{})
 	before := liveBytes()
 	unread := w.follow(client.SubscribeOptions{})

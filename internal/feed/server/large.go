@@ -82,7 +82,7 @@ func (sub *subscriber) nextPart(room []byte, now time.Time) []byte {
 	if len(part) == 0 {
 		return nil
 	}
-	if l.sent, sub.movedAt = l.sent+len(part), now; l.pin != nil {
+	if l.sent, sub.moved = l.sent+len(part), true; l.pin != nil {
 		l.pin.touch()
 	}
 	if sub.keepPage(now, float64(l.sent)/float64(l.length)); l.left() > 0 {

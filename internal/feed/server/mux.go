@@ -193,7 +193,7 @@ func (m *mux) handle(r request) {
 	case sub != nil && r.credit > 0:
 		if sub.credit += r.credit; sub.credit <= r.credit {
 			if sub.direct != nil {
-				sub.direct.movedAt = time.Now()
+				sub.direct.moved = true
 			}
 			m.enqueue(sub)
 		}
@@ -263,7 +263,7 @@ func (m *mux) round() {
 		m.catchUp()
 	}
 	due := m.dueSubscriptions()
-	defer m.dismissStranded(due, now)
+	defer m.dismissStranded(due)
 	// A sweep searches the blocks as a read does, so one subscription alone would only search them twice.
 	if len(due) == 1 {
 		m.step(due[0], now)
@@ -284,9 +284,9 @@ func (m *mux) round() {
 }
 
 // dismissStranded ends a round.
-func (m *mux) dismissStranded(due []*subscription, now time.Time) {
+func (m *mux) dismissStranded(due []*subscription) {
 	for _, sub := range due {
-		if !sub.closed && sub.direct != nil && sub.direct.stranded(now) {
+		if !sub.closed && sub.direct != nil && sub.direct.stranded() {
 			m.remove(sub)
 			m.refuse(sub.id, errStranded)
 		}

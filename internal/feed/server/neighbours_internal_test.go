@@ -157,7 +157,7 @@ func TestAServerGivesWayOnlyForTimeInWhichItRan(t *testing.T) {
 		time.Sleep(time.Minute)
 		require.True(t, b.source.healthy())
 
-		b.serving.Go(func() { b.source.watch(b.ctx) })
+		b.serving.Go(func() { b.mesh.Clock.Run(b.ctx) })
 		time.Sleep(700 * time.Millisecond)
 		require.True(t, b.source.healthy())
 		time.Sleep(60 * time.Millisecond)

@@ -183,7 +183,7 @@ func (l *localStream) Read() (feedwire.Message, bool) {
 	if err == nil && !p.joining {
 		more = l.readPart(&m, p.room, p.now) || more
 	}
-	if l.drained = !more; err == nil && l.drained && l.stranded(p.now) {
+	if l.drained = !more; err == nil && l.drained && l.stranded() {
 		err = errStranded
 	}
 	if err != nil {

@@ -26,6 +26,7 @@ import (
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/feed/changelog"
 	"quarry.example/quarry/server/internal/feed/server"
+	"quarry.example/quarry/server/internal/feed/timeouts"
 )
 
 // anywhere is a follower that reads over gRPC, from whichever server it is told to.
@@ -256,7 +257,7 @@ func TestAServerThatReachesNoOtherSendsAwayThoseWhoseStoreItLacks(t *testing.T) 
 	nowhere, err := new(net.ListenConfig).Listen(f.ctx, "tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer nowhere.Close()
-	alone := f.serveWith(server.Config{Cluster: friendless{cutOff{f.client, f.stores[1].id, nowhere.Addr().String()}}})
+	alone := f.serveWith(server.Config{Cluster: friendless{cutOff{f.client, f.stores[1].id, nowhere.Addr().String()}}, Timeouts: stranding(timeouts.Default.Stranded)})
 	served, stranded := f.anywhere(left, f.start), f.anywhere(right, f.start)
 	require.ErrorContains(t, stranded.readAt(alone, func() bool { return false }), "cut off")
 	served.expectAt(alone, f.stores[0].put(0, 10))

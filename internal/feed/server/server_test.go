@@ -177,8 +177,8 @@ func TestSubscribersShareReadsOfHistory(t *testing.T) {
 	s.awaitResolved(last)
 	w.historyGate.Lock()
 	var followers []*follower
-	for range 50 {
-		followers = append(followers, w.follow(client.SubscribeOptions{After: region.TimestampAt(time.Now().Add(-time.Minute))}))
+	for i := range time.Duration(50) {
+		followers = append(followers, w.follow(client.SubscribeOptions{After: later(w.start, i*20*time.Millisecond-time.Minute)}))
 	}
 	w.historyGate.Unlock()
 	for _, f := range followers {

@@ -2,6 +2,7 @@ package server_test
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
 
@@ -63,7 +64,14 @@ func TestASuccessorResumesEachRangeFromItsOwnPoint(t *testing.T) {
 	commit := f.stores[0].open(7, 1)
 	opened := f.timestamp()
 	f.stores[0].put(100, 2000)
-	f.awaitSaved(later(f.stores[1].put(6000, 2000), 3*time.Second))
+	last := f.stores[1].put(6000, 2000)
+	f.awaitSaved(later(last, 3*time.Second))
+	// After a stall of the machine, the other keys may have been saved as lagging too.
+	f.await("saving the other keys", func() bool {
+		return !slices.ContainsFunc(f.shards()[0].GetProgress().GetLagging(), func(r *quarryv1.LaggingRange) bool {
+			return r.GetCaptured() < uint64(last) && wire.RangeFromProto(r.GetRange()).Overlaps(keys(100, 8000))
+		})
+	})
 	require.Less(t, f.shards()[0].GetProgress().GetCaptured(), uint64(opened))
 
 	first.stop()
@@ -111,12 +119,12 @@ func TestAStuckServerGivesWay(t *testing.T) {
 func TestRetentionWaitsForAStoreThatIsDown(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t)
-	require.NoError(t, f.client.SetRetention(f.ctx, time.Second))
 	first := f.serve()
 	f.awaitSaved(f.start)
 	after := f.timestamp()
 	all, healthy := f.follow(client.SubscribeOptions{After: after}), f.follow(client.SubscribeOptions{Range: left, After: after})
 	all.expect(f.stores[1].put(6000, 10))
+	require.NoError(t, f.client.SetRetention(f.ctx, time.Second))
 
 	// The store saves a change and dies before it can send it. Then the feed server dies too.
 	f.stores[1].disconnect()
@@ -136,11 +144,11 @@ func TestRetentionWaitsForAStoreThatIsDown(t *testing.T) {
 func TestRetentionWaitsForAnOpenTransaction(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t)
-	require.NoError(t, f.client.SetRetention(f.ctx, time.Second))
 	first := f.serve()
 	f.awaitSaved(f.start)
 	all := f.follow(client.SubscribeOptions{After: f.timestamp()})
 	commit := f.stores[0].open(7, 1)
+	require.NoError(t, f.client.SetRetention(f.ctx, time.Second))
 	f.awaitSaved(later(f.stores[1].put(6000, 10), 5*time.Second))
 	f.serve()
 	first.stop()
@@ -150,12 +158,12 @@ func TestRetentionWaitsForAnOpenTransaction(t *testing.T) {
 func TestPastTheCapOnlyTheRangeThatWasWaitedForExpires(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t)
-	require.NoError(t, f.client.SetRetentionLimits(f.ctx, time.Second, 4*time.Second))
 	s := f.serve()
 	f.awaitSaved(f.start)
 	after := f.timestamp()
 	lost, healthy := f.follow(client.SubscribeOptions{Range: right, After: after}), f.follow(client.SubscribeOptions{Range: left, After: after})
 	lost.expect(f.stores[1].put(6000, 10))
+	require.NoError(t, f.client.SetRetentionLimits(f.ctx, time.Second, 4*time.Second))
 	f.stores[1].disconnect()
 	unsent := f.record(key(6000), f.timestamp()).Timestamp
 	f.stores[0].put(0, 10)
@@ -184,9 +192,9 @@ func TestShardsFollowWritesAndBothServersHaveSubscribers(t *testing.T) {
 		for _, follower := range followers {
 			follower.expect(last)
 		}
-		boundary := f.shards()[1].GetRange().GetStart()
+		shards := f.shards()
 		first, second := servers[0].status().GetSubscribers(), servers[1].status().GetSubscribers()
-		return keys(100, 300).Contains(boundary) && min(first, second) > 0 && int(first+second) == len(followers)
+		return len(shards) == 2 && keys(100, 300).Contains(shards[1].GetRange().GetStart()) && min(first, second) > 0 && int(first+second) == len(followers)
 	})
 }
 

@@ -16,7 +16,6 @@ import (
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/feed/relay"
 	"quarry.example/quarry/server/internal/feed/server"
-	"quarry.example/quarry/server/internal/feed/timeouts"
 )
 
 // trickle carries 20 bytes a second while slow is set, which is less than a relay's pings.
@@ -64,10 +63,7 @@ func (w *world) serveBehindALink(sparesRelays bool) *linkedServer {
 			}()
 		}
 	}()
-	limits := timeouts.Default
-	// At this Prompt no stall of the machine marks a link. One more slow link would make them most, and then none is passed over.
-	limits.Stuck, limits.Prompt = patience, 2*limits.Hedge
-	s.feedServer = w.serveWith(server.Config{Timeouts: limits, Cluster: stoppedClock{w.client, w}, Stores: w, Listen: behind, Advertise: listener.Addr().String()})
+	s.feedServer = w.serveWith(server.Config{Cluster: stoppedClock{w.client, w}, Stores: w, Listen: behind, Advertise: listener.Addr().String()})
 	s.capture = w.newest
 	return s
 }

@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -35,8 +34,7 @@ type source struct {
 	mesh    *relay.Mesh
 	// servers says who captures what, for proxies.
 	servers merge.Directory
-	// stuckBeats is the timeout Stuck, in beats.
-	stuckBeats int64
+	stuck   time.Duration
 
 	view              atomic.Pointer[view]
 	sightings         sightings
@@ -45,8 +43,8 @@ type source struct {
 	writes writeSample
 	// resolved is of all the keys captured.
 	resolved atomic.Uint64
-	// idle and deaf count the beats watched since the last seal or change, and since the last word.
-	idle, deaf atomic.Int64
+	// workedAt is the mesh's clock at the last seal or change.
+	workedAt atomic.Int64
 	// noReplicas and noPeers count the checks in a row that found those out of reach.
 	noReplicas, noPeers atomic.Int64
 	checkedView         *view
@@ -78,10 +76,9 @@ func (v *view) ago(d time.Duration) region.Timestamp {
 
 func newSource(config Config, log *changelog.Log, mesh *relay.Mesh) *source {
 	s := &source{
-		address: config.Advertise, log: log, mesh: mesh,
+		address: config.Advertise, log: log, mesh: mesh, stuck: config.Timeouts.Stuck,
 		duties: keymap.New(uncaptured, nil), spans: btree.NewBTreeGOptions((*span).before, btree.Options{NoLocks: true}),
 	}
-	s.stuckBeats = int64(config.Timeouts.Stuck / beat.Every)
 	s.setDuty(region.Range{}, uncaptured)
 	s.view.Store(new(view))
 	s.capture = config.Stores.NewCapture(frontier.Output{Changes: s.append, Expired: s.skip})
@@ -92,7 +89,7 @@ func (s *source) append(encoded []byte) {
 	count := s.log.AppendEncoded(encoded)
 	s.changes.Add(uint64(count))
 	s.writes.add(encoded, count)
-	s.idle.Store(0)
+	s.workedAt.Store(int64(s.mesh.Clock.Now()))
 }
 
 // skip gives up on changes that a store has discarded. Only subscribers that need them are refused.
@@ -106,26 +103,14 @@ func (s *source) advance(ctx context.Context) {
 	for wake.Sleep(ctx, beat.Until(time.Now(), beat.Seal, beat.Every)) {
 		s.resolved.Store(uint64(s.capture.Advance()))
 		s.log.Seal()
-		s.idle.Store(0)
+		s.workedAt.Store(int64(s.mesh.Clock.Now()))
 	}
 }
 
 // healthy is false while this server cannot serve and another may: its capture is stuck, or it hears
 // neither stores nor peers. It then stops renewing its lease, and subscribers should be sent away.
 func (s *source) healthy() bool {
-	return max(s.idle.Load(), s.deaf.Load()) < s.stuckBeats || !s.hasPeers()
-}
-
-// watch counts beats until ctx ends. It queues for a core before each, as the work that it watches must,
-// and so misses those that a busy process has no time for.
-func (s *source) watch(ctx context.Context) {
-	for last := time.Now(); wake.Sleep(ctx, beat.Until(last, beat.Seal, beat.Every)); last = time.Now() {
-		runtime.Gosched()
-		s.idle.Add(1)
-		if s.deaf.Add(1); !s.mesh.Isolated(time.Since(last)) {
-			s.deaf.Store(0)
-		}
-	}
+	return s.mesh.Clock.Now()-time.Duration(s.workedAt.Load()) < s.stuck && !s.mesh.Isolated(s.stuck) || !s.hasPeers()
 }
 
 func (s *source) hasPeers() bool {

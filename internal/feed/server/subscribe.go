@@ -45,8 +45,9 @@ type subscriber struct {
 	// told is the last resolved timestamp sent, or what the subscriber knew already.
 	told   region.Timestamp
 	toldAt time.Time
-	// movedAt is when the floor last rose, any of the past was sent, or credit came back.
-	movedAt time.Time
+	// moved says that the floor has risen, any of the past been sent, or credit come back, since the mesh's clock showed movedAt.
+	moved   bool
+	movedAt time.Duration
 	// sentThrough is the floor as of the last message, told or not.
 	sentThrough atomic.Uint64
 }
@@ -147,7 +148,7 @@ func (s *Server) newSubscriber(request *quarryv1.SubscribeRequest, sender *sende
 	after := region.Timestamp(request.GetAfter())
 	sub := &subscriber{
 		session: s.newSession(sp, after, wake),
-		label:   request.GetLabel(), sender: sender, release: release, proxied: request.GetPeer(), movedAt: time.Now(),
+		label:   request.GetLabel(), sender: sender, release: release, proxied: request.GetPeer(), moved: true,
 		resolvedEvery: time.Duration(request.GetResolvedEveryMillis()) * time.Millisecond,
 	}
 	if request.GetContents() {
@@ -242,7 +243,7 @@ func (s *subscriber) resolve(now time.Time) region.Timestamp {
 		return 0
 	}
 	if s.sentThrough.Swap(uint64(s.floor)) != uint64(s.floor) {
-		s.movedAt = now
+		s.moved = true
 	}
 	if s.resolvedEvery > 0 && now.Sub(s.toldAt) < s.resolvedEvery {
 		return 0
@@ -259,16 +260,23 @@ func (s *subscriber) produce(out *changelog.Batch) (more bool, err error) {
 	}
 	if more, err = s.next(out); out.Size() > 0 {
 		if s.server.sentBytes.Add(uint64(out.Size())); s.query != nil {
-			s.movedAt = time.Now()
+			s.moved = true
 		}
 	}
 	return more, err
 }
 
 // stranded says that the subscriber should go elsewhere.
-func (s *subscriber) stranded(now time.Time) bool {
+func (s *subscriber) stranded() bool {
 	source := s.server.source
-	if !source.cutOff() || now.Sub(s.movedAt) <= s.server.config.Timeouts.Stranded {
+	if !source.cutOff() {
+		return false
+	}
+	now := source.mesh.Clock.Now()
+	if s.moved {
+		s.moved, s.movedAt = false, now
+	}
+	if now-s.movedAt <= s.server.config.Timeouts.Stranded {
 		return false
 	}
 	if source.noReplicas.Load() >= noReplicaChecks {

@@ -63,7 +63,8 @@ func TestAServerCutOffFromTheReplicasSendsAwayOnlyThoseItCannotServe(t *testing.
 	f.serve()
 	f.awaitShards(1)
 	severed := new(atomic.Bool)
-	cutOff := f.serveWith(server.Config{Cluster: severable{f.client, severed}})
+	// The live feed stands still whenever its store's ticks do.
+	cutOff := f.serveWith(server.Config{Cluster: severable{f.client, severed}, Timeouts: stranding(5 * time.Second)})
 	f.awaitShards(2)
 	f.awaitSaved(f.timestamp())
 	live, err := cutOff.Subscribe(f.ctx, &quarryv1.SubscribeRequest{Range: wire.RangeToProto(left)})

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/client"
@@ -29,8 +30,8 @@ import (
 	"quarry.example/quarry/server/internal/replica/replicatest"
 )
 
-// patience bounds every wait. No test depends on how much of it is used.
-const patience = time.Minute
+// patience bounds every wait, and a whole test. None depends on how much of it is used.
+const patience = 5 * time.Minute
 
 // world is a real metadata replica, and the simplest stores that keep a capture's promises.
 type world struct {
@@ -61,10 +62,8 @@ type world struct {
 	newest    *fakeCapture
 }
 
-func newWorld(t testing.TB) *world { return newWorldLasting(t, patience) }
-
-func newWorldLasting(t testing.TB, life time.Duration) *world {
-	ctx, cancel := context.WithTimeout(t.Context(), life)
+func newWorld(t testing.TB) *world {
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	t.Cleanup(cancel)
 	replicas := replicatest.Start(t, 1)
 	w := &world{t: t, ctx: ctx, client: replicas.Client(), replicas: replicas, endpoints: replicas.Endpoints, open: map[string]region.Timestamp{}, captures: map[*fakeCapture]struct{}{}}
@@ -326,12 +325,10 @@ func (w *world) serve(limits changelog.Limits) *feedServer {
 func (w *world) serveWith(config server.Config) *feedServer {
 	config.Listen, config.Dir, config.Logger = cmp.Or(config.Listen, "127.0.0.1:0"), w.t.TempDir(), slog.New(slog.DiscardHandler)
 	// The race detector can hold a thread in the kernel for a second, with the log's lock. A server then rightly
-	// gives way, so only a test that is about that leaves it the usual time.
+	// gives way, and one whose replica is starved sends subscribers away. Only a test that is about either leaves it less time.
 	if config.Timeouts == (timeouts.Set{}) {
 		config.Timeouts = timeouts.Default
-		config.Timeouts.Stuck = patience
-		// Two short stalls would have it pass over a peer for a minute.
-		config.Timeouts.Prompt = patience
+		config.Timeouts.Stuck, config.Timeouts.Stranded = patience, patience
 	}
 	s, err := server.Listen(config)
 	require.NoError(w.t, err)
@@ -352,7 +349,7 @@ func (w *world) serveWith(config server.Config) *feedServer {
 }
 
 func (f *feedServer) status() *quarryv1.FeedStatusResponse {
-	status, err := f.FeedStatus(f.world.ctx, &quarryv1.FeedStatusRequest{})
+	status, err := f.FeedStatus(f.world.ctx, &quarryv1.FeedStatusRequest{}, grpc.WaitForReady(true))
 	require.NoError(f.world.t, err)
 	return status
 }
@@ -436,4 +433,11 @@ func (f *follower) expect(ts region.Timestamp) {
 	for i := range want {
 		require.Equal(t, want[i], got[i])
 	}
+}
+
+// stranding is the timeouts of a server that sends subscribers away once it is cut off, but never gives way.
+func stranding(after time.Duration) timeouts.Set {
+	limits := timeouts.Default
+	limits.Stuck, limits.Stranded = patience, after
+	return limits
 }

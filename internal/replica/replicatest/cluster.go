@@ -5,6 +5,8 @@ import (
 	"bytes"
 	"context"
 	"log/slog"
+	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -47,7 +49,12 @@ func Start(tb testing.TB, replicas int) *Cluster {
 			tb.Log(c.log.String())
 		}
 	})
-	_, err := c.Client().Init(tb.Context())
+	founder := c.Client()
+	_, err := founder.Init(tb.Context())
+	// All are listening, so a timeout is a stall of the machine. The cause has come over the network, as text.
+	for giveUp := time.Now().Add(patience); err != nil && strings.Contains(err.Error(), os.ErrDeadlineExceeded.Error()) && time.Now().Before(giveUp); {
+		_, err = founder.Init(tb.Context())
+	}
 	require.NoError(tb, err)
 	return c
 }
