@@ -52,18 +52,19 @@ func (f *feedServer) stallOverGRPC(n int, keys func(int) region.Range) (streams 
 
 func allKeys(int) region.Range { return region.Range{} }
 
-// awaitStalled waits until n subscribers, of at most 1,000, are said not to read.
-func (f *feedServer) awaitStalled(n int) {
-	require.Eventually(f.world.t, func() bool {
-		lag, err := f.Lag(f.world.ctx, &quarryv1.LagRequest{Limit: 1000})
-		stalled := 0
-		for _, sub := range lag.GetSubscribers() {
-			if sub.GetState() == "not reading fast enough" {
-				stalled++
-			}
+// stalled counts the subscribers, of at most 1,000, that are said not to read.
+func (f *feedServer) stalled() (n int) {
+	lag, _ := f.Lag(f.world.ctx, &quarryv1.LagRequest{Limit: 1000})
+	for _, sub := range lag.GetSubscribers() {
+		if sub.GetState() == "not reading fast enough" {
+			n++
 		}
-		return err == nil && stalled >= n
-	}, patience, 50*time.Millisecond)
+	}
+	return n
+}
+
+func (f *feedServer) awaitStalled(n int) {
+	require.Eventually(f.world.t, func() bool { return f.stalled() >= n }, patience, 50*time.Millisecond)
 }
 
 func TestThoseWhoStallOnALargeValueShareIt(t *testing.T) {

@@ -72,7 +72,7 @@ func (s *Server) Subscribe(request *quarryv1.SubscribeRequest, stream quarryv1.F
 	g := &grpcSubscription{proxy: sub, stream: stream, told: region.Timestamp(request.GetAfter()), sentAt: time.Now()}
 	err = g.run(ctx, wakeup)
 	// No refusal can be told within a message. A call that the client has ended needs none.
-	if sub.inParts && ctx.Err() == nil {
+	if sub.begun != nil && ctx.Err() == nil {
 		port.Disconnect(ctx)
 		<-ctx.Done()
 	}
@@ -133,7 +133,7 @@ func (g *grpcSubscription) step(ctx context.Context) (more bool, err error) {
 	buffers := g.server.memory.grpc
 	buf := buffers.borrow()
 	defer func() { buffers.giveBack(buf, err == nil) }()
-	now, goesOn := time.Now(), g.inParts
+	now, goesOn := time.Now(), g.begun != nil
 	m, more, err := g.read((*buf)[:0:cap(*buf)-feedwire.ResolvedBytes], now)
 	if turn.end(); err != nil || goesOn && len(m.Changes) == 0 {
 		return more, err

@@ -39,8 +39,8 @@ type proxy struct {
 	charged int64
 	// err is a refusal of this server's own, which the subscriber should take to another.
 	err error
-	// inParts says that the last message ended in the middle of a change.
-	inParts bool
+	// begun is the change that the last message ended in the middle of, or nil.
+	begun *begunChange
 
 	// The streams put what they read in room. joining says that the message has changes already, and so cannot take a part.
 	room    []byte
@@ -54,13 +54,11 @@ func (s *Server) newProxy(request *quarryv1.SubscribeRequest, sender *sender, wa
 		return nil, errFull
 	}
 	s.subscriberCount.Add(1)
-	p.feed = merge.New(merge.Config{
+	p.feed = p.follow(merge.Config{
 		Keys: wire.RangeFromProto(request.GetRange()), After: region.Timestamp(request.GetAfter()),
 		Contents: request.GetContents(), ContentsFrom: request.GetContentsFrom(),
 		ResolvedEvery: time.Duration(request.GetResolvedEveryMillis()) * time.Millisecond,
-		Directory:     &s.source.servers, Network: p, Seed: rand.Uint64(),
-		Unserved: func(keys region.Range) { s.source.rescue(keys, p.feed.Resolved()) },
-	}, time.Now())
+	})
 	if p.err != nil {
 		p.dismiss()
 		return nil, p.err
@@ -68,7 +66,14 @@ func (s *Server) newProxy(request *quarryv1.SubscribeRequest, sender *sender, wa
 	return p, nil
 }
 
+func (p *proxy) follow(config merge.Config) *merge.Feed {
+	config.Directory, config.Network, config.Seed = &p.server.source.servers, p, rand.Uint64()
+	config.Unserved = func(keys region.Range) { p.server.source.rescue(keys, p.feed.Resolved()) }
+	return merge.New(config, time.Now())
+}
+
 func (p *proxy) dismiss() {
+	p.endChange()
 	p.feed.Close()
 	p.server.subscriberCount.Add(-1)
 	p.server.memory.subscribers.Release(p.charged)
@@ -84,17 +89,21 @@ func (p *proxy) read(room []byte, now time.Time) (out feedwire.Message, more boo
 		l.drained = false
 	}
 	defer func() { p.room = nil }()
-	alone := p.inParts || p.feed.InContents()
+	if p.now = now; p.begun != nil {
+		return p.readRest(room)
+	}
+	alone := p.feed.InContents()
 	for range readsPerMessage {
 		used := len(out.Changes)
-		p.room, p.joining, p.now = room[used:used], used > 0 || out.Resolved != 0, now
+		p.room, p.joining = room[used:used], used > 0 || out.Resolved != 0
 		m, some, err := p.feed.Read(now)
 		if err = cmp.Or(p.err, err); err != nil || !some {
 			return out, false, err
 		}
 		out = feedwire.Message{Changes: room[:used+len(m.Changes)], Resolved: max(out.Resolved, m.Resolved), Part: m.Part}
-		if len(m.Changes) > 0 {
-			p.inParts = m.Part
+		if m.Part {
+			p.begun = &begunChange{length: feedwire.ChangeBytes(m.Changes), timestamp: feedwire.TimestampOf(m.Changes)}
+			p.begun.add(m.Changes)
 		}
 		if alone || m.Part || len(out.Changes) > cap(room)/2 {
 			break

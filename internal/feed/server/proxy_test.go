@@ -13,14 +13,15 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
+	"google.golang.org/grpc"
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/internal/feed/feedconn"
 	"quarry.example/quarry/internal/feed/feedwire"
+	"quarry.example/quarry/internal/transport/dial"
 	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/region"
@@ -39,6 +40,13 @@ func (f *follower) readAt(s *feedServer, done func() bool) error {
 	ctx, cancel := context.WithCancel(f.world.ctx)
 	defer cancel()
 	stream, err := s.Subscribe(ctx, &quarryv1.SubscribeRequest{Range: wire.RangeToProto(f.keys), After: uint64(f.resolved)})
+	if err != nil {
+		return err
+	}
+	return f.readFrom(stream, done)
+}
+
+func (f *follower) readFrom(stream quarryv1.FeedService_SubscribeClient, done func() bool) (err error) {
 	for err == nil && !done() {
 		var response *quarryv1.SubscribeResponse
 		response, err = stream.Recv()
@@ -157,14 +165,7 @@ func TestOverlappingProxiesRepeatNothing(t *testing.T) {
 	for i := range overlapping {
 		f := w.anywhere(keys(0, 10+i), after)
 		followers = append(followers, f)
-		reading.Go(func() error {
-			// A proxy that moves in the middle of the large value can only hang up.
-			for {
-				if err := f.readAt(others[0], func() bool { return f.resolved >= after+11 }); status.Code(err) != codes.Unavailable {
-					return err
-				}
-			}
-		})
+		reading.Go(func() error { return f.readAt(others[0], func() bool { return f.resolved >= after+11 }) })
 	}
 	others[0].await("importing", func(s *quarryv1.FeedStatusResponse) bool { return s.GetImportedRanges() == overlapping })
 	w.write(10, 10, 10)
@@ -231,6 +232,34 @@ func TestAProxyMergesContentsAndValuesOfAnyLength(t *testing.T) {
 				f, inContents = w.anywhere(region.Range{}, at), false
 			}
 		}
+		f.expect(last)
+	}
+}
+
+func TestAStreamOutlivesTheServerThatItsLongValueCameFrom(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	servers, others := w.settle(3)
+	servers = slices.DeleteFunc(servers, func(s *feedServer) bool { return s == others[0] })
+	before, last := w.last(), w.write(2, 2, 1<<20)
+	conn, err := dial.GRPC(others[0].address, nil, security.Feed, grpc.WithStaticStreamWindowSize(64<<10))
+	require.NoError(t, err)
+	defer conn.Close()
+	// Of each kind, some take the value from either server, and stall in it.
+	var streams []quarryv1.FeedService_SubscribeClient
+	for _, request := range []*quarryv1.SubscribeRequest{{After: uint64(before)}, {After: uint64(last), Contents: true}} {
+		request.Range = wire.RangeToProto(keys(0, 2))
+		for range 7 {
+			stream, err := quarryv1.NewFeedServiceClient(conn).Subscribe(w.ctx, request, grpc.WaitForReady(true))
+			require.NoError(t, err)
+			streams = append(streams, stream)
+		}
+	}
+	w.await("stalling", func() bool { return servers[0].stalled()+servers[1].stalled()+others[0].stalled() >= len(streams) })
+	slices.MaxFunc(servers, func(a, b *feedServer) int { return a.stalled() - b.stalled() }).stop()
+	for _, stream := range streams {
+		f := w.anywhere(keys(0, 2), before)
+		require.NoError(t, f.readFrom(stream, func() bool { return f.resolved >= last }))
 		f.expect(last)
 	}
 }

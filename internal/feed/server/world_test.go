@@ -88,7 +88,7 @@ func (w *world) begin(key []byte, valueBytes int) (commit func()) {
 	w.now++
 	change := region.Change{Key: key, Timestamp: w.now, Deleted: valueBytes < 0}
 	if !change.Deleted {
-		change.Value = bytes.Repeat([]byte{byte(w.now)}, valueBytes)
+		change.Value = bytes.Repeat([]byte{byte(w.now), 1, 2, 3, 4, 5, 6}, valueBytes/7+1)[:valueBytes]
 	}
 	w.open[string(key)] = w.now
 	return func() {

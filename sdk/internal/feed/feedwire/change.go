@@ -111,6 +111,14 @@ func ChangeBytes(data []byte) int {
 	return 1 + n + int(min(length, region.MaxMessageBytes))
 }
 
+// TimestampOf returns that of the change which data is the beginning of, or 0 if data is too short to say.
+func TimestampOf(data []byte) region.Timestamp {
+	if _, n := binary.Uvarint(data[min(1, len(data)):]); n > 0 && len(data) >= n+keyAt {
+		return region.Timestamp(binary.LittleEndian.Uint64(data[n+2:]))
+	}
+	return 0
+}
+
 // LastKey returns the last key that is whole in a run of changes, which may be cut short.
 func LastKey(run []byte) (last []byte, some bool) {
 	for size := ChangeBytes(run); size > 0; size = ChangeBytes(run) {

@@ -1,0 +1,64 @@
+package server
+
+import (
+	"cmp"
+	"errors"
+
+	"quarry.example/quarry/internal/feed/feedwire"
+	"quarry.example/quarry/internal/feed/keymap"
+	"quarry.example/quarry/internal/feed/merge"
+	"quarry.example/quarry/region"
+)
+
+// begunChange is one of which a proxy has passed on some parts. A gRPC message cannot be taken back, so if the
+// change's server is left, the proxy gets it again and leaves those out.
+type begunChange struct {
+	timestamp region.Timestamp
+	// key is the range of the change's alone. Until that has come, head is all that has.
+	key  region.Range
+	head []byte
+	// known is how much of what is yet to be read has been given.
+	length, given, known int
+	// again, unless it is nil, is a feed whose first change is this one.
+	again *merge.Feed
+}
+
+func (c *begunChange) add(part []byte) {
+	if c.given += len(part); c.key.End == nil {
+		c.head = append(c.head, part...)
+		if key, whole := feedwire.LastKey(c.head); whole {
+			c.key, c.head = keymap.Point(key).Clone(), nil
+		}
+	}
+}
+
+// readRest is read in the middle of a change.
+func (p *proxy) readRest(room []byte) (out feedwire.Message, more bool, err error) {
+	c := p.begun
+	// With less room than it needs, it comes in parts again, and so with nothing after it.
+	p.room, p.joining = room[:0:min(cap(room), c.length-1)], false
+	m, more, err := cmp.Or(c.again, p.feed).Read(p.now)
+	if err = cmp.Or(p.err, err); errors.Is(err, merge.ErrTorn) && c.key.End != nil {
+		// Contents go on with this change anyway.
+		if c.known = c.given; c.again == nil && !p.feed.InContents() {
+			c.again = p.follow(merge.Config{Keys: c.key, After: c.timestamp - 1})
+		}
+		return out, true, nil
+	} else if err != nil {
+		return out, false, err
+	}
+	known := min(c.known, len(m.Changes))
+	c.known, out.Changes = c.known-known, append(room[:0], m.Changes[known:]...)
+	if c.add(out.Changes); c.given == c.length {
+		p.endChange()
+	}
+	out.Part = p.begun != nil
+	return out, more, nil
+}
+
+func (p *proxy) endChange() {
+	if p.begun != nil && p.begun.again != nil {
+		p.begun.again.Close()
+	}
+	p.begun = nil
+}
