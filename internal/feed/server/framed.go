@@ -164,7 +164,7 @@ func (m *mux) open(ctx context.Context, frame wire.Frame) error {
 	if err := proto.Unmarshal(frame.Body, asked); err != nil {
 		return err
 	}
-	sub.returnsCredit, sub.merged = asked.GetTakesCreditBack(), asked.GetMerged()
+	sub.returnsCredit = asked.GetTakesCreditBack()
 	m.submit(ctx, request{id: sub.id, opened: sub})
 	admit := func() {
 		admitted, err := m.server.admit(ctx, asked, &m.sender, func() { m.wakeSubscription(sub) })

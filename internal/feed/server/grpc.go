@@ -116,7 +116,7 @@ func (g *grpcSubscription) run(ctx context.Context, wakeup <-chan struct{}) erro
 				return err
 			}
 		}
-		pace.adjust(g.server.usualPeriod(longestRound))
+		pace.adjust(g.server.usualPeriod())
 		due.Reset(pace.wait(time.Now()))
 		select {
 		case <-due.C:

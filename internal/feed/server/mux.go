@@ -42,10 +42,8 @@ type mux struct {
 	reading sync.WaitGroup
 	pace    pacer
 	// peer says that the connection is from another server's proxies, which have rounds of their own to wait for.
-	peer bool
-	// unmerged counts the subscriptions that hear no other server.
-	unmerged int
-	sweep    changelog.Sweep
+	peer  bool
+	sweep changelog.Sweep
 
 	byID    map[uint32]*subscription
 	byStart *btree.BTreeG[*subscription]
@@ -74,8 +72,8 @@ type subscription struct {
 	id     uint32
 	credit int64
 	// spent is the credit used since the last keep-alive.
-	spent                 int64
-	returnsCredit, merged bool
+	spent         int64
+	returnsCredit bool
 	// inBacklog says that the subscription is in backlog or behind, and so is left out of rounds.
 	inBacklog, closed bool
 	// resolvable and idle are this round's.
@@ -141,14 +139,10 @@ func (m *mux) run(ctx context.Context) error {
 }
 
 func (m *mux) period() time.Duration {
-	switch {
-	case m.peer:
-		return min(periodFor(1, int64(len(m.byID))), longestRound)
-	case m.unmerged == 0:
-		return m.server.usualPeriod(longestMergedRound)
-	default:
-		return m.server.usualPeriod(longestRound)
+	if m.peer {
+		return periodFor(1, int64(len(m.byID)))
 	}
+	return m.server.usualPeriod()
 }
 
 // catchUp serves the subscriptions that are behind, up to one write or stepsPerTurn, and ends the turn.
@@ -185,9 +179,7 @@ func (m *mux) handle(r request) {
 		if sub.direct, _ = r.admitted.(*subscriber); sub.direct != nil {
 			sub.start, m.peer = sub.direct.span.keys.Start, sub.direct.proxied
 		}
-		if m.byStart.Set(sub); !sub.merged {
-			m.unmerged++
-		}
+		m.byStart.Set(sub)
 		m.send(r.id, feedwire.OpBatch, m.room(), 0)
 		m.enqueue(sub)
 	case sub != nil && r.credit > 0:
@@ -209,9 +201,7 @@ func (m *mux) remove(sub *subscription) {
 	if delete(m.byID, sub.id); sub.reader == nil {
 		return
 	}
-	if _, held := m.byStart.Delete(sub); held && !sub.merged {
-		m.unmerged--
-	}
+	m.byStart.Delete(sub)
 	sub.closed = true
 	sub.dismiss()
 }

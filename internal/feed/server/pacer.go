@@ -12,8 +12,6 @@ const (
 	senderShare       = 100 * time.Microsecond
 	subscriptionShare = 10 * time.Microsecond
 	longestRound      = 5 * beat.Every
-	// A subscriber that merges several servers costs a message from each.
-	longestMergedRound = 2 * longestRound
 
 	// TCP cannot slow a connection that has one packet under way at a time. A network that is full of
 	// such packets sheds its load by chance, and the unlucky wait out timeouts that double into seconds.
@@ -32,13 +30,13 @@ const (
 )
 
 // usualPeriod returns the time between a sender's rounds, on a network with room.
-func (s *Server) usualPeriod(longest time.Duration) time.Duration {
-	return min(periodFor(s.senderCount.Load(), s.subscriberCount.Load()), longest)
+func (s *Server) usualPeriod() time.Duration {
+	return periodFor(s.senderCount.Load(), s.subscriberCount.Load())
 }
 
 func periodFor(senders, subscriptions int64) time.Duration {
 	period := time.Duration(senders)*senderShare + time.Duration(subscriptions)*subscriptionShare
-	return max(period.Round(beat.Every), beat.Every)
+	return min(max(period.Round(beat.Every), beat.Every), longestRound)
 }
 
 // pathState is what TCP knows of the way to a client.

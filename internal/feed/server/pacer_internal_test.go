@@ -43,14 +43,10 @@ func (c *lossyConn) Write(written []byte) (int, error) {
 
 // connect serves a connection with one subscription.
 func (b *bench) connect(t *testing.T) *lossyConn {
-	return b.connectWith(t, &quarryv1.SubscribeRequest{After: logBase})
-}
-
-func (b *bench) connectWith(t *testing.T, request *quarryv1.SubscribeRequest) *lossyConn {
 	c := new(lossyConn)
 	m := newMux(b.Server, c)
 	m.pace.moment, m.pace.path = 0, func() pathState { return pathState{lost: c.lost.Load()} }
-	body, err := proto.Marshal(request)
+	body, err := proto.Marshal(&quarryv1.SubscribeRequest{After: logBase})
 	require.NoError(t, err)
 	require.NoError(t, b.admitTo(m, body))
 	b.serving.Go(func() {
@@ -58,23 +54,6 @@ func (b *bench) connectWith(t *testing.T, request *quarryv1.SubscribeRequest) *l
 		_ = m.run(b.ctx)
 	})
 	return c
-}
-
-func TestOnlyInACrowdIsASubscriberThatHearsOtherServersSentToLessOften(t *testing.T) {
-	for crowd, ratio := range map[int64]time.Duration{100: 1, 2000: 2} {
-		t.Run("", func(t *testing.T) {
-			onBench(t, func(t *testing.T, b *bench) {
-				b.senderCount.Add(crowd)
-				merged, other := b.connectWith(t, &quarryv1.SubscribeRequest{After: logBase, Merged: true}), b.connect(t)
-				for range 2000 {
-					b.tickFor(time.Millisecond)
-				}
-				slow, _ := merged.take()
-				usual, _ := other.take()
-				require.Equal(t, int64(ratio)*int64(slices.Max(usual)), int64(slices.Max(slow)))
-			})
-		})
-	}
 }
 
 func TestLostPacketsSlowOnlyTheirOwnConnectionAndNotForLong(t *testing.T) {

@@ -18,6 +18,9 @@ type probe struct {
 }
 
 func (s *Server) newProbe(request *quarryv1.SubscribeRequest) (*probe, error) {
+	if request.GetMerges() && !s.source.reachesEveryShard() {
+		return nil, merge.ErrElsewhere
+	}
 	sp, release, err := s.hold(request)
 	return &probe{span: sp, after: region.Timestamp(request.GetAfter()), release: release}, err
 }

@@ -12,22 +12,14 @@ import (
 	"quarry.example/quarry/internal/feed/feedconn"
 	"quarry.example/quarry/internal/feed/feedwire"
 	"quarry.example/quarry/internal/feed/merge"
-	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 )
 
-const (
-	// remoteBytes is what may wait for a proxy from another server. Those that read fast share 32 MiB more.
-	remoteBytes = feedwire.InitialCredit + feedwire.Overdraft
-	// readsPerMessage bounds the work for a message when the pieces give little.
-	readsPerMessage = 16
-)
+// readsPerMessage bounds the work for a message when the pieces give little.
+const readsPerMessage = 16
 
-var errSlowLink = refusal.Unavailable.Because("the link from that feed server is slow")
-
-// proxy merges the shards for a subscriber that wants one stream, as the Go client does for itself. It keeps
-// no log: what another server sends waits there until the subscriber has room for it.
+// proxy merges the shards for a subscriber that wants one stream.
 type proxy struct {
 	server *Server
 	sender *sender
@@ -37,6 +29,8 @@ type proxy struct {
 	locals []*localStream
 	// charged is what it holds of the memory for subscribers, besides its streams.
 	charged int64
+	// merges says that the subscriber can ask the shards itself, and so needs none captured for it.
+	merges bool
 	// err is a refusal of this server's own, which the subscriber should take to another.
 	err error
 	// begun is the change that the last message ended in the middle of, or nil.
@@ -49,7 +43,7 @@ type proxy struct {
 }
 
 func (s *Server) newProxy(request *quarryv1.SubscribeRequest, sender *sender, wake func()) (*proxy, error) {
-	p := &proxy{server: s, sender: sender, label: request.GetLabel(), wake: wake, charged: chargeFor(request) / 2}
+	p := &proxy{server: s, sender: sender, label: request.GetLabel(), wake: wake, charged: chargeFor(request) / 2, merges: request.GetMerges()}
 	if !s.memory.subscribers.TryAcquire(p.charged) {
 		return nil, errFull
 	}
@@ -68,7 +62,13 @@ func (s *Server) newProxy(request *quarryv1.SubscribeRequest, sender *sender, wa
 
 func (p *proxy) follow(config merge.Config) *merge.Feed {
 	config.Directory, config.Network, config.Seed = &p.server.source.servers, p, rand.Uint64()
-	config.Unserved = func(keys region.Range) { p.server.source.rescue(keys, p.feed.Resolved()) }
+	config.Unserved = func(keys region.Range) {
+		if p.merges {
+			p.err = merge.ErrElsewhere
+		} else {
+			p.server.source.rescue(keys, p.feed.Resolved())
+		}
+	}
 	return merge.New(config, time.Now())
 }
 
@@ -123,14 +123,7 @@ func (p *proxy) Open(server string, request *quarryv1.SubscribeRequest) merge.St
 		p.locals = append(p.locals, &localStream{subscriber: sub, proxy: p})
 		return p.locals[len(p.locals)-1]
 	}
-	if s.mesh.PassesOver(server) {
-		return refused{errSlowLink}
-	}
-	if !s.memory.subscribers.TryAcquire(remoteBytes) {
-		return p.refused(errFull)
-	}
-	s.passedOn.Add(1)
-	return &remoteStream{Stream: p.call(server, request), proxy: p, server: server}
+	return p.openRemote(server, request)
 }
 
 // Probe implements merge.Network.
@@ -207,53 +200,4 @@ func (l *localStream) State() (bool, error) { return true, l.err }
 func (l *localStream) Close() {
 	l.proxy.locals = slices.DeleteFunc(l.proxy.locals, func(other *localStream) bool { return other == l })
 	l.dismiss()
-}
-
-// remoteStream cuts another server's messages to the room that the proxy has.
-type remoteStream struct {
-	*feedconn.Stream
-	proxy  *proxy
-	server string
-	// rest is what is left of the last message, and owed of a change that is being given in parts.
-	rest feedwire.Message
-	owed int
-}
-
-func (r *remoteStream) Read() (m feedwire.Message, some bool) {
-	if len(r.rest.Changes) == 0 && r.rest.Resolved == 0 {
-		if r.rest, some = r.Stream.Read(); !some {
-			return m, false
-		}
-	}
-	data, room := r.rest.Changes, r.proxy.room
-	taken, most := 0, min(len(data), cap(room))
-	for size := feedwire.ChangeBytes(data); r.owed == 0 && size > 0 && taken+size <= most; size = feedwire.ChangeBytes(data[taken:]) {
-		taken += size
-	}
-	switch {
-	case taken == len(data):
-		m.Resolved, r.rest.Resolved = r.rest.Resolved, 0
-	case taken == 0 && !r.proxy.joining:
-		r.owed = cmp.Or(r.owed, feedwire.ChangeBytes(data))
-		taken = min(most, r.owed)
-		r.owed -= taken
-	}
-	m.Changes, m.Part, r.rest.Changes = room[:copy(room[:taken], data)], r.owed > 0, data[taken:]
-	return m, true
-}
-
-func (r *remoteStream) State() (bool, error) {
-	if len(r.rest.Changes) > 0 || r.rest.Resolved != 0 {
-		return true, nil
-	}
-	if r.owed == 0 && r.proxy.server.mesh.PassesOver(r.server) {
-		return false, errSlowLink
-	}
-	return r.Stream.State()
-}
-
-func (r *remoteStream) Close() {
-	r.Stream.Close()
-	r.proxy.server.passedOn.Add(-1)
-	r.proxy.server.memory.subscribers.Release(remoteBytes)
 }

@@ -264,6 +264,46 @@ func TestAStreamOutlivesTheServerThatItsLongValueCameFrom(t *testing.T) {
 	}
 }
 
+func TestAWideCrowdHearsOneServerEachAndEachServerFetchesForAllAtOnce(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	servers, others := w.settle(3)
+	total := func(figure func(*quarryv1.FeedStatusResponse) uint64, of ...*feedServer) (sum int) {
+		for _, s := range of {
+			sum += int(figure(s.status()))
+		}
+		return sum
+	}
+	var crowd []*follower
+	for len(crowd) < 60 || others[0].status().GetSubscribers() < 32 {
+		crowd = append(crowd, w.follow(client.SubscribeOptions{After: w.last()}))
+	}
+	stalled := w.follow(client.SubscribeOptions{After: w.last()})
+	deliver := func(last region.Timestamp) {
+		for _, f := range crowd {
+			require.NoError(t, f.readThrough(last))
+		}
+	}
+	// Those at a server that captures the key count as sent it. A stall of the machine moves some for a while.
+	w.await("sharing", func() bool {
+		const valueBytes = 1000
+		before := total((*quarryv1.FeedStatusResponse).GetSentBytes, servers...)
+		deliver(w.write(1, 1, valueBytes))
+		heard := total(func(s *quarryv1.FeedStatusResponse) uint64 { return uint64(s.GetSubscribers()) }, servers...)
+		return heard == len(crowd)+1 && total((*quarryv1.FeedStatusResponse).GetSentBytes, servers...)-before < (len(crowd)-10)*valueBytes
+	})
+
+	// Nobody misses a value that is too long to share, or what a lost server had yet to send.
+	w.write(1, 1, 600<<10)
+	deliver(w.write(10, 10, 10))
+	w.write(10, 10, 10)
+	servers[(slices.Index(servers, others[0])+1)%len(servers)].stop()
+	last := w.write(10, 10, 10)
+	for _, f := range append(crowd, stalled) {
+		f.expect(last)
+	}
+}
+
 func TestKeysWhoseServersAreBothGoneAreServedWithoutNewShards(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)

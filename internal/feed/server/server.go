@@ -1,8 +1,8 @@
 // Package server is the feed server. It fills one shared log of changes, and serves subscribers
 // from it over gRPC and over the Go client's framed protocol.
 //
-// A server captures the shard that it holds the lease of and one other, and its log has only those. The Go client
-// merges the shards itself. For other subscribers a proxy does, with the same code. Leases only place work: any number of servers may capture one range.
+// A server captures the shard that it holds the lease of and one other, and its log has only those. For a subscriber
+// to more, a proxy merges the shards. A Go client that is sent much does so itself, with the same code. Leases only place work: any number of servers may capture one range.
 // A server keeps nothing that the stores cannot give again, so it may be
 // killed at any moment, and a subscriber may resume on any other.
 package server
@@ -91,6 +91,7 @@ type Server struct {
 	// peers has the proxies' connections, which hangUp ends. passedOn counts their streams.
 	peers    *feedconn.Pool
 	passedOn atomic.Int64
+	crowds   crowds
 	hangUp   context.CancelFunc
 	lease    lease
 	measured atomic.Pointer[measurement]
@@ -149,7 +150,7 @@ func Listen(config Config) (*Server, error) {
 func newServer(config Config) *Server {
 	config.Timeouts = cmp.Or(config.Timeouts, timeouts.Default)
 	s := &Server{
-		config: config, cluster: config.Cluster, grpcStreams: map[string]int{},
+		config: config, cluster: config.Cluster, grpcStreams: map[string]int{}, crowds: crowds{of: map[question]*crowd{}},
 		direct: capture.NewDirect(config.Cluster, config.TLS), log: changelog.New(config.Dir, changelog.Never, config.Limits),
 		memory: newMemory(Budget{Total: config.MemoryBytes, Log: config.Limits.MemoryBytes}), turns: newTurns(),
 	}

@@ -119,6 +119,16 @@ func (s *source) hasPeers() bool {
 	})
 }
 
+func (s *source) reachesEveryShard() bool {
+	table := s.view.Load().directory.GetShards()
+	for i := range table.GetShards() {
+		if !slices.ContainsFunc(merge.Capturers(table, i), s.mesh.Reaches) {
+			return false
+		}
+	}
+	return true
+}
+
 // checkReach counts a missed refresh only if stores have ticked, which shows that the replicas serve others.
 func (s *source) checkReach(context.Context) error {
 	v, tick := s.view.Load(), s.capture.Newest()

@@ -31,8 +31,10 @@ type audience struct {
 	table *quarryv1.FeedShards
 	// stuck is a server that stands still, and behind one that is a second late.
 	stuck, behind string
-	subscribers   []*subscriber
-	streams       []*modelStream
+	// apart says that no server reaches another.
+	apart       bool
+	subscribers []*subscriber
+	streams     []*modelStream
 }
 
 func newAudience(w *world, seed uint64) *audience {
@@ -122,6 +124,34 @@ func TestSubscribersReturnAtOnceIfTheOtherServerFallsBehind(t *testing.T) {
 		a.cruise(4 * time.Second)
 		require.False(t, slices.ContainsFunc(a.streams, func(s *modelStream) bool { return s.server == a.behind && !s.request.GetProbe() }))
 	}
+}
+
+func TestASubscriberHearsOneServerUnlessItIsSentMuchOrThatLacksItsPeers(t *testing.T) {
+	a := newCalmAudience(t, 0)
+	for len(a.table.GetShards()) != len(serverNames) {
+		a.moveShards()
+	}
+	a.list(true)
+	a.leave()
+	s := &subscriber{audience: a, resolved: 1, newest: map[int]region.Timestamp{}}
+	s.feed, a.subscribers = merge.New(merge.Config{After: 1, Directory: &a.directory, Network: a, HeavyBytes: 20_000}, a.now), []*subscriber{s}
+	heard := func() int {
+		return len(slices.DeleteFunc(slices.Clone(a.streams), func(s *modelStream) bool { return s.request.GetProbe() }))
+	}
+	a.cruise(5 * time.Second)
+	require.Equal(t, 1, heard())
+	a.pace /= 20
+	a.cruise(3 * time.Second)
+	require.Greater(t, heard(), 1)
+	a.pace *= 20
+	a.cruise(20 * time.Second)
+	require.Equal(t, 1, heard())
+	a.apart = true
+	a.cruise(5 * time.Second)
+	require.Greater(t, heard(), 1)
+	a.apart = false
+	a.cruise(15 * time.Second)
+	require.Equal(t, 1, heard())
 }
 
 func TestAnOpenWriteMovesNoSubscriber(t *testing.T) {
@@ -216,6 +246,8 @@ func (a *audience) step() {
 		s.queue, s.err = s.queue[:a.rng.IntN(len(s.queue)+1)], refusal.Unavailable.Because("the connection broke")
 	case event == 18:
 		a.stuck = serverNames[a.rng.IntN(len(serverNames))]
+	case event == 19:
+		a.apart = !a.apart
 	case event > 394:
 		a.subscribers[i].feed.Close()
 		a.subscribers[i] = a.subscribe()
@@ -286,7 +318,7 @@ func (s *modelStream) step() {
 		return
 	}
 	// A server keeps keys for a while after they have left it.
-	if s.request.GetDirect() && (!s.accepted || s.oneIn(20)) && !s.captures(s.server, s.keys) {
+	if s.request.GetDirect() && (!s.accepted || s.oneIn(20)) && !s.captures(s.server, s.keys) || s.request.GetMerges() && s.apart {
 		s.err = merge.ErrElsewhere
 		return
 	}
@@ -408,7 +440,7 @@ func (a *audience) subscribe() *subscriber {
 	}
 	s.feed = merge.New(merge.Config{
 		Keys: s.keys, After: s.resolved, Contents: s.inContents, ResolvedEvery: time.Duration(a.rng.IntN(4)/3) * 700 * time.Millisecond,
-		Directory: &a.directory, Network: a, Seed: a.rng.Uint64(),
+		Directory: &a.directory, Network: a, Seed: a.rng.Uint64(), HeavyBytes: []int{1, 1, 200, 0}[a.rng.IntN(4)],
 	}, a.now)
 	return s
 }

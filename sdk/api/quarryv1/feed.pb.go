@@ -115,15 +115,16 @@ type SubscribeRequest struct {
 	Peer bool `protobuf:"varint,8,opt,name=peer,proto3" json:"peer,omitempty"`
 	// For the Go client's own protocol only: the server may hand back credit that it is not using.
 	TakesCreditBack bool `protobuf:"varint,9,opt,name=takes_credit_back,json=takesCreditBack,proto3" json:"takes_credit_back,omitempty"`
-	// These three are for the Go client's own protocol too, since it merges the shards itself.
+	// These four are for the Go client's own protocol too, since it can merge the shards itself.
 	// Refuse, now or later, unless this server captures the whole range.
 	Direct bool `protobuf:"varint,270,opt,name=direct,proto3" json:"direct,omitempty"`
 	// Send no changes, and only one timestamp: how far this server has the range resolved, once that is past after.
 	Probe bool `protobuf:"varint,271,opt,name=probe,proto3" json:"probe,omitempty"`
 	// Refuse if this server's log does not reach back to after, since another's may.
 	UnlessHistory bool `protobuf:"varint,272,opt,name=unless_history,json=unlessHistory,proto3" json:"unless_history,omitempty"`
-	// The subscriber hears other servers too, so a crowded server may send to it half as often.
-	Merged        bool `protobuf:"varint,300,opt,name=merged,proto3" json:"merged,omitempty"`
+	// The subscriber can ask each shard's servers itself. So if this server reaches neither of those for some shard,
+	// it refuses the request or probe, and captures nothing for it.
+	Merges        bool `protobuf:"varint,340,opt,name=merges,proto3" json:"merges,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -242,9 +243,9 @@ func (x *SubscribeRequest) GetUnlessHistory() bool {
 	return false
 }
 
-func (x *SubscribeRequest) GetMerged() bool {
+func (x *SubscribeRequest) GetMerges() bool {
 	if x != nil {
-		return x.Merged
+		return x.Merges
 	}
 	return false
 }
@@ -870,7 +871,7 @@ const file_quarry_v1_feed_proto_rawDesc = "" +
 	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12\x18\n" +
-	"\adeleted\x18\x04 \x01(\bR\adeleted\"\xd1\x03\n" +
+	"\adeleted\x18\x04 \x01(\bR\adeleted\"\xe1\x03\n" +
 	"\x10SubscribeRequest\x12)\n" +
 	"\x05range\x18\x01 \x01(\v2\x13.quarry.v1.KeyRangeR\x05range\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x122\n" +
@@ -885,7 +886,7 @@ const file_quarry_v1_feed_proto_rawDesc = "" +
 	"\x06direct\x18\x8e\x02 \x01(\bR\x06direct\x12\x15\n" +
 	"\x05probe\x18\x8f\x02 \x01(\bR\x05probe\x12&\n" +
 	"\x0eunless_history\x18\x90\x02 \x01(\bR\runlessHistory\x12\x17\n" +
-	"\x06merged\x18\xac\x02 \x01(\bR\x06mergedJ\x04\b-\x10.J\x04\bd\x10eR\vlast_resortR\blog_only\"\x93\x01\n" +
+	"\x06merges\x18\xd4\x02 \x01(\bR\x06mergesJ\x04\b-\x10.J\x04\bd\x10eJ\x06\b\xac\x02\x10\xad\x02R\vlast_resortR\blog_onlyR\x06merged\"\x93\x01\n" +
 	"\x11SubscribeResponse\x12+\n" +
 	"\achanges\x18\x01 \x03(\v2\x11.quarry.v1.ChangeR\achanges\x12\x1a\n" +
 	"\bresolved\x18\x02 \x01(\x04R\bresolved\x12\x14\n" +

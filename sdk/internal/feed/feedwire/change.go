@@ -11,6 +11,7 @@ package feedwire
 
 import (
 	"encoding/binary"
+	"iter"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -109,6 +110,15 @@ func ChangeBytes(data []byte) int {
 		return 0
 	}
 	return 1 + n + int(min(length, region.MaxMessageBytes))
+}
+
+// Each yields the changes of a run, as they are encoded.
+func Each(run []byte) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for size := ChangeBytes(run); size > 0 && size <= len(run) && yield(run[:size]); size = ChangeBytes(run) {
+			run = run[size:]
+		}
+	}
 }
 
 // TimestampOf returns that of the change which data is the beginning of, or 0 if data is too short to say.

@@ -45,8 +45,9 @@ func isDirect(o *offer) bool { return !o.indirect }
 // place is some keys and the offer to take for them, whose server is "" if there is none.
 type place struct {
 	offer
-	keys    region.Range
-	avoided bool
+	keys region.Range
+	// gathers says that the server was chosen in place of several, and not for want of any.
+	avoided, gathers bool
 }
 
 func allSound(places []place) bool {
@@ -85,7 +86,7 @@ func (d *Directory) Update(list *quarryv1.ListFeedServersResponse) {
 	for _, s := range list.GetServers() {
 		o := offer{server: s.GetAddress(), leased: s.GetLeased()}
 		// Until there are shards, a server captures whatever it is asked for.
-		d.listed = append(d.listed, offer{server: o.server, leased: o.leased, indirect: len(latest.GetShards()) > 0})
+		d.listed = append(d.listed, offer{server: o.server, leased: o.leased, ready: s.GetCaughtUp(), indirect: len(latest.GetShards()) > 0})
 		d.list(o, latest, s.GetCaughtUp())
 		if d.settled.GetGeneration() != latest.GetGeneration() {
 			d.list(o, d.settled, o.leased)
@@ -139,7 +140,7 @@ func (d *Directory) cover(keys region.Range, seed uint64, now time.Time, allowed
 	for i, offers := range [][]offer{d.own, d.listed} {
 		for j := range offers {
 			if o := &offers[j]; (i == 0 || o.server != d.self) && o.reach.Overlaps(keys) && allowed(o) {
-				choices = append(choices, place{*o, keymap.Clip(o.reach, keys), now.Before(d.avoidUntil[o.server])})
+				choices = append(choices, place{offer: *o, keys: keymap.Clip(o.reach, keys), avoided: now.Before(d.avoidUntil[o.server])})
 			}
 		}
 	}

@@ -1,5 +1,5 @@
-// Package merge makes one feed of a range out of streams from the servers that capture its keys. The Go client
-// uses it, and so does a feed server for subscribers that want one stream. It starts no goroutine, reads no clock and never waits.
+// Package merge makes one feed of a range out of streams from feed servers. The Go client
+// uses it, and so does a feed server that gathers the shards for a subscriber. It starts no goroutine, reads no clock and never waits.
 //
 // The range is cut into pieces, each with one stream and its own resolved timestamp. The feed's is the least of those.
 // A new piece starts from the least timestamp of the old ones that it overlaps. That is no later than any of its keys is
@@ -60,6 +60,8 @@ type Config struct {
 	Network   Network
 	// Seed spreads feeds over the servers that would do equally well.
 	Seed uint64
+	// HeavyBytes, unless it is 0, takes the place of heavyBytes.
+	HeavyBytes int
 	// Lost, if set, is told why a stream that had been accepted broke.
 	Lost func(error)
 	// Unserved is told of keys that none of their servers gives. If it is nil, any other server is asked to get them.
@@ -88,6 +90,7 @@ type Feed struct {
 	// busyAt is when a review last came late, or found every server late.
 	reviewAt, busyAt time.Time
 	homing           homing
+	weight           weight
 }
 
 // piece is some of a feed's keys, and where they come from.
@@ -203,6 +206,7 @@ func (f *Feed) pass(p *piece, m feedwire.Message, now time.Time) feedwire.Messag
 		return m
 	}
 	lastPart := f.inParts != nil
+	f.weight.bytes += len(m.Changes)
 	if p.readAt, f.inParts = now, nil; m.Part {
 		f.inParts = p
 	}

@@ -34,6 +34,9 @@ var (
 	ErrShortLog = refusal.NotReady.Because("this feed server's log does not reach back that far")
 )
 
+// ErrAgain ends a Stream that should be opened again at the same server, at once.
+var ErrAgain = errors.New("the stream is to be opened again")
+
 var errNoServer = refusal.Unavailable.Because("no feed server is running")
 
 // search is how far a piece has come in looking for a server.
@@ -41,6 +44,8 @@ type search struct {
 	// began is when it first failed. tried are the offers that have since the last pause.
 	began time.Time
 	tried []offer
+	// apart says that a server could not get all the keys from the others.
+	apart bool
 }
 
 func (s *search) isPatient(now time.Time) bool {
@@ -65,8 +70,14 @@ func (f *Feed) check(p *piece, now time.Time) bool {
 	if f.hangUp(p); accepted {
 		p.search = search{}
 	}
-	p.search = search{cmp.Or(p.search.began, now), append(slices.Clip(p.search.tried), p.offer)}
+	if errors.Is(err, ErrAgain) {
+		f.open(p, now)
+		return true
+	}
+	p.search.began, p.search.tried = cmp.Or(p.search.began, now), append(slices.Clip(p.search.tried), p.offer)
 	switch p.retryAt = now; {
+	case errors.Is(err, ErrElsewhere) && p.indirect:
+		p.search = search{apart: true}
 	case errors.Is(err, ErrShortLog):
 	case errors.Is(err, ErrElsewhere):
 		f.trouble, p.retryAt = err, now.Add(shortestPause)
@@ -90,13 +101,13 @@ func (f *Feed) check(p *piece, now time.Time) bool {
 // reopen finds servers for a piece that has none.
 func (f *Feed) reopen(p *piece, now time.Time) {
 	if len(f.pieces) > sparePieces {
-		if whole := f.cover(f.config.Keys, now, isDirect); len(f.pieces) > len(whole)+sparePieces {
+		if whole := f.choose(f.config.Keys, p.search.apart, now, isDirect); len(f.pieces) > len(whole)+sparePieces {
 			f.move(whole, piece{}, now)
 			return
 		}
 	}
 	patient := p.search.isPatient(now)
-	places := f.cover(p.keys, now, func(o *offer) bool {
+	places := f.choose(p.keys, p.search.apart, now, func(o *offer) bool {
 		return p.search.untried(o) && (!o.indirect || !patient && f.config.Unserved == nil)
 	})
 	for _, left := range places {
@@ -159,12 +170,12 @@ func (f *Feed) open(p *piece, now time.Time) {
 	}
 	request := &quarryv1.SubscribeRequest{
 		Range: wire.RangeToProto(p.keys), After: uint64(p.resolved), Direct: !p.indirect, ResolvedEveryMillis: uint32(f.askedEvery().Milliseconds()),
-		Merged: f.hearsOthers(p),
+		Merges: p.gathers,
 	}
 	if request.Contents = f.owesContents(p); request.Contents && bytes.Compare(f.contentsFrom, p.keys.Start) > 0 {
 		request.ContentsFrom = f.contentsFrom
 	}
-	request.UnlessHistory = p.search.isPatient(now) && allSound(f.cover(p.keys, now, func(o *offer) bool { return o.server != p.server && p.search.untried(o) }))
+	request.UnlessHistory = p.search.isPatient(now) && allSound(f.cover(p.keys, now, func(o *offer) bool { return isDirect(o) && o.server != p.server && p.search.untried(o) }))
 	p.stream = f.config.Network.Open(p.server, request)
 }
 

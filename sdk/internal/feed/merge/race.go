@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"slices"
@@ -36,6 +37,10 @@ func (f *Feed) review(now time.Time) {
 		f.busyAt = now
 	}
 	f.reviewAt = now.Add(reviewEvery)
+	if f.weight.leak(cmp.Or(f.config.HeavyBytes, heavyBytes), now) {
+		f.homing.probes.close()
+		f.homing.due = now
+	}
 	calm := !f.inContents
 	for _, p := range f.pieces {
 		late := f.isLate(p, now)
@@ -49,7 +54,7 @@ func (f *Feed) review(now time.Time) {
 			f.reopen(p, now)
 		}
 	}
-	f.goHome(calm, now)
+	f.goHome(calm || f.weight.heavy && f.pieces[0].gathers, now)
 }
 
 func (f *Feed) isLate(p *piece, now time.Time) bool {
@@ -70,7 +75,9 @@ func (f *Feed) isOld(resolved region.Timestamp, p *piece, now time.Time) bool {
 // when they are resolved as far as either has been. So an open transaction, slow history or a slow subscriber moves nothing.
 type race struct {
 	chooser *choice.Chooser[int]
-	rivals  []place
+	// own is what the rivals have too.
+	own    place
+	rivals []place
 	// probes are those of the server in use, and of the rivals.
 	probes  [2]probes
 	number  uint64
@@ -95,13 +102,19 @@ func (f *Feed) compare(p *piece, late bool, now time.Time) {
 		p.race = &race{chooser: choice.New[int](f.config.Seed)}
 	}
 	r, flowing := p.race, now.Sub(p.readAt) < dryAfter
+	others := func(o *offer) bool { return isDirect(o) && o.server != p.server }
 	standing := f.collect(r) && now.Sub(r.began) < longestStand
 	if late && !standing && !r.running && !now.Before(r.deafUntil) && !f.excused(p, now) {
-		rivals := f.cover(p.keys, now, func(o *offer) bool { return isDirect(o) && o.server != p.server })
+		own := f.sample(p.place, now)
+		rivals := f.cover(own.keys, now, others)
+		if p.gathers {
+			rivals = rivals[f.config.Seed%uint64(len(rivals)):][:1]
+			own.keys = rivals[0].keys
+		}
 		// On a narrow link of the subscriber's own, whichever connection carries the changes is the slower.
 		// So a move that has not helped is not soon undone.
 		if !slices.ContainsFunc(rivals, func(to place) bool { return to.server == "" || flowing && p.fled && (!p.advanced || to.avoided) }) {
-			r.rivals = rivals
+			r.own, r.rivals = own, rivals
 			r.chooser.Overdue()
 		}
 	}
@@ -111,6 +124,9 @@ func (f *Feed) compare(p *piece, late bool, now time.Time) {
 		r.running = true
 	case plan.Use == rival:
 		f.config.Directory.avoid(p.server, now.Add(avoidSlow), now)
+		if p.gathers {
+			r.rivals = f.choose(p.keys, false, now, others)
+		}
 		f.move(r.rivals, piece{fled: true}, now)
 	case plan.Race != 0:
 		r.end()
@@ -120,7 +136,7 @@ func (f *Feed) compare(p *piece, late bool, now time.Time) {
 		}
 		after := max(needed, r.furthest) - 1
 		r.furthest = 0
-		r.number, r.began, r.probes = plan.Race, now, [2]probes{f.probe([]place{p.place}, after), f.probe(r.rivals, after)}
+		r.number, r.began, r.probes = plan.Race, now, [2]probes{f.probe([]place{r.own}, after), f.probe(r.rivals, after)}
 	case !r.running && !late:
 		r.end()
 	}
@@ -159,7 +175,7 @@ type probes []Probe
 
 func (f *Feed) probe(places []place, after region.Timestamp) (asked probes) {
 	for _, at := range places {
-		request := &quarryv1.SubscribeRequest{Range: wire.RangeToProto(at.keys), After: uint64(after), Direct: true, Probe: true, Merged: f.hearsOthers(f.pieces[0])}
+		request := &quarryv1.SubscribeRequest{Range: wire.RangeToProto(at.keys), After: uint64(after), Direct: true, Probe: true, Merges: at.gathers}
 		asked = append(asked, f.config.Network.Probe(at.server, request))
 	}
 	return asked
@@ -209,8 +225,12 @@ func (f *Feed) goHome(calm bool, now time.Time) {
 		h.probes.close()
 		h.due = now.Add(f.spread(avoidFailed))
 	} else if calm {
-		if h.places = f.cover(f.config.Keys, now, isDirect); allSound(h.places) {
-			h.probes = f.probe(slices.DeleteFunc(slices.Clone(h.places), func(to place) bool { return slices.ContainsFunc(f.pieces, to.has) }), f.Resolved())
+		if h.places = f.choose(f.config.Keys, false, now, isDirect); allSound(h.places) {
+			for _, to := range h.places {
+				if !slices.ContainsFunc(f.pieces, to.has) {
+					h.probes = append(h.probes, f.probe([]place{f.sample(to, now)}, f.Resolved())...)
+				}
+			}
 		}
 	}
 }

@@ -30,7 +30,7 @@ func TestNoRivalIsDialledWhileEveryServerIsLate(t *testing.T) {
 	for lags, probes := range map[[2]time.Duration]bool{{0, 3 * time.Second}: true, {time.Second, 3 * time.Second}: false, {time.Second, time.Minute}: true} {
 		d, network, now := new(Directory), new(mute), time.Now()
 		d.Update(listing(1, true, "", "b", "c", "d", ""))
-		f := New(Config{Directory: d, Network: network}, now)
+		f := New(Config{Directory: d, Network: network, Unserved: func(region.Range) {}}, now)
 		for range 50 {
 			now = now.Add(reviewEvery)
 			for i, lag := range lags {
