@@ -83,7 +83,7 @@ func TestThoseWhoStallOnALargeValueShareIt(t *testing.T) {
 
 	live.expect(w.write(10, 10, 10))
 	framed[0].expect(last)
-	require.Zero(t, framed[0].Reconnects())
+	require.Zero(t, framed[0].cutOff())
 	for response := new(quarryv1.SubscribeResponse); len(response.GetChanges()) == 0; {
 		var err error
 		response, err = overGRPC[0].Recv()
@@ -126,7 +126,7 @@ func TestThoseWhoStallOnDifferentLargeValuesGiveWay(t *testing.T) {
 		require.True(t, bytes.Equal(w.truth(own(i), 0, w.last())[0].Value, response.GetChanges()[0].GetValue()))
 		runtime.GC()
 		f.expect(w.last())
-		require.Zero(t, f.Reconnects())
+		require.Zero(t, f.cutOff())
 	}
 }
 
@@ -196,7 +196,7 @@ func TestTwentyThousandSubscriptionsShareAConnection(t *testing.T) {
 		require.Equal(t, lag.GetSubscribers()[0].GetAddress(), sub.GetAddress())
 	}
 	unread.expect(last)
-	require.Zero(t, unread.Reconnects())
+	require.Zero(t, unread.cutOff())
 }
 
 func TestABudgetFitsItsLimit(t *testing.T) {

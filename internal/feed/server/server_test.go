@@ -217,7 +217,7 @@ func TestStalledSubscribersHoldUpNobodyAndMissNothing(t *testing.T) {
 	w.follow(client.SubscribeOptions{}).expect(w.last())
 	live.expect(w.last())
 	stalled[0].expect(w.last())
-	require.Zero(t, stalled[0].Reconnects())
+	require.Zero(t, stalled[0].cutOff())
 }
 
 func TestFallingBehindWhatStoresKeepIsAnError(t *testing.T) {
@@ -264,20 +264,23 @@ func TestContentsSurviveTwoRestarts(t *testing.T) {
 	commit()
 
 	var got []string
-	for restarts, resolved := 0, region.Timestamp(0); resolved == 0; {
+	var restarts, awaited uint64
+	for resolved := region.Timestamp(0); resolved == 0; {
 		batch, err := f.Next()
 		require.NoError(t, err)
 		for _, c := range batch.Changes {
 			require.LessOrEqual(t, c.Timestamp, at)
 			got = append(got, string(c.Key))
 		}
-		if resolved = batch.Resolved; restarts < 2 && f.Reconnects() == uint64(restarts) {
+		if resolved = batch.Resolved; restarts < 2 && f.Reconnects() >= awaited {
 			s.stop()
 			s = w.serve(changelog.Limits{})
-			restarts++
+			restarts, awaited = restarts+1, f.Reconnects()+1
 		}
 	}
-	require.EqualValues(t, 2, f.Reconnects())
+	require.EqualValues(t, 2, restarts)
+	require.GreaterOrEqual(t, f.Reconnects(), awaited)
+	require.LessOrEqual(t, f.cutOff(), restarts)
 	require.Len(t, got, total)
 	require.IsIncreasing(t, got)
 	require.NotContains(t, got, string(key(7)))
@@ -373,7 +376,8 @@ func TestASilentServerIsLeft(t *testing.T) {
 	f := w.follow(client.SubscribeOptions{})
 	w.serve(changelog.Limits{})
 	f.expect(w.write(10, 10, 1))
-	require.EqualValues(t, 1, f.Reconnects())
+	require.Positive(t, f.Reconnects())
+	require.LessOrEqual(t, f.cutOff(), uint64(1))
 }
 
 func TestGRPCSubscriber(t *testing.T) {

@@ -172,7 +172,7 @@ func TestPastTheCapOnlyTheRangeThatWasWaitedForExpires(t *testing.T) {
 	f.stores[1].restart()
 	require.ErrorIs(t, lost.readThrough(unsent), client.ErrExpired)
 	healthy.expect(f.stores[0].put(0, 10))
-	require.Zero(t, healthy.Reconnects())
+	require.Zero(t, healthy.cutOff())
 	require.Positive(t, s.status().GetExpiredRanges())
 	f.follow(client.SubscribeOptions{Range: right, After: f.timestamp()}).expect(f.stores[1].put(6000, 10))
 }

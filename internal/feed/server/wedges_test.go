@@ -2,6 +2,8 @@ package server_test
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -12,6 +14,7 @@ import (
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/stalltest"
 	"quarry.example/quarry/internal/transport/dial"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/security"
@@ -113,7 +116,7 @@ func TestSlowReadersOfMoreLargeValuesThanMemoryHoldsAllFinish(t *testing.T) {
 			f := s.world.follow(client.SubscribeOptions{Range: keys})
 			for f.resolved < last {
 				before := len(f.firsts)
-				if err := f.step(); err != nil || f.Reconnects() > 0 {
+				if err := f.step(); err != nil || f.cutOff() > 0 {
 					return refusal.Unavailable.Because("cut off: %v", err)
 				}
 				time.Sleep(time.Duration(len(f.firsts)-before) * pause)
@@ -151,6 +154,11 @@ func TestSlowReadersOfMoreLargeValuesThanMemoryHoldsAllFinish(t *testing.T) {
 
 func TestSubscribersThatFillTheMemoryLimitAreAllAnswered(t *testing.T) {
 	t.Parallel()
+	stalltest.Run(t, func() error { return fillTheMemoryLimit(t) })
+}
+
+// fillTheMemoryLimit returns the failures that the client's timeouts can cause.
+func fillTheMemoryLimit(t *testing.T) error {
 	w := newWorld(t)
 	w.write(10, 10, 10)
 	s := w.serveWith(server.Config{Cluster: stoppedClock{w.client, w}, Stores: w, MemoryBytes: 512 << 20})
@@ -166,14 +174,17 @@ func TestSubscribersThatFillTheMemoryLimitAreAllAnswered(t *testing.T) {
 		for {
 			start := make([]byte, keyBytes)
 			subscription, err := impatient.Subscribe(w.ctx, client.SubscribeOptions{Range: region.Range{Start: start}, After: at, Contents: true})
-			if err != nil {
-				require.ErrorIs(t, err, client.ErrOverloaded)
+			if errors.Is(err, client.ErrOverloaded) {
 				break
+			} else if err != nil {
+				return err
 			}
 			admitted = append(admitted, subscription)
 		}
 	}
-	require.EqualValues(t, len(admitted), s.status().GetSubscribers())
+	if held := s.status().GetSubscribers(); int(held) != len(admitted) {
+		return fmt.Errorf("the server has %d of %d subscribers", held, len(admitted))
+	}
 	commit()
 	for _, subscription := range admitted {
 		keys := 0
@@ -182,6 +193,9 @@ func TestSubscribersThatFillTheMemoryLimitAreAllAnswered(t *testing.T) {
 			require.NoError(t, err)
 		}
 		require.Equal(t, 10, keys)
-		require.Zero(t, subscription.Reconnects())
+		if subscription.Reconnects() > 0 {
+			return errors.New("a subscriber was cut off")
+		}
 	}
+	return nil
 }

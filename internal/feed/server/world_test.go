@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -23,6 +25,7 @@ import (
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/feed/beat"
 	"quarry.example/quarry/server/internal/feed/changelog"
 	"quarry.example/quarry/server/internal/feed/frontier"
 	"quarry.example/quarry/server/internal/feed/server"
@@ -41,6 +44,9 @@ type world struct {
 	replicas  *replicatest.Cluster
 	endpoints []string
 	start     region.Timestamp
+	// clock has counted the time since began in which the process ran.
+	clock beat.Clock
+	began time.Time
 
 	// memoryBytes is the limit of the servers started, or 0 for the default.
 	memoryBytes int64
@@ -67,6 +73,8 @@ func newWorld(t testing.TB) *world {
 	t.Cleanup(cancel)
 	replicas := replicatest.Start(t, 1)
 	w := &world{t: t, ctx: ctx, client: replicas.Client(), replicas: replicas, endpoints: replicas.Endpoints, open: map[string]region.Timestamp{}, captures: map[*fakeCapture]struct{}{}}
+	w.began = time.Now()
+	go w.clock.Run(ctx)
 	var err error
 	w.start, err = w.client.Timestamps(ctx, 1<<16)
 	require.NoError(t, err)
@@ -375,17 +383,28 @@ type follower struct {
 	newest   map[string]region.Timestamp
 	firsts   []region.Change
 	repeats  int
+	// silences counts the servers that it took for silent after the process had stalled.
+	silences *atomic.Uint64
 }
 
 func (w *world) follow(options client.SubscribeOptions) *follower {
 	if options.Name == "" {
 		options.After = cmp.Or(options.After, w.start)
 	}
+	silences := new(atomic.Uint64)
+	options.OnLost = func(err error) {
+		if errors.Is(err, os.ErrDeadlineExceeded) && time.Since(w.began)-w.clock.Now() > feedwire.KeepAlive {
+			silences.Add(1)
+		}
+	}
 	subscription, err := w.client.Subscribe(w.ctx, options)
 	require.NoError(w.t, err)
 	w.t.Cleanup(func() { _ = subscription.Close() })
-	return &follower{Subscription: subscription, after: subscription.After(), world: w, keys: options.Range, resolved: subscription.After(), newest: map[string]region.Timestamp{}}
+	return &follower{Subscription: subscription, silences: silences, after: subscription.After(), world: w, keys: options.Range, resolved: subscription.After(), newest: map[string]region.Timestamp{}}
 }
+
+// cutOff counts the reconnections that no stall of the machine explains.
+func (f *follower) cutOff() uint64 { return f.Reconnects() - f.silences.Load() }
 
 func (f *follower) step() error {
 	batch, err := f.Next()

@@ -63,18 +63,18 @@ func (s *silenceLimited) Read(p []byte) (int, error) {
 }
 
 func (s *silenceLimited) readOnce(p []byte) (n int, err error) {
-	// Moving a deadline can wake a thread, so one is kept until it is this much too near.
-	const slack = gapsPerSilence * feedwire.KeepAlive / 5
-	// It takes two deadlines, so that a pause of this process is not taken for the server's silence.
-	for range 2 {
-		now := time.Now()
-		if due := now.Add((gapsPerSilence*s.gaps.recent(now) + slack) / 2); due.Sub(s.deadline).Abs() > slack {
-			s.deadline = due
-			_ = s.socket.SetReadDeadline(due)
-		}
-		if n, err = s.socket.Read(p); n > 0 || !errors.Is(err, os.ErrDeadlineExceeded) {
-			break
-		}
+	// Silence is counted in steps, so that a pause of this process is one at most. The first is long, since
+	// moving a deadline can wake a thread.
+	const first, step = 2 * feedwire.KeepAlive, feedwire.KeepAlive / 3
+	now := time.Now()
+	if s.deadline.Sub(now) < first-2*step {
+		s.deadline = now.Add(first + step)
+		_ = s.socket.SetReadDeadline(s.deadline)
 	}
-	return n, err
+	for left := gapsPerSilence*s.gaps.recent(now) - first; ; left -= step {
+		if n, err = s.socket.Read(p); n > 0 || !errors.Is(err, os.ErrDeadlineExceeded) || left <= 0 {
+			return n, err
+		}
+		_ = s.socket.SetReadDeadline(time.Now().Add(step))
+	}
 }
