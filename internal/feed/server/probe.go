@@ -14,10 +14,14 @@ type probe struct {
 	span            *span
 	after, resolved region.Timestamp
 	answered        time.Time
+	told            bool
 	release         func()
 }
 
-func (s *Server) newProbe(request *quarryv1.SubscribeRequest) (*probe, error) {
+func (s *Server) newProbe(request *quarryv1.SubscribeRequest, from *sender) (*probe, error) {
+	if request.GetAsksPass() || request.GetLeft() {
+		return s.passes.deal(request, from)
+	}
 	if request.GetMerges() && !s.source.reachesEveryShard() {
 		return nil, merge.ErrElsewhere
 	}
@@ -27,10 +31,12 @@ func (s *Server) newProbe(request *quarryv1.SubscribeRequest) (*probe, error) {
 
 // Answer implements merge.Probe.
 func (p *probe) Answer() (region.Timestamp, time.Time, error) {
-	if p.span.lost.Load() {
+	if p.resolved != 0 {
+		return p.resolved, p.answered, nil
+	} else if p.span.lost.Load() {
 		return 0, time.Time{}, merge.ErrElsewhere
 	}
-	if resolved := p.span.resolved(); p.resolved == 0 && resolved > p.after {
+	if resolved := p.span.resolved(); resolved > p.after {
 		p.resolved, p.answered = resolved, time.Now()
 	}
 	return p.resolved, p.answered, nil
@@ -40,8 +46,9 @@ func (p *probe) Answer() (region.Timestamp, time.Time, error) {
 func (p *probe) Close() { p.release() }
 
 func (p *probe) read([]byte, time.Time) (m feedwire.Message, more bool, err error) {
-	if p.resolved == 0 {
+	if !p.told {
 		m.Resolved, _, err = p.Answer()
+		p.told = m.Resolved != 0
 	}
 	return m, false, err
 }

@@ -128,10 +128,10 @@ func (p *proxy) Open(server string, request *quarryv1.SubscribeRequest) merge.St
 
 // Probe implements merge.Network.
 func (p *proxy) Probe(server string, request *quarryv1.SubscribeRequest) merge.Probe {
-	if server != p.server.Address() {
+	if server != p.server.Address() && request.GetDirect() {
 		return p.call(server, request)
 	}
-	asked, err := p.server.newProbe(request)
+	asked, err := p.server.newProbe(request, p.sender)
 	if err != nil {
 		return refused{err}
 	}

@@ -100,6 +100,7 @@ type Server struct {
 	past   *past
 	memory memory
 	turns  turns
+	passes passes
 
 	sentBytes atomic.Uint64
 
@@ -152,7 +153,7 @@ func newServer(config Config) *Server {
 	s := &Server{
 		config: config, cluster: config.Cluster, grpcStreams: map[string]int{}, crowds: crowds{of: map[question]*crowd{}},
 		direct: capture.NewDirect(config.Cluster, config.TLS), log: changelog.New(config.Dir, changelog.Never, config.Limits),
-		memory: newMemory(Budget{Total: config.MemoryBytes, Log: config.Limits.MemoryBytes}), turns: newTurns(),
+		memory: newMemory(Budget{Total: config.MemoryBytes, Log: config.Limits.MemoryBytes}), turns: newTurns(), passes: make(passes, sparePasses),
 	}
 	s.direct.Timeouts = config.Timeouts
 	s.mesh = relay.New(relay.Config{
@@ -201,6 +202,7 @@ func (s *Server) Run(ctx context.Context) error {
 		s.repeat(renewEvery, "measuring progress", s.measure),
 		s.repeat(renewEvery, "renewing the lease", s.renew),
 		s.repeat(refreshEvery, "checking who is in reach", s.source.checkReach),
+		s.repeat(passEvery, "freeing a pass", s.passes.free),
 		s.repeat(reviewEvery, "reviewing the shards", s.source.review),
 	} {
 		running.Go(func() error {

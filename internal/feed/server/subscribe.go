@@ -67,7 +67,7 @@ func (s *Server) admit(ctx context.Context, request *quarryv1.SubscribeRequest, 
 	case err != nil:
 		return nil, err
 	case request.GetProbe():
-		return asReader(s.newProbe(request))
+		return asReader(s.newProbe(request, sender))
 	case request.GetDirect() || request.GetPeer():
 		return asReader(s.newSubscriber(request, sender, wake))
 	default:
@@ -319,6 +319,9 @@ type sender struct {
 	address string
 	// blockedSince is when the write in progress began, in Unix nanoseconds, or 0.
 	blockedSince atomic.Int64
+	// passUntil is when its pass runs out, likewise. left says that this has led to a move.
+	passUntil atomic.Int64
+	left      atomic.Bool
 }
 
 // addSender sets a sender's memory aside, until remove is called.

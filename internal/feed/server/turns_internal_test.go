@@ -113,3 +113,22 @@ func TestThoseWhoStallHoldNoTurn(t *testing.T) {
 		require.Equal(t, 1<<10, b.subscribe(&quarryv1.SubscribeRequest{After: logBase}, 0).changes())
 	})
 }
+
+func TestFewSubscribersGetAPassUnlessThoseBeforeThemLeft(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		for leave, want := range map[bool]int{false: sparePasses, true: 1000} {
+			p, granted := make(passes, sparePasses), 0
+			for range 1000 {
+				from := new(sender)
+				// Each has two subscriptions.
+				_, _ = p.deal(&quarryv1.SubscribeRequest{AsksPass: true}, from)
+				if _, err := p.deal(&quarryv1.SubscribeRequest{AsksPass: true}, from); err == nil {
+					granted++
+				}
+				_, _ = p.deal(&quarryv1.SubscribeRequest{Left: leave || granted == sparePasses && from.passUntil.Load() == 0}, from)
+			}
+			require.Equal(t, want, granted)
+		}
+	})
+}

@@ -314,7 +314,7 @@ func (a *audience) open(server string, request *quarryv1.SubscribeRequest) *mode
 }
 
 func (s *modelStream) step() {
-	if s.err != nil || s.server == s.stuck || !s.answered.IsZero() {
+	if s.err != nil || s.server == s.stuck && !s.request.GetAsksPass() || !s.answered.IsZero() {
 		return
 	}
 	// A server keeps keys for a while after they have left it.
@@ -327,6 +327,8 @@ func (s *modelStream) step() {
 		s.err = merge.ErrShortLog
 	case !s.accepted:
 		s.accepted, s.queue = true, []feedwire.Message{{}}
+	case s.request.GetAsksPass():
+		s.floor, s.answered = 1, s.now
 	case s.request.GetProbe() && available > s.floor:
 		s.floor, s.answered = available, s.now
 	case s.request.GetContents() && available >= s.floor:

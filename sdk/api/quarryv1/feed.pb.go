@@ -115,7 +115,7 @@ type SubscribeRequest struct {
 	Peer bool `protobuf:"varint,8,opt,name=peer,proto3" json:"peer,omitempty"`
 	// For the Go client's own protocol only: the server may hand back credit that it is not using.
 	TakesCreditBack bool `protobuf:"varint,9,opt,name=takes_credit_back,json=takesCreditBack,proto3" json:"takes_credit_back,omitempty"`
-	// These four are for the Go client's own protocol too, since it can merge the shards itself.
+	// These are for the Go client's own protocol too, since it can merge the shards itself.
 	// Refuse, now or later, unless this server captures the whole range.
 	Direct bool `protobuf:"varint,270,opt,name=direct,proto3" json:"direct,omitempty"`
 	// Send no changes, and only one timestamp: how far this server has the range resolved, once that is past after.
@@ -124,7 +124,11 @@ type SubscribeRequest struct {
 	UnlessHistory bool `protobuf:"varint,272,opt,name=unless_history,json=unlessHistory,proto3" json:"unless_history,omitempty"`
 	// The subscriber can ask each shard's servers itself. So if this server reaches neither of those for some shard,
 	// it refuses the request or probe, and captures nothing for it.
-	Merges        bool `protobuf:"varint,340,opt,name=merges,proto3" json:"merges,omitempty"`
+	Merges bool `protobuf:"varint,340,opt,name=merges,proto3" json:"merges,omitempty"`
+	// With probe: the subscriber is late, and asks to compare this server with another. Unless too many are doing so, it is answered at once.
+	AsksPass bool `protobuf:"varint,341,opt,name=asks_pass,json=asksPass,proto3" json:"asks_pass,omitempty"`
+	// With probe: the subscriber has left for a server that is on time, so more of the others should compare.
+	Left          bool `protobuf:"varint,342,opt,name=left,proto3" json:"left,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -246,6 +250,20 @@ func (x *SubscribeRequest) GetUnlessHistory() bool {
 func (x *SubscribeRequest) GetMerges() bool {
 	if x != nil {
 		return x.Merges
+	}
+	return false
+}
+
+func (x *SubscribeRequest) GetAsksPass() bool {
+	if x != nil {
+		return x.AsksPass
+	}
+	return false
+}
+
+func (x *SubscribeRequest) GetLeft() bool {
+	if x != nil {
+		return x.Left
 	}
 	return false
 }
@@ -871,7 +889,7 @@ const file_quarry_v1_feed_proto_rawDesc = "" +
 	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12\x18\n" +
-	"\adeleted\x18\x04 \x01(\bR\adeleted\"\xe1\x03\n" +
+	"\adeleted\x18\x04 \x01(\bR\adeleted\"\x94\x04\n" +
 	"\x10SubscribeRequest\x12)\n" +
 	"\x05range\x18\x01 \x01(\v2\x13.quarry.v1.KeyRangeR\x05range\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x122\n" +
@@ -886,7 +904,9 @@ const file_quarry_v1_feed_proto_rawDesc = "" +
 	"\x06direct\x18\x8e\x02 \x01(\bR\x06direct\x12\x15\n" +
 	"\x05probe\x18\x8f\x02 \x01(\bR\x05probe\x12&\n" +
 	"\x0eunless_history\x18\x90\x02 \x01(\bR\runlessHistory\x12\x17\n" +
-	"\x06merges\x18\xd4\x02 \x01(\bR\x06mergesJ\x04\b-\x10.J\x04\bd\x10eJ\x06\b\xac\x02\x10\xad\x02R\vlast_resortR\blog_onlyR\x06merged\"\x93\x01\n" +
+	"\x06merges\x18\xd4\x02 \x01(\bR\x06merges\x12\x1c\n" +
+	"\tasks_pass\x18\xd5\x02 \x01(\bR\basksPass\x12\x13\n" +
+	"\x04left\x18\xd6\x02 \x01(\bR\x04leftJ\x04\b-\x10.J\x04\bd\x10eJ\x06\b\xac\x02\x10\xad\x02R\vlast_resortR\blog_onlyR\x06merged\"\x93\x01\n" +
 	"\x11SubscribeResponse\x12+\n" +
 	"\achanges\x18\x01 \x03(\v2\x11.quarry.v1.ChangeR\achanges\x12\x1a\n" +
 	"\bresolved\x18\x02 \x01(\x04R\bresolved\x12\x14\n" +

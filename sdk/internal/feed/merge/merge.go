@@ -87,7 +87,7 @@ type Feed struct {
 	inParts *piece
 	torn    bool
 
-	// busyAt is when a review last came late, or found every server late.
+	// busyAt is when a review last came late.
 	reviewAt, busyAt time.Time
 	homing           homing
 	weight           weight

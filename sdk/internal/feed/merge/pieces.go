@@ -30,6 +30,8 @@ const (
 var (
 	// ErrElsewhere answers a direct request.
 	ErrElsewhere = refusal.Unavailable.Because("this feed server does not capture these keys")
+	// ErrNoPass answers one that asks_pass.
+	ErrNoPass = refusal.Overloaded.Because("enough of this feed server's subscribers are trying others")
 	// ErrShortLog answers one that is unless_history.
 	ErrShortLog = refusal.NotReady.Because("this feed server's log does not reach back that far")
 )
@@ -179,10 +181,6 @@ func (f *Feed) open(p *piece, now time.Time) {
 	p.stream = f.config.Network.Open(p.server, request)
 }
 
-func (f *Feed) hearsOthers(p *piece) bool {
-	return slices.ContainsFunc(f.pieces, func(other *piece) bool { return other.server != p.server })
-}
-
 func (f *Feed) askedEvery() time.Duration {
 	return min(max(f.config.ResolvedEvery, 0), resumePointEvery)
 }
@@ -195,6 +193,7 @@ func (f *Feed) spread(d time.Duration) time.Duration {
 func (f *Feed) hangUp(p *piece) {
 	if p.race != nil {
 		p.race.end()
+		p.race.asked.close()
 	}
 	if p.stream != nil {
 		p.stream.Close()

@@ -23,6 +23,8 @@ const (
 	settling = 2 * time.Second
 	// Probes that nobody answers stand for so long. Keys that are held everywhere then cost the servers nothing more.
 	longestStand = 8 * time.Second
+	// PassTerm is how long a server's leave to race lasts.
+	PassTerm = 5 * time.Second
 	// homingEvery is about how often a feed checks that it is on the servers that it would choose now.
 	homingEvery = time.Second
 )
@@ -33,7 +35,7 @@ func (f *Feed) review(now time.Time) {
 	if f.err != nil || now.Before(f.reviewAt) && !slices.ContainsFunc(f.pieces, racing) {
 		return
 	}
-	if now.Sub(f.reviewAt) > reviewEvery/2 || f.lateEverywhere(now) {
+	if now.Sub(f.reviewAt) > reviewEvery/2 {
 		f.busyAt = now
 	}
 	f.reviewAt = now.Add(reviewEvery)
@@ -61,12 +63,6 @@ func (f *Feed) isLate(p *piece, now time.Time) bool {
 	return now.Sub(p.resolvedAt) > lateAfter+f.askedEvery() || f.isOld(p.resolved, p, now)
 }
 
-// lateEverywhere reports whether the feed has several servers, and none is on time.
-func (f *Feed) lateEverywhere(now time.Time) bool {
-	return f.hearsOthers(f.pieces[0]) &&
-		!slices.ContainsFunc(f.pieces, func(p *piece) bool { return !f.isLate(p, now) })
-}
-
 func (f *Feed) isOld(resolved region.Timestamp, p *piece, now time.Time) bool {
 	return now.Sub(resolved.Time())-p.leastLag > lateAfter+f.askedEvery()
 }
@@ -78,6 +74,10 @@ type race struct {
 	// own is what the rivals have too.
 	own    place
 	rivals []place
+	// asked is the request for a pass that was made at askedAt, until it is answered.
+	asked   probes
+	askedAt time.Time
+	passed  bool
 	// probes are those of the server in use, and of the rivals.
 	probes  [2]probes
 	number  uint64
@@ -102,11 +102,10 @@ func (f *Feed) compare(p *piece, late bool, now time.Time) {
 		p.race = &race{chooser: choice.New[int](f.config.Seed)}
 	}
 	r, flowing := p.race, now.Sub(p.readAt) < dryAfter
-	others := func(o *offer) bool { return isDirect(o) && o.server != p.server }
 	standing := f.collect(r) && now.Sub(r.began) < longestStand
-	if late && !standing && !r.running && !now.Before(r.deafUntil) && !f.excused(p, now) {
+	if late && !standing && !r.running && !now.Before(r.deafUntil) && !f.excused(p, now) && f.hasPass(p, now) {
 		own := f.sample(p.place, now)
-		rivals := f.cover(own.keys, now, others)
+		rivals := f.cover(own.keys, now, p.isRival)
 		if p.gathers {
 			rivals = rivals[f.config.Seed%uint64(len(rivals)):][:1]
 			own.keys = rivals[0].keys
@@ -123,11 +122,7 @@ func (f *Feed) compare(p *piece, late bool, now time.Time) {
 	case plan.Use == rival && f.inParts == p && flowing:
 		r.running = true
 	case plan.Use == rival:
-		f.config.Directory.avoid(p.server, now.Add(avoidSlow), now)
-		if p.gathers {
-			r.rivals = f.choose(p.keys, false, now, others)
-		}
-		f.move(r.rivals, piece{fled: true}, now)
+		f.flee(p, now)
 	case plan.Race != 0:
 		r.end()
 		needed := p.resolved + 1
@@ -145,14 +140,42 @@ func (f *Feed) compare(p *piece, late bool, now time.Time) {
 	}
 }
 
-// excused reports whether a late piece has a likelier cause than its server: it has just started, the subscriber is
-// busy, or the feed's other servers are late too. Probes cost connections, and a crowd that is late for want of cores must not add them.
+// excused reports whether a late piece has a likelier cause than its server: it has just started, or the subscriber is busy.
 func (f *Feed) excused(p *piece, now time.Time) bool {
-	behind := slices.MaxFunc(f.pieces, byResolved).resolved.Time().Sub(p.resolved.Time())
-	// To a subscriber whose clock is fast, every server is always late.
-	shared := now.Sub(f.busyAt) < dryAfter && behind < longestStand || f.hearsOthers(p) && behind <= lateAfter
-	return now.Sub(p.openedAt) < settling || shared && now.Sub(p.resolvedAt) < longestStand
+	return now.Sub(p.openedAt) < settling || now.Sub(f.busyAt) < dryAfter && now.Sub(p.resolvedAt) < longestStand
 }
+
+// hasPass asks a piece's server whether it may race. One that does not even refuse is not waited for.
+func (f *Feed) hasPass(p *piece, now time.Time) bool {
+	r := p.race
+	waited := now.Sub(r.askedAt)
+	switch granted, _, err := r.asked.answer(); {
+	case r.asked != nil && (granted != 0 || err != nil || waited > PassTerm/2):
+		r.asked.close()
+		r.passed = !errors.Is(err, ErrNoPass)
+	case r.asked == nil && (waited >= PassTerm || !r.passed && waited >= longestPause):
+		request := probeOf(p.keys, p.resolved)
+		request.AsksPass = true
+		r.asked, r.askedAt, r.passed = probes{f.config.Network.Probe(p.server, request)}, now, false
+	}
+	return r.passed && waited < PassTerm
+}
+
+// flee moves a piece whose server has lost its race.
+func (f *Feed) flee(p *piece, now time.Time) {
+	if resolved, at, _ := p.race.probes[rival].answer(); !f.isOld(resolved, p, at) {
+		request := probeOf(p.keys, p.resolved)
+		request.Left = true
+		f.config.Network.Probe(p.server, request).Close()
+	}
+	f.config.Directory.avoid(p.server, now.Add(avoidSlow), now)
+	if p.gathers {
+		p.race.rivals = f.choose(p.keys, false, now, p.isRival)
+	}
+	f.move(p.race.rivals, piece{fled: true}, now)
+}
+
+func (p *piece) isRival(o *offer) bool { return isDirect(o) && o.server != p.server }
 
 // collect gives the chooser the answers that have come, and reports whether both sides are still thinking.
 func (f *Feed) collect(r *race) (standing bool) {
@@ -173,9 +196,14 @@ func (f *Feed) collect(r *race) (standing bool) {
 // probes are answered once they all are.
 type probes []Probe
 
+func probeOf(keys region.Range, after region.Timestamp) *quarryv1.SubscribeRequest {
+	return &quarryv1.SubscribeRequest{Range: wire.RangeToProto(keys), After: uint64(after), Probe: true}
+}
+
 func (f *Feed) probe(places []place, after region.Timestamp) (asked probes) {
 	for _, at := range places {
-		request := &quarryv1.SubscribeRequest{Range: wire.RangeToProto(at.keys), After: uint64(after), Direct: true, Probe: true, Merges: at.gathers}
+		request := probeOf(at.keys, after)
+		request.Direct, request.Merges = true, at.gathers
 		asked = append(asked, f.config.Network.Probe(at.server, request))
 	}
 	return asked

@@ -11,8 +11,11 @@ import (
 	"quarry.example/quarry/region"
 )
 
-// mute is a Network whose streams and probes give nothing.
-type mute struct{ probes int }
+// mute is a Network whose streams and probes give nothing, but for the answer to a request for a pass.
+type mute struct {
+	rivals int
+	pass   Probe
+}
 
 func (m *mute) Open(string, *quarryv1.SubscribeRequest) Stream { return m }
 func (*mute) Refresh(bool)                                     {}
@@ -21,23 +24,31 @@ func (*mute) State() (bool, error)                             { return true, ni
 func (*mute) Answer() (region.Timestamp, time.Time, error)     { return 0, time.Time{}, nil }
 func (*mute) Close()                                           {}
 
-func (m *mute) Probe(string, *quarryv1.SubscribeRequest) Probe {
-	m.probes++
+func (m *mute) Probe(_ string, request *quarryv1.SubscribeRequest) Probe {
+	if request.GetAsksPass() {
+		return m.pass
+	}
+	m.rivals++
 	return m
 }
 
-func TestNoRivalIsDialledWhileEveryServerIsLate(t *testing.T) {
-	for lags, probes := range map[[2]time.Duration]bool{{0, 3 * time.Second}: true, {time.Second, 3 * time.Second}: false, {time.Second, time.Minute}: true} {
-		d, network, now := new(Directory), new(mute), time.Now()
+type answer struct {
+	*mute
+	resolved region.Timestamp
+	err      error
+}
+
+func (a answer) Answer() (region.Timestamp, time.Time, error) { return a.resolved, time.Time{}, a.err }
+
+func TestNoRivalIsDialledWhileTheServerRefusesAPass(t *testing.T) {
+	for pass, races := range map[answer]bool{{resolved: 1}: true, {err: ErrNoPass}: false, {}: true} {
+		d, network, now := new(Directory), &mute{pass: pass}, time.Now()
 		d.Update(listing(1, true, "", "b", "c", "d", ""))
-		f := New(Config{Directory: d, Network: network, Unserved: func(region.Range) {}}, now)
-		for range 50 {
+		f := New(Config{Directory: d, Network: network}, now)
+		for range 200 {
 			now = now.Add(reviewEvery)
-			for i, lag := range lags {
-				f.pieces[i].resolved, f.pieces[i].resolvedAt = region.TimestampAt(now.Add(-lag)), now
-			}
 			f.review(now)
 		}
-		require.Equal(t, probes, network.probes > 0)
+		require.Equal(t, races, network.rivals > 0)
 	}
 }
