@@ -83,12 +83,12 @@ func newMemory(b Budget) memory {
 	seventh := b.serving() / 7
 	return memory{
 		subscribers: semaphore.NewWeighted(3 * seventh), pages: newCache(seventh, stallTime), pins: newPins(seventh),
-		framed: newSendBuffers(seventh/8, 128<<10), grpc: newSendBuffers(seventh/4, 32<<10),
+		framed: newSendBuffers(seventh/8, framedBytes), grpc: newSendBuffers(seventh/4, 32<<10),
 	}
 }
 
-// narrowBytes is the send buffer that every connection and gRPC stream has a right to.
-const narrowBytes = 4 << 10
+// narrowBytes is the send buffer that every connection and gRPC stream has a right to, and framedBytes a connection's usual one.
+const narrowBytes, framedBytes = 4 << 10, 128 << 10
 
 // sendBuffers lends wide buffers while its share lasts, and then narrow ones. Nobody waits for one.
 type sendBuffers struct {

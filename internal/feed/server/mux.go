@@ -16,6 +16,7 @@ import (
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/feed/beat"
 	"quarry.example/quarry/server/internal/feed/changelog"
 )
 
@@ -53,9 +54,10 @@ type mux struct {
 	turn            turn
 
 	// buf is borrowed while there is something to write. err is the first failure to.
-	buf     *[]byte
-	err     error
-	wrote   bool
+	buf *[]byte
+	err error
+	// written counts the bytes since the last round began.
+	written int
 	aliveAt time.Time
 
 	wokenMu sync.Mutex
@@ -119,6 +121,7 @@ func (m *mux) run(ctx context.Context) error {
 			}
 			// The round needs the period that follows it, to tell whether a keep-alive can wait.
 			m.pace.adjust(m.period())
+			m.written = 0
 			m.round()
 			m.flush()
 			due.Reset(m.pace.wait(time.Now()))
@@ -142,13 +145,14 @@ func (m *mux) period() time.Duration {
 	if m.peer {
 		return periodFor(1, int64(len(m.byID)))
 	}
-	return m.server.usualPeriod()
+	// A connection that fills its send buffers saves nothing by waiting.
+	filling := m.pace.period() * framedBytes / time.Duration(max(m.written, 1))
+	return min(m.server.usualPeriod(), max(filling.Truncate(beat.Every), beat.Every))
 }
 
 // catchUp serves the subscriptions that are behind, up to one write or stepsPerTurn, and ends the turn.
 func (m *mux) catchUp() {
-	m.wrote = false
-	for steps := 0; steps < stepsPerTurn && len(m.behind) > 0 && !m.wrote; steps++ {
+	for steps, before := 0, m.written; steps < stepsPerTurn && len(m.behind) > 0 && m.written == before; steps++ {
 		m.step(dequeue(&m.behind), time.Now())
 	}
 	m.turn.end()

@@ -14,6 +14,8 @@ import (
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/feed/feedwire"
 	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/feed/beat"
 )
 
 // lossyConn is a framed connection that records when it is written to, and says what TCP has lost.
@@ -49,11 +51,29 @@ func (b *bench) connect(t *testing.T) *lossyConn {
 	body, err := proto.Marshal(&quarryv1.SubscribeRequest{After: logBase})
 	require.NoError(t, err)
 	require.NoError(t, b.admitTo(m, body))
+	m.handle(request{id: 1, credit: 1 << 30})
 	b.serving.Go(func() {
 		defer m.close()
 		_ = m.run(b.ctx)
 	})
 	return c
+}
+
+func TestInACrowdOnlyAConnectionThatIsSentMuchIsSentToOnEveryBeat(t *testing.T) {
+	for changes, want := range map[int]time.Duration{1: longestRound, 20: beat.Every} {
+		t.Run("", func(t *testing.T) {
+			onBench(t, func(t *testing.T, b *bench) {
+				b.senderCount.Add(2000)
+				c := b.connect(t)
+				for range 500 {
+					b.log.AppendEncoded(bytes.Repeat(feedwire.AppendChange(nil, &region.Change{Timestamp: b.tickFor(time.Millisecond) + 1, Value: make([]byte, 400)}), changes))
+					b.log.Seal()
+				}
+				_, gaps := c.take()
+				require.Equal(t, want, slices.Max(gaps[len(gaps)/2:]))
+			})
+		})
+	}
 }
 
 func TestLostPacketsSlowOnlyTheirOwnConnectionAndNotForLong(t *testing.T) {
