@@ -56,8 +56,9 @@ type mux struct {
 	// buf is borrowed while there is something to write. err is the first failure to.
 	buf *[]byte
 	err error
-	// written counts the bytes since the last round began.
+	// written counts the bytes since the last round began, at roundAt.
 	written int
+	roundAt time.Time
 	aliveAt time.Time
 
 	wokenMu sync.Mutex
@@ -121,7 +122,7 @@ func (m *mux) run(ctx context.Context) error {
 			}
 			// The round needs the period that follows it, to tell whether a keep-alive can wait.
 			m.pace.adjust(m.period())
-			m.written = 0
+			m.written, m.roundAt = 0, time.Now()
 			m.round()
 			m.flush()
 			due.Reset(m.pace.wait(time.Now()))
@@ -146,7 +147,7 @@ func (m *mux) period() time.Duration {
 		return periodFor(1, int64(len(m.byID)))
 	}
 	// A connection that fills its send buffers saves nothing by waiting.
-	filling := m.pace.period() * framedBytes / time.Duration(max(m.written, 1))
+	filling := min(time.Since(m.roundAt), time.Second) * framedBytes / time.Duration(max(m.written, 1))
 	return min(m.server.usualPeriod(), max(filling.Truncate(beat.Every), beat.Every))
 }
 
