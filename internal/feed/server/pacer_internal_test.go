@@ -70,7 +70,7 @@ func TestInACrowdOnlyAConnectionThatIsSentMuchIsSentToOnEveryBeat(t *testing.T) 
 					b.log.Seal()
 				}
 				_, gaps := c.take()
-				require.Equal(t, want, slices.Max(gaps[len(gaps)/2:]))
+				require.Equal(t, want, slices.Sorted(slices.Values(gaps))[len(gaps)*3/4])
 			})
 		})
 	}

@@ -37,7 +37,6 @@ var errUnanswered = errors.New("a new connection has not been answered")
 type Pool struct {
 	life context.Context
 	tls  *tls.Config
-	gaps gaps
 
 	mu        sync.Mutex
 	byAddress map[string]*conn
@@ -169,7 +168,7 @@ func (c *conn) run() error {
 	}
 	context.AfterFunc(c.ctx, func() { _ = socket.Close() })
 	go c.write(socket)
-	reader := wire.NewFrameReader(&silenceLimited{socket: socket, gaps: &c.pool.gaps, waitOn: func() bool {
+	reader := wire.NewFrameReader(&silenceLimited{socket: socket, waitOn: func() bool {
 		if opening.Err() != nil {
 			return false
 		}

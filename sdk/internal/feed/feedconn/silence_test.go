@@ -11,28 +11,32 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quarry.example/quarry/api/quarryv1"
-	"quarry.example/quarry/internal/feed/feedwire"
 )
 
-func TestPatienceGrowsOnlyWhileServersAreSlow(t *testing.T) {
+// pausing is the connection of a process that stands still for a minute in each of its next reads.
+type pausing struct {
+	net.Conn
+	reads int
+}
+
+func (p *pausing) Read(into []byte) (int, error) {
+	if p.reads--; p.reads >= 0 {
+		time.Sleep(time.Minute)
+	}
+	return p.Conn.Read(into)
+}
+
+func TestAServerIsLeftAfterASecondOfSilenceInWhichThisProcessRan(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		shared := new(gaps)
-		// secondsToLeave is for a server that speaks once, after a gap, and then freezes.
-		secondsToLeave := func(gap time.Duration) float64 {
-			near, far := net.Pipe()
-			time.AfterFunc(gap, func() { _, _ = far.Write([]byte{0}) })
-			s := &silenceLimited{socket: near, gaps: shared, waitOn: func() bool { return false }}
-			_, err := s.Read(make([]byte, 1))
-			require.NoError(t, err)
-			began := time.Now()
-			_, err = s.Read(make([]byte, 1))
-			require.ErrorIs(t, err, os.ErrDeadlineExceeded)
-			return time.Since(began).Seconds()
-		}
-		require.InDelta(t, 1.1, secondsToLeave(feedwire.KeepAlive), 0.15)
-		require.Greater(t, secondsToLeave(2*time.Second), 7.0)
-		time.Sleep(longestGap * fading)
-		require.InDelta(t, 1.1, secondsToLeave(feedwire.KeepAlive), 0.15)
+		near, far := net.Pipe()
+		go func() { _, _ = far.Write([]byte{0}) }()
+		s := &silenceLimited{socket: &pausing{near, 4}, waitOn: func() bool { return false }}
+		_, err := s.Read(make([]byte, 1))
+		require.NoError(t, err)
+		began := time.Now()
+		_, err = s.Read(make([]byte, 1))
+		require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+		require.InDelta(t, 1.1, time.Since(began).Seconds(), 0.15)
 	})
 }
 
