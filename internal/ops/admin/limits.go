@@ -50,7 +50,7 @@ func sizedBodies(next http.Handler) http.Handler {
 			http.Error(w, err.Error(), http.StatusTooManyRequests)
 			return
 		}
-		// Keys are in base64, so each brace is an object, and only a lookup has many.
+		// Keys are in base64, so each brace is an object, and only a lookup or a query of sizes has many.
 		queries := bytes.Count(body, []byte("{")) - 1
 		if queries > region.MaxBatch {
 			http.Error(w, fmt.Sprintf("invalid: %d queries are past the limit of %d", queries, region.MaxBatch), http.StatusBadRequest)

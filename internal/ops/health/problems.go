@@ -31,11 +31,12 @@ const (
 	Replicas    Part = "replicas"
 	Map         Part = "map"
 	Stores      Part = "stores"
+	Regions     Part = "regions"
 	FeedServers Part = "feed_servers"
 )
 
 // Parts lists every part.
-var Parts = []Part{Replicas, Map, Stores, FeedServers}
+var Parts = []Part{Replicas, Map, Stores, Regions, FeedServers}
 
 // Problem is one thing that is wrong.
 type Problem struct {
@@ -73,12 +74,14 @@ func (seen Observation) Problems() []Problem {
 	}
 	if seen.StoresErr != nil {
 		problems = append(problems, Stores.problem("The stores' state is unknown: %v.", seen.StoresErr))
+	} else if seen.PlacementErr != nil {
+		problems = append(problems, Regions.problem("Whether regions are at risk is unknown: %v.", seen.PlacementErr))
 	}
 	if seen.FeedsErr != nil {
 		problems = append(problems, FeedServers.problem("The feed servers' state is unknown: %v.", seen.FeedsErr))
 	}
 	ofStores := storeProblems(seen.Stores, leader.Status.GetRegions())
-	return slices.Concat(problems, ofStores, seen.feedProblems(len(ofStores) > 0))
+	return slices.Concat(problems, ofStores, seen.placementProblems(), seen.feedProblems(len(ofStores) > 0))
 }
 
 // majorityProblems names the way back when too few voters answer. One that is restarting has advice of its own.
