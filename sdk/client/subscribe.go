@@ -64,7 +64,7 @@ type Batch struct {
 }
 
 // Subscription is a feed of changes. It shares connections with the client's others, and holds none of
-// them up if it is not read. It takes each key from a feed server that captures it, and moves to another by itself.
+// them up if it is not read. It chooses its feed servers, and moves to others by itself.
 // One goroutine uses it at a time; another may interrupt Next by Close, or by cancelling its context.
 type Subscription struct {
 	client  *Client

@@ -15,6 +15,8 @@ const (
 	goodPace = 4
 	// A window that is read less than betterPace times as fast as the last shows that longer ones gain little.
 	betterPace = 1.2
+	// A reader that would take over slowWindow for a usual window's bytes gets one part in slowShare of them.
+	slowWindow, slowShare = 10 * time.Second, 16
 )
 
 // windows chooses the stretches of time in which a session reads history. Each is read in key order, and resolved
@@ -26,13 +28,16 @@ type windows struct {
 	// given is what this one has given at that length, and waited how long the stores have taken over it.
 	given  int
 	waited time.Duration
+	// It began at began, and has given earlier bytes besides.
+	began   time.Time
+	earlier int
 	// lastPace is that of the window before.
 	lastPace float64
 }
 
 // beginWindow returns the end of the one that follows floor.
 func (w *windows) beginWindow(floor, through region.Timestamp) region.Timestamp {
-	w.given, w.waited = 0, 0
+	w.given, w.waited, w.began, w.earlier = 0, 0, time.Now(), 0
 	return min(through, w.reachEnd(floor))
 }
 
@@ -43,12 +48,20 @@ func (w *windows) pace(floor, through region.Timestamp) float64 {
 	return through.Time().Sub(floor.Time()).Seconds() / max(w.waited, time.Microsecond).Seconds()
 }
 
+// fit returns how much a window should give this reader, who has no resolved timestamp until its end.
+func (w *windows) fit(bytes int) int {
+	if (time.Since(w.began)-w.waited).Seconds()*float64(bytes) > slowWindow.Seconds()*float64(w.earlier+w.given) {
+		return bytes / slowShare
+	}
+	return bytes
+}
+
 // shortenWindow halves one that has given bytes, and returns its end. What has been given of the later half is given again.
 func (w *windows) shortenWindow(floor, through region.Timestamp, bytes int) region.Timestamp {
-	if w.given < bytes || w.pace(floor, through) < 2*goodPace {
+	if bytes = w.fit(bytes); w.given < bytes || w.pace(floor, through) < 2*goodPace {
 		return through
 	}
-	for w.given = bytes / 4; w.reach > grain && (w.reachEnd(floor) >= through || w.reach >= through-floor); {
+	for w.earlier, w.given = w.earlier+w.given-bytes/4, bytes/4; w.reach > grain && (w.reachEnd(floor) >= through || w.reach >= through-floor); {
 		w.reach /= 2
 	}
 	return min(through, w.reachEnd(floor))
@@ -57,7 +70,7 @@ func (w *windows) shortenWindow(floor, through region.Timestamp, bytes int) regi
 // endWindow doubles the next, if this one has given little, or if that may bring the good pace.
 func (w *windows) endWindow(floor, through region.Timestamp, bytes int) {
 	pace := w.pace(floor, through)
-	if (w.given < bytes/4 || pace < goodPace && pace > betterPace*w.lastPace) && w.reach < longestReach {
+	if (w.given < w.fit(bytes)/4 || pace < goodPace && pace > betterPace*w.lastPace) && w.reach < longestReach {
 		w.reach *= 2
 	}
 	w.lastPace = pace

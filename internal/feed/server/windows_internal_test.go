@@ -59,3 +59,17 @@ func TestAMovedBoundaryCostsHistoryOnlyForTheKeysThatMoved(t *testing.T) {
 		require.Equal(t, end, l.resolved)
 	})
 }
+
+func TestASlowReaderOfLongHistoryIsResolvedEarly(t *testing.T) {
+	onBench(t, func(t *testing.T, b *bench) {
+		// It takes a minute for the bytes of a usual window, and history is four times that.
+		b.past.windowBytes = 4 << 20
+		b.store(16, 256, 4<<10)
+		l := b.subscribe(&quarryv1.SubscribeRequest{After: 1}, 450*time.Millisecond)
+		time.Sleep(2 * time.Minute)
+		_, gaps := l.take()
+		require.Greater(t, len(gaps), 3)
+		time.Sleep(8 * time.Minute)
+		l.requireCaughtUp(t, len(b.stored))
+	})
+}
