@@ -62,14 +62,17 @@ func (s *Server) newProxy(request *quarryv1.SubscribeRequest, sender *sender, wa
 
 func (p *proxy) follow(config merge.Config) *merge.Feed {
 	config.Directory, config.Network, config.Seed = &p.server.source.servers, p, rand.Uint64()
-	config.Unserved = func(keys region.Range) {
-		if p.merges {
-			p.err = merge.ErrElsewhere
-		} else {
-			p.server.source.rescue(keys, p.feed.Resolved())
-		}
-	}
+	config.Unserved = p.unserved
 	return merge.New(config, time.Now())
+}
+
+// unserved deals with keys that no other server gives, or none fast enough.
+func (p *proxy) unserved(keys region.Range) {
+	if p.merges {
+		p.err = merge.ErrElsewhere
+	} else {
+		p.server.source.rescue(keys, p.feed.Resolved())
+	}
 }
 
 func (p *proxy) dismiss() {

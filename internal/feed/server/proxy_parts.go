@@ -48,7 +48,7 @@ func (p *proxy) readRest(room []byte) (out feedwire.Message, more bool, err erro
 		return out, false, err
 	}
 	known := min(c.known, len(m.Changes))
-	c.known, out.Changes = c.known-known, append(room[:0], m.Changes[known:]...)
+	c.known, out.Changes = c.known-known, room[:copy(room[:cap(room)], m.Changes[known:])]
 	if c.add(out.Changes); c.given == c.length {
 		p.endChange()
 	}

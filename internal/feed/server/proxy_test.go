@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -19,6 +20,7 @@ import (
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/internal/feed/feedconn"
 	"quarry.example/quarry/internal/feed/feedwire"
+	"quarry.example/quarry/internal/feed/merge"
 	"quarry.example/quarry/internal/transport/dial"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/security"
@@ -302,6 +304,63 @@ func TestAWideCrowdHearsOneServerEachAndEachServerFetchesForAllAtOnce(t *testing
 	for _, f := range append(crowd, stalled) {
 		f.expect(last)
 	}
+}
+
+// estranged gives a feed server addresses for the others at which nothing listens, once it is told its own.
+type estranged struct {
+	stoppedClock
+	own *atomic.Pointer[string]
+}
+
+func (e estranged) FeedDirectory(ctx context.Context) (*quarryv1.ListFeedServersResponse, error) {
+	list, err := e.stoppedClock.FeedDirectory(ctx)
+	spoil := func(address *string) {
+		if own := e.own.Load(); own != nil && *address != *own {
+			*address = strings.Replace(*address, "127.0.0.1", "127.32.0.3", 1)
+		}
+	}
+	for _, s := range list.GetServers() {
+		spoil(&s.Address)
+	}
+	for _, s := range list.GetShards().GetShards() {
+		spoil(&s.Server)
+	}
+	return list, err
+}
+
+func TestAGoClientAsksTheShardsItselfIfItsServerCannot(t *testing.T) {
+	t.Parallel()
+	w, own := newWorld(t), new(atomic.Pointer[string])
+	alone := w.serveWith(server.Config{Cluster: estranged{stoppedClock{w.client, w}, own}, Stores: w})
+	capture := w.newest
+	w.serve(changelog.Limits{})
+	w.serve(changelog.Limits{})
+	lacksKeys := func() (lacks bool) {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		for _, after := range capture.after.Pieces(region.Range{}) {
+			lacks = lacks || after == 0
+		}
+		return lacks
+	}
+	w.await("settling", func() bool {
+		return w.write(1, 1, 1) > 0 && len(w.shards()) == 3 && merge.Settled(w.directory()) && lacksKeys()
+	})
+	var followers []*follower
+	for alone.status().GetSubscribers() == 0 {
+		followers = append(followers, w.follow(client.SubscribeOptions{After: w.last()}))
+	}
+	before := w.directory().GetShards().GetGeneration()
+	own.Store(&alone.address)
+	alone.await("losing its peers", func(s *quarryv1.FeedStatusResponse) bool { return s.GetPeers() == 0 })
+	for range 20 {
+		followers = append(followers, w.follow(client.SubscribeOptions{After: w.last()}))
+	}
+	last := w.write(10, 10, 10)
+	for _, f := range followers {
+		f.expect(last)
+	}
+	require.True(t, lacksKeys() || w.directory().GetShards().GetGeneration() != before, "it has captured keys for them")
 }
 
 func TestKeysWhoseServersAreBothGoneAreServedWithoutNewShards(t *testing.T) {

@@ -7,21 +7,24 @@ import (
 	"quarry.example/quarry/internal/feed/feedwire"
 	"quarry.example/quarry/internal/feed/merge"
 	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 )
 
 // remoteBytes is what may wait in a proxy's own stream from another server. Those that read fast share 32 MiB more.
 const remoteBytes = feedwire.InitialCredit + feedwire.Overdraft
 
+// errSlowLink is only for a request that is unless_history, since that says that another server is sound.
 var errSlowLink = refusal.Unavailable.Because("the link from that feed server is slow")
 
 // remoteStream reads keys that another server captures, and fits them to the room that the proxy has.
 type remoteStream struct {
 	inflow
-	proxy   *proxy
-	request *quarryv1.SubscribeRequest
-	crowd   *crowd
-	charged int64
+	proxy    *proxy
+	request  *quarryv1.SubscribeRequest
+	crowd    *crowd
+	charged  int64
+	resolved region.Timestamp
 	// owed is what is left of a change that is being given in parts.
 	owed int
 	// mayShare says that the crowd's tap has all that follows the last resolved timestamp.
@@ -39,11 +42,11 @@ type inflow interface {
 
 func (p *proxy) openRemote(server string, request *quarryv1.SubscribeRequest) merge.Stream {
 	s, after := p.server, region.Timestamp(request.GetAfter())
-	if s.mesh.PassesOver(server) {
+	if request.GetUnlessHistory() && s.mesh.PassesOver(server) {
 		return refused{errSlowLink}
 	}
 	request.ClusterId = s.cluster.ClusterID()
-	r := &remoteStream{proxy: p, request: request, crowd: s.enterCrowd(server, request), charged: remoteBytes}
+	r := &remoteStream{proxy: p, request: request, crowd: s.enterCrowd(server, request), charged: remoteBytes, resolved: after}
 	shared := r.findTap(after)
 	if request.GetContents() {
 		shared = nil
@@ -85,9 +88,9 @@ func (r *remoteStream) Read() (m feedwire.Message, some bool) {
 		}
 		r.pass(len(data), true)
 		m.Changes, m.Resolved = append(m.Changes, data...), max(m.Resolved, next.Resolved)
+		r.resolved = max(r.resolved, m.Resolved)
 		// Nothing may follow the resolved timestamp that ends the contents.
 		if _, own := r.inflow.(*ownStream); own && m.Resolved != 0 {
-			r.request.UnlessHistory = false
 			r.mayShare = r.findTap(m.Resolved) != nil
 			break
 		}
@@ -112,14 +115,16 @@ func (r *remoteStream) cut(m feedwire.Message, data []byte) feedwire.Message {
 }
 
 func (r *remoteStream) State() (bool, error) {
-	switch {
+	switch s := r.proxy.server; {
 	case r.mayShare:
 		return true, merge.ErrAgain
-	case r.owed == 0 && r.proxy.server.mesh.PassesOver(r.crowd.server):
+	case !s.mesh.PassesOver(r.crowd.server):
+	case r.request.GetUnlessHistory():
 		return false, errSlowLink
-	default:
-		return r.inflow.State()
+	case r.resolved < s.source.view.Load().cutoff:
+		r.proxy.unserved(wire.RangeFromProto(r.request.GetRange()))
 	}
+	return r.inflow.State()
 }
 
 func (r *remoteStream) Close() {

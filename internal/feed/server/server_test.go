@@ -177,8 +177,8 @@ func TestSubscribersShareReadsOfHistory(t *testing.T) {
 	s.awaitResolved(last)
 	w.historyGate.Lock()
 	var followers []*follower
-	for i := range time.Duration(50) {
-		followers = append(followers, w.follow(client.SubscribeOptions{After: later(w.start, i*20*time.Millisecond-time.Minute)}))
+	for i := range 50 {
+		followers = append(followers, w.follow(client.SubscribeOptions{After: later(w.start, time.Duration(20*i)*time.Millisecond-time.Minute)}))
 	}
 	w.historyGate.Unlock()
 	for _, f := range followers {

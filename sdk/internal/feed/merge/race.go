@@ -150,7 +150,7 @@ func (f *Feed) hasPass(p *piece, now time.Time) bool {
 	r := p.race
 	waited := now.Sub(r.askedAt)
 	switch granted, _, err := r.asked.answer(); {
-	case r.asked != nil && (granted != 0 || err != nil || waited > PassTerm/2):
+	case r.asked != nil && (granted != 0 || err != nil || waited > dryAfter):
 		r.asked.close()
 		r.passed = !errors.Is(err, ErrNoPass)
 	case r.asked == nil && (waited >= PassTerm || !r.passed && waited >= longestPause):
