@@ -121,7 +121,42 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $value }} regions or more are not reported. \"quarry scan --silent 5m\" lists them."
+          summary: "{{ $value }} regions are not reported. \"quarry scan --silent 5m\" lists them."
+
+      - alert: QuarryDataAtRisk
+        expr: max by (risk) (quarry_regions_at_risk{risk=~"last_copy|no_majority"}) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} regions are at risk: {{ $labels.risk }}. \"quarry status\" says more."
+
+      - alert: QuarryRegionsNeedRepair
+        expr: max by (risk) (quarry_regions_at_risk{risk=~"lacking_copies|lagging|breaking_rules"}) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} regions have yet to be repaired: {{ $labels.risk }}. \"quarry rebalance\" says what holds them up."
+
+      - alert: QuarryOrdersStuck
+        expr: max(quarry_stuck_orders) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} orders are stuck. \"quarry order list\" says what they wait for."
+
+      - alert: QuarryStoresNearlyFull
+        expr: max(quarry_full_stores) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} stores have under 5% of their disk free. \"quarry status\" names them."
+
+      - alert: QuarryNeedsPlanner
+        expr: max(quarry_needs_planner) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Regions are waiting to be moved, and no planner is running."
 
       - alert: QuarryDepartedIDsGrowing
         # Tombstones alone stay below this. The rest are runs, which are kept for good.

@@ -4,11 +4,13 @@ package test
 
 import (
 	"bufio"
+	"context"
 	"fmt"
 	"os/exec"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -85,6 +87,36 @@ func TestThirdPartyBrowserShowsWhatTheMapHolds(t *testing.T) {
 	removed := c.Replicas[slices.IndexFunc(c.Replicas, func(p *localcluster.Process) bool { return p != c.leader() })]
 	c.quarry("member", "remove", fmt.Sprint(c.waitHealthy().IDAt(removed.Addr)))
 	output(t, browser(c, "truth.js", "http://"+removed.HTTPAddr))
+}
+
+func TestThirdPartyBrowserFindsTroubleAmong600Stores(t *testing.T) {
+	const stores, full, down, hot = 600, 300, 400, 500
+	c := startCluster(t, localcluster.Config{Replicas: 1})
+	pieces := c.announcePieces(stores, stores, 1)
+	for _, r := range slices.Delete(slices.Clone(pieces), down-1, down) {
+		free, reads := 20+r.ID%50, 1
+		switch r.ID {
+		case full:
+			free = 1
+		case hot:
+			reads = 200
+		}
+		c.runMetered(c.Client, client.StoreConfig{
+			ID: r.ID, Capacity: func() (uint64, uint64, error) { return 100 << 30, free<<30 + 1<<20, nil },
+			Obey: func(context.Context, client.Order) error { return nil },
+		}, func(m *client.Meter) {
+			for range reads {
+				m.Read(r.ID, fmt.Appendf(nil, "%s<b>", r.Range.Start), 0)
+			}
+		})
+	}
+	order := client.Order{Region: pieces[6].Region, Purpose: "to cool a store", Steps: []client.Step{{Kind: client.TransferLeader, Store: 8}}}
+	require.Eventually(t, func() bool {
+		added, err := c.Client.AddOrders(t.Context(), []client.Order{order})
+		return err == nil && added[0].Err == nil
+	}, patience, 100*time.Millisecond)
+	c.awaitVerdict("starting with store 400")
+	output(t, browser(c, "stores.js"))
 }
 
 // browser returns the command that runs a script of test/browser on the leader's dashboard.

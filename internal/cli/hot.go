@@ -57,11 +57,8 @@ func printBusiest(env *Env, stores []*quarryv1.StoreLoad, limit int) error {
 			"store": jsonID(s.GetStore()), "lasting_load": s.GetLastingLoad(), "times_mean": s.GetRates().GetLoad() / mean, "slow": s.GetSlow(),
 		})
 	}, func(w io.Writer, row **quarryv1.StoreLoad) {
-		s, slow := *row, "no"
-		if s.GetSlow() {
-			slow = "yes"
-		}
-		fmt.Fprintf(w, "%d\t%s\t%.2f\t%s\n", s.GetStore(), describeRates(s.GetRates()), s.GetRates().GetLoad()/mean, slow)
+		s := *row
+		fmt.Fprintf(w, "%d\t%s\t%.2f\t%s\n", s.GetStore(), describeRates(s.GetRates()), s.GetRates().GetLoad()/mean, yesOrNo(s.GetSlow()))
 	})
 }
 
@@ -123,4 +120,11 @@ func describeRates(r *quarryv1.Rates) string {
 	whole := func(rate float64) uint64 { return uint64(math.Round(rate)) }
 	return fmt.Sprintf("%s\t%s\t%s\t%s\t%s", count(whole(r.GetLoad())), count(whole(r.GetReads())), count(whole(r.GetWrites())),
 		humanize.IBytes(whole(r.GetReadBytes())), humanize.IBytes(whole(r.GetWrittenBytes())))
+}
+
+func yesOrNo(holds bool) string {
+	if holds {
+		return "yes"
+	}
+	return "no"
 }

@@ -36,20 +36,25 @@ func (s *Server) takeCensuses(ctx context.Context) {
 			s.census.Store(nil)
 			continue
 		}
+		s.census.Store(s.takeCensus(func() bool { return wake.Sleep(ctx, censusSleep) }))
 		pause = censusPause
-		var rules []placement.Rule
-		for _, rule := range s.state.Placement().GetRules() {
-			rules = append(rules, wire.RuleFromProto(rule))
-		}
-		stores := allRows(func(after uint64, limit int) ([]*quarryv1.Store, bool) { return s.state.ListStores(after, true, limit) })
-		began, c := time.Now(), monitor.NewCensus(stores, allRows(s.state.Orders), rules)
-		for next := s.countFrom(c, nil); len(next) > 0; next = s.countFrom(c, next) {
-			if !wake.Sleep(ctx, censusSleep) {
-				return
-			}
-		}
-		s.census.Store(&census{c.Finish(), began})
 	}
+}
+
+// takeCensus calls rest between its reads of the map, and returns nil once that is false.
+func (s *Server) takeCensus(rest func() bool) *census {
+	var rules []placement.Rule
+	for _, rule := range s.state.Placement().GetRules() {
+		rules = append(rules, wire.RuleFromProto(rule))
+	}
+	stores := allRows(func(after uint64, limit int) ([]*quarryv1.Store, bool) { return s.state.ListStores(after, true, limit) })
+	began, c := time.Now(), monitor.NewCensus(stores, allRows(s.state.Orders), rules)
+	for next := s.countFrom(c, nil); len(next) > 0; next = s.countFrom(c, next) {
+		if !rest() {
+			return nil
+		}
+	}
+	return &census{c.Finish(), began}
 }
 
 // countFrom returns the key to go on from, or nothing at the end of the map.

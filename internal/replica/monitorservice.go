@@ -53,6 +53,10 @@ func (s monitorService) GetHeat(request *quarryv1.GetHeatRequest) (*quarryv1.Get
 
 func (s monitorService) GetRisk(*quarryv1.GetRiskRequest) (*quarryv1.GetRiskResponse, error) {
 	last := s.census.Load()
+	// A small map costs no more than a page of a scan, so it is counted as it is now.
+	if s.state.Map.Stats().Regions <= censusSpans {
+		last = s.takeCensus(func() bool { return true })
+	}
 	if last == nil {
 		return nil, refusal.NotReady.Because("this replica has yet to count the regions that are at risk")
 	}

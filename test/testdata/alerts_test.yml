@@ -114,6 +114,11 @@ tests:
       - {series: 'quarry_problems{instance="b", part="stores"}', values: _x63 1x7}
       - {series: quarry_silent_stores, values: 1x70}
       - {series: quarry_silent_regions, values: 5x70}
+      - {series: 'quarry_regions_at_risk{risk="last_copy"}', values: 1x70}
+      - {series: 'quarry_regions_at_risk{risk="lacking_copies"}', values: 1x70}
+      - {series: quarry_stuck_orders, values: 1x70}
+      - {series: quarry_full_stores, values: 1x70}
+      - {series: quarry_needs_planner, values: 1x70}
       - {series: quarry_missing_feed_servers, values: 1x70}
       - {series: quarry_overload_refusals_total, values: 0+1x70}
       - {series: quarry_feed_expired_ranges_total, values: 0x30 1x40}
@@ -133,6 +138,11 @@ tests:
           - {labels: '{alertname="QuarryUnhealthy"}', value: 1}
           - {labels: '{alertname="QuarryStoresSilent"}', value: 1}
           - {labels: '{alertname="QuarryRegionsSilent"}', value: 1}
+          - {labels: '{alertname="QuarryDataAtRisk"}', value: 1}
+          - {labels: '{alertname="QuarryRegionsNeedRepair"}', value: 1}
+          - {labels: '{alertname="QuarryOrdersStuck"}', value: 1}
+          - {labels: '{alertname="QuarryStoresNearlyFull"}', value: 1}
+          - {labels: '{alertname="QuarryNeedsPlanner"}', value: 1}
           - {labels: '{alertname="QuarryFeedServerMissing"}', value: 1}
           - {labels: '{alertname="QuarryOverloaded"}', value: 1}
           - {labels: '{alertname="QuarryFeedLostChanges"}', value: 1}

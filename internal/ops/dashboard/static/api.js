@@ -6,7 +6,16 @@
  * @typedef {{range: KeyRange, bytes: string, regions: string}} Part
  * @typedef {{store: string, leaderBytes: string, leaderKeys: string, leaderRegions: string,
  *   peerBytes: string, peerRegions: string}} StoreTotal
- * @typedef {{id: string, address: string, labels: Record<string, string>, heardMillis: string, draining?: boolean, down?: boolean}} Store
+ * @typedef {{id: string, address: string, labels: Record<string, string>, heardMillis: string, draining?: boolean, down?: boolean,
+ *   cordoned?: boolean, capacityBytes: string, availableBytes: string}} Store
+ * @typedef {{store: string, rates: {load: number} | null, slow: boolean}} StoreLoad
+ * @typedef {{id: string, store: string, rates: {load: number}, hotKey: string, hotKeyLoad: number}} HotRegion
+ * @typedef {{stores: StoreLoad[], regions: HotRegion[]}} Load
+ * @typedef {{starts: string[], moments: {ageMillis: string, loads: number[]}[]}} Heat
+ * @typedef {{kind: string, store: string, leaving: string}} Step
+ * @typedef {{id: string, region: Region, purpose: string, steps: Step[], detail: string, addedMillis: string}} Order
+ * @typedef {{why: string, regions: string, example: string}} Count
+ * @typedef {{planners: {name: string, active: boolean}[], plan: {moves: Count[], heldUp: Count[]} | null}} Planners
  * @typedef {{id: string, range: KeyRange, epoch: {version: string, confVer: string}, leader: string,
  *   peers: string[], bytes: string, keys: string, heardMillis: string}} Region
  * @typedef {{region?: Region, gap?: {range: KeyRange}}} Span
@@ -89,4 +98,19 @@ export async function stores(after = "0") {
 export async function store(id) {
   const [found] = (await call(`v1/stores?after=${BigInt(id) - 1n}&limit=1`)).stores;
   return found?.id === id ? found : undefined;
+}
+
+/** @type {(regions: number) => Promise<Load>} */
+export const load = (regions) => call(`v1/load?regions=${regions}`);
+
+/** @type {(range: KeyRange, parts: number) => Promise<Heat>} */
+export const heat = (range, parts) => call("v1/heat", { range, parts });
+
+/** @returns {Promise<Planners>} */
+export const planners = () => call("v1/planners");
+
+/** @returns {Promise<Order[]>} */
+export async function orders(after = "0") {
+  const page = await call(`v1/orders?after=${after}`);
+  return page.more ? [...page.orders, ...(await orders(page.orders.at(-1).id))] : page.orders;
 }

@@ -6,6 +6,7 @@ import { Chooser } from "./chooser.js";
 import { Panel, show } from "./dom.js";
 import * as format from "./format.js";
 import * as place from "./place.js";
+import { showStores } from "./stores.js";
 
 /** @type {Chooser<{from: number, to: number, value: number, total: api.StoreTotal}>} */
 const chooser = new Chooser("balance-chart", { several: false, onChange: describe, onOpen: ([bar]) => place.go({ store: bar.total.store }) });
@@ -14,18 +15,17 @@ let summary = () => [];
 
 export const balance = new Panel("balance", draw, erase);
 
-export const refreshBalance = () => balance.load(totalsOfAllStores);
+export const refreshBalance = () => balance.load(() => Promise.all([api.stores(), api.storeTotals(), api.load(0).catch(() => undefined)]));
 
-/** A store that holds nothing has no total. */
-async function totalsOfAllStores() {
-  const [stores, totals] = await Promise.all([api.stores(), api.storeTotals()]);
-  const empty = stores.map(({ id }) => ({ store: id, leaderBytes: "0", leaderKeys: "0", leaderRegions: "0", peerBytes: "0", peerRegions: "0" }));
-  return [...new Map([...empty, ...totals].map((total) => [total.store, total])).values()];
-}
+/** @param {[api.Store[], api.StoreTotal[], api.Load | undefined]} answers A store that holds nothing has no total. */
+function draw([stores, held, load]) {
+  const none = { leaderBytes: "0", leaderKeys: "0", leaderRegions: "0", peerBytes: "0", peerRegions: "0" };
+  const totalOf = new Map(held.map((total) => [total.store, total]));
+  const loadOf = new Map(load?.stores.map((each) => [each.store, each]));
+  const entries = stores.map((store) => ({ store, total: totalOf.get(store.id) ?? { store: store.id, ...none }, load: loadOf.get(store.id) }));
+  showStores(entries);
 
-/** @param {api.StoreTotal[]} answer */
-function draw(answer) {
-  const totals = answer.sort((a, b) => Number(b.peerBytes) - Number(a.peerBytes));
+  const totals = [...new Set([...entries.map((entry) => entry.total), ...held])].sort((a, b) => Number(b.peerBytes) - Number(a.peerBytes));
   const sizes = totals.map((total) => Number(total.peerBytes));
   const all = sizes.reduce((a, b) => a + b, 0);
   show("bytes", format.bytes(totals.reduce((bytes, total) => bytes + Number(total.leaderBytes), 0)));
@@ -45,6 +45,7 @@ function draw(answer) {
 }
 
 function erase() {
+  showStores(undefined);
   chooser.bars = [];
   chooser.chart = undefined;
   summary = () => [];

@@ -127,6 +127,19 @@ export class Chart {
   }
 
   /**
+   * Draws a heat map, as one path for each of 16 shades.
+   * @param {{from: number, to: number, value: number, strength: number}[]} cells Each reaches from its value up by height.
+   * @param {number} height
+   */
+  cells(cells, height) {
+    const shades = Array.from({ length: 16 }, () => "");
+    for (const { from, to, value, strength } of cells.filter((cell) => cell.strength > 0)) {
+      shades[Math.ceil(strength * shades.length) - 1] += `M${this.#x(from)},${this.#y(value)}V${this.#y(value + height)}H${this.#x(to)}V${this.#y(value)}z`;
+    }
+    this.chosen.before(...shades.map((d, i) => shape("path", { class: "cells", d, opacity: (i + 1) / shades.length })));
+  }
+
+  /**
    * Shades a stretch.
    * @param {number} from
    * @param {number} to

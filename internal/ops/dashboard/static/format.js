@@ -20,3 +20,6 @@ export function bytes(n) {
 
 /** @type {(n: number | string, noun: string) => string} */
 export const plural = (n, noun) => `${count(n)} ${noun}${Number(n) === 1 ? "" : "s"}`;
+
+/** @param {number} share */
+export const percent = (share) => `${Math.floor(100 * share)}%`;

@@ -20,7 +20,7 @@ const chooser = new Chooser("keyspace-chart", { several: true, onChange: describ
 
 export const keyspace = new Panel("keyspace", draw, erase);
 
-const zoomedRange = () => ({ start: keys.read(place.get("from") ?? ""), end: keys.read(place.get("to") ?? "") });
+export const zoomedRange = () => ({ start: keys.read(place.get("from") ?? ""), end: keys.read(place.get("to") ?? "") });
 
 export const refreshKeyspace = () => keyspace.load(() => partsOf(zoomedRange()));
 
@@ -91,8 +91,11 @@ const outerZooms = () => history.state?.outerZooms ?? [];
 
 /** @param {Bar[]} chosen */
 function zoomIn(chosen) {
-  if (chosen.length === chooser.bars.length) return;
-  const { start, end } = rangeOf(chosen);
+  if (chosen.length < chooser.bars.length) zoomTo(rangeOf(chosen));
+}
+
+/** @param {api.KeyRange} range */
+export function zoomTo({ start, end }) {
   const outer = { from: place.get("from"), to: place.get("to") };
   place.go({ from: keys.write(start) || null, to: keys.write(end) || null }, { outerZooms: [...outerZooms(), outer] });
 }

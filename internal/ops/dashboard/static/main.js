@@ -1,6 +1,8 @@
 import { balance, refreshBalance } from "./balance.js";
+import { heat, refreshHeat } from "./heat.js";
 import { keyspace, refreshKeyspace } from "./keyspace.js";
 import { isAsked, lookup, refreshLookup } from "./lookup.js";
+import { moves, refreshMoves } from "./moves.js";
 import { clearOverview, refreshOverview } from "./overview.js";
 import { refreshStore, storePanel } from "./store.js";
 
@@ -24,10 +26,10 @@ async function refreshCluster() {
   const before = outage;
   outage = await refreshOverview();
   if (outage) {
-    for (const panel of [keyspace, balance, storePanel]) panel.clear(`Unknown: ${outage}.`);
+    for (const panel of [keyspace, heat, moves, balance, storePanel]) panel.clear(`Unknown: ${outage}.`);
     lookup.clear(isAsked() ? `Unknown: ${outage}.` : "");
   } else if (before) {
-    for (const refresh of [refreshKeyspace, refreshBalance, refreshLookup, refreshStore]) void refresh();
+    for (const refresh of [refreshKeyspace, refreshHeat, refreshMoves, refreshBalance, refreshLookup, refreshStore]) void refresh();
   }
 }
 
@@ -36,6 +38,8 @@ const unlessOut = (refresh) => async () => (outage ? undefined : refresh());
 
 void poll(1000, refreshCluster, clearOverview);
 void poll(3000, unlessOut(refreshKeyspace), () => keyspace.clear());
+void poll(5000, unlessOut(refreshHeat), () => heat.clear());
+void poll(3000, unlessOut(refreshMoves), () => moves.clear());
 void poll(3000, unlessOut(refreshBalance), () => balance.clear());
 void poll(3000, unlessOut(refreshLookup), () => lookup.clear());
 void poll(10_000, unlessOut(refreshStore), () => storePanel.clear());

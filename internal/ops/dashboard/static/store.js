@@ -5,6 +5,7 @@ import { byId, element, facts, Panel, remark, row, show } from "./dom.js";
 import * as format from "./format.js";
 import * as keys from "./keys.js";
 import * as place from "./place.js";
+import { stateOf } from "./stores.js";
 
 const regionsListed = 20;
 
@@ -35,7 +36,7 @@ function draw({ store, total, regions, next }) {
   byId("store-next").toggleAttribute("disabled", !next);
   show("store-facts", facts({
     Address: store.address,
-    State: [store.down ? "down" : "up", store.draining ? ", draining" : ""].join(""),
+    State: stateOf({ store }),
     Labels: Object.entries(store.labels).map((label) => label.join("=")).join(", ") || "none",
     Heard: new Date(Number(store.heardMillis)).toLocaleString(),
     Leads: `${format.bytes(total?.leaderBytes ?? 0)} in ${format.plural(total?.leaderRegions ?? 0, "region")}`,

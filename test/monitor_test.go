@@ -1,0 +1,163 @@
+package test
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/transport/security"
+	"quarry.example/quarry/internal/wake"
+	"quarry.example/quarry/placement"
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/ops/localcluster"
+)
+
+// runMetered has a store that process has registered report on itself. serve is called ten times a second.
+func (c *cluster) runMetered(process *client.Client, config client.StoreConfig, serve func(*client.Meter)) (stop func()) {
+	ctx, cancel := context.WithCancel(c.t.Context())
+	var running sync.WaitGroup
+	config.Meter = new(client.Meter)
+	running.Go(func() { assert.ErrorIs(c.t, process.RunStore(ctx, config), context.Canceled) })
+	running.Go(func() {
+		for wake.Sleep(ctx, 100*time.Millisecond) {
+			serve(config.Meter)
+		}
+	})
+	c.t.Cleanup(running.Wait)
+	return cancel
+}
+
+func TestAReaderFindsAHotKeyAndASlowStoreUnderEachLeader(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{TLS: true, Unpinned: true})
+	store, reader := c.holder(security.Store), c.holder(security.Reader)
+	announce(t, store.Client, regionOf(1, "", "m", 1, 5), regionOf(2, "m", "", 1, 5))
+	c.runMetered(store.Client, client.StoreConfig{ID: 1}, func(m *client.Meter) {
+		m.Saving()
+		for i := range 8 {
+			m.Read(1, []byte{'a' + byte(i)}, 0)
+			m.Write(2, []byte("the star"), 4096)
+		}
+	})
+	prints := func(want string, args ...string) {
+		require.Eventually(t, func() bool {
+			_, printed, _ := run(t, append(args, "--tls="+reader.dir, "--endpoints="+c.Replicas[0].Addr)...)
+			return strings.Contains(printed, want)
+		}, patience, 100*time.Millisecond, want)
+	}
+	prints("100% is the key 'the star'", "hot", "--limit=1")
+	follower := c.Replicas[slices.IndexFunc(c.Replicas, func(p *localcluster.Process) bool { return p != c.leader() })]
+	c.quarry("member", "transfer", fmt.Sprint(c.waitHealthy().IDAt(follower.Addr)))
+	prints("split at ", "hot", "--store=1")
+	prints(`"slow":true`, "hot", "--stores", "--json")
+	prints("are slow: 1.", "status")
+	for _, p := range c.Replicas {
+		require.Eventually(t, func() bool {
+			_, load := get(t, reader.tls, "https://"+p.HTTPAddr+"/v1/load?regions=1")
+			_, heat := get(t, reader.tls, "https://"+p.HTTPAddr+"/v1/heat?parts=2")
+			return strings.Contains(load, "dGhlIHN0YXI=") && strings.Contains(heat, `"loads"`)
+		}, patience, 100*time.Millisecond)
+	}
+	require.ErrorIs(t, errorOf(reader.Heat(t.Context(), &quarryv1.GetHeatRequest{Parts: 129})), client.ErrInvalid)
+	require.NoError(t, errorOf(reader.Sizes(t.Context(), make([]region.Range, 1))))
+}
+
+func TestDataAtRiskIsNotHealthy(t *testing.T) {
+	t.Parallel()
+	// The larger map is counted in the background, in several reads.
+	for _, regions := range []int{10, 10_000} {
+		c := startCluster(t, localcluster.Config{Replicas: 1, Unpinned: true})
+		pieces := c.announcePieces(regions, 3, 1)
+		c.awaitVerdict("")
+
+		last := pieces[regions-1].Region
+		last.Peers, last.Epoch.ConfVer = []uint64{last.Leader}, 2
+		require.NoError(t, holder{Client: c.Client}.report(last))
+		c.awaitVerdict(fmt.Sprintf("one live copy, or none: 1, such as region %d.", last.ID))
+		c.awaitVerdict("no planner is running")
+		last.Peers, last.Epoch.ConfVer = []uint64{1, 2, 3}, 3
+		require.NoError(t, holder{Client: c.Client}.report(last))
+		c.awaitVerdict("")
+
+		require.NoError(t, c.Client.SaveUnmetRule(t.Context(), placement.Rule{Name: "fast", Require: placement.Selector{"disk": {"ssd"}}}))
+		require.Eventually(t, func() bool {
+			return strings.Contains(scrape(t, c.leader()), fmt.Sprintf("quarry_regions_at_risk{risk=\"breaking_rules\"} %d\n", regions))
+		}, patience, 100*time.Millisecond)
+		c.runMetered(c.Client, client.StoreConfig{ID: 2, Capacity: func() (uint64, uint64, error) { return 100 << 30, 1 << 30, nil }}, func(*client.Meter) {})
+		c.awaitVerdict("of their disk free: 2.")
+	}
+}
+
+// announcePieces replaces the whole map at once. Region i starts at the key "t/i/", of five digits, and its size is its version.
+func (c *cluster) announcePieces(regions int, stores, version uint64) (pieces []region.Report) {
+	for id := uint64(1); id <= stores && version == 1; id++ {
+		require.NoError(c.t, c.Client.RegisterStore(c.t.Context(), client.Store{ID: id, Address: "127.0.0.1:1"}))
+	}
+	for i := range uint64(regions) {
+		r := regionOf(i+1, fmt.Sprintf("t/%05d/", i), fmt.Sprintf("t/%05d/", i+1), i%stores+1, version)
+		r.Peers, r.Epoch.Version = append(r.Peers, (i+1)%stores+1, (i+2)%stores+1), version
+		pieces = append(pieces, region.Report{Region: r, Counter: 1})
+	}
+	pieces[0].Range.Start, pieces[regions-1].Range.End = nil, nil
+	answered := make(chan client.Answer, 1)
+	reporter := c.Client.NewReporter(client.ReporterConfig{OnAnswers: func(answers []client.Answer) { answered <- answers[0] }})
+	defer reporter.Close()
+	assert.NoError(c.t, reporter.Announce(pieces, 0))
+	answer := <-answered
+	assert.Equal(c.t, region.Saved, answer.Verdict, answer.Err)
+	return pieces
+}
+
+func TestTheSizesOfManyRangesAreOfOnePosition(t *testing.T) {
+	t.Parallel()
+	const regions, versions = 10_000, 8
+	c := startCluster(t, localcluster.Config{Replicas: 1, Unpinned: true})
+	var ranges []region.Range
+	for _, piece := range c.announcePieces(regions, 3, 1) {
+		ranges = append(ranges, piece.Range)
+	}
+	var resizing sync.WaitGroup
+	defer resizing.Wait()
+	resizing.Go(func() {
+		for version := uint64(2); version <= versions; version++ {
+			c.announcePieces(regions, 3, version)
+		}
+	})
+	for size := (region.Size{}); size.Bytes < versions; {
+		sizes, err := c.Client.Sizes(t.Context(), ranges)
+		require.NoError(t, err)
+		require.Len(t, sizes, regions)
+		require.Len(t, slices.Compact(sizes), 1)
+		size = sizes[0]
+		require.Equal(t, region.Size{Position: size.Position, Bytes: size.Bytes, InsideBytes: size.Bytes, Keys: 1, Regions: 1}, size)
+	}
+	require.ErrorContains(t, errorOf(c.Client.Sizes(t.Context(), make([]region.Range, region.MaxBatch+1))), "limit of 16384 ranges")
+	require.ErrorContains(t, errorOf(c.Client.Sizes(t.Context(), []region.Range{{}, {Start: []byte("b"), End: []byte("a")}})), "range 1")
+
+	file := t.TempDir() + "/prefixes"
+	require.NoError(t, os.WriteFile(file, []byte("\uFEFFt/001\r\n\r\n0x742f\r\n"), 0o600))
+	require.Regexp(t, `^{"bytes":808,.*"inside_bytes":792,.*"prefix":"t/001".*\n{"bytes":80000,.*"prefix":"t/".*\n$`, c.quarry("size", "--json", "--prefixes", file))
+	require.NoError(t, os.WriteFile(file, []byte("a\nb \n"), 0o600))
+	fails(t, "line 2", c.aimed("size", "--prefixes", file)...)
+
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "http://"+c.leader().HTTPAddr+"/v1/sizes", strings.NewReader(`{"ranges": [{}]}`))
+	require.NoError(t, err)
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	require.Contains(t, string(body), `"80000"`)
+}
