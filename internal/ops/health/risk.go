@@ -93,7 +93,7 @@ func (seen Observation) NeedsPlanner() bool {
 
 func (seen Observation) placementProblems() (problems []Problem) {
 	if full := seen.FullStores(); len(full) > 0 {
-		problems = append(problems, Stores.problem("Stores with under 5%% of their disk free: %s. Add stores, or make room.", StoreList(full)))
+		problems = append(problems, Stores.problem("These stores have under 5%% of their disk free: %s. Add stores, or make room.", StoreList(full)))
 	}
 	p := seen.Placement
 	if p == nil {
@@ -117,7 +117,7 @@ func (seen Observation) placementProblems() (problems []Problem) {
 			StuckAfter.Minutes(), len(stuck), stuck[0].ID))
 	}
 	if slow := p.SlowStores(); len(slow) > 0 {
-		problems = append(problems, Stores.problem("Stores that say they are slow: %s. Look at their disks.", StoreList(slow)))
+		problems = append(problems, Stores.problem("These stores say that they are slow: %s. Look at their disks.", StoreList(slow)))
 	}
 	if seen.NeedsPlanner() {
 		problems = append(problems, Regions.problem("Regions are waiting to be moved, and no planner is running. Start `quarry rebalance --apply --keep-running`."))

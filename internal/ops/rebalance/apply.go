@@ -143,7 +143,9 @@ func (a *applier) step(ctx context.Context, pending []client.Order) error {
 	if err := a.cancel(ctx, a.stuck(pending)); err != nil {
 		return err
 	}
-	for moves := range slices.Chunk(a.choose(pending), ordersPerCall) {
+	chosen := a.choose(pending)
+	a.plan.layout.heat.touch(chosen, pending)
+	for moves := range slices.Chunk(chosen, ordersPerCall) {
 		if err := a.order(ctx, moves); err != nil {
 			return err
 		}

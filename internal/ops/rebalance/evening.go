@@ -103,7 +103,7 @@ func (p *planner) movePeers(wanted func() bool, gives func(place) bool, below fu
 			others, bytes := without(append(space[:0], peers...), giver), int64(r.bytes)
 			k, held := p.policyOf(r).reach, p.heldBy(giver)
 			taker := p.taker(k, others, bytes, min(below(giver), held), k.crowding(others, giver), func(store place) bool {
-				return p.heldWith(store, bytes) < held && (leader != giver || p.mayLead(r, store))
+				return p.heldWith(store, bytes) < held && (leader != giver || p.mayLead(r, store) && p.staysCool(r, store))
 			})
 			if taker < 0 {
 				failures[giver]++
@@ -131,7 +131,7 @@ func (p *planner) evenLeaders() {
 			peers, leader := p.now(r)
 			to, bytes := leader, int64(r.bytes)
 			for _, peer := range peers {
-				if p.ledBy(peer) < p.ledBy(to) && p.mayLead(r, peer) {
+				if p.ledBy(peer) < p.ledBy(to) && p.mayLead(r, peer) && p.staysCool(r, peer) {
 					to = peer
 				}
 			}
@@ -171,7 +171,7 @@ func (p *planner) reshape() {
 			if r.bytes > stays.bytes {
 				mover, stays = i+1, r
 			}
-			if stays.count < p.regions[mover].count || !p.keepsEven(&p.regions[mover], stays, held, led) {
+			if stays.count < p.regions[mover].count || !p.keepsEven(&p.regions[mover], stays, held, led) || !p.coldTogether(&p.regions[mover], stays) {
 				continue
 			}
 			if c := p.set(mover, Merge, p.peersOf(stays), stays.leader); c != nil {

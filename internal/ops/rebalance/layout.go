@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/placement"
 	"quarry.example/quarry/region"
@@ -23,6 +24,7 @@ type layout struct {
 	orders []client.Order
 	saved  client.Placement
 	index  placement.Index
+	heat   *heat
 	// regions is in key order.
 	regions []entry
 	// peers has every region's peers and then its learners, as indexes of stores.
@@ -51,6 +53,8 @@ type entry struct {
 	leader place
 	// change is its index among the planner's changes, counted from 1.
 	change uint32
+	// heat is its load.
+	heat float32
 	// lagging has a bit for each peer that is, by its place among them, and stalled for those of them that are to be replaced.
 	lagging, stalled uint16
 	// piece is that of the index which has its first key, and edges counts the later ones that start inside it.
@@ -65,7 +69,7 @@ type entry struct {
 }
 
 func newLayout(stores []client.Store, orders []client.Order) *layout {
-	l := &layout{orders: plainOrders(orders), index: placement.NewIndex(nil), places: map[uint64]place{}}
+	l := &layout{orders: plainOrders(orders), index: placement.NewIndex(nil), heat: newHeat(nil), places: map[uint64]place{}}
 	for _, s := range stores {
 		if !s.Removed {
 			l.stores = append(l.stores, s)
@@ -157,7 +161,12 @@ func readLayout(ctx context.Context, c *client.Client, keys region.Range) (*layo
 	if err != nil {
 		return nil, err
 	}
+	reported, err := c.Load(ctx, &quarryv1.GetLoadRequest{Regions: region.MaxBatch})
+	if err != nil {
+		return nil, err
+	}
 	l := newLayout(stores, orders)
+	l.heat = newHeat(reported)
 	l.saved, l.index = saved, index
 	l.regions = slices.Grow(l.regions, regions+regions/100)
 	for _, piece := range pieces {

@@ -57,8 +57,10 @@ func (p *planner) needsOtherLeader(r *entry) bool {
 // handOver plans only a new leader, which waits for no copy.
 func (p *planner) handOver(index int, purpose Purpose) {
 	r := &p.regions[index]
+	if r.pinned = r.pinned || purpose == Cordon; purpose == Cordon && !p.stores[r.leader].Cordoned {
+		purpose = Slow
+	}
 	p.set(index, purpose, p.peersOf(r), p.leaderAmong(r, p.peersOf(r)))
-	r.pinned = r.pinned || purpose == Cordon
 }
 
 // withPreferred puts one of the peers on a store that is to lead, if none is, and if that leaves them as far apart.

@@ -44,6 +44,7 @@ type load struct {
 	room int64
 	// unexplained is the most that the unmeasured regions which it leads can hold.
 	unexplained uint64
+	storeHeat
 }
 
 func (s *load) leaving() bool { return s.condition >= draining }
@@ -81,6 +82,8 @@ type planner struct {
 	changes []change
 	// revisions counts the calls of set.
 	revisions int
+	// meanLoad is that of the stores that can lead, or more if that is too little to act on.
+	meanLoad float64
 	// small is the size under which two regions are merged.
 	small uint64
 	cut   bool
@@ -110,6 +113,8 @@ func (l *layout) plan(options Options) (*Plan, error) {
 	p.Peers = cmp.Or(p.Peers, p.usualPeers())
 	slices.SortFunc(p.lightest, p.compareHeld)
 
+	p.shunSlowStores()
+	p.weighLoad()
 	p.placeAll()
 	if p.plansFor(Scatter) {
 		p.splitAtEdges()
@@ -118,6 +123,8 @@ func (l *layout) plan(options Options) (*Plan, error) {
 	if plan.Filling = l.filling; p.plansFor(EvenBytes) && !l.filling {
 		if !p.backlog {
 			p.resume(l.unordered)
+		}
+		if p.cool(); !p.backlog {
 			p.untilSettled(p.evenBytes)
 		}
 		p.untilSettled(p.evenLeaders)
@@ -125,6 +132,7 @@ func (l *layout) plan(options Options) (*Plan, error) {
 	}
 	// The moves would keep every earlier plan in memory.
 	l.unordered = nil
+	p.setAlarms()
 	p.describe(plan)
 	return plan, nil
 }
@@ -313,6 +321,7 @@ func (p *planner) set(index int, purpose Purpose, peers []place, leader place) *
 	}
 	p.loads[oldLeader].led -= bytes
 	p.loads[leader].led += bytes
+	p.carryLoad(r, oldLeader, leader)
 	c := &p.changes[r.change-1]
 	c.peers, c.leader = append(c.peers[:0], peers...), leader
 	return c
@@ -341,7 +350,7 @@ func (p *planner) update(store place, change func(*load)) {
 // isUndone says whether evening out has brought a region back to where it is.
 func (p *planner) isUndone(c *change) bool {
 	r := &p.regions[c.index]
-	return c.purpose >= Scatter && c.purpose <= EvenLeaders && c.leader == r.leader && firstMissing(c.peers, p.peersOf(r), -1) < 0
+	return c.purpose >= Scatter && c.purpose <= EvenLeaders && c.keys == nil && c.leader == r.leader && firstMissing(c.peers, p.peersOf(r), -1) < 0
 }
 
 // byUrgency groups the changes by purpose. Those planned one after another have the same lightest store, and

@@ -62,10 +62,12 @@ type Purpose uint8
 const (
 	Repair Purpose = iota + 1
 	Cordon
+	Slow
 	Drain
 	Rule
 	Spread
 	Scatter
+	Cool
 	EvenBytes
 	EvenLeaders
 	Split
@@ -73,7 +75,7 @@ const (
 )
 
 func (p Purpose) String() string {
-	return [...]string{"", "repair", "cordon", "drain", "rule", "spread", "scatter", "even bytes", "even leaders", "split", "merge"}[p]
+	return [...]string{"", "repair", "cordon", "slow store", "drain", "rule", "spread", "scatter", "cool", "even bytes", "even leaders", "split", "merge"}[p]
 }
 
 // Obstacle is why a region is not being moved, or not as far as it should be.
@@ -213,6 +215,7 @@ func (l *layout) planAfter(options Options, last *applier, now time.Time) (*Plan
 	var laggards map[laggard]time.Time
 	if last != nil {
 		laggards = last.plan.laggards
+		l.heat.inherit(last)
 		if changed = last.plan.gapsChanged; l.gaps != last.plan.layout.gaps {
 			changed = now
 		}
@@ -221,6 +224,7 @@ func (l *layout) planAfter(options Options, last *applier, now time.Time) (*Plan
 		}
 	}
 	l.filling = l.gaps > 0 && (now.Sub(changed) < fillingTime || l.saved.LatelyReset)
+	l.heat.touch(nil, l.orders)
 	options.takeSettings(l.saved.Settings)
 	laggards = l.noteLagging(laggards, now, &options)
 	plan, err := l.plan(options)

@@ -39,6 +39,10 @@ func (p *planner) resumeMove(index int, m *Move) {
 	}
 	leader := p.places[m.Leader]
 	if len(peers) == len(planned) && p.mostCrowded(p.policyOf(r).reach, peers) < 0 && (leader != plannedLeader || firstMissing(peers, planned, -1) >= 0) {
-		p.set(index, max(m.Purpose, EvenBytes), peers, leader)
+		purpose := max(m.Purpose, EvenBytes)
+		if m.Purpose == Cool {
+			purpose, r.pinned = Cool, true
+		}
+		p.set(index, purpose, peers, leader)
 	}
 }

@@ -99,7 +99,9 @@ func tellBlocked(logger *slog.Logger, plan *Plan, told [obstacles]bool) (present
 // follow applies a plan, and returns when it is time for another.
 func follow(ctx context.Context, a *applier, shortestLife time.Duration, logger *slog.Logger) error {
 	plan, began, life := a.plan, time.Now(), time.Duration(a.plan.Regions)*lifePerRegion
-	lives := func() bool { return time.Since(began) < max(life, shortestLife) }
+	lives := func() bool {
+		return time.Since(began) < max(life, shortestLife) && !plan.layout.heat.callsForPlan(ctx, a.client, life)
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	// A plan ends only between rounds, since one round of slow calls can outlast it.

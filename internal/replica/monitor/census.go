@@ -14,7 +14,8 @@ const regionSilence = 5 * time.Minute
 // Census counts the regions that are at risk, as it is shown each one. It is for one goroutine.
 type Census struct {
 	// judge is nil if there are no rules.
-	judge        *placement.Judge
+	judge *placement.Judge
+	// dead is false for a store that is down and takes no orders. It need not report on itself, so it is dead only where it lags too.
 	dead, moving map[uint64]bool
 	silentBefore int64
 	// unruled counts, by their live copies, the regions whose number of peers no rule sets. byPeers counts those that are not moving.
@@ -43,9 +44,8 @@ func NewCensus(stores []*quarryv1.Store, orders []*quarryv1.Order, rules []place
 	c := &Census{dead: map[uint64]bool{}, moving: map[uint64]bool{}, silentBefore: time.Now().Add(-regionSilence).UnixMilli()}
 	labels := map[uint64]map[string]string{}
 	for _, s := range stores {
-		// One that takes no orders need not report on itself, so its silence says nothing.
-		if s.GetRemoved() || s.GetDown() && s.GetTakesOrders() {
-			c.dead[s.GetId()] = true
+		if s.GetRemoved() || s.GetDown() {
+			c.dead[s.GetId()] = s.GetRemoved() || s.GetTakesOrders()
 		}
 		if !s.GetRemoved() {
 			labels[s.GetId()] = s.GetLabels()
@@ -67,7 +67,7 @@ func (c *Census) Count(span *region.Span) {
 	}
 	one, live, lags := tally{1, span.ID}, 0, false
 	for _, peer := range span.Peers {
-		if !c.dead[peer] {
+		if dead, down := c.dead[peer]; !down || !dead && span.CaughtUp(peer) {
 			live, lags = live+1, lags || span.Roles != nil && !span.CaughtUp(peer)
 		}
 	}

@@ -93,6 +93,7 @@ func TestACensusCountsEachRisk(t *testing.T) {
 		want string
 	}{
 		{"a", []uint64{1, 2, 6}, nil, "00000"},
+		{"a", []uint64{1, 2, 6}, []uint64{6}, "10000"},
 		{"a", []uint64{1, 2}, nil, "10000"},
 		{"a", []uint64{1}, nil, "11000"},
 		{"a", []uint64{1, 2, 7}, []uint64{7}, "10000"},
