@@ -3,7 +3,6 @@ package client
 import (
 	"bytes"
 	"cmp"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -136,12 +135,7 @@ func summarize(samples []sample, each float64) *quarryv1.LoadReport {
 	for _, s := range samples {
 		byRegion[s.region] = append(byRegion[s.region], s)
 	}
-	maps.DeleteFunc(byRegion, func(_ uint64, of []sample) bool { return len(of) < leastHot })
-	for id, of := range byRegion {
-		report.Regions = append(report.Regions, &quarryv1.HotRegion{Id: id, Rates: ratesOf(of, each)})
-	}
-	slices.SortFunc(report.Regions, wire.HottestFirst)
-	report.Regions = report.Regions[:min(len(report.Regions), wire.MaxLoadItems)]
+	report.Regions, report.Warm = rank(byRegion, each)
 
 	// Half of a report is for keys. If they are long, only the hottest regions have any.
 	room := wire.MaxLoadBytes / 2
@@ -169,6 +163,26 @@ func summarize(samples []sample, each float64) *quarryv1.LoadReport {
 		report.Samples = fit(quantiles(samples, n, rand.Float64())...)
 	}
 	return report
+}
+
+func rank(byRegion map[uint64][]sample, each float64) (hot []*quarryv1.HotRegion, warm *quarryv1.WarmRegions) {
+	var all []*quarryv1.HotRegion
+	var seen [leastHot]float64
+	for id, of := range byRegion {
+		all = append(all, &quarryv1.HotRegion{Id: id, Rates: ratesOf(of, each)})
+		seen[min(len(of), leastHot-1)]++
+	}
+	slices.SortFunc(all, wire.HottestFirst)
+	// A region that is met only a few times owes some of that to luck. This is the usual estimate of how much, by absolute discounting.
+	luck, warm := seen[1]/max(seen[1]+2*seen[2], 1), new(quarryv1.WarmRegions)
+	for _, r := range all {
+		if n := len(byRegion[r.GetId()]); n >= leastHot && len(hot) < wire.MaxLoadItems {
+			hot = append(hot, r)
+		} else if len(warm.GetIds()) < wire.MaxWarmRegions {
+			warm.Ids, warm.Loads = append(warm.Ids, r.GetId()), append(warm.Loads, float32(r.GetRates().GetLoad()*(1-luck/float64(n))))
+		}
+	}
+	return hot, warm
 }
 
 func ratesOf(samples []sample, each float64) *quarryv1.Rates {

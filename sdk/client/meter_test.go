@@ -44,6 +44,7 @@ func TestAMeterFindsHotRegionsAndKeys(t *testing.T) {
 		require.InDelta(t, 80, report.GetRates().GetReads(), 1e-6)
 		require.InDelta(t, 40960, report.GetRates().GetWrittenBytes(), 1e-6)
 		require.Len(t, report.GetRegions(), 2)
+		require.Len(t, report.GetWarm().GetIds(), 100)
 		wide, narrow := report.GetRegions()[0], report.GetRegions()[1]
 		require.Equal(t, "a100 a200 a300 a400 a500 a600 a700", string(bytes.Join(wide.GetSplitKeys(), []byte(" "))))
 		require.Zero(t, wide.GetHotKeyLoad())

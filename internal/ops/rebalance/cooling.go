@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/api/quarryv1"
 )
 
 // cool takes load that has lasted off the stores that are hot. Those that nearly are go with them, or chance would
@@ -21,6 +21,7 @@ func (p *planner) setAlarms() {
 	settled := !slices.ContainsFunc(p.loads, func(s load) bool { return s.doubted }) && !slices.ContainsFunc(p.changes, func(c change) bool { return c.purpose == Cool })
 	for at, id := range p.ids {
 		s := &p.loads[at]
+		p.heat.gaining[id] = p.isLump(2 * s.gained)
 		if p.heat.alarms[id] = hotAt * p.dueOf(s); settled && s.lasting > p.heat.alarms[id] {
 			p.heat.alarms[id] = hotAt * s.lasting
 		}
@@ -37,44 +38,47 @@ func (p *planner) coolStores(above float64) {
 		return s.doubted || s.lasting <= above*p.dueOf(s)
 	})
 	slices.SortStableFunc(hot, func(a, b place) int { return cmp.Compare(p.loads[b].lasting, p.loads[a].lasting) })
-	// thin marks those whose load is spread so thinly that their hot regions are not half the cure.
-	thin := make([]bool, len(p.loads))
-	for _, store := range hot {
-		s, excess := &p.loads[store], p.excessOf(store)
-		slices.SortFunc(s.regions, func(a, b hotRegion) int { return wire.HottestFirst(a.HotRegion, b.HotRegion) })
-		// Handing over the lead copies nothing, so that comes first.
-		for _, means := range []func(hotRegion){p.handToCooler, p.moveOrSplit, p.shareOut} {
-			for _, hot := range s.regions {
-				if r := &p.regions[hot.index]; p.excessOf(store) > 0 && hasLasted(hot.HotRegion) && !r.pinned && p.maySplit(r) {
+	try := func(means func(hotRegion), suits func(*quarryv1.HotRegion) bool) {
+		for _, store := range hot {
+			for _, hot := range p.loads[store].regions {
+				if r := &p.regions[hot.index]; p.excessOf(store) > 0 && suits(hot.HotRegion) && !r.pinned && p.maySplit(r) {
 					means(hot)
 				}
 			}
 		}
-		thin[store] = p.excessOf(store) > excess/2
 	}
-	if !slices.Contains(thin, true) {
-		return
+	// Handing over the lead copies nothing, so that comes before moving.
+	for _, means := range []func(hotRegion){p.splitIfTooHot, p.handToCooler, p.moveOrSplit, p.shareOut} {
+		try(means, hasLasted)
 	}
-	p.eachMovable(func(index int, r *entry) bool {
-		if thin[r.leader] && r.change == 0 && r.heat > 0 && !p.isLump(float64(r.heat)) && p.excessOf(r.leader) > 0 {
-			p.handToCooler(hotRegion{index: index})
-		}
-		return true
-	})
+	// What is left has lasted too, but is spread over so many regions that none is in every report.
+	try(p.handToCooler, func(r *quarryv1.HotRegion) bool { return !p.isLump(r.GetRates().GetLoad()) })
 }
 
-func (p *planner) hasRoom(taker, _ *load, load float64) bool {
-	return taker.peak+load <= coolAt*p.meanLoad
+func (p *planner) hasRoom(taker, giver *load, load float64) bool {
+	return taker.peak+load <= coolAt*p.meanFor(giver)
 }
 
 func (p *planner) handToCooler(hot hotRegion) {
 	p.moveLead(hot.index, p.peersOf(&p.regions[hot.index]), p.hasRoom)
 }
 
-// moveOrSplit splits a region that no store has room for. Its pieces are moved once their load is known, so its store need shed no other meanwhile.
+func (p *planner) splitIfTooHot(hot hotRegion) {
+	if r := &p.regions[hot.index]; !p.hasRoom(new(load), &p.loads[r.leader], float64(r.heat)) {
+		p.splitByLoad(hot)
+	}
+}
+
 func (p *planner) moveOrSplit(hot hotRegion) {
+	if !p.moveLead(hot.index, p.lightest, p.hasRoom) {
+		p.splitByLoad(hot)
+	}
+}
+
+// splitByLoad leaves the pieces to be moved once their load is known, so their store need shed no other meanwhile.
+func (p *planner) splitByLoad(hot hotRegion) {
 	r := &p.regions[hot.index]
-	if p.moveLead(hot.index, p.lightest, p.hasRoom) || !hot.divisible() || !p.isLump(float64(r.heat)) {
+	if !hot.divisible() || !p.isLump(float64(r.heat)) {
 		return
 	}
 	if c := p.set(hot.index, Cool, p.peersOf(r), r.leader); c != nil {
@@ -83,11 +87,11 @@ func (p *planner) moveOrSplit(hot hotRegion) {
 	}
 }
 
-// shareOut is for a region that can go nowhere without making a store hot. It goes to one that stays the cooler, as where a rule
-// leaves only a few to lead. If its store's lumps alone are too much, it goes to one with far less in lumps, which can then shed its other load.
+// shareOut is for a region that can go nowhere without making a store hot. If its store's lumps alone are too much,
+// it goes to one with far less in lumps, which can then shed its other load.
 func (p *planner) shareOut(hot hotRegion) {
 	gains := func(taker, giver *load, load float64) bool {
-		return hotAt*(taker.peak+load) <= giver.lasting || p.isLump(load) && giver.lumps > coolAt*p.dueOf(giver) && coolAt*(taker.lumps+load) <= giver.lumps
+		return p.isLump(load) && giver.lumps > coolAt*p.dueOf(giver) && coolAt*(taker.lumps+load) <= giver.lumps
 	}
 	// The hottest would be as hot anywhere, so it is the one to stay.
 	if r := &p.regions[hot.index]; hot != p.loads[r.leader].regions[0] && !p.moveLead(hot.index, p.peersOf(r), gains) {
@@ -95,23 +99,25 @@ func (p *planner) shareOut(hot hotRegion) {
 	}
 }
 
-// moveLead gives a region to the coolest of some stores that suits. One that is no peer takes the leader's place.
+// moveLead gives a region to the coolest of some stores that suits. One that is no peer takes the place of the fullest that it can.
 func (p *planner) moveLead(index int, among []place, suits func(taker, giver *load, load float64) bool) bool {
-	r, to := &p.regions[index], place(-1)
-	peers := p.peersOf(r)
+	r, to, replaced := &p.regions[index], place(-1), 0
+	peers := slices.SortedFunc(slices.Values(p.peersOf(r)), func(a, b place) int { return p.compareHeld(b, a) })
 	for _, store := range among {
 		s := &p.loads[store]
-		if s.known && !s.doubted && store != r.leader && (to < 0 || s.peak < p.loads[to].peak) && suits(s, &p.loads[r.leader], float64(r.heat)) && p.mayLead(r, store) &&
-			(slices.Contains(peers, store) || !p.backlog && !r.unmeasured && p.mayReplace(r, peers, r.leader, store)) {
-			to = store
+		if !s.known || s.doubted || store == r.leader || to >= 0 && s.peak >= p.loads[to].peak || !suits(s, &p.loads[r.leader], float64(r.heat)) || !p.mayLead(r, store) {
+			continue
+		}
+		yields := func(peer place) bool {
+			return peer == store || !p.backlog && !r.unmeasured && p.mayReplace(r, peers, peer, store)
+		}
+		if at := slices.IndexFunc(peers, yields); at >= 0 {
+			to, replaced = store, at
 		}
 	}
-	if to < 0 {
-		return false
+	if to >= 0 {
+		peers[replaced] = to
+		r.pinned = p.set(index, Cool, peers, to) != nil
 	}
-	if !slices.Contains(peers, to) {
-		peers = append(without(slices.Clone(peers), r.leader), to)
-	}
-	r.pinned = p.set(index, Cool, peers, to) != nil
-	return true
+	return to >= 0
 }

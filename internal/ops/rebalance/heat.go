@@ -2,12 +2,14 @@ package rebalance
 
 import (
 	"context"
+	"maps"
 	"math"
 	"slices"
 	"time"
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 )
 
@@ -29,8 +31,11 @@ type heat struct {
 	// touched is when each store's load was last being changed on purpose. No report that began before then is acted on,
 	// or the same load would be moved twice.
 	touched map[uint64]time.Time
-	// capped has the stores that evening out would give more, but for their load.
+	// capped has the stores that evening out would give more, but for their load. One stays so until it is well below the
+	// mean, or each report that was low by chance would start moves.
 	capped map[uint64]bool
+	// gaining has those to which the plan and the orders before it bring half a lump or more.
+	gaining map[uint64]bool
 	// alarms has the lasting load of each store past which a new plan is due.
 	alarms map[uint64]float64
 	// looked is when that was last checked, and due the outcome.
@@ -42,8 +47,12 @@ type heat struct {
 type storeHeat struct {
 	// It gives by its lasting load, and takes by its peak. lumps is the part that is in lumps.
 	lasting, peak, lumps float64
+	// gained is how much of that it has yet to report.
+	gained float64
 	// whole is its greatest load that no split can divide.
-	whole          float64
+	whole float64
+	// ruleMean is above the mean of all stores if a rule keeps a heavy load on a few.
+	ruleMean       float64
 	known, doubted bool
 	// regions has its hot ones, the hottest first.
 	regions []hotRegion
@@ -60,12 +69,13 @@ func (r hotRegion) divisible() bool {
 }
 
 func newHeat(reported *quarryv1.GetLoadResponse) *heat {
-	return &heat{reported: reported, readAt: time.Now(), touched: map[uint64]time.Time{}, capped: map[uint64]bool{}, alarms: map[uint64]float64{}}
+	return &heat{reported: reported, readAt: time.Now(), touched: map[uint64]time.Time{}, capped: map[uint64]bool{}, gaining: map[uint64]bool{}, alarms: map[uint64]float64{}}
 }
 
 // inherit also doubts the busy stores whose reports have gone, as they do with a new leader. Their hot regions would pass for cold.
 func (h *heat) inherit(last *applier) {
 	earlier := last.plan.layout.heat
+	h.capped, h.gaining = earlier.capped, earlier.gaining
 	for _, s := range earlier.reported.GetStores() {
 		if s.GetPeakLoad() > lumpShare*earlier.alarms[s.GetStore()] {
 			h.touched[s.GetStore()] = h.readAt
@@ -85,18 +95,21 @@ func (h *heat) inherit(last *applier) {
 // touch notes the moves and orders that are changing stores' loads now.
 func (h *heat) touch(moves []*Move, pending []client.Order) {
 	now := time.Now()
-	for _, m := range moves {
-		if m.Purpose == Cool {
-			h.touched[m.sender] = now
+	note := func(cools bool, from, to uint64) {
+		if cools {
+			h.touched[from] = now
 		}
-		if m.Leader != m.sender && (m.Purpose == Cool || h.capped[m.Leader]) {
-			h.touched[m.Leader] = now
+		if to != from && (cools && h.gaining[to] || h.capped[to]) {
+			h.touched[to] = now
 		}
 	}
+	for _, m := range moves {
+		note(m.Purpose == Cool, m.sender, m.Leader)
+	}
 	for i := range pending {
-		if o := &pending[i]; o.Purpose == Cool.String() {
-			for _, step := range o.Steps {
-				h.touched[o.Store], h.touched[step.Store] = now, now
+		for _, step := range pending[i].Steps {
+			if step.Kind == client.TransferLeader || step.Kind == client.Split {
+				note(pending[i].Purpose == Cool.String(), pending[i].Store, step.Store)
 			}
 		}
 	}
@@ -104,6 +117,17 @@ func (h *heat) touch(moves []*Move, pending []client.Order) {
 
 func (h *heat) doubts(s *quarryv1.StoreLoad, readAt time.Time) bool {
 	return readAt.Add(-time.Duration(s.GetAgeMillis()) * time.Millisecond).Before(h.touched[s.GetStore()])
+}
+
+// regions returns the hot ones, and then the warm.
+func (h *heat) regions() []*quarryv1.HotRegion {
+	all := slices.Clone(h.reported.GetRegions())
+	for _, s := range h.reported.GetStores() {
+		for i, load := range s.GetWarm().GetLoads() {
+			all = append(all, &quarryv1.HotRegion{Id: s.GetWarm().GetIds()[i], Store: s.GetStore(), Rates: &quarryv1.Rates{Load: float64(load)}})
+		}
+	}
+	return all
 }
 
 func slowStores(reported *quarryv1.GetLoadResponse) (ids []uint64) {
@@ -144,7 +168,7 @@ func (p *planner) shunSlowStores() {
 // weighLoad gives each store and region its load, as the pending orders will leave them.
 func (p *planner) weighLoad() {
 	// unlisted is each store's load outside its hot regions, and steady its last load without what is new in its lumps.
-	unlisted, steady := make([]float64, len(p.loads)), make([]float64, len(p.loads))
+	latest, unlisted, steady := make([]float64, len(p.loads)), make([]float64, len(p.loads)), make([]float64, len(p.loads))
 	var total, leading float64
 	for id := range p.heat.touched {
 		if at, known := p.places[id]; known {
@@ -155,7 +179,7 @@ func (p *planner) weighLoad() {
 		if at, known := p.places[reported.GetStore()]; known {
 			s, load := &p.loads[at], reported.GetRates().GetLoad()
 			s.storeHeat = storeHeat{lasting: reported.GetLastingLoad(), peak: reported.GetPeakLoad(), known: true, doubted: p.heat.doubts(reported, p.heat.readAt)}
-			if unlisted[at], steady[at], total = load, load, total+load; s.condition == working && !s.shunned {
+			if latest[at], unlisted[at], steady[at], total = load, load, load, total+load; s.condition == working && !s.shunned {
 				leading++
 			}
 		}
@@ -163,11 +187,8 @@ func (p *planner) weighLoad() {
 	if p.meanLoad = max(total/max(leading, 1), float64(p.HotAbove)/hotAt); p.HotAbove == 0 {
 		p.meanLoad = math.Inf(1)
 	}
-	if total == 0 {
-		return
-	}
 	listed := map[uint64]*quarryv1.HotRegion{}
-	for _, r := range slices.Backward(p.heat.reported.GetRegions()) {
+	for _, r := range slices.Backward(p.heat.regions()) {
 		if at, known := p.places[r.GetStore()]; known {
 			load := r.GetRates().GetLoad()
 			if listed[r.GetId()], unlisted[at] = r, unlisted[at]-load; p.isLump(load) && !hasLasted(r) {
@@ -176,7 +197,14 @@ func (p *planner) weighLoad() {
 			}
 		}
 	}
-	p.weighRegions(listed, unlisted)
+	if total > 0 {
+		p.weighRegions(listed, unlisted)
+		p.weighRules(latest)
+	}
+	maps.DeleteFunc(p.heat.capped, func(id uint64, _ bool) bool {
+		at, known := p.places[id]
+		return !known || !p.loads[at].doubted && coolAt*p.loads[at].peak < p.meanFor(&p.loads[at])
+	})
 }
 
 func hasLasted(r *quarryv1.HotRegion) bool { return 2*r.GetLastingLoad() > r.GetRates().GetLoad() }
@@ -216,10 +244,29 @@ func (p *planner) weighRegions(listed map[uint64]*quarryv1.HotRegion, unlisted [
 	}
 }
 
+// weighRules finds the mean load of the stores that may lead each store's hottest region.
+func (p *planner) weighRules(latest []float64) {
+	means := map[*reach]float64{}
+	for i := range p.loads {
+		s := &p.loads[i]
+		if slices.SortFunc(s.regions, func(a, b hotRegion) int { return wire.HottestFirst(a.HotRegion, b.HotRegion) }); len(s.regions) == 0 {
+			continue
+		}
+		k := p.policyOf(&p.regions[s.regions[0].index]).reach
+		if _, found := means[k]; !found {
+			rivals := slices.DeleteFunc(slices.Clone(p.lightest), func(store place) bool { return !k.allowed[store] || !k.prefers(store) })
+			for _, store := range rivals {
+				means[k] += latest[store] / float64(len(rivals))
+			}
+		}
+		s.ruleMean = means[k]
+	}
+}
+
 // carryLoad moves a region's load with its lead.
 func (p *planner) carryLoad(r *entry, from, to place) {
 	add := func(s *load, load float64) {
-		if s.lasting, s.peak = s.lasting+load, s.peak+load; p.isLump(math.Abs(load)) {
+		if s.lasting, s.peak, s.gained = s.lasting+load, s.peak+load, s.gained+load; p.isLump(math.Abs(load)) {
 			s.lumps += load
 		}
 	}
@@ -230,11 +277,13 @@ func (p *planner) carryLoad(r *entry, from, to place) {
 // staysCool says whether evening out may give a store a region to lead. It never undoes what cooling has done.
 func (p *planner) staysCool(r *entry, store place) bool {
 	s := &p.loads[store]
-	if r.heat > 0 && s.peak+float64(r.heat) > coolAt*p.meanLoad {
-		p.heat.capped[p.ids[store]] = true
+	if p.isLump(float64(r.heat)) || s.doubted || p.loads[r.leader].doubted {
 		return false
 	}
-	return !s.doubted && !p.loads[r.leader].doubted
+	if r.heat > 0 && s.peak+float64(r.heat) > coolAt*p.meanFor(s) {
+		p.heat.capped[p.ids[store]] = true
+	}
+	return !p.heat.capped[p.ids[store]]
 }
 
 // coldTogether says whether two regions have so little load that they may be merged. A store that is hot may have more hot regions than it lists.
@@ -243,4 +292,5 @@ func (p *planner) coldTogether(a, b *entry) bool {
 	return !p.isLump(2*float64(a.heat+b.heat)) && calm(&p.loads[a.leader]) && calm(&p.loads[b.leader])
 }
 
-func (p *planner) dueOf(s *load) float64 { return max(p.meanLoad, s.whole) }
+func (p *planner) meanFor(s *load) float64 { return max(p.meanLoad, s.ruleMean) }
+func (p *planner) dueOf(s *load) float64   { return max(p.meanFor(s), s.whole) }

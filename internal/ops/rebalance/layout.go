@@ -161,7 +161,7 @@ func readLayout(ctx context.Context, c *client.Client, keys region.Range) (*layo
 	if err != nil {
 		return nil, err
 	}
-	reported, err := c.Load(ctx, &quarryv1.GetLoadRequest{Regions: region.MaxBatch})
+	reported, err := c.Load(ctx, &quarryv1.GetLoadRequest{Regions: region.MaxBatch, Warm: true})
 	if err != nil {
 		return nil, err
 	}

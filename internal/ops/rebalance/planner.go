@@ -364,6 +364,7 @@ func (p *planner) byUrgency() (groups [Merge + 1][]*change) {
 			}
 		}
 	}
+	slices.SortStableFunc(groups[Cool], func(a, b *change) int { return cmp.Compare(p.regions[b.index].heat, p.regions[a.index].heat) })
 	return groups
 }
 

@@ -15,7 +15,7 @@ func (p *planner) resume(unordered []*Move) {
 		}
 	}
 	p.eachMovable(func(index int, r *entry) bool {
-		if m := byRegion[r.id]; m != nil && m.epoch == r.epoch {
+		if m := byRegion[r.id]; m != nil && m.epoch == r.epoch && (m.Purpose != Cool || p.excessOf(r.leader) > 0) {
 			p.resumeMove(index, m)
 		}
 		return true

@@ -24,6 +24,8 @@ const (
 	memory      = time.Minute
 	maxRate     = 1e15
 	answerBytes = 2 << 20
+	// warmStores is how many of the busiest stores have their warm regions in an answer.
+	warmStores = 64
 )
 
 // Loads has each store's last reports. The zero value is ready for use.
@@ -60,16 +62,22 @@ func Check(report *quarryv1.LoadReport) error {
 	if max(len(report.GetRegions()), len(report.GetSamples())) > wire.MaxLoadItems || proto.Size(report) > wire.MaxLoadBytes {
 		return refusal.Invalid.Because("a report of load has at most %d regions, as many samples, and %d bytes", wire.MaxLoadItems, wire.MaxLoadBytes)
 	}
+	warm := report.GetWarm()
+	if len(warm.GetIds()) > wire.MaxWarmRegions || len(warm.GetIds()) != len(warm.GetLoads()) {
+		return refusal.Invalid.Because("a report of load has at most %d warm regions, and a load for each", wire.MaxWarmRegions)
+	}
 	wrong := func(r *quarryv1.HotRegion) bool {
 		of := r.GetRates()
 		rates := []float64{of.GetReads(), of.GetWrites(), of.GetReadBytes(), of.GetWrittenBytes(), of.GetLoad(), r.GetHotKeyLoad()}
-		return slices.ContainsFunc(rates, func(rate float64) bool { return cmp.Less(rate, 0) || rate > maxRate })
+		return slices.ContainsFunc(rates, isNoRate)
 	}
-	if wrong(&quarryv1.HotRegion{Rates: report.GetRates()}) || slices.ContainsFunc(report.GetRegions(), wrong) {
+	if wrong(&quarryv1.HotRegion{Rates: report.GetRates()}) || slices.ContainsFunc(report.GetRegions(), wrong) || slices.ContainsFunc(warm.GetLoads(), isNoRate) {
 		return refusal.Invalid.Because("each rate in a report of load is a number from 0 to %g", maxRate)
 	}
 	return nil
 }
+
+func isNoRate[F float32 | float64](rate F) bool { return cmp.Less(rate, 0) || rate > maxRate }
 
 // Add takes a report that has been checked, from a registered store.
 func (l *Loads) Add(store uint64, report *quarryv1.LoadReport) {
@@ -129,6 +137,12 @@ func (l *Loads) Get(request *quarryv1.GetLoadRequest) *quarryv1.GetLoadResponse 
 			for i, r := range s.regions {
 				candidates = append(candidates, candidate{r.loads[0], int32(at), int32(i)})
 			}
+		}
+	}
+	if request.GetWarm() {
+		busiest := slices.SortedFunc(slices.Values(stores), func(a, b *storeLoad) int { return cmp.Compare(b.loads[0], a.loads[0]) })
+		for _, s := range busiest[:min(len(busiest), warmStores)] {
+			response.Stores[slices.Index(stores, s)].Warm = s.report.GetWarm()
 		}
 	}
 	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.load, a.load) })

@@ -71,6 +71,7 @@ func TestWrongReportsAreRefused(t *testing.T) {
 	require.NoError(t, Check(nil))
 	for _, report := range []*quarryv1.LoadReport{
 		reportAt("a", math.NaN()), reportAt("a", math.Inf(1)), reportAt("a", -1), reportAt(string(make([]byte, 1<<16)), 1), {Samples: make([][]byte, 33)},
+		{Warm: &quarryv1.WarmRegions{Ids: []uint64{1}}}, {Warm: &quarryv1.WarmRegions{Ids: []uint64{1}, Loads: []float32{-1}}},
 	} {
 		require.ErrorContains(t, Check(report), "report of load")
 	}

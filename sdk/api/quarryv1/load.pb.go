@@ -195,6 +195,59 @@ func (x *HotRegion) GetLastingLoad() float64 {
 	return 0
 }
 
+// At most 1,024 regions that come after a store's hottest, with a rough load for each. A planner hands them over if that is not enough.
+type WarmRegions struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ids           []uint64               `protobuf:"varint,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`
+	Loads         []float32              `protobuf:"fixed32,2,rep,packed,name=loads,proto3" json:"loads,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WarmRegions) Reset() {
+	*x = WarmRegions{}
+	mi := &file_quarry_v1_load_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WarmRegions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WarmRegions) ProtoMessage() {}
+
+func (x *WarmRegions) ProtoReflect() protoreflect.Message {
+	mi := &file_quarry_v1_load_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WarmRegions.ProtoReflect.Descriptor instead.
+func (*WarmRegions) Descriptor() ([]byte, []int) {
+	return file_quarry_v1_load_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *WarmRegions) GetIds() []uint64 {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
+func (x *WarmRegions) GetLoads() []float32 {
+	if x != nil {
+		return x.Loads
+	}
+	return nil
+}
+
 // A store's load since its last such report, which should be at least 5 seconds ago. It is at most 64 KiB long.
 type LoadReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -204,14 +257,15 @@ type LoadReport struct {
 	// Its hottest regions, at most 32.
 	Regions []*HotRegion `protobuf:"bytes,3,rep,name=regions,proto3" json:"regions,omitempty"`
 	// At most 32 keys, each of which stands for an equal part of its load.
-	Samples       [][]byte `protobuf:"bytes,4,rep,name=samples,proto3" json:"samples,omitempty"`
+	Samples       [][]byte     `protobuf:"bytes,4,rep,name=samples,proto3" json:"samples,omitempty"`
+	Warm          *WarmRegions `protobuf:"bytes,5,opt,name=warm,proto3" json:"warm,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LoadReport) Reset() {
 	*x = LoadReport{}
-	mi := &file_quarry_v1_load_proto_msgTypes[2]
+	mi := &file_quarry_v1_load_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -223,7 +277,7 @@ func (x *LoadReport) String() string {
 func (*LoadReport) ProtoMessage() {}
 
 func (x *LoadReport) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_load_proto_msgTypes[2]
+	mi := &file_quarry_v1_load_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -236,7 +290,7 @@ func (x *LoadReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadReport.ProtoReflect.Descriptor instead.
 func (*LoadReport) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_load_proto_rawDescGZIP(), []int{2}
+	return file_quarry_v1_load_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *LoadReport) GetRates() *Rates {
@@ -267,6 +321,13 @@ func (x *LoadReport) GetSamples() [][]byte {
 	return nil
 }
 
+func (x *LoadReport) GetWarm() *WarmRegions {
+	if x != nil {
+		return x.Warm
+	}
+	return nil
+}
+
 type StoreLoad struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Store uint64                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
@@ -278,14 +339,16 @@ type StoreLoad struct {
 	// It has said so twice in a row, within the last minute.
 	Slow bool `protobuf:"varint,5,opt,name=slow,proto3" json:"slow,omitempty"`
 	// How long ago the time that its last report covers began.
-	AgeMillis     int64 `protobuf:"varint,6,opt,name=age_millis,json=ageMillis,proto3" json:"age_millis,omitempty"`
+	AgeMillis int64 `protobuf:"varint,6,opt,name=age_millis,json=ageMillis,proto3" json:"age_millis,omitempty"`
+	// Only for the 64 busiest stores, and if the request asks for it.
+	Warm          *WarmRegions `protobuf:"bytes,7,opt,name=warm,proto3" json:"warm,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoreLoad) Reset() {
 	*x = StoreLoad{}
-	mi := &file_quarry_v1_load_proto_msgTypes[3]
+	mi := &file_quarry_v1_load_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -297,7 +360,7 @@ func (x *StoreLoad) String() string {
 func (*StoreLoad) ProtoMessage() {}
 
 func (x *StoreLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_load_proto_msgTypes[3]
+	mi := &file_quarry_v1_load_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -310,7 +373,7 @@ func (x *StoreLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreLoad.ProtoReflect.Descriptor instead.
 func (*StoreLoad) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_load_proto_rawDescGZIP(), []int{3}
+	return file_quarry_v1_load_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *StoreLoad) GetStore() uint64 {
@@ -355,19 +418,27 @@ func (x *StoreLoad) GetAgeMillis() int64 {
 	return 0
 }
 
+func (x *StoreLoad) GetWarm() *WarmRegions {
+	if x != nil {
+		return x.Warm
+	}
+	return nil
+}
+
 type GetLoadRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// How many regions to list at most. The list also ends at 2 MiB.
 	Regions uint32 `protobuf:"varint,1,opt,name=regions,proto3" json:"regions,omitempty"`
 	// List only the regions of this store.
 	Store         uint64 `protobuf:"varint,2,opt,name=store,proto3" json:"store,omitempty"`
+	Warm          bool   `protobuf:"varint,3,opt,name=warm,proto3" json:"warm,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetLoadRequest) Reset() {
 	*x = GetLoadRequest{}
-	mi := &file_quarry_v1_load_proto_msgTypes[4]
+	mi := &file_quarry_v1_load_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -379,7 +450,7 @@ func (x *GetLoadRequest) String() string {
 func (*GetLoadRequest) ProtoMessage() {}
 
 func (x *GetLoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_load_proto_msgTypes[4]
+	mi := &file_quarry_v1_load_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -392,7 +463,7 @@ func (x *GetLoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLoadRequest.ProtoReflect.Descriptor instead.
 func (*GetLoadRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_load_proto_rawDescGZIP(), []int{4}
+	return file_quarry_v1_load_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GetLoadRequest) GetRegions() uint32 {
@@ -409,6 +480,13 @@ func (x *GetLoadRequest) GetStore() uint64 {
 	return 0
 }
 
+func (x *GetLoadRequest) GetWarm() bool {
+	if x != nil {
+		return x.Warm
+	}
+	return false
+}
+
 type GetLoadResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In order of ID.
@@ -421,7 +499,7 @@ type GetLoadResponse struct {
 
 func (x *GetLoadResponse) Reset() {
 	*x = GetLoadResponse{}
-	mi := &file_quarry_v1_load_proto_msgTypes[5]
+	mi := &file_quarry_v1_load_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -433,7 +511,7 @@ func (x *GetLoadResponse) String() string {
 func (*GetLoadResponse) ProtoMessage() {}
 
 func (x *GetLoadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_load_proto_msgTypes[5]
+	mi := &file_quarry_v1_load_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -446,7 +524,7 @@ func (x *GetLoadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLoadResponse.ProtoReflect.Descriptor instead.
 func (*GetLoadResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_load_proto_rawDescGZIP(), []int{5}
+	return file_quarry_v1_load_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GetLoadResponse) GetStores() []*StoreLoad {
@@ -474,7 +552,7 @@ type GetHeatRequest struct {
 
 func (x *GetHeatRequest) Reset() {
 	*x = GetHeatRequest{}
-	mi := &file_quarry_v1_load_proto_msgTypes[6]
+	mi := &file_quarry_v1_load_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -486,7 +564,7 @@ func (x *GetHeatRequest) String() string {
 func (*GetHeatRequest) ProtoMessage() {}
 
 func (x *GetHeatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_load_proto_msgTypes[6]
+	mi := &file_quarry_v1_load_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -499,7 +577,7 @@ func (x *GetHeatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHeatRequest.ProtoReflect.Descriptor instead.
 func (*GetHeatRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_load_proto_rawDescGZIP(), []int{6}
+	return file_quarry_v1_load_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetHeatRequest) GetRange() *KeyRange {
@@ -528,7 +606,7 @@ type GetHeatResponse struct {
 
 func (x *GetHeatResponse) Reset() {
 	*x = GetHeatResponse{}
-	mi := &file_quarry_v1_load_proto_msgTypes[7]
+	mi := &file_quarry_v1_load_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -540,7 +618,7 @@ func (x *GetHeatResponse) String() string {
 func (*GetHeatResponse) ProtoMessage() {}
 
 func (x *GetHeatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_load_proto_msgTypes[7]
+	mi := &file_quarry_v1_load_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -553,7 +631,7 @@ func (x *GetHeatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHeatResponse.ProtoReflect.Descriptor instead.
 func (*GetHeatResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_load_proto_rawDescGZIP(), []int{7}
+	return file_quarry_v1_load_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetHeatResponse) GetStarts() [][]byte {
@@ -578,7 +656,7 @@ type GetRiskRequest struct {
 
 func (x *GetRiskRequest) Reset() {
 	*x = GetRiskRequest{}
-	mi := &file_quarry_v1_load_proto_msgTypes[8]
+	mi := &file_quarry_v1_load_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -590,7 +668,7 @@ func (x *GetRiskRequest) String() string {
 func (*GetRiskRequest) ProtoMessage() {}
 
 func (x *GetRiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_load_proto_msgTypes[8]
+	mi := &file_quarry_v1_load_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -603,7 +681,7 @@ func (x *GetRiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRiskRequest.ProtoReflect.Descriptor instead.
 func (*GetRiskRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_load_proto_rawDescGZIP(), []int{8}
+	return file_quarry_v1_load_proto_rawDescGZIP(), []int{9}
 }
 
 // A copy is live if its store is neither down nor removed. A region may be in several counts.
@@ -629,7 +707,7 @@ type GetRiskResponse struct {
 
 func (x *GetRiskResponse) Reset() {
 	*x = GetRiskResponse{}
-	mi := &file_quarry_v1_load_proto_msgTypes[9]
+	mi := &file_quarry_v1_load_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -641,7 +719,7 @@ func (x *GetRiskResponse) String() string {
 func (*GetRiskResponse) ProtoMessage() {}
 
 func (x *GetRiskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_load_proto_msgTypes[9]
+	mi := &file_quarry_v1_load_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -654,7 +732,7 @@ func (x *GetRiskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRiskResponse.ProtoReflect.Descriptor instead.
 func (*GetRiskResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_load_proto_rawDescGZIP(), []int{9}
+	return file_quarry_v1_load_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetRiskResponse) GetAgeMillis() int64 {
@@ -717,7 +795,7 @@ type GetHeatResponse_Moment struct {
 
 func (x *GetHeatResponse_Moment) Reset() {
 	*x = GetHeatResponse_Moment{}
-	mi := &file_quarry_v1_load_proto_msgTypes[10]
+	mi := &file_quarry_v1_load_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -729,7 +807,7 @@ func (x *GetHeatResponse_Moment) String() string {
 func (*GetHeatResponse_Moment) ProtoMessage() {}
 
 func (x *GetHeatResponse_Moment) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_load_proto_msgTypes[10]
+	mi := &file_quarry_v1_load_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -742,7 +820,7 @@ func (x *GetHeatResponse_Moment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHeatResponse_Moment.ProtoReflect.Descriptor instead.
 func (*GetHeatResponse_Moment) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_load_proto_rawDescGZIP(), []int{7, 0}
+	return file_quarry_v1_load_proto_rawDescGZIP(), []int{8, 0}
 }
 
 func (x *GetHeatResponse_Moment) GetAgeMillis() int64 {
@@ -770,7 +848,7 @@ type GetRiskResponse_Count struct {
 
 func (x *GetRiskResponse_Count) Reset() {
 	*x = GetRiskResponse_Count{}
-	mi := &file_quarry_v1_load_proto_msgTypes[11]
+	mi := &file_quarry_v1_load_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -782,7 +860,7 @@ func (x *GetRiskResponse_Count) String() string {
 func (*GetRiskResponse_Count) ProtoMessage() {}
 
 func (x *GetRiskResponse_Count) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_load_proto_msgTypes[11]
+	mi := &file_quarry_v1_load_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -795,7 +873,7 @@ func (x *GetRiskResponse_Count) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRiskResponse_Count.ProtoReflect.Descriptor instead.
 func (*GetRiskResponse_Count) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_load_proto_rawDescGZIP(), []int{9, 0}
+	return file_quarry_v1_load_proto_rawDescGZIP(), []int{10, 0}
 }
 
 func (x *GetRiskResponse_Count) GetRegions() uint64 {
@@ -833,13 +911,17 @@ const file_quarry_v1_load_proto_rawDesc = "" +
 	"\fhot_key_load\x18\x05 \x01(\x01R\n" +
 	"hotKeyLoad\x12\x14\n" +
 	"\x05store\x18\x06 \x01(\x04R\x05store\x12!\n" +
-	"\flasting_load\x18\a \x01(\x01R\vlastingLoad\"\x92\x01\n" +
+	"\flasting_load\x18\a \x01(\x01R\vlastingLoad\"5\n" +
+	"\vWarmRegions\x12\x10\n" +
+	"\x03ids\x18\x01 \x03(\x04R\x03ids\x12\x14\n" +
+	"\x05loads\x18\x02 \x03(\x02R\x05loads\"\xbe\x01\n" +
 	"\n" +
 	"LoadReport\x12&\n" +
 	"\x05rates\x18\x01 \x01(\v2\x10.quarry.v1.RatesR\x05rates\x12\x12\n" +
 	"\x04slow\x18\x02 \x01(\bR\x04slow\x12.\n" +
 	"\aregions\x18\x03 \x03(\v2\x14.quarry.v1.HotRegionR\aregions\x12\x18\n" +
-	"\asamples\x18\x04 \x03(\fR\asamples\"\xbc\x01\n" +
+	"\asamples\x18\x04 \x03(\fR\asamples\x12*\n" +
+	"\x04warm\x18\x05 \x01(\v2\x16.quarry.v1.WarmRegionsR\x04warm\"\xe8\x01\n" +
 	"\tStoreLoad\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12&\n" +
 	"\x05rates\x18\x02 \x01(\v2\x10.quarry.v1.RatesR\x05rates\x12!\n" +
@@ -847,10 +929,12 @@ const file_quarry_v1_load_proto_rawDesc = "" +
 	"\tpeak_load\x18\x04 \x01(\x01R\bpeakLoad\x12\x12\n" +
 	"\x04slow\x18\x05 \x01(\bR\x04slow\x12\x1d\n" +
 	"\n" +
-	"age_millis\x18\x06 \x01(\x03R\tageMillis\"@\n" +
+	"age_millis\x18\x06 \x01(\x03R\tageMillis\x12*\n" +
+	"\x04warm\x18\a \x01(\v2\x16.quarry.v1.WarmRegionsR\x04warm\"T\n" +
 	"\x0eGetLoadRequest\x12\x18\n" +
 	"\aregions\x18\x01 \x01(\rR\aregions\x12\x14\n" +
-	"\x05store\x18\x02 \x01(\x04R\x05store\"o\n" +
+	"\x05store\x18\x02 \x01(\x04R\x05store\x12\x12\n" +
+	"\x04warm\x18\x03 \x01(\bR\x04warm\"o\n" +
 	"\x0fGetLoadResponse\x12,\n" +
 	"\x06stores\x18\x01 \x03(\v2\x14.quarry.v1.StoreLoadR\x06stores\x12.\n" +
 	"\aregions\x18\x02 \x03(\v2\x14.quarry.v1.HotRegionR\aregions\"Q\n" +
@@ -895,48 +979,51 @@ func file_quarry_v1_load_proto_rawDescGZIP() []byte {
 	return file_quarry_v1_load_proto_rawDescData
 }
 
-var file_quarry_v1_load_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_quarry_v1_load_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_quarry_v1_load_proto_goTypes = []any{
 	(*Rates)(nil),                  // 0: quarry.v1.Rates
 	(*HotRegion)(nil),              // 1: quarry.v1.HotRegion
-	(*LoadReport)(nil),             // 2: quarry.v1.LoadReport
-	(*StoreLoad)(nil),              // 3: quarry.v1.StoreLoad
-	(*GetLoadRequest)(nil),         // 4: quarry.v1.GetLoadRequest
-	(*GetLoadResponse)(nil),        // 5: quarry.v1.GetLoadResponse
-	(*GetHeatRequest)(nil),         // 6: quarry.v1.GetHeatRequest
-	(*GetHeatResponse)(nil),        // 7: quarry.v1.GetHeatResponse
-	(*GetRiskRequest)(nil),         // 8: quarry.v1.GetRiskRequest
-	(*GetRiskResponse)(nil),        // 9: quarry.v1.GetRiskResponse
-	(*GetHeatResponse_Moment)(nil), // 10: quarry.v1.GetHeatResponse.Moment
-	(*GetRiskResponse_Count)(nil),  // 11: quarry.v1.GetRiskResponse.Count
-	(*KeyRange)(nil),               // 12: quarry.v1.KeyRange
+	(*WarmRegions)(nil),            // 2: quarry.v1.WarmRegions
+	(*LoadReport)(nil),             // 3: quarry.v1.LoadReport
+	(*StoreLoad)(nil),              // 4: quarry.v1.StoreLoad
+	(*GetLoadRequest)(nil),         // 5: quarry.v1.GetLoadRequest
+	(*GetLoadResponse)(nil),        // 6: quarry.v1.GetLoadResponse
+	(*GetHeatRequest)(nil),         // 7: quarry.v1.GetHeatRequest
+	(*GetHeatResponse)(nil),        // 8: quarry.v1.GetHeatResponse
+	(*GetRiskRequest)(nil),         // 9: quarry.v1.GetRiskRequest
+	(*GetRiskResponse)(nil),        // 10: quarry.v1.GetRiskResponse
+	(*GetHeatResponse_Moment)(nil), // 11: quarry.v1.GetHeatResponse.Moment
+	(*GetRiskResponse_Count)(nil),  // 12: quarry.v1.GetRiskResponse.Count
+	(*KeyRange)(nil),               // 13: quarry.v1.KeyRange
 }
 var file_quarry_v1_load_proto_depIdxs = []int32{
 	0,  // 0: quarry.v1.HotRegion.rates:type_name -> quarry.v1.Rates
 	0,  // 1: quarry.v1.LoadReport.rates:type_name -> quarry.v1.Rates
 	1,  // 2: quarry.v1.LoadReport.regions:type_name -> quarry.v1.HotRegion
-	0,  // 3: quarry.v1.StoreLoad.rates:type_name -> quarry.v1.Rates
-	3,  // 4: quarry.v1.GetLoadResponse.stores:type_name -> quarry.v1.StoreLoad
-	1,  // 5: quarry.v1.GetLoadResponse.regions:type_name -> quarry.v1.HotRegion
-	12, // 6: quarry.v1.GetHeatRequest.range:type_name -> quarry.v1.KeyRange
-	10, // 7: quarry.v1.GetHeatResponse.moments:type_name -> quarry.v1.GetHeatResponse.Moment
-	11, // 8: quarry.v1.GetRiskResponse.lacking_copies:type_name -> quarry.v1.GetRiskResponse.Count
-	11, // 9: quarry.v1.GetRiskResponse.last_copy:type_name -> quarry.v1.GetRiskResponse.Count
-	11, // 10: quarry.v1.GetRiskResponse.no_majority:type_name -> quarry.v1.GetRiskResponse.Count
-	11, // 11: quarry.v1.GetRiskResponse.lagging:type_name -> quarry.v1.GetRiskResponse.Count
-	11, // 12: quarry.v1.GetRiskResponse.breaking_rules:type_name -> quarry.v1.GetRiskResponse.Count
-	11, // 13: quarry.v1.GetRiskResponse.silent:type_name -> quarry.v1.GetRiskResponse.Count
-	4,  // 14: quarry.v1.MonitorService.GetLoad:input_type -> quarry.v1.GetLoadRequest
-	6,  // 15: quarry.v1.MonitorService.GetHeat:input_type -> quarry.v1.GetHeatRequest
-	8,  // 16: quarry.v1.MonitorService.GetRisk:input_type -> quarry.v1.GetRiskRequest
-	5,  // 17: quarry.v1.MonitorService.GetLoad:output_type -> quarry.v1.GetLoadResponse
-	7,  // 18: quarry.v1.MonitorService.GetHeat:output_type -> quarry.v1.GetHeatResponse
-	9,  // 19: quarry.v1.MonitorService.GetRisk:output_type -> quarry.v1.GetRiskResponse
-	17, // [17:20] is the sub-list for method output_type
-	14, // [14:17] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	2,  // 3: quarry.v1.LoadReport.warm:type_name -> quarry.v1.WarmRegions
+	0,  // 4: quarry.v1.StoreLoad.rates:type_name -> quarry.v1.Rates
+	2,  // 5: quarry.v1.StoreLoad.warm:type_name -> quarry.v1.WarmRegions
+	4,  // 6: quarry.v1.GetLoadResponse.stores:type_name -> quarry.v1.StoreLoad
+	1,  // 7: quarry.v1.GetLoadResponse.regions:type_name -> quarry.v1.HotRegion
+	13, // 8: quarry.v1.GetHeatRequest.range:type_name -> quarry.v1.KeyRange
+	11, // 9: quarry.v1.GetHeatResponse.moments:type_name -> quarry.v1.GetHeatResponse.Moment
+	12, // 10: quarry.v1.GetRiskResponse.lacking_copies:type_name -> quarry.v1.GetRiskResponse.Count
+	12, // 11: quarry.v1.GetRiskResponse.last_copy:type_name -> quarry.v1.GetRiskResponse.Count
+	12, // 12: quarry.v1.GetRiskResponse.no_majority:type_name -> quarry.v1.GetRiskResponse.Count
+	12, // 13: quarry.v1.GetRiskResponse.lagging:type_name -> quarry.v1.GetRiskResponse.Count
+	12, // 14: quarry.v1.GetRiskResponse.breaking_rules:type_name -> quarry.v1.GetRiskResponse.Count
+	12, // 15: quarry.v1.GetRiskResponse.silent:type_name -> quarry.v1.GetRiskResponse.Count
+	5,  // 16: quarry.v1.MonitorService.GetLoad:input_type -> quarry.v1.GetLoadRequest
+	7,  // 17: quarry.v1.MonitorService.GetHeat:input_type -> quarry.v1.GetHeatRequest
+	9,  // 18: quarry.v1.MonitorService.GetRisk:input_type -> quarry.v1.GetRiskRequest
+	6,  // 19: quarry.v1.MonitorService.GetLoad:output_type -> quarry.v1.GetLoadResponse
+	8,  // 20: quarry.v1.MonitorService.GetHeat:output_type -> quarry.v1.GetHeatResponse
+	10, // 21: quarry.v1.MonitorService.GetRisk:output_type -> quarry.v1.GetRiskResponse
+	19, // [19:22] is the sub-list for method output_type
+	16, // [16:19] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_quarry_v1_load_proto_init() }
@@ -951,7 +1038,7 @@ func file_quarry_v1_load_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quarry_v1_load_proto_rawDesc), len(file_quarry_v1_load_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

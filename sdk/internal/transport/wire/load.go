@@ -12,6 +12,8 @@ const (
 	LoadPeriod = 5 * time.Second
 	// MaxLoadItems is the most regions, and the most samples, in such a report. MaxLoadBytes is its greatest length.
 	MaxLoadItems, MaxLoadBytes = 32, 64 << 10
+	// MaxWarmRegions is the most regions that it lists after those.
+	MaxWarmRegions = 1024
 )
 
 // HottestFirst orders regions by their load.
