@@ -7,12 +7,15 @@ import (
 	"quarry.example/quarry/api/quarryv1"
 )
 
-// cool takes load that has lasted off the stores that are hot. Those that nearly are go with them, or chance would
-// make one of them hot every so often.
+// cool takes load that has lasted off the stores that are hot. While any is being cooled, so are those that are nearly hot, or
+// chance would start more moves every so often.
 func (p *planner) cool() {
 	before := p.revisions
 	if p.coolStores(hotAt); p.revisions != before {
-		p.coolStores(coolAt)
+		p.heat.cooledAt = p.heat.readAt
+	}
+	if p.heat.readAt.Sub(p.heat.cooledAt) < longestDoubt/2 {
+		p.coolStores(nearlyHotAt)
 	}
 }
 

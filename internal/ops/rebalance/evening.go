@@ -122,9 +122,7 @@ func (p *planner) movePeers(wanted func() bool, gives func(place) bool, below fu
 // evenLeaders hands regions to other peers, which moves no data.
 func (p *planner) evenLeaders() {
 	b := p.ledBand()
-	for id := range p.heat.capped {
-		b.under[p.places[id]] = false
-	}
+	p.deferToLoad(b)
 	wanted := func() bool {
 		return slices.ContainsFunc(p.lightest, func(store place) bool { return b.sheds(store) || b.needs(store) })
 	}

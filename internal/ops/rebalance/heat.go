@@ -2,7 +2,6 @@ package rebalance
 
 import (
 	"context"
-	"maps"
 	"math"
 	"slices"
 	"time"
@@ -15,7 +14,7 @@ import (
 
 const (
 	// A store's due is the mean load, or what cannot be divided of its own. Past hotAt times that, it is brought to coolAt times.
-	hotAt, coolAt = 1.2, 1.1
+	hotAt, nearlyHotAt, coolAt = 1.2, 1.14, 1.1
 	// A lump is a region with at least this share of the mean load. Only lumps are split, and no merge makes half of one.
 	lumpShare = 0.1
 	// longestDoubt is how long a store's next report of its load is waited for.
@@ -31,10 +30,9 @@ type heat struct {
 	// touched is when each store's load was last being changed on purpose. No report that began before then is acted on,
 	// or the same load would be moved twice.
 	touched map[uint64]time.Time
-	// capped has the stores that evening out would give more, but for their load. One stays so until it is well below the
-	// mean, or each report that was low by chance would start moves.
-	capped map[uint64]bool
-	// gaining has those to which the plan and the orders before it bring half a lump or more.
+	// cooledAt is when a plan last took load off a hot store.
+	cooledAt time.Time
+	// gaining has the stores to which the plan and the orders before it bring half a lump or more.
 	gaining map[uint64]bool
 	// alarms has the lasting load of each store past which a new plan is due.
 	alarms map[uint64]float64
@@ -69,13 +67,13 @@ func (r hotRegion) divisible() bool {
 }
 
 func newHeat(reported *quarryv1.GetLoadResponse) *heat {
-	return &heat{reported: reported, readAt: time.Now(), touched: map[uint64]time.Time{}, capped: map[uint64]bool{}, gaining: map[uint64]bool{}, alarms: map[uint64]float64{}}
+	return &heat{reported: reported, readAt: time.Now(), touched: map[uint64]time.Time{}, gaining: map[uint64]bool{}, alarms: map[uint64]float64{}}
 }
 
 // inherit also doubts the busy stores whose reports have gone, as they do with a new leader. Their hot regions would pass for cold.
 func (h *heat) inherit(last *applier) {
 	earlier := last.plan.layout.heat
-	h.capped, h.gaining = earlier.capped, earlier.gaining
+	h.gaining, h.cooledAt = earlier.gaining, earlier.cooledAt
 	for _, s := range earlier.reported.GetStores() {
 		if s.GetPeakLoad() > lumpShare*earlier.alarms[s.GetStore()] {
 			h.touched[s.GetStore()] = h.readAt
@@ -95,21 +93,20 @@ func (h *heat) inherit(last *applier) {
 // touch notes the moves and orders that are changing stores' loads now.
 func (h *heat) touch(moves []*Move, pending []client.Order) {
 	now := time.Now()
-	note := func(cools bool, from, to uint64) {
-		if cools {
-			h.touched[from] = now
-		}
-		if to != from && (cools && h.gaining[to] || h.capped[to]) {
+	note := func(from, to uint64) {
+		if h.touched[from] = now; h.gaining[to] {
 			h.touched[to] = now
 		}
 	}
 	for _, m := range moves {
-		note(m.Purpose == Cool, m.sender, m.Leader)
+		if m.Purpose == Cool {
+			note(m.sender, m.Leader)
+		}
 	}
 	for i := range pending {
 		for _, step := range pending[i].Steps {
-			if step.Kind == client.TransferLeader || step.Kind == client.Split {
-				note(pending[i].Purpose == Cool.String(), pending[i].Store, step.Store)
+			if pending[i].Purpose == Cool.String() {
+				note(pending[i].Store, step.Store)
 			}
 		}
 	}
@@ -187,6 +184,9 @@ func (p *planner) weighLoad() {
 	if p.meanLoad = max(total/max(leading, 1), float64(p.HotAbove)/hotAt); p.HotAbove == 0 {
 		p.meanLoad = math.Inf(1)
 	}
+	if total == 0 {
+		return
+	}
 	listed := map[uint64]*quarryv1.HotRegion{}
 	for _, r := range slices.Backward(p.heat.regions()) {
 		if at, known := p.places[r.GetStore()]; known {
@@ -197,14 +197,8 @@ func (p *planner) weighLoad() {
 			}
 		}
 	}
-	if total > 0 {
-		p.weighRegions(listed, unlisted)
-		p.weighRules(latest)
-	}
-	maps.DeleteFunc(p.heat.capped, func(id uint64, _ bool) bool {
-		at, known := p.places[id]
-		return !known || !p.loads[at].doubted && coolAt*p.loads[at].peak < p.meanFor(&p.loads[at])
-	})
+	p.weighRegions(listed, unlisted)
+	p.weighRules(latest)
 }
 
 func hasLasted(r *quarryv1.HotRegion) bool { return 2*r.GetLastingLoad() > r.GetRates().GetLoad() }
@@ -221,6 +215,7 @@ func (p *planner) weighRegions(listed map[uint64]*quarryv1.HotRegion, unlisted [
 			others[r.leader]++
 			continue
 		}
+		r.hot = hasLasted(hot.HotRegion) || p.isLump(float64(r.heat))
 		from, to := p.places[hot.GetStore()], r.leader
 		if order, has := p.ordered[r.id]; has {
 			to = order.leader
@@ -277,13 +272,21 @@ func (p *planner) carryLoad(r *entry, from, to place) {
 // staysCool says whether evening out may give a store a region to lead. It never undoes what cooling has done.
 func (p *planner) staysCool(r *entry, store place) bool {
 	s := &p.loads[store]
-	if p.isLump(float64(r.heat)) || s.doubted || p.loads[r.leader].doubted {
-		return false
+	most := coolAt * p.dueOf(s)
+	if r.hot {
+		most = p.meanFor(s)
 	}
-	if r.heat > 0 && s.peak+float64(r.heat) > coolAt*p.meanFor(s) {
-		p.heat.capped[p.ids[store]] = true
+	return !s.doubted && !p.loads[r.leader].doubted && (r.heat == 0 || s.peak+float64(r.heat) <= most)
+}
+
+// deferToLoad leaves in the band of bytes led only the stores that lack load too. Those bytes stand for load, until there is enough of that to measure.
+func (p *planner) deferToLoad(b *band) {
+	busy := func(store place) bool { return hotAt*p.loads[store].peak >= p.meanFor(&p.loads[store]) }
+	if slices.ContainsFunc(p.lightest, busy) {
+		for _, store := range p.lightest {
+			b.over[store], b.under[store] = false, b.under[store] && !busy(store)
+		}
 	}
-	return !p.heat.capped[p.ids[store]]
 }
 
 // coldTogether says whether two regions have so little load that they may be merged. A store that is hot may have more hot regions than it lists.

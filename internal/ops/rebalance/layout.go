@@ -53,8 +53,9 @@ type entry struct {
 	leader place
 	// change is its index among the planner's changes, counted from 1.
 	change uint32
-	// heat is its load.
+	// heat is its load, and hot says that it is among its store's hottest.
 	heat float32
+	hot  bool
 	// lagging has a bit for each peer that is, by its place among them, and stalled for those of them that are to be replaced.
 	lagging, stalled uint16
 	// piece is that of the index which has its first key, and edges counts the later ones that start inside it.

@@ -39,9 +39,9 @@ type Loads struct {
 type storeLoad struct {
 	id uint64
 	// report is the last, and loads are those of the last three, the newest first.
-	report  *quarryv1.LoadReport
-	loads   lastThree
-	regions []regionLoad
+	report, before *quarryv1.LoadReport
+	loads          lastThree
+	regions        []regionLoad
 	// The last report covers the time from began to heard.
 	began, heard, slowAt time.Time
 }
@@ -87,23 +87,33 @@ func (l *Loads) Add(store uint64, report *quarryv1.LoadReport) {
 	if last == nil || now.Sub(last.heard) > memory {
 		last = &storeLoad{heard: now.Add(-memory)}
 	}
-	s := &storeLoad{id: store, report: report, loads: last.loads.then(report.GetRates().GetLoad()), began: last.heard, heard: now, slowAt: last.slowAt}
+	s := &storeLoad{id: store, report: report, before: last.report, loads: last.loads.then(report.GetRates().GetLoad()), began: last.heard, heard: now, slowAt: last.slowAt}
 	if report.GetSlow() && last.report.GetSlow() {
 		s.slowAt = now
 	}
 	s.regions = make([]regionLoad, len(report.GetRegions()))
 	for i, r := range report.GetRegions() {
-		earlier := last.report.GetRegions()
-		if at := slices.IndexFunc(earlier, func(e *quarryv1.HotRegion) bool { return e.GetId() == r.GetId() }); at >= 0 {
-			a, b := r.GetSplitKeys(), earlier[at].GetSplitKeys()
-			s.regions[i] = regionLoad{loads: last.regions[at].loads, shifting: allBefore(a, b) || allBefore(b, a)}
+		a, earlier := r.GetSplitKeys(), find(last.report, r.GetId())
+		s.regions[i] = regionLoad{
+			loads:    lastThree{r.GetRates().GetLoad(), earlier.GetRates().GetLoad(), find(last.before, r.GetId()).GetRates().GetLoad()},
+			shifting: allBefore(a, earlier.GetSplitKeys()) || allBefore(earlier.GetSplitKeys(), a),
 		}
-		s.regions[i].loads = s.regions[i].loads.then(r.GetRates().GetLoad())
 	}
 	if l.stores == nil {
 		l.stores = map[uint64]*storeLoad{}
 	}
 	l.stores[store] = s
+}
+
+// find returns what a report says of a region, or nil.
+func find(report *quarryv1.LoadReport, id uint64) *quarryv1.HotRegion {
+	if at := slices.IndexFunc(report.GetRegions(), func(r *quarryv1.HotRegion) bool { return r.GetId() == id }); at >= 0 {
+		return report.GetRegions()[at]
+	}
+	if at := slices.Index(report.GetWarm().GetIds(), id); at >= 0 {
+		return &quarryv1.HotRegion{Rates: &quarryv1.Rates{Load: float64(report.GetWarm().GetLoads()[at])}}
+	}
+	return nil
 }
 
 func allBefore(a, b [][]byte) bool {

@@ -39,6 +39,15 @@ func TestOnlyLoadInThreeReportsHasLasted(t *testing.T) {
 	})
 }
 
+func TestLoadHasLastedThoughItsRegionWasOnlyWarm(t *testing.T) {
+	var l Loads
+	for _, load := range []float32{40, 45} {
+		l.Add(1, &quarryv1.LoadReport{Warm: &quarryv1.WarmRegions{Ids: []uint64{7}, Loads: []float32{load}}})
+	}
+	l.Add(1, reportAt("a", 50))
+	require.InDelta(t, 40, l.Get(&quarryv1.GetLoadRequest{Regions: 1}).GetRegions()[0].GetLastingLoad(), 0)
+}
+
 func TestAStoreIsSlowFromItsSecondWordUntilAMinuteAfterItsLast(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var l Loads
