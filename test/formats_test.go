@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/placement"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/ops/localcluster"
 	"quarry.example/quarry/server/internal/replica/state"
@@ -37,6 +38,11 @@ const (
 )
 
 var sampleStore = client.Store{ID: 7, Address: "127.0.0.1:7", Labels: map[string]string{"zone": "a"}}
+
+var (
+	sampleRule     = placement.Rule{Name: "fast", Peers: 5, Require: placement.Selector{"disk": {"ssd"}}, Spread: []string{}, NoMerge: true}
+	sampleSettings = placement.Settings{Silence: new(time.Hour), MergeBelow: new(uint64(0))}
+)
 
 // writeSample fills a cluster whose only member is its first replica. last is called before that is killed.
 func writeSample(c *cluster, dir string, last func()) {
@@ -176,7 +182,10 @@ func requireTables(t *testing.T, c *client.Client, regions []region.Region) {
 func TestEarlierFormatsAreRead(t *testing.T) {
 	if *addFormat != "" {
 		require.Equal(t, fmt.Sprint("v", state.Newest), *addFormat)
-		writeSample(startCluster(t, localcluster.Config{Replicas: 1}), filepath.Join(formatsDir, *addFormat), func() {})
+		c := startCluster(t, localcluster.Config{Replicas: 1})
+		_, err := c.Client.RenewPlannerLease(t.Context(), 1, "sample", client.MoveSummary{})
+		require.NoError(t, errors.Join(err, c.Client.SaveUnmetRule(t.Context(), sampleRule), c.Client.SetPlannerSettings(t.Context(), sampleSettings)))
+		writeSample(c, filepath.Join(formatsDir, *addFormat), func() {})
 	}
 	samples, err := filepath.Glob(filepath.Join(formatsDir, "*"))
 	require.NoError(t, err)
@@ -189,6 +198,11 @@ func TestEarlierFormatsAreRead(t *testing.T) {
 			}
 			if filepath.Base(sample) >= "v4" {
 				requirePlacement(t, c, found)
+			}
+			if filepath.Base(sample) >= "v6" {
+				saved, err := c.Placement(t.Context())
+				require.NoError(t, err)
+				require.Equal(t, client.Placement{Rules: []placement.Rule{sampleRule}, Settings: sampleSettings, Revision: 2}, saved)
 			}
 			if filepath.Base(sample) >= "v5" {
 				stores, err := c.AllStores(t.Context())

@@ -69,31 +69,32 @@ func AwaitCordon(ctx context.Context, c *client.Client, store uint64, waiting fu
 			return "its regions to get other leaders", err
 		case coming >= 0:
 			return fmt.Sprintf("order %d, which brings it a region, to end", orders[coming].ID), nil
-		case needy != 0:
-			return fmt.Sprintf("region %d to have a majority without it: another peer is silent, lagging or cordoned", needy), nil
 		default:
-			return "", nil
+			return needy, nil
 		}
 	})
 }
 
-// reliance returns how many regions a cordoned store leads, and one that has no majority without it, or 0.
-func (r roster) reliance(ctx context.Context, c *client.Client, store uint64) (led int, needy uint64, _ error) {
+// reliance returns how many regions a cordoned store leads, and what one that has no majority without it waits for.
+func (r roster) reliance(ctx context.Context, c *client.Client, store uint64) (led int, needy string, _ error) {
 	if !r.isCordoned(store) {
-		return 0, 0, errors.New("its cordon has been ended meanwhile")
+		return 0, "", errors.New("its cordon has been ended meanwhile")
 	}
 	for span, err := range c.Scan(ctx, region.Range{}, region.Filter{Store: store}) {
 		if err != nil {
-			return 0, 0, err
+			return 0, "", err
 		}
 		if span.Leader == store {
 			if led++; len(span.Peers) == 1 {
-				return 0, 0, fmt.Errorf("region %d has no other peer to lead it: drain the store, or do without those keys while it is stopped", span.ID)
+				return 0, "", fmt.Errorf("region %d has no other peer to lead it: drain the store, or do without those keys while it is stopped", span.ID)
 			}
 		}
 		healthy := slices.DeleteFunc(slices.Clone(span.Peers), func(peer uint64) bool { return r.isSilent(peer) || r.isCordoned(peer) || !span.CaughtUp(peer) })
 		if len(span.Peers) > 2 && 2*len(healthy) <= len(span.Peers) && slices.Contains(span.Peers, store) {
-			needy = span.ID
+			needy = fmt.Sprintf("region %d to have a majority without it: another peer is silent or lagging", span.ID)
+			if at := slices.IndexFunc(span.Peers, func(peer uint64) bool { return peer != store && r.isCordoned(peer) }); at >= 0 {
+				needy = fmt.Sprintf("store %d to be uncordoned: region %d needs one of the two, so each cordon waits for the other to end", span.Peers[at], span.ID)
+			}
 		}
 	}
 	return led, needy, nil

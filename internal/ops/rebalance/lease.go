@@ -39,19 +39,23 @@ func (l *lease) keep(ctx context.Context, c *client.Client, logger *slog.Logger)
 		defer cancel()
 		_ = c.ReleasePlannerLease(ctx, session) // Otherwise it runs out.
 	}()
-	for first := true; ctx.Err() == nil; pause(ctx, renewalPeriod) {
+	for told := ""; ctx.Err() == nil; pause(ctx, renewalPeriod) {
 		number, err := c.RenewPlannerLease(ctx, session, name, *l.plan.Load())
+		news, details := "this planner has the lease", []any(nil)
 		switch {
-		case err != nil && ctx.Err() == nil && !refusal.Retryable(err):
+		case ctx.Err() != nil:
+			return nil
+		case err != nil && !refusal.Retryable(err):
 			return err
-		case err != nil || l.number.Swap(number) == number && !first:
-			continue
+		case err != nil:
+			news, details = "the cluster gives no lease yet, so this planner waits", []any{"cause", err}
 		case number == 0:
-			logger.Info("another planner has the lease, so this one stands by")
-		default:
-			logger.Info("this planner has the lease")
+			news = "another planner has the lease, so this one stands by"
 		}
-		first = false
+		if l.number.Store(number); news != told {
+			told = news
+			logger.Info(news, details...)
+		}
 	}
 	return nil
 }

@@ -73,6 +73,18 @@ func TestAPlanFromBeforeARuleDropsAndMergesNothing(t *testing.T) {
 	require.Empty(t, order(right, nil, stepOf(dropPeer, 2)))
 }
 
+func TestARuleCancelsAPlannersPendingDrop(t *testing.T) {
+	l, left, right := newOrderedLog(t)
+	l.order(&quarryv1.Order{Region: guardOf(left), Purpose: "repair", Steps: []*quarryv1.OrderStep{stepOf(dropPeer, 2)}})
+	move := l.order(&quarryv1.Order{Region: guardOf(right), Purpose: "drain", Steps: []*quarryv1.OrderStep{stepOf(addPeer, 3), stepOf(dropPeer, 2)}})
+	require.NoError(t, l.setRule(placement.Rule{Name: "right", Range: right.Range, Peers: 3}))
+	require.Equal(t, 2, l.orders.Count())
+	require.NoError(t, l.setRule(placement.Rule{Name: "all", Peers: 3}))
+	told := l.ordersFor(1)
+	require.Len(t, told, 1)
+	require.Equal(t, move.GetId(), told[0].GetId())
+}
+
 func TestACordonRefusesNewOrdersAndLetsPendingOnesEnd(t *testing.T) {
 	l, left, right := newOrderedLog(t)
 	l.orderSteps(left, stepOf(addPeer, 3), stepOf(transfer, 3))

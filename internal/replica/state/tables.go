@@ -66,7 +66,7 @@ type storeTable interface {
 // newTables returns the empty tables of a version.
 func newTables(version Version, regions *regionmap.Map) tables {
 	t := tables{version: version, counters: new(counters.Table), feeds: feeds.New(), orders: orders.New(version, regions), writes: once.New()}
-	t.planning = planning.New(t.feeds)
+	t.planning = planning.New(t.feeds, t.orders)
 	t.orders.Planners = t.planning
 	if version >= Version6 {
 		t.useRegistry(regions)

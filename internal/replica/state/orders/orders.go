@@ -214,17 +214,21 @@ func (t *Table) Cancel(_ rules.Step, request *quarryv1.CancelOrderRequest) (*qua
 		return nil, err
 	}
 	o, found := t.pending.Get(request.GetId())
-	switch {
-	case !found:
+	if !found {
 		return nil, refusal.NotFound.Because("there is no pending order %d: it may have ended", request.GetId())
-	case o.GetDelivered():
+	}
+	t.cancel(o)
+	return &quarryv1.CancelOrderResponse{}, nil
+}
+
+func (t *Table) cancel(o *quarryv1.Order) {
+	if o.GetDelivered() {
 		o = proto.CloneOf(o)
 		o.Cancelled = true
 		t.put(o)
-	default:
+	} else {
 		t.End(o, quarryv1.Order_OUTCOME_CANCELLED, "")
 	}
-	return &quarryv1.CancelOrderResponse{}, nil
 }
 
 // ordersInTurn returns the orders that a store may be told of in one answer. From version 5 on, all that it knows of come first,

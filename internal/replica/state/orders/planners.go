@@ -1,8 +1,12 @@
 package orders
 
 import (
+	"slices"
+
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/replica/state/rules"
 )
 
@@ -47,4 +51,22 @@ func (t *Table) checkPlanned(plan *quarryv1.PlanBasis, given *quarryv1.Order) er
 		return refusal.NotFound.Because("the placement rules have changed since the plan")
 	}
 	return nil
+}
+
+// CancelDrops follows a change to the rules of some keys. It cancels their orders that have a purpose, as a planner's do,
+// and have yet to leave a region with fewer peers.
+func (t *Table) CancelDrops(keys region.Range) {
+	removes := func(s *quarryv1.OrderStep) bool { return s.GetKind() == quarryv1.OrderStep_KIND_REMOVE_PEER }
+	for _, o := range t.pending.Values() {
+		if o.GetPurpose() == "" || !keys.Overlaps(wire.RangeFromProto(o.GetRegion().GetRange())) {
+			continue
+		}
+		gained := 0
+		for _, s := range o.GetSteps() {
+			gained += int(rules.Bit(s.GetKind() == quarryv1.OrderStep_KIND_ADD_PEER)) - int(rules.Bit(removes(s)))
+		}
+		if gained < 0 && slices.ContainsFunc(o.GetSteps()[o.GetStep():], removes) {
+			t.cancel(o)
+		}
+	}
 }

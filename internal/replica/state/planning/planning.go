@@ -13,6 +13,7 @@ import (
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/placement"
 	"quarry.example/quarry/server/internal/replica/state/feeds"
+	"quarry.example/quarry/server/internal/replica/state/orders"
 	"quarry.example/quarry/server/internal/replica/state/rules"
 )
 
@@ -33,7 +34,8 @@ type Table struct {
 	refilled int64
 	lease
 	// clock has the uptime.
-	clock *feeds.Table
+	clock  *feeds.Table
+	orders *orders.Table
 }
 
 type rule struct {
@@ -44,7 +46,7 @@ type rule struct {
 }
 
 // New returns an empty table.
-func New(clock *feeds.Table) *Table { return &Table{clock: clock} }
+func New(clock *feeds.Table, o *orders.Table) *Table { return &Table{clock: clock, orders: o} }
 
 func (t *Table) newRule(given *quarryv1.PlacementRule) rule {
 	r := rule{Rule: wire.RuleFromProto(given), saved: t.clock.Uptime}
@@ -86,12 +88,21 @@ func (t *Table) SaveRule(request *quarryv1.SaveRuleRequest, stores []map[string]
 		return refusal.Invalid.Because(`the rule cannot be met, since %v: "quarry stores" lists them, and --allow-unmet saves it all the same`, err)
 	}
 	if at, found := t.find(r.Name); found {
+		t.noteChange(&t.rules[at])
 		t.rules[at] = r
 	} else {
 		t.rules = slices.Insert(t.rules, at, r)
 	}
-	t.revision++
+	t.noteChange(&r)
 	return nil
+}
+
+// noteChange follows the coming or going of a rule, after which its keys may need more peers than a planner knew.
+func (t *Table) noteChange(r *rule) {
+	t.revision++
+	if r.Peers != 0 {
+		t.orders.CancelDrops(r.Range)
+	}
 }
 
 // DropRule deletes a rule.
@@ -100,8 +111,8 @@ func (t *Table) DropRule(_ rules.Step, request *quarryv1.DropRuleRequest) (*quar
 	if !found {
 		return nil, refusal.NotFound.Because("there is no rule named %.256q", request.GetName())
 	}
+	t.noteChange(&t.rules[at])
 	t.rules = slices.Delete(t.rules, at, at+1)
-	t.revision++
 	return &quarryv1.DropRuleResponse{}, nil
 }
 
@@ -111,9 +122,13 @@ func (t *Table) timeLeft(r *rule) time.Duration {
 
 // Tick ends the rules and leases whose time is up.
 func (t *Table) Tick() {
-	before := len(t.rules)
-	t.rules = slices.DeleteFunc(t.rules, func(r rule) bool { return r.TTL != 0 && t.timeLeft(&r) == 0 })
-	t.revision += uint64(before - len(t.rules))
+	t.rules = slices.DeleteFunc(t.rules, func(r rule) bool {
+		ends := r.TTL != 0 && t.timeLeft(&r) == 0
+		if ends {
+			t.noteChange(&r)
+		}
+		return ends
+	})
 	t.forget(func(p planner) bool { return p.until <= t.clock.Uptime })
 }
 

@@ -114,6 +114,9 @@ func From(err error) *Error {
 			return &Error{Reason: reason, Cause: st.Message()}
 		}
 	}
+	if st.Code() == codes.Unimplemented {
+		return &Error{Reason: Unavailable, Cause: st.Message() + ": a server of an earlier release of Quarry must first be upgraded"}
+	}
 	return &Error{Reason: Unavailable, Cause: st.Message()}
 }
 
