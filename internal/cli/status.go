@@ -12,12 +12,16 @@ import (
 	"unicode"
 
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/server/internal/ops/health"
 	"quarry.example/quarry/server/internal/ops/survey"
 )
 
 // A heartbeat can wait out one round trip and then take another, so this much would use up its 20 ms.
 const longestNetworkWaitMS = 8
+
+// censusPoll is how often status looks whether the leader has counted the regions at risk.
+const censusPoll = 500 * time.Millisecond
 
 var errNoReplica = errors.New(`no replica answers: check --endpoints and --tls, or start a local cluster with "quarry up"`)
 
@@ -85,7 +89,14 @@ func (cmd *statusCmd) Run(ctx context.Context, env *Env) error {
 		defer cancel()
 		replicas, _ := survey.Until(waiting, c, cmd.Endpoints, survey.Replicas.Healthy) // The table says what is wrong.
 		observer := health.Observer{Client: c, TLS: env.TLS, Replicas: func(context.Context) survey.Replicas { return replicas }}
-		result := newStatusResult(observer.Observe(ctx))
+		seen := observer.Observe(ctx)
+		for seen.Placement != nil && seen.Placement.Risk.GetCounting() && wake.Sleep(ctx, censusPoll) {
+			seen = observer.Observe(ctx)
+		}
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		result := newStatusResult(seen)
 		for i, problem := range result.Problems {
 			result.Problems[i].Text = cmd.aimAdvice(env, problem.Text)
 		}

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"quarry.example/quarry/api/quarryv1"
@@ -9,15 +10,16 @@ import (
 	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/placement"
 	"quarry.example/quarry/region"
-	"quarry.example/quarry/server/internal/consensus"
 	"quarry.example/quarry/server/internal/replica/monitor"
 	"quarry.example/quarry/server/internal/replica/regionmap"
 )
 
 const (
-	// A census reads censusSpans of one frozen state, and then sleeps. So it takes about 2 s for a million regions, and a few percent of a core.
-	censusSpans, censusSleep = 4096, 8 * time.Millisecond
-	censusPause              = time.Second
+	// A census reads censusSpans of one frozen state, and then sleeps. The first, for which someone waits, sleeps less.
+	censusSpans                   = 4096
+	censusSleep, firstCensusSleep = 8 * time.Millisecond, time.Millisecond
+	// Another begins at the next request or after censusPause, until nobody has asked for censusInterest.
+	censusPause, censusInterest = 5 * time.Second, 5 * time.Minute
 	// censusRows keeps each hold of the tables' lock short.
 	censusRows = 64
 )
@@ -28,16 +30,30 @@ type census struct {
 	began time.Time
 }
 
-// takeCensuses counts again and again, until ctx ends.
+type censuses struct {
+	last  atomic.Pointer[census]
+	asked wake.Signal
+}
+
+// takeCensuses counts again and again while this replica leads and is asked, until ctx ends.
 func (s *Server) takeCensuses(ctx context.Context) {
-	for pause := censusSleep; wake.Sleep(ctx, pause); {
-		// A map that is still being loaded would pass for one with nothing at risk.
-		if pause = uptimeStep; s.node.Phase() != consensus.Serving {
-			s.census.Store(nil)
-			continue
+	for asked := (time.Time{}); ; {
+		select {
+		case <-s.censuses.asked:
+			asked = time.Now()
+		case <-time.After(censusPause):
+		case <-ctx.Done():
+			return
 		}
-		s.census.Store(s.takeCensus(func() bool { return wake.Sleep(ctx, censusSleep) }))
-		pause = censusPause
+		sleep := firstCensusSleep
+		if _, _, leads := s.node.Leader(); !leads || time.Since(asked) > censusInterest {
+			s.censuses.last.Store(nil)
+			continue
+		} else if s.censuses.last.Load() != nil {
+			sleep = censusSleep
+		}
+		s.censuses.last.Store(s.takeCensus(func() bool { return wake.Sleep(ctx, sleep) }))
+		wake.Sleep(ctx, time.Second)
 	}
 }
 

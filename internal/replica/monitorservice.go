@@ -27,7 +27,7 @@ func (s monitorService) ReportStore(ctx context.Context, request *quarryv1.Repor
 	request.Load = nil
 	response, err := s.storeService.ReportStore(ctx, request)
 	if err == nil && load != nil {
-		s.loads.Add(request.GetStore(), load)
+		response.WantsWarm = s.loads.Add(request.GetStore(), load)
 	}
 	return response, err
 }
@@ -52,13 +52,17 @@ func (s monitorService) GetHeat(request *quarryv1.GetHeatRequest) (*quarryv1.Get
 }
 
 func (s monitorService) GetRisk(*quarryv1.GetRiskRequest) (*quarryv1.GetRiskResponse, error) {
-	last := s.census.Load()
+	if err := s.writes.MayPropose(state.Tick); err != nil {
+		return nil, err
+	}
 	// A small map costs no more than a page of a scan, so it is counted as it is now.
 	if s.state.Map.Stats().Regions <= censusSpans {
-		last = s.takeCensus(func() bool { return true })
+		return s.takeCensus(func() bool { return true }).risk, nil
 	}
+	s.censuses.asked.Raise()
+	last := s.censuses.last.Load()
 	if last == nil {
-		return nil, refusal.NotReady.Because("this replica has yet to count the regions that are at risk")
+		return &quarryv1.GetRiskResponse{Counting: true}, nil
 	}
 	risk := proto.CloneOf(last.risk)
 	risk.AgeMillis = time.Since(last.began).Milliseconds()

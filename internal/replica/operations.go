@@ -84,7 +84,7 @@ func (s *Server) listOperations() []operation {
 
 		{method: pb.MonitorService_GetLoad_FullMethodName, maxBytes: readBytes, read: reading.Try(observed.GetLoad)},
 		{method: pb.MonitorService_GetHeat_FullMethodName, maxBytes: readBytes, read: reading.Try(observed.GetHeat)},
-		{method: pb.MonitorService_GetRisk_FullMethodName, maxBytes: readBytes, read: reading.Small(reading.Try(observed.GetRisk))},
+		{method: pb.MonitorService_GetRisk_FullMethodName, maxBytes: readBytes, read: reading.Try(observed.GetRisk)},
 
 		{method: pb.SurveyService_BeginSurvey_FullMethodName, maxBytes: readBytes, call: call(surveys.BeginSurvey)},
 		{method: pb.SurveyService_GetSurvey_FullMethodName, maxBytes: readBytes, call: call(surveys.GetSurvey)},

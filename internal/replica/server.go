@@ -23,6 +23,7 @@ import (
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/server/internal/consensus"
 	"quarry.example/quarry/server/internal/replica/monitor"
 	"quarry.example/quarry/server/internal/replica/reading"
@@ -64,7 +65,7 @@ type Server struct {
 	surveyor *surveying.Surveyor
 	detours  detours
 	loads    monitor.Loads
-	census   atomic.Pointer[census]
+	censuses censuses
 	// opened is node, for the connections that it dials while it is being opened.
 	opened atomic.Pointer[consensus.Node]
 	// mapRegions is at most a second old.
@@ -80,6 +81,7 @@ type Server struct {
 func Open(config Config) (*Server, error) {
 	s := &Server{state: state.New(config.Logger), operations: map[string]*operation{}, detours: detours{via: maps.Clone(config.PeerVia)}}
 	s.topology.seen = map[*framedserver.Conn]uint64{}
+	s.censuses.asked = wake.NewSignal()
 	s.writes = writing.New(s.state)
 	var err error
 	if s.port, err = port.Listen(config.Listen, config.TLS, grpcOptions...); err != nil {

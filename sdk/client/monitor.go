@@ -16,7 +16,8 @@ func (c *Client) Heat(ctx context.Context, request *quarryv1.GetHeatRequest) (*q
 	return unary(ctx, c, leaderOnly, quarryv1.NewMonitorServiceClient, quarryv1.MonitorServiceClient.GetHeat, request)
 }
 
-// Risk returns a replica's last count of the regions that lack copies or break a rule. The call itself reads no region.
+// Risk returns the leader's last count of the regions that lack copies or break a rule.
+// It counts only while it is asked, so on a large map the first answers say only that it is Counting.
 func (c *Client) Risk(ctx context.Context) (*quarryv1.GetRiskResponse, error) {
-	return unary(ctx, c, anyReplica, quarryv1.NewMonitorServiceClient, quarryv1.MonitorServiceClient.GetRisk, new(quarryv1.GetRiskRequest))
+	return unary(ctx, c, leaderOnly, quarryv1.NewMonitorServiceClient, quarryv1.MonitorServiceClient.GetRisk, new(quarryv1.GetRiskRequest))
 }

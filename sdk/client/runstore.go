@@ -62,6 +62,8 @@ type storeRun struct {
 	running sync.WaitGroup
 	// finished is raised when a call of Obey returns.
 	finished wake.Signal
+	// warm says that the leader wants the warm regions, which are most of a report's bytes.
+	warm bool
 }
 
 // RunStore tells the cluster that a store is alive and how full it is, and passes it its orders, each step
@@ -87,6 +89,9 @@ func (c *Client) RunStore(ctx context.Context, config StoreConfig) error {
 			case err == nil:
 				orders, period = response.GetOrders(), time.Duration(response.GetNextMillis())*time.Millisecond
 				r.take(ctx, response)
+				if request.GetLoad() != nil {
+					r.warm = response.GetWantsWarm()
+				}
 				surveys.Store(response.GetSurveys())
 				told.Raise()
 			case ctx.Err() == nil && !refusal.Retryable(err):
@@ -120,7 +125,9 @@ func (r *storeRun) request(orders []*quarryv1.Order) (request *quarryv1.ReportSt
 		request.CapacityBytes, request.AvailableBytes = total, min(available, total)
 	}
 	if r.Meter != nil {
-		request.Load = r.Meter.Report()
+		if request.Load = r.Meter.Report(); request.GetLoad() != nil && !r.warm {
+			request.Load.Warm = nil
+		}
 	}
 	if r.Vacant != nil {
 		if mark, vacant := r.Vacant(); vacant {

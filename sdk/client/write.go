@@ -61,7 +61,8 @@ func (w *writeIDs) next() wire.WriteID {
 func mayRepeat(request any) bool {
 	switch request.(type) {
 	case *quarryv1.ReportStoreRequest, *quarryv1.AllocateTimestampsRequest, *quarryv1.RenewPlannerLeaseRequest,
-		*quarryv1.AnswerSurveyRequest, *quarryv1.GetSurveyRequest, *quarryv1.FinishSurveyRequest, *quarryv1.GetLoadRequest, *quarryv1.GetHeatRequest:
+		*quarryv1.AnswerSurveyRequest, *quarryv1.GetSurveyRequest, *quarryv1.FinishSurveyRequest, *quarryv1.GetLoadRequest, *quarryv1.GetHeatRequest,
+		*quarryv1.GetRiskRequest:
 		return true
 	default:
 		return false

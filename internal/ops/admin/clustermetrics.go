@@ -35,7 +35,9 @@ func measureHealth(m *meter, seen health.Observation) {
 		for risk, regions := range p.RegionsAtRisk() {
 			m.labelled("regions_at_risk", "risk", risk, float64(regions), "Regions that lack copies or break a rule. One may have several risks.")
 		}
-		m.gauge("silent_regions", float64(p.Risk.GetSilent().GetRegions()), "Regions not reported for 5 minutes.")
+		if !p.Risk.GetCounting() {
+			m.gauge("silent_regions", float64(p.Risk.GetSilent().GetRegions()), "Regions not reported for 5 minutes.")
+		}
 		m.gauge("pending_orders", float64(len(p.Orders)), "Orders that have yet to end.")
 		m.gauge("stuck_orders", float64(len(p.StuckOrders())), "Orders that have been pending for over 10 minutes.")
 		m.gauge("slow_stores", float64(len(p.SlowStores())), "Stores that say they are too slow to lead regions.")

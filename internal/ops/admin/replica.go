@@ -60,7 +60,7 @@ func ListenReplica(ctx context.Context, config Config, local *replica.Server) (*
 		routes.RegisterClusterServiceHandlerClient(ctx, s.json, quarryv1.NewClusterServiceClient(s.self)),
 		routes.RegisterMapServiceHandlerClient(ctx, s.json, quarryv1.NewMapServiceClient(s.self)),
 		routes.RegisterStoreServiceHandlerClient(ctx, s.json, quarryv1.NewStoreServiceClient(s.self)),
-		routes.RegisterMonitorServiceHandlerClient(ctx, s.json, leadersLoad{quarryv1.NewMonitorServiceClient(s.self), cluster}),
+		routes.RegisterMonitorServiceHandlerClient(ctx, s.json, leadersView{cluster}),
 		routes.RegisterFeedRegistryServiceHandlerClient(ctx, s.json, quarryv1.NewFeedRegistryServiceClient(s.self)),
 	)
 }

@@ -45,7 +45,7 @@ func (o *Observer) placement(ctx context.Context) (*Placement, error) {
 
 // RegionsAtRisk counts them by kind. It is nil if that is unknown.
 func (p *Placement) RegionsAtRisk() map[string]uint64 {
-	if p == nil {
+	if p == nil || p.Risk.GetCounting() {
 		return nil
 	}
 	r := p.Risk

@@ -119,7 +119,7 @@ func (p *planner) moveLead(index int, among []place, suits func(taker, giver *lo
 		}
 	}
 	if to >= 0 {
-		peers[replaced] = to
+		peers[replaced], p.heat.cooled[p.ids[r.leader]] = to, true
 		r.pinned = p.set(index, Cool, peers, to) != nil
 	}
 	return to >= 0

@@ -30,6 +30,8 @@ type heat struct {
 	// touched is when each store's load was last being changed on purpose. No report that began before then is acted on,
 	// or the same load would be moved twice.
 	touched map[uint64]time.Time
+	// cooled has the stores that have shed load, and have not been below the mean since.
+	cooled map[uint64]bool
 	// cooledAt is when a plan last took load off a hot store.
 	cooledAt time.Time
 	// gaining has the stores to which the plan and the orders before it bring half a lump or more.
@@ -67,13 +69,13 @@ func (r hotRegion) divisible() bool {
 }
 
 func newHeat(reported *quarryv1.GetLoadResponse) *heat {
-	return &heat{reported: reported, readAt: time.Now(), touched: map[uint64]time.Time{}, gaining: map[uint64]bool{}, alarms: map[uint64]float64{}}
+	return &heat{reported: reported, readAt: time.Now(), touched: map[uint64]time.Time{}, cooled: map[uint64]bool{}, gaining: map[uint64]bool{}, alarms: map[uint64]float64{}}
 }
 
 // inherit also doubts the busy stores whose reports have gone, as they do with a new leader. Their hot regions would pass for cold.
 func (h *heat) inherit(last *applier) {
 	earlier := last.plan.layout.heat
-	h.gaining, h.cooledAt = earlier.gaining, earlier.cooledAt
+	h.gaining, h.cooled, h.cooledAt = earlier.gaining, earlier.cooled, earlier.cooledAt
 	for _, s := range earlier.reported.GetStores() {
 		if s.GetPeakLoad() > lumpShare*earlier.alarms[s.GetStore()] {
 			h.touched[s.GetStore()] = h.readAt
@@ -184,9 +186,6 @@ func (p *planner) weighLoad() {
 	if p.meanLoad = max(total/max(leading, 1), float64(p.HotAbove)/hotAt); p.HotAbove == 0 {
 		p.meanLoad = math.Inf(1)
 	}
-	if total == 0 {
-		return
-	}
 	listed := map[uint64]*quarryv1.HotRegion{}
 	for _, r := range slices.Backward(p.heat.regions()) {
 		if at, known := p.places[r.GetStore()]; known {
@@ -197,8 +196,15 @@ func (p *planner) weighLoad() {
 			}
 		}
 	}
-	p.weighRegions(listed, unlisted)
-	p.weighRules(latest)
+	if total > 0 {
+		p.weighRegions(listed, unlisted)
+		p.weighRules(latest)
+	}
+	for at, id := range p.ids {
+		if s := &p.loads[at]; !s.doubted && s.peak < p.meanFor(s) {
+			delete(p.heat.cooled, id)
+		}
+	}
 }
 
 func hasLasted(r *quarryv1.HotRegion) bool { return 2*r.GetLastingLoad() > r.GetRates().GetLoad() }
@@ -272,11 +278,7 @@ func (p *planner) carryLoad(r *entry, from, to place) {
 // staysCool says whether evening out may give a store a region to lead. It never undoes what cooling has done.
 func (p *planner) staysCool(r *entry, store place) bool {
 	s := &p.loads[store]
-	most := coolAt * p.dueOf(s)
-	if r.hot {
-		most = p.meanFor(s)
-	}
-	return !s.doubted && !p.loads[r.leader].doubted && (r.heat == 0 || s.peak+float64(r.heat) <= most)
+	return !s.doubted && !p.loads[r.leader].doubted && !p.heat.cooled[p.ids[store]] && (!r.hot || s.peak+float64(r.heat) <= p.meanFor(s))
 }
 
 // deferToLoad leaves in the band of bytes led only the stores that lack load too. Those bytes stand for load, until there is enough of that to measure.

@@ -33,8 +33,8 @@ func (l *Loads) Remember() {
 	stores := slices.DeleteFunc(l.recent(), func(s *storeLoad) bool { return m.at.Sub(s.heard) > 2*MomentPeriod })
 	samples := func(yield func(key []byte, load float64)) {
 		for _, s := range stores {
-			for _, key := range s.report.GetSamples() {
-				yield(key, s.loads[0]/float64(len(s.report.GetSamples())))
+			for i := range s.samples.ends {
+				yield(s.samples.at(i), s.loads[0]/float64(len(s.samples.ends)))
 			}
 		}
 	}

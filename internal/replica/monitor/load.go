@@ -1,5 +1,5 @@
-// Package monitor holds what a replica observes and does not save: the stores' load, which only the leader hears of, and
-// a census of the regions that are at risk. Nothing here takes a lock that applying needs.
+// Package monitor holds what the leader observes and does not save: the stores' load, and a census of the regions
+// that are at risk. Nothing here takes a lock that applying needs.
 //
 // Loads may be called concurrently. Reports and answers share memory, so neither may be changed.
 package monitor
@@ -17,6 +17,7 @@ import (
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/region"
 )
 
 const (
@@ -26,6 +27,8 @@ const (
 	answerBytes = 2 << 20
 	// warmStores is how many of the busiest stores have their warm regions in an answer.
 	warmStores = 64
+	// busyAt is the multiple of the mean to which a planner cools a store.
+	busyAt = 1.1
 )
 
 // Loads has each store's last reports. The zero value is ready for use.
@@ -33,24 +36,46 @@ type Loads struct {
 	mu      sync.Mutex
 	stores  map[uint64]*storeLoad
 	moments []moment
+	// total is the sum of the stores' last loads.
+	total float64
 }
 
-// storeLoad is replaced, never changed.
+// storeLoad is replaced, never changed. It has few pointers, so that thousands cost the garbage collector little.
 type storeLoad struct {
-	id uint64
-	// report is the last, and loads are those of the last three, the newest first.
-	report, before *quarryv1.LoadReport
-	loads          lastThree
-	regions        []regionLoad
+	id    uint64
+	rates *quarryv1.Rates
+	// loads are those of the last three reports, the newest first.
+	loads lastThree
+	// named has the hot and then the warm regions of the last two.
+	named [2]*quarryv1.WarmRegions
+	// regions has the hot ones, encoded. shifting marks those whose load has left the keys that it had before, so that a split would not divide it.
+	regions, samples packed
+	shifting         [wire.MaxLoadItems]bool
+	saidSlow         bool
 	// The last report covers the time from began to heard.
 	began, heard, slowAt time.Time
 }
 
-// regionLoad goes with the report's region at the same index.
-type regionLoad struct {
-	loads lastThree
-	// shifting says that the load has left the keys that it had in the report before, so a split would not divide it.
-	shifting bool
+// packed is a list of byte strings in one.
+type packed struct {
+	data []byte
+	ends []int
+}
+
+func pack(items [][]byte) packed {
+	p, end := packed{data: slices.Concat(items...)}, 0
+	for _, item := range items {
+		end += len(item)
+		p.ends = append(p.ends, end)
+	}
+	return p
+}
+
+func (p packed) at(i int) []byte {
+	if i == 0 {
+		return p.data[:p.ends[0]]
+	}
+	return p.data[p.ends[i-1]:p.ends[i]]
 }
 
 type lastThree [3]float64
@@ -79,41 +104,56 @@ func Check(report *quarryv1.LoadReport) error {
 
 func isNoRate[F float32 | float64](rate F) bool { return cmp.Less(rate, 0) || rate > maxRate }
 
-// Add takes a report that has been checked, from a registered store.
-func (l *Loads) Add(store uint64, report *quarryv1.LoadReport) {
+// Add takes over a report that has been checked, from a registered store. It says whether the store is busier than most.
+func (l *Loads) Add(store uint64, report *quarryv1.LoadReport) (busy bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	now, last := time.Now(), l.stores[store]
-	if last == nil || now.Sub(last.heard) > memory {
+	if last == nil {
 		last = &storeLoad{heard: now.Add(-memory)}
 	}
-	s := &storeLoad{id: store, report: report, before: last.report, loads: last.loads.then(report.GetRates().GetLoad()), began: last.heard, heard: now, slowAt: last.slowAt}
-	if report.GetSlow() && last.report.GetSlow() {
+	s := &storeLoad{
+		id: store, rates: report.GetRates(), loads: last.loads.then(report.GetRates().GetLoad()), samples: pack(report.GetSamples()),
+		saidSlow: report.GetSlow(), began: last.heard, heard: now, slowAt: last.slowAt,
+	}
+	if s.saidSlow && last.saidSlow {
 		s.slowAt = now
 	}
-	s.regions = make([]regionLoad, len(report.GetRegions()))
-	for i, r := range report.GetRegions() {
-		a, earlier := r.GetSplitKeys(), find(last.report, r.GetId())
-		s.regions[i] = regionLoad{
-			loads:    lastThree{r.GetRates().GetLoad(), earlier.GetRates().GetLoad(), find(last.before, r.GetId()).GetRates().GetLoad()},
-			shifting: allBefore(a, earlier.GetSplitKeys()) || allBefore(earlier.GetSplitKeys(), a),
-		}
-	}
+	s.takeRegions(report, last)
 	if l.stores == nil {
 		l.stores = map[uint64]*storeLoad{}
 	}
-	l.stores[store] = s
+	l.stores[store], l.total = s, l.total+s.loads[0]-last.loads[0]
+	return slices.Max(s.loads[:]) > busyAt*l.total/float64(len(l.stores))
 }
 
-// find returns what a report says of a region, or nil.
-func find(report *quarryv1.LoadReport, id uint64) *quarryv1.HotRegion {
-	if at := slices.IndexFunc(report.GetRegions(), func(r *quarryv1.HotRegion) bool { return r.GetId() == id }); at >= 0 {
-		return report.GetRegions()[at]
+func (s *storeLoad) takeRegions(report *quarryv1.LoadReport, last *storeLoad) {
+	var encoded [][]byte
+	named := new(quarryv1.WarmRegions)
+	for i, r := range report.GetRegions() {
+		r.Store, r.LastingLoad = s.id, min(r.GetRates().GetLoad(), loadIn(last.named[0], r.GetId()), loadIn(last.named[1], r.GetId()))
+		if at := slices.Index(last.named[0].GetIds()[:len(last.regions.ends)], r.GetId()); at >= 0 && len(r.GetSplitKeys()) > 0 {
+			earlier := last.region(at).GetSplitKeys()
+			s.shifting[i] = allBefore(r.GetSplitKeys(), earlier) || allBefore(earlier, r.GetSplitKeys())
+		}
+		data, _ := proto.Marshal(r) // What was decoded can be encoded.
+		encoded, named.Ids, named.Loads = append(encoded, data), append(named.Ids, r.GetId()), append(named.Loads, float32(r.GetRates().GetLoad()))
 	}
-	if at := slices.Index(report.GetWarm().GetIds(), id); at >= 0 {
-		return &quarryv1.HotRegion{Rates: &quarryv1.Rates{Load: float64(report.GetWarm().GetLoads()[at])}}
+	proto.Merge(named, report.GetWarm())
+	s.regions, s.named = pack(encoded), [...]*quarryv1.WarmRegions{named, last.named[0]}
+}
+
+func (s *storeLoad) region(i int) *quarryv1.HotRegion {
+	r := new(quarryv1.HotRegion)
+	_ = proto.Unmarshal(s.regions.at(i), r) // It was encoded here.
+	return r
+}
+
+func loadIn(named *quarryv1.WarmRegions, id uint64) float64 {
+	if at := slices.Index(named.GetIds(), id); at >= 0 {
+		return float64(named.GetLoads()[at])
 	}
-	return nil
+	return 0
 }
 
 func allBefore(a, b [][]byte) bool {
@@ -126,50 +166,66 @@ func (l *Loads) recent() []*storeLoad {
 	defer l.mu.Unlock()
 	since := time.Now().Add(-memory)
 	maps.DeleteFunc(l.stores, func(_ uint64, s *storeLoad) bool { return s.heard.Before(since) })
+	l.total = 0
+	for _, s := range l.stores {
+		l.total += s.loads[0]
+	}
 	return slices.Collect(maps.Values(l.stores))
 }
 
 // Get answers a request.
 func (l *Loads) Get(request *quarryv1.GetLoadRequest) *quarryv1.GetLoadResponse {
-	type candidate struct {
-		load         float64
-		store, index int32
-	}
-	var candidates []candidate
 	stores, response := l.recent(), new(quarryv1.GetLoadResponse)
-	slices.SortFunc(stores, func(a, b *storeLoad) int { return cmp.Compare(a.id, b.id) })
-	for at, s := range stores {
-		response.Stores = append(response.Stores, &quarryv1.StoreLoad{
-			Store: s.id, Rates: s.report.GetRates(), LastingLoad: slices.Min(s.loads[:]), PeakLoad: slices.Max(s.loads[:]),
+	slices.SortFunc(stores, func(a, b *storeLoad) int { return cmp.Or(cmp.Compare(b.loads[0], a.loads[0]), cmp.Compare(a.id, b.id)) })
+	for rank, s := range stores {
+		load := &quarryv1.StoreLoad{
+			Store: s.id, Rates: s.rates, LastingLoad: slices.Min(s.loads[:]), PeakLoad: slices.Max(s.loads[:]),
 			Slow: time.Since(s.slowAt) <= memory, AgeMillis: time.Since(s.began).Milliseconds(),
-		})
-		if request.GetRegions() > 0 && cmp.Or(request.GetStore(), s.id) == s.id {
-			for i, r := range s.regions {
-				candidates = append(candidates, candidate{r.loads[0], int32(at), int32(i)})
-			}
 		}
+		if hot := len(s.regions.ends); request.GetWarm() && rank < warmStores {
+			load.Warm = &quarryv1.WarmRegions{Ids: s.named[0].GetIds()[hot:], Loads: s.named[0].GetLoads()[hot:]}
+		}
+		response.Stores = append(response.Stores, load)
 	}
-	if request.GetWarm() {
-		busiest := slices.SortedFunc(slices.Values(stores), func(a, b *storeLoad) int { return cmp.Compare(b.loads[0], a.loads[0]) })
-		for _, s := range busiest[:min(len(busiest), warmStores)] {
-			response.Stores[slices.Index(stores, s)].Warm = s.report.GetWarm()
-		}
-	}
-	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.load, a.load) })
-	room := answerBytes
-	for _, c := range candidates[:min(uint32(len(candidates)), request.GetRegions())] {
-		s := stores[c.store]
-		r, history := s.report.GetRegions()[c.index], s.regions[c.index]
-		listed := &quarryv1.HotRegion{
-			Id: r.GetId(), Rates: r.GetRates(), HotKey: r.GetHotKey(), HotKeyLoad: r.GetHotKeyLoad(), Store: s.id, LastingLoad: slices.Min(history.loads[:]),
-		}
-		if !history.shifting {
-			listed.SplitKeys = r.GetSplitKeys()
-		}
-		if room -= proto.Size(listed); room < 0 {
-			break
-		}
-		response.Regions = append(response.Regions, listed)
+	slices.SortFunc(response.GetStores(), func(a, b *quarryv1.StoreLoad) int { return cmp.Compare(a.GetStore(), b.GetStore()) })
+	if n := int(min(request.GetRegions(), region.MaxBatch)); n > 0 {
+		response.Regions = hottest(slices.DeleteFunc(stores, func(s *storeLoad) bool { return cmp.Or(request.GetStore(), s.id) != s.id }), n)
 	}
 	return response
+}
+
+func hottest(stores []*storeLoad, n int) (regions []*quarryv1.HotRegion) {
+	type candidate struct {
+		load         float32
+		store, index int32
+	}
+	var best []candidate
+	var least float32
+	trim := func() {
+		if slices.SortFunc(best, func(a, b candidate) int { return cmp.Compare(b.load, a.load) }); len(best) > n {
+			best, least = best[:n], best[n-1].load
+		}
+	}
+	for at, s := range stores {
+		for i, load := range s.named[0].GetLoads()[:len(s.regions.ends)] {
+			if load > least {
+				best = append(best, candidate{load, int32(at), int32(i)})
+			}
+		}
+		if len(best) >= 2*n {
+			trim()
+		}
+	}
+	trim()
+	room := answerBytes
+	for _, c := range best {
+		s, i := stores[c.store], int(c.index)
+		if room -= len(s.regions.at(i)); room < 0 {
+			break
+		}
+		if regions = append(regions, s.region(i)); s.shifting[i] {
+			regions[len(regions)-1].SplitKeys = nil
+		}
+	}
+	return regions
 }

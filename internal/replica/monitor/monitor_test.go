@@ -48,6 +48,13 @@ func TestLoadHasLastedThoughItsRegionWasOnlyWarm(t *testing.T) {
 	require.InDelta(t, 40, l.Get(&quarryv1.GetLoadRequest{Regions: 1}).GetRegions()[0].GetLastingLoad(), 0)
 }
 
+func TestOnlyABusyStoreIsAskedForItsWarmRegions(t *testing.T) {
+	var l Loads
+	require.False(t, l.Add(1, reportAt("a", 100)))
+	require.True(t, l.Add(2, reportAt("b", 200)))
+	require.False(t, l.Add(1, reportAt("a", 100)))
+}
+
 func TestAStoreIsSlowFromItsSecondWordUntilAMinuteAfterItsLast(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var l Loads

@@ -257,7 +257,8 @@ type LoadReport struct {
 	// Its hottest regions, at most 32.
 	Regions []*HotRegion `protobuf:"bytes,3,rep,name=regions,proto3" json:"regions,omitempty"`
 	// At most 32 keys, each of which stands for an equal part of its load.
-	Samples       [][]byte     `protobuf:"bytes,4,rep,name=samples,proto3" json:"samples,omitempty"`
+	Samples [][]byte `protobuf:"bytes,4,rep,name=samples,proto3" json:"samples,omitempty"`
+	// Only if the answer to its last report of load had wants_warm.
 	Warm          *WarmRegions `protobuf:"bytes,5,opt,name=warm,proto3" json:"warm,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -700,7 +701,9 @@ type GetRiskResponse struct {
 	// They break a placement rule, other than by lacking copies.
 	BreakingRules *GetRiskResponse_Count `protobuf:"bytes,6,opt,name=breaking_rules,json=breakingRules,proto3" json:"breaking_rules,omitempty"`
 	// They have not been reported for 5 minutes.
-	Silent        *GetRiskResponse_Count `protobuf:"bytes,7,opt,name=silent,proto3" json:"silent,omitempty"`
+	Silent *GetRiskResponse_Count `protobuf:"bytes,7,opt,name=silent,proto3" json:"silent,omitempty"`
+	// The first count is under way, so there are no figures yet. Ask again.
+	Counting      bool `protobuf:"varint,8,opt,name=counting,proto3" json:"counting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -782,6 +785,13 @@ func (x *GetRiskResponse) GetSilent() *GetRiskResponse_Count {
 		return x.Silent
 	}
 	return nil
+}
+
+func (x *GetRiskResponse) GetCounting() bool {
+	if x != nil {
+		return x.Counting
+	}
+	return false
 }
 
 type GetHeatResponse_Moment struct {
@@ -948,7 +958,7 @@ const file_quarry_v1_load_proto_rawDesc = "" +
 	"\n" +
 	"age_millis\x18\x01 \x01(\x03R\tageMillis\x12\x14\n" +
 	"\x05loads\x18\x02 \x03(\x02R\x05loads\"\x10\n" +
-	"\x0eGetRiskRequest\"\xf7\x03\n" +
+	"\x0eGetRiskRequest\"\x93\x04\n" +
 	"\x0fGetRiskResponse\x12\x1d\n" +
 	"\n" +
 	"age_millis\x18\x01 \x01(\x03R\tageMillis\x12G\n" +
@@ -958,7 +968,8 @@ const file_quarry_v1_load_proto_rawDesc = "" +
 	"noMajority\x12:\n" +
 	"\alagging\x18\x05 \x01(\v2 .quarry.v1.GetRiskResponse.CountR\alagging\x12G\n" +
 	"\x0ebreaking_rules\x18\x06 \x01(\v2 .quarry.v1.GetRiskResponse.CountR\rbreakingRules\x128\n" +
-	"\x06silent\x18\a \x01(\v2 .quarry.v1.GetRiskResponse.CountR\x06silent\x1a;\n" +
+	"\x06silent\x18\a \x01(\v2 .quarry.v1.GetRiskResponse.CountR\x06silent\x12\x1a\n" +
+	"\bcounting\x18\b \x01(\bR\bcounting\x1a;\n" +
 	"\x05Count\x12\x18\n" +
 	"\aregions\x18\x01 \x01(\x04R\aregions\x12\x18\n" +
 	"\aexample\x18\x02 \x01(\x04R\aexample2\xd6\x01\n" +

@@ -28,13 +28,13 @@ const (
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// What has been observed of the stores' load and of the regions' copies. Only the leader knows the load, and a new one starts afresh.
+// What the leader has observed of the stores' load and of the regions' copies. None of it is saved, so a new leader starts afresh.
 type MonitorServiceClient interface {
 	// Returns the load of each store that has reported one in the last minute, and the hottest regions.
 	GetLoad(ctx context.Context, in *GetLoadRequest, opts ...grpc.CallOption) (*GetLoadResponse, error)
 	// Returns how the load has lain across a range of keys, over the last ten minutes.
 	GetHeat(ctx context.Context, in *GetHeatRequest, opts ...grpc.CallOption) (*GetHeatResponse, error)
-	// Returns this replica's last count of the regions that are at risk. It is refused as not ready until there is one.
+	// Returns the last count of the regions that are at risk. The leader counts again and again, until nobody has asked for 5 minutes.
 	GetRisk(ctx context.Context, in *GetRiskRequest, opts ...grpc.CallOption) (*GetRiskResponse, error)
 }
 
@@ -80,13 +80,13 @@ func (c *monitorServiceClient) GetRisk(ctx context.Context, in *GetRiskRequest, 
 // All implementations must embed UnimplementedMonitorServiceServer
 // for forward compatibility.
 //
-// What has been observed of the stores' load and of the regions' copies. Only the leader knows the load, and a new one starts afresh.
+// What the leader has observed of the stores' load and of the regions' copies. None of it is saved, so a new leader starts afresh.
 type MonitorServiceServer interface {
 	// Returns the load of each store that has reported one in the last minute, and the hottest regions.
 	GetLoad(context.Context, *GetLoadRequest) (*GetLoadResponse, error)
 	// Returns how the load has lain across a range of keys, over the last ten minutes.
 	GetHeat(context.Context, *GetHeatRequest) (*GetHeatResponse, error)
-	// Returns this replica's last count of the regions that are at risk. It is refused as not ready until there is one.
+	// Returns the last count of the regions that are at risk. The leader counts again and again, until nobody has asked for 5 minutes.
 	GetRisk(context.Context, *GetRiskRequest) (*GetRiskResponse, error)
 	mustEmbedUnimplementedMonitorServiceServer()
 }
