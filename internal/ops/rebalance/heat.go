@@ -30,17 +30,23 @@ type heat struct {
 	// touched is when each store's load was last being changed on purpose. No report that began before then is acted on,
 	// or the same load would be moved twice.
 	touched map[uint64]time.Time
-	// cooled has the stores that have shed load, and have not been below the mean since.
-	cooled map[uint64]bool
-	// cooledAt is when a plan last took load off a hot store.
-	cooledAt time.Time
-	// gaining has the stores to which the plan and the orders before it bring half a lump or more.
-	gaining map[uint64]bool
+	*heatMemory
 	// alarms has the lasting load of each store past which a new plan is due.
 	alarms map[uint64]float64
 	// looked is when that was last checked, and due the outcome.
 	looked time.Time
 	due    bool
+}
+
+// heatMemory is shared by a planner's plans.
+type heatMemory struct {
+	// cooled has the stores that have shed load, and busy those that have nearly the mean load or more.
+	// A store leaves them at a lower load than it came in at, so that chance moves nothing.
+	cooled, busy map[uint64]bool
+	// gaining has those to which the last plan, and the orders before it, bring half a lump or more.
+	gaining map[uint64]bool
+	// cooledAt is when a plan last took load off a hot store.
+	cooledAt time.Time
 }
 
 // storeHeat is a store's load as the plan so far would leave it.
@@ -69,13 +75,14 @@ func (r hotRegion) divisible() bool {
 }
 
 func newHeat(reported *quarryv1.GetLoadResponse) *heat {
-	return &heat{reported: reported, readAt: time.Now(), touched: map[uint64]time.Time{}, cooled: map[uint64]bool{}, gaining: map[uint64]bool{}, alarms: map[uint64]float64{}}
+	memory := &heatMemory{cooled: map[uint64]bool{}, busy: map[uint64]bool{}, gaining: map[uint64]bool{}}
+	return &heat{reported: reported, readAt: time.Now(), touched: map[uint64]time.Time{}, alarms: map[uint64]float64{}, heatMemory: memory}
 }
 
 // inherit also doubts the busy stores whose reports have gone, as they do with a new leader. Their hot regions would pass for cold.
 func (h *heat) inherit(last *applier) {
 	earlier := last.plan.layout.heat
-	h.gaining, h.cooled, h.cooledAt = earlier.gaining, earlier.cooled, earlier.cooledAt
+	h.heatMemory = earlier.heatMemory
 	for _, s := range earlier.reported.GetStores() {
 		if s.GetPeakLoad() > lumpShare*earlier.alarms[s.GetStore()] {
 			h.touched[s.GetStore()] = h.readAt
@@ -283,10 +290,14 @@ func (p *planner) staysCool(r *entry, store place) bool {
 
 // deferToLoad leaves in the band of bytes led only the stores that lack load too. Those bytes stand for load, until there is enough of that to measure.
 func (p *planner) deferToLoad(b *band) {
-	busy := func(store place) bool { return hotAt*p.loads[store].peak >= p.meanFor(&p.loads[store]) }
-	if slices.ContainsFunc(p.lightest, busy) {
+	busy := p.heat.busy
+	for _, store := range p.lightest {
+		s, id := &p.loads[store], p.ids[store]
+		busy[id] = hotAt*s.peak >= p.meanFor(s) || busy[id] && hotAt*hotAt*s.peak >= p.meanFor(s)
+	}
+	if slices.ContainsFunc(p.lightest, func(store place) bool { return busy[p.ids[store]] }) {
 		for _, store := range p.lightest {
-			b.over[store], b.under[store] = false, b.under[store] && !busy(store)
+			b.over[store], b.under[store] = false, b.under[store] && !busy[p.ids[store]]
 		}
 	}
 }

@@ -90,6 +90,20 @@ func BenchmarkMap(b *testing.B) {
 	b.Run("ScanAll", m.scanAll)
 	b.Run("SizeOfHalf/same", func(b *testing.B) { m.sizeOfHalf(b, 1) })
 	b.Run("SizeOfHalf/random", func(b *testing.B) { m.sizeOfHalf(b, 1<<18) })
+	b.Run("TenThousandSizes", func(b *testing.B) {
+		ranges := make([]region.Range, 10_000)
+		for b.Loop() {
+			b.StopTimer()
+			for i := range ranges {
+				first := m.rng.IntN(m.grid.Regions - m.grid.Regions/len(ranges))
+				ranges[i] = region.Range{Start: m.grid.Key(first), End: append(m.grid.Key(first+m.grid.Regions/len(ranges)), 1)}
+			}
+			b.StartTimer()
+			if _, err := m.Sizes(b.Context(), 0, ranges); err != nil {
+				b.Fatal(err)
+			}
+		}
+	})
 	b.Run("CutIn1000", m.cut)
 	b.Run("Audit", m.audit)
 	b.Run("Snapshot", m.snapshot)
