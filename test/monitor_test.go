@@ -4,8 +4,10 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"os"
+	"os/exec"
 	"slices"
 	"strings"
 	"sync"
@@ -72,6 +74,32 @@ func TestAReaderFindsAHotKeyAndASlowStoreUnderEachLeader(t *testing.T) {
 	}
 	require.ErrorIs(t, errorOf(reader.Heat(t.Context(), &quarryv1.GetHeatRequest{Parts: 129})), client.ErrInvalid)
 	require.NoError(t, errorOf(reader.Sizes(t.Context(), make([]region.Range, 1))))
+}
+
+func TestAHotRegionOfRealNodesIsSplitAndSharedOut(t *testing.T) {
+	t.Parallel()
+	c := &nodeCluster{binary: t.TempDir() + "/node"}
+	output(t, exec.CommandContext(t.Context(), "go", "build", "-o", c.binary, "../examples/node"))
+	c.cluster = startCluster(t, localcluster.Config{Replicas: 1, Unpinned: true})
+	c.addNode("-first")
+	c.addNode()
+	var writers sync.WaitGroup
+	t.Cleanup(writers.Wait)
+	for range 4 {
+		writers.Go(func() {
+			every(t.Context(), 20*time.Millisecond, func() { c.request(http.MethodPut, rand.IntN(nodeKeys)) })
+		})
+	}
+	// Nothing but load can split or move the region.
+	startProgram(t, append([]string{"quarry"}, c.aimed("rebalance", "--apply", "--keep-running", "--peers=1", "--tolerance=100", "--hot-above=1")...)...)
+	for _, kind := range []client.StepKind{client.Split, client.AddPeer} {
+		require.Eventually(t, func() bool {
+			ended, _ := c.Client.EndedOrders(t.Context(), 0)
+			return slices.ContainsFunc(ended, func(o client.Order) bool {
+				return o.Purpose == "cool" && o.Outcome == client.OrderDone && o.Steps[0].Kind == kind
+			})
+		}, patience, 100*time.Millisecond, kind)
+	}
 }
 
 func TestDataAtRiskIsNotHealthy(t *testing.T) {

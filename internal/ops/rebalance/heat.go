@@ -285,7 +285,7 @@ func (p *planner) carryLoad(r *entry, from, to place) {
 // staysCool says whether evening out may give a store a region to lead. It never undoes what cooling has done.
 func (p *planner) staysCool(r *entry, store place) bool {
 	s := &p.loads[store]
-	return !s.doubted && !p.loads[r.leader].doubted && !p.heat.cooled[p.ids[store]] && (!r.hot || s.peak+float64(r.heat) <= p.meanFor(s))
+	return !s.doubted && !p.loads[r.leader].doubted && !p.heat.cooled[p.ids[store]] && (!r.hot || p.hasRoom(s, s, float64(r.heat)))
 }
 
 // deferToLoad leaves in the band of bytes led only the stores that lack load too. Those bytes stand for load, until there is enough of that to measure.

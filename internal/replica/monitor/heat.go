@@ -11,8 +11,9 @@ import (
 )
 
 const (
-	// MomentPeriod is how often Remember is to be called, and MaxHeatParts the most parts that Heat takes.
+	// MomentPeriod is how often Remember is to be called.
 	MomentPeriod = 10 * time.Second
+	// MaxHeatParts is the most parts of a heat map.
 	MaxHeatParts = 128
 
 	heatMemory              = 10 * time.Minute
