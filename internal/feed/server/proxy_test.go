@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -13,19 +14,22 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
+	"google.golang.org/grpc"
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/internal/feed/feedconn"
 	"quarry.example/quarry/internal/feed/feedwire"
+	"quarry.example/quarry/internal/feed/merge"
+	"quarry.example/quarry/internal/transport/dial"
 	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/feed/changelog"
 	"quarry.example/quarry/server/internal/feed/server"
+	"quarry.example/quarry/server/internal/feed/timeouts"
 )
 
 // anywhere is a follower that reads over gRPC, from whichever server it is told to.
@@ -38,6 +42,13 @@ func (f *follower) readAt(s *feedServer, done func() bool) error {
 	ctx, cancel := context.WithCancel(f.world.ctx)
 	defer cancel()
 	stream, err := s.Subscribe(ctx, &quarryv1.SubscribeRequest{Range: wire.RangeToProto(f.keys), After: uint64(f.resolved)})
+	if err != nil {
+		return err
+	}
+	return f.readFrom(stream, done)
+}
+
+func (f *follower) readFrom(stream quarryv1.FeedService_SubscribeClient, done func() bool) (err error) {
 	for err == nil && !done() {
 		var response *quarryv1.SubscribeResponse
 		response, err = stream.Recv()
@@ -156,14 +167,7 @@ func TestOverlappingProxiesRepeatNothing(t *testing.T) {
 	for i := range overlapping {
 		f := w.anywhere(keys(0, 10+i), after)
 		followers = append(followers, f)
-		reading.Go(func() error {
-			// A proxy that moves in the middle of the large value can only hang up.
-			for {
-				if err := f.readAt(others[0], func() bool { return f.resolved >= after+11 }); status.Code(err) != codes.Unavailable {
-					return err
-				}
-			}
-		})
+		reading.Go(func() error { return f.readAt(others[0], func() bool { return f.resolved >= after+11 }) })
 	}
 	others[0].await("importing", func(s *quarryv1.FeedStatusResponse) bool { return s.GetImportedRanges() == overlapping })
 	w.write(10, 10, 10)
@@ -234,6 +238,131 @@ func TestAProxyMergesContentsAndValuesOfAnyLength(t *testing.T) {
 	}
 }
 
+func TestAStreamOutlivesTheServerThatItsLongValueCameFrom(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	servers, others := w.settle(3)
+	servers = slices.DeleteFunc(servers, func(s *feedServer) bool { return s == others[0] })
+	before, last := w.last(), w.write(2, 2, 1<<20)
+	conn, err := dial.GRPC(others[0].address, nil, security.Feed, grpc.WithStaticStreamWindowSize(64<<10))
+	require.NoError(t, err)
+	defer conn.Close()
+	// Of each kind, some take the value from either server, and stall in it.
+	var streams []quarryv1.FeedService_SubscribeClient
+	for _, request := range []*quarryv1.SubscribeRequest{{After: uint64(before)}, {After: uint64(last), Contents: true}} {
+		request.Range = wire.RangeToProto(keys(0, 2))
+		for range 7 {
+			stream, err := quarryv1.NewFeedServiceClient(conn).Subscribe(w.ctx, request, grpc.WaitForReady(true))
+			require.NoError(t, err)
+			streams = append(streams, stream)
+		}
+	}
+	w.await("stalling", func() bool { return servers[0].stalled()+servers[1].stalled()+others[0].stalled() >= len(streams) })
+	slices.MaxFunc(servers, func(a, b *feedServer) int { return a.stalled() - b.stalled() }).stop()
+	for _, stream := range streams {
+		f := w.anywhere(keys(0, 2), before)
+		require.NoError(t, f.readFrom(stream, func() bool { return f.resolved >= last }))
+		f.expect(last)
+	}
+}
+
+func TestAWideCrowdHearsOneServerEachAndEachServerFetchesForAllAtOnce(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	servers, others := w.settle(3)
+	total := func(figure func(*quarryv1.FeedStatusResponse) uint64, of ...*feedServer) (sum int) {
+		for _, s := range of {
+			sum += int(figure(s.status()))
+		}
+		return sum
+	}
+	var crowd []*follower
+	for len(crowd) < 60 || others[0].status().GetSubscribers() < 32 {
+		crowd = append(crowd, w.follow(client.SubscribeOptions{After: w.last()}))
+	}
+	stalled := w.follow(client.SubscribeOptions{After: w.last()})
+	deliver := func(last region.Timestamp) {
+		for _, f := range crowd {
+			require.NoError(t, f.readThrough(last))
+		}
+	}
+	// Those at a server that captures the key count as sent it. A stall of the machine moves some for a while.
+	w.await("sharing", func() bool {
+		const valueBytes = 1000
+		before := total((*quarryv1.FeedStatusResponse).GetSentBytes, servers...)
+		deliver(w.write(1, 1, valueBytes))
+		heard := total(func(s *quarryv1.FeedStatusResponse) uint64 { return uint64(s.GetSubscribers()) }, servers...)
+		return heard == len(crowd)+1 && total((*quarryv1.FeedStatusResponse).GetSentBytes, servers...)-before < (len(crowd)-10)*valueBytes
+	})
+
+	// Nobody misses a value that is too long to share, or what a lost server had yet to send.
+	w.write(1, 1, 600<<10)
+	deliver(w.write(10, 10, 10))
+	w.write(10, 10, 10)
+	servers[(slices.Index(servers, others[0])+1)%len(servers)].stop()
+	last := w.write(10, 10, 10)
+	for _, f := range append(crowd, stalled) {
+		f.expect(last)
+	}
+}
+
+// estranged gives a feed server addresses for the others at which nothing listens, once it is told its own.
+type estranged struct {
+	stoppedClock
+	own *atomic.Pointer[string]
+}
+
+func (e estranged) FeedDirectory(ctx context.Context) (*quarryv1.ListFeedServersResponse, error) {
+	list, err := e.stoppedClock.FeedDirectory(ctx)
+	spoil := func(address *string) {
+		if own := e.own.Load(); own != nil && *address != *own {
+			*address = strings.Replace(*address, "127.0.0.1", "127.32.0.3", 1)
+		}
+	}
+	for _, s := range list.GetServers() {
+		spoil(&s.Address)
+	}
+	for _, s := range list.GetShards().GetShards() {
+		spoil(&s.Server)
+	}
+	return list, err
+}
+
+func TestAGoClientAsksTheShardsItselfIfItsServerCannot(t *testing.T) {
+	t.Parallel()
+	w, own := newWorld(t), new(atomic.Pointer[string])
+	alone := w.serveWith(server.Config{Cluster: estranged{stoppedClock{w.client, w}, own}, Stores: w})
+	capture := w.newest
+	w.serve(changelog.Limits{})
+	w.serve(changelog.Limits{})
+	lacksKeys := func() (lacks bool) {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		for _, after := range capture.after.Pieces(region.Range{}) {
+			lacks = lacks || after == 0
+		}
+		return lacks
+	}
+	w.await("settling", func() bool {
+		return w.write(1, 1, 1) > 0 && len(w.shards()) == 3 && merge.Settled(w.directory()) && lacksKeys()
+	})
+	var followers []*follower
+	for alone.status().GetSubscribers() == 0 {
+		followers = append(followers, w.follow(client.SubscribeOptions{After: w.last()}))
+	}
+	before := w.directory().GetShards().GetGeneration()
+	own.Store(&alone.address)
+	alone.await("losing its peers", func(s *quarryv1.FeedStatusResponse) bool { return s.GetPeers() == 0 })
+	for range 20 {
+		followers = append(followers, w.follow(client.SubscribeOptions{After: w.last()}))
+	}
+	last := w.write(10, 10, 10)
+	for _, f := range followers {
+		f.expect(last)
+	}
+	require.True(t, lacksKeys() || w.directory().GetShards().GetGeneration() != before, "it has captured keys for them")
+}
+
 func TestKeysWhoseServersAreBothGoneAreServedWithoutNewShards(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
@@ -256,7 +385,7 @@ func TestAServerThatReachesNoOtherSendsAwayThoseWhoseStoreItLacks(t *testing.T) 
 	nowhere, err := new(net.ListenConfig).Listen(f.ctx, "tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer nowhere.Close()
-	alone := f.serveWith(server.Config{Cluster: friendless{cutOff{f.client, f.stores[1].id, nowhere.Addr().String()}}})
+	alone := f.serveWith(server.Config{Cluster: friendless{cutOff{f.client, f.stores[1].id, nowhere.Addr().String()}}, Timeouts: stranding(timeouts.Default.Stranded)})
 	served, stranded := f.anywhere(left, f.start), f.anywhere(right, f.start)
 	require.ErrorContains(t, stranded.readAt(alone, func() bool { return false }), "cut off")
 	served.expectAt(alone, f.stores[0].put(0, 10))
