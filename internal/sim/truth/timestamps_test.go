@@ -12,8 +12,8 @@ import (
 
 func TestTimestampsThatRepeatOrGoBackAreFaults(t *testing.T) {
 	const ms = time.Millisecond
-	grant := func(first, last uint64, sent, answered time.Duration) truth.Grant {
-		return truth.Grant{First: first, Last: last, Sent: sent * ms, Answered: answered * ms}
+	grant := func(first, last uint64, sent, answered int) truth.Grant {
+		return truth.Grant{First: first, Last: last, Sent: time.Duration(sent) * ms, Answered: time.Duration(answered) * ms}
 	}
 	for name, c := range map[string]struct {
 		truth.Grant
