@@ -31,12 +31,24 @@ Alternate runs on 32 cores, with all but the last change. Heartbeat p99, in ms:
 | `rated --secure`, 12 s: the worst window. All void, 5 to 10 ms late | 41, 38, 30 | 41, 34, 35 |
 | How many of its seconds were over 20 | 11, 8, 6 | 8, 4, 5 |
 
-## What remains
+## Idle clients
 
-A new subscriber makes five handshakes: one with each endpoint, one for gRPC and one with its feed server. 3,000 that start together make 15,000, with both ends on the machine that `rated` nearly fills.
+On 32 cores, `rated --secure` then missed only in its first two seconds, at 28 and 29 ms against 13 to 16 afterwards. Each of 3,000 subscribers dialled all three endpoints as it started.
+In `faults --secure`, killing the leader took nine more cores for 2 s: every subscriber heard that its follower knew of no leader, and dialled the others, though it had no call to make.
+
+So under TLS, a client that makes no framed calls connects at once only for a call that waits, and otherwise at a random time within 10 s. In the seeded model of 90 such clients:
+
+| Connections to replicas | Before | After |
+|---|---|---|
+| In the first half second | 270 | 117 |
+| In an election's half second | 270 | 4 |
+
+- **The price** is up to a second for each frozen endpoint that a new reader tries first. Silence would pass it over in 40 ms, but a queue of handshakes lasts longer than that.
+- **Endpoints of two clusters** are noticed up to 10 s later by a client that only reads. Its first read never waited for all of them. A write has them all asked at once.
+- **My first version still dialled the chosen reader at once,** and an election cost 181 connections: what a client last heard from a closed way always looks better than "no leader".
+- A subscriber that starts from now asks for a timestamp, which is a framed call, and gains nothing for its first minute.
 
 | Not built | Why |
 |---|---|
-| Dialling one endpoint first | It saves a third. But a frozen endpoint needs a timeout, which a queue of handshakes would always pass, and endpoints of two clusters would be noticed later |
 | A cheaper key exchange | It would give up protection against recorded traffic being read later |
 | Handshakes on threads of low priority | One that is kept off its core holds up every garbage collection |

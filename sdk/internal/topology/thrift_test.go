@@ -49,7 +49,6 @@ func TestIdleClientsSpreadTheHandshakesThatNoCallWaitsFor(t *testing.T) {
 		require.Len(t, w.orders.Open, 1, "seed %d", seed)
 		require.NotEqual(t, w.leader, w.orders.Reader.Direct.ID, "seed %d", seed)
 	}
-	t.Log(atStart, atElection)
 	require.Less(t, atStart, clients*5/3)
 	require.Less(t, atElection, clients/3)
 }
