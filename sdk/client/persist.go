@@ -44,7 +44,7 @@ func (c *Client) persistAt(ctx context.Context, who audience, p *pulse, try atte
 	// cause is from the last try that ctx did not cut short, which says more than "deadline exceeded".
 	var cause error
 	for {
-		v := c.pool.look()
+		v := c.pool.lookFor(who)
 		choice := v.choice(who)
 		way, err := wayOf(choice.Direct), choice.Err
 		if err == nil && retry.Pause(way, time.Now()) > 0 {

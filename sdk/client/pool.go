@@ -33,7 +33,8 @@ type pool struct {
 	// view is nil until the first call.
 	view atomic.Pointer[view]
 	// seen returns the highest log position that the client has been told of. Replicas hold an operator's vouching against it.
-	seen func() uint64
+	seen       func() uint64
+	firstWrite sync.Once
 
 	mu      sync.Mutex
 	state   *topology.State
@@ -72,6 +73,7 @@ type view struct {
 func newPool(life context.Context, config Config, seen func() uint64) *pool {
 	p := &pool{life: life, config: config, seen: seen, state: topology.New(topology.Config{
 		Endpoints: config.Endpoints, OnlyEndpoints: config.OnlyEndpoints, ClusterID: config.ClusterID, Timeout: config.Timeout, Seed: rand.Uint64(),
+		Handshakes: config.TLS != nil,
 	})}
 	p.timer = time.AfterFunc(time.Hour, func() { p.step(func(time.Time) {}) })
 	p.timer.Stop()
@@ -101,6 +103,14 @@ func (p *pool) look() *view {
 		return v
 	}
 	return p.step(func(time.Time) {})
+}
+
+// lookFor is look at the start of a try.
+func (p *pool) lookFor(who audience) *view {
+	if who == leaderOnly {
+		p.firstWrite.Do(func() { p.step(func(time.Time) { p.state.Write() }) })
+	}
+	return p.look()
 }
 
 // use returns the view for a framed call, which has links to its choices.

@@ -38,6 +38,8 @@ type Config struct {
 	OnlyEndpoints bool
 	ClusterID     uint64
 	Timeout       time.Duration
+	// Handshakes says that each connection costs one.
+	Handshakes bool
 	// Seed spreads clients over followers and gateways.
 	Seed uint64
 }
@@ -57,6 +59,7 @@ type State struct {
 	// reads and writes choose among the ways that are not dead.
 	reads, writes contest
 	standsBy      bool
+	thrift        thrift
 }
 
 // path is a Way, and what is known of it.
@@ -155,8 +158,8 @@ func (s *State) Doubt(way Way, now time.Time) (news bool) {
 			news = news || p.doubted
 		}
 	}
-	s.doubtUntil = now.Add(doubtFor)
-	return news
+	s.doubtUntil, s.thrift.stranded = now.Add(doubtFor), s.thrift.stranded || s.strands(way, now)
+	return news || s.thrift.stranded
 }
 
 func (p *path) mayPing(now time.Time) bool {

@@ -46,16 +46,17 @@ func (s *State) Step(now time.Time) Orders {
 	active := now.Before(s.activeUntil)
 	o := Orders{View: s.choose(active, now), Idle: !active}
 	s.reader = o.Reader.Direct.Address
-	watchAll := active || now.Before(s.doubtUntil) || !o.settled
+	watchAll := active || now.Before(s.doubtUntil) || !o.settled || s.thrifty(now) && s.reader != "" && !s.find(Way{Address: s.reader}).open
 	o.wakeAt(s.activeUntil, now)
 	o.wakeAt(s.doubtUntil, now)
+	mayDial := s.mayDial(now)
 	for _, p := range s.paths {
 		// Every endpoint is heard once, in case they are of different clusters.
 		wanted := watchAll || p.Address == s.reader || p.seed && p.heard.IsZero()
 		if p.Gateway != "" {
 			wanted = active && (p.open || p.trial)
 		}
-		if wanted {
+		if wanted && (p.open || mayDial(p)) {
 			s.tend(p, &o, now)
 		} else {
 			p.close()
@@ -70,6 +71,7 @@ func (s *State) Step(now time.Time) Orders {
 		o.wakeAt(p.keptUntil, now)
 		p.doubted, p.trial = false, false
 	}
+	o.wakeAt(s.thrift.dialAt, now)
 	s.orderRaces(&o, now)
 	return o
 }

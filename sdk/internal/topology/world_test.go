@@ -44,6 +44,7 @@ type world struct {
 	orders Orders
 	asked  []Ask
 	asks   int
+	dials  int
 	// races are answered at their times.
 	races  map[Race]time.Time
 	probed []string
@@ -109,6 +110,7 @@ func (w *world) digest(address string) uint64 {
 
 func (w *world) step() {
 	w.orders = w.Step(w.now)
+	w.dials += len(w.orders.Dial)
 	w.asked = slices.DeleteFunc(w.asked, func(ask Ask) bool { return !slices.Contains(w.orders.Open, ask.Way) })
 	for _, target := range w.orders.Dial {
 		w.asked = slices.DeleteFunc(w.asked, func(ask Ask) bool { return ask.Way == Way{target.Address, target.Gateway} })
