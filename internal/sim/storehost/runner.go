@@ -144,8 +144,9 @@ func (r *runner) background(job func()) {
 // after has the event loop call do once delay has passed.
 func (r *runner) after(delay time.Duration, do func()) { r.timers.add(time.Now().Add(delay), do) }
 
+// fireTimers fires few in a step, since a takeover takes as long as ten heartbeats.
 func (r *runner) fireTimers(now time.Time) {
-	for range itemsPerStep {
+	for range itemsPerYield {
 		do, _, ok := r.timers.take(now)
 		if !ok {
 			return

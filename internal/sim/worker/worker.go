@@ -120,8 +120,11 @@ func (b *base) assign(a *Assignment) (err error) {
 	return err
 }
 
-// economize spares the machine's cores until the load ends.
+// economize spares the machine's cores until the load ends. An event brings work faster than a process gets its processors back.
 func (b *base) economize(zero time.Duration) {
+	if len(b.workload.Events) > 0 {
+		return
+	}
 	ctx, cancel := context.WithTimeout(b.ctx, measure.NewSchedule(b.workload, zero).Load.To-b.clock.Now())
 	go func() {
 		defer cancel()
