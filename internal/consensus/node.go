@@ -299,6 +299,9 @@ func (n *Node) ClusterID() uint64 { return n.view.Load().ClusterID }
 // Phase says how far the replica has come since it started. It takes no lock.
 func (n *Node) Phase() Phase { return n.view.Load().Phase }
 
+// Replaying reports whether a replica that does not serve yet has a backlog to apply. It takes no lock.
+func (n *Node) Replaying() bool { return n.view.Load().Replaying }
+
 // Leader names the leader, or gives ID 0 if none is known. It takes no lock.
 func (n *Node) Leader() (id uint64, addr string, isSelf bool) {
 	v := n.view.Load()

@@ -98,6 +98,7 @@ func Open(config Config) (*Server, error) {
 	}
 	s.opened.Store(s.node)
 	s.writes.Bind(s.node)
+	s.state.Map.PostponeIndex(s.node.Replaying)
 	s.surveyor = surveying.New(s.state, surveyService{s})
 	s.reads = reading.New(s.node, s.state)
 	s.topology.describe = func() *quarryv1.StatusResponse { return s.role(s.node.Status()) }

@@ -240,6 +240,7 @@ func (c *Core) Do(event func()) (stopped error) {
 		c.readResponder.advance()
 		if !c.raft.raw.HasReady() {
 			c.writer.startWrite()
+			c.snapshots.maybeEndReplay()
 			break
 		}
 	}

@@ -53,6 +53,9 @@ func (n *raftNode) started() bool   { return n.raw != nil }
 func (n *raftNode) isLeader() bool  { return n.role == raft.StateLeader }
 func (n *raftNode) hasLeader() bool { return n.leader != raft.None }
 
+// backlogged reports whether more is committed than ApplyQueue takes at once.
+func (n *raftNode) backlogged() bool { return n.dispatched.Index < n.state.Commit }
+
 // drainReady carries out what the library wants done, and updates the copy of its state.
 func (n *raftNode) drainReady() {
 	for n.raw.HasReady() {

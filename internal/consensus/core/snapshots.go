@@ -42,6 +42,8 @@ type snapshots struct {
 	received  *SnapshotFile
 	writing   bool
 	restoring int
+	// replaying lasts from a restore until the replica has recovered, and all that is committed is on ApplyQueue.
+	replaying bool
 	// logBytes counts what was applied since the last snapshot, dueAt the count
 	// at which the next one is taken.
 	logBytes, dueAt int64
@@ -102,7 +104,12 @@ func (s *snapshots) remove(name string) {
 // tick starts writing a snapshot, if one is due.
 func (s *snapshots) tick() {
 	at := s.raft.dispatched
-	grown := s.logBytes >= s.dueAt && at.Index > s.current.Index && s.guard.recovered
+	// A snapshot would slow a replay down, so it waits for as long as the disk can afford.
+	dueAt := s.dueAt
+	if s.replaying {
+		dueAt += s.maxLagBytes()
+	}
+	grown := s.logBytes >= dueAt && at.Index > s.current.Index && s.guard.recovered
 	due := grown || len(s.pinRequests) > 0 || s.damaged
 	if !due || s.writing || s.restoring > 0 || at.Index == 0 {
 		return
@@ -251,10 +258,14 @@ func (s *snapshots) installReceived() wal.Position {
 	return file.Position
 }
 
+func (s *snapshots) maybeEndReplay() {
+	s.replaying = s.replaying && (s.restoring > 0 || !s.guard.recovered || s.raft.backlogged())
+}
+
 func (s *snapshots) restore(file SnapshotFile) {
 	s.raft.dispatched = file.Position
 	s.members.set(file.Membership)
-	s.restoring++
+	s.restoring, s.replaying = s.restoring+1, true
 	s.host.Run(ApplyQueue, func() error { return file.restoreInto(s.machine, s.folder) }, func() {
 		s.restoring--
 		s.onRestored(file.Position)

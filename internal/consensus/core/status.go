@@ -28,6 +28,8 @@ type View struct {
 	Leader        uint64
 	LeaderAddress string
 	Phase         Phase
+	// Replaying says that it does not serve yet, and has a backlog of committed entries to apply.
+	Replaying bool
 }
 
 // Status describes a replica.
@@ -73,7 +75,7 @@ func (c *Core) phase() Phase {
 		return Removed
 	case !c.guard.fenced:
 		return Recovering
-	case !c.guard.recovered || c.snapshots.restoring > 0:
+	case !c.guard.recovered || c.snapshots.replaying:
 		return CatchingUp
 	}
 	return Serving
@@ -93,6 +95,7 @@ func (c *Core) readable() error {
 // View may be called outside Do, though not during it.
 func (c *Core) View() View {
 	v := View{ClusterID: c.identity.Cluster, ID: c.identity.ID, Leader: c.raft.leader, Phase: c.phase()}
+	v.Replaying = c.snapshots.replaying && c.raft.backlogged()
 	if !c.raft.hasLeader() && c.proposals.gateForNext() == Hold {
 		v.Leader = v.ID // it is campaigning for a new term, and still takes proposals
 	}

@@ -75,7 +75,7 @@ func (s *storage) Entries(lo, hi, maxBytes uint64) ([]*pb.Entry, error) {
 	}
 	first := s.firstCached()
 	if lo < first {
-		return s.placeholders(lo, min(hi, first), min(maxBytes, maxMessageBytes)), nil
+		return s.placeholders(lo, min(hi, first), min(maxBytes, maxApplyingBytes)), nil
 	}
 	entries := s.cache[lo-first : hi-first]
 	var total uint64

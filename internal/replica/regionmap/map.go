@@ -248,6 +248,10 @@ func (m *Map) replace(tree *regiontree.Tree) {
 	m.changed.raise()
 }
 
+// PostponeIndex, called before Run, keeps a build of the index from starting while busy returns true. Following a
+// long replay would slow it down, and cost many times as much as one build at its end.
+func (m *Map) PostponeIndex(busy func() bool) { m.index.Postponed = busy }
+
 // Run sweeps after mass evictions, and builds the size index, keeps it fresh and audits it, until ctx ends.
 func (m *Map) Run(ctx context.Context) {
 	var chores sync.WaitGroup

@@ -35,6 +35,9 @@ type Pinned struct {
 
 // Index is the size index of one tree.
 type Index struct {
+	// Postponed, if set before Run, keeps that from starting a build while it returns true.
+	Postponed func() bool
+
 	source Source
 	logger *slog.Logger
 
@@ -100,7 +103,7 @@ type Stats struct {
 
 // New returns an index that is not yet built.
 func New(source Source, logger *slog.Logger) *Index {
-	x := &Index{source: source, logger: logger, wake: wake.NewSignal()}
+	x := &Index{source: source, logger: logger, wake: wake.NewSignal(), Postponed: func() bool { return false }}
 	x.published.Store(&publication{replaced: make(chan struct{})})
 	return x
 }
@@ -120,7 +123,7 @@ func (x *Index) Backlog(state *regiontree.State) int {
 // never blocks. Waking the worker costs more than a few heartbeats do, so it does that only for a
 // waiting query or many dirty slots.
 func (x *Index) Applied(edits uint64) {
-	if edits-x.followed.Load() >= wakeSlots || x.wanted.Load() {
+	if edits-x.followed.Load() >= wakeSlots && x.published.Load().ready || x.wanted.Load() {
 		x.wake.Raise()
 	}
 }

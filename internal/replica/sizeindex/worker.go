@@ -70,6 +70,9 @@ func (x *Index) discard() {
 
 // build loads the next slots, and keeps those before them up to date.
 func (x *Index) build() (building bool) {
+	if x.draft == nil && x.Postponed() {
+		return false
+	}
 	if x.draft == nil {
 		x.draft = newSums(x.source())
 	}
