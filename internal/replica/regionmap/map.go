@@ -92,11 +92,12 @@ func (m *Map) publishAndUnlock(rerouted []uint64) (kept uint64) {
 	return kept
 }
 
-// Guess fills in a hint for each report, for Writer.Hinted. Any goroutine may call it.
-func (m *Map) Guess(reports []region.Report, hints []regiontree.Hint) {
+// Guess fills in a hint for each report and each beat, for the Writer. Any goroutine may call it.
+func (m *Map) Guess(reports []region.Report, hints []regiontree.Hint, beats []regiontree.Beat, beatHints []regiontree.Hint) {
 	epoch := m.published.Pin()
 	defer epoch.Unpin()
 	epoch.State.Guess(reports, hints)
+	epoch.State.GuessBeats(beats, beatHints)
 }
 
 // Writer changes the map during one log entry. The reports given to it must have passed
@@ -121,6 +122,14 @@ func (w *Writer) Reset(keys region.Range) regiontree.Reset {
 // for each. hints are what Map.Guess gave for the reports, at any earlier position.
 func (w *Writer) Hinted(reports []region.Report, hints []regiontree.Hint, verdicts []region.Verdict) {
 	w.tree.Hinted(reports, hints, verdicts)
+}
+
+// Warm is the tree's.
+func (w *Writer) Warm(hints []regiontree.Hint) { w.tree.Warm(hints) }
+
+// Plain is the tree's.
+func (w *Writer) Plain(leader uint64, beats []regiontree.Beat, hints []regiontree.Hint) (saved int) {
+	return w.tree.Plain(leader, beats, hints)
 }
 
 // Pieces judges and applies one split or merge, and fills in one verdict for each piece.

@@ -22,13 +22,9 @@ func (t *Tree) Heartbeats(reports []region.Report, verdicts []region.Verdict) {
 
 // Hinted is Heartbeats with a hint for each report, which it may overwrite.
 func (t *Tree) Hinted(reports []region.Report, hints []Hint, verdicts []region.Verdict) {
-	last := t.records.Len() - 1
 	for start := 0; start < len(reports); start += slab.WarmGroup {
 		slots := hints[start:min(start+slab.WarmGroup, len(reports))]
-		for i := range slots {
-			slots[i] = min(slots[i], last)
-		}
-		t.records.Warm(slots)
+		t.Warm(slots)
 		t.warmKeys(reports[start:], slots)
 		t.applyGroup(reports[start:start+len(slots)], slots, verdicts[start:])
 	}
@@ -37,13 +33,7 @@ func (t *Tree) Hinted(reports []region.Report, hints []Hint, verdicts []region.V
 func (t *Tree) applyGroup(reports []region.Report, hints []Hint, verdicts []region.Verdict) {
 	for i := 0; i < len(reports); i++ {
 		r, own := &reports[i], hints[i]
-		held := t.records.At(own)
-		if !t.Sweeping() && t.isPlain(r, held) {
-			t.updatePlain(r, own)
-			verdicts[i] = region.Saved
-			continue
-		}
-		if held.id != r.ID || t.Sweeping() {
+		if t.records.At(own).id != r.ID || t.Sweeping() {
 			t.near, own = cmp.Or(own, t.near), t.slotOf(r.ID)
 		}
 		ruling := t.apply(r, own)
@@ -114,7 +104,7 @@ func (t *Tree) update(r *region.Report, slot uint32) {
 		t.resize(held, r.Bytes, r.Keys)
 	}
 	t.charge(held)
-	if t.hear(r, held); unmeasured {
+	if t.hear(r.Counter, held); unmeasured {
 		held.heard.markUnmeasured(true)
 	}
 }
@@ -139,11 +129,11 @@ func (t *Tree) resize(held *record, bytes, keys uint64) {
 	held.bytes, held.keys = bytes, keys
 }
 
-func (t *Tree) hear(r *region.Report, held *record) {
+func (t *Tree) hear(counter uint64, held *record) {
 	if !t.isFresh(held) {
 		t.tombstones.reported++
 	}
-	held.counter, held.heard = r.Counter, t.stamp
+	held.counter, held.heard = counter, t.stamp
 }
 
 // isFresh reports whether a span's keys have been reported in this cycle.
@@ -212,7 +202,7 @@ func (t *Tree) occupy(r *region.Report, slot uint32, bytes, keys uint64) {
 	t.route(r, held)
 	t.resize(held, bytes, keys)
 	t.charge(held)
-	t.hear(r, held)
+	t.hear(r.Counter, held)
 }
 
 // vacate turns a region into a gap that remembers its version.

@@ -2,6 +2,7 @@ package regiontree
 
 import (
 	"bytes"
+	"slices"
 
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/replica/keytree"
@@ -46,18 +47,34 @@ func (s *State) guessByKey(reports []region.Report, hints []Hint) {
 	}
 }
 
-// guessByID finds the regions that the map has. A heartbeat is two dependent cache misses and little
-// else, and this is the first.
+// GuessBeats is Guess for beats.
+func (s *State) GuessBeats(beats []Beat, hints []Hint) {
+	for i := range beats {
+		hints[i] = s.layout.hash(beats[i].ID)
+	}
+	for group := range slices.Chunk(hints[:len(beats)], guessGroup) {
+		s.guessByHash(group)
+	}
+}
+
 func (s *State) guessByID(reports []region.Report, hints []Hint) {
+	for i := range reports {
+		hints[i] = s.layout.hash(reports[i].ID)
+	}
+	s.guessByHash(hints[:len(reports)])
+}
+
+// guessByHash turns the hashes of some IDs into hints. A heartbeat is two dependent cache misses and little
+// else, and this is the first.
+func (s *State) guessByHash(hints []Hint) {
 	var hashes, buckets [guessGroup]uint32
 	var places [guessGroup]uint8
 	var b bucket
-	for i := range reports {
-		hashes[i] = s.layout.hash(reports[i].ID)
-		buckets[i], places[i] = s.layout.home(hashes[i]), uint8(i)
+	for i, hash := range hints {
+		hashes[i], buckets[i], places[i] = hash, s.layout.home(hash), uint8(i)
 	}
 	// Those that lie past a full bucket go round again.
-	for left := len(reports); left > 0; {
+	for left := len(hints); left > 0; {
 		searched := places[:left]
 		s.buckets.Warm(buckets[:left])
 		left = 0

@@ -1,19 +1,32 @@
 package regiontree
 
-import "quarry.example/quarry/region"
+// Beat is a short, measured heartbeat without roles, less its leader.
+type Beat = struct{ ID, Version, ConfVer, Term, Counter, Bytes, Keys uint64 }
 
-// isPlain reports whether r is what nearly every report is: the next short heartbeat of the region held, with
-// nothing new but a modest size. Every version's rules save that in place, so it need not be judged.
-func (t *Tree) isPlain(r *region.Report, held *record) bool {
-	return r.Short && !r.Unmeasured && r.Roles == nil && !held.hasRoles() &&
-		r.ID == held.id && r.Epoch.Version == held.version && r.Epoch.ConfVer == held.confVer && r.Term == held.term &&
-		r.Counter > held.counter && r.Leader == t.leaderOf(held) &&
-		!isLarge(r.Bytes|held.bytes, r.Keys|held.keys) && t.total.Bytes|t.total.Keys < 1<<63
+// Warm fetches the records that some hints name.
+func (t *Tree) Warm(hints []Hint) {
+	last := t.records.Len() - 1
+	for i := range hints {
+		hints[i] = min(hints[i], last)
+	}
+	t.records.Warm(hints)
 }
 
-// updatePlain is all that update does for a plain heartbeat.
-func (t *Tree) updatePlain(r *region.Report, slot uint32) {
-	held := t.records.Edit(slot)
-	t.resize(held, r.Bytes, r.Keys)
-	t.hear(r, held)
+// Plain saves the leading beats that are what nearly every report is: the next heartbeat of the region that its hint names, with nothing
+// new but a modest size. Every version's rules save that in place. It returns how many those were. The hints must have passed Warm.
+func (t *Tree) Plain(leader uint64, beats []Beat, hints []Hint) (saved int) {
+	if t.Sweeping() {
+		return 0
+	}
+	for i := range beats {
+		b, held := &beats[i], t.records.At(hints[i])
+		if b.ID != held.id || b.Version != held.version || b.ConfVer != held.confVer || b.Term != held.term || b.Counter <= held.counter ||
+			held.hasRoles() || leader != t.leaderOf(held) || isLarge(b.Bytes|held.bytes, b.Keys|held.keys) || t.total.Bytes|t.total.Keys >= 1<<63 {
+			return i
+		}
+		t.records.Edit(hints[i])
+		t.resize(held, b.Bytes, b.Keys)
+		t.hear(b.Counter, held)
+	}
+	return len(beats)
 }

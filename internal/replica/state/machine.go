@@ -43,6 +43,10 @@ type Machine struct {
 	prepared
 	verdicts []region.Verdict
 	breaks   []runBreak
+	// warmed counts the beats whose records have been fetched.
+	warmed  int
+	judged  [1]region.Report
+	unsaved []unsavedBeat
 	// writer is set while the map changes, and explaining if the results are wanted.
 	writer     *regionmap.Writer
 	explaining bool
@@ -137,19 +141,21 @@ func (m *Machine) runOnTables(s rules.Step) (forMap bool) {
 // changeMap runs the rest of an entry, and then publishes the map.
 func (m *Machine) changeMap(s rules.Step) {
 	var displaced []region.Region
-	reset := false
+	reset, reports := false, 0
 	m.Map.Apply(s.Position, s.Now, func(w *regionmap.Writer) {
-		m.writer = w
+		m.writer, m.warmed = w, 0
 		w.Upgrade(regiontree.Rules(s.Version))
 		w.Pardon(m.pardons)
 		for i := range m.commands {
 			if c := &m.commands[i]; c.forMap {
 				m.results[i] = m.run(s, c)
+				reports += m.results[i].Reports
 			}
 		}
 		displaced, reset = w.Displaced()
 		m.writer = nil
 	})
+	m.reportCount.Add(uint64(reports))
 	if m.old != nil && (len(displaced) > 0 || reset && s.Version >= Version5) {
 		m.mu.Lock()
 		defer m.mu.Unlock()

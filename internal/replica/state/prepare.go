@@ -22,6 +22,10 @@ type command struct {
 	// The rest is for Reports: what is wrong with the payload, or else its part of the entry's batch.
 	malformed  error
 	first, end int
+	// leader is set if it has a part of the entry's beats instead, and unheard if that store is not known.
+	leader  uint64
+	beats   part
+	unheard bool
 	// refused says why the cluster takes no reports.
 	refused error
 	// breaks is its part of Machine.breaks.
@@ -30,13 +34,19 @@ type command struct {
 	idsLeft bool
 }
 
-// prepared is an entry that has been read. hints has the indexes of batch.Reports.
+type part struct{ first, end int }
+
+func (p part) len() int { return p.end - p.first }
+
+// prepared is an entry that has been read. hints has the indexes of batch.Reports, and beatHints those of beats.
 type prepared struct {
 	entryVersion Version
 	stamp        int64
 	commands     []command
 	batch        wire.ReportBatch
 	hints        []regiontree.Hint
+	beats        []wire.Beat
+	beatHints    []regiontree.Hint
 }
 
 // prepare reads an entry that follows one of the given version, and does all that needs neither the tables nor a change to the map.
@@ -48,7 +58,7 @@ func (p *prepared) prepare(inForce Version, data []byte, regions *regionmap.Map)
 	version = max(version, inForce)
 	// A command keeps its whole entry alive.
 	clear(p.commands)
-	p.entryVersion, p.stamp, p.commands = version, stamp, p.commands[:0]
+	p.entryVersion, p.stamp, p.commands, p.beats = version, stamp, p.commands[:0], p.beats[:0]
 	p.batch.Reset()
 	p.batch.NoRoles = version < Version6
 	for entry.More() {
@@ -60,7 +70,13 @@ func (p *prepared) prepare(inForce Version, data []byte, regions *regionmap.Map)
 			return fmt.Errorf("it holds a command of kind %d, which this version of Quarry does not know at cluster version %d", kind, version)
 		}
 		c := command{kind: Kind(kind), payload: payload, first: len(p.batch.Reports)}
-		if c.kind == Reports {
+		// Version 5 depends on each report's place in the batch: see refuse.
+		if c.kind == Reports && version >= Version6 {
+			c.beats.first = len(p.beats)
+			p.beats, c.leader = wire.AppendBeats(p.beats, payload)
+			c.beats.end = len(p.beats)
+		}
+		if c.kind == Reports && c.leader == 0 {
 			c.malformed = p.batch.Append(payload)
 		}
 		c.end = len(p.batch.Reports)
@@ -68,6 +84,7 @@ func (p *prepared) prepare(inForce Version, data []byte, regions *regionmap.Map)
 	}
 	count := len(p.batch.Reports)
 	p.hints = slices.Grow(p.hints[:0], count)[:count]
-	regions.Guess(p.batch.Reports, p.hints)
+	p.beatHints = slices.Grow(p.beatHints[:0], len(p.beats))[:len(p.beats)]
+	regions.Guess(p.batch.Reports, p.hints, p.beats, p.beatHints)
 	return nil
 }

@@ -22,6 +22,10 @@ func (m *Machine) checkReports(s rules.Step, c *command) {
 	if c.refused = m.CheckRoutes(); c.refused != nil {
 		return
 	}
+	if c.leader != 0 {
+		c.unheard = !m.stores.Hear(s, c.leader)
+		return
+	}
 	reports, first := m.batch.Reports, len(m.breaks)
 	// Another core may have decoded them.
 	slab.Prefetch(reports[c.first:c.end])
@@ -30,20 +34,11 @@ func (m *Machine) checkReports(s rules.Step, c *command) {
 		for end < c.end && m.batch.Joined[end] {
 			end++
 		}
-		if end-start == 1 && isPlain(&reports[start], heard) {
-			continue
-		}
 		if cause := m.check(s, reports[start:end], &heard); cause != nil || end-start > 1 {
 			m.breaks = append(m.breaks, runBreak{start, end, cause})
 		}
 	}
 	c.breaks = m.breaks[first:]
-}
-
-// isPlain reports whether r is a short heartbeat in which check would find nothing to refuse and no store to look up.
-func isPlain(r *region.Report, heard uint64) bool {
-	return r.Short && r.Roles == nil && r.Leader == heard && min(r.ID, r.Epoch.Version, r.Leader) != 0 &&
-		r.Epoch.Version|r.Epoch.ConfVer|r.Term|r.Counter <= region.MaxSequence && r.Bytes|r.Keys <= region.MaxRegionSize
 }
 
 // applyReports judges a command's checked reports in order. Heartbeats go to the tree in runs, which
@@ -53,6 +48,10 @@ func (m *Machine) applyReports(s rules.Step, c *command) (count int, err error) 
 		return 0, err
 	}
 	m.replies = wire.AppendUints(m.replies, s.Position)
+	if c.leader != 0 {
+		m.applyBeats(c)
+		return c.beats.len(), nil
+	}
 	run := c.first
 	for _, b := range c.breaks {
 		m.saveHeartbeats(c, run, b.start)
@@ -68,7 +67,6 @@ func (m *Machine) applyReports(s rules.Step, c *command) (count int, err error) 
 	if c.idsLeft {
 		m.counters.NoteSavedIDs(m.batch.Reports[c.first:c.end], m.verdicts[c.first:c.end])
 	}
-	m.reportCount.Add(uint64(c.end - c.first))
 	return c.end - c.first, nil
 }
 
@@ -119,29 +117,35 @@ func (m *Machine) refuse(s rules.Step, c *command, b runBreak) {
 	for i := b.start; i < b.end && s.Version >= Version6; i++ {
 		m.verdicts[i] = region.Invalid
 	}
-	for i := b.start; i < b.end && m.explaining; i++ {
-		m.except(&wire.Exception{Index: i - c.first, Verdict: region.Invalid, Cause: b.cause.Error()})
+	m.refuseAll(b.start-c.first, b.end-c.first, b.cause)
+}
+
+// refuseAll adds some of a command's reports to its answer.
+func (m *Machine) refuseAll(start, end int, cause error) {
+	for i := start; i < end && m.explaining; i++ {
+		m.except(&wire.Exception{Index: i, Verdict: region.Invalid, Cause: cause.Error()})
 	}
 }
 
 // explain adds the reports that the tree did not save to the answer.
 func (m *Machine) explain(c *command, start, end int) {
 	for i := start; i < end && m.explaining; i++ {
-		verdict := m.verdicts[i]
-		if verdict == region.Saved {
-			continue
+		if m.verdicts[i] != region.Saved {
+			m.explainReport(&m.batch.Reports[i], i-c.first, m.verdicts[i])
 		}
-		verdict = m.writer.Amend(&m.batch.Reports[i], verdict)
-		e := wire.Exception{Index: i - c.first, Verdict: verdict}
-		if verdict != region.SendInFull {
-			held, cause := m.writer.Explain(&m.batch.Reports[i], verdict)
-			e.Held = held
-			if cause != nil {
-				e.Cause = cause.Error()
-			}
-		}
-		m.except(&e)
 	}
+}
+
+func (m *Machine) explainReport(r *region.Report, index int, verdict region.Verdict) {
+	e := wire.Exception{Index: index, Verdict: m.writer.Amend(r, verdict)}
+	if e.Verdict != region.SendInFull {
+		held, cause := m.writer.Explain(r, e.Verdict)
+		e.Held = held
+		if cause != nil {
+			e.Cause = cause.Error()
+		}
+	}
+	m.except(&e)
 }
 
 func (m *Machine) except(e *wire.Exception) {
