@@ -101,7 +101,7 @@ func open(config Config, app Application, folder disk.Folder) (*Node, error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.core, err = core.Open(core.Config{
-		Folder: folder, Host: (*host)(n), Machine: app, AllowedFor: app.AllowedFor, Seen: config.Seen, Logger: config.Logger, Seed: rand.Uint64(),
+		Folder: folder, Host: (*host)(n), Machine: overlapping{app}, AllowedFor: app.AllowedFor, Seen: config.Seen, Logger: config.Logger, Seed: rand.Uint64(),
 		ElectionTicks: int(config.ElectionTimeout / core.TickInterval), PipelineDepth: config.PipelineDepth,
 		Elapsed: func() time.Duration { return time.Since(n.opened) }, Packets: n.packetsTo,
 		SegmentBytes: config.SegmentBytes, CacheBytes: logCacheBytes, SnapshotBytes: config.SnapshotBytes,

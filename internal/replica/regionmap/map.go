@@ -228,7 +228,7 @@ func (m *Map) Position() uint64 {
 func (m *Map) Restore(position uint64, snapshot *bufio.Reader) (err error) {
 	m.index.Rebuild(func() {
 		var tree *regiontree.Tree
-		if tree, err = regiontree.Restore(position, snapshot); err == nil {
+		if tree, err = restoreTree(position, snapshot); err == nil {
 			m.replace(tree)
 		}
 	})

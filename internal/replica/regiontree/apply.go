@@ -246,7 +246,7 @@ func (t *Tree) addGap(start []byte, store, floor uint64, heard heard, near keytr
 // count adds a new span to the sums.
 func (t *Tree) count(span *record) {
 	t.stores.books[t.holderOf(span)].holdings += span.price()
-	t.total = t.total.Plus(span.newWeight())
+	span.addTo(&t.total)
 	if span.id == 0 {
 		t.floors.add(span.version, +1)
 	}

@@ -142,7 +142,7 @@ func (d *decoder) span(r *record) error {
 	if err != nil {
 		return fmt.Errorf("span %d: %w", number, err)
 	}
-	d.total = d.total.Plus(r.newWeight())
+	r.addTo(&d.total)
 	return nil
 }
 
@@ -187,6 +187,7 @@ func (d *decoder) state(r *record) error {
 	shape := f.number()
 	cycle, count, reset := shape&1 != 0, shape%resetShape/2, shape&resetShape != 0
 	r.heard, r.version, d.peers = heardAt(0, cycle), f.number(), d.peers[:0]
+	d.roles.Learners, d.roles.Lagging = d.roles.Learners[:0], d.roles.Lagging[:0]
 	if count == 0 {
 		if d.rules >= Rules5 {
 			r.counter = f.number()
@@ -194,9 +195,9 @@ func (d *decoder) state(r *record) error {
 		r.heard.markReset(reset)
 		return nil
 	}
-	r.id, r.confVer, r.term, r.counter = f.number(), f.number(), f.number(), f.number()
-	r.bytes, r.keys = f.number(), f.number()
-	heard, leader := f.number(), f.number()
+	r.id, r.confVer, r.term, r.counter = f.long(), f.number(), f.number(), f.number()
+	r.bytes, r.keys = f.long(), f.long()
+	heard, leader := f.long(), f.number()
 	r.heard, r.leader = heardAt(d.began+(int64(heard>>1)^-int64(heard&1)), cycle), uint8(leader)
 	r.heard.markReset(reset)
 	r.heard.markUnmeasured(shape&unmeasuredShape != 0)
@@ -207,37 +208,19 @@ func (d *decoder) state(r *record) error {
 		return errOverflow
 	}
 	for range count {
-		peer := f.number()
+		peer := f.long()
 		if slices.Contains(d.peers, peer) {
 			return fmt.Errorf("region %d has store %d twice", r.id, peer)
 		}
 		d.peers = append(d.peers, peer)
 	}
+	if shape&rolesShape == 0 {
+		return nil
+	}
 	for _, list := range [...]*[]uint64{&d.roles.Learners, &d.roles.Lagging} {
-		if *list = (*list)[:0]; shape&rolesShape != 0 {
-			for range min(f.number(), region.MaxPeers) {
-				*list = append(*list, f.number())
-			}
+		for range min(f.number(), region.MaxPeers) {
+			*list = append(*list, f.number())
 		}
 	}
 	return d.roles.Validate(d.peers[leader], d.peers)
-}
-
-// fields reads varints from one span, and remembers whether any was missing.
-type fields struct {
-	data   []byte
-	at     int
-	broken bool
-}
-
-func (f *fields) number() uint64 {
-	var n uint64
-	for at, shift := f.at, uint(0); at < len(f.data) && shift < 64; at, shift = at+1, shift+7 {
-		if n |= uint64(f.data[at]&0x7f) << shift; f.data[at] < 0x80 {
-			f.at = at + 1
-			return n
-		}
-	}
-	f.broken = true
-	return 0
 }

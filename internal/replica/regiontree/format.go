@@ -34,13 +34,6 @@ const (
 	maxSpanBytes                            = region.MaxKeyBytes + (14+maxList)*binary.MaxVarintLen64
 )
 
-func appendNumbers(dst []byte, numbers ...uint64) []byte {
-	for _, n := range numbers {
-		dst = binary.AppendUvarint(dst, n)
-	}
-	return dst
-}
-
 func (c *Snapshotter) appendHeader(dst []byte) []byte {
 	m := &c.tombstones
 	dst = appendNumbers(dst, uint64(c.rules), bit(m.cycle), uint64(m.began), uint64(m.older.count), uint64(m.recent.count), c.spans)
@@ -104,8 +97,8 @@ func (c *Snapshotter) appendState(dst []byte, r *record) []byte {
 		}
 		return dst
 	}
-	dst = appendNumbers(dst, r.id, r.confVer, r.term, r.counter, r.bytes, r.keys)
-	dst = append(binary.AppendVarint(dst, r.heard.millis()-c.tombstones.began), r.leaderPlace())
+	heard := r.heard.millis() - c.tombstones.began
+	dst = appendNumbers(dst, r.id, r.confVer, r.term, r.counter, r.bytes, r.keys, uint64(heard<<1^heard>>63), uint64(r.leaderPlace()))
 	dst = appendNumbers(dst, peers...)
 	if roles != nil {
 		for _, list := range [...][]uint64{roles.Learners, roles.Lagging} {

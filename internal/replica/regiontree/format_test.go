@@ -2,6 +2,7 @@ package regiontree
 
 import (
 	"bytes"
+	"encoding/binary"
 	"encoding/hex"
 	"fmt"
 	"io"
@@ -17,6 +18,41 @@ import (
 // formatOne is a snapshot as the first format wrote it.
 const formatOne = "0100e8070001040101040000010011000161060202010704f4030000020102030500016d00010500017a0100"
 
+func restore(position uint64, source Source) (*Tree, error) {
+	r, err := NewRestorer(position, source)
+	if err != nil {
+		return nil, err
+	}
+	for batch, more := new(SpanBatch), true; more; {
+		if more, err = r.Decode(batch); err == nil {
+			r.Add(batch)
+		}
+	}
+	for part := uint32(0); part < IDParts && err == nil; part++ {
+		err = r.FileIDs(part)
+	}
+	return r.Finish(err)
+}
+
+func TestNumbersAreCodedAsTheLibraryDoes(t *testing.T) {
+	var numbers []uint64
+	var want []byte
+	for shift := range 64 {
+		for _, n := range [...]uint64{1 << shift, 1<<shift - 1, 0xd3a5_96c7_e1b2_f48d >> shift} {
+			numbers, want = append(numbers, n), binary.AppendUvarint(want, n)
+			one := binary.AppendUvarint(make([]byte, 0, 16), n)
+			cut := fields{data: one[:len(one)-1]}
+			cut.long()
+			require.True(t, cut.broken)
+		}
+	}
+	require.Equal(t, want, appendNumbers(nil, numbers...))
+	f := fields{data: slices.Clip(want)}
+	for _, n := range numbers {
+		require.Equal(t, n, f.long())
+	}
+}
+
 func TestFirstFormatIsStillRead(t *testing.T) {
 	s := newLegacyScene(t)
 	s.send(at(1, "a-z", 1))
@@ -24,18 +60,18 @@ func TestFirstFormatIsStillRead(t *testing.T) {
 	encoded, err := hex.DecodeString(formatOne)
 	require.NoError(t, err)
 	source := bytes.NewReader(append(encoded, "rest"...))
-	restored, err := Restore(2, source)
+	restored, err := restore(2, source)
 	require.NoError(t, err)
 	defer restored.Free()
 	require.Equal(t, finish(s.tree.NewSnapshotter()), finish(restored.NewSnapshotter()))
 	require.Equal(t, len("rest"), source.Len())
 
 	for length := range encoded {
-		_, err := Restore(2, bytes.NewReader(encoded[:length]))
+		_, err := restore(2, bytes.NewReader(encoded[:length]))
 		require.ErrorIs(t, err, io.ErrUnexpectedEOF)
 	}
 	encoded[0] = byte(NewestRules + 1)
-	_, err = Restore(2, bytes.NewReader(encoded))
+	_, err = restore(2, bytes.NewReader(encoded))
 	require.ErrorContains(t, err, fmt.Sprint("it has format ", NewestRules+1))
 }
 
@@ -109,7 +145,7 @@ func TestSnapshotWithARepeatedSpanIsRead(t *testing.T) {
 	encoded, err := hex.DecodeString(strings.Replace(formatOne, span, span+"100100"+span[len("11000161"):], 1))
 	require.NoError(t, err)
 	require.Greater(t, 2*len(encoded), len(formatOne))
-	tree, err := Restore(2, bytes.NewReader(encoded))
+	tree, err := restore(2, bytes.NewReader(encoded))
 	require.NoError(t, err)
 	defer tree.Free()
 	require.Equal(t, formatOne, hex.EncodeToString(finish(tree.NewSnapshotter())))
@@ -149,7 +185,7 @@ func FuzzRestore(f *testing.F) {
 		tree.Free()
 	}
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		tree, err := Restore(1, bytes.NewReader(encoded))
+		tree, err := restore(1, bytes.NewReader(encoded))
 		if err != nil {
 			return
 		}
@@ -171,7 +207,7 @@ func FuzzRestore(f *testing.F) {
 		require.Equal(t, tree.Total().Regions+tree.Total().Gaps, spans)
 		require.NoError(t, check(t, tree, func() {}))
 		encoded = finish(tree.NewSnapshotter())
-		again, err := Restore(1, bytes.NewReader(encoded))
+		again, err := restore(1, bytes.NewReader(encoded))
 		require.NoError(t, err)
 		defer again.Free()
 		require.Equal(t, encoded, finish(again.NewSnapshotter()))

@@ -56,8 +56,13 @@ func (r *record) kind() Kind {
 
 func (r *record) weight() keytree.Weight { return r.kind().Weight(r.bytes, r.keys) }
 
-// newWeight is weight for a span that has no leaf yet, and would pass for unused if it is a gap.
-func (r *record) newWeight() keytree.Weight { return max(r.kind(), Gap).Weight(r.bytes, r.keys) }
+// addTo adds a span that is in use to a sum.
+func (r *record) addTo(sum *keytree.Weight) {
+	sum.Bytes += r.bytes
+	sum.Keys += r.keys
+	sum.Regions += bit(r.id != 0)
+	sum.Gaps += bit(r.id == 0)
+}
 
 // heard is when a span's keys were last reported: the Unix milliseconds, in 45 bits, and the
 // parity of the cycle (see tombstones). Its top bit marks keys that were reset lately (see Reset), and

@@ -1,27 +1,62 @@
 package regiontree
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
+	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/replica/keytree"
 	"quarry.example/quarry/server/internal/replica/slab"
 )
 
-// Restore builds the tree that a Snapshotter encoded at position. It reads nothing past the
-// snapshot's end.
-func Restore(position uint64, source Source) (*Tree, error) {
+// IDParts is how many parts a Restorer files the IDs in. Each reads every record, so more would gain little.
+const IDParts = 4
+
+// Restorer builds the tree that a Snapshotter encoded, in steps that can share the work among cores. It reads nothing past the snapshot's end.
+//
+// The caller gives Add each batch from Decode, in order; then calls FileIDs for each part; and then Finish, even after an error.
+// Decode may run beside Add, and the calls of FileIDs beside each other.
+type Restorer struct {
+	tree    *Tree
+	decoder *decoder
+	order   *keytree.Builder
+	// unfiled has the cells that found no room in their segments.
+	unfiled [IDParts][]cell
+}
+
+// NewRestorer reads all that precedes the spans of a snapshot taken at position.
+func NewRestorer(position uint64, source Source) (*Restorer, error) {
 	t := newEmpty()
 	t.position = position
-	if err := t.restore(newDecoder(source)); err != nil {
-		t.Free()
-		if errors.Is(err, io.EOF) {
-			err = io.ErrUnexpectedEOF
-		}
-		return nil, fmt.Errorf("reading the region map's snapshot: %w", err)
+	r := &Restorer{tree: t, decoder: newDecoder(source), order: keytree.NewBuilder(t.order)}
+	if err := t.restore(r.decoder); err != nil {
+		return nil, r.fail(err)
 	}
-	return t, nil
+	return r, nil
+}
+
+// Finish returns the tree, unless it is given the error of a step.
+func (r *Restorer) Finish(err error) (*Tree, error) {
+	ids := &r.tree.ids
+	for _, c := range slices.Concat(r.unfiled[:]...) {
+		for err = cmp.Or(err, ids.checkNew(c)); err == nil && !ids.put(c); {
+			ids.split()
+		}
+	}
+	if err != nil {
+		return nil, r.fail(err)
+	}
+	return r.tree, nil
+}
+
+func (r *Restorer) fail(err error) error {
+	if r.tree.Free(); errors.Is(err, io.EOF) {
+		err = io.ErrUnexpectedEOF
+	}
+	return fmt.Errorf("reading the region map's snapshot: %w", err)
 }
 
 func (t *Tree) restore(d *decoder) error {
@@ -43,14 +78,62 @@ func (t *Tree) restore(d *decoder) error {
 		return err
 	}
 	t.highestID = max(t.tombstones.older.highestID(), t.tombstones.recent.highestID(), d.lastID)
-	order := keytree.NewBuilder(t.order)
-	for range d.spans {
-		slot, r := t.records.Alloc()
-		if err := d.span(r); err != nil {
-			return err
+	return nil
+}
+
+// A SpanBatch ends at either limit.
+const batchSpans, batchKeyBytes = 4096, 256 << 10
+
+// SpanBatch has some decoded spans. Their keys, and their peers, learners and lagging stores, lie one after another.
+type SpanBatch struct {
+	spans  []decodedSpan
+	keys   []byte
+	stores []uint64
+}
+
+type decodedSpan struct {
+	record
+	voters, learners, lagging uint8
+}
+
+// Decode replaces a batch by the next spans, and reports whether more follow.
+func (r *Restorer) Decode(b *SpanBatch) (more bool, _ error) {
+	d := r.decoder
+	b.spans, b.keys, b.stores = b.spans[:0], b.keys[:0], b.stores[:0]
+	for more = true; more && len(b.spans) < batchSpans && len(b.keys) < batchKeyBytes; more = d.total.Regions+d.total.Gaps < d.spans {
+		b.spans = append(b.spans, decodedSpan{})
+		s := &b.spans[len(b.spans)-1]
+		if err := d.span(&s.record); err != nil {
+			return false, err
 		}
-		if r.keyBytes = uint16(len(d.key)); len(d.peers) > 0 {
-			t.seat(r, d.peers, d.peers[r.leader], &d.roles)
+		s.keyBytes, s.voters, s.learners, s.lagging = uint16(len(d.key)), uint8(len(d.peers)), uint8(len(d.roles.Learners)), uint8(len(d.roles.Lagging))
+		b.keys, b.stores = append(b.keys, d.key...), append(append(append(b.stores, d.peers...), d.roles.Learners...), d.roles.Lagging...)
+	}
+	return more, nil
+}
+
+func cutFirst[T any](list *[]T, count int) (first []T) {
+	first, *list = (*list)[:count], (*list)[count:]
+	return first
+}
+
+// Add enters a batch.
+func (r *Restorer) Add(b *SpanBatch) {
+	t := r.tree
+	if t.addSpans(*b, r.order); t.spans() == r.decoder.spans {
+		r.order.Flush()
+		t.ids.count = t.total.Regions
+		t.ids.reserve(t.ids.count)
+	}
+}
+
+func (t *Tree) addSpans(b SpanBatch, order *keytree.Builder) {
+	for i := range b.spans {
+		s := &b.spans[i]
+		slot, r := t.records.Alloc()
+		if *r = s.record; s.voters > 0 {
+			peers := cutFirst(&b.stores, int(s.voters))
+			t.seat(r, peers, peers[r.leader], &region.Roles{Learners: cutFirst(&b.stores, int(s.learners)), Lagging: cutFirst(&b.stores, int(s.lagging))})
 		} else {
 			r.counter = t.stores.number(r.counter)
 		}
@@ -59,16 +142,9 @@ func (t *Tree) restore(d *decoder) error {
 		if t.rules == Rules1 {
 			t.trust(r.version)
 		}
-		order.Add(d.key, slot)
+		t.highestID, t.ids.sum = max(t.highestID, r.id), t.ids.sum+r.id
+		order.Add(cutFirst(&b.keys, int(r.keyBytes)), slot)
 	}
-	order.Flush()
-	t.ids.reserve(t.total.Regions)
-	for first := uint32(0); first < t.records.Len(); first += slab.WarmGroup {
-		if err := t.fileIDs(first, min(first+slab.WarmGroup, t.records.Len())); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 func (m *tombstones) restore(d *decoder) (err error) {
@@ -104,20 +180,35 @@ func (d *tombstoneQueue) restore(from *decoder, count uint64) error {
 	return nil
 }
 
-// fileIDs enters the regions in some slots in the ID table, together so that the cache misses overlap.
-func (t *Tree) fileIDs(first, end uint32) error {
-	homes := make([]uint32, 0, slab.WarmGroup)
-	for slot := first; slot < end; slot++ {
-		homes = append(homes, t.ids.home(t.ids.hash(t.records.At(slot).id)))
-	}
-	t.ids.buckets.Warm(homes)
-	for slot := first; slot < end; slot++ {
-		if r := t.records.At(slot); r.kind() == Region {
-			if t.ids.find(r.id) != 0 {
-				return fmt.Errorf("region %d appears twice", r.id)
-			}
-			t.file(r.id, slot)
+// FileIDs enters regions in the ID table. Each part has its own segments of that.
+func (r *Restorer) FileIDs(part uint32) error {
+	t := &r.tree.ids
+	var cells [slab.WarmGroup]cell
+	var homes [slab.WarmGroup]uint32
+	for slot := uint32(0); slot < t.records.Len(); {
+		count := uint64(0)
+		for ; slot < t.records.Len() && count < slab.WarmGroup; slot++ {
+			id := t.records.At(slot).id
+			hash := t.hash(id)
+			cells[count], homes[count] = cell{hash, slot}, t.home(hash)
+			count += bit(id != 0) & bit(homes[count]/segmentBuckets%IDParts == part)
 		}
+		t.buckets.Warm(homes[:count])
+		for _, c := range cells[:count] {
+			if err := t.checkNew(c); err != nil {
+				return err
+			}
+			if !t.put(c) {
+				r.unfiled[part] = append(r.unfiled[part], c)
+			}
+		}
+	}
+	return nil
+}
+
+func (t *idTable) checkNew(c cell) error {
+	if id := t.records.At(c.slot).id; t.find(id) != 0 {
+		return fmt.Errorf("region %d appears twice", id)
 	}
 	return nil
 }

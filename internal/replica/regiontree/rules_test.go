@@ -126,7 +126,7 @@ func finish(c *Snapshotter) (encoded []byte) {
 }
 
 func (s *scene) restart() {
-	restored, err := Restore(s.tree.Position(), bytes.NewReader(finish(s.tree.NewSnapshotter())))
+	restored, err := restore(s.tree.Position(), bytes.NewReader(finish(s.tree.NewSnapshotter())))
 	require.NoError(s, err)
 	s.tree.Free()
 	s.tree, restored.limits = restored, s.tree.limits

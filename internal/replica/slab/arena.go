@@ -123,6 +123,9 @@ func (a *Arena) Alloc(length int) Block {
 func (a *Arena) reuse(class, size int) (address uint32) {
 	address = a.released[class]
 	a.released[class] = binary.LittleEndian.Uint32(a.Bytes(Block{address, unit}))
+	if next := a.released[class]; next != 0 {
+		Prefetch(a.Bytes(Block{next, unit}))
+	}
 	if size <= pageBytes {
 		a.freeBytes -= size
 		a.leastFree = min(a.leastFree, a.freeBytes)
