@@ -9,7 +9,7 @@ TEXT ·prefetch(SB), NOSPLIT, $0-16
 	JMP  test
 
 line:
-	PREFETCHT1 (AX)
+	PREFETCHT0 (AX)
 	ADDQ       $64, AX
 
 test:
@@ -25,11 +25,11 @@ TEXT ·prefetchAll(SB), NOSPLIT, $0-24
 
 item:
 	MOVQ       (AX), CX
-	PREFETCHT1 (CX)
-	PREFETCHT1 (CX)(DX*1)
+	PREFETCHT0 (CX)
+	PREFETCHT0 (CX)(DX*1)
 	CMPQ       DX, $64
 	JBE        next
-	PREFETCHT1 64(CX)
+	PREFETCHT0 64(CX)
 
 next:
 	ADDQ $8, AX
