@@ -187,3 +187,22 @@ func TestAFollowerCatchesUpFromASlowDiskAndDelaysNoWrite(t *testing.T) {
 		w.converge(w.replicas...)
 	})
 }
+
+func TestARestartedFollowerServesOnlyOnceItHasAppliedWhatCameDuringItsReplay(t *testing.T) {
+	scenario(t, 3, func(t *testing.T, w *world) {
+		leader, followers := w.leader()
+		restarted := followers[0]
+		restarted.kill()
+		restarted.applyDelay, restarted.applyHangsUntil = 2*ms, w.now+3*time.Second
+		restarted.start()
+		w.run(time.Second)
+		fence := leader.status().Commit
+		for range 80 {
+			w.commit()
+		}
+		require.True(t, restarted.status().Replaying)
+		w.awaitServing(restarted)
+		require.Greater(t, restarted.status().Applied, fence+50)
+		require.False(t, restarted.status().Replaying)
+	})
+}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"

@@ -123,7 +123,11 @@ func (x *Index) Backlog(state *regiontree.State) int {
 // never blocks. Waking the worker costs more than a few heartbeats do, so it does that only for a
 // waiting query or many dirty slots.
 func (x *Index) Applied(edits uint64) {
-	if edits-x.followed.Load() >= wakeSlots && x.published.Load().ready || x.wanted.Load() {
+	worthwhile := edits-x.followed.Load() >= wakeSlots || x.wanted.Load()
+	if !x.published.Load().ready {
+		worthwhile = !x.Postponed()
+	}
+	if worthwhile {
 		x.wake.Raise()
 	}
 }

@@ -351,3 +351,17 @@ func TestCutNamesItsLimit(t *testing.T) {
 		require.ErrorContains(t, err, "1 to 4096 parts")
 	}
 }
+
+func TestAPostponedBuildStartsWithTheNextEntry(t *testing.T) {
+	r, busy := newRig(t), true
+	r.Postponed = func() bool { return busy }
+	r.load(2 * wakeSlots)
+	r.build()
+	r.requireRefusal()
+	require.Empty(t, r.wake)
+	busy = false
+	r.apply()
+	require.NotEmpty(t, r.wake)
+	r.build()
+	r.requireExact()
+}

@@ -2,11 +2,13 @@ package state
 
 import (
 	"quarry.example/quarry/region"
-	"quarry.example/quarry/server/internal/replica/slab"
 	"quarry.example/quarry/server/internal/replica/state/rules"
 )
 
 // This file is the short path for a command of wire.Beats. Its outcome is that of reports.go.
+
+// beatGroup is how many records are fetched together. Three groups fit in the first cache.
+const beatGroup = 32
 
 // unsavedBeat waits to be explained, once its whole command has been applied.
 type unsavedBeat struct {
@@ -23,12 +25,12 @@ func (m *Machine) applyBeats(c *command) {
 	m.unsaved = m.unsaved[:0]
 	for next := c.beats.first; next < c.beats.end; {
 		// Records are fetched a group ahead, whichever commands they are for.
-		for m.warmed < min(next+2*slab.WarmGroup, len(m.beats)) {
-			group := m.beatHints[m.warmed:min(m.warmed+slab.WarmGroup, len(m.beats))]
+		for m.warmed < min(next+2*beatGroup, len(m.beats)) {
+			group := m.beatHints[m.warmed:min(m.warmed+beatGroup, len(m.beats))]
 			m.writer.Warm(group)
 			m.warmed += len(group)
 		}
-		end := min(next+slab.WarmGroup, c.beats.end)
+		end := min(next+beatGroup, c.beats.end)
 		if next += m.writer.Plain(c.leader, m.beats[next:end], m.beatHints[next:end]); next < end {
 			m.judgeBeat(c, next)
 			next++

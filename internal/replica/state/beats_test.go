@@ -1,0 +1,52 @@
+package state
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/region"
+)
+
+// A batch that names its leader in every report takes the long path.
+func TestBeatsAreAnsweredAndSavedAsOtherReportsAre(t *testing.T) {
+	short, long, rng := newLog(t), newLog(t), rand.New(rand.NewPCG(1, 2))
+	regions := make([]region.Report, 80)
+	for i := range regions {
+		regions[i] = report(uint64(i+1), strconv.Itoa(100+i), strconv.Itoa(101+i))
+		short.announce(regions[i])
+		long.announce(regions[i])
+	}
+	for round := range uint64(60) {
+		var together, apart []byte
+		for range 1 + rng.IntN(6) {
+			var groups [][]region.Report
+			var named []byte
+			leader := []uint64{1, 1, 1, 1, 1, 2, 3, 99}[rng.IntN(8)]
+			for range 2 + rng.IntN(100) {
+				r := regions[rng.IntN(len(regions))]
+				r.Short, r.Leader, r.Term, r.Counter, r.Bytes = true, leader, round/20, round+rng.Uint64N(3), rng.Uint64N(1<<(10+rng.IntN(24)))
+				if numbers := []*uint64{&r.ID, &r.Epoch.Version, &r.Epoch.ConfVer, &r.Keys}; rng.IntN(10) == 0 {
+					*numbers[rng.IntN(len(numbers))]++
+				}
+				one, _ := encode([]region.Report{r})
+				groups, named = append(groups, []region.Report{r}), append(named, one...)
+			}
+			body, _ := encode(groups...)
+			together, apart = AppendCommand(together, Reports, body), AppendCommand(apart, Reports, named)
+		}
+		apply := func(l *log, entry []byte) string {
+			l.position++
+			Stamp(entry, Newest, l.now+int64(round))
+			results, err := l.Apply(l.position, entry, true)
+			require.NoError(t, err)
+			return fmt.Sprint(results, l.ReportCount(), l.snapshot())
+		}
+		require.Equal(t, apply(long, apart), apply(short, together))
+		require.Empty(t, long.beats)
+		require.Empty(t, short.batch.Reports)
+	}
+}
