@@ -71,16 +71,13 @@ func (s *snapshots) start(found SnapshotFile, logBytes int64) {
 func (s *snapshots) setCurrent(file SnapshotFile) {
 	s.discard(s.current.name)
 	s.current, s.damaged = file, false
-	// The jitter keeps replicas that share a disk from writing together.
-	s.dueAt = s.thresholdBytes() + s.random.Int64N(s.thresholdBytes()/2+1)
+	// Replaying a log takes as long as restoring a snapshot of twice its size. The jitter keeps replicas that share a disk from writing together.
+	least := max(s.minLogBytes, file.bytes/2)
+	s.dueAt = least + s.random.Int64N(least/2+1)
 }
 
-// thresholdBytes is how much log is worth replacing with a snapshot: replaying a
-// log costs about as much as loading a snapshot of its size.
-func (s *snapshots) thresholdBytes() int64 { return max(s.minLogBytes, s.current.bytes) }
-
 // maxLagBytes is how much log is kept for a replica that is behind.
-func (s *snapshots) maxLagBytes() int64 { return 2 * s.thresholdBytes() }
+func (s *snapshots) maxLagBytes() int64 { return 2 * max(s.minLogBytes, s.current.bytes) }
 
 func (s *snapshots) countEntry(e *pb.Entry) {
 	s.logBytes += int64(len(e.GetData()) + wal.RecordOverhead)
