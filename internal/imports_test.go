@@ -22,12 +22,13 @@ import (
 var groups = map[string][]string{
 	"transport": {},
 	"consensus": {},
-	"replica":   {"consensus", "feed/shard", "transport"},
+	"hugepages": {},
+	"replica":   {"consensus", "feed/shard", "hugepages", "transport"},
 	"gateway":   {"transport"},
 	"feed":      {"transport"},
 	"sink":      {},
 	// The simulator's checks share no logic with what they check.
-	"sim": {"transport", "ops/localcluster", "ops/survey"},
+	"sim": {"hugepages", "transport", "ops/localcluster", "ops/survey"},
 	"ops": {"consensus", "feed", "gateway", "replica", "sink", "transport"},
 	// Nothing but the command line depends on the simulator.
 	"cli": {"consensus", "feed", "gateway", "ops", "replica", "sim", "sink", "transport"},

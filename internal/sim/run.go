@@ -21,6 +21,7 @@ import (
 
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/hugepages"
 	"quarry.example/quarry/server/internal/ops/survey"
 	"quarry.example/quarry/server/internal/sim/alarm"
 	"quarry.example/quarry/server/internal/sim/keeper"
@@ -238,6 +239,7 @@ func (r *run) loadMap() (err error) {
 	if r.assignment.Workload, err = json.Marshal(r.Workload); err != nil {
 		return err
 	}
+	hugepages.ForHeap(cluster.Regions * worker.BytesPerRegion)
 	r.keys = keyspace.NewAt(r.Workload, r.assignment.Origin)
 	if err := each(r.crew.hosts, r.enlist); err != nil {
 		return err

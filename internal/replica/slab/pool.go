@@ -15,6 +15,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"quarry.example/quarry/server/internal/hugepages"
 )
 
 const (
@@ -121,7 +123,8 @@ func (p *Pool) take(size int) []byte {
 func prepare(size int, ready chan<- mapping) {
 	whole := mapMemory(size + hugePage)
 	usable := whole[-uintptr(unsafe.Pointer(&whole[0]))%hugePage:][:size]
-	makeResident(usable)
+	hugepages.Advise(usable)
+	touch(usable)
 	ready <- mapping{whole, usable}
 }
 

@@ -243,6 +243,8 @@ func (l *Ledger) tell(i int32, milestones truth.Milestones) {
 	}
 }
 
+const touchedAtOnce = 128
+
 // touch brings the lives of some reports into the processor's cache. In a loop of their own, the misses overlap.
 func (l *Ledger) touch(first, count int, sizes bool) {
 	var sum int32

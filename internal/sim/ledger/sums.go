@@ -174,38 +174,46 @@ func (l *Ledger) shares(samples []Sample) []Share {
 		first, last := l.keys.Touched(samples[i].Range)
 		queries[i] = query{&samples[i], &shares[i], int32(first), int32(last), samples[i].Sent - l.steadyFor - l.slack}
 	}
-	plain := make([]int32, 0, pageItems)
 	for from := 0; from < len(l.Sizes); from += pageItems {
-		plain = plain[:0]
-		for i := from; i < min(from+pageItems, len(l.Sizes)); i++ {
-			alarm.Yield(i)
-			if l.latest[i] != settled {
-				for q := range queries {
-					l.addOne(&queries[q], int32(i))
-				}
-			} else if l.Sizes[i].Changed != measure.Never {
-				plain = append(plain, int32(i))
-			}
-		}
+		alarm.Yield(from + pageItems - 1)
 		for q := range queries {
-			l.addSettled(&queries[q], plain)
+			l.addSettled(&queries[q], from, min(from+pageItems, len(l.Sizes)))
+		}
+	}
+	addToAll := func(i int32) {
+		for q := range queries {
+			l.addOne(&queries[q], i)
+		}
+	}
+	for j := range l.Reports {
+		if alarm.Yield(j); j%touchedAtOnce == 0 {
+			l.touch(j, touchedAtOnce, true)
+		}
+		if i := l.Reports[j].Life; l.latest[i] == int32(j) {
+			addToAll(i)
+		}
+	}
+	for i := range l.ending {
+		if alarm.Yield(int(i)); l.latest[i] == noReport {
+			addToAll(i)
 		}
 	}
 	return shares
 }
 
-// addSettled adds lives of which Sizes tells all. Their slots place nearly all of them, without a
+// addSettled adds, of some lives, those of which Sizes tells all. Their slots place nearly all of them, without a
 // branch: a difference that is shifted right is all ones if it is negative, and otherwise 0.
-func (l *Ledger) addSettled(q *query, lives []int32) {
+func (l *Ledger) addSettled(q *query, from, to int) {
 	var bytes, keys, regions, steady uint64
-	sizes, first, last := l.Sizes, q.first, q.last
-	for _, i := range lives {
+	sizes, latest, first, last := l.Sizes[from:to], l.latest[from:to], q.first, q.last
+	for i := range sizes {
 		s := &sizes[i]
+		counts := (latest[i] - noReport) >> 31 & int32((s.Changed>>1-measure.Never>>1)>>63)
 		inside := ((first - s.First) & (s.Last - last)) >> 31
-		if outside := ((s.Last - first) | (last - s.First)) >> 31; inside|outside == 0 {
-			l.addOne(q, i)
+		if outside := ((s.Last - first) | (last - s.First)) >> 31; counts&^(inside|outside) != 0 {
+			l.addOne(q, int32(from+i))
 		}
-		mask := uint64(inside)
+		mask := uint64(inside & counts)
 		bytes, keys, regions = bytes+s.Bytes&mask, keys+s.Keys&mask, regions-mask
 		steady += s.Bytes & mask & uint64((s.Changed-q.steadyBefore)>>63)
 	}

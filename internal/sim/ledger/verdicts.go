@@ -90,7 +90,6 @@ func (l *Ledger) GiveUp() {
 // settle judges the answers from before the horizon, moves their sizes into Sizes, and forgets what
 // no check can need again.
 func (l *Ledger) settle(b *Briefing) {
-	const touchedAtOnce = 128
 	kept, judged := l.Reports[:0], uint64(0)
 	for i := range l.Reports {
 		alarm.Yield(i)

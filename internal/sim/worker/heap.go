@@ -9,6 +9,9 @@ import (
 // hostGCPercent is low because a store host's heap is mostly tables without pointers, which take no time to mark.
 const hostGCPercent = 30
 
+// BytesPerRegion is more than any process's heap takes for each region of the map, but for hostBytesPerRegion for each of a store host's own.
+const BytesPerRegion, hostBytesPerRegion = 128, 1024
+
 // heapRoom returns how much garbage the collector allows, and how much there is.
 func heapRoom() (room, used uint64) {
 	heap := []metrics.Sample{{Name: "/gc/heap/goal:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}}

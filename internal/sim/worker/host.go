@@ -12,6 +12,7 @@ import (
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/hugepages"
 	"quarry.example/quarry/server/internal/sim/alarm"
 	"quarry.example/quarry/server/internal/sim/ledger"
 	"quarry.example/quarry/server/internal/sim/measure"
@@ -54,6 +55,7 @@ func (h *Host) Assign(a *Assignment, _ *None) error {
 		return err
 	}
 	debug.SetGCPercent(hostGCPercent)
+	hugepages.ForHeap(h.keys.OnHost(h.config.Index) * hostBytesPerRegion)
 	h.inbox, h.ledger = ledger.NewInbox(h.clock, h.keys), ledger.New(h.keys)
 	if a.Zero > 0 {
 		h.ledger.Start(measure.NewSchedule(h.workload, a.Zero))

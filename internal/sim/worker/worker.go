@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/server/internal/hugepages"
 	"quarry.example/quarry/server/internal/ops/localcluster"
 	"quarry.example/quarry/server/internal/sim/alarm"
 	"quarry.example/quarry/server/internal/sim/keyspace"
@@ -115,6 +116,7 @@ func (b *base) assign(a *Assignment) (err error) {
 		return err
 	}
 	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), a.Processors))
+	hugepages.ForHeap(b.workload.Cluster.Regions * BytesPerRegion)
 	b.keys = keyspace.NewAt(b.workload, a.Origin)
 	b.client, err = b.connect()
 	return err
