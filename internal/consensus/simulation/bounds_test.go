@@ -192,12 +192,15 @@ func TestARestartedFollowerServesOnlyOnceItHasAppliedWhatCameDuringItsReplay(t *
 	scenario(t, 3, func(t *testing.T, w *world) {
 		leader, followers := w.leader()
 		restarted := followers[0]
+		for restarted.status().Applied < restarted.status().SnapshotIndex+40 {
+			w.commit()
+		}
 		restarted.kill()
 		restarted.applyDelay, restarted.applyHangsUntil = 2*ms, w.now+3*time.Second
 		restarted.start()
 		w.run(time.Second)
 		fence := leader.status().Commit
-		for range 80 {
+		for range 4 {
 			w.commit()
 		}
 		require.True(t, restarted.status().Replaying)

@@ -54,6 +54,14 @@ func (v *View) Warm(ids []Leaf) {
 	}
 }
 
+// WarmAround fetches the nodes beside and above some leaves.
+func (t *Tree) WarmAround(ids []Leaf) {
+	for _, id := range ids {
+		n := t.table.At(id)
+		t.table.Warm([]uint32{n.parent, n.next})
+	}
+}
+
 // Go moves to a spot.
 func (c *Cursor) Go(v *View, spot Spot) {
 	c.enter(v, spot.leaf)

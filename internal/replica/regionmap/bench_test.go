@@ -152,8 +152,8 @@ func (m *bench) splitAndMerge(b *testing.B) {
 		m.position++
 		start := time.Now()
 		m.Apply(m.position, m.now, func(w *Writer) {
-			w.Pieces(pieces, verdicts)
-			w.Pieces([]region.Report{whole}, verdicts)
+			w.Pieces(pieces, make([]uint32, len(pieces)), verdicts)
+			w.Pieces([]region.Report{whole}, []uint32{0}, verdicts)
 		})
 		tree += time.Since(start)
 	}
@@ -327,7 +327,7 @@ func BenchmarkLargestSplit(b *testing.B) {
 					}
 					r.position++
 					start := time.Now()
-					r.Apply(r.position, r.now, func(w *Writer) { w.Pieces(pieces, verdicts) })
+					r.Apply(r.position, r.now, func(w *Writer) { w.Pieces(pieces, make([]uint32, len(pieces)), verdicts) })
 					applied := time.Now()
 					r.publish()
 					tree, index = tree+applied.Sub(start), index+time.Since(applied)

@@ -61,7 +61,7 @@ func (r *replica) deliver(message regionmodel.Message) []region.Verdict {
 			w.Upgrade(regiontree.NewestRules)
 		}
 		if message.Pieces {
-			w.Pieces(message.Reports, verdicts)
+			w.Pieces(message.Reports, make([]uint32, len(message.Reports)), verdicts)
 		} else {
 			w.tree.Heartbeats(message.Reports, verdicts)
 		}

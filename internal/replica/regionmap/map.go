@@ -127,14 +127,19 @@ func (w *Writer) Hinted(reports []region.Report, hints []regiontree.Hint, verdic
 // Warm is the tree's.
 func (w *Writer) Warm(hints []regiontree.Hint) { w.tree.Warm(hints) }
 
+// WarmReports is the tree's.
+func (w *Writer) WarmReports(reports []region.Report, hints []regiontree.Hint) {
+	w.tree.WarmReports(reports, hints)
+}
+
 // Plain is the tree's.
 func (w *Writer) Plain(leader uint64, beats []regiontree.Beat, hints []regiontree.Hint) (saved int) {
 	return w.tree.Plain(leader, beats, hints)
 }
 
 // Pieces judges and applies one split or merge, and fills in one verdict for each piece.
-func (w *Writer) Pieces(pieces []region.Report, verdicts []region.Verdict) {
-	w.tree.Pieces(pieces, verdicts)
+func (w *Writer) Pieces(pieces []region.Report, hints []regiontree.Hint, verdicts []region.Verdict) {
+	w.tree.Pieces(pieces, hints, verdicts)
 }
 
 // Displaced returns the regions that this entry has taken from their leaders so far, and whether it has reset a range.

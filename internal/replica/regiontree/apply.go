@@ -24,8 +24,7 @@ func (t *Tree) Heartbeats(reports []region.Report, verdicts []region.Verdict) {
 func (t *Tree) Hinted(reports []region.Report, hints []Hint, verdicts []region.Verdict) {
 	for start := 0; start < len(reports); start += slab.WarmGroup {
 		slots := hints[start:min(start+slab.WarmGroup, len(reports))]
-		t.Warm(slots)
-		t.warmKeys(reports[start:], slots)
+		t.WarmReports(reports[start:], slots)
 		t.applyGroup(reports[start:start+len(slots)], slots, verdicts[start:])
 	}
 }
@@ -44,30 +43,6 @@ func (t *Tree) applyGroup(reports []region.Report, hints []Hint, verdicts []regi
 			}
 		}
 	}
-}
-
-// warmKeys fetches the leaves that the full reports of a group will be compared with, and for new regions their
-// neighbours and their places in the ID table. A takeover or a first load brings millions at once.
-func (t *Tree) warmKeys(reports []region.Report, slots []Hint) {
-	leaves, homes, beside := t.warming[0][:0], t.warming[1][:0], t.warming[2][:0]
-	for i, slot := range slots {
-		if r := &reports[i]; !r.Short {
-			held := t.records.At(slot)
-			if leaves = append(leaves, held.leaf); held.id != r.ID {
-				homes = append(homes, t.ids.home(t.ids.hash(r.ID)))
-			}
-		}
-	}
-	t.ids.buckets.Warm(homes)
-	t.order.Warm(leaves)
-	for i := 0; i < len(slots) && len(homes) > 0; i++ {
-		if held := t.records.At(slots[i]); held.kind() == Gap && !t.Sweeping() {
-			before, after := t.order.Neighbours(held.leaf, slots[i])
-			beside = append(beside, before, after)
-		}
-	}
-	t.records.Warm(beside)
-	t.warming = [...][]uint32{leaves, homes, beside}
 }
 
 func (t *Tree) apply(r *region.Report, own uint32) ruling {

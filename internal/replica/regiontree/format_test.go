@@ -80,7 +80,7 @@ func play(t *Tree, message regionmodel.Message) {
 	t.Begin(t.Position()+1, int64(t.Position()+1)*1000)
 	defer t.End()
 	if verdicts := make([]region.Verdict, len(message.Reports)); message.Pieces {
-		t.Pieces(message.Reports, verdicts)
+		t.Pieces(message.Reports, make([]uint32, len(message.Reports)), verdicts)
 	} else {
 		t.Heartbeats(message.Reports, verdicts)
 	}

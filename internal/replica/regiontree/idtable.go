@@ -76,6 +76,8 @@ func (l *idLayout) home(hash uint32) uint32 {
 	return at
 }
 
+func (l *idLayout) homeOf(id uint64) uint32 { return l.home(l.hash(id)) }
+
 // following returns the next bucket, around its segment.
 func following(at uint32) uint32 { return at - at%segmentBuckets + (at+1)%segmentBuckets }
 

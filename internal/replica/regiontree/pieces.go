@@ -10,7 +10,7 @@ import (
 // Pieces judges and applies the regions that result from one split or merge, and fills in their
 // verdicts. A piece can be outdated by itself, since it may already have split again. From Rules5 on,
 // one that is invalid makes them all so.
-func (t *Tree) Pieces(pieces []region.Report, verdicts []region.Verdict) {
+func (t *Tree) Pieces(pieces []region.Report, hints []Hint, verdicts []region.Verdict) {
 	// unmeasured lists the pieces that will have a size from another version, or none.
 	var unmeasured []int
 	if slices.ContainsFunc(pieces, func(r region.Report) bool { return r.Unmeasured }) {
@@ -27,9 +27,10 @@ func (t *Tree) Pieces(pieces []region.Report, verdicts []region.Verdict) {
 		}
 	}
 	if t.rules < Rules5 {
-		t.Heartbeats(pieces, verdicts)
+		t.Hinted(pieces, hints, verdicts)
 		return
 	}
+	t.near = min(hints[0], t.records.Len()-1)
 	if cause := t.judgeWhole(pieces); cause != nil {
 		for i := range pieces {
 			verdicts[i], t.invalid[nameOf(&pieces[i])] = region.Invalid, cause
@@ -37,7 +38,7 @@ func (t *Tree) Pieces(pieces []region.Report, verdicts []region.Verdict) {
 		return
 	}
 	t.admitted = true
-	t.Heartbeats(pieces, verdicts)
+	t.Hinted(pieces, hints, verdicts)
 	t.admitted = false
 	for _, i := range unmeasured {
 		if slot := t.slotOf(pieces[i].ID); slot != 0 && verdicts[i] == region.Saved {

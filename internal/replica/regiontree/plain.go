@@ -3,15 +3,6 @@ package regiontree
 // Beat is a short, measured heartbeat without roles, less its leader.
 type Beat = struct{ ID, Version, ConfVer, Term, Counter, Bytes, Keys uint64 }
 
-// Warm fetches the records that some hints name.
-func (t *Tree) Warm(hints []Hint) {
-	last := t.records.Len() - 1
-	for i := range hints {
-		hints[i] = min(hints[i], last)
-	}
-	t.records.Warm(hints)
-}
-
 // Plain saves the leading beats that are what nearly every report is: the next heartbeat of the region that its hint names, with nothing
 // new but a modest size. Every version's rules save that in place. It returns how many those were. The hints must have passed Warm.
 func (t *Tree) Plain(leader uint64, beats []Beat, hints []Hint) (saved int) {

@@ -70,7 +70,7 @@ func (s *scene) send(reports ...region.Report) string {
 	s.tree.Begin(s.tree.Position()+1, s.now)
 	defer s.tree.End()
 	if len(reports) > 1 {
-		s.tree.Pieces(reports, verdicts)
+		s.tree.Pieces(reports, make([]uint32, len(reports)), verdicts)
 	} else {
 		s.tree.Heartbeats(reports, verdicts)
 	}

@@ -135,7 +135,7 @@ func (s *scene) verdicts(message regionmodel.Message) []region.Verdict {
 	s.tree.Begin(s.tree.Position()+1, s.now)
 	defer s.tree.End()
 	if message.Pieces {
-		s.tree.Pieces(message.Reports, verdicts)
+		s.tree.Pieces(message.Reports, make([]uint32, len(message.Reports)), verdicts)
 	} else {
 		s.tree.Heartbeats(message.Reports, verdicts)
 	}

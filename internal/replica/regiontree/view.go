@@ -84,7 +84,7 @@ func (v *View) warmIDs(queries []region.Query) {
 	var b bucket
 	s, numbers := v.state, all[:len(queries)]
 	for i := range numbers {
-		numbers[i] = s.layout.home(s.layout.hash(queries[i].ID))
+		numbers[i] = s.layout.homeOf(queries[i].ID)
 	}
 	s.buckets.Warm(numbers)
 	for i, home := range numbers {

@@ -25,10 +25,10 @@ func (m *Machine) applyBeats(c *command) {
 	m.unsaved = m.unsaved[:0]
 	for next := c.beats.first; next < c.beats.end; {
 		// Records are fetched a group ahead, whichever commands they are for.
-		for m.warmed < min(next+2*beatGroup, len(m.beats)) {
-			group := m.beatHints[m.warmed:min(m.warmed+beatGroup, len(m.beats))]
+		for m.warmedBeats < min(next+2*beatGroup, len(m.beats)) {
+			group := m.beatHints[m.warmedBeats:min(m.warmedBeats+beatGroup, len(m.beats))]
 			m.writer.Warm(group)
-			m.warmed += len(group)
+			m.warmedBeats += len(group)
 		}
 		end := min(next+beatGroup, c.beats.end)
 		if next += m.writer.Plain(c.leader, m.beats[next:end], m.beatHints[next:end]); next < end {

@@ -43,10 +43,10 @@ type Machine struct {
 	prepared
 	verdicts []region.Verdict
 	breaks   []runBreak
-	// warmed counts the beats whose records have been fetched.
-	warmed  int
-	judged  [1]region.Report
-	unsaved []unsavedBeat
+	// The memory that so many beats and reports need has been fetched.
+	warmedBeats, warmedReports int
+	judged                     [1]region.Report
+	unsaved                    []unsavedBeat
 	// writer is set while the map changes, and explaining if the results are wanted.
 	writer     *regionmap.Writer
 	explaining bool
@@ -143,7 +143,7 @@ func (m *Machine) changeMap(s rules.Step) {
 	var displaced []region.Region
 	reset, reports := false, 0
 	m.Map.Apply(s.Position, s.Now, func(w *regionmap.Writer) {
-		m.writer, m.warmed = w, 0
+		m.writer, m.warmedBeats, m.warmedReports = w, 0, 0
 		w.Upgrade(regiontree.Rules(s.Version))
 		w.Pardon(m.pardons)
 		for i := range m.commands {

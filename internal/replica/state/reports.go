@@ -10,6 +10,9 @@ import (
 	"quarry.example/quarry/server/internal/replica/state/rules"
 )
 
+// fewReports is about how many an entry of heartbeats holds beside them.
+const fewReports = 32
+
 // runBreak is reports that interrupt a run of valid heartbeats: the pieces of a split or merge, or
 // what is refused for a cause.
 type runBreak struct {
@@ -52,6 +55,11 @@ func (m *Machine) applyReports(s rules.Step, c *command) (count int, err error) 
 		m.applyBeats(c)
 		return c.beats.len(), nil
 	}
+	// Short commands are fetched for together. The tree does that for the parts of a long one.
+	if end := min(c.first+fewReports, len(m.hints)); m.warmedReports < c.end && c.end < end {
+		m.writer.WarmReports(m.batch.Reports[c.first:end], m.hints[c.first:end])
+		m.warmedReports = end
+	}
 	run := c.first
 	for _, b := range c.breaks {
 		m.saveHeartbeats(c, run, b.start)
@@ -60,7 +68,7 @@ func (m *Machine) applyReports(s rules.Step, c *command) (count int, err error) 
 			m.refuse(s, c, b)
 			continue
 		}
-		m.writer.Pieces(m.batch.Reports[b.start:b.end], m.verdicts[b.start:b.end])
+		m.writer.Pieces(m.batch.Reports[b.start:b.end], m.hints[b.start:b.end], m.verdicts[b.start:b.end])
 		m.explain(c, b.start, b.end)
 	}
 	m.saveHeartbeats(c, run, c.end)

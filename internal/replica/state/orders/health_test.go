@@ -68,7 +68,7 @@ func (s *scene) report(peers, learners, lagging []uint64) {
 	s.regions.Apply(s.at.Position, s.at.Now, func(w *regionmap.Writer) {
 		verdicts := make([]region.Verdict, 1)
 		w.Upgrade(regiontree.Rules(s.at.Version))
-		w.Pieces([]region.Report{s.r}, verdicts)
+		w.Pieces([]region.Report{s.r}, []uint32{0}, verdicts)
 		require.Equal(s, region.Saved, verdicts[0])
 	})
 }

@@ -1,0 +1,42 @@
+package regiontree
+
+import "quarry.example/quarry/region"
+
+// Warm fetches the records that some hints name.
+func (t *Tree) Warm(hints []Hint) {
+	last := t.records.Len() - 1
+	for i := range hints {
+		hints[i] = min(hints[i], last)
+	}
+	t.records.Warm(hints)
+}
+
+// WarmReports fetches what a few reports will need. A split or a new region is a chain of some thirty cache
+// misses, so each link is fetched for all of them together.
+func (t *Tree) WarmReports(reports []region.Report, hints []Hint) {
+	t.Warm(hints)
+	leaves, homes, beside := t.warming[0][:0], t.warming[1][:0], t.warming[2][:0]
+	for i, slot := range hints {
+		if r := &reports[i]; !r.Short {
+			held := t.records.At(slot)
+			if leaves = append(leaves, held.leaf); held.id != r.ID || held.version != r.Epoch.Version {
+				homes = append(homes, t.ids.homeOf(r.ID))
+			}
+			if held.id != r.ID && t.tombstones.runs.count >= t.limits.freeRuns {
+				homes = append(homes, t.ids.homeOf(r.ID-1), t.ids.homeOf(r.ID+1))
+			}
+		}
+	}
+	t.ids.buckets.Warm(homes)
+	if t.order.Warm(leaves); len(homes) > 0 && !t.Sweeping() {
+		t.order.WarmAround(leaves)
+		for i, slot := range hints {
+			if held := t.records.At(slot); !reports[i].Short && held.kind() != Unused && held.version < reports[i].Epoch.Version {
+				before, after := t.order.Neighbours(held.leaf, slot)
+				beside = append(beside, before, after)
+			}
+		}
+		t.records.Warm(beside)
+	}
+	t.warming = [...][]uint32{leaves, homes, beside}
+}
