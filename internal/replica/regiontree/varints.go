@@ -6,23 +6,30 @@ import (
 	"slices"
 )
 
-// The lengths of a snapshot's numbers cannot be predicted, so those of up to 8 bytes are coded a word at a time, without a branch.
+// The lengths of a snapshot's numbers cannot be predicted, so those of up to 8 bytes are coded a word at a time.
 const continued = 0x8080808080808080
 
 func appendNumbers(dst []byte, numbers ...uint64) []byte {
+	at := len(dst)
 	dst = slices.Grow(dst, len(numbers)*binary.MaxVarintLen64)
+	dst = dst[:cap(dst)]
 	for _, n := range numbers {
-		if n >= 1<<56 {
-			dst = binary.AppendUvarint(dst, n)
-			continue
+		switch {
+		case n < 0x80:
+			dst[at] = byte(n)
+			at++
+		case n >= 1<<56:
+			at += binary.PutUvarint(dst[at:], n)
+		default:
+			n = n&0x0fffffff | n&^0x0fffffff<<4
+			n = n&0x00003fff00003fff | n&^0x00003fff00003fff<<2
+			n = n&0x007f007f007f007f | n&^0x007f007f007f007f<<1
+			last := (bits.Len64(n|1) - 1) &^ 7
+			binary.LittleEndian.PutUint64(dst[at:at+8], n|continued&(1<<(last&63)-1))
+			at += last>>3 + 1
 		}
-		n = n&0x0fffffff | n&^0x0fffffff<<4
-		n = n&0x00003fff00003fff | n&^0x00003fff00003fff<<2
-		n = n&0x007f007f007f007f | n&^0x007f007f007f007f<<1
-		last := (bits.Len64(n|1) - 1) &^ 7
-		dst = binary.LittleEndian.AppendUint64(dst, n|continued&(1<<(last&63)-1))[:len(dst)+last>>3+1]
 	}
-	return dst
+	return dst[:at]
 }
 
 // fields reads varints from one span, and remembers whether any was missing.

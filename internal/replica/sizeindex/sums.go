@@ -118,6 +118,9 @@ func (s *sums) reload(state *regiontree.State, slots []uint32, places []regiontr
 	s.sizes.Array.Warm(slots)
 	state.Warm(slots)
 	s.reloads += len(slots)
+	// After a restore, neighbouring slots share a leaf, and so one climb.
+	var gaining keytree.Leaf
+	var gain keytree.Weight
 	for i, slot := range slots {
 		held, was, totals := s.sizes.At(slot), places[i], s.totalsOf(slot)
 		place, bytes, keys := state.Load(slot)
@@ -130,13 +133,18 @@ func (s *sums) reload(state *regiontree.State, slots []uint32, places []regiontr
 		}
 		if place.Leaf != was.Leaf || place.Kind != was.Kind {
 			s.order.Add(was.Leaf, keytree.Weight{}.Minus(was.Kind.Weight(held.Bytes, held.Keys)))
-			s.order.Add(place.Leaf, place.Kind.Weight(bytes, keys))
+			if place.Leaf != gaining {
+				s.order.Add(gaining, gain)
+				gaining, gain = place.Leaf, keytree.Weight{}
+			}
+			gain = gain.Plus(place.Kind.Weight(bytes, keys))
 			*s.sizes.kinds.At(slot) = place.Kind
 		} else if place.Kind == regiontree.Region {
 			leaves, deltas = append(leaves, place.Leaf), append(deltas, delta)
 		}
 		*held = keytree.Size{Bytes: bytes, Keys: keys}
 	}
+	s.order.Add(gaining, gain)
 	s.order.Resize(leaves, deltas)
 }
 
