@@ -262,7 +262,7 @@ func (m *Map) replace(tree *regiontree.Tree) {
 	m.changed.raise()
 }
 
-// PostponeIndex, called before Run, keeps a build of the index from starting while busy returns true. Following a
+// PostponeIndex keeps a build of the index from starting while busy returns true. Call it before Run. Following a
 // long replay would slow it down, and cost many times as much as one build at its end.
 func (m *Map) PostponeIndex(busy func() bool) { m.index.Postponed = busy }
 

@@ -43,7 +43,7 @@ func TestBeatsAreAnsweredAndSavedAsOtherReportsAre(t *testing.T) {
 			Stamp(entry, Newest, l.now+int64(round))
 			results, err := l.Apply(l.position, entry, true)
 			require.NoError(t, err)
-			return fmt.Sprint(results, l.ReportCount(), l.snapshot())
+			return fmt.Sprint(results, l.ReportCount(), string(l.snapshot()))
 		}
 		require.Equal(t, apply(long, apart), apply(short, together))
 		require.Empty(t, long.beats)
