@@ -8,7 +8,7 @@ const (
 	// maxExpected is how many entries are remembered. Any beyond that are read when they are applied.
 	maxExpected = 4096
 	// aheadEntries is how many are read ahead. With only one, applying would often wait for it, and wake on a core with cold caches.
-	aheadEntries = 3
+	aheadEntries = 6
 )
 
 // lookahead reads the next entries on other goroutines, while this one is applied. That changes no outcome.
