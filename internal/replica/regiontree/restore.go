@@ -23,9 +23,18 @@ type Restorer struct {
 	tree    *Tree
 	decoder *decoder
 	order   *keytree.Builder
+	// stretches has the slots that are kept for each store's regions, by its number, and slots those taken for a batch.
+	stretches []stretch
+	slots     []uint32
 	// unfiled has the cells that found no room in their segments.
 	unfiled [IDParts][]cell
 }
+
+// A store's regions lie together, in stretches of up to longestStretch slots. If it reports them in the order of their keys, most heartbeats
+// then find their record in the same page as the last.
+const longestStretch = 64
+
+type stretch struct{ next, end, length uint32 }
 
 // NewRestorer reads all that precedes the spans of a snapshot taken at position.
 func NewRestorer(position uint64, source Source) (*Restorer, error) {
@@ -93,6 +102,8 @@ type SpanBatch struct {
 
 type decodedSpan struct {
 	record
+	// store is its leader, or 0.
+	store                     uint64
 	voters, learners, lagging uint8
 }
 
@@ -105,6 +116,9 @@ func (r *Restorer) Decode(b *SpanBatch) (more bool, _ error) {
 		s := &b.spans[len(b.spans)-1]
 		if err := d.span(&s.record); err != nil {
 			return false, err
+		}
+		if len(d.peers) > 0 {
+			s.store = d.peers[s.leader]
 		}
 		s.keyBytes, s.voters, s.learners, s.lagging = uint16(len(d.key)), uint8(len(d.peers)), uint8(len(d.roles.Learners)), uint8(len(d.roles.Lagging))
 		b.keys, b.stores = append(b.keys, d.key...), append(append(append(b.stores, d.peers...), d.roles.Learners...), d.roles.Lagging...)
@@ -120,17 +134,43 @@ func cutFirst[T any](list *[]T, count int) (first []T) {
 // Add enters a batch.
 func (r *Restorer) Add(b *SpanBatch) {
 	t := r.tree
-	if t.addSpans(*b, r.order); t.spans() == r.decoder.spans {
-		r.order.Flush()
-		t.ids.count = t.total.Regions
-		t.ids.reserve(t.ids.count)
+	r.slots = r.slots[:0]
+	for i := range b.spans {
+		r.slots = append(r.slots, r.takeSlot(t.stores.number(b.spans[i].store)))
 	}
+	if t.addSpans(*b, r.slots, r.order); t.spans() < r.decoder.spans {
+		return
+	}
+	r.order.Flush()
+	for _, s := range r.stretches {
+		for slot := s.next; slot < s.end; slot++ {
+			t.records.Release(slot)
+		}
+	}
+	t.ids.count = t.total.Regions
+	t.ids.reserve(t.ids.count)
 }
 
-func (t *Tree) addSpans(b SpanBatch, order *keytree.Builder) {
-	for i := range b.spans {
-		s := &b.spans[i]
-		slot, r := t.records.Alloc()
+func (r *Restorer) takeSlot(store storeNumber) uint32 {
+	for uint64(len(r.stretches)) <= store {
+		r.stretches = append(r.stretches, stretch{})
+	}
+	s, records := &r.stretches[store], &r.tree.records
+	if s.next == s.end {
+		s.length = min(2*s.length+1, longestStretch)
+		s.next, s.end = records.Len(), records.Len()+s.length
+		records.Grow(s.end)
+	}
+	s.next++
+	return s.next - 1
+}
+
+func (t *Tree) addSpans(b SpanBatch, slots []uint32, order *keytree.Builder) {
+	for i, slot := range slots {
+		if i%slab.WarmGroup == 0 {
+			t.records.Warm(slots[i:min(i+slab.WarmGroup, len(slots))])
+		}
+		s, r := &b.spans[i], t.records.Edit(slot)
 		if *r = s.record; s.voters > 0 {
 			peers := cutFirst(&b.stores, int(s.voters))
 			t.seat(r, peers, peers[r.leader], &region.Roles{Learners: cutFirst(&b.stores, int(s.learners)), Lagging: cutFirst(&b.stores, int(s.lagging))})
