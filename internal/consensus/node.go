@@ -102,7 +102,7 @@ func open(config Config, app Application, folder disk.Folder) (*Node, error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.core, err = core.Open(core.Config{
-		Folder: folder, Host: (*host)(n), Machine: app, AllowedFor: app.AllowedFor, Seen: config.Seen, Logger: config.Logger, Seed: rand.Uint64(),
+		Folder: folder, Host: (*host)(n), Machine: overlapping{app}, AllowedFor: app.AllowedFor, Seen: config.Seen, Logger: config.Logger, Seed: rand.Uint64(),
 		ElectionTicks: int(config.ElectionTimeout / core.TickInterval), PipelineDepth: config.PipelineDepth,
 		Elapsed: func() time.Duration { return time.Since(n.opened) }, Packets: n.packetsTo,
 		SegmentBytes: config.SegmentBytes, CacheBytes: logCacheBytes, SnapshotBytes: config.SnapshotBytes,
@@ -315,6 +315,9 @@ func (n *Node) ClusterID() uint64 { return n.view.Load().ClusterID }
 
 // Phase says how far the replica has come since it started. It takes no lock.
 func (n *Node) Phase() Phase { return n.view.Load().Phase }
+
+// Replaying reports whether a replica that does not serve yet has a backlog to apply. It takes no lock.
+func (n *Node) Replaying() bool { return n.view.Load().Replaying }
 
 // Leader names the leader, or gives ID 0 if none is known. It takes no lock.
 func (n *Node) Leader() (id uint64, addr string, isSelf bool) {
