@@ -30,10 +30,12 @@ type batchWriter struct {
 	record *simpb.SimHostRecord
 	// open takes the updates. commits are the writes committed in it, and callbacks run once it is saved.
 	open      *disk.Batch
-	commits   []region.Change
+	commits   []*write
 	callbacks []func()
 	// spare is the commits of the last batch to have been closed, whose memory the next one reuses.
-	spare []region.Change
+	spare []*write
+	// scratch belongs to the loop.
+	scratch []byte
 	// saved is the number of the last batch on disk.
 	saved uint64
 	wake  wake.Signal
@@ -66,8 +68,8 @@ func (b *batchWriter) afterSave(do func()) {
 }
 
 // afterCommit is afterSave for a write whose version is in the open batch. The observer is told of it.
-func (b *batchWriter) afterCommit(change region.Change, do func()) {
-	b.commits = append(b.commits, change)
+func (b *batchWriter) afterCommit(w *write, do func()) {
+	b.commits = append(b.commits, w)
 	b.afterSave(do)
 }
 
@@ -113,7 +115,8 @@ func (b *batchWriter) saveOpenBatch() error {
 	b.run.mu.Unlock()
 
 	if len(commits) > 0 {
-		b.observer.Saving(record.GetBatch(), commits)
+		b.observer.Saving(record.GetBatch(), len(commits), func(i int) region.Change { return commits[i].change(&b.scratch) })
+		clear(commits)
 	}
 	if err := batch.Commit(record); err != nil {
 		return err

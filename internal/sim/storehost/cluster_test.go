@@ -270,9 +270,9 @@ func (w *observer) reports() ([]region.Report, [region.Superseded + 1]int) {
 	return slices.Clip(w.sent), w.verdicts
 }
 
-func (w *observer) Saving(batch uint64, changes []region.Change) {
-	for i := range changes {
-		w.saving[batch] = append(w.saving[batch], show(&changes[i]))
+func (w *observer) Saving(batch uint64, count int, change func(int) region.Change) {
+	for i := range count {
+		w.saving[batch] = append(w.saving[batch], show(new(change(i))))
 	}
 }
 

@@ -19,8 +19,6 @@ const (
 	backoffStep = 2 * time.Millisecond
 	// maxWaiting is how many tasks may wait for one handover, or for region IDs.
 	maxWaiting = 1 << 16
-	// keyRoom is how much longer than its region's start a new key may be without growing.
-	keyRoom = 24
 )
 
 // Work counts one load entry's splits, merges, moves or transactions since the host was opened.
@@ -69,7 +67,6 @@ type executor struct {
 	mover       *mover
 	stamper     *timestamper
 	coordinator *coordinator
-	values      *valuePool
 	txnIDs      *idSequence
 
 	counts    workCounts
@@ -149,8 +146,8 @@ func (e *executor) waitingTasks() []*task {
 	return waiting
 }
 
-// randomKeyIn returns a key that lies both in a region and in a task's span.
-func (e *executor) randomKeyIn(t *task, row *table.Row) []byte {
+// randomKeyIn returns a key that lies both in a region and in a task's span. It is in room, if it fits.
+func (e *executor) randomKeyIn(room []byte, t *task, row *table.Row) []byte {
 	keys := e.regions.table.Range(row)
 	if bytes.Compare(keys.Start, t.span.Start) < 0 {
 		keys.Start = t.span.Start
@@ -162,7 +159,7 @@ func (e *executor) randomKeyIn(t *task, row *table.Row) []byte {
 	if !e.regions.fillsItsSlot(row) {
 		first, last = e.keys.Touched(keys)
 	}
-	key, ok := e.keys.AppendBetweenSlots(make([]byte, 0, len(keys.Start)+keyRoom), e.rng, keys, first, last)
+	key, ok := e.keys.AppendBetweenSlots(room[:0], e.rng, keys, first, last)
 	if !ok {
 		return append([]byte{}, keys.Start...)
 	}

@@ -80,7 +80,7 @@ func (e *executor) waitForHandover(t *task, mv *move) {
 	case t.Kind == workload.Move && b.changes >= maxQueuedMoves:
 	case len(b.waiting) < maxWaiting:
 		if t.key == nil {
-			t.key = e.randomKeyIn(t, mv.row)
+			t.key = e.randomKeyIn(nil, t, mv.row)
 		}
 		if t.Kind != workload.Write {
 			b.changes++

@@ -1,7 +1,6 @@
 package storehost
 
 import (
-	"encoding/binary"
 	"math/rand/v2"
 	"slices"
 
@@ -12,11 +11,11 @@ import (
 )
 
 func (e *executor) transact(t *task, row *table.Row) {
-	key := t.key
-	if key == nil {
-		key = e.randomKeyIn(t, row)
+	first := randomWrite(e.rng, t, t.key)
+	if t.key == nil {
+		first.Key = e.randomKeyIn(first.keyRoom[:], t, row)
 	}
-	first := &write{Change: randomChange(e.rng, t, key, e.values), lent: true, hold: t.HoldMillis.Millis(e.rng), credit: uint32(t.index + 1)}
+	first.hold, first.credit = t.HoldMillis.Millis(e.rng), uint32(t.index+1)
 	count := min(t.Batch.Int(e.rng), maxGroupKeys)
 	if count <= 1 {
 		// A host with too many open writes leaves the task undone, which voids the run.
@@ -78,7 +77,8 @@ func (p *txnPlan) fill(rng *rand.Rand) *transaction {
 		if seen[string(key)] {
 			continue
 		}
-		w := &write{Change: randomChange(rng, p.task, key, nil), hold: p.first.hold, txn: p.first.txn}
+		w := randomWrite(rng, p.task, key)
+		w.hold, w.txn = p.first.hold, p.first.txn
 		if txn.bytes+w.bytes() > maxGroupBytes {
 			break
 		}
@@ -88,16 +88,9 @@ func (p *txnPlan) fill(rng *rand.Rand) *transaction {
 	return txn
 }
 
-// randomChange makes a value of one random word, repeated, which takes little of the host's disk.
-func randomChange(rng *rand.Rand, t *task, key []byte, values *valuePool) region.Change {
+func randomWrite(rng *rand.Rand, t *task, key []byte) *write {
 	if chance(rng, t.DeleteFraction) {
-		return region.Change{Key: key, Deleted: true}
+		return &write{Change: region.Change{Key: key, Deleted: true}}
 	}
-	var word [8]byte
-	binary.BigEndian.PutUint64(word[:], rng.Uint64())
-	value := values.take(min(t.ValueBytes.Int(rng), region.MaxValueBytes))
-	for done := copy(value, word[:]); done < len(value); {
-		done += copy(value[done:], value[:done])
-	}
-	return region.Change{Key: key, Value: value}
+	return &write{Change: region.Change{Key: key}, filler: filler{rng.Uint64(), min(t.ValueBytes.Int(rng), region.MaxValueBytes)}}
 }

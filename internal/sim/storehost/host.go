@@ -160,7 +160,7 @@ func (h *Host) assemble(ctx context.Context, cfg *Config, record *simpb.SimHostR
 	}
 	h.executor = &executor{
 		run: run, clock: h.clock, rng: rng, client: cfg.Client, peers: h.peers, keys: keys, stores: h.stores, regions: h.regions,
-		topology: topology, mover: mover, stamper: h.stamper, coordinator: coordinator, txnIDs: &h.writes.ids, values: &h.writes.values,
+		topology: topology, mover: mover, stamper: h.stamper, coordinator: coordinator, txnIDs: &h.writes.ids,
 		counts: counts, backlogs: map[*move]*backlog{},
 	}
 	h.generator = &generator{

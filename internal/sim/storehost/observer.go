@@ -27,7 +27,8 @@ type ReportObserver interface {
 // It must be quick and safe for concurrent use, and must not call the host.
 type WriteObserver interface {
 	// Saving is called before a batch of commits goes to disk, and Saved once it is there.
-	Saving(batch uint64, changes []region.Change)
+	// Each of its changes is valid until the next is asked for.
+	Saving(batch uint64, count int, change func(int) region.Change)
 	Saved(batch uint64, at time.Time)
 	// Recovered is called first. Batches up to this one are on disk, and later ones never will be.
 	Recovered(batch uint64)
@@ -43,7 +44,7 @@ func (noObserver) Sending([]region.Report, time.Time, bool) uint64 { return 0 }
 func (noObserver) Answered(uint64, []client.Answer)                {}
 func (noObserver) Skipped(int, time.Time)                          {}
 func (noObserver) Abandoned(uint64)                                {}
-func (noObserver) Saving(uint64, []region.Change)                  {}
+func (noObserver) Saving(uint64, int, func(int) region.Change)     {}
 func (noObserver) Saved(uint64, time.Time)                         {}
 func (noObserver) Recovered(uint64)                                {}
 func (noObserver) Leaderless(region.Range, time.Time)              {}

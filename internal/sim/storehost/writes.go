@@ -23,16 +23,15 @@ var errNoWrites = refusal.Invalid.Because("these simulated stores run a workload
 // write is one key of one transaction. It is open from begin until it is aborted or published to
 // the feed. In between it gets a commit timestamp, waits out its hold, and is saved.
 type write struct {
-	// Timestamp is 0 until the write is stamped.
+	// Timestamp is 0 until the write is stamped. A workload's write has a filler in place of its Value.
 	region.Change
-	txn uint64
+	filler filler
+	txn    uint64
 	// hold is how long it stays open once it is stamped, and holdEnd is when that is over.
 	hold    time.Duration
 	holdEnd time.Time
 	// credit is one more than the index of the load entry that the commit counts for, or 0.
 	credit uint32
-	// lent says that its value is from the pool.
-	lent bool
 	// result, if not nil, takes the outcome. Such a write stays on its host.
 	result chan<- error
 
@@ -46,9 +45,11 @@ type write struct {
 	slot int
 	// after is an exclusive lower bound on its commit timestamp.
 	after region.Timestamp
+	// keyRoom is the memory of a short key that was made for it.
+	keyRoom [56]byte
 }
 
-func (w *write) bytes() int { return len(w.Key) + len(w.Value) + versionOverhead }
+func (w *write) bytes() int { return len(w.Key) + len(w.Value) + w.filler.length + versionOverhead }
 
 // idSequence gives IDs that no other host or incarnation gives: each host steps by the number of hosts.
 type idSequence struct{ last, stride uint64 }
@@ -74,7 +75,7 @@ type writeSet struct {
 	newestSeen region.Timestamp
 	// holdEnds has a key's queue at the time when one of its writes may commit.
 	holdEnds timerQueue[*keyQueue]
-	values   valuePool
+	scratch  []byte
 	// ids names transactions and tickets.
 	ids idSequence
 }
@@ -154,14 +155,15 @@ func (set *writeSet) commitReady(q *keyQueue, now time.Time) {
 		if w.Timestamp == 0 || w.holdEnd.After(now) {
 			return
 		}
-		set.history.add(&w.Change, w.slot)
-		set.batches.afterCommit(w.Change, func() { set.publish(w) })
+		change := w.change(&set.scratch)
+		set.history.add(&change, w.slot)
+		set.batches.afterCommit(w, func() { set.publish(w) })
 	}
 }
 
 // publish tells the feed, and whoever waits, of a write that is on disk.
 func (set *writeSet) publish(w *write) {
-	set.run.must(w.queue.store.feed.Commit(w.txn, w.Change))
+	set.run.must(w.queue.store.feed.Commit(w.txn, w.change(&set.scratch)))
 	w.queue.saving--
 	set.dequeue(w)
 	if entry := set.counts.credited(w); entry != nil {
@@ -169,9 +171,6 @@ func (set *writeSet) publish(w *write) {
 	}
 	if w.result != nil {
 		w.result <- nil
-	}
-	if w.lent {
-		set.values.give(w.Value)
 	}
 }
 

@@ -98,7 +98,7 @@ func versionFromProto(v *simpb.SimVersion) region.Change {
 }
 
 func writeToProto(w *write) *simpb.SimOpenWrite {
-	return &simpb.SimOpenWrite{Version: versionToProto(&w.Change), HoldNanos: int64(w.hold), Credit: w.credit, Txn: w.txn}
+	return &simpb.SimOpenWrite{Version: versionToProto(new(w.change(new([]byte)))), HoldNanos: int64(w.hold), Credit: w.credit, Txn: w.txn}
 }
 
 func writeFromProto(m *simpb.SimOpenWrite) *write {

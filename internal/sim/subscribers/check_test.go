@@ -65,7 +65,7 @@ func newBench(t *testing.T, cohort workload.Cohort) *bench {
 
 func (b *bench) commit(word string, millis int) {
 	b.batches++
-	b.journal.Saving(b.batches, []region.Change{change(word)})
+	b.journal.Saving(b.batches, 1, func(int) region.Change { return change(word) })
 	b.journal.Saved(b.batches, at(millis))
 }
 

@@ -77,16 +77,17 @@ func Open(dir string) (*Journal, error) {
 }
 
 // Saving records the changes of a batch that is about to be synced.
-func (j *Journal) Saving(batch uint64, changes []region.Change) {
+func (j *Journal) Saving(batch uint64, count int, change func(int) region.Change) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	for len(changes) > 0 {
+	for next := 0; next < count; {
 		j.record(opSaving, func(buf []byte) []byte {
 			limit := len(buf) + frameBytes
 			buf = wire.AppendUints(buf, batch, uint64(time.Now().UnixMicro()))
-			for ; len(changes) > 0 && len(buf) < limit; changes = changes[1:] {
-				_, whole := Fingerprint(&changes[0])
-				buf = wire.AppendUints(wire.AppendBytes(buf, changes[0].Key), uint64(changes[0].Timestamp), whole)
+			for ; next < count && len(buf) < limit; next++ {
+				c := change(next)
+				_, whole := Fingerprint(&c)
+				buf = wire.AppendUints(wire.AppendBytes(buf, c.Key), uint64(c.Timestamp), whole)
 			}
 			return buf
 		})

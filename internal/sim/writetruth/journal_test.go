@@ -22,17 +22,19 @@ type collected struct {
 func (c *collected) Write(w Write)   { c.keys = append(c.keys, string(w.Key)) }
 func (c *collected) Outage(o Outage) { c.outages = append(c.outages, o.ToMicros) }
 
-func put(key string) []region.Change { return []region.Change{{Key: []byte(key), Timestamp: 1}} }
+func put(key string) func(int) region.Change {
+	return func(int) region.Change { return region.Change{Key: []byte(key), Timestamp: 1} }
+}
 
 func TestAKillLeavesExactlyWhatCommitted(t *testing.T) {
 	dir := t.TempDir()
 	j, err := Open(dir)
 	require.NoError(t, err)
-	j.Saving(1, put("saved"))
+	j.Saving(1, 1, put("saved"))
 	j.Saved(1, time.Now())
-	j.Saving(2, put("synced, not yet noted"))
-	j.Saving(3, put("never synced"))
-	j.Saving(4, put("torn"))
+	j.Saving(2, 1, put("synced, not yet noted"))
+	j.Saving(3, 1, put("never synced"))
+	j.Saving(4, 1, put("torn"))
 	require.NoError(t, j.file.Close())
 	require.NoError(t, os.Truncate(filepath.Join(dir, fileName), j.size-3))
 
@@ -40,7 +42,7 @@ func TestAKillLeavesExactlyWhatCommitted(t *testing.T) {
 	require.NoError(t, err)
 	defer j.Close()
 	j.Recovered(2)
-	j.Saving(3, put("after the restart"))
+	j.Saving(3, 1, put("after the restart"))
 	j.Saved(3, time.Now())
 	j.Leaderless(region.Range{End: []byte("m")}, time.UnixMicro(5))
 	j.Leaderless(region.Range{Start: []byte("m")}, time.UnixMicro(5))

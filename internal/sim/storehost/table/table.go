@@ -22,6 +22,8 @@ const MaxPeers = 4
 
 const (
 	pageRows = 4096
+	// drawnAhead rows are fetched from memory together, in little more time than one.
+	drawnAhead = 16
 	// probe stands for the key being searched for, which belongs to no row.
 	probe = ^Handle(0)
 )
@@ -88,6 +90,9 @@ type Table struct {
 	changes uint64
 	// touched keeps the compiler from leaving out the reads of Touch.
 	touched byte
+	// drawn are the rows that Random will try next, while there are so many handles.
+	drawn      []*Row
+	drawnAmong Handle
 }
 
 // New returns an empty table. slotOf gives each key a number, which is never lower for a later key.
@@ -232,7 +237,15 @@ func (t *Table) Nth(n int) *Row {
 // Random returns any region, each as likely as the others. There must be one.
 func (t *Table) Random(rng *rand.Rand) *Row {
 	// A handle costs no search, and is nearly always in use.
-	if r := t.Row(Handle(rng.Uint32N(uint32(t.handles)))); r.ID != 0 {
+	if len(t.drawn) == 0 || t.drawnAmong != t.handles {
+		t.drawn, t.drawnAmong = t.drawn[:0], t.handles
+		for range drawnAhead {
+			t.drawn = append(t.drawn, t.Row(Handle(rng.Uint32N(uint32(t.handles)))))
+		}
+		t.Touch(t.drawn)
+	}
+	r := t.drawn[len(t.drawn)-1]
+	if t.drawn = t.drawn[:len(t.drawn)-1]; r.ID != 0 {
 		return r
 	}
 	return t.Nth(rng.IntN(t.Len()))
