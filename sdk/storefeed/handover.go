@@ -17,7 +17,7 @@ import (
 type Handover struct {
 	Range region.Range
 	// Epoch and Term are the region's under its new owner, which sets them: Release does not. By them feed servers
-	// tell that owner from a deposed one. Without them, a takeover's feeds wait for its report to reach the map.
+	// tell that owner from a deposed one.
 	Epoch region.Epoch
 	Term  uint64
 	// Promised is the highest timestamp that any earlier owner promised. The new owner refuses to

@@ -34,6 +34,10 @@ var (
 // maxYoung is how many open writes feed servers may know nothing of. It bounds the work of a tick.
 const maxYoung = 1024
 
+// busyYoung is how many young writes a tick may pass, before it would rather stop short of them. Announcing a
+// write costs feed servers more than its change does. See journal/ingest.md.
+const busyYoung = 16
+
 // Store is the feed state of one store.
 type Store struct {
 	id                     uint64
@@ -48,9 +52,9 @@ type Store struct {
 	held  holdtree.Tree
 	// saving has the transaction of each held write that has been stamped.
 	saving map[changeName]uint64
-	// tick is the latest timestamp promised here, and floor the highest promised here or by an
-	// earlier owner of any range.
-	tick, floor region.Timestamp
+	// tick is the latest timestamp promised here, and confirmed the latest given to Tick. floor is the highest
+	// confirmed here or by an earlier owner of any range.
+	tick, confirmed, floor region.Timestamp
 	// stamped is just below the latest commit timestamp seen. A write that begins later is given a
 	// later one, so on a busy store a tick that passes it holds its key here, not a whole tick back.
 	stamped region.Timestamp
@@ -148,18 +152,32 @@ func (s *Store) Abort(txn uint64, key []byte) {
 
 // Tick promises that no key of the store will be committed at or before now, except by the writes
 // that are open. now must have been taken before the store's ownership was confirmed. The cost is
-// bounded, however many regions and open writes there are.
+// bounded, however many regions and open writes there are. While many have begun since the last call, feed servers
+// are promised only as far as the oldest of those, and so at least what that call was given.
 func (s *Store) Tick(now region.Timestamp) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if now <= s.tick {
+	if now <= s.confirmed {
 		return
 	}
-	s.tick, s.floor = now, max(s.floor, now)
-	for _, passed := range s.takeYoung(func(_ []byte, after region.Timestamp) bool { return after < now }) {
+	s.tick, s.confirmed, s.floor = s.promisable(now), now, max(s.floor, now)
+	for _, passed := range s.takeYoung(func(_ []byte, after region.Timestamp) bool { return after < s.tick }) {
 		s.hold(passed)
 	}
-	s.stream.publish(&storewire.Event{Kind: storewire.Tick, Change: region.Change{Timestamp: now}})
+	s.stream.publish(&storewire.Event{Kind: storewire.Tick, Change: region.Change{Timestamp: s.tick}})
+}
+
+func (s *Store) promisable(now region.Timestamp) region.Timestamp {
+	passed, oldest := 0, now
+	for i := range s.young.writes {
+		if after := s.young.writes[i].after; s.confirmed <= after && after < now {
+			passed, oldest = passed+1, min(oldest, after)
+		}
+	}
+	if passed > busyYoung {
+		return oldest
+	}
+	return now
 }
 
 // Resolved returns a timestamp at or before which nothing more will be committed to keys, such as
@@ -219,7 +237,7 @@ func (s *Store) mayCommit(txn uint64, key []byte, commit region.Timestamp) (afte
 // isSaving reports whether a change is that of an open write, which Storage may show already.
 func (s *Store) isSaving(change *region.Change) bool {
 	for i := range s.young.writes {
-		if w := &s.young.writes[i]; w.after+1 == change.Timestamp && w.stamped && bytes.Equal(w.key, change.Key) {
+		if w := &s.young.writes[i]; w.after+1 == change.Timestamp && w.stamped && bytes.Equal(w.key(), change.Key) {
 			return true
 		}
 	}
@@ -241,8 +259,8 @@ func (s *Store) unstamp(txn uint64, key string, after region.Timestamp) bool {
 // same stream.
 func (s *Store) takeYoung(wanted func(key []byte, after region.Timestamp) bool) (taken []holdtree.Hold) {
 	for i := len(s.young.writes) - 1; i >= 0; i-- {
-		if w := &s.young.writes[i]; wanted(w.key, w.after) {
-			hold := holdtree.Hold{Key: string(w.key), Txn: w.txn, After: w.after}
+		if w := &s.young.writes[i]; wanted(w.key(), w.after) {
+			hold := holdtree.Hold{Key: string(w.key()), Txn: w.txn, After: w.after}
 			if taken = append(taken, hold); w.stamped {
 				s.saving[changeName{hold.Key, w.after + 1}] = w.txn
 			}

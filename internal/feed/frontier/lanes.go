@@ -134,6 +134,8 @@ type rangeSet struct {
 
 func (r *rangeSet) isEmpty() bool { return r.ranges == 0 }
 
+func (r *rangeSet) has(key []byte) bool { return !r.isEmpty() && r.needs.At(key) != none }
+
 // add raises the keys' need. The set must not be copied afterwards.
 func (r *rangeSet) add(keys region.Range, least need) {
 	if r.needs == nil {

@@ -202,6 +202,11 @@ func (c *Scan) rangeAt(key []byte) int {
 	return sort.Search(len(c.Ranges), func(i int) bool { return c.Ranges[i].Keys.EndsAfter(key) })
 }
 
+func (c *Scan) has(key []byte) bool {
+	i := c.rangeAt(key)
+	return i < len(c.Ranges) && c.Ranges[i].Keys.Contains(key)
+}
+
 // keep saves a live event for when the answers under way have been replayed. It does not look whether any
 // has its key, until memory is short. If it still is then, they will each need another scan.
 func (s *Stream) keep(event []byte) {
@@ -214,10 +219,7 @@ func (s *Stream) keep(event []byte) {
 		return
 	}
 	s.retain(func(position uint64, key []byte) bool {
-		return slices.ContainsFunc(s.scans, func(c *Scan) bool {
-			i := c.rangeAt(key)
-			return position > c.lostThrough && i < len(c.Ranges) && c.Ranges[i].Keys.Contains(key)
-		})
+		return slices.ContainsFunc(s.scans, func(c *Scan) bool { return position > c.lostThrough && c.has(key) })
 	})
 	if len(s.kept) > before/2 {
 		for _, scan := range s.scans {

@@ -157,9 +157,12 @@ func (s *Stream) apply(event *storewire.Event, encoded []byte) {
 		s.commit(event, encoded)
 	case storewire.Hold, storewire.Unhold:
 		s.flush()
-		s.keep(encoded)
+		settled := s.isSettled(event.Key)
+		if !settled {
+			s.keep(encoded)
+		}
 		z := s.frontier.lockZone(event.Key)
-		if z.sources[0] != stopped && s.settled() || z.pieces.At(event.Key).source == s.source.slot {
+		if z.sources[0] != stopped && settled || z.pieces.At(event.Key).source == s.source.slot {
 			// A store may say less of a write than its ticks have promised already, and the key must not fall back.
 			if tick := s.source.tick.get(); event.Kind == storewire.Hold && event.Timestamp < tick {
 				event.Timestamp = max(event.Timestamp, min(tick, z.holds.Lowest(keymap.Point(event.Key))))
@@ -190,7 +193,7 @@ func (s *Stream) apply(event *storewire.Event, encoded []byte) {
 // yet is not, and will be replayed when the key is.
 func (s *Stream) commit(event *storewire.Event, encoded []byte) {
 	// Nearly always the answer is known without finding the key's piece, which would be most of the cost.
-	if event.Timestamp > s.source.highestFloor.get() && s.settled() && !s.frontier.isStopping(event.Key) {
+	if event.Timestamp > s.source.highestFloor.get() && s.isSettled(event.Key) && !s.frontier.isStopping(event.Key) {
 		if s.frontier.captured.At(event.Key).captured {
 			s.deliver(event.Encoded)
 		}
@@ -214,6 +217,19 @@ func (s *Stream) settled() bool {
 		pending += s.lanes[i].wanted.ranges
 	}
 	return pending == 0
+}
+
+// isSettled is settled for one key. A server that is behind has some scan of nearly every store under way.
+func (s *Stream) isSettled(key []byte) bool {
+	if len(s.offers) > 0 || s.source.deferrals.Load() > 0 || s.shelved.has(key) {
+		return false
+	}
+	for i := range s.lanes {
+		if s.lanes[i].wanted.has(key) {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(s.scans, func(scan *Scan) bool { return scan.has(key) })
 }
 
 func (s *Stream) deliver(encoded []byte) {
