@@ -14,6 +14,8 @@ const (
 	eagerClientsPerWorker = 25
 	connectionsPerWorker  = 1000
 	subscribersPerWorker  = 5000
+	// deliveredPerWorker is in bytes of values a second.
+	deliveredPerWorker = 300e6
 	// abusersPerWorker counts entries, since it is the leader that bounds the work of each.
 	abusersPerWorker = 8
 	// keysPerCall is how many more keys in a batch count as one more call. They cost less than that,
@@ -56,7 +58,8 @@ func demandsOf(w *workload.Workload) (demands []demand) {
 		if cohort.IsBystander() {
 			d = &bystanders
 		}
-		d.size += max(float64(cohort.Connections())/connectionsPerWorker, float64(cohort.Count)/subscribersPerWorker)
+		count := float64(cohort.Count)
+		d.size += max(float64(cohort.Connections())/connectionsPerWorker, count/subscribersPerWorker, count*writtenIn(w, &cohort.Where)/deliveredPerWorker)
 		d.clients += cohort.Connections()
 	}
 	abusers := demand{processors: plainProcessors, share: func(s *worker.Shares) *workload.Share { return &s.Abusers }}
@@ -70,6 +73,21 @@ func demandsOf(w *workload.Workload) (demands []demand) {
 		}
 	}
 	return demands
+}
+
+// writtenIn returns about how many bytes a second are written to one of a cohort's ranges.
+func writtenIn(w *workload.Workload, where *workload.Where) (perSecond float64) {
+	for i := range w.Load {
+		l := &w.Load[i]
+		overlap := max(min(l.Span[1], where.Span[1])-max(l.Span[0], where.Span[0]), 0)
+		if where.Width != nil {
+			overlap = min(overlap, float64(where.Width.IntAt(0.5))/float64(w.Cluster.Regions))
+		}
+		if l.Kind == workload.Write && overlap > 0 {
+			perSecond += l.PerSecond * float64(l.Batch.IntAt(0.5)*l.ValueBytes.IntAt(0.5)) * overlap / (l.Span[1] - l.Span[0])
+		}
+	}
+	return perSecond
 }
 
 func pacedCallsAt(w *workload.Workload, at workload.Seconds) (perSecond float64) {

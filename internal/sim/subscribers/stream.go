@@ -143,11 +143,15 @@ func (r *recent) add(key uint64, ts region.Timestamp, fingerprint uint64) {
 	*head = link{number: r.last, ceiling: max(head.ceiling, ts)}
 }
 
-const smallestRing = 64
+// Past cachedRing, each step along a chain misses the processor's cache, so the chains are kept shorter.
+const smallestRing, cachedRing = 64, 1 << 13
 
 func (r *recent) resize(size int) {
-	old := *r
-	*r = recent{ring: make([]arrival, size), heads: make([]link, size/8)}
+	old, buckets := *r, size/8
+	if size > cachedRing {
+		buckets = size
+	}
+	*r = recent{ring: make([]arrival, size), heads: make([]link, buckets)}
 	for n := old.tail + 1; n <= old.last; n++ {
 		a := old.at(n)
 		r.add(a.key, a.timestamp, a.fingerprint)
