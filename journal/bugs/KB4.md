@@ -30,3 +30,6 @@ The known case has 600 MB of keys and `--memory 512MiB`, so they cannot fit. The
 it goes by the map's count and that case reports no region. `TestRegionsWaitForMemoryAndSayHowMuch` replaces the case.
 
 **Left.** Scans under way can pass the limit by their answers. Open writes, and offers that wait for a scan, are not counted.
+
+**Keys that move.** Past the limit no scan was made at all, so attached keys stood still at their next move. That saved nothing: a Leave has already cut the piece, and an offer that waits keeps a claim, which is larger.
+The limit now holds back only keys that have had no store. What a store lists of those is dropped, and asked for again once there is room. `TestKeysThatAServerHasGoOnHoweverShortOfMemoryItIs`.

@@ -93,8 +93,11 @@ func (s *Stream) ApplyAnswer(lane Lane) bool {
 }
 
 func (a *attaching) applyPart(part *storewire.Part, keys region.Range) {
-	switch {
-	case a.scan.Ranges[part.Asked].Purpose == storewire.List:
+	switch asked := &a.scan.Ranges[part.Asked]; {
+	case asked.Purpose == storewire.List && a.frontier.lacksRoomFor(keys):
+		a.shelved.add(asked.Keys, fresh)
+		return
+	case asked.Purpose == storewire.List:
 		a.offer(keys)
 	case part.Outcome == storewire.Released:
 		a.want(a.scan.lane, keys, owned)

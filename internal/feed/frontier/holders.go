@@ -81,7 +81,7 @@ func (f *Frontier) Holders(keys region.Range, limit int) (holders []Holder) {
 			if s := f.sources.at(p.source); isNew(p.source) {
 				seen[s] = true
 				cause := s.cause()
-				if cause == Unclaimed && f.Full() || cause != Ticking && f.overLimit() {
+				if cause == Unclaimed && f.Full() {
 					cause = NoMemory
 				}
 				add(Holder{Cause: cause, Resolved: cmp.Or(s.tick.get(), p.floor), Keys: part.Clone(), Store: s.store})

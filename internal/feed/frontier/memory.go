@@ -6,6 +6,7 @@ import "quarry.example/quarry/region"
 const spareShare = 32
 
 // Limit bounds the memory for regions. Past it no more are attached, but for those of the scans under way.
+// Keys that have been attached still follow their moves, since remembering an offer takes more memory than following it.
 func (f *Frontier) Limit(bytes int64) { f.pieceLimit.Store(bytes) }
 
 // RegionBytes returns the least limit with which more keys would be started.
@@ -17,7 +18,20 @@ func (f *Frontier) RegionBytes() int64 {
 // Full reports whether the limit is too low for that.
 func (f *Frontier) Full() bool { return f.RegionBytes() > f.pieceLimit.Load() }
 
-func (f *Frontier) overLimit() bool { return f.pieceBytes.Load() > f.pieceLimit.Load() }
+// lacksRoomFor reports whether none of keys has been attached, and none can be.
+func (f *Frontier) lacksRoomFor(keys region.Range) bool {
+	if !f.Full() {
+		return false
+	}
+	for z, keys := range f.zonesIn(keys) {
+		for _, p := range z.pieces.Pieces(keys) {
+			if p.source > unclaimed {
+				return false
+			}
+		}
+	}
+	return true
+}
 
 // unshelve wants again the keys that had to wait.
 func (s *Stream) unshelve() {

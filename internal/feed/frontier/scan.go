@@ -87,7 +87,7 @@ func (s *Stream) NextScan(in Lane) *Scan {
 	if in == Urgent && s.source != nil {
 		s.triage()
 	}
-	if lane.wanted.isEmpty() || s.source.cause() != Ticking || lane.scans == laneScans || f.overLimit() {
+	if lane.wanted.isEmpty() || s.source.cause() != Ticking || lane.scans == laneScans {
 		return nil
 	}
 	scan := &Scan{store: s.store, lane: in, version: f.Version(), lostThrough: s.cursor.Position}
@@ -172,6 +172,9 @@ func (s *Stream) fillOwned(scan *Scan, keys region.Range, n need) (rest []byte) 
 			case !s.lacks(at.piece):
 				joinable = false
 				continue
+			case at.source == unclaimed && s.frontier.Full():
+				s.shelved.add(at.keys, fresh)
+				joinable = false
 			case joins:
 				scan.keyBytes += len(at.keys.End) - len(scan.Ranges[last].Keys.End)
 				scan.Ranges[last].Keys.End, scan.Ranges[last].After = at.keys.End, min(scan.Ranges[last].After, at.stood)

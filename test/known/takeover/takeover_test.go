@@ -13,21 +13,13 @@ import (
 )
 
 // A feed follows keys to the store that has taken them over, however late its report is.
-func TestTH1_ATakeoverWaitsForNoReport(t *testing.T) { require.True(t, overtakes(t, false, plenty)) }
+func TestTH1_ATakeoverWaitsForNoReport(t *testing.T) { require.True(t, overtakes(t, false)) }
 
 // The report has arrived.
-func TestTH1_Control(t *testing.T) { require.True(t, overtakes(t, true, plenty)) }
-
-// Keys that a server has go on when they move, however short of memory it is.
-func TestKB4_KeysThatMoveWaitForNoMemory(t *testing.T) { require.True(t, overtakes(t, true, 0)) }
-
-// It has enough.
-func TestKB4_Control(t *testing.T) { require.True(t, overtakes(t, true, plenty)) }
-
-const plenty = 1 << 20
+func TestTH1_Control(t *testing.T) { require.True(t, overtakes(t, true)) }
 
 // overtakes reports whether a store is followed in place of a leader from which nothing more arrives.
-func overtakes(t *testing.T, reported bool, memory int64) bool {
+func overtakes(t *testing.T, reported bool) bool {
 	f, now := frontier.New(frontier.Output{}), region.Timestamp(1)
 	f.Start(region.Range{}, now)
 	mapped := region.Span{Region: region.Region{ID: 1, Leader: 1, Epoch: region.Epoch{Version: 1}, Term: 1}}
@@ -62,7 +54,6 @@ func overtakes(t *testing.T, reported bool, memory int64) bool {
 		return f.Advance() == now
 	}
 	require.True(t, offer(1, storewire.RankOf(mapped.Epoch, mapped.Term)))
-	f.Limit(memory)
 	if reported {
 		mapped.Leader, mapped.Term = 2, 2
 	}
