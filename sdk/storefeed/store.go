@@ -55,6 +55,8 @@ type Store struct {
 	// tick is the latest timestamp promised here, and confirmed the latest given to Tick. floor is the highest
 	// confirmed here or by an earlier owner of any range.
 	tick, confirmed, floor region.Timestamp
+	// commits counts those since the last Tick.
+	commits int
 	// stamped is just below the latest commit timestamp seen. A write that begins later is given a
 	// later one, so on a busy store a tick that passes it holds its key here, not a whole tick back.
 	stamped region.Timestamp
@@ -132,6 +134,7 @@ func (s *Store) Commit(txn uint64, change region.Change) error {
 	}
 	s.stream.publish(&storewire.Event{Kind: storewire.Commit, Change: change})
 	s.forget(txn, change.Key, after, young)
+	s.commits++
 	return nil
 }
 
@@ -152,15 +155,16 @@ func (s *Store) Abort(txn uint64, key []byte) {
 
 // Tick promises that no key of the store will be committed at or before now, except by the writes
 // that are open. now must have been taken before the store's ownership was confirmed. The cost is
-// bounded, however many regions and open writes there are. While many have begun since the last call, feed servers
-// are promised only as far as the oldest of those, and so at least what that call was given.
+// bounded, however many regions and open writes there are. A busy store promises feed servers only
+// as far as the oldest write begun since the last call, and so at least what that call was given.
 func (s *Store) Tick(now region.Timestamp) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if now <= s.confirmed {
 		return
 	}
-	s.tick, s.confirmed, s.floor = s.promisable(now), now, max(s.floor, now)
+	s.tick = s.promisable(now)
+	s.confirmed, s.floor, s.commits = now, max(s.floor, now), 0
 	for _, passed := range s.takeYoung(func(_ []byte, after region.Timestamp) bool { return after < s.tick }) {
 		s.hold(passed)
 	}
@@ -174,7 +178,8 @@ func (s *Store) promisable(now region.Timestamp) region.Timestamp {
 			passed, oldest = passed+1, min(oldest, after)
 		}
 	}
-	if passed > busyYoung {
+	// A large transaction is not waited for, since the store does not finish so many writes in a tick or two.
+	if busyYoung < passed && passed <= 2*s.commits {
 		return oldest
 	}
 	return now

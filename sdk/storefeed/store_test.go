@@ -76,6 +76,39 @@ func TestAWriteHoldsItsKeyNoFurtherBackThanTheLastStamp(t *testing.T) {
 	require.ErrorIs(t, store.Stamp(3, []byte("c"), 80), ErrPromised)
 }
 
+func TestABusyStoreAnnouncesOnlyTheWritesThatOutlastATick(t *testing.T) {
+	store := New(1, nil)
+	resolvedAfter := func(now region.Timestamp) region.Timestamp {
+		store.Tick(now)
+		quiet, _ := store.Resolved(keysOf("a", "b"))
+		return quiet
+	}
+	require.NoError(t, store.Adopt(Handover{}))
+	store.Tick(100)
+	for txn := range uint64(busyYoung) {
+		require.NoError(t, store.Begin(txn, nil))
+		require.NoError(t, store.Commit(txn, region.Change{Timestamp: region.Timestamp(101 + txn)}))
+	}
+	openMany(t, store, busyYoung+1)
+	require.EqualValues(t, 100, resolvedAfter(200))
+	require.Len(t, store.young.writes, busyYoung+1)
+	require.EqualValues(t, 300, resolvedAfter(300))
+	require.EqualValues(t, 100, store.held.Lowest(region.Range{}))
+}
+
+func TestOpenWritesAreToldApartByTheirWholeKeys(t *testing.T) {
+	store := New(1, nil)
+	require.NoError(t, store.Adopt(Handover{}))
+	for length := range 600 {
+		require.NoError(t, store.Begin(1, make([]byte, length)))
+	}
+	for length := range 600 {
+		change := region.Change{Key: make([]byte, length), Timestamp: 1}
+		require.NoError(t, store.Commit(1, change))
+		require.ErrorIs(t, store.Commit(1, change), ErrNotOpen)
+	}
+}
+
 // writeLog is when a follower has written.
 type writeLog chan time.Time
 

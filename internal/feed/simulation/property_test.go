@@ -35,6 +35,33 @@ func TestAnyInterleaving(t *testing.T) {
 	}
 }
 
+// Writes begin in such bursts that stores' ticks stop short of them.
+func TestAnyInterleavingOnBusyStores(t *testing.T) {
+	for seed := *first; seed < *first+*seeds/10; seed++ {
+		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
+			t.Parallel()
+			s := newStorm(t, seed)
+			for range 10 {
+				for range 40 {
+					if key := s.key(); s.regionOf(key).served() && !slices.ContainsFunc(s.writes, func(wr *write) bool { return wr.key == key }) {
+						s.put(key)
+					}
+				}
+				for i := 0; i < 25 && len(s.writes) < 40; i++ {
+					s.begin(s.key(), s.key())
+				}
+				for range 400 {
+					s.step()
+				}
+			}
+			s.calm = true
+			s.heal(nil)
+			s.tick()
+			s.settle()
+		})
+	}
+}
+
 func TestASeedReplaysExactly(t *testing.T) {
 	for seed := range uint64(40) {
 		require.Equal(t, runSeed(t, seed), runSeed(t, seed), "seed %d", seed)
