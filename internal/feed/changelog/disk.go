@@ -50,16 +50,28 @@ type storage interface {
 	io.ReaderAt
 	io.WriterAt
 	io.Closer
-	Fd() uintptr
+	syscall.Conn
 	Stat() (os.FileInfo, error)
 }
 
 // file is closed when the last segment in it is dropped.
 type file struct {
 	storage
-	size   int64
-	users  atomic.Int64
-	closed chan struct{}
+	size     int64
+	users    atomic.Int64
+	closed   chan struct{}
+	flushing atomic.Bool
+}
+
+// flush sends what has been written on its way to the disk. Left alone, the kernel writes half a minute's worth at once, and
+// whoever syncs on the same disk waits behind that. flush never waits, so a slow disk fills the kernel's cache before it costs any log.
+func (f *file) flush() {
+	if raw, err := f.SyscallConn(); err == nil && !f.flushing.Swap(true) {
+		go func() {
+			defer f.flushing.Store(false)
+			_ = raw.Control(beginWriteback)
+		}()
+	}
 }
 
 func (f *file) release() {

@@ -2,4 +2,4 @@
 
 package changelog
 
-func beginFlush(storage, int64, int64) {}
+func beginWriteback(uintptr) {}

@@ -131,9 +131,8 @@ func (w *segmentWriter) endPiece(last []byte, least int) (err error) {
 	w.open.end, w.open.keyEnd, w.open.checksum = uint32(w.written+len(w.buf)), uint32(len(w.keys)), crc32.Checksum(w.buf[w.start:], castagnoli)
 	w.pieces, w.open, w.origins = append(w.pieces, w.open), piece{}, w.origins[:0]
 	if len(w.buf) >= least {
-		at := w.offset + int64(w.written)
-		_, err = w.file.WriteAt(w.buf, at)
-		beginFlush(w.file, at, int64(len(w.buf)))
+		_, err = w.file.WriteAt(w.buf, w.offset+int64(w.written))
+		w.file.flush()
 		w.buf, w.written = w.buf[:0], w.written+len(w.buf)
 	}
 	w.start = len(w.buf)
