@@ -42,12 +42,13 @@ func TestAnyInterleavingOnBusyStores(t *testing.T) {
 			t.Parallel()
 			s := newStorm(t, seed)
 			for range 10 {
-				for range 40 {
-					if key := s.key(); s.regionOf(key).served() && !slices.ContainsFunc(s.writes, func(wr *write) bool { return wr.key == key }) {
-						s.put(key)
-					}
+				for s.heal(nil); len(s.writes) > 0; {
+					s.writeStep()
 				}
-				for i := 0; i < 25 && len(s.writes) < 40; i++ {
+				for range 40 {
+					s.put(s.key())
+				}
+				for range 25 {
 					s.begin(s.key(), s.key())
 				}
 				for range 400 {
