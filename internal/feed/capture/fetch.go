@@ -31,7 +31,9 @@ type fetch struct {
 	// outer, unless it is nil, waits for this fetch to read keys that its own answers lack.
 	outer *fetch
 	// spans say whose the next keys are.
-	spans  []region.Span
+	spans []region.Span
+	// mapped, unless it is 0, is the store that the map names for keys that are in transit.
+	mapped uint64
 	visits map[uint64]*visit
 	// idle are the visits that may have more to ask, and answered brings back the others, which asking counts.
 	idle     []*visit
@@ -85,11 +87,24 @@ func (f *fetch) newCharge() *charge { return &charge{pool: &f.memory, giveWay: f
 
 func (f *fetch) rest() region.Range { return region.Range{Start: f.left.Keys.Start, End: f.end} }
 
+// narrow keeps the fetch to the next store's keys. If they are in transit it goes by the map, as capture would: a server
+// that is short of cores may never be attached to a region before it moves again.
+func (f *fetch) narrow(ctx context.Context) {
+	next := f.owners(f.rest(), 1)[0]
+	if f.end = next.Range.End; next.Leader != 0 || next.IsGap() {
+		return
+	}
+	if found, err := f.cluster.Lookup(ctx, []region.Query{firstKey(next.Range)}); err == nil && found[0].Range.Overlaps(next.Range) {
+		f.end, f.mapped = keymap.Clip(next.Range, found[0].Range).End, found[0].Leader
+	}
+}
+
 // locate finds the stores of the next regions, and has a visit made to each.
 func (f *fetch) locate(regions int) {
 	f.spans, f.keyBytes = f.owners(f.rest(), regions), 0
 	for i := range f.spans {
 		span := &f.spans[i]
+		span.Leader = cmp.Or(span.Leader, f.mapped)
 		if f.keyBytes += 2 * len(span.Range.End); f.visits[span.Leader] == nil {
 			f.visits[span.Leader] = &visit{store: span.Leader, share: f.shareOf(span.Leader)}
 			f.begin(f.visits[span.Leader], span.Range.Start)

@@ -35,6 +35,7 @@ type Owners func(keys region.Range, limit int) []region.Span
 // Reader reads the past of keys that are captured. It is safe for concurrent use. Each store has a budget
 // of its own, so a dead or slow one delays only the reads that need it.
 type Reader struct {
+	cluster   Cluster
 	owners    Owners
 	routes    Routes
 	retention *retention
@@ -55,7 +56,7 @@ type storeShare struct {
 
 // NewReader returns a reader.
 func NewReader(cluster Cluster, routes Routes, owners Owners) *Reader {
-	return &Reader{owners: owners, routes: routes, retention: newRetention(cluster, false)}
+	return &Reader{cluster: cluster, owners: owners, routes: routes, retention: newRetention(cluster, false)}
 }
 
 // History yields, exactly once, each change to keys that is later than after and no later than
@@ -114,7 +115,7 @@ func (rd *reading) readTo(ctx context.Context, end []byte, outer *fetch) error {
 	for wide := true; !rd.reached(end); {
 		before, f := rd.progress, &fetch{reading: rd, end: end, outer: outer}
 		if !wide {
-			f.end = rd.owners(f.rest(), 1)[0].Range.End
+			f.narrow(ctx)
 		}
 		err := f.run(ctx, wide)
 		if rd.progress > before {

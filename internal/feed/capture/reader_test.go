@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -107,6 +109,25 @@ func TestHistoryOfARegionThatMovesInMidRead(t *testing.T) {
 	require.NoError(t, newTestReader(t, c).History(t.Context(), region.Range{}, 0, now, collect(&got)))
 	require.Equal(t, c.between(region.Range{}, 0, now), got)
 	require.Greater(t, reads.Load(), int64(10))
+}
+
+func TestKeysInTransitAreReadByTheMapButNotThoseThatHaveHadNoStore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3, 10, true)
+		want := []region.Change{c.put(2, "first"), c.put(7, "second")}
+		read := func(id uint64) (got []region.Change) {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			owners := func(keys region.Range, _ int) []region.Span {
+				return []region.Span{{Region: region.Region{ID: id, Range: keys}}}
+			}
+			err := NewReader(c, newTestRoutes(t, c), owners).History(ctx, region.Range{}, 0, c.tick(), collect(&got))
+			require.ErrorIs(t, err, ctx.Err())
+			return got
+		}
+		require.Equal(t, want, read(1))
+		require.Empty(t, read(0))
+	})
 }
 
 func TestHistoryAfterTheStoresRestart(t *testing.T) {

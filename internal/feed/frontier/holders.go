@@ -92,22 +92,23 @@ func (f *Frontier) Holders(keys region.Range, limit int) (holders []Holder) {
 }
 
 // Owners returns the first stretches of keys, up to limit, each with the store that it is attached to as its Leader.
-// Keys that are in transit, have had no store or are not captured are gaps. Stores do not know their regions' IDs,
-// so the others all have ID 1.
+// Keys that have had no store or are not captured are gaps. Stores do not know their regions' IDs, so the others all
+// have ID 1. Those in transit have no Leader.
 func (f *Frontier) Owners(keys region.Range, limit int) (spans []region.Span) {
 	for z, keys := range f.zonesIn(keys) {
 		for part, p := range z.pieces.Pieces(keys) {
-			var store uint64
-			if s := f.sources.at(p.source); s.cause() != InTransit {
-				store = s.store
+			s := f.sources.at(p.source)
+			id, store := min(s.store, 1), s.store
+			if s.cause() == InTransit {
+				store = 0
 			}
 			switch n := len(spans); {
-			case n > 0 && spans[n-1].Leader == store:
+			case n > 0 && spans[n-1].Leader == store && spans[n-1].ID == id:
 				spans[n-1].Range.End = part.End
 			case n == limit:
 				return spans
 			default:
-				spans = append(spans, region.Span{Region: region.Region{ID: min(store, 1), Range: part, Leader: store}})
+				spans = append(spans, region.Span{Region: region.Region{ID: id, Range: part, Leader: store}})
 			}
 		}
 	}
