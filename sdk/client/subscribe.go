@@ -101,6 +101,7 @@ func (c *Client) Subscribe(ctx context.Context, options SubscribeOptions) (*Subs
 	if options.TransactionBytes < 0 {
 		return nil, refusal.Invalid.Because("TransactionBytes is negative")
 	}
+	giveUp := time.Now().Add(c.config.Timeout)
 	options.Range = options.Range.Clone()
 	s := &Subscription{client: c, options: options, news: wake.NewSignal()}
 	s.timer = time.AfterFunc(0, s.news.Raise)
@@ -120,7 +121,7 @@ func (c *Client) Subscribe(ctx context.Context, options SubscribeOptions) (*Subs
 		s.options.After, err = c.anonymousTimestamp(ctx)
 	}
 	if err == nil {
-		err = s.connect()
+		err = s.connect(giveUp)
 	}
 	if err != nil {
 		err = s.explain(err)

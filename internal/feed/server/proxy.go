@@ -12,22 +12,14 @@ import (
 	"quarry.example/quarry/internal/feed/feedconn"
 	"quarry.example/quarry/internal/feed/feedwire"
 	"quarry.example/quarry/internal/feed/merge"
-	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 )
 
-const (
-	// remoteBytes is what may wait for a proxy from another server. Those that read fast share 32 MiB more.
-	remoteBytes = feedwire.InitialCredit + feedwire.Overdraft
-	// readsPerMessage bounds the work for a message when the pieces give little.
-	readsPerMessage = 16
-)
+// readsPerMessage bounds the work for a message when the pieces give little.
+const readsPerMessage = 16
 
-var errSlowLink = refusal.Unavailable.Because("the link from that feed server is slow")
-
-// proxy merges the shards for a subscriber that wants one stream, as the Go client does for itself. It keeps
-// no log: what another server sends waits there until the subscriber has room for it.
+// proxy merges the shards for a subscriber that wants one stream.
 type proxy struct {
 	server *Server
 	sender *sender
@@ -37,10 +29,12 @@ type proxy struct {
 	locals []*localStream
 	// charged is what it holds of the memory for subscribers, besides its streams.
 	charged int64
+	// merges says that the subscriber can ask the shards itself, and so needs none captured for it.
+	merges bool
 	// err is a refusal of this server's own, which the subscriber should take to another.
 	err error
-	// inParts says that the last message ended in the middle of a change.
-	inParts bool
+	// begun is the change that the last message ended in the middle of, or nil.
+	begun *begunChange
 
 	// The streams put what they read in room. joining says that the message has changes already, and so cannot take a part.
 	room    []byte
@@ -49,18 +43,16 @@ type proxy struct {
 }
 
 func (s *Server) newProxy(request *quarryv1.SubscribeRequest, sender *sender, wake func()) (*proxy, error) {
-	p := &proxy{server: s, sender: sender, label: request.GetLabel(), wake: wake, charged: chargeFor(request) / 2}
+	p := &proxy{server: s, sender: sender, label: request.GetLabel(), wake: wake, charged: chargeFor(request) / 2, merges: request.GetMerges()}
 	if !s.memory.subscribers.TryAcquire(p.charged) {
 		return nil, errFull
 	}
 	s.subscriberCount.Add(1)
-	p.feed = merge.New(merge.Config{
+	p.feed = p.follow(merge.Config{
 		Keys: wire.RangeFromProto(request.GetRange()), After: region.Timestamp(request.GetAfter()),
 		Contents: request.GetContents(), ContentsFrom: request.GetContentsFrom(),
 		ResolvedEvery: time.Duration(request.GetResolvedEveryMillis()) * time.Millisecond,
-		Directory:     &s.source.servers, Network: p, Seed: rand.Uint64(),
-		Unserved: func(keys region.Range) { s.source.rescue(keys, p.feed.Resolved()) },
-	}, time.Now())
+	})
 	if p.err != nil {
 		p.dismiss()
 		return nil, p.err
@@ -68,7 +60,20 @@ func (s *Server) newProxy(request *quarryv1.SubscribeRequest, sender *sender, wa
 	return p, nil
 }
 
+func (p *proxy) follow(config merge.Config) *merge.Feed {
+	config.Directory, config.Network, config.Seed = &p.server.source.servers, p, rand.Uint64()
+	config.Unserved = func(keys region.Range) {
+		if p.merges {
+			p.err = merge.ErrElsewhere
+		} else {
+			p.server.source.rescue(keys, p.feed.Resolved())
+		}
+	}
+	return merge.New(config, time.Now())
+}
+
 func (p *proxy) dismiss() {
+	p.endChange()
 	p.feed.Close()
 	p.server.subscriberCount.Add(-1)
 	p.server.memory.subscribers.Release(p.charged)
@@ -84,17 +89,21 @@ func (p *proxy) read(room []byte, now time.Time) (out feedwire.Message, more boo
 		l.drained = false
 	}
 	defer func() { p.room = nil }()
-	alone := p.inParts || p.feed.InContents()
+	if p.now = now; p.begun != nil {
+		return p.readRest(room)
+	}
+	alone := p.feed.InContents()
 	for range readsPerMessage {
 		used := len(out.Changes)
-		p.room, p.joining, p.now = room[used:used], used > 0 || out.Resolved != 0, now
+		p.room, p.joining = room[used:used], used > 0 || out.Resolved != 0
 		m, some, err := p.feed.Read(now)
 		if err = cmp.Or(p.err, err); err != nil || !some {
 			return out, false, err
 		}
 		out = feedwire.Message{Changes: room[:used+len(m.Changes)], Resolved: max(out.Resolved, m.Resolved), Part: m.Part}
-		if len(m.Changes) > 0 {
-			p.inParts = m.Part
+		if m.Part {
+			p.begun = &begunChange{length: feedwire.ChangeBytes(m.Changes), timestamp: feedwire.TimestampOf(m.Changes)}
+			p.begun.add(m.Changes)
 		}
 		if alone || m.Part || len(out.Changes) > cap(room)/2 {
 			break
@@ -114,22 +123,15 @@ func (p *proxy) Open(server string, request *quarryv1.SubscribeRequest) merge.St
 		p.locals = append(p.locals, &localStream{subscriber: sub, proxy: p})
 		return p.locals[len(p.locals)-1]
 	}
-	if s.mesh.PassesOver(server) {
-		return refused{errSlowLink}
-	}
-	if !s.memory.subscribers.TryAcquire(remoteBytes) {
-		return p.refused(errFull)
-	}
-	s.passedOn.Add(1)
-	return &remoteStream{Stream: p.call(server, request), proxy: p, server: server}
+	return p.openRemote(server, request)
 }
 
 // Probe implements merge.Network.
 func (p *proxy) Probe(server string, request *quarryv1.SubscribeRequest) merge.Probe {
-	if server != p.server.Address() {
+	if server != p.server.Address() && request.GetDirect() {
 		return p.call(server, request)
 	}
-	asked, err := p.server.newProbe(request)
+	asked, err := p.server.newProbe(request, p.sender)
 	if err != nil {
 		return refused{err}
 	}
@@ -183,7 +185,7 @@ func (l *localStream) Read() (feedwire.Message, bool) {
 	if err == nil && !p.joining {
 		more = l.readPart(&m, p.room, p.now) || more
 	}
-	if l.drained = !more; err == nil && l.drained && l.stranded(p.now) {
+	if l.drained = !more; err == nil && l.drained && l.stranded() {
 		err = errStranded
 	}
 	if err != nil {
@@ -198,53 +200,4 @@ func (l *localStream) State() (bool, error) { return true, l.err }
 func (l *localStream) Close() {
 	l.proxy.locals = slices.DeleteFunc(l.proxy.locals, func(other *localStream) bool { return other == l })
 	l.dismiss()
-}
-
-// remoteStream cuts another server's messages to the room that the proxy has.
-type remoteStream struct {
-	*feedconn.Stream
-	proxy  *proxy
-	server string
-	// rest is what is left of the last message, and owed of a change that is being given in parts.
-	rest feedwire.Message
-	owed int
-}
-
-func (r *remoteStream) Read() (m feedwire.Message, some bool) {
-	if len(r.rest.Changes) == 0 && r.rest.Resolved == 0 {
-		if r.rest, some = r.Stream.Read(); !some {
-			return m, false
-		}
-	}
-	data, room := r.rest.Changes, r.proxy.room
-	taken, most := 0, min(len(data), cap(room))
-	for size := feedwire.ChangeBytes(data); r.owed == 0 && size > 0 && taken+size <= most; size = feedwire.ChangeBytes(data[taken:]) {
-		taken += size
-	}
-	switch {
-	case taken == len(data):
-		m.Resolved, r.rest.Resolved = r.rest.Resolved, 0
-	case taken == 0 && !r.proxy.joining:
-		r.owed = cmp.Or(r.owed, feedwire.ChangeBytes(data))
-		taken = min(most, r.owed)
-		r.owed -= taken
-	}
-	m.Changes, m.Part, r.rest.Changes = room[:copy(room[:taken], data)], r.owed > 0, data[taken:]
-	return m, true
-}
-
-func (r *remoteStream) State() (bool, error) {
-	if len(r.rest.Changes) > 0 || r.rest.Resolved != 0 {
-		return true, nil
-	}
-	if r.owed == 0 && r.proxy.server.mesh.PassesOver(r.server) {
-		return false, errSlowLink
-	}
-	return r.Stream.State()
-}
-
-func (r *remoteStream) Close() {
-	r.Stream.Close()
-	r.proxy.server.passedOn.Add(-1)
-	r.proxy.server.memory.subscribers.Release(remoteBytes)
 }
