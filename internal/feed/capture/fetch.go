@@ -91,7 +91,7 @@ func (f *fetch) rest() region.Range { return region.Range{Start: f.left.Keys.Sta
 // that is short of cores may never be attached to a region before it moves again.
 func (f *fetch) narrow(ctx context.Context) {
 	next := f.owners(f.rest(), 1)[0]
-	if f.end = next.Range.End; next.Leader != 0 || next.IsGap() {
+	if f.end = next.Range.End; !next.IsGap() || next.Term == 0 {
 		return
 	}
 	if found, err := f.cluster.Lookup(ctx, []region.Query{firstKey(next.Range)}); err == nil && found[0].Range.Overlaps(next.Range) {

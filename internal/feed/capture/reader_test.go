@@ -115,11 +115,11 @@ func TestKeysInTransitAreReadByTheMapButNotThoseThatHaveHadNoStore(t *testing.T)
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t, 3, 10, true)
 		want := []region.Change{c.put(2, "first"), c.put(7, "second")}
-		read := func(id uint64) (got []region.Change) {
+		read := func(term uint64) (got []region.Change) {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
 			owners := func(keys region.Range, _ int) []region.Span {
-				return []region.Span{{Region: region.Region{ID: id, Range: keys}}}
+				return []region.Span{{Region: region.Region{Term: term, Range: keys}}}
 			}
 			err := NewReader(c, newTestRoutes(t, c), owners).History(ctx, region.Range{}, 0, c.tick(), collect(&got))
 			require.ErrorIs(t, err, ctx.Err())

@@ -92,23 +92,23 @@ func (f *Frontier) Holders(keys region.Range, limit int) (holders []Holder) {
 }
 
 // Owners returns the first stretches of keys, up to limit, each with the store that it is attached to as its Leader.
-// Keys that have had no store or are not captured are gaps. Stores do not know their regions' IDs, so the others all
-// have ID 1. Those in transit have no Leader.
+// Keys that are in transit, have had no store or are not captured are gaps, and the first kind have a Term. Stores
+// do not know their regions' IDs, so the others all have ID 1.
 func (f *Frontier) Owners(keys region.Range, limit int) (spans []region.Span) {
 	for z, keys := range f.zonesIn(keys) {
 		for part, p := range z.pieces.Pieces(keys) {
 			s := f.sources.at(p.source)
-			id, store := min(s.store, 1), s.store
+			owner := region.Region{ID: min(s.store, 1), Range: part, Leader: s.store}
 			if s.cause() == InTransit {
-				store = 0
+				owner = region.Region{Range: part, Term: 1}
 			}
 			switch n := len(spans); {
-			case n > 0 && spans[n-1].Leader == store && spans[n-1].ID == id:
+			case n > 0 && spans[n-1].Leader == owner.Leader && spans[n-1].Term == owner.Term:
 				spans[n-1].Range.End = part.End
 			case n == limit:
 				return spans
 			default:
-				spans = append(spans, region.Span{Region: region.Region{ID: id, Range: part, Leader: store}})
+				spans = append(spans, region.Span{Region: owner})
 			}
 		}
 	}

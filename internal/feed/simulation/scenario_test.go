@@ -432,6 +432,7 @@ func TestOwnersAreTheStoresThatKeysAreAttachedTo(t *testing.T) {
 		require.True(t, r.keys().Equal(owners[i].Range))
 		require.Equal(t, s.ownerOf(r.lo), owners[i].Leader)
 		require.Equal(t, r.owner == nil, owners[i].IsGap())
+		require.Equal(t, r.owner == nil, owners[i].Term != 0)
 	}
 	require.Equal(t, owners[:2], s.feed.frontier.Owners(region.Range{}, 2))
 }
