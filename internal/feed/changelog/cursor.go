@@ -18,8 +18,10 @@ const (
 
 // Cursor is one reader's place in a log. One goroutine uses it at a time.
 type Cursor struct {
-	// Wake, if set, is called on another goroutine when the disk has given what a Read did not wait for.
+	// Wake, if set, is called on another goroutine when the disk has given what a Read did not wait for, or is free again.
 	Wake func()
+	// queued says that it will be woken.
+	queued atomic.Bool
 
 	log  *Log
 	keys region.Range
@@ -178,7 +180,13 @@ func (c *Cursor) load(s *segment, piece, end int) *Block {
 	if c.deadline.IsZero() {
 		c.deadline = time.Now().Add(diskWait)
 	}
-	return c.log.disk.load(pieceName{s, piece}, end, c.deadline, c.Wake)
+	return c.log.disk.load(pieceName{s, piece}, end, c)
+}
+
+func (c *Cursor) wake() {
+	if c.queued.Store(false); c.Wake != nil {
+		c.Wake()
+	}
 }
 
 func before(ts region.Timestamp) region.Timestamp { return max(ts, 1) - 1 }

@@ -35,9 +35,11 @@ type disk struct {
 	mu sync.Mutex
 	// loaded has the pieces that are in memory, until they are collected. Their readers share them.
 	loaded map[pieceName]weak.Pointer[Block]
-	// reading has the first piece of each read under way, and hung counts those that have been given up.
-	reading map[pieceName]bool
+	// reading has the first piece of each read under way, with the other cursors that want it. hung counts the reads that have been given up.
+	reading map[pieceName][]*Cursor
 	hung    int
+	// queue has the cursors that found the disk taken, in order.
+	queue []*Cursor
 }
 
 type pieceName struct {
@@ -96,7 +98,7 @@ func (f *file) isClosed() bool {
 }
 
 func newDisk(dir string, failed func(*segment)) *disk {
-	return &disk{dir: dir, failed: failed, loaded: map[pieceName]weak.Pointer[Block]{}, reading: map[pieceName]bool{}}
+	return &disk{dir: dir, failed: failed, loaded: map[pieceName]weak.Pointer[Block]{}, reading: map[pieceName][]*Cursor{}}
 }
 
 func (d *disk) close() {
@@ -152,13 +154,20 @@ func (d *disk) nextFile() error {
 }
 
 // load returns a piece, and reads ahead as far as end at most. It returns nil if the disk is taken, or has not
-// given the piece by the deadline. In that last case it calls late, if there is one, when the read ends.
-func (d *disk) load(name pieceName, end int, deadline time.Time, late func()) *Block {
+// given the piece by the cursor's deadline. The cursor is then woken when it should try again.
+func (d *disk) load(name pieceName, end int, c *Cursor) *Block {
 	d.mu.Lock()
 	block, allHung := d.loaded[name].Value(), d.hung == diskReaders
-	begins := block == nil && !d.reading[name] && len(d.reading) < diskReaders
-	if begins {
-		d.reading[name] = true
+	others, begun := d.reading[name]
+	begins := block == nil && !begun && len(d.reading) < diskReaders
+	switch {
+	case begins:
+		d.reading[name] = nil
+	case block != nil || allHung || c.queued.Swap(true):
+	case begun:
+		d.reading[name] = append(others, c)
+	default:
+		d.queue = append(d.queue, c)
 	}
 	d.mu.Unlock()
 	if block == nil && allHung {
@@ -173,14 +182,13 @@ func (d *disk) load(name pieceName, end int, deadline time.Time, late func()) *B
 		select {
 		case done <- d.read(name, end):
 		case <-left:
-			if late != nil {
-				late()
-			}
+			c.wake()
 		}
 	}()
 	select {
 	case block = <-done:
-	case <-time.After(time.Until(deadline)):
+	case <-time.After(time.Until(c.deadline)):
+		c.queued.Store(true)
 	}
 	return block
 }
@@ -204,9 +212,17 @@ func (d *disk) read(first pieceName, end int) (firstBlock *Block) {
 		}
 	}
 	d.mu.Lock()
-	defer d.mu.Unlock()
+	woken := d.reading[first]
 	if delete(d.reading, first); !overdue.Stop() {
 		d.hung--
+	}
+	// Two for one place, so that the queue goes on though some no longer want it.
+	for range min(len(d.queue), 2) {
+		woken, d.queue[0], d.queue = append(woken, d.queue[0]), nil, d.queue[1:]
+	}
+	d.mu.Unlock()
+	for _, c := range woken {
+		c.wake()
 	}
 	return firstBlock
 }

@@ -2,6 +2,7 @@ package changelog
 
 import (
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quarry.example/quarry/internal/feed/feedwire"
+	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/region"
 )
 
@@ -133,6 +135,28 @@ func TestASlowDiskWakesItsReaderAndDoesNotHoldIt(t *testing.T) {
 		<-woken
 		got, _ := readAll(t, cursor, 0)
 		require.Len(t, got, 1)
+	})
+}
+
+func TestReadersThatFindTheDiskTakenAreAllWoken(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const changes = 3 * diskReaders
+		log, thaw := onDisk(t, changes), make(chan struct{})
+		wrapFiles(log, func(s storage) storage { return frozen{s, thaw} })
+		var readers sync.WaitGroup
+		for i := range region.Timestamp(2 * changes) {
+			cursor, woken := log.Open(region.Range{}, i/2), wake.NewSignal()
+			cursor.Wake = woken.Raise
+			readers.Go(func() {
+				for cursor.Read(&Batch{Changes: make([]byte, 0, 65<<10)}, i/2).Blocked {
+					<-woken
+				}
+			})
+			synctest.Wait()
+		}
+		close(thaw)
+		readers.Wait()
 	})
 }
 
