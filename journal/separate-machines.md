@@ -80,3 +80,14 @@ Last, one run each on an idle machine of 32 cores. Both of `tenfold` were void, 
 | `tenfold`, 120 s | All saved. Heartbeats 7.4; 226. Replicas took 9.1 cores in all, and 3.8 GiB each. The first load took 55 s |
 | `bench/tenfold/restart.json`, 90 s | Heartbeats 7.6; 102. The follower did not serve in the 59 s that were left. The cause was not traced: its replay has to outrun the log |
 | `slow-feed` | Passed, narrowly: lag 498 ms, against 500 |
+
+## A second, small visit: lost packets and lost power
+
+These questions were written first.
+
+| Question | Why one machine cannot answer it |
+|---|---|
+| Does a cut of power lose anything that was acknowledged, or repeat a timestamp, if it comes while a snapshot is being written? | Killing a process leaves its unsynced writes in the kernel's cache. The tests' disk that forgets them is our own model |
+| Do clients leave a leader, follower or gateway that loses real packets, within 5 s? | The simulator's proxies only stall a connection. The handover goes by the kernel's count of packets sent again, which they never raise |
+
+Neither needs the full load. Six machines do: three replicas of 4 cores, two gateways of 2, and the simulator on 8.
