@@ -91,3 +91,18 @@ These questions were written first.
 | Do clients leave a leader, follower or gateway that loses real packets, within 5 s? | The simulator's proxies only stall a connection. The handover goes by the kernel's count of packets sent again, which they never raise |
 
 Neither needs the full load. Six machines do: three replicas of 4 cores, two gateways of 2, and the simulator on 8.
+They were held for 11 minutes, or 4 core-hours. The floor was not measured. Each result is one run, with the simulator about 3 ms late.
+
+**Power.** All three replicas lost it at once, four times, under 400,000 heartbeats a second on 2 million regions. Each cut left one of them with half a snapshot.
+Nothing was lost, and no answer was wrong, among 80 million reports, 400,000 lookups and 100,000 timestamps. Heartbeats waited 2.2 to 3.6 s, of which 1.5 to 2 went to cutting and starting.
+
+**Packets.** One machine at a time lost 5% of what it sent for 20 s, under a tenth of the rated load. The figures are each second's p99 from the fifth on, in ms.
+
+| Who lost them | Heartbeats | Lookups | Outcome |
+|---|---|---|---|
+| Nobody | 13 to 46 | 22 at first; later 22 to 161, and up to 377 beside the gateways | The slow lookups were not traced |
+| The leader | 86 to 233 | 18 to 25 in most seconds | **Missed:** it did not hand over, in three tries of three |
+| One gateway of two | 13 to 46 | 24 to 90 | It was left |
+
+A follower was to be the former leader, and so was not tried. The third try logged each voter's windows. The network had become rough by then: every voter's round trips were about 10 ms above their least,
+and the leader's 33. A voter that is over 5 ms above offers itself as no successor. So on a network with jitter the rule never fires, however many packets the leader loses.
