@@ -166,7 +166,7 @@ func (g *group) send(m *pb.Message) {
 			e.FrozenAt = g.Frozen.Index
 		}
 	}
-	if l := g.s.link(m.GetTo()); l.isUp() {
+	if l := g.s.link(m.GetTo()); l.up {
 		l.send(e)
 	}
 }
@@ -203,7 +203,7 @@ func (g *group) tick() (busy bool) {
 func (g *group) tickLeader() (busy bool) {
 	busy = !g.serving || g.transferring || g.isJoint()
 	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
-		busy = busy || id != g.s.id && g.s.link(id).isUp() && (!g.hears(id) || p.Match < g.Last.Index)
+		busy = busy || id != g.s.id && g.s.link(id).up && (!g.hears(id) || p.Match < g.Last.Index)
 	})
 	if busy {
 		g.raft.Tick()

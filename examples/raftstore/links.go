@@ -17,8 +17,9 @@ import (
 )
 
 const (
-	// A link is down after silentTicks without a ping or without a pong. That decides when to elect, and never what is true.
+	// A link is down after silentTicks in which either end has had no beat. That decides when to elect, and never what is true.
 	silentTicks = 10
+	redialTicks = 5 * silentTicks
 	// A connection is given up after stalledAfter.
 	stalledAfter = 10 * time.Second
 	maxQueued    = 1 << 14
@@ -27,8 +28,9 @@ const (
 type kind uint8
 
 const (
-	ping kind = iota
-	pong
+	beat kind = iota
+	// beatWanted asks for a beat with a new timestamp, before the next tick.
+	beatWanted
 	withdrawal
 	raftMessage
 )
@@ -36,8 +38,11 @@ const (
 // envelope is one message on a link.
 type envelope struct {
 	Kind kind
-	// Time is the sender's latest timestamp. A pong has that of its ping.
-	Time           region.Timestamp
+	// Time is the latest timestamp that the sender has taken.
+	Time region.Timestamp
+	// Deaf says, in a beat, that the sender gets none.
+	Deaf bool
+
 	Group, ConfVer uint64
 	Raft           []byte
 	Supports       bool
@@ -56,27 +61,27 @@ type link struct {
 	// incoming names the only stream that is listened to.
 	incoming *http.Request
 
-	asked, answered      region.Timestamp
-	sincePing, sincePong int
+	// told is the Time of the last beat, and asked that of the last request for one.
+	told, asked region.Timestamp
+	// silent counts the ticks without a beat, and down those since the link was last up.
+	silent, down int
+	up           bool
 }
 
 func (s *store) link(store uint64) *link {
 	l := s.links[store]
 	if l == nil {
-		l = &link{s: s, store: store}
+		l = &link{s: s, store: store, up: true}
 		s.links[store] = l
 		l.dial()
-		l.ping()
+		l.beat()
 	}
 	return l
 }
 
-func (l *link) isUp() bool { return max(l.sincePing, l.sincePong) < silentTicks }
-
-// setSilence voids what the store has said whenever the link goes down or comes up.
-func (l *link) setSilence(sincePing, sincePong int) {
-	wasUp := l.isUp()
-	if l.sincePing, l.sincePong = sincePing, sincePong; l.isUp() != wasUp {
+func (l *link) setUp(up bool) {
+	if l.up != up {
+		l.up, l.down = up, 0
 		l.void()
 	}
 }
@@ -91,18 +96,26 @@ func (l *link) void() {
 }
 
 func (l *link) tick() {
-	l.setSilence(l.sincePing+1, l.sincePong+1)
-	if l.life.Err() != nil || l.sincePong%(5*silentTicks) == 0 {
+	if l.silent++; l.silent >= silentTicks {
+		l.setUp(false)
+	}
+	if !l.up {
+		l.down++
+	}
+	if l.life.Err() != nil || l.down > redialTicks {
+		l.down = 0
 		l.hangUp()
 		l.dial()
 	}
-	l.ping()
+	l.beat()
 }
 
-func (l *link) ping() {
+func (l *link) beat() { l.send(&envelope{Kind: beat, Time: l.s.now, Deaf: l.silent >= silentTicks}) }
+
+func (l *link) askForBeat() {
 	if l.asked < l.s.now {
 		l.asked = l.s.now
-		l.send(&envelope{Kind: ping, Time: l.asked})
+		l.send(&envelope{Kind: beatWanted})
 	}
 }
 
@@ -181,10 +194,10 @@ func (s *store) serveLink(w http.ResponseWriter, r *http.Request) error {
 	}
 	s.post(func() {
 		l := s.link(from)
-		l.incoming, l.answered = r, 0
+		l.incoming, l.told = r, 0
 		l.void()
 	})
-	defer whileCurrent(func(l *link) { l.setSilence(silentTicks, l.sincePong) })
+	defer whileCurrent(func(l *link) { l.setUp(false) })
 	for ctx.Err() == nil {
 		e, m := new(envelope), new(pb.Message)
 		if err := next(e); err != nil {
@@ -201,15 +214,14 @@ func (s *store) serveLink(w http.ResponseWriter, r *http.Request) error {
 
 func (l *link) receive(e *envelope, m *pb.Message) {
 	switch s := l.s; {
-	case e.Kind == ping:
-		l.setSilence(0, l.sincePong)
-		l.send(&envelope{Kind: pong, Time: e.Time})
-	case e.Kind == pong:
-		l.setSilence(l.sincePing, 0)
-		l.answered = e.Time
+	case e.Kind == beat:
+		l.told, l.silent = e.Time, 0
+		l.setUp(!e.Deaf)
+	case e.Kind == beatWanted:
+		s.enqueue(&request{beatFor: l, done: make(chan error, 1)})
 	case e.Kind == withdrawal && s.groups[e.Group] != nil:
 		s.groups[e.Group].forget(l.store)
-	case e.Kind == raftMessage && l.isUp():
+	case e.Kind == raftMessage && l.up:
 		s.cover(e.Time)
 		s.group(e.Group).step(e, m)
 	}

@@ -21,8 +21,10 @@ var (
 type request struct {
 	change region.Change
 	// txn is 0 for a read.
-	txn  uint64
-	done chan error
+	txn uint64
+	// beatFor is set if the request is for a peer's read, and only needs a timestamp.
+	beatFor *link
+	done    chan error
 }
 
 // write returns the commit timestamp. After any error but errNotLeader, the write may have been made.
@@ -40,12 +42,16 @@ func (s *store) read(ctx context.Context, key []byte) (region.Change, error) {
 	return s.await(ctx, &request{change: region.Change{Key: key}, done: make(chan error, 1)})
 }
 
-func (s *store) await(ctx context.Context, r *request) (region.Change, error) {
+func (s *store) enqueue(r *request) {
 	select {
 	case s.requests <- r:
 	default:
 		s.refuse(r, client.ErrOverloaded)
 	}
+}
+
+func (s *store) await(ctx context.Context, r *request) (region.Change, error) {
+	s.enqueue(r)
 	select {
 	case err := <-r.done:
 		return r.change, err
@@ -106,12 +112,14 @@ func (s *store) stamp() {
 
 func (s *store) take(r *request) {
 	switch g := s.at(r.change.Key); {
+	case r.beatFor != nil:
+		r.beatFor.beat()
 	case g == nil || !g.serving:
 		s.refuse(r, errNotLeader)
 	case r.txn == 0:
 		s.reads = append(s.reads, r)
 		for id := range g.heard {
-			s.links[id].ping()
+			s.links[id].askForBeat()
 		}
 	case s.feed.Stamp(r.txn, r.change.Key, r.change.Timestamp) != nil || g.propose(command{Write: &r.change}) != nil:
 		s.refuse(r, errNotLeader)

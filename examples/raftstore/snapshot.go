@@ -18,7 +18,7 @@ import (
 
 const maxSnapshotsOut = 4
 
-// snapshot is the head of a stream that has every version of a region's keys. It has a connection of its own, so that it holds up no ping.
+// snapshot is the head of a stream that has every version of a region's keys. It has a connection of its own, so that it holds up no beat.
 type snapshot struct {
 	From, Term uint64
 	// Plan is the generation of the sender's last plan.
@@ -30,7 +30,7 @@ type snapshot struct {
 // sendSnapshot is called when the turn is saved, so the disk agrees with the group.
 func (g *group) sendSnapshot(to uint64) {
 	s, l, node := g.s, g.s.link(to), g.raft
-	if !g.leads || !l.isUp() || s.snapshotsOut == maxSnapshotsOut {
+	if !g.leads || !l.up || s.snapshotsOut == maxSnapshotsOut {
 		node.ReportSnapshot(to, raft.SnapshotFailure)
 		return
 	}

@@ -55,10 +55,11 @@ type store struct {
 	touched, awake map[*group]bool
 	links          map[uint64]*link
 	reads          []*request
-	// now is the latest timestamp taken, due that of the latest tick, and promised the latest that feeds were given.
-	now, due, promised region.Timestamp
-	snapshotsOut       int
-	reports            uint64
+	// now is the latest timestamp taken, and promised the latest that feeds were given.
+	now, promised region.Timestamp
+	ticked        bool
+	snapshotsOut  int
+	reports       uint64
 }
 
 func (s *store) loop() {
@@ -98,7 +99,7 @@ func (s *store) endTurn() {
 		g.report()
 	}
 	s.answerReads()
-	s.promiseIfAllAnswered()
+	s.promise()
 	s.vacant.Store(len(s.copies) == 0 && !s.folder.Standing.Paused)
 }
 

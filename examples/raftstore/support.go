@@ -11,10 +11,12 @@ import (
 
 // A store confirms all its leaderships at once, and by no clock.
 //
-// A follower's answer to its leader is a promise of support, which stands until it is withdrawn. The follower withdraws
-// it, on the same link, before it votes in a later term. A link keeps its messages in order, and one that may have lost any
-// voids all support. So if a leader takes a timestamp and then pings, each supporter that answers was still in the term when the
-// timestamp was taken. If those are a majority, any later leader is elected later, and commits only at later timestamps.
+// A follower's answer to its leader is a promise of support, which stands until it is withdrawn. The follower withdraws it, on
+// the same link, before it votes in a later term. A link keeps its messages in order, and one that may have lost any voids all support.
+//
+// At each tick, a store takes a timestamp and sends it on every link, in a beat. So when the timestamp was taken, it had
+// voted against no leader that it still supports, and no other process had its ID. If a majority of a region's peers have
+// told its leader so, any later leader is elected after those timestamps, and commits only above them.
 
 // noticeChange must follow each call that can change Raft's term or leader.
 func (g *group) noticeChange() {
@@ -68,7 +70,7 @@ func (g *group) confirmedBy(voters []uint64) region.Timestamp {
 		if id == g.s.id {
 			times[i] = g.s.now
 		} else if g.hears(id) {
-			times[i] = g.s.links[id].answered
+			times[i] = g.s.links[id].told
 		}
 	}
 	slices.Sort(times)
@@ -96,10 +98,7 @@ func (g *group) release() {
 
 // tick is called with a new timestamp in s.now. A store that gets none does not tick, so others take over its regions.
 func (s *store) tick() {
-	if s.promised < s.due {
-		s.promiseByGroups()
-	}
-	s.due = s.now
+	s.ticked = true
 	for _, l := range s.links {
 		l.tick()
 	}
@@ -110,31 +109,31 @@ func (s *store) tick() {
 	}
 }
 
-// promiseIfAllAnswered is how a tick usually reaches the feeds. It looks at no group: each that serves has a majority among the links that are up.
-func (s *store) promiseIfAllAnswered() {
-	if s.promised >= s.due {
-		return
+// promise passes a tick on to the feeds. Every group that has lost its majority must have been released.
+func (s *store) promise() {
+	if s.ticked {
+		s.ticked, s.promised = false, max(s.promised, s.confirmed())
+		s.feed.Tick(s.promised)
 	}
-	for _, l := range s.links {
-		if l.isUp() && l.answered < s.due {
-			return
-		}
-	}
-	s.promise(s.due)
 }
 
-// promiseByGroups keeps a slow store from holding up feeds, unless some group needs it for its majority.
-func (s *store) promiseByGroups() {
-	least := s.due
+// confirmed is the least of all groups' that serve, or are about to. It usually looks at none, since each has its majority among the links that are up.
+func (s *store) confirmed() region.Timestamp {
+	least := s.now
+	for _, l := range s.links {
+		if l.up {
+			least = min(least, l.told)
+		}
+	}
+	if s.now.Time().Sub(least.Time()) < 2*storefeed.TickInterval {
+		return least
+	}
+	// A slow store must not hold up feeds, unless some group needs it for its majority.
+	least = s.now
 	for _, g := range s.copies {
 		if confirmed := g.confirmed(); g.serving || confirmed != 0 {
 			least = min(least, confirmed)
 		}
 	}
-	s.promise(least)
-}
-
-func (s *store) promise(resolved region.Timestamp) {
-	s.promised = max(s.promised, resolved)
-	s.feed.Tick(s.promised)
+	return least
 }
