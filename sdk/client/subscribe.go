@@ -64,7 +64,7 @@ type Batch struct {
 }
 
 // Subscription is a feed of changes. It shares connections with the client's others, and holds none of
-// them up if it is not read. It takes each key from a feed server that captures it, and moves to another by itself.
+// them up if it is not read. It chooses its feed servers, and moves to others by itself.
 // One goroutine uses it at a time; another may interrupt Next by Close, or by cancelling its context.
 type Subscription struct {
 	client  *Client
@@ -101,6 +101,7 @@ func (c *Client) Subscribe(ctx context.Context, options SubscribeOptions) (*Subs
 	if options.TransactionBytes < 0 {
 		return nil, refusal.Invalid.Because("TransactionBytes is negative")
 	}
+	giveUp := time.Now().Add(c.config.Timeout)
 	options.Range = options.Range.Clone()
 	s := &Subscription{client: c, options: options, news: wake.NewSignal()}
 	s.timer = time.AfterFunc(0, s.news.Raise)
@@ -120,7 +121,7 @@ func (c *Client) Subscribe(ctx context.Context, options SubscribeOptions) (*Subs
 		s.options.After, err = c.anonymousTimestamp(ctx)
 	}
 	if err == nil {
-		err = s.connect()
+		err = s.connect(giveUp)
 	}
 	if err != nil {
 		err = s.explain(err)

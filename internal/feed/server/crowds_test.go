@@ -52,18 +52,19 @@ func (f *feedServer) stallOverGRPC(n int, keys func(int) region.Range) (streams 
 
 func allKeys(int) region.Range { return region.Range{} }
 
-// awaitStalled waits until n subscribers, of at most 1,000, are said not to read.
-func (f *feedServer) awaitStalled(n int) {
-	require.Eventually(f.world.t, func() bool {
-		lag, err := f.Lag(f.world.ctx, &quarryv1.LagRequest{Limit: 1000})
-		stalled := 0
-		for _, sub := range lag.GetSubscribers() {
-			if sub.GetState() == "not reading fast enough" {
-				stalled++
-			}
+// stalled counts the subscribers, of at most 1,000, that are said not to read.
+func (f *feedServer) stalled() (n int) {
+	lag, _ := f.Lag(f.world.ctx, &quarryv1.LagRequest{Limit: 1000})
+	for _, sub := range lag.GetSubscribers() {
+		if sub.GetState() == "not reading fast enough" {
+			n++
 		}
-		return err == nil && stalled >= n
-	}, patience, 50*time.Millisecond)
+	}
+	return n
+}
+
+func (f *feedServer) awaitStalled(n int) {
+	require.Eventually(f.world.t, func() bool { return f.stalled() >= n }, patience, 50*time.Millisecond)
 }
 
 func TestThoseWhoStallOnALargeValueShareIt(t *testing.T) {
@@ -82,7 +83,7 @@ func TestThoseWhoStallOnALargeValueShareIt(t *testing.T) {
 
 	live.expect(w.write(10, 10, 10))
 	framed[0].expect(last)
-	require.Zero(t, framed[0].Reconnects())
+	require.Zero(t, framed[0].cutOff())
 	for response := new(quarryv1.SubscribeResponse); len(response.GetChanges()) == 0; {
 		var err error
 		response, err = overGRPC[0].Recv()
@@ -125,7 +126,7 @@ func TestThoseWhoStallOnDifferentLargeValuesGiveWay(t *testing.T) {
 		require.True(t, bytes.Equal(w.truth(own(i), 0, w.last())[0].Value, response.GetChanges()[0].GetValue()))
 		runtime.GC()
 		f.expect(w.last())
-		require.Zero(t, f.Reconnects())
+		require.Zero(t, f.cutOff())
 	}
 }
 
@@ -165,8 +166,7 @@ func TestThousandsRewindOverGRPCAndStall(t *testing.T) {
 }
 
 func TestTwentyThousandSubscriptionsShareAConnection(t *testing.T) {
-	// Under the race detector its work alone takes over half a minute of a core.
-	w := newWorldLasting(t, 5*patience)
+	w := newWorld(t)
 	s := w.serve(changelog.Limits{})
 	before := liveBytes()
 	unread := w.follow(client.SubscribeOptions{})
@@ -196,7 +196,7 @@ func TestTwentyThousandSubscriptionsShareAConnection(t *testing.T) {
 		require.Equal(t, lag.GetSubscribers()[0].GetAddress(), sub.GetAddress())
 	}
 	unread.expect(last)
-	require.Zero(t, unread.Reconnects())
+	require.Zero(t, unread.cutOff())
 }
 
 func TestABudgetFitsItsLimit(t *testing.T) {

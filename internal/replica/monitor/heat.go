@@ -11,8 +11,9 @@ import (
 )
 
 const (
-	// MomentPeriod is how often Remember is to be called, and MaxHeatParts the most parts that Heat takes.
+	// MomentPeriod is how often Remember is to be called.
 	MomentPeriod = 10 * time.Second
+	// MaxHeatParts is the most parts of a heat map.
 	MaxHeatParts = 128
 
 	heatMemory              = 10 * time.Minute
@@ -33,8 +34,8 @@ func (l *Loads) Remember() {
 	stores := slices.DeleteFunc(l.recent(), func(s *storeLoad) bool { return m.at.Sub(s.heard) > 2*MomentPeriod })
 	samples := func(yield func(key []byte, load float64)) {
 		for _, s := range stores {
-			for _, key := range s.report.GetSamples() {
-				yield(key, s.loads[0]/float64(len(s.report.GetSamples())))
+			for i := range s.samples.ends {
+				yield(s.samples.at(i), s.loads[0]/float64(len(s.samples.ends)))
 			}
 		}
 	}
