@@ -20,13 +20,18 @@ import (
 	"quarry.example/quarry/tlsfolder"
 )
 
-// start runs a store until ctx ends or it fails.
-func start(ctx context.Context, settings settings) (*store, error) {
+func newStore(ctx context.Context, settings settings) *store {
 	s := &store{
 		settings: settings, events: make(chan func(), maxEvents), requests: make(chan *request, maxEvents),
 		groups: map[uint64]*group{}, touched: map[*group]bool{}, awake: map[*group]bool{}, links: map[uint64]*link{},
 	}
 	s.life, s.stop = context.WithCancelCause(ctx)
+	return s
+}
+
+// start runs a store until ctx ends or it fails.
+func start(ctx context.Context, settings settings) (*store, error) {
+	s := newStore(ctx, settings)
 	for _, step := range []func() error{s.open, s.connect, s.serve} {
 		if err := step(); err != nil {
 			s.stop(err)

@@ -1,0 +1,84 @@
+package main
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/storefeed"
+)
+
+// idleStore is store 1, with some copies and no loop.
+func idleStore(t *testing.T, copies ...state) *store {
+	s := newStore(t.Context(), settings{id: 1, dir: t.TempDir()})
+	require.NoError(t, s.open())
+	t.Cleanup(func() { require.ErrorIs(t, s.wait(), context.Canceled) })
+	for _, st := range copies {
+		s.group(st.ID).reset(st)
+	}
+	return s
+}
+
+func stateOf(id uint64, from, to string, version, confVer uint64, voters ...uint64) state {
+	return state{
+		ID: id, Range: between(from, to), Epoch: region.Epoch{Version: version, ConfVer: confVer}, Conf: &pb.ConfState{Voters: voters}, Applied: position{1, 1},
+	}
+}
+
+func between(from, to string) region.Range { return region.Range{Start: []byte(from), End: []byte(to)} }
+
+func TestADeletedCopyHearsNobodyFromItsPast(t *testing.T) {
+	old := stateOf(7, "a", "b", 1, 3, 1, 2, 3)
+	s := idleStore(t, old)
+	g := s.group(7)
+	g.dropIfLeftOut(stateOf(7, "a", "b", 1, 2, 2, 3))
+	require.True(t, g.holdsKeys(), "that copy is from before this store joined")
+	g.dropIfLeftOut(stateOf(7, "a", "b", 1, 4, 2, 3))
+	require.Empty(t, s.copies)
+
+	_, err := s.admit(&snapshot{State: old})
+	require.ErrorContains(t, err, "has left")
+	vote := &pb.Message{Type: pb.MsgVote.Enum(), From: new(uint64(2)), Term: new(uint64(9))}
+	g.step(&envelope{ConfVer: 3}, vote)
+	require.Zero(t, g.raft.BasicStatus().GetVote())
+	g.step(&envelope{ConfVer: 6}, vote)
+	require.EqualValues(t, 2, g.raft.BasicStatus().GetVote())
+}
+
+func TestAFrozenCopyStaysWhileItsNeighbourMayTakeItIn(t *testing.T) {
+	left, right := stateOf(7, "a", "b", 2, 3, 1, 2), stateOf(8, "b", "c", 2, 3, 1, 2)
+	right.Frozen = &freeze{Left: 7, Epoch: left.Epoch}
+	s, merged := idleStore(t, left, right), stateOf(7, "a", "c", 3, 4, 2)
+	s.group(8).dropIfLeftOut(merged)
+	require.Len(t, s.copies, 2)
+	s.group(7).dropIfLeftOut(merged)
+	s.group(8).dropIfLeftOut(merged)
+	require.Empty(t, s.copies)
+}
+
+func TestASnapshotReplacesOnlyRegionsThatWereMergedIntoIt(t *testing.T) {
+	s := idleStore(t, stateOf(7, "a", "c", 2, 1, 1), stateOf(8, "d", "e", 2, 1, 1))
+	merged, err := s.admit(&snapshot{State: stateOf(7, "a", "e", 3, 1, 1)})
+	require.NoError(t, err)
+	require.Len(t, merged, 1)
+	require.EqualValues(t, 8, merged[0].ID)
+	for _, st := range []state{stateOf(9, "b", "c", 3, 1, 1), stateOf(9, "d", "e", 4, 1, 1), stateOf(9, "c", "e", 1, 1, 1)} {
+		_, err := s.admit(&snapshot{State: st})
+		require.ErrorContains(t, err, "another copy", "%+v", st)
+	}
+}
+
+func TestLostHistoryExpiresOnlyItsOwnKeys(t *testing.T) {
+	s := idleStore(t)
+	s.raise(horizon{between("c", "e"), 20})
+	s.raise(horizon{Before: 10})
+	s.raise(horizon{Before: 5})
+	require.Equal(t, storefeed.ExpiredError{Keys: between("a", "z")}, s.data.checkHorizons(between("a", "z"), 9))
+	require.Equal(t, storefeed.ExpiredError{Keys: between("c", "e")}, s.data.checkHorizons(between("a", ""), 10))
+	require.Equal(t, storefeed.ExpiredError{Keys: between("d", "e")}, s.data.checkHorizons(between("d", "z"), 19))
+	require.NoError(t, s.data.checkHorizons(between("e", "z"), 10))
+	require.NoError(t, s.data.checkHorizons(between("a", "z"), 20))
+}
