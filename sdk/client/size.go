@@ -28,6 +28,21 @@ func decodeSize(body []byte, err error) (region.Size, error) {
 	return size, refusal.Unavailable.If(err)
 }
 
+// Sizes is Size for up to region.MaxBatch ranges, which may overlap. All the answers are exact at the same log position.
+func (c *Client) Sizes(ctx context.Context, ranges []region.Range) (sizes []region.Size, _ error) {
+	request := new(quarryv1.SizesRequest)
+	for _, keys := range ranges {
+		request.Ranges = append(request.Ranges, wire.RangeToProto(keys))
+	}
+	response, err := unary(ctx, c, anyReplica, quarryv1.NewMapServiceClient, quarryv1.MapServiceClient.Sizes, request)
+	for _, s := range response.GetSizes() {
+		sizes = append(sizes, region.Size{
+			Position: s.GetPosition(), Bytes: s.GetBytes(), Keys: s.GetKeys(), Regions: s.GetRegions(), InsideBytes: s.GetInsideBytes(), HasGaps: s.GetHasGaps(),
+		})
+	}
+	return sizes, err
+}
+
 // Cut divides keys, at region boundaries, into n parts of nearly equal bytes, or fewer if there
 // are too few regions. It also returns the log position at which the parts are exact.
 func (c *Client) Cut(ctx context.Context, keys region.Range, n int) (parts []region.Part, position uint64, err error) {

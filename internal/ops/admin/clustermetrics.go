@@ -7,31 +7,15 @@ import (
 	"time"
 
 	"quarry.example/quarry/client"
-	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/ops/health"
 )
 
-const (
-	// A region is silent after regionSilence. They are counted up to maxSilentRegions, once in censusEvery.
-	regionSilence    = 5 * time.Minute
-	maxSilentRegions = 10_000
-	censusEvery      = time.Minute
-)
-
-// clusterMetrics describe the cluster as a whole. Only the leader has them, so each is there once.
-type clusterMetrics struct {
-	mu sync.Mutex
-	// silentRegions is from the census that began at countedAt, or nil if that failed.
-	silentRegions *int
-	countedAt     time.Time
-}
-
-// measure leaves out what cannot be read, since the replica's own metrics must not be lost with it.
-func (c *clusterMetrics) measure(ctx context.Context, m *meter, observer *health.Observer) {
+// measureCluster describes the cluster as a whole. Only the leader does, so each metric is there once.
+// It leaves out what cannot be read, since the replica's own metrics must not be lost with it.
+func measureCluster(ctx context.Context, m *meter, observer *health.Observer) {
 	var measuring sync.WaitGroup
 	measuring.Go(func() { measureHealth(m, observer.Observe(ctx)) })
 	measuring.Go(func() { measureSubscriptions(ctx, m, observer.Client) })
-	measuring.Go(func() { c.measureRegions(ctx, m, observer.Client) })
 	measuring.Wait()
 }
 
@@ -45,6 +29,18 @@ func measureHealth(m *meter, seen health.Observation) {
 	if seen.StoresErr == nil {
 		m.gauge("silent_stores", countFunc(seen.Stores, health.Store.Overdue), "Stores that should have reported in the last 30 s, and have not.")
 		m.gauge("draining_stores", countFunc(seen.Stores, func(s health.Store) bool { return s.Draining }), "Stores that a planner is to empty.")
+		m.gauge("full_stores", float64(len(seen.FullStores())), "Stores with under 5% of their disk free.")
+	}
+	if p := seen.Placement; p != nil {
+		for risk, regions := range p.RegionsAtRisk() {
+			m.labelled("regions_at_risk", "risk", risk, float64(regions), "Regions that lack copies or break a rule. One may have several risks.")
+		}
+		m.gauge("silent_regions", float64(p.Risk.GetSilent().GetRegions()), "Regions not reported for 5 minutes.")
+		m.gauge("pending_orders", float64(len(p.Orders)), "Orders that have yet to end.")
+		m.gauge("stuck_orders", float64(len(p.StuckOrders())), "Orders that have been pending for over 10 minutes.")
+		m.gauge("slow_stores", float64(len(p.SlowStores())), "Stores that say they are too slow to lead regions.")
+		m.gauge("planners", float64(len(p.Planners.Alive)), "Planners that are running or standing by.")
+		m.flag("needs_planner", seen.NeedsPlanner(), "1 if regions are waiting to be moved, and no planner is running.")
 	}
 	if seen.FeedsErr == nil {
 		m.gauge("feed_servers", float64(len(seen.Feeds)), "Feed servers heard from in the last 30 s.")
@@ -74,49 +70,4 @@ func measureSubscriptions(ctx context.Context, m *meter, c *client.Client) {
 		m.labelled("subscription_ttl_seconds", "subscription", s.Name, s.TTL.Seconds(), "How long it lasts after a save.")
 		m.labelled("subscription_history_expired", "subscription", s.Name, asNumber(s.HistoryExpired), "1 if changes after its checkpoint are gone.")
 	}
-}
-
-// measureRegions gives the last census. One reads the whole map, so it runs in the background, and a scrape waits for it if it can.
-func (c *clusterMetrics) measureRegions(ctx context.Context, m *meter, cluster *client.Client) {
-	c.mu.Lock()
-	due := time.Since(c.countedAt) >= censusEvery
-	if due {
-		c.countedAt = time.Now()
-	}
-	c.mu.Unlock()
-	if due {
-		counted := make(chan struct{})
-		go func() {
-			defer close(counted)
-			c.countSilentRegions(context.WithoutCancel(ctx), cluster)
-		}()
-		select {
-		case <-counted:
-		case <-ctx.Done():
-		}
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.silentRegions != nil {
-		m.gauge("silent_regions", float64(*c.silentRegions), "Regions not reported for 5 minutes, counted once a minute and up to 10,000.")
-	}
-}
-
-func (c *clusterMetrics) countSilentRegions(ctx context.Context, cluster *client.Client) {
-	ctx, cancel := context.WithTimeout(ctx, censusEvery)
-	defer cancel()
-	silent := new(0)
-	for _, err := range cluster.Scan(ctx, region.Range{}, region.Filter{HeardBeforeMillis: time.Now().Add(-regionSilence).UnixMilli()}) {
-		if err != nil {
-			silent = nil
-			break
-		}
-		*silent++
-		if *silent == maxSilentRegions {
-			break
-		}
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.silentRegions = silent
 }

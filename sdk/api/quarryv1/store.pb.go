@@ -294,7 +294,9 @@ type ReportStoreRequest struct {
 	Surveys *Respondent `protobuf:"bytes,150,opt,name=surveys,proto3" json:"surveys,omitempty"`
 	// The store's word that it holds nothing, without which it can only be given up. One with a folder has no claim at this
 	// mark and is waiting for no survey's plan, and its word holds until the replicas are given a higher one. Any other gives an empty mark.
-	VacantAt      *Mark `protobuf:"bytes,130,opt,name=vacant_at,json=vacantAt,proto3" json:"vacant_at,omitempty"`
+	VacantAt *Mark `protobuf:"bytes,130,opt,name=vacant_at,json=vacantAt,proto3" json:"vacant_at,omitempty"`
+	// Only the leader keeps this, and it is not saved.
+	Load          *LoadReport `protobuf:"bytes,380,opt,name=load,proto3" json:"load,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -402,6 +404,13 @@ func (x *ReportStoreRequest) GetSurveys() *Respondent {
 func (x *ReportStoreRequest) GetVacantAt() *Mark {
 	if x != nil {
 		return x.VacantAt
+	}
+	return nil
+}
+
+func (x *ReportStoreRequest) GetLoad() *LoadReport {
+	if x != nil {
+		return x.Load
 	}
 	return nil
 }
@@ -1535,7 +1544,7 @@ var File_quarry_v1_store_proto protoreflect.FileDescriptor
 
 const file_quarry_v1_store_proto_rawDesc = "" +
 	"\n" +
-	"\x15quarry/v1/store.proto\x12\tquarry.v1\x1a\x19quarry/v1/placement.proto\x1a\x16quarry/v1/region.proto\x1a\x16quarry/v1/survey.proto\"\xeb\x02\n" +
+	"\x15quarry/v1/store.proto\x12\tquarry.v1\x1a\x14quarry/v1/load.proto\x1a\x19quarry/v1/placement.proto\x1a\x16quarry/v1/region.proto\x1a\x16quarry/v1/survey.proto\"\xeb\x02\n" +
 	"\x15SetStoreLabelsRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12D\n" +
 	"\x06labels\x18\x02 \x03(\v2,.quarry.v1.SetStoreLabelsRequest.LabelsEntryR\x06labels\x12\x18\n" +
@@ -1549,7 +1558,7 @@ const file_quarry_v1_store_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"4\n" +
 	"\x16SetStoreLabelsResponse\x12\x1a\n" +
-	"\bdiffered\x18A \x01(\bR\bdiffered\"\xd4\x03\n" +
+	"\bdiffered\x18A \x01(\bR\bdiffered\"\x80\x04\n" +
 	"\x12ReportStoreRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x06R\asession\x12%\n" +
@@ -1562,7 +1571,8 @@ const file_quarry_v1_store_proto_rawDesc = "" +
 	"\x12answers_roll_calls\x18A \x01(\bR\x10answersRollCalls\x121\n" +
 	"\x06answer\x18B \x01(\v2\x19.quarry.v1.RollCallAnswerR\x06answer\x120\n" +
 	"\asurveys\x18\x96\x01 \x01(\v2\x15.quarry.v1.RespondentR\asurveys\x12-\n" +
-	"\tvacant_at\x18\x82\x01 \x01(\v2\x0f.quarry.v1.MarkR\bvacantAtJ\x06\b\x83\x01\x10\x84\x01\"T\n" +
+	"\tvacant_at\x18\x82\x01 \x01(\v2\x0f.quarry.v1.MarkR\bvacantAt\x12*\n" +
+	"\x04load\x18\xfc\x02 \x01(\v2\x15.quarry.v1.LoadReportR\x04loadJ\x06\b\x83\x01\x10\x84\x01\"T\n" +
 	"\x0eRollCallAnswer\x12\x1b\n" +
 	"\troll_call\x18\x01 \x01(\x04R\brollCall\x12%\n" +
 	"\x04kept\x18\x02 \x03(\v2\x11.quarry.v1.RegionR\x04kept\"N\n" +
@@ -1717,21 +1727,22 @@ var file_quarry_v1_store_proto_goTypes = []any{
 	nil,                                 // 25: quarry.v1.SetStoreLabelsRequest.ExpectedEntry
 	(*Respondent)(nil),                  // 26: quarry.v1.Respondent
 	(*Mark)(nil),                        // 27: quarry.v1.Mark
-	(*Region)(nil),                      // 28: quarry.v1.Region
-	(*SurveyState)(nil),                 // 29: quarry.v1.SurveyState
-	(Refusal_Reason)(0),                 // 30: quarry.v1.Refusal.Reason
-	(*SaveRuleRequest)(nil),             // 31: quarry.v1.SaveRuleRequest
-	(*DropRuleRequest)(nil),             // 32: quarry.v1.DropRuleRequest
-	(*SavePlannerSettingsRequest)(nil),  // 33: quarry.v1.SavePlannerSettingsRequest
-	(*GetPlacementRequest)(nil),         // 34: quarry.v1.GetPlacementRequest
-	(*RenewPlannerLeaseRequest)(nil),    // 35: quarry.v1.RenewPlannerLeaseRequest
-	(*ListPlannersRequest)(nil),         // 36: quarry.v1.ListPlannersRequest
-	(*SaveRuleResponse)(nil),            // 37: quarry.v1.SaveRuleResponse
-	(*DropRuleResponse)(nil),            // 38: quarry.v1.DropRuleResponse
-	(*SavePlannerSettingsResponse)(nil), // 39: quarry.v1.SavePlannerSettingsResponse
-	(*GetPlacementResponse)(nil),        // 40: quarry.v1.GetPlacementResponse
-	(*RenewPlannerLeaseResponse)(nil),   // 41: quarry.v1.RenewPlannerLeaseResponse
-	(*ListPlannersResponse)(nil),        // 42: quarry.v1.ListPlannersResponse
+	(*LoadReport)(nil),                  // 28: quarry.v1.LoadReport
+	(*Region)(nil),                      // 29: quarry.v1.Region
+	(*SurveyState)(nil),                 // 30: quarry.v1.SurveyState
+	(Refusal_Reason)(0),                 // 31: quarry.v1.Refusal.Reason
+	(*SaveRuleRequest)(nil),             // 32: quarry.v1.SaveRuleRequest
+	(*DropRuleRequest)(nil),             // 33: quarry.v1.DropRuleRequest
+	(*SavePlannerSettingsRequest)(nil),  // 34: quarry.v1.SavePlannerSettingsRequest
+	(*GetPlacementRequest)(nil),         // 35: quarry.v1.GetPlacementRequest
+	(*RenewPlannerLeaseRequest)(nil),    // 36: quarry.v1.RenewPlannerLeaseRequest
+	(*ListPlannersRequest)(nil),         // 37: quarry.v1.ListPlannersRequest
+	(*SaveRuleResponse)(nil),            // 38: quarry.v1.SaveRuleResponse
+	(*DropRuleResponse)(nil),            // 39: quarry.v1.DropRuleResponse
+	(*SavePlannerSettingsResponse)(nil), // 40: quarry.v1.SavePlannerSettingsResponse
+	(*GetPlacementResponse)(nil),        // 41: quarry.v1.GetPlacementResponse
+	(*RenewPlannerLeaseResponse)(nil),   // 42: quarry.v1.RenewPlannerLeaseResponse
+	(*ListPlannersResponse)(nil),        // 43: quarry.v1.ListPlannersResponse
 }
 var file_quarry_v1_store_proto_depIdxs = []int32{
 	24, // 0: quarry.v1.SetStoreLabelsRequest.labels:type_name -> quarry.v1.SetStoreLabelsRequest.LabelsEntry
@@ -1740,54 +1751,55 @@ var file_quarry_v1_store_proto_depIdxs = []int32{
 	5,  // 3: quarry.v1.ReportStoreRequest.answer:type_name -> quarry.v1.RollCallAnswer
 	26, // 4: quarry.v1.ReportStoreRequest.surveys:type_name -> quarry.v1.Respondent
 	27, // 5: quarry.v1.ReportStoreRequest.vacant_at:type_name -> quarry.v1.Mark
-	28, // 6: quarry.v1.RollCallAnswer.kept:type_name -> quarry.v1.Region
-	15, // 7: quarry.v1.ReportStoreResponse.orders:type_name -> quarry.v1.Order
-	29, // 8: quarry.v1.ReportStoreResponse.surveys:type_name -> quarry.v1.SurveyState
-	0,  // 9: quarry.v1.OrderStep.kind:type_name -> quarry.v1.OrderStep.Kind
-	28, // 10: quarry.v1.Order.region:type_name -> quarry.v1.Region
-	28, // 11: quarry.v1.Order.other:type_name -> quarry.v1.Region
-	14, // 12: quarry.v1.Order.steps:type_name -> quarry.v1.OrderStep
-	1,  // 13: quarry.v1.Order.outcome:type_name -> quarry.v1.Order.Outcome
-	28, // 14: quarry.v1.Order.replaces:type_name -> quarry.v1.Region
-	15, // 15: quarry.v1.AddOrdersRequest.orders:type_name -> quarry.v1.Order
-	16, // 16: quarry.v1.AddOrdersRequest.plan:type_name -> quarry.v1.PlanBasis
-	30, // 17: quarry.v1.AddedOrder.reason:type_name -> quarry.v1.Refusal.Reason
-	18, // 18: quarry.v1.AddOrdersResponse.added:type_name -> quarry.v1.AddedOrder
-	16, // 19: quarry.v1.CancelOrderRequest.plan:type_name -> quarry.v1.PlanBasis
-	15, // 20: quarry.v1.ListOrdersResponse.orders:type_name -> quarry.v1.Order
-	2,  // 21: quarry.v1.StoreService.SetStoreLabels:input_type -> quarry.v1.SetStoreLabelsRequest
-	4,  // 22: quarry.v1.StoreService.ReportStore:input_type -> quarry.v1.ReportStoreRequest
-	8,  // 23: quarry.v1.StoreService.DrainStore:input_type -> quarry.v1.DrainStoreRequest
-	10, // 24: quarry.v1.StoreService.CordonStore:input_type -> quarry.v1.CordonStoreRequest
-	12, // 25: quarry.v1.StoreService.RemoveStore:input_type -> quarry.v1.RemoveStoreRequest
-	17, // 26: quarry.v1.StoreService.AddOrders:input_type -> quarry.v1.AddOrdersRequest
-	20, // 27: quarry.v1.StoreService.CancelOrder:input_type -> quarry.v1.CancelOrderRequest
-	22, // 28: quarry.v1.StoreService.ListOrders:input_type -> quarry.v1.ListOrdersRequest
-	31, // 29: quarry.v1.StoreService.SaveRule:input_type -> quarry.v1.SaveRuleRequest
-	32, // 30: quarry.v1.StoreService.DropRule:input_type -> quarry.v1.DropRuleRequest
-	33, // 31: quarry.v1.StoreService.SavePlannerSettings:input_type -> quarry.v1.SavePlannerSettingsRequest
-	34, // 32: quarry.v1.StoreService.GetPlacement:input_type -> quarry.v1.GetPlacementRequest
-	35, // 33: quarry.v1.StoreService.RenewPlannerLease:input_type -> quarry.v1.RenewPlannerLeaseRequest
-	36, // 34: quarry.v1.StoreService.ListPlanners:input_type -> quarry.v1.ListPlannersRequest
-	3,  // 35: quarry.v1.StoreService.SetStoreLabels:output_type -> quarry.v1.SetStoreLabelsResponse
-	7,  // 36: quarry.v1.StoreService.ReportStore:output_type -> quarry.v1.ReportStoreResponse
-	9,  // 37: quarry.v1.StoreService.DrainStore:output_type -> quarry.v1.DrainStoreResponse
-	11, // 38: quarry.v1.StoreService.CordonStore:output_type -> quarry.v1.CordonStoreResponse
-	13, // 39: quarry.v1.StoreService.RemoveStore:output_type -> quarry.v1.RemoveStoreResponse
-	19, // 40: quarry.v1.StoreService.AddOrders:output_type -> quarry.v1.AddOrdersResponse
-	21, // 41: quarry.v1.StoreService.CancelOrder:output_type -> quarry.v1.CancelOrderResponse
-	23, // 42: quarry.v1.StoreService.ListOrders:output_type -> quarry.v1.ListOrdersResponse
-	37, // 43: quarry.v1.StoreService.SaveRule:output_type -> quarry.v1.SaveRuleResponse
-	38, // 44: quarry.v1.StoreService.DropRule:output_type -> quarry.v1.DropRuleResponse
-	39, // 45: quarry.v1.StoreService.SavePlannerSettings:output_type -> quarry.v1.SavePlannerSettingsResponse
-	40, // 46: quarry.v1.StoreService.GetPlacement:output_type -> quarry.v1.GetPlacementResponse
-	41, // 47: quarry.v1.StoreService.RenewPlannerLease:output_type -> quarry.v1.RenewPlannerLeaseResponse
-	42, // 48: quarry.v1.StoreService.ListPlanners:output_type -> quarry.v1.ListPlannersResponse
-	35, // [35:49] is the sub-list for method output_type
-	21, // [21:35] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	28, // 6: quarry.v1.ReportStoreRequest.load:type_name -> quarry.v1.LoadReport
+	29, // 7: quarry.v1.RollCallAnswer.kept:type_name -> quarry.v1.Region
+	15, // 8: quarry.v1.ReportStoreResponse.orders:type_name -> quarry.v1.Order
+	30, // 9: quarry.v1.ReportStoreResponse.surveys:type_name -> quarry.v1.SurveyState
+	0,  // 10: quarry.v1.OrderStep.kind:type_name -> quarry.v1.OrderStep.Kind
+	29, // 11: quarry.v1.Order.region:type_name -> quarry.v1.Region
+	29, // 12: quarry.v1.Order.other:type_name -> quarry.v1.Region
+	14, // 13: quarry.v1.Order.steps:type_name -> quarry.v1.OrderStep
+	1,  // 14: quarry.v1.Order.outcome:type_name -> quarry.v1.Order.Outcome
+	29, // 15: quarry.v1.Order.replaces:type_name -> quarry.v1.Region
+	15, // 16: quarry.v1.AddOrdersRequest.orders:type_name -> quarry.v1.Order
+	16, // 17: quarry.v1.AddOrdersRequest.plan:type_name -> quarry.v1.PlanBasis
+	31, // 18: quarry.v1.AddedOrder.reason:type_name -> quarry.v1.Refusal.Reason
+	18, // 19: quarry.v1.AddOrdersResponse.added:type_name -> quarry.v1.AddedOrder
+	16, // 20: quarry.v1.CancelOrderRequest.plan:type_name -> quarry.v1.PlanBasis
+	15, // 21: quarry.v1.ListOrdersResponse.orders:type_name -> quarry.v1.Order
+	2,  // 22: quarry.v1.StoreService.SetStoreLabels:input_type -> quarry.v1.SetStoreLabelsRequest
+	4,  // 23: quarry.v1.StoreService.ReportStore:input_type -> quarry.v1.ReportStoreRequest
+	8,  // 24: quarry.v1.StoreService.DrainStore:input_type -> quarry.v1.DrainStoreRequest
+	10, // 25: quarry.v1.StoreService.CordonStore:input_type -> quarry.v1.CordonStoreRequest
+	12, // 26: quarry.v1.StoreService.RemoveStore:input_type -> quarry.v1.RemoveStoreRequest
+	17, // 27: quarry.v1.StoreService.AddOrders:input_type -> quarry.v1.AddOrdersRequest
+	20, // 28: quarry.v1.StoreService.CancelOrder:input_type -> quarry.v1.CancelOrderRequest
+	22, // 29: quarry.v1.StoreService.ListOrders:input_type -> quarry.v1.ListOrdersRequest
+	32, // 30: quarry.v1.StoreService.SaveRule:input_type -> quarry.v1.SaveRuleRequest
+	33, // 31: quarry.v1.StoreService.DropRule:input_type -> quarry.v1.DropRuleRequest
+	34, // 32: quarry.v1.StoreService.SavePlannerSettings:input_type -> quarry.v1.SavePlannerSettingsRequest
+	35, // 33: quarry.v1.StoreService.GetPlacement:input_type -> quarry.v1.GetPlacementRequest
+	36, // 34: quarry.v1.StoreService.RenewPlannerLease:input_type -> quarry.v1.RenewPlannerLeaseRequest
+	37, // 35: quarry.v1.StoreService.ListPlanners:input_type -> quarry.v1.ListPlannersRequest
+	3,  // 36: quarry.v1.StoreService.SetStoreLabels:output_type -> quarry.v1.SetStoreLabelsResponse
+	7,  // 37: quarry.v1.StoreService.ReportStore:output_type -> quarry.v1.ReportStoreResponse
+	9,  // 38: quarry.v1.StoreService.DrainStore:output_type -> quarry.v1.DrainStoreResponse
+	11, // 39: quarry.v1.StoreService.CordonStore:output_type -> quarry.v1.CordonStoreResponse
+	13, // 40: quarry.v1.StoreService.RemoveStore:output_type -> quarry.v1.RemoveStoreResponse
+	19, // 41: quarry.v1.StoreService.AddOrders:output_type -> quarry.v1.AddOrdersResponse
+	21, // 42: quarry.v1.StoreService.CancelOrder:output_type -> quarry.v1.CancelOrderResponse
+	23, // 43: quarry.v1.StoreService.ListOrders:output_type -> quarry.v1.ListOrdersResponse
+	38, // 44: quarry.v1.StoreService.SaveRule:output_type -> quarry.v1.SaveRuleResponse
+	39, // 45: quarry.v1.StoreService.DropRule:output_type -> quarry.v1.DropRuleResponse
+	40, // 46: quarry.v1.StoreService.SavePlannerSettings:output_type -> quarry.v1.SavePlannerSettingsResponse
+	41, // 47: quarry.v1.StoreService.GetPlacement:output_type -> quarry.v1.GetPlacementResponse
+	42, // 48: quarry.v1.StoreService.RenewPlannerLease:output_type -> quarry.v1.RenewPlannerLeaseResponse
+	43, // 49: quarry.v1.StoreService.ListPlanners:output_type -> quarry.v1.ListPlannersResponse
+	36, // [36:50] is the sub-list for method output_type
+	22, // [22:36] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_quarry_v1_store_proto_init() }
@@ -1795,6 +1807,7 @@ func file_quarry_v1_store_proto_init() {
 	if File_quarry_v1_store_proto != nil {
 		return
 	}
+	file_quarry_v1_load_proto_init()
 	file_quarry_v1_placement_proto_init()
 	file_quarry_v1_region_proto_init()
 	file_quarry_v1_survey_proto_init()
