@@ -241,10 +241,18 @@ func (a *applier) choose(pending []client.Order) (chosen []*Move) {
 	}
 	most = min(most, int(a.pace.Tokens()))
 	var waiting []*Move
+	// awaited has the purpose of the first move that waits for each store. Less urgent ones would otherwise keep a large region out.
+	awaited := map[uint64]Purpose{}
 	for len(a.queue) > 0 && len(chosen) < most && len(waiting) < lookAhead {
 		m := a.queue[0]
 		a.queue = a.queue[1:]
-		full := func(store uint64) bool { return busy[store] > 0 && busy[store]+m.Bytes > a.limits.StoreBytes }
+		full := func(store uint64) bool {
+			lacks := busy[store] > 0 && busy[store]+m.Bytes > a.limits.StoreBytes
+			if lacks && m.Purpose <= Drain {
+				awaited[store] = cmp.Or(awaited[store], m.Purpose)
+			}
+			return lacks || cmp.Or(awaited[store], m.Purpose) < m.Purpose
+		}
 		fellSilent := func(store uint64) bool { return a.roster.isSilent(store) && !slices.Contains(m.silent, store) }
 		if slices.ContainsFunc(m.Peers, fellSilent) || len(m.joining) > 0 && (full(m.sender) || slices.ContainsFunc(m.joining, full)) {
 			waiting = append(waiting, m)

@@ -195,6 +195,15 @@ func TestRepairsDoNotQueueAtANewStore(t *testing.T) {
 	w.requireEven()
 }
 
+func TestSmallMovesDoNotKeepALargeRepairWaiting(t *testing.T) {
+	w := newWorld(t, 4, 0, 0)
+	move := func(purpose Purpose, bytes, from, to uint64) Move {
+		return Move{Purpose: purpose, Bytes: bytes, sender: from, joining: []uint64{to}}
+	}
+	plan := &Plan{Moves: []Move{move(Repair, 1, 1, 2), move(Repair, 1<<30, 1, 2), move(EvenBytes, 1, 1, 3), move(EvenBytes, 1, 3, 4)}}
+	require.Equal(t, []*Move{&plan.Moves[0], &plan.Moves[3]}, w.applier(plan).choose(nil))
+}
+
 func TestAPeerThatLagsForLongIsReplaced(t *testing.T) {
 	w, now := newWorld(t, 5, 0, 0), time.Now()
 	w.put(0, 1, 2, 3)
