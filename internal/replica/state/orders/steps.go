@@ -314,6 +314,8 @@ func (t *Table) holds(guard *quarryv1.Region) (same bool) {
 		span := &t.guardSpan
 		same = r.ByID(guard.GetId(), span) && span.Term == guard.GetTerm() &&
 			span.Epoch == region.Epoch{Version: guard.GetEpoch().GetVersion(), ConfVer: guard.GetEpoch().GetConfVer()}
+		// The reader only lends them, and withPresentRoles needs them later.
+		span.Roles = span.Roles.Clone()
 	})
 	return same
 }
