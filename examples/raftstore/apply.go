@@ -92,6 +92,7 @@ func (g *group) applyPeers(e *pb.Entry) {
 	before := g.members()
 	g.Conf, g.s.mustSync = g.raft.ApplyConfChange(change), true
 	g.Epoch.ConfVer++
+	g.PeersChanged = g.Applied
 	after := g.members()
 	if len(after) > len(before) {
 		// The newcomer needs a snapshot, whatever a copy that it once had has acknowledged.
@@ -111,6 +112,7 @@ func (g *group) applySplit(cut *split) {
 	for i, start := range cut.Keys {
 		piece := g.state
 		piece.ID, piece.Range, piece.Applied.Index = cut.FirstID+uint64(i), region.Range{Start: start, End: ends[i+1]}, 1
+		piece.PeersChanged = position{}
 		pieces = append(pieces, piece)
 		child := g.s.group(piece.ID)
 		if child.Epoch.ConfVer != 0 {

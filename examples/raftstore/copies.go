@@ -29,7 +29,9 @@ type state struct {
 	Epoch   region.Epoch
 	Conf    *pb.ConfState
 	Applied position
-	Frozen  *freeze `json:",omitempty"`
+	// PeersChanged is the entry that last changed Conf.
+	PeersChanged position
+	Frozen       *freeze `json:",omitempty"`
 }
 
 // holdsKeys is false before a copy has arrived and after it has been deleted. The group then only votes, and its ConfVer is the

@@ -2,10 +2,13 @@ package main
 
 import (
 	"context"
+	"encoding/json"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/storefeed"
@@ -81,4 +84,32 @@ func TestLostHistoryExpiresOnlyItsOwnKeys(t *testing.T) {
 	require.Equal(t, storefeed.ExpiredError{Keys: between("d", "e")}, s.data.checkHorizons(between("d", "z"), 19))
 	require.NoError(t, s.data.checkHorizons(between("e", "z"), 10))
 	require.NoError(t, s.data.checkHorizons(between("a", "z"), 20))
+}
+
+// listen gives an idle store a link whose messages the test can read.
+func listen(s *store, peer uint64) chan *envelope {
+	s.links[peer] = &link{s: s, store: peer, up: true, queue: make(chan *envelope, maxQueued)}
+	return s.links[peer].queue
+}
+
+func TestAFormerLeadersLastWordIsAWithdrawal(t *testing.T) {
+	s := idleStore(t, stateOf(7, "a", "b", 1, 1, 1, 2))
+	sent := listen(s, 2)
+	s.group(7).send(&pb.Message{Type: pb.MsgApp.Enum(), To: new(uint64(2)), Term: new(uint64(1))})
+	require.Len(t, sent, 2)
+	require.Equal(t, []kind{raftMessage, withdrawal}, []kind{(<-sent).Kind, (<-sent).Kind})
+}
+
+func TestACandidateTellsALearnerThatItVotes(t *testing.T) {
+	for term, votes := range map[uint64]bool{1: true, 2: false} {
+		st := stateOf(7, "a", "b", 1, 1, 2, 3)
+		st.Conf.Learners = []uint64{1}
+		g := idleStore(t, st).group(7)
+		promotion := &pb.ConfChangeV2{Changes: []*pb.ConfChangeSingle{peerChange(pb.ConfChangeAddNode, 1)}, Context: must(json.Marshal(st.Epoch))}
+		raftLog{g}.add([]*pb.Entry{{Index: new(uint64(2)), Term: new(uint64(1)), Type: pb.EntryConfChangeV2.Enum(), Data: must(proto.Marshal(promotion))}})
+		g.startRaft()
+		g.step(&envelope{ConfVer: 2, PeersChanged: position{2, term}}, &pb.Message{Type: pb.MsgPreVote.Enum(), From: new(uint64(2)), Term: new(uint64(3))})
+		g.advance()
+		require.Equal(t, votes, slices.Contains(g.voters(), 1), "the change was committed in term %d", term)
+	}
 }

@@ -105,6 +105,8 @@ func (g *group) step(e *envelope, m *pb.Message) {
 	case !g.holdsKeys():
 		// The leader may be going by what an earlier copy acknowledged.
 		m.Commit = nil
+	case kind == pb.MsgPreVote || kind == pb.MsgPreVoteResp:
+		g.commitThrough(e.PeersChanged)
 	}
 	// Raft refuses only messages that it is safe to drop.
 	_ = g.raft.Step(m)
@@ -113,6 +115,18 @@ func (g *group) step(e *envelope, m *pb.Message) {
 		g.heard[m.GetFrom()] = e.FrozenAt
 	}
 	g.touch()
+}
+
+// commitThrough takes a peer's word that an entry is committed, which Raft would take only from a leader. If that has died
+// in the middle of a change of peers, the longest log may be with a store that believes it has no vote, and nobody could be elected.
+func (g *group) commitThrough(entry position) {
+	if g.leads || entry.Index <= g.Applied.Index || g.raft.HasReady() {
+		return
+	}
+	if term, err := (raftLog{g}).Term(entry.Index); err == nil && term == entry.Term {
+		g.Hard.Commit = &entry.Index
+		g.startRaft()
+	}
 }
 
 // advance puts what Raft has ready in the turn's batch.
@@ -160,7 +174,7 @@ func (g *group) send(m *pb.Message) {
 		g.sendSnapshot(m.GetTo())
 		return
 	}
-	e := &envelope{Kind: raftMessage, Group: g.ID, ConfVer: g.Epoch.ConfVer, Time: g.s.now, Raft: must(proto.Marshal(m))}
+	e := &envelope{Kind: raftMessage, Group: g.ID, ConfVer: g.Epoch.ConfVer, PeersChanged: g.PeersChanged, Time: g.s.now, Raft: must(proto.Marshal(m))}
 	if (kind == pb.MsgAppResp || kind == pb.MsgHeartbeatResp) && g.holdsKeys() && m.GetTerm() == g.term && m.GetTo() == g.raft.BasicStatus().Lead {
 		if e.Supports, g.supported = true, m.GetTo(); g.Frozen != nil {
 			e.FrozenAt = g.Frozen.Index
@@ -168,6 +182,10 @@ func (g *group) send(m *pb.Message) {
 	}
 	if l := g.s.link(m.GetTo()); l.up {
 		l.send(e)
+	}
+	if (kind == pb.MsgApp || kind == pb.MsgHeartbeat) && !g.leads {
+		// It was made before this store stepped down, and would put the follower back to sleep.
+		g.withdrawFrom(m.GetTo())
 	}
 }
 

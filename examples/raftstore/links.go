@@ -44,6 +44,7 @@ type envelope struct {
 	Deaf bool
 
 	Group, ConfVer uint64
+	PeersChanged   position
 	Raft           []byte
 	Supports       bool
 	FrozenAt       uint64
