@@ -35,6 +35,34 @@ func TestAnyInterleaving(t *testing.T) {
 	}
 }
 
+// Writes begin in such bursts that stores' ticks stop short of them.
+func TestAnyInterleavingOnBusyStores(t *testing.T) {
+	for seed := *first; seed < *first+*seeds/10; seed++ {
+		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
+			t.Parallel()
+			s := newStorm(t, seed)
+			for range 10 {
+				for s.heal(nil); len(s.writes) > 0; {
+					s.writeStep()
+				}
+				for range 40 {
+					s.put(s.key())
+				}
+				for range 25 {
+					s.begin(s.key(), s.key())
+				}
+				for range 400 {
+					s.step()
+				}
+			}
+			s.calm = true
+			s.heal(nil)
+			s.tick()
+			s.settle()
+		})
+	}
+}
+
 func TestASeedReplaysExactly(t *testing.T) {
 	for seed := range uint64(40) {
 		require.Equal(t, runSeed(t, seed), runSeed(t, seed), "seed %d", seed)

@@ -22,14 +22,9 @@ func (t *Tree) Heartbeats(reports []region.Report, verdicts []region.Verdict) {
 
 // Hinted is Heartbeats with a hint for each report, which it may overwrite.
 func (t *Tree) Hinted(reports []region.Report, hints []Hint, verdicts []region.Verdict) {
-	last := t.records.Len() - 1
 	for start := 0; start < len(reports); start += slab.WarmGroup {
 		slots := hints[start:min(start+slab.WarmGroup, len(reports))]
-		for i := range slots {
-			slots[i] = min(slots[i], last)
-		}
-		t.records.Warm(slots)
-		t.warmKeys(reports[start:], slots)
+		t.WarmReports(reports[start:], slots)
 		t.applyGroup(reports[start:start+len(slots)], slots, verdicts[start:])
 	}
 }
@@ -37,13 +32,7 @@ func (t *Tree) Hinted(reports []region.Report, hints []Hint, verdicts []region.V
 func (t *Tree) applyGroup(reports []region.Report, hints []Hint, verdicts []region.Verdict) {
 	for i := 0; i < len(reports); i++ {
 		r, own := &reports[i], hints[i]
-		held := t.records.At(own)
-		if !t.Sweeping() && t.isPlain(r, held) {
-			t.updatePlain(r, own)
-			verdicts[i] = region.Saved
-			continue
-		}
-		if held.id != r.ID || t.Sweeping() {
+		if t.records.At(own).id != r.ID || t.Sweeping() {
 			t.near, own = cmp.Or(own, t.near), t.slotOf(r.ID)
 		}
 		ruling := t.apply(r, own)
@@ -54,30 +43,6 @@ func (t *Tree) applyGroup(reports []region.Report, hints []Hint, verdicts []regi
 			}
 		}
 	}
-}
-
-// warmKeys fetches the leaves that the full reports of a group will be compared with, and for new regions their
-// neighbours and their places in the ID table. A takeover or a first load brings millions at once.
-func (t *Tree) warmKeys(reports []region.Report, slots []Hint) {
-	leaves, homes, beside := t.warming[0][:0], t.warming[1][:0], t.warming[2][:0]
-	for i, slot := range slots {
-		if r := &reports[i]; !r.Short {
-			held := t.records.At(slot)
-			if leaves = append(leaves, held.leaf); held.id != r.ID {
-				homes = append(homes, t.ids.home(t.ids.hash(r.ID)))
-			}
-		}
-	}
-	t.ids.buckets.Warm(homes)
-	t.order.Warm(leaves)
-	for i := 0; i < len(slots) && len(homes) > 0; i++ {
-		if held := t.records.At(slots[i]); held.kind() == Gap && !t.Sweeping() {
-			before, after := t.order.Neighbours(held.leaf, slots[i])
-			beside = append(beside, before, after)
-		}
-	}
-	t.records.Warm(beside)
-	t.warming = [...][]uint32{leaves, homes, beside}
 }
 
 func (t *Tree) apply(r *region.Report, own uint32) ruling {
@@ -114,7 +79,7 @@ func (t *Tree) update(r *region.Report, slot uint32) {
 		t.resize(held, r.Bytes, r.Keys)
 	}
 	t.charge(held)
-	if t.hear(r, held); unmeasured {
+	if t.hear(r.Counter, held); unmeasured {
 		held.heard.markUnmeasured(true)
 	}
 }
@@ -139,11 +104,11 @@ func (t *Tree) resize(held *record, bytes, keys uint64) {
 	held.bytes, held.keys = bytes, keys
 }
 
-func (t *Tree) hear(r *region.Report, held *record) {
+func (t *Tree) hear(counter uint64, held *record) {
 	if !t.isFresh(held) {
 		t.tombstones.reported++
 	}
-	held.counter, held.heard = r.Counter, t.stamp
+	held.counter, held.heard = counter, t.stamp
 }
 
 // isFresh reports whether a span's keys have been reported in this cycle.
@@ -212,7 +177,7 @@ func (t *Tree) occupy(r *region.Report, slot uint32, bytes, keys uint64) {
 	t.route(r, held)
 	t.resize(held, bytes, keys)
 	t.charge(held)
-	t.hear(r, held)
+	t.hear(r.Counter, held)
 }
 
 // vacate turns a region into a gap that remembers its version.
@@ -256,7 +221,7 @@ func (t *Tree) addGap(start []byte, store, floor uint64, heard heard, near keytr
 // count adds a new span to the sums.
 func (t *Tree) count(span *record) {
 	t.stores.books[t.holderOf(span)].holdings += span.price()
-	t.total = t.total.Plus(span.newWeight())
+	span.addTo(&t.total)
 	if span.id == 0 {
 		t.floors.add(span.version, +1)
 	}

@@ -70,7 +70,7 @@ func (s *scene) send(reports ...region.Report) string {
 	s.tree.Begin(s.tree.Position()+1, s.now)
 	defer s.tree.End()
 	if len(reports) > 1 {
-		s.tree.Pieces(reports, verdicts)
+		s.tree.Pieces(reports, make([]uint32, len(reports)), verdicts)
 	} else {
 		s.tree.Heartbeats(reports, verdicts)
 	}
@@ -126,7 +126,7 @@ func finish(c *Snapshotter) (encoded []byte) {
 }
 
 func (s *scene) restart() {
-	restored, err := Restore(s.tree.Position(), bytes.NewReader(finish(s.tree.NewSnapshotter())))
+	restored, err := restore(s.tree.Position(), bytes.NewReader(finish(s.tree.NewSnapshotter())))
 	require.NoError(s, err)
 	s.tree.Free()
 	s.tree, restored.limits = restored, s.tree.limits

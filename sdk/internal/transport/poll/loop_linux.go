@@ -11,9 +11,8 @@ import (
 )
 
 const (
-	// cadence is the least time between two sweeps of a loop that has more than one thing to do in each.
-	// It is added to a message's wait at most once at each end. See journal/event-loop.md.
-	cadence = 500 * time.Microsecond
+	// loadPeriod is about how far back a loop's load is averaged.
+	loadPeriod = 10 * time.Millisecond
 	// A goroutine that spends from one to two reliefPeriods on one sweep is relieved by another, so
 	// a callback that waits holds up only its own socket.
 	reliefPeriod = 4 * time.Millisecond
@@ -23,9 +22,9 @@ const (
 // The process's loops, each of which starts when it is first used.
 var (
 	// Main serves all that is in a hurry.
-	Main = new(Loop)
-	// Background serves whatever must not delay that.
-	Background = new(Loop)
+	Main = &Loop{cadence: 500 * time.Microsecond, fullLoad: 40_000}
+	// Background serves whatever must not delay that. Each of its sweeps costs a replica a read barrier.
+	Background = &Loop{cadence: time.Millisecond, fullLoad: 20_000}
 )
 
 var epoch = time.Now()
@@ -34,6 +33,11 @@ func clock() time.Duration { return time.Since(epoch) }
 
 // Loop gives turns to sockets that have something to read, and then to timers that are due.
 type Loop struct {
+	// cadence is the least time between two sweeps when it has fullLoad things to do in a second. With half as many,
+	// it is a quarter of that. It is added to a message's wait at most once at each end. See journal/lookup-waits.md.
+	cadence  time.Duration
+	fullLoad float64
+
 	mu     sync.Mutex
 	kernel *kernel
 	byFD   map[int32]*Socket
@@ -46,6 +50,8 @@ type Loop struct {
 	sweeping bool
 	began    time.Duration
 	done     int
+	// load is how many it did in a second, lately.
+	load float64
 	// alarm is when a loop that waits will wake by itself, and resting says that nothing may wake it sooner.
 	alarm   time.Duration
 	resting bool
@@ -154,15 +160,26 @@ func (l *Loop) run(keeper int) {
 	}
 }
 
+// Awaited says that the present turn serves a sender which does nothing until it is answered. A rest would only
+// slow such a one down, so its turn counts towards none.
+func (l *Loop) Awaited() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.done = max(l.done-1, 0)
+}
+
 // wait releases the lock until the next sweep is due. A lone request is answered at once, so
 // only a loop that has had several things to do rests.
 func (l *Loop) wait() {
+	l.load += float64(l.done) / loadPeriod.Seconds()
 	if len(l.later) > 0 || l.kernel.overflowed() {
 		return
 	}
-	l.sweeping, l.resting, l.alarm = false, l.done > 1, never
+	share := min(l.load/l.fullLoad, 1)
+	rested := l.began + time.Duration(float64(l.cadence)*share*share)
+	l.sweeping, l.resting, l.alarm = false, l.done > 1 && rested > clock(), never
 	if l.resting {
-		l.alarm = l.began + cadence
+		l.alarm = rested
 	} else if len(l.timers) > 0 {
 		l.alarm = l.timers[0].at
 	}
@@ -176,7 +193,9 @@ func (l *Loop) wait() {
 }
 
 func (l *Loop) beginSweep() {
-	l.sweeping, l.began, l.done = true, clock(), 0
+	now := clock()
+	l.load *= math.Exp(float64(l.began-now) / float64(loadPeriod))
+	l.sweeping, l.began, l.done = true, now, 0
 	for _, event := range l.kernel.collect() {
 		if s := l.byFD[event.Fd]; s != nil {
 			if event.Events&^(unix.EPOLLIN|unix.EPOLLOUT) != 0 {
