@@ -27,8 +27,8 @@ import (
 )
 
 // runMetered has a store that process has registered report on itself. serve is called ten times a second.
-func (c *cluster) runMetered(process *client.Client, config client.StoreConfig, serve func(*client.Meter)) (stop func()) {
-	ctx, cancel := context.WithCancel(c.t.Context())
+func (c *cluster) runMetered(process *client.Client, config client.StoreConfig, serve func(*client.Meter)) {
+	ctx := c.t.Context()
 	var running sync.WaitGroup
 	config.Meter = new(client.Meter)
 	running.Go(func() { assert.ErrorIs(c.t, process.RunStore(ctx, config), context.Canceled) })
@@ -38,7 +38,6 @@ func (c *cluster) runMetered(process *client.Client, config client.StoreConfig, 
 		}
 	})
 	c.t.Cleanup(running.Wait)
-	return cancel
 }
 
 func TestAReaderFindsAHotKeyAndASlowStoreUnderEachLeader(t *testing.T) {
@@ -108,6 +107,11 @@ func TestDataAtRiskIsNotHealthy(t *testing.T) {
 	for _, regions := range []int{10, 10_000} {
 		c := startCluster(t, localcluster.Config{Replicas: 1, Unpinned: true})
 		pieces := c.announcePieces(regions, 3, 1)
+		var used [4]atomic.Uint64
+		for id := uint64(1); id <= 3; id++ {
+			capacity := func() (uint64, uint64, error) { return 100, 100 - used[id].Load(), nil }
+			c.runMetered(c.Client, client.StoreConfig{ID: id, Capacity: capacity}, func(*client.Meter) {})
+		}
 		c.awaitVerdict("")
 
 		last := pieces[regions-1].Region
@@ -123,7 +127,7 @@ func TestDataAtRiskIsNotHealthy(t *testing.T) {
 		require.Eventually(t, func() bool {
 			return strings.Contains(scrape(t, c.leader()), fmt.Sprintf("quarry_regions_at_risk{risk=\"breaking_rules\"} %d\n", regions))
 		}, patience, 100*time.Millisecond)
-		c.runMetered(c.Client, client.StoreConfig{ID: 2, Capacity: func() (uint64, uint64, error) { return 100 << 30, 1 << 30, nil }}, func(*client.Meter) {})
+		used[2].Store(99)
 		c.awaitVerdict("of their disk free: 2.")
 	}
 }

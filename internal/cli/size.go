@@ -118,6 +118,9 @@ func readPrefixes(path string) (ranges []region.Range, _ error) {
 			ranges = append(ranges, prefixRange(prefix))
 		}
 	}
+	if len(ranges) == 0 {
+		return nil, errors.New("it has no prefix")
+	}
 	return ranges, nil
 }
 
