@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -13,6 +15,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/client"
@@ -22,6 +25,7 @@ import (
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/feed/beat"
 	"quarry.example/quarry/server/internal/feed/changelog"
 	"quarry.example/quarry/server/internal/feed/frontier"
 	"quarry.example/quarry/server/internal/feed/server"
@@ -29,8 +33,8 @@ import (
 	"quarry.example/quarry/server/internal/replica/replicatest"
 )
 
-// patience bounds every wait. No test depends on how much of it is used.
-const patience = time.Minute
+// patience bounds every wait, and a whole test. None depends on how much of it is used.
+const patience = 5 * time.Minute
 
 // world is a real metadata replica, and the simplest stores that keep a capture's promises.
 type world struct {
@@ -40,6 +44,9 @@ type world struct {
 	replicas  *replicatest.Cluster
 	endpoints []string
 	start     region.Timestamp
+	// clock has counted the time since began in which the process ran.
+	clock beat.Clock
+	began time.Time
 
 	// memoryBytes is the limit of the servers started, or 0 for the default.
 	memoryBytes int64
@@ -61,13 +68,13 @@ type world struct {
 	newest    *fakeCapture
 }
 
-func newWorld(t testing.TB) *world { return newWorldLasting(t, patience) }
-
-func newWorldLasting(t testing.TB, life time.Duration) *world {
-	ctx, cancel := context.WithTimeout(t.Context(), life)
+func newWorld(t testing.TB) *world {
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	t.Cleanup(cancel)
 	replicas := replicatest.Start(t, 1)
 	w := &world{t: t, ctx: ctx, client: replicas.Client(), replicas: replicas, endpoints: replicas.Endpoints, open: map[string]region.Timestamp{}, captures: map[*fakeCapture]struct{}{}}
+	w.began = time.Now()
+	go w.clock.Run(ctx)
 	var err error
 	w.start, err = w.client.Timestamps(ctx, 1<<16)
 	require.NoError(t, err)
@@ -89,7 +96,7 @@ func (w *world) begin(key []byte, valueBytes int) (commit func()) {
 	w.now++
 	change := region.Change{Key: key, Timestamp: w.now, Deleted: valueBytes < 0}
 	if !change.Deleted {
-		change.Value = bytes.Repeat([]byte{byte(w.now)}, valueBytes)
+		change.Value = bytes.Repeat([]byte{byte(w.now), 1, 2, 3, 4, 5, 6}, valueBytes/7+1)[:valueBytes]
 	}
 	w.open[string(key)] = w.now
 	return func() {
@@ -326,12 +333,10 @@ func (w *world) serve(limits changelog.Limits) *feedServer {
 func (w *world) serveWith(config server.Config) *feedServer {
 	config.Listen, config.Dir, config.Logger = cmp.Or(config.Listen, "127.0.0.1:0"), w.t.TempDir(), slog.New(slog.DiscardHandler)
 	// The race detector can hold a thread in the kernel for a second, with the log's lock. A server then rightly
-	// gives way, so only a test that is about that leaves it the usual time.
+	// gives way, and one whose replica is starved sends subscribers away. Only a test that is about either leaves it less time.
 	if config.Timeouts == (timeouts.Set{}) {
 		config.Timeouts = timeouts.Default
-		config.Timeouts.Stuck = patience
-		// Two short stalls would have it pass over a peer for a minute.
-		config.Timeouts.Prompt = patience
+		config.Timeouts.Stuck, config.Timeouts.Stranded = patience, patience
 	}
 	s, err := server.Listen(config)
 	require.NoError(w.t, err)
@@ -352,7 +357,7 @@ func (w *world) serveWith(config server.Config) *feedServer {
 }
 
 func (f *feedServer) status() *quarryv1.FeedStatusResponse {
-	status, err := f.FeedStatus(f.world.ctx, &quarryv1.FeedStatusRequest{})
+	status, err := f.FeedStatus(f.world.ctx, &quarryv1.FeedStatusRequest{}, grpc.WaitForReady(true))
 	require.NoError(f.world.t, err)
 	return status
 }
@@ -378,17 +383,28 @@ type follower struct {
 	newest   map[string]region.Timestamp
 	firsts   []region.Change
 	repeats  int
+	// silences counts the servers that it took for silent after the process had stalled.
+	silences *atomic.Uint64
 }
 
 func (w *world) follow(options client.SubscribeOptions) *follower {
 	if options.Name == "" {
 		options.After = cmp.Or(options.After, w.start)
 	}
+	silences := new(atomic.Uint64)
+	options.OnLost = func(err error) {
+		if errors.Is(err, os.ErrDeadlineExceeded) && time.Since(w.began)-w.clock.Now() > feedwire.KeepAlive {
+			silences.Add(1)
+		}
+	}
 	subscription, err := w.client.Subscribe(w.ctx, options)
 	require.NoError(w.t, err)
 	w.t.Cleanup(func() { _ = subscription.Close() })
-	return &follower{Subscription: subscription, after: subscription.After(), world: w, keys: options.Range, resolved: subscription.After(), newest: map[string]region.Timestamp{}}
+	return &follower{Subscription: subscription, silences: silences, after: subscription.After(), world: w, keys: options.Range, resolved: subscription.After(), newest: map[string]region.Timestamp{}}
 }
+
+// cutOff counts the reconnections that no stall of the machine explains.
+func (f *follower) cutOff() uint64 { return f.Reconnects() - f.silences.Load() }
 
 func (f *follower) step() error {
 	batch, err := f.Next()
@@ -436,4 +452,11 @@ func (f *follower) expect(ts region.Timestamp) {
 	for i := range want {
 		require.Equal(t, want[i], got[i])
 	}
+}
+
+// stranding is the timeouts of a server that sends subscribers away once it is cut off, but never gives way.
+func stranding(after time.Duration) timeouts.Set {
+	limits := timeouts.Default
+	limits.Stuck, limits.Stranded = patience, after
+	return limits
 }
