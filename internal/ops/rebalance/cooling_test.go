@@ -221,3 +221,21 @@ func TestASlowStoreLeadsNothingUnlessManyAreSlow(t *testing.T) {
 		require.True(t, leads())
 	})
 }
+
+func TestAStoreWithItsShareOfLoadIsGivenNoMoreToLead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newBusyWorld(t, 9, 900)
+		w.zipf(0, 1)
+		w.run(time.Minute)
+		for i := range w.regions {
+			if r := &w.regions[i]; r.Leader == 1 && i%2 == 0 {
+				r.Leader, w.rates[i*keysPerRegion] = slices.Max(r.Peers), 0
+			} else if r.Leader == 1 {
+				w.rates[i*keysPerRegion] *= 2
+			}
+		}
+		require.False(t, slices.ContainsFunc(w.run(time.Minute), func(m Move) bool { return m.Purpose == EvenLeaders }))
+		clear(w.rates)
+		require.NotEmpty(t, w.run(time.Minute), "without load, bytes count again")
+	})
+}
