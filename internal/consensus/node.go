@@ -53,16 +53,17 @@ type Node struct {
 	core     *core.Core
 	links    map[uint64]*link
 	versions versions
+	// unflushed are the links that the present event has given messages.
+	unflushed []*link
 	// votersVersion is that of the membership which the clock has.
 	votersVersion uint64
 
-	view      atomic.Pointer[core.View]
-	gate      atomic.Int32 // the core.Gate
-	waiting   atomic.Bool  // the application may have something to propose
-	propose   wake.Signal
-	idle      wake.Signal // no proposal awaits its commit
-	nextReads atomic.Pointer[ReadBatch]
-	read      wake.Signal
+	view    atomic.Pointer[core.View]
+	gate    atomic.Int32 // the core.Gate
+	waiting atomic.Bool  // the application may have something to propose
+	propose wake.Signal
+	idle    wake.Signal // no proposal awaits its commit
+	reads   readBatches
 }
 
 // Open locks and reads the data folder. The application is first called in Run.
@@ -88,10 +89,10 @@ func open(config Config, app Application, folder disk.Folder) (*Node, error) {
 	n := &Node{
 		config: config, app: app, folder: folder, unlock: func() error { return nil }, syncs: &syncTimes{}, opened: time.Now(),
 		pacer: rate.NewLimiter(rate.Limit(config.BackgroundBytesPerSecond), 4*disk.TrickleBytes),
-		links: map[uint64]*link{}, done: make(chan struct{}), idle: wake.NewSignal(), propose: wake.NewSignal(), read: wake.NewSignal(),
+		links: map[uint64]*link{}, done: make(chan struct{}), idle: wake.NewSignal(), propose: wake.NewSignal(),
 	}
 	n.alive, n.end = context.WithCancel(context.Background())
-	n.nextReads.Store(newReadBatch())
+	n.reads.next.Store(n.newReadBatch())
 	n.versions.newest = map[uint64]int{}
 	for i := range n.queues {
 		n.queues[i] = &workQueue{wake: wake.NewSignal()}
@@ -101,7 +102,7 @@ func open(config Config, app Application, folder disk.Folder) (*Node, error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.core, err = core.Open(core.Config{
-		Folder: folder, Host: (*host)(n), Machine: app, AllowedFor: app.AllowedFor, Seen: config.Seen, Logger: config.Logger, Seed: rand.Uint64(),
+		Folder: folder, Host: (*host)(n), Machine: overlapping{app}, AllowedFor: app.AllowedFor, Seen: config.Seen, Logger: config.Logger, Seed: rand.Uint64(),
 		ElectionTicks: int(config.ElectionTimeout / core.TickInterval), PipelineDepth: config.PipelineDepth,
 		Elapsed: func() time.Duration { return time.Since(n.opened) }, Packets: n.packetsTo,
 		SegmentBytes: config.SegmentBytes, CacheBytes: logCacheBytes, SnapshotBytes: config.SnapshotBytes,
@@ -117,11 +118,15 @@ func open(config Config, app Application, folder disk.Folder) (*Node, error) {
 // do runs an event in the core, or returns ErrStopped.
 func (n *Node) do(event func()) error {
 	n.mu.Lock()
-	defer n.mu.Unlock()
+	defer n.unlockAndSend()
 	if err := n.core.Do(event); err != nil {
 		return ErrStopped
 	}
+	for n.core.Stopped() == nil && n.readsAreDue() {
+		_ = n.core.Do(n.beginReads) // It has not stopped.
+	}
 	if n.core.Stopped() != nil {
+		n.reads.next.Load().finish(0, ErrStopped)
 		n.end()
 	}
 	if view := n.core.View(); view != *n.view.Load() {
@@ -140,6 +145,19 @@ func (n *Node) do(event func()) error {
 	return nil
 }
 
+func (n *Node) unlockAndSend() {
+	links := append(make([]*link, 0, 8), n.unflushed...)
+	answers := n.reads.answers
+	n.unflushed, n.reads.answers = n.unflushed[:0], nil
+	n.mu.Unlock()
+	for _, l := range links {
+		l.flush()
+	}
+	for _, answer := range answers {
+		answer()
+	}
+}
+
 // notify runs an event that no longer matters once the core has stopped.
 func (n *Node) notify(event func()) { _ = n.do(event) }
 
@@ -153,7 +171,6 @@ func (n *Node) Run(ctx context.Context) error {
 	}
 	n.spawn(n.runTicks)
 	n.spawn(n.runProposer)
-	n.spawn(n.runReads)
 	select {
 	case <-ctx.Done():
 		n.transferBeforeStop(context.WithoutCancel(ctx))
@@ -298,6 +315,9 @@ func (n *Node) ClusterID() uint64 { return n.view.Load().ClusterID }
 
 // Phase says how far the replica has come since it started. It takes no lock.
 func (n *Node) Phase() Phase { return n.view.Load().Phase }
+
+// Replaying reports whether a replica that does not serve yet has a backlog to apply. It takes no lock.
+func (n *Node) Replaying() bool { return n.view.Load().Replaying }
 
 // Leader names the leader, or gives ID 0 if none is known. It takes no lock.
 func (n *Node) Leader() (id uint64, addr string, isSelf bool) {

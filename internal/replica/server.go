@@ -30,6 +30,7 @@ import (
 	"quarry.example/quarry/server/internal/replica/shardplan"
 	"quarry.example/quarry/server/internal/replica/state"
 	"quarry.example/quarry/server/internal/replica/surveying"
+	"quarry.example/quarry/server/internal/replica/timestamps"
 	"quarry.example/quarry/server/internal/replica/writing"
 	"quarry.example/quarry/server/internal/transport/budget"
 	"quarry.example/quarry/server/internal/transport/framedserver"
@@ -72,6 +73,8 @@ type Server struct {
 	mapRegions       atomic.Uint64
 	lastBackupMillis atomic.Int64
 
+	timestamps *timestamps.Service
+
 	// operations go by their gRPC method, and framed by their op.
 	operations map[string]*operation
 	framed     [1 << 8]*operation
@@ -98,8 +101,10 @@ func Open(config Config) (*Server, error) {
 	}
 	s.opened.Store(s.node)
 	s.writes.Bind(s.node)
+	s.state.Map.PostponeIndex(s.node.Replaying)
 	s.surveyor = surveying.New(s.state, surveyService{s})
 	s.reads = reading.New(s.node, s.state)
+	s.timestamps = timestamps.New(s.node, s.state, s.writes)
 	s.topology.describe = func() *quarryv1.StatusResponse { return s.role(s.node.Status()) }
 	for _, op := range s.listOperations() {
 		s.operations[op.method] = &op

@@ -81,7 +81,7 @@ func (f *Frontier) Holders(keys region.Range, limit int) (holders []Holder) {
 			if s := f.sources.at(p.source); isNew(p.source) {
 				seen[s] = true
 				cause := s.cause()
-				if cause == Unclaimed && f.Full() || cause != Ticking && f.overLimit() {
+				if cause == Unclaimed && f.Full() {
 					cause = NoMemory
 				}
 				add(Holder{Cause: cause, Resolved: cmp.Or(s.tick.get(), p.floor), Keys: part.Clone(), Store: s.store})
@@ -92,22 +92,23 @@ func (f *Frontier) Holders(keys region.Range, limit int) (holders []Holder) {
 }
 
 // Owners returns the first stretches of keys, up to limit, each with the store that it is attached to as its Leader.
-// Keys that are in transit, have had no store or are not captured are gaps. Stores do not know their regions' IDs,
-// so the others all have ID 1.
+// Keys that are in transit, have had no store or are not captured are gaps, and the first kind have a Term. Stores
+// do not know their regions' IDs, so the others all have ID 1.
 func (f *Frontier) Owners(keys region.Range, limit int) (spans []region.Span) {
 	for z, keys := range f.zonesIn(keys) {
 		for part, p := range z.pieces.Pieces(keys) {
-			var store uint64
-			if s := f.sources.at(p.source); s.cause() != InTransit {
-				store = s.store
+			s := f.sources.at(p.source)
+			owner := region.Region{ID: min(s.store, 1), Range: part, Leader: s.store}
+			if s.cause() == InTransit {
+				owner = region.Region{Range: part, Term: 1}
 			}
 			switch n := len(spans); {
-			case n > 0 && spans[n-1].Leader == store:
+			case n > 0 && spans[n-1].Leader == owner.Leader && spans[n-1].Term == owner.Term:
 				spans[n-1].Range.End = part.End
 			case n == limit:
 				return spans
 			default:
-				spans = append(spans, region.Span{Region: region.Region{ID: min(store, 1), Range: part, Leader: store}})
+				spans = append(spans, region.Span{Region: owner})
 			}
 		}
 	}

@@ -87,7 +87,7 @@ func (s *Stream) NextScan(in Lane) *Scan {
 	if in == Urgent && s.source != nil {
 		s.triage()
 	}
-	if lane.wanted.isEmpty() || s.source.cause() != Ticking || lane.scans == laneScans || f.overLimit() {
+	if lane.wanted.isEmpty() || s.source.cause() != Ticking || lane.scans == laneScans {
 		return nil
 	}
 	scan := &Scan{store: s.store, lane: in, version: f.Version(), lostThrough: s.cursor.Position}
@@ -172,6 +172,9 @@ func (s *Stream) fillOwned(scan *Scan, keys region.Range, n need) (rest []byte) 
 			case !s.lacks(at.piece):
 				joinable = false
 				continue
+			case at.source == unclaimed && s.frontier.Full():
+				s.shelved.add(at.keys, fresh)
+				joinable = false
 			case joins:
 				scan.keyBytes += len(at.keys.End) - len(scan.Ranges[last].Keys.End)
 				scan.Ranges[last].Keys.End, scan.Ranges[last].After = at.keys.End, min(scan.Ranges[last].After, at.stood)
@@ -202,6 +205,11 @@ func (c *Scan) rangeAt(key []byte) int {
 	return sort.Search(len(c.Ranges), func(i int) bool { return c.Ranges[i].Keys.EndsAfter(key) })
 }
 
+func (c *Scan) has(key []byte) bool {
+	i := c.rangeAt(key)
+	return i < len(c.Ranges) && c.Ranges[i].Keys.Contains(key)
+}
+
 // keep saves a live event for when the answers under way have been replayed. It does not look whether any
 // has its key, until memory is short. If it still is then, they will each need another scan.
 func (s *Stream) keep(event []byte) {
@@ -214,10 +222,7 @@ func (s *Stream) keep(event []byte) {
 		return
 	}
 	s.retain(func(position uint64, key []byte) bool {
-		return slices.ContainsFunc(s.scans, func(c *Scan) bool {
-			i := c.rangeAt(key)
-			return position > c.lostThrough && i < len(c.Ranges) && c.Ranges[i].Keys.Contains(key)
-		})
+		return slices.ContainsFunc(s.scans, func(c *Scan) bool { return position > c.lostThrough && c.has(key) })
 	})
 	if len(s.kept) > before/2 {
 		for _, scan := range s.scans {
