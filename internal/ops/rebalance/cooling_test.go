@@ -228,13 +228,11 @@ func TestAStoreWithItsShareOfLoadIsGivenNoMoreToLead(t *testing.T) {
 		w.zipf(0, 1)
 		w.run(time.Minute)
 		for i := range w.regions {
-			if r := &w.regions[i]; r.Leader == 1 && i%2 == 0 {
-				r.Leader, w.rates[i*keysPerRegion] = slices.Max(r.Peers), 0
-			} else if r.Leader == 1 {
-				w.rates[i*keysPerRegion] *= 2
+			if r := &w.regions[i]; r.Leader == 1 {
+				r.Bytes -= r.Bytes / 8
 			}
 		}
-		require.False(t, slices.ContainsFunc(w.run(time.Minute), func(m Move) bool { return m.Purpose == EvenLeaders }))
+		require.Empty(t, slices.DeleteFunc(w.run(time.Minute), func(m Move) bool { return m.Purpose != EvenLeaders }))
 		clear(w.rates)
 		require.NotEmpty(t, w.run(time.Minute), "without load, bytes count again")
 	})
