@@ -23,12 +23,14 @@ import (
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/server/internal/consensus"
 	"quarry.example/quarry/server/internal/replica/monitor"
 	"quarry.example/quarry/server/internal/replica/reading"
 	"quarry.example/quarry/server/internal/replica/shardplan"
 	"quarry.example/quarry/server/internal/replica/state"
 	"quarry.example/quarry/server/internal/replica/surveying"
+	"quarry.example/quarry/server/internal/replica/timestamps"
 	"quarry.example/quarry/server/internal/replica/writing"
 	"quarry.example/quarry/server/internal/transport/budget"
 	"quarry.example/quarry/server/internal/transport/framedserver"
@@ -64,12 +66,14 @@ type Server struct {
 	surveyor *surveying.Surveyor
 	detours  detours
 	loads    monitor.Loads
-	census   atomic.Pointer[census]
+	censuses censuses
 	// opened is node, for the connections that it dials while it is being opened.
 	opened atomic.Pointer[consensus.Node]
 	// mapRegions is at most a second old.
 	mapRegions       atomic.Uint64
 	lastBackupMillis atomic.Int64
+
+	timestamps *timestamps.Service
 
 	// operations go by their gRPC method, and framed by their op.
 	operations map[string]*operation
@@ -80,6 +84,7 @@ type Server struct {
 func Open(config Config) (*Server, error) {
 	s := &Server{state: state.New(config.Logger), operations: map[string]*operation{}, detours: detours{via: maps.Clone(config.PeerVia)}}
 	s.topology.seen = map[*framedserver.Conn]uint64{}
+	s.censuses.asked = wake.NewSignal()
 	s.writes = writing.New(s.state)
 	var err error
 	if s.port, err = port.Listen(config.Listen, config.TLS, grpcOptions...); err != nil {
@@ -96,8 +101,10 @@ func Open(config Config) (*Server, error) {
 	}
 	s.opened.Store(s.node)
 	s.writes.Bind(s.node)
+	s.state.Map.PostponeIndex(s.node.Replaying)
 	s.surveyor = surveying.New(s.state, surveyService{s})
 	s.reads = reading.New(s.node, s.state)
+	s.timestamps = timestamps.New(s.node, s.state, s.writes)
 	s.topology.describe = func() *quarryv1.StatusResponse { return s.role(s.node.Status()) }
 	for _, op := range s.listOperations() {
 		s.operations[op.method] = &op

@@ -14,6 +14,8 @@ import (
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/feed/feedwire"
 	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/feed/beat"
 )
 
 // lossyConn is a framed connection that records when it is written to, and says what TCP has lost.
@@ -43,16 +45,13 @@ func (c *lossyConn) Write(written []byte) (int, error) {
 
 // connect serves a connection with one subscription.
 func (b *bench) connect(t *testing.T) *lossyConn {
-	return b.connectWith(t, &quarryv1.SubscribeRequest{After: logBase})
-}
-
-func (b *bench) connectWith(t *testing.T, request *quarryv1.SubscribeRequest) *lossyConn {
 	c := new(lossyConn)
 	m := newMux(b.Server, c)
 	m.pace.moment, m.pace.path = 0, func() pathState { return pathState{lost: c.lost.Load()} }
-	body, err := proto.Marshal(request)
+	body, err := proto.Marshal(&quarryv1.SubscribeRequest{After: logBase})
 	require.NoError(t, err)
 	require.NoError(t, b.admitTo(m, body))
+	m.handle(request{id: 1, credit: 1 << 30})
 	b.serving.Go(func() {
 		defer m.close()
 		_ = m.run(b.ctx)
@@ -60,18 +59,18 @@ func (b *bench) connectWith(t *testing.T, request *quarryv1.SubscribeRequest) *l
 	return c
 }
 
-func TestOnlyInACrowdIsASubscriberThatHearsOtherServersSentToLessOften(t *testing.T) {
-	for crowd, ratio := range map[int64]time.Duration{100: 1, 2000: 2} {
+func TestInACrowdOnlyAConnectionThatIsSentMuchIsSentToOnEveryBeat(t *testing.T) {
+	for changes, want := range map[int]time.Duration{1: longestRound, 20: beat.Every} {
 		t.Run("", func(t *testing.T) {
 			onBench(t, func(t *testing.T, b *bench) {
-				b.senderCount.Add(crowd)
-				merged, other := b.connectWith(t, &quarryv1.SubscribeRequest{After: logBase, Merged: true}), b.connect(t)
-				for range 2000 {
-					b.tickFor(time.Millisecond)
+				b.senderCount.Add(2000)
+				c := b.connect(t)
+				for range 500 {
+					b.log.AppendEncoded(bytes.Repeat(feedwire.AppendChange(nil, &region.Change{Timestamp: b.tickFor(time.Millisecond) + 1, Value: make([]byte, 400)}), changes))
+					b.log.Seal()
 				}
-				slow, _ := merged.take()
-				usual, _ := other.take()
-				require.Equal(t, int64(ratio)*int64(slices.Max(usual)), int64(slices.Max(slow)))
+				_, gaps := c.take()
+				require.Equal(t, want, slices.Sorted(slices.Values(gaps))[len(gaps)*3/4])
 			})
 		})
 	}

@@ -90,6 +90,20 @@ func BenchmarkMap(b *testing.B) {
 	b.Run("ScanAll", m.scanAll)
 	b.Run("SizeOfHalf/same", func(b *testing.B) { m.sizeOfHalf(b, 1) })
 	b.Run("SizeOfHalf/random", func(b *testing.B) { m.sizeOfHalf(b, 1<<18) })
+	b.Run("TenThousandSizes", func(b *testing.B) {
+		ranges := make([]region.Range, 10_000)
+		for b.Loop() {
+			b.StopTimer()
+			for i := range ranges {
+				first := m.rng.IntN(m.grid.Regions - m.grid.Regions/len(ranges))
+				ranges[i] = region.Range{Start: m.grid.Key(first), End: append(m.grid.Key(first+m.grid.Regions/len(ranges)), 1)}
+			}
+			b.StartTimer()
+			if _, err := m.Sizes(b.Context(), 0, ranges); err != nil {
+				b.Fatal(err)
+			}
+		}
+	})
 	b.Run("CutIn1000", m.cut)
 	b.Run("Audit", m.audit)
 	b.Run("Snapshot", m.snapshot)
@@ -138,8 +152,8 @@ func (m *bench) splitAndMerge(b *testing.B) {
 		m.position++
 		start := time.Now()
 		m.Apply(m.position, m.now, func(w *Writer) {
-			w.Pieces(pieces, verdicts)
-			w.Pieces([]region.Report{whole}, verdicts)
+			w.Pieces(pieces, make([]uint32, len(pieces)), verdicts)
+			w.Pieces([]region.Report{whole}, []uint32{0}, verdicts)
 		})
 		tree += time.Since(start)
 	}
@@ -313,7 +327,7 @@ func BenchmarkLargestSplit(b *testing.B) {
 					}
 					r.position++
 					start := time.Now()
-					r.Apply(r.position, r.now, func(w *Writer) { w.Pieces(pieces, verdicts) })
+					r.Apply(r.position, r.now, func(w *Writer) { w.Pieces(pieces, make([]uint32, len(pieces)), verdicts) })
 					applied := time.Now()
 					r.publish()
 					tree, index = tree+applied.Sub(start), index+time.Since(applied)

@@ -30,6 +30,7 @@ type Machine struct {
 	// mu guards tables against readers. The applying goroutine reads them without it.
 	mu sync.RWMutex
 	tables
+	window window
 
 	reportCount atomic.Uint64
 	// publishedVersion is the tables' version, for other goroutines.
@@ -43,6 +44,10 @@ type Machine struct {
 	prepared
 	verdicts []region.Verdict
 	breaks   []runBreak
+	// The memory that so many beats and reports need has been fetched.
+	warmedBeats, warmedReports int
+	judged                     [1]region.Report
+	unsaved                    []unsavedBeat
 	// writer is set while the map changes, and explaining if the results are wanted.
 	writer     *regionmap.Writer
 	explaining bool
@@ -67,8 +72,8 @@ func New(logger *slog.Logger) *Machine {
 	return m
 }
 
-// Apply runs the entry at position, which may be empty. If explain is set it returns each
-// command's result, valid until the next call. An error means that the entry cannot be read, so
+// Apply runs the entry at position, which may be empty. explain says that this process proposed it, and
+// it then returns each command's result, valid until the next call. An error means that the entry cannot be read, so
 // the replica must stop.
 func (m *Machine) Apply(position uint64, entry []byte, explain bool) ([]Result, error) {
 	if len(entry) == 0 {
@@ -128,6 +133,7 @@ func (m *Machine) runOnTables(s rules.Step) (forMap bool) {
 		} else {
 			m.results[i] = m.run(s, c)
 		}
+		m.moveWindow(s, c, &m.results[i])
 		m.publishClosure()
 		m.mu.Unlock()
 	}
@@ -137,19 +143,21 @@ func (m *Machine) runOnTables(s rules.Step) (forMap bool) {
 // changeMap runs the rest of an entry, and then publishes the map.
 func (m *Machine) changeMap(s rules.Step) {
 	var displaced []region.Region
-	reset := false
+	reset, reports := false, 0
 	m.Map.Apply(s.Position, s.Now, func(w *regionmap.Writer) {
-		m.writer = w
+		m.writer, m.warmedBeats, m.warmedReports = w, 0, 0
 		w.Upgrade(regiontree.Rules(s.Version))
 		w.Pardon(m.pardons)
 		for i := range m.commands {
 			if c := &m.commands[i]; c.forMap {
 				m.results[i] = m.run(s, c)
+				reports += m.results[i].Reports
 			}
 		}
 		displaced, reset = w.Displaced()
 		m.writer = nil
 	})
+	m.reportCount.Add(uint64(reports))
 	if m.old != nil && (len(displaced) > 0 || reset && s.Version >= Version5) {
 		m.mu.Lock()
 		defer m.mu.Unlock()
