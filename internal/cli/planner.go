@@ -95,7 +95,8 @@ func showPlanners(ctx context.Context, env *Env, c *client.Client) error {
 		for _, n := range all.Plan.HeldUp {
 			fmt.Fprintf(w, "Held up: %s, such as %d, where %s.\n", plural(n.Regions, "region"), n.Example, text(n.Why))
 		}
-		fmt.Fprintf(w, "Settings: --tolerance %g --silence %v --max-lost %g --split-above %q --merge-below %q --hot-above %d --max-moves %d --rate %g --store-limit %q\n",
+		fmt.Fprintf(w, "Saved settings, which a planner's own flags override:\n  "+
+			"--tolerance %g --silence %v --max-lost %g --split-above %q --merge-below %q --hot-above %d --max-moves %d --rate %g --store-limit %q\n",
 			*s.Tolerance, *s.Silence, *s.MaxLost, humanize.IBytes(*s.SplitAbove), humanize.IBytes(*s.MergeBelow), *s.HotAbove, *s.MaxMoves, *s.Rate, humanize.IBytes(*s.StoreLimit))
 	})
 }
