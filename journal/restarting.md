@@ -27,8 +27,7 @@ two variants every MiB or two, which cancels the machine's swings of a half. Bot
 | `PREFETCHT0` for `T1` | Paired: 240 to 211 ns. Loads after the weaker hint still missed. arm64 keeps its hint, since none ran |
 | Records are fetched 32 at a time, not 128 | Paired: 146 to 138 |
 | An entry's splits, merges and moves are fetched for together; and splits use the places found when the entry was read | Paired: 176 to 164; 182 to 176 |
-| The next batch is read on another goroutine | Alone: 4.9, 4.0 and 4.5 million to 4.6, 4.6 and 4.4, which shows nothing. Reading had been 6% of the applying goroutine's profile, under the node's lock |
-| Six entries are decoded ahead, not three | Alone: to 5.3, 4.5 and 5.1 |
+| Six entries are decoded ahead, not three | Alone: 4.6, 4.6 and 4.4 million to 5.3, 4.5 and 5.1 |
 | A restore lays records out by store | In profiles of the heartbeats alone: 72 to 44 ns. It needs heartbeats in key order, and the whole did not show it: 163 and 165 ns, in one run each |
 | A restore decodes and builds side by side, and files IDs on four cores | Alone: 6.6 s to between 3.8 and 4.7 |
 | A snapshot is encoded while it is synced, and is due after 0.5 to 0.75 of its size in log, not 1 to 1.5 | It halves B, and doubles the writing. Not measured apart |
@@ -42,11 +41,11 @@ reports and nearly half of the time, at about 16 µs each, spread over some thir
 
 ## What failed
 
-Each was paired, and gained nothing that showed.
-
 - `PREFETCHNTA` or a second prefetch. Loads in place of prefetches were worse than `T0`: 229 ns against 211.
 - Touching the tombstones' maps ahead, fetching the IDs between two runs together, and remembering the last stretch of IDs that no run holds: 163, 160 and 161 ns without each, and 164 with all.
 - Decoding a span's numbers in one loop. It was not paired, and took 1.3 s of a snapshot's profile against 0.8.
+- Reading the next batch of the log on another goroutine. Alone it gave 4.6, 4.6 and 4.4 million against 4.9, 4.0 and 4.5. **It also had a bug that only a whole cluster showed.** A replica that is receiving while it
+  replays gets batches of one entry, and each queued a read of 4 MiB: one that was being replaced took 12 GiB.
 - **Wrong guess:** that fetching for splits was useless. It gained nothing while entries were decoded on the applying core, which left their keys in its cache.
 
 Applying an entry's heartbeats on several cores was not built. They commute with each other, but not with a split that reads or evicts their region, and which those are is known only

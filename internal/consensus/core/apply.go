@@ -13,7 +13,7 @@ func (c *Core) dispatch(m *pb.Message) {
 	c.proposals.failOverwritten()
 	// Entries that left the cache before they were applied are read here, as after a start. On
 	// ApplyQueue a snapshot from the leader could have emptied the log first.
-	entries, err := c.backlog.fill(m.GetEntries())
+	entries, err := fillPlaceholders(c.raft.log.wal, m.GetEntries())
 	if err != nil {
 		panic(readError{err})
 	}

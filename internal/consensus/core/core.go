@@ -100,7 +100,6 @@ type Core struct {
 	snapshots *snapshots
 	sender    *snapshotSender
 	catchUp   *catchUp
-	backlog   *backlogReader
 	acks      *acknowledger
 	rollCall  *rollCall
 	sealer    *sealer
@@ -174,7 +173,6 @@ func newCore(config Config) *Core {
 	c.sender = &snapshotSender{host: host, logger: logger, raft: c.raft, snapshots: c.snapshots}
 	c.snapshots.onCompacted = c.sender.cancelObsolete
 	c.catchUp = &catchUp{host: host, raft: c.raft, send: c.send, stop: c.Stop, waiting: map[uint64][]*pb.Message{}}
-	c.backlog = &backlogReader{host: host, raft: c.raft}
 	c.acks = &acknowledger{clock: c.clock, raft: c.raft, maxLagBytes: c.snapshots.maxLagBytes, send: c.send}
 	c.rollCall = &rollCall{clock: c.clock, raft: c.raft, members: c.members, send: c.send, peers: map[uint64]attendance{}}
 	c.sealer = &sealer{

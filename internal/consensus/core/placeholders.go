@@ -55,27 +55,3 @@ func fillPlaceholders(log *wal.Log, entries []*pb.Entry) ([]*pb.Entry, error) {
 	}
 	return append(read, entries[n:]...), nil
 }
-
-// backlogReader fills the placeholders of entries that are to be applied, and reads the next batch on ReadQueue meanwhile.
-type backlogReader struct {
-	host Host
-	raft *raftNode
-	// ahead are committed, so nothing can outdate them.
-	ahead []*pb.Entry
-}
-
-func (r *backlogReader) fill(entries []*pb.Entry) ([]*pb.Entry, error) {
-	log, ahead, n := r.raft.log, r.ahead, countPlaceholders(entries)
-	r.ahead = nil
-	if next, end := entries[len(entries)-1].GetIndex()+1, min(r.raft.state.Commit+1, log.firstCached()); next < end {
-		var read []*pb.Entry
-		r.host.Run(ReadQueue, func() error {
-			read, _ = log.wal.Read(next, end, maxApplyingBytes) // If they are still needed, fillPlaceholders meets the error again.
-			return nil
-		}, func() { r.ahead = read })
-	}
-	if n > 0 && len(ahead) >= n && ahead[0].GetIndex() == entries[0].GetIndex() {
-		return append(ahead[:n], entries[n:]...), nil
-	}
-	return fillPlaceholders(log.wal, entries)
-}

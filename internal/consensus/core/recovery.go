@@ -151,10 +151,7 @@ func (r *recovery) maybeFinish() {
 	r.finishing, r.attempt = true, nil
 	r.answerOperator("", nil)
 	r.writer.afterSync(func() {
-		r.identity.clearDamage(func() {
-			r.guard.recovered = true
-			r.logger.Info("serving", "replica", r.raft.id, "applied", r.raft.applied.Index)
-		})
+		r.identity.clearDamage(func() { r.guard.recovered = true })
 	})
 }
 

@@ -256,7 +256,10 @@ func (s *snapshots) installReceived() wal.Position {
 }
 
 func (s *snapshots) maybeEndReplay() {
-	s.replaying = s.replaying && (s.restoring > 0 || !s.guard.recovered || s.raft.backlogged())
+	if s.replaying && s.restoring == 0 && s.guard.recovered && !s.raft.backlogged() {
+		s.replaying = false
+		s.logger.Info("serving", "replica", s.raft.id, "applied", s.raft.applied.Index)
+	}
 }
 
 func (s *snapshots) restore(file SnapshotFile) {
