@@ -42,6 +42,8 @@ type snapshots struct {
 	received  *SnapshotFile
 	writing   bool
 	restoring int
+	// replaying lasts from a restore until the replica has recovered, and all that is committed is on ApplyQueue.
+	replaying bool
 	// logBytes counts what was applied since the last snapshot, dueAt the count
 	// at which the next one is taken.
 	logBytes, dueAt int64
@@ -69,16 +71,13 @@ func (s *snapshots) start(found SnapshotFile, logBytes int64) {
 func (s *snapshots) setCurrent(file SnapshotFile) {
 	s.discard(s.current.name)
 	s.current, s.damaged = file, false
-	// The jitter keeps replicas that share a disk from writing together.
-	s.dueAt = s.thresholdBytes() + s.random.Int64N(s.thresholdBytes()/2+1)
+	// Replaying a log takes as long as restoring a snapshot of twice its size. The jitter keeps replicas that share a disk from writing together.
+	least := max(s.minLogBytes, file.bytes/2)
+	s.dueAt = least + s.random.Int64N(least/2+1)
 }
 
-// thresholdBytes is how much log is worth replacing with a snapshot: replaying a
-// log costs about as much as loading a snapshot of its size.
-func (s *snapshots) thresholdBytes() int64 { return max(s.minLogBytes, s.current.bytes) }
-
 // maxLagBytes is how much log is kept for a replica that is behind.
-func (s *snapshots) maxLagBytes() int64 { return 2 * s.thresholdBytes() }
+func (s *snapshots) maxLagBytes() int64 { return 2 * max(s.minLogBytes, s.current.bytes) }
 
 func (s *snapshots) countEntry(e *pb.Entry) {
 	s.logBytes += int64(len(e.GetData()) + wal.RecordOverhead)
@@ -102,7 +101,12 @@ func (s *snapshots) remove(name string) {
 // tick starts writing a snapshot, if one is due.
 func (s *snapshots) tick() {
 	at := s.raft.dispatched
-	grown := s.logBytes >= s.dueAt && at.Index > s.current.Index && s.guard.recovered
+	// A snapshot would slow a replay down, so it waits for as long as the disk can afford.
+	dueAt := s.dueAt
+	if s.replaying {
+		dueAt += s.maxLagBytes()
+	}
+	grown := s.logBytes >= dueAt && at.Index > s.current.Index && s.guard.recovered
 	due := grown || len(s.pinRequests) > 0 || s.damaged
 	if !due || s.writing || s.restoring > 0 || at.Index == 0 {
 		return
@@ -251,10 +255,14 @@ func (s *snapshots) installReceived() wal.Position {
 	return file.Position
 }
 
+func (s *snapshots) maybeEndReplay() {
+	s.replaying = s.replaying && (s.restoring > 0 || !s.guard.recovered || s.raft.backlogged())
+}
+
 func (s *snapshots) restore(file SnapshotFile) {
 	s.raft.dispatched = file.Position
 	s.members.set(file.Membership)
-	s.restoring++
+	s.restoring, s.replaying = s.restoring+1, true
 	s.host.Run(ApplyQueue, func() error { return file.restoreInto(s.machine, s.folder) }, func() {
 		s.restoring--
 		s.onRestored(file.Position)

@@ -92,11 +92,12 @@ func (m *Map) publishAndUnlock(rerouted []uint64) (kept uint64) {
 	return kept
 }
 
-// Guess fills in a hint for each report, for Writer.Hinted. Any goroutine may call it.
-func (m *Map) Guess(reports []region.Report, hints []regiontree.Hint) {
+// Guess fills in a hint for each report and each beat, for the Writer. Any goroutine may call it.
+func (m *Map) Guess(reports []region.Report, hints []regiontree.Hint, beats []regiontree.Beat, beatHints []regiontree.Hint) {
 	epoch := m.published.Pin()
 	defer epoch.Unpin()
 	epoch.State.Guess(reports, hints)
+	epoch.State.GuessBeats(beats, beatHints)
 }
 
 // Writer changes the map during one log entry. The reports given to it must have passed
@@ -123,9 +124,22 @@ func (w *Writer) Hinted(reports []region.Report, hints []regiontree.Hint, verdic
 	w.tree.Hinted(reports, hints, verdicts)
 }
 
+// Warm is the tree's.
+func (w *Writer) Warm(hints []regiontree.Hint) { w.tree.Warm(hints) }
+
+// WarmReports is the tree's.
+func (w *Writer) WarmReports(reports []region.Report, hints []regiontree.Hint) {
+	w.tree.WarmReports(reports, hints)
+}
+
+// Plain is the tree's.
+func (w *Writer) Plain(leader uint64, beats []regiontree.Beat, hints []regiontree.Hint) (saved int) {
+	return w.tree.Plain(leader, beats, hints)
+}
+
 // Pieces judges and applies one split or merge, and fills in one verdict for each piece.
-func (w *Writer) Pieces(pieces []region.Report, verdicts []region.Verdict) {
-	w.tree.Pieces(pieces, verdicts)
+func (w *Writer) Pieces(pieces []region.Report, hints []regiontree.Hint, verdicts []region.Verdict) {
+	w.tree.Pieces(pieces, hints, verdicts)
 }
 
 // Displaced returns the regions that this entry has taken from their leaders so far, and whether it has reset a range.
@@ -219,7 +233,7 @@ func (m *Map) Position() uint64 {
 func (m *Map) Restore(position uint64, snapshot *bufio.Reader) (err error) {
 	m.index.Rebuild(func() {
 		var tree *regiontree.Tree
-		if tree, err = regiontree.Restore(position, snapshot); err == nil {
+		if tree, err = restoreTree(position, snapshot); err == nil {
 			m.replace(tree)
 		}
 	})
@@ -247,6 +261,10 @@ func (m *Map) replace(tree *regiontree.Tree) {
 	old.Free()
 	m.changed.raise()
 }
+
+// PostponeIndex keeps a build of the index from starting while busy returns true. Call it before Run. Following a
+// long replay would slow it down, and cost many times as much as one build at its end.
+func (m *Map) PostponeIndex(busy func() bool) { m.index.Postponed = busy }
 
 // Run sweeps after mass evictions, and builds the size index, keeps it fresh and audits it, until ctx ends.
 func (m *Map) Run(ctx context.Context) {

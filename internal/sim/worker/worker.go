@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/server/internal/hugepages"
 	"quarry.example/quarry/server/internal/ops/localcluster"
 	"quarry.example/quarry/server/internal/sim/alarm"
 	"quarry.example/quarry/server/internal/sim/keyspace"
@@ -115,13 +116,17 @@ func (b *base) assign(a *Assignment) (err error) {
 		return err
 	}
 	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), a.Processors))
+	hugepages.ForHeap(b.workload.Cluster.Regions * BytesPerRegion)
 	b.keys = keyspace.NewAt(b.workload, a.Origin)
 	b.client, err = b.connect()
 	return err
 }
 
-// economize spares the machine's cores until the load ends.
+// economize spares the machine's cores until the load ends. An event brings work faster than a process gets its processors back.
 func (b *base) economize(zero time.Duration) {
+	if len(b.workload.Events) > 0 {
+		return
+	}
 	ctx, cancel := context.WithTimeout(b.ctx, measure.NewSchedule(b.workload, zero).Load.To-b.clock.Now())
 	go func() {
 		defer cancel()
