@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -49,9 +50,11 @@ func (cmd *scanCmd) Run(ctx context.Context, env *Env) error {
 	return cmd.withClient(env, func(c *client.Client) error {
 		var rows []region.Span
 		var listed uint
+		// The next rows are fetched while the last are printed.
+		var printing errgroup.Group
 		for span, err := range c.Scan(ctx, keys, filter) {
 			if err != nil {
-				return err
+				return cmp.Or(printing.Wait(), err)
 			}
 			listed++
 			if listed > cmd.Limit && cmd.Limit > 0 {
@@ -59,12 +62,17 @@ func (cmd *scanCmd) Run(ctx context.Context, env *Env) error {
 				break
 			}
 			if len(rows) == tableRows*tablesAtOnce {
-				if err := printTables(env, rows); err != nil {
+				if err := printing.Wait(); err != nil {
 					return err
 				}
-				rows = rows[:0]
+				full := rows
+				printing.Go(func() error { return printTables(env, full) })
+				rows = make([]region.Span, 0, len(full))
 			}
 			rows = append(rows, span.CloneSpan())
+		}
+		if err := printing.Wait(); err != nil {
+			return err
 		}
 		return printTables(env, rows)
 	})

@@ -73,12 +73,23 @@ func refuseUnreadQuery(ctx context.Context, _ http.ResponseWriter, _ proto.Messa
 	return nil
 }
 
-var jsonFormat = bomTolerant{&runtime.JSONPb{MarshalOptions: protojson.MarshalOptions{EmitUnpopulated: true}}}
+var jsonFormat = jsonCodec{&runtime.JSONPb{MarshalOptions: protojson.MarshalOptions{EmitUnpopulated: true}}}
 
-type bomTolerant struct{ *runtime.JSONPb }
+type jsonCodec struct{ *runtime.JSONPb }
 
-func (b bomTolerant) NewDecoder(r io.Reader) runtime.Decoder {
+func (b jsonCodec) NewDecoder(r io.Reader) runtime.Decoder {
 	return b.JSONPb.NewDecoder(withoutBOM(r))
+}
+
+// Marshal wraps a stream's message itself, where the library would parse its JSON again to do so.
+func (b jsonCodec) Marshal(v any) ([]byte, error) {
+	chunk, _ := v.(map[string]any)
+	result, streamed := chunk["result"].(proto.Message)
+	if !streamed {
+		return b.JSONPb.Marshal(v)
+	}
+	text, err := b.MarshalAppend([]byte(`{"result":`), result)
+	return append(text, '}'), err
 }
 
 func withoutBOM(r io.Reader) io.Reader {
