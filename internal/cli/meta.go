@@ -11,6 +11,7 @@ import (
 	"quarry.example/quarry/server/internal/consensus"
 	"quarry.example/quarry/server/internal/ops/admin"
 	"quarry.example/quarry/server/internal/replica"
+	"quarry.example/quarry/server/internal/transport/cores"
 )
 
 type metaCmd struct {
@@ -37,6 +38,8 @@ func (cmd *metaCmd) Run(ctx context.Context, env *Env) error {
 	if err := cmd.checkServer(env, security.Replica, cmd.Listen, cmd.HTTP); err != nil {
 		return err
 	}
+	cores.ShareByThreads()
+	cores.ShortenTurns()
 	// With a thousand connections a collection takes tens of milliseconds, and heartbeats have to help.
 	defer runtime.KeepAlive(make([]byte, ballastBytes))
 	for {

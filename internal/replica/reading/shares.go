@@ -2,13 +2,13 @@ package reading
 
 import (
 	"context"
-	"runtime"
 	"runtime/metrics"
 	"time"
 
 	"quarry.example/quarry/internal/transport/accept"
 	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/server/internal/transport/budget"
+	"quarry.example/quarry/server/internal/transport/cores"
 )
 
 const (
@@ -46,7 +46,7 @@ func (s *Service) adjustShares(ctx context.Context) {
 		}
 		_, _, leads := s.node.Leader()
 		protects := time.Since(reported) < protectFor
-		s.Budget.SetShares(shares(float64(runtime.GOMAXPROCS(0)), protects, leads))
+		s.Budget.SetShares(shares(float64(cores.Count()), protects, leads))
 		if protects && leads {
 			s.Budget.YieldWhile(congested)
 		} else {
@@ -61,5 +61,5 @@ func congested() bool {
 	const usualBurst = 8
 	waiting := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
 	metrics.Read(waiting)
-	return waiting[0].Value.Uint64() > uint64(max(runtime.GOMAXPROCS(0), usualBurst))
+	return waiting[0].Value.Uint64() > uint64(max(cores.Count(), usualBurst))
 }

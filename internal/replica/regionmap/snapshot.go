@@ -4,13 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"runtime"
 	"sync"
 	"time"
 
 	"quarry.example/quarry/internal/spoil"
 	"quarry.example/quarry/server/internal/replica/regiontree"
 	"quarry.example/quarry/server/internal/replica/slab"
+	"quarry.example/quarry/server/internal/transport/cores"
 )
 
 // writeBytes is how much of a snapshot is gathered for one write.
@@ -61,7 +61,7 @@ func (s *Snapshot) WriteTo(w io.Writer) (written int64, err error) {
 			return written, fmt.Errorf("the region map is damaged in memory: %w", err)
 		}
 		// It takes at most half of the cores. Merely yielding a single one would leave the sockets unread.
-		if runtime.GOMAXPROCS(0) == 1 {
+		if cores.Count() == 1 {
 			time.Sleep(time.Since(began))
 		}
 		n, err := w.Write(buffer)

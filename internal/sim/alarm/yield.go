@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"quarry.example/quarry/server/internal/transport/cores"
 )
 
 const (
@@ -35,7 +37,7 @@ var rests struct {
 // Prompt says that the process has times to keep. Its threads ask the kernel to run them as soon as
 // they wake, and Yield may sleep.
 func Prompt() (err error) {
-	shortenSlices()
+	cores.ShortenTurns()
 	rests.Lock()
 	defer rests.Unlock()
 	if rests.alarm == nil {

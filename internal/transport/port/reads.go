@@ -1,11 +1,11 @@
 package port
 
 import (
-	"runtime"
 	"sync"
 	"time"
 
 	"quarry.example/quarry/server/internal/transport/bucket"
+	"quarry.example/quarry/server/internal/transport/cores"
 )
 
 const (
@@ -30,7 +30,7 @@ type readPacer struct {
 }
 
 func newReadPacer() *readPacer {
-	return &readPacer{spacing: time.Second / time.Duration(smallReadsPerCore*runtime.GOMAXPROCS(0))}
+	return &readPacer{spacing: time.Second / time.Duration(smallReadsPerCore*cores.Count())}
 }
 
 // pause counts a small read against its connection's bucket, and returns how long the next must wait.

@@ -1,4 +1,4 @@
-package alarm
+package cores
 
 import (
 	"os"
@@ -11,10 +11,10 @@ import (
 // promptSlice is the shortest turn on a core that a thread can ask for.
 const promptSlice = 100 * time.Microsecond
 
-// shortenSlices asks that the process's threads, present and future, take short turns on a core. Since
+// ShortenTurns asks that the process's threads, present and future, take short turns on a core. Since
 // Linux 6.12 such a thread runs as soon as it wakes, where another waits up to 4 ms for the one that is
 // running. It gets no larger share of the time.
-func shortenSlices() {
+func ShortenTurns() {
 	for _, thread := range threads() {
 		setSlice(thread, promptSlice)
 	}
@@ -29,12 +29,10 @@ func threads() (ids []int) {
 	return ids
 }
 
-// setSlice ignores errors: a thread may have ended, and the lateness is measured in any case.
+// setSlice ignores errors: a thread may have ended, and all works without it.
 func setSlice(thread int, slice time.Duration) {
 	if attributes, err := unix.SchedGetAttr(thread, 0); err == nil {
 		attributes.Runtime = uint64(slice)
 		_ = unix.SchedSetAttr(thread, attributes, 0)
 	}
 }
-
-func yieldCore() { _, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0) }

@@ -1,0 +1,6 @@
+//go:build !linux
+
+package cores
+
+// ShortenTurns does nothing: only Linux lets a thread choose the length of its turns on a core.
+func ShortenTurns() {}
