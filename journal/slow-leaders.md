@@ -93,6 +93,12 @@ So each voter now reads the kernel's count of resent packets, and probes carry t
 
 Real processes on two crowded cores had no election in ten calm minutes, nor in ten with all three replicas distant, lossy and starved in turn, nor in ten with all really losing 1% and then 5%.
 
+### On a network with jitter
+
+On [separate machines](separate-machines.md#a-second-small-visit-lost-packets-and-lost-power) no voter ever made an offer, since all were more than 5 ms rough. And 5% of loss one way counted as only 20 ms, which that jitter hid.
+Roughness is now added to an offer, in place of barring it. A window counts for up to 5%, and the share is the plain mean of three, so a burst ends sooner than under the old decay.
+Adding the roughness once cost a handover on one seed of nine, with all voters stopped half the time. It is added twice. This was run only in the simulation, where the old rule fails six seeds of six.
+
 ## The status
 
 Each voter applies the rule to itself. One that stalls or loses packets is a problem. One that is only distant is named, but the cluster stays healthy, since a replica in

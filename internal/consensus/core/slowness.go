@@ -12,9 +12,9 @@ const (
 	judgedWindows = 6
 	slowFactor    = 2
 	slowMargin    = 5 * time.Millisecond
-	// A voter is no successor while over maxRoughShare of about its last roughWindows were rough.
-	roughWindows  = 20
-	maxRoughShare = 0.2
+	// A voter's roughness is the worst excess of its last roughWindows, but for a few. A quiet link loses
+	// few packets, so it takes longer than judgedWindows to tell that it loses none.
+	roughWindows, excusedWindows = 20, 4
 	// A cost of leading stands until no leader has been slow for calmTicks, and for longestCostTicks at most.
 	calmTicks        = int(time.Minute / TickInterval)
 	longestCostTicks = 10 * calmTicks
@@ -22,7 +22,7 @@ const (
 
 // Standing is what a voter tells the others of its waits.
 type Standing struct {
-	// Offer is its mean wait, its disk's included, or 0 if it is not fit to lead.
+	// Offer is its mean wait, with its disk's and its roughness, or 0 if it is not fit to lead.
 	Offer time.Duration `json:",omitempty"`
 	Slow  bool          `json:",omitempty"`
 	// CostOfLeading is the wait at which it handed over, unless it has been slow since.
@@ -53,9 +53,8 @@ type slowness struct {
 	windows []window // the newest last
 	own     Standing
 	others  map[uint64]heardStanding
-	// roughShare is the recent share of windows with an excess of slowMargin. A quiet link loses
-	// few packets, so it takes longer than judgedWindows to tell that it loses none.
-	roughShare float64
+	// excesses are those of the last windows, the newest last.
+	excesses [roughWindows]time.Duration
 	// committed is the commit index at the end of the last window.
 	committed uint64
 	// handedOverAt is when this replica last did so for being slow, and windowsSince how many have ended since.
@@ -101,10 +100,7 @@ func (s *slowness) tick() {
 	s.windowsLed++
 	keepsUp := s.serving() && s.raft.applied.Index >= s.committed && s.writer.writeTicks() < slowDiskTicks
 	s.committed = s.raft.state.Commit
-	s.roughShare -= s.roughShare / roughWindows
-	if ended.excess >= slowMargin {
-		s.roughShare += 1.0 / roughWindows
-	}
+	s.excesses[copy(s.excesses[:], s.excesses[1:])] = ended.excess
 	if s.windows = append(s.windows, ended); len(s.windows) < judgedWindows {
 		return
 	}
@@ -112,8 +108,9 @@ func (s *slowness) tick() {
 	id, offer := s.quickest()
 	s.own.Offer, s.own.Slow = 0, id != raft.None && s.clearlySlowerThan(offer)
 	// Distance would stay the same if it led, but stalls and losses would grow with its traffic.
-	if mean := s.mean(); keepsUp && mean.excess < slowMargin && s.roughShare < maxRoughShare {
-		s.own.Offer = mean.wait + mean.disk
+	if mean := s.mean(); keepsUp {
+		roughness := slices.Sorted(slices.Values(s.excesses[:]))[roughWindows-1-excusedWindows]
+		s.own.Offer = mean.wait + mean.disk + slowFactor*max(roughness, mean.excess)
 	}
 	s.reviseCostOfLeading()
 }

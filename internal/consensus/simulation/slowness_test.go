@@ -47,7 +47,10 @@ func losing(share float64) slowness {
 }
 
 // mending loses packets that TCP sends again so soon that only its counts show it.
-func mending(share float64) slowness {
+func mending(share float64) slowness { return mendingAmid(0, share) }
+
+// mendingAmid is mending on a network that delays everyone's messages by up to jitter.
+func mendingAmid(jitter time.Duration, share float64) slowness {
 	return func(w *world, slow func(*replica) bool) {
 		for _, r := range w.replicas {
 			r.packets = map[uint64]packets.Count{}
@@ -57,8 +60,10 @@ func mending(share float64) slowness {
 			if count.Sent++; (slow(from) || slow(to)) && w.chance(share) {
 				count.Lost++
 			}
-			from.packets[to.id] = count
-			return 0
+			if from.packets[to.id] = count; jitter == 0 {
+				return 0
+			}
+			return w.upTo(jitter)
 		})
 	}
 }
@@ -134,6 +139,19 @@ func TestALeaderHandsOverForLossesThatItsRoundTripsDoNotShow(t *testing.T) {
 			lossy = nil
 			require.Zero(t, w.electionsDuring(5*time.Second))
 		}
+	})
+}
+
+func TestALeaderHandsOverForLossesOnANetworkWithJitter(t *testing.T) {
+	scenario(t, 3, func(t *testing.T, w *world) {
+		var lossy *replica
+		mendingAmid(12*ms, 0.05)(w, func(r *replica) bool { return r == lossy })
+		w.run(settle)
+		require.Zero(t, w.electionsDuring(20*time.Second))
+		lossy, _ = w.leader()
+		require.NotZero(t, w.electionsDuring(5*time.Second))
+		require.False(t, lossy.leads())
+		require.Zero(t, w.electionsDuring(10*time.Second))
 	})
 }
 

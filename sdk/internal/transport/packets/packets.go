@@ -26,8 +26,8 @@ const (
 	// lossCost turns a share of lost packets into a wait. TCP mends a busy link at once, so round trips hardly show
 	// a loss that stalls a store's quiet connection for 200 ms. At half a percent that is its 99th percentile, and counts as 20 ms.
 	lossCost = 4 * time.Second
-	// The share is of about the last lossWindows. One counts for worstLoss at most, so that a burst is soon forgotten.
-	lossWindows, worstLoss = 2, 0.01
+	// The share is of the last lossWindows, so a burst is soon forgotten. One counts for worstLoss at most, which costs those 200 ms.
+	lossWindows, worstLoss = 3, 0.05
 )
 
 // Loss follows what one end of a link loses.
@@ -35,6 +35,7 @@ type Loss struct {
 	// Cost is the wait that its recent losses count as.
 	Cost    time.Duration
 	counted Count
+	shares  [lossWindows]float64
 }
 
 // EndWindow takes the link's Count, about twice a second.
@@ -42,7 +43,8 @@ func (l *Loss) EndWindow(count Count) {
 	// A count that has fallen is a new connection's.
 	if l.counted.Sent > 0 && count.Sent > l.counted.Sent {
 		share := float64(int32(count.Lost-l.counted.Lost)) / float64(count.Sent-l.counted.Sent)
-		l.Cost = max(l.Cost+(time.Duration(min(share, worstLoss)*float64(lossCost))-l.Cost)/lossWindows, 0)
+		l.shares = [...]float64{min(share, worstLoss), l.shares[0], l.shares[1]}
+		l.Cost = time.Duration(max(l.shares[0]+l.shares[1]+l.shares[2], 0) / lossWindows * float64(lossCost))
 	}
 	l.counted = count
 }

@@ -10,8 +10,10 @@ import (
 const (
 	// LoadPeriod is the least time that a store's report of its load covers.
 	LoadPeriod = 5 * time.Second
-	// MaxLoadItems is the most regions, and the most samples, in such a report. MaxLoadBytes is its greatest length.
-	MaxLoadItems, MaxLoadBytes = 32, 64 << 10
+	// MaxLoadItems is the most regions, and the most samples, in such a report.
+	MaxLoadItems = 32
+	// MaxLoadBytes is its greatest length.
+	MaxLoadBytes = 64 << 10
 	// MaxWarmRegions is the most regions that it lists after those.
 	MaxWarmRegions = 1024
 )
