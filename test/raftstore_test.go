@@ -12,7 +12,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"quarry.example/quarry/client"
@@ -68,21 +67,35 @@ func (c *raftCluster) regionOf(key int) region.Region {
 	return span.Region
 }
 
-// awaitSpread waits until no order is pending, and each region has one healthy peer in each zone.
-func (c *raftCluster) awaitSpread() {
+// spread follows single plans until no order is pending, and each region has one peer in each zone.
+func (c *raftCluster) spread() {
 	c.t.Helper()
-	require.EventuallyWithT(c.t, func(t *assert.CollectT) {
-		orders, err := c.Client.Orders(c.t.Context())
-		require.NoError(t, err)
-		require.Empty(t, orders)
-		for key := range checkedKeys {
-			r, zones := c.regionOf(key), []uint64{}
-			for _, peer := range r.Peers {
-				zones = append(zones, zoneOfStore(peer))
-			}
-			require.True(t, slices.Equal(zones, []uint64{0, 1, 2}) && len(r.Lagging()) == 0, "%+v %+v", r, r.Roles)
+	require.Eventually(c.t, func() bool {
+		if orders, err := c.Client.Orders(c.t.Context()); err != nil || len(orders) > 0 {
+			return false
 		}
+		for key := range checkedKeys {
+			if !isSpread(c.regionOf(key)) {
+				run(c.t, c.aimed("rebalance", "--apply")...)
+				return false
+			}
+		}
+		return true
 	}, patience, 50*time.Millisecond)
+	c.awaitCaughtUp()
+}
+
+func isSpread(r region.Region) bool {
+	return slices.EqualFunc(r.Peers, []uint64{0, 1, 2}, func(peer, zone uint64) bool { return zoneOfStore(peer) == zone })
+}
+
+// awaitCaughtUp waits for one region at a time, since on a slow machine there may always be an election somewhere.
+func (c *raftCluster) awaitCaughtUp() {
+	c.t.Helper()
+	require.Eventually(c.t, func() bool { orders, err := c.Client.Orders(c.t.Context()); return err == nil && len(orders) == 0 }, patience, 50*time.Millisecond)
+	for key := range checkedKeys {
+		require.Eventually(c.t, func() bool { r := c.regionOf(key); return isSpread(r) && len(r.Lagging()) == 0 }, patience, 10*time.Millisecond, checkedKey(key))
+	}
 }
 
 // orderAtRandom gives a region one step that leaves it a peer in each zone. Many are refused, as when it has an order already.
@@ -117,17 +130,26 @@ func TestRaftStoresLoseNothingThroughRebootsAndTheLossOfAZone(t *testing.T) {
 	c := startRaftStores(t)
 	traffic := startCheckedTraffic(c.cluster)
 	c.quarry("rule", "set", "default", "--all", "--peers=3", "--spread=zone")
+	c.quarry("rule", "set", "keys", "--prefix=k", "--scatter")
+	c.spread()
+	// "quarry scatter" would wait for the leaders to be even too, which any election undoes.
+	for key := 5; key < checkedKeys; key += 5 {
+		require.Eventually(t, func() bool {
+			r := c.regionOf(key)
+			_, _ = c.Client.AddOrder(t.Context(), client.Order{Region: r, Steps: []client.Step{{Kind: client.Split, Keys: [][]byte{[]byte(checkedKey(key))}}}})
+			return string(r.Range.Start) == checkedKey(key)
+		}, patience, 20*time.Millisecond)
+	}
 	planner := startProgram(t, append([]string{"quarry"}, c.aimed("rebalance", "--apply", "--keep-running")...)...)
-	c.quarry("scatter", "--prefix=k", "--pieces=10", "--alphabet=0123456789")
-	c.awaitSpread()
 	for i, store := range c.stores {
+		require.Eventually(t, func() bool { return new(c.regionOf(rand.N(checkedKeys))).CaughtUp(uint64(i + 1)) }, patience, 5*time.Millisecond, "a store gets no region")
 		c.quarry("store", "cordon", fmt.Sprint(i+1))
 		store.Kill()
 		require.NoError(t, store.Start())
 		c.quarry("store", "uncordon", fmt.Sprint(i+1))
 	}
 	planner.Kill()
-	c.awaitSpread()
+	c.spread()
 
 	orders, faults := rand.New(rand.NewPCG(1, 0)), rand.New(rand.NewPCG(2, 0))
 	stopOrders := inBackground(t, 10*time.Millisecond, func(ctx context.Context) { c.orderAtRandom(ctx, orders) })
@@ -149,7 +171,7 @@ func TestRaftStoresLoseNothingThroughRebootsAndTheLossOfAZone(t *testing.T) {
 		require.NoError(t, killed.Start())
 	}
 	stopOrders()
-	c.awaitSpread()
+	c.awaitCaughtUp()
 	traffic.check()
 
 	credentials, err := c.Issue("subscriber", security.Identity{Role: security.Subscriber})
