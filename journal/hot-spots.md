@@ -58,3 +58,13 @@ Not tried: cooling without a scan of the map, which 20 million regions need to b
 
 `Sizes` holds the index's read lock for all its ranges. 10,000 random ones took 50 ms with 2 million regions and 89 ms with 20 million, on a busy core (`BenchmarkMap/TenThousandSizes`).
 Applying never waits for that lock, but the index's worker does, and other size queries behind it. An index with frozen states would avoid that, and was not built.
+
+## What the count and the sizes cost
+
+One run of `map`, with three replicas and the simulator on 8 cores. That is too few for it to pass, and its windows vary more than either cost.
+
+| Meanwhile | Replicas' cores | Heartbeat p99 by window, ms | Size p99, ms |
+|---|---|---|---|
+| Nothing | 2.97 to 2.98 | 12 to 26 | 11 to 34 |
+| 10,000 prefixes about once a second | 2.91 | 17 to 24 | 28 to 43 |
+| `quarry status` about once a second, so counts without end | 3.01 | 11 to 15 | 14 to 20 |
