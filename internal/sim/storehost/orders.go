@@ -67,6 +67,8 @@ func (o obeyer) obey(ctx context.Context, s *store, order *client.Order) (err er
 			finish(client.ErrOutdated)
 		case ctx.Err() != nil:
 			finish(ctx.Err())
+		case o.executor.topology.reporting.clock.halts > 0:
+			finish(errors.New("the simulated stores stand still while the map is checked"))
 		case !o.executor.regions.changeable(row) || step.Kind == client.Merge && !o.executor.regions.changeable(other):
 			finish(fmt.Errorf("store %d is stopped, or is handing the region over", s.id))
 		case step.Kind == client.TransferLeader:
