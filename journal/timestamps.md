@@ -15,7 +15,7 @@ If the window is still open then, nobody else has reserved any since.
 - **Every other command closes it, but for a short list.** A new subscription takes the counter for "now". With the window open, a later write would get an earlier timestamp, and the subscriber would never see it.
   A tick keeps the counter only for the retention point, which the window steps over. A new kind of command closes it until somebody lists it.
 - **The fence is checked under the lock in which the timestamp is taken,** so all of a fenced process's are below its successor's.
-- **A request that comes with reports goes through the log.** It shares their entry and their answer's packet, which is cheaper than a barrier.
+- **A request that comes with reports goes through the log.** It shares their entry and their answer's packet, which is cheaper than a barrier. That goes for a busy gateway's too.
 
 It is a new command, so a cluster logs every request as before until its upgrade is finished. So does one whose timestamps are far ahead of the clock, as for 70 s after a restore.
 

@@ -110,9 +110,10 @@ func (c *session) start(ctx context.Context, frame wire.Frame, ticket framedserv
 	case wire.OpIDs:
 		return s.writes.Propose(state.AllocateIDs, frame.Body, c.conn, ticket)
 	case wire.OpTimestamps:
-		if !c.sender.Gateway && c.conn.AmidReports() {
+		if c.conn.AmidReports() {
 			return s.timestamps.Propose(frame.Body, c.conn, ticket) // It shares their entry, and their answer's packet.
 		}
+		c.conn.Awaited()
 		return s.timestamps.Start(c.conn.Loop(), frame.Body, c.conn, ticket)
 	default:
 		return c.read(ctx, op.read, frame.Body, ticket)

@@ -215,14 +215,17 @@ func (a *allocator) sendNext() {
 	}
 	r.deadline = a.start.Add(r.lastJoined).Add(a.lane.timeout)
 	r.ctx, r.op, r.body = a.lane.life, a.op, wire.AppendUints(nil, r.total)
-	if session := a.session.Load(); session != 0 {
+	session := a.session.Load()
+	if session != 0 {
 		r.body = wire.AppendUints(r.body, session)
 	}
 	if a.marked.Load() {
 		r.body = wire.AppendUints(r.body, r.mark.Registration, r.mark.Saves)
 	}
 	r.done = func(body []byte, err error) {
-		poll.Main.Awaited()
+		if session == 0 { // A store has more to do than wait.
+			poll.Main.Awaited()
+		}
 		d := wire.Decode(body)
 		if r.first, r.err = d.Uint(), err; err == nil {
 			r.err = refusal.Unavailable.If(d.Err())

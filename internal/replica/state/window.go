@@ -61,7 +61,7 @@ func (m *Machine) moveWindow(s rules.Step, c *command, result *Result) {
 // the retention point, which the window steps over, and a subscription only when it is created.
 func keepsWindow(c *command) bool {
 	switch c.kind {
-	case Tick, AllocateIDs, ReportStore, RenewFeedLease, AddOrders:
+	case Tick, AllocateIDs, ReportStore, RenewFeedLease, RenewPlannerLease, AddOrders:
 		return true
 	case SaveSubscription:
 		var request quarryv1.SaveSubscriptionRequest

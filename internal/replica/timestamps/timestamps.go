@@ -72,7 +72,6 @@ func (s *Service) Start(loop *poll.Loop, payload []byte, to framedserver.Replier
 	if r.length = copy(r.payload[:], payload); r.length < len(payload) || !s.fitsWindow(payload, r.arrived) {
 		return s.Propose(payload, to, ticket)
 	}
-	loop.Awaited()
 	batch := s.node.NextReadBatch()
 	s.mu.Lock()
 	first := s.boarding == nil || s.boarding.batch != batch

@@ -99,6 +99,13 @@ func (c *Conn) AmidReports() bool {
 	return c.unanswered[writes].Load() > 0 || c.reports && c.reader.Buffered()
 }
 
+// Awaited is its loop's, unless the connection carries reports, whose sender has more to do than wait. Only its Handler may call it.
+func (c *Conn) Awaited() {
+	if !c.reports {
+		c.loop.Awaited()
+	}
+}
+
 func kindOf(op wire.Op) uint8 {
 	switch op {
 	case wire.OpReport, wire.OpGateway:
