@@ -221,3 +221,19 @@ func TestASlowStoreLeadsNothingUnlessManyAreSlow(t *testing.T) {
 		require.True(t, leads())
 	})
 }
+
+func TestAStoreWithItsShareOfLoadIsGivenNoMoreToLead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newBusyWorld(t, 9, 900)
+		w.zipf(0, 1)
+		w.run(time.Minute)
+		for i := range w.regions {
+			if r := &w.regions[i]; r.Leader == 1 {
+				r.Bytes -= r.Bytes / 8
+			}
+		}
+		require.Empty(t, slices.DeleteFunc(w.run(time.Minute), func(m Move) bool { return m.Purpose != EvenLeaders }))
+		clear(w.rates)
+		require.NotEmpty(t, w.run(time.Minute), "without load, bytes count again")
+	})
+}
