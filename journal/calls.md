@@ -74,3 +74,14 @@ A command takes 14 to 15 ms to start, as `quarry version` shows.
   order is kept by asking for each region in turn, so the cost follows regions as well as data.
 - **Finding a subscription by name** lists them all, as `subscription create` and `list` do: about
   35 ms at 10,000. The API has no call for one.
+
+## Timed again
+
+On 8 cores of a busy machine, the slowest with 2 million regions were the whole map by a watch over HTTP (23 s), `rebalance --apply` (8.9 s, which waits for stores' next reports), and `scan --limit 0` (5.9 s).
+Two were mended a little. These are three runs in turn, with 200,000 regions.
+
+| Call | Before | After | Change |
+|---|---|---|---|
+| The watch over HTTP | 2,295, 2,969, 2,718 | 2,080, 2,214, 2,372 | The library parsed each message's JSON again, only to wrap it |
+| `scan --limit 0` | 818, 732, 816 | 687, 694, 794 | The next rows are fetched while the last are printed |
+| The same with `--json` | 656, 650, 793 | 532, 537, 621 | |

@@ -18,7 +18,7 @@ Waits are medians in ms, and each cell has three runs in turn.
 
 | A lookup's 2.4 ms | | Now |
 |---|---|---|
-| The pause of 1 ms between barriers, which Go's timers round up, and the client's wait for its last answer | 1.05 | A batch begins at the end of a sweep, or with the last one's answer. No goroutine or timer is involved |
+| The pause of 1 ms between barriers, which Go's timers round up, and the client's wait for its last answer | 1.05 | A batch begins at the end of a sweep, or with the last one's answer. |
 | Two loops' rests | 0.55 | A loop rests by its load. Requests for timestamps count for none, since their senders wait |
 | Waking a goroutine to write each Raft message | 0.07 | Whoever made a short one writes it directly, and never waits |
 | Four hops, each of which wakes a thread, as for a lone call | 0.35 | |
@@ -37,3 +37,24 @@ Runs of `rated` for 8 s. Waits are the median and p99.
 
 **Wrong guess:** that a barrier with a third of the wake-ups could run at every sweep for nothing. So the readers' loop now keeps sweeps 1 ms apart from 20,000 requests a second,
 and the main one 0.5 ms from 40,000. Below that, a rest falls with the square of the load.
+
+## On a slow network
+
+A batch may begin 1 ms after the last. At first only the replica's next event began it, and the leader's own then waited for the round of heartbeats under way. With a round trip of 6 ms, in virtual time,
+the second of two calls took 9.7 to 11.7 ms. Now a timer begins it, if the last answer was slow, and the leader's round starts at once: at most 7 ms.
+
+On six machines that were 2 to 10 ms apart, lookups through gateways took 19 to 25 ms, and size queries, which have the same barrier and no gateway, 6 to 9. The rest is one more hop and, by reckoning,
+the client's and the gateway's waits for their last answers. That rule [saves packets](sending.md), and was left.
+
+## Beside PD
+
+PD v8.5.2 and Quarry in turn, three times, with 200,000 regions. Three servers shared 10 cores and the driver had 6, on a machine whose other 16 were overloaded, so read them as ratios.
+
+| | Quarry | PD |
+|---|---|---|
+| Lookup, mixed: median | 1.13, 0.89, 1.47 | **0.66, 0.90, 1.22** |
+| Its p99 | 4.6, 5.4, 5.8 | 6.1, 26, 46 |
+| Timestamp, mixed: median | 0.92, 0.78, 1.16 | **0.43, 0.64, 1.00** |
+| Lone timestamp | 0.36, 0.24, 0.36 | **0.24, 0.24, 0.28** |
+| Thousand a second, 200 clients | 167, 147, 133 | 142, 143, 116 |
+| Million, 12 clients of 256 callers | 3.4, 4.1, 2.8 | 2.3, 2.2, 1.6 |

@@ -9,8 +9,7 @@ import (
 	"quarry.example/quarry/internal/transport/poll"
 )
 
-// One read batch is unanswered at a time, and the next begins with its answer. Where that takes longer than
-// readOverlap, the next begins with whatever the replica does after that long.
+// One read batch is unanswered at a time. The next begins with its answer, or after readOverlap if that is sooner.
 const readOverlap = time.Millisecond
 
 // FewAnswers take about as long to write as waking a thread does. More than those get a goroutine.
@@ -35,6 +34,8 @@ type readBatches struct {
 	next atomic.Pointer[ReadBatch]
 	// due is when next may begin, since the Node was opened.
 	due atomic.Int64
+	// slow says that the last answer took over readOverlap. Otherwise no timer is set, since it could wake a thread.
+	slow atomic.Bool
 	// The Node's lock guards the rest. answers are to be called once it is released.
 	last    *ReadBatch
 	answers []func()
@@ -96,9 +97,14 @@ func (r *ReadBatch) want() {
 		return
 	}
 	if n := r.node; n.readsAreDue() {
-		n.notify(func() {})
+		n.prompt()
+	} else if n.reads.slow.Load() {
+		time.AfterFunc(time.Duration(n.reads.due.Load())-time.Since(n.opened), n.prompt)
 	}
 }
+
+// prompt runs an empty event, since each ends by beginning the reads that are due.
+func (n *Node) prompt() { n.notify(func() {}) }
 
 func (n *Node) readsAreDue() bool {
 	return n.reads.next.Load().wanted.Load() && int64(time.Since(n.opened)) >= n.reads.due.Load()
@@ -108,8 +114,10 @@ func (n *Node) readsAreDue() bool {
 func (n *Node) beginReads() {
 	r := n.reads.next.Swap(n.newReadBatch())
 	n.reads.last = r
-	n.reads.due.Store(int64(time.Since(n.opened) + readOverlap))
+	due := time.Since(n.opened) + readOverlap
+	n.reads.due.Store(int64(due))
 	n.core.Read(func(index uint64, err error) {
+		n.reads.slow.Store(time.Since(n.opened) > due)
 		if n.reads.last == r {
 			n.reads.due.Store(0)
 		}

@@ -38,8 +38,7 @@ const small = `{
 	"load": [
 		{"kind": "split", "per_s": 20, "batch": {"min": 1, "max": 3}}, {"kind": "merge", "per_s": 30}, {"kind": "move", "per_s": 20},
 		{"kind": "write", "per_s": 50, "hold_ms": 5}, {"kind": "lookup", "per_s": 200, "clients": 3, "batch": 5},
-		{"kind": "size", "per_s": 50, "width": {"min": 1, "max": 600}}, {"kind": "scan", "per_s": 10},
-		{"kind": "timestamp", "per_s": 200, "clients": 3, "batch": {"min": 1, "max": 9}}
+		{"kind": "size", "per_s": 50, "width": {"min": 1, "max": 600}}, {"kind": "scan", "per_s": 10}
 	],
 	"subscribers": [{"count": 3}, {"count": 3, "width": 100}],
 `
@@ -84,7 +83,7 @@ func requireRight(t *testing.T, outcome report.Report, said string) {
 	requireHeld(t, outcome, said)
 	for _, counter := range []measure.Counter{
 		measure.CheckedReports, measure.CheckedLookups, measure.CheckedSizes, measure.CheckedChanges,
-		measure.CheckedWatchedChanges, measure.CheckedReplacedRoutes, measure.CheckedTimestamps,
+		measure.CheckedWatchedChanges, measure.CheckedReplacedRoutes,
 	} {
 		require.NotZero(t, outcome.Checked[counter], said)
 	}
@@ -93,7 +92,8 @@ func requireRight(t *testing.T, outcome report.Report, said string) {
 
 func TestEveryEventOnOneMachine(t *testing.T) {
 	t.Parallel()
-	outcome, said := simRun(t.Context(), t, small+`"duration_s": 11, "events": [
+	stamped := strings.Replace(small, `{"kind": "scan", "per_s": 10}`, `{"kind": "scan", "per_s": 10}, {"kind": "timestamp", "per_s": 200, "clients": 3, "batch": {"min": 1, "max": 9}}`, 1)
+	outcome, said := simRun(t.Context(), t, stamped+`"duration_s": 11, "events": [
 		{"at_s": 0.5, "do": "resize", "span": [0, 0.5], "region_bytes": 0, "for_s": 2},
 		{"at_s": 0.5, "do": "kill", "target": "subscribers", "fraction": 0.5, "for_s": 1},
 		{"at_s": 1, "do": "isolate", "target": "leader", "for_s": 1},
@@ -108,6 +108,7 @@ func TestEveryEventOnOneMachine(t *testing.T) {
 		{"at_s": 10, "do": "kill", "target": "replicas"}
 	]}`)
 	requireRight(t, outcome, said)
+	require.NotZero(t, outcome.Checked[measure.CheckedTimestamps], said)
 	require.Len(t, outcome.Events, 12)
 	require.NotZero(t, outcome.Elections)
 }

@@ -47,12 +47,14 @@ func (r *readResponder) receive(request *pb.Message) {
 }
 
 // advance begins a round if a request needs one. Requests that arrive during a round share the
-// next, which begins when that one ends, or on a slow network at the next tick.
+// next, which begins when that one ends, or on a slow network at the next tick. The leader's own
+// do not wait, since its read batches are paced already.
 func (r *readResponder) advance() {
 	if len(r.waiting) == 0 || r.waiting[len(r.waiting)-1].round <= r.round {
 		return
 	}
-	if r.waiting[0].round <= r.round && r.roundAt == r.clock.now {
+	own := r.waiting[len(r.waiting)-1].request.GetFrom() == r.raft.id
+	if !own && r.waiting[0].round <= r.round && r.roundAt == r.clock.now {
 		return
 	}
 	r.round, r.roundAt, r.beginning = r.round+1, r.clock.now, true

@@ -2,6 +2,7 @@ package timestamps_test
 
 import (
 	"context"
+	"io"
 	"log/slog"
 	"net"
 	"slices"
@@ -47,12 +48,35 @@ func (e ear) Read(p []byte) (int, error) {
 	return n, err
 }
 
+// afar returns the other end of a connection whose messages arrive so much later.
+func afar(conn net.Conn, delay time.Duration) net.Conn {
+	near, far := net.Pipe()
+	go func() { _, _ = io.Copy(conn, near); _ = conn.Close() }()
+	go func() {
+		defer near.Close()
+		turn := make(chan struct{})
+		close(turn)
+		for {
+			message, mine, next := make([]byte, 4096), turn, make(chan struct{})
+			n, err := conn.Read(message)
+			if turn = next; err != nil {
+				return
+			}
+			time.AfterFunc(delay, func() { <-mine; _, _ = near.Write(message[:n]); close(next) })
+		}
+	}()
+	return far
+}
+
 // start returns three replicas, the leader first.
-func start(t *testing.T) []*replica {
+func start(t *testing.T, delay time.Duration) []*replica {
 	addresses, replicas := []string{"a:1", "b:1", "c:1"}, []*replica{{}, {}, {}}
 	dial := func(_ context.Context, _ uint64, address string) (net.Conn, error) {
 		near, far := net.Pipe()
 		to := replicas[slices.Index(addresses, address)]
+		if delay > 0 {
+			far = afar(far, delay)
+		}
 		go to.node.ServePeer(ear{far, to})
 		return near, nil
 	}
@@ -103,7 +127,7 @@ func eachTransport(t *testing.T, test func(t *testing.T, replicas []*replica, as
 			return f.first, err
 		},
 	} {
-		t.Run(name, func(t *testing.T) { synctest.Test(t, func(t *testing.T) { test(t, start(t), ask) }) })
+		t.Run(name, func(t *testing.T) { synctest.Test(t, func(t *testing.T) { test(t, start(t, 0), ask) }) })
 	}
 }
 
@@ -149,5 +173,27 @@ func TestTimestampsFollowTheClockAndFewNeedTheLog(t *testing.T) {
 			time.Sleep(time.Second / calls / 2)
 		}
 		require.Less(t, leader.state.Map.Position()-position, uint64(calls/20))
+	})
+}
+
+func TestOnASlowNetworkACallWaitsForOneRoundTrip(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const roundTrip = 6 * time.Millisecond
+		leader := start(t, roundTrip/2)[0]
+		_, err := leader.node.Barrier(t.Context())
+		require.NoError(t, err)
+		for range 30 {
+			var pair sync.WaitGroup
+			for range 2 {
+				pair.Go(func() {
+					began := time.Now()
+					_, err := leader.Allocate(t.Context(), 1)
+					assert.NoError(t, err)
+					assert.LessOrEqual(t, time.Since(began), roundTrip+time.Millisecond)
+				})
+				time.Sleep(300 * time.Microsecond)
+			}
+			pair.Wait()
+		}
 	})
 }
