@@ -2,6 +2,7 @@ package writing
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"io"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/mem"
+	"google.golang.org/protobuf/proto"
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/refusal"
@@ -63,26 +65,46 @@ func (s *Service) Report(stream grpc.ServerStream) error {
 	go r.receiveAll(ctx)
 
 	var response quarryv1.ReportResponse
-	for {
-		slot := r.nextAnswer()
-		switch {
-		case errors.Is(slot.err, io.EOF):
+	for write := port.WriterOf(stream); ; {
+		answers, weight, ended := r.nextAnswers(&response)
+		if len(answers) > 0 {
+			if err := write(answers, nil); err != nil {
+				return refusal.Unavailable.If(err)
+			}
+		}
+		if errors.Is(ended, io.EOF) {
 			return nil
-		case slot.err != nil:
-			return consensus.Refusal(slot.err)
+		} else if ended != nil {
+			return consensus.Refusal(ended)
 		}
-		if err := fillResponse(&response, slot.body, slot.pieces); err != nil {
-			return err
-		}
-		if err := stream.SendMsg(&response); err != nil {
-			return err
-		}
-		r.room.Release(int64(slot.weight))
+		r.room.Release(int64(weight))
 	}
 }
 
+// nextAnswers waits for an answer, and encodes it with the short ones that are ready behind it. gRPC's work for a write is several times an answer's own.
+func (r *reportStream) nextAnswers(response *quarryv1.ReportResponse) (encoded []byte, weight int, _ error) {
+	const usualBytes, enoughBytes, prefixBytes = 64, 1 << 10, 5
+	encoded = make([]byte, 0, usualBytes)
+	for more := true; more && len(encoded) < enoughBytes; {
+		var slot reportSlot
+		if slot, more = r.nextAnswer(); slot.err != nil {
+			return encoded, weight, slot.err
+		}
+		if err := fillResponse(response, slot.body, slot.pieces); err != nil {
+			return encoded, weight, err
+		}
+		longer, err := proto.MarshalOptions{}.MarshalAppend(append(encoded, make([]byte, prefixBytes)...), response)
+		if err != nil {
+			return encoded, weight, err
+		}
+		binary.BigEndian.PutUint32(longer[len(encoded)+1:], uint32(len(longer)-len(encoded)-prefixBytes))
+		encoded, weight = longer, weight+slot.weight
+	}
+	return encoded, weight, nil
+}
+
 // nextAnswer waits for the next answer in order. Its body is good until its weight is released.
-func (r *reportStream) nextAnswer() reportSlot {
+func (r *reportStream) nextAnswer() (_ reportSlot, more bool) {
 	const keptBodyBytes = 64
 	for ; ; <-r.wake {
 		r.mu.Lock()
@@ -94,12 +116,13 @@ func (r *reportStream) nextAnswer() reportSlot {
 				slot.body = nil
 			}
 		}
+		more = r.slots[r.sent%streamRequests].answered
 		r.mu.Unlock()
 		if ended != nil {
-			return reportSlot{err: ended}
+			return reportSlot{err: ended}, false
 		}
 		if next.answered {
-			return next
+			return next, more
 		}
 	}
 }

@@ -22,17 +22,25 @@ type Part struct {
 	Data mem.BufferSlice
 }
 
-// send calls the Write of gRPC's transport stream, whose last parameter has an internal type.
 func (p Part) send(stream grpc.ServerStream) error {
 	defer p.Data.Free()
 	var header []byte
 	if p.First {
 		header = binary.BigEndian.AppendUint32([]byte{0}, uint32(p.Length))
 	}
+	return WriterOf(stream)(header, p.Data)
+}
+
+// WriterOf returns the Write of gRPC's transport stream, whose last parameter has an internal type. It sends bytes
+// as they are, so each message needs its five-byte prefix.
+func WriterOf(stream grpc.ServerStream) func(header []byte, data mem.BufferSlice) error {
 	write := reflect.ValueOf(grpc.ServerTransportStreamFromContext(stream.Context())).MethodByName("Write")
 	if !write.IsValid() || write.Type().NumIn() != 3 {
-		return errors.New("its streams cannot write part of a message")
+		return func([]byte, mem.BufferSlice) error { return errors.New("its streams cannot write part of a message") }
 	}
-	err, _ := reflect.TypeAssert[error](write.Call([]reflect.Value{reflect.ValueOf(header), reflect.ValueOf(p.Data), reflect.Zero(write.Type().In(2))})[0])
-	return err
+	options := reflect.Zero(write.Type().In(2))
+	return func(header []byte, data mem.BufferSlice) error {
+		err, _ := reflect.TypeAssert[error](write.Call([]reflect.Value{reflect.ValueOf(header), reflect.ValueOf(data), options})[0])
+		return err
+	}
 }
