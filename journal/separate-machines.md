@@ -106,3 +106,12 @@ Nothing was lost, and no answer was wrong, among 80 million reports, 400,000 loo
 
 A follower was to be the former leader, and so was not tried. The third try logged each voter's windows. The network had become rough by then: every voter's round trips were about 10 ms above their least,
 and the leader's 33. A voter that is over 5 ms above offers itself as no successor. So on a network with jitter the rule never fires, however many packets the leader loses.
+
+## A third visit: heavy writes, and crowds under TLS
+
+These questions were written first. They need the first visit's fleet, less its gateways: 22 machines.
+
+| Question | Why one machine cannot answer it |
+|---|---|
+| Does `ingest` keep up, now that [its collapse](ingest.md) has been traced? | On 32 cores the stores offered 516,000 of its million writes a second |
+| Does [one server for each wide subscriber](feed-merging.md) end the delivery of 5 s under TLS? | One machine never showed it, since loopback's packets are cheap |
