@@ -115,3 +115,15 @@ These questions were written first. They need the first visit's fleet, less its 
 |---|---|
 | Does `ingest` keep up, now that [its collapse](ingest.md) has been traced? | On 32 cores the stores offered 516,000 of its million writes a second |
 | Does [one server for each wide subscriber](feed-merging.md) end the delivery of 5 s under TLS? | One machine never showed it, since loopback's packets are cheap |
+
+They were held for 8 minutes, or 18 core-hours. Hosts withheld more time than the programs got on half of the machines, and the floor was not measured. A feed server's machine could send 520 MB/s, at 172 a connection,
+where `ingest` needs about 650. **So this fleet cannot answer the first question either.** Every run was void. None gave a wrong answer or skipped a change. Waits are p99s, in ms.
+
+| Run | Writes a second | Delivery; lag | Notes |
+|---|---|---|---|
+| `rated-ticked` under TLS, 30 s | 1,000 | 184; 442 | No reconnect |
+| The same, on another seed | 1,000 | 5,603; 5,243 | The shards had been cut anew some 15 s before the load. It was under 320 for five seconds. 265 reconnects |
+| `ingest`, 30 s | 922,000 | 81,265; 29,622 | 16 GiB of history and 62 million repeats. 1,884 subscribers had not drained a minute later |
+| Half of its writes, 25 s | 496,000 | 45,351; 11,403 | Each subscriber to every key needs about 175 MB/s. All drained in 41 s |
+
+A network that is too narrow should slow only the three widest subscribers. That the narrow ones fell behind too, and stayed there after the load, is a fault of ours, and was not traced.
