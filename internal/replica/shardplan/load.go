@@ -135,11 +135,15 @@ func (p profile) stepFrom(present [][]byte) [][]byte {
 	return plan
 }
 
+// find returns the index of the first point that is not before key.
+func (p profile) find(key []byte) int {
+	i, _ := slices.BinarySearchFunc(p, key, func(at point, key []byte) int { return bytes.Compare(at.key, key) })
+	return i
+}
+
 // towards returns the key at which a boundary has passed step of load on its way, or has arrived.
 func (p profile) towards(from, to []byte, step float64) []byte {
-	byKey := func(at point, key []byte) int { return bytes.Compare(at.key, key) }
-	at, _ := slices.BinarySearchFunc(p, from, byKey)
-	end, _ := slices.BinarySearchFunc(p, to, byKey)
+	at, end := p.find(from), p.find(to)
 	for ; at < end && step > 0; at++ {
 		step -= p[at].weight
 	}

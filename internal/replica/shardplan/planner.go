@@ -21,6 +21,9 @@ const (
 	// To win, a plan takes leastGainShare off the heaviest shard, and no less than leastGain.
 	leastGainShare = 0.1
 	leastGain      = 200
+	// A region that moves costs its new servers and its store as much as a hundred changes. moveCost repays that in five minutes.
+	// A shard with over easyLoad is relieved whatever that costs.
+	moveCost, easyLoad = 1.0 / 3, 100_000
 	// Keys that move leave their log behind. So for awaitPlans after a server is lost, as in a restart, the boundaries
 	// stay for its return, unless that gives a shard over busyLoad.
 	awaitPlans, busyLoad = 120, 300_000
@@ -75,7 +78,7 @@ func (p *Planner) Plan(directory *quarryv1.ListFeedServersResponse, regions []re
 	for _, held := range table.GetShards() {
 		present = append(present, held.GetRange().GetStart())
 	}
-	if len(p.candidate) != len(servers) || !beats(p.candidate, present, load) {
+	if len(p.candidate) != len(servers) || !beats(p.candidate, present, load) || !repays(p.candidate, present, load, newProfile(demand{stretches: p.load.stretches}, regions)) {
 		p.candidate, p.wins = load.stepFrom(present), 0
 		return nil
 	}
@@ -159,7 +162,18 @@ func (p *Planner) gather(table *quarryv1.FeedShards, servers []string) (complete
 	return true
 }
 
-// beats says whether a plan is worth the cost of moving to it.
+// repays says whether a plan gains enough for the regions that it moves. One that evens those out does, since they take memory.
+func repays(plan, present [][]byte, load, regions profile) bool {
+	var moved float64
+	for i := range plan {
+		from, to := regions.find(present[i]), regions.find(plan[i])
+		moved += weightOf(regions[min(from, to):max(from, to)]) / regionCost
+	}
+	before := load.heaviest(present)
+	return before > easyLoad || before-load.heaviest(plan) >= moveCost*moved || beats(plan, present, regions)
+}
+
+// beats says whether a plan is clearly better.
 func beats(plan, present [][]byte, load profile) bool {
 	before, after := load.heaviest(present), load.heaviest(plan)
 	return before-after >= max(leastGainShare*before, leastGain)

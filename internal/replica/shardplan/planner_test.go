@@ -26,6 +26,7 @@ type cluster struct {
 	directory *quarryv1.ListFeedServersResponse
 	rate      float64
 	draw      func() uint64
+	regions   []region.Part
 	// shares is each holder's part of the last second's writes.
 	shares []float64
 }
@@ -60,7 +61,7 @@ func (c *cluster) run(seconds int) (changes int) {
 			require.NoError(c, err)
 			c.planner.Note(held.GetServer(), report)
 		}
-		if plan := c.planner.Plan(c.directory, nil); plan != nil {
+		if plan := c.planner.Plan(c.directory, c.regions); plan != nil {
 			plan.Generation++
 			c.directory.Shards = plan
 			changes++
@@ -161,6 +162,19 @@ func TestLightLoadMovesNothing(t *testing.T) {
 	require.Zero(t, c.run(20))
 	c.rate = 4000
 	require.NotZero(t, c.run(5))
+}
+
+func TestManyRegionsMoveOnlyForManyWrites(t *testing.T) {
+	rng := rand.New(rand.NewPCG(5, 6))
+	c := newCluster(t, 8, func() uint64 { return rng.Uint64() >> 2 })
+	for i := range uint64(64) {
+		c.regions = append(c.regions, region.Part{Range: region.Range{Start: binary.BigEndian.AppendUint64(nil, i<<58)}, Regions: 2_000_000 / 64})
+	}
+	c.rate = 5000
+	require.Equal(t, 1, c.run(20))
+	c.rate = 1e6
+	c.run(20)
+	require.Less(t, slices.Max(c.shares), 0.2)
 }
 
 func TestALapsedShardIsHandedOverAtOnce(t *testing.T) {
