@@ -183,9 +183,11 @@ func TestTwentyThousandSubscriptionsShareAConnection(t *testing.T) {
 	require.NoError(t, subscribing.Wait())
 	require.NotContains(t, followers, (*follower)(nil))
 	last := w.write(2000, 2000, 500)
+	// So it would here, if a stall of the machine has made them all subscribe again.
 	for _, f := range followers {
-		require.NoError(t, f.readThrough(last))
+		subscribing.Go(func() error { return f.readThrough(last) })
 	}
+	require.NoError(t, subscribing.Wait())
 	require.Less(t, liveBytes()-before, int64(20_000*12<<10))
 	for i := 0; i < len(followers); i += 97 {
 		followers[i].expect(last)

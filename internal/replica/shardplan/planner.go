@@ -6,6 +6,7 @@
 package shardplan
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"sync"
@@ -38,6 +39,8 @@ type Planner struct {
 	// candidate is the first keys of the plan on trial, and wins is how often it has won.
 	candidate [][]byte
 	wins      int
+	// known and tried are the weights of the regions that the shards and the candidate were made for.
+	known, tried float64
 	// whole is the shards from before a server was lost, and awaiting counts down the plans for which they are kept.
 	whole    *quarryv1.FeedShards
 	awaiting int
@@ -64,28 +67,33 @@ func (p *Planner) Plan(directory *quarryv1.ListFeedServersResponse, regions []re
 	if len(servers) == 0 {
 		return nil
 	}
-	load := newProfile(p.load, regions)
+	load, idle := newProfile(p.load, regions), newProfile(demand{stretches: p.load.stretches}, regions)
 	if plan, kept := p.keepBoundaries(table, servers, vacant, load); kept {
 		return plan
 	}
 	if vacant || complete && len(servers) > len(table.GetShards()) {
+		p.known = weightOf(idle)
 		return p.adopt(table, load.cut(len(servers)), servers)
 	}
-	if !complete || slices.ContainsFunc(directory.GetServers(), func(s *quarryv1.FeedServer) bool { return isCatchingUp(s, servers) }) {
+	p.known = cmp.Or(p.known, weightOf(idle))
+	// Shards that were cut from part of a map are not worth catching up with.
+	grown := weightOf(idle) > (1+leastGainShare)*p.known+leastGain
+	if !complete || !grown && slices.ContainsFunc(directory.GetServers(), func(s *quarryv1.FeedServer) bool { return isCatchingUp(s, servers) }) {
 		return nil
 	}
 	var present [][]byte
 	for _, held := range table.GetShards() {
 		present = append(present, held.GetRange().GetStart())
 	}
-	if len(p.candidate) != len(servers) || !beats(p.candidate, present, load) || !repays(p.candidate, present, load, newProfile(demand{stretches: p.load.stretches}, regions)) {
-		p.candidate, p.wins = load.stepFrom(present), 0
+	if len(p.candidate) != len(servers) || !beats(p.candidate, present, load) || !repays(p.candidate, present, load, idle) {
+		p.candidate, p.wins, p.tried = load.stepFrom(present), 0, weightOf(idle)
 		return nil
 	}
 	p.wins++
 	if p.wins < trials {
 		return nil
 	}
+	p.known = p.tried
 	return p.adopt(table, p.candidate, servers)
 }
 

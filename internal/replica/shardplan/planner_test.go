@@ -177,6 +177,20 @@ func TestManyRegionsMoveOnlyForManyWrites(t *testing.T) {
 	require.Less(t, slices.Max(c.shares), 0.2)
 }
 
+func TestShardsCutFromPartOfAMapAreCutAgainBeforeTheirHoldersCatchUp(t *testing.T) {
+	c := newCluster(t, 8, rand.New(rand.NewPCG(5, 6)).Uint64)
+	c.rate, c.directory.Servers[7].CaughtUp = 0, false
+	for i := range uint64(64) {
+		c.regions = append(c.regions, region.Part{Range: region.Range{Start: binary.BigEndian.AppendUint64(nil, i<<58)}, Regions: 2_000_000 / 64})
+		if i%16 == 15 {
+			c.run(1)
+		}
+	}
+	c.run(5)
+	require.Less(t, slices.Max(c.shares), 0.15)
+	require.Zero(t, c.run(20))
+}
+
 func TestALapsedShardIsHandedOverAtOnce(t *testing.T) {
 	c := newCluster(t, 4, rand.New(rand.NewPCG(7, 8)).Uint64)
 	c.run(10)
