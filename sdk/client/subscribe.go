@@ -111,7 +111,8 @@ func (c *Client) Subscribe(ctx context.Context, options SubscribeOptions) (*Subs
 		unhook()
 		s.news.Raise()
 	})
-	if options.Deduplicate {
+	// The sorter drops repeats itself, and needs those of what it has forgotten.
+	if options.Deduplicate && !options.Transactions {
 		s.newest = map[string]region.Timestamp{}
 	}
 	var err error

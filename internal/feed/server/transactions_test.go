@@ -7,6 +7,7 @@ import (
 
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/feed/changelog"
 )
 
 func TestTransactionsComeInCommitOrderThoughTheyDoNotFitAndAServerStops(t *testing.T) {
@@ -41,4 +42,20 @@ func TestTransactionsComeInCommitOrderThoughTheyDoNotFitAndAServerStops(t *testi
 	require.Equal(t, 10, contents)
 	require.Len(t, got, int(end-start))
 	require.IsIncreasing(t, got)
+}
+
+func TestTransactionsThatAreReadAgainAreNotTakenForRepeats(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	w.serve(changelog.Limits{})
+	f := w.follow(client.SubscribeOptions{Deduplicate: true, Transactions: true, TransactionBytes: 20_000})
+	f.expect(w.write(1, 1, 1))
+	commitFirst := w.begin(key(1000), 100)
+	half := w.write(100, 100, 100)
+	commitSecond := w.begin(key(1001), 100)
+	end := w.write(100, 100, 100)
+	commitFirst()
+	f.expect(half)
+	commitSecond()
+	f.expect(end)
 }
