@@ -71,6 +71,7 @@ func (s *Server) tapFor(c *crowd, request *quarryv1.SubscribeRequest, after regi
 	s.crowds.mu.Lock()
 	defer s.crowds.mu.Unlock()
 	if c.tap == nil && c.size >= leastCrowd && s.memory.subscribers.TryAcquire(2*tapBytes) || c.tap != nil && c.tap.isOverFor(after) {
+		c.tap.close()
 		shared := proto.CloneOf(request)
 		shared.After, shared.Label, shared.Contents, shared.ContentsFrom = uint64(after), "", false, nil
 		c.tap = newTap(after, func(arrived func(bool)) merge.Stream {
@@ -162,11 +163,15 @@ func (t *tap) end(err error, needs region.Timestamp) {
 	}
 }
 
+// close frees what the tap has, which readers that stall would otherwise keep. t may be nil.
 func (t *tap) close() {
+	if t == nil {
+		return
+	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.end(merge.ErrAgain, 0)
-	t.first, t.passages = t.first+len(t.passages), nil
+	t.first, t.passages, t.parts = t.first+len(t.passages), nil, feedwire.Parts{}
 }
 
 func (t *tap) isOverFor(after region.Timestamp) bool {

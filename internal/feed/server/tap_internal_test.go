@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/feed/feedwire"
 	"quarry.example/quarry/internal/feed/merge"
 	"quarry.example/quarry/region"
@@ -116,4 +117,23 @@ func TestReadersJoinATapAnywhereAndMissNothingUnlessTheyAreToldSo(t *testing.T) 
 		}
 	}
 	require.Greater(t, min(refusals, dropped, resolves), 20)
+}
+
+func TestAReaderThatStallsKeepsNothingOfATapThatHasBeenReplaced(t *testing.T) {
+	t.Parallel()
+	s, rng, from := newServer(Config{Cluster: numbered{}, Stores: new(bench), MemoryBytes: DefaultMemoryBytes}), rand.New(rand.NewPCG(1, 0)), new(upstream)
+	s.hangUp()
+	first := newTap(0, func(func(bool)) merge.Stream { return from })
+	for len(from.queue) < 10 || !from.queue[len(from.queue)-2].Part {
+		from.send(rng)
+	}
+	from.queue, from.err = from.queue[:len(from.queue)-1], errStopping
+	first.pull(true)
+	require.NotEmpty(t, first.passages)
+
+	require.NotSame(t, first, s.tapFor(&crowd{size: leastCrowd, tap: first}, new(quarryv1.SubscribeRequest), 0))
+	require.Empty(t, first.passages)
+	require.Zero(t, first.parts)
+	_, err := (&tapReader{tap: first}).State()
+	require.ErrorIs(t, err, merge.ErrAgain)
 }
