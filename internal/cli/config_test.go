@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/text/encoding/unicode"
 
+	"quarry.example/quarry/internal/feed/keymap"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/replica/replicatest"
 	"quarry.example/quarry/tlsfolder"
@@ -124,6 +125,6 @@ func TestCompletion(t *testing.T) {
 
 func TestPrefixRange(t *testing.T) {
 	for prefix, end := range map[string]string{"ab": "ac", "a\xff": "b", "\xff\xff": ""} {
-		require.True(t, region.Range{Start: []byte(prefix), End: []byte(end)}.Equal(prefixRange([]byte(prefix))), prefix)
+		require.True(t, region.Range{Start: []byte(prefix), End: []byte(end)}.Equal(keymap.Prefix([]byte(prefix))), prefix)
 	}
 }

@@ -3,10 +3,10 @@ package cli
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/alecthomas/kong"
 
+	"quarry.example/quarry/internal/feed/keymap"
 	"quarry.example/quarry/region"
 )
 
@@ -33,20 +33,11 @@ func (f *rangeFlags) AfterApply(ctx *kong.Context) error {
 
 func (f *rangeFlags) keyRange() (region.Range, error) {
 	if len(f.Prefix) > 0 {
-		return prefixRange(f.Prefix), nil
+		return keymap.Prefix(f.Prefix), nil
 	}
 	keys := region.Range{Start: f.From, End: f.To}
 	if err := keys.Validate(); err != nil {
 		return keys, fmt.Errorf("--from and --to: %w", err)
 	}
 	return keys, nil
-}
-
-func prefixRange(prefix []byte) region.Range {
-	for i, b := range slices.Backward(prefix) {
-		if b != 0xff {
-			return region.Range{Start: prefix, End: append(prefix[:i:i], b+1)}
-		}
-	}
-	return region.Range{Start: prefix}
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/feed/keymap"
 	"quarry.example/quarry/placement"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/ops/keytext"
@@ -49,7 +50,7 @@ func (cmd *scatterCmd) cuts(keys region.Range) (cuts [][]byte, _ error) {
 	for b := 0; len(cmd.Alphabet) == 0 && b < 256; b++ {
 		alphabet = append(alphabet, byte(b))
 	}
-	if cmd.Pieces > 0 && (!keys.Equal(prefixRange(cmd.Prefix)) || len(alphabet) < 2) {
+	if cmd.Pieces > 0 && (!keys.Equal(keymap.Prefix(cmd.Prefix)) || len(alphabet) < 2) {
 		return nil, errors.New("--pieces divides a --prefix, by an --alphabet of two bytes or more: for another range, give the keys to split at")
 	}
 	for i, pieces := 1, int(cmd.Pieces); i < pieces; i++ {

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/text/transform"
 
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/feed/keymap"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/ops/keytext"
 )
@@ -115,7 +116,7 @@ func readPrefixes(path string) (ranges []region.Range, _ error) {
 		case err != nil:
 			return nil, fmt.Errorf("line %d: %w", i+1, err)
 		default:
-			ranges = append(ranges, prefixRange(prefix))
+			ranges = append(ranges, keymap.Prefix(prefix))
 		}
 	}
 	if len(ranges) == 0 {

@@ -32,6 +32,14 @@ func (c *begunChange) add(part []byte) {
 	}
 }
 
+// keys is key, with an end that is short enough for a request.
+func (c *begunChange) keys() region.Range {
+	if len(c.key.End) > region.MaxKeyBytes {
+		return keymap.Prefix(c.key.Start)
+	}
+	return c.key
+}
+
 // readRest is read in the middle of a change.
 func (p *proxy) readRest(room []byte) (out feedwire.Message, more bool, err error) {
 	c := p.begun
@@ -41,7 +49,7 @@ func (p *proxy) readRest(room []byte) (out feedwire.Message, more bool, err erro
 	if err = cmp.Or(p.err, err); errors.Is(err, merge.ErrTorn) && c.key.End != nil {
 		// Contents go on with this change anyway.
 		if c.known = c.given; c.again == nil && !p.feed.InContents() {
-			c.again = p.follow(merge.Config{Keys: c.key, After: c.timestamp - 1})
+			c.again = p.follow(merge.Config{Keys: c.keys(), After: c.timestamp - 1})
 		}
 		return out, true, nil
 	} else if err != nil {

@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -240,10 +241,22 @@ func TestAProxyMergesContentsAndValuesOfAnyLength(t *testing.T) {
 
 func TestAStreamOutlivesTheServerThatItsLongValueCameFrom(t *testing.T) {
 	t.Parallel()
+	outliveTheServerOfALongValue(t, key(0))
+}
+
+func TestAStreamOutlivesTheServerOfALongValueWithTheLongestKey(t *testing.T) {
+	t.Parallel()
+	outliveTheServerOfALongValue(t, append(key(0), bytes.Repeat([]byte{0xff}, region.MaxKeyBytes-len(key(0)))...))
+}
+
+func outliveTheServerOfALongValue(t *testing.T, first []byte) {
 	w := newWorld(t)
 	servers, others := w.settle(3)
 	servers = slices.DeleteFunc(servers, func(s *feedServer) bool { return s == others[0] })
-	before, last := w.last(), w.write(2, 2, 1<<20)
+	before := w.last()
+	w.begin(first, 1<<20)()
+	w.begin(key(1), 1<<20)()
+	last := w.last()
 	conn, err := dial.GRPC(others[0].address, nil, security.Feed, grpc.WithStaticStreamWindowSize(64<<10))
 	require.NoError(t, err)
 	defer conn.Close()

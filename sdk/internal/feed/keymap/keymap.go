@@ -74,6 +74,16 @@ func Point(key []byte) region.Range {
 	return region.Range{Start: next[:len(key):len(key)], End: next}
 }
 
+// Prefix returns the keys that begin with prefix.
+func Prefix(prefix []byte) region.Range {
+	for i, b := range slices.Backward(prefix) {
+		if b != 0xff {
+			return region.Range{Start: prefix, End: append(prefix[:i:i], b+1)}
+		}
+	}
+	return region.Range{Start: prefix}
+}
+
 // Clip returns the keys that a and b share. They must overlap.
 func Clip(a, b region.Range) region.Range {
 	if bytes.Compare(b.Start, a.Start) > 0 {
