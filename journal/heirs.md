@@ -66,3 +66,8 @@ Keys now change stores without the map only if their last store was heard to lea
 
 What remains is a wrong store that is the only one heard: it has the keys already, or first offers them between the giver's Leave and the taker's Offer. Asking the map would not cure the first,
 since the map may be late too. It would cure the second, but every ordinary move would then wait for its report.
+
+`takeover` at a fifth of its size then had a lag of 9,765 ms at p99 and 11,451 at most, a delivery p99 of 82 ms, and 385 repeats, in one valid run. The workload takes up to 6 s to choose an heir, and holds 1% of reports for up to 8 s more.
+Having the feed server report the offer would end that wait, and would put a wrong store's offer in the map: RK1 again, for routers too.
+
+The 1.6 million repeats above fit 100 subscribers to every key that each changed servers once, for half their keys, while 6.5 s of 5,000 writes a second were unresolved. That is arithmetic, and was not traced.

@@ -33,6 +33,9 @@ and one neighbour's high rank had the others looked up.
 **The test still failed in all five runs.** What is left is probably the subscriber's history, and was not traced. That is read key by key from the store that capture follows, and a starved capture is seldom attached to a region before it moves again.
 Taking the keys from any store that answers for them, at a rank as high, might cure it.
 
+Keys in transit are now read from the store that the map names, which capture would give them to as well. Later runs on one core, one before that change and one after, both got past all five faults, and failed because too few writes were acknowledged.
+So the stall was not seen again, and the change is shown only by its own test.
+
 ## Options
 
 Among stores that keep their obligations, any choice between two offers is safe, since only the owner can tick. The choice matters only against a store that ticks for keys that it has lost. Claims, marks and surveys shut those out for `storenode`,

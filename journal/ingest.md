@@ -1,0 +1,54 @@
+# Why feeds collapsed under `ingest`
+
+**A million writes a second have not been shown.** Four causes of the collapse were found and removed at a quarter of that size.
+
+## The problem
+
+At about 600,000 writes a second, on one machine and on a fleet, feeds fell over 20 s behind and read the stores' history. A quarter of `ingest` on 8 cores fell 14 s behind, and so did an eighth, by 7 s, with a core to spare.
+So some work had to grow dearer as it fell behind. All runs here were on a shared machine, void for the simulator's lateness, and single unless it says otherwise. None missed a change.
+
+## The causes
+
+| Cause | How it was known | Change |
+|---|---|---|
+| A write that a tick passes is announced, in up to three events, and each costs two servers a search. A store that slows down announces nearly all of its writes | Holds and their zones took 11 of the servers' 42 core-seconds | A busy store's tick stops short of the writes begun since the last |
+| While any scan of a store was under way, each of its changes searched for its region. A server that is behind always has one | By reading; `commit` took 2 of those seconds | Only keys that are being attached are searched for |
+| A subscriber on the log's disk that met another's read slept until its next round. Wide ones fall behind together, and read the same pieces | With a third of the cores idle, they stood still from the moment that they left memory until the load ended | It is woken when that read ends |
+| One process of the simulator checked the deliveries of a thousand connections, however many those were. Its chains of recent changes missed the cache | By reading, and its profile | A worker for each 300 MB a second, and shorter chains in large rings |
+
+| Step | Run | Before | After |
+|---|---|---|---|
+| The first two, and cheaper simulated writes | An eighth, on 8 cores: writes done a second | 87,800 | 124,000, which is all |
+| | The servers' µs a write in `Stream.Apply` | 6.9 | 1.25 |
+| The third, with [shorter rounds](../docs/feed-servers.md#memory-and-limits) for busy connections | A quarter, on 16 cores: delivery p99, ms | 8,585 | 208 |
+| | Its resolved lag, ms | 1,073 | 434 |
+
+The shorter tick costs a busy store's other keys as much lag as its oldest young write, and never more than a tick. At first it went by the count of open writes alone. Two tests then showed a large transaction holding its store's other keys for a tick.
+So the store must also have committed half as many since the last.
+
+Starting the log's writeback waits while the disk's queue is full, so it has a goroutine of its own. That is by reading: on this disk `BenchmarkAppend` gave 535 and 540 MB/s before, and 550 and 551 after.
+
+## Where the time goes now
+
+At a quarter, a server spends about 2.7 µs on each change that it captures: 0.8 to relay it, 0.7 to read and apply it, 0.5 to seal it and 0.7 to save it. Sealing and saving are each done by one goroutine at a time, which bounds a server at about 1.5 million changes
+a second. `ingest` asks 500,000. Sending to subscribers costs as much again, half of it in the kernel.
+
+One server took 410,000 changes of 1 KiB a second, which is 400 MiB, and delivered as many, on 2.3 cores. Over 8 s, delivery p99 was 41 ms and lag 270.
+
+RECOVERY
+
+## At full size
+
+One run of 15 s on 32 cores, of which the host withheld much, did 516,000 writes a second. Feeds drained in 35 s, with 661 MiB of history and 24 million repeats. Without the third change they took 49 s and 4,661 MiB.
+Resolved timestamps stood still throughout, and that was not traced. In a small run that was as short of cores, the simulated stores' own ticks were 2 s late. A subscriber that changes servers starts again from its resolved timestamp, which would explain the repeats.
+
+## A simulated write
+
+**The aim of 8 µs was missed again.** Values are now spelled out only while they are read, random regions are fetched sixteen at a time, and a young write's key lies beside it. In three alternate runs of 40,000 writes a second,
+a write cost its host 9.3, 10.3 and 9.8 µs before, and 8.6, 8.8 and 9.1 after. That includes 0.4 for counting load, which is new. Finding the key in `Begin` takes 2.2.
+
+| Tried | Result |
+|---|---|
+| Huge pages for the heaps of hosts and feed servers | A host took 0.59 cores against 0.57, and a server the same |
+| A leaf's heads and tied keys read together, so that their misses overlap ([the patch](../experiments/ingest/overlap-leaf-misses.patch)) | 1,390 to 1,500 ns for a cold search, against 1,290 to 1,470 |
+| A host that is behind begins no write for 0.25 ms in every 3, so that Go polls the network | 27,800 and 22,600 writes a second against 24,700, with a whole cluster on two cores, and the same lag |
