@@ -1,6 +1,6 @@
 # Why feeds collapsed under `ingest`
 
-**A million writes a second have not been shown.** Four causes of the collapse were found and removed at a quarter of that size.
+**A million writes a second have not been shown.** Four kinds of work that grew as feeds fell behind were removed, and a quarter of that load now keeps up.
 
 ## The problem
 
@@ -13,7 +13,7 @@ So some work had to grow dearer as it fell behind. All runs here were on a share
 |---|---|---|
 | A write that a tick passes is announced, in up to three events, and each costs two servers a search. A store that slows down announces nearly all of its writes | Holds and their zones took 11 of the servers' 42 core-seconds | A busy store's tick stops short of the writes begun since the last |
 | While any scan of a store was under way, each of its changes searched for its region. A server that is behind always has one | By reading; `commit` took 2 of those seconds | Only keys that are being attached are searched for |
-| A subscriber on the log's disk that met another's read slept until its next round. Wide ones fall behind together, and read the same pieces | With a third of the cores idle, they stood still from the moment that they left memory until the load ended | It is woken when that read ends |
+| A subscriber on the log's disk that met another's read slept until its next round. Wide ones fall behind together, and read the same pieces | By reading. With a third of the cores idle, they stood still from about when they left memory until the load ended | It is woken when that read ends |
 | One process of the simulator checked the deliveries of a thousand connections, however many those were. Its chains of recent changes missed the cache | By reading, and its profile | A worker for each 300 MB a second, and shorter chains in large rings |
 
 | Step | Run | Before | After |
@@ -35,11 +35,21 @@ a second. `ingest` asks 500,000. Sending to subscribers costs as much again, hal
 
 One server took 410,000 changes of 1 KiB a second, which is 400 MiB, and delivered as many, on 2.3 cores. Over 8 s, delivery p99 was 41 ms and lag 270.
 
-RECOVERY
+## Falling behind ends
+
+These are a quarter of `ingest` on 16 cores, with one replica, for 22 s.
+
+| While the writes go on | Result |
+|---|---|
+| Every subscriber pauses for 6 s | Narrow ones caught up in 1.8 s, and those to every key in 5.6 |
+| The same, without the third change | 1.7 and 4.8 s. **So beside shorter rounds, waking gains nothing here** |
+| A feed server pauses for 5 s | Delivery p99 reached 2 s, and was under 500 ms from 6 s after its return. The shards moved twice, and 617 MiB of history were read |
+
+In each, the shards also moved about 2 s into the load, since the first are placed while the map is being loaded. That alone took 90 to 100 MiB of history, so at full size it may pass the workload's 256.
 
 ## At full size
 
-One run of 15 s on 32 cores, of which the host withheld much, did 516,000 writes a second. Feeds drained in 35 s, with 661 MiB of history and 24 million repeats. Without the third change they took 49 s and 4,661 MiB.
+One run of 15 s on 32 cores, of which the host withheld much, did 516,000 writes a second. Feeds drained in 35 s, with 661 MiB of history and 24 million repeats. Without the third change they took 49 s and 4,661 MiB, but twice as much time was withheld from that run.
 Resolved timestamps stood still throughout, and that was not traced. In a small run that was as short of cores, the simulated stores' own ticks were 2 s late. A subscriber that changes servers starts again from its resolved timestamp, which would explain the repeats.
 
 ## A simulated write
