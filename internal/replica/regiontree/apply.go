@@ -32,6 +32,10 @@ func (t *Tree) Hinted(reports []region.Report, hints []Hint, verdicts []region.V
 func (t *Tree) applyGroup(reports []region.Report, hints []Hint, verdicts []region.Verdict) {
 	for i := 0; i < len(reports); i++ {
 		r, own := &reports[i], hints[i]
+		if r.Short && !r.Unmeasured && r.Roles == nil && t.Plain(r.Leader, []Beat{{r.ID, r.Epoch.Version, r.Epoch.ConfVer, r.Term, r.Counter, r.Bytes, r.Keys}}, hints[i:]) == 1 {
+			verdicts[i] = region.Saved
+			continue
+		}
 		if t.records.At(own).id != r.ID || t.Sweeping() {
 			t.near, own = cmp.Or(own, t.near), t.slotOf(r.ID)
 		}

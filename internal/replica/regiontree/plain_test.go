@@ -39,14 +39,6 @@ func nearlyPlain(rng *rand.Rand, r region.Report) region.Report {
 	return r
 }
 
-func savesAsPlain(t *Tree, r *region.Report) bool {
-	beats := []Beat{{r.ID, r.Epoch.Version, r.Epoch.ConfVer, r.Term, r.Counter, r.Bytes, r.Keys}}
-	// Now and then the hint is wrong.
-	hints := []Hint{t.ids.find(r.ID) + uint32(bit(r.Bytes%8 == 1))}
-	t.Warm(hints)
-	return r.Short && !r.Unmeasured && r.Roles == nil && t.Plain(r.Leader, beats, hints) == 1
-}
-
 func TestShortPathAgreesWithTheRules(t *testing.T) {
 	for seed := range uint64(4 * NewestRules) {
 		rng, world := rand.New(rand.NewPCG(seed, 2)), regionmodel.NewWorld(seed, 20).WithRoles(seed)
@@ -62,10 +54,8 @@ func TestShortPathAgreesWithTheRules(t *testing.T) {
 			got, want := make([]region.Verdict, len(reports)), make([]region.Verdict, len(reports))
 			both.Begin(position+1, int64(position+1)*1000)
 			ruled.Begin(position+1, both.now)
+			both.Heartbeats(reports, got)
 			for i := range reports {
-				if !savesAsPlain(both, &reports[i]) {
-					both.Heartbeats(reports[i:i+1], got[i:])
-				}
 				want[i] = ruled.apply(&reports[i], ruled.slotOf(reports[i].ID)).verdict
 			}
 			require.Equal(t, want, got)
@@ -83,7 +73,6 @@ func TestPlainHeartbeatCannotOverflowTheTotal(t *testing.T) {
 	s := newLegacyScene(t)
 	s.expect("saved", at(1, "-m", 1, sized(1, 1<<64-100)))
 	s.expect("saved", at(2, "m-", 1, sized(1, 10)))
-	require.False(t, savesAsPlain(s.tree, new(at(2, "m-", 1, sized(2, 100), short))))
 	require.Contains(t, s.send(at(2, "m-", 1, sized(2, 100), short)), "overflow")
 }
 

@@ -97,9 +97,6 @@ func (s *sums) follow(to Pinned) {
 
 // extend takes the build on by some nodes and slots, and reports whether any are left.
 func (s *sums) extend() (more bool) {
-	for end := min(s.linked+buildSlots, s.order.Nodes()); s.linked < end; s.linked++ {
-		s.order.Link(s.linked)
-	}
 	var nowhere [slab.WarmGroup]regiontree.Place
 	slots := make([]uint32, 0, buildSlots)
 	for ; len(slots) < cap(slots) && s.loaded < s.from.Slots(); s.loaded++ {
@@ -108,6 +105,10 @@ func (s *sums) extend() (more bool) {
 	s.grow(s.from.State)
 	for group := range slices.Chunk(slots, slab.WarmGroup) {
 		s.reload(s.from.State, group, nowhere[:])
+	}
+	// Nodes are linked last, so that a leaf climbs the tree once, and not for each of its slots.
+	for end := min(s.linked+buildSlots, s.order.Nodes()); s.linked < end && s.loaded >= s.from.Slots(); s.linked++ {
+		s.order.Link(s.linked)
 	}
 	return s.linked < s.order.Nodes() || s.loaded < s.from.Slots()
 }
@@ -118,9 +119,6 @@ func (s *sums) reload(state *regiontree.State, slots []uint32, places []regiontr
 	s.sizes.Array.Warm(slots)
 	state.Warm(slots)
 	s.reloads += len(slots)
-	// After a restore, neighbouring slots share a leaf, and so one climb.
-	var gaining keytree.Leaf
-	var gain keytree.Weight
 	for i, slot := range slots {
 		held, was, totals := s.sizes.At(slot), places[i], s.totalsOf(slot)
 		place, bytes, keys := state.Load(slot)
@@ -133,18 +131,13 @@ func (s *sums) reload(state *regiontree.State, slots []uint32, places []regiontr
 		}
 		if place.Leaf != was.Leaf || place.Kind != was.Kind {
 			s.order.Add(was.Leaf, keytree.Weight{}.Minus(was.Kind.Weight(held.Bytes, held.Keys)))
-			if place.Leaf != gaining {
-				s.order.Add(gaining, gain)
-				gaining, gain = place.Leaf, keytree.Weight{}
-			}
-			gain = gain.Plus(place.Kind.Weight(bytes, keys))
+			s.order.Add(place.Leaf, place.Kind.Weight(bytes, keys))
 			*s.sizes.kinds.At(slot) = place.Kind
 		} else if place.Kind == regiontree.Region {
 			leaves, deltas = append(leaves, place.Leaf), append(deltas, delta)
 		}
 		*held = keytree.Size{Bytes: bytes, Keys: keys}
 	}
-	s.order.Add(gaining, gain)
 	s.order.Resize(leaves, deltas)
 }
 

@@ -37,11 +37,20 @@ func (m *Machine) checkReports(s rules.Step, c *command) {
 		for end < c.end && m.batch.Joined[end] {
 			end++
 		}
+		if end-start == 1 && isPlain(&reports[start], heard) {
+			continue
+		}
 		if cause := m.check(s, reports[start:end], &heard); cause != nil || end-start > 1 {
 			m.breaks = append(m.breaks, runBreak{start, end, cause})
 		}
 	}
 	c.breaks = m.breaks[first:]
+}
+
+// isPlain reports whether r is a short heartbeat in which check would find nothing to refuse and no store to look up.
+func isPlain(r *region.Report, heard uint64) bool {
+	return r.Short && r.Roles == nil && r.Leader == heard && min(r.ID, r.Epoch.Version, r.Leader) != 0 &&
+		r.Epoch.Version|r.Epoch.ConfVer|r.Term|r.Counter <= region.MaxSequence && r.Bytes|r.Keys <= region.MaxRegionSize
 }
 
 // applyReports judges a command's checked reports in order. Heartbeats go to the tree in runs, which
