@@ -4,7 +4,8 @@ import (
 	"bufio"
 	"cmp"
 	"io"
-	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"quarry.example/quarry/server/internal/consensus/disk"
 )
@@ -19,14 +20,14 @@ type overlappingSnapshot struct{ Snapshot }
 
 func (s overlappingSnapshot) WriteTo(w io.Writer) (int64, error) {
 	reader, writer := io.Pipe()
-	var encoding sync.WaitGroup
-	defer encoding.Wait()
-	defer reader.Close()
-	encoding.Go(func() {
+	var encoding errgroup.Group
+	encoding.Go(func() error {
+		defer writer.Close()
 		buffered := bufio.NewWriterSize(writer, disk.TrickleBytes)
 		_, err := s.Snapshot.WriteTo(buffered)
-		writer.CloseWithError(cmp.Or(err, buffered.Flush()))
+		return cmp.Or(err, buffered.Flush())
 	})
 	// The struct hides w's ReadFrom, which would not use this buffer.
-	return io.CopyBuffer(struct{ io.Writer }{w}, reader, make([]byte, disk.TrickleBytes))
+	written, err := io.CopyBuffer(struct{ io.Writer }{w}, reader, make([]byte, disk.TrickleBytes))
+	return written, cmp.Or(err, reader.Close(), encoding.Wait())
 }
