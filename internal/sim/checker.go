@@ -53,6 +53,7 @@ type checker struct {
 	// ghosts are the ledgers of killed hosts, by their indexes.
 	ghosts  map[int][]*ledger.Ledger
 	ends    map[int]truth.Bulletin // yet to be told, by host
+	early   []truth.News           // from before the load, as when a planner gives orders
 	started bool
 	late    map[*process]time.Duration
 
@@ -135,7 +136,12 @@ func (c *checker) round() error {
 			c.ends[host] = c.ends[host].With(n)
 		}
 	}
-	if c.started {
+	if len(c.early) > 0 {
+		news, c.early = append(c.early, news...), nil
+	}
+	if !c.started {
+		news, c.early = nil, news
+	} else {
 		asked := c.clock.Now()
 		err = c.syncLoads(ctx, news, marks)
 		c.timestamps.Check(asked-c.slack(), c.slack(), routers.LongestCall, c.sheet)

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -307,6 +308,26 @@ func TestARunningClusterCanBeUsedAgainUnlessItHasRealStores(t *testing.T) {
 	require.Contains(t, said, "store 99")
 	_, said = simRun(t.Context(), t, `{"events": [{"do": "kill", "target": "leader"}]}`, flags...)
 	require.Contains(t, said, "events[0]")
+}
+
+func TestTheChecksKnowOfAnOrderFromBeforeTheLoad(t *testing.T) {
+	t.Parallel()
+	cluster := replicatest.Start(t, 1)
+	c := cluster.Client()
+	var ordering sync.WaitGroup
+	t.Cleanup(ordering.Wait)
+	ordering.Go(func() {
+		for ; t.Context().Err() == nil; time.Sleep(10 * time.Millisecond) {
+			if span, _ := c.Locate(t.Context(), nil); len(span.Peers) > 0 {
+				if _, err := c.AddOrder(t.Context(), client.Order{Region: span.Region, Steps: []client.Step{{Kind: client.Split}}}); err == nil {
+					return
+				}
+			}
+		}
+	})
+	outcome, said := simRun(t.Context(), t, `{"duration_s": 1, "cluster": {"stores": 3, "store_hosts": 1, "feed_servers": 2, "regions": 3},
+		"load": [{"kind": "lookup", "per_s": 100}], "subscribers": [{"count": 1}]}`, "--endpoints", cluster.Endpoints[0])
+	requireHeld(t, outcome, said)
 }
 
 func TestARunTakesNoClusterFromTheEnvironmentOrAConfigFile(t *testing.T) {
