@@ -76,3 +76,15 @@ gave 3,060 on a small map, and none once the script waited for the load. The las
 - **[PL18](bugs/PL18.md).** Ended orders now say that they were for evening out, so a plan could refuse to undo one. But a return is right once sizes have changed, and only a timer could say when.
 - **[TD10](bugs/TD10.md).** A saved rule for all keys ends it. With none, dropping the peer would still rest on a guess.
 - **[PR1](bugs/PR1.md).** A repair could wait for a size, but a store need never give one.
+
+## What a second tester changed
+
+A model that had written none of this followed the manual on nine example stores that shared one disk.
+
+| Seen | Cause | Chosen, and what was not |
+|---|---|---|
+| A scattered range never came to rest: one of ten regions reached `conf_ver` 248 in under three minutes | Each store's capacity is what other programs leave it, so it wavers. Any gain above zero moved the odd region to whichever store was largest | A move must gain half a region, or the tolerance if that is more. Applied to equal capacities too, the tolerance left 31 regions where 30 are possible, so there it is not |
+| A store stayed at five times the mean load for 90 s | Scattered regions were kept from every later pass, cooling too | They are cooled, and scattering gives no lead to a store without room for load. That needs no memory of what was cooled |
+| `quarry scatter` could wait for moves that the running planner's flags forbid | It judged by a plan of its own | It also ends once three of that planner's plans in a row have no such move. Publishing `--spread` would have left the other flags |
+| Dropping a rule of five peers that covered most regions gave five to all | The usual number was counted again with them | The usual number raises no region above three. A region that has five still has a lost one replaced. Saving a default rule at the drop would have missed rules that expire |
+| The simulator counted wrong answers beside a planner that began before the load | Its checker threw away what stores reported until then | It keeps that for the start. One early split gave the same message, and gives none now |

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -157,4 +158,16 @@ func TestARangeIsScatteredAndAStoreCordonedWithNoPlanner(t *testing.T) {
 	require.Contains(t, restored.typed("rule list"), "scattered; for 23h")
 	require.Regexp(t, `\n2 +\w+,cordoned`, restored.typed("stores"))
 	require.Contains(t, restored.typed("planner set --reset"), "--rate 200 ")
+}
+
+func TestAScatterEndsBesideAPlannerThatSpreadsOtherwise(t *testing.T) {
+	t.Parallel()
+	c := startZones(t, localcluster.Config{Replicas: 1})
+	// By racks, every region needs stores 1 and 2.
+	for store := 1; store <= 9; store++ {
+		require.NoError(t, c.Client.SetStoreLabels(t.Context(), uint64(store), map[string]string{"rack": strconv.Itoa(min(store, 3))}))
+	}
+	startProgram(t, append([]string{"quarry"}, c.aimed("rebalance", "--apply", "--keep-running", "--spread=rack")...)...)
+	c.repeatUntil("planner", func(printed string) bool { return strings.Contains(printed, "Active:") })
+	require.Contains(t, c.typed("scatter --prefix import/ --pieces 9 --wait "+patience.String()), "in 9 regions")
 }

@@ -49,7 +49,7 @@ func (cmd *storeLabelCmd) Run(ctx context.Context, env *Env) error {
 			labels[name] = value
 		}
 		return c.ChangeStoreLabels(ctx, id, labels)
-	}, "has its new labels")
+	}, "has its new labels, until it next starts")
 }
 
 type storeCordonCmd struct {

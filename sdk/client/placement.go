@@ -79,7 +79,11 @@ type Planner struct {
 }
 
 // MoveSummary counts the regions that a plan moves, by purpose, and those that it cannot, by cause.
-type MoveSummary struct{ Moves, HeldUp []RegionCount }
+type MoveSummary struct {
+	Moves, HeldUp []RegionCount
+	// Number differs from that of the plan before.
+	Number uint64
+}
 
 // RegionCount is a number of regions, of which Example is one.
 type RegionCount struct {
@@ -113,7 +117,7 @@ func (c *Client) Planners(ctx context.Context) (Planners, error) {
 		return counts
 	}
 	plan := response.GetPlan()
-	all := Planners{Plan: MoveSummary{convert(plan.GetMoves()), convert(plan.GetHeldUp())}, Revision: response.GetRevision(), EverRan: response.GetLeases() > 0}
+	all := Planners{Plan: MoveSummary{convert(plan.GetMoves()), convert(plan.GetHeldUp()), plan.GetNumber()}, Revision: response.GetRevision(), EverRan: response.GetLeases() > 0}
 	for _, p := range response.GetPlanners() {
 		all.Alive = append(all.Alive, Planner{p.GetName(), p.GetActive()})
 	}
@@ -129,7 +133,8 @@ func (c *Client) RenewPlannerLease(ctx context.Context, session uint64, name str
 		}
 		return counts
 	}
-	request := &quarryv1.RenewPlannerLeaseRequest{Session: session, Name: name, Plan: &quarryv1.MoveSummary{Moves: convert(plan.Moves), HeldUp: convert(plan.HeldUp)}}
+	summary := &quarryv1.MoveSummary{Moves: convert(plan.Moves), HeldUp: convert(plan.HeldUp), Number: plan.Number}
+	request := &quarryv1.RenewPlannerLeaseRequest{Session: session, Name: name, Plan: summary}
 	response, err := unary(ctx, c, leaderOnly, quarryv1.NewStoreServiceClient, quarryv1.StoreServiceClient.RenewPlannerLease, request)
 	return response.GetLease(), err
 }

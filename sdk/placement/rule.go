@@ -19,6 +19,8 @@ import (
 const (
 	// MaxPeers leaves room for the one more that a move takes.
 	MaxPeers = region.MaxPeers - 1
+	// SafePeers is the fewest that outlast the loss of one. A region is given more only if that is asked for, and after any repairs.
+	SafePeers = 3
 	// MaxSpread is how many labels peers can be spread over.
 	MaxSpread = 8
 

@@ -31,7 +31,7 @@ func await(ctx context.Context, waiting func(what string), look func() (awaited 
 	}
 }
 
-// lookAt plans for one purpose alone, and carries that out unless a planner is running.
+// lookAt plans for a cordon or a scatter alone, and carries that out unless a planner is running.
 func lookAt(ctx context.Context, c *client.Client, keys region.Range, only Purpose, planned bool) (*Plan, error) {
 	plan, err := Make(ctx, c, Options{Range: keys, Only: only, Given: new(placement.Settings)})
 	if err != nil || planned {
@@ -103,6 +103,7 @@ func (r roster) reliance(ctx context.Context, c *client.Client, store uint64) (l
 // AwaitScatter splits a range at keys, which rise, and waits until its regions are scattered. It must have a rule that asks for
 // that. If no planner is running, it moves them itself.
 func AwaitScatter(ctx context.Context, c *client.Client, keys region.Range, cuts [][]byte, waiting func(what string)) (plan *Plan, _ error) {
+	var idle idlePlans
 	err := await(ctx, waiting, func() (_ string, err error) {
 		if cuts, err = splitAt(ctx, c, cuts); err != nil || len(cuts) > 0 {
 			return "the range to be split", err
@@ -111,17 +112,39 @@ func AwaitScatter(ctx context.Context, c *client.Client, keys region.Range, cuts
 		if err == nil {
 			plan, err = lookAt(ctx, c, keys, Scatter, planners.Active())
 		}
-		if err != nil || len(plan.Moves) > 0 || slices.ContainsFunc(plan.Blocked, func(b Blocked) bool { return b.Obstacle == hasOrder }) {
-			return "its regions to be moved", err
+		const moved = "its regions to be moved"
+		if err != nil || slices.ContainsFunc(plan.Blocked, func(b Blocked) bool { return b.Obstacle == hasOrder }) {
+			idle = nil
+			return moved, err
 		}
 		// The peers of a new region lag for a moment, and until it has been measured, it may seem too large to move.
 		bounded := slices.ContainsFunc(plan.Stores, func(s Store) bool { return s.Capacity > 0 })
 		if at := slices.IndexFunc(plan.Blocked, func(b Blocked) bool { return b.Obstacle <= peerLagging || b.Obstacle == unmeasured && bounded }); at >= 0 {
+			idle = nil
 			return fmt.Sprintf("region %d, where %s", plan.Blocked[at].Example, plan.Blocked[at].Obstacle), nil
+		}
+		if len(plan.Moves) > 0 && !idle.atRest(&planners) {
+			return moved, nil
 		}
 		return "", nil
 	})
 	return plan, err
+}
+
+// idlePlans has the numbers of a running planner's last plans, for as long as none had a move that a scatter waits for.
+// That planner has the last word, since its flags may forbid what a plan made here would do.
+type idlePlans []uint64
+
+// atRest needs three plans, because the second may have begun before the first was seen.
+func (idle *idlePlans) atRest(planners *client.Planners) bool {
+	moving := !planners.Active()
+	for purpose := Repair; purpose <= Scatter; purpose++ {
+		moving = moving || slices.ContainsFunc(planners.Plan.Moves, func(n client.RegionCount) bool { return n.Why == purpose.String() })
+	}
+	if *idle = slices.Compact(append(*idle, planners.Plan.Number)); moving {
+		*idle = nil
+	}
+	return len(*idle) >= 3
 }
 
 // splitAt orders one split of each region that has some of the keys inside it. It returns the keys that did not start a region before.

@@ -237,3 +237,14 @@ func TestAStoreWithItsShareOfLoadIsGivenNoMoreToLead(t *testing.T) {
 		require.NotEmpty(t, w.run(time.Minute), "without load, bytes count again")
 	})
 }
+
+func TestAScatteredRangeIsCooledAndThenLeftAlone(t *testing.T) {
+	for _, regions := range []int{10, 90} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newBusyWorld(t, 9, regions)
+			w.rules = []placement.Rule{{Scatter: true}}
+			w.zipf(1.5, keysPerRegion)
+			w.requireCools(1000)
+		})
+	}
+}

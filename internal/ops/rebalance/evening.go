@@ -159,7 +159,7 @@ func (p *planner) reshape() {
 		p.small, large = min(p.small, p.SplitAbove/4), p.SplitAbove
 	}
 	free := func(r *entry) bool {
-		return r.obstacle == noObstacle && r.change == 0 && r.learners == 0 && !r.pinned && !p.policyOf(r).noMerge
+		return r.obstacle == noObstacle && r.change == 0 && r.learners == 0 && !r.pinned && !r.scattered && !p.policyOf(r).noMerge
 	}
 	for i := 0; i < len(p.regions) && !p.cut; i++ {
 		r := &p.regions[i]

@@ -63,8 +63,9 @@ type entry struct {
 	edges           uint8
 	count, learners uint8
 	obstacle        Obstacle
-	// follows says that it starts where the one before it ends, and pinned that it is not to be evened out or merged.
-	follows, pinned bool
+	// follows says that it starts where the one before it ends, and pinned that it is not to be cooled, evened out or merged.
+	// One that is scattered may be cooled.
+	follows, pinned, scattered bool
 	// unconfirmed and unmeasured are as for a span.
 	unconfirmed, unmeasured bool
 }

@@ -5,20 +5,18 @@ import (
 	"math"
 	"slices"
 
+	"quarry.example/quarry/placement"
 	"quarry.example/quarry/region"
 )
 
 // stride spreads the moves over the keys: taking them from the start would leave the first keys on too few stores.
 const stride = 61
 
-// safePeers is the fewest that outlast the loss of one. To give a region more than that is no repair, and waits behind those.
-const safePeers = 3
-
 // eachMovable visits the measured regions that nothing holds up, from all over the range, until visit returns false or the plan is full.
 func (p *planner) eachMovable(visit func(index int, r *entry) bool) {
 	for offset := range stride {
 		for i := offset; i < len(p.regions); i += stride {
-			if r := &p.regions[i]; r.obstacle == noObstacle && !r.unmeasured && !r.pinned && (p.cut || !visit(i, r)) {
+			if r := &p.regions[i]; r.obstacle == noObstacle && !r.unmeasured && !r.pinned && !r.scattered && (p.cut || !visit(i, r)) {
 				return
 			}
 		}
@@ -126,7 +124,7 @@ func (p *planner) examine(r *entry) (need Purpose) {
 		r.obstacle = leaderTakesNoOrders
 	case !p.loads[leader].obeys:
 		r.obstacle = leaderDown
-	case conditions[lost] > 0 || r.stalled != 0 || len(peers) > wanted || len(peers) < min(wanted, safePeers):
+	case conditions[lost] > 0 || r.stalled != 0 || len(peers) > wanted || len(peers) < min(wanted, placement.SafePeers):
 		return Repair
 	case conditions[draining] > 0 || slices.ContainsFunc(p.learnersOf(r), p.isToBeEmptied):
 		return Drain
@@ -146,7 +144,7 @@ func (p *planner) examine(r *entry) (need Purpose) {
 		return Spread
 	case r.unmeasured:
 		r.obstacle = unmeasured
-	case k.peers == 0 && len(peers) > p.Peers:
+	case k.peers == 0 && len(peers) > p.usual:
 		r.obstacle = morePeers
 	}
 	return 0
@@ -237,13 +235,13 @@ func (p *planner) choosePeers(r *entry, peers []place) []place {
 		return peers
 	case k.reach != k.anywhere:
 		r.obstacle = ruleUnmet
-	case k.peers == 0 && len(peers) >= p.Peers:
+	case k.peers == 0 && len(peers) >= p.usual:
 		r.obstacle = morePeers
 	default:
 		r.obstacle = noTaker
 	}
 	// A copy on the wrong store is better than none.
-	peers = append(p.fill(k.anywhere, r, append(peers, live...), min(wanted, max(int(r.count), safePeers))), dead...)
+	peers = append(p.fill(k.anywhere, r, append(peers, live...), min(wanted, max(int(r.count), placement.SafePeers))), dead...)
 	for leaving := slices.Concat(live, dead); len(peers) > wanted; {
 		surplus := p.mostSurplus(r, peers, leaving)
 		peers, leaving = without(peers, surplus), without(leaving, surplus)

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/placement"
 	"quarry.example/quarry/region"
 )
 
@@ -78,8 +79,9 @@ type planner struct {
 	holding bool
 	// backlog says that some must wait their turn, so nothing is copied to even out stores.
 	backlog bool
-	// byPeers counts, by their number of peers, the regions for which nothing gives one.
+	// byPeers counts, by their number of peers, the regions for which nothing gives one. Most of them have the usual number.
 	byPeers [region.MaxPeers + 1]int
+	usual   int
 	changes []change
 	// revisions counts the calls of set.
 	revisions int
@@ -110,7 +112,9 @@ func (l *layout) plan(options Options) (*Plan, error) {
 		p.loads[i].room, p.loads[i].queued = roomOf(&s)-arriving[s.ID], arriving[s.ID]
 	}
 	plan.Stuck = p.countOrders()
-	p.Peers = cmp.Or(p.Peers, p.usualPeers())
+	// If most have more than is safe, a rule that has since been dropped may have given them those.
+	p.usual = p.usualPeers()
+	p.Peers = cmp.Or(p.Peers, min(p.usual, placement.SafePeers))
 	p.weighStores()
 
 	p.shunSlowStores()
@@ -139,7 +143,7 @@ func (l *layout) plan(options Options) (*Plan, error) {
 
 // plansFor says whether the plan has moves for a purpose, apart from those that empty the stores of Drain.
 func (p *planner) plansFor(purpose Purpose) bool {
-	return len(p.Drain) == 0 && (p.Only == 0 || p.Only == purpose)
+	return len(p.Drain) == 0 && (p.Only == 0 || p.Only == purpose || p.Only == Scatter && purpose < Scatter)
 }
 
 // weighStores puts them in order. It takes a store that gives no capacity to have the mean of the others'.

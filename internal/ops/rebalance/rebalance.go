@@ -19,11 +19,11 @@ type Options struct {
 	Range region.Range
 	// Drain lists stores that are to hold nothing in the range. If there are any, nothing else is planned.
 	Drain []uint64
-	// Only is Cordon or Scatter if nothing else is to be planned, and otherwise 0.
+	// Only is Cordon if nothing else is to be planned, Scatter if nothing less urgent is, and otherwise 0.
 	Only Purpose
 	// Peers and Spread hold where no saved rule sets them.
 	//
-	// Peers is how many a region should have. If it is 0, that is as many as most have, and none loses one.
+	// Peers is how many a region should have. If it is 0, that is as many as most have, up to three, and none loses one.
 	Peers int
 	// Spread is the labels over whose values each region's peers are spread, the widest first. Each must be some
 	// store's. If it is nil, that is "zone" if any store has one.
@@ -259,8 +259,8 @@ func (p *Plan) CopiedBytes() (bytes uint64) {
 	return bytes
 }
 
-func (p *Plan) summary() *client.MoveSummary {
-	s := new(client.MoveSummary)
+func (p *Plan) summary(number uint64) *client.MoveSummary {
+	s := &client.MoveSummary{Number: number}
 	for i := range p.Moves {
 		if m := &p.Moves[i]; i == 0 || m.Purpose != p.Moves[i-1].Purpose {
 			s.Moves = append(s.Moves, client.RegionCount{Why: m.Purpose.String(), Example: m.Region})

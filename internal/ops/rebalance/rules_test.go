@@ -279,3 +279,44 @@ func (w *world) tenants() {
 		w.rules = append(w.rules, r)
 	}
 }
+
+func TestScatteredRegionsStayWhileCapacitiesWaver(t *testing.T) {
+	for _, regions := range []int{10, 1000} {
+		w, rng := newWorld(t, 9, 3, regions).labelled(0), rand.New(rand.NewPCG(1, 1))
+		w.rules = []placement.Rule{{Scatter: true}}
+		moves := 0
+		for turn := range 40 {
+			for i := range w.stores {
+				w.stores[i].Capacity, w.stores[i].Available = 1<<40+rng.Uint64N(1<<33), 1<<40
+			}
+			plan := w.plan(usual)
+			if w.carryOut(plan); turn >= 20 {
+				moves += len(plan.Moves)
+			}
+		}
+		require.Zero(t, moves, "of %d regions", regions)
+	}
+}
+
+func TestAScatterAlsoMeetsTheRules(t *testing.T) {
+	w, options := newWorld(t, 9, 3, 0), usual
+	for range 9 {
+		w.put(0, 1)
+	}
+	w.labelled(0).rules, options.Only = []placement.Rule{{Peers: 3, Scatter: true}}, Scatter
+	w.converge(options)
+	w.requirePlaced(3)
+}
+
+func TestDroppingALargeRuleGivesOtherKeysNoPeers(t *testing.T) {
+	w := newWorld(t, 9, 3, 90).labelled(0)
+	w.rules = []placement.Rule{{Range: span(0, 60), Peers: 5}}
+	w.converge(usual)
+	w.rules = nil
+	w.stop(time.Hour, func(s client.Store) bool { return s.ID == 1 })
+	w.converge(usual)
+	for i, r := range w.regions {
+		require.Len(t, r.Peers, 5-i/60*2)
+		require.NotContains(t, r.Peers, uint64(1))
+	}
+}

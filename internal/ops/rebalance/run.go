@@ -75,7 +75,7 @@ func (r *runner) turn(ctx context.Context, lease uint64) error {
 		return err
 	}
 	plan.basis.Lease = lease
-	r.lease.plan.Store(plan.summary())
+	r.lease.plan.Store(plan.summary(r.lease.plan.Load().Number + 1))
 	if plan.Filling && (r.last == nil || !r.last.plan.Filling) {
 		r.logger.Info("stores are reporting keys that the map lacks, so evening out waits")
 	}

@@ -18,8 +18,8 @@ type Census struct {
 	// dead is false for a store that is down and takes no orders. It need not report on itself, so it is dead only where it lags too.
 	dead, moving map[uint64]bool
 	silentBefore int64
-	// unruled counts, by their live copies, the regions whose number of peers no rule sets. byPeers counts those that are not moving.
-	unruled [region.MaxPeers + 1]tally
+	// unruled counts, by their peers and live copies, the regions whose number of peers no rule sets. byPeers counts those that are not moving.
+	unruled [region.MaxPeers + 1][region.MaxPeers + 1]tally
 	byPeers [region.MaxPeers + 1]uint64
 	// crowded counts, by their peers, those that break a rule only in that way.
 	crowded [region.MaxPeers + 1]tally
@@ -89,7 +89,7 @@ func (c *Census) Count(span *region.Span) {
 	}
 	c.breaking.addIf(breaks, one)
 	c.crowded[len(span.Peers)].addIf(!breaks && breaches != 0, one)
-	c.unruled[live].addIf(true, one)
+	c.unruled[len(span.Peers)][live].addIf(true, one)
 	if !c.moving[span.ID] {
 		c.byPeers[len(span.Peers)]++
 	}
@@ -100,7 +100,8 @@ func (c *Census) countCopies(regions tally, live, wanted int) {
 	c.lastCopy.addIf(live < wanted && live <= 1, regions)
 }
 
-// Finish returns the counts, and may be called once. Where no rule says, a region should have as many peers as most do.
+// Finish returns the counts, and may be called once. Where no rule says, a region should have as many peers as most do,
+// but one that has a safe number needs no more.
 func (c *Census) Finish() *quarryv1.GetRiskResponse {
 	usual := 1
 	for peers, regions := range c.byPeers {
@@ -109,7 +110,9 @@ func (c *Census) Finish() *quarryv1.GetRiskResponse {
 		}
 	}
 	for n := range c.unruled {
-		c.countCopies(c.unruled[n], n, usual)
+		for live, regions := range c.unruled[n] {
+			c.countCopies(regions, live, min(usual, max(n, placement.SafePeers)))
+		}
 		c.breaking.addIf(n != usual+1, c.crowded[n])
 	}
 	return &quarryv1.GetRiskResponse{

@@ -139,6 +139,15 @@ func TestACensusCountsEachRisk(t *testing.T) {
 	}
 }
 
+func TestThreePeersAreEnoughWhereADroppedRuleHasLeftMostWithFive(t *testing.T) {
+	c := NewCensus([]*quarryv1.Store{{Id: 6, Removed: true}}, nil, nil)
+	for id, peers := range [][]uint64{{1, 2, 3}, {1, 2, 3, 4, 5}, {2, 3, 4, 5, 6}} {
+		c.Count(&region.Span{Region: region.Region{ID: uint64(id + 1), Peers: peers}})
+	}
+	lacking := c.Finish().GetLackingCopies()
+	require.Equal(t, []uint64{1, 3}, []uint64{lacking.GetRegions(), lacking.GetExample()})
+}
+
 // BenchmarkLoads has 6,000 stores, each with a full report.
 func BenchmarkLoads(b *testing.B) {
 	var l Loads

@@ -33,7 +33,8 @@ func CheckRemoval(ctx context.Context, m *state.Machine, id uint64, giveUpKeys b
 	case err != nil || s == nil || s.GetDown():
 		return s.GetDown(), err
 	case regions > 0:
-		return false, refusal.Invalid.Because("store %d is not down, and holds %d regions: drain it, and let `quarry rebalance --apply` move them", id, regions)
+		return false, refusal.Invalid.Because("store %d is not down, and holds %d regions: drain it, and let `quarry rebalance --apply` move them, "+
+			"or if it is gone for good, wait until `quarry stores` shows it as down, and give it up with --give-up-keys", id, regions)
 	case arriving:
 		return false, refusal.Invalid.Because("an order is still bringing a region to store %d: `quarry order list` shows it", id)
 	}

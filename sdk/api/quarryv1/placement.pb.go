@@ -822,9 +822,11 @@ func (x *RenewPlannerLeaseResponse) GetLease() uint64 {
 
 // What a plan found. Each list has at most 32 items.
 type MoveSummary struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Moves         []*MoveSummary_Count   `protobuf:"bytes,1,rep,name=moves,proto3" json:"moves,omitempty"`
-	HeldUp        []*MoveSummary_Count   `protobuf:"bytes,2,rep,name=held_up,json=heldUp,proto3" json:"held_up,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Moves  []*MoveSummary_Count   `protobuf:"bytes,1,rep,name=moves,proto3" json:"moves,omitempty"`
+	HeldUp []*MoveSummary_Count   `protobuf:"bytes,2,rep,name=held_up,json=heldUp,proto3" json:"held_up,omitempty"`
+	// It differs from that of the plan before.
+	Number        uint64 `protobuf:"varint,390,opt,name=number,proto3" json:"number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -871,6 +873,13 @@ func (x *MoveSummary) GetHeldUp() []*MoveSummary_Count {
 		return x.HeldUp
 	}
 	return nil
+}
+
+func (x *MoveSummary) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
 }
 
 type ListPlannersRequest struct {
@@ -1164,10 +1173,11 @@ const file_quarry_v1_placement_proto_rawDesc = "" +
 	"\arelease\x18\x03 \x01(\bR\arelease\x12*\n" +
 	"\x04plan\x18\x04 \x01(\v2\x16.quarry.v1.MoveSummaryR\x04plan\"1\n" +
 	"\x19RenewPlannerLeaseResponse\x12\x14\n" +
-	"\x05lease\x18\x01 \x01(\x04R\x05lease\"\xc7\x01\n" +
+	"\x05lease\x18\x01 \x01(\x04R\x05lease\"\xe0\x01\n" +
 	"\vMoveSummary\x122\n" +
 	"\x05moves\x18\x01 \x03(\v2\x1c.quarry.v1.MoveSummary.CountR\x05moves\x125\n" +
-	"\aheld_up\x18\x02 \x03(\v2\x1c.quarry.v1.MoveSummary.CountR\x06heldUp\x1aM\n" +
+	"\aheld_up\x18\x02 \x03(\v2\x1c.quarry.v1.MoveSummary.CountR\x06heldUp\x12\x17\n" +
+	"\x06number\x18\x86\x03 \x01(\x04R\x06number\x1aM\n" +
 	"\x05Count\x12\x10\n" +
 	"\x03why\x18\x01 \x01(\tR\x03why\x12\x18\n" +
 	"\aregions\x18\x02 \x01(\x04R\aregions\x12\x18\n" +
