@@ -13,7 +13,9 @@ If the window is still open then, nobody else has reserved any since.
 - **The clock only chooses the place in the window.** An answer is the present time, or one past the last answer. A wrong clock can use a window up, and no more.
 - **A logged request is answered from the window's start, as it is applied.** So marks and leases, which need the log, move the window on and never close it.
 - **Every other command closes it, but for a short list.** A new subscription takes the counter for "now". With the window open, a later write would get an earlier timestamp, and the subscriber would never see it.
-  A tick keeps the counter only for the retention point, which the window steps over. A new kind of command closes it until somebody lists it.
+  A new kind of command closes it until somebody lists it. Timestamps then lead the clock, so the list must have all that is sent periodically.
+- **Each tick moves the window past what the tick before took for the present,** since retention counts from there. At first the window only stepped over the retention point.
+  With the clocks set back it then stayed below a tick's value for the whole period, and changes expired just after they were written.
 - **The fence is checked under the lock in which the timestamp is taken,** so all of a fenced process's are below its successor's.
 - **A request that comes with reports goes through the log.** It shares their entry and their answer's packet, which is cheaper than a barrier. That goes for a busy gateway's too.
 

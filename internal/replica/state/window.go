@@ -26,6 +26,8 @@ type window struct {
 	mu sync.Mutex
 	// It holds those above used, up to last. The zero value is closed.
 	used, last region.Timestamp
+	// ticked is what the last Tick took for the present. Retention counts that as the past from the next one on.
+	ticked region.Timestamp
 }
 
 // reserveTimestamps is allocateTimestamps, and leaves some more for the proposer's window.
@@ -43,7 +45,11 @@ func (m *Machine) reserveTimestamps(s rules.Step, payload []byte) error {
 func (m *Machine) moveWindow(s rules.Step, c *command, result *Result) {
 	w := &m.window
 	if c.kind != ReserveTimestamps || !m.explaining {
-		if w.last != 0 && !keepsWindow(c) {
+		switch {
+		case w.last == 0:
+		case c.kind == Tick:
+			w.used, w.ticked = max(w.used, w.ticked), m.counters.LastTimestamp
+		case !keepsWindow(c):
 			w.used, w.last = 0, 0
 		}
 		return
@@ -57,11 +63,11 @@ func (m *Machine) moveWindow(s rules.Step, c *command, result *Result) {
 	}
 }
 
-// keepsWindow lists the frequent commands that neither move the counter nor keep its value. A Tick keeps it only for
-// the retention point, which the window steps over, and a subscription only when it is created.
+// keepsWindow lists the frequent commands that neither move the counter nor keep its value. A subscription keeps it
+// only when it is created.
 func keepsWindow(c *command) bool {
 	switch c.kind {
-	case Tick, AllocateIDs, ReportStore, RenewFeedLease, RenewPlannerLease, AddOrders:
+	case AllocateIDs, ReportStore, RegisterFeedServer, RenewFeedLease, RenewPlannerLease, AddOrders:
 		return true
 	case SaveSubscription:
 		var request quarryv1.SaveSubscriptionRequest
@@ -73,7 +79,7 @@ func keepsWindow(c *command) bool {
 
 // windowAt returns the timestamp that the window's next one follows at a time, and how many are left.
 func (m *Machine) windowAt(now int64) (used region.Timestamp, left uint64) {
-	used = max(m.window.used, m.feeds.Retention, counters.TimestampAt(now))
+	used = max(m.window.used, counters.TimestampAt(now))
 	return used, uint64(max(m.window.last, used) - used)
 }
 

@@ -128,3 +128,39 @@ func TestAClosedClusterOpensNoWindow(t *testing.T) {
 	require.Error(t, l.command(ReserveTimestamps, one).Err)
 	require.Zero(t, l.TakeTimestamps(one, l.now))
 }
+
+// timestamp takes one as a leader does: from the window, or else through the log.
+func (l *log) timestamp() region.Timestamp {
+	one := wire.AppendUints(nil, 1)
+	if first := l.TakeTimestamps(one, l.now); first != 0 {
+		return first
+	}
+	result := l.command(ReserveTimestamps, one)
+	require.NoError(l, result.Err)
+	return region.Timestamp(new(wire.Decode(result.Body)).Uint())
+}
+
+func TestWhatFeedServersAndPlannersRepeatLeavesTimestampsAtTheClock(t *testing.T) {
+	for kind, request := range map[Kind]proto.Message{
+		RegisterFeedServer: &quarryv1.RegisterFeedServerRequest{Address: "f:1"},
+		RenewFeedLease:     &quarryv1.RenewFeedLeaseRequest{Address: "f:1"},
+		RenewPlannerLease:  &quarryv1.RenewPlannerLeaseRequest{Session: 1},
+	} {
+		l := newLog(t)
+		before := l.timestamp()
+		require.NoError(t, l.message(kind, request))
+		require.Equal(t, before.Time(), l.timestamp().Time(), "%T", request)
+	}
+}
+
+func TestAClockThatIsSetBackShortensNoRetention(t *testing.T) {
+	const kept = 10 * time.Second
+	l := newLog(t)
+	require.NoError(t, l.message(SetRetention, &quarryv1.SetRetentionRequest{WindowMillis: kept.Milliseconds()}))
+	l.timestamp()
+	l.now -= time.Hour.Milliseconds()
+	l.serve(kept / 2)
+	written := l.timestamp()
+	l.serve(kept - time.Second)
+	require.Less(t, l.feeds.Retention, written)
+}
