@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"quarry.example/quarry/api/quarryv1"
@@ -141,4 +142,16 @@ func TestAResetIsRecentForThirtySeconds(t *testing.T) {
 	require.True(t, l.Placement().GetLatelyReset())
 	l.serve(time.Second)
 	require.False(t, l.Placement().GetLatelyReset())
+}
+
+func TestARestoredClusterRepeatsNoRevisionOrLeaseOfTheLostOne(t *testing.T) {
+	lost, restored := newLog(t), newLog(t)
+	now := time.UnixMilli(restored.now)
+	restored.Refound(restored.SafeFloors(Floors{}, now), Founding{}, now)
+	restored.reload()
+	require.Zero(t, restored.Planners().GetLeases(), "no planner has run")
+	require.NoError(t, lost.setRule(placement.Rule{Name: "one"}))
+	require.NoError(t, restored.setRule(placement.Rule{Name: "another", NoMerge: true}))
+	assert.Greater(t, restored.Placement().GetRevision(), lost.Placement().GetRevision())
+	assert.Greater(t, restored.plannerLease(2), lost.plannerLease(1))
 }

@@ -917,7 +917,7 @@ type ListPlannersResponse struct {
 	Plan *MoveSummary `protobuf:"bytes,2,opt,name=plan,proto3" json:"plan,omitempty"`
 	// As in GetPlacementResponse.
 	Revision uint64 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
-	// How many leases have been given. It is 0 if no planner has ever run.
+	// The number of the last lease given. It is 0 if no planner has ever run.
 	Leases        uint64 `protobuf:"varint,4,opt,name=leases,proto3" json:"leases,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

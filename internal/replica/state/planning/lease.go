@@ -19,7 +19,7 @@ const (
 type lease struct {
 	// planners are those whose last renewal still holds.
 	planners []planner
-	// holder is the session of the one that has the lease, or 0, and number counts the leases given.
+	// holder is the session of the one that has the lease, or 0, and number is that of the last lease given.
 	holder, number uint64
 	// plan is the holder's last, or nil. It is replaced, never changed.
 	plan *quarryv1.MoveSummary
@@ -60,7 +60,7 @@ func (t *Table) Renew(_ rules.Step, request *quarryv1.RenewPlannerLeaseRequest) 
 		t.planners = append(t.planners, caller)
 	}
 	if t.holder == 0 {
-		t.holder, t.number = caller.session, t.number+1
+		t.holder, t.number = caller.session, max(t.number, t.revision)+1
 	}
 	if t.holder == caller.session {
 		t.plan, response.Lease = request.GetPlan(), t.number
@@ -75,11 +75,9 @@ func (l *lease) forget(gone func(planner) bool) {
 	}
 }
 
-// Refound ends the lease at a restore. Later ones get numbers above unused.
+// Refound ends the lease at a restore. Planners may know later revisions and leases, so both go on from unused.
 func (t *Table) Refound(unused uint64) {
-	if t.number > 0 {
-		t.lease = lease{number: max(t.number, unused)}
-	}
+	t.revision, t.lease = max(t.revision, unused), lease{number: t.number}
 }
 
 // CheckLease refuses the holder of a lease that has ended. 0 is no lease, and needs none.
