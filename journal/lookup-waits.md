@@ -36,7 +36,33 @@ Runs of `rated` for 8 s. Waits are the median and p99.
 | By its square, up to 30,000, with the goroutines | 6.1/10.6 | 2.0/6.5 | 6.9 | 5.9; 4.3 |
 
 **Wrong guess:** that a barrier with a third of the wake-ups could run at every sweep for nothing. So the readers' loop now keeps sweeps 1 ms apart from 20,000 requests a second,
-and the main one 0.5 ms from 40,000. Below that, a rest falls with the square of the load.
+and the main one 0.5 ms from 25,000. Below that, a rest falls with the square of the load. A second set of runs chose that:
+
+| Build | Heartbeats | Lookups | Replicas' cores | Store hosts; load workers |
+|---|---|---|---|---|
+| ca630038, before all this | 6.1/12.4, 6.1/11.7, 6.2/12.2 | 3.4/8.9 | 6.2, 6.1, 6.4 | 5.4; 3.9 |
+| The main loop's whole rest from 40,000 | 6.1/13.7, 6.2/12.7, 6.2/11.6, 6.0/10.9 | 2.4/6.9 | 6.3, 6.4, 6.3, 6.5 | 5.9; 4.3 |
+| **From 25,000** | 6.1/11.8 | 2.7/7.3 | 6.0 | 5.5; 3.9 |
+| From 15,000 | 6.0/11.6 | 2.9/7.4 | 6.0 | 5.5; 3.8 |
+
+So `rated` costs what it did, and its target of 8 ms on 5 cores is still missed. Its profile is flat but for the kernel's TCP.
+
+The same runs timed two more changes under the light load, with 40,000. A first run of each is left out of the table: its host was overloaded, and lookups took 2.7 to 3.4.
+
+| Build | Lookup, mixed | Timestamp, mixed | Lone timestamp | Thousand a second, 200 clients | Million, 12 clients of 256 callers |
+|---|---|---|---|---|---|
+| ca630038 | 2.28 | 2.80 | 0.77 | 79 | 0.82 |
+| With a crowd that waits on one channel, and not its contexts | 0.85, 0.85 | 0.77, 0.75 | 0.36, 0.34 | 148, 169 | 3.8, 4.2 |
+| **And up to six answers written by whoever ends the barrier** | 0.84, 0.79 | 0.76, 0.72 | 0.34, 0.33 | 150, 167 | 3.8, 3.9 |
+| And barriers that overlap after 0.1 ms, with a goroutine for each 12 answers. Not kept, since its cost in `rated` is not known | 0.76, 0.72 | 0.75, 0.73 | 0.35, 0.34 | 159, 165 | 4.2, 3.8 |
+
+The targets are 0.6, 0.7, 0.35, 250 and 6, so only the lone timestamp meets its own. The crowd's driver spends 1.7 µs on each call, mostly in Go's scheduler, and nearly fills its cores.
+A call of the 200 takes 1.2 ms through two loops, each of which reads its sockets one after another.
+
+## `routers`
+
+Without the pause, its p99 was 10.8, 10.0 and 8.5, against 9.0 and 9.2 before. The budget added a worker only for each millisecond of waiting work. With one for each 0.4 ms it is 7.5, 7.9 and 6.5, for 0.1 core more.
+Those runs of 8 s have both phases in one window, where the batches outweigh the rest. By the second, batches fell from 9 to 6, but **single keys are still at 7 to 13, once 26,** and were at 9 to 11. So a whole run can miss its limit of 10.
 
 ## On a slow network
 

@@ -19,7 +19,7 @@ const (
 	// A job weighs jobWeight and one more for each key, and the write to each client writeWeight.
 	jobWeight, writeWeight = 1, 10
 	// A client's turn ends at turnWeight, and so does a round. A lane gets a worker for each workerWeight that waits.
-	turnWeight, workerWeight = 256, 1024
+	turnWeight, workerWeight = 256, 384
 	// A lane rests once it is burst ahead of its share. A round that would put it further ahead than
 	// longestDebt was descheduled.
 	burst, longestDebt = time.Millisecond, 400 * time.Millisecond

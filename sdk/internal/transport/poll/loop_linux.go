@@ -22,7 +22,7 @@ const (
 // The process's loops, each of which starts when it is first used.
 var (
 	// Main serves all that is in a hurry.
-	Main = &Loop{cadence: 500 * time.Microsecond, fullLoad: 40_000}
+	Main = &Loop{cadence: 500 * time.Microsecond, fullLoad: 25_000}
 	// Background serves whatever must not delay that. Each of its sweeps costs a replica a read barrier.
 	Background = &Loop{cadence: time.Millisecond, fullLoad: 20_000}
 )
