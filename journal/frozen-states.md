@@ -101,6 +101,8 @@ Of eleven faults that it planted, the tests missed six. Freeing a tree under its
 
 ## What is left
 
+[restarting.md](restarting.md) takes up the first two.
+
 1. A restart restores for about 0.4 µs a region, and then replays up to one and a half times the snapshot's size in log. By estimate that is 13 to 28 s in `tenfold`. To serve in 15 it needs more frequent snapshots, or a restore on several cores.
 2. A decoded report is nearly three cache lines, which cross between cores when it is read ahead. A small form for plain heartbeats would cut that.
 3. The first load needs leaves to be searched and rewritten on several cores.
