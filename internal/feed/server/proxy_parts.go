@@ -3,6 +3,7 @@ package server
 import (
 	"cmp"
 	"errors"
+	"hash/crc32"
 
 	"quarry.example/quarry/internal/feed/feedwire"
 	"quarry.example/quarry/internal/feed/keymap"
@@ -19,11 +20,14 @@ type begunChange struct {
 	head []byte
 	// known is how much of what is yet to be read has been given.
 	length, given, known int
+	// givenSum is the checksum of what has been given, and knownSum of as much as has come again.
+	givenSum, knownSum uint32
 	// again, unless it is nil, is a feed whose first change is this one.
 	again *merge.Feed
 }
 
 func (c *begunChange) add(part []byte) {
+	c.givenSum = crc32.Update(c.givenSum, crc32.IEEETable, part)
 	if c.given += len(part); c.key.End == nil {
 		c.head = append(c.head, part...)
 		if key, whole := feedwire.LastKey(c.head); whole {
@@ -48,7 +52,7 @@ func (p *proxy) readRest(room []byte) (out feedwire.Message, more bool, err erro
 	m, more, err := cmp.Or(c.again, p.feed).Read(p.now)
 	if err = cmp.Or(p.err, err); errors.Is(err, merge.ErrTorn) && c.key.End != nil {
 		// Contents go on with this change anyway.
-		if c.known = c.given; c.again == nil && !p.feed.InContents() {
+		if c.known, c.knownSum = c.given, 0; c.again == nil && !p.feed.InContents() {
 			c.again = p.follow(merge.Config{Keys: c.keys(), After: c.timestamp - 1})
 		}
 		return out, true, nil
@@ -56,6 +60,9 @@ func (p *proxy) readRest(room []byte) (out feedwire.Message, more bool, err erro
 		return out, false, err
 	}
 	known := min(c.known, len(m.Changes))
+	if c.knownSum = crc32.Update(c.knownSum, crc32.IEEETable, m.Changes[:known]); known > 0 && known == c.known && c.knownSum != c.givenSum {
+		return out, false, merge.ErrTorn
+	}
 	c.known, out.Changes = c.known-known, room[:copy(room[:cap(room)], m.Changes[known:])]
 	if c.add(out.Changes); c.given == c.length {
 		p.endChange()

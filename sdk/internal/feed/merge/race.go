@@ -56,7 +56,7 @@ func (f *Feed) review(now time.Time) {
 			f.reopen(p, now)
 		}
 	}
-	f.goHome(calm || f.weight.heavy && f.pieces[0].gathers, now)
+	f.goHome(calm, now)
 }
 
 func (f *Feed) isLate(p *piece, now time.Time) bool {
@@ -240,7 +240,9 @@ type homing struct {
 func (f *Feed) homingPause() time.Duration { return f.spread(homingEvery) }
 
 func (f *Feed) goHome(calm bool, now time.Time) {
-	h := &f.homing
+	// A heavy feed may never be up to date while one server gathers it.
+	h, urgent := &f.homing, f.weight.heavy && f.pieces[0].gathers
+	calm = calm || urgent
 	if resolved, at, _ := h.probes.answer(); resolved != 0 && calm && f.inParts == nil && !f.isOld(resolved, f.pieces[0], at) {
 		h.probes.close()
 		f.move(h.places, piece{}, now)
@@ -248,10 +250,11 @@ func (f *Feed) goHome(calm bool, now time.Time) {
 	if now.Before(h.due) {
 		return
 	}
-	f.config.Network.Refresh(false)
+	f.config.Network.Refresh(urgent)
 	if h.due = now.Add(f.homingPause()); h.probes != nil {
-		h.probes.close()
-		h.due = now.Add(f.spread(avoidFailed))
+		if h.probes.close(); !urgent {
+			h.due = now.Add(f.spread(avoidFailed))
+		}
 	} else if calm {
 		if h.places = f.choose(f.config.Keys, false, now, isDirect); allSound(h.places) {
 			for _, to := range h.places {
