@@ -1,5 +1,7 @@
 # Subscribers merge the shards
 
+A subscriber that is sent little [no longer does](wide-crowds.md).
+
 ## The problem
 
 A server imported the keys that it did not capture into its own log. An import began at the present, so a wide subscriber that was

@@ -124,5 +124,17 @@ One whole run of CI, and repeats at a low priority, at load averages of 80 to 23
 | `TestAnInvalidCommandIsRefusedWithoutTheLog` | A stop used up the second that a long request has to find room | It asks again after that refusal |
 | `TestOverlappingProxiesRepeatNothing` | By reading, a proxy that moves within a large value hangs up its gRPC connection | Its readers resume, with the same limit on repeats |
 
-`TestAServerCutOffFromTheReplicasSendsAwayOnlyThoseItCannotServe` still fails if its live feed stands still for a second, since the server then rightly sends it away.
-`TestStalledSubscribersHoldUpNobodyAndMissNothing` and `TestPastTheCapOnlyTheRangeThatWasWaitedForExpires` each failed once under stops of up to 2 s, and are unchanged.
+## A server's own pauses
+
+Four runs of the feed server's tests under `-race`, at a low priority, with stops of 0.15 to 4 s and a load average of 70, failed 26 different tests.
+
+| Cause | Change |
+|---|---|
+| A server held its own pauses against its peers' links, and against subscribers when it was cut off | `beat.Clock` stands still while the process does. Servers on sockets have the usual `Prompt` again |
+| A client took two pauses of its own for a server's silence | It counts seven steps. Tests of reconnections excuse a silence only if the process has measurably stalled |
+| Founding the replica, or the first call to a feed server, timed out | Both wait |
+| A whole test had a minute | It has five |
+| A starved replica had a server rightly send subscribers away | Only the two tests of that leave it a limit: the usual one, and 5 s |
+| Retention of a second passed a subscriber that had yet to start | It is set afterwards |
+| `TestSubscribersShareReadsOfHistory` took its starts from the clock; `TestASuccessorResumes…` did not wait for all keys to be saved | Fixed starts; it waits |
+| After a silence, 20,000 subscriptions came back one at a time | They are read 500 at once |
