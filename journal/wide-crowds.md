@@ -86,7 +86,8 @@ With both, no cut fell within the load. The first second is slow in every build,
 | `firehose`, 2 servers | | 112; 109 |
 | `firehose`, 8 servers | 1,753; 1,215 | **4,391; 4,203** |
 | `rated` under TLS with 2 million regions, 8 servers | | 208; 122 |
-| `rated` over gRPC, 8 servers | | 354; 309 |
+| `rated` over gRPC, 8 servers | 913; 482 | 354; 309 |
 | 5,000 under TLS, 6 servers | | 1,073; 542 |
 
-By reading, a heavy subscriber whose list of shards was stale stayed on one server for some 15 s. It now lists them at once. That this was the cause in `firehose` is a guess.
+By reading, a heavy subscriber whose list of shards was stale stayed on one server for some 15 s. It now lists them at once. **That this was the cause in `firehose` was a wrong guess:**
+afterwards it had 9,830 and 6,226, and 3aa8c50c had 12,452. Narrow subscribers are late too, from the first seconds, and the shards are cut again during the load. It was not profiled.
