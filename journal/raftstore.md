@@ -55,6 +55,8 @@ A merge waits until every copy of the right region is frozen, so no log has to b
 
 - A peer that was leaving a joint configuration won an election, committed its own removal and resigned. Its last append followed the resignation, and its followers slept on with no leader. Sleep turns any message that is out of order into a stall.
 - etcd's raft applies a change of peers when it learns of the commit, which only a leader tells it. If that dies, the longest log can be with a store that believes it has no vote. Candidates now pass that commit on. This was found by reading.
+- An acknowledged write was lost after a restore. A store that was newer than the backup had lost its disk, and its empty folder was refused only while the cluster was closed. Started again afterwards, it elected a peer that lacked the write.
+  Groups with no copy must still vote, since a peer can skip a split, and new stores must still join a restored cluster. So each region records the cluster in which each member joined.
 - Roles that change all the time showed a race in the replicas: applying compared an order with roles that a pooled reader had only lent.
 
 A follower that skips a split by a snapshot has no copy of the other pieces until their own snapshots arrive. They are reported as lagging meanwhile.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"slices"
 
@@ -36,9 +37,15 @@ func (g *group) propose(c command) error {
 	return g.raft.Propose(must(json.Marshal(c)))
 }
 
+// peersContext goes with a change of peers. It names the cluster, since a peer may apply the change after a restore.
+type peersContext struct {
+	region.Epoch
+	Cluster uint64
+}
+
 // proposePeers enters a joint configuration if it is given two changes, and leaves it if it is given none.
 func (g *group) proposePeers(changes ...*pb.ConfChangeSingle) error {
-	change := &pb.ConfChangeV2{Changes: changes, Context: must(json.Marshal(g.Epoch))}
+	change := &pb.ConfChangeV2{Changes: changes, Context: must(json.Marshal(peersContext{g.Epoch, g.s.folder.Cluster}))}
 	if len(changes) > 1 {
 		change.Transition = pb.ConfChangeTransitionJointExplicit.Enum()
 	}
@@ -84,16 +91,20 @@ func (g *group) apply(e *pb.Entry) {
 
 // applyPeers leaves a copy that has been removed to sweep, since peers that have yet to hear of that may need its vote.
 func (g *group) applyPeers(e *pb.Entry) {
-	change, guard := new(pb.ConfChangeV2), region.Epoch{}
+	change, guard := new(pb.ConfChangeV2), peersContext{}
 	check(proto.Unmarshal(e.GetData(), change))
-	if check(json.Unmarshal(change.GetContext(), &guard)); guard != g.Epoch || g.Frozen != nil {
+	if check(json.Unmarshal(change.GetContext(), &guard)); guard.Epoch != g.Epoch || g.Frozen != nil {
 		return
 	}
 	before := g.members()
 	g.Conf, g.s.mustSync = g.raft.ApplyConfChange(change), true
 	g.Epoch.ConfVer++
 	g.PeersChanged = g.Applied
-	after := g.members()
+	after, joinedIn := g.members(), map[uint64]uint64{}
+	for _, id := range after {
+		joinedIn[id] = cmp.Or(g.JoinedIn[id], guard.Cluster)
+	}
+	g.JoinedIn = joinedIn
 	if len(after) > len(before) {
 		// The newcomer needs a snapshot, whatever a copy that it once had has acknowledged.
 		raftLog{g}.cut(e.GetIndex())

@@ -31,7 +31,9 @@ type state struct {
 	Applied position
 	// PeersChanged is the entry that last changed Conf.
 	PeersChanged position
-	Frozen       *freeze `json:",omitempty"`
+	// JoinedIn has the ID of the cluster in which each member was added. A restore changes the cluster's ID.
+	JoinedIn map[uint64]uint64
+	Frozen   *freeze `json:",omitempty"`
 }
 
 // holdsKeys is false before a copy has arrived and after it has been deleted. The group then only votes, and its ConfVer is the

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"slices"
 	"testing"
 
@@ -10,6 +11,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"quarry.example/quarry/client"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/storefeed"
 )
@@ -18,7 +20,11 @@ import (
 func idleStore(t *testing.T, copies ...state) *store {
 	s := newStore(t.Context(), settings{id: 1, dir: t.TempDir()})
 	require.NoError(t, s.open())
-	t.Cleanup(func() { require.ErrorIs(t, s.wait(), context.Canceled) })
+	t.Cleanup(func() {
+		if err := s.wait(); !errors.Is(err, client.ErrOldFolder) {
+			require.ErrorIs(t, err, context.Canceled)
+		}
+	})
 	for _, st := range copies {
 		s.group(st.ID).reset(st)
 	}
@@ -111,5 +117,28 @@ func TestACandidateTellsALearnerThatItVotes(t *testing.T) {
 		g.step(&envelope{ConfVer: 2, PeersChanged: position{2, term}}, &pb.Message{Type: pb.MsgPreVote.Enum(), From: new(uint64(2)), Term: new(uint64(3))})
 		g.advance()
 		require.Equal(t, votes, slices.Contains(g.voters(), 1), "the change was committed in term %d", term)
+	}
+}
+
+func TestAFolderThatWasEmptiedBeforeARestoreDoesNotVote(t *testing.T) {
+	const lost, restored = 10, 11
+	candidate := idleStore(t, stateOf(7, "a", "b", 1, 1, 1))
+	candidate.folder.Cluster = lost
+	g, sent := candidate.group(7), listen(candidate, 2)
+	for _, step := range []func() error{g.raft.Campaign, func() error { return g.proposePeers(peerChange(pb.ConfChangeAddNode, 2)) }} {
+		for require.NoError(t, step()); g.raft.HasReady(); {
+			g.advance()
+		}
+	}
+	candidate.folder.Cluster = restored
+	vote := &pb.Message{Type: pb.MsgVote.Enum(), From: new(uint64(1)), To: new(uint64(2)), Term: new(uint64(9))}
+	g.send(vote)
+	e := <-sent
+	for earlier, votes := range map[uint64]bool{lost: true, lost - 1: false} {
+		s := idleStore(t)
+		s.id, s.folder.Cluster, s.folder.Earlier = 2, restored, []uint64{earlier}
+		s.group(7).step(e, vote)
+		require.Equal(t, votes, s.group(7).raft.BasicStatus().GetVote() == 1)
+		require.Equal(t, !votes, errors.Is(context.Cause(s.life), client.ErrOldFolder))
 	}
 }

@@ -24,7 +24,9 @@ const (
 // folder is what the store saves of itself, with every sync.
 type folder struct {
 	Store, Cluster uint64
-	Mark           region.Mark
+	// Earlier has the clusters that the folder was in before Cluster.
+	Earlier []uint64
+	Mark    region.Mark
 	// No timestamp above Bound and no ID above RegionID has been used. A restored cluster opens above them.
 	Bound    region.Timestamp
 	RegionID uint64

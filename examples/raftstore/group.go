@@ -100,7 +100,7 @@ func (g *group) hasLeader() bool { return g.confirmed() != 0 || g.hears(g.raft.B
 func (g *group) step(e *envelope, m *pb.Message) {
 	kind := m.GetType()
 	switch {
-	case !g.holdsKeys() && e.ConfVer <= g.Epoch.ConfVer, kind == pb.MsgPreVote && g.hasLeader():
+	case !g.s.wasIn(e.JoinedIn), !g.holdsKeys() && e.ConfVer <= g.Epoch.ConfVer, kind == pb.MsgPreVote && g.hasLeader():
 		return
 	case !g.holdsKeys():
 		// The leader may be going by what an earlier copy acknowledged.
@@ -174,7 +174,10 @@ func (g *group) send(m *pb.Message) {
 		g.sendSnapshot(m.GetTo())
 		return
 	}
-	e := &envelope{Kind: raftMessage, Group: g.ID, ConfVer: g.Epoch.ConfVer, PeersChanged: g.PeersChanged, Time: g.s.now, Raft: must(proto.Marshal(m))}
+	e := &envelope{
+		Kind: raftMessage, Time: g.s.now, Raft: must(proto.Marshal(m)),
+		Group: g.ID, ConfVer: g.Epoch.ConfVer, PeersChanged: g.PeersChanged, JoinedIn: g.JoinedIn[m.GetTo()],
+	}
 	if (kind == pb.MsgAppResp || kind == pb.MsgHeartbeatResp) && g.holdsKeys() && m.GetTerm() == g.term && m.GetTo() == g.raft.BasicStatus().Lead {
 		if e.Supports, g.supported = true, m.GetTo(); g.Frozen != nil {
 			e.FrozenAt = g.Frozen.Index

@@ -48,6 +48,8 @@ type envelope struct {
 	Raft           []byte
 	Supports       bool
 	FrozenAt       uint64
+	// JoinedIn is the receiver's, as the sender's copy has it.
+	JoinedIn uint64
 }
 
 // link is all that passes between this store and another, apart from snapshots. Each direction is a stream, which is the

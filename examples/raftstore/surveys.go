@@ -48,7 +48,10 @@ func (h holder) Adopt(_ context.Context, plan client.Plan) error {
 		for _, grant := range plan.Grants {
 			r := grant.Region
 			h.raise(horizon{r.Range, plan.LostBefore})
-			h.group(r.ID).reset(state{ID: r.ID, Range: r.Range, Epoch: r.Epoch, Conf: &pb.ConfState{Voters: r.Peers}, Applied: position{1, r.Term}})
+			h.group(r.ID).reset(state{
+				ID: r.ID, Range: r.Range, Epoch: r.Epoch, Applied: position{1, r.Term},
+				Conf: &pb.ConfState{Voters: r.Peers}, JoinedIn: map[uint64]uint64{h.id: h.folder.Cluster},
+			})
 		}
 	})
 }
