@@ -67,27 +67,3 @@ func TestCoalescingLeavesTheMapAsSendingEveryReportWould(t *testing.T) {
 	}
 	require.Greater(t, superseded, 1000)
 }
-
-func TestHeartbeatsWaitOnlyForTheirOwnRegionsAnnouncements(t *testing.T) {
-	r := settledClient(t, 1).NewReporter(ReporterConfig{})
-	// Tags are a region's ID and a counter. Those that end in 1 are announcements.
-	send := func(tags ...uint64) (sent []uint64) {
-		for _, tag := range tags {
-			q := heartbeatOf(tag/10, tag%10)
-			q.tag, q.Short = tag, tag%10 != 1
-			r.backlog.add(q)
-		}
-		r.due = true
-		if f := r.nextFrame(); f != nil {
-			for _, q := range f.reports {
-				sent = append(sent, q.tag)
-			}
-		}
-		return sent
-	}
-	require.Equal(t, []uint64{11}, send(11))
-	require.Equal(t, []uint64{20, 32, 52}, send(20, 21, 32, 22, 41, 52))
-	require.Empty(t, send(62))
-	r.frames = nil
-	require.Equal(t, []uint64{21, 22, 41, 62}, send())
-}

@@ -1,8 +1,6 @@
 package client
 
 import (
-	"slices"
-
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 )
@@ -140,18 +138,6 @@ func (b *backlog) peek() []queued {
 	reports := b.appendNext(b.queue)
 	b.queue = reports[:0]
 	return reports
-}
-
-// peekHeartbeats is peek for only the heartbeats of a message that next said would have both kinds. Each stays behind its own region's announcement.
-func (b *backlog) peekHeartbeats() []queued {
-	n := 0
-	for i, q := range b.queue {
-		if q.Short && !slices.ContainsFunc(b.queue[n:i], func(passed queued) bool { return passed.ID == q.ID }) {
-			copy(b.queue[n+1:], b.queue[n:i])
-			b.queue[n], n = q, n+1
-		}
-	}
-	return b.queue[:messageLength(n, func(i int) *queued { return &b.queue[i] })]
 }
 
 // take removes the n reports that peek returned, and gives them in exchange for an empty buffer.

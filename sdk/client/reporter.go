@@ -303,9 +303,6 @@ func (r *Reporter) sendable() []queued {
 		return nil
 	case next&awaited == 0 && (open < maxFrames || next == announcements), fills && !late && open < maxFrames:
 		return r.backlog.peek()
-	// A store that takes over many regions always has announcements unanswered, and more waiting.
-	case next == heartbeats|announcements && awaited == announcements && open < maxFrames:
-		return r.backlog.peekHeartbeats()
 	default:
 		return nil
 	}
