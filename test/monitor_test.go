@@ -168,8 +168,9 @@ func TestTheSizesOfManyRangesAreOfOnePosition(t *testing.T) {
 			c.announcePieces(regions, 3, version)
 		}
 	})
+	patient := c.newClient(c.Endpoints()...)
 	for size := (region.Size{}); size.Bytes < versions; {
-		sizes, err := c.Client.Sizes(t.Context(), ranges)
+		sizes, err := patient.Sizes(t.Context(), ranges)
 		require.NoError(t, err)
 		require.Len(t, sizes, regions)
 		require.Len(t, slices.Compact(sizes), 1)

@@ -10,15 +10,18 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
 
 // command prepares a program that finds this test binary on its PATH as quarry. It runs in a
 // process group of its own, which is killed at the end of the test, or once patience runs out.
+// That is no limit for the go command, which may compile everything afresh, or for "quarry up", which serves a whole test.
 func command(t *testing.T, dir, program string, args ...string) *exec.Cmd {
 	t.Helper()
 	self, err := os.Executable()
@@ -28,7 +31,10 @@ func command(t *testing.T, dir, program string, args ...string) *exec.Cmd {
 	if program == "quarry" {
 		program = filepath.Join(bin, program)
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	ctx, cancel := context.WithCancel(context.Background())
+	if program != "go" && slices.Index(args, "up") != 0 {
+		time.AfterFunc(patience, cancel)
+	}
 	cmd := exec.CommandContext(ctx, program, args...)
 	cmd.Dir, cmd.SysProcAttr = dir, &syscall.SysProcAttr{Setpgid: true}
 	cmd.Env = append(os.Environ(), "PATH="+bin+string(os.PathListSeparator)+os.Getenv("PATH"), "GORACE=halt_on_error=1 atexit_sleep_ms=0")
@@ -40,6 +46,11 @@ func command(t *testing.T, dir, program string, args ...string) *exec.Cmd {
 		}
 	})
 	return cmd
+}
+
+// killLater bounds one wait for a command that has started.
+func killLater(cmd *exec.Cmd) *time.Timer {
+	return time.AfterFunc(patience, func() { _ = cmd.Cancel() })
 }
 
 func output(t *testing.T, cmd *exec.Cmd) string {
@@ -59,6 +70,7 @@ func follow(t *testing.T, cmd *exec.Cmd) (until func(text string) (line string))
 	lines := bufio.NewScanner(stdout)
 	return func(text string) string {
 		t.Helper()
+		defer killLater(cmd).Stop()
 		var skipped []string
 		for lines.Scan() {
 			if strings.Contains(lines.Text(), text) {
@@ -104,6 +116,7 @@ func startUp(t *testing.T, program string, flags ...string) *demo {
 // interrupt presses Ctrl-C, and returns the exit code.
 func (d *demo) interrupt() int {
 	if d.cmd.ProcessState == nil {
+		defer killLater(d.cmd).Stop()
 		_ = d.cmd.Process.Signal(os.Interrupt)
 		_ = d.cmd.Wait()
 	}
