@@ -27,7 +27,12 @@ await run(async () => {
   await page.click("#store-more");
   await sees("#store-counts", "40 of 600");
 
-  // The darkest cells lead to the hot key.
-  await page.click("#heat-chart .cells[opacity='1']");
+  // The darkest cells lead to the hot key. A paler one may lie between them, so the click is for the chart.
+  const position = await page.locator("#heat-chart").evaluate((chart) => {
+    const whole = chart.getBoundingClientRect();
+    const darkest = chart.querySelectorAll(".cells[opacity='1']")[0].getBoundingClientRect();
+    return { x: darkest.x + darkest.width / 2 - whole.x, y: darkest.y + darkest.height / 2 - whole.y };
+  });
+  await page.click("#heat-chart", { position });
   await sees("#heat-start", /^t\/00(49\d|48\d)/);
 });
