@@ -41,6 +41,7 @@ var takesLongRequests = map[string]bool{
 	quarryv1.MapService_Report_FullMethodName:                  true,
 	quarryv1.MapService_Lookup_FullMethodName:                  true,
 	quarryv1.MapService_LookupStream_FullMethodName:            true,
+	quarryv1.MapService_Sizes_FullMethodName:                   true,
 	quarryv1.FeedService_Subscribe_FullMethodName:              true,
 	quarryv1.FeedRelayService_RelayScan_FullMethodName:         true,
 	quarryv1.FeedRegistryService_RenewFeedLease_FullMethodName: true,
