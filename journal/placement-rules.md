@@ -88,3 +88,6 @@ A model that had written none of this followed the manual on nine example stores
 | `quarry scatter` could wait for moves that the running planner's flags forbid | It judged by a plan of its own | It also ends once three of that planner's plans in a row have no such move. Publishing `--spread` would have left the other flags |
 | Dropping a rule of five peers that covered most regions gave five to all | The usual number was counted again with them | The usual number raises no region above three. A region that has five still has a lost one replaced. Saving a default rule at the drop would have missed rules that expire |
 | The simulator counted wrong answers beside a planner that began before the load | Its checker threw away what stores reported until then | It keeps that for the start. One early split gave the same message, and gives none now |
+
+In 800 modelled clusters with random rules, cordons, drains and noisy load, no region was left with fewer than three peers. After twelve minutes, three still made more than five moves in four minutes, and the most was nine.
+Keeping scattering from stores that had lately been cooled made that four clusters, so it was left out.
