@@ -146,7 +146,7 @@ func (c *checker) round() error {
 		err = c.syncLoads(ctx, news, marks)
 		c.timestamps.Check(asked-c.slack(), c.slack(), routers.LongestCall, c.sheet)
 	}
-	if c.watches != nil && c.crew.whole() {
+	if c.started && c.watches != nil && c.crew.whole() {
 		c.watches.Check(news, c.complete, c.slack(), c.sheet)
 	}
 	c.checkGaps()
