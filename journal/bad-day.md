@@ -48,3 +48,21 @@ In `grpc-single` it takes 11 to 17 ms, of which two thirds is done by the gorout
 | **Ready answers share a write** | 10.2, 11.5, 10.6, against 17.8, 10.6, 16.1 | | Kept. Replicas took 5.1, 5.8 and 5.7 cores, against 5.8, 5.5 and 6.0. The 17.8 had slow syncs |
 
 No source of `crowd`'s garbage is over a sixth of it.
+
+## Where each stands
+
+Alternate runs on 32 cores. *Without* lacks the short turns, the shared writes and the spread handshakes. Its host took more time in the first two pairs, so the last is the fairest.
+
+| | Without | With |
+|---|---|---|
+| `rated --secure`, its first 10 s. All void, 2.8 to 6.3 ms late | 29.8, 20.2, 17.0 | 17.7, 18.4, 16.2 |
+| Its lookups | 25.0, 12.2, 12.1 | 9.7, 10.7, 9.0 |
+| `grpc-single`, 8 s. The first was void | 38.9, 29.2, 26.2 | 23.7, 21.1, 18.7 |
+
+| One run | Heartbeats | Lookups | |
+|---|---|---|---|
+| `takeover`, 13 s round its event | 30.3 | 21.9 | Void, with stores 11 ms late and four cores idle. The lag was 9.9 s |
+| `faults --secure`, its first 20 s | 6.5 | 12.6 | Void by 0.1 ms. Killing the leader no longer took any more cores. Before, 58 s of it had 11.8 and 22.4 |
+| `slow-follower`, whole, on eight cores and a shared disk | 31.9 | 18.9 | Of its 26 seconds over 20 ms, 24 had a sync of 24 ms or more. Most came 5 s apart |
+
+`zone`, `stampede` and `crowd` were not run again, nor any takeover under TLS.

@@ -90,3 +90,25 @@ The price is that a region of over 2 GiB is not coalesced while it grows, since 
 **`overload` as committed** was run once, on 14 cores of a busy machine. It was void, with stores 3.5 s behind. Of 5.0 million reports a second it saved 1.20, or 70% of its best second.
 In the surge, announcements had a p99 of 373 ms, and lookups 1,401 ms and at most 2,332. None was refused, and no answer was wrong. After it the worst window's heartbeats had 305 ms, in a run whose slowest sync took 549.
 The 20 hosts' peaks came to 41 GiB.
+
+## One core
+
+In a surge, the leader's one core was a quarter idle, while a commit took 70 ms. With one processor, Go gives the index, a snapshot and applying 10 ms each, reads no socket meanwhile,
+and keeps the processor for a while in each sync. So the pipeline's bytes capped the rate. These are single runs of 8 s at 3.6 million reports a second, on 16 cores of a busy machine.
+
+| | Saved, millions a second | Of the best second | Lookups; announcements: p99, ms |
+|---|---|---|---|
+| Before | 1.28 | 71% | 285; 216 |
+| [Short turns](bad-day.md#short-turns) | 1.12 | 73% | 289; 291 |
+| A pipeline of 2 MiB | 1.40 | 79% | 457; 430 |
+| Snapshots get an eighth of the core, not half | 1.42 | 74% | 338; 227 |
+| **Three processors on the core, with short turns** | 1.75 | 88% | 100; 118 |
+| And the eighth | 1.62 | 85% | 114; 122 |
+| And the longer pipeline too | 1.97 | 79% | 639; 206 |
+| Alternately: before | 1.37, 1.23, 1.34 | 70, 79, 81% | 258, 328, 414; 305, 322, 260 |
+| As it ships, with readers' shares still those of one core | 1.59, 1.60, 1.74 | 88, 77, 84% | 124, 167, 553; 179, 179, 160 |
+
+Each replica is still bound to one core, and took at most 0.88 of it in the last run. Two cores get three processors too, which was not timed.
+
+On 32 cores, the first 45 s of `overload` were valid, and held every limit but one. **It saved 79% of its best second, against the 90% wanted:** 1.34 million a second. Lookups had 236 ms, and heartbeats were at 8 ms
+a second after the surge. The largest of the 20 hosts peaked at 549 MiB. Store hosts run on the replicas' cores too, which may be some of the swing.
