@@ -17,9 +17,16 @@ says where its figures were taken. The product's own are in [performance.md](../
 | [frozen-states.md](frozen-states.md) | Readers, the index and snapshots on frozen states, with no lock |
 | [overload.md](overload.md) | Why falling behind made reports dearer, and what goes first |
 | [tenfold.md](tenfold.md) | Two million heartbeats a second at 20 million regions |
+| [restarting.md](restarting.md) | A replica's return under ten times the load |
 
 | Replicas and clients | |
 |---|---|
+| [timestamps.md](timestamps.md) | Timestamps from a saved window, behind a read barrier |
+| [lookup-waits.md](lookup-waits.md) | Each wait of a lookup, and rests that follow the load |
+| [bad-day.md](bad-day.md) | Where heartbeats wait in takeovers and crowds |
+| [placement-rules.md](placement-rules.md) | Rules, cordons, the planners' lease, and repairs that take turns |
+| [hot-spots.md](hot-spots.md) | Sampling load, cooling stores, and counting regions at risk |
+| [raftstore.md](raftstore.md) | How a Raft store confirms all its leaders at once |
 | [replication.md](replication.md) | The deterministic core around Raft, and how entries commit |
 | [raft-messages.md](raft-messages.md) | Reads in one round trip, and fewer messages for each commit |
 | [liveness.md](liveness.md) | Status and changes of membership rest on proof from after the request |
@@ -67,6 +74,9 @@ says where its figures were taken. The product's own are in [performance.md](../
 
 | Feeds | |
 |---|---|
+| [ingest.md](ingest.md) | Why feeds collapse under heavy writes |
+| [wide-crowds.md](wide-crowds.md) | One server for each wide subscriber |
+| [whole-transactions.md](whole-transactions.md) | Changes in commit order, in bounded memory |
 | [capture-protocol.md](capture-protocol.md) | The protocol between stores and feed servers: keys, not regions |
 | [capture-frontier.md](capture-frontier.md) | A frontier whose tick costs the same for any number of regions |
 | [capture-scans.md](capture-scans.md) | A resumable stream, and one scan for all of the past |
