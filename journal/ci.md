@@ -42,3 +42,11 @@ and at last longer. No check of safety failed. The cause was [starvation](stalls
 
 A later run took 20 min 51 s and 237 CPU-minutes, at load averages of 80 to 200. The README's command took 977 s, and reached `./test` only half way through. A race shard of the consensus simulation took 625 s,
 and began after 543. Those shards and the region tree's now go before the other race jobs. The command stays whole, since CI is to run it as the README gives it. The gain has not been timed.
+
+## With replicated stores
+
+A run at load averages of 60 to 360 took 23 min 35 s, where one before these tests had taken 13 min 20 s. The README's command took 1,358 s, 120 of them in a test that failed, and one race shard of the
+consensus simulation 1,108. The nine Raft stores took only 31 s, or about 100 under `-race` on two busy cores.
+
+They, `TestChaos` and the dashboard of 600 stores now share a shard with no other test. The packages with the longest race jobs have shards of half the size, and the two models go early with them.
+Every `go test` has 30 minutes, through `GOFLAGS`, but for a planted bug's five. None of this has been timed, and no run was made on an idle machine.

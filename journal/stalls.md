@@ -138,3 +138,19 @@ Four runs of the feed server's tests under `-race`, at a low priority, with stop
 | Retention of a second passed a subscriber that had yet to start | It is set afterwards |
 | `TestSubscribersShareReadsOfHistory` took its starts from the clock; `TestASuccessorResumes…` did not wait for all keys to be saved | Fixed starts; it waits |
 | After a silence, 20,000 subscriptions came back one at a time | They are read 500 at once |
+
+## After rules, hot spots and replicated stores
+
+One whole run of CI, and repeats of the new tests at a low priority, at load averages of up to 360.
+
+| Test | Cause | Change |
+|---|---|---|
+| `TestEveryMethodOfEveryPortIsBounded` | No chance: its list of methods that take long requests lacked `Sizes` | That must refuse a request of over 16 MiB, as `Lookup` must |
+| `TestThirdPartyReleaseInstalls` | Every program was killed after two minutes, and so was a compiler | The `go` command has no limit but the test's |
+| `TestTheOtherPagesAgainstTheDemo` | So was the demo, in 3 of 3 starved runs under `-race` | Each wait for it has the two minutes |
+| `TestTheSizesOfManyRangesAreOfOnePosition` | A call for 10,000 sizes had 10 s, which 3 of 10 starved runs missed | It has two minutes |
+| `TestThirdPartyBrowserFindsTroubleAmong600Stores` | By reading, a paler cell between the darkest ones would take their click | It clicks the chart at that point |
+
+**A wrong guess** was that the manual's single plan would fail beside the planner of `quarry up`, if both chose one region. That move is skipped.
+
+**Left.** `TestChaos` waits for a healthy status before it empties a draining store, and a drain with no planner is now a problem. It gets on because its clients' random orders empty the store, or count as a plan under way.
