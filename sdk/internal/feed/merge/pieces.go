@@ -164,7 +164,7 @@ func (to place) has(p *piece) bool {
 // open starts a piece's stream, or its pause if it has no server left to try.
 func (f *Feed) open(p *piece, now time.Time) {
 	if p.server == "" {
-		p.search, f.trouble = search{began: cmp.Or(p.search.began, now)}, cmp.Or(f.trouble, errNoServer)
+		p.search, f.trouble = search{began: cmp.Or(p.search.began, now), apart: p.search.apart}, cmp.Or(f.trouble, errNoServer)
 		p.retryAt = now.Add(f.spread(min(max(now.Sub(p.search.began)/2, shortestPause), longestPause)))
 		f.reviewAt = earlier(f.reviewAt, p.retryAt)
 		f.config.Network.Refresh(true)
