@@ -62,3 +62,41 @@ a write cost its host 9.3, 10.3 and 9.8 µs before, and 8.6, 8.8 and 9.1 after. 
 | Huge pages for the heaps of hosts and feed servers | A host took 0.59 cores against 0.57, and a server the same |
 | A leaf's heads and tied keys read together, so that their misses overlap ([the patch](../experiments/ingest/overlap-leaf-misses.patch)) | 1,390 to 1,500 ns for a cold search, against 1,290 to 1,470 |
 | A host that is behind begins no write for 0.25 ms in every 3, so that Go polls the network | 27,800 and 22,600 writes a second against 24,700, with a whole cluster on two cores, and the same lag |
+
+## On a network that is too narrow
+
+**The causes were traced, and none is cured.** [On a fleet](separate-machines.md#a-third-visit-heavy-writes-and-crowds-under-tls), 30 s of `ingest` led to 16 GiB of history, and most subscribers had not drained a minute later.
+Its logs show that the shards were cut anew seven times. By the run's timings, six of those came after the last write. So did both cuts of the run with half the writes.
+
+It was reproduced on 8 cores with a twelfth of `ingest`: 82,700 writes a second for 25 s, or about 0.7 GB. That had one replica, 60 stores on two hosts, 40,000 regions, and 297 narrow and 3 wide subscribers.
+In a network namespace, `tc` gave each of four servers' ports an `htb` class with a queue of 2 MB. A server needs about 430 Mbit/s. At 200, the least possible drain is about 29 s, and narrow subscribers must fall behind too.
+At 330, which is about the fleet's share, it is 8 s, and they need not. Every run was void, with the simulator late. None skipped a change.
+
+| At 200 Mbit/s | New cuts | History, MiB | Repeats, millions | Drain, s | Subscribers that expired |
+|---|---|---|---|---|---|
+| Unchanged, three runs | 2, 2, 1 | 7,329, 3,920, 2,301 | 7.5, 4.8, 5.3 | Over 60, 49, 50 | 0, 2, 2 |
+| Writes are sampled at the relays, three runs | 0 | 231, 328, 326 | 3.0, 5.2, 6.7 | 44, 57, over 60 | 0 |
+| No writes are reported, and all stores catch up at once | 0 | 357 | 5.1 | 51 | 0 |
+| No writes are reported, and no subscriber compares servers | 0 | 266 | 0.6 | 37 | 0 |
+
+Drains leave out the subscribers that expired. These are the steps.
+
+1. **Capture has no claim on the link before subscribers.** A relay's queues to the other servers fill, so capture falls behind, and every subscriber with it. At 330 Mbit/s, narrow ones waited 7.4 and 7.3 s for a change, with no new cut and 16 MiB of history.
+2. **The shortfall lands on a few stores.** A follower whose queue is full drops out of a store's stream, while other stores stay live. In one run about two thirds of what servers captured was under 2 s old,
+   yet their resolved timestamps hardly moved from the first second on. A store keeps 16 MiB of its stream, which would explain the 300 MiB of history that remain without cuts.
+3. **The leader takes what a server captures for what is written.** One that is behind reports too little, and then too much while it catches up. Seconds after the last write, servers captured from 0 to 128,000 changes between two renewals.
+   Attaching the keys that moved counts as writing too. New servers count as caught up after 8 s, and the old ones then drop logs that subscribers still need. That caused about nine tenths of the history.
+4. **History is read many times over.** Stores read three to eleven times what was written. By reading, a scan ends when its next page is not wanted within 100 ms, and loses all that it has read ahead. That share was not measured.
+5. **Subscribers take congestion for a slow server.** They moved 250 to 650 times a run, and each move starts again from a resolved timestamp that step 2 has held back. That caused about nine tenths of the repeats, by one run.
+   One left a stream that was giving changes, 62 s behind, when no server was. Probably its probe waited behind its own changes. Its start was past the retention point by then, so it expired, in a run with no new cut.
+
+| Tried | Result |
+|---|---|
+| Each store's first relay samples its writes, before any server's backlog can distort them | It ends the needless cuts, as above, but the drain is no shorter. Not kept yet: in a rolling upgrade, old and new servers' reports would add up to a false skew. It also changes what a server's listed changes a second mean, and 64 quantiles over all keys are too coarse for many servers |
+| Subscribers that are behind get no turn while the relay writes a backlog | At 330 Mbit/s, narrow ones' lag was 6.9 and 5.6 s against 11.7 and 8.7. Their delivery was no better, and the drain took 16 to 17 s against 12 |
+| A read of history goes only as far ahead as it has been taken | Stores with long runs of keys are no longer read side by side: 98 s in `TestTheStoresOfAWideRangeAreReadSideBySide`, which allows 12 |
+| Counting only recent changes, or moving no shard while a server is behind | Not built. A server that is behind because its shard is hot would never be relieved |
+
+The next things to try are a relay that slows all of its stores alike, so that resolved timestamps go on rising, and a move that weighs what it would repeat.
+
+When these runs were short of cores instead, the simulated stores did half of their writes or fewer. Where the links had room, all four servers then lagged alike, which points at the stores' own ticks.

@@ -126,4 +126,4 @@ where `ingest` needs about 650. **So this fleet cannot answer the first question
 | `ingest`, 30 s | 922,000 | 81,265; 29,622 | 16 GiB of history and 62 million repeats. 1,884 subscribers had not drained a minute later |
 | Half of its writes, 25 s | 496,000 | 45,351; 11,403 | Each subscriber to every key needs about 175 MB/s. All drained in 41 s |
 
-A network that is too narrow should slow only the three widest subscribers. That the narrow ones fell behind too, and stayed there after the load, is a fault of ours, and was not traced.
+A network that is too narrow should slow only the three widest subscribers. That the narrow ones fell behind too, and stayed there after the load, is a fault of ours, which was [traced later](ingest.md#on-a-network-that-is-too-narrow).
