@@ -97,6 +97,7 @@ Drains leave out the subscribers that expired. These are the steps.
 | A read of history goes only as far ahead as it has been taken | Stores with long runs of keys are no longer read side by side: 98 s in `TestTheStoresOfAWideRangeAreReadSideBySide`, which allows 12 |
 | Counting only recent changes, or moving no shard while a server is behind | Not built. A server that is behind because its shard is hot would never be relieved |
 
+The code is kept as patches: [sampling at the relays](../experiments/ingest/sample-at-relays.patch), and [the other trials with their tracing](../experiments/ingest/narrow-network-switches.patch).
 The next things to try are a relay that slows all of its stores alike, so that resolved timestamps go on rising, and a move that weighs what it would repeat.
 
 When these runs were short of cores instead, the simulated stores did half of their writes or fewer. Where the links had room, all four servers then lagged alike, which points at the stores' own ticks.
