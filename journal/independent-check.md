@@ -613,3 +613,37 @@ Not checked: that no TLS session outlasts a certificate, how soon clients leave 
     A fourth run, on two cores, **checked almost nothing**: three of the simulator's workers gave no answer for 90 s.
 26. **A gRPC subscriber to every key fell 8.4 s behind (P9)** while a shard's holder and standby were both cut off from the other servers for 9 s. Go subscribers lagged 0.8 s.
     Its server had begun to capture that shard itself, but some keys still had no store after 6.7 s. Neighbouring keys had different stores, so it was probably still attaching thousands of ranges. Nothing was lost.
+
+## After timestamp windows, rules and crowds (2027-01-08)
+
+Run in the same way, at a load average of 40 to 330, so every run of the simulator was again void. The new checks were written from the manual, with the code in view.
+
+**No run showed a loss or a wrong answer.**
+
+| Promise that is new or rebuilt | How it was checked, under faults | What made the check fail |
+|---|---|---|
+| A timestamp is above all that were handed out before its call began | Go and gRPC clients ask every replica, frozen and cut-off ones too | No barrier, with a window of 3 s. **With the real 40 ms that bug was missed**, probably since the window ends before an election does |
+| An acknowledged rule, setting or cordon survives, and every replica shows it | Each has one writer. A read must match a state from between its sending and its answer | Snapshots that lose them. That showed in reads only once some were left unchanged for long |
+| A lease has one holder and never returns. A deposed planner adds and cancels no order | Four planners release the lease or let it lapse, and go on ordering. Stores check what they hear | Taking any lease's number; the same snapshots |
+| `Sizes` is fresh, and exact at one position | Up to 16,384 ranges over 64 regions, which change in one report | Reading each range by itself |
+| `Transactions` gives each whole, once, in commit order | Eight subscribers, four with only 512 KiB, against the stores' files | A spoilt record |
+| P7 and P8 hold in a crowd | 58 subscribers to every key, on three to five feed servers. Some stall, or start in the past | Joining a shared stream at the wrong place |
+| A sink misses nothing, and a marker follows all that it covers | Two folders and two webhooks. Sinks are killed, stopped, and frozen and replaced | Dropped files and requests |
+| A loaded cluster upgrades from 30a1359 | Faults after every step, beside the checks of timestamps, transactions, crowds and sinks. Stores and servers start old; subscribers use the new client | |
+
+Not checked: that plans obey rules and cordons, rules' expiry, moves by load, counts of regions at risk, `examples/raftstore`, restores, Kafka, wrong clocks, speed and memory.
+
+| Commit | Seeds | Passed, or every count was 0 and every limit held | Missed |
+|---|---|---|---|
+| e07588fe | 16100-16126 | The long check, one round. `TestSeeds`, 0 to 9,999. The new checks. The checker: vouching, members, nodes, wide reports, long transactions, large values. `hot-range-order` on two cores; slow servers | Findings 27 and 28 |
+| 1bc3e185 | 16200-16224 | The long check, one round. The new checks. The checker: members, nodes, long transactions, large values. `hot-range-order` and slow servers on three cores; hot faults on 16 | Finding 27 |
+
+27. **Hot faults on three shared cores missed `drain_s` again**, with 23.8 and 71 s against 15. Every change arrived in order, but half or more of the hot writes were never made, and store hosts
+    kept the simulator waiting for up to 20 s. On 16 shared cores it drained in 0.5 s.
+28. **A subscriber with a `TransactionBytes` of 512 KiB did not catch up** after transactions that were held for up to 30 s. It was still 31 s behind, 30 s after the others had recovered. By reading, each
+    new pass over the feed gains only that much. Nothing was lost. It is among the [known issues](../docs/known-issues.md), and that run was not repeated on 1bc3e185.
+
+| Test that was changed | As strict? |
+|---|---|
+| `TestEarlierFormatsAreRead` (0df5d761) | Yes. A folder must still open at revision 2, and a restore above it. It fails if a restore leaves the revision alone |
+| `TestLearnersReadAndAreNeverCounted` (0704b6b2) | Stricter: it adds a missed call, and drops nothing. Without the fix it failed only 13 of 21 runs |
