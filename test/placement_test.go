@@ -228,7 +228,8 @@ func TestFeedsGoOnOnceTheKeysOfALostStoreAreGivenUp(t *testing.T) {
 	require.Eventually(t, func() bool { return strings.Contains(c.quarry("stores"), "down") }, patience, 100*time.Millisecond)
 	fails(t, "is down or takes no orders", c.aimed("store", "drain", "3")...)
 	fails(t, "--give-up-keys", c.aimed("store", "remove", "3")...)
-	require.Contains(t, c.quarry("rebalance"), "its leader is down")
+	// The planner runs throughout, and may have given each of the store's regions an order just as it died.
+	require.Regexp(t, "Held up: .*(its leader is down|an order for it waits for a store that is down)", c.quarry("rebalance"))
 
 	c.quarry("store", "remove", "3", "--give-up-keys")
 	c.quarry("survey", "--give-up-keys")
