@@ -28,6 +28,7 @@ import (
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/ops/keytext"
+	"quarry.example/quarry/server/internal/ops/localcluster"
 	"quarry.example/quarry/server/internal/sink"
 )
 
@@ -63,18 +64,23 @@ func parseLines(t *testing.T, text []byte) (arrivals []arrival) {
 	return arrivals
 }
 
-func toFolder(t *testing.T) destination {
+func toFolder(t *testing.T, parts ...string) destination {
+	if len(parts) == 0 {
+		parts = []string{"."}
+	}
 	dir := filepath.Join(t.TempDir(), "new", "my changes")
 	return destination{flags: []string{"--to", (&url.URL{Scheme: "file", Path: dir}).String()}, fenced: true, read: func() [][]arrival {
-		names, err := filepath.Glob(filepath.Join(dir, "[0-9]*"))
-		require.NoError(t, err)
-		var all []arrival
-		for _, name := range names {
-			text, err := os.ReadFile(name)
+		all := make([][]arrival, len(parts))
+		for i, part := range parts {
+			names, err := filepath.Glob(filepath.Join(dir, part, "[0-9]*"))
 			require.NoError(t, err)
-			all = append(all, parseLines(t, text)...)
+			for _, name := range names {
+				text, err := os.ReadFile(name)
+				require.NoError(t, err)
+				all[i] = append(all[i], parseLines(t, text)...)
+			}
 		}
-		return [][]arrival{all}
+		return all
 	}}
 }
 
@@ -155,39 +161,58 @@ func (d destination) check(t *testing.T, partitions [][]arrival, truth []region.
 	require.Equal(t, want, got)
 }
 
+// writing is a cluster with two stores, and all that has been written to them.
+type writing struct {
+	*cluster
+	feed   *localcluster.Process
+	stores []*node
+	owners [4]int
+	rng    *rand.Rand
+	truth  []region.Change
+}
+
+func startWriting(t *testing.T) *writing {
+	c, feed, first := startFed(t, "", 1)
+	return &writing{cluster: c, feed: feed, stores: []*node{first, c.startNode(2)}, rng: rand.New(rand.NewPCG(1, 0))}
+}
+
+func (w *writing) write() region.Timestamp {
+	for range 40 {
+		part := w.rng.IntN(len(w.owners))
+		key, value := []byte{byte(part), byte(w.rng.IntN(8) * 32)}, fmt.Appendf(nil, "%d\n\"%s", len(w.truth), []byte{byte(w.rng.Uint32())})
+		w.truth = append(w.truth, region.Change{Key: key, Value: value, Timestamp: w.stores[w.owners[part]].put(value, key)})
+	}
+	return w.truth[len(w.truth)-1].Timestamp
+}
+
+// stir writes, and splits a region off to the other store.
+func (w *writing) stir(round int, restartFeed bool) {
+	w.write()
+	part := w.rng.IntN(len(w.owners))
+	w.stores[w.owners[part]].move(region.Range{Start: []byte{byte(part)}, End: []byte{byte(part + 1)}}, w.stores[1-w.owners[part]], uint64(round+2))
+	w.owners[part] = 1 - w.owners[part]
+	if restartFeed {
+		w.feed.Kill()
+		require.NoError(w.t, w.feed.Start())
+	}
+	time.Sleep(time.Duration(w.rng.IntN(150)) * time.Millisecond)
+}
+
 // testSinkUnderFaults kills and freezes sinks while regions split and move, and their feed server restarts.
 func testSinkUnderFaults(t *testing.T, to destination) {
-	c, feed, first := startFed(t, "", 1)
-	stores, owners := []*node{first, c.startNode(2)}, make([]int, 4)
+	c := startWriting(t)
 	c.quarry("subscription", "create", "out")
-	rng, running := rand.New(rand.NewPCG(1, 0)), c.startSink(to)
-	var truth []region.Change
-	write := func() region.Timestamp {
-		for range 40 {
-			part := rng.IntN(len(owners))
-			key, value := []byte{byte(part), byte(rng.IntN(8) * 32)}, fmt.Appendf(nil, "%d\n\"%s", len(truth), []byte{byte(rng.Uint32())})
-			truth = append(truth, region.Change{Key: key, Value: value, Timestamp: stores[owners[part]].put(value, key)})
-		}
-		return truth[len(truth)-1].Timestamp
-	}
-	for round := range uint64(12) {
-		write()
-		part := rng.IntN(len(owners))
-		stores[owners[part]].move(region.Range{Start: []byte{byte(part)}, End: []byte{byte(part + 1)}}, stores[1-owners[part]], round+2)
-		owners[part] = 1 - owners[part]
-		if round == 6 {
-			feed.Kill()
-			require.NoError(t, feed.Start())
-		}
-		time.Sleep(time.Duration(rng.IntN(150)) * time.Millisecond)
+	running := c.startSink(to)
+	for round := range 12 {
+		c.stir(round, round == 6)
 		old := running
 		require.NoError(t, old.Process.Signal([]os.Signal{syscall.SIGKILL, syscall.SIGSTOP}[round%2]))
 		running = c.startSink(to)
-		to.awaitMarkers(t, write())
+		to.awaitMarkers(t, c.write())
 		_ = old.Process.Signal(syscall.SIGCONT)
 		require.Error(t, old.Wait(), "a sink that has been replaced must say so")
 	}
-	to.check(t, to.awaitMarkers(t, write()), truth)
+	to.check(t, to.awaitMarkers(t, c.write()), c.truth)
 	require.NoError(t, running.Process.Signal(syscall.SIGTERM))
 	require.NoError(t, running.Wait())
 }
@@ -279,6 +304,7 @@ type witness struct {
 }
 
 func (*witness) Open(context.Context, region.Timestamp, func() error) error { return nil }
+func (w *witness) ForPart(int) (sink.Destination, bool)                     { return w, false }
 func (*witness) Close()                                                     {}
 
 func (w *witness) Write(_ context.Context, changes []region.Change) error {

@@ -64,3 +64,8 @@ func TestThirdPartyReadsASinkToKafkaUnderFaults(t *testing.T) {
 	t.Parallel()
 	testSinkUnderFaults(t, toKafka(t))
 }
+
+func TestThirdPartyReadsSinksThatShareKafkaUnderFaults(t *testing.T) {
+	t.Parallel()
+	testGroupUnderFaults(t, toKafka(t))
+}

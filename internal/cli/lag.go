@@ -33,12 +33,13 @@ type lagReport struct {
 	Checkpoints []lagCheckpoint `json:"checkpoints"`
 }
 
-// lagCheckpoint is a named subscription. A sink whose destination is down shows here, though it still reads.
+// lagCheckpoint is a named subscription, or a part of one. A sink whose destination is down shows here, though it still reads.
 type lagCheckpoint struct {
 	Name   string `json:"name"`
 	Behind *lag   `json:"behind_ms"`
 	Start  Key    `json:"start"`
 	End    Key    `json:"end"`
+	Worker string `json:"worker,omitempty"`
 }
 
 type lagServer struct {
@@ -156,10 +157,23 @@ func (cmd *lagCmd) Run(ctx context.Context, env *Env) error {
 }
 
 func (r *lagReport) addCheckpoints(named []client.NamedSubscription, keys region.Range, limit int, now region.Timestamp) {
-	slices.SortStableFunc(named, func(a, b client.NamedSubscription) int { return cmp.Compare(a.Checkpoint, b.Checkpoint) })
+	type row struct {
+		client.SubscriptionPart
+		name string
+	}
+	var rows []row
 	for _, s := range named {
+		if len(s.Parts) == 0 {
+			s.Parts = []client.SubscriptionPart{{Range: s.Range, Checkpoint: s.Checkpoint}}
+		}
+		for _, part := range s.Parts {
+			rows = append(rows, row{part, s.Name})
+		}
+	}
+	slices.SortStableFunc(rows, func(a, b row) int { return cmp.Compare(a.Checkpoint, b.Checkpoint) })
+	for _, s := range rows {
 		if s.Range.Overlaps(keys) && len(r.Checkpoints) < limit {
-			r.Checkpoints = append(r.Checkpoints, lagCheckpoint{s.Name, behind(s.Checkpoint, now), s.Range.Start, s.Range.End})
+			r.Checkpoints = append(r.Checkpoints, lagCheckpoint{s.name, behind(s.Checkpoint, now), s.Range.Start, s.Range.End, s.Worker})
 		}
 	}
 }
@@ -234,10 +248,10 @@ func (r *lagReport) write(w io.Writer) {
 			keytext.Range(region.Range{Start: s.Start, End: s.End}))
 	}
 	if len(r.Checkpoints) > 0 {
-		fmt.Fprintln(w, "\nCHECKPOINT BEHIND\tSUBSCRIPTION\tRANGE")
+		fmt.Fprintln(w, "\nCHECKPOINT BEHIND\tSUBSCRIPTION\tRANGE\tWORKER")
 	}
 	for _, s := range r.Checkpoints {
-		fmt.Fprintf(w, "%s\t%s\t%s\n", s.Behind, text(s.Name), keytext.Range(region.Range{Start: s.Start, End: s.End}))
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\n", s.Behind, text(s.Name), keytext.Range(region.Range{Start: s.Start, End: s.End}), text(cmp.Or(s.Worker, "-")))
 	}
 	fmt.Fprintln(w, "\nFEED SERVER\tBEHIND\tSUBSCRIBERS\tRELAYED STORES\tSHARD")
 	for _, s := range r.Servers {

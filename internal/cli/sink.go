@@ -59,7 +59,8 @@ func (cmd *sinkCmd) Run(ctx context.Context, env *Env) error {
 	if err != nil {
 		return err
 	}
-	s := &sink.Sink{Name: cmd.Name, After: region.Timestamp(cmd.After), Logger: env.Logger}
+	host, _ := os.Hostname()
+	s := &sink.Sink{Name: cmd.Name, Worker: fmt.Sprintf("%s/%d", host, os.Getpid()), After: region.Timestamp(cmd.After), Logger: env.Logger}
 	if s.To, s.ResolvedEvery, err = config.Destination(); err != nil {
 		return fmt.Errorf("--to: %w", err)
 	}

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -30,6 +31,8 @@ type subscriptionCreateCmd struct {
 	Name     string        `arg:""`
 	After    moment        `placeholder:"WHEN" help:"Start after this: a timestamp, a time, or how long ago. Default: now."`
 	Contents bool          `help:"Have its sink or subscriber begin with the range as it stands at the start."`
+	Parts    uint          `xor:"parts" placeholder:"N" help:"Cut the range into this many parts of equal size, at most 64, for several sinks or workers to share."`
+	SplitAt  []Key         `xor:"parts" sep:"none" placeholder:"KEY" help:"Or cut it at this key. It may be repeated."`
 	TTL      time.Duration `name:"ttl" default:"24h" placeholder:"DURATION" help:"Drop it after this long without a subscriber. Default: ${default}."`
 	Owner    string        `placeholder:"NAME" help:"With TLS, the name of the certificate that may consume it, which is that of the folder it was issued to. Default: the first to do so."`
 }
@@ -38,11 +41,34 @@ func (cmd *subscriptionCreateCmd) Validate() error {
 	switch {
 	case cmd.TTL < time.Second:
 		return fmt.Errorf("--ttl is at least 1s, not %v", cmd.TTL)
+	case cmd.Parts > region.MaxSubscriptionParts:
+		return fmt.Errorf("--parts is at most %d, not %d", region.MaxSubscriptionParts, cmd.Parts)
 	case strings.TrimSpace(cmd.Name) == "":
 		return errors.New("the name is empty")
 	default:
 		return nil
 	}
+}
+
+func (cmd *subscriptionCreateCmd) cut(ctx context.Context, c *client.Client, keys region.Range) (parts []client.SubscriptionPart, _ error) {
+	ends := slices.SortedFunc(slices.Values(cmd.SplitAt), func(a, b Key) int { return bytes.Compare(a, b) })
+	if cmd.Parts > 1 {
+		equal, _, err := c.Cut(ctx, keys, int(cmd.Parts))
+		if err != nil {
+			return nil, err
+		} else if len(equal) < int(cmd.Parts) {
+			return nil, fmt.Errorf("the range has too few regions for %d parts: ask for fewer, or name the keys with --split-at", cmd.Parts)
+		}
+		for _, part := range equal[1:] {
+			ends = append(ends, part.Range.Start)
+		}
+	}
+	if len(ends) > 0 || cmd.Parts == 1 {
+		for _, end := range append(ends, keys.End) {
+			parts, keys.Start = append(parts, client.SubscriptionPart{Range: region.Range{Start: keys.Start, End: end}}), end
+		}
+	}
+	return parts, nil
 }
 
 func (cmd *subscriptionCreateCmd) Run(ctx context.Context, env *Env) error {
@@ -54,14 +80,18 @@ func (cmd *subscriptionCreateCmd) Run(ctx context.Context, env *Env) error {
 		if err := cmd.After.check(ctx, c); err != nil {
 			return err
 		}
+		parts, err := cmd.cut(ctx, c, keys)
+		if err != nil {
+			return err
+		}
 		saved, err := c.CreateSubscription(ctx, client.NamedSubscription{
-			Name: cmd.Name, Range: keys, Checkpoint: region.Timestamp(cmd.After), TTL: cmd.TTL, Owner: cmd.Owner, WithContents: cmd.Contents,
+			Name: cmd.Name, Range: keys, Checkpoint: region.Timestamp(cmd.After), TTL: cmd.TTL, Owner: cmd.Owner, WithContents: cmd.Contents, Parts: parts,
 		})
 		if err != nil {
 			return err
 		}
-		if saved.WithContents != cmd.Contents {
-			return errors.Join(errors.New("--contents needs every replica to be upgraded"), c.DropSubscription(ctx, cmd.Name))
+		if saved.WithContents != cmd.Contents || len(saved.Parts) != len(parts) {
+			return errors.Join(errors.New("--contents, --parts and --split-at need every replica to be upgraded"), c.DropSubscription(ctx, cmd.Name))
 		}
 		return printSubscriptions(env, []client.NamedSubscription{saved})
 	})
@@ -89,18 +119,26 @@ func (cmd *subscriptionListCmd) Run(ctx context.Context, env *Env) error {
 }
 
 func printSubscriptions(env *Env, all []client.NamedSubscription) error {
-	return printRows(env, "NAME\tRANGE\tCHECKPOINT\tBEHIND\tEXPIRES IN\tOWNER\tHISTORY", all, func(s *client.NamedSubscription) any {
+	return printRows(env, "NAME\tRANGE\tCHECKPOINT\tBEHIND\tEXPIRES IN\tOWNER\tHISTORY\tWORKERS", all, func(s *client.NamedSubscription) any {
+		parts := []any{}
+		for _, p := range s.Parts {
+			parts = append(parts, map[string]any{"start": Key(p.Range.Start), "end": Key(p.Range.End), "checkpoint": jsonID(p.Checkpoint), "worker": p.Worker})
+		}
 		return map[string]any{
 			"name": s.Name, "start": Key(s.Range.Start), "end": Key(s.Range.End), "checkpoint": jsonID(s.Checkpoint),
 			"ttl_ms": s.TTL.Milliseconds(), "expires": s.Expires.UTC(), "owner": s.Owner, "history_expired": s.HistoryExpired,
+			"parts": parts, "workers": append([]string{}, s.Workers...),
 		}
 	}, func(w io.Writer, s *client.NamedSubscription) {
-		history := "-"
+		history, now := "-", region.TimestampAt(time.Now())
 		if s.HistoryExpired {
 			history = "expired"
 		}
-		fmt.Fprintf(w, "%s\t%s\t%d\t%s\t%s\t%s\t%s\n", text(s.Name), keytext.Range(s.Range), s.Checkpoint,
-			behind(s.Checkpoint, region.TimestampAt(time.Now())), time.Until(s.Expires).Round(time.Second), text(cmp.Or(s.Owner, "-")), history)
+		fmt.Fprintf(w, "%s\t%s\t%d\t%s\t%s\t%s\t%s\t%d\n", text(s.Name), keytext.Range(s.Range), s.Checkpoint,
+			behind(s.Checkpoint, now), time.Until(s.Expires).Round(time.Second), text(cmp.Or(s.Owner, "-")), history, len(s.Workers))
+		for _, p := range s.Parts {
+			fmt.Fprintf(w, "  part %d\t%s\t%d\t%s\t\t\t\t%s\n", p.Index, keytext.Range(p.Range), p.Checkpoint, behind(p.Checkpoint, now), text(cmp.Or(p.Worker, "-")))
+		}
 	})
 }
 

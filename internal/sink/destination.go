@@ -52,7 +52,7 @@ func (c Config) Destination() (Destination, time.Duration, error) {
 		return nil, 0, errURL
 	case scheme == "file":
 		// Each marker is a file.
-		return &folder{dir: filepath.Clean(rest), subscription: c.Subscription}, 10 * time.Second, nil
+		return &folder{root: filepath.Clean(rest), dir: filepath.Clean(rest), subscription: c.Subscription}, 10 * time.Second, nil
 	case scheme == "http", scheme == "https":
 		if parsed, err := url.Parse(scheme + "://" + rest); err != nil || parsed.Host == "" {
 			return nil, 0, errURL

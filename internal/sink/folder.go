@@ -25,9 +25,10 @@ const (
 // Each is written in the run's own staging folder, and then moved into place. A run removes
 // the staging folders of earlier ones, so a sink that was frozen and replaced can add nothing.
 type folder struct {
-	dir, staging, subscription string
-	run                        region.Timestamp
-	files                      int
+	// dir is root, or a part's folder in it.
+	root, dir, staging, subscription string
+	run                              region.Timestamp
+	files                            int
 
 	// file is nil between two.
 	file    *os.File
@@ -35,17 +36,22 @@ type folder struct {
 	written int
 }
 
+// ForPart gives each part a folder, since the names of two writers' files would not sort in the order in which they appear.
+func (f *folder) ForPart(index int) (Destination, bool) {
+	return &folder{root: f.root, dir: filepath.Join(f.root, fmt.Sprintf("part-%02d", index)), subscription: f.subscription}, true
+}
+
 func (f *folder) Open(_ context.Context, run region.Timestamp, owns func() error) error {
 	f.run, f.staging, f.buffer = run, filepath.Join(f.dir, fmt.Sprint(stagingPrefix, uint64(run))), bufio.NewWriterSize(nil, 256<<10)
 	// It looks before it leaves its name, so as not to keep the owner out, and after, in case two have begun at once.
-	if _, err := f.list(); err != nil && !errors.Is(err, os.ErrNotExist) {
+	if err := f.checkOwner(); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
-	if err := cmp.Or(makeDurably(filepath.Join(f.dir, f.owner())), makeDurably(f.staging)); err != nil {
+	if err := cmp.Or(makeDurably(filepath.Join(f.root, f.owner())), makeDurably(f.staging), f.checkOwner()); err != nil {
 		return err
 	}
 	// Only what was there before owns succeeded is known to be an earlier run's.
-	entries, err := f.list()
+	entries, err := os.ReadDir(f.dir)
 	if err == nil {
 		err = owns()
 	}
@@ -62,15 +68,15 @@ func (f *folder) owner() string {
 	return fmt.Sprintf("%s%.8x", ownerPrefix, sha256.Sum256([]byte(f.subscription)))
 }
 
-// list refuses another subscription's folder, whose markers would pass this one's changes.
-func (f *folder) list() ([]os.DirEntry, error) {
-	entries, err := os.ReadDir(f.dir)
+// checkOwner refuses another subscription's folder, whose markers would pass this one's changes.
+func (f *folder) checkOwner() error {
+	entries, err := os.ReadDir(f.root)
 	for _, entry := range entries {
 		if strings.HasPrefix(entry.Name(), ownerPrefix) && entry.Name() != f.owner() {
-			return nil, fmt.Errorf("%s is for another subscription: give each a folder of its own, or remove this one first", f.dir)
+			return fmt.Errorf("%s is for another subscription: give each a folder of its own, or remove this one first", f.root)
 		}
 	}
-	return entries, err
+	return err
 }
 
 func (f *folder) Write(ctx context.Context, changes []region.Change) error {

@@ -46,6 +46,12 @@ type kafka struct {
 	byKey      kgo.TopicPartitioner
 }
 
+func (k *kafka) ForPart(int) (Destination, bool) {
+	part := *k
+	part.options = slices.Clone(k.options)
+	return &part, false
+}
+
 func (k *kafka) Open(ctx context.Context, _ region.Timestamp, _ func() error) (err error) {
 	k.client, err = kgo.NewClient(append(k.options,
 		kgo.ClientID("quarry"), kgo.DefaultProduceTopic(k.topic), kgo.RecordPartitioner(kgo.ManualPartitioner()), kgo.WithLogger(kafkaLog{k.logger}),

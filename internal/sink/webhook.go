@@ -21,7 +21,7 @@ const requestTimeout = 30 * time.Second
 
 var errStatus = errors.New("the webhook answered")
 
-// webhook posts lines, one request at a time.
+// webhook posts lines, one request at a time for each part.
 type webhook struct {
 	url      string
 	header   http.Header
@@ -32,7 +32,7 @@ type webhook struct {
 
 func newWebhook(address string, config Config) *webhook {
 	transport := http.DefaultTransport.(*http.Transport).Clone()
-	transport.TLSClientConfig = config.TLS
+	transport.TLSClientConfig, transport.MaxIdleConnsPerHost = config.TLS, region.MaxSubscriptionParts
 	// A redirect would be followed with a GET, whose success says nothing of the changes.
 	stay := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
 	header := http.Header{"Content-Type": {"application/x-ndjson"}, "Quarry-Subscription": {url.PathEscape(config.Subscription)}}
@@ -45,6 +45,7 @@ func newWebhook(address string, config Config) *webhook {
 
 func (*webhook) Open(context.Context, region.Timestamp, func() error) error { return nil }
 func (*webhook) Sync(context.Context) error                                 { return nil }
+func (w *webhook) ForPart(int) (Destination, bool)                          { return w, false }
 func (w *webhook) Close()                                                   { w.client.CloseIdleConnections() }
 
 func (w *webhook) Write(ctx context.Context, changes []region.Change) error {

@@ -64,14 +64,27 @@ type NamedSubscription struct {
 	// WithContents has each subscriber begin with the range's contents, until one has consumed them and the checkpoint
 	// has risen. It is set when creating.
 	WithContents bool
+	// Parts, if any, cover Range in key order, for Work to share. They are fixed when creating. Checkpoint is the lowest of theirs.
+	Parts []SubscriptionPart
+	// Workers are the names of those that share them, in answers.
+	Workers []string
 }
 
 func subscriptionFromProto(s *quarryv1.Subscription) NamedSubscription {
-	return NamedSubscription{
+	named := NamedSubscription{
 		Name: s.GetName(), Range: wire.RangeFromProto(s.GetRange()), Checkpoint: region.Timestamp(s.GetCheckpoint()),
 		TTL: time.Duration(s.GetTtlMillis()) * time.Millisecond, Expires: time.UnixMilli(s.GetExpiresMillis()),
 		FencingToken: s.GetFencingToken(), Owner: s.GetOwner(), HistoryExpired: s.GetHistoryExpired(), WithContents: s.GetWithContents(),
 	}
+	for i, p := range s.GetParts() {
+		named.Parts = append(named.Parts, SubscriptionPart{
+			Range: wire.RangeFromProto(p.GetRange()), Index: i, Checkpoint: region.Timestamp(p.GetCheckpoint()), Worker: p.GetHolder().GetName(), FencingToken: p.GetFencingToken(),
+		})
+	}
+	for _, w := range s.GetWorkers() {
+		named.Workers = append(named.Workers, w.GetName())
+	}
+	return named
 }
 
 // SaveSubscription creates s or renews it, and returns it as it now stands. Creating one before
@@ -109,6 +122,9 @@ func (c *Client) saveSubscription(ctx context.Context, s NamedSubscription, requ
 	request.Subscription = &quarryv1.Subscription{
 		Name: s.Name, Range: wire.RangeToProto(s.Range), Checkpoint: uint64(s.Checkpoint), TtlMillis: s.TTL.Milliseconds(),
 		FencingToken: s.FencingToken, Owner: s.Owner, HistoryExpired: s.HistoryExpired, WithContents: s.WithContents,
+	}
+	for _, p := range s.Parts {
+		request.Subscription.Parts = append(request.Subscription.Parts, &quarryv1.SubscriptionPart{Range: wire.RangeToProto(p.Range)})
 	}
 	response, err := unary(ctx, c, leaderOnly, quarryv1.NewFeedRegistryServiceClient, registryClient.SaveSubscription, request)
 	return subscriptionFromProto(response.GetSubscription()), err

@@ -29,6 +29,8 @@ type SubscribeOptions struct {
 	// checkpoint as batches are consumed. SaveSubscription creates one. If it was dropped or has
 	// expired, that is ErrNotFound, never a fresh start. An earlier subscriber gets ErrFenced.
 	Name string
+	// Part, with Name, follows and saves only a part that Work has given, and takes nothing over.
+	Part *SubscriptionPart
 	// ManualCheckpoint is for a consumer that finishes with batches later, or elsewhere. Next and
 	// Close then save nothing: Checkpoint does, or RenewSubscription with the FencingToken.
 	ManualCheckpoint bool
@@ -95,8 +97,8 @@ func (c *Client) Subscribe(ctx context.Context, options SubscribeOptions) (*Subs
 	if err := options.Range.Validate(); err != nil {
 		return nil, refusal.Invalid.If(err)
 	}
-	if options.Name == "" && (options.Peek || options.ManualCheckpoint) {
-		return nil, refusal.Invalid.Because("Peek and ManualCheckpoint are for a named subscription, and Name is empty")
+	if options.Name == "" && (options.Peek || options.ManualCheckpoint || options.Part != nil) {
+		return nil, refusal.Invalid.Because("Part, Peek and ManualCheckpoint are for a named subscription, and Name is empty")
 	}
 	if options.TransactionBytes < 0 {
 		return nil, refusal.Invalid.Because("TransactionBytes is negative")

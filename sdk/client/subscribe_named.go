@@ -41,15 +41,19 @@ func (s *Subscription) resumeNamed() error {
 	if !s.options.Range.Equal(region.Range{}) {
 		return refusal.Invalid.Because("a named subscription has its own range, so none may be given")
 	}
-	find := s.client.ResumeSubscription
-	if s.options.Peek {
-		find = s.client.Subscription
-	}
-	saved, err := find(s.ctx, s.options.Name)
+	saved, err := s.findNamed()
 	if err != nil {
 		return err
 	}
-	s.options.Range, s.options.After = saved.Range, cmp.Or(s.options.After, saved.Checkpoint)
+	s.options.Range = saved.Range
+	if given := s.options.Part; given != nil {
+		if given.Index < 0 || given.Index >= len(saved.Parts) {
+			return refusal.Invalid.Because("the subscription %q has no part %d", saved.Name, given.Index)
+		}
+		part := saved.Parts[given.Index]
+		s.options.Range, saved.Checkpoint, saved.WithContents = part.Range, part.Checkpoint, saved.WithContents && part.Checkpoint == saved.Checkpoint
+	}
+	s.options.After = cmp.Or(s.options.After, saved.Checkpoint)
 	s.options.Contents = s.options.Contents || saved.WithContents && s.options.After <= saved.Checkpoint
 	if s.options.Peek {
 		return nil
@@ -69,6 +73,17 @@ func (s *Subscription) resumeNamed() error {
 		}
 	}()
 	return nil
+}
+
+func (s *Subscription) findNamed() (NamedSubscription, error) {
+	if !s.options.Peek && s.options.Part == nil {
+		return s.client.ResumeSubscription(s.ctx, s.options.Name)
+	}
+	listed, err := s.client.Subscription(s.ctx, s.options.Name)
+	if err != nil || s.options.Peek {
+		return listed, err
+	}
+	return s.client.RenewSubscription(s.ctx, NamedSubscription{Name: listed.Name, Range: listed.Range, FencingToken: s.options.Part.FencingToken})
 }
 
 // ResumeSubscription takes a named subscription over, and returns it with a new FencingToken for

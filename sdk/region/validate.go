@@ -127,3 +127,6 @@ func ValidatePieces(pieces []Report) error {
 	}
 	return nil
 }
+
+// MaxSubscriptionParts is how many parts a named subscription may have, for its workers to share.
+const MaxSubscriptionParts = 64

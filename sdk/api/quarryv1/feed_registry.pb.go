@@ -862,7 +862,12 @@ type Subscription struct {
 	// checkpoint holds nothing back. Saving a later checkpoint that retention has not passed clears it.
 	HistoryExpired bool `protobuf:"varint,8,opt,name=history_expired,json=historyExpired,proto3" json:"history_expired,omitempty"`
 	// Its subscriber is to begin with the range's contents. It is set when creating, and ends once the checkpoint has risen.
-	WithContents  bool `protobuf:"varint,210,opt,name=with_contents,json=withContents,proto3" json:"with_contents,omitempty"`
+	WithContents bool `protobuf:"varint,210,opt,name=with_contents,json=withContents,proto3" json:"with_contents,omitempty"`
+	// Ranges for workers to share: at most 64, which cover the subscription's in key order. They are fixed when it is
+	// created, and only their ranges are read then. The subscription's checkpoint is the lowest of theirs.
+	Parts []*SubscriptionPart `protobuf:"bytes,400,rep,name=parts,proto3" json:"parts,omitempty"`
+	// In answers: the live workers, in the order in which they joined.
+	Workers       []*SubscriptionWorker `protobuf:"bytes,401,rep,name=workers,proto3" json:"workers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -960,6 +965,166 @@ func (x *Subscription) GetWithContents() bool {
 	return false
 }
 
+func (x *Subscription) GetParts() []*SubscriptionPart {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
+func (x *Subscription) GetWorkers() []*SubscriptionWorker {
+	if x != nil {
+		return x.Workers
+	}
+	return nil
+}
+
+type SubscriptionPart struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Range *KeyRange              `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
+	// Every change to the range at or before this has been consumed. If it is the subscription's checkpoint,
+	// and that has with_contents, the holder is to begin with the part's contents.
+	Checkpoint uint64 `protobuf:"varint,2,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	// Told only to the worker that is to run the part, at each of its renewals. A save with this as the subscription's
+	// fencing_token moves this part's checkpoint alone, and is ABORTED once the part has moved.
+	FencingToken uint64 `protobuf:"fixed64,3,opt,name=fencing_token,json=fencingToken,proto3" json:"fencing_token,omitempty"`
+	// Absent if it has none.
+	Holder *SubscriptionWorker `protobuf:"bytes,4,opt,name=holder,proto3" json:"holder,omitempty"`
+	// The holder has been told to stop, and may still make its last save.
+	Recalled      bool `protobuf:"varint,5,opt,name=recalled,proto3" json:"recalled,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SubscriptionPart) Reset() {
+	*x = SubscriptionPart{}
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SubscriptionPart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SubscriptionPart) ProtoMessage() {}
+
+func (x *SubscriptionPart) ProtoReflect() protoreflect.Message {
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SubscriptionPart.ProtoReflect.Descriptor instead.
+func (*SubscriptionPart) Descriptor() ([]byte, []int) {
+	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *SubscriptionPart) GetRange() *KeyRange {
+	if x != nil {
+		return x.Range
+	}
+	return nil
+}
+
+func (x *SubscriptionPart) GetCheckpoint() uint64 {
+	if x != nil {
+		return x.Checkpoint
+	}
+	return 0
+}
+
+func (x *SubscriptionPart) GetFencingToken() uint64 {
+	if x != nil {
+		return x.FencingToken
+	}
+	return 0
+}
+
+func (x *SubscriptionPart) GetHolder() *SubscriptionWorker {
+	if x != nil {
+		return x.Holder
+	}
+	return nil
+}
+
+func (x *SubscriptionPart) GetRecalled() bool {
+	if x != nil {
+		return x.Recalled
+	}
+	return false
+}
+
+// Answers have only the name.
+type SubscriptionWorker struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A random number, new each time that the worker starts.
+	Id uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	// For listings. 1 to 256 bytes.
+	Name string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// The cluster's uptime at the last renewal. Only the replicas use it.
+	RenewedMillis int64 `protobuf:"varint,3,opt,name=renewed_millis,json=renewedMillis,proto3" json:"renewed_millis,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SubscriptionWorker) Reset() {
+	*x = SubscriptionWorker{}
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SubscriptionWorker) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SubscriptionWorker) ProtoMessage() {}
+
+func (x *SubscriptionWorker) ProtoReflect() protoreflect.Message {
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SubscriptionWorker.ProtoReflect.Descriptor instead.
+func (*SubscriptionWorker) Descriptor() ([]byte, []int) {
+	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *SubscriptionWorker) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *SubscriptionWorker) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SubscriptionWorker) GetRenewedMillis() int64 {
+	if x != nil {
+		return x.RenewedMillis
+	}
+	return 0
+}
+
 type SaveSubscriptionRequest struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Subscription *Subscription          `protobuf:"bytes,1,opt,name=subscription,proto3" json:"subscription,omitempty"`
@@ -976,6 +1141,11 @@ type SaveSubscriptionRequest struct {
 	Administrator string `protobuf:"bytes,75,opt,name=administrator,proto3" json:"administrator,omitempty"`
 	// Refuse if there is a subscription of this name.
 	MustNotExist bool `protobuf:"varint,80,opt,name=must_not_exist,json=mustNotExist,proto3" json:"must_not_exist,omitempty"`
+	// Join the workers that share the subscription's parts, or with the fencing token from the answer to that, renew this
+	// one's leases for 2 to 3 seconds. With release, leave. Implies must_exist, and moves no checkpoint.
+	Worker *SubscriptionWorker `protobuf:"bytes,400,opt,name=worker,proto3" json:"worker,omitempty"`
+	// With worker: the tokens of the parts that it has yet to stop. A recalled part moves once it is left out, or its lease ends.
+	Running []uint64 `protobuf:"fixed64,401,rep,packed,name=running,proto3" json:"running,omitempty"`
 	// Only cluster version 5 reads this. Leave it unset.
 	Rank          uint64 `protobuf:"fixed64,60,opt,name=rank,proto3" json:"rank,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -984,7 +1154,7 @@ type SaveSubscriptionRequest struct {
 
 func (x *SaveSubscriptionRequest) Reset() {
 	*x = SaveSubscriptionRequest{}
-	mi := &file_quarry_v1_feed_registry_proto_msgTypes[15]
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -996,7 +1166,7 @@ func (x *SaveSubscriptionRequest) String() string {
 func (*SaveSubscriptionRequest) ProtoMessage() {}
 
 func (x *SaveSubscriptionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_feed_registry_proto_msgTypes[15]
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1009,7 +1179,7 @@ func (x *SaveSubscriptionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SaveSubscriptionRequest.ProtoReflect.Descriptor instead.
 func (*SaveSubscriptionRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{15}
+	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SaveSubscriptionRequest) GetSubscription() *Subscription {
@@ -1061,6 +1231,20 @@ func (x *SaveSubscriptionRequest) GetMustNotExist() bool {
 	return false
 }
 
+func (x *SaveSubscriptionRequest) GetWorker() *SubscriptionWorker {
+	if x != nil {
+		return x.Worker
+	}
+	return nil
+}
+
+func (x *SaveSubscriptionRequest) GetRunning() []uint64 {
+	if x != nil {
+		return x.Running
+	}
+	return nil
+}
+
 func (x *SaveSubscriptionRequest) GetRank() uint64 {
 	if x != nil {
 		return x.Rank
@@ -1080,7 +1264,7 @@ type SaveSubscriptionResponse struct {
 
 func (x *SaveSubscriptionResponse) Reset() {
 	*x = SaveSubscriptionResponse{}
-	mi := &file_quarry_v1_feed_registry_proto_msgTypes[16]
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1092,7 +1276,7 @@ func (x *SaveSubscriptionResponse) String() string {
 func (*SaveSubscriptionResponse) ProtoMessage() {}
 
 func (x *SaveSubscriptionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_feed_registry_proto_msgTypes[16]
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1105,7 +1289,7 @@ func (x *SaveSubscriptionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SaveSubscriptionResponse.ProtoReflect.Descriptor instead.
 func (*SaveSubscriptionResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{16}
+	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SaveSubscriptionResponse) GetSubscription() *Subscription {
@@ -1134,7 +1318,7 @@ type ListSubscriptionsRequest struct {
 
 func (x *ListSubscriptionsRequest) Reset() {
 	*x = ListSubscriptionsRequest{}
-	mi := &file_quarry_v1_feed_registry_proto_msgTypes[17]
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1146,7 +1330,7 @@ func (x *ListSubscriptionsRequest) String() string {
 func (*ListSubscriptionsRequest) ProtoMessage() {}
 
 func (x *ListSubscriptionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_feed_registry_proto_msgTypes[17]
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1159,7 +1343,7 @@ func (x *ListSubscriptionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSubscriptionsRequest.ProtoReflect.Descriptor instead.
 func (*ListSubscriptionsRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{17}
+	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListSubscriptionsRequest) GetAfter() string {
@@ -1186,7 +1370,7 @@ type ListSubscriptionsResponse struct {
 
 func (x *ListSubscriptionsResponse) Reset() {
 	*x = ListSubscriptionsResponse{}
-	mi := &file_quarry_v1_feed_registry_proto_msgTypes[18]
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1198,7 +1382,7 @@ func (x *ListSubscriptionsResponse) String() string {
 func (*ListSubscriptionsResponse) ProtoMessage() {}
 
 func (x *ListSubscriptionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_feed_registry_proto_msgTypes[18]
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1211,7 +1395,7 @@ func (x *ListSubscriptionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSubscriptionsResponse.ProtoReflect.Descriptor instead.
 func (*ListSubscriptionsResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{18}
+	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListSubscriptionsResponse) GetSubscriptions() []*Subscription {
@@ -1237,7 +1421,7 @@ type DropSubscriptionRequest struct {
 
 func (x *DropSubscriptionRequest) Reset() {
 	*x = DropSubscriptionRequest{}
-	mi := &file_quarry_v1_feed_registry_proto_msgTypes[19]
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1249,7 +1433,7 @@ func (x *DropSubscriptionRequest) String() string {
 func (*DropSubscriptionRequest) ProtoMessage() {}
 
 func (x *DropSubscriptionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_feed_registry_proto_msgTypes[19]
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1262,7 +1446,7 @@ func (x *DropSubscriptionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropSubscriptionRequest.ProtoReflect.Descriptor instead.
 func (*DropSubscriptionRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{19}
+	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DropSubscriptionRequest) GetName() string {
@@ -1280,7 +1464,7 @@ type DropSubscriptionResponse struct {
 
 func (x *DropSubscriptionResponse) Reset() {
 	*x = DropSubscriptionResponse{}
-	mi := &file_quarry_v1_feed_registry_proto_msgTypes[20]
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1292,7 +1476,7 @@ func (x *DropSubscriptionResponse) String() string {
 func (*DropSubscriptionResponse) ProtoMessage() {}
 
 func (x *DropSubscriptionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_feed_registry_proto_msgTypes[20]
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1305,7 +1489,7 @@ func (x *DropSubscriptionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropSubscriptionResponse.ProtoReflect.Descriptor instead.
 func (*DropSubscriptionResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{20}
+	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{22}
 }
 
 type GetRetentionRequest struct {
@@ -1316,7 +1500,7 @@ type GetRetentionRequest struct {
 
 func (x *GetRetentionRequest) Reset() {
 	*x = GetRetentionRequest{}
-	mi := &file_quarry_v1_feed_registry_proto_msgTypes[21]
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1328,7 +1512,7 @@ func (x *GetRetentionRequest) String() string {
 func (*GetRetentionRequest) ProtoMessage() {}
 
 func (x *GetRetentionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_feed_registry_proto_msgTypes[21]
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1341,7 +1525,7 @@ func (x *GetRetentionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRetentionRequest.ProtoReflect.Descriptor instead.
 func (*GetRetentionRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{21}
+	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{23}
 }
 
 type GetRetentionResponse struct {
@@ -1368,7 +1552,7 @@ type GetRetentionResponse struct {
 
 func (x *GetRetentionResponse) Reset() {
 	*x = GetRetentionResponse{}
-	mi := &file_quarry_v1_feed_registry_proto_msgTypes[22]
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1380,7 +1564,7 @@ func (x *GetRetentionResponse) String() string {
 func (*GetRetentionResponse) ProtoMessage() {}
 
 func (x *GetRetentionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_feed_registry_proto_msgTypes[22]
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1393,7 +1577,7 @@ func (x *GetRetentionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRetentionResponse.ProtoReflect.Descriptor instead.
 func (*GetRetentionResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{22}
+	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetRetentionResponse) GetPoint() uint64 {
@@ -1462,7 +1646,7 @@ type SetRetentionRequest struct {
 
 func (x *SetRetentionRequest) Reset() {
 	*x = SetRetentionRequest{}
-	mi := &file_quarry_v1_feed_registry_proto_msgTypes[23]
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1474,7 +1658,7 @@ func (x *SetRetentionRequest) String() string {
 func (*SetRetentionRequest) ProtoMessage() {}
 
 func (x *SetRetentionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_feed_registry_proto_msgTypes[23]
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1487,7 +1671,7 @@ func (x *SetRetentionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRetentionRequest.ProtoReflect.Descriptor instead.
 func (*SetRetentionRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{23}
+	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SetRetentionRequest) GetWindowMillis() int64 {
@@ -1526,7 +1710,7 @@ type SetRetentionResponse struct {
 
 func (x *SetRetentionResponse) Reset() {
 	*x = SetRetentionResponse{}
-	mi := &file_quarry_v1_feed_registry_proto_msgTypes[24]
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1538,7 +1722,7 @@ func (x *SetRetentionResponse) String() string {
 func (*SetRetentionResponse) ProtoMessage() {}
 
 func (x *SetRetentionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_feed_registry_proto_msgTypes[24]
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1551,7 +1735,7 @@ func (x *SetRetentionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRetentionResponse.ProtoReflect.Descriptor instead.
 func (*SetRetentionResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{24}
+	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{26}
 }
 
 var File_quarry_v1_feed_registry_proto protoreflect.FileDescriptor
@@ -1615,7 +1799,7 @@ const file_quarry_v1_feed_registry_proto_rawDesc = "" +
 	"\aservers\x18\x01 \x03(\v2\x15.quarry.v1.FeedServerR\aservers\x12-\n" +
 	"\x06shards\x18\x02 \x01(\v2\x15.quarry.v1.FeedShardsR\x06shards\x12\x18\n" +
 	"\aregions\x18\x03 \x01(\x04R\aregions\x12/\n" +
-	"\amissing\x18\x04 \x03(\v2\x15.quarry.v1.FeedServerR\amissing\"\xbd\x02\n" +
+	"\amissing\x18\x04 \x03(\v2\x15.quarry.v1.FeedServerR\amissing\"\xab\x03\n" +
 	"\fSubscription\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
 	"\x05range\x18\x02 \x01(\v2\x13.quarry.v1.KeyRangeR\x05range\x12\x1e\n" +
@@ -1628,7 +1812,21 @@ const file_quarry_v1_feed_registry_proto_rawDesc = "" +
 	"\rfencing_token\x18\x06 \x01(\x06R\ffencingToken\x12\x14\n" +
 	"\x05owner\x18\a \x01(\tR\x05owner\x12'\n" +
 	"\x0fhistory_expired\x18\b \x01(\bR\x0ehistoryExpired\x12$\n" +
-	"\rwith_contents\x18\xd2\x01 \x01(\bR\fwithContents\"\xaa\x02\n" +
+	"\rwith_contents\x18\xd2\x01 \x01(\bR\fwithContents\x122\n" +
+	"\x05parts\x18\x90\x03 \x03(\v2\x1b.quarry.v1.SubscriptionPartR\x05parts\x128\n" +
+	"\aworkers\x18\x91\x03 \x03(\v2\x1d.quarry.v1.SubscriptionWorkerR\aworkers\"\xd5\x01\n" +
+	"\x10SubscriptionPart\x12)\n" +
+	"\x05range\x18\x01 \x01(\v2\x13.quarry.v1.KeyRangeR\x05range\x12\x1e\n" +
+	"\n" +
+	"checkpoint\x18\x02 \x01(\x04R\n" +
+	"checkpoint\x12#\n" +
+	"\rfencing_token\x18\x03 \x01(\x06R\ffencingToken\x125\n" +
+	"\x06holder\x18\x04 \x01(\v2\x1d.quarry.v1.SubscriptionWorkerR\x06holder\x12\x1a\n" +
+	"\brecalled\x18\x05 \x01(\bR\brecalled\"_\n" +
+	"\x12SubscriptionWorker\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12%\n" +
+	"\x0erenewed_millis\x18\x03 \x01(\x03R\rrenewedMillis\"\xfd\x02\n" +
 	"\x17SaveSubscriptionRequest\x12;\n" +
 	"\fsubscription\x18\x01 \x01(\v2\x17.quarry.v1.SubscriptionR\fsubscription\x12\x1d\n" +
 	"\n" +
@@ -1637,7 +1835,9 @@ const file_quarry_v1_feed_registry_proto_rawDesc = "" +
 	"\arelease\x18\x04 \x01(\bR\arelease\x12\x16\n" +
 	"\x06caller\x18\x05 \x01(\tR\x06caller\x12$\n" +
 	"\radministrator\x18K \x01(\tR\radministrator\x12$\n" +
-	"\x0emust_not_exist\x18P \x01(\bR\fmustNotExist\x12\x12\n" +
+	"\x0emust_not_exist\x18P \x01(\bR\fmustNotExist\x126\n" +
+	"\x06worker\x18\x90\x03 \x01(\v2\x1d.quarry.v1.SubscriptionWorkerR\x06worker\x12\x19\n" +
+	"\arunning\x18\x91\x03 \x03(\x06R\arunning\x12\x12\n" +
 	"\x04rank\x18< \x01(\x06R\x04rank\"k\n" +
 	"\x18SaveSubscriptionResponse\x12;\n" +
 	"\fsubscription\x18\x01 \x01(\v2\x17.quarry.v1.SubscriptionR\fsubscription\x12\x12\n" +
@@ -1694,7 +1894,7 @@ func file_quarry_v1_feed_registry_proto_rawDescGZIP() []byte {
 	return file_quarry_v1_feed_registry_proto_rawDescData
 }
 
-var file_quarry_v1_feed_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_quarry_v1_feed_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_quarry_v1_feed_registry_proto_goTypes = []any{
 	(*FeedServer)(nil),                 // 0: quarry.v1.FeedServer
 	(*FeedShard)(nil),                  // 1: quarry.v1.FeedShard
@@ -1711,23 +1911,25 @@ var file_quarry_v1_feed_registry_proto_goTypes = []any{
 	(*ListFeedServersRequest)(nil),     // 12: quarry.v1.ListFeedServersRequest
 	(*ListFeedServersResponse)(nil),    // 13: quarry.v1.ListFeedServersResponse
 	(*Subscription)(nil),               // 14: quarry.v1.Subscription
-	(*SaveSubscriptionRequest)(nil),    // 15: quarry.v1.SaveSubscriptionRequest
-	(*SaveSubscriptionResponse)(nil),   // 16: quarry.v1.SaveSubscriptionResponse
-	(*ListSubscriptionsRequest)(nil),   // 17: quarry.v1.ListSubscriptionsRequest
-	(*ListSubscriptionsResponse)(nil),  // 18: quarry.v1.ListSubscriptionsResponse
-	(*DropSubscriptionRequest)(nil),    // 19: quarry.v1.DropSubscriptionRequest
-	(*DropSubscriptionResponse)(nil),   // 20: quarry.v1.DropSubscriptionResponse
-	(*GetRetentionRequest)(nil),        // 21: quarry.v1.GetRetentionRequest
-	(*GetRetentionResponse)(nil),       // 22: quarry.v1.GetRetentionResponse
-	(*SetRetentionRequest)(nil),        // 23: quarry.v1.SetRetentionRequest
-	(*SetRetentionResponse)(nil),       // 24: quarry.v1.SetRetentionResponse
-	(*KeyRange)(nil),                   // 25: quarry.v1.KeyRange
+	(*SubscriptionPart)(nil),           // 15: quarry.v1.SubscriptionPart
+	(*SubscriptionWorker)(nil),         // 16: quarry.v1.SubscriptionWorker
+	(*SaveSubscriptionRequest)(nil),    // 17: quarry.v1.SaveSubscriptionRequest
+	(*SaveSubscriptionResponse)(nil),   // 18: quarry.v1.SaveSubscriptionResponse
+	(*ListSubscriptionsRequest)(nil),   // 19: quarry.v1.ListSubscriptionsRequest
+	(*ListSubscriptionsResponse)(nil),  // 20: quarry.v1.ListSubscriptionsResponse
+	(*DropSubscriptionRequest)(nil),    // 21: quarry.v1.DropSubscriptionRequest
+	(*DropSubscriptionResponse)(nil),   // 22: quarry.v1.DropSubscriptionResponse
+	(*GetRetentionRequest)(nil),        // 23: quarry.v1.GetRetentionRequest
+	(*GetRetentionResponse)(nil),       // 24: quarry.v1.GetRetentionResponse
+	(*SetRetentionRequest)(nil),        // 25: quarry.v1.SetRetentionRequest
+	(*SetRetentionResponse)(nil),       // 26: quarry.v1.SetRetentionResponse
+	(*KeyRange)(nil),                   // 27: quarry.v1.KeyRange
 }
 var file_quarry_v1_feed_registry_proto_depIdxs = []int32{
-	25, // 0: quarry.v1.FeedShard.range:type_name -> quarry.v1.KeyRange
+	27, // 0: quarry.v1.FeedShard.range:type_name -> quarry.v1.KeyRange
 	2,  // 1: quarry.v1.FeedShard.progress:type_name -> quarry.v1.CaptureProgress
 	3,  // 2: quarry.v1.CaptureProgress.lagging:type_name -> quarry.v1.LaggingRange
-	25, // 3: quarry.v1.LaggingRange.range:type_name -> quarry.v1.KeyRange
+	27, // 3: quarry.v1.LaggingRange.range:type_name -> quarry.v1.KeyRange
 	1,  // 4: quarry.v1.FeedShards.shards:type_name -> quarry.v1.FeedShard
 	2,  // 5: quarry.v1.RenewFeedLeaseRequest.progress:type_name -> quarry.v1.CaptureProgress
 	5,  // 6: quarry.v1.RenewFeedLeaseRequest.writes:type_name -> quarry.v1.KeyLoad
@@ -1737,33 +1939,38 @@ var file_quarry_v1_feed_registry_proto_depIdxs = []int32{
 	0,  // 10: quarry.v1.ListFeedServersResponse.servers:type_name -> quarry.v1.FeedServer
 	4,  // 11: quarry.v1.ListFeedServersResponse.shards:type_name -> quarry.v1.FeedShards
 	0,  // 12: quarry.v1.ListFeedServersResponse.missing:type_name -> quarry.v1.FeedServer
-	25, // 13: quarry.v1.Subscription.range:type_name -> quarry.v1.KeyRange
-	14, // 14: quarry.v1.SaveSubscriptionRequest.subscription:type_name -> quarry.v1.Subscription
-	14, // 15: quarry.v1.SaveSubscriptionResponse.subscription:type_name -> quarry.v1.Subscription
-	14, // 16: quarry.v1.ListSubscriptionsResponse.subscriptions:type_name -> quarry.v1.Subscription
-	8,  // 17: quarry.v1.FeedRegistryService.RegisterFeedServer:input_type -> quarry.v1.RegisterFeedServerRequest
-	6,  // 18: quarry.v1.FeedRegistryService.RenewFeedLease:input_type -> quarry.v1.RenewFeedLeaseRequest
-	10, // 19: quarry.v1.FeedRegistryService.DismissFeedServer:input_type -> quarry.v1.DismissFeedServerRequest
-	12, // 20: quarry.v1.FeedRegistryService.ListFeedServers:input_type -> quarry.v1.ListFeedServersRequest
-	15, // 21: quarry.v1.FeedRegistryService.SaveSubscription:input_type -> quarry.v1.SaveSubscriptionRequest
-	17, // 22: quarry.v1.FeedRegistryService.ListSubscriptions:input_type -> quarry.v1.ListSubscriptionsRequest
-	19, // 23: quarry.v1.FeedRegistryService.DropSubscription:input_type -> quarry.v1.DropSubscriptionRequest
-	21, // 24: quarry.v1.FeedRegistryService.GetRetention:input_type -> quarry.v1.GetRetentionRequest
-	23, // 25: quarry.v1.FeedRegistryService.SetRetention:input_type -> quarry.v1.SetRetentionRequest
-	9,  // 26: quarry.v1.FeedRegistryService.RegisterFeedServer:output_type -> quarry.v1.RegisterFeedServerResponse
-	7,  // 27: quarry.v1.FeedRegistryService.RenewFeedLease:output_type -> quarry.v1.RenewFeedLeaseResponse
-	11, // 28: quarry.v1.FeedRegistryService.DismissFeedServer:output_type -> quarry.v1.DismissFeedServerResponse
-	13, // 29: quarry.v1.FeedRegistryService.ListFeedServers:output_type -> quarry.v1.ListFeedServersResponse
-	16, // 30: quarry.v1.FeedRegistryService.SaveSubscription:output_type -> quarry.v1.SaveSubscriptionResponse
-	18, // 31: quarry.v1.FeedRegistryService.ListSubscriptions:output_type -> quarry.v1.ListSubscriptionsResponse
-	20, // 32: quarry.v1.FeedRegistryService.DropSubscription:output_type -> quarry.v1.DropSubscriptionResponse
-	22, // 33: quarry.v1.FeedRegistryService.GetRetention:output_type -> quarry.v1.GetRetentionResponse
-	24, // 34: quarry.v1.FeedRegistryService.SetRetention:output_type -> quarry.v1.SetRetentionResponse
-	26, // [26:35] is the sub-list for method output_type
-	17, // [17:26] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	27, // 13: quarry.v1.Subscription.range:type_name -> quarry.v1.KeyRange
+	15, // 14: quarry.v1.Subscription.parts:type_name -> quarry.v1.SubscriptionPart
+	16, // 15: quarry.v1.Subscription.workers:type_name -> quarry.v1.SubscriptionWorker
+	27, // 16: quarry.v1.SubscriptionPart.range:type_name -> quarry.v1.KeyRange
+	16, // 17: quarry.v1.SubscriptionPart.holder:type_name -> quarry.v1.SubscriptionWorker
+	14, // 18: quarry.v1.SaveSubscriptionRequest.subscription:type_name -> quarry.v1.Subscription
+	16, // 19: quarry.v1.SaveSubscriptionRequest.worker:type_name -> quarry.v1.SubscriptionWorker
+	14, // 20: quarry.v1.SaveSubscriptionResponse.subscription:type_name -> quarry.v1.Subscription
+	14, // 21: quarry.v1.ListSubscriptionsResponse.subscriptions:type_name -> quarry.v1.Subscription
+	8,  // 22: quarry.v1.FeedRegistryService.RegisterFeedServer:input_type -> quarry.v1.RegisterFeedServerRequest
+	6,  // 23: quarry.v1.FeedRegistryService.RenewFeedLease:input_type -> quarry.v1.RenewFeedLeaseRequest
+	10, // 24: quarry.v1.FeedRegistryService.DismissFeedServer:input_type -> quarry.v1.DismissFeedServerRequest
+	12, // 25: quarry.v1.FeedRegistryService.ListFeedServers:input_type -> quarry.v1.ListFeedServersRequest
+	17, // 26: quarry.v1.FeedRegistryService.SaveSubscription:input_type -> quarry.v1.SaveSubscriptionRequest
+	19, // 27: quarry.v1.FeedRegistryService.ListSubscriptions:input_type -> quarry.v1.ListSubscriptionsRequest
+	21, // 28: quarry.v1.FeedRegistryService.DropSubscription:input_type -> quarry.v1.DropSubscriptionRequest
+	23, // 29: quarry.v1.FeedRegistryService.GetRetention:input_type -> quarry.v1.GetRetentionRequest
+	25, // 30: quarry.v1.FeedRegistryService.SetRetention:input_type -> quarry.v1.SetRetentionRequest
+	9,  // 31: quarry.v1.FeedRegistryService.RegisterFeedServer:output_type -> quarry.v1.RegisterFeedServerResponse
+	7,  // 32: quarry.v1.FeedRegistryService.RenewFeedLease:output_type -> quarry.v1.RenewFeedLeaseResponse
+	11, // 33: quarry.v1.FeedRegistryService.DismissFeedServer:output_type -> quarry.v1.DismissFeedServerResponse
+	13, // 34: quarry.v1.FeedRegistryService.ListFeedServers:output_type -> quarry.v1.ListFeedServersResponse
+	18, // 35: quarry.v1.FeedRegistryService.SaveSubscription:output_type -> quarry.v1.SaveSubscriptionResponse
+	20, // 36: quarry.v1.FeedRegistryService.ListSubscriptions:output_type -> quarry.v1.ListSubscriptionsResponse
+	22, // 37: quarry.v1.FeedRegistryService.DropSubscription:output_type -> quarry.v1.DropSubscriptionResponse
+	24, // 38: quarry.v1.FeedRegistryService.GetRetention:output_type -> quarry.v1.GetRetentionResponse
+	26, // 39: quarry.v1.FeedRegistryService.SetRetention:output_type -> quarry.v1.SetRetentionResponse
+	31, // [31:40] is the sub-list for method output_type
+	22, // [22:31] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_quarry_v1_feed_registry_proto_init() }
@@ -1772,14 +1979,14 @@ func file_quarry_v1_feed_registry_proto_init() {
 		return
 	}
 	file_quarry_v1_region_proto_init()
-	file_quarry_v1_feed_registry_proto_msgTypes[23].OneofWrappers = []any{}
+	file_quarry_v1_feed_registry_proto_msgTypes[25].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quarry_v1_feed_registry_proto_rawDesc), len(file_quarry_v1_feed_registry_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -28,6 +28,8 @@ const (
 	leaseRemade
 	// leaseCreatedByOwner lets the owner shorten the TTL, which comes close to dropping it.
 	leaseCreatedByOwner
+	// leaseShared lasts from a worker's joining until a resume. The subscription's token is then the workers'.
+	leaseShared
 )
 
 // NoticeMillis is how long a subscriber may take to learn of a shorter TTL, which it does at its next save.
@@ -48,7 +50,7 @@ func (t *Table) renewLease(s rules.Step, request *quarryv1.SaveSubscriptionReque
 		t.create(s, request, saved)
 		return nil
 	}
-	saved.FencingToken, err = fence(request, old, saved)
+	saved.FencingToken, err = t.fenceParts(s, request, old, saved)
 	if request.GetResumeToken() != 0 {
 		lease.rank = s.Rank
 	} else if s.Version == rules.Version5 && given.GetFencingToken() != 0 && request.GetRank() > lease.rank {
@@ -70,8 +72,7 @@ func (t *Table) renewLease(s rules.Step, request *quarryv1.SaveSubscriptionReque
 
 // create gives a new subscription its first token and lease.
 func (t *Table) create(s rules.Step, request *quarryv1.SaveSubscriptionRequest, saved *quarryv1.Subscription) {
-	// Both terms only rise, and the timestamp does so across a restore too.
-	saved.FencingToken = uint64(s.Timestamp) + s.Position
+	saved.FencingToken = newToken(s)
 	lease := subscriptionLease{renewed: t.Uptime, flags: t.takeTombstone(saved.GetName()), rank: s.Rank}
 	if request.GetCaller() != "" {
 		lease.flags |= leaseCreatedByOwner
@@ -79,12 +80,15 @@ func (t *Table) create(s rules.Step, request *quarryv1.SaveSubscriptionRequest, 
 	t.leases[saved.GetName()] = lease
 }
 
+// newToken has two terms that only rise, and the timestamp does so across a restore too.
+func newToken(s rules.Step) uint64 { return uint64(s.Timestamp) + s.Position }
+
 // claimant returns whom a save makes the owner of a subscription that has none.
 func claimant(request *quarryv1.SaveSubscriptionRequest, old, saved *quarryv1.Subscription) string {
 	switch {
 	case old == nil:
 		return request.GetCaller()
-	case request.GetResumeToken() != 0 || saved.GetCheckpoint() > old.GetCheckpoint():
+	case request.GetResumeToken() != 0 || request.GetWorker() != nil || saved.GetCheckpoint() > old.GetCheckpoint():
 		return cmp.Or(request.GetCaller(), request.GetAdministrator())
 	default:
 		return ""
@@ -100,8 +104,13 @@ func (t *Table) notice(request *quarryv1.SaveSubscriptionRequest, old, saved *qu
 	return min(max(t.timeLeft(old)-saved.GetTtlMillis(), 0), NoticeMillis)
 }
 
-// after returns the flags with leaseHeld as a save leaves it.
+// after returns the flags with leaseHeld and leaseShared as a save leaves them.
 func (f leaseFlags) after(request *quarryv1.SaveSubscriptionRequest) leaseFlags {
+	if request.GetWorker() != nil {
+		f |= leaseShared
+	} else if request.GetResumeToken() != 0 {
+		f &^= leaseShared
+	}
 	switch hasToken := request.GetSubscription().GetFencingToken() != 0; {
 	case hasToken && request.GetRelease():
 		return f &^ leaseHeld

@@ -22,9 +22,15 @@ func (t *Table) SaveSubscription(s rules.Step, request *quarryv1.SaveSubscriptio
 	given := request.GetSubscription()
 	name := given.GetName()
 	old, _ := t.subscriptions.Get(name)
+	if s.Version < rules.Version6 {
+		request.Worker = nil
+	}
 	saved, err := t.draft(s, request, old)
+	if err == nil && s.Version >= rules.Version6 {
+		err = draftParts(given.GetParts(), old, saved)
+	}
 	if err == nil && old == nil {
-		err = t.checkRoomForKeys(given)
+		err = t.checkRoomForKeys(saved)
 	}
 	if err == nil {
 		err = t.renewLease(s, request, old, saved)
@@ -33,11 +39,16 @@ func (t *Table) SaveSubscription(s rules.Step, request *quarryv1.SaveSubscriptio
 		return nil, err
 	}
 	t.subscriptions.Set(name, saved)
-	answer := describeSubscription(saved, s.Now+t.timeLeft(saved))
-	if old == nil || request.GetResumeToken() != 0 || given.GetFencingToken() != 0 {
-		answer.FencingToken = saved.GetFencingToken()
+	answer := t.describe(saved, s.Now, request.GetWorker().GetId())
+	if old == nil || fromSubscriber(request) {
+		// A part's save is answered with the part's token.
+		answer.FencingToken = cmp.Or(request.GetResumeToken(), given.GetFencingToken(), saved.GetFencingToken())
 	}
 	return &quarryv1.SaveSubscriptionResponse{Subscription: answer, Rank: t.leases[name].rank * rules.Bit(request.GetResumeToken() != 0)}, nil
+}
+
+func fromSubscriber(request *quarryv1.SaveSubscriptionRequest) bool {
+	return request.GetResumeToken() != 0 || request.GetSubscription().GetFencingToken() != 0 || request.GetWorker() != nil
 }
 
 // draft returns what a save makes of old, which is nil for a new subscription, but for its owner and its token.
@@ -47,7 +58,7 @@ func (t *Table) draft(s rules.Step, request *quarryv1.SaveSubscriptionRequest, o
 		return nil, err
 	}
 	name, keys, checkpoint := given.GetName(), wire.RangeFromProto(given.GetRange()), given.GetCheckpoint()
-	oldKeys, bySubscriber := wire.RangeFromProto(old.GetRange()), request.GetResumeToken() != 0 || given.GetFencingToken() != 0
+	oldKeys, bySubscriber := wire.RangeFromProto(old.GetRange()), fromSubscriber(request)
 	if bySubscriber && given.GetRange() == nil && s.Version >= rules.Version6 {
 		keys = oldKeys
 	}
@@ -74,11 +85,12 @@ func (t *Table) draft(s rules.Step, request *quarryv1.SaveSubscriptionRequest, o
 	return &quarryv1.Subscription{Name: name, Range: wire.RangeToProto(keys), Checkpoint: checkpoint, TtlMillis: ttl, ExpiresMillis: s.Now + ttl, WithContents: contents}, nil
 }
 
-// describeSubscription leaves out the token, with which any reader could pass for the subscriber.
-func describeSubscription(s *quarryv1.Subscription, expiresMillis int64) *quarryv1.Subscription {
+// describe leaves out the token, with which any reader could pass for the subscriber.
+func (t *Table) describe(s *quarryv1.Subscription, nowMillis int64, forWorker uint64) *quarryv1.Subscription {
+	parts, workers := t.describeParts(s, forWorker)
 	return &quarryv1.Subscription{
-		Name: s.GetName(), Range: s.GetRange(), Checkpoint: s.GetCheckpoint(), TtlMillis: s.GetTtlMillis(), ExpiresMillis: expiresMillis,
-		Owner: s.GetOwner(), HistoryExpired: s.GetHistoryExpired(), WithContents: s.GetWithContents(),
+		Name: s.GetName(), Range: s.GetRange(), Checkpoint: s.GetCheckpoint(), TtlMillis: s.GetTtlMillis(), ExpiresMillis: nowMillis + t.timeLeft(s),
+		Owner: s.GetOwner(), HistoryExpired: s.GetHistoryExpired(), WithContents: s.GetWithContents(), Parts: parts, Workers: workers,
 	}
 }
 
@@ -131,7 +143,7 @@ func (t *Table) Subscriptions(after string, limit int, nowMillis int64) (page []
 	t.subscriptions.Ascend(after, func(name string, s *quarryv1.Subscription) bool {
 		more = len(page) == limit
 		if !more && name != after {
-			page = append(page, describeSubscription(s, nowMillis+t.timeLeft(s)))
+			page = append(page, t.describe(s, nowMillis, 0))
 		}
 		return !more
 	})
@@ -139,7 +151,13 @@ func (t *Table) Subscriptions(after string, limit int, nowMillis int64) (page []
 }
 
 func (t *Table) checkRoomForKeys(added *quarryv1.Subscription) error {
-	size := func(s *quarryv1.Subscription) int { return len(s.GetRange().GetStart()) + len(s.GetRange().GetEnd()) }
+	size := func(s *quarryv1.Subscription) int {
+		total := len(s.GetRange().GetStart()) + len(s.GetRange().GetEnd()) + groupBytes*min(len(s.GetParts()), 1)
+		for _, p := range s.GetParts() {
+			total += len(p.GetRange().GetStart()) + len(p.GetRange().GetEnd())
+		}
+		return total
+	}
 	return rules.CheckBulk("the subscription's keys", size(added), func(yield func(int) bool) {
 		t.subscriptions.Scan(func(_ string, s *quarryv1.Subscription) bool { return yield(size(s)) })
 	})

@@ -1,0 +1,141 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/wake"
+	"quarry.example/quarry/region"
+)
+
+// workerPeriod is how often a worker renews its leases, which last between 2 and 3 seconds.
+const workerPeriod = 500 * time.Millisecond
+
+// SubscriptionPart is a range of a named subscription, which one worker at a time consumes.
+type SubscriptionPart struct {
+	// Range is all that is given when creating.
+	Range region.Range
+	// Index is its place among the subscription's parts, from 0.
+	Index      int
+	Checkpoint region.Timestamp
+	// Worker is its holder's name, or empty.
+	Worker string
+	// FencingToken is told only to the holder. RenewSubscription with it saves this part's checkpoint, until the part moves.
+	FencingToken uint64
+}
+
+// Work shares the parts of a named subscription with its other workers. worker is a name for listings.
+//
+// It calls consume in a new goroutine for each part that it is given, to Subscribe with Name and Part. When the part
+// is to move, the call's context ends, and its result is ignored. Any other call that returns ends Work with its result.
+// So does the end of ctx, or the loss of the subscription, as for a lone subscriber. Work waits for all its calls.
+func (c *Client) Work(ctx context.Context, name, worker string, consume func(context.Context, *SubscriptionPart) error) error {
+	listed, err := c.Subscription(ctx, name)
+	if err != nil {
+		return err
+	}
+	w := &groupWorker{
+		client: c, self: &quarryv1.SubscriptionWorker{Id: newToken(), Name: worker}, named: NamedSubscription{Name: name, Range: listed.Range},
+		consume: consume, calls: map[uint64]*partCall{}, returned: wake.NewSignal(),
+	}
+	saved, err := w.renew(ctx, false)
+	if err != nil {
+		return err
+	}
+	w.named.FencingToken = saved.FencingToken
+	defer w.leave(context.WithoutCancel(ctx))
+	w.follow(ctx, saved.Parts)
+	for w.returned.Wait(ctx, workerPeriod) {
+		// Only a renewal that follows a call's end shows whether the call still had its part.
+		results := w.results()
+		saved, err := w.renew(ctx, false)
+		if subscriptionLost(err) || err != nil && c.life.Err() != nil {
+			return err
+		} else if err != nil {
+			continue
+		}
+		for token, result := range results {
+			if holds(saved.Parts, token) {
+				return result
+			}
+			w.calls[token].stop()
+			delete(w.calls, token)
+		}
+		w.follow(ctx, saved.Parts)
+	}
+	return ctx.Err()
+}
+
+type groupWorker struct {
+	client  *Client
+	self    *quarryv1.SubscriptionWorker
+	named   NamedSubscription
+	consume func(context.Context, *SubscriptionPart) error
+	// calls are kept by their parts' tokens.
+	calls    map[uint64]*partCall
+	running  sync.WaitGroup
+	returned wake.Signal
+}
+
+type partCall struct {
+	stop context.CancelFunc
+	// result is nil while it runs.
+	result atomic.Pointer[error]
+}
+
+func holds(parts []SubscriptionPart, token uint64) bool {
+	return slices.ContainsFunc(parts, func(p SubscriptionPart) bool { return p.FencingToken == token })
+}
+
+func (w *groupWorker) results() map[uint64]error {
+	results := map[uint64]error{}
+	for token, call := range w.calls {
+		if result := call.result.Load(); result != nil {
+			results[token] = *result
+		}
+	}
+	return results
+}
+
+func (w *groupWorker) renew(ctx context.Context, release bool) (NamedSubscription, error) {
+	request := &quarryv1.SaveSubscriptionRequest{MustExist: true, Worker: w.self, Release: release}
+	for token, call := range w.calls {
+		if call.result.Load() == nil {
+			request.Running = append(request.Running, token)
+		}
+	}
+	return w.client.saveSubscription(ctx, w.named, request)
+}
+
+// follow stops the calls whose parts are no longer this worker's, and starts one for each new part.
+func (w *groupWorker) follow(ctx context.Context, parts []SubscriptionPart) {
+	for token, call := range w.calls {
+		if !holds(parts, token) {
+			call.stop()
+		}
+	}
+	for _, part := range parts {
+		if part.FencingToken != 0 && w.calls[part.FencingToken] == nil {
+			ctx, stop := context.WithCancel(ctx)
+			call := &partCall{stop: stop}
+			w.calls[part.FencingToken] = call
+			w.running.Go(func() {
+				call.result.Store(new(w.consume(ctx, &part)))
+				w.returned.Raise()
+			})
+		}
+	}
+}
+
+// leave hands the parts on without waiting for their leases to end, which they do if it fails.
+func (w *groupWorker) leave(ctx context.Context) {
+	w.follow(ctx, nil)
+	w.running.Wait()
+	ctx, cancel := context.WithTimeout(ctx, workerPeriod)
+	defer cancel()
+	_, _ = w.renew(ctx, true)
+}
