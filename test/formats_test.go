@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -76,6 +77,22 @@ func writeSample(c *cluster, dir string, last func()) {
 	last()
 	c.Replicas[0].Kill()
 	require.NoError(t, os.CopyFS(filepath.Join(dir, "data"), os.DirFS(c.Replicas[0].DataDir)))
+}
+
+// writeParts leaves a subscription whose second part is ahead of its first.
+func writeParts(t *testing.T, c *cluster) {
+	c.quarry("subscription", "create", "shared", "--split-at=m")
+	require.NoError(t, c.Client.Work(t.Context(), "shared", "sample", func(ctx context.Context, part *client.SubscriptionPart) error {
+		if part.Index == 0 {
+			<-ctx.Done()
+			return nil
+		}
+		now, err := c.Client.Timestamps(ctx, 2)
+		if err == nil {
+			_, err = c.Client.RenewSubscription(ctx, client.NamedSubscription{Name: "shared", Checkpoint: now + 1, FencingToken: part.FencingToken})
+		}
+		return err
+	}))
 }
 
 // writePlacement leaves store 2 draining, a store given up, and an order ended and one pending for the first region.
@@ -164,6 +181,7 @@ func requireTables(t *testing.T, c *client.Client, regions []region.Region) {
 
 	subscriptions, err := c.Subscriptions(t.Context())
 	require.NoError(t, err)
+	subscriptions = slices.DeleteFunc(subscriptions, func(s client.NamedSubscription) bool { return s.Name == "shared" })
 	require.Len(t, subscriptions, len(regions)-1)
 	for i, s := range subscriptions {
 		require.Equal(t, fmt.Sprint("kept-", i), s.Name)
@@ -185,6 +203,7 @@ func TestEarlierFormatsAreRead(t *testing.T) {
 		c := startCluster(t, localcluster.Config{Replicas: 1})
 		_, err := c.Client.RenewPlannerLease(t.Context(), 1, "sample", client.MoveSummary{})
 		require.NoError(t, errors.Join(err, c.Client.SaveUnmetRule(t.Context(), sampleRule), c.Client.SetPlannerSettings(t.Context(), sampleSettings)))
+		writeParts(t, c)
 		writeSample(c, filepath.Join(formatsDir, *addFormat), func() {})
 	}
 	samples, err := filepath.Glob(filepath.Join(formatsDir, "*"))
@@ -207,6 +226,11 @@ func TestEarlierFormatsAreRead(t *testing.T) {
 					revision = max(saved.Revision, revision+1) // A restore must raise it.
 				}
 				require.Equal(t, client.Placement{Rules: []placement.Rule{sampleRule}, Settings: sampleSettings, Revision: revision}, saved)
+				shared, err := c.Subscription(t.Context(), "shared")
+				require.NoError(t, err)
+				require.Equal(t, "m", string(shared.Parts[1].Range.Start))
+				require.Equal(t, shared.Checkpoint, shared.Parts[0].Checkpoint)
+				require.Less(t, shared.Checkpoint, shared.Parts[1].Checkpoint)
 			}
 			if filepath.Base(sample) >= "v5" {
 				stores, err := c.AllStores(t.Context())

@@ -59,7 +59,9 @@ func (w *writeIDs) next() wire.WriteID {
 
 // mayRepeat says whether a second try of a call to the leader is as good as the first.
 func mayRepeat(request any) bool {
-	switch request.(type) {
+	switch request := request.(type) {
+	case *quarryv1.SaveSubscriptionRequest:
+		return request.GetWorker() != nil && request.GetSubscription().GetFencingToken() != 0
 	case *quarryv1.ReportStoreRequest, *quarryv1.AllocateTimestampsRequest, *quarryv1.RenewPlannerLeaseRequest,
 		*quarryv1.AnswerSurveyRequest, *quarryv1.GetSurveyRequest, *quarryv1.FinishSurveyRequest, *quarryv1.GetLoadRequest, *quarryv1.GetHeatRequest,
 		*quarryv1.GetRiskRequest:
