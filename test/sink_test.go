@@ -299,6 +299,7 @@ type witness struct {
 	*cluster
 	unsynced []region.Timestamp
 	synced   int
+	atSync   region.Timestamp
 	// marked is given the number of synced changes at each marker.
 	marked func(synced int)
 }
@@ -318,13 +319,16 @@ func (w *witness) Sync(context.Context) error {
 	if len(w.unsynced) > 0 && w.checkpoint() >= slices.Min(w.unsynced) {
 		return fmt.Errorf("the checkpoint has passed the unsynced change at %d", slices.Min(w.unsynced))
 	}
-	w.synced, w.unsynced = w.synced+len(w.unsynced), nil
+	w.synced, w.unsynced, w.atSync = w.synced+len(w.unsynced), nil, w.checkpoint()
 	return nil
 }
 
 func (w *witness) Mark(_ context.Context, resolved region.Timestamp) error {
 	if w.checkpoint() < resolved {
 		return fmt.Errorf("a restart would repeat changes after the marker %d", resolved)
+	}
+	if w.atSync >= resolved {
+		return fmt.Errorf("the checkpoint had reached %d before the sync", resolved)
 	}
 	w.marked(w.synced)
 	return nil
