@@ -85,6 +85,7 @@ says where its figures were taken. The product's own are in [performance.md](../
 | [parallel-frontier.md](parallel-frontier.md) | The roofline of attaching; zones that work side by side, and lanes by who waits; gated imports |
 | [stopping-keys.md](stopping-keys.md) | A key's order while its capture stops |
 | [sinks.md](sinks.md) | The order of sync, checkpoint and marker; fencing a frozen sink |
+| [groups.md](groups.md) | Workers that share a subscription; markers from several sinks |
 | [feed-fanout.md](feed-fanout.md) | Serving thousands of subscribers from one log |
 | [feed-serving.md](feed-serving.md) | Credit in bytes, one memory limit, and history in pages |
 | [feed-pacing.md](feed-pacing.md) | Turns for subscribers that catch up; why the resolved lag stays above 150 ms |

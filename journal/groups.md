@@ -1,0 +1,48 @@
+# Groups
+
+## The problem
+
+A second subscriber fenced the first, so a subscription was as fast as one process, and had no standby. The choices below were made by argument, and only the chosen designs were built.
+
+## Where the parts live
+
+| Option | Verdict |
+|---|---|
+| One subscription for each range, and workers that agree among themselves | They need a list of live workers anyway. Creating, dropping and expiring would not be atomic, and a range that expired alone would be a gap |
+| A table of groups, with its own commands | Repeats owners, TTLs, retention, restores and the snapshot |
+| **Parts inside the subscription's record, whose checkpoint is their lowest** | Ships. There is no new command, call or section of the snapshot. A renewal is a save with a token, which already leaves the window of timestamps open |
+
+Parts are fixed at creation, as Kafka's partitions are. Parts that followed the feed servers' shards would need no choosing, but their number would be the servers' and not the workers', and a key would change folders.
+The price is that a hot part stays hot. Each save also copies and answers with all the parts, which is why there are at most 64.
+
+## Moving a part
+
+Giving a part to a newcomer at once is safe for the checkpoint, but every join would have two sinks write the same keys for half a second.
+So a surplus part is recalled: its lease is no longer renewed, and it moves when its holder says that it has stopped, or when that lease ends. A stuck holder thus needs no timer of its own.
+
+Workers share the subscription's own token. Without one, a worker would go on into a subscription that was dropped and made again, past a gap.
+
+A worker that wakes from a freeze fails in many ways, such as a staging folder that is gone. They are not told apart by kind: an error counts only if a renewal after it shows that the part is still the worker's.
+
+With four parts and two sinks, on a busy machine, until the listing showed the new holder:
+
+| A worker | Tries | Seconds |
+|---|---|---|
+| Joins, or wakes | 6 | 0.6 to 0.7 |
+| Leaves | 2 | 0.4 |
+| Is killed or frozen | 4 | 2.3 to 2.4. The lease and the period allow 3.5 |
+
+## Markers
+
+| Option | Verdict |
+|---|---|
+| Each part marks its own range | Every reader must track ranges, and one that follows the rule for a lone sink would drop a slower part's changes |
+| Whoever raises the lowest checkpoint marks it | Up to one marker for each part in a period, out of order |
+| **The first part's holder marks the lowest checkpoint** | Ships for Kafka and webhooks. Readers change nothing. A marker is up to a period older |
+| **A folder for each part** | Ships for folders. In one folder, two writers' files would not appear in order of name |
+
+## What went wrong
+
+- A part's save was first answered with the workers' token, which the client then took for its own. It was refused, since that token saves nothing. Had it been allowed to, one part would have moved every checkpoint.
+- Renewals were first writes that take effect once, so their answers would have filled the table of past writes. They may now be repeated. Saves of parts still go there.
+- The planted `checkpoint-before-the-sync` once went uncaught. The test could end without a resolved timestamp that passed any change. It now checks the order at every marker.
