@@ -41,6 +41,20 @@ With four parts and two sinks, on a busy machine, until the listing showed the n
 | **The first part's holder marks the lowest checkpoint** | Ships for Kafka and webhooks. Readers change nothing. A marker is up to a period older |
 | **A folder for each part** | Ships for folders. In one folder, two writers' files would not appear in order of name |
 
+## Throughput
+
+`bench/sinks/run`, on 32 cores, with two cores and two parts for each sink, and changes of 300 bytes. Three runs of 6 s each. They count changes, and do not read them back.
+
+| To | Sinks | Offered a second | Passed, in thousands | Cores in all |
+|---|---|---|---|---|
+| `kfake` | 1 | 250,000 | 250, 250, 250 | 0.4 to 0.5 |
+| | 4 | 750,000 | 750, 762, 750 | 1.5 to 1.6 |
+| A folder | 1 | 250,000 | 223, 250, 250 | 1.2 to 1.9 |
+| | 4 | 750,000 | 709, 703, 807 | 5.0 to 6.8 |
+| | 1 | 750,000 | 354 and 315, falling behind. The third ran out of time | 1.8 to 1.9 |
+
+One sink's limit into Kafka is not known: all three runs that offered it 750,000 ran out of time. The Kafka cases before them took longer than planned, for a reason that was not found.
+
 ## What went wrong
 
 - A part's save was first answered with the workers' token, which the client then took for its own. It was refused, since that token saves nothing. Had it been allowed to, one part would have moved every checkpoint.

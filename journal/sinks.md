@@ -55,4 +55,4 @@ One run each, with changes of about 300 bytes and the sink on two cores. The mac
 | A folder | 90,000 | 4.4 µs | 88 MiB |
 | `kfake`, with 8 partitions | 77,000 | 2.2 µs | 96 MiB |
 
-At that cost 200,000 a second would take 0.9 and 0.4 cores, but that rate has not been shown.
+At that cost 200,000 a second would take 0.9 and 0.4 cores, and [groups.md](groups.md#throughput) has runs above that rate.
