@@ -127,3 +127,11 @@ where `ingest` needs about 650. **So this fleet cannot answer the first question
 | Half of its writes, 25 s | 496,000 | 45,351; 11,403 | Each subscriber to every key needs about 175 MB/s. All drained in 41 s |
 
 A network that is too narrow should slow only the three widest subscribers. That the narrow ones fell behind too, and stayed there after the load, is a fault of ours, which was [traced later](ingest.md#on-a-network-that-is-too-narrow).
+
+## A fourth, small visit: lost packets again
+
+This question was written first. It needs the second visit's six machines, for about ten minutes.
+
+| Question | Why one machine cannot answer it |
+|---|---|
+| Does a leader that loses real packets now hand over within 5 s on a network with jitter, and no calm one? Do clients leave a follower that loses them? | The changed rule has only run in the simulation. This machine's kernel cannot delay packets, and loopback has no jitter |
