@@ -130,8 +130,19 @@ A network that is too narrow should slow only the three widest subscribers. That
 
 ## A fourth, small visit: lost packets again
 
-This question was written first. It needs the second visit's six machines, for about ten minutes.
+This question was written first. It needs four of the second visit's machines: the replicas and the simulator.
 
 | Question | Why one machine cannot answer it |
 |---|---|
 | Does a leader that loses real packets now hand over within 5 s on a network with jitter, and no calm one? Do clients leave a follower that loses them? | The changed rule has only run in the simulation. This machine's kernel cannot delay packets, and loopback has no jitter |
+
+They were held for four minutes, or 1.2 core-hours, for one valid run at a tenth of the rated load. Nothing was lost, and no answer was wrong. The figures are each second's p99 from the fifth on, in ms.
+
+| Who lost what it sent | Heartbeats | Lookups | Outcome |
+|---|---|---|---|
+| Nobody | 6 to 11, and 11 to 63 while the first leader's host was busy | 8 to 15, and likewise | No handover |
+| The leader, 5% for 45 s | 6 to 16 | 13 to 20 in half of the seconds, 29 to 90 in most others, and 410 and 578 | It handed over after 3.3 s. **Lookups missed** |
+| A follower, 5% for 20 s | 6 to 8 | 8 to 14, and once 30 | It was left |
+| The leader, 1% for 25 s | 7 to 16 | 11 to 22 | It handed over after 4.0 s |
+
+Once, `quarry status` called a move in flight a gap in the map.
