@@ -5,6 +5,7 @@ import (
 
 	"quarry.example/quarry/internal/topology"
 	"quarry.example/quarry/internal/transport/framed"
+	"quarry.example/quarry/internal/transport/packets"
 	"quarry.example/quarry/internal/transport/wire"
 )
 
@@ -85,26 +86,36 @@ func (c copyOf) Answered(from *framed.Conn, body []byte, err error) {
 type raceCall struct {
 	pool *pool
 	race topology.Race
+	on   *framed.Conn
+	// before is the connection's count as the race began.
+	before packets.Count
 }
 
 // race sends the two sides of each race together. One goes behind the overdue call, if there is one, since a lost packet holds up only its own
 // connection. A lookup of no keys waits for all that any other does.
 func (p *pool) race(races []topology.Race, links map[topology.Way]*link, overdueOn *framed.Conn) {
+	var calls []raceCall
 	for _, race := range races {
-		op, body := wire.OpStatus, []byte(nil)
-		if race.ForReads {
-			op, body = wire.OpLookup, wire.AppendQueries(nil, nil)
-		}
 		conn := links[race.Way].Conn
 		if overdueOn != nil && wayOf(overdueOn.Target) == race.Way {
 			conn = overdueOn
 		}
-		conn.Send(op, body, raceCall{p, race})
+		calls = append(calls, raceCall{p, race, conn, conn.Packets()})
 	}
+	go func() {
+		for _, r := range calls {
+			op, body := wire.OpStatus, []byte(nil)
+			if r.race.ForReads {
+				op, body = wire.OpLookup, wire.AppendQueries(nil, nil)
+			}
+			r.on.Send(op, body, r)
+		}
+	}()
 }
 
 func (r raceCall) Answered(_ *framed.Conn, _ []byte, err error) {
 	if err == nil {
-		r.pool.step(func(now time.Time) { r.pool.state.Raced(r.race, now) })
+		mended := r.on.Packets().MendedSince(r.before)
+		r.pool.step(func(now time.Time) { r.pool.state.Raced(r.race, mended, now) })
 	}
 }

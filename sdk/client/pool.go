@@ -185,7 +185,7 @@ func (p *pool) step(event func(now time.Time)) *view {
 		go p.links[ask.Way].Send(wire.OpStatus, body, &statusCall{pool: p, ask: ask})
 	}
 	if len(orders.Races) > 0 {
-		go p.race(orders.Races, p.links, p.overdueOn)
+		p.race(orders.Races, p.links, p.overdueOn)
 	}
 	p.overdueOn = nil
 	for _, target := range orders.Probes {

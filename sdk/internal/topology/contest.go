@@ -14,6 +14,8 @@ const (
 	mostWays = 4
 	// A rival is dialled at some time within dialSpread. One stall makes every client's call overdue, and their handshakes would be the next.
 	dialSpread = time.Second
+	// resendAfter is how long TCP takes to miss the last packet of a quiet connection.
+	resendAfter = 200 * time.Millisecond
 )
 
 // Race is a probe to send on a way. It must do no harm, and for reads it must be one, since they wait for more than pings do.
@@ -51,10 +53,14 @@ func (s *State) Overdue(forReads bool, now time.Time) {
 	}
 }
 
-// Raced says that a Race has been answered, and not with a refusal.
-func (s *State) Raced(race Race, now time.Time) {
+// Raced says that a Race has been answered, and not with a refusal. mended says that its connection made up for a lost packet
+// meanwhile. TCP does so at once for one that a probe follows, so the race counts the wait that a call alone would have had.
+func (s *State) Raced(race Race, mended bool, now time.Time) {
 	if p := s.find(race.Way); p != nil {
 		p.racing, p.trip = false, min(p.trip, now.Sub(race.sent))
+	}
+	if mended {
+		now = now.Add(resendAfter)
 	}
 	s.contest(race.ForReads).Answered(race.number, race.Way, now)
 }

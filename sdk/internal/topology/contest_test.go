@@ -1,6 +1,7 @@
 package topology
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -24,6 +25,18 @@ func TestCallsGoRoundAnyOneSlowFollowerOrGatewayAndComeBack(t *testing.T) {
 		}
 		w.run(3*time.Minute, nil)
 		require.Equal(t, []Way{home.Leader.Way(), home.Reader.Way()}, []Way{w.orders.Leader.Way(), w.orders.Reader.Way()}, "seed %d", seed)
+	}
+}
+
+func TestAWayThatLosesPacketsIsLeftThoughEachRaceCuresIt(t *testing.T) {
+	for seed := range uint64(4) {
+		w := newWorld(Config{Endpoints: []string{"r1"}, Seed: seed}, 3, 2*int(seed%2))
+		w.run(time.Second, nil)
+		w.servers[cmp.Or(w.orders.Leader.Gateway, w.orders.Reader.Direct.Address)].lossy = true
+		w.run(2*time.Second, nil)
+		w.run(time.Minute, func() {
+			require.False(t, w.isLossy(w.orders.Leader.Way()) || w.isLossy(w.orders.Reader.Way()), "seed %d", seed)
+		})
 	}
 }
 

@@ -26,6 +26,8 @@ type server struct {
 	cut bool
 	// slow makes calls through it overdue, and races take slowRace.
 	slow bool
+	// lossy makes them overdue too, but a race cures each at once.
+	lossy bool
 	// leader and term are what a replica last heard, while it was up.
 	leader, term uint64
 }
@@ -136,6 +138,11 @@ func (w *world) isSlow(way Way) bool {
 	return replica.slow || way.Gateway != "" && w.servers[way.Gateway].slow
 }
 
+func (w *world) isLossy(way Way) bool {
+	_, replica := w.replica(way.Address)
+	return replica.lossy || way.Gateway != "" && w.servers[way.Gateway].lossy
+}
+
 func (w *world) run(length time.Duration, each func()) {
 	for end := w.now.Add(length); w.now.Before(end); w.now = w.now.Add(time.Millisecond) {
 		for _, s := range w.servers {
@@ -161,7 +168,7 @@ func (w *world) answer() {
 	for race, at := range w.races {
 		if w.now.After(at) && w.healthOf(race.Way) == up {
 			delete(w.races, race)
-			w.Raced(race, w.now)
+			w.Raced(race, w.isLossy(race.Way), w.now)
 			w.step()
 		}
 	}
@@ -189,7 +196,7 @@ func (w *world) call() {
 	for i, choice := range []Choice{w.orders.Leader, w.orders.Reader} {
 		if choice.Err != nil || w.healthOf(choice.Way()) != up {
 			w.Doubt(choice.Way(), w.now)
-		} else if w.isSlow(choice.Way()) {
+		} else if w.isSlow(choice.Way()) || w.isLossy(choice.Way()) {
 			w.Overdue(i == 1, w.now)
 		}
 	}

@@ -192,7 +192,7 @@ func (c *Conn) giveUpAfter(silence time.Duration) *time.Timer {
 // Answers returns how many have come.
 func (c *Conn) Answers() uint64 { return c.answers.Load() }
 
-// Packets counts those that have been sent.
+// Packets returns the kernel's count of them.
 func (c *Conn) Packets() packets.Count {
 	c.mu.Lock()
 	defer c.mu.Unlock()

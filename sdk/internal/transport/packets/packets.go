@@ -7,9 +7,18 @@ import (
 	"time"
 )
 
-// Count is of the packets with data that one end has sent since it connected. Both numbers wrap, and
-// Lost falls when a packet turns out to have been only late.
-type Count struct{ Sent, Lost uint32 }
+// Count is of one end's packets with data, since it connected. The numbers wrap.
+type Count struct {
+	// Lost is those of Sent that were sent again. It falls when one turns out to have been only late.
+	Sent, Lost uint32
+	// Early is those received while an earlier one was missing.
+	Early uint32
+}
+
+// MendedSince reports whether a packet has gone missing either way since an earlier Count.
+func (c Count) MendedSince(before Count) bool {
+	return int32(c.Lost-before.Lost) > 0 || int32(c.Early-before.Early) > 0
+}
 
 // Of returns the zero Count unless conn is an open poll.Socket on Linux, or TLS over one.
 func Of(conn net.Conn) (count Count) {

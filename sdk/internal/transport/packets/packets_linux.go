@@ -7,5 +7,5 @@ func read(fd uintptr) Count {
 	if err != nil {
 		return Count{}
 	}
-	return Count{Sent: info.Data_segs_out, Lost: info.Total_retrans - info.Dsack_dups}
+	return Count{Sent: info.Data_segs_out, Lost: info.Total_retrans - info.Dsack_dups, Early: info.Rcv_ooopack}
 }
