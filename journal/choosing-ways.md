@@ -75,3 +75,21 @@ A client cannot soon tell one lossy way from three, since the stall that starts 
 |---|---|---|
 | A probe behind a lost packet waits with it | That holds for the simulator's proxy. Real TCP resends as soon as the probe arrives, so the race was a draw. With a gateway losing 1%, a client with 100 Reporters used up its races, and heartbeats had 84 ms in two runs of three | Every overdue write gets that cure, one a second for each Reporter |
 | A way on trial should fail at its first lost race | Noise failed about one trial in ten, and each doubled the wait for the next | It may lose 20 ms |
+
+## A race that cures what it should find
+
+On [separate machines](separate-machines.md#a-fourth-small-visit-lost-packets-again), a leader that lost 5% of what it sent handed over, and half the readers then took it for their follower and stayed. Lookups had 14 ms in half of the seconds, and about 85 in most others.
+
+**Wrong guess:** that the ping after a write had dealt with the drawn races above. Readers' races were draws too. Their copies hid that, at 10 ms and a round trip. But on that network over 1% of healthy reads were
+overdue too, and those copies probably spent the budget. A loss then waited for the ping at 80 ms.
+
+A race now reads the kernel's counts for both connections as it begins and ends. A side that sent a packet again, or received one out of order, is charged the 200 ms that a call alone would have waited.
+That is the loss which the seeded simulation has always had, so its figures for flapping now describe real loss too. It needs Linux 5.5.
+
+| A follower drops 5% of what it sends to clients, on loopback. Three runs each, side by side | Before | After |
+|---|---|---|
+| Lookups' p99 in the worst window, ms | 10.9, 10.6, 10.9 | 3.6, 2.9, 3.9 |
+| Seconds of 22 in which it was 9 ms or more | 22, 21, 21 | 1, 1, 1 |
+
+Loopback has no jitter, so the budget never ran out there. Watches stay on such a follower, and a network that reorders packets looks like one that loses them.
+A voter that knows of its losses could have told clients that it is behind. That was not built: it takes 3.5 s after a handover, and sees neither gateways nor the way to the clients.
