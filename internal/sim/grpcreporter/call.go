@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math"
 	"net"
@@ -16,6 +17,7 @@ import (
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/dial"
+	"quarry.example/quarry/internal/transport/poll"
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/internal/wake"
 )
@@ -59,6 +61,10 @@ func startCall(ctx context.Context, address string, tlsConfig *tls.Config) (*cal
 	conn, err := dial.Framed(ctx, address, tlsConfig, security.Replica, http2.ClientPreface)
 	if err != nil {
 		return nil, err
+	}
+	// The windows bound what the socket keeps.
+	if err := poll.SocketOf(conn).Adopt(poll.Main, func(int) {}); err != nil {
+		return nil, errors.Join(err, conn.Close())
 	}
 	c := &call{conn: conn, out: bufio.NewWriter(conn), opened: wake.NewSignal()}
 	c.connWindow, c.streamWindow, c.initialWindow = firstWindow, firstWindow, firstWindow
