@@ -214,19 +214,18 @@ var verdicts = [...]quarryv1.Verdict{
 // allSaved is shared by every response that has no exceptions.
 var allSaved = slices.Repeat([]*quarryv1.ReportAnswer{{Verdict: quarryv1.Verdict_VERDICT_SAVED}}, region.MaxBatch)
 
-func fillResponse(response *quarryv1.ReportResponse, body []byte, pieces int) error {
-	position, exceptions, err := wire.DecodeVerdicts(body, pieces)
-	response.Position, response.Answers = position, allSaved[:pieces]
-	if len(exceptions) > 0 {
-		response.Answers = slices.Clone(response.GetAnswers())
-	}
-	for i := range exceptions {
-		e := &exceptions[i]
+func fillResponse(response *quarryv1.ReportResponse, body []byte, pieces int) (err error) {
+	response.Answers = allSaved[:pieces]
+	shared := true
+	response.Position, err = wire.EachException(body, pieces, func(e wire.Exception) {
+		if shared {
+			response.Answers, shared = slices.Clone(response.GetAnswers()), false
+		}
 		answer := &quarryv1.ReportAnswer{Verdict: verdicts[e.Verdict], Cause: strings.ToValidUTF8(e.Cause, "")}
 		if e.Verdict == region.Outdated && !e.Abridged() {
 			answer.Held = wire.SpanToProto(&e.Held)
 		}
 		response.Answers[e.Index] = answer
-	}
+	})
 	return err
 }

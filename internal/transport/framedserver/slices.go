@@ -89,7 +89,7 @@ func (s *slice) Reply(ticket Ticket, body []byte, err error) {
 		return
 	}
 	slices.SortFunc(s.answers, func(a, b sliceAnswer) int { return cmp.Compare(a.first, b.first) })
-	merged := wire.AppendUints(nil, s.position)
+	merged := slices.Grow(wire.AppendUints(nil, s.position), s.bytes)
 	for _, answer := range s.answers {
 		merged = append(merged, answer.exceptions...)
 	}
@@ -97,14 +97,12 @@ func (s *slice) Reply(ticket Ticket, body []byte, err error) {
 }
 
 func (s *slice) add(body []byte) error {
-	position, exceptions, err := wire.DecodeVerdicts(body, s.count)
-	var encoded []byte
-	for i := range exceptions {
-		e := &exceptions[i]
+	encoded := make([]byte, 0, len(body))
+	position, err := wire.EachException(body, s.count, func(e wire.Exception) {
 		e.Index += s.first
 		e.Abridge(s.bytes + len(encoded))
-		encoded = wire.AppendException(encoded, e)
-	}
+		encoded = wire.AppendException(encoded, &e)
+	})
 	s.position, s.bytes = max(s.position, position), s.bytes+len(encoded)
 	s.answers = append(s.answers, sliceAnswer{first: s.first, exceptions: encoded})
 	return err

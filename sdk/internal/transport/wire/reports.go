@@ -241,13 +241,19 @@ func AppendException(buf []byte, e *Exception) []byte {
 
 // DecodeVerdicts reads the answer to a batch of count reports.
 func DecodeVerdicts(body []byte, count int) (position uint64, exceptions []Exception, err error) {
+	position, err = EachException(body, count, func(e Exception) { exceptions = append(exceptions, e) })
+	return position, exceptions, err
+}
+
+// EachException is DecodeVerdicts without the list, which for a batch of outdated reports is several times the answer's size.
+func EachException(body []byte, count int, visit func(Exception)) (position uint64, err error) {
 	d := Decode(body)
 	position = d.Uint()
 	var peers lists
 	for next := uint64(0); d.More(); {
 		index, verdict := d.Uint(), d.Uint()
 		if index < next || index >= uint64(count) || verdict > uint64(region.Invalid) {
-			return 0, nil, ErrMalformed
+			return 0, ErrMalformed
 		}
 		next = index + 1
 		e := Exception{Index: int(index), Verdict: region.Verdict(verdict)}
@@ -258,7 +264,7 @@ func DecodeVerdicts(body []byte, count int) (position uint64, exceptions []Excep
 			e.Cause = string(d.Bytes())
 		default:
 		}
-		exceptions = append(exceptions, e)
+		visit(e)
 	}
-	return position, exceptions, d.Err()
+	return position, d.Err()
 }
