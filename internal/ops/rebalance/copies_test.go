@@ -34,6 +34,20 @@ func TestAnInferredNumberOfPeersTakesNoneAway(t *testing.T) {
 	require.Equal(t, morePeers, obstacle)
 }
 
+func TestClaimsKeepOneCopyWhereCancelledMovesHaveLeftMostWithTwoPeers(t *testing.T) {
+	w := newWorld(t, 3, 0, 4)
+	for i := range w.stores {
+		w.stores[i].KeepsClaims = true
+	}
+	for i, peers := range []int{1, 2, 2, 2} {
+		w.regions[i].Peers = w.regions[i].Peers[:peers]
+	}
+	w.converge(usual)
+	for _, r := range w.regions {
+		require.Len(t, r.Peers, 1)
+	}
+}
+
 func TestNoStepCostsARegionItsLiveMajority(t *testing.T) {
 	steps := 0
 	for seed := range uint64(500) {

@@ -97,6 +97,10 @@ func (l *layout) plan(options Options) (*Plan, error) {
 	if err := errors.Join(p.judgeStores(), p.chooseLabels()); err != nil {
 		return nil, err
 	}
+	// A claim has one copy, however many peers the moves that were cancelled have left.
+	if len(l.stores) > 0 && !slices.ContainsFunc(l.stores, func(s client.Store) bool { return !s.KeepsClaims }) {
+		p.Peers = cmp.Or(p.Peers, 1)
+	}
 	p.makePolicies()
 	l.estimateSizes()
 	p.noteUnexplained()

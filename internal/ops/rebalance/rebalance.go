@@ -23,7 +23,7 @@ type Options struct {
 	Only Purpose
 	// Peers and Spread hold where no saved rule sets them.
 	//
-	// Peers is how many a region should have. If it is 0, that is as many as most have, up to three, and none loses one.
+	// Peers is how many a region should have. If it is 0, that is one with claims, or else as many as most have, up to three, and none loses one.
 	Peers int
 	// Spread is the labels over whose values each region's peers are spread, the widest first. Each must be some
 	// store's. If it is nil, that is "zone" if any store has one.

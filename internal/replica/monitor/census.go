@@ -18,6 +18,8 @@ type Census struct {
 	// dead is false for a store that is down and takes no orders. It need not report on itself, so it is dead only where it lags too.
 	dead, moving map[uint64]bool
 	silentBefore int64
+	// claiming has the stores that keep claims.
+	claiming map[uint64]bool
 	// unruled counts, by their peers and live copies, the regions whose number of peers no rule sets. byPeers counts those that are not moving.
 	unruled [region.MaxPeers + 1][region.MaxPeers + 1]tally
 	byPeers [region.MaxPeers + 1]uint64
@@ -41,11 +43,14 @@ func (t *tally) count() *quarryv1.GetRiskResponse_Count {
 
 // NewCensus takes every store, removed ones too, and the pending orders.
 func NewCensus(stores []*quarryv1.Store, orders []*quarryv1.Order, rules []placement.Rule) *Census {
-	c := &Census{dead: map[uint64]bool{}, moving: map[uint64]bool{}, silentBefore: time.Now().Add(-regionSilence).UnixMilli()}
+	c := &Census{dead: map[uint64]bool{}, moving: map[uint64]bool{}, claiming: map[uint64]bool{}, silentBefore: time.Now().Add(-regionSilence).UnixMilli()}
 	labels := map[uint64]map[string]string{}
 	for _, s := range stores {
 		if s.GetRemoved() || s.GetDown() {
 			c.dead[s.GetId()] = s.GetRemoved() || s.GetTakesOrders()
+		}
+		if s.GetKeepsClaims() {
+			c.claiming[s.GetId()] = true
 		}
 		if !s.GetRemoved() {
 			labels[s.GetId()] = s.GetLabels()
@@ -65,13 +70,17 @@ func (c *Census) Count(span *region.Span) {
 	if span.IsGap() {
 		return
 	}
-	one, live, lags := tally{1, span.ID}, 0, false
-	for _, peer := range span.Peers {
+	one, live, lags, copies := tally{1, span.ID}, 0, false, span.Peers
+	// A claim has one copy. A second peer only names the other end of a move, and stays if that is cancelled.
+	if c.claiming[span.Leader] {
+		copies = []uint64{span.Leader}
+	}
+	for _, peer := range copies {
 		if dead, down := c.dead[peer]; !down || !dead && span.CaughtUp(peer) {
 			live, lags = live+1, lags || span.Roles != nil && !span.CaughtUp(peer)
 		}
 	}
-	c.noMajority.addIf(2*live <= len(span.Peers), one)
+	c.noMajority.addIf(2*live <= len(copies), one)
 	c.lagging.addIf(lags, one)
 	c.silent.addIf(span.HeardMillis < c.silentBefore, one)
 
@@ -89,9 +98,9 @@ func (c *Census) Count(span *region.Span) {
 	}
 	c.breaking.addIf(breaks, one)
 	c.crowded[len(span.Peers)].addIf(!breaks && breaches != 0, one)
-	c.unruled[len(span.Peers)][live].addIf(true, one)
+	c.unruled[len(copies)][live].addIf(true, one)
 	if !c.moving[span.ID] {
-		c.byPeers[len(span.Peers)]++
+		c.byPeers[len(copies)]++
 	}
 }
 

@@ -148,6 +148,17 @@ func TestThreePeersAreEnoughWhereADroppedRuleHasLeftMostWithFive(t *testing.T) {
 	require.Equal(t, []uint64{1, 3}, []uint64{lacking.GetRegions(), lacking.GetExample()})
 }
 
+func TestAClaimIsAtRiskOnlyWithItsOwner(t *testing.T) {
+	c := NewCensus([]*quarryv1.Store{{Id: 1, KeepsClaims: true}, {Id: 2, KeepsClaims: true}, {Id: 3, KeepsClaims: true, Removed: true}}, nil, nil)
+	for id, peers := range [][]uint64{{1}, {1, 2}, {2, 1}, {1, 3}, {3, 1}} {
+		c.Count(&region.Span{Region: region.Region{ID: uint64(id + 1), Leader: peers[0], Peers: peers}})
+	}
+	risk := c.Finish()
+	for _, count := range []*quarryv1.GetRiskResponse_Count{risk.GetLackingCopies(), risk.GetLastCopy(), risk.GetNoMajority()} {
+		require.Equal(t, []uint64{1, 5}, []uint64{count.GetRegions(), count.GetExample()})
+	}
+}
+
 // BenchmarkLoads has 6,000 stores, each with a full report.
 func BenchmarkLoads(b *testing.B) {
 	var l Loads
