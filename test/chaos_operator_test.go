@@ -36,10 +36,12 @@ func (w *chaos) await(pending func() string) {
 		}
 		w.overdue.Store(outside || time.Since(began) > patience/4)
 		if time.Since(began) > patience && tries > 20 {
+			w.t.Errorf("stuck since %.3f, waiting for %s", began.Sub(w.began).Seconds(), what)
 			for _, line := range []string{"status", "stores", "scan", "order list", "lag"} {
-				w.attempt(strings.Fields(line)...)
+				_, stdout, stderr := w.quarry(time.Second, strings.Fields(line)...)
+				w.t.Logf("quarry %s: %s", line, strings.TrimSpace(stdout+stderr))
 			}
-			w.t.Fatal("stuck, waiting for ", what)
+			w.t.FailNow()
 		}
 		time.Sleep(100 * time.Millisecond)
 	}
@@ -206,7 +208,9 @@ func (w *chaos) mend() {
 			since = w.now()
 		}
 		waiting := w.unserved(since)
-		if v.Healthy && len(waiting) == 0 {
+		// A drain needs a planner, which comes next. The status says so unless some order happens to be pending.
+		draining := w.nodes[w.retiring] != nil && len(v.Problems) == 1 && strings.Contains(v.Problems[0].Text, "no planner is running")
+		if (v.Healthy || draining) && len(waiting) == 0 {
 			return ""
 		}
 		return fmt.Sprint(waiting, ", while the status says ", v.Problems)
@@ -322,7 +326,7 @@ func (w *chaos) removeRetiring() {
 	w.replaceNodes()
 	w.await(func() string {
 		w.operate("store", "drain", fmt.Sprint(n.id))
-		w.quarry(3*time.Second, "rebalance", "--apply", "--peers=1")
+		w.quarry(3*time.Second, "rebalance", "--apply")
 		if ok, refusal := w.operate("store", "remove", fmt.Sprint(n.id)); !ok {
 			return refusal
 		}

@@ -1,6 +1,7 @@
 package test
 
 import (
+	"bytes"
 	"context"
 	"flag"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -48,13 +50,8 @@ func TestChaos(t *testing.T) {
 			w := startChaos(t, binary, seed)
 			stop := w.startClients()
 			// A run that is stuck is judged too.
-			defer func() {
-				stop()
-				found := w.violations()
-				t.Logf("judged %d reads and writes, %d timestamps, %d lookups and %d feeds, through %d restores and %d grants",
-					len(w.accesses), len(w.stamps), len(w.lookups), len(w.streams), len(w.restores), len(w.grants))
-				require.Empty(t, strings.Join(found[:min(len(found), 10)], "\n"))
-			}()
+			defer w.judge()
+			defer stop()
 			w.mend()
 			for range *chaosRounds {
 				for range 2 + w.rng.IntN(4) {
@@ -72,6 +69,40 @@ func TestChaos(t *testing.T) {
 	}
 }
 
+// judge gives its verdict before the story, since a long log may be cut.
+func (w *chaos) judge() {
+	for _, c := range w.eras {
+		if err := context.Cause(c.Context()); err != nil {
+			w.t.Error(err)
+		}
+	}
+	found := w.violations()
+	for _, violation := range found[:min(len(found), 10)] {
+		w.t.Error(violation)
+	}
+	w.t.Logf("judged %d reads and writes, %d timestamps, %d lookups and %d feeds, through %d restores and %d grants",
+		len(w.accesses), len(w.stamps), len(w.lookups), len(w.streams), len(w.restores), len(w.grants))
+	w.story.tell(w.t)
+}
+
+// story holds back what the faults, the operator and the nodes print.
+type story struct {
+	mu   sync.Mutex
+	text bytes.Buffer
+}
+
+func (s *story) Write(p []byte) (int, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.text.Write(p)
+}
+
+func (s *story) tell(t *testing.T) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_, _ = s.text.WriteTo(t.Output())
+}
+
 var chaosFaults = []func(*chaos){
 	(*chaos).crashNode, (*chaos).crashNode, (*chaos).freezeNode, (*chaos).startOldFolder, (*chaos).startOldFolder,
 	(*chaos).loseNode, (*chaos).retireNode, (*chaos).holdParcels, (*chaos).holdParcels, (*chaos).holdParcels, (*chaos).repeatParcels,
@@ -87,11 +118,13 @@ type chaos struct {
 	binary string
 	began  time.Time
 	host   string
+	story  story
 	// patient makes the operator wait until a lost store counts as down.
 	patient bool
 	// jumped says that most clocks have been ahead.
 	jumped bool
 
+	eras      []*era
 	current   atomic.Pointer[era]
 	lastStore atomic.Uint64
 	calm      atomic.Bool
@@ -169,6 +202,7 @@ func startChaos(t *testing.T, binary string, seed uint64) *chaos {
 		record: record{cutOff: map[uint64]during{}}, served: map[string]access{}, resolved: map[keyRange]region.Timestamp{}, feedErrors: map[keyRange]error{},
 		holding: map[uint64]heldAt{}, nodes: map[uint64]*chaosNode{}, lost: map[uint64]*chaosNode{},
 	}
+	t.Cleanup(func() { w.story.tell(t) })
 	t.Cleanup(w.endSurveys)
 	w.startRelay()
 	w.current.Store(w.found(t.TempDir()))
@@ -179,6 +213,7 @@ func startChaos(t *testing.T, binary string, seed uint64) *chaos {
 
 func (w *chaos) found(dir string) *era {
 	c := &era{cluster: startCluster(w.t, localcluster.Config{Dir: dir, Host: w.host, Unpinned: true}), copies: map[*localcluster.Process][]string{}}
+	w.eras = append(w.eras, c)
 	c.life, c.end = context.WithCancel(w.t.Context())
 	var err error
 	c.feed, err = c.StartFeed()
@@ -196,7 +231,7 @@ func (c *era) kill() {
 }
 
 func (w *chaos) say(format string, args ...any) {
-	_, _ = fmt.Fprintf(w.t.Output(), "%s %.3f %s\n", time.Now().Format(time.TimeOnly), w.now().Seconds(), fmt.Sprintf(format, args...))
+	_, _ = fmt.Fprintf(&w.story, "%s %.3f %s\n", time.Now().Format(time.TimeOnly), w.now().Seconds(), fmt.Sprintf(format, args...))
 }
 
 func (w *chaos) dawdle() { time.Sleep(time.Duration(w.rng.IntN(50<<w.rng.IntN(5))) * time.Millisecond) }
@@ -223,14 +258,15 @@ func (w *chaos) start(n *chaosNode) {
 	}
 	cmd := exec.CommandContext(w.t.Context(), w.binary, fmt.Sprint("-id=", n.id), "-first", fmt.Sprint("-rejoin=", len(n.formerIDs) > 0), "-data", n.dir,
 		"-http", w.address(n.id, 0), "-listen", w.address(n.id, 1), "-endpoints", strings.Join(w.current.Load().Endpoints(), ","))
-	cmd.Stderr = w.t.Output()
+	var printed strings.Builder
+	cmd.Stderr = io.MultiWriter(&w.story, &printed)
 	require.NoError(w.t, cmd.Start())
 	ended := make(chan struct{})
 	n.process, n.ended = cmd.Process, ended
 	go func() {
 		defer close(ended)
 		if _ = cmd.Wait(); cmd.ProcessState.ExitCode() > 1 {
-			w.t.Errorf("store %d panicked", n.id)
+			w.t.Errorf("store %d panicked: %.2000s", n.id, regexp.MustCompile(`(?s)(panic|fatal error):.*`).FindString(printed.String()))
 		} else if cmd.ProcessState.Exited() {
 			w.say("store %d has ended by itself", n.id)
 		}
@@ -549,7 +585,7 @@ func (w *chaos) beginSurvey() {
 	ctx, cancel := context.WithTimeout(w.t.Context(), anyOf(w, []time.Duration{30 * time.Millisecond, patience}))
 	w.say("a survey begins")
 	var running sync.WaitGroup
-	running.Go(func() { cli.Run(ctx, args, w.t.Output(), w.t.Output()) })
+	running.Go(func() { cli.Run(ctx, args, &w.story, &w.story) })
 	w.surveying = append(w.surveying, cancel, running.Wait)
 	if w.rng.IntN(3) == 0 {
 		time.Sleep(time.Duration(w.rng.IntN(100)) * time.Millisecond)
