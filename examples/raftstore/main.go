@@ -3,7 +3,16 @@
 //
 //	go run ./examples/raftstore -id 1 -data data/store1 -http 127.0.0.1:7701 -label zone=a -first
 //
-// docs/replicated-stores.md says how it works, and in which order to read its files.
+// Any store redirects to the key's leader. A write's answer is its commit timestamp, and one that fails with 503 or gets
+// no answer may still be made. docs/stores.md has the example's limits. Read its files in this order:
+//
+//	store.go, group.go                    one loop runs all groups, and shows a batch's results only once it is saved
+//	support.go, links.go                  how leaders are confirmed, and why idle groups can sleep
+//	requests.go, http.go                  reads and writes, and the calls to storefeed
+//	orders.go, apply.go, merge.go         each step of an order is an entry in the region's log
+//	snapshot.go, copies.go                how a copy arrives, and when it is deleted
+//	start.go, reports.go, surveys.go      the rest of what a store tells the replicas
+//	disk.go, log.go, data.go, history.go  what is kept in Pebble
 package main
 
 import (

@@ -2,7 +2,8 @@
 // on one machine or on a fleet, brings on its events, and gathers the workers' checks into a report.
 //
 // The workers make the load and check their own answers. The coordinator only passes on what they
-// cannot know alone: how regions changed shape, and which log positions were acknowledged.
+// cannot know alone: how regions changed shape, and which log positions were acknowledged. So a worker
+// that is lost makes the run void, though the others' latencies are still reported.
 package sim
 
 import (

@@ -36,23 +36,39 @@ func OfLoad(entry int) Metric { return Metric(fmt.Sprintf("load[%d]", entry)) }
 // Counter names a count. Those of faults are also the names of their limits.
 type Counter string
 
-// The faults that are counted.
+// The faults that are counted. Each must be 0, and every answer is checked unless its comment says otherwise. A check also
+// fails if it saw none of the traffic that the workload asks for.
 const (
-	AckedLost          Counter = "acked_lost"
-	StaleEpochLookups  Counter = "stale_epoch_lookups"
-	MinorityAcks       Counter = "minority_acks"
+	// AckedLost counts gaps, overlaps, and regions that differ from the acknowledged reports, at each quiesce and at the end.
+	// Only then are the sizes in lookups and scans checked.
+	AckedLost Counter = "acked_lost"
+	// StaleEpochLookups counts the spans of lookups and scans whose replacement was acknowledged before the call.
+	StaleEpochLookups Counter = "stale_epoch_lookups"
+	// MinorityAcks counts the reports acknowledged by a replica that events had cut off from a majority.
+	MinorityAcks Counter = "minority_acks"
+	// PartialSizeAnswers are below the total of the regions that have not changed lately, and InexactSizeAnswers differ from
+	// the reports saved up to their position. Both sample 1 to 40 answers a second, and as many that were slow or jumped.
 	PartialSizeAnswers Counter = "partial_size_answers"
 	InexactSizeAnswers Counter = "inexact_size_answers"
-	FeedMissing        Counter = "feed_missing"
-	FeedSkipped        Counter = "feed_skipped"
-	FeedOutOfOrder     Counter = "feed_out_of_order"
-	FeedAfterResolved  Counter = "feed_after_resolved"
-	FeedResolvedBack   Counter = "feed_resolved_back"
-	FeedUndrained      Counter = "feed_undrained"
-	FeedWrongContents  Counter = "feed_wrong_contents"
-	StaleWatches       Counter = "stale_watches"
-	StaleRoutes        Counter = "stale_routes"
-	WrongTimestamps    Counter = "wrong_timestamps"
+	// FeedMissing counts the changes that a subscriber never got, and FeedSkipped those of them that it had resolved past.
+	FeedMissing       Counter = "feed_missing"
+	FeedSkipped       Counter = "feed_skipped"
+	FeedOutOfOrder    Counter = "feed_out_of_order"
+	FeedAfterResolved Counter = "feed_after_resolved"
+	// FeedResolvedBack counts the resolved timestamps below the one before, or below the start.
+	FeedResolvedBack Counter = "feed_resolved_back"
+	// FeedUndrained counts the subscribers that had not resolved past the load a minute after it, or twice drain_s if that is
+	// longer.
+	FeedUndrained Counter = "feed_undrained"
+	// FeedWrongContents counts those whose contents were not each live key's last change, once and in key order.
+	FeedWrongContents Counter = "feed_wrong_contents"
+	// StaleWatches counts the changes that a watch had not been sent when it claimed their position, the regions that no store
+	// reported, and the watches that ended or had not caught up 15 s after the final check of the map.
+	StaleWatches Counter = "stale_watches"
+	// StaleRoutes counts the replaced regions that a route cache still gave then.
+	StaleRoutes Counter = "stale_routes"
+	// WrongTimestamps counts those that two calls got, or that are below one that was answered before their call began.
+	WrongTimestamps Counter = "wrong_timestamps"
 	// WrongAnswers counts the verdicts and answers that are wrong in any other way.
 	WrongAnswers Counter = "wrong_answers"
 	// GraceOverruns counts the excused reports that were answered too long after their grace.

@@ -9,17 +9,21 @@ import (
 	"quarry.example/quarry/server/internal/sim/measure"
 )
 
-// Report is the outcome of a run. Its JSON form is documented in docs/simulator.md.
+// Report is the outcome of a run, which --report writes as JSON. Load is open loop, and percentiles are rounded up by
+// under 1%. Work that is never answered, or a heartbeat that a store skips, waits for Endless.
 type Report struct {
 	Workload  string  `json:"workload"`
 	Seed      uint64  `json:"seed"`
 	DurationS float64 `json:"duration_s"`
 	Passed    bool    `json:"passed"`
 	Void      bool    `json:"void"`
-	// VoidReasons says why the run proves nothing either way.
+	// VoidReasons says why the run proves nothing either way: the simulator's own p99 lateness was over 2 ms, or 1 s in a
+	// surge, a process was lost, under 99% of a load was done, abusers were at work for under 90% of their time, or a check
+	// could not be made.
 	VoidReasons []string `json:"void_reasons"`
 	Limits      []Limit  `json:"limits"`
 
+	// Heartbeat is all reports, and Notice those of splits, merges and moves. Lookup counts keys.
 	Heartbeat Latency  `json:"heartbeat"`
 	Notice    Latency  `json:"notice"`
 	Lookup    Latency  `json:"lookup"`
@@ -31,13 +35,15 @@ type Report struct {
 	Load      []Load   `json:"load"`
 	Abusers   []Abuser `json:"abusers"`
 
+	// Checked is how many answers of each kind were checked, and Examples has the first few faults in words.
 	Checked   map[measure.Counter]uint64   `json:"checked"`
 	Examples  map[measure.Counter][]string `json:"examples"`
 	Events    []Event                      `json:"events"`
 	Processes []Process                    `json:"processes"`
 
-	Lateness     Lateness `json:"lateness"`
-	ClockErrorMS float64  `json:"clock_error_ms"`
+	Lateness Lateness `json:"lateness"`
+	// ClockErrorMS is how well a fleet's clocks follow the coordinator's, and so the error of delivery times.
+	ClockErrorMS float64 `json:"clock_error_ms"`
 	// WallClockSpreadMS is how far the machines' dates differ, and so the error of resolved lag.
 	WallClockSpreadMS float64 `json:"wall_clock_spread_ms"`
 	SetupS            float64 `json:"setup_s"`

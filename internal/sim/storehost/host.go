@@ -6,6 +6,9 @@
 // seed, and executes those whose keys it leads. Whatever a host reports or acknowledges is on its
 // disk first, so it may be killed at any moment and opened again on the same folder.
 //
+// Data is not replicated: a region's peers, at most four, are only names in its reports. So a stopped store's regions are
+// taken over by another store on its host, unless none there is live, and a killed host's regions wait for its restart.
+//
 // The caller opens one Host for each index. Once all are open it calls ReportAll on each, and then
 // gives Start the same time on every host. After a restart it does the same, with the same time,
 // and applies again any Halt, Resize or StopStores that is still in force. All methods of Host are

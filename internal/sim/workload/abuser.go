@@ -9,15 +9,21 @@ import (
 
 // The kinds of abuser, besides Scan, Lookup, Size and Split.
 const (
-	FilteredScan    = "filtered_scan"
-	Cut             = "cut"
-	Watch           = "watch"
-	UnreadWatch     = "unread_watch"
-	UnreadLookup    = "unread_lookup"
+	// FilteredScan has a filter that nothing meets.
+	FilteredScan = "filtered_scan"
+	Cut          = "cut"
+	Watch        = "watch"
+	// UnreadWatch and UnreadLookup never read their answers.
+	UnreadWatch  = "unread_watch"
+	UnreadLookup = "unread_lookup"
+	// OversizedLookup has 4 million queries by default, and is always refused.
 	OversizedLookup = "oversized_lookup"
-	Flood           = "flood"
-	Evict           = "evict"
-	Outdated        = "outdated"
+	// Flood sends full reports of its regions without waiting.
+	Flood = "flood"
+	// Evict replaces its regions with one, and puts them back. Split puts them back as one split.
+	Evict = "evict"
+	// Outdated sends reports of the whole keyspace that only the last region is newer than.
+	Outdated = "outdated"
 )
 
 // The ways to reach a replica. The first two also reach a feed server.
@@ -27,16 +33,20 @@ const (
 	ProtocolGateway = "gateway"
 )
 
-// Abuser is a number of like clients that ask more of the leader than their share.
+// Abuser is a number of like clients that ask more of the leader than their share. Each has its own connection, repeats
+// its work back to back, and retries a refusal at once. Their waits count towards no limit. Those that are sick stores
+// serve no feeds, and have keys past "n", where the workload's map then ends.
 type Abuser struct {
 	Kind string  `json:"kind"`
 	From Seconds `json:"from_s"`
 	// To is 0 for the end of the run.
-	To       Seconds `json:"to_s"`
-	Clients  int     `json:"clients"`
-	Protocol string  `json:"protocol"`
-	// Streams is how many calls each client keeps open, and Batch how much each call asks for. Read
-	// them through Calls and Items, which know what 0 stands for.
+	To Seconds `json:"to_s"`
+	// Clients is 1 by default, and Protocol is ProtocolGRPC. Only that carries cuts, watches and unread lookups.
+	Clients  int    `json:"clients"`
+	Protocol string `json:"protocol"`
+	// Streams is how many calls each client keeps open: by default 1, or 64 for Flood and 1,000 for UnreadLookup. Batch is how
+	// much each call asks for: by default the most allowed, or a million regions for Evict and 1,000 reports for Outdated.
+	// Read them through Calls and Items.
 	Streams int `json:"streams"`
 	Batch   int `json:"batch"`
 	// KeyBytes pads the keys of a sick store's regions.

@@ -17,15 +17,18 @@ const usualStall Millis = 200
 
 const maxFactor = 1000
 
-// Ailment is the fields of the events that make a server slow, not dead.
+// Ailment is the fields of the events that make a server slow, not dead. Those of the network put a proxy before every
+// server of the target's kind, for the whole run. A gateway's or feed server's own calls to other servers go direct, so
+// double a gateway's delay to stand for both of its legs.
 type Ailment struct {
 	// Delay is added to what the server sends and to what it is sent, or to each of its calls to the disk.
 	Delay Millis `json:"delay_ms"`
-	// LossFraction of its messages, either way, are held for StallMillis.
+	// LossFraction of its messages, either way, are held for StallMillis. That is 200 by default, though real TCP mends a busy
+	// connection sooner.
 	LossFraction float64 `json:"loss_fraction"`
 	StallMillis  Millis  `json:"stall_ms"`
 	Direction    string  `json:"direction"`
-	// StoppedFraction is the share of the time in which it may not run.
+	// StoppedFraction is the share of the time in which it may not run, at most 0.95.
 	StoppedFraction float64 `json:"stopped_fraction"`
 }
 

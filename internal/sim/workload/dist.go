@@ -11,8 +11,8 @@ import (
 // normalP99 is the 99th percentile of the standard normal distribution.
 const normalP99 = 2.3263478740408408
 
-// Dist is a distribution of numbers that are not negative: fixed, uniform, or log-normal and
-// clamped. The zero Dist always gives 0.
+// Dist is a distribution of numbers that are not negative. In a file it is a number, {"min", "max"} for an even spread, or
+// {"median", "p99"} for a log-normal one, which "min" and "max" may clamp. The zero Dist always gives 0.
 type Dist struct {
 	min, max float64
 	// median is 0 unless the distribution is log-normal.

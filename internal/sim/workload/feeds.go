@@ -5,15 +5,19 @@ import "math"
 // Cohort is a number of like subscribers.
 type Cohort struct {
 	Where
+	// Count is 1 by default.
 	Count int `json:"count"`
-	// ReadPerSecond is 0 for no cap.
+	// ReadPerSecond is the most changes that each reads, or 0 for no cap.
 	ReadPerSecond float64 `json:"read_per_s"`
-	Rewind        Seconds `json:"rewind_s"`
-	Contents      bool    `json:"contents"`
+	// Rewind is how far back each starts. With Contents it first asks for its range as it stood then.
+	Rewind   Seconds `json:"rewind_s"`
+	Contents bool    `json:"contents"`
 	// Named gives each a named subscription, which is created at the time that it starts after.
-	Named         bool   `json:"named"`
-	Protocol      string `json:"protocol"`
-	PerConnection int    `json:"per_connection"`
+	Named bool `json:"named"`
+	// Protocol is ProtocolFramed for the Go client, which is the default, or ProtocolGRPC.
+	Protocol string `json:"protocol"`
+	// PerConnection is how many share one client, 1 by default.
+	PerConnection int `json:"per_connection"`
 	// MayExpire allows a subscription to end because its history is gone.
 	MayExpire bool       `json:"may_expire"`
 	Limits    FeedLimits `json:"limits"`
@@ -21,11 +25,16 @@ type Cohort struct {
 
 // FeedLimits is what all subscribers, or one cohort, must hold. A nil limit is not checked.
 type FeedLimits struct {
+	// Delivery is from commit to arrival, and resolved lag is how long a later timestamp has been safe. Both are sampled, from
+	// subscribers that were never capped, rewound, paused or given contents.
 	DeliveryP99    *float64 `json:"delivery_p99_ms"`
 	DeliveryMax    *float64 `json:"delivery_max_ms"`
 	ResolvedLagP99 *float64 `json:"resolved_lag_p99_ms"`
 	ResolvedLagMax *float64 `json:"resolved_lag_max_ms"`
-	Converge       *float64 `json:"converge_s"`
+	// Converge is the longest that a range was healthy and yet unresolved. For all subscribers it is 15 by default. A range is
+	// not healthy while part of it has no leader, or in one of the FeedOutages. A write that is open for over 0.1 s excuses
+	// the subscribers that have come within a second of it.
+	Converge *float64 `json:"converge_s"`
 }
 
 // Connections returns how many the cohort's subscribers share.

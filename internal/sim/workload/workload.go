@@ -1,5 +1,8 @@
 // Package workload reads the files that describe a simulated cluster and its load.
 //
+// A file is a Workload as JSON. Every field is optional, and is zero unless its comment gives a default. Times count
+// from the moment when the initial map is saved and indexed.
+//
 // Callers get a Workload from Open or Parse, which fill in every default and refuse what makes no
 // sense. One that is changed afterwards must pass Validate again. A Workload is then read-only,
 // and may be shared between goroutines.
@@ -13,8 +16,9 @@ import (
 // Workload is one run of the simulator.
 type Workload struct {
 	Name string `json:"name"`
+	// Seed is 1 by default.
 	Seed uint64 `json:"seed"`
-	// Duration is the length of the load.
+	// Duration is the length of the load, 60 by default.
 	Duration    Seconds    `json:"duration_s"`
 	Cluster     Cluster    `json:"cluster"`
 	Keys        Keys       `json:"keys"`
@@ -40,16 +44,19 @@ type Millis float64
 // Duration converts m.
 func (m Millis) Duration() time.Duration { return time.Duration(math.Round(float64(m) * 1e6)) }
 
-// Cluster is the processes, the stores and the initial regions.
+// Cluster is the processes, the stores and the initial regions. By default it has 3 replicas, 2 feed servers, and 10,000
+// regions of 64 MiB on 12 stores in 8 hosts.
 type Cluster struct {
 	Replicas int `json:"replicas"`
-	// ReplicaCores is how many each replica may use.
+	// ReplicaCores is how many each replica may use: 8 by default, and at most. Where there are enough, each gets its own.
 	ReplicaCores int `json:"replica_cores"`
 	Stores       int `json:"stores"`
-	// MoreHosts lets a load of many writes on one machine have more than StoreHosts. It is the default unless the file gives that.
+	// MoreHosts gives a run on one machine a host for every 50,000 writes a second, up to 32. It is the default unless the
+	// file gives StoreHosts.
 	MoreHosts bool `json:"more_hosts"`
-	// StoreHosts is never more than Stores.
-	StoreHosts  int `json:"store_hosts"`
+	// StoreHosts is how many processes run the stores. It is never more than Stores.
+	StoreHosts int `json:"store_hosts"`
+	// FeedServers are started only if something uses them.
 	FeedServers int `json:"feed_servers"`
 	Gateways    int `json:"gateways"`
 	Regions     int `json:"regions"`
@@ -69,7 +76,9 @@ const (
 	SuffixText    = "text"
 )
 
-// Keys is the shape of keys: a shared prefix, a group's prefix and a suffix.
+// Keys is the shape of keys: a shared prefix, a group's prefix and a suffix, of 15 KiB at most. A group is a run of
+// regions, like a table. By default there is one, with a prefix of 4 bytes and random suffixes of 16. Parts that are too
+// short to tell keys apart are lengthened.
 type Keys struct {
 	SharedPrefixBytes int `json:"shared_prefix_bytes"`
 	Groups            int `json:"groups"`
@@ -82,28 +91,35 @@ type Keys struct {
 
 // The ways in which heartbeats fall due over their period.
 const (
-	PhaseSpread   = "spread"
+	// PhaseSpread is evenly over the period, and is the default.
+	PhaseSpread = "spread"
+	// PhasePerStore is in one burst for each store, and PhaseAligned has all those bursts together.
 	PhasePerStore = "per_store"
 	PhaseAligned  = "aligned"
 )
 
 // The orders in which a store goes through its regions.
 const (
+	// OrderStable starts as that of their keys, and is the default.
 	OrderStable = "stable"
 	OrderRandom = "random"
 )
 
 // Heartbeats is when regions report.
 type Heartbeats struct {
+	// Interval is the period, 10 by default.
 	Interval Seconds `json:"interval_s"`
 	Phase    string  `json:"phase"`
-	Burst    Millis  `json:"burst_ms"`
+	// Burst is how long a burst lasts.
+	Burst Millis `json:"burst_ms"`
 	// Order is OrderStable, or OrderRandom for a new one in each period.
 	Order string `json:"order"`
 	// Tick is the stores' timer. With 0, each heartbeat is due by itself.
-	Tick            Millis  `json:"tick_ms"`
+	Tick Millis `json:"tick_ms"`
+	// ChangedFraction is the share that carry a new size.
 	ChangedFraction float64 `json:"changed_fraction"`
-	// Protocol is ProtocolFramed for the Go client, or ProtocolGRPC.
+	// Protocol is ProtocolFramed for the Go client, which is the default. With ProtocolGRPC a store sends one message a tick
+	// on a plain stream, or each heartbeat alone if there is no tick.
 	Protocol string `json:"protocol"`
 }
 
@@ -111,12 +127,15 @@ type Heartbeats struct {
 type Delivery struct {
 	LateFraction      float64 `json:"late_fraction"`
 	DuplicateFraction float64 `json:"duplicate_fraction"`
-	LateMillis        Dist    `json:"late_ms"`
+	// LateMillis is the delay of those reports, 200 by default. It does not count as latency.
+	LateMillis Dist `json:"late_ms"`
 }
 
 // Watches is how many clients follow the map, each in one of the two ways.
 type Watches struct {
-	Count       int `json:"count"`
+	// Count is the watches, 12 by default. The first follows the whole map, and the others its changes.
+	Count int `json:"count"`
+	// RouteCaches is 3 by default. Each is asked for the same keys, up to 16,384, every 0.25 to 2 s.
 	RouteCaches int `json:"route_caches"`
 }
 
@@ -128,22 +147,28 @@ var Everything = Span{0, 1}
 
 // The ways to pick a place in a span.
 const (
+	// PickUniform is evenly among the current regions, and is the default.
 	PickUniform = "uniform"
-	PickZipf    = "zipf"
-	PickTail    = "tail"
-	PickSweep   = "sweep"
+	// PickZipf is among one fixed key of each initial region, with Skew as the exponent.
+	PickZipf = "zipf"
+	// PickTail is keys that only grow. A split cuts at the growing key.
+	PickTail = "tail"
+	// PickSweep steps through the initial regions, and for merges by two.
+	PickSweep = "sweep"
 )
 
 // Where says where and when a load entry or a cohort of subscribers acts.
 type Where struct {
 	From Seconds `json:"from_s"`
 	// To is 0 for the end of the run.
-	To     Seconds `json:"to_s"`
-	Span   Span    `json:"span"`
-	Pick   string  `json:"pick"`
-	Skew   float64 `json:"skew"`
-	Points int     `json:"points"`
-	// Width is a range's length in regions, or nil for the whole span.
+	To Seconds `json:"to_s"`
+	// Span is Everything by default.
+	Span Span    `json:"span"`
+	Pick string  `json:"pick"`
+	Skew float64 `json:"skew"`
+	// Points is how many tails or sweeps there are, 1 by default.
+	Points int `json:"points"`
+	// Width is a range's length in initial regions, or nil for the whole span.
 	Width *Dist `json:"width"`
 }
 
@@ -178,13 +203,18 @@ const BackToBack = -1
 type Load struct {
 	Kind string `json:"kind"`
 	Where
-	// PerSecond is the Poisson rate in total. For reads it may be BackToBack.
-	PerSecond      float64 `json:"per_s"`
-	Clients        int     `json:"clients"`
-	Batch          Dist    `json:"batch"`
+	// PerSecond is the Poisson rate in total. Reads may leave it out, which is BackToBack.
+	PerSecond float64 `json:"per_s"`
+	// Clients is how many connections reads use, 1 by default.
+	Clients int `json:"clients"`
+	// Batch is a split's new regions, a lookup's or a write's keys, or a call's timestamps: 1 by default, and at most 16,383.
+	// A split stops at 4 MiB of new keys, and a write at 8 MiB of keys and values.
+	Batch Dist `json:"batch"`
+	// ValueBytes is 100 by default, and at most 8 MiB.
 	ValueBytes     Dist    `json:"value_bytes"`
 	DeleteFraction float64 `json:"delete_fraction"`
-	HoldMillis     Dist    `json:"hold_ms"`
+	// HoldMillis is how long a write stays open after taking its timestamp.
+	HoldMillis Dist `json:"hold_ms"`
 }
 
 // IsRead reports whether routers issue the entry's work. Stores do the rest.
@@ -206,26 +236,44 @@ func (s Share) Has(turn int) bool { return s.Of > 0 && turn%s.Of == s.Index }
 
 // What an event does.
 const (
-	Kill     = "kill"
+	// Kill stops any target but history abruptly. It restarts with its disk.
+	Kill = "kill"
+	// Wipe and Rollback kill one feed server, or one of several replicas. It restarts with an empty disk, or with its disk as
+	// it was just before the load.
 	Wipe     = "wipe"
 	Rollback = "rollback"
-	Pause    = "pause"
-	Isolate  = "isolate"
-	Slow     = "slow"
-	Resize   = "resize"
-	Quiesce  = "quiesce"
-	Surge    = "surge"
+	// Pause freezes any target, with its connections open.
+	Pause = "pause"
+	// Isolate stalls a replica's traffic with the other replicas, or a feed server's with the stores. That traffic goes
+	// through proxies for the whole run.
+	Isolate = "isolate"
+	// Slow is for history, and needs call_ms or bytes_per_s.
+	Slow = "slow"
+	// Resize gives the regions of span sizes from region_bytes. It has no target, and nor do the next two.
+	Resize = "resize"
+	// Quiesce stops new reports and writes, releases those held back, and checks the whole map. It lasts until that is done,
+	// which may mean until a stopped store is back.
+	Quiesce = "quiesce"
+	// Surge has heartbeats fall due factor times as often. Give it a grace_s that covers the recovery too.
+	Surge = "surge"
 
-	// These make a server slow, not dead.
-	Delay     = "delay"
-	Lose      = "lose"
+	// The rest make any server slow, not dead. Where they overlap, delays add up, and otherwise the worst counts.
+
+	// Delay adds delay_ms to its traffic, each way.
+	Delay = "delay"
+	// Lose stalls a connection for stall_ms at loss_fraction of its messages, as TCP does after a lost packet.
+	Lose = "lose"
+	// OneWayCut holds its traffic in one direction, and lets no new connection be made.
 	OneWayCut = "cut"
-	Starve    = "starve"
-	SlowDisk  = "slow_disk"
+	// Starve freezes it for stopped_fraction of every 100 ms, as a CPU quota does.
+	Starve = "starve"
+	// SlowDisk adds delay_ms to each sync, and to each read and write of a feed server's log. It needs Linux 5.8.
+	SlowDisk = "slow_disk"
 )
 
 // What an event is done to.
 const (
+	// TargetLeader leads when the event begins. Any other singular is any one of its kind.
 	TargetLeader      = "leader"
 	TargetFollower    = "follower"
 	TargetReplicas    = "replicas"
@@ -242,7 +290,8 @@ const (
 	TargetHistory = "history"
 )
 
-// Event is a fault, or another change that is made during the run.
+// Event is a fault, or another change that is made during the run. Events may overlap. When the load ends, those with a
+// For are undone, and so are any that would prevent the final checks.
 type Event struct {
 	At Seconds `json:"at_s"`
 	// For is nil for an event that is never undone.
@@ -254,10 +303,13 @@ type Event struct {
 	// Cohort is nil for all subscribers.
 	Cohort *int `json:"cohort"`
 	// TakeoverMillis is nil if a stopped store's regions wait for its return.
-	TakeoverMillis *Dist   `json:"takeover_ms"`
-	Grace          Seconds `json:"grace_s"`
-	Span           Span    `json:"span"`
-	RegionBytes    *Dist   `json:"region_bytes"`
+	TakeoverMillis *Dist `json:"takeover_ms"`
+	// Grace exempts the work that is open at At, or due this long after it, from the limits on latency, lag and unanswered
+	// work.
+	Grace Seconds `json:"grace_s"`
+	// Span picks the stores that first lead it, or the keys that are concerned.
+	Span        Span  `json:"span"`
+	RegionBytes *Dist `json:"region_bytes"`
 	// Call is what each slow read waits, and BytesPerSecond what a store's slow reads yield in all, unless 0.
 	Call           Millis  `json:"call_ms"`
 	BytesPerSecond float64 `json:"bytes_per_s"`
@@ -268,24 +320,34 @@ type Event struct {
 
 // Limits is what a run must hold to pass. A nil limit is not checked.
 type Limits struct {
-	Window             Seconds  `json:"window_s"`
-	HeartbeatP99       *float64 `json:"heartbeat_p99_ms"`
-	LookupP99          *float64 `json:"lookup_p99_ms"`
-	SizeP99            *float64 `json:"size_p99_ms"`
+	// Window is 10 by default. Each p99 is that of the worst window, from the time when the work fell due.
+	Window       Seconds  `json:"window_s"`
+	HeartbeatP99 *float64 `json:"heartbeat_p99_ms"`
+	LookupP99    *float64 `json:"lookup_p99_ms"`
+	SizeP99      *float64 `json:"size_p99_ms"`
+	// UnansweredFraction is of the lookups, or size queries, that failed or took over a second.
 	UnansweredFraction *float64 `json:"unanswered_fraction"`
-	Drain              *float64 `json:"drain_s"`
-	ReplicaPeakRSS     *float64 `json:"replica_peak_rss_mib"`
-	ReplicaReturn      *float64 `json:"replica_return_s"`
-	Elections          *float64 `json:"elections"`
-	SizeExactWithin    Seconds  `json:"size_exact_within_s"`
-	SurgeShortfall     *float64 `json:"surge_shortfall"`
-	SurgeLookupP99     *float64 `json:"surge_lookup_p99_ms"`
-	SurgeLookupMax     *float64 `json:"surge_lookup_max_ms"`
-	SurgeCapacity      *float64 `json:"surge_capacity"`
-	SurgeNoticeP99     *float64 `json:"surge_notice_p99_ms"`
+	// Drain is from the end of the load until every subscriber has resolved past the last write.
+	Drain          *float64 `json:"drain_s"`
+	ReplicaPeakRSS *float64 `json:"replica_peak_rss_mib"`
+	// ReplicaReturn is from a replica's restart until it has itself answered a lookup and a size query.
+	ReplicaReturn *float64 `json:"replica_return_s"`
+	Elections     *float64 `json:"elections"`
+	// SizeExactWithin is how long after a quiesce's last acknowledgement a size may still be wrong, 5 by default.
+	SizeExactWithin Seconds `json:"size_exact_within_s"`
+	// SurgeShortfall is the share by which the reports saved a second in surges fall below the run's best second. No Grace
+	// applies to the limits on surges.
+	SurgeShortfall *float64 `json:"surge_shortfall"`
+	SurgeLookupP99 *float64 `json:"surge_lookup_p99_ms"`
+	SurgeLookupMax *float64 `json:"surge_lookup_max_ms"`
+	// SurgeCapacity is the run's best second as a share of what a surge offers. If it is missed, the surge was too mild.
+	SurgeCapacity *float64 `json:"surge_capacity"`
+	// SurgeNoticeP99 is for the reports of splits, merges and moves.
+	SurgeNoticeP99 *float64 `json:"surge_notice_p99_ms"`
 	FeedLimits
 	FeedServerPeakRSS *float64 `json:"feed_server_peak_rss_mib"`
-	HistoryMiB        *float64 `json:"history_mib"`
+	// HistoryMiB is the keys and values that stores read from their history for feed servers.
+	HistoryMiB *float64 `json:"history_mib"`
 
 	AckedLost          uint64 `json:"acked_lost"`
 	StaleEpochLookups  uint64 `json:"stale_epoch_lookups"`
