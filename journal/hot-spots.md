@@ -45,6 +45,16 @@ A copy could replace only the leader, so with three zones a hot store could use 
 
 Not tried: cooling without a scan of the map, which 20 million regions need to be as quick, and counting a follower's work for writes.
 
+### At 2 million regions
+
+[`bench/placement/hot`](../bench/placement/hot) puts 120,000 Zipf writes a second on 600 simulated stores with 2 million regions, and then moves them to other keys. Each row is one run, watched for 128 s
+from that move. Everything shared 8 cores, so the simulator was too late to judge latencies, but it found no wrong answer. Simulated stores copy no data, and each region's load is one key, so none was split.
+
+| Skew | Worst store over its due: at first | After two minutes | Under 1.3 from | Last move |
+|---|---|---|---|---|
+| 0.7 | 1.96 | 1.19 | 86 s | About 105 s |
+| 0.99 | 2.24 | 1.20 | 65 s | About 110 s |
+
 ## Counting regions at risk
 
 | Option | Verdict |

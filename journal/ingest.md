@@ -20,7 +20,7 @@ So some work had to grow dearer as it fell behind. All runs here were on a share
 |---|---|---|---|
 | The first two, and cheaper simulated writes | An eighth, on 8 cores: writes done a second | 87,800 | 124,000, which is all |
 | | The servers' µs a write in `Stream.Apply` | 6.9 | 1.25 |
-| The third, with [shorter rounds](../docs/feed-servers.md#memory-and-limits) for busy connections | A quarter, on 16 cores: delivery p99, ms | 8,585 | 208 |
+| The third, with shorter rounds for busy connections | A quarter, on 16 cores: delivery p99, ms | 8,585 | 208 |
 | | Its resolved lag, ms | 1,073 | 434 |
 
 The shorter tick costs a busy store's other keys as much lag as its oldest young write, and never more than a tick. At first it went by the count of open writes alone. Two tests then showed a large transaction holding its store's other keys for a tick.

@@ -18,7 +18,7 @@ redesigns lost data where two such mechanisms met. So a model that wrote none of
 | P7 and P8 | Six live feeds that resume, and replays from any past timestamp, are complete, ordered by key, and give nothing at or before a resolved timestamp |
 | The commands say what to do next | An operator who follows `quarry status` gets every key and feed served again after each round |
 
-The operator is honest, and so avoids the first and third exceptions of [the promise](../docs/ownership.md#the-promise). The second is provoked, and what such a store answers is set aside.
+The operator is honest, and so avoids two [exceptions](../docs/guarantees.md#exceptions) to the promise: an old folder after a restore, and an untrue `--keep-feeds`. A store that reaches the old replicas is provoked, and what such a store answers is set aside.
 It takes four steps unasked: it restarts what is down, resets the keys of a wrong report, dismisses a lost cluster's feed servers, and gives up lost stores.
 To save 30 s it first drains such a store and resets the map, except in every tenth seed.
 

@@ -78,7 +78,23 @@ counted outages too. A running planner keeps the moves that it has yet to order,
 ### At 2 million regions
 
 Planning alone, on one core, takes 0.08 s for an even map, 0.72 s when 60 stores join 600, and 1.5 s when a zone is lost (`BenchmarkPlan`). The scan is the rest, and it gets only a follower's
-share for large reads. [placement.md](../docs/placement.md#measured) has the one whole run. Three that were cut short came before it, on the same 4 cores:
+share for large reads.
+
+One run of [`bench/placement/run`](../bench/placement/run) on v0.4.0, with 2 million regions on 660 simulated stores, `--rate 2000` and `--store-limit 16GiB`. Three replicas, the simulator and the
+planner shared 4 cores, so heartbeats, splits, merges and moves were cut to a fifth of the rated load. Simulated stores copy no data, so real ones take as long as their copying does.
+
+| | Result |
+|---|---|
+| Draining 60 stores | 506,000 moves in two plans, in 478 s |
+| Those 60 joining again, empty | 336,000 moves in two plans, in 437 s. They copied 1.01 times the least that brings every store within 5% |
+| Afterwards | Stores held 0.96 to 1.04 of the mean, and led 0.95 to 1.05. The next plan had 2 moves, which copied nothing |
+| A plan, with its scan | 0.9 to 1.7 s once the heartbeats had stopped, and 4.0 to 5.8 s beside them on those cores, where the aim is 2 s |
+| The simulator's checks | No wrong answer |
+| Heartbeat p99 | Not known. The aim is within 1 ms of a run without the planner. The moves left the cores full and the run void: 12 to 32 ms without them, and 0.1 to 1.5 s with |
+
+The simulator draws each region's size anew at every heartbeat, so while those ran, the bytes that stores led wandered up to 7% from the mean, and each plan found some leaders to move.
+
+Three runs that were cut short came before it, on the same 4 cores:
 
 | Run | Found | Change |
 |---|---|---|

@@ -1,7 +1,7 @@
 # A store whose regions are Raft groups
 
 Quarry was built for replicated stores, and had never run under real ones. A rough one in one process worked, but asked each group for a read index at each
-tick: 20 million a second at the rated size. It also could not split, merge or restart. [examples/raftstore](../docs/replicated-stores.md) replaces it.
+tick: 20 million a second at the rated size. It also could not split, merge or restart. [examples/raftstore](../examples/raftstore) replaces it.
 
 ## Confirming leaders
 

@@ -100,6 +100,18 @@ A reset now marks its gap, and tombstones are waived on marked keys. The mark pa
 objection under "Wrong reports". It is a bit beside the time last heard, so a heartbeat clears it for nothing. Dating tombstones and keeping a list of
 reset ranges would be exact, but a run has no date.
 
+Runs are kept for good, and there is one for each stretch of IDs that were taken and never used. Each takes about 8 bytes
+of a replica's heap and 4 of its snapshot. A year of the rated load has 13 billion merges:
+
+| Stores leave unused | Runs after a year | Heap | Snapshot |
+|---|---|---|---|
+| Nothing | 1 | None | None |
+| The rest of a batch at each restart, and all 600 restart daily | 220,000 | 2 MB | 1 MB |
+| One ID in a hundred, singly | 130 million | 1 GB | 0.5 GB |
+| Every other ID | 13 billion | 100 GB | 52 GB |
+
+These are worked out from `go test ./internal/replica/regiontree -run '^$' -bench Runs -benchtime 2000000x`.
+
 ### Version 4: an allowance for each store
 
 One store that made up IDs grew every replica by 1.2 GB an hour. Leaving gaps, splitting without end and long keys did the same.

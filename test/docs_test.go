@@ -1,6 +1,7 @@
 package test
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"os"
@@ -8,6 +9,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"runtime"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -126,18 +128,35 @@ func TestTheOtherPagesAgainstTheDemo(t *testing.T) {
 	}
 }
 
-var link = regexp.MustCompile(`\]\(([^)#:]+)(?:#[^)]*)?\)`)
+var (
+	link        = regexp.MustCompile(`\]\(([^)#:]*)(?:#([^)]*))?\)`)
+	heading     = regexp.MustCompile(`(?m)^#+ (.*)`)
+	punctuation = regexp.MustCompile(`[^\w -]`)
+)
+
+// anchors returns the names by which links reach a page's headings.
+func anchors(t *testing.T, page string) (names []string) {
+	text, err := os.ReadFile(page)
+	require.NoError(t, err)
+	for _, match := range heading.FindAllStringSubmatch(strings.ToLower(string(text)), -1) {
+		names = append(names, strings.ReplaceAll(punctuation.ReplaceAllString(match[1], ""), " ", "-"))
+	}
+	return names
+}
 
 func TestLinksLeadSomewhere(t *testing.T) {
-	for _, pattern := range []string{"../*.md", "../docs/*.md"} {
+	for _, pattern := range []string{"../*.md", "../docs/*.md", "*.md", "*/*.md"} {
 		pages, err := filepath.Glob(pattern)
 		require.NoError(t, err)
 		for _, page := range pages {
 			text, err := os.ReadFile(page)
 			require.NoError(t, err)
 			for _, match := range link.FindAllStringSubmatch(string(text), -1) {
-				if _, err := os.Stat(filepath.Join(filepath.Dir(page), match[1])); err != nil {
+				target, anchor := filepath.Join(filepath.Dir(page), cmp.Or(match[1], filepath.Base(page))), match[2]
+				if _, err := os.Stat(target); err != nil {
 					t.Errorf("%s: %v", page, err)
+				} else if anchor != "" && !slices.Contains(anchors(t, target), anchor) {
+					t.Errorf("%s: %s has no heading #%s", page, target, anchor)
 				}
 			}
 		}

@@ -13,7 +13,7 @@ import (
 )
 
 // restartStores starts stores, and then restarts one after another. Each gives a bound five seconds past its last
-// timestamp, as docs/storefeed.md suggests. It returns the timestamp that follows.
+// timestamp, as docs/stores.md suggests. It returns the timestamp that follows.
 func (c *cluster) restartStores(count int) region.Timestamp {
 	_, last := c.issue()
 	for id := range uint64(count) {

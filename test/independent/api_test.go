@@ -27,7 +27,7 @@ func assertRefused(t *testing.T, err error, code codes.Code, reason pb.Refusal_R
 	}), "%s: no Refusal with %v in %v", what, reason, err)
 }
 
-// TestDocumentedLimits takes its numbers from docs/api.md and proto/, not from the code's constants.
+// TestDocumentedLimits takes its numbers from docs/limits.md and proto/, not from the code's constants.
 func TestDocumentedLimits(t *testing.T) {
 	c := startCluster(t, 3, 0)
 	ctx, cancel := context.WithTimeout(c.ctx, patience)

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// TestCleanStops is TestMap with the faults of "Clean stops" in docs/operations.md. What that says goes on by
+// TestCleanStops is TestMap with the faults of "Clean stops" in docs/runbook.md. What that says goes on by
 // itself must do so. A copy of a disk that was stopped cleanly looks the same, and must undo no write.
 func TestCleanStops(t *testing.T) {
 	t.Parallel()

@@ -22,7 +22,7 @@ import (
 // A connection with connectionCredit bytes of reads unanswered is not read, and each counts as creditPerRead more.
 const connectionCredit, creditPerRead = 128 << 10, 192
 
-// TestGatewayLimits takes its numbers from docs/api.md, not from the code's constants. It runs alone, since a
+// TestGatewayLimits takes its numbers from docs/limits.md, not from the code's constants. It runs alone, since a
 // client that the other tests' floods hold up goes round the gateway.
 func TestGatewayLimits(t *testing.T) {
 	c := startCluster(t, 1, 1)
