@@ -1,0 +1,25 @@
+# What the manual keeps
+
+## The problem
+
+`docs/` had grown to 40,800 words in 19 pages, each written beside its feature. Pages used words that they never explained, and mixed what a user does with how the code does it.
+What to do after a failure was spread over seven pages, and limits over nine.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Shorten each sentence | Not tried. Terseness was what made the pages hard to read |
+| Move the inner workings to another folder | Not tried. Nearly all of them were in doc comments already, and a second copy goes stale |
+| Generate the table of limits from the constants | Not built. `test/independent` checks the documented numbers against running servers, which shows nothing if both come from the same constants |
+| Arrange the pages by what the reader does, and say each thing once | Chosen |
+
+## What happened
+
+The first draft had 16,600 words. It had cut too much: a second pass through the old pages put back about 2,000 words of limits, exceptions and stores' duties, with a quick start.
+
+The guess that the comments already had the details was right for the servers and the SDK, and wrong for the simulator. Most of its fields and checks were described only in the manual, and are now described where they are declared.
+
+Following the new pages on real processes found two faults in them. The placement page sent readers to a cluster whose stores lack the labels of its rules.
+The recovery page, like the commands' own hints, gave the command that expires every feed before it mentioned `--keep-feeds`.
+It also showed a planner that moved one region of 9 bytes between nine example stores, with 50 orders in 75 s.
