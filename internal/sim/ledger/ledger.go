@@ -37,6 +37,8 @@ type Ledger struct {
 	marks           []truth.Mark
 	sheet           *measure.Sheet
 	until           time.Duration
+	// reserved is the room for reports that is never given back.
+	reserved int
 	// openFrom is a tag below which every report is answered or in doubt.
 	openFrom uint64
 	// slack and steadyFor are those of the last briefing.
@@ -128,8 +130,9 @@ func Adopt(keys *keyspace.Map, state State) *Ledger {
 	return l
 }
 
-// Reserve makes room for so many lives, and a few more. Call it first.
-func (l *Ledger) Reserve(lives int) {
+// Reserve makes room for so many lives and a few more, and keeps room for so many listed reports. Call it first.
+func (l *Ledger) Reserve(lives, reports int) {
+	l.Reports, l.reserved = make([]report, 0, reports), reports
 	lives += lives / 16
 	l.Lives, l.Sizes, l.index = make([]life, 0, lives), make([]size, 0, lives), make(map[uint64]int32, lives)
 }

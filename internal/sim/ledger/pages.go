@@ -38,13 +38,13 @@ func withRoom[T any](list []T) []T {
 	if len(list) < cap(list) {
 		return list
 	}
-	return regrown(list)
+	return regrown(list, 0)
 }
 
-// regrown returns a copy of list with room for half as much again. Go cannot interrupt the copying in
+// regrown returns a copy of list with room for half as much again, and for least in all. Go cannot interrupt the copying in
 // append, so a collection that began during it would stop the whole process for up to a second.
-func regrown[T any](list []T) []T {
-	grown := make([]T, 0, len(list)*3/2+pageItems)
+func regrown[T any](list []T, least int) []T {
+	grown := make([]T, 0, max(len(list)*3/2+pageItems, least))
 	for page := range slices.Chunk(list, pageItems) {
 		grown = append(grown, page...)
 		runtime.Gosched()

@@ -112,8 +112,8 @@ func (l *Ledger) settle(b *Briefing) {
 		}
 	}
 	// The room that a backlog took is let go.
-	if l.Reports = kept; len(kept) < cap(kept)/8 && cap(kept) > 64*pageItems {
-		l.Reports = regrown(kept)
+	if l.Reports = kept; max(len(kept)*8, l.reserved*2) < cap(kept) && cap(kept) > 64*pageItems {
+		l.Reports = regrown(kept, l.reserved)
 	}
 	l.sheet.Counts[measure.CheckedReports] += judged
 	looked := 0

@@ -15,15 +15,11 @@ import (
 	"quarry.example/quarry/internal/transport/security"
 )
 
-// Window is gRPC's flow-control window between hosts. One that adapts costs a ping and its answer
-// for nearly every small call.
-const Window = 4 << 20
-
 // relistGap is the least time between two readings of the store registry.
 const relistGap = time.Second
 
 // Client finds stores through the addresses that they registered, and keeps one connection to each
-// address that has been called.
+// address that has been written to.
 type Client struct {
 	cluster *client.Client
 	tls     *tls.Config
@@ -49,15 +45,15 @@ func (c *Client) Close() {
 }
 
 // Call makes one call to a store's address. The error is a refusal.
-func (c *Client) Call(ctx context.Context, store uint64, call func(grpc.ClientConnInterface) error) error {
-	conn, err := c.connection(store)
-	if err != nil {
+func (c *Client) Call(ctx context.Context, store uint64, call func(address string) error) error {
+	if c.address(store) == "" {
 		c.Relist(ctx)
-		conn, err = c.connection(store)
 	}
-	if err == nil {
-		err = call(conn)
+	address := c.address(store)
+	if address == "" {
+		return refusal.Unavailable.Because("store %d has not registered", store)
 	}
+	err := call(address)
 	if err == nil {
 		return nil
 	}
@@ -68,16 +64,12 @@ func (c *Client) Call(ctx context.Context, store uint64, call func(grpc.ClientCo
 	return err
 }
 
-func (c *Client) connection(store uint64) (conn *grpc.ClientConn, err error) {
+func (c *Client) connection(address string) (conn *grpc.ClientConn, err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	address := c.addresses[store]
-	if address == "" {
-		return nil, refusal.Unavailable.Because("store %d has not registered", store)
-	}
 	conn = c.conns[address]
 	if conn == nil {
-		if conn, err = dial.GRPC(address, c.tls, security.Store, grpc.WithStaticStreamWindowSize(Window), grpc.WithStaticConnWindowSize(Window)); err == nil {
+		if conn, err = dial.GRPC(address, c.tls, security.Store); err == nil {
 			c.conns[address] = conn
 		}
 	}

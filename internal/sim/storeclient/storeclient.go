@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"time"
 
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -68,8 +67,12 @@ func (c *Client) tryLeader(ctx context.Context, key []byte, call func(simpb.SimS
 	if span.IsGap() {
 		return refusal.Unavailable.Because("no store has reported a region that holds the key %.64q", key)
 	}
-	err = c.Call(ctx, span.Leader, func(conn grpc.ClientConnInterface) error {
-		err := call(simpb.NewSimStoreServiceClient(conn))
+	err = c.Call(ctx, span.Leader, func(address string) error {
+		conn, err := c.connection(address)
+		if err != nil {
+			return err
+		}
+		err = call(simpb.NewSimStoreServiceClient(conn))
 		switch {
 		case status.Code(err) != codes.Unimplemented:
 			return err

@@ -38,8 +38,8 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"quarry.example/quarry/internal/wake"
+	"quarry.example/quarry/server/internal/sim/hostcall"
 	"quarry.example/quarry/server/internal/sim/simpb"
-	"quarry.example/quarry/server/internal/sim/storeclient"
 	"quarry.example/quarry/server/internal/sim/storehost/disk"
 	"quarry.example/quarry/server/internal/sim/storehost/table"
 	"quarry.example/quarry/server/internal/sim/workload"
@@ -106,7 +106,9 @@ func (h *Host) open(ctx context.Context, cfg *Config, record *simpb.SimHostRecor
 	simpb.RegisterSimStoreServiceServer(cfg.Port.GRPC.Server, storeService{
 		run: h.run, batches: h.batches, regions: h.regions, stamper: h.stamper,
 	})
-	simpb.RegisterSimHostServiceServer(cfg.Port.GRPC.Server, hostService{receiver: receiver, participant: h.participant, generator: h.generator})
+	calls := new(hostcall.Server)
+	simpb.RegisterSimHostServiceServer(calls, hostService{receiver: receiver, participant: h.participant, generator: h.generator})
+	cfg.Port.Handle(hostcall.Protocol, calls.Serve)
 	h.run.spawn(h.batches.loop)
 	h.run.locked(func() {
 		for row, handover := range interrupted {
@@ -123,7 +125,7 @@ func (h *Host) assemble(ctx context.Context, cfg *Config, record *simpb.SimHostR
 	w, keys, incarnation := cfg.Workload, cfg.Keys, record.GetIncarnation()
 	run, rng, counts := newRunner(ctx), w.Rand("host", cfg.Index, int(incarnation)), make(workCounts, len(w.Load))
 	h.run, h.clock = run, &clock{end: new(workload.Where).Until(w.Duration)}
-	h.peers = &peers{ctx: run.ctx, client: storeclient.New(cfg.Client, cfg.TLS)}
+	h.peers = newPeers(run.ctx, cfg)
 	h.batches = newBatchWriter(run, h.disk, cfg.Dir, record, cfg.Writes)
 	h.history = newHistory(run, h.disk, h.batches)
 	h.stores = newStoreSet(w, keys, cfg.Index, rng, reporterFactory(cfg, run.fail))

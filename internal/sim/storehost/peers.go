@@ -2,10 +2,13 @@ package storehost
 
 import (
 	"context"
+	"crypto/tls"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc"
 
+	"quarry.example/quarry/server/internal/sim/hostcall"
 	"quarry.example/quarry/server/internal/sim/simpb"
 	"quarry.example/quarry/server/internal/sim/storeclient"
 )
@@ -17,15 +20,27 @@ const (
 	slowCallTimeout = 5 * time.Second
 )
 
-// ServerOptions are for a host's port. Its calls are many and small, so it keeps goroutines for them.
-var ServerOptions = []grpc.ServerOption{
-	grpc.StaticStreamWindowSize(storeclient.Window), grpc.StaticConnWindowSize(storeclient.Window), grpc.NumStreamWorkers(32),
-}
-
 // peers reaches the other hosts, for as long as ctx lasts.
 type peers struct {
 	ctx    context.Context
 	client *storeclient.Client
+	tls    *tls.Config
+
+	mu        sync.Mutex
+	byAddress map[string]simpb.SimHostServiceClient
+}
+
+func newPeers(ctx context.Context, cfg *Config) *peers {
+	return &peers{ctx: ctx, client: storeclient.New(cfg.Client, cfg.TLS), tls: cfg.TLS, byAddress: map[string]simpb.SimHostServiceClient{}}
+}
+
+func (p *peers) at(address string) simpb.SimHostServiceClient {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.byAddress[address] == nil {
+		p.byAddress[address] = simpb.NewSimHostServiceClient(hostcall.NewClient(p.ctx, address, p.tls))
+	}
+	return p.byAddress[address]
 }
 
 // call makes one call to a store's host. It is called without the lock.
@@ -34,8 +49,8 @@ func call[Request, Response any](p *peers, store uint64, timeout time.Duration,
 ) (response Response, err error) {
 	ctx, cancel := context.WithTimeout(p.ctx, timeout)
 	defer cancel()
-	err = p.client.Call(ctx, store, func(conn grpc.ClientConnInterface) (err error) {
-		response, err = method(simpb.NewSimHostServiceClient(conn), ctx, request)
+	err = p.client.Call(ctx, store, func(address string) (err error) {
+		response, err = method(p.at(address), ctx, request)
 		return err
 	})
 	return response, err

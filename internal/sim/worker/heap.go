@@ -9,6 +9,10 @@ import (
 // hostGCPercent is low because a store host's heap is mostly tables without pointers, which take no time to mark.
 const hostGCPercent = 30
 
+// A store host collects in only one of collectingRounds. Hosts fill their heaps at the same rate, and a collection
+// takes all of a process's idle processors, so together they would take every core.
+const collectingRounds = 8
+
 // BytesPerRegion is more than any process's heap takes for each region of the map, but for hostBytesPerRegion for each of a store host's own.
 const BytesPerRegion, hostBytesPerRegion = 128, 1024
 

@@ -25,6 +25,9 @@ import (
 // journalProtocol asks a store host for its journal of the writes to a range, which follows in gob.
 const journalProtocol = "QSJ1"
 
+// listedSeconds is more than a ledger lists a report for, while the checks keep up.
+const listedSeconds = 2
+
 // Host is a worker that runs simulated stores, and keeps the ledger of their reports.
 type Host struct {
 	base
@@ -37,6 +40,7 @@ type Host struct {
 	spare  *ledger.Notes
 	work   []storehost.Work // as last told
 	events inForce
+	rounds int
 }
 
 // observer passes what the stores send and hear to the inbox.
@@ -60,13 +64,14 @@ func (h *Host) Assign(a *Assignment, _ *None) error {
 	if a.Zero > 0 {
 		h.ledger.Start(measure.NewSchedule(h.workload, a.Zero))
 	}
-	h.ledger.Reserve(h.keys.OnHost(h.config.Index))
+	regions := h.keys.OnHost(h.config.Index)
+	h.ledger.Reserve(regions, int(float64(regions)*min(listedSeconds/float64(h.workload.Heartbeats.Interval), 1)))
 	return alarm.Prompt()
 }
 
 // Open loads and registers the stores.
 func (h *Host) Open(None, *None) error {
-	server, err := port.Listen(h.config.Listen, h.config.TLS, storehost.ServerOptions...)
+	server, err := port.Listen(h.config.Listen, h.config.TLS)
 	if err != nil {
 		return err
 	}
@@ -233,7 +238,9 @@ func (h *Host) Sync(b *ledger.Briefing, s *Synced) error {
 	if h.stores != nil {
 		s.Sheet.Merge(h.newWork(h.stores.Work()))
 	}
-	collectEarly()
+	if h.rounds++; (h.rounds+h.config.Index)%collectingRounds == 0 {
+		collectEarly()
+	}
 	return nil
 }
 
