@@ -142,12 +142,10 @@ func (c *checker) round() error {
 	if !c.started {
 		news, c.early = nil, news
 	} else {
+		defer c.startCheckingWatches(news)()
 		asked := c.clock.Now()
 		err = c.syncLoads(ctx, news, marks)
 		c.timestamps.Check(asked-c.slack(), c.slack(), routers.LongestCall, c.sheet)
-	}
-	if c.started && c.watches != nil && c.crew.whole() {
-		c.watches.Check(news, c.complete, c.slack(), c.sheet)
 	}
 	c.checkGaps()
 	horizon := c.horizon

@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"sync"
 	"time"
 
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/server/internal/sim/mapwatch"
 	"quarry.example/quarry/server/internal/sim/measure"
+	"quarry.example/quarry/server/internal/sim/truth"
 )
 
 // staleForGood is how long after the map's last change a watch or a route cache may still be behind.
@@ -19,6 +21,20 @@ func (r *run) startWatches() error {
 	}, readyWait)
 	r.checker.locked(func() { r.checker.watches = watches })
 	return err
+}
+
+// startCheckingWatches has the watches checked beside the rest of a round. Were all its steps taken in turn, they could
+// take longer than the load that they check, and each round would be longer than the last.
+func (c *checker) startCheckingWatches(news []truth.News) (wait func()) {
+	var checking sync.WaitGroup
+	sheet, complete, slack := measure.NewSheet(), c.complete, c.slack()
+	if c.watches != nil && c.crew.whole() {
+		checking.Go(func() { c.watches.Check(news, complete, slack, sheet) })
+	}
+	return func() {
+		checking.Wait()
+		c.sheet.Merge(sheet)
+	}
 }
 
 // checkWatches waits for the watches and route caches to catch up with the drained stores, and

@@ -32,6 +32,7 @@ type Config struct {
 type Group struct {
 	Config
 	lives   *lives
+	told    *toldTable
 	watches []*watch
 	caches  []*cache
 }
@@ -40,7 +41,7 @@ type Group struct {
 // must hold just its initial regions. The first watch follows the whole map, and the others its
 // changes. All run until ctx ends.
 func Start(ctx context.Context, config Config, patience time.Duration) (*Group, error) {
-	g := &Group{Config: config, lives: newLives(config.Keys)}
+	g := &Group{Config: config, lives: newLives(config.Keys), told: newToldTable(config.Workload.Watches.Count)}
 	setup, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	var starting errgroup.Group

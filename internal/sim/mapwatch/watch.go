@@ -31,7 +31,7 @@ type watch struct {
 
 	// The copy is behind what has arrived: it takes an update once all reports sent before it are known.
 	// told holds each ID's last print, or 0 for a removal, except for the initial regions in initial.
-	told    map[uint64]uint64
+	told    toldColumn
 	initial keyspace.SlotSet
 	// position and updated are those of the copy's last update, and cleared is when it was last emptied.
 	position         uint64
@@ -49,7 +49,7 @@ type update struct {
 }
 
 func newWatch(g *Group, index int) *watch {
-	return &watch{Group: g, index: index, whole: index == 0, started: make(chan error, 1), told: map[uint64]uint64{}, initial: g.Keys.NewSlotSet()}
+	return &watch{Group: g, index: index, whole: index == 0, started: make(chan error, 1), told: toldColumn{g.told, index}, initial: g.Keys.NewSlotSet()}
 }
 
 func (w *watch) follow(ctx context.Context, c *client.Client) {
@@ -136,12 +136,12 @@ func (w *watch) check(due []change, before, slack time.Duration, sheet *measure.
 
 func (w *watch) apply(u *update, sheet *measure.Sheet) {
 	if u.clear {
-		clear(w.told)
+		w.told.clear()
 		clear(w.initial)
 		w.cleared = u.at
 	}
 	for _, id := range u.removed {
-		w.told[id] = 0
+		w.told.set(id, 0)
 	}
 	for _, s := range u.regions {
 		l, ok := w.lives.find(s)
@@ -152,9 +152,9 @@ func (w *watch) apply(u *update, sheet *measure.Sheet) {
 			w.owed = append(w.owed, change{l, l.end.Position})
 		}
 		if s.Slot == truth.NoSlot {
-			w.told[s.ID] = s.Print
+			w.told.set(s.ID, s.Print)
 		} else {
-			delete(w.told, s.ID)
+			w.told.forget(s.ID)
 			w.initial.Add(int(s.Slot))
 		}
 	}
@@ -165,7 +165,7 @@ func (w *watch) apply(u *update, sheet *measure.Sheet) {
 // judge counts a fault if the copy has a life that the map had lost by the copy's position, or lacks
 // one that the map held. It then mends the copy, so that each fault counts once.
 func (w *watch) judge(l *life, slack time.Duration, sheet *measure.Sheet) {
-	last, told := w.told[l.name.ID]
+	last, told := w.told.get(l.name.ID)
 	holds := last == l.print || !told && l.slot != truth.NoSlot && w.initial.Has(l.slot)
 	// A watch of changes alone is owed nothing that may have happened before its last Clear.
 	sinceClear := func(f truth.Milestones) bool { return f.Sent > w.cleared+slack }
@@ -174,13 +174,13 @@ func (w *watch) judge(l *life, slack time.Duration, sheet *measure.Sheet) {
 		if holds || !w.whole && !told && l.saved() && sinceClear(l.end) {
 			sheet.Fault(measure.StaleWatches, "watch %d reached position %d without being told that %v was replaced at %d",
 				w.index, w.position, l.name, l.end.Position)
-			w.told[l.name.ID] = 0
+			w.told.set(l.name.ID, 0)
 		}
 	case l.milestones.Position <= w.position && l.end.Sent > w.updated+slack:
 		if !holds && (w.whole || sinceClear(l.milestones)) {
 			sheet.Fault(measure.StaleWatches, "watch %d reached position %d without %v, which was saved at %d",
 				w.index, w.position, l.name, l.milestones.Position)
-			w.told[l.name.ID] = l.print
+			w.told.set(l.name.ID, l.print)
 		}
 	}
 }
@@ -205,7 +205,7 @@ func (w *watch) checkWholeMap(slack time.Duration, sheet *measure.Sheet) {
 		if w.lives.disturbed.Has(slot) {
 			continue
 		}
-		if _, told := w.told[w.Keys.ID(slot)]; told || !w.initial.Has(slot) {
+		if _, told := w.told.get(w.Keys.ID(slot)); told || !w.initial.Has(slot) {
 			sheet.Fault(measure.StaleWatches, "watch %d lacks region %d, which never changed", w.index, w.Keys.ID(slot))
 		}
 	}

@@ -27,7 +27,7 @@ func newMerged() *merged {
 	w := workload.Default()
 	w.Cluster.Regions = len(merged{}.initial)
 	keys := keyspace.New(w, 1)
-	m := &merged{Group: &Group{Config: Config{Workload: w, Keys: keys}, lives: newLives(keys)}}
+	m := &merged{Group: &Group{Config: Config{Workload: w, Keys: keys}, lives: newLives(keys), told: newToldTable(w.Watches.Count)}}
 	for slot := range m.initial {
 		keys.Fill(&m.initial[slot], slot)
 	}

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"maps"
+	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tidwall/btree"
@@ -21,47 +23,73 @@ type History struct {
 	keys *keyspace.Map
 	// open holds the unsettled lives, and the settled ones that share a key or an ID with them.
 	open map[Name]*life
-	// newest cuts the keyspace into stretches, and gives the newest settled life of each by its start.
-	// That is nil for a slot that has not been entered.
-	newest btree.Map[string, *life]
+	// newest cuts the keyspace into stretches. near is where it was last searched.
+	newest *btree.BTreeG[stretch]
+	near   btree.PathHint
 	// newestByID holds the last life of each ID that is in newest.
 	newestByID map[uint64]*life
 	entered    keyspace.SlotSet
 	// added says that a record has come since the ends were last worked out.
-	added   bool
-	scratch []byte
+	added bool
+
+	// The rest is working space.
+	initial region.Region
+	found   []stretch
+}
+
+// place is a key and the slot that holds it. Slots decide most comparisons without a look at the keys, which lie all over memory.
+type place struct {
+	slot int32
+	key  string
+}
+
+// lastPlace is the end of the keyspace.
+var lastPlace = place{slot: math.MaxInt32}
+
+func (p place) compare(other place) int {
+	if p.slot != other.slot {
+		return int(p.slot) - int(other.slot)
+	}
+	return strings.Compare(p.key, other.key)
+}
+
+// stretch is the keys from a place to the next stretch, and their newest settled life. That is nil for a slot that has not been entered.
+type stretch struct {
+	start place
+	life  *life
 }
 
 type life struct {
-	name         Name
-	print, store uint64
-	slot         int
-	start, limit string // an empty limit is the end of the keyspace
-	// startSlot and limitSlot hold those two keys.
-	startSlot, limitSlot int32
-	milestones, end      Milestones
+	name            Name
+	print, store    uint64
+	slot            int
+	start, limit    place
+	milestones, end Milestones
 	// stretches counts those of which the life is the newest.
 	stretches        int
 	changed, settled bool
 }
 
-func (l *life) endsAfter(key string) bool { return l.limit == "" || key < l.limit }
+func (l *life) endsAfter(p place) bool { return p.compare(l.limit) < 0 }
 
 // byAge orders lives so that, of two that share a key or an ID, the later replaces the earlier.
 func byAge(a, b *life) int {
-	return cmp.Or(cmp.Compare(a.name.Epoch.Version, b.name.Epoch.Version),
-		cmp.Compare(a.name.Epoch.ConfVer, b.name.Epoch.ConfVer), cmp.Compare(a.name.Term, b.name.Term))
+	if a.name.Epoch.Version != b.name.Epoch.Version {
+		return cmp.Compare(a.name.Epoch.Version, b.name.Epoch.Version)
+	}
+	return cmp.Or(cmp.Compare(a.name.Epoch.ConfVer, b.name.Epoch.ConfVer), cmp.Compare(a.name.Term, b.name.Term))
 }
 
 // byAgeThenPlace also keeps neighbours together, for the sake of the processor's caches.
 func byAgeThenPlace(a, b *life) int {
-	return cmp.Or(byAge(a, b), cmp.Compare(a.startSlot, b.startSlot))
+	return cmp.Or(byAge(a, b), cmp.Compare(a.start.slot, b.start.slot))
 }
 
 // NewHistory returns the history of a map whose initial regions are all saved.
 func NewHistory(keys *keyspace.Map) *History {
 	h := &History{keys: keys, open: map[Name]*life{}, newestByID: map[uint64]*life{}, entered: keys.NewSlotSet()}
-	h.newest.Set("", nil)
+	h.newest = btree.NewBTreeGOptions(func(a, b stretch) bool { return a.start.compare(b.start) < 0 }, btree.Options{NoLocks: true, Degree: 16})
+	h.newest.Set(stretch{})
 	return h
 }
 
@@ -70,23 +98,15 @@ func (h *History) Add(record *Record) {
 	r, name := &record.Region, NameOf(&record.Region)
 	if h.open[name] == nil {
 		first, last := h.keys.Touched(r.Range)
-		l := h.newLife(r, Unsent, first, last)
-		h.scratch = h.keys.AppendStart(h.scratch[:0], last+1)
-		if string(h.scratch) == l.limit {
-			l.limitSlot++
-		}
+		l := h.newLife(r, Unsent, first, h.keys.SlotOf(r.Range.End))
 		h.enterSlots(first, last)
 		if slot, _ := h.keys.InitialSlot(r); slot >= 0 && slot < h.keys.Regions() {
 			h.enterSlots(slot, slot)
 		}
 		h.open[name] = l
-		h.newest.Ascend(h.stretchAt(l.start), func(start string, settled *life) bool {
-			inside := l.endsAfter(start)
-			if inside {
-				h.open[settled.name] = settled
-			}
-			return inside
-		})
+		for _, s := range h.stretchesOf(l) {
+			h.open[s.life.name] = s.life
+		}
 		if settled := h.newestByID[name.ID]; settled != nil {
 			h.open[settled.name] = settled
 		}
@@ -99,8 +119,11 @@ func (h *History) Add(record *Record) {
 func (h *History) newLife(r *region.Region, milestones Milestones, startSlot, limitSlot int) *life {
 	l := &life{
 		name: NameOf(r), print: Print(r), store: r.Leader, slot: NoSlot,
-		start: string(r.Range.Start), limit: string(r.Range.End), startSlot: int32(startSlot), limitSlot: int32(limitSlot),
+		start: place{int32(startSlot), string(r.Range.Start)}, limit: place{int32(limitSlot), string(r.Range.End)},
 		milestones: milestones, end: Unsent,
+	}
+	if len(r.Range.End) == 0 {
+		l.limit = lastPlace
 	}
 	if slot, ok := h.keys.InitialSlot(r); ok {
 		l.slot = slot
@@ -109,30 +132,41 @@ func (h *History) newLife(r *region.Region, milestones Milestones, startSlot, li
 }
 
 func (h *History) enterSlots(first, last int) {
-	var initial region.Region
 	for slot := first; slot <= last; slot++ {
 		if !h.entered.Has(slot) {
 			h.entered.Add(slot)
-			h.keys.FillShape(&initial, slot)
-			h.settle(h.newLife(&initial, Milestones{}, slot, slot+1))
+			h.keys.FillShape(&h.initial, slot)
+			h.settle(h.newLife(&h.initial, Milestones{}, slot, min(slot+1, h.keys.Regions()-1)))
 		}
 	}
 }
 
-// stretchAt returns the start of the stretch that holds key.
-func (h *History) stretchAt(key string) (start string) {
-	h.newest.Descend(key, func(found string, _ *life) bool {
-		start = found
+// stretchAt returns the stretch that holds a place.
+func (h *History) stretchAt(p place) (s stretch) {
+	h.newest.DescendHint(stretch{start: p}, func(found stretch) bool {
+		s = found
 		return false
-	})
-	return start
+	}, &h.near)
+	return s
 }
 
-func (h *History) cut(key string) {
-	if start := h.stretchAt(key); start != key {
-		l, _ := h.newest.Get(start)
-		h.newest.Set(key, l)
-		h.count(l, +1)
+// stretchesOf returns those that share a key with l. They are valid until the next call.
+func (h *History) stretchesOf(l *life) []stretch {
+	h.found = h.found[:0]
+	h.newest.AscendHint(h.stretchAt(l.start), func(s stretch) bool {
+		inside := l.endsAfter(s.start)
+		if inside {
+			h.found = append(h.found, s)
+		}
+		return inside
+	}, &h.near)
+	return h.found
+}
+
+func (h *History) cut(p place) {
+	if s := h.stretchAt(p); s.start != p && p != lastPlace {
+		h.newest.SetHint(stretch{p, s.life}, &h.near)
+		h.count(s.life, +1)
 	}
 }
 
@@ -155,25 +189,19 @@ func (h *History) settle(l *life) {
 	l.settled = true
 	h.cut(l.start)
 	h.cut(l.limit)
-	var starts []string
-	h.newest.Ascend(l.start, func(start string, _ *life) bool {
-		starts = append(starts, start)
-		return l.endsAfter(start)
-	})
 	continues := false
-	for _, start := range starts {
-		held, _ := h.newest.Get(start)
+	for _, s := range h.stretchesOf(l) {
 		switch {
-		case !l.endsAfter(start) || held != nil && byAge(l, held) <= 0:
+		case s.life != nil && byAge(l, s.life) <= 0:
 			continues = false
 			continue
 		case continues:
-			h.newest.Delete(start)
+			h.newest.DeleteHint(s, &h.near)
 		default:
-			h.newest.Set(start, l)
+			h.newest.SetHint(stretch{s.start, l}, &h.near)
 			h.count(l, +1)
 		}
-		h.count(held, -1)
+		h.count(s.life, -1)
 		continues = true
 	}
 }
@@ -186,6 +214,7 @@ func (h *History) TakeNews() (news []News) {
 	}
 	h.added = false
 	lives := slices.SortedFunc(maps.Values(h.open), byAgeThenPlace)
+	news = make([]News, 0, len(lives)/2)
 	onKeys, onID := newSegmentTree(lives), make(map[uint64]Milestones, len(lives))
 	for i, l := range slices.Backward(lives) {
 		ofID, seen := onID[l.name.ID]
@@ -198,7 +227,7 @@ func (h *History) TakeNews() (news []News) {
 		onID[l.name.ID] = ofID
 		if l.end.Merge(end) || l.changed {
 			news = append(news, News{
-				Name: l.name, Print: l.print, Store: l.store, Slot: l.slot, Start: []byte(l.start), Sent: l.milestones.Sent, Position: l.milestones.Position, End: l.end,
+				Name: l.name, Print: l.print, Store: l.store, Slot: l.slot, Start: []byte(l.start.key), Sent: l.milestones.Sent, Position: l.milestones.Position, End: l.end,
 			})
 		}
 		l.changed = false
@@ -235,21 +264,24 @@ func (h *History) CheckGaps(gaps []Gap, slack time.Duration, sheet *measure.Shee
 	}
 	slices.SortFunc(gaps, func(a, b Gap) int { return bytes.Compare(a.Key, b.Key) })
 	highest, blamed := make([]uint64, len(gaps)), make([]bool, len(gaps))
+	places := make([]place, len(gaps))
+	for i, gap := range gaps {
+		places[i] = place{int32(h.keys.SlotOf(gap.Key)), string(gap.Key)}
+	}
 	hold := func(i int, l *life) {
 		highest[i] = max(highest[i], l.name.Epoch.Version)
 		blamed[i] = blamed[i] || contradicts(l, &gaps[i], slack, sheet)
 	}
 	for _, l := range h.open {
-		i, _ := slices.BinarySearchFunc(gaps, []byte(l.start), func(gap Gap, key []byte) int { return bytes.Compare(gap.Key, key) })
-		for ; i < len(gaps) && l.endsAfter(string(gaps[i].Key)); i++ {
+		i, _ := slices.BinarySearchFunc(gaps, []byte(l.start.key), func(gap Gap, key []byte) int { return bytes.Compare(gap.Key, key) })
+		for ; i < len(gaps) && l.endsAfter(places[i]); i++ {
 			hold(i, l)
 		}
 	}
 	for i, gap := range gaps {
-		slot := h.keys.SlotOf(gap.Key)
+		slot := int(places[i].slot)
 		h.enterSlots(slot, slot)
-		settled, _ := h.newest.Get(h.stretchAt(string(gap.Key)))
-		hold(i, settled)
+		hold(i, h.stretchAt(places[i]).life)
 		if !blamed[i] && gap.Floor > highest[i] {
 			sheet.Fault(measure.WrongAnswers, "at %v, key %.64q was in a gap of version %d, which it never had", gap.Sent, gap.Key, gap.Floor)
 		}

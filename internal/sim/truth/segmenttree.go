@@ -1,11 +1,6 @@
 package truth
 
-import (
-	"cmp"
-	"math"
-	"slices"
-	"strings"
-)
+import "slices"
 
 // segmentTree lays milestones over ranges of keys, and finds the earliest on any range, each in logarithmic
 // time. It is a segment tree whose leaves are the stretches between the ends of some lives.
@@ -18,25 +13,15 @@ type segmentTree struct {
 }
 
 func newSegmentTree(lives []*life) *segmentTree {
-	// Slots decide most comparisons without a look at the keys, which lie all over memory.
 	type cut struct {
-		slot, index int32
-		key         string
+		place
+		index int
 	}
 	cuts := make([]cut, 0, 2*len(lives))
 	for i, l := range lives {
-		end := cut{l.limitSlot, int32(2*i + 1), l.limit}
-		if l.limit == "" {
-			end.slot = math.MaxInt32
-		}
-		cuts = append(cuts, cut{l.startSlot, int32(2 * i), l.start}, end)
+		cuts = append(cuts, cut{l.start, 2 * i}, cut{l.limit, 2*i + 1})
 	}
-	compare := func(a, b cut) int {
-		if a.slot != b.slot {
-			return cmp.Compare(a.slot, b.slot)
-		}
-		return strings.Compare(a.key, b.key)
-	}
+	compare := func(a, b cut) int { return a.compare(b.place) }
 	slices.SortFunc(cuts, compare)
 	f := &segmentTree{ranks: make([]int32, len(cuts))}
 	for i, c := range cuts {
