@@ -8,6 +8,7 @@ package routers
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -101,6 +102,9 @@ func Connect(ctx context.Context, config Config) (*Group, error) {
 	if err := connecting.Wait(); err != nil {
 		g.Close()
 		return nil, fmt.Errorf("connecting a router: %w", err)
+	}
+	if slices.ContainsFunc(g.entries, func(e *entry) bool { return e.Kind == workload.Scan }) {
+		g.view.ExpectScans()
 	}
 	return g, nil
 }

@@ -2,8 +2,10 @@ package truth
 
 import (
 	"cmp"
+	"runtime"
 	"slices"
 	"sort"
+	"sync"
 	"time"
 
 	"quarry.example/quarry/region"
@@ -121,7 +123,7 @@ func MergeMarks(marks []Mark) []Mark {
 
 // CheckRegion counts a fault unless the map may have held the region at some moment of a call.
 func (v *View) CheckRegion(s Sighting, sent, answered time.Duration, sheet *measure.Sheet) {
-	isInitial := s.Slot != NoSlot && s.Print == v.initialPrint(int(s.Slot))
+	isInitial := s.Slot != NoSlot && s.Print == v.initialPrint(int(s.Slot), &v.scratch)
 	if isInitial && !v.disturbed.Has(int(s.Slot)) {
 		return
 	}
@@ -139,12 +141,27 @@ func (v *View) CheckRegion(s Sighting, sent, answered time.Duration, sheet *meas
 	}
 }
 
-func (v *View) initialPrint(slot int) uint64 {
+func (v *View) initialPrint(slot int, scratch *region.Region) uint64 {
 	if v.initial[slot] == 0 {
-		v.keys.FillShape(&v.scratch, slot)
-		v.initial[slot] = Print(&v.scratch)
+		v.keys.FillShape(scratch, slot)
+		v.initial[slot] = Print(scratch)
 	}
 	return v.initial[slot]
+}
+
+// ExpectScans works out all the initial regions' prints now. A scanner would need a million a second, and hold up the checks.
+func (v *View) ExpectScans() {
+	var working sync.WaitGroup
+	parts := runtime.GOMAXPROCS(0)
+	for part := range parts {
+		working.Go(func() {
+			var scratch region.Region
+			for slot := part * len(v.initial) / parts; slot < (part+1)*len(v.initial)/parts; slot++ {
+				v.initialPrint(slot, &scratch)
+			}
+		})
+	}
+	working.Wait()
 }
 
 // CheckPosition counts a fault if a size answer describes a log position older than one that was

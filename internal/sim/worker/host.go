@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/transport/poll"
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/hugepages"
@@ -41,6 +42,8 @@ type Host struct {
 	work   []storehost.Work // as last told
 	events inForce
 	rounds int
+	// held says that the inbox is blocked.
+	held bool
 }
 
 // observer passes what the stores send and hear to the inbox.
@@ -137,8 +140,25 @@ func (h *Host) Start(zero time.Duration, _ *None) error {
 // economize leaves a host of many heartbeats its processors: on one it would save a tenth, and be over 2 ms late.
 func (h *Host) economize(zero time.Duration) {
 	const mostPerSecond = 50_000
+	// The loop counts its answers, and not the sending, which is twice as much work.
+	const busyLoop = 8000
 	if float64(h.keys.OnHost(h.config.Index)) <= mostPerSecond*float64(h.workload.Heartbeats.Interval) {
 		h.base.economize(zero)
+	} else {
+		poll.Main.SetFullLoad(busyLoop)
+		go h.keepEntering()
+	}
+}
+
+// keepEntering enters the notes a few at a time, while they are in the processor's cache and no round waits for it.
+func (h *Host) keepEntering() {
+	const period = 20 * time.Millisecond
+	for ; h.ctx.Err() == nil; time.Sleep(period) {
+		h.mu.Lock()
+		if !h.held {
+			h.enter()
+		}
+		h.mu.Unlock()
 	}
 }
 
@@ -278,6 +298,7 @@ func (h *Host) Hold(kill bool, held *Held) error {
 		count = h.stores.Work
 	}
 	work := h.newWork(count())
+	h.held = true
 	h.ledger.Enter(h.inbox.Hold(nil))
 	h.ledger.AbandonAll()
 	held.Harvest = h.ledger.Harvest()
@@ -291,6 +312,9 @@ func (h *Host) Hold(kill bool, held *Held) error {
 // Release ends the Hold of a host that has been thawed.
 func (h *Host) Release(c Comeback, _ *None) error {
 	h.inbox.Release()
+	h.mu.Lock()
+	h.held = false
+	h.mu.Unlock()
 	h.excuseLag(c.Since)
 	defer h.stores.Continue()
 	return h.SetEvents(c.Events, nil)

@@ -168,6 +168,13 @@ func (l *Loop) Awaited() {
 	l.done = max(l.done-1, 0)
 }
 
+// SetFullLoad is for a process whose timers do much of its work, so that fewer things to do in a second keep the loop busy.
+func (l *Loop) SetFullLoad(perSecond float64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.fullLoad = perSecond
+}
+
 // wait releases the lock until the next sweep is due. A lone request is answered at once, so
 // only a loop that has had several things to do rests.
 func (l *Loop) wait() {

@@ -15,6 +15,9 @@ var (
 	Background = new(Loop)
 )
 
+// SetFullLoad does nothing, since this loop never rests.
+func (*Loop) SetFullLoad(float64) {}
+
 // Awaited does nothing.
 func (*Loop) Awaited() {}
 
