@@ -2,7 +2,9 @@ package regiontree
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
+	"io"
 
 	"quarry.example/quarry/server/internal/replica/keytree"
 )
@@ -41,7 +43,7 @@ func (c *Snapshotter) Checker() *Checker {
 // an error the whole snapshot must be thrown away.
 func (c *Checker) Check(part []byte, more bool) error {
 	for c.part.Reset(part); c.part.Len() > 0; {
-		if err := c.next(); err != nil {
+		if err := c.next(part); err != nil {
 			return err
 		}
 	}
@@ -52,7 +54,7 @@ func (c *Checker) Check(part []byte, more bool) error {
 	return nil
 }
 
-func (c *Checker) next() error {
+func (c *Checker) next(part []byte) error {
 	switch d := c.decoder; {
 	case d.spans == 0:
 		return d.header()
@@ -65,10 +67,25 @@ func (c *Checker) next() error {
 		_, err := d.run()
 		return err
 	default:
+		defer c.part.Reset(nil)
+		return c.spans(part[len(part)-c.part.Len():])
+	}
+}
+
+// spans reads them where they lie.
+func (c *Checker) spans(rest []byte) error {
+	for d := c.decoder; len(rest) > 0; {
+		length, n := binary.Uvarint(rest)
+		if n <= 0 || length > uint64(min(len(rest)-n, maxSpanBytes)) {
+			return io.ErrUnexpectedEOF
+		}
+		d.fields, rest = fields{data: rest[n:][:length]}, rest[n:][length:]
 		var r record
-		err := d.span(&r)
+		if err := d.loadedSpan(&r); err != nil {
+			return err
+		}
 		c.got.reported += bit(r.heard.cycle() == d.cycle)
 		c.got.idSum += r.id
-		return err
 	}
+	return nil
 }

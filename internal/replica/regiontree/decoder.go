@@ -128,11 +128,16 @@ func (d *decoder) run() (r run, err error) {
 
 // span reads the next span into an empty record, all but its key, peers and roles. A gap's holder is still an ID.
 func (d *decoder) span(r *record) error {
-	number := d.total.Regions + d.total.Gaps
-	err := d.loadFields()
-	if err == nil {
-		err = d.startKey(number == 0)
+	if err := d.loadFields(); err != nil {
+		return fmt.Errorf("span %d: %w", d.total.Regions+d.total.Gaps, err)
 	}
+	return d.loadedSpan(r)
+}
+
+// loadedSpan is span for one that is in d.fields.
+func (d *decoder) loadedSpan(r *record) error {
+	number := d.total.Regions + d.total.Gaps
+	err := d.startKey(number == 0)
 	if err == nil {
 		err = d.state(r)
 	}

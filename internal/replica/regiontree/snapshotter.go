@@ -43,10 +43,10 @@ type Snapshotter struct {
 	// last is the last key written.
 	last []byte
 
-	leaves          [stepLeaves]keytree.Cursor
-	group           []uint32
-	members         members
-	encoded, fields []byte
+	leaves  [stepLeaves]keytree.Cursor
+	group   []uint32
+	members members
+	encoded []byte
 }
 
 // NewSnapshotter starts a snapshot of the tree as it is, between entries. It counts as a change and as a Freeze, and no
@@ -124,10 +124,15 @@ func (c *Snapshotter) Step(dst []byte) (_ []byte, more bool) {
 		c.group = c.leaves[leaves].AppendRest(c.group)
 	}
 	c.aside.Warm(c.group)
-	c.state.Warm(c.group)
+	unchanged := c.group[:0]
 	for _, slot := range c.group {
-		slab.Prefetch(c.arena.Bytes(*c.aside.At(slot)))
+		if block := *c.aside.At(slot); block.Len() > 0 {
+			slab.Prefetch(c.arena.Bytes(block))
+		} else {
+			unchanged = append(unchanged, slot)
+		}
 	}
+	c.state.Warm(unchanged)
 	for i := range leaves {
 		for leaf, more := &c.leaves[i], true; more; more = leaf.NextInLeaf() {
 			dst = c.appendSpan(dst, leaf.Key, leaf.Slot)
@@ -141,15 +146,22 @@ func (c *Snapshotter) appendSpan(dst, key []byte, slot uint32) []byte {
 	shared := keytree.SharedPrefix(c.last, key)
 	c.last = append(c.last[:shared], key[shared:]...)
 	c.written++
-	c.fields = append(appendNumbers(c.fields[:0], uint64(shared), uint64(len(key)-shared)), key[shared:]...)
+	// The length is filled in last, and nearly always takes one byte.
+	start := len(dst)
+	dst = append(appendNumbers(dst, 0, uint64(shared), uint64(len(key)-shared)), key[shared:]...)
 	// A block that has been released still marks its slot, which is not set aside again.
 	if block := *c.aside.At(slot); block.Len() > 0 {
-		c.fields = append(c.fields, c.arena.Bytes(block)...)
+		dst = append(dst, c.arena.Bytes(block)...)
 		c.arena.Release(block)
 	} else {
 		var r record
 		c.state.records.Get(slot, &r)
-		c.fields = c.appendState(c.fields, &r)
+		dst = c.appendState(dst, &r)
 	}
-	return append(binary.AppendUvarint(dst, uint64(len(c.fields))), c.fields...)
+	length := len(dst) - start - 1
+	if length >= 0x80 {
+		return slices.Replace(dst, start, start+1, binary.AppendUvarint(make([]byte, 0, binary.MaxVarintLen64), uint64(length))...)
+	}
+	dst[start] = byte(length)
+	return dst
 }
