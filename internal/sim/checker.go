@@ -140,7 +140,7 @@ func (c *checker) round() error {
 		news, c.early = append(c.early, news...), nil
 	}
 	if !c.started {
-		news, c.early = nil, news
+		c.early = news
 	} else {
 		defer c.startCheckingWatches(news)()
 		asked := c.clock.Now()
