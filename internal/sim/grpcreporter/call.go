@@ -19,7 +19,6 @@ import (
 	"quarry.example/quarry/internal/transport/dial"
 	"quarry.example/quarry/internal/transport/poll"
 	"quarry.example/quarry/internal/transport/security"
-	"quarry.example/quarry/internal/wake"
 )
 
 const (
@@ -28,29 +27,34 @@ const (
 	firstWindow, frameBytes, receiveWindow = 65535, 16 << 10, math.MaxInt32
 	// prefixBytes come before a gRPC message: whether it is compressed, and its length.
 	prefixBytes = 5
+	// A frame's header begins with its length, in three bytes.
+	frameHeaderBytes = 9
 )
 
 // call is a Report stream on a connection of its own. It writes HTTP/2 itself, because hundreds of
 // grpc-go clients in a process make it late. Like them, it pings whenever it gets data and has no
-// ping outstanding. One goroutine may send, and another receive.
+// ping outstanding. It never waits, so the process's event loop can serve it.
 type call struct {
 	conn   net.Conn
 	framer *http2.Framer
 
 	mu  sync.Mutex
 	out *bufio.Writer
-	// The windows are how much may be sent, and opened says that they may have grown.
+	// The windows are how much may be sent, and opened is called when they may have grown.
 	connWindow, streamWindow int
-	opened                   wake.Signal
+	opened                   func()
+	// unsent is the end of message, if that did not fit them.
+	message, unsent []byte
 
 	// The rest is the receiver's. unacked counts the bytes received since the last window update.
+	in                     *bufio.Reader
 	received               bytes.Buffer
 	initialWindow, unacked int
 	pinging                bool
 }
 
 // startCall connects. The caller closes conn.
-func startCall(ctx context.Context, address string, tlsConfig *tls.Config) (*call, error) {
+func startCall(ctx context.Context, address string, tlsConfig *tls.Config, opened func()) (*call, error) {
 	scheme := "http"
 	if tlsConfig != nil {
 		scheme, tlsConfig = "https", tlsConfig.Clone()
@@ -66,9 +70,9 @@ func startCall(ctx context.Context, address string, tlsConfig *tls.Config) (*cal
 	if err := poll.SocketOf(conn).Adopt(poll.Main, func(int) {}); err != nil {
 		return nil, errors.Join(err, conn.Close())
 	}
-	c := &call{conn: conn, out: bufio.NewWriter(conn), opened: wake.NewSignal()}
+	c := &call{conn: conn, out: bufio.NewWriter(conn), in: bufio.NewReaderSize(conn, frameHeaderBytes+frameBytes), opened: opened}
 	c.connWindow, c.streamWindow, c.initialWindow = firstWindow, firstWindow, firstWindow
-	c.framer = http2.NewFramer(c.out, bufio.NewReader(conn))
+	c.framer = http2.NewFramer(c.out, c.in)
 	c.framer.SetReuseFrames()
 	var headers bytes.Buffer
 	encoder := hpack.NewEncoder(&headers)
@@ -85,34 +89,24 @@ func startCall(ctx context.Context, address string, tlsConfig *tls.Config) (*cal
 	return c, nil
 }
 
-// send buffers a message, which begins with room for its prefix. It waits while a window is shut.
-func (c *call) send(ctx context.Context, message []byte) error {
-	binary.BigEndian.PutUint32(message[1:], uint32(len(message)-prefixBytes))
-	for len(message) > 0 {
-		c.mu.Lock()
-		n := min(len(message), frameBytes, c.connWindow, c.streamWindow)
-		if n > 0 {
-			_ = c.framer.WriteData(streamID, false, message[:n])
-			message, c.connWindow, c.streamWindow = message[n:], c.connWindow-n, c.streamWindow-n
-		}
-		c.mu.Unlock()
-		if n > 0 {
-			continue
-		}
-		if err := c.flush(); err != nil {
-			return err
-		}
-		if err := await(ctx, c.opened); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (c *call) flush() error {
+// send writes the messages that next appends to a buffer, until it has no more or a window is shut.
+func (c *call) send(next func([]byte) ([]byte, bool)) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.out.Flush()
+	for min(c.connWindow, c.streamWindow) > 0 {
+		if len(c.unsent) == 0 {
+			var some bool
+			if c.message, some = next(append(c.message[:0], make([]byte, prefixBytes)...)); !some {
+				break
+			}
+			binary.BigEndian.PutUint32(c.message[1:], uint32(len(c.message)-prefixBytes))
+			c.unsent = c.message
+		}
+		n := min(len(c.unsent), frameBytes, c.connWindow, c.streamWindow)
+		_ = c.framer.WriteData(streamID, false, c.unsent[:n])
+		c.unsent, c.connWindow, c.streamWindow = c.unsent[n:], c.connWindow-n, c.streamWindow-n
+	}
+	_ = c.out.Flush() // The next read fails too.
 }
 
 // receive returns the next message, which is only lent.
@@ -123,7 +117,7 @@ func (c *call) receive() ([]byte, error) {
 				return c.received.Next(end)[prefixBytes:], nil
 			}
 		}
-		frame, err := c.framer.ReadFrame()
+		frame, err := c.readFrame()
 		if err != nil {
 			return nil, err
 		}
@@ -138,6 +132,18 @@ func (c *call) receive() ([]byte, error) {
 			return nil, err
 		}
 	}
+}
+
+// readFrame takes none until it has all come, since the framer could not resume.
+func (c *call) readFrame() (http2.Frame, error) {
+	header, err := c.in.Peek(frameHeaderBytes)
+	if err == nil {
+		_, err = c.in.Peek(frameHeaderBytes + int(binary.BigEndian.Uint32(header)>>8))
+	}
+	if err != nil {
+		return nil, err
+	}
+	return c.framer.ReadFrame()
 }
 
 // react takes a frame that may call for an answer, or change a window.
@@ -161,7 +167,7 @@ func (c *call) react(frame http2.Frame) error {
 	case *http2.SettingsFrame:
 		if size, ok := f.Value(http2.SettingInitialWindowSize); ok {
 			c.streamWindow, c.initialWindow = c.streamWindow+int(size)-c.initialWindow, int(size)
-			c.opened.Raise()
+			c.opened()
 		}
 		if !f.IsAck() {
 			_ = c.framer.WriteSettingsAck()
@@ -172,20 +178,11 @@ func (c *call) react(frame http2.Frame) error {
 		} else {
 			c.streamWindow += int(f.Increment)
 		}
-		c.opened.Raise()
+		c.opened()
 	default:
 		if headers, ok := frame.(*http2.HeadersFrame); !ok || headers.StreamEnded() {
 			return fmt.Errorf("the leader ended the call with %v", frame.Header().Type)
 		}
 	}
 	return c.out.Flush()
-}
-
-func await(ctx context.Context, signal <-chan struct{}) error {
-	select {
-	case <-signal:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }

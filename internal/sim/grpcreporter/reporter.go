@@ -14,8 +14,8 @@ import (
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/transport/poll"
 	"quarry.example/quarry/internal/transport/wire"
-	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/ops/survey"
 )
@@ -44,7 +44,11 @@ type Config struct {
 type Reporter struct {
 	config Config
 	stop   context.CancelFunc
-	wake   wake.Signal
+	// sender runs on the event loop. A goroutine for each store would cost as much in waking as in writing.
+	sender *poll.Timer
+	// call is nil between two streams. calling guards it, and is held while it sends.
+	calling sync.Mutex
+	call    *call
 
 	mu sync.Mutex
 	// filling is the next message, and fillingBytes the length of its keys.
@@ -67,7 +71,8 @@ type piece struct {
 // New returns a Reporter, which must be closed.
 func New(config Config) *Reporter {
 	ctx, stop := context.WithCancel(context.Background())
-	r := &Reporter{config: config, stop: stop, wake: wake.NewSignal()}
+	r := &Reporter{config: config, stop: stop}
+	r.sender = poll.Main.NewTimer(r.send)
 	go func() {
 		for ctx.Err() == nil {
 			_ = r.stream(ctx) // Whatever went wrong, the cure is to send again. The wait is measured.
@@ -86,10 +91,11 @@ func (r *Reporter) Heartbeat(report *region.Report, tag uint64) error {
 	p := piece{Report: *report, tag: tag}
 	p.Short = true
 	r.mu.Lock()
-	defer r.mu.Unlock()
 	r.filling, r.fillingBytes = append(r.filling, p), r.fillingBytes+len(p.Range.Start)+len(p.Range.End)
-	if r.config.Alone || len(r.filling) >= fullReports || r.fillingBytes >= fullBytes {
-		r.flush()
+	full := r.config.Alone || len(r.filling) >= fullReports || r.fillingBytes >= fullBytes
+	r.mu.Unlock()
+	if full {
+		r.Flush()
 	}
 	return nil
 }
@@ -101,30 +107,44 @@ func (r *Reporter) Announce(reports []region.Report, tag uint64) error {
 		pieces[i] = piece{Report: reports[i], tag: tag, index: i, joined: i > 0}
 	}
 	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.flush()
-	r.filling = pieces
-	r.flush()
+	r.endMessage()
+	r.messages = append(r.messages, pieces)
+	r.mu.Unlock()
+	r.sender.AfterSweep()
 	return nil
 }
 
 // Flush sends the queued heartbeats.
 func (r *Reporter) Flush() {
 	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.flush()
+	r.endMessage()
+	r.mu.Unlock()
+	r.sender.AfterSweep()
 }
 
-func (r *Reporter) flush() {
+func (r *Reporter) endMessage() {
 	if len(r.filling) > 0 {
-		r.enqueue(r.filling)
+		r.messages = append(r.messages, r.filling)
 		r.filling, r.fillingBytes = nil, 0
 	}
 }
 
-func (r *Reporter) enqueue(message []piece) {
-	r.messages = append(r.messages, message)
-	r.wake.Raise()
+// sendSoon may be called with any lock held.
+func (r *Reporter) sendSoon() { r.sender.Set(0) }
+
+func (r *Reporter) send() {
+	r.calling.Lock()
+	defer r.calling.Unlock()
+	if r.call != nil {
+		r.call.send(r.appendUnsent)
+	}
+}
+
+func (r *Reporter) sendOn(stream *call) {
+	r.calling.Lock()
+	defer r.calling.Unlock()
+	r.call = stream
+	r.sendSoon()
 }
 
 // rewind has the next stream start with what the last one left unanswered.
@@ -145,40 +165,28 @@ func (r *Reporter) stream(ctx context.Context) error {
 	if !found {
 		return errors.New("no replica leads")
 	}
-	stream, err := startCall(ctx, leader.Address, r.config.Cluster.TLS)
+	stream, err := startCall(ctx, leader.Address, r.config.Cluster.TLS, r.sendSoon)
 	if err != nil {
 		return err
 	}
+	r.sendOn(stream)
+	defer r.sendOn(nil)
 	parts, ctx := errgroup.WithContext(ctx)
 	context.AfterFunc(ctx, func() { _ = stream.conn.Close() })
-	parts.Go(func() error { return r.send(ctx, stream) })
 	parts.Go(func() error { return r.receive(stream, leader.ID) })
 	parts.Go(func() error { return r.awaitSilence(ctx) })
 	return parts.Wait()
 }
 
-func (r *Reporter) send(ctx context.Context, stream *call) (err error) {
-	buffer := make([]byte, prefixBytes)
-	for err == nil {
-		if message := r.takeUnsent(); message != nil {
-			if buffer, err = (proto.MarshalOptions{}).MarshalAppend(buffer[:prefixBytes], encode(message)); err == nil {
-				err = stream.send(ctx, buffer)
-			}
-		} else if err = stream.flush(); err == nil {
-			err = await(ctx, r.wake)
-		}
-	}
-	return err
-}
-
-func (r *Reporter) takeUnsent() []piece {
+func (r *Reporter) appendUnsent(buffer []byte) (_ []byte, some bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.sent == len(r.messages) {
-		return nil
+		return buffer, false
 	}
+	buffer, _ = proto.MarshalOptions{}.MarshalAppend(buffer, encode(r.messages[r.sent])) // A report has no text that could be invalid.
 	r.sent++
-	return r.messages[r.sent-1]
+	return buffer, true
 }
 
 func encode(message []piece) *quarryv1.ReportRequest {
@@ -204,7 +212,8 @@ var verdicts = map[quarryv1.Verdict]region.Verdict{
 
 func (r *Reporter) receive(stream *call, replica uint64) error {
 	var answers []client.Answer
-	for response := new(quarryv1.ReportResponse); ; {
+	response := new(quarryv1.ReportResponse)
+	return poll.SocketOf(stream.conn).Lend(func() error {
 		message, err := stream.receive()
 		if err != nil {
 			return err
@@ -216,7 +225,8 @@ func (r *Reporter) receive(stream *call, replica uint64) error {
 			return err
 		}
 		r.config.OnAnswers(answers)
-	}
+		return nil
+	})
 }
 
 // settle appends the answers to the oldest message, and queues again the reports that are wanted in full.
@@ -234,7 +244,8 @@ func (r *Reporter) settle(answers []client.Answer, response *quarryv1.ReportResp
 		verdict, final := verdicts[given.GetVerdict()]
 		if !final {
 			p.Short = false
-			r.enqueue(slices.Clone(message[i : i+1]))
+			r.messages = append(r.messages, slices.Clone(message[i:i+1]))
+			r.sendSoon()
 			continue
 		}
 		answer := client.Answer{Tag: p.tag, Piece: p.index, Verdict: verdict, Position: response.GetPosition(), Replica: replica, Retried: p.retried}
