@@ -77,7 +77,7 @@ func (h *Host) Surge(factor float64) (undo func()) {
 // takeover, each of their regions goes to a live store after a time drawn from it, in milliseconds.
 func (h *Host) StopStores(ids []uint64, pause bool, takeover *workload.Dist) {
 	for _, id := range ids {
-		h.run.locked(func() { h.faults.stopStore(id, pause, takeover) })
+		h.run.lockedInTurn(func() { h.faults.stopStore(id, pause, takeover) })
 	}
 }
 
@@ -85,7 +85,7 @@ func (h *Host) StopStores(ids []uint64, pause bool, takeover *workload.Dist) {
 // heartbeat period. If it was killed, it raises its terms and announces the regions it still has.
 func (h *Host) ReturnStores(ids []uint64) {
 	for _, id := range ids {
-		h.run.locked(func() { h.faults.returnStore(id) })
+		h.run.lockedInTurn(func() { h.faults.returnStore(id) })
 	}
 }
 

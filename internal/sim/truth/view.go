@@ -64,7 +64,10 @@ func NewView(keys *keyspace.Map) *View {
 // Learn takes in news and marks. Slack is how far two clocks may differ.
 func (v *View) Learn(news Bulletin, marks []Mark, slack time.Duration) {
 	v.slack = slack
+	learnt := 0
 	for n := range news.All() {
+		alarm.Yield(learnt)
+		learnt++
 		known, ok := v.lives[n.Print]
 		if !ok {
 			known = span{measure.Never, measure.Never}

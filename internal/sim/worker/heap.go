@@ -4,10 +4,20 @@ import (
 	"os"
 	"runtime"
 	"runtime/metrics"
+	"slices"
+
+	"quarry.example/quarry/server/internal/sim/workload"
 )
 
 // hostGCPercent is low because a store host's heap is mostly tables without pointers, which take no time to mark.
-const hostGCPercent = 30
+// But takeovers would then bring a collection every second, just when the cores are short.
+func hostGCPercent(w *workload.Workload) int {
+	const usual, forTakeovers = 30, 200
+	if slices.ContainsFunc(w.Events, func(e workload.Event) bool { return e.TakeoverMillis != nil }) {
+		return forTakeovers
+	}
+	return usual
+}
 
 // A store host collects in only one of collectingRounds. Hosts fill their heaps at the same rate, and a collection
 // takes all of a process's idle processors, so together they would take every core.

@@ -61,7 +61,7 @@ func (h *Host) Assign(a *Assignment, _ *None) error {
 	if err := h.assign(a); err != nil {
 		return err
 	}
-	debug.SetGCPercent(hostGCPercent)
+	debug.SetGCPercent(hostGCPercent(h.workload))
 	hugepages.ForHeap(h.keys.OnHost(h.config.Index) * hostBytesPerRegion)
 	h.inbox, h.ledger = ledger.NewInbox(h.clock, h.keys), ledger.New(h.keys)
 	if a.Zero > 0 {
