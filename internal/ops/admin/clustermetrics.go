@@ -27,7 +27,7 @@ func measureHealth(m *meter, seen health.Observation) {
 		m.labelled("problems", "part", string(part), found, `What "quarry status" finds wrong, by where the cause lies.`)
 	}
 	if seen.StoresErr == nil {
-		m.gauge("silent_stores", countFunc(seen.Stores, health.Store.Overdue), "Stores that should have reported in the last 30 s, and have not.")
+		m.gauge("silent_stores", float64(len(health.Overdue(seen.Stores))), "Stores that should have reported by now, and have not.")
 		m.gauge("draining_stores", countFunc(seen.Stores, func(s health.Store) bool { return s.Draining }), "Stores that a planner is to empty.")
 		m.gauge("full_stores", float64(len(seen.FullStores())), "Stores with under 5% of their disk free.")
 	}

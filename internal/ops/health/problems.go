@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/server/internal/ops/survey"
 )
 
@@ -140,25 +141,34 @@ func clockError(r survey.Replica) time.Duration {
 	return (time.Duration(r.Status.GetClockErrorMillis()) * time.Millisecond).Abs()
 }
 
-// Overdue reports whether the store should have been heard from by now. One that takes orders reports even with no region.
-func (s Store) Overdue() bool {
-	return s.Leads && s.Silence > maxStoreSilence || s.TakesOrders && s.Down
+// Overdue returns those of all the stores that should have been heard from by now. One that takes orders is told
+// when to report, even with no region, so it is missed long before it is down. The others choose their own period.
+func Overdue(stores []Store) []Store {
+	twoReports := wire.TwoStoreReports(len(stores))
+	return slices.DeleteFunc(slices.Clone(stores), func(s Store) bool {
+		overdue := s.Leads && s.Silence > maxStoreSilence || s.TakesOrders && s.Silent > twoReports
+		return !overdue
+	})
+}
+
+func shortestSilence(stores []Store) time.Duration {
+	return slices.MinFunc(stores, func(a, b Store) int { return cmp.Compare(a.Silence, b.Silence) }).Silence
 }
 
 func storeProblems(stores []Store, regions uint64) []Problem {
 	leading := slices.DeleteFunc(slices.Clone(stores), func(s Store) bool { return !s.Leads })
 	if len(leading) > 0 {
-		shortest := slices.MinFunc(leading, func(a, b Store) int { return cmp.Compare(a.Silence, b.Silence) }).Silence
+		shortest := shortestSilence(leading)
 		if shortest > maxStoreSilence || shortest > maxMapSilence && regions >= busyMapRegions {
 			return []Problem{Stores.problem("No store has reported for %v.", shortest.Truncate(time.Second))}
 		}
 	}
-	silent := slices.DeleteFunc(slices.Clone(stores), func(s Store) bool { return !s.Overdue() })
+	silent := Overdue(stores)
 	if len(silent) == 0 {
 		return nil
 	}
-	return []Problem{Stores.problem("Silent for over %v: %d of %d stores, starting with store %d. `quarry stores --silent %[1]v` lists them.",
-		maxStoreSilence, len(silent), len(stores), silent[0].ID)}
+	return []Problem{Stores.problem("Silent for %v or more: %d of %d stores, starting with store %d. `quarry stores --silent %[1]v` lists them.",
+		shortestSilence(silent).Truncate(time.Second), len(silent), len(stores), silent[0].ID)}
 }
 
 func (seen Observation) feedProblems(storesAreSilent bool) (problems []Problem) {

@@ -1,6 +1,7 @@
 package health
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -58,6 +59,10 @@ func TestEachFailureIsNamedOnceAndBlamedOnItsCause(t *testing.T) {
 			"stores' state is unknown":                              func(o *Observation) { o.StoresErr = client.ErrUnavailable },
 			"Store 8 is silent, so feeds on its keys are 5s behind": heldBy(8),
 		},
+		Regions: {
+			"at risk is unknown":  func(o *Observation) { o.PlacementErr = client.ErrUnavailable },
+			"still being counted": func(o *Observation) { o.Placement = &Placement{Risk: &quarryv1.GetRiskResponse{Counting: true}} },
+		},
 		FeedServers: {
 			"servers' state is unknown":    func(o *Observation) { o.Feeds, o.FeedsErr = nil, client.ErrUnavailable },
 			"Feed server f is unreachable": func(o *Observation) { o.Feeds[0] = survey.Feed{Address: "f", Err: client.ErrUnavailable} },
@@ -87,6 +92,26 @@ func TestAFeedServerIsHealthyBeforeTheFirstStore(t *testing.T) {
 func TestASmallMapMayPauseBetweenHeartbeats(t *testing.T) {
 	require.Empty(t, storeProblems([]Store{leading(7, 10*time.Second)}, 1))
 	require.NotEmpty(t, storeProblems([]Store{leading(7, time.Minute)}, 1))
+}
+
+func TestAZoneIsMissedOnceItsStoresHaveMissedAReport(t *testing.T) {
+	now := time.Now()
+	for count, allowed := range map[int]time.Duration{9: 2 * time.Second, 600: 14 * time.Second, 6000: 22 * time.Second} {
+		after := func(silence, outage time.Duration) []Problem {
+			stores := make([]Store, count)
+			for i := range stores {
+				s := client.Store{ID: uint64(i + 1), TakesOrders: true, Heard: now}
+				if i%3 == 1 {
+					s.Silent, s.Heard = silence, now.Add(-silence-outage)
+				}
+				stores[i] = observeStore(s, now, true)
+			}
+			return storeProblems(stores, 1000)
+		}
+		require.Empty(t, after(allowed, 0))
+		require.Empty(t, after(allowed, 5*time.Second), "no store could report while no replica led")
+		require.Contains(t, fmt.Sprint(after(allowed+time.Second, 0)), fmt.Sprintf("%d of %d stores, starting with store 2.", count/3, count))
+	}
 }
 
 func TestKeysThatNoStoreServesAreAProblem(t *testing.T) {

@@ -99,6 +99,9 @@ func (seen Observation) placementProblems() (problems []Problem) {
 	if p == nil {
 		return problems
 	}
+	if p.Risk.GetCounting() {
+		problems = append(problems, Regions.problem("Whether regions are at risk is not known yet: they are still being counted."))
+	}
 	for _, kind := range []struct {
 		count        *quarryv1.GetRiskResponse_Count
 		what, advice string

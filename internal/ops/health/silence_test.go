@@ -12,7 +12,7 @@ import (
 func TestAStoreIsOverdueWhateverItsLastRegistrationSays(t *testing.T) {
 	now := time.Now()
 	for _, heard := range []time.Time{now, now.Add(time.Hour)} {
-		require.False(t, observeStore(client.Store{Heard: heard}, now, true).Overdue())
-		require.True(t, observeStore(client.Store{Heard: heard, Silent: time.Minute}, now, true).Overdue())
+		require.Empty(t, Overdue([]Store{observeStore(client.Store{Heard: heard}, now, true)}))
+		require.NotEmpty(t, Overdue([]Store{observeStore(client.Store{Heard: heard, Silent: time.Minute}, now, true)}))
 	}
 }
