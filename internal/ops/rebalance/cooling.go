@@ -94,7 +94,7 @@ func (p *planner) splitByLoad(hot hotRegion) {
 // it goes to one with far less in lumps, which can then shed its other load.
 func (p *planner) shareOut(hot hotRegion) {
 	gains := func(taker, giver *load, load float64) bool {
-		return p.isLump(load) && giver.lumps > coolAt*p.dueOf(giver) && coolAt*(taker.lumps+load) <= giver.lumps
+		return p.isLump(load) && giver.lumps > coolAt*p.dueOf(giver) && coolAt*(taker.most*taker.lumps+load) <= giver.least*giver.lumps
 	}
 	// The hottest would be as hot anywhere, so it is the one to stay.
 	if r := &p.regions[hot.index]; hot != p.loads[r.leader].regions[0] && !p.moveLead(hot.index, p.peersOf(r), gains) {

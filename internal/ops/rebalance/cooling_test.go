@@ -248,3 +248,17 @@ func TestAScatteredRangeIsCooledAndThenLeftAlone(t *testing.T) {
 		})
 	}
 }
+
+func TestTwoStoresThatCannotBeCooledDoNotTradeARegion(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newBusyWorld(t, 3, 21)
+		w.join(3, 3)
+		w.stores[2].Cordoned = true
+		for i := range w.stores {
+			w.stores[i].Capacity = 1 << 40
+		}
+		w.zipf(0, 1)
+		w.run(2 * time.Minute)
+		require.Empty(t, w.run(time.Hour))
+	})
+}

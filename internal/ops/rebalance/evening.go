@@ -103,7 +103,12 @@ func (p *planner) movePeers(wanted func() bool, gives func(place) bool, below fu
 			others, bytes := without(append(space[:0], peers...), giver), int64(r.bytes)
 			k, held := p.policyOf(r).reach, p.heldBy(giver)
 			taker := p.taker(k, others, bytes, min(below(giver), held), k.crowding(others, giver), func(store place) bool {
-				return p.heldWith(store, bytes) < held && (leader != giver || p.mayLead(r, store) && p.staysCool(r, store))
+				// Capacities waver where other programs share a disk. Without slack, the odd region would follow the largest for ever.
+				var slack int64
+				if p.loads[store].scale != p.loads[giver].scale {
+					slack = (bytes + 1) / 2
+				}
+				return p.heldWith(store, bytes+slack) < held && (leader != giver || p.mayLead(r, store) && p.staysCool(r, store))
 			})
 			if taker < 0 {
 				failures[giver]++

@@ -53,6 +53,8 @@ type heatMemory struct {
 type storeHeat struct {
 	// It gives by its lasting load, and takes by its peak. lumps is the part that is in lumps.
 	lasting, peak, lumps float64
+	// least and most are its lasting and peak load as shares of the last, from which alone the lumps are known.
+	least, most float64
 	// gained is how much of that it has yet to report.
 	gained float64
 	// whole is its greatest load that no split can divide.
@@ -185,6 +187,7 @@ func (p *planner) weighLoad() {
 		if at, known := p.places[reported.GetStore()]; known {
 			s, load := &p.loads[at], reported.GetRates().GetLoad()
 			s.storeHeat = storeHeat{lasting: reported.GetLastingLoad(), peak: reported.GetPeakLoad(), known: true, doubted: p.heat.doubts(reported, p.heat.readAt)}
+			s.least, s.most = s.lasting/max(load, 1), s.peak/max(load, 1)
 			if latest[at], unlisted[at], steady[at], total = load, load, load, total+load; s.condition == working && !s.shunned {
 				leading++
 			}

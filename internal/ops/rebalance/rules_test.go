@@ -280,21 +280,37 @@ func (w *world) tenants() {
 	}
 }
 
+// requireRestsWhileCapacitiesWaver is for stores that share their disks with other programs.
+func (w *world) requireRestsWhileCapacitiesWaver() {
+	rng := rand.New(rand.NewPCG(1, 1))
+	for turn := range 40 {
+		for i := range w.stores {
+			w.stores[i].Capacity, w.stores[i].Available = 1<<40+rng.Uint64N(1<<33), 1<<40
+		}
+		plan := w.plan(usual)
+		if w.carryOut(plan); turn >= 20 {
+			require.Empty(w, plan.Moves, "of %d regions", len(w.regions))
+		}
+	}
+}
+
 func TestScatteredRegionsStayWhileCapacitiesWaver(t *testing.T) {
 	for _, regions := range []int{10, 1000} {
-		w, rng := newWorld(t, 9, 3, regions).labelled(0), rand.New(rand.NewPCG(1, 1))
+		w := newWorld(t, 9, 3, regions).labelled(0)
 		w.rules = []placement.Rule{{Scatter: true}}
-		moves := 0
-		for turn := range 40 {
-			for i := range w.stores {
-				w.stores[i].Capacity, w.stores[i].Available = 1<<40+rng.Uint64N(1<<33), 1<<40
+		w.requireRestsWhileCapacitiesWaver()
+	}
+}
+
+func TestEvenedRegionsStayWhileCapacitiesWaver(t *testing.T) {
+	for _, regions := range []int{1, 2, 4, 10, 31, 100, 1000} {
+		for _, bytes := range []uint64{1, 9, 1 << 20, 1 << 40} {
+			w := newWorld(t, 9, 3, regions).labelled(0)
+			for i := range w.regions {
+				w.regions[i].Bytes = min(w.regions[i].Bytes, bytes)
 			}
-			plan := w.plan(usual)
-			if w.carryOut(plan); turn >= 20 {
-				moves += len(plan.Moves)
-			}
+			w.requireRestsWhileCapacitiesWaver()
 		}
-		require.Zero(t, moves, "of %d regions", regions)
 	}
 }
 
