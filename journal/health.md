@@ -29,6 +29,22 @@ With 2 million regions and 200,000 heartbeats a second, all on four cores, `quar
 - The dashboard's client dialled the address that its replica listened on. With the shipped `0.0.0.0` that is in no certificate. It now dials the members.
 - The dashboard's type check named a folder that had moved, so it checked nothing.
 
+## Two more ways to be wrongly healthy
+
+**Before the first count.** A large map's regions at risk are counted in the background. `quarry status` waited for that, but the dashboard and `quarry_healthy` took an unfinished count for one of zero.
+It is now a problem, like all else that could not be checked. So the metric is 0 for one scrape after a change of leader, which is far too short for the alert.
+
+**After a zone died.** Its stores were missed only once they were down, after 30 s. None of the rejected options was built.
+
+| Option | Verdict |
+|---|---|
+| A shorter limit for all stores | A store with one region rightly sends nothing for 10 s |
+| Miss a store that leads 100 regions after 3 s, as the whole map is | Stores may send all their heartbeats at once, in a period of their own choice |
+| Look for a label whose stores are all silent | One more rule, and it says nothing of one store |
+| **Miss a store that takes orders once it has missed a report** | The cluster sets that period, and the planner already judges by it. It counts only the time in which a leader served, so an outage accuses nobody |
+
+That takes 3 s among nine stores, 15 s among 600 and 23 s among 6,000. A store that takes no orders has promised no period, and still has 30 s. Regions count as lacking copies only once a store is down.
+
 ## Certificates without a restart
 
 A `tls.Config` has callbacks for a certificate, but none for the authorities that a dialler trusts, and verifying by hand loses the

@@ -7,7 +7,7 @@ export const count = (n) => Math.round(Number(n)).toLocaleString("en-US");
 export const compact = (n) => n.toLocaleString("en-US", { notation: "compact", maximumSignificantDigits: 3 });
 
 /** @param {number} n It keeps all its digits before the point. */
-const threeDigits = (n) => (n >= 100 ? count(n) : n.toLocaleString("en-US", { maximumSignificantDigits: 3 }));
+export const threeDigits = (n) => (n >= 100 ? count(n) : n.toLocaleString("en-US", { maximumSignificantDigits: 3 }));
 
 /** @param {number} ms */
 export const millis = (ms) => (ms < 1000 ? `${threeDigits(ms)} ms` : `${threeDigits(ms / 1000)} s`);

@@ -77,7 +77,7 @@ function storeRow(entry, { most, mean }) {
     element("td", place.link("store", store.id, store.id)),
     element("td", stateOf(entry)),
     element("td", isNaN(free) ? "–" : gauge(1 - free, `${format.percent(free)}, ${format.bytes(store.availableBytes)}`)),
-    element("td", isNaN(load) ? "–" : load > 0 ? gauge(load / most, `${format.count(load)}, ${(load / mean).toFixed(2)}× the mean`) : "0"),
+    element("td", isNaN(load) ? "–" : load > 0 ? gauge(load / most, `${format.threeDigits(load)}, ${(load / mean).toFixed(2)}× the mean`) : "0"),
     element("td", format.plural(total.leaderRegions, "region"), "number"),
     element("td", format.bytes(total.peerBytes), "number"),
   );
