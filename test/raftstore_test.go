@@ -130,17 +130,9 @@ func TestRaftStoresLoseNothingThroughRebootsAndTheLossOfAZone(t *testing.T) {
 	c := startRaftStores(t)
 	traffic := startCheckedTraffic(c.cluster)
 	c.quarry("rule", "set", "default", "--all", "--peers=3", "--spread=zone")
-	c.quarry("rule", "set", "keys", "--prefix=k", "--scatter")
-	c.spread()
-	// "quarry scatter" would wait for the leaders to be even too, which any election undoes.
-	for key := 5; key < checkedKeys; key += 5 {
-		require.Eventually(t, func() bool {
-			r := c.regionOf(key)
-			_, _ = c.Client.AddOrder(t.Context(), client.Order{Region: r, Steps: []client.Step{{Kind: client.Split, Keys: [][]byte{[]byte(checkedKey(key))}}}})
-			return string(r.Range.Start) == checkedKey(key)
-		}, patience, 20*time.Millisecond)
-	}
 	planner := startProgram(t, append([]string{"quarry"}, c.aimed("rebalance", "--apply", "--keep-running")...)...)
+	c.quarry("scatter", "--prefix=k", "--pieces=10", "--alphabet=0123456789")
+	c.awaitCaughtUp()
 	for i, store := range c.stores {
 		require.Eventually(t, func() bool { return new(c.regionOf(rand.N(checkedKeys))).CaughtUp(uint64(i + 1)) }, patience, 5*time.Millisecond, "a store gets no region")
 		c.quarry("store", "cordon", fmt.Sprint(i+1))
