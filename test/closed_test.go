@@ -130,7 +130,7 @@ func TestAClosedClusterWithClaimsRefusesOnEveryPath(t *testing.T) {
 		require.Equal(t, http.StatusServiceUnavailable, status, path)
 		require.Contains(t, body, "is closed", path)
 	}
-	require.Contains(t, c.quarry("status"), "run `quarry survey")
+	c.awaitStatus("run `quarry survey")
 	require.Contains(t, c.quarry("stores"), "127.0.0.1:1")
 }
 
@@ -176,7 +176,7 @@ func TestNoLostClockTakesAStoresTimestampsBack(t *testing.T) {
 			config.Dir = t.TempDir()
 			require.Contains(t, succeeds(t, "recover", survivor.DataDir, "--data", firstReplica(config.Dir)), `"quarry survey --stores 1"`)
 			c := startCluster(t, config)
-			require.Contains(t, c.quarry("status"), "`quarry survey --stores 1")
+			c.awaitStatus("`quarry survey --stores 1")
 			require.NoError(t, c.Client.NameStores(t.Context(), []uint64{1, 2}, false))
 			c.requireClosed(c.Replicas[0].Addr, "a timestamp", func(ctx context.Context, c *client.Client) error { return errorOf(c.Timestamp(ctx)) })
 			process, registered := c.newClient(c.Endpoints()...), make(chan error, 1)

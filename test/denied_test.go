@@ -36,6 +36,11 @@ func TestADeniedReportFailsAlone(t *testing.T) {
 	}
 	check()
 	gateway := c.startGateway()
-	check()
-	c.awaitTraffic(gateway)
+	// A client goes round a gateway that is slow to answer.
+	for deadline := time.Now().Add(patience); ; {
+		if check(); c.hasForwarded(gateway) {
+			return
+		}
+		require.True(t, time.Now().Before(deadline), "no client uses the gateway")
+	}
 }

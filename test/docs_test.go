@@ -36,6 +36,13 @@ func runFromDocs(args []string) int {
 			return code
 		}
 		return 0
+	case "status", "member":
+		for deadline := time.Now().Add(patience); time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
+			var said strings.Builder
+			if code := cli.Run(context.Background(), args, os.Stdout, io.MultiWriter(os.Stderr, &said)); code == 0 || !refusedForNow(args, said.String()) {
+				return code
+			}
+		}
 	}
 	return cli.Main(args)
 }
@@ -94,7 +101,7 @@ func runScript(t *testing.T, script string, env ...string) {
 	require.NoError(t, err)
 	defer log.Close()
 	shell := command(t, dir, "bash", "-c", preamble+script)
-	shell.Env = append(append(shell.Env, env...), inDocs+"=1")
+	shell.Env = append(append(shell.Env, env...), inDocs+"=1", "QUARRY_TIMEOUT="+patience.String())
 	shell.Stdout, shell.Stderr = log, log
 	require.NoError(t, shell.Start())
 	defer func() { _ = shell.Cancel() }()

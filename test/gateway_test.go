@@ -32,19 +32,21 @@ func (c *cluster) awaitListing(gateway *localcluster.Process, listed bool) {
 
 var someForwarded = regexp.MustCompile(`(?m)^quarry_gateway_requests_total [1-9]`)
 
+func (c *cluster) hasForwarded(gateway *localcluster.Process) bool {
+	scheme := map[bool]string{false: "http://", true: "https://"}[c.TLS != nil]
+	status, metrics := get(c.t, c.TLS, scheme+gateway.HTTPAddr+"/metrics")
+	return status == http.StatusOK && someForwarded.MatchString(metrics)
+}
+
 func (c *cluster) awaitTraffic(gateway *localcluster.Process) {
 	c.t.Helper()
-	scheme := map[bool]string{false: "http://", true: "https://"}[c.TLS != nil]
-	require.Eventually(c.t, func() bool {
-		status, metrics := get(c.t, c.TLS, scheme+gateway.HTTPAddr+"/metrics")
-		return status == http.StatusOK && someForwarded.MatchString(metrics)
-	}, patience, 10*time.Millisecond)
+	require.Eventually(c.t, func() bool { return c.hasForwarded(gateway) }, patience, 10*time.Millisecond)
 }
 
 func TestLosingGatewaysAndLeadersLosesNothingAcknowledged(t *testing.T) {
 	c := startCluster(t, localcluster.Config{})
 	gateway := c.startGateway()
-	require.Contains(t, c.quarry("status"), "Gateways: "+gateway.Addr)
+	c.awaitStatus("Gateways: " + gateway.Addr)
 	load := c.startLoad()
 	c.awaitTraffic(gateway)
 

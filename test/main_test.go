@@ -7,6 +7,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -77,10 +78,43 @@ func (c *cluster) waitHealthy() survey.Replicas {
 	return replicas
 }
 
-// quarry runs a command against the cluster, as an administrator, and returns what it printed.
+// notNow matches what "quarry status" and "quarry member" rightly say, having changed nothing, during an election or a slow sync.
+var notNow = regexp.MustCompile(`no replica (leads|answers)|is not answering|no other voter is answering|is still catching up|is under way|member \d+ is [a-z ]+:`)
+
+// refusedForNow is false for a replacement that is half done, which cannot be given again.
+func refusedForNow(args []string, stderr string) bool {
+	return (args[0] == "status" || args[0] == "member") && notNow.MatchString(stderr) && !strings.Contains(stderr, "is added")
+}
+
+// settled runs a command until its outcome no longer depends on an election.
+func settled(t *testing.T, args ...string) (code int, stdout, stderr string) {
+	for deadline := time.Now().Add(patience); ; time.Sleep(50 * time.Millisecond) {
+		if code, stdout, stderr = run(t, args...); code == 0 || !refusedForNow(args, stderr) || time.Now().After(deadline) {
+			return code, stdout, stderr
+		}
+	}
+}
+
+// quarry runs a command against the cluster, as an administrator, and returns what it printed. It outlasts a stall or an election.
 func (c *cluster) quarry(args ...string) string {
 	c.t.Helper()
-	return succeeds(c.t, c.aimed(args...)...)
+	code, stdout, stderr := settled(c.t, append(c.aimed(args...), "--timeout="+patience.String())...)
+	require.Zero(c.t, code, "quarry %q:\n%s%s", args, stdout, stderr)
+	return stdout
+}
+
+// refuses is fails for a command that needs a leader to find the cause.
+func (c *cluster) refuses(cause string, args ...string) {
+	c.t.Helper()
+	code, stdout, stderr := settled(c.t, c.aimed(args...)...)
+	require.NotZero(c.t, code, "quarry %q:\n%s%s", args, stdout, stderr)
+	require.Regexp(c.t, cause, stderr)
+}
+
+// awaitStatus waits for a status that has a leader and matches. Any one may lack what a server was slow to say.
+func (c *cluster) awaitStatus(pattern string) {
+	c.t.Helper()
+	c.repeatUntil("status", regexp.MustCompile(pattern).MatchString)
 }
 
 func (c *cluster) aimed(args ...string) []string {

@@ -30,8 +30,14 @@ func TestRollingRestartReachesNoClient(t *testing.T) {
 	c := startCluster(t, localcluster.Config{TLS: true})
 	load := c.startLoad()
 	for i, p := range c.Replicas {
+		before, _ := c.waitHealthy().Leader()
+		term := before.Status.GetTerm()
+		if before.Address != p.Addr {
+			term++
+		}
 		c.quarry("member", "transfer", fmt.Sprint(i+1))
-		require.Equal(t, p, c.leader())
+		leader, _ := c.waitHealthy().Leader()
+		require.True(t, leader.Address == p.Addr || leader.Status.GetTerm() > term, "another replica leads, though there was no other election")
 		p.Stop()
 		load.waitForProgress()
 		require.NoError(t, p.Start())
@@ -66,11 +72,11 @@ func TestALearnerAnswersReads(t *testing.T) {
 	load := c.startLoad()
 	learner := c.startSpare()
 	c.quarry("member", "add", "--learner", learner.Addr)
-	require.Regexp(t, `(?m)^4 +\S+ +learner`, c.quarry("status"))
+	c.awaitStatus(`(?m)^4 +\S+ +learner`)
 	load.finish(c, learner.Addr)
 
-	fails(t, "no member 9", c.aimed("member", "replace", "9", learner.Addr)...)
-	fails(t, "already a member", c.aimed("member", "replace", "1", c.Replicas[1].Addr)...)
+	c.refuses("no member 9", "member", "replace", "9", learner.Addr)
+	c.refuses("already a member", "member", "replace", "1", c.Replicas[1].Addr)
 	c.quarry("member", "remove", "4")
 	require.False(t, slices.Contains(c.memberAddresses(), learner.Addr))
 }

@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -12,8 +13,13 @@ import (
 
 func TestTheReplacementOfAVoterThatNeverCaughtUpVotes(t *testing.T) {
 	c := startCluster(t, localcluster.Config{Replicas: 1})
-	newcomer := c.startSpare()
-	// Its first write fails.
+	// The newcomer's first write fails, which ends it. So it runs where that counts as no crash.
+	apart, err := localcluster.New(t.Context(), localcluster.Config{Dir: t.TempDir()})
+	require.NoError(t, err)
+	defer apart.Close()
+	newcomer, err := apart.StartSpareReplica()
+	require.NoError(t, err)
+	require.Eventually(t, func() bool { return errorOf(c.Client.Status(t.Context(), newcomer.Addr)) == nil }, patience, 10*time.Millisecond)
 	require.NoError(t, os.MkdirAll(filepath.Join(newcomer.DataDir, "identity.partial"), 0o700))
 	id, err := c.newClient(c.Replicas[0].Addr).AddMember(t.Context(), newcomer.Addr, false)
 	require.NoError(t, err)

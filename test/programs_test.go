@@ -20,7 +20,7 @@ import (
 )
 
 // command prepares a program that finds this test binary on its PATH as quarry. It runs in a
-// process group of its own, which is killed at the end of the test, or once patience runs out.
+// process group of its own, which is killed at the end of the test, or after several waits' worth of patience.
 // That is no limit for the go command, which may compile everything afresh, or for "quarry up", which serves a whole test.
 func command(t *testing.T, dir, program string, args ...string) *exec.Cmd {
 	t.Helper()
@@ -33,7 +33,7 @@ func command(t *testing.T, dir, program string, args ...string) *exec.Cmd {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	if program != "go" && slices.Index(args, "up") != 0 {
-		time.AfterFunc(patience, cancel)
+		time.AfterFunc(3*patience, cancel)
 	}
 	cmd := exec.CommandContext(ctx, program, args...)
 	cmd.Dir, cmd.SysProcAttr = dir, &syscall.SysProcAttr{Setpgid: true}

@@ -66,10 +66,10 @@ func startZones(t *testing.T, config localcluster.Config) *cluster {
 	return c
 }
 
-// typed runs a command line, whose calls outlast a stall.
+// typed runs a command line.
 func (c *cluster) typed(line string) string {
 	c.t.Helper()
-	return c.quarry(append(strings.Fields(line), "--timeout="+patience.String())...)
+	return c.quarry(strings.Fields(line)...)
 }
 
 func (c *cluster) repeatUntil(line string, done func(printed string) bool) {

@@ -3,6 +3,7 @@ package test
 import (
 	"context"
 	"crypto/tls"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -124,7 +125,8 @@ func (c *cluster) checkRoles() {
 		_, err = h.SaveSubscription(ctx, client.NamedSubscription{Name: string(role)})
 		allowedTo("save a subscription", err, security.Feed, security.Subscriber)
 		allowedTo("list a feed server", h.RegisterFeedServer(ctx, "127.0.0.1:1"), security.Feed)
-		allowedTo("move the leadership", h.TransferLeader(ctx, 0))
+		require.Eventually(t, func() bool { err = h.TransferLeader(ctx, 0); return !notNow.MatchString(fmt.Sprint(err)) }, patience, 10*time.Millisecond)
+		allowedTo("move the leadership", err)
 		allowedTo("back up", h.Backup(ctx, io.Discard))
 		allowedTo("end a cordon", h.UncordonStore(ctx, 1))
 		allowedTo("save a rule", h.SaveRule(ctx, placement.Rule{Name: "r"}))

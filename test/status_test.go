@@ -131,15 +131,13 @@ func TestStatusShowsAFrozenFeedServer(t *testing.T) {
 	c := startCluster(t, localcluster.Config{Replicas: 1})
 	feed, err := c.StartFeed()
 	require.NoError(t, err)
-	require.Eventually(t, func() bool {
-		_, table, _ := run(t, c.aimed("status")...)
-		return strings.Contains(table, feed.Addr)
-	}, patience, 50*time.Millisecond)
-	require.NotContains(t, c.quarry("status"), "unreachable")
+	c.repeatUntil("status", func(table string) bool {
+		return strings.Contains(table, feed.Addr) && !strings.Contains(table, "unreachable")
+	})
 	fails(t, "no replica answers", "status", "--endpoints", feed.Addr)
 	feed.Pause()
 	defer feed.Resume()
-	require.Regexp(t, feed.Addr+" +unreachable", c.quarry("status"))
+	c.awaitStatus(feed.Addr + " +unreachable")
 }
 
 func TestSlipsInMembershipCommandsAreRefused(t *testing.T) {
@@ -159,10 +157,11 @@ func TestSlipsInMembershipCommandsAreRefused(t *testing.T) {
 		fails(t, cause, c.aimed("member", "replace", "3", address)...)
 	}
 	fails(t, "no member 0", c.aimed("member", "transfer", "0")...)
-	fails(t, "no member 9", c.aimed("member", "transfer", "9")...)
+	// If the command finds no leader, the next one refuses in its own words.
+	c.refuses("no member 9|replica 9 is not a voting member", "member", "transfer", "9")
 	fails(t, "already the voting replica", c.aimed("member", "add", "--learner", c.Replicas[1].Addr)...)
 
 	c.quarry("member", "add", "--learner", spare.Addr)
 	c.quarry("member", "add", spare.Addr)
-	require.Regexp(t, `(?m)^4 +\S+ +follower`, c.quarry("status"))
+	c.awaitStatus(`(?m)^4 +\S+ +follower`)
 }

@@ -238,7 +238,24 @@ func (n *runningNode) stallWrites(t *testing.T, whenSaved bool) (reached <-chan 
 }
 
 func TestStorenodeCannotStartWithoutAWriteThatItConfirmed(t *testing.T) {
-	s, first, _ := startStorenodes(t)
+	s, running, _ := startStorenodes(t)
+	// In any one takeover, a tick or a report may find the fence before the read and the write do.
+	for range 12 {
+		running = s.takeOver(running)
+	}
+	running.await(t, "confirmed")
+	s.Replicas[0].Pause()
+	brief, cancel := context.WithTimeout(t.Context(), timeToErr/10)
+	defer cancel()
+	_, _, err := running.Get(brief, []byte("x"))
+	s.Replicas[0].Resume()
+	require.Error(t, err, "it cannot know that it has not been fenced")
+}
+
+// takeOver has store 1 confirm a write, and replaces it. Only a folder with that write will do.
+func (s *storenodes) takeOver(first *runningNode) *runningNode {
+	t := s.t
+	require.Eventually(t, func() bool { _, _, err := first.Get(t.Context(), []byte("x")); return err == nil }, patience, 10*time.Millisecond)
 	var before *memoryFolder
 	first.folder.around.Store(new(func(b storenode.Batch, saved bool) error {
 		if len(b.Changes) > 0 && !saved {
@@ -250,11 +267,13 @@ func TestStorenodeCannotStartWithoutAWriteThatItConfirmed(t *testing.T) {
 	s.requireOld(1, before)
 	s.requireOld(1, newFolder())
 	first.await(t, "confirmed")
-	s.start(1, first.folder.copy())
-	_, _, err := first.Get(t.Context(), []byte("x"))
+	next, err := s.try(1, first.folder.copy())
+	require.NoError(t, err)
+	_, _, err = first.Get(t.Context(), []byte("x"))
 	require.Error(t, err)
 	require.Error(t, first.put(t.Context(), "fenced"))
 	require.ErrorIs(t, first.Wait(), client.ErrFenced)
+	return next
 }
 
 func TestStorenodeCannotAnswerWithAnEmptyFolderForAStoreFromBeforeClaims(t *testing.T) {

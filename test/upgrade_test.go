@@ -101,7 +101,7 @@ func TestUpgradeOneReplicaAtATimeUnderLoad(t *testing.T) {
 		require.Equal(t, from, c.clusterVersion())
 	}
 
-	require.Contains(t, c.quarry("status"), "run a release that knows it: "+c.Replicas[2].Addr+"\n")
+	c.awaitStatus("run a release that knows it: " + c.Replicas[2].Addr + "\n")
 
 	// An old replica can be refilled from a new one's snapshot, which a backup makes it take.
 	c.quarry("backup", filepath.Join(t.TempDir(), "backup"))

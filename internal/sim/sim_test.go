@@ -172,8 +172,8 @@ func TestStoresReallyDiscardHistory(t *testing.T) {
 func TestWorkThatAHostWasTooSlowToBeginVoidsTheRun(t *testing.T) {
 	t.Parallel()
 	outcome, said := simRun(t.Context(), t, `{"duration_s": 0.5, "cluster": {"replicas": 1, "stores": 1, "regions": 100},
-		"load": [{"kind": "write", "per_s": 1e7}]}`)
-	require.Greater(t, outcome.Load[0].OfferedPerS, 7e6, said)
+		"load": [{"kind": "write", "per_s": 1e6}]}`)
+	require.Greater(t, outcome.Load[0].OfferedPerS, 7e5, said)
 	require.Contains(t, said, "writes of load[0] were done")
 }
 

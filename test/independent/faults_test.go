@@ -148,7 +148,14 @@ var replicaFaults = []fault{
 	{"a majority that forgot, by empty disks", false, func(c *cluster, m []*replica) { forgetfulMajority(c, m, c.wipe) }},
 	{"transfer leadership", true, func(c *cluster, m []*replica) {
 		for _, to := range m[1:] {
-			require.NoError(c.t, c.client.TransferLeader(c.ctx, to.id))
+			// A leader rightly refuses a successor whose last sync was slow.
+			c.await("the leadership is handed over", func() bool {
+				err := c.client.TransferLeader(c.ctx, to.id)
+				if err != nil {
+					require.Regexp(c.t, "is not answering|is still catching up|another handover is under way", err.Error())
+				}
+				return err == nil
+			})
 			c.progress()
 		}
 	}},

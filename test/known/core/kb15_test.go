@@ -16,7 +16,7 @@ import (
 
 // storeBehindReaders times a new store's first report to a replica that has room for 512 connections, beside
 // readers that dial again when they are closed.
-func storeBehindReaders(t *testing.T, readers int) {
+func storeBehindReaders(t *testing.T, readers int) time.Duration {
 	k := emptyCluster(t)
 	r := k.newReplica()
 	r.wrap = []string{"prlimit", "--nofile=1024"}
@@ -55,14 +55,19 @@ func storeBehindReaders(t *testing.T, readers int) {
 	select {
 	case <-answered:
 	case <-time.After(patience):
+		t.Fatal("the store got no answer")
 	}
-	if took := time.Since(began); took > time.Second {
+	return time.Since(began)
+}
+
+func TestKB15_AStoreThatDialsDoesNotWaitBehindReadersThatHaveNoRoom(t *testing.T) {
+	if took := storeBehindReaders(t, 3000); took > time.Second {
 		t.Fatalf("the store waited %v for its first answer", took)
 	}
 }
 
-func TestKB15_AStoreThatDialsDoesNotWaitBehindReadersThatHaveNoRoom(t *testing.T) {
-	storeBehindReaders(t, 3000)
+func TestKB15_Control(t *testing.T) {
+	if took := storeBehindReaders(t, 300); took > time.Second {
+		t.Skipf("the store waited %v, so the machine is too busy for the case to show anything", took)
+	}
 }
-
-func TestKB15_Control(t *testing.T) { storeBehindReaders(t, 300) }

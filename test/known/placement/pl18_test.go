@@ -8,7 +8,6 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"time"
 
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/region"
@@ -60,7 +59,7 @@ func rebalanceWith(t *testing.T, maxMoves string) {
 		regions[r.ID] = r
 		report(r)
 	}
-	time.Sleep(time.Second)
+	k.awaitRegions(c, len(regions))
 	for range 5 {
 		k.mustRun("rebalance", "--apply", "--merge-below", "0", "--max-moves", maxMoves)
 	}

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"time"
 
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/region"
@@ -61,7 +60,7 @@ func drainWith(t *testing.T, leftover bool) {
 		regions[r.ID] = r
 		report(r)
 	}
-	time.Sleep(time.Second)
+	k.awaitRegions(c, len(regions))
 	k.mustRun("store", "drain", "1")
 	out, err := k.run("rebalance", "--apply")
 	mu.Lock()
