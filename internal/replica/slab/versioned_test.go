@@ -2,6 +2,7 @@ package slab
 
 import (
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -49,6 +50,17 @@ func (m *moment) churn(table *Versioned[wide], rng *rand.Rand) {
 }
 
 func TestNoReadIsTornOrLateWhileItemsChange(t *testing.T) {
+	readWhileItemsChange(t, func() {}, 1, 3, 500)
+}
+
+// On a busy machine, threads may never run side by side. Here a reader that yields is sure to be overtaken.
+func TestNoReadIsTornOrLateWhenAllTakeTurns(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	readWhileItemsChange(t, runtime.Gosched, 1, 3)
+}
+
+// readWhileItemsChange has a reader for each number of times to read one state.
+func readWhileItemsChange(t *testing.T, endTurn func(), readings ...int) {
 	table, rng := NewVersioned[wide](newPool(t)), rand.New(rand.NewPCG(1, 1))
 	table.Grow(5)
 	var epochs Epochs[moment]
@@ -57,7 +69,7 @@ func TestNoReadIsTornOrLateWhileItemsChange(t *testing.T) {
 	var reads, wrong atomic.Int64
 	var stop atomic.Bool
 	var readers sync.WaitGroup
-	for _, repeats := range []int{1, 3, 500} {
+	for _, repeats := range readings {
 		readers.Go(func() {
 			for ; !stop.Load(); reads.Add(1) {
 				epoch := epochs.Pin()
@@ -67,6 +79,7 @@ func TestNoReadIsTornOrLateWhileItemsChange(t *testing.T) {
 					}
 				}
 				epoch.Unpin()
+				endTurn()
 			}
 		})
 	}
@@ -75,6 +88,7 @@ func TestNoReadIsTornOrLateWhileItemsChange(t *testing.T) {
 		epochs.Publish(&now)
 		oldest, _ := epochs.Oldest()
 		table.Reclaim(&oldest.Frozen)
+		endTurn()
 	}
 	stop.Store(true)
 	readers.Wait()
