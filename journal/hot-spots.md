@@ -43,6 +43,24 @@ The model in `cooling_test.go` has 3% noise in each report. It was run on 9 and 
 The worst store was then within 1.18 of its due after two minutes, in all of those and in 24 loads on 150 stores. The model found two more faults.
 A copy could replace only the leader, so with three zones a hot store could use a third of the others, and stayed at up to 3.6 times the mean. And evening out bytes gave a cooled store its load back, for ever.
 
+### Late moves, and endless ones
+
+Of 800 modelled clusters with random rules, cordons, drains and capacities, 22 moved something between their twelfth and sixteenth minutes. (Three made more than five moves, which is all that had been counted.)
+Each of the 22 was then run for two hours more, to tell a late move from an endless one.
+
+| Clusters | In those two hours | Cause | Outcome |
+|---|---|---|---|
+| 1 | 4 to 8 moves in every quarter of an hour | Two stores that nothing could cool traded a region. Sharing out compared one report of each, where all else gives by the lowest of three and takes by the highest | It now does so too, and that cluster moves nothing |
+| 21 | 1 to 11 moves in all, and 18 of them none after the first quarter | By reading, a move that is wanted lacks only a little room, and each report is another chance | Left, as PL23 |
+
+The wrong guess was that cooling and scattering undid each other for ever, since both were among one cluster's late moves. They did so once.
+
+A third kind needed no load. On nine example stores that shared a disk, a region of 9 bytes got 50 orders in 75 s. Capacities waver there, and evening out took any gain above zero, as
+[scattering had](placement-rules.md#what-a-second-tester-changed). Between unequal capacities it too must now gain half a region. The model had missed this because its capacities stood still.
+
+With both changes, 19 of the 800 have late moves, at most nine. A cure would be to plan by the loads last acted on, until one has changed by more than chance can. That was not built: its margin
+would come on top of the 1.2 at which a store is hot, and it should replace the margins above, not join them.
+
 Not tried: cooling without a scan of the map, which 20 million regions need to be as quick, and counting a follower's work for writes.
 
 ### At 2 million regions

@@ -154,3 +154,8 @@ One whole run of CI, and repeats of the new tests at a low priority, at load ave
 **A wrong guess** was that the manual's single plan would fail beside the planner of `quarry up`, if both chose one region. That move is skipped.
 
 **Left.** `TestChaos` waits for a healthy status before it empties a draining store, and a drain with no planner is now a problem. It gets on because its clients' random orders empty the store, or count as a plan under way.
+
+## Planted bugs that were only usually caught
+
+A planted bug that is missed fails CI as surely as a test does. `read-a-torn-item` was missed in 4 of 17 runs on two busy cores, where the writer could finish before it ever ran beside a reader.
+A second test has all take turns on one thread, so the reader is overtaken wherever the bug yields. That caught it in 100 of 100.
