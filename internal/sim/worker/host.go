@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/transport/poll"
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/hugepages"
@@ -25,6 +26,9 @@ import (
 // journalProtocol asks a store host for its journal of the writes to a range, which follows in gob.
 const journalProtocol = "QSJ1"
 
+// listedSeconds is more than a ledger lists a report for, while the checks keep up.
+const listedSeconds = 2
+
 // Host is a worker that runs simulated stores, and keeps the ledger of their reports.
 type Host struct {
 	base
@@ -37,6 +41,9 @@ type Host struct {
 	spare  *ledger.Notes
 	work   []storehost.Work // as last told
 	events inForce
+	rounds int
+	// held says that the inbox is blocked.
+	held bool
 }
 
 // observer passes what the stores send and hear to the inbox.
@@ -60,13 +67,14 @@ func (h *Host) Assign(a *Assignment, _ *None) error {
 	if a.Zero > 0 {
 		h.ledger.Start(measure.NewSchedule(h.workload, a.Zero))
 	}
-	h.ledger.Reserve(h.keys.OnHost(h.config.Index))
+	regions := h.keys.OnHost(h.config.Index)
+	h.ledger.Reserve(regions, int(float64(regions)*min(listedSeconds/float64(h.workload.Heartbeats.Interval), 1)))
 	return alarm.Prompt()
 }
 
 // Open loads and registers the stores.
 func (h *Host) Open(None, *None) error {
-	server, err := port.Listen(h.config.Listen, h.config.TLS, storehost.ServerOptions...)
+	server, err := port.Listen(h.config.Listen, h.config.TLS)
 	if err != nil {
 		return err
 	}
@@ -132,8 +140,25 @@ func (h *Host) Start(zero time.Duration, _ *None) error {
 // economize leaves a host of many heartbeats its processors: on one it would save a tenth, and be over 2 ms late.
 func (h *Host) economize(zero time.Duration) {
 	const mostPerSecond = 50_000
+	// The loop counts its answers, and not the sending, which is twice as much work.
+	const busyLoop = 8000
 	if float64(h.keys.OnHost(h.config.Index)) <= mostPerSecond*float64(h.workload.Heartbeats.Interval) {
 		h.base.economize(zero)
+	} else {
+		poll.Main.SetFullLoad(busyLoop)
+		go h.keepEntering()
+	}
+}
+
+// keepEntering enters the notes a few at a time, while they are in the processor's cache and no round waits for it.
+func (h *Host) keepEntering() {
+	const period = 20 * time.Millisecond
+	for ; h.ctx.Err() == nil; time.Sleep(period) {
+		h.mu.Lock()
+		if !h.held {
+			h.enter()
+		}
+		h.mu.Unlock()
 	}
 }
 
@@ -233,7 +258,9 @@ func (h *Host) Sync(b *ledger.Briefing, s *Synced) error {
 	if h.stores != nil {
 		s.Sheet.Merge(h.newWork(h.stores.Work()))
 	}
-	collectEarly()
+	if h.rounds++; (h.rounds+h.config.Index)%collectingRounds == 0 {
+		collectEarly()
+	}
 	return nil
 }
 
@@ -271,6 +298,7 @@ func (h *Host) Hold(kill bool, held *Held) error {
 		count = h.stores.Work
 	}
 	work := h.newWork(count())
+	h.held = true
 	h.ledger.Enter(h.inbox.Hold(nil))
 	h.ledger.AbandonAll()
 	held.Harvest = h.ledger.Harvest()
@@ -284,6 +312,9 @@ func (h *Host) Hold(kill bool, held *Held) error {
 // Release ends the Hold of a host that has been thawed.
 func (h *Host) Release(c Comeback, _ *None) error {
 	h.inbox.Release()
+	h.mu.Lock()
+	h.held = false
+	h.mu.Unlock()
 	h.excuseLag(c.Since)
 	defer h.stores.Continue()
 	return h.SetEvents(c.Events, nil)
