@@ -103,8 +103,13 @@ func Connect(ctx context.Context, config Config) (*Group, error) {
 		g.Close()
 		return nil, fmt.Errorf("connecting a router: %w", err)
 	}
-	if slices.ContainsFunc(g.entries, func(e *entry) bool { return e.Kind == workload.Scan }) {
+	has := func(kind string) bool {
+		return slices.ContainsFunc(g.entries, func(e *entry) bool { return e.Kind == kind })
+	}
+	if has(workload.Scan) {
 		g.view.ExpectScans()
+	} else if has(workload.Lookup) {
+		g.view.ExpectLookups()
 	}
 	return g, nil
 }

@@ -149,6 +149,9 @@ func (v *View) initialPrint(slot int, scratch *region.Region) uint64 {
 	return v.initial[slot]
 }
 
+// ExpectLookups touches the memory of the initial regions' prints now. The first checks would otherwise fault it all in, and make the lookups late.
+func (v *View) ExpectLookups() { clear(v.initial) }
+
 // ExpectScans works out all the initial regions' prints now. A scanner would need a million a second, and hold up the checks.
 func (v *View) ExpectScans() {
 	var working sync.WaitGroup
