@@ -123,32 +123,19 @@ func (s *runs) put(list []run) {
 	}
 }
 
-// add takes in a tombstone. A run may also cover the IDs for which known is true, because it is not
+// add takes in a tombstone. A run may also cover the IDs between two that are bridged, because it is not
 // asked about those.
-func (s *runs) add(gone tombstone, known func(id uint64) bool) {
+func (s *runs) add(gone tombstone, bridged func(low, high uint64) bool) {
 	added := run{first: gone.id, last: gone.id, version: gone.version}
 	list, from := s.takeAround(make([]run, 0, 2*blockRuns+1), gone.id)
 	to := from
-	if to < len(list) && (list[to].first <= gone.id || bridged(gone.id, list[to].first, known)) {
+	if to < len(list) && (list[to].first <= gone.id || bridged(gone.id, list[to].first)) {
 		added, to = added.join(list[to]), to+1
 	}
-	if added.first == gone.id && from > 0 && bridged(list[from-1].last, gone.id, known) {
+	if added.first == gone.id && from > 0 && bridged(list[from-1].last, gone.id) {
 		added, from = added.join(list[from-1]), from-1
 	}
 	s.put(slices.Replace(list, from, to, added))
-}
-
-// bridged reports whether the IDs between low and high are few, and all known.
-func bridged(low, high uint64, known func(id uint64) bool) bool {
-	if high-low-1 > maxBridge {
-		return false
-	}
-	for id := low + 1; id < high; id++ {
-		if !known(id) {
-			return false
-		}
-	}
-	return true
 }
 
 // joinLowest joins two runs across unused IDs, as cluster version 2 does when there are too many.

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func nothingKnown(uint64) bool { return false }
+func adjacent(low, high uint64) bool { return high == low+1 }
 
 func TestRunsHoldExactlyTheIDsAddedAndNotRemoved(t *testing.T) {
 	const ids = 3000
@@ -21,7 +21,7 @@ func TestRunsHoldExactlyTheIDsAddedAndNotRemoved(t *testing.T) {
 			clear(versions[id : last+1])
 		} else {
 			versions[id] = max(versions[id], 1+rng.Uint64N(1000))
-			s.add(tombstone{id: id, version: versions[id]}, nothingKnown)
+			s.add(tombstone{id: id, version: versions[id]}, adjacent)
 		}
 		if step%100 != 0 {
 			continue
@@ -55,7 +55,7 @@ func BenchmarkRuns(b *testing.B) {
 			runtime.ReadMemStats(&before)
 			for i := uint64(0); b.Loop(); i++ {
 				// A year of the rated load takes versions to about this.
-				s.add(tombstone{id: id(i), version: 13_000}, nothingKnown)
+				s.add(tombstone{id: id(i), version: 13_000}, adjacent)
 			}
 			runtime.GC()
 			runtime.ReadMemStats(&after)

@@ -128,14 +128,33 @@ func (t *Tree) olderIsFull() bool {
 
 func (t *Tree) addToRuns(gone tombstone) {
 	runs := &t.tombstones.runs
-	runs.add(gone, func(id uint64) bool {
-		t.visits++
-		t.compactionCredit--
-		return t.knows(id)
-	})
+	runs.add(gone, t.bridged)
 	if t.rules == Rules2 && runs.count > t.limits.runs {
 		runs.joinLowest()
 	}
+}
+
+// bridged reports whether the IDs between low and high are few, and all known.
+func (t *Tree) bridged(low, high uint64) bool {
+	if high-low-1 > maxBridge {
+		return false
+	}
+	hints := make([]Hint, 0, maxBridge)
+	for id := low + 1; id < high; id++ {
+		hints = append(hints, t.ids.homeOf(id))
+	}
+	t.ids.buckets.Warm(hints)
+	for i, home := range hints {
+		hints[i] = t.ids.buckets.At(home).guess(t.ids.hash(low + 1 + uint64(i)))
+	}
+	t.Warm(hints)
+	for id := low + 1; id < high; id++ {
+		t.visits++
+		if t.compactionCredit--; !t.knows(id) {
+			return false
+		}
+	}
+	return true
 }
 
 // holdFloor gives an ID that a run has kept out a tombstone of its own. Its store is told to pass
