@@ -9,8 +9,10 @@ import (
 const (
 	// compactionsPerEntry and compactionsPerReshape are how many tombstones may be compacted at once.
 	// A region leaves at most once for each reshape, so that keeps up with any load.
-	compactionsPerEntry   = 64
+	compactionsPerEntry   = 16
 	compactionsPerReshape = 2
+	// earlierCompactionsPerEntry holds up to Rules5. A whole cycle's tombstones ripen at once, and at this pace they slow heartbeats down.
+	earlierCompactionsPerEntry = 64
 	// lookupsPerCompaction is how many IDs, looked up to join runs, count as one more.
 	lookupsPerCompaction = 8
 	// legacyCycleMillis is the shortest cycle under Rules1.

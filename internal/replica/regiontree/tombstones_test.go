@@ -296,6 +296,20 @@ func TestTombstonesThatPiledUpAreCompactedAfterTheUpgrade(t *testing.T) {
 	require.Regexp(t, "^outdated", s.send(at(2, "a-b", 2)))
 }
 
+func TestAnEntryCompactsAsManyTombstonesAsItsVersionSays(t *testing.T) {
+	for rules, want := range map[Rules]int{Rules5: 64, Rules6: 16} {
+		grid := regionmodel.Grid{Regions: 200 * 2 * maxBridge}
+		s := gridScene(t, grid, rules)
+		for i := 1; i < grid.Regions; i += 2 * maxBridge {
+			s.expect("saved", cover(grid, uint64(i), i-1, i+1, 2))
+		}
+		m := &s.tree.tombstones
+		s.tree.limits.tombstones, m.ripe = 0, m.recent.count
+		s.send(grid.Heartbeat(5, 9))
+		require.Equal(t, want, m.runs.count)
+	}
+}
+
 // BenchmarkChurn splits and merges at random, for as many pairs as -benchtime says, in a map with a
 // lasting gap. Some IDs are never used.
 func BenchmarkChurn(b *testing.B) {

@@ -154,7 +154,11 @@ func (t *Tree) End() (rerouted []uint64) {
 	if t.now != 0 {
 		t.pay(paidPerEntry)
 		t.endCycleIfDue()
-		t.compact(compactionsPerEntry)
+		if t.rules >= Rules6 {
+			t.compact(compactionsPerEntry)
+		} else {
+			t.compact(earlierCompactionsPerEntry)
+		}
 	}
 	return t.rerouted
 }
