@@ -36,7 +36,7 @@ PL9 and PL5's control first failed too. The machine's disk had under a tenth fre
 survey could serve the region again only with `--give-up-keys`. The removal is now refused while the map or an order shows the move, so the operator can first reconnect the store.
 
 If that taker is dead for good, the region comes back from the giver's copy and its feeds expire. Version 5 kept them (PL14), by inferring from the map that the taker had never served.
-A plan could know it too, if the taker had said that it was empty and no store had been given up. That needs a rule in the model, and was not built: it is a [known issue](../docs/known-issues.md).
+A plan could know it too, if the taker had said that it was empty and no store had been given up. That rule [came later](returning-claims.md).
 
 **Replicas could differ, in 30a1359 too.** The seeded logs of [old-rules.md](old-rules.md) reach no table's limit, so they were run on builds of both releases whose limits were cut to between 1 and 40.
 Log 179 gave two states, under either release alone. Past 4,096 ranges of reported IDs, an ID is noted only if its report is saved, and an invalid report had no verdict but the one that an
@@ -56,6 +56,17 @@ A pending sweep would have raised the tombstone again, on some replicas sooner t
 
 Letting every ID return at the version of its tombstone was tried too. It matched the model, and would also help an owner that a wrong report evicted before the reset. But with no reset at all, a store
 could then bring an ID back on other keys with a lower conf_ver, against P2, and `TestResetWaivesTombstonesOnlyInItsOwnRange` failed. So such an owner still needs a second reset, or one of every key (RS1).
+
+A second look found no cure that is both safe and small. The owner's report and that of a dead ID on other keys look the same to the map: each meets a tombstone at its own version, over a region that has been reported twice.
+
+| Idea, judged by reading | Why not |
+|---|---|
+| Keys keep the reset's mark until they next change shape | An idle region keeps it for good. A late report of a region that has since left could then lower that region's epoch long after the reset, which is a wrong answer in place of a second command |
+| The mark lasts some minutes | A timer. An owner that is down for longer is kept out as now |
+| A tombstone holds a hash of its keys, its conf_ver, or what evicted it | Exact, until it is compacted into a run. That takes a cycle of heartbeats and 65,536 later tombstones, so a few minutes at the rated load, and an operator may take longer. It also changes the snapshot |
+| On keys that were reset, no earlier tombstone ever stands | This is the right rule. It needs the tombstones and runs of each period between resets kept apart, and each span to know its last reset: a new format, and more work in every split |
+
+Nothing is lost meanwhile. A store with claims makes the status name the remedy, and any other is told that its report is outdated.
 
 ## Old clusters
 

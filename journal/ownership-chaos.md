@@ -48,4 +48,6 @@ No loss, wrong answer or silent gap.
 | Reading, then a case on real processes | A region left store 1, its receipt was lost, and it moved on to a store that was lost. After a restore the survey kept the leaving claim, which an old receipt then made a spare. The backup's route hid the gap, so the status never asked for the second survey | A plan keeps no route from a backup for a claim that is leaving. `TestOwnership` has the case, and `TestChaos` now often loses a store while moves are held |
 | The same | After a wrong report that named a live store, the status said "Healthy" while routers reached no key | The status now names stores whose regions the map keeps refusing |
 | Seed 395 | `recover` read a cluster that was still closed, and feeds expired in spite of `--keep-feeds` | Left, since that state cannot know how its cluster opened later. The manual says so, and the check allows it for a feed that spans both restores. At first a backup that was never used excused expiry too |
+| Seed 3, once in CI and once in 12 runs | Cancelled moves had left half of the regions naming a second peer. The census took two for the usual number, so the status said that the sound ones lacked copies. Random orders soon end that, but the last round has none | The census and the planner count one copy for a store with claims. A full disk, the clocks' jump and feeds after a restore were suspected first, since the log was cut before its verdict. The verdict now comes first |
+| Reading | During a drain the status was healthy only while a random order was pending | The advice to start a planner is allowed until the operator has run one |
 | Seeds 181 and 2239 | The operator ignored advice to give a store up in a closed cluster, and trusted a status from before a give-up | Faults of the test, both mended |

@@ -38,6 +38,7 @@ func TestOwnership(t *testing.T) {
 		"UF4, a move outlasts a give-up and a reset":           (*owners).resetDuringAMove,
 		"UJ3, a move outlasts a restore":                       (*owners).restoreDuringAMove,
 		"TF5, a region that left for a lost store comes back":  (*owners).takerIsLost,
+		"PL14, a taker that held nothing costs no feed":        (*owners).emptyTakerIsLost,
 		"UM1, a late region and a paused store lose no write":  (*owners).lateRegionAndPausedStore,
 		"KB10, a tool that registers a store fences nobody":    (*owners).toolRegisters,
 		"folders outlive a cluster that has no backup":         (*owners).noBackup,
@@ -376,7 +377,29 @@ func (o *owners) restoreDuringAMove() {
 	o.requireValue("x", "old")
 }
 
+func (o *owners) emptyTakerIsLost() {
+	before := o.put("kept")
+	o.beginMove("x", 2, takerBeforeParcel)
+	// The second report from now was made after its last save.
+	for range 2 {
+		heard := o.store(2).Heard
+		o.await("the taker to report", func() bool { return o.store(2).Heard.After(heard) })
+	}
+	o.kill(2)
+	o.await("the taker to be given up, which a reset hastens", func() bool {
+		_ = o.client().DrainStore(o.t.Context(), 2)
+		_, _, _ = o.client().ResetRange(o.t.Context(), region.Range{})
+		return o.client().GiveUpStore(o.t.Context(), 2) == nil
+	})
+	o.quarry("survey")
+	o.requireValue("x", "kept")
+	o.put("after")
+	require.NoError(o.t, o.replay(before))
+}
+
 func (o *owners) takerIsLost() {
+	o.split("x", "m")
+	o.move("a", 2)
 	o.beginMove("x", 2, takerBeforeParcel)
 	o.kill(2)
 	o.giveUp(2)

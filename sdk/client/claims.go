@@ -64,6 +64,7 @@ type Claim struct {
 	// It travels with the claim, the pieces of a split inherit it, and a merge takes the later one.
 	Released region.Timestamp
 	// Spare says that this is a copy that nobody serves. It keeps the Generation that its folder had when it was last a claim.
+	// A claim that is leaving gives the Generation in which it began to.
 	Spare      bool
 	Generation uint64
 	// Doubted says that a newer copy may exist, or may have, as when the map has refused a region of a store that has
@@ -75,6 +76,7 @@ type Claim struct {
 type Plan struct {
 	PlanName
 	// Outranked has the keys whose claims become spares. For a store that the plan did not ask, that is every key.
+	// Any other claim that is leaving for a store off the roster was never taken. It is the giver's again, in a higher term.
 	Outranked []region.Range
 	// Grants are in key order, and are carried out after that. A store that gives no marks gets them only on a disk that joined the survey.
 	Grants []Grant

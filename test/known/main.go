@@ -56,7 +56,7 @@ func run(ctx context.Context, wanted []string) error {
 		return err
 	}
 	defer os.RemoveAll(programs)
-	if printed, err := exec.CommandContext(ctx, "go", "build", "-o", programs, "./cmd/quarry", "./examples/node", "./examples/store").CombinedOutput(); err != nil {
+	if printed, err := exec.CommandContext(ctx, "go", "build", "-o", programs, "./cmd/quarry", "./examples/store").CombinedOutput(); err != nil {
 		return fmt.Errorf("%w: %s", err, printed)
 	}
 	var running sync.WaitGroup

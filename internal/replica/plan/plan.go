@@ -46,6 +46,8 @@ type Claim struct {
 	Taker uint64
 	// Spare says that nobody serves it. Doubted says that its store has reason to think that a newer copy exists, or did.
 	Spare, Doubted bool
+	// Recent says that it began to leave under the store's last plan.
+	Recent bool
 }
 
 // Held is a claim and its store.
@@ -64,14 +66,15 @@ type Grant struct {
 
 // Plan is the outcome of a survey. Its lists are in key order, and share the answers' memory.
 type Plan struct {
-	// Kept stay as they are, and Outranked become spares.
+	// Kept stay as they are, but one whose taker has been removed returns to its giver. Outranked become spares.
 	Kept, Outranked []Held
 	// Grants cover the keys that Kept does not. They need the operator's consent.
 	Grants []Grant
 }
 
 // Make returns the plan for answers, which are in order of store. An error says what the operator must do first.
-func Make(answers []Answer) (*Plan, error) {
+// intact says that they all have this cluster's last plan, and that every store removed since that was known to hold nothing.
+func Make(answers []Answer, intact bool) (*Plan, error) {
 	if err := cmp.Or(checkOneKind(answers), checkNoRivals(answers)); err != nil {
 		return nil, err
 	}
@@ -91,7 +94,7 @@ func Make(answers []Answer) (*Plan, error) {
 	p := &Plan{Kept: claims}
 	if answers[0].KeepsClaims {
 		var err error
-		if p.Kept, p.Outranked, err = judge(claims, answers); err != nil {
+		if p.Kept, p.Outranked, err = judge(claims, answers, intact); err != nil {
 			return nil, err
 		}
 	}
@@ -108,7 +111,7 @@ func compare(a, b Held) int {
 
 // judge sorts out claims, which are in key order. One that is outranked for any key has been succeeded for all of them, so
 // none is kept in part. Nor is one kept that leads nowhere, though it still shows that worse ones are old.
-func judge(claims []Held, answers []Answer) (kept, outranked []Held, err error) {
+func judge(claims []Held, answers []Answer, intact bool) (kept, outranked []Held, err error) {
 	beaten := make([]bool, len(claims))
 	var open []int
 	for i, c := range claims {
@@ -128,7 +131,9 @@ func judge(claims []Held, answers []Answer) (kept, outranked []Held, err error) 
 	kept = claims[:0]
 	for i, c := range claims {
 		_, awaited := slices.BinarySearchFunc(answers, c.Taker, func(a Answer, store uint64) int { return cmp.Compare(a.Store, store) })
-		if beaten[i] || c.Doubted || c.Taker != 0 && !awaited {
+		// Had it been taken, one of these stores would still have its successor.
+		untaken := intact && c.Recent
+		if beaten[i] || c.Doubted || c.Taker != 0 && !awaited && !untaken {
 			outranked = append(outranked, c)
 		} else {
 			kept = append(kept, c)

@@ -32,7 +32,7 @@ func randomAnswers(r *rand.Rand) (answers []Answer) {
 				if end += 1 + r.IntN(testKeys-start); r.IntN(3) == 0 {
 					a.Claims = append(a.Claims, Claim{
 						Range: keys(start, end), Spare: spare, Doubted: r.IntN(9) == 0, Taker: r.Uint64N(6) * r.Uint64N(2),
-						Generation: r.Uint64N(2), Released: region.Timestamp(r.IntN(2)), Epoch: region.Epoch{Version: r.Uint64N(3)}, Term: r.Uint64N(2),
+						Generation: r.Uint64N(2), Released: region.Timestamp(r.IntN(2)), Epoch: region.Epoch{Version: r.Uint64N(3)}, Term: r.Uint64N(2), Recent: start%2 == 0,
 					})
 				}
 			}
@@ -43,9 +43,10 @@ func randomAnswers(r *rand.Rand) (answers []Answer) {
 }
 
 func TestAPlanAgreesWithAJudgementOfEachKey(t *testing.T) {
-	for seed := range uint64(5000) {
+	for seed := range uint64(10_000) {
 		answers := randomAnswers(rand.New(rand.NewPCG(seed, 0)))
-		p, err := Make(answers)
+		intact := seed >= 5000
+		p, err := Make(answers, intact)
 		require.NoError(t, err)
 		var claims, spares, kept []Held
 		for _, a := range answers {
@@ -59,7 +60,7 @@ func TestAPlanAgreesWithAJudgementOfEachKey(t *testing.T) {
 		}
 		for _, c := range claims {
 			beaten := slices.ContainsFunc(claims, func(other Held) bool { return other.Range.Overlaps(c.Range) && compare(other, c) > 0 })
-			if answers[0].KeepsClaims && (beaten || c.Doubted || c.Taker > uint64(len(answers))) {
+			if answers[0].KeepsClaims && (beaten || c.Doubted || c.Taker > uint64(len(answers)) && (!intact || !c.Recent)) {
 				require.Contains(t, p.Outranked, c, "seed %d", seed)
 				spares = append(spares, c)
 			} else {
@@ -103,7 +104,7 @@ func TestSomeAnswersAllowNoPlan(t *testing.T) {
 		"one cluster":  {[]Answer{under(2, 10, 1, 1), under(3, 10, 2, 1, 3)}, ""},
 		"a new folder": {[]Answer{under(1, 10, 1, 1), under(2, 0, 0)}, ""},
 	} {
-		if _, err := Make(row.answers); row.cause == "" {
+		if _, err := Make(row.answers, false); row.cause == "" {
 			require.NoError(t, err, name)
 		} else {
 			require.ErrorContains(t, err, row.cause, name)

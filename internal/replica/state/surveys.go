@@ -46,7 +46,7 @@ func (m *Machine) RefusedStores() []uint64 {
 // SurveyView is what a leader needs to conduct a survey, as of one log position.
 type SurveyView struct {
 	*quarryv1.SurveyState
-	Closed, HasClaims bool
+	Closed, HasClaims, Intact bool
 	// These are set while a survey is under way. Unable are the stores that have said that they answer none.
 	Roster []stores.Member
 	Unable []uint64
@@ -59,7 +59,7 @@ func (m *Machine) Survey() SurveyView {
 	if m.surveys == nil {
 		return SurveyView{}
 	}
-	view := SurveyView{SurveyState: m.surveys.State(), Closed: m.registry.Closed(), HasClaims: m.registry.HasClaims()}
+	view := SurveyView{SurveyState: m.surveys.State(), Closed: m.registry.Closed(), HasClaims: m.registry.HasClaims(), Intact: m.surveys.Intact()}
 	if view.GetSurvey() != 0 {
 		view.Roster, view.Unable = m.registry.Roster(), m.surveys.Unable()
 	}

@@ -116,8 +116,8 @@ func (s *Surveyor) add(l *list, page *quarryv1.AnswerPage, keepsClaims bool) err
 	last := page.GetPlan()
 	l.complete, l.plan = true, plan.Name{Cluster: last.GetCluster(), Generation: last.GetGeneration(), Roster: slices.Sorted(slices.Values(last.GetRoster()))}
 	for i := range l.claims {
-		if !l.claims[i].Spare {
-			l.claims[i].Generation = last.GetGeneration()
+		if c := &l.claims[i]; !c.Spare {
+			c.Generation, c.Recent = last.GetGeneration(), c.Generation == last.GetGeneration()
 		}
 	}
 	s.changed.Raise()

@@ -42,7 +42,7 @@ type draft struct {
 
 func newDraft(view state.SurveyView, answers []plan.Answer, regions *regionmap.Map) *draft {
 	d := &draft{survey: view.GetSurvey(), roster: view.Roster}
-	p, err := plan.Make(answers)
+	p, err := plan.Make(answers, view.Intact)
 	if err == nil {
 		d.summary = summarize(p)
 		err = d.encode(p, regions)

@@ -1,6 +1,7 @@
 package surveying
 
 import (
+	"cmp"
 	"context"
 	"math/bits"
 	"math/rand/v2"
@@ -14,6 +15,7 @@ import (
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/replica/state"
 	"quarry.example/quarry/server/internal/replica/state/surveys"
@@ -127,6 +129,48 @@ func TestAGrantComesAfterAllThatALostStoreCanHaveUsed(t *testing.T) {
 	lostBefore := c.PlanPage(c.id, 1, 0).GetLostBefore()
 	require.Greater(t, lostBefore, resolved)
 	require.Greater(t, c.allocate(state.AllocateTimestamps), lostBefore)
+}
+
+func TestAClaimReturnsOnlyIfNobodyCanHaveTakenIt(t *testing.T) {
+	giveUp := func(c *cluster, store uint64) {
+		c.tick(30)
+		c.do(state.RemoveStore, &quarryv1.RemoveStoreRequest{Store: store, GiveUpKeys: true})
+	}
+	for name, meanwhile := range map[string]func(c *cluster, registration uint64){
+		"nothing happens": func(*cluster, uint64) {},
+		"the taker shows a save": func(c *cluster, registration uint64) {
+			_, err := c.Write(t.Context(), state.AllocateTimestamps, wire.AppendUints(nil, 1, 2, registration, 2))
+			require.NoError(t, err)
+		},
+		"another store is lost": func(c *cluster, _ uint64) { giveUp(c, 3) },
+		"a restore":             func(c *cluster, _ uint64) { c.restore(1, 3) },
+		"another plan": func(c *cluster, _ uint64) {
+			s := c.begin()
+			c.answer(s, stripes(1, 4, 1))
+			c.finish(s)
+		},
+	} {
+		c := newCluster(t, 1, 2, 3)
+		c.do(state.ClaimFirst, &quarryv1.ClaimFirstRequest{Store: 1, Session: 1})
+		leaving := &quarryv1.Claim{Region: &quarryv1.Region{Id: 1, Range: new(quarryv1.KeyRange)}, Taker: 2, Generation: c.Survey().GetGeneration()}
+		last := c.PlanPage(c.id, 1, 0).GetPlan()
+		_, taker, err := c.Respondent(2, 2)
+		require.NoError(t, err)
+		c.do(state.ReportStore, &quarryv1.ReportStoreRequest{Store: 2, Session: 2, VacantAt: wire.MarkToProto(region.Mark{Registration: taker.Registration, Saves: 1})})
+		if meanwhile(c, taker.Registration); c.Closure() == nil {
+			giveUp(c, 2)
+		}
+		c.reload()
+
+		s := c.begin()
+		last = cmp.Or(c.PlanPage(c.id, 1, 0).GetPlan(), last)
+		_, err = s.Answer(t.Context(), c.page(1, &quarryv1.AnswerPage{Last: true, Plan: last, Claims: []*quarryv1.Claim{leaving}}))
+		require.NoError(t, err)
+		c.answer(s, nil)
+		summary := s.Status().GetPlan()
+		require.EqualValues(t, 1, summary.GetKept()+summary.GetLost(), name)
+		require.Equal(t, name == "nothing happens", summary.GetKept() == 1, name)
+	}
 }
 
 // recorder is a leader's log whose commands are on their way.

@@ -149,7 +149,7 @@ type Claim struct {
 	Taker uint64 `protobuf:"varint,2,opt,name=taker,proto3" json:"taker,omitempty"`
 	// It is a copy that nobody serves.
 	Spare bool `protobuf:"varint,3,opt,name=spare,proto3" json:"spare,omitempty"`
-	// For a spare: its folder's generation when it was last a claim.
+	// For a spare: its folder's generation when it was last a claim. For one that is leaving: that in which it began to.
 	Generation uint64 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
 	// A newer copy may exist, or may have. The plan makes it a spare.
 	Doubted bool `protobuf:"varint,5,opt,name=doubted,proto3" json:"doubted,omitempty"`
@@ -557,7 +557,8 @@ func (x *Grant) GetSpare() uint64 {
 // Some of a store's part of a plan.
 type PlanPage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The store's claims to these keys become spares. Each range has whole claims.
+	// The store's claims to these keys become spares. Each range has whole claims. Any other claim that is leaving
+	// for a store off the roster was never taken. It is the giver's again, in a higher term.
 	Outranked     []*KeyRange `protobuf:"bytes,1,rep,name=outranked,proto3" json:"outranked,omitempty"`
 	Grants        []*Grant    `protobuf:"bytes,2,rep,name=grants,proto3" json:"grants,omitempty"`
 	unknownFields protoimpl.UnknownFields

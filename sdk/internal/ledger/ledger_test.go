@@ -68,6 +68,18 @@ func TestAClaimThatAPlanKeptIsASpareAfterItsReceipt(t *testing.T) {
 	require.Equal(t, []client.Claim{{Region: kept.Claims[0].Region, Spare: true, Generation: 1}}, forgotten.Next.List())
 }
 
+func TestAClaimThatAPlanKeptReturnsIfItsTakerIsGone(t *testing.T) {
+	released, err := registered(1, client.Grant{Region: whole}).Release(whole, 2, 77, 5)
+	require.NoError(t, err)
+	require.EqualValues(t, 1, released.Next.List()[0].Generation)
+
+	back, want := surveyed(t, released.Next, 2, 1), whole
+	want.Term, want.Epoch.ConfVer, want.Peers = whole.Term+2, whole.Epoch.ConfVer+1, []uint64{1}
+	require.Equal(t, []*ledger.Claim{{Region: want, State: ledger.Owned, Released: 5}}, back.Claims)
+	_, err = back.Send(released.Next.Claims[0])
+	require.Error(t, err)
+}
+
 func TestAMoveIsNamedByItsOwnIDAndGuardedByItsEpoch(t *testing.T) {
 	l, stale := registered(1, client.Grant{Region: whole}), whole
 	released, err := l.Release(whole, 2, 77, 0)

@@ -35,7 +35,7 @@ func (l Ledger) List() []client.Claim {
 	for i, c := range l.Claims {
 		switch list[i].Region, list[i].Released = c.Region, c.Released; c.State {
 		case Leaving:
-			list[i].Taker = c.Leader
+			list[i].Taker, list[i].Generation = c.Leader, c.Generation
 		case Spare:
 			list[i].Spare, list[i].Generation = true, c.Generation
 		default:
@@ -63,6 +63,10 @@ func (l Ledger) Adopt(plan *client.Plan) Edit {
 	edit := Edit{Next: l.each(func(c *Claim) *Claim {
 		if c.State == Spare || c.State == Doubted || outranked[c] || !listed {
 			return c.asSpare(l.Plan.Generation)
+		}
+		if c.State == Leaving && !slices.Contains(plan.Roster, c.Leader) {
+			c = &Claim{Region: c.Region, State: Owned, Released: c.Released, Horizons: c.Horizons}
+			c.Leader, c.Term = l.Session.Store, c.Term+1
 		}
 		return c.among(plan.Roster)
 	})}

@@ -35,6 +35,9 @@ const (
 	takeRaisesBound
 	restoreExpires
 	positionHasCluster
+	untakenReturns
+	returnNeedsNoLoss
+	returnNeedsNoPlan
 )
 
 // scenario bounds a search. Writes, ticks, crashes, changes of folder, resets and jumps of the clock have no limit.
@@ -50,6 +53,7 @@ type scenario struct {
 	joiners                                     set  // A store that can join later, on another's old folder.
 	resets, clocks                              bool // With clocks there must be one key.
 	removals                                    bool // Stores are removed by their own word, and none is given up.
+	vacancies                                   bool // A store may say that it has no claim, and be removed, in one step. With -deep, it may wherever the promise holds.
 	returned                                    bool // Key 1 is a region of its own that has been away, which counts as one move.
 	upgraded                                    bool // The three folders are from before claims.
 	oldClusterRuns                              bool // A restore leaves the last cluster with a majority.
@@ -70,6 +74,7 @@ func TestThePromiseHolds(t *testing.T) {
 		{name: "the operator can recover", stores: 2, keys: 1, moves: 1, giveUps: 1, restores: 1, surveys: 3, progress: operator},
 		{name: "give-ups and resets", stores: 3, keys: 1, moves: 1, giveUps: 2, surveys: 1, resets: true},
 		{name: "removal by a store's word", stores: 2, keys: 1, moves: 2, giveUps: 1, surveys: 1, crashing: 0b10, removals: true},
+		{name: "takers that held nothing", stores: 3, keys: 1, moves: 2, giveUps: 2, surveys: 1, vacancies: true},
 		{name: "old folders", stores: 2, keys: 1, moves: 1, copied: 0b11},
 		{name: "an old folder joins as spares", stores: 3, keys: 1, moves: 1, giveUps: 1, surveys: 1, copied: 0b001, joiners: 0b100},
 		{name: "the first survey", stores: 3, keys: 1, moves: 2, giveUps: 2, surveys: 2, upgraded: true},
@@ -86,6 +91,7 @@ func TestThePromiseHolds(t *testing.T) {
 		{deep: true, name: "recovery from two moves", stores: 2, keys: 1, moves: 2, giveUps: 1, restores: 1, surveys: 3, progress: operator},
 		{deep: true, name: "two surveys and resets", stores: 3, keys: 1, moves: 2, giveUps: 2, surveys: 2, resets: true},
 		{deep: true, name: "removal of either store", stores: 2, keys: 1, moves: 2, giveUps: 1, surveys: 1, crashing: 0b11, removals: true},
+		{deep: true, name: "a removed taker answers a restore", stores: 2, keys: 1, moves: 2, giveUps: 1, restores: 1, surveys: 2, crashing: 0b10, removals: true},
 		{deep: true, name: "old folders and two moves", stores: 2, keys: 1, moves: 2, copied: 0b11},
 		{deep: true, name: "an old folder and a survey", stores: 3, keys: 1, moves: 1, giveUps: 1, surveys: 1, copied: 0b001},
 		{deep: true, name: "spares of split regions", stores: 3, keys: 2, moves: 1, reshapes: 1, giveUps: 1, surveys: 1, copied: 0b001, joiners: 0b100},
@@ -127,6 +133,9 @@ func TestEachRuleIsNeeded(t *testing.T) {
 		{name: "doubt is listed", without: doubtListed, flaw: lostWrite, stores: 3, keys: 1, moves: 1, giveUps: 2, surveys: 1, upgraded: true},
 		{name: "a grant expires feeds", without: grantExpires, flaw: silentGap, stores: 2, keys: 1, giveUps: 1, surveys: 1},
 		{name: "expiry travels", without: expiryTravels, flaw: silentGap, stores: 3, keys: 1, moves: 1, giveUps: 1, surveys: 1},
+		{name: "a claim that nobody took returns", without: untakenReturns, flaw: needless, stores: 2, keys: 1, moves: 1, giveUps: 1, surveys: 1, vacancies: true},
+		{name: "none returns after a loss", without: returnNeedsNoLoss, flaw: lostWrite, stores: 2, keys: 1, moves: 1, giveUps: 1, surveys: 1},
+		{name: "none returns that a plan has kept", without: returnNeedsNoPlan, flaw: lostWrite, stores: 3, keys: 1, moves: 2, giveUps: 2, surveys: 2, vacancies: true},
 		{name: "rivals are refused", without: rivalsRefused, flaw: lostWrite, stores: 2, keys: 1, giveUps: 1, restores: 2, surveys: 2},
 		{name: "silence is no answer", without: wholeRoster, flaw: lostWrite, stores: 2, keys: 1, restores: 1, surveys: 1},
 		{name: "no folder comes late", without: noLateFolder, flaw: lostWrite, stores: 2, keys: 1, moves: 1, restores: 1, surveys: 1, copied: 0b01},
@@ -154,7 +163,7 @@ func TestTheExceptionsAreReal(t *testing.T) {
 func check(t *testing.T, scenarios []scenario) {
 	t.Helper()
 	for _, sc := range scenarios {
-		if !sc.deep || *deep {
+		if sc.vacancies = sc.vacancies || *deep && sc.flaw == ""; !sc.deep || *deep {
 			t.Run(sc.name, func(t *testing.T) {
 				system[state]{initial: sc.initial(), expand: sc.expand, flaw: sc.flawOf, progress: sc.progress, stuck: sc.stuck}.expect(t, sc.flaw)
 			})
@@ -215,6 +224,8 @@ func (sc *scenario) flawOf(s *state) string {
 		return timeBack
 	case s.silentGap:
 		return silentGap
+	case s.needlessGrant && (sc.without == 0 || sc.without == untakenReturns):
+		return needless
 	default:
 		return ""
 	}

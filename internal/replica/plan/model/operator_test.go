@@ -26,14 +26,19 @@ func (sc *scenario) mayShrinkTo(roster set) bool {
 
 func (w world) removalSteps(c, i int) {
 	cl := &w.from.clusters[c]
-	if r := &cl.records[i]; w.removals {
-		vacant := r.vacant && (r.vacantAt == r.mark || w.without == vacancyHasMark)
-		if vacant || w.without == removalAsksStore && !cl.routes[0].has(i) {
-			n := w.step(load, "store %d is removed", i)
-			n.clusters[c].remove(i)
-			w.giveUp(n, i)
+	r, st := &cl.records[i], &w.from.stores[i]
+	vacant := r.vacant && (r.vacantAt == r.mark || w.without == vacancyHasMark)
+	vacant = vacant || w.vacancies && int(st.cluster) == c && w.from.vacant(i) && r.mark == st.disk.mark
+	if vacant || w.without == removalAsksStore && !cl.routes[0].has(i) {
+		n := w.step(load, "store %d is removed", i)
+		n.clusters[c].remove(i)
+		w.giveUp(n, i)
+		// A joiner's spares are from a store that is given up.
+		if !w.joiners.has(i) {
 			n.forfeit = w.from.forfeit
 		}
+	}
+	if w.removals {
 		return
 	}
 	by := fault
@@ -42,6 +47,7 @@ func (w world) removalSteps(c, i int) {
 	}
 	n := w.step(by, "store %d is given up", i)
 	n.clusters[c].remove(i)
+	n.clusters[c].bereft = true
 	w.giveUp(n, i)
 }
 
@@ -103,7 +109,7 @@ func (w world) restore() {
 			n.destroyCluster()
 		}
 		n.newest++
-		n.clusters[n.newest] = cluster{alive: true, closed: true, surveying: w.surveys > 0, survey: 1, roster: roster}
+		n.clusters[n.newest] = cluster{alive: true, closed: true, bereft: true, surveying: w.surveys > 0, survey: 1, roster: roster}
 		for i := range w.stores {
 			if !roster.has(i) {
 				w.giveUp(n, i)

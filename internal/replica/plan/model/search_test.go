@@ -132,6 +132,7 @@ const (
 	lostWrite   = "a confirmed write is lost"
 	timeBack    = "a timestamp goes back"
 	silentGap   = "a feed has a silent gap"
+	needless    = "keys are made anew, though nothing was lost"
 	unserved    = "keys stay unserved"
 )
 

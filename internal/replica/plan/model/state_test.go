@@ -91,6 +91,7 @@ type cluster struct {
 	records                  [maxStores]record
 	last, floor              uint8 // Timestamps: the newest, and that at which it opened.
 	keepsFeeds               bool
+	bereft                   bool         // Since its last plan, it has been restored or has given up a store that may have had claims.
 	routes                   [maxKeys]set // The map: one store, or none.
 	begun, unwritten         set          // Ghosts: keys whose history a folder has begun again, and those with no write since.
 }
@@ -119,7 +120,7 @@ type state struct {
 	unborn     set   // Stores that have yet to join.
 	forfeit    set   // Ghost: keys whose last write was in a folder that the operator has given up.
 	// Ghosts: what the last step broke.
-	lostWrite, timeBack, silentGap bool
+	lostWrite, timeBack, silentGap, needlessGrant bool
 }
 
 // initial has store 0 own every key.
@@ -140,7 +141,7 @@ func (sc *scenario) initial() (s state) {
 	if sc.upgraded {
 		// The key is on its way from store 0 to store 1, and store 2 has what it once had.
 		first.claims[0].holding, first.claims[0].term = leaving, 2
-		s.moves[0], s.moved = move{taker: 1}, 1
+		s.moves[0], s.moved, s.clusters[0].bereft = move{taker: 1}, 1, true
 		s.stores[2].disk.claims[0] = claim{holding: owned, doubted: true}
 	}
 	return s

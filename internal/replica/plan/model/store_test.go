@@ -47,10 +47,15 @@ func (w world) storeSteps(i int) {
 		w.give(i, m)
 		w.take(i, m)
 	}
-	if w.removals && w.marked(i) && !st.disk.paused && !s.owesPlan(i) && max(st.disk.claims[0].holding, st.disk.claims[1].holding) <= spare {
+	if w.removals && w.marked(i) && s.vacant(i) {
 		r := w.step(automatic, "store %d says that it has no claim", i).recordOf(i)
 		r.vacant, r.vacantAt = true, st.disk.mark
 	}
+}
+
+func (s *state) vacant(i int) bool {
+	disk := &s.stores[i].disk
+	return s.active(i) && !disk.paused && !s.owesPlan(i) && max(disk.claims[0].holding, disk.claims[1].holding) <= spare
 }
 
 // stop ends a process, and with it the connections on which receipts were coming.

@@ -80,7 +80,7 @@ func (w world) makePlan(c int) (*plan.Plan, error) {
 		}
 		answers = append(answers, given)
 	}
-	return plan.Make(answers)
+	return plan.Make(answers, (!cl.bereft || w.without == returnNeedsNoLoss) && w.without != untakenReturns)
 }
 
 func (w world) listed(a *answer, k int) plan.Claim {
@@ -93,7 +93,7 @@ func (w world) listed(a *answer, k int) plan.Claim {
 		listed.Range = keyRanges[2]
 	}
 	if c.holding == leaving {
-		listed.Taker = uint64(w.from.moves[c.move].taker + 1)
+		listed.Taker, listed.Recent = uint64(w.from.moves[c.move].taker+1), c.generation == a.plan.generation || w.without == returnNeedsNoPlan
 	}
 	if c.holding == spare {
 		listed.Generation = uint64(c.generation)
@@ -153,10 +153,8 @@ func (w world) commit(c int, p *plan.Plan) {
 		heeded := !w.oldClusterRuns || disk.exists && int(disk.cluster) == c
 		n.lostWrite = n.lostWrite || heeded && keys&^r.answer.completeKeys()&^mayLose != 0
 	}
-	cl.plan = planName{cluster: uint8(c), generation: cl.survey}
-	if w.restores > 1 || w.joiners != 0 { // Otherwise nobody reads it.
-		cl.plan.omits = below(w.stores) &^ cl.roster
-	}
+	n.needlessGrant = len(p.Grants) > 0 && !cl.bereft && cl.plan.generation == 0
+	cl.plan, cl.bereft = planName{cluster: uint8(c), generation: cl.survey, omits: below(w.stores) &^ cl.roster}, false
 	cl.endSurvey()
 }
 
@@ -224,6 +222,9 @@ func (w world) adopt(i int) {
 		mine := &disk.claims[k]
 		if part.outranked.has(k) || disk.joined != c.plan.generation {
 			mine.demote(disk.plan.generation)
+		}
+		if mine.holding == leaving && c.plan.omits.has(int(n.moves[mine.move].taker)) {
+			mine.holding, mine.move, mine.generation, mine.term = owned, 0, 0, mine.term+1
 		}
 		mine.doubted = false
 		if part.standIns.has(k) {

@@ -34,15 +34,18 @@ func (t *Table) Remove(at rules.Step, request *quarryv1.RemoveStoreRequest) (*qu
 	return &quarryv1.RemoveStoreResponse{}, nil
 }
 
-// CheckVacant says why a store may hold keys, as far as its own word goes. That of a store with claims holds for as
-// long as its mark: to confirm that it has taken a region, it must first give a higher one, which its removal prevents.
+// HasNoClaim is the word of a known store that keeps claims. It holds for as long as its mark: to confirm
+// that it has taken a region, it must first give a higher one, which its removal prevents.
+func (t *Table) HasNoClaim(id uint64) bool { return t.byID[id].vacant && t.byID[id].keepsClaims }
+
+// CheckVacant says why a store may hold keys, as far as its own word goes.
 func (t *Table) CheckVacant(id uint64) error {
 	const giveUp = "if it is gone for good, give it up with --give-up-keys"
 	switch s := t.byID[id]; {
 	case !t.exists(id):
 	case t.gate.closed:
 		return refusal.Invalid.Because("the cluster is closed, so nothing shows what store %d holds: %s", id, giveUp)
-	case s.vacant && s.keepsClaims:
+	case t.HasNoClaim(id):
 	case t.isDown(s):
 		return refusal.Invalid.Because("store %d is down, and may have the last copy of some keys: start it and drain it, or %s", id, giveUp)
 	case !s.vacant:

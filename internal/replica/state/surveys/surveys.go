@@ -36,7 +36,7 @@ type Table struct {
 	// unable has the stores whose last report during it said that they answer none.
 	unable map[uint64]bool
 	// stranded has those whose last report showed a claim that only a plan can settle. givenUp is the last that was
-	// given up since the last plan, or 0.
+	// given up since the last plan and may have had claims, or 0.
 	stranded map[uint64]bool
 	givenUp  uint64
 	// refused has the stores whose last report said that the map keeps refusing a region that they serve.
@@ -162,10 +162,13 @@ func mark(set map[uint64]bool, id uint64, in bool) {
 // NoteRemoval follows the removal of a store.
 func (t *Table) NoteRemoval(request *quarryv1.RemoveStoreRequest) {
 	delete(t.refused, request.GetStore())
-	if delete(t.stranded, request.GetStore()); request.GetGiveUpKeys() && t.stores.HasClaims() {
+	if delete(t.stranded, request.GetStore()); request.GetGiveUpKeys() && t.stores.HasClaims() && !t.stores.HasNoClaim(request.GetStore()) {
 		t.givenUp = request.GetStore()
 	}
 }
+
+// Intact says that the cluster has a plan, and that no claim can have been lost since.
+func (t *Table) Intact() bool { return t.plan.hasClaims && t.givenUp == 0 }
 
 // Due says why a survey is needed, if the tables show that.
 func (t *Table) Due() string {
