@@ -174,9 +174,9 @@ func TestNoLostClockTakesAStoresTimestampsBack(t *testing.T) {
 
 			config := alone
 			config.Dir = t.TempDir()
-			require.Contains(t, succeeds(t, "recover", survivor.DataDir, "--data", firstReplica(config.Dir)), `"quarry survey --stores 1"`)
+			require.Regexp(t, `(?s)"quarry survey --stores 1".*--keep-feeds`, succeeds(t, "recover", survivor.DataDir, "--data", firstReplica(config.Dir)))
 			c := startCluster(t, config)
-			require.Contains(t, c.quarry("status"), "`quarry survey --stores 1")
+			require.Regexp(t, "`quarry survey --stores 1.*--keep-feeds", c.quarry("status"))
 			require.NoError(t, c.Client.NameStores(t.Context(), []uint64{1, 2}, false))
 			c.requireClosed(c.Replicas[0].Addr, "a timestamp", func(ctx context.Context, c *client.Client) error { return errorOf(c.Timestamp(ctx)) })
 			process, registered := c.newClient(c.Endpoints()...), make(chan error, 1)

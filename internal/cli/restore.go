@@ -133,6 +133,7 @@ func (f *seedFlags) seed(env *Env, rescued *replica.Rescued) error {
 		fmt.Fprintln(w, "  2. Restart the stores, routers, feed servers and subscribers.")
 		if closed {
 			fmt.Fprintf(w, "  3. Name every store that is left, to open the cluster: \"quarry survey --stores %s\", with any that are newer than this state.\n", health.StoreList(rescued.StoreIDs()))
+			fmt.Fprintln(w, "    ", health.KeepFeedsAdvice)
 		}
 	})
 }

@@ -10,6 +10,9 @@ import (
 	"quarry.example/quarry/server/internal/replica/state/stores"
 )
 
+// KeepFeedsAdvice follows the command that names a restored cluster's stores.
+const KeepFeedsAdvice = "Every feed then expires unless you add --keep-feeds, which states that each store is on its newest folder and was never given up."
+
 // ClosureAdvice says what a closed cluster waits for, and names the next command.
 func ClosureAdvice(c *client.Closure, registered []client.Store) string {
 	const closed = "The cluster was restored, and is closed"
@@ -23,9 +26,9 @@ func ClosureAdvice(c *client.Closure, registered []client.Store) string {
 	case c.AheadStore != 0:
 		return fmt.Sprintf(closed+": %s.", stores.AheadAdvice(c.AheadStore, counters.Floors{ID: c.AheadFloors.RegionID, Timestamp: c.AheadFloors.Timestamp}))
 	case c.Named == 0 && len(silent) > 0:
-		return fmt.Sprintf(closed+". These stores have yet to register: %s. Restart them, and then name every store that is left: `quarry survey --stores %s`.", StoreList(silent), StoreList(known))
+		return fmt.Sprintf(closed+". These stores have yet to register: %s. Restart them, and then name every store that is left: `quarry survey --stores %s`. "+KeepFeedsAdvice, StoreList(silent), StoreList(known))
 	case c.Named == 0:
-		return fmt.Sprintf(closed+". Name every store that is left, with any that have yet to start: `quarry survey --stores %s`.", StoreList(known))
+		return fmt.Sprintf(closed+". Name every store that is left, with any that have yet to start: `quarry survey --stores %s`. "+KeepFeedsAdvice, StoreList(known))
 	case len(c.Awaited) > 0:
 		return fmt.Sprintf(closed+" until these stores have registered: %s. Restart them, or if one is gone for good, run `quarry store remove %d --give-up-keys`.", StoreList(c.Awaited), c.Awaited[0])
 	default:
