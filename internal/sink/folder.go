@@ -57,10 +57,19 @@ func (f *folder) Open(_ context.Context, run region.Timestamp, owns func() error
 	}
 	for _, entry := range entries {
 		if other := filepath.Join(f.dir, entry.Name()); err == nil && strings.HasPrefix(entry.Name(), stagingPrefix) && other != f.staging {
-			err = os.RemoveAll(other)
+			err = removeStaging(other)
 		}
 	}
 	return err
+}
+
+// removeStaging goes on while the folder is not empty, since its sink may still be beginning files in it.
+func removeStaging(dir string) error {
+	for {
+		if err := os.RemoveAll(dir); !errors.Is(err, os.ErrExist) {
+			return err
+		}
+	}
 }
 
 // owner is the name of the entry that keeps other subscriptions out.
