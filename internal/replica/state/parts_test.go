@@ -62,6 +62,8 @@ func TestAPartMovesOnlyOnceItsHolderHasStoppedOrItsLeaseIsOver(t *testing.T) {
 		require.NoError(t, l.createInParts("", "a", "a", ""))
 		require.Equal(t, []int{2, 0}, []int{first.renew(l), second.renew(l)})
 		both := first.tokens
+		// Its time to stop counts from when it is told to, however late that is in its lease.
+		l.serve(2 * time.Second)
 		for range 3 {
 			first.tokens = both
 			require.Equal(t, []int{1, 0}, []int{first.renew(l), second.renew(l)})

@@ -144,13 +144,11 @@ func (t *Table) renewWorker(s rules.Step, request *quarryv1.SaveSubscriptionRequ
 	return nil
 }
 
-// deal renews as many of a worker's parts as its share, recalls the rest, and makes up a shortfall from free ones.
+// deal renews a worker's parts, for the last time if they are past its share, and makes up a shortfall from free ones.
 func deal(s rules.Step, parts []*part, to *worker, share int) {
 	for _, p := range parts {
 		if p.GetHolder().GetId() == to.GetId() && !p.GetRecalled() {
-			if p.Recalled = share == 0; share > 0 {
-				p.Holder, share = to, share-1
-			}
+			p.Holder, p.Recalled, share = to, share <= 0, share-1
 		}
 	}
 	for i, p := range parts {
