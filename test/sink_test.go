@@ -72,9 +72,7 @@ func toFolder(t *testing.T, parts ...string) destination {
 	return destination{flags: []string{"--to", (&url.URL{Scheme: "file", Path: dir}).String()}, fenced: true, read: func() [][]arrival {
 		all := make([][]arrival, len(parts))
 		for i, part := range parts {
-			names, err := filepath.Glob(filepath.Join(dir, part, "[0-9]*"))
-			require.NoError(t, err)
-			for _, name := range names {
+			for _, name := range listFiles(t, filepath.Join(dir, part)) {
 				text, err := os.ReadFile(name)
 				require.NoError(t, err)
 				all[i] = append(all[i], parseLines(t, text)...)
@@ -82,6 +80,15 @@ func toFolder(t *testing.T, parts ...string) destination {
 		}
 		return all
 	}}
+}
+
+// listFiles lists twice, as the manual says to: a listing can miss a file that appears during it, and have a later one.
+func listFiles(t *testing.T, dir string) []string {
+	first, err := filepath.Glob(filepath.Join(dir, "[0-9]*"))
+	require.NoError(t, err)
+	second, err := filepath.Glob(filepath.Join(dir, "[0-9]*"))
+	require.NoError(t, err)
+	return slices.DeleteFunc(second, func(name string) bool { return len(first) == 0 || name > first[len(first)-1] })
 }
 
 // toWebhook takes what status has it answer with 200.
@@ -110,10 +117,23 @@ func toWebhook(t *testing.T, status func(body []byte) int) destination {
 }
 
 func (c *cluster) startSink(to destination, flags ...string) *exec.Cmd {
-	cmd := command(c.t, "", "quarry", c.aimed(slices.Concat([]string{"sink", "out", "--resolved-every=50ms"}, to.flags, flags)...)...)
+	cmd := command(c.t, "", "quarry", c.aimed(slices.Concat([]string{"sink", "out", "--resolved-every=50ms", "--timeout=" + patience.String()}, to.flags, flags)...)...)
 	cmd.Stderr = c.t.Output()
 	require.NoError(c.t, cmd.Start())
 	return cmd
+}
+
+// sinkMetrics waits for a sink to listen.
+func sinkMetrics(t *testing.T, address string) string {
+	var text []byte
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		response, err := http.Get("http://" + address + "/metrics")
+		require.NoError(t, err)
+		defer response.Body.Close()
+		text, err = io.ReadAll(response.Body)
+		require.NoError(t, err)
+	}, patience, 10*time.Millisecond)
+	return string(text)
 }
 
 func (c *cluster) checkpoint() region.Timestamp {
@@ -274,12 +294,7 @@ func TestASinkWaitsForItsDestinationAndSkipsNothing(t *testing.T) {
 	require.Eventually(t, func() bool { return tries.Load() >= 3 }, patience, 10*time.Millisecond)
 	require.Less(t, c.checkpoint(), first)
 	require.Regexp(t, `CHECKPOINT BEHIND.*\n.*s +out `, c.quarry("lag"))
-	response, err := http.Get("http://" + metrics + "/metrics")
-	require.NoError(t, err)
-	defer response.Body.Close()
-	text, err := io.ReadAll(response.Body)
-	require.NoError(t, err)
-	require.Regexp(t, `(?m)^quarry_sink_waiting_seconds (0\.|[1-9])`, string(text))
+	require.Regexp(t, `(?m)^quarry_sink_waiting_seconds (0\.|[1-9])`, sinkMetrics(t, metrics))
 	down.Store(false)
 	to.awaitMarkers(t, first)
 	require.NoError(t, running.Cancel())

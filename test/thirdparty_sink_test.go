@@ -32,6 +32,7 @@ func toKafka(t *testing.T) destination {
 		flags: []string{"--to=kafka+tls://" + addresses + "/changes", "--to-ca", ca, "--to-cert", certificate, "--to-key", key},
 		read: func() [][]arrival {
 			kcat := command(t, "", "kcat", "-Ceq", "-b", addresses, "-t", "changes", "-f", `%p %K %S %h\n%k%s`, "-X", "fetch.wait.max.ms=10",
+				"-m", fmt.Sprint(patience.Seconds()), "-X", fmt.Sprint("api.version.request.timeout.ms=", patience.Milliseconds()),
 				"-X", "security.protocol=ssl", "-X", "ssl.ca.location="+ca, "-X", "ssl.certificate.location="+certificate, "-X", "ssl.key.location="+key)
 			kcat.Stderr = t.Output()
 			printed, err := kcat.Output()
