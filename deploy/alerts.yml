@@ -11,7 +11,7 @@ groups:
           summary: No replica leads, so nothing can be saved. "quarry status" says why.
 
       - alert: QuarryServerDown
-        expr: up{job=~"quarry-(meta|feed|gateway)"} == 0
+        expr: up{job=~"quarry-(meta|feed|gateway|sink)"} == 0
         for: 1m
         labels: {severity: warning}
         annotations:
@@ -213,6 +213,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Changes after the checkpoint of {{ $labels.subscription }} are gone, so it must copy its keys again."
+
+      - alert: QuarrySinkWaiting
+        expr: quarry_sink_waiting_seconds > 60
+        labels: {severity: warning}
+        annotations:
+          summary: "The destination of the sink {{ $labels.instance }} has kept it waiting for over a minute. The sink's log says why."
 
       - alert: QuarryFeedBehind
         expr: quarry_feed_resolved_lag_seconds > 10

@@ -21,3 +21,8 @@ scrape_configs:
     tls_config: *reader
     static_configs:
       - targets: [gateway1.example:7380]
+  - job_name: quarry-sink
+    scheme: https
+    tls_config: *reader
+    static_configs:
+      - targets: [sink1.example:7680]

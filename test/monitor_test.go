@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -65,6 +66,13 @@ func TestAReaderFindsAHotKeyAndASlowStoreUnderEachLeader(t *testing.T) {
 	prints("split at ", "hot", "--store=1")
 	prints(`"slow":true`, "hot", "--stores", "--json")
 	prints("are slow: 1.", "status")
+	loaded := regexp.MustCompile(`(?s)\nquarry_busiest_store_load [1-9].*\nquarry_mean_store_load [1-9]`)
+	require.Eventually(t, func() bool {
+		return slices.ContainsFunc(c.Replicas, func(p *localcluster.Process) bool {
+			_, metrics := get(t, reader.tls, "https://"+p.HTTPAddr+"/metrics")
+			return loaded.MatchString(metrics)
+		})
+	}, patience, 100*time.Millisecond)
 	for _, p := range c.Replicas {
 		require.Eventually(t, func() bool {
 			_, load := get(t, reader.tls, "https://"+p.HTTPAddr+"/v1/load?regions=1")

@@ -90,10 +90,13 @@ func TestThirdPartyTools(t *testing.T) {
 
 	gateway, err := c.StartGateway()
 	require.NoError(t, err)
-	c.quarry("subscription", "create", "search")
+	c.quarry("subscription", "create", "out")
+	sink := ownLoopback() + ":7680"
+	c.startSink(toFolder(t), "--http", sink)
+	sinkMetrics(t, sink)
 	var metrics string
-	for _, p := range []*localcluster.Process{c.leader(), feed, gateway} {
-		scraped := curl("--fail", p.HTTPAddr+"/metrics")
+	for _, address := range []string{c.leader().HTTPAddr, feed.HTTPAddr, gateway.HTTPAddr, sink} {
+		scraped := curl("--fail", address+"/metrics")
 		check := command(t, "", "promtool", "check", "metrics")
 		check.Stdin = strings.NewReader(scraped)
 		output(t, check)

@@ -16,6 +16,7 @@ tests:
       - {series: quarry_departed_ids, values: 4000000x40}
       - {series: quarry_regions, values: 2000000x40}
       - {series: quarry_gaps, values: 0x40}
+      - {series: quarry_sink_waiting_seconds, values: 2x40}
       - {series: 'quarry_problems{part="stores"}', values: 0 1 1 0x40}
       - {series: 'quarry_subscription_expiry_seconds{subscription="s"}', values: 86000x40}
       - {series: 'quarry_subscription_ttl_seconds{subscription="s"}', values: 86400x40}
@@ -128,6 +129,7 @@ tests:
       - {series: quarry_cluster_version, values: 3x70}
       - {series: quarry_newest_cluster_version, values: 4x70}
       - {series: 'quarry_subscription_lag_seconds{subscription="s"}', values: 70000x70}
+      - {series: quarry_sink_waiting_seconds, values: 0+60x70}
       - {series: 'quarry_subscription_expiry_seconds{subscription="s"}', values: 16400x70}
       - {series: 'quarry_subscription_ttl_seconds{subscription="s"}', values: 86400x70}
       - {series: 'quarry_subscription_history_expired{subscription="s"}', values: 1x70}
@@ -149,6 +151,7 @@ tests:
           - {labels: '{alertname="QuarryDepartedIDsGrowing"}', value: 1}
           - {labels: '{alertname="QuarryVersionHeldBack"}', value: 1}
           - {labels: '{alertname="QuarrySubscriptionBehind"}', value: 1}
+          - {labels: '{alertname="QuarrySinkWaiting"}', value: 1}
           - {labels: '{alertname="QuarrySubscriptionExpiring"}', value: 1}
           - {labels: '{alertname="QuarrySubscriptionLostHistory"}', value: 1}
 

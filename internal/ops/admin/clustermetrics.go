@@ -41,6 +41,12 @@ func measureHealth(m *meter, seen health.Observation) {
 		m.gauge("pending_orders", float64(len(p.Orders)), "Orders that have yet to end.")
 		m.gauge("stuck_orders", float64(len(p.StuckOrders())), "Orders that have been pending for over 10 minutes.")
 		m.gauge("slow_stores", float64(len(p.SlowStores())), "Stores that say they are too slow to lead regions.")
+		var total, busiest float64
+		for _, store := range p.Loads {
+			total, busiest = total+store.GetRates().GetLoad(), max(busiest, store.GetRates().GetLoad())
+		}
+		m.gauge("busiest_store_load", busiest, "The highest load of any store. Each request a second counts 1, and each 4 KiB a second 1 more.")
+		m.gauge("mean_store_load", total/float64(max(len(p.Loads), 1)), "The mean load of the stores that report theirs.")
 		m.gauge("planners", float64(len(p.Planners.Alive)), "Planners that are running or standing by.")
 		m.flag("needs_planner", seen.NeedsPlanner(), "1 if regions are waiting to be moved, and no planner is running.")
 	}
