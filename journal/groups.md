@@ -30,7 +30,7 @@ With four parts and two sinks, on a busy machine, until the listing showed the n
 |---|---|---|
 | Joins, or wakes | 6 | 0.6 to 0.7 |
 | Leaves | 2 | 0.4 |
-| Is killed or frozen | 4 | 2.3 to 2.4. The lease and the period allow 3.5 |
+| Is killed or frozen | 4 | 2.3 to 2.4. The lease and the period allow 3.5, or 4 if a recalled holder never stops |
 
 ## Markers
 
@@ -55,8 +55,24 @@ With four parts and two sinks, on a busy machine, until the listing showed the n
 
 One sink's limit into Kafka is not known: all three runs that offered it 750,000 ran out of time. The Kafka cases before them took longer than planned, for a reason that was not found.
 
+A second reader ran each case once more, for 4 s on 16 cores. One sink passed 250,000 to `kfake` and 249,000 to a folder, of 250,000. Four passed 629,000 and 628,000, of 630,000, with the cluster sharing their cores.
+With the cluster kept to the other eight, they passed only 224,000 and 248,000 of 650,000, on about one core in all, so the cluster was the limit.
+
+## Checked from outside
+
+A model that wrote none of this ran three replicas, two feed servers and three example nodes with TLS, and compared every acknowledged write with what `kcat` and the files held. It found no loss, wrong order or early checkpoint.
+
+| Run | With |
+|---|---|
+| Sinks and workers killed, stopped and frozen at random for 90 s: 2,000 changes | Splits, merges, moves, killed and frozen leaders and feed servers, contents, and a retention window of 2 s. Two workers in JavaScript over gRPC shared a subscription with one in Go that asked for transactions |
+| A rolling upgrade from 30a1359, then a backup and a restore | A subscriber of that release on its own subscription throughout the upgrade. SIGTERM ended a sink in 1.2 s while its broker was frozen or dead |
+| 64 parts | Four killed leaders, all replicas frozen for 25 s, a subscription made again, and a change that is too long |
+
 ## What went wrong
 
+- A sink that took a folder from one that was still writing could exit with "directory not empty". The tests had only replaced sinks that were dead or frozen.
+- A recalled part's lease ran from the renewal before the recall, which left its holder less than the promised 2 s.
+- The tests listed a folder once, though the manual says why a reader must list twice.
 - A part's save was first answered with the workers' token, which the client then took for its own. It was refused, since that token saves nothing. Had it been allowed to, one part would have moved every checkpoint.
 - Renewals were first writes that take effect once, so their answers would have filled the table of past writes. They may now be repeated. Saves of parts still go there.
 - The planted `checkpoint-before-the-sync` once went uncaught. The test could end without a resolved timestamp that passed any change. It now checks the order at every marker.

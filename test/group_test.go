@@ -49,7 +49,8 @@ func testGroupUnderFaults(t *testing.T, to destination) {
 			require.NoError(t, sinks[victim].Process.Signal(syscall.SIGCONT))
 			continue
 		}
-		require.Equal(t, signal == syscall.SIGTERM, sinks[victim].Wait() == nil)
+		err := sinks[victim].Wait()
+		require.Equal(t, signal == syscall.SIGTERM, err == nil, "%v: %v", signal, err)
 		sinks[victim] = w.startSink(to)
 		to.awaitMarkers(t, w.write())
 	}
