@@ -5,26 +5,15 @@ import (
 	"quarry.example/quarry/region"
 )
 
-// Start says that the caller will append every change to keys that is later than base. It must come
-// before those changes, and before any resolved timestamp that rests on them. The base of keys that
-// are already started never falls.
+// Start says that the caller will append every change to keys that is later than base, for as long as it resolves them.
+// It must come before those changes, and before any resolved timestamp that rests on them. A base never falls:
+// what an earlier capture of the keys left here would be read first.
 func (l *Log) Start(keys region.Range, base region.Timestamp) {
 	l.rebase(keys, func(old region.Timestamp) region.Timestamp {
 		if old == Never {
-			// What an earlier capture of the keys left here may begin later, and would be read first.
-			old = l.stoppedBase
+			return base
 		}
 		return max(old, base)
-	})
-}
-
-// Stop says that the caller no longer appends the changes to keys.
-func (l *Log) Stop(keys region.Range) {
-	l.rebase(keys, func(old region.Timestamp) region.Timestamp {
-		if old != Never {
-			l.stoppedBase = max(l.stoppedBase, old)
-		}
-		return Never
 	})
 }
 
@@ -42,7 +31,7 @@ func (l *Log) rebase(keys region.Range, change func(region.Timestamp) region.Tim
 }
 
 // Base returns the timestamp after which the log has every change to keys, or Never if some of them
-// are stopped.
+// have not been started.
 func (l *Log) Base(keys region.Range) region.Timestamp {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
@@ -76,7 +65,7 @@ func (c *Cursor) lacking(after region.Timestamp) (p Progress) {
 		}
 		p.Base, p.Lacking.End = max(p.Base, base), keys.End
 	}
-	// Keys that were stopped a moment ago may have been started since.
+	// Keys may have been started since the cursor looked.
 	if p.Base == 0 {
 		return Progress{Base: c.started, Lacking: c.keys}
 	}

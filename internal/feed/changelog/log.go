@@ -61,11 +61,9 @@ type Log struct {
 	// failedReads counts those of the disk's present trouble. The log ended at failedAt when that began.
 	failedReads int
 	failedAt    uint64
-	// bases is where each key's capture began, and rebased counts its changes. stoppedBase is the
-	// latest base of any keys stopped.
-	bases       *keymap.Map[region.Timestamp]
-	rebased     uint64
-	stoppedBase region.Timestamp
+	// bases is where each key's capture began, and rebased counts its changes.
+	bases   *keymap.Map[region.Timestamp]
+	rebased uint64
 	// unsaved is how much of blockMemory is in no segment.
 	blockMemory, unsaved, indexMemory, diskUsed int64
 }
@@ -90,7 +88,7 @@ func (e *entry) absorb(next *entry) {
 }
 
 // New returns an empty log of the changes later than base, with its files in dir. With a base
-// of Never, every key is stopped.
+// of Never, no key is started.
 func New(dir string, base region.Timestamp, limits Limits) *Log {
 	l := &Log{limits: limits, due: wake.NewSignal(), bases: keymap.New(base, nil), closedOldest: Never}
 	l.disk = newDisk(dir, l.distrust)
@@ -238,7 +236,7 @@ func (l *Log) noteIfLost(i int) {
 
 // Usage is what a log holds.
 type Usage struct {
-	// Base is the timestamp after which the log holds every change to the keys that are started.
+	// Base is the timestamp after which the log holds every change to the keys that have been started.
 	Base                   region.Timestamp
 	MemoryBytes, DiskBytes int64
 }

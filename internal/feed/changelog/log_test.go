@@ -237,8 +237,6 @@ func TestEachRangeHasItsOwnBase(t *testing.T) {
 	require.EqualValues(t, 50, missing(hit, 20))
 
 	// What the log kept of the first capture would come before the second one's earlier changes.
-	log.Stop(right)
-	require.Equal(t, Never, log.Base(right))
 	log.Start(right, 30)
 	require.EqualValues(t, 50, log.Base(right))
 }

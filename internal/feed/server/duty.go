@@ -53,8 +53,7 @@ func (v *view) startPoint(after region.Timestamp) region.Timestamp {
 // adopt starts this server's keys in a new layout. Each range of its own shard, if it is given one,
 // starts from its saved point.
 func (s *source) adopt(table *quarryv1.FeedShards, given *quarryv1.FeedShard) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	defer s.change()()
 	s.generation, s.keepFor = table.GetGeneration(), handoverReviews
 	for _, lagging := range given.GetProgress().GetLagging() {
 		s.attach(wire.RangeFromProto(lagging.GetRange()), region.Timestamp(lagging.GetCaptured()))
@@ -74,16 +73,14 @@ func (s *source) adopt(table *quarryv1.FeedShards, given *quarryv1.FeedShard) {
 // startUnsharded captures every key if there are no shards, so that the first subscribers need not wait for them.
 func (s *source) startUnsharded(after region.Timestamp) {
 	if v := s.view.Load(); len(v.directory.GetShards().GetShards()) == 0 {
-		s.mu.Lock()
-		defer s.mu.Unlock()
+		defer s.change()()
 		s.attach(region.Range{}, v.startPoint(after))
 	}
 }
 
 // rescue captures the shards that keys are in, since none of their servers gives them.
 func (s *source) rescue(keys region.Range, after region.Timestamp) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	defer s.change()()
 	v := s.view.Load()
 	for _, shard := range v.directory.GetShards().GetShards() {
 		if whole := wire.RangeFromProto(shard.GetRange()); whole.Overlaps(keys) {
@@ -106,8 +103,7 @@ func (s *source) caughtUp() {
 func (s *source) review(context.Context) error {
 	directory := s.view.Load().directory
 	table := directory.GetShards()
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	defer s.change()()
 	if !merge.Settled(directory) || s.generation != table.GetGeneration() {
 		return nil
 	}
@@ -120,6 +116,16 @@ func (s *source) review(context.Context) error {
 		}
 	}
 	return nil
+}
+
+// change takes both locks, for a caller that attaches or detaches keys.
+func (s *source) change() (done func()) {
+	s.changing.Lock()
+	s.mu.Lock()
+	return func() {
+		s.mu.Unlock()
+		s.changing.Unlock()
+	}
 }
 
 // having returns the parts of keys that have a duty. The caller holds mu, as for all that follows.
@@ -141,7 +147,8 @@ func (s *source) attach(keys region.Range, after region.Timestamp) {
 	}
 }
 
-// detach stops capturing some keys. Their subscribers find that out at their next step, and go elsewhere.
+// detach stops capturing some keys. Their subscribers go elsewhere once they have read the log.
+// It lets go of mu meanwhile, since a million regions take a second.
 func (s *source) detach(parts []region.Range) {
 	for _, part := range parts {
 		s.setDuty(part, uncaptured)
@@ -150,8 +157,9 @@ func (s *source) detach(parts []region.Range) {
 				s.forget(sp)
 			}
 		}
+		s.mu.Unlock()
 		s.capture.Stop(part)
-		s.log.Stop(part)
+		s.mu.Lock()
 	}
 }
 

@@ -105,6 +105,12 @@ func (s *session) catchingUp() bool { return s.query != nil || s.late }
 // available returns how far the session's range is resolved.
 func (s *session) available() region.Timestamp { return s.span.resolved() }
 
+// isOver says that the keys have left this server, and that its log has nothing more for the session. Their new
+// server's log begins later, but it reads the stores as well as this one did.
+func (s *session) isOver() bool {
+	return s.span.lost.Load() && (s.floor >= s.span.last || s.query != nil || s.overduePage != nil)
+}
+
 // next fills out with the changes that come next, and moves the floor. It reports whether another
 // step would get further at once.
 func (s *session) next(out *changelog.Batch) (more bool, err error) {

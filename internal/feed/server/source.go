@@ -50,9 +50,10 @@ type source struct {
 	checkedView         *view
 	checkedTick         region.Timestamp
 
-	mu     sync.Mutex
-	duties *keymap.Map[duty]
-	spans  *btree.BTreeG[*span]
+	// changing is taken before mu, by whoever starts or stops keys.
+	changing, mu sync.Mutex
+	duties       *keymap.Map[duty]
+	spans        *btree.BTreeG[*span]
 	// generation is that of the shards last adopted. Other keys than theirs are kept for keepFor more reviews.
 	generation uint64
 	keepFor    int

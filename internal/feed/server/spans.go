@@ -14,8 +14,9 @@ type span struct {
 	keys  region.Range
 	watch Watch
 	users atomic.Int64
-	// lost says that some of the keys are no longer captured.
+	// lost says that some of the keys are no longer captured. last is set before it, to how far they got.
 	lost atomic.Bool
+	last region.Timestamp
 }
 
 // resolved returns a timestamp up to which every change to the span has been appended to the log, or is no
@@ -25,7 +26,7 @@ func (sp *span) resolved() region.Timestamp {
 	if resolved := sp.watch.Resolved(); !sp.lost.Load() {
 		return resolved
 	}
-	return 0
+	return sp.last
 }
 
 func (sp *span) before(other *span) bool {
@@ -58,6 +59,7 @@ func (s *source) release(sp *span) {
 
 // forget is for a caller that holds mu.
 func (s *source) forget(sp *span) {
+	sp.last = sp.watch.Resolved()
 	sp.lost.Store(true)
 	s.spans.Delete(sp)
 	sp.watch.Close()

@@ -219,8 +219,14 @@ func (s *subscriber) read(room []byte, now time.Time) (m feedwire.Message, more 
 
 // readWhole is read, but gives nothing while a large change comes next.
 func (s *subscriber) readWhole(room []byte, now time.Time) (m feedwire.Message, more bool, err error) {
-	if s.span.lost.Load() && len(s.large.unsent()) == 0 {
-		return m, false, merge.ErrElsewhere
+	if s.isOver() && len(s.large.unsent()) == 0 {
+		if s.resolvedEvery = 0; s.large.left() == 0 {
+			m.Resolved = s.resolve(now)
+		}
+		if m.Resolved == 0 {
+			return m, false, merge.ErrElsewhere
+		}
+		return m, true, nil
 	}
 	if m.Changes, more, err = s.nextBatch(room); err == nil && s.large.left() == 0 {
 		m.Resolved = s.resolve(now)
