@@ -404,8 +404,9 @@ type RenewFeedLeaseRequest struct {
 	// From the last answer. Progress and writes count only while it is current.
 	Generation uint64           `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
 	Progress   *CaptureProgress `protobuf:"bytes,3,opt,name=progress,proto3" json:"progress,omitempty"`
-	// Changes a second in its shard.
-	Writes *KeyLoad `protobuf:"bytes,4,opt,name=writes,proto3" json:"writes,omitempty"`
+	// Changes a second: with writes_relayed, those of the stores that it relays, and otherwise those captured in its shard.
+	Writes        *KeyLoad `protobuf:"bytes,4,opt,name=writes,proto3" json:"writes,omitempty"`
+	WritesRelayed bool     `protobuf:"varint,430,opt,name=writes_relayed,json=writesRelayed,proto3" json:"writes_relayed,omitempty"`
 	// Its subscriptions that follow the shards, by first key.
 	Subscriptions *KeyLoad `protobuf:"bytes,5,opt,name=subscriptions,proto3" json:"subscriptions,omitempty"`
 	// All its subscriptions.
@@ -475,6 +476,13 @@ func (x *RenewFeedLeaseRequest) GetWrites() *KeyLoad {
 		return x.Writes
 	}
 	return nil
+}
+
+func (x *RenewFeedLeaseRequest) GetWritesRelayed() bool {
+	if x != nil {
+		return x.WritesRelayed
+	}
+	return false
 }
 
 func (x *RenewFeedLeaseRequest) GetSubscriptions() *KeyLoad {
@@ -1770,14 +1778,15 @@ const file_quarry_v1_feed_registry_proto_rawDesc = "" +
 	"\x06shards\x18\x02 \x03(\v2\x14.quarry.v1.FeedShardR\x06shards\"=\n" +
 	"\aKeyLoad\x12\x14\n" +
 	"\x05total\x18\x01 \x01(\x01R\x05total\x12\x1c\n" +
-	"\tquantiles\x18\x02 \x03(\fR\tquantiles\"\xe0\x02\n" +
+	"\tquantiles\x18\x02 \x03(\fR\tquantiles\"\x88\x03\n" +
 	"\x15RenewFeedLeaseRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x126\n" +
 	"\bprogress\x18\x03 \x01(\v2\x1a.quarry.v1.CaptureProgressR\bprogress\x12*\n" +
-	"\x06writes\x18\x04 \x01(\v2\x12.quarry.v1.KeyLoadR\x06writes\x128\n" +
+	"\x06writes\x18\x04 \x01(\v2\x12.quarry.v1.KeyLoadR\x06writes\x12&\n" +
+	"\x0ewrites_relayed\x18\xae\x03 \x01(\bR\rwritesRelayed\x128\n" +
 	"\rsubscriptions\x18\x05 \x01(\v2\x12.quarry.v1.KeyLoadR\rsubscriptions\x12 \n" +
 	"\vsubscribers\x18\x06 \x01(\rR\vsubscribers\x12\x1b\n" +
 	"\tcaught_up\x18\a \x01(\bR\bcaughtUp\x120\n" +
