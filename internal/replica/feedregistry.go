@@ -38,7 +38,7 @@ func (s feedRegistryService) RenewFeedLease(ctx context.Context, request *quarry
 		return nil, err
 	}
 	// Where the load lies is soft state on the leader, and stays out of the log.
-	request.Writes, request.Subscriptions, request.Stretches = &quarryv1.KeyLoad{Total: request.GetWrites().GetTotal()}, nil, nil
+	request.Writes, request.Subscriptions, request.Stretches = &quarryv1.KeyLoad{Total: s.planner.Written(request.GetAddress())}, nil, nil
 	response, err := writing.WriteMessage(ctx, s.writes, state.RenewFeedLease, request, new(quarryv1.RenewFeedLeaseResponse))
 	if err == nil {
 		s.planner.Note(request.GetAddress(), load)

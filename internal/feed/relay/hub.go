@@ -21,6 +21,7 @@ import (
 type hub struct {
 	stores   Stores
 	timeouts timeouts.Set
+	witness  func(store uint64, events []byte)
 	running  sync.WaitGroup
 
 	mu      sync.Mutex
@@ -192,6 +193,9 @@ func (s *stream) run(ctx context.Context, h *hub, from storewire.Cursor, caughtU
 		}
 	})
 	return h.stores.Stream(ctx, s.store, from, &received, func(lent context.Context, batch *storewire.Batch, last bool) error {
+		if s.isLive() {
+			h.witness(s.store, batch.Events)
+		}
 		room, err := s.broadcast(batch)
 		for ; room != nil; room, err = s.broadcast(batch) {
 			late.Reset(h.timeouts.Hedge)
@@ -209,6 +213,12 @@ func (s *stream) run(ctx context.Context, h *hub, from storewire.Cursor, caughtU
 		}
 		return err
 	})
+}
+
+func (s *stream) isLive() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Index(s.streams, s) == 0
 }
 
 func (s *stream) warn(received uint64) {

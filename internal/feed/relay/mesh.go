@@ -47,6 +47,8 @@ type Config struct {
 	// Timeouts is timeouts.Default if it is zero.
 	Timeouts timeouts.Set
 	Logger   *slog.Logger
+	// Witness, if set, is lent the live events of the stores that try this relay first, whether or not other servers keep up with them.
+	Witness func(events []byte)
 }
 
 // Mesh is one server's relay, and its way to the stores through all relays. It implements
@@ -103,9 +105,18 @@ func (m *members) ranked(store uint64) []*link {
 func New(config Config) *Mesh {
 	config.Timeouts = cmp.Or(config.Timeouts, timeouts.Default)
 	m := &Mesh{config: config, servers: make(chan []string, 1), paths: map[uint64]*path{}}
-	m.hub = hub{stores: config.Stores, timeouts: config.Timeouts, sources: map[uint64]*source{}}
+	m.hub = hub{stores: config.Stores, timeouts: config.Timeouts, witness: m.witness, sources: map[uint64]*source{}}
 	m.members.Store(&members{changed: make(chan struct{})})
 	return m
+}
+
+// witness ignores which links are slow. Servers disagree on that, and would then count a store twice.
+func (m *Mesh) witness(store uint64, events []byte) {
+	links := m.members.Load().links
+	byScore := func(a, b *link) int { return cmp.Compare(a.score(store), b.score(store)) }
+	if m.config.Witness != nil && len(links) > 0 && slices.MaxFunc(links, byScore).address == m.config.Address {
+		m.config.Witness(events)
+	}
 }
 
 func (m *Mesh) hear(now time.Duration) {

@@ -65,7 +65,7 @@ func (s *Server) renew(ctx context.Context) error {
 	if !s.source.healthy() {
 		return errGivingWay
 	}
-	request := &quarryv1.RenewFeedLeaseRequest{Address: s.Address(), Generation: s.lease.generation, Writes: s.source.writes.load(held)}
+	request := &quarryv1.RenewFeedLeaseRequest{Address: s.Address(), Generation: s.lease.generation, Writes: s.writes.load(), WritesRelayed: true}
 	request.Subscriptions, request.Subscribers = subscriptionLoad(s.source.listSpans(), v)
 	if measured := s.measured.Load(); measured != nil && measured.shard == held {
 		request.Stretches = measured.stretches

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"quarry.example/quarry/api/quarryv1"
-	"quarry.example/quarry/internal/feed/feedwire"
+	"quarry.example/quarry/internal/feed/storewire"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/feed/shard"
@@ -17,7 +17,8 @@ import (
 // loadSampleKeys is the size of the sample that places the shards.
 const loadSampleKeys = 4096
 
-// writeSample is an even sample of the keys changed since it was last taken.
+// writeSample is an even sample of the keys changed since it was last taken, at the stores that this server relays.
+// What it captures is no measure: that is too little while it falls behind, and too much while it catches up.
 type writeSample struct {
 	mu    sync.Mutex
 	keys  [][]byte
@@ -26,15 +27,17 @@ type writeSample struct {
 	thinning, skip int
 }
 
-func (w *writeSample) add(encoded []byte, count int) {
+func (w *writeSample) add(events []byte) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	var change region.Change
-	for w.skip < count {
-		for range w.skip + 1 {
-			encoded = encoded[feedwire.ReadChange(encoded, &change):]
+	var change storewire.Event
+	for size := change.Read(events); size > 0; size = change.Read(events) {
+		if events = events[size:]; change.Kind != storewire.Commit {
+			continue
 		}
-		count -= w.skip + 1
+		if w.skip--; w.skip >= 0 {
+			continue
+		}
 		w.keys = append(w.keys, bytes.Clone(change.Key[:min(len(change.Key), shard.MaxBoundaryBytes)]))
 		if len(w.keys) == loadSampleKeys {
 			w.keys = slices.DeleteFunc(w.keys, func([]byte) bool { return rand.IntN(2) == 0 })
@@ -42,16 +45,14 @@ func (w *writeSample) add(encoded []byte, count int) {
 		}
 		w.skip = rand.IntN(2<<w.thinning - 1)
 	}
-	w.skip -= count
 }
 
-// load returns the rate of changes within keys, which may be nil, and starts another sample.
-func (w *writeSample) load(keys *region.Range) *quarryv1.KeyLoad {
+// load returns the rate of changes, and starts another sample.
+func (w *writeSample) load() *quarryv1.KeyLoad {
 	w.mu.Lock()
 	sample, each, over := w.keys, float64(int(1)<<w.thinning), time.Since(w.since)
 	w.keys, w.since, w.thinning, w.skip = nil, time.Now(), 0, 0
 	w.mu.Unlock()
-	sample = slices.DeleteFunc(sample, func(key []byte) bool { return keys == nil || !keys.Contains(key) })
 	slices.SortFunc(sample, bytes.Compare)
 	return keyLoad(sample, each/over.Seconds())
 }
@@ -83,11 +84,13 @@ func stretchLoad(capture Capture, keys region.Range) *quarryv1.KeyLoad {
 	return &quarryv1.KeyLoad{Total: float64(total), Quantiles: starts}
 }
 
-// keyLoad describes sorted keys that each stand for the same load.
+// keyLoad describes sorted keys that each stand for the same load. All servers sample the same writes, so each
+// begins its quantiles by chance, and together they are that much finer.
 func keyLoad(keys [][]byte, each float64) *quarryv1.KeyLoad {
 	load, n := &quarryv1.KeyLoad{Total: each * float64(len(keys))}, min(len(keys), shard.MaxQuantiles)
+	offset := rand.IntN(max(len(keys), 1))
 	for i := range n {
-		load.Quantiles = append(load.Quantiles, keys[i*len(keys)/n])
+		load.Quantiles = append(load.Quantiles, keys[(offset+i*len(keys))/n])
 	}
 	return load
 }

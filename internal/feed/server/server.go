@@ -95,6 +95,7 @@ type Server struct {
 	hangUp   context.CancelFunc
 	lease    lease
 	measured atomic.Pointer[measurement]
+	writes   writeSample
 
 	log    *changelog.Log
 	past   *past
@@ -158,6 +159,7 @@ func newServer(config Config) *Server {
 	s.direct.Timeouts = config.Timeouts
 	s.mesh = relay.New(relay.Config{
 		Stores: s.direct, Address: config.Advertise, ClusterID: s.cluster.ClusterID, TLS: config.TLS, Timeouts: config.Timeouts, Logger: config.Logger,
+		Witness: s.writes.add,
 	})
 	if config.Stores == nil {
 		regions := Budget{Total: config.MemoryBytes, Log: config.Limits.MemoryBytes}.regions(s.memory.subscribers, config.Logger)

@@ -39,8 +39,6 @@ type source struct {
 	view              atomic.Pointer[view]
 	sightings         sightings
 	changes, expiries atomic.Uint64
-	// writes is for the next renewal.
-	writes writeSample
 	// resolved is of all the keys captured.
 	resolved atomic.Uint64
 	// workedAt is the mesh's clock at the last seal or change.
@@ -87,9 +85,7 @@ func newSource(config Config, log *changelog.Log, mesh *relay.Mesh) *source {
 }
 
 func (s *source) append(encoded []byte) {
-	count := s.log.AppendEncoded(encoded)
-	s.changes.Add(uint64(count))
-	s.writes.add(encoded, count)
+	s.changes.Add(uint64(s.log.AppendEncoded(encoded)))
 	s.workedAt.Store(int64(s.mesh.Clock.Now()))
 }
 

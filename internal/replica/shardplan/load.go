@@ -33,11 +33,13 @@ type point struct {
 }
 
 // demand is the work that servers have reported, and the stretches of keys that take their memory.
-type demand struct{ work, stretches []point }
+type demand struct{ writes, subscriptions, stretches []point }
 
 // Report is what one server said of its load.
 type Report struct {
 	generation uint64
+	// relayed says that its writes are some stores', and not its shard's.
+	relayed bool
 	demand
 }
 
@@ -46,7 +48,7 @@ func ReadReport(request *quarryv1.RenewFeedLeaseRequest) (Report, error) {
 	writes, badWrites := pointsOf(request.GetWrites(), 1)
 	subscriptions, badSubscriptions := pointsOf(request.GetSubscriptions(), subscriptionCost)
 	stretches, badStretches := pointsOf(request.GetStretches(), regionCost)
-	return Report{request.GetGeneration(), demand{append(writes, subscriptions...), stretches}}, cmp.Or(badWrites, badSubscriptions, badStretches)
+	return Report{request.GetGeneration(), request.GetWritesRelayed(), demand{writes, subscriptions, stretches}}, cmp.Or(badWrites, badSubscriptions, badStretches)
 }
 
 func pointsOf(load *quarryv1.KeyLoad, cost float64) (points []point, err error) {
@@ -83,7 +85,7 @@ func newProfile(load demand, regions []region.Part) (merged profile) {
 	if weightOf(load.stretches) > weightOf(points)+leastGain {
 		points = slices.Clone(load.stretches)
 	}
-	points = append(points, load.work...)
+	points = slices.Concat(points, load.writes, load.subscriptions)
 	for i := range shard.MaxShards {
 		points = append(points, point{[]byte{byte(i*256/shard.MaxShards + 1)}, fillerCost})
 	}

@@ -12,6 +12,7 @@ import (
 	"sync"
 
 	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/feed/shard"
 )
@@ -36,6 +37,9 @@ type Planner struct {
 	reports map[string]Report
 	// load is from the last time that every holder had reported on the present shards.
 	load demand
+	// written is that load's writes to each holder's shard. mixed says that it is of both kinds of report, which do not add up.
+	written map[string]float64
+	mixed   bool
 	// candidate is the first keys of the plan on trial, and wins is how often it has won.
 	candidate [][]byte
 	wins      int
@@ -54,6 +58,13 @@ func (p *Planner) Note(address string, report Report) {
 		p.reports = map[string]Report{}
 	}
 	p.reports[address] = report
+}
+
+// Written returns the changes a second in a server's shard.
+func (p *Planner) Written(address string) float64 {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.written[address]
 }
 
 // Plan returns the shards that should replace the directory's, or nil. Call it about as often as
@@ -78,7 +89,7 @@ func (p *Planner) Plan(directory *quarryv1.ListFeedServersResponse, regions []re
 	p.known = cmp.Or(p.known, weightOf(idle))
 	// Shards that were cut from part of a map are not worth catching up with.
 	grown := weightOf(idle) > (1+leastGainShare)*p.known+leastGain
-	if !complete || !grown && slices.ContainsFunc(directory.GetServers(), func(s *quarryv1.FeedServer) bool { return isCatchingUp(s, servers) }) {
+	if !complete || p.mixed || !grown && slices.ContainsFunc(directory.GetServers(), func(s *quarryv1.FeedServer) bool { return isCatchingUp(s, servers) }) {
 		return nil
 	}
 	var present [][]byte
@@ -158,15 +169,25 @@ func (p *Planner) gather(table *quarryv1.FeedShards, servers []string) (complete
 			return false
 		}
 	}
+	kinds := map[bool]bool{}
 	for address, report := range p.reports {
 		holds := slices.ContainsFunc(table.GetShards(), func(s *quarryv1.FeedShard) bool { return s.GetServer() == address })
 		if holds || slices.Contains(servers, address) {
-			load.work, load.stretches = append(load.work, report.work...), append(load.stretches, report.stretches...)
+			load = demand{append(load.writes, report.writes...), append(load.subscriptions, report.subscriptions...), append(load.stretches, report.stretches...)}
+			kinds[report.relayed] = true
 		} else {
 			delete(p.reports, address)
 		}
 	}
-	p.load = load
+	p.load, p.mixed, p.written = load, len(kinds) > 1, map[string]float64{}
+	for _, held := range table.GetShards() {
+		keys := wire.RangeFromProto(held.GetRange())
+		for _, at := range load.writes {
+			if keys.Contains(at.key) {
+				p.written[held.GetServer()] += at.weight
+			}
+		}
+	}
 	return true
 }
 
