@@ -54,6 +54,10 @@ func allSound(places []place) bool {
 	return !slices.ContainsFunc(places, func(p place) bool { return !p.ready || p.avoided })
 }
 
+func allReady(places []place) bool {
+	return !slices.ContainsFunc(places, func(p place) bool { return !p.ready })
+}
+
 // Capturers returns the servers that capture a table's shard: its holder, and as standby the holder of the shard before.
 func Capturers(table *quarryv1.FeedShards, shard int) []string {
 	all := table.GetShards()

@@ -240,10 +240,10 @@ type homing struct {
 func (f *Feed) homingPause() time.Duration { return f.spread(homingEvery) }
 
 func (f *Feed) goHome(calm bool, now time.Time) {
-	// A heavy feed may never be up to date while one server gathers it.
+	// A heavy feed may never be up to date while one server gathers it, nor may that server's probes come on time.
 	h, urgent := &f.homing, f.weight.heavy && f.pieces[0].gathers
 	calm = calm || urgent
-	if resolved, at, _ := h.probes.answer(); resolved != 0 && calm && f.inParts == nil && !f.isOld(resolved, f.pieces[0], at) {
+	if resolved, at, _ := h.probes.answer(); resolved != 0 && calm && f.inParts == nil && (urgent || !f.isOld(resolved, f.pieces[0], at)) {
 		h.probes.close()
 		f.move(h.places, piece{}, now)
 	}
@@ -256,7 +256,7 @@ func (f *Feed) goHome(calm bool, now time.Time) {
 			h.due = now.Add(f.spread(avoidFailed))
 		}
 	} else if calm {
-		if h.places = f.choose(f.config.Keys, false, now, isDirect); allSound(h.places) {
+		if h.places = f.choose(f.config.Keys, false, now, isDirect); allSound(h.places) || urgent && allReady(h.places) {
 			for _, to := range h.places {
 				if !slices.ContainsFunc(f.pieces, to.has) {
 					h.probes = append(h.probes, f.probe([]place{f.sample(to, now)}, f.Resolved())...)
