@@ -96,8 +96,8 @@ type Feed struct {
 // piece is some of a feed's keys, and where they come from.
 type piece struct {
 	place
-	// Every change to the keys at or before resolved has been given.
-	resolved region.Timestamp
+	// Every change to the keys at or before resolved has been given. newest is about the latest that has.
+	resolved, newest region.Timestamp
 	// stream is nil until retryAt.
 	stream  Stream
 	retryAt time.Time
@@ -206,7 +206,9 @@ func (f *Feed) pass(p *piece, m feedwire.Message, now time.Time) feedwire.Messag
 		return m
 	}
 	lastPart := f.inParts != nil
-	f.weight.bytes += len(m.Changes)
+	if f.weight.bytes += len(m.Changes); !lastPart {
+		p.newest = max(p.newest, feedwire.TimestampOf(m.Changes))
+	}
 	if p.readAt, f.inParts = now, nil; m.Part {
 		f.inParts = p
 	}

@@ -194,6 +194,7 @@ func (f *Feed) hangUp(p *piece) {
 	if p.race != nil {
 		p.race.end()
 		p.race.asked.close()
+		p.race.reach.close()
 	}
 	if p.stream != nil {
 		p.stream.Close()

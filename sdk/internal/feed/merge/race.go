@@ -78,6 +78,11 @@ type race struct {
 	asked   probes
 	askedAt time.Time
 	passed  bool
+	// reach asks how far the server in use is resolved. covered is the piece's as of reachAt, and gains the last verdict.
+	reach   probes
+	reachAt time.Time
+	covered region.Timestamp
+	gains   bool
 	// probes are those of the server in use, and of the rivals.
 	probes  [2]probes
 	number  uint64
@@ -103,7 +108,7 @@ func (f *Feed) compare(p *piece, late bool, now time.Time) {
 	}
 	r, flowing := p.race, now.Sub(p.readAt) < dryAfter
 	standing := f.collect(r) && now.Sub(r.began) < longestStand
-	if late && !standing && !r.running && !now.Before(r.deafUntil) && !f.excused(p, now) && f.hasPass(p, now) {
+	if late && !standing && !r.running && !now.Before(r.deafUntil) && !f.excused(p, now) && f.mayGain(p, flowing, now) && f.hasPass(p, now) {
 		own := f.sample(p.place, now)
 		rivals := f.cover(own.keys, now, p.isRival)
 		if p.gathers {
@@ -129,6 +134,9 @@ func (f *Feed) compare(p *piece, late bool, now time.Time) {
 		if f.owesContents(p) {
 			needed = max(p.resolved, 2)
 		}
+		if flowing {
+			needed = max(needed, p.covered())
+		}
 		after := max(needed, r.furthest) - 1
 		r.furthest = 0
 		r.number, r.began, r.probes = plan.Race, now, [2]probes{f.probe([]place{r.own}, after), f.probe(r.rivals, after)}
@@ -143,6 +151,33 @@ func (f *Feed) compare(p *piece, late bool, now time.Time) {
 // excused reports whether a late piece has a likelier cause than its server: it has just started, or the subscriber is busy.
 func (f *Feed) excused(p *piece, now time.Time) bool {
 	return now.Sub(p.openedAt) < settling || now.Sub(f.busyAt) < dryAfter && now.Sub(p.resolvedAt) < longestStand
+}
+
+// covered returns about how far a server must be resolved to cover the changes that the piece has been given.
+func (p *piece) covered() region.Timestamp {
+	if p.newest.Time().Sub(p.resolved.Time()) <= settling {
+		return 0
+	}
+	return region.TimestampAt(p.newest.Time().Add(-settling))
+}
+
+// mayGain is false for a piece that is being given a backlog which a move would cost it. Either the keys have left its server, and no
+// other has their log, or it would get seconds of changes again, though its server has resolved those and has only to send the rest.
+func (f *Feed) mayGain(p *piece, flowing bool, now time.Time) bool {
+	r := p.race
+	if !flowing || !p.advanced || now.Sub(p.resolved.Time())-p.leastLag <= settling {
+		r.reach.close()
+		r.gains, r.covered = true, 0
+		return true
+	}
+	switch resolved, _, err := r.reach.answer(); {
+	case resolved != 0 || err != nil:
+		r.reach.close()
+		r.gains = err == nil && (r.covered == 0 || resolved < r.covered) || err != nil && p.indirect
+	case r.reach == nil && now.Sub(r.reachAt) >= settling:
+		r.reach, r.reachAt, r.covered = f.probe([]place{f.sample(p.place, now)}, p.resolved-1), now, p.covered()
+	}
+	return r.gains && (r.covered != 0 || p.covered() == 0)
 }
 
 // hasPass asks a piece's server whether it may race. One that does not even refuse is not waited for.
