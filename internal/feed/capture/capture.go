@@ -56,6 +56,7 @@ type Config struct {
 // Capture fills a frontier from the stores. Its caller uses all of that but the streams.
 type Capture struct {
 	*frontier.Frontier
+	leisure
 	config    Config
 	retention *retention
 	// askingMap bounds the parts whose leaders are being looked up.
@@ -79,7 +80,7 @@ func New(config Config) *Capture {
 	for lane := range c.turns {
 		c.turns[lane] = make(chan struct{}, max(runtime.GOMAXPROCS(0)*3/4, 1))
 	}
-	c.limit = config.Regions.Own
+	c.turn, c.limit = make(chan struct{}, 1), config.Regions.Own
 	c.fit()
 	return c
 }

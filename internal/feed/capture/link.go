@@ -165,6 +165,10 @@ func (l *link) serve(lane frontier.Lane) {
 func (l *link) scan(p *path, lane frontier.Lane, scan *frontier.Scan) {
 	c := l.capture
 	c.announce()
+	fresh, endTurn := scan.IsFresh(), func() {}
+	if fresh {
+		endTurn = c.await(p.ctx)
+	}
 	asking, answered := context.WithCancel(p.ctx)
 	overdue := time.AfterFunc(overdueAfter, func() { l.overdue(asking, scan) })
 	ctx, giveWay := context.WithCancelCause(p.ctx)
@@ -189,6 +193,9 @@ func (l *link) scan(p *path, lane frontier.Lane, scan *frontier.Scan) {
 		complain(answer.Failure)
 	}
 	if err == nil {
+		if fresh && len(answer.Parts) > 0 {
+			c.attachedAt.Store(time.Now().UnixNano())
+		}
 		l.separateFailed(p, answer.Parts)
 		if (lane == frontier.Watched || lane == frontier.Backlog) && answer.Covered == len(scan.Ranges) && len(answer.Parts) < fewParts {
 			l.rest(lane)
@@ -203,6 +210,7 @@ func (l *link) scan(p *path, lane frontier.Lane, scan *frontier.Scan) {
 		l.stream.Answer(scan, nil)
 	})
 	l.stream.AfterFinish(scan, func() {
+		endTurn()
 		keep()
 		giveWay(nil)
 		memory.release()

@@ -69,6 +69,11 @@ type needed struct {
 	doubt
 }
 
+// IsFresh reports whether the scan is only of keys that have had no store since they were started.
+func (c *Scan) IsFresh() bool {
+	return !slices.ContainsFunc(c.needs, func(n needed) bool { return n.need != fresh })
+}
+
 // Arriving says that a long answer has begun to come. It may be called at any time.
 func (c *Scan) Arriving() { c.arriving.Store(true) }
 

@@ -66,6 +66,7 @@ func (b *bench) resolve(ts region.Timestamp) { b.capture.resolved.Store(uint64(t
 type stillCapture struct {
 	Capture
 	resolved atomic.Uint64
+	leisure  atomic.Bool
 }
 
 func (b *bench) NewCapture(frontier.Output) Capture {
@@ -75,6 +76,8 @@ func (b *bench) NewCapture(frontier.Output) Capture {
 func (*stillCapture) Newest() region.Timestamp { return logBase }
 
 func (c *stillCapture) Advance() region.Timestamp { return region.Timestamp(c.resolved.Load()) }
+
+func (c *stillCapture) SetLeisure(on bool) { c.leisure.Store(on) }
 
 func (*stillCapture) Start(region.Range, region.Timestamp) {}
 

@@ -55,6 +55,8 @@ func (v *view) startPoint(after region.Timestamp) region.Timestamp {
 func (s *source) adopt(table *quarryv1.FeedShards, given *quarryv1.FeedShard) {
 	defer s.change()()
 	s.generation, s.keepFor = table.GetGeneration(), handoverReviews
+	s.hurried = false
+	s.pace()
 	for _, lagging := range given.GetProgress().GetLagging() {
 		s.attach(wire.RangeFromProto(lagging.GetRange()), region.Timestamp(lagging.GetCaptured()))
 	}
@@ -104,7 +106,10 @@ func (s *source) review(context.Context) error {
 	directory := s.view.Load().directory
 	table := directory.GetShards()
 	defer s.change()()
-	if !merge.Settled(directory) || s.generation != table.GetGeneration() {
+	if merge.Settled(directory) {
+		s.settled = table
+	}
+	if s.pace(); s.settled != table || s.generation != table.GetGeneration() {
 		return nil
 	}
 	if s.keepFor--; s.keepFor > 0 {
@@ -116,6 +121,23 @@ func (s *source) review(context.Context) error {
 		}
 	}
 	return nil
+}
+
+// defers reports whether some of keys are being attached at leisure, so that their old servers should give them.
+func (s *source) defers(keys region.Range) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.atLeisure && len(s.having(keys, attaching)) > 0
+}
+
+// hurry says that a subscriber waits for keys here.
+func (s *source) hurry(keys region.Range) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.having(keys, attaching)) > 0 {
+		s.hurried = true
+		s.pace()
+	}
 }
 
 // change takes both locks, for a caller that attaches or detaches keys.
@@ -136,6 +158,17 @@ func (s *source) having(keys region.Range, wanted duty) (parts []region.Range) {
 		}
 	}
 	return parts
+}
+
+// pace has keys attached at leisure while there are subscribers to disturb, and both old servers of every key serve them.
+func (s *source) pace() {
+	servers, old := s.view.Load().directory.GetServers(), s.settled.GetShards()
+	isAway := func(shard *quarryv1.FeedShard) bool {
+		return !slices.ContainsFunc(servers, func(f *quarryv1.FeedServer) bool { return f.GetAddress() == shard.GetServer() && f.GetLeased() })
+	}
+	inUse := s.spans.Len() > 0 || slices.ContainsFunc(servers, func(f *quarryv1.FeedServer) bool { return f.GetSubscribers() > 0 })
+	s.atLeisure = inUse && !s.hurried && len(old) > 1 && s.settled.GetGeneration() != s.generation && !slices.ContainsFunc(old, isAway)
+	s.capture.SetLeisure(s.atLeisure)
 }
 
 // attach starts to capture those of keys that are not yet.

@@ -18,7 +18,7 @@ const (
 	renewEvery = 750 * time.Millisecond
 	// laggingAfter is how far behind a range must be to have a point of its own in the saved progress.
 	laggingAfter = 2 * time.Second
-	// longestCatchUp is when keys that are still behind are put down to their stores.
+	// longestCatchUp is how long after the last keys were attached those that are still behind are put down to their stores.
 	longestCatchUp = 8 * time.Second
 	// progressMarks is how finely lagging ranges are told from their healthy neighbours.
 	progressMarks = 16 * shard.MaxLagging
@@ -36,6 +36,7 @@ type lease struct {
 	// than it says, and until a store speaks for the key, retention must go on waiting where it was.
 	inherited *quarryv1.CaptureProgress
 	adopted   sighting
+	caughtUp  bool
 }
 
 // measurement is how far a shard had come. Each adoption has a shard pointer of its own.
@@ -69,7 +70,7 @@ func (s *Server) renew(ctx context.Context) error {
 	request.Subscriptions, request.Subscribers = subscriptionLoad(s.source.listSpans(), v)
 	if measured := s.measured.Load(); measured != nil && measured.shard == held {
 		request.Stretches = measured.stretches
-		s.lease.report(request, measured, region.Timestamp(s.source.resolved.Load()))
+		s.lease.report(request, measured, region.Timestamp(s.source.resolved.Load()), s.source.capture.AttachedAt())
 	}
 	if request.GetCaughtUp() {
 		s.source.caughtUp()
@@ -89,7 +90,7 @@ func (s *Server) renew(ctx context.Context) error {
 		return err
 	}
 	s.lease.generation, s.lease.inherited = response.GetGeneration(), response.GetShard().GetProgress()
-	s.lease.adopted = sighting{s.source.view.Load().now, time.Now()}
+	s.lease.adopted, s.lease.caughtUp = sighting{s.source.view.Load().now, time.Now()}, false
 	s.source.adopt(directory.GetShards(), response.GetShard())
 	s.config.Logger.Info("the shards have changed", "generation", s.lease.generation, "holds_one", response.GetShard() != nil)
 	return nil
@@ -97,10 +98,11 @@ func (s *Server) renew(ctx context.Context) error {
 
 // report says in a renewal how far the shard has come. resolved is of all the keys captured, those
 // that the server stands by for included.
-func (l *lease) report(request *quarryv1.RenewFeedLeaseRequest, measured *measurement, resolved region.Timestamp) {
+func (l *lease) report(request *quarryv1.RenewFeedLeaseRequest, measured *measurement, resolved region.Timestamp, attachedAt time.Time) {
 	adopted := l.adopted.timestamp
 	behind := resolved <= adopted || slices.ContainsFunc(measured.marks, func(mark frontier.Mark) bool { return mark.Resolved <= adopted })
-	request.CaughtUp = !behind || time.Since(l.adopted.at) > longestCatchUp
+	l.caughtUp = l.caughtUp || !behind || min(time.Since(l.adopted.at), time.Since(attachedAt)) > longestCatchUp
+	request.CaughtUp = l.caughtUp
 	// Sooner, a range that has yet to be attached could not be told from one that is held.
 	if measured.cutoff > adopted {
 		request.Progress = l.progress(measured)

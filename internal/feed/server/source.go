@@ -55,6 +55,10 @@ type source struct {
 	// generation is that of the shards last adopted. Other keys than theirs are kept for keepFor more reviews.
 	generation uint64
 	keepFor    int
+	// settled is the last shards that all holders had caught up with. atLeisure says that those serve the keys that are
+	// attaching, and hurried that a subscriber has come here for them all the same.
+	settled            *quarryv1.FeedShards
+	atLeisure, hurried bool
 	// ranges counts those that are captured, and shard is nil if the server holds none.
 	// They are changed under mu, and read without it, so that a stuck server can still say what it is doing.
 	ranges atomic.Int64

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"time"
 
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/region"
@@ -23,6 +24,8 @@ type Capture interface {
 	Run(ctx context.Context) error
 	Start(keys region.Range, after region.Timestamp)
 	Stop(keys region.Range)
+	SetLeisure(on bool)
+	AttachedAt() time.Time
 	Advance() region.Timestamp
 	Newest() region.Timestamp
 	Progress(keys region.Range, floor, cutoff region.Timestamp, limit int) []frontier.Mark

@@ -68,6 +68,10 @@ func (s *Server) admit(ctx context.Context, request *quarryv1.SubscribeRequest, 
 		return nil, err
 	case request.GetProbe():
 		return asReader(s.newProbe(request, sender))
+	case request.GetDirect() && !request.GetPeer() && s.source.defers(wire.RangeFromProto(request.GetRange())):
+		// A client that has never listed the old shards cannot ask their servers itself.
+		request.Merges = true
+		return asReader(s.newProxy(request, sender, wake))
 	case request.GetDirect() || request.GetPeer():
 		return asReader(s.newSubscriber(request, sender, wake))
 	default:
@@ -145,6 +149,7 @@ func (s *Server) newSubscriber(request *quarryv1.SubscribeRequest, sender *sende
 	if err != nil {
 		return nil, err
 	}
+	s.source.hurry(sp.keys)
 	after := region.Timestamp(request.GetAfter())
 	sub := &subscriber{
 		session: s.newSession(sp, after, wake),

@@ -275,6 +275,10 @@ func (c *fakeCapture) Progress(keys region.Range, _, _ region.Timestamp, _ int) 
 	return []frontier.Mark{{Keys: keys, Resolved: c.resolved(keys)}}
 }
 
+func (*fakeCapture) SetLeisure(bool) {}
+
+func (*fakeCapture) AttachedAt() time.Time { return time.Time{} }
+
 func (*fakeCapture) Stretches(region.Range, int) (int, [][]byte) { return 0, nil }
 
 func (c *fakeCapture) Follow(keys region.Range) server.Watch {

@@ -1,0 +1,46 @@
+package capture
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// A turn ends after longestTurn, though its store be slow or dead. The next waits restPerWork times as long as it took.
+const longestTurn, restPerWork = 30 * time.Millisecond, 2
+
+// leisure paces the scans that attach newly started keys. Sent to all stores at once, those take every core that the
+// stores, the replicas and this server have, and live events wait. One at a time, they take a third of a core in all.
+type leisure struct {
+	on   atomic.Bool
+	turn chan struct{}
+	// attachedAt is when such a scan last found any keys, in Unix nanoseconds.
+	attachedAt atomic.Int64
+}
+
+// SetLeisure says whether the keys that have been started can wait.
+func (l *leisure) SetLeisure(on bool) { l.on.Store(on) }
+
+// AttachedAt returns when a store last gave any keys that had been started and had no store yet.
+func (l *leisure) AttachedAt() time.Time { return time.Unix(0, l.attachedAt.Load()) }
+
+// await returns once a scan may be made. Call done when it has been applied.
+func (l *leisure) await(ctx context.Context) (done func()) {
+	if !l.on.Load() {
+		return func() {}
+	}
+	select {
+	case l.turn <- struct{}{}:
+	case <-ctx.Done():
+		return func() {}
+	}
+	if !l.on.Load() {
+		<-l.turn
+		return func() {}
+	}
+	began := time.Now()
+	done = sync.OnceFunc(func() { time.AfterFunc(restPerWork*time.Since(began), func() { <-l.turn }) })
+	time.AfterFunc(longestTurn, done)
+	return done
+}
