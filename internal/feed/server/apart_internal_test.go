@@ -77,7 +77,7 @@ func TestAServerThatReachesNoOtherCapturesANewSubscribersKeysBeforeItSendsThatAw
 			Shards:  &quarryv1.FeedShards{Shards: []*quarryv1.FeedShard{{Server: "the holder"}}},
 		}
 		b.cluster = numbered{}
-		s.detach([]region.Range{{}})
+		b.letGo(region.Range{})
 		s.view.Store(&view{now: logBase, cutoff: logBase - 1, directory: list})
 		s.servers.Update(list)
 		b.losePeers()

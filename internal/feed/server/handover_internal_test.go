@@ -31,10 +31,8 @@ func TestASubscriberReadsTheLogOfKeysThatHaveLeft(t *testing.T) {
 				defer sub.dismiss()
 				b.capturing(1, 100)
 				b.resolve(logBase + 90)
-				done := b.source.change()
-				b.source.detach([]region.Range{{}})
+				b.letGo(region.Range{})
 				c.afterwards(b)
-				done()
 				b.resolve(logBase + 300)
 				// History is of no help with keys that are not captured.
 				b.stored = []region.Change{{Timestamp: logBase + 1}}
@@ -59,10 +57,81 @@ func TestASubscriberReadsTheLogOfKeysThatHaveLeft(t *testing.T) {
 	}
 }
 
+func (b *bench) letGo(keys region.Range) {
+	defer b.source.change()()
+	b.source.detach([]region.Range{keys})
+}
+
 // capturing gives the log a block for each timestamp in a stretch past logBase.
 func (b *bench) capturing(first, last region.Timestamp) {
 	for ts := first; ts <= last; ts++ {
 		b.source.append(feedwire.AppendChange(nil, &region.Change{Key: []byte("k"), Value: make([]byte, 1000), Timestamp: logBase + ts}))
 		b.log.Seal()
 	}
+}
+
+// cutAnew has a server of three see shards settle, and then take up others, in which it gains the keys from "d" to "e".
+func (b *bench) cutAnew(subscribers uint32) *quarryv1.ListFeedServersResponse {
+	s, list := b.source, new(quarryv1.ListFeedServersResponse)
+	b.letGo(region.Range{Start: []byte("d")})
+	for generation, last := range []string{"d", "e"} {
+		list = &quarryv1.ListFeedServersResponse{Shards: &quarryv1.FeedShards{Generation: uint64(generation + 1)}}
+		borders := []string{"", "b", last, ""}
+		for i, address := range []string{"bench", "second", "third"} {
+			list.Servers = append(list.Servers, &quarryv1.FeedServer{Address: address, Leased: true, CaughtUp: generation == 0, Subscribers: subscribers})
+			list.Shards.Shards = append(list.Shards.Shards, &quarryv1.FeedShard{Server: address, Range: &quarryv1.KeyRange{Start: []byte(borders[i]), End: []byte(borders[i+1])}})
+		}
+		s.view.Store(&view{now: logBase, directory: list})
+		s.servers.Update(list)
+		s.adopt(list.GetShards(), list.GetShards().GetShards()[0])
+		_ = s.review(b.ctx)
+	}
+	return list
+}
+
+func TestKeysAreAttachedAtLeisureOnlyWhileNobodyNeedsThem(t *testing.T) {
+	request := func() *quarryv1.SubscribeRequest {
+		return &quarryv1.SubscribeRequest{Range: oneKey('d'), After: logBase, Direct: true}
+	}
+	comeEarly := func(t *testing.T, b *bench) {
+		b.cluster = numbered{}
+		b.hangUp() // so that nothing is dialled
+		b.cutAnew(1)
+		sub, err := b.admit(b.ctx, request(), new(sender), func() {})
+		require.NoError(t, err)
+		require.EqualValues(t, 1, b.passedOn.Load())
+		sub.dismiss()
+	}
+	wait := func(t *testing.T, b *bench) {
+		b.cutAnew(1)
+		sub, err := b.newSubscriber(request(), new(sender), func() {})
+		require.NoError(t, err)
+		sub.dismiss()
+	}
+	for name, c := range map[string]struct {
+		happens func(*testing.T, *bench)
+		leisure bool
+	}{
+		"the old servers serve":    {func(_ *testing.T, b *bench) { b.cutAnew(1) }, true},
+		"nobody subscribes":        {func(_ *testing.T, b *bench) { b.cutAnew(0) }, false},
+		"an old server is lost":    {func(_ *testing.T, b *bench) { b.cutAnew(1).Servers[2].Leased = false }, false},
+		"a client comes early":     {comeEarly, true},
+		"a subscriber has to wait": {wait, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onBench(t, func(t *testing.T, b *bench) {
+				c.happens(t, b)
+				require.NoError(t, b.source.review(b.ctx))
+				require.Equal(t, c.leisure, b.capture.leisure.Load())
+			})
+		})
+	}
+}
+
+func TestAServerThatIsStillAttachingHasNotCaughtUp(t *testing.T) {
+	l, request := &lease{adopted: sighting{logBase, time.Now().Add(-time.Hour)}}, new(quarryv1.RenewFeedLeaseRequest)
+	l.report(request, new(measurement), 0, time.Now().Add(time.Hour))
+	require.False(t, request.GetCaughtUp())
+	l.report(request, new(measurement), 0, time.Now().Add(-2*longestCatchUp))
+	require.True(t, request.GetCaughtUp())
 }

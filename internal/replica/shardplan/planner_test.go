@@ -239,3 +239,24 @@ func TestImpossibleLoadsAreRefused(t *testing.T) {
 		require.Error(t, err)
 	}
 }
+
+// Each relay here sees the same writes, of which three quarters are to the first shard.
+func TestRelaysReportsAreAddedUpOnlyOnceAllAreOfThatKind(t *testing.T) {
+	c := newCluster(t, 2, rand.New(rand.NewPCG(1, 2)).Uint64)
+	c.run(10)
+	load := &quarryv1.KeyLoad{Total: 4e5, Quantiles: [][]byte{{10}, {20}, {30}, {200}}}
+	moves := func(relayed ...bool) (moved bool) {
+		for range 10 {
+			for i, held := range c.directory.GetShards().GetShards() {
+				report, err := shardplan.ReadReport(&quarryv1.RenewFeedLeaseRequest{Generation: c.directory.GetShards().GetGeneration(), Writes: load, WritesRelayed: relayed[i]})
+				require.NoError(t, err)
+				c.planner.Note(held.GetServer(), report)
+			}
+			moved = moved || c.plan() != nil
+		}
+		return moved
+	}
+	require.False(t, moves(true, false))
+	require.True(t, moves(true, true))
+	require.InDelta(t, 6e5, c.planner.Written(c.directory.GetShards().GetShards()[0].GetServer()), 1)
+}

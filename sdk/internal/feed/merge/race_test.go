@@ -52,3 +52,105 @@ func TestNoRivalIsDialledWhileTheServerRefusesAPass(t *testing.T) {
 		require.Equal(t, races, network.rivals > 0)
 	}
 }
+
+// congested is a Network whose streams each give a new change at every step, and a resolved timestamp that is lag old.
+// The first server that is used answers probes late, and is serverLag behind. The others are rivalLag behind.
+type congested struct {
+	now                      time.Time
+	lag, serverLag, rivalLag time.Duration
+	// changeLag is how old the changes are, and refusal what the first server answers probes with.
+	changeLag time.Duration
+	refusal   error
+	opened    []string
+}
+
+func (c *congested) ago(d time.Duration) region.Timestamp { return region.TimestampAt(c.now.Add(-d)) }
+
+func (*congested) Refresh(bool) {}
+
+func (c *congested) Open(server string, _ *quarryv1.SubscribeRequest) Stream {
+	c.opened = append(c.opened, server)
+	return &trickle{network: c}
+}
+
+func (c *congested) Probe(server string, request *quarryv1.SubscribeRequest) Probe {
+	switch after := region.Timestamp(request.GetAfter()); {
+	case request.GetAsksPass():
+		return answer{resolved: 1}
+	case server == c.opened[0]:
+		return &lateProbe{network: c, after: after, lag: c.serverLag, due: c.now.Add(700 * time.Millisecond), err: c.refusal}
+	default:
+		return &lateProbe{network: c, after: after, lag: c.rivalLag}
+	}
+}
+
+type trickle struct {
+	mute
+	network *congested
+	readAt  time.Time
+}
+
+func (s *trickle) Read() (feedwire.Message, bool) {
+	c := s.network
+	if s.readAt.Equal(c.now) {
+		return feedwire.Message{}, false
+	}
+	s.readAt = c.now
+	return feedwire.Message{Changes: feedwire.AppendChange(nil, &region.Change{Timestamp: c.ago(c.changeLag)}), Resolved: c.ago(c.lag)}, true
+}
+
+type lateProbe struct {
+	mute
+	network         *congested
+	after, resolved region.Timestamp
+	lag             time.Duration
+	due, at         time.Time
+	err             error
+}
+
+func (p *lateProbe) Answer() (region.Timestamp, time.Time, error) {
+	if c := p.network; p.resolved == 0 && p.err == nil && c.now.After(p.due) && c.ago(p.lag) > p.after {
+		p.resolved, p.at = c.ago(p.lag), c.now
+	}
+	return p.resolved, p.at, p.err
+}
+
+func (c *congested) follow(t *testing.T, config Config) *Feed {
+	c.now, config.Directory, config.Network = time.Now(), new(Directory), c
+	config.After, config.Seed = c.ago(time.Minute), uint64(homingEvery-1)
+	config.Directory.Update(listing(1, true, "", "b", "c", "d", ""))
+	f := New(config, c.now)
+	for range 400 {
+		c.now = c.now.Add(50 * time.Millisecond)
+		for some := true; some; {
+			var err error
+			_, some, err = f.Read(c.now)
+			require.NoError(t, err)
+		}
+	}
+	return f
+}
+
+func TestAFeedWithABacklogMovesOnlyIfThatGains(t *testing.T) {
+	const long = 30 * time.Second
+	for name, c := range map[string]struct {
+		congested
+		moves bool
+	}{
+		"it would repeat little":              {congested{lag: long, changeLag: long}, true},
+		"its server holds it back":            {congested{lag: long, serverLag: long}, true},
+		"its server has resolved what it got": {congested{lag: long}, false},
+		"the rival is far behind too":         {congested{lag: long, serverLag: long, rivalLag: long / 2}, false},
+		"its server has the only log":         {congested{lag: long, changeLag: long, refusal: ErrElsewhere}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c.follow(t, Config{Keys: region.Range{End: []byte("a")}})
+			require.Equal(t, c.moves, len(c.opened) > 1)
+		})
+	}
+}
+
+func TestAHeavyFeedGoesToTheShardsThoughAllAreLate(t *testing.T) {
+	c := &congested{lag: 10 * time.Second, serverLag: time.Second, rivalLag: time.Second}
+	require.False(t, c.follow(t, Config{HeavyBytes: 100}).pieces[0].gathers)
+}
