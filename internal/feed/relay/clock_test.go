@@ -32,6 +32,7 @@ func pausedWorld(t *testing.T, servers int) *world {
 	for i := range servers {
 		s := &server{world: w, ended: make(chan error, testStores)}
 		s.Mesh = New(Config{Stores: direct{s}, Address: fmt.Sprint("server", i), ClusterID: func() uint64 { return 1 }})
+		s.config.Witness = func(events []byte) { s.witnessed.Add(int64(len(events))) }
 		w.servers = append(w.servers, s)
 		t.Cleanup(s.Wait)
 	}

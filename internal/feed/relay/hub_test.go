@@ -164,3 +164,27 @@ func TestAStalledServerKeepsNoLongBatchFromOthersAndMissesNone(t *testing.T) {
 		}
 	})
 }
+
+func TestWritesAreWitnessedOnceAndOnTimeThoughAServerIsBehind(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const writes, valueBytes = 40, 64 << 10
+		w := settledWorld(t)
+		witnessed := func() (bytes int64) {
+			for _, s := range w.servers {
+				bytes += s.witnessed.Load()
+			}
+			return bytes
+		}
+		dials := w.dials.Load()
+		w.servers[0].busyUntil.Store(time.Now().Add(2 * time.Second).UnixNano())
+		for range writes {
+			w.write(valueBytes)
+			time.Sleep(time.Second / writes)
+		}
+		require.InEpsilon(t, testStores*writes*2*valueBytes, witnessed(), 0.01)
+		w.expect(w.servers...)
+		require.Greater(t, w.dials.Load(), dials, "it must have caught up on streams of its own")
+		require.InEpsilon(t, testStores*writes*2*valueBytes, witnessed(), 0.01)
+	})
+}

@@ -64,7 +64,9 @@ type server struct {
 	busyUntil atomic.Int64
 	// commits counts those that came in order and without a gap.
 	commits atomic.Int64
-	ended   chan error
+	// witnessed counts the bytes of events that its relay has shown it.
+	witnessed atomic.Int64
+	ended     chan error
 }
 
 // newWorld's servers hedge as usual, but give up no link for its silence, which a stall of the machine causes too.

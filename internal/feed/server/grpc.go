@@ -135,7 +135,7 @@ func (g *grpcSubscription) step(ctx context.Context) (more bool, err error) {
 	defer func() { buffers.giveBack(buf, err == nil) }()
 	now, goesOn := time.Now(), g.begun != nil
 	m, more, err := g.read((*buf)[:0:cap(*buf)-feedwire.ResolvedBytes], now)
-	if turn.end(); err != nil || goesOn && len(m.Changes) == 0 {
+	if turn.end(g.server.uplink.rest(len(m.Changes))); err != nil || goesOn && len(m.Changes) == 0 {
 		return more, err
 	}
 	if *buf = (*buf)[:len(m.Changes)]; goesOn {

@@ -39,12 +39,14 @@ func periodFor(senders, subscriptions int64) time.Duration {
 	return min(max(period.Round(beat.Every), beat.Every), longestRound)
 }
 
-// pathState is what TCP knows of the way to a client.
+// pathState is what TCP knows of the way to a client or a peer.
 type pathState struct {
 	// sent and lost count packets of data, and wrap. lost falls when one turns out to have arrived.
 	sent, lost uint32
 	// queued is how much longer round trips are than the shortest was.
 	queued time.Duration
+	// carried and unsent are bytes. unread grows while the other end has no room for more.
+	carried, unsent, unread uint64
 }
 
 // pacer times one sender's rounds.

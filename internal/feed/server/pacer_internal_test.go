@@ -129,7 +129,7 @@ func TestOnlyTheLossesOfAFullNetworkSlowAConnection(t *testing.T) {
 	} {
 		var rounds uint32
 		p := pacer{path: func() pathState {
-			return pathState{rounds * max(test.packets, 1), rounds / test.lossEvery, test.queued}
+			return pathState{sent: rounds * max(test.packets, 1), lost: rounds / test.lossEvery, queued: test.queued}
 		}}
 		for ; rounds <= 100; rounds++ {
 			p.adjust(longestRound)

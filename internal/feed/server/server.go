@@ -102,6 +102,7 @@ type Server struct {
 	memory memory
 	turns  turns
 	passes passes
+	uplink uplink
 
 	sentBytes atomic.Uint64
 
@@ -142,6 +143,9 @@ func Listen(config Config) (*Server, error) {
 		// Other feed servers do not queue behind subscribers.
 		if security.PeerOf(ctx).May(security.OpCapture) == nil {
 			accept.AccountOf(ctx).Admit()
+		}
+		if socket, err := socketOf(conn); err == nil {
+			defer s.uplink.add(pathOf(socket))()
 		}
 		s.mesh.Serve(ctx, conn)
 	})
@@ -205,6 +209,7 @@ func (s *Server) Run(ctx context.Context) error {
 		s.repeat(renewEvery, "renewing the lease", s.renew),
 		s.repeat(refreshEvery, "checking who is in reach", s.source.checkReach),
 		s.repeat(passEvery, "freeing a pass", s.passes.free),
+		s.repeat(uplinkEvery, "looking at the uplink", s.uplink.look),
 		s.repeat(reviewEvery, "reviewing the shards", s.source.review),
 	} {
 		running.Go(func() error {

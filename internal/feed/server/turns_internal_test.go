@@ -71,13 +71,15 @@ func (l *listener) changes() int {
 	return l.firsts
 }
 
+var transports = map[string]func(*testing.T, *bench, *quarryv1.SubscribeRequest) *listener{
+	"gRPC": func(_ *testing.T, b *bench, r *quarryv1.SubscribeRequest) *listener { return b.subscribe(r, 0) },
+	"framed": func(t *testing.T, b *bench, r *quarryv1.SubscribeRequest) *listener {
+		return b.subscribeFramed(t, r, false)
+	},
+}
+
 func TestOnlyThoseWhoCatchUpWaitForTurns(t *testing.T) {
-	for name, subscribe := range map[string]func(*testing.T, *bench, *quarryv1.SubscribeRequest) *listener{
-		"gRPC": func(_ *testing.T, b *bench, r *quarryv1.SubscribeRequest) *listener { return b.subscribe(r, 0) },
-		"framed": func(t *testing.T, b *bench, r *quarryv1.SubscribeRequest) *listener {
-			return b.subscribeFramed(t, r, false)
-		},
-	} {
+	for name, subscribe := range transports {
 		t.Run(name, func(t *testing.T) {
 			onBench(t, func(t *testing.T, b *bench) {
 				giveBack := b.takeTurns()

@@ -9,6 +9,7 @@ import (
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/choice"
+	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 )
@@ -134,7 +135,7 @@ func (f *Feed) compare(p *piece, late bool, now time.Time) {
 		if f.owesContents(p) {
 			needed = max(p.resolved, 2)
 		}
-		if flowing {
+		if flowing && p.advanced {
 			needed = max(needed, p.covered())
 		}
 		after := max(needed, r.furthest) - 1
@@ -161,8 +162,8 @@ func (p *piece) covered() region.Timestamp {
 	return region.TimestampAt(p.newest.Time().Add(-settling))
 }
 
-// mayGain is false for a piece that is being given a backlog which a move would cost it. Either the keys have left its server, and no
-// other has their log, or it would get seconds of changes again, though its server has resolved those and has only to send the rest.
+// mayGain is false for a piece that is being given a backlog which a move would cost it. Either no other server has
+// that, or it would get seconds of changes again, though its server has resolved those and has only to send the rest.
 func (f *Feed) mayGain(p *piece, flowing bool, now time.Time) bool {
 	r := p.race
 	if !flowing || !p.advanced || now.Sub(p.resolved.Time())-p.leastLag <= settling {
@@ -171,9 +172,12 @@ func (f *Feed) mayGain(p *piece, flowing bool, now time.Time) bool {
 		return true
 	}
 	switch resolved, _, err := r.reach.answer(); {
+	case errors.Is(err, refusal.Expired), errors.Is(err, ErrElsewhere) && !p.indirect:
+		r.reach.close()
+		r.gains = false
 	case resolved != 0 || err != nil:
 		r.reach.close()
-		r.gains = err == nil && (r.covered == 0 || resolved < r.covered) || err != nil && p.indirect
+		r.gains = r.covered == 0 || resolved < r.covered
 	case r.reach == nil && now.Sub(r.reachAt) >= settling:
 		r.reach, r.reachAt, r.covered = f.probe([]place{f.sample(p.place, now)}, p.resolved-1), now, p.covered()
 	}
@@ -278,7 +282,9 @@ func (f *Feed) goHome(calm bool, now time.Time) {
 	// A heavy feed may never be up to date while one server gathers it, nor may that server's probes come on time.
 	h, urgent := &f.homing, f.weight.heavy && f.pieces[0].gathers
 	calm = calm || urgent
-	if resolved, at, _ := h.probes.answer(); resolved != 0 && calm && f.inParts == nil && (urgent || !f.isOld(resolved, f.pieces[0], at)) {
+	resolved, at, err := h.probes.answer()
+	shown := resolved != 0 && (urgent || !f.isOld(resolved, f.pieces[0], at)) || urgent && errors.Is(err, ErrFullLink)
+	if shown && calm && f.inParts == nil {
 		h.probes.close()
 		f.move(h.places, piece{}, now)
 	}

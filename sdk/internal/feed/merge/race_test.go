@@ -8,6 +8,7 @@ import (
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/feed/feedwire"
+	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/region"
 )
 
@@ -141,6 +142,8 @@ func TestAFeedWithABacklogMovesOnlyIfThatGains(t *testing.T) {
 		"its server holds it back":            {congested{lag: long, serverLag: long}, true},
 		"its server has resolved what it got": {congested{lag: long}, false},
 		"the rival is far behind too":         {congested{lag: long, serverLag: long, rivalLag: long / 2}, false},
+		"its server's link is full":           {congested{lag: long, refusal: ErrFullLink}, true},
+		"it would expire":                     {congested{lag: long, refusal: refusal.Expired.Because("too old")}, false},
 		"its server has the only log":         {congested{lag: long, changeLag: long, refusal: ErrElsewhere}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -151,6 +154,8 @@ func TestAFeedWithABacklogMovesOnlyIfThatGains(t *testing.T) {
 }
 
 func TestAHeavyFeedGoesToTheShardsThoughAllAreLate(t *testing.T) {
-	c := &congested{lag: 10 * time.Second, serverLag: time.Second, rivalLag: time.Second}
-	require.False(t, c.follow(t, Config{HeavyBytes: 100}).pieces[0].gathers)
+	for _, answer := range []error{nil, ErrFullLink} {
+		c := &congested{lag: 10 * time.Second, serverLag: 5 * time.Second, rivalLag: 5 * time.Second, refusal: answer}
+		require.False(t, c.follow(t, Config{HeavyBytes: 100}).pieces[0].gathers)
+	}
 }

@@ -1,0 +1,79 @@
+package server
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/api/quarryv1"
+)
+
+// Each is how a relay's path changes between two looks.
+var (
+	flowing = pathState{carried: 1000}
+	clogged = pathState{carried: 1000, unsent: 5000}
+	unread  = pathState{carried: 1000, unsent: 5000, unread: 1}
+	severed = pathState{unsent: 5000}
+)
+
+// relayOver has the server look at some paths for a second.
+func (b *bench) relayOver(paths ...pathState) {
+	for _, step := range paths {
+		var now pathState
+		defer b.uplink.add(func() pathState {
+			now = pathState{carried: now.carried + step.carried, unsent: step.unsent, unread: now.unread + step.unread}
+			return now
+		})()
+	}
+	for range time.Second / uplinkEvery {
+		_ = b.uplink.look(b.ctx)
+	}
+}
+
+func TestOnlyItsOwnLinkMakesAServerFull(t *testing.T) {
+	for name, c := range map[string]struct {
+		paths []pathState
+		full  bool
+	}{
+		"most paths are clogged":        {[]pathState{clogged, clogged, flowing}, true},
+		"the only one in use is":        {[]pathState{clogged, {}, {}}, true},
+		"one peer's link is narrow":     {[]pathState{clogged, flowing}, false},
+		"the only peer is slow":         {[]pathState{unread}, false},
+		"the only peer is out of reach": {[]pathState{severed}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onBench(t, func(t *testing.T, b *bench) {
+				b.relayOver(c.paths...)
+				_, err := b.newProbe(&quarryv1.SubscribeRequest{After: logBase}, new(sender))
+				require.Equal(t, c.full, err != nil)
+			})
+		})
+	}
+}
+
+func TestThoseWhoCatchUpYieldAFullLinkUntilItHasRoom(t *testing.T) {
+	for name, subscribe := range transports {
+		t.Run(name, func(t *testing.T) {
+			onBench(t, func(t *testing.T, b *bench) {
+				b.turns = make(turns, 1)
+				b.turns <- struct{}{}
+				b.relayOver(clogged)
+				live := subscribe(t, b, &quarryv1.SubscribeRequest{After: logBase})
+				b.appendMegabyte()
+				time.Sleep(longestRound)
+				require.Equal(t, 1<<10, live.changes())
+
+				time.Sleep(time.Second)
+				behind := subscribe(t, b, &quarryv1.SubscribeRequest{After: logBase})
+				time.Sleep(2 * longestRest)
+				require.Less(t, behind.changes(), 1<<10)
+				for range 10 {
+					b.relayOver(flowing)
+				}
+				time.Sleep(longestRest)
+				require.Equal(t, 1<<10, behind.changes())
+			})
+		})
+	}
+}
