@@ -5,10 +5,16 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"quarry.example/quarry/internal/feed/storewire"
 )
 
-// A turn ends after longestTurn, though its store be slow or dead. The next waits restPerWork times as long as it took.
-const longestTurn, restPerWork = 30 * time.Millisecond, 2
+const (
+	// A turn ends after longestTurn, though its store be slow or dead. The next waits restPerWork times as long as it took.
+	longestTurn, restPerWork = 30 * time.Millisecond, 2
+	// Keys have more to replay the longer they wait, so a turn has room for turnBytes.
+	turnBytes = 512 << 10
+)
 
 // leisure paces the scans that attach newly started keys. Sent to all stores at once, those take every core that the
 // stores, the replicas and this server have, and live events wait. One at a time, they take a third of a core in all.
@@ -26,7 +32,7 @@ func (l *leisure) SetLeisure(on bool) { l.on.Store(on) }
 func (l *leisure) AttachedAt() time.Time { return time.Unix(0, l.attachedAt.Load()) }
 
 // await returns once a scan may be made. Call done when it has been applied.
-func (l *leisure) await(ctx context.Context) (done func()) {
+func (l *leisure) await(ctx context.Context, scan *storewire.Scan) (done func()) {
 	if !l.on.Load() {
 		return func() {}
 	}
@@ -40,6 +46,7 @@ func (l *leisure) await(ctx context.Context) (done func()) {
 		return func() {}
 	}
 	began := time.Now()
+	scan.MaxBytes = max(scan.MaxBytes, turnBytes)
 	done = sync.OnceFunc(func() { time.AfterFunc(restPerWork*time.Since(began), func() { <-l.turn }) })
 	time.AfterFunc(longestTurn, done)
 	return done

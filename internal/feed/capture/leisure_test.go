@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/internal/feed/storewire"
 )
 
 func TestScansAtLeisureTakeTurnsAndRest(t *testing.T) {
@@ -24,7 +26,7 @@ func TestScansAtLeisureTakeTurnsAndRest(t *testing.T) {
 				var scans sync.WaitGroup
 				defer scans.Wait()
 				for i := range time.Duration(stores) {
-					done := l.await(t.Context())
+					done := l.await(t.Context(), new(storewire.Scan))
 					scans.Go(func() {
 						time.Sleep(c.work + i)
 						done()

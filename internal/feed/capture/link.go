@@ -167,7 +167,7 @@ func (l *link) scan(p *path, lane frontier.Lane, scan *frontier.Scan) {
 	c.announce()
 	fresh, endTurn := scan.IsFresh(), func() {}
 	if fresh {
-		endTurn = c.await(p.ctx)
+		endTurn = c.await(p.ctx, &scan.Scan)
 	}
 	asking, answered := context.WithCancel(p.ctx)
 	overdue := time.AfterFunc(overdueAfter, func() { l.overdue(asking, scan) })

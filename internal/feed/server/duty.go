@@ -23,6 +23,8 @@ const (
 	longestReplay = 20 * time.Second
 	// resumeMargin is how far back they are started for subscribers that have yet to come, a few ticks behind.
 	resumeMargin = time.Second
+	// A shard with busyChanges a second needs its relief now, and would be written faster than it is replayed at leisure.
+	busyChanges = 75_000
 )
 
 // duty is what a server does about a key.
@@ -167,6 +169,7 @@ func (s *source) pace() {
 		return !slices.ContainsFunc(servers, func(f *quarryv1.FeedServer) bool { return f.GetAddress() == shard.GetServer() && f.GetLeased() })
 	}
 	inUse := s.spans.Len() > 0 || slices.ContainsFunc(servers, func(f *quarryv1.FeedServer) bool { return f.GetSubscribers() > 0 })
+	s.hurried = s.hurried || slices.ContainsFunc(servers, func(f *quarryv1.FeedServer) bool { return f.GetChangesPerSecond() > busyChanges })
 	s.atLeisure = inUse && !s.hurried && len(old) > 1 && s.settled.GetGeneration() != s.generation && !slices.ContainsFunc(old, isAway)
 	s.capture.SetLeisure(s.atLeisure)
 }

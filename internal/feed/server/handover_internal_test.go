@@ -115,6 +115,7 @@ func TestKeysAreAttachedAtLeisureOnlyWhileNobodyNeedsThem(t *testing.T) {
 		"the old servers serve":    {func(_ *testing.T, b *bench) { b.cutAnew(1) }, true},
 		"nobody subscribes":        {func(_ *testing.T, b *bench) { b.cutAnew(0) }, false},
 		"an old server is lost":    {func(_ *testing.T, b *bench) { b.cutAnew(1).Servers[2].Leased = false }, false},
+		"a shard is busy":          {func(_ *testing.T, b *bench) { b.cutAnew(1).Servers[2].ChangesPerSecond = 2 * busyChanges }, false},
 		"a client comes early":     {comeEarly, true},
 		"a subscriber has to wait": {wait, false},
 	} {

@@ -56,7 +56,7 @@ type source struct {
 	generation uint64
 	keepFor    int
 	// settled is the last shards that all holders had caught up with. atLeisure says that those serve the keys that are
-	// attaching, and hurried that a subscriber has come here for them all the same.
+	// attaching, and hurried that these cannot wait all the same.
 	settled            *quarryv1.FeedShards
 	atLeisure, hurried bool
 	// ranges counts those that are captured, and shard is nil if the server holds none.
