@@ -193,8 +193,8 @@ func (l *link) scan(p *path, lane frontier.Lane, scan *frontier.Scan) {
 		complain(answer.Failure)
 	}
 	if err == nil {
-		if fresh && len(answer.Parts) > 0 {
-			c.attachedAt.Store(time.Now().UnixNano())
+		if fresh {
+			c.note(answer.Parts)
 		}
 		l.separateFailed(p, answer.Parts)
 		if (lane == frontier.Watched || lane == frontier.Backlog) && answer.Covered == len(scan.Ranges) && len(answer.Parts) < fewParts {

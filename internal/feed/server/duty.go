@@ -101,6 +101,7 @@ func (s *source) caughtUp() {
 	for _, part := range s.having(region.Range{}, attaching) {
 		s.setDuty(part, captured)
 	}
+	s.hurried = true
 }
 
 // review lets go of the keys that the shards give to others, once those have caught up.
@@ -132,16 +133,6 @@ func (s *source) defers(keys region.Range) bool {
 	return s.atLeisure && len(s.having(keys, attaching)) > 0
 }
 
-// hurry says that a subscriber waits for keys here.
-func (s *source) hurry(keys region.Range) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if len(s.having(keys, attaching)) > 0 {
-		s.hurried = true
-		s.pace()
-	}
-}
-
 // change takes both locks, for a caller that attaches or detaches keys.
 func (s *source) change() (done func()) {
 	s.changing.Lock()
@@ -162,7 +153,7 @@ func (s *source) having(keys region.Range, wanted duty) (parts []region.Range) {
 	return parts
 }
 
-// pace has keys attached at leisure while there are subscribers to disturb, and both old servers of every key serve them.
+// pace has keys attached at leisure while there are subscribers to disturb, both old servers of every key serve them, and none waits here.
 func (s *source) pace() {
 	servers, old := s.view.Load().directory.GetServers(), s.settled.GetShards()
 	isAway := func(shard *quarryv1.FeedShard) bool {
@@ -171,7 +162,9 @@ func (s *source) pace() {
 	inUse := s.spans.Len() > 0 || slices.ContainsFunc(servers, func(f *quarryv1.FeedServer) bool { return f.GetSubscribers() > 0 })
 	s.hurried = s.hurried || slices.ContainsFunc(servers, func(f *quarryv1.FeedServer) bool { return f.GetChangesPerSecond() > busyChanges })
 	s.atLeisure = inUse && !s.hurried && len(old) > 1 && s.settled.GetGeneration() != s.generation && !slices.ContainsFunc(old, isAway)
-	s.capture.SetLeisure(s.atLeisure)
+	s.capture.SetLeisure(s.atLeisure && !slices.ContainsFunc(s.spans.Items(), func(sp *span) bool {
+		return sp.read.Load() && sp.resolved() == 0 && len(s.having(sp.keys, attaching)) > 0
+	}))
 }
 
 // attach starts to capture those of keys that are not yet.

@@ -106,7 +106,8 @@ func TestKeysAreAttachedAtLeisureOnlyWhileNobodyNeedsThem(t *testing.T) {
 		b.cutAnew(1)
 		sub, err := b.newSubscriber(request(), new(sender), func() {})
 		require.NoError(t, err)
-		sub.dismiss()
+		b.resolve(0)
+		t.Cleanup(sub.dismiss)
 	}
 	for name, c := range map[string]struct {
 		happens func(*testing.T, *bench)
@@ -115,6 +116,7 @@ func TestKeysAreAttachedAtLeisureOnlyWhileNobodyNeedsThem(t *testing.T) {
 		"the old servers serve":    {func(_ *testing.T, b *bench) { b.cutAnew(1) }, true},
 		"nobody subscribes":        {func(_ *testing.T, b *bench) { b.cutAnew(0) }, false},
 		"an old server is lost":    {func(_ *testing.T, b *bench) { b.cutAnew(1).Servers[2].Leased = false }, false},
+		"it counts as caught up":   {func(_ *testing.T, b *bench) { b.cutAnew(1); b.source.caughtUp() }, false},
 		"a shard is busy":          {func(_ *testing.T, b *bench) { b.cutAnew(1).Servers[2].ChangesPerSecond = 2 * busyChanges }, false},
 		"a client comes early":     {comeEarly, true},
 		"a subscriber has to wait": {wait, false},

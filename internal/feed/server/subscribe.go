@@ -149,7 +149,7 @@ func (s *Server) newSubscriber(request *quarryv1.SubscribeRequest, sender *sende
 	if err != nil {
 		return nil, err
 	}
-	s.source.hurry(sp.keys)
+	sp.read.Store(true)
 	after := region.Timestamp(request.GetAfter())
 	sub := &subscriber{
 		session: s.newSession(sp, after, wake),

@@ -36,7 +36,7 @@ func (u *uplink) add(state func() pathState) (remove func()) {
 	return func() { u.paths.Delete(path) }
 }
 
-// look finds the link full if most of the paths that carry anything have more left to send than they have carried since the last.
+// look finds the link full if several paths, and most that carry anything, have more left to send than they have carried since the last.
 // With fewer, or if their readers are slow, the trouble is at the other end.
 func (u *uplink) look(context.Context) error {
 	var busy, held int
@@ -51,7 +51,7 @@ func (u *uplink) look(context.Context) error {
 		path.before = now
 	}
 	rest := time.Duration(u.perBuffer.Load())
-	if 2*held > busy {
+	if held > max(busy/2, 1) {
 		rest = min(max(2*rest, shortestRest), longestRest)
 	} else if rest -= rest / restEase; rest < shortestRest {
 		rest = 0

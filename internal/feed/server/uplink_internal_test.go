@@ -36,11 +36,12 @@ func TestOnlyItsOwnLinkMakesAServerFull(t *testing.T) {
 		paths []pathState
 		full  bool
 	}{
-		"most paths are clogged":        {[]pathState{clogged, clogged, flowing}, true},
-		"the only one in use is":        {[]pathState{clogged, {}, {}}, true},
-		"one peer's link is narrow":     {[]pathState{clogged, flowing}, false},
-		"the only peer is slow":         {[]pathState{unread}, false},
-		"the only peer is out of reach": {[]pathState{severed}, false},
+		"most paths are clogged":         {[]pathState{clogged, clogged, flowing}, true},
+		"all that are in use are":        {[]pathState{clogged, clogged, {}, {}}, true},
+		"some peers' links are narrow":   {[]pathState{clogged, clogged, flowing, flowing}, false},
+		"its only peer's link is narrow": {[]pathState{clogged}, false},
+		"its peers are slow":             {[]pathState{unread, unread}, false},
+		"they are out of reach":          {[]pathState{severed, severed}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			onBench(t, func(t *testing.T, b *bench) {
@@ -58,7 +59,7 @@ func TestThoseWhoCatchUpYieldAFullLinkUntilItHasRoom(t *testing.T) {
 			onBench(t, func(t *testing.T, b *bench) {
 				b.turns = make(turns, 1)
 				b.turns <- struct{}{}
-				b.relayOver(clogged)
+				b.relayOver(clogged, clogged)
 				live := subscribe(t, b, &quarryv1.SubscribeRequest{After: logBase})
 				b.appendMegabyte()
 				time.Sleep(longestRound)

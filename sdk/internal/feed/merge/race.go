@@ -154,12 +154,12 @@ func (f *Feed) excused(p *piece, now time.Time) bool {
 	return now.Sub(p.openedAt) < settling || now.Sub(f.busyAt) < dryAfter && now.Sub(p.resolvedAt) < longestStand
 }
 
-// covered returns about how far a server must be resolved to cover the changes that the piece has been given.
+// covered returns how far a server must be resolved to cover half of what a move would repeat, or 0 if that is little.
 func (p *piece) covered() region.Timestamp {
 	if p.newest.Time().Sub(p.resolved.Time()) <= settling {
 		return 0
 	}
-	return region.TimestampAt(p.newest.Time().Add(-settling))
+	return p.resolved + (p.newest-p.resolved)/2
 }
 
 // mayGain is false for a piece that is being given a backlog which a move would cost it. Either no other server has

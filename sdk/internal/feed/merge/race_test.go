@@ -62,6 +62,7 @@ type congested struct {
 	// changeLag is how old the changes are, and refusal what the first server answers probes with.
 	changeLag time.Duration
 	refusal   error
+	noPass    error
 	opened    []string
 }
 
@@ -77,7 +78,7 @@ func (c *congested) Open(server string, _ *quarryv1.SubscribeRequest) Stream {
 func (c *congested) Probe(server string, request *quarryv1.SubscribeRequest) Probe {
 	switch after := region.Timestamp(request.GetAfter()); {
 	case request.GetAsksPass():
-		return answer{resolved: 1}
+		return answer{resolved: 1, err: c.noPass}
 	case server == c.opened[0]:
 		return &lateProbe{network: c, after: after, lag: c.serverLag, due: c.now.Add(700 * time.Millisecond), err: c.refusal}
 	default:
@@ -141,7 +142,8 @@ func TestAFeedWithABacklogMovesOnlyIfThatGains(t *testing.T) {
 		"it would repeat little":              {congested{lag: long, changeLag: long}, true},
 		"its server holds it back":            {congested{lag: long, serverLag: long}, true},
 		"its server has resolved what it got": {congested{lag: long}, false},
-		"the rival is far behind too":         {congested{lag: long, serverLag: long, rivalLag: long / 2}, false},
+		"the rival is far behind too":         {congested{lag: long, serverLag: long, rivalLag: long - time.Second}, false},
+		"the rival is late, but much less so": {congested{lag: long, serverLag: long, rivalLag: long * 2 / 5}, true},
 		"its server's link is full":           {congested{lag: long, refusal: ErrFullLink}, true},
 		"it would expire":                     {congested{lag: long, refusal: refusal.Expired.Because("too old")}, false},
 		"its server has the only log":         {congested{lag: long, changeLag: long, refusal: ErrElsewhere}, false},
@@ -155,7 +157,7 @@ func TestAFeedWithABacklogMovesOnlyIfThatGains(t *testing.T) {
 
 func TestAHeavyFeedGoesToTheShardsThoughAllAreLate(t *testing.T) {
 	for _, answer := range []error{nil, ErrFullLink} {
-		c := &congested{lag: 10 * time.Second, serverLag: 5 * time.Second, rivalLag: 5 * time.Second, refusal: answer}
+		c := &congested{lag: 10 * time.Second, serverLag: 5 * time.Second, rivalLag: 5 * time.Second, refusal: answer, noPass: ErrNoPass}
 		require.False(t, c.follow(t, Config{HeavyBytes: 100}).pieces[0].gathers)
 	}
 }
