@@ -65,7 +65,7 @@ a write cost its host 9.3, 10.3 and 9.8 µs before, and 8.6, 8.8 and 9.1 after. 
 
 ## On a network that is too narrow
 
-**The causes were traced, and none is cured.** [On a fleet](separate-machines.md#a-third-visit-heavy-writes-and-crowds-under-tls), 30 s of `ingest` led to 16 GiB of history, and most subscribers had not drained a minute later.
+**This is the trace. [feed-handover.md](feed-handover.md#a-full-link) has the cures.** [On a fleet](separate-machines.md#a-third-visit-heavy-writes-and-crowds-under-tls), 30 s of `ingest` led to 16 GiB of history, and most subscribers had not drained a minute later.
 Its logs show that the shards were cut anew seven times. By the run's timings, six of those came after the last write. So did both cuts of the run with half the writes.
 
 It was reproduced on 8 cores with a twelfth of `ingest`: 82,700 writes a second for 25 s, or about 0.7 GB. That had one replica, 60 stores on two hosts, 40,000 regions, and 297 narrow and 3 wide subscribers.
@@ -97,7 +97,7 @@ Drains leave out the subscribers that expired. These are the steps.
 | A read of history goes only as far ahead as it has been taken | Stores with long runs of keys are no longer read side by side: 98 s in `TestTheStoresOfAWideRangeAreReadSideBySide`, which allows 12 |
 | Counting only recent changes, or moving no shard while a server is behind | Not built. A server that is behind because its shard is hot would never be relieved |
 
-The code is kept as patches: [sampling at the relays](../experiments/ingest/sample-at-relays.patch), and [the other trials with their tracing](../experiments/ingest/narrow-network-switches.patch).
+Sampling at the relays has since shipped. A patch keeps [the other trials with their tracing](../experiments/ingest/narrow-network-switches.patch).
 The next things to try are a relay that slows all of its stores alike, so that resolved timestamps go on rising, and a move that weighs what it would repeat.
 
 When these runs were short of cores instead, the simulated stores did half of their writes or fewer. Where the links had room, all four servers then lagged alike, which points at the stores' own ticks.

@@ -77,7 +77,7 @@ With half of `fanout`'s subscribers, 600 stores and 2 million regions on eight s
 | Both | 134; 64 and 1,155; 90 |
 
 With both, no cut fell within the load. The first second is slow in every build, and the cause was not found. The full size was not run again.
-**A large cut still stalls live feeds for seconds.**
+A large cut still stalled live feeds for seconds, until [keys moved at leisure](feed-handover.md).
 
 ## Other loads
 
@@ -90,4 +90,4 @@ With both, no cut fell within the load. The first second is slow in every build,
 | 5,000 under TLS, 6 servers | | 1,073; 542 |
 
 By reading, a heavy subscriber whose list of shards was stale stayed on one server for some 15 s. It now lists them at once. **That this was the cause in `firehose` was a wrong guess:**
-afterwards it had 9,830 and 6,226, and 3aa8c50c had 12,452. Narrow subscribers are late too, from the first seconds, and the shards are cut again during the load. It was not profiled.
+afterwards it had 9,830 and 6,226, and 3aa8c50c had 12,452. Narrow subscribers are late too, from the first seconds, and the shards are cut again during the load. [The cause](feed-handover.md#a-heavy-feed-behind-one-proxy) was found later.
