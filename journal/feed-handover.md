@@ -23,16 +23,16 @@ A turn is timed by its own work, so it slows down on a busy machine, as a fixed 
 | Keys move at full speed if nobody subscribes, an old server is lost, the server has just started, or a subscriber waits for them | Nobody gains by leisure, or the keys have only one server |
 | So they do for a shard with over 75,000 changes a second, and once 256 MiB have been replayed | What waits has more to replay, so the time grows exponentially with the rate. That is calculated, and **such a cut can still stall feeds** |
 
-Letting go of keys also held the lock that every new subscription, probe and renewal takes, for up to 260 ms here. It no longer does. That was not timed by itself.
+Letting go of keys also held the lock that every new subscription, probe and renewal takes, for up to 270 ms here. It no longer does. That was not timed by itself.
 
 ## A heavy feed behind one proxy
 
-With half of `firehose` on cores that were full, subscribers to every key fell 9.4 s behind while narrow ones had 590 ms, **and no cut fell within the load.** Traces on a full link then showed that heavy feeds did not leave their gathering server until the load ended.
+With half of `firehose` on cores that were full, subscribers to every key fell 9.4 s behind while narrow ones had 590 ms, **and no cut fell within the load.** In a trace on a full link, no heavy feed chose to leave its gathering server until the load had ended, though some fled it as slow.
 They moved only if the shards' servers were on time, and on a busy cluster none is. They now move on any answer. This was timed only together with the rest, below.
 
 ## At full size
 
-The whole workloads on eight servers for 18 s, alternately, on 32 cores that did nothing else. All runs were void. The host withheld up to a tenth of the cores in the first two pairs.
+The whole workloads on eight servers for 18 s, alternately, on 32 cores that did nothing else. All runs were void. The host withheld up to a ninth of the cores in the first two pairs.
 
 | | 30a1359 | Now |
 |---|---|---|
