@@ -68,6 +68,10 @@ func (s *Server) admit(ctx context.Context, request *quarryv1.SubscribeRequest, 
 		return nil, err
 	case request.GetProbe():
 		return asReader(s.newProbe(request, sender))
+	case request.GetDirect() && !request.GetPeer() && s.source.defers(wire.RangeFromProto(request.GetRange())):
+		// A client that has never listed the old shards cannot ask their servers itself.
+		request.Merges = true
+		return asReader(s.newProxy(request, sender, wake))
 	case request.GetDirect() || request.GetPeer():
 		return asReader(s.newSubscriber(request, sender, wake))
 	default:
@@ -145,6 +149,7 @@ func (s *Server) newSubscriber(request *quarryv1.SubscribeRequest, sender *sende
 	if err != nil {
 		return nil, err
 	}
+	sp.read.Store(true)
 	after := region.Timestamp(request.GetAfter())
 	sub := &subscriber{
 		session: s.newSession(sp, after, wake),
@@ -219,8 +224,14 @@ func (s *subscriber) read(room []byte, now time.Time) (m feedwire.Message, more 
 
 // readWhole is read, but gives nothing while a large change comes next.
 func (s *subscriber) readWhole(room []byte, now time.Time) (m feedwire.Message, more bool, err error) {
-	if s.span.lost.Load() && len(s.large.unsent()) == 0 {
-		return m, false, merge.ErrElsewhere
+	if s.isOver() && len(s.large.unsent()) == 0 {
+		if s.resolvedEvery = 0; s.large.left() == 0 {
+			m.Resolved = s.resolve(now)
+		}
+		if m.Resolved == 0 {
+			return m, false, merge.ErrElsewhere
+		}
+		return m, true, nil
 	}
 	if m.Changes, more, err = s.nextBatch(room); err == nil && s.large.left() == 0 {
 		m.Resolved = s.resolve(now)
