@@ -64,9 +64,12 @@ A model that wrote none of this ran three replicas, two feed servers and three e
 
 | Run | With |
 |---|---|
-| Sinks and workers killed, stopped and frozen at random for 90 s: 2,000 changes | Splits, merges, moves, killed and frozen leaders and feed servers, contents, and a retention window of 2 s. Two workers in JavaScript over gRPC shared a subscription with one in Go that asked for transactions |
+| Sinks and workers killed, stopped and frozen at random for 90 s and 150 s: 12,000 changes | Splits, merges, moves, killed and frozen leaders and feed servers, contents, and a retention window of 2 s. Two workers in JavaScript over gRPC shared a subscription with one in Go that asked for transactions |
 | A rolling upgrade from 30a1359, then a backup and a restore | A subscriber of that release on its own subscription throughout the upgrade. SIGTERM ended a sink in 1.2 s while its broker was frozen or dead |
 | 64 parts | Four killed leaders, all replicas frozen for 25 s, a subscription made again, and a change that is too long |
+
+With no other fault, parts left a killed or frozen worker in 1.9 to 3.2 s, and reached one that had joined in 1.0 to 1.6 s, twelve times each. Beside the other faults, on two full cores, the medians for leaving were 2.8 to 4.7 s, and the worst 8.4 s.
+The JavaScript workers then took up to 31 s from their start to their share. That was not traced, but Node.js alone took 3 to 6 s to start in the calmer run.
 
 ## What went wrong
 
