@@ -95,12 +95,14 @@ type Server struct {
 	hangUp   context.CancelFunc
 	lease    lease
 	measured atomic.Pointer[measurement]
+	writes   writeSample
 
 	log    *changelog.Log
 	past   *past
 	memory memory
 	turns  turns
 	passes passes
+	uplink uplink
 
 	sentBytes atomic.Uint64
 
@@ -142,6 +144,9 @@ func Listen(config Config) (*Server, error) {
 		if security.PeerOf(ctx).May(security.OpCapture) == nil {
 			accept.AccountOf(ctx).Admit()
 		}
+		if socket, err := socketOf(conn); err == nil {
+			defer s.uplink.add(pathOf(socket))()
+		}
 		s.mesh.Serve(ctx, conn)
 	})
 	listening.Handle(feedwire.Protocol, s.serveFramed)
@@ -158,6 +163,7 @@ func newServer(config Config) *Server {
 	s.direct.Timeouts = config.Timeouts
 	s.mesh = relay.New(relay.Config{
 		Stores: s.direct, Address: config.Advertise, ClusterID: s.cluster.ClusterID, TLS: config.TLS, Timeouts: config.Timeouts, Logger: config.Logger,
+		Witness: s.writes.add,
 	})
 	if config.Stores == nil {
 		regions := Budget{Total: config.MemoryBytes, Log: config.Limits.MemoryBytes}.regions(s.memory.subscribers, config.Logger)
@@ -203,6 +209,7 @@ func (s *Server) Run(ctx context.Context) error {
 		s.repeat(renewEvery, "renewing the lease", s.renew),
 		s.repeat(refreshEvery, "checking who is in reach", s.source.checkReach),
 		s.repeat(passEvery, "freeing a pass", s.passes.free),
+		s.repeat(uplinkEvery, "looking at the uplink", s.uplink.look),
 		s.repeat(reviewEvery, "reviewing the shards", s.source.review),
 	} {
 		running.Go(func() error {

@@ -32,6 +32,8 @@ var (
 	ErrElsewhere = refusal.Unavailable.Because("this feed server does not capture these keys")
 	// ErrNoPass answers one that asks_pass.
 	ErrNoPass = refusal.Overloaded.Because("enough of this feed server's subscribers are trying others")
+	// ErrFullLink answers a probe.
+	ErrFullLink = refusal.Overloaded.Because("this feed server's network is full")
 	// ErrShortLog answers one that is unless_history.
 	ErrShortLog = refusal.NotReady.Because("this feed server's log does not reach back that far")
 )
@@ -194,6 +196,7 @@ func (f *Feed) hangUp(p *piece) {
 	if p.race != nil {
 		p.race.end()
 		p.race.asked.close()
+		p.race.reach.close()
 	}
 	if p.stream != nil {
 		p.stream.Close()
