@@ -61,6 +61,15 @@ A third kind needed no load. On nine example stores that shared a disk, a region
 With both changes, 19 of the 800 have late moves, at most nine. A cure would be to plan by the loads last acted on, until one has changed by more than chance can. That was not built: its margin
 would come on top of the 1.2 at which a store is hot, and it should replace the margins above, not join them.
 
+`bench/placement/hot` then ran twice with processes. Times are from the load's move.
+
+| Run | Under 1.3 for good from | Moves | After those |
+|---|---|---|---|
+| Skew 0.8, on 16 cores of a busy machine; void | 104 s | About 14,000, until 109 s | None in 83 s |
+| Skew 0.9, on 32 quiet cores; valid | 89 s | About 14,000, until 107 s | One plan of 52 at 167 s, and none in the last 67 s |
+
+So the first target is met, and moves all but stop. The worst store rests at about 1.2, which is where a store counts as hot, so the late plan was presumably PL23's chance.
+
 Not tried: cooling without a scan of the map, which 20 million regions need to be as quick, and counting a follower's work for writes.
 
 ### At 2 million regions

@@ -71,6 +71,17 @@ Before rules, [the second and third](spreading.md) took 0.8 and 1.9 s with no li
 One of those runs counted 1,238 wrong answers. The planner had been started before the load, and the simulator's checks are told of no change from before then. A pause of 6 s at that place
 gave 3,060 on a small map, and none once the script waited for the load. The last check of the map was skipped in all three, since orders kept changing it, so halted stores now decline them.
 
+The script now lets the simulator start its usual cluster, so that replicas have their own cores. The planner starts with them, before any check does, and makes about 195 moves a second. These are full runs on 32 cores. None had a wrong answer.
+
+| The 1,000 rules are saved | Heartbeat p99, worst window | The simulator's p99 lateness, valid to 2 ms | One more plan |
+|---|---|---|---|
+| No planner, for 30 s, in turn with the next row | 24.7, 18.2, 13.7 ms | 4.45, 2.96, 2.38 ms | |
+| In the load's first 10 s | 30.7, 23.3, 18.4 ms | 4.86, 3.22, 2.58 ms | 2.8, 1.5, 1.4 s |
+| Before the load | 17.5, **11.5** ms | 2.38, **1.94** ms | 3.5, 1.6 s |
+
+The machine's host had other tenants, and the runs without a planner were void too. In the two quieter runs of the second row, the first window was the worst: a thousand commands were started in it, and
+each changed rule ends a plan, so the planner scanned the map without pause. Those two costs were not timed apart.
+
 ## Left as they were
 
 - **[PL18](bugs/PL18.md).** Ended orders now say that they were for evening out, so a plan could refuse to undo one. But a return is right once sizes have changed, and only a timer could say when.
