@@ -3,8 +3,10 @@ package test
 import (
 	"io"
 	"net/http"
+	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -27,7 +29,7 @@ func (h holder) post(t *testing.T, url, body string) (status int, answer string)
 
 func TestResettingARangeAfterAWrongReport(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, localcluster.Config{TLS: true})
+	c := startCluster(t, localcluster.Config{TLS: true, Replicas: 1})
 	admin, store, leader := c.holder(security.Admin), c.holder(security.Store), c.leader()
 	owners := []region.Region{regionOf(1, "", "g", 1, 10), regionOf(2, "g", "p", 1, 10), regionOf(3, "p", "", 1, 10)}
 	wrong := regionOf(9, "", "", 1, 10)
@@ -45,7 +47,8 @@ func TestResettingARangeAfterAWrongReport(t *testing.T) {
 	require.ErrorIs(t, err, client.ErrDenied)
 	require.ErrorIs(t, store.report(owners[0]), client.ErrOutdated)
 	require.Contains(t, c.quarry("reset-range", "--all", "--yes"), "which held 1 region")
-	require.Regexp(t, `evicted many regions.*evicted\W+3\W+store\W+1\W+region\W+9`, leader.LogTail())
+	warning := regexp.MustCompile(`evicted many regions.*evicted\W+3\W+store\W+1\W+region\W+9`)
+	require.Eventually(t, func() bool { return warning.MatchString(leader.LogTail()) }, patience, 10*time.Millisecond)
 
 	wreck()
 	url := "https://" + leader.HTTPAddr + "/v1/reset-range"

@@ -10,10 +10,12 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -36,6 +38,8 @@ func TestMain(m *testing.M) {
 	}
 	os.Exit(m.Run())
 }
+
+const patience = 2 * time.Minute
 
 type shape struct{ regions, stores, subscriptions int }
 
@@ -63,12 +67,19 @@ func BenchmarkCalls(b *testing.B) {
 	}
 }
 
+// notNow matches what the status and a handover rightly say during an election or a slow sync.
+var notNow = regexp.MustCompile(`no replica (leads|answers)|no other voter is answering`)
+
 func TestEveryCallAnswersRightly(t *testing.T) {
 	for _, c := range start(t, small).calls() {
 		if c.prepare != nil {
 			require.NoError(t, c.prepare(), c.name)
 		}
-		require.NoError(t, c.run(), c.name)
+		err := c.run()
+		for began := time.Now(); err != nil && notNow.MatchString(err.Error()) && time.Since(began) < patience; {
+			err = c.run()
+		}
+		require.NoError(t, err, c.name)
 	}
 }
 

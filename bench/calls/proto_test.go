@@ -9,9 +9,12 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
@@ -142,7 +145,8 @@ func (f *fixture) readWatch(body io.Reader) error {
 
 // streams has the calls that the Go client makes in its compact form instead. It makes the rest over gRPC.
 func (f *fixture) streams() []call {
-	ctx, service := f.tb.Context(), quarryv1.NewMapServiceClient(f.dial(f.leader))
+	ctx, leader := f.tb.Context(), f.leader
+	service := quarryv1.NewMapServiceClient(f.dial(leader))
 	calls := []call{
 		timed("grpc/AllocateIds", func() error {
 			answer, err := service.AllocateIds(ctx, &quarryv1.AllocateIdsRequest{Count: 1})
@@ -179,6 +183,21 @@ func (f *fixture) streams() []call {
 				return verdicts == uint64(len(request.GetReports()))*uint64(quarryv1.Verdict_VERDICT_SAVED)
 			})
 		}})
+	}
+	// As any gRPC client must, these look for the leader again after an election.
+	for i, c := range calls {
+		calls[i].run = func() error {
+			for began := time.Now(); ; {
+				err := c.run()
+				if status.Code(err) != codes.Unavailable || time.Since(began) > patience {
+					return err
+				}
+				if leader, err = f.Leader(); err != nil {
+					return err
+				}
+				service = quarryv1.NewMapServiceClient(f.dial(leader))
+			}
+		}
 	}
 	return calls
 }
