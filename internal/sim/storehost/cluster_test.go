@@ -23,8 +23,8 @@ import (
 	"quarry.example/quarry/server/internal/transport/port"
 )
 
-// patience bounds every wait. Nothing is expected to come near it.
-const patience = time.Minute
+// patience bounds all the waits of one cluster together. Nothing is expected to come near it.
+const patience = 4 * time.Minute
 
 // cluster is some hosts and one replica, all in the test's process.
 type cluster struct {
