@@ -23,6 +23,8 @@ const (
 	longestReplay = 20 * time.Second
 	// resumeMargin is how far back they are started for subscribers that have yet to come, a few ticks behind.
 	resumeMargin = time.Second
+	// A shard with busyChanges a second needs its relief now, and would be written faster than it is replayed at leisure.
+	busyChanges = 75_000
 )
 
 // duty is what a server does about a key.
@@ -53,9 +55,10 @@ func (v *view) startPoint(after region.Timestamp) region.Timestamp {
 // adopt starts this server's keys in a new layout. Each range of its own shard, if it is given one,
 // starts from its saved point.
 func (s *source) adopt(table *quarryv1.FeedShards, given *quarryv1.FeedShard) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	defer s.change()()
 	s.generation, s.keepFor = table.GetGeneration(), handoverReviews
+	s.hurried = false
+	s.pace()
 	for _, lagging := range given.GetProgress().GetLagging() {
 		s.attach(wire.RangeFromProto(lagging.GetRange()), region.Timestamp(lagging.GetCaptured()))
 	}
@@ -74,16 +77,14 @@ func (s *source) adopt(table *quarryv1.FeedShards, given *quarryv1.FeedShard) {
 // startUnsharded captures every key if there are no shards, so that the first subscribers need not wait for them.
 func (s *source) startUnsharded(after region.Timestamp) {
 	if v := s.view.Load(); len(v.directory.GetShards().GetShards()) == 0 {
-		s.mu.Lock()
-		defer s.mu.Unlock()
+		defer s.change()()
 		s.attach(region.Range{}, v.startPoint(after))
 	}
 }
 
 // rescue captures the shards that keys are in, since none of their servers gives them.
 func (s *source) rescue(keys region.Range, after region.Timestamp) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	defer s.change()()
 	v := s.view.Load()
 	for _, shard := range v.directory.GetShards().GetShards() {
 		if whole := wire.RangeFromProto(shard.GetRange()); whole.Overlaps(keys) {
@@ -100,15 +101,18 @@ func (s *source) caughtUp() {
 	for _, part := range s.having(region.Range{}, attaching) {
 		s.setDuty(part, captured)
 	}
+	s.hurried = true
 }
 
 // review lets go of the keys that the shards give to others, once those have caught up.
 func (s *source) review(context.Context) error {
 	directory := s.view.Load().directory
 	table := directory.GetShards()
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if !merge.Settled(directory) || s.generation != table.GetGeneration() {
+	defer s.change()()
+	if merge.Settled(directory) {
+		s.settled = table
+	}
+	if s.pace(); s.settled != table || s.generation != table.GetGeneration() {
 		return nil
 	}
 	if s.keepFor--; s.keepFor > 0 {
@@ -122,6 +126,23 @@ func (s *source) review(context.Context) error {
 	return nil
 }
 
+// defers reports whether some of keys are being attached at leisure, so that their old servers should give them.
+func (s *source) defers(keys region.Range) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.atLeisure && len(s.having(keys, attaching)) > 0
+}
+
+// change takes both locks, for a caller that attaches or detaches keys.
+func (s *source) change() (done func()) {
+	s.changing.Lock()
+	s.mu.Lock()
+	return func() {
+		s.mu.Unlock()
+		s.changing.Unlock()
+	}
+}
+
 // having returns the parts of keys that have a duty. The caller holds mu, as for all that follows.
 func (s *source) having(keys region.Range, wanted duty) (parts []region.Range) {
 	for part, d := range s.duties.Pieces(keys) {
@@ -130,6 +151,20 @@ func (s *source) having(keys region.Range, wanted duty) (parts []region.Range) {
 		}
 	}
 	return parts
+}
+
+// pace has keys attached at leisure while there are subscribers to disturb, both old servers of every key serve them, and none waits here.
+func (s *source) pace() {
+	servers, old := s.view.Load().directory.GetServers(), s.settled.GetShards()
+	isAway := func(shard *quarryv1.FeedShard) bool {
+		return !slices.ContainsFunc(servers, func(f *quarryv1.FeedServer) bool { return f.GetAddress() == shard.GetServer() && f.GetLeased() })
+	}
+	inUse := s.spans.Len() > 0 || slices.ContainsFunc(servers, func(f *quarryv1.FeedServer) bool { return f.GetSubscribers() > 0 })
+	s.hurried = s.hurried || slices.ContainsFunc(servers, func(f *quarryv1.FeedServer) bool { return f.GetChangesPerSecond() > busyChanges })
+	s.atLeisure = inUse && !s.hurried && len(old) > 1 && s.settled.GetGeneration() != s.generation && !slices.ContainsFunc(old, isAway)
+	s.capture.SetLeisure(s.atLeisure && !slices.ContainsFunc(s.spans.Items(), func(sp *span) bool {
+		return sp.read.Load() && sp.resolved() == 0 && len(s.having(sp.keys, attaching)) > 0
+	}))
 }
 
 // attach starts to capture those of keys that are not yet.
@@ -141,7 +176,8 @@ func (s *source) attach(keys region.Range, after region.Timestamp) {
 	}
 }
 
-// detach stops capturing some keys. Their subscribers find that out at their next step, and go elsewhere.
+// detach stops capturing some keys. Their subscribers go elsewhere once they have read the log.
+// It lets go of mu meanwhile, since a million regions take a second.
 func (s *source) detach(parts []region.Range) {
 	for _, part := range parts {
 		s.setDuty(part, uncaptured)
@@ -150,8 +186,9 @@ func (s *source) detach(parts []region.Range) {
 				s.forget(sp)
 			}
 		}
+		s.mu.Unlock()
 		s.capture.Stop(part)
-		s.log.Stop(part)
+		s.mu.Lock()
 	}
 }
 

@@ -39,8 +39,6 @@ type source struct {
 	view              atomic.Pointer[view]
 	sightings         sightings
 	changes, expiries atomic.Uint64
-	// writes is for the next renewal.
-	writes writeSample
 	// resolved is of all the keys captured.
 	resolved atomic.Uint64
 	// workedAt is the mesh's clock at the last seal or change.
@@ -50,12 +48,17 @@ type source struct {
 	checkedView         *view
 	checkedTick         region.Timestamp
 
-	mu     sync.Mutex
-	duties *keymap.Map[duty]
-	spans  *btree.BTreeG[*span]
+	// changing is taken before mu, by whoever starts or stops keys.
+	changing, mu sync.Mutex
+	duties       *keymap.Map[duty]
+	spans        *btree.BTreeG[*span]
 	// generation is that of the shards last adopted. Other keys than theirs are kept for keepFor more reviews.
 	generation uint64
 	keepFor    int
+	// settled is the last shards that all holders had caught up with. atLeisure says that those serve the keys that are
+	// attaching, and hurried that these cannot wait all the same.
+	settled            *quarryv1.FeedShards
+	atLeisure, hurried bool
 	// ranges counts those that are captured, and shard is nil if the server holds none.
 	// They are changed under mu, and read without it, so that a stuck server can still say what it is doing.
 	ranges atomic.Int64
@@ -86,9 +89,7 @@ func newSource(config Config, log *changelog.Log, mesh *relay.Mesh) *source {
 }
 
 func (s *source) append(encoded []byte) {
-	count := s.log.AppendEncoded(encoded)
-	s.changes.Add(uint64(count))
-	s.writes.add(encoded, count)
+	s.changes.Add(uint64(s.log.AppendEncoded(encoded)))
 	s.workedAt.Store(int64(s.mesh.Clock.Now()))
 }
 
