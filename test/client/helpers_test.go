@@ -22,6 +22,11 @@ type store struct {
 
 func newStore(t *testing.T, replicas int) *store {
 	t.Parallel()
+	return newStoreAlone(t, replicas)
+}
+
+// newStoreAlone is for a test whose load would starve the others in this process.
+func newStoreAlone(t *testing.T, replicas int) *store {
 	cluster := replicatest.Start(t, replicas)
 	s := &store{T: t, Client: cluster.Client(), cluster: cluster, answers: make(chan client.Answer, 1<<16)}
 	for id := range uint64(3) {

@@ -14,7 +14,7 @@ import (
 // Many stores send several times the leader's queue at once, as after a long outage.
 func TestFloodOfReportsDrainsUnderOneLeader(t *testing.T) {
 	const stores, regionsEach = 100, 200
-	s := newStore(t, 3)
+	s := newStoreAlone(t, 3)
 	leader := s.cluster.Endpoints[s.cluster.Leader()]
 	longKey := func(i int) []byte { return fmt.Appendf(bytes.Repeat([]byte("p"), 2000), "%06d", i) }
 	saved := make(chan region.Verdict, stores*regionsEach)

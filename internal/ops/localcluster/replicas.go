@@ -83,7 +83,10 @@ func (c *Cluster) found() (err error) {
 func (c *Cluster) init() error {
 	for giveUp := time.Now().Add(waitTimeout); ; {
 		_, err := c.Client.Init(c.ctx)
-		// The cause has come over the network, as text.
+		// The cause has come over the network, as text. The caller waits for a replica that is slow to serve.
+		if err != nil && strings.Contains(err.Error(), "the cluster is founded") {
+			return nil
+		}
 		if err == nil || !strings.Contains(err.Error(), os.ErrDeadlineExceeded.Error()) || time.Now().After(giveUp) {
 			return err
 		}

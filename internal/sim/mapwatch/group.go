@@ -44,6 +44,7 @@ func Start(ctx context.Context, config Config, patience time.Duration) (*Group, 
 	g := &Group{Config: config, lives: newLives(config.Keys), told: newToldTable(config.Workload.Watches.Count)}
 	setup, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
+	config.Client.Timeout = patience
 	var starting errgroup.Group
 	for i := range config.Workload.Watches.Count + config.Workload.Watches.RouteCaches {
 		c, err := client.New(config.Client)
