@@ -9,6 +9,7 @@ import (
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/choice"
+	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 )
@@ -78,6 +79,11 @@ type race struct {
 	asked   probes
 	askedAt time.Time
 	passed  bool
+	// reach asks how far the server in use is resolved. covered is the piece's as of reachAt, and gains the last verdict.
+	reach   probes
+	reachAt time.Time
+	covered region.Timestamp
+	gains   bool
 	// probes are those of the server in use, and of the rivals.
 	probes  [2]probes
 	number  uint64
@@ -103,7 +109,7 @@ func (f *Feed) compare(p *piece, late bool, now time.Time) {
 	}
 	r, flowing := p.race, now.Sub(p.readAt) < dryAfter
 	standing := f.collect(r) && now.Sub(r.began) < longestStand
-	if late && !standing && !r.running && !now.Before(r.deafUntil) && !f.excused(p, now) && f.hasPass(p, now) {
+	if late && !standing && !r.running && !now.Before(r.deafUntil) && !f.excused(p, now) && f.mayGain(p, flowing, now) && f.hasPass(p, now) {
 		own := f.sample(p.place, now)
 		rivals := f.cover(own.keys, now, p.isRival)
 		if p.gathers {
@@ -129,6 +135,9 @@ func (f *Feed) compare(p *piece, late bool, now time.Time) {
 		if f.owesContents(p) {
 			needed = max(p.resolved, 2)
 		}
+		if flowing && p.advanced {
+			needed = max(needed, p.covered())
+		}
 		after := max(needed, r.furthest) - 1
 		r.furthest = 0
 		r.number, r.began, r.probes = plan.Race, now, [2]probes{f.probe([]place{r.own}, after), f.probe(r.rivals, after)}
@@ -143,6 +152,36 @@ func (f *Feed) compare(p *piece, late bool, now time.Time) {
 // excused reports whether a late piece has a likelier cause than its server: it has just started, or the subscriber is busy.
 func (f *Feed) excused(p *piece, now time.Time) bool {
 	return now.Sub(p.openedAt) < settling || now.Sub(f.busyAt) < dryAfter && now.Sub(p.resolvedAt) < longestStand
+}
+
+// covered returns how far a server must be resolved to cover half of what a move would repeat, or 0 if that is little.
+func (p *piece) covered() region.Timestamp {
+	if p.newest.Time().Sub(p.resolved.Time()) <= settling {
+		return 0
+	}
+	return p.resolved + (p.newest-p.resolved)/2
+}
+
+// mayGain is false for a piece that is being given a backlog which a move would cost it. Either no other server has
+// that, or it would get seconds of changes again, though its server has resolved those and has only to send the rest.
+func (f *Feed) mayGain(p *piece, flowing bool, now time.Time) bool {
+	r := p.race
+	if !flowing || !p.advanced || now.Sub(p.resolved.Time())-p.leastLag <= settling {
+		r.reach.close()
+		r.gains, r.covered = true, 0
+		return true
+	}
+	switch resolved, _, err := r.reach.answer(); {
+	case errors.Is(err, refusal.Expired), errors.Is(err, ErrElsewhere) && !p.indirect:
+		r.reach.close()
+		r.gains = false
+	case resolved != 0 || err != nil:
+		r.reach.close()
+		r.gains = r.covered == 0 || resolved < r.covered
+	case r.reach == nil && now.Sub(r.reachAt) >= settling:
+		r.reach, r.reachAt, r.covered = f.probe([]place{f.sample(p.place, now)}, p.resolved-1), now, p.covered()
+	}
+	return r.gains && (r.covered != 0 || p.covered() == 0)
 }
 
 // hasPass asks a piece's server whether it may race. One that does not even refuse is not waited for.
@@ -240,10 +279,12 @@ type homing struct {
 func (f *Feed) homingPause() time.Duration { return f.spread(homingEvery) }
 
 func (f *Feed) goHome(calm bool, now time.Time) {
-	// A heavy feed may never be up to date while one server gathers it.
+	// A heavy feed may never be up to date while one server gathers it, nor may that server's probes come on time.
 	h, urgent := &f.homing, f.weight.heavy && f.pieces[0].gathers
 	calm = calm || urgent
-	if resolved, at, _ := h.probes.answer(); resolved != 0 && calm && f.inParts == nil && !f.isOld(resolved, f.pieces[0], at) {
+	resolved, at, err := h.probes.answer()
+	shown := resolved != 0 && (urgent || !f.isOld(resolved, f.pieces[0], at)) || urgent && errors.Is(err, ErrFullLink)
+	if shown && calm && f.inParts == nil {
 		h.probes.close()
 		f.move(h.places, piece{}, now)
 	}
@@ -256,7 +297,7 @@ func (f *Feed) goHome(calm bool, now time.Time) {
 			h.due = now.Add(f.spread(avoidFailed))
 		}
 	} else if calm {
-		if h.places = f.choose(f.config.Keys, false, now, isDirect); allSound(h.places) {
+		if h.places = f.choose(f.config.Keys, false, now, isDirect); allSound(h.places) || urgent && allReady(h.places) {
 			for _, to := range h.places {
 				if !slices.ContainsFunc(f.pieces, to.has) {
 					h.probes = append(h.probes, f.probe([]place{f.sample(to, now)}, f.Resolved())...)
