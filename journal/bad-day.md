@@ -1,6 +1,6 @@
 # Where heartbeats wait on a bad day
 
-**What ships:** a replica's threads ask the kernel for short turns, a gRPC stream's answers share a write, and simulated stores keep their processors through events.
+**What ships:** a replica's threads ask the kernel for short turns, a gRPC stream's answers share a write, simulated stores keep their processors through events, and busy workers have [cores of their own](#late-beside-idle-cores).
 [Handshakes](handshakes.md#idle-clients) and [overload](overload.md#one-core) have their own pages. **Takeovers and `crowd` still miss 20 ms.**
 
 Figures are the heartbeats' p99 in the worst window, in ms. *Half* loads have half the stores, regions and rates, on 16 cores of a busy machine, where one build's runs differ by up to three times.
@@ -66,3 +66,65 @@ Alternate runs on 32 cores. *Without* lacks the short turns, the shared writes a
 | `slow-follower`, whole, on eight cores and a shared disk | 31.9 | 18.9 | Of its 26 seconds over 20 ms, 24 had a sync of 24 ms or more. Most came 5 s apart |
 
 `zone`, `stampede` and `crowd` were not run again, nor any takeover under TLS.
+
+## A second look
+
+One shortened run each on 32 cores. *Stolen* is the core-seconds that the machine's host withheld. *Late* is the simulator's own p99, which makes a run void past 2 ms.
+
+| | Seconds | Heartbeats | Lookups | Late | Stolen | |
+|---|---|---|---|---|---|---|
+| `split` | 10 | 16.5 | 13.8 | 1.0 | 0 | Passed |
+| `slow-follower` | 45 | 9.0 | 6.8 | 0.6 | 0 | Passed, on a disk of its own |
+| `faults --secure` | 28 | 7.9 | 14.1 | 2.2 | 0 | Only the routers were late |
+| `rated --secure` | 15 | 24.2 | 14.7 | 5.2 | 30 | |
+| `grpc-single` | 10 | 28.4 | 15.9 | 1.6 | 5 | Its stores took 13.3 cores, with their sockets already on the event loop |
+| `crowd` | 12 | 30.9 | 16.6 | 3.9 | 6 | 1,516 MiB |
+| `stampede` | 18 | 40.5 | 70.1 | 11.1 | 20 | Lag of 12.3 s |
+| `zone --secure` | 14 | 40.7 | 33.0 | 7.7 | 4 | It converged in 4.8 s |
+| `takeover` | 13 | 118 | 88.6 | 86 | 42 | Lag of 10.0 s |
+
+### Late beside idle cores
+
+`rated --secure` was late with nine cores idle. In a trace of the kernel's scheduler under half of it, store hosts' threads waited for a core as long as they ran on one. When a wait of over 1 ms ended, four cores of 16 were idle on average.
+
+| Half of `rated --secure`, one run each | Heartbeats | Late: stores; routers | |
+|---|---|---|---|
+| Nothing, twice | 25.5, 24.8 | 6.0, 7.2; 3.0, 4.4 | |
+| Workers keep all their processors, twice | 16.9, 20.5 | 3.5, 5.4; 3.1, 4.0 | At full size 3.4 late, for a core more |
+| And feed servers, subscribers, back-to-back readers and the coordinator at batch priority; at nice 10 | 17.2; 15.4 | 3.1; 2.7 and 3.0; 2.5 | It would slow the back-to-back readers |
+| Or at idle priority | 12.3 | 2.9; 2.1 | Feeds missed |
+| The leader's cores to itself | 18.4 | 5.7; 3.3 | |
+| **A core to itself for each host and each worker of lookups** | 17.7 | 1.8; 1.6 | Valid. A second run had 103, with a sync of 72, and was 8.4 late |
+| Both of those | 25.7 | 2.4; 2.3 | Lookups and feeds missed |
+
+So `sim/reserve.go` reserves a core for each worker that sends 15,000 messages a second, if that takes at most three eighths of the machine. A worker that outgrows it shares the others again. In `rated` that leaves each replica seven cores.
+
+**It costs on a busy host.** While the host withheld 7 to 62% of the time, alternate runs had a median heartbeat of 138, 43 and 30 ms with reserved cores, and 11, 13 and 8 without.
+Two to four times as much was stolen from the former, perhaps because the host puts off a core that never idles. All six were void, and missed.
+
+### Stores on gRPC
+
+| Change | Hosts' cores, half; whole | Heartbeats, whole |
+|---|---|---|
+| Go's poller, and two goroutines for each store | 5.8 | |
+| The event loop watches their sockets | 5.4; 13.3 | 28.4, with 5 stolen |
+| **It sends and receives too** | 2.8; 5.9 | 55.6, void, with 26 stolen |
+| **And reserved cores** | 2.5; 5.5 | 11.2, with none stolen |
+
+Each heartbeat is still a message of its own, and the replicas took 7.9 to 8.1 cores throughout. **The gain is the simulator's:** its stores had probably been taking the leader's cores.
+192 MiB more between the leader's collections showed no gain, at 35.1.
+
+A sixth of the leader's garbage in `crowd` was lists of outdated reports, which are now passed on one by one. That was not timed.
+
+### Takeovers again
+
+| Half of `takeover`, one run each | Heartbeats | Lookups | Late |
+|---|---|---|---|
+| Before, while being profiled | 52.5 | 25.9 | 31.6 |
+| **Hosts collect at 200% in place of 30%.** Stopping stores and learning news also yield, which was not timed apart | 30.1 | 25.1 | 15.7 |
+| And seven cores for hosts and routers alone | 26.9 | 53.8 | 3.9 |
+| Or all but those and the replicas at nice 10 | 15.9 | 13.6 | 5.0 |
+
+Under the whole load with only the feed servers at nice 10, the takeovers' seconds had 24 to 27 ms, of which the leader took 9 to 11. That is not kept, since it only stands in for machines of their own.
+What is left is a full machine: under half the load, feed servers take four of the 16 cores, and a host's loop spends 19 µs on each region. **The limit on lag cannot be met** while keys wait for their new leader's report,
+since the workload holds some of those back until 14 s after the fault.
