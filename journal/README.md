@@ -17,6 +17,7 @@ says where its figures were taken. The product's own are in [performance.md](../
 | [frozen-states.md](frozen-states.md) | Readers, the index and snapshots on frozen states, with no lock |
 | [overload.md](overload.md) | Why falling behind made reports dearer, and what goes first |
 | [tenfold.md](tenfold.md) | Two million heartbeats a second at 20 million regions |
+| [slow-seconds.md](slow-seconds.md) | What made the slow seconds at ten times the load |
 | [restarting.md](restarting.md) | A replica's return under ten times the load |
 
 | Replicas and clients | |
@@ -43,6 +44,7 @@ says where its figures were taken. The product's own are in [performance.md](../
 | [closed-clusters.md](closed-clusters.md) | A restored cluster asks its stores, and guesses at no clock |
 | [reading-ownership.md](reading-ownership.md) | What a stranger found in ownership and recovery, and what held |
 | [surveys.md](surveys.md) | Asking every store who owns what, and what the model found |
+| [returning-claims.md](returning-claims.md) | When a region that was leaving for a removed store can go back with its feeds |
 | [cost-of-claims.md](cost-of-claims.md) | What those changes cost a whole cluster |
 | [marks.md](marks.md) | Who counts a folder's saves, and what marks cost a write |
 | [node-ledger.md](node-ledger.md) | A node's ownership as a pure ledger |
@@ -75,6 +77,7 @@ says where its figures were taken. The product's own are in [performance.md](../
 | Feeds | |
 |---|---|
 | [ingest.md](ingest.md) | Why feeds collapse under heavy writes |
+| [feed-handover.md](feed-handover.md) | Moving keys without a stall, weighing shards at the relays, and what gives way on a full link |
 | [wide-crowds.md](wide-crowds.md) | One server for each wide subscriber |
 | [whole-transactions.md](whole-transactions.md) | Changes in commit order, in bounded memory |
 | [capture-protocol.md](capture-protocol.md) | The protocol between stores and feed servers: keys, not regions |
@@ -117,6 +120,7 @@ says where its figures were taken. The product's own are in [performance.md](../
 | [old-cases.md](old-cases.md) | The earlier bugs' cases and old clusters against version 6 |
 | [ci.md](ci.md) | CI in lanes of cores |
 | [stalls.md](stalls.md) | Tests that a stall of the machine cannot fail, and those that it still can |
+| [manual.md](manual.md) | What the manual keeps, and where the rest went |
 | [independent-check.md](independent-check.md) | The check from outside: its design, runs and findings |
 
 | Measuring | |

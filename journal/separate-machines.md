@@ -146,3 +146,13 @@ They were held for four minutes, or 1.2 core-hours, for one valid run at a tenth
 | The leader, 1% for 25 s | 7 to 16 | 11 to 22 | It handed over after 4.0 s |
 
 Once, `quarry status` called a move in flight a gap in the map.
+
+## The last visit
+
+These questions were written first. They need the first visit's fleet with eight machines for feed servers and gateways: 26 in all, for about 20 minutes.
+
+| Question | Why one machine cannot answer it |
+|---|---|
+| Does `tenfold` keep up for its whole 120 s, and with feeds too? How far is it from the floor? | On 32 cores its runs are still void, and eight feed servers do not fit beside it |
+| Does `ingest` keep up on eight feed servers? If the network is too narrow, does the overload now end with the load? | One machine offers only half of its writes |
+| Do TLS and `takeover` cost heartbeats anything, and does a subscriber still stall under TLS? | One machine never showed that stall, and its takeovers are void |
