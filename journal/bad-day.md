@@ -128,3 +128,22 @@ A sixth of the leader's garbage in `crowd` was lists of outdated reports, which 
 Under the whole load with only the feed servers at nice 10, the takeovers' seconds had 24 to 27 ms, of which the leader took 9 to 11. That is not kept, since it only stands in for machines of their own.
 What is left is a full machine: under half the load, feed servers take four of the 16 cores, and a host's loop spends 19 µs on each region. **The limit on lag cannot be met** while keys wait for their new leader's report,
 since the workload holds some of those back until 14 s after the fault.
+
+### At full length
+
+**The short runs' passes did not hold.** These are one run each with all the changes above, on 32 cores. The host was busier during the first four: the same work took about a tenth more cores.
+
+| | Seconds | Heartbeats | Lookups | Late | Stolen | Outcome |
+|---|---|---|---|---|---|---|
+| `rated --secure` | 120 | 37.9 | 16.9 | 2.5 | 104 | Void. Its first second had 94, and 17 others 21 to 34 |
+| `grpc-single` | 30 | 35.3 | 13.4 | 2.9 | 7 | Void. Every host outgrew its reserved core |
+| `split` | 30 | 29.1 | 18.3 | 1.3 | 0 | Missed, and sizes had 21.4 |
+| `faults --secure` | 220 | 27.1 | 32.3 | 1.6 | 69 | Missed, with a lag of 9.0 s. Outside the graces, only its first two seconds had heartbeats of 20 or more |
+| `takeover`, shortened | 13 | 173 | 19.6 | 7.9 | 0 | Void, with a lag of 9.8 s. The takeovers' seconds had 26 to 35 |
+| `rated`, shortened | 15 | 9.4 | 6.0 | 1.2 | 0 | Passed |
+
+The 173 is from the last second, in which the shortened run ends its fault. It was not traced. Nor was the lag in `faults`, which has a takeover too.
+`rated --secure` passed only once, at 11.7 for 20 s with nothing stolen. A script had reserved the cores for that run, and let the replicas share all the others.
+
+On eight cores of a busy machine, the whole of `slow-follower` was void, at 40.2 with many syncs of 20 to 70 ms. There the second in which the leader of 600 stores is killed had 35, 84 and 73 ms under TLS, and 47, 107 and 75 without,
+in alternate runs. The last two under TLS were void.
