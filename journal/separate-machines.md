@@ -156,3 +156,20 @@ These questions were written first. They need the first visit's fleet with eight
 | Does `tenfold` keep up for its whole 120 s, and with feeds too? How far is it from the floor? | On 32 cores its runs are still void, and eight feed servers do not fit beside it |
 | Does `ingest` keep up on eight feed servers? If the network is too narrow, does the overload now end with the load? | One machine offers only half of its writes |
 | Do TLS and `takeover` cost heartbeats anything, and does a subscriber still stall under TLS? | One machine never showed that stall, and its takeovers are void |
+
+They were held for 19 minutes, or 49 core-hours. Hosts withheld from 3% to 115% as much time as the programs got. Every run was void, and each row is one run. None gave a wrong answer or skipped a change.
+Waits are in ms: the median, and the worst window's p99.
+
+| Run | Heartbeats | Lookups | Delivery; lag | Notes |
+|---|---|---|---|---|
+| The floor at ten times the load, with 8 relays: just after `tenfold`, and at the end | 43; 104, then 71; 268 | 36; 90, then 40; 182 | | It has the same messages, from 600 senders. I lost the figures from before `tenfold` |
+| `tenfold`, 8 gateways, 120 s | 21; 110 | 25; 180 | | It kept up, with no election. The simulator was 33 ms late |
+| The floor at the rated load, with 3 relays, at the same times | 16; 37, then 31; 231 | 23; 51, then 36; 284 | | |
+| `rated-ticked`, 3 gateways, 25 s | 11; 23 | 20; 47 | 332; 905 | Delivery was under 140 but for five seconds |
+| The same under TLS | 17; 47 | 23; 50 | 1,540; 2,343 | Under 190 from the sixth second. 234 reconnects |
+| `takeover` under TLS | 11; 53 | 16; 121 | 766; 11,469 | |
+| `ingest`, 8 feed servers, 30 s | 26; 381 | 38; 261 | 42,205; 20,054 | The stores offered 712,000 writes a second. All had drained 45 s later, with 226 MiB of history and 14 million repeats |
+| `tenfold` with feeds, on 8 servers | | | | **It never began.** The shards were cut 14 times while the map grew, and two minutes later the simulator gave up waiting for the feed servers |
+
+So `tenfold` is about at this network's floor, and `ingest` still misses, though its overload now ends. TLS and `takeover` had twice the plain run's p99, which misses 1.25 times, but the floor itself rose sixfold meanwhile.
+Why the feed servers had not attached 20 million regions was not traced. Each logged a few lookups that a replica had refused as over its share, and none logged a lack of memory.
