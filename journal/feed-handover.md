@@ -12,7 +12,7 @@ But every server asked every store for its new keys at once. The stores' own tic
 |---|---|---|---|---|
 | All at once | 1,294 | 1,810 | 436 | About 3, in a heavier run |
 | One at a time | 387 | 639 | 25 | About 7 |
-| One at a time, and a rest twice as long (ships) | 71 | 219 | 9 | About 14 |
+| One at a time, and a rest twice as long (ships), two runs | 71, 66 | 219, 207 | 9, 7 | About 14 |
 
 A turn is timed by its own work, so it slows down on a busy machine, as a fixed rate would not. A slow store loses it after 30 ms.
 
@@ -57,12 +57,13 @@ This is [a twelfth of `ingest`](ingest.md#on-a-network-that-is-too-narrow) for 2
 
 | At 330 Mbit/s | Narrow subscribers' delivery | Their lag | Repeats, thousands | Drain, s |
 |---|---|---|---|---|
-| Before | 5,505 | 4,915 | 829 | 12.2 |
+| Before, two runs | 5,505, 11,665 | 4,915, 9,896 | 829, 932 | 12.2, 14.5 |
 | The first three rules, and a rest as long as the link's queue after a loss ([the patch](../experiments/ingest/rest-by-queue-delay.patch)) | 10,486 | 10,093 | 584 | 14.6 |
 | The first four rules | 5,505 | 4,391 | 330 | 12.6 |
 | All five, two runs | 2,540, 1,630 | 2,179, 1,999 | 172, 248 | 11.6, 12.4 |
+| The same, if one clogged path does not count (ships), two runs | 1,516, 2,966 | 1,933, 3,260 | 334, 369 | 14.5, 13.5 |
 
-So priority gained nothing until the stampede was stopped too. The rest by the queue's length failed because little was lost, and because it still left half of the link to those who were behind.
+So priority showed no gain until the stampede was stopped too. The rest by the queue's length failed because little was lost, and because it still left half of the link to those who were behind.
 With packets of 64 KiB, the first three rules alone gave narrow subscribers 4,358 against 1,401 before, in one run each.
 **Narrow subscribers still wait seconds.** In the run that was traced, capture was up to 3 s behind in the first 10 s of the overload, and mostly on time from then on.
 
