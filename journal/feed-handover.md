@@ -43,6 +43,16 @@ The whole workloads on eight servers for 18 s, alternately, on 32 cores that did
 
 In the first `fanout`, only the two seconds in which subscribers connected were slow. The first `firehose` had a cut as its load began, and was slowest 13 s later. That was not traced.
 
+The final code was then run in the same way against the code just before these changes. `catchup` had its full load, but lasted 40 s and went 28 s back. All runs were void, and the host was busier in the first pair.
+
+| | 2f423826 | Now |
+|---|---|---|
+| `firehose` on eight servers, delivery | 446, 100, 90 | 274, 86, 83 |
+| Its resolved lag | 520, 279, 295 | 651, 313, 297 |
+| `catchup`, live subscribers' delivery | 146, 103, 103 | 109, 102, 103 |
+
+**So on a quiet host with no cut, the old code holds `firehose` too,** and these changes gain little there. Only the first pair had a cut near its load, and both missed the limits.
+
 ## A full link
 
 This is [a twelfth of `ingest`](ingest.md#on-a-network-that-is-too-narrow) for 20 s, with packets of 1,500 bytes and BBR. Each server needs about 430 Mbit/s, and 270 without the three wide subscribers.
@@ -82,6 +92,6 @@ One clogged path does not count as a full link, since the narrow part may be the
 | Load | Result |
 |---|---|
 | 30,000 writes a second to a hot range that moves twice, with four servers and 400,000 regions on three quiet cores, and no faults | Drained in 0.22 s before these changes and 0.26 after. The drains of 24 to 71 s were not reproduced |
-| `catchup` at two fifths of the rate, a tenth of the regions, and 30 s back | Live subscribers had 73, and 103 in the worst second. Their 340 at full size was not reproduced |
+| `catchup` at two fifths of the rate, a tenth of the regions, and 30 s back | Live subscribers had 73, and 103 in the worst second. Their 340 was not reproduced, and the full 180 s back was not run again |
 | Half of `firehose` with 400,000 regions. Each of four servers is killed in turn for 1 or 5 s, and then three stores at a time for 1 s | Lag of 729 in the worst second for the servers, and 1,540 for the stores, their absence included |
 | `slow-feed` with 120 subscribers | Each fault's worst second was about as before, and at most 2,146 against 2,376 |
