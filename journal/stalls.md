@@ -159,3 +159,22 @@ One whole run of CI, and repeats of the new tests at a low priority, at load ave
 
 A planted bug that is missed fails CI as surely as a test does. `read-a-torn-item` was missed in 4 of 17 runs on two busy cores, where the writer could finish before it ever ran beside a reader.
 A second test has all take turns on one thread, so the reader is overtaken wherever the bug yields. That caught it in 100 of 100.
+
+## Elections and slow syncs in tests with processes
+
+Stopping a whole process tree stops its timers too, so it causes no election. For this search a scratch copy of the harness stopped one process at a time for up to 0.7 s, held every replica's
+syncs for 0.7 s in each 5, and stopped the test itself for up to 0.3 s. The tests also ran unchanged, two or three jobs to each four cores. That found more than the injected stalls did.
+
+| Test | Cause | Change |
+|---|---|---|
+| The planted bug `node-7-read-past-the-fence` | It went unseen if a tick found the fence before the read did | Twelve takeovers, and a read beside a frozen replica. The three bugs of that test were each caught in 211 runs of 211 |
+| `TestTheReplacementOfAVoterThatNeverCaughtUpVotes` | The newcomer's failed write could end it before the test did, which counted as a crash | It runs apart from the watched cluster |
+| `TestResettingARangeAfterAWrongReport` | It posted to a former leader | One replica |
+| `TestASilentConnectionIsReplacedOnceANewOneIsAnswered` | The flood of reports ran beside it in one process | The flood runs alone |
+| `TestWorkThatAHostWasTooSlowToBeginVoidsTheRun` | Counting five million undone writes took over a minute under `-race` | A tenth as many |
+| `TestTheOtherPagesAgainstTheDemo` | Starved, a call took over 10 s, and a status found no leader | Calls have two minutes, and the status is asked again |
+| The simulator's set-up | Founding, and each of the route caches' first lookups, had only the client's 10 s | They have the set-up's patience |
+| By reading: every handover, and single looks at the status | A leader refuses a successor whose sync takes 0.4 s, and a status lacks what takes over a second | The harness repeats a command only after such a refusal, and waits for a status |
+| By reading: three controls of known issues | Two slept for a second, and one had a limit of a second | They wait for the map. The third is skipped when slow, so that its case shows nothing |
+
+**Left.** `TestFloodOfReportsDrainsUnderOneLeader` fails on any election, though it passed 242 runs of 242. Some of the dashboard's checks read a rate or a list once.

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -39,6 +40,9 @@ func newStoreAlone(t *testing.T, replicas int) *store {
 	}})
 	return s
 }
+
+// syncWasSlow reports whether a leader refused to hand over, as it rightly does if its successor is slow to save an entry.
+func syncWasSlow(err error) bool { return err != nil && strings.Contains(err.Error(), " answering") }
 
 func keys(start, end string) region.Range {
 	return region.Range{Start: []byte(start), End: []byte(end)}

@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"path"
 	"slices"
 	"sync"
 	"testing"
@@ -396,7 +397,12 @@ func TestPlainGRPCHandsLeadershipOverOnce(t *testing.T) {
 	require.Equal(t, codes.InvalidArgument, status.Code(transfer("mine")))
 	require.Equal(t, codes.FailedPrecondition, status.Code(transfer("0/me/1")))
 	id := trailer.Get("quarry-position")[0] + "/me/1"
-	require.NoError(t, transfer(id))
+	err := transfer(id)
+	for began := time.Now(); syncWasSlow(err) && time.Since(began) < time.Minute; {
+		id = fmt.Sprint(path.Dir(id), "/", time.Now().UnixNano())
+		err = transfer(id)
+	}
+	require.NoError(t, err)
 	successor := s.cluster.Leader()
 	require.NoError(t, transfer(id))
 	require.Equal(t, successor, s.cluster.Leader())

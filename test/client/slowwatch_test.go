@@ -113,7 +113,11 @@ func TestAWatchLeavesAFollowerThatBecomesLeader(t *testing.T) {
 	require.ErrorIs(t, watcher.WatchMap(t.Context(), client.MapWatch{}, func(client.MapUpdate) error {
 		switch updates++; {
 		case updates == 3:
-			return s.TransferLeader(t.Context(), serving.Load())
+			err := s.TransferLeader(t.Context(), serving.Load())
+			for began := time.Now(); syncWasSlow(err) && time.Since(began) < time.Minute; {
+				err = s.TransferLeader(t.Context(), serving.Load())
+			}
+			return err
 		case updates > 3 && serving.Load() != uint64(s.cluster.Leader()+1):
 			return errCaughtUp
 		case updates == pulses:
