@@ -17,7 +17,8 @@ being written, and the machine's idle and stolen time. Later runs also timed the
 **The collections were a symptom.** The checker's steps ran one after another, and together took longer than the load that they checked. So each round was longer than the last, and by
 25 s the line of progress showed no heartbeats at all. Every host then worked through seconds of notes at the same moment, and its heap grew to 3.7 GiB. At half the size this never happens, so no half-size run had shown it.
 
-Once that was cured, slow seconds came about every ten, for heartbeats alone. Those match the [compaction of tombstones](#compaction).
+Once that was cured, slow seconds came about every ten, for heartbeats alone. Those at 30 and 47 s match the [compaction of tombstones](#compaction). Those at 2, 11 and 20 s came before
+any compaction, and are [not explained](#what-is-left).
 
 ## The simulator
 
@@ -52,6 +53,31 @@ With 8 an entry, by my arithmetic, this load's compaction would only just keep u
 
 The replicas had gone from 9.1 cores to 10.6. I put that down to [snapshots being due twice as often](restarting.md#each-change): each replica now writes one for 56 to 72% of the time.
 The check now reads spans where they lie, and a step fetches no record that was set aside. `BenchmarkMap/Snapshot`, which sets none aside, took 480, 440 and 456 ms, against 496, 601 and 464. That is within its noise.
+
+## At full size
+
+Each row is one run on 32 cores, in three different virtual machines. All were void, and none gave a wrong answer. Waits are in ms.
+
+| Work | Stolen | Heartbeats: median; worst window's p99 | Stores' p99 lateness | Cores of replicas; hosts | Largest replica, GiB | First load, s |
+|---|---|---|---|---|---|---|
+| Before, 60 s | 1.4% | 10.9; 250 | 33 | 10.4; 11.2 | 4.1 | 66 |
+| The simulator's changes and the snapshot's, 50 s | 0.1% | 4.6; 43 | 3.6 | 10.5; 9.0 | 3.8 | 59 |
+| And compaction's, 70 s | 4.8% | 15.5; 209 | 14 | 10.3; 9.8 | 4.1 | 60 |
+| And half as many snapshots, with two processors for a host (not kept) | 3.3% | 5.7; 51 | 7.1 | 9.6; 8.1 | 3.8 | 57 |
+| `random-order`, 20 s | 0.2% | 6.4; 48 | 7.5 | 9.7; 11.0 | 3.8 | 59 |
+| `narrow-splits`, 20 s | 1.5% | 6.0; 43 | 3.7 | 10.0; 9.3 | 3.8 | 66 |
+| `long-keys`, 20 s | 3.4% | 11.0; 71 | 12 | 9.4; 9.9 | 5.6 | 81 |
+
+Stolen time moves these figures as much as the changes do. The fourth row is one run of two changes, and fewer snapshots would lengthen a restart that already misses its aim.
+In *mid*, two processors alone took hosts from 3.9 cores to 3.4 and 3.3.
+
+## What is left
+
+- **Applying has little in hand.** In the third and fourth rows it ran for 66 to 73% of a median quarter second, which is 330 to 365 ns a report, with the time that it waited for a core.
+  Fetching and changing a record [takes 20](restarting.md#the-roofline). So any delay takes twice as long again to work off.
+- **Some seconds have a heartbeat p99 of 35 to 45 ms, while lookups have 10 and no sync takes over 8.** Most seconds of `narrow-splits` are near that. It is probably a wait on the leader before the log, and was not traced.
+- **The machine is three quarters full.** Even its best seconds have 7 to 9 ms, and the simulator is 2 ms late in them. So a valid run needs more cores, or fewer messages: over half of those are single reports.
+- **The first load** applies a region in about 2.3 µs, for three quarters of the time. 40 s would need 2 µs with no pause. No function takes a quarter of it, and nothing was tried.
 
 ## What failed
 
