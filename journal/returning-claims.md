@@ -22,7 +22,7 @@ A taker that held other regions gives no such word. It may have confirmed writes
 
 ## The model
 
-The rule went into the model first, with a new flaw: keys are made anew though nothing was lost.
+The rule went into the model first, with a new flaw: keys are made anew though nothing was lost. With `-deep`, where any empty store may then be removed, it visits 127 million states and finds only the counterexamples that it expects.
 
 | Left out | Counterexample |
 |---|---|
