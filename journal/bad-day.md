@@ -1,6 +1,6 @@
 # Where heartbeats wait on a bad day
 
-**What ships:** a replica's threads ask the kernel for short turns, a gRPC stream's answers share a write, simulated stores keep their processors through events, and busy workers have [cores of their own](#late-beside-idle-cores).
+**What ships:** a replica's threads ask the kernel for short turns, a gRPC stream's answers share a write, and simulated stores keep their processors through events.
 [Handshakes](handshakes.md#idle-clients) and [overload](overload.md#one-core) have their own pages. **Takeovers and `crowd` still miss 20 ms.**
 
 Figures are the heartbeats' p99 in the worst window, in ms. *Half* loads have half the stores, regions and rates, on 16 cores of a busy machine, where one build's runs differ by up to three times.
@@ -97,10 +97,12 @@ One shortened run each on 32 cores. *Stolen* is the core-seconds that the machin
 | **A core to itself for each host and each worker of lookups** | 17.7 | 1.8; 1.6 | Valid. A second run had 103, with a sync of 72, and was 8.4 late |
 | Both of those | 25.7 | 2.4; 2.3 | Lookups and feeds missed |
 
-So `sim/reserve.go` reserves a core for each worker that sends 15,000 messages a second, if that takes at most three eighths of the machine. A worker that outgrows it shares the others again. In `rated` that leaves each replica seven cores.
+So [a patch](../experiments/simcost/reserved-cores.patch) reserves a core for each worker that sends 15,000 messages a second, if that takes at most three eighths of the machine. A worker that outgrows it shares the others again. In `rated` that leaves each replica seven cores.
 
 **It costs on a busy host.** While the host withheld 7 to 62% of the time, alternate runs had a median heartbeat of 138, 43 and 30 ms with reserved cores, and 11, 13 and 8 without.
 Two to four times as much was stolen from the former, perhaps because the host puts off a core that never idles. All six were void, and missed.
+
+**It is not kept.** It made no run pass [at full length](#at-full-length), busy hosts are common, and it takes a core from each replica that is being measured.
 
 ### Stores on gRPC
 
@@ -131,7 +133,7 @@ since the workload holds some of those back until 14 s after the fault.
 
 ### At full length
 
-**The short runs' passes did not hold.** These are one run each with all the changes above, on 32 cores. The host was busier during the first four: the same work took about a tenth more cores.
+**The short runs' passes did not hold.** These are one run each with all the changes above, the reserved cores included, on 32 cores. The host was busier during the first four: the same work took about a tenth more cores.
 
 | | Seconds | Heartbeats | Lookups | Late | Stolen | Outcome |
 |---|---|---|---|---|---|---|

@@ -287,9 +287,6 @@ func (r *run) startLoad() error {
 	if err := r.watcher.start(); err != nil {
 		return err
 	}
-	if err := r.reserveCores(); err != nil {
-		return err
-	}
 	zero := r.clock.Now() + headStart
 	r.assignment.Zero, r.result.Schedule = zero, measure.NewSchedule(r.Workload, zero)
 	r.checker.start()
@@ -306,7 +303,7 @@ func (r *run) runLoad() error {
 		defer economizing.Wait()
 		ctx, cancel := context.WithCancel(r.ctx)
 		defer cancel()
-		economizing.Go(func() { alarm.Economize(ctx, nil) })
+		economizing.Go(func() { alarm.Economize(ctx) })
 	}
 	var running errgroup.Group
 	running.Go(r.director.bringOnEvents)

@@ -2,12 +2,9 @@ package alarm
 
 import (
 	"context"
-	"os"
 	"runtime"
 	"syscall"
 	"time"
-
-	"quarry.example/quarry/server/internal/transport/cores"
 )
 
 const (
@@ -21,26 +18,19 @@ const (
 
 // Economize runs the process on one processor whenever that can carry its work, until ctx ends. With a second, Go wakes a
 // thread for each goroutine that becomes ready, which costs more than most of them do. See journal/simulator-cost.md.
-// While it has one, it stays on the reserved cores, if there are any.
-func Economize(ctx context.Context, reserved []int) {
-	most, shared := runtime.GOMAXPROCS(0), cores.Usable(os.Getpid())
-	use := func(count int, on []int) {
-		if reserved != nil && count != runtime.GOMAXPROCS(0) {
-			cores.Bind(os.Getpid(), on)
-		}
-		useProcessors(count)
-	}
-	defer use(most, shared)
-	use(1, reserved)
+func Economize(ctx context.Context) {
+	most := runtime.GOMAXPROCS(0)
+	defer useProcessors(most)
+	useProcessors(1)
 	var g gauge
 	for used, at := cpuTime(), time.Now(); ctx.Err() == nil; {
 		time.Sleep(lookPeriod)
 		usedBefore, before := used, at
 		used, at = cpuTime(), time.Now()
 		if g.needsSeveral(float64(used-usedBefore) / float64(at.Sub(before))) {
-			use(most, shared)
+			useProcessors(most)
 		} else {
-			use(1, reserved)
+			useProcessors(1)
 		}
 	}
 }

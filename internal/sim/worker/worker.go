@@ -9,7 +9,6 @@ import (
 	"crypto/tls"
 	"encoding/json"
 	"log/slog"
-	"os"
 	"runtime"
 	"runtime/pprof"
 	"time"
@@ -21,7 +20,6 @@ import (
 	"quarry.example/quarry/server/internal/sim/keyspace"
 	"quarry.example/quarry/server/internal/sim/measure"
 	"quarry.example/quarry/server/internal/sim/workload"
-	"quarry.example/quarry/server/internal/transport/cores"
 	"quarry.example/quarry/server/internal/transport/port"
 )
 
@@ -83,8 +81,6 @@ type base struct {
 	workload *workload.Workload
 	keys     *keyspace.Map
 	client   *client.Client
-	// reserved is the core that the worker has to itself, or nil.
-	reserved []int
 }
 
 // Shares is a load worker's part of each kind of work.
@@ -126,22 +122,15 @@ func (b *base) assign(a *Assignment) (err error) {
 	return err
 }
 
-// Reserve tells the worker, before Start, of a core that no other process uses.
-func (b *base) Reserve(core int, _ *None) error {
-	b.reserved = []int{core}
-	cores.Bind(os.Getpid(), append(cores.Usable(os.Getpid()), core))
-	return nil
-}
-
 // economize spares the machine's cores until the load ends. An event brings work faster than a process gets its processors back.
 func (b *base) economize(zero time.Duration) {
-	if len(b.workload.Events) > 0 && b.reserved == nil {
+	if len(b.workload.Events) > 0 {
 		return
 	}
 	ctx, cancel := context.WithTimeout(b.ctx, measure.NewSchedule(b.workload, zero).Load.To-b.clock.Now())
 	go func() {
 		defer cancel()
-		alarm.Economize(ctx, b.reserved)
+		alarm.Economize(ctx)
 	}()
 }
 
