@@ -71,18 +71,31 @@ Each row is one run on 32 cores, in three different virtual machines. All were v
 Stolen time moves these figures as much as the changes do. The fourth row is one run of two changes, and fewer snapshots would lengthen a restart that already misses its aim.
 In *mid*, two processors alone took hosts from 3.9 cores to 3.4 and 3.3.
 
+### Three whole runs
+
+These are of 1ae8a6a4, for all 120 s, one after another in a fourth virtual machine. Earlier code did not run beside them. Each saved every report and gave no wrong answer. **All were void, and the aim of 10 ms is missed.**
+
+| Stolen | Heartbeats: median; worst window's p99 | Lookups; sizes: worst window's p99 | Stores' p99 lateness | Cores of replicas; hosts | Largest replica, MiB | First load, s |
+|---|---|---|---|---|---|---|
+| 0.3% | 5.5; 67 | 45; 166 | 4.3 | 10.1; 9.5 | 4,052 | 61 |
+| 0.5% | 5.8; 87 | 25; 224 | 4.4 | 10.0; 9.5 | 3,968 | 56 |
+| 0.0% | 4.5; 48 | 18; 17 | 2.9 | 10.2; 9.1 | 3,925 | 58 |
+
+The slow sizes were not traced. In both of those runs one follower took 1.2 cores more than the other.
+
 ## What is left
 
 - **Applying has little in hand.** In the third and fourth rows it ran for 66 to 73% of a median quarter second, which is 330 to 365 ns a report, with the time that it waited for a core.
   Fetching and changing a record [takes 20](restarting.md#the-roofline). So any delay takes twice as long again to work off.
-- **Some seconds have a heartbeat p99 of 35 to 45 ms, while lookups have 10 and no sync takes over 8.** Most seconds of `narrow-splits` are near that. It is probably a wait on the leader before the log, and was not traced.
+- **Some seconds have a heartbeat p99 of 35 to 45 ms, while lookups have 10 and no sync takes over 8.** Most seconds of `narrow-splits` are near that. This was not traced, and is now the largest cause.
+  In the last whole run, 94 seconds had 14 ms or less, 24 had 30 or more, and only two lay between. That suggests one stall of a fixed length, such as TCP's 40 ms for a delayed acknowledgement.
 - **The machine is three quarters full.** Even its best seconds have 7 to 9 ms, and the simulator is 2 ms late in them. So a valid run needs more cores, or fewer messages: over half of those are single reports.
 - **The first load** applies a region in about 2.3 µs, for three quarters of the time. 40 s would need 2 µs with no pause. No function takes a quarter of it, and nothing was tried.
 
 ## What failed
 
 - **Entries 2 ms apart** saved 0.2 to 0.3 of 5.6 cores in *mid*. At full size it collapsed: an entry holds 64 KiB, so my trial capped the log below the load.
-- **Wrong guess: BBR.** It narrows a connection's window every ten seconds, which fitted the period. But lookups would have waited too.
+- **BBR** narrows a connection's window every ten seconds, which fitted the period. I set it aside because lookups should then wait too, but never tested it. Try another congestion control on the replicas' links first.
 - **Wrong guess: that a few long jobs keep the others from their cores.** In a record of the kernel's switches, waits of over 1 ms were spread over all kinds of work, about in proportion to their time.
   Go's scheduler itself was 17% of all processes' time.
 - A ledger outside the heap was not built. Its large tables have no pointers already.
