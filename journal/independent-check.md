@@ -647,3 +647,34 @@ Not checked: that plans obey rules and cordons, rules' expiry, moves by load, co
 |---|---|
 | `TestEarlierFormatsAreRead` (0df5d761) | Yes. A folder must still open at revision 2, and a restore above it. It fails if a restore leaves the revision alone |
 | `TestLearnersReadAndAreNeverCounted` (0704b6b2) | Stricter: it adds a missed call, and drops nothing. Without the fix it failed only 13 of 21 runs |
+
+## After paced moves of keys, and returning claims (2027-01-08)
+
+Run in the same way, by another language model, with two to five cores for each job. The product's code is the same at ce887a53 and 1ae8a6a4.
+
+**No run showed a loss or a wrong answer.** With a planted bug, in which a server resolves departed keys 2 s further than its log goes, the checker found 33,535 breaches of P7.
+
+| Promise that is new or rebuilt | How it was checked |
+|---|---|
+| P7 and P8 hold while keys move between feed servers | Servers join and leave, while 16 subscribers stall for up to 9 s at a time. Also storms, long transactions and TLS |
+| A group's part resumes from no later than was consumed. Its checkpoint never falls, and the lowest holds retention back | Four workers of six parts join, leave, vanish and stall. Two sinks share a webhook's three parts |
+| A slow server causes no wrong answer | Replicas and feed servers run for only a tenth of the time |
+| Departed IDs stay out, and both releases compact them alike | Mass evictions against a model, with one replica at 30a1359 and without. Backups at one position must be the same bytes |
+| A region returns to its giver only if nobody took it | Only by the product's own `TestOwnership`, and `TestChaos` on new seeds |
+
+Not checked: that plans obey rules, how soon parts move, Kafka, `examples/raftstore`, speed and memory. Only the product's own tests tried restores and wrong clocks.
+
+| Commit | Seeds | Passed | Missed |
+|---|---|---|---|
+| ce887a53 | 17100-17229 | Fourteen runs of the checker. The long check's feeds and orders, one round. The tests of upgrades, formats and ownership. 24 seeds of `TestChaos`; a time limit ended ten more unjudged. `TestSeeds`, 171,000 to 173,999 | Findings 29 and 30 |
+| 1ae8a6a4 | 17301-17409 | Five runs of the checker. The tests of upgrades, formats and ownership. Nine of ten seeds of `TestChaos` | Findings 30 and 31 |
+
+On three cores, twelve runs of `hot-range-order` drained in 0.12 to 0.93 s, and four with faults added in 0.13 to 4.1 s. No change was missing, skipped or out of order.
+All were void, since the simulator was late, so they say nothing about speed.
+
+29. **The checker said that two releases' backups differed.** It was out of date: 30a1359 ends a backup with 45 bytes for the asker's clock, and the checker expected those from the newer release.
+    All that came before was the same. It now removes exactly that ending, and the same seed passed with 17 sets of backups.
+30. **Finding 28 came again in both loaded upgrades.** The subscriber to all written keys with a `TransactionBytes` of 512 KiB was still 54 and 51 s behind, 30 s after the last fault.
+    What it had been given was right, and every other check held.
+31. **Seed 17401 of `TestChaos` did not recover in time**, with ten clusters at once on three cores. The operator's last status call reached no replica, but the one made for the failure's
+    report said "Healthy", and the record had no violation. Starvation is the likely cause. That is not established, and the seed was not run again.
