@@ -284,3 +284,8 @@ The targets were 2× on each, 10× on heartbeats and deliveries, and 40× on hea
   heartbeats a second under 20 ms.
 - **Deliveries** reach 10× in every run, but not against an etcd whose writers batch.
 - **40× on heartbeats** holds in every run, against etcd's best short trial too. At saturation one run of three is just short.
+
+## At cluster version 6
+
+[Performance](../docs/performance.md#peers) has the figures. etcd ran once with trials of 4 s: it held 58,800 heartbeats a second, and saved 116,000 at most. Quarry held 4 million at a p99 of 9.7 ms.
+It also held 8 million at 17.9, but the driver was then 2.6 ms late, so that is not counted.
