@@ -11,7 +11,8 @@
 //  1. Call [Store.Begin] for every key of a write, on whichever stores own them, before asking the
 //     metadata service for its commit timestamp. Then call [Store.Stamp].
 //  2. Make a change durable and visible to Storage, then call [Store.Commit]. Do both in
-//     timestamp order for any one key. Call [Store.Abort] only for a write that can never commit.
+//     timestamp order for any one key. Call [Store.Abort] only for a write that can never commit, and
+//     that Storage no longer shows.
 //  3. Every [TickInterval], first take a timestamp, second confirm that the store still owns all
 //     its ranges, releasing those it does not, and third call [Store.Tick]. A takeover must fence
 //     the old owner, so that its next confirmation fails. The latest tick also speaks for a range

@@ -63,20 +63,23 @@ func (s *Store) ownedIn(keys region.Range, ranked bool) iter.Seq2[region.Range, 
 	}
 }
 
-// Adopt makes the store the owner of a range, and opens the writes that came with it.
+// Adopt makes the store the owner of a range, and opens the writes that came with it. Until such a write is stamped again
+// or finished, any change to its key that is later than its After may be its own, so the key's feed waits if Storage shows one.
 func (s *Store) Adopt(handover Handover) error {
 	if err := handover.validate(); err != nil {
 		return err
 	}
-	var open holdtree.Tree
+	var open, doubted holdtree.Tree
 	for _, write := range handover.Open {
-		open.Set(holdtree.Hold{Key: string(write.Key), Txn: write.Txn, After: write.After})
+		hold := holdtree.Hold{Key: string(write.Key), Txn: write.Txn, After: write.After}
+		open.Set(hold)
+		doubted.Set(hold)
 	}
-	return s.adopt(handover.Range, storewire.RankOf(handover.Epoch, handover.Term), handover.Promised, open)
+	return s.adopt(handover.Range, storewire.RankOf(handover.Epoch, handover.Term), handover.Promised, open, doubted)
 }
 
 // adopt is the part of Adopt that needs the lock. It takes no longer for a large transaction.
-func (s *Store) adopt(keys region.Range, rank storewire.Rank, promised region.Timestamp, open holdtree.Tree) error {
+func (s *Store) adopt(keys region.Range, rank storewire.Rank, promised region.Timestamp, open, doubted holdtree.Tree) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if _, some := s.firstOwned(keys); some {
@@ -85,6 +88,7 @@ func (s *Store) adopt(keys region.Range, rank storewire.Rank, promised region.Ti
 	s.owned.Set(keys, tenure(rank+1))
 	s.floor = max(s.floor, promised)
 	s.held.Paste(keys.Start, open)
+	s.doubted.Paste(keys.Start, doubted)
 	s.stream.publish(&storewire.Event{Kind: storewire.Offer, Keys: keys})
 	return nil
 }
@@ -126,6 +130,7 @@ func (s *Store) release(keys region.Range) (promised region.Timestamp, open hold
 	// Feed servers keep the holds on keys that leave, until the next owner's replace them.
 	s.stream.publish(&storewire.Event{Kind: storewire.Leave, Keys: keys})
 	open = s.held.Cut(keys)
+	s.doubted.Cut(keys)
 	for _, write := range s.takeYoung(func(key []byte, _ region.Timestamp) bool { return keys.Contains(key) }) {
 		open.Set(write)
 	}

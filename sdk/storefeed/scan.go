@@ -13,7 +13,6 @@ import (
 	"sync"
 
 	"quarry.example/quarry/internal/feed/feedwire"
-	"quarry.example/quarry/internal/feed/holdtree"
 	"quarry.example/quarry/internal/feed/keymap"
 	"quarry.example/quarry/internal/feed/storewire"
 	"quarry.example/quarry/internal/spoil"
@@ -33,10 +32,10 @@ type scan struct {
 	store   *Store
 	request *storewire.Scan
 	// planned is the parts to read, and released marks those that have lost a key since. The store's
-	// lock guards released, and aborted, which has the stamped writes that have been aborted since.
+	// lock guards released and sieve.
 	planned  []storewire.Part
 	released []bool
-	aborted  []changeName
+	sieve    sieve
 	// keyBytes and holds count what has been planned.
 	keyBytes, holds int
 	turn            turn
@@ -237,15 +236,22 @@ func (c *scan) read(ctx context.Context, part storewire.Part) (whole bool) {
 	}
 	// key is the last one yielded, and keyFrom where its changes begin.
 	var key []byte
+	var judged verdict
 	from, keyFrom, count := len(c.changes), len(c.changes), c.count
 	err := c.call(ctx, asked, part.Keys, func(change region.Change) error {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		if c.answer.Full || c.ended {
+		if c.answer.Full || c.ended || judged == putOff {
 			return errFull
 		}
 		if !bytes.Equal(key, change.Key) {
 			key, keyFrom = append(key[:0], change.Key...), len(c.changes)
+		}
+		if asked.Purpose == storewire.Attach {
+			judged = c.sieve.judge(c.store, &change)
+		}
+		if judged != give {
+			return ctx.Err()
 		}
 		if c.count > 0 && (len(c.changes)+len(change.Key)+len(change.Value) > c.request.MaxBytes || c.count == storewire.MaxChanges) {
 			c.answer.Full = true
@@ -260,6 +266,9 @@ func (c *scan) read(ctx context.Context, part storewire.Part) (whole bool) {
 	case c.answer.Full:
 		c.cut(part, key, c.changes[from:keyFrom], c.changes[keyFrom:])
 		return false
+	case judged == putOff && !errors.Is(err, ErrExpired):
+		c.changes = c.changes[:keyFrom]
+		return c.readAround(ctx, part, key, c.changes[from:])
 	case end != nil:
 		c.changes, c.count = c.changes[:from], count
 		if c.read(ctx, before(part, end)) {
@@ -292,7 +301,7 @@ func expiryBorder(keys region.Range, err error) []byte {
 // before returns what a part has before key.
 func before(part storewire.Part, key []byte) storewire.Part {
 	part.Keys.End = key
-	part.Holds = slices.DeleteFunc(part.Holds, func(hold holdtree.Hold) bool { return hold.Key >= string(key) })
+	part.Holds = part.Holds[:sort.Search(len(part.Holds), func(i int) bool { return part.Holds[i].Key >= string(key) })]
 	return part
 }
 
@@ -309,29 +318,29 @@ func (c *scan) call(ctx context.Context, asked storewire.Asked, keys region.Rang
 	case storewire.History:
 		return c.store.storage.History(keys, asked.After, c.request.Through, yield)
 	default:
-		return c.store.storage.History(keys, asked.After, math.MaxUint64, c.onlyCommitted(yield))
+		return c.store.storage.History(keys, asked.After, math.MaxUint64, yield)
 	}
 }
 
-// onlyCommitted leaves out the change of an open write, which Storage may show before it is durable, and
-// its key's later ones. Those that commit come in the stream, after the scan's position.
-func (c *scan) onlyCommitted(yield func(region.Change) error) func(region.Change) error {
-	var open *changeName
-	return func(change region.Change) error {
-		if open != nil && open.key == string(change.Key) {
-			return nil
-		}
-		c.store.mu.Lock()
-		saving := c.store.isSaving(&change)
-		aborted := slices.Contains(c.aborted, changeName{string(change.Key), change.Timestamp})
-		c.store.mu.Unlock()
-		if saving {
-			open = &changeName{string(change.Key), change.Timestamp}
-		}
-		if saving || aborted {
-			return nil
-		}
-		return yield(change)
+// readAround answers a part as far as key, given its changes before that, and leaves key for a later scan. It goes on
+// to the rest if there is room.
+func (c *scan) readAround(ctx context.Context, part storewire.Part, key, earlier []byte) (whole bool) {
+	point, rest := keymap.Point(key), part
+	rest.Keys.Start = point.End
+	rest.Holds = part.Holds[len(before(part, point.End).Holds):]
+	if bytes.Compare(part.Keys.Start, key) < 0 {
+		part.Changes = earlier
+		c.answer.Parts = append(c.answer.Parts, before(part, point.Start))
+	}
+	c.answer.Parts = append(c.answer.Parts, storewire.Part{Asked: part.Asked, Keys: point, Outcome: storewire.Unresolved, Rank: part.Rank})
+	switch c.keyBytes += 4 * len(key); {
+	case !rest.Keys.EndsAfter(point.End):
+		return true
+	case c.keyBytes > storewire.MaxKeyBytes || len(c.answer.Parts) >= cmp.Or(c.request.MaxParts, storewire.MaxRanges):
+		c.stopAt(part.Asked, point.End)
+		return false
+	default:
+		return c.read(ctx, rest)
 	}
 }
 

@@ -63,13 +63,17 @@ func TestAScanHasNothingOfAnOpenWrite(t *testing.T) {
 		meanwhile map[region.Timestamp]func(*Store)
 		want      []region.Change
 	}{
-		"it is open":           {want: []region.Change{old, other}},
-		"a tick has passed it": {want: []region.Change{old, other}, then: func(s *Store) { s.Tick(8) }},
+		"it is open": {want: []region.Change{old, later, other}},
+		"so is the next": {want: []region.Change{old, other}, then: func(s *Store) {
+			require.NoError(t, s.Begin(2, later.Key))
+			require.NoError(t, s.Stamp(2, later.Key, later.Timestamp))
+		}},
+		"a tick has passed it": {want: []region.Change{old, later, other}, then: func(s *Store) { s.Tick(8) }},
 		"a tick has passed it, and it has committed": {want: []region.Change{old, open, later, other}, then: func(s *Store) {
 			s.Tick(8)
 			require.NoError(t, s.Commit(1, open))
 		}},
-		"another write to its key aborts": {want: []region.Change{old, other}, then: func(s *Store) {
+		"another write to its key aborts": {want: []region.Change{old, later, other}, then: func(s *Store) {
 			require.NoError(t, s.Begin(2, open.Key))
 			s.Abort(2, open.Key)
 		}},

@@ -1,7 +1,6 @@
 package storefeed
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -52,6 +51,8 @@ type Store struct {
 	held  holdtree.Tree
 	// saving has the transaction of each held write that has been stamped.
 	saving map[changeName]uint64
+	// doubted has those held writes that were adopted, and have not been stamped since.
+	doubted holdtree.Tree
 	// tick is the latest timestamp promised here, and confirmed the latest given to Tick. floor is the highest
 	// confirmed here or by an earlier owner of any range.
 	tick, confirmed, floor region.Timestamp
@@ -63,11 +64,6 @@ type Store struct {
 	stream  stream
 	scans   []*scan
 	closed  bool
-}
-
-type changeName struct {
-	key    string
-	commit region.Timestamp
 }
 
 // New returns the feed state of store id, which owns nothing yet. Add it to a Server.
@@ -110,14 +106,20 @@ func (s *Store) Stamp(txn uint64, key []byte, commit region.Timestamp) error {
 	if err != nil {
 		return err
 	}
+	var again bool
 	if s.stamped = max(s.stamped, commit-1); young >= 0 {
-		s.young.writes[young].after, s.young.writes[young].stamped = commit-1, true
-		return nil
+		w := &s.young.writes[young]
+		again, w.after, w.stamped = w.stamped, commit-1, true
+	} else {
+		name := string(key)
+		again = s.unstamp(txn, name, after)
+		s.endDoubt(txn, key)
+		s.saving[changeName{name, commit}] = txn
+		s.hold(holdtree.Hold{Key: name, Txn: txn, After: commit - 1})
 	}
-	name := string(key)
-	s.unstamp(txn, name, after)
-	s.saving[changeName{name, commit}] = txn
-	s.hold(holdtree.Hold{Key: name, Txn: txn, After: commit - 1})
+	if again && commit != after+1 {
+		s.withdraw(key, after+1)
+	}
 	return nil
 }
 
@@ -133,23 +135,19 @@ func (s *Store) Commit(txn uint64, change region.Change) error {
 		return err
 	}
 	s.stream.publish(&storewire.Event{Kind: storewire.Commit, Change: change})
-	s.forget(txn, change.Key, after, young)
+	if s.forget(txn, change.Key, after, young) && change.Timestamp != after+1 {
+		s.withdraw(change.Key, after+1)
+	}
 	s.commits++
 	return nil
 }
 
-// Abort closes a write that will never commit, if it is open.
+// Abort closes a write that will never commit, if it is open. Storage must no longer show its change.
 func (s *Store) Abort(txn uint64, key []byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	after, young, open := s.find(txn, key)
-	if !open {
-		return
-	}
-	if s.forget(txn, key, after, young) {
-		for _, c := range s.scans {
-			c.aborted = append(c.aborted, changeName{string(key), after + 1})
-		}
+	if after, young, open := s.find(txn, key); open && s.forget(txn, key, after, young) {
+		s.withdraw(key, after+1)
 	}
 }
 
@@ -239,27 +237,6 @@ func (s *Store) mayCommit(txn uint64, key []byte, commit region.Timestamp) (afte
 	}
 }
 
-// isSaving reports whether a change is that of an open write, which Storage may show already.
-func (s *Store) isSaving(change *region.Change) bool {
-	for i := range s.young.writes {
-		if w := &s.young.writes[i]; w.after+1 == change.Timestamp && w.stamped && bytes.Equal(w.key(), change.Key) {
-			return true
-		}
-	}
-	_, saving := s.saving[changeName{string(change.Key), change.Timestamp}]
-	return saving
-}
-
-// unstamp takes a held write out of saving, and says whether it was there.
-func (s *Store) unstamp(txn uint64, key string, after region.Timestamp) bool {
-	name := changeName{key, after + 1}
-	owner, stamped := s.saving[name]
-	if stamped = stamped && owner == txn; stamped {
-		delete(s.saving, name)
-	}
-	return stamped
-}
-
 // takeYoung removes some young writes, to be held. They come in a fixed order, so that the same calls give the
 // same stream.
 func (s *Store) takeYoung(wanted func(key []byte, after region.Timestamp) bool) (taken []holdtree.Hold) {
@@ -290,6 +267,7 @@ func (s *Store) forget(txn uint64, key []byte, after region.Timestamp, young int
 		return stamped
 	}
 	s.held.Delete(key, txn)
+	s.endDoubt(txn, key)
 	s.stream.publish(&storewire.Event{Kind: storewire.Unhold, Txn: txn, Change: region.Change{Key: key}})
 	return s.unstamp(txn, string(key), after)
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"quarry.example/quarry/internal/feed/holdtree"
 	"quarry.example/quarry/internal/feed/storewire"
 	"quarry.example/quarry/region"
 )
@@ -199,7 +200,7 @@ func BenchmarkLargeTransaction(b *testing.B) {
 	b.Run("move", func(b *testing.B) {
 		for keys := keysOf("key01", "key09"); b.Loop(); {
 			_, open := store.release(keys)
-			require.NoError(b, store.adopt(keys, 0, 0, open))
+			require.NoError(b, store.adopt(keys, 0, 0, open, holdtree.Tree{}))
 		}
 	})
 }
