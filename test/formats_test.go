@@ -22,7 +22,7 @@ import (
 )
 
 // Each folder in testdata/formats has a replica's data and a backup, as one version wrote them. Those of a release are never
-// rewritten. After a change of format, write today's anew: go test ./test -run Formats -add-format v6
+// rewritten. After a change of format, write today's anew: go test ./test -run Formats -add-format v7
 var addFormat = flag.String("add-format", "", "first write a sample of today's formats under this name")
 
 const formatsDir = "testdata/formats"

@@ -26,10 +26,10 @@ func forceRecovery(t *testing.T, released string, emptied, survivor *localcluste
 
 // To write it again: go test ./test -tags upgrade -run ReleasedSample -add-format v5-30a1359
 func TestWriteTheReleasedSample(t *testing.T) {
-	if *addFormat != "v5-"+lastRelease {
+	if *addFormat != "v5-"+fifthRelease.commit {
 		t.Skip("only for -add-format")
 	}
-	released := buildRelease(t)
+	released := fifthRelease.build(t)
 	c := startCluster(t, localcluster.Config{Binary: released, Unpinned: true})
 	c.issue()
 	for _, p := range c.Replicas {
@@ -49,7 +49,7 @@ func TestWriteTheReleasedSample(t *testing.T) {
 
 func TestUpgradeOfAClusterThatWentThroughAForcedRecovery(t *testing.T) {
 	t.Parallel()
-	released := buildRelease(t)
+	released := fifthRelease.build(t)
 	current, err := os.Executable()
 	require.NoError(t, err)
 	c := startCluster(t, localcluster.Config{Binary: released, Unpinned: true})

@@ -18,7 +18,7 @@ import (
 // a node that is still old when its taker is new.
 func TestUpgradeExampleNodesInTheMiddleOfMoves(t *testing.T) {
 	t.Parallel()
-	dir := checkOutRelease(t)
+	dir := fifthRelease.checkOut(t)
 	oldReplica, oldNode, newNode := buildIn(t, dir, "./cmd/quarry"), buildIn(t, dir, "./examples/node"), buildExample(t, "node")
 	o := newOwners(t, oldNode, 0, localcluster.Config{Replicas: 1, Unpinned: true, Binary: oldReplica})
 	o.startNode(4)
@@ -79,7 +79,7 @@ func TestUpgradeExampleNodesInTheMiddleOfMoves(t *testing.T) {
 // An earlier node served only what the map had saved, and so must one that has been upgraded, until the first survey.
 func TestUpgradeServesNoOutdatedCopyOfAnExampleNode(t *testing.T) {
 	t.Parallel()
-	oldNode, node := buildIn(t, checkOutRelease(t), "./examples/node"), buildExample(t, "node")
+	oldNode, node := buildIn(t, fifthRelease.checkOut(t), "./examples/node"), buildExample(t, "node")
 	for _, reset := range []bool{false, true} {
 		t.Run(fmt.Sprint("reset=", reset), func(t *testing.T) {
 			t.Parallel()

@@ -16,7 +16,7 @@ import (
 
 func TestUpgradeKeepsRolesFromWhoeverCannotReadThem(t *testing.T) {
 	t.Parallel()
-	released := buildRelease(t)
+	released := fifthRelease.build(t)
 	current, err := os.Executable()
 	require.NoError(t, err)
 	c := startCluster(t, localcluster.Config{Binary: released, Unpinned: true})
@@ -45,7 +45,7 @@ func TestUpgradeKeepsRolesFromWhoeverCannotReadThem(t *testing.T) {
 	c.waitHealthy()
 
 	upgrade(c.Replicas[2])
-	require.Eventually(t, func() bool { return c.clusterVersion() == state.Version6 }, patience, 10*time.Millisecond)
+	require.Eventually(t, func() bool { return c.clusterVersion() == state.Newest }, patience, 10*time.Millisecond)
 	g.become([]uint64{1, 2}, []uint64{3}, []uint64{2})
 	g.requireShown("1,2(lagging),3(learner)")
 	for _, read := range [][]string{{"scan"}, {"locate", "k"}} {

@@ -148,8 +148,11 @@ func (tr *traffic) moveLast(binary string) {
 }
 
 func TestUpgradeEveryProcessInTurnUnderLoad(t *testing.T) {
-	t.Parallel()
-	dir := checkOutRelease(t)
+	fromEachRelease(t, upgradeEveryProcessInTurn)
+}
+
+func upgradeEveryProcessInTurn(t *testing.T, from earlierRelease) {
+	dir := from.checkOut(t)
 	oldQuarry, oldNode := buildIn(t, dir, "./cmd/quarry"), buildIn(t, dir, "./examples/node")
 	newQuarry, newNode := command(t, "", "quarry").Path, buildExample(t, "node")
 	c := startCluster(t, localcluster.Config{Binary: oldQuarry, Unpinned: true})

@@ -11,7 +11,7 @@ import (
 // These replicas keep no record of what a reset took from whom, by which an earlier node knew to wait.
 func TestUpgradeLetsNoEarlierNodeServeAnOldCopyAfterAReset(t *testing.T) {
 	t.Parallel()
-	dir := checkOutRelease(t)
+	dir := fifthRelease.checkOut(t)
 	output(t, exec.CommandContext(t.Context(), "go", "build", "-C", dir, "-trimpath", "-o", "old-node", "./examples/node"))
 	o := startOwners(t, filepath.Join(dir, "old-node"), 0)
 	o.put("old")

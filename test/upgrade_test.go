@@ -17,14 +17,32 @@ import (
 	"quarry.example/quarry/server/internal/replica/state"
 )
 
-// lastRelease is the only one that a cluster can be upgraded from while it runs. These tests need a clone that has it.
-const lastRelease = "30a1359"
+// earlierRelease is one that a cluster can be upgraded from while it runs. These tests need a clone that has its commit.
+type earlierRelease struct {
+	commit  string
+	version state.Version
+}
+
+var (
+	fifthRelease = earlierRelease{"30a1359", state.Version5}
+	lastRelease  = earlierRelease{"528707f1", state.Version6}
+)
+
+func fromEachRelease(t *testing.T, test func(t *testing.T, from earlierRelease)) {
+	t.Parallel()
+	for _, from := range []earlierRelease{fifthRelease, lastRelease} {
+		t.Run(from.commit, func(t *testing.T) {
+			t.Parallel()
+			test(t, from)
+		})
+	}
+}
 
 var oldLogs = flag.String("old-logs", "100", "how many seeded logs both releases apply")
 
-func checkOutRelease(t *testing.T) (dir string) {
+func (r earlierRelease) checkOut(t *testing.T) (dir string) {
 	dir = t.TempDir()
-	output(t, exec.CommandContext(t.Context(), "sh", "-ec", `git -C .. archive "$1" | tar -x -C "$2"`, "sh", lastRelease, dir))
+	output(t, exec.CommandContext(t.Context(), "sh", "-ec", `git -C .. archive "$1" | tar -x -C "$2"`, "sh", r.commit, dir))
 	return dir
 }
 
@@ -34,8 +52,8 @@ func buildIn(t *testing.T, dir, program string) (binary string) {
 	return binary
 }
 
-func buildRelease(t *testing.T) (binary string) {
-	return buildIn(t, checkOutRelease(t), "./cmd/quarry")
+func (r earlierRelease) build(t *testing.T) (binary string) {
+	return buildIn(t, r.checkOut(t), "./cmd/quarry")
 }
 
 func (c *cluster) restartAs(p *localcluster.Process, binary string, l *load) {
@@ -56,8 +74,11 @@ func (c *cluster) clusterVersion() (version state.Version) {
 }
 
 func TestUpgradeLeavesTheCommandWorkingOnTheLastRelease(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, localcluster.Config{Replicas: 1, Binary: buildRelease(t)})
+	fromEachRelease(t, commandWorksOn)
+}
+
+func commandWorksOn(t *testing.T, from earlierRelease) {
+	c := startCluster(t, localcluster.Config{Replicas: 1, Binary: from.build(t)})
 	c.quarry("subscription", "create", "audit")
 	fails(t, "exists already", c.aimed("subscription", "create", "audit", "--ttl=1s")...)
 	require.Contains(t, c.quarry("subscription", "retention", "--max-wait=6h"), "6h")
@@ -66,8 +87,11 @@ func TestUpgradeLeavesTheCommandWorkingOnTheLastRelease(t *testing.T) {
 
 // The store is compiled against today's SDK, as its owner's next build would be.
 func TestUpgradeLeavesTheReleasedExampleStoreCompiling(t *testing.T) {
-	t.Parallel()
-	dir := checkOutRelease(t)
+	fromEachRelease(t, exampleStoreCompiles)
+}
+
+func exampleStoreCompiles(t *testing.T, from earlierRelease) {
+	dir := from.checkOut(t)
 	today, err := filepath.Abs("../sdk")
 	require.NoError(t, err)
 	require.NoError(t, errors.Join(os.RemoveAll(filepath.Join(dir, "sdk")), os.Symlink(today, filepath.Join(dir, "sdk"))))
@@ -75,17 +99,23 @@ func TestUpgradeLeavesTheReleasedExampleStoreCompiling(t *testing.T) {
 }
 
 func TestUpgradeAppliesOldLogsAsTheLastReleaseDoes(t *testing.T) {
-	t.Parallel()
+	fromEachRelease(t, logsAgree)
+}
+
+func logsAgree(t *testing.T, from earlierRelease) {
 	const program = "./testdata/programs/replay"
-	dir := checkOutRelease(t)
+	dir := from.checkOut(t)
 	require.NoError(t, os.CopyFS(filepath.Join(dir, "replay"), os.DirFS(program)))
 	pipeline := exec.CommandContext(t.Context(), "sh", "-c", `"$1" record "$2" | "$3" check`, "sh", buildIn(t, dir, "./replay"), *oldLogs, buildIn(t, ".", program))
 	require.Equal(t, *oldLogs+" logs agree\n", output(t, pipeline))
 }
 
 func TestUpgradeOneReplicaAtATimeUnderLoad(t *testing.T) {
-	t.Parallel()
-	released, from := buildRelease(t), state.Version5
+	fromEachRelease(t, upgradeOneReplicaAtATime)
+}
+
+func upgradeOneReplicaAtATime(t *testing.T, from earlierRelease) {
+	released := from.build(t)
 	current, err := os.Executable()
 	require.NoError(t, err)
 	c := startCluster(t, localcluster.Config{Binary: released, TLS: true})
@@ -98,7 +128,7 @@ func TestUpgradeOneReplicaAtATimeUnderLoad(t *testing.T) {
 			c.quarry("member", "transfer", fmt.Sprint(leader))
 			load.waitForProgress()
 		}
-		require.Equal(t, from, c.clusterVersion())
+		require.Equal(t, from.version, c.clusterVersion())
 	}
 
 	c.awaitStatus("run a release that knows it: " + c.Replicas[2].Addr + "\n")
@@ -110,7 +140,7 @@ func TestUpgradeOneReplicaAtATimeUnderLoad(t *testing.T) {
 	// And there is still a way back.
 	c.restartAs(c.Replicas[1], released, load)
 	c.restartAs(c.Replicas[1], current, load)
-	require.Equal(t, from, c.clusterVersion())
+	require.Equal(t, from.version, c.clusterVersion())
 
 	c.restartAs(c.Replicas[2], current, load)
 	require.Equal(t, state.Newest, c.clusterVersion())

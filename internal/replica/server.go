@@ -93,7 +93,7 @@ func Open(config Config) (*Server, error) {
 	}
 	s.node, err = consensus.Open(consensus.Config{
 		Dir: config.Dir, Dial: s.peerDialler(config.TLS), Logger: config.Logger, Seen: s.topology.highestSeen,
-		OldestVersion: int(state.Newest - 1), NewestVersion: int(state.Newest),
+		OldestVersion: int(state.OldestLive), NewestVersion: int(state.Newest),
 	}, s.writes)
 	if err != nil {
 		s.state.Map.Close()

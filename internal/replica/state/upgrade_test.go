@@ -47,10 +47,18 @@ func TestAProcessThatRegisteredAtVersion1CannotRunBesideItsSuccessor(t *testing.
 	require.ErrorIs(t, l.timestampFor(original), refusal.Fenced)
 }
 
+// restartAt registers a store's next process, which from version 6 on waits for the last one's silence.
+func (l *log) restartAt(address string, session uint64) error {
+	if l.version >= Version6 {
+		l.serve(3 * time.Second)
+	}
+	return l.registerAt(address, session)
+}
+
 func TestAFenceOutlastsTheUpgrade(t *testing.T) {
 	const fenced, owner = 10, 20
 	fromEachVersion(t, Version3, func(t *testing.T, l *log) {
-		require.NoError(t, errors.Join(l.registerAt("s:1", fenced), l.timestampFor(fenced), l.registerAt("s:1", owner), l.timestampFor(owner)))
+		require.NoError(t, errors.Join(l.registerAt("s:1", fenced), l.timestampFor(fenced), l.restartAt("s:1", owner), l.timestampFor(owner)))
 		l.version = Newest
 		l.serve(time.Minute)
 		require.ErrorIs(t, l.timestampFor(fenced), refusal.Fenced)
@@ -63,7 +71,7 @@ func TestAFenceOutlastsTheUpgrade(t *testing.T) {
 func TestAStoreThatRestartedBeforeTheUpgradeKeepsItsLastProcess(t *testing.T) {
 	const ended, running = 10, 20
 	fromEachVersion(t, Version2, func(t *testing.T, l *log) {
-		require.NoError(t, errors.Join(l.registerAt("s:1", ended), l.timestampFor(ended), l.registerAt("s:1", running)))
+		require.NoError(t, errors.Join(l.registerAt("s:1", ended), l.timestampFor(ended), l.restartAt("s:1", running)))
 		l.pass(time.Minute)
 		require.NoError(t, l.timestampFor(running))
 		l.version = Newest

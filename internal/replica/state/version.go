@@ -13,7 +13,10 @@ const (
 	Version4 = rules.Version4
 	Version5 = rules.Version5
 	Version6 = rules.Version6
-	Newest   = rules.Newest
+	Version7 = rules.Version7
+
+	OldestLive = rules.OldestLive
+	Newest     = rules.Newest
 )
 
 // Version returns the cluster version in force. It takes no lock.
@@ -39,7 +42,10 @@ func (m *Machine) enterVersion(version Version) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.leaveEarlyVersion()
-	if m.old.Enter(version); version >= Version6 {
+	if m.old != nil {
+		m.old.Enter(version)
+	}
+	if m.version < Version6 && version >= Version6 {
 		if m.version == Version5 {
 			m.counters.SetIDsAside()
 		}

@@ -28,8 +28,11 @@ const (
 	Version4
 	Version5
 	Version6
+	Version7
+	// OldestLive is the first version under which this binary writes entries, beside replicas of an earlier release.
+	OldestLive = Version5
 	// Newest is the last version that this binary knows.
-	Newest = Version6
+	Newest = Version7
 )
 
 // Check refuses a format that this binary cannot read.
