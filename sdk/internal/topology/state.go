@@ -3,7 +3,7 @@
 //
 // Tell the State of each event, then call Step, carry out its orders, and call it again at the time
 // that it names. The State asks each replica for its status once, and then waits for the replica to
-// push the next. It asks again only to tell a frozen replica from a slow one, when a call has stalled.
+// push the next. It asks again only when a call has stalled or has no way, to tell a dead connection from a quiet one.
 // Among the ways that are not dead, package choice finds the quick one.
 package topology
 
@@ -153,13 +153,19 @@ func (s *State) Doubt(way Way, now time.Time) (news bool) {
 		if now.After(s.doubtUntil) {
 			p.repeats, news = 0, true
 		}
-		if p.way() == way || p.way() == (Way{Address: way.Address}) {
+		if p.way() == way || p.way() == (Way{Address: way.Address}) || p.mayHaveRecovered(way, now) {
 			p.doubted = p.mayPing(now)
 			news = news || p.doubted
 		}
 	}
 	s.doubtUntil, s.thrift.stranded = now.Add(doubtFor), s.thrift.stranded || s.strands(way, now)
 	return news || s.thrift.stranded
+}
+
+// mayHaveRecovered reports whether a call in trouble on a way is kept from this replica by an old status. No call goes
+// there, so only a ping can show that the connection on which the next status is awaited has gone silent.
+func (p *path) mayHaveRecovered(troubled Way, now time.Time) bool {
+	return p.Gateway == "" && now.Sub(p.heard) >= lostAfter && (troubled == Way{} || p.status.GetStuck() || p.trouble() != nil)
 }
 
 func (p *path) mayPing(now time.Time) bool {

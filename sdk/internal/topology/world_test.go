@@ -24,6 +24,8 @@ type server struct {
 	behind, stuck bool
 	// cut says that only gateways reach it.
 	cut bool
+	// mute says that the client's own connection to it carries nothing more. A new one works.
+	mute bool
 	// slow makes calls through it overdue, and races take slowRace.
 	slow bool
 	// lossy makes them overdue too, but a race cures each at once.
@@ -89,6 +91,9 @@ func (w *world) healthOf(way Way) health {
 	if replica.cut && way.Gateway == "" {
 		return dead
 	}
+	if replica.mute && way.Gateway == "" {
+		return frozen
+	}
 	return replica.health
 }
 
@@ -118,6 +123,8 @@ func (w *world) step() {
 		w.asked = slices.DeleteFunc(w.asked, func(ask Ask) bool { return ask.Way == Way{target.Address, target.Gateway} })
 		if target.Address == "balancer" {
 			w.balanced = w.members[w.random.IntN(len(w.members))]
+		} else if target.Gateway == "" {
+			w.servers[target.Address].mute = false
 		}
 	}
 	for _, race := range w.orders.Races {
