@@ -25,7 +25,7 @@ func (q mapUpdates) put(ctx context.Context, update MapUpdate) error {
 	case waiting := <-q:
 		switch {
 		case update.Clear:
-		case waiting.bytes() < mergedBytes:
+		case waiting.bytes() < mergedBytes && !update.tears(&waiting):
 			update = waiting.followedBy(update)
 		default:
 			return q.putBehind(ctx, waiting, update)
@@ -44,6 +44,11 @@ func (q mapUpdates) putBehind(ctx context.Context, waiting, update MapUpdate) er
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+}
+
+// tears reports whether u has only a part of the changes after the update before it. Merged, they would pass for a whole state.
+func (u *MapUpdate) tears(before *MapUpdate) bool {
+	return u.Position > 0 && u.Position == before.Position && len(u.Removed)+len(u.Regions) > 0
 }
 
 func (u *MapUpdate) bytes() int {

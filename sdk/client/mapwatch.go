@@ -35,6 +35,8 @@ type MapWatch struct {
 // MapUpdate is a batch of routing changes. Apply Clear, then Removed, then Regions.
 type MapUpdate struct {
 	// Position is where a later watch may resume. It is 0 while the whole map is still being sent.
+	// An update that raises it leaves the regions exactly as they were at that position. Changes that are too many
+	// for one update come in several, and those before the last repeat the old Position.
 	Position uint64
 	// Recovery names the last forced recovery, which may have used positions again, or is 0. Keep it
 	// with Position.

@@ -49,20 +49,22 @@ func (s *Service) Lookup(c Codec, request []byte) (r Read, err error) {
 
 func (s *Service) lookUpAlone(c Codec, request, out []byte) ([]byte, error) {
 	extras := wire.ExtrasAsked(request)
-	err := withQueries(c, request, func(queries []region.Query, paged bool) error {
-		for chunk := range slices.Chunk(queries, lookupsPerRead/2) {
-			s.Lookups.Add(uint64(len(chunk)))
-			s.state.Map.Read(func(r *regionmap.Reader) {
+	err := withQueries(c, request, func(queries []region.Query, paged bool) (err error) {
+		// One Read, so that the answer has all of a split or merge, or none of it.
+		s.state.Map.Read(func(r *regionmap.Reader) {
+			for chunk := range slices.Chunk(queries, lookupsPerRead/2) {
+				s.Lookups.Add(uint64(len(chunk)))
 				r.Lookup(chunk, func(span *region.Span) { out = c.appendSpan(out, span, extras) })
-			})
-			if paged && len(out) >= pageBytes {
-				break
+				if paged && len(out) >= pageBytes {
+					return
+				}
+				if len(out) > region.MaxMessageBytes {
+					err = errLongAnswer
+					return
+				}
 			}
-			if len(out) > region.MaxMessageBytes {
-				return errLongAnswer
-			}
-		}
-		return nil
+		})
+		return err
 	})
 	return out, err
 }

@@ -18,8 +18,8 @@ const (
 	watchPace = 10 * time.Millisecond
 	// watchPulse is how often a watch proves that its replica is in touch with a majority.
 	watchPulse = 200 * time.Millisecond
-	// changesPerRound is how many changed IDs a watcher takes from the map at a time.
-	changesPerRound = 1024
+	// changesPerRound is how many changed IDs a watcher takes from the map at a time: as many as a lookup may ask for.
+	changesPerRound = region.MaxBatch
 	// While the whole map is sent, responses grow with what the watcher has taken. One that stops
 	// reading holds the last.
 	firstMapPageBytes, mapPageBytes, mapPageGrowth = 7 << 10, 60 << 10, 128
@@ -32,12 +32,15 @@ const StoresPerPage = 1024
 const watchRemoved, watchRegions = 3, 4
 
 // watcher is one client's place in the map's log of changed IDs. It holds no queue: what it sends
-// is always the regions' current state, a response at a time.
+// is always the regions' current state, a response at a time. That state may be half of a split or merge whose
+// other IDs are further on in the log, so the client is told a new position only when it has nothing newer.
 type watcher struct {
 	*Service
 	changesOnly bool
 	// after is the position up to which every change has been sent, or 0 before the map has been.
 	after, recovery uint64
+	// whole is the last position at which the client's copy was exactly the map, or 0.
+	whole uint64
 	// began is the position whose changes, and earlier ones, it has not asked for. No region that it has is newer than readTo.
 	began, readTo uint64
 	// round is nil between rounds.
@@ -83,7 +86,7 @@ func (c *Caller) Watch(ctx context.Context, request *quarryv1.WatchRequest, x St
 			return refusal.Invalid.Because("the log has not reached position %d", w.after)
 		}
 		if first {
-			w.began, w.readTo = w.after, position
+			w.began, w.whole, w.readTo = w.after, w.after, position
 		}
 		if err := w.follow(ctx, c, x); err != nil {
 			return err
@@ -126,9 +129,11 @@ func (w *watcher) respond(out []byte) ([]byte, error) {
 			w.after, w.recovery = 0, recovery
 		}
 		out, response.Clear = w.shared.beginRound(w, out)
+	} else if len(w.round.changed) > 0 {
+		w.state.Map.Read(func(r *regionmap.Reader) { out = w.appendChanged(r, out) })
+		w.behind = w.readTo > w.round.upTo
 	}
 	round, more := w.round, true
-	out = w.appendChanged(out)
 	if round.wholeMap {
 		out = w.appendMap(out)
 	}
@@ -139,51 +144,52 @@ func (w *watcher) respond(out []byte) ([]byte, error) {
 		}
 	}
 	if !more {
-		w.after, w.round = round.upTo, nil
+		if w.after, w.round = round.upTo, nil; w.readTo <= w.after {
+			w.whole = w.after
+		}
 	}
-	response.Position, response.Recovery = w.after, w.recovery
+	response.Position, response.Recovery = w.whole, w.recovery
 	return Append(out, response)
 }
 
-// findChanges begins a round of the watcher's own, and reports whether it must start afresh.
-func (w *watcher) findChanges() (afresh bool) {
-	w.changed = w.state.Map.Changed()
+// beginOwnRound finds the changed IDs and appends the first of their regions, at one position.
+// It reports whether the watcher must start afresh.
+func (w *watcher) beginOwnRound(out []byte) (_ []byte, afresh bool) {
 	round, kept := new(watchRound), false
-	var position, known uint64
+	w.round, w.changed = round, w.state.Map.Changed()
 	w.state.Map.Read(func(r *regionmap.Reader) {
-		position, known = r.Position(), r.ChangesUpTo()
 		if w.after > 0 {
 			round.changed, round.upTo, kept = r.Changes(w.after, changesPerRound)
 		}
+		if !kept {
+			w.after, w.whole, w.began = 0, 0, r.Position()
+			round.upTo, round.wholeMap = r.Position(), !w.changesOnly
+		}
+		slices.Sort(round.changed)
+		round.changed = slices.Compact(round.changed)
+		w.behind = round.upTo < r.ChangesUpTo()
+		out = w.appendChanged(r, out)
 	})
-	if !kept {
-		w.after, w.began, round.upTo, round.wholeMap = 0, position, position, !w.changesOnly
-	}
-	slices.Sort(round.changed)
-	round.changed = slices.Compact(round.changed)
-	w.round, w.behind = round, round.upTo < known
-	return !kept
+	return out, !kept
 }
 
-func (w *watcher) appendChanged(out []byte) []byte {
+func (w *watcher) appendChanged(r *regionmap.Reader, out []byte) []byte {
 	for round := w.round; len(round.changed) > 0 && len(out) < pageBytes; {
 		queries := make([]region.Query, 0, lookupsPerRead/2)
 		for _, id := range round.changed[:min(cap(queries), len(round.changed))] {
 			queries = append(queries, region.Query{By: region.ByID, ID: id})
 		}
-		w.state.Map.Read(func(r *regionmap.Reader) {
-			w.readTo = r.Position()
-			r.Lookup(queries, func(span *region.Span) {
-				switch {
-				case len(out) >= pageBytes:
-					return
-				case span != nil:
-					out = appendRegion(out, watchRegions, span, false)
-				default:
-					out = protowire.AppendVarint(protowire.AppendTag(out, watchRemoved, protowire.VarintType), round.changed[0])
-				}
-				round.changed = round.changed[1:]
-			})
+		w.readTo = r.Position()
+		r.Lookup(queries, func(span *region.Span) {
+			switch {
+			case len(out) >= pageBytes:
+				return
+			case span != nil:
+				out = appendRegion(out, watchRegions, span, false)
+			default:
+				out = protowire.AppendVarint(protowire.AppendTag(out, watchRemoved, protowire.VarintType), round.changed[0])
+			}
+			round.changed = round.changed[1:]
 		})
 	}
 	return out
@@ -201,6 +207,7 @@ func (w *watcher) appendMap(out []byte) []byte {
 		return skips > 0 && len(out) < limit
 	})
 	w.readTo = w.state.Map.Position()
+	w.behind = w.readTo > round.upTo
 	round.wholeMap, round.mapBytes = len(round.mapFrom) > 0, round.mapBytes+len(out)
 	return out
 }
