@@ -225,9 +225,11 @@ type Folder struct {
 	Mark *Mark `protobuf:"bytes,2,opt,name=mark,proto3" json:"mark,omitempty"`
 	// Set by the replica: cluster_id names another cluster. Only a closed cluster takes such a folder.
 	Foreign bool `protobuf:"varint,3,opt,name=foreign,proto3" json:"foreign,omitempty"`
-	// The store replicates its regions, and keeps no claims. Its marks only keep it from voting from an old copy. Any
-	// cluster that has been restored takes such a folder, even once it is open.
-	Replicated    bool `protobuf:"varint,390,opt,name=replicated,proto3" json:"replicated,omitempty"`
+	// The store replicates its regions, and keeps no claims. Its marks only keep it from voting from an old copy. A
+	// cluster that has been restored may take such a folder even once it is open.
+	Replicated bool `protobuf:"varint,390,opt,name=replicated,proto3" json:"replicated,omitempty"`
+	// The last that it saved. Only another cluster than the roll's own needs it.
+	Roll          *Roll `protobuf:"bytes,4,opt,name=roll,proto3" json:"roll,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -290,6 +292,155 @@ func (x *Folder) GetReplicated() bool {
 	return false
 }
 
+func (x *Folder) GetRoll() *Roll {
+	if x != nil {
+		return x.Roll
+	}
+	return nil
+}
+
+// What a folder keeps of its cluster's table of stores. A restored cluster learns from it what its backup lacks.
+type Roll struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The IDs of the clusters that this one was restored from, oldest first, and then its own.
+	Clusters []uint64 `protobuf:"fixed64,1,rep,packed,name=clusters,proto3" json:"clusters,omitempty"`
+	// Changes whenever a store joins or is removed, or one of those in marks starts.
+	Revision uint64 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	// The stores that have not been removed, and those that have. Both rise.
+	Stores  []uint64 `protobuf:"varint,3,rep,packed,name=stores,proto3" json:"stores,omitempty"`
+	Removed []uint64 `protobuf:"varint,4,rep,packed,name=removed,proto3" json:"removed,omitempty"`
+	// Marks that some of the other stores have reached.
+	Marks []*StoreMark `protobuf:"bytes,5,rep,name=marks,proto3" json:"marks,omitempty"`
+	// A restore has made feeds from before this timestamp expire.
+	FeedsExpiredUntil uint64 `protobuf:"varint,6,opt,name=feeds_expired_until,json=feedsExpiredUntil,proto3" json:"feeds_expired_until,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *Roll) Reset() {
+	*x = Roll{}
+	mi := &file_quarry_v1_map_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Roll) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Roll) ProtoMessage() {}
+
+func (x *Roll) ProtoReflect() protoreflect.Message {
+	mi := &file_quarry_v1_map_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Roll.ProtoReflect.Descriptor instead.
+func (*Roll) Descriptor() ([]byte, []int) {
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Roll) GetClusters() []uint64 {
+	if x != nil {
+		return x.Clusters
+	}
+	return nil
+}
+
+func (x *Roll) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *Roll) GetStores() []uint64 {
+	if x != nil {
+		return x.Stores
+	}
+	return nil
+}
+
+func (x *Roll) GetRemoved() []uint64 {
+	if x != nil {
+		return x.Removed
+	}
+	return nil
+}
+
+func (x *Roll) GetMarks() []*StoreMark {
+	if x != nil {
+		return x.Marks
+	}
+	return nil
+}
+
+func (x *Roll) GetFeedsExpiredUntil() uint64 {
+	if x != nil {
+		return x.FeedsExpiredUntil
+	}
+	return 0
+}
+
+type StoreMark struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Store         uint64                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
+	Mark          *Mark                  `protobuf:"bytes,2,opt,name=mark,proto3" json:"mark,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoreMark) Reset() {
+	*x = StoreMark{}
+	mi := &file_quarry_v1_map_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreMark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreMark) ProtoMessage() {}
+
+func (x *StoreMark) ProtoReflect() protoreflect.Message {
+	mi := &file_quarry_v1_map_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreMark.ProtoReflect.Descriptor instead.
+func (*StoreMark) Descriptor() ([]byte, []int) {
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *StoreMark) GetStore() uint64 {
+	if x != nil {
+		return x.Store
+	}
+	return 0
+}
+
+func (x *StoreMark) GetMark() *Mark {
+	if x != nil {
+		return x.Mark
+	}
+	return nil
+}
+
 type RegisterStoreResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Always true.
@@ -304,7 +455,7 @@ type RegisterStoreResponse struct {
 
 func (x *RegisterStoreResponse) Reset() {
 	*x = RegisterStoreResponse{}
-	mi := &file_quarry_v1_map_proto_msgTypes[2]
+	mi := &file_quarry_v1_map_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -316,7 +467,7 @@ func (x *RegisterStoreResponse) String() string {
 func (*RegisterStoreResponse) ProtoMessage() {}
 
 func (x *RegisterStoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[2]
+	mi := &file_quarry_v1_map_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -329,7 +480,7 @@ func (x *RegisterStoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterStoreResponse.ProtoReflect.Descriptor instead.
 func (*RegisterStoreResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{2}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RegisterStoreResponse) GetSessionKept() bool {
@@ -371,7 +522,7 @@ type RegionReport struct {
 
 func (x *RegionReport) Reset() {
 	*x = RegionReport{}
-	mi := &file_quarry_v1_map_proto_msgTypes[3]
+	mi := &file_quarry_v1_map_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -383,7 +534,7 @@ func (x *RegionReport) String() string {
 func (*RegionReport) ProtoMessage() {}
 
 func (x *RegionReport) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[3]
+	mi := &file_quarry_v1_map_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -396,7 +547,7 @@ func (x *RegionReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionReport.ProtoReflect.Descriptor instead.
 func (*RegionReport) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{3}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RegionReport) GetRegion() *Region {
@@ -438,7 +589,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_quarry_v1_map_proto_msgTypes[4]
+	mi := &file_quarry_v1_map_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -450,7 +601,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[4]
+	mi := &file_quarry_v1_map_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -463,7 +614,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{4}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Report) GetPieces() []*RegionReport {
@@ -483,7 +634,7 @@ type ReportRequest struct {
 
 func (x *ReportRequest) Reset() {
 	*x = ReportRequest{}
-	mi := &file_quarry_v1_map_proto_msgTypes[5]
+	mi := &file_quarry_v1_map_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -495,7 +646,7 @@ func (x *ReportRequest) String() string {
 func (*ReportRequest) ProtoMessage() {}
 
 func (x *ReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[5]
+	mi := &file_quarry_v1_map_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -508,7 +659,7 @@ func (x *ReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
 func (*ReportRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{5}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReportRequest) GetReports() []*Report {
@@ -531,7 +682,7 @@ type ReportAnswer struct {
 
 func (x *ReportAnswer) Reset() {
 	*x = ReportAnswer{}
-	mi := &file_quarry_v1_map_proto_msgTypes[6]
+	mi := &file_quarry_v1_map_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -543,7 +694,7 @@ func (x *ReportAnswer) String() string {
 func (*ReportAnswer) ProtoMessage() {}
 
 func (x *ReportAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[6]
+	mi := &file_quarry_v1_map_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -556,7 +707,7 @@ func (x *ReportAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportAnswer.ProtoReflect.Descriptor instead.
 func (*ReportAnswer) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{6}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReportAnswer) GetVerdict() Verdict {
@@ -592,7 +743,7 @@ type ReportResponse struct {
 
 func (x *ReportResponse) Reset() {
 	*x = ReportResponse{}
-	mi := &file_quarry_v1_map_proto_msgTypes[7]
+	mi := &file_quarry_v1_map_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -604,7 +755,7 @@ func (x *ReportResponse) String() string {
 func (*ReportResponse) ProtoMessage() {}
 
 func (x *ReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[7]
+	mi := &file_quarry_v1_map_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -617,7 +768,7 @@ func (x *ReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportResponse.ProtoReflect.Descriptor instead.
 func (*ReportResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{7}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReportResponse) GetPosition() uint64 {
@@ -644,7 +795,7 @@ type AllocateIdsRequest struct {
 
 func (x *AllocateIdsRequest) Reset() {
 	*x = AllocateIdsRequest{}
-	mi := &file_quarry_v1_map_proto_msgTypes[8]
+	mi := &file_quarry_v1_map_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -656,7 +807,7 @@ func (x *AllocateIdsRequest) String() string {
 func (*AllocateIdsRequest) ProtoMessage() {}
 
 func (x *AllocateIdsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[8]
+	mi := &file_quarry_v1_map_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -669,7 +820,7 @@ func (x *AllocateIdsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllocateIdsRequest.ProtoReflect.Descriptor instead.
 func (*AllocateIdsRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{8}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AllocateIdsRequest) GetCount() uint64 {
@@ -689,7 +840,7 @@ type AllocateIdsResponse struct {
 
 func (x *AllocateIdsResponse) Reset() {
 	*x = AllocateIdsResponse{}
-	mi := &file_quarry_v1_map_proto_msgTypes[9]
+	mi := &file_quarry_v1_map_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -701,7 +852,7 @@ func (x *AllocateIdsResponse) String() string {
 func (*AllocateIdsResponse) ProtoMessage() {}
 
 func (x *AllocateIdsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[9]
+	mi := &file_quarry_v1_map_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -714,7 +865,7 @@ func (x *AllocateIdsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllocateIdsResponse.ProtoReflect.Descriptor instead.
 func (*AllocateIdsResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{9}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AllocateIdsResponse) GetFirst() uint64 {
@@ -739,7 +890,7 @@ type AllocateTimestampsRequest struct {
 
 func (x *AllocateTimestampsRequest) Reset() {
 	*x = AllocateTimestampsRequest{}
-	mi := &file_quarry_v1_map_proto_msgTypes[10]
+	mi := &file_quarry_v1_map_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -751,7 +902,7 @@ func (x *AllocateTimestampsRequest) String() string {
 func (*AllocateTimestampsRequest) ProtoMessage() {}
 
 func (x *AllocateTimestampsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[10]
+	mi := &file_quarry_v1_map_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -764,7 +915,7 @@ func (x *AllocateTimestampsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllocateTimestampsRequest.ProtoReflect.Descriptor instead.
 func (*AllocateTimestampsRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{10}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AllocateTimestampsRequest) GetCount() uint64 {
@@ -799,7 +950,7 @@ type AllocateTimestampsResponse struct {
 
 func (x *AllocateTimestampsResponse) Reset() {
 	*x = AllocateTimestampsResponse{}
-	mi := &file_quarry_v1_map_proto_msgTypes[11]
+	mi := &file_quarry_v1_map_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -811,7 +962,7 @@ func (x *AllocateTimestampsResponse) String() string {
 func (*AllocateTimestampsResponse) ProtoMessage() {}
 
 func (x *AllocateTimestampsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[11]
+	mi := &file_quarry_v1_map_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -824,7 +975,7 @@ func (x *AllocateTimestampsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllocateTimestampsResponse.ProtoReflect.Descriptor instead.
 func (*AllocateTimestampsResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{11}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AllocateTimestampsResponse) GetFirst() uint64 {
@@ -848,7 +999,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_quarry_v1_map_proto_msgTypes[12]
+	mi := &file_quarry_v1_map_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -860,7 +1011,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[12]
+	mi := &file_quarry_v1_map_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -873,7 +1024,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{12}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Query) GetBy() isQuery_By {
@@ -947,7 +1098,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_quarry_v1_map_proto_msgTypes[13]
+	mi := &file_quarry_v1_map_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -959,7 +1110,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[13]
+	mi := &file_quarry_v1_map_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -972,7 +1123,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{13}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LookupRequest) GetQueries() []*Query {
@@ -999,7 +1150,7 @@ type LookupResponse struct {
 
 func (x *LookupResponse) Reset() {
 	*x = LookupResponse{}
-	mi := &file_quarry_v1_map_proto_msgTypes[14]
+	mi := &file_quarry_v1_map_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1011,7 +1162,7 @@ func (x *LookupResponse) String() string {
 func (*LookupResponse) ProtoMessage() {}
 
 func (x *LookupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[14]
+	mi := &file_quarry_v1_map_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1024,7 +1175,7 @@ func (x *LookupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResponse.ProtoReflect.Descriptor instead.
 func (*LookupResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{14}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LookupResponse) GetSpans() []*Span {
@@ -1051,7 +1202,7 @@ type ScanFilter struct {
 
 func (x *ScanFilter) Reset() {
 	*x = ScanFilter{}
-	mi := &file_quarry_v1_map_proto_msgTypes[15]
+	mi := &file_quarry_v1_map_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1063,7 +1214,7 @@ func (x *ScanFilter) String() string {
 func (*ScanFilter) ProtoMessage() {}
 
 func (x *ScanFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[15]
+	mi := &file_quarry_v1_map_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1076,7 +1227,7 @@ func (x *ScanFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanFilter.ProtoReflect.Descriptor instead.
 func (*ScanFilter) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{15}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ScanFilter) GetStore() uint64 {
@@ -1123,7 +1274,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_quarry_v1_map_proto_msgTypes[16]
+	mi := &file_quarry_v1_map_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1135,7 +1286,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[16]
+	mi := &file_quarry_v1_map_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1148,7 +1299,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{16}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ScanRequest) GetRange() *KeyRange {
@@ -1199,7 +1350,7 @@ type ScanResponse struct {
 
 func (x *ScanResponse) Reset() {
 	*x = ScanResponse{}
-	mi := &file_quarry_v1_map_proto_msgTypes[17]
+	mi := &file_quarry_v1_map_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1211,7 +1362,7 @@ func (x *ScanResponse) String() string {
 func (*ScanResponse) ProtoMessage() {}
 
 func (x *ScanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[17]
+	mi := &file_quarry_v1_map_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1224,7 +1375,7 @@ func (x *ScanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanResponse.ProtoReflect.Descriptor instead.
 func (*ScanResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{17}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ScanResponse) GetSpans() []*Span {
@@ -1257,7 +1408,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_quarry_v1_map_proto_msgTypes[18]
+	mi := &file_quarry_v1_map_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1269,7 +1420,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[18]
+	mi := &file_quarry_v1_map_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1282,7 +1433,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{18}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *WatchRequest) GetAfter() uint64 {
@@ -1326,7 +1477,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_quarry_v1_map_proto_msgTypes[19]
+	mi := &file_quarry_v1_map_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1338,7 +1489,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[19]
+	mi := &file_quarry_v1_map_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1351,7 +1502,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{19}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *WatchResponse) GetPosition() uint64 {
@@ -1407,13 +1558,15 @@ type ListStoresRequest struct {
 	// The same, from programs for cluster version 5, whose stores infer from the list who owns keys. Once a reset or restore
 	// has made the map forget any, that is unsound at version 6, and the call is INVALID_ARGUMENT.
 	WithRemoved_5 bool `protobuf:"varint,65,opt,name=with_removed_5,json=withRemoved5,proto3" json:"with_removed_5,omitempty"`
+	// Give too the roll that this store is to keep.
+	RollFor       uint64 `protobuf:"varint,3,opt,name=roll_for,json=rollFor,proto3" json:"roll_for,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListStoresRequest) Reset() {
 	*x = ListStoresRequest{}
-	mi := &file_quarry_v1_map_proto_msgTypes[20]
+	mi := &file_quarry_v1_map_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1425,7 +1578,7 @@ func (x *ListStoresRequest) String() string {
 func (*ListStoresRequest) ProtoMessage() {}
 
 func (x *ListStoresRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[20]
+	mi := &file_quarry_v1_map_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1438,7 +1591,7 @@ func (x *ListStoresRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStoresRequest.ProtoReflect.Descriptor instead.
 func (*ListStoresRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{20}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListStoresRequest) GetAfter() uint64 {
@@ -1469,19 +1622,28 @@ func (x *ListStoresRequest) GetWithRemoved_5() bool {
 	return false
 }
 
+func (x *ListStoresRequest) GetRollFor() uint64 {
+	if x != nil {
+		return x.RollFor
+	}
+	return 0
+}
+
 type ListStoresResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Stores []*Store               `protobuf:"bytes,1,rep,name=stores,proto3" json:"stores,omitempty"`
 	More   bool                   `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
 	// Set while the cluster is closed.
-	Closure       *Closure `protobuf:"bytes,130,opt,name=closure,proto3" json:"closure,omitempty"`
+	Closure *Closure `protobuf:"bytes,130,opt,name=closure,proto3" json:"closure,omitempty"`
+	// If it was asked for, from cluster version 7 on, unless the cluster is closed.
+	Roll          *Roll `protobuf:"bytes,3,opt,name=roll,proto3" json:"roll,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListStoresResponse) Reset() {
 	*x = ListStoresResponse{}
-	mi := &file_quarry_v1_map_proto_msgTypes[21]
+	mi := &file_quarry_v1_map_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1493,7 +1655,7 @@ func (x *ListStoresResponse) String() string {
 func (*ListStoresResponse) ProtoMessage() {}
 
 func (x *ListStoresResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[21]
+	mi := &file_quarry_v1_map_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1506,7 +1668,7 @@ func (x *ListStoresResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStoresResponse.ProtoReflect.Descriptor instead.
 func (*ListStoresResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{21}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListStoresResponse) GetStores() []*Store {
@@ -1530,6 +1692,13 @@ func (x *ListStoresResponse) GetClosure() *Closure {
 	return nil
 }
 
+func (x *ListStoresResponse) GetRoll() *Roll {
+	if x != nil {
+		return x.Roll
+	}
+	return nil
+}
+
 // A cluster that a restore or recovery has founded is closed until it has heard from its stores. It refuses timestamps
 // and IDs with REASON_NOT_READY.
 type Closure struct {
@@ -1544,13 +1713,22 @@ type Closure struct {
 	AheadStore     uint64 `protobuf:"varint,4,opt,name=ahead_store,json=aheadStore,proto3" json:"ahead_store,omitempty"`
 	AheadTimestamp uint64 `protobuf:"varint,5,opt,name=ahead_timestamp,json=aheadTimestamp,proto3" json:"ahead_timestamp,omitempty"`
 	AheadRegionId  uint64 `protobuf:"varint,6,opt,name=ahead_region_id,json=aheadRegionId,proto3" json:"ahead_region_id,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The stores that were removed after the backup, as the rolls of the others show. Rising.
+	Gone []uint64 `protobuf:"varint,7,rep,packed,name=gone,proto3" json:"gone,omitempty"`
+	// The other stores that have not been named, if the list was to be whole. They keep the cluster closed. Rising.
+	Omitted []uint64 `protobuf:"varint,8,rep,packed,name=omitted,proto3" json:"omitted,omitempty"`
+	// Two stores without claims, each of whose rolls has the other as removed. They keep the cluster closed.
+	Rivals []uint64 `protobuf:"varint,9,rep,packed,name=rivals,proto3" json:"rivals,omitempty"`
+	// As the stores were last named.
+	KeepFeeds        bool `protobuf:"varint,10,opt,name=keep_feeds,json=keepFeeds,proto3" json:"keep_feeds,omitempty"`
+	AcceptOldFolders bool `protobuf:"varint,11,opt,name=accept_old_folders,json=acceptOldFolders,proto3" json:"accept_old_folders,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Closure) Reset() {
 	*x = Closure{}
-	mi := &file_quarry_v1_map_proto_msgTypes[22]
+	mi := &file_quarry_v1_map_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1562,7 +1740,7 @@ func (x *Closure) String() string {
 func (*Closure) ProtoMessage() {}
 
 func (x *Closure) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[22]
+	mi := &file_quarry_v1_map_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1575,7 +1753,7 @@ func (x *Closure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Closure.ProtoReflect.Descriptor instead.
 func (*Closure) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{22}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Closure) GetClaims() bool {
@@ -1620,6 +1798,41 @@ func (x *Closure) GetAheadRegionId() uint64 {
 	return 0
 }
 
+func (x *Closure) GetGone() []uint64 {
+	if x != nil {
+		return x.Gone
+	}
+	return nil
+}
+
+func (x *Closure) GetOmitted() []uint64 {
+	if x != nil {
+		return x.Omitted
+	}
+	return nil
+}
+
+func (x *Closure) GetRivals() []uint64 {
+	if x != nil {
+		return x.Rivals
+	}
+	return nil
+}
+
+func (x *Closure) GetKeepFeeds() bool {
+	if x != nil {
+		return x.KeepFeeds
+	}
+	return false
+}
+
+func (x *Closure) GetAcceptOldFolders() bool {
+	if x != nil {
+		return x.AcceptOldFolders
+	}
+	return false
+}
+
 type SizeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Range         *KeyRange              `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
@@ -1629,7 +1842,7 @@ type SizeRequest struct {
 
 func (x *SizeRequest) Reset() {
 	*x = SizeRequest{}
-	mi := &file_quarry_v1_map_proto_msgTypes[23]
+	mi := &file_quarry_v1_map_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1641,7 +1854,7 @@ func (x *SizeRequest) String() string {
 func (*SizeRequest) ProtoMessage() {}
 
 func (x *SizeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[23]
+	mi := &file_quarry_v1_map_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1654,7 +1867,7 @@ func (x *SizeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SizeRequest.ProtoReflect.Descriptor instead.
 func (*SizeRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{23}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SizeRequest) GetRange() *KeyRange {
@@ -1682,7 +1895,7 @@ type SizeResponse struct {
 
 func (x *SizeResponse) Reset() {
 	*x = SizeResponse{}
-	mi := &file_quarry_v1_map_proto_msgTypes[24]
+	mi := &file_quarry_v1_map_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1694,7 +1907,7 @@ func (x *SizeResponse) String() string {
 func (*SizeResponse) ProtoMessage() {}
 
 func (x *SizeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[24]
+	mi := &file_quarry_v1_map_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1707,7 +1920,7 @@ func (x *SizeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SizeResponse.ProtoReflect.Descriptor instead.
 func (*SizeResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{24}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SizeResponse) GetPosition() uint64 {
@@ -1762,7 +1975,7 @@ type SizesRequest struct {
 
 func (x *SizesRequest) Reset() {
 	*x = SizesRequest{}
-	mi := &file_quarry_v1_map_proto_msgTypes[25]
+	mi := &file_quarry_v1_map_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1774,7 +1987,7 @@ func (x *SizesRequest) String() string {
 func (*SizesRequest) ProtoMessage() {}
 
 func (x *SizesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[25]
+	mi := &file_quarry_v1_map_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1787,7 +2000,7 @@ func (x *SizesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SizesRequest.ProtoReflect.Descriptor instead.
 func (*SizesRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{25}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SizesRequest) GetRanges() []*KeyRange {
@@ -1807,7 +2020,7 @@ type SizesResponse struct {
 
 func (x *SizesResponse) Reset() {
 	*x = SizesResponse{}
-	mi := &file_quarry_v1_map_proto_msgTypes[26]
+	mi := &file_quarry_v1_map_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1819,7 +2032,7 @@ func (x *SizesResponse) String() string {
 func (*SizesResponse) ProtoMessage() {}
 
 func (x *SizesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[26]
+	mi := &file_quarry_v1_map_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1832,7 +2045,7 @@ func (x *SizesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SizesResponse.ProtoReflect.Descriptor instead.
 func (*SizesResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{26}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SizesResponse) GetSizes() []*SizeResponse {
@@ -1855,7 +2068,7 @@ type CutRequest struct {
 
 func (x *CutRequest) Reset() {
 	*x = CutRequest{}
-	mi := &file_quarry_v1_map_proto_msgTypes[27]
+	mi := &file_quarry_v1_map_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1867,7 +2080,7 @@ func (x *CutRequest) String() string {
 func (*CutRequest) ProtoMessage() {}
 
 func (x *CutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[27]
+	mi := &file_quarry_v1_map_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1880,7 +2093,7 @@ func (x *CutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutRequest.ProtoReflect.Descriptor instead.
 func (*CutRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{27}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CutRequest) GetRange() *KeyRange {
@@ -1916,7 +2129,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_quarry_v1_map_proto_msgTypes[28]
+	mi := &file_quarry_v1_map_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1928,7 +2141,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[28]
+	mi := &file_quarry_v1_map_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1941,7 +2154,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{28}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Part) GetRange() *KeyRange {
@@ -1984,7 +2197,7 @@ type CutResponse struct {
 
 func (x *CutResponse) Reset() {
 	*x = CutResponse{}
-	mi := &file_quarry_v1_map_proto_msgTypes[29]
+	mi := &file_quarry_v1_map_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1996,7 +2209,7 @@ func (x *CutResponse) String() string {
 func (*CutResponse) ProtoMessage() {}
 
 func (x *CutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[29]
+	mi := &file_quarry_v1_map_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2009,7 +2222,7 @@ func (x *CutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutResponse.ProtoReflect.Descriptor instead.
 func (*CutResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{29}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *CutResponse) GetPosition() uint64 {
@@ -2041,7 +2254,7 @@ type StoreTotalsRequest struct {
 
 func (x *StoreTotalsRequest) Reset() {
 	*x = StoreTotalsRequest{}
-	mi := &file_quarry_v1_map_proto_msgTypes[30]
+	mi := &file_quarry_v1_map_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2053,7 +2266,7 @@ func (x *StoreTotalsRequest) String() string {
 func (*StoreTotalsRequest) ProtoMessage() {}
 
 func (x *StoreTotalsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[30]
+	mi := &file_quarry_v1_map_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2066,7 +2279,7 @@ func (x *StoreTotalsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreTotalsRequest.ProtoReflect.Descriptor instead.
 func (*StoreTotalsRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{30}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{32}
 }
 
 type StoreTotal struct {
@@ -2085,7 +2298,7 @@ type StoreTotal struct {
 
 func (x *StoreTotal) Reset() {
 	*x = StoreTotal{}
-	mi := &file_quarry_v1_map_proto_msgTypes[31]
+	mi := &file_quarry_v1_map_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2097,7 +2310,7 @@ func (x *StoreTotal) String() string {
 func (*StoreTotal) ProtoMessage() {}
 
 func (x *StoreTotal) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[31]
+	mi := &file_quarry_v1_map_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2110,7 +2323,7 @@ func (x *StoreTotal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreTotal.ProtoReflect.Descriptor instead.
 func (*StoreTotal) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{31}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *StoreTotal) GetStore() uint64 {
@@ -2165,7 +2378,7 @@ type StoreTotalsResponse struct {
 
 func (x *StoreTotalsResponse) Reset() {
 	*x = StoreTotalsResponse{}
-	mi := &file_quarry_v1_map_proto_msgTypes[32]
+	mi := &file_quarry_v1_map_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2177,7 +2390,7 @@ func (x *StoreTotalsResponse) String() string {
 func (*StoreTotalsResponse) ProtoMessage() {}
 
 func (x *StoreTotalsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[32]
+	mi := &file_quarry_v1_map_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2190,7 +2403,7 @@ func (x *StoreTotalsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreTotalsResponse.ProtoReflect.Descriptor instead.
 func (*StoreTotalsResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{32}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *StoreTotalsResponse) GetPosition() uint64 {
@@ -2223,7 +2436,7 @@ const file_quarry_v1_map_proto_rawDesc = "" +
 	"\x11registered_before\x18A \x01(\bR\x10registeredBefore\x12\x19\n" +
 	"\bby_admin\x18> \x01(\bR\abyAdmin\x12\x1b\n" +
 	"\breplaces\x18\x82\x01 \x01(\x04R\breplaces\x12*\n" +
-	"\x06folder\x18\x83\x01 \x01(\v2\x11.quarry.v1.FolderR\x06folder\"\x87\x01\n" +
+	"\x06folder\x18\x83\x01 \x01(\v2\x11.quarry.v1.FolderR\x06folder\"\xac\x01\n" +
 	"\x06Folder\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x12#\n" +
@@ -2231,7 +2444,18 @@ const file_quarry_v1_map_proto_rawDesc = "" +
 	"\aforeign\x18\x03 \x01(\bR\aforeign\x12\x1f\n" +
 	"\n" +
 	"replicated\x18\x86\x03 \x01(\bR\n" +
-	"replicated\"s\n" +
+	"replicated\x12#\n" +
+	"\x04roll\x18\x04 \x01(\v2\x0f.quarry.v1.RollR\x04roll\"\xcc\x01\n" +
+	"\x04Roll\x12\x1a\n" +
+	"\bclusters\x18\x01 \x03(\x06R\bclusters\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x16\n" +
+	"\x06stores\x18\x03 \x03(\x04R\x06stores\x12\x18\n" +
+	"\aremoved\x18\x04 \x03(\x04R\aremoved\x12*\n" +
+	"\x05marks\x18\x05 \x03(\v2\x14.quarry.v1.StoreMarkR\x05marks\x12.\n" +
+	"\x13feeds_expired_until\x18\x06 \x01(\x04R\x11feedsExpiredUntil\"F\n" +
+	"\tStoreMark\x12\x14\n" +
+	"\x05store\x18\x01 \x01(\x04R\x05store\x12#\n" +
+	"\x04mark\x18\x02 \x01(\v2\x0f.quarry.v1.MarkR\x04mark\"s\n" +
 	"\x15RegisterStoreResponse\x12!\n" +
 	"\fsession_kept\x18\x01 \x01(\bR\vsessionKept\x12\x12\n" +
 	"\x04rank\x18< \x01(\x06R\x04rank\x12#\n" +
@@ -2301,16 +2525,18 @@ const file_quarry_v1_map_proto_rawDesc = "" +
 	"\aremoved\x18\x03 \x03(\x04R\aremoved\x12+\n" +
 	"\aregions\x18\x04 \x03(\v2\x11.quarry.v1.RegionR\aregions\x12(\n" +
 	"\x06stores\x18\x05 \x03(\v2\x10.quarry.v1.StoreR\x06stores\x12\x1a\n" +
-	"\brecovery\x18\x06 \x01(\x04R\brecovery\"\x89\x01\n" +
+	"\brecovery\x18\x06 \x01(\x04R\brecovery\"\xa4\x01\n" +
 	"\x11ListStoresRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\"\n" +
 	"\fwith_removed\x18\x96\x01 \x01(\bR\vwithRemoved\x12$\n" +
-	"\x0ewith_removed_5\x18A \x01(\bR\fwithRemoved5\"\x81\x01\n" +
+	"\x0ewith_removed_5\x18A \x01(\bR\fwithRemoved5\x12\x19\n" +
+	"\broll_for\x18\x03 \x01(\x04R\arollFor\"\xa6\x01\n" +
 	"\x12ListStoresResponse\x12(\n" +
 	"\x06stores\x18\x01 \x03(\v2\x10.quarry.v1.StoreR\x06stores\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\x12-\n" +
-	"\aclosure\x18\x82\x01 \x01(\v2\x12.quarry.v1.ClosureR\aclosure\"\xc3\x01\n" +
+	"\aclosure\x18\x82\x01 \x01(\v2\x12.quarry.v1.ClosureR\aclosure\x12#\n" +
+	"\x04roll\x18\x03 \x01(\v2\x0f.quarry.v1.RollR\x04roll\"\xd6\x02\n" +
 	"\aClosure\x12\x16\n" +
 	"\x06claims\x18\x01 \x01(\bR\x06claims\x12\x14\n" +
 	"\x05named\x18\x02 \x01(\rR\x05named\x12\x18\n" +
@@ -2318,7 +2544,14 @@ const file_quarry_v1_map_proto_rawDesc = "" +
 	"\vahead_store\x18\x04 \x01(\x04R\n" +
 	"aheadStore\x12'\n" +
 	"\x0fahead_timestamp\x18\x05 \x01(\x04R\x0eaheadTimestamp\x12&\n" +
-	"\x0fahead_region_id\x18\x06 \x01(\x04R\raheadRegionId\"8\n" +
+	"\x0fahead_region_id\x18\x06 \x01(\x04R\raheadRegionId\x12\x12\n" +
+	"\x04gone\x18\a \x03(\x04R\x04gone\x12\x18\n" +
+	"\aomitted\x18\b \x03(\x04R\aomitted\x12\x16\n" +
+	"\x06rivals\x18\t \x03(\x04R\x06rivals\x12\x1d\n" +
+	"\n" +
+	"keep_feeds\x18\n" +
+	" \x01(\bR\tkeepFeeds\x12,\n" +
+	"\x12accept_old_folders\x18\v \x01(\bR\x10acceptOldFolders\"8\n" +
 	"\vSizeRequest\x12)\n" +
 	"\x05range\x18\x01 \x01(\v2\x13.quarry.v1.KeyRangeR\x05range\"\xac\x01\n" +
 	"\fSizeResponse\x12\x1a\n" +
@@ -2396,106 +2629,112 @@ func file_quarry_v1_map_proto_rawDescGZIP() []byte {
 }
 
 var file_quarry_v1_map_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_quarry_v1_map_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_quarry_v1_map_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_quarry_v1_map_proto_goTypes = []any{
 	(Verdict)(0),                       // 0: quarry.v1.Verdict
 	(*RegisterStoreRequest)(nil),       // 1: quarry.v1.RegisterStoreRequest
 	(*Folder)(nil),                     // 2: quarry.v1.Folder
-	(*RegisterStoreResponse)(nil),      // 3: quarry.v1.RegisterStoreResponse
-	(*RegionReport)(nil),               // 4: quarry.v1.RegionReport
-	(*Report)(nil),                     // 5: quarry.v1.Report
-	(*ReportRequest)(nil),              // 6: quarry.v1.ReportRequest
-	(*ReportAnswer)(nil),               // 7: quarry.v1.ReportAnswer
-	(*ReportResponse)(nil),             // 8: quarry.v1.ReportResponse
-	(*AllocateIdsRequest)(nil),         // 9: quarry.v1.AllocateIdsRequest
-	(*AllocateIdsResponse)(nil),        // 10: quarry.v1.AllocateIdsResponse
-	(*AllocateTimestampsRequest)(nil),  // 11: quarry.v1.AllocateTimestampsRequest
-	(*AllocateTimestampsResponse)(nil), // 12: quarry.v1.AllocateTimestampsResponse
-	(*Query)(nil),                      // 13: quarry.v1.Query
-	(*LookupRequest)(nil),              // 14: quarry.v1.LookupRequest
-	(*LookupResponse)(nil),             // 15: quarry.v1.LookupResponse
-	(*ScanFilter)(nil),                 // 16: quarry.v1.ScanFilter
-	(*ScanRequest)(nil),                // 17: quarry.v1.ScanRequest
-	(*ScanResponse)(nil),               // 18: quarry.v1.ScanResponse
-	(*WatchRequest)(nil),               // 19: quarry.v1.WatchRequest
-	(*WatchResponse)(nil),              // 20: quarry.v1.WatchResponse
-	(*ListStoresRequest)(nil),          // 21: quarry.v1.ListStoresRequest
-	(*ListStoresResponse)(nil),         // 22: quarry.v1.ListStoresResponse
-	(*Closure)(nil),                    // 23: quarry.v1.Closure
-	(*SizeRequest)(nil),                // 24: quarry.v1.SizeRequest
-	(*SizeResponse)(nil),               // 25: quarry.v1.SizeResponse
-	(*SizesRequest)(nil),               // 26: quarry.v1.SizesRequest
-	(*SizesResponse)(nil),              // 27: quarry.v1.SizesResponse
-	(*CutRequest)(nil),                 // 28: quarry.v1.CutRequest
-	(*Part)(nil),                       // 29: quarry.v1.Part
-	(*CutResponse)(nil),                // 30: quarry.v1.CutResponse
-	(*StoreTotalsRequest)(nil),         // 31: quarry.v1.StoreTotalsRequest
-	(*StoreTotal)(nil),                 // 32: quarry.v1.StoreTotal
-	(*StoreTotalsResponse)(nil),        // 33: quarry.v1.StoreTotalsResponse
-	(*Store)(nil),                      // 34: quarry.v1.Store
-	(*Mark)(nil),                       // 35: quarry.v1.Mark
-	(*Region)(nil),                     // 36: quarry.v1.Region
-	(*Span)(nil),                       // 37: quarry.v1.Span
-	(*KeyRange)(nil),                   // 38: quarry.v1.KeyRange
+	(*Roll)(nil),                       // 3: quarry.v1.Roll
+	(*StoreMark)(nil),                  // 4: quarry.v1.StoreMark
+	(*RegisterStoreResponse)(nil),      // 5: quarry.v1.RegisterStoreResponse
+	(*RegionReport)(nil),               // 6: quarry.v1.RegionReport
+	(*Report)(nil),                     // 7: quarry.v1.Report
+	(*ReportRequest)(nil),              // 8: quarry.v1.ReportRequest
+	(*ReportAnswer)(nil),               // 9: quarry.v1.ReportAnswer
+	(*ReportResponse)(nil),             // 10: quarry.v1.ReportResponse
+	(*AllocateIdsRequest)(nil),         // 11: quarry.v1.AllocateIdsRequest
+	(*AllocateIdsResponse)(nil),        // 12: quarry.v1.AllocateIdsResponse
+	(*AllocateTimestampsRequest)(nil),  // 13: quarry.v1.AllocateTimestampsRequest
+	(*AllocateTimestampsResponse)(nil), // 14: quarry.v1.AllocateTimestampsResponse
+	(*Query)(nil),                      // 15: quarry.v1.Query
+	(*LookupRequest)(nil),              // 16: quarry.v1.LookupRequest
+	(*LookupResponse)(nil),             // 17: quarry.v1.LookupResponse
+	(*ScanFilter)(nil),                 // 18: quarry.v1.ScanFilter
+	(*ScanRequest)(nil),                // 19: quarry.v1.ScanRequest
+	(*ScanResponse)(nil),               // 20: quarry.v1.ScanResponse
+	(*WatchRequest)(nil),               // 21: quarry.v1.WatchRequest
+	(*WatchResponse)(nil),              // 22: quarry.v1.WatchResponse
+	(*ListStoresRequest)(nil),          // 23: quarry.v1.ListStoresRequest
+	(*ListStoresResponse)(nil),         // 24: quarry.v1.ListStoresResponse
+	(*Closure)(nil),                    // 25: quarry.v1.Closure
+	(*SizeRequest)(nil),                // 26: quarry.v1.SizeRequest
+	(*SizeResponse)(nil),               // 27: quarry.v1.SizeResponse
+	(*SizesRequest)(nil),               // 28: quarry.v1.SizesRequest
+	(*SizesResponse)(nil),              // 29: quarry.v1.SizesResponse
+	(*CutRequest)(nil),                 // 30: quarry.v1.CutRequest
+	(*Part)(nil),                       // 31: quarry.v1.Part
+	(*CutResponse)(nil),                // 32: quarry.v1.CutResponse
+	(*StoreTotalsRequest)(nil),         // 33: quarry.v1.StoreTotalsRequest
+	(*StoreTotal)(nil),                 // 34: quarry.v1.StoreTotal
+	(*StoreTotalsResponse)(nil),        // 35: quarry.v1.StoreTotalsResponse
+	(*Store)(nil),                      // 36: quarry.v1.Store
+	(*Mark)(nil),                       // 37: quarry.v1.Mark
+	(*Region)(nil),                     // 38: quarry.v1.Region
+	(*Span)(nil),                       // 39: quarry.v1.Span
+	(*KeyRange)(nil),                   // 40: quarry.v1.KeyRange
 }
 var file_quarry_v1_map_proto_depIdxs = []int32{
-	34, // 0: quarry.v1.RegisterStoreRequest.store:type_name -> quarry.v1.Store
+	36, // 0: quarry.v1.RegisterStoreRequest.store:type_name -> quarry.v1.Store
 	2,  // 1: quarry.v1.RegisterStoreRequest.folder:type_name -> quarry.v1.Folder
-	35, // 2: quarry.v1.Folder.mark:type_name -> quarry.v1.Mark
-	36, // 3: quarry.v1.RegionReport.region:type_name -> quarry.v1.Region
-	4,  // 4: quarry.v1.Report.pieces:type_name -> quarry.v1.RegionReport
-	5,  // 5: quarry.v1.ReportRequest.reports:type_name -> quarry.v1.Report
-	0,  // 6: quarry.v1.ReportAnswer.verdict:type_name -> quarry.v1.Verdict
-	37, // 7: quarry.v1.ReportAnswer.held:type_name -> quarry.v1.Span
-	7,  // 8: quarry.v1.ReportResponse.answers:type_name -> quarry.v1.ReportAnswer
-	35, // 9: quarry.v1.AllocateTimestampsRequest.mark:type_name -> quarry.v1.Mark
-	13, // 10: quarry.v1.LookupRequest.queries:type_name -> quarry.v1.Query
-	37, // 11: quarry.v1.LookupResponse.spans:type_name -> quarry.v1.Span
-	38, // 12: quarry.v1.ScanRequest.range:type_name -> quarry.v1.KeyRange
-	16, // 13: quarry.v1.ScanRequest.filter:type_name -> quarry.v1.ScanFilter
-	37, // 14: quarry.v1.ScanResponse.spans:type_name -> quarry.v1.Span
-	36, // 15: quarry.v1.WatchResponse.regions:type_name -> quarry.v1.Region
-	34, // 16: quarry.v1.WatchResponse.stores:type_name -> quarry.v1.Store
-	34, // 17: quarry.v1.ListStoresResponse.stores:type_name -> quarry.v1.Store
-	23, // 18: quarry.v1.ListStoresResponse.closure:type_name -> quarry.v1.Closure
-	38, // 19: quarry.v1.SizeRequest.range:type_name -> quarry.v1.KeyRange
-	38, // 20: quarry.v1.SizesRequest.ranges:type_name -> quarry.v1.KeyRange
-	25, // 21: quarry.v1.SizesResponse.sizes:type_name -> quarry.v1.SizeResponse
-	38, // 22: quarry.v1.CutRequest.range:type_name -> quarry.v1.KeyRange
-	38, // 23: quarry.v1.Part.range:type_name -> quarry.v1.KeyRange
-	29, // 24: quarry.v1.CutResponse.parts:type_name -> quarry.v1.Part
-	32, // 25: quarry.v1.StoreTotalsResponse.totals:type_name -> quarry.v1.StoreTotal
-	1,  // 26: quarry.v1.MapService.RegisterStore:input_type -> quarry.v1.RegisterStoreRequest
-	6,  // 27: quarry.v1.MapService.Report:input_type -> quarry.v1.ReportRequest
-	9,  // 28: quarry.v1.MapService.AllocateIds:input_type -> quarry.v1.AllocateIdsRequest
-	11, // 29: quarry.v1.MapService.AllocateTimestamps:input_type -> quarry.v1.AllocateTimestampsRequest
-	14, // 30: quarry.v1.MapService.Lookup:input_type -> quarry.v1.LookupRequest
-	14, // 31: quarry.v1.MapService.LookupStream:input_type -> quarry.v1.LookupRequest
-	17, // 32: quarry.v1.MapService.Scan:input_type -> quarry.v1.ScanRequest
-	19, // 33: quarry.v1.MapService.Watch:input_type -> quarry.v1.WatchRequest
-	21, // 34: quarry.v1.MapService.ListStores:input_type -> quarry.v1.ListStoresRequest
-	24, // 35: quarry.v1.MapService.Size:input_type -> quarry.v1.SizeRequest
-	26, // 36: quarry.v1.MapService.Sizes:input_type -> quarry.v1.SizesRequest
-	28, // 37: quarry.v1.MapService.Cut:input_type -> quarry.v1.CutRequest
-	31, // 38: quarry.v1.MapService.StoreTotals:input_type -> quarry.v1.StoreTotalsRequest
-	3,  // 39: quarry.v1.MapService.RegisterStore:output_type -> quarry.v1.RegisterStoreResponse
-	8,  // 40: quarry.v1.MapService.Report:output_type -> quarry.v1.ReportResponse
-	10, // 41: quarry.v1.MapService.AllocateIds:output_type -> quarry.v1.AllocateIdsResponse
-	12, // 42: quarry.v1.MapService.AllocateTimestamps:output_type -> quarry.v1.AllocateTimestampsResponse
-	15, // 43: quarry.v1.MapService.Lookup:output_type -> quarry.v1.LookupResponse
-	15, // 44: quarry.v1.MapService.LookupStream:output_type -> quarry.v1.LookupResponse
-	18, // 45: quarry.v1.MapService.Scan:output_type -> quarry.v1.ScanResponse
-	20, // 46: quarry.v1.MapService.Watch:output_type -> quarry.v1.WatchResponse
-	22, // 47: quarry.v1.MapService.ListStores:output_type -> quarry.v1.ListStoresResponse
-	25, // 48: quarry.v1.MapService.Size:output_type -> quarry.v1.SizeResponse
-	27, // 49: quarry.v1.MapService.Sizes:output_type -> quarry.v1.SizesResponse
-	30, // 50: quarry.v1.MapService.Cut:output_type -> quarry.v1.CutResponse
-	33, // 51: quarry.v1.MapService.StoreTotals:output_type -> quarry.v1.StoreTotalsResponse
-	39, // [39:52] is the sub-list for method output_type
-	26, // [26:39] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	37, // 2: quarry.v1.Folder.mark:type_name -> quarry.v1.Mark
+	3,  // 3: quarry.v1.Folder.roll:type_name -> quarry.v1.Roll
+	4,  // 4: quarry.v1.Roll.marks:type_name -> quarry.v1.StoreMark
+	37, // 5: quarry.v1.StoreMark.mark:type_name -> quarry.v1.Mark
+	38, // 6: quarry.v1.RegionReport.region:type_name -> quarry.v1.Region
+	6,  // 7: quarry.v1.Report.pieces:type_name -> quarry.v1.RegionReport
+	7,  // 8: quarry.v1.ReportRequest.reports:type_name -> quarry.v1.Report
+	0,  // 9: quarry.v1.ReportAnswer.verdict:type_name -> quarry.v1.Verdict
+	39, // 10: quarry.v1.ReportAnswer.held:type_name -> quarry.v1.Span
+	9,  // 11: quarry.v1.ReportResponse.answers:type_name -> quarry.v1.ReportAnswer
+	37, // 12: quarry.v1.AllocateTimestampsRequest.mark:type_name -> quarry.v1.Mark
+	15, // 13: quarry.v1.LookupRequest.queries:type_name -> quarry.v1.Query
+	39, // 14: quarry.v1.LookupResponse.spans:type_name -> quarry.v1.Span
+	40, // 15: quarry.v1.ScanRequest.range:type_name -> quarry.v1.KeyRange
+	18, // 16: quarry.v1.ScanRequest.filter:type_name -> quarry.v1.ScanFilter
+	39, // 17: quarry.v1.ScanResponse.spans:type_name -> quarry.v1.Span
+	38, // 18: quarry.v1.WatchResponse.regions:type_name -> quarry.v1.Region
+	36, // 19: quarry.v1.WatchResponse.stores:type_name -> quarry.v1.Store
+	36, // 20: quarry.v1.ListStoresResponse.stores:type_name -> quarry.v1.Store
+	25, // 21: quarry.v1.ListStoresResponse.closure:type_name -> quarry.v1.Closure
+	3,  // 22: quarry.v1.ListStoresResponse.roll:type_name -> quarry.v1.Roll
+	40, // 23: quarry.v1.SizeRequest.range:type_name -> quarry.v1.KeyRange
+	40, // 24: quarry.v1.SizesRequest.ranges:type_name -> quarry.v1.KeyRange
+	27, // 25: quarry.v1.SizesResponse.sizes:type_name -> quarry.v1.SizeResponse
+	40, // 26: quarry.v1.CutRequest.range:type_name -> quarry.v1.KeyRange
+	40, // 27: quarry.v1.Part.range:type_name -> quarry.v1.KeyRange
+	31, // 28: quarry.v1.CutResponse.parts:type_name -> quarry.v1.Part
+	34, // 29: quarry.v1.StoreTotalsResponse.totals:type_name -> quarry.v1.StoreTotal
+	1,  // 30: quarry.v1.MapService.RegisterStore:input_type -> quarry.v1.RegisterStoreRequest
+	8,  // 31: quarry.v1.MapService.Report:input_type -> quarry.v1.ReportRequest
+	11, // 32: quarry.v1.MapService.AllocateIds:input_type -> quarry.v1.AllocateIdsRequest
+	13, // 33: quarry.v1.MapService.AllocateTimestamps:input_type -> quarry.v1.AllocateTimestampsRequest
+	16, // 34: quarry.v1.MapService.Lookup:input_type -> quarry.v1.LookupRequest
+	16, // 35: quarry.v1.MapService.LookupStream:input_type -> quarry.v1.LookupRequest
+	19, // 36: quarry.v1.MapService.Scan:input_type -> quarry.v1.ScanRequest
+	21, // 37: quarry.v1.MapService.Watch:input_type -> quarry.v1.WatchRequest
+	23, // 38: quarry.v1.MapService.ListStores:input_type -> quarry.v1.ListStoresRequest
+	26, // 39: quarry.v1.MapService.Size:input_type -> quarry.v1.SizeRequest
+	28, // 40: quarry.v1.MapService.Sizes:input_type -> quarry.v1.SizesRequest
+	30, // 41: quarry.v1.MapService.Cut:input_type -> quarry.v1.CutRequest
+	33, // 42: quarry.v1.MapService.StoreTotals:input_type -> quarry.v1.StoreTotalsRequest
+	5,  // 43: quarry.v1.MapService.RegisterStore:output_type -> quarry.v1.RegisterStoreResponse
+	10, // 44: quarry.v1.MapService.Report:output_type -> quarry.v1.ReportResponse
+	12, // 45: quarry.v1.MapService.AllocateIds:output_type -> quarry.v1.AllocateIdsResponse
+	14, // 46: quarry.v1.MapService.AllocateTimestamps:output_type -> quarry.v1.AllocateTimestampsResponse
+	17, // 47: quarry.v1.MapService.Lookup:output_type -> quarry.v1.LookupResponse
+	17, // 48: quarry.v1.MapService.LookupStream:output_type -> quarry.v1.LookupResponse
+	20, // 49: quarry.v1.MapService.Scan:output_type -> quarry.v1.ScanResponse
+	22, // 50: quarry.v1.MapService.Watch:output_type -> quarry.v1.WatchResponse
+	24, // 51: quarry.v1.MapService.ListStores:output_type -> quarry.v1.ListStoresResponse
+	27, // 52: quarry.v1.MapService.Size:output_type -> quarry.v1.SizeResponse
+	29, // 53: quarry.v1.MapService.Sizes:output_type -> quarry.v1.SizesResponse
+	32, // 54: quarry.v1.MapService.Cut:output_type -> quarry.v1.CutResponse
+	35, // 55: quarry.v1.MapService.StoreTotals:output_type -> quarry.v1.StoreTotalsResponse
+	43, // [43:56] is the sub-list for method output_type
+	30, // [30:43] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_quarry_v1_map_proto_init() }
@@ -2504,7 +2743,7 @@ func file_quarry_v1_map_proto_init() {
 		return
 	}
 	file_quarry_v1_region_proto_init()
-	file_quarry_v1_map_proto_msgTypes[12].OneofWrappers = []any{
+	file_quarry_v1_map_proto_msgTypes[14].OneofWrappers = []any{
 		(*Query_Key)(nil),
 		(*Query_BeforeKey)(nil),
 		(*Query_Id)(nil),
@@ -2515,7 +2754,7 @@ func file_quarry_v1_map_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quarry_v1_map_proto_rawDesc), len(file_quarry_v1_map_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   33,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -135,9 +135,13 @@ type NameStoresRequest struct {
 	Stores []uint64 `protobuf:"varint,1,rep,packed,name=stores,proto3" json:"stores,omitempty"`
 	// The operator's word that each of them is on its newest folder, and was never given up. Feeds may then go on from
 	// before the restore. Otherwise they expire.
-	KeepFeeds     bool `protobuf:"varint,2,opt,name=keep_feeds,json=keepFeeds,proto3" json:"keep_feeds,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	KeepFeeds bool `protobuf:"varint,2,opt,name=keep_feeds,json=keepFeeds,proto3" json:"keep_feeds,omitempty"`
+	// Stay closed while any store is known that is neither named nor removed. Otherwise this call is consent to go on without it.
+	Whole bool `protobuf:"varint,3,opt,name=whole,proto3" json:"whole,omitempty"`
+	// Let in folders that are known to be old copies, and accept the loss of what they lack. It excludes keep_feeds.
+	AcceptOldFolders bool `protobuf:"varint,4,opt,name=accept_old_folders,json=acceptOldFolders,proto3" json:"accept_old_folders,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NameStoresRequest) Reset() {
@@ -180,6 +184,20 @@ func (x *NameStoresRequest) GetStores() []uint64 {
 func (x *NameStoresRequest) GetKeepFeeds() bool {
 	if x != nil {
 		return x.KeepFeeds
+	}
+	return false
+}
+
+func (x *NameStoresRequest) GetWhole() bool {
+	if x != nil {
+		return x.Whole
+	}
+	return false
+}
+
+func (x *NameStoresRequest) GetAcceptOldFolders() bool {
+	if x != nil {
+		return x.AcceptOldFolders
 	}
 	return false
 }
@@ -319,11 +337,13 @@ const file_quarry_v1_repair_proto_rawDesc = "" +
 	"\x12ResetRangeResponse\x12)\n" +
 	"\x05range\x18\x01 \x01(\v2\x13.quarry.v1.KeyRangeR\x05range\x12\x18\n" +
 	"\aregions\x18\x02 \x01(\x04R\aregions\x12\x12\n" +
-	"\x04more\x18\x03 \x01(\bR\x04more\"J\n" +
+	"\x04more\x18\x03 \x01(\bR\x04more\"\x8e\x01\n" +
 	"\x11NameStoresRequest\x12\x16\n" +
 	"\x06stores\x18\x01 \x03(\x04R\x06stores\x12\x1d\n" +
 	"\n" +
-	"keep_feeds\x18\x02 \x01(\bR\tkeepFeeds\"\x14\n" +
+	"keep_feeds\x18\x02 \x01(\bR\tkeepFeeds\x12\x14\n" +
+	"\x05whole\x18\x03 \x01(\bR\x05whole\x12,\n" +
+	"\x12accept_old_folders\x18\x04 \x01(\bR\x10acceptOldFolders\"\x14\n" +
 	"\x12NameStoresResponse\"O\n" +
 	"\x12RaiseFloorsRequest\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12\x1b\n" +

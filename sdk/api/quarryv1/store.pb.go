@@ -541,6 +541,8 @@ type ReportStoreResponse struct {
 	// Only at cluster version 5: the roll call that the store is to answer, or 0.
 	RollCall uint64       `protobuf:"varint,66,opt,name=roll_call,json=rollCall,proto3" json:"roll_call,omitempty"`
 	Surveys  *SurveyState `protobuf:"bytes,150,opt,name=surveys,proto3" json:"surveys,omitempty"`
+	// That of the roll which ListStores gives, or 0. A store with a folder saves that roll before it acts on this answer.
+	RollRevision uint64 `protobuf:"varint,4,opt,name=roll_revision,json=rollRevision,proto3" json:"roll_revision,omitempty"`
 	// The store is busier than most, so its next report of load should have its warm regions.
 	WantsWarm     bool `protobuf:"varint,380,opt,name=wants_warm,json=wantsWarm,proto3" json:"wants_warm,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -617,6 +619,13 @@ func (x *ReportStoreResponse) GetSurveys() *SurveyState {
 		return x.Surveys
 	}
 	return nil
+}
+
+func (x *ReportStoreResponse) GetRollRevision() uint64 {
+	if x != nil {
+		return x.RollRevision
+	}
+	return 0
 }
 
 func (x *ReportStoreResponse) GetWantsWarm() bool {
@@ -1588,7 +1597,7 @@ const file_quarry_v1_store_proto_rawDesc = "" +
 	"\bDeclined\x12\x14\n" +
 	"\x05order\x18\x01 \x01(\x04R\x05order\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x14\n" +
-	"\x05cause\x18\x03 \x01(\tR\x05cause\"\xfe\x01\n" +
+	"\x05cause\x18\x03 \x01(\tR\x05cause\"\xa3\x02\n" +
 	"\x13ReportStoreResponse\x12(\n" +
 	"\x06orders\x18\x01 \x03(\v2\x10.quarry.v1.OrderR\x06orders\x12\x1f\n" +
 	"\vnext_millis\x18\x02 \x01(\x03R\n" +
@@ -1596,7 +1605,8 @@ const file_quarry_v1_store_proto_rawDesc = "" +
 	"\bdraining\x18\x03 \x01(\bR\bdraining\x12\x10\n" +
 	"\x03cut\x18A \x01(\bR\x03cut\x12\x1b\n" +
 	"\troll_call\x18B \x01(\x04R\brollCall\x121\n" +
-	"\asurveys\x18\x96\x01 \x01(\v2\x16.quarry.v1.SurveyStateR\asurveys\x12\x1e\n" +
+	"\asurveys\x18\x96\x01 \x01(\v2\x16.quarry.v1.SurveyStateR\asurveys\x12#\n" +
+	"\rroll_revision\x18\x04 \x01(\x04R\frollRevision\x12\x1e\n" +
 	"\n" +
 	"wants_warm\x18\xfc\x02 \x01(\bR\twantsWarm\"A\n" +
 	"\x11DrainStoreRequest\x12\x14\n" +

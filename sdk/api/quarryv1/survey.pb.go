@@ -84,7 +84,9 @@ type Respondent struct {
 	// It has a claim that is doubted.
 	Doubts bool `protobuf:"varint,2,opt,name=doubts,proto3" json:"doubts,omitempty"`
 	// The map keeps refusing a region that it serves.
-	Refused       bool `protobuf:"varint,3,opt,name=refused,proto3" json:"refused,omitempty"`
+	Refused bool `protobuf:"varint,3,opt,name=refused,proto3" json:"refused,omitempty"`
+	// It has a spare.
+	Spares        bool `protobuf:"varint,4,opt,name=spares,proto3" json:"spares,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -140,7 +142,14 @@ func (x *Respondent) GetRefused() bool {
 	return false
 }
 
-// A store's record that it has some keys. One that keeps no claims gives only the range and epoch of each copy.
+func (x *Respondent) GetSpares() bool {
+	if x != nil {
+		return x.Spares
+	}
+	return false
+}
+
+// A store's record that it has some keys. One that keeps no claims gives only the ID, range, epoch and peers of each copy.
 type Claim struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Its ID, range, epoch and term.
@@ -499,7 +508,7 @@ func (x *AnswerSurveyResponse) GetComplete() bool {
 	return false
 }
 
-// Keys that a plan gives to a store. One without claims must ignore them unless its disk joined the plan's survey.
+// Keys that a plan gives to a store. One without marks must ignore them unless its present process answered the plan's survey.
 type Grant struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// It has a new ID, and the store is its only peer.
@@ -962,7 +971,9 @@ type GetSurveyResponse struct {
 	// Why a survey is due, in a cluster with claims or with stores that are ready to keep them.
 	Due string `protobuf:"bytes,8,opt,name=due,proto3" json:"due,omitempty"`
 	// The stores that are up, and whose last report said that the map keeps refusing a region that they serve. Rising.
-	Refused       []uint64 `protobuf:"varint,9,rep,packed,name=refused,proto3" json:"refused,omitempty"`
+	Refused []uint64 `protobuf:"varint,9,rep,packed,name=refused,proto3" json:"refused,omitempty"`
+	// What the plan of state.generation did, unless an earlier release or ClaimFirst made it.
+	LastPlan      *PlanSummary `protobuf:"bytes,10,opt,name=last_plan,json=lastPlan,proto3" json:"last_plan,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1056,6 +1067,13 @@ func (x *GetSurveyResponse) GetDue() string {
 func (x *GetSurveyResponse) GetRefused() []uint64 {
 	if x != nil {
 		return x.Refused
+	}
+	return nil
+}
+
+func (x *GetSurveyResponse) GetLastPlan() *PlanSummary {
+	if x != nil {
+		return x.LastPlan
 	}
 	return nil
 }
@@ -1380,12 +1398,13 @@ const file_quarry_v1_survey_proto_rawDesc = "" +
 	"\x06survey\x18\x01 \x01(\x04R\x06survey\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
-	"generation\"V\n" +
+	"generation\"n\n" +
 	"\n" +
 	"Respondent\x12\x16\n" +
 	"\x06takers\x18\x01 \x03(\x04R\x06takers\x12\x16\n" +
 	"\x06doubts\x18\x02 \x01(\bR\x06doubts\x12\x18\n" +
-	"\arefused\x18\x03 \x01(\bR\arefused\"\xb4\x01\n" +
+	"\arefused\x18\x03 \x01(\bR\arefused\x12\x16\n" +
+	"\x06spares\x18\x04 \x01(\bR\x06spares\"\xb4\x01\n" +
 	"\x05Claim\x12)\n" +
 	"\x06region\x18\x01 \x01(\v2\x11.quarry.v1.RegionR\x06region\x12\x14\n" +
 	"\x05taker\x18\x02 \x01(\x04R\x05taker\x12\x14\n" +
@@ -1440,7 +1459,7 @@ const file_quarry_v1_survey_proto_rawDesc = "" +
 	"waitMillis\"-\n" +
 	"\x13BeginSurveyResponse\x12\x16\n" +
 	"\x06survey\x18\x01 \x01(\x04R\x06survey\"\x12\n" +
-	"\x10GetSurveyRequest\"\x9e\x02\n" +
+	"\x10GetSurveyRequest\"\xd3\x02\n" +
 	"\x11GetSurveyResponse\x12,\n" +
 	"\x05state\x18\x01 \x01(\v2\x16.quarry.v1.SurveyStateR\x05state\x12\x1d\n" +
 	"\n" +
@@ -1451,7 +1470,9 @@ const file_quarry_v1_survey_proto_rawDesc = "" +
 	"\bobstacle\x18\x06 \x01(\tR\bobstacle\x12*\n" +
 	"\x04plan\x18\a \x01(\v2\x16.quarry.v1.PlanSummaryR\x04plan\x12\x10\n" +
 	"\x03due\x18\b \x01(\tR\x03due\x12\x18\n" +
-	"\arefused\x18\t \x03(\x04R\arefused\"\x97\x01\n" +
+	"\arefused\x18\t \x03(\x04R\arefused\x123\n" +
+	"\tlast_plan\x18\n" +
+	" \x01(\v2\x16.quarry.v1.PlanSummaryR\blastPlan\"\x97\x01\n" +
 	"\vPlanSummary\x12\x12\n" +
 	"\x04kept\x18\x01 \x01(\x04R\x04kept\x12\x1c\n" +
 	"\toutranked\x18\x02 \x01(\x04R\toutranked\x12\x12\n" +
@@ -1534,27 +1555,28 @@ var file_quarry_v1_survey_proto_depIdxs = []int32{
 	8,  // 8: quarry.v1.GetPlanResponse.page:type_name -> quarry.v1.PlanPage
 	0,  // 9: quarry.v1.GetSurveyResponse.state:type_name -> quarry.v1.SurveyState
 	17, // 10: quarry.v1.GetSurveyResponse.plan:type_name -> quarry.v1.PlanSummary
-	18, // 11: quarry.v1.PlanSummary.first_lost:type_name -> quarry.v1.LostKeys
-	24, // 12: quarry.v1.LostKeys.range:type_name -> quarry.v1.KeyRange
-	13, // 13: quarry.v1.SurveyService.BeginSurvey:input_type -> quarry.v1.BeginSurveyRequest
-	15, // 14: quarry.v1.SurveyService.GetSurvey:input_type -> quarry.v1.GetSurveyRequest
-	19, // 15: quarry.v1.SurveyService.FinishSurvey:input_type -> quarry.v1.FinishSurveyRequest
-	21, // 16: quarry.v1.SurveyService.AbandonSurvey:input_type -> quarry.v1.AbandonSurveyRequest
-	4,  // 17: quarry.v1.SurveyService.AnswerSurvey:input_type -> quarry.v1.AnswerSurveyRequest
-	9,  // 18: quarry.v1.SurveyService.GetPlan:input_type -> quarry.v1.GetPlanRequest
-	11, // 19: quarry.v1.SurveyService.ClaimFirst:input_type -> quarry.v1.ClaimFirstRequest
-	14, // 20: quarry.v1.SurveyService.BeginSurvey:output_type -> quarry.v1.BeginSurveyResponse
-	16, // 21: quarry.v1.SurveyService.GetSurvey:output_type -> quarry.v1.GetSurveyResponse
-	20, // 22: quarry.v1.SurveyService.FinishSurvey:output_type -> quarry.v1.FinishSurveyResponse
-	22, // 23: quarry.v1.SurveyService.AbandonSurvey:output_type -> quarry.v1.AbandonSurveyResponse
-	6,  // 24: quarry.v1.SurveyService.AnswerSurvey:output_type -> quarry.v1.AnswerSurveyResponse
-	10, // 25: quarry.v1.SurveyService.GetPlan:output_type -> quarry.v1.GetPlanResponse
-	12, // 26: quarry.v1.SurveyService.ClaimFirst:output_type -> quarry.v1.ClaimFirstResponse
-	20, // [20:27] is the sub-list for method output_type
-	13, // [13:20] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	17, // 11: quarry.v1.GetSurveyResponse.last_plan:type_name -> quarry.v1.PlanSummary
+	18, // 12: quarry.v1.PlanSummary.first_lost:type_name -> quarry.v1.LostKeys
+	24, // 13: quarry.v1.LostKeys.range:type_name -> quarry.v1.KeyRange
+	13, // 14: quarry.v1.SurveyService.BeginSurvey:input_type -> quarry.v1.BeginSurveyRequest
+	15, // 15: quarry.v1.SurveyService.GetSurvey:input_type -> quarry.v1.GetSurveyRequest
+	19, // 16: quarry.v1.SurveyService.FinishSurvey:input_type -> quarry.v1.FinishSurveyRequest
+	21, // 17: quarry.v1.SurveyService.AbandonSurvey:input_type -> quarry.v1.AbandonSurveyRequest
+	4,  // 18: quarry.v1.SurveyService.AnswerSurvey:input_type -> quarry.v1.AnswerSurveyRequest
+	9,  // 19: quarry.v1.SurveyService.GetPlan:input_type -> quarry.v1.GetPlanRequest
+	11, // 20: quarry.v1.SurveyService.ClaimFirst:input_type -> quarry.v1.ClaimFirstRequest
+	14, // 21: quarry.v1.SurveyService.BeginSurvey:output_type -> quarry.v1.BeginSurveyResponse
+	16, // 22: quarry.v1.SurveyService.GetSurvey:output_type -> quarry.v1.GetSurveyResponse
+	20, // 23: quarry.v1.SurveyService.FinishSurvey:output_type -> quarry.v1.FinishSurveyResponse
+	22, // 24: quarry.v1.SurveyService.AbandonSurvey:output_type -> quarry.v1.AbandonSurveyResponse
+	6,  // 25: quarry.v1.SurveyService.AnswerSurvey:output_type -> quarry.v1.AnswerSurveyResponse
+	10, // 26: quarry.v1.SurveyService.GetPlan:output_type -> quarry.v1.GetPlanResponse
+	12, // 27: quarry.v1.SurveyService.ClaimFirst:output_type -> quarry.v1.ClaimFirstResponse
+	21, // [21:28] is the sub-list for method output_type
+	14, // [14:21] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_quarry_v1_survey_proto_init() }
