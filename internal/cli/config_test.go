@@ -102,9 +102,9 @@ func TestAnEmptyListenAddressIsRefused(t *testing.T) {
 }
 
 func TestATimeInAConfigFileNeedsNoQuotes(t *testing.T) {
-	code, output := run(t, "restore", "no-such-backup", "--data=data", "--config", writeConfig(t, "time-floor = 2027-01-31T12:00:00Z"))
+	code, output := run(t, "watch", "--endpoints=127.0.0.1:1", "--config", writeConfig(t, "after = 2026-01-31T12:00:00Z"))
 	require.Equal(t, exitFailure, code)
-	require.Contains(t, output, "no-such-backup")
+	require.Contains(t, output, "127.0.0.1:1")
 }
 
 func TestTheShippedConfigFilesAreUnderstood(t *testing.T) {

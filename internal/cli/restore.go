@@ -91,8 +91,8 @@ func within(path string, folder os.FileInfo) bool {
 // seedFlags are for the commands that start a new cluster from an old one's state.
 type seedFlags struct {
 	Data      string    `required:"" type:"path" placeholder:"FOLDER" help:"Empty data folder for one replica of the new cluster."`
-	IDFloor   *uint64   `name:"id-floor" placeholder:"ID" help:"At least the highest region ID that the old cluster ever handed out."`
-	TimeFloor time.Time `placeholder:"TIME" help:"Your word that the old cluster handed out no later timestamp, written as 2027-01-31T12:00:00Z. A cluster without claims then opens at once."`
+	IDFloor   *uint64   `name:"id-floor" env:"-" placeholder:"ID" help:"At least the highest region ID that the old cluster ever handed out."`
+	TimeFloor time.Time `env:"-" placeholder:"TIME" help:"Your word that the old cluster handed out no later timestamp, written as 2027-01-31T12:00:00Z. A cluster without claims then opens at once."`
 	KeepFeeds bool      `env:"-" help:"With --time-floor: your word that every store is on its newest data, and was never given up. Feeds may then go on."`
 	Yes       bool      `env:"-" help:"Accept a floor that is far ahead."`
 }

@@ -5,7 +5,8 @@
 //
 // The context ends at the first Ctrl-C or SIGTERM, and a command must then return promptly. Results
 // go to env.Stdout, and everything else to env.Stderr. A flag can also be set in the
-// environment or in the config file, unless it confirms a loss and is tagged env:"-".
+// environment or in the config file, unless it confirms a loss and is tagged env:"-". If another command
+// has a flag of the same name and another meaning, see the tables in sources.go.
 package cli
 
 import (
@@ -98,16 +99,13 @@ func Main(args []string) int {
 	return Run(ctx, args, os.Stdout, os.Stderr)
 }
 
-// Run is Main with the context and the outputs given.
-func Run(ctx context.Context, args []string, stdout, stderr io.Writer) int {
-	var cli commands
-	helped := false
-	parser := kong.Must(&cli,
+func newParser(ctx context.Context, cli *commands, stdout, stderr io.Writer, exit func(int)) *kong.Kong {
+	return kong.Must(cli,
 		kong.Name("quarry"),
 		kong.Description("Quarry's metadata service: the region map, range sizes and change feeds.\n\n"+
 			"Try \"quarry up --demo\". Keys are text, or hex after 0x."),
 		kong.Writers(stdout, stderr),
-		kong.Exit(func(int) { helped = true }),
+		kong.Exit(exit),
 		kong.DefaultEnvars(envPrefix),
 		kong.ExplicitGroups(groups),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true, FlagsLast: true, WrapUpperBound: 110}),
@@ -115,6 +113,13 @@ func Run(ctx context.Context, args []string, stdout, stderr io.Writer) int {
 		decoders(),
 		kong.BindFor(ctx),
 	)
+}
+
+// Run is Main with the context and the outputs given.
+func Run(ctx context.Context, args []string, stdout, stderr io.Writer) int {
+	var cli commands
+	helped := false
+	parser := newParser(ctx, &cli, stdout, stderr, func(int) { helped = true })
 	kongplete.Complete(parser)
 	if helped {
 		return 0

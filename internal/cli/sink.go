@@ -11,7 +11,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/alecthomas/kong"
 	"golang.org/x/net/http/httpguts"
 
 	"quarry.example/quarry/client"
@@ -38,10 +37,8 @@ type sinkCmd struct {
 	ToKey         string        `type:"path" and:"certificate" placeholder:"FILE" help:"Its key."`
 }
 
-func (cmd *sinkCmd) Validate(ctx *kong.Context) error {
+func (cmd *sinkCmd) Validate() error {
 	switch {
-	case cmd.After != 0 && sourceOf(ctx, "after") != fromCommandLine:
-		return errors.New("--after moves the checkpoint past unread changes, so it can be given only on the command line")
 	case cmd.MaxBytes < 1024 || cmd.MaxBytes > 64<<20:
 		return fmt.Errorf("--max-bytes is from 1024 to %d, not %d", 64<<20, cmd.MaxBytes)
 	case cmd.ResolvedEvery < 0:

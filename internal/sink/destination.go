@@ -35,11 +35,16 @@ type Config struct {
 
 var errURL = errors.New("give kafka://HOST:PORT/TOPIC, kafka+tls://HOST:PORT/TOPIC, https://HOST/PATH, or a folder as ./PATH or file:///PATH")
 
+// IsDestination says whether text is written as a destination is: as a URL, or as a path from the root or from here.
+func IsDestination(text string) bool {
+	return strings.Contains(text, "://") || filepath.IsAbs(text) || strings.HasPrefix(text, ".")
+}
+
 // Destination returns one that is yet to be opened, and how often it should be told of a resolved timestamp.
 // Its errors do not repeat the URL, which may hold a secret.
 func (c Config) Destination() (Destination, time.Duration, error) {
 	scheme, rest, isURL := strings.Cut(strings.TrimSpace(c.URL), "://")
-	if scheme = strings.ToLower(scheme); !isURL && (filepath.IsAbs(c.URL) || strings.HasPrefix(c.URL, ".")) {
+	if scheme = strings.ToLower(scheme); !isURL && IsDestination(c.URL) {
 		scheme, rest = "file", c.URL
 	} else if scheme == "file" {
 		rest = localPath(rest)
