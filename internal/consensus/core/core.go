@@ -181,7 +181,7 @@ func newCore(config Config) *Core {
 	}
 	c.recovery = &recovery{
 		incarnation: c.incarnation, sealer: c.sealer, logger: logger, random: random, clock: c.clock, identity: c.identity, raft: c.raft,
-		members: c.members, guard: c.guard, writer: c.writer, election: c.election, forkCheck: c.forkCheck, addPeer: host.AddPeer, send: c.send,
+		members: c.members, guard: c.guard, writer: c.writer, election: c.election, forkCheck: c.forkCheck, addPeer: host.AddPeer, send: c.send, stop: c.Stop,
 	}
 	c.responder = &recoveryResponder{
 		incarnation: c.incarnation, identity: c.identity, raft: c.raft, members: c.members, guard: c.guard,
@@ -209,6 +209,7 @@ func (c *Core) startRaft() error {
 	// Each start leaves a segment part empty, which only a snapshot reclaims.
 	unusedBytes := max(int64(stored.Segments)*c.config.SegmentBytes-stored.log.Bytes(), 0)
 	c.snapshots.start(stored.snapshot, unusedBytes)
+	c.members.learnFromLog()
 	if err := c.sealer.load(stored.Found); err != nil {
 		return err
 	}

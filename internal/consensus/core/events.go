@@ -174,6 +174,7 @@ func (c *Core) save(m *pb.Message, voted bool) {
 	if len(update.Entries) > 0 {
 		c.raft.log.append(update.Entries)
 	}
+	c.members.learnFromLog()
 	if voted || update.Reset != nil || len(update.Entries) > 0 {
 		c.writer.enqueue(update)
 	}

@@ -34,6 +34,25 @@ type identity struct {
 	Aside      *struct{} `json:",omitempty"`
 }
 
+// flaw says why the folder may lack something that its replica once held, or is nil if the folder is whole.
+// Only a whole folder counts as a sound disk, whatever another may hold.
+func (id identity) flaw() error {
+	switch {
+	case id.Damaged:
+		return errors.New("its data folder was found damaged, and it has not served since")
+	case id.Unserved:
+		return errors.New("its data folder was found empty, and it has not served since")
+	}
+	return nil
+}
+
+func (id identity) whole() bool { return id.flaw() == nil }
+
+// mended returns the identity of the same folder once it is whole.
+func (id identity) mended() identity {
+	return identity{Cluster: id.Cluster, ID: id.ID, Forks: id.Forks}
+}
+
 // identityStore keeps the identity, whose ID is 0 until the replica joins a cluster.
 type identityStore struct {
 	folder disk.Folder
@@ -102,12 +121,20 @@ func (s *identityStore) markUnserved() error {
 	return saveIdentity(s.folder, s.identity)
 }
 
+// markFounder records that the folder was empty only because its cluster is new.
+func (s *identityStore) markFounder() error {
+	if !s.Unserved || s.Damaged {
+		return nil
+	}
+	return s.save(s.mended())
+}
+
 func (s *identityStore) clearDamage(done func()) {
-	if !s.Damaged && !s.Unserved {
+	if s.whole() {
 		done()
 		return
 	}
-	repaired := identity{Cluster: s.Cluster, ID: s.ID, Forks: s.Forks}
+	repaired := s.mended()
 	s.host.Run(FileQueue, func() error { return saveIdentity(s.folder, repaired) }, func() {
 		s.identity = repaired
 		done()

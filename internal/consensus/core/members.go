@@ -39,6 +39,16 @@ func (ms *members) learn(m Membership) {
 	}
 }
 
+// learnFromLog records the changes that the log holds as committed. Dispatching them may be seconds away.
+func (ms *members) learnFromLog() {
+	for _, e := range ms.raft.log.confChanges {
+		if e.GetIndex() <= ms.raft.state.Commit && e.GetIndex() > ms.newest.Entry.Index {
+			_, m := decodeConfChange(e)
+			ms.learn(m)
+		}
+	}
+}
+
 func (ms *members) tick() {
 	if ms.clock.now < ms.gossipAt {
 		return

@@ -30,7 +30,7 @@ type Membership struct {
 	Version uint64
 	// SameVoters is how many of the versions just before this one are known to have had its voters.
 	SameVoters uint64 `json:",omitempty"`
-	// Entry is where the log holds it. It is set once that entry is committed.
+	// Entry is where the log holds it. It is set when that entry is read.
 	Entry wal.Position
 	// NextID is above every ID ever given out.
 	NextID  uint64
@@ -131,5 +131,6 @@ func decodeConfChange(e *pb.Entry) (*pb.ConfChange, Membership) {
 	if err != nil {
 		panic(readError{fmt.Errorf("decode the change of membership at index %d: %w", e.GetIndex(), err)})
 	}
+	m.Entry = position(e)
 	return change, m
 }

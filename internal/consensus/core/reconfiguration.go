@@ -242,7 +242,6 @@ func (r *reconfiguration) propose(next Membership, changed uint64) error {
 // applyCommitted puts a committed change of membership into effect.
 func (r *reconfiguration) applyCommitted(e *pb.Entry) {
 	confChange, m := decodeConfChange(e)
-	m.Entry = position(e)
 	r.raft.raw.ApplyConfChange(confChange)
 	r.members.set(m)
 	r.raft.log.confChangeCommitted(e.GetIndex())

@@ -36,6 +36,7 @@ type recovery struct {
 	forkCheck *forkCheck
 	addPeer   func(Member)
 	send      func(Message)
+	stop      func(cause error)
 
 	attempt  *recoveryAttempt
 	obstacle string // why the last round that took long could not finish
@@ -127,6 +128,12 @@ func (r *recovery) receive(from uint64, response RecoveryResponse) {
 // enterRaft follows the last round of an attempt.
 func (r *recovery) enterRaft() {
 	a := r.attempt
+	if a.founding(r.members.newest) {
+		if err := r.identity.markFounder(); err != nil {
+			r.stop(err)
+			return
+		}
+	}
 	minLog, sealed := a.minLog(r.members.newest), a.provedSeals(r.members.newest)
 	first := !r.guard.fenced
 	r.guard.fenced, r.guard.fencingTerm, r.guard.minLog = true, a.request.Term, minLog

@@ -56,6 +56,9 @@ type RecoveryResponse struct {
 	Pending    []Membership
 }
 
+// whole is the sender's identity.whole.
+func (r RecoveryResponse) whole() bool { return !r.Damaged && !r.Unserved }
+
 // recoveryAttempt is one try at learning what earlier incarnations of this replica
 // may have promised. It goes in rounds of requests and responses, and counts only
 // replicas that have answered every round without restarting. journal/recovery.md
@@ -150,7 +153,7 @@ func (a *recoveryAttempt) obstacle(self uint64, committed Membership) string {
 			continue
 		}
 		silent := m.voters(func(id uint64) bool { return !a.answered(id) })
-		damaged := func(id uint64) bool { return a.answers[id].Damaged }
+		damaged := func(id uint64) bool { return !a.answers[id].whole() }
 		switch {
 		case len(silent) > 0 && m.hasMajority(a.answered) && a.contradiction() != "":
 			return a.contradiction()

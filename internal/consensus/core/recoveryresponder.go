@@ -50,8 +50,8 @@ func (r *recoveryResponder) describeSelf(nonce uint64) *RecoveryResponse {
 		Nonce: nonce, Incarnation: r.incarnation, Term: state.Term, Last: log.last,
 		Recovered: r.guard.current(), Vouched: r.recovery.statement != nil, Witnesses: r.recovery.testifying(),
 		Unserved: r.identity.Unserved, Seen: r.seen(),
-		Damaged:  r.identity.Damaged || log.last.Index == 0,
-		Founding: snapshot.Term == foundingTerm && state.Commit == snapshot.Index && !r.identity.Damaged && len(r.identity.Forks) == 0,
+		Damaged:  !r.identity.whole() || log.last.Index == 0,
+		Founding: snapshot.Term == foundingTerm && state.Commit == snapshot.Index && r.identity.whole() && len(r.identity.Forks) == 0,
 
 		Fenced: r.guard.fenced, Fence: r.guard.fencingTerm, Seal: r.sealer.seal, Testimony: r.sealer.testimony,
 		Membership: r.members.newest, Pending: log.pendingMemberships(),

@@ -124,7 +124,7 @@ func (c *Core) Status() Status {
 	if !c.raft.started() {
 		return s
 	}
-	s.Vouchable = !c.recovery.finishing && !c.raft.hasLeader() && c.recovery.vouchable()
+	s.Vouchable = !c.recovery.finishing && !c.raft.hasLeader() && c.identity.whole()
 	s.LogBytes, s.Slowness = c.raft.log.wal.Bytes(), c.slowness.describe()
 	matches := c.raft.matches()
 	for _, m := range c.members.newest.Members {

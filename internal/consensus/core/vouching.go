@@ -27,7 +27,7 @@ func (r *recovery) vouch(crashed []uint64, done func(waitsFor string, err error)
 	switch {
 	case r.finishing || r.raft.hasLeader():
 		done("", Refused("it has found the others, so nothing needs vouching for"))
-	case !r.vouchable():
+	case !r.identity.whole():
 		done("", Refused("its data folder was found empty or damaged since it last served: start the other replicas, "+
 			"or if they are gone for good, found a new cluster with %s on the folder that has the most", recoverCommand))
 	default:
@@ -36,8 +36,6 @@ func (r *recovery) vouch(crashed []uint64, done func(waitsFor string, err error)
 		r.beginAttempt()
 	}
 }
-
-func (r *recovery) vouchable() bool { return !r.identity.Damaged && !r.identity.Unserved }
 
 // answerOperator ends the command, if one is under way. A refusal withdraws its statement.
 func (r *recovery) answerOperator(waitsFor string, refusal error) {
@@ -109,7 +107,7 @@ func (a *recoveryAttempt) contradiction() string {
 func (a *recoveryAttempt) advise(self uint64, m Membership, silent []uint64, counts func(id uint64) bool) string {
 	vouchable := func(id uint64) bool {
 		answer, answered := a.answers[id]
-		return answered && !counts(id) && !answer.Damaged && !answer.Unserved
+		return answered && !counts(id) && answer.whole()
 	}
 	if !m.hasMajority(func(id uint64) bool { return counts(id) || vouchable(id) }) {
 		return fmt.Sprintf("it has no majority of sound disks without replicas %v: start them, or if they are gone for good, "+

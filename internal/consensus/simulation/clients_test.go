@@ -22,6 +22,9 @@ import (
 // keys is how many one-byte keys the regions are cut from.
 const keys = 16
 
+// paddingMark starts the part of an entry that only takes up room.
+const paddingMark = "padding follows"
+
 // told is the highest acknowledged or read so far.
 type told struct {
 	index    uint64
@@ -105,6 +108,7 @@ func (a *application) Apply(index uint64, data []byte, waiter any) error {
 		clear(r.entry)
 	}
 	a.process.agree("entry at", w.oracle.entries, index, xxhash.Sum64(data))
+	data, _, _ = bytes.Cut(data, []byte(paddingMark))
 	results, err := a.machine.Apply(index, data, true)
 	w.must(err)
 	answers := xxhash.New()
@@ -176,6 +180,9 @@ func (w *world) write(r *replica) {
 		entry, req.issued[i] = state.AppendCommand(entry, kind, wire.AppendUints(nil, 1)), w.oracle.issued[kind]
 	}
 	state.Stamp(entry, w.version, r.wallClock())
+	if w.padding > 0 {
+		entry = append(append(entry, paddingMark...), make([]byte, w.padding)...)
+	}
 	p.app.open++
 	req.entry = entry
 	p.do(func() { p.core.Propose(entry, req) })

@@ -50,7 +50,7 @@ func (w *world) replace(old *replica) (added *replica) {
 	return added
 }
 
-// A replica greets its peers before it has replayed its log, so with the members of its snapshot.
+// A replica greets its peers once, and may hear of later members only afterwards.
 func TestAnEmptyReplicaGreetedWithOutdatedMembersRecovers(t *testing.T) {
 	for name, learner := range map[string]bool{"learner": true, "voter": false} {
 		t.Run(name, func(t *testing.T) {
@@ -67,6 +67,7 @@ func TestAnEmptyReplicaGreetedWithOutdatedMembersRecovers(t *testing.T) {
 				for _, r := range founders {
 					r.takeSnapshot()
 				}
+				outdated := wiped.process.core.Membership()
 				var voters []*replica
 				for _, r := range founders {
 					voters = append(voters, w.replace(r))
@@ -80,6 +81,12 @@ func TestAnEmptyReplicaGreetedWithOutdatedMembersRecovers(t *testing.T) {
 				w.run(50 * ms)
 				for _, r := range append(voters, wiped) {
 					r.start()
+				}
+				for _, r := range voters {
+					greeting := r.process.core.Greeting(wiped.id)
+					greeting.Membership = outdated
+					wiped.command(func(c *core.Core) { w.must(c.Handshake(greeting)) })
+					r.process.greeted[greeting.To] = wiped.process
 				}
 				w.run(5 * ms)
 				require.Equal(t, core.Recovering, wiped.status().Phase)

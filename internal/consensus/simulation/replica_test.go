@@ -103,7 +103,7 @@ func (r *replica) start() {
 		Folder: r.disk, Host: p, Machine: p.app, AllowedFor: p.app.allowedFor, Seen: r.seen, Logger: logger, Seed: r.random.Uint64(),
 		ElectionTicks: electionTicks, PipelineDepth: 1 + r.random.IntN(4),
 		Elapsed: func() time.Duration { return r.now }, Packets: func(to uint64) packets.Count { return r.packets[to] },
-		SegmentBytes: 2048, CacheBytes: 1024, SnapshotBytes: snapshotBytes,
+		SegmentBytes: 2048, CacheBytes: 1024, SnapshotBytes: r.snapshotBytes,
 	})
 	if err != nil {
 		p.stopped(err)

@@ -36,6 +36,10 @@ type world struct {
 	clientsWait bool
 	// version is the cluster version of the entries that clients write.
 	version state.Version
+	// padding is how many bytes each of those entries is made longer by.
+	padding int
+	// snapshotBytes is the setting of the processes that start from now on.
+	snapshotBytes int64
 }
 
 type event struct {
@@ -60,7 +64,7 @@ func (q *eventQueue) Pop() any {
 
 // newWorld founds a cluster. It has yet to elect a leader.
 func newWorld(t testing.TB, seed uint64, size int) *world {
-	w := &world{t: t, random: rand.New(rand.NewPCG(seed, 1)), network: network{cut: map[[2]*replica]bool{}}, oracle: newOracle(), version: state.Newest}
+	w := &world{t: t, random: rand.New(rand.NewPCG(seed, 1)), network: network{cut: map[[2]*replica]bool{}}, oracle: newOracle(), version: state.Newest, snapshotBytes: snapshotBytes}
 	t.Cleanup(func() {
 		for _, r := range w.replicas {
 			r.kill()
