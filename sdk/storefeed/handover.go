@@ -21,7 +21,8 @@ type Handover struct {
 	Epoch region.Epoch
 	Term  uint64
 	// Promised is the highest timestamp that any earlier owner promised. The new owner refuses to
-	// stamp a new write at or below it.
+	// stamp a new write at or below it. Only Release should set it: feed servers take it as proof of the handover,
+	// and without it they wait for the new owner's report.
 	Promised region.Timestamp
 	// Open lists the writes that were begun and not finished.
 	Open []OpenWrite
@@ -36,21 +37,29 @@ type OpenWrite struct {
 	After region.Timestamp
 }
 
-// tenure is one more than the rank with which keys were adopted.
-type tenure storewire.Rank
+// tenure is how keys were adopted.
+type tenure struct {
+	// rank is one more than theirs.
+	rank     storewire.Rank
+	promised region.Timestamp
+}
 
-const notOwned tenure = 0
+var notOwned tenure
 
-// ownedIn yields the stretches of keys that the store owns. If they are not to be ranked, neighbours are joined.
-func (s *Store) ownedIn(keys region.Range, ranked bool) iter.Seq2[region.Range, storewire.Rank] {
-	return func(yield func(region.Range, storewire.Rank) bool) {
+// ownedIn yields the stretches of keys that the store owns, with as much of their tenure as an answer is to have.
+// Neighbours that are alike in that are joined.
+func (s *Store) ownedIn(keys region.Range, ranked, promising bool) iter.Seq2[region.Range, tenure] {
+	return func(yield func(region.Range, tenure) bool) {
 		run, last := keys, notOwned
 		for piece, t := range s.owned.Pieces(keys) {
 			if !ranked {
-				t = min(t, 1)
+				t.rank = min(t.rank, 1)
+			}
+			if !promising {
+				t.promised = 0
 			}
 			if t != last {
-				if last != notOwned && !yield(run, storewire.Rank(last-1)) {
+				if last != notOwned && !yield(run, last) {
 					return
 				}
 				run.Start, last = piece.Start, t
@@ -58,7 +67,7 @@ func (s *Store) ownedIn(keys region.Range, ranked bool) iter.Seq2[region.Range, 
 			run.End = piece.End
 		}
 		if last != notOwned {
-			yield(run, storewire.Rank(last-1))
+			yield(run, last)
 		}
 	}
 }
@@ -85,7 +94,7 @@ func (s *Store) adopt(keys region.Range, rank storewire.Rank, promised region.Ti
 	if _, some := s.firstOwned(keys); some {
 		return ErrOwned
 	}
-	s.owned.Set(keys, tenure(rank+1))
+	s.owned.Set(keys, tenure{rank + 1, promised})
 	s.floor = max(s.floor, promised)
 	s.held.Paste(keys.Start, open)
 	s.doubted.Paste(keys.Start, doubted)

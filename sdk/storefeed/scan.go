@@ -144,7 +144,8 @@ func (c *scan) begin() error {
 		return errClosed
 	}
 	c.answer = storewire.Answer{Cursor: s.stream.head, Tick: s.tick, Covered: len(c.request.Ranges)}
-	c.answer.Ranked = c.attaches() && c.request.Through == storewire.WithRanks
+	c.answer.KnowsPromises, c.answer.Promising = true, c.attaches() && c.request.Through == storewire.WithPromises
+	c.answer.Ranked = c.answer.Promising || c.attaches() && c.request.Through == storewire.WithRanks
 	c.plan()
 	c.released = make([]bool, len(c.planned))
 	s.scans = append(s.scans, c)
@@ -156,13 +157,13 @@ func (c *scan) begin() error {
 func (c *scan) plan() {
 	s := c.store
 	for i, asked := range c.request.Ranges {
-		for keys, rank := range s.ownedIn(asked.Keys, c.answer.Ranked) {
+		for keys, t := range s.ownedIn(asked.Keys, c.answer.Ranked, c.answer.Promising) {
 			for left := true; left; {
 				if len(c.planned) == cmp.Or(c.request.MaxParts, storewire.MaxRanges) || c.crowded() {
 					c.stopAt(i, keys.Start)
 					return
 				}
-				c.planned = append(c.planned, storewire.Part{Asked: i, Keys: keys, Rank: rank})
+				c.planned = append(c.planned, storewire.Part{Asked: i, Keys: keys, Rank: t.rank - 1, Promised: t.promised})
 				part, goOn := &c.planned[len(c.planned)-1], false
 				c.keyBytes += len(keys.Start) + len(keys.End)
 				if asked.Purpose == storewire.Attach {
@@ -352,7 +353,7 @@ func (c *scan) cut(part storewire.Part, key, earlier, partial []byte) {
 		c.answer.Parts = append(c.answer.Parts, before(part, key))
 	}
 	if len(partial) > 0 {
-		c.answer.Parts = append(c.answer.Parts, storewire.Part{Asked: part.Asked, Keys: keymap.Point(key), Outcome: storewire.Partial, Rank: part.Rank, Changes: partial})
+		c.answer.Parts = append(c.answer.Parts, storewire.Part{Asked: part.Asked, Keys: keymap.Point(key), Outcome: storewire.Partial, Rank: part.Rank, Promised: part.Promised, Changes: partial})
 	}
 }
 

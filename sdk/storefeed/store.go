@@ -210,7 +210,7 @@ func (s *Store) resolved(keys region.Range) region.Timestamp {
 
 // firstOwned returns the first stretch of keys that the store owns.
 func (s *Store) firstOwned(keys region.Range) (region.Range, bool) {
-	for owned := range s.ownedIn(keys, false) {
+	for owned := range s.ownedIn(keys, false, false) {
 		return owned, true
 	}
 	return region.Range{}, false

@@ -90,7 +90,7 @@ func (f *fetch) rest() region.Range { return region.Range{Start: f.left.Keys.Sta
 // narrow keeps the fetch to the next store's keys. If they are in transit it goes by the map, as capture would: a server
 // that is short of cores may never be attached to a region before it moves again.
 func (f *fetch) narrow(ctx context.Context) {
-	next := f.owners(f.rest(), 1)[0]
+	next := f.owners(f.rest(), f.through, 1)[0]
 	if f.end = next.Range.End; !next.IsGap() || next.Term == 0 {
 		return
 	}
@@ -101,7 +101,7 @@ func (f *fetch) narrow(ctx context.Context) {
 
 // locate finds the stores of the next regions, and has a visit made to each.
 func (f *fetch) locate(regions int) {
-	f.spans, f.keyBytes = f.owners(f.rest(), regions), 0
+	f.spans, f.keyBytes = f.owners(f.rest(), f.through, regions), 0
 	for i := range f.spans {
 		span := &f.spans[i]
 		span.Leader = cmp.Or(span.Leader, f.mapped)
@@ -199,7 +199,7 @@ func (f *fetch) await(ctx context.Context, head *visit) error {
 			if f.isInTheWay() {
 				return errNoRoom
 			}
-			if owner := f.owners(f.rest(), 1)[0].Leader; cmp.Or(owner, head.store) != head.store {
+			if owner := f.owners(f.rest(), f.through, 1)[0].Leader; cmp.Or(owner, head.store) != head.store {
 				return errMissed
 			}
 			wait = min(2*wait, 5*recheckEvery)

@@ -59,8 +59,8 @@ func TestKeysAreReadOnlyFromTheStoreThatCaptureFollows(t *testing.T) {
 		c.put(0, "value")
 		c.put(1, "value")
 		var followed atomic.Bool
-		owners := func(keys region.Range, limit int) []region.Span {
-			spans := ownersIn(c)(keys, limit)
+		owners := func(keys region.Range, _ region.Timestamp, limit int) []region.Span {
+			spans := ownersIn(c)(keys, 0, limit)
 			if last := &spans[len(spans)-1]; last.Leader == 2 && !followed.Load() {
 				last.Leader = 0
 			}

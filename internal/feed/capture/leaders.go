@@ -67,7 +67,7 @@ func (c *Capture) lookUp(ctx context.Context, scan *frontier.Scan, left []unmapp
 	}
 	for _, rest := range left {
 		for some := true; some; {
-			spans, err := firstRegions(ctx, c.config.Cluster, rest.keys, pageRegions)
+			spans, err := firstRegions(ctx, c.config.Cluster, rest.keys)
 			if err != nil {
 				return err
 			}
@@ -95,17 +95,17 @@ func (u *unmapped) pass(scan *frontier.Scan, spans []region.Span) (some bool) {
 }
 
 // firstRegions asks the map for the regions that keys begin with.
-func firstRegions(ctx context.Context, cluster Cluster, keys region.Range, regions int) ([]region.Span, error) {
+func firstRegions(ctx context.Context, cluster Cluster, keys region.Range) ([]region.Span, error) {
 	start := keys.Start
 	// The key after one of the longest is too long to ask the map about. So ask from the one before it.
 	long := len(keys.Start) > region.MaxKeyBytes
 	if long {
-		keys.Start, regions = keys.Start[:region.MaxKeyBytes], max(regions, 2)
+		keys.Start = keys.Start[:region.MaxKeyBytes]
 	}
 	if len(keys.End) > region.MaxKeyBytes {
 		keys.End = nil
 	}
-	page, err := cluster.ScanPage(ctx, keys, region.Filter{}, regions)
+	page, err := cluster.ScanPage(ctx, keys, region.Filter{}, pageRegions)
 	if long && len(page.Spans) > 0 && !page.Spans[0].Range.EndsAfter(start) {
 		return page.Spans[1:], err
 	}

@@ -251,7 +251,7 @@ func (l *link) overdue(ctx context.Context, scan *frontier.Scan) {
 		if next, err := cluster.Lookup(ctx, []region.Query{{Key: first[0].Range.End}}); err != nil || next[0].Leader != l.store && !next[0].IsGap() {
 			continue
 		}
-		if regions, err := firstRegions(ctx, cluster, keys, pageRegions); err == nil {
+		if regions, err := firstRegions(ctx, cluster, keys); err == nil {
 			l.mu.Lock()
 			l.stream.Divide(scan, regions)
 			l.unlock()
@@ -275,7 +275,7 @@ func (l *link) separateFailed(p *path, parts []storewire.Part) {
 	keys := failed[rand.N(len(failed))].Clone()
 	p.scans.Go(func() {
 		defer l.separating.Store(false)
-		if regions, err := firstRegions(p.ctx, l.capture.config.Cluster, keys, pageRegions); err == nil {
+		if regions, err := firstRegions(p.ctx, l.capture.config.Cluster, keys); err == nil {
 			l.mu.Lock()
 			defer l.unlock()
 			l.stream.ReadApart(keys, regions)

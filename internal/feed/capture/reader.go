@@ -29,8 +29,8 @@ const (
 
 var errMissed = errors.New("the range has no store that has resolved it yet")
 
-// Owners is a frontier's: it says which store has each of the first stretches of keys, or 0 if none has.
-type Owners func(keys region.Range, limit int) []region.Span
+// Owners is a frontier's: it says which store has the history of each of the first stretches of keys through a timestamp, or 0.
+type Owners func(keys region.Range, through region.Timestamp, limit int) []region.Span
 
 // Reader reads the past of keys that are captured. It is safe for concurrent use. Each store has a budget
 // of its own, so a dead or slow one delays only the reads that need it.

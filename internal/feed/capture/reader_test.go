@@ -24,7 +24,7 @@ func newTestReader(tb testing.TB, cluster Cluster) *Reader {
 
 // ownersIn stands in for a frontier that agrees with the map.
 func ownersIn(cluster Cluster) Owners {
-	return func(keys region.Range, limit int) []region.Span {
+	return func(keys region.Range, _ region.Timestamp, limit int) []region.Span {
 		page, _ := cluster.ScanPage(context.Background(), keys, region.Filter{}, limit)
 		for i := range page.Spans {
 			page.Spans[i].Range = keymap.Clip(page.Spans[i].Range, keys)
@@ -118,7 +118,7 @@ func TestKeysInTransitAreReadByTheMapButNotThoseThatHaveHadNoStore(t *testing.T)
 		read := func(term uint64) (got []region.Change) {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
-			owners := func(keys region.Range, _ int) []region.Span {
+			owners := func(keys region.Range, _ region.Timestamp, _ int) []region.Span {
 				return []region.Span{{Region: region.Region{Term: term, Range: keys}}}
 			}
 			err := NewReader(c, newTestRoutes(t, c), owners).History(ctx, region.Range{}, 0, c.tick(), collect(&got))

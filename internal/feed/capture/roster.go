@@ -22,11 +22,12 @@ const (
 
 // roster keeps one link for each registered store. It learns from the map which stores to talk
 // to and when; what each one owns, it takes from that store's own stream, where that is ordered
-// with the changes. The map says that only where ranks cannot.
+// with the changes. The frontier holds that against the map.
 type roster struct {
 	capture *Capture
 	group   *errgroup.Group
-	relist  wake.Signal
+	// relist is for the stores, and recheck for the regions.
+	relist, recheck wake.Signal
 
 	mu    sync.Mutex
 	links map[uint64]*link
@@ -36,9 +37,10 @@ type roster struct {
 // metadata service.
 func (c *Capture) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	f := &roster{capture: c, group: group, relist: wake.NewSignal(), links: map[uint64]*link{}}
+	f := &roster{capture: c, group: group, relist: wake.NewSignal(), recheck: wake.NewSignal(), links: map[uint64]*link{}}
 	group.Go(func() error { return f.listStores(ctx) })
 	group.Go(func() error { return f.watchMap(ctx) })
+	group.Go(func() error { return f.listRegions(ctx) })
 	group.Go(func() error { c.complain(ctx); return nil })
 	return group.Wait()
 }
@@ -59,9 +61,43 @@ func (f *roster) listStores(ctx context.Context) error {
 
 func (f *roster) watchMap(ctx context.Context) error {
 	return f.capture.config.Cluster.WatchMap(ctx, client.MapWatch{ChangesOnly: true}, func(update client.MapUpdate) error {
-		f.learn(update)
+		if f.learn(update); update.Clear {
+			f.capture.MissedReports()
+			f.recheck.Raise()
+		}
+		for i := range update.Regions {
+			f.capture.Reported(&update.Regions[i])
+		}
 		return nil
 	})
+}
+
+// listRegions makes up for the changes that the watch has missed.
+func (f *roster) listRegions(ctx context.Context) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-f.recheck:
+		}
+		for left := f.capture.Attached(); len(left) > 0; {
+			spans, err := firstRegions(ctx, f.capture.config.Cluster, left[0])
+			if len(spans) == 0 || err != nil {
+				if !wake.Sleep(ctx, relistPause) {
+					return ctx.Err()
+				}
+				continue
+			}
+			for i := range spans {
+				if !spans[i].IsGap() {
+					f.capture.Listed(&spans[i].Region)
+				}
+			}
+			if left[0].Start = spans[len(spans)-1].Range.End; len(left[0].Start) == 0 || !left[0].EndsAfter(left[0].Start) {
+				left = left[1:]
+			}
+		}
+	}
 }
 
 func (f *roster) learn(update client.MapUpdate) {

@@ -21,7 +21,8 @@ type attaching struct {
 	later []storewire.Event
 	// found is where the keys in hand stand.
 	found []standing
-	// rank is the store's for the keys in hand, and word the map's, if that was asked.
+	// part has the keys in hand. rank is the store's for them, and word the map's, if that was asked.
+	part  *storewire.Part
 	rank  storewire.Rank
 	word  word
 	asked bool
@@ -44,7 +45,7 @@ func (s *Stream) ApplyAnswer(lane Lane) bool {
 		return false
 	}
 	scan, answer := s.scans[i], s.scans[i].answer
-	if scan.version < f.stoppedIn {
+	if scan.version < f.stoppedIn || scan.reports < f.missedIn {
 		s.fail(scan)
 		return true
 	}
@@ -84,7 +85,7 @@ func (s *Stream) ApplyAnswer(lane Lane) bool {
 		}
 	}
 	a.disputed.retire()
-	s.busy = answer.Full
+	s.busy, s.knowsPromises = answer.Full, answer.KnowsPromises
 	if s.finish(scan, answer.Covered, answer.Next); a.declined != nil {
 		s.forget(a.declined.Keys)
 	}
@@ -111,13 +112,13 @@ func (a *attaching) applyPart(part *storewire.Part, keys region.Range) {
 		return
 	}
 	if a.to.cause() != InTransit {
-		a.claim(keys, 0)
+		a.claim(keys, claimant{rank: part.Rank, answered: part.Rank != 0})
 	}
 }
 
 // applyRead applies some of a part that has been read, or has expired, in stretches of which the map says one thing.
 func (a *attaching) applyRead(part *storewire.Part, keys region.Range) {
-	a.rank, a.word, a.asked = part.Rank, word{leader: a.store}, a.scan.Doubts(part)
+	a.part, a.rank, a.word, a.asked = part, part.Rank, word{leader: a.store}, a.scan.Doubts(part)
 	if a.before = a.scan.needs[part.Asked].doubt; a.asked && a.disputed == nil && a.to.cause() != InTransit {
 		a.disputed = a.frontier.sources.add(a.store, Disputed, a.scan.answer.Tick)
 	}
@@ -127,7 +128,7 @@ func (a *attaching) applyRead(part *storewire.Part, keys region.Range) {
 	}
 	for keys, said := range a.scan.words.Pieces(keys) {
 		// A region's rank rises as it splits and merges, of which only the map is told.
-		if a.rank, a.word = part.Rank, said; said.leader == a.store {
+		if a.rank, a.word = part.Rank, said; said.leader == a.store && a.rank != 0 {
 			a.rank = max(a.rank, said.rank)
 		}
 		a.applyStretch(part, keys)
@@ -154,7 +155,7 @@ func (a *attaching) applyStretch(part *storewire.Part, keys region.Range) {
 			}
 		}
 		if a.to.cause() != InTransit {
-			z.claim(keys, claimant{source: a.source, rank: a.rank})
+			z.claim(keys, claimant{source: a.source, rank: a.rank, answered: true})
 		}
 	}
 }
@@ -192,14 +193,16 @@ func (a *attaching) attach(z *zone, keys region.Range, part *storewire.Part) {
 			continue
 		}
 		if !left && len(a.claims) > 0 {
-			z.endClaim(t.keys, a.store, never)
+			if z.endClaim(t.keys, a.store, never); to != a.disputed {
+				z.endReport(t.keys)
+			}
 		}
 		a.replay(part, t.keys, t.stood)
 		// Each key's floor becomes exactly where it stood: any higher would drop a change, and any lower
 		// would repeat one that was resolved.
 		had.postpone(keys)
 		to.highestFloor.raise(t.stood)
-		z.pieces.Set(t.keys, piece{source: to.slot, floor: t.stood, rank: a.rank})
+		z.pieces.Set(t.keys, piece{source: to.slot, unreported: a.rank != 0 && !a.isNamed() && (had.store != a.store || t.unreported), floor: t.stood, rank: a.rank})
 		a.replaceHolds(z, t.keys, part.Holds)
 		first := sort.Search(len(a.later), func(i int) bool { return bytes.Compare(a.later[i].Key, t.keys.Start) >= 0 })
 		for i := first; to == a.source && i < len(a.later) && t.keys.EndsAfter(a.later[i].Key); i++ {

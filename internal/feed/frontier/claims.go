@@ -14,13 +14,16 @@ import (
 // claimant is a store that has offered some keys, and is neither attached to them nor has left them.
 type claimant struct {
 	*source
-	// since is its tick when it adopted them, and rank its rank, if those are known.
-	since region.Timestamp
-	rank  storewire.Rank
+	// since is its tick when it adopted them, if that is known. Its rank is, once it has answered for them.
+	since    region.Timestamp
+	rank     storewire.Rank
+	answered bool
 	// heard is the newest tick of any store when the claim was made, or 0 once another has been preferred.
 	heard region.Timestamp
 	// refused says that the map has named another. Even alone, its own word is then not enough.
 	refused bool
+	// report is set in the claim that the map makes, whose source is the unclaimed one.
+	report report
 }
 
 // claimants has each store once. It is replaced, never changed.
@@ -53,7 +56,7 @@ func (z *zone) addClaim(keys region.Range, c claimant) {
 	z.editClaims(keys, func(all claimants) claimants {
 		for i, old := range all {
 			if old.store == c.store {
-				all[i] = claimant{c.source, old.since, max(old.rank, c.rank), old.heard, old.refused || c.refused}
+				all[i] = claimant{source: c.source, since: old.since, rank: max(old.rank, c.rank), answered: old.answered || c.answered, heard: old.heard, refused: old.refused || c.refused}
 				return all
 			}
 		}
@@ -99,9 +102,10 @@ func (z *zone) withdraw(keys region.Range, giver *source) {
 }
 
 // claim is for keys that the store owns, as of the stream's position. So a Leave will end it.
-func (s *Stream) claim(keys region.Range, since region.Timestamp) {
+func (s *Stream) claim(keys region.Range, c claimant) {
+	c.source = s.source
 	for z, keys := range s.frontier.zonesIn(keys) {
-		z.claim(keys, claimant{source: s.source, since: since})
+		z.claim(keys, c)
 	}
 }
 
@@ -111,14 +115,15 @@ func (z *zone) claim(keys region.Range, c claimant) {
 			continue
 		}
 		z.addClaim(part, c)
-		if had := z.frontier.sources.at(p.source); had.wake != nil && !had.retired.Load() {
-			had.challenge(part)
-		}
+		z.frontier.sources.at(p.source).challenge(part)
 	}
 }
 
 // challenge has the source look at the claims to keys before its next tick, or at all claims if they are many.
 func (s *source) challenge(keys region.Range) {
+	if s.wake == nil || s.retired.Load() {
+		return
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if len(s.challenged) <= fewDeferred {
@@ -126,7 +131,7 @@ func (s *source) challenge(keys region.Range) {
 	}
 }
 
-// holdChallenged moves the keys that a connected store still claims to a source that will never advance.
+// holdChallenged moves the keys that the map or a connected store still claims to a source that will never advance.
 func (s *Stream) holdChallenged() {
 	s.source.mu.Lock()
 	challenged := s.source.challenged
@@ -140,7 +145,9 @@ func (s *Stream) holdChallenged() {
 	}
 	held := s.frontier.sources.add(s.store, Disputed, s.source.tick.get())
 	defer held.retire()
-	isRival := func(c claimant) bool { return c.store != s.store && c.cause() == Ticking }
+	isRival := func(c claimant) bool {
+		return c.store != s.store && c.cause() == Ticking || c.report.namesAnother(s.store)
+	}
 	for _, keys := range challenged {
 		for z, keys := range s.frontier.zonesIn(keys) {
 			if _, has := slices.BinarySearch(z.sources, s.source.slot); !has {
@@ -159,7 +166,7 @@ func (s *Stream) holdChallenged() {
 			}
 			for _, at := range found {
 				s.source.postpone(at.keys)
-				z.addClaim(at.keys, claimant{source: s.source, rank: at.rank})
+				z.addClaim(at.keys, claimant{source: s.source, rank: at.rank, answered: true})
 				z.transfer(at.keys, s.source, held)
 			}
 		}

@@ -5,14 +5,14 @@
 // Every key is attached to one source: a store's stream, or what was left of one when it broke or
 // gave the key up. A key is resolved as far as its source's latest tick, unless it is held. So a
 // tick is one assignment, and a key whose source has ended stays where it was. A key changes source
-// only when a scan has replayed its history from where it stood. While two stores offer it, it goes by the map.
+// only when a scan has replayed its history from where it stood. While the stores or the map disagree on its owner, it waits.
 //
 // The keys are cut into zones of a few thousand regions. Each has its own lock, and nobody but Advance holds
 // two, so the streams work side by side. Each Stream is used by one goroutine at a time, and so are
 // Start and Stop. Everything else may be called at any time.
 //
 // The package has no goroutine, clock or I/O. The caller gives each Stream its store's batches, serves
-// the lanes for which it is woken, and calls Advance regularly.
+// the lanes for which it is woken, passes on the changes to the map, and calls Advance regularly.
 package frontier
 
 import (
@@ -44,7 +44,7 @@ type Output struct {
 type Frontier struct {
 	out Output
 
-	// Streams share mu for each call, and it guards the next five.
+	// Streams share mu for each call, and it guards the next six.
 	mu       sync.RWMutex
 	captured *keymap.Map[start]
 	// stopping, unless nil, has the keys that Stop is at work on. They count as captured, but only their pieces can tell.
@@ -53,6 +53,9 @@ type Frontier struct {
 	// version counts the changes to captured, and stoppedIn is the last that stopped any keys.
 	version   atomic.Uint64
 	stoppedIn uint64
+	// missedIn is the number that the last MissedReports took from reports, which counts what the map has said.
+	missedIn uint64
+	reports  atomic.Uint64
 
 	sources sources
 	// first and newest are the first tick heard and the latest, of any store.
@@ -68,6 +71,8 @@ type Frontier struct {
 // piece is what the keys of one stretch have in common.
 type piece struct {
 	source uint32
+	// unreported says that they were handed to its store, and that the map has yet to name it.
+	unreported bool
 	// floor is a timestamp through which the keys' changes need not be delivered, though their source
 	// may be further behind.
 	floor region.Timestamp

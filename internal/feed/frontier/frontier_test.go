@@ -67,7 +67,7 @@ func (c *cluster) answer(s *Stream, scan *Scan, owns []region.Range) bool {
 			if keys = keymap.Clip(keys, asked.Keys); len(answer.Parts) == scan.MaxParts {
 				answer.Covered, answer.Next = i, keys.Start
 			} else {
-				answer.Parts = append(answer.Parts, storewire.Part{Asked: i, Keys: keys})
+				answer.Parts = append(answer.Parts, storewire.Part{Asked: i, Keys: keys, Promised: c.Newest()})
 			}
 		}
 	}

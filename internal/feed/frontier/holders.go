@@ -26,15 +26,17 @@ const (
 	Unclaimed
 	// CatchingUp keys are being read from their store's history, while more is written to them.
 	CatchingUp
-	// Disputed keys are offered by more than one store, and go on only as far as the map confirms.
+	// Disputed keys are claimed by more than one store, in an offer or a report, and go on only as far as the map confirms.
 	Disputed
 	// NoMemory keys cannot be attached within the Limit.
 	NoMemory
+	// Replaced keys are Disputed ones for which the map has named another store than theirs.
+	Replaced
 )
 
 // String returns the cause in words.
 func (c Cause) String() string {
-	return [...]string{"waiting for the store's tick", "open transaction", "in transit", "store unreachable", "no store", "catching up", "offered by two stores", "feed server out of memory"}[c]
+	return [...]string{"waiting for the store's tick", "open transaction", "in transit", "store unreachable", "no store", "catching up", "offered by two stores", "feed server out of memory", "the map names another store"}[c]
 }
 
 // Holder is something that holds a range back.
@@ -80,27 +82,39 @@ func (f *Frontier) Holders(keys region.Range, limit int) (holders []Holder) {
 		for part, p := range z.pieces.Pieces(keys) {
 			if s := f.sources.at(p.source); isNew(p.source) {
 				seen[s] = true
-				cause := s.cause()
-				if cause == Unclaimed && f.Full() {
-					cause = NoMemory
-				}
-				add(Holder{Cause: cause, Resolved: cmp.Or(s.tick.get(), p.floor), Keys: part.Clone(), Store: s.store})
+				add(Holder{Cause: z.causeOf(s, part.Start), Resolved: cmp.Or(s.tick.get(), p.floor), Keys: part.Clone(), Store: s.store})
 			}
 		}
 	}
 	return holders
 }
 
+// causeOf returns why a key of a source stands where it does.
+func (z *zone) causeOf(s *source, key []byte) Cause {
+	switch claims := z.claims.At(key).all(); {
+	case s.cause() == Unclaimed && z.frontier.Full():
+		return NoMemory
+	case s.cause() == Unclaimed && len(slices.DeleteFunc(slices.Clone(claims), claimant.isReport)) > 1:
+		return Disputed
+	case s.cause() == Disputed && claims.report().namesAnother(s.store):
+		return Replaced
+	default:
+		return s.cause()
+	}
+}
+
 // Owners returns the first stretches of keys, up to limit, each with the store that it is attached to as its Leader.
 // Keys that are in transit, have had no store or are not captured are gaps, and the first kind have a Term. Stores
-// do not know their regions' IDs, so the others all have ID 1.
-func (f *Frontier) Owners(keys region.Range, limit int) (spans []region.Span) {
+// do not know their regions' IDs, so the others all have ID 1. Disputed keys are a gap until they have come through a timestamp.
+func (f *Frontier) Owners(keys region.Range, through region.Timestamp, limit int) (spans []region.Span) {
 	for z, keys := range f.zonesIn(keys) {
 		for part, p := range z.pieces.Pieces(keys) {
 			s := f.sources.at(p.source)
 			owner := region.Region{ID: min(s.store, 1), Range: part, Leader: s.store}
 			if s.cause() == InTransit {
 				owner = region.Region{Range: part, Term: 1}
+			} else if s.cause() == Disputed && s.tick.get() < through {
+				owner = region.Region{Range: part}
 			}
 			switch n := len(spans); {
 			case n > 0 && spans[n-1].Leader == owner.Leader && spans[n-1].Term == owner.Term:

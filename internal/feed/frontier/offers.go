@@ -11,10 +11,14 @@ import (
 // This file decides which store gets keys that several offer. Among stores that keep their obligations any choice is
 // safe, since only the owner can tick. But one that has kept keys wrongly ticks too, past the owner's writes.
 //
-// So keys change stores without the map only if their last store was heard to leave them, and nobody else claims them.
-// Silence shows nothing: a leader whose events are held up looks just like one that is dead. Keys with two claimants go
-// only as far as each answer of the store that the map, asked afterwards, names. A store that is refused, or loses keys,
-// asks for them again after its next tick.
+// So keys change stores without the map only if their last store was heard to leave them, the next shows that they were
+// handed to it since, and nobody else claims them. Silence shows nothing: a leader whose events are held up looks just like
+// one that is dead. Keys with two claimants go only as far as each answer of the store that the map, asked afterwards,
+// names, and not at all while the map may be about to name the other. A store that is refused, or loses keys, asks for
+// them again after its next tick.
+
+// silentTicks is how many of another's ticks a store may miss before its first answer, and still count as connected.
+const silentTicks = 64
 
 // word is what the map has said of some keys.
 type word struct {
@@ -23,14 +27,13 @@ type word struct {
 	rank   storewire.Rank
 }
 
-func wordOf(span *region.Span) word {
-	return word{span.Leader, storewire.RankOf(span.Epoch, span.Term)}
-}
+func wordOf(r *region.Region) word { return word{r.Leader, storewire.RankOf(r.Epoch, r.Term)} }
 
-// doubt is what speaks against giving a store some keys on its own word. rank is their last store's.
+// doubt is what speaks against giving a store some keys on its own word. rank and tick are their last store's.
 type doubt struct {
 	level
 	rank storewire.Rank
+	tick region.Timestamp
 }
 
 type level uint8
@@ -39,21 +42,30 @@ const (
 	// own keys were last the store's, and vacant ones are nobody else's.
 	own level = iota
 	vacant
-	// passedOn keys are claimed only by stores that adopted them after this one's answer.
+	// passedOn keys are claimed only by stores that adopted them after this one's answer, or by a report, which an heir may outrank.
 	passedOn
 	// contested keys go only by the map, and so do those that it has denied the store.
 	contested
 	denied
 )
 
-// yields reports whether an offer of a rank needs no word from the map.
-func (d doubt) yields(rank storewire.Rank) bool {
-	return d.level == own || d.level == vacant && (rank == 0 || d.rank == 0) || d.level <= passedOn && rank.Succeeds(d.rank)
+func (d *doubt) add(other doubt) {
+	*d = doubt{max(d.level, other.level), max(d.rank, other.rank), max(d.tick, other.tick)}
+}
+
+// wasHanded reports whether a part's keys were released to its store, no earlier than their last store had them.
+func (d doubt) wasHanded(part *storewire.Part) bool { return part.Promised >= max(d.tick, 1) }
+
+// yields reports whether an offer needs no word from the map.
+func (d doubt) yields(part *storewire.Part) bool {
+	follows := d.level == vacant && (part.Rank == 0 || d.rank == 0) || d.level <= passedOn && part.Rank.Succeeds(d.rank)
+	return d.level == own || follows && d.wasHanded(part)
 }
 
 // doubtOf weighs a piece's source and claimants. Those that adopted it since a timestamp do not contest it.
 func (s *Stream) doubtOf(p piece, claims claimants, through region.Timestamp) doubt {
-	had, d := s.frontier.sources.at(p.source), doubt{vacant, p.rank}
+	had := s.frontier.sources.at(p.source)
+	d := doubt{vacant, p.rank, had.tick.get()}
 	switch {
 	case p.source == unclaimed:
 		d.level = contested // Its owner may have yet to be heard, however long ago it was started.
@@ -64,6 +76,9 @@ func (s *Stream) doubtOf(p piece, claims claimants, through region.Timestamp) do
 	}
 	for _, c := range claims {
 		switch {
+		case c.report.namesAnother(s.store):
+			d.add(doubt{level: passedOn, rank: c.report.rank})
+		case c.isReport():
 		case c.store == s.store && c.refused:
 			d.level = denied
 		case c.store == s.store, c.heard == 0 && c.cause() != Ticking:
@@ -76,38 +91,57 @@ func (s *Stream) doubtOf(p piece, claims claimants, through region.Timestamp) do
 	return d
 }
 
+func (a *attaching) isNamed() bool { return a.asked && a.word.leader == a.store }
+
 // award returns the source to which the offer in hand is to take a piece, or nil.
 func (a *attaching) award(z *zone, at *standing) *source {
-	had, named, left := a.frontier.sources.at(at.source), a.asked && a.word.leader == a.store, a.to.cause() == InTransit
+	named, left, reported := a.isNamed(), a.to.cause() == InTransit, a.claims.report()
 	through := never
 	if left {
 		through = max(a.to.tick.get(), 1)
 	}
 	d := a.doubtOf(at.piece, a.claims, through)
+	// Keys that move often may have left each store before the map is asked. Their terms need not rise.
+	passedThrough := left && a.asked && d.level <= passedOn && d.wasHanded(a.part) && at.rank < a.rank && a.rank < a.word.rank
+	if left && d.level <= passedOn && reported.rank.Succeeds(a.rank) {
+		d.rank = at.rank
+	}
 	if a.asked && !named {
 		d.rank = max(d.rank, a.word.rank)
 	}
+	alone := !slices.ContainsFunc(a.claims, func(c claimant) bool { return c.report.leader != a.store })
 	switch {
 	case left && a.before.level == denied && !named: // Its claim has ended with the rest.
 		return nil
-	case d.yields(a.rank), at.source == unclaimed && len(a.claims) == 0 && a.asked && a.word.leader == 0:
+	case d.yields(a.part), passedThrough, at.source == unclaimed && alone && a.asked && a.word.leader == 0:
 		return a.to
 	case at.source == unclaimed && left && a.rank != 0 && a.rank == at.rank:
 		return a.to // The map named it before. Otherwise keys that move often might never be named in time.
 	case !named:
 		a.refuse(z, at)
 		return nil
+	default:
+		return a.weighRivals(z, at, through)
 	}
-	// The map may be late. While a store with a better rank is connected, neither is believed.
-	rivals, to := append(slices.Clip(a.claims), claimant{source: had, rank: at.rank}), a.to
-	for _, c := range rivals {
+}
+
+// weighRivals is award for a store that the map has named, and that had the keys through a timestamp. The map may be late.
+func (a *attaching) weighRivals(z *zone, at *standing, through region.Timestamp) *source {
+	had, left, to := a.frontier.sources.at(at.source), through != never, a.to
+	// It has kept the keys since before any rival offered them.
+	incumbent := had.store == a.store && a.part.Rank <= at.rank && max(a.rank, a.word.rank) != 0
+	for _, c := range append(slices.Clip(a.claims), claimant{source: had, rank: at.rank, answered: true}) {
 		switch {
+		case c.report.namesAnother(a.store) && c.report.number > a.scan.reports && !left:
+			to = a.disputed // The map may have changed since it was asked.
 		case c.store == a.store || c.cause() != Ticking:
 		case c.source == had && had.tick.get() > a.source.tick.get():
 			return nil // This one shows by its next tick that it is not deposed.
-		case c.rank.Succeeds(a.rank) && c.since < through:
+		case c.since < through && incumbent && !c.answered && c.heard != 0 && c.tick.get() >= a.recent[a.ticks%silentTicks]:
+			return nil // Its rank has yet to be seen.
+		case c.since < through && c.rank.MayFollow(max(a.rank, a.word.rank)):
 			z.endClaim(at.keys, a.store, never)
-			return nil
+			return nil // That may be an heir whose report is on its way, so neither is believed.
 		case c.source != had && !left:
 			to = a.disputed
 		}
@@ -124,20 +158,20 @@ func (a *attaching) refuse(z *zone, at *standing) {
 		z.addClaim(at.keys, claimant{source: a.source, refused: true})
 	}
 	if at.source == unclaimed {
-		z.pieces.Set(at.keys, piece{unclaimed, at.floor, a.word.rank})
+		z.pieces.Set(at.keys, piece{source: unclaimed, floor: at.floor, rank: a.word.rank})
 	}
 }
 
 // Doubts reports whether the map must be asked about a part of the scan's answer. If so, give
 // all that it has for those keys to Mapped, and only then call Answer.
 func (c *Scan) Doubts(part *storewire.Part) bool {
-	return !c.needs[part.Asked].yields(part.Rank) && (part.Outcome <= storewire.Partial || part.Outcome == storewire.Expired)
+	return !c.needs[part.Asked].yields(part) && (part.Outcome <= storewire.Partial || part.Outcome == storewire.Expired)
 }
 
 // Mapped notes a region or gap of the map that overlaps a part.
 func (c *Scan) Mapped(part *storewire.Part, span *region.Span) {
-	said := wordOf(span)
-	if said.leader == c.store && (part.Rank == 0 || said.rank <= part.Rank) {
+	said := wordOf(&span.Region)
+	if said.leader == c.store && said.rank <= part.Rank {
 		return
 	}
 	if c.words == nil {

@@ -55,6 +55,8 @@ type Scan struct {
 	// version is that of the captured ranges when the scan was asked for. The live events after position
 	// lostThrough are kept for it: an older filter, or want of memory, has left out none of those.
 	version, lostThrough uint64
+	// reports is how many the frontier had heard by then.
+	reports uint64
 	// void are keys that have since left the store.
 	void rangeSet
 	// answer waits here until the stream has reached its position.
@@ -95,8 +97,11 @@ func (s *Stream) NextScan(in Lane) *Scan {
 	if lane.wanted.isEmpty() || s.source.cause() != Ticking || lane.scans == laneScans {
 		return nil
 	}
-	scan := &Scan{store: s.store, lane: in, version: f.Version(), lostThrough: s.cursor.Position}
+	scan := &Scan{store: s.store, lane: in, version: f.Version(), lostThrough: s.cursor.Position, reports: f.reports.Load()}
 	scan.Scan = storewire.Scan{Through: storewire.WithRanks, MaxBytes: smallScanBytes, MaxParts: 1}
+	if s.knowsPromises {
+		scan.Through = storewire.WithPromises
+	}
 	if in != Slow {
 		scan.MaxParts = min(max(sharedParts/int(f.scans.Load()+1), leastParts), storewire.MaxRanges)
 	}
@@ -165,11 +170,12 @@ func (s *Stream) fillOwned(scan *Scan, keys region.Range, n need) (rest []byte) 
 		z := s.frontier.lockZone(keys.Start)
 		found := z.standings(room[:], keymap.Clip(keys, z.keys), never, stepPieces)
 		for _, at := range found {
-			last, needs := len(scan.Ranges)-1, needed{n, doubt{rank: at.rank}}
+			last, needs := len(scan.Ranges)-1, needed{need: n}
 			for _, claims := range z.claims.Pieces(at.keys) {
-				needs.level = max(needs.level, s.doubtOf(at.piece, claims.all(), never).level)
+				needs.add(s.doubtOf(at.piece, claims.all(), never))
 			}
-			joins := joinable && n != exact && scan.needs[last] == needs && at.unheld.Time().Sub(unheld.Time()).Abs() <= sameStanding
+			joins := joinable && n != exact && scan.needs[last].level == needs.level && scan.needs[last].rank == needs.rank &&
+				at.unheld.Time().Sub(unheld.Time()).Abs() <= sameStanding
 			switch {
 			case scan.full(joins):
 				z.mu.Unlock()
@@ -181,6 +187,7 @@ func (s *Stream) fillOwned(scan *Scan, keys region.Range, n need) (rest []byte) 
 				s.shelved.add(at.keys, fresh)
 				joinable = false
 			case joins:
+				scan.needs[last].add(needs.doubt)
 				scan.keyBytes += len(at.keys.End) - len(scan.Ranges[last].Keys.End)
 				scan.Ranges[last].Keys.End, scan.Ranges[last].After = at.keys.End, min(scan.Ranges[last].After, at.stood)
 			default:

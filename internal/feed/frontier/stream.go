@@ -23,6 +23,9 @@ type Stream struct {
 	cursor   storewire.Cursor
 	// source has the keys that the events since the last gap speak for. It is nil before the first.
 	source *source
+	// recent has its latest ticks, the oldest at ticks modulo their number.
+	recent [silentTicks]region.Timestamp
+	ticks  uint
 	// transit has the keys that have left since the last tick, if any.
 	transit *source
 	// filter is the oldest version of the captured ranges that has all the attached keys.
@@ -42,8 +45,8 @@ type Stream struct {
 	overdue int
 	// apart, unless nil, cuts the keys into stretches that are each read by themselves. regions has the IDs of those that have failed.
 	apart, regions *keymap.Map[uint64]
-	// busy says that the last answer was full.
-	busy bool
+	// busy says that the last answer was full, and knowsPromises is as that had it.
+	busy, knowsPromises bool
 }
 
 var changeBuffers = sync.Pool{New: func() any { return new([]byte) }}
@@ -147,7 +150,7 @@ func (s *Stream) restart(at storewire.Cursor) {
 		s.lanes[i].wanted = rangeSet{}
 	}
 	s.source = s.frontier.sources.add(s.store, Ticking, 0)
-	s.source.wake = s.wake
+	s.source.wake, s.knowsPromises = s.wake, false
 	s.want(Backlog, region.Range{}, survey)
 }
 
@@ -182,7 +185,7 @@ func (s *Stream) apply(event *storewire.Event, encoded []byte) {
 			s.apart, s.regions = nil, nil
 		}
 	case storewire.Offer:
-		s.claim(event.Keys, s.source.tick.get())
+		s.claim(event.Keys, claimant{since: s.source.tick.get()})
 		s.offer(event.Keys)
 	case storewire.Leave:
 		s.leave(event.Keys)
@@ -264,6 +267,7 @@ func (s *Stream) tick(now region.Timestamp) {
 	s.transit = nil
 	if now > s.source.tick.get() {
 		s.holdChallenged()
+		s.recent[s.ticks%silentTicks], s.ticks = now, s.ticks+1
 	}
 	s.source.tick.raise(now)
 	f.newest.raise(now)

@@ -64,11 +64,15 @@ func TestAStoreWithAHigherRankPassesNoWritesOfALeaderThatTicks(t *testing.T) {
 	all := f.follow(client.SubscribeOptions{})
 	all.expect(f.stores[0].put(0, 1))
 
-	// It is an old copy that has split its regions by itself.
-	require.NoError(t, f.usurp(right).feed.Adopt(storefeed.Handover{Range: left, Epoch: region.Epoch{Version: 9}, Term: 1}))
+	// It is an old copy that has split its regions by itself, and cannot be told from an heir whose report is late.
+	usurper := f.usurp(right)
+	require.NoError(t, usurper.feed.Adopt(storefeed.Handover{Range: left, Epoch: region.Epoch{Version: 9}, Term: 1}))
+	others := f.follow(client.SubscribeOptions{Range: right})
 	for range 5 {
-		all.expect(f.stores[0].put(0, 1))
+		others.expect(later(f.stores[0].put(0, 1), storefeed.TickInterval))
 	}
+	usurper.disconnect()
+	all.expect(f.stores[0].put(0, 1))
 }
 
 // beforeAReset returns a fleet with a change that only history has, and a server that has all keys live.

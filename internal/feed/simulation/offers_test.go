@@ -42,19 +42,15 @@ func withAndWithoutRanks(t *testing.T, test func(*testing.T, *scene)) {
 	})
 }
 
-// withOldCopies also runs it with a usurper that has split its regions, and so has the highest version.
-func withOldCopies(t *testing.T, test func(*testing.T, *scene)) {
+// withAnyUsurper also runs it with a usurper that has split its regions, and so has the highest version, and with one that
+// has the highest term too.
+func withAnyUsurper(t *testing.T, test func(*testing.T, *scene)) {
 	withAndWithoutRanks(t, test)
 	t.Run("split", func(t *testing.T) {
 		s := newScene(t)
 		s.usurped.version = 100
 		test(t, s)
 	})
-}
-
-// withAnyUsurper also runs it with one that has the highest term too, like an heir.
-func withAnyUsurper(t *testing.T, test func(*testing.T, *scene)) {
-	withOldCopies(t, test)
 	t.Run("split and elected", func(t *testing.T) {
 		s := newScene(t)
 		s.usurped.version, s.usurped.term = 100, 100
@@ -71,7 +67,7 @@ func (s *scene) hearEvents() {
 }
 
 func TestOfTwoStoresThatOfferKeysTheirOwnerIsFollowed(t *testing.T) {
-	withOldCopies(t, func(t *testing.T, s *scene) {
+	withAndWithoutRanks(t, func(t *testing.T, s *scene) {
 		disputed := s.feed.watch(span{leftKey, middle})
 		s.c.usurp(disputed.span)
 		for range 5 {
@@ -101,7 +97,7 @@ func TestKeysLeaveAStoreThatNeverFindsOutThatItIsDeposed(t *testing.T) {
 }
 
 func TestTheFirstStoreThatANewFeedHearsNeedNotBeAlone(t *testing.T) {
-	withOldCopies(t, func(t *testing.T, s *scene) {
+	withAndWithoutRanks(t, func(t *testing.T, s *scene) {
 		s.c.usurp(s.left.span)
 		s.feed = s.addFeed().start(region.Range{}, s.clock)
 		left := s.feed.watch(s.left.span)
@@ -186,7 +182,7 @@ func (s *scene) outlast(usurper *node) {
 // requireRecovery lets every store be heard again. The model has checked that no write was passed meanwhile.
 func (s *scene) requireRecovery(w watch) {
 	s.t.Helper()
-	if s.leaderOf = s.ownerOf; s.usurped.term > 0 {
+	if s.leaderOf = s.ownerOf; s.usurped.version > 0 {
 		// The map and the ranks disagree, so the keys stand still until then.
 		s.step()
 		s.c.drop(everything)

@@ -426,7 +426,7 @@ func TestOwnersAreTheStoresThatKeysAreAttachedTo(t *testing.T) {
 	s.split(leftKey)
 	s.release(s.regionOf(leftKey))
 	s.step()
-	owners := s.feed.frontier.Owners(region.Range{}, 10)
+	owners := s.feed.frontier.Owners(region.Range{}, 0, 10)
 	require.Len(t, owners, len(s.regions))
 	for i, r := range s.regions {
 		require.True(t, r.keys().Equal(owners[i].Range))
@@ -434,7 +434,7 @@ func TestOwnersAreTheStoresThatKeysAreAttachedTo(t *testing.T) {
 		require.Equal(t, r.owner == nil, owners[i].IsGap())
 		require.Equal(t, r.owner == nil, owners[i].Term != 0)
 	}
-	require.Equal(t, owners[:2], s.feed.frontier.Owners(region.Range{}, 2))
+	require.Equal(t, owners[:2], s.feed.frontier.Owners(region.Range{}, 0, 2))
 }
 
 func TestKeysThatWaitForMemoryGetNoChangeBeforeTheirHistory(t *testing.T) {

@@ -65,6 +65,9 @@ type world struct {
 	told func(term uint64) uint64
 	// usurped is how far a usurper has raised the version and term of the first region by itself.
 	usurped struct{ version, term uint64 }
+	// stubborn nodes tick without confirming. adopted, if set, is called for each region that has a new owner.
+	stubborn bool
+	adopted  func(*modelRegion)
 }
 
 type modelRegion struct {
@@ -197,7 +200,7 @@ func (n *node) drop(keys span) storefeed.Handover {
 }
 
 func (w *world) adopt(r *modelRegion, n *node) {
-	n.confirm()
+	n.dropLost()
 	for key := r.lo; key < r.hi; key++ {
 		n.disk[key] = slices.Clone(w.committed[key])
 	}
@@ -205,6 +208,9 @@ func (w *world) adopt(r *modelRegion, n *node) {
 	r.handover.Epoch.Version, r.handover.Term = r.version, w.told(r.term)
 	w.report()
 	w.must(n.store.Adopt(r.handover))
+	if w.adopted != nil {
+		w.adopted(r)
+	}
 }
 
 func (w *world) move(r *modelRegion, to *node) {
@@ -247,6 +253,12 @@ func (w *world) restart(n *node, knowsTimestamps bool) {
 }
 
 func (n *node) confirm() {
+	if !n.world.stubborn {
+		n.dropLost()
+	}
+}
+
+func (n *node) dropLost() {
 	for _, keys := range n.lost {
 		n.drop(keys)
 	}

@@ -13,23 +13,36 @@ type Rank uint64
 const (
 	MaxRank  Rank = math.MaxInt64
 	rankBits      = 20
+	terms         = 1<<rankBits - 1
 )
 
-// WithRanks is the Through of a scan to attach keys that asks for their ranks. A store that has none ignores it. It is
-// in the scan and not in the greeting, since a relay passes on the scans of servers of any release.
-const WithRanks region.Timestamp = math.MaxUint64
+// WithRanks is the Through of a scan to attach keys that asks for their ranks, and WithPromises for what they were
+// promised too. A store ignores one that it does not know. They are in the scan and not in the greeting, since a relay
+// passes on the scans of servers of any release.
+const (
+	WithRanks    region.Timestamp = math.MaxUint64
+	WithPromises region.Timestamp = math.MaxUint64 - 1
+)
 
-// RankOf returns 0 if there is no term, or a number does not fit.
+// RankOf returns 0 if there is no term or version. A number that does not fit is as high as can be, and so are those after it.
 func RankOf(epoch region.Epoch, term uint64) Rank {
-	if term == 0 || epoch.Version == 0 || epoch.Version > uint64(MaxRank)>>(2*rankBits) || max(epoch.ConfVer, term) >= 1<<rankBits {
+	switch {
+	case term == 0 || epoch.Version == 0:
 		return 0
+	case epoch.Version > uint64(MaxRank)>>(2*rankBits):
+		return MaxRank
+	case epoch.ConfVer > terms:
+		term = terms
 	}
-	return Rank(epoch.Version<<(2*rankBits) | epoch.ConfVer<<rankBits | term)
+	return Rank(epoch.Version<<(2*rankBits) | min(epoch.ConfVer, terms)<<rankBits | min(term, terms))
 }
 
-// Succeeds reports whether r may be that of an heir to the owner at another rank. A store can raise
+// Succeeds reports whether r is that of an heir to the owner at another rank. A store can raise
 // its regions' versions by itself, so that takes a later term.
-func (r Rank) Succeeds(other Rank) bool {
-	const terms = 1<<rankBits - 1
-	return other != 0 && r > other && r&terms > other&terms
+func (r Rank) Succeeds(other Rank) bool { return other != 0 && r > other && r&terms > other&terms }
+
+// MayFollow reports whether the map might take a report at r in place of one at another rank. An heir need not have a
+// later term: its region may be another.
+func (r Rank) MayFollow(other Rank) bool {
+	return other != 0 && (r > other || r == other && r&terms == terms)
 }

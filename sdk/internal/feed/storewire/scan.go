@@ -66,7 +66,7 @@ const (
 	Partial
 	// Released keys left the store while they were read, or some of them did.
 	Released
-	// Unresolved keys may yet be committed at or before Through.
+	// Unresolved keys may yet be committed at or before Through. To attach, they have a change that may be an open write's.
 	Unresolved
 	// Expired keys have lost some of the changes asked for.
 	Expired
@@ -89,9 +89,11 @@ type Answer struct {
 	Next    []byte
 	// Full says that the answer ended for want of room for changes.
 	Full bool
-	// Ranked says that the parts have ranks, which they may only if the scan asked for them.
-	Ranked  bool
-	Failure string
+	// Ranked and Promising say that the parts have Rank and Promised, which they may only if the scan asked for those.
+	Ranked, Promising bool
+	// KnowsPromises says that the store may be asked WithPromises.
+	KnowsPromises bool
+	Failure       string
 }
 
 // Part is a stretch of keys that the store owns.
@@ -100,7 +102,9 @@ type Part struct {
 	Asked   int
 	Keys    region.Range
 	Outcome Outcome
-	Rank    Rank
+	// Rank is that with which the keys were adopted, and Promised what their last owner had promised, if it handed them over.
+	Rank     Rank
+	Promised region.Timestamp
 	// Changes are as package feedwire has them, in key order and each key's oldest first.
 	Changes []byte
 	Holds   []holdtree.Hold
@@ -131,7 +135,7 @@ func (s *Scan) Decode(body []byte) error {
 }
 
 // The flags of an encoded Answer.
-const fullFlag, rankedFlag = 1, 2
+const fullFlag, rankedFlag, knowsPromisesFlag, promisingFlag = 1, 2, 4, 8
 
 // AppendAnswer appends a, without a frame's header.
 func AppendAnswer(buf []byte, a *Answer) []byte {
@@ -141,6 +145,12 @@ func AppendAnswer(buf []byte, a *Answer) []byte {
 	}
 	if a.Ranked {
 		flags |= rankedFlag
+	}
+	if a.KnowsPromises {
+		flags |= knowsPromisesFlag
+	}
+	if a.Promising {
+		flags |= promisingFlag
 	}
 	buf = wire.AppendUints(buf, a.Run, a.Position, uint64(a.Tick), uint64(a.Covered), flags, uint64(len(a.Parts)))
 	buf = wire.AppendBytes(wire.AppendBytes(buf, a.Next), []byte(a.Failure))
@@ -154,6 +164,9 @@ func AppendAnswer(buf []byte, a *Answer) []byte {
 		if a.Ranked {
 			buf = wire.AppendUints(buf, uint64(p.Rank))
 		}
+		if a.Promising {
+			buf = wire.AppendUints(buf, uint64(p.Promised))
+		}
 	}
 	return buf
 }
@@ -165,6 +178,7 @@ func (a *Answer) Decode(body []byte, s *Scan) error {
 	a.Covered = int(min(d.Uint(), uint64(len(s.Ranges))))
 	flags := d.Uint()
 	a.Full, a.Ranked = flags&fullFlag != 0, flags&rankedFlag != 0
+	a.KnowsPromises, a.Promising = flags&knowsPromisesFlag != 0, flags&promisingFlag != 0
 	a.Parts = make([]Part, 0, min(d.Uint(), 2*MaxRanges))
 	// Next is kept for the following scan, and must not keep the changes in memory.
 	a.Next, a.Failure = bytes.Clone(d.Bytes()), string(d.Bytes())
@@ -178,6 +192,9 @@ func (a *Answer) Decode(body []byte, s *Scan) error {
 		}
 		if a.Ranked {
 			p.Rank = min(Rank(d.Uint()), MaxRank)
+		}
+		if a.Promising {
+			p.Promised = region.Timestamp(d.Uint())
 		}
 		if n := len(a.Parts); !p.answers(s) || n > 0 && a.Parts[n-1].Keys.EndsAfter(p.Keys.Start) {
 			d.Fail()

@@ -1,0 +1,27 @@
+# KF1, KC11: feeds followed a store that wrongly had keys, if it alone was heard
+
+**Found by** random histories ([heirs](../heirs.md)). A model acting as a tester then showed both ways with processes.
+
+**How it showed.** Resolved timestamps passed the true leader's writes, with no error:
+
+1. The map had named an heir for 3 s, but the feed server could not reach it, and the old store went on ticking.
+2. A third store offered keys in transit, with a later term, and got them without the map.
+
+**Cause.** The map was asked only when a second store's offer was heard. And a rank, which is a store's own word, was taken as proof of a handover.
+
+**Fix.**
+
+1. Feed servers already watched the map. Each report is now a claim, which stops the keys on any other store before its next tick, until a lookup made afterwards names one. If the watch has missed changes, the map is listed. History and contents are not read from a disputed store past where its keys stand.
+2. Keys in transit go without the map only to a store that was handed them: its `Handover.Promised`, which comes from `Release`, must reach the tick at which they left.
+
+Asking the map after every move would be simpler. But the `rated` workload holds 1% of reports for up to 8 s, at 200 moves a second, so a subscriber to every key would always be seconds behind. That is arithmetic, and was not run. It would not narrow the exception below.
+
+**What cannot be fixed.** Suppose that the old store ticks on, and that neither the map nor a feed server has heard from its heir. All that they have been sent is then just what they would be sent had there been no takeover, when feeds must advance. Only waiting for every store's tick, for every key, would tell the two apart, and then any dead store would stop all feeds (P9).
+The same goes for an heir whose report the map refuses, because the wrong store has reported a higher epoch: that looks like [FR2](FR2.md) with the parts exchanged.
+
+**What could be, and is not.** A report takes effect when the feed server hears it, and not when it is saved. To close that gap each tick would have to wait for a read of the map, and a server that is cut off from the replicas would stop at once.
+An heir that was heard but has lost its connection, or gives no epoch and term, holds nothing up until its report either. It cannot be told from a deposed store that has died, which must not hold up a takeover.
+
+**Cost.** A move whose `Handover` did not come from `Release`, or whose taker has the SDK of v0.6.0, waits for its report. `storenode` and the replicated example are of the first kind, and report at once. Each change of a route costs a feed server one search. The store protocol has one more number for each part, sent only if asked for.
+
+**Tests.** `TestAStoreThatTheMapHasReplacedIsNotFollowed`, `TestKeysInTransitGoOnlyToAStoreThatWasHandedThem`, `TestNoWriteIsPassedOnceItsLeadersReportIsHeard` and `TestReportsThatAreHeardLateHoldNothingUp`, in `internal/feed/simulation`. `TestCaptureHearsOfALeaderFromTheMapAlone`, in `internal/feed/capture`.
