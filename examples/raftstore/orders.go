@@ -15,7 +15,10 @@ import (
 	"quarry.example/quarry/region"
 )
 
-var errNotYet = errors.New("a peer has yet to catch up")
+var (
+	errNotYet  = errors.New("a peer has yet to catch up")
+	errUnheard = errors.New("a peer has yet to show that it is still there")
+)
 
 // obey returns once the step is proposed. Raft may then carry it out whatever happens here, so it can be declined only
 // before. Afterwards the region's epoch or term is bound to change, and its report settles the order.
@@ -30,16 +33,27 @@ func (s *store) obey(ctx context.Context, order client.Order) error {
 	if err == nil && order.Step().Kind == client.Split {
 		cut, err = s.planSplit(ctx, keys, order.Step().Keys)
 	}
-	for ; err == nil; time.Sleep(retryPause) {
-		if err = s.do(func() error { return s.begin(ctx, order, cut) }); !errors.Is(err, errNotYet) && !errors.Is(err, raft.ErrProposalDropped) {
-			break
-		}
-		err = nil
+	if err == nil {
+		err = s.beginWhenReady(ctx, order, cut)
 	}
 	if s.life.Err() != nil {
 		return client.ErrOutdated
 	}
 	return err
+}
+
+func (s *store) beginWhenReady(ctx context.Context, order client.Order, cut *split) error {
+	// since is taken once nothing else holds the step up.
+	for since := region.Timestamp(0); ; time.Sleep(retryPause) {
+		switch err := s.do(func() error { return s.begin(ctx, order, cut, since) }); {
+		case errors.Is(err, errNotYet), errors.Is(err, raft.ErrProposalDropped):
+			since = 0
+		case !errors.Is(err, errUnheard):
+			return err
+		case since == 0:
+			since, _ = s.cluster.Timestamp(ctx) // The next turn asks again.
+		}
+	}
 }
 
 // guarded returns the group that a guard names, or nil if that does not hold. A joint or frozen region is about to change.
@@ -67,7 +81,7 @@ func (s *store) planSplit(ctx context.Context, keys region.Range, at [][]byte) (
 }
 
 // begin proposes what the step needs next, from where the region is.
-func (s *store) begin(ctx context.Context, order client.Order, cut *split) error {
+func (s *store) begin(ctx context.Context, order client.Order, cut *split, since region.Timestamp) error {
 	g, other, step := s.guarded(order.Region), s.guarded(order.Other), order.Step()
 	switch {
 	case g == nil, step.Kind == client.Merge && other == nil:
@@ -82,16 +96,14 @@ func (s *store) begin(ctx context.Context, order client.Order, cut *split) error
 	case step.Kind == client.Merge:
 		return beginMerge(other, g)
 	case step.Kind == client.RemovePeer:
-		return g.proposePeers(peerChange(pb.ConfChangeRemoveNode, step.Store))
+		return g.proposeVoters(since, 0, step.Store)
 	case step.Kind != client.TransferLeader && !slices.Contains(g.members(), step.Store):
 		// The step is given again under the new ConfVer.
 		return g.proposePeers(peerChange(pb.ConfChangeAddLearnerNode, step.Store))
 	case slices.Contains(g.lagging(), step.Store):
 		return errNotYet
-	case step.Kind == client.AddPeer:
-		return g.proposePeers(peerChange(pb.ConfChangeAddNode, step.Store))
-	case step.Kind == client.SwapPeer:
-		return g.proposePeers(peerChange(pb.ConfChangeAddNode, step.Store), peerChange(pb.ConfChangeRemoveNode, step.Leaving))
+	case step.Kind == client.AddPeer, step.Kind == client.SwapPeer:
+		return g.proposeVoters(since, step.Store, step.Leaving)
 	case step.Kind == client.TransferLeader:
 		g.transferring = true
 		g.raft.TransferLeader(step.Store)
@@ -100,6 +112,28 @@ func (s *store) begin(ctx context.Context, order client.Order, cut *split) error
 	default:
 		return errors.New("the store does not know this kind of step")
 	}
+}
+
+// proposeVoters lets one store vote and drops another, either of which may be 0. The order was judged by the map, which is
+// always a little late. So this waits until most of the voters that it leaves are caught up, and have spoken since a timestamp.
+func (g *group) proposeVoters(since region.Timestamp, joining, leaving uint64) error {
+	var changes []*pb.ConfChangeSingle
+	voters := slices.DeleteFunc(slices.Clone(g.voters()), func(id uint64) bool { return id == joining || id == leaving })
+	if joining != 0 {
+		voters, changes = append(voters, joining), append(changes, peerChange(pb.ConfChangeAddNode, joining))
+	}
+	if leaving != 0 {
+		changes = append(changes, peerChange(pb.ConfChangeRemoveNode, leaving))
+	}
+	majority, lagging := len(voters)/2+1, g.lagging()
+	if voters = slices.DeleteFunc(voters, func(id uint64) bool { return slices.Contains(lagging, id) }); len(voters) < majority {
+		return errNotYet
+	}
+	unheard := func(id uint64) bool { return id != g.s.id && (since == 0 || g.s.link(id).told < since) }
+	if len(slices.DeleteFunc(voters, unheard)) < majority {
+		return errUnheard
+	}
+	return g.proposePeers(changes...)
 }
 
 func peerChange(kind pb.ConfChangeType, store uint64) *pb.ConfChangeSingle {

@@ -155,10 +155,10 @@ func (r *storeRun) take(ctx context.Context, response *quarryv1.ReportStoreRespo
 	if r.OnDraining != nil {
 		r.OnDraining(response.GetDraining())
 	}
-	listed := map[stepName]bool{}
+	serials := map[uint64]uint64{}
 	for _, o := range response.GetOrders() {
 		name := stepName{o.GetId(), o.GetSerial()}
-		if listed[name] = true; r.steps[name] == nil {
+		if serials[name.order] = name.serial; r.steps[name] == nil {
 			r.steps[name] = r.start(ctx, orderFromProto(o))
 		}
 		if o.GetCancelled() {
@@ -166,7 +166,7 @@ func (r *storeRun) take(ctx context.Context, response *quarryv1.ReportStoreRespo
 		}
 	}
 	for name, step := range r.steps {
-		if !listed[name] && !response.GetCut() {
+		if serial, listed := serials[name.order]; listed && serial != name.serial || !listed && !response.GetCut() {
 			step.cancel()
 			delete(r.steps, name)
 		}

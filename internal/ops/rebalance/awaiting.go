@@ -44,62 +44,6 @@ func lookAt(ctx context.Context, c *client.Client, keys region.Range, only Purpo
 	return plan, err
 }
 
-// AwaitCordon waits until a cordoned store can be stopped: it leads nothing, no order will change that, and each of its
-// regions of three peers or more has a healthy majority elsewhere. If no planner is running, it moves the leaders itself.
-func AwaitCordon(ctx context.Context, c *client.Client, store uint64, waiting func(what string)) error {
-	return await(ctx, waiting, func() (string, error) {
-		// The orders come first, so that one which ends meanwhile is seen in the map.
-		orders, ordersErr := c.Orders(ctx)
-		stores, storesErr := c.Stores(ctx)
-		planners, err := c.Planners(ctx)
-		if err = cmp.Or(ordersErr, storesErr, err); err != nil {
-			return "", err
-		}
-		led, needy, err := newRoster(stores).reliance(ctx, c, store)
-		coming := slices.IndexFunc(orders, func(o client.Order) bool {
-			return slices.ContainsFunc(o.Steps[o.Index:], func(s client.Step) bool { return s.Store == store && s.Kind != client.RemovePeer })
-		})
-		switch {
-		case err != nil:
-			return "", err
-		case led > 0:
-			if !planners.Active() {
-				_, err = lookAt(ctx, c, region.Range{}, Cordon, false)
-			}
-			return "its regions to get other leaders", err
-		case coming >= 0:
-			return fmt.Sprintf("order %d, which brings it a region, to end", orders[coming].ID), nil
-		default:
-			return needy, nil
-		}
-	})
-}
-
-// reliance returns how many regions a cordoned store leads, and what one that has no majority without it waits for.
-func (r roster) reliance(ctx context.Context, c *client.Client, store uint64) (led int, needy string, _ error) {
-	if !r.isCordoned(store) {
-		return 0, "", errors.New("its cordon has been ended meanwhile")
-	}
-	for span, err := range c.Scan(ctx, region.Range{}, region.Filter{Store: store}) {
-		if err != nil {
-			return 0, "", err
-		}
-		if span.Leader == store {
-			if led++; len(span.Peers) == 1 {
-				return 0, "", fmt.Errorf("region %d has no other peer to lead it: drain the store, or do without those keys while it is stopped", span.ID)
-			}
-		}
-		healthy := slices.DeleteFunc(slices.Clone(span.Peers), func(peer uint64) bool { return r.isSilent(peer) || r.isCordoned(peer) || !span.CaughtUp(peer) })
-		if len(span.Peers) > 2 && 2*len(healthy) <= len(span.Peers) && slices.Contains(span.Peers, store) {
-			needy = fmt.Sprintf("region %d to have a majority without it: another peer is silent or lagging", span.ID)
-			if at := slices.IndexFunc(span.Peers, func(peer uint64) bool { return peer != store && r.isCordoned(peer) }); at >= 0 {
-				needy = fmt.Sprintf("store %d to be uncordoned: region %d needs one of the two, so each cordon waits for the other to end", span.Peers[at], span.ID)
-			}
-		}
-	}
-	return led, needy, nil
-}
-
 // AwaitScatter splits a range at keys, which rise, and waits until its regions are scattered. It must have a rule that asks for
 // that. If no planner is running, it moves them itself.
 func AwaitScatter(ctx context.Context, c *client.Client, keys region.Range, cuts [][]byte, waiting func(what string)) (plan *Plan, _ error) {

@@ -151,17 +151,29 @@ func (p *planner) examine(r *entry) (need Purpose) {
 }
 
 // mostSurplus returns the one of some peers to drop first: one that is lost, down, silent, lagging, draining or against the rule, in
-// that order, or else the fullest of the most crowded.
+// that order, or else the fullest of the most crowded. A cordoned one comes before a draining one, if the rest would be no majority.
 func (p *planner) mostSurplus(r *entry, peers, among []place) place {
-	k := p.policyOf(r)
+	k, stopping := p.policyOf(r), 0
+	for _, peer := range peers {
+		if p.isCordoned(peer) {
+			stopping++
+		}
+	}
+	tooManyStop := stopping > 0 && 2*stopping >= p.peersFor(r)
 	rank := func(peer place) int {
 		s := &p.loads[peer]
-		return slices.Index([]bool{s.condition == lost, s.silent && !s.obeys, s.silent, p.isLagging(r, peer), s.condition == draining, !k.allowed[peer], true}, true)
+		return slices.Index([]bool{
+			s.condition == lost, s.silent && !s.obeys, s.silent, p.isLagging(r, peer), tooManyStop && p.isCordoned(peer), s.condition == draining, !k.allowed[peer], true,
+		}, true)
 	}
 	favour := func(peer place) int { return slices.Index([]bool{!k.prefers(peer), true}, true) }
 	return slices.MinFunc(among, func(a, b place) int {
 		return cmp.Or(rank(a)-rank(b), cmp.Compare(k.crowding(peers, b), k.crowding(peers, a)), favour(a)-favour(b), cmp.Compare(p.heldBy(b), p.heldBy(a)))
 	})
+}
+
+func (p *planner) isCordoned(store place) bool {
+	return int(store) < len(p.stores) && p.stores[store].Cordoned
 }
 
 // taker returns the lightest store that suits, can join peers, holds less than below, and is at most so crowded beside them, or -1.

@@ -51,12 +51,17 @@ func (r roster) waitsInVain(o *client.Order) bool {
 		})
 }
 
-// costsMajority says whether an order has yet to drop a peer without which the live ones would be no majority.
+// costsMajority says whether an order has yet to drop a peer without which the live ones would be no majority,
+// now or once the cordoned stores have been stopped.
 func (r roster) costsMajority(o *client.Order) bool {
+	return costsMajorityWithout(r.isSilent, o) || costsMajorityWithout(func(id uint64) bool { return r.isSilent(id) || r.isCordoned(id) }, o)
+}
+
+func costsMajorityWithout(absent func(store uint64) bool, o *client.Order) bool {
 	// lead is by how many the live peers outnumber the others.
 	lead := 0
 	weight := func(peer uint64) int {
-		if r.isSilent(peer) {
+		if absent(peer) {
 			return -1
 		}
 		return 1
@@ -69,7 +74,7 @@ func (r roster) costsMajority(o *client.Order) bool {
 		case client.AddPeer:
 			lead += weight(s.Store)
 		case client.RemovePeer:
-			if lead -= weight(s.Store); lead == 0 && !r.isSilent(s.Store) {
+			if lead -= weight(s.Store); lead <= 0 && !absent(s.Store) {
 				return true
 			}
 		default:

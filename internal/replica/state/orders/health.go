@@ -12,6 +12,7 @@ import (
 
 // A peer is healthy if it is not lagging, and its store is not down. Health changes without an epoch, so no guard covers
 // it: an order is judged by it when it is added, and each step again when it is delivered. This starts with version 6.
+// From version 7 a step is judged at every sending, and must also leave a majority for when the cordoned stores stop.
 
 // Brings says whether a step gives its store a copy.
 func Brings(s *quarryv1.OrderStep) bool {
@@ -74,22 +75,49 @@ func (t *Table) checkHealth(r *quarryv1.Region, s *quarryv1.OrderStep) error {
 			return fmt.Errorf("%s, so it cannot lead region %d", ailment, r.GetId())
 		}
 	}
+	return t.checkMajority(r, s)
+}
+
+func (t *Table) checkMajority(r *quarryv1.Region, s *quarryv1.OrderStep) error {
+	if err := checkMajorityBy(t.ailment, r, s); err != nil {
+		return fmt.Errorf("%w: replace the unhealthy first", err)
+	}
+	if err := checkMajorityBy(t.absence, r, s); err != nil && t.version >= rules.Version7 && dropped(s) != 0 {
+		return fmt.Errorf("%w: end the cordon first", err)
+	}
+	return nil
+}
+
+// absence is ailment once the cordoned stores have been stopped.
+func (t *Table) absence(r *quarryv1.Region, peer uint64) string {
+	if t.Stores.Standing(peer).Cordoned {
+		return fmt.Sprintf("store %d is cordoned", peer)
+	}
+	return t.ailment(r, peer)
+}
+
+func checkMajorityBy(ailment func(*quarryv1.Region, uint64) string, r *quarryv1.Region, s *quarryv1.OrderStep) error {
 	next, gone := after(r, s), dropped(s)
-	dropsHealthy := slices.Contains(r.GetPeers(), gone) && t.ailment(r, gone) == ""
-	addsAiling := Brings(s) && t.ailment(next, s.GetStore()) != ""
+	dropsHealthy := slices.Contains(r.GetPeers(), gone) && ailment(r, gone) == ""
+	addsAiling := Brings(s) && ailment(next, s.GetStore()) != ""
 	healthy, cause := 0, ""
 	for _, peer := range next.GetPeers() {
-		if ailment := t.ailment(next, peer); ailment == "" {
+		if found := ailment(next, peer); found == "" {
 			healthy++
 		} else {
-			cause = ailment
+			cause = found
 		}
 	}
 	if (dropsHealthy || addsAiling) && 2*healthy <= len(next.GetPeers()) {
-		return fmt.Errorf("%s, so only %d of the peers %v that region %d would have are healthy, which is no majority: replace the unhealthy first",
-			cause, healthy, next.GetPeers(), r.GetId())
+		return fmt.Errorf("%s, so only %d of the peers %v that region %d would have are healthy, which is no majority", cause, healthy, next.GetPeers(), r.GetId())
 	}
 	return nil
+}
+
+// withheld says whether a step that has been sent must not be sent again for now. The answer that had it may have been
+// lost, so that this would be the first that its store hears of it.
+func (t *Table) withheld(o *quarryv1.Order) bool {
+	return t.version >= rules.Version7 && o.GetDelivered() && !o.GetCancelled() && t.checkMajority(o.GetRegion(), PresentStep(o)) != nil
 }
 
 // heldFor says what the present step waits for before it is delivered, or is empty.

@@ -272,6 +272,9 @@ func (t *Table) Deliver(at rules.Step, store uint64) (orders []*quarryv1.Order, 
 		if !takesOrders || bytes > answerBytes {
 			break
 		}
+		if t.withheld(o) {
+			continue
+		}
 		if !o.GetDelivered() {
 			if at.Version >= rules.Version5 && (t.awaitedBy(o) != 0 || !t.stands(o)) {
 				continue
@@ -324,7 +327,7 @@ func (t *Table) waitsFor(o *quarryv1.Order) string {
 		return "its store, which is down, to come back or be removed, or for another leader"
 	case !s.TakesOrders:
 		return "its store to take orders"
-	case !o.GetDelivered():
+	case !o.GetDelivered() || t.withheld(o):
 		return cmp.Or(held, "its store's next report")
 	case o.GetCancelled():
 		return "its store to decline the step, or finish it"
