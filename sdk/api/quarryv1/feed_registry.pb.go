@@ -860,7 +860,7 @@ type Subscription struct {
 	ExpiresMillis int64 `protobuf:"varint,5,opt,name=expires_millis,json=expiresMillis,proto3" json:"expires_millis,omitempty"`
 	// Changes when the subscription is created and each time it is resumed, and is told only to whoever
 	// did that. A save with an earlier one is ABORTED. A save with one never creates a subscription.
-	// A save with none creates one, or changes its TTL or owner; it never moves a checkpoint.
+	// A save with none creates one, or sets its TTL or owner; it never moves a checkpoint.
 	FencingToken uint64 `protobuf:"fixed64,6,opt,name=fencing_token,json=fencingToken,proto3" json:"fencing_token,omitempty"`
 	// With TLS, the common name of the certificate that may save it, besides administrators. Only
 	// they can set it. If it is empty, the first to resume the subscription becomes its owner, even an administrator.
@@ -875,7 +875,10 @@ type Subscription struct {
 	// created, and only their ranges are read then. The subscription's checkpoint is the lowest of theirs.
 	Parts []*SubscriptionPart `protobuf:"bytes,400,rep,name=parts,proto3" json:"parts,omitempty"`
 	// In answers: the live workers, in the order in which they joined.
-	Workers       []*SubscriptionWorker `protobuf:"bytes,401,rep,name=workers,proto3" json:"workers,omitempty"`
+	Workers []*SubscriptionWorker `protobuf:"bytes,401,rep,name=workers,proto3" json:"workers,omitempty"`
+	// In answers: tells it from any other that has had its name, here or in another cluster. It never changes, not even
+	// in a restore. It is 0 if the subscription was created before cluster version 7.
+	Id            uint64 `protobuf:"fixed64,402,opt,name=id,proto3" json:"id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -985,6 +988,13 @@ func (x *Subscription) GetWorkers() []*SubscriptionWorker {
 		return x.Workers
 	}
 	return nil
+}
+
+func (x *Subscription) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
 }
 
 type SubscriptionPart struct {
@@ -1808,7 +1818,7 @@ const file_quarry_v1_feed_registry_proto_rawDesc = "" +
 	"\aservers\x18\x01 \x03(\v2\x15.quarry.v1.FeedServerR\aservers\x12-\n" +
 	"\x06shards\x18\x02 \x01(\v2\x15.quarry.v1.FeedShardsR\x06shards\x12\x18\n" +
 	"\aregions\x18\x03 \x01(\x04R\aregions\x12/\n" +
-	"\amissing\x18\x04 \x03(\v2\x15.quarry.v1.FeedServerR\amissing\"\xab\x03\n" +
+	"\amissing\x18\x04 \x03(\v2\x15.quarry.v1.FeedServerR\amissing\"\xbc\x03\n" +
 	"\fSubscription\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
 	"\x05range\x18\x02 \x01(\v2\x13.quarry.v1.KeyRangeR\x05range\x12\x1e\n" +
@@ -1823,7 +1833,8 @@ const file_quarry_v1_feed_registry_proto_rawDesc = "" +
 	"\x0fhistory_expired\x18\b \x01(\bR\x0ehistoryExpired\x12$\n" +
 	"\rwith_contents\x18\xd2\x01 \x01(\bR\fwithContents\x122\n" +
 	"\x05parts\x18\x90\x03 \x03(\v2\x1b.quarry.v1.SubscriptionPartR\x05parts\x128\n" +
-	"\aworkers\x18\x91\x03 \x03(\v2\x1d.quarry.v1.SubscriptionWorkerR\aworkers\"\xd5\x01\n" +
+	"\aworkers\x18\x91\x03 \x03(\v2\x1d.quarry.v1.SubscriptionWorkerR\aworkers\x12\x0f\n" +
+	"\x02id\x18\x92\x03 \x01(\x06R\x02id\"\xd5\x01\n" +
 	"\x10SubscriptionPart\x12)\n" +
 	"\x05range\x18\x01 \x01(\v2\x13.quarry.v1.KeyRangeR\x05range\x12\x1e\n" +
 	"\n" +
