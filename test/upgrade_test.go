@@ -17,17 +17,19 @@ import (
 	"quarry.example/quarry/server/internal/replica/state"
 )
 
-// earlierRelease is one that a cluster can be upgraded from while it runs. These tests need a clone that has its commit.
+// earlierRelease is one that a cluster can be upgraded from. These tests need a clone that has its commit.
 type earlierRelease struct {
 	commit  string
 	version state.Version
 }
 
 var (
-	fifthRelease = earlierRelease{"30a1359", state.Version5}
-	lastRelease  = earlierRelease{"528707f1", state.Version6}
+	fourthRelease = earlierRelease{"94ca7c1", state.Version4}
+	fifthRelease  = earlierRelease{"30a1359", state.Version5}
+	lastRelease   = earlierRelease{"528707f1", state.Version6}
 )
 
+// fromEachRelease is for those that can be upgraded while they run.
 func fromEachRelease(t *testing.T, test func(t *testing.T, from earlierRelease)) {
 	t.Parallel()
 	for _, from := range []earlierRelease{fifthRelease, lastRelease} {

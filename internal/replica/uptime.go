@@ -6,6 +6,7 @@ import (
 
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/server/internal/replica/state"
+	"quarry.example/quarry/server/internal/transport/framedserver"
 )
 
 // uptimeStep is how often a replica looks whether the cluster has a leader.
@@ -35,7 +36,7 @@ func (s *Server) countUptime(ctx context.Context) {
 		if !leads {
 			continue
 		}
-		if ids := s.state.UnsharedIDs(); ids != nil {
+		if ids := s.state.IDsToShare(framedserver.LargeBytes, s.node.Stamp()); ids != nil {
 			// A failure is tried again at the next step.
 			_, _ = s.writes.Write(ctx, state.AdoptIDs, ids)
 		}

@@ -47,7 +47,7 @@ const (
 	RenumberSurvey     Kind = 153 // those of AnswerSurvey
 	AddPlanPiece       Kind = 154 // from surveys.NewPiece; nothing
 	CommitPlan         Kind = 155 // from surveys.NewCommit; nothing
-	AdoptIDs           Kind = 210 // from UnsharedIDs; nothing
+	AdoptIDs           Kind = 210 // from IDsToShare; nothing
 
 	CordonStore         Kind = 220 // again the gRPC messages of the same name
 	SaveRule            Kind = 221

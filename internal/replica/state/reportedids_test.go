@@ -1,6 +1,7 @@
 package state
 
 import (
+	"encoding/binary"
 	"fmt"
 	"math"
 	"slices"
@@ -80,7 +81,7 @@ func TestAnInvalidReportLeavesNoIDToTheVerdictsOfEarlierEntries(t *testing.T) {
 func TestReplicasThatDifferedUnderVersion5HandOutTheSameIDsAfterIt(t *testing.T) {
 	for _, ranges := range []uint64{counters.MaxReportedRanges, counters.MaxSharedRanges + 1} {
 		leader, follower := newLogAt(t, Version5), newLogAt(t, Version5)
-		const next, madeUp = 11, 1 << 40
+		const next, madeUp = 11, 1 << 62
 		for l, earlier := range map[*log]region.Report{leader: report(1, "a", "b"), follower: report(2, "a", "b")} {
 			l.allocate(AllocateIDs, next-1)
 			l.announce(report(1, "a", "b"))
@@ -101,16 +102,21 @@ func TestReplicasThatDifferedUnderVersion5HandOutTheSameIDsAfterIt(t *testing.T)
 		for _, l := range []*log{leader, follower} {
 			l.version = Version6
 			require.ErrorContains(t, l.command(AllocateIDs, wire.AppendUints(nil, 1)).Err, "upgrade")
-			l.announce(report(last, "x", "y"))
-			l.announce(report(last+1, "y", "z"))
-			l.reload()
 		}
-		payload := leader.UnsharedIDs()
+		// The replica with the lower counter proposes.
+		const room = 1 << 20
+		payload := follower.IDsToShare(room, follower.now)
+		require.LessOrEqual(t, len(payload), room)
+		floor, _ := binary.Uvarint(payload)
+		require.Greater(t, floor, last)
 		for _, l := range []*log{leader, follower} {
+			l.announce(report(floor, "x", "y"))
+			l.announce(report(floor+1, "y", "z"))
+			l.reload()
 			require.NoError(t, l.command(AdoptIDs, payload).Err)
-			require.Equal(t, last+2, l.allocate(AllocateIDs, 1))
+			require.Equal(t, floor+2, l.allocate(AllocateIDs, 1))
 			require.NoError(t, l.command(AdoptIDs, payload).Err)
-			require.Equal(t, last+3, l.allocate(AllocateIDs, 1))
+			require.Equal(t, floor+3, l.allocate(AllocateIDs, 1))
 			require.EqualValues(t, ranges, field(l.counters, "reported", "firsts", "count").Int())
 		}
 	}

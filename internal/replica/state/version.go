@@ -22,11 +22,18 @@ const (
 // Version returns the cluster version in force. It takes no lock.
 func (m *Machine) Version() Version { return max(Version(m.publishedVersion.Load()), Version1) }
 
-// UnsharedIDs returns the payload of the AdoptIDs command that the leader is to propose, or nil.
-func (m *Machine) UnsharedIDs() []byte {
+// Blank says that the cluster has applied no command yet, and so has no version of its own.
+func (m *Machine) Blank() bool {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	return m.counters.UnsharedIDs()
+	return m.version == Version1 && m.feeds.Swept == 0
+}
+
+// IDsToShare returns the payload of the AdoptIDs command that the leader is to propose, or nil. It fits in room bytes.
+func (m *Machine) IDsToShare(room int, nowMillis int64) []byte {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return m.counters.IDsToShare(room, nowMillis)
 }
 
 func (m *Machine) adoptIDs(_ rules.Step, payload []byte) error {

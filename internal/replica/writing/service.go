@@ -46,12 +46,29 @@ func New(machine *state.Machine) *Service {
 func (s *Service) Bind(node *consensus.Node) {
 	// What arrives in one sweep shares an entry.
 	s.node, s.wake = node, poll.Main.NewTimer(node.Wake).AfterSweep
-	// Every member knows version 5: the node refuses any other.
-	s.version = func() state.Version {
-		return max(state.Version(node.AgreedVersion()), s.state.Version(), state.Version5)
-	}
+	s.version = func() state.Version { return max(s.sharedVersion(), state.OldestLive) }
 	s.stamp, s.followStamp = node.Stamp, node.FollowStamp
 }
+
+// sharedVersion is the newest that every member has been shown to know.
+func (s *Service) sharedVersion() state.Version {
+	return max(state.Version(s.node.AgreedVersion()), s.state.Version())
+}
+
+// mayBegin is for a leader that has no shared version to write in. An entry would end the way back to a release that
+// some member may still run, unless the cluster is new.
+func (s *Service) mayBegin() error {
+	switch status := s.node.Status(); {
+	case !s.state.Blank():
+		return errNotUpgraded
+	case status.Phase != consensus.Serving || status.Applied < status.Commit:
+		return refusal.Unavailable.Because("the leader is still applying its log")
+	default:
+		return nil
+	}
+}
+
+var errNotUpgraded = refusal.NotReady.Because("this needs every replica to run the new version of Quarry: `quarry status` shows which do not")
 
 // Propose sends a short command to the log, if this replica leads. Unless it is refused, to gets exactly one reply.
 func (s *Service) Propose(kind state.Kind, payload []byte, to framedserver.Replier, ticket framedserver.Ticket) error {
@@ -84,7 +101,9 @@ func callerOf(ctx context.Context) string {
 func (s *Service) MayPropose(kind state.Kind) error {
 	switch id, address, self := s.node.Leader(); {
 	case self && !state.KnownAt(kind, s.version()):
-		return refusal.NotReady.Because("this needs every replica to run the new version of Quarry: `quarry status` shows which do not")
+		return errNotUpgraded
+	case self && s.sharedVersion() < state.OldestLive:
+		return s.mayBegin()
 	case self:
 		return nil
 	case id == 0:

@@ -1,15 +1,18 @@
 package counters
 
 import (
+	"encoding/binary"
+	"math"
+
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/server/internal/replica/regionmap"
 )
 
 // Under version 5, replicas could come to differ in their reported IDs, and so in their counters. A cluster that leaves
-// that version hands out no ID until all have adopted the leader's.
+// that version hands out no ID until all have adopted the leader's reported IDs, and a counter that is above any of theirs.
 
-// MaxSharedRanges is how many ranges fit in one command.
+// MaxSharedRanges is the highest count of ranges with which a payload says that it holds them all.
 const MaxSharedRanges = 1 << 19
 
 var errUnshared = refusal.Unavailable.Because("the cluster is finishing its upgrade: try again")
@@ -21,17 +24,37 @@ func (t *Table) SetIDsAside() {
 	}
 }
 
-// UnsharedIDs returns the payload for AdoptIDs, or nil if none is awaited.
+// IDsToShare returns a payload of at most room bytes for AdoptIDs, or nil if none is awaited. Members that have gone
+// cannot be asked for their counters, so the new one is the floor that a restore would take.
+func (t *Table) IDsToShare(room int, now int64) []byte {
+	if t.unshared == nil {
+		return nil
+	}
+	return t.unshared.payload(t.unshared.leave(t.idFloor(0, max(now, t.idBucket.clock))), room)
+}
+
+// UnsharedIDs is IDsToShare for a state that no other replica has, which keeps its own counter.
 func (t *Table) UnsharedIDs() []byte {
 	if t.unshared == nil {
 		return nil
 	}
-	payload, room := wire.AppendUints(nil, t.LastID, uint64(t.unshared.firsts.Len())), MaxSharedRanges
-	t.unshared.from(0, func(first, last uint64) bool {
-		payload, room = wire.AppendUints(payload, first, last), room-1
-		return room > 0
+	return t.unshared.payload(t.LastID, math.MaxInt)
+}
+
+// payload has the counter, a count of ranges, and the lowest of those above the counter.
+func (s *reportedIDs) payload(counter uint64, room int) []byte {
+	const pairBytes = 2 * binary.MaxVarintLen64
+	var ranges []byte
+	var count uint64
+	s.from(counter, func(first, last uint64) bool {
+		if len(ranges)+2*pairBytes > room {
+			count = MaxSharedRanges + 1
+			return false
+		}
+		ranges, count = wire.AppendUints(ranges, first, last), count+1
+		return true
 	})
-	return payload
+	return append(wire.AppendUints(nil, counter, count), ranges...)
 }
 
 // AdoptIDs replaces what was set aside. The ranges for which the payload had no room are taken from the map.
