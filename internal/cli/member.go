@@ -111,6 +111,9 @@ func (cmd *memberReplaceCmd) Run(ctx context.Context, env *Env) error {
 	return cmd.withClient(env, func(c *client.Client) error {
 		replicas := survey.Take(ctx, c, cmd.Endpoints)
 		old, found := replicas.Member(cmd.ID)
+		adding := memberAddCmd{clusterFlags: cmd.clusterFlags, Address: cmd.Address, Learner: old.Learner && !old.Joining}
+		// One that has yet to get its vote may be left from a run that was interrupted.
+		successor, listed := replicas.Member(replicas.IDAt(cmd.Address))
 		switch _, led := replicas.Leader(); {
 		case !led:
 			return errors.New(`no replica leads: see "quarry status"`)
@@ -118,10 +121,9 @@ func (cmd *memberReplaceCmd) Run(ctx context.Context, env *Env) error {
 			return fmt.Errorf(`there is no member %d: see "quarry status"`, cmd.ID)
 		case old.Address == cmd.Address:
 			return fmt.Errorf("%s is member %d's own address: a replica started there with an empty disk is refilled by itself", cmd.Address, cmd.ID)
-		case replicas.IDAt(cmd.Address) != 0:
+		case listed && (adding.Learner || !successor.Learner):
 			return fmt.Errorf(`%s is already a member, so this would only shrink the cluster: "quarry member remove" does that`, cmd.Address)
 		}
-		adding := memberAddCmd{clusterFlags: cmd.clusterFlags, Address: cmd.Address, Learner: old.Learner && !old.Joining}
 		id, err := adding.add(ctx, env, c)
 		if err != nil {
 			return err

@@ -142,7 +142,7 @@ func newCore(config Config) *Core {
 	}
 	c.transfer = &leaderTransfer{clock: c.clock, raft: c.raft, members: c.members, timeout: c.timeout, detector: c.detector}
 	c.slowness = &slowness{
-		clock: c.clock, raft: c.raft, writer: c.writer, serving: func() bool { return c.phase() == Serving }, others: map[uint64]heardStanding{},
+		clock: c.clock, raft: c.raft, writer: c.writer, serving: c.serving, others: map[uint64]heardStanding{},
 		prober: &prober{
 			elapsed: config.Elapsed, packets: config.Packets, clock: c.clock, raft: c.raft, members: c.members, send: c.send,
 			trips: map[uint64]tripSum{}, losses: map[uint64]linkLoss{},
@@ -160,6 +160,7 @@ func newCore(config Config) *Core {
 	c.reconfig = &reconfiguration{
 		logger: logger, clock: c.clock, raft: c.raft,
 		members: c.members, timeout: c.timeout, detector: c.detector, transfer: c.transfer, inGracePeriod: c.proposals.inGracePeriod,
+		serving: c.serving, send: c.send, servedIn: map[uint64]uint64{},
 	}
 	c.reads = &reads{
 		incarnation: c.incarnation, clock: c.clock, raft: c.raft,

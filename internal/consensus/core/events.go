@@ -26,6 +26,7 @@ func (c *Core) Receive(m Message) {
 		c.responder.respond(m.From, *m.RecoveryRequest)
 	case m.RecoveryResponse != nil:
 		c.members.learn(m.RecoveryResponse.Membership)
+		c.reconfig.observe(m.From, *m.RecoveryResponse)
 		c.recovery.receive(m.From, *m.RecoveryResponse)
 	case m.Raft.GetFrom() == m.From && m.Raft.GetTo() == m.To && m.Raft.GetType() != pb.MsgSnap:
 		c.receiveRaft(m.Raft)

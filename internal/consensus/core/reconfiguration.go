@@ -25,6 +25,8 @@ type reconfiguration struct {
 	detector      *failureDetector
 	transfer      *leaderTransfer
 	inGracePeriod func() bool
+	serving       func() bool
+	send          func(Message)
 
 	// change is the operator's request that is under way.
 	change *change
@@ -32,8 +34,8 @@ type reconfiguration struct {
 	promotion *livenessCheck
 	// pendingIndex must be applied before the next change.
 	pendingIndex uint64
-	// recentCommit is the commit index a tick ago: a learner that has reached it is keeping up.
-	recentCommit uint64
+	// servedIn is the last term in which each joining learner said that it serves. A restart would have ended that term.
+	servedIn map[uint64]uint64
 }
 
 // plan returns the membership wanted in place of the current one, and the replica that differs in it.
@@ -134,6 +136,7 @@ func (r *reconfiguration) finish(result error) {
 func (r *reconfiguration) tick() {
 	r.raft.drainReady()
 	r.commitFromGossip()
+	r.askForVote()
 	switch ch := r.change; {
 	case ch != nil && r.raft.leader != r.raft.id && !r.inGracePeriod():
 		r.finish(ErrNotLeader)
@@ -154,7 +157,6 @@ func (r *reconfiguration) tick() {
 			r.promoteLearner()
 		}
 	}
-	r.recentCommit = r.raft.state.Commit
 }
 
 // commitFromGossip commits a change that is in this log and that another replica
@@ -199,24 +201,37 @@ func (r *reconfiguration) proposeChange(ch *change) {
 	ch.entry = wal.Position{Term: r.raft.state.Term, Index: r.pendingIndex}
 }
 
-// promoteLearner gives a vote to a joining learner that keeps up. That can raise the size of a
+// askForVote tells the leader that this joining learner serves, and so has a whole folder.
+func (r *reconfiguration) askForVote() {
+	if self, _ := r.members.newest.Member(r.raft.id); self.Joining && r.serving() && r.raft.hasLeader() {
+		r.send(Message{To: r.raft.leader, RecoveryResponse: &RecoveryResponse{Term: r.raft.state.Term, Serving: true}})
+	}
+}
+
+func (r *reconfiguration) observe(from uint64, gossip RecoveryResponse) {
+	if gossip.Serving {
+		r.servedIn[from] = gossip.Term
+	}
+}
+
+// promoteLearner gives a vote to a joining learner that serves. That can raise the size of a
 // majority, so the learner and a majority of the present voters must first prove alive.
 func (r *reconfiguration) promoteLearner() {
-	keepsUp := func(m Member) bool {
-		return m.Joining && r.detector.responsive(m.ID) && r.raft.matches()[m.ID] >= r.recentCommit
+	ready := func(m Member) bool {
+		return m.Joining && r.detector.responsive(m.ID) && r.servedIn[m.ID] == r.raft.state.Term
 	}
 	if r.promotion != nil && r.clock.since(r.promotion.began) >= changeTicks {
 		r.promotion = nil
 	}
 	if r.promotion == nil {
-		if !slices.ContainsFunc(r.members.current.Members, keepsUp) {
+		if !slices.ContainsFunc(r.members.current.Members, ready) {
 			return
 		}
 		r.promotion = r.detector.beginLivenessCheck()
 	}
 	alive := r.promotion.poll()
 	current := r.members.current
-	i := slices.IndexFunc(current.Members, func(m Member) bool { return m.Joining && alive(m.ID) })
+	i := slices.IndexFunc(current.Members, func(m Member) bool { return ready(m) && alive(m.ID) })
 	if i < 0 || !current.hasMajority(alive) {
 		return
 	}

@@ -15,6 +15,8 @@ const (
 	attemptTicks = 200
 	// responseTicks is how long a replica that is running may take to respond.
 	responseTicks = 30
+	// maxOverdue bounds the attempts whose late answers still count.
+	maxOverdue = 32
 )
 
 // recovery keeps a replica whose disk may be an old copy from breaking Raft's promises.
@@ -38,7 +40,10 @@ type recovery struct {
 	send      func(Message)
 	stop      func(cause error)
 
-	attempt  *recoveryAttempt
+	attempt *recoveryAttempt
+	// overdue are attempts whose round took too long. Whoever they wait for may have died, or only have
+	// a slow disk, so one goes on if its round is completed before a later attempt's is.
+	overdue  []*recoveryAttempt
 	obstacle string // why the last round that took long could not finish
 	fencedAt int
 	// statement is nil unless the operator has vouched for this incarnation.
@@ -48,6 +53,7 @@ type recovery struct {
 }
 
 func (r *recovery) beginAttempt() {
+	r.overdue = nil
 	r.attempt = &recoveryAttempt{
 		request: RecoveryRequest{Nonce: r.random.Uint64(), Incarnation: r.incarnation, Unfenced: r.sealer.unfenced()},
 		base:    r.identity.Forks.last().Base, began: r.clock.now, answers: map[uint64]RecoveryResponse{},
@@ -73,7 +79,10 @@ func (r *recovery) tick() {
 		r.reportStuck()
 	}
 	if age >= attemptTicks {
+		overdue := r.overdue[max(len(r.overdue)+1-maxOverdue, 0):]
+		overdue = append(overdue, r.attempt)
 		r.beginAttempt()
+		r.overdue = overdue
 	} else if age%resendTicks == 1 {
 		r.broadcast()
 	}
@@ -106,6 +115,9 @@ func (r *recovery) broadcast() {
 
 func (r *recovery) receive(from uint64, response RecoveryResponse) {
 	a := r.attempt
+	if i := slices.IndexFunc(r.overdue, func(a *recoveryAttempt) bool { return a.request.Nonce == response.Nonce }); i >= 0 && a != nil {
+		a = r.overdue[i]
+	}
 	if a == nil || response.Nonce != a.request.Nonce || r.members.selfRemoved() {
 		return
 	}
@@ -117,6 +129,7 @@ func (r *recovery) receive(from uint64, response RecoveryResponse) {
 	if a.obstacle(r.raft.id, r.members.newest) != "" {
 		return
 	}
+	r.attempt, r.overdue = a, nil
 	if a.request.Fencing {
 		r.enterRaft()
 		return

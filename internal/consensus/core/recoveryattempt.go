@@ -25,11 +25,15 @@ type RecoveryRequest struct {
 }
 
 // RecoveryResponse describes a replica at some moment after the request was sent.
-// Gossip uses it too, with only Membership set. It travels as JSON.
+// Gossip uses it too, with only Membership set, or Term and Serving. It travels as JSON.
 type RecoveryResponse struct {
 	Nonce, Term uint64
 	Incarnation uint64 `json:"Life"`
 	Last        wal.Position
+	// CommitTerm is the term of the last entry that it knows to be committed. Membership covers that entry.
+	CommitTerm uint64 `json:",omitempty"`
+	// Serving is how a learner asks the leader for its vote.
+	Serving bool `json:",omitempty"`
 	// Recovered says that the replica has caught up since it last started, or was fenced on a proved seal.
 	Recovered bool
 	// Fenced says that an attempt of this incarnation has succeeded. Until then it has its Seal, if any.
@@ -120,9 +124,14 @@ func (a *recoveryAttempt) nextRound(nonce uint64, now int) {
 // memberships lists every membership that a majority may now be counted in.
 func (a *recoveryAttempt) memberships(committed Membership) []Membership {
 	all := []Membership{committed}
+	var commitTerm uint64
+	for _, answer := range a.answers {
+		commitTerm = max(commitTerm, answer.CommitTerm)
+	}
 	for _, id := range slices.Sorted(maps.Keys(a.answers)) {
 		for _, m := range a.answers[id].Pending {
-			if m.Version > committed.Version {
+			// What was not committed before an entry of a later term never will be.
+			if m.Version > committed.Version && a.answers[id].Last.Term >= commitTerm {
 				all = append(all, m)
 			}
 		}

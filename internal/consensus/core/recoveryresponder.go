@@ -47,7 +47,7 @@ func (r *recoveryResponder) alreadyDeposedBy(fencingTerm uint64) bool {
 func (r *recoveryResponder) describeSelf(nonce uint64) *RecoveryResponse {
 	snapshot, state, log := r.snapshots.current, r.raft.state, r.raft.log
 	return &RecoveryResponse{
-		Nonce: nonce, Incarnation: r.incarnation, Term: state.Term, Last: log.last,
+		Nonce: nonce, Incarnation: r.incarnation, Term: state.Term, Last: log.last, CommitTerm: log.terms.At(state.Commit),
 		Recovered: r.guard.current(), Vouched: r.recovery.statement != nil, Witnesses: r.recovery.testifying(),
 		Unserved: r.identity.Unserved, Seen: r.seen(),
 		Damaged:  !r.identity.whole() || log.last.Index == 0,

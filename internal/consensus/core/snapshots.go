@@ -166,10 +166,10 @@ func (s *snapshots) compactionLimit() uint64 {
 	return max(slowest, s.current.Index)
 }
 
-// describe is what the library sends a follower that the log cannot serve. While a
-// snapshot is being written it waits for that one, whose log will be kept for longer.
+// describe is what the library sends a follower that the log cannot serve. It does not
+// wait for a snapshot that is being written, which may hang: compactionLimit keeps the log for this one.
 func (s *snapshots) describe() (*pb.Snapshot, error) {
-	if s.writing || s.damaged {
+	if s.damaged {
 		return nil, raft.ErrSnapshotTemporarilyUnavailable
 	}
 	return &pb.Snapshot{Metadata: &pb.SnapshotMetadata{Index: new(s.current.Index), Term: new(s.current.Term)}}, nil

@@ -81,6 +81,8 @@ func (c *Core) phase() Phase {
 	return Serving
 }
 
+func (c *Core) serving() bool { return c.phase() == Serving }
+
 // readable says why a read would fail. Reads wait through an election that is just beginning.
 func (c *Core) readable() error {
 	switch {

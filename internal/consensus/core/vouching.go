@@ -68,7 +68,7 @@ func (r *recovery) reportStuck() {
 func (r *recovery) withdrawIfContradicted() {
 	if r.statement != nil && r.obstacle != "" && r.obstacle == r.attempt.contradiction() {
 		r.answerOperator("", Refused("%s", r.obstacle))
-		r.statement = nil
+		r.statement, r.overdue = nil, nil
 	}
 }
 

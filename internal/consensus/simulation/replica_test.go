@@ -46,6 +46,8 @@ type replica struct {
 	clockOffset, tickStretch        time.Duration
 	diskDelay                       time.Duration
 	diskHangsUntil, applyHangsUntil time.Duration
+	// leastSync is added to each write of the log, and filesHangUntil holds up only FileQueue.
+	leastSync, filesHangUntil time.Duration
 	// applyDelay is what each entry takes to apply, and receiveDelay each snapshot to arrive.
 	applyDelay, receiveDelay time.Duration
 	// readDelay is what each job on ReadQueue takes, and blockingReads counts the disk's reads within Core.Do.
@@ -420,8 +422,14 @@ func (p *process) runQueue(queue core.Queue) {
 	default:
 	}
 	hang := max(p.diskHangsUntil-p.now, 0)
-	if queue == core.ApplyQueue {
+	switch queue {
+	case core.ApplyQueue:
 		hang = max(p.applyHangsUntil-p.now, 0)
+	case core.LogQueue:
+		hang += p.leastSync
+	case core.FileQueue:
+		hang = max(hang, p.filesHangUntil-p.now)
+	default:
 	}
 	p.later(hang+p.upTo(delay), func() {
 		j, applied := p.work[queue][0], p.app.entries
