@@ -2,16 +2,17 @@ package replica
 
 import (
 	"context"
+	"math"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"quarry.example/quarry/api/quarryv1"
-	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/internal/wake"
-	"quarry.example/quarry/placement"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/replica/monitor"
 	"quarry.example/quarry/server/internal/replica/regionmap"
+	"quarry.example/quarry/server/internal/replica/storelife"
 )
 
 const (
@@ -59,17 +60,16 @@ func (s *Server) takeCensuses(ctx context.Context) {
 
 // takeCensus calls rest between its reads of the map, and returns nil once that is false.
 func (s *Server) takeCensus(rest func() bool) *census {
-	var rules []placement.Rule
-	for _, rule := range s.state.Placement().GetRules() {
-		rules = append(rules, wire.RuleFromProto(rule))
-	}
 	stores := allRows(func(after uint64, limit int) ([]*quarryv1.Store, bool) { return s.state.ListStores(after, true, limit) })
-	began, c := time.Now(), monitor.NewCensus(stores, allRows(s.state.Orders), rules)
+	began, c := time.Now(), monitor.NewCensus(stores, allRows(s.state.Orders), storelife.Rules(s.state))
 	for next := s.countFrom(c, nil); len(next) > 0; next = s.countFrom(c, next) {
 		if !rest() {
 			return nil
 		}
 	}
+	c.NoteOrders(allRows(s.state.Orders))
+	ended, _ := s.state.EndedOrders(0, math.MaxInt)
+	c.NoteOrders(slices.DeleteFunc(ended, func(o *quarryv1.Order) bool { return o.GetAddedMillis() < began.UnixMilli() }))
 	return &census{c.Finish(), began}
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/server/internal/replica/state"
+	"quarry.example/quarry/server/internal/replica/storelife"
 	"quarry.example/quarry/server/internal/replica/writing"
 )
 
@@ -13,6 +14,13 @@ func (s storeService) CordonStore(ctx context.Context, request *quarryv1.CordonS
 }
 
 func (s storeService) SaveRule(ctx context.Context, request *quarryv1.SaveRuleRequest) (*quarryv1.SaveRuleResponse, error) {
+	if err := s.beginCheck(ctx); err != nil {
+		return nil, err
+	}
+	defer s.checking.Release(1)
+	if err := storelife.CheckRule(s.state, request); err != nil {
+		return nil, err
+	}
 	return writing.WriteMessage(ctx, s.writes, state.SaveRule, request, new(quarryv1.SaveRuleResponse))
 }
 

@@ -42,13 +42,10 @@ func (s storeService) ReportStore(ctx context.Context, request *quarryv1.ReportS
 }
 
 func (s storeService) DrainStore(ctx context.Context, request *quarryv1.DrainStoreRequest) (*quarryv1.DrainStoreResponse, error) {
-	if err := s.checking.Acquire(ctx, 1); err != nil {
-		return nil, refusal.Unavailable.If(err)
-	}
-	defer s.checking.Release(1)
-	if err := s.catchUp(ctx); err != nil {
+	if err := s.beginCheck(ctx); err != nil {
 		return nil, err
 	}
+	defer s.checking.Release(1)
 	if !request.GetCancel() {
 		if err := storelife.CheckDrain(ctx, s.state, request.GetStore()); err != nil {
 			return nil, err
@@ -58,13 +55,10 @@ func (s storeService) DrainStore(ctx context.Context, request *quarryv1.DrainSto
 }
 
 func (s storeService) RemoveStore(ctx context.Context, request *quarryv1.RemoveStoreRequest) (*quarryv1.RemoveStoreResponse, error) {
-	if err := s.checking.Acquire(ctx, 1); err != nil {
-		return nil, refusal.Unavailable.If(err)
-	}
-	defer s.checking.Release(1)
-	if err := s.catchUp(ctx); err != nil {
+	if err := s.beginCheck(ctx); err != nil {
 		return nil, err
 	}
+	defer s.checking.Release(1)
 	if s.state.Version() < state.Version6 {
 		return nil, refusal.Invalid.Because("no store can be removed until every replica has been upgraded")
 	}
@@ -74,6 +68,18 @@ func (s storeService) RemoveStore(ctx context.Context, request *quarryv1.RemoveS
 	}
 	request.OnlyIfDown = request.GetOnlyIfDown() || down
 	return writing.WriteMessage(ctx, s.writes, state.RemoveStore, request, new(quarryv1.RemoveStoreResponse))
+}
+
+// beginCheck takes checking, which the caller must release unless this fails, and catches up.
+func (s storeService) beginCheck(ctx context.Context) error {
+	if err := s.checking.Acquire(ctx, 1); err != nil {
+		return refusal.Unavailable.If(err)
+	}
+	err := s.catchUp(ctx)
+	if err != nil {
+		s.checking.Release(1)
+	}
+	return err
 }
 
 // catchUp makes a write that changes nothing. It shows that this replica leads, and has applied all before it.

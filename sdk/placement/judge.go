@@ -1,9 +1,11 @@
 package placement
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 
+	"quarry.example/quarry/internal/spread"
 	"quarry.example/quarry/region"
 )
 
@@ -16,7 +18,7 @@ const (
 	TooManyPeers
 	// WrongStore is a peer on a store that Require does not choose.
 	WrongStore
-	// Crowded is peers that share a value of the first label of Spread, although a store that may hold one has a value that none has.
+	// Crowded is peers that would be further apart, by the labels of Spread, with one of them on another store that Require chooses.
 	Crowded
 	// WrongLeader is a leader that Leaders does not choose.
 	WrongLeader
@@ -38,13 +40,22 @@ func (b Breach) String() string {
 type Judge struct {
 	Index  Index
 	labels map[uint64]map[string]string
-	// values has, for each piece of Index that has been asked about, how many values its peers can be spread over.
-	values map[int]int
+	// places has each store's index in stores, which has their labels.
+	places map[uint64]int32
+	stores []map[string]string
+	// takers has those of each piece of Index that has been asked about. Pieces that ask for the same labels share them.
+	takers []*spread.Takers
+	shared map[string]*spread.Takers
 }
 
 // NewJudge takes the labels of each store that has not been removed, by its ID.
 func NewJudge(rules []Rule, labels map[uint64]map[string]string) *Judge {
-	return &Judge{NewIndex(rules), labels, map[int]int{}}
+	j := &Judge{Index: NewIndex(rules), labels: labels, places: map[uint64]int32{}, shared: map[string]*spread.Takers{}}
+	j.takers = make([]*spread.Takers, len(j.Index))
+	for id, own := range labels {
+		j.places[id], j.stores = int32(len(j.stores)), append(j.stores, own)
+	}
+	return j
 }
 
 // Breaches says how a region breaks the rule of its first key. It counts every peer, healthy or not.
@@ -67,23 +78,31 @@ func (j *Judge) Breaches(r *region.Region) (found Breach) {
 }
 
 func (j *Judge) isCrowded(piece int, peers []uint64) bool {
-	var space [region.MaxPeers]string
-	rule, used, shared := &j.Index[piece], space[:0], false
+	var space [region.MaxPeers]int32
+	places, takers := space[:0], j.takersOf(piece)
 	for _, peer := range peers {
-		if value, has := j.labels[peer][rule.Spread[0]]; has && slices.Contains(used, value) {
-			shared = true
-		} else if has {
-			used = append(used, value)
+		if place, known := j.places[peer]; known {
+			places = append(places, place)
 		}
 	}
-	if _, counted := j.values[piece]; shared && !counted {
-		values := map[string]bool{}
-		for _, labels := range j.labels {
-			if value, has := labels[rule.Spread[0]]; has && rule.Require.Matches(labels) {
-				values[value] = true
+	return slices.ContainsFunc(places, func(peer int32) bool { return takers.CanRelieve(places, peer) })
+}
+
+func (j *Judge) takersOf(piece int) *spread.Takers {
+	if j.takers[piece] != nil {
+		return j.takers[piece]
+	}
+	rule := &j.Index[piece]
+	name := fmt.Sprintf("%q%q", rule.Spread, map[string][]string(rule.Require))
+	if j.shared[name] == nil {
+		var chosen []int32
+		for place, labels := range j.stores {
+			if rule.Require.Matches(labels) {
+				chosen = append(chosen, int32(place))
 			}
 		}
-		j.values[piece] = len(values)
+		j.shared[name] = spread.NewTopology(rule.Spread, j.stores).Takers(chosen)
 	}
-	return shared && len(used) < j.values[piece]
+	j.takers[piece] = j.shared[name]
+	return j.takers[piece]
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"quarry.example/quarry/internal/spread"
 	"quarry.example/quarry/region"
 )
 
@@ -22,7 +23,7 @@ const (
 	// SafePeers is the fewest that outlast the loss of one. A region is given more only if that is asked for, and after any repairs.
 	SafePeers = 3
 	// MaxSpread is how many labels peers can be spread over.
-	MaxSpread = 8
+	MaxSpread = spread.MaxLabels
 
 	maxTextBytes = 256
 )

@@ -3,12 +3,14 @@ package health
 import (
 	"context"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/server/internal/ops/rebalance"
 )
 
 const (
@@ -118,6 +120,11 @@ func (seen Observation) placementProblems() (problems []Problem) {
 	if stuck := p.StuckOrders(); len(stuck) > 0 {
 		problems = append(problems, Regions.problem("Orders pending for over %g minutes: %d, starting with order %d. `quarry order list` says what each waits for.",
 			StuckAfter.Minutes(), len(stuck), stuck[0].ID))
+	}
+	for _, n := range p.Planners.Plan.HeldUp {
+		if why, found := strings.CutPrefix(n.Why, rebalance.HoldsUpDrain); found && p.Planners.Active() {
+			problems = append(problems, Regions.problem("Regions that hold up a drain: %d, such as region %d, where %s.", n.Regions, n.Example, why))
+		}
 	}
 	if slow := p.SlowStores(); len(slow) > 0 {
 		problems = append(problems, Stores.problem("These stores say that they are slow: %s. Look at their disks.", StoreList(slow)))

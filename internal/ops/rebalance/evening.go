@@ -102,7 +102,7 @@ func (p *planner) movePeers(wanted func() bool, gives func(place) bool, below fu
 		for _, giver := range givers {
 			others, bytes := without(append(space[:0], peers...), giver), int64(r.bytes)
 			k, held := p.policyOf(r).reach, p.heldBy(giver)
-			taker := p.taker(k, others, bytes, min(below(giver), held), k.crowding(others, giver), func(store place) bool {
+			taker := p.taker(k, others, bytes, min(below(giver), held), k.Crowding(others, giver), func(store place) bool {
 				// Capacities waver where other programs share a disk. Without slack, the odd region would follow the largest for ever.
 				var slack int64
 				if p.loads[store].scale != p.loads[giver].scale {

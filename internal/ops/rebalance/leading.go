@@ -78,7 +78,7 @@ func (p *planner) withPreferred(r *entry, peers []place) []place {
 	}
 	for _, giver := range slices.SortedFunc(slices.Values(peers), func(a, b place) int { return cmp.Compare(weight(b), weight(a)) }) {
 		others := without(slices.Clone(peers), giver)
-		if store := p.taker(k.reach, others, int64(r.room), math.MaxInt64, k.crowding(others, giver), k.prefers); store >= 0 {
+		if store := p.taker(k.reach, others, int64(r.room), math.MaxInt64, k.Crowding(others, giver), k.prefers); store >= 0 {
 			return append(others, store)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"quarry.example/quarry/internal/spread"
 	"quarry.example/quarry/placement"
 	"quarry.example/quarry/region"
 )
@@ -168,7 +169,7 @@ func (p *planner) mostSurplus(r *entry, peers, among []place) place {
 	}
 	favour := func(peer place) int { return slices.Index([]bool{!k.prefers(peer), true}, true) }
 	return slices.MinFunc(among, func(a, b place) int {
-		return cmp.Or(rank(a)-rank(b), cmp.Compare(k.crowding(peers, b), k.crowding(peers, a)), favour(a)-favour(b), cmp.Compare(p.heldBy(b), p.heldBy(a)))
+		return cmp.Or(rank(a)-rank(b), cmp.Compare(k.Crowding(peers, b), k.Crowding(peers, a)), favour(a)-favour(b), cmp.Compare(p.heldBy(b), p.heldBy(a)))
 	})
 }
 
@@ -177,12 +178,12 @@ func (p *planner) isCordoned(store place) bool {
 }
 
 // taker returns the lightest store that suits, can join peers, holds less than below, and is at most so crowded beside them, or -1.
-func (p *planner) taker(k *reach, peers []place, bytes, below int64, most crowding, suits func(place) bool) place {
+func (p *planner) taker(k *reach, peers []place, bytes, below int64, most spread.Crowding, suits func(place) bool) place {
 	for _, store := range p.lightest {
 		if p.heldBy(store) >= below {
 			break
 		}
-		if k.allowed[store] && bytes <= p.loads[store].room && suits(store) && k.crowding(peers, store) <= most && !slices.Contains(peers, store) {
+		if k.allowed[store] && bytes <= p.loads[store].room && suits(store) && k.Crowding(peers, store) <= most && !slices.Contains(peers, store) {
 			return store
 		}
 	}
@@ -194,17 +195,15 @@ func (p *planner) bestTaker(k *reach, r *entry, peers []place, bytes int64) plac
 	if bytes > k.roomiest {
 		return -1
 	}
-	for least, found := k.leastCrowding(peers, peers, 0); found; least, found = k.leastCrowding(peers, peers, least+1) {
+	for least, found := k.LeastCrowding(peers, peers, 0); found; least, found = k.LeastCrowding(peers, peers, least+1) {
 		if store := p.taker(k, peers, bytes, math.MaxInt64, least, func(store place) bool { return r.stalled == 0 || !p.isAmong(r, r.stalled, store) }); store >= 0 {
 			return store
 		}
 	}
 	// Once they are all full, millions of regions need not each try every store.
 	k.roomiest = math.MinInt64
-	for _, stores := range k.groups {
-		for _, store := range stores {
-			k.roomiest = max(k.roomiest, p.loads[store].room)
-		}
+	for _, store := range k.Stores {
+		k.roomiest = max(k.roomiest, p.loads[store].room)
 	}
 	return -1
 }

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"quarry.example/quarry/internal/spread"
 	"quarry.example/quarry/placement"
 )
 
@@ -23,7 +24,8 @@ type policy struct {
 
 // reach is the stores that a rule can use, and where they are. Rules with the same labels share one.
 type reach struct {
-	*topology
+	// Takers are the allowed stores that are working.
+	*spread.Takers
 	allowed []bool
 	// staying counts the allowed stores that are not leaving.
 	staying int
@@ -31,8 +33,7 @@ type reach struct {
 	roomiest int64
 	// preferred marks those that are to lead. It is nil unless one of them is working.
 	preferred []bool
-	// groups has those that are working, grouped by site, and paused those that are resting or cordoned.
-	groups [][]place
+	// paused has those that are resting or cordoned.
 	paused []place
 }
 
@@ -49,11 +50,14 @@ func (p *planner) labelsOf(store int) map[string]string {
 
 // makePolicies takes the options as the widest rule of all.
 func (p *planner) makePolicies() {
-	topologies, reaches := map[string]*topology{}, map[string]*reach{}
-	reachOf := func(spread []string, require, leaders placement.Selector) *reach {
-		labels := fmt.Sprintf("%q", spread)
+	topologies, reaches, stores := map[string]*spread.Topology{}, map[string]*reach{}, make([]map[string]string, len(p.loads))
+	for i := range stores {
+		stores[i] = p.labelsOf(i)
+	}
+	reachOf := func(over []string, require, leaders placement.Selector) *reach {
+		labels := fmt.Sprintf("%q", over)
 		if topologies[labels] == nil {
-			topologies[labels] = p.locateStores(spread)
+			topologies[labels] = spread.NewTopology(over, stores)
 		}
 		name := fmt.Sprintf("%s%q", labels, []map[string][]string{require, leaders})
 		if reaches[name] == nil {
@@ -74,8 +78,8 @@ func (p *planner) makePolicies() {
 	}
 }
 
-func (p *planner) newReach(t *topology, require, leaders placement.Selector) *reach {
-	k, groups := &reach{topology: t, roomiest: math.MaxInt64, allowed: make([]bool, len(p.loads))}, map[site]int{}
+func (p *planner) newReach(t *spread.Topology, require, leaders placement.Selector) *reach {
+	k, takers := &reach{roomiest: math.MaxInt64, allowed: make([]bool, len(p.loads))}, []place{}
 	preferred := make([]bool, len(p.loads))
 	for i := range p.loads {
 		s := &p.loads[i]
@@ -87,16 +91,14 @@ func (p *planner) newReach(t *topology, require, leaders placement.Selector) *re
 		case resting, cordoned:
 			k.paused = append(k.paused, place(i))
 		case working:
-			if _, seen := groups[t.sites[i]]; !seen {
-				groups[t.sites[i]], k.groups = len(k.groups), append(k.groups, nil)
-			}
-			k.groups[groups[t.sites[i]]] = append(k.groups[groups[t.sites[i]]], place(i))
+			takers = append(takers, place(i))
 			if len(leaders) > 0 && preferred[i] {
 				k.preferred = preferred
 			}
 		default:
 		}
 	}
+	k.Takers = t.Takers(takers)
 	return k
 }
 
@@ -127,7 +129,7 @@ func (p *planner) mayReplace(r *entry, peers []place, giver, taker place) bool {
 	k, others := p.policyOf(r), without(append(space[:0], peers...), giver)
 	_, leader := p.now(r)
 	return p.loads[taker].condition == working && k.allowed[taker] && int64(r.room) <= p.loads[taker].room && !slices.Contains(peers, taker) &&
-		k.crowding(others, taker) <= k.crowding(others, giver) && (giver != leader || p.mayLead(r, taker))
+		k.Crowding(others, taker) <= k.Crowding(others, giver) && (giver != leader || p.mayLead(r, taker))
 }
 
 // splitAtEdges splits the regions that have the end of a rule inside them.

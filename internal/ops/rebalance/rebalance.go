@@ -7,6 +7,7 @@ package rebalance
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"quarry.example/quarry/client"
@@ -259,6 +260,9 @@ func (p *Plan) CopiedBytes() (bytes uint64) {
 	return bytes
 }
 
+// HoldsUpDrain begins the reason, in a running planner's summary, for which a drain cannot end without an operator.
+const HoldsUpDrain = "it cannot leave a draining store, since "
+
 func (p *Plan) summary(number uint64) *client.MoveSummary {
 	s := &client.MoveSummary{Number: number}
 	for i := range p.Moves {
@@ -269,6 +273,11 @@ func (p *Plan) summary(number uint64) *client.MoveSummary {
 	}
 	for _, b := range p.Blocked {
 		s.HeldUp = append(s.HeldUp, client.RegionCount{Why: b.Obstacle.String(), Regions: b.Regions, Example: b.Example})
+	}
+	// The other obstacles pass by themselves, or come of a store that is down.
+	if at := slices.IndexFunc(p.DrainBlocked, func(b Blocked) bool { return b.Obstacle >= crowded && b.Obstacle <= morePeers }); at >= 0 {
+		b := p.DrainBlocked[at]
+		s.HeldUp = append(s.HeldUp, client.RegionCount{Why: HoldsUpDrain + b.Obstacle.String(), Regions: b.Regions, Example: b.Example})
 	}
 	return s
 }

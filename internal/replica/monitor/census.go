@@ -8,8 +8,12 @@ import (
 	"quarry.example/quarry/region"
 )
 
-// regionSilence is how long a region may go unreported.
-const regionSilence = 5 * time.Minute
+const (
+	// regionSilence is how long a region may go unreported.
+	regionSilence = 5 * time.Minute
+	// maxSuspects is more than the orders that a census can be told of.
+	maxSuspects = 1 << 14
+)
 
 // Census counts the regions that are at risk, as it is shown each one. It is for one goroutine.
 type Census struct {
@@ -23,10 +27,16 @@ type Census struct {
 	// unruled counts, by their peers and live copies, the regions whose number of peers no rule sets. byPeers counts those that are not moving.
 	unruled [region.MaxPeers + 1][region.MaxPeers + 1]tally
 	byPeers [region.MaxPeers + 1]uint64
-	// crowded counts, by their peers, those that break a rule only in that way.
-	crowded [region.MaxPeers + 1]tally
+	// suspects break a rule only as a region does half way through a move.
+	suspects []suspect
 
 	lacking, lastCopy, noMajority, lagging, breaking, silent tally
+}
+
+// suspect is a region, and its number of peers if no rule sets that.
+type suspect struct {
+	id           uint64
+	unruledPeers int
 }
 
 type tally struct{ regions, example uint64 }
@@ -56,13 +66,18 @@ func NewCensus(stores []*quarryv1.Store, orders []*quarryv1.Order, rules []place
 			labels[s.GetId()] = s.GetLabels()
 		}
 	}
-	for _, o := range orders {
-		c.moving[o.GetRegion().GetId()] = true
-	}
+	c.NoteOrders(orders)
 	if len(rules) > 0 {
 		c.judge = placement.NewJudge(rules, labels)
 	}
 	return c
+}
+
+// NoteOrders takes orders that were pending at some time during the count.
+func (c *Census) NoteOrders(orders []*quarryv1.Order) {
+	for _, o := range orders {
+		c.moving[o.GetRegion().GetId()] = true
+	}
 }
 
 // Count takes one span, and does not keep it.
@@ -90,14 +105,19 @@ func (c *Census) Count(span *region.Span) {
 		wanted, breaches = c.judge.Index[first].Peers, c.judge.Breaches(&span.Region)&^placement.TooFewPeers
 	}
 	// Half way through a move a region has one peer more, which may be beside the one that it replaces.
-	breaks := breaches&^(placement.TooManyPeers|placement.Crowded) != 0
+	switch {
+	case breaches == 0:
+	case breaches&^(placement.TooManyPeers|placement.Crowded) != 0, wanted != 0 && len(span.Peers) != wanted+1, len(c.suspects) == maxSuspects:
+		c.breaking.addIf(true, one)
+	case wanted != 0:
+		c.suspects = append(c.suspects, suspect{id: span.ID})
+	default:
+		c.suspects = append(c.suspects, suspect{span.ID, len(span.Peers)})
+	}
 	if wanted != 0 {
-		c.breaking.addIf(breaks || breaches != 0 && len(span.Peers) != wanted+1, one)
 		c.countCopies(one, live, wanted)
 		return
 	}
-	c.breaking.addIf(breaks, one)
-	c.crowded[len(span.Peers)].addIf(!breaks && breaches != 0, one)
 	c.unruled[len(copies)][live].addIf(true, one)
 	if !c.moving[span.ID] {
 		c.byPeers[len(copies)]++
@@ -122,7 +142,9 @@ func (c *Census) Finish() *quarryv1.GetRiskResponse {
 		for live, regions := range c.unruled[n] {
 			c.countCopies(regions, live, min(usual, max(n, placement.SafePeers)))
 		}
-		c.breaking.addIf(n != usual+1, c.crowded[n])
+	}
+	for _, s := range c.suspects {
+		c.breaking.addIf(!c.moving[s.id] || s.unruledPeers != 0 && s.unruledPeers != usual+1, tally{1, s.id})
 	}
 	return &quarryv1.GetRiskResponse{
 		LackingCopies: c.lacking.count(), LastCopy: c.lastCopy.count(), NoMajority: c.noMajority.count(),

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -117,12 +118,20 @@ func TestACensusCountsEachRisk(t *testing.T) {
 		{"a", []uint64{1, 7, 8}, nil, "11100"},
 		{"a", []uint64{1, 2, 3}, []uint64{2}, "00010"},
 		{"f", []uint64{1, 2, 3}, nil, "10000"},
-		{"f", []uint64{1, 2, 3, 4, 5, 6}, nil, "00000"},
+		{"f", []uint64{1, 2, 3, 4, 5, 6}, nil, "00001"},
+		{"f, moving", []uint64{1, 2, 3, 4, 5, 6}, nil, "00000"},
+		{"f, moving", []uint64{1, 2, 3, 4, 5, 6, 7}, nil, "00001"},
 		{"f", []uint64{1, 2, 3, 4, 5, 6, 7}, nil, "00001"},
 		{"s", []uint64{1, 2, 5}, nil, "00001"},
-		{"s", []uint64{1, 2, 3, 5}, nil, "00000"},
+		{"s", []uint64{1, 2, 3, 5}, nil, "00001"},
+		{"s, moving", []uint64{1, 2, 3, 5}, nil, "00000"},
+		{"s, moving", []uint64{1, 2, 5}, nil, "00001"},
 	} {
-		c := NewCensus(stores, nil, rules)
+		var orders []*quarryv1.Order
+		if strings.HasSuffix(test.key, "moving") {
+			orders = append(orders, &quarryv1.Order{Region: &quarryv1.Region{Id: 2}})
+		}
+		c := NewCensus(stores, orders, rules)
 		for range 2 {
 			c.Count(&region.Span{Region: region.Region{ID: 1, Range: region.Range{End: []byte("a")}, Peers: []uint64{1, 2, 3}}})
 		}

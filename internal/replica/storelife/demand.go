@@ -2,10 +2,12 @@ package storelife
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"math"
 	"slices"
 
+	"quarry.example/quarry/placement"
 	"quarry.example/quarry/region"
 )
 
@@ -13,7 +15,6 @@ import (
 // Sizes are summed as floats, which cannot wrap.
 type demand struct {
 	leaves func(store uint64) bool
-	peers  int
 	// free is the room of each store that can take regions.
 	free map[uint64]float64
 	// copies is the bytes to be copied, and regions counts each region of those once. shared is what each store holds of them.
@@ -28,10 +29,10 @@ type demand struct {
 	unfit    uint64
 }
 
-func newDemand(c cluster, leaves func(uint64) bool, peers int) *demand {
-	d := &demand{leaves: leaves, peers: peers, free: map[uint64]float64{}, shared: map[uint64]float64{}, byKeepers: map[[region.MaxPeers]uint64]float64{}}
+func newDemand(c cluster, leaves func(uint64) bool, require placement.Selector) *demand {
+	d := &demand{leaves: leaves, free: map[uint64]float64{}, shared: map[uint64]float64{}, byKeepers: map[[region.MaxPeers]uint64]float64{}}
 	for store, s := range c.stores {
-		if !c.obeys(store) || leaves(store) {
+		if !c.obeys(store) || leaves(store) || !require.Matches(s.GetLabels()) {
 			continue
 		}
 		if d.free[store] = math.Inf(1); s.GetCapacityBytes() > 0 {
@@ -43,11 +44,12 @@ func newDemand(c cluster, leaves func(uint64) bool, peers int) *demand {
 	return d
 }
 
-func (d *demand) add(r *region.Region) {
+// add takes a region that is to have so many peers.
+func (d *demand) add(r *region.Region, peers int) {
 	var space [region.MaxPeers]uint64
 	keepers := slices.DeleteFunc(append(space[:0], r.Peers...), d.leaves)
 	// One that is moving may have its new peer already.
-	wanted := min(len(r.Peers), d.peers) - len(keepers)
+	wanted := min(len(r.Peers), peers) - len(keepers)
 	if wanted <= 0 || r.Bytes == 0 {
 		return
 	}
@@ -97,4 +99,15 @@ func (d *demand) tightest() (bytes, room float64) {
 		}
 	}
 	return bytes, room
+}
+
+// checkRoom says why the regions do not fit, if they do not.
+func (d *demand) checkRoom() error {
+	if held, room := d.tightest(); room < held {
+		return fmt.Errorf("it and any that are draining hold %.0f bytes that must move, and the stores without a copy of those have room for %.0f of them", held, room)
+	}
+	if d.unfit != 0 {
+		return fmt.Errorf("too few other stores have room for region %d, which must move: split it, or add a store", d.unfit)
+	}
+	return nil
 }

@@ -1,0 +1,120 @@
+package storelife
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/placement"
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/replica/state"
+)
+
+// drain is that of one store, beside those under way.
+type drain struct {
+	cluster
+	store uint64
+	index placement.Index
+	// usualPeers is for the regions whose number of peers no rule sets.
+	usualPeers int
+	// demands has one for each set of labels that rules require, and all is that of every region on any store.
+	demands map[string]*demand
+	byPiece map[int]*demand
+	all     *demand
+}
+
+// CheckDrain says why a drain could not finish beside those under way, as things stand.
+func CheckDrain(ctx context.Context, m *state.Machine, id uint64) error {
+	c, err := survey(ctx, m)
+	if err != nil || c.stores[id] == nil {
+		return err
+	}
+	d := &drain{cluster: c, store: id, index: placement.NewIndex(Rules(m)), demands: map[string]*demand{}, byPiece: map[int]*demand{}}
+	moves := slices.ContainsFunc(slices.Collect(maps.Values(c.totals)), func(t region.StoreTotal) bool { return d.leaves(t.Store) && t.PeerRegions > 0 })
+	// An empty store matters only as a taker.
+	if !moves || c.totals[id].PeerRegions == 0 && !c.obeys(id) {
+		return nil
+	}
+	if d.usualPeers, err = usualPeers(ctx, m, d.index); err != nil {
+		return err
+	}
+	d.all = newDemand(c, d.leaves, nil)
+	var obstacle error
+	if _, err := findSpan(ctx, m, func(r *region.Span) bool { obstacle = d.add(&r.Region); return obstacle != nil }); err != nil {
+		return err
+	}
+	if obstacle = cmp.Or(obstacle, d.checkRoom()); obstacle != nil {
+		return refusal.Invalid.Because("store %d cannot be drained: %v", id, obstacle)
+	}
+	return nil
+}
+
+// usualPeers returns how many peers the regions have whose number no rule sets.
+func usualPeers(ctx context.Context, m *state.Machine, index placement.Index) (int, error) {
+	regions, copies := 0, 0
+	_, err := findSpan(ctx, m, func(r *region.Span) bool {
+		if piece, _ := index.Find(r.Range); index[piece].Peers == 0 && !r.IsGap() {
+			regions, copies = regions+1, copies+len(r.Peers)
+		}
+		return false
+	})
+	// A region has one peer more while it moves, so the mean is rounded.
+	return (2*copies + regions - 1) / (2 * max(regions, 1)), err
+}
+
+func (d *drain) leaves(store uint64) bool { return store == d.store || d.stores[store].GetDraining() }
+
+// add counts a region, and says why it could not move whatever room there is.
+func (d *drain) add(r *region.Region) error {
+	if !slices.ContainsFunc(r.Peers, d.leaves) {
+		return nil
+	}
+	piece, _ := d.index.Find(r.Range)
+	rule, held := &d.index[piece], slices.Contains(r.Peers, d.store)
+	peers := cmp.Or(rule.Peers, d.usualPeers)
+	if d.all.add(r, peers); !held && !rule.Require.Matches(d.stores[d.store].GetLabels()) {
+		return nil
+	}
+	own := d.demandOf(piece)
+	if own != d.all {
+		own.add(r, peers)
+	}
+	switch takers := len(own.free); {
+	case held && !d.obeys(r.Leader):
+		return fmt.Errorf("store %d leads its region %d, and is down or takes no orders", r.Leader, r.ID)
+	case takers >= peers:
+		return nil
+	case rule.Peers == 0 && own == d.all:
+		return fmt.Errorf("regions have %d peers, and only %d other stores are up and take orders", peers, takers)
+	default:
+		return fmt.Errorf("under the rule %q, region %d needs %d stores, and only %d others that may hold it are up and take orders: add one, or change the rule",
+			rule.Name, r.ID, peers, takers)
+	}
+}
+
+func (d *drain) demandOf(piece int) *demand {
+	require := d.index[piece].Require
+	if len(require) == 0 {
+		return d.all
+	}
+	if d.byPiece[piece] == nil {
+		labels := require.String()
+		if d.demands[labels] == nil {
+			d.demands[labels] = newDemand(d.cluster, d.leaves, require)
+		}
+		d.byPiece[piece] = d.demands[labels]
+	}
+	return d.byPiece[piece]
+}
+
+func (d *drain) checkRoom() error {
+	for _, labels := range slices.Sorted(maps.Keys(d.demands)) {
+		if err := d.demands[labels].checkRoom(); err != nil {
+			return fmt.Errorf("where rules require %q, %w", labels, err)
+		}
+	}
+	return d.all.checkRoom()
+}

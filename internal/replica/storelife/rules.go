@@ -1,0 +1,60 @@
+package storelife
+
+import (
+	"math"
+	"slices"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/placement"
+	"quarry.example/quarry/server/internal/ops/keytext"
+	"quarry.example/quarry/server/internal/replica/state"
+)
+
+// Rules returns the saved rules of placement.
+func Rules(m *state.Machine) (rules []placement.Rule) {
+	for _, rule := range m.Placement().GetRules() {
+		rules = append(rules, wire.RuleFromProto(rule))
+	}
+	return rules
+}
+
+// CheckRule says why a rule could not be met together with those around and inside it. That can take too long
+// for the log, which checks the rule by itself.
+func CheckRule(m *state.Machine, request *quarryv1.SaveRuleRequest) error {
+	var staying []map[string]string
+	stores, _ := m.Stores(0, 0, math.MaxInt)
+	for _, s := range stores {
+		if !s.GetDraining() {
+			staying = append(staying, s.GetLabels())
+		}
+	}
+	rule, saved := wire.RuleFromProto(request.GetRule()), Rules(m)
+	others := slices.DeleteFunc(slices.Clone(saved), func(other placement.Rule) bool { return other.Name == rule.Name })
+	if request.GetAllowUnmet() || isRefusedByTheLog(&rule, others, staying) {
+		return nil
+	}
+	before := placement.NewIndex(saved)
+	replaced := slices.IndexFunc(saved, func(other placement.Rule) bool { return other.Name == rule.Name })
+	for _, piece := range placement.NewIndex(append(others, rule)) {
+		if !piece.Range.Overlaps(rule.Range) && (replaced < 0 || !piece.Range.Overlaps(saved[replaced].Range)) {
+			continue
+		}
+		// What was unmet in the same way before is no fault of this rule's.
+		first, end := before.Find(piece.Range)
+		if unmet := piece.CheckStores(staying); unmet != nil && slices.ContainsFunc(before[first:end], func(old placement.Rule) bool {
+			was := old.CheckStores(staying)
+			return was == nil || was.Error() != unmet.Error()
+		}) {
+			return refusal.Invalid.Because(`together with the other rules for the keys %s, the rule cannot be met, since %v: `+
+				`"quarry rule list" shows them, and --allow-unmet saves it all the same`, keytext.Range(piece.Range), unmet)
+		}
+	}
+	return nil
+}
+
+func isRefusedByTheLog(rule *placement.Rule, others []placement.Rule, stores []map[string]string) bool {
+	return rule.Validate() != nil || rule.CheckStores(stores) != nil ||
+		slices.ContainsFunc(others, func(other placement.Rule) bool { return rule.CheckBeside(&other) != nil })
+}
