@@ -3,9 +3,9 @@
 //	go run ./test/known [ID or folder...]
 //
 // Each folder here has cases, named TestID_What, that assert a promise and so are expected to fail, and controls that leave
-// the trigger out, named TestID_Control. Some are races, so a case that passes is only reported.
-// The command fails if a control fails, if a test gives no verdict, if a case has no control in its folder, or
-// if docs/known-issues.md does not name its bug. When a bug is fixed, delete its case.
+// the trigger out, named TestID_Control. A case that is a race is named TestID_SometimesWhat.
+// The command fails if any other case passes, if a control does not, if a test gives no verdict, if a case has no control
+// in its folder, or if the README does not name its bug. When a bug is fixed, its case becomes an ordinary test.
 package main
 
 import (
@@ -46,7 +46,7 @@ func run(ctx context.Context, wanted []string) error {
 	if err != nil {
 		return err
 	}
-	listed, err := os.ReadFile("docs/known-issues.md")
+	listed, err := os.ReadFile("README.md")
 	if err != nil {
 		return err
 	}
@@ -56,7 +56,7 @@ func run(ctx context.Context, wanted []string) error {
 		return err
 	}
 	defer os.RemoveAll(programs)
-	if printed, err := exec.CommandContext(ctx, "go", "build", "-o", programs, "./cmd/quarry", "./examples/store").CombinedOutput(); err != nil {
+	if printed, err := exec.CommandContext(ctx, "go", "build", "-o", programs, "./cmd/quarry", "./examples/store", "./examples/node", "./examples/raftstore").CombinedOutput(); err != nil {
 		return fmt.Errorf("%w: %s", err, printed)
 	}
 	var running sync.WaitGroup
@@ -123,36 +123,32 @@ func (f folder) judge(issues string) (err error) {
 	for _, name := range slices.Sorted(maps.Keys(f)) {
 		c := f[name]
 		if !c.control && !regexp.MustCompile(`\b`+c.bug+`\b`).MatchString(issues) {
-			err = errors.Join(err, fmt.Errorf("docs/known-issues.md does not name %s", c.bug))
+			err = errors.Join(err, fmt.Errorf("the README does not name %s", c.bug))
 		}
-		switch controlled, passed := f.controls(c.bug); {
-		case c.verdict == "":
+		switch {
+		case c.verdict == "" || c.verdict == "skip":
 			err = errors.Join(err, fmt.Errorf("%s gave no verdict:\n%s", name, c.output))
 		case c.control && c.verdict == "fail":
 			err = errors.Join(err, fmt.Errorf("the control %s failed:\n%s", name, c.output))
-		case c.verdict == "skip":
-			fmt.Println("known:", name, "was skipped")
 		case c.control:
-		case !controlled:
+		case !f.hasControl(c.bug):
 			err = errors.Join(err, fmt.Errorf("%s has no control", name))
-		case !passed:
-			fmt.Println("known:", name, "shows nothing this time, since a control did not pass")
 		case c.verdict == "fail":
-			fmt.Println("known:", name, "shows its bug, as expected, and its control passes")
-		default:
+			fmt.Println("known:", name, "shows its bug, as expected")
+		case strings.HasPrefix(name, "Test"+c.bug+"_Sometimes"):
 			fmt.Println("known:", name, "did not show its bug this time")
+		default:
+			err = errors.Join(err, fmt.Errorf("%s passed: if its bug is fixed, make it an ordinary test", name))
 		}
 	}
 	return err
 }
 
-// controls says whether a bug has any, and whether all of them passed.
-func (f folder) controls(bug string) (found, passed bool) {
-	passed = true
+func (f folder) hasControl(bug string) bool {
 	for _, c := range f {
 		if c.control && c.bug == bug {
-			found, passed = true, passed && c.verdict == "pass"
+			return true
 		}
 	}
-	return found, passed
+	return false
 }

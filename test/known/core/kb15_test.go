@@ -14,9 +14,9 @@ import (
 	"quarry.example/quarry/client"
 )
 
-// storeBehindReaders times a new store's first report to a replica that has room for 512 connections, beside
-// readers that dial again when they are closed.
-func storeBehindReaders(t *testing.T, readers int) time.Duration {
+// storeBehindReaders sends a new store's first report to a replica that has room for 512 connections, beside
+// readers that dial again when they are closed. Fewer of them than that may be turned away ahead of the store.
+func storeBehindReaders(t *testing.T, readers int) {
 	k := emptyCluster(t)
 	r := k.newReplica()
 	r.wrap = []string{"prlimit", "--nofile=1024"}
@@ -46,7 +46,7 @@ func storeBehindReaders(t *testing.T, readers int) time.Duration {
 	}
 	eventually(t, "every reader has dialled", func() bool { return dials.Load() >= int64(readers) })
 
-	began := time.Now()
+	before := dials.Load()
 	c := k.connect()
 	answered := make(chan struct{}, 1)
 	reporter := c.NewReporter(client.ReporterConfig{OnAnswers: func([]client.Answer) { answered <- struct{}{} }})
@@ -57,17 +57,13 @@ func storeBehindReaders(t *testing.T, readers int) time.Duration {
 	case <-time.After(patience):
 		t.Fatal("the store got no answer")
 	}
-	return time.Since(began)
-}
-
-func TestKB15_AStoreThatDialsDoesNotWaitBehindReadersThatHaveNoRoom(t *testing.T) {
-	if took := storeBehindReaders(t, 3000); took > time.Second {
-		t.Fatalf("the store waited %v for its first answer", took)
+	if ahead := dials.Load() - before; ahead >= 512 {
+		t.Fatalf("%d readers were turned away while the store waited for its first answer", ahead)
 	}
 }
 
-func TestKB15_Control(t *testing.T) {
-	if took := storeBehindReaders(t, 300); took > time.Second {
-		t.Skipf("the store waited %v, so the machine is too busy for the case to show anything", took)
-	}
+func TestKB15_SometimesAStoreThatDialsDoesNotWaitBehindReadersThatHaveNoRoom(t *testing.T) {
+	storeBehindReaders(t, 3000)
 }
+
+func TestKB15_Control(t *testing.T) { storeBehindReaders(t, 300) }
