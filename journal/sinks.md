@@ -23,7 +23,7 @@ The fencing token stops it from saving a checkpoint, but not from writing what i
 | Folder | A lock on the folder | Not built: a frozen sink would keep its successor out |
 | | Check the token before each rename | Not built: it can freeze between the two |
 | | **Write in a staging folder that the successor removes** | Ships. The rename itself fails. The successor lists the folder, then proves its token, then removes, so it never removes a later one's |
-| Kafka | A transactional producer | Not built. It would fence, but needs more rights, holds each change back until the next commit, and could be tried only against a stand-in for the broker |
+| Kafka | A transactional producer | Not built at first, and [now ships](#fences-and-identity). It fences, but needs more rights, holds each change back until the next commit, and could be tried only against a stand-in for the broker |
 | Kafka, webhook | **The reader drops what a marker has passed** | Ships, as the manual's one rule |
 
 ## Nothing past a refused change
@@ -56,3 +56,19 @@ One run each, with changes of about 300 bytes and the sink on two cores. The mac
 | `kfake`, with 8 partitions | 77,000 | 2.2 µs | 96 MiB |
 
 At that cost 200,000 a second would take 0.9 and 0.4 cores, and [groups.md](groups.md#throughput) has runs above that rate.
+
+## Fences and identity
+
+The reader's rule did not save a compacted topic ([SK5](bugs/SK5.md)), and itself lost the contents of a subscription made again ([SK3](bugs/SK3.md)). The section on refused changes was wrong about a client's first call ([CC2](bugs/CC2.md)).
+
+| Question | Options | Choice |
+|---|---|---|
+| How long is a transaction? | To the next marker, or one portion | One portion. A stalled feed would leave the other open until it timed out, and hold up every reader of the topic |
+| What follows an error? | Abort and go on, or a new producer | A new producer. franz-go's recovery differs by broker version and error, and can take the ID back from a successor by itself |
+| Who has the ID? | | Whoever asked last, which may be a sink that has just woken. So a producer proves its token after it has the ID, and one that is fenced while it has the token asks again |
+| What is a subscription's identity? | With the cluster's ID, or without | Without, since a restore changes that. It is a hash of its creation's timestamp and log position |
+| Where does a topic keep it? | A consumer group's metadata, or the markers | The markers. A group needs more rights, and is forgotten after a week. The search costs a read of partition 0 where there is no marker |
+| May another continue it? | Never, or on the operator's word | With `--after`, the same name and range, and no contents. The manual's steps after a restore need that |
+| How is a webhook checked at the start? | A marker, an empty request, or a connection | A connection. A marker would outrank the healthy sink's sequence numbers, and receivers expect no other request |
+
+Neither Debian nor conda-forge had a broker, so all this ran only against `kfake`. The fence's test runs with the protocols of Kafka 2.8, 3.6 and the newest.

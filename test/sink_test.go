@@ -321,6 +321,8 @@ type witness struct {
 
 func (*witness) Open(context.Context, region.Timestamp, func() error) error { return nil }
 func (w *witness) ForPart(int) (sink.Destination, bool)                     { return w, false }
+func (*witness) Check(context.Context, sink.Source) error                   { return nil }
+func (*witness) Marked() region.Timestamp                                   { return 0 }
 func (*witness) Close()                                                     {}
 
 func (w *witness) Write(_ context.Context, changes []region.Change) error {

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"fmt"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -29,7 +30,8 @@ func toKafka(t *testing.T) destination {
 	addresses := strings.Join(brokers.ListenAddrs(), ",")
 	ca, certificate, key := filepath.Join(own, tlsfolder.AuthorityFile), filepath.Join(own, tlsfolder.CertificateFile), filepath.Join(own, tlsfolder.KeyFile)
 	return destination{
-		flags: []string{"--to=kafka+tls://" + addresses + "/changes", "--to-ca", ca, "--to-cert", certificate, "--to-key", key},
+		flags:  []string{"--to=kafka+tls://" + addresses + "/changes", "--to-ca", ca, "--to-cert", certificate, "--to-key", key},
+		fenced: true,
 		read: func() [][]arrival {
 			kcat := command(t, "", "kcat", "-Ceq", "-b", addresses, "-t", "changes", "-f", `%p %K %S %h\n%k%s`, "-X", "fetch.wait.max.ms=10",
 				"-m", fmt.Sprint(patience.Seconds()), "-X", fmt.Sprint("api.version.request.timeout.ms=", patience.Milliseconds()),
@@ -42,6 +44,8 @@ func toKafka(t *testing.T) destination {
 	}
 }
 
+var markerHeaders = regexp.MustCompile(`,quarry-subscription-id=[0-9a-f-]+,quarry-partitions=3`)
+
 func parseRecords(t *testing.T, printed *bytes.Buffer, partitions [][]arrival) [][]arrival {
 	for printed.Len() > 0 {
 		var a arrival
@@ -49,7 +53,7 @@ func parseRecords(t *testing.T, printed *bytes.Buffer, partitions [][]arrival) [
 		var header string
 		line, err := printed.ReadString('\n')
 		require.NoError(t, err)
-		line, named := strings.CutSuffix(line, ",quarry-subscription=out\n")
+		line, named := strings.CutSuffix(markerHeaders.ReplaceAllString(line, ""), ",quarry-subscription=out\n")
 		require.True(t, named, line)
 		_, err = fmt.Sscan(strings.Replace(line, "=", " ", 1), &partition, &keyBytes, &valueBytes, &header, &a.Timestamp)
 		require.NoError(t, err, line)

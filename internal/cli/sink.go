@@ -27,7 +27,7 @@ type sinkCmd struct {
 	To            string        `required:"" placeholder:"URL" help:"kafka://HOST:PORT,.../TOPIC, kafka+tls://..., a webhook's https://..., or a folder as ./PATH or file:///PATH."`
 	After         moment        `placeholder:"WHEN" help:"Move the checkpoint forward to here first, and so leave out all before: a timestamp, a time, or how long ago."`
 	ResolvedEvery time.Duration `placeholder:"DURATION" help:"Least time between two resolved timestamps, and so between two checkpoints. Default: 1s, and 10s for a folder."`
-	MaxBytes      int           `default:"1000000" placeholder:"BYTES" help:"Longest batch for Kafka, or request for a webhook. Default: ${default}."`
+	MaxBytes      int           `default:"1000000" placeholder:"BYTES" help:"Most to send at once to Kafka or a webhook. A longer change goes alone. Default: ${default}."`
 	User          string        `help:"Kafka's SASL user."`
 	Password      string        `help:"Its password. Set QUARRY_PASSWORD, or use --config, to keep it out of the process list."`
 	SASL          string        `name:"sasl" default:"scram-sha-512" help:"plain, scram-sha-256 or scram-sha-512."`
@@ -39,8 +39,8 @@ type sinkCmd struct {
 
 func (cmd *sinkCmd) Validate() error {
 	switch {
-	case cmd.MaxBytes < 1024 || cmd.MaxBytes > 64<<20:
-		return fmt.Errorf("--max-bytes is from 1024 to %d, not %d", 64<<20, cmd.MaxBytes)
+	case cmd.MaxBytes < 1024 || cmd.MaxBytes > sink.MostBytes:
+		return fmt.Errorf("--max-bytes is from 1024 to %d, not %d", sink.MostBytes, cmd.MaxBytes)
 	case cmd.ResolvedEvery < 0:
 		return errors.New("--resolved-every is negative")
 	default:
@@ -68,6 +68,8 @@ func (cmd *sinkCmd) Run(ctx context.Context, env *Env) error {
 		if err := cmd.After.check(ctx, c); err != nil {
 			return err
 		}
+		// A feed's last save has no checkpoint in it, so it is not worth waiting out an outage of the replicas for.
+		defer context.AfterFunc(ctx, func() { time.AfterFunc(time.Second, c.Close) })()
 		s.Client = c
 		return cmd.runBeside(ctx, env, s.Run, "", func(_ context.Context, config admin.Config) (*admin.Server, error) {
 			return admin.ListenSink(config, s.Stats)

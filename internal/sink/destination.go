@@ -18,6 +18,9 @@ import (
 	"github.com/twmb/franz-go/pkg/sasl/scram"
 )
 
+// MostBytes is the highest Config.MaxBytes.
+const MostBytes = 64 << 20
+
 // Config describes a destination.
 type Config struct {
 	URL string
@@ -28,7 +31,7 @@ type Config struct {
 	// User, Password and SASL are Kafka's, and Header a webhook's.
 	User, Password, SASL string
 	Header               http.Header
-	// MaxBytes is the longest batch of Kafka's, and the longest request of more than one change to a webhook.
+	// MaxBytes is the longest transaction or request of more than one change. It is at most MostBytes.
 	MaxBytes int
 	Logger   *slog.Logger
 }
@@ -59,10 +62,11 @@ func (c Config) Destination() (Destination, time.Duration, error) {
 		// Each marker is a file.
 		return &folder{root: filepath.Clean(rest), dir: filepath.Clean(rest), subscription: c.Subscription}, 10 * time.Second, nil
 	case scheme == "http", scheme == "https":
-		if parsed, err := url.Parse(scheme + "://" + rest); err != nil || parsed.Host == "" {
+		parsed, err := url.Parse(scheme + "://" + rest)
+		if err != nil || parsed.Host == "" {
 			return nil, 0, errURL
 		}
-		return newWebhook(scheme+"://"+rest, c), time.Second, nil
+		return &webhook{Config: c, url: parsed}, time.Second, nil
 	case scheme == "kafka", scheme == "kafka+tls":
 		to, err := c.kafka(rest, scheme == "kafka+tls")
 		return to, time.Second, err
@@ -97,11 +101,11 @@ func (c Config) checkFor(scheme string) error {
 }
 
 func (c Config) kafka(rest string, secure bool) (Destination, error) {
-	hosts, topic, _ := strings.Cut(rest, "/")
+	hosts, name, _ := strings.Cut(rest, "/")
 	if strings.ContainsAny(rest, "@?") {
 		return nil, errors.New("a Kafka URL has only brokers and a topic: the rest are flags, such as --user")
 	}
-	if topic = strings.TrimSuffix(topic, "/"); hosts == "" || topic == "" || strings.Contains(topic, "/") {
+	if name = strings.TrimSuffix(name, "/"); hosts == "" || name == "" || strings.Contains(name, "/") {
 		return nil, errURL
 	}
 	options := []kgo.Opt{kgo.SeedBrokers(strings.FieldsFunc(hosts, func(r rune) bool { return r == ',' || r == ' ' })...)}
@@ -119,5 +123,5 @@ func (c Config) kafka(rest string, secure bool) (Destination, error) {
 		}
 		options = append(options, kgo.SASL(mechanism))
 	}
-	return &kafka{options: options, topic: topic, subscription: []byte(c.Subscription), maxBytes: c.MaxBytes, logger: c.Logger}, nil
+	return &kafka{topic: topic{options: options, name: name, subscription: []byte(c.Subscription), logger: c.Logger}, maxBytes: c.MaxBytes}, nil
 }

@@ -2,9 +2,7 @@ package sink
 
 import (
 	"bufio"
-	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"os"
@@ -16,8 +14,10 @@ import (
 
 const (
 	// fileBytes is how many bytes of keys and values end a file before a resolved timestamp does.
-	fileBytes                  = 64 << 20
-	stagingPrefix, ownerPrefix = ".staging-", ".subscription-"
+	fileBytes     = 64 << 20
+	stagingPrefix = ".staging-"
+	// markedFile has the last marker's timestamp, since readers may delete the markers.
+	markedFile = ".marked"
 )
 
 // folder writes files of lines, whose names sort in the order in which they appear.
@@ -27,7 +27,8 @@ const (
 type folder struct {
 	// dir is root, or a part's folder in it.
 	root, dir, staging, subscription string
-	run                              region.Timestamp
+	source                           Source
+	run, marked                      region.Timestamp
 	files                            int
 
 	// file is nil between two.
@@ -38,16 +39,15 @@ type folder struct {
 
 // ForPart gives each part a folder, since the names of two writers' files would not sort in the order in which they appear.
 func (f *folder) ForPart(index int) (Destination, bool) {
-	return &folder{root: f.root, dir: filepath.Join(f.root, fmt.Sprintf("part-%02d", index)), subscription: f.subscription}, true
+	return &folder{root: f.root, dir: filepath.Join(f.root, fmt.Sprintf("part-%02d", index)), subscription: f.subscription, source: f.source}, true
 }
 
 func (f *folder) Open(_ context.Context, run region.Timestamp, owns func() error) error {
 	f.run, f.staging, f.buffer = run, filepath.Join(f.dir, fmt.Sprint(stagingPrefix, uint64(run))), bufio.NewWriterSize(nil, 256<<10)
-	// It looks before it leaves its name, so as not to keep the owner out, and after, in case two have begun at once.
-	if err := f.checkOwner(); err != nil && !errors.Is(err, os.ErrNotExist) {
+	if err := f.claim(); err != nil {
 		return err
 	}
-	if err := cmp.Or(makeDurably(filepath.Join(f.root, f.owner())), makeDurably(f.staging), f.checkOwner()); err != nil {
+	if err := makeDurably(f.staging); err != nil {
 		return err
 	}
 	// Only what was there before owns succeeded is known to be an earlier run's.
@@ -60,8 +60,13 @@ func (f *folder) Open(_ context.Context, run region.Timestamp, owns func() error
 			err = removeStaging(other)
 		}
 	}
+	// It is not synced, and without it the checkpoint alone says where to go on.
+	digits, _ := os.ReadFile(filepath.Join(f.dir, markedFile))
+	_, _ = fmt.Sscan(string(digits), &f.marked)
 	return err
 }
+
+func (f *folder) Marked() region.Timestamp { return f.marked }
 
 // removeStaging goes on while the folder is not empty, since its sink may still be beginning files in it.
 func removeStaging(dir string) error {
@@ -70,22 +75,6 @@ func removeStaging(dir string) error {
 			return err
 		}
 	}
-}
-
-// owner is the name of the entry that keeps other subscriptions out.
-func (f *folder) owner() string {
-	return fmt.Sprintf("%s%.8x", ownerPrefix, sha256.Sum256([]byte(f.subscription)))
-}
-
-// checkOwner refuses another subscription's folder, whose markers would pass this one's changes.
-func (f *folder) checkOwner() error {
-	entries, err := os.ReadDir(f.root)
-	for _, entry := range entries {
-		if strings.HasPrefix(entry.Name(), ownerPrefix) && entry.Name() != f.owner() {
-			return fmt.Errorf("%s is for another subscription: give each a folder of its own, or remove this one first", f.root)
-		}
-	}
-	return err
 }
 
 func (f *folder) Write(ctx context.Context, changes []region.Change) error {
@@ -112,6 +101,13 @@ func (f *folder) Sync(context.Context) error {
 }
 
 func (f *folder) Mark(_ context.Context, resolved region.Timestamp) error {
+	note := filepath.Join(f.staging, markedFile)
+	if err := os.WriteFile(note, fmt.Appendln(nil, uint64(resolved)), 0o666); err != nil {
+		return f.explain(err)
+	}
+	if err := os.Rename(note, filepath.Join(f.dir, markedFile)); err != nil {
+		return f.explain(err)
+	}
 	if err := f.begin(); err != nil {
 		return err
 	}
@@ -151,6 +147,7 @@ func (f *folder) explain(err error) error {
 func (f *folder) Close() {
 	if f.file != nil {
 		_ = f.file.Close()
+		f.file, f.written = nil, 0
 	}
 	_ = os.RemoveAll(f.staging) // Otherwise the next run does.
 }

@@ -1,170 +1,169 @@
 package sink
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
-	"math"
-	"slices"
 	"strconv"
-	"strings"
-	"sync"
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
-	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"quarry.example/quarry/region"
 )
 
 const (
 	timestampHeader, resolvedHeader, subscriptionHeader = "quarry-timestamp", "quarry-resolved", "quarry-subscription"
+	// Only markers have these.
+	sourceHeader, partitionsHeader = "quarry-subscription-id", "quarry-partitions"
 	// resolvedKey and the subscription's name are the key of every marker, since a compacted topic takes no record without one.
 	resolvedKey = "\xffquarry-resolved "
-	// recordBytes is more than a batch of one record has beside its key, its value and the subscription's name.
-	recordBytes = 256
+	// recordBytes is more than a record has beside its key, its value and the subscription's name.
+	recordBytes = 96
+	// firstPortion is short, since the client takes long to give up on a request that the link is too slow for.
+	firstPortion = 64 << 10
+	// usualPatience is how long the client gives a request to be written. mostPatience keeps a transaction within the brokers' 15 minutes.
+	usualPatience, mostPatience = 10 * time.Second, 150 * time.Second
 )
 
-// kafka produces to one topic. Its client is idempotent, waits for every replica in sync, and retries without end.
+// kafka produces to one topic, in transactions. All the runs of one part have one transactional ID, so the brokers
+// refuse whatever an earlier one still sends.
 //
-// A call's records are all buffered before any is sent, and all answered before it returns. The client
-// fails a partition's buffered records together, so none gets past one that a broker has refused.
+// A producer that has met an error is closed, and another sends the whole transaction again.
 type kafka struct {
-	options      []kgo.Opt
-	topic        string
-	subscription []byte
-	maxBytes     int
-	logger       *slog.Logger
+	topic
+	maxBytes, part int
 
-	client *kgo.Client
-	// partitions is fixed for the run, so that each key stays in one, and all of them get every marker.
-	partitions int
-	byKey      kgo.TopicPartitioner
+	owns     func() error
+	producer *producer
+	portion  portion
+	patience time.Duration
+	// ends has the offset after each partition's last committed record.
+	ends map[int32]int64
 }
 
-func (k *kafka) ForPart(int) (Destination, bool) {
-	part := *k
-	part.options = slices.Clone(k.options)
-	return &part, false
+func (k *kafka) ForPart(index int) (Destination, bool) {
+	return &kafka{topic: k.topic, maxBytes: k.maxBytes, part: index}, false
 }
 
-func (k *kafka) Open(ctx context.Context, _ region.Timestamp, _ func() error) (err error) {
-	k.client, err = kgo.NewClient(append(k.options,
-		kgo.ClientID("quarry"), kgo.DefaultProduceTopic(k.topic), kgo.RecordPartitioner(kgo.ManualPartitioner()), kgo.WithLogger(kafkaLog{k.logger}),
-		kgo.ManualFlushing(), kgo.MaxBufferedRecords(math.MaxInt32), kgo.ProducerBatchMaxBytes(int32(k.maxBytes)),
-		// A refused batch waits for new metadata, by default for 5 s.
-		kgo.MetadataMinAge(time.Second),
-	)...)
-	if err != nil {
+func (k *kafka) Open(ctx context.Context, _ region.Timestamp, owns func() error) error {
+	k.owns, k.patience, k.ends = owns, usualPatience, map[int32]int64{}
+	k.portion = portion{bytes: min(firstPortion, k.maxBytes), most: k.maxBytes, budget: usualPatience / 2}
+	return retry(ctx, k.logger, "Kafka", func() error { return k.connect(ctx) })
+}
+
+// connect fences every other producer of the part. It asks owns first, so as not to disturb a successor, and again
+// afterwards, since one that began meanwhile has not fenced this producer.
+func (k *kafka) connect(ctx context.Context) (err error) {
+	if k.producer != nil {
+		return nil
+	}
+	if err := k.owns(); err != nil {
+		return backoff.Permanent(err)
+	}
+	if k.producer, err = newProducer(ctx, &k.topic, fmt.Sprintf("quarry/%s/%s/%d", k.name, k.subscription, k.part), k.patience); err != nil {
 		return err
 	}
-	k.byKey = kgo.StickyKeyPartitioner(nil).ForTopic(k.topic)
-	request := kmsg.NewPtrMetadataRequest()
-	request.Topics, request.AllowAutoTopicCreation = []kmsg.MetadataRequestTopic{{Topic: &k.topic}}, false
-	return retry(ctx, k.logger, "Kafka", func() error {
-		answer, err := request.RequestWith(ctx, k.client)
-		if err == nil && len(answer.Topics) > 0 {
-			k.partitions, err = len(answer.Topics[0].Partitions), kerr.ErrorForCode(answer.Topics[0].ErrorCode)
-		}
-		switch refusal, isRefusal := errors.AsType[*kerr.Error](err); {
-		case errors.Is(err, kerr.UnknownTopicOrPartition):
-			return backoff.Permanent(fmt.Errorf("there is no Kafka topic %q: create it first", k.topic))
-		case isRefusal && !refusal.Retriable:
-			return backoff.Permanent(err)
-		case err == nil && k.partitions == 0:
-			return errors.New("the topic has no partitions yet")
-		default:
-			return err
-		}
-	})
+	return backoff.Permanent(k.owns())
 }
 
 func (k *kafka) Write(ctx context.Context, changes []region.Change) error {
-	// The client would fail such a record by itself, and go on with the next.
-	if long := slices.IndexFunc(changes, func(c region.Change) bool { return size(&c)+len(k.subscription)+recordBytes > k.maxBytes }); long >= 0 {
-		return refused(&changes[long], fmt.Errorf("it does not fit --max-bytes, which is %d: raise that, and the topic's max.message.bytes", k.maxBytes))
+	return inPortions(ctx, k.logger, "Kafka", changes, k.writePortion)
+}
+
+func (k *kafka) writePortion(ctx context.Context, changes []region.Change) (int, error) {
+	records, bytes := k.records(changes)
+	began := time.Now()
+	err := k.commit(ctx, records)
+	switch alone := len(records) == 1; {
+	case err == nil:
+		if len(records) < len(changes) {
+			k.portion.taken(time.Since(began))
+		}
+		k.patience = usualPatience
+		return len(records), nil
+	case alone && isAny(err, tooLong):
+		err = fmt.Errorf("%w: raise the topic's max.message.bytes", err)
+	case alone && errors.Is(err, errSlow):
+		k.patience = min(2*k.patience, mostPatience)
 	}
-	records, headers, digits := make([]kgo.Record, len(changes)), make([][2]kgo.RecordHeader, len(changes)), make([]byte, 0, 20*len(changes))
-	for i, c := range changes {
+	return 0, k.portion.failed(changes[:len(records)], bytes, err)
+}
+
+// records returns those of the first portion of the changes.
+func (k *kafka) records(changes []region.Change) (records []kgo.Record, bytes int) {
+	count := 0
+	for ; count < len(changes); count++ {
+		next := size(&changes[count]) + len(k.subscription) + recordBytes
+		if count > 0 && bytes+next > k.portion.bytes {
+			break
+		}
+		bytes += next
+	}
+	records = make([]kgo.Record, count)
+	headers, digits, byKey := make([][2]kgo.RecordHeader, count), make([]byte, 0, 20*count), kgo.StickyKeyPartitioner(nil).ForTopic(k.name)
+	for i, c := range changes[:count] {
 		start := len(digits)
 		digits = strconv.AppendUint(digits, uint64(c.Timestamp), 10)
-		headers[i] = k.headers(timestampHeader, digits[start:])
+		headers[i] = [2]kgo.RecordHeader{{Key: timestampHeader, Value: digits[start:]}, {Key: subscriptionHeader, Value: k.subscription}}
 		if records[i] = (kgo.Record{Key: c.Key, Headers: headers[i][:]}); !c.Deleted {
 			records[i].Value = c.Value
 		}
-		records[i].Partition = int32(k.byKey.Partition(&records[i], k.partitions))
+		records[i].Partition = int32(byKey.Partition(&records[i], k.keyed))
 	}
-	failed, err := k.produce(ctx, records)
-	if failed == nil || ctx.Err() != nil {
-		return err
-	}
-	if errors.Is(err, kerr.MessageTooLarge) {
-		err = fmt.Errorf("%w Make --max-bytes no more than the topic's max.message.bytes", err)
-	}
-	timestamp, _ := strconv.ParseUint(string(failed.Headers[0].Value), 10, 64)
-	return refused(&region.Change{Key: failed.Key, Value: failed.Value, Timestamp: region.Timestamp(timestamp)}, err)
-}
-
-func (k *kafka) headers(kind string, timestamp []byte) [2]kgo.RecordHeader {
-	return [2]kgo.RecordHeader{{Key: kind, Value: timestamp}, {Key: subscriptionHeader, Value: k.subscription}}
+	return records, bytes
 }
 
 func (*kafka) Sync(context.Context) error { return nil }
 
 func (k *kafka) Mark(ctx context.Context, resolved region.Timestamp) error {
-	records, digits := make([]kgo.Record, k.partitions), strconv.AppendUint(nil, uint64(resolved), 10)
-	key, headers := append([]byte(resolvedKey), k.subscription...), k.headers(resolvedHeader, digits)
-	for i := range records {
-		records[i] = kgo.Record{Key: key, Value: digits, Headers: headers[:], Partition: int32(i)}
+	digits := strconv.AppendUint(nil, uint64(resolved), 10)
+	headers := []kgo.RecordHeader{
+		{Key: resolvedHeader, Value: digits}, {Key: subscriptionHeader, Value: k.subscription},
+		{Key: sourceHeader, Value: []byte(k.source.String())}, {Key: partitionsHeader, Value: []byte(strconv.Itoa(k.keyed))},
 	}
-	_, err := k.produce(ctx, records)
+	return retry(ctx, k.logger, "Kafka", func() error {
+		if err := k.connect(ctx); err != nil {
+			return err
+		}
+		partitions, err := k.partitions(ctx, k.producer.client)
+		if err != nil {
+			return err
+		} else if partitions > k.producer.partitions {
+			k.Close()
+		}
+		records := make([]kgo.Record, partitions)
+		for i := range records {
+			records[i] = kgo.Record{Key: k.markerKey(), Value: digits, Headers: headers, Partition: int32(i)}
+		}
+		return k.commit(ctx, records)
+	})
+}
+
+// commit makes one try.
+func (k *kafka) commit(ctx context.Context, records []kgo.Record) error {
+	if err := k.connect(ctx); err != nil {
+		return err
+	}
+	err := k.producer.transact(ctx, records, k.ends)
+	if err != nil {
+		k.Close()
+	}
+	if errors.Is(err, kerr.ProducerFenced) || errors.Is(err, kerr.InvalidProducerEpoch) {
+		// Another subscription of this name may have begun together with this one.
+		again := k.topic
+		if err := again.Check(ctx, k.source); err != nil {
+			return backoff.Permanent(err)
+		}
+	}
 	return err
 }
 
-// produce returns the longest record that has failed, if any has: a broker refuses whole batches, and names none.
-func (k *kafka) produce(ctx context.Context, records []kgo.Record) (*kgo.Record, error) {
-	var (
-		mu     sync.Mutex
-		failed *kgo.Record
-		cause  error
-	)
-	answered := func(r *kgo.Record, err error) {
-		if err == nil {
-			return
-		}
-		mu.Lock()
-		defer mu.Unlock()
-		if failed == nil || len(r.Key)+len(r.Value) > len(failed.Key)+len(failed.Value) {
-			failed, cause = r, err
-		}
-	}
-	for i := range records {
-		// A record's own context could fail it alone.
-		k.client.Produce(context.WithoutCancel(ctx), &records[i], answered)
-	}
-	err := k.client.Flush(ctx)
-	mu.Lock()
-	defer mu.Unlock()
-	return failed, cmp.Or(err, cause)
-}
-
 func (k *kafka) Close() {
-	if k.client != nil {
-		k.client.Close()
-	}
-}
-
-// kafkaLog passes on the client's warnings, and a broker's reason for a retry, which only its account of each request has.
-type kafkaLog struct{ *slog.Logger }
-
-func (kafkaLog) Level() kgo.LogLevel { return kgo.LogLevelDebug }
-
-func (l kafkaLog) Log(level kgo.LogLevel, message string, pairs ...any) {
-	if level <= kgo.LogLevelWarn || message == "produced" && strings.Contains(fmt.Sprint(pairs...), "retrying@") {
-		l.Warn("Kafka: "+message, pairs...)
+	if k.producer != nil {
+		k.producer.client.Close()
+		k.producer = nil
 	}
 }

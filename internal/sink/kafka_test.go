@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"crypto/rand"
 	"log/slog"
+	"slices"
 	"strings"
 	"testing"
 
@@ -35,17 +36,25 @@ func (b brokers) open(topic string, config sink.Config) (sink.Destination, error
 	to, _, err := config.Destination()
 	require.NoError(b.t, err)
 	b.t.Cleanup(to.Close)
-	return to, to.Open(b.t.Context(), 1, nil)
+	if err := to.Check(b.t.Context(), sink.Source{}); err != nil {
+		return nil, err
+	}
+	return to, to.Open(b.t.Context(), 1, func() error { return nil })
 }
 
+// records has those of aborted transactions too, as a reader does by default.
 func (b brokers) records() (all []*kgo.Record) {
-	reader, err := kgo.NewClient(kgo.SeedBrokers(b.ListenAddrs()...), kgo.ConsumeTopics("changes"))
+	reader, err := kgo.NewClient(kgo.SeedBrokers(b.ListenAddrs()...), kgo.ConsumeTopics("changes"), kgo.KeepControlRecords())
 	require.NoError(b.t, err)
 	defer reader.Close()
-	for int64(len(all)) < b.PartitionInfo("changes", 0).HighWatermark {
+	var total int64
+	for _, partition := range b.PartitionInfos("changes") {
+		total += partition.HighWatermark
+	}
+	for int64(len(all)) < total {
 		all = append(all, reader.PollFetches(b.t.Context()).Records()...)
 	}
-	return all
+	return slices.DeleteFunc(all, func(r *kgo.Record) bool { return r.Attrs.IsControl() })
 }
 
 func TestKafkaTellsADeleteFromAnEmptyValue(t *testing.T) {
@@ -59,7 +68,7 @@ func TestKafkaTellsADeleteFromAnEmptyValue(t *testing.T) {
 }
 
 func TestNothingGetsPastAChangeThatKafkaRefuses(t *testing.T) {
-	for longest, advice := range map[int]string{90_000: "max.message.bytes", 200_000: "does not fit --max-bytes"} {
+	for _, longest := range []int{90_000, 200_000} {
 		b := startBrokers(t, kfake.BrokerConfigs(map[string]string{"message.max.bytes": "80000"}))
 		to, err := b.open("changes", sink.Config{})
 		require.NoError(t, err)
@@ -70,7 +79,7 @@ func TestNothingGetsPastAChangeThatKafkaRefuses(t *testing.T) {
 		}
 		err = to.Write(t.Context(), changes)
 		require.ErrorContains(t, err, "the change to k at 2")
-		require.ErrorContains(t, err, advice)
+		require.ErrorContains(t, err, "max.message.bytes")
 		require.LessOrEqual(t, len(b.records()), 1)
 	}
 }

@@ -8,26 +8,25 @@ package sink
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"sync/atomic"
 	"time"
 
-	"github.com/cenkalti/backoff/v5"
-	"golang.org/x/sync/errgroup"
-
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/region"
-	"quarry.example/quarry/server/internal/ops/keytext"
 )
 
-// Destination is where changes go. One goroutine calls it, and never again after an error. Each
+// Destination is where changes go. One goroutine calls it, and after an error only to close it. Each
 // method retries for as long as that can help, so an error is final.
 type Destination interface {
-	// Open comes first. run is higher than that of any earlier sink of the subscription, if owns
+	// Check comes first, and disturbs no sink that is running. It refuses a destination that cannot be used, or is another source's.
+	Check(ctx context.Context, source Source) error
+	// Open begins a run, which Close ends. run is higher than that of any earlier sink of the subscription, if owns
 	// then succeeds. That fails once a later one has begun.
 	Open(ctx context.Context, run region.Timestamp, owns func() error) error
+	// Marked returns the last marker that the destination is known to have had when it was opened, or 0.
+	Marked() region.Timestamp
 	// Write takes changes, which are only lent. None may arrive before an earlier one of its key has.
 	Write(ctx context.Context, changes []region.Change) error
 	// Sync returns once all that was written is safe at the destination.
@@ -35,7 +34,7 @@ type Destination interface {
 	// Mark tells every reader of a resolved timestamp.
 	Mark(ctx context.Context, resolved region.Timestamp) error
 	Close()
-	// ForPart is called instead of all those, from any goroutine. It returns the destination of one part, and whether
+	// ForPart is called after Check and instead of the rest, from any goroutine. It returns the destination of one part, and whether
 	// that is read apart from the others, and so has markers of its own.
 	ForPart(index int) (to Destination, apart bool)
 }
@@ -77,147 +76,47 @@ func (s *Sink) Stats() Stats {
 
 // Run takes the subscription over, or joins its workers if it has parts, and goes on until ctx ends or something fails for good.
 func (s *Sink) Run(ctx context.Context) error {
-	saved, err := s.Client.Subscription(ctx, s.Name)
-	if err != nil {
+	var saved client.NamedSubscription
+	if err := outlast(ctx, s.Logger, func() (err error) { saved, err = s.Client.Subscription(ctx, s.Name); return err }); err != nil {
 		return err
 	}
 	if s.After != 0 && s.After < saved.Checkpoint {
 		return fmt.Errorf("the checkpoint is at %d, and never goes back: leave --after out, or create another subscription with it", saved.Checkpoint)
 	}
 	s.checkpoint.Store(uint64(saved.Checkpoint))
-	if len(saved.Parts) == 0 {
-		return (&run{Sink: s, to: s.To, marked: saved.Checkpoint}).send(ctx, saved.Range, client.SubscribeOptions{After: s.After})
+	whole := &run{Sink: s, to: s.To, listed: saved}
+	if err := whole.timed(func() error { return s.check(ctx, saved) }); err != nil {
+		return err
 	}
-	return s.Client.Work(ctx, s.Name, s.Worker, func(ctx context.Context, part *client.SubscriptionPart) error {
-		// A part can come at any time, so it waits for the feed servers too.
-		return s.askCluster(ctx, func() error {
-			r, options := &run{Sink: s, part: part.Index, marked: saved.Checkpoint}, client.SubscribeOptions{Part: part}
-			if r.to, r.apart = s.To.ForPart(part.Index); s.After > part.Checkpoint {
-				options.After = s.After
-			}
-			return r.send(ctx, saved.Range, options)
+	if len(saved.Parts) == 0 {
+		return whole.keepSending(ctx, nil)
+	}
+	return outlast(ctx, s.Logger, func() error {
+		return s.Client.Work(ctx, s.Name, s.Worker, func(ctx context.Context, part *client.SubscriptionPart) error {
+			r := &run{Sink: s, part: part.Index, listed: saved}
+			r.to, r.apart = s.To.ForPart(part.Index)
+			return r.keepSending(ctx, part)
 		})
 	})
 }
 
-// run sends a whole subscription, or one part of it.
-type run struct {
-	*Sink
-	to    Destination
-	part  int
-	apart bool
-	// lowest is the subscription's checkpoint, as of the last save.
-	marked, lowest region.Timestamp
-}
-
-func (s *run) send(ctx context.Context, whole region.Range, options client.SubscribeOptions) error {
-	group, ctx := errgroup.WithContext(ctx)
-	options.Name, options.ManualCheckpoint, options.ResolvedEvery = s.Name, true, s.ResolvedEvery
-	options.OnLost = func(err error) { s.Logger.Warn("lost the feed server; trying again", "error", err) }
-	feed, err := s.Client.Subscribe(ctx, options)
-	if err != nil {
-		return err
-	}
-	defer func() { _ = feed.Close() }() // It has no checkpoint to save.
-	defer s.to.Close()
-	saved := client.NamedSubscription{Name: s.Name, Range: whole, Checkpoint: feed.After(), FencingToken: feed.FencingToken()}
-	waiting := newQueue()
-	group.Go(func() error { return waiting.fill(feed) })
-	group.Go(func() error { return s.drain(ctx, waiting, saved) })
-	return group.Wait()
-}
-
-func (s *run) open(ctx context.Context, saved client.NamedSubscription) error {
-	var run region.Timestamp
-	if err := s.askCluster(ctx, func() (err error) { run, err = s.Client.Timestamp(ctx); return err }); err != nil {
-		return err
-	}
-	return s.timed(func() error { return s.to.Open(ctx, run, func() error { return s.save(ctx, saved) }) })
-}
-
-func (s *run) drain(ctx context.Context, waiting *queue, saved client.NamedSubscription) error {
-	if err := s.open(ctx, saved); err != nil {
-		return err
-	}
-	s.Logger.Info("sending changes", "subscription", s.Name, "part", s.part, "after", saved.Checkpoint)
-	for {
-		batch, size, err := waiting.take(ctx)
-		if err == nil && len(batch.Changes) > 0 {
-			err = s.timed(func() error { return s.to.Write(ctx, batch.Changes) })
-		}
-		if err != nil {
+// check waits for the destination before anything is taken over. Meanwhile it keeps the subscription from expiring.
+func (s *Sink) check(ctx context.Context, saved client.NamedSubscription) error {
+	checked := make(chan error, 1)
+	go func() { checked <- s.To.Check(ctx, Source{ID: saved.ID, Range: saved.Range, Continues: s.After != 0}) }()
+	for ttl := saved.TTL; ; {
+		select {
+		case err := <-checked:
 			return err
+		case <-time.After(min(ttl/4, 5*time.Second)):
 		}
-		s.changes.Add(uint64(len(batch.Changes)))
-		s.bytes.Add(uint64(size))
-		// Contents are sent again until the checkpoint has risen, so the first timestamp itself is never marked.
-		if batch.Resolved > saved.Checkpoint {
-			saved.Checkpoint = batch.Resolved
-			if err := s.resolve(ctx, saved); err != nil {
-				return err
-			}
-		}
-	}
-}
-
-func (s *run) resolve(ctx context.Context, saved client.NamedSubscription) error {
-	if err := s.timed(func() error { return s.to.Sync(ctx) }); err != nil {
-		return err
-	}
-	if err := s.save(ctx, saved); err != nil {
-		return err
-	}
-	switch {
-	case s.apart:
-		s.marked = saved.Checkpoint
-	case s.part == 0 && s.lowest > s.marked:
-		// Every part has been acknowledged that far. One marks for all, so that markers rise.
-		s.marked = s.lowest
-	default:
-		return nil
-	}
-	return s.timed(func() error { return s.to.Mark(ctx, s.marked) })
-}
-
-func (s *run) save(ctx context.Context, saved client.NamedSubscription) error {
-	return s.askCluster(ctx, func() error {
-		now, err := s.Client.RenewSubscription(ctx, saved)
+		now, err := s.Client.Subscription(ctx, s.Name)
 		if err == nil {
-			s.lowest = now.Checkpoint
-			s.checkpoint.Store(uint64(s.lowest))
+			ttl = now.TTL
+			_, err = s.Client.RenewSubscription(ctx, client.NamedSubscription{Name: s.Name, Range: saved.Range, TTL: ttl})
 		}
-		return err
-	})
-}
-
-func (s *run) timed(call func() error) error {
-	s.waitingSince[s.part].Store(new(time.Now()))
-	defer s.waitingSince[s.part].Store(nil)
-	return call()
-}
-
-// askCluster outlasts an outage of the replicas.
-func (s *Sink) askCluster(ctx context.Context, call func() error) error {
-	return retry(ctx, s.Logger, "the cluster", func() error {
-		err := call()
-		if errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrNotReady) || errors.Is(err, client.ErrOverloaded) {
-			return err
+		if err != nil && ctx.Err() == nil {
+			s.Logger.Warn("could not renew the subscription", "error", err)
 		}
-		return backoff.Permanent(err)
-	})
+	}
 }
-
-// retry calls try until it succeeds, ctx ends, or it returns a backoff.Permanent error.
-func retry(ctx context.Context, logger *slog.Logger, whom string, try func() error) error {
-	pauses := backoff.NewExponentialBackOff()
-	pauses.InitialInterval, pauses.MaxInterval = 100*time.Millisecond, 5*time.Second
-	_, err := backoff.Retry(ctx, func() (none struct{}, _ error) { return none, try() }, backoff.WithBackOff(pauses), backoff.WithMaxElapsedTime(0),
-		backoff.WithNotify(func(err error, _ time.Duration) { logger.Warn("waiting for "+whom, "error", err) }))
-	return err
-}
-
-func refused(c *region.Change, cause error) error {
-	return fmt.Errorf("the destination refuses the change to %.200s at %d, of %d bytes, and nothing is skipped: %w", keytext.Quote(c.Key), c.Timestamp, size(c), cause)
-}
-
-func size(c *region.Change) int { return len(c.Key) + len(c.Value) }

@@ -2,87 +2,119 @@ package sink
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
 	"maps"
+	"net"
 	"net/http"
 	"net/url"
+	"strconv"
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
+	"golang.org/x/net/http/httpguts"
 
 	"quarry.example/quarry/region"
 )
 
-const requestTimeout = 30 * time.Second
+// silence is how long a webhook may neither take more of a request nor answer it.
+const silence = 30 * time.Second
 
-var errStatus = errors.New("the webhook answered")
+var errSilent = fmt.Errorf("no answer for %v", silence)
 
-// webhook posts lines, one request at a time for each part.
+// webhook posts lines, one request at a time for each part. Only the receiver can refuse one that comes late, so each
+// has a sequence number above that of all the part's earlier ones.
 type webhook struct {
-	url      string
-	header   http.Header
-	maxBytes int
-	client   *http.Client
-	logger   *slog.Logger
+	Config
+	url    *url.URL
+	source Source
+	part   int
+
+	run      region.Timestamp
+	owns     func() error
+	requests uint64
+	portion  portion
+	// transport is nil until a request needs it.
+	transport *http.Transport
 }
 
-func newWebhook(address string, config Config) *webhook {
-	transport := http.DefaultTransport.(*http.Transport).Clone()
-	transport.TLSClientConfig, transport.MaxIdleConnsPerHost = config.TLS, region.MaxSubscriptionParts
-	// A redirect would be followed with a GET, whose success says nothing of the changes.
-	stay := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
-	header := http.Header{"Content-Type": {"application/x-ndjson"}, "Quarry-Subscription": {url.PathEscape(config.Subscription)}}
-	maps.Copy(header, config.Header)
-	return &webhook{
-		url: address, header: header, maxBytes: config.MaxBytes, logger: config.Logger,
-		client: &http.Client{Transport: transport, Timeout: requestTimeout, CheckRedirect: stay},
+func (w *webhook) ForPart(index int) (Destination, bool) {
+	return &webhook{Config: w.Config, url: w.url, source: w.source, part: index}, false
+}
+
+// Check only connects, since a receiver expects no request but those with lines.
+func (w *webhook) Check(ctx context.Context, source Source) error {
+	w.source = source
+	if proxy, err := http.ProxyFromEnvironment(&http.Request{URL: w.url}); proxy != nil || err != nil {
+		return err
+	}
+	dialer := &net.Dialer{Timeout: silence}
+	dial := dialer.DialContext
+	if w.url.Scheme == "https" {
+		dial = (&tls.Dialer{NetDialer: dialer, Config: w.TLS}).DialContext
+	}
+	host, err := httpguts.PunycodeHostPort(net.JoinHostPort(w.url.Hostname(), cmp.Or(w.url.Port(), w.url.Scheme)))
+	if err != nil {
+		return err
+	}
+	return retry(ctx, w.Logger, "the webhook", func() error {
+		conn, err := dial(ctx, "tcp", host)
+		if err == nil {
+			_ = conn.Close()
+		}
+		return err
+	})
+}
+
+func (w *webhook) Open(_ context.Context, run region.Timestamp, owns func() error) error {
+	w.run, w.owns, w.portion = run, owns, portion{bytes: w.MaxBytes, most: w.MaxBytes, budget: silence * 3 / 4}
+	return owns()
+}
+
+func (*webhook) Marked() region.Timestamp   { return 0 }
+func (*webhook) Sync(context.Context) error { return nil }
+
+func (w *webhook) Close() {
+	if w.transport != nil {
+		w.transport.CloseIdleConnections()
+		w.transport = nil
 	}
 }
-
-func (*webhook) Open(context.Context, region.Timestamp, func() error) error { return nil }
-func (*webhook) Sync(context.Context) error                                 { return nil }
-func (w *webhook) ForPart(int) (Destination, bool)                          { return w, false }
-func (w *webhook) Close()                                                   { w.client.CloseIdleConnections() }
 
 func (w *webhook) Write(ctx context.Context, changes []region.Change) error {
-	for len(changes) > 0 {
-		var body bytes.Buffer
-		count, lines := 0, NewEncoder(&body)
-		for ; count < len(changes); count++ {
-			before := body.Len()
-			if err := lines.Encode(ChangeLine(changes[count])); err != nil {
-				return err
-			}
-			if count > 0 && body.Len() > w.maxBytes {
-				body.Truncate(before)
-				break
-			}
-		}
-		if err := w.postChanges(ctx, body.Bytes(), changes[:count]); err != nil {
-			return err
-		}
-		changes = changes[count:]
-	}
-	return nil
+	return inPortions(ctx, w.Logger, "the webhook", changes, w.writePortion)
 }
 
-// postChanges halves a request that is refused, which finds the change at fault, or a length that is taken.
-func (w *webhook) postChanges(ctx context.Context, body []byte, changes []region.Change) error {
-	err := w.post(ctx, body)
-	switch {
-	case !errors.Is(err, errStatus):
-		return err
-	case len(changes) == 1:
-		return refused(&changes[0], err)
+// writePortion halves a request that fails, which finds the change at fault, or a length that the webhook gets through.
+func (w *webhook) writePortion(ctx context.Context, changes []region.Change) (int, error) {
+	var body bytes.Buffer
+	count, lines := 0, NewEncoder(&body)
+	for ; count < len(changes); count++ {
+		before := body.Len()
+		if err := lines.Encode(ChangeLine(changes[count])); err != nil {
+			return 0, backoff.Permanent(err)
+		}
+		if count > 0 && body.Len() > w.portion.bytes {
+			body.Truncate(before)
+			break
+		}
 	}
-	if err := w.Write(ctx, changes[:len(changes)/2]); err != nil {
-		return err
+	began := time.Now()
+	switch err := w.post(ctx, body.Bytes()); {
+	case err == nil:
+		if count < len(changes) {
+			w.portion.taken(time.Since(began))
+		}
+		return count, nil
+	case errors.Is(err, status(http.StatusTooManyRequests)):
+		return 0, err
+	default:
+		return 0, w.portion.failed(changes[:count], body.Len(), err)
 	}
-	return w.Write(ctx, changes[len(changes)/2:])
 }
 
 func (w *webhook) Mark(ctx context.Context, resolved region.Timestamp) error {
@@ -90,30 +122,63 @@ func (w *webhook) Mark(ctx context.Context, resolved region.Timestamp) error {
 	if err := NewEncoder(&body).Encode(ResolvedLine(resolved)); err != nil {
 		return err
 	}
-	return w.post(ctx, body.Bytes())
+	return retry(ctx, w.Logger, "the webhook", func() error { return w.post(ctx, body.Bytes()) })
 }
 
+// post makes one try.
 func (w *webhook) post(ctx context.Context, body []byte) error {
-	return retry(ctx, w.logger, "the webhook", func() error {
-		request, err := http.NewRequestWithContext(ctx, http.MethodPost, w.url, bytes.NewReader(body))
-		if err != nil {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	quiet := time.AfterFunc(silence, func() { cancel(errSilent) })
+	defer quiet.Stop()
+	request := w.newRequest().WithContext(ctx)
+	request.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(upload{bytes.NewReader(body), quiet}), nil }
+	request.Body, _ = request.GetBody()
+	request.ContentLength = int64(len(body))
+	if w.transport == nil {
+		w.transport = http.DefaultTransport.(*http.Transport).Clone()
+		w.transport.TLSClientConfig = w.TLS.Clone()
+	}
+	// A redirect would be followed with a GET, whose success says nothing of the changes.
+	stay := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
+	response, err := (&http.Client{Transport: w.transport, CheckRedirect: stay}).Do(request)
+	if err != nil {
+		w.Close()                 // HTTP/2 would use the connection again, though it may be dead.
+		return errors.Unwrap(err) // The URL may hold a secret.
+	}
+	defer response.Body.Close()
+	said, _ := io.ReadAll(io.LimitReader(response.Body, 4096))
+	if response.StatusCode/100 == 2 {
+		return nil
+	}
+	if response.StatusCode == http.StatusConflict {
+		if err := w.owns(); err != nil {
 			return backoff.Permanent(err)
 		}
-		maps.Copy(request.Header, w.header)
-		response, err := w.client.Do(request)
-		if err != nil {
-			return errors.Unwrap(err) // The URL may hold a secret.
-		}
-		defer response.Body.Close()
-		said, _ := io.ReadAll(io.LimitReader(response.Body, 4096))
-		err = fmt.Errorf("%w %s: %.200q", errStatus, response.Status, bytes.TrimSpace(said))
-		switch code := response.StatusCode; {
-		case code/100 == 2:
-			return nil
-		case code/100 == 5, code == http.StatusRequestTimeout, code == http.StatusTooManyRequests:
-			return err
-		default:
-			return backoff.Permanent(err)
-		}
-	})
+	}
+	return fmt.Errorf("%w: %.200q", status(response.StatusCode), bytes.TrimSpace(said))
+}
+
+func (w *webhook) newRequest() *http.Request {
+	w.requests++
+	header := http.Header{
+		"Content-Type":           {"application/x-ndjson"},
+		"Quarry-Subscription":    {url.PathEscape(w.Subscription)},
+		"Quarry-Subscription-Id": {w.source.String()},
+		"Quarry-Part":            {strconv.Itoa(w.part)},
+		"Quarry-Sequence":        {fmt.Sprintf("%020d-%020d", w.run, w.requests)},
+	}
+	maps.Copy(header, w.Header)
+	return &http.Request{Method: http.MethodPost, URL: w.url, Header: header, Host: header.Get("Host")}
+}
+
+// upload is a request's body, which puts off a timer for as long as it is being read.
+type upload struct {
+	body  io.Reader
+	quiet *time.Timer
+}
+
+func (u upload) Read(into []byte) (int, error) {
+	u.quiet.Reset(silence)
+	return u.body.Read(into[:min(len(into), 32<<10)])
 }

@@ -41,6 +41,8 @@ func (c *Client) FeedServers(ctx context.Context) ([]string, error) {
 // NamedSubscription is a subscriber's saved place, which holds back the retention point.
 type NamedSubscription struct {
 	Name string
+	// ID is set in answers, and tells it from any other that has had its name. It is 0 for one from before cluster version 7.
+	ID uint64
 	// Range is fixed when the subscription is created.
 	Range region.Range
 	// Checkpoint says that every change at or before it has been consumed. Only a restore or forced recovery
@@ -53,7 +55,7 @@ type NamedSubscription struct {
 	Expires time.Time
 	// FencingToken changes when the subscription is created and each time it is resumed, and is told
 	// only to whoever did that. A save with an earlier one is ErrFenced. One with none can only create
-	// the subscription or change its TTL or Owner: anything more is ErrDenied.
+	// the subscription or set its TTL or Owner: anything more is ErrDenied.
 	FencingToken uint64
 	// Owner is the name of the only certificate, besides administrators', that may save it. Only they
 	// can set it. If it is empty, the first to resume the subscription becomes its owner, even an administrator.
@@ -72,7 +74,7 @@ type NamedSubscription struct {
 
 func subscriptionFromProto(s *quarryv1.Subscription) NamedSubscription {
 	named := NamedSubscription{
-		Name: s.GetName(), Range: wire.RangeFromProto(s.GetRange()), Checkpoint: region.Timestamp(s.GetCheckpoint()),
+		Name: s.GetName(), ID: s.GetId(), Range: wire.RangeFromProto(s.GetRange()), Checkpoint: region.Timestamp(s.GetCheckpoint()),
 		TTL: time.Duration(s.GetTtlMillis()) * time.Millisecond, Expires: time.UnixMilli(s.GetExpiresMillis()),
 		FencingToken: s.GetFencingToken(), Owner: s.GetOwner(), HistoryExpired: s.GetHistoryExpired(), WithContents: s.GetWithContents(),
 	}

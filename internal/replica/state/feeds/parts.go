@@ -80,7 +80,7 @@ func (t *Table) fenceParts(s rules.Step, request *quarryv1.SaveSubscriptionReque
 			free(p)
 		}
 	}
-	return fence(request, old, saved)
+	return fence(s, request, old, saved)
 }
 
 // savePart raises the checkpoint of the part whose token is given. The subscription's is the lowest.

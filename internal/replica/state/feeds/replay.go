@@ -141,7 +141,7 @@ func (t *Table) replayLease(s rules.Step, request *quarryv1.SaveSubscriptionRequ
 		lease.renewed = t.Uptime
 		saved.FencingToken, lease.flags, err = fenceV2(request, old, lease.flags)
 	default:
-		if saved.FencingToken, err = fence(request, old, saved); t.noteProgress(request, old, saved) {
+		if saved.FencingToken, err = fence(s, request, old, saved); t.noteProgress(request, old, saved) {
 			lease.renewed = t.Uptime
 		}
 	}

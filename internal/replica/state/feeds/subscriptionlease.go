@@ -2,9 +2,12 @@ package feeds
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/replica/state/rules"
 )
@@ -73,6 +76,9 @@ func (t *Table) renewLease(s rules.Step, request *quarryv1.SaveSubscriptionReque
 // create gives a new subscription its first token and lease.
 func (t *Table) create(s rules.Step, request *quarryv1.SaveSubscriptionRequest, saved *quarryv1.Subscription) {
 	saved.FencingToken = newToken(s)
+	if s.Version >= rules.Version7 {
+		saved.Id = newID(s)
+	}
 	lease := subscriptionLease{renewed: t.Uptime, flags: t.takeTombstone(saved.GetName()), rank: s.Rank}
 	if request.GetCaller() != "" {
 		lease.flags |= leaseCreatedByOwner
@@ -82,6 +88,12 @@ func (t *Table) create(s rules.Step, request *quarryv1.SaveSubscriptionRequest, 
 
 // newToken has two terms that only rise, and the timestamp does so across a restore too.
 func newToken(s rules.Step) uint64 { return uint64(s.Timestamp) + s.Position }
+
+// newID is the same in two clusters only for one timestamp and position. It is a hash, so as not to give the first token away.
+func newID(s rules.Step) uint64 {
+	sum := sha256.Sum256(wire.AppendUints(nil, uint64(s.Timestamp), s.Position))
+	return binary.BigEndian.Uint64(sum[:]) | 1
+}
 
 // claimant returns whom a save makes the owner of a subscription that has none.
 func claimant(request *quarryv1.SaveSubscriptionRequest, old, saved *quarryv1.Subscription) string {
@@ -137,10 +149,11 @@ func checkOwner(request *quarryv1.SaveSubscriptionRequest, old, saved *quarryv1.
 }
 
 // fence lets only the holder of the present token move the checkpoint. It returns the token that the save leaves.
-func fence(request *quarryv1.SaveSubscriptionRequest, old, saved *quarryv1.Subscription) (uint64, error) {
+func fence(s rules.Step, request *quarryv1.SaveSubscriptionRequest, old, saved *quarryv1.Subscription) (uint64, error) {
 	token, given := old.GetFencingToken(), request.GetSubscription().GetFencingToken()
 	raised := saved.GetCheckpoint() > old.GetCheckpoint()
-	reconfigured := saved.GetTtlMillis() != old.GetTtlMillis() || request.GetSubscription().GetOwner() != ""
+	reconfigured := saved.GetTtlMillis() != old.GetTtlMillis() || request.GetSubscription().GetOwner() != "" ||
+		s.Version >= rules.Version7 && request.GetSubscription().GetTtlMillis() != 0
 	switch {
 	case request.GetResumeToken() != 0 && raised:
 		return 0, errResumeRaises

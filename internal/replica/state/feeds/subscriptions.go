@@ -82,14 +82,16 @@ func (t *Table) draft(s rules.Step, request *quarryv1.SaveSubscriptionRequest, o
 	}
 	ttl := cmp.Or(given.GetTtlMillis(), old.GetTtlMillis(), defaultTTL)
 	contents := old == nil && s.Version >= rules.Version6 && given.GetWithContents() || old.GetWithContents() && checkpoint == old.GetCheckpoint()
-	return &quarryv1.Subscription{Name: name, Range: wire.RangeToProto(keys), Checkpoint: checkpoint, TtlMillis: ttl, ExpiresMillis: s.Now + ttl, WithContents: contents}, nil
+	return &quarryv1.Subscription{
+		Name: name, Id: old.GetId(), Range: wire.RangeToProto(keys), Checkpoint: checkpoint, TtlMillis: ttl, ExpiresMillis: s.Now + ttl, WithContents: contents,
+	}, nil
 }
 
 // describe leaves out the token, with which any reader could pass for the subscriber.
 func (t *Table) describe(s *quarryv1.Subscription, nowMillis int64, forWorker uint64) *quarryv1.Subscription {
 	parts, workers := t.describeParts(s, forWorker)
 	return &quarryv1.Subscription{
-		Name: s.GetName(), Range: s.GetRange(), Checkpoint: s.GetCheckpoint(), TtlMillis: s.GetTtlMillis(), ExpiresMillis: nowMillis + t.timeLeft(s),
+		Name: s.GetName(), Id: s.GetId(), Range: s.GetRange(), Checkpoint: s.GetCheckpoint(), TtlMillis: s.GetTtlMillis(), ExpiresMillis: nowMillis + t.timeLeft(s),
 		Owner: s.GetOwner(), HistoryExpired: s.GetHistoryExpired(), WithContents: s.GetWithContents(), Parts: parts, Workers: workers,
 	}
 }

@@ -1,0 +1,50 @@
+package sink_test
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/server/internal/sink"
+)
+
+func openFolder(t *testing.T, dir, name string) error {
+	to, _, err := sink.Config{URL: dir, Subscription: name}.Destination()
+	if err != nil {
+		return err
+	}
+	defer to.Close()
+	return to.Open(t.Context(), 1, func() error { return nil })
+}
+
+func TestOneOfTheSinksThatBeginTogetherGetsTheFolder(t *testing.T) {
+	for range 30 {
+		dir := filepath.Join(t.TempDir(), "new")
+		for range 2 {
+			var admitted atomic.Int32
+			var opening sync.WaitGroup
+			for _, name := range []string{"a", "b", "c", "d"} {
+				opening.Go(func() {
+					if openFolder(t, dir, name) == nil {
+						admitted.Add(1)
+					}
+				})
+			}
+			opening.Wait()
+			require.EqualValues(t, 1, admitted.Load())
+		}
+	}
+}
+
+func TestAFolderOfTheLastReleaseKeepsItsOwner(t *testing.T) {
+	dir := t.TempDir()
+	require.NoError(t, os.Mkdir(filepath.Join(dir, fmt.Sprintf(".subscription-%.8x", sha256.Sum256([]byte("a")))), 0o777))
+	require.ErrorContains(t, openFolder(t, dir, "b"), "is for another subscription")
+	require.NoError(t, openFolder(t, dir, "a"))
+}

@@ -1,0 +1,49 @@
+package sink
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"quarry.example/quarry/region"
+)
+
+// portion is how many bytes to send at once, unless one change has more. It follows what the destination
+// gets through, so that a request that was too much for it is never simply sent again.
+type portion struct {
+	bytes, most int
+	// budget is how long a request may be expected to take.
+	budget time.Duration
+}
+
+// taken notes that a full request has succeeded.
+func (p *portion) taken(took time.Duration) {
+	growth := min(max(p.budget.Seconds()/took.Seconds(), 1), 2)
+	p.bytes = min(int(float64(p.bytes+1)*growth), p.most)
+}
+
+// failed halves the portion after a request has failed with err. It returns nil if the next can go at once.
+func (p *portion) failed(sent []region.Change, bytes int, err error) error {
+	p.bytes = min(p.bytes, bytes/2)
+	switch {
+	case !isAny(err, rejected):
+		return err
+	case len(sent) == 1:
+		return refused(&sent[0], err)
+	case isAny(err, tooLong):
+		p.most = p.bytes
+	}
+	return nil
+}
+
+// inPortions calls write, which makes one try and returns how many changes were taken, until none is left.
+func inPortions(ctx context.Context, logger *slog.Logger, whom string, changes []region.Change, write func(context.Context, []region.Change) (int, error)) (err error) {
+	for len(changes) > 0 && err == nil {
+		err = retry(ctx, logger, whom, func() error {
+			count, err := write(ctx, changes)
+			changes = changes[count:]
+			return err
+		})
+	}
+	return err
+}

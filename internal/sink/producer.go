@@ -1,0 +1,118 @@
+package sink
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"sync/atomic"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
+)
+
+var errSlow = errors.New("a transaction has taken too long")
+
+// producer is a Kafka client that has fenced all earlier ones of its transactional ID.
+type producer struct {
+	client *kgo.Client
+	// partitions is how many the topic had at the start. The client is slow to learn of more.
+	partitions int
+	limit      time.Duration
+	dealing    atomic.Pointer[dealing]
+}
+
+// dealing lasts until the client has put each of a transaction's records in its partition's buffer.
+type dealing struct {
+	left atomic.Int64
+	done <-chan struct{}
+	end  func()
+}
+
+func newProducer(ctx context.Context, to *topic, id string, patience time.Duration) (_ *producer, err error) {
+	p := &producer{limit: 3 * patience}
+	p.client, err = to.newClient(
+		kgo.TransactionalID(id), kgo.TransactionTimeout(2*p.limit), kgo.RequestTimeoutOverhead(patience), kgo.WithHooks(p),
+		kgo.DefaultProduceTopic(to.name), kgo.RecordPartitioner(kgo.ManualPartitioner()), kgo.ManualFlushing(),
+		// A portion has its own bound. The client would fail a record that passed one of these, and go on with the next.
+		kgo.MaxBufferedRecords(math.MaxInt32), kgo.ProducerBatchMaxBytes(MostBytes+1<<20),
+	)
+	if err != nil {
+		return nil, err
+	}
+	if p.partitions, err = to.partitions(ctx, p.client); err == nil {
+		if _, _, err = p.client.ProducerID(ctx); err == nil {
+			return p, nil
+		}
+		err = fmt.Errorf("the transactional ID %q: %w", id, err)
+	}
+	p.client.Close()
+	return nil, err
+}
+
+// transact commits the records, and moves ends past them. After an error the producer must be closed.
+func (p *producer) transact(ctx context.Context, records []kgo.Record, ends map[int32]int64) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, p.limit, errSlow)
+	defer cancel()
+	if err := p.client.BeginTransaction(); err != nil {
+		return err
+	}
+	if err := p.produce(ctx, records); errors.Is(err, kerr.OutOfOrderSequenceNumber) {
+		return fmt.Errorf("%w: %w", errLost, err)
+	} else if err != nil {
+		return err
+	}
+	// Sequence numbers may begin again with each transaction, so that only its offset shows a gap before it.
+	for i := range records {
+		if r := &records[i]; r.Offset >= 0 && r.Offset < ends[r.Partition] {
+			return fmt.Errorf("%w: partition %d has gone back from offset %d to %d", errLost, r.Partition, ends[r.Partition], r.Offset)
+		}
+	}
+	if err := p.client.EndTransaction(ctx, kgo.TryCommit); err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	for i := range records {
+		ends[records[i].Partition] = records[i].Offset + 1
+	}
+	return nil
+}
+
+// produce returns once every record has been acknowledged, or one has failed.
+func (p *producer) produce(ctx context.Context, records []kgo.Record) error {
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	dealt, end := context.WithCancel(ctx)
+	defer end()
+	d := &dealing{done: dealt.Done(), end: end}
+	d.left.Store(int64(len(records)))
+	p.dealing.Store(d)
+	answered := func(_ *kgo.Record, err error) {
+		if err != nil {
+			fail(err)
+		}
+	}
+	// A record's own context could fail it alone.
+	lasting := context.WithoutCancel(ctx)
+	for i := range records {
+		p.client.Produce(lasting, &records[i], answered)
+	}
+	err := p.client.Flush(ctx)
+	return cmp.Or(context.Cause(ctx), err)
+}
+
+func (p *producer) OnProduceRecordPartitioned(*kgo.Record, int32) {
+	if d := p.dealing.Load(); d.left.Add(-1) == 0 {
+		d.end()
+	}
+}
+
+// OnBrokerRead holds an answer back until all the records have been dealt. The client may send the first before that.
+// At a refusal it fails only what its buffer has, and later changes would get past the one that was refused.
+func (p *producer) OnBrokerRead(_ kgo.BrokerMetadata, key int16, _ int, _, _ time.Duration, _ error) {
+	if key == kmsg.Produce.Int16() {
+		<-p.dealing.Load().done
+	}
+}

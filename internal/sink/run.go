@@ -1,0 +1,161 @@
+package sink
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/region"
+)
+
+// run sends a whole subscription, or one part of it.
+type run struct {
+	*Sink
+	to    Destination
+	part  int
+	apart bool
+	// listed is the whole subscription, as last seen.
+	listed client.NamedSubscription
+	marked region.Timestamp
+	// token is that of the last feed.
+	token uint64
+}
+
+// keepSending begins again at the checkpoint after an error that can pass. part is nil for a subscription that has none.
+func (s *run) keepSending(ctx context.Context, part *client.SubscriptionPart) error {
+	return outlast(ctx, s.Logger, func() error {
+		now, err := s.Client.Subscription(ctx, s.Name)
+		if err == nil && s.token != 0 {
+			// A sink that has been replaced must not take the subscription back.
+			now, err = s.Client.RenewSubscription(ctx, client.NamedSubscription{Name: s.Name, Range: now.Range, FencingToken: s.token})
+		}
+		if err == nil {
+			err = s.note(now)
+		}
+		if err != nil {
+			return err
+		}
+		options, checkpoint := client.SubscribeOptions{Part: part}, now.Checkpoint
+		if s.part < len(now.Parts) {
+			checkpoint = now.Parts[s.part].Checkpoint
+		}
+		if s.After > checkpoint {
+			options.After = s.After
+		}
+		s.marked = now.Checkpoint
+		return s.send(ctx, options)
+	})
+}
+
+func (s *run) send(life context.Context, options client.SubscribeOptions) error {
+	group, ctx := errgroup.WithContext(life)
+	options.Name, options.ManualCheckpoint, options.ResolvedEvery = s.Name, true, s.ResolvedEvery
+	options.OnLost = func(err error) { s.Logger.Warn("lost the feed server; trying again", "error", err) }
+	// A feed may repeat a change after a later one, and compaction would keep that.
+	_, options.Deduplicate = s.to.(*kafka)
+	feed, err := s.Client.Subscribe(ctx, options)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = feed.Close() }() // It has no checkpoint to save.
+	defer s.to.Close()
+	s.token = feed.FencingToken()
+	saved := client.NamedSubscription{Name: s.Name, Range: s.listed.Range, Checkpoint: feed.After(), FencingToken: s.token}
+	waiting := newQueue()
+	group.Go(func() error { return waiting.fill(feed) })
+	group.Go(func() error { return s.drain(ctx, waiting, saved) })
+	return group.Wait()
+}
+
+func (s *run) open(ctx context.Context, saved client.NamedSubscription) error {
+	var run region.Timestamp
+	if err := outlast(ctx, s.Logger, func() (err error) { run, err = s.Client.Timestamp(ctx); return err }); err != nil {
+		return err
+	}
+	if err := s.timed(func() error { return s.to.Open(ctx, run, func() error { return s.save(ctx, saved) }) }); err != nil {
+		return err
+	}
+	// Its own first marker follows its contents. This tells it from an earlier one even where markers name no source.
+	if s.to.Marked() != 0 && s.listed.WithContents && s.listed.Checkpoint == saved.Checkpoint {
+		return anothers("the destination")
+	}
+	s.marked = max(s.marked, s.to.Marked())
+	return nil
+}
+
+func (s *run) drain(ctx context.Context, waiting *queue, saved client.NamedSubscription) error {
+	if err := s.open(ctx, saved); err != nil {
+		return err
+	}
+	s.Logger.Info("sending changes", "subscription", s.Name, "part", s.part, "after", saved.Checkpoint)
+	for covered := s.to.Marked(); ; {
+		batch, size, err := waiting.take(ctx)
+		// After a restore the checkpoint is behind the markers.
+		batch.Changes = slices.DeleteFunc(batch.Changes, func(c region.Change) bool { return c.Timestamp <= covered })
+		if err == nil && len(batch.Changes) > 0 {
+			err = s.timed(func() error { return s.to.Write(ctx, batch.Changes) })
+		}
+		if err != nil {
+			return err
+		}
+		s.changes.Add(uint64(len(batch.Changes)))
+		s.bytes.Add(uint64(size))
+		// Contents are sent again until the checkpoint has risen, so the first timestamp itself is never marked.
+		if batch.Resolved > saved.Checkpoint {
+			saved.Checkpoint = batch.Resolved
+			if err := s.resolve(ctx, saved); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+func (s *run) resolve(ctx context.Context, saved client.NamedSubscription) error {
+	if err := s.timed(func() error { return s.to.Sync(ctx) }); err != nil {
+		return err
+	}
+	if err := s.save(ctx, saved); err != nil {
+		return err
+	}
+	switch {
+	case s.apart && saved.Checkpoint > s.marked:
+		s.marked = saved.Checkpoint
+	case !s.apart && s.part == 0 && s.listed.Checkpoint > s.marked:
+		// Every part has been acknowledged that far. One marks for all, so that markers rise.
+		s.marked = s.listed.Checkpoint
+	default:
+		return nil
+	}
+	return s.timed(func() error { return s.to.Mark(ctx, s.marked) })
+}
+
+func (s *run) save(ctx context.Context, saved client.NamedSubscription) error {
+	return outlast(ctx, s.Logger, func() error {
+		now, err := s.Client.RenewSubscription(ctx, saved)
+		if err != nil {
+			return err
+		}
+		return s.note(now)
+	})
+}
+
+func (s *run) note(now client.NamedSubscription) error {
+	if now.ID != s.listed.ID {
+		return fmt.Errorf("%w: the subscription %q has been dropped and made again", client.ErrFenced, s.Name)
+	}
+	s.listed = now
+	s.checkpoint.Store(uint64(now.Checkpoint))
+	return nil
+}
+
+func (s *run) timed(call func() error) error {
+	s.waitingSince[s.part].Store(new(time.Now()))
+	defer s.waitingSince[s.part].Store(nil)
+	return call()
+}
+
+func size(c *region.Change) int { return len(c.Key) + len(c.Value) }

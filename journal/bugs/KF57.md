@@ -1,0 +1,15 @@
+# KF57: adding partitions moved keys between them
+
+**Found by** a model that read the project's own records, at 528707f1.
+
+**How it showed.** A key's changes came out of order, and a compacted topic kept its old value in the old partition. New partitions got no markers until a restart.
+
+**Cause.** Each run counted the partitions afresh.
+
+**Fix.** Markers carry the number of partitions that keys are spread over, and later sinks keep to it. Every partition gets markers.
+
+**Left.** Partitions that are added before the first marker still move keys. A folder's reader must still list twice: a listing is not atomic, and no order of renames can make it so. A marker that covers the whole subscription must wait for every part.
+
+**Cost.** Added partitions take no load. One metadata request for each marker.
+
+**Test.** `TestKeysStayInTheirPartitionsWhenMoreAreAdded`.
