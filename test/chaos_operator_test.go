@@ -108,14 +108,7 @@ func (w *chaos) closure() (closure *client.Closure) {
 	return closure
 }
 
-func (w *chaos) noteSaving() {
-	if last := len(w.restores) - 1; last >= 0 && w.restores[last].ret == forever {
-		w.restores[last].savedClosed = true
-	}
-}
-
 func (w *chaos) backUp() {
-	w.noteSaving()
 	path := filepath.Join(w.t.TempDir(), "backup")
 	if ok, _, _ := w.quarry(patience, "backup", path); ok {
 		w.backups = append(w.backups, path)

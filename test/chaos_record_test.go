@@ -94,8 +94,6 @@ type grant struct {
 type restoration struct {
 	during
 	keptFeeds bool
-	// savedClosed says that its state may have been saved before it was told to keep them.
-	savedClosed bool
 }
 
 // stream is what a subscriber got from its contents on, through reconnects and restores.
@@ -282,12 +280,7 @@ func (r *record) checkStream(s *stream, byKey map[string][]access, stamps []stam
 		}
 	}
 	lost := slices.ContainsFunc(r.grants, func(g grant) bool { return g.between(s.during, s.during) && g.keys.meets(s.keys) })
-	restored := false
-	for i, e := range r.restores {
-		// What was saved of a closed cluster matters only once a later one may have been founded on it.
-		refounded := e.savedClosed && i+1 < len(r.restores) && r.restores[i+1].between(s.during, s.during)
-		restored = restored || e.between(s.during, s.during) && (!e.keptFeeds || refounded)
-	}
+	restored := slices.ContainsFunc(r.restores, func(e restoration) bool { return e.between(s.during, s.during) && !e.keptFeeds })
 	if s.expired && !lost && !restored {
 		fail("%s expired, and none of its keys was given up", name)
 	}
@@ -349,9 +342,9 @@ func TestDoctoredChaosRecordsAreCaught(t *testing.T) {
 		{"nobody wrote there", func(r *record) { r.streams[0].events[1].at++ }},
 		{"never had the value", func(r *record) { r.accesses[1].commit, r.streams[0].events[1] = 0, event{at: 21} }},
 		{"none of its keys was given up", func(r *record) { r.streams[0].expired = true }},
-		{"none of its keys was given up", func(r *record) { r.streams[0].expired, r.restores = true, []restoration{{at(4), true, true}} }},
-		{"", func(r *record) {
-			r.streams[0].expired, r.restores = true, []restoration{{at(4), true, true}, {at(5), true, false}}
+		{"none of its keys was given up", func(r *record) { r.streams[0].expired, r.restores = true, []restoration{{at(4), true}} }},
+		{"none of its keys was given up", func(r *record) {
+			r.streams[0].expired, r.restores = true, []restoration{{at(4), true}, {at(5), true}}
 		}},
 	} {
 		r := &record{

@@ -637,7 +637,6 @@ func (w *chaos) restore() {
 	if w.rng.IntN(2) == 0 && survivor != old.aged {
 		line = []string{"recover", survivor.DataDir}
 		survivor.Kill()
-		w.noteSaving()
 	}
 	w.say("%v, and the old cluster runs on: %v", line, runsOn)
 	w.endSurveys()

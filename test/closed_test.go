@@ -174,7 +174,7 @@ func TestNoLostClockTakesAStoresTimestampsBack(t *testing.T) {
 
 			config := alone
 			config.Dir = t.TempDir()
-			require.Regexp(t, `(?s)"quarry survey --stores 1".*--keep-feeds`, succeeds(t, "recover", survivor.DataDir, "--data", firstReplica(config.Dir)))
+			require.Regexp(t, `(?s)"quarry status".*--keep-feeds`, succeeds(t, "recover", survivor.DataDir, "--data", firstReplica(config.Dir)))
 			c := startCluster(t, config)
 			c.awaitStatus("`quarry survey --stores 1.*--keep-feeds")
 			require.NoError(t, c.Client.NameStores(t.Context(), []uint64{1, 2}, false))

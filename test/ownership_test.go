@@ -209,6 +209,7 @@ func (o *owners) twoOldFolders() {
 	o.kill(3)
 	o.dirs[1] = first
 	o.restore(o.backups[0], 1, 2)
+	require.NoError(o.t, o.client().Name(o.t.Context(), client.Naming{Stores: []uint64{1, 2}, OthersGone: true, AcceptOldFolders: true}))
 	o.startNode(1)
 	o.requireUnserved(1, "x")
 	o.startNode(2)

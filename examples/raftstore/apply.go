@@ -133,6 +133,7 @@ func (g *group) applySplit(cut *split) {
 		}
 		// It may have been asked for its vote in this very turn.
 		child.advance()
+		child.Unsure = g.Unsure
 		child.reset(piece)
 		if g.leads {
 			_ = child.raft.Campaign()

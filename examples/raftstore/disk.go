@@ -18,6 +18,7 @@ const (
 	folderPrefix  = 'f'
 	groupPrefix   = 'g' // a region's ID
 	logPrefix     = 'l' // a region's ID and an index
+	rollPrefix    = 'r'
 	versionPrefix = 'v' // the user's key, escaped, and a timestamp
 )
 

@@ -26,6 +26,8 @@ type record struct {
 	Hard *pb.HardState
 	// The log has the entries after Cut, through Last.
 	Cut, Last position
+	// Unsure says that since a restore, the log has not been shown to have all that any peer has committed.
+	Unsure bool `json:",omitempty"`
 }
 
 // group is this store's part in one region's Raft group. Its ID there is the store's.
@@ -42,6 +44,8 @@ type group struct {
 	heard map[uint64]uint64
 	// supported is the leader that may be counting on this store.
 	supported uint64
+	// backers have granted it a pre-vote while it was Unsure.
+	backers []uint64
 	// serving says that the feed has adopted the keys.
 	serving bool
 	// writes have been proposed here, and are kept by their timestamps until their outcome is known.
@@ -108,6 +112,9 @@ func (g *group) step(e *envelope, m *pb.Message) {
 	case kind == pb.MsgPreVote || kind == pb.MsgPreVoteResp:
 		g.commitThrough(e.PeersChanged)
 	}
+	if kind == pb.MsgPreVoteResp && !m.GetReject() && !g.noteBacker(m.GetFrom()) {
+		return
+	}
 	// Raft refuses only messages that it is safe to drop.
 	_ = g.raft.Step(m)
 	g.noticeChange()
@@ -153,6 +160,9 @@ func (g *group) advance() {
 	raftLog{g}.add(ready.Entries)
 	for _, e := range ready.CommittedEntries {
 		g.apply(e)
+	}
+	if g.Unsure && g.Applied.Term == g.Hard.GetTerm() && g.raft.BasicStatus().Lead != raft.None {
+		g.setUnsure(false)
 	}
 	if g.Applied.Index >= g.Cut.Index+keptEntries+cutEntries {
 		raftLog{g}.cut(g.Applied.Index - keptEntries)

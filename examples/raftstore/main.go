@@ -12,6 +12,7 @@
 //	orders.go, apply.go, merge.go         each step of an order is an entry in the region's log
 //	snapshot.go, copies.go                how a copy arrives, and when it is deleted
 //	start.go, reports.go, surveys.go      the rest of what a store tells the replicas
+//	restore.go                            what a store does in a cluster that has been restored
 //	disk.go, log.go, data.go, history.go  what is kept in Pebble
 package main
 

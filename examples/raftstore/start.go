@@ -111,6 +111,7 @@ func (s *store) serve() error {
 	s.running.Go(s.stamp)
 	s.every(time.Second, s.measure)
 	s.every(time.Second, s.sweep)
+	s.every(time.Second, s.noteAbsentees)
 	s.every(s.discardEvery, s.discard)
 	s.every(10*time.Second, s.heartbeat)
 	s.running.Go(func() {
@@ -143,26 +144,16 @@ func (s *store) register(address string) (err error) {
 	f := &s.folder
 	f.Mark.Registration, err = s.cluster.RegisterFolder(s.life,
 		client.Store{ID: s.id, Address: address, Labels: s.labels, HighestTimestamp: f.Bound, HighestRegionID: f.RegionID, InheritsExpiry: true},
-		client.Folder{ClusterID: f.Cluster, Mark: f.Mark, Replicated: true})
+		client.Folder{ClusterID: f.Cluster, Mark: f.Mark, Replicated: true, Roll: s.get([]byte{rollPrefix})})
 	if f.Cluster != 0 && f.Cluster != s.cluster.ClusterID() {
 		f.Earlier = append(f.Earlier, f.Cluster)
+		s.beUnsure()
 	}
 	f.Cluster, s.mustSync = s.cluster.ClusterID(), true
 	if err != nil || !s.first {
 		return err
 	}
 	return s.cluster.ClaimFirst(s.life, s.id)
-}
-
-// wasIn says whether the folder has been in a cluster in which a peer says that the store joined a region, and stops the store if not.
-// It has then lost what it promised, which the replicas cannot tell if they were restored from a backup that is older than the store.
-func (s *store) wasIn(cluster uint64) bool {
-	was := cluster == 0 || cluster == s.folder.Cluster || slices.Contains(s.folder.Earlier, cluster)
-	if !was {
-		s.stop(fmt.Errorf("%w: store %d had another folder before the cluster was restored: start it on that, or if that is lost, "+
-			"run `quarry store remove %[2]d --give-up-keys`, and start an empty folder under a new ID", client.ErrOldFolder, s.id))
-	}
-	return was
 }
 
 // room leaves out what other programs keep on the disk.

@@ -55,6 +55,8 @@ type store struct {
 	touched, awake map[*group]bool
 	links          map[uint64]*link
 	reads          []*request
+	// absent has the stores that have not come back since a restore, or have been removed.
+	absent map[uint64]bool
 	// now is the latest timestamp taken, and promised the latest that feeds were given.
 	now, promised region.Timestamp
 	ticked        bool
@@ -63,6 +65,7 @@ type store struct {
 }
 
 func (s *store) loop() {
+	s.awaitOpening()
 	for s.endTurn(); s.life.Err() == nil; s.endTurn() {
 		if len(s.touched) == 0 {
 			select {
@@ -116,8 +119,13 @@ func (s *store) save() error {
 	if err := s.sync(); err != nil {
 		return err
 	}
+	return s.giveMark(s.folder.Mark)
+}
+
+// giveMark fails only if the store has been fenced, or stops.
+func (s *store) giveMark(mark region.Mark) error {
 	for ; ; time.Sleep(retryPause) {
-		if err := s.cluster.SaveMark(s.life, s.folder.Mark); err == nil || errors.Is(err, client.ErrFenced) || s.life.Err() != nil {
+		if err := s.cluster.SaveMark(s.life, mark); err == nil || errors.Is(err, client.ErrFenced) || s.life.Err() != nil {
 			return err
 		}
 	}

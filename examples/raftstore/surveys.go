@@ -2,14 +2,16 @@ package main
 
 import (
 	"context"
+	"slices"
 
+	"github.com/cockroachdb/pebble/v2"
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/region"
 )
 
-// holder is the store's client.Holder. A plan grants it only keys of which no store has a copy, as all are in a new cluster.
+// holder is the store's client.Holder. A plan grants it only keys of which no peer has a copy, as all are in a new cluster.
 type holder struct{ *store }
 
 func (h holder) Standing() client.Standing { return *h.standing.Load() }
@@ -29,7 +31,7 @@ func (h holder) Join(_ context.Context, cluster, survey uint64) ([]client.Claim,
 	err := h.change(func(standing *client.Standing) {
 		standing.Cluster, standing.Survey, standing.Paused = cluster, survey, true
 		for _, g := range h.copies {
-			copies = append(copies, client.Claim{Region: region.Region{ID: g.ID, Range: g.Range, Epoch: g.Epoch}})
+			copies = append(copies, client.Claim{Region: region.Region{ID: g.ID, Range: g.Range, Epoch: g.Epoch, Peers: g.voters()}, Doubted: !g.hasLeader()})
 		}
 	})
 	if err != nil {
@@ -45,6 +47,12 @@ func (h holder) Resume(context.Context) error {
 func (h holder) Adopt(_ context.Context, plan client.Plan) error {
 	return h.change(func(standing *client.Standing) {
 		standing.Plan, standing.Paused = plan.PlanName, false
+		for _, g := range slices.Clone(h.copies) {
+			if keys := g.Range; slices.ContainsFunc(plan.Outranked, keys.Overlaps) {
+				g.drop(mergedAway)
+				clearKeys(h.batch, keys)
+			}
+		}
 		for _, grant := range plan.Grants {
 			r := grant.Region
 			h.raise(horizon{r.Range, plan.LostBefore})
@@ -57,3 +65,8 @@ func (h holder) Adopt(_ context.Context, plan client.Plan) error {
 }
 
 func (s *store) isVacant() (region.Mark, bool) { return region.Mark{}, s.vacant.Load() }
+
+// KeepRoll needs neither the loop nor a mark, since a roll promises nothing.
+func (h holder) KeepRoll(_ context.Context, roll client.Roll) error {
+	return h.data.db.Set([]byte{rollPrefix}, roll, pebble.Sync)
+}

@@ -92,7 +92,7 @@ func within(path string, folder os.FileInfo) bool {
 type seedFlags struct {
 	Data      string    `required:"" type:"path" placeholder:"FOLDER" help:"Empty data folder for one replica of the new cluster."`
 	IDFloor   *uint64   `name:"id-floor" env:"-" placeholder:"ID" help:"At least the highest region ID that the old cluster ever handed out."`
-	TimeFloor time.Time `env:"-" placeholder:"TIME" help:"Your word that the old cluster handed out no later timestamp, written as 2027-01-31T12:00:00Z. A cluster without claims then opens at once."`
+	TimeFloor time.Time `env:"-" placeholder:"TIME" help:"Your word that the old cluster handed out no later timestamp, written as 2027-01-31T12:00:00Z. A cluster whose stores give no marks then opens at once."`
 	KeepFeeds bool      `env:"-" help:"With --time-floor: your word that every store is on its newest data, and was never given up. Feeds may then go on."`
 	Yes       bool      `env:"-" help:"Accept a floor that is far ahead."`
 }
@@ -132,7 +132,9 @@ func (f *seedFlags) seed(env *Env, rescued *replica.Rescued) error {
 		fmt.Fprintln(w, `  1. Start "quarry meta" on that folder and the other replicas on empty ones, and run "quarry init".`)
 		fmt.Fprintln(w, "  2. Restart the stores, routers, feed servers and subscribers.")
 		if closed {
-			fmt.Fprintf(w, "  3. Name every store that is left, to open the cluster: \"quarry survey --stores %s\", with any that are newer than this state.\n", health.StoreList(rescued.StoreIDs()))
+			fmt.Fprintln(w, `  3. Run "quarry status", and then the command that it gives, which names every store that is left and opens the cluster.`)
+		}
+		if closed && !f.KeepFeeds {
 			fmt.Fprintln(w, "    ", health.KeepFeedsAdvice)
 		}
 	})

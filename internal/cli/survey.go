@@ -18,16 +18,21 @@ import (
 
 type surveyCmd struct {
 	clusterFlags
-	Stores     storeIDs      `env:"-" placeholder:"IDS" help:"After a restore: every store that is left, such as 1-600,700."`
-	KeepFeeds  bool          `env:"-" help:"With --stores: state that each is on its newest folder and was never given up, so that feeds may go on."`
-	GiveUpKeys bool          `env:"-" help:"Accept the loss of the keys that have no owner, which are made anew. It implies --yes."`
-	Yes        bool          `env:"-" help:"With --stores: confirm that every other store is gone for good."`
-	Wait       time.Duration `default:"1m" help:"How long to wait for the stores. No region moves meanwhile."`
+	Stores           storeIDs      `env:"-" placeholder:"IDS" help:"After a restore: every store that is left, such as 1-600,700."`
+	KeepFeeds        *bool         `env:"-" help:"With --stores: state that each is on its newest folder and was never given up, so that feeds may go on. It holds until you give --keep-feeds=false."`
+	GiveUpKeys       bool          `env:"-" help:"Accept the loss of the keys that have no owner, which are made anew. It implies --yes."`
+	Yes              bool          `env:"-" help:"With --stores: confirm that every other store is gone for good."`
+	AcceptOldFolders bool          `env:"-" help:"With --stores: let in folders that are refused as old, and accept the loss of what they lack."`
+	Wait             time.Duration `default:"1m" help:"How long to wait for the stores. No region moves meanwhile."`
 }
 
 func (cmd *surveyCmd) Validate() error {
-	if cmd.KeepFeeds && len(cmd.Stores) == 0 {
+	keepFeeds := cmd.KeepFeeds != nil && *cmd.KeepFeeds
+	if keepFeeds && len(cmd.Stores) == 0 {
 		return errors.New("--keep-feeds goes with --stores")
+	}
+	if cmd.AcceptOldFolders && (len(cmd.Stores) == 0 || keepFeeds) {
+		return errors.New("--accept-old-folders goes with --stores, and not with --keep-feeds")
 	}
 	if cmd.Wait < time.Second || cmd.Wait > time.Hour {
 		return errors.New("--wait is from 1s to 1h")
@@ -43,7 +48,7 @@ func (cmd *surveyCmd) Run(ctx context.Context, env *Env) error {
 		switch {
 		case err != nil:
 		case restored:
-			closure, err = cmd.gather(ctx, c, progress)
+			closure, err = cmd.gather(ctx, c, closure, progress)
 		case len(cmd.Stores) > 0:
 			err = errors.New("the cluster is open, so a survey asks every store that has not been removed: leave out --stores")
 		}
@@ -72,12 +77,14 @@ func (cmd *surveyCmd) Run(ctx context.Context, env *Env) error {
 }
 
 // gather names a closed cluster's stores, and waits for them to register. It returns nil if that has opened the cluster.
-func (cmd *surveyCmd) gather(ctx context.Context, c *client.Client, progress *awaiting) (*client.Closure, error) {
+func (cmd *surveyCmd) gather(ctx context.Context, c *client.Client, found *client.Closure, progress *awaiting) (*client.Closure, error) {
 	if len(cmd.Stores) > 0 {
-		if err := cmd.checkLeftOut(ctx, c); err != nil {
+		naming := client.Naming{Stores: cmd.Stores, OthersGone: cmd.Yes || cmd.GiveUpKeys, AcceptOldFolders: cmd.AcceptOldFolders}
+		naming.KeepFeeds = *cmp.Or(cmd.KeepFeeds, &found.KeepFeeds) && !cmd.AcceptOldFolders
+		if err := checkLeftOut(ctx, c, naming, found.Gone); err != nil {
 			return nil, err
 		}
-		if err := c.NameStores(ctx, cmd.Stores, cmd.KeepFeeds); err != nil {
+		if err := c.Name(ctx, naming); err != nil {
 			return nil, err
 		}
 	}
@@ -86,10 +93,10 @@ func (cmd *surveyCmd) gather(ctx context.Context, c *client.Client, progress *aw
 		if closure == nil {
 			return nil, err
 		}
-		if closure.Named > 0 && len(closure.Awaited) == 0 {
+		if closure.Named > 0 && len(closure.Awaited)+len(closure.Omitted)+len(closure.Rivals) == 0 {
 			return closure, nil
 		}
-		if closure.Named == 0 || slices.Contains(closure.Awaited, closure.AheadStore) || time.Now().After(deadline) {
+		if len(closure.Awaited) == 0 || slices.Contains(closure.Awaited, closure.AheadStore) || time.Now().After(deadline) {
 			stores, err := c.Stores(ctx)
 			return nil, cmp.Or(err, errors.New(health.ClosureAdvice(closure, stores)))
 		}
@@ -100,20 +107,21 @@ func (cmd *surveyCmd) gather(ctx context.Context, c *client.Client, progress *aw
 }
 
 // checkLeftOut asks for consent even if no key would be left without an owner, since an older copy may stand in for a newer one.
-func (cmd *surveyCmd) checkLeftOut(ctx context.Context, c *client.Client) error {
+func checkLeftOut(ctx context.Context, c *client.Client, naming client.Naming, gone []uint64) error {
 	stores, err := c.Stores(ctx)
 	var left []uint64
 	for _, s := range stores {
-		if _, named := slices.BinarySearch(cmd.Stores, s.ID); !named {
+		if _, named := slices.BinarySearch(naming.Stores, s.ID); !named && !slices.Contains(gone, s.ID) {
 			left = append(left, s.ID)
 		}
 	}
-	if err != nil || len(left) == 0 || cmd.Yes || cmd.GiveUpKeys {
+	if err != nil || len(left) == 0 || naming.OthersGone {
 		return err
 	}
+	naming.Stores = slices.Sorted(slices.Values(slices.Concat(left, naming.Stores)))
 	return fmt.Errorf("nothing is changed, since --stores leaves out these stores: %s. Whatever only they hold would be lost.\n"+
-		"Name them too, with \"quarry survey --stores %s\", or if they are gone for good, add --yes",
-		health.StoreList(left), health.StoreList(slices.Sorted(slices.Values(append(left, cmd.Stores...)))))
+		"Name them too, with \"%s\", or if they are gone for good, add --yes",
+		health.StoreList(left), health.NamingCommand(naming))
 }
 
 // awaiting says now and then which stores are being waited for.
@@ -168,8 +176,10 @@ func listLost(plan *client.PlanSummary, verb string) string {
 }
 
 func printPlan(env *Env, status client.SurveyStatus, opened bool) error {
-	// Another administrator may have finished the survey unseen.
-	plan, lost := cmp.Or(status.Plan, new(client.PlanSummary)), []map[string]any{}
+	if status.Plan == nil {
+		return fmt.Errorf("another command has finished survey %d, and only that one shows what its plan did", status.Generation)
+	}
+	plan, lost := status.Plan, []map[string]any{}
 	for _, keys := range plan.FirstLost {
 		lost = append(lost, map[string]any{"start": Key(keys.Range.Start), "end": Key(keys.Range.End), "store": jsonID(keys.Store), "from_spare": keys.FromSpare})
 	}

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"slices"
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/hostport"
@@ -30,8 +31,35 @@ func (s mapService) RegisterStore(ctx context.Context, request *quarryv1.Registe
 			return nil, refusal.NotReady.Because("the replicas cannot keep a folder's marks until all of them have been upgraded")
 		}
 		folder.Foreign = folder.GetClusterId() != 0 && folder.GetClusterId() != s.node.ClusterID()
+		if err := s.checkKin(ctx, request.GetStore().GetId(), folder); err != nil {
+			return nil, err
+		}
 	}
 	return writing.WriteMessage(ctx, s.writes, state.RegisterStore, request, new(quarryv1.RegisterStoreResponse))
+}
+
+// checkKin keeps out of a restored cluster the folders of those that share no ancestor with it, and what their rolls say.
+// A folder without a roll cannot show whether it comes from another restore of the same backup, so the operator must name it.
+func (s mapService) checkKin(ctx context.Context, store uint64, folder *quarryv1.Folder) error {
+	ancestors, lineage := s.state.Ancestors(), folder.GetRoll().GetClusters()
+	kin := slices.ContainsFunc(lineage, func(id uint64) bool { return slices.Contains(ancestors, id) })
+	if !kin {
+		folder.Roll = nil
+	}
+	if kin || !folder.GetForeign() || len(ancestors) == 0 || slices.Contains(ancestors, folder.GetClusterId()) {
+		return nil
+	}
+	if err := surveyService(s).lead(ctx); err != nil {
+		return err
+	}
+	var unless string
+	if len(lineage) == 0 && s.state.Closure() != nil {
+		if s.state.IsNamed(store) {
+			return nil
+		}
+		unless = ", or if both were restored from the same cluster, name the stores that are left and then start it again"
+	}
+	return refusal.OldFolder.Because("store %d's folder belongs to another cluster, %d: check the endpoints%s", store, folder.GetClusterId(), unless)
 }
 
 func (s mapService) AllocateIDs(ctx context.Context, request *quarryv1.AllocateIdsRequest) (*quarryv1.AllocateIdsResponse, error) {
@@ -58,7 +86,11 @@ func (s mapService) ListStores(request *quarryv1.ListStoresRequest) (*quarryv1.L
 	if infers && len(stores) > 0 && stores[0].GetUnaccounted() && s.state.Version() >= state.Version6 {
 		return nil, refusal.Invalid.Because("the map has been reset or restored, so it no longer shows who owns keys: upgrade this program, and then run `quarry survey`")
 	}
-	return &quarryv1.ListStoresResponse{Stores: stores, More: more, Closure: s.state.Closure()}, nil
+	response := &quarryv1.ListStoresResponse{Stores: stores, More: more, Closure: s.state.Closure()}
+	if store := request.GetRollFor(); store != 0 {
+		response.Roll = s.state.Roll(s.node.ClusterID(), store)
+	}
+	return response, nil
 }
 
 func pageLimit(asked, most uint32) int {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 	"log/slog"
-	"math"
 	"time"
 
 	"quarry.example/quarry/api/quarryv1"
@@ -81,15 +80,6 @@ func (r *Rescued) SafeFloors(least Floors, now time.Time) Floors {
 
 // Closure returns what the cluster that Seed has founded waits for, or nil if it is open.
 func (r *Rescued) Closure() *quarryv1.Closure { return r.state.Closure() }
-
-// StoreIDs returns the stores that the state knows, and that have not been removed.
-func (r *Rescued) StoreIDs() (ids []uint64) {
-	stores, _ := r.state.Stores(0, 0, math.MaxInt)
-	for _, s := range stores {
-		ids = append(ids, s.GetId())
-	}
-	return ids
-}
 
 // Seed writes the state to an unused data folder. A cluster founded on that folder hands out only
 // IDs and timestamps above floors.

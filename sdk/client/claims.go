@@ -8,7 +8,7 @@ import (
 
 // Holder is a store's side of surveys, which ask every store what it holds and end in a [Plan]. Its methods are called
 // one at a time, and again if they fail. What they change is on disk when they return, and a store that keeps claims has
-// by then given the replicas a mark that covers it.
+// by then given the replicas a mark that covers it. That of a store with a folder should be a [RollKeeper] too.
 type Holder interface {
 	// Standing returns what the store has saved of surveys.
 	Standing() Standing
@@ -22,13 +22,14 @@ type Holder interface {
 	Resume(ctx context.Context) error
 	// Adopt carries out a plan and saves its name, all or none, and clears Paused. Every store adopts the cluster's last
 	// plan, even one that joins later. From then on it takes no copy that was sent under an earlier one.
+	// After a restore, a store without claims is given an empty plan of generation 0, which is what a new store has.
 	Adopt(ctx context.Context, plan Plan) error
 }
 
 // Standing is what a store has saved of surveys. For a new one, all but KeepsClaims is zero.
 type Standing struct {
 	// KeepsClaims says that the store has the only copy of each region that it owns. Otherwise, as when its regions are
-	// replicated, a plan leaves alone all keys of which any store has a copy. A cluster's stores must all be of one kind.
+	// replicated, a plan leaves alone all keys of which any peer has a copy. A cluster's stores must all be of one kind.
 	KeepsClaims bool
 	// Survey is the last that the store joined, and Cluster the cluster that began it.
 	Cluster, Survey uint64
@@ -40,6 +41,8 @@ type Standing struct {
 	// these `quarry status` tells when a survey is due.
 	Takers []uint64
 	Doubts bool
+	// Spares says that it has a spare, so that it is not removed while that may be the last copy of some keys.
+	Spares bool
 	// Refused says that the map keeps refusing a region that the store serves, so that `quarry status` names the remedy. Leave
 	// out a single refusal, and one of a region that has changed since: moves and splits cause those.
 	Refused bool
@@ -58,17 +61,20 @@ type PlanName struct {
 type Claim struct {
 	// Region has the ID, range, epoch and term. If the claim is leaving, they are as the taker is to have them.
 	Region region.Region
-	// Taker is the store to which the claim is leaving, or 0.
+	// Taker is the store to which the claim is leaving, or was when it became a spare, or 0.
 	Taker uint64
 	// Released is a timestamp that was taken when it last began to leave a store, or 0 if it never has since it was granted.
 	// It travels with the claim, the pieces of a split inherit it, and a merge takes the later one.
 	Released region.Timestamp
-	// Spare says that this is a copy that nobody serves. It keeps the Generation that its folder had when it was last a claim.
-	// A claim that is leaving gives the Generation in which it began to.
+	// Spare says that this is a copy that nobody serves. It keeps the Generation that its folder had when it was last served.
+	// So a claim that is leaving gives the Generation in which it began to.
 	Spare      bool
 	Generation uint64
 	// Doubted says that a newer copy may exist, or may have, as when the map has refused a region of a store that has
 	// adopted no plan. The plan makes it a spare.
+	//
+	// A store without claims sets it for a copy that has no leader, and gives that one's ID and Peers too. If the region went on without
+	// the store and was then lost, the plan outranks the copy, which the store must delete.
 	Doubted bool
 }
 
@@ -78,7 +84,7 @@ type Plan struct {
 	// Outranked has the keys whose claims become spares. For a store that the plan did not ask, that is every key.
 	// Any other claim that is leaving for a store off the roster was never taken. It is the giver's again, in a higher term.
 	Outranked []region.Range
-	// Grants are in key order, and are carried out after that. A store that gives no marks gets them only on a disk that joined the survey.
+	// Grants are in key order, and are carried out after that. A store that gives no marks gets them only in the process that answered the survey.
 	Grants []Grant
 	// LostBefore is the timestamp before which the history of granted keys is missing. Reads of them from before it must be
 	// storefeed.ErrExpired, on whichever store has them later too. It is 0 in a cluster's first claim.

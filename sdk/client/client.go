@@ -14,6 +14,7 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -91,6 +92,9 @@ type Client struct {
 	// reporter is the one that shares its connection with the allocators.
 	reporter    atomic.Pointer[Reporter]
 	feedServers feedServers
+	roll        keptRoll
+	// answered has the last survey that each store has answered through this client.
+	answered sync.Map
 }
 
 // New returns a client, without waiting for the cluster.

@@ -16,6 +16,11 @@ type Closure struct {
 	// Named is how many stores NameStores was given, or 0 before that call. Awaited are those that have yet to register.
 	Named   int
 	Awaited []uint64
+	// KeepFeeds and AcceptOldFolders are as in the last Naming.
+	KeepFeeds, AcceptOldFolders bool
+	// Gone were removed after the backup, as the folders of the others show. Omitted are the other stores that have
+	// not been named, if they keep the cluster closed. So do Rivals, two stores of which each has seen the other removed.
+	Gone, Omitted, Rivals []uint64
 	// AheadStore, unless it is 0, cannot register until RaiseFloors has accepted its bounds, which are AheadFloors.
 	AheadStore  uint64
 	AheadFloors Floors
@@ -37,19 +42,35 @@ func (c *Client) Closure(ctx context.Context) (*Closure, error) {
 	}
 	return &Closure{
 		Claims: closure.GetClaims(), Named: int(closure.GetNamed()), Awaited: closure.GetAwaited(), AheadStore: closure.GetAheadStore(),
+		KeepFeeds: closure.GetKeepFeeds(), AcceptOldFolders: closure.GetAcceptOldFolders(), Gone: closure.GetGone(), Omitted: closure.GetOmitted(), Rivals: closure.GetRivals(),
 		AheadFloors: Floors{region.Timestamp(closure.GetAheadTimestamp()), closure.GetAheadRegionId()},
 	}, nil
 }
 
-// NameStores tells a closed cluster which stores are left. One without claims opens once they have all registered. In one
-// with claims a survey must ask them, and its plan gives up every other store. Until then, a later call replaces the list.
-//
-// keepFeeds is the administrator's word that each of them is on its newest folder, and was never given up. Feeds may
-// then go on from before the restore. Otherwise they expire.
-func (c *Client) NameStores(ctx context.Context, stores []uint64, keepFeeds bool) error {
-	request := &quarryv1.NameStoresRequest{Stores: stores, KeepFeeds: keepFeeds}
+// Naming is what an administrator tells a closed cluster.
+type Naming struct {
+	// Stores are those that are left.
+	Stores []uint64
+	// OthersGone is consent to open without any other. Otherwise the cluster stays closed while it knows of one.
+	OthersGone bool
+	// KeepFeeds is the word that each store is on its newest folder, and was never given up. Feeds may then go on from
+	// before the restore. Otherwise they expire.
+	KeepFeeds bool
+	// AcceptOldFolders lets in folders that are known to be old copies, and accepts the loss of what they lack.
+	AcceptOldFolders bool
+}
+
+// Name tells a closed cluster which stores are left. One without claims opens once they have all registered. In one
+// with claims a survey must ask them, and its plan gives up every other store. Until then, a later call replaces this one.
+func (c *Client) Name(ctx context.Context, naming Naming) error {
+	request := &quarryv1.NameStoresRequest{Stores: naming.Stores, Whole: !naming.OthersGone, KeepFeeds: naming.KeepFeeds, AcceptOldFolders: naming.AcceptOldFolders}
 	_, err := unary(ctx, c, leaderOnly, quarryv1.NewRepairServiceClient, quarryv1.RepairServiceClient.NameStores, request)
 	return err
+}
+
+// NameStores is Name with the word that every other store is gone.
+func (c *Client) NameStores(ctx context.Context, stores []uint64, keepFeeds bool) error {
+	return c.Name(ctx, Naming{Stores: stores, OthersGone: true, KeepFeeds: keepFeeds})
 }
 
 // RaiseFloors moves the cluster's counters forward for good, so that a store whose bounds are far ahead can register.

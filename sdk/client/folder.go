@@ -17,12 +17,14 @@ type Folder struct {
 	// Replicated says that the store replicates its regions, and keeps no claims. Its marks then only keep it from
 	// voting from a folder that has forgotten what it promised.
 	Replicated bool
+	// Roll is the last that it saved.
+	Roll Roll
 }
 
 // RegisterFolder is RegisterStore for a store that gives marks. A client may register one such store.
 //
-// It is ErrOldFolder if the replicas have been given a higher mark, or if the folder is another cluster's, unless this
-// cluster is closed, or for a replicated folder, has been restored.
+// It is ErrOldFolder if the replicas have been given a higher mark, or if the folder is another cluster's, unless both
+// come from one cluster by restores, and this one is closed or the folder is replicated.
 // Otherwise the same step fences the store's last process, without waiting if the address is the same.
 // It is ErrNotReady until every replica has been upgraded.
 //
@@ -31,6 +33,9 @@ type Folder struct {
 func (c *Client) RegisterFolder(ctx context.Context, store Store, folder Folder) (registration uint64, err error) {
 	request := registerRequest(store)
 	request.Folder = &quarryv1.Folder{ClusterId: folder.ClusterID, Mark: wire.MarkToProto(folder.Mark), Replicated: folder.Replicated}
+	if request.Folder.Roll, err = folder.Roll.shownTo(c.ClusterID()); err != nil {
+		return 0, err
+	}
 	registration, err = c.register(ctx, request)
 	if err != nil {
 		return 0, err

@@ -49,8 +49,14 @@ func (c *Client) AdoptPlan(ctx context.Context, store uint64, holder Holder) err
 			continue
 		}
 		// Without marks, this may be an empty or older disk of a store that has carried its grants out.
-		if standing := holder.Standing(); !standing.KeepsClaims && !c.timestamps.marked.Load() && !plan.is(standing.Cluster, standing.Survey) {
+		standing := holder.Standing()
+		answered, _ := c.answered.Load(store)
+		if !standing.KeepsClaims && !c.timestamps.marked.Load() && (answered != plan.Generation || !plan.is(standing.Cluster, standing.Survey)) {
 			plan.Grants = nil
+		}
+		// Whoever has the plan knows which stores were removed before it.
+		if err := c.keepRoll(ctx, store, holder); err != nil {
+			return err
 		}
 		return holder.Adopt(ctx, plan)
 	}
@@ -76,7 +82,9 @@ func (r *respondent) run(ctx context.Context, told wake.Signal, newest *atomic.P
 		select {
 		case <-told:
 			// What fails is tried again after the next report. The leader shows the operator why it refused an answer.
-			_ = r.follow(ctx, newest.Load())
+			if state := newest.Load(); r.client.refreshRoll(ctx, r.store, r.holder) == nil {
+				_ = r.follow(ctx, state)
+			}
 		case <-ctx.Done():
 			return
 		}
@@ -99,6 +107,9 @@ func (r *respondent) follow(ctx context.Context, state *quarryv1.SurveyState) er
 	case standing.Paused && (standing.Cluster == cluster || !standing.KeepsClaims):
 		// Only a cluster without claims can follow a restore and ask no survey.
 		return r.holder.Resume(ctx)
+	case state != nil && state.GetGeneration() == 0 && !standing.KeepsClaims && standing.Plan.Generation != 0 && standing.Plan.Cluster != cluster:
+		// Stores that join this cluster have no plan, and take copies only from those that have the same.
+		return r.holder.Adopt(ctx, Plan{PlanName: PlanName{Cluster: cluster}})
 	default:
 		return nil
 	}
@@ -119,6 +130,7 @@ func (r *respondent) answer(ctx context.Context, cluster, survey uint64, standin
 			if r.claims, err = r.holder.Join(ctx, cluster, survey); err != nil {
 				return err
 			}
+			r.client.answered.Store(r.store, survey)
 			// A second RunStore of one process may find a list that the first began.
 			r.listed, held.Offset = survey, 0
 		}
@@ -136,7 +148,9 @@ func answerPage(claims []Claim, offset uint64, standing Standing) *quarryv1.Answ
 		listed := &quarryv1.Claim{
 			Region: wire.CopyToProto(r), Released: uint64(claim.Released), Taker: claim.Taker, Spare: claim.Spare, Generation: claim.Generation, Doubted: claim.Doubted,
 		}
-		listed.Region.Id = r.ID
+		if listed.Region.Id = r.ID; claim.Doubted && !standing.KeepsClaims {
+			listed.Region.Peers = r.Peers
+		}
 		page.Claims, size = append(page.Claims, listed), size+proto.Size(listed)
 	}
 	page.Last = true

@@ -71,6 +71,12 @@ type storeRun struct {
 // or removed, which is ErrFenced. It waits for its calls of Obey and of the Holder.
 func (c *Client) RunStore(ctx context.Context, config StoreConfig) error {
 	r := &storeRun{StoreConfig: config, steps: map[stepName]*obedience{}, finished: wake.NewSignal()}
+	if config.Obey != nil {
+		r.Obey = func(ctx context.Context, order Order) error {
+			c.awaitRoll(ctx, config.ID, config.Holder)
+			return config.Obey(ctx, order)
+		}
+	}
 	defer r.running.Wait()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -88,6 +94,8 @@ func (c *Client) RunStore(ctx context.Context, config StoreConfig) error {
 			switch {
 			case err == nil:
 				orders, period = response.GetOrders(), time.Duration(response.GetNextMillis())*time.Millisecond
+				c.roll.wanted.Store(response.GetRollRevision())
+				c.roll.period.Store(int64(period))
 				r.take(ctx, response)
 				if request.GetLoad() != nil {
 					r.warm = response.GetWantsWarm()
@@ -115,7 +123,7 @@ func (r *storeRun) request(orders []*quarryv1.Order) (request *quarryv1.ReportSt
 	if r.Holder != nil {
 		standing := r.Holder.Standing()
 		takers := slices.Compact(slices.Sorted(slices.Values(standing.Takers)))
-		request.Surveys = &quarryv1.Respondent{Takers: takers[:min(len(takers), maxTakers)], Doubts: standing.Doubts, Refused: standing.Refused}
+		request.Surveys = &quarryv1.Respondent{Takers: takers[:min(len(takers), maxTakers)], Doubts: standing.Doubts, Refused: standing.Refused, Spares: standing.Spares}
 	}
 	if r.Capacity != nil {
 		total, available, err := r.Capacity()

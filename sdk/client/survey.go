@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -50,6 +51,8 @@ type SurveyStatus struct {
 	Obstacle string
 	// Plan is set soon after every store has answered.
 	Plan *PlanSummary
+	// last is the plan of Generation.
+	last *PlanSummary
 }
 
 // PlanSummary says what a plan does.
@@ -76,19 +79,26 @@ func (c *Client) SurveyStatus(ctx context.Context) (SurveyStatus, error) {
 		Survey: r.GetState().GetSurvey(), Generation: r.GetState().GetGeneration(), HasClaims: r.GetHasClaims(), Due: r.GetDue(), Refused: r.GetRefused(),
 		Stores: int(r.GetStores()), Awaited: r.GetAwaited(), Unable: r.GetUnable(), Obstacle: r.GetObstacle(),
 	}
-	if p := r.GetPlan(); p != nil {
-		status.Plan = &PlanSummary{Kept: int(p.GetKept()), Outranked: int(p.GetOutranked()), Lost: int(p.GetLost()), id: p.GetId()}
-		for _, lost := range p.GetFirstLost() {
-			status.Plan.FirstLost = append(status.Plan.FirstLost, LostKeys{wire.RangeFromProto(lost.GetRange()), lost.GetStore(), lost.GetFromSpare()})
-		}
-	}
+	status.Plan, status.last = summaryFromProto(r.GetPlan()), summaryFromProto(r.GetLastPlan())
 	return status, err
+}
+
+func summaryFromProto(p *quarryv1.PlanSummary) *PlanSummary {
+	if p == nil {
+		return nil
+	}
+	summary := &PlanSummary{Kept: int(p.GetKept()), Outranked: int(p.GetOutranked()), Lost: int(p.GetLost()), id: p.GetId()}
+	for _, lost := range p.GetFirstLost() {
+		summary.FirstLost = append(summary.FirstLost, LostKeys{wire.RangeFromProto(lost.GetRange()), lost.GetStore(), lost.GetFromSpare()})
+	}
+	return summary
 }
 
 // Survey asks every store what it holds, and commits the plan, which opens a closed cluster. It takes up a survey that is
 // under way, and outlasts a change of leader. It is for administrators.
 //
-// It returns the survey's last status. After an error it has tried to abandon the survey, unless the cluster is closed. An
+// It returns the survey's last status, with the plan that was committed. That is nil only if a replica of an earlier
+// release committed it for another caller. After an error it has tried to abandon the survey, unless the cluster is closed. An
 // Obstacle is ErrInvalid. The stores adopt the plan within one of their reports.
 func (c *Client) Survey(ctx context.Context, config SurveyConfig) (SurveyStatus, error) {
 	request := &quarryv1.BeginSurveyRequest{WaitMillis: config.Wait.Milliseconds()}
@@ -113,7 +123,8 @@ func (c *Client) conduct(ctx context.Context, config SurveyConfig, last *SurveyS
 		case err != nil:
 			return err
 		case status.Generation >= last.Survey:
-			last.Generation, last.HasClaims = status.Generation, status.HasClaims
+			last.Generation, last.HasClaims, last.Awaited, last.Unable = status.Generation, status.HasClaims, nil, nil
+			last.Plan = cmp.Or(status.last, last.Plan)
 			return nil
 		case status.Survey == 0:
 			return ErrUnanswered

@@ -50,6 +50,7 @@ type Horizon = ledger.Horizon
 const (
 	folderRecord  = "folder6"
 	boundRecord   = "bound"
+	rollRecord    = "roll"
 	claimPrefix   = "claim/"
 	receiptPrefix = "receipt/"
 )

@@ -40,7 +40,7 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 func (n *Node) start() error {
 	c, store := n.config.Client, n.config.Store
 	// This also tells the client its cluster's ID.
-	stores, err := c.Stores(n.life)
+	stores, err := c.AllStores(n.life)
 	if err != nil {
 		return err
 	}
@@ -85,6 +85,7 @@ type folder struct {
 	ledger.Ledger
 	saves uint64
 	bound region.Timestamp
+	roll  client.Roll
 	// imported says that it is from Config.Earlier, and has yet to be saved with its receipts.
 	imported bool
 	receipts []uint64
@@ -104,14 +105,15 @@ func (n *Node) load() (f folder, err error) {
 	}
 	folders, folderErr := load[ledger.Folder](engine, folderRecord)
 	bounds, boundErr := load[region.Timestamp](engine, boundRecord)
+	rolls, rollErr := load[client.Roll](engine, rollRecord)
 	f.Claims, err = load[*ledger.Claim](engine, claimPrefix)
-	if err := errors.Join(folderErr, boundErr, err); err != nil {
+	if err := errors.Join(folderErr, boundErr, rollErr, err); err != nil {
 		return f, err
 	}
 	if len(folders) != 1 || len(bounds) != 1 {
 		return f, errors.New("the data folder is damaged, or was written by a later release")
 	}
-	f.Folder, f.bound = folders[0], bounds[0]
+	f.Folder, f.bound, f.roll = folders[0], bounds[0], slices.Concat(rolls...)
 	return f, nil
 }
 
@@ -128,7 +130,7 @@ func (n *Node) register(store client.Store, stores []client.Store) error {
 			return err
 		}
 	}
-	store.HighestTimestamp, store.HighestRegionID = f.bound, f.RegionID
+	store.HighestTimestamp, store.HighestRegionID, claimed.Roll = f.bound, f.RegionID, f.roll
 	registration, err := c.RegisterFolder(n.life, store, claimed)
 	if err != nil {
 		return err
@@ -153,17 +155,24 @@ func (n *Node) register(store client.Store, stores []client.Store) error {
 func (n *Node) checkNewStore(f *folder, stores []client.Store) error {
 	id := n.config.Store.ID
 	closure, err := n.config.Client.Closure(n.life)
+	// A restored cluster may not know a store that is newer than its backup.
+	mayReturn := closure != nil || len(stores) > 0 && stores[0].Restored
+	if at := slices.IndexFunc(stores, func(s client.Store) bool { return s.ID == f.Store }); at >= 0 {
+		mayReturn = !stores[at].Removed && (closure == nil || !slices.Contains(closure.Gone, f.Store))
+	}
 	switch {
 	case err != nil:
 		return err
 	case f.Store != 0 && !n.config.Rejoin:
 		return fmt.Errorf("the data folder is that of store %d: start it with that ID, or if that store has been given up, let it rejoin", f.Store)
-	case f.Store != 0 && slices.ContainsFunc(stores, func(s client.Store) bool { return s.ID == f.Store }):
-		return fmt.Errorf("the data folder is that of store %d, which has not been given up: first run `quarry store remove %[1]d --give-up-keys`", f.Store)
+	case f.Store != 0 && mayReturn:
+		return fmt.Errorf("the data folder is that of store %d, which has not been given up: start it with that ID, or if its newest folder is lost, first run `quarry store remove %[1]d --give-up-keys`", f.Store)
 	case f.Store == 0 && closure != nil:
 		return fmt.Errorf("%w: the cluster has been restored, and the data folder is not that of store %d: start it on its own folder, "+
 			"or leave it out of the survey and start this node with a new ID afterwards", client.ErrOldFolder, id)
-	case slices.ContainsFunc(stores, func(s client.Store) bool { return s.ID == id && (!s.KeepsClaims || s.TakesOrders || s.Capacity > 0) }):
+	case slices.ContainsFunc(stores, func(s client.Store) bool {
+		return s.ID == id && !s.Removed && (!s.KeepsClaims || s.TakesOrders || s.Capacity > 0)
+	}):
 		return fmt.Errorf("%w: store %d has run before, and this folder has none of its data: start it on its own folder, "+
 			"or if that is lost, run `quarry store remove %[2]d --give-up-keys` and start this node with a new ID", client.ErrOldFolder, id)
 	default:

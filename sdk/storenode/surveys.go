@@ -47,3 +47,14 @@ func (h holder) Adopt(ctx context.Context, plan client.Plan) error {
 	h.running.Go(h.heartbeat)
 	return nil
 }
+
+func (h holder) KeepRoll(_ context.Context, roll client.Roll) error {
+	if h.view.Load().unsaved != nil {
+		return client.ErrWrongCluster
+	}
+	if err := context.Cause(h.life); err != nil {
+		return err
+	}
+	_, err := h.config.Engine.Save(Batch{Records: map[string][]byte{rollRecord: encode(roll)}})
+	return h.fatal(err)
+}

@@ -3,6 +3,7 @@ package health
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 
 	"quarry.example/quarry/client"
@@ -13,22 +14,45 @@ import (
 // KeepFeedsAdvice follows the command that names a restored cluster's stores.
 const KeepFeedsAdvice = "Every feed then expires unless you add --keep-feeds, which states that each store is on its newest folder and was never given up."
 
+// NamingCommand returns the command that names a closed cluster's stores, and gives none up.
+func NamingCommand(n client.Naming) string {
+	command := "quarry survey --stores " + StoreList(n.Stores)
+	if n.KeepFeeds {
+		command += " --keep-feeds"
+	}
+	if n.AcceptOldFolders {
+		command += " --accept-old-folders"
+	}
+	return command
+}
+
 // ClosureAdvice says what a closed cluster waits for, and names the next command.
 func ClosureAdvice(c *client.Closure, registered []client.Store) string {
 	const closed = "The cluster was restored, and is closed"
 	var known, silent []uint64
 	for _, s := range registered {
+		if slices.Contains(c.Gone, s.ID) {
+			continue
+		}
 		if known = append(known, s.ID); s.Awaited {
 			silent = append(silent, s.ID)
 		}
 	}
+	naming, feeds := NamingCommand(client.Naming{Stores: known, KeepFeeds: c.KeepFeeds, AcceptOldFolders: c.AcceptOldFolders}), " "+KeepFeedsAdvice
+	if c.KeepFeeds {
+		feeds = ""
+	}
 	switch {
 	case c.AheadStore != 0:
 		return fmt.Sprintf(closed+": %s.", stores.AheadAdvice(c.AheadStore, counters.Floors{ID: c.AheadFloors.RegionID, Timestamp: c.AheadFloors.Timestamp}))
+	case len(c.Rivals) == 2:
+		return fmt.Sprintf(closed+", since stores %d and %d have gone on apart, each in a cluster that gave the other up. Name only the stores of the side that is to stay, and add --yes.", c.Rivals[0], c.Rivals[1])
 	case c.Named == 0 && len(silent) > 0:
-		return fmt.Sprintf(closed+". These stores have yet to register: %s. Restart them, and then name every store that is left: `quarry survey --stores %s`. "+KeepFeedsAdvice, StoreList(silent), StoreList(known))
+		return fmt.Sprintf(closed+". These stores have yet to register: %s. Restart them, and then name every store that is left: `%s`.%s", StoreList(silent), naming, feeds)
 	case c.Named == 0:
-		return fmt.Sprintf(closed+". Name every store that is left, with any that have yet to start: `quarry survey --stores %s`. "+KeepFeedsAdvice, StoreList(known))
+		return fmt.Sprintf(closed+". Name every store that is left, with any that have yet to start: `%s`.%s", naming, feeds)
+	case len(c.Omitted) > 0:
+		return fmt.Sprintf(closed+", since these stores have not been named: %s. Whatever only they hold would be lost. Start them and run `%s`, or if they are gone for good, name the others again with --yes.", StoreList(c.Omitted), naming)
 	case len(c.Awaited) > 0:
 		return fmt.Sprintf(closed+" until these stores have registered: %s. Restart them, or if one is gone for good, run `quarry store remove %d --give-up-keys`.", StoreList(c.Awaited), c.Awaited[0])
 	default:

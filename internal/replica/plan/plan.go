@@ -21,9 +21,13 @@ type Answer struct {
 	KeepsClaims bool
 	// Draining keeps it from being granted keys that it has no spare of.
 	Draining bool
+	// Gone says that it was removed before a restore, so that others may have taken its keys over.
+	Gone bool
 	// Plan is the last that it saved.
 	Plan   Name
 	Claims []Claim
+	// Leaderless has, by ID, the peers of those of its copies that have no leader.
+	Leaderless map[uint64][]uint64
 }
 
 // Name names an earlier plan, and has the IDs of the stores that it asked, in order.
@@ -36,18 +40,20 @@ type Name struct {
 type Claim struct {
 	Range region.Range
 	ID    uint64
-	// Generation is that of the store's last plan, unless this is a spare.
+	// Generation is that of the store's last plan, or for a spare or one that is leaving, that under which it was last served.
 	Generation uint64
 	// Released is when any of its keys last left a store, or 0.
 	Released region.Timestamp
 	Epoch    region.Epoch
 	Term     uint64
-	// Taker is the store to which it is leaving, or 0.
+	// Taker is the store to which it is leaving, or was when it became a spare, or 0.
 	Taker uint64
 	// Spare says that nobody serves it. Doubted says that its store has reason to think that a newer copy exists, or did.
 	Spare, Doubted bool
 	// Recent says that it began to leave under the store's last plan.
 	Recent bool
+	// Superseded says, of a store that keeps no claims, that the region went on without it.
+	Superseded bool
 }
 
 // Held is a claim and its store.
@@ -66,7 +72,7 @@ type Grant struct {
 
 // Plan is the outcome of a survey. Its lists are in key order, and share the answers' memory.
 type Plan struct {
-	// Kept stay as they are, but one whose taker has been removed returns to its giver. Outranked become spares.
+	// Kept stay as they are, but one whose taker has been removed returns to its giver. Outranked become spares, or without claims, are deleted.
 	Kept, Outranked []Held
 	// Grants cover the keys that Kept does not. They need the operator's consent.
 	Grants []Grant
@@ -91,15 +97,38 @@ func Make(answers []Answer, intact bool) (*Plan, error) {
 	slices.SortFunc(claims, func(a, b Held) int {
 		return cmp.Or(bytes.Compare(a.Range.Start, b.Range.Start), cmp.Compare(a.Store, b.Store))
 	})
-	p := &Plan{Kept: claims}
+	p := new(Plan)
 	if answers[0].KeepsClaims {
 		var err error
 		if p.Kept, p.Outranked, err = judge(claims, answers, intact); err != nil {
 			return nil, err
 		}
+		spares = append(spares, p.Outranked...)
+	} else {
+		p.Kept, p.Outranked = judgeCopies(claims)
 	}
-	p.Grants = grant(uncovered(p.Kept), append(spares, p.Outranked...), answers)
+	p.Grants = grant(uncovered(p.Kept), spares, answers)
 	return p, nil
+}
+
+// judgeCopies sets aside the superseded copies whose first key no other has, since nobody is left to tell their stores to delete them.
+func judgeCopies(copies []Held) (kept, outranked []Held) {
+	lost := uncovered(slices.DeleteFunc(slices.Clone(copies), func(h Held) bool { return h.Superseded }))
+	for _, h := range copies {
+		for len(lost) > 0 && !lost[0].EndsAfter(h.Range.Start) {
+			lost = lost[1:]
+		}
+		if len(lost) > 0 && lost[0].Contains(h.Range.Start) {
+			outranked = append(outranked, h)
+		} else {
+			kept = append(kept, h)
+		}
+	}
+	// Only a plan that makes keys anew needs consent.
+	if len(uncovered(kept)) == 0 {
+		return copies, nil
+	}
+	return kept, outranked
 }
 
 // compare ranks two copies of a key. Epochs come last, since they repeat after a loss, and a folder that was set aside may
@@ -130,16 +159,21 @@ func judge(claims []Held, answers []Answer, intact bool) (kept, outranked []Held
 	}
 	kept = claims[:0]
 	for i, c := range claims {
-		_, awaited := slices.BinarySearchFunc(answers, c.Taker, func(a Answer, store uint64) int { return cmp.Compare(a.Store, store) })
+		_, awaited := find(answers, c.Taker)
+		own, _ := find(answers, c.Store)
 		// Had it been taken, one of these stores would still have its successor.
 		untaken := intact && c.Recent
-		if beaten[i] || c.Doubted || c.Taker != 0 && !awaited && !untaken {
+		if beaten[i] || c.Doubted || answers[own].Gone || c.Taker != 0 && !awaited && !untaken {
 			outranked = append(outranked, c)
 		} else {
 			kept = append(kept, c)
 		}
 	}
 	return kept, outranked, nil
+}
+
+func find(answers []Answer, store uint64) (at int, found bool) {
+	return slices.BinarySearchFunc(answers, store, func(a Answer, store uint64) int { return cmp.Compare(a.Store, store) })
 }
 
 func checkOneKind(answers []Answer) error {

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"slices"
 	"time"
 
 	"quarry.example/quarry/api/quarryv1"
@@ -85,6 +86,35 @@ func (m *Machine) Closure() *quarryv1.Closure {
 		return nil
 	}
 	return m.registry.Closure()
+}
+
+// Roll returns what a store of this cluster is to keep, or nil. The state does not know its cluster's ID.
+func (m *Machine) Roll(cluster, store uint64) *quarryv1.Roll {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	if m.version < Version7 || m.closed() {
+		return nil
+	}
+	roll := m.registry.Roll(store)
+	roll.Clusters = append(slices.Clone(m.ancestors), cluster)
+	return roll
+}
+
+// Ancestors returns the IDs of the clusters that this one was restored from. They never change.
+func (m *Machine) Ancestors() []uint64 {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return m.ancestors
+}
+
+// IsNamed says whether the cluster is closed, and the operator has named a store as one that is left.
+func (m *Machine) IsNamed(store uint64) (named bool) {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	if m.closed() {
+		_, named = m.registry.Member(store)
+	}
+	return named
 }
 
 // setRetention takes no word on discarded history while feeds expire for another reason.

@@ -16,11 +16,23 @@ func (m *Machine) reportStore(s rules.Step, request *quarryv1.ReportStoreRequest
 }
 
 func (m *Machine) removeStore(s rules.Step, request *quarryv1.RemoveStoreRequest) (*quarryv1.RemoveStoreResponse, error) {
+	if m.surveys != nil && !request.GetGiveUpKeys() {
+		if err := m.surveys.CheckSpares(request.GetStore()); err != nil {
+			return nil, err
+		}
+	}
 	response, err := m.stores.Remove(s, request)
 	if err == nil && m.surveys != nil {
 		m.surveys.NoteRemoval(request)
 	}
 	return response, err
+}
+
+// HasSpares says whether a store's last report showed a spare.
+func (m *Machine) HasSpares(store uint64) bool {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return m.registry != nil && m.registry.HasSpares(store)
 }
 
 // SurveyDue says why a survey is needed, if the tables show that.
@@ -47,9 +59,13 @@ func (m *Machine) RefusedStores() []uint64 {
 type SurveyView struct {
 	*quarryv1.SurveyState
 	Closed, HasClaims, Intact bool
+	// Summary is the last plan's encoded PlanSummary, if it has one.
+	Summary []byte
 	// These are set while a survey is under way. Unable are the stores that have said that they answer none.
 	Roster []stores.Member
 	Unable []uint64
+	// In a closed cluster, Gone are the stores that were removed after the backup, and Omitted those that the operator has overlooked.
+	Gone, Omitted []uint64
 }
 
 // Survey is empty before version 6.
@@ -60,8 +76,9 @@ func (m *Machine) Survey() SurveyView {
 		return SurveyView{}
 	}
 	view := SurveyView{SurveyState: m.surveys.State(), Closed: m.registry.Closed(), HasClaims: m.registry.HasClaims(), Intact: m.surveys.Intact()}
-	if view.GetSurvey() != 0 {
+	if view.Summary = m.surveys.Summary(); view.GetSurvey() != 0 {
 		view.Roster, view.Unable = m.registry.Roster(), m.surveys.Unable()
+		view.Gone, view.Omitted = m.registry.Gone(), m.registry.Omitted()
 	}
 	return view
 }

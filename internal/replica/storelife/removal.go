@@ -13,6 +13,7 @@ import (
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/ops/keytext"
 	"quarry.example/quarry/server/internal/replica/state"
+	"quarry.example/quarry/server/internal/replica/state/surveys"
 )
 
 // CheckRemoval says why the map shows that a store is still needed. Its own word is judged when the removal is applied.
@@ -26,6 +27,15 @@ func CheckRemoval(ctx context.Context, m *state.Machine, id uint64, giveUpKeys b
 	})
 	c, err := survey(ctx, m)
 	s, regions := c.stores[id], c.totals[id].PeerRegions
+	if err == nil && !giveUpKeys && m.HasSpares(id) && m.Closure() == nil {
+		var ownerless *region.Span
+		ownerless, err = findSpan(ctx, m, func(span *region.Span) bool {
+			return span.IsGap() || span.Unconfirmed() || c.stores[span.Leader] == nil
+		})
+		if ownerless != nil {
+			return false, surveys.ErrLastSpare(id)
+		}
+	}
 	switch {
 	case err == nil && s.GetDown() && !giveUpKeys && (regions > 0 || arriving) && m.CheckVacant(id) == nil:
 		return true, refusal.Invalid.Because("store %d is down, and a region is on its way there: start it and drain it, "+

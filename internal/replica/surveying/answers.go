@@ -27,6 +27,7 @@ const (
 type list struct {
 	registration uint64
 	claims       []plan.Claim
+	leaderless   map[uint64][]uint64
 	plan         plan.Name
 	bytes        int
 	complete     bool
@@ -86,7 +87,7 @@ func (s *Surveyor) restart(member stores.Member) *list {
 	if old := s.lists[member.ID]; old != nil {
 		s.bytes -= old.bytes
 	}
-	s.lists[member.ID] = &list{registration: member.Registration}
+	s.lists[member.ID] = &list{registration: member.Registration, leaderless: map[uint64][]uint64{}}
 	return s.lists[member.ID]
 }
 
@@ -102,6 +103,9 @@ func (s *Surveyor) add(l *list, page *quarryv1.AnswerPage, keepsClaims bool) err
 			return refusal.Invalid.Because("a region that it lists has no range or no ID")
 		}
 		size += claimBytes + len(r.Range.Start) + len(r.Range.End)
+		if given.GetDoubted() && !keepsClaims {
+			l.leaderless[r.ID], size = r.Peers, size+claimBytes+8*len(r.Peers)
+		}
 		l.claims = append(l.claims, plan.Claim{
 			Range: r.Range, ID: r.ID, Generation: given.GetGeneration(), Epoch: r.Epoch, Term: r.Term,
 			Released: region.Timestamp(given.GetReleased()), Taker: given.GetTaker(), Spare: given.GetSpare(), Doubted: given.GetDoubted(),
@@ -117,7 +121,10 @@ func (s *Surveyor) add(l *list, page *quarryv1.AnswerPage, keepsClaims bool) err
 	l.complete, l.plan = true, plan.Name{Cluster: last.GetCluster(), Generation: last.GetGeneration(), Roster: slices.Sorted(slices.Values(last.GetRoster()))}
 	for i := range l.claims {
 		if c := &l.claims[i]; !c.Spare {
-			c.Generation, c.Recent = last.GetGeneration(), c.Generation == last.GetGeneration()
+			// A plan that keeps one that is leaving does not show it to be the newest copy, so it keeps its rank.
+			if c.Recent = c.Generation == last.GetGeneration(); c.Taker == 0 {
+				c.Generation = last.GetGeneration()
+			}
 		}
 	}
 	s.changed.Raise()

@@ -31,6 +31,7 @@ const (
 type draft struct {
 	survey   uint64
 	roster   []stores.Member
+	gone     []uint64
 	summary  *quarryv1.PlanSummary
 	obstacle string
 	pieces   [][]byte
@@ -41,14 +42,15 @@ type draft struct {
 }
 
 func newDraft(view state.SurveyView, answers []plan.Answer, regions *regionmap.Map) *draft {
-	d := &draft{survey: view.GetSurvey(), roster: view.Roster}
+	d := &draft{survey: view.GetSurvey(), roster: view.Roster, gone: view.Gone}
+	markSuperseded(answers, regions)
 	p, err := plan.Make(answers, view.Intact)
 	if err == nil {
 		d.summary = summarize(p)
 		err = d.encode(p, regions)
 	}
 	if err != nil {
-		return &draft{roster: view.Roster, obstacle: err.Error()}
+		return &draft{roster: view.Roster, gone: view.Gone, obstacle: err.Error()}
 	}
 	// Elsewhere the map follows the owners, and may be ahead of their answers.
 	if view.Closed && view.HasClaims {
@@ -92,6 +94,11 @@ func (d *draft) encode(p *plan.Plan, regions *regionmap.Map) error {
 		granted[g.Store] = append(granted[g.Store], i)
 	}
 	d.pieces = [][]byte{surveys.NewPiece(d.survey, d.summary.GetId(), 0)}
+	summary, err := proto.Marshal(d.summary)
+	if err != nil {
+		return err
+	}
+	d.addPage(surveys.SummaryPart, summary)
 	total := 0
 	for _, member := range d.roster {
 		var entries []*quarryv1.PlanPage
@@ -104,7 +111,6 @@ func (d *draft) encode(p *plan.Plan, regions *regionmap.Map) error {
 		var page []byte
 		for i, entry := range entries {
 			// Messages that are written one after another read as one.
-			var err error
 			if page, err = (proto.MarshalOptions{}).MarshalAppend(page, entry); err != nil {
 				return err
 			}

@@ -12,6 +12,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/wake"
@@ -60,7 +62,7 @@ func (s *Surveyor) view() state.SurveyView {
 	view := s.state.Survey()
 	s.enter(view.GetSurvey())
 	sameProcess := func(a, b stores.Member) bool { return a.ID == b.ID && a.Registration == b.Registration }
-	if s.draft != nil && !slices.EqualFunc(s.draft.roster, view.Roster, sameProcess) {
+	if s.draft != nil && (!slices.EqualFunc(s.draft.roster, view.Roster, sameProcess) || !slices.Equal(s.draft.gone, view.Gone)) {
 		s.draft = nil
 	}
 	return view
@@ -80,6 +82,11 @@ func (s *Surveyor) Status() *quarryv1.GetSurveyResponse {
 	defer s.mu.Unlock()
 	view := s.view()
 	status := &quarryv1.GetSurveyResponse{State: view.SurveyState, HasClaims: view.HasClaims, Stores: uint32(len(view.Roster)), Due: s.state.SurveyDue()}
+	if len(view.Summary) > 0 {
+		// A leader encoded it, and checksums have covered it since.
+		status.LastPlan = new(quarryv1.PlanSummary)
+		_ = proto.Unmarshal(view.Summary, status.GetLastPlan())
+	}
 	status.Refused = s.state.RefusedStores()
 	for _, member := range view.Roster {
 		l := s.listOf(member)
@@ -95,6 +102,9 @@ func (s *Surveyor) Status() *quarryv1.GetSurveyResponse {
 	}
 	if s.draft != nil {
 		status.Plan, status.Obstacle = s.draft.summary, s.draft.obstacle
+	}
+	if len(view.Omitted) > 0 {
+		status.Plan, status.Obstacle = nil, fmt.Sprintf("store %d has not been named: `quarry status` says what to do", view.Omitted[0])
 	}
 	return status
 }
@@ -128,7 +138,7 @@ func (s *Surveyor) Step(ctx context.Context) {
 	if !s.log.Leads() {
 		s.enter(0)
 	}
-	answers, d := s.answers(view.Roster), s.draft
+	answers, d := s.answers(view), s.draft
 	approved := d != nil && d.approved
 	s.mu.Unlock()
 	switch {
@@ -149,13 +159,14 @@ func (s *Surveyor) Step(ctx context.Context) {
 }
 
 // answers is nil unless every store has given one. The caller holds mu.
-func (s *Surveyor) answers(roster []stores.Member) (answers []plan.Answer) {
-	for _, member := range roster {
+func (s *Surveyor) answers(view state.SurveyView) (answers []plan.Answer) {
+	for _, member := range view.Roster {
 		l := s.listOf(member)
 		if l == nil || !l.complete {
 			return nil
 		}
-		answers = append(answers, plan.Answer{Store: member.ID, KeepsClaims: member.KeepsClaims, Draining: member.Draining, Plan: l.plan, Claims: l.claims})
+		_, gone := slices.BinarySearch(view.Gone, member.ID)
+		answers = append(answers, plan.Answer{Store: member.ID, KeepsClaims: member.KeepsClaims, Draining: member.Draining, Gone: gone, Plan: l.plan, Claims: l.claims, Leaderless: l.leaderless})
 	}
 	return answers
 }

@@ -35,12 +35,12 @@ const (
 type Claim struct {
 	region.Region
 	State State
-	// Move is the random ID of the move by which it is leaving.
+	// Move is the random ID of the move by which it is leaving, or was when it became a spare.
 	Move uint64 `json:",omitempty"`
 	// Released is a timestamp from when its keys last began to leave a store. It ranks before the epoch, which a copy of
 	// a folder can raise by a split that was never shown.
 	Released region.Timestamp `json:",omitempty"`
-	// Generation is the folder's when the claim began to leave, or when it became a spare.
+	// Generation is the folder's when the claim began to leave, or else when it became a spare.
 	Generation uint64    `json:",omitempty"`
 	Horizons   []Horizon `json:",omitempty"`
 }
@@ -90,7 +90,7 @@ func wait(format string, args ...any) error {
 // Active says that the store may serve what it owns.
 func (l Ledger) Active() bool { return l.Cluster == l.Session.Cluster && l.Home == l.Cluster }
 
-// Vacant says that nothing would be lost with the store.
+// Vacant says that the store has nothing but spares.
 func (l Ledger) Vacant() bool {
 	return l.Active() && !l.Paused && !slices.ContainsFunc(l.Claims, func(c *Claim) bool { return c.State != Spare })
 }
@@ -139,7 +139,10 @@ func (c *Claim) asSpare(generation uint64) *Claim {
 	if c.State == Spare {
 		return c
 	}
-	return &Claim{Region: c.Region, State: Spare, Released: c.Released, Generation: generation, Horizons: c.Horizons}
+	if c.State == Leaving {
+		generation = c.Generation
+	}
+	return &Claim{Region: c.Region, State: Spare, Move: c.Move, Released: c.Released, Generation: generation, Horizons: c.Horizons}
 }
 
 // each returns l with what change makes of each claim, which must keep its keys.

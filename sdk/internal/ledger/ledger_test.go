@@ -65,7 +65,7 @@ func TestAClaimThatAPlanKeptIsASpareAfterItsReceipt(t *testing.T) {
 	forgotten, err = kept.Forget(kept.Claims[0])
 	require.NoError(t, err)
 	require.Empty(t, forgotten.Clear)
-	require.Equal(t, []client.Claim{{Region: kept.Claims[0].Region, Spare: true, Generation: 1}}, forgotten.Next.List())
+	require.Equal(t, []client.Claim{{Region: kept.Claims[0].Region, Taker: 2, Spare: true, Generation: 1}}, forgotten.Next.List())
 }
 
 func TestAClaimThatAPlanKeptReturnsIfItsTakerIsGone(t *testing.T) {

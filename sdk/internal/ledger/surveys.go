@@ -15,6 +15,7 @@ func (l Ledger) Standing() client.Standing {
 			standing.Takers = append(standing.Takers, c.Leader)
 		}
 		standing.Doubts = standing.Doubts || c.State == Doubted
+		standing.Spares = standing.Spares || c.State == Spare
 	}
 	return standing
 }
@@ -37,7 +38,9 @@ func (l Ledger) List() []client.Claim {
 		case Leaving:
 			list[i].Taker, list[i].Generation = c.Leader, c.Generation
 		case Spare:
-			list[i].Spare, list[i].Generation = true, c.Generation
+			if list[i].Spare, list[i].Generation = true, c.Generation; c.Move != 0 {
+				list[i].Taker = c.Leader
+			}
 		default:
 			list[i].Doubted = c.State == Doubted
 		}

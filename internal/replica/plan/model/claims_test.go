@@ -38,6 +38,13 @@ const (
 	untakenReturns
 	returnNeedsNoLoss
 	returnNeedsNoPlan
+	leavingKeepsRank
+	spareHasTaker
+	rollHasJoiners
+	rollHasRemovals
+	rollBeforeOrder
+	rollBeforePlan
+	witnessReturns
 )
 
 // scenario bounds a search. Writes, ticks, crashes, changes of folder, resets and jumps of the clock have no limit.
@@ -95,6 +102,8 @@ func TestThePromiseHolds(t *testing.T) {
 		{deep: true, name: "old folders and two moves", stores: 2, keys: 1, moves: 2, copied: 0b11},
 		{deep: true, name: "an old folder and a survey", stores: 3, keys: 1, moves: 1, giveUps: 1, surveys: 1, copied: 0b001},
 		{deep: true, name: "spares of split regions", stores: 3, keys: 2, moves: 1, reshapes: 1, giveUps: 1, surveys: 1, copied: 0b001, joiners: 0b100},
+		{deep: true, name: "a taker's folder joins as spares", stores: 3, keys: 1, moves: 1, giveUps: 1, surveys: 2, copied: 0b010, joiners: 0b100},
+		{deep: true, name: "a lost taker returns in a restore", stores: 3, keys: 1, moves: 2, giveUps: 1, restores: 1, surveys: 2},
 		{deep: true, name: "an old folder joins a closed cluster", stores: 3, keys: 1, giveUps: 1, restores: 1, surveys: 2, copied: 0b001, joiners: 0b100},
 		{deep: true, name: "an old giver and two surveys", stores: 2, keys: 1, moves: 1, giveUps: 1, restores: 1, surveys: 2, copied: 0b01},
 		{deep: true, name: "a restore with an old taker", stores: 2, keys: 1, moves: 2, giveUps: 1, restores: 1, surveys: 1, copied: 0b10},
@@ -136,6 +145,8 @@ func TestEachRuleIsNeeded(t *testing.T) {
 		{name: "a claim that nobody took returns", without: untakenReturns, flaw: needless, stores: 2, keys: 1, moves: 1, giveUps: 1, surveys: 1, vacancies: true},
 		{name: "none returns after a loss", without: returnNeedsNoLoss, flaw: lostWrite, stores: 2, keys: 1, moves: 1, giveUps: 1, surveys: 1},
 		{name: "none returns that a plan has kept", without: returnNeedsNoPlan, flaw: lostWrite, stores: 3, keys: 1, moves: 2, giveUps: 2, surveys: 2, vacancies: true},
+		{deep: true, name: "a spare that was leaving says so", without: spareHasTaker, flaw: lostWrite, stores: 3, keys: 1, moves: 1, giveUps: 1, surveys: 2, copied: 0b010, joiners: 0b100},
+		{deep: true, name: "no plan lifts a claim that is leaving", without: leavingKeepsRank, flaw: worseCopy, stores: 3, keys: 1, moves: 2, giveUps: 1, restores: 1, surveys: 2},
 		{name: "rivals are refused", without: rivalsRefused, flaw: lostWrite, stores: 2, keys: 1, giveUps: 1, restores: 2, surveys: 2},
 		{name: "silence is no answer", without: wholeRoster, flaw: lostWrite, stores: 2, keys: 1, restores: 1, surveys: 1},
 		{name: "no folder comes late", without: noLateFolder, flaw: lostWrite, stores: 2, keys: 1, moves: 1, restores: 1, surveys: 1, copied: 0b01},
@@ -220,6 +231,8 @@ func (sc *scenario) flawOf(s *state) string {
 	switch {
 	case lost:
 		return lostWrite
+	case s.worseCopy && sc.flaw != lostWrite:
+		return worseCopy
 	case s.timeBack:
 		return timeBack
 	case s.silentGap:

@@ -133,6 +133,7 @@ const (
 	timeBack    = "a timestamp goes back"
 	silentGap   = "a feed has a silent gap"
 	needless    = "keys are made anew, though nothing was lost"
+	worseCopy   = "keys are made anew from a worse copy than one that answered"
 	unserved    = "keys stay unserved"
 )
 

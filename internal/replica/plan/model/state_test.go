@@ -33,6 +33,7 @@ type claim struct {
 	released      uint8 // When, counted in moves.
 	version, term uint8
 	move          uint8 // The move by which it is leaving.
+	left          bool  // It is a spare that was leaving.
 	doubted       bool  // It is from before claims, and the map refuses it.
 	commit        uint8 // The timestamp of its last write.
 	expires       bool  // It was granted after the subscriber's position.
@@ -120,7 +121,7 @@ type state struct {
 	unborn     set   // Stores that have yet to join.
 	forfeit    set   // Ghost: keys whose last write was in a folder that the operator has given up.
 	// Ghosts: what the last step broke.
-	lostWrite, timeBack, silentGap, needlessGrant bool
+	lostWrite, timeBack, silentGap, needlessGrant, worseCopy bool
 }
 
 // initial has store 0 own every key.

@@ -123,6 +123,9 @@ func (w world) rejoin(i int) {
 
 // demote makes a claim a spare, which keeps its rank.
 func (c *claim) demote(generation uint8) {
+	if c.holding == leaving {
+		c.left, generation = true, c.generation
+	}
 	if c.holding > spare {
 		c.holding, c.generation, c.move, c.doubted = spare, generation, 0, false
 	}

@@ -95,8 +95,11 @@ func (w world) listed(a *answer, k int) plan.Claim {
 	if c.holding == leaving {
 		listed.Taker, listed.Recent = uint64(w.from.moves[c.move].taker+1), c.generation == a.plan.generation || w.without == returnNeedsNoPlan
 	}
-	if c.holding == spare {
+	if c.holding == spare || c.holding == leaving && w.without != leavingKeepsRank {
 		listed.Generation = uint64(c.generation)
+	}
+	if c.left && w.without != spareHasTaker {
+		listed.Taker = maxStores + 1
 	}
 	if w.without != releaseRanks {
 		listed.Released = region.Timestamp(c.released)
@@ -124,10 +127,11 @@ func (w world) commit(c int, p *plan.Plan) {
 	if wasClosed {
 		w.open(n, cl)
 	}
-	var survive set
+	var survive, answered set
 	for i := range cl.records {
 		r := &cl.records[i]
 		r.outranked, r.granted, r.fromSpare, r.standIns = 0, 0, 0, 0
+		answered |= r.answer.completeKeys()
 		for k, c := range r.answer.claims {
 			if c.complete && !c.removed {
 				survive |= only(k)
@@ -152,6 +156,7 @@ func (w world) commit(c int, p *plan.Plan) {
 		// A plan does nothing if its stores have gone on to another cluster.
 		heeded := !w.oldClusterRuns || disk.exists && int(disk.cluster) == c
 		n.lostWrite = n.lostWrite || heeded && keys&^r.answer.completeKeys()&^mayLose != 0
+		n.worseCopy = n.worseCopy || heeded && keys&answered&^r.answer.completeKeys() != 0
 	}
 	n.needlessGrant = len(p.Grants) > 0 && !cl.bereft && cl.plan.generation == 0
 	cl.plan, cl.bereft = planName{cluster: uint8(c), generation: cl.survey, omits: below(w.stores) &^ cl.roster}, false

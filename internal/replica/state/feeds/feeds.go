@@ -47,6 +47,8 @@ type Table struct {
 	lostPoint region.Timestamp
 	// missing are the feed servers that fell silent without stopping cleanly.
 	missing map[string]*quarryv1.FeedServer
+	// Closed says whether the cluster has yet to open after a restore. It is set from version 6 on.
+	Closed func() bool
 }
 
 // New returns an empty table.
@@ -89,7 +91,11 @@ func (t *Table) advance(s rules.Step) {
 		}
 	}
 	for _, named := range t.subscriptions.Values() {
-		if t.timeLeft(named) <= 0 {
+		if lease := t.leases[named.GetName()]; s.Version >= rules.Version7 && t.Closed() {
+			// Nobody can renew it, so this time does not count.
+			lease.renewed += rules.TickMillis
+			t.leases[named.GetName()] = lease
+		} else if t.timeLeft(named) <= 0 {
 			t.remove(named.GetName())
 		}
 	}

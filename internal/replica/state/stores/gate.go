@@ -15,6 +15,10 @@ type gate struct {
 	restored, closed bool
 	// named are the stores that the operator has said are left, in order.
 	named []uint64
+	// whole says that they were meant to be all, and acceptsOld that their folders may be old copies.
+	whole, acceptsOld bool
+	// granted says that a survey has made keys anew since the restore.
+	granted bool
 	// expiresFeeds says that feeds may not go on from before the restore, and expiredUntil how far an earlier restore said so.
 	expiresFeeds bool
 	expiredUntil region.Timestamp
@@ -23,7 +27,7 @@ type gate struct {
 
 // Founding is what the operator has said of a restore.
 type Founding struct {
-	// Vouched says that the floors are above every number that was used. A cluster without claims then opens at once.
+	// Vouched says that the floors are above every number that was used. A cluster whose stores have no folders then opens at once.
 	Vouched bool
 	// KeepFeeds is as in NameStores.
 	KeepFeeds bool
@@ -34,18 +38,24 @@ type Founding struct {
 func (t *Table) Refound(how Founding) {
 	t.processes = newProcesses()
 	t.forgetful, t.mapForgot = true, true
+	// What the operator has told a cluster that never opened has had no effect.
+	t.gate.acceptsOld, t.gate.expiresFeeds = false, t.gate.expiresFeeds && !t.gate.closed
 	for _, s := range t.sorted {
 		s.restoredMark = t.leastMark(s)
 	}
 	t.gate = gate{restored: true, closed: true, expiresFeeds: !how.KeepFeeds, expiredUntil: t.FeedsExpiredUntil()}
 	t.gate.accepted = t.counters.LastTimestamp
 	for _, s := range t.sorted {
-		s.session, s.proven, s.bounded, s.vacant = 0, false, false, false
-		// It is down until it is heard from.
-		s.awaited, s.registered = true, t.feeds.Uptime-downAfter
-		s.leasedUntil.Store(s.registered + lease)
+		s.session, s.proven, s.bounded, s.vacant, s.arrival = 0, false, false, false, arrival{}
+		t.await(s)
 	}
-	t.gate.closed = !how.Vouched || t.HasClaims()
+	t.gate.closed = !how.Vouched || t.HasClaims() || slices.ContainsFunc(t.sorted, func(s *store) bool { return s.replicated && !s.removed })
+}
+
+// await has a store count as down until it registers.
+func (t *Table) await(s *store) {
+	s.awaited, s.registered = true, t.feeds.Uptime-downAfter
+	s.leasedUntil.Store(s.registered + lease)
 }
 
 // Closed says whether the cluster refuses timestamps and IDs.
@@ -54,10 +64,14 @@ func (t *Table) Closed() bool { return t.gate.closed }
 // leastMark is that below which a folder lacks something that the store has shown. A closed cluster shows nothing, so
 // there a newer folder can still replace one that has answered.
 func (t *Table) leastMark(s *store) region.Mark {
-	if t.gate.closed {
+	switch {
+	case !t.gate.closed:
+		return s.mark
+	case t.gate.acceptsOld && s.restoredMark != region.Mark{}:
+		return anyMark
+	default:
 		return s.restoredMark
 	}
-	return s.mark
 }
 
 // HasClaims says whether the cluster's stores keep claims. A backup may be from before they did, so in a closed
@@ -96,7 +110,7 @@ func (t *Table) Roster() (roster []Member) {
 
 // Member says whether a store is on the roster.
 func (t *Table) Member(id uint64) (member Member, listed bool) {
-	_, named := slices.BinarySearch(t.gate.named, id)
+	named := t.isNamed(id)
 	switch s := t.byID[id]; {
 	case s != nil && s.removed, t.gate.closed && !named:
 		return Member{}, false
@@ -105,6 +119,25 @@ func (t *Table) Member(id uint64) (member Member, listed bool) {
 	default:
 		return Member{id, s.registration, s.keepsClaims, s.draining, t.isDown(s)}, true
 	}
+}
+
+func (t *Table) isNamed(id uint64) bool {
+	_, named := slices.BinarySearch(t.gate.named, id)
+	return named
+}
+
+// Omitted returns, in order, the stores that keep the cluster closed because the operator has not accounted for them.
+func (t *Table) Omitted() (ids []uint64) {
+	if !t.gate.whole {
+		return nil
+	}
+	gone := t.Gone()
+	for _, s := range t.sorted {
+		if _, isGone := slices.BinarySearch(gone, s.id); !isGone && !s.removed && !t.isNamed(s.id) {
+			ids = append(ids, s.id)
+		}
+	}
+	return ids
 }
 
 // awaited returns the stores on the roster that have yet to register.
@@ -118,7 +151,7 @@ func (t *Table) awaited() (ids []uint64) {
 }
 
 // NameStores sets a closed cluster's roster.
-func (t *Table) NameStores(_ rules.Step, request *quarryv1.NameStoresRequest) (*quarryv1.NameStoresResponse, error) {
+func (t *Table) NameStores(at rules.Step, request *quarryv1.NameStoresRequest) (*quarryv1.NameStoresResponse, error) {
 	named := slices.Compact(slices.Sorted(slices.Values(request.GetStores())))
 	switch {
 	case !t.gate.closed:
@@ -127,28 +160,55 @@ func (t *Table) NameStores(_ rules.Step, request *quarryv1.NameStoresRequest) (*
 		return nil, refusal.Invalid.Because("name 1 to %d stores, by IDs above 0", maxStores)
 	case !slices.ContainsFunc(named, func(id uint64) bool { return t.byID[id] == nil || t.exists(id) }):
 		return nil, refusal.Invalid.Because("every store that is named has been removed")
+	case at.Version >= rules.Version7 && request.GetKeepFeeds() && request.GetAcceptOldFolders():
+		return nil, refusal.Invalid.Because("feeds cannot be kept if folders may be old")
 	}
 	t.gate.named, t.gate.expiresFeeds = named, !request.GetKeepFeeds()
-	t.openIfHeard()
+	if at.Version >= rules.Version7 {
+		t.gate.whole, t.gate.acceptsOld = request.GetWhole(), request.GetAcceptOldFolders()
+		for _, s := range t.sorted {
+			t.exposeIfOld(at, s)
+		}
+	}
+	t.openIfHeard(at)
 	return &quarryv1.NameStoresResponse{}, nil
 }
 
-func (t *Table) openIfHeard() {
-	if t.gate.closed && !t.HasClaims() && len(t.Roster()) > 0 && len(t.awaited()) == 0 {
+func (t *Table) allHeard() bool {
+	return len(t.Roster()) > 0 && len(t.awaited()) == 0 && len(t.Omitted()) == 0
+}
+
+// openIfHeard opens a cluster without claims. No plan ranks its stores' copies, so one that was removed must stay so.
+func (t *Table) openIfHeard(at rules.Step) {
+	if !t.gate.closed || t.HasClaims() || !t.allHeard() {
+		return
+	}
+	if gone, rivals := t.disowned(); rivals == nil {
+		t.giveUp(at, gone)
+		t.giveUp(at, t.dissenters())
 		t.open()
 	}
 }
+
+func (t *Table) giveUp(at rules.Step, ids []uint64) {
+	for _, id := range ids {
+		t.remove(at, t.byID[id], true)
+	}
+}
+
+// NoteGrant says that a plan has made keys anew.
+func (t *Table) NoteGrant(at rules.Step) { t.gate.granted = at.Version >= rules.Version7 }
 
 // Open is for a survey's plan. It opens a closed cluster, and gives up the stores that were not named.
 func (t *Table) Open(at rules.Step) error {
 	if !t.gate.closed {
 		return nil
 	}
-	if len(t.Roster()) == 0 || len(t.awaited()) > 0 {
+	if !t.allHeard() {
 		return refusal.Invalid.Because("the cluster opens only once its stores have been named, and have all registered")
 	}
 	for _, s := range t.sorted {
-		if _, named := slices.BinarySearch(t.gate.named, s.id); !named && !s.removed {
+		if !t.isNamed(s.id) && !s.removed {
 			t.remove(at, s, true)
 		}
 	}
@@ -158,6 +218,12 @@ func (t *Table) Open(at rules.Step) error {
 
 func (t *Table) open() {
 	t.gate.closed, t.gate.named, t.gate.aheadStore = false, nil, 0
+	t.gate.whole, t.gate.acceptsOld = false, false
+	for _, s := range t.sorted {
+		if s.arrival = (arrival{}); s.awaited {
+			s.mark = later(s.mark, s.restoredMark)
+		}
+	}
 	t.feeds.RestoredAt = t.counters.LastTimestamp
 }
 
@@ -166,7 +232,9 @@ func (t *Table) Closure() *quarryv1.Closure {
 	if !t.gate.closed {
 		return nil
 	}
+	gone, rivals := t.disowned()
 	return &quarryv1.Closure{
+		Gone: gone, Rivals: rivals, Omitted: t.Omitted(), KeepFeeds: !t.gate.expiresFeeds, AcceptOldFolders: t.gate.acceptsOld,
 		Claims: t.HasClaims(), Named: uint32(len(t.Roster())), Awaited: t.awaited(),
 		AheadStore: t.gate.aheadStore, AheadTimestamp: uint64(t.gate.ahead.Timestamp), AheadRegionId: t.gate.ahead.ID,
 	}

@@ -71,6 +71,12 @@ func (t *Table) Report(at rules.Step, request *quarryv1.ReportStoreRequest) (*qu
 	s.capacity, s.available = request.GetCapacityBytes(), request.GetAvailableBytes()
 	s.takenBefore, s.taken = s.taken, 0
 	response := &quarryv1.ReportStoreResponse{Draining: s.draining}
+	if at.Version >= rules.Version7 {
+		s.spares = request.GetSurveys().GetSpares()
+		if (s.keepsClaims || s.replicated) && !t.gate.closed {
+			response.RollRevision = t.rollRevision(s.id)
+		}
+	}
 	response.Orders, response.Cut = t.orders.Deliver(at, s.id)
 	response.NextMillis = wire.StoreReportPeriod(t.Count(), t.orders.Count() > 0).Milliseconds()
 	return response, nil

@@ -19,7 +19,7 @@ func (t *Table) Register(at rules.Step, request *quarryv1.RegisterStoreRequest) 
 	given, folder := request.GetStore(), request.GetFolder()
 	s := t.byID[given.GetId()]
 	err := cmp.Or(t.checkRoomFor(given.GetId()), t.checkLabels(s, given.GetLabels()), rules.ValidateAddress(at.Version, given.GetAddress()),
-		t.checkCaller(s, request), t.checkFolder(s, request), t.checkSuccession(s, request))
+		t.checkCaller(s, request), t.checkFolder(s, request), t.checkLate(at, s, request), t.checkSuccession(s, request))
 	if err != nil {
 		return nil, err
 	}
@@ -30,6 +30,7 @@ func (t *Table) Register(at rules.Step, request *quarryv1.RegisterStoreRequest) 
 
 	// Only a cluster's first store can show that none has data from before claims.
 	t.adopted = t.adopted || keepsClaims(folder) && len(t.sorted) == 0
+	arrives := at.Version >= rules.Version7 && folder != nil && (t.gate.closed || t.isLate(s, folder))
 	s = t.add(given.GetId())
 	// Only the first since a report is a sign of life, so that a store which keeps failing to start is down.
 	if s.position == 0 || s.registered <= s.leasedUntil.Load()-lease {
@@ -47,7 +48,13 @@ func (t *Table) Register(at rules.Step, request *quarryv1.RegisterStoreRequest) 
 	}
 	t.renew(t.running[s.session])
 	s.awaited, s.bounded = false, s.bounded || used.Timestamp != 0
-	t.openIfHeard()
+	if arrives {
+		t.learn(at, s, folder)
+	}
+	// Opening removes a store that the others' rolls show to have been removed.
+	if t.openIfHeard(at); s.removed {
+		return nil, errRemoved(s.id)
+	}
 	return &quarryv1.RegisterStoreResponse{SessionKept: true, Registration: s.registration}, nil
 }
 
@@ -90,6 +97,12 @@ func (t *Table) checkFolder(s *store, request *quarryv1.RegisterStoreRequest) er
 		foreign = foreign && !t.gate.restored
 		join = fmt.Sprintf("run `quarry store remove %d --give-up-keys`, and start an empty folder under a new ID", id)
 	}
+	if t.gate.closed && mark != (region.Mark{}) {
+		join = "accept the loss of what this one lacks, by adding --accept-old-folders when you name the stores"
+	}
+	if s != nil && !folder.GetForeign() && mark.Registration != 0 && mark.Registration <= s.exposed {
+		mark = anyMark
+	}
 	switch {
 	case folder == nil && s != nil && own != nil && own.folder == s:
 	case !keepsClaims(folder) && (t.adopted || s != nil && s.keepsClaims):
@@ -105,6 +118,8 @@ func (t *Table) checkFolder(s *store, request *quarryv1.RegisterStoreRequest) er
 		return refusal.OldFolder.Because("store %d's folder belongs to another cluster, %d: check the endpoints", id, folder.GetClusterId())
 	case foreign:
 		return refusal.OldFolder.Because("store %d's folder belongs to another cluster, %d: if that one is gone, let the folder join under a new ID", id, folder.GetClusterId())
+	case s != nil && mark == region.Mark{} && t.leastMark(s) == anyMark:
+		return refusal.OldFolder.Because("store %d has run before, and this folder has none of its data: start it on its own folder, or if that is lost, %s", id, join)
 	case s != nil && mark.Compare(t.leastMark(s)) < 0:
 		return refusal.OldFolder.Because("store %d's folder has the mark %v, and the store has been at %v: start it on its newest folder, or if that is lost, %s",
 			id, mark, t.leastMark(s), join)

@@ -30,13 +30,16 @@ func (t *Table) Remove(at rules.Step, request *quarryv1.RemoveStoreRequest) (*qu
 	}
 	t.remove(at, t.add(id), givesUp)
 	t.orders.SettleAll()
-	t.openIfHeard()
+	t.openIfHeard(at)
 	return &quarryv1.RemoveStoreResponse{}, nil
 }
 
 // HasNoClaim is the word of a known store that keeps claims. It holds for as long as its mark: to confirm
 // that it has taken a region, it must first give a higher one, which its removal prevents.
 func (t *Table) HasNoClaim(id uint64) bool { return t.byID[id].vacant && t.byID[id].keepsClaims }
+
+// HasSpares says whether a store's last report showed a spare.
+func (t *Table) HasSpares(id uint64) bool { return t.exists(id) && t.byID[id].spares }
 
 // CheckVacant says why a store may hold keys, as far as its own word goes.
 func (t *Table) CheckVacant(id uint64) error {

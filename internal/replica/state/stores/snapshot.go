@@ -40,6 +40,7 @@ func (t *Table) Sections() []rules.Section {
 	return []rules.Section{
 		{Number: 130, Since: rules.Version6, Save: t.saveStores, Load: t.loadStores},
 		{Number: 131, Since: rules.Version6, Save: t.saveGate, Load: t.loadGate},
+		{Number: 132, Since: rules.Version7, Save: t.saveArrivals, Load: t.loadArrivals},
 	}
 }
 
@@ -94,4 +95,22 @@ func (t *Table) loadGate(d *wire.Decoder) {
 	t.gate = gate{restored: d.Uint() != 0, closed: d.Uint() != 0, expiresFeeds: d.Uint() != 0, expiredUntil: region.Timestamp(d.Uint())}
 	t.gate.bounds = bounds{region.Timestamp(d.Uint()), d.Uint(), counters.Floors{ID: d.Uint(), Timestamp: region.Timestamp(d.Uint())}}
 	rules.ReadEach(d, func() { t.gate.named = append(t.gate.named, d.Uint()) })
+}
+
+// saveArrivals writes the rest of the gate, and of each store in order.
+func (t *Table) saveArrivals() []byte {
+	buf := wire.AppendUints(nil, rules.Bit(t.gate.whole), rules.Bit(t.gate.acceptsOld), rules.Bit(t.gate.granted))
+	for _, s := range t.sorted {
+		buf = wire.AppendUints(buf, rules.Bit(s.spares), s.brought.Registration, s.brought.Saves, s.exposed, uint64(len(s.disowns)))
+		buf = wire.AppendUints(buf, s.disowns...)
+	}
+	return buf
+}
+
+func (t *Table) loadArrivals(d *wire.Decoder) {
+	t.gate.whole, t.gate.acceptsOld, t.gate.granted = d.Uint() != 0, d.Uint() != 0, d.Uint() != 0
+	for _, s := range t.sorted {
+		s.spares, s.brought, s.exposed = d.Uint() != 0, region.Mark{Registration: d.Uint(), Saves: d.Uint()}, d.Uint()
+		rules.ReadEach(d, func() { s.disowns = append(s.disowns, d.Uint()) })
+	}
 }

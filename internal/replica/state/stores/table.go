@@ -76,14 +76,19 @@ type store struct {
 	// mark is the highest that its folder has given. vacant is its word that it held nothing then, or without a folder, at its last report.
 	mark   region.Mark
 	vacant bool
-	// restoredMark is the mark that the last restore found.
+	// restoredMark is the highest that the last restore found, in the backup or in a roll.
 	restoredMark region.Mark
+	// spares says that it had a spare at its last report.
+	spares bool
+	arrival
 	status
 }
 
 // New returns an empty table.
 func New(c *counters.Table, f *feeds.Table, o *orders.Table) *Table {
-	return &Table{byID: map[uint64]*store{}, processes: newProcesses(), counters: c, feeds: f, orders: o}
+	t := &Table{byID: map[uint64]*store{}, processes: newProcesses(), counters: c, feeds: f, orders: o}
+	f.Closed = t.Closed
+	return t
 }
 
 func (t *Table) exists(id uint64) bool { return t.byID[id] != nil && !t.byID[id].removed }
@@ -114,10 +119,14 @@ func (t *Table) checkRoomFor(id uint64) error {
 func (t *Table) add(id uint64) *store {
 	if t.byID[id] == nil {
 		t.byID[id] = &store{record: record{id: id}}
-		at, _ := slices.BinarySearchFunc(t.sorted, id, func(s *store, id uint64) int { return cmp.Compare(s.id, id) })
+		at, _ := t.search(id)
 		t.sorted = slices.Insert(t.sorted, at, t.byID[id])
 	}
 	return t.byID[id]
+}
+
+func (t *Table) search(id uint64) (at int, found bool) {
+	return slices.BinarySearchFunc(t.sorted, id, func(s *store, id uint64) int { return cmp.Compare(s.id, id) })
 }
 
 // announce has watches told of a store.

@@ -35,6 +35,9 @@ type committed struct {
 	parts               parts
 }
 
+// SummaryPart stands for a store in AppendPage, if the page is the plan's PlanSummary.
+const SummaryPart = 0
+
 var errStale = refusal.NotFound.Because("the plan is out of date")
 
 // NewPiece begins the payload of AddPiece, for the piece of a plan with this index.
@@ -105,6 +108,9 @@ func (t *Table) Commit(at rules.Step, payload []byte) (err error) {
 	if plan.hasClaims {
 		t.stores.AdoptClaims()
 	}
+	if grants > 0 {
+		t.stores.NoteGrant(at)
+	}
 	t.adopt(plan)
 	return nil
 }
@@ -142,6 +148,9 @@ func (t *Table) ClaimFirst(at rules.Step, request *quarryv1.ClaimFirstRequest) (
 	return &quarryv1.ClaimFirstResponse{}, nil
 }
 
+// Summary returns the last plan's encoded PlanSummary, or nil if it has none.
+func (t *Table) Summary() []byte { return slices.Concat(t.plan.parts[SummaryPart]...) }
+
 // Page returns a function that gives a page of a store's part of the last plan, and may be called without the tables' lock.
 func (t *Table) Page(store uint64, index int) func(cluster uint64) *quarryv1.GetPlanResponse {
 	p := t.plan
@@ -152,7 +161,7 @@ func (t *Table) Page(store uint64, index int) func(cluster uint64) *quarryv1.Get
 		pages, page := p.parts[store], new(quarryv1.PlanPage)
 		if _, asked := slices.BinarySearch(p.roster, store); !asked && p.hasClaims {
 			page.Outranked = []*quarryv1.KeyRange{{}}
-		} else if index < len(pages) {
+		} else if asked && index < len(pages) {
 			// A leader encoded it, and checksums have covered it since.
 			_ = proto.Unmarshal(pages[index], page)
 		}

@@ -170,6 +170,19 @@ func (t *Table) NoteRemoval(request *quarryv1.RemoveStoreRequest) {
 // Intact says that the cluster has a plan, and that no claim can have been lost since.
 func (t *Table) Intact() bool { return t.plan.hasClaims && t.givenUp == 0 }
 
+// CheckSpares says why a store's spares may be the last copies of their keys.
+func (t *Table) CheckSpares(store uint64) error {
+	if !t.stores.HasSpares(store) || t.stores.Closed() || t.Intact() && t.Due() == "" {
+		return nil
+	}
+	return ErrLastSpare(store)
+}
+
+// ErrLastSpare refuses the plain removal of a store that has spares, while some keys may have no owner.
+func ErrLastSpare(store uint64) error {
+	return refusal.Invalid.Because("store %d has spares, which may be the last copies of keys that have no owner: first run `quarry survey`", store)
+}
+
 // Due says why a survey is needed, if the tables show that.
 func (t *Table) Due() string {
 	switch {

@@ -1,0 +1,109 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/wake"
+)
+
+// reportsPerRoll is after how many of its report periods a store reads the roll for the sake of its marks alone.
+const reportsPerRoll = 4
+
+// Roll is what a folder keeps of its cluster: which stores have joined or been removed, and how far the folders of some have
+// got. A restored cluster learns from it what happened after its backup. It is an encoded quarryv1.Roll.
+type Roll []byte
+
+// RollKeeper is a [Holder] that saves rolls, and gives the last one in [Folder]. It is given one before any plan or order that depends on it.
+type RollKeeper interface {
+	// KeepRoll returns once the roll is on disk, in place of the last. It need not give the replicas a mark. It may be
+	// called while another of the Holder's methods runs.
+	KeepRoll(ctx context.Context, roll Roll) error
+}
+
+// shownTo returns nil if the roll can tell a cluster nothing.
+func (r Roll) shownTo(cluster uint64) (*quarryv1.Roll, error) {
+	roll := new(quarryv1.Roll)
+	err := proto.Unmarshal(r, roll)
+	if err != nil {
+		err = fmt.Errorf("the folder's roll is damaged: %w", err)
+	}
+	if lineage := roll.GetClusters(); slices.Index(lineage, cluster) == len(lineage)-1 {
+		roll = nil
+	}
+	return roll, err
+}
+
+// keptRoll is what a client knows of the roll of its one store with a folder.
+type keptRoll struct {
+	// wanted is the revision that the store was last told of, and saved that which it has.
+	wanted, saved atomic.Uint64
+	// period is that of the store's reports.
+	period atomic.Int64
+
+	mu   sync.Mutex
+	last Roll
+	read time.Time
+}
+
+func (k *keptRoll) isOutdated() bool {
+	return k.wanted.Load() != 0 && k.wanted.Load() != k.saved.Load()
+}
+
+// awaitRoll returns once the store has the roll that it was last told of, or ctx has ended. So a store knows of any to which it gives keys.
+func (c *Client) awaitRoll(ctx context.Context, store uint64, holder Holder) {
+	for c.roll.isOutdated() && c.keepRoll(ctx, store, holder) != nil {
+		if !wake.Sleep(ctx, firstFollowUp) {
+			return
+		}
+	}
+}
+
+// refreshRoll is keepRoll, if that is due.
+func (c *Client) refreshRoll(ctx context.Context, store uint64, holder Holder) error {
+	c.roll.mu.Lock()
+	aged := time.Since(c.roll.read) >= reportsPerRoll*time.Duration(c.roll.period.Load())
+	c.roll.mu.Unlock()
+	if c.roll.isOutdated() || aged && c.roll.wanted.Load() != 0 {
+		return c.keepRoll(ctx, store, holder)
+	}
+	return nil
+}
+
+// keepRoll has a store save the roll as it is now, if it keeps rolls and the cluster has one.
+func (c *Client) keepRoll(ctx context.Context, store uint64, holder Holder) error {
+	keeper, keeps := holder.(RollKeeper)
+	if !keeps {
+		return nil
+	}
+	called := time.Now()
+	c.roll.mu.Lock()
+	defer c.roll.mu.Unlock()
+	// Many steps may have waited for one read.
+	if c.roll.read.After(called) {
+		return nil
+	}
+	began, request := time.Now(), &quarryv1.ListStoresRequest{After: math.MaxUint64, RollFor: store}
+	response, err := unary(ctx, c, anyReplica, quarryv1.NewMapServiceClient, quarryv1.MapServiceClient.ListStores, request)
+	if response.GetRoll() == nil {
+		return err
+	}
+	roll, err := proto.Marshal(response.GetRoll())
+	if err == nil && !bytes.Equal(roll, c.roll.last) {
+		err = keeper.KeepRoll(ctx, roll)
+	}
+	if err == nil {
+		c.roll.last, c.roll.read = roll, began
+		c.roll.saved.Store(response.GetRoll().GetRevision())
+	}
+	return err
+}
