@@ -33,10 +33,20 @@ type routeTable struct {
 }
 
 // fill is a read of the map under way. A region that it finds is not kept if the watch has meanwhile reported a change
-// to it, since no later update would remove it.
+// to it, since no later update would remove it. Nor is it if one of its keys has been forgotten, which asks for a newer read.
 type fill struct {
-	cleared bool
-	changed map[uint64]struct{}
+	cleared   bool
+	changed   map[uint64]struct{}
+	forgotten btree.Set[string]
+}
+
+func (f *fill) mayKeep(r *region.Region) bool {
+	_, stale := f.changed[r.ID]
+	f.forgotten.Ascend(string(r.Range.Start), func(key string) bool {
+		stale = stale || r.Range.EndsAfter([]byte(key))
+		return false
+	})
+	return !stale && !f.cleared
 }
 
 func newRouteTable(capacity int) *routeTable {
@@ -79,7 +89,7 @@ func (t *routeTable) fill(read func() []*region.Region) {
 	defer t.publishAndUnlock()
 	delete(t.fills, f)
 	for _, r := range found {
-		if _, changed := f.changed[r.ID]; !changed && !f.cleared && !t.closed {
+		if f.mayKeep(r) && !t.closed {
 			t.keep(r)
 		}
 	}
@@ -90,6 +100,9 @@ func (t *routeTable) forget(key []byte) {
 	defer t.publishAndUnlock()
 	if cached := holderIn(t.byStart, key); cached != nil {
 		t.drop(cached.ID)
+	}
+	for f := range t.fills {
+		f.forgotten.Insert(string(key))
 	}
 }
 

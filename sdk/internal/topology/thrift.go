@@ -37,6 +37,9 @@ func (s *State) strands(way Way, now time.Time) bool {
 	}) && len(s.untried()) > 0
 }
 
+// mayBeStranger reports whether only asking can show that an endpoint is of the cluster that was reached first.
+func (s *State) mayBeStranger(p *path) bool { return s.guessed && p.seed && !p.listed }
+
 // mayDial returns the test of whether a way that is wanted may be connected in this Step.
 func (s *State) mayDial(now time.Time) func(*path) bool {
 	t := &s.thrift
@@ -50,7 +53,7 @@ func (s *State) mayDial(now time.Time) func(*path) bool {
 		next = slices.MinFunc(untried, func(a, b *path) int { return cmp.Compare(s.rank(a.Address), s.rank(b.Address)) })
 	}
 	return func(p *path) bool {
-		if p == next || p.heard.IsZero() && t.writes || !p.heard.IsZero() && now.Before(s.doubtUntil) {
+		if p == next || p.heard.IsZero() && (t.writes || s.mayBeStranger(p)) || !p.heard.IsZero() && now.Before(s.doubtUntil) {
 			return true
 		}
 		if t.dialAt.IsZero() {
