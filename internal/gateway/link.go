@@ -161,6 +161,9 @@ func (r *request) Answered(from *framed.Conn, body []byte, err error) {
 		l.overdue.Stop()
 	}
 	l.mu.Unlock()
+	if from != l.conn && (refusal.Retryable(err) && !errors.Is(err, refusal.Overloaded) || errors.Is(err, refusal.WrongCluster)) {
+		r.session.astray.Store(true)
+	}
 	r.finish(body, err)
 	if r.op == wire.OpReport {
 		r.session.reports.answered()

@@ -92,11 +92,14 @@ func (r *replicas) keep(ctx context.Context, address string) {
 func (r *replicas) learn(ctx context.Context, l *link, status *quarryv1.StatusResponse) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if id := (replicaID{cluster: status.GetClusterId(), member: status.GetId()}); id.member != 0 {
-		r.links[id] = l
-	}
+	id, direct := replicaID{cluster: status.GetClusterId(), member: status.GetId()}, false
 	for _, member := range status.GetMembers() {
 		r.name(ctx, member.GetAddress())
+		direct = direct || member.GetId() == id.member && member.GetAddress() == l.conn.Target.Address
+	}
+	// Any other address may be a balancer's, which takes the next connection elsewhere.
+	if id.member != 0 && (direct || r.links[id] == nil) {
+		r.links[id] = l
 	}
 }
 

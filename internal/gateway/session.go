@@ -28,6 +28,9 @@ type session struct {
 	store   uint64
 	open    atomic.Int32
 	reports order
+	// astray says that its last long batch failed on a connection of its own, which may have led to another replica or to none.
+	// The client takes that for the replica's answer, and tries here again.
+	astray atomic.Bool
 }
 
 func (s *Server) serve(ctx context.Context, accepted net.Conn) {
@@ -107,9 +110,9 @@ func (c *session) forward(ctx context.Context, frame wire.Frame, to framedserver
 	}
 }
 
-// send sends a batch of reports. A long one gets a connection of its own.
+// send sends a batch of reports. A long one gets a connection of its own, unless the last went astray.
 func (r *request) send(ctx context.Context, body []byte) {
-	if !isLong(r.length) {
+	if !isLong(r.length) || r.session.astray.Swap(false) {
 		r.link.send(r, body)
 		return
 	}
