@@ -1,11 +1,15 @@
 package rebalance
 
 import (
+	"cmp"
 	"math/bits"
+	"slices"
 	"time"
+
+	"quarry.example/quarry/client"
 )
 
-// laggard is a peer that is lagging.
+// laggard is a peer or learner that is lagging.
 type laggard struct{ region, store uint64 }
 
 // noteLagging marks the regions with a peer that has been lagging in every plan for as long as a store may be down, and
@@ -37,4 +41,50 @@ func (l *layout) noteLagging(before map[laggard]time.Time, now time.Time, option
 		}
 	}
 	return since
+}
+
+// noteLearners gives up the learners that an order has awaited for too long, and returns since when each has been lagging.
+// The time doubles with each that a region gives up, so that a copy which is only slow gets made in the end.
+func (l *layout) noteLearners(before map[laggard]time.Time, failed map[uint64][]uint64, now time.Time, patience time.Duration) map[laggard]time.Time {
+	since := map[laggard]time.Time{}
+	l.failed, l.overdue = map[uint64][]uint64{}, map[uint64]bool{}
+	for i := 0; i < len(l.regions) && len(failed) > 0; i++ {
+		if r := &l.regions[i]; r.learners > 0 && failed[r.id] != nil {
+			l.failed[r.id] = failed[r.id]
+		}
+	}
+	for i := range l.orders {
+		r, step := &l.orders[i].Region, l.orders[i].Step()
+		if failed[r.ID] != nil {
+			l.failed[r.ID] = failed[r.ID]
+		}
+		if step.Kind != client.AddPeer || !slices.Contains(r.Learners(), step.Store) || !slices.Contains(r.Lagging(), step.Store) {
+			continue
+		}
+		learner := laggard{r.ID, step.Store}
+		if since[learner] = cmp.Or(before[learner], now); now.Sub(since[learner])>>len(failed[r.ID]) >= patience {
+			l.failed[r.ID], l.overdue[r.ID] = append(slices.Clip(failed[r.ID]), step.Store), true
+		}
+	}
+	return since
+}
+
+// failures returns how often a store has been given up as a learner of a region.
+func (l *layout) failures(r *entry, store place) (times int) {
+	for _, id := range l.failed[r.id] {
+		if id == l.ids[store] {
+			times++
+		}
+	}
+	return times
+}
+
+// stalledPeers returns those that are to be replaced for lagging.
+func (l *layout) stalledPeers(r *entry) (ids []uint64) {
+	for _, peer := range l.peersOf(r) {
+		if l.isAmong(r, r.stalled, peer) {
+			ids = append(ids, l.ids[peer])
+		}
+	}
+	return ids
 }

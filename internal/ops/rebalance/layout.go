@@ -37,6 +37,9 @@ type layout struct {
 	filling bool
 	// unordered has the moves that the plan before did not get to.
 	unordered []*Move
+	// failed has, by region, the learners that have been given up since it was last at rest, and overdue the regions that give one up now.
+	failed  map[uint64][]uint64
+	overdue map[uint64]bool
 }
 
 // place is the index of a store.

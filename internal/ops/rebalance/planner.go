@@ -256,12 +256,22 @@ func (p *planner) countOrders() (stuck []uint64) {
 			if r.obstacle = hasOrder; p.roster.waitsInVain(o) {
 				r.obstacle = orderWaits
 			}
+			if p.awaitsLaggard(r, o) && !slices.Contains(stuck, o.ID) {
+				stuck = append(stuck, o.ID)
+			}
 			if o.Region.ID == r.id && !o.Cancelled {
 				p.countSteps(r, o.Steps[o.Index:])
 			}
 		}
 	}
 	return stuck
+}
+
+// awaitsLaggard says whether a region's order is stuck for a copy that has been lagging for too long.
+func (p *planner) awaitsLaggard(r *entry, o *client.Order) bool {
+	stores := p.roster
+	stores.stalled = p.stalledPeers(r)
+	return p.overdue[r.id] && !o.Cancelled || r.stalled != 0 && stores.isStuck(o)
 }
 
 func (p *planner) countSteps(r *entry, steps []client.Step) {
@@ -434,11 +444,11 @@ func (p *planner) isToBeEmptied(store place) bool {
 	return int(store) < len(p.stores) && p.stores[store].Draining
 }
 
-// shedBy returns the learners that a region loses as it gets these peers: those on stores that are leaving, and the rest
+// shedBy returns the learners that a region loses as it gets these peers: those that are leaving or have failed, and the rest
 // too if its number of peers was given.
 func (p *planner) shedBy(r *entry, peers []place) (ids []uint64) {
 	for _, learner := range p.learnersOf(r) {
-		if (p.loads[learner].leaving() || !p.keepsPeers(r)) && !slices.Contains(peers, learner) {
+		if (p.loads[learner].leaving() || p.failures(r, learner) > 0 || !p.keepsPeers(r)) && !slices.Contains(peers, learner) {
 			ids = append(ids, p.ids[learner])
 		}
 	}

@@ -7,6 +7,7 @@ package rebalance
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -187,7 +188,7 @@ type Plan struct {
 
 	basis  client.PlanBasis
 	layout *layout
-	// laggards has, for each peer that is lagging, the time of the first plan in a row that found it so.
+	// laggards has, for each peer or learner that is lagging, the time of the first plan in a row that found it so.
 	laggards map[laggard]time.Time
 	// gapsChanged is when a plan last found another number of gaps than the one before it.
 	gapsChanged time.Time
@@ -214,8 +215,9 @@ const fillingTime = 30 * time.Second
 func (l *layout) planAfter(options Options, last *applier, now time.Time) (*Plan, error) {
 	var changed time.Time
 	var laggards map[laggard]time.Time
+	var failed map[uint64][]uint64
 	if last != nil {
-		laggards = last.plan.laggards
+		laggards, failed = last.plan.laggards, last.plan.layout.failed
 		l.heat.inherit(last)
 		if changed = last.plan.gapsChanged; l.gaps != last.plan.layout.gaps {
 			changed = now
@@ -227,10 +229,11 @@ func (l *layout) planAfter(options Options, last *applier, now time.Time) (*Plan
 	l.filling = l.gaps > 0 && (now.Sub(changed) < fillingTime || l.saved.LatelyReset)
 	l.heat.touch(nil, l.orders)
 	options.takeSettings(l.saved.Settings)
-	laggards = l.noteLagging(laggards, now, &options)
+	since := l.noteLagging(laggards, now, &options)
+	maps.Copy(since, l.noteLearners(laggards, failed, now, options.LostAfter))
 	plan, err := l.plan(options)
 	if err == nil {
-		plan.gapsChanged, plan.laggards = changed, laggards
+		plan.gapsChanged, plan.laggards = changed, since
 	}
 	return plan, err
 }

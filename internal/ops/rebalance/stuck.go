@@ -13,10 +13,12 @@ type roster struct {
 	byID map[uint64]*client.Store
 	// twoReports is the longest silence of a store that has missed none.
 	twoReports time.Duration
+	// stalled count as down, for the one region whose order is being judged.
+	stalled []uint64
 }
 
 func newRoster(stores []client.Store) roster {
-	r := roster{make(map[uint64]*client.Store, len(stores)), wire.TwoStoreReports(len(stores))}
+	r := roster{byID: make(map[uint64]*client.Store, len(stores)), twoReports: wire.TwoStoreReports(len(stores))}
 	for i := range stores {
 		r.byID[stores[i].ID] = &stores[i]
 	}
@@ -26,7 +28,7 @@ func newRoster(stores []client.Store) roster {
 // isDown includes the stores that have been removed. One that takes no orders need not report, so its silence says nothing.
 func (r roster) isDown(id uint64) bool {
 	s := r.byID[id]
-	return s == nil || s.TakesOrders && s.Down
+	return s == nil || s.TakesOrders && s.Down || slices.Contains(r.stalled, id)
 }
 
 // isSilent says whether a store has missed a report, which is long before it is down.
