@@ -329,6 +329,8 @@ type StatusResponse struct {
 	NetworkWaitMicros uint32 `protobuf:"varint,54,opt,name=network_wait_micros,json=networkWaitMicros,proto3" json:"network_wait_micros,omitempty"`
 	// How far its machine's clock is ahead of the time that the voters agree on, or if negative behind. 0 unless it serves.
 	ClockErrorMillis int64 `protobuf:"zigzag64,190,opt,name=clock_error_millis,json=clockErrorMillis,proto3" json:"clock_error_millis,omitempty"`
+	// The time that the voters agree on, in Unix milliseconds. 0 unless it serves.
+	TimeMillis int64 `protobuf:"varint,191,opt,name=time_millis,json=timeMillis,proto3" json:"time_millis,omitempty"`
 	// Set while this voter is clearly slower than another.
 	Slowness *Slowness `protobuf:"bytes,230,opt,name=slowness,proto3" json:"slowness,omitempty"`
 	// By address, the gateways that are clearly slower than most.
@@ -622,6 +624,13 @@ func (x *StatusResponse) GetNetworkWaitMicros() uint32 {
 func (x *StatusResponse) GetClockErrorMillis() int64 {
 	if x != nil {
 		return x.ClockErrorMillis
+	}
+	return 0
+}
+
+func (x *StatusResponse) GetTimeMillis() int64 {
+	if x != nil {
+		return x.TimeMillis
 	}
 	return 0
 }
@@ -1473,7 +1482,7 @@ const file_quarry_v1_cluster_proto_rawDesc = "" +
 	"\fupper_micros\x18\x01 \x01(\x03R\vupperMicros\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\"%\n" +
 	"\rStatusRequest\x12\x14\n" +
-	"\x05syncs\x18\x01 \x01(\bR\x05syncs\"\xed\v\n" +
+	"\x05syncs\x18\x01 \x01(\bR\x05syncs\"\x8f\f\n" +
 	"\x0eStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x12\x0e\n" +
@@ -1514,7 +1523,9 @@ const file_quarry_v1_cluster_proto_rawDesc = "" +
 	"\x0enewest_version\x18) \x01(\rR\rnewestVersion\x12,\n" +
 	"\x12last_backup_millis\x187 \x01(\x03R\x10lastBackupMillis\x12.\n" +
 	"\x13network_wait_micros\x186 \x01(\rR\x11networkWaitMicros\x12-\n" +
-	"\x12clock_error_millis\x18\xbe\x01 \x01(\x12R\x10clockErrorMillis\x120\n" +
+	"\x12clock_error_millis\x18\xbe\x01 \x01(\x12R\x10clockErrorMillis\x12 \n" +
+	"\vtime_millis\x18\xbf\x01 \x01(\x03R\n" +
+	"timeMillis\x120\n" +
 	"\bslowness\x18\xe6\x01 \x01(\v2\x13.quarry.v1.SlownessR\bslowness\x12Q\n" +
 	"\rslow_gateways\x18\xfa\x01 \x03(\v2+.quarry.v1.StatusResponse.SlowGatewaysEntryR\fslowGateways\x1aW\n" +
 	"\x11SlowGatewaysEntry\x12\x10\n" +

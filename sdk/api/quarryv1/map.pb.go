@@ -1462,6 +1462,8 @@ func (x *WatchRequest) GetRecovery() uint64 {
 type WatchResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Resume after this position. 0 while the whole map is still being sent.
+	// A response that raises it leaves the regions exactly as they were at that position. Changes that are
+	// too many for one response come in several, and those before the last repeat the old position.
 	Position uint64 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
 	// Forget everything learnt so far.
 	Clear   bool      `protobuf:"varint,2,opt,name=clear,proto3" json:"clear,omitempty"`
