@@ -11,5 +11,5 @@ func (l *Log) Append(changes []region.Change) {
 	for i := range changes {
 		run = feedwire.AppendChange(run, &changes[i])
 	}
-	l.AppendEncoded(run)
+	_, _ = l.AppendEncoded(run)
 }

@@ -71,7 +71,7 @@ func traffic(valueBytes int) (runs [][]byte) {
 func pour(b *testing.B, log *Log, runs [][]byte) {
 	for beat := range slices.Chunk(runs, 256) {
 		for _, run := range beat {
-			log.AppendEncoded(run)
+			_, _ = log.AppendEncoded(run)
 		}
 		log.Seal()
 		require.NoError(b, log.Save())

@@ -11,6 +11,7 @@
 package changelog
 
 import (
+	"fmt"
 	"iter"
 	"slices"
 	"sort"
@@ -96,20 +97,24 @@ func New(dir string, base region.Timestamp, limits Limits) *Log {
 	return l
 }
 
-// AppendEncoded copies in a run of changes as package feedwire encodes them. It stops at a
-// malformed one, and returns how many it took.
-func (l *Log) AppendEncoded(run []byte) (count int) {
+// AppendEncoded copies in a run of changes as package feedwire encodes them. It returns how many it took.
+// A malformed one is an error. Nothing says what has then been lost, so the log no longer answers for any key.
+func (l *Log) AppendEncoded(run []byte) (count int, err error) {
 	for {
 		l.appending.Lock()
 		rest, added, oldest := l.open.add(run)
 		if run, count = rest, count+added; uint64(oldest) < l.openOldest.Load() {
 			l.openOldest.Store(uint64(oldest))
 		}
-		if len(l.open.data) < blockBytes {
-			l.appending.Unlock()
-			return count
+		if len(l.open.data) >= blockBytes {
+			l.seal()
+			continue
 		}
-		l.seal()
+		if l.appending.Unlock(); len(run) > 0 {
+			l.Skip(region.Range{}, Never)
+			err = fmt.Errorf("%d bytes of changes cannot be decoded", len(run))
+		}
+		return count, err
 	}
 }
 

@@ -26,7 +26,7 @@ const longBytes = 2 * pageBytes
 
 // appendLong logs one change that is longer than any send buffer, in a block of its own.
 func (b *bench) appendLong(key byte, valueBytes int) {
-	b.log.AppendEncoded(feedwire.AppendChange(nil, &region.Change{Key: []byte{key}, Value: make([]byte, valueBytes), Timestamp: logBase + 1}))
+	_, _ = b.log.AppendEncoded(feedwire.AppendChange(nil, &region.Change{Key: []byte{key}, Value: make([]byte, valueBytes), Timestamp: logBase + 1}))
 	b.log.Seal()
 }
 

@@ -66,7 +66,7 @@ func TestInACrowdOnlyAConnectionThatIsSentMuchIsSentToOnEveryBeat(t *testing.T) 
 				b.senderCount.Add(2000)
 				c := b.connect(t)
 				for range 500 {
-					b.log.AppendEncoded(bytes.Repeat(feedwire.AppendChange(nil, &region.Change{Timestamp: b.tickFor(time.Millisecond) + 1, Value: make([]byte, 400)}), changes))
+					_, _ = b.log.AppendEncoded(bytes.Repeat(feedwire.AppendChange(nil, &region.Change{Timestamp: b.tickFor(time.Millisecond) + 1, Value: make([]byte, 400)}), changes))
 					b.log.Seal()
 				}
 				_, gaps := c.take()

@@ -200,8 +200,9 @@ func (s *Server) Run(ctx context.Context) error {
 
 	running, alive := errgroup.WithContext(ctx)
 	running.Go(func() error { return s.source.capture.Run(alive) })
+	running.Go(func() error { return s.source.advance(alive) })
 	for _, run := range []func(context.Context){
-		s.mesh.Run, s.source.advance, s.port.Serve,
+		s.mesh.Run, s.port.Serve,
 		s.repeat(0, "saving the log to disk", s.saveLog),
 		s.repeat(refreshEvery, "reading the feed registry", s.refresh),
 		s.repeat(registerEvery, "registering", s.register),

@@ -39,6 +39,8 @@ type source struct {
 	view              atomic.Pointer[view]
 	sightings         sightings
 	changes, expiries atomic.Uint64
+	// broken, once set, is why the log lacks a change that was captured.
+	broken atomic.Pointer[error]
 	// resolved is of all the keys captured.
 	resolved atomic.Uint64
 	// workedAt is the mesh's clock at the last seal or change.
@@ -89,7 +91,10 @@ func newSource(config Config, log *changelog.Log, mesh *relay.Mesh) *source {
 }
 
 func (s *source) append(encoded []byte) {
-	s.changes.Add(uint64(s.log.AppendEncoded(encoded)))
+	count, err := s.log.AppendEncoded(encoded)
+	if s.changes.Add(uint64(count)); err != nil {
+		s.broken.Store(new(err))
+	}
 	s.workedAt.Store(int64(s.mesh.Clock.Now()))
 }
 
@@ -99,13 +104,17 @@ func (s *source) skip(keys region.Range, through region.Timestamp) {
 	s.expiries.Add(1)
 }
 
-// advance resolves and seals what has come, on each beat until ctx ends.
-func (s *source) advance(ctx context.Context) {
+// advance resolves and seals what has come, on each beat until ctx ends or a change is lost.
+func (s *source) advance(ctx context.Context) error {
 	for wake.Sleep(ctx, beat.Until(time.Now(), beat.Seal, beat.Every)) {
+		if err := s.broken.Load(); err != nil {
+			return *err
+		}
 		s.resolved.Store(uint64(s.capture.Advance()))
 		s.log.Seal()
 		s.workedAt.Store(int64(s.mesh.Clock.Now()))
 	}
+	return nil
 }
 
 // healthy is false while this server cannot serve and another may: its capture is stuck, or it hears

@@ -18,7 +18,7 @@ import (
 // appendMegabyte logs 1,024 changes to one key.
 func (b *bench) appendMegabyte() {
 	for i := range region.Timestamp(1 << 10) {
-		b.log.AppendEncoded(feedwire.AppendChange(nil, &region.Change{Key: []byte{0}, Value: make([]byte, 1<<10), Timestamp: logBase + 1 + i}))
+		_, _ = b.log.AppendEncoded(feedwire.AppendChange(nil, &region.Change{Key: []byte{0}, Value: make([]byte, 1<<10), Timestamp: logBase + 1 + i}))
 	}
 	b.log.Seal()
 }

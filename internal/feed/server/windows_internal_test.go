@@ -41,7 +41,7 @@ func TestAMovedBoundaryCostsHistoryOnlyForTheKeysThatMoved(t *testing.T) {
 			c := &b.stored[n%4*64+n/4]
 			if c.Timestamp = logBase + region.Timestamp(n/4+1)*grain; c.Key[0] != 3 || c.Timestamp > moved {
 				c.Value = nil
-				b.log.AppendEncoded(feedwire.AppendChange(nil, c))
+				_, _ = b.log.AppendEncoded(feedwire.AppendChange(nil, c))
 				b.log.Seal()
 			}
 		}
