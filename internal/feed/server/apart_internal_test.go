@@ -30,7 +30,7 @@ func (*stillCapture) Holders(region.Range, int) []frontier.Holder {
 func (b *bench) losePeers() {
 	b.source.noPeers.Store(noPeerChecks)
 	b.serving.Go(func() { b.mesh.Clock.Run(b.ctx) })
-	b.serving.Go(func() { b.source.advance(b.ctx) })
+	b.serving.Go(func() { _ = b.source.advance(b.ctx) })
 }
 
 func readSlowlyWhileApart(t *testing.T, cutoff region.Timestamp) {

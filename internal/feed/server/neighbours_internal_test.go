@@ -166,7 +166,7 @@ func TestAServerGivesWayOnlyForTimeInWhichItRan(t *testing.T) {
 		require.True(t, b.source.healthy())
 
 		// One that has no changes to take in is well for as long as it seals.
-		b.serving.Go(func() { b.source.advance(b.ctx) })
+		b.serving.Go(func() { _ = b.source.advance(b.ctx) })
 		for range 200 {
 			time.Sleep(50 * time.Millisecond)
 			require.True(t, b.source.healthy())

@@ -191,11 +191,15 @@ func (l *localStream) Read() (feedwire.Message, bool) {
 	if l.drained = !more; err == nil && l.drained && l.stranded() {
 		err = errStranded
 	}
-	if err != nil {
+	switch {
+	case err == nil:
+		return m, more || len(m.Changes) > 0 || m.Resolved != 0
+	case errors.Is(err, errLargeLost):
+		l.err = merge.ErrAgain
+	default:
 		l.err = p.refused(err).err
-		return feedwire.Message{}, false
 	}
-	return m, more || len(m.Changes) > 0 || m.Resolved != 0
+	return feedwire.Message{}, false
 }
 
 func (l *localStream) State() (bool, error) { return true, l.err }

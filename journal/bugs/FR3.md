@@ -1,0 +1,15 @@
+# FR3: a paused gRPC subscriber ended the others on its connection
+
+**Found by** a model acting as a tester, with a replica and a feed server as processes.
+
+**How it showed.** Subscribers paused inside values of 8 MiB until the log had dropped those. When they read on, the connection was closed, and with it a subscriber that had kept up.
+
+**Cause.** The session went on in the stores' history, which is in key order and so began with another change. The proxy took that for a refusal of its own server, and no refusal can be sent inside a message.
+
+**Fix.** The proxy opens its stream again, and gets the rest of the value from a feed of that one key, as it already did when another server was lost. `TestOverlappingProxiesRepeatNothing` no longer resumes after a closed connection (KF43).
+
+**Left.** A refusal that is final, such as expiry, still closes the connection if it comes inside a long value.
+
+**Cost.** The subscriber is sent again what followed its last resolved timestamp.
+
+**Test.** `TestStreamsThatPauseInLongValuesOutlastTheLog`.
