@@ -16,6 +16,8 @@ Two more mistakes of the kind were found by reading:
 - A write that was stamped again, or committed, at a later timestamp during a scan could be given at its first one too.
 - All later changes to the key of an open write were left out, as bound to come in the stream. One that committed before the scan, ahead of a write that was yet to be aborted, never came. They are now left out only once that write has committed. Three rows of `TestAScanHasNothingOfAnOpenWrite` had expected the loss.
 
+The fix at first made an answer malformed, so that it was asked for again, if the keys after one in doubt were slow. A starved run of `TestGatewayFeeds` logged that. `TestASlowPartBeginsAfterTheKeysInDoubtThatWereAnswered` shows it.
+
 **Cost.** Such a key's committed changes wait until its adopted write is stamped or finished. Its resolved timestamp already did. Meanwhile `quarry lag` shows the key as in transit, and not its transaction. An adopted write takes a second tree node.
 
 **Tests.** `TestAScanHasNothingOfAWriteThatWasAdoptedOpen`, `TestAScanHasNothingOfAnEarlierStamp`, `TestACommittedChangeIsNotTakenForThatOfAnAdoptedWrite` and `TestManyWritesInDoubtHoldUpOnlyTheirOwnKeys`, in `sdk/storefeed`.

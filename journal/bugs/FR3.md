@@ -6,7 +6,7 @@
 
 **Cause.** The session went on in the stores' history, which is in key order and so began with another change. The proxy took that for a refusal of its own server, and no refusal can be sent inside a message.
 
-**Fix.** The proxy opens its stream again, and gets the rest of the value from a feed of that one key, as it already did when another server was lost. `TestOverlappingProxiesRepeatNothing` no longer resumes after a closed connection (KF43).
+**Fix.** The proxy opens its stream again, and gets the rest of the value from a feed of that one key, as it already did when another server was lost. The retry in `TestOverlappingProxiesRepeatNothing` (KF43) had already been taken out.
 
 **Left.** A refusal that is final, such as expiry, still closes the connection if it comes inside a long value.
 

@@ -122,6 +122,9 @@ func (c *scan) skipSlowPart() (*storewire.Answer, error) {
 		return nil, nil
 	}
 	slow := c.planned[c.reading-1]
+	if n := len(c.answer.Parts); n > 0 && c.answer.Parts[n-1].Keys.Overlaps(slow.Keys) {
+		slow.Keys.Start = c.answer.Parts[n-1].Keys.End
+	}
 	c.answer.Parts = append(c.answer.Parts, storewire.Part{Asked: slow.Asked, Keys: slow.Keys, Outcome: storewire.Slow})
 	if c.reading < len(c.planned) {
 		c.stopAt(c.planned[c.reading].Asked, c.planned[c.reading].Keys.Start)

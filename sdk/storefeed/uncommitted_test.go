@@ -131,3 +131,18 @@ func TestManyWritesInDoubtHoldUpOnlyTheirOwnKeys(t *testing.T) {
 	require.Len(t, waiting, len(handover.Open))
 	require.Equal(t, encoded(committed...), changes)
 }
+
+func TestASlowPartBeginsAfterTheKeysInDoubtThatWereAnswered(t *testing.T) {
+	storage := &shown{changes: []region.Change{changeOf("a", 7), changeOf("b", 7), changeOf("c", 7)}}
+	c := &scan{store: New(1, storage), request: &storewire.Scan{Ranges: []storewire.Asked{{Purpose: storewire.Attach}}, MaxBytes: 1 << 20}}
+	require.NoError(t, c.store.Adopt(Handover{Range: keysOf("", "z"), Open: []OpenWrite{{Key: []byte("a")}}}))
+	var answer *storewire.Answer
+	storage.before = func(change region.Change) {
+		for string(change.Key) == "c" && answer == nil {
+			answer, _ = c.skipSlowPart()
+		}
+	}
+	_, err := c.run(t.Context(), func() bool { return false })
+	require.NoError(t, err)
+	require.NoError(t, new(storewire.Answer).Decode(storewire.AppendAnswer(nil, answer), c.request))
+}
