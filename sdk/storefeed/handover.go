@@ -140,6 +140,7 @@ func (s *Store) release(keys region.Range) (promised region.Timestamp, open hold
 	s.stream.publish(&storewire.Event{Kind: storewire.Leave, Keys: keys})
 	open = s.held.Cut(keys)
 	s.doubted.Cut(keys)
+	s.queued.Cut(keys)
 	for _, write := range s.takeYoung(func(key []byte, _ region.Timestamp) bool { return keys.Contains(key) }) {
 		open.Set(write)
 	}

@@ -13,16 +13,13 @@ import (
 	"sync"
 
 	"quarry.example/quarry/internal/feed/feedwire"
+	"quarry.example/quarry/internal/feed/holdtree"
 	"quarry.example/quarry/internal/feed/keymap"
 	"quarry.example/quarry/internal/feed/storewire"
 	"quarry.example/quarry/internal/spoil"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 )
-
-// maxKeyHoldBytes is what a frame has left for one key's holds, beside the most changes and other keys.
-// Each takes its key and up to holdBytes.
-const maxKeyHoldBytes, holdBytes = 7 << 20, 24
 
 var errFull = errors.New("the answer is full")
 
@@ -167,17 +164,14 @@ func (c *scan) plan() {
 					return
 				}
 				c.planned = append(c.planned, storewire.Part{Asked: i, Keys: keys, Rank: t.rank - 1, Promised: t.promised})
-				part, goOn := &c.planned[len(c.planned)-1], false
+				part := &c.planned[len(c.planned)-1]
 				c.keyBytes += len(keys.Start) + len(keys.End)
 				if asked.Purpose == storewire.Attach {
-					goOn = c.addHolds(part)
+					c.addHolds(part)
 				} else if asked.Purpose >= storewire.History && s.resolved(keys) < c.request.Through {
 					s.narrowToHold(part, c.request.Through)
 				}
-				if keys.Start, left = part.Keys.End, !bytes.Equal(part.Keys.End, keys.End); left && !goOn {
-					c.stopAt(i, keys.Start)
-					return
-				}
+				keys.Start, left = part.Keys.End, !bytes.Equal(part.Keys.End, keys.End)
 			}
 		}
 	}
@@ -188,31 +182,25 @@ func (c *scan) crowded() bool {
 	return c.holds >= storewire.MaxHolds || c.keyBytes > storewire.MaxKeyBytes
 }
 
-// addHolds gives a part its holds, and ends it early if they are too many. A key cannot be attached without all
-// of its own, so one whose holds no answer can carry fails by itself. It reports whether there is room for more parts.
-func (c *scan) addHolds(part *storewire.Part) (goOn bool) {
+// addHolds gives a part its holds, and ends it early if they are too many, or after a key that has more than fewHolds.
+func (c *scan) addHolds(part *storewire.Part) {
 	// The key in hand has the holds from first on.
 	first := 0
 	for hold := range c.store.held.In(part.Keys) {
 		if n := len(part.Holds); n > 0 && part.Holds[n-1].Key != hold.Key {
 			if first = n; c.crowded() {
 				part.Keys.End = []byte(hold.Key)
-				return false
+				return
 			}
 		}
-		if own := len(part.Holds) - first; own*(len(hold.Key)+holdBytes) > maxKeyHoldBytes {
-			part.Holds, c.holds, c.keyBytes = slices.Clone(part.Holds[:first]), c.holds-own, c.keyBytes-own*len(hold.Key)
-			if hold.Key != string(part.Keys.Start) {
-				part.Keys.End = []byte(hold.Key)
-				return true
-			}
-			part.Keys, part.Outcome = keymap.Point(part.Keys.Start), storewire.Failed
-			c.answer.Failure = fmt.Sprintf("key %.64q cannot be attached while over %d writes to it are open", hold.Key, own)
-			return true
+		if len(part.Holds)-first == fewHolds {
+			earliest, _ := c.store.earliestHold(hold.Key)
+			c.store.queued.Set(holdtree.Hold{Key: hold.Key})
+			part.Holds, part.Keys.End = append(part.Holds[:first], earliest), keymap.Point([]byte(hold.Key)).End
+			return
 		}
 		part.Holds, c.holds, c.keyBytes = append(part.Holds, hold), c.holds+1, c.keyBytes+len(hold.Key)
 	}
-	return true
 }
 
 // narrowToHold is for a part that is not resolved through a timestamp. If an open write is why, the part

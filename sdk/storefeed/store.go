@@ -53,6 +53,8 @@ type Store struct {
 	saving map[changeName]uint64
 	// doubted has those held writes that were adopted, and have not been stamped since.
 	doubted holdtree.Tree
+	// queued has the keys of which a feed server may know only the earliest hold.
+	queued holdtree.Tree
 	// tick is the latest timestamp promised here, and confirmed the latest given to Tick. floor is the highest
 	// confirmed here or by an earlier owner of any range.
 	tick, confirmed, floor region.Timestamp
@@ -256,6 +258,11 @@ func (s *Store) takeYoung(wanted func(key []byte, after region.Timestamp) bool) 
 // hold records an open write, and tells the feed servers.
 func (s *Store) hold(write holdtree.Hold) {
 	s.held.Set(write)
+	s.announceNext(write.Key)
+	s.announce(write)
+}
+
+func (s *Store) announce(write holdtree.Hold) {
 	s.stream.publish(&storewire.Event{Kind: storewire.Hold, Txn: write.Txn, Change: region.Change{Key: []byte(write.Key), Timestamp: write.After}})
 }
 
@@ -267,6 +274,7 @@ func (s *Store) forget(txn uint64, key []byte, after region.Timestamp, young int
 		return stamped
 	}
 	s.held.Delete(key, txn)
+	s.announceNext(string(key))
 	s.endDoubt(txn, key)
 	s.stream.publish(&storewire.Event{Kind: storewire.Unhold, Txn: txn, Change: region.Change{Key: key}})
 	return s.unstamp(txn, string(key), after)

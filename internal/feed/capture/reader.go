@@ -23,8 +23,6 @@ const (
 	aheadBytes = 1 << 20
 	// storeScans is how many scans a Reader makes of one store at once: as many as a store serves.
 	storeScans = 32
-	// maxSkips is how many ranges HistorySoFar leaves out, before it leaves out all the rest.
-	maxSkips = 4096
 )
 
 var errMissed = errors.New("the range has no store that has resolved it yet")
@@ -91,10 +89,10 @@ type reading struct {
 	yield                func(*region.Change) error
 	yieldErr             error
 	change               region.Change
-	// progress counts the parts passed. skip, if set, has been called skips times, and for all of the lost stores.
-	progress, skips int
-	skip            func(region.Range)
-	lost            map[uint64]bool
+	// progress counts the parts passed. skip, if set, has been called for all of the lost stores.
+	progress int
+	skip     func(region.Range)
+	lost     map[uint64]bool
 }
 
 func (rd *reading) run(ctx context.Context) error {
@@ -161,9 +159,6 @@ func (rd *reading) moveTo(key []byte) {
 
 // skipTo leaves out the next keys, up to end.
 func (rd *reading) skipTo(end []byte) {
-	if rd.skips++; rd.skips == maxSkips {
-		end = rd.left.Keys.End
-	}
 	rd.skip(region.Range{Start: rd.left.Keys.Start, End: end}.Clone())
 	rd.moveTo(end)
 }

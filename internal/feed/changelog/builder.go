@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"quarry.example/quarry/internal/feed/feedwire"
+	"quarry.example/quarry/internal/feed/keymap"
 	"quarry.example/quarry/internal/spoil"
 	"quarry.example/quarry/region"
 )
@@ -77,7 +78,7 @@ func (b *builder) sort(items []uint64, depth int) {
 	const width = 5
 	shared := b.key(items[0])[depth:]
 	for _, item := range items[1:] {
-		shared = shared[:sharedBytes(shared, b.key(item)[depth:])]
+		shared = shared[:keymap.SharedBytes(shared, b.key(item)[depth:])]
 	}
 	depth += len(shared)
 	for i, item := range items {
@@ -97,15 +98,4 @@ func (b *builder) sort(items []uint64, depth int) {
 		}
 		items = items[tied:]
 	}
-}
-
-// sharedBytes returns the length of the prefix that two keys have in common.
-func sharedBytes(a, b []byte) (n int) {
-	if bytes.HasPrefix(b, a) {
-		return len(a)
-	}
-	for n < len(b) && a[n] == b[n] {
-		n++
-	}
-	return n
 }

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sort"
 
+	"quarry.example/quarry/internal/feed/keymap"
 	"quarry.example/quarry/region"
 )
 
@@ -111,7 +112,7 @@ func (w *segmentWriter) write(s *segment, blocks []*Block) error {
 			}
 		}
 		if w.open.count == 0 {
-			key := c.Key[:min(sharedBytes(last, c.Key)+1, len(c.Key))]
+			key := c.Key[:min(keymap.SharedBytes(last, c.Key)+1, len(c.Key))]
 			w.keys, w.room, w.open.oldest = append(w.keys, key...), max(pieceBytes, keyShare*len(key)), Never
 		}
 		w.buf, w.origins = append(w.buf, c.encoded...), binary.NativeEndian.AppendUint32(w.origins, c.origin)

@@ -3,7 +3,6 @@ package server
 import (
 	"time"
 
-	"quarry.example/quarry/internal/feed/keymap"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/feed/changelog"
 )
@@ -15,7 +14,7 @@ type ahead struct {
 	// cursor reads the log after base.
 	cursor   *changelog.Cursor
 	base     region.Timestamp
-	withheld *keymap.Map[bool]
+	withheld withheld
 	// probe, unless it is nil, asks the stores which keys are held now. The last one ended at probed.
 	probe  *page
 	probed time.Time
@@ -29,7 +28,7 @@ type ahead struct {
 func (s *session) readAhead(out *changelog.Batch, base region.Timestamp) (more bool) {
 	a, patience := s.ahead, laggingAfter
 	if a != nil && (!s.findFreed() || time.Since(a.began) < a.patience) {
-		out.Withhold = a.withheld.At
+		out.Withhold = a.withheld.has
 		progress := a.cursor.Read(out, max(a.base, s.floor))
 		if s.late = progress.More && time.Since(progress.Since) > lateAfter; progress.Base == 0 {
 			return progress.More && !progress.Blocked
@@ -43,7 +42,7 @@ func (s *session) readAhead(out *changelog.Batch, base region.Timestamp) (more b
 	if s.dropAhead(); a != nil {
 		patience = 2 * a.patience
 	}
-	s.ahead = &ahead{cursor: s.server.log.Open(s.span.keys, cutoff), base: cutoff, withheld: keymap.New(false, nil), began: time.Now(), patience: patience}
+	s.ahead = &ahead{cursor: s.server.log.Open(s.span.keys, cutoff), base: cutoff, began: time.Now(), patience: patience}
 	s.ahead.cursor.Wake = s.wake
 	s.query = &query{Window: changelog.Window{Keys: s.span.keys, After: s.floor &^ (grain - 1), Through: cutoff}, from: changelog.Position{Key: s.span.keys.Start}, soFar: true}
 	return true
@@ -57,43 +56,16 @@ func (s *session) findFreed() bool {
 	case a.freed:
 	case a.probe == nil && time.Since(a.probed) >= laggingAfter:
 		a.probed = time.Now()
-		if keys, some := a.around(); some {
+		if n := len(a.withheld); n > 0 {
+			keys := region.Range{Start: a.withheld[0].Start, End: a.withheld[n-1].End}
 			cutoff := s.server.source.view.Load().cutoff
 			a.probe = s.server.past.request(query{Window: changelog.Window{Keys: keys, After: cutoff, Through: cutoff}, from: changelog.Position{Key: keys.Start}, soFar: true}, s)
 		}
 	case a.probe != nil && a.probe.ready.Load():
-		a.freed = a.probe.err == nil && a.withholdsBeyond(a.probe.skipped)
+		a.freed = a.probe.err == nil && a.withheld.exceeds(a.probe.skipped)
 		a.probe, a.probed = nil, time.Now()
 	}
 	return a.freed
-}
-
-// around returns the least range that has all the withheld keys.
-func (a *ahead) around() (all region.Range, some bool) {
-	for keys, withheld := range a.withheld.Pieces(region.Range{}) {
-		if withheld && !some {
-			all.Start, some = keys.Start, true
-		}
-		if withheld {
-			all.End = keys.End
-		}
-	}
-	return all.Clone(), some
-}
-
-func (a *ahead) withholdsBeyond(held []region.Range) bool {
-	free := keymap.New(true, nil)
-	for _, keys := range held {
-		free.Set(keys, false)
-	}
-	for keys, isFree := range free.Pieces(region.Range{}) {
-		for _, withheld := range a.withheld.Pieces(keys) {
-			if isFree && withheld {
-				return true
-			}
-		}
-	}
-	return false
 }
 
 func (s *session) dropAhead() {

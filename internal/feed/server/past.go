@@ -85,7 +85,7 @@ type page struct {
 	holding *holding
 	next    changelog.Position
 	// skipped are the keys left out before the last change, or before the end if this page is the last.
-	skipped []region.Range
+	skipped withheld
 	last    bool
 	err     error
 }

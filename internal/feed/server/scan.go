@@ -45,7 +45,7 @@ type scan struct {
 	reserved *holding
 	limit    int
 	// skipped are the keys left out since the last change.
-	skipped []region.Range
+	skipped withheld
 }
 
 func (s *scan) run(ctx context.Context) {
@@ -68,7 +68,7 @@ func (s *scan) run(ctx context.Context) {
 		s.page = nil
 		return
 	}
-	s.page.skipped = append(s.page.skipped, s.skipped...)
+	s.noteSkipped()
 	if s.page.last, s.page.err = true, err; err == nil && s.reserved == nil {
 		s.reserved = s.past.memory.pages.reserve(pageOverhead)
 	}
@@ -85,7 +85,7 @@ func (s *scan) read(ctx context.Context) error {
 	history := stores.History
 	if s.skipped = nil; q.soFar {
 		history = func(ctx context.Context, keys region.Range, after, through region.Timestamp, yield func(*region.Change) error) error {
-			return stores.HistorySoFar(ctx, keys, after, through, yield, func(keys region.Range) { s.skipped = append(s.skipped, keys) })
+			return stores.HistorySoFar(ctx, keys, after, through, yield, s.skipped.add)
 		}
 	}
 	if q.from.After != 0 {
@@ -127,10 +127,18 @@ func (s *scan) add(ctx context.Context, c *region.Change) error {
 		}
 		s.beginPage(reserved)
 	}
-	s.page.skipped, s.skipped = append(s.page.skipped, s.skipped...), nil
+	s.noteSkipped()
 	s.changes = feedwire.AppendChange(s.changes, c)
 	s.query.from = changelog.Position{Key: append(s.query.from.Key[:0], c.Key...), After: c.Timestamp}
 	return nil
+}
+
+// noteSkipped moves those keys to the page. The caller holds mu.
+func (s *scan) noteSkipped() {
+	for _, keys := range s.skipped {
+		s.page.skipped.add(keys)
+	}
+	s.skipped = nil
 }
 
 // awaitRoom waits until a page is wanted, and then for its memory.

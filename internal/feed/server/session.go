@@ -212,7 +212,7 @@ func (s *session) nextPast(out *changelog.Batch) (more bool, err error) {
 		return true, nil
 	}
 	for _, keys := range p.skipped {
-		s.ahead.withheld.Set(keys, true)
+		s.ahead.withheld.add(keys)
 	}
 	wanted := q.Window
 	if !q.contents {

@@ -74,6 +74,17 @@ func Point(key []byte) region.Range {
 	return region.Range{Start: next[:len(key):len(key)], End: next}
 }
 
+// SharedBytes returns the length of the prefix that two keys have in common.
+func SharedBytes(a, b []byte) (n int) {
+	if bytes.HasPrefix(b, a) {
+		return len(a)
+	}
+	for n < len(b) && a[n] == b[n] {
+		n++
+	}
+	return n
+}
+
 // Prefix returns the keys that begin with prefix.
 func Prefix(prefix []byte) region.Range {
 	for i, b := range slices.Backward(prefix) {

@@ -1,0 +1,73 @@
+package server
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"sort"
+
+	"quarry.example/quarry/internal/feed/keymap"
+	"quarry.example/quarry/region"
+)
+
+// maxWithheld is how many stuck ranges a reader tells apart.
+const maxWithheld = 4096
+
+// withheld covers the keys that a reading of history has left out, in order. Any other key that it covers only has to wait.
+type withheld []region.Range
+
+// add joins keys with the ranges that they touch.
+func (w *withheld) add(keys region.Range) {
+	all := *w
+	reaches := func(r region.Range, key []byte) bool { return r.EndsAfter(key) || bytes.Equal(r.End, key) }
+	first := sort.Search(len(all), func(i int) bool { return reaches(all[i], keys.Start) })
+	end := first
+	for ; end < len(all) && reaches(keys, all[end].Start); end++ {
+		if bytes.Compare(all[end].Start, keys.Start) < 0 {
+			keys.Start = all[end].Start
+		}
+		if len(keys.End) > 0 && all[end].EndsAfter(keys.End) {
+			keys.End = all[end].End
+		}
+	}
+	if *w = slices.Replace(all, first, end, keys); len(*w) > maxWithheld {
+		w.joinNearest()
+	}
+}
+
+// joinNearest halves the number of ranges.
+func (w *withheld) joinNearest() {
+	all := *w
+	gaps := make([]int, len(all)-1)
+	for i := range gaps {
+		gaps[i] = i
+	}
+	nearness := func(gap int) int { return keymap.SharedBytes(all[gap].End, all[gap+1].Start) }
+	slices.SortStableFunc(gaps, func(a, b int) int { return cmp.Compare(nearness(a), nearness(b)) })
+	joined, first := withheld{}, 0
+	for _, last := range append(slices.Sorted(slices.Values(gaps[:maxWithheld/2])), len(gaps)) {
+		joined, first = append(joined, region.Range{Start: all[first].Start, End: all[last].End}), last+1
+	}
+	*w = joined
+}
+
+func (w *withheld) has(key []byte) bool {
+	_, found := w.find(key)
+	return found
+}
+
+func (w *withheld) find(key []byte) (keys region.Range, found bool) {
+	all := *w
+	if i := sort.Search(len(all), func(i int) bool { return all[i].EndsAfter(key) }); i < len(all) {
+		return all[i], bytes.Compare(all[i].Start, key) <= 0
+	}
+	return keys, false
+}
+
+// exceeds reports whether it has any key that other lacks.
+func (w *withheld) exceeds(other withheld) bool {
+	return slices.ContainsFunc(*w, func(keys region.Range) bool {
+		around, found := other.find(keys.Start)
+		return !found || !keymap.Clip(keys, around).Equal(keys)
+	})
+}
