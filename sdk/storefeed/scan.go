@@ -68,10 +68,11 @@ func (c *scan) send(to io.Writer, answer *storewire.Answer) error {
 // run reads the piece. It ends between two ranges once it is overdue. It returns nil if skipSlowPart
 // has given the answer.
 func (c *scan) run(ctx context.Context, overdue func() bool) (*storewire.Answer, error) {
-	if err := c.turns().take(ctx); err != nil {
+	var err error
+	if c.turn.give, err = c.turns().Enter(ctx); err != nil {
 		return nil, err
 	}
-	defer c.turns().give(&c.turn)
+	defer c.turn.give()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if err := c.begin(); err != nil {

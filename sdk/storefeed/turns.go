@@ -6,20 +6,15 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"quarry.example/quarry/internal/feed/keymap"
+	"quarry.example/quarry/internal/feed/stallgate"
 	"quarry.example/quarry/region"
 )
-
-// maxScans is how many scans of one store may call Storage at once to attach keys, and how many
-// more for subscribers. Any others wait their turn.
-const maxScans = 32
 
 // turns bounds the calls of Storage. Nothing can end a call that has stalled, and its keys are asked for again
 // and again. So an abandoned call keeps its turn only if it repeats no other, and repeats come ever more seldom.
 type turns struct {
-	free *semaphore.Weighted
+	*stallgate.Gate
 
 	mu sync.Mutex
 	// abandoned are the calls under way that nobody waits for. returned is closed when one ends.
@@ -32,22 +27,14 @@ type turn struct {
 	// keys are those of the call under way, if began is set.
 	keys  region.Range
 	began time.Time
-	// abandoned says that it is among those, and given that it has been given back.
-	abandoned, given bool
+	// abandoned says that it is among those.
+	abandoned bool
+	// give gives it back.
+	give func()
 }
 
 func newTurns() *turns {
-	return &turns{free: semaphore.NewWeighted(maxScans), returned: make(chan struct{})}
-}
-
-func (p *turns) take(ctx context.Context) error { return p.free.Acquire(ctx, 1) }
-
-func (p *turns) give(t *turn) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if !t.given {
-		p.free.Release(1)
-	}
+	return &turns{Gate: stallgate.New(), returned: make(chan struct{})}
 }
 
 // repeated returns how many abandoned calls are for some of keys and no others, and when the first and the last began.
@@ -66,7 +53,7 @@ func (p *turns) repeated(keys region.Range) (calls int, first, last time.Time) {
 	return calls, first, last
 }
 
-// beginCall waits, if maxScans calls for the keys are abandoned, until fewer are or their trouble has
+// beginCall waits, if as many calls for the keys are abandoned as there are turns, until fewer are or their trouble has
 // lasted twice as long as at the last. So keys are read again even if the old calls never return.
 func (p *turns) beginCall(ctx context.Context, t *turn, keys region.Range) error {
 	p.mu.Lock()
@@ -74,7 +61,7 @@ func (p *turns) beginCall(ctx context.Context, t *turn, keys region.Range) error
 	for ctx.Err() == nil {
 		calls, first, last := p.repeated(keys)
 		wait, returned := time.Until(last.Add(last.Sub(first))), p.returned
-		if calls < maxScans || wait <= 0 {
+		if calls < stallgate.Places || wait <= 0 {
 			t.keys, t.began = keys, time.Now()
 			return nil
 		}
@@ -107,8 +94,7 @@ func (p *turns) abandon(t *turn) {
 		return
 	}
 	if calls, _, _ := p.repeated(t.keys); calls > 0 {
-		t.given = true
-		p.free.Release(1)
+		t.give()
 	}
 	t.abandoned, p.abandoned = true, append(p.abandoned, t)
 }

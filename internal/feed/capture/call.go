@@ -41,10 +41,11 @@ func (c *call) run(ctx context.Context) {
 }
 
 func (c *call) ask(ctx context.Context) (*storewire.Answer, error) {
-	if err := c.share.slots.Acquire(ctx, 1); err != nil {
+	leave, err := c.share.scans.Enter(ctx)
+	if err != nil {
 		return nil, context.Cause(ctx)
 	}
-	defer c.share.slots.Release(1)
+	defer leave()
 	ctx, refuse := context.WithCancelCause(ctx)
 	defer refuse(nil)
 	answer, err := ask(ctx, c.routes, c.retention, c.store, &c.request, func(ctx context.Context, length int, body io.Reader) ([]byte, error) {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"quarry.example/quarry/internal/feed/stallgate"
 	"quarry.example/quarry/internal/feed/storewire"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
@@ -35,7 +36,7 @@ func (r *countedRoutes) Scan(ctx context.Context, store uint64, request []byte, 
 func TestLongChangesWaitUnreceivedAndHoldUpNoShortOne(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		const crowd = 2 * storeScans
+		const crowd = 2 * stallgate.Places
 		c, value := newCluster(t, 1, crowd+1, true), make([]byte, longValueBytes)
 		for i := range crowd {
 			c.open(i, value)()

@@ -7,9 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"golang.org/x/sync/semaphore"
-
 	"quarry.example/quarry/internal/feed/feedwire"
+	"quarry.example/quarry/internal/feed/stallgate"
 	"quarry.example/quarry/internal/feed/storewire"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/wake"
@@ -21,8 +20,6 @@ const (
 	leastBytes = 4 << 10
 	// aheadBytes is the longest answer that is read ahead, of those that are longer than was asked for.
 	aheadBytes = 1 << 20
-	// storeScans is how many scans a Reader makes of one store at once: as many as a store serves.
-	storeScans = 32
 )
 
 var errMissed = errors.New("the range has no store that has resolved it yet")
@@ -45,8 +42,8 @@ type Reader struct {
 
 // storeShare is what a Reader keeps for one store.
 type storeShare struct {
-	// slots is what is left of storeScans.
-	slots *semaphore.Weighted
+	// scans admits as many as the store serves.
+	scans *stallgate.Gate
 	// lastExcess is the length of its last answer, if that was longer than was asked for. The next may be
 	// too, and a store that is asked for one too early reads it for nothing.
 	lastExcess atomic.Int64
@@ -164,6 +161,6 @@ func (rd *reading) skipTo(end []byte) {
 }
 
 func (r *Reader) shareOf(store uint64) *storeShare {
-	found, _ := r.shares.LoadOrStore(store, &storeShare{slots: semaphore.NewWeighted(storeScans)})
+	found, _ := r.shares.LoadOrStore(store, &storeShare{scans: stallgate.New()})
 	return found.(*storeShare)
 }
