@@ -128,7 +128,7 @@ func (s *Subscription) connect(giveUp time.Time) error {
 
 func (s *Subscription) open(after region.Timestamp, contents bool) {
 	if s.options.Transactions {
-		s.sorter = commitorder.New(after, cmp.Or(s.options.TransactionBytes, defaultTransactionBytes))
+		s.sorter = commitorder.New(s.ctx, after, cmp.Or(s.options.TransactionBytes, defaultTransactionBytes))
 	}
 	s.feed = merge.New(merge.Config{
 		Keys: s.options.Range, After: after, Contents: contents, ResolvedEvery: s.options.ResolvedEvery,

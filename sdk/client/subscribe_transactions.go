@@ -16,6 +16,7 @@ func (s *Subscription) readTransaction() (Batch, error) {
 		return Batch{}, refusal.Invalid.Because("%v: raise TransactionBytes", err)
 	} else if after != 0 {
 		s.feed.Close()
+		s.sorter.Close()
 		s.parts = feedwire.Parts{}
 		s.open(after, false)
 	}

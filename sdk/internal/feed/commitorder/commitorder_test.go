@@ -3,6 +3,7 @@ package commitorder
 import (
 	"bytes"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"testing"
 
@@ -30,7 +31,7 @@ func commit(rng *rand.Rand, count int) (all [][]region.Change) {
 func read(t *testing.T, rng *rand.Rand, all [][]region.Change, limit int) (got [][]region.Change, readings int, err error) {
 	end := all[len(all)-1][0].Timestamp
 	for after, told := start, start; told < end && err == nil; readings++ {
-		s, resolved := New(after, limit), after
+		s, resolved := New(t.Context(), after, limit), after
 		for after = 0; after == 0 && told < end && err == nil; after, err = s.Spent() {
 			var batch []region.Change
 			next := resolved + region.Timestamp(rng.IntN(30))
@@ -60,6 +61,7 @@ func read(t *testing.T, rng *rand.Rand, all [][]region.Change, limit int) (got [
 }
 
 func TestEachTransactionComesWholeOnceAndInOrderInAnyRoom(t *testing.T) {
+	t.Setenv("TMPDIR", os.DevNull)
 	for seed := range uint64(100) {
 		rng := rand.New(rand.NewPCG(seed, 0))
 		all := commit(rng, 60)
@@ -70,6 +72,35 @@ func TestEachTransactionComesWholeOnceAndInOrderInAnyRoom(t *testing.T) {
 			require.Equal(t, limit == 1<<20, readings == 1)
 		}
 	}
+}
+
+func TestABacklogThatDoesNotFitInMemoryIsReadOnce(t *testing.T) {
+	for seed := range uint64(100) {
+		rng := rand.New(rand.NewPCG(seed, 0))
+		all := commit(rng, 60)
+		for _, limit := range []int{5 * (overhead + 51), 4000} {
+			got, readings, err := read(t, rng, all, limit)
+			require.NoError(t, err)
+			require.Equal(t, all, got)
+			require.Equal(t, 1, readings)
+		}
+	}
+}
+
+func TestWhatTheFileDoesNotGiveBackIsReadAgain(t *testing.T) {
+	s, all := New(t.Context(), start, 4000), commit(rand.New(rand.NewPCG(1, 0)), 60)
+	all[30][0].Value = make([]byte, 2*runBytes)
+	s.Add(slices.Concat(all...), all[59][0].Timestamp)
+	require.NoError(t, s.spill.file.Close())
+	for transaction, through := s.Next(); through != 0; transaction, through = s.Next() {
+		if len(transaction) > 0 {
+			require.Equal(t, all[0], transaction)
+			all = all[1:]
+		}
+	}
+	after, err := s.Spent()
+	require.NoError(t, err)
+	require.Equal(t, all[0][0].Timestamp-1, after)
 }
 
 func TestATransactionThatCannotFitEndsTheFeedAfterAllEarlierOnes(t *testing.T) {
@@ -86,7 +117,7 @@ func TestATransactionThatCannotFitEndsTheFeedAfterAllEarlierOnes(t *testing.T) {
 // BenchmarkSort times one change of 300 bytes, of which 20,000 come in no order between two resolved timestamps.
 func BenchmarkSort(b *testing.B) {
 	const window = 20_000
-	order, s := rand.Perm(window), New(0, 1<<30)
+	order, s := rand.Perm(window), New(b.Context(), 0, 1<<30)
 	batch := []region.Change{{Key: make([]byte, 20), Value: make([]byte, 280)}}
 	for i := 0; b.Loop(); i++ {
 		batch[0].Timestamp = region.Timestamp(i - i%window + order[i%window] + 1)
