@@ -113,7 +113,8 @@ func (s *Server) check(ctx context.Context, request *quarryv1.SubscribeRequest) 
 	if err != nil {
 		return err
 	}
-	if point := s.source.view.Load().retention; after < point {
+	// A probe is about the timestamp that follows its own, from which a feed would start.
+	if point := s.source.view.Load().retention; after < point && (!request.GetProbe() || after+1 < point) {
 		return refusal.Expired.Because("timestamp %d (%s) is before the retention point, %d (%s)",
 			after, after.Time().UTC().Format(time.RFC3339), point, point.Time().UTC().Format(time.RFC3339))
 	}
