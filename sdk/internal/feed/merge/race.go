@@ -141,6 +141,10 @@ func (f *Feed) compare(p *piece, late bool, now time.Time) {
 		after := max(needed, r.furthest) - 1
 		r.furthest = 0
 		r.number, r.began, r.probes = plan.Race, now, [2]probes{f.probe([]place{r.own}, after), f.probe(r.rivals, after)}
+		// A rival that would refuse the piece as expired must not win.
+		if after > p.resolved {
+			r.probes[rival] = append(r.probes[rival], f.probe(r.rivals, p.resolved-1)...)
+		}
 	case !r.running && !late:
 		r.end()
 	}

@@ -64,6 +64,8 @@ type congested struct {
 	refusal   error
 	noPass    error
 	opened    []string
+	// rivalsKeep, unless it is 0, is how far the retention point that the others have heard of trails the present.
+	rivalsKeep time.Duration
 }
 
 func (c *congested) ago(d time.Duration) region.Timestamp { return region.TimestampAt(c.now.Add(-d)) }
@@ -81,6 +83,8 @@ func (c *congested) Probe(server string, request *quarryv1.SubscribeRequest) Pro
 		return answer{resolved: 1, err: c.noPass}
 	case server == c.opened[0]:
 		return &lateProbe{network: c, after: after, lag: c.serverLag, due: c.now.Add(700 * time.Millisecond), err: c.refusal}
+	case c.rivalsKeep != 0 && after < c.ago(c.rivalsKeep):
+		return answer{err: refusal.Expired.Because("too old")}
 	default:
 		return &lateProbe{network: c, after: after, lag: c.rivalLag}
 	}
@@ -146,6 +150,7 @@ func TestAFeedWithABacklogMovesOnlyIfThatGains(t *testing.T) {
 		"the rival is late, but much less so": {congested{lag: long, serverLag: long, rivalLag: long * 2 / 5}, true},
 		"its server's link is full":           {congested{lag: long, refusal: ErrFullLink}, true},
 		"it would expire":                     {congested{lag: long, refusal: refusal.Expired.Because("too old")}, false},
+		"it would expire at the rival":        {congested{lag: long, serverLag: long, rivalsKeep: long - time.Second}, false},
 		"its server has the only log":         {congested{lag: long, changeLag: long, refusal: ErrElsewhere}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
