@@ -192,6 +192,11 @@ func (a *attaching) attach(z *zone, keys region.Range, part *storewire.Part) {
 		if to == nil {
 			continue
 		}
+		later := a.laterOn(t.keys, to)
+		if !a.replaceHolds(z, t.keys, later) {
+			a.source.postpone(keys)
+			continue
+		}
 		if !left && len(a.claims) > 0 {
 			if z.endClaim(t.keys, a.store, never); to != a.disputed {
 				z.endReport(t.keys)
@@ -203,12 +208,8 @@ func (a *attaching) attach(z *zone, keys region.Range, part *storewire.Part) {
 		had.postpone(keys)
 		to.highestFloor.raise(t.stood)
 		z.pieces.Set(t.keys, piece{source: to.slot, unreported: a.rank != 0 && !a.isNamed() && (had.store != a.store || t.unreported), floor: t.stood, rank: a.rank})
-		a.replaceHolds(z, t.keys, part.Holds)
-		first := sort.Search(len(a.later), func(i int) bool { return bytes.Compare(a.later[i].Key, t.keys.Start) >= 0 })
-		for i := first; to == a.source && i < len(a.later) && t.keys.EndsAfter(a.later[i].Key); i++ {
-			if event := &a.later[i]; event.Kind != storewire.Commit {
-				z.applyHold(event)
-			} else if event.Timestamp > t.stood {
+		for i := range later {
+			if event := &later[i]; event.Kind == storewire.Commit && event.Timestamp > t.stood {
 				a.deliver(event.Encoded)
 			}
 		}
@@ -218,15 +219,38 @@ func (a *attaching) attach(z *zone, keys region.Range, part *storewire.Part) {
 	}
 }
 
-func (a *attaching) replaceHolds(z *zone, keys region.Range, holds []holdtree.Hold) {
-	if z.holds.Lowest(keys) != never {
-		z.cutHolds(keys)
+// laterOn returns the live events that follow the answer for keys, if they go to the stream's source.
+func (a *attaching) laterOn(keys region.Range, to *source) []storewire.Event {
+	if to != a.source {
+		return nil
 	}
-	first := sort.Search(len(holds), func(i int) bool { return holds[i].Key >= string(keys.Start) })
-	for i := first; i < len(holds) && (len(keys.End) == 0 || holds[i].Key < string(keys.End)); i++ {
-		z.touch()
-		z.holds.Set(holds[i])
+	return within(keys, a.later, func(event *storewire.Event) []byte { return event.Key })
+}
+
+// within returns those of items, which are in key order, that are of keys.
+func within[T any](keys region.Range, items []T, keyOf func(*T) []byte) []T {
+	items = items[sort.Search(len(items), func(i int) bool { return bytes.Compare(keyOf(&items[i]), keys.Start) >= 0 }):]
+	return items[:sort.Search(len(items), func(i int) bool { return !keys.EndsAfter(keyOf(&items[i])) })]
+}
+
+// replaceHolds gives keys those of the part in hand, as later events have left them, if there is room.
+func (a *attaching) replaceHolds(z *zone, keys region.Range, later []storewire.Event) (fit bool) {
+	var holds holdtree.Tree
+	for _, hold := range within(keys, a.part.Holds, func(hold *holdtree.Hold) []byte { return []byte(hold.Key) }) {
+		holds.Set(hold)
 	}
+	for i := range later {
+		applyHold(&holds, &later[i])
+	}
+	if holds.Bytes() == 0 && z.holds.Lowest(keys) == never {
+		return true
+	}
+	old := z.cutHolds(keys)
+	if fit = a.admitHolds(holds.Bytes() - old.Bytes()); !fit {
+		holds = old
+	}
+	z.holds.Paste(keys.Start, holds)
+	return fit
 }
 
 // replay delivers a part's changes to keys that are later than after. It uses up those to the keys before too.

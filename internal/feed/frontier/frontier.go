@@ -64,6 +64,8 @@ type Frontier struct {
 	scans, largeScans, keptBytes atomic.Int64
 	// pieceBytes is what the pieces take, and pieceLimit the most that they may.
 	pieceBytes, pieceLimit atomic.Int64
+	// holdBytes is what the holds took at the last Advance.
+	holdBytes atomic.Int64
 	zoning
 	watching
 }

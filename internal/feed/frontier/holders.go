@@ -32,11 +32,16 @@ const (
 	NoMemory
 	// Replaced keys are Disputed ones for which the map has named another store than theirs.
 	Replaced
+	// TooManyWrites keys have more open writes than there is room for.
+	TooManyWrites
 )
 
 // String returns the cause in words.
 func (c Cause) String() string {
-	return [...]string{"waiting for the store's tick", "open transaction", "in transit", "store unreachable", "no store", "catching up", "offered by two stores", "feed server out of memory", "the map names another store"}[c]
+	return [...]string{
+		"waiting for the store's tick", "open transaction", "in transit", "store unreachable", "no store", "catching up",
+		"offered by two stores", "feed server out of memory", "the map names another store", "too many open writes",
+	}[c]
 }
 
 // Holder is something that holds a range back.

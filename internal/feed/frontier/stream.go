@@ -26,8 +26,10 @@ type Stream struct {
 	// recent has its latest ticks, the oldest at ticks modulo their number.
 	recent [silentTicks]region.Timestamp
 	ticks  uint
-	// transit has the keys that have left since the last tick, if any.
-	transit *source
+	// transit has the keys that have left since the last tick, if any, and overfull those that have been shed.
+	transit, overfull *source
+	// spareUsed is how much of spareHoldBytes it has taken.
+	spareUsed int
 	// filter is the oldest version of the captured ranges that has all the attached keys.
 	filter uint64
 	// changes, unless nil, have been delivered and not yet given out.
@@ -68,7 +70,7 @@ func (s *Stream) Close() {
 	defer f.mu.Unlock()
 	f.streams = slices.DeleteFunc(f.streams, func(other *Stream) bool { return other == s })
 	s.source.retire()
-	s.transit.retire()
+	s.retireStill()
 }
 
 // Needed reports whether any keys may be waiting for the store.
@@ -143,8 +145,8 @@ func (s *Stream) disconnect() {
 func (s *Stream) restart(at storewire.Cursor) {
 	s.disconnect()
 	s.source.retire()
-	s.transit.retire()
-	s.cursor, s.filter, s.transit, s.offers, s.shelved = at, 0, nil, nil, rangeSet{}
+	s.retireStill()
+	s.cursor, s.filter, s.offers, s.shelved = at, 0, nil, rangeSet{}
 	// A lane keeps its place, or a store that keeps overrunning its stream might never be read past its first keys.
 	for i := range s.lanes {
 		s.lanes[i].wanted = rangeSet{}
@@ -159,20 +161,9 @@ func (s *Stream) apply(event *storewire.Event, encoded []byte) {
 	case storewire.Commit:
 		s.commit(event, encoded)
 	case storewire.Hold, storewire.Unhold:
-		s.flush()
-		settled := s.isSettled(event.Key)
-		if !settled {
-			s.keep(encoded)
+		if !s.hold(event, encoded) {
+			s.shed(event.Key)
 		}
-		z := s.frontier.lockZone(event.Key)
-		if z.sources[0] != stopped && settled || z.pieces.At(event.Key).source == s.source.slot {
-			// A store may say less of a write than its ticks have promised already, and the key must not fall back.
-			if tick := s.source.tick.get(); event.Kind == storewire.Hold && event.Timestamp < tick {
-				event.Timestamp = max(event.Timestamp, min(tick, z.holds.Lowest(keymap.Point(event.Key))))
-			}
-			z.applyHold(event)
-		}
-		z.mu.Unlock()
 	case storewire.Tick:
 		s.tick(event.Timestamp)
 		s.unshelve()
@@ -190,6 +181,29 @@ func (s *Stream) apply(event *storewire.Event, encoded []byte) {
 	case storewire.Leave:
 		s.leave(event.Keys)
 	}
+}
+
+// hold applies a Hold or Unhold if its key is attached, unless there is no room for it.
+func (s *Stream) hold(event *storewire.Event, encoded []byte) (fits bool) {
+	s.flush()
+	settled := s.isSettled(event.Key)
+	if !settled {
+		s.keep(encoded)
+	}
+	z := s.frontier.lockZone(event.Key)
+	defer z.mu.Unlock()
+	if attached := z.sources[0] != stopped && settled || z.pieces.At(event.Key).source == s.source.slot; !attached {
+		return true
+	}
+	// A store may say less of a write than its ticks have promised already, and the key must not fall back.
+	if tick := s.source.tick.get(); event.Kind == storewire.Hold && event.Timestamp < tick {
+		event.Timestamp = max(event.Timestamp, min(tick, z.holds.Lowest(keymap.Point(event.Key))))
+	}
+	if fits = s.admitEvent(z, event); fits {
+		z.touch()
+		applyHold(&z.holds, event)
+	}
+	return fits
 }
 
 // commit delivers a live change if it is the next one for its key. A change to a key that is not attached
@@ -252,19 +266,19 @@ func (s *Stream) flush() {
 	}
 }
 
-func (z *zone) applyHold(event *storewire.Event) {
-	if z.touch(); event.Kind == storewire.Hold {
-		z.holds.Set(holdtree.Hold{Key: string(event.Key), Txn: event.Txn, After: event.Timestamp})
-	} else {
-		z.holds.Delete(event.Key, event.Txn)
+func applyHold(holds *holdtree.Tree, event *storewire.Event) {
+	if event.Kind == storewire.Hold {
+		holds.Set(holdtree.Hold{Key: string(event.Key), Txn: event.Txn, After: event.Timestamp})
+	}
+	if event.Kind == storewire.Unhold {
+		holds.Delete(event.Key, event.Txn)
 	}
 }
 
 func (s *Stream) tick(now region.Timestamp) {
 	f := s.frontier
 	s.flush()
-	s.transit.retire()
-	s.transit = nil
+	s.retireStill()
 	if now > s.source.tick.get() {
 		s.holdChallenged()
 		s.recent[s.ticks%silentTicks], s.ticks = now, s.ticks+1
@@ -272,6 +286,13 @@ func (s *Stream) tick(now region.Timestamp) {
 	s.source.tick.raise(now)
 	f.newest.raise(now)
 	f.first.value.CompareAndSwap(0, uint64(now))
+}
+
+// retireStill gives no more keys to the sources that stand at the last tick.
+func (s *Stream) retireStill() {
+	s.transit.retire()
+	s.overfull.retire()
+	s.transit, s.overfull = nil, nil
 }
 
 // leave moves the keys that the store gave up to a source that will never advance. Their holds stay.

@@ -54,9 +54,10 @@ type watching struct {
 // view is Advance's copy of what a zone's timestamp follows from. Most zones of narrow watches have few
 // sources, which then lie in the view itself.
 type view struct {
-	held  region.Timestamp
-	slots []uint32
-	few   [6]uint32
+	held      region.Timestamp
+	holdBytes int
+	slots     []uint32
+	few       [6]uint32
 }
 
 // Watch starts to track keys, which must be a valid range. Like Unwatch it leaves the work to Advance.
@@ -205,7 +206,8 @@ func (f *Frontier) refreshView(z *zone) {
 	if z.touched, z.held = false, z.holds.Lowest(region.Range{}); z.size > zonePieces {
 		z.touch()
 	}
-	if slices.Equal(z.slots, z.sources) {
+	f.holdBytes.Add(int64(z.holds.Bytes() - z.holdBytes))
+	if z.holdBytes = z.holds.Bytes(); slices.Equal(z.slots, z.sources) {
 		return
 	}
 	for _, slot := range z.slots {

@@ -11,6 +11,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"strings"
+	"unsafe"
 
 	"quarry.example/quarry/region"
 )
@@ -32,9 +33,16 @@ type node struct {
 	Hold
 	left, right *node
 	priority    uint64
-	// lowest is the least After in the subtree.
+	// lowest is the least After in the subtree, and bytes its memory.
 	lowest region.Timestamp
+	bytes  int
 }
+
+// BytesOf returns about how much memory a hold takes in a tree.
+func BytesOf(keyBytes int) int { return int(unsafe.Sizeof(node{})) + 16 + keyBytes }
+
+// Bytes is the sum of BytesOf for all its holds.
+func (t *Tree) Bytes() int { return t.root.size() }
 
 // Get returns a hold's After.
 func (t *Tree) Get(key []byte, txn uint64) (after region.Timestamp, found bool) {
@@ -101,14 +109,22 @@ func (n *node) least() region.Timestamp {
 	return n.lowest
 }
 
+func (n *node) size() int {
+	if n == nil {
+		return 0
+	}
+	return n.bytes
+}
+
 func (n *node) refresh() *node {
+	n.bytes = BytesOf(len(n.Key)) + n.left.size() + n.right.size()
 	n.lowest = min(n.After, n.left.least(), n.right.least())
 	return n
 }
 
 func (n *node) set(hold Hold) *node {
 	if n == nil {
-		return &node{Hold: hold, priority: rand.Uint64(), lowest: hold.After}
+		return (&node{Hold: hold, priority: rand.Uint64()}).refresh()
 	}
 	switch order := hold.compare(&n.Hold); {
 	case order == 0:
