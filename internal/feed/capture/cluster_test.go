@@ -288,10 +288,16 @@ func (l *lostStores) Write(line []byte) (int, error) {
 func newTestRoutes(tb testing.TB, cluster Cluster) *Direct {
 	direct := NewDirect(cluster, nil)
 	tb.Cleanup(direct.Close)
-	if c, ok := cluster.(*testCluster); ok && c.inMemory {
-		direct.connect = c.pipe
+	if c, ok := cluster.(interface{ wire(*Direct) }); ok {
+		c.wire(direct)
 	}
 	return direct
+}
+
+func (c *testCluster) wire(direct *Direct) {
+	if c.inMemory {
+		direct.connect = c.pipe
+	}
 }
 
 func startCapture(tb testing.TB, cluster Cluster, after region.Timestamp) *running {

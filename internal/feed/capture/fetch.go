@@ -12,6 +12,7 @@ import (
 	"quarry.example/quarry/internal/feed/storewire"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/feed/frontier"
 )
 
 const (
@@ -32,7 +33,7 @@ type fetch struct {
 	outer *fetch
 	// spans say whose the next keys are.
 	spans []region.Span
-	// mapped, unless it is 0, is the store that the map names for keys that are in transit.
+	// mapped, unless it is 0, is the next store of keys that are in transit.
 	mapped uint64
 	visits map[uint64]*visit
 	// idle are the visits that may have more to ask, and answered brings back the others, which asking counts.
@@ -87,16 +88,33 @@ func (f *fetch) newCharge() *charge { return &charge{pool: &f.memory, giveWay: f
 
 func (f *fetch) rest() region.Range { return region.Range{Start: f.left.Keys.Start, End: f.end} }
 
-// narrow keeps the fetch to the next store's keys. If they are in transit it goes by the map, as capture would: a server
+// narrow keeps the fetch to the next store's keys. If they are in transit it goes by the handover or the map, as capture would: a server
 // that is short of cores may never be attached to a region before it moves again.
 func (f *fetch) narrow(ctx context.Context) {
 	next := f.owners(f.rest(), f.through, 1)[0]
 	if f.end = next.Range.End; !next.IsGap() || next.Term == 0 {
 		return
 	}
-	if found, err := f.cluster.Lookup(ctx, []region.Query{firstKey(next.Range)}); err == nil && found[0].Range.Overlaps(next.Range) {
+	if taker := f.provenTaker(ctx, next.Range); taker != nil {
+		f.end, f.mapped = taker.Keys.End, taker.Store
+	} else if found, err := f.cluster.Lookup(ctx, []region.Query{firstKey(next.Range)}); err == nil && found[0].Range.Overlaps(next.Range) {
 		f.end, f.mapped = keymap.Clip(next.Range, found[0].Range).End, found[0].Leader
 	}
+}
+
+// provenTaker returns the store that the first of some keys in transit have been handed to, or nil.
+func (f *fetch) provenTaker(ctx context.Context, keys region.Range) *frontier.Taker {
+	taker := f.takerOf(keys)
+	if taker == nil || f.lost[taker.Store] {
+		return nil
+	}
+	request := &storewire.Scan{Ranges: []storewire.Asked{{Keys: taker.Keys, Purpose: storewire.List}}, Through: storewire.WithPromises, MaxParts: 1}
+	answer, err := ask(ctx, f.routes, f.retention, taker.Store, request, storewire.ReceiveAll)
+	if err != nil || len(answer.Parts) == 0 || !answer.Parts[0].Keys.Contains(keys.Start) || !taker.Proves(&answer.Parts[0]) {
+		return nil
+	}
+	taker.Keys = answer.Parts[0].Keys
+	return taker
 }
 
 // locate finds the stores of the next regions, and has a visit made to each.

@@ -13,6 +13,7 @@ import (
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/feed/frontier"
 )
 
 const (
@@ -30,8 +31,10 @@ type Owners func(keys region.Range, through region.Timestamp, limit int) []regio
 // Reader reads the past of keys that are captured. It is safe for concurrent use. Each store has a budget
 // of its own, so a dead or slow one delays only the reads that need it.
 type Reader struct {
-	cluster   Cluster
-	owners    Owners
+	cluster Cluster
+	owners  Owners
+	// takerOf is that of the same frontier, or finds none.
+	takerOf   func(region.Range) *frontier.Taker
 	routes    Routes
 	retention *retention
 	shares    sync.Map // store ID to *storeShare
@@ -51,7 +54,15 @@ type storeShare struct {
 
 // NewReader returns a reader.
 func NewReader(cluster Cluster, routes Routes, owners Owners) *Reader {
-	return &Reader{cluster: cluster, owners: owners, routes: routes, retention: newRetention(cluster, false)}
+	none := func(region.Range) *frontier.Taker { return nil }
+	return &Reader{cluster: cluster, owners: owners, takerOf: none, routes: routes, retention: newRetention(cluster, false)}
+}
+
+// NewReader returns a reader of the stores that the capture follows, or is about to.
+func (c *Capture) NewReader() *Reader {
+	r := NewReader(c.config.Cluster, c.config.Routes, c.Owners)
+	r.takerOf = c.TakerOf
+	return r
 }
 
 // History yields, exactly once, each change to keys that is later than after and no later than

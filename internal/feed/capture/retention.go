@@ -3,6 +3,7 @@ package capture
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -55,7 +56,10 @@ func (r *retention) read(ctx context.Context) (point region.Timestamp, restored 
 // check marks as expired the parts that were read from before the retention point. The point is taken
 // after the answer, so that it covers whatever was discarded while the store was reading.
 func (r *retention) check(ctx context.Context, request *storewire.Scan, answer *storewire.Answer) error {
-	if len(answer.Parts) == 0 {
+	wasRead := func(part storewire.Part) bool {
+		return request.Ranges[part.Asked].Purpose != storewire.List && part.Outcome <= storewire.Partial
+	}
+	if !slices.ContainsFunc(answer.Parts, wasRead) {
 		return nil
 	}
 	point, restored, err := r.read(ctx)
@@ -68,7 +72,7 @@ func (r *retention) check(ctx context.Context, request *storewire.Scan, answer *
 		if asked.Purpose == storewire.Contents {
 			asked.After = request.Through
 		}
-		if asked.Purpose != storewire.List && part.Outcome <= storewire.Partial && asked.After < point {
+		if wasRead(*part) && asked.After < point {
 			part.Outcome, part.Changes, part.Holds = storewire.Expired, nil, nil
 			answer.Failure = fmt.Sprintf("timestamp %d has fallen behind the retention point, %d (%s), so stores may have discarded changes from key %.64q on",
 				asked.After, point, point.Time().UTC().Format(time.RFC3339), part.Keys.Start)

@@ -138,11 +138,8 @@ func (a *attaching) applyRead(part *storewire.Part, keys region.Range) {
 func (a *attaching) applyStretch(part *storewire.Part, keys region.Range) {
 	for z, keys := range a.frontier.zonesIn(keys) {
 		for rest, more := keys, true; more; {
-			var some region.Range
-			for first, claims := range z.claims.Pieces(rest) {
-				some, a.claims = first, claims.all()
-				break
-			}
+			some, claims := firstPiece(z.claims, rest)
+			a.claims = claims.all()
 			rest, more = after(rest, some)
 			a.found = z.standings(a.found, some, never, stepPieces)
 			switch part.Outcome {

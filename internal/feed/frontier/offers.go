@@ -62,9 +62,9 @@ func (d doubt) yields(part *storewire.Part) bool {
 	return d.level == own || follows && d.wasHanded(part)
 }
 
-// doubtOf weighs a piece's source and claimants. Those that adopted it since a timestamp do not contest it.
-func (s *Stream) doubtOf(p piece, claims claimants, through region.Timestamp) doubt {
-	had := s.frontier.sources.at(p.source)
+// doubtOf weighs a piece's source and claimants against s. Those that adopted it since a timestamp do not contest it.
+func (f *Frontier) doubtOf(s *source, p piece, claims claimants, through region.Timestamp) doubt {
+	had := f.sources.at(p.source)
 	d := doubt{vacant, p.rank, had.tick.get()}
 	switch {
 	case p.source == unclaimed:
@@ -100,7 +100,7 @@ func (a *attaching) award(z *zone, at *standing) *source {
 	if left {
 		through = max(a.to.tick.get(), 1)
 	}
-	d := a.doubtOf(at.piece, a.claims, through)
+	d := a.frontier.doubtOf(a.source, at.piece, a.claims, through)
 	// Keys that move often may have left each store before the map is asked. Their terms need not rise.
 	passedThrough := left && a.asked && d.level <= passedOn && d.wasHanded(a.part) && at.rank < a.rank && a.rank < a.word.rank
 	if left && d.level <= passedOn && reported.rank.Succeeds(a.rank) {

@@ -172,7 +172,7 @@ func (s *Stream) fillOwned(scan *Scan, keys region.Range, n need) (rest []byte) 
 		for _, at := range found {
 			last, needs := len(scan.Ranges)-1, needed{need: n}
 			for _, claims := range z.claims.Pieces(at.keys) {
-				needs.add(s.doubtOf(at.piece, claims.all(), never))
+				needs.add(s.frontier.doubtOf(s.source, at.piece, claims.all(), never))
 			}
 			joins := joinable && n != exact && scan.needs[last].level == needs.level && scan.needs[last].rank == needs.rank &&
 				at.unheld.Time().Sub(unheld.Time()).Abs() <= sameStanding

@@ -57,7 +57,7 @@ type realStores struct {
 func (r *realStores) NewCapture(out frontier.Output) Capture {
 	r.config.Output = out
 	c := capture.New(r.config)
-	r.Reader = capture.NewReader(r.config.Cluster, r.config.Routes, c.Owners)
+	r.Reader = c.NewReader()
 	return realCapture{c}
 }
 

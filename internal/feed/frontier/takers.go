@@ -1,0 +1,38 @@
+package frontier
+
+import (
+	"quarry.example/quarry/internal/feed/keymap"
+	"quarry.example/quarry/internal/feed/storewire"
+	"quarry.example/quarry/region"
+)
+
+// Taker is a store that has offered some keys, and has yet to be attached to them.
+type Taker struct {
+	Store uint64
+	Keys  region.Range
+	doubt doubt
+}
+
+// Proves reports whether a part of the store's, from a scan WithPromises, would get it the keys without the map.
+func (t *Taker) Proves(part *storewire.Part) bool { return t.doubt.yields(part) }
+
+// TakerOf returns the store that alone has offered the first of some keys in transit, or nil.
+func (f *Frontier) TakerOf(keys region.Range) *Taker {
+	z := f.lockZone(keys.Start)
+	defer z.mu.Unlock()
+	keys, p := firstPiece(z.pieces, keymap.Clip(keys, z.keys))
+	keys, claims := firstPiece(z.claims, keys)
+	for _, c := range claims.all() {
+		if d := f.doubtOf(c.source, p, claims.all(), never); c.cause() == Ticking && d.level <= passedOn {
+			return &Taker{c.store, keys, d}
+		}
+	}
+	return nil
+}
+
+func firstPiece[T comparable](m *keymap.Map[T], keys region.Range) (first region.Range, value T) {
+	for first, value = range m.Pieces(keys) {
+		break
+	}
+	return first, value
+}
