@@ -12,4 +12,4 @@
 
 **Cost.** The subscriber is sent again what followed its last resolved timestamp.
 
-**Test.** `TestStreamsThatPauseInLongValuesOutlastTheLog`.
+**Test.** `TestStreamsThatPauseInLongValuesOutlastTheLog`. It replaces a test that expected the closed connection.

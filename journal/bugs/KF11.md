@@ -5,7 +5,7 @@
 | With | Cause | Now |
 |---|---|---|
 | Replicas 600 ms away, and a new region each time | An answer for keys that had left again counted only at a later term | It counts if the keys were handed to that store, at a rank between theirs and the map's |
-| The same delay, and a reader of contents | It asked the store that the map had named, which no longer had the keys | It asks the store whose offer has been heard, once that shows that they were handed to it |
+| The same delay, and a reader of contents | It asked the store that the map had named, which no longer had the keys | It asks the store whose offer has been heard, once that shows that they were handed to it in a later term. A reader of the first row's keys still waits |
 | A `History` that takes 700 ms before it yields | A read is ignored if its keys are released meanwhile | **Not fixed.** A node may delete history once `Release` returns, so such a read proves nothing. The feed goes on once the region stays for as long as a read takes |
 
 A scan that only lists keys no longer waits for a reading of the retention point.

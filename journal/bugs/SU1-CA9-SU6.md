@@ -32,7 +32,7 @@ A long value is now copied once for each gRPC subscriber. A stream that must end
 
 ## Tests
 
-`TestASlowLinkKeepsNoLongValueFromOthers`, `TestStreamsThatStallInALongValueHoldNoPages`, `TestSlowLinksTakeTurnsWithThePages` and `TestAStreamWhoseValueIsDroppedHalfWayIsToldToResume`.
+`TestASlowLinkKeepsNoLongValueFromOthers`, `TestStreamsThatStallInALongValueHoldNoPages`, `TestSlowLinksTakeTurnsWithThePages` and `TestStreamsThatPauseInLongValuesOutlastTheLog`.
 `TestThoseWhoStallOnDifferentLargeValuesGiveWay` requires that the values leave the heap, and that both kinds of subscriber then find them again.
 
 ## What failed

@@ -130,28 +130,6 @@ func TestThoseWhoStallOnDifferentLargeValuesGiveWay(t *testing.T) {
 	}
 }
 
-func TestAStreamWhoseValueIsDroppedHalfWayIsToldToResume(t *testing.T) {
-	w := newWorld(t)
-	w.memoryBytes = 414 << 20
-	s := w.serve(changelog.Limits{MemoryBytes: 20 << 20, DiskBytes: tiny.DiskBytes})
-	stream := s.stallOverGRPC(1, func(int) region.Range { return keys(0, 2) })[0]
-	s.stallOverGRPC(2, func(i int) region.Range { return keys(2+i, 3+i) })
-	// The others' values take the first one's room. History then gives another change before it.
-	for i := 1; i <= 3; i++ {
-		w.begin(key(i), region.MaxValueBytes)()
-		s.awaitStalled(i)
-	}
-	last := w.write(1, 1, 10)
-	w.write(4, 1, region.MaxValueBytes)
-	s.await("dropping", func(s *quarryv1.FeedStatusResponse) bool { return s.GetLogAfter() >= uint64(last) })
-	runtime.GC()
-	response, err := stream.Recv()
-	for ; err == nil; response, err = stream.Recv() {
-		require.Empty(t, response.GetChanges())
-	}
-	require.ErrorContains(t, err, "Unavailable")
-}
-
 func TestThousandsRewindOverGRPCAndStall(t *testing.T) {
 	w := newWorld(t)
 	s := w.serve(tiny)

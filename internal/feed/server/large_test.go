@@ -15,7 +15,6 @@ import (
 )
 
 func TestStreamsThatPauseInLongValuesOutlastTheLog(t *testing.T) {
-	t.Parallel()
 	w := newWorld(t)
 	w.memoryBytes = 512 << 20
 	s := w.serve(changelog.Limits{MemoryBytes: 32 << 20, DiskBytes: 1})
