@@ -39,6 +39,7 @@ says where its figures were taken. The product's own are in [performance.md](../
 | [log-storage.md](log-storage.md) | Where the log lives: segments, Pebble or etcd's WAL |
 | [lineages.md](lineages.md) | The forced recovery, which vouching has replaced |
 | [vouching.md](vouching.md) | One command for a crash beside a dead replica |
+| [member-file.md](member-file.md) | What a copied or emptied folder cannot know |
 | [quorum-time.md](quorum-time.md) | Stamps that one clock cannot move |
 | [store-table.md](store-table.md) | One process for each store, folders' marks, and removal on a store's own word |
 | [closed-clusters.md](closed-clusters.md) | A restored cluster asks its stores, and guesses at no clock |

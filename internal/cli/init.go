@@ -36,6 +36,8 @@ func (cmd *initCmd) Run(ctx context.Context, env *Env) error {
 	if err != nil {
 		return err
 	}
+	// A member on a new machine has no member file, and only its cluster can say that it is one.
+	time.Sleep(consensus.GreetingDelay)
 	id, err := c.Init(ctx)
 	if err != nil {
 		return err

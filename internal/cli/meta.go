@@ -15,8 +15,9 @@ import (
 )
 
 type metaCmd struct {
-	Data   string `required:"" type:"path" placeholder:"FOLDER" help:"Folder for the log and snapshots. If it is empty, the replica waits for \"quarry init\" or \"quarry member add\"."`
-	Listen string `default:"127.0.0.1:7400" placeholder:"HOST:PORT" help:"Address for clients and the other replicas. Default: ${default}."`
+	Data       string `required:"" type:"path" placeholder:"FOLDER" help:"Folder for the log and snapshots. If it is empty, the replica waits for \"quarry init\" or \"quarry member add\"."`
+	Listen     string `default:"127.0.0.1:7400" placeholder:"HOST:PORT" help:"Address for clients and the other replicas. Default: ${default}."`
+	MemberFile string `type:"path" placeholder:"FILE" help:"Where to remember its place in the cluster, in case the data folder is emptied or put back to a copy. Keep it out of such copies. Default: the folder's path, with .member added."`
 	httpFlags
 	listenFlags
 	PeerVia map[uint64]string `placeholder:"ID=HOST:PORT" mapsep:"," help:"Dial this member through another address, such as a proxy's."`
@@ -50,7 +51,7 @@ func (cmd *metaCmd) Run(ctx context.Context, env *Env) error {
 }
 
 func (cmd *metaCmd) run(ctx context.Context, env *Env) error {
-	server, err := replica.Open(replica.Config{Dir: cmd.Data, Listen: cmd.Listen, TLS: env.TLS, PeerVia: cmd.PeerVia, Logger: env.Logger})
+	server, err := replica.Open(replica.Config{Dir: cmd.Data, MemberFile: cmd.MemberFile, Listen: cmd.Listen, TLS: env.TLS, PeerVia: cmd.PeerVia, Logger: env.Logger})
 	if err != nil {
 		return err
 	}

@@ -33,9 +33,6 @@ func (n *Node) Init(ctx context.Context, addresses []string) error {
 		if founded && r.Seeded {
 			return fmt.Errorf("%w: %s holds restored state, so the others must start with empty folders", ErrAlreadyInitialised, address)
 		}
-		if r.Cluster != 0 && (!founded || r.Cluster != n.ClusterID()) {
-			return fmt.Errorf("%w: %s is replica %d of cluster %d", ErrAlreadyInitialised, address, r.ID, r.Cluster)
-		}
 		if i := slices.IndexFunc(replies, func(other reply) bool { return other.Incarnation == r.Incarnation }); i >= 0 {
 			return core.Refused("%s and %s are the same replica", addresses[i], address)
 		}
@@ -43,6 +40,13 @@ func (n *Node) Init(ctx context.Context, addresses []string) error {
 			return core.Refused("several replicas hold restored state; restore into one, and empty the folder of %s", address)
 		}
 		replies = append(replies, r)
+	}
+	for i, r := range replies {
+		// What is left of the cluster that a restored one replaces may have greeted the empty replicas.
+		free := r.Cluster == 0 || r.onTrial() && slices.ContainsFunc(replies, seeded)
+		if !free && (!founded || r.Cluster != n.ClusterID()) {
+			return fmt.Errorf("%w: %s is replica %d of cluster %d", ErrAlreadyInitialised, addresses[i], r.ID, r.Cluster)
+		}
 	}
 	if !founded {
 		// Two runs of the same command pick the same founder, which obeys only one.
@@ -110,7 +114,7 @@ func (n *Node) AddMember(ctx context.Context, addr string, learner bool) (uint64
 	if err != nil {
 		return 0, err
 	}
-	if r.Seeded || r.Cluster != 0 && !n.mayKeepFolder(r, addr) {
+	if r.Seeded || r.Cluster != 0 && !n.mayKeepFolder(ctx, r, addr) {
 		return 0, core.Refused("the data folder of %s is not empty (replica %d of cluster %d)", addr, r.ID, r.Cluster)
 	}
 	if r.Newest < n.config.NewestVersion {
@@ -129,12 +133,25 @@ func (n *Node) AddMember(ctx context.Context, addr string, learner bool) (uint64
 	return id, nil
 }
 
+// onTrial reports whether a replica has no more than an ID, which it gives up for a better one.
+func (r reply) onTrial() bool { return r.Empty && (r.Phase == Recovering || r.Phase == Removed) }
+
 // mayKeepFolder reports whether a replica that has an ID can be added at addr. It can if it is the member
-// there, or if an outdated greeting gave it the ID of none: it gives that up when it is greeted again.
-func (n *Node) mayKeepFolder(r reply, addr string) bool {
+// there, or if it has the ID from an outdated greeting: it gives that up when it is greeted again.
+func (n *Node) mayKeepFolder(ctx context.Context, r reply, addr string) bool {
 	members := n.Status().Members
-	i := slices.IndexFunc(members, func(m Member) bool { return m.ID == r.ID })
-	return r.Cluster == n.ClusterID() && (i < 0 && r.Empty || i >= 0 && members[i].Address == addr)
+	switch i := slices.IndexFunc(members, func(m Member) bool { return m.ID == r.ID }); {
+	case r.Cluster != n.ClusterID():
+		return r.onTrial()
+	case i < 0:
+		return r.Empty
+	case members[i].Address == addr:
+		return true
+	default:
+		// The two addresses may be one replica's.
+		member, err := n.probe(ctx, members[i].Address)
+		return r.onTrial() && (err != nil || member.Incarnation != r.Incarnation)
+	}
 }
 
 // MoveMember records that replica id, with its folder, now runs at addr. Only the

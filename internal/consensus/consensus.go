@@ -79,6 +79,8 @@ type Application interface {
 type Config struct {
 	// Dir is the data folder, created if need be.
 	Dir string
+	// MemberFile is the path of a core.MemberFile. By default it lies beside Dir.
+	MemberFile string
 	// Dial connects to the ServePeer of the replica at addr. replicaID is 0 for
 	// one that is not yet a member.
 	Dial   func(ctx context.Context, replicaID uint64, addr string) (net.Conn, error)

@@ -20,6 +20,8 @@ const (
 	// The backoff between dials doubles from minRedial to maxRedial.
 	minRedial = 10 * time.Millisecond
 	maxRedial = 200 * time.Millisecond
+	// GreetingDelay is how long a running cluster may take to greet a member that has just started.
+	GreetingDelay = 3 * maxRedial
 )
 
 // packetsTo is called by the core, and so under the Node's lock.

@@ -86,6 +86,10 @@ func Open(config Config, app Application) (*Node, error) {
 }
 
 func open(config Config, app Application, folder disk.Folder) (*Node, error) {
+	memberFile, err := findMemberFile(config)
+	if err != nil {
+		return nil, err
+	}
 	n := &Node{
 		config: config, app: app, folder: folder, unlock: func() error { return nil }, syncs: &syncTimes{}, opened: time.Now(),
 		pacer: rate.NewLimiter(rate.Limit(config.BackgroundBytesPerSecond), 4*disk.TrickleBytes),
@@ -97,12 +101,11 @@ func open(config Config, app Application, folder disk.Folder) (*Node, error) {
 	for i := range n.queues {
 		n.queues[i] = &workQueue{wake: wake.NewSignal()}
 	}
-	var err error
 	// Links start dialling as soon as the core names its peers.
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.core, err = core.Open(core.Config{
-		Folder: folder, Host: (*host)(n), Machine: overlapping{app}, AllowedFor: app.AllowedFor, Seen: config.Seen, Logger: config.Logger, Seed: rand.Uint64(),
+		Folder: folder, MemberFile: memberFile, Host: (*host)(n), Machine: overlapping{app}, AllowedFor: app.AllowedFor, Seen: config.Seen, Logger: config.Logger, Seed: rand.Uint64(),
 		ElectionTicks: int(config.ElectionTimeout / core.TickInterval), PipelineDepth: config.PipelineDepth,
 		Elapsed: func() time.Duration { return time.Since(n.opened) }, Packets: n.packetsTo,
 		SegmentBytes: config.SegmentBytes, CacheBytes: logCacheBytes, SnapshotBytes: config.SnapshotBytes,

@@ -381,6 +381,7 @@ func TestAnEmptyReplicaThatWasTakenForARemovedMemberCanBeAdded(t *testing.T) {
 	require.ErrorContains(t, err, "is not empty")
 
 	reused.wipe()
+	require.NoError(t, os.Remove(reused.config.Dir+MemberFileSuffix)) // With it, the greeting may be refused.
 	reused.start()
 	require.NoError(t, reused.node.do(func() { err = reused.node.core.Handshake(outdated) }))
 	require.NoError(t, err)

@@ -44,6 +44,8 @@ const peerProtocol = "QMR1"
 type Config struct {
 	// Dir is the data folder.
 	Dir string
+	// MemberFile is as in consensus.Config.
+	MemberFile string
 	// Listen is the host and port for clients and the other replicas.
 	Listen string
 	// TLS is nil for plain TCP.
@@ -92,7 +94,7 @@ func Open(config Config) (*Server, error) {
 		return nil, err
 	}
 	s.node, err = consensus.Open(consensus.Config{
-		Dir: config.Dir, Dial: s.peerDialler(config.TLS), Logger: config.Logger, Seen: s.topology.highestSeen,
+		Dir: config.Dir, MemberFile: config.MemberFile, Dial: s.peerDialler(config.TLS), Logger: config.Logger, Seen: s.topology.highestSeen,
 		OldestVersion: int(state.OldestLive), NewestVersion: int(state.Newest),
 	}, s.writes)
 	if err != nil {

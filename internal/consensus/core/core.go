@@ -46,10 +46,11 @@ const (
 
 // Config configures a Core. Every field must be set.
 type Config struct {
-	Folder  disk.Folder
-	Host    Host
-	Machine StateMachine
-	Logger  *slog.Logger
+	Folder     disk.Folder
+	MemberFile MemberFile
+	Host       Host
+	Machine    StateMachine
+	Logger     *slog.Logger
 	// AllowedFor reports whether the state has allowed for an earlier release's forced recovery. It is called beside ApplyQueue.
 	AllowedFor func(fork uint64) bool
 	// Seen returns the highest position that a connected client has been told of.
@@ -80,6 +81,8 @@ type Core struct {
 	// incarnation tells this run of the replica from all earlier and later ones.
 	incarnation uint64
 	stopped     error
+	// joinedAt is when this process took its identity.
+	joinedAt int
 
 	clock     *clock
 	outbox    *outbox
@@ -107,6 +110,7 @@ type Core struct {
 	responder *recoveryResponder
 	forkCheck *forkCheck
 
+	memberFile    *memberFile
 	readResponder *readResponder
 }
 
@@ -114,7 +118,7 @@ type Core struct {
 func Open(config Config) (*Core, error) {
 	config.Machine = &haltingMachine{StateMachine: config.Machine}
 	c := newCore(config)
-	if err := c.identity.load(); err != nil {
+	if err := errors.Join(c.identity.load(), c.memberFile.load()); err != nil {
 		return nil, err
 	}
 	if c.identity.ID != 0 {
@@ -133,12 +137,13 @@ func newCore(config Config) *Core {
 	c.identity = &identityStore{folder: config.Folder, host: host, logger: logger}
 	c.raft = &raftNode{logger: logger, clock: c.clock, nextProbe: map[uint64]int{}, onRoleChange: c.handleRoleChange, onReady: c.handleReady}
 	c.members = &members{clock: c.clock, raft: c.raft, addPeer: host.AddPeer, send: c.send}
+	c.memberFile = &memberFile{file: config.MemberFile, host: host, logger: logger, identity: c.identity, raft: c.raft, members: c.members, guard: c.guard}
 	c.timeout = newElectionTimeout(c.clock, config.ElectionTicks)
 	c.detector = &failureDetector{clock: c.clock, raft: c.raft, timeout: c.timeout, lastHeard: map[uint64]int{}}
 	c.writer = &logWriter{host: host, clock: c.clock, raft: c.raft}
 	c.election = &election{
 		logger: logger, random: random, clock: c.clock, raft: c.raft,
-		members: c.members, guard: c.guard, timeout: c.timeout, detector: c.detector, writer: c.writer,
+		members: c.members, guard: c.guard, timeout: c.timeout, detector: c.detector, writer: c.writer, send: c.send,
 	}
 	c.transfer = &leaderTransfer{clock: c.clock, raft: c.raft, members: c.members, timeout: c.timeout, detector: c.detector}
 	c.slowness = &slowness{
@@ -187,7 +192,7 @@ func newCore(config Config) *Core {
 	c.responder = &recoveryResponder{
 		incarnation: c.incarnation, identity: c.identity, raft: c.raft, members: c.members, guard: c.guard,
 		writer: c.writer, election: c.election, transfer: c.transfer, snapshots: c.snapshots, sealer: c.sealer,
-		recovery: c.recovery, seen: config.Seen, send: c.send,
+		recovery: c.recovery, memberFile: c.memberFile, seen: config.Seen, send: c.send,
 	}
 	return c
 }
@@ -211,6 +216,9 @@ func (c *Core) startRaft() error {
 	unusedBytes := max(int64(stored.Segments)*c.config.SegmentBytes-stored.log.Bytes(), 0)
 	c.snapshots.start(stored.snapshot, unusedBytes)
 	c.members.learnFromLog()
+	if err := c.memberFile.start(); err != nil {
+		return err
+	}
 	if err := c.sealer.load(stored.Found); err != nil {
 		return err
 	}
@@ -240,7 +248,9 @@ func (c *Core) Do(event func()) (stopped error) {
 		c.transfer.advance()
 		c.reads.advance()
 		c.readResponder.advance()
-		if !c.raft.raw.HasReady() {
+		if err := c.memberFile.advance(); err != nil {
+			c.Stop(err)
+		} else if !c.raft.raw.HasReady() {
 			c.writer.startWrite()
 			c.snapshots.maybeEndReplay()
 			break
@@ -272,6 +282,7 @@ func (c *Core) Seal() error {
 	if !c.raft.started() {
 		return nil
 	}
+	c.memberFile.close()
 	return c.sealer.save()
 }
 

@@ -3,6 +3,7 @@ package core
 import (
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -32,9 +33,11 @@ type election struct {
 	timeout  *electionTimeout
 	detector *failureDetector
 	writer   *logWriter
+	send     func(Message)
 
 	campaignAt      int
-	candidacies     int // since there was last a leader
+	refusedBy       []uint64 // in the last campaign
+	candidacies     int      // since there was last a leader
 	leaderlessSince int
 	lastLeader      uint64
 	lastLeaderTerm  uint64
@@ -55,7 +58,7 @@ func (e *election) tick() {
 }
 
 func (e *election) campaign() {
-	e.campaignAt = e.clock.now + e.backoff(1)
+	e.campaignAt, e.refusedBy = e.clock.now+e.backoff(1), nil
 	if !e.guard.mayVoteFor(e.raft.log.last, e.raft.state.Term+1) || !e.members.selfVotes() || e.members.selfRemoved() {
 		return
 	}
@@ -109,10 +112,31 @@ func candidatesLog(m *pb.Message) wal.Position {
 // it needs this replica's vote, and its log is too short to get it.
 func (e *election) observePreVote(m *pb.Message) {
 	behind := e.raft.log.last.Compare(candidatesLog(m)) > 0
-	others := func(id uint64) bool { return id != e.raft.id && id != e.lastLeader }
-	if behind && !e.raft.hasLeader() && e.raft.state.Term == e.lastLeaderTerm && !e.members.current.hasMajority(others) {
+	lost := !e.canWinWithout(e.raft.id) || string(m.GetContext()) == yourTurn
+	if behind && lost && !e.raft.hasLeader() && e.raft.state.Term == e.lastLeaderTerm {
 		e.campaignAt = e.clock.now
 	}
+}
+
+// yourTurn marks a pre-vote whose sender already knows that it has lost.
+const yourTurn = "your turn"
+
+// observeRefusal passes the turn on if several voters have refused this candidate, none of whom can know that it has lost.
+func (e *election) observeRefusal(from uint64) {
+	couldWin := e.canWinWithout(e.refusedBy...)
+	if e.raft.role != raft.StatePreCandidate || !couldWin || slices.Contains(e.refusedBy, from) {
+		return
+	}
+	if e.refusedBy = append(e.refusedBy, from); len(e.refusedBy) > 1 && !e.canWinWithout(e.refusedBy...) {
+		m, last := e.raft.message(pb.MsgPreVote, from, nil), e.raft.log.last
+		m.Term, m.LogTerm, m.Index, m.Context = new(e.raft.state.Term+1), &last.Term, &last.Index, []byte(yourTurn)
+		e.send(Message{To: from, Raft: m})
+	}
+}
+
+// canWinWithout reports whether there is a majority without some voters and the last leader.
+func (e *election) canWinWithout(ids ...uint64) bool {
+	return e.members.current.hasMajority(func(id uint64) bool { return id != e.lastLeader && !slices.Contains(ids, id) })
 }
 
 // observeRole follows a change of term, vote, role or leader, and reports whether a leader was elected.

@@ -44,6 +44,10 @@ func (c *Core) receiveRaft(m *pb.Message) {
 		// one before it, so a pre-vote is granted only from that term.
 		c.raft.raiseTerm(max(m.GetTerm(), 1) - 1)
 		c.election.observePreVote(m)
+	case pb.MsgPreVoteResp:
+		if m.GetReject() {
+			c.election.observeRefusal(m.GetFrom())
+		}
 	case pb.MsgApp:
 		deliver = !c.writer.full()
 	case pb.MsgHeartbeat:

@@ -29,6 +29,9 @@ func (c *Core) Found(id uint64, addresses []string) error {
 	if id == 0 || id > uint64(len(addresses)) || len(addresses) > MaxMembers {
 		return Refused("replica %d cannot found a cluster of %d", id, len(addresses))
 	}
+	if err := c.memberFile.checkFounding(addresses); err != nil && !c.identity.seeded {
+		return err
+	}
 	header := snapshotHeader{Position: wal.Position{Term: foundingTerm, Index: 1}, Cluster: c.random.Uint64() | 1, Blank: true}
 	for i, address := range addresses {
 		header.Membership = header.Membership.with(Member{ID: uint64(i + 1), Address: address})

@@ -1,7 +1,6 @@
 package core
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -27,8 +26,10 @@ type identity struct {
 	// Damaged is set from when damage is found until the replica has caught up.
 	Damaged bool
 	// Unserved is set from when the folder is found empty until then too.
-	Unserved bool  `json:",omitempty"`
-	Forks    forks `json:"Lineage,omitempty"`
+	Unserved bool `json:",omitempty"`
+	// HasMemberFile says that a MemberFile has been kept for this folder.
+	HasMemberFile bool  `json:",omitempty"`
+	Forks         forks `json:"Lineage,omitempty"`
 	// GivenUpFor and Aside each say that a forced recovery has given this history up.
 	GivenUpFor forks     `json:",omitempty"`
 	Aside      *struct{} `json:",omitempty"`
@@ -50,7 +51,7 @@ func (id identity) whole() bool { return id.flaw() == nil }
 
 // mended returns the identity of the same folder once it is whole.
 func (id identity) mended() identity {
-	return identity{Cluster: id.Cluster, ID: id.ID, Forks: id.Forks}
+	return identity{Cluster: id.Cluster, ID: id.ID, HasMemberFile: id.HasMemberFile, Forks: id.Forks}
 }
 
 // identityStore keeps the identity, whose ID is 0 until the replica joins a cluster.
@@ -139,83 +140,4 @@ func (s *identityStore) clearDamage(done func()) {
 		s.identity = repaired
 		done()
 	})
-}
-
-// Greeting is what the dialler of a connection says of itself, and whom it expects to reach.
-type Greeting struct {
-	Cluster, From, To uint64
-	Membership        Membership
-	Side
-}
-
-// Greeting returns this replica's to another. It may be called outside Do, though not during it.
-func (c *Core) Greeting(to uint64) Greeting {
-	return Greeting{Cluster: c.identity.Cluster, From: c.identity.ID, To: to, Membership: c.members.newest, Side: c.Side()}
-}
-
-// Handshake checks a new connection. A replica with an empty folder becomes the one that is expected.
-func (c *Core) Handshake(g Greeting) error {
-	cluster, id := g.Cluster, g.To
-	switch own := c.identity; {
-	case cluster == 0 || id == 0:
-		return Refused("the handshake names no cluster or no replica")
-	case own.ID == 0 && own.seeded:
-		return Refused("this replica holds restored state, and waits for `quarry init` to found a new cluster on it")
-	case own.ID == 0 && g.Membership.Removed(id):
-		return Refused("this is an empty replica, not the removed replica %d", id)
-	case own.ID == 0:
-		if err := c.join(g.addressee()); err != nil {
-			return err
-		}
-	case own.Cluster != cluster:
-		return Refused("its data folder belongs to cluster %d, not %d", own.Cluster, cluster)
-	case c.claimedInError(g):
-		return c.reclaim(g)
-	case own.ID != id:
-		return Refused("its data folder belongs to replica %d, not %d", own.ID, id)
-	case !slices.Equal(g.Forks, own.Forks):
-		return c.refuseOtherSide(g)
-	}
-	c.members.learn(g.Membership)
-	if dialler, ok := g.Membership.Member(g.From); ok && c.members.newest.Removed(g.From) {
-		// It must be told, or it would wait for members that have forgotten its address.
-		c.members.addPeer(dialler)
-	}
-	return nil
-}
-
-func (g Greeting) addressee() identity {
-	return identity{Cluster: g.Cluster, ID: g.To, Claimed: g.Membership.Version, Unserved: true, Forks: g.Forks}
-}
-
-// claimedInError reports whether this replica still holds nothing, and has its ID from an older membership
-// than the greeting's, or one that has been given up. Whoever greeted it first may have had an old disk, or a log yet to replay.
-func (c *Core) claimedInError(g Greeting) bool {
-	_, member := g.Membership.Member(g.To)
-	newer := g.Membership.Version > c.identity.Claimed && g.Membership.Version >= c.members.newest.Version
-	renumbered := newer && g.To != c.identity.ID && slices.Equal(g.Forks, c.identity.Forks)
-	return member && (renumbered || g.Forks.descendFrom(c.identity.Forks)) && c.raft.log.last.Index == 0
-}
-
-// ErrReopen stops an empty replica that has taken another ID. The caller must open it again.
-var ErrReopen = errors.New("this empty replica starts again as another member")
-
-// reclaim takes the ID that the greeting expects. The replica is opened again, empty.
-func (c *Core) reclaim(g Greeting) error {
-	c.config.Logger.Warn("this empty replica was taken for an earlier member at its address; starting again", "was", c.identity.ID, "replica", g.To)
-	c.Stop(cmp.Or(c.identity.save(g.addressee()), ErrReopen))
-	return Refused("it is starting again, as replica %d", g.To)
-}
-
-func (c *Core) join(id identity) error {
-	err := c.identity.save(id)
-	if err == nil {
-		err = c.startRaft()
-	}
-	if err != nil {
-		c.Stop(err)
-		return err
-	}
-	c.config.Logger.Info("joined a cluster", "cluster", id.Cluster, "replica", id.ID)
-	return nil
 }

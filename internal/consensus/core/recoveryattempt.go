@@ -46,6 +46,8 @@ type RecoveryResponse struct {
 	Damaged bool
 	// Unserved says that its folder was empty, and it has not served since.
 	Unserved bool `json:",omitempty"`
+	// Unsure says that its MemberFile is missing. That matters only if it has no other voter to ask.
+	Unsure bool `json:",omitempty"`
 	// Vouched says that the operator has vouched for this incarnation.
 	Vouched bool `json:",omitempty"`
 	// Witnesses could still testify to its last seal. Vouched counts only in an attempt that they answer too.
@@ -157,22 +159,19 @@ func (a *recoveryAttempt) obstacle(self uint64, committed Membership) string {
 	counts := func(id uint64) bool {
 		return current(id) || a.answers[id].Vouched && len(a.unseenBy(id)) == 0
 	}
+	if voters := committed.Voters(); len(voters) == 1 {
+		if answer := a.answers[voters[0]]; answer.Unsure && answer.whole() && !answer.Vouched {
+			only, _ := committed.Member(voters[0])
+			return "the only voter's member file is missing, so its folder may be a copy from before the cluster grew: put that file back, or start the other replicas, " +
+				"or if that disk has lost nothing since it last served, run " + vouchCommand(only, nil)
+		}
+	}
 	for _, m := range a.memberships(committed) {
 		if m.hasMajority(current) {
 			continue
 		}
-		silent := m.voters(func(id uint64) bool { return !a.answered(id) })
-		damaged := func(id uint64) bool { return !a.answers[id].whole() }
-		switch {
-		case len(silent) > 0 && m.hasMajority(a.answered) && a.contradiction() != "":
-			return a.contradiction()
-		case len(silent) > 0 && !m.hasMajority(counts):
-			return a.advise(self, m, silent, counts)
-		case len(silent) > 0: // The operator's word is enough.
-		case a.minLog(m).Index == 0:
-			return "no voter holds any state: stop every replica, and found a new cluster with " + recoverCommand + " on a learner's folder, or with `quarry restore`"
-		case m.hasMajority(damaged) && !a.founding(m):
-			return fmt.Sprintf("replicas %v, a majority, have lost data: stop every replica, and found a new cluster with %s on the folder that has the most", m.voters(damaged), recoverCommand)
+		if obstacle := a.obstacleIn(m, self, counts); obstacle != "" {
+			return obstacle
 		}
 	}
 	if a.minLog(committed).Compare(a.base) < 0 {
@@ -182,6 +181,31 @@ func (a *recoveryAttempt) obstacle(self uint64, committed Membership) string {
 	if a.minLog(committed).Compare(committed.Entry) < 0 {
 		return "no voter still holds the last change of membership, or perhaps the writes before it; " +
 			recoverCommand + " founds a cluster on the folder of the replica that was removed, which does"
+	}
+	return ""
+}
+
+// obstacleIn is obstacle for one membership, in which too few disks are known to be current.
+func (a *recoveryAttempt) obstacleIn(m Membership, self uint64, counts func(id uint64) bool) string {
+	silent := m.voters(func(id uint64) bool { return !a.answered(id) })
+	whole := func(id uint64) bool { return a.answers[id].whole() }
+	damaged := func(id uint64) bool { return !whole(id) }
+	switch {
+	case len(silent) > 0 && m.hasMajority(a.answered) && a.contradiction() != "":
+		return a.contradiction()
+	case len(silent) > 0 && !m.hasMajority(counts):
+		return a.advise(self, m, silent, counts)
+	case len(silent) > 0: // The operator's word is enough.
+	case a.minLog(m).Index == 0:
+		return "no voter holds any state: stop every replica, and found a new cluster with " + recoverCommand + " on a learner's folder, or with `quarry restore`"
+	case a.founding(m):
+	case m.hasMajority(damaged):
+		return fmt.Sprintf("replicas %v, a majority, have lost data: stop every replica, and found a new cluster with %s on the folder that has the most", m.voters(damaged), recoverCommand)
+	case !m.hasMajority(whole) && len(m.voters(counts)) == 0:
+		// The rest may be old copies, and the empty ones only processes at the addresses of members long removed.
+		next, _ := m.Member(m.voters(whole)[0])
+		return fmt.Sprintf("replicas %v, half of the voters, have lost data: start any replica that was added since, "+
+			"or if replica %d's disk has lost nothing since it last served, run %s", m.voters(damaged), next.ID, vouchCommand(next, nil))
 	}
 	return ""
 }

@@ -30,10 +30,11 @@ type replica struct {
 	// packets counts those that it has sent, by recipient.
 	packets map[uint64]packets.Count
 	*world
-	address string
-	disk    *memdisk.Disk
-	process *process // nil while it is down
-	copies  []*memdisk.Disk
+	address    string
+	disk       *memdisk.Disk
+	process    *process // nil while it is down
+	copies     []*memdisk.Disk
+	memberFile memberFile
 	// damaged says that its disk has lost something that it has yet to regain.
 	damaged bool
 	retired bool
@@ -102,7 +103,7 @@ func (r *replica) start() {
 	var err error
 	// Everything is tiny, so that segments, snapshots and the cache turn over.
 	p.core, err = core.Open(core.Config{
-		Folder: r.disk, Host: p, Machine: p.app, AllowedFor: p.app.allowedFor, Seen: r.seen, Logger: logger, Seed: r.random.Uint64(),
+		Folder: r.disk, MemberFile: &r.memberFile, Host: p, Machine: p.app, AllowedFor: p.app.allowedFor, Seen: r.seen, Logger: logger, Seed: r.random.Uint64(),
 		ElectionTicks: electionTicks, PipelineDepth: 1 + r.random.IntN(4),
 		Elapsed: func() time.Duration { return r.now }, Packets: func(to uint64) packets.Count { return r.packets[to] },
 		SegmentBytes: 2048, CacheBytes: 1024, SnapshotBytes: r.snapshotBytes,
@@ -201,6 +202,9 @@ func (r *replica) losePower() {
 func (r *replica) replaceDisk(with *memdisk.Disk) {
 	r.kill()
 	r.disk, r.damaged, r.sealed = with, true, true
+	if !r.keepsMemberFiles {
+		r.memberFile = memberFile{}
+	}
 }
 
 func (r *replica) restartEmpty() {

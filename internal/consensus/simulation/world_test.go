@@ -36,6 +36,8 @@ type world struct {
 	clientsWait bool
 	// version is the cluster version of the entries that clients write.
 	version state.Version
+	// keepsMemberFiles says that a machine keeps its member file when it gets an old or empty disk.
+	keepsMemberFiles bool
 	// padding is how many bytes each of those entries is made longer by.
 	padding int
 	// snapshotBytes is the setting of the processes that start from now on.
@@ -62,8 +64,7 @@ func (q *eventQueue) Pop() any {
 	return last
 }
 
-// newWorld founds a cluster. It has yet to elect a leader.
-func newWorld(t testing.TB, seed uint64, size int) *world {
+func newEmptyWorld(t testing.TB, seed uint64) *world {
 	w := &world{t: t, random: rand.New(rand.NewPCG(seed, 1)), network: network{cut: map[[2]*replica]bool{}}, oracle: newOracle(), version: state.Newest, snapshotBytes: snapshotBytes}
 	t.Cleanup(func() {
 		for _, r := range w.replicas {
@@ -71,6 +72,12 @@ func newWorld(t testing.TB, seed uint64, size int) *world {
 		}
 		*w = world{} // package testing keeps this closure until every seed has run
 	})
+	return w
+}
+
+// newWorld founds a cluster. It has yet to elect a leader.
+func newWorld(t testing.TB, seed uint64, size int) *world {
+	w := newEmptyWorld(t, seed)
 	var addresses []string
 	for range size {
 		addresses = append(addresses, w.addReplica().address)

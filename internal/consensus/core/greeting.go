@@ -1,0 +1,109 @@
+package core
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+)
+
+// Greeting is what the dialler of a connection says of itself, and whom it expects to reach.
+type Greeting struct {
+	Cluster, From, To uint64
+	Membership        Membership
+	// Empty says that the dialler holds no state, so it only repeats what it was told.
+	Empty bool `json:",omitempty"`
+	Side
+}
+
+// Greeting returns this replica's to another. It may be called outside Do, though not during it.
+func (c *Core) Greeting(to uint64) Greeting {
+	return Greeting{Cluster: c.identity.Cluster, From: c.identity.ID, To: to, Membership: c.members.newest, Empty: c.snapshots.current.Index == 0, Side: c.Side()}
+}
+
+// Handshake checks a new connection. A replica with an empty folder becomes the one that is expected, but only on trial:
+// after a crash of all, no dialler can show that it is current until the empty one has answered. See claimedInError.
+func (c *Core) Handshake(g Greeting) error {
+	cluster, id := g.Cluster, g.To
+	switch own := c.identity; {
+	case cluster == 0 || id == 0:
+		return Refused("the handshake names no cluster or no replica")
+	case own.ID == 0 && own.seeded:
+		return Refused("this replica holds restored state, and waits for `quarry init` to found a new cluster on it")
+	case own.ID == 0:
+		if err := c.checkOffer(g); err != nil {
+			return err
+		}
+		if err := c.join(g.addressee()); err != nil {
+			return err
+		}
+	case c.claimedInError(g):
+		return c.reclaim(g)
+	case own.Cluster != cluster:
+		return Refused("its data folder belongs to cluster %d, not %d", own.Cluster, cluster)
+	case own.ID != id:
+		return Refused("its data folder belongs to replica %d, not %d", own.ID, id)
+	case !slices.Equal(g.Forks, own.Forks):
+		return c.refuseOtherSide(g)
+	}
+	c.members.learn(g.Membership)
+	if dialler, ok := g.Membership.Member(g.From); ok && c.members.newest.Removed(g.From) {
+		// It must be told, or it would wait for members that have forgotten its address.
+		c.members.addPeer(dialler)
+	}
+	return nil
+}
+
+func (g Greeting) addressee() identity {
+	return identity{Cluster: g.Cluster, ID: g.To, Claimed: g.Membership.Version, Unserved: true, Forks: g.Forks}
+}
+
+// checkOffer refuses an ID for an empty folder from a dialler that is known to be out of date.
+func (c *Core) checkOffer(g Greeting) error {
+	remembered, _ := c.memberFile.membersOf(g.Cluster, g.Forks)
+	removed := func(id uint64) bool { return g.Membership.Removed(id) || remembered.Removed(id) }
+	switch {
+	case removed(g.To):
+		return Refused("this is an empty replica, not the removed replica %d", g.To)
+	case removed(g.From) || g.Empty:
+		return Refused("this is an empty replica, and takes no ID from one that was removed or is empty too")
+	}
+	return nil
+}
+
+// claimedInError reports whether this replica still holds nothing, and should take the greeting's ID in place of its own.
+// That may be from an older membership, a history that has been given up, or a cluster that has had its time and cannot recover.
+func (c *Core) claimedInError(g Greeting) bool {
+	if _, member := g.Membership.Member(g.To); !member || c.raft.log.last.Index != 0 || c.checkOffer(g) != nil {
+		return false
+	}
+	if g.Cluster != c.identity.Cluster {
+		return !c.guard.fenced && c.clock.since(c.joinedAt) >= attemptTicks
+	}
+	newer := g.Membership.Version > c.identity.Claimed && g.Membership.Version >= c.members.newest.Version
+	renumbered := newer && g.To != c.identity.ID && slices.Equal(g.Forks, c.identity.Forks)
+	return renumbered || g.Forks.descendFrom(c.identity.Forks)
+}
+
+// ErrReopen stops an empty replica that has taken another ID. The caller must open it again.
+var ErrReopen = errors.New("this empty replica starts again as another member")
+
+// reclaim takes the ID that the greeting expects. The replica is opened again, empty.
+func (c *Core) reclaim(g Greeting) error {
+	c.config.Logger.Warn("this empty replica was taken for an earlier member at its address; starting again", "was", c.identity.ID, "replica", g.To)
+	c.Stop(cmp.Or(c.identity.save(g.addressee()), ErrReopen))
+	return Refused("it is starting again, as replica %d", g.To)
+}
+
+func (c *Core) join(id identity) error {
+	c.joinedAt = c.clock.now
+	err := c.identity.save(id)
+	if err == nil {
+		err = c.startRaft()
+	}
+	if err != nil {
+		c.Stop(err)
+		return err
+	}
+	c.config.Logger.Info("joined a cluster", "cluster", id.Cluster, "replica", id.ID)
+	return nil
+}

@@ -1,0 +1,125 @@
+package model
+
+import (
+	"math/bits"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// This model has no terms or entries. It asks only whether a membership that has been
+// replaced can complete a recovery after all have crashed, which would be a second history.
+
+const machines, maxChanges = 5, 3
+
+// past is a history of changes, each by one voter.
+type past struct {
+	voters []set // by version
+	// knows is the last version that each machine has saved.
+	knows [machines]int
+}
+
+// circumstances are what can happen to disks, and how the rule is weakened.
+type circumstances struct {
+	copies, filesAreLost, onlyOneCopy   bool
+	bySnapshot, halfRefilledIsWhole     bool
+	trustsALoneVoter, halfWholeIsEnough bool
+	// mostVoters limits the outdated memberships that are tried.
+	mostVoters int
+}
+
+func count(s set) int { return bits.OnesCount(uint(s)) }
+
+// forks searches every history that continues p.
+func (c circumstances) forks(p past) bool {
+	version := len(p.voters) - 1
+	now := p.voters[version]
+	for outdated := range version {
+		for lost := range set(1 << machines) {
+			if 2*count(lost&now) < count(now) && c.recovers(p, outdated, lost) {
+				return true
+			}
+		}
+	}
+	var used set
+	for _, voters := range p.voters {
+		used |= voters
+	}
+	for i := range machines {
+		next := now ^ 1<<i
+		fresh := i == count(used)
+		if version < maxChanges && next != 0 && (next < now || fresh) && c.forksAfter(p, next) {
+			return true
+		}
+	}
+	return false
+}
+
+// forksAfter tries each set of machines that can have committed a change, and a write after it.
+func (c circumstances) forksAfter(p past, next set) bool {
+	version := len(p.voters)
+	now := p.voters[version-1]
+	for told := range set(1 << machines) {
+		if told&^(now|next) != 0 || 2*count(told&now) <= count(now) || 2*count(told&next) <= count(next) {
+			continue
+		}
+		later := past{voters: append(p.voters[:version:version], next), knows: p.knows}
+		for i := range machines {
+			if told>>i&1 == 1 {
+				later.knows[i] = version
+			}
+		}
+		if c.forks(later) {
+			return true
+		}
+	}
+	return false
+}
+
+// recovers reports whether all the voters of a version can answer with nothing later, and enough of them as whole.
+// A lost disk is the worst that it can be: a copy from then, or else one that is refilled up to then.
+func (c circumstances) recovers(p past, version int, lost set) bool {
+	voters, whole := p.voters[version], 0
+	for i := range machines {
+		if voters>>i&1 == 0 {
+			continue
+		}
+		isLost := lost>>i&1 == 1
+		if forgets := isLost && c.filesAreLost || c.bySnapshot; p.knows[i] > version && !forgets {
+			return false
+		}
+		if copied := c.copies && (!c.onlyOneCopy || lost&voters&(1<<i-1) == 0); !isLost || copied || c.halfRefilledIsWhole {
+			whole++
+		}
+	}
+	if count(voters) > c.mostVoters || count(voters) == 1 && voters&lost != 0 && !c.trustsALoneVoter {
+		return false
+	}
+	return 2*whole > count(voters) || c.halfWholeIsEnough && 2*whole == count(voters)
+}
+
+func TestNoOutdatedMembershipRecovers(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		circumstances
+		safe bool
+	}{
+		"any disks, beside their member files": {circumstances{copies: true, mostVoters: 5}, true},
+		"new machines":                         {circumstances{filesAreLost: true, mostVoters: 5}, true},
+		"a copy on a new machine, of two":      {circumstances{copies: true, filesAreLost: true, onlyOneCopy: true, mostVoters: 2}, true},
+		// No rule can tell these from a crash of all.
+		"two copies on new machines":        {circumstances{copies: true, filesAreLost: true, mostVoters: 2}, false},
+		"a copy on a new machine, of three": {circumstances{copies: true, filesAreLost: true, onlyOneCopy: true, mostVoters: 3}, false},
+
+		"answers give the snapshot's members": {circumstances{bySnapshot: true, mostVoters: 5}, false},
+		"a half-refilled disk is whole":       {circumstances{filesAreLost: true, halfRefilledIsWhole: true, mostVoters: 5}, false},
+		"a lone voter needs no member file":   {circumstances{copies: true, filesAreLost: true, onlyOneCopy: true, trustsALoneVoter: true, mostVoters: 2}, false},
+		"half of the disks is enough":         {circumstances{copies: true, filesAreLost: true, onlyOneCopy: true, halfWholeIsEnough: true, mostVoters: 2}, false},
+	} {
+		forked := false
+		for founders := 1; founders <= machines; founders++ {
+			forked = forked || c.forks(past{voters: []set{1<<founders - 1}})
+		}
+		require.Equal(t, c.safe, !forked, name)
+	}
+}

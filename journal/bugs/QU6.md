@@ -1,0 +1,8 @@
+# QU6. A repeated `init` founded a second cluster
+
+- **Found by** a model acting as tester, with real processes.
+- **How it showed.** A cluster had grown from one voter. That one's folder was emptied, and its script ran `quarry init` again before the others had dialled it.
+- **Cause.** An empty folder cannot tell whether it is new.
+- **Fix.** Its [member file](../member-file.md) names the other members, and founding is refused. For a machine without the file, `quarry init` first gives a running cluster 0.6 s to greet it.
+- **Cost.** Each `quarry init` takes 0.6 s longer. To found a blank cluster at other addresses, the file must be deleted too. The bug remains if the file is gone and no other member is within reach, where no fix is possible.
+- **Test.** `TestAnEmptiedMemberFoundsNoSecondCluster`.

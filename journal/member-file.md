@@ -1,0 +1,64 @@
+# What a data folder cannot know
+
+## The problem
+
+[Recovery](recovery.md) is safe within one membership. It did not ask whether that membership had been replaced, and three bugs came of it:
+
+- A copy from when the cluster had one voter has nobody to ask ([MB1](bugs/MB1.md)).
+- A copy, a member that was down during a replacement, and an empty process at the removed member's address are all the voters of the old membership ([QU3](bugs/QU3.md)).
+- An emptied member obeys a repeated `quarry init` ([QU6](bugs/QU6.md)).
+
+No rule over folders and messages can end them. Each is byte for byte a state that must go on: a cluster of one that restarts, a crash of all with one lost disk, and a first `init`.
+The replicas that know better may be down or cut off for any length of time. So either those three states wait for an operator every time, or something outside the folders remembers.
+
+## Options
+
+Only the last was built. The others failed on paper.
+
+| Option | Why not |
+|---|---|
+| Step down at the first greeting, or wait for one | It leaves the time before it, or a cut |
+| A lone voter needs a flag, and cannot grow while it has it | Every cluster of one must change its command line, and restart twice to grow. One that shrinks to one voter stops at its next crash. It does nothing for QU3, and a machine's image holds the flag too |
+| An empty replica takes an ID only from one that serves | After a crash of all, none serves until the empty one has answered. One lost disk would need a vouch for each of the others |
+| Remove a member only while all the others answer | A dead member could not be replaced, and one that is removed while down stays ignorant anyway |
+| A file in the user's state folder | A service's user has no home, and a container's is gone at each start |
+| A file beside the data folder, or wherever `--member-file` says | Chosen. It needs no upgrade step, and is on another disk whenever the folder is a disk of its own |
+
+## The rules
+
+The *member file* has the cluster, the ID, the newest committed membership, and the term and commit index that the folder had saved at its last recovery, change of members or clean stop.
+It may lag, but all that it says has been true, so a stale one does no harm.
+
+- A replica learns the file's membership before it answers. An empty one takes no ID that the file shows as removed.
+- A folder that is behind its file counts as damaged. It cannot be vouched for, and a majority of such is refused.
+- A folder records that it has had a file. **If that is missing, a lone voter waits to be vouched for.** Others go on, and write a new one.
+- A lone voter syncs the file before anything can commit among two. One that cannot write it serves, but takes no second voter. All other writes are in the background.
+- A blank cluster is not founded on a replica whose file names a member that is not among the founders.
+
+Three more rules need no file:
+
+- When all answer and just half of the disks are whole, one of those must be current or vouched for.
+- A replica that is removed or empty gives out no ID.
+- An ID is on trial until a recovery under it succeeds, which is what shows its source to be current. Until then a newer membership replaces it, and after 2 s another cluster does.
+
+## Where it ends
+
+If the file is lost or put back along with the folder, as by a snapshot of the whole machine, the argument above applies again. What is then left:
+
+| Case | It takes |
+|---|---|
+| MB1 | The folder and the file, both from before the growth |
+| QU3 | The file gone on every machine of the old membership that knew of the change, and most of those voters on copies or ignorant |
+| QU6 | The file gone, and no other member able to greet it in the 0.6 s that `quarry init` waits |
+| [KC5, KC6](bugs/KC5-KC6.md) | The file gone. Or a copy of a running replica, which then crashed with no recovery or change of members in between |
+
+The last could be closed by syncing the file at each commit, which makes it a second log, with the same question about that one.
+
+## The checks
+
+`TestNoOutdatedMembershipRecovers` searches every history of three changes among five machines, with every minority of lost disks. It has no terms or entries.
+It shows the rules safe, each weaker one unsafe, and the second row above. It was written after the code, and refuted my claim that two voters are safe without files: not if both return on copies, which are a minority once there are five.
+`TestSeedsWithGrowthAndShrinking` runs the real code from one voter to five and back, with slow loads, disks from any earlier membership, empty processes at old addresses and restarts during refills.
+
+The new writes moved the simulation's random draws, and a failover among five then took 274 ms, against a limit of 260. The first candidate was behind two voters, neither of which could know that it had lost, so both waited for their turns.
+A candidate that has lost now passes its turn to the voter that refused it last.
