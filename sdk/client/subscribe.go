@@ -157,7 +157,7 @@ func (s *Subscription) Next() (Batch, error) {
 	for s.ctx.Err() == nil {
 		if batch, err := read(); err != nil {
 			s.cancel(err)
-		} else if batch.Resolved != 0 || len(batch.Changes) > 0 {
+		} else if (batch.Resolved != 0 || len(batch.Changes) > 0) && s.options.Part.awaitLease(s.ctx) {
 			s.told = max(s.told, batch.Resolved)
 			return batch, nil
 		}

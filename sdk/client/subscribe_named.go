@@ -107,11 +107,10 @@ func (c *checkpointer) run(ctx context.Context) error {
 	return nil
 }
 
-// subscriptionLost says whether a save was refused for good. ErrInvalid is for a subscription that
-// was made again with another range.
+// subscriptionLost says whether a save was refused for good.
 func subscriptionLost(err error) bool {
-	return errors.Is(err, ErrNotFound) || errors.Is(err, ErrDenied) || errors.Is(err, ErrFenced) || errors.Is(err, ErrInvalid) ||
-		errors.Is(err, ErrWrongCluster)
+	_, refused := errors.AsType[*refusal.Error](err)
+	return refused && !refusal.Retryable(err)
 }
 
 func (c *checkpointer) save(ctx context.Context, release bool) error {

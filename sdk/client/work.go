@@ -26,6 +26,8 @@ type SubscriptionPart struct {
 	Worker string
 	// FencingToken is told only to the holder. RenewSubscription with it saves this part's checkpoint, until the part moves.
 	FencingToken uint64
+
+	lease *workLease
 }
 
 // Work shares the parts of a named subscription with its other workers. worker is a name for listings.
@@ -33,6 +35,8 @@ type SubscriptionPart struct {
 // It calls consume in a new goroutine for each part that it is given, to Subscribe with Name and Part. When the part
 // is to move, the call's context ends, and its result is ignored. Any other call that returns ends Work with its result.
 // So does the end of ctx, or the loss of the subscription, as for a lone subscriber. Work waits for all its calls.
+//
+// While the worker cannot renew its leases, its parts may move without its knowing, so their feeds' Next waits.
 func (c *Client) Work(ctx context.Context, name, worker string, consume func(context.Context, *SubscriptionPart) error) error {
 	listed, err := c.Subscription(ctx, name)
 	if err != nil {
@@ -75,6 +79,8 @@ type groupWorker struct {
 	self    *quarryv1.SubscriptionWorker
 	named   NamedSubscription
 	consume func(context.Context, *SubscriptionPart) error
+	// renewed is when the last renewal was sent.
+	renewed time.Time
 	// calls are kept by their parts' tokens.
 	calls    map[uint64]*partCall
 	running  sync.WaitGroup
@@ -82,7 +88,8 @@ type groupWorker struct {
 }
 
 type partCall struct {
-	stop context.CancelFunc
+	stop  context.CancelFunc
+	lease workLease
 	// result is nil while it runs.
 	result atomic.Pointer[error]
 }
@@ -108,13 +115,16 @@ func (w *groupWorker) renew(ctx context.Context, release bool) (NamedSubscriptio
 			request.Running = append(request.Running, token)
 		}
 	}
+	w.renewed = time.Now()
 	return w.client.saveSubscription(ctx, w.named, request)
 }
 
-// follow stops the calls whose parts are no longer this worker's, and starts one for each new part.
+// follow extends the leases of the parts that are still this worker's, stops the others' calls, and starts one for each new part.
 func (w *groupWorker) follow(ctx context.Context, parts []SubscriptionPart) {
 	for token, call := range w.calls {
-		if !holds(parts, token) {
+		if holds(parts, token) {
+			call.lease.extend(w.renewed)
+		} else {
 			call.stop()
 		}
 	}
@@ -122,7 +132,8 @@ func (w *groupWorker) follow(ctx context.Context, parts []SubscriptionPart) {
 		if part.FencingToken != 0 && w.calls[part.FencingToken] == nil {
 			ctx, stop := context.WithCancel(ctx)
 			call := &partCall{stop: stop}
-			w.calls[part.FencingToken] = call
+			call.lease.extend(w.renewed)
+			w.calls[part.FencingToken], part.lease = call, &call.lease
 			w.running.Go(func() {
 				call.result.Store(new(w.consume(ctx, &part)))
 				w.returned.Raise()
