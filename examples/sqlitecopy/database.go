@@ -131,8 +131,8 @@ func (db *database) transact(ctx context.Context, work func(*sql.Tx) error) erro
 	return tx.Commit()
 }
 
-// write saves a batch, and brings data up to its resolved timestamp, in one transaction.
-func (db *database) write(ctx context.Context, batch client.Batch) error {
+// whileOwned runs work in a transaction, unless another process has taken the copy over. None can meanwhile.
+func (db *database) whileOwned(ctx context.Context, work func(tx *sql.Tx, resolved int64) error) error {
 	return db.transact(ctx, func(tx *sql.Tx) error {
 		var writer, resolved int64
 		if err := tx.QueryRowContext(ctx, "SELECT writer, resolved FROM progress").Scan(&writer, &resolved); err != nil {
@@ -141,6 +141,13 @@ func (db *database) write(ctx context.Context, batch client.Batch) error {
 		if writer != db.writer {
 			return errReplaced
 		}
+		return work(tx, resolved)
+	})
+}
+
+// write saves a batch, and brings data up to its resolved timestamp, in one transaction.
+func (db *database) write(ctx context.Context, batch client.Batch) error {
+	return db.whileOwned(ctx, func(tx *sql.Tx, resolved int64) error {
 		if err := stage(ctx, tx, batch.Changes); err != nil || batch.Resolved == 0 {
 			return err
 		}

@@ -10,6 +10,7 @@ package main
 
 import (
 	"context"
+	"database/sql"
 	"errors"
 	"flag"
 	"fmt"
@@ -92,7 +93,12 @@ func run(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	feed, err := cluster.Subscribe(ctx, options)
+	// Only the file's owner takes the subscription. Otherwise two that start together could each end the other.
+	var feed *client.Subscription
+	err = db.whileOwned(ctx, func(*sql.Tx, int64) (err error) {
+		feed, err = cluster.Subscribe(ctx, options)
+		return err
+	})
 	if err != nil {
 		return err
 	}

@@ -16,6 +16,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/client"
 )
 
 const patience = 2 * time.Minute
@@ -106,6 +108,20 @@ func TestTheCopyIsRightBesideAPausedTwin(t *testing.T) {
 	copies("delete user/1", map[string]string{"user/3": "missed"})
 	require.NoError(t, third.Process.Signal(syscall.SIGTERM))
 	require.NoError(t, third.Wait())
+
+	// The trigger stands for a twin that takes the file just after this one has, and then the subscription.
+	_, err = reader.ExecContext(ctx, "CREATE TRIGGER twin AFTER UPDATE OF writer ON progress BEGIN UPDATE progress SET writer = 1; END")
+	require.NoError(t, err)
+	twin, err := client.New(client.Config{Endpoints: []string{strings.TrimPrefix(endpoints, "--endpoints=")}, Timeout: patience})
+	require.NoError(t, err)
+	defer twin.Close()
+	held, err := twin.ResumeSubscription(ctx, "users")
+	require.NoError(t, err)
+	require.Error(t, start().Wait())
+	_, err = twin.RenewSubscription(ctx, held)
+	require.NoError(t, err, "a copier that has lost the file must leave the subscription")
+	_, err = reader.ExecContext(ctx, "DROP TRIGGER twin")
+	require.NoError(t, err)
 
 	_, err = reader.ExecContext(ctx, "CREATE TRIGGER full BEFORE INSERT ON data BEGIN SELECT raise(ABORT, 'no room'); END")
 	require.NoError(t, err)
