@@ -115,8 +115,13 @@ func (a *Authority) Issue(dir string, id security.Identity, hosts []string, life
 	if !missing(filepath.Join(dir, authorityKeyFile)) {
 		return fmt.Errorf("%s is an authority's folder, whose %s must not be handed out: choose another", dir, authorityKeyFile)
 	}
+	// The name says who owns a subscription, so it must not be "." or "..".
+	whole, err := filepath.Abs(dir)
+	if err != nil {
+		return err
+	}
 	template := &x509.Certificate{
-		Subject:     pkix.Name{CommonName: filepath.Base(dir)},
+		Subject:     pkix.Name{CommonName: filepath.Base(whole)},
 		URIs:        []*url.URL{id.URI()},
 		NotAfter:    a.Expiry(life),
 		KeyUsage:    x509.KeyUsageDigitalSignature,
