@@ -12,4 +12,4 @@
 
 **Test.** `TestLongRecordsShareALimitThatSparesTheUsualAndTheOld`.
 
-**Left.** One subscriber can still take all 16,384 names.
+**All the names.** One subscriber could still take all 16,384. From cluster version 7 it can create one only while it owns fewer than are left, so it gets at most half. Past half, a creation by a subscriber walks the table. The test is `TestOneSubscriberLeavesNamesForOthers`.

@@ -75,6 +75,8 @@ func (t *Table) draft(s rules.Step, request *quarryv1.SaveSubscriptionRequest, o
 		return nil, noSubscription(name)
 	case t.subscriptions.Len() == MaxSubscriptions:
 		return nil, refusal.Invalid.Because("the cluster already has its limit of %d named subscriptions", MaxSubscriptions)
+	case s.Version >= rules.Version7 && t.hasItsShare(request.GetCaller()):
+		return nil, refusal.Invalid.Because("%q already owns as many named subscriptions as the cluster has left for others: drop some, or have an administrator create this one", request.GetCaller())
 	case checkpoint == 0:
 		checkpoint = uint64(s.Timestamp)
 	case region.Timestamp(checkpoint) < t.Retention:
@@ -85,6 +87,21 @@ func (t *Table) draft(s rules.Step, request *quarryv1.SaveSubscriptionRequest, o
 	return &quarryv1.Subscription{
 		Name: name, Id: old.GetId(), Range: wire.RangeToProto(keys), Checkpoint: checkpoint, TtlMillis: ttl, ExpiresMillis: s.Now + ttl, WithContents: contents,
 	}, nil
+}
+
+// hasItsShare says whether a caller owns as many subscriptions as there is still room for. An administrator, who has no name here, never does.
+func (t *Table) hasItsShare(caller string) bool {
+	room := MaxSubscriptions - t.subscriptions.Len()
+	if caller == "" || room > t.subscriptions.Len() {
+		return false
+	}
+	t.subscriptions.Scan(func(_ string, s *quarryv1.Subscription) bool {
+		if s.GetOwner() == caller {
+			room--
+		}
+		return room > 0
+	})
+	return room <= 0
 }
 
 // describe leaves out the token, with which any reader could pass for the subscriber.
