@@ -295,6 +295,8 @@ type ReportStoreRequest struct {
 	// The store's word that it holds nothing, without which it can only be given up. One with a folder has no claim at this
 	// mark and is waiting for no survey's plan, and its word holds until the replicas are given a higher one. Any other gives an empty mark.
 	VacantAt *Mark `protobuf:"bytes,130,opt,name=vacant_at,json=vacantAt,proto3" json:"vacant_at,omitempty"`
+	// The revision of the roll that its folder has saved.
+	KeptRoll uint64 `protobuf:"varint,7,opt,name=kept_roll,json=keptRoll,proto3" json:"kept_roll,omitempty"`
 	// Only the leader keeps this, and it is not saved.
 	Load          *LoadReport `protobuf:"bytes,380,opt,name=load,proto3" json:"load,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -406,6 +408,13 @@ func (x *ReportStoreRequest) GetVacantAt() *Mark {
 		return x.VacantAt
 	}
 	return nil
+}
+
+func (x *ReportStoreRequest) GetKeptRoll() uint64 {
+	if x != nil {
+		return x.KeptRoll
+	}
+	return 0
 }
 
 func (x *ReportStoreRequest) GetLoad() *LoadReport {
@@ -543,6 +552,8 @@ type ReportStoreResponse struct {
 	Surveys  *SurveyState `protobuf:"bytes,150,opt,name=surveys,proto3" json:"surveys,omitempty"`
 	// That of the roll which ListStores gives, or 0. A store with a folder saves that roll before it acts on this answer.
 	RollRevision uint64 `protobuf:"varint,4,opt,name=roll_revision,json=rollRevision,proto3" json:"roll_revision,omitempty"`
+	// No other store's roll has a mark of this process yet, and one that is live is about to save one.
+	Unwitnessed bool `protobuf:"varint,5,opt,name=unwitnessed,proto3" json:"unwitnessed,omitempty"`
 	// The store is busier than most, so its next report of load should have its warm regions.
 	WantsWarm     bool `protobuf:"varint,380,opt,name=wants_warm,json=wantsWarm,proto3" json:"wants_warm,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -626,6 +637,13 @@ func (x *ReportStoreResponse) GetRollRevision() uint64 {
 		return x.RollRevision
 	}
 	return 0
+}
+
+func (x *ReportStoreResponse) GetUnwitnessed() bool {
+	if x != nil {
+		return x.Unwitnessed
+	}
+	return false
 }
 
 func (x *ReportStoreResponse) GetWantsWarm() bool {
@@ -1576,7 +1594,7 @@ const file_quarry_v1_store_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"4\n" +
 	"\x16SetStoreLabelsResponse\x12\x1a\n" +
-	"\bdiffered\x18A \x01(\bR\bdiffered\"\x80\x04\n" +
+	"\bdiffered\x18A \x01(\bR\bdiffered\"\x9d\x04\n" +
 	"\x12ReportStoreRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x06R\asession\x12%\n" +
@@ -1589,7 +1607,8 @@ const file_quarry_v1_store_proto_rawDesc = "" +
 	"\x12answers_roll_calls\x18A \x01(\bR\x10answersRollCalls\x121\n" +
 	"\x06answer\x18B \x01(\v2\x19.quarry.v1.RollCallAnswerR\x06answer\x120\n" +
 	"\asurveys\x18\x96\x01 \x01(\v2\x15.quarry.v1.RespondentR\asurveys\x12-\n" +
-	"\tvacant_at\x18\x82\x01 \x01(\v2\x0f.quarry.v1.MarkR\bvacantAt\x12*\n" +
+	"\tvacant_at\x18\x82\x01 \x01(\v2\x0f.quarry.v1.MarkR\bvacantAt\x12\x1b\n" +
+	"\tkept_roll\x18\a \x01(\x04R\bkeptRoll\x12*\n" +
 	"\x04load\x18\xfc\x02 \x01(\v2\x15.quarry.v1.LoadReportR\x04loadJ\x06\b\x83\x01\x10\x84\x01\"T\n" +
 	"\x0eRollCallAnswer\x12\x1b\n" +
 	"\troll_call\x18\x01 \x01(\x04R\brollCall\x12%\n" +
@@ -1597,7 +1616,7 @@ const file_quarry_v1_store_proto_rawDesc = "" +
 	"\bDeclined\x12\x14\n" +
 	"\x05order\x18\x01 \x01(\x04R\x05order\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x14\n" +
-	"\x05cause\x18\x03 \x01(\tR\x05cause\"\xa3\x02\n" +
+	"\x05cause\x18\x03 \x01(\tR\x05cause\"\xc5\x02\n" +
 	"\x13ReportStoreResponse\x12(\n" +
 	"\x06orders\x18\x01 \x03(\v2\x10.quarry.v1.OrderR\x06orders\x12\x1f\n" +
 	"\vnext_millis\x18\x02 \x01(\x03R\n" +
@@ -1606,7 +1625,8 @@ const file_quarry_v1_store_proto_rawDesc = "" +
 	"\x03cut\x18A \x01(\bR\x03cut\x12\x1b\n" +
 	"\troll_call\x18B \x01(\x04R\brollCall\x121\n" +
 	"\asurveys\x18\x96\x01 \x01(\v2\x16.quarry.v1.SurveyStateR\asurveys\x12#\n" +
-	"\rroll_revision\x18\x04 \x01(\x04R\frollRevision\x12\x1e\n" +
+	"\rroll_revision\x18\x04 \x01(\x04R\frollRevision\x12 \n" +
+	"\vunwitnessed\x18\x05 \x01(\bR\vunwitnessed\x12\x1e\n" +
 	"\n" +
 	"wants_warm\x18\xfc\x02 \x01(\bR\twantsWarm\"A\n" +
 	"\x11DrainStoreRequest\x12\x14\n" +

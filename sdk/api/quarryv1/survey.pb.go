@@ -149,7 +149,8 @@ func (x *Respondent) GetSpares() bool {
 	return false
 }
 
-// A store's record that it has some keys. One that keeps no claims gives only the ID, range, epoch and peers of each copy.
+// A store's record that it has some keys. One that keeps no claims gives the range and epoch of each copy.
+// Of one without a leader it gives the ID and peers too, as doubted, and must delete it if the plan outranks it.
 type Claim struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Its ID, range, epoch and term.
@@ -973,7 +974,11 @@ type GetSurveyResponse struct {
 	// The stores that are up, and whose last report said that the map keeps refusing a region that they serve. Rising.
 	Refused []uint64 `protobuf:"varint,9,rep,packed,name=refused,proto3" json:"refused,omitempty"`
 	// What the plan of state.generation did, unless an earlier release or ClaimFirst made it.
-	LastPlan      *PlanSummary `protobuf:"bytes,10,opt,name=last_plan,json=lastPlan,proto3" json:"last_plan,omitempty"`
+	LastPlan *PlanSummary `protobuf:"bytes,10,opt,name=last_plan,json=lastPlan,proto3" json:"last_plan,omitempty"`
+	// The cluster that this one was restored from, and its replicas' addresses, while a store that has been left out may
+	// still be serving there. Make no keys anew if one of them answers.
+	LostCluster   uint64   `protobuf:"fixed64,11,opt,name=lost_cluster,json=lostCluster,proto3" json:"lost_cluster,omitempty"`
+	LostReplicas  []string `protobuf:"bytes,12,rep,name=lost_replicas,json=lostReplicas,proto3" json:"lost_replicas,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1074,6 +1079,20 @@ func (x *GetSurveyResponse) GetRefused() []uint64 {
 func (x *GetSurveyResponse) GetLastPlan() *PlanSummary {
 	if x != nil {
 		return x.LastPlan
+	}
+	return nil
+}
+
+func (x *GetSurveyResponse) GetLostCluster() uint64 {
+	if x != nil {
+		return x.LostCluster
+	}
+	return 0
+}
+
+func (x *GetSurveyResponse) GetLostReplicas() []string {
+	if x != nil {
+		return x.LostReplicas
 	}
 	return nil
 }
@@ -1459,7 +1478,7 @@ const file_quarry_v1_survey_proto_rawDesc = "" +
 	"waitMillis\"-\n" +
 	"\x13BeginSurveyResponse\x12\x16\n" +
 	"\x06survey\x18\x01 \x01(\x04R\x06survey\"\x12\n" +
-	"\x10GetSurveyRequest\"\xd3\x02\n" +
+	"\x10GetSurveyRequest\"\x9b\x03\n" +
 	"\x11GetSurveyResponse\x12,\n" +
 	"\x05state\x18\x01 \x01(\v2\x16.quarry.v1.SurveyStateR\x05state\x12\x1d\n" +
 	"\n" +
@@ -1472,7 +1491,9 @@ const file_quarry_v1_survey_proto_rawDesc = "" +
 	"\x03due\x18\b \x01(\tR\x03due\x12\x18\n" +
 	"\arefused\x18\t \x03(\x04R\arefused\x123\n" +
 	"\tlast_plan\x18\n" +
-	" \x01(\v2\x16.quarry.v1.PlanSummaryR\blastPlan\"\x97\x01\n" +
+	" \x01(\v2\x16.quarry.v1.PlanSummaryR\blastPlan\x12!\n" +
+	"\flost_cluster\x18\v \x01(\x06R\vlostCluster\x12#\n" +
+	"\rlost_replicas\x18\f \x03(\tR\flostReplicas\"\x97\x01\n" +
 	"\vPlanSummary\x12\x12\n" +
 	"\x04kept\x18\x01 \x01(\x04R\x04kept\x12\x1c\n" +
 	"\toutranked\x18\x02 \x01(\x04R\toutranked\x12\x12\n" +
