@@ -868,6 +868,7 @@ type Subscription struct {
 	// Changes after the checkpoint have been discarded. A subscriber sets this in its last save when its
 	// feed ends with OUT_OF_RANGE. Saves then renew nothing, and after one more retention window the
 	// checkpoint holds nothing back. Saving a later checkpoint that retention has not passed clears it.
+	// With a part's token all that goes for the one part, and the others' saves still renew the subscription.
 	HistoryExpired bool `protobuf:"varint,8,opt,name=history_expired,json=historyExpired,proto3" json:"history_expired,omitempty"`
 	// Its subscriber is to begin with the range's contents. It is set when creating, and ends once the checkpoint has risen.
 	WithContents bool `protobuf:"varint,210,opt,name=with_contents,json=withContents,proto3" json:"with_contents,omitempty"`
@@ -1009,7 +1010,9 @@ type SubscriptionPart struct {
 	// Absent if it has none.
 	Holder *SubscriptionWorker `protobuf:"bytes,4,opt,name=holder,proto3" json:"holder,omitempty"`
 	// The holder has been told to stop, and may still make its last save.
-	Recalled      bool `protobuf:"varint,5,opt,name=recalled,proto3" json:"recalled,omitempty"`
+	Recalled bool `protobuf:"varint,5,opt,name=recalled,proto3" json:"recalled,omitempty"`
+	// The cluster's uptime when its history was reported as expired, if it has been. Only the replicas use it.
+	ExpiredMillis *int64 `protobuf:"varint,6,opt,name=expired_millis,json=expiredMillis,proto3,oneof" json:"expired_millis,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1077,6 +1080,13 @@ func (x *SubscriptionPart) GetRecalled() bool {
 		return x.Recalled
 	}
 	return false
+}
+
+func (x *SubscriptionPart) GetExpiredMillis() int64 {
+	if x != nil && x.ExpiredMillis != nil {
+		return *x.ExpiredMillis
+	}
+	return 0
 }
 
 // Answers have only the name.
@@ -1834,7 +1844,7 @@ const file_quarry_v1_feed_registry_proto_rawDesc = "" +
 	"\rwith_contents\x18\xd2\x01 \x01(\bR\fwithContents\x122\n" +
 	"\x05parts\x18\x90\x03 \x03(\v2\x1b.quarry.v1.SubscriptionPartR\x05parts\x128\n" +
 	"\aworkers\x18\x91\x03 \x03(\v2\x1d.quarry.v1.SubscriptionWorkerR\aworkers\x12\x0f\n" +
-	"\x02id\x18\x92\x03 \x01(\x06R\x02id\"\xd5\x01\n" +
+	"\x02id\x18\x92\x03 \x01(\x06R\x02id\"\x94\x02\n" +
 	"\x10SubscriptionPart\x12)\n" +
 	"\x05range\x18\x01 \x01(\v2\x13.quarry.v1.KeyRangeR\x05range\x12\x1e\n" +
 	"\n" +
@@ -1842,7 +1852,9 @@ const file_quarry_v1_feed_registry_proto_rawDesc = "" +
 	"checkpoint\x12#\n" +
 	"\rfencing_token\x18\x03 \x01(\x06R\ffencingToken\x125\n" +
 	"\x06holder\x18\x04 \x01(\v2\x1d.quarry.v1.SubscriptionWorkerR\x06holder\x12\x1a\n" +
-	"\brecalled\x18\x05 \x01(\bR\brecalled\"_\n" +
+	"\brecalled\x18\x05 \x01(\bR\brecalled\x12*\n" +
+	"\x0eexpired_millis\x18\x06 \x01(\x03H\x00R\rexpiredMillis\x88\x01\x01B\x11\n" +
+	"\x0f_expired_millis\"_\n" +
 	"\x12SubscriptionWorker\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12%\n" +
@@ -1999,6 +2011,7 @@ func file_quarry_v1_feed_registry_proto_init() {
 		return
 	}
 	file_quarry_v1_region_proto_init()
+	file_quarry_v1_feed_registry_proto_msgTypes[15].OneofWrappers = []any{}
 	file_quarry_v1_feed_registry_proto_msgTypes[25].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
