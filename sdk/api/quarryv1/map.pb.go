@@ -313,8 +313,10 @@ type Roll struct {
 	Marks []*StoreMark `protobuf:"bytes,5,rep,name=marks,proto3" json:"marks,omitempty"`
 	// A restore has made feeds from before this timestamp expire.
 	FeedsExpiredUntil uint64 `protobuf:"varint,6,opt,name=feeds_expired_until,json=feedsExpiredUntil,proto3" json:"feeds_expired_until,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The last that the cluster had handed out. A folder gives at least this when it registers in another.
+	HighestRegionId uint64 `protobuf:"varint,7,opt,name=highest_region_id,json=highestRegionId,proto3" json:"highest_region_id,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Roll) Reset() {
@@ -385,6 +387,13 @@ func (x *Roll) GetMarks() []*StoreMark {
 func (x *Roll) GetFeedsExpiredUntil() uint64 {
 	if x != nil {
 		return x.FeedsExpiredUntil
+	}
+	return 0
+}
+
+func (x *Roll) GetHighestRegionId() uint64 {
+	if x != nil {
+		return x.HighestRegionId
 	}
 	return 0
 }
@@ -2447,14 +2456,15 @@ const file_quarry_v1_map_proto_rawDesc = "" +
 	"\n" +
 	"replicated\x18\x86\x03 \x01(\bR\n" +
 	"replicated\x12#\n" +
-	"\x04roll\x18\x04 \x01(\v2\x0f.quarry.v1.RollR\x04roll\"\xcc\x01\n" +
+	"\x04roll\x18\x04 \x01(\v2\x0f.quarry.v1.RollR\x04roll\"\xf8\x01\n" +
 	"\x04Roll\x12\x1a\n" +
 	"\bclusters\x18\x01 \x03(\x06R\bclusters\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x16\n" +
 	"\x06stores\x18\x03 \x03(\x04R\x06stores\x12\x18\n" +
 	"\aremoved\x18\x04 \x03(\x04R\aremoved\x12*\n" +
 	"\x05marks\x18\x05 \x03(\v2\x14.quarry.v1.StoreMarkR\x05marks\x12.\n" +
-	"\x13feeds_expired_until\x18\x06 \x01(\x04R\x11feedsExpiredUntil\"F\n" +
+	"\x13feeds_expired_until\x18\x06 \x01(\x04R\x11feedsExpiredUntil\x12*\n" +
+	"\x11highest_region_id\x18\a \x01(\x04R\x0fhighestRegionId\"F\n" +
 	"\tStoreMark\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12#\n" +
 	"\x04mark\x18\x02 \x01(\v2\x0f.quarry.v1.MarkR\x04mark\"s\n" +
