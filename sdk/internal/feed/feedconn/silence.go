@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"quarry.example/quarry/internal/feed/feedwire"
+	"quarry.example/quarry/internal/transport/poll"
 )
 
 // A server may be silent for about a second. That is counted in steps, so that a pause of this process is one at most.
@@ -22,7 +23,8 @@ type silenceLimited struct {
 
 func (s *silenceLimited) Read(p []byte) (int, error) {
 	for {
-		if n, err := s.readOnce(p); n > 0 || !errors.Is(err, os.ErrDeadlineExceeded) || !s.waitOn() {
+		before := poll.Arrived(s.socket)
+		if n, err := s.readOnce(p); n > 0 || !errors.Is(err, os.ErrDeadlineExceeded) || poll.Arrived(s.socket) == before && !s.waitOn() {
 			return n, err
 		}
 	}

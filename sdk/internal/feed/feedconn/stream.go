@@ -20,7 +20,7 @@ import (
 const (
 	feedBudget, maxWindow = 32 << 20, 4 << 20
 	// Credit is given back half a window at a time. A window doubles if that takes less than
-	// quickGrant, and halves if it takes longer than slowGrant. It also loses what the server hands back.
+	// quickGrant, and halves if it takes longer than slowGrant, a round trip apart. It also loses what the server hands back.
 	quickGrant, slowGrant = 500 * time.Millisecond, 2 * time.Second
 )
 
@@ -47,6 +47,8 @@ type Stream struct {
 	// waited says that the subscriber has run out of batches since the grant at granted.
 	granted time.Time
 	waited  bool
+	// roundTrip is how long the server took to answer the request. No grant can be used sooner.
+	roundTrip time.Duration
 	// The stream's lock guards the rest too. owed is the part of the window that is neither with the server
 	// nor waiting to be read.
 	window, owed int
@@ -147,6 +149,9 @@ func (s *Stream) receive(changes []byte, resolved region.Timestamp, part bool) {
 	if r.sealed, s.inParts = part || s.inParts, part; resolved != 0 && s.firstResolved == 0 {
 		r.sealed, s.firstResolved, s.answered = true, resolved, time.Now()
 	}
+	if !s.accepted {
+		s.roundTrip = min(time.Since(s.granted), dialTimeout)
+	}
 	s.accepted, s.unread = true, s.unread+len(changes)
 	pressing := r.sealed || s.unread >= s.window/4
 	s.mu.Unlock()
@@ -204,7 +209,7 @@ func (s *Stream) grant(read int) {
 	if s.owed += read; s.owed < s.window/2 {
 		return
 	}
-	switch taken := time.Since(s.granted); {
+	switch taken := time.Since(s.granted) - s.roundTrip; {
 	case taken < quickGrant && s.waited:
 		s.resize(2 * s.window)
 	case taken > slowGrant:

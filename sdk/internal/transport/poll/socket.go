@@ -28,6 +28,8 @@ type Socket struct {
 	BeforeRead func()
 
 	polled
+	// waitedFor counts the bytes read before Adopt.
+	waitedFor uint64
 	// owe is nil until Adopt.
 	owe func(bytes int)
 
@@ -46,6 +48,15 @@ func SocketOf(conn net.Conn) *Socket {
 		return over.socket()
 	}
 	return nil
+}
+
+// Arrived returns, to the reader of a connection that has not been adopted, a number that rises as bytes come. TLS gives
+// none of those until their record is whole, which on a narrow link takes seconds.
+func Arrived(conn net.Conn) uint64 {
+	if s := SocketOf(conn); s != nil {
+		return s.waitedFor
+	}
+	return 0
 }
 
 func (s *Socket) socket() *Socket { return s }
@@ -81,7 +92,7 @@ func (s *Socket) readWaiting(p []byte) (int, error) {
 		s.BeforeRead()
 	}
 	n, err := s.TCPConn.Read(p)
-	if n > 0 && s.OnRead != nil {
+	if s.waitedFor += uint64(n); n > 0 && s.OnRead != nil {
 		if err := s.OnRead(n); err != nil {
 			return 0, err
 		}

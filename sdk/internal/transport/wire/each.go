@@ -1,8 +1,12 @@
 package wire
 
 import (
+	"errors"
 	"net"
+	"os"
 	"time"
+
+	"quarry.example/quarry/internal/transport/poll"
 )
 
 // Each passes every frame to handle, until that or the connection fails. A frame is only lent.
@@ -28,7 +32,7 @@ func EachIn(frames []byte, handle func(Frame) error) error {
 	return err
 }
 
-// Impatient is a connection whose reads fail if they wait too long. Time between reads does not count, so
+// Impatient is a connection whose reads fail if nothing comes for too long. Time between reads does not count, so
 // a busy reader never blames the other end.
 type Impatient struct {
 	net.Conn
@@ -38,10 +42,15 @@ type Impatient struct {
 }
 
 func (c *Impatient) Read(p []byte) (int, error) {
-	_ = c.SetReadDeadline(time.Now().Add(c.Limit))
 	if c.Waiting != nil {
 		c.Waiting(true)
 		defer c.Waiting(false)
 	}
-	return c.Conn.Read(p)
+	for {
+		_ = c.SetReadDeadline(time.Now().Add(c.Limit))
+		before := poll.Arrived(c.Conn)
+		if n, err := c.Conn.Read(p); n > 0 || !errors.Is(err, os.ErrDeadlineExceeded) || poll.Arrived(c.Conn) == before {
+			return n, err
+		}
+	}
 }
