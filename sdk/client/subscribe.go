@@ -49,7 +49,8 @@ type SubscribeOptions struct {
 	// timestamp, once each, in key order. They come in commit order, and Resolved is that timestamp.
 	Transactions bool
 	// TransactionBytes bounds the memory for those that wait to be resolved, at 256 MiB if it is 0. What does not
-	// fit is read again later. One transaction that is larger ends the feed with ErrInvalid, after all earlier ones.
+	// fit waits in a temporary file, or failing that is read again later.
+	// One transaction that is larger ends the feed with ErrInvalid, after all earlier ones.
 	TransactionBytes int
 	// OnLost, if set, is told why a feed server was lost, before another is tried.
 	OnLost func(error)
