@@ -892,7 +892,10 @@ type AllocateTimestampsRequest struct {
 	// has replaced it, and it must stop writing.
 	Session uint64 `protobuf:"fixed64,2,opt,name=session,proto3" json:"session,omitempty"`
 	// A mark that the session's folder has saved. Once the call has succeeded, no older copy of the folder can register.
-	Mark          *Mark `protobuf:"bytes,130,opt,name=mark,proto3" json:"mark,omitempty"`
+	Mark *Mark `protobuf:"bytes,130,opt,name=mark,proto3" json:"mark,omitempty"`
+	// The latest `released` of the claims that the folder has at that mark. A process that gives it once must do so for
+	// every region that it takes, before it serves that. If the store is lost, regions released later return to their givers.
+	NewestClaim   *uint64 `protobuf:"varint,131,opt,name=newest_claim,json=newestClaim,proto3,oneof" json:"newest_claim,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -946,6 +949,13 @@ func (x *AllocateTimestampsRequest) GetMark() *Mark {
 		return x.Mark
 	}
 	return nil
+}
+
+func (x *AllocateTimestampsRequest) GetNewestClaim() uint64 {
+	if x != nil && x.NewestClaim != nil {
+		return *x.NewestClaim
+	}
+	return 0
 }
 
 type AllocateTimestampsResponse struct {
@@ -2493,11 +2503,13 @@ const file_quarry_v1_map_proto_rawDesc = "" +
 	"\x12AllocateIdsRequest\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\"+\n" +
 	"\x13AllocateIdsResponse\x12\x14\n" +
-	"\x05first\x18\x01 \x01(\x04R\x05first\"q\n" +
+	"\x05first\x18\x01 \x01(\x04R\x05first\"\xab\x01\n" +
 	"\x19AllocateTimestampsRequest\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x06R\asession\x12$\n" +
-	"\x04mark\x18\x82\x01 \x01(\v2\x0f.quarry.v1.MarkR\x04mark\"2\n" +
+	"\x04mark\x18\x82\x01 \x01(\v2\x0f.quarry.v1.MarkR\x04mark\x12'\n" +
+	"\fnewest_claim\x18\x83\x01 \x01(\x04H\x00R\vnewestClaim\x88\x01\x01B\x0f\n" +
+	"\r_newest_claim\"2\n" +
 	"\x1aAllocateTimestampsResponse\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\"T\n" +
 	"\x05Query\x12\x12\n" +
@@ -2755,6 +2767,7 @@ func file_quarry_v1_map_proto_init() {
 		return
 	}
 	file_quarry_v1_region_proto_init()
+	file_quarry_v1_map_proto_msgTypes[12].OneofWrappers = []any{}
 	file_quarry_v1_map_proto_msgTypes[14].OneofWrappers = []any{
 		(*Query_Key)(nil),
 		(*Query_BeforeKey)(nil),
