@@ -39,6 +39,10 @@ func (cmd *restoreCmd) Run(env *Env) error {
 	if info.IsDir() {
 		return fmt.Errorf(`%s is a folder, and a backup is a file: "quarry recover" reads a replica's data folder`, cmd.File)
 	}
+	return consensus.Restoring(cmd.Data, func() error { return cmd.restore(env) })
+}
+
+func (cmd *restoreCmd) restore(env *Env) error {
 	file, err := os.Open(cmd.File)
 	if err != nil {
 		return err
@@ -53,7 +57,8 @@ func (cmd *restoreCmd) Run(env *Env) error {
 }
 
 type recoverCmd struct {
-	Survivor string `arg:"" help:"Data folder of the surviving replica that is furthest ahead, stopped. It is only read."`
+	Survivor   string `arg:"" help:"Data folder of the surviving replica that is furthest ahead, stopped. It is only read."`
+	Incomplete bool   `env:"-" help:"Accept a folder that is known to lack some of what its replica held."`
 	seedFlags
 }
 
@@ -71,7 +76,14 @@ func (cmd *recoverCmd) Run(env *Env) error {
 	if within(cmd.Data, info) {
 		return fmt.Errorf("--data is inside the survivor's folder, which must stay as it is: choose an empty folder outside %s", cmd.Survivor)
 	}
-	rescued, err := replica.ReadSurvivor(cmd.Survivor, env.Logger)
+	return consensus.Restoring(cmd.Data, func() error { return cmd.salvage(env) })
+}
+
+func (cmd *recoverCmd) salvage(env *Env) error {
+	rescued, err := replica.ReadSurvivor(cmd.Survivor, cmd.Incomplete, env.Logger)
+	if errors.Is(err, consensus.ErrIncomplete) {
+		return fmt.Errorf("reading %s: %w. Copy it again, or take another replica's folder or a backup. If none has more, add --incomplete", cmd.Survivor, err)
+	}
 	if err != nil {
 		return fmt.Errorf("reading %s: %w", cmd.Survivor, err)
 	}

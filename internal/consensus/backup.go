@@ -54,13 +54,13 @@ func FolderCluster(dir string) (uint64, error) {
 
 // Salvage loads all that a stopped replica's data folder holds into a fresh
 // machine, and returns the last index. It is for when a majority is lost, and
-// leaves the folder exactly as it is.
-func Salvage(dir string, machine StateMachine) (uint64, error) {
+// leaves the folder exactly as it is. Unless incomplete is set, it may fail with ErrIncomplete.
+func Salvage(dir string, machine StateMachine, incomplete bool) (uint64, error) {
 	folder, err := disk.LockForReading(dir)
 	if err != nil {
 		return 0, err
 	}
-	index, err := core.Salvage(folder, machine)
+	index, err := core.Salvage(folder, machine, incomplete)
 	return index, errors.Join(err, folder.Unlock())
 }
 
@@ -76,6 +76,36 @@ func Seed(dir string, index uint64, state io.WriterTo) error {
 		return err
 	}
 	return errors.Join(core.Seed(folder, index, state), folder.Unlock())
+}
+
+// Restoring runs restore, which is to end by calling Seed on dir. If the process dies first, no replica starts on
+// dir, which would otherwise pass for a new one. If restore fails, dir is left as it was.
+func Restoring(dir string, restore func() error) error {
+	mark := filepath.Join(dir, core.UnfinishedSeed)
+	var made []string
+	for path := mark; !exists(path); path = filepath.Dir(path) {
+		made = append(made, path)
+	}
+	if err := disk.MakeDir(dir); err != nil {
+		return err
+	}
+	if len(made) > 0 {
+		if err := disk.WriteFile(mark, nil, 0o600); err != nil {
+			return err
+		}
+	}
+	err := restore()
+	if err != nil {
+		for _, path := range made {
+			_ = os.Remove(path) // Seed may have removed the mark, or left its lock.
+		}
+	}
+	return err
+}
+
+func exists(path string) bool {
+	_, err := os.Lstat(path)
+	return !errors.Is(err, fs.ErrNotExist)
 }
 
 // CheckUnused says why Seed would refuse dir, if it would. It writes nothing.

@@ -50,6 +50,7 @@ var (
 	ErrStopped            = core.ErrStopped
 	ErrAlreadyInitialised = core.ErrAlreadyInitialised
 	ErrRefused            = core.ErrRefused
+	ErrIncomplete         = core.ErrIncomplete
 	ErrReopen             = core.ErrReopen
 )
 

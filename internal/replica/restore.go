@@ -46,13 +46,15 @@ func ReadBackup(backup io.Reader, logger *slog.Logger) (*Rescued, error) {
 	return rescued, nil
 }
 
-// ReadSurvivor loads everything in a stopped replica's data folder, committed or not.
-func ReadSurvivor(dir string, logger *slog.Logger) (*Rescued, error) {
+// ReadSurvivor loads everything in a stopped replica's data folder, committed or not. incomplete is as for consensus.Salvage.
+func ReadSurvivor(dir string, incomplete bool, logger *slog.Logger) (*Rescued, error) {
 	cluster, err := consensus.FolderCluster(dir)
 	if err != nil {
 		return nil, err
 	}
-	return rescue(logger, cluster, func(machine consensus.StateMachine) (uint64, error) { return consensus.Salvage(dir, machine) })
+	return rescue(logger, cluster, func(machine consensus.StateMachine) (uint64, error) {
+		return consensus.Salvage(dir, machine, incomplete)
+	})
 }
 
 func rescue(logger *slog.Logger, cluster uint64, load func(consensus.StateMachine) (uint64, error)) (*Rescued, error) {

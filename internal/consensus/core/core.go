@@ -199,14 +199,12 @@ func newCore(config Config) *Core {
 
 // startRaft starts Raft on what the folder holds, once the replica has an identity.
 func (c *Core) startRaft() error {
-	stored, err := openStored(c.config.Folder, c.config.SegmentBytes, c.random.Uint64(), c.identity.markDamaged)
+	stored, err := openStored(c.config.Folder, c.identity, c.config.SegmentBytes, c.random.Uint64())
 	if err != nil {
 		return err
 	}
-	if stored.Last.Index == 0 {
-		if err := c.identity.markUnserved(); err != nil {
-			return errors.Join(err, stored.log.Close())
-		}
+	if err := c.identity.markOpened(stored.Last.Index == 0); err != nil {
+		return errors.Join(err, stored.log.Close())
 	}
 	log := newStorage(stored, c.identity.Forks.last().Term, c.config.CacheBytes, c.snapshots.describe)
 	if err := c.raft.start(c.identity.ID, log, c.config.ElectionTicks); err != nil {

@@ -2,6 +2,7 @@ package core
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"slices"
@@ -19,11 +20,13 @@ type stored struct {
 	wal.Contents
 }
 
-func openStored(folder disk.Folder, segmentBytes int64, salt uint64, onDamage func(error) error) (s stored, err error) {
-	if s.snapshot, err = keepNewestSnapshot(folder, onDamage); err != nil {
+func openStored(folder disk.Folder, id *identityStore, segmentBytes int64, salt uint64) (s stored, err error) {
+	if s.snapshot, err = keepNewestSnapshot(folder, id.markDamaged); err != nil {
 		return s, err
 	}
-	s.log, s.Contents, err = wal.Open(folder, wal.Options{Snapshot: s.snapshot.Position, SegmentBytes: segmentBytes, Salt: salt, OnDamage: onDamage})
+	s.log, s.Contents, err = wal.Open(folder, wal.Options{
+		Snapshot: s.snapshot.Position, Reached: logReached(folder, id.identity, s.snapshot), SegmentBytes: segmentBytes, Salt: salt, OnDamage: id.markDamaged,
+	})
 	return s, err
 }
 
@@ -97,8 +100,9 @@ func removeAll(folder disk.Folder, names []string) error {
 
 // Salvage applies all that a stopped replica's folder holds to machine, even
 // entries not known to be committed, since they may have been acknowledged. It
-// returns the last index. It writes nothing, and damage is an error.
-func Salvage(folder disk.Folder, machine StateMachine) (last uint64, err error) {
+// returns the last index. It writes nothing, and damage is an error. So is
+// ErrIncomplete, unless incomplete is set.
+func Salvage(folder disk.Folder, machine StateMachine, incomplete bool) (last uint64, err error) {
 	snapshot, _, err := findNewestSnapshot(folder, func(cause error) error { return cause })
 	if err != nil {
 		return 0, err
@@ -106,7 +110,7 @@ func Salvage(folder disk.Folder, machine StateMachine) (last uint64, err error) 
 	if snapshot.name == "" {
 		return 0, errNoState
 	}
-	log, contents, err := wal.OpenReadOnly(folder, snapshot.Position)
+	log, contents, err := openSurvivingLog(folder, snapshot, incomplete)
 	if err != nil {
 		return 0, err
 	}
@@ -127,6 +131,24 @@ func Salvage(folder disk.Folder, machine StateMachine) (last uint64, err error) 
 		}
 	}
 	return last, nil
+}
+
+func openSurvivingLog(folder disk.Folder, snapshot SnapshotFile, incomplete bool) (*wal.Log, wal.Contents, error) {
+	if incomplete {
+		return wal.OpenReadOnly(folder, snapshot.Position, wal.Mark{})
+	}
+	var id identity
+	if _, err := blockfile.Check(folder, identityFile, &id); err != nil {
+		id = identity{} // One that cannot be read shows nothing.
+	}
+	if err := id.flaw(); err != nil {
+		return nil, wal.Contents{}, err
+	}
+	log, contents, err := wal.OpenReadOnly(folder, snapshot.Position, logReached(folder, id, snapshot))
+	if errors.Is(err, wal.ErrShort) {
+		err = fmt.Errorf("%w: %w", ErrIncomplete, err)
+	}
+	return log, contents, err
 }
 
 var errNoState = errors.New("this is not a replica's data folder, or the replica never received any state")

@@ -14,6 +14,8 @@ import (
 
 const (
 	seedFile = "seed"
+	// UnfinishedSeed is the file that keeps a replica from starting on a folder, until Seed has finished.
+	UnfinishedSeed = seedFile + blockfile.PartialSuffix
 	// foundingTerm is the term of the snapshot that a cluster starts from. No
 	// leader ever has it.
 	foundingTerm = 1
@@ -39,7 +41,7 @@ func (c *Core) Found(id uint64, addresses []string) error {
 	if err := c.saveFoundingSnapshot(header); err != nil {
 		return err
 	}
-	if err := c.join(identity{Cluster: header.Cluster, ID: id}); err != nil {
+	if err := c.join(identity{Cluster: header.Cluster, ID: id, Founding: true}); err != nil {
 		return err
 	}
 	return removeAll(c.config.Folder, []string{seedFile})
@@ -89,7 +91,7 @@ func CheckUnused(folder disk.Folder) error {
 	if slices.Contains(names, identityFile) {
 		return fmt.Errorf("%w: the folder belongs to a replica; choose an empty one", ErrAlreadyInitialised)
 	}
-	harmless := []string{disk.LockFile, seedFile, seedFile + blockfile.PartialSuffix, "lost+found/"}
+	harmless := []string{disk.LockFile, seedFile, UnfinishedSeed, "lost+found/"}
 	for _, name := range names {
 		if !slices.Contains(harmless, name) && !strings.HasPrefix(name, ".") {
 			return fmt.Errorf("the folder holds %q; choose an empty one", name)

@@ -27,27 +27,18 @@ type identity struct {
 	Damaged bool
 	// Unserved is set from when the folder is found empty until then too.
 	Unserved bool `json:",omitempty"`
+	// Founding says that the folder has the snapshot which founds its cluster, and perhaps no log yet.
+	Founding bool `json:",omitempty"`
 	// HasMemberFile says that a MemberFile has been kept for this folder.
 	HasMemberFile bool  `json:",omitempty"`
 	Forks         forks `json:"Lineage,omitempty"`
 	// GivenUpFor and Aside each say that a forced recovery has given this history up.
 	GivenUpFor forks     `json:",omitempty"`
 	Aside      *struct{} `json:",omitempty"`
-}
 
-// flaw says why the folder may lack something that its replica once held, or is nil if the folder is whole.
-// Only a whole folder counts as a sound disk, whatever another may hold.
-func (id identity) flaw() error {
-	switch {
-	case id.Damaged:
-		return errors.New("its data folder was found damaged, and it has not served since")
-	case id.Unserved:
-		return errors.New("its data folder was found empty, and it has not served since")
-	}
-	return nil
+	// halfRestored is not saved: a folder that has no identity file shows it by an UnfinishedSeed.
+	halfRestored bool
 }
-
-func (id identity) whole() bool { return id.flaw() == nil }
 
 // mended returns the identity of the same folder once it is whole.
 func (id identity) mended() identity {
@@ -90,6 +81,10 @@ func (s *identityStore) load() error {
 	if slices.Contains(names, blockfile.SpareFile) {
 		return fmt.Errorf("it holds a file named %q, which a replica would write over, and no identity file: choose an empty folder", blockfile.SpareFile)
 	}
+	s.halfRestored = slices.Contains(names, UnfinishedSeed)
+	if err := s.flaw(); err != nil {
+		return err
+	}
 	s.seeded = slices.Contains(names, seedFile)
 	// A snapshot without an identity is left from a founding that was cut short.
 	return removeAll(s.folder, slices.DeleteFunc(names, func(name string) bool { return !isSnapshot(name) }))
@@ -114,11 +109,12 @@ func (s *identityStore) markDamaged(cause error) error {
 	return saveIdentity(s.folder, s.identity)
 }
 
-func (s *identityStore) markUnserved() error {
-	if s.Unserved {
+// markOpened follows the opening of the log, which creates it.
+func (s *identityStore) markOpened(empty bool) error {
+	if !s.Founding && (s.Unserved || !empty) {
 		return nil
 	}
-	s.Unserved = true
+	s.Founding, s.Unserved = false, s.Unserved || empty
 	return saveIdentity(s.folder, s.identity)
 }
 

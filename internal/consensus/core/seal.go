@@ -68,7 +68,7 @@ func (s *sealer) load(mark wal.Mark) error {
 		s.left = &Seal{}
 	case err != nil:
 		return err
-	case record.Log == mark && !s.identity.Damaged:
+	case record.Log.Is(mark) && s.identity.whole():
 		s.seal, s.left, s.testimony = &record.Seal, &record.Seal, record.Testimony
 		s.members.learn(record.Membership)
 	default:

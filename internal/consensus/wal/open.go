@@ -14,10 +14,15 @@ import (
 	"quarry.example/quarry/server/internal/consensus/disk"
 )
 
+// ErrShort is the damage of a log that ends before Options.Reached.
+var ErrShort = fmt.Errorf("%w: the log, or its end, is missing", disk.ErrDamaged)
+
 // Options say how to open a log.
 type Options struct {
 	// Snapshot is the last entry that the caller's snapshot covers.
 	Snapshot Position
+	// Reached is where the log is known to have come. One that ends sooner is damaged.
+	Reached Mark
 	// SegmentBytes is the size at which a segment is full.
 	SegmentBytes int64
 	// Salt must be random, and new at each opening.
@@ -49,8 +54,8 @@ func Open(folder disk.Folder, options Options) (*Log, Contents, error) {
 
 // OpenReadOnly is Open for a log that will only be read. It changes nothing in
 // the folder, so damage is an error.
-func OpenReadOnly(folder disk.Folder, snapshot Position) (*Log, Contents, error) {
-	options := Options{Snapshot: snapshot, OnDamage: func(cause error) error { return cause }}
+func OpenReadOnly(folder disk.Folder, snapshot Position, reached Mark) (*Log, Contents, error) {
+	options := Options{Snapshot: snapshot, Reached: reached, OnDamage: func(cause error) error { return cause }}
 	return open(&replay{Log: &Log{folder: folder, options: options}, readOnly: true})
 }
 
@@ -77,6 +82,11 @@ func (r *replay) run() error {
 		return err
 	}
 	r.contents.Segments, r.contents.Found = len(r.live), r.Mark()
+	if r.contents.Found.before(r.options.Reached) {
+		if err := r.options.OnDamage(ErrShort); err != nil {
+			return err
+		}
+	}
 	snapshot := r.options.Snapshot
 	if r.base > snapshot.Index {
 		if err := r.options.OnDamage(fmt.Errorf("%w: the entries from %d to %d are missing", disk.ErrDamaged, snapshot.Index+1, r.base)); err != nil {

@@ -74,6 +74,15 @@ type location struct{ sequence, offset, size uint32 }
 type Mark struct {
 	Salt uint64
 	End  int64
+	// Sequence is 0 in a Mark that an earlier release saved.
+	Sequence uint64 `json:",omitempty"`
+}
+
+// Is reports whether two marks name one place.
+func (m Mark) Is(other Mark) bool { return m.Salt == other.Salt && m.End == other.End }
+
+func (m Mark) before(other Mark) bool {
+	return m.Sequence < other.Sequence || m.Salt == other.Salt && m.End < other.End
 }
 
 // Mark returns where the log ends. It must not overlap with Write.
@@ -83,7 +92,7 @@ func (l *Log) Mark() Mark {
 	if len(l.live) == 0 {
 		return Mark{}
 	}
-	return Mark{Salt: l.current().header.Salt, End: l.current().end}
+	return Mark{Salt: l.current().header.Salt, End: l.current().end, Sequence: l.current().header.Sequence}
 }
 
 // Write saves the updates with one sync, and as a rule one write.
