@@ -105,9 +105,7 @@ func (t *Table) advance(s rules.Step) {
 // raiseRetention moves the retention point towards point, as far as subscriptions allow.
 func (t *Table) raiseRetention(point region.Timestamp) {
 	t.subscriptions.Scan(func(_ string, s *quarryv1.Subscription) bool {
-		if t.holdsRetention(s) {
-			point = min(point, region.Timestamp(s.GetCheckpoint()))
-		}
+		point = t.heldBackBy(s, point)
 		return true
 	})
 	t.Retention = max(t.Retention, point)

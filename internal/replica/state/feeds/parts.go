@@ -36,6 +36,7 @@ func draftParts(given []*part, old, saved *quarryv1.Subscription) error {
 	for _, p := range old.GetParts() {
 		saved.Parts = append(saved.Parts, &part{
 			Range: p.GetRange(), Checkpoint: p.GetCheckpoint(), FencingToken: p.GetFencingToken(), Holder: p.GetHolder(), Recalled: p.GetRecalled(),
+			ExpiredMillis: p.ExpiredMillis,
 		})
 	}
 	if saved.Workers = slices.Clone(old.GetWorkers()); old != nil || len(given) == 0 {

@@ -63,7 +63,7 @@ func (t *Table) renewLease(s rules.Step, request *quarryv1.SaveSubscriptionReque
 	if err != nil {
 		return err
 	}
-	if t.noteProgress(request, old, saved) {
+	if t.noteProgressOfParts(s, request, old, saved) {
 		if lease.renewed = t.Uptime; lease.flags&leaseHeld != 0 {
 			lease.renewed += t.notice(request, old, saved)
 		}
