@@ -19,6 +19,8 @@ const registry = createClient(FeedRegistryService, replica);
 // Another cluster's feed server can come to have a listed address.
 let clusterId = 0n;
 let after = 0n;
+// The last list is kept, for when the replica is down.
+let addresses: string[] = [];
 
 async function follow(address: string) {
   for await (const message of createClient(FeedService, dial(address)).subscribe({ after, clusterId, resolvedEveryMillis: 1000 })) {
@@ -30,15 +32,27 @@ async function follow(address: string) {
   }
 }
 
+// Returns the replica's cluster, or 0 if it is in none yet.
+async function askReplica() {
+  const options = { timeoutMs: 5000 };
+  const status = await createClient(ClusterService, replica).status({}, options);
+  clusterId ||= status.clusterId;
+  if (clusterId && clusterId === status.clusterId) {
+    const { servers } = await registry.listFeedServers({}, options);
+    if (servers.length) addresses = servers.map((server) => server.address);
+  }
+  return status.clusterId;
+}
+
 for (let attempt = 0; ; attempt++) {
+  const found = await askReplica().catch((error) => console.error(String(error)));
+  if (found && found !== clusterId) throw new Error(`the replica is now in cluster ${found}, as after a restore, and not in ${clusterId}`);
   try {
-    clusterId ||= (await createClient(ClusterService, replica).status({})).clusterId;
-    if (!clusterId) throw new Error("the replica is in no cluster yet");
-    const { servers } = await registry.listFeedServers({});
-    await follow(servers[attempt % servers.length].address);
+    if (!addresses.length) throw new Error("no feed server is known yet");
+    await follow(addresses[attempt % addresses.length]);
   } catch (error) {
-    // Changes after the timestamp are no longer kept: going on would leave a gap.
-    if (ConnectError.from(error).code === Code.OutOfRange) throw error;
+    // After the first of these, changes are no longer kept: going on would leave a gap.
+    if ([Code.OutOfRange, Code.InvalidArgument, Code.PermissionDenied].includes(ConnectError.from(error).code)) throw error;
     console.error(String(error));
   }
   await sleep(500);
