@@ -3,10 +3,12 @@ package sink
 import (
 	"bufio"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"quarry.example/quarry/region"
@@ -60,10 +62,23 @@ func (f *folder) Open(_ context.Context, run region.Timestamp, owns func() error
 			err = removeStaging(other)
 		}
 	}
-	// It is not synced, and without it the checkpoint alone says where to go on.
-	digits, _ := os.ReadFile(filepath.Join(f.dir, markedFile))
-	_, _ = fmt.Sscan(string(digits), &f.marked)
+	f.marked = f.lastMarker(entries)
 	return err
+}
+
+// lastMarker returns 0 if there is no trace of one. markedFile is not synced, and older folders lack it.
+func (f *folder) lastMarker(entries []os.DirEntry) (noted region.Timestamp) {
+	digits, _ := os.ReadFile(filepath.Join(f.dir, markedFile))
+	_, _ = fmt.Sscan(string(digits), &noted)
+	var last Line
+	for _, entry := range slices.Backward(entries) {
+		if filepath.Ext(entry.Name()) == ".resolved" {
+			text, _ := os.ReadFile(filepath.Join(f.dir, entry.Name()))
+			_ = json.Unmarshal(text, &last)
+			break
+		}
+	}
+	return max(noted, last.Resolved)
 }
 
 func (f *folder) Marked() region.Timestamp { return f.marked }

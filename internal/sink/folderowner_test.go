@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/sink"
 )
 
@@ -47,4 +48,20 @@ func TestAFolderOfTheLastReleaseKeepsItsOwner(t *testing.T) {
 	require.NoError(t, os.Mkdir(filepath.Join(dir, fmt.Sprintf(".subscription-%.8x", sha256.Sum256([]byte("a")))), 0o777))
 	require.ErrorContains(t, openFolder(t, dir, "b"), "is for another subscription")
 	require.NoError(t, openFolder(t, dir, "a"))
+}
+
+func TestAFolderKnowsItsLastMarkerFromEitherTrace(t *testing.T) {
+	for _, removed := range []string{"*.resolved", ".marked"} {
+		config := sink.Config{URL: t.TempDir()}
+		for _, marked := range []region.Timestamp{0, 7} {
+			to, _, err := config.Destination()
+			require.NoError(t, err)
+			require.NoError(t, to.Open(t.Context(), marked, owner))
+			require.Equal(t, marked, to.Marked())
+			require.NoError(t, to.Mark(t.Context(), 7))
+			names, err := filepath.Glob(filepath.Join(config.URL, removed))
+			require.NoError(t, err)
+			require.NoError(t, os.Remove(names[0]))
+		}
+	}
 }

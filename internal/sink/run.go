@@ -39,11 +39,8 @@ func (s *run) keepSending(ctx context.Context, part *client.SubscriptionPart) er
 		if err != nil {
 			return err
 		}
-		options, checkpoint := client.SubscribeOptions{Part: part}, now.Checkpoint
-		if s.part < len(now.Parts) {
-			checkpoint = now.Parts[s.part].Checkpoint
-		}
-		if s.After > checkpoint {
+		options := client.SubscribeOptions{Part: part}
+		if part == nil && s.After > now.Checkpoint {
 			options.After = s.After
 		}
 		s.marked = now.Checkpoint

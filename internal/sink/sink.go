@@ -91,6 +91,9 @@ func (s *Sink) Run(ctx context.Context) error {
 	if len(saved.Parts) == 0 {
 		return whole.keepSending(ctx, nil)
 	}
+	if err := outlast(ctx, s.Logger, func() error { return s.moveParts(ctx) }); err != nil {
+		return err
+	}
 	return outlast(ctx, s.Logger, func() error {
 		return s.Client.Work(ctx, s.Name, s.Worker, func(ctx context.Context, part *client.SubscriptionPart) error {
 			r := &run{Sink: s, part: part.Index, listed: saved}
@@ -98,6 +101,22 @@ func (s *Sink) Run(ctx context.Context) error {
 			return r.keepSending(ctx, part)
 		})
 	})
+}
+
+// moveParts raises every part's checkpoint to After, since this sink may be given only some of them.
+func (s *Sink) moveParts(ctx context.Context) error {
+	now, err := s.Client.Subscription(ctx, s.Name)
+	if err != nil || s.After <= now.Checkpoint {
+		return err
+	}
+	if len(now.Workers) > 0 {
+		return fmt.Errorf("--after moves every part's checkpoint, so stop the other workers first: %q", now.Workers)
+	}
+	if now, err = s.Client.ResumeSubscription(ctx, s.Name); err != nil {
+		return err
+	}
+	_, err = s.Client.RenewSubscription(ctx, client.NamedSubscription{Name: s.Name, Range: now.Range, Checkpoint: s.After, FencingToken: now.FencingToken})
+	return err
 }
 
 // check waits for the destination before anything is taken over. Meanwhile it keeps the subscription from expiring.
