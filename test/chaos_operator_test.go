@@ -354,6 +354,11 @@ func (w *chaos) survey(wait string) {
 		First []struct{ Start, End string } `json:"first_lost"`
 	}
 	if w.meanwhile(func() { ok, printed = w.operate(append(line, "--give-up-keys")...) }); !ok || json.Unmarshal([]byte(printed), &plan) != nil || plan.Lost > len(plan.First) {
+		if strings.Contains(printed, "stop its replicas for good") {
+			w.former.kill()
+			w.silent = w.now()
+			return
+		}
 		w.grants = append(w.grants, all)
 		return
 	}

@@ -1,15 +1,18 @@
 package test
 
 import (
+	"fmt"
 	"regexp"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/replica/state/counters"
 )
 
 // stories runs each on stores 1 to 3 of an example. The first has every key, and is the only one in the first backup.
@@ -28,13 +31,16 @@ func stories(t *testing.T, example string, all map[string]func(*owners)) {
 func TestARestoreLearnsFromStoresWithClaims(t *testing.T) {
 	t.Parallel()
 	stories(t, "node", map[string]func(*owners){
-		"the advised survey waits for a successor":   (*owners).advisedSurveyWaits,
-		"so does a list from before any has come":    (*owners).namedTooEarly,
-		"a store that was given up is no owner":      (*owners).givenUpStoreStandsIn,
-		"a store that is not listed does not rejoin": (*owners).unlistedStoreRejoins,
-		"another cluster's folder stays out":         (*owners).strangerStaysOut,
-		"feeds that restore was told to keep go on":  (*owners).keptByRestore,
-		"an old folder needs consent":                (*owners).oldFolderIsAccepted,
+		"the advised survey waits for a successor":        (*owners).advisedSurveyWaits,
+		"so does a list from before any has come":         (*owners).namedTooEarly,
+		"a store that was given up is no owner":           (*owners).givenUpStoreStandsIn,
+		"a store that is not listed does not rejoin":      (*owners).unlistedStoreRejoins,
+		"another cluster's folder stays out":              (*owners).strangerStaysOut,
+		"feeds that restore was told to keep go on":       (*owners).keptByRestore,
+		"a copy from before the last start stays out":     (*owners).copyNewerThanTheBackup,
+		"no key is made anew while the old cluster runs":  (*owners).oldClusterRunsOn,
+		"IDs that no store used are not handed out again": (*owners).raisedIDs,
+		"an old folder needs consent":                     (*owners).oldFolderIsAccepted,
 	})
 }
 
@@ -211,6 +217,42 @@ func (o *owners) oldFolderIsAccepted() {
 	o.quarry("survey")
 	o.requireValue("x", "old")
 	require.ErrorIs(o.t, o.replay(before), client.ErrExpired)
+}
+
+func (o *owners) copyNewerThanTheBackup() {
+	old := o.copyFolder(1)
+	o.put("new")
+	o.restore(o.backups[0], 1, 2, 3)
+	o.startNode(2)
+	o.startNode(3)
+	o.requireRefused(1, old, "start it on its newest folder")
+	o.startNode(1)
+	o.quarry("survey")
+	o.requireValue("x", "new")
+}
+
+func (o *owners) oldClusterRunsOn() {
+	old := o.now.Load()
+	o.kill(2, 3)
+	delete(o.nodes, 1)
+	o.now.Store(restored(o.t, o.backups[0]))
+	o.startNode(2)
+	o.now.Load().refuses("still runs at "+old.Replicas[0].Addr, "survey", "--stores=2", "--give-up-keys")
+	old.Replicas[0].Kill()
+	o.survey()
+	o.requireValue("x", "")
+}
+
+func (o *owners) raisedIDs() {
+	o.quarry("raise-floors", fmt.Sprint("--id-floor=", counters.UsualIDFloor(time.Now().Add(30*time.Minute).UnixMilli())))
+	used, _ := o.now.Load().issue()
+	// A store that starts reads the roll before it answers a survey.
+	o.kill(2)
+	o.startNode(2)
+	o.quarry("survey")
+	o.upset("restore")
+	next, _ := o.now.Load().issue()
+	require.Greater(o.t, next, used)
 }
 
 func (o *owners) keptByRestore() {

@@ -38,6 +38,8 @@ const (
 // envelope is one message on a link.
 type envelope struct {
 	Kind kind
+	// Cluster is the sender's.
+	Cluster uint64
 	// Time is the latest timestamp that the sender has taken.
 	Time region.Timestamp
 	// Deaf says, in a beat, that the sender gets none.
@@ -123,6 +125,7 @@ func (l *link) askForBeat() {
 }
 
 func (l *link) send(e *envelope) {
+	e.Cluster = l.s.folder.Cluster
 	select {
 	case l.queue <- e:
 	default:
@@ -206,7 +209,7 @@ func (s *store) serveLink(w http.ResponseWriter, r *http.Request) error {
 		if err := next(e); err != nil {
 			return err
 		}
-		if err := proto.Unmarshal(e.Raft, m); err != nil {
+		if err := errors.Join(s.checkCluster(e.Cluster), proto.Unmarshal(e.Raft, m)); err != nil {
 			return err
 		}
 		s.beforeHearing(from)

@@ -65,6 +65,14 @@ func (s *store) awaitOpening() {
 	}
 }
 
+// checkCluster refuses a store that a restore has left behind, and that still runs.
+func (s *store) checkCluster(theirs uint64) error {
+	if theirs != 0 && theirs != s.cluster.ClusterID() {
+		return client.ErrWrongCluster
+	}
+	return nil
+}
+
 // wasIn says whether the folder has been in a cluster in which a peer says that the store joined a region, and stops the store if not.
 // It has then lost what it promised, which the replicas cannot tell if they were restored from a backup that is older than the store.
 func (s *store) wasIn(cluster uint64) bool {

@@ -20,7 +20,7 @@ const maxSnapshotsOut = 4
 
 // snapshot is the head of a stream that has every version of a region's keys. It has a connection of its own, so that it holds up no beat.
 type snapshot struct {
-	From, Term uint64
+	Cluster, From, Term uint64
 	// Plan is the generation of the sender's last plan.
 	Plan     uint64
 	State    state
@@ -35,7 +35,7 @@ func (g *group) sendSnapshot(to uint64) {
 		return
 	}
 	s.snapshotsOut++
-	head := snapshot{From: s.id, Term: g.term, Plan: s.folder.Standing.Plan.Generation, State: g.state, Horizons: s.folder.Horizons}
+	head := snapshot{Cluster: s.folder.Cluster, From: s.id, Term: g.term, Plan: s.folder.Standing.Plan.Generation, State: g.state, Horizons: s.folder.Horizons}
 	versions, life := must(s.data.db.NewIter(boundsOf(g.Range))), l.life
 	s.running.Go(func() {
 		outcome := raft.SnapshotFinish
@@ -58,6 +58,9 @@ func (s *store) serveSnapshot(w http.ResponseWriter, r *http.Request) error {
 	defer s.data.replacing.Unlock()
 	next, head, versions := decoder(w, r), new(snapshot), new(pebble.Batch)
 	if err := next(head); err != nil {
+		return err
+	}
+	if err := s.checkCluster(head.Cluster); err != nil {
 		return err
 	}
 	_, err := ask(s, func() ([]*group, error) { return s.admit(head) })

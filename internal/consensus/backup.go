@@ -42,14 +42,20 @@ func ReadBackup(r io.Reader, machine StateMachine) (uint64, error) {
 // BackupCluster reads from the start of a backup which cluster it is of.
 func BackupCluster(r io.Reader) (uint64, error) { return core.SnapshotCluster(r) }
 
-// FolderCluster reads which cluster a stopped replica's data folder is of.
-func FolderCluster(dir string) (uint64, error) {
+// Origin is the cluster that some saved state is of, and where its members were.
+type Origin = core.Origin
+
+// BackupOrigin reads it from the start of a backup.
+func BackupOrigin(r io.Reader) (Origin, error) { return core.SnapshotOrigin(r) }
+
+// FolderOrigin reads it from a stopped replica's data folder.
+func FolderOrigin(dir string) (Origin, error) {
 	folder, err := disk.LockForReading(dir)
 	if err != nil {
-		return 0, err
+		return Origin{}, err
 	}
-	cluster, err := core.FolderCluster(folder)
-	return cluster, errors.Join(err, folder.Unlock())
+	origin, err := core.FolderOrigin(folder)
+	return origin, errors.Join(err, folder.Unlock())
 }
 
 // Salvage loads all that a stopped replica's data folder holds into a fresh

@@ -27,12 +27,12 @@ type Floors = state.Floors
 // ReadBackup loads a backup.
 func ReadBackup(backup io.Reader, logger *slog.Logger) (*Rescued, error) {
 	var start bytes.Buffer
-	cluster, err := consensus.BackupCluster(io.TeeReader(backup, &start))
+	origin, err := consensus.BackupOrigin(io.TeeReader(backup, &start))
 	if err != nil {
 		return nil, err
 	}
 	buffered := bufio.NewReader(io.MultiReader(&start, backup))
-	rescued, err := rescue(logger, cluster, func(machine consensus.StateMachine) (uint64, error) { return consensus.ReadBackup(buffered, machine) })
+	rescued, err := rescue(logger, origin, func(machine consensus.StateMachine) (uint64, error) { return consensus.ReadBackup(buffered, machine) })
 	if err != nil {
 		return nil, err
 	}
@@ -48,23 +48,23 @@ func ReadBackup(backup io.Reader, logger *slog.Logger) (*Rescued, error) {
 
 // ReadSurvivor loads everything in a stopped replica's data folder, committed or not. incomplete is as for consensus.Salvage.
 func ReadSurvivor(dir string, incomplete bool, logger *slog.Logger) (*Rescued, error) {
-	cluster, err := consensus.FolderCluster(dir)
+	origin, err := consensus.FolderOrigin(dir)
 	if err != nil {
 		return nil, err
 	}
-	return rescue(logger, cluster, func(machine consensus.StateMachine) (uint64, error) {
+	return rescue(logger, origin, func(machine consensus.StateMachine) (uint64, error) {
 		return consensus.Salvage(dir, machine, incomplete)
 	})
 }
 
-func rescue(logger *slog.Logger, cluster uint64, load func(consensus.StateMachine) (uint64, error)) (*Rescued, error) {
+func rescue(logger *slog.Logger, origin consensus.Origin, load func(consensus.StateMachine) (uint64, error)) (*Rescued, error) {
 	machine := &offline{state: state.New(logger)}
 	position, err := load(machine)
 	if err != nil {
 		machine.state.Map.Close()
 		return nil, err
 	}
-	machine.state.Descend(cluster)
+	machine.state.Descend(origin.Cluster, origin.Addresses)
 	return &Rescued{state: machine.state, position: position}, nil
 }
 

@@ -36,6 +36,7 @@ func (c *Client) RegisterFolder(ctx context.Context, store Store, folder Folder)
 	if request.Folder.Roll, err = folder.Roll.shownTo(c.ClusterID()); err != nil {
 		return 0, err
 	}
+	request.HighestRegionId = max(store.HighestRegionID, request.GetFolder().GetRoll().GetHighestRegionId())
 	registration, err = c.register(ctx, request)
 	if err != nil {
 		return 0, err

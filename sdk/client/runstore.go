@@ -44,6 +44,9 @@ type StoreConfig struct {
 	SwapsPeers bool
 	// Holder answers surveys and adopts their plans. If it is nil, no survey can end until the store has been removed.
 	Holder Holder
+	// OnWitnessed, if set, is called once another store has saved a mark of this process in its [Roll], or none is about to.
+	// A store that confirms no write until then cannot lose one to a restore on a folder from before it started.
+	OnWitnessed func()
 }
 
 // stepName is one step of an order, under one guard.
@@ -89,13 +92,17 @@ func (c *Client) RunStore(ctx context.Context, config StoreConfig) error {
 	var orders []*quarryv1.Order
 	for period, pause := time.Second, time.Second; ; pause = min(2*pause, period) {
 		if request, ok := r.request(orders); ok {
-			request.Session = c.timestamps.session.Load()
+			request.Session, request.KeptRoll = c.timestamps.session.Load(), c.roll.saved.Load()
 			response, err := unary(ctx, c, leaderOnly, quarryv1.NewStoreServiceClient, quarryv1.StoreServiceClient.ReportStore, request)
 			switch {
 			case err == nil:
 				orders, period = response.GetOrders(), time.Duration(response.GetNextMillis())*time.Millisecond
 				c.roll.wanted.Store(response.GetRollRevision())
 				c.roll.period.Store(int64(period))
+				if r.OnWitnessed != nil && !response.GetUnwitnessed() {
+					r.OnWitnessed()
+					r.OnWitnessed = nil
+				}
 				r.take(ctx, response)
 				if request.GetLoad() != nil {
 					r.warm = response.GetWantsWarm()

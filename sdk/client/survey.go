@@ -53,6 +53,7 @@ type SurveyStatus struct {
 	Plan *PlanSummary
 	// last is the plan of Generation.
 	last *PlanSummary
+	lost lostCluster
 }
 
 // PlanSummary says what a plan does.
@@ -79,6 +80,7 @@ func (c *Client) SurveyStatus(ctx context.Context) (SurveyStatus, error) {
 		Survey: r.GetState().GetSurvey(), Generation: r.GetState().GetGeneration(), HasClaims: r.GetHasClaims(), Due: r.GetDue(), Refused: r.GetRefused(),
 		Stores: int(r.GetStores()), Awaited: r.GetAwaited(), Unable: r.GetUnable(), Obstacle: r.GetObstacle(),
 	}
+	status.lost = lostCluster{r.GetLostCluster(), r.GetLostReplicas()}
 	status.Plan, status.last = summaryFromProto(r.GetPlan()), summaryFromProto(r.GetLastPlan())
 	return status, err
 }
@@ -117,7 +119,7 @@ func (c *Client) Survey(ctx context.Context, config SurveyConfig) (SurveyStatus,
 
 // conduct keeps in last the survey's status from before it ended.
 func (c *Client) conduct(ctx context.Context, config SurveyConfig, last *SurveyStatus) error {
-	for {
+	for checked := uint64(0); ; {
 		status, err := c.SurveyStatus(ctx)
 		switch {
 		case err != nil:
@@ -141,6 +143,12 @@ func (c *Client) conduct(ctx context.Context, config SurveyConfig, last *SurveyS
 		case status.Plan.Lost > 0 && !config.GiveUpKeys:
 			return ErrKeysLost
 		default:
+			if status.Plan.Lost > 0 && status.Plan.id != checked {
+				if err := c.checkStopped(ctx, status.lost); err != nil {
+					return err
+				}
+				checked = status.Plan.id
+			}
 			request := &quarryv1.FinishSurveyRequest{Plan: status.Plan.id, GiveUpKeys: config.GiveUpKeys}
 			_, err := unary(ctx, c, leaderOnly, quarryv1.NewSurveyServiceClient, quarryv1.SurveyServiceClient.FinishSurvey, request)
 			if err != nil && !errors.Is(err, ErrNotFound) {

@@ -63,6 +63,8 @@ type Node struct {
 	view     atomic.Pointer[view]
 	changing lock
 	draining atomic.Bool
+	// unwitnessed ends once a restored cluster could tell this folder from a copy that is older than the process.
+	unwitnessed context.Context
 
 	// keyLocks keep the writes to one key in order, and saving has the timestamp of each that may not be shown yet.
 	keyLocks [256]lock

@@ -16,6 +16,9 @@ import (
 	"quarry.example/quarry/storefeed"
 )
 
+// witnessPatience is how long a new process holds writes back for other stores that are live, but do not save their rolls.
+const witnessPatience = 3 * time.Second
+
 // Start fences the store's last process, and serves what its folder owns until ctx ends or the node fails. In a cluster
 // that has been restored, that is nothing until a survey has ended.
 //
@@ -66,9 +69,13 @@ func (n *Node) start() error {
 	n.every(storefeed.TickInterval, n.tick)
 	n.every(n.config.HeartbeatEvery, n.heartbeat)
 	n.every(n.config.DiscardEvery, n.discard)
+	var witnessed context.CancelFunc
+	n.unwitnessed, witnessed = context.WithTimeout(n.life, witnessPatience)
 	n.running.Go(func() {
+		defer witnessed()
 		n.stop(c.RunStore(n.life, client.StoreConfig{
 			ID: store.ID, Capacity: n.config.Capacity, Meter: &n.meter, Obey: n.Obey, Holder: holder{n}, Vacant: n.vacant, OnDraining: n.draining.Store,
+			OnWitnessed: witnessed,
 		}))
 	})
 	return nil

@@ -153,19 +153,19 @@ func openSurvivingLog(folder disk.Folder, snapshot SnapshotFile, incomplete bool
 
 var errNoState = errors.New("this is not a replica's data folder, or the replica never received any state")
 
-// FolderCluster reads which cluster a data folder is of. Like Salvage, it needs no identity file.
-func FolderCluster(folder disk.Folder) (cluster uint64, err error) {
+// FolderOrigin reads which cluster a data folder is of. Like Salvage, it needs no identity file.
+func FolderOrigin(folder disk.Folder) (origin Origin, err error) {
 	names, err := folder.List()
 	if err != nil {
-		return 0, err
+		return origin, err
 	}
 	names = slices.DeleteFunc(names, func(name string) bool { return !isSnapshot(name) })
 	if len(names) == 0 {
-		return 0, errNoState
+		return origin, errNoState
 	}
 	_, err = blockfile.Load(folder, names[len(names)-1], func(r io.Reader) (err error) {
-		cluster, err = SnapshotCluster(r)
+		origin, err = SnapshotOrigin(r)
 		return err
 	})
-	return cluster, err
+	return origin, err
 }

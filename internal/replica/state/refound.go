@@ -125,11 +125,30 @@ func (m *Machine) setRetention(s rules.Step, request *quarryv1.SetRetentionReque
 	return m.feeds.SetRetention(s, request)
 }
 
-// Descend notes, before Refound, which cluster the state was rescued from. It is not replicated.
-func (m *Machine) Descend(cluster uint64) {
+// Descend notes, before Refound, which cluster the state was rescued from, and where that ran. It is not replicated.
+func (m *Machine) Descend(cluster uint64, replicas []string) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.ancestors = append(m.ancestors, cluster)
+	m.ancestors, m.lostReplicas = append(m.ancestors, cluster), replicas
+}
+
+func (t *tables) ancestrySections() []rules.Section {
+	return []rules.Section{
+		{Number: 81, Save: t.saveAncestors, Load: t.loadAncestors},
+		{Number: 133, Since: Version7, Save: t.saveLostReplicas, Load: t.loadLostReplicas},
+	}
+}
+
+func (t *tables) saveLostReplicas() []byte {
+	buf := wire.AppendUints(nil, uint64(len(t.lostReplicas)))
+	for _, address := range t.lostReplicas {
+		buf = wire.AppendBytes(buf, []byte(address))
+	}
+	return buf
+}
+
+func (t *tables) loadLostReplicas(d *wire.Decoder) {
+	rules.ReadEach(d, func() { t.lostReplicas = append(t.lostReplicas, string(d.Bytes())) })
 }
 
 func (t *tables) saveAncestors() []byte { return wire.AppendUints(nil, t.ancestors...) }

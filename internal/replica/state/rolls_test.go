@@ -1,6 +1,7 @@
 package state
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/replica/state/counters"
 )
 
 // returning is a replicated folder of the lost cluster.
@@ -88,4 +90,27 @@ func TestASubscriptionDoesNotAgeWhileTheClusterIsClosed(t *testing.T) {
 	require.NotNil(t, l.subscription("s"))
 	l.serve(10 * time.Second)
 	require.Nil(t, l.subscription("s"))
+}
+
+func TestAStartOnTheWrongDiskHidesNoBound(t *testing.T) {
+	for name, row := range map[string]struct{ wrong, right time.Duration }{
+		"it gave none, and the right one is near":  {0, 100 * time.Second},
+		"it gave one, and the right one is far on": {time.Second, 30 * time.Minute},
+	} {
+		l := newClosedLog(t)
+		register := func(session uint64, lead time.Duration) (bound region.Timestamp) {
+			if lead != 0 {
+				bound = counters.TimestampAt(l.now + lead.Milliseconds())
+			}
+			request := &quarryv1.RegisterStoreRequest{Store: &quarryv1.Store{Id: 1, Address: "s:1"}, Session: session, HighestTimestamp: uint64(bound)}
+			for errors.Is(l.message(RegisterStore, request), refusal.Unavailable) {
+				l.serve(time.Second)
+			}
+			require.NoError(t, l.timestampFor(session), name)
+			return bound
+		}
+		require.NoError(t, l.name(1))
+		register(10, row.wrong)
+		require.Less(t, uint64(register(11, row.right)), l.allocate(AllocateTimestamps, 1), name)
+	}
 }

@@ -66,6 +66,9 @@ type SurveyView struct {
 	Unable []uint64
 	// In a closed cluster, Gone are the stores that were removed after the backup, and Omitted those that the operator has overlooked.
 	Gone, Omitted []uint64
+	// LostCluster ran at LostReplicas. They are set while a store that has been left out may still be serving there.
+	LostCluster  uint64
+	LostReplicas []string
 }
 
 // Survey is empty before version 6.
@@ -79,6 +82,9 @@ func (m *Machine) Survey() SurveyView {
 	if view.Summary = m.surveys.Summary(); view.GetSurvey() != 0 {
 		view.Roster, view.Unable = m.registry.Roster(), m.surveys.Unable()
 		view.Gone, view.Omitted = m.registry.Gone(), m.registry.Omitted()
+		if m.registry.MayHaveStrays() && len(m.lostReplicas) > 0 {
+			view.LostCluster, view.LostReplicas = m.ancestors[len(m.ancestors)-1], m.lostReplicas
+		}
 	}
 	return view
 }

@@ -35,6 +35,8 @@ type tables struct {
 	pardons func(*region.Report) bool
 	// ancestors are the IDs of the clusters that this one was restored from, oldest first.
 	ancestors []uint64
+	// lostReplicas are the addresses of the last one's members.
+	lostReplicas []string
 }
 
 // storeTable is what the machine needs of a store table.
@@ -88,5 +90,5 @@ func (t *tables) useRegistry(regions *regionmap.Map) {
 // sections are whatever a snapshot has beside its first numbers, its lists and the map.
 func (t *tables) sections() []rules.Section {
 	return slices.Concat(t.counters.Sections(), t.feeds.Sections(), t.orders.Sections(), t.writes.Sections(), t.stores.Sections(), t.surveys.Sections(),
-		t.planning.Sections(), []rules.Section{{Number: 81, Save: t.saveAncestors, Load: t.loadAncestors}})
+		t.planning.Sections(), t.ancestrySections())
 }

@@ -32,7 +32,10 @@ type bounds struct {
 // that this cluster has handed out, and passing those would run the counters ahead by the rounding of each store that starts.
 func (t *Table) passBounds(at rules.Step, id uint64, used counters.Floors) error {
 	// A closed cluster may be shown another folder of the store.
-	counts := t.gate.closed || t.byID[id] == nil || !t.byID[id].bounded
+	s := t.byID[id]
+	counts := t.gate.closed || s == nil || !s.bounded
+	// So may an open one, if the store gives no marks. No rounding explains these.
+	counts = counts || s.returned && (used.ID > t.counters.LastID || used.Timestamp > counters.Later(max(t.counters.LastTimestamp, counters.TimestampAt(at.Now)), counters.MaxSlack))
 	furthest := max(counters.Later(max(counters.TimestampAt(at.Now), t.gate.accepted), maxLead), t.counters.LastTimestamp)
 	if !counts {
 		furthest = max(furthest, counters.Later(t.counters.LastTimestamp, counters.MaxSlack))

@@ -19,6 +19,8 @@ type gate struct {
 	whole, acceptsOld bool
 	// granted says that a survey has made keys anew since the restore.
 	granted bool
+	// abandoned says that since then, or since the restore, a store has been given up that never came here.
+	abandoned bool
 	// expiresFeeds says that feeds may not go on from before the restore, and expiredUntil how far an earlier restore said so.
 	expiresFeeds bool
 	expiredUntil region.Timestamp
@@ -197,7 +199,12 @@ func (t *Table) giveUp(at rules.Step, ids []uint64) {
 }
 
 // NoteGrant says that a plan has made keys anew.
-func (t *Table) NoteGrant(at rules.Step) { t.gate.granted = at.Version >= rules.Version7 }
+func (t *Table) NoteGrant(at rules.Step) {
+	t.gate.granted, t.gate.abandoned = at.Version >= rules.Version7, false
+}
+
+// MayHaveStrays says that a store which this cluster does without may still be serving in the one that it was restored from.
+func (t *Table) MayHaveStrays() bool { return t.gate.closed || t.gate.abandoned }
 
 // Open is for a survey's plan. It opens a closed cluster, and gives up the stores that were not named.
 func (t *Table) Open(at rules.Step) error {

@@ -74,7 +74,7 @@ func (t *Table) Report(at rules.Step, request *quarryv1.ReportStoreRequest) (*qu
 	if at.Version >= rules.Version7 {
 		s.spares = request.GetSurveys().GetSpares()
 		if (s.keepsClaims || s.replicated) && !t.gate.closed {
-			response.RollRevision = t.rollRevision(s.id)
+			t.hearRoll(s, request.GetKeptRoll(), response)
 		}
 	}
 	response.Orders, response.Cut = t.orders.Deliver(at, s.id)

@@ -134,7 +134,7 @@ func (t *Table) prove(at rules.Step, own *process) {
 	own.unproven = false
 	for _, s := range own.stores {
 		if !s.proven {
-			s.proven, s.bounded = true, true
+			s.proven, s.bounded = true, s.bounded || !s.returned
 			t.announce(at, s)
 		}
 	}

@@ -47,6 +47,7 @@ func (t *Table) Register(at rules.Step, request *quarryv1.RegisterStoreRequest) 
 		t.announce(at, s)
 	}
 	t.renew(t.running[s.session])
+	s.returned = s.returned || at.Version >= rules.Version7 && folder == nil && (s.awaited || t.gate.closed)
 	s.awaited, s.bounded = false, s.bounded || used.Timestamp != 0
 	if arrives {
 		t.learn(at, s, folder)
@@ -64,7 +65,7 @@ func (t *Table) succeed(at rules.Step, s *store, request *quarryv1.RegisterStore
 	s.vacant = s.vacant && s.keepsClaims
 	s.session, s.keepsClaims, s.replicated = request.GetSession(), keepsClaims(request.GetFolder()), request.GetFolder().GetReplicated()
 	s.registration = max(at.Position, s.registration+1, request.GetFolder().GetMark().GetRegistration()+1)
-	s.takesOrders = false
+	s.takesOrders, s.witnessed = false, false
 	t.bind(s)
 	t.announce(at, s)
 }

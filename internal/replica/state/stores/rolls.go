@@ -29,15 +29,31 @@ type arrival struct {
 	exposed uint64
 }
 
-// wards returns the stores whose marks a store keeps: those that follow it, round the table.
-func (t *Table) wards(id uint64) (wards []*store) {
+// wards returns the stores whose marks a store keeps.
+func (t *Table) wards(id uint64) []*store { return t.neighbours(id, 1) }
+
+// neighbours goes round the table from a store, forwards or backwards.
+func (t *Table) neighbours(id uint64, direction int) (found []*store) {
 	at, _ := t.search(id)
-	for i := 0; i < len(t.sorted) && len(wards) < maxWards; i++ {
-		if s := t.sorted[(at+i)%len(t.sorted)]; s.id != id && !s.removed {
-			wards = append(wards, s)
+	for i, n := 0, len(t.sorted); i < n && len(found) < maxWards; i++ {
+		if s := t.sorted[(n+at+direction*i)%n]; s.id != id && !s.removed {
+			found = append(found, s)
 		}
 	}
-	return wards
+	return found
+}
+
+// hearRoll takes a store's word on which roll it has, and answers it.
+func (t *Table) hearRoll(s *store, kept uint64, response *quarryv1.ReportStoreResponse) {
+	s.keepsRoll, response.RollRevision = s.keepsRoll || kept != 0, t.rollRevision(s.id)
+	if kept == response.GetRollRevision() {
+		for _, ward := range t.wards(s.id) {
+			ward.witnessed = ward.mark.Registration == ward.registration
+		}
+	}
+	response.Unwitnessed = !s.witnessed && slices.ContainsFunc(t.neighbours(s.id, -1), func(guardian *store) bool {
+		return guardian.keepsRoll && guardian.leasedUntil.Load() > t.feeds.Uptime
+	})
 }
 
 // rollRevision changes when a store joins or is removed, and when a ward starts.
@@ -51,7 +67,7 @@ func (t *Table) rollRevision(id uint64) uint64 {
 
 // Roll returns what a store is to keep, but for the clusters' IDs. A closed cluster must give none, since the stores know more than it does.
 func (t *Table) Roll(id uint64) *quarryv1.Roll {
-	roll := &quarryv1.Roll{Revision: t.rollRevision(id), FeedsExpiredUntil: uint64(t.FeedsExpiredUntil())}
+	roll := &quarryv1.Roll{Revision: t.rollRevision(id), FeedsExpiredUntil: uint64(t.FeedsExpiredUntil()), HighestRegionId: t.counters.LastID}
 	for _, s := range t.sorted {
 		if s.removed {
 			roll.Removed = append(roll.Removed, s.id)

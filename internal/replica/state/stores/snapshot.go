@@ -99,8 +99,9 @@ func (t *Table) loadGate(d *wire.Decoder) {
 
 // saveArrivals writes the rest of the gate, and of each store in order.
 func (t *Table) saveArrivals() []byte {
-	buf := wire.AppendUints(nil, rules.Bit(t.gate.whole), rules.Bit(t.gate.acceptsOld), rules.Bit(t.gate.granted))
+	buf := wire.AppendUints(nil, rules.Bit(t.gate.whole), rules.Bit(t.gate.acceptsOld), rules.Bit(t.gate.granted), rules.Bit(t.gate.abandoned))
 	for _, s := range t.sorted {
+		buf = wire.AppendUints(buf, rules.Bit(s.keepsRoll), rules.Bit(s.witnessed), rules.Bit(s.returned))
 		buf = wire.AppendUints(buf, rules.Bit(s.spares), s.brought.Registration, s.brought.Saves, s.exposed, uint64(len(s.disowns)))
 		buf = wire.AppendUints(buf, s.disowns...)
 	}
@@ -108,8 +109,9 @@ func (t *Table) saveArrivals() []byte {
 }
 
 func (t *Table) loadArrivals(d *wire.Decoder) {
-	t.gate.whole, t.gate.acceptsOld, t.gate.granted = d.Uint() != 0, d.Uint() != 0, d.Uint() != 0
+	t.gate.whole, t.gate.acceptsOld, t.gate.granted, t.gate.abandoned = d.Uint() != 0, d.Uint() != 0, d.Uint() != 0, d.Uint() != 0
 	for _, s := range t.sorted {
+		s.keepsRoll, s.witnessed, s.returned = d.Uint() != 0, d.Uint() != 0, d.Uint() != 0
 		s.spares, s.brought, s.exposed = d.Uint() != 0, region.Mark{Registration: d.Uint(), Saves: d.Uint()}, d.Uint()
 		rules.ReadEach(d, func() { s.disowns = append(s.disowns, d.Uint()) })
 	}

@@ -80,6 +80,10 @@ type store struct {
 	restoredMark region.Mark
 	// spares says that it had a spare at its last report.
 	spares bool
+	// keepsRoll says that it has ever had a roll, and witnessed that another store's has a mark of its process.
+	keepsRoll, witnessed bool
+	// returned says that it came back from a restore without a folder, so that nothing shows whether that was on its own disk.
+	returned bool
 	arrival
 	status
 }
