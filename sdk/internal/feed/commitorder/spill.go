@@ -21,14 +21,14 @@ const (
 
 var errSpillFull = errors.New("the file is full")
 
-// spill keeps sorted runs of changes in a temporary file, which has no name and lasts only while there are any.
+// spill keeps sorted runs of changes in a temporary file, which lasts only while there are any.
 type spill struct {
-	// life closes the file when it ends, unless unhook has been called.
-	life   context.Context
-	unhook func() bool
-	file   *os.File
-	size   int64
-	runs   []*run
+	// The file is gone when life ends, or discard is called.
+	life    context.Context
+	discard context.CancelFunc
+	file    *os.File
+	size    int64
+	runs    []*run
 }
 
 // run is what is left of one. next is the timestamp of its first change, and length that change's, or 0 at its end.
@@ -44,12 +44,7 @@ func (s *spill) add(changes []region.Change) (err error) {
 		return errSpillFull
 	}
 	if s.file == nil {
-		if s.file, err = os.CreateTemp("", "quarry-transactions-"); err != nil {
-			return err
-		}
-		file := s.file
-		s.unhook = context.AfterFunc(s.life, func() { _ = file.Close() })
-		if err := os.Remove(s.file.Name()); err != nil {
+		if err := s.create(); err != nil {
 			return err
 		}
 	}
@@ -65,10 +60,26 @@ func (s *spill) add(changes []region.Change) (err error) {
 	return err
 }
 
+func (s *spill) create() error {
+	file, err := os.CreateTemp("", "quarry-transactions-")
+	if err != nil {
+		return err
+	}
+	// With no name it does not outlive a crash. Windows removes no file that is open.
+	named := os.Remove(file.Name()) != nil
+	needed, discard := context.WithCancel(s.life)
+	context.AfterFunc(needed, func() {
+		if _ = file.Close(); named {
+			_ = os.Remove(file.Name())
+		}
+	})
+	s.file, s.discard = file, discard
+	return nil
+}
+
 func (s *spill) close() {
 	if s.file != nil {
-		s.unhook()
-		_ = s.file.Close()
+		s.discard()
 	}
 	*s = spill{life: s.life}
 }
