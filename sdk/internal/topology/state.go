@@ -9,6 +9,7 @@ package topology
 
 import (
 	"cmp"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -195,6 +196,9 @@ func (s *State) Answered(ask Ask, status *quarryv1.StatusResponse, err error, no
 	}
 	if err == nil && p.Gateway == "" {
 		err = s.admit(p, status)
+	} else if errors.Is(err, refusal.WrongCluster) && p.heard.IsZero() && s.mayBeStranger(p) {
+		// It was dialled once the cluster was known, and so refuses to answer.
+		s.mixed = err
 	}
 	if err != nil {
 		s.fail(p, err, now)
