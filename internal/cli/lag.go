@@ -124,7 +124,7 @@ func (cmd *lagCmd) Run(ctx context.Context, env *Env) error {
 	if err != nil {
 		return err
 	}
-	return cmd.withClient(env, func(c *client.Client) error {
+	return cmd.withClock(ctx, env, func(c *client.Client, agreed clusterClock) error {
 		addresses, err := c.FeedServers(ctx)
 		if err != nil {
 			return err
@@ -132,7 +132,7 @@ func (cmd *lagCmd) Run(ctx context.Context, env *Env) error {
 		if len(addresses) == 0 {
 			return errors.New(`no feed server is running; start one with "quarry feed"`)
 		}
-		now := region.TimestampAt(time.Now())
+		now := region.TimestampAt(agreed.now())
 		var report lagReport
 		for _, feed := range survey.Feeds(ctx, addresses, env.TLS, &quarryv1.LagRequest{Range: wire.RangeToProto(keys), Limit: cmd.Limit}) {
 			report.add(feed.Address, feed.Lag, feed.Err, now)

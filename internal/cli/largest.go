@@ -24,12 +24,12 @@ func (cmd *largestCmd) Run(ctx context.Context, env *Env) error {
 	if err != nil {
 		return err
 	}
-	return cmd.withClient(env, func(c *client.Client) error {
+	return cmd.withClock(ctx, env, func(c *client.Client, agreed clusterClock) error {
 		largest, err := findLargest(ctx, c, keys, region.Filter{Store: cmd.Store}, int(cmd.Limit))
 		if err != nil {
 			return err
 		}
-		return printSpans(env, largest)
+		return printSpans(env, agreed, largest)
 	})
 }
 

@@ -23,7 +23,7 @@ func (cmd *locateCmd) Validate() error {
 }
 
 func (cmd *locateCmd) Run(ctx context.Context, env *Env) error {
-	return cmd.withClient(env, func(c *client.Client) (err error) {
+	return cmd.withClock(ctx, env, func(c *client.Client, agreed clusterClock) (err error) {
 		var span region.Span
 		switch {
 		case cmd.Key == nil:
@@ -36,6 +36,6 @@ func (cmd *locateCmd) Run(ctx context.Context, env *Env) error {
 		if err != nil {
 			return err
 		}
-		return printSpans(env, []region.Span{span})
+		return printSpans(env, agreed, []region.Span{span})
 	})
 }

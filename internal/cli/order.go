@@ -32,7 +32,7 @@ type orderListCmd struct {
 }
 
 func (cmd *orderListCmd) Run(ctx context.Context, env *Env) error {
-	return cmd.withClient(env, func(c *client.Client) (err error) {
+	return cmd.withClock(ctx, env, func(c *client.Client, agreed clusterClock) (err error) {
 		var orders []client.Order
 		if cmd.Ended {
 			orders, err = c.EndedOrders(ctx, 0)
@@ -48,7 +48,7 @@ func (cmd *orderListCmd) Run(ctx context.Context, env *Env) error {
 			orders = orders[:cmd.Limit]
 		}
 		return printRows(env, "ORDER\tREGION\tSTORE\tSTEP\tPURPOSE\tADDED\tSTATE", orders, orderResult, func(w io.Writer, o *client.Order) {
-			fmt.Fprintf(w, "%d\t%d\t%d\t%s\t%s\t%s\t%s\n", o.ID, o.Region.ID, o.Store, describeStep(o), text(cmp.Or(o.Purpose, "-")), ago(o.Added), describeOutcome(o))
+			fmt.Fprintf(w, "%d\t%d\t%d\t%s\t%s\t%s\t%s\n", o.ID, o.Region.ID, o.Store, describeStep(o), text(cmp.Or(o.Purpose, "-")), agreed.ago(o.Added), describeOutcome(o))
 		})
 	})
 }

@@ -47,7 +47,10 @@ func (cmd *scanCmd) Run(ctx context.Context, env *Env) error {
 	if filter.Validate() != nil {
 		return fmt.Errorf("--silent: %v is longer than any cluster has run", cmd.Silent)
 	}
-	return cmd.withClient(env, func(c *client.Client) error {
+	return cmd.withClock(ctx, env, func(c *client.Client, agreed clusterClock) error {
+		if cmd.Silent != 0 {
+			filter.HeardBeforeMillis = agreed.now().Add(-cmd.Silent).UnixMilli()
+		}
 		var rows []region.Span
 		var listed uint
 		// The next rows are fetched while the last are printed.
@@ -66,7 +69,7 @@ func (cmd *scanCmd) Run(ctx context.Context, env *Env) error {
 					return err
 				}
 				full := rows
-				printing.Go(func() error { return printTables(env, full) })
+				printing.Go(func() error { return printTables(env, agreed, full) })
 				rows = make([]region.Span, 0, len(full))
 			}
 			rows = append(rows, span.CloneSpan())
@@ -74,17 +77,17 @@ func (cmd *scanCmd) Run(ctx context.Context, env *Env) error {
 		if err := printing.Wait(); err != nil {
 			return err
 		}
-		return printTables(env, rows)
+		return printTables(env, agreed, rows)
 	})
 }
 
 // printTables prints at least one table, so that an empty listing has its header.
-func printTables(env *Env, rows []region.Span) error {
+func printTables(env *Env, agreed clusterClock, rows []region.Span) error {
 	tables := make([]bytes.Buffer, max(1, (len(rows)+tableRows-1)/tableRows))
 	var formatting errgroup.Group
 	for i := range tables {
 		formatting.Go(func() error {
-			return printSpans(&Env{Stdout: &tables[i], JSON: env.JSON}, rows[i*tableRows:min((i+1)*tableRows, len(rows))])
+			return printSpans(&Env{Stdout: &tables[i], JSON: env.JSON}, agreed, rows[i*tableRows:min((i+1)*tableRows, len(rows))])
 		})
 	}
 	err := formatting.Wait()

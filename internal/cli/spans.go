@@ -85,7 +85,7 @@ func printRows[Row any](env *Env, header string, rows []Row, value func(*Row) an
 	})
 }
 
-func printSpans(env *Env, spans []region.Span) error {
+func printSpans(env *Env, agreed clusterClock, spans []region.Span) error {
 	const header = "REGION\tEPOCH\tLEADER\tPEERS\tSIZE\tKEYS\tHEARD\tSTART\tEND"
 	return printRows(env, header, spans, func(s *region.Span) any { return newSpanResult(s) }, func(w io.Writer, s *region.Span) {
 		start, end := keytext.Bounds(s.Range)
@@ -93,7 +93,7 @@ func printSpans(env *Env, spans []region.Span) error {
 			fmt.Fprintf(w, "gap\t%d\t-\t-\t-\t-\t-\t%s\t%s\n", s.Epoch.Version, start, end)
 			return
 		}
-		heard := ago(time.UnixMilli(s.HeardMillis))
+		heard := agreed.ago(time.UnixMilli(s.HeardMillis))
 		if s.Unconfirmed() {
 			heard = "unconfirmed"
 		}

@@ -123,7 +123,7 @@ func feedResults(seen health.Observation) (results []feedResult) {
 		results = append(results, result)
 	}
 	for _, server := range seen.Missing {
-		results = append(results, feedResult{Address: server.GetAddress(), Trouble: "last heard from " + ago(time.UnixMilli(server.GetHeardMillis())), Missing: true})
+		results = append(results, feedResult{Address: server.GetAddress(), Trouble: "last heard from " + clusterClock(seen.ClockOffset).ago(time.UnixMilli(server.GetHeardMillis())), Missing: true})
 	}
 	return results
 }

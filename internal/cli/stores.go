@@ -23,7 +23,7 @@ type storesCmd struct {
 }
 
 func (cmd *storesCmd) Run(ctx context.Context, env *Env) error {
-	return cmd.withClient(env, func(c *client.Client) error {
+	return cmd.withClock(ctx, env, func(c *client.Client, agreed clusterClock) error {
 		stores, err := c.Stores(ctx)
 		if err != nil {
 			return err
@@ -33,17 +33,17 @@ func (cmd *storesCmd) Run(ctx context.Context, env *Env) error {
 			return err
 		}
 		stores = slices.DeleteFunc(stores, func(s client.Store) bool {
-			return s.ID <= cmd.AfterID || cmd.Silent != 0 && max(time.Since(s.Heard), s.Silent) < cmd.Silent
+			return s.ID <= cmd.AfterID || cmd.Silent != 0 && max(agreed.now().Sub(s.Heard), s.Silent) < cmd.Silent
 		})
 		if cmd.Limit > 0 && uint(len(stores)) > cmd.Limit {
 			stores = stores[:cmd.Limit]
 			defer fmt.Fprintf(env.Stderr, "There are more. For the next page: --after-id %d\n", stores[len(stores)-1].ID)
 		}
-		return printStores(env, stores, totals)
+		return printStores(env, agreed, stores, totals)
 	})
 }
 
-func printStores(env *Env, stores []client.Store, totals []region.StoreTotal) error {
+func printStores(env *Env, agreed clusterClock, stores []client.Store, totals []region.StoreTotal) error {
 	totalOf := make(map[uint64]region.StoreTotal, len(totals))
 	for _, total := range totals {
 		totalOf[total.Store] = total
@@ -67,7 +67,7 @@ func printStores(env *Env, stores []client.Store, totals []region.StoreTotal) er
 			free = humanize.IBytes(s.Available)
 		}
 		fmt.Fprintf(w, "%d\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", s.ID, describeState(s), text(s.Address), count(t.LeaderRegions), humanize.IBytes(t.LeaderBytes),
-			count(t.PeerRegions), humanize.IBytes(t.PeerBytes), free, ago(s.Heard), strings.Join(labels, " "))
+			count(t.PeerRegions), humanize.IBytes(t.PeerBytes), free, agreed.ago(s.Heard), strings.Join(labels, " "))
 	})
 }
 

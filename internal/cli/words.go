@@ -3,7 +3,6 @@ package cli
 import (
 	"strconv"
 	"strings"
-	"time"
 )
 
 // count writes a number with its thousands marked.
@@ -20,10 +19,6 @@ func plural(n uint64, noun string) string {
 		noun += "s"
 	}
 	return count(n) + " " + noun
-}
-
-func ago(t time.Time) string {
-	return max(0, time.Since(t)).Round(time.Second).String() + " ago"
 }
 
 // text makes a string that someone else chose safe for a terminal and a table.

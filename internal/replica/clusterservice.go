@@ -39,7 +39,8 @@ func (s clusterService) Status(ctx context.Context, request *quarryv1.StatusRequ
 	status.OverloadRefusals, status.Lookups, status.SizeQueries = s.writes.Overloads.Load(), s.reads.Lookups.Load(), s.reads.Sizes.Load()
 	status.NetworkWaitMicros, status.SlowGateways = uint32(s.writes.NetworkWait().Microseconds()), s.gateways.slow()
 	if health.Serving {
-		status.ClockErrorMillis = time.Now().UnixMilli() - s.node.Stamp()
+		status.TimeMillis = s.node.Stamp()
+		status.ClockErrorMillis = time.Now().UnixMilli() - status.GetTimeMillis()
 	}
 	if slow := node.Slowness; slow != nil {
 		status.Slowness = &quarryv1.Slowness{WaitMicros: uint32(slow.Wait.Microseconds()), QuickestMicros: uint32(slow.Quickest.Microseconds()), Distant: slow.Distant}

@@ -2,12 +2,14 @@ package client
 
 import (
 	"context"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/framed"
+	"quarry.example/quarry/internal/transport/wire"
 )
 
 type clusterClient = quarryv1.ClusterServiceClient
@@ -28,6 +30,12 @@ func direct[Request, Response any](
 // Status describes the replica at address, with or without a majority. It tries once.
 func (c *Client) Status(ctx context.Context, address string) (*quarryv1.StatusResponse, error) {
 	return direct(ctx, c, address, clusterClient.Status, &quarryv1.StatusRequest{Syncs: true})
+}
+
+// ClockOffset returns what to add to this machine's time to compare it with the times in answers, which are those that the voters agree on.
+func (c *Client) ClockOffset(ctx context.Context) (time.Duration, error) {
+	status, err := unary(ctx, c, anyReplica, quarryv1.NewClusterServiceClient, clusterClient.Status, new(quarryv1.StatusRequest))
+	return wire.ClockOffset(status, time.Now()), err
 }
 
 // Init founds a cluster on the replicas at the client's endpoints, whose disks must be empty. They

@@ -61,12 +61,13 @@ func countFunc[T any](items []T, counts func(T) bool) float64 {
 }
 
 func measureSubscriptions(ctx context.Context, m *meter, c *client.Client) {
+	offset, clockErr := c.ClockOffset(ctx)
 	subscriptions, err := c.Subscriptions(ctx)
-	if err != nil {
+	if err != nil || clockErr != nil {
 		return
 	}
 	// Timestamps can be ahead of the clock. Any that is saved is in the past.
-	present := time.Now()
+	present := time.Now().Add(offset)
 	for _, s := range subscriptions {
 		if saved := s.Checkpoint.Time(); saved.After(present) {
 			present = saved
@@ -74,7 +75,7 @@ func measureSubscriptions(ctx context.Context, m *meter, c *client.Client) {
 	}
 	for _, s := range subscriptions {
 		m.labelled("subscription_lag_seconds", "subscription", s.Name, present.Sub(s.Checkpoint.Time()).Seconds(), "How old a named subscription's checkpoint is.")
-		m.labelled("subscription_expiry_seconds", "subscription", s.Name, time.Until(s.Expires).Seconds(), "How long it lasts without another save.")
+		m.labelled("subscription_expiry_seconds", "subscription", s.Name, (time.Until(s.Expires) - offset).Seconds(), "How long it lasts without another save.")
 		m.labelled("subscription_ttl_seconds", "subscription", s.Name, s.TTL.Seconds(), "How long it lasts after a save.")
 		m.labelled("subscription_history_expired", "subscription", s.Name, asNumber(s.HistoryExpired), "1 if changes after its checkpoint are gone.")
 	}

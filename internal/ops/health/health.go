@@ -15,6 +15,7 @@ import (
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/ops/survey"
 	"quarry.example/quarry/server/internal/replica/state"
@@ -38,6 +39,8 @@ type Observation struct {
 	Survey client.SurveyStatus
 	// Placement is nil if it is unknown, as it is until an upgrade to version 6 has finished.
 	Placement *Placement
+	// ClockOffset is how far the cluster's time is ahead of this machine's. Feeds and Stores allow for it.
+	ClockOffset time.Duration
 	// These say why a list is unknown.
 	FeedsErr, StoresErr, PlacementErr error
 }
@@ -70,6 +73,7 @@ func (o *Observer) Observe(ctx context.Context) Observation {
 		defer cancel()
 		var seen Observation
 		var asking sync.WaitGroup
+		asked := time.Now()
 		asking.Go(func() { seen.Feeds, seen.Missing, seen.FeedsErr = o.feeds(ctx) })
 		asking.Go(func() {
 			if seen.Closure, seen.StoresErr = o.Client.Closure(ctx); seen.StoresErr == nil {
@@ -86,9 +90,26 @@ func (o *Observer) Observe(ctx context.Context) Observation {
 		}
 		asking.Wait()
 		seen.StoresErr = cmp.Or(seen.StoresErr, err)
+		seen.useClusterTime(asked)
 		return seen, nil
 	})
 	return shared.(Observation)
+}
+
+// useClusterTime measures silences and lags by the clock that dated them, so that the observer's own does not matter.
+func (seen *Observation) useClusterTime(asked time.Time) {
+	leader, _ := seen.Replicas.Leader()
+	seen.ClockOffset = wire.ClockOffset(leader.Status, leader.AnsweredAt)
+	for i, s := range seen.Stores {
+		seen.Stores[i] = observeStore(s.Store, asked.Add(seen.ClockOffset), s.Total.LeaderRegions > 0)
+		seen.Stores[i].Total = s.Total
+	}
+	for i, feed := range seen.Feeds {
+		seen.Feeds[i].AnsweredAt = feed.AnsweredAt.Add(seen.ClockOffset)
+	}
+	if seen.Placement != nil {
+		seen.Placement.clockOffset = seen.ClockOffset
+	}
 }
 
 func (o *Observer) feeds(ctx context.Context) ([]survey.Feed, []*quarryv1.FeedServer, error) {
@@ -109,7 +130,6 @@ func (o *Observer) stores(ctx context.Context) (stores []Store, removedLeaders [
 	if err != nil {
 		return nil, nil, err
 	}
-	asked := time.Now()
 	registered, err := o.Client.Stores(ctx)
 	if err != nil {
 		return nil, nil, err
@@ -120,8 +140,7 @@ func (o *Observer) stores(ctx context.Context) (stores []Store, removedLeaders [
 	}
 	stores = make([]Store, len(registered))
 	for i, store := range registered {
-		stores[i] = observeStore(store, asked, totalOf[store.ID].LeaderRegions > 0)
-		stores[i].Total = totalOf[store.ID]
+		stores[i] = Store{Store: store, Total: totalOf[store.ID]}
 		delete(totalOf, store.ID)
 	}
 	maps.DeleteFunc(totalOf, func(_ uint64, total region.StoreTotal) bool { return total.LeaderRegions == 0 })

@@ -26,6 +26,8 @@ type Placement struct {
 	Loads    []*quarryv1.StoreLoad
 	Orders   []client.Order
 	Planners client.Planners
+
+	clockOffset time.Duration
 }
 
 func (o *Observer) placement(ctx context.Context) (*Placement, error) {
@@ -59,7 +61,7 @@ func (p *Placement) RegionsAtRisk() map[string]uint64 {
 
 // StuckOrders returns those that have been pending for too long.
 func (p *Placement) StuckOrders() []client.Order {
-	return slices.DeleteFunc(slices.Clone(p.Orders), func(o client.Order) bool { return time.Since(o.Added) < StuckAfter })
+	return slices.DeleteFunc(slices.Clone(p.Orders), func(o client.Order) bool { return time.Since(o.Added)+p.clockOffset < StuckAfter })
 }
 
 // SlowStores returns those that say so.

@@ -25,8 +25,8 @@ type Feed struct {
 	AnsweredAt time.Time
 }
 
-// Behind returns how far the server's resolved timestamp trailed this machine's clock when it
-// answered, or the cluster's timestamps if they are ahead. That is unknown until a store has spoken for each key that it captures.
+// Behind returns how far the server's resolved timestamp trailed AnsweredAt,
+// or the cluster's timestamps if they are ahead. That is unknown until a store has spoken for each key that it captures.
 func (f Feed) Behind() (lag time.Duration, known bool) {
 	resolved := region.Timestamp(f.Lag.GetStatus().GetResolved())
 	if resolved == 0 {

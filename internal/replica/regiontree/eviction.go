@@ -9,16 +9,13 @@ const (
 	wholeMap     = 3
 )
 
-// maxEvictions is how many are kept of one entry, since each is to be logged.
-const maxEvictions = 8
-
 // Eviction is a report that replaced many regions at once.
 type Eviction struct {
 	By      region.Region
 	Regions uint64
 }
 
-// MassEvictions returns the first few of the last entry begun.
+// MassEvictions returns those of the last entry begun.
 func (t *Tree) MassEvictions() []Eviction { return t.evictions }
 
 // evict vacates the regions in t.overlap, which r replaces, and leaves a tombstone for each.
@@ -35,7 +32,7 @@ func (t *Tree) evict(r *region.Report) {
 		}
 	}
 	count := before - t.total.Regions
-	if (count >= massEviction || count == before && count >= wholeMap) && len(t.evictions) < maxEvictions {
+	if count >= massEviction || count == before && count >= wholeMap {
 		t.evictions = append(t.evictions, Eviction{By: r.Clone(), Regions: count})
 	}
 }

@@ -93,6 +93,7 @@ func (r *reportStream) nextAnswers(response *quarryv1.ReportResponse) (encoded [
 		if err := fillResponse(response, slot.body, slot.pieces); err != nil {
 			return encoded, weight, err
 		}
+		r.service.addRoles(response)
 		longer, err := proto.MarshalOptions{}.MarshalAppend(append(encoded, make([]byte, prefixBytes)...), response)
 		if err != nil {
 			return encoded, weight, err
