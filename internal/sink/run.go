@@ -80,6 +80,9 @@ func (s *run) open(ctx context.Context, saved client.NamedSubscription) error {
 	if s.to.Marked() != 0 && s.listed.WithContents && s.listed.Checkpoint == saved.Checkpoint {
 		return anothers("the destination")
 	}
+	if s.to.Marked() > saved.Checkpoint {
+		s.Logger.Warn("the destination's last marker is past the checkpoint, and the changes between are not sent again", "marker", s.to.Marked())
+	}
 	s.marked = max(s.marked, s.to.Marked())
 	return nil
 }
