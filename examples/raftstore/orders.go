@@ -33,6 +33,9 @@ func (s *store) obey(ctx context.Context, order client.Order) error {
 	if err == nil && order.Step().Kind == client.Split {
 		cut, err = s.planSplit(ctx, keys, order.Step().Keys)
 	}
+	if step := order.Step(); err == nil && (step.Kind == client.AddPeer || step.Kind == client.SwapPeer) && !order.Region.Names(step.Store) {
+		err = s.cluster.CheckRoom(ctx, &order, func(yield func(region.Change) error) error { return s.data.versions(keys, math.MaxUint64, yield) })
+	}
 	if err == nil {
 		err = s.beginWhenReady(ctx, order, cut)
 	}

@@ -77,17 +77,23 @@ func (c *Client) RegisterStore(ctx context.Context, store Store) error {
 // TakeOverStore is RegisterStore for a process that knows itself to be the store's successor, as by a lock on its
 // data. At the same address it fences the last process at once, even if that is live.
 func (c *Client) TakeOverStore(ctx context.Context, store Store) error {
-	list := &quarryv1.ListStoresRequest{After: store.ID - 1, Limit: 1}
-	page, err := unary(ctx, c, anyReplica, quarryv1.NewMapServiceClient, quarryv1.MapServiceClient.ListStores, list)
+	last, err := c.findStore(ctx, store.ID)
 	if err != nil {
 		return err
 	}
 	request := registerRequest(store)
-	if listed := page.GetStores(); len(listed) > 0 && listed[0].GetId() == store.ID {
-		request.Replaces = listed[0].GetRegistration()
-	}
+	request.Replaces = last.GetRegistration()
 	_, err = c.register(ctx, request)
 	return err
+}
+
+// findStore returns a store's record, or nil if it has none.
+func (c *Client) findStore(ctx context.Context, id uint64) (*quarryv1.Store, error) {
+	page, err := unary(ctx, c, anyReplica, quarryv1.NewMapServiceClient, quarryv1.MapServiceClient.ListStores, &quarryv1.ListStoresRequest{After: id - 1, Limit: 1})
+	if listed := page.GetStores(); len(listed) > 0 && listed[0].GetId() == id {
+		return listed[0], nil
+	}
+	return nil, err
 }
 
 func registerRequest(store Store) *quarryv1.RegisterStoreRequest {

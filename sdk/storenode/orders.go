@@ -73,6 +73,11 @@ func (n *Node) obey(ctx context.Context, order *client.Order) (err error) {
 	if n.view.Load().waiting {
 		return fmt.Errorf("%w: the store has been upgraded, and does not serve the region", ledger.ErrWait)
 	}
+	if kind := order.Step().Kind; kind == client.AddPeer || kind == client.TransferLeader {
+		if err := n.checkRoom(ctx, order); err != nil {
+			return err
+		}
+	}
 	switch step, r := order.Step(), &next[0]; step.Kind {
 	case client.TransferLeader:
 		if err := n.offer(ctx, order); err != nil {
@@ -105,6 +110,16 @@ func (n *Node) obey(ctx context.Context, order *client.Order) (err error) {
 		_ = n.announce(ctx, region.Range{Start: next[0].Range.Start, End: next[len(next)-1].Range.End})
 	}
 	return err
+}
+
+func (n *Node) checkRoom(ctx context.Context, order *client.Order) error {
+	return n.config.Client.CheckRoom(ctx, order, func(yield func(region.Change) error) error {
+		now, err := n.Timestamp(ctx)
+		if err != nil {
+			return err
+		}
+		return n.config.Engine.History(order.Region.Range, 0, now, yield)
+	})
 }
 
 func (n *Node) split(ctx context.Context, parent region.Region, cuts [][]byte) (pieces []region.Region, err error) {

@@ -63,11 +63,14 @@ type applier struct {
 	filled map[uint64]time.Time
 	// declined has the regions whose move a store has declined, in this plan or an earlier one.
 	declined map[uint64]bool
+	// refused has, by region, the last few stores that it was not copied to for that reason, if this plan has added one.
+	refused map[uint64][]uint64
 	Outcome
 }
 
 func newApplier(c *client.Client, plan *Plan, limits Limits, pace *rate.Limiter) *applier {
 	a := &applier{client: c, plan: plan, limits: limits, pace: pace, ours: map[uint64]uint64{}, filled: map[uint64]time.Time{}, declined: map[uint64]bool{}}
+	a.refused = map[uint64][]uint64{}
 	for i := range plan.Moves {
 		a.queue = append(a.queue, &plan.Moves[i])
 	}
@@ -191,6 +194,7 @@ func (a *applier) noteEnded(ctx context.Context, pending []client.Order) error {
 			a.Moved, a.MovedBytes = a.Moved+1, a.MovedBytes+bytes
 		case o.Outcome == client.OrderDeclined:
 			a.Declined, a.Cause, a.declined[o.Region.ID] = a.Declined+1, o.Detail, true
+			a.noteRefused(&o)
 		default:
 			a.Skipped++
 		}
@@ -205,6 +209,15 @@ func (a *applier) noteEnded(ctx context.Context, pending []client.Order) error {
 		return !found
 	})
 	return nil
+}
+
+// noteRefused has the next plan try another store, since only a region's leader can tell that it does not fit.
+func (a *applier) noteRefused(o *client.Order) {
+	const remembered = 16
+	if step := o.Step(); step.Store != 0 && step.Kind != client.RemovePeer {
+		stores := append(slices.Clip(a.plan.layout.refused[o.Region.ID]), step.Store)
+		a.refused[o.Region.ID] = stores[max(len(stores)-remembered, 0):]
+	}
 }
 
 // traffic is the bytes that each store is sending or receiving.

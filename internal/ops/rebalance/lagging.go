@@ -69,9 +69,9 @@ func (l *layout) noteLearners(before map[laggard]time.Time, failed map[uint64][]
 	return since
 }
 
-// failures returns how often a store has been given up as a learner of a region.
+// failures returns how often a store has been given up as a learner of a region, or been refused a copy.
 func (l *layout) failures(r *entry, store place) (times int) {
-	for _, id := range l.failed[r.id] {
+	for _, id := range slices.Concat(l.failed[r.id], l.refused[r.id]) {
 		if id == l.ids[store] {
 			times++
 		}

@@ -40,6 +40,8 @@ type layout struct {
 	// failed has, by region, the learners that have been given up since it was last at rest, and overdue the regions that give one up now.
 	failed  map[uint64][]uint64
 	overdue map[uint64]bool
+	// refused is that of the plan before.
+	refused map[uint64][]uint64
 }
 
 // place is the index of a store.

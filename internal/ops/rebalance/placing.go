@@ -190,13 +190,13 @@ func (p *planner) taker(k *reach, peers []place, bytes, below int64, most spread
 	return -1
 }
 
-// bestTaker is the taker that is least crowded. A stalled peer does not replace itself, and a learner that has failed is a last resort.
+// bestTaker is the taker that is least crowded. A stalled peer does not replace itself, and a store that has failed the region is a last resort.
 func (p *planner) bestTaker(k *reach, r *entry, peers []place, bytes int64) place {
 	if bytes > k.roomiest {
 		return -1
 	}
 	fits := func(store place) bool { return r.stalled == 0 || !p.isAmong(r, r.stalled, store) }
-	for failures := range len(p.failed[r.id]) + 1 {
+	for failures := range len(p.failed[r.id]) + len(p.refused[r.id]) + 1 {
 		suits := func(store place) bool { return fits(store) && p.failures(r, store) <= failures }
 		for least, found := k.LeastCrowding(peers, peers, 0); found; least, found = k.LeastCrowding(peers, peers, least+1) {
 			if store := p.taker(k, peers, bytes, math.MaxInt64, least, suits); store >= 0 {

@@ -218,6 +218,7 @@ func (l *layout) planAfter(options Options, last *applier, now time.Time) (*Plan
 	var failed map[uint64][]uint64
 	if last != nil {
 		laggards, failed = last.plan.laggards, last.plan.layout.failed
+		l.refused = last.refused
 		l.heat.inherit(last)
 		if changed = last.plan.gapsChanged; l.gaps != last.plan.layout.gaps {
 			changed = now
