@@ -26,6 +26,7 @@ func (t *Tree) Detach(first, last Entry, tag uint32) (head Leaf, count Count) {
 			t.table.At(id).Summary = t.summarise(id)
 		}
 	}
+	t.renewSeparator(right)
 	return head, before.Minus(t.table.At(t.root).Count)
 }
 

@@ -157,12 +157,16 @@ func (v *View) reaches(id uint32, key []byte) bool {
 func (t *Tree) Remove(id Leaf, slot uint32) {
 	gone, p := t.owner.Summary(slot), t.page(id)
 	t.Add(id, Summary{Count: Count{}.Minus(gone.Count)})
-	t.draft.remove(&p, p.find(slot))
+	at := p.find(slot)
+	t.draft.remove(&p, at)
 	t.store(id, &t.draft)
 	t.Lower(id, gone.Highest)
-	if n := t.table.At(id); n.keys == 0 && (n.previous != 0 || n.next != 0) {
+	if n := *t.table.At(id); n.keys == 0 && (n.previous != 0 || n.next != 0) {
 		t.chain(n.previous, n.next)
 		t.dropNode(id)
+		t.renewSeparator(n.next)
+	} else if at == 0 {
+		t.renewSeparator(id)
 	}
 }
 
