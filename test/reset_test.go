@@ -78,5 +78,7 @@ func TestAnOldCopyDoesNotKeepOutARegionThatAResetTook(t *testing.T) {
 	c.quarry("reset-range", "--all", "--yes")
 	announce(t, c.Client, old)
 	old.Term++
+	// A mere repeat of what the reset took could be a late copy of a wrong report.
+	owner.Term++
 	announce(t, c.Client, old, owner)
 }

@@ -24,11 +24,18 @@ type Model struct {
 	newest map[uint64]region.Report
 	// reset has the start keys of the spans that were reset, and have not been reported twice since.
 	reset map[string]bool
+	// resetSince has, for an ID that is not in the map, the ranges that have been reset since it left, or as it did.
+	resetSince map[uint64][]region.Range
+	// taken is the last report of each ID that a reset took.
+	taken map[uint64]region.Report
 }
 
 // New returns a model that is one gap.
 func New() *Model {
-	return &Model{spans: []region.Span{{}}, newest: map[uint64]region.Report{}, reset: map[string]bool{}}
+	return &Model{
+		spans: []region.Span{{}}, newest: map[uint64]region.Report{},
+		reset: map[string]bool{}, resetSince: map[uint64][]region.Range{}, taken: map[uint64]region.Report{},
+	}
 }
 
 // Spans returns the regions and gaps that touch r, in key order. Their slices must not be changed.
@@ -55,7 +62,8 @@ func (m *Model) ByID(id uint64) (region.Span, bool) {
 func (m *Model) Apply(message Message, nowMillis int64) (verdicts []region.Verdict) {
 	before := Model{spans: slices.Clone(m.spans)}
 	if message.Pieces && slices.ContainsFunc(message.Reports, func(r region.Report) bool {
-		alone := Model{spans: before.spans, newest: map[uint64]region.Report{r.ID: m.newest[r.ID]}, reset: m.reset}
+		alone := Model{spans: before.spans, newest: map[uint64]region.Report{r.ID: m.newest[r.ID]}, reset: m.reset, taken: m.taken}
+		alone.resetSince = map[uint64][]region.Range{r.ID: m.resetSince[r.ID]}
 		return alone.Apply(Message{Reports: []region.Report{r}}, nowMillis)[0] == region.Invalid
 	}) {
 		return slices.Repeat([]region.Verdict{region.Invalid}, len(message.Reports))
@@ -83,7 +91,7 @@ func (m *Model) report(r region.Report, nowMillis int64) region.Verdict {
 		return region.Outdated
 	case r.Short && (!live || r.Epoch != held.Epoch):
 		return region.SendInFull
-	case !live && r.Epoch.Version <= newest.Epoch.Version && !m.wasReset(r.Range):
+	case !live && r.Epoch.Version <= newest.Epoch.Version && !m.wasReset(r.Range) && !m.leftBeforeReset(&r):
 		return region.Outdated
 	case r.Short:
 		r.Range, r.Peers = held.Range, held.Peers
@@ -107,7 +115,9 @@ func (m *Model) report(r region.Report, nowMillis int64) region.Verdict {
 				return region.Invalid
 			case r.Counter == 0:
 			case r.Bytes == held.Bytes && r.Keys == held.Keys && reflect.DeepEqual(r.Roles, held.Roles):
-				return region.Saved
+				if !m.wasReset(r.Range) {
+					return region.Saved
+				}
 			default:
 				return region.Invalid
 			}
@@ -117,11 +127,15 @@ func (m *Model) report(r region.Report, nowMillis int64) region.Verdict {
 	} else if slices.ContainsFunc(m.Spans(r.Range), func(s region.Span) bool { return s.Epoch.Version >= r.Epoch.Version }) {
 		return region.Outdated
 	}
+	if (!live || r.Epoch != held.Epoch || r.Term != held.Term) && !m.wasReset(r.Range) && m.wasTaken(&r) {
+		return region.Outdated
+	}
 	spans, reset := m.with(region.Span{Region: r.Clone(), HeardMillis: nowMillis, Unmeasured: r.Unmeasured && (!inPlace || held.Unmeasured)}, !inPlace && m.wasReset(r.Range))
 	if overflows(spans) || m.overgrown(&r, &held) {
 		return region.Invalid
 	}
 	m.spans, m.reset, m.newest[r.ID] = spans, reset, r
+	delete(m.resetSince, r.ID)
 	return region.Saved
 }
 
@@ -139,6 +153,23 @@ func possibleRoles(r *region.Region) bool {
 func (m *Model) wasReset(r region.Range) bool {
 	spans := m.Spans(r)
 	return m.reset[string(spans[0].Range.Start)] && m.reset[string(spans[len(spans)-1].Range.Start)]
+}
+
+// leftBeforeReset reports whether both ends of a report's range have been reset since its ID was last in the map.
+func (m *Model) leftBeforeReset(r *region.Report) bool {
+	var first, last bool
+	for _, keys := range m.resetSince[r.ID] {
+		first = first || keys.Contains(r.Range.Start)
+		last = last || keys.Overlaps(r.Range) && (len(keys.End) == 0 || !r.Range.EndsAfter(keys.End))
+	}
+	return first && last
+}
+
+// wasTaken reports whether a reset took this report, or a later heartbeat of the same.
+func (m *Model) wasTaken(r *region.Report) bool {
+	taken := m.taken[r.ID]
+	return r.Epoch == taken.Epoch && r.Term == taken.Term && r.Leader == taken.Leader && r.Counter <= taken.Counter &&
+		r.Range.Equal(taken.Range) && slices.Equal(slices.Sorted(slices.Values(r.Peers)), slices.Sorted(slices.Values(taken.Peers)))
 }
 
 // overgrown reports whether a large region grows on a store whose large regions hold too much.
@@ -172,12 +203,16 @@ func (m *Model) Reset(r region.Range) {
 	}
 	for _, s := range m.spans[from:to] {
 		if !s.IsGap() {
-			// It may return as it was, but no older.
-			m.newest[s.ID] = region.Report{Region: region.Region{Epoch: region.Epoch{Version: s.Epoch.Version - 1}}}
+			m.taken[s.ID] = m.newest[s.ID]
 		}
 	}
 	m.spans = slices.Replace(m.spans, from, to, gap(m.spans[from].Range.Start, m.spans[to-1].Range.End, 0))
 	m.reset[string(m.spans[from].Range.Start)] = true
+	for id := range m.newest {
+		if _, live := m.ByID(id); !live {
+			m.resetSince[id] = append(m.resetSince[id], m.spans[from].Range)
+		}
+	}
 }
 
 // with returns the spans that result from putting a region in, and which of them count as reset.

@@ -129,7 +129,7 @@ func (t *Tree) reshape(r *region.Report, own uint32) {
 	t.noteOverlap(r, own)
 	if own != 0 {
 		t.vacate(own)
-	} else if reset || t.pardoned(r) {
+	} else if reset || t.rules >= Rules7 || t.pardoned(r) {
 		t.lowerTombstone(r)
 	}
 	t.evict(r)

@@ -37,6 +37,8 @@ type decoder struct {
 	accounts                   map[uint64]account
 	refunds                    refunds
 	skipped, claims            ledger
+	amnesties                  []amnesty
+	revoked                    revocations
 
 	// lastID is where the last run read ends.
 	lastID uint64
@@ -100,6 +102,30 @@ func (d *decoder) header() error {
 			err = l.readFrom(d)
 		}
 	}
+	if err != nil || d.rules < Rules7 {
+		return err
+	}
+	var amnesties uint64
+	for err = d.numbers(&amnesties); amnesties > 0 && err == nil; amnesties-- {
+		err = d.amnesty()
+	}
+	if err != nil {
+		return err
+	}
+	return d.revoked.readFrom(d)
+}
+
+func (d *decoder) amnesty() error {
+	var covered, start, end uint64
+	if err := d.numbers(&covered, &start, &end); err != nil {
+		return err
+	}
+	if covered > d.recent || max(start, end) > region.MaxKeyBytes {
+		return fmt.Errorf("a reset claims %d tombstones, and keys of %d and %d bytes", covered, start, end)
+	}
+	keys := make([]byte, start+end)
+	d.amnesties = append(d.amnesties, amnesty{region.Range{Start: keys[:start], End: keys[start:]}, place(covered)})
+	_, err := io.ReadFull(d.source, keys)
 	return err
 }
 

@@ -15,7 +15,10 @@ import (
 //	           the debt of sweeping, and a counted list of lingering loads: store, bytes, keys,
 //	           and from format 4 a counted list of accounts: store, bytes, time,
 //	           and from format 5 four more: refunds to accounts, refunds to holdings, stretches of
-//	           IDs skipped, and claims, each of them store, number
+//	           IDs skipped, and claims, each of them store, number,
+//	           and from format 7 two more: amnesties and revocations
+//	amnesty    how many of the recent tombstones it covers, the lengths of its start and end, those keys
+//	revocation ID, fingerprint, counter
 //	tombstone  ID, version, and from format 2: 1 if it is partial
 //	run        first ID (from format 3, less the last ID of the run before), last ID less the
 //	           first, version
@@ -59,6 +62,9 @@ func (c *Snapshotter) appendHeader(dst []byte) []byte {
 		for _, l := range [...]*ledger{&c.refunds.accounts, &c.refunds.holdings, &m.skipped, &claims} {
 			dst = l.appendTo(dst)
 		}
+	}
+	if c.rules >= Rules7 {
+		dst = c.revoked.appendTo(m.appendAmnesties(dst))
 	}
 	return dst
 }

@@ -97,7 +97,7 @@ func TestOneGapDoesNotKeepAnyNumberOfTombstonesExact(t *testing.T) {
 }
 
 func TestARegionThatAResetRemovesDoesNotGetInOnOtherKeys(t *testing.T) {
-	for rules, floor := range map[Rules]uint64{Rules4: 6, Rules5: 6, NewestRules: 5} {
+	for rules, floor := range map[Rules]uint64{Rules4: 6, Rules5: 6, Rules6: 5, NewestRules: 6} {
 		s := newLegacyScene(t)
 		s.tree.Upgrade(rules)
 		// Region 1 once had the keys before c, at a version that the map has not caught up with.

@@ -77,8 +77,8 @@ func (t *Tree) judgeInPlace(r *region.Report, own uint32, held *record) ruling {
 	case !r.Short && sameEpoch && !sameStores(t.peersOf(held), r.Peers):
 		return invalid(fmt.Errorf("region %d has the peers %v at conf_ver %d: a change of peers must raise conf_ver",
 			r.ID, t.peersOf(held), held.confVer))
-	case order == 0 && (r.Counter == 0 && t.rules >= Rules5 || held.heard.millis() == 0) && t.repeats(r, held):
-		// This is all that an idle region sends if its store has no counter. And any report confirms a region.
+	case order == 0 && (r.Counter == 0 && t.rules >= Rules5 || held.heard.millis() == 0 || t.rules >= Rules7 && held.heard.wasReset()) && t.repeats(r, held):
+		// This is all that an idle region sends if its store has no counter. And any report confirms a region, and ends the mark of a reset.
 		return ruling{verdict: region.Saved, effect: inPlace}
 	case order == 0 && (t.rules == Rules1 || t.repeats(r, held)):
 		return ruling{verdict: region.Saved}
@@ -94,6 +94,8 @@ func (t *Tree) judgeInPlace(r *region.Report, own uint32, held *record) ruling {
 		// at 0 has asked for no order, so there the last to arrive counts.
 		return invalid(fmt.Errorf("region %d has %d bytes and %d keys at counter %d: a change of size must raise the counter",
 			r.ID, held.bytes, held.keys, r.Counter))
+	case (!sameEpoch || r.Term != held.term) && !held.heard.wasReset() && t.isRevoked(r, own):
+		return outdatedBy(own)
 	case overflows(r, t.total.Bytes-held.bytes, t.total.Keys-held.keys) && t.overflowsExactly(r, own, false):
 		return invalid(errOverflow)
 	case t.rules >= Rules2 && (!sameEpoch || isLarge(r.Bytes, r.Keys)):
@@ -122,8 +124,10 @@ func (t *Tree) judgeReshape(r *region.Report, own uint32) ruling {
 func (t *Tree) judgeOverlap(r *region.Report, own uint32) ruling {
 	o, held := &t.overlap, t.records.At(own)
 	switch {
-	case own == 0 && r.Epoch.Version <= t.tombstones.lastVersion(r.ID) && !t.overlapWasReset() && !t.pardoned(r):
+	case own == 0 && r.Epoch.Version <= t.tombstones.lastVersion(r.ID) && !t.overlapWasReset() && !t.pardoned(r) && !t.tombstones.hasAmnesty(r):
 		return outdatedBy(0)
+	case t.isRevoked(r, own) && !t.overlapWasReset():
+		return outdatedBy(own)
 	case overflows(r, t.total.Bytes-held.bytes, t.total.Keys-held.keys) && t.overflowsExactly(r, own, true):
 		return invalid(errOverflow)
 	case t.rules >= Rules2:
@@ -193,7 +197,7 @@ func (t *Tree) Explain(r *region.Report, verdict region.Verdict) (held region.Sp
 	if obstacle := cmp.Or(t.judge(r, own).obstacle, own); obstacle != 0 {
 		held = t.spanAt(obstacle)
 	} else {
-		held.Range, held.Epoch.Version = r.Range.Clone(), t.tombstones.lastVersion(r.ID)
+		held.Range, held.Epoch.Version = r.Range.Clone(), max(t.tombstones.lastVersion(r.ID), r.Epoch.Version*bit(t.isRevoked(r, 0)))
 	}
 	return held, nil
 }

@@ -110,7 +110,19 @@ func TestResetLetsTheOwnersIntoAWreckedMap(t *testing.T) {
 }
 
 func TestResetWaivesTombstonesOnlyInItsOwnRange(t *testing.T) {
-	s := newScene(t)
+	s := refilledAfterAReset(t, Rules6)
+	s.expect("outdated by gap m-p v6", at(1, "m-p", 6))
+
+	// Now only a tombstone from after the reset stands on its keys.
+	s = refilledAfterAReset(t, NewestRules)
+	s.expect("outdated by gap -c v6", at(1, "-c", 6))
+	s.expect("saved", at(5, "c-m", 8))
+	s.expect("outdated by gap m-p v7", at(2, "m-p", 7))
+}
+
+func refilledAfterAReset(t *testing.T, rules Rules) *scene {
+	s := newLegacyScene(t)
+	s.tree.Upgrade(rules)
 	// Region 1 once had the keys before c, at a version that the map has not caught up with.
 	s.send(at(9, "-c", 1), at(1, "c-m", 6), at(3, "m-p", 5), at(4, "p-", 5))
 	s.expect("saved", at(2, "c-m", 7))
@@ -124,7 +136,7 @@ func TestResetWaivesTombstonesOnlyInItsOwnRange(t *testing.T) {
 	s.restart()
 	s.expect("saved, saved", at(3, "m-p", 5), at(4, "p-", 5))
 	s.expect("saved", at(3, "m-p", 5, sized(1, 1)))
-	s.expect("outdated by gap m-p v6", at(1, "m-p", 6))
+	return s
 }
 
 func TestARegionThatAResetTookReplacesAnOlderCopy(t *testing.T) {
@@ -143,7 +155,13 @@ func TestARegionThatAResetTookReplacesAnOlderCopy(t *testing.T) {
 }
 
 func TestASweepDoesNotRaiseTheTombstoneOfAReset(t *testing.T) {
-	s := newScene(t)
+	require.EqualValues(t, 4, tombstoneAfterResets(t, Rules6))
+	require.EqualValues(t, 5, tombstoneAfterResets(t, NewestRules))
+}
+
+func tombstoneAfterResets(t *testing.T, rules Rules) uint64 {
+	s := newLegacyScene(t)
+	s.tree.Upgrade(rules)
 	s.tree.sweeper.debt = 1 << 20
 	for i := range uint64(900) {
 		s.expect("saved", at(i+1, fmt.Sprintf("%03d-%03d", i, i+1), 5))
@@ -155,7 +173,7 @@ func TestASweepDoesNotRaiseTheTombstoneOfAReset(t *testing.T) {
 	}
 	s.tree.Reset(at(0, "800-801", 0).Range)
 	s.tree.sweepDownTo(0)
-	require.EqualValues(t, 4, s.tree.tombstones.lastVersion(801))
+	return s.tree.tombstones.lastVersion(801)
 }
 
 func TestAWaivedTombstoneDoesNotComeBack(t *testing.T) {

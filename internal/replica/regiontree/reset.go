@@ -24,7 +24,9 @@ type Reset struct {
 //
 // Tombstones do not say which keys they had. So the gap is marked, and no tombstone stands against
 // a report of marked keys. The first to fill them may be a late one, so they keep the mark until a
-// region is reported there a second time. A reset of every key drops the earlier tombstones, as any does under
+// region is reported there a second time. After that, the reset's amnesty and revocations decide.
+//
+// A reset of every key drops the earlier tombstones, as any does under
 // Rules2. Any reset empties the stores' accounts, since the owners must report their regions anew.
 func (t *Tree) Reset(keys region.Range) (done Reset) {
 	c := &t.cursor
@@ -67,6 +69,10 @@ func (t *Tree) Reset(keys region.Range) (done Reset) {
 			if t.rules >= Rules4 {
 				t.tombstones.recent.push(t.tombstoneOfReset(span))
 			}
+			if t.rules >= Rules7 {
+				taken := t.spanAt(slot)
+				t.revoked.add(revocation{span.id, fingerprint(&taken.Region), span.counter})
+			}
 			t.vacate(slot)
 			done.Regions++
 		}
@@ -82,16 +88,18 @@ func (t *Tree) Reset(keys region.Range) (done Reset) {
 	t.floors.add(0, +1)
 	t.order.Lower(gap.leaf, floor)
 	t.joinGaps(slots[0])
+	if t.rules >= Rules7 {
+		t.tombstones.grantAmnesty(done.Range)
+	}
 	for i := range t.stores.books {
 		t.stores.books[i].account = account{}
 	}
 	return done
 }
 
-// tombstoneOfReset is for a region that a Reset takes. Nothing has succeeded it, so from Rules6 on only its earlier
-// versions are kept out. Once its keys have lost their mark, it can still replace anything older there.
+// tombstoneOfReset is for a region that a Reset takes. Rules6 have no amnesty, and keep out only its earlier versions instead.
 func (t *Tree) tombstoneOfReset(span *record) tombstone {
-	if t.rules < Rules6 || span.version == 1 {
+	if t.rules != Rules6 || span.version == 1 {
 		return tombstone{id: span.id, version: span.version}
 	}
 	if t.tombstones.recent.byID[span.id].version >= span.version {

@@ -72,7 +72,7 @@ func (t *Tree) restore(d *decoder) error {
 	if err := d.header(); err != nil {
 		return err
 	}
-	t.rules, t.trusted = d.rules, d.trusted
+	t.rules, t.trusted, t.revoked = d.rules, d.trusted, d.revoked
 	t.sweeper.debt, t.sweeper.lingering, t.sweeper.refunds = d.debt, d.lingering, d.refunds
 	for store, account := range d.accounts {
 		t.stores.book(store).account = account
@@ -189,7 +189,7 @@ func (t *Tree) addSpans(b SpanBatch, slots []uint32, order *keytree.Builder) {
 
 func (m *tombstones) restore(d *decoder) (err error) {
 	m.cycle, m.began, m.beforeCycle, m.ripe = d.cycle, d.began, int(d.beforeCycle), int(d.ripe)
-	m.skipped = d.skipped
+	m.skipped, m.amnesties = d.skipped, d.amnesties
 	if err := m.older.restore(d, d.older); err != nil {
 		return err
 	}

@@ -27,6 +27,7 @@ type Snapshotter struct {
 	arena *slab.Arena
 
 	tombstones     tombstones
+	revoked        revocations
 	rules          Rules
 	trusted, spans uint64
 	debt           uint64
@@ -55,7 +56,7 @@ func (t *Tree) NewSnapshotter() *Snapshotter {
 	if t.snapshotter != nil {
 		panic("regiontree: a snapshot is already being taken")
 	}
-	c := &Snapshotter{tree: t, state: t.Freeze(), slots: t.records.Len(), tombstones: t.tombstones, rules: t.rules, trusted: t.trusted, spans: t.spans()}
+	c := &Snapshotter{tree: t, state: t.Freeze(), slots: t.records.Len(), tombstones: t.tombstones, revoked: t.revoked, rules: t.rules, trusted: t.trusted, spans: t.spans()}
 	c.debt, c.books, c.refunds, c.lingering = t.sweeper.debt, slices.Clone(t.stores.books), t.sweeper.refunds.clone(), maps.Clone(t.sweeper.lingering)
 	c.census = census{total: t.total, reported: t.tombstones.reported, idSum: t.ids.sum}
 	c.tombstones.runs.blocks, c.tombstones.skipped = *t.tombstones.runs.blocks.Copy(), maps.Clone(t.tombstones.skipped)

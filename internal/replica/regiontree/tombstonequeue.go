@@ -16,11 +16,22 @@ type tombstoneQueue struct {
 	// log holds the queue from first on. Nothing in it is overwritten, so a copy of the queue can share it.
 	log          []*tombstoneBlock
 	first, count int
+	// head is the place of the oldest.
+	head place
 }
 
-// queued is the version in an ID's last tombstone in a queue, and how many it has there.
+// place names a tombstone for as long as it is in its queue. Places wrap, so only their indexes can be compared.
+type place uint32
+
+func (d *tombstoneQueue) placeOf(index int) place { return d.head + place(index) }
+
+func (d *tombstoneQueue) index(p place) int { return int(p - d.head) }
+
+// queued is the version and place of an ID's last tombstone in a queue, and how many it has there.
 type queued struct {
-	version, count uint64
+	version uint64
+	place   place
+	count   uint32
 }
 
 // tombstoneBlock takes its memory when it is first written to, so that reserving costs little.
@@ -30,7 +41,7 @@ type tombstoneBlock struct {
 
 func (d *tombstoneQueue) push(gone tombstone) {
 	d.set(d.reserve(1), gone)
-	d.byID[gone.id] = queued{gone.version, d.byID[gone.id].count + 1}
+	d.byID[gone.id] = queued{gone.version, d.placeOf(d.count - 1), d.byID[gone.id].count + 1}
 }
 
 // reserve lengthens the queue by n places, to be set before they are read, and returns the first.
@@ -52,11 +63,14 @@ func (d *tombstoneQueue) set(i int, gone tombstone) {
 	*d.at(i) = gone
 }
 
-// remember notes a tombstone that has a place reserved, and counts it if that has been set. None
-// that follows it in the queue may have a lower version.
-func (d *tombstoneQueue) remember(id, version, set uint64) {
-	known := d.byID[id]
-	d.byID[id] = queued{max(known.version, version), known.count + set}
+// remember notes a tombstone that has one of the places reserved last, and counts it if that has been set. No reset came between
+// those, so the last stands for all. None that follows it in the queue may have a lower version.
+func (d *tombstoneQueue) remember(id, version uint64, set uint32) {
+	known, found := d.byID[id]
+	if !found || d.index(known.place) < d.count {
+		known.place = d.placeOf(d.count - 1)
+	}
+	d.byID[id] = queued{max(known.version, version), known.place, known.count + set}
 }
 
 func (d *tombstoneQueue) highestID() (highest uint64) {
@@ -70,12 +84,13 @@ func (d *tombstoneQueue) highestID() (highest uint64) {
 func (d *tombstoneQueue) pop() (gone tombstone, last bool) {
 	gone = *d.at(0)
 	d.first++
+	d.head++
 	d.count--
 	if d.first == blockDepartures {
 		d.log, d.first = d.log[1:], 0
 	}
 	if known := d.byID[gone.id]; known.count > 1 {
-		d.byID[gone.id] = queued{known.version, known.count - 1}
+		d.byID[gone.id] = queued{known.version, known.place, known.count - 1}
 		return gone, false
 	}
 	delete(d.byID, gone.id)

@@ -48,6 +48,8 @@ type tombstones struct {
 	runs              runs
 	// skipped has, by store, how many more stretches of unused IDs it has begun than ended, from Rules5 on.
 	skipped ledger
+	// amnesties is in order of time.
+	amnesties []amnesty
 }
 
 // floors counts the gaps that have each floor above 0, those yet to be swept included.
@@ -100,6 +102,7 @@ func (t *Tree) compact(steps int) {
 	for ; t.compactionCredit > 0 && t.rules >= Rules2 && t.sweeper.debt == 0; t.compactionCredit -= lookupsPerCompaction {
 		if m.recent.count > keep && (m.ripe > 0 || m.recent.count > keep+int(t.spans())) {
 			m.ripe, m.beforeCycle = max(m.ripe-1, 0), max(m.beforeCycle-1, 0)
+			m.endAmnesties()
 			switch gone, last := m.recent.pop(); {
 			case !last || t.ids.find(gone.id) != 0:
 			case gone.partial || m.older.byID[gone.id].count != 0:

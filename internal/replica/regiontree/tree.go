@@ -26,6 +26,7 @@ type Tree struct {
 	ids        idTable
 	total      keytree.Weight
 	tombstones tombstones
+	revoked    revocations
 	floors     floors
 	sweeper    sweeper
 	limits     limits
@@ -122,7 +123,8 @@ const (
 	Rules4
 	Rules5
 	Rules6
-	NewestRules = Rules6
+	Rules7
+	NewestRules = Rules7
 )
 
 // Upgrade turns on the rules of a cluster version, for good. A new tree follows Rules1. It counts as a change.

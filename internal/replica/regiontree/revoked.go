@@ -1,0 +1,76 @@
+package regiontree
+
+import (
+	"hash/fnv"
+	"slices"
+
+	"quarry.example/quarry/region"
+)
+
+// maxRevoked is how many revocations are kept, of the latest.
+const maxRevoked = 1 << 16
+
+// revocation stands for the last report of a region that a Reset took, from Rules7 on. If that was wrong, only late copies of it
+// can follow. If it was right, its owner goes on to a higher counter, term or epoch.
+type revocation struct {
+	id, fingerprint, counter uint64
+}
+
+// revocations is a queue that can be searched for the last of an ID. Nothing in list is overwritten, so a copy can share it.
+type revocations struct {
+	list []*revocation
+	byID map[uint64]*revocation
+}
+
+func (q *revocations) add(r revocation) {
+	if q.byID == nil {
+		q.byID = map[uint64]*revocation{}
+	}
+	q.list, q.byID[r.id] = append(q.list, &r), &r
+	if oldest := q.list[0]; len(q.list) > maxRevoked {
+		if q.list = q.list[1:]; q.byID[oldest.id] == oldest {
+			delete(q.byID, oldest.id)
+		}
+	}
+}
+
+// fingerprint covers all of a region that routes a request.
+func fingerprint(r *region.Region) uint64 {
+	numbers := appendNumbers(nil, r.Epoch.Version, r.Epoch.ConfVer, r.Term, r.Leader, uint64(len(r.Range.Start)), uint64(len(r.Range.End)))
+	hash := fnv.New64a()
+	hash.Write(appendNumbers(slices.Concat(numbers, r.Range.Start, r.Range.End), slices.Sorted(slices.Values(r.Peers))...))
+	return hash.Sum64()
+}
+
+// isRevoked reports whether r says nothing newer than a report that a Reset took. own is the slot of its ID, which a short report must have.
+func (t *Tree) isRevoked(r *region.Report, own uint32) bool {
+	taken := t.revoked.byID[r.ID]
+	if taken == nil || r.Counter > taken.counter {
+		return false
+	}
+	full := r.Region
+	if r.Short {
+		held := t.spanAt(own)
+		full.Range, full.Peers = held.Range, held.Peers
+	}
+	return fingerprint(&full) == taken.fingerprint
+}
+
+func (q *revocations) appendTo(dst []byte) []byte {
+	dst = appendNumbers(dst, uint64(len(q.list)))
+	for _, r := range q.list {
+		dst = appendNumbers(dst, r.id, r.fingerprint, r.counter)
+	}
+	return dst
+}
+
+func (q *revocations) readFrom(d *decoder) error {
+	var count uint64
+	err := d.numbers(&count)
+	for ; count > 0 && err == nil; count-- {
+		var r revocation
+		err = d.numbers(&r.id, &r.fingerprint, &r.counter)
+		q.add(r)
+	}
+	return err
+}
