@@ -22,7 +22,7 @@ Only the last was built. The others failed on paper.
 | An empty replica takes an ID only from one that serves | After a crash of all, none serves until the empty one has answered. One lost disk would need a vouch for each of the others |
 | Remove a member only while all the others answer | A dead member could not be replaced, and one that is removed while down stays ignorant anyway |
 | A file in the user's state folder | A service's user has no home, and a container's is gone at each start |
-| A file beside the data folder, or wherever `--member-file` says | Chosen. It needs no upgrade step, and is on another disk whenever the folder is a disk of its own |
+| A file beside the data folder, or wherever `--member-file` says | Chosen. It needs an upgrade step only from a lone voter whose folder is all that lasts, as in some containers. It is on another disk whenever the folder is a disk of its own |
 
 ## The rules
 

@@ -9,7 +9,7 @@ func (n *Node) Stamp() int64 {
 	return n.clock.Stamp(now.UnixMilli(), now.Sub(n.opened))
 }
 
-// FollowStamp takes the time of an entry that another process proposed, as it is applied.
+// FollowStamp takes the time of each entry, as it is applied.
 func (n *Node) FollowStamp(stamp int64) { n.clock.Follow(stamp, time.Since(n.opened)) }
 
 // followVoters tells the clock of a new membership. The caller holds the Node's lock.
@@ -18,4 +18,15 @@ func (n *Node) followVoters() {
 		n.votersVersion = m.Version
 		n.clock.SetVoters(n.view.Load().ID, m.Voters())
 	}
+}
+
+func (n *Node) newPing() ping {
+	now := time.Now()
+	return ping{Clock: now.UTC(), Kept: n.clock.Kept(now.Sub(n.opened))}
+}
+
+func (n *Node) hear(from uint64, p ping) {
+	elapsed := time.Since(n.opened)
+	n.clock.HearKept(from, p.Kept, elapsed)
+	n.clock.Hear(from, p.Clock.UnixMilli(), elapsed)
 }

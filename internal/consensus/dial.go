@@ -78,7 +78,7 @@ func (n *Node) awaitPing(c *peerConn, from uint64) error {
 	if err := c.expect(opPing, &p, n.longestSilence()); err != nil {
 		return err
 	}
-	n.clock.Hear(from, p.Clock.UnixMilli(), time.Since(n.opened))
+	n.hear(from, p)
 	return nil
 }
 

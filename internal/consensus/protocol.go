@@ -4,7 +4,9 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"io"
 	"net"
+	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -74,6 +76,8 @@ type reply struct {
 type ping struct {
 	// Clock is the sender's.
 	Clock time.Time
+	// Kept is its quorumtime.Clock.Kept.
+	Kept int64 `json:",omitempty"`
 }
 
 func appendJSON(b []byte, op wire.Op, body any) ([]byte, error) {
@@ -119,16 +123,30 @@ func decodeMessage(frame wire.Frame) (m core.Message, err error) {
 
 // peerConn is a connection between replicas, whose writes time out.
 type peerConn struct {
-	conn    net.Conn
-	frames  *wire.FrameReader
-	unread  []wire.Frame // arrived along with one that expect returned
-	unwatch func() bool
-	renewed time.Time
+	conn     net.Conn
+	frames   *wire.FrameReader
+	unread   []wire.Frame // arrived along with one that expect returned
+	unwatch  func() bool
+	renewed  time.Time
+	arrivals arrivals
+}
+
+// arrivals is the reading side of a connection. It notes that bytes have come.
+type arrivals struct {
+	from io.Reader
+	some atomic.Bool
+}
+
+func (a *arrivals) Read(p []byte) (int, error) {
+	defer a.some.Store(true)
+	return a.from.Read(p)
 }
 
 // newPeerConn wraps conn, and closes it when ctx ends.
 func newPeerConn(ctx context.Context, conn net.Conn) *peerConn {
-	return &peerConn{conn: conn, frames: wire.NewFrameReader(conn), unwatch: context.AfterFunc(ctx, func() { _ = conn.Close() })}
+	c := &peerConn{conn: conn, arrivals: arrivals{from: conn}, unwatch: context.AfterFunc(ctx, func() { _ = conn.Close() })}
+	c.frames = wire.NewFrameReader(&c.arrivals)
+	return c
 }
 
 func (c *peerConn) close() {

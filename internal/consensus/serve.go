@@ -111,11 +111,16 @@ func (n *Node) receiveMessages(c *peerConn, h hello) error {
 	}
 }
 
-// ping shows the dialler that the connection works, until it does not. For so long the dialler
+// ping shows the dialler that the connection works both ways, until it does not. For so long the dialler
 // is evidently up, and is called back if its link is down.
 func (n *Node) ping(c *peerConn, dialler uint64) {
 	defer c.close()
-	for c.say(opPing, ping{Clock: time.Now().UTC()}) == nil {
+	// Silence is counted in pings, so that a replica which was frozen blames nobody.
+	var silence time.Duration
+	for silence <= core.GossipInterval+n.longestSilence() && c.say(opPing, n.newPing()) == nil {
+		if silence += n.config.ElectionTimeout; c.arrivals.some.Swap(false) {
+			silence = 0
+		}
 		n.notify(func() {
 			if l := n.links[dialler]; l != nil {
 				l.redial.Raise()

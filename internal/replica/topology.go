@@ -96,7 +96,8 @@ func (t *topology) ask(conn *framedserver.Conn, ticket framedserver.Ticket, body
 	}
 	d := wire.Decode(body)
 	unchanged := d.More() && d.Uint() == t.digest
-	if d.More() {
+	// A position can keep the cluster from serving, so it takes the right to report.
+	if d.More() && conn.Allow(wire.OpReport) == nil {
 		t.seen[conn] = d.Uint()
 	}
 	if unchanged {

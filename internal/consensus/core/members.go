@@ -3,6 +3,9 @@ package core
 // gossipTicks is how often the membership is sent to the others, since it may be lost.
 const gossipTicks = 50
 
+// GossipInterval is therefore the longest that a running member sends another nothing.
+const GossipInterval = gossipTicks * TickInterval
+
 // members is what this replica knows of the membership, from its log and from gossip.
 // Without gossip, a replica that knows only members which have since been removed
 // would have nobody to ask, and no address to answer to.

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"syscall"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -111,25 +112,31 @@ func (s *snapshots) tick() {
 	if !due || s.writing || s.restoring > 0 || at.Index == 0 {
 		return
 	}
+	onlyForPins, logBytes := !grown && !s.damaged, s.logBytes
 	s.writing, s.logBytes = true, 0
 	header := snapshotHeader{Position: at, Cluster: s.identity.Cluster, Membership: s.members.current}
 	file := SnapshotFile{snapshotHeader: header, name: snapshotName(header.Index, s.random.Uint64())}
 	s.host.Run(ApplyQueue, func() error {
 		captured := s.machine.Snapshot()
-		vanished := false
+		vanished, noRoom := false, false
 		s.host.Run(FileQueue, func() (err error) {
 			defer captured.Close()
 			file.bytes, err = blockfile.SaveLarge(s.folder, file.name, s.host.Pace, func(w io.Writer) error {
 				return blockfile.Write(w, header, captured)
 			})
-			if vanished = errors.Is(err, blockfile.ErrVanished); err != nil && !vanished {
+			noRoom = onlyForPins && (errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT))
+			if vanished = errors.Is(err, blockfile.ErrVanished); err != nil && !vanished && !noRoom {
 				return fmt.Errorf("write a snapshot: %w", err)
 			}
 			return nil
 		}, func() {
-			if vanished {
+			switch {
+			case noRoom:
+				s.writing, s.logBytes = false, s.logBytes+logBytes
+				s.answerPins(Refused("replica %d has no room on its disk for the snapshot that a backup is made from: make room soon, since it will need one of its own", s.raft.id))
+			case vanished:
 				s.writeAgain()
-			} else {
+			default:
 				s.finishWrite(file)
 			}
 		})

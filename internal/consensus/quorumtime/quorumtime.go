@@ -19,9 +19,11 @@ type Clock struct {
 	mu     sync.Mutex
 	self   uint64
 	voters []uint64
-	// readings and last are times less the monotonic clock, so they advance with it.
-	readings map[uint64]int64
-	last     int64
+	// readings, kept and last are times less the monotonic clock, so they advance with it.
+	readings, kept map[uint64]int64
+	last           int64
+	// followed is the stamp of the last entry.
+	followed int64
 }
 
 // SetVoters says whose clocks count.
@@ -41,18 +43,41 @@ func (c *Clock) Hear(member uint64, reading int64, elapsed time.Duration) {
 	c.readings[member] = reading - elapsed.Milliseconds()
 }
 
+// Kept returns the last stamp, advanced by the monotonic clock. A replica that has just
+// started has its last stamp from the log, and so lacks all the time that has passed since that was made.
+func (c *Clock) Kept(elapsed time.Duration) int64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.last + elapsed.Milliseconds()
+}
+
+// HearKept is Hear for another member's Kept.
+func (c *Clock) HearKept(member uint64, kept int64, elapsed time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.kept == nil {
+		c.kept = map[uint64]int64{}
+	}
+	c.kept[member] = kept - elapsed.Milliseconds()
+}
+
 // Forget drops the reading of a member that has fallen silent.
 func (c *Clock) Forget(member uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	delete(c.readings, member)
+	delete(c.kept, member)
 }
 
-// Follow takes the stamp of another leader's entry, as it is applied.
+// Follow takes the stamp of each entry, as it is applied. That may be long after it was made, so only
+// a stamp that is before the previous one sets the time back.
 func (c *Clock) Follow(stamp int64, elapsed time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.last = stamp - elapsed.Milliseconds()
+	if last := stamp - elapsed.Milliseconds(); last > c.last || stamp < c.followed {
+		c.last = last
+	}
+	c.followed = stamp
 }
 
 // Stamp returns the time, given this replica's own clock. That is the last stamp advanced by the monotonic
@@ -76,6 +101,12 @@ func (c *Clock) Stamp(own int64, elapsed time.Duration) int64 {
 			c.last = unpassed
 		}
 		c.last = max(c.last, reached)
+		// Where the clocks disagree, a voter that has run for longer knows better.
+		for _, id := range c.voters {
+			if kept, heard := c.kept[id]; heard {
+				c.last = max(c.last, min(kept, unpassed))
+			}
+		}
 		if own <= reached+Lateness.Milliseconds() {
 			c.last = max(c.last, own)
 		}

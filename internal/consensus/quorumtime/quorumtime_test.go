@@ -72,6 +72,7 @@ func (c *cluster) ping() {
 		for j, to := range c.machines {
 			if i != j && from.clock != nil && to.clock != nil {
 				to.clock.Hear(uint64(i), c.now+from.wrong-c.random.Int64N(maxDelay), c.elapsed(to))
+				to.clock.HearKept(uint64(i), from.clock.Kept(c.elapsed(from)), c.elapsed(to))
 			}
 		}
 	}
@@ -83,7 +84,7 @@ func (c *cluster) write() (ahead int64) {
 	leader := c.machines[c.leader]
 	c.stamp = leader.clock.Stamp(c.now+leader.wrong, c.elapsed(leader))
 	for _, m := range c.machines {
-		if m != leader && m.clock != nil {
+		if m.clock != nil {
 			m.clock.Follow(c.stamp, c.elapsed(m))
 		}
 	}

@@ -111,6 +111,9 @@ func replicaProblems(replicas survey.Replicas) (problems []Problem) {
 		case r.FoundAt != "" && !r.Status.GetServing() && slices.Contains(leader.Status.GetUnreachable(), r.ID):
 			problems = append(problems, Replicas.problem("Member %d answers at %s, but the others look for it at %s. If it has moved, run `quarry member move %[1]d %[2]s`.",
 				r.ID, r.FoundAt, r.Address))
+		case r.FoundAt != "" && !led && slices.ContainsFunc(replicas, func(other survey.Replica) bool { return slices.Contains(other.Status.GetUnreachable(), r.ID) }):
+			problems = append(problems, Replicas.problem("Member %d answers at %s, but the others look for it at %s. If it has moved, start them once with `--peer-via %[1]d=%[2]s`, and run `quarry member move %[1]d %[2]s`.",
+				r.ID, r.FoundAt, r.Address))
 		case !r.Status.GetServing() && r.Trouble() != "":
 			problems = append(problems, Replicas.problem("Replica %s is %s: %s.", r.Address, r.State(), r.Trouble()))
 		case !r.Status.GetServing():

@@ -144,9 +144,6 @@ func (s *Service) changeOnce(ctx context.Context, t *try, change Call, request [
 	if err != nil {
 		return nil, err
 	}
-	saved, err := s.settle(ctx, t, once.Outcome(answer, refused))
-	if refused == nil && !isOutcome(err) {
-		return response, nil // A leader that has handed over saves nothing more.
-	}
-	return saved, err
+	// A leader that has handed over cannot save this, so the caller tries its successor, who can.
+	return s.settle(ctx, t, once.Outcome(answer, refused))
 }

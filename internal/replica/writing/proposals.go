@@ -38,7 +38,7 @@ type proposals struct {
 	wake    func()
 	// version returns what to stamp entries with. It never falls.
 	version func() state.Version
-	// stamp returns the time for a new entry, and followStamp takes that of another process's.
+	// stamp returns the time for a new entry, and followStamp takes that of each as it is applied.
 	stamp       func() int64
 	followStamp func(int64)
 	lastStamp   atomic.Int64
@@ -178,9 +178,7 @@ func (p *proposals) Apply(index uint64, data []byte, waiter any) error {
 	b, mine := waiter.(*batch)
 	if stamp, stamped := state.StampOf(data); stamped {
 		p.lastStamp.Store(stamp)
-		if !mine {
-			p.followStamp(stamp)
-		}
+		p.followStamp(stamp)
 	}
 	results, err := p.state.Apply(index, data, mine)
 	if !mine {

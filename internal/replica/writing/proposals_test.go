@@ -19,7 +19,7 @@ import (
 )
 
 func newTestProposals() *proposals {
-	return &proposals{wake: func() {}, stamp: func() int64 { return 1 }, version: func() state.Version { return state.Newest }}
+	return &proposals{wake: func() {}, followStamp: func(int64) {}, stamp: func() int64 { return 1 }, version: func() state.Version { return state.Newest }}
 }
 
 func newTestSender() *Sender {
