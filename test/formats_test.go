@@ -17,6 +17,7 @@ import (
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/placement"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/consensus"
 	"quarry.example/quarry/server/internal/ops/localcluster"
 	"quarry.example/quarry/server/internal/replica/state"
 )
@@ -76,7 +77,16 @@ func writeSample(c *cluster, dir string, last func()) {
 	}
 	last()
 	c.Replicas[0].Kill()
-	require.NoError(t, os.CopyFS(filepath.Join(dir, "data"), os.DirFS(c.Replicas[0].DataDir)))
+	copyReplica(t, filepath.Join(dir, "data"), c.Replicas[0].DataDir)
+}
+
+// copyReplica copies a data folder, and the member file that lies beside it from format 7 on.
+func copyReplica(t *testing.T, to, from string) {
+	require.NoError(t, os.CopyFS(to, os.DirFS(from)))
+	member, err := os.ReadFile(from + consensus.MemberFileSuffix)
+	if !errors.Is(err, os.ErrNotExist) {
+		require.NoError(t, errors.Join(err, os.WriteFile(to+consensus.MemberFileSuffix, member, 0o600)))
+	}
 }
 
 // writeParts leaves a subscription whose second part is ahead of its first.
@@ -228,6 +238,7 @@ func TestEarlierFormatsAreRead(t *testing.T) {
 				require.Equal(t, client.Placement{Rules: []placement.Rule{sampleRule}, Settings: sampleSettings, Revision: revision}, saved)
 				shared, err := c.Subscription(t.Context(), "shared")
 				require.NoError(t, err)
+				require.Equal(t, filepath.Base(sample) >= "v7", shared.ID != 0)
 				require.Equal(t, "m", string(shared.Parts[1].Range.Start))
 				require.Equal(t, shared.Checkpoint, shared.Parts[0].Checkpoint)
 				require.Less(t, shared.Checkpoint, shared.Parts[1].Checkpoint)
@@ -241,7 +252,7 @@ func TestEarlierFormatsAreRead(t *testing.T) {
 		}
 		t.Run(filepath.Base(sample)+"/data", func(t *testing.T) {
 			dir := t.TempDir()
-			require.NoError(t, os.CopyFS(firstReplica(dir), os.DirFS(filepath.Join(sample, "data"))))
+			copyReplica(t, firstReplica(dir), filepath.Join(sample, "data"))
 			check(t, dir, false, sampleRegions)
 		})
 		t.Run(filepath.Base(sample)+"/backup", func(t *testing.T) {
