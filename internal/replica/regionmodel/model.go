@@ -100,29 +100,8 @@ func (m *Model) report(r region.Report, nowMillis int64) region.Verdict {
 	slices.Sort(r.Learners())
 	slices.Sort(r.Lagging())
 	if inPlace {
-		if r.Epoch == held.Epoch {
-			if !slices.Equal(slices.Sorted(slices.Values(r.Peers)), slices.Sorted(slices.Values(held.Peers))) {
-				return region.Invalid
-			}
-			r.Peers = held.Peers
-		}
-		if !r.Range.Equal(held.Range) || !slices.Contains(r.Peers, r.Leader) || !possibleRoles(&r.Region) {
-			return region.Invalid
-		}
-		if r.Compare(&newest) == 0 {
-			switch {
-			case r.Leader != held.Leader:
-				return region.Invalid
-			case r.Counter == 0:
-			case r.Bytes == held.Bytes && r.Keys == held.Keys && reflect.DeepEqual(r.Roles, held.Roles):
-				if !m.wasReset(r.Range) {
-					return region.Saved
-				}
-			default:
-				return region.Invalid
-			}
-		} else if r.Epoch == held.Epoch && r.Term == held.Term && r.Leader != held.Leader {
-			return region.Outdated
+		if verdict, final := m.judgeInPlace(&r, &held, &newest); final {
+			return verdict
 		}
 	} else if slices.ContainsFunc(m.Spans(r.Range), func(s region.Span) bool { return s.Epoch.Version >= r.Epoch.Version }) {
 		return region.Outdated
@@ -137,6 +116,35 @@ func (m *Model) report(r region.Report, nowMillis int64) region.Verdict {
 	m.spans, m.reset, m.newest[r.ID] = spans, reset, r
 	delete(m.resetSince, r.ID)
 	return region.Saved
+}
+
+// judgeInPlace is for a report at the version of held. A verdict is final if the report changes nothing.
+func (m *Model) judgeInPlace(r *region.Report, held *region.Span, newest *region.Report) (verdict region.Verdict, final bool) {
+	if r.Epoch == held.Epoch {
+		if !slices.Equal(slices.Sorted(slices.Values(r.Peers)), slices.Sorted(slices.Values(held.Peers))) {
+			return region.Invalid, true
+		}
+		r.Peers = held.Peers
+	}
+	if !r.Range.Equal(held.Range) || !slices.Contains(r.Peers, r.Leader) || !possibleRoles(&r.Region) {
+		return region.Invalid, true
+	}
+	if r.Compare(newest) == 0 {
+		switch {
+		case r.Leader != held.Leader:
+			return region.Invalid, true
+		case r.Counter == 0:
+		case r.Bytes == held.Bytes && r.Keys == held.Keys && reflect.DeepEqual(r.Roles, held.Roles):
+			if !m.wasReset(r.Range) {
+				return region.Saved, true
+			}
+		default:
+			return region.Invalid, true
+		}
+	} else if r.Epoch == held.Epoch && r.Term == held.Term && r.Leader != held.Leader {
+		return region.Outdated, true
+	}
+	return verdict, false
 }
 
 // possibleRoles takes it that neither list has a store twice.

@@ -23,7 +23,8 @@ type amnesty struct {
 // grantAmnesty leaves the old list as it is, for a snapshotter.
 func (m *tombstones) grantAmnesty(keys region.Range) {
 	kept := slices.DeleteFunc(slices.Clone(m.amnesties), func(a amnesty) bool { return keys.Contains(a.keys.Start) && endsIn(a.keys, keys) })
-	m.amnesties = append(kept[max(len(kept)+1-maxAmnesties, 0):], amnesty{keys.Clone(), m.recent.placeOf(m.recent.count)})
+	kept = append(kept, amnesty{keys.Clone(), m.recent.placeOf(m.recent.count)})
+	m.amnesties = kept[max(len(kept)-maxAmnesties, 0):]
 }
 
 // endAmnesties precedes each pop of the recent tombstones.

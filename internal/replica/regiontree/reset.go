@@ -66,14 +66,7 @@ func (t *Tree) Reset(keys region.Range) (done Reset) {
 			t.trusted = 0
 		}
 		if span.kind() == Region {
-			if t.rules >= Rules4 {
-				t.tombstones.recent.push(t.tombstoneOfReset(span))
-			}
-			if t.rules >= Rules7 {
-				taken := t.spanAt(slot)
-				t.revoked.add(revocation{span.id, fingerprint(&taken.Region), span.counter})
-			}
-			t.vacate(slot)
+			t.takeOut(slot)
 			done.Regions++
 		}
 		if i > 0 {
@@ -95,6 +88,19 @@ func (t *Tree) Reset(keys region.Range) (done Reset) {
 		t.stores.books[i].account = account{}
 	}
 	return done
+}
+
+// takeOut vacates a region for a Reset.
+func (t *Tree) takeOut(slot uint32) {
+	span := t.records.At(slot)
+	if t.rules >= Rules4 {
+		t.tombstones.recent.push(t.tombstoneOfReset(span))
+	}
+	if t.rules >= Rules7 {
+		taken := t.spanAt(slot)
+		t.revoked.add(revocation{span.id, fingerprint(&taken.Region), span.counter})
+	}
+	t.vacate(slot)
 }
 
 // tombstoneOfReset is for a region that a Reset takes. Rules6 have no amnesty, and keep out only its earlier versions instead.
