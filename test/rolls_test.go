@@ -40,6 +40,7 @@ func TestARestoreLearnsFromStoresWithClaims(t *testing.T) {
 		"a copy from before the last start stays out":     (*owners).copyNewerThanTheBackup,
 		"no key is made anew while the old cluster runs":  (*owners).oldClusterRunsOn,
 		"IDs that no store used are not handed out again": (*owners).raisedIDs,
+		"a new store opens it if no other is left":        (*owners).noFolderIsLeft,
 		"an old folder needs consent":                     (*owners).oldFolderIsAccepted,
 	})
 }
@@ -52,6 +53,7 @@ func TestARestoreLearnsFromReplicatedStores(t *testing.T) {
 		"a late store keeps its keys and its ID":   (*owners).lateStoreKeepsItsKeys,
 		"a majority serves without a newer peer":   (*owners).newerPeerIsDown,
 		"another cluster's folder stays out":       (*owners).strangerStaysOut,
+		"a new store opens it if no other is left": (*owners).noFolderIsLeft,
 		"a new store gets copies":                  (*owners).newStoreGetsCopies,
 		"one old peer of three loses no write":     (*owners).oldPeerVotes,
 	})
@@ -253,6 +255,15 @@ func (o *owners) raisedIDs() {
 	o.upset("restore")
 	next, _ := o.now.Load().issue()
 	require.Greater(o.t, next, used)
+}
+
+func (o *owners) noFolderIsLeft() {
+	o.refound(o.backups[0])
+	o.requireRefused(4, o.t.TempDir(), "the cluster has been restored")
+	o.giveUp(1)
+	o.startNode(4)
+	o.quarry("survey", "--stores=4", "--give-up-keys")
+	o.requireValue("x", "")
 }
 
 func (o *owners) keptByRestore() {

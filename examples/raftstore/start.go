@@ -77,13 +77,11 @@ func (s *store) connect() (err error) {
 	}
 	s.reporter = s.cluster.NewReporter(client.ReporterConfig{OnAnswers: logInvalid})
 	s.opened = append(s.opened, s.cluster.Close, s.reporter.Close)
-	// This also tells the client its cluster's ID.
-	closure, err := s.cluster.Closure(s.life)
-	if closure != nil && s.folder.Cluster == 0 {
-		// The backup may be older than the store, and then has no mark to refuse it by.
-		return fmt.Errorf("%w: the cluster has been restored, and this folder is empty: start store %d on its own folder, "+
-			"or give this one a new ID once the cluster is open", client.ErrOldFolder, s.id)
+	// Either call also tells the client its cluster's ID.
+	if s.folder.Cluster == 0 {
+		return s.cluster.CheckEmptyFolder(s.life, s.id)
 	}
+	_, err = s.cluster.Closure(s.life)
 	return err
 }
 

@@ -2,7 +2,9 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"math"
+	"slices"
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/region"
@@ -45,6 +47,21 @@ func (c *Client) Closure(ctx context.Context) (*Closure, error) {
 		KeepFeeds: closure.GetKeepFeeds(), AcceptOldFolders: closure.GetAcceptOldFolders(), Gone: closure.GetGone(), Omitted: closure.GetOmitted(), Rivals: closure.GetRivals(),
 		AheadFloors: Floors{region.Timestamp(closure.GetAheadTimestamp()), closure.GetAheadRegionId()},
 	}, nil
+}
+
+// CheckEmptyFolder is for a store to call before it registers an empty folder. It is ErrOldFolder in a closed cluster, whose
+// backup may be older than the store and so have no mark to refuse it by, unless every other store has been given up.
+func (c *Client) CheckEmptyFolder(ctx context.Context, store uint64) error {
+	if closure, err := c.Closure(ctx); closure == nil {
+		return err
+	}
+	stores, err := c.AllStores(ctx)
+	others := slices.DeleteFunc(stores, func(s Store) bool { return s.ID == store })
+	if err != nil || len(others) > 0 && !slices.ContainsFunc(others, func(s Store) bool { return !s.Removed }) {
+		return err
+	}
+	return fmt.Errorf("%w: the cluster has been restored, and this folder is empty: start store %d on its own folder, "+
+		"or give this one a new ID once the cluster is open, or every store has been given up", ErrOldFolder, store)
 }
 
 // Naming is what an administrator tells a closed cluster.

@@ -161,6 +161,11 @@ func (n *Node) register(store client.Store, stores []client.Store) error {
 // be taken for the lost folder's. The replicas cannot tell that by marks after a restore or an upgrade.
 func (n *Node) checkNewStore(f *folder, stores []client.Store) error {
 	id := n.config.Store.ID
+	if f.Store == 0 {
+		if err := n.config.Client.CheckEmptyFolder(n.life, id); err != nil {
+			return err
+		}
+	}
 	closure, err := n.config.Client.Closure(n.life)
 	// A restored cluster may not know a store that is newer than its backup.
 	mayReturn := closure != nil || len(stores) > 0 && stores[0].Restored
@@ -174,9 +179,6 @@ func (n *Node) checkNewStore(f *folder, stores []client.Store) error {
 		return fmt.Errorf("the data folder is that of store %d: start it with that ID, or if that store has been given up, let it rejoin", f.Store)
 	case f.Store != 0 && mayReturn:
 		return fmt.Errorf("the data folder is that of store %d, which has not been given up: start it with that ID, or if its newest folder is lost, first run `quarry store remove %[1]d --give-up-keys`", f.Store)
-	case f.Store == 0 && closure != nil:
-		return fmt.Errorf("%w: the cluster has been restored, and the data folder is not that of store %d: start it on its own folder, "+
-			"or leave it out of the survey and start this node with a new ID afterwards", client.ErrOldFolder, id)
 	case slices.ContainsFunc(stores, func(s client.Store) bool {
 		return s.ID == id && !s.Removed && (!s.KeepsClaims || s.TakesOrders || s.Capacity > 0)
 	}):
