@@ -72,6 +72,26 @@ func (b brokers) timestamps() (all []int) {
 	return all
 }
 
+// requireInOrder checks that the timestamps up to last were committed once each, in order.
+// An aborted transaction may have repeats, but nothing ahead of its turn.
+func (b brokers) requireInOrder(last int) {
+	require.NoError(b.t, b.mustOpen(owner).Mark(b.t.Context(), region.Timestamp(last+1)))
+	highest := 0
+	for _, timestamp := range b.timestamps() {
+		require.LessOrEqual(b.t, timestamp, highest+1)
+		highest = max(highest, timestamp)
+	}
+	reader, err := kgo.NewClient(kgo.SeedBrokers(b.ListenAddrs()...), kgo.ConsumeTopics("changes"), kgo.FetchIsolationLevel(kgo.ReadCommitted()))
+	require.NoError(b.t, err)
+	defer reader.Close()
+	for next := 1; next <= last+1; {
+		for _, record := range reader.PollFetches(b.t.Context()).Records() {
+			require.Equal(b.t, strconv.Itoa(next), string(record.Headers[0].Value))
+			next++
+		}
+	}
+}
+
 // noise returns changes to 20 keys, at timestamps from 1, whose values do not compress.
 func noise(count, length int) (changes []region.Change) {
 	for i := range count {
@@ -155,8 +175,7 @@ func TestAGapInKafkaEndsTheRun(t *testing.T) {
 func TestShortChangesReachATopicWithALowLimit(t *testing.T) {
 	b := startBrokers(t, kfake.BrokerConfigs(map[string]string{"message.max.bytes": "30000"}))
 	require.NoError(t, b.mustOpen(owner).Write(t.Context(), noise(200, 2000)))
-	require.Len(t, b.timestamps(), 200)
-	require.IsIncreasing(t, b.timestamps())
+	b.requireInOrder(200)
 }
 
 func TestTheLongestChangeReachesATopicThatTakesIt(t *testing.T) {
@@ -190,8 +209,7 @@ func TestNothingGetsPastAProducersFirstBatch(t *testing.T) {
 	to := b.mustOpen(owner)
 	b.answerProduce(1, kerr.MessageTooLarge.Code)
 	require.NoError(t, to.Write(t.Context(), noise(5000, 1)))
-	require.Len(t, b.timestamps(), 5000)
-	require.IsIncreasing(t, b.timestamps())
+	b.requireInOrder(5000)
 }
 
 func TestKeysStayInTheirPartitionsWhenMoreAreAdded(t *testing.T) {
