@@ -2,6 +2,7 @@ package test
 
 import (
 	"context"
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -17,7 +18,6 @@ func TestAWorkerGetsNothingWhileItsPartMayHaveMoved(t *testing.T) {
 	t.Parallel()
 	c, _, store := startFed(t, "", 1)
 	c.quarry("subscription", "create", "out", "--parts=1")
-	store.put(nil, []byte("k"))
 	ctx, stop := context.WithTimeout(t.Context(), patience)
 	defer stop()
 	var mended atomic.Bool
@@ -29,6 +29,9 @@ func TestAWorkerGetsNothingWhileItsPartMayHaveMoved(t *testing.T) {
 				return err
 			}
 			defer func() { _ = feed.Close() }()
+			if _, err := feed.Next(); err != nil {
+				return err
+			}
 			close(subscribed)
 			<-lapsed
 			_, err = feed.Next()
@@ -41,6 +44,8 @@ func TestAWorkerGetsNothingWhileItsPartMayHaveMoved(t *testing.T) {
 	case err := <-ended:
 		t.Fatal(err)
 	}
+	// The feed server has the next batch before the replica goes.
+	c.quarry("watch", "--name=out", fmt.Sprint("--until=", store.put(nil, []byte("k"))))
 	c.Replicas[0].Kill()
 	time.Sleep(2 * time.Second)
 	close(lapsed)
