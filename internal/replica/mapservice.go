@@ -71,6 +71,9 @@ func (s mapService) AllocateTimestamps(ctx context.Context, request *quarryv1.Al
 	numbers := []uint64{request.GetCount(), request.GetSession()}
 	if mark := request.GetMark(); mark != nil {
 		numbers = append(numbers, mark.GetRegistration(), mark.GetSaves())
+		if request.NewestClaim != nil {
+			numbers = append(numbers, request.GetNewestClaim())
+		}
 	}
 	first, err := s.timestamps.Allocate(ctx, numbers...)
 	if err == nil && first == 0 && request.GetCount() > 0 {

@@ -56,6 +56,15 @@ func (c *Client) SaveMark(ctx context.Context, mark region.Mark) error {
 	return err
 }
 
+// SaveNewestClaim tells the replicas the latest Released of the folder's claims. If the store is lost, a region that was
+// released to it later then returns to its giver, and its feeds go on. A process that calls it at all must do so before its
+// first mark, and again before it shows any region that it has taken.
+func (c *Client) SaveNewestClaim(ctx context.Context, released region.Timestamp) error {
+	request := &quarryv1.AllocateTimestampsRequest{Session: c.timestamps.session.Load(), Mark: new(quarryv1.Mark), NewestClaim: new(uint64(released))}
+	_, err := unary(ctx, c, leaderOnly, quarryv1.NewMapServiceClient, quarryv1.MapServiceClient.AllocateTimestamps, request)
+	return err
+}
+
 // TimestampAfter is SaveMark and Timestamp in one round trip. In a closed cluster it is ErrClusterClosed at once, as
 // Timestamp is for a client that has registered a folder.
 func (c *Client) TimestampAfter(ctx context.Context, mark region.Mark) (region.Timestamp, error) {

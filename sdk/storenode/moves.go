@@ -11,6 +11,7 @@ import (
 
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/internal/ledger"
+	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/region"
 )
 
@@ -80,6 +81,15 @@ func (n *Node) deliver(c *ledger.Claim) {
 			return n.change(n.life, func(l *ledger.Ledger) (ledger.Edit, error) { return l.Forget(c) })
 		})
 	}
+}
+
+// tellNewestClaim follows a process's first save, and each that takes a region.
+func (n *Node) tellNewestClaim(saved *view) error {
+	var newest region.Timestamp
+	for _, c := range saved.Claims {
+		newest = max(newest, c.Released)
+	}
+	return retry(n.life, refusal.Retryable, func() error { return n.config.Client.SaveNewestClaim(n.life, newest) })
 }
 
 func decodeManifest(encoded []byte) (*ledger.Manifest, error) {

@@ -100,6 +100,9 @@ func (n *Node) commit(edit ledger.Edit, save func(Batch) (uint64, error)) error 
 	next := old.after(&edit.Next, old.waiting)
 	n.withdraw(old, next)
 	saves, err := save(batch)
+	if err == nil && (old.unsaved != nil || len(edit.Receipts) > 0) {
+		err = n.tellNewestClaim(next)
+	}
 	if n.fatal(err) != nil {
 		return err
 	}

@@ -79,8 +79,8 @@ type Plan struct {
 }
 
 // Make returns the plan for answers, which are in order of store. An error says what the operator must do first.
-// intact says that they all have this cluster's last plan, and that every store removed since that was known to hold nothing.
-func Make(answers []Answer, intact bool) (*Plan, error) {
+// No store that was removed since their last plan may have served a claim that was released at intactFrom or later.
+func Make(answers []Answer, intactFrom region.Timestamp) (*Plan, error) {
 	if err := cmp.Or(checkOneKind(answers), checkNoRivals(answers)); err != nil {
 		return nil, err
 	}
@@ -100,7 +100,7 @@ func Make(answers []Answer, intact bool) (*Plan, error) {
 	p := new(Plan)
 	if answers[0].KeepsClaims {
 		var err error
-		if p.Kept, p.Outranked, err = judge(claims, answers, intact); err != nil {
+		if p.Kept, p.Outranked, err = judge(claims, answers, intactFrom); err != nil {
 			return nil, err
 		}
 		spares = append(spares, p.Outranked...)
@@ -140,7 +140,7 @@ func compare(a, b Held) int {
 
 // judge sorts out claims, which are in key order. One that is outranked for any key has been succeeded for all of them, so
 // none is kept in part. Nor is one kept that leads nowhere, though it still shows that worse ones are old.
-func judge(claims []Held, answers []Answer, intact bool) (kept, outranked []Held, err error) {
+func judge(claims []Held, answers []Answer, intactFrom region.Timestamp) (kept, outranked []Held, err error) {
 	beaten := make([]bool, len(claims))
 	var open []int
 	for i, c := range claims {
@@ -162,7 +162,7 @@ func judge(claims []Held, answers []Answer, intact bool) (kept, outranked []Held
 		_, awaited := find(answers, c.Taker)
 		own, _ := find(answers, c.Store)
 		// Had it been taken, one of these stores would still have its successor.
-		untaken := intact && c.Recent
+		untaken := c.Recent && c.Released >= intactFrom
 		if beaten[i] || c.Doubted || answers[own].Gone || c.Taker != 0 && !awaited && !untaken {
 			outranked = append(outranked, c)
 		} else {

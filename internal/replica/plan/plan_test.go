@@ -45,8 +45,8 @@ func randomAnswers(r *rand.Rand) (answers []Answer) {
 func TestAPlanAgreesWithAJudgementOfEachKey(t *testing.T) {
 	for seed := range uint64(10_000) {
 		answers := randomAnswers(rand.New(rand.NewPCG(seed, 0)))
-		intact := seed >= 5000
-		p, err := Make(answers, intact)
+		intactFrom := region.Timestamp(seed % 3)
+		p, err := Make(answers, intactFrom)
 		require.NoError(t, err)
 		var claims, spares, kept []Held
 		for _, a := range answers {
@@ -60,7 +60,7 @@ func TestAPlanAgreesWithAJudgementOfEachKey(t *testing.T) {
 		}
 		for _, c := range claims {
 			beaten := slices.ContainsFunc(claims, func(other Held) bool { return other.Range.Overlaps(c.Range) && compare(other, c) > 0 })
-			if answers[0].KeepsClaims && (beaten || c.Doubted || c.Taker > uint64(len(answers)) && (!intact || !c.Recent)) {
+			if answers[0].KeepsClaims && (beaten || c.Doubted || c.Taker > uint64(len(answers)) && (c.Released < intactFrom || !c.Recent)) {
 				require.Contains(t, p.Outranked, c, "seed %d", seed)
 				spares = append(spares, c)
 			} else {
@@ -104,7 +104,7 @@ func TestSomeAnswersAllowNoPlan(t *testing.T) {
 		"one cluster":  {[]Answer{under(2, 10, 1, 1), under(3, 10, 2, 1, 3)}, ""},
 		"a new folder": {[]Answer{under(1, 10, 1, 1), under(2, 0, 0)}, ""},
 	} {
-		if _, err := Make(row.answers, false); row.cause == "" {
+		if _, err := Make(row.answers, 0); row.cause == "" {
 			require.NoError(t, err, name)
 		} else {
 			require.ErrorContains(t, err, row.cause, name)

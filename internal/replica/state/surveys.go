@@ -3,6 +3,7 @@ package state
 import (
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/replica/state/rules"
 	"quarry.example/quarry/server/internal/replica/state/stores"
 )
@@ -58,7 +59,8 @@ func (m *Machine) RefusedStores() []uint64 {
 // SurveyView is what a leader needs to conduct a survey, as of one log position.
 type SurveyView struct {
 	*quarryv1.SurveyState
-	Closed, HasClaims, Intact bool
+	Closed, HasClaims bool
+	IntactFrom        region.Timestamp
 	// Summary is the last plan's encoded PlanSummary, if it has one.
 	Summary []byte
 	// These are set while a survey is under way. Unable are the stores that have said that they answer none.
@@ -78,7 +80,7 @@ func (m *Machine) Survey() SurveyView {
 	if m.surveys == nil {
 		return SurveyView{}
 	}
-	view := SurveyView{SurveyState: m.surveys.State(), Closed: m.registry.Closed(), HasClaims: m.registry.HasClaims(), Intact: m.surveys.Intact()}
+	view := SurveyView{SurveyState: m.surveys.State(), Closed: m.registry.Closed(), HasClaims: m.registry.HasClaims(), IntactFrom: m.surveys.IntactFrom()}
 	if view.Summary = m.surveys.Summary(); view.GetSurvey() != 0 {
 		view.Roster, view.Unable = m.registry.Roster(), m.surveys.Unable()
 		view.Gone, view.Omitted = m.registry.Gone(), m.registry.Omitted()

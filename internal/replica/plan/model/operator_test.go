@@ -47,7 +47,7 @@ func (w world) removalSteps(c, i int) {
 	}
 	n := w.step(by, "store %d is given up", i)
 	n.clusters[c].remove(i)
-	n.clusters[c].bereft = true
+	n.clusters[c].bereft, n.clusters[c].intactFrom = true, max(cl.intactFrom, r.untakenFrom)
 	w.giveUp(n, i)
 }
 
@@ -109,7 +109,7 @@ func (w world) restore() {
 			n.destroyCluster()
 		}
 		n.newest++
-		n.clusters[n.newest] = cluster{alive: true, closed: true, bereft: true, surveying: w.surveys > 0, survey: 1, roster: roster}
+		n.clusters[n.newest] = cluster{alive: true, closed: true, bereft: true, intactFrom: anyRelease, surveying: w.surveys > 0, survey: 1, roster: roster}
 		for i := range w.stores {
 			if !roster.has(i) {
 				w.giveUp(n, i)

@@ -69,7 +69,7 @@ func replicatedSteps(w *steps[replicated], without rule) {
 			answers = append(answers, a)
 		}
 	}
-	if p, err := plan.Make(answers, false); err == nil && !s.planned && (s.answered == s.roster || without == wholeRoster) {
+	if p, err := plan.Make(answers, anyRelease); err == nil && !s.planned && (s.answered == s.roster || without == wholeRoster) {
 		n := w.step(operator, "the plan is committed")
 		n.planned, n.owing, n.anew = true, s.roster, len(p.Grants) > 0
 	}

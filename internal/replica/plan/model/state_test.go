@@ -4,6 +4,9 @@ import "math/bits"
 
 const maxStores, maxKeys, maxMoves, maxClusters = 3, 2, 3, 3
 
+// anyRelease is later than every release.
+const anyRelease = maxMoves + 1
+
 // set holds small numbers: stores, keys, moves or generations.
 type set uint8
 
@@ -78,6 +81,7 @@ type record struct {
 	registration   uint8
 	mark, vacantAt mark
 	vacant         bool
+	untakenFrom    uint8  // It has shown no claim that was released then or later.
 	answer         answer // The leader's list.
 	// Its part of the plan has these keys. Ghost: standIns are kept, though they lack writes that were given up.
 	outranked, granted, fromSpare, standIns set
@@ -93,6 +97,7 @@ type cluster struct {
 	last, floor              uint8 // Timestamps: the newest, and that at which it opened.
 	keepsFeeds               bool
 	bereft                   bool         // Since its last plan, it has been restored or has given up a store that may have had claims.
+	intactFrom               uint8        // No claim that was lost by that was released then or later.
 	routes                   [maxKeys]set // The map: one store, or none.
 	begun, unwritten         set          // Ghosts: keys whose history a folder has begun again, and those with no write since.
 }
@@ -143,6 +148,7 @@ func (sc *scenario) initial() (s state) {
 		// The key is on its way from store 0 to store 1, and store 2 has what it once had.
 		first.claims[0].holding, first.claims[0].term = leaving, 2
 		s.moves[0], s.moved, s.clusters[0].bereft = move{taker: 1}, 1, true
+		s.clusters[0].intactFrom = anyRelease
 		s.stores[2].disk.claims[0] = claim{holding: owned, doubted: true}
 	}
 	return s

@@ -148,7 +148,13 @@ func (w world) save(n *state, i int) *folder {
 // lodge gives the replicas a store's mark.
 func (s *state) lodge(i int) {
 	st := &s.stores[i]
-	s.recordOf(i).mark = st.disk.mark
+	r := s.recordOf(i)
+	r.mark = st.disk.mark
+	for _, c := range st.disk.claims {
+		if c.released != 0 {
+			r.untakenFrom = max(r.untakenFrom, c.released+1)
+		}
+	}
 	if st.shelf.exists && st.shelf.mark != st.disk.mark {
 		st.shelf.old = true
 	}
@@ -319,6 +325,9 @@ func (w world) take(i, m int) {
 			c.holding, c.move, c.expires = owned, 0, c.expires && w.without != expiryTravels
 			next.claims[k] = c
 		}
+	}
+	if !w.marked(i) {
+		n.lodge(i) // It has no step of its own for that.
 	}
 }
 

@@ -80,7 +80,14 @@ func (w world) makePlan(c int) (*plan.Plan, error) {
 		}
 		answers = append(answers, given)
 	}
-	return plan.Make(answers, (!cl.bereft || w.without == returnNeedsNoLoss) && w.without != untakenReturns)
+	intactFrom := region.Timestamp(cl.intactFrom)
+	if w.without == returnNeedsNoLoss {
+		intactFrom = 0
+	}
+	if w.without == untakenReturns {
+		intactFrom = anyRelease
+	}
+	return plan.Make(answers, intactFrom)
 }
 
 func (w world) listed(a *answer, k int) plan.Claim {
@@ -159,6 +166,7 @@ func (w world) commit(c int, p *plan.Plan) {
 		n.worseCopy = n.worseCopy || heeded && keys&answered&^r.answer.completeKeys() != 0
 	}
 	n.needlessGrant = len(p.Grants) > 0 && !cl.bereft && cl.plan.generation == 0
+	cl.intactFrom = 0
 	cl.plan, cl.bereft = planName{cluster: uint8(c), generation: cl.survey, omits: below(w.stores) &^ cl.roster}, false
 	cl.endSurvey()
 }

@@ -107,9 +107,12 @@ func (t *Table) AdmitTimestamps(at rules.Step, payload []byte) (served bool, err
 		return false, err
 	}
 	if marked {
-		if err := own.takeMark(region.Mark{Registration: d.Uint(), Saves: d.Uint()}); err != nil {
+		mark := region.Mark{Registration: d.Uint(), Saves: d.Uint()}
+		rises := own != nil && own.folder != nil && mark.Compare(own.folder.mark) > 0
+		if err := own.takeMark(mark); err != nil {
 			return false, err
 		}
+		t.noteClaims(at, own.folder, rises, &d)
 	}
 	t.renew(own)
 	switch {

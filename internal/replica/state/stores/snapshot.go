@@ -41,6 +41,7 @@ func (t *Table) Sections() []rules.Section {
 		{Number: 130, Since: rules.Version6, Save: t.saveStores, Load: t.loadStores},
 		{Number: 131, Since: rules.Version6, Save: t.saveGate, Load: t.loadGate},
 		{Number: 132, Since: rules.Version7, Save: t.saveArrivals, Load: t.loadArrivals},
+		{Number: 137, Since: rules.Version7, Save: t.saveClaimed, Load: t.loadClaimed},
 	}
 }
 

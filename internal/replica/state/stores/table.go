@@ -85,6 +85,7 @@ type store struct {
 	// returned says that it came back from a restore without a folder, so that nothing shows whether that was on its own disk.
 	returned bool
 	arrival
+	claimed
 	status
 }
 

@@ -17,6 +17,6 @@ func (t *Table) AdmitsUnchanged(payload []byte) bool {
 		return true
 	}
 	mark := region.Mark{Registration: d.Uint(), Saves: d.Uint()}
-	return own != nil && own.folder != nil &&
+	return own != nil && own.folder != nil && !d.More() &&
 		(mark == region.Mark{} || mark.Registration == own.folder.registration && mark.Compare(own.folder.mark) <= 0)
 }

@@ -6,12 +6,14 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/replica/regionmap"
 	"quarry.example/quarry/server/internal/replica/state/counters"
 	"quarry.example/quarry/server/internal/replica/state/feeds"
@@ -39,6 +41,8 @@ type Table struct {
 	// given up since the last plan and may have had claims, or 0.
 	stranded map[uint64]bool
 	givenUp  uint64
+	// lostBefore is the latest UntakenFrom of the stores that were so given up, or 0 if one had none.
+	lostBefore region.Timestamp
 	// refused has the stores whose last report said that the map keeps refusing a region that they serve.
 	refused map[uint64]bool
 	draft   draft
@@ -91,7 +95,7 @@ func (t *Table) end() {
 
 func (t *Table) adopt(plan committed) {
 	t.end()
-	t.plan, t.givenUp = plan, 0
+	t.plan, t.givenUp, t.lostBefore = plan, 0, 0
 	clear(t.stranded)
 }
 
@@ -163,12 +167,25 @@ func mark(set map[uint64]bool, id uint64, in bool) {
 func (t *Table) NoteRemoval(request *quarryv1.RemoveStoreRequest) {
 	delete(t.refused, request.GetStore())
 	if delete(t.stranded, request.GetStore()); request.GetGiveUpKeys() && t.stores.HasClaims() && !t.stores.HasNoClaim(request.GetStore()) {
+		if from := t.stores.UntakenFrom(request.GetStore()); from == 0 {
+			t.lostBefore = 0
+		} else if t.givenUp == 0 || t.lostBefore != 0 {
+			t.lostBefore = max(t.lostBefore, from)
+		}
 		t.givenUp = request.GetStore()
 	}
 }
 
 // Intact says that the cluster has a plan, and that no claim can have been lost since.
 func (t *Table) Intact() bool { return t.plan.hasClaims && t.givenUp == 0 }
+
+// IntactFrom returns a timestamp such that no claim which was released then or later, under the last plan, can have been lost.
+func (t *Table) IntactFrom() region.Timestamp {
+	if t.Intact() || t.plan.hasClaims && t.lostBefore != 0 {
+		return t.lostBefore
+	}
+	return math.MaxUint64
+}
 
 // CheckSpares says why a store's spares may be the last copies of their keys.
 func (t *Table) CheckSpares(store uint64) error {
@@ -210,8 +227,14 @@ func (t *Table) Sections() []rules.Section {
 	if t == nil {
 		return nil
 	}
-	return []rules.Section{{Number: 150, Since: rules.Version6, Capture: t.capture, Load: t.load}}
+	return []rules.Section{
+		{Number: 150, Since: rules.Version6, Capture: t.capture, Load: t.load},
+		{Number: 157, Since: rules.Version7, Save: t.saveLosses, Load: t.loadLosses},
+	}
 }
+
+func (t *Table) saveLosses() []byte         { return wire.AppendUints(nil, uint64(t.lostBefore)) }
+func (t *Table) loadLosses(d *wire.Decoder) { t.lostBefore = region.Timestamp(d.Uint()) }
 
 func (t *Table) capture() func() []byte {
 	head := wire.AppendUints(nil, t.number, rules.Bit(t.ended), uint64(t.deadline), rules.Bit(t.restored), t.givenUp)
