@@ -46,8 +46,8 @@ var (
 	sampleSettings = placement.Settings{Silence: new(time.Hour), MergeBelow: new(uint64(0))}
 )
 
-// writeSample fills a cluster whose only member is its first replica. last is called before that is killed.
-func writeSample(c *cluster, dir string, last func()) {
+// writeSample fills a cluster whose only member is its first replica. more is called before the backup, and last before the replica is killed.
+func writeSample(c *cluster, dir string, more, last func()) {
 	t := c.t
 	require.NoError(t, errors.Join(os.RemoveAll(dir), os.MkdirAll(dir, 0o755)))
 	require.NoError(t, c.newClient(c.Endpoints()...).RegisterStore(t.Context(), sampleStore))
@@ -72,6 +72,7 @@ func writeSample(c *cluster, dir string, last func()) {
 		require.NoError(t, c.Client.DropSubscription(t.Context(), "dropped"))
 		if i == 0 {
 			writePlacement(t, c)
+			more()
 			c.quarry("backup", filepath.Join(dir, "backup"))
 		}
 	}
@@ -211,10 +212,11 @@ func TestEarlierFormatsAreRead(t *testing.T) {
 	if *addFormat != "" {
 		require.Equal(t, fmt.Sprint("v", state.Newest), *addFormat)
 		c := startCluster(t, localcluster.Config{Replicas: 1})
-		_, err := c.Client.RenewPlannerLease(t.Context(), 1, "sample", client.MoveSummary{})
-		require.NoError(t, errors.Join(err, c.Client.SaveUnmetRule(t.Context(), sampleRule), c.Client.SetPlannerSettings(t.Context(), sampleSettings)))
 		writeParts(t, c)
-		writeSample(c, filepath.Join(formatsDir, *addFormat), func() {})
+		writeSample(c, filepath.Join(formatsDir, *addFormat), func() {
+			_, err := c.Client.RenewPlannerLease(t.Context(), 1, "sample", client.MoveSummary{})
+			require.NoError(t, errors.Join(err, c.Client.SaveUnmetRule(t.Context(), sampleRule), c.Client.SetPlannerSettings(t.Context(), sampleSettings)))
+		}, func() {})
 	}
 	samples, err := filepath.Glob(filepath.Join(formatsDir, "*"))
 	require.NoError(t, err)

@@ -40,7 +40,7 @@ func TestWriteTheReleasedSample(t *testing.T) {
 	c.quarry("member", "remove", "3")
 	c.quarry("member", "transfer", "1")
 	c.quarry("member", "remove", "2")
-	writeSample(c, filepath.Join(formatsDir, *addFormat), func() {
+	writeSample(c, filepath.Join(formatsDir, *addFormat), func() {}, func() {
 		stores, err := c.Client.Stores(t.Context())
 		require.NoError(t, err)
 		require.True(t, stores[0].Awaited, "a roll call is under way")
