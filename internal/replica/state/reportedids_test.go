@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -120,4 +121,17 @@ func TestReplicasThatDifferedUnderVersion5HandOutTheSameIDsAfterIt(t *testing.T)
 			require.EqualValues(t, ranges, field(l.counters, "reported", "firsts", "count").Int())
 		}
 	}
+}
+
+func TestBackupsFromBeforeAndAfterVersion5GiveFloorsThatRise(t *testing.T) {
+	before, after := newLogAt(t, Version5), newLogAt(t, Version5)
+	for _, l := range []*log{before, after} {
+		l.allocate(AllocateIDs, 1)
+		l.now += time.Hour.Milliseconds()
+	}
+	after.version = Newest
+	after.serve(time.Second)
+	require.NoError(t, after.command(AdoptIDs, after.IDsToShare(1<<20, after.now)).Err)
+	now := time.UnixMilli(after.now).Add(time.Minute)
+	require.Greater(t, before.SafeFloors(Floors{}, now.Add(time.Second)).ID, after.SafeFloors(Floors{}, now).ID)
 }

@@ -36,7 +36,10 @@ func (m *Machine) IDsToShare(room int, nowMillis int64) []byte {
 	return m.counters.IDsToShare(room, nowMillis)
 }
 
-func (m *Machine) adoptIDs(_ rules.Step, payload []byte) error {
+func (m *Machine) adoptIDs(s rules.Step, payload []byte) error {
+	if s.Version >= Version7 {
+		m.counters.DateAdoption(s.Now)
+	}
 	m.counters.AdoptIDs(payload, m.Map)
 	return nil
 }

@@ -57,6 +57,14 @@ func (s *reportedIDs) payload(counter uint64, room int) []byte {
 	return append(wire.AppendUints(nil, counter, count), ranges...)
 }
 
+// DateAdoption comes before AdoptIDs. A restore adds to the counter what its floor has risen since the bucket's clock,
+// and would add again what the adopted counter has in it.
+func (t *Table) DateAdoption(now int64) {
+	if t.unshared != nil {
+		t.idBucket = drainedBucket(idRate, now)
+	}
+}
+
 // AdoptIDs replaces what was set aside. The ranges for which the payload had no room are taken from the map.
 func (t *Table) AdoptIDs(payload []byte, regions *regionmap.Map) {
 	if t.unshared == nil {
