@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"text/tabwriter"
 
+	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/tlsfolder"
 )
 
@@ -47,6 +48,10 @@ func (f *globalFlags) env(ctx context.Context, stdout, stderr io.Writer) (*Env, 
 		var err error
 		if env.TLS, err = tlsfolder.Follow(ctx, f.TLS, env.Logger); err != nil {
 			return nil, fmt.Errorf("--tls: %w", err)
+		}
+		// A server hangs up on such a certificate, often before its reason has been read.
+		if err := security.Newest(env.TLS).CheckDates(); err != nil {
+			return nil, fmt.Errorf("--tls %s: %w", f.TLS, err)
 		}
 	}
 	return env, nil

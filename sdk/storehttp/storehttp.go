@@ -26,7 +26,7 @@ func Guard(config *tls.Config, ownHost string, next http.Handler) http.Handler {
 		case err != nil:
 			http.Error(w, err.Error(), http.StatusForbidden)
 		case ctx.Err() != nil:
-			http.Error(w, "the authority of this certificate is no longer trusted", http.StatusForbidden)
+			http.Error(w, "this certificate has expired, or its authority is no longer trusted", http.StatusForbidden)
 		case r.Method == http.MethodGet || r.Method == http.MethodHead:
 			read.ServeHTTP(w, r.WithContext(ctx))
 		default:

@@ -27,7 +27,8 @@ const checkEvery = time.Second
 // put another pool in place: the one that is there stands for the folder's, and must not be added to.
 //
 // Files that cannot be used are logged, and passed over until they can. So are those for another role
-// or store, and those that have none of the hosts at which a server or a store was reached.
+// or store, and those that have none of the hosts at which a server or a store was reached. A certificate
+// that is about to expire is logged daily. Either end closes a connection once the certificate that it was made with has expired.
 func Follow(ctx context.Context, dir string, logger *slog.Logger) (*tls.Config, error) {
 	found, credentials, err := load(dir)
 	if err != nil {
@@ -35,6 +36,7 @@ func Follow(ctx context.Context, dir string, logger *slog.Logger) (*tls.Config, 
 	}
 	f := &follower{dir: dir, logger: logger, seen: found}
 	f.adopt(found, credentials)
+	f.expiry.logIfDue(logger, dir)
 	config := newConfig(credentials)
 	config.Certificates[0].PrivateKey = security.RenewedKey{Signer: credentials.Pair.PrivateKey.(crypto.Signer), Newest: f.newest, FirstPool: credentials.Pool}
 	config.GetConfigForClient = security.ForOtherListeners
@@ -54,6 +56,7 @@ type follower struct {
 	seen, taken files
 	current     *security.Credentials
 	replace     context.CancelFunc
+	expiry      reminder
 	// trouble is why what was seen is not in use. looks counts the times that watch has seen it.
 	trouble error
 	looks   int
@@ -61,7 +64,7 @@ type follower struct {
 
 func (f *follower) adopt(found files, credentials *security.Credentials) {
 	credentials.Replaced, f.replace = context.WithCancel(context.Background())
-	f.taken, f.current = found, credentials
+	f.taken, f.current, f.expiry = found, credentials, newReminder(credentials.FirstToExpire())
 }
 
 // newest returns the credentials as of a moment after the call began. Callers that wait together share a look,
@@ -114,7 +117,7 @@ func (f *follower) renew(found files) error {
 	}
 	defer f.replace()
 	f.adopt(found, renewed)
-	f.logger.Info("took up new credentials", "folder", f.dir, "expires", renewed.Pair.Leaf.NotAfter, "authorities", len(renewed.Authorities))
+	f.logger.Info("took up new credentials", "folder", f.dir, "expires", f.expiry.of.NotAfter, "authorities", len(renewed.Authorities))
 	return nil
 }
 
@@ -132,6 +135,7 @@ func (f *follower) watch(ctx context.Context) {
 		if f.looks++; f.looks == 2 && f.trouble != nil {
 			f.logger.Warn("keeping the old credentials, since the folder's new ones cannot be used", "folder", f.dir, "error", f.trouble)
 		}
+		f.expiry.logIfDue(f.logger, f.dir)
 		f.mu.Unlock()
 	}
 }

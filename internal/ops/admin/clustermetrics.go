@@ -21,7 +21,11 @@ func measureCluster(ctx context.Context, m *meter, observer *health.Observer) {
 
 func measureHealth(m *meter, seen health.Observation) {
 	problems := seen.Problems()
-	m.flag("healthy", len(problems) == 0, `1 if "quarry status" finds no problem.`)
+	measureVerdict(m, len(problems) == 0)
+	if _, led := seen.Replicas.Leader(); !led {
+		// The leadership has just passed, so little was looked at. A count of 0 would end an alert.
+		return
+	}
 	for _, part := range health.Parts {
 		found := countFunc(problems, func(p health.Problem) bool { return p.Part == part })
 		m.labelled("problems", "part", string(part), found, `What "quarry status" finds wrong, by where the cause lies.`)

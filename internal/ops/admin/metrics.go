@@ -104,9 +104,13 @@ func measureReplica(m *meter, s *quarryv1.StatusResponse) {
 	m.counter("index_mismatches_total", s.GetIndexMismatches(), "Times the audit found the size index wrong.")
 }
 
+func measureVerdict(m *meter, healthy bool) {
+	m.flag("healthy", healthy, `1 if "quarry status" finds no problem.`)
+}
+
 func certificateExpiry(config *tls.Config) collector {
 	return func(_ context.Context, m *meter) error {
-		m.gauge("certificate_expiry_timestamp_seconds", float64(security.Current(config).Certificates[0].Leaf.NotAfter.Unix()), "When this process's certificate expires.")
+		m.gauge("certificate_expiry_timestamp_seconds", float64(security.Expiry(config).Unix()), "When this process's certificate expires, or else an authority that it rests on.")
 		return nil
 	}
 }

@@ -44,6 +44,10 @@ func ListenReplica(ctx context.Context, config Config, local *replica.Server) (*
 			return err
 		}
 		measureReplica(m, now)
+		if !now.GetServing() && len(now.GetMembers()) > 0 {
+			// There may be no leader to say so.
+			measureVerdict(m, false)
+		}
 		if !(survey.Replica{Status: now}).Leads() {
 			return nil
 		}

@@ -55,6 +55,9 @@ func (p Part) problem(format string, args ...any) Problem {
 func (seen Observation) Problems() []Problem {
 	problems := append([]Problem{}, replicaProblems(seen.Replicas)...)
 	leader, led := seen.Replicas.Leader()
+	if seen.Replicas.Newest() == nil {
+		return append([]Problem{Replicas.problem("No replica answers, so whether one leads is unknown.")}, problems...)
+	}
 	if !led {
 		return slices.Concat([]Problem{Replicas.problem("No replica leads, so nothing can be saved or read.")}, problems, majorityProblems(seen.Replicas))
 	}

@@ -1,6 +1,7 @@
 package security
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -9,43 +10,69 @@ import (
 	"reflect"
 	"runtime"
 	"sync"
+	"time"
 	"weak"
 )
 
-// OnDistrust calls end if the authority that a handshake relied on stops being trusted before open
-// ends. Every connection that was accepted is given to it.
+// clockCheck is the longest wait between two looks at a connection's dates. Timers miss a clock that is set, and a machine's sleep.
+const clockCheck = time.Minute
+
+// OnDistrust calls end if, before open ends, a certificate that a handshake relied on expires or its
+// authority stops being trusted. Every connection that was accepted is given to it. config may be nil.
 func OnDistrust(open context.Context, config *tls.Config, state *tls.ConnectionState, end func()) {
-	if config != nil && isFollowed(config, config.ClientCAs) {
-		onDistrust(open, config, state, end)
-	}
+	config = cmp.Or(config, new(tls.Config))
+	reliance{config, isFollowed(config, config.ClientCAs), state.VerifiedChains, end}.watch(open, nil)
 }
 
-// OnDistrustOfServer is OnDistrust for a connection that was dialled.
+// OnDistrustOfServer is OnDistrust for a connection that was dialled with config.
 func OnDistrustOfServer(open context.Context, config *tls.Config, state *tls.ConnectionState, end func()) {
-	if config != nil && isFollowed(config, config.RootCAs) {
-		onDistrust(open, config, state, end)
-	}
+	reliance{config, isFollowed(config, config.RootCAs), state.VerifiedChains, end}.watch(open, nil)
 }
 
-func onDistrust(open context.Context, config *tls.Config, state *tls.ConnectionState, end func()) {
-	if len(state.VerifiedChains) == 0 || open.Err() != nil {
+// reliance is what one connection knows of its other end.
+type reliance struct {
+	config *tls.Config
+	// followed says that the authorities are those of config's folder.
+	followed bool
+	chains   [][]*x509.Certificate
+	end      func()
+}
+
+// watch is given what the folder held at its last look, if it has had one.
+func (r reliance) watch(open context.Context, held *Credentials) {
+	if len(r.chains) == 0 || open.Err() != nil {
 		return
 	}
-	now := newest(config)
-	if !now.trusts(state.VerifiedChains) {
-		end()
+	expiry, replaced, now := lastExpiry(r.chains), context.Background(), time.Now()
+	if r.config.Time != nil {
+		now = r.config.Time()
+	}
+	if r.followed {
+		isNew := held == nil
+		if isNew || held.Replaced.Err() != nil {
+			held = Newest(r.config)
+		}
+		expiry, replaced = lastExpiry(held.trusted(r.chains)), held.Replaced
+		// A process that has expired must not seem well through connections from before a renewal. On a new one, the other end says why it refuses.
+		if own := held.Pair.Leaf.NotAfter; own.Before(expiry) && (!isNew || own.After(now)) {
+			expiry = own
+		}
+	}
+	left := expiry.Sub(now)
+	if left <= 0 {
+		r.end()
 		return
 	}
-	either, release := context.WithCancel(now.Replaced)
+	due, release := context.WithTimeout(replaced, min(left, clockCheck))
 	forget := context.AfterFunc(open, release)
-	context.AfterFunc(either, func() {
+	context.AfterFunc(due, func() {
 		forget()
-		onDistrust(open, config, state, end)
+		r.watch(open, held)
 	})
 }
 
-// Accept makes a server's handshake on raw, which it closes if the caller's authority is dropped
-// before open ends.
+// Accept makes a server's handshake on raw, which it closes if the caller's certificate expires, or its
+// authority is dropped, before open ends.
 func Accept(open context.Context, raw net.Conn, config *tls.Config) (*tls.Conn, error) {
 	current := Current(config).Clone()
 	resume(config, current, "")

@@ -3,6 +3,7 @@ package security
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"net"
 	"net/netip"
@@ -35,6 +36,17 @@ func CheckOwnRole(config *tls.Config, role Role) error {
 	}
 	if err := (&Credentials{Pair: config.Certificates[0], Pool: config.RootCAs}).Verify(x509.ExtKeyUsageServerAuth); err != nil {
 		return fmt.Errorf("--tls holds a certificate that cannot be used: %w", err)
+	}
+	return nil
+}
+
+// CheckCanListen refuses credentials that no caller would accept from a server. A nil config passes.
+func CheckCanListen(config *tls.Config) error {
+	if config == nil {
+		return nil
+	}
+	if own := config.Certificates[0].Leaf; len(Hosts(own)) == 0 || !allows(own, x509.ExtKeyUsageServerAuth) {
+		return errors.New(`--tls holds a certificate that cannot be used to listen: give "quarry certs" the --hosts at which this process is reached`)
 	}
 	return nil
 }

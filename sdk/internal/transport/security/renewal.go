@@ -31,9 +31,9 @@ func (c *Credentials) Verify(usage x509.ExtKeyUsage) error {
 	return err
 }
 
-func (c *Credentials) trusts(chains [][]*x509.Certificate) bool {
-	return slices.ContainsFunc(chains, func(chain []*x509.Certificate) bool {
-		return slices.ContainsFunc(c.Authorities, chain[len(chain)-1].Equal)
+func (c *Credentials) trusted(chains [][]*x509.Certificate) [][]*x509.Certificate {
+	return slices.DeleteFunc(slices.Clone(chains), func(chain []*x509.Certificate) bool {
+		return !slices.ContainsFunc(c.Authorities, chain[len(chain)-1].Equal)
 	})
 }
 
@@ -53,8 +53,8 @@ func renewedKey(config *tls.Config) (key RenewedKey, renewed bool) {
 	return key, renewed
 }
 
-// newest reads the folder. It returns nil for a config that is never renewed.
-func newest(config *tls.Config) *Credentials {
+// Newest reads the folder. It returns nil for a config that is never renewed.
+func Newest(config *tls.Config) *Credentials {
 	if key, renewed := renewedKey(config); renewed {
 		return key.Newest()
 	}
@@ -69,7 +69,7 @@ func isFollowed(config *tls.Config, pool *x509.CertPool) bool {
 
 // Current returns config with its newest credentials. Every handshake must begin with it.
 func Current(config *tls.Config) *tls.Config {
-	now := newest(config)
+	now := Newest(config)
 	if now == nil {
 		return config
 	}
