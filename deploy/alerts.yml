@@ -1,5 +1,6 @@
 # Prometheus alert rules, for the jobs in prometheus.yml. Metrics of the cluster as a whole come from
-# the leader, so their rules drop the instance, and a change of leader does not reset them.
+# the leader, so their rules drop the instance. Between two leaders' scrapes nobody gives them, and the last value
+# then stands for up to 3 minutes. So a change of leader does not reset an alert.
 groups:
   - name: quarry
     rules:
@@ -96,63 +97,81 @@ groups:
           summary: "The audit found the size index of {{ $labels.instance }} wrong, and rebuilt it. Suspect its memory, or a bug."
 
       - alert: QuarryMapHasGaps
-        expr: min(quarry_gaps and quarry_serving == 1) > 0
+        expr: |
+          (min(quarry_gaps and quarry_serving == 1)
+            or min(quarry_gaps and max_over_time(quarry_serving[3m]) == 1)) > 0
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: Some keys are in no region. "quarry scan --gaps" lists them.
 
       - alert: QuarryUnhealthy
-        expr: max by (part) (quarry_problems) > 0
+        expr: |
+          (max by (part) (quarry_problems)
+            or max by (part) (last_over_time(quarry_problems[3m]))) > 0
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "Something is wrong with the {{ $labels.part }}. \"quarry status\" says what."
 
       - alert: QuarryStoresSilent
-        expr: max(quarry_silent_stores) > 0
+        expr: |
+          (max(quarry_silent_stores)
+            or max(last_over_time(quarry_silent_stores[3m]))) > 0
         for: 1m
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} stores do not report. \"quarry stores --silent 30s\" lists them."
 
       - alert: QuarryRegionsSilent
-        expr: max(quarry_silent_regions) > 0
+        expr: |
+          (max(quarry_silent_regions)
+            or max(last_over_time(quarry_silent_regions[3m]))) > 0
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} regions are not reported. \"quarry scan --silent 5m\" lists them."
 
       - alert: QuarryDataAtRisk
-        expr: max by (risk) (quarry_regions_at_risk{risk=~"last_copy|no_majority"}) > 0
+        expr: |
+          (max by (risk) (quarry_regions_at_risk{risk=~"last_copy|no_majority"})
+            or max by (risk) (last_over_time(quarry_regions_at_risk{risk=~"last_copy|no_majority"}[3m]))) > 0
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} regions are at risk: {{ $labels.risk }}. \"quarry status\" says more."
 
       - alert: QuarryRegionsNeedRepair
-        expr: max by (risk) (quarry_regions_at_risk{risk=~"lacking_copies|lagging|breaking_rules"}) > 0
+        expr: |
+          (max by (risk) (quarry_regions_at_risk{risk=~"lacking_copies|lagging|breaking_rules"})
+            or max by (risk) (last_over_time(quarry_regions_at_risk{risk=~"lacking_copies|lagging|breaking_rules"}[3m]))) > 0
         for: 30m
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} regions have yet to be repaired: {{ $labels.risk }}. \"quarry rebalance\" says what holds them up."
 
       - alert: QuarryOrdersStuck
-        expr: max(quarry_stuck_orders) > 0
+        expr: |
+          (max(quarry_stuck_orders)
+            or max(last_over_time(quarry_stuck_orders[3m]))) > 0
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} orders are stuck. \"quarry order list\" says what they wait for."
 
       - alert: QuarryStoresNearlyFull
-        expr: max(quarry_full_stores) > 0
+        expr: |
+          (max(quarry_full_stores)
+            or max(last_over_time(quarry_full_stores[3m]))) > 0
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} stores have under 5% of their disk free. \"quarry status\" names them."
 
       - alert: QuarryNeedsPlanner
-        expr: max(quarry_needs_planner) == 1
+        expr: |
+          (max(quarry_needs_planner)
+            or max(last_over_time(quarry_needs_planner[3m]))) == 1
         for: 5m
         labels: {severity: warning}
         annotations:
@@ -182,7 +201,9 @@ groups:
           summary: Nobody has run "quarry backup" for over a day.
 
       - alert: QuarryFeedServerMissing
-        expr: max(quarry_missing_feed_servers) > 0
+        expr: |
+          (max(quarry_missing_feed_servers)
+            or max(last_over_time(quarry_missing_feed_servers[3m]))) > 0
         for: 1m
         labels: {severity: warning}
         annotations:
@@ -195,21 +216,27 @@ groups:
           summary: "A store discarded changes before {{ $labels.instance }} had captured them. Subscribers of those keys must copy them again."
 
       - alert: QuarrySubscriptionBehind
-        expr: max by (subscription) (quarry_subscription_lag_seconds) > 3600
+        expr: |
+          (max by (subscription) (quarry_subscription_lag_seconds)
+            or max by (subscription) (last_over_time(quarry_subscription_lag_seconds[3m]))) > 3600
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "The checkpoint of {{ $labels.subscription }} is over an hour old, and stores keep all history since."
 
       - alert: QuarrySubscriptionExpiring
-        expr: min by (subscription) (quarry_subscription_expiry_seconds / quarry_subscription_ttl_seconds) < 0.25
+        expr: |
+          (min by (subscription) (quarry_subscription_expiry_seconds / quarry_subscription_ttl_seconds)
+            or min by (subscription) (last_over_time(quarry_subscription_expiry_seconds[3m]) / last_over_time(quarry_subscription_ttl_seconds[3m]))) < 0.25
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: "Nobody saves {{ $labels.subscription }}, which will soon expire and lose its place."
 
       - alert: QuarrySubscriptionLostHistory
-        expr: max by (subscription) (quarry_subscription_history_expired) == 1
+        expr: |
+          (max by (subscription) (quarry_subscription_history_expired)
+            or max by (subscription) (last_over_time(quarry_subscription_history_expired[3m]))) == 1
         labels: {severity: critical}
         annotations:
           summary: "Changes after the checkpoint of {{ $labels.subscription }} are gone, so it must copy its keys again."
@@ -231,4 +258,4 @@ groups:
         expr: quarry_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}
         annotations:
-          summary: "The certificate of {{ $labels.instance }} expires within 30 days."
+          summary: "The certificate of {{ $labels.instance }}, or its authority, expires within 30 days. Its connections close then."

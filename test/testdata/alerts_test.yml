@@ -166,3 +166,44 @@ tests:
         eval_time: 29h
         exp_samples:
           - {labels: '{alertname="QuarryNoRecentBackup"}', value: 1}
+
+  - name: alerts outlast the scrapes in which nobody leads, and end as soon as the new leader says so
+    interval: 1m
+    input_series:
+      - {series: quarry_leader, values: 1x39 0 1x9}
+      - {series: quarry_serving, values: 1x39 0 1x9}
+      - {series: quarry_gaps, values: 1x41 0x8}
+      - {series: 'quarry_problems{instance="a", part="stores"}', values: 1x39 stale}
+      - {series: 'quarry_problems{instance="b", part="stores"}', values: _x41 1 0x8}
+      - {series: 'quarry_silent_stores{instance="a"}', values: 1x39 stale}
+      - {series: 'quarry_silent_stores{instance="b"}', values: _x41 1 0x8}
+      - {series: 'quarry_silent_regions{instance="a"}', values: 1x39 stale}
+      - {series: 'quarry_silent_regions{instance="b"}', values: _x41 1 0x8}
+      - {series: 'quarry_regions_at_risk{instance="a", risk="last_copy"}', values: 1x39 stale}
+      - {series: 'quarry_regions_at_risk{instance="b", risk="last_copy"}', values: _x41 1 0x8}
+      - {series: 'quarry_regions_at_risk{instance="a", risk="lagging"}', values: 1x39 stale}
+      - {series: 'quarry_regions_at_risk{instance="b", risk="lagging"}', values: _x41 1 0x8}
+      - {series: 'quarry_stuck_orders{instance="a"}', values: 1x39 stale}
+      - {series: 'quarry_stuck_orders{instance="b"}', values: _x41 1 0x8}
+      - {series: 'quarry_full_stores{instance="a"}', values: 1x39 stale}
+      - {series: 'quarry_full_stores{instance="b"}', values: _x41 1 0x8}
+      - {series: 'quarry_needs_planner{instance="a"}', values: 1x39 stale}
+      - {series: 'quarry_needs_planner{instance="b"}', values: _x41 1 0x8}
+      - {series: 'quarry_missing_feed_servers{instance="a"}', values: 1x39 stale}
+      - {series: 'quarry_missing_feed_servers{instance="b"}', values: _x41 1 0x8}
+      - {series: 'quarry_subscription_lag_seconds{instance="a", subscription="s"}', values: 4000x39 stale}
+      - {series: 'quarry_subscription_lag_seconds{instance="b", subscription="s"}', values: _x41 4000 0x8}
+      - {series: 'quarry_subscription_expiry_seconds{instance="a", subscription="s"}', values: 10x39 stale}
+      - {series: 'quarry_subscription_expiry_seconds{instance="b", subscription="s"}', values: _x41 10 100x8}
+      - {series: 'quarry_subscription_ttl_seconds{instance="a", subscription="s"}', values: 100x39 stale}
+      - {series: 'quarry_subscription_ttl_seconds{instance="b", subscription="s"}', values: _x41 100 100x8}
+      - {series: 'quarry_subscription_history_expired{instance="a", subscription="s"}', values: 1x39 stale}
+      - {series: 'quarry_subscription_history_expired{instance="b", subscription="s"}', values: _x41 1 0x8}
+    promql_expr_test:
+      - expr: count(ALERTS{alertstate="firing", alertname!="QuarryReplicaNotServing"})
+        eval_time: 40m
+        exp_samples: [{value: 13}]
+      - expr: count(ALERTS{alertstate="firing", alertname!="QuarryReplicaNotServing"})
+        eval_time: 41m
+        exp_samples: [{value: 13}]
+      - {expr: 'ALERTS{alertname!="QuarryReplicaNotServing"}', eval_time: 42m, exp_samples: []}
