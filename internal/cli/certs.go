@@ -18,7 +18,7 @@ type certsCmd struct {
 	Role   security.Role   `arg:"" enum:"replica,store,feed,gateway,reader,subscriber,admin" help:"replica, store, feed, gateway, reader, subscriber or admin."`
 	Folder string          `arg:"" help:"Folder to write, which the holder then passes to --tls. An earlier certificate of the same holder is renewed, and a ca.crt with several authorities is kept."`
 	CA     string          `name:"ca" default:"certs/ca" type:"path" placeholder:"FOLDER" help:"Folder of the cluster's authority, created on first use. Default: ${default}."`
-	Hosts  []string        `placeholder:"HOST" help:"Names and IP addresses at which the holder is reached. Needed by replicas, feed servers, gateways and stores that serve feeds."`
+	Hosts  []string        `placeholder:"HOST" help:"Names and IP addresses at which the holder is reached. Needed by replicas, feed servers, gateways, stores that serve feeds, and sinks with --http."`
 	Store  security.Stores `placeholder:"ID" help:"The store that the holder speaks for, or a range such as 1-600."`
 	Days   uint16          `default:"825" help:"Days until the certificate expires."`
 
@@ -75,6 +75,9 @@ func (c *certsCmd) Run(env *Env) error {
 			fmt.Fprintf(w, "Created an authority in %s. Whoever reads its ca.key can take any role: keep it off the servers.\n", c.CA)
 		}
 		fmt.Fprintf(w, "Wrote %s for the role %s, valid until %s. Use it with --tls.\n", c.Folder, c.Role, expires)
+		if signer.Shortens(life) {
+			fmt.Fprintln(w, "That is when the authority expires. To go on past it, move every holder to a new authority first.")
+		}
 		if trusted > 1 {
 			fmt.Fprintf(w, "Its ca.crt trusts %d authorities. Nobody is shut out until every ca.crt holds only the new one.\n", trusted)
 		}

@@ -51,7 +51,6 @@ func checkAdvertise(listen, advertise string) error {
 // serve runs a server, and its HTTP port if it has one, until either fails or ctx ends.
 func (f *httpFlags) serve(ctx context.Context, env *Env, server daemon, listen func(context.Context, admin.Config) (*admin.Server, error)) error {
 	port.ReserveDescriptors()
-	slog.SetDefault(env.Logger)
 	env.Logger.Info("listening", "address", server.Address(), "http", f.HTTP, "tls", env.TLS != nil, "version", version())
 	return f.runBeside(ctx, env, server.Run, server.Address(), listen)
 }
@@ -60,6 +59,7 @@ func (f *httpFlags) serve(ctx context.Context, env *Env, server daemon, listen f
 func (f *httpFlags) runBeside(
 	ctx context.Context, env *Env, run func(context.Context) error, address string, listen func(context.Context, admin.Config) (*admin.Server, error),
 ) error {
+	slog.SetDefault(env.Logger)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return run(ctx) })
 	if f.HTTP != "" {

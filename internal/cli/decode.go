@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/alecthomas/kong"
 	"github.com/dustin/go-humanize"
@@ -24,11 +25,26 @@ func decoders() kong.OptionFunc {
 	for _, kind := range []reflect.Kind{reflect.Int, reflect.Uint, reflect.Uint8, reflect.Uint16, reflect.Uint32, reflect.Uint64} {
 		options = append(options, kong.KindMapper(kind, kong.MapperFunc(decodeCount)))
 	}
+	// Lists are cut into their items before those are decoded, which also replaces bytes.
+	usual := kong.NewRegistry().RegisterDefaults()
+	word, words := onlyUTF8(usual.ForType(reflect.TypeFor[string]())), reflect.TypeFor[[]string]()
+	usual.RegisterKind(reflect.String, word)
+	options = append(options, kong.KindMapper(reflect.String, word), kong.TypeMapper(words, onlyUTF8(usual.ForType(words))))
 	return func(k *kong.Kong) (err error) {
 		for _, option := range options {
 			err = errors.Join(err, option.Apply(k))
 		}
 		return err
+	}
+}
+
+// onlyUTF8 refuses the text in which kong would replace bytes, and so take one name for another.
+func onlyUTF8(next kong.Mapper) kong.MapperFunc {
+	return func(ctx *kong.DecodeContext, target reflect.Value) error {
+		if !utf8.ValidString(ctx.Scan.Peek().String()) {
+			return errors.New("the value is not UTF-8")
+		}
+		return next.Decode(ctx, target)
 	}
 }
 

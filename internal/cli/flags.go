@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"time"
@@ -90,13 +91,21 @@ func (f *listenFlags) check(env *Env, address string) error {
 	return security.CheckListen(address, env.TLS != nil, f.Insecure)
 }
 
+// checkHTTP is check for --http. It also refuses a port whose certificate no caller would accept.
+func (f *listenFlags) checkHTTP(env *Env, address string) error {
+	if address == "" {
+		return nil
+	}
+	if err := cmp.Or(f.check(env, address), security.CheckCanListen(env.TLS)); err != nil {
+		return fmt.Errorf("--http: %w", err)
+	}
+	return nil
+}
+
 // checkServer refuses the addresses or credentials of a server that always listens, and may serve HTTP.
 func (f *listenFlags) checkServer(env *Env, role security.Role, listen, http string) error {
 	if err := security.CheckListen(listen, env.TLS != nil, f.Insecure); err != nil {
 		return fmt.Errorf("--listen: %w", err)
 	}
-	if err := f.check(env, http); err != nil {
-		return fmt.Errorf("--http: %w", err)
-	}
-	return security.CheckOwnRole(env.TLS, role)
+	return cmp.Or(security.CheckOwnRole(env.TLS, role), f.checkHTTP(env, http))
 }

@@ -152,7 +152,13 @@ func (cmd *lagCmd) Run(ctx context.Context, env *Env) error {
 			return err
 		}
 		report.addCheckpoints(named, keys, int(cmd.Limit), now)
-		return env.Print(report, report.write)
+		if err := env.Print(report, report.write); err != nil {
+			return err
+		}
+		if !slices.ContainsFunc(report.Servers, func(s lagServer) bool { return s.Error == "" }) {
+			return errors.New("no feed server answers")
+		}
+		return nil
 	})
 }
 

@@ -83,6 +83,9 @@ func (e *ending) seenFrom(ctx context.Context, c retainer, now region.Timestamp)
 	end := region.Timestamp(e.at)
 	if e.ago != nil {
 		end = now - min(region.TimestampAt(time.UnixMilli(e.ago.Milliseconds())), now-1)
+	} else if !e.exact {
+		// Every timestamp of a millisecond is printed with the same time.
+		end |= region.TimestampAt(time.UnixMilli(1)) - 1
 	}
 	if e.exact || end >= now {
 		return end, nil

@@ -49,8 +49,8 @@ func (cmd *sinkCmd) Validate() error {
 }
 
 func (cmd *sinkCmd) Run(ctx context.Context, env *Env) error {
-	if err := cmd.check(env, cmd.HTTP); err != nil {
-		return fmt.Errorf("--http: %w", err)
+	if err := cmd.checkHTTP(env, cmd.HTTP); err != nil {
+		return err
 	}
 	config, err := cmd.destination(env)
 	if err != nil {

@@ -20,7 +20,7 @@ type watchCmd struct {
 	clusterFlags
 	rangeFlags
 	After         moment        `placeholder:"WHEN" help:"Start after this: a timestamp, a time such as 2027-01-02T15:04:05Z, or how long ago, such as 5m. Default: now, or the checkpoint of --name."`
-	Until         ending        `placeholder:"WHEN" help:"Stop once resolved this far, leaving out later changes. Takes what --after does; 0s is now."`
+	Until         ending        `placeholder:"WHEN" help:"Stop once resolved this far, leaving out later changes. Takes what --after does; 0s is now. In both, a time includes the changes of its millisecond."`
 	Name          *string       `help:"Print a named subscription's changes from its checkpoint. Without --consume this only looks."`
 	Consume       bool          `env:"-" help:"Take the named subscription over, and add to each resolved line a receipt for \"quarry subscription confirm\"."`
 	Contents      bool          `help:"First print the range as it stands at the start. That is --until if it has passed, unless --after or --name is given."`

@@ -1,8 +1,10 @@
 package cli
 
 import (
+	"fmt"
 	"strconv"
 	"strings"
+	"unicode/utf8"
 )
 
 // count writes a number with its thousands marked.
@@ -29,8 +31,23 @@ func text(s string) string {
 	return s
 }
 
-// shellWord quotes text, so that a shell takes it as it stands.
-func shellWord(s string) string { return "'" + strings.ReplaceAll(text(s), "'", `'\''`) + "'" }
+// shellWord quotes text, so that a shell takes it as it stands. What a terminal would not show is escaped.
+func shellWord(s string) string {
+	var word strings.Builder
+	for character := range strings.SplitSeq(s, "") {
+		switch r, _ := utf8.DecodeRuneInString(character); {
+		case r == '\'':
+			word.WriteString(`'\''`)
+		case strconv.IsPrint(r) && utf8.ValidString(character):
+			word.WriteString(character)
+		default:
+			for _, b := range []byte(character) {
+				fmt.Fprintf(&word, `'$'\x%02x''`, b)
+			}
+		}
+	}
+	return "'" + word.String() + "'"
+}
 
 func list(ids []uint64) string {
 	words := make([]string, len(ids))

@@ -52,11 +52,24 @@ func Open(dir string) (authority *Authority, created bool, err error) {
 			return nil, false, err
 		}
 	}
-	authority, err = load(certPath, keyPath)
+	if authority, err = load(certPath, keyPath); err == nil {
+		err = authority.checkDates()
+	}
 	if err != nil {
 		return nil, false, fmt.Errorf("cannot sign with the authority in %s: %w", dir, err)
 	}
 	return authority, created, nil
+}
+
+func (a *Authority) checkDates() error {
+	switch own, now := a.pair.Leaf, time.Now(); {
+	case now.After(own.NotAfter):
+		return fmt.Errorf("it expired at %s. Name an empty folder with --ca, and issue every certificate again with --overwrite", own.NotAfter.UTC().Format(time.RFC3339))
+	case now.Before(own.NotBefore):
+		return fmt.Errorf("it is not valid until %s: check this machine's clock", own.NotBefore.UTC().Format(time.RFC3339))
+	default:
+		return nil
+	}
 }
 
 func newAuthority() (certificate, key []byte, err error) {
@@ -108,6 +121,9 @@ func missing(path string) bool {
 func (a *Authority) Expiry(life time.Duration) time.Time {
 	return time.Now().Add(min(life, time.Until(a.pair.Leaf.NotAfter)))
 }
+
+// Shortens reports whether the authority expires before life is over.
+func (a *Authority) Shortens(life time.Duration) bool { return time.Until(a.pair.Leaf.NotAfter) < life }
 
 // Issue writes a TLS folder for id, replacing any certificate in dir. Hosts are the names and
 // addresses at which others reach the holder; a certificate without any cannot be used to listen.
