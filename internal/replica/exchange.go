@@ -57,6 +57,10 @@ func (c *caller) serve(ctx context.Context, op *operation, x exchange) error {
 	if err != nil {
 		return c.refuse(ctx, err)
 	}
+	if err := op.checkStore(security.PeerOf(ctx), request); err != nil {
+		free()
+		return c.refuse(ctx, err)
+	}
 	if op.read != nil {
 		// Its patience starts again, or a long request would be received only to be refused.
 		err = c.Finish(ctx, c.Begin(op.read, request), time.Now().Add(reading.Patience), x.Keep)

@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	pb "quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/refusal"
@@ -24,6 +25,8 @@ type operation struct {
 	maxBytes int
 	// writes marks the connection as a store's, which keeps its place when there are too many.
 	writes bool
+	// storesRequest is derived from method, so that no row can leave it out.
+	storesRequest protoreflect.MessageType
 
 	read reading.Open
 	// call answers outside the read budget.

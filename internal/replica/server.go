@@ -109,6 +109,7 @@ func Open(config Config) (*Server, error) {
 	s.timestamps = timestamps.New(s.node, s.state, s.writes)
 	s.topology.describe = func() *quarryv1.StatusResponse { return s.role(s.node.Status()) }
 	for _, op := range s.listOperations() {
+		op.storesRequest = storesRequest(op.method)
 		s.operations[op.method] = &op
 		if op.frame != 0 {
 			s.framed[op.frame] = &op

@@ -8,7 +8,6 @@ import (
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/refusal"
-	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/server/internal/replica/reading"
 	"quarry.example/quarry/server/internal/replica/state"
 	"quarry.example/quarry/server/internal/replica/storelife"
@@ -27,16 +26,10 @@ type storeService struct {
 func newStoreService(s *Server) storeService { return storeService{s, semaphore.NewWeighted(1)} }
 
 func (s storeService) SetStoreLabels(ctx context.Context, request *quarryv1.SetStoreLabelsRequest) (*quarryv1.SetStoreLabelsResponse, error) {
-	if err := security.PeerOf(ctx).SpeaksFor(request.GetStore()); err != nil {
-		return nil, err
-	}
 	return writing.WriteMessage(ctx, s.writes, state.SetStoreLabels, request, new(quarryv1.SetStoreLabelsResponse))
 }
 
 func (s storeService) ReportStore(ctx context.Context, request *quarryv1.ReportStoreRequest) (*quarryv1.ReportStoreResponse, error) {
-	if err := security.PeerOf(ctx).SpeaksFor(request.GetStore()); err != nil {
-		return nil, err
-	}
 	request.SwapsPeers = request.GetSwapsPeers() && s.state.Version() >= state.Version6
 	return writing.WriteMessage(ctx, s.writes, state.ReportStore, request, new(quarryv1.ReportStoreResponse))
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"quarry.example/quarry/api/quarryv1"
-	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/server/internal/consensus"
 	"quarry.example/quarry/server/internal/replica/state"
 	"quarry.example/quarry/server/internal/replica/writing"
@@ -53,9 +52,6 @@ func (s surveyService) FinishSurvey(ctx context.Context, request *quarryv1.Finis
 }
 
 func (s surveyService) AnswerSurvey(ctx context.Context, request *quarryv1.AnswerSurveyRequest) (*quarryv1.AnswerSurveyResponse, error) {
-	if err := security.PeerOf(ctx).SpeaksFor(request.GetStore()); err != nil {
-		return nil, err
-	}
 	if err := s.lead(ctx); err != nil {
 		return nil, err
 	}
@@ -67,8 +63,5 @@ func (s surveyService) GetPlan(request *quarryv1.GetPlanRequest) *quarryv1.GetPl
 }
 
 func (s surveyService) ClaimFirst(ctx context.Context, request *quarryv1.ClaimFirstRequest) (*quarryv1.ClaimFirstResponse, error) {
-	if err := security.PeerOf(ctx).SpeaksFor(request.GetStore()); err != nil {
-		return nil, err
-	}
 	return writing.WriteMessage(ctx, s.writes, state.ClaimFirst, request, new(quarryv1.ClaimFirstResponse))
 }
