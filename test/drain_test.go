@@ -5,13 +5,11 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"quarry.example/quarry/client"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/ops/localcluster"
 )
@@ -20,14 +18,7 @@ import (
 func TestADrainDropsAPeerThatItCannotReplaceOnlyIfTheirNumberIsGiven(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, localcluster.Config{Replicas: 1})
-	reporter := c.Client.NewReporter(client.ReporterConfig{})
-	t.Cleanup(reporter.Close)
-	var running sync.WaitGroup
-	t.Cleanup(running.Wait)
-	for id := uint64(1); id <= 4; id++ {
-		require.NoError(t, c.Client.RegisterStore(t.Context(), client.Store{ID: id, Address: "127.0.0.1:1"}))
-		running.Go(func() { _ = c.Client.RunStore(t.Context(), client.StoreConfig{ID: id, Obey: c.obeyAtOnce(reporter)}) })
-	}
+	reporter := c.startObedientStores(4)
 	for i := range byte(10) {
 		r := region.Region{ID: uint64(i + 1), Range: region.Range{Start: []byte{i}, End: []byte{i + 1}}, Epoch: region.Epoch{Version: 1}, Leader: 2, Peers: []uint64{1, 2, 3}, Bytes: 1 << 26}
 		if i == 0 {

@@ -12,4 +12,4 @@
 
 **Tests.** `TestNoVerdictOrAgeGoesByTheObserversClock`.
 
-**Not covered.** A feed server's own lag metric, the ages that the dashboard's page works out, and times typed as "5m" still go by the local clock.
+**Not covered.** A feed server's own lag metric, `subscription list`, the ages that the dashboard's page works out, and times typed as "5m" still go by the local clock.

@@ -32,7 +32,7 @@ func TestAReaderLeavesAStuckReplicaForOneWhoseRecoveryItDidNotHear(t *testing.T)
 	w.run(time.Second, nil)
 	stuck := w.orders.Reader.Way()
 	for address, s := range w.servers {
-		if address != stuck.Address {
+		if address != stuck.Address && address != "r1" {
 			s.stuck, s.mute = false, true
 		}
 	}

@@ -1,0 +1,11 @@
+# KC13: status misses a dead store that takes no orders only after 30 s
+
+**Found by** a model that read the project's own notes.
+
+**How it shows.** Such a store dies, and status says "Healthy." for 30 s.
+
+**Cause.** It has promised no period for its reports. For those 30 s, the replicas hear just what they would from a live store with one region.
+
+**Open.** No verdict from the replicas can be right for both. [The options](../health.md#two-more-ways-to-be-wrongly-healthy) stand. A store that takes orders is missed after two of its reports.
+
+**Test.** `go run ./test/known KC13`.
