@@ -110,7 +110,7 @@ func (m *Model) report(r region.Report, nowMillis int64) region.Verdict {
 		return region.Outdated
 	}
 	spans, reset := m.with(region.Span{Region: r.Clone(), HeardMillis: nowMillis, Unmeasured: r.Unmeasured && (!inPlace || held.Unmeasured)}, !inPlace && m.wasReset(r.Range))
-	if overflows(spans) || m.overgrown(&r, &held) {
+	if bits := totalBits(spans); bits > 64 || bits > 63 && growsLarge(&r, &held) || m.overgrown(&r, &held) {
 		return region.Invalid
 	}
 	m.spans, m.reset, m.newest[r.ID] = spans, reset, r
@@ -182,14 +182,20 @@ func (m *Model) wasTaken(r *region.Report) bool {
 
 // overgrown reports whether a large region grows on a store whose large regions hold too much.
 func (m *Model) overgrown(r *region.Report, held *region.Span) bool {
-	const large, limit = 1 << 31, 1 << 54
+	const limit = 1 << 54
 	var size, keys uint64
 	for _, s := range m.spans {
 		if s.Leader == r.Leader && max(s.Bytes, s.Keys) >= large {
 			size, keys = size+s.Bytes, keys+s.Keys
 		}
 	}
-	return max(size, keys) > limit && max(r.Bytes, r.Keys) >= large && (r.Bytes > held.Bytes || r.Keys > held.Keys)
+	return max(size, keys) > limit && growsLarge(r, held)
+}
+
+const large = 1 << 31
+
+func growsLarge(r *region.Report, held *region.Span) bool {
+	return max(r.Bytes, r.Keys) >= large && (r.Bytes > held.Bytes || r.Keys > held.Keys)
 }
 
 // Reset makes one gap of the spans that touch r and of the gaps beside them. A reset of every key
@@ -266,13 +272,13 @@ func gap(start, end []byte, floor uint64) region.Span {
 	return region.Span{Region: region.Region{Range: rangeOf(start, end), Epoch: region.Epoch{Version: floor}}}
 }
 
-func overflows(spans []region.Span) bool {
+func totalBits(spans []region.Span) int {
 	var size, keys, n big.Int
 	for _, s := range spans {
 		size.Add(&size, n.SetUint64(s.Bytes))
 		keys.Add(&keys, n.SetUint64(s.Keys))
 	}
-	return !size.IsUint64() || !keys.IsUint64()
+	return max(size.BitLen(), keys.BitLen())
 }
 
 // Size adds up the regions that touch r. The position is left 0.

@@ -96,7 +96,7 @@ func (t *Tree) judgeInPlace(r *region.Report, own uint32, held *record) ruling {
 			r.ID, held.bytes, held.keys, r.Counter))
 	case (!sameEpoch || r.Term != held.term) && !held.heard.wasReset() && t.isRevoked(r, own):
 		return outdatedBy(own)
-	case overflows(r, t.total.Bytes-held.bytes, t.total.Keys-held.keys) && t.overflowsExactly(r, own, false):
+	case t.overflows(r, held, t.total.Bytes-held.bytes, t.total.Keys-held.keys) && t.overflowsExactly(r, own, false):
 		return invalid(errOverflow)
 	case t.rules >= Rules2 && (!sameEpoch || isLarge(r.Bytes, r.Keys)):
 		return savedUnless(t.checkGrowth(r, held), inPlace)
@@ -128,7 +128,7 @@ func (t *Tree) judgeOverlap(r *region.Report, own uint32) ruling {
 		return outdatedBy(0)
 	case t.isRevoked(r, own) && !t.overlapWasReset():
 		return outdatedBy(own)
-	case overflows(r, t.total.Bytes-held.bytes, t.total.Keys-held.keys) && t.overflowsExactly(r, own, true):
+	case t.overflows(r, held, t.total.Bytes-held.bytes, t.total.Keys-held.keys) && t.overflowsExactly(r, own, true):
 		return invalid(errOverflow)
 	case t.rules >= Rules2:
 		return savedUnless(cmp.Or(t.checkVersion(r, o.highest), t.checkGrowth(r, held), t.priceGrowth(r, own)), reshapes)
@@ -142,8 +142,15 @@ var errOverflow = errors.New("the size would overflow the map's 64-bit total of 
 // overflows reports whether r's size is too much on top of the rest of the map. Every other sum
 // is a part of the total, so none can wrap while the total does not. The total includes what has yet
 // to be swept, which differs between replicas: only overflowsExactly may refuse a report.
-func overflows(r *region.Report, restBytes, restKeys uint64) bool {
-	return !r.Unmeasured && (r.Bytes > math.MaxUint64-restBytes || r.Keys > math.MaxUint64-restKeys)
+//
+// From Rules7 on, a large region grows only within half of the total. The rest is for the others, which are then
+// never refused for their size. A client counts on that when it sends only the latest of a region's heartbeats.
+func (t *Tree) overflows(r *region.Report, held *record, restBytes, restKeys uint64) bool {
+	limit := uint64(math.MaxUint64)
+	if isLarge(r.Bytes, r.Keys) && t.rules >= Rules7 && !t.admitted && (r.Bytes > held.bytes || r.Keys > held.keys) {
+		limit /= 2
+	}
+	return !r.Unmeasured && (r.Bytes > limit-min(limit, restBytes) || r.Keys > limit-min(limit, restKeys))
 }
 
 // overflowsExactly is overflows without the regions that have been detached or that r replaces. It
@@ -157,7 +164,7 @@ func (t *Tree) overflowsExactly(r *region.Report, own uint32, replaces bool) boo
 			rest = rest.Minus(t.records.At(c.Slot).weight())
 		}
 	}
-	return overflows(r, rest.Bytes, rest.Keys)
+	return t.overflows(r, t.records.At(own), rest.Bytes, rest.Keys)
 }
 
 func (t *Tree) hasRange(slot uint32, r region.Range) bool {

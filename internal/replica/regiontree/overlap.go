@@ -71,7 +71,7 @@ func (t *Tree) survey(r *region.Report, own uint32) (obstacle uint32) {
 func (t *Tree) surveyInside(r *region.Report, slot uint32, sameStart bool) bool {
 	o, version := &t.overlap, t.records.At(slot).version
 	if r.Short || len(r.Range.End) == 0 || !(region.Range{End: o.end}).EndsAfter(r.Range.End) ||
-		version >= r.Epoch.Version || t.slotOf(r.ID) != 0 || overflows(r, t.total.Bytes, t.total.Keys) {
+		version >= r.Epoch.Version || t.slotOf(r.ID) != 0 || t.overflows(r, new(record), t.total.Bytes, t.total.Keys) {
 		return false
 	}
 	*o = overlap{slots: append(o.slots[:0], slot), end: o.end, sameStart: sameStart, highest: version}

@@ -100,7 +100,7 @@ func (s *piecesSum) addSize(t *Tree, piece *region.Report, held *record) error {
 	s.size.bytes, bytesCarry = bits.Add64(s.size.bytes, piece.Bytes, 0)
 	s.size.keys, keysCarry = bits.Add64(s.size.keys, piece.Keys, 0)
 	all := region.Report{Region: region.Region{Bytes: s.size.bytes, Keys: s.size.keys}}
-	if bytesCarry|keysCarry != 0 || overflows(&all, t.total.Bytes, t.total.Keys) && t.overflowsExactly(&all, 0, false) {
+	if bytesCarry|keysCarry != 0 || t.overflows(&all, new(record), t.total.Bytes, t.total.Keys) && t.overflowsExactly(&all, 0, false) {
 		return errOverflow
 	}
 	return nil

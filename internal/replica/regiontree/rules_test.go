@@ -221,8 +221,14 @@ func TestShortReportNeedsItsEpochInTheMap(t *testing.T) {
 }
 
 func TestContradictionsAreInvalidAndChangeNothing(t *testing.T) {
-	s := newScene(t)
+	contradictAFullMap(t, Rules6, math.MaxUint64)
+	contradictAFullMap(t, NewestRules, math.MaxInt64)
+}
+
+func contradictAFullMap(t *testing.T, rules Rules, mostBytes uint64) {
+	s := newLegacyScene(t)
 	s.send(at(1, "-m", 1), at(2, "m-", 1, sized(0, math.MaxUint64-10)))
+	s.tree.Upgrade(rules)
 	before := finish(s.tree.NewSnapshotter())
 	for cause, report := range map[string]region.Report{
 		"store 9, is not among the peers [1 2 3]": at(1, "-m", 1, short, led(9, 2)),
@@ -235,7 +241,7 @@ func TestContradictionsAreInvalidAndChangeNothing(t *testing.T) {
 		require.Contains(t, s.send(report), cause)
 	}
 	require.Equal(t, before, finish(s.tree.NewSnapshotter()))
-	s.expect("saved", at(3, "-", 2, sized(1, math.MaxUint64), led(2, 1)))
+	s.expect("saved", at(3, "-", 2, sized(1, mostBytes), led(2, 1)))
 }
 
 func TestDepartedIDDoesNotReturnToKeysThatAreOutOfDate(t *testing.T) {

@@ -41,13 +41,18 @@ func (l *log) sweepAll() {
 
 // A wide report replaces a large region with another, which fits only once the first has gone.
 func TestAFullMapRefusesMoreHoweverFarAReplicaHasSwept(t *testing.T) {
-	const large, fill, wide = region.MaxRegionSize, 1<<14 - 2, 2000
+	const large, wide = region.MaxRegionSize, 2000
 	for version := Version1; version <= Newest; version++ {
+		// There is room for one more.
+		fill := 1<<14 - 2
+		if version > Version6 {
+			fill = 1<<13 - 2
+		}
 		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
 			var states [2][]byte
 			for replica := range states {
 				l := newLogAt(t, version)
-				for id := uint64(4); id <= fill/16+4; id++ {
+				for id := uint64(4); id <= uint64(fill/16+4); id++ {
 					require.NoError(t, l.message(RegisterStore, &quarryv1.RegisterStoreRequest{Store: &quarryv1.Store{Id: id, Address: "s:1"}}))
 				}
 				var reports []region.Report
