@@ -351,22 +351,25 @@ func (w *chaos) freezeNode() {
 }
 
 // startOldFolder goes on with the copy if that is let in, as it may be if nothing has been shown since.
-// A closed cluster cannot tell, which the manual lists as an exception.
+// A closed cluster can tell only once some other store has come, so there the operator always goes back to the newest.
 func (w *chaos) startOldFolder() {
 	n, forGood := w.anyNode(), w.rng.IntN(3) == 0
 	dir := anyOf(w, append([]string{w.t.TempDir()}, n.copies...))
-	if w.mendReplicas(); w.closure() != nil {
-		return
+	w.mendReplicas()
+	closed := w.closure() != nil
+	if closed {
+		w.endSurveys()
 	}
 	w.say("store %d starts on the old folder %s", n.id, dir)
 	n.kill()
 	newest := n.dir
-	if n.dir = w.copyOf(dir); w.starts(n) {
+	if n.dir = w.copyOf(dir); w.starts(n) && !closed {
 		w.say("store %d goes on with that folder", n.id)
 		n.copies = append(n.copies, newest)
-	} else if forGood {
+	} else if forGood && !closed {
 		w.lose(n, newest)
 	} else {
+		n.kill()
 		n.dir = newest
 		w.start(n)
 	}
