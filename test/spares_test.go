@@ -26,15 +26,14 @@ func TestAFormerPeersCopyHidesNoLoss(t *testing.T) {
 	o.place(3, 4)
 	o.backUp()
 	// After a restore, stores can be given up at once.
-	o.restore(o.backups[1], 1, 2)
+	o.restore(o.backups[1], 2)
+	o.giveUp(1)
 	o.giveUp(3)
 	o.giveUp(4)
-	o.startNode(1)
 	o.startNode(2)
 	require.Contains(t, o.quarry("survey", "--give-up-keys"), "made anew")
 	o.requireValue("x", "")
 	o.put("new")
-	o.place(2)
 	o.requireValue("x", "new")
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/refusal"
@@ -113,4 +114,40 @@ func TestAStartOnTheWrongDiskHidesNoBound(t *testing.T) {
 		register(10, row.wrong)
 		require.Less(t, uint64(register(11, row.right)), l.allocate(AllocateTimestamps, 1), name)
 	}
+}
+
+func TestAStoreThatWasNotNamedStillShowsWhoIsGone(t *testing.T) {
+	l := newClosedLog(t)
+	l.startFolder(7, 70, returning(1, nil))
+	l.startFolder(8, 80, returning(1, &quarryv1.Roll{Removed: []uint64{9}}))
+	require.NoError(t, l.name(7))
+	require.NoError(t, l.timestampFor(80))
+	_, err := l.registerFolder(9, 90, returning(1, nil))
+	require.ErrorIs(t, err, refusal.Fenced)
+}
+
+func TestANewProcessWaitsOnlyForALiveStoreToSaveItsMark(t *testing.T) {
+	l := newLog(t)
+	report := func(id, session, kept uint64) *quarryv1.ReportStoreResponse {
+		l.reload()
+		payload, err := proto.Marshal(&quarryv1.ReportStoreRequest{Store: id, Session: session, KeptRoll: kept})
+		result, response := l.command(ReportStore, payload), new(quarryv1.ReportStoreResponse)
+		require.NoError(t, errors.Join(err, result.Err, proto.Unmarshal(result.Body, response)))
+		return response
+	}
+	mark := l.startFolder(7, 70, new(quarryv1.Folder))
+	l.startFolder(8, 80, new(quarryv1.Folder))
+	kept := l.Roll(1, 8).GetRevision()
+	require.Equal(t, kept, report(8, 80, kept).GetRollRevision())
+	require.False(t, report(7, 70, 0).GetUnwitnessed())
+
+	mark = l.startFolder(7, 71, folderAt(mark))
+	report(8, 80, kept)
+	require.True(t, report(7, 71, 0).GetUnwitnessed())
+	report(8, 80, l.Roll(1, 8).GetRevision())
+	require.False(t, report(7, 71, 0).GetUnwitnessed())
+
+	l.startFolder(7, 72, folderAt(mark))
+	l.serve(5 * time.Second)
+	require.False(t, report(7, 72, 0).GetUnwitnessed())
 }

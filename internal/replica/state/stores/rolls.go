@@ -118,6 +118,7 @@ func (t *Table) learn(at rules.Step, s *store, folder *quarryv1.Folder) {
 	for _, id := range slices.Concat(roll.GetStores(), roll.GetRemoved()) {
 		if t.byID[id] == nil && t.checkRoomFor(id) == nil {
 			t.await(t.add(id))
+			t.byID[id].inheritsExpiry = s.inheritsExpiry
 			t.announce(at, t.byID[id])
 			t.witness(at, t.byID[id], anyMark)
 		}
@@ -168,7 +169,7 @@ func (t *Table) disowned() (gone, rivals []uint64) {
 			other := t.byID[id]
 			if _, mutual := slices.BinarySearch(other.disowns, s.id); mutual && t.mayStay(s) && t.mayStay(other) {
 				contested[id], rivals = true, []uint64{min(id, s.id), max(id, s.id)}
-			} else if !other.removed && (t.mayStay(s) || claims) {
+			} else if !other.removed && (t.mayStay(s) || claims || !s.removed && !t.mayStay(other)) {
 				found[id] = true
 			}
 		}
