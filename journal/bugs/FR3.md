@@ -8,8 +8,10 @@
 
 **Fix.** The proxy opens its stream again, and gets the rest of the value from a feed of that one key, as it already did when another server was lost. The retry in `TestOverlappingProxiesRepeatNothing` (KF43) had already been taken out.
 
-**Left.** A refusal that is final, such as expiry, still closes the connection if it comes inside a long value.
+A final refusal inside a long value, such as expiry, now ends only its own stream. A Go client sees that as `INTERNAL`, and learns the cause when it subscribes again.
+
+**Left.** A server that is full or gives way still closes the connection, if a stream is inside a long value.
 
 **Cost.** The subscriber is sent again what followed its last resolved timestamp.
 
-**Test.** `TestStreamsThatPauseInLongValuesOutlastTheLog`. It replaces a test that expected the closed connection.
+**Tests.** `TestAStreamThatExpiresInALongValueEndsAlone` and `TestStreamsThatPauseInLongValuesOutlastTheLog`. The second replaces a test that expected the closed connection.

@@ -22,6 +22,6 @@ The same goes for an heir whose report the map refuses, because the wrong store 
 **What could be, and is not.** A report takes effect when the feed server hears it, and not when it is saved. To close that gap each tick would have to wait for a read of the map, and a server that is cut off from the replicas would stop at once.
 An heir that was heard but has lost its connection, or gives no epoch and term, holds nothing up until its report either. It cannot be told from a deposed store that has died, which must not hold up a takeover.
 
-**Cost.** A move whose `Handover` did not come from `Release`, or whose taker has the SDK of v0.6.0, waits for its report. `storenode` and the replicated example are of the first kind, and report at once. Each change of a route costs a feed server one search. The store protocol has one more number for each part, sent only if asked for.
+**Cost.** A move whose `Handover` did not come from `Release`, or whose taker has the SDK of v0.6.0, waits for its report. `storenode` and the replicated example are of the first kind, and report at once. A wrong report now stops the feeds of its keys, until it is reset and their owner has reported. Each change of a route costs a feed server one search. The store protocol has one more number for each part, sent only if asked for.
 
 **Tests.** `TestAStoreThatTheMapHasReplacedIsNotFollowed`, `TestKeysInTransitGoOnlyToAStoreThatWasHandedThem`, `TestNoWriteIsPassedOnceItsLeadersReportIsHeard` and `TestReportsThatAreHeardLateHoldNothingUp`, in `internal/feed/simulation`. `TestCaptureHearsOfALeaderFromTheMapAlone`, in `internal/feed/capture`.

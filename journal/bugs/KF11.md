@@ -13,3 +13,15 @@ A scan that only lists keys no longer waits for a reading of the retention point
 **Cost.** One more small scan, for a reader of keys in transit.
 
 **Test.** `TestARegionThatMovesFasterThanTheReplicasAnswerIsFollowedAndRead`.
+
+## The starved tests
+
+These ran under `-race`, unchanged, after the fix. None failed for want of a resolved timestamp.
+
+| Test | Cores | Outcome |
+|---|---|---|
+| `TestFeeds` | Two, beside six spinning processes | Passed 1 of 1 |
+| `TestGatewayFeeds` | The same | Passed 2 of 3, those two with each write timed. The other had too few writes acknowledged, and so had one run on a single core before the reader's fix |
+| `TestEveryKindOfSubscriberUnderEveryFeedEvent` | Two, beside four | Passed 3 of 3 |
+
+In the timed runs a lookup took about 120 ms, and up to four fifths of the writes failed, mostly at their 400 ms. Why so few got through in the others was not traced. KF31 was not run again.

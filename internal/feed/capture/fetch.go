@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io"
 	"slices"
 	"time"
 
@@ -109,7 +110,17 @@ func (f *fetch) provenTaker(ctx context.Context, keys region.Range) *frontier.Ta
 		return nil
 	}
 	request := &storewire.Scan{Ranges: []storewire.Asked{{Keys: taker.Keys, Purpose: storewire.List}}, Through: storewire.WithPromises, MaxParts: 1}
-	answer, err := ask(ctx, f.routes, f.retention, taker.Store, request, storewire.ReceiveAll)
+	leave, err := f.shareOf(taker.Store).scans.Enter(ctx)
+	if err != nil {
+		return nil
+	}
+	defer leave()
+	answer, err := ask(ctx, f.routes, f.retention, taker.Store, request, func(ctx context.Context, length int, body io.Reader) ([]byte, error) {
+		if length > storewire.PartBytes {
+			return nil, errUncharged
+		}
+		return storewire.ReceiveAll(ctx, length, body)
+	})
 	if err != nil || len(answer.Parts) == 0 || !answer.Parts[0].Keys.Contains(keys.Start) || !taker.Proves(&answer.Parts[0]) {
 		return nil
 	}

@@ -71,8 +71,9 @@ func (s *Server) Subscribe(request *quarryv1.SubscribeRequest, stream quarryv1.F
 	}
 	g := &grpcSubscription{proxy: sub, stream: stream, told: region.Timestamp(request.GetAfter()), sentAt: time.Now()}
 	err = g.run(ctx, wakeup)
-	// No refusal can be told within a message. A call that the client has ended needs none.
-	if sub.begun != nil && ctx.Err() == nil {
+	// No refusal can be told within a message, so only a closed connection says to try again. A call that the client
+	// has ended needs neither.
+	if sub.begun != nil && ctx.Err() == nil && refusal.Retryable(err) {
 		port.Disconnect(ctx)
 		<-ctx.Done()
 	}

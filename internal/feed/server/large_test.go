@@ -6,22 +6,47 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/dial"
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/feed/changelog"
 )
 
 func TestStreamsThatPauseInLongValuesOutlastTheLog(t *testing.T) {
 	w := newWorld(t)
+	streams, last := w.pauseInLongValues()
+	for f, stream := range streams {
+		require.NoError(t, f.readFrom(stream, func() bool { return f.resolved >= last }))
+		f.expect(last)
+	}
+}
+
+func TestAStreamThatExpiresInALongValueEndsAlone(t *testing.T) {
+	w := newWorld(t)
+	streams, last := w.pauseInLongValues()
+	w.mu.Lock()
+	w.discarded = last
+	w.mu.Unlock()
+	for f, stream := range streams {
+		err := f.readFrom(stream, func() bool { return f.resolved >= last })
+		require.Contains(t, []codes.Code{codes.OutOfRange, codes.Internal}, status.Code(err), err)
+	}
+}
+
+// pauseInLongValues returns streams of one connection, once the log has dropped the values that they stopped in.
+func (w *world) pauseInLongValues() (map[*follower]quarryv1.FeedService_SubscribeClient, region.Timestamp) {
+	t := w.t
 	w.memoryBytes = 512 << 20
 	s := w.serve(changelog.Limits{MemoryBytes: 32 << 20, DiskBytes: 1})
 	s.captureThrough(w.write(1, 1, 1))
 	conn, err := dial.GRPC(s.address, nil, security.Feed, grpc.WithStaticStreamWindowSize(64<<10))
 	require.NoError(t, err)
-	defer conn.Close()
+	t.Cleanup(func() { _ = conn.Close() })
 
 	// The server can keep only two of the values for them. In history, each comes after another change.
 	streams := map[*follower]quarryv1.FeedService_SubscribeClient{}
@@ -42,8 +67,5 @@ func TestStreamsThatPauseInLongValuesOutlastTheLog(t *testing.T) {
 		w.begin(key(100), 8<<20)()
 	}
 	runtime.GC()
-	for f, stream := range streams {
-		require.NoError(t, f.readFrom(stream, func() bool { return f.resolved >= last }))
-		f.expect(last)
-	}
+	return streams, last
 }
