@@ -41,7 +41,7 @@ Status probes on frames are unchanged. They are answered from a copy, on the one
 
 **Test.** `TestHealthReflectionAndUnknownMethodsWaitForATurnAndAreNeverRefusedOne`, `TestAProbeWaitsForATurnAndIsAnsweredWithoutOne`.
 
-**Left.** A caller with thousands of these open gets each answered when its wait ends, whatever the share. Gateways and feed servers have no budget, so there only the memory of such calls is bounded. Neither was measured.
+**Left.** See [KB15b](KB15b.md).
 
 ## Still open: a store that dials waits behind readers that have no room
 

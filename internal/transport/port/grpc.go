@@ -6,6 +6,7 @@ import (
 	"net"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 
@@ -37,7 +38,10 @@ func (s *Server) serveGRPC(ctx context.Context, conn net.Conn, to *handoff, pace
 		_ = client.Do(ctx, &budget.Job{Outside: setUpCost}, time.Now().Add(setUpPatience))
 		client.Grow(grpcConnectionBytes)
 	}
-	to.lend(ctx, &lentConn{Conn: conn, head: []byte(grpcPreface), caller: security.PeerOf(ctx), account: accept.AccountOf(ctx), client: client, closed: closed, pacer: pacer, calls: s.calls.Join(conn.RemoteAddr(), closed)})
+	to.lend(ctx, &lentConn{
+		Conn: conn, head: []byte(grpcPreface), caller: security.PeerOf(ctx), account: accept.AccountOf(ctx), client: client,
+		closed: closed, pacer: pacer, calls: s.calls.Join(conn.RemoteAddr(), closed), pacing: semaphore.NewWeighted(1),
+	})
 }
 
 // lentConn is a connection as gRPC sees it.
@@ -52,6 +56,8 @@ type lentConn struct {
 	out     pingDelayer
 	pacer   *readPacer
 	calls   *budget.Holder
+	// pacing is held by the call that awaits its turn in the budget.
+	pacing *semaphore.Weighted
 }
 
 // ClientOf returns the budget account of a gRPC call's connection, if the port's Join gave it one.

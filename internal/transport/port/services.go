@@ -145,10 +145,12 @@ func (c *boundedCall) SendMsg(message any) error {
 	return c.ServerStream.SendMsg(message)
 }
 
-// pace waits for the connection's turn, on a port that has a budget. It refuses nothing.
+// pace waits for the connection's turn, on a port that has a budget. It refuses nothing. A connection's calls
+// wait one after another, or it would gain an answer a second for each that it kept open.
 func (c *boundedCall) pace() {
-	if client := c.charge.conn.client; client != nil {
-		_ = client.Do(c.Context(), &budget.Job{Outside: callCost}, time.Now().Add(callPatience))
+	if conn := c.charge.conn; conn.client != nil && conn.pacing.Acquire(c.Context(), 1) == nil {
+		defer conn.pacing.Release(1)
+		_ = conn.client.Do(c.Context(), &budget.Job{Outside: callCost}, time.Now().Add(callPatience))
 	}
 }
 
