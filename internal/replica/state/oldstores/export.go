@@ -2,7 +2,10 @@ package oldstores
 
 import (
 	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/replica/regionmap"
 	"quarry.example/quarry/server/internal/replica/state/orders"
+	"quarry.example/quarry/server/internal/replica/state/rules"
 )
 
 // Export is what version 6 takes over from the table. Nothing else outlasts it.
@@ -52,9 +55,10 @@ func (old *Table) Retire() Export {
 	for _, session := range old.stores.fencedOrder {
 		all.Fenced = append(all.Fenced, FencedSession{session, old.stores.fenced[session]})
 	}
+	restored := old.roll.missingFrom != 0 && (old.version < rules.Version7 || !old.allKeysAreLed())
 	for _, s := range old.stores.sorted {
 		all.Unaccounted = all.Unaccounted || old.roll.unaccounted(s) && !s.record.GetRemoved() ||
-			s.roll.givenUp && (len(s.displaced.regions) > 0 && old.lastReset != 0 || old.roll.missingFrom != 0)
+			s.roll.givenUp && (len(s.displaced.regions) > 0 && old.lastReset != 0 || restored)
 		all.Stores = append(all.Stores, ExportedStore{
 			Record: s.current().describe(), Sessions: s.sessions, Owned: s.hasOwner(),
 			LeasedUntil: s.leasedUntil.Load(), Registered: s.status.registered, BoundsKnown: s.boundsKnown,
@@ -63,4 +67,16 @@ func (old *Table) Retire() Export {
 		})
 	}
 	return all
+}
+
+// allKeysAreLed says that every key has been reported since the last restore, by a store that is up. The map then keeps older copies out by itself.
+func (old *Table) allKeysAreLed() (led bool) {
+	old.regions.Read(func(r *regionmap.Reader) {
+		r.Scan(region.Range{}, func(span *region.Span) bool {
+			leader := old.Standing(span.Leader)
+			led = leader.Known && !leader.Removed && !leader.Down && !span.Unconfirmed()
+			return led
+		})
+	})
+	return led
 }
