@@ -73,10 +73,14 @@ func (c *Client) refreshRoll(ctx context.Context, store uint64, holder Holder) e
 	c.roll.mu.Lock()
 	aged := time.Since(c.roll.read) >= reportsPerRoll*time.Duration(c.roll.period.Load())
 	c.roll.mu.Unlock()
-	if c.roll.isOutdated() || aged && c.roll.wanted.Load() != 0 {
-		return c.keepRoll(ctx, store, holder)
+	if due := c.roll.isOutdated() || aged && c.roll.wanted.Load() != 0; !due {
+		return nil
 	}
-	return nil
+	// A folder with another cluster's claims saves nothing until it has joined a survey.
+	if standing := holder.Standing(); standing.KeepsClaims && standing.Cluster != 0 && standing.Cluster != c.ClusterID() {
+		return nil
+	}
+	return c.keepRoll(ctx, store, holder)
 }
 
 // keepRoll has a store save the roll as it is now, if it keeps rolls and the cluster has one.

@@ -13,7 +13,7 @@ import (
 // which numbers have been used and who owns what, and only the operator can say which stores are left.
 type gate struct {
 	restored, closed bool
-	// named are the stores that the operator has said are left, in order.
+	// named are the stores that the operator has said are left, in order. They outlast an opening without a survey.
 	named []uint64
 	// whole says that they were meant to be all, and acceptsOld that their folders may be old copies.
 	whole, acceptsOld bool
@@ -123,6 +123,12 @@ func (t *Table) Member(id uint64) (member Member, listed bool) {
 	}
 }
 
+// isConverting says that a store which was named, and came without a folder, now brings one from before claims. That still
+// names the lost cluster, so the store serves nothing until a survey has asked all the others.
+func (t *Table) isConverting(id uint64, folder *quarryv1.Folder) bool {
+	return t.isNamed(id) && !t.adopted && keepsClaims(folder) && folder.GetMark().GetSaves() == 0
+}
+
 func (t *Table) isNamed(id uint64) bool {
 	_, named := slices.BinarySearch(t.gate.named, id)
 	return named
@@ -188,7 +194,10 @@ func (t *Table) openIfHeard(at rules.Step) {
 	if gone, rivals := t.disowned(); rivals == nil {
 		t.giveUp(at, gone)
 		t.giveUp(at, t.dissenters())
-		t.open()
+		named := t.gate.named
+		if t.open(); at.Version >= rules.Version7 {
+			t.gate.named = named
+		}
 	}
 }
 

@@ -91,7 +91,7 @@ func (t *Table) checkCaller(s *store, request *quarryv1.RegisterStoreRequest) er
 func (t *Table) checkFolder(s *store, request *quarryv1.RegisterStoreRequest) error {
 	id, folder, own := request.GetStore().GetId(), request.GetFolder(), t.running[request.GetSession()]
 	// A closed cluster's stores all come from other clusters.
-	mark, foreign := wire.MarkFromProto(folder.GetMark()), folder.GetForeign() && !t.gate.closed
+	mark, foreign := wire.MarkFromProto(folder.GetMark()), folder.GetForeign() && !t.gate.closed && !t.isConverting(id, folder)
 	join := "give the store up and let this folder join under a new ID"
 	if folder.GetReplicated() {
 		// Such a cluster opens without waiting for every store.
