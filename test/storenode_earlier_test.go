@@ -1,0 +1,38 @@
+package test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/ops/localcluster"
+	"quarry.example/quarry/storefeed"
+	"quarry.example/quarry/storenode"
+)
+
+func TestStorenodeConvertsNoFolderThatItsStoreRanOnWithout(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{Replicas: 1, Unpinned: true})
+	led := regionOf(1, "", "", 1, 10)
+	announce(t, c.Client, led)
+	convert := func(lastUsed time.Time) error {
+		own, err := client.New(client.Config{Endpoints: c.Endpoints(), Timeout: patience})
+		require.NoError(t, err)
+		defer own.Close()
+		ctx, stop := context.WithCancel(t.Context())
+		n, err := storenode.Start(ctx, storenode.Config{
+			Client: own, Engine: newFolder(), Store: client.Store{ID: 1, Address: "127.0.0.1:1"}, Listen: storefeed.ListenConfig{Address: "127.0.0.1:0"},
+			Earlier: &storenode.Earlier{Store: 1, Timestamp: region.TimestampAt(lastUsed), Regions: []storenode.EarlierRegion{{Region: led}}},
+		})
+		if stop(); err == nil {
+			_ = n.Wait()
+		}
+		return err
+	}
+	require.ErrorIs(t, convert(time.Now().Add(-time.Hour)), client.ErrOldFolder)
+	require.NoError(t, convert(time.Now()))
+}
