@@ -151,9 +151,16 @@ func (*reportStream) Flush() {}
 // receiveAll gives the error that ends it, which is io.EOF if all is well, as the last answer.
 func (r *reportStream) receiveAll(ctx context.Context) {
 	const slotWeight = streamBytes / streamRequests
+	// A short message needs no admission, and may never be finished. So the stream is charged for the longest so far.
+	client, charged := port.ClientOf(ctx), 0
+	defer func() { client.Grow(-charged) }()
 	for ticket := (framedserver.Ticket{}); r.room.Acquire(ctx, slotWeight) == nil; ticket.ID++ {
 		length, err := port.NextLength(r.stream)
 		weight := min(max(length, slotWeight), streamBytes)
+		if more := min(length, framedserver.ShortBytes) - charged; more > 0 {
+			charged += more
+			client.Grow(more)
+		}
 		switch {
 		case err != nil:
 		case length > region.MaxMessageBytes:
