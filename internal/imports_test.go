@@ -37,7 +37,7 @@ var groups = map[string][]string{
 // The pure packages reach no clock, lock, goroutine or I/O of their own. Memory comes from package slab.
 var (
 	pure        = []string{"internal/replica/regiontree", "internal/replica/keytree", "internal/replica/plan"}
-	pureImports = strings.Fields(`bytes cmp encoding/binary errors fmt hash/maphash io iter maps math math/bits slices sort unsafe github.com/tidwall/btree
+	pureImports = strings.Fields(`bytes cmp encoding/binary errors fmt hash/fnv hash/maphash io iter maps math math/bits slices sort unsafe github.com/tidwall/btree
 		region internal/replica/keytree internal/replica/slab
 		internal/spoil`)
 )
