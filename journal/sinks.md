@@ -72,3 +72,5 @@ The reader's rule did not save a compacted topic ([SK5](bugs/SK5.md)), and itsel
 | How is a webhook checked at the start? | A marker, an empty request, or a connection | A connection. A marker would outrank the healthy sink's sequence numbers, and receivers expect no other request |
 
 Neither Debian nor conda-forge had a broker, so all this ran only against `kfake`. The fence's test runs with the protocols of Kafka 2.8, 3.6 and the newest.
+
+One run that shuffled `kfake`'s leaders seemed to show 93,804 changes after their markers. In four more, which noted offsets, the test's reader went back to offset 0 several times. With each offset counted once, there were none. Why it went back was not found.
