@@ -12,4 +12,5 @@
 
 **Test.** `TestASlowLinkTakesOnlyItsShareOfTheRoom`.
 
-**Left.** Four hosts that each have several slow connections, or two that send 16 MiB, can still fill a room, each batch until it is cut off.
+**Left.** Four hosts that each have several slow connections, or two that send 16 MiB, can still fill a room, each batch until it is cut off. `go run ./test/known MA10` shows it.
+Charging for bytes as they arrive would mend that, but gRPC grants a whole message at once, and half-read batches could fill the room for good. It was not tried.
