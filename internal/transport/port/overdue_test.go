@@ -1,7 +1,6 @@
 package port
 
 import (
-	"sync"
 	"testing"
 	"time"
 
@@ -18,13 +17,7 @@ import (
 func TestOpenCallsGetPastAnEmptyBudgetOnlyOneAtATime(t *testing.T) {
 	t.Parallel()
 	reads := budget.New(budget.Limits{Connections: 8, OpenBytes: 1 << 20, AnswerBytes: 1 << 20}, func([]*budget.Job) {})
-	reads.SetShares(1, 1)
-	server, err := Listen("127.0.0.1:0", nil)
-	require.NoError(t, err)
-	server.Join = reads.Join
-	var serving sync.WaitGroup
-	serving.Go(func() { server.Serve(t.Context()) })
-	t.Cleanup(serving.Wait)
+	server := serveWithin(t, reads)
 	conn, err := dial.GRPC(server.Address(), nil, security.Replica)
 	require.NoError(t, err)
 	defer conn.Close()

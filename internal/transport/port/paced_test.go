@@ -17,6 +17,17 @@ import (
 	"quarry.example/quarry/server/internal/transport/budget"
 )
 
+func serveWithin(t *testing.T, reads *budget.Budget) *Server {
+	reads.SetShares(1, 1)
+	server, err := Listen("127.0.0.1:0", nil)
+	require.NoError(t, err)
+	server.Join = reads.Join
+	var serving sync.WaitGroup
+	serving.Go(func() { server.Serve(t.Context()) })
+	t.Cleanup(serving.Wait)
+	return server
+}
+
 func TestHealthReflectionAndUnknownMethodsWaitForATurnAndAreNeverRefusedOne(t *testing.T) {
 	t.Parallel()
 	var mu sync.Mutex
@@ -31,13 +42,7 @@ func TestHealthReflectionAndUnknownMethodsWaitForATurnAndAreNeverRefusedOne(t *t
 		defer mu.Unlock()
 		return done + reads.Stats().Refusals
 	}
-	reads.SetShares(1, 1)
-	server, err := Listen("127.0.0.1:0", nil)
-	require.NoError(t, err)
-	server.Join = reads.Join
-	var serving sync.WaitGroup
-	serving.Go(func() { server.Serve(t.Context()) })
-	t.Cleanup(serving.Wait)
+	server := serveWithin(t, reads)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	conn, err := dial.GRPC(server.Address(), nil, security.Replica)
