@@ -32,14 +32,15 @@ It may lag, but all that it says has been true, so a stale one does no harm.
 - A replica learns the file's membership before it answers. An empty one takes no ID that the file shows as removed.
 - A folder that is behind its file counts as damaged. It cannot be vouched for, and a majority of such is refused.
 - A folder records that it has had a file. **If that is missing, a lone voter waits to be vouched for.** Others go on, and write a new one.
-- A lone voter syncs the file before anything can commit among two. One that cannot write it serves, but takes no second voter. All other writes are in the background.
-- A blank cluster is not founded on a replica whose file names a member that is not among the founders.
+- A lone voter syncs the file before anything can commit among two. One that cannot write it serves, but takes no second voter. All other writes are in the background, and are repeated and shown in the status until they succeed.
+- A folder is refused if the file is of a cluster that its machine has served since.
+- A blank cluster is not founded with a replica whose file names a member that is not among the founders.
 
 Three more rules need no file:
 
 - When all answer and just half of the disks are whole, one of those must be current or vouched for.
 - A replica that is removed or empty gives out no ID.
-- An ID is on trial until a recovery under it succeeds, which is what shows its source to be current. Until then a newer membership replaces it, and after 2 s another cluster does.
+- An ID is on trial until a recovery under it succeeds, which is what shows its source to be current. Until then a newer membership replaces it, and so does another cluster if no round is complete after 2 s.
 
 ## Where it ends
 

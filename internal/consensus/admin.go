@@ -26,7 +26,7 @@ func (n *Node) Init(ctx context.Context, addresses []string) error {
 		if err := CheckAddress(address); err != nil {
 			return err
 		}
-		r, err := n.probe(ctx, address)
+		r, err := n.probe(ctx, address, addresses...)
 		if err != nil {
 			return err
 		}
@@ -41,12 +41,8 @@ func (n *Node) Init(ctx context.Context, addresses []string) error {
 		}
 		replies = append(replies, r)
 	}
-	for i, r := range replies {
-		// What is left of the cluster that a restored one replaces may have greeted the empty replicas.
-		free := r.Cluster == 0 || r.onTrial() && slices.ContainsFunc(replies, seeded)
-		if !free && (!founded || r.Cluster != n.ClusterID()) {
-			return fmt.Errorf("%w: %s is replica %d of cluster %d", ErrAlreadyInitialised, addresses[i], r.ID, r.Cluster)
-		}
+	if err := n.checkFree(addresses, replies, founded); err != nil {
+		return err
 	}
 	if !founded {
 		// Two runs of the same command pick the same founder, which obeys only one.
@@ -69,6 +65,22 @@ func (n *Node) Init(ctx context.Context, addresses []string) error {
 	return nil
 }
 
+// checkFree refuses founders that belong to another cluster.
+func (n *Node) checkFree(addresses []string, replies []reply, founded bool) error {
+	restored := slices.ContainsFunc(replies, seeded)
+	for i, r := range replies {
+		// What is left of the cluster that a restored one replaces may have greeted the empty replicas.
+		free := r.Cluster == 0 || r.onTrial() && restored
+		if !free && (!founded || r.Cluster != n.ClusterID()) {
+			return fmt.Errorf("%w: %s is replica %d of cluster %d", ErrAlreadyInitialised, addresses[i], r.ID, r.Cluster)
+		}
+		if r.Objection != "" && !founded && !restored {
+			return core.Refused("%s: %s", addresses[i], r.Objection)
+		}
+	}
+	return nil
+}
+
 // hasMembers reports whether this replica's cluster has members at just these addresses.
 func (n *Node) hasMembers(addresses []string) bool {
 	members := n.Status().Members
@@ -77,8 +89,8 @@ func (n *Node) hasMembers(addresses []string) bool {
 
 func seeded(r reply) bool { return r.Seeded }
 
-func (n *Node) probe(ctx context.Context, address string) (reply, error) {
-	c, r, err := n.connect(ctx, address, hello{Purpose: forProbe}, helloTimeout)
+func (n *Node) probe(ctx context.Context, address string, founders ...string) (reply, error) {
+	c, r, err := n.connect(ctx, address, hello{Purpose: forProbe, Founders: founders}, helloTimeout)
 	if err != nil {
 		return r, core.Refused("no replica answers at %s (start it with `quarry meta`): %w", address, err)
 	}

@@ -62,11 +62,15 @@ func FolderOrigin(dir string) (Origin, error) {
 // machine, and returns the last index. It is for when a majority is lost, and
 // leaves the folder exactly as it is. Unless incomplete is set, it may fail with ErrIncomplete.
 func Salvage(dir string, machine StateMachine, incomplete bool) (uint64, error) {
+	file, err := findMemberFile(Config{Dir: dir})
+	if err != nil {
+		return 0, err
+	}
 	folder, err := disk.LockForReading(dir)
 	if err != nil {
 		return 0, err
 	}
-	index, err := core.Salvage(folder, machine, incomplete)
+	index, err := core.Salvage(folder, file, machine, incomplete)
 	return index, errors.Join(err, folder.Unlock())
 }
 

@@ -43,6 +43,9 @@ func (n *Node) CheckHealth(ctx context.Context) Health {
 	if health.Reason != "" {
 		reasons = append(reasons, health.Reason)
 	}
+	if status.MemberFileTrouble != nil {
+		reasons = append(reasons, status.MemberFileTrouble.Error())
+	}
 	for _, m := range status.Members {
 		if l := n.links[m.ID]; l != nil && l.failure != nil && !m.Learner && status.Phase != Removed {
 			health.Unreachable = append(health.Unreachable, m.ID)

@@ -21,6 +21,8 @@ import (
 const (
 	// stopTransferTimeout bounds the leadership transfer of a leader that is stopping.
 	stopTransferTimeout = time.Second
+	// memberFileTimeout is how long a replica that is stopping waits for its member file, which may lag.
+	memberFileTimeout = 5 * time.Second
 	// rollCallTimeout is how long a replica that is stopping waits to hear who could witness its seal, and for its turn.
 	rollCallTimeout = 300 * time.Millisecond
 )
@@ -186,12 +188,20 @@ func (n *Node) Run(ctx context.Context) error {
 	n.mu.Unlock()
 	n.tasks.Wait()
 	// In this order no queue is given work after it has finished.
-	for i, q := range n.queues {
+	for i, q := range n.queues[:core.MemberFileQueue] {
 		q.finish()
 		queues[i].Wait()
 	}
 	if errors.Is(cause, ErrStopped) {
 		cause = n.core.Seal()
+	}
+	n.queues[core.MemberFileQueue].finish()
+	written := make(chan struct{})
+	go func() { queues[core.MemberFileQueue].Wait(); close(written) }()
+	select {
+	case <-written:
+	case <-time.After(memberFileTimeout):
+		n.config.Logger.Warn("stopping without waiting for the member file, whose disk hangs")
 	}
 	return errors.Join(cause, n.core.Close(), n.unlock())
 }

@@ -64,6 +64,8 @@ type reply struct {
 	Phase       Phase
 	Seeded      bool
 	Newest      int // as in hello
+	// Objection is why it must be no part of a blank cluster of the Founders.
+	Objection string `json:",omitempty"`
 	// Empty says that it holds no state, even if it has been given an ID.
 	Empty bool
 	// KeepsForksApart is always set. A replica of cluster version 5 that has forks asks for it.

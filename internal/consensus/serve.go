@@ -37,7 +37,7 @@ func (n *Node) serve(c *peerConn) error {
 	if refused == nil && h.Purpose == forMessages {
 		refused = n.meetVersion(h.From, h.Newest)
 	}
-	if err := cmp.Or(n.reply(c, refused), refused); err != nil {
+	if err := cmp.Or(n.reply(c, h, refused), refused); err != nil {
 		return err
 	}
 	switch h.Purpose {
@@ -46,7 +46,7 @@ func (n *Node) serve(c *peerConn) error {
 		defer n.notify(func() { n.core.Disconnected(h.From) })
 		return n.receiveMessages(c, h)
 	case forSnapshot:
-		return n.reply(c, n.receiveSnapshot(c, h))
+		return n.reply(c, h, n.receiveSnapshot(c, h))
 	default:
 		return nil
 	}
@@ -67,11 +67,16 @@ func (n *Node) handshake(h hello) error {
 	return fmt.Errorf("it does not know the purpose %q", h.Purpose)
 }
 
-func (n *Node) reply(c *peerConn, refused error) error {
+func (n *Node) reply(c *peerConn, h hello, refused error) error {
 	s := n.Status()
 	r := reply{Cluster: s.ClusterID, ID: s.ID, Incarnation: s.Incarnation, Phase: s.Phase, Seeded: s.Seeded, Newest: n.config.NewestVersion, KeepsForksApart: true}
 	r.Empty, r.TakesProbes = s.SnapshotIndex == 0, true
-	n.notify(func() { r.Side = n.core.Side() })
+	n.notify(func() {
+		r.Side = n.core.Side()
+		if err := n.core.CheckBlankFounding(h.Founders); err != nil && h.Founders != nil {
+			r.Objection = err.Error()
+		}
+	})
 	if refused != nil {
 		r.Refusal = refused.Error()
 	}

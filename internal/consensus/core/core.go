@@ -137,7 +137,7 @@ func newCore(config Config) *Core {
 	c.identity = &identityStore{folder: config.Folder, host: host, logger: logger}
 	c.raft = &raftNode{logger: logger, clock: c.clock, nextProbe: map[uint64]int{}, onRoleChange: c.handleRoleChange, onReady: c.handleReady}
 	c.members = &members{clock: c.clock, raft: c.raft, addPeer: host.AddPeer, send: c.send}
-	c.memberFile = &memberFile{file: config.MemberFile, host: host, logger: logger, identity: c.identity, raft: c.raft, members: c.members, guard: c.guard}
+	c.memberFile = &memberFile{file: config.MemberFile, host: host, logger: logger, clock: c.clock, identity: c.identity, raft: c.raft, members: c.members, guard: c.guard}
 	c.timeout = newElectionTimeout(c.clock, config.ElectionTicks)
 	c.detector = &failureDetector{clock: c.clock, raft: c.raft, timeout: c.timeout, lastHeard: map[uint64]int{}}
 	c.writer = &logWriter{host: host, clock: c.clock, raft: c.raft}
@@ -165,7 +165,7 @@ func newCore(config Config) *Core {
 	c.reconfig = &reconfiguration{
 		logger: logger, clock: c.clock, raft: c.raft,
 		members: c.members, timeout: c.timeout, detector: c.detector, transfer: c.transfer, inGracePeriod: c.proposals.inGracePeriod,
-		serving: c.serving, send: c.send, servedIn: map[uint64]uint64{},
+		memberFile: c.memberFile, serving: c.serving, send: c.send, servedIn: map[uint64]uint64{},
 	}
 	c.reads = &reads{
 		incarnation: c.incarnation, clock: c.clock, raft: c.raft,
@@ -275,7 +275,7 @@ func (c *Core) Stop(cause error) {
 func (c *Core) Stopped() error { return c.stopped }
 
 // Seal marks the folder as left by a clean stop, which lets the next start go on without some of
-// the voters. It is called outside Do, after Stop, once every Queue is idle.
+// the voters. It is called outside Do, after Stop, once every Queue is idle but MemberFileQueue, to which it adds.
 func (c *Core) Seal() error {
 	if !c.raft.started() {
 		return nil
@@ -296,6 +296,10 @@ func (c *Core) Close() error {
 func (c *Core) Tick() {
 	c.clock.now++
 	if !c.raft.started() {
+		return
+	}
+	if err := c.memberFile.tick(); err != nil {
+		c.Stop(err)
 		return
 	}
 	c.outbox.tick()

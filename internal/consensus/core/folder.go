@@ -102,7 +102,7 @@ func removeAll(folder disk.Folder, names []string) error {
 // entries not known to be committed, since they may have been acknowledged. It
 // returns the last index. It writes nothing, and damage is an error. So is
 // ErrIncomplete, unless incomplete is set.
-func Salvage(folder disk.Folder, machine StateMachine, incomplete bool) (last uint64, err error) {
+func Salvage(folder disk.Folder, file MemberFile, machine StateMachine, incomplete bool) (last uint64, err error) {
 	snapshot, _, err := findNewestSnapshot(folder, func(cause error) error { return cause })
 	if err != nil {
 		return 0, err
@@ -110,7 +110,7 @@ func Salvage(folder disk.Folder, machine StateMachine, incomplete bool) (last ui
 	if snapshot.name == "" {
 		return 0, errNoState
 	}
-	log, contents, err := openSurvivingLog(folder, snapshot, incomplete)
+	log, contents, err := openSurvivingLog(folder, file, snapshot, incomplete)
 	if err != nil {
 		return 0, err
 	}
@@ -133,7 +133,7 @@ func Salvage(folder disk.Folder, machine StateMachine, incomplete bool) (last ui
 	return last, nil
 }
 
-func openSurvivingLog(folder disk.Folder, snapshot SnapshotFile, incomplete bool) (*wal.Log, wal.Contents, error) {
+func openSurvivingLog(folder disk.Folder, file MemberFile, snapshot SnapshotFile, incomplete bool) (*wal.Log, wal.Contents, error) {
 	if incomplete {
 		return wal.OpenReadOnly(folder, snapshot.Position, wal.Mark{})
 	}
@@ -141,14 +141,19 @@ func openSurvivingLog(folder disk.Folder, snapshot SnapshotFile, incomplete bool
 	if _, err := blockfile.Check(folder, identityFile, &id); err != nil {
 		id = identity{} // One that cannot be read shows nothing.
 	}
-	if err := id.flaw(); err != nil {
-		return nil, wal.Contents{}, err
-	}
 	log, contents, err := wal.OpenReadOnly(folder, snapshot.Position, logReached(folder, id, snapshot))
 	if errors.Is(err, wal.ErrShort) {
 		err = fmt.Errorf("%w: %w", ErrIncomplete, err)
 	}
-	return log, contents, err
+	if err != nil {
+		return nil, contents, err
+	}
+	record, _ := readMemberRecord(file) // Likewise.
+	id.Damaged = id.Damaged || record.exposes(id, max(contents.State.Term, snapshot.Term), contents.Last.Index)
+	if err := id.flaw(); err != nil {
+		return nil, contents, errors.Join(err, log.Close())
+	}
+	return log, contents, nil
 }
 
 var errNoState = errors.New("this is not a replica's data folder, or the replica never received any state")

@@ -31,7 +31,7 @@ func (c *Core) Found(id uint64, addresses []string) error {
 	if id == 0 || id > uint64(len(addresses)) || len(addresses) > MaxMembers {
 		return Refused("replica %d cannot found a cluster of %d", id, len(addresses))
 	}
-	if err := c.memberFile.checkFounding(addresses); err != nil && !c.identity.seeded {
+	if err := c.CheckBlankFounding(addresses); err != nil && !c.identity.seeded {
 		return err
 	}
 	header := snapshotHeader{Position: wal.Position{Term: foundingTerm, Index: 1}, Cluster: c.random.Uint64() | 1, Blank: true}
@@ -41,10 +41,15 @@ func (c *Core) Found(id uint64, addresses []string) error {
 	if err := c.saveFoundingSnapshot(header); err != nil {
 		return err
 	}
-	if err := c.join(identity{Cluster: header.Cluster, ID: id, Founding: true}); err != nil {
+	if err := c.join(identity{Cluster: header.Cluster, ID: id, Follows: c.memberFile.record.Load().Cluster, Founding: true}); err != nil {
 		return err
 	}
 	return removeAll(c.config.Folder, []string{seedFile})
+}
+
+// CheckBlankFounding says why this replica must be no part of a cluster that is founded on no state, if it must not.
+func (c *Core) CheckBlankFounding(addresses []string) error {
+	return c.memberFile.checkFounding(addresses)
 }
 
 func (c *Core) saveFoundingSnapshot(header snapshotHeader) error {

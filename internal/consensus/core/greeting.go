@@ -33,7 +33,7 @@ func (c *Core) Handshake(g Greeting) error {
 		if err := c.checkOffer(g); err != nil {
 			return err
 		}
-		if err := c.join(g.addressee()); err != nil {
+		if err := c.join(c.addressee(g)); err != nil {
 			return err
 		}
 	case c.claimedInError(g):
@@ -53,13 +53,13 @@ func (c *Core) Handshake(g Greeting) error {
 	return nil
 }
 
-func (g Greeting) addressee() identity {
-	return identity{Cluster: g.Cluster, ID: g.To, Claimed: g.Membership.Version, Unserved: true, Forks: g.Forks}
+func (c *Core) addressee(g Greeting) identity {
+	return identity{Cluster: g.Cluster, ID: g.To, Claimed: g.Membership.Version, Follows: c.memberFile.record.Load().Cluster, Unserved: true, Forks: g.Forks}
 }
 
 // checkOffer refuses an ID for an empty folder from a dialler that is known to be out of date.
 func (c *Core) checkOffer(g Greeting) error {
-	remembered, _ := c.memberFile.membersOf(g.Cluster, g.Forks)
+	remembered := c.memberFile.membersOf(g.Cluster, g.Forks)
 	removed := func(id uint64) bool { return g.Membership.Removed(id) || remembered.Removed(id) }
 	switch {
 	case removed(g.To):
@@ -71,13 +71,13 @@ func (c *Core) checkOffer(g Greeting) error {
 }
 
 // claimedInError reports whether this replica still holds nothing, and should take the greeting's ID in place of its own.
-// That may be from an older membership, a history that has been given up, or a cluster that has had its time and cannot recover.
+// That may be from an older membership, a history that has been given up, or a cluster that has had its time and completed no round.
 func (c *Core) claimedInError(g Greeting) bool {
 	if _, member := g.Membership.Member(g.To); !member || c.raft.log.last.Index != 0 || c.checkOffer(g) != nil {
 		return false
 	}
 	if g.Cluster != c.identity.Cluster {
-		return !c.guard.fenced && c.clock.since(c.joinedAt) >= attemptTicks
+		return !c.recovery.answered && c.clock.since(c.joinedAt) >= attemptTicks
 	}
 	newer := g.Membership.Version > c.identity.Claimed && g.Membership.Version >= c.members.newest.Version
 	renumbered := newer && g.To != c.identity.ID && slices.Equal(g.Forks, c.identity.Forks)
@@ -90,7 +90,7 @@ var ErrReopen = errors.New("this empty replica starts again as another member")
 // reclaim takes the ID that the greeting expects. The replica is opened again, empty.
 func (c *Core) reclaim(g Greeting) error {
 	c.config.Logger.Warn("this empty replica was taken for an earlier member at its address; starting again", "was", c.identity.ID, "replica", g.To)
-	c.Stop(cmp.Or(c.identity.save(g.addressee()), ErrReopen))
+	c.Stop(cmp.Or(c.identity.save(c.addressee(g)), ErrReopen))
 	return Refused("it is starting again, as replica %d", g.To)
 }
 

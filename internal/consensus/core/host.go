@@ -70,12 +70,13 @@ type Queue int
 
 // The queues.
 const (
-	LogQueue     Queue = iota // writes to the log
-	ApplyQueue                // calls to the state machine
-	FileQueue                 // snapshots being written and removed
-	PrepareQueue              // log segments being written in advance
-	ReadQueue                 // reads of the log for followers that are behind
-	Queues                    // how many there are
+	LogQueue        Queue = iota // writes to the log
+	ApplyQueue                   // calls to the state machine
+	FileQueue                    // snapshots being written and removed
+	PrepareQueue                 // log segments being written in advance
+	ReadQueue                    // reads of the log for followers that are behind
+	MemberFileQueue              // writes of the MemberFile, whose disk may hang by itself
+	Queues                       // how many there are
 )
 
 // Host gives a Core its network and its background work. No method but Pace may

@@ -23,6 +23,8 @@ type identity struct {
 	Cluster, ID uint64
 	// Claimed is the version of the membership by which a greeting gave an empty folder its ID.
 	Claimed uint64 `json:",omitempty"`
+	// Follows is the cluster that the MemberFile named when the folder got its ID.
+	Follows uint64 `json:",omitempty"`
 	// Damaged is set from when damage is found until the replica has caught up.
 	Damaged bool
 	// Unserved is set from when the folder is found empty until then too.
@@ -42,7 +44,7 @@ type identity struct {
 
 // mended returns the identity of the same folder once it is whole.
 func (id identity) mended() identity {
-	return identity{Cluster: id.Cluster, ID: id.ID, HasMemberFile: id.HasMemberFile, Forks: id.Forks}
+	return identity{Cluster: id.Cluster, ID: id.ID, Follows: id.Follows, HasMemberFile: id.HasMemberFile, Forks: id.Forks}
 }
 
 // identityStore keeps the identity, whose ID is 0 until the replica joins a cluster.

@@ -24,6 +24,9 @@ type MemberFile interface {
 	String() string
 }
 
+// memberFileTicks is how long a failed write waits to be repeated, and how long one may take before it is reported.
+const memberFileTicks = 100
+
 // memberRecord is what a MemberFile holds. It may be out of date, but all that it says has been true.
 type memberRecord struct {
 	Cluster, ID uint64
@@ -35,12 +38,34 @@ type memberRecord struct {
 
 func (r memberRecord) alone() bool { return slices.Equal(r.Membership.Voters(), []uint64{r.ID}) }
 
+func (r memberRecord) isOf(id identity) bool {
+	return r.Cluster == id.Cluster && r.ID == id.ID && slices.Equal(r.Forks, id.Forks)
+}
+
+// exposes reports whether a folder, with this term and last index, is behind what its replica once saved.
+func (r memberRecord) exposes(id identity, term, last uint64) bool {
+	return r.isOf(id) && (term < r.Term || last < r.Commit)
+}
+
+// readMemberRecord takes a file that does not exist for an empty record.
+func readMemberRecord(file MemberFile) (record memberRecord, err error) {
+	data, err := file.Read()
+	if err == nil {
+		err = blockfile.Copy(io.Discard, bytes.NewReader(data), &record)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return memberRecord{}, fmt.Errorf("its member file %s cannot be read, so delete that or name another with --member-file: %w", file, err)
+	}
+	return record, nil
+}
+
 // memberFile remembers what a folder cannot know of itself: that the members have changed since it was
 // copied, or whose it was before it was emptied. journal/member-file.md says why, and where that ends.
 type memberFile struct {
 	file     MemberFile
 	host     Host
 	logger   *slog.Logger
+	clock    *clock
 	identity *identityStore
 	raft     *raftNode
 	members  *members
@@ -51,59 +76,68 @@ type memberFile struct {
 	writing sync.Mutex
 	// missing says that the folder was last used with a file that is not here.
 	missing bool
-	// failure is that of the last write.
+	// written is the record of the last write, and failure its result.
+	written *memberRecord
 	failure error
+	// queued says that a write is under way in the background. The last began at triedAt.
+	queued  bool
+	triedAt int
 }
 
+// load follows the identity's. It refuses a folder that has been put back after its machine went on to another cluster.
 func (f *memberFile) load() error {
-	var record memberRecord
-	data, err := f.file.Read()
-	if err == nil {
-		err = blockfile.Copy(io.Discard, bytes.NewReader(data), &record)
+	r, err := readMemberRecord(f.file)
+	f.record.Store(&r)
+	f.written = &r
+	if id := f.identity; id.ID != 0 && r.Term != 0 && r.Cluster != id.Cluster && r.Cluster != id.Follows {
+		return fmt.Errorf("it is of cluster %d, but its member file %s shows that a replica has since served cluster %d here. "+
+			"If the folder is an old copy, empty it. If it was moved here, bring its own member file", id.Cluster, f.file, r.Cluster)
 	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("its member file %s cannot be read, so delete that or name another with --member-file: %w", f.file, err)
-	}
-	f.record.Store(&record)
-	return nil
+	return err
 }
 
 // membersOf returns what the file knows of a cluster's members, if anything.
-func (f *memberFile) membersOf(cluster uint64, side forks) (Membership, bool) {
+func (f *memberFile) membersOf(cluster uint64, side forks) Membership {
 	if r := f.record.Load(); r.Cluster == cluster && slices.Equal(r.Forks, side) {
-		return r.Membership, true
+		return r.Membership
 	}
-	return Membership{}, false
+	return Membership{}
 }
 
-func (f *memberFile) isOwn() bool {
-	_, known := f.membersOf(f.identity.Cluster, f.identity.Forks)
-	return known && f.record.Load().ID == f.identity.ID
-}
+func (f *memberFile) isOwn() bool { return f.record.Load().isOf(f.identity.identity) }
 
 // unsure reports whether the cluster may have grown without the folder's or the file's knowing.
 func (f *memberFile) unsure() bool { return f.missing && !f.guard.fenced }
 
 // start holds the folder, which has just been read, against the file.
 func (f *memberFile) start() error {
-	known, _ := f.membersOf(f.identity.Cluster, f.identity.Forks)
-	f.members.learn(known)
-	r, term, last := f.record.Load(), f.raft.state.Term, f.raft.log.last.Index
-	id := f.identity.identity
-	if f.isOwn() && id.whole() && (term < r.Term || last < r.Commit) {
+	f.members.learn(f.membersOf(f.identity.Cluster, f.identity.Forks))
+	r, id, last := f.record.Load(), f.identity.identity, f.raft.log.last.Index
+	if id.whole() && r.exposes(id, f.raft.state.Term, last) {
 		f.logger.Warn("the data folder is older than this replica's last run, so it counts as damaged until it has caught up", "member_file", f.file.String())
 		id.Damaged = true
+		if err := f.identity.save(id); err != nil {
+			return err
+		}
 	}
 	f.missing = id.HasMemberFile && !f.isOwn()
-	// An empty replica may yet turn out to be another.
-	if !f.missing && (last != 0 || r.Cluster == 0) {
+	if f.mayUpdate() {
 		f.update()
-		f.observe(f.write())
+		_ = f.writeNow() // It is reported, and repeated.
 	}
-	id.HasMemberFile = id.HasMemberFile || f.failure == nil
-	if id.Damaged == f.identity.Damaged && id.HasMemberFile == f.identity.HasMemberFile {
+	return f.markFolder()
+}
+
+// mayUpdate is false for an empty replica, which may yet turn out to be another.
+func (f *memberFile) mayUpdate() bool { return !f.unsure() && f.raft.log.last.Index != 0 }
+
+// markFolder has a whole folder record that it has a file, once it has.
+func (f *memberFile) markFolder() error {
+	if f.identity.HasMemberFile || f.failure != nil || !f.written.isOf(f.identity.identity) || !f.identity.whole() {
 		return nil
 	}
+	id := f.identity.identity
+	id.HasMemberFile = true
 	return f.identity.save(id)
 }
 
@@ -111,25 +145,52 @@ func (f *memberFile) start() error {
 func (f *memberFile) advance() error {
 	before := f.record.Load()
 	due := before.Membership.Version != f.members.newest.Version || f.guard.recovered && before.Term != f.guard.fencingTerm || !f.isOwn()
-	if !due || f.unsure() || f.raft.log.last.Index == 0 {
+	if !due || !f.mayUpdate() {
 		return nil
 	}
 	wasAlone := f.isOwn() && before.alone()
 	if after := f.update(); wasAlone && !after.alone() {
 		// Nothing commits without this replica yet, and nothing may until the file says that it is not alone.
-		return f.write()
+		return f.writeNow()
 	}
-	var err error
-	f.host.Run(FileQueue, func() error { err = f.write(); return nil }, func() { f.observe(err) })
+	f.writeLater()
 	return nil
+}
+
+// tick writes until the file has the latest record.
+func (f *memberFile) tick() error {
+	if f.written != f.record.Load() || f.failure != nil && f.clock.since(f.triedAt) >= memberFileTicks {
+		f.writeLater()
+	}
+	return f.markFolder()
 }
 
 // close records how far the log has come by a clean stop.
 func (f *memberFile) close() {
 	if f.guard.recovered {
 		f.update()
-		f.observe(f.write())
+		f.queued = false // No result arrives any more.
+		f.writeLater()
 	}
+}
+
+func (f *memberFile) writeNow() error {
+	f.triedAt = f.clock.now
+	f.observe(f.record.Load(), f.write())
+	return f.failure
+}
+
+func (f *memberFile) writeLater() {
+	if f.queued {
+		return
+	}
+	f.queued, f.triedAt = true, f.clock.now
+	record := f.record.Load()
+	var err error
+	f.host.Run(MemberFileQueue, func() error { err = f.write(); return nil }, func() {
+		f.queued = false
+		f.observe(record, err)
+	})
 }
 
 func (f *memberFile) update() memberRecord {
@@ -155,22 +216,38 @@ func (f *memberFile) write() error {
 		err = f.file.Write(data.Bytes())
 	}
 	if err != nil {
-		return fmt.Errorf("the member file %s cannot be written, so name another with --member-file: %w", f.file, err)
+		return fmt.Errorf("its member file %s cannot be written, so mend that or name another with --member-file: %w", f.file, err)
 	}
 	return nil
 }
 
-func (f *memberFile) observe(result error) {
+func (f *memberFile) observe(record *memberRecord, result error) {
 	if result != nil && f.failure == nil {
 		f.logger.Warn("this replica could not tell if its data folder were put back to an old copy", "error", result)
 	}
-	f.failure = result
+	f.written, f.failure = record, result
 }
 
-// checkGrowth refuses a second voter if the first could not remember having had one.
+func (f *memberFile) hangs() bool { return f.queued && f.clock.since(f.triedAt) >= memberFileTicks }
+
+// trouble says why the file is not being kept up to date, if it is not.
+func (f *memberFile) trouble() error {
+	if f.hangs() {
+		return fmt.Errorf("a write of its member file %s hangs", f.file)
+	}
+	return f.failure
+}
+
+// checkGrowth refuses a second voter if the first could not now record having one.
 func (f *memberFile) checkGrowth() error {
-	if f.failure != nil && f.record.Load().alone() {
-		return Refused("the only voter must first be able to record that the cluster has grown: %w", f.failure)
+	if !f.raft.isLeader() || !f.record.Load().alone() {
+		return nil
+	}
+	if f.hangs() {
+		return fmt.Errorf("%w: %w", ErrNotReady, f.trouble())
+	}
+	if err := f.writeNow(); err != nil {
+		return Refused("the only voter must first be able to record that the cluster has grown: %w", err)
 	}
 	return nil
 }

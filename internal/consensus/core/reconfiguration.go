@@ -24,6 +24,7 @@ type reconfiguration struct {
 	timeout       *electionTimeout
 	detector      *failureDetector
 	transfer      *leaderTransfer
+	memberFile    *memberFile
 	inGracePeriod func() bool
 	serving       func() bool
 	send          func(Message)
@@ -234,6 +235,9 @@ func (r *reconfiguration) promoteLearner() {
 	i := slices.IndexFunc(current.Members, func(m Member) bool { return ready(m) && alive(m.ID) })
 	if i < 0 || !current.hasMajority(alive) {
 		return
+	}
+	if len(current.Voters()) == 1 && (r.memberFile.trouble() != nil || r.memberFile.checkGrowth() != nil) {
+		return // Its status says why.
 	}
 	m := current.Members[i]
 	if err := r.propose(current.with(Member{ID: m.ID, Address: m.Address}), m.ID); err != nil {

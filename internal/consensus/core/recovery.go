@@ -46,6 +46,8 @@ type recovery struct {
 	overdue  []*recoveryAttempt
 	obstacle string // why the last round that took long could not finish
 	fencedAt int
+	// answered says that a round has been completed, so that enough of the cluster runs.
+	answered bool
 	// statement is nil unless the operator has vouched for this incarnation.
 	statement *statement
 	// finishing says that the replica has caught up, and at most waits for its disk.
@@ -129,7 +131,7 @@ func (r *recovery) receive(from uint64, response RecoveryResponse) {
 	if a.obstacle(r.raft.id, r.members.newest) != "" {
 		return
 	}
-	r.attempt, r.overdue = a, nil
+	r.attempt, r.overdue, r.answered = a, nil, true
 	if a.request.Fencing {
 		r.enterRaft()
 		return

@@ -55,6 +55,8 @@ type Status struct {
 	Vouchable bool
 	// Proved says that witnesses proved the seal that it started with.
 	Proved bool
+	// MemberFileTrouble says why the MemberFile is not being kept up to date.
+	MemberFileTrouble error
 	// Slowness is nil unless this voter is clearly slower than another.
 	Slowness *Slowness
 }
@@ -127,6 +129,7 @@ func (c *Core) Status() Status {
 		return s
 	}
 	s.Vouchable = !c.recovery.finishing && !c.raft.hasLeader() && c.identity.whole()
+	s.MemberFileTrouble = c.memberFile.trouble()
 	s.LogBytes, s.Slowness = c.raft.log.wal.Bytes(), c.slowness.describe()
 	matches := c.raft.matches()
 	for _, m := range c.members.newest.Members {

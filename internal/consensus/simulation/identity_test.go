@@ -15,8 +15,9 @@ import (
 )
 
 type memberFile struct {
-	data    []byte
-	failure error // of each write
+	data       []byte
+	failure    error // of each write
+	hangsUntil time.Duration
 }
 
 func (*memberFile) String() string { return "data.member" }

@@ -159,6 +159,9 @@ func (p *process) stopCleanly() {
 	if err := p.core.Seal(); err != nil {
 		p.stopped(err)
 	}
+	for _, j := range p.work[core.MemberFileQueue] {
+		p.must(j.work())
+	}
 	p.kill()
 	p.sealed = true
 	if p.sealedAfter == nil {
@@ -431,6 +434,8 @@ func (p *process) runQueue(queue core.Queue) {
 		hang = max(p.applyHangsUntil-p.now, 0)
 	case core.LogQueue:
 		hang += p.leastSync
+	case core.MemberFileQueue:
+		hang = max(p.memberFile.hangsUntil-p.now, 0)
 	case core.FileQueue:
 		hang = max(hang, p.filesHangUntil-p.now)
 	default:

@@ -82,7 +82,7 @@ func (r *replay) run() error {
 		return err
 	}
 	r.contents.Segments, r.contents.Found = len(r.live), r.Mark()
-	if r.contents.Found.before(r.options.Reached) {
+	if r.contents.Found.before(r.options.Reached) || r.lacksSegmentOf(r.options.Reached) {
 		if err := r.options.OnDamage(ErrShort); err != nil {
 			return err
 		}
@@ -106,6 +106,12 @@ func (r *replay) run() error {
 	r.contents.Terms = r.contents.Terms.From(snapshot)
 	r.contents.ConfChanges = slices.DeleteFunc(r.contents.ConfChanges, func(e *pb.Entry) bool { return e.GetIndex() <= snapshot.Index })
 	return nil
+}
+
+// lacksSegmentOf stands in for the Sequence that an earlier release's Mark lacks. Its segment may have been used again if the snapshot covers the whole log.
+func (r *replay) lacksSegmentOf(m Mark) bool {
+	found := slices.ContainsFunc(slices.Concat(r.live, r.free), func(s *segment) bool { return s.header.Salt == m.Salt })
+	return m.Salt != 0 && m.Sequence <= 1 && !found && r.last.Index > r.options.Snapshot.Index
 }
 
 // resume makes the first update after replay.

@@ -128,7 +128,8 @@ func replicaProblems(replicas survey.Replicas) (problems []Problem) {
 				r.Address, clockError(r).Round(time.Second)))
 		case r.Status.GetStuck():
 			problems = append(problems, Replicas.problem("Replica %s is slow to answer reads.", r.Address))
-		case slices.ContainsFunc(r.Status.GetUnreachable(), func(id uint64) bool { voter, _ := replicas.Member(id); return voter.Status.GetServing() }):
+		case r.Trouble() != "" && len(r.Status.GetUnreachable()) == 0,
+			slices.ContainsFunc(r.Status.GetUnreachable(), func(id uint64) bool { voter, _ := replicas.Member(id); return voter.Status.GetServing() }):
 			// A voter that does not serve has a line of its own.
 			problems = append(problems, Replicas.problem("Replica %s serves, but %s.", r.Address, r.Trouble()))
 		case r.Status.GetSlowness() != nil && !r.Status.GetSlowness().GetDistant():

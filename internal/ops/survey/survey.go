@@ -222,7 +222,7 @@ func (rs Replicas) Answered() bool {
 func (rs Replicas) Healthy() bool {
 	_, led := rs.Leader()
 	return led && !slices.ContainsFunc(rs, func(r Replica) bool {
-		return r.ID != 0 && (!r.Status.GetServing() || !r.Status.GetIndexReady() || r.Status.GetStuck() || r.Trouble() != "")
+		return r.ID != 0 && (!r.Status.GetServing() || !r.Status.GetIndexReady() || r.Status.GetStuck() || len(r.Status.GetUnreachable()) > 0)
 	})
 }
 
