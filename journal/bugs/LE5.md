@@ -9,3 +9,17 @@
 **Fix.** From cluster version 5, a repeat at counter 0 is applied in place. A store with no counter cannot tell its retries from its heartbeats, so a retry counts too.
 
 **Test.** `TestAnIdleRegionWithNoCounterIsHeard`.
+
+## It came back in 528707f1
+
+**Found by** a model that ran the old cases again. After ten reports of the owner, a late copy of the wrong report was saved, with or without counters.
+
+**Cause.** Version 6 wrote a reset's tombstones one version lower, so that an owner which it took could return.
+
+**Fix.** The reset [revokes](../after-a-reset.md) the reports that it takes.
+
+**Cost.** Format 7 of the tree. One lookup in a table that is usually empty, for a report that changes a range, an epoch or a term.
+
+**Test.** `TestALateCopyOfWhatAResetTookStaysOut`, `TestAfterAResetTheOwnerGetsInAndTheWrongReportStaysOut`. The owner in `TestAnOldCopyDoesNotKeepOutARegionThatAResetTook` sent this bug's very messages, and now sends a newer report.
+
+**Left.** A wrong report that another had replaced before the reset looks like an evicted owner. The known case shows it.

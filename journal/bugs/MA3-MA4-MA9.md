@@ -14,4 +14,4 @@
 
 **Wrong guesses.** The first version left the role to the stream interceptor, which gRPC skips for a stream with one request and one answer; the test of every method found it. Charging each call for its longest request would close connections when 3,000 subscribers arrive at once.
 
-**Left.** A `Report` stream is charged for itself, and not for an unfinished message of up to 64 KiB.
+**Later.** A `Report` stream was charged for itself, and not for an unfinished message of up to 64 KiB. It is now charged for the longest that it has begun, up to that length, which takes the budget's lock only when that grows. `TestAReportStreamIsChargedForAMessageThatItCouldLeaveUnfinished` shows it.

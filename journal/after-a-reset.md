@@ -1,0 +1,38 @@
+# Who gets in after a reset
+
+**The problem.** For a moment after a reset, any report of its keys is saved. That mark ends once a region is reported there twice. From then on three histories must come out right:
+
+| | Before the reset | Reported twice after it | Then comes | Wanted | Version 5's tree | Version 6 |
+|---|---|---|---|---|---|---|
+| RS1 | The owner, evicted by a wrong report | An old copy | The owner | In | Out | Out |
+| X | The owner | An old copy | The owner | In | Out | In |
+| LE5 | A wrong report | The owner | A late copy of the wrong report | Out | Out | In |
+
+**The rule, from version 7.** On keys that were reset, no tombstone from up to that reset stands (an amnesty). But the last report of each region that the reset took
+is revoked: it must come with a higher counter, or differ in epoch, term, leader, peers or range. That is all that tells X from LE5. A revocation also holds against a wrong report under
+the owner's own ID, which no tombstone ever kept out. The model was changed first, and `TestResetsAmidWrongReportsMatchTheModel` holds the tree against it.
+
+| Option | Outcome |
+|---|---|
+| Each span knows its last reset, and runs are kept apart by period ([old-cases.md](old-cases.md)) | Not built. A record has no room, each split would pay, and each reset could cut the runs at every live ID, for good |
+| The reset's own tombstones stand, and a newer report is pardoned | Not built. A long reset goes in steps whose ranges cover the earlier steps', so the next step's amnesty would lift them |
+| A list of reset ranges, each with its place in the queue of tombstones | Chosen. Whatever has left that queue, runs included, is earlier than every reset in the list. A plain heartbeat reads none of it |
+
+**Bounds.** An amnesty ends when a later tombstone leaves the queue: after 65,536 more, and a cycle of heartbeats or as many again as the map has spans. An owner that is silent for so long is [KC14](bugs/KC14.md)'s.
+The last 1,024 amnesties and 65,536 revocations are kept. Once an amnesty has ended, the tombstone keeps out a wrong report with an ID of its own.
+
+**A wrong guess.** The first test on real processes let the wrong report in. Its store repeated one counter above 0, which had no effect, so the mark never ended. A repeat now ends it.
+
+## What no rule can do
+
+Each row is one sequence of messages with two meanings. A, B and C cover the same keys, at rising versions.
+
+| Messages | One meaning | The other | The map |
+|---|---|---|---|
+| A, B, reset, A | B was wrong, so A must get in | A is late, so P2 wants it out | Saves A ([KC10](bugs/KC10.md)) |
+| B, reset, perhaps A once, the same B | B's store is idle, and does not raise its counter | B is a late copy of a wrong report | Saves B |
+| B, reset, A, A, the same B | Likewise | Likewise | Refuses B. Its owner needs a higher counter or a second reset |
+| A, B, C, reset, A, A, B | B is the owner, and A an old copy (RS1) | A is the owner, and B and C were wrong | Saves B |
+
+Version 6 chose the other way in the last two rows. The last is so a new way in for a wrong report, and the price of RS1. An owner goes on reporting, whereas a copy must be later than
+the operator who stopped its store. This argument is a model's, and has not been checked by another.

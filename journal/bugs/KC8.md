@@ -1,0 +1,18 @@
+# KC8: an upgraded node served an old copy of a v0.5.0 folder
+
+**Found by** a model that was reading the code. A model acting as a tester showed it on the programs of 528707f1.
+
+**How it showed.** A node was upgraded on a copy of its folder, and gave a value that had been overwritten.
+
+**Cause.** Such a folder has no mark.
+
+**Fix, in part.** A node of v0.5.0 keeps its saved bound on timestamps ahead of the time, and the map knows when each region was last reported. `storenode` now refuses to convert a folder
+if the store reported one of its regions over 30 s after that bound. A wrong refusal costs one more start of the earlier program, as the message says.
+
+**Cost.** One lookup for each region, at the one start that converts.
+
+**Test.** `TestStorenodeConvertsNoFolderThatItsStoreRanOnWithout`.
+
+**Left.** The tester's case still fails: its copy is under a second old. The bound is saved 10 s ahead, and v0.5.0 tells the replicas nothing of a write but a call for a timestamp, which a tick makes too.
+So "it wrote, and this is the copy" and "it only ticked, and this is the folder" leave the same folder and the same log. With the margin and a heartbeat's period, a copy from the last 50 s can pass.
+So can one whose regions have all been reset or moved since, or any after a restore.
