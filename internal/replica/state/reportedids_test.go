@@ -103,6 +103,9 @@ func TestReplicasThatDifferedUnderVersion5HandOutTheSameIDsAfterIt(t *testing.T)
 		for _, l := range []*log{leader, follower} {
 			l.version = Version6
 			require.ErrorContains(t, l.command(AllocateIDs, wire.AppendUints(nil, 1)).Err, "upgrade")
+			l.announce(report(last, "u", "v"))
+			l.announce(report(madeUp-2, "v", "w"))
+			l.reload()
 		}
 		// The replica with the lower counter proposes.
 		const room = 1 << 20
@@ -118,7 +121,7 @@ func TestReplicasThatDifferedUnderVersion5HandOutTheSameIDsAfterIt(t *testing.T)
 			require.Equal(t, floor+2, l.allocate(AllocateIDs, 1))
 			require.NoError(t, l.command(AdoptIDs, payload).Err)
 			require.Equal(t, floor+3, l.allocate(AllocateIDs, 1))
-			require.EqualValues(t, ranges, field(l.counters, "reported", "firsts", "count").Int())
+			require.EqualValues(t, ranges+1, field(l.counters, "reported", "firsts", "count").Int())
 		}
 	}
 }

@@ -16,7 +16,7 @@ import (
 
 // storeBehindReaders sends a new store's first report to a replica that has room for 512 connections, beside
 // readers that dial again when they are closed. Fewer of them than that may be turned away ahead of the store.
-func storeBehindReaders(t *testing.T, readers int) {
+func storeBehindReaders(t *testing.T, readers int) (took time.Duration) {
 	k := emptyCluster(t)
 	r := k.newReplica()
 	r.wrap = []string{"prlimit", "--nofile=1024"}
@@ -46,7 +46,7 @@ func storeBehindReaders(t *testing.T, readers int) {
 	}
 	eventually(t, "every reader has dialled", func() bool { return dials.Load() >= int64(readers) })
 
-	before := dials.Load()
+	began, before := time.Now(), dials.Load()
 	c := k.connect()
 	answered := make(chan struct{}, 1)
 	reporter := c.NewReporter(client.ReporterConfig{OnAnswers: func([]client.Answer) { answered <- struct{}{} }})
@@ -60,10 +60,13 @@ func storeBehindReaders(t *testing.T, readers int) {
 	if ahead := dials.Load() - before; ahead >= 512 {
 		t.Fatalf("%d readers were turned away while the store waited for its first answer", ahead)
 	}
+	return time.Since(began)
 }
 
-func TestKB15_SometimesAStoreThatDialsDoesNotWaitBehindReadersThatHaveNoRoom(t *testing.T) {
-	storeBehindReaders(t, 3000)
+func TestKB15_AStoreThatDialsDoesNotWaitBehindReadersThatHaveNoRoom(t *testing.T) {
+	if took := storeBehindReaders(t, 3000); took > time.Second {
+		t.Fatalf("the store waited %v for its first answer", took)
+	}
 }
 
 func TestKB15_Control(t *testing.T) { storeBehindReaders(t, 300) }
