@@ -13,3 +13,6 @@
 **Test.** `TestReleasedMemoryServesBlocksOfOtherLengths`, `TestALongKeyIsChargedForBothItsCopiesAndRefundedInFull`, `TestADiscardedLeafMayStillBeWarmed`.
 
 **Left.** Blocks never move, and free shared pages do not serve blocks of over 64 KiB. So the map can take a small multiple of its largest size.
+
+**Measured later,** after [AN1](AN1.md). One store added 490 MiB of keys, nearly its whole allowance, and merged them away, ten times, with keys of 2,000 to 16,000 bytes. The map rose from 670 MiB to 916, and stayed there
+for the last four rounds. The replica had between 864 and 1,886 MiB resident after a round. Two small tries at pinning pages with keys that stay made the map 1.2 and 1.35 times as large. So no case is known in which it passes 1 GiB, and nothing proves that there is none.
