@@ -15,10 +15,8 @@ import (
 )
 
 const (
-	// ballast is how many of the largest regions leave room for three more in the map's total. A store
-	// may lead perStore of them.
-	ballast, perStore = 1<<14 - 4, 16
-	sickStores        = ballast/perStore + 1
+	// A store may lead perStore of the largest regions.
+	perStore = 16
 	// arena is how many numbered keys, after the ballast's, are split and evicted again and again.
 	arena = 1500
 )
@@ -28,6 +26,14 @@ type sickStore struct {
 	*world
 	reports       wire.ReportEncoder
 	epoch, lastID uint64
+}
+
+// ballast is how many of the largest regions leave room for three more. From version 7 they have half of the map's total.
+func (s *sickStore) ballast() int {
+	if s.version >= state.Version7 {
+		return 1<<13 - 4
+	}
+	return 1<<14 - 4
 }
 
 func (s *sickStore) add(from, to int, store, size uint64) {
@@ -51,12 +57,12 @@ func (s *sickStore) propose(commands []byte) {
 
 func (s *sickStore) fillTheTotal() {
 	var commands []byte
-	for id := range uint64(sickStores) {
+	for id := range uint64(s.ballast()/perStore + 1) {
 		store, err := proto.Marshal(&quarryv1.RegisterStoreRequest{Store: &quarryv1.Store{Id: id + 2, Address: "s:1"}})
 		s.must(err)
 		commands = state.AppendCommand(commands, state.RegisterStore, store)
 	}
-	for i := range ballast {
+	for i := range s.ballast() {
 		s.add(i, i+1, uint64(i/perStore+2), region.MaxRegionSize)
 	}
 	s.propose(commands)
@@ -66,6 +72,7 @@ func (s *sickStore) fillTheTotal() {
 // large, one large region in their place, and more large ones elsewhere than the total has room for.
 func (s *sickStore) step() {
 	s.epoch++
+	ballast := s.ballast()
 	from, to := ballast+s.random.IntN(arena/4), ballast+arena-s.random.IntN(arena/4)
 	switch s.epoch % 3 {
 	case 0:
@@ -108,7 +115,7 @@ func TestReplicasAgreeOnANearlyFullMap(t *testing.T) {
 			}
 			w.run(time.Second)
 			w.converge(w.replicas...)
-			if regions := w.replicas[0].process.app.machine.Map.Stats().Regions; regions <= ballast {
+			if regions := w.replicas[0].process.app.machine.Map.Stats().Regions; regions <= uint64(sick.ballast()) {
 				w.fail("the map has only %d regions", regions)
 			}
 		})
