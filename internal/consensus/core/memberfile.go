@@ -165,12 +165,11 @@ func (f *memberFile) tick() error {
 	return f.markFolder()
 }
 
-// close records how far the log has come by a clean stop.
+// close records how far the log has come by a clean stop. It runs outside Core.Do, beside Status.
 func (f *memberFile) close() {
 	if f.guard.recovered {
 		f.update()
-		f.queued = false // No result arrives any more.
-		f.writeLater()
+		f.host.Run(MemberFileQueue, func() error { _ = f.write(); return nil }, nil) // The file may lag.
 	}
 }
 
