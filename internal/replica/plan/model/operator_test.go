@@ -93,6 +93,10 @@ func (s *state) outdate(key int) {
 // forgetWrites begins a key's history again.
 func (s *state) forgetWrites(key int) {
 	s.outdate(key)
+	s.forfeitWrites(key)
+}
+
+func (s *state) forfeitWrites(key int) {
 	s.forfeit |= only(key)
 	s.subscriber.missed = s.subscriber.missed || key == 0
 }

@@ -241,14 +241,14 @@ func (w world) adopt(i int) {
 		}
 		mine.doubted = false
 		if part.standIns.has(k) {
-			mine.complete = n.beginHistory(i, k)
+			mine.complete = n.beginHistory(i, k, mine.holding != leaving)
 		}
 		if part.granted.has(k) {
 			if !part.fromSpare.has(k) {
 				*mine = claim{}
 			}
 			// Its epoch may repeat an earlier one.
-			*mine = claim{holding: owned, commit: mine.commit, complete: mine.complete || n.beginHistory(i, k), expires: k == 0 && w.without != grantExpires}
+			*mine = claim{holding: owned, commit: mine.commit, complete: mine.complete || n.beginHistory(i, k, true), expires: k == 0 && w.without != grantExpires}
 			disk.merged = disk.merged && part.granted == below(maxKeys)
 		}
 	}
@@ -256,10 +256,13 @@ func (w world) adopt(i int) {
 }
 
 // beginHistory says whether a grant or stand-in is complete. A second folder that saves it may have missed writes.
-func (s *state) beginHistory(i, key int) bool {
+// One that is not served outdates no other copy, until its taker confirms a write.
+func (s *state) beginHistory(i, key int, served bool) bool {
 	c := s.clusterOf(i)
 	if !c.begun.has(key) {
-		s.forgetWrites(key)
+		if s.forfeitWrites(key); served {
+			s.outdate(key)
+		}
 		c.begun, c.unwritten = c.begun|only(key), c.unwritten|only(key)
 	}
 	return c.unwritten.has(key)
