@@ -1,6 +1,7 @@
 package test
 
 import (
+	"errors"
 	"fmt"
 	"regexp"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 
 	"quarry.example/quarry/client"
@@ -311,14 +313,19 @@ func (o *owners) newStoreGetsCopies() {
 	o.requireValue("x", "old")
 }
 
-// oldPeerVotes accepts old folders, which stands for one so recent that no roll shows it to be old.
+// oldPeerVotes deletes the others' rolls, which stands for a copy so recent that none shows it to be old.
 func (o *owners) oldPeerVotes() {
 	o.place(1, 2, 3)
 	old := o.copyFolder(2)
 	o.kill(3)
 	o.put("new")
 	o.refound(o.backups[0])
-	require.NoError(o.t, o.client().Name(o.t.Context(), client.Naming{Stores: []uint64{1, 2, 3}, AcceptOldFolders: true}))
+	require.NoError(o.t, o.client().Name(o.t.Context(), client.Naming{Stores: []uint64{1, 2, 3}}))
+	for _, id := range []uint64{1, 3} {
+		db, err := pebble.Open(o.dirs[id], new(pebble.Options))
+		require.NoError(o.t, err)
+		require.NoError(o.t, errors.Join(db.Delete([]byte("r"), pebble.Sync), db.Close()))
+	}
 	o.dirs[2] = old
 	o.startNode(1)
 	o.kill(1)

@@ -22,7 +22,7 @@ type surveyCmd struct {
 	KeepFeeds        *bool         `env:"-" help:"With --stores: state that each is on its newest folder and was never given up, so that feeds may go on. It holds until you give --keep-feeds=false."`
 	GiveUpKeys       bool          `env:"-" help:"Accept the loss of the keys that have no owner, which are made anew. It implies --yes."`
 	Yes              bool          `env:"-" help:"With --stores: confirm that every other store is gone for good."`
-	AcceptOldFolders bool          `env:"-" help:"With --stores: let in folders that are refused as old, and accept the loss of what they lack."`
+	AcceptOldFolders bool          `env:"-" help:"With --stores: let in folders with claims that are refused as old, and accept the loss of what they lack."`
 	Wait             time.Duration `default:"1m" help:"How long to wait for the stores. No region moves meanwhile."`
 }
 

@@ -6,3 +6,4 @@
 - **Fix:** `quarry survey --accept-old-folders` does. Feeds then expire.
 - **Cost:** One flag.
 - **Test:** `TestARestoreLearnsFromStoresWithClaims`: "an old folder needs consent".
+- **Still open** for replicated stores: see [XR1](XR1.md).

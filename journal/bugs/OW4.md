@@ -6,3 +6,4 @@
 - **Fix:** The folder must be of an ancestor, or its [roll](../rolls.md) must share one.
 - **Cost:** A folder without a roll, from another restore of the same backup, must be named before it starts.
 - **Test:** `TestARestoreLearnsFromReplicatedStores` and `TestARestoreLearnsFromStoresWithClaims`: "another cluster's folder stays out".
+- **Still open (XR6):** a stranger's folder without a roll gets in once its ID is named.

@@ -9,3 +9,4 @@
   With other stores up, that leaves a copy of a running store from since their last rolls. Closing that too needs a sync on a second store for every write, which is replication.
 - **Cost:** A restarted `storenode` holds writes back for up to three of its reports, which is under a second in a small cluster and never over 3 s. A named Raft peer that dies before a region's first election stops it, until it is back or given up.
 - **Test:** `TestARestoreLearnsFromStoresWithClaims`: "a copy from before the last start stays out". `TestARestoreLearnsFromReplicatedStores`: "one old peer of three loses no write". What is left is in `test/known/restores`.
+- **Still open, and fixable (XR4):** an old folder that has joined the survey of an abandoned restore has a new mark in the next.

@@ -8,3 +8,4 @@
 - **What is left:** old replicas that have moved since the backup, or that the command cannot reach. One that is cut off looks just like one that is dead, and a restore must get past the dead.
 - **Cost:** Such a survey waits for up to one timeout if the old addresses drop packets.
 - **Test:** `TestARestoreLearnsFromStoresWithClaims`: "no key is made anew while the old cluster runs". What is left is in `test/known/restores`.
+- **Still open, and fixable (XR2):** the check passes another restore of the same backup at the old address, and a recovery of a closed cluster forgets the addresses.

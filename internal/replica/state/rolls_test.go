@@ -151,3 +151,28 @@ func TestANewProcessWaitsOnlyForALiveStoreToSaveItsMark(t *testing.T) {
 	l.serve(5 * time.Second)
 	require.False(t, report(7, 72, 0).GetUnwitnessed())
 }
+
+func TestAnOldReplicatedFolderNeverRunsBesideItsWitness(t *testing.T) {
+	witness := returning(1, &quarryv1.Roll{Stores: []uint64{7}, Marks: []*quarryv1.StoreMark{{Store: 7, Mark: &quarryv1.Mark{Registration: 9, Saves: 5}}}})
+	l := newClosedLog(t)
+	require.NoError(t, l.message(NameStores, &quarryv1.NameStoresRequest{Stores: []uint64{7, 8}, AcceptOldFolders: true}))
+	l.startFolder(8, 80, witness)
+	_, err := l.registerFolder(7, 70, returning(4, nil))
+	require.ErrorIs(t, err, refusal.OldFolder)
+
+	l = newClosedLog(t)
+	l.startFolder(7, 70, returning(4, nil))
+	require.NoError(t, l.name(7))
+	_, err = l.registerFolder(8, 80, witness)
+	require.ErrorContains(t, err, "store 7 runs here on an old copy")
+}
+
+func TestAPeerThatWasLeftOutIsAwaitedUntilItReports(t *testing.T) {
+	l := newClosedLog(t)
+	l.startFolder(7, 70, returning(1, nil))
+	l.startFolder(8, 80, returning(1, nil))
+	require.NoError(t, l.name(7))
+	require.True(t, l.listed(8).GetAwaited())
+	require.NoError(t, l.message(ReportStore, &quarryv1.ReportStoreRequest{Store: 8, Session: 80}))
+	require.False(t, l.listed(8).GetAwaited())
+}

@@ -69,7 +69,7 @@ func (t *Table) leastMark(s *store) region.Mark {
 	switch {
 	case !t.gate.closed:
 		return s.mark
-	case t.gate.acceptsOld && s.restoredMark != region.Mark{}:
+	case t.gate.acceptsOld && !s.replicated && s.restoredMark != region.Mark{}:
 		return anyMark
 	default:
 		return s.restoredMark
@@ -194,6 +194,10 @@ func (t *Table) openIfHeard(at rules.Step) {
 	if gone, rivals := t.disowned(); rivals == nil {
 		t.giveUp(at, gone)
 		t.giveUp(at, t.dissenters())
+		// Its peers do without one that was left out, until it reports.
+		for _, s := range t.sorted {
+			s.awaited = s.awaited || at.Version >= rules.Version7 && s.replicated && !t.isNamed(s.id)
+		}
 		named := t.gate.named
 		if t.open(); at.Version >= rules.Version7 {
 			t.gate.named = named
@@ -236,7 +240,7 @@ func (t *Table) open() {
 	t.gate.closed, t.gate.named, t.gate.aheadStore = false, nil, 0
 	t.gate.whole, t.gate.acceptsOld = false, false
 	for _, s := range t.sorted {
-		if s.arrival = (arrival{}); s.awaited {
+		if s.arrival = (arrival{brought: s.brought}); s.awaited {
 			s.mark = later(s.mark, s.restoredMark)
 		}
 	}

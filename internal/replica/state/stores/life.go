@@ -72,6 +72,7 @@ func (t *Table) Report(at rules.Step, request *quarryv1.ReportStoreRequest) (*qu
 	s.takenBefore, s.taken = s.taken, 0
 	response := &quarryv1.ReportStoreResponse{Draining: s.draining}
 	if at.Version >= rules.Version7 {
+		s.awaited = s.awaited && (!s.replicated || s.session == 0)
 		s.spares = request.GetSurveys().GetSpares()
 		if (s.keepsClaims || s.replicated) && !t.gate.closed {
 			t.hearRoll(s, request.GetKeptRoll(), response)

@@ -98,7 +98,7 @@ func (t *Table) checkFolder(s *store, request *quarryv1.RegisterStoreRequest) er
 		foreign = foreign && !t.gate.restored
 		join = fmt.Sprintf("run `quarry store remove %d --give-up-keys`, and start an empty folder under a new ID", id)
 	}
-	if t.gate.closed && mark != (region.Mark{}) {
+	if t.gate.closed && mark != (region.Mark{}) && !folder.GetReplicated() {
 		join = "accept the loss of what this one lacks, by adding --accept-old-folders when you name the stores"
 	}
 	if s != nil && !folder.GetForeign() && mark.Registration != 0 && mark.Registration <= s.exposed {
@@ -121,6 +121,9 @@ func (t *Table) checkFolder(s *store, request *quarryv1.RegisterStoreRequest) er
 		return refusal.OldFolder.Because("store %d's folder belongs to another cluster, %d: if that one is gone, let the folder join under a new ID", id, folder.GetClusterId())
 	case s != nil && mark == region.Mark{} && t.leastMark(s) == anyMark:
 		return refusal.OldFolder.Because("store %d has run before, and this folder has none of its data: start it on its own folder, or if that is lost, %s", id, join)
+	case s != nil && t.gate.acceptsOld && folder.GetReplicated() && mark.Compare(s.restoredMark) < 0:
+		return refusal.OldFolder.Because("store %d's folder is an old copy, and a replicated one cannot be accepted, since it may lead keys that have moved: "+
+			"start it on its newest folder, or if that is lost, %s", id, join)
 	case s != nil && mark.Compare(t.leastMark(s)) < 0:
 		return refusal.OldFolder.Because("store %d's folder has the mark %v, and the store has been at %v: start it on its newest folder, or if that is lost, %s",
 			id, mark, t.leastMark(s), join)

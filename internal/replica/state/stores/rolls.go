@@ -98,6 +98,12 @@ func (t *Table) checkLate(at rules.Step, s *store, request *quarryv1.RegisterSto
 	case !t.isLate(s, folder) && folder.GetMark().GetRegistration() >= s.registration:
 		return refusal.OldFolder.Because("store %d's folder has gone on to another cluster, %d: check the endpoints", id, folder.GetClusterId())
 	}
+	for _, seen := range folder.GetRoll().GetMarks() {
+		if other := t.byID[seen.GetStore()]; other != nil && other.cameBefore(wire.MarkFromProto(seen.GetMark())) {
+			return refusal.OldFolder.Because("store %d's folder shows that store %d runs here on an old copy of its own, so both may hold the same keys: "+
+				"this store can start only once you have stopped store %[2]d and given it up", id, other.id)
+		}
+	}
 	for _, other := range folder.GetRoll().GetRemoved() {
 		if t.exists(other) && !t.byID[other].awaited {
 			return refusal.OldFolder.Because("store %d's folder shows that store %d was removed before the restore, and that one has run here since, so both may hold the same keys: "+
@@ -131,7 +137,7 @@ func (t *Table) learn(at rules.Step, s *store, folder *quarryv1.Folder) {
 	s.disowns = slices.DeleteFunc(slices.Sorted(slices.Values(roll.GetRemoved())), func(id uint64) bool { return id == s.id || !t.exists(id) })
 	if !t.gate.closed {
 		t.giveUp(at, s.disowns)
-		s.arrival = arrival{}
+		s.arrival = arrival{brought: s.brought}
 	}
 }
 
@@ -147,8 +153,13 @@ func (t *Table) witness(at rules.Step, s *store, mark region.Mark) {
 	t.exposeIfOld(at, s)
 }
 
+// cameBefore says that the store is here, on a folder that was older than a mark.
+func (s *store) cameBefore(mark region.Mark) bool {
+	return !s.awaited && !s.removed && s.brought != (region.Mark{}) && s.brought.Compare(mark) < 0
+}
+
 func (t *Table) exposeIfOld(at rules.Step, s *store) {
-	if !s.awaited && !s.removed && s.brought != (region.Mark{}) && s.brought.Compare(t.leastMark(s)) < 0 {
+	if s.cameBefore(t.leastMark(s)) {
 		t.release(s, true)
 		t.await(s)
 		t.announce(at, s)
