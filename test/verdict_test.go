@@ -21,12 +21,12 @@ func TestExpiredReplicasGiveOneVerdictAndReturnOnceRenewed(t *testing.T) {
 	renew := func(p *localcluster.Process, life time.Duration) error {
 		return signer.Issue(filepath.Join(dir, "certs", p.Name), security.Identity{Role: security.Replica}, []string{"127.0.0.1"}, life)
 	}
-	awaitVerdict := func(field, metric, cause string) {
+	awaitVerdict := func(field, metric, cause string, measured []*localcluster.Process) {
 		require.Eventually(t, func() bool {
 			_, status, _ := run(t, c.aimed("status", "--json")...)
 			_, overview := get(t, c.TLS, "https://"+c.Replicas[0].HTTPAddr+"/overview")
-			_, metrics := get(t, c.TLS, "https://"+c.Replicas[0].HTTPAddr+"/metrics")
-			for _, p := range c.Replicas[1:] {
+			var metrics string
+			for _, p := range measured {
 				_, more := get(t, c.TLS, "https://"+p.HTTPAddr+"/metrics")
 				metrics += more
 			}
@@ -34,7 +34,7 @@ func TestExpiredReplicasGiveOneVerdictAndReturnOnceRenewed(t *testing.T) {
 		}, patience, 100*time.Millisecond, field)
 	}
 	c.quarry("member", "transfer", "1")
-	awaitVerdict(`"healthy":true`, "\nquarry_healthy 1", "")
+	awaitVerdict(`"healthy":true`, "\nquarry_healthy 1", "", c.Replicas)
 
 	for _, p := range c.Replicas[1:] {
 		// One that expires before it is seen is passed over.
@@ -42,12 +42,13 @@ func TestExpiredReplicasGiveOneVerdictAndReturnOnceRenewed(t *testing.T) {
 			return strings.Contains(p.LogTail(), "took up new credentials") || renew(p, 4*time.Second) != nil
 		}, patience, 100*time.Millisecond)
 	}
-	awaitVerdict(`"healthy":false`, "\nquarry_healthy 0", "certificate has expired")
+	// The others cut their answers off as they expire, so the one that is left must say so itself.
+	awaitVerdict(`"healthy":false`, "\nquarry_healthy 0", "certificate has expired", c.Replicas[:1])
 
 	for _, p := range c.Replicas[1:] {
 		require.NoError(t, renew(p, time.Hour))
 	}
-	awaitVerdict(`"healthy":true`, "\nquarry_healthy 1", "")
+	awaitVerdict(`"healthy":true`, "\nquarry_healthy 1", "", c.Replicas)
 }
 
 func TestTheMetricsGiveAVerdictWhileNobodyLeads(t *testing.T) {
