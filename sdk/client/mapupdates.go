@@ -15,31 +15,41 @@ const (
 )
 
 // mapUpdates passes updates from one goroutine to another, and merges those that wait.
-type mapUpdates chan MapUpdate
+type mapUpdates struct {
+	waiting chan MapUpdate
+	// position is that of the last update put. raises says that it, or one merged into it, had a new one.
+	position uint64
+	raises   bool
+}
 
-func newMapUpdates() mapUpdates { return make(mapUpdates, 1) }
+func newMapUpdates(after uint64) *mapUpdates {
+	return &mapUpdates{waiting: make(chan MapUpdate, 1), position: after}
+}
 
 // put waits only if too much is waiting already. If it fails, it has lost no earlier update.
-func (q mapUpdates) put(ctx context.Context, update MapUpdate) error {
+func (q *mapUpdates) put(ctx context.Context, update MapUpdate) error {
+	raises := update.Clear || update.Position != q.position
 	select {
-	case waiting := <-q:
+	case waiting := <-q.waiting:
 		switch {
 		case update.Clear:
-		case waiting.bytes() < mergedBytes && !update.tears(&waiting):
-			update = waiting.followedBy(update)
+		case waiting.bytes() < mergedBytes && (!q.raises || !update.tears(&waiting)):
+			update, raises = waiting.followedBy(update), raises || q.raises
 		default:
-			return q.putBehind(ctx, waiting, update)
+			return q.putBehind(ctx, waiting, update, raises)
 		}
 	default:
 	}
-	q <- update
+	q.waiting <- update
+	q.position, q.raises = update.Position, raises
 	return nil
 }
 
-func (q mapUpdates) putBehind(ctx context.Context, waiting, update MapUpdate) error {
-	q <- waiting
+func (q *mapUpdates) putBehind(ctx context.Context, waiting, update MapUpdate, raises bool) error {
+	q.waiting <- waiting
 	select {
-	case q <- update:
+	case q.waiting <- update:
+		q.position, q.raises = update.Position, raises
 		return nil
 	case <-ctx.Done():
 		return ctx.Err()

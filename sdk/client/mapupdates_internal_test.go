@@ -33,7 +33,7 @@ func (m *copyOfMap) apply(u MapUpdate) {
 
 func TestMergedUpdatesLeaveWhatTheyWouldInTurn(t *testing.T) {
 	const ids = 8
-	random, q := rand.New(rand.NewPCG(1, 2)), newMapUpdates()
+	random, q := rand.New(rand.NewPCG(1, 2)), newMapUpdates(0)
 	var prompt, slow copyOfMap
 	for position := range uint64(5000) {
 		u := MapUpdate{Position: position, Clear: position == 0 || random.IntN(50) == 0}
@@ -50,7 +50,7 @@ func TestMergedUpdatesLeaveWhatTheyWouldInTurn(t *testing.T) {
 		prompt.apply(u)
 		require.NoError(t, q.put(t.Context(), u))
 		if random.IntN(10) == 0 {
-			merged := <-q
+			merged := <-q.waiting
 			slow.apply(merged)
 			require.Equal(t, prompt, slow)
 			require.LessOrEqual(t, max(len(merged.Removed)+len(merged.Regions), len(merged.Stores)), ids)
@@ -61,8 +61,8 @@ func TestMergedUpdatesLeaveWhatTheyWouldInTurn(t *testing.T) {
 func TestAWatchReadsOnlySoFarAhead(t *testing.T) {
 	ended, cancel := context.WithCancel(t.Context())
 	cancel()
-	q := newMapUpdates()
+	q := newMapUpdates(0)
 	require.NoError(t, q.put(t.Context(), MapUpdate{Position: 1, Removed: make([]uint64, mergedBytes/entryBytes)}))
 	require.ErrorIs(t, q.put(ended, MapUpdate{Position: 2}), context.Canceled)
-	require.EqualValues(t, 1, (<-q).Position)
+	require.EqualValues(t, 1, (<-q.waiting).Position)
 }

@@ -10,11 +10,11 @@ import (
 
 func TestAPartOfTheNextStateIsNotMergedIntoAWholeOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		q, whole, part := newMapUpdates(), MapUpdate{Position: 7, Removed: []uint64{1}}, MapUpdate{Position: 7, Removed: []uint64{2}}
+		q, whole, part := newMapUpdates(0), MapUpdate{Position: 7, Removed: []uint64{1}}, MapUpdate{Position: 7, Removed: []uint64{2}}
 		require.NoError(t, q.put(t.Context(), whole))
 		go func() { assert.NoError(t, q.put(t.Context(), part)) }()
 		synctest.Wait()
-		require.Equal(t, whole, <-q)
-		require.Equal(t, part, <-q)
+		require.Equal(t, whole, <-q.waiting)
+		require.Equal(t, part, <-q.waiting)
 	})
 }

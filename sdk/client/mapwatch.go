@@ -55,15 +55,15 @@ type MapUpdate struct {
 // with what it missed coalesced. The update is apply's to keep.
 func (c *Client) WatchMap(ctx context.Context, from MapWatch, apply func(MapUpdate) error) error {
 	following, stop := context.WithCancel(ctx)
-	updates := newMapUpdates()
+	updates := newMapUpdates(from.After)
 	var ended error
 	go func() {
-		defer close(updates)
+		defer close(updates.waiting)
 		ended = c.followMap(following, from, updates)
 	}()
 	defer stop()
 	for {
-		update, more := <-updates
+		update, more := <-updates.waiting
 		switch {
 		case ctx.Err() != nil:
 			return context.Cause(ctx)
@@ -79,7 +79,7 @@ func (c *Client) WatchMap(ctx context.Context, from MapWatch, apply func(MapUpda
 }
 
 // followMap receives as fast as the replica sends, so that no old state queues on the way.
-func (c *Client) followMap(ctx context.Context, from MapWatch, updates mapUpdates) error {
+func (c *Client) followMap(ctx context.Context, from MapWatch, updates *mapUpdates) error {
 	p := &pulse{patience: watchPatience}
 	return c.persist(ctx, anyReplica, p, func(ctx context.Context, conn *grpc.ClientConn) error {
 		request := &quarryv1.WatchRequest{After: from.After, Recovery: from.Recovery, ChangesOnly: from.ChangesOnly}

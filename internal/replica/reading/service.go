@@ -23,10 +23,11 @@ type Service struct {
 	// Lookups counts the keys that have been looked up, and Sizes the size queries.
 	Lookups, Sizes atomic.Uint64
 
-	node   *consensus.Node
-	state  *state.Machine
-	probe  probe
-	shared sharedRounds
+	node     *consensus.Node
+	state    *state.Machine
+	probe    probe
+	shared   sharedRounds
+	backlogs backlogs
 	// life ends when Run returns.
 	life context.Context
 	end  context.CancelFunc

@@ -31,8 +31,8 @@ const StoresPerPage = 1024
 // The fields of a WatchResponse that are encoded by hand.
 const watchRemoved, watchRegions = 3, 4
 
-// watcher is one client's place in the map's log of changed IDs. It holds no queue: what it sends
-// is always the regions' current state, a response at a time. That state may be half of a split or merge whose
+// watcher is one client's place in the map's log of changed IDs. Unless it has a backlog, what it sends
+// is the regions' current state, a response at a time. That state may be half of a split or merge whose
 // other IDs are further on in the log, so the client is told a new position only when it has nothing newer.
 type watcher struct {
 	*Service
@@ -59,6 +59,7 @@ type sequel struct {
 type watchRound struct {
 	upTo       uint64
 	changed    []uint64
+	backlog    bool
 	wholeMap   bool
 	mapFrom    []byte
 	mapBytes   int
@@ -77,6 +78,7 @@ type Stream interface {
 func (c *Caller) Watch(ctx context.Context, request *quarryv1.WatchRequest, x Stream) error {
 	s := c.Service
 	w := &watcher{Service: s, changesOnly: request.GetChangesOnly(), after: request.GetAfter(), recovery: request.GetRecovery()}
+	defer s.backlogs.drop(w)
 	for first := true; ; first = false {
 		position, err := s.node.Barrier(ctx)
 		if err != nil {
@@ -128,16 +130,25 @@ func (w *watcher) respond(out []byte) ([]byte, error) {
 		if recovery := w.state.Recovery(); recovery != w.recovery {
 			w.after, w.recovery = 0, recovery
 		}
-		out, response.Clear = w.shared.beginRound(w, out)
+		// Its last round did not end in a whole state.
+		if w.after > w.whole {
+			w.backlogs.begin(w)
+		}
+		if w.round == nil {
+			out, response.Clear = w.shared.beginRound(w, out)
+		}
 	} else if len(w.round.changed) > 0 {
-		w.state.Map.Read(func(r *regionmap.Reader) { out = w.appendChanged(r, out) })
+		w.state.Map.Read(func(r *regionmap.Reader) { out = w.appendChanged(r, w.round, out) })
 		w.behind = w.readTo > w.round.upTo
 	}
 	round, more := w.round, true
+	if round.backlog {
+		out = w.backlogs.appendNext(w, out)
+	}
 	if round.wholeMap {
 		out = w.appendMap(out)
 	}
-	if len(round.changed) == 0 && !round.wholeMap {
+	if len(round.changed) == 0 && !round.backlog && !round.wholeMap {
 		response.Stores, more = TrimPage(w.state.Stores(round.storeAfter, w.after, StoresPerPage))
 		if more {
 			round.storeAfter = response.Stores[len(response.Stores)-1].GetId()
@@ -156,25 +167,30 @@ func (w *watcher) respond(out []byte) ([]byte, error) {
 // It reports whether the watcher must start afresh.
 func (w *watcher) beginOwnRound(out []byte) (_ []byte, afresh bool) {
 	round, kept := new(watchRound), false
-	w.round, w.changed = round, w.state.Map.Changed()
+	w.round, w.sequel = round, sequel{changed: w.state.Map.Changed()}
 	w.state.Map.Read(func(r *regionmap.Reader) {
 		if w.after > 0 {
-			round.changed, round.upTo, kept = r.Changes(w.after, changesPerRound)
+			kept, w.behind = round.findChanged(r, w.after, changesPerRound)
 		}
 		if !kept {
 			w.after, w.whole, w.began = 0, 0, r.Position()
 			round.upTo, round.wholeMap = r.Position(), !w.changesOnly
 		}
-		slices.Sort(round.changed)
-		round.changed = slices.Compact(round.changed)
-		w.behind = round.upTo < r.ChangesUpTo()
-		out = w.appendChanged(r, out)
+		out = w.appendChanged(r, round, out)
 	})
 	return out, !kept
 }
 
-func (w *watcher) appendChanged(r *regionmap.Reader, out []byte) []byte {
-	for round := w.round; len(round.changed) > 0 && len(out) < pageBytes; {
+// findChanged reports whether the changes after a position are still known, and whether it has left some for later.
+func (round *watchRound) findChanged(r *regionmap.Reader, after uint64, limit int) (kept, behind bool) {
+	round.changed, round.upTo, kept = r.Changes(after, limit)
+	slices.Sort(round.changed)
+	round.changed = slices.Compact(round.changed)
+	return kept, kept && round.upTo < r.ChangesUpTo()
+}
+
+func (w *watcher) appendChanged(r *regionmap.Reader, round *watchRound, out []byte) []byte {
+	for len(round.changed) > 0 && len(out) < pageBytes {
 		queries := make([]region.Query, 0, lookupsPerRead/2)
 		for _, id := range round.changed[:min(cap(queries), len(round.changed))] {
 			queries = append(queries, region.Query{By: region.ByID, ID: id})
