@@ -282,6 +282,21 @@ func (p *Plan) summary(number uint64) *client.MoveSummary {
 	if at := slices.IndexFunc(p.DrainBlocked, func(b Blocked) bool { return b.Obstacle >= crowded && b.Obstacle <= morePeers }); at >= 0 {
 		b := p.DrainBlocked[at]
 		s.HeldUp = append(s.HeldUp, client.RegionCount{Why: HoldsUpDrain + b.Obstacle.String(), Regions: b.Regions, Example: b.Example})
+	} else if declined := p.declinedDrains(); declined.Regions > 0 {
+		s.HeldUp = append(s.HeldUp, declined)
 	}
 	return s
+}
+
+// declinedDrains counts the regions that are to leave a store, and whose move was declined in each of the last few plans.
+// They are still tried, since only the stores can tell when the cause has passed.
+func (p *Plan) declinedDrains() client.RegionCount {
+	const plans = 3
+	count := client.RegionCount{Why: HoldsUpDrain + "stores keep declining its move: \"quarry order list --ended\" says why"}
+	for i := range p.Moves {
+		if m := &p.Moves[i]; m.Purpose == Drain && len(p.layout.refused[m.Region]) >= plans {
+			count.Regions, count.Example = count.Regions+1, m.Region
+		}
+	}
+	return count
 }
