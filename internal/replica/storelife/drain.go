@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/placement"
@@ -24,6 +25,8 @@ type drain struct {
 	demands map[string]*demand
 	byPiece map[int]*demand
 	all     *demand
+	// sites has one for each list of labels that rules spread over.
+	sites map[string]*sites
 }
 
 // CheckDrain says why a drain could not finish beside those under way, as things stand.
@@ -32,7 +35,7 @@ func CheckDrain(ctx context.Context, m *state.Machine, id uint64) error {
 	if err != nil || c.stores[id] == nil {
 		return err
 	}
-	d := &drain{cluster: c, store: id, index: placement.NewIndex(Rules(m)), demands: map[string]*demand{}, byPiece: map[int]*demand{}}
+	d := &drain{cluster: c, store: id, index: placement.NewIndex(Rules(m)), demands: map[string]*demand{}, byPiece: map[int]*demand{}, sites: map[string]*sites{}}
 	moves := slices.ContainsFunc(slices.Collect(maps.Values(c.totals)), func(t region.StoreTotal) bool { return d.leaves(t.Store) && t.PeerRegions > 0 })
 	// An empty store matters only as a taker.
 	if !moves || c.totals[id].PeerRegions == 0 && !c.obeys(id) {
@@ -86,13 +89,29 @@ func (d *drain) add(r *region.Region) error {
 	case held && !d.obeys(r.Leader):
 		return fmt.Errorf("store %d leads its region %d, and is down or takes no orders", r.Leader, r.ID)
 	case takers >= peers:
-		return nil
+		return d.checkSpread(r, piece, peers)
 	case rule.Peers == 0 && own == d.all:
 		return fmt.Errorf("regions have %d peers, and only %d other stores are up and take orders", peers, takers)
 	default:
 		return fmt.Errorf("under the rule %q, region %d needs %d stores, and only %d others that may hold it are up and take orders: add one, or change the rule",
 			rule.Name, r.ID, peers, takers)
 	}
+}
+
+func (d *drain) checkSpread(r *region.Region, piece, peers int) error {
+	rule := &d.index[piece]
+	if len(rule.Spread) == 0 {
+		return nil
+	}
+	labels := strings.Join(rule.Spread, ",")
+	if d.sites[labels] == nil {
+		d.sites[labels] = newSites(d.cluster, rule.Spread)
+	}
+	if full := d.sites[labels].neededButFull(d.demandOf(piece), r, peers); full != 0 {
+		return fmt.Errorf("under the rule %q, the stores that could keep the peers of region %d apart, such as store %d, have no room for it: add one, or change the rule",
+			rule.Name, r.ID, full)
+	}
+	return nil
 }
 
 func (d *drain) demandOf(piece int) *demand {
