@@ -90,6 +90,9 @@ func (f *globalFlags) BeforeResolve(ctx *kong.Context) error {
 	if err := refuseRepeats(ctx); err != nil {
 		return err
 	}
+	if err := refuseUntypedFloors(ctx); err != nil {
+		return err
+	}
 	offered, err := offeredSettings(ctx)
 	if err != nil {
 		return err
@@ -109,6 +112,17 @@ func (f *globalFlags) BeforeResolve(ctx *kong.Context) error {
 		s.mapper, flag.Mapper = flag.Mapper, s
 		return s, nil
 	}))
+	return nil
+}
+
+// refuseUntypedFloors keeps a command from going on below a floor that is only in the environment.
+func refuseUntypedFloors(ctx *kong.Context) error {
+	variables := map[string]string{"id-floor": envPrefix + "_ID_FLOOR", "time-floor": envPrefix + "_TIME_FLOOR"}
+	for _, flag := range ctx.Flags() {
+		if variable, isFloor := variables[flag.Name]; isFloor && os.Getenv(variable) != "" && sourceOf(ctx, flag.Name) != fromCommandLine {
+			return fmt.Errorf("--%s is not taken from %s: give it on the command line, or unset it", flag.Name, variable)
+		}
+	}
 	return nil
 }
 

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 
 	"quarry.example/quarry/region"
@@ -18,8 +19,8 @@ const (
 	// fileBytes is how many bytes of keys and values end a file before a resolved timestamp does.
 	fileBytes     = 64 << 20
 	stagingPrefix = ".staging-"
-	// markedFile has the last marker's timestamp, since readers may delete the markers.
-	markedFile = ".marked"
+	// markedDir has a folder named for the last marker's timestamp, since readers may read and delete every file.
+	markedDir = ".marked"
 )
 
 // folder writes files of lines, whose names sort in the order in which they appear.
@@ -66,10 +67,13 @@ func (f *folder) Open(_ context.Context, run region.Timestamp, owns func() error
 	return err
 }
 
-// lastMarker returns 0 if there is no trace of one. markedFile is not synced, and older folders lack it.
+// lastMarker returns 0 if there is no trace of one. markedDir is not synced, and older folders lack it.
 func (f *folder) lastMarker(entries []os.DirEntry) (noted region.Timestamp) {
-	digits, _ := os.ReadFile(filepath.Join(f.dir, markedFile))
-	_, _ = fmt.Sscan(string(digits), &noted)
+	notes, _ := os.ReadDir(filepath.Join(f.dir, markedDir))
+	for _, note := range notes {
+		number, _ := strconv.ParseUint(note.Name(), 10, 64)
+		noted = max(noted, region.Timestamp(number))
+	}
 	var last Line
 	for _, entry := range slices.Backward(entries) {
 		if filepath.Ext(entry.Name()) == ".resolved" {
@@ -115,12 +119,30 @@ func (f *folder) Sync(context.Context) error {
 	return f.publish("jsonl")
 }
 
-func (f *folder) Mark(_ context.Context, resolved region.Timestamp) error {
-	note := filepath.Join(f.staging, markedFile)
-	if err := os.WriteFile(note, fmt.Appendln(nil, uint64(resolved)), 0o666); err != nil {
-		return f.explain(err)
+// note adds an entry to markedDir, and then removes those that it had.
+func (f *folder) note(resolved region.Timestamp) error {
+	draft, dir, name := filepath.Join(f.staging, markedDir), filepath.Join(f.dir, markedDir), fmt.Sprint(uint64(resolved))
+	if err := os.Mkdir(dir, 0o777); err != nil && !errors.Is(err, os.ErrExist) {
+		return err
 	}
-	if err := os.Rename(note, filepath.Join(f.dir, markedFile)); err != nil {
+	earlier, err := os.ReadDir(dir)
+	if err != nil || slices.ContainsFunc(earlier, func(e os.DirEntry) bool { return e.Name() == name }) {
+		return err
+	}
+	if err := os.Mkdir(draft, 0o777); err != nil {
+		return err
+	}
+	if err := os.Rename(draft, filepath.Join(dir, name)); err != nil {
+		return err
+	}
+	for _, entry := range earlier {
+		_ = os.Remove(filepath.Join(dir, entry.Name())) // Otherwise the next marker does.
+	}
+	return nil
+}
+
+func (f *folder) Mark(_ context.Context, resolved region.Timestamp) error {
+	if err := f.note(resolved); err != nil {
 		return f.explain(err)
 	}
 	if err := f.begin(); err != nil {

@@ -51,7 +51,7 @@ func TestAFolderOfTheLastReleaseKeepsItsOwner(t *testing.T) {
 }
 
 func TestAFolderKnowsItsLastMarkerFromEitherTrace(t *testing.T) {
-	for _, removed := range []string{"*.resolved", ".marked"} {
+	for _, removed := range []string{"*.resolved", ".marked/*"} {
 		config := sink.Config{URL: t.TempDir()}
 		for _, marked := range []region.Timestamp{0, 7} {
 			to, _, err := config.Destination()

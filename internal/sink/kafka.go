@@ -63,7 +63,7 @@ func (k *kafka) connect(ctx context.Context) (err error) {
 	if err := k.owns(); err != nil {
 		return backoff.Permanent(err)
 	}
-	if k.producer, err = newProducer(ctx, &k.topic, fmt.Sprintf("quarry/%s/%s/%d", k.name, k.subscription, k.part), k.patience); err != nil {
+	if k.producer, err = newProducer(ctx, &k.topic, k.transactionalID(k.part), k.patience); err != nil {
 		return err
 	}
 	return backoff.Permanent(k.owns())

@@ -14,11 +14,15 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 )
 
+// abortWait is how long a sink that is ending waits for the brokers to abort its transaction.
+const abortWait = 3 * time.Second
+
 var errSlow = errors.New("a transaction has taken too long")
 
 // producer is a Kafka client that has fenced all earlier ones of its transactional ID.
 type producer struct {
 	client *kgo.Client
+	id     string
 	// partitions is how many the topic had at the start. The client is slow to learn of more.
 	partitions int
 	limit      time.Duration
@@ -33,7 +37,7 @@ type dealing struct {
 }
 
 func newProducer(ctx context.Context, to *topic, id string, patience time.Duration) (_ *producer, err error) {
-	p := &producer{limit: 3 * patience}
+	p := &producer{id: id, limit: 3 * patience}
 	p.client, err = to.newClient(
 		kgo.TransactionalID(id), kgo.TransactionTimeout(2*p.limit), kgo.RequestTimeoutOverhead(patience), kgo.WithHooks(p),
 		kgo.DefaultProduceTopic(to.name), kgo.RecordPartitioner(kgo.ManualPartitioner()), kgo.ManualFlushing(),
@@ -54,9 +58,19 @@ func newProducer(ctx context.Context, to *topic, id string, patience time.Durati
 }
 
 // transact commits the records, and moves ends past them. After an error the producer must be closed.
-func (p *producer) transact(ctx context.Context, records []kgo.Record, ends map[int32]int64) error {
-	ctx, cancel := context.WithTimeoutCause(ctx, p.limit, errSlow)
+func (p *producer) transact(life context.Context, records []kgo.Record, ends map[int32]int64) (err error) {
+	ctx, cancel := context.WithTimeoutCause(life, p.limit, errSlow)
 	defer cancel()
+	number, epoch, err := p.client.ProducerID(ctx)
+	if err != nil {
+		return err
+	}
+	defer func() {
+		// After any other error the next producer aborts it.
+		if err != nil && (life.Err() != nil || isAny(err, final)) {
+			p.abort(life, number, epoch)
+		}
+	}()
 	if err := p.client.BeginTransaction(); err != nil {
 		return err
 	}
@@ -78,6 +92,17 @@ func (p *producer) transact(ctx context.Context, records []kgo.Record, ends map[
 		ends[records[i].Partition] = records[i].Offset + 1
 	}
 	return nil
+}
+
+// abort ends the open transaction, which holds up the topic's readers. Unlike EndTxn, a new epoch also
+// fences the records that are still on their way. Naming the old one leaves a successor alone.
+func (p *producer) abort(ctx context.Context, number int64, epoch int16) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), abortWait)
+	defer cancel()
+	request := kmsg.NewPtrInitProducerIDRequest()
+	request.TransactionalID, request.TransactionTimeoutMillis = &p.id, int32(2*p.limit.Milliseconds())
+	request.ProducerID, request.ProducerEpoch = number, epoch
+	_, _ = request.RequestWith(ctx, p.client) // Otherwise it times out.
 }
 
 // produce returns once every record has been acknowledged, or one has failed.

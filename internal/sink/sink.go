@@ -122,7 +122,8 @@ func (s *Sink) moveParts(ctx context.Context) error {
 // check waits for the destination before anything is taken over. Meanwhile it keeps the subscription from expiring.
 func (s *Sink) check(ctx context.Context, saved client.NamedSubscription) error {
 	checked := make(chan error, 1)
-	go func() { checked <- s.To.Check(ctx, Source{ID: saved.ID, Range: saved.Range, Continues: s.After != 0}) }()
+	source := Source{ID: saved.ID, Range: saved.Range, Continues: s.After != 0, Unsent: saved.WithContents && s.After <= saved.Checkpoint}
+	go func() { checked <- s.To.Check(ctx, source) }()
 	for ttl := saved.TTL; ; {
 		select {
 		case err := <-checked:

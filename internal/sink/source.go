@@ -14,6 +14,8 @@ type Source struct {
 	Range region.Range
 	// Continues is the operator's word that it goes on where an earlier one of the same name and range left off.
 	Continues bool
+	// Unsent says that its contents have yet to be sent, so that any marker would hide them.
+	Unsent bool
 }
 
 func (s Source) String() string {

@@ -61,6 +61,9 @@ func (t *topic) Check(ctx context.Context, source Source) error {
 		} else if err != nil {
 			return err
 		}
+		if err := t.mayTransact(ctx, brokers); err != nil {
+			return err
+		}
 		t.id, t.keyed = found.TopicID, len(found.Partitions)
 		first := slices.MinFunc(found.Partitions, func(a, b kmsg.MetadataResponseTopicPartition) int { return cmp.Compare(a.Partition, b.Partition) })
 		marker, err = t.lastMarker(ctx, brokers.Broker(int(first.Leader)))
@@ -69,15 +72,35 @@ func (t *topic) Check(ctx context.Context, source Source) error {
 	if err != nil || marker == nil {
 		return err
 	}
+	own := bytes.Equal(marker.Key, t.markerKey())
 	for _, header := range marker.Headers {
 		switch number, _ := strconv.ParseUint(string(header.Value), 10, 64); {
-		case header.Key == resolvedHeader:
+		case own && header.Key == resolvedHeader:
 			t.marked = region.Timestamp(number)
 		case header.Key == partitionsHeader && number > 0:
 			t.keyed = int(min(number, uint64(t.keyed)))
-		case header.Key == sourceHeader && !source.mayFollow(string(header.Value)):
+		case own && header.Key == sourceHeader && !source.mayFollow(string(header.Value)):
 			return anothers("the topic " + t.name)
 		}
+	}
+	return nil
+}
+
+func (t *topic) transactionalID(part int) string {
+	return fmt.Sprintf("quarry/%s/%s/%d", t.name, t.subscription, part)
+}
+
+// mayTransact finds a lack of any right to the transactional IDs, and fences nobody.
+func (t *topic) mayTransact(ctx context.Context, brokers *kgo.Client) error {
+	const transactions = 1
+	request, id := kmsg.NewPtrFindCoordinatorRequest(), t.transactionalID(0)
+	request.CoordinatorType, request.CoordinatorKeys = transactions, []string{id}
+	answer, err := request.RequestWith(ctx, brokers)
+	if err == nil && len(answer.Coordinators) > 0 {
+		err = kerr.ErrorForCode(answer.Coordinators[0].ErrorCode)
+	}
+	if err != nil {
+		return fmt.Errorf("the transactional ID %q: %w", id, err)
 	}
 	return nil
 }
@@ -120,7 +143,8 @@ func (t *topic) partitions(ctx context.Context, brokers *kgo.Client) (int, error
 	return max(len(found.Partitions), t.keyed), nil
 }
 
-// lastMarker reads partition 0 from its end, in ever longer stretches. It returns nil if the subscription has no marker there.
+// lastMarker reads partition 0 from its end, in ever longer stretches. If the subscription has no marker there, it returns
+// the last of any other that says how keys are spread, since that may have written the same keys, or else nil.
 func (t *topic) lastMarker(ctx context.Context, leader kmsg.Requestor) (marker *kgo.Record, _ error) {
 	const earliest, latest = -2, -1
 	start, errStart := t.offset(ctx, leader, earliest)
@@ -132,6 +156,8 @@ func (t *topic) lastMarker(ctx context.Context, leader kmsg.Requestor) (marker *
 	if _, _, err := t.fetch(ctx, leader, end); err != nil {
 		return nil, fmt.Errorf("reading the topic, to find the last marker: %w", err)
 	}
+	var other *kgo.Record
+	spreads := func(h kgo.RecordHeader) bool { return h.Key == partitionsHeader }
 	for length, key := int64(256), t.markerKey(); marker == nil && end > start; end, length = end-length, 2*length {
 		for at := max(end-length, start); at < end; {
 			records, next, err := t.fetch(ctx, leader, at)
@@ -141,12 +167,14 @@ func (t *topic) lastMarker(ctx context.Context, leader kmsg.Requestor) (marker *
 			for _, record := range records {
 				if bytes.Equal(record.Key, key) {
 					marker = record
+				} else if slices.ContainsFunc(record.Headers, spreads) && (other == nil || record.Offset > other.Offset) {
+					other = record
 				}
 			}
 			at = max(next, at+1)
 		}
 	}
-	return marker, nil
+	return cmp.Or(marker, other), nil
 }
 
 func (t *topic) offset(ctx context.Context, leader kmsg.Requestor, which int64) (int64, error) {

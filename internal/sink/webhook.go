@@ -24,6 +24,9 @@ import (
 // silence is how long a webhook may neither take more of a request nor answer it.
 const silence = 30 * time.Second
 
+// triesAtALength is how often a request fails quickly before its length is suspected.
+const triesAtALength = 3
+
 var errSilent = fmt.Errorf("no answer for %v", silence)
 
 // webhook posts lines, one request at a time for each part. Only the receiver can refuse one that comes late, so each
@@ -38,6 +41,8 @@ type webhook struct {
 	owns     func() error
 	requests uint64
 	portion  portion
+	// failures counts the quick ones since changes were last taken.
+	failures int
 	// transport is nil until a request needs it.
 	transport *http.Transport
 }
@@ -89,7 +94,7 @@ func (w *webhook) Write(ctx context.Context, changes []region.Change) error {
 	return inPortions(ctx, w.Logger, "the webhook", changes, w.writePortion)
 }
 
-// writePortion halves a request that fails, which finds the change at fault, or a length that the webhook gets through.
+// writePortion halves a request that is rejected, is slow or keeps failing, which finds the change at fault, or a length that the webhook gets through.
 func (w *webhook) writePortion(ctx context.Context, changes []region.Change) (int, error) {
 	var body bytes.Buffer
 	count, lines := 0, NewEncoder(&body)
@@ -109,11 +114,20 @@ func (w *webhook) writePortion(ctx context.Context, changes []region.Change) (in
 		if count < len(changes) {
 			w.portion.taken(time.Since(began))
 		}
+		w.failures = 0
 		return count, nil
 	case errors.Is(err, status(http.StatusTooManyRequests)):
 		return 0, err
-	default:
+	case isAny(err, rejected) || time.Since(began) > w.portion.budget:
 		return 0, w.portion.failed(changes[:count], body.Len(), err)
+	case count == 1: // Shortening has not helped.
+		w.failures, w.portion.bytes = 0, w.portion.most
+		return 0, err
+	default:
+		if w.failures++; w.failures%triesAtALength == 0 {
+			err = w.portion.failed(changes[:count], body.Len(), err)
+		}
+		return 0, err
 	}
 }
 

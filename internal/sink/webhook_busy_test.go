@@ -1,0 +1,34 @@
+package sink
+
+import (
+	"io"
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/region"
+)
+
+func TestAWebhookThatOftenFailsStillGetsLongRequests(t *testing.T) {
+	for _, hook := range []struct{ takesOneIn, longest int64 }{{2, 1e6}, {3, 1e6}, {5, 1e6}, {1, 20_000}} {
+		synctest.Test(t, func(t *testing.T) {
+			var requests, taken atomic.Int64
+			ctx, to := new(pipes).serve(t, false, func(w http.ResponseWriter, r *http.Request) {
+				_, _ = io.ReadAll(r.Body)
+				if requests.Add(1)%hook.takesOneIn != 0 || r.ContentLength > hook.longest {
+					w.WriteHeader(http.StatusBadGateway)
+					return
+				}
+				taken.Add(1)
+			})
+			require.NoError(t, to.Write(ctx, make([]region.Change, 1000)))
+			if hook.takesOneIn == 2 {
+				require.EqualValues(t, 1, taken.Load())
+			}
+			require.Less(t, taken.Load(), int64(20))
+		})
+	}
+}
