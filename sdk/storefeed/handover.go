@@ -35,6 +35,9 @@ type OpenWrite struct {
 	// After is a timestamp that the write commits after: one less than its commit timestamp if it
 	// has one, and 0 if nothing is known.
 	After region.Timestamp
+	// Unstamped says that the write has never been stamped, so that no Storage can show it. Without it
+	// the key's feed may wait until the write is finished.
+	Unstamped bool
 }
 
 // tenure is how keys were adopted.
@@ -72,8 +75,8 @@ func (s *Store) ownedIn(keys region.Range, ranked, promising bool) iter.Seq2[reg
 	}
 }
 
-// Adopt makes the store the owner of a range, and opens the writes that came with it. Until such a write is stamped again
-// or finished, any change to its key that is later than its After may be its own, so the key's feed waits if Storage shows one.
+// Adopt makes the store the owner of a range, and opens the writes that came with it. Until such a write is finished, or stamped
+// as before, any change to its key that is later than its After may be its own, so the key's feed waits if Storage shows one.
 func (s *Store) Adopt(handover Handover) error {
 	if err := handover.validate(); err != nil {
 		return err
@@ -81,8 +84,9 @@ func (s *Store) Adopt(handover Handover) error {
 	var open, doubted holdtree.Tree
 	for _, write := range handover.Open {
 		hold := holdtree.Hold{Key: string(write.Key), Txn: write.Txn, After: write.After}
-		open.Set(hold)
-		doubted.Set(hold)
+		if open.Set(hold); !write.Unstamped {
+			doubted.Set(hold)
+		}
 	}
 	return s.adopt(handover.Range, storewire.RankOf(handover.Epoch, handover.Term), handover.Promised, open, doubted)
 }
@@ -114,13 +118,14 @@ func (h *Handover) validate() error {
 // Release gives up keys, and returns what their next owner must Adopt. The writes that were open
 // on them are no longer open here. An empty or reversed range releases nothing.
 func (s *Store) Release(keys region.Range) Handover {
-	promised, open := s.release(keys)
+	promised, open, doubted := s.release(keys)
 	handover := Handover{Range: keys.Clone(), Promised: promised}
 	for write := range open.In(region.Range{}) {
 		s.mu.Lock()
-		s.unstamp(write.Txn, write.Key, write.After)
+		stamped := s.unstamp(write.Txn, write.Key, write.After)
 		s.mu.Unlock()
-		handover.Open = append(handover.Open, OpenWrite{Txn: write.Txn, Key: []byte(write.Key), After: write.After})
+		_, inDoubt := doubted.Get([]byte(write.Key), write.Txn)
+		handover.Open = append(handover.Open, OpenWrite{Txn: write.Txn, Key: []byte(write.Key), After: write.After, Unstamped: !stamped && !inDoubt})
 	}
 	slices.SortFunc(handover.Open, func(a, b OpenWrite) int {
 		return cmp.Or(bytes.Compare(a.Key, b.Key), cmp.Compare(a.After, b.After), cmp.Compare(a.Txn, b.Txn))
@@ -129,17 +134,17 @@ func (s *Store) Release(keys region.Range) Handover {
 }
 
 // release is the part of Release that needs the lock. It takes no longer for a large transaction.
-func (s *Store) release(keys region.Range) (promised region.Timestamp, open holdtree.Tree) {
+func (s *Store) release(keys region.Range) (promised region.Timestamp, open, doubted holdtree.Tree) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if !keys.EndsAfter(keys.Start) {
-		return s.floor, open
+		return s.floor, open, doubted
 	}
 	s.owned.Set(keys, notOwned)
 	// Feed servers keep the holds on keys that leave, until the next owner's replace them.
 	s.stream.publish(&storewire.Event{Kind: storewire.Leave, Keys: keys})
 	open = s.held.Cut(keys)
-	s.doubted.Cut(keys)
+	doubted = s.doubted.Cut(keys)
 	s.queued.Cut(keys)
 	for _, write := range s.takeYoung(func(key []byte, _ region.Timestamp) bool { return keys.Contains(key) }) {
 		open.Set(write)
@@ -147,5 +152,5 @@ func (s *Store) release(keys region.Range) (promised region.Timestamp, open hold
 	for _, c := range s.scans {
 		c.release(keys)
 	}
-	return s.floor, open
+	return s.floor, open, doubted
 }

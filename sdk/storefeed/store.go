@@ -51,7 +51,7 @@ type Store struct {
 	held  holdtree.Tree
 	// saving has the transaction of each held write that has been stamped.
 	saving map[changeName]uint64
-	// doubted has those held writes that were adopted, and have not been stamped since.
+	// doubted has those held writes whose timestamp in Storage is not known.
 	doubted holdtree.Tree
 	// queued has the keys of which a feed server may know only the earliest hold.
 	queued holdtree.Tree
@@ -100,7 +100,8 @@ func (s *Store) Begin(txn uint64, key []byte) error {
 }
 
 // Stamp gives an open write its commit timestamp, which lets key resolve to just below it. If
-// Stamp fails, the write must not be saved.
+// Stamp fails, the write must not be saved. A write that may have had another timestamp holds its key
+// where it was until it is finished, since Storage may show it at an earlier timestamp until then.
 func (s *Store) Stamp(txn uint64, key []byte, commit region.Timestamp) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -108,19 +109,18 @@ func (s *Store) Stamp(txn uint64, key []byte, commit region.Timestamp) error {
 	if err != nil {
 		return err
 	}
-	var again bool
-	if s.stamped = max(s.stamped, commit-1); young >= 0 {
+	s.stamped = max(s.stamped, commit-1)
+	switch {
+	case commit != after+1 && s.mayBeShown(txn, key, after, young):
+		s.keepInDoubt(holdtree.Hold{Key: string(key), Txn: txn, After: after}, young)
+	case young >= 0:
 		w := &s.young.writes[young]
-		again, w.after, w.stamped = w.stamped, commit-1, true
-	} else {
+		w.after, w.stamped = commit-1, true
+	default:
 		name := string(key)
-		again = s.unstamp(txn, name, after)
 		s.endDoubt(txn, key)
 		s.saving[changeName{name, commit}] = txn
 		s.hold(holdtree.Hold{Key: name, Txn: txn, After: commit - 1})
-	}
-	if again && commit != after+1 {
-		s.withdraw(key, after+1)
 	}
 	return nil
 }

@@ -11,8 +11,9 @@ import (
 
 // Storage may show the change of an open write, which may yet be rolled back. This file keeps those from feed servers.
 //
-// A write that was stamped here is known by its key and timestamp. One that was adopted is in doubt until it is stamped
-// again: any change to its key that is later than its After may be its own, or that of another which has committed.
+// A write that was stamped here is known by its key and timestamp. One that was adopted, or given a second timestamp, is in
+// doubt: any change to its key that is later than its After may be its own, or that of another which has committed. That
+// lasts until it is finished, or stamped right after its After.
 
 type changeName struct {
 	key    string
@@ -92,6 +93,26 @@ func (s *Store) unstamp(txn uint64, key string, after region.Timestamp) bool {
 		delete(s.saving, name)
 	}
 	return stamped
+}
+
+// mayBeShown reports whether Storage may have the change of an open write right after after. It is given what find returned.
+func (s *Store) mayBeShown(txn uint64, key []byte, after region.Timestamp, young int) bool {
+	if young >= 0 {
+		return s.young.writes[young].stamped
+	}
+	owner, stamped := s.saving[changeName{string(key), after + 1}]
+	_, doubted := s.doubted.Get(key, txn)
+	return doubted && after != 0 || stamped && owner == txn
+}
+
+// keepInDoubt holds a write where it is.
+func (s *Store) keepInDoubt(write holdtree.Hold, young int) {
+	if young >= 0 {
+		s.young.remove(young)
+		s.hold(write)
+	}
+	s.unstamp(write.Txn, write.Key, write.After)
+	s.doubted.Set(write)
 }
 
 // endDoubt is for a held write that is being stamped or finished.
