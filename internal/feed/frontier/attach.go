@@ -204,7 +204,11 @@ func (a *attaching) attach(z *zone, keys region.Range, part *storewire.Part) {
 		// would repeat one that was resolved.
 		had.postpone(keys)
 		to.highestFloor.raise(t.stood)
-		z.pieces.Set(t.keys, piece{source: to.slot, unreported: a.rank != 0 && !a.isNamed() && (had.store != a.store || t.unreported), floor: t.stood, rank: a.rank})
+		z.pieces.Set(t.keys, piece{
+			source: to.slot, floor: t.stood, rank: a.rank,
+			unreported: a.rank != 0 && !a.isNamed() && (had.store != a.store || t.unreported),
+			forked:     t.forked && (!a.isNamed() || to != a.source),
+		})
 		for i := range later {
 			if event := &later[i]; event.Kind == storewire.Commit && event.Timestamp > t.stood {
 				a.deliver(event.Encoded)

@@ -26,6 +26,9 @@ type claimant struct {
 	report report
 }
 
+// About what a claimant and a word take.
+const claimantBytes, wordBytes = 104, 16
+
 // claimants has each store once. It is replaced, never changed.
 type claimants []claimant
 
@@ -36,18 +39,27 @@ func (c *claimants) all() claimants {
 	return *c
 }
 
-// editClaims gives edit a copy of the claimants of each stretch of keys.
+// editClaims gives edit a copy of the claimants of each stretch of keys. Neighbours that come out alike are joined.
 func (z *zone) editClaims(keys region.Range, edit func(claimants) claimants) {
+	var last *claimants
 	z.claims.Update(keys, func(old *claimants) *claimants {
 		switch next := edit(slices.Clone(old.all())); {
 		case len(next) == 0:
 			return nil
+		case slices.Equal(next, last.all()):
 		case slices.Equal(next, old.all()):
-			return old
+			last = old
 		default:
-			return new(next)
+			last = new(next)
 		}
+		return last
 	})
+}
+
+// countClaims keeps claimBytes current as stretches of claims come and go.
+func (f *Frontier) countClaims(claims *claimants, delta, bytes int) {
+	each := len(claims.all())*claimantBytes + len(claims.all().report().earlier.all())*wordBytes
+	f.claimBytes.Add(int64(bytes + delta*each))
 }
 
 // addClaim keeps what is known of the store from an earlier one.
@@ -93,12 +105,27 @@ func (z *zone) withdraw(keys region.Range, giver *source) {
 	if !claimed {
 		return
 	}
+	z.markForked(keys, giver.store)
 	for part, p := range z.pieces.Pieces(keys) {
 		if z.frontier.sources.at(p.source).store == giver.store {
 			z.endClaim(part, giver.store, giver.tick.get())
 		}
 	}
 	z.endClaim(keys, giver.store, 0)
+}
+
+// markForked notes which of the keys that a store leaves were another's, as far as the map has said.
+func (z *zone) markForked(keys region.Range, giver uint64) {
+	for part, claims := range z.claims.Pieces(keys) {
+		refused := slices.ContainsFunc(claims.all(), func(c claimant) bool { return c.store == giver && c.refused })
+		if reported := claims.all().report(); refused || reported.namesAnother(giver) {
+			z.pieces.Update(part, func(p piece) piece {
+				had := z.frontier.sources.at(p.source)
+				p.forked = p.forked || p.source > unclaimed && (refused || had.store == giver && had.cause() == Disputed)
+				return p
+			})
+		}
+	}
 }
 
 // claim is for keys that the store owns, as of the stream's position. So a Leave will end it.

@@ -64,6 +64,8 @@ type Frontier struct {
 	scans, largeScans, keptBytes atomic.Int64
 	// pieceBytes is what the pieces take, and pieceLimit the most that they may.
 	pieceBytes, pieceLimit atomic.Int64
+	// claimBytes is what the claims take. They keep no keys from being attached, since that is what ends them.
+	claimBytes atomic.Int64
 	// holdBytes is what the holds took at the last Advance.
 	holdBytes atomic.Int64
 	zoning
@@ -75,6 +77,8 @@ type piece struct {
 	source uint32
 	// unreported says that they were handed to its store, and that the map has yet to name it.
 	unreported bool
+	// forked says that a store has released them against the map's word. No handover proves anything until the map names their store.
+	forked bool
 	// floor is a timestamp through which the keys' changes need not be delivered, though their source
 	// may be further behind.
 	floor region.Timestamp
@@ -99,7 +103,7 @@ func New(out Output) *Frontier {
 	first := &zone{frontier: f}
 	first.lane.Store(int32(Backlog))
 	first.pieces = keymap.New(piece{source: stopped}, first.count)
-	first.claims = keymap.New[*claimants](nil, nil)
+	first.claims = keymap.New(nil, f.countClaims)
 	f.directory, f.tidied, f.reordered = keymap.New(first, nil), first, true
 	return f
 }
@@ -136,6 +140,7 @@ func (f *Frontier) Stop(keys region.Range) {
 	for z, keys := range f.zonesIn(keys) {
 		z.pieces.Set(keys, piece{source: stopped})
 		z.cutHolds(keys)
+		z.endReport(keys)
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()

@@ -74,6 +74,9 @@ func (f *Frontier) doubtOf(s *source, p piece, claims claimants, through region.
 	case had.cause() == Ticking, had.cause() == Disconnected:
 		d.level = contested
 	}
+	if p.forked || had.store == s.store && claims.report().namesAnother(s.store) {
+		d.tick = never // What the store was promised may come from a wrong owner, such as itself.
+	}
 	for _, c := range claims {
 		switch {
 		case c.report.namesAnother(s.store):
@@ -102,7 +105,8 @@ func (a *attaching) award(z *zone, at *standing) *source {
 	}
 	d := a.frontier.doubtOf(a.source, at.piece, a.claims, through)
 	// Keys that move often may have left each store before the map is asked. Their terms need not rise.
-	passedThrough := left && a.asked && d.level <= passedOn && d.wasHanded(a.part) && at.rank < a.rank && a.rank < a.word.rank
+	wasOwner := d.wasHanded(a.part) || a.frontier.sources.at(at.source).store != a.store && reported.hasNamed(word{a.store, a.rank})
+	passedThrough := left && a.asked && d.level <= passedOn && wasOwner && at.rank < a.rank && a.rank < a.word.rank
 	if left && d.level <= passedOn && reported.rank.Succeeds(a.rank) {
 		d.rank = at.rank
 	}

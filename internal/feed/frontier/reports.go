@@ -3,6 +3,7 @@ package frontier
 import (
 	"slices"
 
+	"quarry.example/quarry/internal/feed/storewire"
 	"quarry.example/quarry/region"
 )
 
@@ -38,9 +39,9 @@ func (f *Frontier) Attached() (ranges []region.Range) {
 func (f *Frontier) Listed(r *region.Region) { f.report(r, false) }
 
 func (f *Frontier) report(r *region.Region, newest bool) {
-	claim := claimant{source: f.sources.at(unclaimed), report: report{wordOf(r), f.reports.Add(1)}}
+	claim := claimant{source: f.sources.at(unclaimed), report: report{word: wordOf(r), number: f.reports.Add(1)}}
 	// Keys that have had no store go by the map in any case. A claim matters only to an answer that is under way.
-	forUnclaimed := newest && !f.Full()
+	forUnclaimed := newest && f.RegionBytes()+f.claimBytes.Load() <= f.pieceLimit.Load()
 	var room [4]standing
 	for z, keys := range f.zonesIn(r.Range) {
 		found := room[:0]
@@ -52,7 +53,7 @@ func (f *Frontier) report(r *region.Region, newest bool) {
 			case at.source == stopped, at.source == unclaimed && !forUnclaimed:
 			case at.unreported && at.rank > claim.report.rank: // It is from before the handover.
 			case had.store != r.Leader:
-				z.addReport(at.keys, claim, newest)
+				z.addReport(&at, claim, newest)
 				had.challenge(at.keys)
 			case at.unreported:
 				at.unreported = false
@@ -66,7 +67,34 @@ func (f *Frontier) report(r *region.Region, newest bool) {
 type report struct {
 	word
 	number uint64
+	// earlier has the words that it replaced, whose stores' answers may still be under way.
+	earlier *words
 }
+
+// words are in the map's order. They are replaced, never changed.
+type words []word
+
+// maxEarlier bounds the memory of a report. Keys that move more often within one lookup need proof of their handovers.
+const maxEarlier = 32
+
+func (w *words) all() words {
+	if w == nil {
+		return nil
+	}
+	return *w
+}
+
+// history returns the latest words, through the report's own, that outrank the keys' last store.
+func (r report) history(above storewire.Rank) *words {
+	if above == 0 || r.rank <= above {
+		return nil
+	}
+	all := slices.DeleteFunc(slices.Clone(r.earlier.all()), func(w word) bool { return w.rank <= above || w == r.word })
+	return new(append(all[max(len(all)+1-maxEarlier, 0):], r.word))
+}
+
+// hasNamed reports whether the map has said so, in this report or one that it replaced.
+func (r report) hasNamed(w word) bool { return r.word == w || slices.Contains(r.earlier.all(), w) }
 
 func (c claimant) isReport() bool { return c.report.number != 0 }
 
@@ -80,10 +108,16 @@ func (c claimants) report() report {
 
 func (r report) namesAnother(store uint64) bool { return r.leader != 0 && r.leader != store }
 
-func (z *zone) addReport(keys region.Range, claim claimant, replace bool) {
-	z.editClaims(keys, func(all claimants) claimants {
+func (z *zone) addReport(at *standing, claim claimant, replace bool) {
+	// A merge keeps no history, or its stretches would never join.
+	first, _ := firstPiece(z.claims, at.keys)
+	whole := first.Equal(at.keys)
+	z.editClaims(at.keys, func(all claimants) claimants {
 		if !replace && slices.ContainsFunc(all, claimant.isReport) {
 			return all
+		}
+		if whole {
+			claim.report.earlier = all.report().history(at.rank)
 		}
 		return append(slices.DeleteFunc(all, claimant.isReport), claim)
 	})

@@ -180,7 +180,7 @@ func (f *Frontier) cut(key []byte) *zone {
 		right.next.previous = right
 	}
 	right.pieces, right.holds, left.keys.End = left.pieces.Split(key, right.count), left.cutHolds(right.keys), right.keys.Start
-	right.claims = left.claims.Split(key, func(*claimants, int, int) {})
+	right.claims = left.claims.Split(key, f.countClaims)
 	right.lane.Store(left.lane.Load())
 	f.file(right.keys, right)
 	f.spent += right.size
