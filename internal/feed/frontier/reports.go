@@ -55,6 +55,9 @@ func (f *Frontier) report(r *region.Region, newest bool) {
 			case had.store != r.Leader:
 				z.addReport(&at, claim, newest)
 				had.challenge(at.keys)
+			case had.cause() == InTransit && z.claims.At(at.keys.Start).all().report().namesAnother(r.Leader):
+				z.addReport(&at, claim, newest) // They have come back to it.
+				fallthrough
 			case at.unreported:
 				at.unreported = false
 				z.pieces.Set(at.keys, at.piece)

@@ -57,7 +57,6 @@ func TestARegionThatMovesOnBeforeEachLookupAdvancesByItsReportsAlone(t *testing.
 		s.release(moving)
 		moving.handover.Promised = 0
 		s.adopt(moving, to)
-		s.leaderOf = s.ownerOf
 		s.announce(moving)
 	}
 	move(s.b)
@@ -67,8 +66,15 @@ func TestARegionThatMovesOnBeforeEachLookupAdvancesByItsReportsAlone(t *testing.
 		l := s.feed.links[moving.owner.id-1]
 		s.hearEvents()
 		require.True(t, l.ask())
+		next := []*node{s.c, s.b}[hop%2]
+		s.leaderOf = func(int) uint64 {
+			if moving.owner != next {
+				move(next)
+			}
+			return next.id
+		}
 		l.serve()
-		move([]*node{s.c, s.b}[hop%2])
+		require.Same(t, next, moving.owner)
 		s.hearEvents()
 		l.hear(0)
 		l.applyAnswers()
