@@ -10,6 +10,6 @@
 
 **Cost.** A look at the stores for each such region, while the drain is checked.
 
-**Not covered.** A spread that only the planner's own option or default gives is unknown to a replica, and each region is judged alone against its zone's room. Status names a drain that halts so.
+**Not covered.** A spread that only the planner's own option or default gives is unknown to a replica, and each region is judged alone against its zone's room. Status names a drain that halts so. The first has a case in test/known.
 
 **Test.** `TestADrainThatWouldWaitToKeepPeersApartIsRefused`.

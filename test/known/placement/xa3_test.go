@@ -1,0 +1,46 @@
+//go:build known
+
+package cases
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/region"
+)
+
+// The planner spreads over zones unless it is told otherwise.
+func TestXA3_ADrainThatThePlannersOwnSpreadHoldsUpIsRefused(t *testing.T) { drainBesideAFullSpare(t) }
+
+// A rule asks for the spread.
+func TestXA3_Control(t *testing.T) { drainBesideAFullSpare(t, "--spread", "zone") }
+
+// drainBesideAFullSpare has a region on stores 1 and 2. The spare in store 1's zone has no room for it.
+func drainBesideAFullSpare(t *testing.T, ruleFlags ...string) {
+	k := newCluster(t, 1)
+	c := k.connect()
+	for i, zone := range []string{"a", "b", "a", "b"} {
+		id, room := uint64(i+1), []uint64{1 << 30, 1 << 30, 4 << 20, 1 << 30}[i]
+		must(t, c.RegisterStore(k.ctx, client.Store{ID: id, Address: fmt.Sprint(k.host, ":", id), Labels: map[string]string{"zone": zone}}))
+		go c.RunStore(k.ctx, client.StoreConfig{
+			ID:       id,
+			Capacity: func() (uint64, uint64, error) { return room, room, nil },
+			Obey:     func(context.Context, client.Order) error { return errors.New("it moves nothing") },
+		})
+	}
+	k.awaitOrderTakers(c, 4)
+	reporter := c.NewReporter(client.ReporterConfig{OnAnswers: func([]client.Answer) {}})
+	defer reporter.Close()
+	r := region.Region{ID: 1, Epoch: region.Epoch{Version: 1, ConfVer: 1}, Leader: 1, Term: 1, Peers: []uint64{1, 2}, Bytes: 8 << 20}
+	must(t, reporter.Announce([]region.Report{{Region: r}}, 0))
+	eventually(t, "the report is saved", func() bool { return k.at(c, "").Epoch == r.Epoch })
+	k.mustRun(append([]string{"rule", "set", "default", "--all", "--peers", "2"}, ruleFlags...)...)
+
+	if said, err := k.run("store", "drain", "1"); !strings.Contains(fmt.Sprint(said, err), "such as store 3, have no room") {
+		t.Errorf("the drain is not refused for want of room: %s %v\n%s", said, err, k.mustRun("rebalance"))
+	}
+}
