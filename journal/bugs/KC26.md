@@ -10,3 +10,5 @@ Refusing `Begin` at the store would not bound a server that follows hundreds, no
 **Cost.** Eight bytes a hold. While the limit is reached, any store's large transaction makes its keys wait, and those are asked for again at each tick.
 
 **Test.** `TestOpenWritesPastTheLimitWaitAndHoldUpNoOtherStore`. With both limits at 100 bytes, the seeds of `TestAnyInterleaving` stood still, as they must, and none lost a change.
+
+**Later.** 32 KiB was too little for a busy store beside the full one. [XF4](XF4.md) changed the rule.

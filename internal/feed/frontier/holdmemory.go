@@ -6,14 +6,57 @@ import (
 	"quarry.example/quarry/region"
 )
 
-// Once the holds take maxHoldBytes, each store may add only spareHoldBytes more, which is enough for ordinary writes.
-// Keys that would pass that stand still, and are attached again when their holds fit.
-const maxHoldBytes, spareHoldBytes = 128 << 20, 32 << 10
+// A store is full once its holds take takenPerFree times what all stores have left free of holdRoom. So whatever it takes,
+// it leaves room for those that take less. A full store may add only spareHoldBytes more. Keys that would pass that
+// stand still, and are attached again when their holds fit.
+const holdRoom, takenPerFree, spareHoldBytes = 160 << 20, 4, 32 << 10
+
+// findFullStores is a step of Advance.
+func (f *Frontier) findFullStores() {
+	total := int(f.holdBytes.Load())
+	limit := takenPerFree * (holdRoom - total)
+	if total < limit {
+		f.fullStores.Store(nil)
+		return
+	}
+	taken, full := map[uint64]int{}, map[uint64]bool{}
+	for _, z := range f.ordered {
+		if z.holdBytes > 0 && z.holdShares == nil {
+			z.holdShares = z.holdBytesByStore()
+		}
+		for store, bytes := range z.holdShares {
+			taken[store] += bytes
+		}
+	}
+	for store, bytes := range taken {
+		full[store] = bytes >= limit
+	}
+	f.fullStores.Store(&full)
+}
+
+// holdBytesByStore locks the zone, and visits only those of its pieces that have holds.
+func (z *zone) holdBytesByStore() map[uint64]int {
+	z.mu.Lock()
+	defer z.mu.Unlock()
+	shares := map[uint64]int{}
+	for rest, more := z.keys, true; more && z.holds.Lowest(rest) != never; {
+		for hold := range z.holds.In(rest) {
+			rest.Start = []byte(hold.Key)
+			break
+		}
+		keys, p := firstPiece(z.pieces, rest)
+		holds := z.holds.Cut(keys)
+		shares[z.frontier.sources.at(p.source).store] += holds.Bytes()
+		z.holds.Paste(keys.Start, holds)
+		rest, more = after(rest, keys)
+	}
+	return shares
+}
 
 // admitHolds reports whether the store's holds may grow by so many bytes, and if so counts them.
 func (s *Stream) admitHolds(bytes int) bool {
-	switch {
-	case s.frontier.holdBytes.Load() < maxHoldBytes:
+	switch full := s.frontier.fullStores.Load(); {
+	case full == nil || !(*full)[s.store]:
 		s.spareUsed = 0
 	case bytes > 0 && s.spareUsed+bytes > spareHoldBytes:
 		return false

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"quarry.example/quarry/region"
 )
@@ -49,6 +50,8 @@ type watching struct {
 	reordered bool
 	// minima is a tournament tree: the zones' timestamps, after the minimum of each pair.
 	minima []region.Timestamp
+	// fullStores, unless nil, says which stores have no more room for holds. Streams read it.
+	fullStores atomic.Pointer[map[uint64]bool]
 }
 
 // view is Advance's copy of what a zone's timestamp follows from. Most zones of narrow watches have few
@@ -58,6 +61,8 @@ type view struct {
 	holdBytes int
 	slots     []uint32
 	few       [6]uint32
+	// holdShares is holdBytes by store, or nil until that is needed.
+	holdShares map[uint64]int
 }
 
 // Watch starts to track keys, which must be a valid range. Like Unwatch it leaves the work to Advance.
@@ -133,6 +138,7 @@ func (f *Frontier) Advance() region.Timestamp {
 	if f.reordered {
 		f.reorder()
 	}
+	f.findFullStores()
 	slices.SortFunc(f.ranked, func(a, b uint32) int { return cmp.Compare(f.ticks[a], f.ticks[b]) })
 	lowest, n := never, len(f.ordered)
 	if i := slices.IndexFunc(f.ranked, func(slot uint32) bool { return slot != stopped }); i >= 0 {
@@ -207,7 +213,7 @@ func (f *Frontier) refreshView(z *zone) {
 		z.touch()
 	}
 	f.holdBytes.Add(int64(z.holds.Bytes() - z.holdBytes))
-	if z.holdBytes = z.holds.Bytes(); slices.Equal(z.slots, z.sources) {
+	if z.holdBytes, z.holdShares = z.holds.Bytes(), nil; slices.Equal(z.slots, z.sources) {
 		return
 	}
 	for _, slot := range z.slots {
