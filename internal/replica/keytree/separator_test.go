@@ -9,11 +9,11 @@ import (
 )
 
 func TestBranchesKeepNothingOfLongKeysThatHaveLeft(t *testing.T) {
-	// Each short key is followed by long ones that differ only in their last byte.
-	const groups, group = 300, 4
+	// Each short key is followed by long ones that differ only in their last bytes, and by so many that leaves split among those.
+	const groups, group = 100, 32
 	var keys [][]byte
 	for i := range groups * group {
-		keys = append(keys, fmt.Appendf(nil, "%04d%s%d", i/group, strings.Repeat("x", 16_000*min(i%group, 1)), i%group))
+		keys = append(keys, fmt.Appendf(nil, "%04d%s%02d", i/group, strings.Repeat("x", 16_000*min(i%group, 1)), i%group))
 	}
 	for name, remove := range map[string]func(f *fixture, short uint32){
 		"forwards": func(f *fixture, short uint32) {
@@ -38,15 +38,22 @@ func TestBranchesKeepNothingOfLongKeysThatHaveLeft(t *testing.T) {
 			for slot := 1; slot < len(f.keys); slot++ {
 				f.set(uint32(slot), true)
 			}
+			require.Greater(t, f.bytesFromLevel(1), 16_000*groups/10, "the branches must start with long separators")
 			for i := range uint32(groups) {
 				remove(f, 1+i*7%groups*group)
 			}
 			f.check()
-			kept := 0
-			for id := range f.tree.table.Len() {
-				kept += f.tree.table.At(id).block.Len()
-			}
-			require.Less(t, kept, 64*groups)
+			require.Less(t, f.bytesFromLevel(0), 64*groups)
 		})
 	}
+}
+
+// bytesFromLevel adds up the pages of a level and of those above it.
+func (f *fixture) bytesFromLevel(level uint8) (size int) {
+	for id := range f.tree.table.Len() {
+		if n := f.tree.table.At(id); n.level >= level {
+			size += n.block.Len()
+		}
+	}
+	return size
 }
