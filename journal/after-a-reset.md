@@ -11,6 +11,7 @@
 **The rule, from version 7.** On keys that were reset, no tombstone from up to that reset stands (an amnesty). But the last report of each region that the reset took
 is revoked: it must come with a higher counter, or differ in epoch, term, leader, peers or range. That is all that tells X from LE5. A revocation also holds against a wrong report under
 the owner's own ID, which no tombstone ever kept out. The model was changed first, and `TestResetsAmidWrongReportsMatchTheModel` holds the tree against it.
+Every revocation of an ID counts, not only its last. And an earlier version of a region that was taken has the amnesty only with a higher counter ([XR5](bugs/XR5.md)).
 
 | Option | Outcome |
 |---|---|

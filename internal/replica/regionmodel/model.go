@@ -26,15 +26,15 @@ type Model struct {
 	reset map[string]bool
 	// resetSince has, for an ID that is not in the map, the ranges that have been reset since it left, or as it did.
 	resetSince map[uint64][]region.Range
-	// taken is the last report of each ID that a reset took.
-	taken map[uint64]region.Report
+	// taken has, by ID, the reports that resets took, in order.
+	taken map[uint64][]region.Report
 }
 
 // New returns a model that is one gap.
 func New() *Model {
 	return &Model{
 		spans: []region.Span{{}}, newest: map[uint64]region.Report{},
-		reset: map[string]bool{}, resetSince: map[uint64][]region.Range{}, taken: map[uint64]region.Report{},
+		reset: map[string]bool{}, resetSince: map[uint64][]region.Range{}, taken: map[uint64][]region.Report{},
 	}
 }
 
@@ -91,7 +91,7 @@ func (m *Model) report(r region.Report, nowMillis int64) region.Verdict {
 		return region.Outdated
 	case r.Short && (!live || r.Epoch != held.Epoch):
 		return region.SendInFull
-	case !live && r.Epoch.Version <= newest.Epoch.Version && !m.wasReset(r.Range) && !m.leftBeforeReset(&r):
+	case !live && r.Epoch.Version <= newest.Epoch.Version && !m.wasReset(r.Range) && (!m.leftBeforeReset(&r) || m.precedesTaken(&r)):
 		return region.Outdated
 	case r.Short:
 		r.Range, r.Peers = held.Range, held.Peers
@@ -175,9 +175,16 @@ func (m *Model) leftBeforeReset(r *region.Report) bool {
 
 // wasTaken reports whether a reset took this report, or a later heartbeat of the same.
 func (m *Model) wasTaken(r *region.Report) bool {
+	return slices.ContainsFunc(m.taken[r.ID], func(taken region.Report) bool {
+		return r.Epoch == taken.Epoch && r.Term == taken.Term && r.Leader == taken.Leader && r.Counter <= taken.Counter &&
+			r.Range.Equal(taken.Range) && slices.Equal(slices.Sorted(slices.Values(r.Peers)), slices.Sorted(slices.Values(taken.Peers)))
+	})
+}
+
+// precedesTaken reports whether r is from before its ID's last version, and has no higher counter than a reset last took.
+func (m *Model) precedesTaken(r *region.Report) bool {
 	taken := m.taken[r.ID]
-	return r.Epoch == taken.Epoch && r.Term == taken.Term && r.Leader == taken.Leader && r.Counter <= taken.Counter &&
-		r.Range.Equal(taken.Range) && slices.Equal(slices.Sorted(slices.Values(r.Peers)), slices.Sorted(slices.Values(taken.Peers)))
+	return len(taken) > 0 && r.Epoch.Version < m.newest[r.ID].Epoch.Version && r.Counter <= taken[len(taken)-1].Counter
 }
 
 // overgrown reports whether a large region grows on a store whose large regions hold too much.
@@ -217,7 +224,7 @@ func (m *Model) Reset(r region.Range) {
 	}
 	for _, s := range m.spans[from:to] {
 		if !s.IsGap() {
-			m.taken[s.ID] = m.newest[s.ID]
+			m.taken[s.ID] = append(m.taken[s.ID], m.newest[s.ID])
 		}
 	}
 	m.spans = slices.Replace(m.spans, from, to, gap(m.spans[from].Range.Start, m.spans[to-1].Range.End, 0))

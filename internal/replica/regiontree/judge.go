@@ -124,7 +124,8 @@ func (t *Tree) judgeReshape(r *region.Report, own uint32) ruling {
 func (t *Tree) judgeOverlap(r *region.Report, own uint32) ruling {
 	o, held := &t.overlap, t.records.At(own)
 	switch {
-	case own == 0 && r.Epoch.Version <= t.tombstones.lastVersion(r.ID) && !t.overlapWasReset() && !t.pardoned(r) && !t.tombstones.hasAmnesty(r):
+	case own == 0 && r.Epoch.Version <= t.tombstones.lastVersion(r.ID) && !t.overlapWasReset() && !t.pardoned(r) &&
+		(!t.tombstones.hasAmnesty(r) || t.precedesRevoked(r)):
 		return outdatedBy(0)
 	case t.isRevoked(r, own) && !t.overlapWasReset():
 		return outdatedBy(own)

@@ -16,19 +16,20 @@ type revocation struct {
 	id, fingerprint, counter uint64
 }
 
-// revocations is a queue that can be searched for the last of an ID. Nothing in list is overwritten, so a copy can share it.
+// revocations is a queue that can be searched by ID. Nothing in list is overwritten, so a copy can share it.
 type revocations struct {
-	list []*revocation
-	byID map[uint64]*revocation
+	list []revocation
+	byID map[uint64][]revocation
 }
 
 func (q *revocations) add(r revocation) {
 	if q.byID == nil {
-		q.byID = map[uint64]*revocation{}
+		q.byID = map[uint64][]revocation{}
 	}
-	q.list, q.byID[r.id] = append(q.list, &r), &r
+	q.list, q.byID[r.id] = append(q.list, r), append(q.byID[r.id], r)
 	if oldest := q.list[0]; len(q.list) > maxRevoked {
-		if q.list = q.list[1:]; q.byID[oldest.id] == oldest {
+		q.list, q.byID[oldest.id] = q.list[1:], q.byID[oldest.id][1:]
+		if len(q.byID[oldest.id]) == 0 {
 			delete(q.byID, oldest.id)
 		}
 	}
@@ -45,7 +46,7 @@ func fingerprint(r *region.Region) uint64 {
 // isRevoked reports whether r says nothing newer than a report that a Reset took. own is the slot of its ID, which a short report must have.
 func (t *Tree) isRevoked(r *region.Report, own uint32) bool {
 	taken := t.revoked.byID[r.ID]
-	if taken == nil || r.Counter > taken.counter {
+	if len(taken) == 0 {
 		return false
 	}
 	full := r.Region
@@ -53,7 +54,14 @@ func (t *Tree) isRevoked(r *region.Report, own uint32) bool {
 		held := t.spanAt(own)
 		full.Range, full.Peers = held.Range, held.Peers
 	}
-	return fingerprint(&full) == taken.fingerprint
+	sum := fingerprint(&full)
+	return slices.ContainsFunc(taken, func(v revocation) bool { return v.fingerprint == sum && r.Counter <= v.counter })
+}
+
+// precedesRevoked reports whether r is an earlier version of a region that a Reset took, with no higher counter. That has no amnesty.
+func (t *Tree) precedesRevoked(r *region.Report) bool {
+	taken := t.revoked.byID[r.ID]
+	return len(taken) > 0 && r.Counter <= taken[len(taken)-1].counter && r.Epoch.Version < t.tombstones.exactVersion(r.ID)
 }
 
 func (q *revocations) appendTo(dst []byte) []byte {
