@@ -44,6 +44,8 @@ says where its figures were taken. The product's own are in [performance.md](../
 | [store-table.md](store-table.md) | One process for each store, folders' marks, and removal on a store's own word |
 | [closed-clusters.md](closed-clusters.md) | A restored cluster asks its stores, and guesses at no clock |
 | [reading-ownership.md](reading-ownership.md) | What a stranger found in ownership and recovery, and what held |
+| [after-a-reset.md](after-a-reset.md) | Who may return to keys that were reset |
+| [cost-of-version-7.md](cost-of-version-7.md) | What the fixes of v0.7.0 cost |
 | [rolls.md](rolls.md) | Stores keep what a backup lacks |
 | [surveys.md](surveys.md) | Asking every store who owns what, and what the model found |
 | [returning-claims.md](returning-claims.md) | When a region that was leaving for a removed store can go back with its feeds |
