@@ -8,3 +8,5 @@
 
 **Why it stays.** The replica that repeats an ID can be one of v0.5.0, which cannot be changed. An upgraded leader could refuse IDs until the upgrade ends. To be safe it would have to in nearly every cluster,
 since the state does not say whether the table was ever full, and that stops all splits while leaving old leaders as they were. That was judged by reading, and not built. The fault ends with the upgrade ([BR2](BR2.md)).
+
+**Case.** `TestKC9_SometimesNoIDRepeatsDuringAnUpgrade`, in test/known/ids.
