@@ -1,0 +1,11 @@
+# KC33: a cancelled order can leave an extra peer
+
+**Found by** a model reading the project's records.
+
+**How it shows.** A move is cancelled once its new store is a learner. A minute later the learner is still there, though a planner runs.
+
+**Cause.** Cancelling undoes no step, and without a rule or `--peers` the planner has no count to restore.
+
+**Still open: no fix has been tried.**
+
+**Case.** `TestKC33_SometimesACancelledMoveLeavesNoExtraPeer`, in test/known/stores.

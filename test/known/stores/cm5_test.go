@@ -1,0 +1,43 @@
+//go:build known
+
+package cases
+
+import (
+	"os"
+	"os/exec"
+	"testing"
+	"time"
+)
+
+// returnInASurvey brings back one of two peers that are down. It has missed a split, and many writes.
+func returnInASurvey(t *testing.T, survey bool) {
+	if survey {
+		t.Parallel()
+	}
+	c := newCluster(t, "raftstore", 3)
+	c.place("", 1, 2, 3)
+	c.store(3).Kill()
+	c.split("m")
+	c.fallBehind("k")
+	c.mustPut(1, "x", "before")
+	c.store(2).Kill()
+	if survey {
+		command := exec.CommandContext(c.ctx, os.Getenv("QUARRY_BIN"), "survey", "--wait", "10m", "--endpoints", c.meta.Addr)
+		if err := command.Start(); err != nil {
+			t.Fatal("set-up: ", err)
+		}
+		t.Cleanup(func() { _ = command.Wait() })
+		time.Sleep(2 * time.Second)
+	}
+	c.up(3)
+	for _, key := range []string{"k", "x"} {
+		var err error
+		if !within(20*time.Second, func() bool { _, err = c.put(1, key, "after"); return err == nil }) {
+			t.Errorf("two of three peers are up, and %s takes no write: %v", show(c.region(key)), err)
+		}
+	}
+	c.noCrash()
+}
+
+func TestCM5_SometimesAMajorityServesDuringASurvey(t *testing.T) { returnInASurvey(t, true) }
+func TestCM5_Control(t *testing.T)                               { returnInASurvey(t, false) }
