@@ -226,8 +226,6 @@ func (o *owners) oldFolderIsAccepted() {
 func (o *owners) copyNewerThanTheBackup() {
 	old := o.copyFolder(1)
 	o.put("new")
-	// The write has waited for a roll, unless the machine stalled. A survey always does.
-	o.quarry("survey")
 	o.restore(o.backups[0], 1, 2, 3)
 	o.startNode(2)
 	o.startNode(3)

@@ -17,6 +17,11 @@ func TestTheBestCopyOfLostKeysIsGranted(t *testing.T) {
 }
 
 func TestAFormerPeersCopyHidesNoLoss(t *testing.T) {
+	t.Run("beside an empty store", func(t *testing.T) { formerPeerSurvives(t, false) })
+	t.Run("alone", func(t *testing.T) { formerPeerSurvives(t, true) })
+}
+
+func formerPeerSurvives(t *testing.T, alone bool) {
 	t.Parallel()
 	o := startOwners(t, buildExample(t, "raftstore"), 0)
 	o.put("old")
@@ -26,14 +31,23 @@ func TestAFormerPeersCopyHidesNoLoss(t *testing.T) {
 	o.place(3, 4)
 	o.backUp()
 	// After a restore, stores can be given up at once.
-	o.restore(o.backups[1], 2)
-	o.giveUp(1)
-	o.giveUp(3)
-	o.giveUp(4)
-	o.startNode(2)
+	left, gone := []uint64{1, 2}, []uint64{3, 4}
+	if alone {
+		left, gone = []uint64{2}, []uint64{1, 3, 4}
+	}
+	o.restore(o.backups[1], left...)
+	for _, id := range gone {
+		o.giveUp(id)
+	}
+	for _, id := range left {
+		o.startNode(id)
+	}
 	require.Contains(t, o.quarry("survey", "--give-up-keys"), "made anew")
 	o.requireValue("x", "")
 	o.put("new")
+	if !alone {
+		o.place(2)
+	}
 	o.requireValue("x", "new")
 }
 

@@ -8,4 +8,4 @@
 
 **Still open: no fix has been tried.**
 
-**Case.** `TestKF19_SometimesReportsSoonGoRoundGatewaysThatAreCutOff`, in test/known/stores.
+**Case.** There is none in test/known, since it shows only as a real delay.

@@ -43,5 +43,5 @@ func TestALateTryOfATransferUndoesNoLaterOne(t *testing.T) {
 	insist(func(try int) error { id = fmt.Sprint(position, "/me/", try+1); return transfer(id) })
 	insist(func(int) error { return s.TransferLeader(t.Context(), uint64(before+1)) })
 	require.NoError(t, transfer(id))
-	require.NotEqual(t, earlier, s.cluster.Leader())
+	require.Equal(t, before, s.cluster.Leader())
 }
