@@ -229,7 +229,9 @@ type Folder struct {
 	// cluster that has been restored may take such a folder even once it is open.
 	Replicated bool `protobuf:"varint,390,opt,name=replicated,proto3" json:"replicated,omitempty"`
 	// The last that it saved. Only another cluster than the roll's own needs it.
-	Roll          *Roll `protobuf:"bytes,4,opt,name=roll,proto3" json:"roll,omitempty"`
+	Roll *Roll `protobuf:"bytes,4,opt,name=roll,proto3" json:"roll,omitempty"`
+	// Each time that it has changed clusters, oldest first. Only the last 64 count.
+	Departures    []*Departure `protobuf:"bytes,5,rep,name=departures,proto3" json:"departures,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -299,6 +301,76 @@ func (x *Folder) GetRoll() *Roll {
 	return nil
 }
 
+func (x *Folder) GetDepartures() []*Departure {
+	if x != nil {
+		return x.Departures
+	}
+	return nil
+}
+
+// A folder's move from one cluster to another. It lacks whatever its store saved between mark and registration.
+type Departure struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The cluster that it left, and its mark then.
+	Cluster uint64 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Mark    *Mark  `protobuf:"bytes,2,opt,name=mark,proto3" json:"mark,omitempty"`
+	// The number with which its first mark in the next cluster started.
+	Registration  uint64 `protobuf:"varint,3,opt,name=registration,proto3" json:"registration,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Departure) Reset() {
+	*x = Departure{}
+	mi := &file_quarry_v1_map_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Departure) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Departure) ProtoMessage() {}
+
+func (x *Departure) ProtoReflect() protoreflect.Message {
+	mi := &file_quarry_v1_map_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Departure.ProtoReflect.Descriptor instead.
+func (*Departure) Descriptor() ([]byte, []int) {
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Departure) GetCluster() uint64 {
+	if x != nil {
+		return x.Cluster
+	}
+	return 0
+}
+
+func (x *Departure) GetMark() *Mark {
+	if x != nil {
+		return x.Mark
+	}
+	return nil
+}
+
+func (x *Departure) GetRegistration() uint64 {
+	if x != nil {
+		return x.Registration
+	}
+	return 0
+}
+
 // What a folder keeps of its cluster's table of stores. A restored cluster learns from it what its backup lacks.
 type Roll struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -315,13 +387,15 @@ type Roll struct {
 	FeedsExpiredUntil uint64 `protobuf:"varint,6,opt,name=feeds_expired_until,json=feedsExpiredUntil,proto3" json:"feeds_expired_until,omitempty"`
 	// The last that the cluster had handed out. A folder gives at least this when it registers in another.
 	HighestRegionId uint64 `protobuf:"varint,7,opt,name=highest_region_id,json=highestRegionId,proto3" json:"highest_region_id,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The addresses of the cluster's members.
+	Replicas      []string `protobuf:"bytes,8,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Roll) Reset() {
 	*x = Roll{}
-	mi := &file_quarry_v1_map_proto_msgTypes[2]
+	mi := &file_quarry_v1_map_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -333,7 +407,7 @@ func (x *Roll) String() string {
 func (*Roll) ProtoMessage() {}
 
 func (x *Roll) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[2]
+	mi := &file_quarry_v1_map_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -346,7 +420,7 @@ func (x *Roll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Roll.ProtoReflect.Descriptor instead.
 func (*Roll) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{2}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Roll) GetClusters() []uint64 {
@@ -398,6 +472,13 @@ func (x *Roll) GetHighestRegionId() uint64 {
 	return 0
 }
 
+func (x *Roll) GetReplicas() []string {
+	if x != nil {
+		return x.Replicas
+	}
+	return nil
+}
+
 type StoreMark struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Store         uint64                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
@@ -408,7 +489,7 @@ type StoreMark struct {
 
 func (x *StoreMark) Reset() {
 	*x = StoreMark{}
-	mi := &file_quarry_v1_map_proto_msgTypes[3]
+	mi := &file_quarry_v1_map_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -420,7 +501,7 @@ func (x *StoreMark) String() string {
 func (*StoreMark) ProtoMessage() {}
 
 func (x *StoreMark) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[3]
+	mi := &file_quarry_v1_map_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -433,7 +514,7 @@ func (x *StoreMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreMark.ProtoReflect.Descriptor instead.
 func (*StoreMark) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{3}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *StoreMark) GetStore() uint64 {
@@ -464,7 +545,7 @@ type RegisterStoreResponse struct {
 
 func (x *RegisterStoreResponse) Reset() {
 	*x = RegisterStoreResponse{}
-	mi := &file_quarry_v1_map_proto_msgTypes[4]
+	mi := &file_quarry_v1_map_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -476,7 +557,7 @@ func (x *RegisterStoreResponse) String() string {
 func (*RegisterStoreResponse) ProtoMessage() {}
 
 func (x *RegisterStoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[4]
+	mi := &file_quarry_v1_map_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -489,7 +570,7 @@ func (x *RegisterStoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterStoreResponse.ProtoReflect.Descriptor instead.
 func (*RegisterStoreResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{4}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RegisterStoreResponse) GetSessionKept() bool {
@@ -531,7 +612,7 @@ type RegionReport struct {
 
 func (x *RegionReport) Reset() {
 	*x = RegionReport{}
-	mi := &file_quarry_v1_map_proto_msgTypes[5]
+	mi := &file_quarry_v1_map_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -543,7 +624,7 @@ func (x *RegionReport) String() string {
 func (*RegionReport) ProtoMessage() {}
 
 func (x *RegionReport) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[5]
+	mi := &file_quarry_v1_map_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -556,7 +637,7 @@ func (x *RegionReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionReport.ProtoReflect.Descriptor instead.
 func (*RegionReport) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{5}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RegionReport) GetRegion() *Region {
@@ -598,7 +679,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_quarry_v1_map_proto_msgTypes[6]
+	mi := &file_quarry_v1_map_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -610,7 +691,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[6]
+	mi := &file_quarry_v1_map_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -623,7 +704,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{6}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Report) GetPieces() []*RegionReport {
@@ -643,7 +724,7 @@ type ReportRequest struct {
 
 func (x *ReportRequest) Reset() {
 	*x = ReportRequest{}
-	mi := &file_quarry_v1_map_proto_msgTypes[7]
+	mi := &file_quarry_v1_map_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -655,7 +736,7 @@ func (x *ReportRequest) String() string {
 func (*ReportRequest) ProtoMessage() {}
 
 func (x *ReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[7]
+	mi := &file_quarry_v1_map_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -668,7 +749,7 @@ func (x *ReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
 func (*ReportRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{7}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReportRequest) GetReports() []*Report {
@@ -691,7 +772,7 @@ type ReportAnswer struct {
 
 func (x *ReportAnswer) Reset() {
 	*x = ReportAnswer{}
-	mi := &file_quarry_v1_map_proto_msgTypes[8]
+	mi := &file_quarry_v1_map_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -703,7 +784,7 @@ func (x *ReportAnswer) String() string {
 func (*ReportAnswer) ProtoMessage() {}
 
 func (x *ReportAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[8]
+	mi := &file_quarry_v1_map_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -716,7 +797,7 @@ func (x *ReportAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportAnswer.ProtoReflect.Descriptor instead.
 func (*ReportAnswer) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{8}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReportAnswer) GetVerdict() Verdict {
@@ -752,7 +833,7 @@ type ReportResponse struct {
 
 func (x *ReportResponse) Reset() {
 	*x = ReportResponse{}
-	mi := &file_quarry_v1_map_proto_msgTypes[9]
+	mi := &file_quarry_v1_map_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -764,7 +845,7 @@ func (x *ReportResponse) String() string {
 func (*ReportResponse) ProtoMessage() {}
 
 func (x *ReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[9]
+	mi := &file_quarry_v1_map_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -777,7 +858,7 @@ func (x *ReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportResponse.ProtoReflect.Descriptor instead.
 func (*ReportResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{9}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReportResponse) GetPosition() uint64 {
@@ -804,7 +885,7 @@ type AllocateIdsRequest struct {
 
 func (x *AllocateIdsRequest) Reset() {
 	*x = AllocateIdsRequest{}
-	mi := &file_quarry_v1_map_proto_msgTypes[10]
+	mi := &file_quarry_v1_map_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -816,7 +897,7 @@ func (x *AllocateIdsRequest) String() string {
 func (*AllocateIdsRequest) ProtoMessage() {}
 
 func (x *AllocateIdsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[10]
+	mi := &file_quarry_v1_map_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -829,7 +910,7 @@ func (x *AllocateIdsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllocateIdsRequest.ProtoReflect.Descriptor instead.
 func (*AllocateIdsRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{10}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AllocateIdsRequest) GetCount() uint64 {
@@ -849,7 +930,7 @@ type AllocateIdsResponse struct {
 
 func (x *AllocateIdsResponse) Reset() {
 	*x = AllocateIdsResponse{}
-	mi := &file_quarry_v1_map_proto_msgTypes[11]
+	mi := &file_quarry_v1_map_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -861,7 +942,7 @@ func (x *AllocateIdsResponse) String() string {
 func (*AllocateIdsResponse) ProtoMessage() {}
 
 func (x *AllocateIdsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[11]
+	mi := &file_quarry_v1_map_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -874,7 +955,7 @@ func (x *AllocateIdsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllocateIdsResponse.ProtoReflect.Descriptor instead.
 func (*AllocateIdsResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{11}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AllocateIdsResponse) GetFirst() uint64 {
@@ -902,7 +983,7 @@ type AllocateTimestampsRequest struct {
 
 func (x *AllocateTimestampsRequest) Reset() {
 	*x = AllocateTimestampsRequest{}
-	mi := &file_quarry_v1_map_proto_msgTypes[12]
+	mi := &file_quarry_v1_map_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -914,7 +995,7 @@ func (x *AllocateTimestampsRequest) String() string {
 func (*AllocateTimestampsRequest) ProtoMessage() {}
 
 func (x *AllocateTimestampsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[12]
+	mi := &file_quarry_v1_map_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -927,7 +1008,7 @@ func (x *AllocateTimestampsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllocateTimestampsRequest.ProtoReflect.Descriptor instead.
 func (*AllocateTimestampsRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{12}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AllocateTimestampsRequest) GetCount() uint64 {
@@ -969,7 +1050,7 @@ type AllocateTimestampsResponse struct {
 
 func (x *AllocateTimestampsResponse) Reset() {
 	*x = AllocateTimestampsResponse{}
-	mi := &file_quarry_v1_map_proto_msgTypes[13]
+	mi := &file_quarry_v1_map_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -981,7 +1062,7 @@ func (x *AllocateTimestampsResponse) String() string {
 func (*AllocateTimestampsResponse) ProtoMessage() {}
 
 func (x *AllocateTimestampsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[13]
+	mi := &file_quarry_v1_map_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -994,7 +1075,7 @@ func (x *AllocateTimestampsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllocateTimestampsResponse.ProtoReflect.Descriptor instead.
 func (*AllocateTimestampsResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{13}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AllocateTimestampsResponse) GetFirst() uint64 {
@@ -1018,7 +1099,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_quarry_v1_map_proto_msgTypes[14]
+	mi := &file_quarry_v1_map_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1030,7 +1111,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[14]
+	mi := &file_quarry_v1_map_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1043,7 +1124,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{14}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Query) GetBy() isQuery_By {
@@ -1117,7 +1198,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_quarry_v1_map_proto_msgTypes[15]
+	mi := &file_quarry_v1_map_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1129,7 +1210,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[15]
+	mi := &file_quarry_v1_map_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1142,7 +1223,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{15}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LookupRequest) GetQueries() []*Query {
@@ -1169,7 +1250,7 @@ type LookupResponse struct {
 
 func (x *LookupResponse) Reset() {
 	*x = LookupResponse{}
-	mi := &file_quarry_v1_map_proto_msgTypes[16]
+	mi := &file_quarry_v1_map_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1181,7 +1262,7 @@ func (x *LookupResponse) String() string {
 func (*LookupResponse) ProtoMessage() {}
 
 func (x *LookupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[16]
+	mi := &file_quarry_v1_map_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1194,7 +1275,7 @@ func (x *LookupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResponse.ProtoReflect.Descriptor instead.
 func (*LookupResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{16}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LookupResponse) GetSpans() []*Span {
@@ -1221,7 +1302,7 @@ type ScanFilter struct {
 
 func (x *ScanFilter) Reset() {
 	*x = ScanFilter{}
-	mi := &file_quarry_v1_map_proto_msgTypes[17]
+	mi := &file_quarry_v1_map_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1233,7 +1314,7 @@ func (x *ScanFilter) String() string {
 func (*ScanFilter) ProtoMessage() {}
 
 func (x *ScanFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[17]
+	mi := &file_quarry_v1_map_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1246,7 +1327,7 @@ func (x *ScanFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanFilter.ProtoReflect.Descriptor instead.
 func (*ScanFilter) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{17}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ScanFilter) GetStore() uint64 {
@@ -1293,7 +1374,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_quarry_v1_map_proto_msgTypes[18]
+	mi := &file_quarry_v1_map_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1305,7 +1386,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[18]
+	mi := &file_quarry_v1_map_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1318,7 +1399,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{18}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ScanRequest) GetRange() *KeyRange {
@@ -1369,7 +1450,7 @@ type ScanResponse struct {
 
 func (x *ScanResponse) Reset() {
 	*x = ScanResponse{}
-	mi := &file_quarry_v1_map_proto_msgTypes[19]
+	mi := &file_quarry_v1_map_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1381,7 +1462,7 @@ func (x *ScanResponse) String() string {
 func (*ScanResponse) ProtoMessage() {}
 
 func (x *ScanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[19]
+	mi := &file_quarry_v1_map_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1394,7 +1475,7 @@ func (x *ScanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanResponse.ProtoReflect.Descriptor instead.
 func (*ScanResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{19}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ScanResponse) GetSpans() []*Span {
@@ -1427,7 +1508,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_quarry_v1_map_proto_msgTypes[20]
+	mi := &file_quarry_v1_map_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1439,7 +1520,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[20]
+	mi := &file_quarry_v1_map_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1452,7 +1533,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{20}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *WatchRequest) GetAfter() uint64 {
@@ -1498,7 +1579,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_quarry_v1_map_proto_msgTypes[21]
+	mi := &file_quarry_v1_map_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1510,7 +1591,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[21]
+	mi := &file_quarry_v1_map_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1523,7 +1604,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{21}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *WatchResponse) GetPosition() uint64 {
@@ -1587,7 +1668,7 @@ type ListStoresRequest struct {
 
 func (x *ListStoresRequest) Reset() {
 	*x = ListStoresRequest{}
-	mi := &file_quarry_v1_map_proto_msgTypes[22]
+	mi := &file_quarry_v1_map_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1599,7 +1680,7 @@ func (x *ListStoresRequest) String() string {
 func (*ListStoresRequest) ProtoMessage() {}
 
 func (x *ListStoresRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[22]
+	mi := &file_quarry_v1_map_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1612,7 +1693,7 @@ func (x *ListStoresRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStoresRequest.ProtoReflect.Descriptor instead.
 func (*ListStoresRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{22}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListStoresRequest) GetAfter() uint64 {
@@ -1664,7 +1745,7 @@ type ListStoresResponse struct {
 
 func (x *ListStoresResponse) Reset() {
 	*x = ListStoresResponse{}
-	mi := &file_quarry_v1_map_proto_msgTypes[23]
+	mi := &file_quarry_v1_map_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1676,7 +1757,7 @@ func (x *ListStoresResponse) String() string {
 func (*ListStoresResponse) ProtoMessage() {}
 
 func (x *ListStoresResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[23]
+	mi := &file_quarry_v1_map_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1689,7 +1770,7 @@ func (x *ListStoresResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStoresResponse.ProtoReflect.Descriptor instead.
 func (*ListStoresResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{23}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListStoresResponse) GetStores() []*Store {
@@ -1749,7 +1830,7 @@ type Closure struct {
 
 func (x *Closure) Reset() {
 	*x = Closure{}
-	mi := &file_quarry_v1_map_proto_msgTypes[24]
+	mi := &file_quarry_v1_map_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1761,7 +1842,7 @@ func (x *Closure) String() string {
 func (*Closure) ProtoMessage() {}
 
 func (x *Closure) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[24]
+	mi := &file_quarry_v1_map_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1774,7 +1855,7 @@ func (x *Closure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Closure.ProtoReflect.Descriptor instead.
 func (*Closure) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{24}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Closure) GetClaims() bool {
@@ -1863,7 +1944,7 @@ type SizeRequest struct {
 
 func (x *SizeRequest) Reset() {
 	*x = SizeRequest{}
-	mi := &file_quarry_v1_map_proto_msgTypes[25]
+	mi := &file_quarry_v1_map_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1875,7 +1956,7 @@ func (x *SizeRequest) String() string {
 func (*SizeRequest) ProtoMessage() {}
 
 func (x *SizeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[25]
+	mi := &file_quarry_v1_map_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1888,7 +1969,7 @@ func (x *SizeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SizeRequest.ProtoReflect.Descriptor instead.
 func (*SizeRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{25}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SizeRequest) GetRange() *KeyRange {
@@ -1916,7 +1997,7 @@ type SizeResponse struct {
 
 func (x *SizeResponse) Reset() {
 	*x = SizeResponse{}
-	mi := &file_quarry_v1_map_proto_msgTypes[26]
+	mi := &file_quarry_v1_map_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1928,7 +2009,7 @@ func (x *SizeResponse) String() string {
 func (*SizeResponse) ProtoMessage() {}
 
 func (x *SizeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[26]
+	mi := &file_quarry_v1_map_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1941,7 +2022,7 @@ func (x *SizeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SizeResponse.ProtoReflect.Descriptor instead.
 func (*SizeResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{26}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SizeResponse) GetPosition() uint64 {
@@ -1996,7 +2077,7 @@ type SizesRequest struct {
 
 func (x *SizesRequest) Reset() {
 	*x = SizesRequest{}
-	mi := &file_quarry_v1_map_proto_msgTypes[27]
+	mi := &file_quarry_v1_map_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2008,7 +2089,7 @@ func (x *SizesRequest) String() string {
 func (*SizesRequest) ProtoMessage() {}
 
 func (x *SizesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[27]
+	mi := &file_quarry_v1_map_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2021,7 +2102,7 @@ func (x *SizesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SizesRequest.ProtoReflect.Descriptor instead.
 func (*SizesRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{27}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SizesRequest) GetRanges() []*KeyRange {
@@ -2041,7 +2122,7 @@ type SizesResponse struct {
 
 func (x *SizesResponse) Reset() {
 	*x = SizesResponse{}
-	mi := &file_quarry_v1_map_proto_msgTypes[28]
+	mi := &file_quarry_v1_map_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2053,7 +2134,7 @@ func (x *SizesResponse) String() string {
 func (*SizesResponse) ProtoMessage() {}
 
 func (x *SizesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[28]
+	mi := &file_quarry_v1_map_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2066,7 +2147,7 @@ func (x *SizesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SizesResponse.ProtoReflect.Descriptor instead.
 func (*SizesResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{28}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SizesResponse) GetSizes() []*SizeResponse {
@@ -2089,7 +2170,7 @@ type CutRequest struct {
 
 func (x *CutRequest) Reset() {
 	*x = CutRequest{}
-	mi := &file_quarry_v1_map_proto_msgTypes[29]
+	mi := &file_quarry_v1_map_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2101,7 +2182,7 @@ func (x *CutRequest) String() string {
 func (*CutRequest) ProtoMessage() {}
 
 func (x *CutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[29]
+	mi := &file_quarry_v1_map_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2114,7 +2195,7 @@ func (x *CutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutRequest.ProtoReflect.Descriptor instead.
 func (*CutRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{29}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CutRequest) GetRange() *KeyRange {
@@ -2150,7 +2231,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_quarry_v1_map_proto_msgTypes[30]
+	mi := &file_quarry_v1_map_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2162,7 +2243,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[30]
+	mi := &file_quarry_v1_map_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2175,7 +2256,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{30}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Part) GetRange() *KeyRange {
@@ -2218,7 +2299,7 @@ type CutResponse struct {
 
 func (x *CutResponse) Reset() {
 	*x = CutResponse{}
-	mi := &file_quarry_v1_map_proto_msgTypes[31]
+	mi := &file_quarry_v1_map_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2230,7 +2311,7 @@ func (x *CutResponse) String() string {
 func (*CutResponse) ProtoMessage() {}
 
 func (x *CutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[31]
+	mi := &file_quarry_v1_map_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2243,7 +2324,7 @@ func (x *CutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutResponse.ProtoReflect.Descriptor instead.
 func (*CutResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{31}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *CutResponse) GetPosition() uint64 {
@@ -2275,7 +2356,7 @@ type StoreTotalsRequest struct {
 
 func (x *StoreTotalsRequest) Reset() {
 	*x = StoreTotalsRequest{}
-	mi := &file_quarry_v1_map_proto_msgTypes[32]
+	mi := &file_quarry_v1_map_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2287,7 +2368,7 @@ func (x *StoreTotalsRequest) String() string {
 func (*StoreTotalsRequest) ProtoMessage() {}
 
 func (x *StoreTotalsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[32]
+	mi := &file_quarry_v1_map_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2300,7 +2381,7 @@ func (x *StoreTotalsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreTotalsRequest.ProtoReflect.Descriptor instead.
 func (*StoreTotalsRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{32}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{33}
 }
 
 type StoreTotal struct {
@@ -2319,7 +2400,7 @@ type StoreTotal struct {
 
 func (x *StoreTotal) Reset() {
 	*x = StoreTotal{}
-	mi := &file_quarry_v1_map_proto_msgTypes[33]
+	mi := &file_quarry_v1_map_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2331,7 +2412,7 @@ func (x *StoreTotal) String() string {
 func (*StoreTotal) ProtoMessage() {}
 
 func (x *StoreTotal) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[33]
+	mi := &file_quarry_v1_map_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2344,7 +2425,7 @@ func (x *StoreTotal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreTotal.ProtoReflect.Descriptor instead.
 func (*StoreTotal) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{33}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *StoreTotal) GetStore() uint64 {
@@ -2399,7 +2480,7 @@ type StoreTotalsResponse struct {
 
 func (x *StoreTotalsResponse) Reset() {
 	*x = StoreTotalsResponse{}
-	mi := &file_quarry_v1_map_proto_msgTypes[34]
+	mi := &file_quarry_v1_map_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2411,7 +2492,7 @@ func (x *StoreTotalsResponse) String() string {
 func (*StoreTotalsResponse) ProtoMessage() {}
 
 func (x *StoreTotalsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[34]
+	mi := &file_quarry_v1_map_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2424,7 +2505,7 @@ func (x *StoreTotalsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreTotalsResponse.ProtoReflect.Descriptor instead.
 func (*StoreTotalsResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{34}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *StoreTotalsResponse) GetPosition() uint64 {
@@ -2457,7 +2538,7 @@ const file_quarry_v1_map_proto_rawDesc = "" +
 	"\x11registered_before\x18A \x01(\bR\x10registeredBefore\x12\x19\n" +
 	"\bby_admin\x18> \x01(\bR\abyAdmin\x12\x1b\n" +
 	"\breplaces\x18\x82\x01 \x01(\x04R\breplaces\x12*\n" +
-	"\x06folder\x18\x83\x01 \x01(\v2\x11.quarry.v1.FolderR\x06folder\"\xac\x01\n" +
+	"\x06folder\x18\x83\x01 \x01(\v2\x11.quarry.v1.FolderR\x06folder\"\xe2\x01\n" +
 	"\x06Folder\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x12#\n" +
@@ -2466,7 +2547,14 @@ const file_quarry_v1_map_proto_rawDesc = "" +
 	"\n" +
 	"replicated\x18\x86\x03 \x01(\bR\n" +
 	"replicated\x12#\n" +
-	"\x04roll\x18\x04 \x01(\v2\x0f.quarry.v1.RollR\x04roll\"\xf8\x01\n" +
+	"\x04roll\x18\x04 \x01(\v2\x0f.quarry.v1.RollR\x04roll\x124\n" +
+	"\n" +
+	"departures\x18\x05 \x03(\v2\x14.quarry.v1.DepartureR\n" +
+	"departures\"n\n" +
+	"\tDeparture\x12\x18\n" +
+	"\acluster\x18\x01 \x01(\x06R\acluster\x12#\n" +
+	"\x04mark\x18\x02 \x01(\v2\x0f.quarry.v1.MarkR\x04mark\x12\"\n" +
+	"\fregistration\x18\x03 \x01(\x04R\fregistration\"\x94\x02\n" +
 	"\x04Roll\x12\x1a\n" +
 	"\bclusters\x18\x01 \x03(\x06R\bclusters\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x16\n" +
@@ -2474,7 +2562,8 @@ const file_quarry_v1_map_proto_rawDesc = "" +
 	"\aremoved\x18\x04 \x03(\x04R\aremoved\x12*\n" +
 	"\x05marks\x18\x05 \x03(\v2\x14.quarry.v1.StoreMarkR\x05marks\x12.\n" +
 	"\x13feeds_expired_until\x18\x06 \x01(\x04R\x11feedsExpiredUntil\x12*\n" +
-	"\x11highest_region_id\x18\a \x01(\x04R\x0fhighestRegionId\"F\n" +
+	"\x11highest_region_id\x18\a \x01(\x04R\x0fhighestRegionId\x12\x1a\n" +
+	"\breplicas\x18\b \x03(\tR\breplicas\"F\n" +
 	"\tStoreMark\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12#\n" +
 	"\x04mark\x18\x02 \x01(\v2\x0f.quarry.v1.MarkR\x04mark\"s\n" +
@@ -2653,112 +2742,115 @@ func file_quarry_v1_map_proto_rawDescGZIP() []byte {
 }
 
 var file_quarry_v1_map_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_quarry_v1_map_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_quarry_v1_map_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_quarry_v1_map_proto_goTypes = []any{
 	(Verdict)(0),                       // 0: quarry.v1.Verdict
 	(*RegisterStoreRequest)(nil),       // 1: quarry.v1.RegisterStoreRequest
 	(*Folder)(nil),                     // 2: quarry.v1.Folder
-	(*Roll)(nil),                       // 3: quarry.v1.Roll
-	(*StoreMark)(nil),                  // 4: quarry.v1.StoreMark
-	(*RegisterStoreResponse)(nil),      // 5: quarry.v1.RegisterStoreResponse
-	(*RegionReport)(nil),               // 6: quarry.v1.RegionReport
-	(*Report)(nil),                     // 7: quarry.v1.Report
-	(*ReportRequest)(nil),              // 8: quarry.v1.ReportRequest
-	(*ReportAnswer)(nil),               // 9: quarry.v1.ReportAnswer
-	(*ReportResponse)(nil),             // 10: quarry.v1.ReportResponse
-	(*AllocateIdsRequest)(nil),         // 11: quarry.v1.AllocateIdsRequest
-	(*AllocateIdsResponse)(nil),        // 12: quarry.v1.AllocateIdsResponse
-	(*AllocateTimestampsRequest)(nil),  // 13: quarry.v1.AllocateTimestampsRequest
-	(*AllocateTimestampsResponse)(nil), // 14: quarry.v1.AllocateTimestampsResponse
-	(*Query)(nil),                      // 15: quarry.v1.Query
-	(*LookupRequest)(nil),              // 16: quarry.v1.LookupRequest
-	(*LookupResponse)(nil),             // 17: quarry.v1.LookupResponse
-	(*ScanFilter)(nil),                 // 18: quarry.v1.ScanFilter
-	(*ScanRequest)(nil),                // 19: quarry.v1.ScanRequest
-	(*ScanResponse)(nil),               // 20: quarry.v1.ScanResponse
-	(*WatchRequest)(nil),               // 21: quarry.v1.WatchRequest
-	(*WatchResponse)(nil),              // 22: quarry.v1.WatchResponse
-	(*ListStoresRequest)(nil),          // 23: quarry.v1.ListStoresRequest
-	(*ListStoresResponse)(nil),         // 24: quarry.v1.ListStoresResponse
-	(*Closure)(nil),                    // 25: quarry.v1.Closure
-	(*SizeRequest)(nil),                // 26: quarry.v1.SizeRequest
-	(*SizeResponse)(nil),               // 27: quarry.v1.SizeResponse
-	(*SizesRequest)(nil),               // 28: quarry.v1.SizesRequest
-	(*SizesResponse)(nil),              // 29: quarry.v1.SizesResponse
-	(*CutRequest)(nil),                 // 30: quarry.v1.CutRequest
-	(*Part)(nil),                       // 31: quarry.v1.Part
-	(*CutResponse)(nil),                // 32: quarry.v1.CutResponse
-	(*StoreTotalsRequest)(nil),         // 33: quarry.v1.StoreTotalsRequest
-	(*StoreTotal)(nil),                 // 34: quarry.v1.StoreTotal
-	(*StoreTotalsResponse)(nil),        // 35: quarry.v1.StoreTotalsResponse
-	(*Store)(nil),                      // 36: quarry.v1.Store
-	(*Mark)(nil),                       // 37: quarry.v1.Mark
-	(*Region)(nil),                     // 38: quarry.v1.Region
-	(*Span)(nil),                       // 39: quarry.v1.Span
-	(*KeyRange)(nil),                   // 40: quarry.v1.KeyRange
+	(*Departure)(nil),                  // 3: quarry.v1.Departure
+	(*Roll)(nil),                       // 4: quarry.v1.Roll
+	(*StoreMark)(nil),                  // 5: quarry.v1.StoreMark
+	(*RegisterStoreResponse)(nil),      // 6: quarry.v1.RegisterStoreResponse
+	(*RegionReport)(nil),               // 7: quarry.v1.RegionReport
+	(*Report)(nil),                     // 8: quarry.v1.Report
+	(*ReportRequest)(nil),              // 9: quarry.v1.ReportRequest
+	(*ReportAnswer)(nil),               // 10: quarry.v1.ReportAnswer
+	(*ReportResponse)(nil),             // 11: quarry.v1.ReportResponse
+	(*AllocateIdsRequest)(nil),         // 12: quarry.v1.AllocateIdsRequest
+	(*AllocateIdsResponse)(nil),        // 13: quarry.v1.AllocateIdsResponse
+	(*AllocateTimestampsRequest)(nil),  // 14: quarry.v1.AllocateTimestampsRequest
+	(*AllocateTimestampsResponse)(nil), // 15: quarry.v1.AllocateTimestampsResponse
+	(*Query)(nil),                      // 16: quarry.v1.Query
+	(*LookupRequest)(nil),              // 17: quarry.v1.LookupRequest
+	(*LookupResponse)(nil),             // 18: quarry.v1.LookupResponse
+	(*ScanFilter)(nil),                 // 19: quarry.v1.ScanFilter
+	(*ScanRequest)(nil),                // 20: quarry.v1.ScanRequest
+	(*ScanResponse)(nil),               // 21: quarry.v1.ScanResponse
+	(*WatchRequest)(nil),               // 22: quarry.v1.WatchRequest
+	(*WatchResponse)(nil),              // 23: quarry.v1.WatchResponse
+	(*ListStoresRequest)(nil),          // 24: quarry.v1.ListStoresRequest
+	(*ListStoresResponse)(nil),         // 25: quarry.v1.ListStoresResponse
+	(*Closure)(nil),                    // 26: quarry.v1.Closure
+	(*SizeRequest)(nil),                // 27: quarry.v1.SizeRequest
+	(*SizeResponse)(nil),               // 28: quarry.v1.SizeResponse
+	(*SizesRequest)(nil),               // 29: quarry.v1.SizesRequest
+	(*SizesResponse)(nil),              // 30: quarry.v1.SizesResponse
+	(*CutRequest)(nil),                 // 31: quarry.v1.CutRequest
+	(*Part)(nil),                       // 32: quarry.v1.Part
+	(*CutResponse)(nil),                // 33: quarry.v1.CutResponse
+	(*StoreTotalsRequest)(nil),         // 34: quarry.v1.StoreTotalsRequest
+	(*StoreTotal)(nil),                 // 35: quarry.v1.StoreTotal
+	(*StoreTotalsResponse)(nil),        // 36: quarry.v1.StoreTotalsResponse
+	(*Store)(nil),                      // 37: quarry.v1.Store
+	(*Mark)(nil),                       // 38: quarry.v1.Mark
+	(*Region)(nil),                     // 39: quarry.v1.Region
+	(*Span)(nil),                       // 40: quarry.v1.Span
+	(*KeyRange)(nil),                   // 41: quarry.v1.KeyRange
 }
 var file_quarry_v1_map_proto_depIdxs = []int32{
-	36, // 0: quarry.v1.RegisterStoreRequest.store:type_name -> quarry.v1.Store
+	37, // 0: quarry.v1.RegisterStoreRequest.store:type_name -> quarry.v1.Store
 	2,  // 1: quarry.v1.RegisterStoreRequest.folder:type_name -> quarry.v1.Folder
-	37, // 2: quarry.v1.Folder.mark:type_name -> quarry.v1.Mark
-	3,  // 3: quarry.v1.Folder.roll:type_name -> quarry.v1.Roll
-	4,  // 4: quarry.v1.Roll.marks:type_name -> quarry.v1.StoreMark
-	37, // 5: quarry.v1.StoreMark.mark:type_name -> quarry.v1.Mark
-	38, // 6: quarry.v1.RegionReport.region:type_name -> quarry.v1.Region
-	6,  // 7: quarry.v1.Report.pieces:type_name -> quarry.v1.RegionReport
-	7,  // 8: quarry.v1.ReportRequest.reports:type_name -> quarry.v1.Report
-	0,  // 9: quarry.v1.ReportAnswer.verdict:type_name -> quarry.v1.Verdict
-	39, // 10: quarry.v1.ReportAnswer.held:type_name -> quarry.v1.Span
-	9,  // 11: quarry.v1.ReportResponse.answers:type_name -> quarry.v1.ReportAnswer
-	37, // 12: quarry.v1.AllocateTimestampsRequest.mark:type_name -> quarry.v1.Mark
-	15, // 13: quarry.v1.LookupRequest.queries:type_name -> quarry.v1.Query
-	39, // 14: quarry.v1.LookupResponse.spans:type_name -> quarry.v1.Span
-	40, // 15: quarry.v1.ScanRequest.range:type_name -> quarry.v1.KeyRange
-	18, // 16: quarry.v1.ScanRequest.filter:type_name -> quarry.v1.ScanFilter
-	39, // 17: quarry.v1.ScanResponse.spans:type_name -> quarry.v1.Span
-	38, // 18: quarry.v1.WatchResponse.regions:type_name -> quarry.v1.Region
-	36, // 19: quarry.v1.WatchResponse.stores:type_name -> quarry.v1.Store
-	36, // 20: quarry.v1.ListStoresResponse.stores:type_name -> quarry.v1.Store
-	25, // 21: quarry.v1.ListStoresResponse.closure:type_name -> quarry.v1.Closure
-	3,  // 22: quarry.v1.ListStoresResponse.roll:type_name -> quarry.v1.Roll
-	40, // 23: quarry.v1.SizeRequest.range:type_name -> quarry.v1.KeyRange
-	40, // 24: quarry.v1.SizesRequest.ranges:type_name -> quarry.v1.KeyRange
-	27, // 25: quarry.v1.SizesResponse.sizes:type_name -> quarry.v1.SizeResponse
-	40, // 26: quarry.v1.CutRequest.range:type_name -> quarry.v1.KeyRange
-	40, // 27: quarry.v1.Part.range:type_name -> quarry.v1.KeyRange
-	31, // 28: quarry.v1.CutResponse.parts:type_name -> quarry.v1.Part
-	34, // 29: quarry.v1.StoreTotalsResponse.totals:type_name -> quarry.v1.StoreTotal
-	1,  // 30: quarry.v1.MapService.RegisterStore:input_type -> quarry.v1.RegisterStoreRequest
-	8,  // 31: quarry.v1.MapService.Report:input_type -> quarry.v1.ReportRequest
-	11, // 32: quarry.v1.MapService.AllocateIds:input_type -> quarry.v1.AllocateIdsRequest
-	13, // 33: quarry.v1.MapService.AllocateTimestamps:input_type -> quarry.v1.AllocateTimestampsRequest
-	16, // 34: quarry.v1.MapService.Lookup:input_type -> quarry.v1.LookupRequest
-	16, // 35: quarry.v1.MapService.LookupStream:input_type -> quarry.v1.LookupRequest
-	19, // 36: quarry.v1.MapService.Scan:input_type -> quarry.v1.ScanRequest
-	21, // 37: quarry.v1.MapService.Watch:input_type -> quarry.v1.WatchRequest
-	23, // 38: quarry.v1.MapService.ListStores:input_type -> quarry.v1.ListStoresRequest
-	26, // 39: quarry.v1.MapService.Size:input_type -> quarry.v1.SizeRequest
-	28, // 40: quarry.v1.MapService.Sizes:input_type -> quarry.v1.SizesRequest
-	30, // 41: quarry.v1.MapService.Cut:input_type -> quarry.v1.CutRequest
-	33, // 42: quarry.v1.MapService.StoreTotals:input_type -> quarry.v1.StoreTotalsRequest
-	5,  // 43: quarry.v1.MapService.RegisterStore:output_type -> quarry.v1.RegisterStoreResponse
-	10, // 44: quarry.v1.MapService.Report:output_type -> quarry.v1.ReportResponse
-	12, // 45: quarry.v1.MapService.AllocateIds:output_type -> quarry.v1.AllocateIdsResponse
-	14, // 46: quarry.v1.MapService.AllocateTimestamps:output_type -> quarry.v1.AllocateTimestampsResponse
-	17, // 47: quarry.v1.MapService.Lookup:output_type -> quarry.v1.LookupResponse
-	17, // 48: quarry.v1.MapService.LookupStream:output_type -> quarry.v1.LookupResponse
-	20, // 49: quarry.v1.MapService.Scan:output_type -> quarry.v1.ScanResponse
-	22, // 50: quarry.v1.MapService.Watch:output_type -> quarry.v1.WatchResponse
-	24, // 51: quarry.v1.MapService.ListStores:output_type -> quarry.v1.ListStoresResponse
-	27, // 52: quarry.v1.MapService.Size:output_type -> quarry.v1.SizeResponse
-	29, // 53: quarry.v1.MapService.Sizes:output_type -> quarry.v1.SizesResponse
-	32, // 54: quarry.v1.MapService.Cut:output_type -> quarry.v1.CutResponse
-	35, // 55: quarry.v1.MapService.StoreTotals:output_type -> quarry.v1.StoreTotalsResponse
-	43, // [43:56] is the sub-list for method output_type
-	30, // [30:43] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	38, // 2: quarry.v1.Folder.mark:type_name -> quarry.v1.Mark
+	4,  // 3: quarry.v1.Folder.roll:type_name -> quarry.v1.Roll
+	3,  // 4: quarry.v1.Folder.departures:type_name -> quarry.v1.Departure
+	38, // 5: quarry.v1.Departure.mark:type_name -> quarry.v1.Mark
+	5,  // 6: quarry.v1.Roll.marks:type_name -> quarry.v1.StoreMark
+	38, // 7: quarry.v1.StoreMark.mark:type_name -> quarry.v1.Mark
+	39, // 8: quarry.v1.RegionReport.region:type_name -> quarry.v1.Region
+	7,  // 9: quarry.v1.Report.pieces:type_name -> quarry.v1.RegionReport
+	8,  // 10: quarry.v1.ReportRequest.reports:type_name -> quarry.v1.Report
+	0,  // 11: quarry.v1.ReportAnswer.verdict:type_name -> quarry.v1.Verdict
+	40, // 12: quarry.v1.ReportAnswer.held:type_name -> quarry.v1.Span
+	10, // 13: quarry.v1.ReportResponse.answers:type_name -> quarry.v1.ReportAnswer
+	38, // 14: quarry.v1.AllocateTimestampsRequest.mark:type_name -> quarry.v1.Mark
+	16, // 15: quarry.v1.LookupRequest.queries:type_name -> quarry.v1.Query
+	40, // 16: quarry.v1.LookupResponse.spans:type_name -> quarry.v1.Span
+	41, // 17: quarry.v1.ScanRequest.range:type_name -> quarry.v1.KeyRange
+	19, // 18: quarry.v1.ScanRequest.filter:type_name -> quarry.v1.ScanFilter
+	40, // 19: quarry.v1.ScanResponse.spans:type_name -> quarry.v1.Span
+	39, // 20: quarry.v1.WatchResponse.regions:type_name -> quarry.v1.Region
+	37, // 21: quarry.v1.WatchResponse.stores:type_name -> quarry.v1.Store
+	37, // 22: quarry.v1.ListStoresResponse.stores:type_name -> quarry.v1.Store
+	26, // 23: quarry.v1.ListStoresResponse.closure:type_name -> quarry.v1.Closure
+	4,  // 24: quarry.v1.ListStoresResponse.roll:type_name -> quarry.v1.Roll
+	41, // 25: quarry.v1.SizeRequest.range:type_name -> quarry.v1.KeyRange
+	41, // 26: quarry.v1.SizesRequest.ranges:type_name -> quarry.v1.KeyRange
+	28, // 27: quarry.v1.SizesResponse.sizes:type_name -> quarry.v1.SizeResponse
+	41, // 28: quarry.v1.CutRequest.range:type_name -> quarry.v1.KeyRange
+	41, // 29: quarry.v1.Part.range:type_name -> quarry.v1.KeyRange
+	32, // 30: quarry.v1.CutResponse.parts:type_name -> quarry.v1.Part
+	35, // 31: quarry.v1.StoreTotalsResponse.totals:type_name -> quarry.v1.StoreTotal
+	1,  // 32: quarry.v1.MapService.RegisterStore:input_type -> quarry.v1.RegisterStoreRequest
+	9,  // 33: quarry.v1.MapService.Report:input_type -> quarry.v1.ReportRequest
+	12, // 34: quarry.v1.MapService.AllocateIds:input_type -> quarry.v1.AllocateIdsRequest
+	14, // 35: quarry.v1.MapService.AllocateTimestamps:input_type -> quarry.v1.AllocateTimestampsRequest
+	17, // 36: quarry.v1.MapService.Lookup:input_type -> quarry.v1.LookupRequest
+	17, // 37: quarry.v1.MapService.LookupStream:input_type -> quarry.v1.LookupRequest
+	20, // 38: quarry.v1.MapService.Scan:input_type -> quarry.v1.ScanRequest
+	22, // 39: quarry.v1.MapService.Watch:input_type -> quarry.v1.WatchRequest
+	24, // 40: quarry.v1.MapService.ListStores:input_type -> quarry.v1.ListStoresRequest
+	27, // 41: quarry.v1.MapService.Size:input_type -> quarry.v1.SizeRequest
+	29, // 42: quarry.v1.MapService.Sizes:input_type -> quarry.v1.SizesRequest
+	31, // 43: quarry.v1.MapService.Cut:input_type -> quarry.v1.CutRequest
+	34, // 44: quarry.v1.MapService.StoreTotals:input_type -> quarry.v1.StoreTotalsRequest
+	6,  // 45: quarry.v1.MapService.RegisterStore:output_type -> quarry.v1.RegisterStoreResponse
+	11, // 46: quarry.v1.MapService.Report:output_type -> quarry.v1.ReportResponse
+	13, // 47: quarry.v1.MapService.AllocateIds:output_type -> quarry.v1.AllocateIdsResponse
+	15, // 48: quarry.v1.MapService.AllocateTimestamps:output_type -> quarry.v1.AllocateTimestampsResponse
+	18, // 49: quarry.v1.MapService.Lookup:output_type -> quarry.v1.LookupResponse
+	18, // 50: quarry.v1.MapService.LookupStream:output_type -> quarry.v1.LookupResponse
+	21, // 51: quarry.v1.MapService.Scan:output_type -> quarry.v1.ScanResponse
+	23, // 52: quarry.v1.MapService.Watch:output_type -> quarry.v1.WatchResponse
+	25, // 53: quarry.v1.MapService.ListStores:output_type -> quarry.v1.ListStoresResponse
+	28, // 54: quarry.v1.MapService.Size:output_type -> quarry.v1.SizeResponse
+	30, // 55: quarry.v1.MapService.Sizes:output_type -> quarry.v1.SizesResponse
+	33, // 56: quarry.v1.MapService.Cut:output_type -> quarry.v1.CutResponse
+	36, // 57: quarry.v1.MapService.StoreTotals:output_type -> quarry.v1.StoreTotalsResponse
+	45, // [45:58] is the sub-list for method output_type
+	32, // [32:45] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_quarry_v1_map_proto_init() }
@@ -2767,8 +2859,8 @@ func file_quarry_v1_map_proto_init() {
 		return
 	}
 	file_quarry_v1_region_proto_init()
-	file_quarry_v1_map_proto_msgTypes[12].OneofWrappers = []any{}
-	file_quarry_v1_map_proto_msgTypes[14].OneofWrappers = []any{
+	file_quarry_v1_map_proto_msgTypes[13].OneofWrappers = []any{}
+	file_quarry_v1_map_proto_msgTypes[15].OneofWrappers = []any{
 		(*Query_Key)(nil),
 		(*Query_BeforeKey)(nil),
 		(*Query_Id)(nil),
@@ -2779,7 +2871,7 @@ func file_quarry_v1_map_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quarry_v1_map_proto_rawDesc), len(file_quarry_v1_map_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

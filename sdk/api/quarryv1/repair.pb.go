@@ -140,8 +140,11 @@ type NameStoresRequest struct {
 	Whole bool `protobuf:"varint,3,opt,name=whole,proto3" json:"whole,omitempty"`
 	// Let in folders that are known to be old copies, and accept the loss of what they lack. It excludes keep_feeds.
 	AcceptOldFolders bool `protobuf:"varint,4,opt,name=accept_old_folders,json=acceptOldFolders,proto3" json:"accept_old_folders,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The operator's word that these clusters come from the same one as this, by restores. It lets in their folders that
+	// cannot show that themselves. A later call does not take it back.
+	Kin           []uint64 `protobuf:"fixed64,5,rep,packed,name=kin,proto3" json:"kin,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NameStoresRequest) Reset() {
@@ -200,6 +203,13 @@ func (x *NameStoresRequest) GetAcceptOldFolders() bool {
 		return x.AcceptOldFolders
 	}
 	return false
+}
+
+func (x *NameStoresRequest) GetKin() []uint64 {
+	if x != nil {
+		return x.Kin
+	}
+	return nil
 }
 
 type NameStoresResponse struct {
@@ -337,13 +347,14 @@ const file_quarry_v1_repair_proto_rawDesc = "" +
 	"\x12ResetRangeResponse\x12)\n" +
 	"\x05range\x18\x01 \x01(\v2\x13.quarry.v1.KeyRangeR\x05range\x12\x18\n" +
 	"\aregions\x18\x02 \x01(\x04R\aregions\x12\x12\n" +
-	"\x04more\x18\x03 \x01(\bR\x04more\"\x8e\x01\n" +
+	"\x04more\x18\x03 \x01(\bR\x04more\"\xa0\x01\n" +
 	"\x11NameStoresRequest\x12\x16\n" +
 	"\x06stores\x18\x01 \x03(\x04R\x06stores\x12\x1d\n" +
 	"\n" +
 	"keep_feeds\x18\x02 \x01(\bR\tkeepFeeds\x12\x14\n" +
 	"\x05whole\x18\x03 \x01(\bR\x05whole\x12,\n" +
-	"\x12accept_old_folders\x18\x04 \x01(\bR\x10acceptOldFolders\"\x14\n" +
+	"\x12accept_old_folders\x18\x04 \x01(\bR\x10acceptOldFolders\x12\x10\n" +
+	"\x03kin\x18\x05 \x03(\x06R\x03kin\"\x14\n" +
 	"\x12NameStoresResponse\"O\n" +
 	"\x12RaiseFloorsRequest\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12\x1b\n" +

@@ -977,8 +977,10 @@ type GetSurveyResponse struct {
 	LastPlan *PlanSummary `protobuf:"bytes,10,opt,name=last_plan,json=lastPlan,proto3" json:"last_plan,omitempty"`
 	// The cluster that this one was restored from, and its replicas' addresses, while a store that has been left out may
 	// still be serving there. Make no keys anew if one of them answers.
-	LostCluster   uint64   `protobuf:"fixed64,11,opt,name=lost_cluster,json=lostCluster,proto3" json:"lost_cluster,omitempty"`
-	LostReplicas  []string `protobuf:"bytes,12,rep,name=lost_replicas,json=lostReplicas,proto3" json:"lost_replicas,omitempty"`
+	LostCluster  uint64   `protobuf:"fixed64,11,opt,name=lost_cluster,json=lostCluster,proto3" json:"lost_cluster,omitempty"`
+	LostReplicas []string `protobuf:"bytes,12,rep,name=lost_replicas,json=lostReplicas,proto3" json:"lost_replicas,omitempty"`
+	// With lost_replicas: the clusters that are known to share an ancestor with this one, or to be one.
+	Kin           []uint64 `protobuf:"fixed64,13,rep,packed,name=kin,proto3" json:"kin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1093,6 +1095,13 @@ func (x *GetSurveyResponse) GetLostCluster() uint64 {
 func (x *GetSurveyResponse) GetLostReplicas() []string {
 	if x != nil {
 		return x.LostReplicas
+	}
+	return nil
+}
+
+func (x *GetSurveyResponse) GetKin() []uint64 {
+	if x != nil {
+		return x.Kin
 	}
 	return nil
 }
@@ -1478,7 +1487,7 @@ const file_quarry_v1_survey_proto_rawDesc = "" +
 	"waitMillis\"-\n" +
 	"\x13BeginSurveyResponse\x12\x16\n" +
 	"\x06survey\x18\x01 \x01(\x04R\x06survey\"\x12\n" +
-	"\x10GetSurveyRequest\"\x9b\x03\n" +
+	"\x10GetSurveyRequest\"\xad\x03\n" +
 	"\x11GetSurveyResponse\x12,\n" +
 	"\x05state\x18\x01 \x01(\v2\x16.quarry.v1.SurveyStateR\x05state\x12\x1d\n" +
 	"\n" +
@@ -1493,7 +1502,8 @@ const file_quarry_v1_survey_proto_rawDesc = "" +
 	"\tlast_plan\x18\n" +
 	" \x01(\v2\x16.quarry.v1.PlanSummaryR\blastPlan\x12!\n" +
 	"\flost_cluster\x18\v \x01(\x06R\vlostCluster\x12#\n" +
-	"\rlost_replicas\x18\f \x03(\tR\flostReplicas\"\x97\x01\n" +
+	"\rlost_replicas\x18\f \x03(\tR\flostReplicas\x12\x10\n" +
+	"\x03kin\x18\r \x03(\x06R\x03kin\"\x97\x01\n" +
 	"\vPlanSummary\x12\x12\n" +
 	"\x04kept\x18\x01 \x01(\x04R\x04kept\x12\x1c\n" +
 	"\toutranked\x18\x02 \x01(\x04R\toutranked\x12\x12\n" +
