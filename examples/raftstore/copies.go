@@ -37,7 +37,8 @@ type state struct {
 }
 
 // holdsKeys is false before a copy has arrived and after it has been deleted. The group then only votes, and its ConfVer is the
-// last at which this store was known to be no member. It hears nobody who is not past that, since it has lost what it promised them.
+// last at which this store was known to be no member, with its PeersChanged. It heeds nobody who is not past that, since it has lost
+// what it promised them.
 func (st *state) holdsKeys() bool { return st.Epoch.Version != 0 }
 
 func (st *state) voters() []uint64 {
@@ -157,6 +158,8 @@ func (g *group) dropIfLeftOut(theirs state) {
 	case !g.holdsKeys():
 	case theirs.ID == g.ID && theirs.Epoch.ConfVer >= g.Epoch.ConfVer && !slices.Contains(theirs.members(), g.s.id):
 		g.drop(theirs.Epoch.ConfVer)
+		g.PeersChanged = theirs.PeersChanged
+		g.s.put(groupKey(g.ID), &g.record)
 		clearKeys(g.s.batch, keys)
 	case theirs.ID != g.ID && theirs.Epoch.Version > g.Epoch.Version && !g.mayMerge():
 		g.drop(mergedAway)

@@ -104,7 +104,13 @@ func (g *group) hasLeader() bool { return g.confirmed() != 0 || g.hears(g.raft.B
 func (g *group) step(e *envelope, m *pb.Message) {
 	kind := m.GetType()
 	switch {
-	case !g.s.wasIn(e.JoinedIn), !g.holdsKeys() && e.ConfVer <= g.Epoch.ConfVer, kind == pb.MsgPreVote && g.hasLeader():
+	case !g.s.wasIn(e.JoinedIn), kind == pb.MsgPreVote && g.hasLeader():
+		return
+	case !g.holdsKeys() && e.ConfVer <= g.Epoch.ConfVer:
+		if kind == pb.MsgPreVote {
+			// The refusal tells the candidate that this store's removal is committed, so that it stops counting on this vote.
+			g.send(&pb.Message{Type: pb.MsgPreVoteResp.Enum(), From: m.To, To: m.From, Term: new(g.term), Reject: new(true)})
+		}
 		return
 	case !g.holdsKeys():
 		// The leader may be going by what an earlier copy acknowledged.
