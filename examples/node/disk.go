@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"log"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -34,7 +35,7 @@ type engine struct {
 }
 
 func openEngine(dir string) (*engine, error) {
-	db, err := pebble.Open(dir, &pebble.Options{Logger: quietLogger{pebble.DefaultLogger}})
+	db, err := pebble.Open(dir, &pebble.Options{Logger: quietLogger{pebble.DefaultLogger}, EventListener: new(exitOnFailure)})
 	if err != nil {
 		return nil, err
 	}
@@ -46,6 +47,11 @@ func openEngine(dir string) (*engine, error) {
 type quietLogger struct{ pebble.Logger }
 
 func (quietLogger) Infof(string, ...any) {}
+
+// exitOnFailure ends the process, as a failed write to Pebble's log does. Pebble would retry for good, and hold up every write and Close.
+var exitOnFailure = pebble.EventListener{BackgroundError: func(err error) {
+	log.Fatalf("the disk has failed: %v: make room on it or mend it, and start the store again", err)
+}}
 
 func (e *engine) close() error {
 	e.open.Lock()

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"log"
 	"math"
 	"sync"
 	"sync/atomic"
@@ -29,10 +30,15 @@ type quietLogger struct{ pebble.Logger }
 
 func (quietLogger) Infof(string, ...any) {}
 
+// exitOnFailure ends the process, as a failed write to Pebble's log does. Pebble would retry for good, and hold up every write and Close.
+var exitOnFailure = pebble.EventListener{BackgroundError: func(err error) {
+	log.Fatalf("the disk has failed: %v: make room on it or mend it, and start the store again", err)
+}}
+
 func openData(dir string) (d *data, err error) {
 	d = new(data)
 	d.horizons.Store(new([]horizon))
-	d.db, err = pebble.Open(dir, &pebble.Options{Logger: quietLogger{pebble.DefaultLogger}})
+	d.db, err = pebble.Open(dir, &pebble.Options{Logger: quietLogger{pebble.DefaultLogger}, EventListener: new(exitOnFailure)})
 	return d, err
 }
 

@@ -6,6 +6,8 @@
 
 **Cause.** Pebble reuses its log files, so only flushes meet the full disk. It retries them for good, and the stores do not watch its background errors.
 
-**Still open: no fix has been tried.**
+**Fix.** Both stores exit at Pebble's first background error, and name the cause and the next step. They cannot stop in order, since Pebble's `Close` waits for the stalled write. A store may crash at any point.
 
-**Case.** None. It has been shown only on a file system mounted for the purpose.
+**Cost.** An error that would have passed by itself now costs a restart.
+
+**Test.** `TestAFailedFlushEndsTheProcess`, in examples/node and examples/raftstore.
