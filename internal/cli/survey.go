@@ -23,6 +23,7 @@ type surveyCmd struct {
 	GiveUpKeys       bool          `env:"-" help:"Accept the loss of the keys that have no owner, which are made anew. It implies --yes."`
 	Yes              bool          `env:"-" help:"With --stores: confirm that every other store is gone for good."`
 	AcceptOldFolders bool          `env:"-" help:"With --stores: let in folders with claims that are refused as old, and accept the loss of what they lack."`
+	AcceptCluster    []uint64      `env:"-" placeholder:"ID" help:"With --stores: state that this cluster is another restore of the same one, and let in its folders."`
 	Wait             time.Duration `default:"1m" help:"How long to wait for the stores. No region moves meanwhile."`
 }
 
@@ -33,6 +34,9 @@ func (cmd *surveyCmd) Validate() error {
 	}
 	if cmd.AcceptOldFolders && (len(cmd.Stores) == 0 || keepFeeds) {
 		return errors.New("--accept-old-folders goes with --stores, and not with --keep-feeds")
+	}
+	if len(cmd.AcceptCluster) > 0 && len(cmd.Stores) == 0 {
+		return errors.New("--accept-cluster goes with --stores")
 	}
 	if cmd.Wait < time.Second || cmd.Wait > time.Hour {
 		return errors.New("--wait is from 1s to 1h")
@@ -79,7 +83,7 @@ func (cmd *surveyCmd) Run(ctx context.Context, env *Env) error {
 // gather names a closed cluster's stores, and waits for them to register. It returns nil if that has opened the cluster.
 func (cmd *surveyCmd) gather(ctx context.Context, c *client.Client, found *client.Closure, progress *awaiting) (*client.Closure, error) {
 	if len(cmd.Stores) > 0 {
-		naming := client.Naming{Stores: cmd.Stores, OthersGone: cmd.Yes || cmd.GiveUpKeys, AcceptOldFolders: cmd.AcceptOldFolders}
+		naming := client.Naming{Stores: cmd.Stores, OthersGone: cmd.Yes || cmd.GiveUpKeys, AcceptOldFolders: cmd.AcceptOldFolders, AcceptClusters: cmd.AcceptCluster}
 		naming.KeepFeeds = *cmp.Or(cmd.KeepFeeds, &found.KeepFeeds) && !cmd.AcceptOldFolders
 		if err := checkLeftOut(ctx, c, naming, found.Gone); err != nil {
 			return nil, err

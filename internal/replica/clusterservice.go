@@ -45,7 +45,7 @@ func (s clusterService) Status(ctx context.Context, request *quarryv1.StatusRequ
 	if slow := node.Slowness; slow != nil {
 		status.Slowness = &quarryv1.Slowness{WaitMicros: uint32(slow.Wait.Microseconds()), QuickestMicros: uint32(slow.Quickest.Microseconds()), Distant: slow.Distant}
 	}
-	status.LastBackupMillis = s.lastBackupMillis.Load()
+	status.LastBackupMillis, status.Ancestors = s.lastBackupMillis.Load(), s.state.Ancestors()
 	if request.GetSyncs() {
 		status.ReportLatency, status.ReportLatencySumMicros = s.writes.Latency()
 		for _, second := range s.node.SyncTimes() {

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"quarry.example/quarry/api/quarryv1"
@@ -10,6 +11,7 @@ import (
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/server/internal/replica/reading"
 	"quarry.example/quarry/server/internal/replica/state"
+	"quarry.example/quarry/server/internal/replica/state/stores"
 	"quarry.example/quarry/server/internal/replica/writing"
 )
 
@@ -35,14 +37,14 @@ func (s mapService) RegisterStore(ctx context.Context, request *quarryv1.Registe
 }
 
 // checkKin keeps out of a restored cluster the folders of those that share no ancestor with it, and what their rolls say.
-// A folder without a roll cannot show whether it comes from another restore of the same backup, so the operator must name it.
+// A folder without a roll cannot show whether it comes from another restore of the same backup, so the operator must accept its cluster.
 func (s mapService) checkKin(ctx context.Context, store uint64, folder *quarryv1.Folder) error {
-	ancestors, lineage := s.state.Ancestors(), folder.GetRoll().GetClusters()
-	kin := slices.ContainsFunc(lineage, func(id uint64) bool { return slices.Contains(ancestors, id) })
-	if !kin {
+	kin, lineage := s.state.Kin(), folder.GetRoll().GetClusters()
+	isKin := func(id uint64) bool { return slices.Contains(kin, id) }
+	if !slices.ContainsFunc(lineage, isKin) {
 		folder.Roll = nil
 	}
-	if kin || !folder.GetForeign() || len(ancestors) == 0 || slices.Contains(ancestors, folder.GetClusterId()) {
+	if !folder.GetForeign() || len(s.state.Ancestors()) == 0 || slices.ContainsFunc(stores.KinOf(folder).Clusters, isKin) {
 		return nil
 	}
 	if err := surveyService(s).lead(ctx); err != nil {
@@ -50,10 +52,7 @@ func (s mapService) checkKin(ctx context.Context, store uint64, folder *quarryv1
 	}
 	var unless string
 	if len(lineage) == 0 && s.state.Closure() != nil {
-		if s.state.IsNamed(store) {
-			return nil
-		}
-		unless = ", or if both were restored from the same cluster, name the stores that are left and then start it again"
+		unless = fmt.Sprintf(", or if you know that both were restored from the same cluster, add --accept-cluster %d when you name the stores, and start it again", folder.GetClusterId())
 	}
 	return refusal.OldFolder.Because("store %d's folder belongs to another cluster, %d: check the endpoints%s", store, folder.GetClusterId(), unless)
 }
@@ -88,6 +87,11 @@ func (s mapService) ListStores(request *quarryv1.ListStoresRequest) (*quarryv1.L
 	response := &quarryv1.ListStoresResponse{Stores: stores, More: more, Closure: s.state.Closure()}
 	if store := request.GetRollFor(); store != 0 {
 		response.Roll = s.state.Roll(s.node.ClusterID(), store)
+	}
+	if roll := response.GetRoll(); roll != nil {
+		for _, member := range s.node.Status().Members {
+			roll.Replicas = append(roll.Replicas, member.Address)
+		}
 	}
 	return response, nil
 }

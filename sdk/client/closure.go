@@ -75,12 +75,17 @@ type Naming struct {
 	KeepFeeds bool
 	// AcceptOldFolders lets in folders that are known to be old copies, and accepts the loss of what they lack.
 	AcceptOldFolders bool
+	// AcceptClusters is the word that these were restored from the same cluster as this one. It lets in their folders that
+	// have no roll to show that, and a later call does not take it back.
+	AcceptClusters []uint64
 }
 
 // Name tells a closed cluster which stores are left. One without claims opens once they have all registered. In one
 // with claims a survey must ask them, and its plan gives up every other store. Until then, a later call replaces this one.
 func (c *Client) Name(ctx context.Context, naming Naming) error {
-	request := &quarryv1.NameStoresRequest{Stores: naming.Stores, Whole: !naming.OthersGone, KeepFeeds: naming.KeepFeeds, AcceptOldFolders: naming.AcceptOldFolders}
+	request := &quarryv1.NameStoresRequest{
+		Stores: naming.Stores, Whole: !naming.OthersGone, KeepFeeds: naming.KeepFeeds, AcceptOldFolders: naming.AcceptOldFolders, Kin: naming.AcceptClusters,
+	}
 	_, err := unary(ctx, c, leaderOnly, quarryv1.NewRepairServiceClient, quarryv1.RepairServiceClient.NameStores, request)
 	return err
 }

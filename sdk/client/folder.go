@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/refusal"
@@ -19,6 +20,25 @@ type Folder struct {
 	Replicated bool
 	// Roll is the last that it saved.
 	Roll Roll
+	// Departures are the last that it saved: see DeparturesAfter.
+	Departures []Departure
+}
+
+// Departure is a folder's move from one cluster to another. Without it, an old copy that has been in a restored cluster
+// would pass for newer than the folder that it was copied from.
+type Departure struct {
+	// ClusterID is the one that it left, at Mark. Registration is that of its first save in the next.
+	ClusterID    uint64
+	Mark         region.Mark
+	Registration uint64
+}
+
+// DeparturesAfter returns the folder's Departures once it has registered in a cluster. Save them together with that cluster's ID.
+func (f Folder) DeparturesAfter(cluster, registration uint64) []Departure {
+	if f.ClusterID == 0 || f.ClusterID == cluster {
+		return f.Departures
+	}
+	return append(slices.Clip(f.Departures), Departure{f.ClusterID, f.Mark, registration})
 }
 
 // RegisterFolder is RegisterStore for a store that gives marks. A client may register one such store.
@@ -33,6 +53,9 @@ type Folder struct {
 func (c *Client) RegisterFolder(ctx context.Context, store Store, folder Folder) (registration uint64, err error) {
 	request := registerRequest(store)
 	request.Folder = &quarryv1.Folder{ClusterId: folder.ClusterID, Mark: wire.MarkToProto(folder.Mark), Replicated: folder.Replicated}
+	for _, d := range folder.Departures {
+		request.Folder.Departures = append(request.Folder.Departures, &quarryv1.Departure{Cluster: d.ClusterID, Mark: wire.MarkToProto(d.Mark), Registration: d.Registration})
+	}
 	if request.Folder.Roll, err = folder.Roll.shownTo(c.ClusterID()); err != nil {
 		return 0, err
 	}

@@ -53,7 +53,7 @@ type SurveyStatus struct {
 	Plan *PlanSummary
 	// last is the plan of Generation.
 	last *PlanSummary
-	lost lostCluster
+	lost lostClusters
 }
 
 // PlanSummary says what a plan does.
@@ -80,7 +80,7 @@ func (c *Client) SurveyStatus(ctx context.Context) (SurveyStatus, error) {
 		Survey: r.GetState().GetSurvey(), Generation: r.GetState().GetGeneration(), HasClaims: r.GetHasClaims(), Due: r.GetDue(), Refused: r.GetRefused(),
 		Stores: int(r.GetStores()), Awaited: r.GetAwaited(), Unable: r.GetUnable(), Obstacle: r.GetObstacle(),
 	}
-	status.lost = lostCluster{r.GetLostCluster(), r.GetLostReplicas()}
+	status.lost = lostClusters{r.GetKin(), r.GetLostReplicas()}
 	status.Plan, status.last = summaryFromProto(r.GetPlan()), summaryFromProto(r.GetLastPlan())
 	return status, err
 }

@@ -132,7 +132,7 @@ func (n *Node) register(store client.Store, stores []client.Store) error {
 	if err != nil {
 		return err
 	}
-	claimed := client.Folder{ClusterID: f.Cluster, Mark: region.Mark{Registration: f.Registration, Saves: f.saves}}
+	claimed := client.Folder{ClusterID: f.Cluster, Mark: region.Mark{Registration: f.Registration, Saves: f.saves}, Departures: f.Departures}
 	if f.Store != store.ID {
 		if claimed, err = (client.Folder{}), n.checkNewStore(&f, stores); err != nil {
 			return err
@@ -148,6 +148,7 @@ func (n *Node) register(store client.Store, stores []client.Store) error {
 	if err != nil && !closed {
 		return err
 	}
+	f.Departures = claimed.DeparturesAfter(c.ClusterID(), registration)
 	edit := f.Register(ledger.Session{Store: store.ID, Cluster: c.ClusterID(), Registration: registration}, closed)
 	n.bound.Store(uint64(f.bound))
 	n.view.Store(&view{Ledger: edit.Next, waiting: true, unsaved: &f})

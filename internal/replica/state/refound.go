@@ -46,6 +46,7 @@ func (m *Machine) Refound(floors Floors, how Founding, now time.Time) {
 	m.counters.Refound(floors, now.UnixMilli(), m.feeds.Uptime)
 	m.counters.Recovery = 0
 	m.registry.Refound(how)
+	m.registry.NoteKin(stores.Kin{Replicas: m.rescuedFrom})
 	m.surveys.Refound()
 	m.feeds.NoteLoss(m.counters.LastTimestamp)
 	// Stores may know later orders by the next numbers. No cluster has given out one for each microsecond.
@@ -107,14 +108,18 @@ func (m *Machine) Ancestors() []uint64 {
 	return m.ancestors
 }
 
-// IsNamed says whether the cluster is closed, and the operator has named a store as one that is left.
-func (m *Machine) IsNamed(store uint64) (named bool) {
+// Kin returns the IDs of the ancestors, and of the other clusters that are known to come from them.
+func (m *Machine) Kin() []uint64 {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	if m.closed() {
-		_, named = m.registry.Member(store)
+	return m.kin()
+}
+
+func (t *tables) kin() []uint64 {
+	if t.registry == nil {
+		return t.ancestors
 	}
-	return named
+	return slices.Concat(t.ancestors, t.registry.Kin().Clusters)
 }
 
 // setRetention takes no word on discarded history while feeds expire for another reason.
@@ -129,26 +134,11 @@ func (m *Machine) setRetention(s rules.Step, request *quarryv1.SetRetentionReque
 func (m *Machine) Descend(cluster uint64, replicas []string) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.ancestors, m.lostReplicas = append(m.ancestors, cluster), replicas
+	m.ancestors, m.rescuedFrom = append(m.ancestors, cluster), replicas
 }
 
 func (t *tables) ancestrySections() []rules.Section {
-	return []rules.Section{
-		{Number: 81, Save: t.saveAncestors, Load: t.loadAncestors},
-		{Number: 133, Since: Version7, Save: t.saveLostReplicas, Load: t.loadLostReplicas},
-	}
-}
-
-func (t *tables) saveLostReplicas() []byte {
-	buf := wire.AppendUints(nil, uint64(len(t.lostReplicas)))
-	for _, address := range t.lostReplicas {
-		buf = wire.AppendBytes(buf, []byte(address))
-	}
-	return buf
-}
-
-func (t *tables) loadLostReplicas(d *wire.Decoder) {
-	rules.ReadEach(d, func() { t.lostReplicas = append(t.lostReplicas, string(d.Bytes())) })
+	return []rules.Section{{Number: 81, Save: t.saveAncestors, Load: t.loadAncestors}}
 }
 
 func (t *tables) saveAncestors() []byte { return wire.AppendUints(nil, t.ancestors...) }

@@ -68,9 +68,8 @@ type SurveyView struct {
 	Unable []uint64
 	// In a closed cluster, Gone are the stores that were removed after the backup, and Omitted those that the operator has overlooked.
 	Gone, Omitted []uint64
-	// LostCluster ran at LostReplicas. They are set while a store that has been left out may still be serving there.
-	LostCluster  uint64
-	LostReplicas []string
+	// Kin is set while a store that has been left out may still be serving in one of those clusters.
+	Kin stores.Kin
 }
 
 // Survey is empty before version 6.
@@ -84,8 +83,8 @@ func (m *Machine) Survey() SurveyView {
 	if view.Summary = m.surveys.Summary(); view.GetSurvey() != 0 {
 		view.Roster, view.Unable = m.registry.Roster(), m.surveys.Unable()
 		view.Gone, view.Omitted = m.registry.Gone(), m.registry.Omitted()
-		if m.registry.MayHaveStrays() && len(m.lostReplicas) > 0 {
-			view.LostCluster, view.LostReplicas = m.ancestors[len(m.ancestors)-1], m.lostReplicas
+		if m.registry.MayHaveStrays() {
+			view.Kin = stores.Kin{Clusters: m.kin(), Replicas: m.registry.Kin().Replicas}
 		}
 	}
 	return view

@@ -35,8 +35,8 @@ type tables struct {
 	pardons func(*region.Report) bool
 	// ancestors are the IDs of the clusters that this one was restored from, oldest first.
 	ancestors []uint64
-	// lostReplicas are the addresses of the last one's members.
-	lostReplicas []string
+	// rescuedFrom has the addresses of the last one's members, from Descend until Refound.
+	rescuedFrom []string
 }
 
 // storeTable is what the machine needs of a store table.

@@ -87,7 +87,7 @@ func (s *Surveyor) Status() *quarryv1.GetSurveyResponse {
 		status.LastPlan = new(quarryv1.PlanSummary)
 		_ = proto.Unmarshal(view.Summary, status.GetLastPlan())
 	}
-	status.Refused, status.LostCluster, status.LostReplicas = s.state.RefusedStores(), view.LostCluster, view.LostReplicas
+	status.Refused, status.Kin, status.LostReplicas = s.state.RefusedStores(), view.Kin.Clusters, view.Kin.Replicas
 	for _, member := range view.Roster {
 		l := s.listOf(member)
 		if l != nil && l.refused != nil {

@@ -51,6 +51,7 @@ type Folder struct {
 	// Cluster is the one that it belongs to, and Home the one in which its claims hold. They differ from when it joins a
 	// new cluster's survey until it has the plan.
 	Cluster, Home uint64
+	Departures    []client.Departure `json:",omitempty"`
 	// Survey is the last that it joined. While it is Paused, its claims stay as it listed them.
 	Survey uint64
 	Paused bool

@@ -45,6 +45,8 @@ const (
 	rollBeforeOrder
 	rollBeforePlan
 	witnessReturns
+	foldersKeepDepartures
+	onlyOpenClustersShow
 )
 
 // scenario bounds a search. Writes, ticks, crashes, changes of folder, resets and jumps of the clock have no limit.

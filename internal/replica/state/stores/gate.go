@@ -43,7 +43,11 @@ func (t *Table) Refound(how Founding) {
 	// What the operator has told a cluster that never opened has had no effect.
 	t.gate.acceptsOld, t.gate.expiresFeeds = false, t.gate.expiresFeeds && !t.gate.closed
 	for _, s := range t.sorted {
-		s.restoredMark = t.leastMark(s)
+		least := t.leastMark(s)
+		if !t.gate.closed && !s.awaited {
+			s.restoredMark, s.lowerMarks = least, nil
+		}
+		s.noteShown(least)
 	}
 	t.gate = gate{restored: true, closed: true, expiresFeeds: !how.KeepFeeds, expiredUntil: t.FeedsExpiredUntil()}
 	t.gate.accepted = t.counters.LastTimestamp
@@ -174,6 +178,7 @@ func (t *Table) NameStores(at rules.Step, request *quarryv1.NameStoresRequest) (
 	t.gate.named, t.gate.expiresFeeds = named, !request.GetKeepFeeds()
 	if at.Version >= rules.Version7 {
 		t.gate.whole, t.gate.acceptsOld = request.GetWhole(), request.GetAcceptOldFolders()
+		t.NoteKin(Kin{Clusters: request.GetKin()})
 		for _, s := range t.sorted {
 			t.exposeIfOld(at, s)
 		}

@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"slices"
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/refusal"
-	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/replica/state/counters"
 	"quarry.example/quarry/server/internal/replica/state/rules"
@@ -19,7 +19,7 @@ func (t *Table) Register(at rules.Step, request *quarryv1.RegisterStoreRequest) 
 	given, folder := request.GetStore(), request.GetFolder()
 	s := t.byID[given.GetId()]
 	err := cmp.Or(t.checkRoomFor(given.GetId()), t.checkLabels(s, given.GetLabels()), rules.ValidateAddress(at.Version, given.GetAddress()),
-		t.checkCaller(s, request), t.checkFolder(s, request), t.checkLate(at, s, request), t.checkSuccession(s, request))
+		t.checkCaller(s, request), t.checkFolder(at, s, request), t.checkLate(at, s, request), t.checkSuccession(s, request))
 	if err != nil {
 		return nil, err
 	}
@@ -88,10 +88,11 @@ func (t *Table) checkCaller(s *store, request *quarryv1.RegisterStoreRequest) er
 }
 
 // checkFolder refuses a folder that has gone back, and a caller that should have one.
-func (t *Table) checkFolder(s *store, request *quarryv1.RegisterStoreRequest) error {
+func (t *Table) checkFolder(at rules.Step, s *store, request *quarryv1.RegisterStoreRequest) error {
 	id, folder, own := request.GetStore().GetId(), request.GetFolder(), t.running[request.GetSession()]
 	// A closed cluster's stores all come from other clusters.
-	mark, foreign := wire.MarkFromProto(folder.GetMark()), folder.GetForeign() && !t.gate.closed && !t.isConverting(id, folder)
+	past := historyOf(at, folder)
+	mark, foreign := past.mark, folder.GetForeign() && !t.gate.closed && !t.isConverting(id, folder)
 	join := "give the store up and let this folder join under a new ID"
 	if folder.GetReplicated() {
 		// Such a cluster opens without waiting for every store.
@@ -102,7 +103,7 @@ func (t *Table) checkFolder(s *store, request *quarryv1.RegisterStoreRequest) er
 		join = "accept the loss of what this one lacks, by adding --accept-old-folders when you name the stores"
 	}
 	if s != nil && !folder.GetForeign() && mark.Registration != 0 && mark.Registration <= s.exposed {
-		mark = anyMark
+		past.mark = anyMark
 	}
 	switch {
 	case folder == nil && s != nil && own != nil && own.folder == s:
@@ -119,14 +120,18 @@ func (t *Table) checkFolder(s *store, request *quarryv1.RegisterStoreRequest) er
 		return refusal.OldFolder.Because("store %d's folder belongs to another cluster, %d: check the endpoints", id, folder.GetClusterId())
 	case foreign:
 		return refusal.OldFolder.Because("store %d's folder belongs to another cluster, %d: if that one is gone, let the folder join under a new ID", id, folder.GetClusterId())
-	case s != nil && mark == region.Mark{} && t.leastMark(s) == anyMark:
+	case s == nil:
+	case mark == region.Mark{} && t.leastMark(s) == anyMark:
 		return refusal.OldFolder.Because("store %d has run before, and this folder has none of its data: start it on its own folder, or if that is lost, %s", id, join)
-	case s != nil && t.gate.acceptsOld && folder.GetReplicated() && mark.Compare(s.restoredMark) < 0:
+	case t.gate.acceptsOld && folder.GetReplicated() && slices.ContainsFunc(s.shown(), past.lacks):
 		return refusal.OldFolder.Because("store %d's folder is an old copy, and a replicated one cannot be accepted, since it may lead keys that have moved: "+
 			"start it on its newest folder, or if that is lost, %s", id, join)
-	case s != nil && mark.Compare(t.leastMark(s)) < 0:
+	case past.mark.Compare(t.leastMark(s)) < 0:
 		return refusal.OldFolder.Because("store %d's folder has the mark %v, and the store has been at %v: start it on its newest folder, or if that is lost, %s",
-			id, mark, t.leastMark(s), join)
+			id, past.mark, t.leastMark(s), join)
+	case t.isOld(s, past):
+		return refusal.OldFolder.Because("store %d's folder comes from a copy that was taken to a restored cluster, and lacks what the store saved on another: "+
+			"start it on its newest folder, or if that is lost, %s", id, join)
 	}
 	return nil
 }

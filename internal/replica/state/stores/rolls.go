@@ -22,8 +22,8 @@ var anyMark = region.Mark{Saves: 1}
 
 // arrival is what a closed cluster keeps of the folder that a store has brought from another.
 type arrival struct {
-	// brought is the folder's mark, and disowns has the stores that only its roll shows as removed, in order.
-	brought region.Mark
+	// brought is the folder's, and disowns has the stores that only its roll shows as removed, in order.
+	brought history
 	disowns []uint64
 	// exposed is the last registration on a folder that a roll then showed to be old. What that saved here does not make it new.
 	exposed uint64
@@ -99,7 +99,7 @@ func (t *Table) checkLate(at rules.Step, s *store, request *quarryv1.RegisterSto
 		return refusal.OldFolder.Because("store %d's folder has gone on to another cluster, %d: check the endpoints", id, folder.GetClusterId())
 	}
 	for _, seen := range folder.GetRoll().GetMarks() {
-		if other := t.byID[seen.GetStore()]; other != nil && other.cameBefore(wire.MarkFromProto(seen.GetMark())) {
+		if other := t.byID[seen.GetStore()]; other != nil && other.hasCome() && other.brought.lacks(wire.MarkFromProto(seen.GetMark())) {
 			return refusal.OldFolder.Because("store %d's folder shows that store %d runs here on an old copy of its own, so both may hold the same keys: "+
 				"this store can start only once you have stopped store %[2]d and given it up", id, other.id)
 		}
@@ -115,10 +115,12 @@ func (t *Table) checkLate(at rules.Step, s *store, request *quarryv1.RegisterSto
 
 // learn takes in what the folder of a store that is registering knows.
 func (t *Table) learn(at rules.Step, s *store, folder *quarryv1.Folder) {
-	if folder.GetForeign() {
-		s.brought = wire.MarkFromProto(folder.GetMark())
-		s.mark, s.restoredMark = s.brought, later(s.restoredMark, s.brought)
+	if folder.GetForeign() || len(folder.GetDepartures()) > 0 {
+		s.brought = historyOf(at, folder)
+		s.mark = s.brought.mark
+		s.noteShown(lastShown(folder))
 	}
+	t.NoteKin(KinOf(folder))
 	roll := folder.GetRoll()
 	t.gate.expiredUntil = max(t.gate.expiredUntil, min(region.Timestamp(roll.GetFeedsExpiredUntil()), t.feeds.RestoredAt))
 	for _, id := range slices.Concat(roll.GetStores(), roll.GetRemoved()) {
@@ -143,27 +145,22 @@ func (t *Table) learn(at rules.Step, s *store, folder *quarryv1.Folder) {
 
 // witness notes that a store has been at a mark. If it has come to a closed cluster on an older folder, it must come again.
 func (t *Table) witness(at rules.Step, s *store, mark region.Mark) {
-	if !t.gate.closed {
-		if s.awaited {
-			s.mark = later(s.mark, mark)
-		}
-		return
+	if s.noteShown(mark); t.gate.closed {
+		t.exposeIfOld(at, s)
+	} else if s.awaited {
+		s.mark = later(s.mark, mark)
 	}
-	s.restoredMark = later(s.restoredMark, mark)
-	t.exposeIfOld(at, s)
 }
 
-// cameBefore says that the store is here, on a folder that was older than a mark.
-func (s *store) cameBefore(mark region.Mark) bool {
-	return !s.awaited && !s.removed && s.brought != (region.Mark{}) && s.brought.Compare(mark) < 0
-}
+// hasCome says that the store is here, on a folder that has a mark from another cluster.
+func (s *store) hasCome() bool { return !s.awaited && !s.removed && s.brought.mark != region.Mark{} }
 
 func (t *Table) exposeIfOld(at rules.Step, s *store) {
-	if s.cameBefore(t.leastMark(s)) {
+	if s.hasCome() && t.isOld(s, s.brought) {
 		t.release(s, true)
 		t.await(s)
 		t.announce(at, s)
-		s.exposed = s.registration
+		s.exposed, s.mark = s.registration, s.restoredMark
 	}
 }
 

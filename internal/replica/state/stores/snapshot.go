@@ -41,7 +41,10 @@ func (t *Table) Sections() []rules.Section {
 		{Number: 130, Since: rules.Version6, Save: t.saveStores, Load: t.loadStores},
 		{Number: 131, Since: rules.Version6, Save: t.saveGate, Load: t.loadGate},
 		{Number: 132, Since: rules.Version7, Save: t.saveArrivals, Load: t.loadArrivals},
+		{Number: 133, Since: rules.Version7, Save: t.kin.saveReplicas, Load: t.kin.loadReplicas},
 		{Number: 137, Since: rules.Version7, Save: t.saveClaimed, Load: t.loadClaimed},
+		{Number: 138, Since: rules.Version7, Save: t.saveHistories, Load: t.loadHistories},
+		{Number: 139, Since: rules.Version7, Save: t.kin.saveClusters, Load: t.kin.loadClusters},
 	}
 }
 
@@ -103,7 +106,7 @@ func (t *Table) saveArrivals() []byte {
 	buf := wire.AppendUints(nil, rules.Bit(t.gate.whole), rules.Bit(t.gate.acceptsOld), rules.Bit(t.gate.granted), rules.Bit(t.gate.abandoned))
 	for _, s := range t.sorted {
 		buf = wire.AppendUints(buf, rules.Bit(s.keepsRoll), rules.Bit(s.witnessed), rules.Bit(s.returned))
-		buf = wire.AppendUints(buf, rules.Bit(s.spares), s.brought.Registration, s.brought.Saves, s.exposed, uint64(len(s.disowns)))
+		buf = wire.AppendUints(buf, rules.Bit(s.spares), s.brought.mark.Registration, s.brought.mark.Saves, s.exposed, uint64(len(s.disowns)))
 		buf = wire.AppendUints(buf, s.disowns...)
 	}
 	return buf
@@ -113,7 +116,7 @@ func (t *Table) loadArrivals(d *wire.Decoder) {
 	t.gate.whole, t.gate.acceptsOld, t.gate.granted, t.gate.abandoned = d.Uint() != 0, d.Uint() != 0, d.Uint() != 0, d.Uint() != 0
 	for _, s := range t.sorted {
 		s.keepsRoll, s.witnessed, s.returned = d.Uint() != 0, d.Uint() != 0, d.Uint() != 0
-		s.spares, s.brought, s.exposed = d.Uint() != 0, region.Mark{Registration: d.Uint(), Saves: d.Uint()}, d.Uint()
+		s.spares, s.brought.mark, s.exposed = d.Uint() != 0, region.Mark{Registration: d.Uint(), Saves: d.Uint()}, d.Uint()
 		rules.ReadEach(d, func() { s.disowns = append(s.disowns, d.Uint()) })
 	}
 }

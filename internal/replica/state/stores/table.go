@@ -40,6 +40,7 @@ type Table struct {
 	mapForgot bool
 	processes
 	gate gate
+	kin  Kin
 
 	counters *counters.Table
 	feeds    *feeds.Table
@@ -76,8 +77,10 @@ type store struct {
 	// mark is the highest that its folder has given. vacant is its word that it held nothing then, or without a folder, at its last report.
 	mark   region.Mark
 	vacant bool
-	// restoredMark is the highest that the last restore found, in the backup or in a roll.
+	// restoredMark is the highest that the last restore found, in the backup or in a roll. lowerMarks are the highest of
+	// each other registration, latest first.
 	restoredMark region.Mark
+	lowerMarks   []region.Mark
 	// spares says that it had a spare at its last report.
 	spares bool
 	// keepsRoll says that it has ever had a roll, and witnessed that another store's has a mark of its process.
