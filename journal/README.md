@@ -42,6 +42,7 @@ says where its figures were taken. The product's own are in [performance.md](../
 | [member-file.md](member-file.md) | What a copied or emptied folder cannot know |
 | [quorum-time.md](quorum-time.md) | Stamps that one clock cannot move |
 | [store-table.md](store-table.md) | One process for each store, folders' marks, and removal on a store's own word |
+| [departures.md](departures.md) | An old folder stays old, whatever restores it has been through |
 | [closed-clusters.md](closed-clusters.md) | A restored cluster asks its stores, and guesses at no clock |
 | [reading-ownership.md](reading-ownership.md) | What a stranger found in ownership and recovery, and what held |
 | [after-a-reset.md](after-a-reset.md) | Who may return to keys that were reset |
