@@ -1096,7 +1096,7 @@ type SubscriptionWorker struct {
 	Id uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	// For listings. 1 to 256 bytes.
 	Name string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	// The cluster's uptime at the last renewal. Only the replicas use it.
+	// The cluster's uptime at the last renewal. It is set only in a subscription's list of workers.
 	RenewedMillis int64 `protobuf:"varint,3,opt,name=renewed_millis,json=renewedMillis,proto3" json:"renewed_millis,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

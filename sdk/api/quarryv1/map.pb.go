@@ -383,7 +383,8 @@ type Roll struct {
 	Removed []uint64 `protobuf:"varint,4,rep,packed,name=removed,proto3" json:"removed,omitempty"`
 	// Marks that some of the other stores have reached.
 	Marks []*StoreMark `protobuf:"bytes,5,rep,name=marks,proto3" json:"marks,omitempty"`
-	// A restore has made feeds from before this timestamp expire.
+	// No feed can go on from before this timestamp: a restore has made those expire, or stores that do not set inherits_expiry
+	// may have discarded that far.
 	FeedsExpiredUntil uint64 `protobuf:"varint,6,opt,name=feeds_expired_until,json=feedsExpiredUntil,proto3" json:"feeds_expired_until,omitempty"`
 	// The last that the cluster had handed out. A folder gives at least this when it registers in another.
 	HighestRegionId uint64 `protobuf:"varint,7,opt,name=highest_region_id,json=highestRegionId,proto3" json:"highest_region_id,omitempty"`

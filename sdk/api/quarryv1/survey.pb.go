@@ -975,9 +975,8 @@ type GetSurveyResponse struct {
 	Refused []uint64 `protobuf:"varint,9,rep,packed,name=refused,proto3" json:"refused,omitempty"`
 	// What the plan of state.generation did, unless an earlier release or ClaimFirst made it.
 	LastPlan *PlanSummary `protobuf:"bytes,10,opt,name=last_plan,json=lastPlan,proto3" json:"last_plan,omitempty"`
-	// The cluster that this one was restored from, and its replicas' addresses, while a store that has been left out may
-	// still be serving there. Make no keys anew if one of them answers.
-	LostCluster  uint64   `protobuf:"fixed64,11,opt,name=lost_cluster,json=lostCluster,proto3" json:"lost_cluster,omitempty"`
+	// Where this cluster's kin have had replicas, while a store that has been left out may still be serving there. Make no keys
+	// anew if another cluster answers at one of them that is in kin, or has an ancestor there.
 	LostReplicas []string `protobuf:"bytes,12,rep,name=lost_replicas,json=lostReplicas,proto3" json:"lost_replicas,omitempty"`
 	// With lost_replicas: the clusters that are known to share an ancestor with this one, or to be one.
 	Kin           []uint64 `protobuf:"fixed64,13,rep,packed,name=kin,proto3" json:"kin,omitempty"`
@@ -1083,13 +1082,6 @@ func (x *GetSurveyResponse) GetLastPlan() *PlanSummary {
 		return x.LastPlan
 	}
 	return nil
-}
-
-func (x *GetSurveyResponse) GetLostCluster() uint64 {
-	if x != nil {
-		return x.LostCluster
-	}
-	return 0
 }
 
 func (x *GetSurveyResponse) GetLostReplicas() []string {
@@ -1487,7 +1479,7 @@ const file_quarry_v1_survey_proto_rawDesc = "" +
 	"waitMillis\"-\n" +
 	"\x13BeginSurveyResponse\x12\x16\n" +
 	"\x06survey\x18\x01 \x01(\x04R\x06survey\"\x12\n" +
-	"\x10GetSurveyRequest\"\xad\x03\n" +
+	"\x10GetSurveyRequest\"\x90\x03\n" +
 	"\x11GetSurveyResponse\x12,\n" +
 	"\x05state\x18\x01 \x01(\v2\x16.quarry.v1.SurveyStateR\x05state\x12\x1d\n" +
 	"\n" +
@@ -1500,10 +1492,9 @@ const file_quarry_v1_survey_proto_rawDesc = "" +
 	"\x03due\x18\b \x01(\tR\x03due\x12\x18\n" +
 	"\arefused\x18\t \x03(\x04R\arefused\x123\n" +
 	"\tlast_plan\x18\n" +
-	" \x01(\v2\x16.quarry.v1.PlanSummaryR\blastPlan\x12!\n" +
-	"\flost_cluster\x18\v \x01(\x06R\vlostCluster\x12#\n" +
+	" \x01(\v2\x16.quarry.v1.PlanSummaryR\blastPlan\x12#\n" +
 	"\rlost_replicas\x18\f \x03(\tR\flostReplicas\x12\x10\n" +
-	"\x03kin\x18\r \x03(\x06R\x03kin\"\x97\x01\n" +
+	"\x03kin\x18\r \x03(\x06R\x03kinJ\x04\b\v\x10\f\"\x97\x01\n" +
 	"\vPlanSummary\x12\x12\n" +
 	"\x04kept\x18\x01 \x01(\x04R\x04kept\x12\x1c\n" +
 	"\toutranked\x18\x02 \x01(\x04R\toutranked\x12\x12\n" +
