@@ -5,8 +5,8 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"io"
 	"net/http"
+	"net/url"
 	"slices"
 	"time"
 
@@ -18,22 +18,29 @@ import (
 
 // The node is its own storenode.Courier. That package decides when a region is sent, served and deleted.
 
-// parcel is a region on its way. One that is only offered has no history.
+// parcel is a region on its way. One that is only offered has no history. The manifest is last, since it is the likelier to differ between tries.
 type parcel struct {
-	Manifest []byte
 	History  []region.Change
+	Manifest []byte
 }
 
 func (n *node) Offer(ctx context.Context, store uint64, manifest []byte) error {
-	return n.call(ctx, store, http.MethodPut, &parcel{Manifest: manifest})
+	// No work goes on while the taker waits for a vacancy, and the region is still served. After a minute the order is declined.
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	body, err := json.Marshal(parcel{Manifest: manifest})
+	if err == nil {
+		_, err = n.call(ctx, store, http.MethodPut, nil, body)
+	}
+	return err
 }
 
 func (n *node) Send(ctx context.Context, store uint64, keys region.Range, manifest func() ([]byte, error)) error {
 	// A store that is down is tried often, so the history is read only once it answers.
-	var p parcel
-	if err := n.call(ctx, store, http.MethodHead, &p); err != nil {
+	if _, err := n.call(ctx, store, http.MethodHead, nil, nil); err != nil {
 		return err
 	}
+	var p parcel
 	err := n.engine.versions(keys, func(c region.Change) error {
 		p.History = append(p.History, c)
 		return nil
@@ -44,17 +51,42 @@ func (n *node) Send(ctx context.Context, store uint64, keys region.Range, manife
 	if p.Manifest, err = manifest(); err != nil {
 		return err
 	}
-	return n.call(ctx, store, http.MethodPost, &p)
+	body, err := json.Marshal(p)
+	if err != nil {
+		return err
+	}
+	query := url.Values{"parcel": {digestOf(keys.Start)}}
+	arrived, _ := n.call(ctx, store, http.MethodGet, query, nil) // Without an answer, all of it is sent.
+	if start, found := startOf(body, string(arrived)); found {
+		body = body[len(start):]
+		query.Set("after", string(arrived))
+	}
+	_, err = n.call(ctx, store, http.MethodPost, query, body)
+	return err
 }
 
-func (n *node) awaitVacancy(ctx context.Context, p *parcel) error {
-	return n.served.AwaitVacancy(ctx, p.Manifest)
+func (n *node) awaitVacancy(r *http.Request) ([]byte, error) {
+	var p parcel
+	if err := json.NewDecoder(r.Body).Decode(&p); err != nil {
+		return nil, err
+	}
+	return nil, n.served.AwaitVacancy(r.Context(), p.Manifest)
 }
 
-func (n *node) take(ctx context.Context, p *parcel) error {
-	return n.served.Take(ctx, p.Manifest, func(b storenode.Batch) (uint64, error) {
-		b.Changes = p.History
-		return n.engine.Save(b)
+func (n *node) tellArrived(r *http.Request) ([]byte, error) {
+	return []byte(digestOf(n.arrivals.of(r.URL.Query().Get("parcel")))), nil
+}
+
+func (n *node) take(r *http.Request) ([]byte, error) {
+	return nil, n.arrivals.receive(r.URL.Query().Get("parcel"), r.URL.Query().Get("after"), r.Body, func(whole []byte) error {
+		var p parcel
+		if err := json.Unmarshal(whole, &p); err != nil {
+			return err
+		}
+		return n.served.Take(r.Context(), p.Manifest, func(b storenode.Batch) (uint64, error) {
+			b.Changes = p.History
+			return n.engine.Save(b)
+		})
 	})
 }
 
@@ -78,30 +110,19 @@ func (n *node) url(address string) string {
 	return "http://" + address
 }
 
-// call asks whether a store runs with HEAD, offers it a parcel with PUT, and sends it with POST.
-func (n *node) call(ctx context.Context, store uint64, method string, p *parcel) error {
-	ctx, cancel := context.WithTimeout(ctx, time.Minute)
-	defer cancel()
-	url, err := n.urlOf(ctx, store)
+// call asks whether a store runs with HEAD, offers it a parcel with PUT, asks what it has of one with GET, and sends the rest with POST.
+func (n *node) call(ctx context.Context, store uint64, method string, query url.Values, body []byte) ([]byte, error) {
+	base, err := n.urlOf(ctx, store)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	body, err := json.Marshal(p)
+	request, err := http.NewRequestWithContext(ctx, method, fmt.Sprintf("%s/stores/%d?%s", base, store, query.Encode()), bytes.NewReader(body))
 	if err != nil {
-		return err
+		return nil, err
 	}
-	request, err := http.NewRequestWithContext(ctx, method, fmt.Sprintf("%s/stores/%d", url, store), bytes.NewReader(body))
+	answer, err := storehttp.Call(storehttp.Client(n.tls, store), request)
 	if err != nil {
-		return err
+		return nil, fmt.Errorf("store %d: %w", store, err)
 	}
-	response, err := storehttp.Client(n.tls, store).Do(request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		cause, _ := io.ReadAll(response.Body)
-		return fmt.Errorf("store %d: %s", store, bytes.TrimSpace(cause))
-	}
-	return nil
+	return answer, nil
 }

@@ -1,8 +1,6 @@
 package main
 
 import (
-	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -12,6 +10,7 @@ import (
 	"time"
 
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/storehttp"
 	"quarry.example/quarry/storenode"
 )
 
@@ -24,9 +23,9 @@ const (
 
 func (n *node) routes() http.Handler {
 	mux := http.NewServeMux()
-	mux.HandleFunc(fmt.Sprint("HEAD /stores/", n.id), func(http.ResponseWriter, *http.Request) {})
-	mux.HandleFunc(fmt.Sprint("PUT /stores/", n.id), fromPeer(n.awaitVacancy))
-	mux.HandleFunc(fmt.Sprint("POST /stores/", n.id), fromPeer(n.take))
+	mux.Handle(fmt.Sprint("GET /stores/", n.id), storehttp.Answer(n.tellArrived))
+	mux.Handle(fmt.Sprint("PUT /stores/", n.id), storehttp.Answer(n.awaitVacancy))
+	mux.Handle(fmt.Sprint("POST /stores/", n.id), storehttp.Answer(n.take))
 	byMethod := map[string]http.HandlerFunc{http.MethodGet: n.routed(n.get), http.MethodHead: n.routed(n.get), http.MethodPut: n.routed(n.write), http.MethodDelete: n.routed(n.write)}
 	// A mux would take "a//b" or ".." for an untidy path, and redirect to another key.
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -41,23 +40,10 @@ func (n *node) routes() http.Handler {
 	})
 }
 
-func fromPeer(serve func(context.Context, *parcel) error) http.HandlerFunc {
-	return func(w http.ResponseWriter, r *http.Request) {
-		var p parcel
-		err := json.NewDecoder(r.Body).Decode(&p)
-		if err == nil {
-			err = serve(r.Context(), &p)
-		}
-		if err != nil {
-			http.Error(w, err.Error(), http.StatusServiceUnavailable)
-		}
-	}
-}
-
 // routed redirects a request for a key that another store leads, and waits for a key that is between stores.
 func (n *node) routed(serve func(w http.ResponseWriter, r *http.Request, change region.Change) error) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		value, err := io.ReadAll(http.MaxBytesReader(w, r.Body, region.MaxValueBytes))
+		value, err := io.ReadAll(http.MaxBytesReader(w, storehttp.Body(w, r), region.MaxValueBytes))
 		change := region.Change{Key: []byte(strings.TrimPrefix(r.URL.Path, keysPath)), Value: value}
 		if err := errors.Join(err, region.ValidateKey(change.Key)); err != nil {
 			http.Error(w, err.Error(), http.StatusBadRequest)

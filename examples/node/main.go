@@ -80,6 +80,8 @@ type node struct {
 	engine  *engine
 	served  *storenode.Node
 	web     http.Server
+
+	arrivals arrivals
 }
 
 func start(ctx context.Context, s settings) (n *node, err error) {
@@ -153,7 +155,12 @@ func (n *node) close(cause error) error {
 	if n.stop(cause); n.cluster != nil {
 		n.cluster.Close()
 	}
-	_ = n.web.Shutdown(context.WithoutCancel(n.life))
+	// Answers that are ready get a moment to leave. Nothing that is still arriving could be served.
+	grace, cancel := context.WithTimeout(context.WithoutCancel(n.life), time.Second)
+	defer cancel()
+	if n.web.Shutdown(grace) != nil {
+		_ = n.web.Close()
+	}
 	if n.engine == nil {
 		return nil
 	}

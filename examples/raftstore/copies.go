@@ -2,13 +2,11 @@ package main
 
 import (
 	"bytes"
-	"context"
 	"encoding/json"
-	"fmt"
+	"io"
 	"math"
 	"net/http"
 	"slices"
-	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -119,37 +117,51 @@ func (g *group) drop(confVer uint64) {
 
 // sweep deletes the copies of regions that have gone on without this store. The map only says whom to ask.
 func (s *store) sweep() {
-	ctx, cancel := context.WithTimeout(s.life, 2*time.Second)
-	defer cancel()
+	byLeader := map[uint64][]state{}
 	for _, mine := range s.find(func(g *group) bool { return g.leaderless > silentTicks }) {
-		span, err := s.cluster.Locate(ctx, mine.Range.Start)
-		if err != nil || span.IsGap() || span.ID == mine.ID && span.Names(s.id) {
-			continue
+		span, err := s.cluster.Locate(s.life, mine.Range.Start)
+		if err != nil {
+			break
 		}
-		var theirs state
-		answer, err := s.call(ctx, span.Leader, "copy", bytes.NewReader(mine.Range.Start))
-		if err == nil && json.Unmarshal(answer, &theirs) == nil {
-			s.post(func() { s.group(mine.ID).dropIfLeftOut(theirs) })
+		if !span.IsGap() && (span.ID != mine.ID || !span.Names(s.id)) {
+			byLeader[span.Leader] = append(byLeader[span.Leader], mine)
+		}
+	}
+	for leader, copies := range byLeader {
+		// A store that is silent holds up only the questions for it.
+		if _, asking := s.asking.LoadOrStore(leader, true); !asking {
+			s.running.Go(func() {
+				defer s.asking.Delete(leader)
+				s.askAbout(leader, copies)
+			})
 		}
 	}
 }
 
-// serveCopy answers with the state of the copy that has a key.
-func (s *store) serveCopy(w http.ResponseWriter, r *http.Request) error {
-	var key bytes.Buffer
-	if _, err := key.ReadFrom(http.MaxBytesReader(w, r.Body, region.MaxKeyBytes)); err != nil {
-		return err
-	}
-	st, err := ask(s, func() (state, error) {
-		if g := s.at(key.Bytes()); g != nil {
-			return g.state, nil
+func (s *store) askAbout(leader uint64, copies []state) {
+	for _, mine := range copies {
+		answer, err := s.call(s.life, leader, "copy", bytes.NewReader(mine.Range.Start))
+		if err != nil {
+			return
 		}
-		return state{}, fmt.Errorf("store %d has no copy of the key", s.id)
-	})
-	if err != nil {
-		return err
+		if theirs := new(state); json.Unmarshal(answer, theirs) == nil {
+			s.post(func() { s.group(mine.ID).dropIfLeftOut(*theirs) })
+		}
 	}
-	return json.NewEncoder(w).Encode(st)
+}
+
+// serveCopy answers with the state of the copy that has a key, or with nothing.
+func (s *store) serveCopy(r *http.Request) ([]byte, error) {
+	key, err := io.ReadAll(http.MaxBytesReader(nil, r.Body, region.MaxKeyBytes))
+	if err != nil {
+		return nil, err
+	}
+	return ask(s, func() ([]byte, error) {
+		if g := s.at(key); g != nil {
+			return json.Marshal(g.state)
+		}
+		return nil, nil
+	})
 }
 
 // dropIfLeftOut is given another store's copy of this region's first key.

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -31,7 +30,7 @@ func (s *store) peerPath(store uint64, what string) string {
 }
 
 func (s *store) routes() http.Handler {
-	fromPeers := map[string]func(http.ResponseWriter, *http.Request) error{
+	fromPeers := map[string]func(*http.Request) ([]byte, error){
 		s.peerPath(s.id, "link"): s.serveLink, s.peerPath(s.id, "snapshot"): s.serveSnapshot, s.peerPath(s.id, "copy"): s.serveCopy,
 	}
 	// A mux would take "a//b" or ".." for an untidy path, and redirect to another key.
@@ -40,7 +39,7 @@ func (s *store) routes() http.Handler {
 		if key, isKey := strings.CutPrefix(r.URL.Path, keysPath); isKey {
 			err = s.serveKey(w, r, []byte(key))
 		} else if serve := fromPeers[r.URL.Path]; serve != nil && r.Method == http.MethodPost {
-			err = serve(w, r)
+			storehttp.Answer(serve).ServeHTTP(w, r)
 		} else {
 			http.NotFound(w, r)
 		}
@@ -52,7 +51,7 @@ func (s *store) routes() http.Handler {
 
 // serveKey redirects a request for a key that another store leads, and waits for a key that has no leader.
 func (s *store) serveKey(w http.ResponseWriter, r *http.Request, key []byte) error {
-	value, err := io.ReadAll(http.MaxBytesReader(w, r.Body, region.MaxValueBytes))
+	value, err := io.ReadAll(http.MaxBytesReader(w, storehttp.Body(w, r), region.MaxValueBytes))
 	if err := errors.Join(err, region.ValidateKey(key)); err != nil {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return nil
@@ -147,14 +146,5 @@ func (s *store) call(ctx context.Context, store uint64, what string, body io.Rea
 	if err != nil {
 		return nil, err
 	}
-	response, err := storehttp.Client(s.tls, store).Do(request)
-	if err != nil {
-		return nil, err
-	}
-	defer response.Body.Close()
-	answer, err := io.ReadAll(response.Body)
-	if response.StatusCode != http.StatusOK {
-		return nil, fmt.Errorf("store %d: %s", store, bytes.TrimSpace(answer))
-	}
-	return answer, err
+	return storehttp.Call(storehttp.Client(s.tls, store), request)
 }

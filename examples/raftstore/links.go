@@ -8,7 +8,6 @@ import (
 	"io"
 	"net/http"
 	"slices"
-	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -20,9 +19,7 @@ const (
 	// A link is down after silentTicks in which either end has had no beat. That decides when to elect, and never what is true.
 	silentTicks = 10
 	redialTicks = 5 * silentTicks
-	// A connection is given up after stalledAfter.
-	stalledAfter = 10 * time.Second
-	maxQueued    = 1 << 14
+	maxQueued   = 1 << 14
 )
 
 type kind uint8
@@ -173,19 +170,11 @@ func (s *store) stream(ctx context.Context, store uint64, what string, write fun
 	return <-called
 }
 
-// decoder returns a function that reads the next value of a stream.
-func decoder(w http.ResponseWriter, r *http.Request) func(value any) error {
+func (s *store) serveLink(r *http.Request) ([]byte, error) {
 	in := gob.NewDecoder(r.Body)
-	return func(value any) error {
-		return errors.Join(http.NewResponseController(w).SetReadDeadline(time.Now().Add(stalledAfter)), in.Decode(value))
-	}
-}
-
-func (s *store) serveLink(w http.ResponseWriter, r *http.Request) error {
-	next := decoder(w, r)
 	var from uint64
-	if err := next(&from); err != nil {
-		return err
+	if err := in.Decode(&from); err != nil {
+		return nil, err
 	}
 	ctx, hangUp := context.WithCancel(r.Context())
 	defer hangUp()
@@ -206,16 +195,16 @@ func (s *store) serveLink(w http.ResponseWriter, r *http.Request) error {
 	defer whileCurrent(func(l *link) { l.setUp(false) })
 	for ctx.Err() == nil {
 		e, m := new(envelope), new(pb.Message)
-		if err := next(e); err != nil {
-			return err
+		if err := in.Decode(e); err != nil {
+			return nil, err
 		}
 		if err := errors.Join(s.checkCluster(e.Cluster), proto.Unmarshal(e.Raft, m)); err != nil {
-			return err
+			return nil, err
 		}
 		s.beforeHearing(from)
 		whileCurrent(func(l *link) { l.receive(e, m) })
 	}
-	return ctx.Err()
+	return nil, ctx.Err()
 }
 
 func (l *link) receive(e *envelope, m *pb.Message) {

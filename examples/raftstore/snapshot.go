@@ -53,15 +53,15 @@ func (g *group) sendSnapshot(to uint64) {
 }
 
 // serveSnapshot takes one snapshot at a time, and keeps it in memory until all of it can be saved.
-func (s *store) serveSnapshot(w http.ResponseWriter, r *http.Request) error {
+func (s *store) serveSnapshot(r *http.Request) ([]byte, error) {
 	s.data.replacing.Lock()
 	defer s.data.replacing.Unlock()
-	next, head, versions := decoder(w, r), new(snapshot), new(pebble.Batch)
+	next, head, versions := gob.NewDecoder(r.Body).Decode, new(snapshot), new(pebble.Batch)
 	if err := next(head); err != nil {
-		return err
+		return nil, err
 	}
 	if err := s.checkCluster(head.Cluster); err != nil {
-		return err
+		return nil, err
 	}
 	_, err := ask(s, func() ([]*group, error) { return s.admit(head) })
 	for err == nil {
@@ -72,9 +72,9 @@ func (s *store) serveSnapshot(w http.ResponseWriter, r *http.Request) error {
 	}
 	// A body that is cut short ends in another error.
 	if !errors.Is(err, io.EOF) {
-		return err
+		return nil, err
 	}
-	return s.do(func() error {
+	return nil, s.do(func() error {
 		// It gets a turn to itself, so that no split or merge comes between the checks and the save.
 		s.endTurn()
 		defer s.endTurn()

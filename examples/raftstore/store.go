@@ -40,6 +40,8 @@ type store struct {
 	txns     atomic.Uint64
 	standing atomic.Pointer[client.Standing]
 	vacant   atomic.Bool
+	// asking has the stores that sweep is asking.
+	asking sync.Map
 
 	// The rest is the loop's own.
 	folder   folder

@@ -6,6 +6,8 @@
 
 **Cause.** examples/node/handover.go releases the region first, gives each try a minute, and starts each from nothing.
 
-**Still open: no fix has been tried.**
+**Fix.** A try ends only after 10 s of silence (`storehttp.Call`). The taker keeps what has arrived of a parcel, and the next try sends only the rest, if a digest shows that it begins with the same bytes.
 
-**Case.** `TestCM3_ASmallRegionWithAHotKeyIsServedAfterAMove`, in test/known/stores.
+**Cost.** One more request for each move. A parcel that was cut short or refused stays in the taker's memory for up to ten minutes. The keys are still unserved while they travel, for 68 s in this case.
+
+**Tests.** `TestACallMayTakeAnyTime`, in sdk/storehttp, and `TestARegionArrivesThoughNoConnectionCarriesAllOfIt`, in test/.

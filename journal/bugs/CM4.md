@@ -6,6 +6,8 @@
 
 **Cause.** In examples/raftstore/snapshot.go only the receiver has a deadline.
 
-**Still open: no fix has been tried.**
+**Fix.** Every call between example stores goes through `storehttp.Call` and `Answer`. The caller gives up after 10 s in which nothing has passed. The receiver sends the status 102 each second while it works, since the caller cannot otherwise tell a long save, or a wait behind another snapshot, from silence.
 
-**Case.** `TestCM4_SometimesASnapshotWhoseConnectionGoesSilentIsSentAgain`, in test/known/stores.
+**Cost.** About 30 bytes a second for each open call. A snapshot whose connection fails is begun again, from a newer state.
+
+**Tests.** `TestASnapshotWhoseConnectionGoesSilentIsSentAgain`, in test/, and `TestACallerGivesUpOnSilence`, in sdk/storehttp.

@@ -6,6 +6,8 @@
 
 **Cause.** examples/node calls `Shutdown` with no deadline, and reads from a peer with none.
 
-**Still open: no fix has been tried.**
+**Fix.** A node that stops gives its answers a second to leave, and then closes every connection. Both example stores also give up on a request's body after 10 s without a byte.
 
-**Case.** `TestCM9_SometimesANodeStopsThoughAGiverHasFrozen`, in test/known/stores.
+**Cost.** None.
+
+**Tests.** `TestANodeStopsWhileARegionIsArriving`, in test/, and `TestAHandlerGivesUpOnSilence`, in sdk/storehttp.

@@ -21,7 +21,8 @@ type Courier interface {
 	// Offer returns what AwaitVacancy returns on a store.
 	Offer(ctx context.Context, store uint64, manifest []byte) error
 	// Send tries once to hand keys over. It reads all that is left of their history, then calls manifest, and returns what
-	// Take returns for both on the store.
+	// Take returns for both on the store. Nobody serves the keys until a try succeeds, so give one up only on silence,
+	// as storehttp.Call does, and never because it takes long.
 	Send(ctx context.Context, store uint64, keys region.Range, manifest func() ([]byte, error)) error
 }
 

@@ -3,11 +3,28 @@
 package cases
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"testing"
 	"time"
 )
+
+// fallBehind has a follower, store 3, miss more entries than a log keeps, while it is frozen.
+func (c *cluster) fallBehind(key string) {
+	done := make(chan bool)
+	for w := range 16 {
+		go func() {
+			for range 80 {
+				within(20*time.Second, func() bool { _, err := c.put(1, fmt.Sprint(key, w), "v"); return err == nil })
+			}
+			done <- true
+		}()
+	}
+	for range 16 {
+		<-done
+	}
+}
 
 // returnInASurvey brings back one of two peers that are down. It has missed a split, and many writes.
 func returnInASurvey(t *testing.T, survey bool) {
