@@ -20,6 +20,8 @@ const (
 	// RecordOverhead is what the log adds to each entry, apart from padding.
 	RecordOverhead = 40
 	recordAlign    = 8
+	// openingBytes is a segment's header and its first record.
+	openingBytes = segmentHeaderBytes + RecordOverhead
 	// recordMarker lets a search for records skip most offsets cheaply.
 	recordMarker = 0xA751
 )
@@ -80,6 +82,10 @@ const (
 	kindVote
 	// kindReset empties the log, which continues after the record's position.
 	kindReset
+	// kindMeasured begins a segment whose file has only the lengths that lengthen gives it. In place of an index it has their unit.
+	kindMeasured
+	// kindContinued follows the end of a segment, once the next one is on the disk.
+	kindContinued
 )
 
 type record struct {

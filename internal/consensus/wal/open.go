@@ -14,7 +14,7 @@ import (
 	"quarry.example/quarry/server/internal/consensus/disk"
 )
 
-// ErrShort is the damage of a log that ends before Options.Reached.
+// ErrShort is the damage of a log that ends before Options.Reached, or sooner than its own files show.
 var ErrShort = fmt.Errorf("%w: the log, or its end, is missing", disk.ErrDamaged)
 
 // Options say how to open a log.
@@ -72,6 +72,8 @@ type replay struct {
 	contents Contents
 	data     []byte // the segment being replayed
 	readOnly bool
+	// dropped says that damage has cost the log its end already.
+	dropped bool
 }
 
 func (r *replay) run() error {
@@ -82,7 +84,7 @@ func (r *replay) run() error {
 		return err
 	}
 	r.contents.Segments, r.contents.Found = len(r.live), r.Mark()
-	if r.contents.Found.before(r.options.Reached) || r.lacksSegmentOf(r.options.Reached) {
+	if len(r.live) > 0 && r.current().lacksEnd() && !r.dropped || r.contents.Found.before(r.options.Reached) || r.lacksSegmentOf(r.options.Reached) {
 		if err := r.options.OnDamage(ErrShort); err != nil {
 			return err
 		}
@@ -123,10 +125,7 @@ func (r *replay) resume(update Update) error {
 		return nil
 	}
 	// A new segment, with a new salt, puts the remains of a torn write out of reach.
-	if err := r.beginSegment(); err != nil {
-		return err
-	}
-	return r.write([]Update{update})
+	return r.writeInNewSegment([]Update{update})
 }
 
 // openFiles sorts the files into the segments to replay and free ones.
@@ -171,7 +170,7 @@ func (r *replay) openFile(name string) error {
 	if err != nil {
 		return err
 	}
-	s.prepared = size >= r.options.SegmentBytes
+	s.length, s.prepared = size, size >= r.options.SegmentBytes
 	var head [segmentHeaderBytes]byte
 	if _, err := file.ReadAt(head[:], 0); err != nil && !errors.Is(err, io.EOF) {
 		return err
@@ -262,7 +261,7 @@ func (r *replay) replaySegment(s *segment, limit int64) (lastWrite int64, err er
 func (r *replay) describe(rec record) {
 	c := &r.contents
 	switch rec.kind {
-	case kindVote:
+	case kindVote, kindMeasured, kindContinued:
 	case kindReset:
 		c.Terms, c.ConfChanges = Terms{rec.Position}, nil
 	case kindEntry, kindConfChange:
@@ -291,6 +290,7 @@ func (r *replay) dropAfter(i int) error {
 	if err := r.options.OnDamage(fmt.Errorf("%s: %w at offset %d", s.name, disk.ErrDamaged, s.end)); err != nil {
 		return err
 	}
+	r.dropped = true
 	for len(r.live) > i+1 {
 		last := r.current()
 		r.live = r.live[:len(r.live)-1]

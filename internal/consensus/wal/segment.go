@@ -22,6 +22,10 @@ type segment struct {
 	end    int64 // the offset after the last record; 0 until the header is written
 	// prepared says that the file already owns the blocks it will be written to.
 	prepared bool
+	length   int64 // the file's
+	// unit and continued are from its records of kindMeasured and kindContinued.
+	unit      int64
+	continued bool
 }
 
 func (l *Log) current() *segment { return l.live[len(l.live)-1] }
@@ -40,22 +44,22 @@ func (l *Log) spare() int {
 
 // beginSegment moves on to a free file, or else a new one that grows as it is
 // written. The header goes out with the next write.
-func (l *Log) beginSegment() error {
+func (l *Log) beginSegment() (previous *segment, err error) {
 	next, err := l.takeFile()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	header := segmentHeader{Sequence: 1, After: l.last, State: l.state}
 	if len(l.live) > 0 {
-		previous := l.current()
+		previous = l.current()
 		previous.prepared = previous.prepared || previous.end >= l.options.SegmentBytes
 		header.Sequence, header.PreviousEnd = previous.header.Sequence+1, uint64(previous.end)
 	}
 	header.Salt = l.options.Salt + header.Sequence
-	l.live = append(l.live, &segment{name: next.name, file: next.file, prepared: next.prepared, header: header})
-	return nil
+	l.live = append(l.live, &segment{name: next.name, file: next.file, prepared: next.prepared, length: next.length, header: header})
+	return previous, nil
 }
 
 func (l *Log) takeFile() (*segment, error) {
@@ -105,8 +109,11 @@ func (l *Log) Prepare(pace disk.Pace) error {
 	if err == nil {
 		err = s.file.Sync()
 	}
+	if s.length = max(s.length, w.Written); err == nil {
+		err = l.lengthen(s, l.options.SegmentBytes)
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.free = append(l.free, &segment{name: s.name, file: s.file, prepared: err == nil})
+	l.free = append(l.free, &segment{name: s.name, file: s.file, length: s.length, prepared: err == nil})
 	return err
 }

@@ -95,12 +95,10 @@ func (l *Log) Mark() Mark {
 	return Mark{Salt: l.current().header.Salt, End: l.current().end, Sequence: l.current().header.Sequence}
 }
 
-// Write saves the updates with one sync, and as a rule one write.
+// Write saves the updates, as a rule with one write and one sync.
 func (l *Log) Write(updates []Update) error {
 	if l.wantsNewSegment() {
-		if err := l.beginSegment(); err != nil {
-			return err
-		}
+		return l.writeInNewSegment(updates)
 	}
 	return l.write(updates)
 }
@@ -118,7 +116,7 @@ func (l *Log) write(updates []Update) (err error) {
 	opening := start + int64(len(b))
 	put := func(part []byte) {
 		if err == nil {
-			_, err = current.file.WriteAt(part, start)
+			err = l.writeAt(current, part, start)
 		}
 		start += int64(len(part))
 	}
@@ -135,6 +133,9 @@ func (l *Log) write(updates []Update) (err error) {
 		}
 		b = r.appendPadding(b)
 		l.note(r, current, offset)
+	}
+	if start == 0 {
+		add(record{kind: kindMeasured, Position: Position{Index: uint64(l.unit())}})
 	}
 	for _, u := range updates {
 		if u.State.Term != l.state.Term || u.State.Vote != l.state.Vote {
@@ -164,6 +165,10 @@ func (l *Log) note(r record, in *segment, offset int64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	switch r.kind {
+	case kindMeasured:
+		in.unit = int64(r.Index)
+	case kindContinued:
+		in.continued = true
 	case kindVote:
 		l.state.Term, l.state.Vote = r.Term, r.Index
 	case kindReset:
@@ -262,9 +267,9 @@ func (l *Log) BytesAfter(index uint64) (total int64) {
 	}
 	next := l.places[skipped]
 	for _, s := range l.from(next) {
-		total += s.end
+		total += s.end - openingBytes
 	}
-	return max(total-int64(next.offset), 0)
+	return max(total+openingBytes-int64(next.offset), 0)
 }
 
 // from returns the segment that holds a record, and all later ones.

@@ -8,7 +8,7 @@ import (
 	"testing"
 )
 
-func TestBR7_RecoverRefusesALogThatWasCutAfterACrash(t *testing.T) {
+func TestBR7_RecoverRefusesALogWhoseEndIsBlankAfterACrash(t *testing.T) {
 	recoverACutLog(t, (*replica).kill)
 }
 func TestBR7_Control(t *testing.T) { recoverACutLog(t, (*replica).stop) }
@@ -19,7 +19,11 @@ func recoverACutLog(t *testing.T, end func(*replica)) {
 	k.saveVersion(1)
 	end(survivor)
 	must(t, os.Remove(survivor.folder+".member")) // A copy of the folder has none.
-	must(t, os.Truncate(filepath.Join(survivor.folder, "log-000001"), 200))
+	log := filepath.Join(survivor.folder, "log-000001")
+	whole, err := os.Stat(log)
+	must(t, err)
+	must(t, os.Truncate(log, 200))
+	must(t, os.Truncate(log, whole.Size())) // As a tool leaves it that sets the length first.
 	if output, err := k.run("recover", survivor.folder, "--data", t.TempDir()); err == nil {
 		t.Errorf("a log that lacks acknowledged writes was accepted: %s", output)
 	}
