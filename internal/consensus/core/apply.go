@@ -2,6 +2,7 @@ package core
 
 import (
 	"io"
+	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -17,8 +18,9 @@ func (c *Core) dispatch(m *pb.Message) {
 	if err != nil {
 		panic(readError{err})
 	}
-	waiters := make([]any, len(entries))
+	waiters, bytes := make([]any, len(entries)), 0
 	for i, e := range entries {
+		bytes += len(e.GetData())
 		c.raft.dispatched = position(e)
 		c.snapshots.countEntry(e)
 		c.config.Machine.Expect(e.GetIndex(), payload(e))
@@ -28,12 +30,17 @@ func (c *Core) dispatch(m *pb.Message) {
 		}
 	}
 	last := c.raft.dispatched
+	var took time.Duration
 	c.config.Host.Run(ApplyQueue, func() (err error) {
+		began := c.config.Elapsed()
 		for i, e := range entries {
 			err = c.config.Machine.Apply(e.GetIndex(), payload(e), waiters[i])
 		}
+		took = c.config.Elapsed() - began
 		return err
 	}, func() {
+		c.yielding.observeApplied(took)
+		c.meter.observeApplied(bytes, took, c.serving())
 		for _, response := range m.GetResponses() {
 			c.raft.step(response)
 		}

@@ -55,7 +55,7 @@ type Config struct {
 	AllowedFor func(fork uint64) bool
 	// Seen returns the highest position that a connected client has been told of.
 	Seen func() Seen
-	// Elapsed reads a monotonic clock. It only tells which voter is quickest.
+	// Elapsed reads a monotonic clock, on ApplyQueue too. It only tells how quick the members are.
 	Elapsed func() time.Duration
 	// Packets counts those on the connection to another replica, for the same purpose.
 	Packets func(to uint64) packets.Count
@@ -97,6 +97,8 @@ type Core struct {
 	transfer  *leaderTransfer
 	slowness  *slowness
 	monitor   *leaderMonitor
+	yielding  *yielding
+	meter     *replayMeter
 	proposals *proposals
 	reconfig  *reconfiguration
 	reads     *reads
@@ -158,9 +160,11 @@ func newCore(config Config) *Core {
 		members: c.members, detector: c.detector, writer: c.writer, transfer: c.transfer, slowness: c.slowness,
 	}
 	c.forkCheck = &forkCheck{identity: c.identity, allowedFor: config.AllowedFor}
+	c.yielding = &yielding{elapsed: config.Elapsed}
+	c.meter = &replayMeter{elapsed: config.Elapsed, raft: c.raft, send: c.send}
 	c.proposals = &proposals{
 		host: host, machine: config.Machine, depth: uint64(config.PipelineDepth), clock: c.clock, raft: c.raft,
-		timeout: c.timeout, writer: c.writer, transfer: c.transfer, forkCheck: c.forkCheck, slowness: c.slowness,
+		timeout: c.timeout, writer: c.writer, transfer: c.transfer, forkCheck: c.forkCheck, slowness: c.slowness, yielding: c.yielding,
 	}
 	c.reconfig = &reconfiguration{
 		logger: logger, clock: c.clock, raft: c.raft,
@@ -306,6 +310,7 @@ func (c *Core) Tick() {
 	c.recovery.tick()
 	c.timeout.decay()
 	c.slowness.tick()
+	c.yielding.tick()
 	if c.raft.isLeader() {
 		c.tickLeader()
 	} else {

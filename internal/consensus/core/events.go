@@ -20,6 +20,8 @@ func (c *Core) Receive(m Message) {
 		if m.RecoveryResponse == nil {
 			c.members.gossipTo(m.From)
 		}
+	case m.Probe != nil && m.Probe.Replay != nil:
+		c.yielding.receive(m.From, *m.Probe.Replay)
 	case m.Probe != nil:
 		c.slowness.receive(m.From, *m.Probe)
 	case m.RecoveryRequest != nil:

@@ -23,6 +23,8 @@ type Probe struct {
 	// Loss is the cost of the sender's lost packets to the recipient.
 	Loss time.Duration `json:",omitempty"`
 	Standing
+	// Replay, if set, is all that the probe says.
+	Replay *Replay `json:",omitempty"`
 }
 
 // prober measures what this replica would add to a commit if it led, disks aside. It reads a real

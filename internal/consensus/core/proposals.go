@@ -41,6 +41,7 @@ type proposals struct {
 	transfer  *leaderTransfer
 	forkCheck *forkCheck
 	slowness  *slowness
+	yielding  *yielding
 
 	held       []proposal // not yet in the log
 	logged     []proposal // in the log, in order
@@ -81,7 +82,7 @@ func (p *proposals) gateForNext() Gate {
 			return Hold
 		}
 		return Refuse
-	case p.transfer.started(), p.writer.full(), p.pipelineFull(), !p.forkCheck.done():
+	case p.transfer.started(), p.writer.full(), p.pipelineFull(), p.yielding.holds(), !p.forkCheck.done():
 		return Hold
 	case len(p.raft.log.confChanges) > 0:
 		// Whoever holds an entry after a change of membership then knows that the change is committed.
@@ -133,6 +134,7 @@ func (p *proposals) advance() {
 		}
 		p.logged = append(p.logged, proposal{at: wal.Position{Term: p.raft.state.Term, Index: p.raft.log.last.Index + 1}, waiter: next.waiter})
 		p.lastBytes = len(next.data)
+		p.yielding.observeProposed(len(next.data))
 		p.raft.drainReady()
 	}
 }

@@ -103,6 +103,7 @@ func (a *application) Apply(index uint64, data []byte, waiter any) error {
 	}
 	a.index = index
 	a.entries++
+	a.process.applying += a.process.applyDelay
 	if r, mine := waiter.(*request); mine {
 		// The service reuses an entry's buffer, which is safe only while the Raft library copies proposals.
 		clear(r.entry)

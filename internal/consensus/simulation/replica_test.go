@@ -79,6 +79,8 @@ type process struct {
 	// diskFences is how many of the replica's fences its disk has been through, if it is sealed or fenced.
 	diskFences int
 	fenced     bool
+	// applying is the time that the job in progress has taken, which the world has yet to let pass.
+	applying time.Duration
 }
 
 type job struct {
@@ -105,7 +107,7 @@ func (r *replica) start() {
 	p.core, err = core.Open(core.Config{
 		Folder: r.disk, MemberFile: &r.memberFile, Host: p, Machine: p.app, AllowedFor: p.app.allowedFor, Seen: r.seen, Logger: logger, Seed: r.random.Uint64(),
 		ElectionTicks: electionTicks, PipelineDepth: 1 + r.random.IntN(4),
-		Elapsed: func() time.Duration { return r.now }, Packets: func(to uint64) packets.Count { return r.packets[to] },
+		Elapsed: func() time.Duration { return r.now + p.applying }, Packets: func(to uint64) packets.Count { return r.packets[to] },
 		SegmentBytes: 2048, CacheBytes: 1024, SnapshotBytes: r.snapshotBytes,
 	})
 	if err != nil {
@@ -442,7 +444,8 @@ func (p *process) runQueue(queue core.Queue) {
 	}
 	p.later(hang+p.upTo(delay), func() {
 		j, applied := p.work[queue][0], p.app.entries
-		if err := j.work(); err != nil {
+		err := j.work()
+		if p.applying = 0; err != nil {
 			p.do(func() { p.core.Stop(err) })
 			return
 		}

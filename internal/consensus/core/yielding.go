@@ -1,0 +1,95 @@
+package core
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// replayWindow is the least time over which a replay's speed is measured.
+	replayWindow = 100 * time.Millisecond
+	// A leader that yields adds one byte to the log for every replayLead that the member applies.
+	replayLead = 2
+	// It always keeps one part in keptShare of its time for applying, so no member can hold up an ordinary load.
+	keptShare = 8
+	// longestYield bounds one wait of the proposals, and what they can save up for a burst.
+	longestYield = 500 * time.Millisecond
+)
+
+// Replay is how much of its backlog a member that does not serve yet has applied in a time.
+type Replay struct {
+	Bytes int
+	Took  time.Duration
+}
+
+// timeFor is how long the member needs for so many bytes.
+func (r Replay) timeFor(bytes int) time.Duration {
+	return time.Duration(float64(r.Took) * float64(bytes) / float64(max(r.Bytes, 1)))
+}
+
+// replayMeter tells the leader how fast this replica works its backlog off.
+type replayMeter struct {
+	elapsed func() time.Duration
+	raft    *raftNode
+	send    func(Message)
+
+	// since is 0 while there is no backlog.
+	since time.Duration
+	bytes int
+}
+
+func (m *replayMeter) observeApplied(bytes int, took time.Duration, serving bool) {
+	if serving || !m.raft.backlogged() || !m.raft.hasLeader() {
+		m.since = 0
+		return
+	}
+	now := m.elapsed()
+	if m.since == 0 {
+		m.since, m.bytes = now-took, 0
+	}
+	if m.bytes += bytes; now-m.since >= replayWindow {
+		// An earlier release ignores an answer from the future.
+		m.send(Message{To: m.raft.leader, Probe: &Probe{Sent: math.MaxInt64, Answer: true, Replay: &Replay{m.bytes, now - m.since}}})
+		m.since, m.bytes = now, 0
+	}
+}
+
+// yielding holds a busy leader's proposals back while a member replays, which would
+// otherwise never gain on a leader that is as quick. It lasts only while that member makes progress.
+type yielding struct {
+	elapsed func() time.Duration
+
+	// slowest is from member, and counts until a time.
+	slowest Replay
+	member  uint64
+	until   time.Duration
+	// The next proposal is due at the earlier of these: by the member's speed, and by this replica's keptShare.
+	byReplay, byShare time.Duration
+}
+
+func (y *yielding) receive(from uint64, r Replay) {
+	if now := y.elapsed(); from == y.member || now >= y.until || r.Took > y.slowest.timeFor(r.Bytes) {
+		y.slowest, y.member, y.until = r, from, now+min(2*r.Took, hungDiskTicks*TickInterval)
+	}
+}
+
+func (y *yielding) tick() {
+	if y.member != 0 && y.elapsed() >= y.until {
+		y.member = 0
+	}
+}
+
+func (y *yielding) holds() bool { return y.member != 0 && y.elapsed() < min(y.byReplay, y.byShare) }
+
+func (y *yielding) observeProposed(bytes int) {
+	y.postpone(&y.byReplay, y.slowest.timeFor(replayLead*bytes))
+}
+
+func (y *yielding) observeApplied(took time.Duration) { y.postpone(&y.byShare, keptShare*took) }
+
+func (y *yielding) postpone(due *time.Duration, by time.Duration) {
+	if y.member != 0 {
+		now := y.elapsed()
+		*due = min(max(*due, now-longestYield)+by, now+longestYield)
+	}
+}
