@@ -70,7 +70,7 @@ func Salvage(dir string, machine StateMachine, incomplete bool) (uint64, error) 
 	if err != nil {
 		return 0, err
 	}
-	index, err := core.Salvage(folder, file, machine, incomplete)
+	index, err := core.Salvage(folder, []core.MemberFile{file, memberFile(core.LastMemberFile(folder))}, machine, incomplete)
 	return index, errors.Join(err, folder.Unlock())
 }
 

@@ -2,9 +2,11 @@ package consensus
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"time"
 
 	"quarry.example/quarry/server/internal/consensus/disk"
 )
@@ -30,6 +32,22 @@ func findMemberFile(config Config) (memberFile, error) {
 	return memberFile(path), nil
 }
 
-func (f memberFile) Read() ([]byte, error)   { return os.ReadFile(string(f)) }
+// Read gives up on a disk that hangs, so that a replica which cannot start says why.
+func (f memberFile) Read() ([]byte, error) {
+	var data []byte
+	read := make(chan error, 1)
+	go func() {
+		var err error
+		data, err = os.ReadFile(string(f))
+		read <- err
+	}()
+	select {
+	case err := <-read:
+		return data, err
+	case <-time.After(ioTimeout):
+		return nil, errors.New("its disk hangs")
+	}
+}
+
 func (f memberFile) Write(data []byte) error { return disk.WriteFile(string(f), data, 0o600) }
 func (f memberFile) String() string          { return string(f) }

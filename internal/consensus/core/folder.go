@@ -101,8 +101,8 @@ func removeAll(folder disk.Folder, names []string) error {
 // Salvage applies all that a stopped replica's folder holds to machine, even
 // entries not known to be committed, since they may have been acknowledged. It
 // returns the last index. It writes nothing, and damage is an error. So is
-// ErrIncomplete, unless incomplete is set.
-func Salvage(folder disk.Folder, file MemberFile, machine StateMachine, incomplete bool) (last uint64, err error) {
+// ErrIncomplete, unless incomplete is set. files are those that may be its MemberFile.
+func Salvage(folder disk.Folder, files []MemberFile, machine StateMachine, incomplete bool) (last uint64, err error) {
 	snapshot, _, err := findNewestSnapshot(folder, func(cause error) error { return cause })
 	if err != nil {
 		return 0, err
@@ -110,7 +110,7 @@ func Salvage(folder disk.Folder, file MemberFile, machine StateMachine, incomple
 	if snapshot.name == "" {
 		return 0, errNoState
 	}
-	log, contents, err := openSurvivingLog(folder, file, snapshot, incomplete)
+	log, contents, err := openSurvivingLog(folder, files, snapshot, incomplete)
 	if err != nil {
 		return 0, err
 	}
@@ -133,14 +133,21 @@ func Salvage(folder disk.Folder, file MemberFile, machine StateMachine, incomple
 	return last, nil
 }
 
-func openSurvivingLog(folder disk.Folder, file MemberFile, snapshot SnapshotFile, incomplete bool) (*wal.Log, wal.Contents, error) {
+func survivingIdentity(folder disk.Folder) (id identity) {
+	if _, err := blockfile.Check(folder, identityFile, &id); err != nil {
+		return identity{} // One that cannot be read shows nothing.
+	}
+	return id
+}
+
+// LastMemberFile names the MemberFile that a stopped replica's folder was last used with, if that is known.
+func LastMemberFile(folder disk.Folder) string { return survivingIdentity(folder).MemberFile }
+
+func openSurvivingLog(folder disk.Folder, files []MemberFile, snapshot SnapshotFile, incomplete bool) (*wal.Log, wal.Contents, error) {
 	if incomplete {
 		return wal.OpenReadOnly(folder, snapshot.Position, wal.Mark{})
 	}
-	var id identity
-	if _, err := blockfile.Check(folder, identityFile, &id); err != nil {
-		id = identity{} // One that cannot be read shows nothing.
-	}
+	id := survivingIdentity(folder)
 	log, contents, err := wal.OpenReadOnly(folder, snapshot.Position, logReached(folder, id, snapshot))
 	if errors.Is(err, wal.ErrShort) {
 		err = fmt.Errorf("%w: %w", ErrIncomplete, err)
@@ -148,8 +155,10 @@ func openSurvivingLog(folder disk.Folder, file MemberFile, snapshot SnapshotFile
 	if err != nil {
 		return nil, contents, err
 	}
-	record, _ := readMemberRecord(file) // Likewise.
-	id.Damaged = id.Damaged || record.exposes(id, max(contents.State.Term, snapshot.Term), contents.Last.Index)
+	for _, file := range files {
+		record, _ := readMemberRecord(file) // One that cannot be read shows nothing.
+		id.Damaged = id.Damaged || record.supersedes(id) || record.exposes(id, max(contents.State.Term, snapshot.Term), contents.Last.Index)
+	}
 	if err := id.flaw(); err != nil {
 		return nil, contents, errors.Join(err, log.Close())
 	}

@@ -31,9 +31,10 @@ type identity struct {
 	Unserved bool `json:",omitempty"`
 	// Founding says that the folder has the snapshot which founds its cluster, and perhaps no log yet.
 	Founding bool `json:",omitempty"`
-	// HasMemberFile says that a MemberFile has been kept for this folder.
-	HasMemberFile bool  `json:",omitempty"`
-	Forks         forks `json:"Lineage,omitempty"`
+	// HasMemberFile says that a MemberFile has been kept for this folder, and MemberFile names the last.
+	HasMemberFile bool   `json:",omitempty"`
+	MemberFile    string `json:",omitempty"`
+	Forks         forks  `json:"Lineage,omitempty"`
 	// GivenUpFor and Aside each say that a forced recovery has given this history up.
 	GivenUpFor forks     `json:",omitempty"`
 	Aside      *struct{} `json:",omitempty"`
@@ -44,7 +45,7 @@ type identity struct {
 
 // mended returns the identity of the same folder once it is whole.
 func (id identity) mended() identity {
-	return identity{Cluster: id.Cluster, ID: id.ID, Follows: id.Follows, HasMemberFile: id.HasMemberFile, Forks: id.Forks}
+	return identity{Cluster: id.Cluster, ID: id.ID, Follows: id.Follows, HasMemberFile: id.HasMemberFile, MemberFile: id.MemberFile, Forks: id.Forks}
 }
 
 // identityStore keeps the identity, whose ID is 0 until the replica joins a cluster.

@@ -47,6 +47,11 @@ func (r memberRecord) exposes(id identity, term, last uint64) bool {
 	return r.isOf(id) && (term < r.Term || last < r.Commit)
 }
 
+// supersedes reports whether the record is of a cluster that the folder's machine served, and that the folder knows nothing of.
+func (r memberRecord) supersedes(id identity) bool {
+	return id.ID != 0 && r.Term != 0 && r.Cluster != id.Cluster && r.Cluster != id.Follows
+}
+
 // readMemberRecord takes a file that does not exist for an empty record.
 func readMemberRecord(file MemberFile) (record memberRecord, err error) {
 	data, err := file.Read()
@@ -54,7 +59,7 @@ func readMemberRecord(file MemberFile) (record memberRecord, err error) {
 		err = blockfile.Copy(io.Discard, bytes.NewReader(data), &record)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return memberRecord{}, fmt.Errorf("its member file %s cannot be read, so delete that or name another with --member-file: %w", file, err)
+		return memberRecord{}, fmt.Errorf("its member file %s cannot be read, so mend that, delete it or name another with --member-file: %w", file, err)
 	}
 	return record, nil
 }
@@ -89,9 +94,10 @@ func (f *memberFile) load() error {
 	r, err := readMemberRecord(f.file)
 	f.record.Store(&r)
 	f.written = &r
-	if id := f.identity; id.ID != 0 && r.Term != 0 && r.Cluster != id.Cluster && r.Cluster != id.Follows {
-		return fmt.Errorf("it is of cluster %d, but its member file %s shows that a replica has since served cluster %d here. "+
-			"If the folder is an old copy, empty it. If it was moved here, bring its own member file", id.Cluster, f.file, r.Cluster)
+	if id := f.identity.identity; r.supersedes(id) {
+		return fmt.Errorf("it is of cluster %d, but its member file %s suggests that a replica has since served cluster %d here. "+
+			"If the folder is an old copy, empty it. If it was moved here, bring its own member file. "+
+			"If an earlier release made it after that cluster's time, delete the member file", id.Cluster, f.file, r.Cluster)
 	}
 	return err
 }
@@ -122,8 +128,7 @@ func (f *memberFile) start() error {
 	}
 	f.missing = id.HasMemberFile && !f.isOwn()
 	if f.mayUpdate() {
-		f.update()
-		_ = f.writeNow() // It is reported, and repeated.
+		_ = f.save() // It is reported, and repeated.
 	}
 	return f.markFolder()
 }
@@ -133,11 +138,11 @@ func (f *memberFile) mayUpdate() bool { return !f.unsure() && f.raft.log.last.In
 
 // markFolder has a whole folder record that it has a file, once it has.
 func (f *memberFile) markFolder() error {
-	if f.identity.HasMemberFile || f.failure != nil || !f.written.isOf(f.identity.identity) || !f.identity.whole() {
+	if f.identity.MemberFile == f.file.String() || f.failure != nil || !f.written.isOf(f.identity.identity) || !f.identity.whole() {
 		return nil
 	}
 	id := f.identity.identity
-	id.HasMemberFile = true
+	id.HasMemberFile, id.MemberFile = true, f.file.String()
 	return f.identity.save(id)
 }
 
@@ -148,7 +153,12 @@ func (f *memberFile) advance() error {
 	if !due || !f.mayUpdate() {
 		return nil
 	}
-	wasAlone := f.isOwn() && before.alone()
+	return f.save()
+}
+
+// save updates the record, and waits for the file's disk only if the only voter has been joined by another.
+func (f *memberFile) save() error {
+	wasAlone := f.isOwn() && f.record.Load().alone()
 	if after := f.update(); wasAlone && !after.alone() {
 		// Nothing commits without this replica yet, and nothing may until the file says that it is not alone.
 		return f.writeNow()
@@ -237,18 +247,18 @@ func (f *memberFile) trouble() error {
 	return f.failure
 }
 
-// checkGrowth refuses a second voter if the first could not now record having one.
-func (f *memberFile) checkGrowth() error {
-	if !f.raft.isLeader() || !f.record.Load().alone() {
-		return nil
+// mayGrow is false for the only voter until a write that began after a tick has shown that it could record having a second.
+func (f *memberFile) mayGrow(after int) (bool, error) {
+	switch {
+	case len(f.members.current.Voters()) > 1:
+		return true, nil
+	case !f.hangs() && (f.queued || f.triedAt <= after):
+		f.writeLater()
+		return false, nil
+	case f.trouble() != nil:
+		return false, Refused("the only voter must first be able to record that the cluster has grown: %w", f.trouble())
 	}
-	if f.hangs() {
-		return fmt.Errorf("%w: %w", ErrNotReady, f.trouble())
-	}
-	if err := f.writeNow(); err != nil {
-		return Refused("the only voter must first be able to record that the cluster has grown: %w", err)
-	}
-	return nil
+	return true, nil
 }
 
 // checkFounding refuses a blank cluster in place of one whose other members may still run.

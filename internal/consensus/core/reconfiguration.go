@@ -181,6 +181,14 @@ func (r *reconfiguration) mayPropose() bool {
 func (r *reconfiguration) proposeChange(ch *change) {
 	next, id, err := ch.plan(r.members.current)
 	ch.id = id
+	if added, _ := next.Member(id); err == nil && added.Joining {
+		// A write that hangs may only be slow, and has until the deadline.
+		may, refused := r.memberFile.mayGrow(ch.liveness.began)
+		if !may && (refused == nil || r.memberFile.hangs() && r.clock.now+1 < ch.deadline) {
+			return
+		}
+		err = refused
+	}
 	if err != nil || next.Version == r.members.current.Version {
 		r.finish(err)
 		return
@@ -236,7 +244,7 @@ func (r *reconfiguration) promoteLearner() {
 	if i < 0 || !current.hasMajority(alive) {
 		return
 	}
-	if len(current.Voters()) == 1 && (r.memberFile.trouble() != nil || r.memberFile.checkGrowth() != nil) {
+	if may, _ := r.memberFile.mayGrow(r.promotion.began); !may {
 		return // Its status says why.
 	}
 	m := current.Members[i]

@@ -31,10 +31,6 @@ func (c *Core) TransferLeadership(to uint64, done func(error)) { c.transfer.requ
 // AddMember adds the replica at address as a learner, which unless learner is
 // set becomes a voter when it has caught up. Repeating it is harmless.
 func (c *Core) AddMember(address string, learner bool, done func(id uint64, err error)) {
-	if err := c.memberFile.checkGrowth(); err != nil && !learner {
-		done(0, err)
-		return
-	}
 	c.reconfig.add(address, learner, done)
 }
 

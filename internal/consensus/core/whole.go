@@ -37,5 +37,6 @@ func logReached(folder disk.Folder, id identity, snapshot SnapshotFile) wal.Mark
 	if snapshot.Index != 0 && !id.Founding {
 		seal.Log.Sequence = max(seal.Log.Sequence, 1)
 	}
+	seal.Log.Term = seal.Term
 	return seal.Log
 }

@@ -110,10 +110,11 @@ func (r *replay) run() error {
 	return nil
 }
 
-// lacksSegmentOf stands in for the Sequence that an earlier release's Mark lacks. Its segment may have been used again if the snapshot covers the whole log.
+// lacksSegmentOf stands in for the Sequence that an earlier release's Mark lacks. Its segment may have been used again
+// if the log has gone on, or if the snapshot covers all of it.
 func (r *replay) lacksSegmentOf(m Mark) bool {
 	found := slices.ContainsFunc(slices.Concat(r.live, r.free), func(s *segment) bool { return s.header.Salt == m.Salt })
-	return m.Salt != 0 && m.Sequence <= 1 && !found && r.last.Index > r.options.Snapshot.Index
+	return m.Salt != 0 && m.Sequence <= 1 && !found && r.last.Term <= m.Term && r.last.Index > r.options.Snapshot.Index
 }
 
 // resume makes the first update after replay.

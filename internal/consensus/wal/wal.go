@@ -76,6 +76,8 @@ type Mark struct {
 	End  int64
 	// Sequence is 0 in a Mark that an earlier release saved.
 	Sequence uint64 `json:",omitempty"`
+	// Term is for Options.Reached: an entry of a higher one was written after the mark.
+	Term uint64 `json:"-"`
 }
 
 // Is reports whether two marks name one place.
