@@ -91,7 +91,7 @@ func (m *Model) report(r region.Report, nowMillis int64) region.Verdict {
 		return region.Outdated
 	case r.Short && (!live || r.Epoch != held.Epoch):
 		return region.SendInFull
-	case !live && r.Epoch.Version <= newest.Epoch.Version && !m.wasReset(r.Range) && (!m.leftBeforeReset(&r) || m.precedesTaken(&r)):
+	case !live && r.Epoch.Version <= newest.Epoch.Version && !m.wasReset(r.Range) && (!m.leftBeforeReset(&r) || m.precedesTaken(&r) && !m.outlasts(&r, nowMillis)):
 		return region.Outdated
 	case r.Short:
 		r.Range, r.Peers = held.Range, held.Peers
@@ -106,7 +106,7 @@ func (m *Model) report(r region.Report, nowMillis int64) region.Verdict {
 	} else if slices.ContainsFunc(m.Spans(r.Range), func(s region.Span) bool { return s.Epoch.Version >= r.Epoch.Version }) {
 		return region.Outdated
 	}
-	if (!live || r.Epoch != held.Epoch || r.Term != held.Term) && !m.wasReset(r.Range) && m.wasTaken(&r) {
+	if (!live || r.Epoch != held.Epoch || r.Term != held.Term) && !m.wasReset(r.Range) && m.wasTaken(&r) && !m.outlasts(&r, nowMillis) {
 		return region.Outdated
 	}
 	spans, reset := m.with(region.Span{Region: r.Clone(), HeardMillis: nowMillis, Unmeasured: r.Unmeasured && (!inPlace || held.Unmeasured)}, !inPlace && m.wasReset(r.Range))
@@ -178,6 +178,15 @@ func (m *Model) wasTaken(r *region.Report) bool {
 	return slices.ContainsFunc(m.taken[r.ID], func(taken region.Report) bool {
 		return r.Epoch == taken.Epoch && r.Term == taken.Term && r.Leader == taken.Leader && r.Counter <= taken.Counter &&
 			r.Range.Equal(taken.Range) && slices.Equal(slices.Sorted(slices.Values(r.Peers)), slices.Sorted(slices.Values(taken.Peers)))
+	})
+}
+
+// outlasts reports whether r has no counter, and neither its ID nor a region at either of its ends has been reported for 30 s.
+func (m *Model) outlasts(r *region.Report, nowMillis int64) bool {
+	spans := m.Spans(r.Range)
+	own, _ := m.ByID(r.ID)
+	return r.Counter == 0 && !slices.ContainsFunc([]region.Span{own, spans[0], spans[len(spans)-1]}, func(s region.Span) bool {
+		return !s.IsGap() && nowMillis-s.HeardMillis < 30_000
 	})
 }
 

@@ -94,7 +94,7 @@ func (t *Tree) judgeInPlace(r *region.Report, own uint32, held *record) ruling {
 		// at 0 has asked for no order, so there the last to arrive counts.
 		return invalid(fmt.Errorf("region %d has %d bytes and %d keys at counter %d: a change of size must raise the counter",
 			r.ID, held.bytes, held.keys, r.Counter))
-	case (!sameEpoch || r.Term != held.term) && !held.heard.wasReset() && t.isRevoked(r, own):
+	case (!sameEpoch || r.Term != held.term) && !held.heard.wasReset() && t.isRevoked(r, own) && !t.outlasts(r, own):
 		return outdatedBy(own)
 	case t.overflows(r, held, t.total.Bytes-held.bytes, t.total.Keys-held.keys) && t.overflowsExactly(r, own, false):
 		return invalid(errOverflow)
@@ -125,9 +125,9 @@ func (t *Tree) judgeOverlap(r *region.Report, own uint32) ruling {
 	o, held := &t.overlap, t.records.At(own)
 	switch {
 	case own == 0 && r.Epoch.Version <= t.tombstones.lastVersion(r.ID) && !t.overlapWasReset() && !t.pardoned(r) &&
-		(!t.tombstones.hasAmnesty(r) || t.precedesRevoked(r)):
+		(!t.tombstones.hasAmnesty(r) || t.precedesRevoked(r) && !t.outlastsOverlap(r, own)):
 		return outdatedBy(0)
-	case t.isRevoked(r, own) && !t.overlapWasReset():
+	case t.isRevoked(r, own) && !t.overlapWasReset() && !t.outlastsOverlap(r, own):
 		return outdatedBy(own)
 	case t.overflows(r, held, t.total.Bytes-held.bytes, t.total.Keys-held.keys) && t.overflowsExactly(r, own, true):
 		return invalid(errOverflow)

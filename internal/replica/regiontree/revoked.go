@@ -1,6 +1,7 @@
 package regiontree
 
 import (
+	"cmp"
 	"hash/fnv"
 	"slices"
 
@@ -62,6 +63,23 @@ func (t *Tree) isRevoked(r *region.Report, own uint32) bool {
 func (t *Tree) precedesRevoked(r *region.Report) bool {
 	taken := t.revoked.byID[r.ID]
 	return len(taken) > 0 && r.Counter <= taken[len(taken)-1].counter && r.Epoch.Version < t.tombstones.exactVersion(r.ID)
+}
+
+// abandonedMillis is three rounds of heartbeats.
+const abandonedMillis = 30_000
+
+// outlasts reports whether a revoked report must be an owner's after all. Without a counter, only this tells
+// its heartbeats from late copies: they go on when nobody reports the spans that it would replace.
+func (t *Tree) outlasts(r *region.Report, slots ...uint32) bool {
+	return r.Counter == 0 && !slices.ContainsFunc(slots, func(slot uint32) bool {
+		span := t.records.At(slot)
+		return span.kind() == Region && t.now-span.heard.millis() < abandonedMillis
+	})
+}
+
+func (t *Tree) outlastsOverlap(r *region.Report, own uint32) bool {
+	slots := t.overlap.slots
+	return t.outlasts(r, cmp.Or(own, slots[0]), slots[0], slots[len(slots)-1])
 }
 
 func (q *revocations) appendTo(dst []byte) []byte {
