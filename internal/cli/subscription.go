@@ -34,7 +34,7 @@ type subscriptionCreateCmd struct {
 	Parts    uint          `xor:"parts" placeholder:"N" help:"Cut the range into this many parts of equal size, at most 64, for several sinks or workers to share."`
 	SplitAt  []Key         `xor:"parts" sep:"none" placeholder:"KEY" help:"Or cut it at this key. It may be repeated."`
 	TTL      time.Duration `name:"ttl" default:"24h" placeholder:"DURATION" help:"Drop it after this long without a subscriber. Default: ${default}."`
-	Owner    string        `placeholder:"NAME" help:"With TLS, the name of the certificate that may consume it, which is that of the folder it was issued to. Default: the first to do so."`
+	Owner    string        `placeholder:"NAME" help:"With TLS, the name of the certificate that may consume it, which is that of the folder it was issued to. Default: your own."`
 }
 
 func (cmd *subscriptionCreateCmd) Validate() error {

@@ -46,7 +46,7 @@ func (t *Table) renewLease(s rules.Step, request *quarryv1.SaveSubscriptionReque
 	if err != nil {
 		return err
 	}
-	if saved.Owner = cmp.Or(given.GetOwner(), old.GetOwner(), claimant(request, old, saved)); saved.GetOwner() != old.GetOwner() {
+	if saved.Owner = cmp.Or(given.GetOwner(), old.GetOwner(), claimant(s, request, old, saved)); saved.GetOwner() != old.GetOwner() {
 		lease.flags &^= leaseCreatedByOwner
 	}
 	if old == nil {
@@ -96,11 +96,11 @@ func newID(s rules.Step) uint64 {
 }
 
 // claimant returns whom a save makes the owner of a subscription that has none.
-func claimant(request *quarryv1.SaveSubscriptionRequest, old, saved *quarryv1.Subscription) string {
+func claimant(s rules.Step, request *quarryv1.SaveSubscriptionRequest, old, saved *quarryv1.Subscription) string {
 	switch {
-	case old == nil:
+	case old == nil && s.Version < rules.Version7:
 		return request.GetCaller()
-	case request.GetResumeToken() != 0 || request.GetWorker() != nil || saved.GetCheckpoint() > old.GetCheckpoint():
+	case old == nil || request.GetResumeToken() != 0 || request.GetWorker() != nil || saved.GetCheckpoint() > old.GetCheckpoint():
 		return cmp.Or(request.GetCaller(), request.GetAdministrator())
 	default:
 		return ""
