@@ -32,7 +32,7 @@ spec:
       containers:
         - name: quarry
           image: quarry
-          args: [meta, --data=/data/meta, "--listen=:7400", "--http=:7480", --tls=/tls, --json]
+          args: [meta, --data=/data/meta, --member-file=/member/meta.member, "--listen=:7400", "--http=:7480", --tls=/tls, --json]
           ports: [{name: quarry, containerPort: 7400}, {name: https, containerPort: 7480}]
           resources: {requests: {cpu: 8, memory: 3Gi}}
           securityContext: {allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: {drop: [ALL]}}
@@ -40,11 +40,14 @@ spec:
           startupProbe: {httpGet: {scheme: HTTPS, port: https, path: /livez}, periodSeconds: 2, failureThreshold: 300}
           livenessProbe: {httpGet: {scheme: HTTPS, port: https, path: /livez}, timeoutSeconds: 5, failureThreshold: 6}
           readinessProbe: {httpGet: {scheme: HTTPS, port: https, path: /readyz}, timeoutSeconds: 2, periodSeconds: 2}
-          volumeMounts: [{name: data, mountPath: /data}, {name: tls, mountPath: /tls}]
+          volumeMounts: [{name: data, mountPath: /data}, {name: member, mountPath: /member}, {name: tls, mountPath: /tls}]
       volumes: [{name: tls, secret: {secretName: meta-tls, defaultMode: 0440}}]
   volumeClaimTemplates:
     - metadata: {name: data}
       spec: {accessModes: [ReadWriteOnce], resources: {requests: {storage: 20Gi}}}
+    # This exposes a data volume that was emptied or put back. Keep it out of snapshots.
+    - metadata: {name: member}
+      spec: {accessModes: [ReadWriteOnce], resources: {requests: {storage: 1Gi}}}
 ---
 apiVersion: policy/v1
 kind: PodDisruptionBudget
