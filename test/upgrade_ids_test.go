@@ -92,7 +92,7 @@ func TestUpgradeLowersNoMembersCounter(t *testing.T) {
 	require.NoError(t, err)
 	defer only.Close()
 	require.NoError(t, only.Backup(t.Context(), io.Discard))
-	c.switchTo(current, c.Replicas[0])
+	c.switchTo(fifthRelease.build(t), c.Replicas[0])
 	c.quarry("member", "transfer", "1")
 	last, err := c.Client.AllocateIDs(t.Context(), 1)
 	require.NoError(t, err)
@@ -102,7 +102,7 @@ func TestUpgradeLowersNoMembersCounter(t *testing.T) {
 	before, err := c.Client.AllocateIDs(t.Context(), 100)
 	require.NoError(t, err)
 
-	c.switchTo(current, c.Replicas[1])
+	c.switchTo(current, c.Replicas[:2]...)
 	c.quarry("member", "transfer", "2")
 	c.switchTo(current, c.Replicas[2])
 	c.awaitVersion(state.Newest)

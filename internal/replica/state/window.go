@@ -57,8 +57,12 @@ func (m *Machine) moveWindow(s rules.Step, c *command, result *Result) {
 	answer, request := wire.Decode(result.Body), wire.Decode(c.payload)
 	if first := region.Timestamp(answer.Uint()); first != 0 {
 		w.used, w.last = cmp.Or(w.used, first-1), m.counters.LastTimestamp
+		if first = m.takeFromWindow(request.Uint(), s.Now); first == 0 {
+			w.used, w.last = 0, 0 // The log's own answer stands.
+			return
+		}
 		start := len(m.replies)
-		m.replies = wire.AppendUints(m.replies, uint64(m.takeFromWindow(request.Uint(), s.Now)))
+		m.replies = wire.AppendUints(m.replies, uint64(first))
 		result.Body = m.replies[start:]
 	}
 }

@@ -104,6 +104,8 @@ func (s *Service) MayPropose(kind state.Kind) error {
 		return errNotUpgraded
 	case self && s.sharedVersion() < state.OldestLive:
 		return s.mayBegin()
+	case self && kind == state.AllocateIDs:
+		return s.state.CheckAgreementOnIDs(s.version())
 	case self:
 		return nil
 	case id == 0:

@@ -25,6 +25,7 @@ func TestKC9_SometimesNoIDRepeatsDuringAnUpgrade(t *testing.T) { halfUpgrade(t, 
 func TestKC9_Control(t *testing.T)                             { halfUpgrade(t, 10) }
 
 // halfUpgrade upgrades one member of three from v0.5.0, after a store has made up so many IDs, no two of them in a row.
+// The other two then lead in turn.
 func halfUpgrade(t *testing.T, madeUp uint64) {
 	run := func(program string, args ...string) {
 		printed, err := exec.CommandContext(t.Context(), program, args...).CombinedOutput()
@@ -83,8 +84,11 @@ func halfUpgrade(t *testing.T, madeUp uint64) {
 	defer only.Close()
 	require.NoError(t, only.Backup(t.Context(), io.Discard))
 	c.Replicas[0].Stop()
-	c.Replicas[0].SetBinary(os.Getenv("QUARRY_BIN"))
 	require.NoError(t, c.Replicas[0].Start())
+	quarry("status", "--wait=1m")
+	c.Replicas[2].Stop()
+	c.Replicas[2].SetBinary(os.Getenv("QUARRY_BIN"))
+	require.NoError(t, c.Replicas[2].Start())
 	quarry("status", "--wait=1m")
 	quarry("member", "transfer", "1")
 	report(allocate()+150, "b", 1, 1, 2)
