@@ -150,11 +150,14 @@ func (s *State) StandBy() { s.standsBy = true }
 // Doubt says that a call on this way has stalled or was refused, or with the zero Way that a call has none.
 // It needs no Step unless it is news, so calls that go on waiting cost little.
 func (s *State) Doubt(way Way, now time.Time) (news bool) {
+	// What has silenced one gateway may have cut off all that are connected, and a call must not wait on each in turn.
+	troubled := s.find(way)
+	cutOff := troubled != nil && way.Gateway != "" && troubled.silent(now)
 	for _, p := range s.paths {
 		if now.After(s.doubtUntil) {
 			p.repeats, news = 0, true
 		}
-		if p.way() == way || p.way() == (Way{Address: way.Address}) || p.mayHaveRecovered(way, now) {
+		if p.way() == way || p.way() == (Way{Address: way.Address}) || cutOff && p.Address == way.Address || p.mayHaveRecovered(way, now) {
 			p.doubted = p.mayPing(now)
 			news = news || p.doubted
 		}
