@@ -19,8 +19,17 @@ const (
 // backlogs let watchers catch up that take responses more slowly than the map changes. Pages that are
 // each read when their turn comes would never add up to the map at one position.
 type backlogs struct {
-	mu   sync.Mutex
-	held map[*watcher]*backlog
+	mu    sync.Mutex
+	held  map[*watcher]*backlog
+	claim claim
+}
+
+// claim keeps room, as it comes free, for the watcher that has gone longest without a position, of those that found none.
+type claim struct {
+	by    *watcher
+	whole uint64
+	bytes int
+	made  time.Time
 }
 
 // backlog is all that one watcher has missed, encoded at one position.
@@ -34,18 +43,31 @@ func (b *backlogs) begin(w *watcher) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	room, own, changed := b.makeRoom(), &backlog{taken: time.Now()}, w.state.Map.Changed()
+	if b.claim.by == w || time.Since(b.claim.made) > backlogPatience {
+		b.claim = claim{}
+	}
+	if w.whole >= b.claim.whole {
+		room -= b.claim.bytes
+	}
 	if room < pageBytes {
+		b.stake(w, backlogBytes)
 		return
 	}
 	round, kept, behind := &watchRound{backlog: true}, false, false
+	all, offered := 0, room
 	w.state.Map.Read(func(r *regionmap.Reader) {
 		kept, behind = round.findChanged(r, w.after, math.MaxInt)
+		all = len(round.changed)
 		for len(round.changed) > 0 && room >= pageBytes {
 			page := w.appendChanged(r, round, nil)
 			own.pages, room = append(own.pages, page), room-len(page)
 		}
 	})
-	if !kept || len(round.changed) > 0 || len(own.pages) == 0 {
+	if len(round.changed) > 0 {
+		b.stake(w, pageBytes+(offered-room)*all/(all-len(round.changed)))
+		return
+	}
+	if !kept || len(own.pages) == 0 {
 		return
 	}
 	if b.held == nil {
@@ -53,6 +75,13 @@ func (b *backlogs) begin(w *watcher) {
 	}
 	round.changed = nil
 	b.held[w], w.round, w.sequel = own, round, sequel{behind, changed}
+}
+
+// stake claims about what w needs, unless that can never be had.
+func (b *backlogs) stake(w *watcher, bytes int) {
+	if bytes <= backlogBytes && (b.claim.by == nil || w.whole < b.claim.whole) {
+		b.claim, w.staked = claim{w, w.whole, bytes, time.Now()}, true
+	}
 }
 
 // makeRoom drops the backlogs of watchers that have stopped reading, and returns how many bytes are free.
@@ -91,4 +120,7 @@ func (b *backlogs) drop(w *watcher) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	delete(b.held, w)
+	if w.staked = false; b.claim.by == w {
+		b.claim = claim{}
+	}
 }

@@ -45,6 +45,8 @@ type watcher struct {
 	began, readTo uint64
 	// round is nil between rounds.
 	round *watchRound
+	// staked says that it may have a claim among the backlogs.
+	staked bool
 	sequel
 }
 
@@ -157,6 +159,9 @@ func (w *watcher) respond(out []byte) ([]byte, error) {
 	if !more {
 		if w.after, w.round = round.upTo, nil; w.readTo <= w.after {
 			w.whole = w.after
+		}
+		if w.staked && w.whole == w.after {
+			w.backlogs.drop(w)
 		}
 	}
 	response.Position, response.Recovery = w.whole, w.recovery
