@@ -35,7 +35,8 @@ const (
 // Intake bounds the memory of the long batches of reports that a server is reading, and the rate of
 // those that it refuses.
 type Intake struct {
-	medium, large, commands budget.Room
+	medium, large room
+	commands      budget.Room
 
 	mu sync.Mutex
 	// paused holds what each store owes for its refusals. swept is how many were left when those that
@@ -112,8 +113,8 @@ func (s *Sender) Admit(ctx context.Context, length int) (release func(), err err
 		stores  security.Stores
 	}
 	host, _, _ := net.SplitHostPort(s.From)
-	giveBack, err := room.Take(ctx, length, budget.Share{Holder: origin{s.From, s.Caller.Stores}, Bytes: connectionRoom},
-		budget.Share{Holder: origin{host, s.Caller.Stores}, Bytes: hostRoom}, budget.Share{Bytes: allRoom})
+	giveBack, err := room.take(ctx, length, budget.Share{Holder: origin{s.From, s.Caller.Stores}, Bytes: connectionRoom},
+		budget.Share{Holder: origin{host, s.Caller.Stores}, Bytes: hostRoom})
 	if err != nil {
 		return nil, err
 	}

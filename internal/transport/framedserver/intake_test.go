@@ -30,7 +30,8 @@ func TestLongBatchesWaitForRoomThatAStalledSenderLoses(t *testing.T) {
 			return time.Since(began)
 		}
 		require.Zero(t, waited(LargeBytes))
-		require.Equal(t, 18*time.Second, waited(LargeBytes+1))
+		require.Zero(t, waited(region.MaxMessageBytes/2))
+		require.Equal(t, 18*time.Second, waited(region.MaxMessageBytes/2+1))
 	})
 }
 
