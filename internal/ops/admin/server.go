@@ -23,7 +23,6 @@ import (
 
 	"quarry.example/quarry/internal/transport/dial"
 	"quarry.example/quarry/internal/transport/security"
-	"quarry.example/quarry/server/internal/transport/budget"
 	"quarry.example/quarry/server/internal/transport/port"
 )
 
@@ -117,11 +116,11 @@ func (s *Server) Serve(ctx context.Context) {
 	s.listener.Serve(ctx, paced(s.routes), s.config.Logger)
 }
 
-// paced has a replica's requests wait for a turn of its budget. Those for JSON have one as reads.
+// paced has requests wait for a turn. Those for JSON have one as reads.
 func paced(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if client := budget.ClientOf(r.Context()); client != nil && !strings.HasPrefix(r.URL.Path, jsonPrefix) {
-			_ = client.Do(r.Context(), &budget.Job{Outside: requestCost}, time.Now().Add(requestPatience))
+		if !strings.HasPrefix(r.URL.Path, jsonPrefix) {
+			port.PaceRequest(r.Context(), requestCost, requestPatience)
 		}
 		next.ServeHTTP(w, r)
 	})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -58,6 +59,8 @@ type lentConn struct {
 	calls   *budget.Holder
 	// pacing is held by the call that awaits its turn in the budget.
 	pacing *semaphore.Weighted
+	// passed says that a call has had no turn there.
+	passed atomic.Bool
 }
 
 // ClientOf returns the budget account of a gRPC call's connection, if the port's Join gave it one.

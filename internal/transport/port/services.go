@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc"
@@ -14,7 +15,6 @@ import (
 
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/security"
-	"quarry.example/quarry/server/internal/transport/budget"
 )
 
 const (
@@ -23,7 +23,7 @@ const (
 	// callBytes is about what an open call's goroutine takes. One with a stream of requests can also
 	// have a window's worth unread, and as much of its answers unwritten.
 	callBytes, streamingBytes = 16 << 10, 2 * StreamWindowBytes
-	// A request costs the budget callCost. Past callPatience it goes ahead, since a refused health check would pass for a failed server.
+	// A request costs the budget callCost. Past callPatience it takes a spare turn, since a refused health check would pass for a failed server.
 	callCost, callPatience = 120 * time.Microsecond, time.Second
 )
 
@@ -50,7 +50,7 @@ func (s *Services) Allow(method string, more Allowance) { s.allowances[method] =
 
 // RegisterService serves every method as a stream, since gRPC receives the request of any other by itself.
 func (s *Services) RegisterService(service *grpc.ServiceDesc, server any) {
-	methods := slices.Clone(service.Streams)
+	methods, own := slices.Clone(service.Streams), !strings.HasPrefix(service.ServiceName, "grpc.")
 	for _, unary := range service.Methods {
 		methods = append(methods, grpc.StreamDesc{StreamName: unary.MethodName, Handler: func(server any, stream grpc.ServerStream) error {
 			response, err := unary.Handler(server, stream.Context(), stream.RecvMsg, nil)
@@ -69,7 +69,7 @@ func (s *Services) RegisterService(service *grpc.ServiceDesc, server any) {
 			if err := security.PeerOf(stream.Context()).May(name); err != nil {
 				return err
 			}
-			call := &boundedCall{ServerStream: stream, allowed: allowed, oneRequest: !method.ClientStreams, charge: charge{conn: connOf(stream.Context())}}
+			call := &boundedCall{ServerStream: stream, allowed: allowed, oneRequest: !method.ClientStreams, own: own, charge: charge{conn: connOf(stream.Context())}}
 			defer call.charge.set(0)
 			call.hold(0)
 			return method.Handler(server, call)
@@ -128,6 +128,8 @@ type boundedCall struct {
 	allowed    Allowance
 	oneRequest bool
 	charge     charge
+	// own says that the method is Quarry's.
+	own bool
 }
 
 // hold charges for the call, and for a request of this length.
@@ -145,12 +147,16 @@ func (c *boundedCall) SendMsg(message any) error {
 	return c.ServerStream.SendMsg(message)
 }
 
-// pace waits for the connection's turn, on a port that has a budget. It refuses nothing. A connection's calls
-// wait one after another, or it would gain an answer a second for each that it kept open.
+// pace waits for the connection's turn in the budget, or else for a spare one. It refuses nothing. A connection's calls
+// wait one after another, or it would gain a turn for each that it kept open.
 func (c *boundedCall) pace() {
-	if conn := c.charge.conn; conn.client != nil && conn.pacing.Acquire(c.Context(), 1) == nil {
-		defer conn.pacing.Release(1)
-		_ = conn.client.Do(c.Context(), &budget.Job{Outside: callCost}, time.Now().Add(callPatience))
+	conn := c.charge.conn
+	if conn.client == nil && c.own || conn.pacing.Acquire(c.Context(), 1) != nil {
+		return
+	}
+	defer conn.pacing.Release(1)
+	if !hadTurn(c.Context(), conn.client, callCost, callPatience) && conn.passed.Swap(true) {
+		awaitSpareTurn(c.Context())
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"quarry.example/quarry/internal/transport/accept"
@@ -79,7 +80,7 @@ func (w *Web) Serve(ctx context.Context, handler http.Handler, logger *slog.Logg
 		accept.AccountOf(ctx).Await(headerByteCost)
 		ctx, closed := context.WithCancel(ctx)
 		defer closed()
-		w.lent.Store(conn, &webConn{ctx: ctx, closed: closed})
+		w.lent.Store(conn, &webConn{ctx: context.WithValue(ctx, passedKey{}, new(atomic.Bool)), closed: closed})
 		if !byRole[security.PeerOf(ctx).HasRole()].lend(ctx, conn) {
 			w.lent.Delete(conn)
 		}
