@@ -152,9 +152,10 @@ func TestTheFirstToResumeOwnsAnAdministratorsSubscription(t *testing.T) {
 func TestAnAdministratorOwnsWhatItConsumes(t *testing.T) {
 	for name, resumedAt := range map[string]Version{"resumed": Newest, "resumed before the upgrade": Version4} {
 		t.Run(name, func(t *testing.T) {
-			l := newLogAt(t, resumedAt)
+			l := newLogAt(t, min(resumedAt, Version6))
 			base := l.allocate(AllocateTimestamps, 100)
-			require.NoError(t, l.save(saving{admin: "root", checkpoint: base}))
+			require.NoError(t, l.save(saving{admin: "root", checkpoint: base})) // From version 7 on, this would make root the owner.
+			l.version = resumedAt
 			require.NoError(t, l.save(saving{admin: "root", checkpoint: base, token: l.token(), ttl: time.Hour}))
 			if resumedAt == Newest {
 				require.NoError(t, l.save(saving{caller: "bob", checkpoint: base}))
