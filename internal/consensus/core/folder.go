@@ -145,7 +145,7 @@ func LastMemberFile(folder disk.Folder) string { return survivingIdentity(folder
 
 func openSurvivingLog(folder disk.Folder, files []MemberFile, snapshot SnapshotFile, incomplete bool) (*wal.Log, wal.Contents, error) {
 	if incomplete {
-		return wal.OpenReadOnly(folder, snapshot.Position, wal.Mark{})
+		return wal.OpenWhatIsLeft(folder, snapshot.Position)
 	}
 	id := survivingIdentity(folder)
 	log, contents, err := wal.OpenReadOnly(folder, snapshot.Position, logReached(folder, id, snapshot))

@@ -59,6 +59,12 @@ func OpenReadOnly(folder disk.Folder, snapshot Position, reached Mark) (*Log, Co
 	return open(&replay{Log: &Log{folder: folder, options: options}, readOnly: true})
 }
 
+// OpenWhatIsLeft is OpenReadOnly for a log that may lack its end.
+func OpenWhatIsLeft(folder disk.Folder, snapshot Position) (*Log, Contents, error) {
+	options := Options{Snapshot: snapshot, OnDamage: func(cause error) error { return cause }}
+	return open(&replay{Log: &Log{folder: folder, options: options}, readOnly: true, dropped: true})
+}
+
 func open(r *replay) (*Log, Contents, error) {
 	if err := r.run(); err != nil {
 		return nil, Contents{}, errors.Join(err, r.Close())
@@ -72,7 +78,7 @@ type replay struct {
 	contents Contents
 	data     []byte // the segment being replayed
 	readOnly bool
-	// dropped says that damage has cost the log its end already.
+	// dropped says that the log's end has been given up already.
 	dropped bool
 }
 
