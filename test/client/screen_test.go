@@ -3,7 +3,6 @@ package client_test
 import (
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
@@ -34,10 +33,6 @@ func TestAnInvalidCommandIsRefusedWithoutTheLog(t *testing.T) {
 		pb.RepairService_ResetRange_FullMethodName:             &pb.ResetRangeRequest{},
 	} {
 		err := conn.Invoke(t.Context(), method, request, new(pb.StatusResponse))
-		// A long request has a second to find room, which a stall of the machine can use up.
-		for deadline := time.Now().Add(time.Minute); status.Code(err) == codes.ResourceExhausted && time.Now().Before(deadline); {
-			err = conn.Invoke(t.Context(), method, request, new(pb.StatusResponse))
-		}
 		require.Equal(t, codes.InvalidArgument, status.Code(err), "%s: %v", method, err)
 	}
 }

@@ -33,7 +33,8 @@ func (r *Room) Take(ctx context.Context, bytes int, shares ...Share) (release fu
 	}
 	first := shares[0]
 	own, weight := r.use(first, 1), int64(min(bytes, first.Bytes))
-	if err := own.Acquire(ctx, weight); err != nil {
+	// Room that is free is given though ctx has ended, since a stall of the server can use up a deadline.
+	if err := own.Acquire(ctx, weight); err != nil && !own.TryAcquire(weight) {
 		r.use(first, -1)
 		return nil, err
 	}
