@@ -13,7 +13,6 @@ import (
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/client"
-	"quarry.example/quarry/internal/stalltest"
 	"quarry.example/quarry/internal/transport/dial"
 	"quarry.example/quarry/internal/transport/framed"
 	"quarry.example/quarry/internal/transport/refusal"
@@ -43,16 +42,13 @@ func ownRegions(store uint64, count, keyBytes int) ([]byte, *quarryv1.ReportRequ
 func TestAFloodOnManyConnectionsIsRefusedToItsStoreAlone(t *testing.T) {
 	for _, way := range []string{"frames", "gateway", "grpc"} {
 		for _, keyBytes := range []int{100, 500} {
-			t.Run(fmt.Sprint(way, keyBytes), func(t *testing.T) {
-				// A connection that has been silent for ten seconds is given up.
-				stalltest.Run(t, func() error { return flood(t, way, keyBytes) })
-			})
+			t.Run(fmt.Sprint(way, keyBytes), func(t *testing.T) { flood(t, way, keyBytes) })
 		}
 	}
 }
 
-// flood has a sick store flood a replica. It returns the loss of a good store's connection, and any other refusal fails t.
-func flood(t *testing.T, way string, keyBytes int) error {
+// flood has a sick store flood a replica. A good store must have every report saved.
+func flood(t *testing.T, way string, keyBytes int) {
 	const connections, goodStore, sickStore = 40, 1, 2
 	cluster := replicatest.Start(t, 1)
 	c := cluster.Client()
@@ -90,13 +86,9 @@ func flood(t *testing.T, way string, keyBytes int) error {
 	heartbeat, _ := ownRegions(goodStore, 1, 10)
 	send := framedSender(ctx, target, heartbeat)
 	for sent := 0; sent < 20 || refusals.Load() < connections/2; sent++ {
-		if err := send(); err != nil {
-			require.ErrorIs(t, err, refusal.Unavailable)
-			return err
-		}
+		require.NoError(t, send())
 		time.Sleep(time.Millisecond)
 	}
-	return nil
 }
 
 func framedSender(ctx context.Context, to framed.Target, batch []byte) func() error {

@@ -1,9 +1,7 @@
 package client_test
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"io"
 	"net"
 	"testing"
@@ -14,7 +12,6 @@ import (
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/client"
-	"quarry.example/quarry/internal/stalltest"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 )
@@ -28,15 +25,13 @@ type heldRequest struct {
 	id      uint32
 }
 
-func (r heldRequest) answer(t *testing.T) { require.NoError(t, r.tryAnswer()) }
-
-func (r heldRequest) tryAnswer() error {
+func (r heldRequest) answer(t *testing.T) {
 	body := wire.AppendUints(nil, 7)
 	if r.op == wire.OpSize {
 		body = wire.AppendSize(nil, region.Size{})
 	}
 	_, err := r.conn.Write(wire.AppendFrame(nil, r.id, wire.OpDone, body))
-	return err
+	require.NoError(t, err)
 }
 
 type heldRequests chan heldRequest
@@ -152,11 +147,6 @@ func TestPipelinedReadsWaitForTheLastMessageAndCallersThatWaitDoNot(t *testing.T
 }
 
 func TestMessagesLeaveInOrderWhoeverFlushes(t *testing.T) {
-	// A long stall costs the connection, and order holds only on one. A wrong order fails at once.
-	stalltest.Run(t, func() error { return requireOrderWhileConnected(t) })
-}
-
-func requireOrderWhileConnected(t *testing.T) error {
 	const messages = 500
 	held, c := startHoldingReplica(t)
 	ctx, stop := context.WithCancel(t.Context())
@@ -172,19 +162,12 @@ func requireOrderWhileConnected(t *testing.T) error {
 			}
 		}()
 	}
-	var conn net.Conn
 	for next := uint64(1); next <= messages*wire.WholeBatchReports; {
 		request := <-held
-		if conn = cmp.Or(conn, request.conn); conn != request.conn {
-			return errors.New("the connection was lost")
-		}
 		require.Equal(t, next, request.first)
 		next += uint64(request.reports)
-		if err := request.tryAnswer(); err != nil {
-			return err
-		}
+		request.answer(t)
 	}
-	return nil
 }
 
 func TestBehindALateMessageOnlyAnAnnouncementIsSent(t *testing.T) {

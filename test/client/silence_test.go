@@ -2,7 +2,6 @@ package client_test
 
 import (
 	"context"
-	"errors"
 	"io"
 	"net"
 	"sync/atomic"
@@ -12,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quarry.example/quarry/client"
-	"quarry.example/quarry/internal/stalltest"
 	"quarry.example/quarry/internal/transport/framed"
 	"quarry.example/quarry/region"
 )
@@ -61,24 +59,35 @@ func clientAt(t *testing.T, address string, timeout time.Duration) *client.Clien
 	return c
 }
 
+const usualTimeout = 10 * time.Second
+
+// requireAnswerInTime is for a client with the usualTimeout. If the process stood still for some of that, the call gets the rest.
+func requireAnswerInTime(t *testing.T, c *client.Client, call func(context.Context, *client.Client) error) {
+	t.Helper()
+	for ran := stopwatch(t.Context()); ; {
+		began := time.Now()
+		err := call(t.Context(), c)
+		require.Less(t, ran(), usualTimeout, err)
+		if err == nil {
+			return
+		}
+		require.GreaterOrEqual(t, time.Since(began), usualTimeout, err)
+	}
+}
+
 func TestACallOutlivesAConnectionThatCarriesNothing(t *testing.T) {
 	s := newStore(t, 1)
 	s.save(tiles(4)...)
 	for name, call := range kindsOfCall {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			stalltest.Run(t, func() error {
-				address, forget := forgetfulProxy(t, s.cluster.Endpoints[0])
-				c := clientAt(t, address, 10*time.Second)
-				for range 2 { // Giving up one connection must not lengthen the wait for the next.
-					before := call(t.Context(), c)
-					forget()
-					if err := errors.Join(before, call(t.Context(), c)); err != nil {
-						return err
-					}
-				}
-				return nil
-			})
+			address, forget := forgetfulProxy(t, s.cluster.Endpoints[0])
+			c := clientAt(t, address, usualTimeout)
+			for range 2 { // Giving up one connection must not lengthen the wait for the next.
+				requireAnswerInTime(t, c, call)
+				forget()
+				requireAnswerInTime(t, c, call)
+			}
 		})
 	}
 }
@@ -88,16 +97,13 @@ func TestASilentConnectionIsReplacedOnceANewOneIsAnswered(t *testing.T) {
 	for name, call := range kindsOfCall {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			stalltest.Run(t, func() error {
-				address, forget := forgetfulProxy(t, s.cluster.Endpoints[0])
-				c := clientAt(t, address, time.Minute)
-				require.NoError(t, call(t.Context(), c))
-				forget()
-				// Silence alone would end the connection just after this.
-				ctx, cancel := context.WithTimeout(t.Context(), framed.DeadAfter)
-				defer cancel()
-				return call(ctx, c)
-			})
+			address, forget := forgetfulProxy(t, s.cluster.Endpoints[0])
+			c := clientAt(t, address, time.Minute)
+			require.NoError(t, call(t.Context(), c))
+			forget()
+			ran := stopwatch(t.Context())
+			require.NoError(t, call(t.Context(), c))
+			require.Less(t, ran(), framed.DeadAfter, "silence alone ends a connection by then")
 		})
 	}
 }
@@ -137,9 +143,7 @@ func TestFailuresOtherThanSilenceDoNotLengthenTheWaitOnASilentConnection(t *test
 	for _, name := range []string{"scan", "gRPC"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			stalltest.Run(t, func() error {
-				return kindsOfCall[name](t.Context(), clientAt(t, ailingProxy(t, s.cluster.Endpoints[0], name == "gRPC"), 10*time.Second))
-			})
+			requireAnswerInTime(t, clientAt(t, ailingProxy(t, s.cluster.Endpoints[0], name == "gRPC"), usualTimeout), kindsOfCall[name])
 		})
 	}
 }

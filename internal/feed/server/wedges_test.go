@@ -2,8 +2,6 @@ package server_test
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -14,11 +12,13 @@ import (
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/client"
-	"quarry.example/quarry/internal/stalltest"
+	"quarry.example/quarry/internal/feed/feedconn"
+	"quarry.example/quarry/internal/feed/feedwire"
 	"quarry.example/quarry/internal/transport/dial"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/feed/changelog"
 	"quarry.example/quarry/server/internal/feed/server"
@@ -154,48 +154,46 @@ func TestSlowReadersOfMoreLargeValuesThanMemoryHoldsAllFinish(t *testing.T) {
 
 func TestSubscribersThatFillTheMemoryLimitAreAllAnswered(t *testing.T) {
 	t.Parallel()
-	stalltest.Run(t, func() error { return fillTheMemoryLimit(t) })
-}
-
-// fillTheMemoryLimit returns the failures that the client's timeouts can cause.
-func fillTheMemoryLimit(t *testing.T) error {
 	w := newWorld(t)
 	w.write(10, 10, 10)
 	s := w.serveWith(server.Config{Cluster: stoppedClock{w.client, w}, Stores: w, MemoryBytes: 512 << 20})
 	// No read begins before the range is resolved, so they all wait.
 	commit := w.begin(key(0), 10)
 	at := w.last()
-	impatient, err := client.New(client.Config{Endpoints: w.endpoints, Timeout: 5 * time.Second})
-	require.NoError(t, err)
-	defer impatient.Close()
-	var admitted []*client.Subscription
+	// A Client would ask again after a refusal, until its Timeout. These streams ask once, and have no limit.
+	pool, news := feedconn.NewPool(w.ctx, nil), wake.NewSignal()
+	var admitted []*feedconn.Stream
 	// Long keys cost the most, and short ones then take what is left.
 	for _, keyBytes := range []int{region.MaxKeyBytes, 0} {
+		request := &quarryv1.SubscribeRequest{Range: &quarryv1.KeyRange{Start: make([]byte, keyBytes)}, After: uint64(at), Contents: true, Direct: true}
 		for {
-			start := make([]byte, keyBytes)
-			subscription, err := impatient.Subscribe(w.ctx, client.SubscribeOptions{Range: region.Range{Start: start}, After: at, Contents: true})
-			if errors.Is(err, client.ErrOverloaded) {
-				break
-			} else if err != nil {
-				return err
+			stream := pool.Stream(w.ctx, s.address, request, func(bool) { news.Raise() })
+			accepted, err := stream.State()
+			for ; !accepted && err == nil; accepted, err = stream.State() {
+				<-news
 			}
-			admitted = append(admitted, subscription)
+			if err != nil {
+				require.ErrorIs(t, err, client.ErrOverloaded)
+				break
+			}
+			admitted = append(admitted, stream)
 		}
 	}
-	if held := s.status().GetSubscribers(); int(held) != len(admitted) {
-		return fmt.Errorf("the server has %d of %d subscribers", held, len(admitted))
-	}
+	require.NotEmpty(t, admitted)
+	require.EqualValues(t, len(admitted), s.status().GetSubscribers())
 	commit()
-	for _, subscription := range admitted {
-		keys := 0
-		for batch := (client.Batch{}); batch.Resolved == 0; keys += len(batch.Changes) {
-			batch, err = subscription.Next()
+	for _, stream := range admitted {
+		var contents []region.Change
+		for resolved := region.Timestamp(0); resolved == 0; {
+			m, some := stream.Read()
+			_, err := stream.State()
+			if require.NoError(t, err); !some {
+				<-news
+			}
+			contents, err = feedwire.ReadChanges(contents, m.Changes)
 			require.NoError(t, err)
+			resolved = m.Resolved
 		}
-		require.Equal(t, 10, keys)
-		if subscription.Reconnects() > 0 {
-			return errors.New("a subscriber was cut off")
-		}
+		require.Len(t, contents, 10)
 	}
-	return nil
 }
