@@ -51,8 +51,6 @@ type cluster struct {
 	lastID, mostIDs uint64
 	// acknowledged counts the writes that clients have seen succeed.
 	acknowledged func() int
-	// waited is how long await has been waiting.
-	waited       atomic.Int64
 	minorities   []minority
 	settingsPath string
 
@@ -184,10 +182,8 @@ func (c *cluster) status(r *replica) *quarryv1.StatusResponse {
 // await fails the test unless something happens.
 func (c *cluster) await(what string, happened func() bool) {
 	c.t.Helper()
-	defer c.waited.Store(0)
-	for from := now(); !happened(); {
-		c.waited.Store(int64(now() - from))
-		if now()-from < patience && rest(c.ctx, 10*time.Millisecond) {
+	for deadline := now() + patience; !happened(); {
+		if now() < deadline && rest(c.ctx, 10*time.Millisecond) {
 			continue
 		}
 		for _, r := range c.members() {
@@ -198,13 +194,6 @@ func (c *cluster) await(what string, happened func() bool) {
 		}
 		c.t.Fatalf("progress: gave up waiting until %s", what)
 	}
-}
-
-// patientTry ends a try after tryTimeout, unless the test has long been waiting for something. On a starved
-// machine every try takes longer than that, and patience must be the only limit on progress.
-func (c *cluster) patientTry() (context.Context, context.CancelFunc) {
-	const usualWait = 4 * time.Second
-	return context.WithTimeout(c.ctx, max(tryTimeout, (time.Duration(c.waited.Load())-usualWait)/2))
 }
 
 // settle waits until every member serves, and returns the leader and then the rest, shuffled.

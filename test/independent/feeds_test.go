@@ -52,10 +52,10 @@ func (f *feedClients) check(faults []fault) {
 	f.subscribe()
 	f.startNamed(false)
 	f.startNamed(true)
-	writers := newCrowd(f.ctx, t)
+	tries, writers := newCrowd(f.ctx, t), newCrowd(f.ctx, t)
 	for i := range 12 {
 		rng := random(500 + i)
-		writers.repeat(2*pace(), func() { f.write(rng) })
+		writers.repeat(2*pace(), func() { f.write(tries, rng) })
 	}
 	f.suffer(faults)
 	f.subscribe()
@@ -67,6 +67,7 @@ func (f *feedClients) check(faults []fault) {
 		f.progress()
 	}
 	writers.stop()
+	tries.stop()
 	end := f.timestamp()
 	f.awaitResolved(prompt, end)
 	close(wake)
@@ -134,12 +135,20 @@ func (f *feedClients) timestamp() region.Timestamp {
 	return stamp
 }
 
-// write makes one try at a put or delete, on the store that the map names.
-func (f *feedClients) write(rng *rand.Rand) {
-	ctx, cancel := f.patientTry()
-	defer cancel()
+// write begins a put or delete, and moves on after tryTimeout. The try stays open, so that a late answer is checked too.
+func (f *feedClients) write(tries *crowd, rng *rand.Rand) {
 	key, deleted := []byte(oneOf(rng, f.keys[:1+rng.IntN(len(f.keys))])), rng.IntN(10) == 0
 	value := fmt.Appendf(nil, "%d%*s", rng.Uint64(), 1<<rng.IntN(13), "")
+	waiting, moveOn := context.WithTimeout(f.ctx, tryTimeout)
+	tries.Go(func() {
+		defer moveOn()
+		f.try(tries.ctx, key, value, deleted)
+	})
+	<-waiting.Done()
+}
+
+// try asks the store that the map names, once.
+func (f *feedClients) try(ctx context.Context, key, value []byte, deleted bool) {
 	span, err := f.locate(ctx, key)
 	if err != nil || span.IsGap() {
 		return

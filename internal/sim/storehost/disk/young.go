@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/sim/alarm"
 )
 
@@ -24,6 +25,9 @@ type young struct {
 type entry struct {
 	version       version
 	slot, earlier uint32
+	// newest is the list's latest timestamp up to here. Each move of a region adds all its history again,
+	// and a read of what is recent must not walk through all that.
+	newest region.Timestamp
 }
 
 func newYoung() *young { return &young{period: noPeriod} }
@@ -36,8 +40,8 @@ func (y *young) add(number uint64, block []byte) {
 	for len(block) > 0 {
 		v := firstVersion(block)
 		head := &y.heads[v.slot()%youngVersions]
-		y.entries = append(y.entries, entry{v, v.slot(), *head})
 		y.include(v.timestamp())
+		y.entries = append(y.entries, entry{v, v.slot(), *head, y.newest})
 		*head, block = uint32(len(y.entries)), block[len(v):]
 	}
 }
@@ -56,7 +60,7 @@ func (y *young) appendSelected(found []entry, s *selection) []entry {
 		return found
 	}
 	for slot := s.first; slot <= s.last; slot++ {
-		for n := y.heads[slot%youngVersions]; n > 0; n = y.entries[n-1].earlier {
+		for n := y.heads[slot%youngVersions]; n > 0 && y.entries[n-1].newest > s.after; n = y.entries[n-1].earlier {
 			look(&y.entries[n-1])
 		}
 	}
