@@ -30,14 +30,18 @@ func TestRollingRestartReachesNoClient(t *testing.T) {
 	c := startCluster(t, localcluster.Config{TLS: true})
 	load := c.startLoad()
 	for i, p := range c.Replicas {
-		before, _ := c.waitHealthy().Leader()
-		term := before.Status.GetTerm()
-		if before.Address != p.Addr {
-			term++
+		// Each is stopped while it leads.
+		for leads := false; !leads; {
+			before, _ := c.waitHealthy().Leader()
+			term := before.Status.GetTerm()
+			if before.Address != p.Addr {
+				term++
+			}
+			c.quarry("member", "transfer", fmt.Sprint(i+1))
+			leader, _ := c.waitHealthy().Leader()
+			leads = leader.Address == p.Addr
+			require.True(t, leads || leader.Status.GetTerm() > term, "another replica leads, though there was no other election")
 		}
-		c.quarry("member", "transfer", fmt.Sprint(i+1))
-		leader, _ := c.waitHealthy().Leader()
-		require.True(t, leader.Address == p.Addr || leader.Status.GetTerm() > term, "another replica leads, though there was no other election")
 		p.Stop()
 		load.waitForProgress()
 		require.NoError(t, p.Start())

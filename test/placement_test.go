@@ -216,6 +216,18 @@ func TestNodesFillAndDrainWhileAnythingIsKilledOrPaused(t *testing.T) {
 	}
 }
 
+func (c *nodeCluster) hasOrderForEachRegionOf(store uint64) bool {
+	orders, err := c.Client.Orders(c.t.Context())
+	require.NoError(c.t, err)
+	for span, err := range c.Client.Scan(c.t.Context(), region.Range{}, region.Filter{}) {
+		require.NoError(c.t, err)
+		if span.Leader == store && !slices.ContainsFunc(orders, func(o client.Order) bool { return o.Region.ID == span.ID || o.Other.ID == span.ID }) {
+			return false
+		}
+	}
+	return true
+}
+
 func TestFeedsGoOnOnceTheKeysOfALostStoreAreGivenUp(t *testing.T) {
 	t.Parallel()
 	c := startNodes(t, 1)
@@ -229,7 +241,11 @@ func TestFeedsGoOnOnceTheKeysOfALostStoreAreGivenUp(t *testing.T) {
 	fails(t, "is down or takes no orders", c.aimed("store", "drain", "3")...)
 	fails(t, "--give-up-keys", c.aimed("store", "remove", "3")...)
 	// The planner runs throughout, and may have given each of the store's regions an order just as it died.
-	require.Regexp(t, "Held up: .*(its leader is down|an order for it waits for a store that is down)", c.quarry("rebalance"))
+	cause := "its leader is down"
+	if c.hasOrderForEachRegionOf(3) {
+		cause += "|an order for it waits for a store that is down"
+	}
+	require.Regexp(t, "Held up: .*("+cause+")", c.quarry("rebalance"))
 
 	c.quarry("store", "remove", "3", "--give-up-keys")
 	c.quarry("survey", "--give-up-keys")

@@ -29,7 +29,7 @@ func (h holder) post(t *testing.T, url, body string) (status int, answer string)
 
 func TestResettingARangeAfterAWrongReport(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, localcluster.Config{TLS: true, Replicas: 1})
+	c := startCluster(t, localcluster.Config{TLS: true})
 	admin, store, leader := c.holder(security.Admin), c.holder(security.Store), c.leader()
 	owners := []region.Region{regionOf(1, "", "g", 1, 10), regionOf(2, "g", "p", 1, 10), regionOf(3, "p", "", 1, 10)}
 	wrong := regionOf(9, "", "", 1, 10)
@@ -64,8 +64,13 @@ func TestResettingARangeAfterAWrongReport(t *testing.T) {
 		status, answer := admin.post(t, url, slip)
 		require.Equal(t, http.StatusBadRequest, status, "%s: %s", slip, answer)
 	}
-	status, answer := admin.post(t, url, `{"range": {"start": "YQ=="}}`)
-	require.Equal(t, http.StatusOK, status, answer)
+	// Only the leader does this, so a refusal is right only if there has been an election.
+	for refusedIn, status, answer := uint64(0), 0, ""; status != http.StatusOK; {
+		now, _ := c.waitHealthy().Leader()
+		require.Greater(t, now.Status.GetTerm(), refusedIn, answer)
+		refusedIn = now.Status.GetTerm()
+		status, answer = admin.post(t, "https://"+c.Replicas[now.ID-1].HTTPAddr+"/v1/reset-range", `{"range": {"start": "YQ=="}}`)
+	}
 	announce(t, admin.Client, owners...)
 }
 
@@ -78,7 +83,12 @@ func TestAnOldCopyDoesNotKeepOutARegionThatAResetTook(t *testing.T) {
 	c.quarry("reset-range", "--all", "--yes")
 	announce(t, c.Client, old)
 	old.Term++
-	// A mere repeat of what the reset took could be a late copy of a wrong report.
-	owner.Term++
-	announce(t, c.Client, old, owner)
+	announce(t, c.Client, old)
+
+	// The owner needs no more than its next heartbeat. A mere repeat could be a late copy of a wrong report.
+	verdicts := make(chan region.Verdict, 1)
+	reporter := c.Client.NewReporter(client.ReporterConfig{OnAnswers: func(answers []client.Answer) { verdicts <- answers[0].Verdict }})
+	defer reporter.Close()
+	require.NoError(t, reporter.Heartbeat(&region.Report{Region: owner, Counter: 2}, 0))
+	require.Equal(t, region.Saved, <-verdicts)
 }

@@ -117,7 +117,7 @@ func toWebhook(t *testing.T, status func(body []byte) int) destination {
 }
 
 func (c *cluster) startSink(to destination, flags ...string) *exec.Cmd {
-	cmd := command(c.t, "", "quarry", c.aimed(slices.Concat([]string{"sink", "out", "--resolved-every=50ms", "--timeout=" + patience.String()}, to.flags, flags)...)...)
+	cmd := command(c.t, "", "quarry", c.aimed(slices.Concat([]string{"sink", "out", "--resolved-every=50ms"}, to.flags, flags)...)...)
 	cmd.Stderr = c.t.Output()
 	require.NoError(c.t, cmd.Start())
 	return cmd

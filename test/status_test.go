@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 
+	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/dial"
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/server/internal/ops/localcluster"
@@ -60,6 +61,26 @@ func awaitHealthCheck(t *testing.T, p *localcluster.Process, want healthpb.Healt
 	}, patience, 20*time.Millisecond)
 }
 
+// promptStatus requires a replica's status within the second that "quarry status" waits. That is counted in steps which
+// each include a round trip to the replica, so that a stall of either process uses up only one.
+func (c *cluster) promptStatus(p *localcluster.Process) (status *quarryv1.StatusResponse) {
+	patient, answered := c.newClient(p.Addr), make(chan error, 1)
+	go func() {
+		var err error
+		status, err = patient.Status(c.t.Context(), p.Addr)
+		answered <- err
+	}()
+	const steps = 40
+	for step := 0; step < steps && len(answered) == 0; step++ {
+		pause := time.After(time.Second / steps)
+		get(c.t, nil, "http://"+p.HTTPAddr+"/no-such-page")
+		<-pause
+	}
+	require.NotEmpty(c.t, answered, "%s has not answered", p.Name)
+	require.NoError(c.t, <-answered)
+	return status
+}
+
 func TestAReplicaThatIsCutOffSaysSoAtOnce(t *testing.T) {
 	for name, fault := range map[string]struct {
 		victim int
@@ -74,23 +95,23 @@ func TestAReplicaThatIsCutOffSaysSoAtOnce(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c, setCut := startCuttableCluster(t)
 			victim := c.Replicas[fault.victim-1]
+			setCut(true, fault.cut...)
+			first := c.promptStatus(victim)
+			require.False(t, first.GetServing())
+			require.NotEqual(t, first.GetId(), first.GetLeader())
+
+			// These two give up on a replica by their own clocks, which a stall can use up. No answer may be wrong.
 			var metrics, table string
-			var code int
-			// A stall can leave a question unanswered. The cut is then mended and made afresh, so that only first answers count.
-			for giveUp := time.Now().Add(patience); ; {
-				setCut(true, fault.cut...)
+			for giveUp := time.Now().Add(patience); time.Now().Before(giveUp); {
+				var code int
 				metrics = scrape(t, victim)
 				code, table, _ = run(t, c.aimed("status", "--wait=100ms")...)
 				require.NotContains(t, metrics, "\nquarry_serving 1\n")
 				require.NotZero(t, code)
-				answered := strings.Contains(metrics, "\nquarry_serving ") && !strings.Contains(table, victim.Addr+" is unreachable")
-				if answered || time.Now().After(giveUp) {
+				if strings.Contains(metrics, "\nquarry_serving ") && !strings.Contains(table, victim.Addr+" is unreachable") {
 					break
 				}
-				t.Log("no answer came, so the cut is made again")
-				setCut(false, fault.cut...)
-				c.quarry("status", "--wait", patience.String())
-				c.quarry("member", "transfer", "1")
+				require.False(t, c.promptStatus(victim).GetServing())
 			}
 			require.Contains(t, metrics, "\nquarry_serving 0\n")
 			require.Contains(t, metrics, "\nquarry_leader 0\n")

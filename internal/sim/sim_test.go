@@ -121,6 +121,9 @@ func TestAStuckReaderOfThePastAndARestartAreTimed(t *testing.T) {
 		"subscribers": [{"from_s": 3, "rewind_s": 3, "named": true, "read_per_s": 1}], "limits": {"replica_return_s": 100},
 		"events": [{"at_s": 1, "do": "kill", "target": "replicas", "for_s": 0.1}]}`)
 	requireHeld(t, outcome, said)
+	require.Empty(t, outcome.LostHosts, said)
+	require.NotZero(t, outcome.Checked[measure.CheckedReports], said)
+	require.NotZero(t, outcome.Checked[measure.CheckedChanges], said)
 	require.Positive(t, outcome.Events[0].ReplicaReturnS, said)
 	require.Positive(t, outcome.Feed.Cohorts[0].ConvergeS, said)
 }

@@ -61,6 +61,7 @@ func TestAFolderKnowsItsLastMarkerFromEitherTrace(t *testing.T) {
 			require.NoError(t, to.Mark(t.Context(), 7))
 			names, err := filepath.Glob(filepath.Join(config.URL, removed))
 			require.NoError(t, err)
+			require.Len(t, names, 1, "only the other trace may be left")
 			require.NoError(t, os.Remove(names[0]))
 		}
 	}

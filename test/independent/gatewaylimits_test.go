@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"testing"
 	"time"
 
@@ -66,21 +67,49 @@ func TestGatewayLimits(t *testing.T) {
 	}
 }
 
-// requireForwarded wants exactly so many requests forwarded for each of a new client's first three calls. A call that
-// the machine holds up causes probes, which are forwarded too, so another client is then tried. No call may fail.
+// requireForwarded wants exactly so many requests forwarded for each of a new client's first three calls. No call may fail.
+// A client that the machine holds up probes the gateway or goes round it, so another is then tried. But none may send the
+// gateway what is not for it.
 func (g *gateway) requireForwarded(what string, want int64, config client.Config, call func(*client.Client) error) {
+	t, sent := g.cluster.t, g.overhear()
+	defer g.cluster.network.heal()
 	g.cluster.await(what+" is forwarded as documented", func() bool {
 		fresh, err := client.New(config)
-		require.NoError(g.cluster.t, err)
+		require.NoError(t, err)
 		defer fresh.Close()
 		for range 3 {
-			before := g.forwarded()
-			if assert.NoError(g.cluster.t, call(fresh), what); g.forwarded()-before != want {
+			before, sentBefore := g.forwarded(), sent()
+			require.NoError(t, call(fresh), what)
+			require.False(t, want == 0 && sent() > 0, "%s went to the gateway", what)
+			if g.forwarded()-before != want || sent()-sentBefore != want {
 				return false
 			}
 		}
 		return true
 	})
+}
+
+// overhear counts the calls for timestamps, and the lookups other than probes, on connections made before the network is healed.
+func (g *gateway) overhear() (count func() int64) {
+	var connections tape[*tape[byte]]
+	g.cluster.network.divert(route{anyClient, g.id}, serve(g.cluster.t, func(caller net.Conn) {
+		heard := new(tape[byte])
+		connections.add(heard)
+		forward(caller, g.Addr, func(callee net.Conn) (io.Writer, io.Writer) {
+			return writerFunc(func(p []byte) (int, error) { heard.add(p...); return callee.Write(p) }), caller
+		})
+	}))
+	return func() (calls int64) {
+		for _, heard := range connections.all() {
+			frames := wire.NewFrameReader(bytes.NewReader(bytes.TrimPrefix(heard.all(), []byte(wire.GatewayProtocol))))
+			for frame, err := frames.One(); err == nil; frame, err = frames.One() {
+				if frame.Op == wire.OpTimestamps || frame.Op == wire.OpLookup && !bytes.Equal(frame.Body, wire.AppendQueries(nil, nil)) {
+					calls++
+				}
+			}
+		}
+		return calls
+	}
 }
 
 func (g *gateway) sendOnOneConnection(ctx context.Context, r *replica, lookup []byte, count int, answers awaitedFrame) {

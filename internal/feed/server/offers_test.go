@@ -8,6 +8,7 @@ import (
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/feed/changelog"
 	"quarry.example/quarry/server/internal/feed/frontier"
@@ -60,7 +61,7 @@ func TestAStoreWithAHigherRankPassesNoWritesOfALeaderThatTicks(t *testing.T) {
 	f := newFleet(t)
 	f.stores[0].feed.Release(left)
 	require.NoError(t, f.stores[0].feed.Adopt(storefeed.Handover{Range: left, Epoch: region.Epoch{Version: 1}, Term: 1}))
-	f.serve()
+	s := f.serve()
 	all := f.follow(client.SubscribeOptions{})
 	all.expect(f.stores[0].put(0, 1))
 
@@ -71,6 +72,10 @@ func TestAStoreWithAHigherRankPassesNoWritesOfALeaderThatTicks(t *testing.T) {
 	for range 5 {
 		others.expect(later(f.stores[0].put(0, 1), storefeed.TickInterval))
 	}
+	f.await("the keys wait, and the server says why", func() bool {
+		lag, err := s.Lag(f.ctx, &quarryv1.LagRequest{Range: wire.RangeToProto(left), Limit: 1})
+		return err == nil && len(lag.GetHolders()) > 0 && lag.GetHolders()[0].GetCause() == frontier.Disputed.String()
+	})
 	usurper.disconnect()
 	all.expect(f.stores[0].put(0, 1))
 }

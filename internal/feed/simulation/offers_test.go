@@ -409,6 +409,23 @@ func TestTermsAtRandomLoseNothing(t *testing.T) {
 	}
 }
 
+func TestTermsAtRandomHoldNothingUpOnceAFrozenStoreIsGivenUp(t *testing.T) {
+	for seed := *first; seed < *first+*seeds/10; seed++ {
+		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
+			t.Parallel()
+			s := newStorm(t, seed)
+			s.told, s.givesUp = func(uint64) uint64 { return s.rng.Uint64N(8) }, true
+			for range 4 {
+				for range 1000 {
+					s.step()
+				}
+				s.converge()
+				s.settle()
+			}
+		})
+	}
+}
+
 func TestNeighboursOfDifferentRanksAreTakenOverTogether(t *testing.T) {
 	s := newScene(t)
 	s.regionOf(rightKey).version += 10

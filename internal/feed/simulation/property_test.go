@@ -99,6 +99,8 @@ type storm struct {
 	cursors []storewire.Cursor
 	// depth is how many scans the current step is inside.
 	depth int
+	// givesUp has the feeds drop a frozen node while they converge, as servers do after some seconds.
+	givesUp bool
 }
 
 func newStorm(t *testing.T, seed uint64) *storm {
@@ -327,7 +329,11 @@ func (s *storm) converge() {
 			s.put(pick(s, healthy))
 			now := s.tick()
 			for _, n := range s.nodes {
-				f.roundTrip(n)
+				if !n.paused || !s.givesUp {
+					f.roundTrip(n)
+				} else if l := f.links[n.id-1]; l != nil {
+					l.drop()
+				}
 			}
 			behind = slices.DeleteFunc(behind, func(key int) bool {
 				w := f.watch(span{key, key + 1})
