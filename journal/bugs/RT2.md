@@ -5,6 +5,6 @@
 - **Cause:** Nothing checked the operator's word. And a timestamp does not say which cluster handed it out.
 - **Fix:** [Rolls](../rolls.md) check the word: an old folder is refused, the keys of a store that was given up expire, and so do feeds that another restore expired.
 - **What is left:** the cases of [RT1](RT1.md) and [RT3](RT3.md). A subscriber that got a timestamp from the old cluster sends the same request as one that got it from the new, and the second must go on. One that names its cluster is refused.
-  Nor can `--lost-point` be checked: it is asked for just when the stores keep no record of what was discarded.
+  For `--lost-point`, see [KF2](KF2.md).
 - **Cost:** None.
 - **Test:** `TestARestoreLearnsFromStoresWithClaims`, and `TestARollShowsThatAnotherRestoreExpiredFeeds`. What is left of the resumed feed is in `test/known/restores`.

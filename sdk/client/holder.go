@@ -107,9 +107,6 @@ func (r *respondent) follow(ctx context.Context, state *quarryv1.SurveyState) er
 	case standing.Paused && (standing.Cluster == cluster || !standing.KeepsClaims):
 		// Only a cluster without claims can follow a restore and ask no survey.
 		return r.holder.Resume(ctx)
-	case state != nil && state.GetGeneration() == 0 && !standing.KeepsClaims && standing.Plan.Generation != 0 && standing.Plan.Cluster != cluster:
-		// Stores that join this cluster have no plan, and take copies only from those that have the same.
-		return r.holder.Adopt(ctx, Plan{PlanName: PlanName{Cluster: cluster}})
 	default:
 		return nil
 	}

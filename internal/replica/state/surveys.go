@@ -11,7 +11,7 @@ import (
 func (m *Machine) reportStore(s rules.Step, request *quarryv1.ReportStoreRequest) (*quarryv1.ReportStoreResponse, error) {
 	response, err := m.stores.Report(s, request)
 	if err == nil && m.surveys != nil {
-		m.surveys.Hear(request, response)
+		m.surveys.Hear(s, request, response)
 	}
 	return response, err
 }

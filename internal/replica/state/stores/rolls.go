@@ -68,6 +68,10 @@ func (t *Table) rollRevision(id uint64) uint64 {
 // Roll returns what a store is to keep, but for the clusters' IDs. A closed cluster must give none, since the stores know more than it does.
 func (t *Table) Roll(id uint64) *quarryv1.Roll {
 	roll := &quarryv1.Roll{Revision: t.rollRevision(id), FeedsExpiredUntil: uint64(t.FeedsExpiredUntil()), HighestRegionId: t.counters.LastID}
+	// Nothing else would show a restored cluster how far these stores' history has been discarded.
+	if !t.InheritExpiry() {
+		roll.FeedsExpiredUntil = max(roll.GetFeedsExpiredUntil(), uint64(t.feeds.Retention))
+	}
 	for _, s := range t.sorted {
 		if s.removed {
 			roll.Removed = append(roll.Removed, s.id)

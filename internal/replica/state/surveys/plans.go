@@ -148,6 +148,20 @@ func (t *Table) ClaimFirst(at rules.Step, request *quarryv1.ClaimFirstRequest) (
 	return &quarryv1.ClaimFirstResponse{}, nil
 }
 
+// emptyPlan is the generation of ensurePlan's plan. A restored cluster's surveys have higher numbers.
+const emptyPlan = 1
+
+// ensurePlan gives a plan that changes nothing to a cluster without claims that has opened with none. Copies pass only between
+// stores that have the same, and those that return would otherwise keep the lost cluster's.
+func (t *Table) ensurePlan(at rules.Step) {
+	if t.plan.generation != 0 || !t.restored || at.Version < rules.Version7 || t.stores.Closed() || t.running() != 0 {
+		return
+	}
+	if roster := t.stores.Roster(); !slices.ContainsFunc(roster, func(m stores.Member) bool { return m.KeepsClaims }) {
+		t.adopt(committed{generation: emptyPlan, roster: idsOf(roster)})
+	}
+}
+
 // Summary returns the last plan's encoded PlanSummary, or nil if it has none.
 func (t *Table) Summary() []byte { return slices.Concat(t.plan.parts[SummaryPart]...) }
 

@@ -100,7 +100,7 @@ func (t *Table) adopt(plan committed) {
 }
 
 // Begin starts a survey unless one is under way, and sets its deadline.
-func (t *Table) Begin(_ rules.Step, request *quarryv1.BeginSurveyRequest) (*quarryv1.BeginSurveyResponse, error) {
+func (t *Table) Begin(at rules.Step, request *quarryv1.BeginSurveyRequest) (*quarryv1.BeginSurveyResponse, error) {
 	wait := cmp.Or(request.GetWaitMillis(), usualWait.Milliseconds())
 	switch {
 	case wait < 0 || wait > longestWait.Milliseconds():
@@ -112,7 +112,9 @@ func (t *Table) Begin(_ rules.Step, request *quarryv1.BeginSurveyRequest) (*quar
 		return nil, refusal.Invalid.Because("there is no store to ask: start one")
 	}
 	if t.running() == 0 {
-		t.end()
+		if t.end(); at.Version >= rules.Version7 && t.restored {
+			t.number = max(t.number, emptyPlan)
+		}
 		t.number, t.ended = t.number+1, false
 	}
 	t.deadline = t.feeds.Uptime + wait
@@ -144,13 +146,14 @@ func (t *Table) Tick() {
 }
 
 // Hear adds to the answer to a store's report.
-func (t *Table) Hear(request *quarryv1.ReportStoreRequest, response *quarryv1.ReportStoreResponse) {
+func (t *Table) Hear(at rules.Step, request *quarryv1.ReportStoreRequest, response *quarryv1.ReportStoreResponse) {
 	respondent := request.GetSurveys()
 	removed := func(id uint64) bool { return t.stores.Standing(id).Removed }
 	mark(t.unable, request.GetStore(), respondent == nil && t.running() != 0)
 	mark(t.stranded, request.GetStore(), respondent.GetDoubts() || slices.ContainsFunc(respondent.GetTakers(), removed))
 	mark(t.refused, request.GetStore(), respondent.GetRefused())
 	if respondent != nil {
+		t.ensurePlan(at)
 		response.Surveys = t.State()
 	}
 }
