@@ -103,14 +103,11 @@ func (s *Sink) Run(ctx context.Context) error {
 	})
 }
 
-// lapseWait is well above a worker's lease, which is 3 s of the cluster's uptime.
-const lapseWait = 8 * time.Second
-
 // moveParts raises every part's checkpoint to After, since this sink may be given only some of them.
 func (s *Sink) moveParts(ctx context.Context) error {
 	now, err := s.Client.Subscription(ctx, s.Name)
-	// A dead worker, such as one of a backup's, is listed until its lease is over.
-	for end := time.Now().Add(lapseWait); err == nil && s.After > now.Checkpoint && len(now.Workers) > 0 && time.Now().Before(end); {
+	// A dead worker, such as one of a backup's, is listed until its lease is over. A live one renews it first.
+	for heard := now.WorkersHeard; err == nil && s.After > now.Checkpoint && len(now.Workers) > 0 && now.WorkersHeard <= heard; {
 		time.Sleep(200 * time.Millisecond)
 		now, err = s.Client.Subscription(ctx, s.Name)
 	}

@@ -70,6 +70,8 @@ type NamedSubscription struct {
 	Parts []SubscriptionPart
 	// Workers are the names of those that share them, in answers.
 	Workers []string
+	// WorkersHeard is the cluster's uptime when one of them last renewed its lease. One that has died is listed until that is over.
+	WorkersHeard time.Duration
 }
 
 func subscriptionFromProto(s *quarryv1.Subscription) NamedSubscription {
@@ -85,6 +87,7 @@ func subscriptionFromProto(s *quarryv1.Subscription) NamedSubscription {
 	}
 	for _, w := range s.GetWorkers() {
 		named.Workers = append(named.Workers, w.GetName())
+		named.WorkersHeard = max(named.WorkersHeard, time.Duration(w.GetRenewedMillis())*time.Millisecond)
 	}
 	return named
 }

@@ -163,7 +163,7 @@ func free(p *part) { p.Holder, p.FencingToken, p.Recalled = nil, 0, false }
 
 func (t *Table) lapsed(w *worker) bool { return t.Uptime-w.GetRenewedMillis() >= workerLease }
 
-// describeParts has only the names of live workers, and only the tokens of the parts that one of them is to run.
+// describeParts has only the names and renewals of live workers, and only the tokens of the parts that one of them is to run.
 func (t *Table) describeParts(s *quarryv1.Subscription, forWorker uint64) (parts []*part, workers []*worker) {
 	for _, p := range s.GetParts() {
 		shown := &part{Range: p.GetRange(), Checkpoint: p.GetCheckpoint()}
@@ -175,7 +175,7 @@ func (t *Table) describeParts(s *quarryv1.Subscription, forWorker uint64) (parts
 	}
 	for _, w := range s.GetWorkers() {
 		if !t.lapsed(w) {
-			workers = append(workers, &worker{Name: w.GetName()})
+			workers = append(workers, &worker{Name: w.GetName(), RenewedMillis: w.GetRenewedMillis()})
 		}
 	}
 	return parts, workers
