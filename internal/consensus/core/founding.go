@@ -2,6 +2,7 @@ package core
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -86,7 +87,7 @@ func Seed(folder disk.Folder, index uint64, state io.WriterTo) error {
 	return err
 }
 
-// CheckUnused refuses a folder that holds more than a file system or an earlier
+// CheckUnused refuses a folder that holds more than a file system or an unfinished
 // Seed leaves there.
 func CheckUnused(folder disk.Folder) error {
 	names, err := folder.List()
@@ -96,7 +97,10 @@ func CheckUnused(folder disk.Folder) error {
 	if slices.Contains(names, identityFile) {
 		return fmt.Errorf("%w: the folder belongs to a replica; choose an empty one", ErrAlreadyInitialised)
 	}
-	harmless := []string{disk.LockFile, seedFile, UnfinishedSeed, "lost+found/"}
+	if slices.Contains(names, seedFile) {
+		return errors.New("the folder holds what an earlier restore or recovery wrote; start a replica on it, or choose an empty one")
+	}
+	harmless := []string{disk.LockFile, UnfinishedSeed, "lost+found/"}
 	for _, name := range names {
 		if !slices.Contains(harmless, name) && !strings.HasPrefix(name, ".") {
 			return fmt.Errorf("the folder holds %q; choose an empty one", name)
