@@ -11,6 +11,9 @@ import (
 // stand still, and are attached again when their holds fit.
 const holdRoom, takenPerFree, spareHoldBytes = 160 << 20, 4, 32 << 10
 
+// fullness is what a full store's holds take, and the least that they have taken since it became full.
+type fullness struct{ taken, least int }
+
 // findFullStores is a step of Advance.
 func (f *Frontier) findFullStores() {
 	total := int(f.holdBytes.Load())
@@ -19,7 +22,7 @@ func (f *Frontier) findFullStores() {
 		f.fullStores.Store(nil)
 		return
 	}
-	taken, full := map[uint64]int{}, map[uint64]bool{}
+	taken, full := map[uint64]int{}, map[uint64]*fullness{}
 	for _, z := range f.ordered {
 		if z.holdBytes > 0 && z.holdShares == nil {
 			z.holdShares = z.holdBytesByStore()
@@ -29,9 +32,22 @@ func (f *Frontier) findFullStores() {
 		}
 	}
 	for store, bytes := range taken {
-		full[store] = bytes >= limit
+		if bytes >= limit {
+			full[store] = &fullness{bytes, bytes}
+			if last := f.fullnessOf(store); last != nil {
+				full[store].least = min(bytes, last.least)
+			}
+		}
 	}
 	f.fullStores.Store(&full)
+}
+
+// fullnessOf returns nil unless the store is full.
+func (f *Frontier) fullnessOf(store uint64) *fullness {
+	if full := f.fullStores.Load(); full != nil {
+		return (*full)[store]
+	}
+	return nil
 }
 
 // holdBytesByStore locks the zone, and visits only those of its pieces that have holds.
@@ -55,8 +71,13 @@ func (z *zone) holdBytesByStore() map[uint64]int {
 
 // admitHolds reports whether the store's holds may grow by so many bytes, and if so counts them.
 func (s *Stream) admitHolds(bytes int) bool {
-	switch full := s.frontier.fullStores.Load(); {
-	case full == nil || !(*full)[s.store]:
+	full := s.frontier.fullnessOf(s.store)
+	// Holds that have left with their keys get no Unhold, and show only in the next count.
+	if full != nil && full != s.counted {
+		s.spareUsed, s.counted = min(s.spareUsed, full.taken-full.least), full
+	}
+	switch {
+	case full == nil:
 		s.spareUsed = 0
 	case bytes > 0 && s.spareUsed+bytes > spareHoldBytes:
 		return false

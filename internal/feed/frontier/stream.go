@@ -28,8 +28,9 @@ type Stream struct {
 	ticks  uint
 	// transit has the keys that have left since the last tick, if any, and overfull those that have been shed.
 	transit, overfull *source
-	// spareUsed is how much of spareHoldBytes it has taken.
+	// spareUsed is how much of spareHoldBytes it has taken, and counted the last count of its holds that this allows for.
 	spareUsed int
+	counted   *fullness
 	// filter is the oldest version of the captured ranges that has all the attached keys.
 	filter uint64
 	// changes, unless nil, have been delivered and not yet given out.

@@ -51,7 +51,7 @@ type watching struct {
 	// minima is a tournament tree: the zones' timestamps, after the minimum of each pair.
 	minima []region.Timestamp
 	// fullStores, unless nil, says which stores have no more room for holds. Streams read it.
-	fullStores atomic.Pointer[map[uint64]bool]
+	fullStores atomic.Pointer[map[uint64]*fullness]
 }
 
 // view is Advance's copy of what a zone's timestamp follows from. Most zones of narrow watches have few
