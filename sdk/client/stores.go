@@ -28,8 +28,8 @@ type Store struct {
 	InheritsExpiry bool
 	// Unowned is set in answers: the store has no process that could be fenced, so feed servers take nothing from it.
 	Unowned bool
-	// KeepsClaims is set in answers: it registered with RegisterFolder.
-	KeepsClaims bool
+	// KeepsClaims or Replicated is set in answers if it registered with RegisterFolder.
+	KeepsClaims, Replicated bool
 	// Position is set in answers. It changes with the store's address, labels or process.
 	Position uint64
 
@@ -57,7 +57,7 @@ func storeFromProto(s *quarryv1.Store) Store {
 	return Store{
 		ID: s.GetId(), Address: s.GetAddress(), Labels: s.GetLabels(), Heard: time.UnixMilli(s.GetHeardMillis()),
 		InheritsExpiry: s.GetInheritsExpiry(), Unowned: s.GetUnowned(), Position: s.GetPosition(), Draining: s.GetDraining(), Removed: s.GetRemoved(),
-		Silent: time.Duration(s.GetSilentMillis()) * time.Millisecond, Down: s.GetDown(), Cordoned: s.GetCordoned(),
+		Silent: time.Duration(s.GetSilentMillis()) * time.Millisecond, Down: s.GetDown(), Cordoned: s.GetCordoned(), Replicated: s.GetReplicatedFolder(),
 		Capacity: s.GetCapacityBytes(), Available: s.GetAvailableBytes(), TakesOrders: s.GetTakesOrders(), SwapsPeers: s.GetSwapsPeers(),
 		GivenUp: s.GetGivenUp(), Awaited: s.GetAwaited(), Unaccounted: s.GetUnaccounted(), Restored: s.GetRestored(), KeepsClaims: s.GetKeepsClaims(),
 	}

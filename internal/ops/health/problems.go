@@ -85,7 +85,7 @@ func (seen Observation) Problems() []Problem {
 		problems = append(problems, FeedServers.problem("The feed servers' state is unknown: %v.", seen.FeedsErr))
 	}
 	ofStores := storeProblems(seen.Stores, leader.Status.GetRegions())
-	return slices.Concat(problems, ofStores, seen.placementProblems(), seen.feedProblems(len(ofStores) > 0))
+	return slices.Concat(problems, ofStores, firstElectionProblems(seen.Stores), seen.placementProblems(), seen.feedProblems(len(ofStores) > 0))
 }
 
 // majorityProblems names the way back when too few voters answer. One that is restarting has advice of its own.
