@@ -17,6 +17,8 @@ Every revocation of an ID counts, not only its last. And an earlier version of a
 |---|---|
 | Each span knows its last reset, and runs are kept apart by period ([old-cases.md](old-cases.md)) | Not built. A record has no room, each split would pay, and each reset could cut the runs at every live ID, for good |
 | The reset's own tombstones stand, and a newer report is pardoned | Not built. A long reset goes in steps whose ranges cover the earlier steps', so the next step's amnesty would lift them |
+| End every connection that is older than the reset | Not built. It would keep out all that was sent earlier only if gateways, the leader's queues and gRPC's shared connections ended too, and each reset would cost every store a handshake |
+| Each batch names the last position that its sender has seen, and one from before the reset must be sent again | Not built, and the best that is left. It would close LE5 and XR5 for senders that do so. But gateways of v0.6.0 refuse a batch in a new form, and the rules here would stay for all other senders |
 | A list of reset ranges, each with its place in the queue of tombstones | Chosen. Whatever has left that queue, runs included, is earlier than every reset in the list. A plain heartbeat reads none of it |
 
 **Bounds.** An amnesty ends when a later tombstone leaves the queue: after 65,536 more, and a cycle of heartbeats or as many again as the map has spans. An owner that is silent for so long is [KC14](bugs/KC14.md)'s.
@@ -26,7 +28,7 @@ The last 1,024 amnesties and 65,536 revocations are kept. Once an amnesty has en
 
 ## What no rule can do
 
-Each row is one sequence of messages with two meanings. A, B and C cover the same keys, at rising versions.
+This holds while reports do not say when they were sent. Each row is one sequence of messages with two meanings. A, B and C cover the same keys, at rising versions.
 
 | Messages | One meaning | The other | The map |
 |---|---|---|---|

@@ -6,4 +6,5 @@
 - **Fix:** `quarry survey --accept-old-folders` does. Feeds then expire.
 - **Cost:** One flag.
 - **Test:** `TestARestoreLearnsFromStoresWithClaims`: "an old folder needs consent".
-- **Still open** for replicated stores: see [XR1](XR1.md).
+- **Still open** for replicated stores: see [XR1](XR1.md). No plan ranks replicated copies, so one that was accepted could lead keys that have moved. That needs a survey which ranks them, and was not tried.
+  The case is in `test/known/restores`.

@@ -14,13 +14,15 @@ import (
 )
 
 // buildFifth adds the programs of v0.5.0 to the others, as fifth/quarry and fifth/node.
-var buildFifth = sync.OnceValue(func() error {
-	const script = `mkdir -p "$0/source" && git -C ../../.. archive 30a1359 | tar -x -C "$0/source" &&
+var buildFifth = sync.OnceValue(func() error { return buildRelease("30a1359", "fifth") })
+
+func buildRelease(commit, name string) error {
+	const script = `mkdir -p "$0/source" && git -C ../../.. archive "$1" | tar -x -C "$0/source" &&
 		go build -C "$0/source" -buildvcs=false -trimpath -o "$0/" ./cmd/quarry ./examples/node`
-	cmd := exec.Command("sh", "-c", script, filepath.Join(os.Getenv("QUARRY_BINS"), "fifth"))
+	cmd := exec.Command("sh", "-c", script, filepath.Join(os.Getenv("QUARRY_BINS"), name), commit)
 	cmd.Stderr = os.Stderr
 	return cmd.Run()
-})
+}
 
 // A node is upgraded on a copy of its folder that is a second old.
 func TestKC8_AnUpgradedNodeServesNoRecentCopy(t *testing.T) { upgradeNode(t, true) }
