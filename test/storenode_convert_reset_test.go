@@ -1,6 +1,7 @@
 package test
 
 import (
+	"context"
 	"path/filepath"
 	"testing"
 	"time"
@@ -26,4 +27,21 @@ func TestStorenodeConvertsNoOldFolderAfterAResetOrARestore(t *testing.T) {
 		})
 		require.ErrorIs(t, err, client.ErrOldFolder)
 	}
+}
+
+func TestStorenodeConvertsAFolderInAClosedClusterWithClaims(t *testing.T) {
+	t.Parallel()
+	lost, backup, led := startCluster(t, alone), filepath.Join(t.TempDir(), "backup"), regionOf(1, "", "", 1, 10)
+	announce(t, lost.Client, led)
+	lost.quarry("backup", backup)
+	c := restored(t, backup)
+	require.NoError(t, errorOf(c.Client.RegisterFolder(t.Context(), client.Store{ID: 9, Address: "127.0.0.1:9"}, client.Folder{ClusterID: lost.Client.ClusterID()})))
+	ctx, stop := context.WithCancel(t.Context())
+	n, err := storenode.Start(ctx, storenode.Config{
+		Client: c.newClient(c.Endpoints()...), Engine: newFolder(), Store: client.Store{ID: 1, Address: "127.0.0.1:1"}, Listen: storefeed.ListenConfig{Address: "127.0.0.1:0"},
+		Earlier: &storenode.Earlier{Store: 1, Timestamp: region.TimestampAt(time.Now()), Regions: []storenode.EarlierRegion{{Region: led}}},
+	})
+	stop()
+	require.NoError(t, err)
+	_ = n.Wait()
 }

@@ -15,9 +15,9 @@ const reportDelay = 30 * time.Second
 // process kept the saved bound ahead of the time. A copy from its last moments cannot be told from the folder itself.
 func (n *Node) checkEarlier(stores []client.Store) error {
 	earlier := n.config.Earlier
-	at := slices.IndexFunc(stores, func(s client.Store) bool { return s.ID == earlier.Store && s.ID == n.config.Store.ID })
-	// One that keeps claims has passed this check, and was last heard as it began to convert.
-	if at < 0 || stores[at].KeepsClaims || earlier.Timestamp == 0 {
+	at := slices.IndexFunc(stores, func(s client.Store) bool { return s.ID == earlier.Store })
+	// One that keeps claims has passed this check, and was last heard as it began to convert. A folder that rejoins may be old.
+	if at < 0 || stores[at].KeepsClaims || earlier.Timestamp == 0 || earlier.Store != n.config.Store.ID {
 		return nil
 	}
 	heard, latest := stores[at].Heard, earlier.Timestamp.Time().Add(reportDelay)
