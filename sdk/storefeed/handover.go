@@ -21,9 +21,11 @@ type Handover struct {
 	Epoch region.Epoch
 	Term  uint64
 	// Promised is the highest timestamp that any earlier owner promised. The new owner refuses to
-	// stamp a new write at or below it. Only Release should set it: feed servers take it as proof of the handover,
-	// and without it they wait for the new owner's report.
+	// stamp a new write at or below it.
 	Promised region.Timestamp
+	// Proof shows feed servers which stores have handed the range on. Only Release sets it. Without it they wait for
+	// the new owner's report.
+	Proof []byte
 	// Open lists the writes that were begun and not finished.
 	Open []OpenWrite
 }
@@ -43,8 +45,8 @@ type OpenWrite struct {
 // tenure is how keys were adopted.
 type tenure struct {
 	// rank is one more than theirs.
-	rank     storewire.Rank
-	promised region.Timestamp
+	rank  storewire.Rank
+	proof storewire.Proof
 }
 
 var notOwned tenure
@@ -59,7 +61,7 @@ func (s *Store) ownedIn(keys region.Range, ranked, promising bool) iter.Seq2[reg
 				t.rank = min(t.rank, 1)
 			}
 			if !promising {
-				t.promised = 0
+				t.proof = ""
 			}
 			if t != last {
 				if last != notOwned && !yield(run, last) {
@@ -88,17 +90,18 @@ func (s *Store) Adopt(handover Handover) error {
 			doubted.Set(hold)
 		}
 	}
-	return s.adopt(handover.Range, storewire.RankOf(handover.Epoch, handover.Term), handover.Promised, open, doubted)
+	how := tenure{storewire.RankOf(handover.Epoch, handover.Term) + 1, storewire.Proof(handover.Proof)}
+	return s.adopt(handover.Range, how, handover.Promised, open, doubted)
 }
 
 // adopt is the part of Adopt that needs the lock. It takes no longer for a large transaction.
-func (s *Store) adopt(keys region.Range, rank storewire.Rank, promised region.Timestamp, open, doubted holdtree.Tree) error {
+func (s *Store) adopt(keys region.Range, how tenure, promised region.Timestamp, open, doubted holdtree.Tree) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if _, some := s.firstOwned(keys); some {
 		return ErrOwned
 	}
-	s.owned.Set(keys, tenure{rank + 1, promised})
+	s.owned.Set(keys, how)
 	s.floor = max(s.floor, promised)
 	s.held.Paste(keys.Start, open)
 	s.doubted.Paste(keys.Start, doubted)
@@ -107,6 +110,9 @@ func (s *Store) adopt(keys region.Range, rank storewire.Rank, promised region.Ti
 }
 
 func (h *Handover) validate() error {
+	if len(h.Proof) > storewire.MaxProofBytes {
+		return fmt.Errorf("a proof of %d bytes cannot have come from Release", len(h.Proof))
+	}
 	for _, write := range h.Open {
 		if !h.Range.Contains(write.Key) {
 			return fmt.Errorf("the open write to %.64q is outside the range handed over", write.Key)
@@ -118,8 +124,7 @@ func (h *Handover) validate() error {
 // Release gives up keys, and returns what their next owner must Adopt. The writes that were open
 // on them are no longer open here. An empty or reversed range releases nothing.
 func (s *Store) Release(keys region.Range) Handover {
-	promised, open, doubted := s.release(keys)
-	handover := Handover{Range: keys.Clone(), Promised: promised}
+	handover, open, doubted := s.release(keys)
 	for write := range open.In(region.Range{}) {
 		s.mu.Lock()
 		stamped := s.unstamp(write.Txn, write.Key, write.After)
@@ -134,12 +139,13 @@ func (s *Store) Release(keys region.Range) Handover {
 }
 
 // release is the part of Release that needs the lock. It takes no longer for a large transaction.
-func (s *Store) release(keys region.Range) (promised region.Timestamp, open, doubted holdtree.Tree) {
+func (s *Store) release(keys region.Range) (handover Handover, open, doubted holdtree.Tree) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !keys.EndsAfter(keys.Start) {
-		return s.floor, open, doubted
+	if handover = (Handover{Range: keys.Clone(), Promised: s.floor}); !keys.EndsAfter(keys.Start) {
+		return handover, open, doubted
 	}
+	handover.Proof = []byte(s.proofFor(keys))
 	s.owned.Set(keys, notOwned)
 	// Feed servers keep the holds on keys that leave, until the next owner's replace them.
 	s.stream.publish(&storewire.Event{Kind: storewire.Leave, Keys: keys})
@@ -152,5 +158,19 @@ func (s *Store) release(keys region.Range) (promised region.Timestamp, open, dou
 	for _, c := range s.scans {
 		c.release(keys)
 	}
-	return s.floor, open, doubted
+	return handover, open, doubted
+}
+
+// proofFor returns that of keys which are about to be released. It has only what holds for all of them.
+func (s *Store) proofFor(keys region.Range) storewire.Proof {
+	earlier := s.owned.At(keys.Start).proof
+	for _, t := range s.owned.Pieces(keys) {
+		if t == notOwned {
+			return ""
+		}
+		if t.proof != earlier {
+			earlier = ""
+		}
+	}
+	return earlier.HandedOn(s.id, s.floor)
 }

@@ -164,7 +164,7 @@ func (c *scan) plan() {
 					c.stopAt(i, keys.Start)
 					return
 				}
-				c.planned = append(c.planned, storewire.Part{Asked: i, Keys: keys, Rank: t.rank - 1, Promised: t.promised})
+				c.planned = append(c.planned, storewire.Part{Asked: i, Keys: keys, Rank: t.rank - 1, Proof: t.proof})
 				part := &c.planned[len(c.planned)-1]
 				c.keyBytes += len(keys.Start) + len(keys.End)
 				if asked.Purpose == storewire.Attach {
@@ -345,7 +345,7 @@ func (c *scan) cut(part storewire.Part, key, earlier, partial []byte) {
 		c.answer.Parts = append(c.answer.Parts, before(part, key))
 	}
 	if len(partial) > 0 {
-		c.answer.Parts = append(c.answer.Parts, storewire.Part{Asked: part.Asked, Keys: keymap.Point(key), Outcome: storewire.Partial, Rank: part.Rank, Promised: part.Promised, Changes: partial})
+		c.answer.Parts = append(c.answer.Parts, storewire.Part{Asked: part.Asked, Keys: keymap.Point(key), Outcome: storewire.Partial, Rank: part.Rank, Proof: part.Proof, Changes: partial})
 	}
 }
 

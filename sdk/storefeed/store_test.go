@@ -50,7 +50,7 @@ func TestReleaseHandsOverOpenWritesAndPromises(t *testing.T) {
 	store.Tick(65)
 
 	require.Empty(t, store.Release(keysOf("z", "a")).Open)
-	want := Handover{Range: keysOf("m", "p"), Promised: 70, Open: []OpenWrite{{1, []byte("m"), 50, true}, {2, []byte("n"), 59, false}}}
+	want := Handover{Range: keysOf("m", "p"), Promised: 70, Proof: []byte{1, 70}, Open: []OpenWrite{{1, []byte("m"), 50, true}, {2, []byte("n"), 59, false}}}
 	require.Equal(t, want, store.Release(keysOf("m", "p")))
 
 	_, owned := store.Resolved(keysOf("a", "n"))
@@ -200,7 +200,7 @@ func BenchmarkLargeTransaction(b *testing.B) {
 	b.Run("move", func(b *testing.B) {
 		for keys := keysOf("key01", "key09"); b.Loop(); {
 			_, open, _ := store.release(keys)
-			require.NoError(b, store.adopt(keys, 0, 0, open, holdtree.Tree{}))
+			require.NoError(b, store.adopt(keys, tenure{rank: 1}, 0, open, holdtree.Tree{}))
 		}
 	})
 }

@@ -114,14 +114,14 @@ func (z *zone) withdraw(keys region.Range, giver *source) {
 	z.endClaim(keys, giver.store, 0)
 }
 
-// markForked notes which of the keys that a store leaves were another's, as far as the map has said.
+// markForked notes which of the keys that their last store leaves were another's, as far as the map has said.
 func (z *zone) markForked(keys region.Range, giver uint64) {
 	for part, claims := range z.claims.Pieces(keys) {
 		refused := slices.ContainsFunc(claims.all(), func(c claimant) bool { return c.store == giver && c.refused })
 		if reported := claims.all().report(); refused || reported.namesAnother(giver) {
 			z.pieces.Update(part, func(p piece) piece {
 				had := z.frontier.sources.at(p.source)
-				p.forked = p.forked || p.source > unclaimed && (refused || had.store == giver && had.cause() == Disputed)
+				p.forked = p.forked || had.store == giver && (refused || had.cause() == Disputed)
 				return p
 			})
 		}

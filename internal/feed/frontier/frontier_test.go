@@ -29,6 +29,8 @@ type cluster struct {
 	owns   [][]region.Range
 	now    region.Timestamp
 	events []byte
+	// proof is that of the last move.
+	proof storewire.Proof
 }
 
 // boundary is 32 bytes long, of which the first 11 say little.
@@ -67,7 +69,7 @@ func (c *cluster) answer(s *Stream, scan *Scan, owns []region.Range) bool {
 			if keys = keymap.Clip(keys, asked.Keys); len(answer.Parts) == scan.MaxParts {
 				answer.Covered, answer.Next = i, keys.Start
 			} else {
-				answer.Parts = append(answer.Parts, storewire.Part{Asked: i, Keys: keys, Promised: c.Newest()})
+				answer.Parts = append(answer.Parts, storewire.Part{Asked: i, Keys: keys, Proof: c.proof})
 			}
 		}
 	}
@@ -149,6 +151,7 @@ func (c *cluster) tick() {
 
 func (c *cluster) move(i, to int) {
 	keys := c.regions(i, i+1)
+	c.proof = storewire.Proof("").HandedOn(c.stores[c.leaders[i]].store, c.Newest())
 	c.apply(c.stores[c.leaders[i]], storewire.Event{Kind: storewire.Leave, Keys: keys})
 	c.apply(c.stores[to], storewire.Event{Kind: storewire.Offer, Keys: keys})
 	c.attach(c.stores[to], []region.Range{keys})

@@ -11,8 +11,8 @@ import (
 // This file decides which store gets keys that several offer. Among stores that keep their obligations any choice is
 // safe, since only the owner can tick. But one that has kept keys wrongly ticks too, past the owner's writes.
 //
-// So keys change stores without the map only if their last store was heard to leave them, the next shows that they were
-// handed to it since, and nobody else claims them. Silence shows nothing: a leader whose events are held up looks just like
+// So no store gets keys on its own word. That takes the map's, or their last store's: it was heard to leave them, the next
+// has its proof of the handover, and nobody else claims them. Silence shows nothing: a leader whose events are held up looks just like
 // one that is dead. Keys with two claimants go only as far as each answer of the store that the map, asked afterwards,
 // names, and not at all while the map may be about to name the other. A store that is refused, or loses keys, asks for
 // them again after its next tick.
@@ -34,6 +34,8 @@ type doubt struct {
 	level
 	rank storewire.Rank
 	tick region.Timestamp
+	// giver is their last store, and reported, unless it is 0, one that the map has named since.
+	giver, reported uint64
 }
 
 type level uint8
@@ -50,11 +52,17 @@ const (
 )
 
 func (d *doubt) add(other doubt) {
-	*d = doubt{max(d.level, other.level), max(d.rank, other.rank), max(d.tick, other.tick)}
+	differ := func(a, b uint64) bool { return a != b && a != 0 && b != 0 }
+	if differ(d.giver, other.giver) || differ(d.reported, other.reported) {
+		d.tick = never
+	}
+	*d = doubt{max(d.level, other.level), max(d.rank, other.rank), max(d.tick, other.tick), max(d.giver, other.giver), max(d.reported, other.reported)}
 }
 
-// wasHanded reports whether a part's keys were released to its store, no earlier than their last store had them.
-func (d doubt) wasHanded(part *storewire.Part) bool { return part.Promised >= max(d.tick, 1) }
+// wasHanded reports whether a part's keys came to its store from each that is known to have had them, since their last tick.
+func (d doubt) wasHanded(part *storewire.Part) bool {
+	return part.Proof.Shows(d.giver, d.tick) && (d.reported == 0 || part.Proof.Shows(d.reported, d.tick))
+}
 
 // yields reports whether an offer needs no word from the map.
 func (d doubt) yields(part *storewire.Part) bool {
@@ -65,7 +73,7 @@ func (d doubt) yields(part *storewire.Part) bool {
 // doubtOf weighs a piece's source and claimants against s. Those that adopted it since a timestamp do not contest it.
 func (f *Frontier) doubtOf(s *source, p piece, claims claimants, through region.Timestamp) doubt {
 	had := f.sources.at(p.source)
-	d := doubt{vacant, p.rank, had.tick.get()}
+	d := doubt{level: vacant, rank: p.rank, tick: had.tick.get(), giver: had.store}
 	switch {
 	case p.source == unclaimed:
 		d.level = contested // Its owner may have yet to be heard, however long ago it was started.
@@ -80,7 +88,9 @@ func (f *Frontier) doubtOf(s *source, p piece, claims claimants, through region.
 	for _, c := range claims {
 		switch {
 		case c.report.namesAnother(s.store):
-			d.add(doubt{level: passedOn, rank: c.report.rank})
+			if d.add(doubt{level: passedOn, rank: c.report.rank}); c.report.rank > p.rank {
+				d.reported = c.report.leader
+			}
 		case c.isReport():
 		case c.store == s.store && c.refused:
 			d.level = denied
@@ -104,6 +114,9 @@ func (a *attaching) award(z *zone, at *standing) *source {
 		through = max(a.to.tick.get(), 1)
 	}
 	d := a.frontier.doubtOf(a.source, at.piece, a.claims, through)
+	if left && a.rank < reported.rank {
+		d.reported = 0 // That store came after this one.
+	}
 	// Keys that move often may have left each store before the map is asked. Their terms need not rise.
 	wasOwner := d.wasHanded(a.part) || a.frontier.sources.at(at.source).store != a.store && reported.hasNamed(word{a.store, a.rank})
 	passedThrough := left && a.asked && d.level <= passedOn && wasOwner && at.rank < a.rank && a.rank < a.word.rank

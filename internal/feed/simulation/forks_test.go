@@ -55,7 +55,7 @@ func TestARegionThatMovesOnBeforeEachLookupAdvancesByItsReportsAlone(t *testing.
 	moving := s.regionOf(leftKey)
 	move := func(to *node) {
 		s.release(moving)
-		moving.handover.Promised = 0
+		moving.handover.Promised, moving.handover.Proof = 0, nil
 		s.adopt(moving, to)
 		s.announce(moving)
 	}

@@ -509,7 +509,9 @@ type SimArrival struct {
 	Region       *quarryv1.Region `protobuf:"bytes,3,opt,name=region,proto3" json:"region,omitempty"`
 	OpenWrites   []*SimOpenWrite  `protobuf:"bytes,4,rep,name=open_writes,json=openWrites,proto3" json:"open_writes,omitempty"`
 	// The highest timestamp that an earlier owner promised to feed servers.
-	Promised      uint64 `protobuf:"varint,5,opt,name=promised,proto3" json:"promised,omitempty"`
+	Promised uint64 `protobuf:"varint,5,opt,name=promised,proto3" json:"promised,omitempty"`
+	// What shows feed servers that the region was handed over.
+	Proof         []byte `protobuf:"bytes,6,opt,name=proof,proto3" json:"proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -577,6 +579,13 @@ func (x *SimArrival) GetPromised() uint64 {
 		return x.Promised
 	}
 	return 0
+}
+
+func (x *SimArrival) GetProof() []byte {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
 }
 
 type AdoptResponse struct {
@@ -1241,7 +1250,7 @@ const file_quarry_v1_simhost_proto_rawDesc = "" +
 	"\x05merge\x18\x03 \x01(\bR\x05merge\"^\n" +
 	"\fAdoptRequest\x12\x1b\n" +
 	"\tfrom_host\x18\x01 \x01(\rR\bfromHost\x121\n" +
-	"\barrivals\x18\x02 \x03(\v2\x15.quarry.v1.SimArrivalR\barrivals\"\xe6\x01\n" +
+	"\barrivals\x18\x02 \x03(\v2\x15.quarry.v1.SimArrivalR\barrivals\"\xfc\x01\n" +
 	"\n" +
 	"SimArrival\x122\n" +
 	"\bhandover\x18\x01 \x01(\v2\x16.quarry.v1.SimHandoverR\bhandover\x12#\n" +
@@ -1249,7 +1258,8 @@ const file_quarry_v1_simhost_proto_rawDesc = "" +
 	"\x06region\x18\x03 \x01(\v2\x11.quarry.v1.RegionR\x06region\x128\n" +
 	"\vopen_writes\x18\x04 \x03(\v2\x17.quarry.v1.SimOpenWriteR\n" +
 	"openWrites\x12\x1a\n" +
-	"\bpromised\x18\x05 \x01(\x04R\bpromised\"E\n" +
+	"\bpromised\x18\x05 \x01(\x04R\bpromised\x12\x14\n" +
+	"\x05proof\x18\x06 \x01(\fR\x05proof\"E\n" +
 	"\rAdoptResponse\x124\n" +
 	"\tadoptions\x18\x01 \x03(\v2\x16.quarry.v1.SimAdoptionR\tadoptions\"c\n" +
 	"\vSimAdoption\x12\x16\n" +

@@ -153,7 +153,7 @@ func (r *receiver) install(arriving *region.Region, request *simpb.SimArrival) (
 	elect(&elected, to.id)
 	row := r.regions.acquire(elected, keys)
 	r.writes.receive(request.GetOpenWrites())
-	r.feeds.adopt(to, row, storefeed.Handover{Range: keys, Promised: region.Timestamp(request.GetPromised()), Open: r.writes.openIn(keys)})
+	r.feeds.adopt(to, row, storefeed.Handover{Range: keys, Promised: region.Timestamp(request.GetPromised()), Proof: request.GetProof(), Open: r.writes.openIn(keys)})
 	if merged {
 		r.topology.merge(row, right)
 	} else {

@@ -218,7 +218,8 @@ func (m *mover) send(mv *move) {
 	m.run.locked(func() {
 		request.Region = m.regions.toProto(mv.row)
 		request.SettledBelow, _ = m.unsettledTo(mv.to).Min()
-		request.Promised = uint64(m.feeds.release(mv.row).Promised)
+		handover := m.feeds.release(mv.row)
+		request.Promised, request.Proof = uint64(handover.Promised), handover.Proof
 		request.OpenWrites, mv.released = m.writes.take(mv.keys), true
 	})
 	var adoption *simpb.SimAdoption

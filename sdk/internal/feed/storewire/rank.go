@@ -16,8 +16,8 @@ const (
 	terms         = 1<<rankBits - 1
 )
 
-// WithRanks is the Through of a scan to attach keys that asks for their ranks, and WithPromises for what they were
-// promised too. A store ignores one that it does not know. They are in the scan and not in the greeting, since a relay
+// WithRanks is the Through of a scan to attach keys that asks for their ranks, and WithPromises for their
+// Proof too. A store ignores one that it does not know. They are in the scan and not in the greeting, since a relay
 // passes on the scans of servers of any release.
 const (
 	WithRanks    region.Timestamp = math.MaxUint64

@@ -89,7 +89,7 @@ type Answer struct {
 	Next    []byte
 	// Full says that the answer ended for want of room for changes.
 	Full bool
-	// Ranked and Promising say that the parts have Rank and Promised, which they may only if the scan asked for those.
+	// Ranked and Promising say that the parts have Rank and Proof, which they may only if the scan asked for those.
 	Ranked, Promising bool
 	// KnowsPromises says that the store may be asked WithPromises.
 	KnowsPromises bool
@@ -102,9 +102,9 @@ type Part struct {
 	Asked   int
 	Keys    region.Range
 	Outcome Outcome
-	// Rank is that with which the keys were adopted, and Promised what their last owner had promised, if it handed them over.
-	Rank     Rank
-	Promised region.Timestamp
+	// Rank is that with which the keys were adopted, and Proof says who handed them over.
+	Rank  Rank
+	Proof Proof
 	// Changes are as package feedwire has them, in key order and each key's oldest first.
 	Changes []byte
 	Holds   []holdtree.Hold
@@ -165,7 +165,7 @@ func AppendAnswer(buf []byte, a *Answer) []byte {
 			buf = wire.AppendUints(buf, uint64(p.Rank))
 		}
 		if a.Promising {
-			buf = wire.AppendUints(buf, uint64(p.Promised))
+			buf = wire.AppendBytes(buf, []byte(p.Proof))
 		}
 	}
 	return buf
@@ -194,7 +194,7 @@ func (a *Answer) Decode(body []byte, s *Scan) error {
 			p.Rank = min(Rank(d.Uint()), MaxRank)
 		}
 		if a.Promising {
-			p.Promised = region.Timestamp(d.Uint())
+			p.Proof = Proof(d.Bytes())
 		}
 		if n := len(a.Parts); !p.answers(s) || n > 0 && a.Parts[n-1].Keys.EndsAfter(p.Keys.Start) {
 			d.Fail()
@@ -205,7 +205,7 @@ func (a *Answer) Decode(body []byte, s *Scan) error {
 }
 
 func (p *Part) answers(s *Scan) bool {
-	if p.Asked >= len(s.Ranges) || p.Outcome > Failed || p.Outcome == Partial && len(p.Changes) == 0 {
+	if p.Asked >= len(s.Ranges) || p.Outcome > Failed || len(p.Proof) > MaxProofBytes || p.Outcome == Partial && len(p.Changes) == 0 {
 		return false
 	}
 	var change region.Change
