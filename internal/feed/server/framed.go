@@ -20,7 +20,6 @@ import (
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/internal/transport/wire"
-	"quarry.example/quarry/region"
 )
 
 const (
@@ -171,7 +170,7 @@ func (m *mux) open(ctx context.Context, frame wire.Frame) error {
 		m.submit(ctx, request{id: sub.id, verdict: verdict{sub, admitted, err}})
 	}
 	switch memory, charge := m.server.memory.subscribers, int64(streamBytes+len(frame.Body)); {
-	case m.server.reached(region.Timestamp(asked.GetAfter())):
+	case m.server.reached(asked):
 		admit()
 	case memory.TryAcquire(charge):
 		m.reading.Go(func() {

@@ -14,6 +14,7 @@ import (
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/feed/changelog"
 	"quarry.example/quarry/server/internal/feed/frontier"
@@ -23,6 +24,8 @@ const (
 	maxLabelBytes = 256
 	// startTries is how often a newcomer's question to the replicas may time out.
 	startTries = 10
+	// clockSkew is how far ahead of the cluster's timestamps a start may be. It may be read from a clock, and no two clocks agree.
+	clockSkew = 2 * time.Second
 )
 
 var errStranded = refusal.Unavailable.Because("this feed server is cut off from the replicas or the other feed servers, and another may serve this subscriber better")
@@ -109,7 +112,7 @@ func (s *Server) check(ctx context.Context, request *quarryv1.SubscribeRequest) 
 			return err
 		}
 	}
-	after, err := s.startAfter(ctx, after)
+	after, err := s.startAfter(ctx, request)
 	if err != nil {
 		return err
 	}
@@ -178,29 +181,37 @@ func (s *Server) newSubscriber(request *quarryv1.SubscribeRequest, sender *sende
 	return nil, err
 }
 
-// reached reports whether a feed may start after a timestamp, as far as is known without the replicas.
-func (s *Server) reached(after region.Timestamp) bool {
-	// A start may be read from a clock, and no two clocks agree.
-	const clockSkew = 2 * time.Second
-	return after != 0 && after <= max(s.source.view.Load().now, s.source.capture.Newest(), region.TimestampAt(time.Now().Add(clockSkew)))
+// reached reports whether a request's start is in the past, as far as is known without the replicas. The clock
+// does not show that, since timestamps may be behind it. It will do for a probe, which is given no changes.
+func (s *Server) reached(request *quarryv1.SubscribeRequest) bool {
+	after, past := region.Timestamp(request.GetAfter()), max(s.source.view.Load().now, s.source.capture.Newest())
+	if request.GetProbe() {
+		past = max(past, region.TimestampAt(time.Now().Add(clockSkew)))
+	}
+	return after != 0 && after <= past
 }
 
-// startAfter turns 0 into now, and refuses a timestamp that is yet to be reached: the changes until
-// then would be left out in silence.
-func (s *Server) startAfter(ctx context.Context, after region.Timestamp) (region.Timestamp, error) {
-	for tries := 1; !s.reached(after); tries++ {
+// startAfter turns 0 into now. It waits for a timestamp that is about to be reached, and refuses a later one: the
+// changes until then would be left out in silence.
+func (s *Server) startAfter(ctx context.Context, request *quarryv1.SubscribeRequest) (region.Timestamp, error) {
+	after, patience := region.Timestamp(request.GetAfter()), 2*clockSkew
+	for tries := 1; !s.reached(request); tries++ {
 		// Meanwhile a store's tick may show as much, or this server turn out to be cut off.
 		asking, cancel := context.WithTimeout(ctx, s.config.Timeouts.Replicas)
 		now, err := s.cluster.Timestamp(asking)
 		overdue := asking.Err() != nil && ctx.Err() == nil
+		ahead := after.Time().Sub(now.Time())
 		switch cancel(); {
 		case err == nil && after <= now:
 			return cmp.Or(after, now), nil
+		case err == nil && ahead <= min(clockSkew, patience):
+			patience -= ahead + time.Millisecond
+			wake.Sleep(ctx, ahead+time.Millisecond)
 		case err == nil:
 			return 0, refusal.Invalid.Because("the start, %d (%s), is in the future: the cluster's newest timestamp is %d (%s). "+
 				"It may be Unix time, or come from a clock that is ahead, another cluster, or one that was restored with too low a time floor",
 				after, after.Time().UTC().Format(time.RFC3339Nano), now, now.Time().UTC().Format(time.RFC3339Nano))
-		case !overdue || tries == startTries || s.source.cutOff():
+		case !overdue || tries >= startTries || s.source.cutOff():
 			return 0, refusal.From(err)
 		}
 	}
