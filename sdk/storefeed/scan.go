@@ -69,7 +69,7 @@ func (c *scan) send(to io.Writer, answer *storewire.Answer) error {
 // has given the answer.
 func (c *scan) run(ctx context.Context, overdue func() bool) (*storewire.Answer, error) {
 	var err error
-	if c.turn.give, err = c.turns().Enter(ctx); err != nil {
+	if c.turn.give, err = c.turns().Enter(ctx, c.request.From()); err != nil {
 		return nil, err
 	}
 	defer c.turn.give()

@@ -41,7 +41,7 @@ func (c *call) run(ctx context.Context) {
 }
 
 func (c *call) ask(ctx context.Context) (*storewire.Answer, error) {
-	leave, err := c.share.scans.Enter(ctx)
+	leave, err := c.share.scans.Enter(ctx, c.request.From())
 	if err != nil {
 		return nil, context.Cause(ctx)
 	}

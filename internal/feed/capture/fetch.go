@@ -110,7 +110,7 @@ func (f *fetch) provenTaker(ctx context.Context, keys region.Range) *frontier.Ta
 		return nil
 	}
 	request := &storewire.Scan{Ranges: []storewire.Asked{{Keys: taker.Keys, Purpose: storewire.List}}, Through: storewire.WithPromises, MaxParts: 1}
-	leave, err := f.shareOf(taker.Store).scans.Enter(ctx)
+	leave, err := f.shareOf(taker.Store).scans.Enter(ctx, request.From())
 	if err != nil {
 		return nil
 	}

@@ -1,9 +1,12 @@
 // Package stallgate bounds the reads of a store that are at work. Nothing can hurry a read that hangs, so one that has
 // taken long gives its place to the next, and counts against a far wider bound.
+//
+// A read that hangs is soon asked for again. Such repeats have places of their own, so that it delays the others only once.
 package stallgate
 
 import (
 	"context"
+	"hash/maphash"
 	"sync"
 	"time"
 
@@ -11,33 +14,88 @@ import (
 )
 
 const (
-	// Places is how many reads may be at work.
+	// Places is how many reads may be at work, and how many repeats beside them.
 	Places = 32
 	// A read has stalled once it has taken stallTime, and up to maxStalled give up their places.
 	stallTime, maxStalled = 2 * time.Second, 1024
+	// maxUnanswered is how many keys are remembered.
+	maxUnanswered = 2 * maxStalled
 )
 
+var seed = maphash.MakeSeed()
+
 // Gate is safe for concurrent use.
-type Gate struct{ working, stalled *semaphore.Weighted }
+type Gate struct {
+	working, repeating, stalled *semaphore.Weighted
+
+	mu sync.Mutex
+	// unanswered has the hashes of the keys from which a read has stalled or been given up, and none been answered since.
+	unanswered map[uint64]struct{}
+}
 
 // New returns a gate with every place free.
-func New() *Gate { return &Gate{semaphore.NewWeighted(Places), semaphore.NewWeighted(maxStalled)} }
+func New() *Gate {
+	return &Gate{
+		working: semaphore.NewWeighted(Places), repeating: semaphore.NewWeighted(Places), stalled: semaphore.NewWeighted(maxStalled),
+		unanswered: map[uint64]struct{}{},
+	}
+}
 
-// Enter waits for a place. leave may be called more than once.
-func (g *Gate) Enter(ctx context.Context) (leave func(), err error) {
-	if err := g.working.Acquire(ctx, 1); err != nil {
+// Enter waits for a place for a read that starts from a key. It counts as answered if it leaves before ctx ends.
+// leave may be called more than once.
+func (g *Gate) Enter(ctx context.Context, from []byte) (leave func(), err error) {
+	key := maphash.Bytes(seed, from)
+	places, err := g.acquire(ctx, key)
+	if err != nil {
 		return nil, err
 	}
 	staying, left := context.WithCancel(context.WithoutCancel(ctx))
 	stall := time.AfterFunc(stallTime, func() {
+		g.note(key, false)
 		err := g.stalled.Acquire(staying, 1)
-		if g.working.Release(1); err == nil {
+		if places.Release(1); err == nil {
 			context.AfterFunc(staying, func() { g.stalled.Release(1) })
 		}
 	})
 	return sync.OnceFunc(func() {
+		g.note(key, ctx.Err() == nil)
 		if left(); stall.Stop() {
-			g.working.Release(1)
+			places.Release(1)
 		}
 	}), nil
+}
+
+// acquire takes a place of the right kind, which may change during the wait.
+func (g *Gate) acquire(ctx context.Context, key uint64) (*semaphore.Weighted, error) {
+	for {
+		places := g.placesFor(key)
+		if err := places.Acquire(ctx, 1); err != nil || places == g.repeating || places == g.placesFor(key) {
+			return places, err
+		}
+		places.Release(1)
+	}
+}
+
+func (g *Gate) placesFor(key uint64) *semaphore.Weighted {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if _, repeat := g.unanswered[key]; repeat {
+		return g.repeating
+	}
+	return g.working
+}
+
+func (g *Gate) note(key uint64, answered bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if delete(g.unanswered, key); answered {
+		return
+	}
+	for other := range g.unanswered {
+		if len(g.unanswered) < maxUnanswered {
+			break
+		}
+		delete(g.unanswered, other)
+	}
+	g.unanswered[key] = struct{}{}
 }

@@ -48,6 +48,14 @@ type Scan struct {
 	MaxParts int
 }
 
+// From returns the first key that it asks for.
+func (s *Scan) From() []byte {
+	if len(s.Ranges) == 0 {
+		return nil
+	}
+	return s.Ranges[0].Keys.Start
+}
+
 // Asked is one range of a scan.
 type Asked struct {
 	Keys    region.Range

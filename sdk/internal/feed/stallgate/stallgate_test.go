@@ -1,9 +1,8 @@
-//go:build known
-
-package cases
+package stallgate_test
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -14,11 +13,11 @@ import (
 	"quarry.example/quarry/internal/feed/stallgate"
 )
 
-// A healthy region's pages get through a store's gate beside readers of a hung region that keep asking.
-func TestXF3_ReadersOfAHungRegionThatRetryHoldUpNoOther(t *testing.T) { besideHung(t, 10*time.Second) }
-
-// They ask once.
-func TestXF3_Control(t *testing.T) { besideHung(t, time.Hour) }
+func TestReadersOfAHungRegionThatRetryHoldUpNoOther(t *testing.T) {
+	for _, retry := range []time.Duration{1500 * time.Millisecond, 10 * time.Second, time.Hour} {
+		t.Run(retry.String(), func(t *testing.T) { besideHung(t, retry) })
+	}
+}
 
 func besideHung(t *testing.T, retry time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
@@ -28,11 +27,11 @@ func besideHung(t *testing.T, retry time.Duration) {
 		ctx, stop := context.WithTimeout(t.Context(), headStart+patience)
 		defer stop()
 		gate := stallgate.New()
-		for range 300 {
+		for reader := range 300 {
 			readers.Go(func() {
 				for ctx.Err() == nil {
 					try, cancel := context.WithTimeout(ctx, retry)
-					if leave, err := gate.Enter(try); err == nil {
+					if leave, err := gate.Enter(try, fmt.Append(nil, "hung", reader)); err == nil {
 						<-try.Done()
 						leave()
 					}
@@ -42,7 +41,7 @@ func besideHung(t *testing.T, retry time.Duration) {
 		}
 		time.Sleep(headStart)
 		for page := range 20 {
-			leave, err := gate.Enter(ctx)
+			leave, err := gate.Enter(ctx, fmt.Append(nil, "healthy", page))
 			require.NoError(t, err, "%d of 20 pages came in %v", page, patience)
 			time.Sleep(10 * time.Millisecond)
 			leave()
