@@ -3,8 +3,7 @@ package client
 import (
 	"context"
 	"errors"
-	"maps"
-	"slices"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -12,6 +11,7 @@ import (
 	"quarry.example/quarry/internal/feed/commitorder"
 	"quarry.example/quarry/internal/feed/feedwire"
 	"quarry.example/quarry/internal/feed/merge"
+	"quarry.example/quarry/internal/feed/repeats"
 	"quarry.example/quarry/internal/spoil"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/wake"
@@ -43,7 +43,7 @@ type SubscribeOptions struct {
 	// they advance.
 	ResolvedEvery time.Duration
 	// Deduplicate drops repeats, for the life of this Subscription. It remembers each key that has
-	// changed since the last resolved timestamp.
+	// changed since the last resolved timestamp: 800,000 in memory, and the rest in a temporary file.
 	Deduplicate bool
 	// Transactions makes each batch after any contents at most one transaction: all the range's changes of one commit
 	// timestamp, once each, in key order. They come in commit order, and Resolved is that timestamp.
@@ -86,8 +86,8 @@ type Subscription struct {
 	// decoded is the last batch's changes, and told the last resolved timestamp that a batch had.
 	decoded *[]region.Change
 	told    region.Timestamp
-	// newest has the timestamp of each key's last change, for Deduplicate.
-	newest map[string]region.Timestamp
+	// seen is for Deduplicate.
+	seen   *repeats.Filter
 	named  *checkpointer
 	sorter *commitorder.Sorter
 }
@@ -116,7 +116,7 @@ func (c *Client) Subscribe(ctx context.Context, options SubscribeOptions) (*Subs
 	})
 	// The sorter drops repeats itself, and needs those of what it has forgotten.
 	if options.Deduplicate && !options.Transactions {
-		s.newest = map[string]region.Timestamp{}
+		s.seen = repeats.New(s.ctx, repeats.MemoryKeys)
 	}
 	var err error
 	if options.Name != "" {
@@ -192,23 +192,12 @@ func (s *Subscription) read() (Batch, error) {
 	s.decoded = decodedPool.Get().(*[]region.Change)
 	*s.decoded, err = feedwire.ReadChanges(*s.decoded, s.parts.Join(m.Changes, m.Part))
 	batch := Batch{Changes: *s.decoded, Resolved: m.Resolved}
-	if s.newest != nil && !contents {
-		s.dropRepeats(&batch)
+	if s.seen != nil && !contents && err == nil {
+		if batch.Changes, err = s.seen.Drop(batch.Changes, batch.Resolved); err != nil {
+			err = fmt.Errorf("too many keys have changed since the last resolved timestamp to drop repeats without a file: set TMPDIR to a folder with room: %w", err)
+		}
 	}
 	return batch, err
-}
-
-func (s *Subscription) dropRepeats(batch *Batch) {
-	batch.Changes = slices.DeleteFunc(batch.Changes, func(c region.Change) bool {
-		if c.Timestamp <= s.newest[string(c.Key)] {
-			return true
-		}
-		s.newest[string(c.Key)] = c.Timestamp
-		return false
-	})
-	if batch.Resolved != 0 {
-		maps.DeleteFunc(s.newest, func(_ string, ts region.Timestamp) bool { return ts <= batch.Resolved })
-	}
 }
 
 // Close ends the feed. For a named subscription it first saves what has been consumed, and that is

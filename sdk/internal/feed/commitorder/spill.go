@@ -9,6 +9,7 @@ import (
 	"os"
 
 	"quarry.example/quarry/internal/feed/feedwire"
+	"quarry.example/quarry/internal/feed/tempfile"
 	"quarry.example/quarry/region"
 )
 
@@ -44,7 +45,7 @@ func (s *spill) add(changes []region.Change) (err error) {
 		return errSpillFull
 	}
 	if s.file == nil {
-		if err := s.create(); err != nil {
+		if s.file, s.discard, err = tempfile.New(s.life, "quarry-transactions-"); err != nil {
 			return err
 		}
 	}
@@ -58,23 +59,6 @@ func (s *spill) add(changes []region.Change) (err error) {
 		s.runs = append(s.runs, r)
 	}
 	return err
-}
-
-func (s *spill) create() error {
-	file, err := os.CreateTemp("", "quarry-transactions-")
-	if err != nil {
-		return err
-	}
-	// With no name it does not outlive a crash. Windows removes no file that is open.
-	named := os.Remove(file.Name()) != nil
-	needed, discard := context.WithCancel(s.life)
-	context.AfterFunc(needed, func() {
-		if _ = file.Close(); named {
-			_ = os.Remove(file.Name())
-		}
-	})
-	s.file, s.discard = file, discard
-	return nil
 }
 
 func (s *spill) close() {
