@@ -1,4 +1,4 @@
-# XF3: readers of a hung region that retry starve a healthy one (open)
+# XF3: readers of a hung region that retry starved a healthy one
 
 **Found by** a model acting as a tester, with processes, in the fix of [KF12](KF12.md).
 
@@ -6,6 +6,13 @@
 
 **Cause.** `stallgate` lets through 16 hung reads a second, in order of arrival. Retries keep its queue full, and each page of the healthy read joins the back of it.
 
-**Not fixed.** No fix was tried, for lack of time. Putting answered reads first would still cost each page up to 2 s. A share of the places for each region should work, but the gate at a feed server is not told a read's region, and the one at a store cannot know it.
+**Fix.** A gate remembers the first keys of up to 2,048 reads that stalled or were given up. A read from such a key waits for places of another kind, until one is answered. So a read that hangs delays the others once, however often it is repeated.
+Putting answered reads first would still cost each page up to 2 s. A share for each region needs a read's region, which a store's gate cannot know.
 
-**Test.** `TestXF3_ReadersOfAHungRegionThatRetryHoldUpNoOther` in test/known/feeds, which is expected to fail. It drives the gate alone, on a simulated clock.
+In one run of the first case, all 200 keys then came in 0.2 to 0.6 s, five times of five, with up to 1,242 reads hung.
+
+**Left.** Hung reads from keys that are each new still take 16 places a second.
+
+**Cost.** Up to 32 more reads of each kind may be at work in a store.
+
+**Test.** `TestReadersOfAHungRegionThatRetryHoldUpNoOther`, which drives the gate on a simulated clock.
