@@ -13,6 +13,8 @@
 | Leave changes out, and read them again later | History comes in key order, and is resolved only at its end |
 | Hold the rest back, as `Transactions` does | It keeps values too, and one large transaction ends it |
 
-**Cost.** Past the limit, a read and a write of the file for each change.
+In one run with a write held open, `quarry watch` peaked at 119 MiB after 800,000 keys, 149 after twice as many, and 151 after 8 million.
+
+**Cost.** Past the limit, a read and a write of the file for each change. That run fell from 400,000 changes a second to 110,000.
 
 **Tests.** `TestExactlyTheRepeatsAreDroppedInBoundedMemory` and `TestAKeyThatCannotBeKeptIsAnError`.
