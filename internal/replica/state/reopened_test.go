@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/server/internal/replica/state/counters"
 )
 
 func TestAClusterThatOpensWithNoSurveyHasAPlanForStoresOfEveryRelease(t *testing.T) {
@@ -44,4 +45,20 @@ func TestARollOverrulesAnUntrueLostPoint(t *testing.T) {
 	require.NoError(t, l.message(NameStores, &quarryv1.NameStoresRequest{Stores: []uint64{7}, KeepFeeds: true}))
 	require.NoError(t, l.message(SetRetention, &quarryv1.SetRetentionRequest{LostPoint: early}))
 	require.Equal(t, point, l.DescribeRetention().GetDoubtfulUntil())
+}
+
+func TestIDsFromAfterTheLastRollAreNotHandedOutAgain(t *testing.T) {
+	lost := newLog(t)
+	lost.serve(time.Second)
+	backup, seen := lost.snapshot(), counters.UsualIDFloor(lost.now+30*time.Minute.Milliseconds())
+	require.NoError(t, lost.message(RaiseFloors, &quarryv1.RaiseFloorsRequest{RegionId: seen}))
+	lost.serve(time.Minute)
+	last := lost.allocate(AllocateIDs, 1<<20) + 1<<20 - 1
+
+	l := closedOn(t, backup, lost.now)
+	l.reload()
+	request := &quarryv1.RegisterStoreRequest{Store: &quarryv1.Store{Id: 7, Address: "s:7"}, Session: 70, Folder: returning(1, nil), HighestRegionId: seen}
+	require.NoError(t, l.message(RegisterStore, request))
+	require.NoError(t, l.name(7))
+	require.Greater(t, l.allocate(AllocateIDs, 1), last)
 }

@@ -133,6 +133,11 @@ func Later(ts region.Timestamp, by time.Duration) region.Timestamp {
 // UsualIDFloor is above every ID that a counter which started at 0 has reached by a time.
 func UsualIDFloor(millis int64) uint64 { return idRate.floorRise(millis - EpochMillis) }
 
+// IDFloorAbove is above every ID that a counter can have reached so many milliseconds after it was at id.
+func IDFloorAbove(id uint64, millis int64) uint64 {
+	return rules.Add(rules.Add(id, idRate.burst), idRate.floorRise(millis))
+}
+
 // CheckUsed refuses what a store says that it has used, if only an operator should move the counters so far.
 func (t *Table) CheckUsed(used Floors, furthest region.Timestamp, now int64) error {
 	const advice = "if the cluster was restored and the store is right, restore it again with a higher"

@@ -63,6 +63,14 @@ func (t *Table) passBounds(at rules.Step, id uint64, used counters.Floors) error
 	return nil
 }
 
+// passJump is for a folder that has seen an ID above the restore's floor. The lost cluster may have gone on from there,
+// after the folder's last roll.
+func (t *Table) passJump(at rules.Step, seen uint64) {
+	if seen >= t.counters.LastID && t.gate.backedUp != 0 {
+		t.pass(counters.Floors{ID: counters.IDFloorAbove(seen, max(at.Now-t.gate.backedUp, 0)+counters.ClockMargin.Milliseconds())})
+	}
+}
+
 func (t *Table) pass(floors counters.Floors) {
 	if t.counters.Pass(floors); t.gate.closed {
 		t.feeds.RestoredAt = t.counters.LastTimestamp

@@ -24,6 +24,8 @@ type gate struct {
 	// expiresFeeds says that feeds may not go on from before the restore, and expiredUntil how far an earlier restore said so.
 	expiresFeeds bool
 	expiredUntil region.Timestamp
+	// backedUp is the clock of the last cluster that was open, as of its backup.
+	backedUp int64
 	bounds
 }
 
@@ -49,7 +51,10 @@ func (t *Table) Refound(how Founding) {
 		}
 		s.noteShown(least)
 	}
-	t.gate = gate{restored: true, closed: true, expiresFeeds: !how.KeepFeeds, expiredUntil: t.FeedsExpiredUntil()}
+	if !t.gate.closed || t.gate.backedUp == 0 {
+		t.gate.backedUp = t.feeds.Swept
+	}
+	t.gate = gate{restored: true, closed: true, expiresFeeds: !how.KeepFeeds, expiredUntil: t.FeedsExpiredUntil(), backedUp: t.gate.backedUp}
 	t.gate.accepted = t.counters.LastTimestamp
 	for _, s := range t.sorted {
 		s.session, s.proven, s.bounded, s.vacant, s.arrival = 0, false, false, false, arrival{}

@@ -51,6 +51,7 @@ func (t *Table) Register(at rules.Step, request *quarryv1.RegisterStoreRequest) 
 	s.awaited, s.bounded = false, s.bounded || used.Timestamp != 0
 	if arrives {
 		t.learn(at, s, folder)
+		t.passJump(at, used.ID)
 	}
 	// Opening removes a store that the others' rolls show to have been removed.
 	if t.openIfHeard(at); s.removed {

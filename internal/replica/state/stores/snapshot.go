@@ -45,6 +45,7 @@ func (t *Table) Sections() []rules.Section {
 		{Number: 137, Since: rules.Version7, Save: t.saveClaimed, Load: t.loadClaimed},
 		{Number: 138, Since: rules.Version7, Save: t.saveHistories, Load: t.loadHistories},
 		{Number: 139, Since: rules.Version7, Save: t.kin.saveClusters, Load: t.kin.loadClusters},
+		{Number: 143, Since: rules.Version7, Save: t.saveBackupClock, Load: t.loadBackupClock},
 	}
 }
 
@@ -100,6 +101,9 @@ func (t *Table) loadGate(d *wire.Decoder) {
 	t.gate.bounds = bounds{region.Timestamp(d.Uint()), d.Uint(), counters.Floors{ID: d.Uint(), Timestamp: region.Timestamp(d.Uint())}}
 	rules.ReadEach(d, func() { t.gate.named = append(t.gate.named, d.Uint()) })
 }
+
+func (t *Table) saveBackupClock() []byte         { return wire.AppendUints(nil, uint64(t.gate.backedUp)) }
+func (t *Table) loadBackupClock(d *wire.Decoder) { t.gate.backedUp = int64(d.Uint()) }
 
 // saveArrivals writes the rest of the gate, and of each store in order.
 func (t *Table) saveArrivals() []byte {
