@@ -58,7 +58,8 @@ func (c *Clock) HearKept(member uint64, kept int64, elapsed time.Duration) {
 	if c.kept == nil {
 		c.kept = map[uint64]int64{}
 	}
-	c.kept[member] = kept - elapsed.Milliseconds()
+	// It may be this replica's own time, to which rounding has added a millisecond on its way there and back.
+	c.kept[member] = kept - elapsed.Milliseconds() - 1
 }
 
 // Forget drops the reading of a member that has fallen silent.
