@@ -157,7 +157,7 @@ func openSurvivingLog(folder disk.Folder, files []MemberFile, snapshot SnapshotF
 	}
 	for _, file := range files {
 		record, _ := readMemberRecord(file) // One that cannot be read shows nothing.
-		id.Damaged = id.Damaged || record.supersedes(id) || record.exposes(id, max(contents.State.Term, snapshot.Term), contents.Last.Index)
+		id.Damaged = id.Damaged || record.judge(id, max(contents.State.Term, snapshot.Term), contents.Last.Index) != uncontradicted
 	}
 	if err := id.flaw(); err != nil {
 		return nil, contents, errors.Join(err, log.Close())

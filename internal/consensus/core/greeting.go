@@ -12,12 +12,19 @@ type Greeting struct {
 	Membership        Membership
 	// Empty says that the dialler holds no state, so it only repeats what it was told.
 	Empty bool `json:",omitempty"`
+	// Stalled says that its cluster is not new, and that it knows no leader.
+	Stalled bool `json:",omitempty"`
 	Side
 }
 
 // Greeting returns this replica's to another. It may be called outside Do, though not during it.
 func (c *Core) Greeting(to uint64) Greeting {
-	return Greeting{Cluster: c.identity.Cluster, From: c.identity.ID, To: to, Membership: c.members.newest, Empty: c.snapshots.current.Index == 0, Side: c.Side()}
+	snapshot := c.snapshots.current
+	isNew := snapshot.Term <= foundingTerm && c.raft.state.Commit <= snapshot.Index
+	return Greeting{
+		Cluster: c.identity.Cluster, From: c.identity.ID, To: to, Membership: c.members.newest,
+		Empty: snapshot.Index == 0, Stalled: !isNew && !c.raft.hasLeader(), Side: c.Side(),
+	}
 }
 
 // Handshake checks a new connection. A replica with an empty folder becomes the one that is expected, but only on trial:
@@ -59,13 +66,16 @@ func (c *Core) addressee(g Greeting) identity {
 
 // checkOffer refuses an ID for an empty folder from a dialler that is known to be out of date.
 func (c *Core) checkOffer(g Greeting) error {
-	remembered := c.memberFile.membersOf(g.Cluster, g.Forks)
+	served, remembered := c.memberFile.record.Load(), c.memberFile.membersOf(g.Cluster, g.Forks)
 	removed := func(id uint64) bool { return g.Membership.Removed(id) || remembered.Removed(id) }
 	switch {
 	case removed(g.To):
 		return Refused("this is an empty replica, not the removed replica %d", g.To)
 	case removed(g.From) || g.Empty:
 		return Refused("this is an empty replica, and takes no ID from one that was removed or is empty too")
+	case g.Stalled && served.judge(identity{Cluster: g.Cluster, ID: g.To}, 0, 0) == foreign:
+		// Its answer could bring back a cluster that has been given up.
+		return Refused("this empty replica last served cluster %d, and joins no other that has stopped serving: if it should, stop it, delete %s and start it again", served.Cluster, c.memberFile.file)
 	}
 	return nil
 }

@@ -2,10 +2,7 @@ package core
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
-	"io"
-	"io/fs"
 	"log/slog"
 	"slices"
 	"sync"
@@ -26,43 +23,6 @@ type MemberFile interface {
 
 // memberFileTicks is how long a failed write waits to be repeated, and how long one may take before it is reported.
 const memberFileTicks = 100
-
-// memberRecord is what a MemberFile holds. It may be out of date, but all that it says has been true.
-type memberRecord struct {
-	Cluster, ID uint64
-	Forks       forks `json:",omitempty"`
-	Membership  Membership
-	// The folder has saved Term, and the log up to Commit.
-	Term, Commit uint64
-}
-
-func (r memberRecord) alone() bool { return slices.Equal(r.Membership.Voters(), []uint64{r.ID}) }
-
-func (r memberRecord) isOf(id identity) bool {
-	return r.Cluster == id.Cluster && r.ID == id.ID && slices.Equal(r.Forks, id.Forks)
-}
-
-// exposes reports whether a folder, with this term and last index, is behind what its replica once saved.
-func (r memberRecord) exposes(id identity, term, last uint64) bool {
-	return r.isOf(id) && (term < r.Term || last < r.Commit)
-}
-
-// supersedes reports whether the record is of a cluster that the folder's machine served, and that the folder knows nothing of.
-func (r memberRecord) supersedes(id identity) bool {
-	return id.ID != 0 && r.Term != 0 && r.Cluster != id.Cluster && r.Cluster != id.Follows
-}
-
-// readMemberRecord takes a file that does not exist for an empty record.
-func readMemberRecord(file MemberFile) (record memberRecord, err error) {
-	data, err := file.Read()
-	if err == nil {
-		err = blockfile.Copy(io.Discard, bytes.NewReader(data), &record)
-	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return memberRecord{}, fmt.Errorf("its member file %s cannot be read, so mend that, delete it or name another with --member-file: %w", file, err)
-	}
-	return record, nil
-}
 
 // memberFile remembers what a folder cannot know of itself: that the members have changed since it was
 // copied, or whose it was before it was emptied. journal/member-file.md says why, and where that ends.
@@ -94,7 +54,7 @@ func (f *memberFile) load() error {
 	r, err := readMemberRecord(f.file)
 	f.record.Store(&r)
 	f.written = &r
-	if id := f.identity.identity; r.supersedes(id) {
+	if id := f.identity.identity; r.judge(id, 0, 0) == foreign {
 		return fmt.Errorf("it is of cluster %d, but its member file %s suggests that a replica has since served cluster %d here. "+
 			"If the folder is an old copy, empty it. If it was moved here, bring its own member file. "+
 			"If an earlier release made it after that cluster's time, delete the member file", id.Cluster, f.file, r.Cluster)
@@ -119,7 +79,7 @@ func (f *memberFile) unsure() bool { return f.missing && !f.guard.fenced }
 func (f *memberFile) start() error {
 	f.members.learn(f.membersOf(f.identity.Cluster, f.identity.Forks))
 	r, id, last := f.record.Load(), f.identity.identity, f.raft.log.last.Index
-	if id.whole() && r.exposes(id, f.raft.state.Term, last) {
+	if id.whole() && r.judge(id, f.raft.state.Term, last) == behind {
 		f.logger.Warn("the data folder is older than this replica's last run, so it counts as damaged until it has caught up", "member_file", f.file.String())
 		id.Damaged = true
 		if err := f.identity.save(id); err != nil {
