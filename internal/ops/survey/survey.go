@@ -74,10 +74,12 @@ func (r Replica) State() string {
 
 // Trouble says why the replica does not serve, or which voters it cannot reach. It is empty if all is well.
 func (r Replica) Trouble() string {
-	if r.Err == nil {
-		return r.Status.GetReason()
+	if r.Err != nil {
+		return explain(r.Err)
 	}
-	return explain(r.Err)
+	// One that has moved knows only its old address.
+	old, reached := "vouch "+r.Address, "vouch "+cmp.Or(r.FoundAt, r.Address)
+	return strings.NewReplacer(old+"`", reached+"`", old+" ", reached+" ").Replace(r.Status.GetReason())
 }
 
 // explain says why a server gave no answer, without gRPC's wrapping.
