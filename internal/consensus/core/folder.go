@@ -181,5 +181,8 @@ func FolderOrigin(folder disk.Folder) (origin Origin, err error) {
 		origin, err = SnapshotOrigin(r)
 		return err
 	})
+	if err == nil {
+		err = origin.addLogged(folder)
+	}
 	return origin, err
 }
