@@ -34,7 +34,7 @@ This holds while reports do not say when they were sent. Each row is one sequenc
 |---|---|---|---|
 | A, B, reset, A | B was wrong, so A must get in | A is late, so P2 wants it out | Saves A ([KC10](bugs/KC10.md)) |
 | B, reset, perhaps A once, the same B | B's store is idle, and does not raise its counter | B is a late copy of a wrong report | Saves B |
-| B, reset, A, A, the same B | Likewise | Likewise | Refuses B. Its owner needs a higher counter or a second reset |
+| B, reset, A, A, the same B | Likewise | Likewise | Refuses B. Its owner needs a higher counter or a second reset, or at counter 0 that A [falls silent](bugs/YA2.md) |
 | A, B, C, reset, A, A, B | B is the owner, and A an old copy (RS1) | A is the owner, and B and C were wrong | Saves B |
 
 Version 6 chose the other way in the last two rows. The last is so a new way in for a wrong report, and the price of RS1. An owner goes on reporting, whereas a copy must be later than

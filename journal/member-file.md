@@ -29,12 +29,19 @@ Only the last was built. The others failed on paper.
 The *member file* has the cluster, the ID, the newest committed membership, and the term and commit index that the folder had saved at its last recovery, change of members or clean stop.
 It may lag, but all that it says has been true, so a stale one does no harm.
 
-- A replica learns the file's membership before it answers. An empty one takes no ID that the file shows as removed.
-- A folder that is behind its file counts as damaged. It cannot be vouched for, and a majority of such is refused.
-- A folder records that it has had a file. **If that is missing, a lone voter waits to be vouched for.** Others go on, and write a new one.
-- A lone voter syncs the file before anything can commit among two. One that cannot write it serves, but takes no second voter. All other writes are in the background, and are repeated and shown in the status until they succeed.
-- A folder is refused if the file is of a cluster that its machine has served since.
+**A machine lends no weight to a history that its file contradicts.** `memberRecord.judge` decides that, for a folder and for an offer of an ID alike.
+
+| The history is | A start, and so a vouch | `recover` | An empty folder that is offered it |
+|---|---|---|---|
+| *Behind:* this member's, with less than it once saved | Counts as damaged | Needs `--incomplete` | Is refilled, and counts as lost until then |
+| *Foreign:* of another cluster, which is not known to follow the file's | Is refused | Needs `--incomplete` | Joins only one that is new or has a leader, and so revives none |
+
+`restore` reads no file, since it only seeds a folder. `init` has no history to judge, and goes by the file's members:
+
 - A blank cluster is not founded with a replica whose file names a member that is not among the founders.
+- A replica learns the file's membership before it answers. An empty one takes no ID that the file shows as removed.
+- A folder records that it has had a file, and where. **If that is missing, a lone voter waits to be vouched for.** Others go on, and write a new one.
+- A lone voter syncs the file before anything can commit among two. One that cannot write it serves, but takes no second voter. All other writes are in the background, and are repeated and shown in the status until they succeed.
 
 Three more rules need no file:
 

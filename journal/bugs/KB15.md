@@ -52,3 +52,5 @@ Stores that are connected are not touched. A light reader that is closed to make
 
 **Tried.** Without that pace, now that handshakes take turns, the store waits 0.2 to 0.3 s. But the replica then closes 30,000 connections a second, and connected stores' heartbeat p99 was 23 and 32 ms against 4.0 and 4.5, in two runs each. It is not kept.
 A queue inside the process would need the descriptors that have run out. A second port for stores and replicas would do, and was not built.
+
+**Why it stays.** A store's dial and a reader's are the same until one is accepted, and the kernel gives them out in order. So on one port, reaching the store sooner means accepting the readers sooner, which cost the connected stores their 20 ms.

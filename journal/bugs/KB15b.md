@@ -12,4 +12,20 @@
 
 **Test.** `TestOpenCallsGetPastAnEmptyBudgetOnlyOneAtATime`.
 
-**Left.** Thousands of connections still gain one each. Gateways and feed servers have no budget, so there only the memory of such calls is bounded. Neither has been shown to delay a heartbeat.
+## Thousands of connections still gained one each
+
+And gateways and feed servers had no limit at all.
+
+**Fix.** On every server, such requests that get no turn from a budget share 1,000 spare turns a second, over gRPC and HTTP. A connection's first needs none, so a probe that dials anew waits for no crowd.
+
+**Cost.** A prober or scraper that keeps its connection waits a second for each 1,000 connections that flood.
+
+**Test.** `TestHealthChecksThatNoBudgetPaysForShareOneRate`. On real processes, in one run each, 500 and then 5,000 connections asked back to back:
+
+| Server | Answers a second | Peak resident memory | A new probe |
+|---|---|---|---|
+| Gateway, gRPC | 1,000; 1,000 | 125; 314 MiB | 3; 1 ms |
+| Gateway, HTTP | 1,000; 1,000 | 88; 241 MiB | 1; 1 ms |
+| Idle replica, gRPC, with its whole budget | 10,300; 7,500 | 165; 501 MiB | 29 ms; 3.4 s |
+
+Memory grows with the connections, which have their own limit.

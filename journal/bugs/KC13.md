@@ -9,3 +9,8 @@
 **Open.** No verdict from the replicas can be right for both. [The options](../health.md#two-more-ways-to-be-wrongly-healthy) stand. A store that takes orders is missed after two of its reports.
 
 **Test.** `go run ./test/known KC13`.
+
+## What no rule can tell apart
+
+In one history, the store reports its one region, and its machine freezes. In the other it lives, and has nothing to send for 10 s, or for longer while it retries. The replicas get the same bytes until its next heartbeat.
+A closed connection does not tell them apart either: a live store may connect for each report, or share a gateway's connection. One that leads no region sends nothing in either history, for good.

@@ -6,6 +6,18 @@
 
 **Cause.** It waits for its backlog to end, and nothing slows the leader.
 
-**Still open: no fix has been tried.**
+**Fix.** A member that replays tells the leader its speed, and the leader adds to the log at half of that. It always keeps an eighth of its time for applying, and stops yielding if the member stops. A member that already serves is never yielded to.
 
-**Case.** `TestKC17_SometimesARestartedFollowerServesInASurge`, in test/known/core. The control sends no reports, since on a slow machine a light load could be a surge.
+| Option | Why not |
+|---|---|
+| Serve before the backlog has ended | Its reads would time out, and a rolling restart would go on to the next |
+| Send a newer snapshot | The backlog that grows while that loads is again never worked off |
+| The leader rests half of the time | A follower of half its speed gains nothing |
+| Yield to any follower that lags | One slow server would slow the cluster for good |
+
+**Cost.** A load above both limits waits during a replay, by up to 0.5 s at a time. By the figures for applying, the rated load is below the eighth, and ten times it may be above the half. Neither was timed. Each batch that is applied reads the clock twice.
+
+**Tests.** `TestAFollowerThatRestartsInASurgeServesBeforeItEnds`, `TestALeaderDoesNotYieldToAFollowerWhoseReplayHangs`. The tester's run of 1.5 million regions at full load, for 150 s under faults, failed before and passed after.
+
+**Left.** A replay in a surge takes twice as long as in quiet, and a follower with under an eighth of the leader's speed still gains nothing.
+In `TestKC17_SometimesARestartedFollowerServesInASurge`, in test/known/core, the follower now gains 200 entries a second, but in one run began 4,000 behind and missed the case's 20 s.

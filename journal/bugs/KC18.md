@@ -6,6 +6,9 @@
 
 **Cause.** The rule of [clean restarts](../clean-restarts.md): a replica does not vote until its disk is shown to be current.
 
-**Still open: no fix has been tried.**
+**Why it stays.** Voters 1 and 2 run, and 3 is silent. In one history, 2 crashed and has its own disk: they should serve. In the other, 2's machine was copied, 2 and 3 took writes while 1 was cut off, 3 died, and the copy was put back: serving would lose writes that an intact disk holds.
+1 and 2 have the same files and messages in both. After a clean stop it is the same if only 3 witnessed it.
+
+A member file that was synced at every commit would tell them apart only where it is not put back too, which no replica can know, and would double each commit's syncs. So the operator is asked.
 
 **Case.** `TestKC18_ASoundMajorityServes`, in test/known/core.

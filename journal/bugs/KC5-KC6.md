@@ -6,3 +6,12 @@
 - **Fix.** The [member file](../member-file.md) shows a copy from before the last recovery, change of members or clean stop. Such a folder counts as damaged. That is all the evidence that survives: take the same history, but let the power fail at the moment of the copy. Every file and message is the same, the statement is true, and the cluster must go on.
 - **Cost.** A deliberate return to copies now takes `quarry recover`. Both bugs remain for a later copy, or without the file.
 - **Test.** `TestACopyFromBeforeTheLastStartCannotBeVouchedFor`, `TestAMajorityOfCopiesFromBeforeTheLastStopIsRefused`.
+
+## What no rule can tell apart
+
+| | Must serve | Must not | The same in both |
+|---|---|---|---|
+| KC5 | 2 and 3 crash, 1 is lost, and the operator vouches truly | 3 crashes, 2's machine is copied, 1 and 2 take writes, 1 is lost, 2 is put back, and the operator vouches | The files of 2 and 3, and the operator's words |
+| KC6 | All lose power, and start again | All machines are copied at that moment, take writes, and are put back | Every file and message |
+
+In each, no client that saw the later writes is connected.

@@ -6,7 +6,15 @@
 
 **Cause.** Version 5 reads a verdict that an earlier entry left in memory, which differs after a restart.
 
-**Why it stays.** The replica that repeats an ID can be one of v0.5.0, which cannot be changed. An upgraded leader could refuse IDs until the upgrade ends. To be safe it would have to in nearly every cluster,
-since the state does not say whether the table was ever full, and that stops all splits while leaving old leaders as they were. That was judged by reading, and not built. The fault ends with the upgrade ([BR2](BR2.md)).
+**Fix, for upgraded leaders.** Under version 5, one hands out no ID while the table holds any run at all, since the state does not say how full it has been. The refusal says to finish the upgrade, which ends the fault ([BR2](BR2.md)).
 
-**Case.** `TestKC9_SometimesNoIDRepeatsDuringAnUpgrade`, in test/known/ids.
+**Cost.** In a cluster whose stores have made IDs up, splits that need new ones wait while an upgraded replica leads old ones. `TestUpgradeLowersNoMembersCounter` now has two old leaders part their counters, since a new one no longer will.
+
+**Test.** `TestUpgradedLeaderHandsOutNoIDThatAnOldOneCouldRepeat`.
+
+## What no rule can tell apart
+
+Two members of v0.5.0 lead in turn, beside an upgraded follower. In one history their counters agree. In the other, one of them restarted from a snapshot, and they have parted. The follower gets the same log in both, sees none of their answers, and is not needed for their majority.
+`TestKC9_SometimesNoIDRepeatsDuringAnUpgrade`, in test/known/ids, shows that.
+
+An upgraded leader also cannot tell a table that was never used from one that was full, once the counter has passed every run. Refusing there too would be safe, but would stop splits in every upgrade.

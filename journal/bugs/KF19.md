@@ -4,8 +4,10 @@
 
 **How it shows.** Eight gateways are cut off one by one, and come back. When all are then cut at once, heartbeats take over 5 s to reach the leader.
 
-**Cause.** Probably that the client tries in turn each gateway that has ever answered, with a patience that the earlier cuts have doubled.
+**Cause.** The client tried in turn each gateway that had ever answered, with a patience that the earlier cuts had doubled.
 
-**Still open: no fix has been tried.**
+**Fix.** Once a call's gateway is silent, the client pings all the others to which it is connected. Those that are cut off too are then passed over together.
 
-**Case.** There is none in test/known, since it shows only as a real delay.
+**Cost.** One ping at a time on each of those connections, while a call is stalled. The patience stays, since it keeps moves from feeding an overload. So the tester's case took 0.7 to 2.6 s, where it had taken 5 to 9.2.
+
+**Test.** `TestGatewaysThatAreCutOffTogetherAreLeftTogether`.

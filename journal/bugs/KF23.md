@@ -4,8 +4,10 @@
 
 **How it shows.** With TLS, an administrator creates a subscription without `--owner`. Any subscriber can resume it first, and the one that it was meant for is then refused.
 
-**Cause.** That is the documented rule.
+**Cause.** That was the documented rule.
 
-**Not fixed.** The remedies are to require `--owner`, or to make the administrator the owner. Either breaks each script that creates a subscription as the manual does, and then starts a sink. Neither was built.
+**Fix.** From version 7, whoever creates a subscription owns it unless it names another, an administrator too. Requiring `--owner` would also have broken administrators that consume their own.
 
-**Test.** `go run ./test/known KF23`.
+**Cost.** With TLS, a script that creates one for a sink must add `--owner`. One that was created without TLS, or before the upgrade, and has no owner still goes to the first to resume it. Otherwise turning TLS on would shut every subscriber out.
+
+**Test.** `TestNoSubscriberTakesASubscriptionThatAnAdministratorGaveToNobody`.

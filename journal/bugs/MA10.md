@@ -12,5 +12,18 @@
 
 **Test.** `TestASlowLinkTakesOnlyItsShareOfTheRoom`.
 
-**Left.** Four hosts that each have several slow connections, or two that send 16 MiB, can still fill a room, each batch until it is cut off. `go run ./test/known MA10` shows it.
-Charging for bytes as they arrive would mend that, but gRPC grants a whole message at once, and half-read batches could fill the room for good. It was not tried.
+## Two to four hosts could still fill the room
+
+**Fix.** A batch that finds the room full may take from a spare 16 MiB, but only half of what is left of that. So any number of slow hosts leave room for a batch half as long as their shortest. The main room is still given in order, so the longest are not starved.
+
+**Rejected.** Charging for bytes as they arrive: gRPC grants a whole message at once, and half-read batches could fill the room for good.
+
+**Cost.** 16 MiB more for each of the two rooms. A batch about as long as the slow ones still waits its turn, once 47 MiB of batches of 1 MiB, or two of 16 MiB, are on their way.
+
+**Test.** `TestAnyNumberOfSlowHostsLeaveRoomForAShorterBatch`. On a real replica, in one run each, hosts sent all but the end of a batch:
+
+| Hosts | Batch | Peak resident memory | Answer to one half as long |
+|---|---|---|---|
+| None | | 53 MiB | 5 ms |
+| 47; 470 | 1 MiB | 103; 152 MiB | 7; 7 ms |
+| 2; 20 | 16 MiB | 110; 112 MiB | 54; 47 ms |

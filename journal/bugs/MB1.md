@@ -6,3 +6,14 @@
 - **Fix.** The [member file](../member-file.md) remembers the growth. A lone voter that lacks its file waits to be vouched for.
 - **Cost.** A lone voter whose folder is moved without the file needs one `quarry member vouch`. One that is put back to an older copy needs `quarry recover`. The bug remains if the file is put back too, where no fix is possible.
 - **Test.** `TestACopyFromWhenThereWasOneVoterDoesNotServeAlone`, `TestSeedsWithGrowthAndShrinking`.
+
+## On Kubernetes
+
+The manifest kept the file on the data volume, so a snapshot of that put both back. It now has a volume claim of its own, and the systemd settings a folder of their own.
+An `emptyDir` would be lost with each pod. It costs one small volume for each replica, and a StatefulSet of v0.6.0 must be created again, since its claims cannot be changed.
+`TestTheManifestKeepsTheMemberFileOnALastingVolumeOfItsOwn` reads the manifest.
+
+## What no rule can tell apart
+
+In one history, the only voter loses power and starts again: it must serve. In the other, its machine is copied at that moment, the cluster grows and takes writes, and the copy is put back while the others are out of reach: it must not.
+It reads the same bytes and hears nothing in both. Only having every cluster of one wait for an operator at every start is safe in both.

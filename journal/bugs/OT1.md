@@ -6,3 +6,9 @@
 - **Fix.** Pings carry the time that each voter has kept. A stamp rises to the latest, but no further than a majority of the clocks allows. That alone did not pass the case, so an entry now sets the time back only if its stamp is before the previous one.
 - **Cost.** One more field in a ping, and a loop over the voters and one more lock for each entry on the leader. If every running voter restarts, a slow clock cannot be told from a fast one, and the time is still lost until a majority of clocks agrees.
 - **Test.** `TestAnOutageBesideAWrongClockLosesNoTime`.
+
+## What no rule can tell apart
+
+Voter 3 is down, 1 and 2 have restarted, and the last entry is from 12:00:00. Their clocks say 12:00:10 and 12:01:00. In one history the first is slow, and the outage took a minute. In the other the second is fast, and it took 10 s.
+Timestamps never come back, so only the earlier time is safe. Even a clock that is behind the last entry does not prove itself wrong: a ping that was held up looks the same, and the other clock may be years fast.
+Refusing timestamps until a majority of clocks agrees would stop every store for one wrong clock, though their order is never at risk. `go run ./test/known OT1` shows the lag.

@@ -6,3 +6,8 @@
 - **Fix.** The [member file](../member-file.md) of either machine tells of the change. And when only half of the disks are whole, one must be current or vouched for, which ends the case of two voters without any file.
 - **Cost.** An even number of voters that all crash, and lose half of their disks, need a vouch. The bug remains among three if both files are lost too, where no fix is possible that lets a crash of all with one lost disk go on by itself.
 - **Test.** `TestAnEmptyProcessAtAnOldAddressCompletesNoOldMembership`, `TestSeedsWithGrowthAndShrinking`.
+
+## What no rule can tell apart
+
+In one history, 1, 2 and 3 crash, and 2's machine is replaced by an empty one: a majority is intact, and must serve. In the other, 3 stops, 1's machine is copied, 2 is replaced by 4, writes follow, and all crash. 1 returns as its copy, 2's address as an empty machine, and 4 is out of reach: they must not.
+The three hold the same files and exchange the same messages in both.

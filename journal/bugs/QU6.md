@@ -6,3 +6,7 @@
 - **Fix.** Its [member file](../member-file.md) names the other members, and founding is refused. For a machine without the file, `quarry init` first gives a running cluster 0.6 s to greet it.
 - **Cost.** Each `quarry init` takes 0.6 s longer. To found a blank cluster at other addresses, the file must be deleted too. The bug remains if the file is gone and no other member is within reach, where no fix is possible.
 - **Test.** `TestAnEmptiedMemberFoundsNoSecondCluster`.
+
+## What no rule can tell apart
+
+In one history, an operator runs `quarry init` on a new machine. In the other, that machine replaces a member whose cluster is out of reach. It has no file, hears nobody and gets the same command in both, so refusing the second means that no cluster can be founded.

@@ -15,3 +15,11 @@
 **Not covered.** A watcher whose backlog finds no room goes on with ordinary rounds, and tries again after each. If over 64 MiB of regions change during every round, it gets their changes, but no new position until that eases or it falls out of the log and is told to clear. This is from reading, and has not been run.
 
 **Tests.** `TestAWatcherThatIsSlowerThanTheChangesStillGetsWholeStates`, `TestThePartsOfAStateAreMergedWhileApplyIsBusy`.
+
+## Those that had room kept it
+
+A watcher that finished its backlog took the room again at once, so others never got a position. Now the one that has gone longest without a position claims what it needs, and the rest get only what is left over.
+`TestSlowWatchersTakeTurnsAtTheRoomForBacklogs` shows it.
+
+What is left is a watcher for which over 64 MiB change in every round. A whole state for it needs that much kept somewhere, so any bound on memory is such a threshold.
+Refusing it was rejected: it would resume from its last position and get the same first changes again, where now it gets them all.

@@ -1,0 +1,8 @@
+# YA6. An emptied member revived the old cluster
+
+- **Found by** a model acting as tester, with real processes.
+- **How it showed.** After `recover`, two lost machines returned. A member of the new cluster was emptied, joined them and completed their voters. Epochs and IDs went back.
+- **Cause.** The [member file](../member-file.md) was held against folders, and not against offers of an ID.
+- **Fix.** A machine that has served one cluster joins another only if that is new, or has a leader. A greeting says which.
+- **Cost.** If a new cluster crashes before such a member has first joined, it goes on without that one, or its file must be deleted. Remains that run an earlier release do not say so, and can still take it.
+- **Test.** `TestAnEmptiedMemberRevivesNoOtherCluster`, `TestSeedsBesideTheRemainsOfAnotherCluster`.
