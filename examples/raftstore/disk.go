@@ -26,13 +26,16 @@ const (
 type folder struct {
 	Store, Cluster uint64
 	// Earlier has the clusters that the folder was in before Cluster.
-	Earlier []uint64
-	Mark    region.Mark
+	Earlier    []uint64
+	Mark       region.Mark
+	Departures []client.Departure
 	// No timestamp above Bound and no ID above RegionID has been used. A restored cluster opens above them.
 	Bound    region.Timestamp
 	RegionID uint64
 	Horizons []horizon
 	Standing client.Standing
+	// Skipped has the keys that the store listed for the survey, and has since lost by skipping a split.
+	Skipped []region.Range `json:",omitempty"`
 }
 
 // cover has the turn save a bound above a timestamp.

@@ -15,8 +15,9 @@ import (
 	"quarry.example/quarry/region"
 )
 
-// A peer with no leader campaigns after one to three times electionTicks.
-const electionTicks = 5
+// A peer with no leader campaigns after one to three times electionTicks. That doubles with each election that
+// it gives up, up to maxUndecided times, since the votes may only have been slow.
+const electionTicks, maxUndecided = 5, 4
 
 var quietRaft = &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}
 
@@ -53,9 +54,15 @@ type group struct {
 	// restore saves a snapshot that has arrived, if Raft wants it.
 	restore func()
 
+	// refills has the last snapshot to each follower, unless that failed.
+	refills map[uint64]refill
+	// logBytes is an estimate, which leaves out what the log had when the process started.
+	logBytes uint64
+
 	// These count ticks.
-	leaderless, untilCampaign, frozenFor int
-	transferring                         bool
+	leaderless, untilCampaign, frozenFor, queuedAt int
+	undecided                                      int
+	transferring, queued                           bool
 
 	size     measurement
 	reported region.Report
@@ -65,7 +72,7 @@ type group struct {
 func (s *store) group(id uint64) *group {
 	g := s.groups[id]
 	if g == nil {
-		g = &group{s: s, heard: map[uint64]uint64{}, writes: map[region.Timestamp]*request{}}
+		g = &group{s: s, heard: map[uint64]uint64{}, refills: map[uint64]refill{}, writes: map[region.Timestamp]*request{}}
 		g.ID, s.groups[id], s.folder.RegionID = id, g, max(s.folder.RegionID, id)
 		s.load(groupKey(id), &g.record)
 		g.startRaft()
@@ -87,8 +94,20 @@ func (g *group) startRaft() {
 	g.touch()
 }
 
-func (g *group) touch()         { g.s.touched[g], g.s.awake[g] = true, true }
-func (g *group) delayCampaign() { g.untilCampaign = electionTicks + rand.N(2*electionTicks) }
+func (g *group) touch() {
+	g.s.touched[g] = true
+	g.wake()
+}
+
+func (g *group) wake() {
+	if !g.queued {
+		g.queued, g.queuedAt, g.s.awake = true, g.s.ticks, append(g.s.awake, g)
+	}
+}
+
+func (g *group) delayCampaign() {
+	g.untilCampaign = (electionTicks + rand.N(2*electionTicks)) << g.undecided
+}
 
 func (g *group) hears(store uint64) bool {
 	_, heard := g.heard[store]
@@ -170,10 +189,7 @@ func (g *group) advance() {
 	if g.Unsure && g.Applied.Term == g.Hard.GetTerm() && g.raft.BasicStatus().Lead != raft.None {
 		g.setUnsure(false)
 	}
-	if g.Applied.Index >= g.Cut.Index+keptEntries+cutEntries {
-		raftLog{g}.cut(g.Applied.Index - keptEntries)
-	}
-	if !raft.IsEmptyHardState(ready.HardState) || len(ready.Entries)+len(ready.CommittedEntries) > 0 {
+	if cut := (raftLog{g}).trim(); cut || !raft.IsEmptyHardState(ready.HardState) || len(ready.Entries)+len(ready.CommittedEntries) > 0 {
 		s.put(groupKey(g.ID), &g.record)
 	}
 	s.mustSync = s.mustSync || ready.MustSync
@@ -199,7 +215,8 @@ func (g *group) send(m *pb.Message) {
 			e.FrozenAt = g.Frozen.Index
 		}
 	}
-	if l := g.s.link(m.GetTo()); l.up {
+	repeats := kind == pb.MsgHeartbeat || kind == pb.MsgHeartbeatResp || kind == pb.MsgPreVote
+	if l := g.s.link(m.GetTo()); l.up && (!repeats || !l.isBacklogged()) {
 		l.send(e)
 	}
 	if (kind == pb.MsgApp || kind == pb.MsgHeartbeat) && !g.leads {
@@ -208,8 +225,9 @@ func (g *group) send(m *pb.Message) {
 	}
 }
 
-// tick says whether the group must stay awake. One that sleeps sends nothing and has no timer: its links watch for it.
-func (g *group) tick() (busy bool) {
+// tick is given the store's ticks since its last, and says whether the group must stay awake.
+// One that sleeps sends nothing and has no timer: its links watch for it.
+func (g *group) tick(elapsed int) (busy bool) {
 	if !g.holdsKeys() {
 		if !g.s.touched[g] {
 			delete(g.s.groups, g.ID)
@@ -217,8 +235,8 @@ func (g *group) tick() (busy bool) {
 		return g.s.touched[g]
 	}
 	g.s.touched[g] = true
-	if g.leaderless++; g.hasLeader() {
-		g.leaderless = 0
+	if g.leaderless += elapsed; g.hasLeader() {
+		g.leaderless, g.undecided = 0, 0
 		g.delayCampaign()
 	}
 	if g.Frozen != nil {
@@ -227,14 +245,24 @@ func (g *group) tick() (busy bool) {
 	if g.leads {
 		busy = g.tickLeader()
 	} else if g.leaderless > 0 {
-		// A leader that has only lost touch answers this with a heartbeat.
-		g.withdrawFrom(g.supported)
-		if g.untilCampaign--; g.untilCampaign <= 0 {
-			g.delayCampaign()
-			_ = g.raft.Campaign()
-		}
+		g.seekLeader(elapsed)
 	}
 	return busy || g.leaderless > 0 || g.Frozen != nil
+}
+
+func (g *group) seekLeader(elapsed int) {
+	if l := g.s.links[g.supported]; l != nil && l.up && !l.isBacklogged() {
+		// A leader that has only lost touch answers this with a heartbeat.
+		g.withdrawFrom(g.supported)
+	}
+	if g.untilCampaign -= elapsed; g.untilCampaign > 0 {
+		return
+	}
+	if g.raft.BasicStatus().RaftState == raft.StateCandidate {
+		g.undecided = min(g.undecided+1, maxUndecided)
+	}
+	g.delayCampaign()
+	_ = g.raft.Campaign()
 }
 
 func (g *group) tickLeader() (busy bool) {
@@ -252,7 +280,7 @@ func (g *group) tickLeader() (busy bool) {
 // lagging returns the members that this leader does not know to be caught up.
 func (g *group) lagging() (stores []uint64) {
 	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
-		if id != g.s.id && (!g.hears(id) || p.State != tracker.StateReplicate || p.Match < g.Cut.Index) {
+		if id != g.s.id && (!g.hears(id) || p.State != tracker.StateReplicate || p.Match < g.Cut.Index || p.Match+keptEntries+cutEntries < g.Applied.Index) {
 			stores = append(stores, id)
 		}
 	})

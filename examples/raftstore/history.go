@@ -55,9 +55,7 @@ func (s *store) discard() {
 	if err != nil || s.do(func() error { s.raise(horizon{Before: point}); return nil }) != nil {
 		return
 	}
-	for _, held := range s.find(func(*group) bool { return true }) {
-		check(s.data.discard(held.Range, point))
-	}
+	s.readEach(s.find(func(*group) bool { return true }), func(held state) { check(s.data.discard(held.Range, point)) })
 }
 
 // discard keeps each key's value as of point, and all that is later.

@@ -8,15 +8,18 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"sync/atomic"
+	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/storefeed"
 )
 
 const (
-	// A link is down after silentTicks in which either end has had no beat. That decides when to elect, and never what is true.
+	// A link is down after silentTicks in which either end has heard nothing. That decides when to elect, and never what is true.
 	silentTicks = 10
 	redialTicks = 5 * silentTicks
 	maxQueued   = 1 << 14
@@ -39,7 +42,7 @@ type envelope struct {
 	Cluster uint64
 	// Time is the latest timestamp that the sender has taken.
 	Time region.Timestamp
-	// Deaf says, in a beat, that the sender gets none.
+	// Deaf says, in a beat, that the sender hears nothing.
 	Deaf bool
 
 	Group, ConfVer uint64
@@ -60,14 +63,30 @@ type link struct {
 	queue  chan *envelope
 	life   context.Context
 	hangUp context.CancelFunc
-	// incoming names the only stream that is listened to.
-	incoming *http.Request
+	// incoming is the only stream that is listened to.
+	incoming *inlet
 
 	// told is the Time of the last beat, and asked that of the last request for one.
 	told, asked region.Timestamp
-	// silent counts the ticks without a beat, and down those since the link was last up.
+	// overtaken is how long the other store has been ticking since this one last did.
+	overtaken time.Duration
+	// silent counts the ticks without a byte, and down those since the link was last up.
 	silent, down int
 	up           bool
+}
+
+// inlet notes that bytes have come, since beats can be held up behind a long message or a backlog.
+type inlet struct {
+	io.Reader
+	flowed atomic.Bool
+}
+
+func (i *inlet) Read(p []byte) (int, error) {
+	n, err := i.Reader.Read(p)
+	if n > 0 {
+		i.flowed.Store(true)
+	}
+	return n, err
 }
 
 func (s *store) link(store uint64) *link {
@@ -98,6 +117,9 @@ func (l *link) void() {
 }
 
 func (l *link) tick() {
+	if l.overtaken = 0; l.incoming != nil && l.incoming.flowed.Swap(false) {
+		l.silent = 0
+	}
 	if l.silent++; l.silent >= silentTicks {
 		l.setUp(false)
 	}
@@ -120,6 +142,9 @@ func (l *link) askForBeat() {
 		l.send(&envelope{Kind: beatWanted})
 	}
 }
+
+// isBacklogged says that there is no room for what a later tick would say again.
+func (l *link) isBacklogged() bool { return len(l.queue) > maxQueued/2 }
 
 func (l *link) send(e *envelope) {
 	e.Cluster = l.s.folder.Cluster
@@ -171,7 +196,8 @@ func (s *store) stream(ctx context.Context, store uint64, what string, write fun
 }
 
 func (s *store) serveLink(r *http.Request) ([]byte, error) {
-	in := gob.NewDecoder(r.Body)
+	stream := &inlet{Reader: r.Body}
+	in := gob.NewDecoder(stream)
 	var from uint64
 	if err := in.Decode(&from); err != nil {
 		return nil, err
@@ -180,7 +206,7 @@ func (s *store) serveLink(r *http.Request) ([]byte, error) {
 	defer hangUp()
 	whileCurrent := func(event func(*link)) {
 		s.post(func() {
-			if l := s.link(from); l.incoming == r {
+			if l := s.link(from); l.incoming == stream {
 				event(l)
 			} else {
 				hangUp()
@@ -189,7 +215,7 @@ func (s *store) serveLink(r *http.Request) ([]byte, error) {
 	}
 	s.post(func() {
 		l := s.link(from)
-		l.incoming, l.told = r, 0
+		l.incoming, l.told = stream, 0
 		l.void()
 	})
 	defer whileCurrent(func(l *link) { l.setUp(false) })
@@ -210,14 +236,22 @@ func (s *store) serveLink(r *http.Request) ([]byte, error) {
 func (l *link) receive(e *envelope, m *pb.Message) {
 	switch s := l.s; {
 	case e.Kind == beat:
+		if e.Time > s.now {
+			l.overtaken += min(e.Time.Time().Sub(l.told.Time()), storefeed.TickInterval)
+		}
 		l.told, l.silent = e.Time, 0
-		l.setUp(!e.Deaf)
+		// A store that gets no timestamps while others do must fall silent, so that they take over its regions.
+		l.setUp(!e.Deaf && l.overtaken < silentTicks*storefeed.TickInterval)
 	case e.Kind == beatWanted:
 		s.enqueue(&request{beatFor: l, done: make(chan error, 1)})
 	case e.Kind == withdrawal && s.groups[e.Group] != nil:
 		s.groups[e.Group].forget(l.store)
-	case e.Kind == raftMessage && l.up:
+	case e.Kind == raftMessage:
 		s.cover(e.Time)
-		s.group(e.Group).step(e, m)
+		g := s.group(e.Group)
+		// An entry or a vote is worth having however late it is. But a link that is down would not wake the group again.
+		if g.step(e, m); !l.up {
+			g.forget(l.store)
+		}
 	}
 }

@@ -68,7 +68,7 @@ func (s *store) heartbeat() {
 
 // measure reads the regions that have changed, which is good enough for an example.
 func (s *store) measure() {
-	for _, st := range s.find(func(g *group) bool { return g.leads && g.size.index != g.Applied.Index }) {
+	s.readEach(s.find(func(g *group) bool { return g.leads && g.size.index != g.Applied.Index }), func(st state) {
 		bytes, keys, _, err := s.data.size(st.Range, math.MaxUint64)
 		s.post(func() {
 			if g := s.groups[st.ID]; g != nil && err == nil {
@@ -76,7 +76,7 @@ func (s *store) measure() {
 				g.touch()
 			}
 		})
-	}
+	})
 }
 
 // logInvalid leaves out outdated reports, which a leader that has just been deposed can send.

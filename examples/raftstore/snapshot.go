@@ -37,6 +37,8 @@ func (g *group) sendSnapshot(to uint64) {
 	s.snapshotsOut++
 	head := snapshot{Cluster: s.folder.Cluster, From: s.id, Term: g.term, Plan: s.folder.Standing.Plan.Generation, State: g.state, Horizons: s.folder.Horizons}
 	versions, life := must(s.data.db.NewIter(boundsOf(g.Range))), l.life
+	sent := refill{g.Applied.Index, life}
+	g.refills[to] = sent
 	s.running.Go(func() {
 		outcome := raft.SnapshotFinish
 		if s.stream(life, to, "snapshot", func(_ context.Context, w *bufio.Writer) error {
@@ -47,7 +49,9 @@ func (g *group) sendSnapshot(to uint64) {
 		}
 		s.post(func() {
 			s.snapshotsOut--
-			node.ReportSnapshot(to, outcome)
+			if node.ReportSnapshot(to, outcome); outcome == raft.SnapshotFailure && g.refills[to] == sent {
+				delete(g.refills, to)
+			}
 		})
 	})
 }
@@ -86,7 +90,7 @@ func (s *store) serveSnapshot(r *http.Request) ([]byte, error) {
 func (s *store) admit(head *snapshot) (merged []*group, _ error) {
 	st, g, standing := &head.State, s.group(head.State.ID), s.folder.Standing
 	switch {
-	case head.Plan != standing.Plan.Generation, standing.Paused && g.Epoch.Version != st.Epoch.Version:
+	case head.Plan != standing.Plan.Generation, standing.Paused && !s.hasListed(st.Range):
 		return nil, errors.New("a survey is under way")
 	case !g.holdsKeys() && st.Epoch.ConfVer <= g.Epoch.ConfVer:
 		return nil, errors.New("the store has left the region since")
@@ -111,10 +115,10 @@ func (s *store) install(head *snapshot, versions *pebble.Batch) error {
 	g := s.group(head.State.ID)
 	g.restore = func() {
 		if g.holdsKeys() {
-			clearKeys(s.batch, g.Range)
+			s.replaceKeys(g.Range, head.State.Range)
 		}
 		for _, other := range merged {
-			clearKeys(s.batch, other.Range)
+			s.replaceKeys(other.Range, head.State.Range)
 			other.drop(mergedAway)
 		}
 		for _, h := range head.Horizons {
@@ -128,4 +132,12 @@ func (s *store) install(head *snapshot, versions *pebble.Batch) error {
 	g.step(&envelope{ConfVer: head.State.Epoch.ConfVer},
 		&pb.Message{Type: pb.MsgSnap.Enum(), From: &head.From, To: &s.id, Term: &head.Term, Snapshot: head.State.raftSnapshot()})
 	return nil
+}
+
+// replaceKeys clears a copy's data for a snapshot. If that is from after a split, the other pieces follow in snapshots of their own.
+func (s *store) replaceKeys(old, arriving region.Range) {
+	clearKeys(s.batch, old)
+	if s.folder.Standing.Paused && len(arriving.End) > 0 && old.EndsAfter(arriving.End) {
+		s.folder.Skipped = append(s.folder.Skipped, region.Range{Start: arriving.End, End: old.End})
+	}
 }

@@ -23,7 +23,7 @@ import (
 func newStore(ctx context.Context, settings settings) *store {
 	s := &store{
 		settings: settings, events: make(chan func(), maxEvents), requests: make(chan *request, maxEvents),
-		groups: map[uint64]*group{}, touched: map[*group]bool{}, awake: map[*group]bool{}, links: map[uint64]*link{},
+		groups: map[uint64]*group{}, touched: map[*group]bool{}, links: map[uint64]*link{},
 	}
 	s.life, s.stop = context.WithCancelCause(ctx)
 	return s
@@ -140,9 +140,10 @@ func (s *store) listenHTTP() (net.Listener, error) {
 // register fences the store's last process. It fails if the folder has forgotten anything that the store has shown.
 func (s *store) register(address string) (err error) {
 	f := &s.folder
+	found := client.Folder{ClusterID: f.Cluster, Mark: f.Mark, Replicated: true, Roll: s.get([]byte{rollPrefix}), Departures: f.Departures}
 	f.Mark.Registration, err = s.cluster.RegisterFolder(s.life,
-		client.Store{ID: s.id, Address: address, Labels: s.labels, HighestTimestamp: f.Bound, HighestRegionID: f.RegionID, InheritsExpiry: true},
-		client.Folder{ClusterID: f.Cluster, Mark: f.Mark, Replicated: true, Roll: s.get([]byte{rollPrefix})})
+		client.Store{ID: s.id, Address: address, Labels: s.labels, HighestTimestamp: f.Bound, HighestRegionID: f.RegionID, InheritsExpiry: true}, found)
+	f.Departures = found.DeparturesAfter(s.cluster.ClusterID(), f.Mark.Registration)
 	if f.Cluster != 0 && f.Cluster != s.cluster.ClusterID() {
 		f.Earlier = append(f.Earlier, f.Cluster)
 		s.beUnsure()

@@ -53,15 +53,17 @@ type store struct {
 	groups map[uint64]*group
 	// copies has the groups that hold keys, in key order. No two overlap.
 	copies []*group
-	// A group is touched until the end of the turn, and awake until a tick finds that it has nothing to do.
-	touched, awake map[*group]bool
-	links          map[uint64]*link
-	reads          []*request
+	// A group is touched until the end of the turn, and in the queue of those that are awake until a tick finds that it has nothing to do.
+	touched map[*group]bool
+	awake   []*group
+	links   map[uint64]*link
+	reads   []*request
 	// absent has the stores that have not come back since a restore, or have been removed.
 	absent map[uint64]bool
 	// now is the latest timestamp taken, and promised the latest that feeds were given.
 	now, promised region.Timestamp
 	ticked        bool
+	ticks         int
 	snapshotsOut  int
 	reports       uint64
 }
@@ -176,16 +178,31 @@ func (s *store) do(event func() error) error {
 	return err
 }
 
-// every runs a chore beside the loop, for at most a tenth of the time.
+// every runs a chore beside the loop.
 func (s *store) every(pause time.Duration, chore func()) {
 	s.running.Go(func() {
-		for s.life.Err() == nil {
-			began := time.Now()
+		for ; s.life.Err() == nil; s.rest(pause) {
 			chore()
-			select {
-			case <-time.After(max(pause, 9*time.Since(began))):
-			case <-s.life.Done():
-			}
 		}
 	})
+}
+
+// readEach keeps a chore to about a tenth of the disk's time. A read that took long may only have been held up, so none earns over a second of rest.
+func (s *store) readEach(copies []state, read func(state)) {
+	var earned time.Duration
+	for _, st := range copies {
+		began := time.Now()
+		if read(st); s.life.Err() != nil {
+			return
+		}
+		earned += min(9*time.Since(began), time.Second)
+	}
+	s.rest(earned)
+}
+
+func (s *store) rest(length time.Duration) {
+	select {
+	case <-time.After(length):
+	case <-s.life.Done():
+	}
 }

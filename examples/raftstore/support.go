@@ -96,15 +96,22 @@ func (g *group) release() {
 	}
 }
 
+// One link can wake every group. They take turns, so that their messages do not crowd out the beats and users' writes on the other links.
+const groupsPerTick = 1024
+
 // tick is called with a new timestamp in s.now. A store that gets none does not tick, so others take over its regions.
 func (s *store) tick() {
 	s.ticked = true
+	s.ticks++
 	for _, l := range s.links {
 		l.tick()
 	}
-	for g := range s.awake {
-		if !g.tick() {
-			delete(s.awake, g)
+	for range min(len(s.awake), groupsPerTick) {
+		g := s.awake[0]
+		s.awake = s.awake[1:]
+		busy := g.tick(max(1, s.ticks-g.queuedAt))
+		if g.queued = false; busy {
+			g.wake()
 		}
 	}
 }

@@ -20,7 +20,7 @@ func (h holder) Standing() client.Standing { return *h.standing.Load() }
 func (h holder) change(edit func(*client.Standing)) error {
 	return h.do(func() error {
 		edit(&h.folder.Standing)
-		h.mustSync = true
+		h.mustSync, h.folder.Skipped = true, nil
 		h.whenSaved(func() { h.standing.Store(new(h.folder.Standing)) })
 		return nil
 	})
@@ -38,6 +38,22 @@ func (h holder) Join(_ context.Context, cluster, survey uint64) ([]client.Claim,
 		return nil, err
 	}
 	return copies, nil
+}
+
+// hasListed says whether a paused store's answer had all of some keys. It has had no others since.
+func (s *store) hasListed(keys region.Range) bool {
+	for next := keys.Start; ; {
+		if g := s.at(next); g != nil {
+			next = g.Range.End
+		} else if i := slices.IndexFunc(s.folder.Skipped, func(r region.Range) bool { return r.Contains(next) }); i >= 0 {
+			next = s.folder.Skipped[i].End
+		} else {
+			return false
+		}
+		if len(next) == 0 || !keys.EndsAfter(next) {
+			return true
+		}
+	}
 }
 
 func (h holder) Resume(context.Context) error {

@@ -6,6 +6,10 @@
 
 **Cause.** In examples/raftstore/links.go beats wait behind the entry, so the link counts as down, and the entry is dropped for that reason.
 
-**Still open: no fix has been tried.**
+**Fix.** A link is silent only if no byte arrives, and a message that arrives on a link that is down still counts, though its support does not.
+A store that got no timestamps used to lose its regions because its beats stopped. Its answers would now keep the link up, so it falls silent once a peer has ticked for a second without it.
+A candidate had the same mistake, and gave each election at most 1.5 s. That now doubles with each one that it gives up.
 
-**Case.** `TestOW1_SometimesAPeerBehindANarrowLinkGetsALongValue`, in test/known/stores.
+**Cost.** The regions of a busy store that is cut off from the replicas alone fail over up to a second later: 2.3 s against 1.7 s, in one run of each.
+
+**Tests.** `TestALinkIsUpWhileALongMessageArrives`, `TestAnEntryThatComesLateIsKept`, `TestAStoreThatAloneGetsNoTimestampsFallsSilent` and `TestACandidateOutwaitsSlowVotes`, in examples/raftstore.

@@ -6,6 +6,8 @@
 
 **Cause.** raftstore cuts the log to 1,024 entries even while a snapshot is on its way, so each is too old on arrival.
 
-**Still open: no fix has been tried.**
+**Fix.** A leader keeps the entries after a snapshot that is on its way, and those that a follower which it hears still lacks. In the first case, at 3,000 writes a second, the follower is now sent 35 MB and catches up, where 1,122 MB had not been enough.
 
-**Case.** `TestOW5_SometimesAFollowerOfABusyRegionCatchesUp`, in test/known/stores. The control ends the writes. The first control only slowed them, which a slow machine could turn into the trigger.
+**Cost.** A follower that is alive, and too slow ever to catch up, can make a region's log grow to about 1 GiB before it is cut.
+
+**Test.** `TestALogIsKeptForAFollowerThatIsCatchingUp`, in examples/raftstore.

@@ -6,6 +6,10 @@
 
 **Cause.** raftstore's `every` sleeps nine times a chore's wall time, waiting included.
 
-**Still open: no fix has been tried.**
+**Fix.** A chore rests only for its reads of regions, and for at most a second each. Waiting for the loop or the replicas earns no rest.
 
-**Case.** `TestOW7_SometimesSizesAreReportedAgainAfterAnOutage`, in test/known/stores.
+The sweep of old copies had the opposite mistake: it had 2 s in all, and began at the first copy each time. It now has no limit, and asks each leader by itself.
+
+**Cost.** A chore can take over a tenth of a core if a region needs over 0.1 s to read.
+
+**Test.** `TestAChoreGoesOnSoonAfterAnOutage`, in examples/raftstore.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"strings"
 	"testing"
 	"time"
 )
@@ -26,18 +27,25 @@ func (c *cluster) fallBehind(key string) {
 	}
 }
 
-// returnInASurvey brings back one of two peers that are down. It has missed a split, and many writes.
+// returnInASurvey brings back one of two peers that are down. It has missed a split, and a survey begins when it has one piece.
 func returnInASurvey(t *testing.T, survey bool) {
 	if survey {
 		t.Parallel()
 	}
 	c := newCluster(t, "raftstore", 3)
+	c.behindProxies(3)
 	c.place("", 1, 2, 3)
-	c.store(3).Kill()
+	c.store(3).Pause()
+	c.must("store 3 to lag", time.Minute, func() bool { r := c.region("k"); return len(r.Lagging()) == 1 })
 	c.split("m")
 	c.fallBehind("k")
-	c.mustPut(1, "x", "before")
+	for range 16 {
+		c.mustPut(1, "x", strings.Repeat("v", 1<<20))
+	}
 	c.store(2).Kill()
+	widen := c.cut(cut{to: "store3", calls: true, rate: 1 << 20})
+	c.store(3).Resume()
+	c.mustPut(1, "k", "before")
 	if survey {
 		command := exec.CommandContext(c.ctx, os.Getenv("QUARRY_BIN"), "survey", "--wait", "10m", "--endpoints", c.meta.Addr)
 		if err := command.Start(); err != nil {
@@ -46,7 +54,7 @@ func returnInASurvey(t *testing.T, survey bool) {
 		t.Cleanup(func() { _ = command.Wait() })
 		time.Sleep(2 * time.Second)
 	}
-	c.up(3)
+	widen()
 	for _, key := range []string{"k", "x"} {
 		var err error
 		if !within(20*time.Second, func() bool { _, err = c.put(1, key, "after"); return err == nil }) {
