@@ -59,6 +59,9 @@ func isAny(err error, kinds []error) bool {
 	return slices.ContainsFunc(kinds, func(kind error) bool { return errors.Is(err, kind) })
 }
 
+// firstPause follows a failure, and grows with each further one.
+const firstPause = 100 * time.Millisecond
+
 // retry calls try until it succeeds, ctx ends, or its error is final or backoff.Permanent.
 func retry(ctx context.Context, logger *slog.Logger, whom string, try func() error) error {
 	return retryUnless(ctx, logger, "waiting for "+whom, func(err error) bool { return isAny(err, final) }, try)
@@ -71,7 +74,7 @@ func outlast(ctx context.Context, logger *slog.Logger, try func() error) error {
 
 func retryUnless(ctx context.Context, logger *slog.Logger, message string, stop func(error) bool, try func() error) error {
 	pauses := backoff.NewExponentialBackOff()
-	pauses.InitialInterval, pauses.MaxInterval = 100*time.Millisecond, 5*time.Second
+	pauses.InitialInterval, pauses.MaxInterval = firstPause, 5*time.Second
 	_, err := backoff.Retry(ctx, func() (none struct{}, err error) {
 		if err = try(); stop(err) {
 			err = backoff.Permanent(err)

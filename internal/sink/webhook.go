@@ -109,7 +109,11 @@ func (w *webhook) writePortion(ctx context.Context, changes []region.Change) (in
 		}
 	}
 	began := time.Now()
-	switch err := w.post(ctx, body.Bytes()); {
+	err := w.post(ctx, body.Bytes())
+	if err != nil {
+		w.portion.lost(time.Since(began) + firstPause)
+	}
+	switch {
 	case err == nil:
 		if count < len(changes) {
 			w.portion.taken(time.Since(began))

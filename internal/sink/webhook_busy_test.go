@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -31,4 +32,22 @@ func TestAWebhookThatOftenFailsStillGetsLongRequests(t *testing.T) {
 			require.Less(t, taken.Load(), int64(20))
 		})
 	}
+}
+
+func TestAWebhookBehindAnImpatientProxyIsKeptAtWork(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var worked atomic.Int64
+		ctx, to := new(pipes).serve(t, false, func(w http.ResponseWriter, r *http.Request) {
+			_, _ = io.ReadAll(r.Body)
+			needed := time.Duration(r.ContentLength) * 50 * time.Microsecond
+			if time.Sleep(min(needed, time.Second)); needed > time.Second {
+				w.WriteHeader(http.StatusGatewayTimeout)
+				return
+			}
+			worked.Add(int64(needed))
+		})
+		began := time.Now()
+		require.NoError(t, to.Write(ctx, make([]region.Change, 200_000)))
+		require.Greater(t, time.Duration(worked.Load()), time.Since(began)*2/3)
+	})
 }
