@@ -134,3 +134,14 @@ func TestASinkStopsThoughTheReplicasAreDown(t *testing.T) {
 	defer time.AfterFunc(patience, func() { _ = running.Process.Kill() }).Stop()
 	require.NoError(t, running.Wait())
 }
+
+func TestASuccessorCannotDropContentsUnasked(t *testing.T) {
+	t.Parallel()
+	c, _, _ := startFed(t, "", 1)
+	c.quarry("subscription", "create", "out", "--prefix=a", "--contents")
+	after := fmt.Sprint("--after=", c.checkpoint())
+	fails(t, "add --contents", c.aimed("subscription", "create", "next", "--prefix=a", "--split-at=ab", after)...)
+	c.quarry("subscription", "create", "next", "--prefix=a", "--split-at=ab", after, "--contents")
+	c.quarry("subscription", "create", "changes", "--prefix=a", after, "--contents=false")
+	c.quarry("subscription", "create", "elsewhere", "--prefix=b", after)
+}

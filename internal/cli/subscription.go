@@ -30,7 +30,7 @@ type subscriptionCreateCmd struct {
 	rangeFlags
 	Name     string        `arg:""`
 	After    moment        `placeholder:"WHEN" help:"Start after this: a timestamp, a time, or how long ago. Default: now."`
-	Contents bool          `help:"Have its sink or subscriber begin with the range as it stands at the start."`
+	Contents *bool         `help:"Have its sink or subscriber begin with the range as it stands at the start."`
 	Parts    uint          `xor:"parts" placeholder:"N" help:"Cut the range into this many parts of equal size, at most 64, for several sinks or workers to share."`
 	SplitAt  []Key         `xor:"parts" sep:"none" placeholder:"KEY" help:"Or cut it at this key. It may be repeated."`
 	TTL      time.Duration `name:"ttl" default:"24h" placeholder:"DURATION" help:"Drop it after this long without a subscriber. Default: ${default}."`
@@ -71,6 +71,21 @@ func (cmd *subscriptionCreateCmd) cut(ctx context.Context, c *client.Client, key
 	return parts, nil
 }
 
+// wantsContents assumes nothing of a subscription that starts where another still owes its contents, since it may be meant to replace that.
+func (cmd *subscriptionCreateCmd) wantsContents(ctx context.Context, c *client.Client, keys region.Range) (bool, error) {
+	if cmd.Contents != nil || cmd.After == 0 {
+		return *cmp.Or(cmd.Contents, new(false)), nil
+	}
+	all, err := c.Subscriptions(ctx)
+	for _, other := range all {
+		if other.WithContents && other.Checkpoint == region.Timestamp(cmd.After) && other.Range.Overlaps(keys) {
+			return false, fmt.Errorf("%s has that checkpoint, and its contents have not all been sent: "+
+				"add --contents to take its place, or --contents=false for only the later changes", text(other.Name))
+		}
+	}
+	return false, err
+}
+
 func (cmd *subscriptionCreateCmd) Run(ctx context.Context, env *Env) error {
 	keys, err := cmd.keyRange()
 	if err != nil {
@@ -80,17 +95,21 @@ func (cmd *subscriptionCreateCmd) Run(ctx context.Context, env *Env) error {
 		if err := cmd.After.check(ctx, c); err != nil {
 			return err
 		}
+		contents, err := cmd.wantsContents(ctx, c, keys)
+		if err != nil {
+			return err
+		}
 		parts, err := cmd.cut(ctx, c, keys)
 		if err != nil {
 			return err
 		}
 		saved, err := c.CreateSubscription(ctx, client.NamedSubscription{
-			Name: cmd.Name, Range: keys, Checkpoint: region.Timestamp(cmd.After), TTL: cmd.TTL, Owner: cmd.Owner, WithContents: cmd.Contents, Parts: parts,
+			Name: cmd.Name, Range: keys, Checkpoint: region.Timestamp(cmd.After), TTL: cmd.TTL, Owner: cmd.Owner, WithContents: contents, Parts: parts,
 		})
 		if err != nil {
 			return err
 		}
-		if saved.WithContents != cmd.Contents || len(saved.Parts) != len(parts) {
+		if saved.WithContents != contents || len(saved.Parts) != len(parts) {
 			return errors.Join(errors.New("--contents, --parts and --split-at need every replica to be upgraded"), c.DropSubscription(ctx, cmd.Name))
 		}
 		return printSubscriptions(env, []client.NamedSubscription{saved})
