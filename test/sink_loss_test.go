@@ -1,16 +1,24 @@
 package test
 
 import (
+	"bytes"
 	"context"
+	"log/slog"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kfake"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/sink"
 )
 
 func TestASinkGoesBackToItsCheckpointWhenKafkaReportsAGap(t *testing.T) {
@@ -47,4 +55,49 @@ func TestASinkGoesBackToItsCheckpointWhenKafkaReportsAGap(t *testing.T) {
 	}
 	beforeMarker, _, _ := strings.Cut(keys, "\xff")
 	require.Equal(t, "aab", beforeMarker)
+}
+
+// failingOnce is a destination whose first run ends with an error that can pass.
+type failingOnce struct {
+	witness
+	before func()
+	failed bool
+}
+
+func (f *failingOnce) Open(context.Context, region.Timestamp, func() error) error {
+	if f.failed {
+		return nil
+	}
+	f.failed = true
+	f.before()
+	return client.ErrUnavailable
+}
+
+// onEachLine is a log.
+type onEachLine func(line []byte)
+
+func (call onEachLine) Write(line []byte) (int, error) {
+	call(line)
+	return len(line), nil
+}
+
+func TestASinkThatBeginsAgainOutlastsTheFeedServers(t *testing.T) {
+	t.Parallel()
+	c, feed, _ := startFed(t, "", 1)
+	c.quarry("subscription", "create", "out")
+	hasty, err := client.New(client.Config{Endpoints: c.Endpoints(), Timeout: 3 * time.Second})
+	require.NoError(t, err)
+	defer hasty.Close()
+	ctx, stop := context.WithTimeout(t.Context(), patience)
+	defer stop()
+	to := &failingOnce{witness: witness{cluster: c, marked: func(int) { stop() }}, before: feed.Kill}
+	retries := 0
+	log := onEachLine(func(line []byte) {
+		if bytes.Contains(line, []byte(`msg="trying again"`)) && to.failed {
+			if retries++; retries == 2 {
+				assert.NoError(t, feed.Start())
+			}
+		}
+	})
+	require.ErrorIs(t, (&sink.Sink{Client: hasty, Name: "out", To: to, Logger: slog.New(slog.NewTextHandler(log, nil))}).Run(ctx), context.Canceled)
 }

@@ -33,8 +33,7 @@ func (f *folder) claim() error {
 	if err != nil {
 		return err
 	}
-	// A subscription that has an ID was made after the upgrade, and readers may have deleted an earlier one's markers.
-	remade := f.source.ID != 0 && f.source.Unsent && !slices.ContainsFunc(entries, func(e os.DirEntry) bool { return e.Name() == ownerDir })
+	remade := !f.source.mayFollow(unnamed) && !slices.ContainsFunc(entries, func(e os.DirEntry) bool { return e.Name() == ownerDir })
 	for _, entry := range entries {
 		if other, found := strings.CutPrefix(entry.Name(), ownerDir+"-"); found && (other != name || remade) {
 			return anothers(f.root)

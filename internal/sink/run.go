@@ -21,7 +21,7 @@ type run struct {
 	// listed is the whole subscription, as last seen.
 	listed client.NamedSubscription
 	marked region.Timestamp
-	// token is that of the last feed.
+	// token is taken only once, so that a sink that has been replaced cannot take the subscription back.
 	token uint64
 }
 
@@ -29,9 +29,9 @@ type run struct {
 func (s *run) keepSending(ctx context.Context, part *client.SubscriptionPart) error {
 	return outlast(ctx, s.Logger, func() error {
 		now, err := s.Client.Subscription(ctx, s.Name)
-		if err == nil && s.token != 0 {
-			// A sink that has been replaced must not take the subscription back.
-			now, err = s.Client.RenewSubscription(ctx, client.NamedSubscription{Name: s.Name, Range: now.Range, FencingToken: s.token})
+		if err == nil && part == nil && s.token == 0 && now.ID == s.listed.ID {
+			now, err = s.Client.ResumeSubscription(ctx, s.Name)
+			s.token = now.FencingToken
 		}
 		if err == nil {
 			err = s.note(now)
@@ -39,7 +39,7 @@ func (s *run) keepSending(ctx context.Context, part *client.SubscriptionPart) er
 		if err != nil {
 			return err
 		}
-		options := client.SubscribeOptions{Part: part}
+		options := client.SubscribeOptions{Part: part, FencingToken: s.token}
 		if part == nil && s.After > now.Checkpoint {
 			options.After = s.After
 		}
@@ -60,8 +60,7 @@ func (s *run) send(life context.Context, options client.SubscribeOptions) error 
 	}
 	defer func() { _ = feed.Close() }() // It has no checkpoint to save.
 	defer s.to.Close()
-	s.token = feed.FencingToken()
-	saved := client.NamedSubscription{Name: s.Name, Range: s.listed.Range, Checkpoint: feed.After(), FencingToken: s.token}
+	saved := client.NamedSubscription{Name: s.Name, Range: s.listed.Range, Checkpoint: feed.After(), FencingToken: feed.FencingToken()}
 	waiting := newQueue()
 	group.Go(func() error { return waiting.fill(feed) })
 	group.Go(func() error { return s.drain(ctx, waiting, saved) })
@@ -76,8 +75,7 @@ func (s *run) open(ctx context.Context, saved client.NamedSubscription) error {
 	if err := s.timed(func() error { return s.to.Open(ctx, run, func() error { return s.save(ctx, saved) }) }); err != nil {
 		return err
 	}
-	// Its own first marker follows its contents. This tells it from an earlier one even where markers name no source.
-	if s.to.Marked() != 0 && s.listed.WithContents && s.listed.Checkpoint == saved.Checkpoint {
+	if !s.mayHaveMarked(s.to.Marked(), saved.Checkpoint) {
 		return anothers("the destination")
 	}
 	if s.to.Marked() > saved.Checkpoint {
@@ -85,6 +83,15 @@ func (s *run) open(ctx context.Context, saved client.NamedSubscription) error {
 	}
 	s.marked = max(s.marked, s.to.Marked())
 	return nil
+}
+
+// mayHaveMarked tells the subscription from an earlier one where no ID does. Its own markers follow its contents, and pass
+// its checkpoint only when a restore has lowered that.
+func (s *run) mayHaveMarked(marker, checkpoint region.Timestamp) bool {
+	if s.listed.WithContents && s.listed.Checkpoint == checkpoint {
+		return marker == 0
+	}
+	return marker <= checkpoint || s.listed.ID != 0 || s.After != 0
 }
 
 func (s *run) drain(ctx context.Context, waiting *queue, saved client.NamedSubscription) error {

@@ -127,7 +127,8 @@ func (s *Sink) moveParts(ctx context.Context) error {
 // check waits for the destination before anything is taken over. Meanwhile it keeps the subscription from expiring.
 func (s *Sink) check(ctx context.Context, saved client.NamedSubscription) error {
 	checked := make(chan error, 1)
-	source := Source{ID: saved.ID, Range: saved.Range, Continues: s.After != 0, Unsent: saved.WithContents && s.After <= saved.Checkpoint}
+	owesContents := saved.WithContents && s.After <= saved.Checkpoint
+	source := Source{ID: saved.ID, Cluster: s.Client.ClusterID(), Name: s.Name, Range: saved.Range, Continues: s.After != 0 && !owesContents}
 	go func() { checked <- s.To.Check(ctx, source) }()
 	for ttl := saved.TTL; ; {
 		select {

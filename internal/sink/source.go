@@ -1,34 +1,45 @@
 package sink
 
 import (
+	"cmp"
 	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"strings"
 
 	"quarry.example/quarry/region"
 )
 
-// Source tells a subscription from others of its name. A destination keeps it, since one's markers would hide another's changes.
+// unnamed stands for the source of a destination that a sink before v0.7.0 wrote.
+const unnamed = ""
+
+// Source tells a subscription from every other. A destination keeps it, since one's markers would hide another's changes.
 type Source struct {
-	ID    uint64
-	Range region.Range
+	// ID is 0 if it was made before cluster version 7. Cluster and Name then stand in.
+	ID, Cluster uint64
+	Name        string
+	Range       region.Range
 	// Continues is the operator's word that it goes on where an earlier one of the same name and range left off.
 	Continues bool
-	// Unsent says that its contents have yet to be sent, so that any marker would hide them.
-	Unsent bool
 }
 
 func (s Source) String() string {
-	return fmt.Sprintf("%016x-%.4x", s.ID, sha256.Sum256(fmt.Appendf(nil, "%x %x", s.Range.Start, s.Range.End)))
+	standIn := sha256.Sum256(fmt.Appendf(nil, "%d %s", s.Cluster, s.Name))
+	id := cmp.Or(s.ID, binary.BigEndian.Uint64(standIn[:]))
+	return fmt.Sprintf("%016x-%.4x", id, sha256.Sum256(fmt.Appendf(nil, "%x %x", s.Range.Start, s.Range.End)))
 }
 
-// mayFollow says whether it may write where the one with the given String has.
+// mayFollow says whether it may write where one of its name, with the given String, has.
 func (s Source) mayFollow(written string) bool {
+	if written == unnamed {
+		return s.ID == 0 || s.Continues
+	}
 	_, keys, _ := strings.Cut(s.String(), "-")
 	return written == s.String() || s.Continues && strings.HasSuffix(written, "-"+keys)
 }
 
 func anothers(destination string) error {
 	return fmt.Errorf("%s is for another subscription, perhaps an earlier one of this name, whose markers would hide this one's changes: "+
-		"send to a new one, and have its readers start afresh", destination)
+		"send to a new one, and have its readers start afresh. If this one continues the same keys, as after a restore, "+
+		"give --after the later of its checkpoint and the destination's lowest last marker", destination)
 }

@@ -60,7 +60,7 @@ func TestTheRightToTransactIsCheckedBeforeTakingOver(t *testing.T) {
 	require.ErrorIs(t, err, kerr.TransactionalIDAuthorizationFailed)
 }
 
-func TestAFolderOfTheLastReleaseTakesNoNewContents(t *testing.T) {
+func TestAFolderOfTheLastReleaseTakesNoLaterSubscription(t *testing.T) {
 	check := func(source sink.Source) error {
 		dir := t.TempDir()
 		require.NoError(t, os.Mkdir(filepath.Join(dir, fmt.Sprintf(".subscription-%.8x", sha256.Sum256([]byte("a")))), 0o777))
@@ -68,9 +68,9 @@ func TestAFolderOfTheLastReleaseTakesNoNewContents(t *testing.T) {
 		require.NoError(t, err)
 		return to.Check(t.Context(), source)
 	}
-	require.ErrorContains(t, check(sink.Source{ID: 1, Unsent: true}), "is for another subscription")
-	require.NoError(t, check(sink.Source{ID: 1}))
-	require.NoError(t, check(sink.Source{Unsent: true}))
+	require.ErrorContains(t, check(sink.Source{ID: 1}), "is for another subscription")
+	require.NoError(t, check(sink.Source{ID: 1, Continues: true}))
+	require.NoError(t, check(sink.Source{}))
 }
 
 func TestEveryFileInAFolderIsForItsReaders(t *testing.T) {
@@ -83,4 +83,18 @@ func TestEveryFileInAFolderIsForItsReaders(t *testing.T) {
 		return err
 	}))
 	require.NoDirExists(t, filepath.Join(dir, ".marked", "9"))
+}
+
+func TestAMarkerIsFoundWhereverRetentionHasLeftOne(t *testing.T) {
+	b := startBrokers(t)
+	to := b.mustOpen(owner)
+	b.ask(&kmsg.CreatePartitionsRequest{Topics: []kmsg.CreatePartitionsRequestTopic{{Topic: "changes", Count: 3}}})
+	require.NoError(t, to.Mark(t.Context(), 7))
+	all := []kmsg.DeleteRecordsRequestTopicPartition{{Partition: 0, Offset: -1}, {Partition: 1, Offset: -1}}
+	b.ask(&kmsg.DeleteRecordsRequest{Topics: []kmsg.DeleteRecordsRequestTopic{{Topic: "changes", Partitions: all}}})
+
+	to, before := b.mustOpen(owner), b.PartitionInfo("changes", 2).HighWatermark
+	require.EqualValues(t, 7, to.Marked())
+	require.NoError(t, to.Write(t.Context(), noise(20, 1)))
+	require.Equal(t, before, b.PartitionInfo("changes", 2).HighWatermark)
 }

@@ -65,23 +65,25 @@ func (t *topic) Check(ctx context.Context, source Source) error {
 			return err
 		}
 		t.id, t.keyed = found.TopicID, len(found.Partitions)
-		first := slices.MinFunc(found.Partitions, func(a, b kmsg.MetadataResponseTopicPartition) int { return cmp.Compare(a.Partition, b.Partition) })
-		marker, err = t.lastMarker(ctx, brokers.Broker(int(first.Leader)))
+		marker, err = t.lastMarker(ctx, brokers, found.Partitions)
 		return err
 	})
 	if err != nil || marker == nil {
 		return err
 	}
-	own := bytes.Equal(marker.Key, t.markerKey())
+	own, written := bytes.Equal(marker.Key, t.markerKey()), unnamed
 	for _, header := range marker.Headers {
 		switch number, _ := strconv.ParseUint(string(header.Value), 10, 64); {
 		case own && header.Key == resolvedHeader:
 			t.marked = region.Timestamp(number)
 		case header.Key == partitionsHeader && number > 0:
 			t.keyed = int(min(number, uint64(t.keyed)))
-		case own && header.Key == sourceHeader && !source.mayFollow(string(header.Value)):
-			return anothers("the topic " + t.name)
+		case header.Key == sourceHeader:
+			written = string(header.Value)
 		}
+	}
+	if own && !source.mayFollow(written) {
+		return anothers("the topic " + t.name)
 	}
 	return nil
 }
@@ -141,70 +143,6 @@ func (t *topic) partitions(ctx context.Context, brokers *kgo.Client) (int, error
 		return 0, err
 	}
 	return max(len(found.Partitions), t.keyed), nil
-}
-
-// lastMarker reads partition 0 from its end, in ever longer stretches. If the subscription has no marker there, it returns
-// the last of any other that says how keys are spread, since that may have written the same keys, or else nil.
-func (t *topic) lastMarker(ctx context.Context, leader kmsg.Requestor) (marker *kgo.Record, _ error) {
-	const earliest, latest = -2, -1
-	start, errStart := t.offset(ctx, leader, earliest)
-	end, errEnd := t.offset(ctx, leader, latest)
-	if err := cmp.Or(errStart, errEnd); err != nil {
-		return nil, err
-	}
-	// This finds a lack of the right to read while the topic is still empty, and not at the first restart.
-	if _, _, err := t.fetch(ctx, leader, end); err != nil {
-		return nil, fmt.Errorf("reading the topic, to find the last marker: %w", err)
-	}
-	var other *kgo.Record
-	spreads := func(h kgo.RecordHeader) bool { return h.Key == partitionsHeader }
-	for length, key := int64(256), t.markerKey(); marker == nil && end > start; end, length = end-length, 2*length {
-		for at := max(end-length, start); at < end; {
-			records, next, err := t.fetch(ctx, leader, at)
-			if err != nil {
-				return nil, err
-			}
-			for _, record := range records {
-				if bytes.Equal(record.Key, key) {
-					marker = record
-				} else if slices.ContainsFunc(record.Headers, spreads) && (other == nil || record.Offset > other.Offset) {
-					other = record
-				}
-			}
-			at = max(next, at+1)
-		}
-	}
-	return cmp.Or(marker, other), nil
-}
-
-func (t *topic) offset(ctx context.Context, leader kmsg.Requestor, which int64) (int64, error) {
-	request, partition := kmsg.NewPtrListOffsetsRequest(), kmsg.NewListOffsetsRequestTopicPartition()
-	partition.Timestamp = which
-	request.Topics = []kmsg.ListOffsetsRequestTopic{{Topic: t.name, Partitions: []kmsg.ListOffsetsRequestTopicPartition{partition}}}
-	answer, err := request.RequestWith(ctx, leader)
-	if err != nil || len(answer.Topics) == 0 || len(answer.Topics[0].Partitions) == 0 {
-		return 0, cmp.Or(err, errNoAnswer)
-	}
-	return answer.Topics[0].Partitions[0].Offset, kerr.ErrorForCode(answer.Topics[0].Partitions[0].ErrorCode)
-}
-
-// fetch does not wait for records, as a consumer would for any that compaction has removed.
-func (t *topic) fetch(ctx context.Context, leader kmsg.Requestor, from int64) (records []*kgo.Record, next int64, _ error) {
-	request, partition := kmsg.NewPtrFetchRequest(), kmsg.NewFetchRequestTopicPartition()
-	partition.FetchOffset, partition.PartitionMaxBytes = from, 256<<10
-	request.Topics = []kmsg.FetchRequestTopic{{Topic: t.name, TopicID: t.id, Partitions: []kmsg.FetchRequestTopicPartition{partition}}}
-	for {
-		answer, err := request.RequestWith(ctx, leader)
-		switch {
-		case err != nil:
-			return nil, 0, err
-		case len(answer.Topics) > 0 && len(answer.Topics[0].Partitions) > 0:
-			read, next := kgo.ProcessFetchPartition(kgo.ProcessFetchPartitionOpts{Offset: from}, &answer.Topics[0].Partitions[0], kgo.DefaultDecompressor(), nil)
-			return read.Records, next, read.Err
-		case answer.ThrottleMillis == 0: // Over its quota, the client gets an empty answer, and waits before it asks again.
-			return nil, 0, cmp.Or(kerr.ErrorForCode(answer.ErrorCode), errNoAnswer)
-		}
-	}
 }
 
 // kafkaLog passes on the client's warnings, and a broker's reason for a retry, which only its account of each request has.

@@ -10,4 +10,4 @@
 
 **Cost.** A subscription made at cluster version 7, whose v0.6.0 sink is upgraded before its contents are through, needs a new folder. Not caught: one made again before version 7, which has no ID.
 
-**Test.** `TestAFolderOfTheLastReleaseTakesNoNewContents`.
+**Test.** `TestAFolderOfTheLastReleaseTakesNoLaterSubscription`.

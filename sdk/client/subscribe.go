@@ -31,6 +31,9 @@ type SubscribeOptions struct {
 	Name string
 	// Part, with Name, follows and saves only a part that Work has given, and takes nothing over.
 	Part *SubscriptionPart
+	// FencingToken, with Name, goes on under a token from ResumeSubscription, and takes nothing over. So a subscriber
+	// that tries again gets ErrFenced if it has been replaced meanwhile.
+	FencingToken uint64
 	// ManualCheckpoint is for a consumer that finishes with batches later, or elsewhere. Next and
 	// Close then save nothing: Checkpoint does, or RenewSubscription with the FencingToken.
 	ManualCheckpoint bool
@@ -98,8 +101,8 @@ func (c *Client) Subscribe(ctx context.Context, options SubscribeOptions) (*Subs
 	if err := options.Range.Validate(); err != nil {
 		return nil, refusal.Invalid.If(err)
 	}
-	if options.Name == "" && (options.Peek || options.ManualCheckpoint || options.Part != nil) {
-		return nil, refusal.Invalid.Because("Part, Peek and ManualCheckpoint are for a named subscription, and Name is empty")
+	if options.Name == "" && (options.Peek || options.ManualCheckpoint || options.Part != nil || options.FencingToken != 0) {
+		return nil, refusal.Invalid.Because("FencingToken, Part, Peek and ManualCheckpoint are for a named subscription, and Name is empty")
 	}
 	if options.TransactionBytes < 0 {
 		return nil, refusal.Invalid.Because("TransactionBytes is negative")

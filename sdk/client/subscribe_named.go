@@ -76,14 +76,17 @@ func (s *Subscription) resumeNamed() error {
 }
 
 func (s *Subscription) findNamed() (NamedSubscription, error) {
-	if !s.options.Peek && s.options.Part == nil {
+	token := s.options.FencingToken
+	if s.options.Part != nil {
+		token = s.options.Part.FencingToken
+	} else if !s.options.Peek && token == 0 {
 		return s.client.ResumeSubscription(s.ctx, s.options.Name)
 	}
 	listed, err := s.client.Subscription(s.ctx, s.options.Name)
 	if err != nil || s.options.Peek {
 		return listed, err
 	}
-	return s.client.RenewSubscription(s.ctx, NamedSubscription{Name: listed.Name, Range: listed.Range, FencingToken: s.options.Part.FencingToken})
+	return s.client.RenewSubscription(s.ctx, NamedSubscription{Name: listed.Name, Range: listed.Range, FencingToken: token})
 }
 
 // ResumeSubscription takes a named subscription over, and returns it with a new FencingToken for

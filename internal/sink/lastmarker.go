@@ -1,0 +1,96 @@
+package sink
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
+)
+
+// lastMarker returns the subscription's. Failing that, it returns any other that says how keys are spread, since that may have
+// written the same keys, or else nil. Every partition gets each marker, so it goes on only past those that have lost their beginning.
+func (t *topic) lastMarker(ctx context.Context, brokers *kgo.Client, all []kmsg.MetadataResponseTopicPartition) (other *kgo.Record, _ error) {
+	slices.SortFunc(all, func(a, b kmsg.MetadataResponseTopicPartition) int { return cmp.Compare(a.Partition, b.Partition) })
+	for _, described := range all {
+		const earliest, latest = -2, -1
+		p := partition{t, described.Partition, brokers.Broker(int(described.Leader))}
+		start, errStart := p.offset(ctx, earliest)
+		end, errEnd := p.offset(ctx, latest)
+		if err := cmp.Or(errStart, errEnd); err != nil {
+			return nil, err
+		}
+		own, last, err := p.lastMarkers(ctx, start, end)
+		if other = cmp.Or(other, last); own != nil || err != nil || start == 0 {
+			return cmp.Or(own, other), err
+		}
+	}
+	return other, nil
+}
+
+type partition struct {
+	*topic
+	number int32
+	leader kmsg.Requestor
+}
+
+// lastMarkers reads from the end, in ever longer stretches.
+func (p partition) lastMarkers(ctx context.Context, start, end int64) (marker, other *kgo.Record, _ error) {
+	// This finds a lack of the right to read while the topic is still empty, and not at the first restart.
+	if _, _, err := p.fetch(ctx, end); err != nil {
+		return nil, nil, fmt.Errorf("reading the topic, to find the last marker: %w", err)
+	}
+	spreads := func(h kgo.RecordHeader) bool { return h.Key == partitionsHeader }
+	for length, key := int64(256), p.markerKey(); marker == nil && end > start; end, length = end-length, 2*length {
+		for at := max(end-length, start); at < end; {
+			records, next, err := p.fetch(ctx, at)
+			if err != nil {
+				return nil, nil, err
+			}
+			for _, record := range records {
+				if bytes.Equal(record.Key, key) {
+					marker = record
+				} else if slices.ContainsFunc(record.Headers, spreads) && (other == nil || record.Offset > other.Offset) {
+					other = record
+				}
+			}
+			at = max(next, at+1)
+		}
+	}
+	return marker, other, nil
+}
+
+func (p partition) offset(ctx context.Context, which int64) (int64, error) {
+	request, asked := kmsg.NewPtrListOffsetsRequest(), kmsg.NewListOffsetsRequestTopicPartition()
+	asked.Partition, asked.Timestamp = p.number, which
+	request.Topics = []kmsg.ListOffsetsRequestTopic{{Topic: p.name, Partitions: []kmsg.ListOffsetsRequestTopicPartition{asked}}}
+	answer, err := request.RequestWith(ctx, p.leader)
+	if err != nil || len(answer.Topics) == 0 || len(answer.Topics[0].Partitions) == 0 {
+		return 0, cmp.Or(err, errNoAnswer)
+	}
+	return answer.Topics[0].Partitions[0].Offset, kerr.ErrorForCode(answer.Topics[0].Partitions[0].ErrorCode)
+}
+
+// fetch does not wait for records, as a consumer would for any that compaction has removed.
+func (p partition) fetch(ctx context.Context, from int64) (records []*kgo.Record, next int64, _ error) {
+	request, asked := kmsg.NewPtrFetchRequest(), kmsg.NewFetchRequestTopicPartition()
+	asked.Partition, asked.FetchOffset, asked.PartitionMaxBytes = p.number, from, 256<<10
+	request.Topics = []kmsg.FetchRequestTopic{{Topic: p.name, TopicID: p.id, Partitions: []kmsg.FetchRequestTopicPartition{asked}}}
+	for {
+		answer, err := request.RequestWith(ctx, p.leader)
+		switch {
+		case err != nil:
+			return nil, 0, err
+		case len(answer.Topics) > 0 && len(answer.Topics[0].Partitions) > 0:
+			read, next := kgo.ProcessFetchPartition(kgo.ProcessFetchPartitionOpts{Offset: from}, &answer.Topics[0].Partitions[0], kgo.DefaultDecompressor(), nil)
+			return read.Records, next, read.Err
+		case answer.ThrottleMillis == 0: // Over its quota, the client gets an empty answer, and waits before it asks again.
+			return nil, 0, cmp.Or(kerr.ErrorForCode(answer.ErrorCode), errNoAnswer)
+		}
+	}
+}
+

@@ -1,0 +1,39 @@
+package sink_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"github.com/twmb/franz-go/pkg/kgo"
+
+	"quarry.example/quarry/server/internal/sink"
+)
+
+func TestSubscriptionsWithNoIDAreToldApart(t *testing.T) {
+	first := sink.Source{Cluster: 1, Name: "out"}
+	require.NotEqual(t, first.String(), sink.Source{Cluster: 1, Name: "other"}.String())
+	b := startBrokers(t)
+	for range 2 {
+		to, err := b.openFor(first, owner)
+		require.NoError(t, err)
+		require.NoError(t, to.Mark(t.Context(), 9))
+	}
+	_, err := b.openFor(sink.Source{Cluster: 2, Name: "out"}, owner)
+	require.ErrorContains(t, err, "is for another subscription")
+	_, err = b.openFor(sink.Source{Cluster: 2, Name: "out", Continues: true}, owner)
+	require.NoError(t, err)
+}
+
+func TestATopicOfTheLastReleaseTakesNoLaterSubscription(t *testing.T) {
+	b := startBrokers(t)
+	earlier, err := kgo.NewClient(kgo.SeedBrokers(b.ListenAddrs()...))
+	require.NoError(t, err)
+	defer earlier.Close()
+	marker := &kgo.Record{Topic: "changes", Key: []byte("\xffquarry-resolved out"), Headers: []kgo.RecordHeader{{Key: "quarry-resolved", Value: []byte("9")}}}
+	require.NoError(t, earlier.ProduceSync(t.Context(), marker).FirstErr())
+	_, err = b.openFor(sink.Source{ID: 1}, owner)
+	require.ErrorContains(t, err, "is for another subscription")
+	to, err := b.openFor(sink.Source{}, owner)
+	require.NoError(t, err)
+	require.EqualValues(t, 9, to.Marked())
+}

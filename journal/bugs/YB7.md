@@ -1,0 +1,13 @@
+# YB7: a sink skipped to an earlier subscription's marker in a destination of v0.6.0
+
+**Found by** a model acting as a tester, on the programs of 4f41b816. It came with the fix of [SK3](SK3.md).
+
+**How it showed.** The subscription was made again with a wider range and the same `--after`. Its sink never sent 20 of 20 changes to the added keys.
+
+**Cause.** A marker or folder that named no source counted as the subscription's own, unless contents were owed.
+
+**Fix.** It counts as that of a subscription from before version 7. One with no ID is also refused if the marker is past its checkpoint, since only a restore does that to its own. `--after` overrules both, unless contents are owed.
+
+**Cost.** A subscription that was made at version 7, and first run by a sink of v0.6.0, needs `--after` once. Not caught: a folder whose reader has deleted every marker, and whose subscription was made again before version 7. The sink then skips nothing.
+
+**Tests.** `TestATopicOfTheLastReleaseTakesNoLaterSubscription`, `TestAFolderOfTheLastReleaseTakesNoLaterSubscription`, `TestUpgradedSinkSkipsToNoMarkerThatMayBeAnothers`.
