@@ -53,8 +53,8 @@ type link struct {
 	// apart is the life of those others, or nil while there are none. The pool's lock guards it.
 	apart      context.Context
 	closeApart context.CancelCauseFunc
-	// answersAtPing is how many it had had when its last ping was sent. The same lock guards it.
-	answersAtPing uint64
+	// ping is the last that was sent. The same lock guards it.
+	ping *statusCall
 }
 
 var errIdle = refusal.Unavailable.Because("the connection was idle")
@@ -177,12 +177,14 @@ func (p *pool) step(event func(now time.Time)) *view {
 	p.connect(&orders)
 	for _, ask := range orders.Asks {
 		var body []byte
+		l := p.links[ask.Way]
+		call := &statusCall{pool: p, ask: ask, answersBefore: l.Answers()}
 		if ask.Watch {
 			body = wire.AppendUints(nil, ask.Topology, p.seen())
 		} else {
-			p.links[ask.Way].answersAtPing = p.links[ask.Way].Answers()
+			l.ping = call
 		}
-		go p.links[ask.Way].Send(wire.OpStatus, body, &statusCall{pool: p, ask: ask})
+		go l.Send(wire.OpStatus, body, call)
 	}
 	if len(orders.Races) > 0 {
 		p.race(orders.Races, p.links, p.overdueOn)
@@ -190,7 +192,7 @@ func (p *pool) step(event func(now time.Time)) *view {
 	p.overdueOn = nil
 	for _, target := range orders.Probes {
 		l := p.links[wayOf(target)]
-		go p.probe(l, target, l.answersAtPing)
+		go p.probe(l, target, l.ping)
 	}
 	if !orders.Next.IsZero() {
 		p.timer.Reset(orders.Next.Sub(now))
@@ -240,9 +242,13 @@ func (p *pool) connect(orders *topology.Orders) {
 type statusCall struct {
 	pool *pool
 	ask  topology.Ask
+	// answersBefore is how many its link had had when it was sent.
+	answersBefore uint64
+	ended         atomic.Bool
 }
 
 func (s *statusCall) Answered(from *framed.Conn, body []byte, err error) {
+	s.ended.Store(true)
 	status := new(quarryv1.StatusResponse)
 	if err == nil {
 		err = refusal.Unavailable.If(proto.Unmarshal(body, status))

@@ -13,11 +13,20 @@ import (
 // errDeadLink ends the life of a link whose replica answers a new connection, and not this one.
 var errDeadLink = refusal.Unavailable.Because("the connection carried nothing, as when a firewall has forgotten it")
 
-// probe tells a dead connection from a slow or frozen replica, by asking on a new one. answers is
-// how many the link had had when its ping was sent.
-func (p *pool) probe(l *link, target framed.Target, answers uint64) {
+// quietSpell is how long a link that owes a ping's answer must give no other, before it is probed.
+const quietSpell = time.Second
+
+// probe tells a dead connection from a slow or frozen replica, by asking on a new one.
+func (p *pool) probe(l *link, target framed.Target, ping *statusCall) {
+	answers := ping.answersBefore
+	// A link that has carried something since the ping may have died after that.
+	for l.Answers() != answers {
+		if answers = l.Answers(); !wake.Sleep(l.life, quietSpell) || ping.ended.Load() {
+			return
+		}
+	}
 	// One that has never answered may be in a slow handshake, which a second would only slow further.
-	if answers == 0 || l.Answers() != answers {
+	if answers == 0 {
 		return
 	}
 	began := time.Now()
