@@ -3,7 +3,7 @@
 //	replay record SEEDS   writes seeded logs, with their answers and snapshots, to standard output
 //	replay check          applies those logs, and fails at the first difference
 //
-// Each log starts at some cluster version, and rises to version 5. Before that nobody waits for an answer.
+// Each log starts at some cluster version, and rises to the newest that its writer knows. Before version 5 nobody waits for an answer.
 package main
 
 import (

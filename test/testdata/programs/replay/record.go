@@ -88,8 +88,12 @@ func record(seed uint64) history {
 		}
 	}
 	h := history{Seed: seed}
-	for i := range logLength {
-		if i == logLength-50 {
+	// A release that knows a later version goes on under that.
+	length := logLength + logLength/2*int(bit(state.Newest > state.Version5))
+	for i := range length {
+		if i >= logLength {
+			a.version = state.Newest
+		} else if i == logLength-50 {
 			a.version = state.Version5
 		} else if a.oneIn(200) {
 			a.version = min(a.version+pick[state.Version](a, 1, 1, 4), state.Version5)
@@ -115,8 +119,8 @@ func record(seed uint64) history {
 		state.Stamp(data, a.version, a.now)
 		e := entry{Data: data, Answers: a.apply(data)}
 		a.learn(requests)
-		if i == logLength-1 || a.oneIn(20) || a.version == state.Version5 && i > 0 && h.Entries[i-1].Answers == "" {
-			if e.Snapshot = a.snapshot(); a.version == state.Version5 {
+		if i == logLength-1 || i == length-1 || a.oneIn(20) || a.version == state.Version5 && i > 0 && h.Entries[i-1].Answers == "" {
+			if e.Snapshot = a.snapshot(); a.version >= state.Version5 {
 				e.Reads = a.reads()
 			}
 		}
@@ -140,7 +144,7 @@ func (a *author) appendCommand(data []byte, kind state.Kind, request any) []byte
 
 // later sometimes adds a field that only a later version knows, as a leader of the last release passes it on.
 func later[T proto.Message](a *author, message T) T {
-	if a.version == state.Version5 && a.oneIn(5) {
+	if a.version >= state.Version5 && a.oneIn(5) {
 		number := pick[protowire.Number](a, 130, 131, 132, 150, 151, 170, 171, 200)
 		if a.oneIn(2) {
 			message.ProtoReflect().SetUnknown(protowire.AppendVarint(protowire.AppendTag(nil, number, protowire.VarintType), 1+a.Uint64N(2)))
