@@ -22,6 +22,11 @@ func TestASecondRestoreOfABackup(t *testing.T) {
 	})
 }
 
+func TestASecondRestoreOfReplicatedStores(t *testing.T) {
+	t.Parallel()
+	stories(t, "raftstore", map[string]func(*owners){"a copy that served in the first is still old": (*owners).copyServed})
+}
+
 // restoreOnACopy starts store 1 alone in a restored cluster, on a copy that lacks the last write.
 func (o *owners) restoreOnACopy() (old, newest string) {
 	old, newest = o.copyFolder(1), o.dirs[1]

@@ -6,14 +6,15 @@
 
 **Cause.** Such a folder has no mark.
 
-**Fix, in part.** A node of v0.5.0 keeps its saved bound on timestamps ahead of the time, and the replicas know when each store was last heard. `storenode` now refuses to convert a folder
-if the store was heard over 30 s after that bound. A wrong refusal costs one more start of the earlier program, as the message says.
+**Fix, in part.** A node of v0.5.0 keeps its saved bound on timestamps ahead of the time, and the map knows when each region was last reported. `storenode` now refuses to convert a folder
+if the store reported one of its regions over 30 s after that bound. A wrong refusal costs one more start of the earlier program, as the message says.
 
-**Cost.** None. A first fix looked up the folder's regions instead, which showed nothing once they had moved, or after a reset or a restore.
+**Cost.** One lookup for each region, at the one start that converts.
 
-**Test.** `TestStorenodeConvertsNoFolderThatItsStoreRanOnWithout`, `TestStorenodeConvertsNoOldFolderAfterAResetOrARestore`.
+**Test.** `TestStorenodeConvertsNoFolderThatItsStoreRanOnWithout`.
 
 **Left.** The tester's case still fails: its copy is under a second old. The bound is saved 10 s ahead, and v0.5.0 tells the replicas nothing of a write but a call for a timestamp, which a tick makes too.
 So "it wrote, and this is the copy" and "it only ticked, and this is the folder" leave the same folder and the same log. With the margin and a heartbeat's period, a copy from the last 50 s can pass.
-So can one from after the backup, in a restored cluster that is still closed, and any if a conversion died between its registration and its first save.
-The margin is a threshold, and cannot be 0: a report may be saved after its process has ended, and the true folder would then be refused.
+So can one whose regions have all been reset or moved since, or any after a restore.
+
+**Tried, and undone.** To go by when the store was last heard covered those too, but refused true folders ([YC11](YC11.md)): the table of v0.5.0 does not tell a registration from a report.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/region"
 )
 
 // reportDelay allows for a report that was saved after its process had ended.
@@ -13,18 +14,24 @@ const reportDelay = 30 * time.Second
 
 // checkEarlier refuses a folder from before claims if the store has run on without it. Such a folder has no mark, but its
 // process kept the saved bound ahead of the time. A copy from its last moments cannot be told from the folder itself.
-func (n *Node) checkEarlier(stores []client.Store) error {
+func (n *Node) checkEarlier() error {
 	earlier := n.config.Earlier
-	at := slices.IndexFunc(stores, func(s client.Store) bool { return s.ID == earlier.Store })
-	// One that keeps claims has passed this check, and was last heard as it began to convert. A folder that rejoins may be old.
-	if at < 0 || stores[at].KeepsClaims || earlier.Timestamp == 0 || earlier.Store != n.config.Store.ID {
+	// A folder that rejoins may be old.
+	if earlier.Timestamp == 0 || earlier.Store != n.config.Store.ID {
 		return nil
 	}
-	heard, latest := stores[at].Heard, earlier.Timestamp.Time().Add(reportDelay)
-	if !heard.After(latest) {
-		return nil
+	// A restore forgets when regions were reported.
+	if closure, err := n.config.Client.Closure(n.life); err != nil || closure != nil {
+		return err
 	}
-	if tookOne, err := n.tookTimestampAfter(latest, stores[at]); !tookOne {
+	heard, err := n.lastHeard(earlier.Regions)
+	latest := earlier.Timestamp.Time().Add(reportDelay)
+	if err != nil || !heard.After(latest) {
+		return err
+	}
+	// Reports are stamped by the leader's clock, which may be ahead of the timestamps.
+	now, err := n.config.Client.Timestamp(n.life)
+	if err != nil || !now.Time().After(latest) {
 		return err
 	}
 	return fmt.Errorf("%w: store %d's folder was last used by %s, and the store reported at %s: start it on its newest folder, "+
@@ -33,13 +40,25 @@ func (n *Node) checkEarlier(stores []client.Store) error {
 		client.ErrOldFolder, earlier.Store, earlier.Timestamp.Time().UTC().Format(time.RFC3339), heard.UTC().Format(time.RFC3339))
 }
 
-// tookTimestampAfter says whether a store that was heard after a time must also have saved a bound past it.
-func (n *Node) tookTimestampAfter(latest time.Time, store client.Store) (bool, error) {
-	// A closed cluster hears a process and gives it none, so there only the backup's word counts.
-	if closure, err := n.config.Client.Closure(n.life); err != nil || closure != nil {
-		return err == nil && store.Awaited, err
+// lastHeard returns when the map last saved a report of one of some regions from this store.
+func (n *Node) lastHeard(regions []EarlierRegion) (time.Time, error) {
+	// So many fit in one answer, however long their keys.
+	const batch = 128
+	var millis int64
+	for some := range slices.Chunk(regions, batch) {
+		queries := make([]region.Query, len(some))
+		for i := range some {
+			queries[i] = region.Query{By: region.ByID, ID: some[i].ID}
+		}
+		spans, err := n.config.Client.Lookup(n.life, queries)
+		if err != nil {
+			return time.Time{}, err
+		}
+		for i := range spans {
+			if spans[i].Leader == n.config.Store.ID {
+				millis = max(millis, spans[i].HeardMillis)
+			}
+		}
 	}
-	// Reports are stamped by the leader's clock, which may be ahead of the timestamps.
-	now, err := n.config.Client.Timestamp(n.life)
-	return err == nil && now.Time().After(latest), err
+	return time.UnixMilli(millis), nil
 }

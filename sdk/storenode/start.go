@@ -107,8 +107,9 @@ func (n *Node) load() (f folder, err error) {
 		if f.imported = n.config.Earlier != nil; f.imported {
 			f.Ledger, f.receipts = n.config.Earlier.Import()
 			f.bound = n.config.Earlier.Timestamp
+			err = n.checkEarlier()
 		}
-		return f, nil
+		return f, err
 	}
 	folders, folderErr := load[ledger.Folder](engine, folderRecord)
 	bounds, boundErr := load[region.Timestamp](engine, boundRecord)
@@ -128,9 +129,6 @@ func (n *Node) load() (f folder, err error) {
 func (n *Node) register(store client.Store, stores []client.Store) error {
 	c := n.config.Client
 	f, err := n.load()
-	if err == nil && f.imported {
-		err = n.checkEarlier(stores)
-	}
 	if err != nil {
 		return err
 	}
