@@ -27,6 +27,8 @@ const (
 	fullWeight = wire.ReadWindow / 2
 	// A caller that waits for its answer is clocked by that already, so fewWaiters of those need not share messages.
 	fewWaiters = 16
+	// After mostSlowTries, a long request has the time that it needs at 16 KiB a second.
+	mostSlowTries = 6
 )
 
 var (
@@ -85,6 +87,8 @@ type lane struct {
 	own       map[*link]*framed.Conn
 	redials   int
 	standByAt time.Time
+	// slowTries counts the long requests that failed after outlasting their sendingTime, since one was answered.
+	slowTries int
 	// The lane is checked by its timer, which is due at checkAt unless that is zero, and when awaited ends.
 	timer   *poll.Timer
 	checkAt time.Time
@@ -290,11 +294,21 @@ func (l *lane) transmit(c *call, conn *framed.Conn, now time.Time) bool {
 		l.failedOn(conn, err, now)
 		return false
 	}
+	if l.slowTries > 0 && c.isLong() {
+		conn.AllowUntil(now.Add(l.sendingTime(c)))
+	}
 	l.flushLater(conn)
 	c.message, c.sentAt, c.index = message{on: conn, written: number}, now, len(l.sent)
 	l.last, l.queuedWeight = c.message, 0
 	l.sent, l.weight = append(l.sent, c), l.weight+c.weight()
 	return true
+}
+
+func (c *call) isLong() bool { return len(c.body) > wire.WholeBatchBytes }
+
+// sendingTime doubles until a long request gets through, or a narrow link would carry the start of it for good.
+func (l *lane) sendingTime(c *call) time.Duration {
+	return framed.SendingTime(len(c.body)) << l.slowTries
 }
 
 // flushLater has unlock write what is queued on conn.
@@ -318,6 +332,9 @@ func (l *lane) withdraw(c *call) {
 
 // putBack has a call sent again, if anybody still waits for it.
 func (l *lane) putBack(c *call, maybeDone bool) {
+	if c.isLong() && time.Since(c.sentAt) > l.sendingTime(c) {
+		l.slowTries = min(l.slowTries+1, mostSlowTries)
+	}
 	l.withdraw(c)
 	c.maybeDone, l.crowdedSince = c.maybeDone || maybeDone, time.Time{}
 	if l.handsBack {
@@ -360,6 +377,9 @@ func (c *call) Answered(from *framed.Conn, body []byte, err error) {
 	default:
 		l.withdraw(c)
 		l.retry.Succeeded()
+		if c.isLong() {
+			l.slowTries = 0
+		}
 		if l.failure != nil {
 			l.failure = nil
 			l.troubled.Store(false)

@@ -81,7 +81,7 @@ func (c *Client) backedUp() bool {
 func (b *Budget) evictStalled() {
 	b.mu.Lock()
 	defer b.unlock()
-	tight, admitting := b.answersAreTight(), b.requests.short(Share{Bytes: b.limits.RequestBytes})
+	tight, admitting := b.answersAreTight(), b.requests.Short(Share{Bytes: b.limits.RequestBytes})
 	if !tight && !admitting {
 		return
 	}

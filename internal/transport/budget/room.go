@@ -67,8 +67,8 @@ func (r *Room) use(of Share, users int) *share {
 	return s
 }
 
-// short reports whether somebody waits for a share.
-func (r *Room) short(of Share) bool {
+// Short reports whether somebody waits for a share.
+func (r *Room) Short(of Share) bool {
 	defer r.use(of, -1)
 	return !r.use(of, 1).TryAcquire(0)
 }

@@ -14,11 +14,11 @@ func TestARoomForgetsThoseWhoNeitherHoldNorWait(t *testing.T) {
 		all := Share{Bytes: 10}
 		release, err := r.Take(t.Context(), 20, Share{"first", 5}, all)
 		require.NoError(t, err)
-		require.False(t, r.short(all))
+		require.False(t, r.Short(all))
 		ctx, giveUp := context.WithCancel(t.Context())
 		go func() { _, _ = r.Take(ctx, 1, Share{"second", 5}, all) }()
 		synctest.Wait()
-		require.True(t, r.short(all))
+		require.True(t, r.Short(all))
 		giveUp()
 		synctest.Wait()
 		release()

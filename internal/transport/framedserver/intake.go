@@ -30,6 +30,8 @@ const (
 	refusedRate, refusalPause = 16 << 20, time.Millisecond
 	// longestPause lets a store recover soon after its flood, however long that lasted.
 	longestPause = 5 * time.Second
+	// lateCheck is how long a batch that has had its time can keep room that another waits for.
+	lateCheck = 20 * time.Millisecond
 )
 
 // Intake bounds the memory of the long batches of reports that a server is reading, and the rate of
@@ -113,14 +115,24 @@ func (s *Sender) Admit(ctx context.Context, length int) (release func(), err err
 		stores  security.Stores
 	}
 	host, _, _ := net.SplitHostPort(s.From)
-	giveBack, err := room.take(ctx, length, budget.Share{Holder: origin{s.From, s.Caller.Stores}, Bytes: connectionRoom},
-		budget.Share{Holder: origin{host, s.Caller.Stores}, Bytes: hostRoom})
+	shares := []budget.Share{{Holder: origin{s.From, s.Caller.Stores}, Bytes: connectionRoom}, {Holder: origin{host, s.Caller.Stores}, Bytes: hostRoom}}
+	giveBack, err := room.take(ctx, length, shares...)
 	if err != nil {
 		return nil, err
 	}
-	stalled := time.AfterFunc(framed.Patience(length), s.HangUp)
+	// A sender that is cut off only sends the same again, so a slow one is left alone until its room is wanted.
+	reading, read := context.WithCancel(context.WithoutCancel(ctx))
+	late := time.AfterFunc(framed.Patience(length), func() {
+		for !room.wanted(shares) {
+			if !wake.Sleep(reading, lateCheck) {
+				return
+			}
+		}
+		s.HangUp()
+	})
 	return func() {
-		stalled.Stop()
+		late.Stop()
+		read()
 		if !s.paused() {
 			giveBack()
 		} else {

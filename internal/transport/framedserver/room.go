@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"quarry.example/quarry/server/internal/transport/budget"
 )
@@ -19,6 +20,8 @@ type room struct {
 	mu           sync.Mutex
 	taken, spare int
 	waiting      []*place
+	// waitedAt is when some batch was last seen to wait.
+	waitedAt time.Time
 }
 
 // place is one batch's. given is closed once it counts in one of the room's totals.
@@ -49,6 +52,13 @@ func (r *room) take(ctx context.Context, bytes int, shares ...budget.Share) (rel
 	}
 }
 
+// wanted reports whether a batch has just waited for a place, or waits for one of the shares.
+func (r *room) wanted(shares []budget.Share) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return len(r.waiting) > 0 || time.Since(r.waitedAt) <= lateCheck || slices.ContainsFunc(shares, r.shares.Short)
+}
+
 func (r *room) leave(own *place) {
 	if own.in != nil {
 		*own.in -= own.bytes
@@ -61,6 +71,9 @@ func (r *room) leave(own *place) {
 func (r *room) change(apply func()) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if len(r.waiting) > 0 {
+		r.waitedAt = time.Now()
+	}
 	apply()
 	left := r.waiting[:0]
 	for _, p := range r.waiting {

@@ -81,7 +81,7 @@ type Conn struct {
 // SendingTime is how long a request of this length takes over the slowest link that servers wait for.
 func SendingTime(length int) time.Duration { return time.Duration(length) * time.Second / (1 << 20) }
 
-// Patience is how long a server keeps room for a request of this length before it cuts the sender off.
+// Patience is how long a server keeps room for a request of this length while others want it.
 func Patience(length int) time.Duration { return 2*time.Second + SendingTime(length) }
 
 // Dial returns at once. Requests queue until the connection is made.
@@ -175,6 +175,15 @@ func (c *Conn) Queue(op wire.Op, body []byte, e Exchange) (message uint64, err e
 		}
 	}
 	return c.writes.Load() + 1, c.err
+}
+
+// AllowUntil gives the long request that was just queued more time to arrive.
+func (c *Conn) AllowUntil(arrivedBy time.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.arrivedBy.IsZero() {
+		c.arrivedBy = arrivedBy
+	}
 }
 
 // ArrivedBy returns the time before which silence means nothing, since pings may be behind a long request.
