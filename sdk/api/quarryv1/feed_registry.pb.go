@@ -863,7 +863,7 @@ type Subscription struct {
 	// A save with none creates one, or sets its TTL or owner; it never moves a checkpoint.
 	FencingToken uint64 `protobuf:"fixed64,6,opt,name=fencing_token,json=fencingToken,proto3" json:"fencing_token,omitempty"`
 	// With TLS, the common name of the certificate that may save it, besides administrators. Only
-	// they can set it. If it is empty, the first to resume the subscription becomes its owner, even an administrator.
+	// they can set it. The default is its creator, or without TLS the first to resume it with a certificate.
 	Owner string `protobuf:"bytes,7,opt,name=owner,proto3" json:"owner,omitempty"`
 	// Changes after the checkpoint have been discarded. A subscriber sets this in its last save when its
 	// feed ends with OUT_OF_RANGE. Saves then renew nothing, and after one more retention window the
