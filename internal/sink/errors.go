@@ -41,6 +41,12 @@ var (
 	}, rejected...)
 )
 
+// turnedAway are a webhook's answers that say nothing of the request's lines.
+var turnedAway = []error{
+	status(http.StatusMovedPermanently), status(http.StatusFound), status(http.StatusTemporaryRedirect), status(http.StatusPermanentRedirect),
+	status(http.StatusUnauthorized), status(http.StatusForbidden), status(http.StatusNotFound), status(http.StatusMethodNotAllowed), status(http.StatusGone),
+}
+
 // errRejected matches every status that does not ask for another try.
 var errRejected = errors.New("rejected")
 

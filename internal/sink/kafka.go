@@ -16,12 +16,11 @@ import (
 
 const (
 	timestampHeader, resolvedHeader, subscriptionHeader = "quarry-timestamp", "quarry-resolved", "quarry-subscription"
-	// Only markers have these.
-	sourceHeader, partitionsHeader = "quarry-subscription-id", "quarry-partitions"
+	sourceHeader, partitionsHeader                      = "quarry-subscription-id", "quarry-partitions"
 	// resolvedKey and the subscription's name are the key of every marker, since a compacted topic takes no record without one.
 	resolvedKey = "\xffquarry-resolved "
 	// recordBytes is more than a record has beside its key, its value and the subscription's name.
-	recordBytes = 96
+	recordBytes = 120
 	// firstPortion is short, since the client takes long to give up on a request that the link is too slow for.
 	firstPortion = 64 << 10
 	// usualPatience is how long the client gives a request to be written. mostPatience keeps a transaction within the brokers' 15 minutes.
@@ -63,7 +62,7 @@ func (k *kafka) connect(ctx context.Context) (err error) {
 	if err := k.owns(); err != nil {
 		return backoff.Permanent(err)
 	}
-	if k.producer, err = newProducer(ctx, &k.topic, k.transactionalID(k.part), k.patience); err != nil {
+	if k.producer, err = newProducer(ctx, &k.topic, k.transactionalID(strconv.Itoa(k.part)), k.patience); err != nil {
 		return err
 	}
 	return backoff.Permanent(k.owns())
@@ -103,11 +102,12 @@ func (k *kafka) records(changes []region.Change) (records []kgo.Record, bytes in
 		bytes += next
 	}
 	records = make([]kgo.Record, count)
-	headers, digits, byKey := make([][2]kgo.RecordHeader, count), make([]byte, 0, 20*count), kgo.StickyKeyPartitioner(nil).ForTopic(k.name)
+	headers, digits, byKey := make([][3]kgo.RecordHeader, count), make([]byte, 0, 20*count), kgo.StickyKeyPartitioner(nil).ForTopic(k.name)
+	spread := k.spread()
 	for i, c := range changes[:count] {
 		start := len(digits)
 		digits = strconv.AppendUint(digits, uint64(c.Timestamp), 10)
-		headers[i] = [2]kgo.RecordHeader{{Key: timestampHeader, Value: digits[start:]}, {Key: subscriptionHeader, Value: k.subscription}}
+		headers[i] = [3]kgo.RecordHeader{{Key: timestampHeader, Value: digits[start:]}, {Key: subscriptionHeader, Value: k.subscription}, spread}
 		if records[i] = (kgo.Record{Key: c.Key, Headers: headers[i][:]}); !c.Deleted {
 			records[i].Value = c.Value
 		}
@@ -116,13 +116,18 @@ func (k *kafka) records(changes []region.Change) (records []kgo.Record, bytes in
 	return records, bytes
 }
 
+// spread is on every record, so that any that is left tells the next sink over how many partitions the keys go.
+func (k *kafka) spread() kgo.RecordHeader {
+	return kgo.RecordHeader{Key: partitionsHeader, Value: []byte(strconv.Itoa(k.keyed))}
+}
+
 func (*kafka) Sync(context.Context) error { return nil }
 
 func (k *kafka) Mark(ctx context.Context, resolved region.Timestamp) error {
 	digits := strconv.AppendUint(nil, uint64(resolved), 10)
 	headers := []kgo.RecordHeader{
 		{Key: resolvedHeader, Value: digits}, {Key: subscriptionHeader, Value: k.subscription},
-		{Key: sourceHeader, Value: []byte(k.source.String())}, {Key: partitionsHeader, Value: []byte(strconv.Itoa(k.keyed))},
+		{Key: sourceHeader, Value: []byte(k.source.String())}, k.spread(),
 	}
 	return retry(ctx, k.logger, "Kafka", func() error {
 		if err := k.connect(ctx); err != nil {

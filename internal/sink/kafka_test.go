@@ -64,7 +64,9 @@ func TestKafkaTellsADeleteFromAnEmptyValue(t *testing.T) {
 	require.NoError(t, to.Write(t.Context(), []region.Change{{Key: []byte{}, Value: []byte{}, Timestamp: 7}, {Key: []byte{}, Value: []byte{}, Timestamp: 8, Deleted: true}}))
 	records := b.records()
 	require.Equal(t, [][]byte{{}, {}, {}, nil}, [][]byte{records[0].Key, records[0].Value, records[1].Key, records[1].Value})
-	require.Equal(t, []kgo.RecordHeader{{Key: "quarry-timestamp", Value: []byte("8")}, {Key: "quarry-subscription", Value: []byte("users")}}, records[1].Headers)
+	require.Equal(t, []kgo.RecordHeader{
+		{Key: "quarry-timestamp", Value: []byte("8")}, {Key: "quarry-subscription", Value: []byte("users")}, {Key: "quarry-partitions", Value: []byte("1")},
+	}, records[1].Headers)
 }
 
 func TestNothingGetsPastAChangeThatKafkaRefuses(t *testing.T) {

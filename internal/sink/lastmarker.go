@@ -12,8 +12,8 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 )
 
-// lastMarker returns the subscription's. Failing that, it returns any other that says how keys are spread, since that may have
-// written the same keys, or else nil. Every partition gets each marker, so it goes on only past those that have lost their beginning.
+// lastMarker returns the subscription's. Failing that, it returns any record that says how keys are spread, since its sink may have
+// written the same keys, or else nil. Every partition gets each marker, so one that still has its beginning shows that there is none.
 func (t *topic) lastMarker(ctx context.Context, brokers *kgo.Client, all []kmsg.MetadataResponseTopicPartition) (other *kgo.Record, _ error) {
 	slices.SortFunc(all, func(a, b kmsg.MetadataResponseTopicPartition) int { return cmp.Compare(a.Partition, b.Partition) })
 	for _, described := range all {
@@ -25,7 +25,7 @@ func (t *topic) lastMarker(ctx context.Context, brokers *kgo.Client, all []kmsg.
 			return nil, err
 		}
 		own, last, err := p.lastMarkers(ctx, start, end)
-		if other = cmp.Or(other, last); own != nil || err != nil || start == 0 {
+		if other = cmp.Or(other, last); own != nil || err != nil || start == 0 && other != nil {
 			return cmp.Or(own, other), err
 		}
 	}
@@ -93,4 +93,3 @@ func (p partition) fetch(ctx context.Context, from int64) (records []*kgo.Record
 		}
 	}
 }
-

@@ -88,18 +88,17 @@ func (t *topic) Check(ctx context.Context, source Source) error {
 	return nil
 }
 
-func (t *topic) transactionalID(part int) string {
-	return fmt.Sprintf("quarry/%s/%s/%d", t.name, t.subscription, part)
+func (t *topic) transactionalID(use string) string {
+	return fmt.Sprintf("quarry/%s/%s/%s", t.name, t.subscription, use)
 }
 
-// mayTransact finds a lack of any right to the transactional IDs, and fences nobody.
+// mayTransact tries the right to the transactional IDs on one that no part has, so it fences nobody.
 func (t *topic) mayTransact(ctx context.Context, brokers *kgo.Client) error {
-	const transactions = 1
-	request, id := kmsg.NewPtrFindCoordinatorRequest(), t.transactionalID(0)
-	request.CoordinatorType, request.CoordinatorKeys = transactions, []string{id}
+	request, id := kmsg.NewPtrInitProducerIDRequest(), t.transactionalID("check")
+	request.TransactionalID, request.TransactionTimeoutMillis = &id, int32(usualPatience.Milliseconds())
 	answer, err := request.RequestWith(ctx, brokers)
-	if err == nil && len(answer.Coordinators) > 0 {
-		err = kerr.ErrorForCode(answer.Coordinators[0].ErrorCode)
+	if err == nil {
+		err = kerr.ErrorForCode(answer.ErrorCode)
 	}
 	if err != nil {
 		return fmt.Errorf("the transactional ID %q: %w", id, err)
@@ -123,6 +122,8 @@ func (t *topic) describe(ctx context.Context, brokers *kgo.Client) (*kmsg.Metada
 func (t *topic) describeAt(ctx context.Context, broker kmsg.Requestor) (*kmsg.MetadataResponseTopic, error) {
 	request := kmsg.NewPtrMetadataRequest()
 	request.Topics, request.AllowAutoTopicCreation = []kmsg.MetadataRequestTopic{{Topic: new(t.name)}}, false
+	request.IncludeTopicAuthorizedOperations = true
+	const read, write = 1 << kmsg.ACLOperationRead, 1 << kmsg.ACLOperationWrite
 	answer, err := request.RequestWith(ctx, broker)
 	if err != nil || len(answer.Topics) == 0 {
 		return nil, cmp.Or(err, errNoAnswer)
@@ -132,6 +133,8 @@ func (t *topic) describeAt(ctx context.Context, broker kmsg.Requestor) (*kmsg.Me
 		return nil, cmp.Or(kerr.ErrorForCode(found.ErrorCode), errNoAnswer)
 	case t.id != [16]byte{} && found.TopicID != [16]byte{} && found.TopicID != t.id:
 		return nil, errRemade
+	case found.AuthorizedOperations&(read|write) == read:
+		return nil, fmt.Errorf("writing the topic: %w", kerr.TopicAuthorizationFailed)
 	default:
 		return found, nil
 	}

@@ -2,21 +2,19 @@ package sink
 
 import (
 	"bytes"
-	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
 	"maps"
-	"net"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
-	"golang.org/x/net/http/httpguts"
 
 	"quarry.example/quarry/region"
 )
@@ -51,25 +49,17 @@ func (w *webhook) ForPart(index int) (Destination, bool) {
 	return &webhook{Config: w.Config, url: w.url, source: w.source, part: index}, false
 }
 
-// Check only connects, since a receiver expects no request but those with lines.
+// Check posts no lines, with a sequence number below every other. A receiver may make anything of that, so it
+// counts against it only if it cannot be reached, or turns the sender or the path away.
 func (w *webhook) Check(ctx context.Context, source Source) error {
 	w.source = source
-	if proxy, err := http.ProxyFromEnvironment(&http.Request{URL: w.url}); proxy != nil || err != nil {
-		return err
-	}
-	dialer := &net.Dialer{Timeout: silence}
-	dial := dialer.DialContext
-	if w.url.Scheme == "https" {
-		dial = (&tls.Dialer{NetDialer: dialer, Config: w.TLS}).DialContext
-	}
-	host, err := httpguts.PunycodeHostPort(net.JoinHostPort(w.url.Hostname(), cmp.Or(w.url.Port(), w.url.Scheme)))
-	if err != nil {
-		return err
-	}
+	probe := &webhook{Config: w.Config, url: w.url, source: source, owns: func() error { return nil }}
+	defer probe.Close()
 	return retry(ctx, w.Logger, "the webhook", func() error {
-		conn, err := dial(ctx, "tcp", host)
-		if err == nil {
-			_ = conn.Close()
+		var reached atomic.Bool
+		err := probe.post(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { reached.Store(true) }}), nil)
+		if reached.Load() && !isAny(err, turnedAway) {
+			return nil
 		}
 		return err
 	})
@@ -150,9 +140,10 @@ func (w *webhook) post(ctx context.Context, body []byte) error {
 	quiet := time.AfterFunc(silence, func() { cancel(errSilent) })
 	defer quiet.Stop()
 	request := w.newRequest().WithContext(ctx)
-	request.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(upload{bytes.NewReader(body), quiet}), nil }
-	request.Body, _ = request.GetBody()
-	request.ContentLength = int64(len(body))
+	if request.ContentLength = int64(len(body)); len(body) > 0 {
+		request.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(upload{bytes.NewReader(body), quiet}), nil }
+		request.Body, _ = request.GetBody()
+	}
 	if w.transport == nil {
 		w.transport = http.DefaultTransport.(*http.Transport).Clone()
 		w.transport.TLSClientConfig = w.TLS.Clone()

@@ -8,7 +8,7 @@
 
 **Fix.** It checks the destination first. While it waits, it renews the subscription by setting the same TTL, which needs no token from cluster version 7.
 
-**Left.** A webhook is only connected to. A wrong path or password shows at the first request, after the takeover.
+A webhook was at first only connected to, so a wrong path or password showed after the takeover. [XS2](XS2.md) ended that.
 
 **Cost.** A round of requests at the start. Until the cluster is at version 7, a sink that waits to start renews nothing, and says so.
 

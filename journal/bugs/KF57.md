@@ -6,10 +6,12 @@
 
 **Cause.** Each run counted the partitions afresh.
 
-**Fix.** Markers carry the number of partitions that keys are spread over, and later sinks keep to it. Every partition gets markers.
+**Fix.** All records carry the number of partitions that keys are spread over, and later sinks keep to it. Every partition gets markers.
 
-**Left.** Partitions that are added before the first marker still move keys. A folder's reader must still list twice: a listing is not atomic, and no order of renames can make it so. A marker that covers the whole subscription must wait for every part.
+At first only markers did, so partitions that were added before the first still moved keys.
 
-**Cost.** Added partitions take no load. One metadata request for each marker.
+**By design.** A folder's reader must still list twice: a listing is not atomic, and no order of renames can make it so. A marker that covers the whole subscription must wait for every part.
 
-**Test.** `TestKeysStayInTheirPartitionsWhenMoreAreAdded`.
+**Cost.** Added partitions take no load. One metadata request for each marker, and 20 bytes for each record before compression. A first start reads the partitions until it finds a sink's record.
+
+**Test.** `TestKeysStayInTheirPartitionsWhenMoreAreAdded`, `TestKeysKeepTheirPartitionsBeforeTheFirstMarker`.

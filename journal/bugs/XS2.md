@@ -6,8 +6,11 @@
 
 **Cause.** The check before taking over only dialled a webhook, and only read a topic.
 
-**Fix.** In part. For Kafka the check asks for the coordinator of part 0's transactional ID, which needs a right to it and fences nobody. The tester's case injects its refusal only at InitProducerID, as for a user who may describe the ID and not write it, which is not caught. **Open for webhooks:** only a request shows whether a token is good, and receivers expect none without lines. No fix was tried.
+**Fix.** A webhook gets a request with no lines, whose sequence number is below every other. Only an answer about the sender or the path ends the sink, since a receiver may make anything of an empty body.
+For Kafka the check takes a producer ID for `quarry/TOPIC/NAME/check`, which fences nobody, and reads the user's rights to the topic.
 
-**Cost.** One more request at the start.
+**Tried first.** Asking for the coordinator of part 0's ID, which needs only the right to describe it. **Rejected:** repeating a marker, since none may precede the contents, and having the replaced sink stand by, which needs a timer.
 
-**Test.** `TestTheRightToTransactIsCheckedBeforeTakingOver`. The open part is `TestXS2_ASinkWithAStaleTokenEndsNoOther` in test/known.
+**Cost.** One more request at the start, which a webhook can get beside the healthy sink's. A user needs the whole prefix of IDs, as the manual says.
+
+**Tests.** `TestAWebhookTurnsASinkAwayBeforeItTakesOver`, `TestKafkaTurnsAUserWhoMayNotWriteAwayBeforeItTakesOver`.
