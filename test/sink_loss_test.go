@@ -3,7 +3,9 @@ package test
 import (
 	"bytes"
 	"context"
+	"io"
 	"log/slog"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -18,6 +20,7 @@ import (
 
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/ops/localcluster"
 	"quarry.example/quarry/server/internal/sink"
 )
 
@@ -100,4 +103,30 @@ func TestASinkThatBeginsAgainOutlastsTheFeedServers(t *testing.T) {
 		}
 	})
 	require.ErrorIs(t, (&sink.Sink{Client: hasty, Name: "out", To: to, Logger: slog.New(slog.NewTextHandler(log, nil))}).Run(ctx), context.Canceled)
+}
+
+// doorkeeper is a destination that only notes who has come.
+type doorkeeper struct {
+	witness
+	source sink.Source
+}
+
+func (d *doorkeeper) Check(_ context.Context, source sink.Source) error {
+	d.source = source
+	return io.EOF
+}
+
+func TestASinksSourceOutlastsARestore(t *testing.T) {
+	t.Parallel()
+	withoutID := func(c *cluster) string {
+		var to doorkeeper
+		require.ErrorIs(t, (&sink.Sink{Client: c.Client, Name: "out", To: &to, Logger: slog.New(slog.DiscardHandler)}).Run(t.Context()), io.EOF)
+		to.source.ID = 0
+		return to.source.String()
+	}
+	old, backup, dir := startCluster(t, localcluster.Config{Replicas: 1}), filepath.Join(t.TempDir(), "backup"), t.TempDir()
+	old.quarry("subscription", "create", "out")
+	old.quarry("backup", backup)
+	succeeds(t, "restore", backup, vouched(), "--keep-feeds", "--data", firstReplica(dir))
+	require.Equal(t, withoutID(old), withoutID(startCluster(t, localcluster.Config{Replicas: 1, Dir: dir})))
 }

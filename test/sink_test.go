@@ -323,6 +323,7 @@ func (*witness) Open(context.Context, region.Timestamp, func() error) error { re
 func (w *witness) ForPart(int) (sink.Destination, bool)                     { return w, false }
 func (*witness) Check(context.Context, sink.Source) error                   { return nil }
 func (*witness) Marked() region.Timestamp                                   { return 0 }
+func (*witness) Covers(region.Change) bool                                  { return false }
 func (*witness) Close()                                                     {}
 
 func (w *witness) Write(_ context.Context, changes []region.Change) error {

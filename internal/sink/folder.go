@@ -86,6 +86,7 @@ func (f *folder) lastMarker(entries []os.DirEntry) (noted region.Timestamp) {
 }
 
 func (f *folder) Marked() region.Timestamp { return f.marked }
+func (*folder) Covers(region.Change) bool  { return true }
 
 // removeStaging goes on while the folder is not empty, since its sink may still be beginning files in it.
 func removeStaging(dir string) error {

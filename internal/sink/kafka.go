@@ -102,7 +102,7 @@ func (k *kafka) records(changes []region.Change) (records []kgo.Record, bytes in
 		bytes += next
 	}
 	records = make([]kgo.Record, count)
-	headers, digits, byKey := make([][3]kgo.RecordHeader, count), make([]byte, 0, 20*count), kgo.StickyKeyPartitioner(nil).ForTopic(k.name)
+	headers, digits := make([][3]kgo.RecordHeader, count), make([]byte, 0, 20*count)
 	spread := k.spread()
 	for i, c := range changes[:count] {
 		start := len(digits)
@@ -111,7 +111,7 @@ func (k *kafka) records(changes []region.Change) (records []kgo.Record, bytes in
 		if records[i] = (kgo.Record{Key: c.Key, Headers: headers[i][:]}); !c.Deleted {
 			records[i].Value = c.Value
 		}
-		records[i].Partition = int32(byKey.Partition(&records[i], k.keyed))
+		records[i].Partition = k.partitionOf(&records[i])
 	}
 	return records, bytes
 }

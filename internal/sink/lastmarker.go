@@ -12,9 +12,10 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 )
 
-// lastMarker returns the subscription's. Failing that, it returns any record that says how keys are spread, since its sink may have
-// written the same keys, or else nil. Every partition gets each marker, so one that still has its beginning shows that there is none.
-func (t *topic) lastMarker(ctx context.Context, brokers *kgo.Client, all []kmsg.MetadataResponseTopicPartition) (other *kgo.Record, _ error) {
+// lastMarkers returns the subscription's last in each partition that has one. Failing that, it returns any record that says how keys
+// are spread, since its sink may have written the same keys. Every partition gets each marker, so one that still has its
+// beginning, and only others' records, shows that there is none.
+func (t *topic) lastMarkers(ctx context.Context, brokers *kgo.Client, all []kmsg.MetadataResponseTopicPartition) (markers []*kgo.Record, other *kgo.Record, _ error) {
 	slices.SortFunc(all, func(a, b kmsg.MetadataResponseTopicPartition) int { return cmp.Compare(a.Partition, b.Partition) })
 	for _, described := range all {
 		const earliest, latest = -2, -1
@@ -22,14 +23,29 @@ func (t *topic) lastMarker(ctx context.Context, brokers *kgo.Client, all []kmsg.
 		start, errStart := p.offset(ctx, earliest)
 		end, errEnd := p.offset(ctx, latest)
 		if err := cmp.Or(errStart, errEnd); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
-		own, last, err := p.lastMarkers(ctx, start, end)
-		if other = cmp.Or(other, last); own != nil || err != nil || start == 0 && other != nil {
-			return cmp.Or(own, other), err
+		own, last, err := p.search(ctx, start, end)
+		if own != nil {
+			markers = append(markers, own)
+		}
+		if other = cmp.Or(other, last); err != nil || len(markers) == 0 && start == 0 && other != nil && !t.wrote(other) {
+			return nil, other, err
 		}
 	}
-	return other, nil
+	return markers, other, nil
+}
+
+// header returns the value of one of a record's, or nothing.
+func header(record *kgo.Record, key string) string {
+	if at := slices.IndexFunc(record.Headers, func(h kgo.RecordHeader) bool { return h.Key == key }); at >= 0 {
+		return string(record.Headers[at].Value)
+	}
+	return ""
+}
+
+func (t *topic) wrote(record *kgo.Record) bool {
+	return header(record, subscriptionHeader) == string(t.subscription)
 }
 
 type partition struct {
@@ -38,13 +54,12 @@ type partition struct {
 	leader kmsg.Requestor
 }
 
-// lastMarkers reads from the end, in ever longer stretches.
-func (p partition) lastMarkers(ctx context.Context, start, end int64) (marker, other *kgo.Record, _ error) {
+// search reads from the end, in ever longer stretches.
+func (p partition) search(ctx context.Context, start, end int64) (marker, other *kgo.Record, _ error) {
 	// This finds a lack of the right to read while the topic is still empty, and not at the first restart.
 	if _, _, err := p.fetch(ctx, end); err != nil {
 		return nil, nil, fmt.Errorf("reading the topic, to find the last marker: %w", err)
 	}
-	spreads := func(h kgo.RecordHeader) bool { return h.Key == partitionsHeader }
 	for length, key := int64(256), p.markerKey(); marker == nil && end > start; end, length = end-length, 2*length {
 		for at := max(end-length, start); at < end; {
 			records, next, err := p.fetch(ctx, at)
@@ -54,7 +69,7 @@ func (p partition) lastMarkers(ctx context.Context, start, end int64) (marker, o
 			for _, record := range records {
 				if bytes.Equal(record.Key, key) {
 					marker = record
-				} else if slices.ContainsFunc(record.Headers, spreads) && (other == nil || record.Offset > other.Offset) {
+				} else if header(record, partitionsHeader) != "" && (other == nil || record.Offset > other.Offset) {
 					other = record
 				}
 			}

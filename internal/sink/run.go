@@ -102,7 +102,7 @@ func (s *run) drain(ctx context.Context, waiting *queue, saved client.NamedSubsc
 	for covered := s.to.Marked(); ; {
 		batch, size, err := waiting.take(ctx)
 		// After a restore the checkpoint is behind the markers.
-		batch.Changes = slices.DeleteFunc(batch.Changes, func(c region.Change) bool { return c.Timestamp <= covered })
+		batch.Changes = slices.DeleteFunc(batch.Changes, func(c region.Change) bool { return c.Timestamp <= covered && s.to.Covers(c) })
 		if err == nil && len(batch.Changes) > 0 {
 			err = s.timed(func() error { return s.to.Write(ctx, batch.Changes) })
 		}

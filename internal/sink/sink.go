@@ -25,8 +25,10 @@ type Destination interface {
 	// Open begins a run, which Close ends. run is higher than that of any earlier sink of the subscription, if owns
 	// then succeeds. That fails once a later one has begun.
 	Open(ctx context.Context, run region.Timestamp, owns func() error) error
-	// Marked returns the last marker that the destination is known to have had when it was opened, or 0.
+	// Marked returns the highest marker that the destination is known to have had when it was opened, or 0.
 	Marked() region.Timestamp
+	// Covers says whether a change at or before Marked has been passed by a marker that its own readers get.
+	Covers(change region.Change) bool
 	// Write takes changes, which are only lent. None may arrive before an earlier one of its key has.
 	Write(ctx context.Context, changes []region.Change) error
 	// Sync returns once all that was written is safe at the destination.
@@ -126,9 +128,13 @@ func (s *Sink) moveParts(ctx context.Context) error {
 
 // check waits for the destination before anything is taken over. Meanwhile it keeps the subscription from expiring.
 func (s *Sink) check(ctx context.Context, saved client.NamedSubscription) error {
-	checked := make(chan error, 1)
+	var ancestors []uint64
+	if err := outlast(ctx, s.Logger, func() (err error) { ancestors, err = s.Client.RestoredFrom(ctx); return err }); err != nil {
+		return err
+	}
+	checked, first := make(chan error, 1), append(ancestors, s.Client.ClusterID())[0]
 	owesContents := saved.WithContents && s.After <= saved.Checkpoint
-	source := Source{ID: saved.ID, Cluster: s.Client.ClusterID(), Name: s.Name, Range: saved.Range, Continues: s.After != 0 && !owesContents}
+	source := Source{ID: saved.ID, Cluster: first, Name: s.Name, Range: saved.Range, Continues: s.After != 0 && !owesContents}
 	go func() { checked <- s.To.Check(ctx, source) }()
 	for ttl := saved.TTL; ; {
 		select {

@@ -15,7 +15,7 @@ const unnamed = ""
 
 // Source tells a subscription from every other. A destination keeps it, since one's markers would hide another's changes.
 type Source struct {
-	// ID is 0 if it was made before cluster version 7. Cluster and Name then stand in.
+	// ID is 0 if it was made before cluster version 7. Name and Cluster, the ID from before any restore, then stand in.
 	ID, Cluster uint64
 	Name        string
 	Range       region.Range

@@ -5,7 +5,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/sink"
 )
 
@@ -36,4 +38,31 @@ func TestATopicOfTheLastReleaseTakesNoLaterSubscription(t *testing.T) {
 	to, err := b.openFor(sink.Source{}, owner)
 	require.NoError(t, err)
 	require.EqualValues(t, 9, to.Marked())
+}
+
+func TestAPartitionThatIsBehindIsNotCoveredByAnothersMarker(t *testing.T) {
+	for ahead := range int32(2) {
+		b := startBrokers(t)
+		b.ask(&kmsg.CreatePartitionsRequest{Topics: []kmsg.CreatePartitionsRequestTopic{{Topic: "changes", Count: 2}}})
+		to := b.mustOpen(owner)
+		require.NoError(t, to.Write(t.Context(), noise(20, 1)))
+		require.NoError(t, to.Mark(t.Context(), 500))
+		mirror, err := kgo.NewClient(kgo.SeedBrokers(b.ListenAddrs()...), kgo.RecordPartitioner(kgo.ManualPartitioner()))
+		require.NoError(t, err)
+		t.Cleanup(mirror.Close)
+		records := b.records()
+		later := &kgo.Record{Topic: "changes", Partition: ahead, Key: []byte("\xffquarry-resolved out"), Headers: []kgo.RecordHeader{
+			{Key: "quarry-resolved", Value: []byte("900")}, {Key: "quarry-subscription-id", Value: []byte(sink.Source{ID: 1}.String())},
+		}}
+		require.NoError(t, mirror.ProduceSync(t.Context(), later).FirstErr())
+
+		to = b.mustOpen(owner)
+		require.EqualValues(t, 900, to.Marked())
+		for _, record := range records {
+			if record.Headers[0].Key == "quarry-timestamp" {
+				require.True(t, to.Covers(region.Change{Key: record.Key, Timestamp: 500}))
+				require.Equal(t, record.Partition == ahead, to.Covers(region.Change{Key: record.Key, Timestamp: 700}))
+			}
+		}
+	}
 }

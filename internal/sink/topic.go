@@ -1,7 +1,6 @@
 package sink
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -22,7 +21,7 @@ import (
 
 var errNoAnswer = errors.New("the broker's answer leaves the topic's partitions out")
 
-// topic is a Kafka topic, and what the subscription's last marker in it says.
+// topic is a Kafka topic, and what the subscription's last markers in it say.
 type topic struct {
 	options      []kgo.Opt
 	name         string
@@ -32,7 +31,8 @@ type topic struct {
 	// Check sets the rest.
 	source Source
 	id     [16]byte
-	marked region.Timestamp
+	// marks has each partition's last marker. They differ in a copy of a topic that was still being made.
+	marks map[int32]region.Timestamp
 	// keyed is how many partitions the keys are spread over. It stays when more are added, so that each key stays in one.
 	keyed int
 }
@@ -44,7 +44,26 @@ func (t *topic) newClient(options ...kgo.Opt) (*kgo.Client, error) {
 
 func (t *topic) markerKey() []byte { return append([]byte(resolvedKey), t.subscription...) }
 
-func (t *topic) Marked() region.Timestamp { return t.marked }
+func (t *topic) Marked() (highest region.Timestamp) {
+	for _, mark := range t.marks {
+		highest = max(highest, mark)
+	}
+	return highest
+}
+
+func (t *topic) Covers(c region.Change) bool {
+	return c.Timestamp <= t.marks[t.partitionOf(&kgo.Record{Key: c.Key})]
+}
+
+// byKey keeps no state for records that have a key.
+var byKey = kgo.StickyKeyPartitioner(nil).ForTopic("")
+
+func (t *topic) partitionOf(record *kgo.Record) int32 {
+	if record.Key == nil {
+		record.Key = []byte{}
+	}
+	return int32(byKey.Partition(record, t.keyed))
+}
 
 func (t *topic) Check(ctx context.Context, source Source) error {
 	brokers, err := t.newClient()
@@ -53,7 +72,8 @@ func (t *topic) Check(ctx context.Context, source Source) error {
 	}
 	defer brokers.Close()
 	t.source = source
-	var marker *kgo.Record
+	var markers []*kgo.Record
+	var other *kgo.Record
 	err = retry(ctx, t.logger, "Kafka", func() error {
 		found, err := t.describe(ctx, brokers)
 		if errors.Is(err, kerr.UnknownTopicOrPartition) && t.keyed == 0 {
@@ -65,25 +85,24 @@ func (t *topic) Check(ctx context.Context, source Source) error {
 			return err
 		}
 		t.id, t.keyed = found.TopicID, len(found.Partitions)
-		marker, err = t.lastMarker(ctx, brokers, found.Partitions)
+		markers, other, err = t.lastMarkers(ctx, brokers, found.Partitions)
 		return err
 	})
-	if err != nil || marker == nil {
+	if err != nil {
 		return err
 	}
-	own, written := bytes.Equal(marker.Key, t.markerKey()), unnamed
-	for _, header := range marker.Headers {
-		switch number, _ := strconv.ParseUint(string(header.Value), 10, 64); {
-		case own && header.Key == resolvedHeader:
-			t.marked = region.Timestamp(number)
-		case header.Key == partitionsHeader && number > 0:
-			t.keyed = int(min(number, uint64(t.keyed)))
-		case header.Key == sourceHeader:
-			written = string(header.Value)
+	t.marks = map[int32]region.Timestamp{}
+	for _, marker := range markers {
+		if !source.mayFollow(header(marker, sourceHeader)) {
+			return anothers("the topic " + t.name)
 		}
+		resolved, _ := strconv.ParseUint(header(marker, resolvedHeader), 10, 64)
+		t.marks[marker.Partition], other = region.Timestamp(resolved), marker
 	}
-	if own && !source.mayFollow(written) {
-		return anothers("the topic " + t.name)
+	if other != nil {
+		if spread, _ := strconv.Atoi(header(other, partitionsHeader)); spread > 0 {
+			t.keyed = min(spread, t.keyed)
+		}
 	}
 	return nil
 }

@@ -71,6 +71,7 @@ func (w *webhook) Open(_ context.Context, run region.Timestamp, owns func() erro
 }
 
 func (*webhook) Marked() region.Timestamp   { return 0 }
+func (*webhook) Covers(region.Change) bool  { return false }
 func (*webhook) Sync(context.Context) error { return nil }
 
 func (w *webhook) Close() {

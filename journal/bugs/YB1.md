@@ -6,10 +6,10 @@
 
 **Cause.** A subscription from before cluster version 7 has ID 0, and a source was its ID and range.
 
-**Fix.** The cluster's ID and the name stand in for a missing ID. With [YB7](YB7.md) this was the third bug in [SK3](SK3.md)'s place, so the rule changed: a sink skips to a marker only if an ID shows that to be its own, or the operator says so with `--after`.
+**Fix.** The name, and the cluster's ID from before any restore, stand in for a missing ID. With [YB7](YB7.md) this was the third bug in [SK3](SK3.md)'s place, so the rule changed: a sink skips to a marker only if an ID shows that to be its own, or the operator says so with `--after`.
 
 **Rejected.** Giving old subscriptions an ID at version 7. Their identity would change under running sinks and their readers.
 
-**Cost.** A restore changes the cluster's ID, so such a subscription's sink is then refused without the manual's `--after`, and its webhook sees a new ID.
+**Cost.** After a restore, such a subscription's first sink is refused without the manual's `--after`.
 
 **Test.** `TestSubscriptionsWithNoIDAreToldApart`.
