@@ -8,7 +8,9 @@
 
 **Fix.** A write that is given a second timestamp stays in doubt, and holds its key below the first, until it is finished. That survives further moves. `Release` marks the writes that were never stamped as `Unstamped`, so their first stamp works as before. A node that drops the field gets only the longer wait.
 
-**Still open.** A write that is adopted with an `After` of 0 has no known first timestamp (`test/known/feeds`). Keeping those in doubt too was tried. Their keys then resolve nothing until they finish, and `TestAnyInterleaving` fails, since a stamp is promised to let a key resolve to just below it.
+**Second fix.** A write that is adopted with an `After` of 0 had been left out, since a stamp was promised to let its key resolve to just below it. That promise cannot be kept. Say `Storage` shows a change at 7, and the write is stamped at 9.
+If the change is another's it must be given, and if it is the write's own it must not. The calls are the same until the write is finished, so the key now waits until then. A node that knows better gives an `After`, or `Unstamped`.
+`TestAnyInterleaving`, and one row of the test of adopted writes, demanded the unsafe answer. They now demand the wait, of that key alone. `TestAWriteListedWithoutItsStampIsNotGivenAtIt` has both histories.
 
 **Cost.** Such a key's feed waits for the write's end, and `Commit` checks its timestamp only against the first stamp. `OpenWrite` has one more field.
 

@@ -95,14 +95,14 @@ func (s *Store) unstamp(txn uint64, key string, after region.Timestamp) bool {
 	return stamped
 }
 
-// mayBeShown reports whether Storage may have the change of an open write right after after. It is given what find returned.
+// mayBeShown reports whether Storage may have the change of an open write. It is given what find returned.
 func (s *Store) mayBeShown(txn uint64, key []byte, after region.Timestamp, young int) bool {
 	if young >= 0 {
 		return s.young.writes[young].stamped
 	}
 	owner, stamped := s.saving[changeName{string(key), after + 1}]
 	_, doubted := s.doubted.Get(key, txn)
-	return doubted && after != 0 || stamped && owner == txn
+	return doubted || stamped && owner == txn
 }
 
 // keepInDoubt holds a write where it is.

@@ -65,6 +65,12 @@ func TestAScanHasNothingOfAWriteThatWasAdoptedOpen(t *testing.T) {
 				switch end {
 				case "stamped":
 					require.NoError(t, store.Stamp(1, open.Key, open.Timestamp))
+					if handover.Open[0].After == 0 {
+						changes, waiting = attachAll(t, store)
+						require.Equal(t, encoded(first, last), changes, "the older change may be the write's own")
+						require.Equal(t, []string{"k"}, waiting)
+						abort(open)
+					}
 				case "committed":
 					require.NoError(t, store.Commit(1, open))
 					want = storage.changes

@@ -364,7 +364,27 @@ func (s *storm) settle() {
 	}
 }
 
+// checkBeside is checkSettled for a watch of a blind write, whose key stays wherever it stood and holds back no other.
+func (s *storm) checkBeside(blind *write, f *feed, w watch, now region.Timestamp) {
+	require.Less(s.t, w.Resolved(), blind.commit)
+	resolved, owned := s.regionOf(blind.key).owner.store.Resolved(span{blind.key, blind.key + 1}.keys())
+	require.True(s.t, owned)
+	require.Zero(s.t, resolved)
+	for _, side := range []span{{w.lo, blind.key}, {blind.key + 1, w.hi}} {
+		if side.lo < side.hi {
+			beside := f.watch(side)
+			f.advance()
+			s.checkSettled(f, beside, now)
+			f.unwatch(len(f.watches) - 1)
+		}
+	}
+}
+
 func (s *storm) checkSettled(f *feed, w watch, now region.Timestamp) {
+	if i := slices.IndexFunc(s.writes, func(wr *write) bool { return wr.blind && w.has(wr.key) }); i >= 0 {
+		s.checkBeside(s.writes[i], f, w, now)
+		return
+	}
 	want, cause := now, frontier.Ticking
 	for _, wr := range s.writes {
 		if w.has(wr.key) {

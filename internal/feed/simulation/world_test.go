@@ -107,6 +107,8 @@ type write struct {
 	*txn
 	key   int
 	saved *region.Change
+	// blind says that it has been adopted with nothing known of its timestamp.
+	blind bool
 }
 
 // newWorld gives the first node one region with every key.
@@ -231,6 +233,7 @@ func (w *world) recoverRegion(r *modelRegion, knowsTimestamps bool) {
 		if knowsTimestamps && wr.commit != 0 {
 			open.After = wr.commit - 1
 		}
+		wr.blind = open.After == 0
 		r.handover.Open = append(r.handover.Open, open)
 	}
 }
