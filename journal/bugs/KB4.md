@@ -29,7 +29,22 @@ A store that has restarted also lists its ranges no faster than they are attache
 The known case has 600 MB of keys and `--memory 512MiB`, so they cannot fit. The server peaked at 261 and 273 MiB, and `quarry lag` named the cause. Its figure for `--memory` was far too low there, since
 it goes by the map's count and that case reports no region. `TestRegionsWaitForMemoryAndSayHowMuch` replaces the case.
 
-**Left.** Scans under way can pass the limit by their answers. Open writes, and offers that wait for a scan, are not counted.
+**Left.** Scans under way can pass the limit by their answers.
 
 **Keys that move.** Past the limit no scan was made at all, so attached keys stood still at their next move. That saved nothing: a Leave has already cut the piece, and an offer that waits keeps a claim, which is larger.
 The limit now holds back only keys that have had no store. What a store lists of those is dropped, and asked for again once there is room. `TestKeysThatAServerHasGoOnHoweverShortOfMemoryItIs`.
+
+**Offers and releases.** Each offer that waited for a scan was kept twice, as a claim and in a lane, and each release cut a piece. Nothing bounded either.
+
+- A store's wanted ranges may now take 8 MiB. Past that they are replaced by one request for a list, as after a gap in its stream, and its offers are not noted until it answers.
+- Its offers make no claims once those take 8 MiB. Ending its claims at that point was tried first. A list then made them again before any key was attached, and feeds never recovered.
+- Once pieces are 32 MiB past their limit, each changes source only as a whole.
+
+| One run each, with `--memory 512MiB` | Peak before, MiB | After |
+|---|---|---|
+| 20,000 offers of 32 KB, by a store whose reads hang, or work; or as many releases | 709 to 1,012 | At most 386 |
+| A million offers of 64 bytes | Not read: another store's feed stood still | At most 386 |
+
+**Cost.** An heir with over 40,000 regions waiting, or 250 with the longest keys, holds up a wrong store only for some of them until it reports. A store that has cut its keys past the limit also stops other stores' regions that split and then move, until it is mended.
+
+**Tests.** `TestOffersThatWaitTakeBoundedMemoryAndAreAttachedInTheEnd` and `TestKeysThatLeaveInVeryManyRangesTakeBoundedMemory`.

@@ -45,7 +45,7 @@ func (s *Stream) ApplyAnswer(lane Lane) bool {
 		return false
 	}
 	scan, answer := s.scans[i], s.scans[i].answer
-	if scan.version < f.stoppedIn || scan.reports < f.missedIn {
+	if scan.version < f.stoppedIn || scan.reports < f.missedIn || scan.spoiled {
 		s.fail(scan)
 		return true
 	}
@@ -72,7 +72,7 @@ func (s *Stream) ApplyAnswer(lane Lane) bool {
 	}
 	for i := range answer.Parts {
 		part := &answer.Parts[i]
-		if scan.void.isEmpty() {
+		if s.share.measure(part.Keys); scan.void.isEmpty() {
 			a.applyPart(part, part.Keys)
 			continue
 		}
@@ -90,6 +90,8 @@ func (s *Stream) ApplyAnswer(lane Lane) bool {
 		s.forget(a.declined.Keys)
 	}
 	s.moveOn(scan)
+	s.swamped = false
+	s.boundOffers()
 	return true
 }
 
@@ -165,7 +167,10 @@ func (a *attaching) take(z *zone, at *standing, keys region.Range) *source {
 	if !a.lacks(at.piece) {
 		return nil
 	}
-	to := a.award(z, at)
+	var to *source
+	if !a.frontier.overdrawn() || z.pieceAround(at.keys.Start).Equal(at.keys) {
+		to = a.award(z, at)
+	}
 	if (to == nil || to == a.disputed) && a.to.cause() != InTransit {
 		a.source.postpone(keys)
 	}

@@ -56,10 +56,15 @@ func (z *zone) editClaims(keys region.Range, edit func(claimants) claimants) {
 	})
 }
 
-// countClaims keeps claimBytes current as stretches of claims come and go.
+// countClaims keeps claimBytes, and each stream's count, current as stretches of claims come and go.
 func (f *Frontier) countClaims(claims *claimants, delta, bytes int) {
 	each := len(claims.all())*claimantBytes + len(claims.all().report().earlier.all())*wordBytes
 	f.claimBytes.Add(int64(bytes + delta*each))
+	for _, c := range claims.all() {
+		if !c.isReport() {
+			c.share.claims.Add(int64(delta))
+		}
+	}
 }
 
 // addClaim keeps what is known of the store from an earlier one.
@@ -140,6 +145,9 @@ func (z *zone) claim(keys region.Range, c claimant) {
 	for part, p := range z.pieces.Pieces(keys) {
 		if p.source == stopped || p.source == c.slot {
 			continue
+		}
+		if c.share.claimBytes() > offerRoom {
+			return
 		}
 		z.addClaim(part, c)
 		z.frontier.sources.at(p.source).challenge(part)

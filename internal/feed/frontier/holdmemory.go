@@ -3,7 +3,6 @@ package frontier
 import (
 	"quarry.example/quarry/internal/feed/holdtree"
 	"quarry.example/quarry/internal/feed/storewire"
-	"quarry.example/quarry/region"
 )
 
 // A store is full once its holds take takenPerFree times what all stores have left free of holdRoom. So whatever it takes,
@@ -107,12 +106,7 @@ func (s *Stream) shed(key []byte) {
 	}
 	z := s.frontier.lockZone(key)
 	defer z.mu.Unlock()
-	var keys region.Range
-	for keys = range z.pieces.Pieces(z.keys) {
-		if keys.EndsAfter(key) {
-			break
-		}
-	}
+	keys := z.pieceAround(key)
 	s.source.postpone(keys)
 	z.addClaim(keys, claimant{source: s.source, rank: z.pieces.At(key).rank, answered: true})
 	z.transfer(keys, s.source, s.overfull)

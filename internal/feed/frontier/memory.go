@@ -1,9 +1,16 @@
 package frontier
 
-import "quarry.example/quarry/region"
+import (
+	"bytes"
+
+	"quarry.example/quarry/region"
+)
 
 // spareShare is the part of the limit that is kept for keys that are attached already, and split as they move.
 const spareShare = 32
+
+// overdraft is how far past the limit they may split. Then a piece changes source only as a whole.
+const overdraft = 32 << 20
 
 // Limit bounds the memory for regions. Past it no more are attached, but for those of the scans under way.
 // Keys that have been attached still follow their moves, since remembering an offer takes more memory than following it.
@@ -17,6 +24,31 @@ func (f *Frontier) RegionBytes() int64 {
 
 // Full reports whether the limit is too low for that.
 func (f *Frontier) Full() bool { return f.RegionBytes() > f.pieceLimit.Load() }
+
+func (f *Frontier) overdrawn() bool { return f.pieceBytes.Load()-overdraft > f.pieceLimit.Load() }
+
+// pieceAround returns all the keys of the piece that has one.
+func (z *zone) pieceAround(key []byte) (keys region.Range) {
+	for keys = range z.pieces.Pieces(z.keys) {
+		if keys.EndsAfter(key) {
+			break
+		}
+	}
+	return keys
+}
+
+// leaveWhole stops the pieces that would be cut for keys to leave. The rest of them is asked for again.
+func (s *Stream) leaveWhole(z *zone, keys region.Range) {
+	for _, border := range [][]byte{keys.Start, keys.End} {
+		if !z.keys.Contains(border) || z.pieces.At(border).source != s.source.slot {
+			continue
+		}
+		if whole := z.pieceAround(border); !bytes.Equal(whole.Start, border) {
+			s.source.postpone(whole)
+			z.transfer(whole, s.source, s.transit)
+		}
+	}
+}
 
 // lacksRoomFor reports whether none of keys has been attached, and none can be.
 func (f *Frontier) lacksRoomFor(keys region.Range) bool {

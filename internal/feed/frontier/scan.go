@@ -57,8 +57,9 @@ type Scan struct {
 	version, lostThrough uint64
 	// reports is how many the frontier had heard by then.
 	reports uint64
-	// void are keys that have since left the store.
-	void rangeSet
+	// void are keys that have since left the store. spoiled says that they were too many to keep, so that the answer is of no use.
+	void    rangeSet
+	spoiled bool
 	// answer waits here until the stream has reached its position.
 	answer *storewire.Answer
 	// finished, unless it is nil, is called once the answer is no longer held.
@@ -103,7 +104,7 @@ func (s *Stream) NextScan(in Lane) *Scan {
 		scan.Through = storewire.WithPromises
 	}
 	if in != Slow {
-		scan.MaxParts = min(max(sharedParts/int(f.scans.Load()+1), leastParts), storewire.MaxRanges)
+		scan.MaxParts = min(max(sharedParts/int(f.scans.Load()+1), leastParts), storewire.MaxRanges, offerRoom/4/s.share.bytesOf(1))
 	}
 	room := min(lane.wanted.ranges, scan.MaxParts)
 	scan.Ranges, scan.needs = make([]storewire.Asked, 0, room), make([]needed, 0, room)
@@ -139,7 +140,7 @@ func (s *Stream) fill(scan *Scan, lane *lane) (rest []byte) {
 				case scan.full(false):
 					return part.Start
 				case !began.captured:
-				case isFresh && f.Full(), !isFresh && listed > laneScans*scan.MaxParts:
+				case isFresh && f.Full(), !isFresh && (listed > laneScans*scan.MaxParts || s.share.bytesOf(listed) > offerRoom/4):
 					s.shelved.add(part, n)
 				case isFresh:
 					scan.add(storewire.Asked{Keys: part, Purpose: storewire.Attach, After: began.after}, needed{fresh, doubt{level: contested}})

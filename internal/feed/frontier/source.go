@@ -35,8 +35,9 @@ func (r *rising) raise(to region.Timestamp) {
 type source struct {
 	slot  uint32
 	store uint64
-	// wake is its stream's, and nil if it can never advance.
-	wake func(Lane)
+	// wake and share are its stream's, and nil if it can never advance.
+	wake  func(Lane)
+	share *share
 	// state is a Cause, which is Ticking while events arrive.
 	state atomic.Uint32
 	// highestFloor is the highest floor of any piece ever attached.

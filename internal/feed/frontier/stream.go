@@ -39,6 +39,9 @@ type Stream struct {
 	// offers are encoded ranges that have yet to be given a lane.
 	offers []byte
 	lanes  [Lanes]lane
+	share  *share
+	// swamped says that its offers have been forgotten, and that no more are noted until it answers a scan.
+	swamped bool
 	// shelved are keys that wait for memory, until the next tick or answer.
 	shelved rangeSet
 	// scans are those under way, and kept the live events that their answers may lack, each after its position.
@@ -59,7 +62,7 @@ var changeBuffers = sync.Pool{New: func() any { return new([]byte) }}
 func (f *Frontier) Follow(store uint64, wake func(Lane)) *Stream {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	s := &Stream{frontier: f, store: store, wake: wake}
+	s := &Stream{frontier: f, store: store, wake: wake, share: new(share)}
 	f.streams = append(f.streams, s)
 	return s
 }
@@ -147,14 +150,11 @@ func (s *Stream) restart(at storewire.Cursor) {
 	s.disconnect()
 	s.source.retire()
 	s.retireStill()
-	s.cursor, s.filter, s.offers, s.shelved = at, 0, nil, rangeSet{}
-	// A lane keeps its place, or a store that keeps overrunning its stream might never be read past its first keys.
-	for i := range s.lanes {
-		s.lanes[i].wanted = rangeSet{}
-	}
+	s.cursor, s.filter = at, 0
 	s.source = s.frontier.sources.add(s.store, Ticking, 0)
-	s.source.wake, s.knowsPromises = s.wake, false
-	s.want(Backlog, region.Range{}, survey)
+	s.source.wake, s.source.share, s.knowsPromises = s.wake, s.share, false
+	s.endClaimsOver(offerRoom / 2) // Nothing else might end those of its last run.
+	s.relist()
 }
 
 func (s *Stream) apply(event *storewire.Event, encoded []byte) {
@@ -177,10 +177,13 @@ func (s *Stream) apply(event *storewire.Event, encoded []byte) {
 			s.apart, s.regions = nil, nil
 		}
 	case storewire.Offer:
-		s.claim(event.Keys, claimant{since: s.source.tick.get()})
-		s.offer(event.Keys)
+		s.share.measure(event.Keys)
+		s.hearOffer(event.Keys)
+		s.boundOffers()
 	case storewire.Leave:
+		s.share.measure(event.Keys)
 		s.leave(event.Keys)
+		s.boundOffers()
 	}
 }
 
@@ -309,6 +312,9 @@ func (s *Stream) leave(keys region.Range) {
 		s.transit = s.frontier.sources.add(s.store, InTransit, s.source.tick.get())
 	}
 	for z, keys := range s.frontier.zonesIn(keys) {
+		if s.frontier.overdrawn() {
+			s.leaveWhole(z, keys)
+		}
 		z.transfer(keys, s.source, s.transit)
 		z.withdraw(keys, s.source)
 	}

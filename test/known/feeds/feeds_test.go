@@ -3,8 +3,6 @@
 package cases
 
 import (
-	"fmt"
-	"runtime"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -156,26 +154,4 @@ func outrun(t *testing.T, moves uint64) {
 	move()
 	f.hear(first, second)
 	require.Greater(t, f.Advance(), began)
-}
-
-// The offers of a store that answers no scan stay within the 256 MiB that a server keeps for all of capture's buffers.
-func TestKB4_OffersThatWaitTakeBoundedMemory(t *testing.T) { offers(t, 10_000) }
-
-// They are few.
-func TestKB4_Control(t *testing.T) { offers(t, 100) }
-
-func offers(t *testing.T, count int) {
-	f, _, sick := start(t, 1)
-	for i := range count {
-		at := sick.stream.Cursor()
-		keys := region.Range{Start: fmt.Appendf(nil, "%-16000d", 100_000+2*i), End: fmt.Appendf(nil, "%-16000d", 100_001+2*i)}
-		events := storewire.AppendEvent(nil, at.Position, &storewire.Event{Kind: storewire.Offer, Keys: keys})
-		require.NoError(t, sick.stream.Apply(&storewire.Batch{Run: at.Run, From: at.Position, To: at.Position + uint64(len(events)), Events: events}))
-		sick.stream.NextScan(frontier.Urgent)
-	}
-	var memory runtime.MemStats
-	runtime.GC()
-	runtime.ReadMemStats(&memory)
-	require.Less(t, memory.HeapAlloc, uint64(256<<20))
-	runtime.KeepAlive(f)
 }
