@@ -154,9 +154,10 @@ func (p *proxy) call(server string, request *quarryv1.SubscribeRequest) *feedcon
 	})
 }
 
-// refused ends the proxy, unless the refusal only says to ask another server.
+// refused ends the proxy, unless the refusal only says to ask another server. In the middle of a change it waits for
+// memory, since a gRPC subscriber could be sent away only with all the others on its connection.
 func (p *proxy) refused(err error) refused {
-	if !errors.Is(err, merge.ErrElsewhere) && !errors.Is(err, merge.ErrShortLog) {
+	if waits := p.begun != nil && errors.Is(err, errFull); !waits && !errors.Is(err, merge.ErrElsewhere) && !errors.Is(err, merge.ErrShortLog) {
 		p.err = cmp.Or(p.err, err)
 	}
 	return refused{err}
