@@ -10,7 +10,10 @@
 
 A final refusal inside a long value, such as expiry, now ends only its own stream. A Go client sees that as `INTERNAL`, and learns the cause when it subscribes again.
 
-**Left.** A server that is full or gives way still closes the connection, if a stream is inside a long value.
+A server that is full now waits for memory inside a long value (`TestAFullServerFinishesTheLongValuesThatItHasBegun`).
+
+**Left.** One that gives way still closes the connection, but it is ending every stream on that anyway. So does one that is cut off, and sends a subscriber away inside a long value.
+Expiry there stays `INTERNAL`: the message's length has been sent, a gRPC client reports a short message before any status, and padding would be a wrong value.
 
 **Cost.** The subscriber is sent again what followed its last resolved timestamp.
 

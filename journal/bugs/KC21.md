@@ -4,3 +4,10 @@
 
 A store that offers keys at a higher rank than the map's may be an heir whose report is late, and need not tick in order to commit. Following the map past it is how [FR2](FR2.md) lost writes.
 So the keys wait, and `quarry lag` names the store. One whose process is frozen loses its connection within seconds, and then holds nothing up.
+
+**No fix is possible.** Store 1 offers keys at term 9, and does not tick. The map names store 2, at term 2, which ticks.
+
+1. Store 1 has hung with a wrong term, and store 2 has taken over. Feeds should advance.
+2. Store 1 is the heir and is committing, but its report and its events are late. Store 2 ticks on wrongly. Feeds must wait.
+
+A feed server has been sent the same in both, and only waiting is safe.

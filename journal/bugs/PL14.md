@@ -11,7 +11,9 @@ For a store that does not tell, the time of its last new mark stands in. That al
 
 The number goes by gRPC, since gateways and replicas of v0.6.0 refuse a longer frame. The model has the rule, and loses a write if a taker may give a receipt before it has told.
 
-**Left.** The feeds still expire if a lost store had taken any region that was released later. Telling those apart needs a record of each move.
+**Left.** The feeds still expire if a lost store had taken any region that was released later. Say regions are released to it at 5 and 6, and it tells of 6.
+Either the first never arrived, and its giver has every write, or it arrived, took writes, and its receipt was lost. The replicas and the giver hold the same in both, and in the second the feeds must expire.
+Telling those apart needs a record of each move on the replicas, which was not tried.
 
 **Cost.** One more write for each move and each start. Two sections of the snapshot, from version 7.
 
