@@ -42,8 +42,10 @@ The limit now holds back only keys that have had no store. What a store lists of
 
 | One run each, with `--memory 512MiB` | Peak before, MiB | After |
 |---|---|---|
-| 20,000 offers of 32 KB, by a store whose reads hang, or work; or as many releases | 709 to 1,012 | At most 386 |
+| 20,000 offers of 32 KB, by a store whose reads hang, or work; or as many releases | 709 to 1,012 | At most 406 |
 | A million offers of 64 bytes | Not read: another store's feed stood still | At most 386 |
+
+Another store's feed went on in each. Once the store was mended, all feeds were current within 20 s, or after the releases within 40.
 
 **Cost.** An heir with over 40,000 regions waiting, or 250 with the longest keys, holds up a wrong store only for some of them until it reports. A store that has cut its keys past the limit also stops other stores' regions that split and then move, until it is mended.
 

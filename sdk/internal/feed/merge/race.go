@@ -133,7 +133,7 @@ func (f *Feed) compare(p *piece, late bool, now time.Time) {
 		r.end()
 		needed := p.resolved + 1
 		if f.owesContents(p) {
-			needed = max(p.resolved, 2)
+			needed = p.resolved
 		}
 		if flowing && p.advanced {
 			needed = max(needed, p.covered())
