@@ -84,7 +84,8 @@ func (m *Move) dropSurplus(r *region.Region) (steps []client.Step) {
 }
 
 // plainOrders rewrites pending orders so that the rest of the planner need know only whole additions and removals of
-// peers. A swap becomes one of each, a step that is under way has not begun, and dropping a learner is no step at all.
+// peers. A swap becomes one of each, of which the first keeps Leaving. A step that is under way has not begun, and
+// dropping a learner is no step at all.
 func plainOrders(orders []client.Order) []client.Order {
 	orders = slices.Clone(orders)
 	for i := range orders {
@@ -103,7 +104,7 @@ func plainOrders(orders []client.Order) []client.Order {
 			}
 			switch {
 			case s.Kind == client.SwapPeer:
-				o.Steps = append(o.Steps, client.Step{Kind: client.AddPeer, Store: s.Store}, client.Step{Kind: client.RemovePeer, Store: s.Leaving})
+				o.Steps = append(o.Steps, client.Step{Kind: client.AddPeer, Store: s.Store, Leaving: s.Leaving}, client.Step{Kind: client.RemovePeer, Store: s.Leaving})
 			case s.Kind == client.RemovePeer && slices.Contains(o.Region.Learners(), s.Store):
 				o.Steps = append(o.Steps, client.Step{})
 			default:

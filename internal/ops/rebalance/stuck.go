@@ -1,10 +1,12 @@
 package rebalance
 
 import (
+	"maps"
 	"slices"
 	"time"
 
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/majority"
 	"quarry.example/quarry/internal/transport/wire"
 )
 
@@ -53,33 +55,34 @@ func (r roster) waitsInVain(o *client.Order) bool {
 		})
 }
 
-// costsMajority says whether an order has yet to drop a peer without which the live ones would be no majority,
-// now or once the cordoned stores have been stopped.
-func (r roster) costsMajority(o *client.Order) bool {
-	return costsMajorityWithout(r.isSilent, o) || costsMajorityWithout(func(id uint64) bool { return r.isSilent(id) || r.isCordoned(id) }, o)
+func (r roster) weigh(id uint64) majority.Peer {
+	switch {
+	case r.isSilent(id):
+		return majority.Ailing
+	case r.isCordoned(id):
+		return majority.Cordoned
+	default:
+		return majority.Healthy
+	}
 }
 
-func costsMajorityWithout(absent func(store uint64) bool, o *client.Order) bool {
-	// lead is by how many the live peers outnumber the others.
-	lead := 0
-	weight := func(peer uint64) int {
-		if absent(peer) {
-			return -1
-		}
-		return 1
+// costsMajority says whether an order has yet to drop a peer that its region may need for a majority.
+func (r roster) costsMajority(o *client.Order) bool {
+	peers := map[uint64]majority.Peer{}
+	for _, id := range o.Region.Peers {
+		peers[id] = r.weigh(id)
 	}
-	for _, peer := range o.Region.Peers {
-		lead += weight(peer)
+	drop := func(id uint64, joins majority.Peer) (endangers bool) {
+		leaves, isPeer := peers[id]
+		delete(peers, id)
+		return isPeer && majority.Endangered(slices.Collect(maps.Values(peers)), leaves, joins)
 	}
 	for _, s := range o.Steps[o.Index:] {
-		switch s.Kind {
-		case client.AddPeer:
-			lead += weight(s.Store)
-		case client.RemovePeer:
-			if lead -= weight(s.Store); lead <= 0 && !absent(s.Store) {
-				return true
-			}
-		default:
+		if s.Kind == client.RemovePeer && drop(s.Store, majority.None) || drop(s.Leaving, r.weigh(s.Store)) {
+			return true
+		}
+		if s.Kind == client.AddPeer {
+			peers[s.Store] = r.weigh(s.Store)
 		}
 	}
 	return false

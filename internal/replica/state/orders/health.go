@@ -1,10 +1,12 @@
 package orders
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
 	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/majority"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/replica/state/rules"
@@ -12,7 +14,7 @@ import (
 
 // A peer is healthy if it is not lagging, and its store is not down. Health changes without an epoch, so no guard covers
 // it: an order is judged by it when it is added, and each step again when it is delivered. This starts with version 6.
-// From version 7 a step is judged at every sending, and must also leave a majority for when the cordoned stores stop.
+// From version 7 a step is judged at every sending, and for whichever of the cordoned stores may stop.
 
 // Brings says whether a step gives its store a copy.
 func Brings(s *quarryv1.OrderStep) bool {
@@ -79,37 +81,46 @@ func (t *Table) checkHealth(r *quarryv1.Region, s *quarryv1.OrderStep) error {
 }
 
 func (t *Table) checkMajority(r *quarryv1.Region, s *quarryv1.OrderStep) error {
-	if err := checkMajorityBy(t.ailment, r, s); err != nil {
+	if err := t.checkMajorityWith(false, r, s); err != nil {
 		return fmt.Errorf("%w: replace the unhealthy first", err)
 	}
-	if err := checkMajorityBy(t.absence, r, s); err != nil && t.version >= rules.Version7 && dropped(s) != 0 {
+	if err := t.checkMajorityWith(t.version >= rules.Version7, r, s); err != nil {
 		return fmt.Errorf("%w: end the cordon first", err)
 	}
 	return nil
 }
 
-// absence is ailment once the cordoned stores have been stopped.
-func (t *Table) absence(r *quarryv1.Region, peer uint64) string {
-	if t.Stores.Standing(peer).Cordoned {
-		return fmt.Sprintf("store %d is cordoned", peer)
+// weigh says how far a peer can be counted on, and why no further.
+func (t *Table) weigh(cordons bool, r *quarryv1.Region, peer uint64) (majority.Peer, string) {
+	switch ailment := t.ailment(r, peer); {
+	case !slices.Contains(r.GetPeers(), peer):
+		return majority.None, ""
+	case ailment != "":
+		return majority.Ailing, ailment
+	case cordons && t.Stores.Standing(peer).Cordoned:
+		return majority.Cordoned, fmt.Sprintf("store %d is cordoned", peer)
+	default:
+		return majority.Healthy, ""
 	}
-	return t.ailment(r, peer)
 }
 
-func checkMajorityBy(ailment func(*quarryv1.Region, uint64) string, r *quarryv1.Region, s *quarryv1.OrderStep) error {
-	next, gone := after(r, s), dropped(s)
-	dropsHealthy := slices.Contains(r.GetPeers(), gone) && ailment(r, gone) == ""
-	addsAiling := Brings(s) && ailment(next, s.GetStore()) != ""
-	healthy, cause := 0, ""
-	for _, peer := range next.GetPeers() {
-		if found := ailment(next, peer); found == "" {
+func (t *Table) checkMajorityWith(cordons bool, r *quarryv1.Region, s *quarryv1.OrderStep) error {
+	var staying []majority.Peer
+	next, joins, healthy, causes := after(r, s), majority.None, 0, map[majority.Peer]string{}
+	for _, id := range next.GetPeers() {
+		peer, cause := t.weigh(cordons, next, id)
+		if causes[peer] = cause; peer == majority.Healthy {
 			healthy++
+		}
+		if Brings(s) && id == s.GetStore() {
+			joins = peer
 		} else {
-			cause = found
+			staying = append(staying, peer)
 		}
 	}
-	if (dropsHealthy || addsAiling) && 2*healthy <= len(next.GetPeers()) {
-		return fmt.Errorf("%s, so only %d of the peers %v that region %d would have are healthy, which is no majority", cause, healthy, next.GetPeers(), r.GetId())
+	if leaves, _ := t.weigh(cordons, r, dropped(s)); majority.Endangered(staying, leaves, joins) {
+		return fmt.Errorf("%s, so only %d of the peers %v that region %d would have are healthy, which is no majority",
+			cmp.Or(causes[majority.Cordoned], causes[majority.Ailing]), healthy, next.GetPeers(), r.GetId())
 	}
 	return nil
 }
