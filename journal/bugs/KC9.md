@@ -8,7 +8,7 @@
 
 **Fix, for upgraded leaders.** Under version 5, one hands out no ID while the table holds any run at all, since the state does not say how full it has been. The refusal says to finish the upgrade, which ends the fault ([BR2](BR2.md)).
 
-**Cost.** In a cluster whose stores have made IDs up, splits that need new ones wait while an upgraded replica leads old ones. `TestUpgradeLowersNoMembersCounter` now has two old leaders part their counters, since a new one no longer will.
+**Cost.** In a cluster whose stores have made IDs up, splits that need new ones wait while an upgraded replica leads old ones. `TestUpgradeLowersNoMembersCounter` now has two old leaders part their counters, since a new one no longer will. The tester's first case of BR2 and its control both take IDs from such a leader, and now end at this refusal.
 
 **Test.** `TestUpgradedLeaderHandsOutNoIDThatAnOldOneCouldRepeat`.
 
