@@ -12,8 +12,8 @@ type Greeting struct {
 	Membership        Membership
 	// Empty says that the dialler holds no state, so it only repeats what it was told.
 	Empty bool `json:",omitempty"`
-	// Stalled says that its cluster is not new, and that it knows no leader.
-	Stalled bool `json:",omitempty"`
+	// Live says that its cluster is new, or that it knows a leader. An earlier release never says so.
+	Live bool `json:",omitempty"`
 	Side
 }
 
@@ -23,7 +23,7 @@ func (c *Core) Greeting(to uint64) Greeting {
 	isNew := snapshot.Term <= foundingTerm && c.raft.state.Commit <= snapshot.Index
 	return Greeting{
 		Cluster: c.identity.Cluster, From: c.identity.ID, To: to, Membership: c.members.newest,
-		Empty: snapshot.Index == 0, Stalled: !isNew && !c.raft.hasLeader(), Side: c.Side(),
+		Empty: snapshot.Index == 0, Live: isNew || c.raft.hasLeader(), Side: c.Side(),
 	}
 }
 
@@ -73,9 +73,9 @@ func (c *Core) checkOffer(g Greeting) error {
 		return Refused("this is an empty replica, not the removed replica %d", g.To)
 	case removed(g.From) || g.Empty:
 		return Refused("this is an empty replica, and takes no ID from one that was removed or is empty too")
-	case g.Stalled && served.judge(identity{Cluster: g.Cluster, ID: g.To}, 0, 0) == foreign:
+	case !g.Live && served.judge(identity{Cluster: g.Cluster, ID: g.To}, 0, 0) == foreign:
 		// Its answer could bring back a cluster that has been given up.
-		return Refused("this empty replica last served cluster %d, and joins no other that has stopped serving: if it should, stop it, delete %s and start it again", served.Cluster, c.memberFile.file)
+		return Refused("this empty replica last served cluster %d, and joins no other that is not known to serve: if it should, stop it, delete %s and start it again", served.Cluster, c.memberFile.file)
 	}
 	return nil
 }

@@ -25,6 +25,8 @@ func TestAnEmptiedMemberRevivesNoOtherCluster(t *testing.T) {
 
 		emptied.restartEmpty()
 		require.ErrorIs(t, emptied.greet(stalled), core.ErrRefused)
+		ofEarlierRelease := core.Greeting{Cluster: stalled.Cluster, From: 2, To: 1, Membership: stalled.Membership}
+		require.ErrorIs(t, emptied.greet(ofEarlierRelease), core.ErrRefused)
 		w.converge(w.replicas...)
 		emptied.restartEmpty()
 		require.NoError(t, emptied.greet(serving))
