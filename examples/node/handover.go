@@ -30,14 +30,14 @@ func (n *node) Offer(ctx context.Context, store uint64, manifest []byte) error {
 	defer cancel()
 	body, err := json.Marshal(parcel{Manifest: manifest})
 	if err == nil {
-		_, err = n.call(ctx, store, http.MethodPut, nil, body)
+		_, err = n.call(ctx, store, http.MethodPut, "", body)
 	}
 	return err
 }
 
 func (n *node) Send(ctx context.Context, store uint64, keys region.Range, manifest func() ([]byte, error)) error {
 	// A store that is down is tried often, so the history is read only once it answers.
-	if _, err := n.call(ctx, store, http.MethodHead, nil, nil); err != nil {
+	if _, err := n.call(ctx, store, http.MethodHead, "", nil); err != nil {
 		return err
 	}
 	var p parcel
@@ -56,12 +56,12 @@ func (n *node) Send(ctx context.Context, store uint64, keys region.Range, manife
 		return err
 	}
 	query := url.Values{"parcel": {digestOf(keys.Start)}}
-	arrived, _ := n.call(ctx, store, http.MethodGet, query, nil) // Without an answer, all of it is sent.
+	arrived, _ := n.call(ctx, store, http.MethodGet, "/arrived?"+query.Encode(), nil) // Without an answer, all of it is sent.
 	if start, found := startOf(body, string(arrived)); found {
 		body = body[len(start):]
 		query.Set("after", string(arrived))
 	}
-	_, err = n.call(ctx, store, http.MethodPost, query, body)
+	_, err = n.call(ctx, store, http.MethodPost, "?"+query.Encode(), body)
 	return err
 }
 
@@ -111,12 +111,12 @@ func (n *node) url(address string) string {
 }
 
 // call asks whether a store runs with HEAD, offers it a parcel with PUT, asks what it has of one with GET, and sends the rest with POST.
-func (n *node) call(ctx context.Context, store uint64, method string, query url.Values, body []byte) ([]byte, error) {
+func (n *node) call(ctx context.Context, store uint64, method, suffix string, body []byte) ([]byte, error) {
 	base, err := n.urlOf(ctx, store)
 	if err != nil {
 		return nil, err
 	}
-	request, err := http.NewRequestWithContext(ctx, method, fmt.Sprintf("%s/stores/%d?%s", base, store, query.Encode()), bytes.NewReader(body))
+	request, err := http.NewRequestWithContext(ctx, method, fmt.Sprintf("%s/stores/%d%s", base, store, suffix), bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}

@@ -23,7 +23,8 @@ const (
 
 func (n *node) routes() http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle(fmt.Sprint("GET /stores/", n.id), storehttp.Answer(n.tellArrived))
+	mux.HandleFunc(fmt.Sprint("HEAD /stores/", n.id), func(http.ResponseWriter, *http.Request) {})
+	mux.Handle(fmt.Sprint("GET /stores/", n.id, "/arrived"), storehttp.Answer(n.tellArrived))
 	mux.Handle(fmt.Sprint("PUT /stores/", n.id), storehttp.Answer(n.awaitVacancy))
 	mux.Handle(fmt.Sprint("POST /stores/", n.id), storehttp.Answer(n.take))
 	byMethod := map[string]http.HandlerFunc{http.MethodGet: n.routed(n.get), http.MethodHead: n.routed(n.get), http.MethodPut: n.routed(n.write), http.MethodDelete: n.routed(n.write)}
