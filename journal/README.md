@@ -124,6 +124,7 @@ says where its figures were taken. The product's own are in [performance.md](../
 | [ownership-chaos.md](ownership-chaos.md) | Ownership and recovery under a seeded mix of every fault |
 | [old-cases.md](old-cases.md) | The earlier bugs' cases and old clusters against version 6 |
 | [ci.md](ci.md) | CI in lanes of cores |
+| [changed-tests.md](changed-tests.md) | Whether the tests that changed along with fixes are as strict |
 | [stalls.md](stalls.md) | Tests that a stall of the machine cannot fail, and those that it still can |
 | [manual.md](manual.md) | What the manual keeps, and where the rest went |
 | [independent-check.md](independent-check.md) | The check from outside: its design, runs and findings |

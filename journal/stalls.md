@@ -1,5 +1,7 @@
 # Tests that a stall of the machine cannot fail
 
+Many of these changes were later checked, and some undone: see KC34 to KC45 and KF42 to KF55 in [bugs/](bugs).
+
 **Problem.** Servers act on real time, so a stall trips their timers, and a correct reaction failed a test. [T14](bugs/T14.md) left nine such tests and one of relays, and gave two planted bugs six tries.
 
 **Method.** Race builds were stopped and continued at random, whole process tree at once, or starved beside spinning processes. Each test was first made to fail as it was.

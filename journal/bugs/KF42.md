@@ -19,4 +19,4 @@
 
 **Cost.** A simulated store keeps 8 more bytes for each recent version.
 
-**Left.** The stores' own load does not wait for the machine. On a quarter of a core the earlier form failed at its second fault, and this one was not tried there.
+**Left.** The stores' own load does not wait for the machine. On one core beside three spinning processes the earlier form failed at its second fault, and this one was not tried there.

@@ -6,4 +6,4 @@
 
 **Fix.** `TestGatewayLimits` now reads the frames on their way to the gateway. A call that is not for it fails the test at the first client that sends one. Only "a small lookup goes through it" may take another client.
 
-**Runs.** It passed 2 of 2 on two cores beside four spinning processes. On a fifth of a core or less it failed 3 of 3, later, where 130 gateways start: the replica stopped answering. A longer wait for its status did not help, and was not kept.
+**Runs.** It passed 2 of 2 on two cores beside four spinning processes. On one shared core beside three, it failed 3 of 3, later, where 130 gateways start: the replica stopped answering. A longer wait for its status did not help, and was not kept.
