@@ -27,6 +27,9 @@ type hotCmd struct {
 
 func (cmd *hotCmd) Run(ctx context.Context, env *Env) error {
 	return cmd.withClient(env, func(c *client.Client) error {
+		if err := checkStoreFilter(ctx, c, cmd.Store); err != nil {
+			return err
+		}
 		request := &quarryv1.GetLoadRequest{Store: cmd.Store}
 		if !cmd.Stores {
 			request.Regions = min(uint32(cmd.Limit), region.MaxBatch)

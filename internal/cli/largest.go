@@ -26,6 +26,9 @@ func (cmd *largestCmd) Run(ctx context.Context, env *Env) error {
 	}
 	return cmd.withClock(ctx, env, func(c *client.Client, agreed clusterClock) error {
 		largest, err := findLargest(ctx, c, keys, region.Filter{Store: cmd.Store}, int(cmd.Limit))
+		if err == nil && len(largest) == 0 {
+			err = checkStoreFilter(ctx, c, cmd.Store)
+		}
 		if err != nil {
 			return err
 		}

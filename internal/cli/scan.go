@@ -77,6 +77,11 @@ func (cmd *scanCmd) Run(ctx context.Context, env *Env) error {
 		if err := printing.Wait(); err != nil {
 			return err
 		}
+		if listed == 0 {
+			if err := checkStoreFilter(ctx, c, cmd.Store); err != nil {
+				return err
+			}
+		}
 		return printTables(env, agreed, rows)
 	})
 }

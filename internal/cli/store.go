@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"quarry.example/quarry/client"
@@ -31,6 +32,19 @@ func (a *storeArgument) change(ctx context.Context, env *Env, change func(*clien
 		}
 		return env.Print(map[string]jsonID{"id": jsonID(a.ID)}, func(w io.Writer) { fmt.Fprintf(w, "Store %d %s.\n", a.ID, result) })
 	})
+}
+
+// checkStoreFilter refuses a --store that the cluster has never had, which would pass for one that holds nothing. 0 is none.
+func checkStoreFilter(ctx context.Context, c *client.Client, id uint64) error {
+	if id == 0 {
+		return nil
+	}
+	// Regions can still name a store that has been removed.
+	stores, err := c.AllStores(ctx)
+	if err == nil && !slices.ContainsFunc(stores, func(s client.Store) bool { return s.ID == id }) {
+		return fmt.Errorf(`there is no store %d: "quarry stores" lists them`, id)
+	}
+	return err
 }
 
 type storeLabelCmd struct {
