@@ -25,6 +25,13 @@ func (s storeService) SaveRule(ctx context.Context, request *quarryv1.SaveRuleRe
 }
 
 func (s storeService) DropRule(ctx context.Context, request *quarryv1.DropRuleRequest) (*quarryv1.DropRuleResponse, error) {
+	if err := s.beginCheck(ctx); err != nil {
+		return nil, err
+	}
+	defer s.checking.Release(1)
+	if err := storelife.CheckDrop(s.state, request.GetName()); err != nil {
+		return nil, err
+	}
 	return writing.WriteMessage(ctx, s.writes, state.DropRule, request, new(quarryv1.DropRuleResponse))
 }
 

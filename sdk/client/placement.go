@@ -51,7 +51,7 @@ func (c *Client) saveRule(ctx context.Context, rule *placement.Rule, allowUnmet 
 	return err
 }
 
-// DropRule deletes a placement rule.
+// DropRule deletes a placement rule. It is ErrInvalid if the other rules for its keys can be met only together with it.
 func (c *Client) DropRule(ctx context.Context, name string) error {
 	_, err := unary(ctx, c, leaderOnly, quarryv1.NewStoreServiceClient, quarryv1.StoreServiceClient.DropRule, &quarryv1.DropRuleRequest{Name: name})
 	return err

@@ -20,16 +20,43 @@ func Rules(m *state.Machine) (rules []placement.Rule) {
 	return rules
 }
 
-// CheckRule says why a rule could not be met together with those around and inside it. That can take too long
-// for the log, which checks the rule by itself.
-func CheckRule(m *state.Machine, request *quarryv1.SaveRuleRequest) error {
-	var staying []map[string]string
+// stayingStores returns the labels of those that a rule can count on.
+func stayingStores(m *state.Machine) (staying []map[string]string) {
 	stores, _ := m.Stores(0, 0, math.MaxInt)
 	for _, s := range stores {
 		if !s.GetDraining() {
 			staying = append(staying, s.GetLabels())
 		}
 	}
+	return staying
+}
+
+// CheckDrop says why the rules for some keys, which can be met now, could not be met without the one of this name.
+func CheckDrop(m *state.Machine, name string) error {
+	saved := Rules(m)
+	at := slices.IndexFunc(saved, func(rule placement.Rule) bool { return rule.Name == name })
+	if at < 0 {
+		return nil
+	}
+	keys, before, staying := saved[at].Range, placement.NewIndex(saved), stayingStores(m)
+	for _, piece := range placement.NewIndex(slices.Concat(saved[:at], saved[at+1:])) {
+		if !piece.Range.Overlaps(keys) {
+			continue
+		}
+		first, end := before.Find(piece.Range)
+		unmet := piece.CheckStores(staying)
+		if unmet != nil && slices.ContainsFunc(before[first:end], func(old placement.Rule) bool { return old.CheckStores(staying) == nil }) {
+			return refusal.Invalid.Because(`without it the rule %q could not be met for the keys %s, since %v: `+
+				`first change the other rules for those keys, which "quarry rule list" shows`, piece.Name, keytext.Range(piece.Range), unmet)
+		}
+	}
+	return nil
+}
+
+// CheckRule says why a rule could not be met together with those around and inside it. That can take too long
+// for the log, which checks the rule by itself.
+func CheckRule(m *state.Machine, request *quarryv1.SaveRuleRequest) error {
+	staying := stayingStores(m)
 	rule, saved := wire.RuleFromProto(request.GetRule()), Rules(m)
 	others := slices.DeleteFunc(slices.Clone(saved), func(other placement.Rule) bool { return other.Name == rule.Name })
 	if request.GetAllowUnmet() || isRefusedByTheLog(&rule, others, staying) {
