@@ -22,7 +22,7 @@ type certsCmd struct {
 	Store  security.Stores `placeholder:"ID" help:"The store that the holder speaks for, or a range such as 1-600."`
 	Days   uint16          `default:"825" help:"Days until the certificate expires."`
 
-	Overwrite bool `env:"-" help:"Replace the folder's certificate even if it is another holder's, is from another authority, or would lose its hosts."`
+	Overwrite bool `env:"-" help:"Replace the folder's certificate even if it is another holder's, is from another authority, or would lose any of its hosts."`
 }
 
 func (c *certsCmd) Validate() error {

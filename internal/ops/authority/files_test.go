@@ -92,7 +92,7 @@ func TestFirstUsesInParallelShareOneAuthority(t *testing.T) {
 
 func TestARenewalCannotLeaveOutTheHosts(t *testing.T) {
 	ca, dir := t.TempDir(), t.TempDir()
-	for _, hosts := range [][]string{nil, nil, {"a"}, {"b", "127.0.0.1"}} {
+	for _, hosts := range [][]string{nil, nil, {"b"}, {"b", "127.0.0.1"}} {
 		require.NoError(t, certs(ca, dir, hosts...))
 	}
 	require.ErrorContains(t, certs(ca, dir), "--hosts b,127.0.0.1")

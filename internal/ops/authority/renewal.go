@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/x509"
 	"fmt"
+	"net"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -25,6 +26,9 @@ func CheckRenewal(dir, authorityDir string, id security.Identity, hosts []string
 	if len(hosts) == 0 && security.Serves(old) {
 		return fmt.Errorf("%s holds a certificate for --hosts %s, and one without them cannot be used to listen", dir, strings.Join(security.Hosts(old), ","))
 	}
+	if lost := slices.DeleteFunc(security.Hosts(old), func(had string) bool { return hasHost(hosts, had) }); len(lost) > 0 {
+		return fmt.Errorf("%s holds a certificate for %s, which --hosts leaves out", dir, strings.Join(lost, ","))
+	}
 	trustedPath := filepath.Join(dir, tlsfolder.AuthorityFile)
 	// A file that cannot be read names no authority.
 	trusted, _ := readCertificates(trustedPath)
@@ -36,6 +40,13 @@ func CheckRenewal(dir, authorityDir string, id security.Identity, hosts []string
 		return fmt.Errorf("%s does not trust the authority that --ca names, %s, so its holder would be shut out", trustedPath, authorityDir)
 	}
 	return nil
+}
+
+func hasHost(hosts []string, wanted string) bool {
+	ip := net.ParseIP(wanted)
+	return slices.ContainsFunc(hosts, func(host string) bool {
+		return strings.EqualFold(host, wanted) || ip != nil && ip.Equal(net.ParseIP(host))
+	})
 }
 
 // certificateIn returns an empty certificate for a folder without one.
