@@ -112,7 +112,7 @@ func (cmd *memberReplaceCmd) Run(ctx context.Context, env *Env) error {
 		replicas := survey.Take(ctx, c, cmd.Endpoints)
 		old, found := replicas.Member(cmd.ID)
 		adding := memberAddCmd{clusterFlags: cmd.clusterFlags, Address: cmd.Address, Learner: old.Learner && !old.Joining}
-		// One that has yet to get its vote may be left from a run that was interrupted.
+		// One that has no vote may be left from a run that was interrupted.
 		successor, listed := replicas.Member(replicas.IDAt(cmd.Address))
 		switch _, led := replicas.Leader(); {
 		case !led:
@@ -121,8 +121,9 @@ func (cmd *memberReplaceCmd) Run(ctx context.Context, env *Env) error {
 			return fmt.Errorf(`there is no member %d: see "quarry status"`, cmd.ID)
 		case old.Address == cmd.Address:
 			return fmt.Errorf("%s is member %d's own address: a replica started there with an empty disk is refilled by itself", cmd.Address, cmd.ID)
-		case listed && (adding.Learner || !successor.Learner):
-			return fmt.Errorf(`%s is already a member, so this would only shrink the cluster: "quarry member remove" does that`, cmd.Address)
+		case listed && (!successor.Learner || adding.Learner && successor.Joining):
+			return fmt.Errorf(`%s is already a member, so this would only shrink the cluster: "quarry member remove %d" does that, `+
+				"and finishes a replacement that was interrupted", cmd.Address, cmd.ID)
 		}
 		id, err := adding.add(ctx, env, c)
 		if err != nil {
