@@ -6,10 +6,10 @@
 
 **Cause.** The check read a rule's number of peers and required labels, but not its spread.
 
-**Fix.** For each region that must move, the check picks the least crowded stores with room. It refuses if the peers would end up closer together than they are, and a store without room would have done better. That is when a planner waits.
+**Fix.** For each region that must move, the check picks the least crowded stores with room. It refuses if the peers would end up closer together than they are, and a store without room would have done better. That is when a planner waits. Where no rule gives a spread, the check takes the planner's default, `zone`.
 
-**Cost.** A look at the stores for each such region, while the drain is checked.
+**Cost.** A look at the stores for each such region, while the drain is checked. Beside a planner that is told not to spread over zones, such a drain needs a rule that says the same.
 
-**Not covered.** A spread that only the planner's own option or default gives is unknown to a replica, and each region is judged alone against its zone's room. Status names a drain that halts so. The first has a case in test/known.
+**Not covered.** A spread that only the planner's own option gives is unknown to a replica, and each region is judged alone against its zone's room. Status names a drain that halts so. The first has a case in test/known.
 
 **Test.** `TestADrainThatWouldWaitToKeepPeersApartIsRefused`.

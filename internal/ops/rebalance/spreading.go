@@ -9,15 +9,13 @@ import (
 	"quarry.example/quarry/placement"
 )
 
-const usualLabel = "zone"
-
 // chooseLabels refuses a label that no store has, which would spread nothing.
 func (p *planner) chooseLabels() error {
 	unused := func(label string) bool {
 		return !slices.ContainsFunc(p.stores, func(s client.Store) bool { _, has := s.Labels[label]; return has })
 	}
-	if p.Spread == nil && !unused(usualLabel) {
-		p.Spread = []string{usualLabel}
+	if p.Spread == nil && !unused(spread.UsualLabel) {
+		p.Spread = []string{spread.UsualLabel}
 	}
 	if len(p.Spread) > placement.MaxSpread {
 		return fmt.Errorf("%w: peers can be spread over at most %d labels", client.ErrInvalid, placement.MaxSpread)

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"quarry.example/quarry/internal/spread"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/placement"
 	"quarry.example/quarry/region"
@@ -99,17 +100,20 @@ func (d *drain) add(r *region.Region) error {
 }
 
 func (d *drain) checkSpread(r *region.Region, piece, peers int) error {
-	rule := &d.index[piece]
-	if len(rule.Spread) == 0 {
+	over := d.index[piece].Spread
+	if over == nil {
+		over = []string{spread.UsualLabel}
+	}
+	if len(over) == 0 {
 		return nil
 	}
-	labels := strings.Join(rule.Spread, ",")
+	labels := strings.Join(over, ",")
 	if d.sites[labels] == nil {
-		d.sites[labels] = newSites(d.cluster, rule.Spread)
+		d.sites[labels] = newSites(d.cluster, over)
 	}
 	if full := d.sites[labels].neededButFull(d.demandOf(piece), r, peers); full != 0 {
-		return fmt.Errorf("under the rule %q, the stores that could keep the peers of region %d apart, such as store %d, have no room for it: add one, or change the rule",
-			rule.Name, r.ID, full)
+		return fmt.Errorf("the stores that could keep the peers of region %d apart by %q, such as store %d, have no room for it: add one, or save a rule with another --spread",
+			r.ID, labels, full)
 	}
 	return nil
 }

@@ -10,6 +10,9 @@ import (
 	"quarry.example/quarry/region"
 )
 
+// UsualLabel is the one that peers are spread over where nothing names another.
+const UsualLabel = "zone"
+
 // MaxLabels is how many labels peers can be spread over. Each has labelBits of a Crowding.
 const MaxLabels, labelBits = 8, 6
 
