@@ -141,6 +141,7 @@ func (l *layout) plan(options Options) (*Plan, error) {
 	// The moves would keep every earlier plan in memory.
 	l.unordered = nil
 	p.setAlarms()
+	p.noteBreaches()
 	p.describe(plan)
 	return plan, nil
 }

@@ -99,6 +99,7 @@ const (
 	ruleUnmet
 	morePeers
 	unmeasured
+	ruleWaits
 	planFull
 	obstacles
 )
@@ -119,6 +120,7 @@ func (o Obstacle) String() string {
 		ruleUnmet:           "its rule cannot be met: too few stores with the labels that it asks for are up, take orders and have room",
 		morePeers:           "it has more peers than most, and none is dropped unless --peers or a rule gives their number",
 		unmeasured:          "its size is not known: no heartbeat has given one since it was made, split or merged",
+		ruleWaits:           "it breaks its rule, and any store that could meet that is silent, cordoned, slow or draining, or takes no orders",
 		planFull:            "the plan has its most moves",
 	}[o]
 }
