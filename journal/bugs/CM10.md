@@ -12,6 +12,6 @@
 
 **Tests.** `TestAStoreDeclinesAPlannedCopyWhoseHistoryDoesNotFit`, `TestAfterACopyIsDeclinedThePlannerTriesAnotherStore`.
 
-**Not covered.** Copies to one store at the same time are each checked alone, and `drain` still accepts by the map's sizes.
+**Not covered.** Copies to one store at the same time are each checked alone, and `drain` still accepts by the map's sizes. Both have cases in test/known/placement. Sharing the room among the pending orders would not do: the first may have been checked before the second was given.
 
 **Rejected.** Reporting sizes with history. Size queries promise the live bytes, and a region of one key would be split for ever.

@@ -12,4 +12,4 @@
 
 **Not covered.** The drain is still accepted: the map does not have the size of a history. The count starts again after a plan that saw no decline for the region, as when the order outlasts the plan.
 
-**Test.** `TestTheSummaryNamesADrainThatStoresKeepDeclining`.
+**Test.** `TestTheSummaryNamesADrainThatStoresKeepDeclining`. The drain that is still accepted has a case in test/known/placement.
