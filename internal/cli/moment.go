@@ -12,28 +12,37 @@ import (
 )
 
 // moment is a timestamp, typed as one, as a time, or as how long ago.
-type moment region.Timestamp
+type moment struct {
+	// at is 0 if nothing, or a duration, was typed.
+	at region.Timestamp
+	// ago counts back from typedAt, however long the cluster then takes to answer.
+	ago     *time.Duration
+	typedAt time.Time
+	// exact says that it was typed as a timestamp.
+	exact bool
+}
 
 func (m *moment) UnmarshalText(typed []byte) error {
 	word := strings.TrimSpace(string(typed))
 	if n, err := strconv.ParseUint(word, 10, 64); err == nil {
-		if n != 0 && region.Timestamp(n).Time().Year() < 2000 {
-			return moment(n).slip("past")
-		}
 		// As an option, timestamp 0 would mean now.
-		*m = moment(max(n, 1))
+		if *m = (moment{at: region.Timestamp(max(n, 1)), exact: true}); n != 0 && m.at.Time().Year() < 2000 {
+			return m.slip("past")
+		}
 	} else if at, err := time.Parse(time.RFC3339, word); err == nil {
-		*m = moment(max(region.TimestampAt(at), 1))
-	} else if before, err := time.ParseDuration(word); err == nil {
-		*m = moment(max(region.TimestampAt(time.Now().Add(-before.Abs())), 1))
+		*m = moment{at: max(region.TimestampAt(at), 1)}
+	} else if ago, err := time.ParseDuration(word); err == nil {
+		*m = moment{ago: new(ago.Abs()), typedAt: time.Now()}
 	} else {
 		return fmt.Errorf("%q is not a timestamp, a time such as 2027-01-02T15:04:05Z, or a duration such as 5m", typed)
 	}
 	return nil
 }
 
-func (m moment) slip(side string) error {
-	return fmt.Errorf("the timestamp %d is in the %s, in the year %d: a duration needs a unit, such as 5m, and Unix time is not accepted", m, side, region.Timestamp(m).Time().UTC().Year())
+func (m *moment) given() bool { return *m != moment{} }
+
+func (m *moment) slip(side string) error {
+	return fmt.Errorf("the timestamp %d is in the %s, in the year %d: a duration needs a unit, such as 5m, and Unix time is not accepted", m.at, side, m.at.Time().UTC().Year())
 }
 
 // timestamper is a client.
@@ -42,8 +51,8 @@ type timestamper interface {
 }
 
 // check refuses a moment that is far ahead of both this machine's clock and the cluster's timestamps.
-func (m moment) check(ctx context.Context, c timestamper) error {
-	at := region.Timestamp(m).Time()
+func (m *moment) check(ctx context.Context, c timestamper) error {
+	at := m.at.Time()
 	if time.Until(at) <= tooFarAhead {
 		return nil
 	}
@@ -54,24 +63,18 @@ func (m moment) check(ctx context.Context, c timestamper) error {
 	return err
 }
 
-// ending is a moment up to which nothing may be missed. So a duration counts back from the cluster's timestamps,
-// which can be ahead of this machine's clock.
-type ending struct {
-	at  moment
-	ago *time.Duration
-	// exact says that it was typed as a timestamp.
-	exact bool
+// start returns the timestamp after which nothing may be missed, or 0 if none was given. So a duration counts back
+// from the cluster's clock, and not from its timestamps, which can be ahead of that.
+func (m *moment) start(ctx context.Context, c *client.Client) (region.Timestamp, error) {
+	if m.ago == nil {
+		return m.at, m.check(ctx, c)
+	}
+	offset, err := c.ClockOffset(ctx)
+	return max(region.TimestampAt(m.typedAt.Add(offset).Add(-*m.ago)), 1), err
 }
 
-func (e *ending) UnmarshalText(typed []byte) error {
-	word := strings.TrimSpace(string(typed))
-	if _, err := strconv.ParseUint(word, 10, 64); err == nil {
-		e.exact = true
-	} else if ago, err := time.ParseDuration(word); err == nil {
-		e.ago = new(ago.Abs())
-	}
-	return e.at.UnmarshalText(typed)
-}
+// ending is a moment up to which nothing may be missed. So a duration counts back from the cluster's timestamps.
+type ending struct{ moment }
 
 // retainer is a client.
 type retainer interface {
@@ -80,7 +83,7 @@ type retainer interface {
 
 // seenFrom refuses a past time at which timestamps may have waited for the clock, since writes from then have later ones.
 func (e *ending) seenFrom(ctx context.Context, c retainer, now region.Timestamp) (region.Timestamp, error) {
-	end := region.Timestamp(e.at)
+	end := e.at
 	if e.ago != nil {
 		end = now - min(region.TimestampAt(time.UnixMilli(e.ago.Milliseconds())), now-1)
 	} else if !e.exact {

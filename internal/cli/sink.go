@@ -14,7 +14,6 @@ import (
 	"golang.org/x/net/http/httpguts"
 
 	"quarry.example/quarry/client"
-	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/ops/admin"
 	"quarry.example/quarry/server/internal/sink"
 )
@@ -57,7 +56,7 @@ func (cmd *sinkCmd) Run(ctx context.Context, env *Env) error {
 		return err
 	}
 	host, _ := os.Hostname()
-	s := &sink.Sink{Name: cmd.Name, Worker: fmt.Sprintf("%s/%d", host, os.Getpid()), After: region.Timestamp(cmd.After), Logger: env.Logger}
+	s := &sink.Sink{Name: cmd.Name, Worker: fmt.Sprintf("%s/%d", host, os.Getpid()), Logger: env.Logger}
 	if s.To, s.ResolvedEvery, err = config.Destination(); err != nil {
 		return fmt.Errorf("--to: %w", err)
 	}
@@ -65,7 +64,7 @@ func (cmd *sinkCmd) Run(ctx context.Context, env *Env) error {
 		s.ResolvedEvery = cmd.ResolvedEvery
 	}
 	return cmd.withClient(env, func(c *client.Client) error {
-		if err := cmd.After.check(ctx, c); err != nil {
+		if s.After, err = cmd.After.start(ctx, c); err != nil {
 			return err
 		}
 		// A feed's last save has no checkpoint in it, so it is not worth waiting out an outage of the replicas for.

@@ -72,13 +72,13 @@ func (cmd *subscriptionCreateCmd) cut(ctx context.Context, c *client.Client, key
 }
 
 // wantsContents assumes nothing of a subscription that starts where another still owes its contents, since it may be meant to replace that.
-func (cmd *subscriptionCreateCmd) wantsContents(ctx context.Context, c *client.Client, keys region.Range) (bool, error) {
-	if cmd.Contents != nil || cmd.After == 0 {
+func (cmd *subscriptionCreateCmd) wantsContents(ctx context.Context, c *client.Client, keys region.Range, after region.Timestamp) (bool, error) {
+	if cmd.Contents != nil || after == 0 {
 		return *cmp.Or(cmd.Contents, new(false)), nil
 	}
 	all, err := c.Subscriptions(ctx)
 	for _, other := range all {
-		if other.WithContents && other.Checkpoint == region.Timestamp(cmd.After) && other.Range.Overlaps(keys) {
+		if other.WithContents && other.Checkpoint == after && other.Range.Overlaps(keys) {
 			return false, fmt.Errorf("%s has that checkpoint, and its contents have not all been sent: "+
 				"add --contents to take its place, or --contents=false for only the later changes", text(other.Name))
 		}
@@ -91,11 +91,12 @@ func (cmd *subscriptionCreateCmd) Run(ctx context.Context, env *Env) error {
 	if err != nil {
 		return err
 	}
-	return cmd.withClient(env, func(c *client.Client) error {
-		if err := cmd.After.check(ctx, c); err != nil {
+	return cmd.withClock(ctx, env, func(c *client.Client, agreed clusterClock) error {
+		after, err := cmd.After.start(ctx, c)
+		if err != nil {
 			return err
 		}
-		contents, err := cmd.wantsContents(ctx, c, keys)
+		contents, err := cmd.wantsContents(ctx, c, keys, after)
 		if err != nil {
 			return err
 		}
@@ -104,7 +105,7 @@ func (cmd *subscriptionCreateCmd) Run(ctx context.Context, env *Env) error {
 			return err
 		}
 		saved, err := c.CreateSubscription(ctx, client.NamedSubscription{
-			Name: cmd.Name, Range: keys, Checkpoint: region.Timestamp(cmd.After), TTL: cmd.TTL, Owner: cmd.Owner, WithContents: contents, Parts: parts,
+			Name: cmd.Name, Range: keys, Checkpoint: after, TTL: cmd.TTL, Owner: cmd.Owner, WithContents: contents, Parts: parts,
 		})
 		if err != nil {
 			return err
@@ -112,7 +113,7 @@ func (cmd *subscriptionCreateCmd) Run(ctx context.Context, env *Env) error {
 		if saved.WithContents != contents || len(saved.Parts) != len(parts) {
 			return errors.Join(errors.New("--contents, --parts and --split-at need every replica to be upgraded"), c.DropSubscription(ctx, cmd.Name))
 		}
-		return printSubscriptions(env, []client.NamedSubscription{saved})
+		return printSubscriptions(env, agreed, []client.NamedSubscription{saved})
 	})
 }
 
@@ -123,7 +124,7 @@ type subscriptionListCmd struct {
 }
 
 func (cmd *subscriptionListCmd) Run(ctx context.Context, env *Env) error {
-	return cmd.withClient(env, func(c *client.Client) error {
+	return cmd.withClock(ctx, env, func(c *client.Client, agreed clusterClock) error {
 		all, err := c.Subscriptions(ctx)
 		if err != nil {
 			return err
@@ -133,11 +134,11 @@ func (cmd *subscriptionListCmd) Run(ctx context.Context, env *Env) error {
 			all = all[:cmd.Limit]
 			defer fmt.Fprintf(env.Stderr, "There are more. For the next page: --after-name=%s\n", shellWord(all[len(all)-1].Name))
 		}
-		return printSubscriptions(env, all)
+		return printSubscriptions(env, agreed, all)
 	})
 }
 
-func printSubscriptions(env *Env, all []client.NamedSubscription) error {
+func printSubscriptions(env *Env, agreed clusterClock, all []client.NamedSubscription) error {
 	return printRows(env, "NAME\tRANGE\tCHECKPOINT\tBEHIND\tEXPIRES IN\tOWNER\tHISTORY\tWORKERS", all, func(s *client.NamedSubscription) any {
 		parts := []any{}
 		for _, p := range s.Parts {
@@ -149,12 +150,12 @@ func printSubscriptions(env *Env, all []client.NamedSubscription) error {
 			"parts": parts, "workers": append([]string{}, s.Workers...),
 		}
 	}, func(w io.Writer, s *client.NamedSubscription) {
-		history, now := "-", region.TimestampAt(time.Now())
+		history, now := "-", region.TimestampAt(agreed.now())
 		if s.HistoryExpired {
 			history = "expired"
 		}
 		fmt.Fprintf(w, "%s\t%s\t%d\t%s\t%s\t%s\t%s\t%d\n", text(s.Name), keytext.Range(s.Range), s.Checkpoint,
-			behind(s.Checkpoint, now), time.Until(s.Expires).Round(time.Second), text(cmp.Or(s.Owner, "-")), history, len(s.Workers))
+			behind(s.Checkpoint, now), s.Expires.Sub(agreed.now()).Round(time.Second), text(cmp.Or(s.Owner, "-")), history, len(s.Workers))
 		for _, p := range s.Parts {
 			fmt.Fprintf(w, "  part %d\t%s\t%d\t%s\t\t\t\t%s\n", p.Index, keytext.Range(p.Range), p.Checkpoint, behind(p.Checkpoint, now), text(cmp.Or(p.Worker, "-")))
 		}
@@ -223,11 +224,12 @@ type subscriptionRetentionCmd struct {
 }
 
 func (cmd *subscriptionRetentionCmd) set(ctx context.Context, c *client.Client) error {
-	if err := cmd.LostPoint.check(ctx, c); err != nil {
+	lostPoint, err := cmd.LostPoint.start(ctx, c)
+	if err != nil {
 		return err
 	}
-	if cmd.LostPoint != 0 {
-		if err := c.SetLostPoint(ctx, region.Timestamp(cmd.LostPoint)); err != nil {
+	if lostPoint != 0 {
+		if err := c.SetLostPoint(ctx, lostPoint); err != nil {
 			return err
 		}
 	}

@@ -36,7 +36,7 @@ type watchLine struct {
 
 func (cmd *watchCmd) Validate(ctx *kong.Context) error {
 	switch {
-	case cmd.Consume && cmd.After != 0 && sourceOf(ctx, "after") != fromCommandLine:
+	case cmd.Consume && cmd.After.given() && sourceOf(ctx, "after") != fromCommandLine:
 		return errors.New("with --consume, --after moves the checkpoint past unread changes, so it can be given only on the command line")
 	case cmd.Name != nil && *cmd.Name == "":
 		return errors.New("--name is empty")
@@ -55,7 +55,7 @@ func (cmd *watchCmd) Run(ctx context.Context, env *Env) error {
 		return err
 	}
 	options := client.SubscribeOptions{
-		Range: keys, After: region.Timestamp(cmd.After), Contents: cmd.Contents, ResolvedEvery: cmd.ResolvedEvery, Deduplicate: !cmd.Repeats,
+		Range: keys, Contents: cmd.Contents, ResolvedEvery: cmd.ResolvedEvery, Deduplicate: !cmd.Repeats,
 		OnLost: func(err error) { env.Logger.Warn("lost the feed server; trying again", "error", err) },
 	}
 	if cmd.Name != nil {
@@ -73,7 +73,7 @@ func (cmd *watchCmd) Run(ctx context.Context, env *Env) error {
 		}
 		switch err = cmd.print(env, feed, until); {
 		case err == nil || ctx.Err() == nil:
-		case cmd.Until.at != 0:
+		case cmd.Until.given():
 			err = errors.New("stopped before --until, so changes may be missing")
 		default:
 			err = nil
@@ -88,11 +88,15 @@ func (cmd *watchCmd) Run(ctx context.Context, env *Env) error {
 
 // subscribe also returns the timestamp at which to stop.
 func (cmd *watchCmd) subscribe(ctx context.Context, c *client.Client, options client.SubscribeOptions) (*client.Subscription, region.Timestamp, error) {
-	if err := max(cmd.After, cmd.Until.at).check(ctx, c); err != nil {
+	err := cmd.Until.check(ctx, c)
+	if err == nil {
+		options.After, err = cmd.After.start(ctx, c)
+	}
+	if err != nil {
 		return nil, 0, err
 	}
 	until := region.Timestamp(math.MaxUint64)
-	if cmd.Until.at != 0 {
+	if cmd.Until.given() {
 		now, err := c.Timestamp(ctx)
 		if err != nil {
 			return nil, 0, err

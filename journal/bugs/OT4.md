@@ -10,6 +10,6 @@
 
 **Cost.** A new field in the status. Those commands make one more call.
 
-**Tests.** `TestNoVerdictOrAgeGoesByTheObserversClock`.
+**The rest.** `subscription list` and `create`, the ages of the dashboard's orders and a feed server's lag metric now go by that time too. So does a start typed as "5m", which with a fast clock skipped changes. It counts back from the agreed time, and not from the timestamps, which can be ahead. Those commands make one more call. So does each scrape of a feed server, which waits for half a second at most and then uses the last answer, or its own clock if it has had none.
 
-**Not covered.** A feed server's own lag metric, `subscription list`, the ages that the dashboard's page works out, and times typed as "5m" still go by the local clock.
+**Tests.** `TestNoVerdictOrAgeGoesByTheObserversClock`, `TestTypedDurationsAndSubscriptionsGoByTheClustersClock`, `TestAFeedServersLagGoesByTheClustersClock`, and `TestThirdPartyBrowserFindsTroubleAmong600Stores`, whose browser has a fast clock.

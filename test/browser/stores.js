@@ -7,8 +7,12 @@ import { page, run, screenshot, sees } from "./page.js";
 /** @type {(row: number, text: RegExp) => Promise<void>} */
 const seesRow = (row, text) => sees(`#store-rows tr:nth-child(${row})`, text);
 
+// No age goes by the browser's clock.
+await page.clock.setSystemTime(Date.now() + 100 * 3_600_000);
+
 await run(async () => {
   await sees("#order-rows", /^7to cool a storelead from store 8/);
+  await sees("#order-rows .number", /^[\d.]{1,4} m?s$/);
   await sees("#plan", "None is running");
   await sees("#heat-note", /500 on store 500, .* is the key t\/00499\/<b>/);
 

@@ -3,23 +3,36 @@ package admin
 import (
 	"context"
 	"math"
+	"sync/atomic"
+	"time"
 
 	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/region"
 	routes "quarry.example/quarry/server/internal/ops/admin/quarryv1"
 )
 
 // ListenFeed opens the HTTP port of a feed server.
-func ListenFeed(ctx context.Context, config Config) (*Server, error) {
+func ListenFeed(ctx context.Context, config Config, cluster *client.Client) (*Server, error) {
 	s, err := listenBeside(config)
 	if err != nil {
 		return nil, err
 	}
+	// While no replica answers, the last one stands.
+	var clockOffset atomic.Int64
 	s.metrics.MustRegister(collector(func(ctx context.Context, m *meter) error {
 		status, err := quarryv1.NewFeedServiceClient(s.self).FeedStatus(ctx, &quarryv1.FeedStatusRequest{})
-		if err == nil {
-			measureFeed(m, status)
+		if err != nil {
+			return err
 		}
-		return err
+		read := time.Now()
+		ctx, cancel := context.WithTimeout(ctx, askTimeout/4)
+		defer cancel()
+		if offset, err := cluster.ClockOffset(ctx); err == nil {
+			clockOffset.Store(int64(offset))
+		}
+		measureFeed(m, status, read.Add(time.Duration(clockOffset.Load())))
+		return nil
 	}))
 	s.handleProbes(func(ctx context.Context) bool {
 		status, err := quarryv1.NewFeedServiceClient(s.self).FeedStatus(ctx, &quarryv1.FeedStatusRequest{})
@@ -28,10 +41,10 @@ func ListenFeed(ctx context.Context, config Config) (*Server, error) {
 	return s, routes.RegisterFeedServiceHandlerClient(ctx, s.json, quarryv1.NewFeedServiceClient(s.self))
 }
 
-func measureFeed(m *meter, s *quarryv1.FeedStatusResponse) {
+func measureFeed(m *meter, s *quarryv1.FeedStatusResponse, present time.Time) {
 	var lag float64
 	if s.GetResolved() != 0 {
-		lag = max(behind(s.GetResolved()).Seconds(), float64(s.GetOvertakenMillis())/1000)
+		lag = max(present.Sub(region.Timestamp(s.GetResolved()).Time()).Seconds(), float64(s.GetOvertakenMillis())/1000)
 	} else if s.GetCapturedRanges() > 0 {
 		lag = math.Inf(1)
 	}

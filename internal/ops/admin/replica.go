@@ -3,11 +3,9 @@ package admin
 import (
 	"context"
 	"errors"
-	"time"
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/security"
-	"quarry.example/quarry/region"
 	routes "quarry.example/quarry/server/internal/ops/admin/quarryv1"
 	"quarry.example/quarry/server/internal/ops/dashboard"
 	"quarry.example/quarry/server/internal/ops/survey"
@@ -67,11 +65,6 @@ func ListenReplica(ctx context.Context, config Config, local *replica.Server) (*
 		routes.RegisterMonitorServiceHandlerClient(ctx, s.json, leadersView{cluster}),
 		routes.RegisterFeedRegistryServiceHandlerClient(ctx, s.json, quarryv1.NewFeedRegistryServiceClient(s.self)),
 	)
-}
-
-// behind is how far a resolved timestamp trails this machine's clock.
-func behind(resolved uint64) time.Duration {
-	return max(0, time.Since(region.Timestamp(resolved).Time()))
 }
 
 func measureBudget(m *meter, s budget.Stats) {

@@ -21,7 +21,7 @@
  * @typedef {{region?: Region, gap?: {range: KeyRange}}} Span
  * @typedef {{upperMicros: string, count: string}} Bucket
  * @typedef {{clusterId: string, term: string, applied: string, regions: string, gaps: string, stores: string,
- *   indexReady: boolean, indexBacklog: string, reports: string, reportLatency: Bucket[]}} Status
+ *   indexReady: boolean, indexBacklog: string, reports: string, reportLatency: Bucket[], timeMillis: string}} Status
  * @typedef {{id: number, address: string, state: string, trouble: string, syncMillis: number, status: Status | null}} Replica
  * @typedef {{address: string, trouble: string, shard: KeyRange | null, subscribers: number | null, lagMillis: number | null,
  *   heldBy: string, heldAt: KeyRange | null}} Feed
@@ -45,8 +45,21 @@ async function call(path, request) {
   throw new Error(refusal.message);
 }
 
-/** @returns {Promise<Overview>} */
-export const overview = () => call("overview");
+/** What to add to this machine's time to get the cluster's, by which answers are dated. */
+let clockOffset = Number.NaN;
+
+/** It is NaN until an overview has had a leader. */
+export const clusterMillis = () => Date.now() + clockOffset;
+
+export async function overview() {
+  /** @type {Overview} */
+  const answer = await call("overview");
+  if (answer.leader) {
+    const agreed = Number(answer.leader.status.timeMillis);
+    clockOffset = agreed ? agreed + answer.leader.ageMillis - Date.now() : 0;
+  }
+  return answer;
+}
 
 /** @returns {Promise<StoreTotal[]>} */
 export const storeTotals = async () => (await call("v1/store-totals")).totals;

@@ -21,13 +21,14 @@ function draw([{ planners, plan }, orders]) {
     ...(plan?.heldUp.length ? { "Held up": plan.heldUp.map(({ why, regions, example }) => `${format.plural(regions, "region")}, such as ${example}: ${why}`).join("\n") } : {}),
     ...(orders.length > 0 ? { "Under way": [...pending].map(([why, count]) => `${why}: ${format.count(count)}`).join(", ") } : {}),
   }));
+  const now = api.clusterMillis();
   const rows = orders.slice(0, ordersListed).map((order) => row(
     "order-rows",
     element("td", order.region.id),
     element("td", purposeOf(order)),
     element("td", order.steps.map(inWords).join(", then ")),
     element("td", order.detail),
-    element("td", format.millis(Math.max(0, Date.now() - Number(order.addedMillis))), "number"),
+    element("td", Number.isNaN(now) ? "" : format.millis(Math.max(0, now - Number(order.addedMillis))), "number"),
   ));
   show("order-rows", rows.length > 0 ? rows : row("order-rows", remark("Nothing is being moved.", "quiet")));
 }
