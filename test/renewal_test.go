@@ -74,7 +74,7 @@ func TestMovingToAnotherAuthorityWithoutARestart(t *testing.T) {
 
 	trust(append(old, root...))
 	for name, role := range roles {
-		succeeds(t, "certs", role, filepath.Join(dir, "certs", name), "--ca", next, "--hosts", "127.0.0.1")
+		succeeds(t, "certs", role, filepath.Join(dir, "certs", name), "--ca", next, "--hosts", "127.0.0.1,localhost")
 	}
 	trust(root)
 	for _, p := range c.Replicas {

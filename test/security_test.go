@@ -283,9 +283,9 @@ func TestMovingToANewAuthorityShutsAHolderOut(t *testing.T) {
 
 	trust(c.TLSDir, "ca", "ca2")
 	eachReplica(func(holder string) { trust(holder, "ca", "ca2") })
-	succeeds(t, "certs", "admin", c.TLSDir, "--ca", folder("ca2"))
+	succeeds(t, "certs", "admin", c.TLSDir, "--hosts=127.0.0.1,localhost", "--ca", folder("ca2"))
 	eachReplica(func(holder string) {
-		succeeds(t, "certs", "replica", holder, "--hosts=127.0.0.1", "--ca", folder("ca2"))
+		succeeds(t, "certs", "replica", holder, "--hosts=127.0.0.1,localhost", "--ca", folder("ca2"))
 	})
 	succeeds(t, status...)
 

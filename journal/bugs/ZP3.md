@@ -10,4 +10,4 @@
 
 **Cost.** Taking a host away needs `--overwrite`.
 
-**Test.** `TestARenewalLosesNoHostUnasked`. `TestARenewalCannotLeaveOutTheHosts` replaced a host on the way to its check, and now adds one instead.
+**Test.** `TestARenewalLosesNoHostUnasked`. `TestARenewalCannotLeaveOutTheHosts` replaced a host on the way to its check, and now adds one instead. The two tests of a move to another authority lost `localhost` in their renewals, and now give it.
