@@ -130,3 +130,26 @@ func TestAFollowerCampaignsOnceItsLeaderIsSilent(t *testing.T) {
 	}
 	require.Equal(t, raft.StatePreCandidate, s.group(7).raft.BasicStatus().RaftState)
 }
+
+func TestALeaderThatHearsItsMajorityLateResigns(t *testing.T) {
+	for delay, leads := range map[time.Duration]bool{0: true, time.Minute: false} {
+		s, now := idleStore(t, stateOf(7, "a", "b", 1, 1, 1, 2)), time.Now()
+		l, _ := liveLink(s, 2)
+		g := s.group(7)
+		require.NoError(t, g.raft.Campaign())
+		for _, kind := range []pb.MessageType{pb.MsgPreVoteResp, pb.MsgVoteResp, pb.MsgAppResp} {
+			g.advance()
+			g.step(&envelope{Supports: true}, &pb.Message{Type: &kind, From: &l.store, Term: new(uint64(2)), Index: new(uint64(2))})
+		}
+		for range 3 * silentTicks {
+			now = now.Add(storefeed.TickInterval)
+			s.now = region.TimestampAt(now)
+			s.tick()
+			g.advance()
+			l.receive(&envelope{Time: region.TimestampAt(now.Add(-delay))}, nil)
+			s.promise()
+		}
+		require.True(t, l.up)
+		require.Equal(t, leads, g.leads, "beats take %v", delay)
+	}
+}

@@ -66,6 +66,8 @@ type store struct {
 	ticks         int
 	snapshotsOut  int
 	reports       uint64
+	// late counts the ticks in a row at which promised was old.
+	late int
 }
 
 func (s *store) loop() {

@@ -106,6 +106,7 @@ func (s *store) tick() {
 	for _, l := range s.links {
 		l.tick()
 	}
+	s.resignIfLate()
 	for range min(len(s.awake), groupsPerTick) {
 		g := s.awake[0]
 		s.awake = s.awake[1:]
@@ -113,6 +114,32 @@ func (s *store) tick() {
 		if g.queued = false; busy {
 			g.wake()
 		}
+	}
+}
+
+// resignIfLate gives up the regions whose majorities this store keeps hearing late, as behind a backlog. Its links stay up, so that
+// it still gains ground, but peers that hear each other in time would serve them better.
+func (s *store) resignIfLate() {
+	isOld := func(at region.Timestamp) bool {
+		return at != 0 && s.now.Time().Sub(at.Time()) > silentTicks*storefeed.TickInterval
+	}
+	if s.late++; !isOld(s.promised) {
+		s.late = 0
+	}
+	// If it is elected again while it is still late, no peer could do better, so it keeps those regions for a while.
+	if s.late%(10*silentTicks) != silentTicks {
+		return
+	}
+	for _, g := range slices.Clone(s.copies) {
+		if !isOld(g.confirmed()) {
+			continue
+		}
+		// Raft has no call to step down, so it starts again from what is saved.
+		for g.raft.HasReady() {
+			g.advance()
+		}
+		g.withdraw()
+		g.startRaft()
 	}
 }
 
