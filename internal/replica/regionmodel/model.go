@@ -106,7 +106,7 @@ func (m *Model) report(r region.Report, nowMillis int64) region.Verdict {
 	} else if slices.ContainsFunc(m.Spans(r.Range), func(s region.Span) bool { return s.Epoch.Version >= r.Epoch.Version }) {
 		return region.Outdated
 	}
-	if (!live || r.Epoch != held.Epoch || r.Term != held.Term) && !m.wasReset(r.Range) && m.wasTaken(&r) && !m.outlasts(&r, nowMillis) {
+	if (!live || r.Epoch != held.Epoch || r.Term != held.Term) && m.wasTaken(&r) && !m.isUnsettled(r.Range) && !m.outlasts(&r, nowMillis) {
 		return region.Outdated
 	}
 	spans, reset := m.with(region.Span{Region: r.Clone(), HeardMillis: nowMillis, Unmeasured: r.Unmeasured && (!inPlace || held.Unmeasured)}, !inPlace && m.wasReset(r.Range))
@@ -181,11 +181,16 @@ func (m *Model) wasTaken(r *region.Report) bool {
 	})
 }
 
-// outlasts reports whether r has no counter, and neither its ID nor a region at either of its ends has been reported for 30 s.
+// isUnsettled is wasReset, for every region between the ends too.
+func (m *Model) isUnsettled(keys region.Range) bool {
+	return m.wasReset(keys) && !slices.ContainsFunc(m.Spans(keys), func(s region.Span) bool { return !s.IsGap() && !m.wasReset(s.Range) })
+}
+
+// outlasts reports whether r has no counter, and neither its ID nor a region in its range has been reported for 30 s.
 func (m *Model) outlasts(r *region.Report, nowMillis int64) bool {
 	spans := m.Spans(r.Range)
 	own, _ := m.ByID(r.ID)
-	return r.Counter == 0 && !slices.ContainsFunc([]region.Span{own, spans[0], spans[len(spans)-1]}, func(s region.Span) bool {
+	return r.Counter == 0 && !slices.ContainsFunc(append([]region.Span{own}, spans...), func(s region.Span) bool {
 		return !s.IsGap() && nowMillis-s.HeardMillis < 30_000
 	})
 }

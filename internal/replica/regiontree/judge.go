@@ -125,9 +125,9 @@ func (t *Tree) judgeOverlap(r *region.Report, own uint32) ruling {
 	o, held := &t.overlap, t.records.At(own)
 	switch {
 	case own == 0 && r.Epoch.Version <= t.tombstones.lastVersion(r.ID) && !t.overlapWasReset() && !t.pardoned(r) &&
-		(!t.tombstones.hasAmnesty(r) || t.precedesRevoked(r) && !t.outlastsOverlap(r, own)):
+		(!t.tombstones.hasAmnesty(r) || t.precedesRevoked(r) && !t.outlasts(r, own)):
 		return outdatedBy(0)
-	case t.isRevoked(r, own) && !t.overlapWasReset() && !t.outlastsOverlap(r, own):
+	case t.isRevoked(r, own) && !t.isUnsettled(r.Range) && !t.outlasts(r, own):
 		return outdatedBy(own)
 	case t.overflows(r, held, t.total.Bytes-held.bytes, t.total.Keys-held.keys) && t.overflowsExactly(r, own, true):
 		return invalid(errOverflow)

@@ -1,11 +1,11 @@
 package regiontree
 
 import (
-	"cmp"
 	"hash/fnv"
 	"slices"
 
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/replica/keytree"
 )
 
 // maxRevoked is how many revocations are kept, of the latest.
@@ -69,17 +69,30 @@ func (t *Tree) precedesRevoked(r *region.Report) bool {
 const abandonedMillis = 30_000
 
 // outlasts reports whether a revoked report must be an owner's after all. Without a counter, only this tells
-// its heartbeats from late copies: they go on when nobody reports the spans that it would replace.
-func (t *Tree) outlasts(r *region.Report, slots ...uint32) bool {
-	return r.Counter == 0 && !slices.ContainsFunc(slots, func(slot uint32) bool {
-		span := t.records.At(slot)
-		return span.kind() == Region && t.now-span.heard.millis() < abandonedMillis
-	})
+// its heartbeats from late copies: they go on when nobody reports the regions that it would replace.
+func (t *Tree) outlasts(r *region.Report, own uint32) bool {
+	silent := func(span *record) bool { return t.now-span.heard.millis() >= abandonedMillis }
+	return r.Counter == 0 && (own == 0 || silent(t.records.At(own))) && (r.Short || t.allRegions(r.Range, silent))
 }
 
-func (t *Tree) outlastsOverlap(r *region.Report, own uint32) bool {
-	slots := t.overlap.slots
-	return t.outlasts(r, cmp.Or(own, slots[0]), slots[0], slots[len(slots)-1])
+// isUnsettled reports whether no owner has come back to the keys of t.overlap since they were reset.
+func (t *Tree) isUnsettled(keys region.Range) bool {
+	return t.overlapWasReset() && t.allRegions(keys, func(span *record) bool { return span.heard.wasReset() })
+}
+
+// allRegions reports whether those that touch keys all pass a test. It is false if they are among more than resetSpans spans.
+func (t *Tree) allRegions(keys region.Range, test func(*record) bool) bool {
+	var c keytree.Cursor
+	c.SeekLE(&t.order.View, keys.Start)
+	for range resetSpans {
+		if span := t.records.At(c.Slot); span.kind() == Region && !test(span) {
+			return false
+		}
+		if !c.Next() || !keys.EndsAfter(c.Key) {
+			return true
+		}
+	}
+	return false
 }
 
 func (q *revocations) appendTo(dst []byte) []byte {

@@ -1,0 +1,8 @@
+# ZC2. A late wrong report with no counter evicted an owner between two silent regions
+
+- **Found by** a model acting as tester, with real processes.
+- **How it showed.** That owner reported every second.
+- **Cause.** The fix of [YA2](YA2.md) looked for silence only at the two ends.
+- **Fix.** Every region in the range must be silent.
+- **Cost.** As for [ZC1](ZC1.md).
+- **Test.** `TestALateCopyEvictsNoOwnerBetweenItsEnds`.
