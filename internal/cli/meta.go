@@ -14,10 +14,14 @@ import (
 	"quarry.example/quarry/server/internal/transport/cores"
 )
 
+type memberFileFlag struct {
+	MemberFile string `type:"path" placeholder:"FILE" help:"Where the replica remembers its place in the cluster, in case the data folder is emptied or put back to a copy. Keep it out of such copies. Default: the folder's path, with .member added."`
+}
+
 type metaCmd struct {
-	Data       string `required:"" type:"path" placeholder:"FOLDER" help:"Folder for the log and snapshots. If it is empty, the replica waits for \"quarry init\" or \"quarry member add\"."`
-	Listen     string `default:"127.0.0.1:7400" placeholder:"HOST:PORT" help:"Address for clients and the other replicas. Default: ${default}."`
-	MemberFile string `type:"path" placeholder:"FILE" help:"Where to remember its place in the cluster, in case the data folder is emptied or put back to a copy. Keep it out of such copies. Default: the folder's path, with .member added."`
+	Data   string `required:"" type:"path" placeholder:"FOLDER" help:"Folder for the log and snapshots. If it is empty, the replica waits for \"quarry init\" or \"quarry member add\"."`
+	Listen string `default:"127.0.0.1:7400" placeholder:"HOST:PORT" help:"Address for clients and the other replicas. Default: ${default}."`
+	memberFileFlag
 	httpFlags
 	listenFlags
 	PeerVia map[uint64]string `placeholder:"ID=HOST:PORT" mapsep:"," help:"Dial this member through another address, such as a proxy's."`

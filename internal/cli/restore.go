@@ -57,8 +57,9 @@ func (cmd *restoreCmd) restore(env *Env) error {
 }
 
 type recoverCmd struct {
-	Survivor   string `arg:"" help:"Data folder of the surviving replica that is furthest ahead, stopped. It is only read."`
-	Incomplete bool   `env:"-" help:"Accept a folder that is known to lack some of what its replica held."`
+	Survivor string `arg:"" help:"Data folder of the surviving replica that is furthest ahead, stopped. It is only read."`
+	memberFileFlag
+	Incomplete bool `env:"-" help:"Accept a folder that is known to lack some of what its replica held."`
 	seedFlags
 }
 
@@ -80,7 +81,7 @@ func (cmd *recoverCmd) Run(env *Env) error {
 }
 
 func (cmd *recoverCmd) salvage(env *Env) error {
-	rescued, err := replica.ReadSurvivor(cmd.Survivor, cmd.Incomplete, env.Logger)
+	rescued, err := replica.ReadSurvivor(cmd.Survivor, cmd.MemberFile, cmd.Incomplete, env.Logger)
 	if errors.Is(err, consensus.ErrIncomplete) {
 		return fmt.Errorf("reading %s: %w. Copy it again, or take another replica's folder or a backup. If none has more, add --incomplete", cmd.Survivor, err)
 	}

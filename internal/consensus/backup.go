@@ -61,7 +61,8 @@ func FolderOrigin(dir string) (Origin, error) {
 // Salvage loads all that a stopped replica's data folder holds into a fresh
 // machine, and returns the last index. It is for when a majority is lost, and
 // leaves the folder exactly as it is. Unless incomplete is set, it may fail with ErrIncomplete.
-func Salvage(dir string, machine StateMachine, incomplete bool) (uint64, error) {
+// It looks for the member file beside the folder, where the folder last had it, and at memberFiles.
+func Salvage(dir string, machine StateMachine, incomplete bool, memberFiles ...string) (uint64, error) {
 	file, err := findMemberFile(Config{Dir: dir})
 	if err != nil {
 		return 0, err
@@ -70,7 +71,11 @@ func Salvage(dir string, machine StateMachine, incomplete bool) (uint64, error) 
 	if err != nil {
 		return 0, err
 	}
-	index, err := core.Salvage(folder, []core.MemberFile{file, memberFile(core.LastMemberFile(folder))}, machine, incomplete)
+	files := []core.MemberFile{file, memberFile(core.LastMemberFile(folder))}
+	for _, path := range memberFiles {
+		files = append(files, memberFile(path))
+	}
+	index, err := core.Salvage(folder, files, machine, incomplete)
 	return index, errors.Join(err, folder.Unlock())
 }
 

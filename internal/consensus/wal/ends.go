@@ -45,6 +45,10 @@ func (l *Log) writeInNewSegment(updates []Update) error {
 	if err := l.write(updates); err != nil || previous == nil {
 		return err
 	}
+	return l.markContinued(previous)
+}
+
+func (l *Log) markContinued(previous *segment) error {
 	mark := record{kind: kindContinued, opensWrite: true}.appendHead(nil, previous.header.Salt, previous.end)
 	if err := l.writeAt(previous, mark, previous.end); err != nil {
 		return err

@@ -131,6 +131,12 @@ func (r *replay) resume(update Update) error {
 		}
 		return nil
 	}
+	// A crash may have come between the last segment's first write and this mark.
+	if n := len(r.live); n > 1 {
+		if err := r.markContinued(r.live[n-2]); err != nil {
+			return err
+		}
+	}
 	// A new segment, with a new salt, puts the remains of a torn write out of reach.
 	return r.writeInNewSegment([]Update{update})
 }
