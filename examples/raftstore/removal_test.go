@@ -38,13 +38,3 @@ func TestADeletedCopyTellsACandidateOfItsRemoval(t *testing.T) {
 	g.advance()
 	require.Equal(t, []uint64{2, 3, 4}, g.voters())
 }
-
-func TestACopyThatKnowsOfItsRemovalIsNotListed(t *testing.T) {
-	learning := stateOf(8, "b", "c", 1, 2, 2)
-	learning.Conf.Learners = []uint64{1}
-	s := idleStore(t, stateOf(7, "a", "b", 1, 4, 2), learning, stateOf(9, "c", "d", 1, 4, 1, 2))
-	s.running.Go(func() { _, _ = holder{s}.Join(t.Context(), 1, 1) })
-	(<-s.events)()
-	require.Nil(t, s.at([]byte("a")))
-	require.Len(t, s.copies, 2)
-}

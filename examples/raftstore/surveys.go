@@ -30,10 +30,6 @@ func (h holder) Join(_ context.Context, cluster, survey uint64) ([]client.Claim,
 	var copies []client.Claim
 	err := h.change(func(standing *client.Standing) {
 		standing.Cluster, standing.Survey, standing.Paused = cluster, survey, true
-		for _, g := range slices.Clone(h.copies) {
-			// One that knows of its own removal would hide the loss of the peers that went on.
-			g.dropIfLeftOut(g.state)
-		}
 		for _, g := range h.copies {
 			copies = append(copies, client.Claim{Region: region.Region{ID: g.ID, Range: g.Range, Epoch: g.Epoch, Peers: g.voters()}, Doubted: !g.hasLeader()})
 		}
