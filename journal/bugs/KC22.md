@@ -6,6 +6,8 @@
 
 **Cause.** A merge waits for every copy ([raftstore](../raftstore.md)).
 
-**Still open: no fix has been tried.**
+**Still open.** One fix was worked out, and not built. A follower would refuse the merge's entry until its own copy is frozen, and one that is late would get a snapshot instead.
+It has two faults. With five peers, one that has applied the merge no longer votes in the right region, so a live majority can be unable either to freeze or to commit. And in a rolling upgrade, an old follower crashes on such an entry at every start.
+The way that remains is to carry the right region's log in the entry, or a snapshot of it once that is cut.
 
 **Case.** `TestKC22_AMergeEndsWhileAPeerIsDown`, in test/known/stores.
