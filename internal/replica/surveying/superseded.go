@@ -11,10 +11,13 @@ import (
 // markSuperseded finds the copies that former peers still have. Since the map can be wrong, its word is not enough: such a copy
 // must have no leader, and too few fellows to elect one. The answers' lists are replaced, and not changed.
 func markSuperseded(answers []plan.Answer, regions *regionmap.Map) {
-	holders := map[uint64][]uint64{}
+	type holder struct{ region, store uint64 }
+	leaderless := map[holder]region.Epoch{}
 	for _, a := range answers {
-		for id := range a.Leaderless {
-			holders[id] = append(holders[id], a.Store)
+		for _, c := range a.Claims {
+			if _, found := a.Leaderless[c.ID]; found {
+				leaderless[holder{c.ID, a.Store}] = c.Epoch
+			}
 		}
 	}
 	for i, a := range answers {
@@ -24,16 +27,21 @@ func markSuperseded(answers []plan.Answer, regions *regionmap.Map) {
 		answers[i].Claims = slices.Clone(a.Claims)
 		for j, c := range a.Claims {
 			peers := a.Leaderless[c.ID]
-			fellows := slices.DeleteFunc(slices.Clone(peers), func(id uint64) bool { return !slices.Contains(holders[c.ID], id) })
+			// A later copy votes for no earlier one, and is judged by its own peers.
+			fellows := slices.DeleteFunc(slices.Clone(peers), func(id uint64) bool {
+				theirs, found := leaderless[holder{c.ID, id}]
+				return !found || theirs.Compare(c.Epoch) > 0
+			})
 			answers[i].Claims[j].Superseded = len(peers) > 0 && 2*len(fellows) <= len(peers) && wentOnWithout(regions, a.Store, &c)
 		}
 	}
 }
 
-// wentOnWithout says whether the map has all of a copy's keys at later epochs, in which its store has no part.
+// wentOnWithout says whether the map has all of a copy's keys at later epochs, and its store has no part in the first.
+// It may still be a peer of other pieces, which it gets from their leaders once this copy is out of the way.
 func wentOnWithout(regions *regionmap.Map, store uint64, c *plan.Claim) (without bool) {
 	regions.Walk(c.Range, func(span *region.Span) bool {
-		without = !span.IsGap() && span.Epoch.Compare(c.Epoch) > 0 && !span.Names(store)
+		without = !span.IsGap() && span.Epoch.Compare(c.Epoch) > 0 && (!span.Names(store) || !span.Range.Contains(c.Range.Start))
 		return without
 	})
 	return without
