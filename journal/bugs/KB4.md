@@ -37,8 +37,10 @@ The limit now holds back only keys that have had no store. What a store lists of
 **Offers and releases.** Each offer that waited for a scan was kept twice, as a claim and in a lane, and each release cut a piece. Nothing bounded either.
 
 - A store's wanted ranges may now take 8 MiB. Past that they are replaced by one request for a list, as after a gap in its stream, and its offers are not noted until it answers.
-- Its offers make no claims once those take 8 MiB. Ending its claims at that point was tried first. A list then made them again before any key was attached, and feeds never recovered.
-- Once pieces are 32 MiB past their limit, each changes source only as a whole.
+- Its claims may take as much. Past that they become [vague](../vague-claims.md). At first further offers made none, which let a feed pass an heir's writes.
+- Pieces may go 64 MiB past their limit, and a store may take as much of that as it leaves. Then its pieces change source only as a whole. At first one store could do that to all.
+
+These runs were made before claims became vague.
 
 | One run each, with `--memory 512MiB` | Peak before, MiB | After |
 |---|---|---|
@@ -47,6 +49,6 @@ The limit now holds back only keys that have had no store. What a store lists of
 
 Another store's feed went on in each. Once the store was mended, all feeds were current within 20 s, or after the releases within 40.
 
-**Cost.** An heir with over 40,000 regions waiting, or 250 with the longest keys, holds up a wrong store only for some of them until it reports. A store that has cut its keys past the limit also stops other stores' regions that split and then move, until it is mended.
+**Cost.** A store that has cut its keys past the limit fills the server as too many regions would: keys that it has never attached wait, whichever store has them. Those that it has go on, through splits and moves.
 
-**Tests.** `TestOffersThatWaitTakeBoundedMemoryAndAreAttachedInTheEnd` and `TestKeysThatLeaveInVeryManyRangesTakeBoundedMemory`.
+**Tests.** `TestOffersThatWaitTakeBoundedMemoryAndAreAttachedInTheEnd`, `TestKeysThatLeaveInVeryManyRangesTakeBoundedMemory` and `TestAStoreThatFillsMemoryByReleasesStopsNoOtherStoresSplit`.

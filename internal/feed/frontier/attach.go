@@ -84,7 +84,9 @@ func (s *Stream) ApplyAnswer(lane Lane) bool {
 			}
 		}
 	}
-	a.disputed.retire()
+	if a.disputed.retire(); scan.clarifies {
+		s.clarify(scan)
+	}
 	s.busy, s.knowsPromises = answer.Full, answer.KnowsPromises
 	if s.finish(scan, answer.Covered, answer.Next); a.declined != nil {
 		s.forget(a.declined.Keys)
@@ -97,6 +99,7 @@ func (s *Stream) ApplyAnswer(lane Lane) bool {
 
 func (a *attaching) applyPart(part *storewire.Part, keys region.Range) {
 	switch asked := &a.scan.Ranges[part.Asked]; {
+	case a.scan.clarifies:
 	case asked.Purpose == storewire.List && a.frontier.lacksRoomFor(keys):
 		a.shelved.add(asked.Keys, fresh)
 		return
@@ -139,6 +142,7 @@ func (a *attaching) applyRead(part *storewire.Part, keys region.Range) {
 
 func (a *attaching) applyStretch(part *storewire.Part, keys region.Range) {
 	for z, keys := range a.frontier.zonesIn(keys) {
+		before := z.size
 		for rest, more := keys, true; more; {
 			some, claims := firstPiece(z.claims, rest)
 			a.claims = claims.all()
@@ -153,7 +157,7 @@ func (a *attaching) applyStretch(part *storewire.Part, keys region.Range) {
 				a.attach(z, some, part)
 			}
 		}
-		if a.to.cause() != InTransit {
+		if a.countCuts(z.size - before); a.to.cause() != InTransit {
 			z.claim(keys, claimant{source: a.source, rank: a.rank, answered: true})
 		}
 	}
@@ -168,7 +172,7 @@ func (a *attaching) take(z *zone, at *standing, keys region.Range) *source {
 		return nil
 	}
 	var to *source
-	if !a.frontier.overdrawn() || z.pieceAround(at.keys.Start).Equal(at.keys) {
+	if fits := !a.overdrawn() || z.pieces.Around(at.keys).Equal(at.keys); fits && !a.frontier.vague.rival(a.store, at.keys, at.mark) {
 		to = a.award(z, at)
 	}
 	if (to == nil || to == a.disputed) && a.to.cause() != InTransit {
@@ -209,8 +213,11 @@ func (a *attaching) attach(z *zone, keys region.Range, part *storewire.Part) {
 		// would repeat one that was resolved.
 		had.postpone(keys)
 		to.highestFloor.raise(t.stood)
+		if !left {
+			t.mark = 0
+		}
 		z.pieces.Set(t.keys, piece{
-			source: to.slot, floor: t.stood, rank: a.rank,
+			source: to.slot, floor: t.stood, rank: a.rank, mark: t.mark,
 			unreported: a.rank != 0 && !a.isNamed() && (had.store != a.store || t.unreported),
 			forked:     t.forked && (!a.isNamed() || to != a.source),
 		})

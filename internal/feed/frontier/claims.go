@@ -146,9 +146,6 @@ func (z *zone) claim(keys region.Range, c claimant) {
 		if p.source == stopped || p.source == c.slot {
 			continue
 		}
-		if c.share.claimBytes() > offerRoom {
-			return
-		}
 		z.addClaim(part, c)
 		z.frontier.sources.at(p.source).challenge(part)
 	}
@@ -188,7 +185,7 @@ func (s *Stream) holdChallenged() {
 			if _, has := slices.BinarySearch(z.sources, s.source.slot); !has {
 				continue
 			}
-			var found []standing
+			found := z.vaguelyClaimed(keys, s.source)
 			for keys, claims := range z.claims.Pieces(keys) {
 				if !slices.ContainsFunc(claims.all(), isRival) {
 					continue

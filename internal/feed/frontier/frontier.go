@@ -66,6 +66,7 @@ type Frontier struct {
 	pieceBytes, pieceLimit atomic.Int64
 	// claimBytes is what the claims take. They keep no keys from being attached, since that is what ends them.
 	claimBytes atomic.Int64
+	vague      vagueClaims
 	// holdBytes is what the holds took at the last Advance.
 	holdBytes atomic.Int64
 	zoning
@@ -79,6 +80,8 @@ type piece struct {
 	unreported bool
 	// forked says that a store has released them against the map's word. No handover proves anything until the map names their store.
 	forked bool
+	// mark stands for claims that there was no room for.
+	mark mark
 	// floor is a timestamp through which the keys' changes need not be delivered, though their source
 	// may be further behind.
 	floor region.Timestamp
@@ -96,6 +99,7 @@ type start struct {
 func New(out Output) *Frontier {
 	f := &Frontier{out: out, captured: keymap.New(start{}, nil)}
 	f.version.Store(1)
+	f.vague.ranges = map[*source]region.Range{}
 	f.Limit(math.MaxInt64)
 	f.sources.all.Store(new([]*source))
 	f.sources.add(0, Unclaimed, 0) // stopped

@@ -3,14 +3,15 @@ package frontier
 import (
 	"bytes"
 
+	"quarry.example/quarry/internal/feed/keymap"
 	"quarry.example/quarry/region"
 )
 
 // spareShare is the part of the limit that is kept for keys that are attached already, and split as they move.
 const spareShare = 32
 
-// overdraft is how far past the limit they may split. Then a piece changes source only as a whole.
-const overdraft = 32 << 20
+// overdraft is how far past the limit they may split. A store that is overdrawn takes and leaves only whole pieces.
+const overdraft = 64 << 20
 
 // Limit bounds the memory for regions. Past it no more are attached, but for those of the scans under way.
 // Keys that have been attached still follow their moves, since remembering an offer takes more memory than following it.
@@ -25,17 +26,21 @@ func (f *Frontier) RegionBytes() int64 {
 // Full reports whether the limit is too low for that.
 func (f *Frontier) Full() bool { return f.RegionBytes() > f.pieceLimit.Load() }
 
-func (f *Frontier) overdrawn() bool { return f.pieceBytes.Load()-overdraft > f.pieceLimit.Load() }
+// overdrawn reports whether the store has taken more of the overdraft than is left. So it leaves the others as much.
+func (s *Stream) overdrawn() bool {
+	taken := s.frontier.pieceBytes.Load() - s.frontier.pieceLimit.Load()
+	own := int64(s.share.bytesOf(s.cuts) / 2) // A cut is one end of a range.
+	return taken > 0 && min(own, taken) > overdraft-taken
+}
+
+func (s *Stream) countCuts(added int) {
+	if s.cuts = max(s.cuts+added, 0); !s.frontier.Full() {
+		s.cuts = 0
+	}
+}
 
 // pieceAround returns all the keys of the piece that has one.
-func (z *zone) pieceAround(key []byte) (keys region.Range) {
-	for keys = range z.pieces.Pieces(z.keys) {
-		if keys.EndsAfter(key) {
-			break
-		}
-	}
-	return keys
-}
+func (z *zone) pieceAround(key []byte) region.Range { return z.pieces.Around(keymap.Point(key)) }
 
 // leaveWhole stops the pieces that would be cut for keys to leave. The rest of them is asked for again.
 func (s *Stream) leaveWhole(z *zone, keys region.Range) {

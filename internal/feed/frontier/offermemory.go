@@ -24,18 +24,9 @@ func (s *share) bytesOf(ranges int) int { return ranges * (rangeBytes + int(s.lo
 
 func (s *share) claimBytes() int { return s.bytesOf(int(s.claims.Load())) }
 
-// endClaimsOver ends all the store's claims, if they take more than some bytes.
-func (s *Stream) endClaimsOver(bytes int) {
-	if s.share.claimBytes() > bytes {
-		for z, keys := range s.frontier.zonesIn(region.Range{}) {
-			z.endClaim(keys, s.store, 0)
-		}
-	}
-}
-
-// boundOffers forgets the store's offers if they are too many, as if its stream had had a gap.
+// boundOffers has the store list its ranges again if too many are wanted. Its claims stand.
 func (s *Stream) boundOffers() {
-	s.endClaimsOver(2 * offerRoom) // No offer makes a claim past offerRoom, but those that it has can be cut.
+	s.boundClaims()
 	ranges := 0
 	for i := range s.lanes {
 		ranges += s.lanes[i].wanted.ranges
@@ -67,10 +58,11 @@ func (s *Stream) relist() {
 
 // hearOffer takes in a live one.
 func (s *Stream) hearOffer(keys region.Range) {
+	s.offeredAt = s.cursor.Position
+	s.claim(keys, claimant{since: s.source.tick.get()})
 	if s.swamped {
 		s.want(Backlog, region.Range{}, survey)
 		return
 	}
-	s.claim(keys, claimant{since: s.source.tick.get()})
 	s.offer(keys)
 }

@@ -77,6 +77,8 @@ func (f *Frontier) doubtOf(s *source, p piece, claims claimants, through region.
 	switch {
 	case p.source == unclaimed:
 		d.level = contested // Its owner may have yet to be heard, however long ago it was started.
+	case p.mark != 0:
+		d.level = contested
 	case had.store == s.store:
 		d.level = own
 	case had.cause() == Ticking, had.cause() == Disconnected:
@@ -126,7 +128,7 @@ func (a *attaching) award(z *zone, at *standing) *source {
 	if a.asked && !named {
 		d.rank = max(d.rank, a.word.rank)
 	}
-	alone := !slices.ContainsFunc(a.claims, func(c claimant) bool { return c.report.leader != a.store })
+	alone := at.mark.with(a.store) == markOf(a.store) && !slices.ContainsFunc(a.claims, func(c claimant) bool { return c.report.leader != a.store })
 	switch {
 	case left && a.before.level == denied && !named: // Its claim has ended with the rest.
 		return nil
@@ -175,7 +177,7 @@ func (a *attaching) refuse(z *zone, at *standing) {
 		z.addClaim(at.keys, claimant{source: a.source, refused: true})
 	}
 	if at.source == unclaimed {
-		z.pieces.Set(at.keys, piece{source: unclaimed, floor: at.floor, rank: a.word.rank})
+		z.pieces.Set(at.keys, piece{source: unclaimed, floor: at.floor, rank: a.word.rank, mark: at.mark})
 	}
 }
 

@@ -60,6 +60,8 @@ type Scan struct {
 	// void are keys that have since left the store. spoiled says that they were too many to keep, so that the answer is of no use.
 	void    rangeSet
 	spoiled bool
+	// clarifies says that it is a list of the range of a vague claim.
+	clarifies bool
 	// answer waits here until the stream has reached its position.
 	answer *storewire.Answer
 	// finished, unless it is nil, is called once the answer is no longer held.
@@ -95,7 +97,11 @@ func (s *Stream) NextScan(in Lane) *Scan {
 	if in == Urgent && s.source != nil {
 		s.triage()
 	}
-	if lane.wanted.isEmpty() || s.source.cause() != Ticking || lane.scans == laneScans {
+	if s.source == nil || s.source.cause() != Ticking || lane.scans == laneScans {
+		return nil
+	}
+	vague, clarifies := s.vagueToList(in)
+	if lane.wanted.isEmpty() && !clarifies {
 		return nil
 	}
 	scan := &Scan{store: s.store, lane: in, version: f.Version(), lostThrough: s.cursor.Position, reports: f.reports.Load()}
@@ -108,9 +114,15 @@ func (s *Stream) NextScan(in Lane) *Scan {
 	}
 	room := min(lane.wanted.ranges, scan.MaxParts)
 	scan.Ranges, scan.needs = make([]storewire.Asked, 0, room), make([]needed, 0, room)
-	taken := region.Range{Start: lane.next, End: s.fill(scan, lane)}
-	lane.wanted.remove(taken)
-	if lane.next = taken.End; !lane.wanted.isEmpty() {
+	if clarifies {
+		s.clarifiedIn, scan.clarifies = s.ticks, true
+		scan.add(storewire.Asked{Keys: vague, Purpose: storewire.List}, needed{})
+	} else {
+		taken := region.Range{Start: lane.next, End: s.fill(scan, lane)}
+		lane.wanted.remove(taken)
+		lane.next = taken.End
+	}
+	if !lane.wanted.isEmpty() {
 		s.wake(in)
 	}
 	if len(scan.Ranges) == 0 {

@@ -40,8 +40,14 @@ type Stream struct {
 	offers []byte
 	lanes  [Lanes]lane
 	share  *share
-	// swamped says that its offers have been forgotten, and that no more are noted until it answers a scan.
+	// swamped says that its offers have been forgotten, and that no more are wanted until it answers a scan.
 	swamped bool
+	// offeredAt is the position of its last offer, and blurredThrough what that was when claims last became vague.
+	offeredAt, blurredThrough uint64
+	// clarifiedIn is what ticks was when it was last asked about those.
+	clarifiedIn uint
+	// cuts is how many pieces it has added since the frontier became full.
+	cuts int
 	// shelved are keys that wait for memory, until the next tick or answer.
 	shelved rangeSet
 	// scans are those under way, and kept the live events that their answers may lack, each after its position.
@@ -73,6 +79,7 @@ func (s *Stream) Close() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.streams = slices.DeleteFunc(f.streams, func(other *Stream) bool { return other == s })
+	f.vague.end(s.source)
 	s.source.retire()
 	s.retireStill()
 }
@@ -150,10 +157,14 @@ func (s *Stream) restart(at storewire.Cursor) {
 	s.disconnect()
 	s.source.retire()
 	s.retireStill()
-	s.cursor, s.filter = at, 0
+	s.cursor, s.filter, s.offeredAt, s.blurredThrough = at, 0, 0, 0
+	last := s.source
 	s.source = s.frontier.sources.add(s.store, Ticking, 0)
 	s.source.wake, s.source.share, s.knowsPromises = s.wake, s.share, false
-	s.endClaimsOver(offerRoom / 2) // Nothing else might end those of its last run.
+	if keys, some := s.frontier.vague.of(last); some {
+		s.frontier.vague.set(s.source, keys)
+		s.frontier.vague.end(last)
+	}
 	s.relist()
 }
 
@@ -172,6 +183,9 @@ func (s *Stream) apply(event *storewire.Event, encoded []byte) {
 			if !s.lanes[lane].wanted.isEmpty() {
 				s.wake(lane) // There may be memory again.
 			}
+		}
+		if _, some := s.frontier.vague.of(s.source); some {
+			s.wake(Urgent)
 		}
 		if s.wantDeferred(); s.apart != nil && s.settled() {
 			s.apart, s.regions = nil, nil
@@ -312,11 +326,13 @@ func (s *Stream) leave(keys region.Range) {
 		s.transit = s.frontier.sources.add(s.store, InTransit, s.source.tick.get())
 	}
 	for z, keys := range s.frontier.zonesIn(keys) {
-		if s.frontier.overdrawn() {
+		before := z.size
+		if s.overdrawn() {
 			s.leaveWhole(z, keys)
 		}
 		z.transfer(keys, s.source, s.transit)
 		z.withdraw(keys, s.source)
+		s.countCuts(z.size - before)
 	}
 }
 

@@ -127,6 +127,16 @@ func (m *Map[V]) Pieces(keys region.Range) iter.Seq2[region.Range, V] {
 	}
 }
 
+// Around returns all the keys of the pieces that overlap keys.
+func (m *Map[V]) Around(keys region.Range) region.Range {
+	first := m.seek(keys.Start)
+	next := first.next()
+	for next.startsIn(keys) {
+		next = next.next()
+	}
+	return region.Range{Start: first.key(), End: m.startOf(next)}
+}
+
 // Count returns how many pieces overlap keys. It visits leaves, not pieces.
 func (m *Map[V]) Count(keys region.Range) int {
 	at := m.seek(keys.Start)

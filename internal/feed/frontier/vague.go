@@ -1,0 +1,183 @@
+package frontier
+
+import (
+	"bytes"
+	"math"
+	"slices"
+	"sync"
+
+	"quarry.example/quarry/region"
+)
+
+// Claims that outgrow their store's room become one vague claim: a mark on each piece that they touch, and one range
+// around them all. That takes no memory. Marked keys in that range stop, and go to no other store, while the claimant is connected.
+//
+// The range shrinks from its start, as the store lists what it owns there and so makes exact claims again. The lowest keys
+// are always the exact ones, so stores that have marked the same piece never all wait for each other.
+// A mark outside the range only has its keys go by the map.
+
+// mark names the store that has claimed some of a piece, or is 0. Two stores may have the same.
+type mark uint16
+
+const severalStores mark = math.MaxUint16
+
+func markOf(store uint64) mark { return mark(store%uint64(severalStores-1)) + 1 }
+
+func (m mark) with(store uint64) mark {
+	if m == 0 || m == markOf(store) {
+		return markOf(store)
+	}
+	return severalStores
+}
+
+// vagueClaims has the range of each source that has one. Its lock may be taken with a zone's.
+type vagueClaims struct {
+	mu     sync.RWMutex
+	ranges map[*source]region.Range
+}
+
+func (v *vagueClaims) of(s *source) (keys region.Range, some bool) {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	keys, some = v.ranges[s]
+	return keys, some
+}
+
+func (v *vagueClaims) set(s *source, keys region.Range) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.ranges[s] = keys.Clone()
+}
+
+func (v *vagueClaims) end(s *source) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	delete(v.ranges, s)
+}
+
+// rival reports whether a connected store other than the given one may own some of a piece's keys.
+func (v *vagueClaims) rival(store uint64, keys region.Range, m mark) bool {
+	if m == 0 {
+		return false
+	}
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	for s, claimed := range v.ranges {
+		if s.store != store && m.with(s.store) == m && s.cause() == Ticking && claimed.Overlaps(keys) {
+			return true
+		}
+	}
+	return false
+}
+
+func (v *vagueClaims) isEmpty() bool {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	return len(v.ranges) == 0
+}
+
+// vaguelyClaimed returns those of a source's keys that have such a rival.
+func (z *zone) vaguelyClaimed(keys region.Range, s *source) (found []standing) {
+	if z.frontier.vague.isEmpty() {
+		return nil
+	}
+	for part, p := range z.pieces.Pieces(keys) {
+		if p.source == s.slot && z.frontier.vague.rival(s.store, part, p.mark) {
+			found = append(found, standing{keys: part, piece: p})
+		}
+	}
+	return found
+}
+
+// boundClaims keeps the store's claims within offerRoom. Past that, only the first half of it stays exact.
+func (s *Stream) boundClaims() {
+	if s.share.claimBytes() <= offerRoom {
+		return
+	}
+	vague := &s.frontier.vague
+	around, some := vague.of(s.source)
+	vague.set(s.source, region.Range{}) // Other streams go on meanwhile.
+	exact := 0
+	for z, keys := range s.frontier.zonesIn(region.Range{}) {
+		var ended []region.Range
+		for keys, claims := range z.claims.Pieces(keys) {
+			i := slices.IndexFunc(claims.all(), func(c claimant) bool { return c.store == s.store })
+			if i < 0 {
+				continue
+			}
+			switch c := (*claims)[i]; {
+			case z.isOutranked(keys, c, claims.report()):
+			case c.source != s.source:
+				z.markPieces(keys, c)
+			case s.share.bytesOf(exact) < offerRoom/2:
+				exact++
+				continue
+			default:
+				if z.markPieces(keys, c); !some {
+					around, some = keys, true
+				}
+				around = hull(around, keys)
+			}
+			ended = append(ended, keys)
+		}
+		for _, keys := range ended {
+			z.endClaim(keys, s.store, 0)
+		}
+	}
+	if some {
+		vague.set(s.source, around)
+	} else {
+		vague.end(s.source)
+	}
+	s.blurredThrough = s.offeredAt
+}
+
+func hull(a, b region.Range) region.Range {
+	if bytes.Compare(b.Start, a.Start) < 0 {
+		a.Start = b.Start
+	}
+	if len(a.End) > 0 && b.EndsAfter(a.End) {
+		a.End = b.End
+	}
+	return a
+}
+
+// isOutranked reports whether the map has refused a claim, and all its keys are known at a higher rank. It then holds up nobody.
+func (z *zone) isOutranked(keys region.Range, c claimant, reported report) bool {
+	for _, p := range z.pieces.Pieces(keys) {
+		if newest := max(p.rank, reported.rank); newest <= c.rank || c.rank.MayFollow(newest) {
+			return false
+		}
+	}
+	return c.refused && c.rank != 0 && reported.leader != c.store
+}
+
+// markPieces cuts none.
+func (z *zone) markPieces(keys region.Range, c claimant) {
+	z.pieces.Update(z.pieces.Around(keys), func(p piece) piece {
+		if p.source != stopped {
+			p.mark, p.forked = p.mark.with(c.store), p.forked || c.refused
+		}
+		return p
+	})
+}
+
+// vagueToList returns the range of the store's vague claim, if a lane should have it listed now. That is at most once a tick.
+func (s *Stream) vagueToList(in Lane) (keys region.Range, due bool) {
+	if in != Urgent || s.clarifiedIn == s.ticks || slices.ContainsFunc(s.scans, func(c *Scan) bool { return c.clarifies }) {
+		return keys, false
+	}
+	return s.frontier.vague.of(s.source)
+}
+
+// clarify takes what such a list has covered out of the range, unless claims that it lacks have become vague since.
+func (s *Stream) clarify(scan *Scan) {
+	vague, answer := &s.frontier.vague, scan.answer
+	switch keys, _ := vague.of(s.source); {
+	case answer.Position < s.blurredThrough || !keys.Equal(scan.Ranges[0].Keys):
+	case answer.Covered == len(scan.Ranges):
+		vague.end(s.source)
+	default:
+		vague.set(s.source, region.Range{Start: answer.Next, End: keys.End})
+	}
+}
