@@ -6,10 +6,11 @@
 
 **Fix.** The rival is asked about that one too, and cannot win if it has expired.
 
-**Left.** The point can pass between that answer and the move. And such a subscriber still expires if it loses its server, as the manual says.
-Both need a subscriber that is a whole window behind what has been captured, or a stall past retention's longest wait, and both end with the error that is promised for that.
-A rival's answer is the same whether or not the point is about to pass. Keeping the old stream until the new one has advanced would close the first way, and was not tried.
+The point could still pass between that answer and the move. So the stream that is left now stays open, unread, until the new one has advanced. If that is refused as expired, the feed goes back.
+It cannot once its resolved timestamp has risen, since the old stream would repeat what that covers.
 
-**Cost.** One more probe in such a race.
+**Limit.** Such a subscriber still expires if it loses its server, as the manual says, or moves within its contents or a long value, neither of which can be taken up twice.
 
-**Test.** `TestAFeedWithABacklogMovesOnlyIfThatGains`. The runs on a full link were not repeated.
+**Cost.** One more probe in such a race, and two streams for a moment after each.
+
+**Tests.** `TestAFeedWithABacklogMovesOnlyIfThatGains` and `TestAFeedThatIsRefusedAsExpiredGoesBackToTheStreamThatItLeft`. The runs on a full link were not repeated.

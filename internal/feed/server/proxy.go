@@ -12,6 +12,7 @@ import (
 	"quarry.example/quarry/internal/feed/feedconn"
 	"quarry.example/quarry/internal/feed/feedwire"
 	"quarry.example/quarry/internal/feed/merge"
+	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 )
@@ -157,7 +158,10 @@ func (p *proxy) call(server string, request *quarryv1.SubscribeRequest) *feedcon
 // refused ends the proxy, unless the refusal only says to ask another server. In the middle of a change it waits for
 // memory, since a gRPC subscriber could be sent away only with all the others on its connection.
 func (p *proxy) refused(err error) refused {
-	if waits := p.begun != nil && errors.Is(err, errFull); !waits && !errors.Is(err, merge.ErrElsewhere) && !errors.Is(err, merge.ErrShortLog) {
+	switch {
+	case p.begun != nil && errors.Is(err, errFull), errors.Is(err, merge.ErrElsewhere), errors.Is(err, merge.ErrShortLog):
+	case errors.Is(err, refusal.Expired): // The feed ends with it, unless it can go back to another server.
+	default:
 		p.err = cmp.Or(p.err, err)
 	}
 	return refused{err}

@@ -73,6 +73,7 @@ type Feed struct {
 	config Config
 	// pieces are in key order, and byResolved has them in the order in which they were last tried.
 	pieces, byResolved []*piece
+	retreats           []retreat
 	// trouble is why a stream last failed, and err why the feed has.
 	trouble, err error
 
@@ -124,6 +125,7 @@ func New(config Config, now time.Time) *Feed {
 // Close ends all its streams and probes.
 func (f *Feed) Close() {
 	f.homing.probes.close()
+	f.endRetreats(func(retreat) bool { return true })
 	for _, p := range f.pieces {
 		f.hangUp(p)
 	}

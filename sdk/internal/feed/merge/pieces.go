@@ -94,6 +94,7 @@ func (f *Feed) check(p *piece, now time.Time) bool {
 		if accepted && f.config.Lost != nil {
 			f.config.Lost(err)
 		}
+	case errors.Is(err, refusal.Expired) && f.goBack(p, now):
 	default:
 		f.err = err
 	}
@@ -144,11 +145,10 @@ func (f *Feed) move(places []place, pattern piece, now time.Time) {
 		}
 		moved = append(moved, &p)
 	}
-	first := slices.IndexFunc(f.pieces, func(p *piece) bool { return p.keys.Overlaps(all) })
-	end := first
-	for ; end < len(f.pieces) && f.pieces[end].keys.Overlaps(all); end++ {
-		if !slices.Contains(moved, f.pieces[end]) {
-			f.hangUp(f.pieces[end])
+	first, end := f.piecesIn(all)
+	for _, old := range f.pieces[first:end] {
+		if !slices.Contains(moved, old) {
+			f.hangUp(old)
 		}
 	}
 	f.pieces = slices.Concat(f.pieces[:first], moved, f.pieces[end:])
@@ -157,6 +157,15 @@ func (f *Feed) move(places []place, pattern piece, now time.Time) {
 			f.open(p, now)
 		}
 	}
+}
+
+// piecesIn returns the bounds in pieces of those that overlap some of the feed's keys.
+func (f *Feed) piecesIn(keys region.Range) (first, end int) {
+	first = slices.IndexFunc(f.pieces, func(p *piece) bool { return p.keys.Overlaps(keys) })
+	for end = first; end < len(f.pieces) && f.pieces[end].keys.Overlaps(keys); {
+		end++
+	}
+	return first, end
 }
 
 func (to place) has(p *piece) bool {

@@ -44,6 +44,7 @@ func (f *Feed) review(now time.Time) {
 		f.homing.probes.close()
 		f.homing.due = now
 	}
+	f.endRetreats(func(r retreat) bool { return !f.isOpen(r) })
 	calm := !f.inContents
 	for _, p := range f.pieces {
 		late := f.isLate(p, now)
@@ -215,6 +216,7 @@ func (f *Feed) flee(p *piece, now time.Time) {
 	if p.gathers {
 		p.race.rivals = f.choose(p.keys, false, now, p.isRival)
 	}
+	f.keepRetreat(p.race.rivals)
 	f.move(p.race.rivals, piece{fled: true}, now)
 }
 
@@ -290,6 +292,9 @@ func (f *Feed) goHome(calm bool, now time.Time) {
 	shown := resolved != 0 && (urgent || !f.isOld(resolved, f.pieces[0], at)) || urgent && errors.Is(err, ErrFullLink)
 	if shown && calm && f.inParts == nil {
 		h.probes.close()
+		if urgent {
+			f.keepRetreat(h.places)
+		}
 		f.move(h.places, piece{}, now)
 	}
 	if now.Before(h.due) {

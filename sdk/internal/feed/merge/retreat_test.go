@@ -1,6 +1,4 @@
-//go:build known
-
-package cases
+package merge_test
 
 import (
 	"cmp"
@@ -16,39 +14,62 @@ import (
 	"quarry.example/quarry/region"
 )
 
-// A feed outlives its move from a slow server, though retention passes it after the other has answered its probes.
-func TestKF5_AMoveEndsNoFeedThatCouldHaveStayed(t *testing.T) {
-	leaveSlowServer(t, refusal.Expired.Because("the start is before the retention point"))
+func TestAFeedThatIsRefusedAsExpiredGoesBackToTheStreamThatItLeft(t *testing.T) {
+	n, feed := leaveSlowServer(t, refusal.Expired.Because("the start is before the retention point"))
+	require.False(t, n.first.closed)
+	n.first.next = feed.Resolved() + 1
+	m, _, err := feed.Read(n.now)
+	require.NoError(t, err)
+	require.Equal(t, feed.Resolved(), m.Resolved)
+	feed.Close()
+	require.True(t, n.first.closed)
 }
 
-// Retention has not passed it.
-func TestKF5_Control(t *testing.T) { leaveSlowServer(t, nil) }
+func TestTheStreamThatAFeedLeftIsClosedOnceTheNewOneAdvances(t *testing.T) {
+	n, feed := leaveSlowServer(t, nil)
+	n.last.next = feed.Resolved() + 1
+	n.run(t, feed, 10)
+	require.True(t, n.first.closed)
+}
+
+type scripted struct {
+	next   region.Timestamp
+	err    error
+	closed bool
+}
+
+func (s *scripted) Read() (m feedwire.Message, some bool) {
+	m.Resolved, s.next = s.next, 0
+	return m, m.Resolved != 0
+}
+
+func (s *scripted) State() (bool, error) { return s.err == nil, s.err }
+func (s *scripted) Close()               { s.closed = true }
 
 // twoServers has a slow one, which is the first to be asked. The other answers a subscription with verdict.
 type twoServers struct {
 	now     time.Time
 	slow    string
 	verdict error
-	moved   bool
+	// first is the slow one's stream, and last the other's latest.
+	first, last *scripted
 }
 
 type reply struct {
 	resolved region.Timestamp
 	at       time.Time
-	err      error
 }
 
-func (reply) Read() (feedwire.Message, bool)                 { return feedwire.Message{}, false }
-func (r reply) State() (bool, error)                         { return r.err == nil, r.err }
 func (r reply) Answer() (region.Timestamp, time.Time, error) { return r.resolved, r.at, nil }
 func (reply) Close()                                         {}
 
 func (n *twoServers) Open(server string, _ *quarryv1.SubscribeRequest) merge.Stream {
 	if n.slow = cmp.Or(n.slow, server); server == n.slow {
-		return reply{}
+		n.first = cmp.Or(n.first, new(scripted))
+		return n.first
 	}
-	n.moved = true
-	return reply{err: n.verdict}
+	n.last = &scripted{err: n.verdict}
+	return n.last
 }
 
 func (n *twoServers) Probe(server string, _ *quarryv1.SubscribeRequest) merge.Probe {
@@ -60,7 +81,7 @@ func (n *twoServers) Probe(server string, _ *quarryv1.SubscribeRequest) merge.Pr
 
 func (*twoServers) Refresh(bool) {}
 
-func leaveSlowServer(t *testing.T, verdict error) {
+func leaveSlowServer(t *testing.T, verdict error) (*twoServers, *merge.Feed) {
 	n, middle := &twoServers{now: time.Now(), verdict: verdict}, []byte("m")
 	var directory merge.Directory
 	directory.Update(&quarryv1.ListFeedServersResponse{
@@ -70,10 +91,15 @@ func leaveSlowServer(t *testing.T, verdict error) {
 		}},
 	})
 	feed := merge.New(merge.Config{Keys: region.Range{End: middle}, After: region.TimestampAt(n.now), Directory: &directory, Network: n}, n.now)
-	for range 1000 {
+	n.run(t, feed, 1000)
+	require.NotNil(t, n.last)
+	return n, feed
+}
+
+func (n *twoServers) run(t *testing.T, feed *merge.Feed, steps int) {
+	for range steps {
 		n.now = n.now.Add(50 * time.Millisecond)
 		_, _, err := feed.Read(n.now)
 		require.NoError(t, err)
 	}
-	require.True(t, n.moved)
 }
