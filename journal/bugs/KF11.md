@@ -14,6 +14,14 @@ A scan that only lists keys no longer waits for a reading of the retention point
 
 **Test.** `TestARegionThatMovesFasterThanTheReplicasAnswerIsFollowedAndRead`.
 
+## Reads that a release cuts short
+
+A release threw away all that a scan had read of those keys, even if that part had long been finished. Now the scan keeps its finished parts, and the keys before the one that `History` had come to.
+The next store goes on from there, so a long history is read over several moves. `TestAScanKeepsWhatItHadReadBeforeARelease` and `TestARegionAdvancesThoughItMovesBeforeItsWholeHistoryCanBeRead` show it.
+
+The third row remains where `History` gets past no key before the release. A store that had deleted its history gives the same empty answer as one with no changes.
+Only a new obligation could tell them apart: to keep history until reads end. A hung read would then hold up the move.
+
 ## The starved tests
 
 These ran under `-race`, unchanged, after the fix. None failed for want of a resolved timestamp.

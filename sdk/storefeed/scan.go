@@ -11,6 +11,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"sync/atomic"
 
 	"quarry.example/quarry/internal/feed/feedwire"
 	"quarry.example/quarry/internal/feed/holdtree"
@@ -28,10 +29,10 @@ var errFull = errors.New("the answer is full")
 type scan struct {
 	store   *Store
 	request *storewire.Scan
-	// planned is the parts to read, and released marks those that have lost a key since. The store's
-	// lock guards released and sieve.
+	// planned is the parts to read, and released marks those that have lost a key since. What is read of one after
+	// that may have been half deleted. The store's lock guards sieve.
 	planned  []storewire.Part
-	released []bool
+	released []atomic.Bool
 	sieve    sieve
 	// keyBytes and holds count what has been planned.
 	keyBytes, holds int
@@ -148,7 +149,7 @@ func (c *scan) begin() error {
 	c.answer.KnowsPromises, c.answer.Promising = true, c.attaches() && c.request.Through == storewire.WithPromises
 	c.answer.Ranked = c.answer.Promising || c.attaches() && c.request.Through == storewire.WithRanks
 	c.plan()
-	c.released = make([]bool, len(c.planned))
+	c.released = make([]atomic.Bool, len(c.planned))
 	s.scans = append(s.scans, c)
 	// The answer cannot be used before the stream has come this far.
 	s.stream.hurry()
@@ -230,11 +231,12 @@ func (c *scan) read(ctx context.Context, part storewire.Part) (whole bool) {
 	// key is the last one yielded, and keyFrom where its changes begin.
 	var key []byte
 	var judged verdict
+	released := &c.released[c.reading-1]
 	from, keyFrom, count := len(c.changes), len(c.changes), c.count
 	err := c.call(ctx, asked, part.Keys, func(change region.Change) error {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		if c.answer.Full || c.ended || judged == putOff {
+		if c.answer.Full || c.ended || judged == putOff || released.Load() {
 			return errFull
 		}
 		if !bytes.Equal(key, change.Key) {
@@ -256,6 +258,9 @@ func (c *scan) read(ctx context.Context, part storewire.Part) (whole bool) {
 	switch end := expiryBorder(part.Keys, err); {
 	case c.ended:
 		return false
+	case released.Load():
+		c.changes = c.changes[:keyFrom]
+		return c.abandon(part, key, c.changes[from:], err)
 	case c.answer.Full:
 		c.cut(part, key, c.changes[from:keyFrom], c.changes[keyFrom:])
 		return false
@@ -349,16 +354,26 @@ func (c *scan) cut(part storewire.Part, key, earlier, partial []byte) {
 	}
 }
 
+// abandon answers a part that was released as it was read. Storage had then come to key, so the changes before that are whole.
+func (c *scan) abandon(part storewire.Part, key, earlier []byte, err error) (whole bool) {
+	if sound := err == nil || errors.Is(err, errFull); sound && bytes.Compare(part.Keys.Start, key) < 0 {
+		c.cut(part, key, earlier, nil)
+		return false
+	}
+	part.Outcome, part.Holds, c.answer.Full = storewire.Released, nil, false
+	c.answer.Parts = append(c.answer.Parts, part)
+	return true
+}
+
 // release notes that keys have left the store. The caller holds the store's lock.
 func (c *scan) release(keys region.Range) {
 	first := sort.Search(len(c.planned), func(i int) bool { return c.planned[i].Keys.EndsAfter(keys.Start) })
 	for i := first; i < len(c.planned) && keys.EndsAfter(c.planned[i].Keys.Start); i++ {
-		c.released[i] = true
+		c.released[i].Store(true)
 	}
 }
 
-// end withdraws what was read of released ranges, whose history may have been half deleted. A store
-// that has been closed hears of no release, so then nothing can be trusted.
+// end fails if the store has been closed. It then hears of no release, so nothing that was read can be trusted.
 func (c *scan) end() error {
 	c.ended = true
 	c.store.mu.Lock()
@@ -367,16 +382,6 @@ func (c *scan) end() error {
 	c.store.mu.Unlock()
 	if closed {
 		return errClosed
-	}
-	planned := 0
-	for i := range c.answer.Parts {
-		part := &c.answer.Parts[i]
-		for planned < len(c.planned)-1 && !c.planned[planned].Keys.EndsAfter(part.Keys.Start) {
-			planned++
-		}
-		if c.released[planned] {
-			part.Outcome, part.Changes, part.Holds = storewire.Released, nil, nil
-		}
 	}
 	return nil
 }

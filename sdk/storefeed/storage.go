@@ -26,7 +26,7 @@ func (ExpiredError) Unwrap() error { return ErrExpired }
 //
 // Both methods stop and return the error if yield returns one. That is how a long read is cut
 // into pieces, each a call that begins where the last one stopped. yield copies what it is given. If
-// the keys are released during a call, its result is ignored.
+// the keys are released during a call, what it yields from then on is ignored.
 type Storage interface {
 	// History yields the changes to keys that are later than after and no later than through, in
 	// key order and each key's oldest first. It yields all those committed before the call, and
