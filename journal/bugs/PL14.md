@@ -11,10 +11,14 @@ For a store that does not tell, the time of its last new mark stands in. That al
 
 The number goes by gRPC, since gateways and replicas of v0.6.0 refuse a longer frame. The model has the rule, and loses a write if a taker may give a receipt before it has told.
 
-**Left.** The feeds still expire if a lost store had taken any region that was released later. Say regions are released to it at 5 and 6, and it tells of 6.
-Either the first never arrived, and its giver has every write, or it arrived, took writes, and its receipt was lost. The replicas and the giver hold the same in both, and in the second the feeds must expire.
-Telling those apart needs a record of each move on the replicas, which was not tried.
+**Regions that overtake.** With one timestamp, a region released at 5 expired if any lost store had taken one released at 6. A taker now tells of each region, and the replicas keep its latest 32 apart.
+A claim also returns if its own taker was given up without having told of it. Other stores' lists prove nothing, since a region has a new timestamp after each move.
+A record starts at the present, because moves before version 7 were never told. The model does not have this second rule.
 
-**Cost.** One more write for each move and each start. Two sections of the snapshot, from version 7.
+Having the giver say that it never sent the region was the other way considered. That does not cover one that is lost on its way, nor a giver that restarts.
 
-**Test.** `TestALostTakerExpiresOnlyTheFeedsOfARegionThatReachedIt`.
+**Left.** The feeds still expire if the taker took more than 32 later regions, or restarted after taking one. A new process tells only of its newest claim, and may serve any older one that its last had saved.
+
+**Cost.** One more write for each move and each start. Two sections of the snapshot, from version 7, with up to 300 bytes for each store.
+
+**Tests.** `TestALostTakerExpiresOnlyTheFeedsOfARegionThatReachedIt` and `TestARegionThatAnotherOvertookOnItsWayToALostTakerKeepsItsFeeds`.

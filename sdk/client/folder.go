@@ -79,9 +79,9 @@ func (c *Client) SaveMark(ctx context.Context, mark region.Mark) error {
 	return err
 }
 
-// SaveNewestClaim tells the replicas the latest Released of the folder's claims. If the store is lost, a region that was
-// released to it later then returns to its giver, and its feeds go on. A process that calls it at all must do so before its
-// first mark, and again before it shows any region that it has taken.
+// SaveNewestClaim tells the replicas which regions have reached the store. If it is lost, one that was still on its way
+// returns to its giver, and its feeds go on. A process that calls it at all must do so before its first mark, with the
+// latest Released of the folder's claims. It must then give that of each region that it takes, before it shows the region.
 func (c *Client) SaveNewestClaim(ctx context.Context, released region.Timestamp) error {
 	request := &quarryv1.AllocateTimestampsRequest{Session: c.timestamps.session.Load(), Mark: new(quarryv1.Mark), NewestClaim: new(uint64(released))}
 	_, err := unary(ctx, c, leaderOnly, quarryv1.NewMapServiceClient, quarryv1.MapServiceClient.AllocateTimestamps, request)

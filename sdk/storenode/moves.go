@@ -84,11 +84,13 @@ func (n *Node) deliver(c *ledger.Claim) {
 	}
 }
 
-// tellNewestClaim follows a process's first save, and each that takes a region.
-func (n *Node) tellNewestClaim(saved *view) error {
+// tellNewestClaim follows a process's first save, and each that takes a region. After the first it tells only of that region.
+func (n *Node) tellNewestClaim(old, saved *view) error {
 	var newest region.Timestamp
 	for _, c := range saved.Claims {
-		newest = max(newest, c.Released)
+		if old.unsaved != nil || !old.Has(c) {
+			newest = max(newest, c.Released)
+		}
 	}
 	return retry(n.life, refusal.Retryable, func() error { return n.config.Client.SaveNewestClaim(n.life, newest) })
 }

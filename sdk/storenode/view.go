@@ -101,7 +101,7 @@ func (n *Node) commit(edit ledger.Edit, save func(Batch) (uint64, error)) error 
 	n.withdraw(old, next)
 	saves, err := save(batch)
 	if err == nil && (old.unsaved != nil || len(edit.Receipts) > 0) {
-		err = n.tellNewestClaim(next)
+		err = n.tellNewestClaim(old, next)
 	}
 	if n.fatal(err) != nil {
 		return err

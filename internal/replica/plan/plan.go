@@ -50,8 +50,8 @@ type Claim struct {
 	Taker uint64
 	// Spare says that nobody serves it. Doubted says that its store has reason to think that a newer copy exists, or did.
 	Spare, Doubted bool
-	// Recent says that it began to leave under the store's last plan.
-	Recent bool
+	// Recent says that it began to leave under the store's last plan, and Missed that its taker was given up without having served it.
+	Recent, Missed bool
 	// Superseded says, of a store that keeps no claims, that the region went on without it.
 	Superseded bool
 }
@@ -161,8 +161,8 @@ func judge(claims []Held, answers []Answer, intactFrom region.Timestamp) (kept, 
 	for i, c := range claims {
 		_, awaited := find(answers, c.Taker)
 		own, _ := find(answers, c.Store)
-		// Had it been taken, one of these stores would still have its successor.
-		untaken := c.Recent && c.Released >= intactFrom
+		// Had it been taken, one of these stores would still have its successor, or its taker would have said so.
+		untaken := c.Recent && (c.Released >= intactFrom || c.Missed)
 		if beaten[i] || c.Doubted || answers[own].Gone || c.Taker != 0 && !awaited && !untaken {
 			outranked = append(outranked, c)
 		} else {

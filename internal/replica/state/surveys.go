@@ -61,6 +61,8 @@ type SurveyView struct {
 	*quarryv1.SurveyState
 	Closed, HasClaims bool
 	IntactFrom        region.Timestamp
+	// Lost has what each store had taken that has been given up since the last plan.
+	Lost map[uint64]stores.Taken
 	// Summary is the last plan's encoded PlanSummary, if it has one.
 	Summary []byte
 	// These are set while a survey is under way. Unable are the stores that have said that they answer none.
@@ -82,7 +84,7 @@ func (m *Machine) Survey() SurveyView {
 	view := SurveyView{SurveyState: m.surveys.State(), Closed: m.registry.Closed(), HasClaims: m.registry.HasClaims(), IntactFrom: m.surveys.IntactFrom()}
 	if view.Summary = m.surveys.Summary(); view.GetSurvey() != 0 {
 		view.Roster, view.Unable = m.registry.Roster(), m.surveys.Unable()
-		view.Gone, view.Omitted = m.registry.Gone(), m.registry.Omitted()
+		view.Gone, view.Omitted, view.Lost = m.registry.Gone(), m.registry.Omitted(), m.surveys.Lost()
 		if m.registry.MayHaveStrays() {
 			view.Kin = stores.Kin{Clusters: m.kin(), Replicas: m.registry.Kin().Replicas}
 		}

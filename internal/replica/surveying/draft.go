@@ -44,6 +44,7 @@ type draft struct {
 func newDraft(view state.SurveyView, answers []plan.Answer, regions *regionmap.Map) *draft {
 	d := &draft{survey: view.GetSurvey(), roster: view.Roster, gone: view.Gone}
 	markSuperseded(answers, regions)
+	markMissed(answers, view.Lost)
 	p, err := plan.Make(answers, view.IntactFrom)
 	if err == nil {
 		d.summary = summarize(p)

@@ -7,19 +7,27 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/replica/plan"
+	"quarry.example/quarry/server/internal/replica/state/stores"
 )
 
-// A region that never reached its lost taker returns to its giver, though one that left later did reach it.
-func TestPL14_ARegionThatWasOvertakenOnItsWayReturns(t *testing.T) { loseTheTaker(t, 6) }
+// A region that never reached its lost taker returns to its giver, though many that left later did reach it.
+func TestPL14_ARegionThatManyOvertookOnItsWayReturns(t *testing.T) { loseTheTaker(t, 33) }
 
-// The taker's newest region had left earlier.
-func TestPL14_Control(t *testing.T) { loseTheTaker(t, 4) }
+// They are fewer.
+func TestPL14_Control(t *testing.T) { loseTheTaker(t, 32) }
 
-func loseTheTaker(t *testing.T, newestTaken region.Timestamp) {
-	giver := plan.Answer{Store: 1, KeepsClaims: true, Claims: []plan.Claim{{ID: 1, Taker: 2, Released: 5, Recent: true}}}
-	p, err := plan.Make([]plan.Answer{giver}, newestTaken+1)
+func loseTheTaker(t *testing.T, later region.Timestamp) {
+	const released = 5
+	d := wire.Decode(wire.AppendUints(nil, released, 0))
+	taken := stores.ReadTaken(&d)
+	for i := range later {
+		taken.Add(released + 1 + i)
+	}
+	leaving := plan.Claim{ID: 1, Taker: 2, Released: released, Recent: true, Missed: taken.Lacks(released)}
+	p, err := plan.Make([]plan.Answer{{Store: 1, KeepsClaims: true, Claims: []plan.Claim{leaving}}}, taken.End())
 	require.NoError(t, err)
 	require.Empty(t, p.Grants, "the keys are made anew, so their feeds expire")
 }

@@ -41,8 +41,10 @@ type Table struct {
 	// given up since the last plan and may have had claims, or 0.
 	stranded map[uint64]bool
 	givenUp  uint64
-	// lostBefore is the latest UntakenFrom of the stores that were so given up, or 0 if one had none.
+	// lostBefore is the latest End of what the stores that were so given up had taken, or 0 if one had none.
 	lostBefore region.Timestamp
+	// lost has what each of them had taken.
+	lost map[uint64]stores.Taken
 	// refused has the stores whose last report said that the map keeps refusing a region that they serve.
 	refused map[uint64]bool
 	draft   draft
@@ -59,7 +61,7 @@ type Table struct {
 // New returns a table that has had no survey.
 func New(s *stores.Table, c *counters.Table, f *feeds.Table, regions *regionmap.Map) *Table {
 	return &Table{ended: true, unable: map[uint64]bool{}, stranded: map[uint64]bool{}, refused: map[uint64]bool{},
-		stores: s, counters: c, feeds: f, regions: regions}
+		lost: map[uint64]stores.Taken{}, stores: s, counters: c, feeds: f, regions: regions}
 }
 
 // Refound follows a restore. The last plan was another cluster's, so no store is to adopt it here.
@@ -97,6 +99,7 @@ func (t *Table) adopt(plan committed) {
 	t.end()
 	t.plan, t.givenUp, t.lostBefore = plan, 0, 0
 	clear(t.stranded)
+	clear(t.lost)
 }
 
 // Begin starts a survey unless one is under way, and sets its deadline.
@@ -170,7 +173,8 @@ func mark(set map[uint64]bool, id uint64, in bool) {
 func (t *Table) NoteRemoval(request *quarryv1.RemoveStoreRequest) {
 	delete(t.refused, request.GetStore())
 	if delete(t.stranded, request.GetStore()); request.GetGiveUpKeys() && t.stores.HasClaims() && !t.stores.HasNoClaim(request.GetStore()) {
-		if from := t.stores.UntakenFrom(request.GetStore()); from == 0 {
+		t.lost[request.GetStore()] = t.stores.Taken(request.GetStore())
+		if from := t.lost[request.GetStore()].End(); from == 0 {
 			t.lostBefore = 0
 		} else if t.givenUp == 0 || t.lostBefore != 0 {
 			t.lostBefore = max(t.lostBefore, from)
@@ -188,6 +192,14 @@ func (t *Table) IntactFrom() region.Timestamp {
 		return t.lostBefore
 	}
 	return math.MaxUint64
+}
+
+// Lost returns what each store had taken that has been given up under this cluster's last plan.
+func (t *Table) Lost() map[uint64]stores.Taken {
+	if !t.plan.hasClaims {
+		return nil
+	}
+	return maps.Clone(t.lost)
 }
 
 // CheckSpares says why a store's spares may be the last copies of their keys.
@@ -236,8 +248,20 @@ func (t *Table) Sections() []rules.Section {
 	}
 }
 
-func (t *Table) saveLosses() []byte         { return wire.AppendUints(nil, uint64(t.lostBefore)) }
-func (t *Table) loadLosses(d *wire.Decoder) { t.lostBefore = region.Timestamp(d.Uint()) }
+func (t *Table) saveLosses() []byte {
+	buf := wire.AppendUints(nil, uint64(t.lostBefore))
+	for _, id := range slices.Sorted(maps.Keys(t.lost)) {
+		buf = t.lost[id].AppendTo(wire.AppendUints(buf, id))
+	}
+	return buf
+}
+
+func (t *Table) loadLosses(d *wire.Decoder) {
+	for t.lostBefore = region.Timestamp(d.Uint()); d.More(); {
+		id := d.Uint()
+		t.lost[id] = stores.ReadTaken(d)
+	}
+}
 
 func (t *Table) capture() func() []byte {
 	head := wire.AppendUints(nil, t.number, rules.Bit(t.ended), uint64(t.deadline), rules.Bit(t.restored), t.givenUp)
