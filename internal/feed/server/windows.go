@@ -56,10 +56,15 @@ func (w *windows) fit(bytes int) int {
 	return bytes
 }
 
-// shortenWindow halves one that has given bytes, and returns its end. What has been given of the later half is given again.
-func (w *windows) shortenWindow(floor, through region.Timestamp, bytes int) region.Timestamp {
-	if bytes = w.fit(bytes); w.given < bytes || w.pace(floor, through) < 2*goodPace {
+// shortenWindow halves one that has given what fits, and returns its end. What has been given of the later half is given again.
+func (w *windows) shortenWindow(floor, through region.Timestamp, usual int) region.Timestamp {
+	bytes := w.fit(usual)
+	if w.given < bytes || w.pace(floor, through) < 2*goodPace {
 		return through
+	}
+	// Each halving costs a slow reader seconds, for every shard, before its first resolved timestamp. Each doubling gives it one.
+	if bytes < usual && w.reach == longestReach {
+		w.reach = grain
 	}
 	for w.earlier, w.given = w.earlier+w.given-bytes/4, bytes/4; w.reach > grain && (w.reachEnd(floor) >= through || w.reach >= through-floor); {
 		w.reach /= 2
