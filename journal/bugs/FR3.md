@@ -14,6 +14,7 @@ A server that is full now waits for memory inside a long value (`TestAFullServer
 
 **Left.** One that gives way still closes the connection, but it is ending every stream on that anyway. So does one that is cut off, and sends a subscriber away inside a long value.
 Expiry there stays `INTERNAL`: the message's length has been sent, a gRPC client reports a short message before any status, and padding would be a wrong value.
+Resetting only the stream would spare the connection, but gRPC gives a handler no way to choose a code that clients retry. Keeping every begun value whole has no bound. `go run ./test/known FR3` shows the expiry.
 
 **Cost.** The subscriber is sent again what followed its last resolved timestamp.
 
