@@ -975,8 +975,8 @@ type AllocateTimestampsRequest struct {
 	Session uint64 `protobuf:"fixed64,2,opt,name=session,proto3" json:"session,omitempty"`
 	// A mark that the session's folder has saved. Once the call has succeeded, no older copy of the folder can register.
 	Mark *Mark `protobuf:"bytes,130,opt,name=mark,proto3" json:"mark,omitempty"`
-	// The latest `released` of the claims that the folder has at that mark. A process that gives it once must do so for
-	// every region that it takes, before it serves that. If the store is lost, regions released later return to their givers.
+	// A process first gives the latest `released` of its folder's claims, and must then give that of each region that it
+	// takes, before it serves it. If the store is lost, regions that never reached it return to their givers.
 	NewestClaim   *uint64 `protobuf:"varint,131,opt,name=newest_claim,json=newestClaim,proto3,oneof" json:"newest_claim,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
