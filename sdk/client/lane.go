@@ -27,8 +27,6 @@ const (
 	fullWeight = wire.ReadWindow / 2
 	// A caller that waits for its answer is clocked by that already, so fewWaiters of those need not share messages.
 	fewWaiters = 16
-	// After mostSlowTries, a long request has the time that it needs at 16 KiB a second.
-	mostSlowTries = 6
 )
 
 var (
@@ -304,11 +302,13 @@ func (l *lane) transmit(c *call, conn *framed.Conn, now time.Time) bool {
 	return true
 }
 
-func (c *call) isLong() bool { return len(c.body) > wire.WholeBatchBytes }
+func (c *call) isLong() bool {
+	return framed.SendingTime(len(c.body)<<framed.NarrowestLink) > time.Second
+}
 
 // sendingTime doubles until a long request gets through, or a narrow link would carry the start of it for good.
 func (l *lane) sendingTime(c *call) time.Duration {
-	return framed.SendingTime(len(c.body)) << l.slowTries
+	return max(framed.SendingTime(len(c.body)), time.Second) << l.slowTries
 }
 
 // flushLater has unlock write what is queued on conn.
@@ -333,7 +333,7 @@ func (l *lane) withdraw(c *call) {
 // putBack has a call sent again, if anybody still waits for it.
 func (l *lane) putBack(c *call, maybeDone bool) {
 	if c.isLong() && time.Since(c.sentAt) > l.sendingTime(c) {
-		l.slowTries = min(l.slowTries+1, mostSlowTries)
+		l.slowTries = min(l.slowTries+1, framed.NarrowestLink)
 	}
 	l.withdraw(c)
 	c.maybeDone, l.crowdedSince = c.maybeDone || maybeDone, time.Time{}

@@ -18,8 +18,9 @@ func TestALongRequestGetsTwiceTheTimeAfterATryThatUsedItUp(t *testing.T) {
 	l := &lane{laneKind: laneKind{handsBack: true, flush: func(*framed.Conn) {}}}
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	length := 1 << 20
 	allowed := func(lasts time.Duration) time.Duration {
-		c, sent := &call{lane: l, body: make([]byte, 1<<20)}, time.Now().Add(-lasts)
+		c, sent := &call{lane: l, body: make([]byte, length)}, time.Now().Add(-lasts)
 		require.True(t, l.transmit(c, conn, sent))
 		l.putBack(c, true)
 		return conn.ArrivedBy().Sub(sent)
@@ -29,4 +30,6 @@ func TestALongRequestGetsTwiceTheTimeAfterATryThatUsedItUp(t *testing.T) {
 	for _, seconds := range []int{2, 4, 8, 16, 32, 64, 64} {
 		require.Equal(t, time.Duration(seconds)*time.Second, allowed(time.Hour))
 	}
+	length = 160 << 10
+	require.Equal(t, 64*time.Second, allowed(time.Hour))
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -121,9 +122,11 @@ func (s *Sender) Admit(ctx context.Context, length int) (release func(), err err
 		return nil, err
 	}
 	// A sender that is cut off only sends the same again, so a slow one is left alone until its room is wanted.
+	// Those that wait for its own shares are behind the same link, and would be no quicker.
+	stalledAt := time.Now().Add(framed.Patience(length << framed.NarrowestLink))
 	reading, read := context.WithCancel(context.WithoutCancel(ctx))
 	late := time.AfterFunc(framed.Patience(length), func() {
-		for !room.wanted(shares) {
+		for !room.wanted() && (time.Now().Before(stalledAt) || !slices.ContainsFunc(shares, room.shares.Short)) {
 			if !wake.Sleep(reading, lateCheck) {
 				return
 			}

@@ -22,7 +22,7 @@ func TestASlowSenderIsCutOffOnlyOnceItsRoomIsWanted(t *testing.T) {
 				require.NoError(t, err)
 				defer release()
 			}
-			time.Sleep(time.Minute)
+			time.Sleep(time.Hour)
 			require.Empty(t, cut)
 			go func() {
 				if release, err := admit(waiter); err == nil {
@@ -33,4 +33,20 @@ func TestASlowSenderIsCutOffOnlyOnceItsRoomIsWanted(t *testing.T) {
 			require.NotEmpty(t, cut)
 		})
 	}
+}
+
+func TestSlowSendersOfOneHostTakeTurns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		intake := NewIntake()
+		for _, from := range []string{"a:1", "a:2", "a:3"} {
+			go func() {
+				sender := &Sender{From: from, Intake: intake, HangUp: func() { t.Error(from, "was cut off") }}
+				if release, err := sender.Admit(t.Context(), 3<<20); err == nil {
+					time.Sleep(time.Minute)
+					release()
+				}
+			}()
+		}
+		time.Sleep(time.Hour)
+	})
 }

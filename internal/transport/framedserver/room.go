@@ -52,11 +52,11 @@ func (r *room) take(ctx context.Context, bytes int, shares ...budget.Share) (rel
 	}
 }
 
-// wanted reports whether a batch has just waited for a place, or waits for one of the shares.
-func (r *room) wanted(shares []budget.Share) bool {
+// wanted reports whether a batch has just waited for a place.
+func (r *room) wanted() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return len(r.waiting) > 0 || time.Since(r.waitedAt) <= lateCheck || slices.ContainsFunc(shares, r.shares.Short)
+	return len(r.waiting) > 0 || time.Since(r.waitedAt) <= lateCheck
 }
 
 func (r *room) leave(own *place) {

@@ -81,6 +81,9 @@ type Conn struct {
 // SendingTime is how long a request of this length takes over the slowest link that servers wait for.
 func SendingTime(length int) time.Duration { return time.Duration(length) * time.Second / (1 << 20) }
 
+// NarrowestLink is how often SendingTime is doubled for 16 KiB a second, which is served while nobody else waits.
+const NarrowestLink = 6
+
 // Patience is how long a server keeps room for a request of this length while others want it.
 func Patience(length int) time.Duration { return 2*time.Second + SendingTime(length) }
 
@@ -181,8 +184,8 @@ func (c *Conn) Queue(op wire.Op, body []byte, e Exchange) (message uint64, err e
 func (c *Conn) AllowUntil(arrivedBy time.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if !c.arrivedBy.IsZero() {
-		c.arrivedBy = arrivedBy
+	if c.pending[c.nextID] != nil {
+		c.arrivedBy, c.longID = arrivedBy, c.nextID
 	}
 }
 
