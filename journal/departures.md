@@ -23,5 +23,5 @@ If marks from closed clusters bind other folders, it locks the true one out.
 
 ## Limits
 
-If both folders have served, each lacks something, and once both have registered each is refused. The operator then accepts one, or restores again and starts only one.
+If both folders have served, each lacks something, and once one has registered and the other has tried to, each is refused ([ZR8](bugs/ZR8.md)). The operator then accepts one, or restores again and starts only one.
 A store that saves no departures, as none of v0.6.0 does, is judged by its mark alone.

@@ -25,7 +25,8 @@ func (l lostClusters) includes(status *quarryv1.StatusResponse) bool {
 }
 
 // checkStopped fails if one of their replicas answers. A store that was left out may still confirm writes there, so its keys must not be made anew.
-func (c *Client) checkStopped(ctx context.Context, lost lostClusters) error {
+// If the plan grants none, a backup may be tried out beside that replica, but not with a store that it has removed.
+func (c *Client) checkStopped(ctx context.Context, lost lostClusters, grants bool) error {
 	asking, cancel := context.WithTimeout(ctx, c.config.Timeout)
 	defer cancel()
 	var all sync.WaitGroup
@@ -42,9 +43,41 @@ func (c *Client) checkStopped(ctx context.Context, lost lostClusters) error {
 		})
 	}
 	all.Wait()
-	if address := cmp.Or(running...); address != "" {
+	if address := cmp.Or(running...); address != "" && grants {
 		return fmt.Errorf("%w: no keys are made anew, since the cluster that this one was restored from, or another restore of it, still runs at %s, and a store may serve them there: "+
 			"stop its replicas for good, and try again", ErrInvalid, address)
 	}
+	for _, address := range running {
+		if address == "" {
+			continue
+		}
+		if err := c.checkNoneRemovedAt(ctx, address); err != nil {
+			return fmt.Errorf("the cluster that this one was restored from, or another restore of it, still runs at %s: %w", address, err)
+		}
+	}
 	return context.Cause(ctx)
+}
+
+// checkNoneRemovedAt fails if another cluster's replica has removed a store that has come here. One that lacks a majority
+// cannot tell, but its stores confirm no writes either.
+func (c *Client) checkNoneRemovedAt(ctx context.Context, address string) error {
+	asking, cancel := context.WithTimeout(ctx, c.config.Timeout)
+	defer cancel()
+	removed := map[uint64]bool{}
+	_ = c.callAt(asking, framed.Target{Address: address}, func(ctx context.Context, conn *grpc.ClientConn) error {
+		for request := (&quarryv1.ListStoresRequest{WithRemoved: true}); ; {
+			page, err := quarryv1.NewMapServiceClient(conn).ListStores(ctx, request)
+			for _, s := range page.GetStores() {
+				removed[s.GetId()], request.After = s.GetRemoved(), s.GetId()
+			}
+			if !page.GetMore() {
+				return err
+			}
+		}
+	})
+	own, err := c.Stores(ctx)
+	if i := slices.IndexFunc(own, func(s Store) bool { return removed[s.ID] && !s.Awaited }); i >= 0 {
+		return fmt.Errorf("%w: it has removed store %d, whose keys other stores may serve there: go on with that cluster, or stop its replicas for good and start its stores here", ErrInvalid, own[i].ID)
+	}
+	return err
 }

@@ -143,8 +143,8 @@ func (c *Client) conduct(ctx context.Context, config SurveyConfig, last *SurveyS
 		case status.Plan.Lost > 0 && !config.GiveUpKeys:
 			return ErrKeysLost
 		default:
-			if status.Plan.Lost > 0 && status.Plan.id != checked {
-				if err := c.checkStopped(ctx, status.lost); err != nil {
+			if status.Plan.id != checked {
+				if err := c.checkStopped(ctx, status.lost, status.Plan.Lost > 0); err != nil {
 					return err
 				}
 				checked = status.Plan.id

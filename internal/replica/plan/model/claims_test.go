@@ -47,6 +47,7 @@ const (
 	witnessReturns
 	foldersKeepDepartures
 	onlyOpenClustersShow
+	refusedFoldersShow
 )
 
 // scenario bounds a search. Writes, ticks, crashes, changes of folder, resets and jumps of the clock have no limit.

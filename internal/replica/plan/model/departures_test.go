@@ -43,6 +43,7 @@ func TestNoRestoreMakesAnOldFolderNew(t *testing.T) {
 		"": {},
 		"a folder lacks the marks that it skipped":           {foldersKeepDepartures, lostWrite},
 		"a mark from a closed cluster binds no other folder": {onlyOpenClustersShow, lockedOut},
+		"a store's second folder counts, though refused":     {refusedFoldersShow, lostWrite},
 	} {
 		t.Run(name, func(t *testing.T) {
 			first := mark{1, 1}
@@ -106,6 +107,12 @@ func restoreSteps(w *steps[restores], without rule) {
 		admitted := s.closed && f.has(without, s.shown[:]...) || !s.closed && f.cluster == s.cluster && f.has(without, s.given)
 		if s.closed && !admitted && s.served == only(i) {
 			w.step(automatic, "folder %d is refused", i).flaw = lockedOut
+		}
+		if s.closed && !admitted && s.running.has(1-i) {
+			n := w.step(automatic, "folder %d is refused, after the other has registered", i)
+			if n.known |= f.writes; without != refusedFoldersShow {
+				n.shown[i] = f.shows(without)
+			}
 		}
 		if admitted && f.mark != (mark{}) && s.registration < 5 {
 			n := w.step(automatic, "folder %d registers", i)

@@ -19,7 +19,7 @@ type gate struct {
 	whole, acceptsOld bool
 	// granted says that a survey has made keys anew since the restore.
 	granted bool
-	// abandoned says that since then, or since the restore, a store has been given up that never came here.
+	// abandoned says that since then, or since the restore, a store has been given up that never came here, or saved nothing here.
 	abandoned bool
 	// expiresFeeds says that feeds may not go on from before the restore, and expiredUntil how far an earlier restore said so.
 	expiresFeeds bool
@@ -57,7 +57,7 @@ func (t *Table) Refound(how Founding) {
 	t.gate = gate{restored: true, closed: true, expiresFeeds: !how.KeepFeeds, expiredUntil: t.FeedsExpiredUntil(), backedUp: t.gate.backedUp}
 	t.gate.accepted = t.counters.LastTimestamp
 	for _, s := range t.sorted {
-		s.session, s.proven, s.bounded, s.vacant, s.arrival = 0, false, false, false, arrival{}
+		s.session, s.proven, s.bounded, s.vacant, s.arrival = 0, false, false, false, arrival{disowns: s.disowns}
 		t.await(s)
 	}
 	t.gate.closed = !how.Vouched || t.HasClaims() || slices.ContainsFunc(t.sorted, func(s *store) bool { return s.replicated && !s.removed })

@@ -2,6 +2,7 @@ package stores
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -20,6 +21,9 @@ func (t *Table) Register(at rules.Step, request *quarryv1.RegisterStoreRequest) 
 	s := t.byID[given.GetId()]
 	err := cmp.Or(t.checkRoomFor(given.GetId()), t.checkLabels(s, given.GetLabels()), rules.ValidateAddress(at.Version, given.GetAddress()),
 		t.checkCaller(s, request), t.checkFolder(at, s, request), t.checkLate(at, s, request), t.checkSuccession(s, request))
+	if errors.Is(err, refusal.OldFolder) && at.Version >= rules.Version7 {
+		t.learnOfFork(at, s, folder)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -47,10 +51,13 @@ func (t *Table) Register(at rules.Step, request *quarryv1.RegisterStoreRequest) 
 		t.announce(at, s)
 	}
 	t.renew(t.running[s.session])
-	s.returned = s.returned || at.Version >= rules.Version7 && folder == nil && (s.awaited || t.gate.closed)
+	returns := at.Version >= rules.Version7 && folder == nil && (s.awaited || t.gate.closed)
+	s.returned = s.returned || returns
 	s.awaited, s.bounded = false, s.bounded || used.Timestamp != 0
 	if arrives {
 		t.learn(at, s, folder)
+	}
+	if arrives || returns {
 		t.passJump(at, used.ID)
 	}
 	// Opening removes a store that the others' rolls show to have been removed.
@@ -66,6 +73,10 @@ func (t *Table) succeed(at rules.Step, s *store, request *quarryv1.RegisterStore
 	s.vacant = s.vacant && s.keepsClaims
 	s.session, s.keepsClaims, s.replicated = request.GetSession(), keepsClaims(request.GetFolder()), request.GetFolder().GetReplicated()
 	s.registration = max(at.Position, s.registration+1, request.GetFolder().GetMark().GetRegistration()+1)
+	// Positions keep the marks of two restores apart, and must do so too where an earlier restore's clock was ahead.
+	if at.Version >= rules.Version7 && request.GetFolder().GetForeign() && s.registration > at.Position {
+		s.registration += at.Position
+	}
 	s.takesOrders, s.witnessed = false, false
 	t.bind(s)
 	t.announce(at, s)
@@ -102,6 +113,9 @@ func (t *Table) checkFolder(at rules.Step, s *store, request *quarryv1.RegisterS
 	}
 	if t.gate.closed && mark != (region.Mark{}) && !folder.GetReplicated() {
 		join = "accept the loss of what this one lacks, by adding --accept-old-folders when you name the stores"
+	}
+	if t.gate.closed && mark != (region.Mark{}) {
+		join += ". If this is its newest, and any store was started here on a copy that served in another restore, restore again without such copies"
 	}
 	if s != nil && !folder.GetForeign() && mark.Registration != 0 && mark.Registration <= s.exposed {
 		past.mark = anyMark

@@ -61,7 +61,9 @@ func (t *Table) CheckVacant(id uint64) error {
 func (t *Table) remove(at rules.Step, s *store, givenUp bool) {
 	// One that is down may only be cut off, with regions to write to. The process of a drained one may run other stores.
 	t.release(s, t.isDown(s) || s.keepsClaims || s.replicated || t.gate.closed)
-	t.gate.abandoned = t.gate.abandoned || at.Version >= rules.Version7 && !s.removed && (s.awaited || s.position == 0)
+	// A folder that has saved nothing here can go back to where it came from.
+	mayStray := s.awaited || s.position == 0 || s.hasCome() && s.mark == s.brought.mark
+	t.gate.abandoned = t.gate.abandoned || at.Version >= rules.Version7 && !s.removed && mayStray
 	t.removed += int(rules.Bit(!s.removed))
 	s.removed, s.draining, s.cordoned, s.givenUp = true, false, false, s.givenUp || givenUp
 	s.setLabels(nil)

@@ -68,8 +68,8 @@ func (t *Table) rollRevision(id uint64) uint64 {
 // Roll returns what a store is to keep, but for the clusters' IDs. A closed cluster must give none, since the stores know more than it does.
 func (t *Table) Roll(id uint64) *quarryv1.Roll {
 	roll := &quarryv1.Roll{Revision: t.rollRevision(id), FeedsExpiredUntil: uint64(t.FeedsExpiredUntil()), HighestRegionId: t.counters.LastID}
-	// Nothing else would show a restored cluster how far these stores' history has been discarded.
-	if !t.InheritExpiry() {
+	// Nothing else would show a restored cluster how far these stores' history has been discarded. One that is removed may have passed keys on.
+	if !t.InheritExpiry() || slices.ContainsFunc(t.sorted, func(s *store) bool { return s.registration != 0 && !s.inheritsExpiry }) {
 		roll.FeedsExpiredUntil = max(roll.GetFeedsExpiredUntil(), uint64(t.feeds.Retention))
 	}
 	for _, s := range t.sorted {
@@ -119,7 +119,7 @@ func (t *Table) checkLate(at rules.Step, s *store, request *quarryv1.RegisterSto
 
 // learn takes in what the folder of a store that is registering knows.
 func (t *Table) learn(at rules.Step, s *store, folder *quarryv1.Folder) {
-	if folder.GetForeign() || len(folder.GetDepartures()) > 0 {
+	if isFromElsewhere(folder) {
 		s.brought = historyOf(at, folder)
 		s.mark = s.brought.mark
 		s.noteShown(lastShown(folder))
@@ -135,15 +135,32 @@ func (t *Table) learn(at rules.Step, s *store, folder *quarryv1.Folder) {
 			t.witness(at, t.byID[id], anyMark)
 		}
 	}
-	for _, seen := range roll.GetMarks() {
-		if seen.GetStore() != s.id && t.exists(seen.GetStore()) {
-			t.witness(at, t.byID[seen.GetStore()], wire.MarkFromProto(seen.GetMark()))
-		}
-	}
+	t.witnessWards(at, s, roll)
 	s.disowns = slices.DeleteFunc(slices.Sorted(slices.Values(roll.GetRemoved())), func(id uint64) bool { return id == s.id || !t.exists(id) })
 	if !t.gate.closed {
 		t.giveUp(at, s.disowns)
 		s.arrival = arrival{brought: s.brought}
+	}
+}
+
+// learnOfFork is for a folder that is refused as old. If its store has come on another that lacks something which this one has
+// shown, both have served. Then neither wins by having come first.
+func (t *Table) learnOfFork(at rules.Step, s *store, folder *quarryv1.Folder) {
+	if shown := lastShown(folder); t.gate.closed && s != nil && s.hasCome() && isFromElsewhere(folder) && s.brought.lacks(shown) {
+		t.witness(at, s, shown)
+		t.witnessWards(at, s, folder.GetRoll())
+	}
+}
+
+func isFromElsewhere(folder *quarryv1.Folder) bool {
+	return folder.GetForeign() || len(folder.GetDepartures()) > 0
+}
+
+func (t *Table) witnessWards(at rules.Step, s *store, roll *quarryv1.Roll) {
+	for _, seen := range roll.GetMarks() {
+		if seen.GetStore() != s.id && t.exists(seen.GetStore()) {
+			t.witness(at, t.byID[seen.GetStore()], wire.MarkFromProto(seen.GetMark()))
+		}
 	}
 }
 
