@@ -2,6 +2,15 @@
 
 **Found by** [runs of the simulator](../independent-check.md), under faults and short of cores.
 
-**Cause.** Unknown. It may be [KF11](KF11.md).
+**Reproduced** after the fixes of [KF11](KF11.md), with 30,000 writes and 300 moves a second in 200 regions, while a feed server and stores were killed. All of the cluster and the simulator shared the cores.
 
-**Not fixed.** No fix was tried, and the run was not repeated. There is no case.
+| Cores | Seconds to catch up | Writes that were made |
+|---|---|---|
+| Two, three runs | 40, 27 and 26 | 65 to 90% |
+| One, with fewer servers and regions | 80 | 71% |
+
+**Cause, as far as it was traced.** The load is more than the cores can do, and the simulator calls each run void. Its store hosts took over half of them, and kept it waiting for up to 30 s.
+In a profile, the largest tasks were their copying and sorting of history for moves. In one run `quarry lag` showed hot regions in transit for 23 s.
+Feed servers were current 15 s after the load should have ended, while the hosts were still making moves. Whether a feed server adds a wait of its own was not ruled out.
+
+**Not fixed.** No step of a feed server was found that waits needlessly. `go run ./test/known KF31` has the run on one core.
