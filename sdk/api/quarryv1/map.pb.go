@@ -29,7 +29,7 @@ const (
 	Verdict_VERDICT_SAVED Verdict = 1
 	// The map holds something newer.
 	Verdict_VERDICT_OUTDATED Verdict = 2
-	// The report was short, and the map does not hold its ID and epoch.
+	// Send it again, with its range, its peers and a new `seen`. It was short and the map needs the rest, or may be from before a reset.
 	Verdict_VERDICT_SEND_IN_FULL Verdict = 3
 	// The report can never be saved as it is.
 	Verdict_VERDICT_INVALID Verdict = 4
@@ -606,7 +606,10 @@ type RegionReport struct {
 	// The size is unknown, so the map keeps the one it has. Zero is a real size.
 	Unmeasured bool `protobuf:"varint,3,opt,name=unmeasured,proto3" json:"unmeasured,omitempty"`
 	// Range and peers are left out, because the map should hold them for this ID and epoch.
-	Short         bool `protobuf:"varint,4,opt,name=short,proto3" json:"short,omitempty"`
+	Short bool `protobuf:"varint,4,opt,name=short,proto3" json:"short,omitempty"`
+	// The highest position in any response that this process has had, or 1 before the first. It shows that a full report was
+	// sent after a reset. Without it, a wrong report that arrives late can undo the reset.
+	Seen          uint64 `protobuf:"varint,5,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -667,6 +670,13 @@ func (x *RegionReport) GetShort() bool {
 		return x.Short
 	}
 	return false
+}
+
+func (x *RegionReport) GetSeen() uint64 {
+	if x != nil {
+		return x.Seen
+	}
+	return 0
 }
 
 // A heartbeat or move (one piece), or a split or merge (the resulting regions, in key order, each
@@ -2571,14 +2581,15 @@ const file_quarry_v1_map_proto_rawDesc = "" +
 	"\x15RegisterStoreResponse\x12!\n" +
 	"\fsession_kept\x18\x01 \x01(\bR\vsessionKept\x12\x12\n" +
 	"\x04rank\x18< \x01(\x06R\x04rank\x12#\n" +
-	"\fregistration\x18\x82\x01 \x01(\x04R\fregistration\"\x89\x01\n" +
+	"\fregistration\x18\x82\x01 \x01(\x04R\fregistration\"\x9d\x01\n" +
 	"\fRegionReport\x12)\n" +
 	"\x06region\x18\x01 \x01(\v2\x11.quarry.v1.RegionR\x06region\x12\x18\n" +
 	"\acounter\x18\x02 \x01(\x04R\acounter\x12\x1e\n" +
 	"\n" +
 	"unmeasured\x18\x03 \x01(\bR\n" +
 	"unmeasured\x12\x14\n" +
-	"\x05short\x18\x04 \x01(\bR\x05short\"9\n" +
+	"\x05short\x18\x04 \x01(\bR\x05short\x12\x12\n" +
+	"\x04seen\x18\x05 \x01(\x04R\x04seen\"9\n" +
 	"\x06Report\x12/\n" +
 	"\x06pieces\x18\x01 \x03(\v2\x17.quarry.v1.RegionReportR\x06pieces\"<\n" +
 	"\rReportRequest\x12+\n" +
