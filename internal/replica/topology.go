@@ -45,7 +45,7 @@ func (s *Server) role(node consensus.Status) *quarryv1.StatusResponse {
 	status := &quarryv1.StatusResponse{
 		ClusterId: node.ClusterID, Id: node.ID, Leader: node.Leader, Term: node.Term,
 		Serving: node.Phase == consensus.Serving, Phase: node.Phase.String(), Reason: node.Reason,
-		Behind: s.reads.Behind() || distant, Stuck: s.reads.Stuck(), Gateways: s.gateways.list(),
+		Behind: s.reads.Behind() || distant, Stuck: s.reads.Stuck(), Gateways: s.gateways.list(), ClusterVersion: uint32(s.state.Version()),
 	}
 	for _, m := range node.Members {
 		status.Members = append(status.Members, &quarryv1.Member{Id: m.ID, Address: m.Address, Learner: m.Learner, Joining: m.Joining})

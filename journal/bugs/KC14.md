@@ -10,6 +10,8 @@
 If it left at 1 it is live, and must get in. If it left at 5 the report is late, and saving it would lower that ID's epoch, against P2. Any of the n can come, so the map needs a bit for each ID that has ever left.
 With fewer, two such histories have the same state. The map then takes the side that costs time and not P2.
 
+**A position in the report does not help.** It shows when the report was sent, and a deposed leader that still runs sends old epochs at new positions.
+
 **Not tried.** Exact versions on disk, which would grow for ever, and be sent with each snapshot.
 
 **Test.** The known case.

@@ -22,4 +22,7 @@
 
 **Test.** `TestALateCopyOfWhatAResetTookStaysOut`, `TestAfterAResetTheOwnerGetsInAndTheWrongReportStaysOut`. The owner in `TestAnOldCopyDoesNotKeepOutARegionThatAResetTook` sent this bug's very messages, and now sends a newer report.
 
-**Left.** A wrong report that another had replaced before the reset looks like an evicted owner. The known case shows it.
+A wrong report that another had replaced before the reset looked like an evicted owner. A report now [shows that it was sent after the reset](../after-a-reset.md):
+`TestWhatAStoppedStoreLeftOnTheWayDoesNotUndoAReset`. The first case handed its "late" report to a running client after the reset, which is what an owner does, so it cannot pass.
+
+**Left.** The same, from a sender that gives no position. The known case shows it.

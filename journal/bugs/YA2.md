@@ -3,6 +3,6 @@
 - **Found by** a model acting as tester, with real processes.
 - **How it showed.** An old report arrived twice after `reset-range`. The owner was then outdated for good, and lookups were stale. Another tester listed it as YC6.
 - **Cause.** At counter 0, its heartbeats equal the report that the reset [revoked](../after-a-reset.md).
-- **Fix.** Such a report gets in once the regions that it would replace have been silent for 30 s. Taking a changed size for a higher counter was rejected: a late copy of a wrong store's earlier heartbeat would evict the owner, and an idle owner would still stay out.
-- **Cost.** The owner waits 30 s, so the tester's case, which allows one, still fails. A late wrong report gets in if the owner has been silent for that long.
-- **Test.** `TestAnOwnerWithNoCounterReturnsOnceTheOldCopyFallsSilent`.
+- **Fix.** Such a report is refused once, and gets in when it is sent again after that answer. The first fix waited until the regions that it would replace had been silent for 30 s, and brought [ZC2](ZC2.md). Taking a changed size for a higher counter was rejected: an idle owner would still stay out.
+- **Cost.** The owner waits for one more heartbeat. A sender with neither a counter nor a position cannot show when it sent anything, so its late wrong report gets in once its ID has been refused.
+- **Test.** `TestAnOwnerWithNoCounterReturnsThoughTheOldCopyGoesOn`.

@@ -3,6 +3,6 @@
 - **Found by** a model acting as tester, with real processes.
 - **How it showed.** That owner reported every second.
 - **Cause.** The fix of [YA2](YA2.md) looked for silence only at the two ends.
-- **Fix.** Every region in the range must be silent.
-- **Cost.** As for [ZC1](ZC1.md).
+- **Fix.** Silence no longer counts.
+- **Cost.** As for YA2.
 - **Test.** `TestALateCopyEvictsNoOwnerBetweenItsEnds`.

@@ -39,7 +39,12 @@ var spareFrames = sync.Pool{New: func() any { return new(frame) }}
 
 func (f *frame) encode() []byte {
 	encoder := wire.ReportEncoder{Buf: f.body[:0]}
+	var seen uint64
+	if pool := f.reporter.client.pool; pool.takesSeen.Load() {
+		seen = max(pool.seen(), 1)
+	}
 	for i := range f.reports {
+		f.reports[i].Seen = seen
 		encoder.Add(&f.reports[i].Report, f.reports[i].piece > 0)
 	}
 	f.body = encoder.Buf

@@ -13,6 +13,7 @@ import (
 
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/replica/regionmodel"
+	"quarry.example/quarry/server/internal/replica/regiontree"
 )
 
 var seeds = flag.Uint64("seeds", 15, "how many seeds each property test runs")
@@ -168,7 +169,10 @@ func TestResetMatchesModelAndLetsTheTruthBackIn(t *testing.T) {
 		reset := func(keys region.Range) {
 			t.model.Reset(keys)
 			t.real.position++
-			t.real.Apply(t.real.position, t.real.now, func(w *Writer) { require.False(t, w.Reset(keys).More) })
+			t.real.Apply(t.real.position, t.real.now, func(w *Writer) {
+				w.Upgrade(regiontree.NewestRules)
+				require.False(t, w.Reset(keys).More)
+			})
 		}
 		t.storm(300, func() regionmodel.Message {
 			if t.rng.IntN(30) == 0 {

@@ -26,14 +26,19 @@ type Model struct {
 	reset map[string]bool
 	// resetSince has, for an ID that is not in the map, the ranges that have been reset since it left, or as it did.
 	resetSince map[uint64][]region.Range
+	// resets has every range that has been reset.
+	resets []region.Range
 	// taken has, by ID, the reports that resets took, in order.
 	taken map[uint64][]region.Report
+	// position counts the messages. resetAt is its value at the last reset, and refused when each ID was first outdated since.
+	position, resetAt uint64
+	refused           map[uint64]uint64
 }
 
 // New returns a model that is one gap.
 func New() *Model {
 	return &Model{
-		spans: []region.Span{{}}, newest: map[uint64]region.Report{},
+		spans: []region.Span{{}}, newest: map[uint64]region.Report{}, refused: map[uint64]uint64{},
 		reset: map[string]bool{}, resetSince: map[uint64][]region.Range{}, taken: map[uint64][]region.Report{},
 	}
 }
@@ -60,10 +65,15 @@ func (m *Model) ByID(id uint64) (region.Span, bool) {
 
 // Apply judges and applies a message, and returns a verdict for each of its reports.
 func (m *Model) Apply(message Message, nowMillis int64) (verdicts []region.Verdict) {
+	m.position++
+	if message.Pieces && slices.ContainsFunc(message.Reports, m.predatesReset) {
+		return slices.Repeat([]region.Verdict{region.SendInFull}, len(message.Reports))
+	}
 	before := Model{spans: slices.Clone(m.spans)}
 	if message.Pieces && slices.ContainsFunc(message.Reports, func(r region.Report) bool {
 		alone := Model{spans: before.spans, newest: map[uint64]region.Report{r.ID: m.newest[r.ID]}, reset: m.reset, taken: m.taken}
 		alone.resetSince = map[uint64][]region.Range{r.ID: m.resetSince[r.ID]}
+		alone.refused = maps.Clone(m.refused)
 		return alone.Apply(Message{Reports: []region.Report{r}}, nowMillis)[0] == region.Invalid
 	}) {
 		return slices.Repeat([]region.Verdict{region.Invalid}, len(message.Reports))
@@ -77,7 +87,10 @@ func (m *Model) Apply(message Message, nowMillis int64) (verdicts []region.Verdi
 			held, _ := sizes.ByID(r.ID)
 			r.Bytes, r.Keys = held.Bytes, held.Keys
 		}
-		verdicts = append(verdicts, m.report(r, nowMillis))
+		verdict := m.report(r, nowMillis)
+		if verdicts = append(verdicts, verdict); verdict == region.Outdated && m.refused[r.ID] == 0 && m.taken[r.ID] != nil {
+			m.refused[r.ID] = m.position
+		}
 	}
 	return verdicts
 }
@@ -87,11 +100,13 @@ func (m *Model) report(r region.Report, nowMillis int64) region.Verdict {
 	newest := m.newest[r.ID]
 	inPlace := live && r.Epoch.Version == held.Epoch.Version
 	switch {
+	case m.predatesReset(r):
+		return region.SendInFull
 	case live && r.Compare(&newest) < 0:
 		return region.Outdated
-	case r.Short && (!live || r.Epoch != held.Epoch):
+	case r.Short && (!live || r.Epoch != held.Epoch || r.Term != held.Term && slices.ContainsFunc(m.resets, held.Range.Overlaps)):
 		return region.SendInFull
-	case !live && r.Epoch.Version <= newest.Epoch.Version && !m.wasReset(r.Range) && (!m.leftBeforeReset(&r) || m.precedesTaken(&r) && !m.outlasts(&r, nowMillis)):
+	case !live && r.Epoch.Version <= newest.Epoch.Version && !m.wasReset(r.Range) && (!m.leftBeforeReset(&r) || m.precedesTaken(&r) && !m.insists(&r)):
 		return region.Outdated
 	case r.Short:
 		r.Range, r.Peers = held.Range, held.Peers
@@ -106,7 +121,7 @@ func (m *Model) report(r region.Report, nowMillis int64) region.Verdict {
 	} else if slices.ContainsFunc(m.Spans(r.Range), func(s region.Span) bool { return s.Epoch.Version >= r.Epoch.Version }) {
 		return region.Outdated
 	}
-	if (!live || r.Epoch != held.Epoch || r.Term != held.Term) && m.wasTaken(&r) && !m.isUnsettled(r.Range) && !m.outlasts(&r, nowMillis) {
+	if (!live || r.Epoch != held.Epoch || r.Term != held.Term) && m.wasTaken(&r) && !m.isUnsettled(r.Range) && !m.insists(&r) {
 		return region.Outdated
 	}
 	spans, reset := m.with(region.Span{Region: r.Clone(), HeardMillis: nowMillis, Unmeasured: r.Unmeasured && (!inPlace || held.Unmeasured)}, !inPlace && m.wasReset(r.Range))
@@ -186,13 +201,11 @@ func (m *Model) isUnsettled(keys region.Range) bool {
 	return m.wasReset(keys) && !slices.ContainsFunc(m.Spans(keys), func(s region.Span) bool { return !s.IsGap() && !m.wasReset(s.Range) })
 }
 
-// outlasts reports whether r has no counter, and neither its ID nor a region in its range has been reported for 30 s.
-func (m *Model) outlasts(r *region.Report, nowMillis int64) bool {
-	spans := m.Spans(r.Range)
-	own, _ := m.ByID(r.ID)
-	return r.Counter == 0 && !slices.ContainsFunc(append([]region.Span{own}, spans...), func(s region.Span) bool {
-		return !s.IsGap() && nowMillis-s.HeardMillis < 30_000
-	})
+func (m *Model) predatesReset(r region.Report) bool { return r.Seen != 0 && r.Seen < m.resetAt }
+
+// insists reports whether r follows a refusal of its ID, as far as it can show that.
+func (m *Model) insists(r *region.Report) bool {
+	return m.refused[r.ID] != 0 && (r.Seen >= m.refused[r.ID] || r.Seen == 0 && r.Counter == 0)
 }
 
 // precedesTaken reports whether r is from before its ID's last version, and has no higher counter than a reset last took.
@@ -243,6 +256,8 @@ func (m *Model) Reset(r region.Range) {
 	}
 	m.spans = slices.Replace(m.spans, from, to, gap(m.spans[from].Range.Start, m.spans[to-1].Range.End, 0))
 	m.reset[string(m.spans[from].Range.Start)] = true
+	m.resetAt, m.resets = m.position, append(m.resets, m.spans[from].Range)
+	clear(m.refused)
 	for id := range m.newest {
 		if _, live := m.ByID(id); !live {
 			m.resetSince[id] = append(m.resetSince[id], m.spans[from].Range)

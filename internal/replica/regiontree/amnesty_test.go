@@ -50,6 +50,9 @@ func TestALateCopyOfWhatAResetTookStaysOut(t *testing.T) {
 			s.tree.Reset(wrong.Range)
 			s.tree.Reset(wrong.Range)
 			s.settle(at(3, "-m", 5))
+			if wrong.Counter == 0 {
+				wrong = s.sentNow(wrong)
+			}
 			for round := range uint64(2) {
 				s.restart()
 				require.Contains(t, s.send(wrong), "outdated")
@@ -95,12 +98,19 @@ func TestResetsAmidWrongReportsMatchTheModel(t *testing.T) {
 			start := 'a' + rng.Int32N(8)
 			return fmt.Sprintf("%c-%c", start, start+1+rng.Int32N(3)*rng.Int32N(3))
 		}
+		dates := rand.New(rand.NewPCG(seed, 8))
 		var sent []region.Report
 		for i := range 400 {
 			sent = append(sent, at(1+rng.Uint64N(12), keys(), 1+rng.Uint64N(9), led(1, 1+rng.Uint64N(2))))
 			r := sent[len(sent)-1-rng.IntN(min(len(sent), 20))]
 			for range 1 + rng.IntN(2) {
 				r.Counter += rng.Uint64N(2)
+				r := r
+				if r.Seen = s.tree.Position() - min(s.tree.Position(), dates.Uint64N(4)); dates.IntN(3) == 0 {
+					if r.Seen = 0; dates.IntN(3) == 0 {
+						short(&r)
+					}
+				}
 				message := regionmodel.Message{Reports: []region.Report{r}}
 				require.Equal(t, model.Apply(message, s.now), s.verdicts(message), "seed %d, report %d", seed, i)
 			}

@@ -58,8 +58,10 @@ func (t *Tree) apply(r *region.Report, own uint32) ruling {
 		t.reshape(r, own)
 	case ruling.cause != nil:
 		t.invalid[nameOf(r)] = ruling.cause
-	case ruling.verdict == region.Outdated && ruling.obstacle == 0:
-		t.holdFloor(r.ID)
+	case ruling.verdict == region.Outdated:
+		if t.noteRefusal(r); ruling.obstacle == 0 {
+			t.holdFloor(r.ID)
+		}
 	}
 	return ruling
 }

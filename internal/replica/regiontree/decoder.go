@@ -36,7 +36,8 @@ type decoder struct {
 	lingering                  loads
 	accounts                   map[uint64]account
 	refunds                    refunds
-	skipped, claims            ledger
+	skipped, claims, refused   ledger
+	resetAt                    uint64
 	amnesties                  []amnesty
 	revoked                    revocations
 
@@ -106,13 +107,16 @@ func (d *decoder) header() error {
 		return err
 	}
 	var amnesties uint64
-	for err = d.numbers(&amnesties); amnesties > 0 && err == nil; amnesties-- {
+	for err = d.numbers(&d.resetAt, &amnesties); amnesties > 0 && err == nil; amnesties-- {
 		err = d.amnesty()
+	}
+	if err == nil {
+		err = d.revoked.readFrom(d)
 	}
 	if err != nil {
 		return err
 	}
-	return d.revoked.readFrom(d)
+	return d.refused.readFrom(d)
 }
 
 func (d *decoder) amnesty() error {

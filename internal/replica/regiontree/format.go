@@ -16,7 +16,8 @@ import (
 //	           and from format 4 a counted list of accounts: store, bytes, time,
 //	           and from format 5 four more: refunds to accounts, refunds to holdings, stretches of
 //	           IDs skipped, and claims, each of them store, number,
-//	           and from format 7 two more: amnesties and revocations
+//	           and from format 7 the last reset's position and three more lists: amnesties, revocations,
+//	           and refusals: ID, position
 //	amnesty    how many of the recent tombstones it covers, the lengths of its start and end, those keys
 //	revocation ID, fingerprint, counter
 //	tombstone  ID, version, and from format 2: 1 if it is partial
@@ -64,7 +65,7 @@ func (c *Snapshotter) appendHeader(dst []byte) []byte {
 		}
 	}
 	if c.rules >= Rules7 {
-		dst = c.revoked.appendTo(m.appendAmnesties(dst))
+		dst = c.refused.appendTo(c.revoked.appendTo(m.appendAmnesties(appendNumbers(dst, c.resetAt))))
 	}
 	return dst
 }

@@ -45,6 +45,8 @@ func savedUnless(cause error, change effect) ruling {
 func (t *Tree) judge(r *region.Report, own uint32) ruling {
 	held := t.records.At(own)
 	switch {
+	case t.predatesReset(r):
+		return ruling{verdict: region.SendInFull}
 	case own != 0 && r.Epoch.Version < held.version:
 		return outdatedBy(own)
 	case own != 0 && r.Epoch.Version == held.version:
@@ -67,6 +69,9 @@ func (t *Tree) judgeInPlace(r *region.Report, own uint32, held *record) ruling {
 	case order < 0:
 		return outdatedBy(own)
 	case r.Short && !sameEpoch:
+		return ruling{verdict: region.SendInFull}
+	case r.Short && r.Term != held.term && t.underAmnesty(own):
+		// Only a full report says when it was sent.
 		return ruling{verdict: region.SendInFull}
 	case r.Short && t.leaderOf(held) != r.Leader && !slices.Contains(t.peersOf(held), r.Leader):
 		return invalid(fmt.Errorf("the leader, store %d, is not among the peers %v", r.Leader, t.peersOf(held)))
@@ -94,7 +99,7 @@ func (t *Tree) judgeInPlace(r *region.Report, own uint32, held *record) ruling {
 		// at 0 has asked for no order, so there the last to arrive counts.
 		return invalid(fmt.Errorf("region %d has %d bytes and %d keys at counter %d: a change of size must raise the counter",
 			r.ID, held.bytes, held.keys, r.Counter))
-	case (!sameEpoch || r.Term != held.term) && !held.heard.wasReset() && t.isRevoked(r, own) && !t.outlasts(r, own):
+	case (!sameEpoch || r.Term != held.term) && !held.heard.wasReset() && t.isRevoked(r, own) && !t.insists(r):
 		return outdatedBy(own)
 	case t.overflows(r, held, t.total.Bytes-held.bytes, t.total.Keys-held.keys) && t.overflowsExactly(r, own, false):
 		return invalid(errOverflow)
@@ -125,9 +130,9 @@ func (t *Tree) judgeOverlap(r *region.Report, own uint32) ruling {
 	o, held := &t.overlap, t.records.At(own)
 	switch {
 	case own == 0 && r.Epoch.Version <= t.tombstones.lastVersion(r.ID) && !t.overlapWasReset() && !t.pardoned(r) &&
-		(!t.tombstones.hasAmnesty(r) || t.precedesRevoked(r) && !t.outlasts(r, own)):
+		(!t.tombstones.hasAmnesty(r) || t.precedesRevoked(r) && !t.insists(r)):
 		return outdatedBy(0)
-	case t.isRevoked(r, own) && !t.isUnsettled(r.Range) && !t.outlasts(r, own):
+	case t.isRevoked(r, own) && !t.isUnsettled(r.Range) && !t.insists(r):
 		return outdatedBy(own)
 	case t.overflows(r, held, t.total.Bytes-held.bytes, t.total.Keys-held.keys) && t.overflowsExactly(r, own, true):
 		return invalid(errOverflow)

@@ -5,7 +5,7 @@ import (
 	"slices"
 )
 
-// ledger has a number for each store, and leaves out those at 0.
+// ledger has a number for each store, or region, and leaves out those at 0.
 type ledger map[uint64]uint64
 
 func (l *ledger) add(store, amount uint64) {

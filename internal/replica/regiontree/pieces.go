@@ -9,8 +9,14 @@ import (
 
 // Pieces judges and applies the regions that result from one split or merge, and fills in their
 // verdicts. A piece can be outdated by itself, since it may already have split again. From Rules5 on,
-// one that is invalid makes them all so.
+// one that is invalid makes them all so. They are also asked for again together.
 func (t *Tree) Pieces(pieces []region.Report, hints []Hint, verdicts []region.Verdict) {
+	for i := range pieces {
+		if t.predatesReset(&pieces[i]) {
+			copy(verdicts, slices.Repeat([]region.Verdict{region.SendInFull}, len(pieces)))
+			return
+		}
+	}
 	// unmeasured lists the pieces that will have a size from another version, or none.
 	var unmeasured []int
 	if slices.ContainsFunc(pieces, func(r region.Report) bool { return r.Unmeasured }) {

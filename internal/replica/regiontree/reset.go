@@ -26,6 +26,9 @@ type Reset struct {
 // a report of marked keys. The first to fill them may be a late one, so they keep the mark until a
 // region is reported there a second time. After that, the reset's amnesty and revocations decide.
 //
+// From Rules7 on, a report that shows that it may have been sent before the reset is not judged, but asked for again.
+// An owner sends it again, and a store that has been stopped cannot.
+//
 // A reset of every key drops the earlier tombstones, as any does under
 // Rules2. Any reset empties the stores' accounts, since the owners must report their regions anew.
 func (t *Tree) Reset(keys region.Range) (done Reset) {
@@ -82,6 +85,7 @@ func (t *Tree) Reset(keys region.Range) (done Reset) {
 	t.order.Lower(gap.leaf, floor)
 	t.joinGaps(slots[0])
 	if t.rules >= Rules7 {
+		t.resetAt, t.refused = t.position, nil
 		t.tombstones.grantAmnesty(done.Range)
 	}
 	for i := range t.stores.books {
@@ -114,6 +118,9 @@ func (t *Tree) tombstoneOfReset(span *record) tombstone {
 	}
 	return tombstone{id: span.id, version: span.version - 1}
 }
+
+// predatesReset reports whether r's sender had heard nothing since the last Reset, of whichever keys.
+func (t *Tree) predatesReset(r *region.Report) bool { return r.Seen != 0 && r.Seen < t.resetAt }
 
 // overlapWasReset reports whether t.overlap starts and ends in keys that a Reset has marked.
 func (t *Tree) overlapWasReset() bool {

@@ -65,14 +65,18 @@ func (t *Tree) precedesRevoked(r *region.Report) bool {
 	return len(taken) > 0 && r.Counter <= taken[len(taken)-1].counter && r.Epoch.Version < t.tombstones.exactVersion(r.ID)
 }
 
-// abandonedMillis is three rounds of heartbeats.
-const abandonedMillis = 30_000
+// noteRefusal follows each verdict of Outdated.
+func (t *Tree) noteRefusal(r *region.Report) {
+	if len(t.revoked.byID[r.ID]) > 0 && t.refused[r.ID] == 0 {
+		t.refused.add(r.ID, t.position)
+	}
+}
 
-// outlasts reports whether a revoked report must be an owner's after all. Without a counter, only this tells
-// its heartbeats from late copies: they go on when nobody reports the regions that it would replace.
-func (t *Tree) outlasts(r *region.Report, own uint32) bool {
-	silent := func(span *record) bool { return t.now-span.heard.millis() >= abandonedMillis }
-	return r.Counter == 0 && (own == 0 || silent(t.records.At(own))) && (r.Short || t.allRegions(r.Range, silent))
+// insists reports whether a revoked report must be an owner's after all. Retries end with an answer, and heartbeats go on.
+// A sender that gives neither a position nor a counter can show that only by coming again.
+func (t *Tree) insists(r *region.Report) bool {
+	refused := t.refused[r.ID]
+	return refused != 0 && (r.Seen >= refused || r.Seen|r.Counter == 0)
 }
 
 // isUnsettled reports whether no owner has come back to the keys of t.overlap since they were reset.

@@ -60,7 +60,7 @@ func (p *prepared) prepare(inForce Version, data []byte, regions *regionmap.Map)
 	clear(p.commands)
 	p.entryVersion, p.stamp, p.commands, p.beats = version, stamp, p.commands[:0], p.beats[:0]
 	p.batch.Reset()
-	p.batch.NoRoles = version < Version6
+	p.batch.NoRoles, p.batch.NoSeen = version < Version6, version < Version7
 	for entry.More() {
 		kind, payload := entry.Uint(), entry.Bytes()
 		if err := entry.Err(); err != nil {

@@ -88,6 +88,9 @@ func (p *proposals) submitReports(from *Sender, payload []byte, to replier, tick
 	if reports.Roles && p.version() <= state.Version5 {
 		reports.Payload = wire.WithoutRoles(reports.Payload)
 	}
+	if reports.Seen && p.version() <= state.Version6 {
+		reports.Payload = wire.WithoutSeen(reports.Payload)
+	}
 
 	p.mu.Lock()
 	store := p.heavy.storeFor(from, id, a.arrived)

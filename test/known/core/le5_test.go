@@ -6,10 +6,11 @@ import (
 	"testing"
 
 	"quarry.example/quarry/client"
-	"quarry.example/quarry/region"
+	"quarry.example/quarry/internal/transport/framed"
+	"quarry.example/quarry/internal/transport/wire"
 )
 
-// A second wrong report had replaced the first before the reset.
+// A second wrong report had replaced the first before the reset. Its sender gives no position.
 func TestLE5_AnEarlierWrongReportStaysOutAfterAReset(t *testing.T) { lateWrongReport(t, true) }
 
 func TestLE5_Control(t *testing.T) { lateWrongReport(t, false) }
@@ -26,7 +27,12 @@ func lateWrongReport(t *testing.T, replaced bool) {
 	k.mustRun("reset-range", "--prefix=a", "--yes")
 	k.save(c, owner)
 	k.save(c, owner)
-	if verdict := verdictOn(t, c, wrong); verdict != region.Outdated {
-		t.Errorf("a late copy of the wrong report is %v", verdict)
+	encoder := new(wire.ReportEncoder)
+	encoder.Add(&wrong, false)
+	_, err := framed.Dial(t.Context(), framed.Target{Address: k.endpoints()[0]}, framed.Options{}).Call(wire.OpReport, encoder.Buf)
+	must(t, err)
+	span, err := c.Locate(t.Context(), []byte("a"))
+	if must(t, err); span.ID != owner.ID {
+		t.Error("a late copy of the wrong report is saved")
 	}
 }

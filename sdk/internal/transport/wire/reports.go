@@ -17,9 +17,13 @@ const (
 	flagUnmeasured // no size follows
 	flagNewLeader  // the leader differs from the previous report's, and follows
 	flagJoined     // a further piece of the previous report's split or merge
-	flagRoles      // learners and lagging stores come last, from cluster version 6
+	flagRoles      // learners and lagging stores follow the peers, from cluster version 6
+	flagNewSeen    // Seen differs from the previous full report's, and comes after all else, from cluster version 7
 	flagsEnd
 )
+
+// SeenVersion is the first cluster version at which a report may have a Seen.
+const SeenVersion = 7
 
 // After its flags a report has its ID, version, conf_ver, term and counter.
 const numbersBeforeLeader = 5
@@ -48,7 +52,7 @@ func CheckPiecesFit(pieces []region.Report) error {
 		return nil
 	}
 	var encoder ReportEncoder
-	length := 0
+	length := binary.MaxVarintLen64 // The Seen that they will share.
 	for i := range pieces {
 		encoder.Buf = encoder.Buf[:0]
 		encoder.Add(&pieces[i], i > 0)
@@ -59,8 +63,8 @@ func CheckPiecesFit(pieces []region.Report) error {
 
 // ReportEncoder builds a batch of reports. A short heartbeat takes about 15 bytes.
 type ReportEncoder struct {
-	Buf    []byte
-	leader uint64
+	Buf          []byte
+	leader, seen uint64
 }
 
 // Add appends r. If joined, r is a further piece of the split or merge added last.
@@ -81,6 +85,9 @@ func (e *ReportEncoder) Add(r *region.Report, joined bool) {
 	if !r.Roles.Empty() {
 		flags |= flagRoles
 	}
+	if !r.Short && r.Seen != e.seen {
+		flags |= flagNewSeen
+	}
 	buf := AppendUints(append(e.Buf, flags), r.ID, r.Epoch.Version, r.Epoch.ConfVer, r.Term, r.Counter)
 	if r.Leader != e.leader {
 		buf, e.leader = binary.AppendUvarint(buf, r.Leader), r.Leader
@@ -93,6 +100,9 @@ func (e *ReportEncoder) Add(r *region.Report, joined bool) {
 	}
 	if flags&flagRoles != 0 {
 		buf = appendRoles(buf, r.Roles)
+	}
+	if flags&flagNewSeen != 0 {
+		buf, e.seen = binary.AppendUvarint(buf, r.Seen), r.Seen
 	}
 	e.Buf = buf
 }
@@ -127,9 +137,9 @@ type ReportBatch struct {
 	Reports []region.Report
 	// Joined[i] says that Reports[i] is a further piece of the split or merge before it.
 	Joined []bool
-	// NoRoles makes a report with roles malformed, as it is before cluster version 6.
-	NoRoles bool
-	lists   lists
+	// NoRoles makes a report with roles malformed, as it is before cluster version 6, and NoSeen one with Seen, as before 7.
+	NoRoles, NoSeen bool
+	lists           lists
 }
 
 // Decode replaces the batch with the reports in body.
@@ -147,7 +157,7 @@ func (b *ReportBatch) Reset() {
 // Append adds the reports in body. After an error, those that it added mean nothing.
 func (b *ReportBatch) Append(body []byte) error {
 	d, first := Decode(body), len(b.Reports)
-	var leader uint64
+	var leader, seen uint64
 	for d.More() {
 		if len(b.Reports)-first == region.MaxBatch {
 			return errLongBatch
@@ -174,17 +184,30 @@ func (b *ReportBatch) Append(body []byte) error {
 		if flags&flagRoles != 0 {
 			r.Roles = b.lists.readRoles(&d)
 		}
+		if flags&flagNewSeen != 0 {
+			if seen = d.Uint(); b.NoSeen {
+				d.Fail()
+			}
+		}
+		if !r.Short {
+			r.Seen = seen
+		}
 	}
 	return d.Err()
 }
 
 // WithoutRoles returns a well-formed batch with no roles in it, as cluster version 5 needs it.
-func WithoutRoles(body []byte) []byte {
+func WithoutRoles(body []byte) []byte { return edited(body, func(r *region.Report) { r.Roles = nil }) }
+
+// WithoutSeen does the same for Seen, as cluster version 6 needs it.
+func WithoutSeen(body []byte) []byte { return edited(body, func(r *region.Report) { r.Seen = 0 }) }
+
+func edited(body []byte, edit func(*region.Report)) []byte {
 	var batch ReportBatch
 	var encoder ReportEncoder
 	_ = batch.Decode(body)
 	for i := range batch.Reports {
-		batch.Reports[i].Roles = nil
+		edit(&batch.Reports[i])
 		encoder.Add(&batch.Reports[i], batch.Joined[i])
 	}
 	return encoder.Buf

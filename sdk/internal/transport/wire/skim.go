@@ -11,8 +11,8 @@ import (
 type Outline struct {
 	// Count is how many reports it holds, and Full how many of those have their keys.
 	Count, Full int
-	// Roles says that some of them name learners or lagging peers.
-	Roles bool
+	// Roles says that some of them name learners or lagging peers, and Seen that some give a position.
+	Roles, Seen bool
 }
 
 // Skim outlines a batch without decoding it, and calls leader with each that it names. It accepts what ReportBatch.Decode does.
@@ -43,6 +43,10 @@ func Skim(body []byte, leader func(store uint64)) (o Outline, err error) {
 		if flags&flagRoles != 0 {
 			d.skipUints(d.Uint())
 			d.skipUints(d.Uint())
+		}
+		if flags&flagNewSeen != 0 {
+			d.Uint()
+			o.Seen = true
 		}
 		o.Full, o.Roles = o.Full+int(^flags&flagShort), o.Roles || flags&flagRoles != 0
 	}

@@ -54,6 +54,8 @@ func readPiece(outer *Fields, peers, learners, lagging *storeList) (r region.Rep
 			r.Unmeasured = f.Number != 0
 		case 4<<3 | VarintField:
 			r.Short = f.Number != 0
+		case 5<<3 | VarintField:
+			r.Seen = f.Number
 		}
 	}
 	return r

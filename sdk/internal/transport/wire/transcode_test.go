@@ -25,7 +25,7 @@ func randomRequest(random *rand.Rand) []byte {
 					Peers: []uint64{number(), number()}[:random.IntN(3)], Bytes: number(), Keys: number(), HeardMillis: 7,
 					Learners: []uint64{number(), number()}[:random.IntN(3)], Lagging: []uint64{number(), number()}[:random.IntN(3)],
 				},
-				Counter: number(), Unmeasured: random.IntN(2) == 0, Short: random.IntN(2) == 0,
+				Counter: number(), Seen: number(), Unmeasured: random.IntN(2) == 0, Short: random.IntN(2) == 0,
 			})
 		}
 		request.Reports = append(request.Reports, report)
@@ -54,7 +54,7 @@ func TestTranscodingAgreesWithTheGeneratedCode(t *testing.T) {
 		var want wire.ReportEncoder
 		for _, report := range request.GetReports() {
 			for i, p := range report.GetPieces() {
-				r := region.Report{Region: wire.RegionFromProto(p.GetRegion()), Counter: p.GetCounter(), Unmeasured: p.GetUnmeasured(), Short: p.GetShort()}
+				r := region.Report{Region: wire.RegionFromProto(p.GetRegion()), Counter: p.GetCounter(), Seen: p.GetSeen(), Unmeasured: p.GetUnmeasured(), Short: p.GetShort()}
 				r.Peers = r.Peers[:min(len(r.Peers), region.MaxPeers+1)]
 				want.Add(&r, i > 0)
 				pieces--

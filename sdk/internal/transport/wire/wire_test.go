@@ -31,10 +31,11 @@ func randomReports(rng *rand.Rand, count int) (want ReportBatch, body []byte) {
 	var encoder ReportEncoder
 	for i := range count {
 		r := region.Report{Region: randomRegion(rng), Counter: rng.Uint64(), Short: rng.IntN(2) == 0, Unmeasured: rng.IntN(4) == 0}
+		r.Seen = r.Counter % 3 << 40
 		joined := i > 0 && rng.IntN(3) == 0
 		encoder.Add(&r, joined)
 		if r.Short {
-			r.Range, r.Peers = region.Range{}, nil
+			r.Range, r.Peers, r.Seen = region.Range{}, nil, 0
 		}
 		if r.Unmeasured {
 			r.Bytes, r.Keys = 0, 0
@@ -204,7 +205,7 @@ func requireSkimAgrees(t *testing.T, body []byte) {
 	if err != nil {
 		return
 	}
-	want := Outline{Count: len(batch.Reports)}
+	want := Outline{Count: len(batch.Reports), Seen: (&ReportBatch{NoSeen: true}).Decode(body) != nil}
 	for _, r := range batch.Reports {
 		if decoded, want.Roles = append(decoded, r.Leader), want.Roles || r.Roles != nil; !r.Short {
 			want.Full++
