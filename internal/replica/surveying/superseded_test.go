@@ -42,3 +42,13 @@ func TestACopyFromBeforeASplitIsJudgedByItsFirstPiece(t *testing.T) {
 	require.Equal(t, []uint64{2}, c.superseded(leaderlessCopy(2, 1, 1, 2, 3)))
 	require.Empty(t, c.superseded(leaderlessCopy(5, 1, 1, 5, 3)))
 }
+
+func TestACopyThatHasNoVoteNeedsNoWordFromTheMap(t *testing.T) {
+	c := newCluster(t, 1, 2)
+	require.Equal(t, []uint64{1}, c.superseded(leaderlessCopy(1, 4, 2)))
+	require.Empty(t, c.superseded(leaderlessCopy(1, 4, 2), leaderlessCopy(2, 4, 2)))
+	require.True(t, c.report(region.Region{ID: 1, Epoch: region.Epoch{Version: 1, ConfVer: 4}, Leader: 2}))
+	require.Equal(t, []uint64{1}, c.superseded(leaderlessCopy(1, 4, 2)))
+	require.True(t, c.report(region.Region{ID: 1, Epoch: region.Epoch{Version: 1, ConfVer: 6}, Leader: 1}))
+	require.Empty(t, c.superseded(leaderlessCopy(1, 4, 2)), "it was a learner, and has got its vote since it answered")
+}
