@@ -172,9 +172,17 @@ func (g *group) dropIfLeftOut(theirs state) {
 		g.drop(theirs.Epoch.ConfVer)
 		g.PeersChanged = theirs.PeersChanged
 		g.s.put(groupKey(g.ID), &g.record)
-		clearKeys(g.s.batch, keys)
+		g.s.vacate(keys)
 	case theirs.ID != g.ID && theirs.Epoch.Version > g.Epoch.Version && !g.mayMerge():
 		g.drop(mergedAway)
-		clearKeys(g.s.batch, keys)
+		g.s.vacate(keys)
+	}
+}
+
+// vacate clears a copy's data. If the copy has missed a split, the store may still be sent some of the pieces, even in a survey.
+func (s *store) vacate(keys region.Range) {
+	clearKeys(s.batch, keys)
+	if s.folder.Standing.Paused && !slices.ContainsFunc(s.folder.Skipped, keys.Equal) {
+		s.folder.Skipped = append(s.folder.Skipped, keys)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -94,7 +95,7 @@ func TestLostHistoryExpiresOnlyItsOwnKeys(t *testing.T) {
 
 // listen gives an idle store a link whose messages the test can read.
 func listen(s *store, peer uint64) chan *envelope {
-	s.links[peer] = &link{s: s, store: peer, up: true, queue: make(chan *envelope, maxQueued)}
+	s.links[peer] = &link{s: s, store: peer, up: true, queue: make(chan *envelope, maxQueued), queuedBytes: new(atomic.Int64)}
 	return s.links[peer].queue
 }
 

@@ -56,6 +56,9 @@ type group struct {
 
 	// refills has the last snapshot to each follower, unless that failed.
 	refills map[uint64]refill
+	// prompted has when Raft last took each follower's answer to a heartbeat.
+	prompted map[uint64]region.Timestamp
+	due      deadlines
 	// logBytes is an estimate, which leaves out what the log had when the process started.
 	logBytes uint64
 
@@ -73,6 +76,7 @@ func (s *store) group(id uint64) *group {
 	g := s.groups[id]
 	if g == nil {
 		g = &group{s: s, heard: map[uint64]uint64{}, refills: map[uint64]refill{}, writes: map[region.Timestamp]*request{}}
+		g.prompted = map[uint64]region.Timestamp{}
 		g.ID, s.groups[id], s.folder.RegionID = id, g, max(s.folder.RegionID, id)
 		s.load(groupKey(id), &g.record)
 		g.startRaft()
@@ -140,13 +144,24 @@ func (g *group) step(e *envelope, m *pb.Message) {
 	if kind == pb.MsgPreVoteResp && !m.GetReject() && !g.noteBacker(m.GetFrom()) {
 		return
 	}
-	// Raft refuses only messages that it is safe to drop.
-	_ = g.raft.Step(m)
+	if kind != pb.MsgHeartbeatResp || m.GetTerm() != g.term || g.prompt(m.GetFrom(), e.Echo) {
+		// Raft refuses only messages that it is safe to drop.
+		_ = g.raft.Step(m)
+	}
 	g.noticeChange()
 	if m.GetTerm() == g.term && (e.Supports && g.leads || kind == pb.MsgApp || kind == pb.MsgHeartbeat) {
 		g.heard[m.GetFrom()] = e.FrozenAt
 	}
 	g.touch()
+}
+
+// prompt lets Raft see one answer to a heartbeat in each round trip. It would send entries for every one, though the same are on their way.
+func (g *group) prompt(follower uint64, echo region.Timestamp) bool {
+	if echo != 0 && echo <= g.prompted[follower] {
+		return false
+	}
+	g.prompted[follower] = g.s.now
+	return true
 }
 
 // commitThrough takes a peer's word that an entry is committed, which Raft would take only from a leader. If that has died
@@ -207,7 +222,7 @@ func (g *group) send(m *pb.Message) {
 		return
 	}
 	e := &envelope{
-		Kind: raftMessage, Time: g.s.now, Raft: must(proto.Marshal(m)),
+		Kind: raftMessage, Time: g.s.now,
 		Group: g.ID, ConfVer: g.Epoch.ConfVer, PeersChanged: g.PeersChanged, JoinedIn: g.JoinedIn[m.GetTo()],
 	}
 	if (kind == pb.MsgAppResp || kind == pb.MsgHeartbeatResp) && g.holdsKeys() && m.GetTerm() == g.term && m.GetTo() == g.raft.BasicStatus().Lead {
@@ -215,8 +230,8 @@ func (g *group) send(m *pb.Message) {
 			e.FrozenAt = g.Frozen.Index
 		}
 	}
-	repeats := kind == pb.MsgHeartbeat || kind == pb.MsgHeartbeatResp || kind == pb.MsgPreVote
-	if l := g.s.link(m.GetTo()); l.up && (!repeats || !l.isBacklogged()) {
+	if l := g.s.link(m.GetTo()); l.takes(m) {
+		e.Raft = must(proto.Marshal(m))
 		l.send(e)
 	}
 	if (kind == pb.MsgApp || kind == pb.MsgHeartbeat) && !g.leads {
@@ -266,6 +281,7 @@ func (g *group) seekLeader(elapsed int) {
 }
 
 func (g *group) tickLeader() (busy bool) {
+	g.due.tick(g.s.ticks, g.Applied.Index)
 	busy = !g.serving || g.transferring || g.isJoint()
 	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
 		busy = busy || id != g.s.id && g.s.link(id).up && (!g.hears(id) || p.Match < g.Last.Index)
@@ -275,14 +291,4 @@ func (g *group) tickLeader() (busy bool) {
 		g.finishStep()
 	}
 	return busy
-}
-
-// lagging returns the members that this leader does not know to be caught up.
-func (g *group) lagging() (stores []uint64) {
-	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
-		if id != g.s.id && (!g.hears(id) || p.State != tracker.StateReplicate || p.Match < g.Cut.Index || p.Match+keptEntries+cutEntries < g.Applied.Index) {
-			stores = append(stores, id)
-		}
-	})
-	return stores
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/gob"
 	"errors"
@@ -23,6 +24,8 @@ const (
 	silentTicks = 10
 	redialTicks = 5 * silentTicks
 	maxQueued   = 1 << 14
+	// A queue with maxQueuedBytes takes no more entries. They stay in their logs, from which Raft sends them again.
+	maxQueuedBytes = 32 << 20
 )
 
 type kind uint8
@@ -42,6 +45,8 @@ type envelope struct {
 	Cluster uint64
 	// Time is the latest timestamp that the sender has taken.
 	Time region.Timestamp
+	// Echo is the Time of the last beat that the sender got, or 0.
+	Echo region.Timestamp
 	// Deaf says, in a beat, that the sender hears nothing.
 	Deaf bool
 
@@ -63,6 +68,8 @@ type link struct {
 	queue  chan *envelope
 	life   context.Context
 	hangUp context.CancelFunc
+	// queuedBytes is the size of the Raft messages in queue.
+	queuedBytes *atomic.Int64
 	// incoming is the only stream that is listened to.
 	incoming *inlet
 
@@ -72,7 +79,11 @@ type link struct {
 	overtaken time.Duration
 	// silent counts the ticks without a byte, and down those since the link was last up.
 	silent, down int
-	up           bool
+	// up says that the connection is alive, and so is worth using. The other store may still be late.
+	up bool
+	// echo is when the last round trip of beats began, and slow counts the ticks in a row at which that was old.
+	echo region.Timestamp
+	slow int
 }
 
 // inlet notes that bytes have come, since beats can be held up behind a long message or a backlog.
@@ -123,7 +134,7 @@ func (l *link) tick() {
 	if l.silent++; l.silent >= silentTicks {
 		l.setUp(false)
 	}
-	if !l.up {
+	if l.judgeDelay(); !l.up {
 		l.down++
 	}
 	if l.life.Err() != nil || l.down > redialTicks {
@@ -146,10 +157,19 @@ func (l *link) askForBeat() {
 // isBacklogged says that there is no room for what a later tick would say again.
 func (l *link) isBacklogged() bool { return len(l.queue) > maxQueued/2 }
 
+// takes says whether a message is worth sending now. Raft makes up for any that is not.
+func (l *link) takes(m *pb.Message) bool {
+	if kind := m.GetType(); kind == pb.MsgHeartbeat || kind == pb.MsgHeartbeatResp || kind == pb.MsgPreVote {
+		return l.up && !l.isBacklogged()
+	}
+	return l.up && (len(m.GetEntries()) == 0 || l.queuedBytes.Load() < maxQueuedBytes)
+}
+
 func (l *link) send(e *envelope) {
-	e.Cluster = l.s.folder.Cluster
+	e.Cluster, e.Echo = l.s.folder.Cluster, l.told
 	select {
 	case l.queue <- e:
+		l.queuedBytes.Add(int64(len(e.Raft)))
 	default:
 		l.queue = nil
 		l.hangUp()
@@ -157,9 +177,9 @@ func (l *link) send(e *envelope) {
 }
 
 func (l *link) dial() {
-	queue := make(chan *envelope, maxQueued)
+	queue, queuedBytes := make(chan *envelope, maxQueued), new(atomic.Int64)
 	life, hangUp := context.WithCancel(l.s.life)
-	l.queue, l.life, l.hangUp = queue, life, hangUp
+	l.queue, l.queuedBytes, l.life, l.hangUp = queue, queuedBytes, life, hangUp
 	l.s.running.Go(func() {
 		defer hangUp()
 		_ = l.s.stream(life, l.store, "link", func(ctx context.Context, w *bufio.Writer) error {
@@ -168,6 +188,7 @@ func (l *link) dial() {
 			for err == nil {
 				select {
 				case e := <-queue:
+					queuedBytes.Add(-int64(len(e.Raft)))
 					if err = out.Encode(e); err == nil && len(queue) == 0 {
 						err = w.Flush()
 					}
@@ -239,7 +260,7 @@ func (l *link) receive(e *envelope, m *pb.Message) {
 		if e.Time > s.now {
 			l.overtaken += min(e.Time.Time().Sub(l.told.Time()), storefeed.TickInterval)
 		}
-		l.told, l.silent = e.Time, 0
+		l.told, l.echo, l.silent = e.Time, cmp.Or(e.Echo, e.Time), 0
 		// A store that gets no timestamps while others do must fall silent, so that they take over its regions.
 		l.setUp(!e.Deaf && l.overtaken < silentTicks*storefeed.TickInterval)
 	case e.Kind == beatWanted:

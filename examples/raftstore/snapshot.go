@@ -58,8 +58,6 @@ func (g *group) sendSnapshot(to uint64) {
 
 // serveSnapshot takes one snapshot at a time, and keeps it in memory until all of it can be saved.
 func (s *store) serveSnapshot(r *http.Request) ([]byte, error) {
-	s.data.replacing.Lock()
-	defer s.data.replacing.Unlock()
 	next, head, versions := gob.NewDecoder(r.Body).Decode, new(snapshot), new(pebble.Batch)
 	if err := next(head); err != nil {
 		return nil, err
@@ -67,7 +65,19 @@ func (s *store) serveSnapshot(r *http.Request) ([]byte, error) {
 	if err := s.checkCluster(head.Cluster); err != nil {
 		return nil, err
 	}
-	_, err := ask(s, func() ([]*group, error) { return s.admit(head) })
+	beside, err := ask(s, func() (*inlet, error) { return s.link(head.From).incoming, nil })
+	if err != nil {
+		return nil, err
+	}
+	s.data.replacing.Lock()
+	defer s.data.replacing.Unlock()
+	_, err = ask(s, func() ([]*group, error) {
+		// Otherwise each of a dead sender's snapshots would be waited for in turn.
+		if l := s.link(head.From); l.incoming != beside || l.silent >= silentTicks {
+			return nil, errors.New("the sender's link has fallen silent")
+		}
+		return s.admit(head)
+	})
 	for err == nil {
 		var c region.Change
 		if err = next(&c); err == nil {
@@ -115,10 +125,10 @@ func (s *store) install(head *snapshot, versions *pebble.Batch) error {
 	g := s.group(head.State.ID)
 	g.restore = func() {
 		if g.holdsKeys() {
-			s.replaceKeys(g.Range, head.State.Range)
+			s.vacate(g.Range)
 		}
 		for _, other := range merged {
-			s.replaceKeys(other.Range, head.State.Range)
+			s.vacate(other.Range)
 			other.drop(mergedAway)
 		}
 		for _, h := range head.Horizons {
@@ -132,12 +142,4 @@ func (s *store) install(head *snapshot, versions *pebble.Batch) error {
 	g.step(&envelope{ConfVer: head.State.Epoch.ConfVer},
 		&pb.Message{Type: pb.MsgSnap.Enum(), From: &head.From, To: &s.id, Term: &head.Term, Snapshot: head.State.raftSnapshot()})
 	return nil
-}
-
-// replaceKeys clears a copy's data for a snapshot. If that is from after a split, the other pieces follow in snapshots of their own.
-func (s *store) replaceKeys(old, arriving region.Range) {
-	clearKeys(s.batch, old)
-	if s.folder.Standing.Paused && len(arriving.End) > 0 && old.EndsAfter(arriving.End) {
-		s.folder.Skipped = append(s.folder.Skipped, region.Range{Start: arriving.End, End: old.End})
-	}
 }

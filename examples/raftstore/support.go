@@ -117,32 +117,6 @@ func (s *store) tick() {
 	}
 }
 
-// resignIfLate gives up the regions whose majorities this store keeps hearing late, as behind a backlog. Its links stay up, so that
-// it still gains ground, but peers that hear each other in time would serve them better.
-func (s *store) resignIfLate() {
-	isOld := func(at region.Timestamp) bool {
-		return at != 0 && s.now.Time().Sub(at.Time()) > silentTicks*storefeed.TickInterval
-	}
-	if s.late++; !isOld(s.promised) {
-		s.late = 0
-	}
-	// If it is elected again while it is still late, no peer could do better, so it keeps those regions for a while.
-	if s.late%(10*silentTicks) != silentTicks {
-		return
-	}
-	for _, g := range slices.Clone(s.copies) {
-		if !isOld(g.confirmed()) {
-			continue
-		}
-		// Raft has no call to step down, so it starts again from what is saved.
-		for g.raft.HasReady() {
-			g.advance()
-		}
-		g.withdraw()
-		g.startRaft()
-	}
-}
-
 // promise passes a tick on to the feeds. Every group that has lost its majority must have been released.
 func (s *store) promise() {
 	if s.ticked {

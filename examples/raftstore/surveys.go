@@ -56,6 +56,11 @@ func (s *store) hasListed(keys region.Range) bool {
 	}
 }
 
+// replacedListedCopy says that a live leader has sent this copy since the store answered. The plan judged the one before.
+func (g *group) replacedListedCopy() bool {
+	return g.hasLeader() && slices.ContainsFunc(g.s.folder.Skipped, g.Range.Overlaps)
+}
+
 func (h holder) Resume(context.Context) error {
 	return h.change(func(standing *client.Standing) { standing.Paused = false })
 }
@@ -64,7 +69,7 @@ func (h holder) Adopt(_ context.Context, plan client.Plan) error {
 	return h.change(func(standing *client.Standing) {
 		standing.Plan, standing.Paused = plan.PlanName, false
 		for _, g := range slices.Clone(h.copies) {
-			if keys := g.Range; slices.ContainsFunc(plan.Outranked, keys.Overlaps) {
+			if keys := g.Range; slices.ContainsFunc(plan.Outranked, keys.Overlaps) && !g.replacedListedCopy() {
 				g.drop(mergedAway)
 				clearKeys(h.batch, keys)
 			}

@@ -6,4 +6,8 @@
 
 **Cause.** An attempt at the rest of [OW2](OW2.md) had raftstore delete removed copies before it answered.
 
-**Fix.** That attempt was undone. No test guards against it yet.
+**Fix.** That attempt was undone. The replicas now count such a copy as superseded, so it goes only with consent.
+
+**Cost.** None.
+
+**Test.** `TestARemovedCopyIsListedAndKept`, in examples/raftstore.

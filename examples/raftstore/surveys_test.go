@@ -1,0 +1,70 @@
+package main
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/region"
+)
+
+func TestACopyThatIsDeletedInASurveyStaysListed(t *testing.T) {
+	for _, left := range []state{stateOf(7, "b", "c", 2, 3, 2), stateOf(6, "a", "c", 3, 3, 2)} {
+		s := idleStore(t, stateOf(7, "b", "d", 1, 1, 1, 2))
+		s.folder.Standing.Paused = true
+		s.group(7).dropIfLeftOut(left)
+		require.Empty(t, s.copies)
+		_, err := s.admit(&snapshot{State: stateOf(8, "c", "d", 2, 1, 1, 2)})
+		require.NoError(t, err)
+		_, err = s.admit(&snapshot{State: stateOf(8, "c", "e", 3, 1, 1, 2)})
+		require.ErrorContains(t, err, "survey")
+	}
+}
+
+// standIn handles an idle store's events while a call runs, and saves nothing.
+func standIn(s *store, call func() error, afterEach func()) error {
+	done := make(chan error)
+	go func() { done <- call() }()
+	for {
+		select {
+		case err := <-done:
+			return err
+		case event := <-s.events:
+			event()
+			for _, show := range s.results {
+				show()
+			}
+			s.results = nil
+			afterEach()
+		}
+	}
+}
+
+func TestARemovedCopyIsListedAndKept(t *testing.T) {
+	s := idleStore(t, stateOf(7, "a", "b", 1, 3, 2))
+	require.NoError(t, standIn(s, func() error {
+		listed, err := holder{s}.Join(t.Context(), 1, 1)
+		if len(listed) != 1 || !listed[0].Doubted {
+			t.Errorf("it lists %+v", listed)
+		}
+		return err
+	}, func() {}))
+	require.Len(t, s.copies, 1)
+}
+
+func TestAPlanSparesAPieceThatCameAfterTheAnswer(t *testing.T) {
+	s := idleStore(t, stateOf(7, "a", "c", 1, 1, 1, 2))
+	s.folder.Standing.Paused = true
+	s.group(7).dropIfLeftOut(stateOf(7, "a", "b", 2, 3, 3))
+	require.NoError(t, s.install(&snapshot{From: 2, Term: 1, State: stateOf(8, "b", "c", 2, 1, 1, 2)}, new(pebble.Batch)))
+	listen(s, 2)
+	s.group(8).advance()
+	s.group(8).step(new(envelope), &pb.Message{Type: pb.MsgHeartbeat.Enum(), From: new(uint64(2)), Term: new(uint64(1))})
+	require.NoError(t, standIn(s, func() error {
+		return holder{s}.Adopt(t.Context(), client.Plan{Outranked: []region.Range{between("a", "c")}})
+	}, func() {}))
+	require.Len(t, s.copies, 1)
+}
