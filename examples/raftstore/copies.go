@@ -166,23 +166,26 @@ func (s *store) serveCopy(r *http.Request) ([]byte, error) {
 
 // dropIfLeftOut is given another store's copy of this region's first key.
 func (g *group) dropIfLeftOut(theirs state) {
-	switch keys := g.Range; {
+	switch {
 	case !g.holdsKeys():
 	case theirs.ID == g.ID && theirs.Epoch.ConfVer >= g.Epoch.ConfVer && !slices.Contains(theirs.members(), g.s.id):
+		g.vacate()
 		g.drop(theirs.Epoch.ConfVer)
 		g.PeersChanged = theirs.PeersChanged
 		g.s.put(groupKey(g.ID), &g.record)
-		g.s.vacate(keys)
 	case theirs.ID != g.ID && theirs.Epoch.Version > g.Epoch.Version && !g.mayMerge():
+		g.vacate()
 		g.drop(mergedAway)
-		g.s.vacate(keys)
 	}
 }
 
+func (g *group) isRemoved() bool { return !slices.Contains(g.members(), g.s.id) }
+
 // vacate clears a copy's data. If the copy has missed a split, the store may still be sent some of the pieces, even in a survey.
-func (s *store) vacate(keys region.Range) {
+func (g *group) vacate() {
+	s, keys := g.s, g.Range
 	clearKeys(s.batch, keys)
-	if s.folder.Standing.Paused && !slices.ContainsFunc(s.folder.Skipped, keys.Equal) {
+	if s.folder.Standing.Paused && !g.isRemoved() && !slices.ContainsFunc(s.folder.Skipped, keys.Equal) {
 		s.folder.Skipped = append(s.folder.Skipped, keys)
 	}
 }

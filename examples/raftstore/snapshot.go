@@ -125,10 +125,10 @@ func (s *store) install(head *snapshot, versions *pebble.Batch) error {
 	g := s.group(head.State.ID)
 	g.restore = func() {
 		if g.holdsKeys() {
-			s.vacate(g.Range)
+			g.vacate()
 		}
 		for _, other := range merged {
-			s.vacate(other.Range)
+			other.vacate()
 			other.drop(mergedAway)
 		}
 		for _, h := range head.Horizons {

@@ -31,7 +31,12 @@ func (h holder) Join(_ context.Context, cluster, survey uint64) ([]client.Claim,
 	err := h.change(func(standing *client.Standing) {
 		standing.Cluster, standing.Survey, standing.Paused = cluster, survey, true
 		for _, g := range h.copies {
-			copies = append(copies, client.Claim{Region: region.Region{ID: g.ID, Range: g.Range, Epoch: g.Epoch, Peers: g.voters()}, Doubted: !g.hasLeader()})
+			// Peers that leave this store out would say that it has been removed.
+			peers := g.voters()
+			if slices.Contains(g.Conf.GetLearners(), h.id) {
+				peers = append(peers, h.id)
+			}
+			copies = append(copies, client.Claim{Region: region.Region{ID: g.ID, Range: g.Range, Epoch: g.Epoch, Peers: peers}, Doubted: !g.hasLeader()})
 		}
 	})
 	if err != nil {
@@ -41,9 +46,10 @@ func (h holder) Join(_ context.Context, cluster, survey uint64) ([]client.Claim,
 }
 
 // hasListed says whether a paused store's answer had all of some keys. It has had no others since.
+// A copy that has been removed does not count, since the plan may make its keys anew.
 func (s *store) hasListed(keys region.Range) bool {
 	for next := keys.Start; ; {
-		if g := s.at(next); g != nil {
+		if g := s.at(next); g != nil && !g.isRemoved() {
 			next = g.Range.End
 		} else if i := slices.IndexFunc(s.folder.Skipped, func(r region.Range) bool { return r.Contains(next) }); i >= 0 {
 			next = s.folder.Skipped[i].End
@@ -56,11 +62,6 @@ func (s *store) hasListed(keys region.Range) bool {
 	}
 }
 
-// replacedListedCopy says that a live leader has sent this copy since the store answered. The plan judged the one before.
-func (g *group) replacedListedCopy() bool {
-	return g.hasLeader() && slices.ContainsFunc(g.s.folder.Skipped, g.Range.Overlaps)
-}
-
 func (h holder) Resume(context.Context) error {
 	return h.change(func(standing *client.Standing) { standing.Paused = false })
 }
@@ -69,7 +70,7 @@ func (h holder) Adopt(_ context.Context, plan client.Plan) error {
 	return h.change(func(standing *client.Standing) {
 		standing.Plan, standing.Paused = plan.PlanName, false
 		for _, g := range slices.Clone(h.copies) {
-			if keys := g.Range; slices.ContainsFunc(plan.Outranked, keys.Overlaps) && !g.replacedListedCopy() {
+			if keys := g.Range; slices.ContainsFunc(plan.Outranked, keys.Overlaps) {
 				g.drop(mergedAway)
 				clearKeys(h.batch, keys)
 			}

@@ -3,12 +3,7 @@ package main
 import (
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
-	pb "go.etcd.io/raft/v3/raftpb"
-
-	"quarry.example/quarry/client"
-	"quarry.example/quarry/region"
 )
 
 func TestACopyThatIsDeletedInASurveyStaysListed(t *testing.T) {
@@ -55,16 +50,13 @@ func TestARemovedCopyIsListedAndKept(t *testing.T) {
 	require.Len(t, s.copies, 1)
 }
 
-func TestAPlanSparesAPieceThatCameAfterTheAnswer(t *testing.T) {
-	s := idleStore(t, stateOf(7, "a", "c", 1, 1, 1, 2))
+func TestNothingReplacesARemovedCopyInASurvey(t *testing.T) {
+	removed := stateOf(7, "a", "b", 1, 3, 2)
+	s := idleStore(t, removed)
 	s.folder.Standing.Paused = true
-	s.group(7).dropIfLeftOut(stateOf(7, "a", "b", 2, 3, 3))
-	require.NoError(t, s.install(&snapshot{From: 2, Term: 1, State: stateOf(8, "b", "c", 2, 1, 1, 2)}, new(pebble.Batch)))
-	listen(s, 2)
-	s.group(8).advance()
-	s.group(8).step(new(envelope), &pb.Message{Type: pb.MsgHeartbeat.Enum(), From: new(uint64(2)), Term: new(uint64(1))})
-	require.NoError(t, standIn(s, func() error {
-		return holder{s}.Adopt(t.Context(), client.Plan{Outranked: []region.Range{between("a", "c")}})
-	}, func() {}))
-	require.Len(t, s.copies, 1)
+	for range 2 {
+		_, err := s.admit(&snapshot{State: stateOf(7, "a", "b", 1, 5, 1, 2)})
+		require.ErrorContains(t, err, "survey")
+		s.group(7).dropIfLeftOut(removed)
+	}
 }

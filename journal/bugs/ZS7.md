@@ -6,8 +6,8 @@
 
 **Cause.** The store deleted its old copy, and with it forgot that it had listed those keys.
 
-**Fix.** Any copy that is replaced or deleted in a survey is saved as listed. The plan may still outrank that copy, so a piece that has come in its place, and has a leader, is spared.
+**Fix.** Any copy that is replaced or deleted in a survey is saved as listed. The fix for [ZS11](ZS11.md) keeps the plan from deleting a piece that comes in its place.
 
-**Cost.** If the plan does outrank the old copy, and the piece has no leader just then, the store deletes the piece too, and lags until it is replaced. That comes from reading, and has not been seen.
+**Cost.** None.
 
-**Test.** `TestACopyThatIsDeletedInASurveyStaysListed` and `TestAPlanSparesAPieceThatCameAfterTheAnswer`, in examples/raftstore.
+**Test.** `TestACopyThatIsDeletedInASurveyStaysListed`, in examples/raftstore.

@@ -35,8 +35,27 @@ func markSuperseded(answers []plan.Answer, regions *regionmap.Map) {
 			})
 			answers[i].Claims[j].Superseded = len(peers) > 0 && 2*len(fellows) <= len(peers) &&
 				(wentOnWithout(regions, a.Store, &c) || !slices.Contains(peers, a.Store) && !votesSince(regions, a.Store, &c))
+			if !answers[i].Claims[j].Superseded {
+				continue
+			}
+			// The store may have been sent that piece since it answered, and be its only owner by now. So the rest still counts.
+			if start := laterPiece(regions, a.Store, &c); start != nil {
+				answers[i].Claims[j].Range.End, c.Range.Start = start, start
+				answers[i].Claims = append(answers[i].Claims, c)
+			}
 		}
 	}
+}
+
+// laterPiece returns the start of the first region that begins inside a copy and names its store, or nil.
+func laterPiece(regions *regionmap.Map, store uint64, c *plan.Claim) (start []byte) {
+	regions.Walk(c.Range, func(span *region.Span) bool {
+		if span.Names(store) && !span.Range.Contains(c.Range.Start) {
+			start = slices.Clone(span.Range.Start)
+		}
+		return start == nil
+	})
+	return start
 }
 
 // votesSince says whether the map has a store as a peer for a copy's first key, at a later epoch. It may have caught up since it answered.
