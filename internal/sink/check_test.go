@@ -1,9 +1,14 @@
 package sink_test
 
 import (
+	"context"
+	"crypto/tls"
+	"io"
+	"log"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -25,7 +30,7 @@ func check(t *testing.T, config sink.Config) error {
 
 func TestAWebhookTurnsASinkAwayBeforeItTakesOver(t *testing.T) {
 	const hangsUp = 0
-	for answer, admitted := range map[int]bool{200: true, 400: true, 409: true, 500: true, hangsUp: true, 308: false, 401: false, 403: false, 404: false} {
+	for answer, admitted := range map[int]bool{200: true, 400: true, 409: true, 500: true, hangsUp: true, 303: false, 308: false, 401: false, 403: false, 404: false} {
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			assert.Zero(t, r.ContentLength)
 			assert.Less(t, r.Header.Get("Quarry-Sequence"), "00000000000000000001")
@@ -65,4 +70,35 @@ func TestKeysKeepTheirPartitionsBeforeTheFirstMarker(t *testing.T) {
 		records := b.records()
 		require.Equal(t, records[0].Partition, records[1].Partition)
 	}
+}
+
+func TestAWebhookThatWantsACertificateAdmitsNoSinkWithout(t *testing.T) {
+	server := httptest.NewUnstartedServer(http.NotFoundHandler())
+	ctx, giveUp := context.WithCancel(t.Context())
+	defer giveUp()
+	var tries atomic.Int32
+	server.Config.ErrorLog = log.New(io.Discard, "", 0)
+	server.TLS = &tls.Config{ClientAuth: tls.RequireAnyClientCert, GetConfigForClient: func(*tls.ClientHelloInfo) (same *tls.Config, _ error) {
+		if tries.Add(1) > 1 {
+			giveUp()
+		}
+		return same, nil
+	}}
+	server.StartTLS()
+	defer server.Close()
+	to, _, err := sink.Config{URL: server.URL, TLS: server.Client().Transport.(*http.Transport).TLSClientConfig, Logger: slog.New(slog.DiscardHandler)}.Destination()
+	require.NoError(t, err)
+	require.Error(t, to.Check(ctx, sink.Source{}))
+}
+
+func TestAFolderIsContinuedOnlyWithTheSameParts(t *testing.T) {
+	dir := t.TempDir()
+	cutAt := func(id uint64, key string) error {
+		to, _, err := sink.Config{URL: dir}.Destination()
+		require.NoError(t, err)
+		return to.Check(t.Context(), sink.Source{ID: id, Cuts: [][]byte{[]byte(key)}, Continues: true})
+	}
+	require.NoError(t, cutAt(1, "m"))
+	require.ErrorContains(t, cutAt(2, "k"), "the same keys and parts")
+	require.NoError(t, cutAt(2, "m"))
 }

@@ -43,7 +43,8 @@ var (
 
 // turnedAway are a webhook's answers that say nothing of the request's lines.
 var turnedAway = []error{
-	status(http.StatusMovedPermanently), status(http.StatusFound), status(http.StatusTemporaryRedirect), status(http.StatusPermanentRedirect),
+	status(http.StatusMovedPermanently), status(http.StatusFound), status(http.StatusSeeOther),
+	status(http.StatusTemporaryRedirect), status(http.StatusPermanentRedirect),
 	status(http.StatusUnauthorized), status(http.StatusForbidden), status(http.StatusNotFound), status(http.StatusMethodNotAllowed), status(http.StatusGone),
 }
 

@@ -17,7 +17,7 @@ import (
 const ownerDir = ".subscription"
 
 func (f *folder) Check(_ context.Context, source Source) error {
-	f.source = source
+	f.source = source.byParts()
 	err := f.claim()
 	f.source.Continues = false // The operator spoke only of the owner at the start.
 	return err

@@ -32,9 +32,9 @@ func (p *portion) taken(took time.Duration) {
 	p.bytes = min(int(float64(p.bytes+1)*growth), p.most)
 }
 
-// lost notes the time that a failure has cost. That of a portion which has been taken before shows that length is not the cause.
-func (p *portion) lost(cost time.Duration) {
-	if p.held += triesShare * cost; p.bytes <= p.proven || p.proven == 0 {
+// lost notes the time that a failure has cost. That of a length which has been taken before shows that length is not the cause.
+func (p *portion) lost(bytes int, cost time.Duration) {
+	if p.held += triesShare * cost; bytes <= p.proven || p.proven == 0 {
 		p.held = 0
 	}
 }

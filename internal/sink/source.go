@@ -19,14 +19,22 @@ type Source struct {
 	ID, Cluster uint64
 	Name        string
 	Range       region.Range
+	// Cuts are the keys between its parts. They count only where each part has markers of its own.
+	Cuts [][]byte
 	// Continues is the operator's word that it goes on where an earlier one of the same name and range left off.
 	Continues bool
+
+	apart bool
 }
 
 func (s Source) String() string {
 	standIn := sha256.Sum256(fmt.Appendf(nil, "%d %s", s.Cluster, s.Name))
 	id := cmp.Or(s.ID, binary.BigEndian.Uint64(standIn[:]))
-	return fmt.Sprintf("%016x-%.4x", id, sha256.Sum256(fmt.Appendf(nil, "%x %x", s.Range.Start, s.Range.End)))
+	keys := fmt.Appendf(nil, "%x %x", s.Range.Start, s.Range.End)
+	if s.apart && len(s.Cuts) > 0 {
+		keys = fmt.Appendf(keys, " %x", s.Cuts)
+	}
+	return fmt.Sprintf("%016x-%.4x", id, sha256.Sum256(keys))
 }
 
 // mayFollow says whether it may write where one of its name, with the given String, has.
@@ -38,8 +46,14 @@ func (s Source) mayFollow(written string) bool {
 	return written == s.String() || s.Continues && strings.HasSuffix(written, "-"+keys)
 }
 
+// byParts returns the source as a destination must know it whose parts are read apart.
+func (s Source) byParts() Source {
+	s.apart = true
+	return s
+}
+
 func anothers(destination string) error {
 	return fmt.Errorf("%s is for another subscription, perhaps an earlier one of this name, whose markers would hide this one's changes: "+
-		"send to a new one, and have its readers start afresh. If this one continues the same keys, as after a restore, "+
+		"send to a new one, and have its readers start afresh. If this one continues the same keys and parts, as after a restore, "+
 		"give --after the later of its checkpoint and the destination's lowest last marker", destination)
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"net"
 	"net/http"
 	"net/http/httptrace"
 	"net/url"
@@ -58,7 +59,8 @@ func (w *webhook) Check(ctx context.Context, source Source) error {
 	return retry(ctx, w.Logger, "the webhook", func() error {
 		var reached atomic.Bool
 		err := probe.post(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { reached.Store(true) }}), nil)
-		if reached.Load() && !isAny(err, turnedAway) {
+		// In TLS 1.3 a certificate is refused after the handshake, by an alert or a reset.
+		if _, broke := errors.AsType[*net.OpError](err); reached.Load() && !broke && !isAny(err, turnedAway) {
 			return nil
 		}
 		return err
@@ -102,7 +104,7 @@ func (w *webhook) writePortion(ctx context.Context, changes []region.Change) (in
 	began := time.Now()
 	err := w.post(ctx, body.Bytes())
 	if err != nil {
-		w.portion.lost(time.Since(began) + firstPause)
+		w.portion.lost(body.Len(), time.Since(began)+firstPause)
 	}
 	switch {
 	case err == nil:

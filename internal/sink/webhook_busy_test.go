@@ -51,3 +51,24 @@ func TestAWebhookBehindAnImpatientProxyIsKeptAtWork(t *testing.T) {
 		require.Greater(t, time.Duration(worked.Load()), time.Since(began)*2/3)
 	})
 }
+
+func TestOneLostShortRequestKeepsNoOthersShort(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var requests atomic.Int64
+		var lose atomic.Bool
+		ctx, to := new(pipes).serve(t, false, func(w http.ResponseWriter, r *http.Request) {
+			_, _ = io.ReadAll(r.Body)
+			if time.Sleep(20 * time.Millisecond); requests.Add(1) <= triesAtALength {
+				w.WriteHeader(http.StatusServiceUnavailable)
+			} else if lose.Swap(false) {
+				<-r.Context().Done()
+			}
+		})
+		require.NoError(t, to.Write(ctx, make([]region.Change, 100)))
+		lose.Store(true)
+		require.NoError(t, to.Write(ctx, make([]region.Change, 1)))
+		before := requests.Load()
+		require.NoError(t, to.Write(ctx, make([]region.Change, 1000)))
+		require.Less(t, requests.Load()-before, int64(20))
+	})
+}

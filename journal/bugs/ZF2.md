@@ -1,0 +1,15 @@
+# ZF2: a sink that its webhook did not admit ended the healthy one
+
+**Found by** a model acting as a tester, on the programs of d72d2350. It is [XS2](XS2.md) by three other roads.
+
+**How it showed.** The second sink had no client certificate, was sent to a login page by 303, or had `http://` for an HTTPS port.
+
+**Cause.** The check passed on any error after the handshake, but for a list of statuses.
+
+**Fix.** A connection that breaks is tried again, and 303 is in the list.
+
+**Open.** An HTTPS port answers plain HTTP with 400, and so may a sound receiver that dislikes an empty request. Only a request with lines tells them apart, and that needs the subscription.
+
+**Cost.** A receiver that resets the connection at every empty request keeps a sink waiting.
+
+**Tests.** `TestAWebhookThatWantsACertificateAdmitsNoSinkWithout`, `TestAWebhookTurnsASinkAwayBeforeItTakesOver`, and the known case.
