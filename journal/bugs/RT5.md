@@ -3,7 +3,7 @@
 - **Found by:** A model that read the code, and another that then showed it on the real programs.
 - **How it showed:** The new cluster gave up a store that still reached the old replica, and made its keys anew.
 - **Cause:** Nothing checked that the old cluster had stopped.
-- **Fix:** A restore keeps the old replicas' addresses. A survey asks them before it makes keys anew, and refuses if one answers. Until then each key has one owner. `raftstore` also ignores peers of another cluster.
+- **Fix:** A restore keeps the old replicas' addresses. A survey asks them before it makes keys anew, and refuses if one answers. It also refuses a store that they have removed ([ZR3](ZR3.md)). `raftstore` also ignores peers of another cluster.
   Refusing in `restore` itself was turned down, since that would forbid trying a backup out.
 - **What is left:** replicas that answer at no address that the backup or a returning store knows. In one history the old replica and store 1 are dead. In the other both are cut off from the new site, and serve their own clients.
   The backup, store 2's folder and the silence are the same, and the first must make store 1's keys anew. A lease would need the old cluster to stop whenever it cannot reach store 2, so no store could fail.
