@@ -68,7 +68,7 @@ func (s *Stream) moveOn(scan *Scan) {
 	case s.source.deferrals.Load() > 0 && slices.ContainsFunc(scan.needs, func(n needed) bool { return n.level >= contested || scan.words != nil }):
 		// Disputed keys are wanted again at every tick, so keys that were passed over might never have their turn.
 		next = bytes.Clone(scan.answer.Next)
-	case endsInAPart(scan.answer):
+	case endsInAPart(scan.answer), slices.ContainsFunc(scan.answer.Parts, func(part storewire.Part) bool { return part.Outcome == storewire.Slow }):
 		// Zones end where watches do. So a watch waits for one answer of each backlog that is not its own, and not for all of it.
 		z := s.frontier.lockZone(scan.answer.Next)
 		next = z.keys.End
