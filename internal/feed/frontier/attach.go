@@ -213,13 +213,12 @@ func (a *attaching) attach(z *zone, keys region.Range, part *storewire.Part) {
 		// would repeat one that was resolved.
 		had.postpone(keys)
 		to.highestFloor.raise(t.stood)
-		if !left {
+		if a.noteGivers(z, &t, had); !left {
 			t.mark = 0
 		}
 		z.pieces.Set(t.keys, piece{
 			source: to.slot, floor: t.stood, rank: a.rank, mark: t.mark,
-			unreported: a.rank != 0 && !a.isNamed() && (had.store != a.store || t.unreported),
-			forked:     t.forked && (!a.isNamed() || to != a.source),
+			forked: t.forked && (!a.isNamed() || to != a.source),
 		})
 		for i := range later {
 			if event := &later[i]; event.Kind == storewire.Commit && event.Timestamp > t.stood {

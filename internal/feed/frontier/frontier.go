@@ -76,8 +76,6 @@ type Frontier struct {
 // piece is what the keys of one stretch have in common.
 type piece struct {
 	source uint32
-	// unreported says that they were handed to its store, and that the map has yet to name it.
-	unreported bool
 	// forked says that a store has released them against the map's word. No handover proves anything until the map names their store.
 	forked bool
 	// mark stands for claims that there was no room for.
@@ -108,6 +106,7 @@ func New(out Output) *Frontier {
 	first.lane.Store(int32(Backlog))
 	first.pieces = keymap.New(piece{source: stopped}, first.count)
 	first.claims = keymap.New(nil, f.countClaims)
+	first.givers = keymap.New(nil, f.countGivers)
 	f.directory, f.tidied, f.reordered = keymap.New(first, nil), first, true
 	return f
 }
@@ -145,6 +144,7 @@ func (f *Frontier) Stop(keys region.Range) {
 		z.pieces.Set(keys, piece{source: stopped})
 		z.cutHolds(keys)
 		z.endReport(keys)
+		z.forgetGivers(keys)
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()

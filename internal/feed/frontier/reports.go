@@ -46,21 +46,23 @@ func (f *Frontier) report(r *region.Region, newest bool) {
 	for z, keys := range f.zonesIn(r.Range) {
 		found := room[:0]
 		for part, p := range z.pieces.Pieces(keys) {
-			found = append(found, standing{keys: part, piece: p})
+			for part, givers := range z.givers.Pieces(part) {
+				if beforeHandover := p.rank > claim.report.rank && givers.explain(claim.report.word); !beforeHandover {
+					found = append(found, standing{keys: part, piece: p})
+				}
+			}
 		}
 		for _, at := range found {
 			switch had := f.sources.at(at.source); {
 			case at.source == stopped, at.source == unclaimed && !forUnclaimed:
-			case at.unreported && at.rank > claim.report.rank: // It is from before the handover.
 			case had.store != r.Leader:
 				z.addReport(&at, claim, newest)
 				had.challenge(at.keys)
 			case had.cause() == InTransit && z.claims.At(at.keys.Start).all().report().namesAnother(r.Leader):
 				z.addReport(&at, claim, newest) // They have come back to it.
 				fallthrough
-			case at.unreported:
-				at.unreported = false
-				z.pieces.Set(at.keys, at.piece)
+			case at.rank <= claim.report.rank:
+				z.forgetGivers(at.keys)
 			}
 		}
 	}

@@ -45,6 +45,7 @@ type zone struct {
 	// pieces is nil once the zone has been merged into another.
 	pieces *keymap.Map[piece]
 	claims *keymap.Map[*claimants]
+	givers *keymap.Map[*words]
 	holds  holdtree.Tree
 	// sources lists in order those that have pieces here, counts says how many each has, and size how many all have.
 	sources []uint32
@@ -181,6 +182,7 @@ func (f *Frontier) cut(key []byte) *zone {
 	}
 	right.pieces, right.holds, left.keys.End = left.pieces.Split(key, right.count), left.cutHolds(right.keys), right.keys.Start
 	right.claims = left.claims.Split(key, f.countClaims)
+	right.givers = left.givers.Split(key, f.countGivers)
 	right.lane.Store(left.lane.Load())
 	f.file(right.keys, right)
 	f.spent += right.size
@@ -204,6 +206,7 @@ func (f *Frontier) mergeIfSmall(right *zone, limit int) {
 	f.spent += right.size
 	left.pieces.Join(right.pieces)
 	left.claims.Join(right.claims)
+	left.givers.Join(right.givers)
 	left.holds.Paste(right.keys.Start, right.cutHolds(right.keys))
 	left.touch()
 	if left.keys.End, left.next, right.pieces = right.keys.End, right.next, nil; left.next != nil {

@@ -1,6 +1,8 @@
 package storewire
 
 import (
+	"slices"
+
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 )
@@ -28,10 +30,15 @@ func (p Proof) HandedOn(giver uint64, promised region.Timestamp) Proof {
 
 // Shows reports whether a store released the keys, no earlier than its tick at a timestamp.
 func (p Proof) Shows(giver uint64, tick region.Timestamp) bool {
+	return slices.Contains(p.Givers(tick), giver)
+}
+
+// Givers returns the stores that did.
+func (p Proof) Givers(tick region.Timestamp) (stores []uint64) {
 	for d := wire.Decode([]byte(p)); d.More(); {
-		if store, promised := d.Uint(), d.Uint(); store == giver {
-			return region.Timestamp(promised) >= max(tick, 1)
+		if store, promised := d.Uint(), d.Uint(); region.Timestamp(promised) >= max(tick, 1) {
+			stores = append(stores, store)
 		}
 	}
-	return false
+	return stores
 }

@@ -41,6 +41,9 @@ func RankOf(epoch region.Epoch, term uint64) Rank {
 // its regions' versions by itself, so that takes a later term.
 func (r Rank) Succeeds(other Rank) bool { return other != 0 && r > other && r&terms > other&terms }
 
+// SameTerm reports whether two ranks have one term.
+func (r Rank) SameTerm(other Rank) bool { return r&terms == other&terms }
+
 // MayFollow reports whether the map might take a report at r in place of one at another rank. An heir need not have a
 // later term: its region may be another.
 func (r Rank) MayFollow(other Rank) bool {

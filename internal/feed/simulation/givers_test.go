@@ -1,0 +1,24 @@
+package simulation
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestOnlyAGiversReportIsIgnoredAfterAnUnreportedHandover(t *testing.T) {
+	s := newScene(t)
+	s.a.handOnWrongly(s.left.span, s.b)
+	s.step()
+	lost := s.regionOf(leftKey)
+	s.announce(lost)
+	now := s.step()
+	require.Equal(t, now, s.left.Resolved())
+
+	s.announce(s.replace())
+	for range 5 {
+		require.Greater(t, s.write(leftKey, s.a, s.b), s.left.Resolved())
+	}
+	s.b.drop(s.left.span)
+	s.requireRecovery(s.left)
+}
