@@ -1244,9 +1244,11 @@ type FinishSurveyRequest struct {
 	// Its ID.
 	Plan uint64 `protobuf:"fixed64,1,opt,name=plan,proto3" json:"plan,omitempty"`
 	// Accept the loss of the keys that have no owner, and grant them anew. Their feeds expire.
-	GiveUpKeys    bool `protobuf:"varint,2,opt,name=give_up_keys,json=giveUpKeys,proto3" json:"give_up_keys,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	GiveUpKeys bool `protobuf:"varint,2,opt,name=give_up_keys,json=giveUpKeys,proto3" json:"give_up_keys,omitempty"`
+	// The caller has asked at each of GetSurveyResponse.lost_replicas, and found nothing against the plan. It is required if there are any.
+	AskedLostReplicas bool `protobuf:"varint,3,opt,name=asked_lost_replicas,json=askedLostReplicas,proto3" json:"asked_lost_replicas,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *FinishSurveyRequest) Reset() {
@@ -1289,6 +1291,13 @@ func (x *FinishSurveyRequest) GetPlan() uint64 {
 func (x *FinishSurveyRequest) GetGiveUpKeys() bool {
 	if x != nil {
 		return x.GiveUpKeys
+	}
+	return false
+}
+
+func (x *FinishSurveyRequest) GetAskedLostReplicas() bool {
+	if x != nil {
+		return x.AskedLostReplicas
 	}
 	return false
 }
@@ -1506,11 +1515,12 @@ const file_quarry_v1_survey_proto_rawDesc = "" +
 	"\x05range\x18\x01 \x01(\v2\x13.quarry.v1.KeyRangeR\x05range\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\x04R\x05store\x12\x1d\n" +
 	"\n" +
-	"from_spare\x18\x03 \x01(\bR\tfromSpare\"K\n" +
+	"from_spare\x18\x03 \x01(\bR\tfromSpare\"{\n" +
 	"\x13FinishSurveyRequest\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\x06R\x04plan\x12 \n" +
 	"\fgive_up_keys\x18\x02 \x01(\bR\n" +
-	"giveUpKeys\"\x16\n" +
+	"giveUpKeys\x12.\n" +
+	"\x13asked_lost_replicas\x18\x03 \x01(\bR\x11askedLostReplicas\"\x16\n" +
 	"\x14FinishSurveyResponse\".\n" +
 	"\x14AbandonSurveyRequest\x12\x16\n" +
 	"\x06survey\x18\x01 \x01(\x04R\x06survey\"\x17\n" +
