@@ -3,6 +3,7 @@ package test
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"io"
 	"log/slog"
 	"path/filepath"
@@ -129,4 +130,26 @@ func TestASinksSourceOutlastsARestore(t *testing.T) {
 	old.quarry("backup", backup)
 	succeeds(t, "restore", backup, vouched(), "--keep-feeds", "--data", firstReplica(dir))
 	require.Equal(t, withoutID(old), withoutID(startCluster(t, localcluster.Config{Replicas: 1, Dir: dir})))
+}
+
+// A restore has put the checkpoints back to before the contents, of which the folder has only the first part's.
+func TestAHalfSeededFolderGetsTheRestOfItsContents(t *testing.T) {
+	t.Parallel()
+	c, _, store := startFed(t, "", 1)
+	store.put([]byte("v"), []byte("x"))
+	c.quarry("subscription", "create", "out", "--contents", "--split-at=m")
+	var first doorkeeper
+	require.ErrorIs(t, (&sink.Sink{Client: c.Client, Name: "out", To: &first, Logger: slog.New(slog.DiscardHandler)}).Run(t.Context()), io.EOF)
+	to, marker := toFolder(t, "part-00", "part-01"), store.timestamp()
+	folder, _, err := sink.Config{URL: to.flags[1], Subscription: "out"}.Destination()
+	require.NoError(t, err)
+	require.NoError(t, folder.Check(t.Context(), first.source))
+	part, _ := folder.ForPart(0)
+	require.NoError(t, part.Open(t.Context(), 1, func() error { return nil }))
+	require.NoError(t, part.Mark(t.Context(), marker))
+
+	_, await := c.sinkLog(to.flags[0], to.flags[1], fmt.Sprint("--after=", marker))
+	await("leave --after out")
+	c.startSink(to)
+	require.Equal(t, "x", string(to.awaitMarkers(t, store.timestamp())[1][0].Key))
 }

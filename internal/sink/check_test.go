@@ -73,6 +73,12 @@ func TestKeysKeepTheirPartitionsBeforeTheFirstMarker(t *testing.T) {
 }
 
 func TestAWebhookThatWantsACertificateAdmitsNoSinkWithout(t *testing.T) {
+	for i := range 20 {
+		checkWithoutCertificate(t, i%2 == 0)
+	}
+}
+
+func checkWithoutCertificate(t *testing.T, http2 bool) {
 	server := httptest.NewUnstartedServer(http.NotFoundHandler())
 	ctx, giveUp := context.WithCancel(t.Context())
 	defer giveUp()
@@ -84,6 +90,7 @@ func TestAWebhookThatWantsACertificateAdmitsNoSinkWithout(t *testing.T) {
 		}
 		return same, nil
 	}}
+	server.EnableHTTP2 = http2
 	server.StartTLS()
 	defer server.Close()
 	to, _, err := sink.Config{URL: server.URL, TLS: server.Client().Transport.(*http.Transport).TLSClientConfig, Logger: slog.New(slog.DiscardHandler)}.Destination()

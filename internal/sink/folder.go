@@ -41,8 +41,10 @@ type folder struct {
 }
 
 // ForPart gives each part a folder, since the names of two writers' files would not sort in the order in which they appear.
-func (f *folder) ForPart(index int) (Destination, bool) {
-	return &folder{root: f.root, dir: filepath.Join(f.root, fmt.Sprintf("part-%02d", index)), subscription: f.subscription, source: f.source}, true
+func (f *folder) ForPart(index int) (Destination, bool) { return f.part(index), true }
+
+func (f *folder) part(index int) *folder {
+	return &folder{root: f.root, dir: filepath.Join(f.root, fmt.Sprintf("part-%02d", index)), subscription: f.subscription, source: f.source}
 }
 
 func (f *folder) Open(_ context.Context, run region.Timestamp, owns func() error) error {

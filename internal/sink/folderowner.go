@@ -17,10 +17,25 @@ import (
 const ownerDir = ".subscription"
 
 func (f *folder) Check(_ context.Context, source Source) error {
+	if source.SkipsContents && source.ID != 0 && f.isHalfSeeded(len(source.Cuts)+1) {
+		return fmt.Errorf("some parts of %s have no marker, so their contents are still owed: leave --after out", f.root)
+	}
 	f.source = source.byParts()
 	err := f.claim()
 	f.source.Continues = false // The operator spoke only of the owner at the start.
 	return err
+}
+
+// isHalfSeeded says whether only some of so many parts have had a marker.
+func (f *folder) isHalfSeeded(parts int) bool {
+	marked := 0
+	for index := range parts {
+		part := f.part(index)
+		if entries, _ := os.ReadDir(part.dir); part.lastMarker(entries) != 0 {
+			marked++
+		}
+	}
+	return 0 < marked && marked < parts
 }
 
 // claim refuses another subscription's folder, and makes any other this one's.

@@ -29,6 +29,9 @@ func (t *topic) lastMarkers(ctx context.Context, brokers *kgo.Client, all []kmsg
 		if own != nil {
 			markers = append(markers, own)
 		}
+		if own != nil || start > 0 {
+			t.used = int(p.number) + 1
+		}
 		if other = cmp.Or(other, last); err != nil || len(markers) == 0 && start == 0 && other != nil && !t.wrote(other) {
 			return nil, other, err
 		}

@@ -88,10 +88,14 @@ func (s *run) open(ctx context.Context, saved client.NamedSubscription) error {
 // mayHaveMarked tells the subscription from an earlier one where no ID does. Its own markers follow its contents, and pass
 // its checkpoint only when a restore has lowered that.
 func (s *run) mayHaveMarked(marker, checkpoint region.Timestamp) bool {
-	if s.listed.WithContents && s.listed.Checkpoint == checkpoint {
+	switch {
+	case s.listed.ID != 0:
+		return true
+	case s.listed.WithContents && s.listed.Checkpoint == checkpoint:
 		return marker == 0
+	default:
+		return marker <= checkpoint || s.After != 0
 	}
-	return marker <= checkpoint || s.listed.ID != 0 || s.After != 0
 }
 
 func (s *run) drain(ctx context.Context, waiting *queue, saved client.NamedSubscription) error {

@@ -23,6 +23,8 @@ type Source struct {
 	Cuts [][]byte
 	// Continues is the operator's word that it goes on where an earlier one of the same name and range left off.
 	Continues bool
+	// SkipsContents says that this word also passes over contents that it owes.
+	SkipsContents bool
 
 	apart bool
 }

@@ -26,14 +26,19 @@ func TestSubscriptionsWithNoIDAreToldApart(t *testing.T) {
 	require.NoError(t, err)
 }
 
-func TestATopicOfTheLastReleaseTakesNoLaterSubscription(t *testing.T) {
-	b := startBrokers(t)
+func (b brokers) markAsLastRelease() {
+	t := b.t
 	earlier, err := kgo.NewClient(kgo.SeedBrokers(b.ListenAddrs()...))
 	require.NoError(t, err)
 	defer earlier.Close()
 	marker := &kgo.Record{Topic: "changes", Key: []byte("\xffquarry-resolved out"), Headers: []kgo.RecordHeader{{Key: "quarry-resolved", Value: []byte("9")}}}
 	require.NoError(t, earlier.ProduceSync(t.Context(), marker).FirstErr())
-	_, err = b.openFor(sink.Source{ID: 1}, owner)
+}
+
+func TestATopicOfTheLastReleaseTakesNoLaterSubscription(t *testing.T) {
+	b := startBrokers(t)
+	b.markAsLastRelease()
+	_, err := b.openFor(sink.Source{ID: 1}, owner)
 	require.ErrorContains(t, err, "is for another subscription")
 	to, err := b.openFor(sink.Source{}, owner)
 	require.NoError(t, err)
@@ -64,5 +69,17 @@ func TestAPartitionThatIsBehindIsNotCoveredByAnothersMarker(t *testing.T) {
 				require.Equal(t, record.Partition == ahead, to.Covers(region.Change{Key: record.Key, Timestamp: 700}))
 			}
 		}
+	}
+}
+
+func TestKeysStayInThePartitionsThatTheLastReleaseMarked(t *testing.T) {
+	b := startBrokers(t)
+	b.markAsLastRelease()
+	b.ask(&kmsg.CreatePartitionsRequest{Topics: []kmsg.CreatePartitionsRequestTopic{{Topic: "changes", Count: 5}}})
+	to, err := b.openFor(sink.Source{}, owner)
+	require.NoError(t, err)
+	require.NoError(t, to.Write(t.Context(), noise(20, 1)))
+	for _, record := range b.records() {
+		require.Zero(t, record.Partition)
 	}
 }

@@ -35,6 +35,8 @@ type topic struct {
 	marks map[int32]region.Timestamp
 	// keyed is how many partitions the keys are spread over. It stays when more are added, so that each key stays in one.
 	keyed int
+	// used is how many partitions have, or may have lost, a marker.
+	used int
 }
 
 func (t *topic) newClient(options ...kgo.Opt) (*kgo.Client, error) {
@@ -102,6 +104,8 @@ func (t *topic) Check(ctx context.Context, source Source) error {
 	if other != nil {
 		if spread, _ := strconv.Atoi(header(other, partitionsHeader)); spread > 0 {
 			t.keyed = min(spread, t.keyed)
+		} else {
+			t.keyed = cmp.Or(t.used, t.keyed) // A sink before v0.7.0 marked only those that it spread keys over.
 		}
 	}
 	return nil

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"net"
 	"net/http"
 	"net/http/httptrace"
 	"net/url"
@@ -16,6 +15,7 @@ import (
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
+	"golang.org/x/net/http2"
 
 	"quarry.example/quarry/region"
 )
@@ -59,12 +59,16 @@ func (w *webhook) Check(ctx context.Context, source Source) error {
 	return retry(ctx, w.Logger, "the webhook", func() error {
 		var reached atomic.Bool
 		err := probe.post(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { reached.Store(true) }}), nil)
-		// In TLS 1.3 a certificate is refused after the handshake, by an alert or a reset.
-		if _, broke := errors.AsType[*net.OpError](err); reached.Load() && !broke && !isAny(err, turnedAway) {
+		if reached.Load() && isReceivers(err) && !isAny(err, turnedAway) {
 			return nil
 		}
 		return err
 	})
+}
+
+// isReceivers says whether an error is what the receiver made of a request. In TLS 1.3 a certificate is refused after the handshake too.
+func isReceivers(err error) bool {
+	return errors.As(err, new(status)) || errors.As(err, new(http2.StreamError)) || errors.Is(err, io.EOF) || errors.Is(err, errSilent)
 }
 
 func (w *webhook) Open(_ context.Context, run region.Timestamp, owns func() error) error {

@@ -6,7 +6,7 @@
 
 **Cause.** The check passed on any error after the handshake, but for a list of statuses.
 
-**Fix.** A connection that breaks is tried again, and 303 is in the list.
+**Fix.** Only an answer, a hang-up or silence from the receiver itself passes, and 303 is in the list.
 
 **Open.** An HTTPS port answers plain HTTP with 400, and so may a sound receiver that dislikes an empty request. Only a request with lines tells them apart, and that needs the subscription.
 
