@@ -17,6 +17,8 @@
 | The first two fixes | 7 of 8 | 45 to 83 |
 | All three | 8 of 8 | 55 to 84 |
 
+**The third change is undone.** A second reader showed that it eased the test: with it, a planted wait of 3.5 s in every gRPC Subscribe went unnoticed. So the test can still fail when starved.
+
 **Cost.** A simulated store keeps 8 more bytes for each recent version.
 
 **Left.** The stores' own load does not wait for the machine. On one core beside three spinning processes the earlier form failed at its second fault, and this one was not tried there.

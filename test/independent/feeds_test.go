@@ -39,8 +39,6 @@ type feedClients struct {
 	troubles    []trouble
 	// still keeps every region on its first store.
 	still bool
-	// ending says that the faults and the writers have stopped.
-	ending atomic.Bool
 }
 
 func TestFeeds(t *testing.T) {
@@ -70,7 +68,6 @@ func (f *feedClients) check(faults []fault) {
 	}
 	writers.stop()
 	tries.stop()
-	f.ending.Store(true)
 	end := f.timestamp()
 	f.awaitResolved(prompt, end)
 	close(wake)
@@ -199,7 +196,7 @@ func (f *feedClients) subscribe() {
 	}
 	for _, keys := range []region.Range{{}, f.someKeys(), f.narrowKeys(), f.narrowKeys()} {
 		s, rng := f.newSubscriber(feed{name: "wandering", after: after, keys: keys}), random(600+len(f.subscribers))
-		f.readers.Go(func() { s.followByGRPC(f.readers.ctx, rng, f.feeds, &f.ending) })
+		f.readers.Go(func() { s.followByGRPC(f.readers.ctx, rng, f.feeds) })
 	}
 }
 

@@ -79,18 +79,10 @@ func (s *subscriber) next(subscription *client.Subscription) error {
 	return nil
 }
 
-// followByGRPC resumes as docs/feeds.md tells other languages to, but also leaves healthy servers. Each move starts a read of
-// history afresh, so once the run is ending it leaves only a server that has taken it further.
-func (s *subscriber) followByGRPC(ctx context.Context, rng *rand.Rand, servers []quarryv1.FeedServiceClient, ending *atomic.Bool) {
+// followByGRPC resumes as docs/feeds.md tells other languages to, but also leaves healthy servers.
+func (s *subscriber) followByGRPC(ctx context.Context, rng *rand.Rand, servers []quarryv1.FeedServiceClient) {
 	for rest(ctx, pace()) {
-		stay, cancel := context.WithCancel(ctx)
-		before := s.resolved.Load()
-		time.AfterFunc(time.Duration(200+rng.IntN(3000))*time.Millisecond, func() {
-			for ending.Load() && s.resolved.Load() == before && stay.Err() == nil {
-				rest(stay, pace())
-			}
-			cancel()
-		})
+		stay, cancel := context.WithTimeout(ctx, time.Duration(200+rng.IntN(3000))*time.Millisecond)
 		s.stream(stay, oneOf(rng, servers), func() {})
 		cancel()
 	}
