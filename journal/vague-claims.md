@@ -16,7 +16,8 @@ A claim that the map has refused, and that is outranked, is simply dropped: it h
 
 **At the rated load** a store has 3,300 regions. A takeover of ten stores' regions by one that answers nothing stays exact, with keys of 32 bytes.
 
-**Cost.** A marked piece stops as a whole, with the neighbouring regions of its store that it includes. If the claimant hangs, that lasts until it is disconnected. Marked keys go on only once the map names their store.
+**Cost.** A marked piece stops as a whole, with the neighbouring regions of its store that it includes. If the claimant hangs, that lasts until it is disconnected. Marked keys go to another store only once the map names it.
+At first the claimant needed that too, so that many handovers at once waited for their reports. `TestTooManyHandoversNeedNoWordFromTheMap` shows that.
 
 **Checks.** The simulation was run with room for one claim. Eleven tests failed, all on how soon keys go on, or on their going on beside a frozen or wrong store. None lost or passed a change.
 Given 60 ticks to settle, and without the frozen store, four of those passed 100 seeds. The others were not run so.

@@ -77,7 +77,7 @@ func (f *Frontier) doubtOf(s *source, p piece, claims claimants, through region.
 	switch {
 	case p.source == unclaimed:
 		d.level = contested // Its owner may have yet to be heard, however long ago it was started.
-	case p.mark != 0:
+	case p.mark != 0 && (p.mark != markOf(s.store) || p.forked):
 		d.level = contested
 	case had.store == s.store:
 		d.level = own

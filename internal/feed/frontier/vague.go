@@ -14,7 +14,7 @@ import (
 //
 // The range shrinks from its start, as the store lists what it owns there and so makes exact claims again. The lowest keys
 // are always the exact ones, so stores that have marked the same piece never all wait for each other.
-// A mark outside the range only has its keys go by the map.
+// A mark outside the range only has its keys go to other stores by the map.
 
 // mark names the store that has claimed some of a piece, or is 0. Two stores may have the same.
 type mark uint16

@@ -130,3 +130,16 @@ func TestAStoreThatFillsMemoryByReleasesStopsNoOtherStoresSplit(t *testing.T) {
 	c.requireCurrent(2)
 	require.Less(t, c.RegionBytes(), int64(40<<20))
 }
+
+func TestTooManyHandoversNeedNoWordFromTheMap(t *testing.T) {
+	c := twoOwners(t)
+	handed := storewire.Part{Proof: storewire.Proof("").HandedOn(1, c.Newest())}
+	c.apply(c.stores[0], storewire.Event{Kind: storewire.Leave, Keys: lowKeys})
+	c.adopt(2, longRanges(300)...)
+	for z, keys := range c.zonesIn(c.owns[2][200]) {
+		p := z.pieces.At(keys.Start)
+		require.NotZero(t, p.mark)
+		require.True(t, c.doubtOf(c.stores[2].source, p, nil, never).yields(&handed))
+		require.False(t, c.doubtOf(c.stores[3].source, p, nil, never).yields(&handed))
+	}
+}
