@@ -90,7 +90,7 @@ func (f *Frontier) doubtOf(s *source, p piece, claims claimants, through region.
 	for _, c := range claims {
 		switch {
 		case c.report.namesAnother(s.store):
-			if d.add(doubt{level: passedOn, rank: c.report.rank}); c.report.rank > p.rank {
+			if d.add(doubt{level: passedOn, rank: c.report.rank}); c.report.rank > p.rank || c.report.supplants {
 				d.reported = c.report.leader
 			}
 		case c.isReport():

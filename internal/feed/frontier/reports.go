@@ -72,6 +72,8 @@ func (f *Frontier) report(r *region.Region, newest bool) {
 type report struct {
 	word
 	number uint64
+	// supplants says that it came after the keys' store had them, though it does not outrank that, and is no giver's.
+	supplants bool
 	// earlier has the words that it replaced, whose stores' answers may still be under way.
 	earlier *words
 }
@@ -117,6 +119,7 @@ func (z *zone) addReport(at *standing, claim claimant, replace bool) {
 	// A merge keeps no history, or its stretches would never join.
 	first, _ := firstPiece(z.claims, at.keys)
 	whole := first.Equal(at.keys)
+	claim.report.supplants = claim.report.rank <= at.rank
 	z.editClaims(at.keys, func(all claimants) claimants {
 		if !replace && slices.ContainsFunc(all, claimant.isReport) {
 			return all
