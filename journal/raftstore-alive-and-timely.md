@@ -9,7 +9,7 @@ useless leader ([ZS1](bugs/ZS1.md)), called a follower healthy that was half a m
 
 | Option | Cordon of another peer | Memory |
 |---|---|---|
-| Up while beats come, as in v0.6.0 | Waits, but a long value never arrives | 222 MiB, and over 449 in a run beside load |
+| Up while beats come, as in v0.6.0 | Waits, but a long value never arrives | 222 MiB, and 449 in a run beside load |
 | Up while bytes come | Ends 24 s early | 997 MiB |
 | Also down while beats are over 2 s old | Ends early: the link drains and comes up, and the follower still lacks entries | 417 MiB |
 | A rule for each question | Waits until the follower has caught up. The next write took 7 ms | 229 MiB |
@@ -18,7 +18,8 @@ useless leader ([ZS1](bugs/ZS1.md)), called a follower healthy that was half a m
 
 - A connection is alive while bytes flow. It is then used, and what arrives counts.
 - A follower is timely if beats go there and back within a second, and it has what was applied 2 s ago. The first finds a quiet region behind
-  a busy one's backlog, and the second an idle link whose follower has yet to be sent what it missed. A leader that hears its majority late resigns.
+  a busy one's backlog, and the second an idle link whose follower has yet to be sent what it missed. A leader that hears its majority late resigns,
+  unless its own work is the cause ([ZS12](bugs/ZS12.md)).
 - A queue takes no entries beyond 32 MiB. Ending the stream there would throw work away again.
 - Raft sends entries for each answer to a heartbeat, and a backlog holds hundreds of those. So it sees one for each round trip.
 

@@ -70,6 +70,13 @@ func (g *group) lagging() (stores []uint64) {
 	return stores
 }
 
+// excuseIfBusy is called before each turn. If events pile up, the backlog is this store's own work, to which elections would only add.
+func (s *store) excuseIfBusy() {
+	if len(s.events) > maxEvents/2 {
+		s.late = 0
+	}
+}
+
 // resignIfLate gives up the regions whose majorities this store keeps hearing late, as behind a backlog. Its links stay up, so that
 // it still gains ground, but peers that hear each other in time would serve them better.
 func (s *store) resignIfLate() {

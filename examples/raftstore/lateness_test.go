@@ -114,3 +114,26 @@ func TestEntriesAreSentAgainOnlyAfterARoundTrip(t *testing.T) {
 		l.pass(1, 0)
 	}
 }
+
+func TestALeaderThatIsLateByItsOwnWorkStays(t *testing.T) {
+	s, now := idleStore(t, stateOf(7, "a", "b", 1, 1, 1, 2)), time.Now()
+	l, _ := liveLink(s, 2)
+	g := s.group(7)
+	require.NoError(t, g.raft.Campaign())
+	g.settle()
+	g.step(new(envelope), &pb.Message{Type: pb.MsgPreVoteResp.Enum(), From: &l.store, Term: new(g.term + 1)})
+	g.settle()
+	g.answer(pb.MsgVoteResp, 0, 0)
+	g.answer(pb.MsgAppResp, g.Last.Index, 0)
+	for range maxEvents {
+		s.post(func() {})
+	}
+	s.now = region.TimestampAt(now)
+	for range 3 * silentTicks {
+		s.excuseIfBusy()
+		s.tick()
+		l.receive(&envelope{Time: region.TimestampAt(now.Add(-time.Minute))}, nil)
+		s.promise()
+	}
+	require.True(t, g.leads)
+}

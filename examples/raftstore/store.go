@@ -66,7 +66,7 @@ type store struct {
 	ticks         int
 	snapshotsOut  int
 	reports       uint64
-	// late counts the ticks in a row at which promised was old.
+	// late counts the ticks in a row at which promised was old, though the loop kept up.
 	late int
 }
 
@@ -80,6 +80,7 @@ func (s *store) loop() {
 			case <-s.life.Done():
 			}
 		}
+		s.excuseIfBusy()
 		for left := len(s.events); left > 0 && s.life.Err() == nil; left-- {
 			(<-s.events)()
 		}

@@ -8,6 +8,6 @@
 
 **Fix.** Only the first key's region must leave the store out, since a plan sets a copy aside by that key. The map must still have all the keys at later epochs.
 
-**Cost.** None.
+**Cost.** Setting aside the whole copy caused [ZS11](ZS11.md). It now counts as held from the first piece that names its store.
 
 **Test.** `TestACopyFromBeforeASplitIsJudgedByItsFirstPiece`.
