@@ -74,7 +74,8 @@ type Claim struct {
 	// adopted no plan. The plan makes it a spare.
 	//
 	// A store without claims sets it for a copy that has no leader, and gives that one's ID and Peers too. If the region went on without
-	// the store and was then lost, the plan outranks the copy, which the store must delete.
+	// the store and was then lost, the plan outranks the copy, which the store must delete. Peers that leave the store out say that
+	// it has been removed, and will take no other copy of those keys during the survey.
 	Doubted bool
 }
 
