@@ -56,6 +56,8 @@ func TestASubscriptionMadeAgainIsNotHiddenByOldMarkers(t *testing.T) {
 	c.quarry("subscription", "create", "out", "--contents")
 	_, await := c.sinkLog(append(slices.Clone(to.flags), "--timeout="+patience.String())...)
 	await("is for another subscription")
+	_, await = c.sinkLog(append(slices.Clone(to.flags), "--timeout="+patience.String(), fmt.Sprint("--after=", c.checkpoint()))...)
+	await("is for another subscription")
 
 	// So it is after a restore from a backup that is older than the subscription.
 	c.quarry("subscription", "drop", "out")

@@ -8,35 +8,23 @@ import (
 	"quarry.example/quarry/region"
 )
 
-// triesShare is how many times as long requests must succeed as a longer one has failed, before that is tried again.
-const triesShare = 8
-
 // portion is how many bytes to send at once, unless one change has more. It follows what the destination
 // gets through, so that a request that was too much for it is never simply sent again.
 type portion struct {
 	bytes, most int
 	// budget is how long a request may be expected to take.
 	budget time.Duration
-	// proven is the last portion that was taken, and held is for how much longer it must be kept to.
-	proven int
-	held   time.Duration
+	// held is for how long requests must yet succeed before it grows.
+	held time.Duration
 }
 
 // taken notes that a full request has succeeded.
 func (p *portion) taken(took time.Duration) {
-	p.proven = p.bytes
 	if p.held = max(p.held-took, 0); p.held > 0 {
 		return
 	}
 	growth := min(max(p.budget.Seconds()/took.Seconds(), 1), 2)
 	p.bytes = min(int(float64(p.bytes+1)*growth), p.most)
-}
-
-// lost notes the time that a failure has cost. That of a length which has been taken before shows that length is not the cause.
-func (p *portion) lost(bytes int, cost time.Duration) {
-	if p.held += triesShare * cost; bytes <= p.proven || p.proven == 0 {
-		p.held = 0
-	}
 }
 
 // failed halves the portion after a request has failed with err. It returns nil if the next can go at once.

@@ -53,6 +53,11 @@ func TestAWebhookBehindAnImpatientProxyIsKeptAtWork(t *testing.T) {
 }
 
 func TestOneLostShortRequestKeepsNoOthersShort(t *testing.T) {
+	loseOneRequest(t, 100, region.Change{})
+	loseOneRequest(t, 2, region.Change{Value: make([]byte, 100)})
+}
+
+func loseOneRequest(t *testing.T, earlier int, lost region.Change) {
 	synctest.Test(t, func(t *testing.T) {
 		var requests atomic.Int64
 		var lose atomic.Bool
@@ -64,9 +69,9 @@ func TestOneLostShortRequestKeepsNoOthersShort(t *testing.T) {
 				<-r.Context().Done()
 			}
 		})
-		require.NoError(t, to.Write(ctx, make([]region.Change, 100)))
+		require.NoError(t, to.Write(ctx, make([]region.Change, earlier)))
 		lose.Store(true)
-		require.NoError(t, to.Write(ctx, make([]region.Change, 1)))
+		require.NoError(t, to.Write(ctx, []region.Change{lost}))
 		before := requests.Load()
 		require.NoError(t, to.Write(ctx, make([]region.Change, 1000)))
 		require.Less(t, requests.Load()-before, int64(20))

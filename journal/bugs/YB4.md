@@ -6,7 +6,9 @@
 
 **Cause.** Each quick success doubled the request, and nothing remembered what that length had just cost.
 
-**Fix.** After failures of a longer request than the last that was taken, the length stays until successes have taken eight times as long. A failure at a length that has worked ends that, since length is then not the cause.
+**Fix.** After three quick failures at one length, the halved length stays until successes have taken eight times as long. Any failure ends that, since length is then not the cause.
+
+**Tried first.** Charging every failure of a request that was longer than the last one taken. One lost request then kept all short for minutes ([ZF3](ZF3.md), [ZF11](ZF11.md)).
 
 **Cost.** Such a webhook still sees failures for about a ninth of the time. One that fails exactly three times between successes, whatever the length, gets shorter requests than before.
 

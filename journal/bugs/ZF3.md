@@ -6,7 +6,7 @@
 
 **Cause.** The failure was charged to the length that was allowed, and not to the one that was sent.
 
-**Fix.** It goes by the length that was sent.
+**Fix.** Going by the length that was sent was not enough ([ZF11](ZF11.md)). Now no single failure keeps requests short.
 
 **Cost.** None.
 
