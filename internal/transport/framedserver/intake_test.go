@@ -29,9 +29,26 @@ func TestLongBatchesWaitForRoomThatAStalledSenderLoses(t *testing.T) {
 			release()
 			return time.Since(began)
 		}
-		require.Zero(t, waited(LargeBytes))
 		require.Zero(t, waited(region.MaxMessageBytes/2))
-		require.Equal(t, 18*time.Second, waited(region.MaxMessageBytes/2+1))
+		tooLongForSpare := make(chan time.Duration, 1)
+		go func() {
+			if release, err := (&Sender{From: "long:1", Intake: intake}).Admit(t.Context(), region.MaxMessageBytes/2+1); err == nil {
+				release()
+				tooLongForSpare <- time.Since(began)
+			}
+		}()
+		synctest.Wait()
+		for length := spareRoom / 2; length > LargeBytes; length /= 2 {
+			release, err := (&Sender{From: fmt.Sprint(length, ":1"), Intake: intake, HangUp: func() {}}).Admit(t.Context(), length-LargeBytes/8)
+			require.NoError(t, err)
+			defer release()
+		}
+		release, err := (&Sender{From: "last:1", Intake: intake, HangUp: func() {}}).Admit(t.Context(), LargeBytes+1)
+		require.NoError(t, err)
+		defer release()
+		require.Zero(t, waited(LargeBytes), "shorter batches have a room of their own")
+		require.Equal(t, 18*time.Second, waited(LargeBytes+1))
+		require.Equal(t, 18*time.Second, <-tooLongForSpare)
 	})
 }
 
