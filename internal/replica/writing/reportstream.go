@@ -180,6 +180,25 @@ func (r *reportStream) receiveAll(ctx context.Context) {
 	}
 }
 
+// stepBytes is how much of a message is asked for at a time. gRPC shows no progress within a read, and grants the
+// client little more than was asked. The narrowest link that is served carries a step before it would count as silent.
+const stepBytes = 128 << 10
+
+func (r *reportStream) receiveInSteps(length int) (mem.BufferSlice, error) {
+	parts, err := port.Receive(r.stream, min(length, stepBytes), false)
+	for left := length - stepBytes; left > 0 && err == nil; left -= stepBytes {
+		r.sender.Heard()
+		var more mem.BufferSlice
+		more, err = port.Receive(r.stream, min(left, stepBytes), false)
+		parts = append(parts, more...)
+	}
+	if err != nil {
+		parts.Free()
+		return nil, err
+	}
+	return parts, nil
+}
+
 var reportPayloads = sync.Pool{New: func() any { return new([]byte) }}
 
 func (r *reportStream) receive(ctx context.Context, ticket framedserver.Ticket, length, weight int) error {
@@ -188,7 +207,7 @@ func (r *reportStream) receive(ctx context.Context, ticket framedserver.Ticket, 
 		return err
 	}
 	defer release()
-	parts, err := port.Receive(r.stream, length, false)
+	parts, err := r.receiveInSteps(length)
 	if err != nil {
 		return err
 	}

@@ -76,12 +76,22 @@ type Conn struct {
 // on loop, and moves to the main one with its first write. owe is as for poll.Socket.Adopt.
 func NewConn(ctx context.Context, conn net.Conn, intake *Intake, loop *poll.Loop, owe func(bytes int)) (*Conn, error) {
 	c := &Conn{
-		Guard: newGuard(security.PeerOf(ctx)), conn: conn, socket: poll.SocketOf(conn), reader: wire.NewFrameReader(conn),
+		Guard: newGuard(security.PeerOf(ctx)), conn: conn, socket: poll.SocketOf(conn),
 		loop: loop, credit: &clientCredit, answered: wake.NewSignal(),
 	}
 	c.Caller, c.From, c.Intake, c.HangUp = security.PeerOf(ctx), conn.RemoteAddr().String(), intake, func() { _ = c.socket.Close() }
+	c.reader = wire.NewFrameReader(hearing{c})
 	c.reader.BacklogBytes = BriefBytes
 	return c, c.socket.Adopt(loop, owe)
+}
+
+// hearing reads a connection, and tells its Sender.
+type hearing struct{ *Conn }
+
+func (h hearing) Read(p []byte) (int, error) {
+	n, err := h.conn.Read(p)
+	h.Heard()
+	return n, err
 }
 
 // CarriesOthers gives the connection a gateway's credit. Only its Handler may call it.
@@ -191,6 +201,9 @@ func (c *Conn) handleNext(ctx context.Context, h Handler) error {
 	frame, err := c.reader.One()
 	if err != nil {
 		return err
+	}
+	if len(frame.Body) > ShortBytes {
+		c.heardAt.Store(nil) // It owes no more, however long the Handler takes.
 	}
 	if frame.Op == wire.OpHello {
 		d := wire.Decode(frame.Body)

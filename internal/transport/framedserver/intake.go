@@ -84,6 +84,20 @@ type Sender struct {
 	HangUp func()
 
 	pausedUntil atomic.Pointer[time.Time]
+	// heardAt is when a batch that has room last got any further, or nil if none is being read.
+	heardAt atomic.Pointer[time.Time]
+}
+
+// Heard says that more of the admitted batch has arrived, if there is one.
+func (s *Sender) Heard() {
+	if s.heardAt.Load() != nil {
+		s.heardAt.Store(new(time.Now()))
+	}
+}
+
+func (s *Sender) silent() bool {
+	at := s.heardAt.Load()
+	return at != nil && time.Since(*at) >= framed.DeadAfter
 }
 
 // Refused says that a store's batch was refused for overload, which delays the sender's next.
@@ -122,11 +136,11 @@ func (s *Sender) Admit(ctx context.Context, length int) (release func(), err err
 		return nil, err
 	}
 	// A sender that is cut off only sends the same again, so a slow one is left alone until its room is wanted.
-	// Those that wait for its own shares are behind the same link, and would be no quicker.
-	stalledAt := time.Now().Add(framed.Patience(length << framed.NarrowestLink))
+	// Those that wait for its own shares are behind the same link, and would be no quicker, unless it has fallen silent.
+	s.heardAt.Store(new(time.Now()))
 	reading, read := context.WithCancel(context.WithoutCancel(ctx))
 	late := time.AfterFunc(framed.Patience(length), func() {
-		for !room.wanted() && (time.Now().Before(stalledAt) || !slices.ContainsFunc(shares, room.shares.Short)) {
+		for !room.wanted() && (!s.silent() || !slices.ContainsFunc(shares, room.shares.Short)) {
 			if !wake.Sleep(reading, lateCheck) {
 				return
 			}
@@ -136,6 +150,7 @@ func (s *Sender) Admit(ctx context.Context, length int) (release func(), err err
 	return func() {
 		late.Stop()
 		read()
+		s.heardAt.Store(nil)
 		if !s.paused() {
 			giveBack()
 		} else {

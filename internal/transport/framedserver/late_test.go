@@ -1,6 +1,7 @@
 package framedserver
 
 import (
+	"net"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -40,9 +41,13 @@ func TestSlowSendersOfOneHostTakeTurns(t *testing.T) {
 		intake := NewIntake()
 		for _, from := range []string{"a:1", "a:2", "a:3"} {
 			go func() {
-				sender := &Sender{From: from, Intake: intake, HangUp: func() { t.Error(from, "was cut off") }}
+				near, far := net.Pipe()
+				sender := &Conn{conn: near, Sender: Sender{From: from, Intake: intake, HangUp: func() { t.Error(from, "was cut off") }}}
 				if release, err := sender.Admit(t.Context(), 3<<20); err == nil {
-					time.Sleep(time.Minute)
+					for range 100 {
+						time.AfterFunc(8*time.Second, func() { _, _ = far.Write([]byte{0}) })
+						_, _ = hearing{sender}.Read(make([]byte, 1))
+					}
 					release()
 				}
 			}()
