@@ -106,7 +106,9 @@ func (m *Model) report(r region.Report, nowMillis int64) region.Verdict {
 		return region.Outdated
 	case r.Short && (!live || r.Epoch != held.Epoch || r.Term != held.Term && slices.ContainsFunc(m.resets, held.Range.Overlaps)):
 		return region.SendInFull
-	case !live && r.Epoch.Version <= newest.Epoch.Version && !m.wasReset(r.Range) && (!m.leftBeforeReset(&r) || m.precedesTaken(&r) && !m.insists(&r)):
+	case !live && r.Epoch.Version <= newest.Epoch.Version && !m.wasReset(r.Range) && !m.leftBeforeReset(&r):
+		return region.Outdated
+	case !live && m.precedesTaken(&r) && !m.isUnsettled(r.Range) && !m.insists(&r):
 		return region.Outdated
 	case r.Short:
 		r.Range, r.Peers = held.Range, held.Peers

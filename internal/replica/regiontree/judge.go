@@ -129,8 +129,7 @@ func (t *Tree) judgeReshape(r *region.Report, own uint32) ruling {
 func (t *Tree) judgeOverlap(r *region.Report, own uint32) ruling {
 	o, held := &t.overlap, t.records.At(own)
 	switch {
-	case own == 0 && r.Epoch.Version <= t.tombstones.lastVersion(r.ID) && !t.overlapWasReset() && !t.pardoned(r) &&
-		(!t.tombstones.hasAmnesty(r) || t.precedesRevoked(r) && !t.insists(r)):
+	case own == 0 && r.Epoch.Version <= t.tombstones.lastVersion(r.ID) && !t.resetExcuses(r) && !t.pardoned(r):
 		return outdatedBy(0)
 	case t.isRevoked(r, own) && !t.isUnsettled(r.Range) && !t.insists(r):
 		return outdatedBy(own)

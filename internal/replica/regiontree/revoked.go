@@ -65,6 +65,14 @@ func (t *Tree) precedesRevoked(r *region.Report) bool {
 	return len(taken) > 0 && r.Counter <= taken[len(taken)-1].counter && r.Epoch.Version < t.tombstones.exactVersion(r.ID)
 }
 
+// resetExcuses reports whether a Reset lets r into the keys of t.overlap despite its tombstone.
+func (t *Tree) resetExcuses(r *region.Report) bool {
+	if t.precedesRevoked(r) && !t.insists(r) {
+		return t.isUnsettled(r.Range)
+	}
+	return t.overlapWasReset() || t.tombstones.hasAmnesty(r)
+}
+
 // noteRefusal follows each verdict of Outdated.
 func (t *Tree) noteRefusal(r *region.Report) {
 	if len(t.revoked.byID[r.ID]) > 0 && t.refused[r.ID] == 0 {
