@@ -9,6 +9,7 @@ import (
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/framed"
+	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
 )
 
@@ -33,9 +34,18 @@ func (c *Client) Status(ctx context.Context, address string) (*quarryv1.StatusRe
 }
 
 // ClockOffset returns what to add to this machine's time to compare it with the times in answers, which are those that the voters agree on.
+// It waits for a replica that serves, since no other knows them.
 func (c *Client) ClockOffset(ctx context.Context) (time.Duration, error) {
-	status, err := unary(ctx, c, anyReplica, quarryv1.NewClusterServiceClient, clusterClient.Status, new(quarryv1.StatusRequest))
+	status, err := unary(ctx, c, anyReplica, quarryv1.NewClusterServiceClient, servingStatus, new(quarryv1.StatusRequest))
 	return wire.ClockOffset(status, time.Now()), err
+}
+
+func servingStatus(replica clusterClient, ctx context.Context, request *quarryv1.StatusRequest, options ...grpc.CallOption) (*quarryv1.StatusResponse, error) { //nolint:revive // It has the shape of a method.
+	status, err := replica.Status(ctx, request, options...)
+	if err == nil && !status.GetServing() {
+		return nil, refusal.Unavailable.Because("the replica is not serving, so it does not know the cluster's time")
+	}
+	return status, err
 }
 
 // Init founds a cluster on the replicas at the client's endpoints, whose disks must be empty. They
