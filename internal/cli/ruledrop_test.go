@@ -34,4 +34,14 @@ func TestARuleThatAnotherNeedsIsNotDropped(t *testing.T) {
 	require.Contains(t, rule(exitFailure, "drop middle"), "no rule named")
 	rule(0, "drop outer")
 	rule(0, "drop inner")
+
+	t.Log("Two rules that need only each other can go in either order.")
+	for _, order := range [][]string{{"where", "leaders"}, {"leaders", "where"}} {
+		rule(0, "set where --prefix a --require disk=hdd")
+		rule(0, "set leaders --prefix a --leaders disk=hdd")
+		rule(0, "set outer --all --require disk=ssd --leaders disk=ssd")
+		for _, name := range append(order, "outer") {
+			rule(0, "drop "+name)
+		}
+	}
 }

@@ -39,18 +39,25 @@ func CheckDrop(m *state.Machine, name string) error {
 		return nil
 	}
 	keys, before, staying := saved[at].Range, placement.NewIndex(saved), stayingStores(m)
-	for _, piece := range placement.NewIndex(slices.Concat(saved[:at], saved[at+1:])) {
+	for _, piece := range indexWithout(saved, name) {
 		if !piece.Range.Overlaps(keys) {
 			continue
 		}
-		first, end := before.Find(piece.Range)
-		unmet := piece.CheckStores(staying)
-		if unmet != nil && slices.ContainsFunc(before[first:end], func(old placement.Rule) bool { return old.CheckStores(staying) == nil }) {
+		metIn := func(index placement.Index) bool {
+			first, end := index.Find(piece.Range)
+			return slices.ContainsFunc(index[first:end], func(rule placement.Rule) bool { return rule.Range.Overlaps(keys) && rule.CheckStores(staying) == nil })
+		}
+		// If the rule that is left could not go first either, the two need each other, and one of them must.
+		if unmet := piece.CheckStores(staying); unmet != nil && metIn(before) && metIn(indexWithout(saved, piece.Name)) {
 			return refusal.Invalid.Because(`without it the rule %q could not be met for the keys %s, since %v: `+
 				`first change the other rules for those keys, which "quarry rule list" shows`, piece.Name, keytext.Range(piece.Range), unmet)
 		}
 	}
 	return nil
+}
+
+func indexWithout(rules []placement.Rule, name string) placement.Index {
+	return placement.NewIndex(slices.DeleteFunc(slices.Clone(rules), func(rule placement.Rule) bool { return rule.Name == name }))
 }
 
 // CheckRule says why a rule could not be met together with those around and inside it. That can take too long
