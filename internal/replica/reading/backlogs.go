@@ -19,17 +19,18 @@ const (
 // backlogs let watchers catch up that take responses more slowly than the map changes. Pages that are
 // each read when their turn comes would never add up to the map at one position.
 type backlogs struct {
-	mu    sync.Mutex
-	held  map[*watcher]*backlog
-	claim claim
+	mu   sync.Mutex
+	held map[*watcher]*backlog
+	// claims are in the order in which their watchers first found no room.
+	claims []claim
 }
 
-// claim keeps room, as it comes free, for the watcher that has gone longest without a position, of those that found none.
+// claim keeps room for a watcher, as it comes free, from all that came later. One that is not renewed
+// for backlogPatience keeps only its place.
 type claim struct {
-	by    *watcher
-	whole uint64
-	bytes int
-	made  time.Time
+	by      *watcher
+	bytes   int
+	renewed time.Time
 }
 
 // backlog is all that one watcher has missed, encoded at one position.
@@ -43,14 +44,14 @@ func (b *backlogs) begin(w *watcher) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	room, own, changed := b.makeRoom(), &backlog{taken: time.Now()}, w.state.Map.Changed()
-	if b.claim.by == w || time.Since(b.claim.made) > backlogPatience {
-		b.claim = claim{}
+	place := 0
+	for ; place < len(b.claims) && b.claims[place].by != w; place++ {
+		if ahead := b.claims[place]; own.taken.Sub(ahead.renewed) <= backlogPatience {
+			room -= ahead.bytes
+		}
 	}
-	if w.whole >= b.claim.whole {
-		room -= b.claim.bytes
-	}
-	if room < pageBytes {
-		b.stake(w, backlogBytes)
+	if w.staked && room < pageBytes {
+		b.claims[place].renewed = time.Now()
 		return
 	}
 	round, kept, behind := &watchRound{backlog: true}, false, false
@@ -58,16 +59,25 @@ func (b *backlogs) begin(w *watcher) {
 	w.state.Map.Read(func(r *regionmap.Reader) {
 		kept, behind = round.findChanged(r, w.after, math.MaxInt)
 		all = len(round.changed)
-		for len(round.changed) > 0 && room >= pageBytes {
+		// Even without room, one page is needed to tell how much to claim.
+		for len(round.changed) > 0 && (room >= pageBytes || len(own.pages) == 0) {
 			page := w.appendChanged(r, round, nil)
 			own.pages, room = append(own.pages, page), room-len(page)
 		}
 	})
 	if len(round.changed) > 0 {
-		b.stake(w, pageBytes+(offered-room)*all/(all-len(round.changed)))
+		b.stake(w, place, pageBytes+(offered-room)*all/(all-len(round.changed)))
 		return
 	}
-	if !kept || len(own.pages) == 0 {
+	if len(own.pages) > 0 && offered < pageBytes {
+		b.stake(w, place, pageBytes)
+		return
+	}
+	if !kept {
+		b.stake(w, place, 0) // It keeps its place while it is sent the whole map.
+		return
+	}
+	if b.withdraw(w); len(own.pages) == 0 {
 		return
 	}
 	if b.held == nil {
@@ -78,10 +88,19 @@ func (b *backlogs) begin(w *watcher) {
 }
 
 // stake claims about what w needs, unless that can never be had.
-func (b *backlogs) stake(w *watcher, bytes int) {
-	if bytes <= backlogBytes && (b.claim.by == nil || w.whole < b.claim.whole) {
-		b.claim, w.staked = claim{w, w.whole, bytes, time.Now()}, true
+func (b *backlogs) stake(w *watcher, place, bytes int) {
+	switch own := (claim{w, bytes, time.Now()}); {
+	case bytes > backlogBytes:
+		b.withdraw(w)
+	case w.staked:
+		b.claims[place] = own
+	default:
+		b.claims, w.staked = append(b.claims, own), true
 	}
+}
+
+func (b *backlogs) withdraw(w *watcher) {
+	b.claims, w.staked = slices.DeleteFunc(b.claims, func(c claim) bool { return c.by == w }), false
 }
 
 // makeRoom drops the backlogs of watchers that have stopped reading, and returns how many bytes are free.
@@ -120,7 +139,5 @@ func (b *backlogs) drop(w *watcher) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	delete(b.held, w)
-	if w.staked = false; b.claim.by == w {
-		b.claim = claim{}
-	}
+	b.withdraw(w)
 }
