@@ -11,3 +11,5 @@ So the keys wait, and `quarry lag` names the store. One whose process is frozen 
 2. Store 1 is the heir and is committing, but its report and its events are late. Store 2 ticks on wrongly. Feeds must wait.
 
 A feed server has been sent the same in both, and only waiting is safe.
+
+**A tester broke this argument in part.** Feeds also wait for a rival that ticks and writes nothing, though its ticks show that it is safe to go on. That fix is left to try.
