@@ -11,3 +11,11 @@ A model that had written none of these changes checked each.
 | `TestAnEmptyReplicaThatWasTakenForARemovedMemberCanBeAdded` | Yes, but it deletes the member file | A second test keeps it |
 | [AN1](bugs/AN1.md)'s | Stricter: all three cases fail without the fix | Unchanged |
 | `TestAFolderKnowsItsLastMarkerFromEitherTrace` | Yes: it fails if either trace is ignored | It also requires that it removes all of a trace |
+
+## What second readers found
+
+| Tests | Verdict |
+|---|---|
+| `TestFeeds`, `TestGatewayFeeds` | Letting wandering subscribers stay was weaker, and is [undone](bugs/KF42.md). `TestFeeds` still failed once with `-race` on two cores, beside four spinning processes and another test |
+| `TestALateCopyOfWhatAResetTookStaysOut`, `TestALateCopyEvictsNoOwnerBetweenItsEnds`, `TestRevokedReportStaysOutAfterASecondResetTakesItsID` | **Weaker, and left so.** Their late copy now gives a position. With neither that nor a counter, its second arrival gets in, since an owner's heartbeats look the same ([YA2](bugs/YA2.md)) |
+| `TestMessagesLeaveInOrderWhoeverFlushes`, and the flood on many connections | Stricter. They fail if the machine stops for 11 s, and pass if it stops for 4 |
