@@ -27,3 +27,5 @@
 | None | | 53 MiB | 5 ms |
 | 47; 470 | 1 MiB | 103; 152 MiB | 7; 7 ms |
 | 2; 20 | 16 MiB | 110; 112 MiB | 54; 47 ms |
+
+`go run ./test/known MA10` shows the batch that still waits.

@@ -12,14 +12,15 @@
 
 **Cost.** Up to 64 MiB of pages on a replica, for all watchers together. A backlog pins one state while it is encoded, and one is encoded at a time. A watcher that takes no page for a minute can lose its backlog, and then begins another. Watchers that keep up do as before.
 
-**Not covered.** A watcher whose backlog finds no room goes on with ordinary rounds, and tries again after each. If over 64 MiB of regions change during every round, it gets their changes, but no new position until that eases or it falls out of the log and is told to clear. This is from reading, and has not been run.
+**Not covered.** A watcher whose backlog finds no room goes on with ordinary rounds, and tries again after each. If over 64 MiB of regions change during every round, it gets their changes, but no new position until that eases or it falls out of the log and is told to clear.
 
 **Tests.** `TestAWatcherThatIsSlowerThanTheChangesStillGetsWholeStates`, `TestThePartsOfAStateAreMergedWhileApplyIsBusy`.
 
 ## Those that had room kept it
 
 A watcher that finished its backlog took the room again at once, so others never got a position. Now the one that has gone longest without a position claims what it needs, and the rest get only what is left over.
-`TestSlowWatchersTakeTurnsAtTheRoomForBacklogs` shows it.
+`TestSlowWatchersTakeTurnsAtTheRoomForBacklogs` shows it. [ZC9](ZC9.md) replaced that claim with a queue.
 
 What is left is a watcher for which over 64 MiB change in every round. A whole state for it needs that much kept somewhere, so any bound on memory is such a threshold.
 Refusing it was rejected: it would resume from its last position and get the same first changes again, where now it gets them all.
+`go run ./test/known XA1` shows it.
