@@ -203,7 +203,9 @@ func (m *Model) isUnsettled(keys region.Range) bool {
 	return m.wasReset(keys) && !slices.ContainsFunc(m.Spans(keys), func(s region.Span) bool { return !s.IsGap() && !m.wasReset(s.Range) })
 }
 
-func (m *Model) predatesReset(r region.Report) bool { return r.Seen != 0 && r.Seen < m.resetAt }
+func (m *Model) predatesReset(r region.Report) bool {
+	return r.Seen != 0 && r.Seen < m.resetAt && slices.ContainsFunc(m.resets, r.Range.Overlaps)
+}
 
 // insists reports whether r follows a refusal of its ID, as far as it can show that.
 func (m *Model) insists(r *region.Report) bool {
