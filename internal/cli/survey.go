@@ -24,6 +24,7 @@ type surveyCmd struct {
 	Yes              bool          `env:"-" help:"With --stores: confirm that every other store is gone for good."`
 	AcceptOldFolders bool          `env:"-" help:"With --stores: let in folders with claims that are refused as old, and accept the loss of what they lack."`
 	AcceptCluster    []uint64      `env:"-" placeholder:"ID" help:"With --stores: state that this cluster is another restore of the same one, and let in its folders."`
+	Unrelated        []string      `env:"-" placeholder:"ADDRESS" help:"State that the server at this old replica's address, which does not identify itself, is no replica of the old cluster."`
 	Wait             time.Duration `default:"1m" help:"How long to wait for the stores. No region moves meanwhile."`
 }
 
@@ -67,7 +68,7 @@ func (cmd *surveyCmd) Run(ctx context.Context, env *Env) error {
 		waiting, stop := context.WithCancelCause(ctx)
 		defer stop(nil)
 		deadline := time.Now().Add(cmd.Wait)
-		status, err := c.Survey(waiting, client.SurveyConfig{Wait: cmd.Wait, GiveUpKeys: cmd.GiveUpKeys, OnStatus: func(status client.SurveyStatus) {
+		status, err := c.Survey(waiting, client.SurveyConfig{Wait: cmd.Wait, GiveUpKeys: cmd.GiveUpKeys, Unrelated: cmd.Unrelated, OnStatus: func(status client.SurveyStatus) {
 			// A closed cluster would wait for good.
 			if progress.show("answer", status.Awaited); closure != nil && len(status.Awaited) > 0 && time.Now().After(deadline) {
 				stop(client.ErrUnanswered)
@@ -152,6 +153,8 @@ func explainSurvey(err error, status client.SurveyStatus, closed bool) error {
 		return fmt.Errorf("%s, since no store owns the keys of %s:\n%s"+
 			"If a store that has them is missing, %s. Otherwise accept their loss with \"quarry survey --give-up-keys\": their feeds then expire",
 			outcome, plural(uint64(status.Plan.Lost), "range"), listLost(status.Plan, "would go"), mend)
+	case errors.Is(err, client.ErrUnidentified):
+		return fmt.Errorf("%s, since %w\nIf it is a replica of the old cluster, stop it for good, and try again. If it is not, add --unrelated with its address", outcome, err)
 	case !errors.Is(err, client.ErrUnanswered):
 		return err
 	case len(status.Unable) > 0:

@@ -3,7 +3,9 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"net"
 	"slices"
 	"sync"
 
@@ -26,20 +28,18 @@ func (l lostClusters) includes(status *quarryv1.StatusResponse) bool {
 
 // checkStopped fails if one of their replicas answers. A store that was left out may still confirm writes there, so its keys must not be made anew.
 // If the plan grants none, a backup may be tried out beside that replica, but not with a store that it has removed.
-func (c *Client) checkStopped(ctx context.Context, lost lostClusters, grants bool) error {
-	asking, cancel := context.WithTimeout(ctx, c.config.Timeout)
-	defer cancel()
+func (c *Client) checkStopped(ctx context.Context, lost lostClusters, grants bool, unrelated []string) error {
 	var all sync.WaitGroup
-	running := make([]string, len(lost.replicas))
+	running, doubts := make([]string, len(lost.replicas)), make([]error, len(lost.replicas))
 	for i, address := range lost.replicas {
 		all.Go(func() {
-			_ = c.callAt(asking, framed.Target{Address: address}, func(ctx context.Context, conn *grpc.ClientConn) error {
-				status, err := quarryv1.NewClusterServiceClient(conn).Status(ctx, new(quarryv1.StatusRequest))
-				if status.GetClusterId() != c.ClusterID() && status.GetClusterId() != 0 && lost.includes(status) {
-					running[i] = address
-				}
-				return err
-			})
+			status, err := c.identify(ctx, address)
+			if status.GetClusterId() != c.ClusterID() && status.GetClusterId() != 0 && lost.includes(status) {
+				running[i] = address
+			}
+			if err != nil && !slices.Contains(unrelated, address) && !c.hasMemberAt(ctx, address) {
+				doubts[i] = fmt.Errorf("%w, at %s: %s", ErrUnidentified, address, err.Error())
+			}
 		})
 	}
 	all.Wait()
@@ -55,7 +55,27 @@ func (c *Client) checkStopped(ctx context.Context, lost lostClusters, grants boo
 			return fmt.Errorf("the cluster that this one was restored from, or another restore of it, still runs at %s: %w", address, err)
 		}
 	}
-	return context.Cause(ctx)
+	return cmp.Or(context.Cause(ctx), errors.Join(doubts...))
+}
+
+// identify returns the status of the replica at an address, or nil if nothing accepts a connection there. It fails if something does, and gives none.
+func (c *Client) identify(ctx context.Context, address string) (status *quarryv1.StatusResponse, err error) {
+	ctx, cancel := context.WithTimeout(ctx, c.config.Timeout)
+	defer cancel()
+	if probe, unreachable := new(net.Dialer).DialContext(ctx, "tcp", address); unreachable == nil {
+		_ = probe.Close()
+		err = c.callAt(ctx, framed.Target{Address: address}, func(ctx context.Context, conn *grpc.ClientConn) (err error) {
+			status, err = quarryv1.NewClusterServiceClient(conn).Status(ctx, new(quarryv1.StatusRequest))
+			return err
+		})
+	}
+	return status, err
+}
+
+// hasMemberAt is false if no replica can be asked.
+func (c *Client) hasMemberAt(ctx context.Context, address string) bool {
+	own, _ := unary(ctx, c, anyReplica, quarryv1.NewClusterServiceClient, quarryv1.ClusterServiceClient.Status, new(quarryv1.StatusRequest))
+	return slices.ContainsFunc(own.GetMembers(), func(m *quarryv1.Member) bool { return m.GetAddress() == address })
 }
 
 // checkNoneRemovedAt fails if another cluster's replica has removed a store that has come here. One that lacks a majority

@@ -21,6 +21,8 @@ var (
 	ErrUnanswered = errors.New("not every store has answered")
 	// ErrKeysLost means that some keys have no owner, and GiveUpKeys was not set.
 	ErrKeysLost = errors.New("some keys have no owner")
+	// ErrUnidentified means that a server listens where the cluster that this one was restored from had a replica, and may be that replica.
+	ErrUnidentified = errors.New("a server that does not say which cluster it is listens where an old replica did")
 )
 
 // SurveyConfig is for Survey.
@@ -30,6 +32,8 @@ type SurveyConfig struct {
 	Wait time.Duration
 	// GiveUpKeys accepts the loss of the keys that have no owner. They are granted anew, from the best spare or empty, and their feeds expire.
 	GiveUpKeys bool
+	// Unrelated are addresses for which ErrUnidentified is not returned, on the caller's word that no store can use an old replica there.
+	Unrelated []string
 	// OnStatus, if set, is called ten times a second.
 	OnStatus func(SurveyStatus)
 }
@@ -144,12 +148,12 @@ func (c *Client) conduct(ctx context.Context, config SurveyConfig, last *SurveyS
 			return ErrKeysLost
 		default:
 			if status.Plan.id != checked {
-				if err := c.checkStopped(ctx, status.lost, status.Plan.Lost > 0); err != nil {
+				if err := c.checkStopped(ctx, status.lost, status.Plan.Lost > 0, config.Unrelated); err != nil {
 					return err
 				}
 				checked = status.Plan.id
 			}
-			request := &quarryv1.FinishSurveyRequest{Plan: status.Plan.id, GiveUpKeys: config.GiveUpKeys}
+			request := &quarryv1.FinishSurveyRequest{Plan: status.Plan.id, GiveUpKeys: config.GiveUpKeys, AskedLostReplicas: true}
 			_, err := unary(ctx, c, leaderOnly, quarryv1.NewSurveyServiceClient, quarryv1.SurveyServiceClient.FinishSurvey, request)
 			if err != nil && !errors.Is(err, ErrNotFound) {
 				return err

@@ -113,11 +113,13 @@ func (s *Surveyor) Status() *quarryv1.GetSurveyResponse {
 func (s *Surveyor) Finish(request *quarryv1.FinishSurveyRequest) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	switch s.view(); {
+	switch view := s.view(); {
 	case s.draft == nil || s.draft.summary == nil || s.draft.summary.GetId() != request.GetPlan():
 		return refusal.NotFound.Because("the leader no longer has that plan")
 	case s.draft.summary.GetLost() > 0 && !request.GetGiveUpKeys():
 		return refusal.Invalid.Because("some keys have no owner, and the plan needs consent to give them up")
+	case len(view.Kin.Replicas) > 0 && !request.GetAskedLostReplicas():
+		return refusal.Invalid.Because("this program does not check that the cluster which this one was restored from has stopped: upgrade it, and run the survey again")
 	}
 	s.draft.approved = true
 	s.changed.Raise()

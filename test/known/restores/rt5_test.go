@@ -16,13 +16,11 @@ func leaveBehind(t *testing.T, alive bool) {
 	s := newSite(t, 1, 2)
 	old := s.Replicas[0]
 	s.nodes[2].Kill()
-	if old.Pause(); !alive {
-		old.Kill()
-	}
+	old.Stop()
 	s.restore(2)
 	s.quarry("survey", "--stores=2", "--give-up-keys")
 	if s.put(2, "new"); alive {
-		old.Resume()
+		require.NoError(t, old.Start())
 		t.Fatalf("store 1 was given up, and confirms a write at %d", s.put(1, "astray"))
 	}
 	status, _ := s.call(1, http.MethodPut, "astray")
