@@ -30,6 +30,28 @@ type RollKeeper interface {
 	KeepRoll(ctx context.Context, roll Roll) error
 }
 
+// Roll reads a store's roll. It is nil if the cluster is closed, or has yet to be upgraded. A store with claims that has been
+// fenced should save it if it shows the store as removed, and the folder is of this cluster.
+func (c *Client) Roll(ctx context.Context, store uint64) (Roll, error) {
+	roll, err := c.readRoll(ctx, store)
+	if roll == nil {
+		return nil, err
+	}
+	return proto.Marshal(roll)
+}
+
+func (c *Client) readRoll(ctx context.Context, store uint64) (*quarryv1.Roll, error) {
+	request := &quarryv1.ListStoresRequest{After: math.MaxUint64, RollFor: store}
+	response, err := unary(ctx, c, anyReplica, quarryv1.NewMapServiceClient, quarryv1.MapServiceClient.ListStores, request)
+	return response.GetRoll(), err
+}
+
+// ShowsRemoved says whether the roll has a store as removed.
+func (r Roll) ShowsRemoved(store uint64) bool {
+	roll := new(quarryv1.Roll)
+	return proto.Unmarshal(r, roll) == nil && slices.Contains(roll.GetRemoved(), store)
+}
+
 // shownTo returns nil if the roll can tell a cluster nothing.
 func (r Roll) shownTo(cluster uint64) (*quarryv1.Roll, error) {
 	roll := new(quarryv1.Roll)
@@ -96,18 +118,18 @@ func (c *Client) keepRoll(ctx context.Context, store uint64, holder Holder) erro
 	if c.roll.read.After(called) {
 		return nil
 	}
-	began, request := time.Now(), &quarryv1.ListStoresRequest{After: math.MaxUint64, RollFor: store}
-	response, err := unary(ctx, c, anyReplica, quarryv1.NewMapServiceClient, quarryv1.MapServiceClient.ListStores, request)
-	if response.GetRoll() == nil {
+	began := time.Now()
+	read, err := c.readRoll(ctx, store)
+	if read == nil {
 		return err
 	}
-	roll, err := proto.Marshal(response.GetRoll())
+	roll, err := proto.Marshal(read)
 	if err == nil && !bytes.Equal(roll, c.roll.last) {
 		err = keeper.KeepRoll(ctx, roll)
 	}
 	if err == nil {
 		c.roll.last, c.roll.read = roll, began
-		c.roll.saved.Store(response.GetRoll().GetRevision())
+		c.roll.saved.Store(read.GetRevision())
 	}
 	return err
 }

@@ -45,6 +45,7 @@ type StoreConfig struct {
 	// Holder answers surveys and adopts their plans. If it is nil, no survey can end until the store has been removed.
 	Holder Holder
 	// OnWitnessed, if set, is called once another store has saved a mark of this process in its [Roll], or none that would is up.
+	// A closed cluster must open first.
 	// Confirm no write until then. In the first case, a restored cluster to which that other store returns refuses any copy of
 	// the folder from before this process. In the second, nothing can tell such a copy until another store is up again.
 	OnWitnessed func()

@@ -65,6 +65,8 @@ type Node struct {
 	draining atomic.Bool
 	// unwitnessed ends once a restored cluster could tell this folder from a copy that is older than the process.
 	unwitnessed context.Context
+	// beginPatience has that end after witnessPatience at the latest. It is called only once the cluster is open, and gives rolls.
+	beginPatience func()
 
 	// keyLocks keep the writes to one key in order, and saving has the timestamp of each that may not be shown yet.
 	keyLocks [256]lock

@@ -8,6 +8,7 @@ import (
 	"hash/maphash"
 	"log/slog"
 	"slices"
+	"sync"
 	"time"
 
 	"quarry.example/quarry/client"
@@ -33,6 +34,7 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 	n.feed = storefeed.New(config.Store.ID, history{n})
 	n.life, n.stop = context.WithCancelCause(ctx)
 	n.reporter = config.Client.NewReporter(client.ReporterConfig{OnAnswers: n.onAnswers})
+	n.running.Go(n.awaitRemoval)
 	if err := n.start(); err != nil {
 		n.stop(err)
 		return nil, n.Wait()
@@ -70,7 +72,11 @@ func (n *Node) start() error {
 	n.every(n.config.HeartbeatEvery, n.heartbeat)
 	n.every(n.config.DiscardEvery, n.discard)
 	var witnessed context.CancelFunc
-	n.unwitnessed, witnessed = context.WithTimeout(n.life, witnessPatience)
+	n.unwitnessed, witnessed = context.WithCancel(n.life)
+	n.beginPatience = sync.OnceFunc(func() { time.AfterFunc(witnessPatience, witnessed) })
+	if n.view.Load().Active() {
+		n.beginPatience()
+	}
 	n.running.Go(func() {
 		defer witnessed()
 		n.stop(c.RunStore(n.life, client.StoreConfig{

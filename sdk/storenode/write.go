@@ -18,14 +18,18 @@ var ErrNotLeader = errors.New("the store does not lead the key")
 // Write commits changes to different keys at one timestamp, and returns that. An error means that nothing was written, unless
 // the node has stopped. So once the changes are on disk, it waits for the replicas to have their mark even after ctx has ended.
 func (n *Node) Write(ctx context.Context, changes ...region.Change) (commit region.Timestamp, err error) {
+	changes, txn := slices.Clone(changes), n.writes.Add(1)
+	if err := validate(changes); err != nil {
+		return 0, err
+	}
+	if !n.view.Load().Active() {
+		return 0, cmp.Or(context.Cause(n.life), ErrNotLeader)
+	}
+	n.beginPatience()
 	select {
 	case <-n.unwitnessed.Done():
 	case <-ctx.Done():
 		return 0, context.Cause(ctx)
-	}
-	changes, txn := slices.Clone(changes), n.writes.Add(1)
-	if err := validate(changes); err != nil {
-		return 0, err
 	}
 	unlock, err := n.lockKeys(ctx, changes)
 	if err != nil {

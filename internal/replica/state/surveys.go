@@ -70,6 +70,8 @@ type SurveyView struct {
 	Unable []uint64
 	// In a closed cluster, Gone are the stores that were removed after the backup, and Omitted those that the operator has overlooked.
 	Gone, Omitted []uint64
+	// AcceptsOld says that the operator has let a closed cluster's folders be old copies.
+	AcceptsOld bool
 	// Kin is set while a store that has been left out may still be serving in one of those clusters.
 	Kin stores.Kin
 }
@@ -85,6 +87,7 @@ func (m *Machine) Survey() SurveyView {
 	if view.Summary = m.surveys.Summary(); view.GetSurvey() != 0 {
 		view.Roster, view.Unable = m.registry.Roster(), m.surveys.Unable()
 		view.Gone, view.Omitted, view.Lost = m.registry.Gone(), m.registry.Omitted(), m.surveys.Lost()
+		view.AcceptsOld = m.registry.Closure().GetAcceptOldFolders()
 		if m.registry.MayHaveStrays() {
 			view.Kin = stores.Kin{Clusters: m.kin(), Replicas: m.registry.Kin().Replicas}
 		}

@@ -35,6 +35,8 @@ type draft struct {
 	summary  *quarryv1.PlanSummary
 	obstacle string
 	pieces   [][]byte
+	// oldFolder is an obstacle unless the operator accepts old folders.
+	oldFolder string
 	// resets are the keys whose routes no owner may confirm.
 	resets []region.Range
 	// approved is guarded by the Surveyor's mu.
@@ -55,6 +57,7 @@ func newDraft(view state.SurveyView, answers []plan.Answer, regions *regionmap.M
 	}
 	// Elsewhere the map follows the owners, and may be ahead of their answers.
 	if view.Closed && view.HasClaims {
+		d.oldFolder = exposeOldFolder(p, view.Gone)
 		for _, kept := range p.Kept {
 			// One that is leaving may turn out to have no owner, and a route would hide that.
 			if kept.Taker != 0 || refuses(regions, kept) {

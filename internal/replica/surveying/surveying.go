@@ -102,6 +102,9 @@ func (s *Surveyor) Status() *quarryv1.GetSurveyResponse {
 	}
 	if s.draft != nil {
 		status.Plan, status.Obstacle = s.draft.summary, s.draft.obstacle
+		if s.draft.oldFolder != "" && !view.AcceptsOld {
+			status.Plan, status.Obstacle = nil, s.draft.oldFolder
+		}
 	}
 	if len(view.Omitted) > 0 {
 		status.Plan, status.Obstacle = nil, fmt.Sprintf("store %d has not been named: `quarry status` says what to do", view.Omitted[0])

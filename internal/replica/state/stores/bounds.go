@@ -52,6 +52,10 @@ func (t *Table) passBounds(at rules.Step, id uint64, used counters.Floors) error
 	}
 	if counts {
 		if wait, must := t.counters.WaitForFloor(used.Timestamp, t.gate.accepted, t.feeds.Uptime, at.Now); must {
+			// The wait is longer than the slack only if the floor is far ahead of the clock.
+			if at.Version >= rules.Version7 && t.gate.closed && wait > counters.MaxSlack {
+				t.gate.aheadStore, t.gate.ahead = id, counters.Floors{Timestamp: used.Timestamp}
+			}
 			return refusal.Unavailable.Because("store %d's highest timestamp is further ahead than a restore allows for: it can register in %v, "+
 				"or at once after `quarry raise-floors%s`", id, wait, floorFlags(counters.Floors{Timestamp: used.Timestamp}))
 		}
@@ -88,7 +92,7 @@ func (t *Table) refuseBounds(id uint64, ahead counters.Floors) error {
 
 // AheadAdvice says what to do about a store whose bounds are too far ahead.
 func AheadAdvice(id uint64, ahead counters.Floors) string {
-	return fmt.Sprintf("store %d has used a number that was never handed out here, and is over an hour ahead: if the store is right, accept that for good with `quarry raise-floors%s`", id, floorFlags(ahead))
+	return fmt.Sprintf("store %d has used a number that was never handed out here, and is too far ahead: if the store is right, accept that for good with `quarry raise-floors%s`", id, floorFlags(ahead))
 }
 
 func floorFlags(ahead counters.Floors) (flags string) {

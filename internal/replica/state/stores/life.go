@@ -74,7 +74,7 @@ func (t *Table) Report(at rules.Step, request *quarryv1.ReportStoreRequest) (*qu
 	if at.Version >= rules.Version7 {
 		s.awaited = s.awaited && (!s.replicated || s.session == 0)
 		s.spares = request.GetSurveys().GetSpares()
-		if (s.keepsClaims || s.replicated) && !t.gate.closed {
+		if s.keepsClaims || s.replicated {
 			t.hearRoll(s, request.GetKeptRoll(), response)
 		}
 	}

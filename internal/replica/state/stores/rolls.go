@@ -45,6 +45,10 @@ func (t *Table) neighbours(id uint64, direction int) (found []*store) {
 
 // hearRoll takes a store's word on which roll it has, and answers it.
 func (t *Table) hearRoll(s *store, kept uint64, response *quarryv1.ReportStoreResponse) {
+	if t.gate.closed {
+		response.Unwitnessed = true
+		return
+	}
 	s.keepsRoll, response.RollRevision = s.keepsRoll || kept != 0, t.rollRevision(s.id)
 	if kept == response.GetRollRevision() {
 		for _, ward := range t.wards(s.id) {
@@ -126,6 +130,7 @@ func (t *Table) learn(at rules.Step, s *store, folder *quarryv1.Folder) {
 	}
 	t.NoteKin(KinOf(folder))
 	roll := folder.GetRoll()
+	s.keepsRoll = s.keepsRoll || roll != nil
 	t.gate.expiredUntil = max(t.gate.expiredUntil, min(region.Timestamp(roll.GetFeedsExpiredUntil()), t.feeds.RestoredAt))
 	for _, id := range slices.Concat(roll.GetStores(), roll.GetRemoved()) {
 		if t.byID[id] == nil && t.checkRoomFor(id) == nil {
@@ -136,7 +141,9 @@ func (t *Table) learn(at rules.Step, s *store, folder *quarryv1.Folder) {
 		}
 	}
 	t.witnessWards(at, s, roll)
-	s.disowns = slices.DeleteFunc(slices.Sorted(slices.Values(roll.GetRemoved())), func(id uint64) bool { return id == s.id || !t.exists(id) })
+	// Only a plan can make use of a store's word that it was itself removed.
+	surveyed := t.gate.closed && s.keepsClaims
+	s.disowns = slices.DeleteFunc(slices.Sorted(slices.Values(roll.GetRemoved())), func(id uint64) bool { return id == s.id && !surveyed || !t.exists(id) })
 	if !t.gate.closed {
 		t.giveUp(at, s.disowns)
 		s.arrival = arrival{brought: s.brought}
@@ -196,7 +203,7 @@ func (t *Table) disowned() (gone, rivals []uint64) {
 	for _, s := range t.sorted {
 		for _, id := range s.disowns {
 			other := t.byID[id]
-			if _, mutual := slices.BinarySearch(other.disowns, s.id); mutual && t.mayStay(s) && t.mayStay(other) {
+			if _, mutual := slices.BinarySearch(other.disowns, s.id); mutual && other != s && t.mayStay(s) && t.mayStay(other) {
 				contested[id], rivals = true, []uint64{min(id, s.id), max(id, s.id)}
 			} else if !other.removed && (t.mayStay(s) || claims || !s.removed && !t.mayStay(other)) {
 				found[id] = true
