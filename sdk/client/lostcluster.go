@@ -78,13 +78,13 @@ func (c *Client) hasMemberAt(ctx context.Context, address string) bool {
 	return slices.ContainsFunc(own.GetMembers(), func(m *quarryv1.Member) bool { return m.GetAddress() == address })
 }
 
-// checkNoneRemovedAt fails if another cluster's replica has removed a store that has come here. One that lacks a majority
-// cannot tell, but its stores confirm no writes either.
+// checkNoneRemovedAt fails if another cluster's replica has removed a store that has come here, or cannot tell. One that lacks a
+// majority may regain it.
 func (c *Client) checkNoneRemovedAt(ctx context.Context, address string) error {
 	asking, cancel := context.WithTimeout(ctx, c.config.Timeout)
 	defer cancel()
 	removed := map[uint64]bool{}
-	_ = c.callAt(asking, framed.Target{Address: address}, func(ctx context.Context, conn *grpc.ClientConn) error {
+	err := c.callAt(asking, framed.Target{Address: address}, func(ctx context.Context, conn *grpc.ClientConn) error {
 		for request := (&quarryv1.ListStoresRequest{WithRemoved: true}); ; {
 			page, err := quarryv1.NewMapServiceClient(conn).ListStores(ctx, request)
 			for _, s := range page.GetStores() {
@@ -95,6 +95,9 @@ func (c *Client) checkNoneRemovedAt(ctx context.Context, address string) error {
 			}
 		}
 	})
+	if err != nil {
+		return fmt.Errorf("%w: it cannot say which stores it has removed (%s): stop its replicas for good, and try again", ErrInvalid, err.Error())
+	}
 	own, err := c.Stores(ctx)
 	if i := slices.IndexFunc(own, func(s Store) bool { return removed[s.ID] && !s.Awaited }); i >= 0 {
 		return fmt.Errorf("%w: it has removed store %d, whose keys other stores may serve there: go on with that cluster, or stop its replicas for good and start its stores here", ErrInvalid, own[i].ID)

@@ -10,6 +10,7 @@ import (
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/server/internal/replica/state/counters"
 )
 
@@ -41,4 +42,30 @@ func TestAClosedClusterNamesAStoreThatMustWaitLongForTheFloor(t *testing.T) {
 	require.EqualValues(t, 1, l.Closure().GetAheadStore())
 	require.NoError(t, l.message(RaiseFloors, &quarryv1.RaiseFloorsRequest{Timestamp: l.Closure().GetAheadTimestamp()}))
 	require.NoError(t, l.message(RegisterStore, request))
+}
+
+func TestARecoveryRemembersThatAStoreMayHaveStrayed(t *testing.T) {
+	l := newClosedLog(t)
+	l.startFolder(7, 70, returning(1, nil))
+	require.NoError(t, l.name(7))
+	require.NoError(t, l.message(RemoveStore, &quarryv1.RemoveStoreRequest{Store: 8, GiveUpKeys: true}))
+	l = closedOn(t, l.snapshot(), l.now+1000)
+	l.startFolder(9, 90, returning(1, nil))
+	require.NoError(t, l.name(9))
+	require.Nil(t, l.Closure())
+	require.True(t, l.registry.MayHaveStrays())
+}
+
+func TestACopyThatTheBackupRulesOutLocksNoFolderOut(t *testing.T) {
+	l := newClosedLog(t)
+	mark := l.startFolder(8, 80, returning(4, nil))
+	require.NoError(t, l.name(8))
+	l = closedOn(t, l.snapshot(), l.now+1000)
+	l.startFolder(8, 81, &quarryv1.Folder{Foreign: true, Replicated: true, Mark: wire.MarkToProto(mark)})
+	l.reload()
+	stray := fromATrial(7)
+	stray.Mark.Registration, stray.Departures[0].Registration = mark.Registration+1, mark.Registration+1
+	_, err := l.registerFolder(8, 82, stray)
+	require.ErrorIs(t, err, refusal.OldFolder)
+	require.False(t, l.listed(8).GetAwaited())
 }

@@ -46,6 +46,9 @@ func (t *Table) Refound(how Founding) {
 	t.gate.acceptsOld, t.gate.expiresFeeds = false, t.gate.expiresFeeds && !t.gate.closed
 	for _, s := range t.sorted {
 		least := t.leastMark(s)
+		if !t.gate.closed {
+			s.backedUp = least
+		}
 		if !t.gate.closed && !s.awaited {
 			s.restoredMark, s.lowerMarks = least, nil
 		}
@@ -54,7 +57,7 @@ func (t *Table) Refound(how Founding) {
 	if !t.gate.closed || t.gate.backedUp == 0 {
 		t.gate.backedUp = t.feeds.Swept
 	}
-	t.gate = gate{restored: true, closed: true, expiresFeeds: !how.KeepFeeds, expiredUntil: t.FeedsExpiredUntil(), backedUp: t.gate.backedUp}
+	t.gate = gate{restored: true, closed: true, expiresFeeds: !how.KeepFeeds, expiredUntil: t.FeedsExpiredUntil(), backedUp: t.gate.backedUp, abandoned: t.gate.abandoned}
 	t.gate.accepted = t.counters.LastTimestamp
 	for _, s := range t.sorted {
 		s.session, s.proven, s.bounded, s.vacant, s.arrival = 0, false, false, false, arrival{disowns: s.disowns}

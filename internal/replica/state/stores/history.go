@@ -87,6 +87,9 @@ func (t *Table) saveHistories() (buf []byte) {
 		for _, skipped := range s.brought.skips {
 			buf = wire.AppendUints(buf, skipped.left.Registration, skipped.left.Saves, skipped.resumed)
 		}
+		if t.gate.closed {
+			buf = wire.AppendUints(buf, s.backedUp.Registration, s.backedUp.Saves)
+		}
 	}
 	return buf
 }
@@ -96,5 +99,8 @@ func (t *Table) loadHistories(d *wire.Decoder) {
 	for _, s := range t.sorted {
 		rules.ReadEach(d, func() { s.lowerMarks = append(s.lowerMarks, mark()) })
 		rules.ReadEach(d, func() { s.brought.skips = append(s.brought.skips, skip{mark(), d.Uint()}) })
+		if t.gate.closed {
+			s.backedUp = mark()
+		}
 	}
 }

@@ -151,9 +151,9 @@ func (t *Table) learn(at rules.Step, s *store, folder *quarryv1.Folder) {
 }
 
 // learnOfFork is for a folder that is refused as old. If its store has come on another that lacks something which this one has
-// shown, both have served. Then neither wins by having come first.
+// shown, both have served. Then neither wins by having come first. One that lacks what the backup has seen loses in either order.
 func (t *Table) learnOfFork(at rules.Step, s *store, folder *quarryv1.Folder) {
-	if shown := lastShown(folder); t.gate.closed && s != nil && s.hasCome() && isFromElsewhere(folder) && s.brought.lacks(shown) {
+	if shown := lastShown(folder); t.gate.closed && s != nil && s.hasCome() && isFromElsewhere(folder) && s.brought.lacks(shown) && !historyOf(at, folder).lacks(s.backedUp) {
 		t.witness(at, s, shown)
 		t.witnessWards(at, s, folder.GetRoll())
 	}

@@ -83,6 +83,8 @@ type store struct {
 	lowerMarks   []region.Mark
 	// spares says that it had a spare at its last report.
 	spares bool
+	// backedUp is its mark in the last cluster that was open, as of the backup. It counts only while this one is closed.
+	backedUp region.Mark
 	// keepsRoll says that it has ever had a roll, and witnessed that another store's has a mark of its process.
 	keepsRoll, witnessed bool
 	// returned says that it came back from a restore without a folder, so that nothing shows whether that was on its own disk.
