@@ -69,3 +69,12 @@ func TestACopyThatTheBackupRulesOutLocksNoFolderOut(t *testing.T) {
 	require.ErrorIs(t, err, refusal.OldFolder)
 	require.False(t, l.listed(8).GetAwaited())
 }
+
+func TestANewerStoreShowsAJumpOfIDsAfterTheOpening(t *testing.T) {
+	l := newClosedLog(t)
+	l.startFolder(7, 70, returning(1, nil))
+	require.NoError(t, l.name(7))
+	seen := counters.UsualIDFloor(l.now + (5 * time.Minute).Milliseconds())
+	require.NoError(t, l.message(RegisterStore, &quarryv1.RegisterStoreRequest{Store: &quarryv1.Store{Id: 99, Address: "s:1"}, Session: 10, HighestRegionId: seen}))
+	require.Greater(t, l.allocate(AllocateIDs, 1), seen+1000)
+}

@@ -28,6 +28,8 @@ func (t *Table) Register(at rules.Step, request *quarryv1.RegisterStoreRequest) 
 		return nil, err
 	}
 	used := counters.Floors{ID: request.GetHighestRegionId(), Timestamp: region.Timestamp(request.GetHighestTimestamp())}
+	// A store that is newer than the backup may come after the opening.
+	strange := at.Version >= rules.Version7 && s == nil && used.ID > t.counters.LastID
 	if err := t.passBounds(at, given.GetId(), used); err != nil {
 		return nil, err
 	}
@@ -57,7 +59,7 @@ func (t *Table) Register(at rules.Step, request *quarryv1.RegisterStoreRequest) 
 	if arrives {
 		t.learn(at, s, folder)
 	}
-	if arrives || returns {
+	if arrives || returns || strange {
 		t.passJump(at, used.ID)
 	}
 	// Opening removes a store that the others' rolls show to have been removed.
