@@ -1,6 +1,8 @@
-# ZR13: status advises restarting a store that must wait for the floors
+# ZR13: status advised restarting a store that had to wait for the floors
 
 - **Found by:** A model acting as tester, on the real programs.
-- **How it shows:** The store exits at each start. Only its own message names `raise-floors`.
-- **Cause:** That refusal is not noted for status.
-- **State:** Open, and not tried. No test here shows it.
+- **How it showed:** The store exited at each start. Only its own message named `raise-floors`.
+- **Cause:** That refusal was not noted for status.
+- **Fix:** A closed cluster notes a store that must wait for over a minute, as it does one that is over an hour ahead.
+- **Cost:** None.
+- **Test:** `TestAClosedClusterNamesAStoreThatMustWaitLongForTheFloor`.
