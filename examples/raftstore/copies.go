@@ -179,13 +179,11 @@ func (g *group) dropIfLeftOut(theirs state) {
 	}
 }
 
-func (g *group) isRemoved() bool { return !slices.Contains(g.members(), g.s.id) }
-
 // vacate clears a copy's data. If the copy has missed a split, the store may still be sent some of the pieces, even in a survey.
 func (g *group) vacate() {
 	s, keys := g.s, g.Range
 	clearKeys(s.batch, keys)
-	if s.folder.Standing.Paused && !g.isRemoved() && !slices.ContainsFunc(s.folder.Skipped, keys.Equal) {
+	if s.folder.Standing.Paused && !slices.ContainsFunc(s.folder.Skipped, keys.Equal) {
 		s.folder.Skipped = append(s.folder.Skipped, keys)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3"
@@ -102,6 +103,9 @@ func (s *store) admit(head *snapshot) (merged []*group, _ error) {
 	switch {
 	case head.Plan != standing.Plan.Generation, standing.Paused && !s.hasListed(st.Range):
 		return nil, errors.New("a survey is under way")
+	case standing.Paused && !slices.Contains(st.voters(), s.id):
+		// What it listed may be a former peer's copy, which the plan can outrank.
+		return nil, errors.New("a store joins no region while a survey is under way")
 	case !g.holdsKeys() && st.Epoch.ConfVer <= g.Epoch.ConfVer:
 		return nil, errors.New("the store has left the region since")
 	}

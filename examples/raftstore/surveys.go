@@ -46,10 +46,9 @@ func (h holder) Join(_ context.Context, cluster, survey uint64) ([]client.Claim,
 }
 
 // hasListed says whether a paused store's answer had all of some keys. It has had no others since.
-// A copy that has been removed does not count, since the plan may make its keys anew.
 func (s *store) hasListed(keys region.Range) bool {
 	for next := keys.Start; ; {
-		if g := s.at(next); g != nil && !g.isRemoved() {
+		if g := s.at(next); g != nil {
 			next = g.Range.End
 		} else if i := slices.IndexFunc(s.folder.Skipped, func(r region.Range) bool { return r.Contains(next) }); i >= 0 {
 			next = s.folder.Skipped[i].End

@@ -50,13 +50,14 @@ func TestARemovedCopyIsListedAndKept(t *testing.T) {
 	require.Len(t, s.copies, 1)
 }
 
-func TestNothingReplacesARemovedCopyInASurvey(t *testing.T) {
-	removed := stateOf(7, "a", "b", 1, 3, 2)
-	s := idleStore(t, removed)
+func TestAFormerPeerJoinsNoRegionInASurvey(t *testing.T) {
+	s := idleStore(t, stateOf(7, "a", "b", 1, 1, 1, 2))
 	s.folder.Standing.Paused = true
+	joining := stateOf(7, "a", "b", 1, 5, 2)
+	joining.Conf.Learners = []uint64{1}
 	for range 2 {
-		_, err := s.admit(&snapshot{State: stateOf(7, "a", "b", 1, 5, 1, 2)})
+		_, err := s.admit(&snapshot{State: joining})
 		require.ErrorContains(t, err, "survey")
-		s.group(7).dropIfLeftOut(removed)
+		s.group(7).dropIfLeftOut(stateOf(7, "a", "b", 1, 3, 2))
 	}
 }

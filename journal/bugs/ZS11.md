@@ -6,9 +6,9 @@
 
 **Cause.** Since the fix for [ZS3](ZS3.md), a whole copy was superseded on the map's word about its first key. But an answer also stands for whatever the store is sent of those keys later.
 
-**Fix.** A copy is superseded only up to the first piece for which the map names its store. The rest counts as held, so it is neither granted nor outranked. Sparing the piece in the store was tried first, and dropped: the plan would still have granted its keys to another.
-A copy that has applied its own removal is superseded even if the map has been reset, so raftstore takes nothing in its place during a survey.
+**Fix.** The fix for ZS3 is undone, and a raftstore in a survey takes a snapshot only as a voter, so a former peer cannot come back until the survey ends.
+Superseding a copy only up to the first piece that names its store was tried first, and left [WS1](WS1.md) and [WS2](WS2.md).
 
-**Cost.** Keys that are lost beyond that piece are listed only by a second survey. A store whose copy has applied its own removal can be added again only after the survey.
+**Cost.** ZS3 is open again, and a move to a former peer waits for the survey's end. The first case awaits such a move, so it no longer gets past its set-up.
 
-**Test.** `TestAPlanLeavesAStoreThePiecesThatItMayHaveGotSince`, in internal/replica/surveying, and `TestNothingReplacesARemovedCopyInASurvey`, in examples/raftstore.
+**Test.** `TestACopyStaysWhileItsStoreIsAPeerOfAnyPiece`, in internal/replica/surveying, and `TestAFormerPeerJoinsNoRegionInASurvey`, in examples/raftstore.

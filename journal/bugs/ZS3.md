@@ -4,10 +4,8 @@
 
 **How it showed.** All the left piece's peers were given up, and a survey listed nothing as lost. The store with the copy from before the split never caught up on the right piece either.
 
-**Cause.** A copy was superseded only if its store had no part in any of its keys.
+**Cause.** A copy is superseded only if its store has no part in any of its keys.
 
-**Fix.** Only the first key's region must leave the store out, since a plan sets a copy aside by that key. The map must still have all the keys at later epochs.
+**Still open.** Judging a copy by its first key alone was tried, and undone. It deleted live or last copies of the other pieces ([ZS11](ZS11.md), [WS1](WS1.md), [WS2](WS2.md)), which is worse. A fix must take the lost piece out of a copy and leave the rest.
 
-**Cost.** Setting aside the whole copy caused [ZS11](ZS11.md). It now counts as held from the first piece that names its store.
-
-**Test.** `TestACopyFromBeforeASplitIsJudgedByItsFirstPiece`.
+**Case.** `TestZS3_APeerThatMissedASplitHidesNoLoss`, in test/known/stores.

@@ -6,7 +6,7 @@
 
 **Cause.** The store deleted its old copy, and with it forgot that it had listed those keys.
 
-**Fix.** Any copy that is replaced or deleted in a survey is saved as listed. The fix for [ZS11](ZS11.md) keeps the plan from deleting a piece that comes in its place.
+**Fix.** Any copy that is replaced or deleted in a survey is saved as listed. Only a voter is sent such keys ([WS1](WS1.md)).
 
 **Cost.** None.
 

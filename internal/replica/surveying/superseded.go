@@ -35,27 +35,8 @@ func markSuperseded(answers []plan.Answer, regions *regionmap.Map) {
 			})
 			answers[i].Claims[j].Superseded = len(peers) > 0 && 2*len(fellows) <= len(peers) &&
 				(wentOnWithout(regions, a.Store, &c) || !slices.Contains(peers, a.Store) && !votesSince(regions, a.Store, &c))
-			if !answers[i].Claims[j].Superseded {
-				continue
-			}
-			// The store may have been sent that piece since it answered, and be its only owner by now. So the rest still counts.
-			if start := laterPiece(regions, a.Store, &c); start != nil {
-				answers[i].Claims[j].Range.End, c.Range.Start = start, start
-				answers[i].Claims = append(answers[i].Claims, c)
-			}
 		}
 	}
-}
-
-// laterPiece returns the start of the first region that begins inside a copy and names its store, or nil.
-func laterPiece(regions *regionmap.Map, store uint64, c *plan.Claim) (start []byte) {
-	regions.Walk(c.Range, func(span *region.Span) bool {
-		if span.Names(store) && !span.Range.Contains(c.Range.Start) {
-			start = slices.Clone(span.Range.Start)
-		}
-		return start == nil
-	})
-	return start
 }
 
 // votesSince says whether the map has a store as a peer for a copy's first key, at a later epoch. It may have caught up since it answered.
@@ -67,11 +48,10 @@ func votesSince(regions *regionmap.Map, store uint64, c *plan.Claim) (votes bool
 	return votes
 }
 
-// wentOnWithout says whether the map has all of a copy's keys at later epochs, and its store has no part in the first.
-// It may still be a peer of other pieces, which it gets from their leaders once this copy is out of the way.
+// wentOnWithout says whether the map has all of a copy's keys at later epochs, none of which names its store.
 func wentOnWithout(regions *regionmap.Map, store uint64, c *plan.Claim) (without bool) {
 	regions.Walk(c.Range, func(span *region.Span) bool {
-		without = !span.IsGap() && span.Epoch.Compare(c.Epoch) > 0 && (!span.Names(store) || !span.Range.Contains(c.Range.Start))
+		without = !span.IsGap() && span.Epoch.Compare(c.Epoch) > 0 && !span.Names(store)
 		return without
 	})
 	return without

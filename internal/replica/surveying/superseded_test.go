@@ -33,13 +33,14 @@ func TestFormerPeersAreSupersededUnlessTheyCanElect(t *testing.T) {
 	require.NotContains(t, c.superseded(leaderlessCopy(2, 1, 2, 3, 4), leaderlessCopy(3, 3, 2, 3, 5)), uint64(3))
 }
 
-func TestACopyFromBeforeASplitIsJudgedByItsFirstPiece(t *testing.T) {
+func TestACopyStaysWhileItsStoreIsAPeerOfAnyPiece(t *testing.T) {
 	c := newCluster(t, 2, 5)
 	split := region.Epoch{Version: 2, ConfVer: 9}
 	require.True(t, c.report(region.Region{ID: 1, Range: region.Range{End: []byte("m")}, Epoch: split, Leader: 5}))
 	require.Empty(t, c.superseded(leaderlessCopy(2, 1, 1, 2, 3)), "the map has no later word on the other keys")
 	require.True(t, c.report(region.Region{ID: 2, Range: region.Range{Start: []byte("m")}, Epoch: split, Leader: 2}))
-	require.Equal(t, []uint64{2}, c.superseded(leaderlessCopy(2, 1, 1, 2, 3)))
+	require.Equal(t, []uint64{3}, c.superseded(leaderlessCopy(3, 1, 1, 2, 3)))
+	require.Empty(t, c.superseded(leaderlessCopy(2, 1, 1, 2, 3)))
 	require.Empty(t, c.superseded(leaderlessCopy(5, 1, 1, 5, 3)))
 }
 
@@ -51,21 +52,4 @@ func TestACopyThatHasNoVoteNeedsNoWordFromTheMap(t *testing.T) {
 	require.Equal(t, []uint64{1}, c.superseded(leaderlessCopy(1, 4, 2)))
 	require.True(t, c.report(region.Region{ID: 1, Epoch: region.Epoch{Version: 1, ConfVer: 6}, Leader: 1}))
 	require.Empty(t, c.superseded(leaderlessCopy(1, 4, 2)), "it was a learner, and has got its vote since it answered")
-}
-
-func TestAPlanLeavesAStoreThePiecesThatItMayHaveGotSince(t *testing.T) {
-	c := newCluster(t, 2, 5)
-	split, left := region.Epoch{Version: 2, ConfVer: 9}, region.Range{End: []byte("m")}
-	require.True(t, c.report(region.Region{ID: 1, Range: left, Epoch: split, Leader: 5}))
-	require.True(t, c.report(region.Region{ID: 2, Range: region.Range{Start: left.End}, Epoch: split, Leader: 2}))
-	for _, peers := range [][]uint64{{2, 3, 5}, {5}} {
-		answers := []plan.Answer{leaderlessCopy(2, 1, peers...)}
-		markSuperseded(answers, c.Map)
-		p, err := plan.Make(answers, 0)
-		require.NoError(t, err)
-		require.Len(t, p.Grants, 1)
-		require.Equal(t, left, p.Grants[0].Range)
-		require.Len(t, p.Outranked, 1)
-		require.Equal(t, left, p.Outranked[0].Range)
-	}
 }
