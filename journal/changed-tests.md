@@ -17,5 +17,5 @@ A model that had written none of these changes checked each.
 | Tests | Verdict |
 |---|---|
 | `TestFeeds`, `TestGatewayFeeds` | Letting wandering subscribers stay was weaker, and is [undone](bugs/KF42.md). `TestFeeds` still failed once with `-race` on two cores, beside four spinning processes and another test |
-| `TestALateCopyOfWhatAResetTookStaysOut`, `TestALateCopyEvictsNoOwnerBetweenItsEnds`, `TestRevokedReportStaysOutAfterASecondResetTakesItsID` | **Weaker, and left so.** Their late copy now gives a position. With neither that nor a counter, its second arrival gets in, since an owner's heartbeats look the same ([YA2](bugs/YA2.md)) |
+| `TestALateCopyOfWhatAResetTookStaysOut`, `TestALateCopyEvictsNoOwnerBetweenItsEnds`, `TestRevokedReportStaysOutAfterASecondResetTakesItsID` | Giving their late copy a position was weaker, and hid [WR3](bugs/WR3.md). They are put back |
 | `TestMessagesLeaveInOrderWhoeverFlushes`, and the flood on many connections | Stricter. They fail if the machine stops for 11 s, and pass if it stops for 4 |

@@ -108,7 +108,7 @@ func (m *Model) report(r region.Report, nowMillis int64) region.Verdict {
 		return region.SendInFull
 	case !live && r.Epoch.Version <= newest.Epoch.Version && !m.wasReset(r.Range) && !m.leftBeforeReset(&r):
 		return region.Outdated
-	case !live && m.precedesTaken(&r) && !m.isUnsettled(r.Range) && !m.insists(&r):
+	case !live && m.precedesTaken(&r) && !m.isUnsettled(r.Range) && !m.insists(&r, nowMillis):
 		return region.Outdated
 	case r.Short:
 		r.Range, r.Peers = held.Range, held.Peers
@@ -123,7 +123,7 @@ func (m *Model) report(r region.Report, nowMillis int64) region.Verdict {
 	} else if slices.ContainsFunc(m.Spans(r.Range), func(s region.Span) bool { return s.Epoch.Version >= r.Epoch.Version }) {
 		return region.Outdated
 	}
-	if (!live || r.Epoch != held.Epoch || r.Term != held.Term) && m.wasTaken(&r) && !m.isUnsettled(r.Range) && !m.insists(&r) {
+	if (!live || r.Epoch != held.Epoch || r.Term != held.Term) && m.wasTaken(&r) && !m.isUnsettled(r.Range) && !m.insists(&r, nowMillis) {
 		return region.Outdated
 	}
 	spans, reset := m.with(region.Span{Region: r.Clone(), HeardMillis: nowMillis, Unmeasured: r.Unmeasured && (!inPlace || held.Unmeasured)}, !inPlace && m.wasReset(r.Range))
@@ -207,9 +207,15 @@ func (m *Model) predatesReset(r region.Report) bool {
 	return r.Seen != 0 && r.Seen < m.resetAt && slices.ContainsFunc(m.resets, r.Range.Overlaps)
 }
 
-// insists reports whether r follows a refusal of its ID, as far as it can show that.
-func (m *Model) insists(r *region.Report) bool {
-	return m.refused[r.ID] != 0 && (r.Seen >= m.refused[r.ID] || r.Seen == 0 && r.Counter == 0)
+// insists reports whether r follows a refusal of its ID. If it cannot show that, neither its ID nor a region in its range may have been reported for 30 s.
+func (m *Model) insists(r *region.Report, nowMillis int64) bool {
+	if r.Seen == 0 && r.Counter == 0 {
+		own, _ := m.ByID(r.ID)
+		return !slices.ContainsFunc(append([]region.Span{own}, m.Spans(r.Range)...), func(s region.Span) bool {
+			return !s.IsGap() && nowMillis-s.HeardMillis < 30_000
+		})
+	}
+	return m.refused[r.ID] != 0 && r.Seen >= m.refused[r.ID]
 }
 
 // precedesTaken reports whether r is from before its ID's last version, and has no higher counter than a reset last took.

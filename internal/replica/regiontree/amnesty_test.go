@@ -50,9 +50,6 @@ func TestALateCopyOfWhatAResetTookStaysOut(t *testing.T) {
 			s.tree.Reset(wrong.Range)
 			s.tree.Reset(wrong.Range)
 			s.settle(at(3, "-m", 5))
-			if wrong.Counter == 0 {
-				wrong = s.sentNow(wrong)
-			}
 			for round := range uint64(2) {
 				s.restart()
 				require.Contains(t, s.send(wrong), "outdated")

@@ -11,7 +11,6 @@ func TestALateCopyEvictsNoOwnerBetweenItsEnds(t *testing.T) {
 		s, wrong := newScene(t), at(66, "a-z", 50, sized(counter, 1))
 		s.expect("saved", wrong)
 		s.tree.Reset(wrong.Range)
-		wrong = s.sentNow(wrong)
 		s.settle(at(2, "f-m", 1))
 		require.Contains(t, s.send(wrong), "outdated", "its ends are gaps")
 		s.settle(at(1, "a-f", 1))

@@ -80,11 +80,19 @@ func (t *Tree) noteRefusal(r *region.Report) {
 	}
 }
 
+// abandonedMillis is three rounds of heartbeats.
+const abandonedMillis = 30_000
+
 // insists reports whether a revoked report must be an owner's after all. Retries end with an answer, and heartbeats go on.
-// A sender that gives neither a position nor a counter can show that only by coming again.
+// A sender that gives neither a position nor a counter can show that only by going on when nobody reports the regions that it would replace.
 func (t *Tree) insists(r *region.Report) bool {
+	if r.Seen|r.Counter == 0 {
+		own := t.slotOf(r.ID)
+		silent := func(span *record) bool { return t.now-span.heard.millis() >= abandonedMillis }
+		return (own == 0 || silent(t.records.At(own))) && (r.Short || t.allRegions(r.Range, silent))
+	}
 	refused := t.refused[r.ID]
-	return refused != 0 && (r.Seen >= refused || r.Seen|r.Counter == 0)
+	return refused != 0 && r.Seen >= refused
 }
 
 // isUnsettled reports whether no owner has come back to the keys of t.overlap since they were reset.

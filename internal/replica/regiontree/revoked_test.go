@@ -12,13 +12,11 @@ func TestRevokedRegionReturnsAtAnEarlierVersionOnlyWithAHigherCounter(t *testing
 	s.expect("saved", at(66, "-m", 51, sized(7, 1)))
 	s.tree.Reset(earlier.Range)
 	s.settle(at(3, "-m", 5))
-	earlier = s.sentNow(earlier)
 	for range 2 {
 		require.Contains(t, s.send(earlier), "outdated")
 		s.restart()
 	}
-	earlier.Counter++
-	s.expect("saved", earlier)
+	s.expect("saved", at(66, "-m", 50, sized(8, 1)))
 }
 
 func TestRevokedReportStaysOutAfterASecondResetTakesItsID(t *testing.T) {
@@ -28,7 +26,6 @@ func TestRevokedReportStaysOutAfterASecondResetTakesItsID(t *testing.T) {
 		s.tree.Reset(wrong.Range)
 		s.settle(at(3, "-m", 5))
 	}
-	wrong = s.sentNow(wrong)
 	for range 2 {
 		require.Contains(t, s.send(wrong), "outdated")
 		s.restart()

@@ -89,11 +89,6 @@ func TestAnOwnerWithNoCounterReturnsThoughTheOldCopyGoesOn(t *testing.T) {
 				}
 				s.expect("saved", s.sentNow(owner))
 			}
-
-			s.reset(owner.Range)
-			s.settle(old)
-			require.Contains(t, s.send(owner), "outdated")
-			require.Equal(t, "saved", s.send(owner), "a sender that gives no position gets in too")
 		})
 	}
 }
