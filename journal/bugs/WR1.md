@@ -1,7 +1,9 @@
-# WR1: a reset of other keys left a region with an old size
+# WR1: a reset of other keys leaves a region with an old size
 
-**Found by** a model acting as a tester, on the programs of 68288a38. It came with [the rule for resets](../after-a-reset.md).
+**Found by** a model acting as a tester, on the programs of 68288a38.
 
-**How it showed.** A full report was asked for again, the short one behind it was saved, and the repeat then overwrote that.
+**How it shows.** The map keeps the earlier of two sizes until the next report.
 
-**Fix and test.** Those of [WR8](WR8.md). Keys that were reset can still show the older size until their next report.
+**Cause.** Under [the rule for resets](../after-a-reset.md) a full report is asked for again, while the short one behind it is saved.
+
+**Open.** The attempt for [WR8](WR8.md) mended it only for keys that were never reset. The known case shows it.

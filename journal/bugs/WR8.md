@@ -1,14 +1,9 @@
-# WR8: a long reset held up full reports of all keys
+# WR8: a long reset holds up full reports of all keys
 
-**Found by** a model acting as a tester, on the programs of 68288a38. It came with [the rule for resets](../after-a-reset.md).
+**Found by** a model acting as a tester, on the programs of 68288a38.
 
-**How it showed.** During a reset of a million regions, a store 10 ms away could announce nothing for 5 s.
+**How it shows.** During a reset of a million regions, a store 10 ms away could announce nothing for 5 s.
 
-**Cause.** Each step made every full report on its way too old, whatever its keys.
+**Cause.** Under [the rule for resets](../after-a-reset.md), each step makes every full report on its way too old, whatever its keys.
 
-**Fix.** Only a report that touches an amnesty's keys is asked for again, or any once no amnesty is left.
-
-**Cost.** If one reset's amnesty has ended while a later one's stands, a report from before the first is judged by tombstones alone.
-`TestASplitFromBeforeAResetIsAskedForWhole` reset other keys, and now resets the split's own.
-
-**Test.** `TestAResetAsksForNoReportOfOtherKeysAgain`.
+**Open.** Asking again only for reports that touch an amnesty passed the case, but caused [WR10](WR10.md), and is undone. Left to try: one range around all that was ever reset, which never lapses. The known case shows it.

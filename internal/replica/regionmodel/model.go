@@ -203,9 +203,7 @@ func (m *Model) isUnsettled(keys region.Range) bool {
 	return m.wasReset(keys) && !slices.ContainsFunc(m.Spans(keys), func(s region.Span) bool { return !s.IsGap() && !m.wasReset(s.Range) })
 }
 
-func (m *Model) predatesReset(r region.Report) bool {
-	return r.Seen != 0 && r.Seen < m.resetAt && slices.ContainsFunc(m.resets, r.Range.Overlaps)
-}
+func (m *Model) predatesReset(r region.Report) bool { return r.Seen != 0 && r.Seen < m.resetAt }
 
 // insists reports whether r follows a refusal of its ID. If it cannot show that, neither its ID nor a region in its range may have been reported for 30 s.
 func (m *Model) insists(r *region.Report, nowMillis int64) bool {

@@ -51,11 +51,11 @@ func (m *tombstones) hasAmnesty(r *region.Report) bool {
 
 // underAmnesty reports whether some keys of a span have an amnesty.
 func (t *Tree) underAmnesty(slot uint32) bool {
-	return len(t.tombstones.amnesties) > 0 && t.tombstones.touchesAmnesty(t.spanAt(slot).Range)
-}
-
-func (m *tombstones) touchesAmnesty(keys region.Range) bool {
-	return slices.ContainsFunc(m.amnesties, func(a amnesty) bool { return a.keys.Overlaps(keys) })
+	if len(t.tombstones.amnesties) == 0 {
+		return false
+	}
+	keys := t.spanAt(slot).Range
+	return slices.ContainsFunc(t.tombstones.amnesties, func(a amnesty) bool { return a.keys.Overlaps(keys) })
 }
 
 // endsIn reports whether the last keys of inner belong to outer.

@@ -119,11 +119,8 @@ func (t *Tree) tombstoneOfReset(span *record) tombstone {
 	return tombstone{id: span.id, version: span.version - 1}
 }
 
-// predatesReset reports whether r's sender had heard nothing since the last Reset, and r may have keys that were reset.
-// Once the amnesties have ended, nothing says which those were.
-func (t *Tree) predatesReset(r *region.Report) bool {
-	return r.Seen != 0 && r.Seen < t.resetAt && (len(t.tombstones.amnesties) == 0 || t.tombstones.touchesAmnesty(r.Range))
-}
+// predatesReset reports whether r's sender had heard nothing since the last Reset, of whichever keys.
+func (t *Tree) predatesReset(r *region.Report) bool { return r.Seen != 0 && r.Seen < t.resetAt }
 
 // overlapWasReset reports whether t.overlap starts and ends in keys that a Reset has marked.
 func (t *Tree) overlapWasReset() bool {

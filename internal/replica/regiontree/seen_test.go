@@ -57,7 +57,7 @@ func TestASplitFromBeforeAResetIsAskedForWhole(t *testing.T) {
 	s := newScene(t)
 	s.expect("saved, saved", at(1, "a-m", 1), at(9, "m-", 1))
 	left, right := at(2, "a-c", 2), s.sentNow(at(1, "c-m", 2))
-	s.reset(at(0, "d-e", 0).Range)
+	s.reset(at(0, "x-", 0).Range)
 	s.expect("send in full, send in full", s.sentNow(left), right)
 	s.expect("saved, saved", s.sentNow(left), s.sentNow(right))
 }
@@ -91,12 +91,4 @@ func TestAnOwnerWithNoCounterReturnsThoughTheOldCopyGoesOn(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestAResetAsksForNoReportOfOtherKeysAgain(t *testing.T) {
-	s := newScene(t)
-	s.expect("saved, saved", at(1, "a-m", 1), at(9, "m-", 1))
-	left, right := s.sentNow(at(2, "a-c", 2)), s.sentNow(at(1, "c-m", 2))
-	s.reset(at(0, "x-", 0).Range)
-	s.expect("saved, saved", left, right)
 }
