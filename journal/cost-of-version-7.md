@@ -15,8 +15,10 @@ Each set ran on a 32-core virtual machine, alternating with 528707f1. Latencies 
 | 2 | 4f41b816 | 13.1\*, 10.4, 11.6 | 7.2, 6.4, 6.5 | 96, 94, 95 | 220, 216, 219 | 517, 513, 507 | 633 to 698 |
 | 3 | 528707f1 | 70.7\*, 28.4\*, 14.5\* | 53.8, 16.6, 8.3 | 313, 154, 98 | 498, 285, 222 | 571, 509, 522 | 585 to 597 |
 | 3 | 9916207b | 24.5\*, 44.0\*, 13.8\* | 13.1, 27.7, 8.1 | 103, 157, 99 | 233, 418, 227 | 555, 533, 540 | 641 to 668 |
+| 4 | 528707f1 | 42.5\*, 16.0\*, 11.8\* | 24.8, 9.9, 7.3 | 352, 99, 96 | 420, 219, 219 | 561, 504, 493 | 584 to 601 |
+| 4 | 9f7077da | 26.1\*, 13.9\*, 10.6 | 15.7, 8.0, 6.4 | 117, 101, 95 | 279, 230, 219 | 541, 550, 501 | 649 to 673 |
 
-The host was busy, so **these do not show that `rated` keeps its limits.** The new builds' median of CPU time is 4 to 6% higher, which is not traced.
+The host was busy, so **these do not show that `rated` keeps its limits.** The new builds' median of CPU time is 4 to 7% higher, which is not traced.
 
 ## `faults`, whole
 
