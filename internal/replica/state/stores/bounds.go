@@ -87,12 +87,14 @@ func (t *Table) refuseBounds(id uint64, ahead counters.Floors) error {
 	if t.gate.closed {
 		reason, t.gate.aheadStore, t.gate.ahead = refusal.NotReady, id, ahead
 	}
-	return reason.Because("%s", AheadAdvice(id, ahead))
+	return reason.Because("%s", advise(id, "over an hour", ahead))
 }
 
 // AheadAdvice says what to do about a store whose bounds are too far ahead.
-func AheadAdvice(id uint64, ahead counters.Floors) string {
-	return fmt.Sprintf("store %d has used a number that was never handed out here, and is too far ahead: if the store is right, accept that for good with `quarry raise-floors%s`", id, floorFlags(ahead))
+func AheadAdvice(id uint64, ahead counters.Floors) string { return advise(id, "too far", ahead) }
+
+func advise(id uint64, howFar string, ahead counters.Floors) string {
+	return fmt.Sprintf("store %d has used a number that was never handed out here, and is %s ahead: if the store is right, accept that for good with `quarry raise-floors%s`", id, howFar, floorFlags(ahead))
 }
 
 func floorFlags(ahead counters.Floors) (flags string) {
