@@ -1107,7 +1107,11 @@ type PlanSummary struct {
 	Lost      uint64      `protobuf:"varint,3,opt,name=lost,proto3" json:"lost,omitempty"`
 	FirstLost []*LostKeys `protobuf:"bytes,4,rep,name=first_lost,json=firstLost,proto3" json:"first_lost,omitempty"`
 	// A plan that is made again, as from a new answer, has another.
-	Id            uint64 `protobuf:"fixed64,5,opt,name=id,proto3" json:"id,omitempty"`
+	Id uint64 `protobuf:"fixed64,5,opt,name=id,proto3" json:"id,omitempty"`
+	// How many replicated copies have keys for which no copy has a leader, or enough peers left to elect one, and the
+	// first of them: at most 100. The plan leaves them as they are.
+	Stuck         uint64       `protobuf:"varint,6,opt,name=stuck,proto3" json:"stuck,omitempty"`
+	FirstStuck    []*StuckKeys `protobuf:"bytes,7,rep,name=first_stuck,json=firstStuck,proto3" json:"first_stuck,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1177,6 +1181,73 @@ func (x *PlanSummary) GetId() uint64 {
 	return 0
 }
 
+func (x *PlanSummary) GetStuck() uint64 {
+	if x != nil {
+		return x.Stuck
+	}
+	return 0
+}
+
+func (x *PlanSummary) GetFirstStuck() []*StuckKeys {
+	if x != nil {
+		return x.FirstStuck
+	}
+	return nil
+}
+
+type StuckKeys struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Range *KeyRange              `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
+	// The store that has a copy of them.
+	Store         uint64 `protobuf:"varint,2,opt,name=store,proto3" json:"store,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StuckKeys) Reset() {
+	*x = StuckKeys{}
+	mi := &file_quarry_v1_survey_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StuckKeys) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StuckKeys) ProtoMessage() {}
+
+func (x *StuckKeys) ProtoReflect() protoreflect.Message {
+	mi := &file_quarry_v1_survey_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StuckKeys.ProtoReflect.Descriptor instead.
+func (*StuckKeys) Descriptor() ([]byte, []int) {
+	return file_quarry_v1_survey_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *StuckKeys) GetRange() *KeyRange {
+	if x != nil {
+		return x.Range
+	}
+	return nil
+}
+
+func (x *StuckKeys) GetStore() uint64 {
+	if x != nil {
+		return x.Store
+	}
+	return 0
+}
+
 type LostKeys struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Range *KeyRange              `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
@@ -1190,7 +1261,7 @@ type LostKeys struct {
 
 func (x *LostKeys) Reset() {
 	*x = LostKeys{}
-	mi := &file_quarry_v1_survey_proto_msgTypes[18]
+	mi := &file_quarry_v1_survey_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1202,7 +1273,7 @@ func (x *LostKeys) String() string {
 func (*LostKeys) ProtoMessage() {}
 
 func (x *LostKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_survey_proto_msgTypes[18]
+	mi := &file_quarry_v1_survey_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1215,7 +1286,7 @@ func (x *LostKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostKeys.ProtoReflect.Descriptor instead.
 func (*LostKeys) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_survey_proto_rawDescGZIP(), []int{18}
+	return file_quarry_v1_survey_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LostKeys) GetRange() *KeyRange {
@@ -1253,7 +1324,7 @@ type FinishSurveyRequest struct {
 
 func (x *FinishSurveyRequest) Reset() {
 	*x = FinishSurveyRequest{}
-	mi := &file_quarry_v1_survey_proto_msgTypes[19]
+	mi := &file_quarry_v1_survey_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1265,7 +1336,7 @@ func (x *FinishSurveyRequest) String() string {
 func (*FinishSurveyRequest) ProtoMessage() {}
 
 func (x *FinishSurveyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_survey_proto_msgTypes[19]
+	mi := &file_quarry_v1_survey_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1278,7 +1349,7 @@ func (x *FinishSurveyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishSurveyRequest.ProtoReflect.Descriptor instead.
 func (*FinishSurveyRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_survey_proto_rawDescGZIP(), []int{19}
+	return file_quarry_v1_survey_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *FinishSurveyRequest) GetPlan() uint64 {
@@ -1310,7 +1381,7 @@ type FinishSurveyResponse struct {
 
 func (x *FinishSurveyResponse) Reset() {
 	*x = FinishSurveyResponse{}
-	mi := &file_quarry_v1_survey_proto_msgTypes[20]
+	mi := &file_quarry_v1_survey_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1322,7 +1393,7 @@ func (x *FinishSurveyResponse) String() string {
 func (*FinishSurveyResponse) ProtoMessage() {}
 
 func (x *FinishSurveyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_survey_proto_msgTypes[20]
+	mi := &file_quarry_v1_survey_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1335,7 +1406,7 @@ func (x *FinishSurveyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishSurveyResponse.ProtoReflect.Descriptor instead.
 func (*FinishSurveyResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_survey_proto_rawDescGZIP(), []int{20}
+	return file_quarry_v1_survey_proto_rawDescGZIP(), []int{21}
 }
 
 type AbandonSurveyRequest struct {
@@ -1347,7 +1418,7 @@ type AbandonSurveyRequest struct {
 
 func (x *AbandonSurveyRequest) Reset() {
 	*x = AbandonSurveyRequest{}
-	mi := &file_quarry_v1_survey_proto_msgTypes[21]
+	mi := &file_quarry_v1_survey_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1359,7 +1430,7 @@ func (x *AbandonSurveyRequest) String() string {
 func (*AbandonSurveyRequest) ProtoMessage() {}
 
 func (x *AbandonSurveyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_survey_proto_msgTypes[21]
+	mi := &file_quarry_v1_survey_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1372,7 +1443,7 @@ func (x *AbandonSurveyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonSurveyRequest.ProtoReflect.Descriptor instead.
 func (*AbandonSurveyRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_survey_proto_rawDescGZIP(), []int{21}
+	return file_quarry_v1_survey_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AbandonSurveyRequest) GetSurvey() uint64 {
@@ -1390,7 +1461,7 @@ type AbandonSurveyResponse struct {
 
 func (x *AbandonSurveyResponse) Reset() {
 	*x = AbandonSurveyResponse{}
-	mi := &file_quarry_v1_survey_proto_msgTypes[22]
+	mi := &file_quarry_v1_survey_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1402,7 +1473,7 @@ func (x *AbandonSurveyResponse) String() string {
 func (*AbandonSurveyResponse) ProtoMessage() {}
 
 func (x *AbandonSurveyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_survey_proto_msgTypes[22]
+	mi := &file_quarry_v1_survey_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1415,7 +1486,7 @@ func (x *AbandonSurveyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonSurveyResponse.ProtoReflect.Descriptor instead.
 func (*AbandonSurveyResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_survey_proto_rawDescGZIP(), []int{22}
+	return file_quarry_v1_survey_proto_rawDescGZIP(), []int{23}
 }
 
 var File_quarry_v1_survey_proto protoreflect.FileDescriptor
@@ -1503,14 +1574,20 @@ const file_quarry_v1_survey_proto_rawDesc = "" +
 	"\tlast_plan\x18\n" +
 	" \x01(\v2\x16.quarry.v1.PlanSummaryR\blastPlan\x12#\n" +
 	"\rlost_replicas\x18\f \x03(\tR\flostReplicas\x12\x10\n" +
-	"\x03kin\x18\r \x03(\x06R\x03kinJ\x04\b\v\x10\f\"\x97\x01\n" +
+	"\x03kin\x18\r \x03(\x06R\x03kinJ\x04\b\v\x10\f\"\xe4\x01\n" +
 	"\vPlanSummary\x12\x12\n" +
 	"\x04kept\x18\x01 \x01(\x04R\x04kept\x12\x1c\n" +
 	"\toutranked\x18\x02 \x01(\x04R\toutranked\x12\x12\n" +
 	"\x04lost\x18\x03 \x01(\x04R\x04lost\x122\n" +
 	"\n" +
 	"first_lost\x18\x04 \x03(\v2\x13.quarry.v1.LostKeysR\tfirstLost\x12\x0e\n" +
-	"\x02id\x18\x05 \x01(\x06R\x02id\"j\n" +
+	"\x02id\x18\x05 \x01(\x06R\x02id\x12\x14\n" +
+	"\x05stuck\x18\x06 \x01(\x04R\x05stuck\x125\n" +
+	"\vfirst_stuck\x18\a \x03(\v2\x14.quarry.v1.StuckKeysR\n" +
+	"firstStuck\"L\n" +
+	"\tStuckKeys\x12)\n" +
+	"\x05range\x18\x01 \x01(\v2\x13.quarry.v1.KeyRangeR\x05range\x12\x14\n" +
+	"\x05store\x18\x02 \x01(\x04R\x05store\"j\n" +
 	"\bLostKeys\x12)\n" +
 	"\x05range\x18\x01 \x01(\v2\x13.quarry.v1.KeyRangeR\x05range\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\x04R\x05store\x12\x1d\n" +
@@ -1547,7 +1624,7 @@ func file_quarry_v1_survey_proto_rawDescGZIP() []byte {
 	return file_quarry_v1_survey_proto_rawDescData
 }
 
-var file_quarry_v1_survey_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_quarry_v1_survey_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_quarry_v1_survey_proto_goTypes = []any{
 	(*SurveyState)(nil),           // 0: quarry.v1.SurveyState
 	(*Respondent)(nil),            // 1: quarry.v1.Respondent
@@ -1567,48 +1644,51 @@ var file_quarry_v1_survey_proto_goTypes = []any{
 	(*GetSurveyRequest)(nil),      // 15: quarry.v1.GetSurveyRequest
 	(*GetSurveyResponse)(nil),     // 16: quarry.v1.GetSurveyResponse
 	(*PlanSummary)(nil),           // 17: quarry.v1.PlanSummary
-	(*LostKeys)(nil),              // 18: quarry.v1.LostKeys
-	(*FinishSurveyRequest)(nil),   // 19: quarry.v1.FinishSurveyRequest
-	(*FinishSurveyResponse)(nil),  // 20: quarry.v1.FinishSurveyResponse
-	(*AbandonSurveyRequest)(nil),  // 21: quarry.v1.AbandonSurveyRequest
-	(*AbandonSurveyResponse)(nil), // 22: quarry.v1.AbandonSurveyResponse
-	(*Region)(nil),                // 23: quarry.v1.Region
-	(*KeyRange)(nil),              // 24: quarry.v1.KeyRange
+	(*StuckKeys)(nil),             // 18: quarry.v1.StuckKeys
+	(*LostKeys)(nil),              // 19: quarry.v1.LostKeys
+	(*FinishSurveyRequest)(nil),   // 20: quarry.v1.FinishSurveyRequest
+	(*FinishSurveyResponse)(nil),  // 21: quarry.v1.FinishSurveyResponse
+	(*AbandonSurveyRequest)(nil),  // 22: quarry.v1.AbandonSurveyRequest
+	(*AbandonSurveyResponse)(nil), // 23: quarry.v1.AbandonSurveyResponse
+	(*Region)(nil),                // 24: quarry.v1.Region
+	(*KeyRange)(nil),              // 25: quarry.v1.KeyRange
 }
 var file_quarry_v1_survey_proto_depIdxs = []int32{
-	23, // 0: quarry.v1.Claim.region:type_name -> quarry.v1.Region
+	24, // 0: quarry.v1.Claim.region:type_name -> quarry.v1.Region
 	5,  // 1: quarry.v1.AnswerSurveyRequest.page:type_name -> quarry.v1.AnswerPage
 	2,  // 2: quarry.v1.AnswerPage.claims:type_name -> quarry.v1.Claim
 	3,  // 3: quarry.v1.AnswerPage.plan:type_name -> quarry.v1.PlanName
-	23, // 4: quarry.v1.Grant.region:type_name -> quarry.v1.Region
-	24, // 5: quarry.v1.PlanPage.outranked:type_name -> quarry.v1.KeyRange
+	24, // 4: quarry.v1.Grant.region:type_name -> quarry.v1.Region
+	25, // 5: quarry.v1.PlanPage.outranked:type_name -> quarry.v1.KeyRange
 	7,  // 6: quarry.v1.PlanPage.grants:type_name -> quarry.v1.Grant
 	3,  // 7: quarry.v1.GetPlanResponse.plan:type_name -> quarry.v1.PlanName
 	8,  // 8: quarry.v1.GetPlanResponse.page:type_name -> quarry.v1.PlanPage
 	0,  // 9: quarry.v1.GetSurveyResponse.state:type_name -> quarry.v1.SurveyState
 	17, // 10: quarry.v1.GetSurveyResponse.plan:type_name -> quarry.v1.PlanSummary
 	17, // 11: quarry.v1.GetSurveyResponse.last_plan:type_name -> quarry.v1.PlanSummary
-	18, // 12: quarry.v1.PlanSummary.first_lost:type_name -> quarry.v1.LostKeys
-	24, // 13: quarry.v1.LostKeys.range:type_name -> quarry.v1.KeyRange
-	13, // 14: quarry.v1.SurveyService.BeginSurvey:input_type -> quarry.v1.BeginSurveyRequest
-	15, // 15: quarry.v1.SurveyService.GetSurvey:input_type -> quarry.v1.GetSurveyRequest
-	19, // 16: quarry.v1.SurveyService.FinishSurvey:input_type -> quarry.v1.FinishSurveyRequest
-	21, // 17: quarry.v1.SurveyService.AbandonSurvey:input_type -> quarry.v1.AbandonSurveyRequest
-	4,  // 18: quarry.v1.SurveyService.AnswerSurvey:input_type -> quarry.v1.AnswerSurveyRequest
-	9,  // 19: quarry.v1.SurveyService.GetPlan:input_type -> quarry.v1.GetPlanRequest
-	11, // 20: quarry.v1.SurveyService.ClaimFirst:input_type -> quarry.v1.ClaimFirstRequest
-	14, // 21: quarry.v1.SurveyService.BeginSurvey:output_type -> quarry.v1.BeginSurveyResponse
-	16, // 22: quarry.v1.SurveyService.GetSurvey:output_type -> quarry.v1.GetSurveyResponse
-	20, // 23: quarry.v1.SurveyService.FinishSurvey:output_type -> quarry.v1.FinishSurveyResponse
-	22, // 24: quarry.v1.SurveyService.AbandonSurvey:output_type -> quarry.v1.AbandonSurveyResponse
-	6,  // 25: quarry.v1.SurveyService.AnswerSurvey:output_type -> quarry.v1.AnswerSurveyResponse
-	10, // 26: quarry.v1.SurveyService.GetPlan:output_type -> quarry.v1.GetPlanResponse
-	12, // 27: quarry.v1.SurveyService.ClaimFirst:output_type -> quarry.v1.ClaimFirstResponse
-	21, // [21:28] is the sub-list for method output_type
-	14, // [14:21] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	19, // 12: quarry.v1.PlanSummary.first_lost:type_name -> quarry.v1.LostKeys
+	18, // 13: quarry.v1.PlanSummary.first_stuck:type_name -> quarry.v1.StuckKeys
+	25, // 14: quarry.v1.StuckKeys.range:type_name -> quarry.v1.KeyRange
+	25, // 15: quarry.v1.LostKeys.range:type_name -> quarry.v1.KeyRange
+	13, // 16: quarry.v1.SurveyService.BeginSurvey:input_type -> quarry.v1.BeginSurveyRequest
+	15, // 17: quarry.v1.SurveyService.GetSurvey:input_type -> quarry.v1.GetSurveyRequest
+	20, // 18: quarry.v1.SurveyService.FinishSurvey:input_type -> quarry.v1.FinishSurveyRequest
+	22, // 19: quarry.v1.SurveyService.AbandonSurvey:input_type -> quarry.v1.AbandonSurveyRequest
+	4,  // 20: quarry.v1.SurveyService.AnswerSurvey:input_type -> quarry.v1.AnswerSurveyRequest
+	9,  // 21: quarry.v1.SurveyService.GetPlan:input_type -> quarry.v1.GetPlanRequest
+	11, // 22: quarry.v1.SurveyService.ClaimFirst:input_type -> quarry.v1.ClaimFirstRequest
+	14, // 23: quarry.v1.SurveyService.BeginSurvey:output_type -> quarry.v1.BeginSurveyResponse
+	16, // 24: quarry.v1.SurveyService.GetSurvey:output_type -> quarry.v1.GetSurveyResponse
+	21, // 25: quarry.v1.SurveyService.FinishSurvey:output_type -> quarry.v1.FinishSurveyResponse
+	23, // 26: quarry.v1.SurveyService.AbandonSurvey:output_type -> quarry.v1.AbandonSurveyResponse
+	6,  // 27: quarry.v1.SurveyService.AnswerSurvey:output_type -> quarry.v1.AnswerSurveyResponse
+	10, // 28: quarry.v1.SurveyService.GetPlan:output_type -> quarry.v1.GetPlanResponse
+	12, // 29: quarry.v1.SurveyService.ClaimFirst:output_type -> quarry.v1.ClaimFirstResponse
+	23, // [23:30] is the sub-list for method output_type
+	16, // [16:23] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_quarry_v1_survey_proto_init() }
@@ -1623,7 +1703,7 @@ func file_quarry_v1_survey_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quarry_v1_survey_proto_rawDesc), len(file_quarry_v1_survey_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
