@@ -84,13 +84,13 @@ func (cmd *surveyCmd) Run(ctx context.Context, env *Env) error {
 // gather names a closed cluster's stores, and waits for them to register. It returns nil if that has opened the cluster.
 func (cmd *surveyCmd) gather(ctx context.Context, c *client.Client, found *client.Closure, progress *awaiting) (*client.Closure, error) {
 	if len(cmd.Stores) > 0 {
-		naming := client.Naming{Stores: cmd.Stores, OthersGone: cmd.Yes || cmd.GiveUpKeys, AcceptOldFolders: cmd.AcceptOldFolders, AcceptClusters: cmd.AcceptCluster}
+		naming := client.Naming{Stores: cmd.Stores, OthersGone: cmd.Yes || cmd.GiveUpKeys, AcceptOldFolders: cmd.AcceptOldFolders, AcceptClusters: cmd.AcceptCluster, Unrelated: cmd.Unrelated}
 		naming.KeepFeeds = *cmp.Or(cmd.KeepFeeds, &found.KeepFeeds) && !cmd.AcceptOldFolders
 		if err := checkLeftOut(ctx, c, naming, found.Gone); err != nil {
 			return nil, err
 		}
 		if err := c.Name(ctx, naming); err != nil {
-			return nil, err
+			return nil, explainSurvey(err, client.SurveyStatus{}, true)
 		}
 	}
 	for deadline := time.Now().Add(cmd.Wait); ; {

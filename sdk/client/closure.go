@@ -78,11 +78,18 @@ type Naming struct {
 	// AcceptClusters is the word that these were restored from the same cluster as this one. It lets in their folders that
 	// have no roll to show that, and a later call does not take it back.
 	AcceptClusters []uint64
+	// Unrelated is as in SurveyConfig.
+	Unrelated []string
 }
 
 // Name tells a closed cluster which stores are left. One without claims opens once they have all registered. In one
 // with claims a survey must ask them, and its plan gives up every other store. Until then, a later call replaces this one.
+//
+// Without claims it is ErrInvalid if the old cluster still answers and has removed a store that this one has not, and can be ErrUnidentified.
 func (c *Client) Name(ctx context.Context, naming Naming) error {
+	if err := c.checkNaming(ctx, naming.Unrelated); err != nil {
+		return err
+	}
 	request := &quarryv1.NameStoresRequest{
 		Stores: naming.Stores, Whole: !naming.OthersGone, KeepFeeds: naming.KeepFeeds, AcceptOldFolders: naming.AcceptOldFolders, Kin: naming.AcceptClusters,
 	}

@@ -88,9 +88,9 @@ func (m *Machine) Survey() SurveyView {
 		view.Roster, view.Unable = m.registry.Roster(), m.surveys.Unable()
 		view.Gone, view.Omitted, view.Lost = m.registry.Gone(), m.registry.Omitted(), m.surveys.Lost()
 		view.AcceptsOld = m.registry.Closure().GetAcceptOldFolders()
-		if m.registry.MayHaveStrays() {
-			view.Kin = stores.Kin{Clusters: m.kin(), Replicas: m.registry.Kin().Replicas}
-		}
+	}
+	if m.registry.MayHaveStrays() {
+		view.Kin = stores.Kin{Clusters: m.kin(), Replicas: m.registry.Kin().Replicas}
 	}
 	return view
 }

@@ -1,0 +1,35 @@
+package test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestAReplicatedStoreThatTheOldClusterRemovedStaysOut(t *testing.T) {
+	t.Parallel()
+	stories(t, "raftstore", map[string]func(*owners){
+		"if it comes before it is named": func(o *owners) {
+			o.restoreBesideARemoval()
+			o.startNode(1)
+			o.now.Load().refuses("it has removed store 1", "survey", "--stores=1", "--yes")
+		},
+		"if it is named first": func(o *owners) {
+			o.restoreBesideARemoval(1)
+			o.requireRefused(1, o.dirs[1], "it has removed store 1")
+		},
+	})
+}
+
+// restoreBesideARemoval restores the first backup, and names some stores. The old cluster then gives store 1 up, and runs on.
+func (o *owners) restoreBesideARemoval(named ...uint64) {
+	// A store has its roll before it gives keys away.
+	o.move("x", 2)
+	o.kill(1)
+	next := restored(o.t, o.backups[0])
+	if len(named) > 0 {
+		require.NoError(o.t, next.Client.NameStores(o.t.Context(), named, false))
+	}
+	o.giveUp(1)
+	o.now.Store(next)
+}
