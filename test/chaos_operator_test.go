@@ -18,6 +18,7 @@ import (
 
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/server/internal/cli"
+	"quarry.example/quarry/server/internal/ops/localcluster"
 )
 
 // forever is when a call returns whose effect may be yet to come.
@@ -37,6 +38,7 @@ func (w *chaos) await(pending func() string) {
 		w.overdue.Store(outside || time.Since(began) > patience/4)
 		if time.Since(began) > patience && tries > 20 {
 			w.t.Errorf("stuck since %.3f, waiting for %s", began.Sub(w.began).Seconds(), what)
+			w.t.Log("the story ends with:", w.story.end())
 			for _, line := range []string{"status", "stores", "scan", "order list", "lag"} {
 				_, stdout, stderr := w.quarry(time.Second, strings.Fields(line)...)
 				w.t.Logf("quarry %s: %s", line, strings.TrimSpace(stdout+stderr))
@@ -339,7 +341,7 @@ func (w *chaos) survey(wait string) {
 	}
 	var ok bool
 	var printed string
-	if w.meanwhile(func() { ok, printed = w.operate(line...) }); ok || !strings.Contains(printed, "survey --give-up-keys") {
+	if w.meanwhile(func() { ok, printed = w.operate(line...) }); ok || w.stopFormerIfAsked(printed) || !strings.Contains(printed, "survey --give-up-keys") {
 		return
 	}
 	if len(w.nodes) == int(w.lastStore.Load()) {
@@ -354,8 +356,7 @@ func (w *chaos) survey(wait string) {
 		First []struct{ Start, End string } `json:"first_lost"`
 	}
 	if w.meanwhile(func() { ok, printed = w.operate(append(line, "--give-up-keys")...) }); !ok || json.Unmarshal([]byte(printed), &plan) != nil || plan.Lost > len(plan.First) {
-		if strings.Contains(printed, "stop its replicas for good") {
-			w.former.kill()
+		if w.stopFormerIfAsked(printed) {
 			w.silent = w.now()
 			return
 		}
@@ -366,6 +367,17 @@ func (w *chaos) survey(wait string) {
 		w.grants = append(w.grants, grant{keysEvent{during{all.call, w.now()}, keyRange{keys.Start, keys.End}}, w.silent})
 	}
 	w.repeatParcels()
+}
+
+// stopFormerIfAsked does as a survey's refusal says, which must name a replica of the old cluster that still runs.
+func (w *chaos) stopFormerIfAsked(refusal string) (asked bool) {
+	if !regexp.MustCompile("stop (it|its replicas) for good").MatchString(refusal) {
+		return false
+	}
+	named := func(p *localcluster.Process) bool { return p.PID() != 0 && strings.Contains(refusal, p.Addr) }
+	require.True(w.t, w.former != nil && slices.ContainsFunc(w.former.Replicas, named), "no such replica runs: %s", refusal)
+	w.former.kill()
+	return true
 }
 
 // requireOneOwnerEach ends with each key served by the store that the map names, and by no other.

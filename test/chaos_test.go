@@ -69,6 +69,28 @@ func TestChaos(t *testing.T) {
 	}
 }
 
+// The seeds come to these only on some runs: no keys are lost, and what is left of the old cluster cannot answer a survey.
+func TestChaosOperatorStopsWhatIsLeftOfTheOldCluster(t *testing.T) {
+	t.Parallel()
+	binary := buildExample(t, "node")
+	for name, frozen := range map[string]bool{"no majority": false, "frozen": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := startChaos(t, binary, 0)
+			defer w.judge()
+			defer w.startClients()()
+			w.mend()
+			old := w.current.Load().Replicas
+			old[0].Kill()
+			if old[1].Kill(); frozen {
+				old[2].Pause()
+			}
+			w.refound([]string{"restore", w.backups[len(w.backups)-1]}, true, w.now())
+			w.requireOneOwnerEach()
+		})
+	}
+}
+
 // judge gives its verdict before the story, since a long log may be cut.
 func (w *chaos) judge() {
 	for _, c := range w.eras {
@@ -95,6 +117,12 @@ func (s *story) Write(p []byte) (int, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.text.Write(p)
+}
+
+func (s *story) end() string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.text.String()[max(0, s.text.Len()-1000):]
 }
 
 func (s *story) tell(t *testing.T) {
@@ -634,13 +662,19 @@ func (w *chaos) endSurveys() {
 
 // restore founds a cluster from any backup, or from a replica's folder. The old one may run on, and so may the stores that are lost.
 func (w *chaos) restore() {
-	old, dir, call := w.current.Load(), w.t.TempDir(), w.now()
+	old, call := w.current.Load(), w.now()
 	runsOn, backup, survivor := w.rng.IntN(2) == 0, anyOf(w, w.backups), anyOf(w, old.Replicas)
 	line := []string{"restore", backup}
 	if w.rng.IntN(2) == 0 && survivor != old.aged {
 		line = []string{"recover", survivor.DataDir}
 		survivor.Kill()
 	}
+	w.refound(line, runsOn, call)
+}
+
+// refound runs a command that prepares a new cluster, and moves the stores there.
+func (w *chaos) refound(line []string, runsOn bool, call time.Duration) {
+	old, dir := w.current.Load(), w.t.TempDir()
 	w.say("%v, and the old cluster runs on: %v", line, runsOn)
 	w.endSurveys()
 	if w.former != nil {
