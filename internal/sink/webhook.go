@@ -23,9 +23,8 @@ import (
 // silence is how long a webhook may neither take more of a request nor answer it.
 const silence = 30 * time.Second
 
-// triesAtALength is how often a request fails quickly before its length is suspected. Shorter ones must then
-// succeed for triesShare times as long as that took, before it is tried again.
-const triesAtALength, triesShare = 3, 8
+// triesAtALength is how often a request fails quickly before its length is suspected.
+const triesAtALength = 3
 
 var errSilent = fmt.Errorf("no answer for %v", silence)
 
@@ -41,9 +40,8 @@ type webhook struct {
 	owns     func() error
 	requests uint64
 	portion  portion
-	// failures counts the quick ones since changes were last taken, and failingSince is when those at this length began.
-	failures     int
-	failingSince time.Time
+	// failures counts the quick ones since changes were last taken.
+	failures int
 	// transport is nil until a request needs it.
 	transport *http.Transport
 }
@@ -109,9 +107,6 @@ func (w *webhook) writePortion(ctx context.Context, changes []region.Change) (in
 	}
 	began := time.Now()
 	err := w.post(ctx, body.Bytes())
-	if err != nil {
-		w.portion.held = 0 // Shortening has not ended the failures.
-	}
 	switch {
 	case err == nil:
 		if count < len(changes) {
@@ -127,11 +122,7 @@ func (w *webhook) writePortion(ctx context.Context, changes []region.Change) (in
 		w.failures, w.portion.bytes = 0, w.portion.most
 		return 0, err
 	default:
-		if w.failures%triesAtALength == 0 {
-			w.failingSince = began
-		}
 		if w.failures++; w.failures%triesAtALength == 0 {
-			w.portion.held = triesShare * time.Since(w.failingSince)
 			err = w.portion.failed(changes[:count], body.Len(), err)
 		}
 		return 0, err

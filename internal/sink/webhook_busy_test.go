@@ -77,3 +77,20 @@ func loseOneRequest(t *testing.T, earlier int, lost region.Change) {
 		require.Less(t, requests.Load()-before, int64(20))
 	})
 }
+
+func TestAnOutageKeepsNoRequestsShort(t *testing.T) {
+	for failures := range int64(40) {
+		synctest.Test(t, func(t *testing.T) {
+			var requests atomic.Int64
+			ctx, to := new(pipes).serve(t, false, func(w http.ResponseWriter, r *http.Request) {
+				_, _ = io.ReadAll(r.Body)
+				if time.Sleep(20 * time.Millisecond); requests.Add(1) <= failures {
+					w.WriteHeader(http.StatusServiceUnavailable)
+				}
+			})
+			require.NoError(t, to.Write(ctx, make([]region.Change, 5)))
+			require.NoError(t, to.Write(ctx, make([]region.Change, 1000)))
+			require.Less(t, requests.Load()-failures, int64(20), "after %d failures", failures)
+		})
+	}
+}
