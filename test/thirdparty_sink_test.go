@@ -44,7 +44,7 @@ func toKafka(t *testing.T) destination {
 	}
 }
 
-var markerHeaders = regexp.MustCompile(`,quarry-subscription-id=[0-9a-f-]+`)
+var sourceHeader = regexp.MustCompile(`,quarry-subscription-id=[0-9a-f-]+`)
 
 func parseRecords(t *testing.T, printed *bytes.Buffer, partitions [][]arrival) [][]arrival {
 	for printed.Len() > 0 {
@@ -53,7 +53,7 @@ func parseRecords(t *testing.T, printed *bytes.Buffer, partitions [][]arrival) [
 		var header string
 		line, err := printed.ReadString('\n')
 		require.NoError(t, err)
-		line, named := strings.CutSuffix(markerHeaders.ReplaceAllString(line, ""), ",quarry-subscription=out,quarry-partitions=3\n")
+		line, named := strings.CutSuffix(sourceHeader.ReplaceAllString(line, ""), ",quarry-subscription=out,quarry-partitions=3\n")
 		require.True(t, named, line)
 		_, err = fmt.Sscan(strings.Replace(line, "=", " ", 1), &partition, &keyBytes, &valueBytes, &header, &a.Timestamp)
 		require.NoError(t, err, line)

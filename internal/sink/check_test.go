@@ -103,9 +103,9 @@ func TestAFolderIsContinuedOnlyWithTheSameParts(t *testing.T) {
 	cutAt := func(id uint64, key string) error {
 		to, _, err := sink.Config{URL: dir}.Destination()
 		require.NoError(t, err)
-		return to.Check(t.Context(), sink.Source{ID: id, Cuts: [][]byte{[]byte(key)}, Continues: true})
+		return to.Check(t.Context(), sink.Source{ID: id, Cuts: [][]byte{[]byte(key)}, After: 9})
 	}
-	require.NoError(t, cutAt(1, "m"))
+	markParts(t, dir, sink.Source{ID: 1, Cuts: [][]byte{[]byte("m")}}, 9, 9)
 	require.ErrorContains(t, cutAt(2, "k"), "the same keys and parts")
 	require.NoError(t, cutAt(2, "m"))
 }

@@ -1,6 +1,7 @@
 package sink
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -10,6 +11,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+
+	"quarry.example/quarry/region"
 )
 
 // ownerDir has one entry, whose name is a hash of the subscription's name and then its Source.
@@ -17,29 +20,32 @@ import (
 const ownerDir = ".subscription"
 
 func (f *folder) Check(_ context.Context, source Source) error {
-	if source.SkipsContents && source.ID != 0 && f.isHalfSeeded(len(source.Cuts)+1) {
-		return fmt.Errorf("some parts of %s have no marker, so their contents are still owed: leave --after out", f.root)
+	markers := f.lastMarkers(len(source.Cuts) + 1)
+	marked := slices.Min(markers)
+	if source.After != 0 && marked == 0 && slices.Max(markers) != 0 {
+		return fmt.Errorf("some parts of %s have no marker, so they lack what came before --after: "+
+			"leave --after out, and if that is refused too, send to a new folder", f.root)
 	}
 	f.source = source.byParts()
-	err := f.claim()
-	f.source.Continues = false // The operator spoke only of the owner at the start.
+	err := f.claim(marked)
+	f.source.After = 0 // The operator spoke only of the owner at the start.
 	return err
 }
 
-// isHalfSeeded says whether only some of so many parts have had a marker.
-func (f *folder) isHalfSeeded(parts int) bool {
-	marked := 0
-	for index := range parts {
-		part := f.part(index)
-		if entries, _ := os.ReadDir(part.dir); part.lastMarker(entries) != 0 {
-			marked++
-		}
+// lastMarkers has one for each of so many parts, or 0 for a part that has had none. A subscription without parts counts as one.
+func (f *folder) lastMarkers(parts int) (markers []region.Timestamp) {
+	last := func(of *folder) region.Timestamp {
+		entries, _ := os.ReadDir(of.dir)
+		return of.lastMarker(entries)
 	}
-	return 0 < marked && marked < parts
+	for index := range parts {
+		markers = append(markers, max(last(f.part(index)), last(f)))
+	}
+	return markers
 }
 
-// claim refuses another subscription's folder, and makes any other this one's.
-func (f *folder) claim() error {
+// claim refuses another subscription's folder, and makes any other this one's. marked is the lowest of its last markers.
+func (f *folder) claim(marked region.Timestamp) error {
 	if err := makeDurably(f.root); err != nil {
 		return err
 	}
@@ -48,7 +54,8 @@ func (f *folder) claim() error {
 	if err != nil {
 		return err
 	}
-	remade := !f.source.mayFollow(unnamed) && !slices.ContainsFunc(entries, func(e os.DirEntry) bool { return e.Name() == ownerDir })
+	// Before v0.7.0, a marker that its reader had deleted left no trace.
+	remade := !f.source.mayFollow(unnamed, cmp.Or(marked, f.source.After)) && !slices.ContainsFunc(entries, func(e os.DirEntry) bool { return e.Name() == ownerDir })
 	for _, entry := range entries {
 		if other, found := strings.CutPrefix(entry.Name(), ownerDir+"-"); found && (other != name || remade) {
 			return anothers(f.root)
@@ -59,7 +66,7 @@ func (f *folder) claim() error {
 	if err != nil {
 		return err
 	}
-	if source, sameName := strings.CutPrefix(owner, name+"-"); !sameName || !f.source.mayFollow(source) {
+	if source, sameName := strings.CutPrefix(owner, name+"-"); !sameName || !f.source.mayFollow(source, marked) {
 		return anothers(f.root)
 	}
 	if owner != own {

@@ -20,7 +20,7 @@ const (
 	// resolvedKey and the subscription's name are the key of every marker, since a compacted topic takes no record without one.
 	resolvedKey = "\xffquarry-resolved "
 	// recordBytes is more than a record has beside its key, its value and the subscription's name.
-	recordBytes = 120
+	recordBytes = 170
 	// firstPortion is short, since the client takes long to give up on a request that the link is too slow for.
 	firstPortion = 64 << 10
 	// usualPatience is how long the client gives a request to be written. mostPatience keeps a transaction within the brokers' 15 minutes.
@@ -102,12 +102,12 @@ func (k *kafka) records(changes []region.Change) (records []kgo.Record, bytes in
 		bytes += next
 	}
 	records = make([]kgo.Record, count)
-	headers, digits := make([][3]kgo.RecordHeader, count), make([]byte, 0, 20*count)
-	spread := k.spread()
+	headers, digits := make([][4]kgo.RecordHeader, count), make([]byte, 0, 20*count)
+	spread, source := k.spread(), k.signature()
 	for i, c := range changes[:count] {
 		start := len(digits)
 		digits = strconv.AppendUint(digits, uint64(c.Timestamp), 10)
-		headers[i] = [3]kgo.RecordHeader{{Key: timestampHeader, Value: digits[start:]}, {Key: subscriptionHeader, Value: k.subscription}, spread}
+		headers[i] = [4]kgo.RecordHeader{{Key: timestampHeader, Value: digits[start:]}, {Key: subscriptionHeader, Value: k.subscription}, spread, source}
 		if records[i] = (kgo.Record{Key: c.Key, Headers: headers[i][:]}); !c.Deleted {
 			records[i].Value = c.Value
 		}
@@ -121,13 +121,18 @@ func (k *kafka) spread() kgo.RecordHeader {
 	return kgo.RecordHeader{Key: partitionsHeader, Value: []byte(strconv.Itoa(k.keyed))}
 }
 
+// signature is on every record too, since a sink may end before its first marker.
+func (k *kafka) signature() kgo.RecordHeader {
+	return kgo.RecordHeader{Key: sourceHeader, Value: []byte(k.source.String())}
+}
+
 func (*kafka) Sync(context.Context) error { return nil }
 
 func (k *kafka) Mark(ctx context.Context, resolved region.Timestamp) error {
 	digits := strconv.AppendUint(nil, uint64(resolved), 10)
 	headers := []kgo.RecordHeader{
 		{Key: resolvedHeader, Value: digits}, {Key: subscriptionHeader, Value: k.subscription},
-		{Key: sourceHeader, Value: []byte(k.source.String())}, k.spread(),
+		k.signature(), k.spread(),
 	}
 	return retry(ctx, k.logger, "Kafka", func() error {
 		if err := k.connect(ctx); err != nil {

@@ -234,10 +234,10 @@ func TestATopicsLastMarkerIsFoundBehindOthersRecords(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, errors.Join(other.Write(t.Context(), noise(3000, 200)), other.Mark(t.Context(), 3000)))
 	require.EqualValues(t, 2, b.mustOpen(owner).Marked())
-	for _, source := range []sink.Source{{ID: 2}, {ID: 2, Continues: true, Range: region.Range{End: []byte("m")}}} {
+	for _, source := range []sink.Source{{ID: 2}, {ID: 2, After: 3}, {ID: 2, After: 2, Range: region.Range{End: []byte("m")}}} {
 		_, err = b.openFor(source, owner)
 		require.ErrorContains(t, err, "is for another subscription")
 	}
-	_, err = b.openFor(sink.Source{ID: 2, Continues: true}, owner)
+	_, err = b.openFor(sink.Source{ID: 2, After: 2}, owner)
 	require.NoError(t, err)
 }

@@ -66,6 +66,7 @@ func TestKafkaTellsADeleteFromAnEmptyValue(t *testing.T) {
 	require.Equal(t, [][]byte{{}, {}, {}, nil}, [][]byte{records[0].Key, records[0].Value, records[1].Key, records[1].Value})
 	require.Equal(t, []kgo.RecordHeader{
 		{Key: "quarry-timestamp", Value: []byte("8")}, {Key: "quarry-subscription", Value: []byte("users")}, {Key: "quarry-partitions", Value: []byte("1")},
+		{Key: "quarry-subscription-id", Value: []byte(sink.Source{}.String())},
 	}, records[1].Headers)
 }
 

@@ -133,9 +133,10 @@ func (s *Sink) check(ctx context.Context, saved client.NamedSubscription) error 
 		return err
 	}
 	checked, first := make(chan error, 1), append(ancestors, s.Client.ClusterID())[0]
-	owesContents := saved.WithContents && s.After <= saved.Checkpoint
-	source := Source{ID: saved.ID, Cluster: first, Name: s.Name, Range: saved.Range, Continues: s.After != 0 && !owesContents}
-	source.SkipsContents = saved.WithContents && !owesContents
+	source := Source{ID: saved.ID, Cluster: first, Name: s.Name, Range: saved.Range}
+	if owesContents := saved.WithContents && s.After <= saved.Checkpoint; !owesContents {
+		source.After = s.After
+	}
 	for _, part := range saved.Parts[min(1, len(saved.Parts)):] {
 		source.Cuts = append(source.Cuts, part.Range.Start)
 	}

@@ -21,10 +21,8 @@ type Source struct {
 	Range       region.Range
 	// Cuts are the keys between its parts. They count only where each part has markers of its own.
 	Cuts [][]byte
-	// Continues is the operator's word that it goes on where an earlier one of the same name and range left off.
-	Continues bool
-	// SkipsContents says that this word also passes over contents that it owes.
-	SkipsContents bool
+	// After, unless 0, is the operator's word that it goes on from there, where an earlier one of the same name and range left off.
+	After region.Timestamp
 
 	apart bool
 }
@@ -39,13 +37,14 @@ func (s Source) String() string {
 	return fmt.Sprintf("%016x-%.4x", id, sha256.Sum256(keys))
 }
 
-// mayFollow says whether it may write where one of its name, with the given String, has.
-func (s Source) mayFollow(written string) bool {
+// mayFollow says whether it may write where one of its name, with the given String, has sent everything up to marked.
+func (s Source) mayFollow(written string, marked region.Timestamp) bool {
+	continues := s.After != 0 && s.After <= marked
 	if written == unnamed {
-		return s.ID == 0 || s.Continues
+		return s.ID == 0 || continues
 	}
 	_, keys, _ := strings.Cut(s.String(), "-")
-	return written == s.String() || s.Continues && strings.HasSuffix(written, "-"+keys)
+	return written == s.String() || continues && strings.HasSuffix(written, "-"+keys)
 }
 
 // byParts returns the source as a destination must know it whose parts are read apart.
@@ -57,5 +56,5 @@ func (s Source) byParts() Source {
 func anothers(destination string) error {
 	return fmt.Errorf("%s is for another subscription, perhaps an earlier one of this name, whose markers would hide this one's changes: "+
 		"send to a new one, and have its readers start afresh. If this one continues the same keys and parts, as after a restore, "+
-		"give --after the later of its checkpoint and the destination's lowest last marker", destination)
+		"give --after the destination's lowest last marker", destination)
 }

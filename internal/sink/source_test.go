@@ -22,7 +22,7 @@ func TestSubscriptionsWithNoIDAreToldApart(t *testing.T) {
 	}
 	_, err := b.openFor(sink.Source{Cluster: 2, Name: "out"}, owner)
 	require.ErrorContains(t, err, "is for another subscription")
-	_, err = b.openFor(sink.Source{Cluster: 2, Name: "out", Continues: true}, owner)
+	_, err = b.openFor(sink.Source{Cluster: 2, Name: "out", After: 9}, owner)
 	require.NoError(t, err)
 }
 

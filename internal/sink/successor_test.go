@@ -69,7 +69,7 @@ func TestAFolderOfTheLastReleaseTakesNoLaterSubscription(t *testing.T) {
 		return to.Check(t.Context(), source)
 	}
 	require.ErrorContains(t, check(sink.Source{ID: 1}), "is for another subscription")
-	require.NoError(t, check(sink.Source{ID: 1, Continues: true}))
+	require.NoError(t, check(sink.Source{ID: 1, After: 9}))
 	require.NoError(t, check(sink.Source{}))
 }
 

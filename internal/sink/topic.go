@@ -35,8 +35,6 @@ type topic struct {
 	marks map[int32]region.Timestamp
 	// keyed is how many partitions the keys are spread over. It stays when more are added, so that each key stays in one.
 	keyed int
-	// used is how many partitions have, or may have lost, a marker.
-	used int
 }
 
 func (t *topic) newClient(options ...kgo.Opt) (*kgo.Client, error) {
@@ -74,8 +72,7 @@ func (t *topic) Check(ctx context.Context, source Source) error {
 	}
 	defer brokers.Close()
 	t.source = source
-	var markers []*kgo.Record
-	var other *kgo.Record
+	var left []traces
 	err = retry(ctx, t.logger, "Kafka", func() error {
 		found, err := t.describe(ctx, brokers)
 		if errors.Is(err, kerr.UnknownTopicOrPartition) && t.keyed == 0 {
@@ -87,25 +84,20 @@ func (t *topic) Check(ctx context.Context, source Source) error {
 			return err
 		}
 		t.id, t.keyed = found.TopicID, len(found.Partitions)
-		markers, other, err = t.lastMarkers(ctx, brokers, found.Partitions)
+		left, err = t.readTraces(ctx, brokers, found.Partitions)
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	t.marks = map[int32]region.Timestamp{}
-	for _, marker := range markers {
-		if !source.mayFollow(header(marker, sourceHeader)) {
-			return anothers("the topic " + t.name)
+	t.marks, t.keyed = map[int32]region.Timestamp{}, keyedPartitions(left)
+	for _, p := range left {
+		if p.marker != nil {
+			resolved, _ := strconv.ParseUint(header(p.marker, resolvedHeader), 10, 64)
+			t.marks[p.marker.Partition] = region.Timestamp(resolved)
 		}
-		resolved, _ := strconv.ParseUint(header(marker, resolvedHeader), 10, 64)
-		t.marks[marker.Partition], other = region.Timestamp(resolved), marker
-	}
-	if other != nil {
-		if spread, _ := strconv.Atoi(header(other, partitionsHeader)); spread > 0 {
-			t.keyed = min(spread, t.keyed)
-		} else {
-			t.keyed = cmp.Or(t.used, t.keyed) // A sink before v0.7.0 marked only those that it spread keys over.
+		if last := cmp.Or(p.marker, p.change); last != nil && !source.mayFollow(header(last, sourceHeader), t.marks[last.Partition]) {
+			return anothers("the topic " + t.name)
 		}
 	}
 	return nil

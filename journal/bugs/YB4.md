@@ -13,3 +13,5 @@
 **Cost.** Such a webhook still sees failures for about a ninth of the time. One that fails exactly three times between successes, whatever the length, gets shorter requests than before.
 
 **Test.** `TestAWebhookBehindAnImpatientProxyIsKeptAtWork`.
+
+This rule was replaced in its turn: see [VF1](VF1.md).

@@ -6,16 +6,25 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strconv"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
 )
 
-// lastMarkers returns the subscription's last in each partition that has one. Failing that, it returns any record that says how keys
-// are spread, since its sink may have written the same keys. Every partition gets each marker, so one that still has its
-// beginning, and only others' records, shows that there is none.
-func (t *topic) lastMarkers(ctx context.Context, brokers *kgo.Client, all []kmsg.MetadataResponseTopicPartition) (markers []*kgo.Record, other *kgo.Record, _ error) {
+// traces are what sinks have left in a partition. Any may be nil.
+type traces struct {
+	// marker and change are the last under the subscription's name.
+	marker, change *kgo.Record
+	// anyMarker is of any name, and spread is the last record that says how keys are spread.
+	anyMarker, spread *kgo.Record
+	// cut says that the partition has lost its beginning.
+	cut bool
+}
+
+// readTraces reads each partition back to the subscription's last marker.
+func (t *topic) readTraces(ctx context.Context, brokers *kgo.Client, all []kmsg.MetadataResponseTopicPartition) (found []traces, _ error) {
 	slices.SortFunc(all, func(a, b kmsg.MetadataResponseTopicPartition) int { return cmp.Compare(a.Partition, b.Partition) })
 	for _, described := range all {
 		const earliest, latest = -2, -1
@@ -23,20 +32,40 @@ func (t *topic) lastMarkers(ctx context.Context, brokers *kgo.Client, all []kmsg
 		start, errStart := p.offset(ctx, earliest)
 		end, errEnd := p.offset(ctx, latest)
 		if err := cmp.Or(errStart, errEnd); err != nil {
-			return nil, nil, err
+			return nil, err
 		}
-		own, last, err := p.search(ctx, start, end)
-		if own != nil {
-			markers = append(markers, own)
+		left, err := p.search(ctx, start, end)
+		if err != nil {
+			return nil, err
 		}
-		if own != nil || start > 0 {
-			t.used = int(p.number) + 1
+		found = append(found, left)
+	}
+	return found, nil
+}
+
+// keyedPartitions returns over how many the keys have been spread: by the subscription itself if it has left a marker, and
+// otherwise by any, since that may have had the same keys.
+func keyedPartitions(all []traces) int {
+	own := slices.ContainsFunc(all, func(p traces) bool { return p.marker != nil })
+	used, marked := 0, false
+	for i, p := range all {
+		if own {
+			p.anyMarker, p.spread = p.marker, p.marker
 		}
-		if other = cmp.Or(other, last); err != nil || len(markers) == 0 && start == 0 && other != nil && !t.wrote(other) {
-			return nil, other, err
+		if p.spread != nil {
+			if spread, _ := strconv.Atoi(header(p.spread, partitionsHeader)); spread > 0 {
+				return min(spread, len(all))
+			}
+		}
+		// A sink before v0.7.0 did not say, and marked only those that it spread keys over.
+		if marked = marked || p.anyMarker != nil; p.anyMarker != nil || p.cut {
+			used = i + 1
 		}
 	}
-	return markers, other, nil
+	if !marked {
+		return len(all)
+	}
+	return used
 }
 
 // header returns the value of one of a record's, or nothing.
@@ -47,10 +76,6 @@ func header(record *kgo.Record, key string) string {
 	return ""
 }
 
-func (t *topic) wrote(record *kgo.Record) bool {
-	return header(record, subscriptionHeader) == string(t.subscription)
-}
-
 type partition struct {
 	*topic
 	number int32
@@ -58,28 +83,38 @@ type partition struct {
 }
 
 // search reads from the end, in ever longer stretches.
-func (p partition) search(ctx context.Context, start, end int64) (marker, other *kgo.Record, _ error) {
+func (p partition) search(ctx context.Context, start, end int64) (traces, error) {
+	found := traces{cut: start > 0}
 	// This finds a lack of the right to read while the topic is still empty, and not at the first restart.
 	if _, _, err := p.fetch(ctx, end); err != nil {
-		return nil, nil, fmt.Errorf("reading the topic, to find the last marker: %w", err)
+		return found, fmt.Errorf("reading the topic, to find the last marker: %w", err)
 	}
-	for length, key := int64(256), p.markerKey(); marker == nil && end > start; end, length = end-length, 2*length {
+	for length := int64(256); found.marker == nil && end > start; end, length = end-length, 2*length {
 		for at := max(end-length, start); at < end; {
 			records, next, err := p.fetch(ctx, at)
 			if err != nil {
-				return nil, nil, err
+				return found, err
 			}
 			for _, record := range records {
-				if bytes.Equal(record.Key, key) {
-					marker = record
-				} else if header(record, partitionsHeader) != "" && (other == nil || record.Offset > other.Offset) {
-					other = record
-				}
+				found.note(record, p.subscription)
 			}
 			at = max(next, at+1)
 		}
 	}
-	return marker, other, nil
+	return found, nil
+}
+
+func (t *traces) note(record *kgo.Record, subscription []byte) {
+	keepIf := func(fits bool, last **kgo.Record) {
+		if fits && (*last == nil || record.Offset > (*last).Offset) {
+			*last = record
+		}
+	}
+	name, isMarker := bytes.CutPrefix(record.Key, []byte(resolvedKey))
+	keepIf(isMarker && bytes.Equal(name, subscription), &t.marker)
+	keepIf(isMarker, &t.anyMarker)
+	keepIf(header(record, timestampHeader) != "" && header(record, subscriptionHeader) == string(subscription), &t.change)
+	keepIf(header(record, partitionsHeader) != "", &t.spread)
 }
 
 func (p partition) offset(ctx context.Context, which int64) (int64, error) {

@@ -1,0 +1,73 @@
+package sink_test
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/sink"
+)
+
+func checkFolder(t *testing.T, dir string, source sink.Source) (sink.Destination, error) {
+	to, _, err := sink.Config{URL: dir}.Destination()
+	require.NoError(t, err)
+	return to, to.Check(t.Context(), source)
+}
+
+// markParts gives the first parts of a folder a marker each.
+func markParts(t *testing.T, dir string, source sink.Source, markers ...region.Timestamp) {
+	whole, err := checkFolder(t, dir, source)
+	require.NoError(t, err)
+	for i, marker := range markers {
+		part, _ := whole.ForPart(i)
+		require.NoError(t, errors.Join(part.Open(t.Context(), 1, owner), part.Mark(t.Context(), marker)))
+	}
+}
+
+func TestNoSubscriptionSkipsAheadInAHalfMarkedFolder(t *testing.T) {
+	cuts := [][]byte{[]byte("m")}
+	for _, id := range []struct{ first, next uint64 }{{1, 1}, {1, 2}, {0, 0}} {
+		dir := t.TempDir()
+		markParts(t, dir, sink.Source{ID: id.first, Cuts: cuts}, 9)
+		_, err := checkFolder(t, dir, sink.Source{ID: id.next, Cuts: cuts, After: 9})
+		require.ErrorContains(t, err, "have no marker", id)
+	}
+}
+
+func TestASuccessorLeavesNoGapAfterAFoldersLowestMarker(t *testing.T) {
+	dir, cuts := t.TempDir(), [][]byte{[]byte("m")}
+	markParts(t, dir, sink.Source{ID: 1, Cuts: cuts}, 9, 7)
+	_, err := checkFolder(t, dir, sink.Source{ID: 2, Cuts: cuts, After: 8})
+	require.ErrorContains(t, err, "lowest last marker")
+	_, err = checkFolder(t, dir, sink.Source{ID: 2, Cuts: cuts, After: 7})
+	require.NoError(t, err)
+}
+
+func TestATopicWithNoMarkerYetTakesNoOtherSubscription(t *testing.T) {
+	b := startBrokers(t)
+	b.ask(&kmsg.CreatePartitionsRequest{Topics: []kmsg.CreatePartitionsRequestTopic{{Topic: "changes", Count: 5}}})
+	neighbour, err := b.open("changes", sink.Config{Subscription: "other"})
+	require.NoError(t, err)
+	require.NoError(t, neighbour.Mark(t.Context(), 1))
+	require.NoError(t, b.mustOpen(owner).Write(t.Context(), noise(1, 1)))
+	for _, later := range []sink.Source{{ID: 2}, {ID: 2, After: 1}} {
+		_, err = b.openFor(later, owner)
+		require.ErrorContains(t, err, "is for another subscription")
+	}
+	b.mustOpen(owner)
+}
+
+func TestALaterSubscriptionKeepsToThePartitionsOfTheLastRelease(t *testing.T) {
+	b := startBrokers(t)
+	b.markAsLastRelease()
+	b.ask(&kmsg.CreatePartitionsRequest{Topics: []kmsg.CreatePartitionsRequestTopic{{Topic: "changes", Count: 5}}})
+	later, err := b.open("changes", sink.Config{Subscription: "later"})
+	require.NoError(t, err)
+	require.NoError(t, later.Write(t.Context(), noise(20, 1)))
+	for _, record := range b.records() {
+		require.Zero(t, record.Partition)
+	}
+}
