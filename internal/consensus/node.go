@@ -37,6 +37,7 @@ type Node struct {
 	app    Application
 	folder disk.Folder
 	unlock func() error
+	member *heldMemberFile
 	syncs  *syncTimes
 	pacer  *rate.Limiter
 	// opened is where the monotonic clock starts.
@@ -88,12 +89,12 @@ func Open(config Config, app Application) (*Node, error) {
 }
 
 func open(config Config, app Application, folder disk.Folder) (*Node, error) {
-	memberFile, err := findMemberFile(config)
+	memberFile, err := holdMemberFile(config)
 	if err != nil {
 		return nil, err
 	}
 	n := &Node{
-		config: config, app: app, folder: folder, unlock: func() error { return nil }, syncs: &syncTimes{}, opened: time.Now(),
+		config: config, app: app, folder: folder, unlock: func() error { return nil }, member: memberFile, syncs: &syncTimes{}, opened: time.Now(),
 		pacer: rate.NewLimiter(rate.Limit(config.BackgroundBytesPerSecond), 4*disk.TrickleBytes),
 		links: map[uint64]*link{}, done: make(chan struct{}), idle: wake.NewSignal(), propose: wake.NewSignal(),
 	}
@@ -114,6 +115,7 @@ func open(config Config, app Application, folder disk.Folder) (*Node, error) {
 	})
 	if err != nil {
 		n.end()
+		memberFile.release()
 		return nil, err
 	}
 	n.view.Store(new(n.core.View()))
@@ -197,7 +199,7 @@ func (n *Node) Run(ctx context.Context) error {
 	}
 	n.queues[core.MemberFileQueue].finish()
 	written := make(chan struct{})
-	go func() { queues[core.MemberFileQueue].Wait(); close(written) }()
+	go func() { queues[core.MemberFileQueue].Wait(); n.member.release(); close(written) }()
 	select {
 	case <-written:
 	case <-time.After(memberFileTimeout):

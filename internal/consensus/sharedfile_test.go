@@ -1,0 +1,58 @@
+package consensus
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestARunningReplicasMemberFileIsRefusedToAnother(t *testing.T) {
+	t.Parallel()
+	first, second := newReplica(t).start(), newReplica(t)
+	link := filepath.Join(t.TempDir(), "link")
+	require.NoError(t, os.Symlink(first.config.Dir+MemberFileSuffix, link))
+	for _, second.config.MemberFile = range []string{first.config.Dir + MemberFileSuffix, link} {
+		_, err := Open(second.config, &counter{})
+		require.ErrorContains(t, err, "another replica uses it")
+	}
+	require.NoError(t, first.stop())
+	second.start()
+}
+
+func TestAStoppedMembersFileIsRefusedToAnother(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	path := c[0].config.Dir + MemberFileSuffix
+	eventually(t, func() bool { _, err := os.Stat(path); return err == nil })
+	for _, r := range c {
+		require.NoError(t, r.stop())
+	}
+	mistaken := c[1].config
+	mistaken.MemberFile = path
+	_, err := Open(mistaken, &counter{})
+	require.ErrorContains(t, err, "is of replica 1, and each needs its own")
+	for _, r := range c {
+		r.start()
+	}
+	c.leader()
+}
+
+func TestAMemberFileWhoseFolderComesLateGoesToOneReplica(t *testing.T) {
+	t.Parallel()
+	folder := filepath.Join(t.TempDir(), "late")
+	both := cluster{newReplica(t), newReplica(t)}
+	for _, r := range both {
+		r.config.MemberFile = filepath.Join(folder, "member")
+		r.start()
+	}
+	both.init()
+	require.NoError(t, os.Mkdir(folder, 0o700))
+	eventually(t, func() bool {
+		first, second := both[0].node.Status().MemberFileTrouble, both[1].node.Status().MemberFileTrouble
+		return (first == nil) != (second == nil) && strings.Contains(errors.Join(first, second).Error(), "another replica uses it")
+	})
+}
