@@ -169,7 +169,7 @@ func newCore(config Config) *Core {
 	c.reconfig = &reconfiguration{
 		logger: logger, clock: c.clock, raft: c.raft,
 		members: c.members, timeout: c.timeout, detector: c.detector, transfer: c.transfer, inGracePeriod: c.proposals.inGracePeriod,
-		memberFile: c.memberFile, serving: c.serving, send: c.send, servedIn: map[uint64]uint64{},
+		memberFile: c.memberFile, send: c.send, servedIn: map[uint64]uint64{},
 	}
 	c.reads = &reads{
 		incarnation: c.incarnation, clock: c.clock, raft: c.raft,
@@ -196,7 +196,7 @@ func newCore(config Config) *Core {
 	c.responder = &recoveryResponder{
 		incarnation: c.incarnation, identity: c.identity, raft: c.raft, members: c.members, guard: c.guard,
 		writer: c.writer, election: c.election, transfer: c.transfer, snapshots: c.snapshots, sealer: c.sealer,
-		recovery: c.recovery, memberFile: c.memberFile, seen: config.Seen, send: c.send,
+		recovery: c.recovery, memberFile: c.memberFile, serving: c.serving, seen: config.Seen, send: c.send,
 	}
 	return c
 }

@@ -26,7 +26,6 @@ type reconfiguration struct {
 	transfer      *leaderTransfer
 	memberFile    *memberFile
 	inGracePeriod func() bool
-	serving       func() bool
 	send          func(Message)
 
 	// change is the operator's request that is under way.
@@ -35,7 +34,7 @@ type reconfiguration struct {
 	promotion *livenessCheck
 	// pendingIndex must be applied before the next change.
 	pendingIndex uint64
-	// servedIn is the last term in which each joining learner said that it serves. A restart would have ended that term.
+	// servedIn is the last term in which each replica said that it serves. A restart would have ended that term.
 	servedIn map[uint64]uint64
 }
 
@@ -137,7 +136,7 @@ func (r *reconfiguration) finish(result error) {
 func (r *reconfiguration) tick() {
 	r.raft.drainReady()
 	r.commitFromGossip()
-	r.askForVote()
+	r.askLearners()
 	switch ch := r.change; {
 	case ch != nil && r.raft.leader != r.raft.id && !r.inGracePeriod():
 		r.finish(ErrNotLeader)
@@ -210,16 +209,21 @@ func (r *reconfiguration) proposeChange(ch *change) {
 	ch.entry = wal.Position{Term: r.raft.state.Term, Index: r.pendingIndex}
 }
 
-// askForVote tells the leader that this joining learner serves, and so has a whole folder.
-func (r *reconfiguration) askForVote() {
-	if self, _ := r.members.newest.Member(r.raft.id); self.Joining && r.serving() && r.raft.hasLeader() {
-		r.send(Message{To: r.raft.leader, RecoveryResponse: &RecoveryResponse{Term: r.raft.state.Term, Serving: true}})
+// askLearners has the joining learners describe themselves, until they serve. The request changes nothing.
+func (r *reconfiguration) askLearners() {
+	if !r.raft.isLeader() || r.clock.now%resendTicks != 0 {
+		return
+	}
+	for _, m := range r.members.current.Members {
+		if m.Joining && r.detector.responsive(m.ID) && r.servedIn[m.ID] != r.raft.state.Term {
+			r.send(Message{To: m.ID, RecoveryRequest: &RecoveryRequest{}})
+		}
 	}
 }
 
-func (r *reconfiguration) observe(from uint64, gossip RecoveryResponse) {
-	if gossip.Serving {
-		r.servedIn[from] = gossip.Term
+func (r *reconfiguration) observe(from uint64, response RecoveryResponse) {
+	if response.Recovered && response.whole() && !response.Unready {
+		r.servedIn[from] = response.Term
 	}
 }
 

@@ -25,15 +25,15 @@ type RecoveryRequest struct {
 }
 
 // RecoveryResponse describes a replica at some moment after the request was sent.
-// Gossip uses it too, with only Membership set, or Term and Serving. It travels as JSON.
+// Gossip uses it too, with only Membership set. It travels as JSON.
 type RecoveryResponse struct {
 	Nonce, Term uint64
 	Incarnation uint64 `json:"Life"`
 	Last        wal.Position
 	// CommitTerm is the term of the last entry that it knows to be committed. Membership covers that entry.
 	CommitTerm uint64 `json:",omitempty"`
-	// Serving is how a learner asks the leader for its vote.
-	Serving bool `json:",omitempty"`
+	// Unready says that it does not serve, even if it has Recovered. A learner then gets no vote.
+	Unready bool `json:",omitempty"`
 	// Recovered says that the replica has caught up since it last started, or was fenced on a proved seal.
 	Recovered bool
 	// Fenced says that an attempt of this incarnation has succeeded. Until then it has its Seal, if any.

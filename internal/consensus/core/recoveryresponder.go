@@ -16,6 +16,7 @@ type recoveryResponder struct {
 	sealer      *sealer
 	recovery    *recovery
 	memberFile  *memberFile
+	serving     func() bool
 	seen        func() Seen
 	send        func(Message)
 }
@@ -50,7 +51,7 @@ func (r *recoveryResponder) describeSelf(nonce uint64) *RecoveryResponse {
 	return &RecoveryResponse{
 		Nonce: nonce, Incarnation: r.incarnation, Term: state.Term, Last: log.last, CommitTerm: log.terms.At(state.Commit),
 		Recovered: r.guard.current(), Vouched: r.recovery.statement != nil, Witnesses: r.recovery.testifying(),
-		Unserved: r.identity.Unserved, Unsure: r.memberFile.unsure(), Seen: r.seen(),
+		Unserved: r.identity.Unserved, Unsure: r.memberFile.unsure(), Unready: !r.serving(), Seen: r.seen(),
 		Damaged:  !r.identity.whole() || log.last.Index == 0,
 		Founding: snapshot.Term == foundingTerm && state.Commit == snapshot.Index && r.identity.whole() && len(r.identity.Forks) == 0,
 
