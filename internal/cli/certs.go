@@ -26,6 +26,13 @@ type certsCmd struct {
 }
 
 func (c *certsCmd) Validate() error {
+	for i, host := range c.Hosts {
+		c.Hosts[i] = strings.TrimSpace(host)
+		if name, _, err := net.SplitHostPort(c.Hosts[i]); err == nil {
+			c.Hosts[i] = name
+		}
+	}
+	c.Hosts = slices.DeleteFunc(c.Hosts, func(host string) bool { return host == "" })
 	switch {
 	case (c.Role == security.Store) != (c.Store != security.Stores{}):
 		return errors.New("--store goes with the role store, which needs it")
@@ -35,12 +42,6 @@ func (c *certsCmd) Validate() error {
 		return errors.New("--days must be at least 1")
 	case absolute(c.Folder) == absolute(c.CA):
 		return errors.New("the folder must differ from --ca, so that the authority's key is not handed out with it")
-	}
-	for i, host := range c.Hosts {
-		c.Hosts[i] = strings.TrimSpace(host)
-		if name, _, err := net.SplitHostPort(c.Hosts[i]); err == nil {
-			c.Hosts[i] = name
-		}
 	}
 	return nil
 }

@@ -40,7 +40,7 @@ func Serves(certificate *x509.Certificate) bool {
 
 // Hosts returns the names and addresses in a certificate.
 func Hosts(certificate *x509.Certificate) []string {
-	hosts := slices.Clone(certificate.DNSNames)
+	hosts := slices.DeleteFunc(slices.Clone(certificate.DNSNames), func(name string) bool { return name == "" })
 	for _, ip := range certificate.IPAddresses {
 		hosts = append(hosts, ip.String())
 	}
