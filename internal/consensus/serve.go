@@ -12,26 +12,29 @@ import (
 	"quarry.example/quarry/server/internal/consensus/core"
 )
 
+// Caller reports whether the other end of a connection would pass for that replica if Config.Dial had reached it.
+type Caller func(replicaID uint64, addr string) bool
+
 // ServePeer serves a connection from another replica until it ends, and closes it.
-func (n *Node) ServePeer(conn net.Conn) {
+func (n *Node) ServePeer(conn net.Conn, passesFor Caller) {
 	c := newPeerConn(n.alive, conn)
 	defer c.close()
 	if err := n.do(func() { n.tasks.Add(1) }); err != nil {
 		return
 	}
 	defer n.tasks.Done()
-	if err := n.serve(c); err != nil {
+	if err := n.serve(c, passesFor); err != nil {
 		n.config.Logger.Debug("a replica's connection ended", "remote", conn.RemoteAddr(), "error", err)
 	}
 }
 
-func (n *Node) serve(c *peerConn) error {
+func (n *Node) serve(c *peerConn, passesFor Caller) error {
 	var h hello
 	if err := c.expect(opHello, &h, helloTimeout); err != nil {
 		return err
 	}
 	var refused error
-	if err := n.do(func() { refused = n.handshake(h) }); err != nil {
+	if err := n.do(func() { refused = n.handshake(h, passesFor) }); err != nil {
 		return err
 	}
 	if refused == nil && h.Purpose == forMessages {
@@ -52,7 +55,7 @@ func (n *Node) serve(c *peerConn) error {
 	}
 }
 
-func (n *Node) handshake(h hello) error {
+func (n *Node) handshake(h hello, passesFor Caller) error {
 	if h.Version != protocolVersion {
 		return fmt.Errorf("it speaks version %d of the replicas' protocol, not %d", protocolVersion, h.Version)
 	}
@@ -62,6 +65,9 @@ func (n *Node) handshake(h hello) error {
 	case forFounding:
 		return n.core.Found(h.To, h.Founders)
 	case forMessages, forSnapshot:
+		if m, known := n.core.Greeter(h.Greeting); known && !passesFor(m.ID, m.Address) {
+			return core.Refused("the caller's certificate is not for the host of replica %d, at %s: if that has moved, run `quarry member move`", m.ID, m.Address)
+		}
 		return n.core.Handshake(h.Greeting)
 	}
 	return fmt.Errorf("it does not know the purpose %q", h.Purpose)

@@ -121,12 +121,15 @@ func Open(config Config) (*Server, error) {
 	s.port.Join = s.reads.Budget.Join
 	s.port.Handle(wire.Protocol, s.serveFrames)
 	s.port.Handle(peerProtocol, func(ctx context.Context, conn net.Conn) {
-		if err := security.PeerOf(ctx).May(security.OpRaft); err != nil {
+		caller := security.PeerOf(ctx)
+		if err := caller.May(security.OpRaft); err != nil {
 			config.Logger.Warn("refused a replica's connection", "from", conn.RemoteAddr(), "cause", err)
 			return
 		}
 		budget.ClientOf(ctx).Exempt()
-		s.node.ServePeer(conn)
+		s.node.ServePeer(conn, func(id uint64, address string) bool {
+			return caller.Covers(address) || caller.Covers(s.detours.address(id, address, false))
+		})
 	})
 	return s, nil
 }

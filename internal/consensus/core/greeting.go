@@ -27,6 +27,17 @@ func (c *Core) Greeting(to uint64) Greeting {
 	}
 }
 
+// Greeter returns the member that a greeting claims to come from, by the newest membership that has it.
+func (c *Core) Greeter(g Greeting) (Member, bool) {
+	claimed, listed := g.Membership.Member(g.From)
+	own, known := c.members.newest.Member(g.From)
+	sameHistory := g.Cluster == c.identity.Cluster && slices.Equal(g.Forks, c.identity.Forks)
+	if known && sameHistory && (!listed || g.Membership.Version <= c.members.newest.Version) {
+		return own, true
+	}
+	return claimed, listed
+}
+
 // Handshake checks a new connection. A replica with an empty folder becomes the one that is expected, but only on trial:
 // after a crash of all, no dialler can show that it is current until the empty one has answered. See claimedInError.
 func (c *Core) Handshake(g Greeting) error {

@@ -11,6 +11,7 @@ import (
 	"crypto/x509"
 	"fmt"
 	"math"
+	"net"
 	"net/url"
 	"slices"
 	"strconv"
@@ -72,6 +73,8 @@ type Identity struct {
 	Stores Stores
 	// name is the certificate's common name.
 	name string
+	// certificate is set if a handshake verified it.
+	certificate *x509.Certificate
 	// unchecked marks a caller on a listener without TLS.
 	unchecked bool
 }
@@ -112,6 +115,12 @@ func (id Identity) SpeaksFor(store uint64) error {
 		return nil
 	}
 	return refusal.Denied.Because("%s cannot speak for store %d", id, store)
+}
+
+// Covers reports whether the holder's certificate is for the host of an address.
+func (id Identity) Covers(address string) bool {
+	host, _, _ := net.SplitHostPort(address)
+	return id.unchecked || id.certificate != nil && id.certificate.VerifyHostname(host) == nil
 }
 
 // OwnerName returns the name under which the holder owns subscriptions. It is empty for a caller

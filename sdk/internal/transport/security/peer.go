@@ -17,7 +17,9 @@ func Verified(state *tls.ConnectionState) Identity {
 	if state == nil || len(state.VerifiedChains) == 0 {
 		return Identity{}
 	}
-	return IdentityIn(state.VerifiedChains[0][0])
+	id := IdentityIn(state.VerifiedChains[0][0])
+	id.certificate = state.VerifiedChains[0][0]
+	return id
 }
 
 // AuthType makes an Identity gRPC's credentials.AuthInfo.
