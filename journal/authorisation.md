@@ -38,5 +38,5 @@ is no server's, and a gateway's is no store's, although both may report for any 
 
 ## What it does not do
 
-A replica's certificate carries no member ID, so one replica can still answer at another's address.
+A replica's certificate carries no member ID, so it passes for any member on its hosts ([KC25](bugs/KC25.md)).
 The simulator shares one connection among a host's stores, and checks only the role there.

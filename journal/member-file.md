@@ -38,6 +38,7 @@ It may lag, but all that it says has been true, so a stale one does no harm.
 
 `restore` reads no file, since it only seeds a folder. `init` has no history to judge, and goes by the file's members:
 
+- A file is one replica's, which locks it while it runs ([CZ1](bugs/CZ1.md)).
 - A blank cluster is not founded with a replica whose file names a member that is not among the founders.
 - A replica learns the file's membership before it answers. An empty one takes no ID that the file shows as removed.
 - A folder records that it has had a file, and where. **If that is missing, a lone voter waits to be vouched for.** Others go on, and write a new one.

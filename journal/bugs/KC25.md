@@ -1,17 +1,25 @@
-# KC25: a replica's certificate names no member (open)
+# KC25: a replica's certificate let its holder speak as any member
 
 **Found by** the model that wrote the [roles](../authorisation.md). It is also listed as KF22.
 
-**How it shows.** `go run ./test/known KC25`. A process with member 1's certificate serves as member 2, if that certificate covers the host.
+**How it showed.** A process with member 2's folder, and a certificate for some other host, had its messages taken as member 2's.
 
-**Cause.** A certificate has a role and hosts, and no member's ID.
+**Cause.** A replica checked the host of those that it dialled, and only the role of those that dialled it.
 
-**Not built.** Two remedies were weighed.
+**Fix.** Messages and snapshots are taken only from a certificate for the host of the member that they claim to come from, or of its `--peer-via`. Dialling that member needed the same already, so no working cluster needs new certificates.
+
+**Cost.** A replica that has moved to another host is refused until `quarry member move`, and its status says so. It could get no answers before then either.
+
+**Test.** `TestACertificateSpeaksForAMemberOnlyOnceThatIsOnItsHost`.
+
+## Still open: members whose hosts one certificate covers
+
+`go run ./test/known KC25`. A process with member 1's certificate serves as member 2 on the same host.
 
 | Remedy | Why not |
 |---|---|
 | A member's ID in its certificate | Certificates are made before `quarry init` or `member add` gives out the ID, and the pods of a StatefulSet share one secret |
 | The membership records the name that each member first showed | A certificate that is renewed under another name looks just like another member's, and would cost the cluster a voter |
 
-Neither would take much from a thief. Raft trusts every member, so one that speaks only as itself can still claim a later term and send any log or membership. For that reason a dialler's host is not checked either.
+Like the fix, these would stop mistakes and not thieves. Raft trusts every member, so a changed program that speaks only as itself can still claim a later term, and send any log or membership.
 A replica's certificate is as strong as an administrator's, and only a new authority ends it.
