@@ -94,9 +94,11 @@ func (o *owners) abandon(id uint64) {
 }
 
 // place gives x's region these peers, led by the first.
-func (o *owners) place(peers ...uint64) {
-	o.await("x to be placed", func() bool {
-		r := o.regionOf("x")
+func (o *owners) place(peers ...uint64) { o.placeKey("x", peers...) }
+
+func (o *owners) placeKey(key string, peers ...uint64) {
+	o.await(key+" to be placed", func() bool {
+		r := o.regionOf(key)
 		steps := client.MoveSteps(&r, peers, peers[0])
 		if len(steps) > 0 {
 			_, _ = o.client().AddOrder(o.t.Context(), client.Order{Region: r, Steps: steps})

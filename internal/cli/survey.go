@@ -182,6 +182,24 @@ func listLost(plan *client.PlanSummary, verb string) string {
 	return lines.String()
 }
 
+// listStuck says which keys the plan leaves unserved, and what to do.
+func listStuck(plan *client.PlanSummary) string {
+	if len(plan.FirstStuck) == 0 {
+		return ""
+	}
+	var lines strings.Builder
+	lines.WriteString("Nobody serves these keys, since their copies have no leader, and too few peers are left to elect one:\n")
+	for _, stuck := range plan.FirstStuck {
+		fmt.Fprintf(&lines, "  %s on store %d\n", keytext.Range(stuck.Range), stuck.Store)
+	}
+	if more := plan.Stuck - len(plan.FirstStuck); more > 0 {
+		fmt.Fprintf(&lines, "  and %s more\n", count(uint64(more)))
+	}
+	fmt.Fprintf(&lines, "No survey deletes such a copy, which may be the last. If the next lists it too, move its store's other regions away, as with \"quarry store drain %d\". "+
+		"Then stop that store, keep its folder, give it up, and survey again.\n", plan.FirstStuck[0].Store)
+	return lines.String()
+}
+
 func printPlan(env *Env, status client.SurveyStatus, opened bool) error {
 	if status.Plan == nil {
 		return fmt.Errorf("another command has finished survey %d, and only that one shows what its plan did", status.Generation)
@@ -190,8 +208,13 @@ func printPlan(env *Env, status client.SurveyStatus, opened bool) error {
 	for _, keys := range plan.FirstLost {
 		lost = append(lost, map[string]any{"start": Key(keys.Range.Start), "end": Key(keys.Range.End), "store": jsonID(keys.Store), "from_spare": keys.FromSpare})
 	}
+	stuck := []map[string]any{}
+	for _, keys := range plan.FirstStuck {
+		stuck = append(stuck, map[string]any{"start": Key(keys.Range.Start), "end": Key(keys.Range.End), "store": jsonID(keys.Store)})
+	}
 	result := map[string]any{
 		"generation": jsonID(status.Generation), "opened": opened, "stores": status.Stores, "kept": plan.Kept, "outranked": plan.Outranked, "lost": plan.Lost, "first_lost": lost,
+		"stuck": plan.Stuck, "first_stuck": stuck,
 	}
 	return env.Print(result, func(w io.Writer) {
 		fmt.Fprintf(w, "Survey %d asked %s. Its plan keeps %s as they are, and makes spares of %s.\n",
@@ -199,7 +222,7 @@ func printPlan(env *Env, status client.SurveyStatus, opened bool) error {
 		if plan.Lost > 0 {
 			fmt.Fprintf(w, "These keys are made anew, and their feeds expire:\n%s", listLost(plan, "goes"))
 		}
-		if opened {
+		if fmt.Fprint(w, listStuck(plan)); opened {
 			fmt.Fprintln(w, "The cluster is open.")
 		}
 	})

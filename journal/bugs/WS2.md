@@ -11,3 +11,6 @@
 **Cost.** ZS3 is open again.
 
 **Test.** `TestACopyStaysWhileItsStoreIsAPeerOfAnyPiece`, in internal/replica/surveying.
+
+**A second road,** which a model found by reading. If the map was wrong, or two former peers' copies overlapped, a superseded copy was deleted while only an older one kept some of its keys from being listed.
+A copy now goes only if each of its keys is listed as lost, or is kept in newer copies alone. `TestWhateverTheMapSaysNoNewestCopyIsDeletedUnlisted`, in internal/replica/plan, shows it. It was not shown on the real programs.

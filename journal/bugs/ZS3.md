@@ -6,6 +6,10 @@
 
 **Cause.** A copy is superseded only if its store has no part in any of its keys.
 
-**Still open.** Judging a copy by its first key alone was tried, and undone. It deleted live or last copies of the other pieces ([ZS11](ZS11.md), [WS1](WS1.md), [WS2](WS2.md)), which is worse. A fix must take the lost piece out of a copy and leave the rest.
+**Tried, and undone.** Judging a copy by its first key alone deleted live or last copies of the other pieces ([ZS11](ZS11.md), [WS1](WS1.md), [WS2](WS2.md)), which is worse.
 
-**Case.** `TestZS3_APeerThatMissedASplitHidesNoLoss`, in test/known/stores.
+**Fix.** That of [WS4](WS4.md): the survey names the keys and the store, and deletes nothing. The tester's case expects them to be made anew at once, and so still fails.
+
+**Test.** `TestAPeerThatMissedASplitHidesNoLoss` follows the advice to its end.
+
+**Still open.** While the left piece has no leader, the store gets no other piece. Its old copy may yet be sent the log up to the split, so it can neither be cut nor share its keys. The case in test/known/stores shows that.

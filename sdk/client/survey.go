@@ -66,7 +66,17 @@ type PlanSummary struct {
 	Kept, Outranked, Lost int
 	// FirstLost has up to 100 of those.
 	FirstLost []LostKeys
-	id        uint64
+	// Stuck is how many replicated copies have keys for which no copy had a leader, or enough peers left to elect one.
+	// FirstStuck has up to 100 of them. Such keys are lost only once those stores have been given up too.
+	Stuck      int
+	FirstStuck []StuckKeys
+	id         uint64
+}
+
+// StuckKeys are served by nobody, though Store has a copy.
+type StuckKeys struct {
+	Range region.Range
+	Store uint64
 }
 
 // LostKeys have no owner.
@@ -93,9 +103,12 @@ func summaryFromProto(p *quarryv1.PlanSummary) *PlanSummary {
 	if p == nil {
 		return nil
 	}
-	summary := &PlanSummary{Kept: int(p.GetKept()), Outranked: int(p.GetOutranked()), Lost: int(p.GetLost()), id: p.GetId()}
+	summary := &PlanSummary{Kept: int(p.GetKept()), Outranked: int(p.GetOutranked()), Lost: int(p.GetLost()), Stuck: int(p.GetStuck()), id: p.GetId()}
 	for _, lost := range p.GetFirstLost() {
 		summary.FirstLost = append(summary.FirstLost, LostKeys{wire.RangeFromProto(lost.GetRange()), lost.GetStore(), lost.GetFromSpare()})
+	}
+	for _, stuck := range p.GetFirstStuck() {
+		summary.FirstStuck = append(summary.FirstStuck, StuckKeys{wire.RangeFromProto(stuck.GetRange()), stuck.GetStore()})
 	}
 	return summary
 }

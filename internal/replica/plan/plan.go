@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 
 	"quarry.example/quarry/region"
@@ -76,6 +77,8 @@ type Plan struct {
 	Kept, Outranked []Held
 	// Grants cover the keys that Kept does not. They need the operator's consent.
 	Grants []Grant
+	// Stuck are among Kept, and in the same order. They are only for the operator to see.
+	Stuck []Stuck
 }
 
 // Make returns the plan for answers, which are in order of store. An error says what the operator must do first.
@@ -106,29 +109,27 @@ func Make(answers []Answer, intactFrom region.Timestamp) (*Plan, error) {
 		spares = append(spares, p.Outranked...)
 	} else {
 		p.Kept, p.Outranked = judgeCopies(claims)
+		p.Stuck = findStuck(p.Kept, answers)
 	}
 	p.Grants = grant(uncovered(p.Kept), spares, answers)
 	return p, nil
 }
 
-// judgeCopies sets aside the superseded copies whose first key no other has, since nobody is left to tell their stores to delete them.
-func judgeCopies(copies []Held) (kept, outranked []Held) {
-	lost := uncovered(slices.DeleteFunc(slices.Clone(copies), func(h Held) bool { return h.Superseded }))
-	for _, h := range copies {
-		for len(lost) > 0 && !lost[0].EndsAfter(h.Range.Start) {
-			lost = lost[1:]
-		}
-		if len(lost) > 0 && lost[0].Contains(h.Range.Start) {
-			outranked = append(outranked, h)
-		} else {
-			kept = append(kept, h)
+// overlapping yields, both ways round, the indexes of each two that share a key. held is in key order. To bound the work,
+// one that its own store's next overlaps meets none after that.
+func overlapping(held []Held) iter.Seq2[int, int] {
+	return func(yield func(int, int) bool) {
+		var open []int
+		for i, h := range held {
+			open = slices.DeleteFunc(open, func(j int) bool { return !held[j].Range.EndsAfter(h.Range.Start) })
+			for _, j := range open {
+				if !yield(i, j) || !yield(j, i) {
+					return
+				}
+			}
+			open = append(slices.DeleteFunc(open, func(j int) bool { return held[j].Store == h.Store }), i)
 		}
 	}
-	// Only a plan that makes keys anew needs consent.
-	if len(uncovered(kept)) == 0 {
-		return copies, nil
-	}
-	return kept, outranked
 }
 
 // compare ranks two copies of a key. Epochs come last, since they repeat after a loss, and a folder that was set aside may
@@ -142,20 +143,11 @@ func compare(a, b Held) int {
 // none is kept in part. Nor is one kept that leads nowhere, though it still shows that worse ones are old.
 func judge(claims []Held, answers []Answer, intactFrom region.Timestamp) (kept, outranked []Held, err error) {
 	beaten := make([]bool, len(claims))
-	var open []int
-	for i, c := range claims {
-		open = slices.DeleteFunc(open, func(j int) bool { return !claims[j].Range.EndsAfter(c.Range.Start) })
-		for _, j := range open {
-			switch {
-			case claims[j].Store == c.Store:
-				return nil, nil, fmt.Errorf("store %d claims the same keys for regions %d and %d: mend it, or give it up", c.Store, claims[j].ID, c.ID)
-			case compare(c, claims[j]) > 0:
-				beaten[j] = true
-			default:
-				beaten[i] = true
-			}
+	for i, j := range overlapping(claims) {
+		if claims[i].Store == claims[j].Store {
+			return nil, nil, fmt.Errorf("store %d claims the same keys for regions %d and %d: mend it, or give it up", claims[i].Store, claims[j].ID, claims[i].ID)
 		}
-		open = append(open, i)
+		beaten[j] = beaten[j] || compare(claims[i], claims[j]) > 0
 	}
 	kept = claims[:0]
 	for i, c := range claims {

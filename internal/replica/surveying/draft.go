@@ -76,6 +76,12 @@ func summarize(p *plan.Plan) *quarryv1.PlanSummary {
 			summary.FirstLost = append(summary.FirstLost, &quarryv1.LostKeys{Range: wire.RangeToProto(g.Range), Store: g.Store, FromSpare: g.From != nil})
 		}
 	}
+	summary.Stuck, size = uint64(len(p.Stuck)), 0
+	for _, s := range p.Stuck[:min(len(p.Stuck), mostLost)] {
+		if size += len(s.Range.Start) + len(s.Range.End); size <= mostLostBytes {
+			summary.FirstStuck = append(summary.FirstStuck, &quarryv1.StuckKeys{Range: wire.RangeToProto(s.Range), Store: s.Store})
+		}
+	}
 	return summary
 }
 

@@ -1,0 +1,90 @@
+package plan
+
+import (
+	"bytes"
+	"slices"
+	"sort"
+
+	"quarry.example/quarry/region"
+)
+
+// Stuck is a store's copy, and the first range of it that nobody can serve.
+type Stuck struct {
+	Range region.Range
+	Store uint64
+}
+
+// judgeCopies sets aside the superseded copies whose first key no other has, since nobody is left to tell their stores to delete them.
+// The map can be wrong, and the operator agrees only to the loss of the keys that are granted. So each of those copies'
+// other keys must stay in newer copies alone.
+func judgeCopies(copies []Held) (kept, outranked []Held) {
+	lost := uncovered(slices.DeleteFunc(slices.Clone(copies), func(h Held) bool { return h.Superseded }))
+	goes := make([]bool, len(copies))
+	for i, h := range copies {
+		gaps := endingAfter(lost, h.Range.Start)
+		goes[i] = len(gaps) > 0 && gaps[0].Contains(h.Range.Start)
+	}
+	for again := len(lost) > 0; again; {
+		again = false
+		for i, j := range overlapping(copies) {
+			if goes[i] && !goes[j] && (copies[j].Epoch.Compare(copies[i].Epoch) <= 0 || copies[j].Range.Contains(copies[i].Range.Start)) {
+				goes[i], again = false, true
+			}
+		}
+	}
+	for i, h := range copies {
+		if goes[i] {
+			outranked = append(outranked, h)
+		} else {
+			kept = append(kept, h)
+		}
+	}
+	return kept, outranked
+}
+
+// findStuck looks for keys whose every copy has no leader, and too few peers that could vote for it. Such a copy may be
+// the last, or hold a live region's keys too, so no plan deletes it.
+func findStuck(kept []Held, answers []Answer) (stuck []Stuck) {
+	peersOf := func(h Held) []uint64 {
+		own, _ := find(answers, h.Store)
+		return answers[own].Leaderless[h.ID]
+	}
+	votes := map[int]int{}
+	for i, j := range overlapping(kept) {
+		// A later copy votes for no earlier one. A learner is among its own peers, but not among its fellows'.
+		order, theirs := kept[j].Epoch.Compare(kept[i].Epoch), peersOf(kept[j])
+		if slices.Contains(peersOf(kept[i]), kept[j].Store) && kept[j].Range.Contains(kept[i].Range.Start) &&
+			(order < 0 || order == 0 && slices.Contains(theirs, kept[i].Store)) {
+			votes[i]++
+		}
+	}
+	var able, unable []Held
+	for i, h := range kept {
+		if peers := peersOf(h); len(peers) == 0 || slices.Contains(peers, h.Store) && 2*(1+votes[i]) > len(peers) {
+			able = append(able, h)
+		} else {
+			unable = append(unable, h)
+		}
+	}
+	unserved := uncovered(able)
+	for _, h := range unable {
+		gaps := endingAfter(unserved, h.Range.Start)
+		if len(gaps) == 0 || !h.Range.Overlaps(gaps[0]) {
+			continue
+		}
+		keys := gaps[0]
+		if bytes.Compare(keys.Start, h.Range.Start) < 0 {
+			keys.Start = h.Range.Start
+		}
+		if end := h.Range.End; len(end) > 0 && keys.EndsAfter(end) {
+			keys.End = end
+		}
+		stuck = append(stuck, Stuck{keys, h.Store})
+	}
+	return stuck
+}
+
+// endingAfter is for ranges that are in order, and do not overlap.
+func endingAfter(ranges []region.Range, key []byte) []region.Range {
+	return ranges[sort.Search(len(ranges), func(i int) bool { return ranges[i].EndsAfter(key) }):]
+}

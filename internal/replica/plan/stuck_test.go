@@ -1,0 +1,35 @@
+package plan
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/region"
+)
+
+func TestKeysThatCanElectNoLeaderAreNamedAndKept(t *testing.T) {
+	// A copy that gives no peers has a leader.
+	has := func(store uint64, r region.Range, version uint64, peers ...uint64) Answer {
+		return Answer{Store: store, Claims: []Claim{{ID: 1, Range: r, Epoch: region.Epoch{Version: version}}}, Leaderless: map[uint64][]uint64{1: peers}}
+	}
+	all, left, right := keys(0, testKeys), keys(0, 4), keys(4, testKeys)
+	for name, c := range map[string]struct {
+		answers []Answer
+		want    []Stuck
+	}{
+		"a learner":                  {[]Answer{has(2, all, 1, 3, 2)}, []Stuck{{all, 2}}},
+		"a learner and half":         {[]Answer{has(1, all, 1, 1, 3), has(2, all, 1, 1, 3, 2)}, []Stuck{{all, 1}, {all, 2}}},
+		"one of three":               {[]Answer{has(1, all, 1, 1, 2, 3)}, []Stuck{{all, 1}}},
+		"a missed split":             {[]Answer{has(1, right, 2), has(2, all, 1, 1, 2, 3)}, []Stuck{{left, 2}}},
+		"an election":                {[]Answer{has(1, all, 1, 1, 2, 3), has(2, all, 1, 1, 2, 3)}, nil},
+		"a vote from before a split": {[]Answer{has(1, right, 2, 1, 2, 3), has(2, all, 1, 1, 2, 3), has(4, left, 2)}, nil},
+		"a follower that is cut off": {[]Answer{has(1, all, 2), has(2, all, 1, 1, 2, 3)}, nil},
+	} {
+		p, err := Make(c.answers, 0)
+		require.NoError(t, err, name)
+		require.Equal(t, c.want, p.Stuck, name)
+		require.Empty(t, p.Outranked, name)
+		require.Empty(t, p.Grants, name)
+	}
+}
