@@ -165,7 +165,10 @@ type Claim struct {
 	Doubted bool `protobuf:"varint,5,opt,name=doubted,proto3" json:"doubted,omitempty"`
 	// The timestamp that was taken when any of its keys was last released by a store, or 0. Claims rank by generation,
 	// then by this, and then by epoch and term.
-	Released      uint64 `protobuf:"varint,6,opt,name=released,proto3" json:"released,omitempty"`
+	Released uint64 `protobuf:"varint,6,opt,name=released,proto3" json:"released,omitempty"`
+	// For a spare whose folder has rejoined under a new ID: the last mark that the folder had under its own. Of spares
+	// that otherwise rank alike, the best has none, or else the highest.
+	Rejoined      *Mark `protobuf:"bytes,7,opt,name=rejoined,proto3" json:"rejoined,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -240,6 +243,13 @@ func (x *Claim) GetReleased() uint64 {
 		return x.Released
 	}
 	return 0
+}
+
+func (x *Claim) GetRejoined() *Mark {
+	if x != nil {
+		return x.Rejoined
+	}
+	return nil
 }
 
 // Names a plan, and says which stores it asked.
@@ -1504,7 +1514,7 @@ const file_quarry_v1_survey_proto_rawDesc = "" +
 	"\x06takers\x18\x01 \x03(\x04R\x06takers\x12\x16\n" +
 	"\x06doubts\x18\x02 \x01(\bR\x06doubts\x12\x18\n" +
 	"\arefused\x18\x03 \x01(\bR\arefused\x12\x16\n" +
-	"\x06spares\x18\x04 \x01(\bR\x06spares\"\xb4\x01\n" +
+	"\x06spares\x18\x04 \x01(\bR\x06spares\"\xe1\x01\n" +
 	"\x05Claim\x12)\n" +
 	"\x06region\x18\x01 \x01(\v2\x11.quarry.v1.RegionR\x06region\x12\x14\n" +
 	"\x05taker\x18\x02 \x01(\x04R\x05taker\x12\x14\n" +
@@ -1513,7 +1523,8 @@ const file_quarry_v1_survey_proto_rawDesc = "" +
 	"generation\x18\x04 \x01(\x04R\n" +
 	"generation\x12\x18\n" +
 	"\adoubted\x18\x05 \x01(\bR\adoubted\x12\x1a\n" +
-	"\breleased\x18\x06 \x01(\x04R\breleased\"\\\n" +
+	"\breleased\x18\x06 \x01(\x04R\breleased\x12+\n" +
+	"\brejoined\x18\a \x01(\v2\x0f.quarry.v1.MarkR\brejoined\"\\\n" +
 	"\bPlanName\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1e\n" +
 	"\n" +
@@ -1651,44 +1662,46 @@ var file_quarry_v1_survey_proto_goTypes = []any{
 	(*AbandonSurveyRequest)(nil),  // 22: quarry.v1.AbandonSurveyRequest
 	(*AbandonSurveyResponse)(nil), // 23: quarry.v1.AbandonSurveyResponse
 	(*Region)(nil),                // 24: quarry.v1.Region
-	(*KeyRange)(nil),              // 25: quarry.v1.KeyRange
+	(*Mark)(nil),                  // 25: quarry.v1.Mark
+	(*KeyRange)(nil),              // 26: quarry.v1.KeyRange
 }
 var file_quarry_v1_survey_proto_depIdxs = []int32{
 	24, // 0: quarry.v1.Claim.region:type_name -> quarry.v1.Region
-	5,  // 1: quarry.v1.AnswerSurveyRequest.page:type_name -> quarry.v1.AnswerPage
-	2,  // 2: quarry.v1.AnswerPage.claims:type_name -> quarry.v1.Claim
-	3,  // 3: quarry.v1.AnswerPage.plan:type_name -> quarry.v1.PlanName
-	24, // 4: quarry.v1.Grant.region:type_name -> quarry.v1.Region
-	25, // 5: quarry.v1.PlanPage.outranked:type_name -> quarry.v1.KeyRange
-	7,  // 6: quarry.v1.PlanPage.grants:type_name -> quarry.v1.Grant
-	3,  // 7: quarry.v1.GetPlanResponse.plan:type_name -> quarry.v1.PlanName
-	8,  // 8: quarry.v1.GetPlanResponse.page:type_name -> quarry.v1.PlanPage
-	0,  // 9: quarry.v1.GetSurveyResponse.state:type_name -> quarry.v1.SurveyState
-	17, // 10: quarry.v1.GetSurveyResponse.plan:type_name -> quarry.v1.PlanSummary
-	17, // 11: quarry.v1.GetSurveyResponse.last_plan:type_name -> quarry.v1.PlanSummary
-	19, // 12: quarry.v1.PlanSummary.first_lost:type_name -> quarry.v1.LostKeys
-	18, // 13: quarry.v1.PlanSummary.first_stuck:type_name -> quarry.v1.StuckKeys
-	25, // 14: quarry.v1.StuckKeys.range:type_name -> quarry.v1.KeyRange
-	25, // 15: quarry.v1.LostKeys.range:type_name -> quarry.v1.KeyRange
-	13, // 16: quarry.v1.SurveyService.BeginSurvey:input_type -> quarry.v1.BeginSurveyRequest
-	15, // 17: quarry.v1.SurveyService.GetSurvey:input_type -> quarry.v1.GetSurveyRequest
-	20, // 18: quarry.v1.SurveyService.FinishSurvey:input_type -> quarry.v1.FinishSurveyRequest
-	22, // 19: quarry.v1.SurveyService.AbandonSurvey:input_type -> quarry.v1.AbandonSurveyRequest
-	4,  // 20: quarry.v1.SurveyService.AnswerSurvey:input_type -> quarry.v1.AnswerSurveyRequest
-	9,  // 21: quarry.v1.SurveyService.GetPlan:input_type -> quarry.v1.GetPlanRequest
-	11, // 22: quarry.v1.SurveyService.ClaimFirst:input_type -> quarry.v1.ClaimFirstRequest
-	14, // 23: quarry.v1.SurveyService.BeginSurvey:output_type -> quarry.v1.BeginSurveyResponse
-	16, // 24: quarry.v1.SurveyService.GetSurvey:output_type -> quarry.v1.GetSurveyResponse
-	21, // 25: quarry.v1.SurveyService.FinishSurvey:output_type -> quarry.v1.FinishSurveyResponse
-	23, // 26: quarry.v1.SurveyService.AbandonSurvey:output_type -> quarry.v1.AbandonSurveyResponse
-	6,  // 27: quarry.v1.SurveyService.AnswerSurvey:output_type -> quarry.v1.AnswerSurveyResponse
-	10, // 28: quarry.v1.SurveyService.GetPlan:output_type -> quarry.v1.GetPlanResponse
-	12, // 29: quarry.v1.SurveyService.ClaimFirst:output_type -> quarry.v1.ClaimFirstResponse
-	23, // [23:30] is the sub-list for method output_type
-	16, // [16:23] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	25, // 1: quarry.v1.Claim.rejoined:type_name -> quarry.v1.Mark
+	5,  // 2: quarry.v1.AnswerSurveyRequest.page:type_name -> quarry.v1.AnswerPage
+	2,  // 3: quarry.v1.AnswerPage.claims:type_name -> quarry.v1.Claim
+	3,  // 4: quarry.v1.AnswerPage.plan:type_name -> quarry.v1.PlanName
+	24, // 5: quarry.v1.Grant.region:type_name -> quarry.v1.Region
+	26, // 6: quarry.v1.PlanPage.outranked:type_name -> quarry.v1.KeyRange
+	7,  // 7: quarry.v1.PlanPage.grants:type_name -> quarry.v1.Grant
+	3,  // 8: quarry.v1.GetPlanResponse.plan:type_name -> quarry.v1.PlanName
+	8,  // 9: quarry.v1.GetPlanResponse.page:type_name -> quarry.v1.PlanPage
+	0,  // 10: quarry.v1.GetSurveyResponse.state:type_name -> quarry.v1.SurveyState
+	17, // 11: quarry.v1.GetSurveyResponse.plan:type_name -> quarry.v1.PlanSummary
+	17, // 12: quarry.v1.GetSurveyResponse.last_plan:type_name -> quarry.v1.PlanSummary
+	19, // 13: quarry.v1.PlanSummary.first_lost:type_name -> quarry.v1.LostKeys
+	18, // 14: quarry.v1.PlanSummary.first_stuck:type_name -> quarry.v1.StuckKeys
+	26, // 15: quarry.v1.StuckKeys.range:type_name -> quarry.v1.KeyRange
+	26, // 16: quarry.v1.LostKeys.range:type_name -> quarry.v1.KeyRange
+	13, // 17: quarry.v1.SurveyService.BeginSurvey:input_type -> quarry.v1.BeginSurveyRequest
+	15, // 18: quarry.v1.SurveyService.GetSurvey:input_type -> quarry.v1.GetSurveyRequest
+	20, // 19: quarry.v1.SurveyService.FinishSurvey:input_type -> quarry.v1.FinishSurveyRequest
+	22, // 20: quarry.v1.SurveyService.AbandonSurvey:input_type -> quarry.v1.AbandonSurveyRequest
+	4,  // 21: quarry.v1.SurveyService.AnswerSurvey:input_type -> quarry.v1.AnswerSurveyRequest
+	9,  // 22: quarry.v1.SurveyService.GetPlan:input_type -> quarry.v1.GetPlanRequest
+	11, // 23: quarry.v1.SurveyService.ClaimFirst:input_type -> quarry.v1.ClaimFirstRequest
+	14, // 24: quarry.v1.SurveyService.BeginSurvey:output_type -> quarry.v1.BeginSurveyResponse
+	16, // 25: quarry.v1.SurveyService.GetSurvey:output_type -> quarry.v1.GetSurveyResponse
+	21, // 26: quarry.v1.SurveyService.FinishSurvey:output_type -> quarry.v1.FinishSurveyResponse
+	23, // 27: quarry.v1.SurveyService.AbandonSurvey:output_type -> quarry.v1.AbandonSurveyResponse
+	6,  // 28: quarry.v1.SurveyService.AnswerSurvey:output_type -> quarry.v1.AnswerSurveyResponse
+	10, // 29: quarry.v1.SurveyService.GetPlan:output_type -> quarry.v1.GetPlanResponse
+	12, // 30: quarry.v1.SurveyService.ClaimFirst:output_type -> quarry.v1.ClaimFirstResponse
+	24, // [24:31] is the sub-list for method output_type
+	17, // [17:24] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_quarry_v1_survey_proto_init() }
