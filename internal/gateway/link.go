@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -29,7 +30,7 @@ const (
 
 var errOverShare = refusal.Overloaded.Because("this store sends reports faster than its share of the gateway can carry them")
 
-// link is the one connection to a replica that all clients share. It has one message unanswered, and the
+// link is a connection to a replica that all clients share. It has one message unanswered, and the
 // requests that come meanwhile leave together with its answer.
 type link struct {
 	conn *framed.Conn
@@ -38,6 +39,9 @@ type link struct {
 	// answered belongs to conn's reader, and holds those who have been given answers that arrived together.
 	answered []framedserver.Replier
 	turns    turns
+	// reads is nil, or a second link to the same replica, for lookups. paired says that keepReads has been started.
+	reads  atomic.Pointer[link]
+	paired bool
 
 	// The counts are of what the replica has not answered: on conn, in long batches, and by store.
 	mu           sync.Mutex
@@ -113,6 +117,10 @@ func (l *link) count(r *request, sign int) {
 }
 
 func dialLink(ctx context.Context, address string, config Config) *link {
+	return dialTarget(ctx, framed.Target{Address: address}, config)
+}
+
+func dialTarget(ctx context.Context, to framed.Target, config Config) *link {
 	l := &link{stores: map[uint64]int{}, turns: turns{waiting: map[*session][]heldLookup{}}}
 	l.afterSweep, l.overdue = poll.Main.NewTimer(l.write), poll.Main.NewTimer(func() {
 		l.mu.Lock()
@@ -120,7 +128,7 @@ func dialLink(ctx context.Context, address string, config Config) *link {
 		l.mu.Unlock()
 		l.write()
 	})
-	l.conn = framed.Dial(ctx, framed.Target{Address: address}, framed.Options{TLS: config.TLS, AfterAnswers: l.flush})
+	l.conn = framed.Dial(ctx, to, framed.Options{TLS: config.TLS, AfterAnswers: l.flush})
 	return l
 }
 

@@ -101,6 +101,10 @@ func (r *replicas) learn(ctx context.Context, l *link, status *quarryv1.StatusRe
 	if id.member != 0 && (direct || r.links[id] == nil) {
 		r.links[id] = l
 	}
+	if direct && !l.paired {
+		l.paired = true
+		r.running.Go(func() { l.keepReads(ctx, id.cluster, r.config) })
+	}
 }
 
 func (r *replicas) drop(l *link, cause error) {

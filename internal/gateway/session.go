@@ -94,8 +94,13 @@ func (c *session) forward(ctx context.Context, frame wire.Frame, to framedserver
 	if open := c.open.Add(1); frame.Op == wire.OpReport && (open == 1 || c.store == 0) {
 		c.store = framedserver.StoreOf(c.conn.Caller, frame.Body)
 	}
-	r := &request{link: c.link, session: c, to: to, op: frame.Op, ticket: ticket, length: len(frame.Body), store: c.store, cluster: c.replica.cluster}
-	if err := c.link.admit(r); err != nil {
+	l := c.link
+	// A router's pings test the way that its lookups take.
+	if frame.Op == wire.OpLookup || frame.Op == wire.OpStatus && !c.conn.Writes {
+		l = l.forReads()
+	}
+	r := &request{link: l, session: c, to: to, op: frame.Op, ticket: ticket, length: len(frame.Body), store: c.store, cluster: c.replica.cluster}
+	if err := l.admit(r); err != nil {
 		c.server.overloads.Add(1)
 		r.finish(nil, err)
 		return
@@ -105,8 +110,8 @@ func (c *session) forward(ctx context.Context, frame wire.Frame, to framedserver
 	}
 	if r.op == wire.OpReport {
 		c.reports.send(ctx, r, frame.Body)
-	} else if r.op != wire.OpLookup || !c.link.turns.hold(r, frame.Body) {
-		c.link.send(r, frame.Body)
+	} else if r.op != wire.OpLookup || !l.turns.hold(r, frame.Body) {
+		l.send(r, frame.Body)
 	}
 }
 
