@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"io"
 	"math"
@@ -64,6 +65,11 @@ func (s *store) at(key []byte) *group {
 		return nil
 	}
 	return s.copies[i]
+}
+
+func (s *store) hasAnyOf(keys region.Range) bool {
+	next, _ := s.search(keys.Start)
+	return s.at(keys.Start) != nil || next < len(s.copies) && s.copies[next].Range.Overlaps(keys)
 }
 
 func (s *store) list(g *group) {
@@ -140,14 +146,23 @@ func (s *store) sweep() {
 
 func (s *store) askAbout(leader uint64, copies []state) {
 	for _, mine := range copies {
-		answer, err := s.call(s.life, leader, "copy", bytes.NewReader(mine.Range.Start))
+		theirs, err := s.copyOn(s.life, leader, mine.Range.Start)
 		if err != nil {
 			return
 		}
-		if theirs := new(state); json.Unmarshal(answer, theirs) == nil {
-			s.post(func() { s.group(mine.ID).dropIfLeftOut(*theirs) })
+		if theirs.holdsKeys() {
+			s.post(func() { s.group(mine.ID).dropIfLeftOut(theirs) })
 		}
 	}
+}
+
+// copyOn asks another store for the state of its copy of a key. That holds no keys if it has none.
+func (s *store) copyOn(ctx context.Context, store uint64, key []byte) (theirs state, _ error) {
+	answer, err := s.call(ctx, store, "copy", bytes.NewReader(key))
+	if err == nil && len(answer) > 0 {
+		err = json.Unmarshal(answer, &theirs)
+	}
+	return theirs, err
 }
 
 // serveCopy answers with the state of the copy that has a key, or with nothing.

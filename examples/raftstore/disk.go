@@ -34,7 +34,7 @@ type folder struct {
 	RegionID uint64
 	Horizons []horizon
 	Standing client.Standing
-	// Skipped has the keys that the store listed for the survey, in copies that have since been replaced or deleted.
+	// Skipped has the keys that the store listed for the survey, in copies that it is owed, or that have since been replaced or deleted.
 	Skipped []region.Range `json:",omitempty"`
 }
 

@@ -20,15 +20,36 @@ func (h holder) Standing() client.Standing { return *h.standing.Load() }
 func (h holder) change(edit func(*client.Standing)) error {
 	return h.do(func() error {
 		edit(&h.folder.Standing)
-		h.mustSync, h.folder.Skipped = true, nil
+		if h.mustSync = true; !h.folder.Standing.Paused {
+			h.folder.Skipped = nil
+		}
 		h.whenSaved(func() { h.standing.Store(new(h.folder.Standing)) })
 		return nil
 	})
 }
 
-func (h holder) Join(_ context.Context, cluster, survey uint64) ([]client.Claim, error) {
+func (h holder) Join(ctx context.Context, cluster, survey uint64) ([]client.Claim, error) {
+	owed, err := h.findOwed(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return h.join(cluster, survey, owed)
+}
+
+// join lists the copies that the store is owed as if it had them, so that it may take them during the survey.
+func (h holder) join(cluster, survey uint64, owed []state) ([]client.Claim, error) {
 	var copies []client.Claim
 	err := h.change(func(standing *client.Standing) {
+		// The replicas may keep an earlier answer to the same survey.
+		again := standing.Cluster == cluster && standing.Survey == survey
+		var lacking []region.Range
+		for _, st := range owed {
+			if !h.hasAnyOf(st.Range) && (!again || h.hasListed(st.Range)) {
+				lacking = append(lacking, st.Range)
+				copies = append(copies, client.Claim{Region: region.Region{ID: st.ID, Range: st.Range, Epoch: st.Epoch, Peers: st.voters()}, Doubted: true})
+			}
+		}
+		h.folder.Skipped = lacking
 		standing.Cluster, standing.Survey, standing.Paused = cluster, survey, true
 		for _, g := range h.copies {
 			// Peers that leave this store out would say that it has been removed.
@@ -43,6 +64,43 @@ func (h holder) Join(_ context.Context, cluster, survey uint64) ([]client.Claim,
 		return nil, err
 	}
 	return copies, nil
+}
+
+// findOwed returns the regions in which the store votes without a copy, as it does after skipping a split. The map only says whom to ask.
+func (s *store) findOwed(ctx context.Context) (owed []state, _ error) {
+	held := map[uint64]bool{}
+	for _, st := range s.find(func(*group) bool { return true }) {
+		held[st.ID] = true
+	}
+	for span, err := range s.cluster.Scan(ctx, region.Range{}, region.Filter{Store: s.id}) {
+		if err != nil {
+			return nil, err
+		}
+		if held[span.ID] || !slices.Contains(span.Peers, s.id) {
+			continue
+		}
+		for _, peer := range span.Peers {
+			if theirs := s.copyOnLink(peer, span.Range.Start); theirs.ID == span.ID && theirs.Epoch.Compare(span.Epoch) >= 0 && slices.Contains(theirs.voters(), s.id) {
+				owed = append(owed, theirs)
+				break
+			}
+		}
+	}
+	return owed, nil
+}
+
+// copyOnLink is copyOn for as long as the store is heard from. One that is silent counts as having none.
+func (s *store) copyOnLink(store uint64, key []byte) (theirs state) {
+	life, _ := ask(s, func() (life context.Context, _ error) {
+		if l := s.links[store]; l != nil && l.up {
+			life = l.life
+		}
+		return life, nil
+	})
+	if life != nil {
+		theirs, _ = s.copyOn(life, store, slices.Clone(key))
+	}
+	return theirs
 }
 
 // hasListed says whether a paused store's answer had all of some keys. It has had no others since.

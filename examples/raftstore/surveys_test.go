@@ -41,7 +41,7 @@ func standIn(s *store, call func() error, afterEach func()) error {
 func TestARemovedCopyIsListedAndKept(t *testing.T) {
 	s := idleStore(t, stateOf(7, "a", "b", 1, 3, 2))
 	require.NoError(t, standIn(s, func() error {
-		listed, err := holder{s}.Join(t.Context(), 1, 1)
+		listed, err := holder{s}.join(1, 1, nil)
 		if len(listed) != 1 || !listed[0].Doubted {
 			t.Errorf("it lists %+v", listed)
 		}
@@ -60,4 +60,29 @@ func TestAFormerPeerJoinsNoRegionInASurvey(t *testing.T) {
 		require.ErrorContains(t, err, "survey")
 		s.group(7).dropIfLeftOut(stateOf(7, "a", "b", 1, 3, 2))
 	}
+}
+
+func TestAStoreTakesInASurveyWhatItListedAsOwed(t *testing.T) {
+	s := idleStore(t, stateOf(7, "a", "b", 2, 1, 1, 2))
+	first, second := stateOf(8, "b", "c", 2, 1, 1, 2), stateOf(9, "c", "d", 2, 1, 1, 2)
+	answer := func(survey uint64, owed ...state) (listed int) {
+		require.NoError(t, standIn(s, func() error {
+			claims, err := holder{s}.join(1, survey, owed)
+			listed = len(claims)
+			return err
+		}, func() {}))
+		return listed
+	}
+	takes := func(st state) bool {
+		_, err := s.admit(&snapshot{State: st})
+		return err == nil
+	}
+	require.Equal(t, 2, answer(1, first))
+	require.True(t, takes(first))
+	require.Equal(t, 2, answer(1, first, second), "the first answer may be the one that counts")
+	require.True(t, takes(first))
+	require.False(t, takes(second))
+	require.Equal(t, 2, answer(2, second, stateOf(6, "", "c", 3, 1, 1, 2)), "its copies must not overlap")
+	require.False(t, takes(first))
+	require.True(t, takes(second))
 }

@@ -12,7 +12,9 @@
 
 **Test.** `TestAStoreInASurveyTakesOnlyKeysThatItListed`, in examples/raftstore.
 
-**Still open:** a store that answers after the first piece's snapshot, and before another's, has not listed that piece, and gets it only when the survey ends.
-Taking it anyway is unsafe: if the peers that listed it are then given up, the plan makes the keys anew beside a live copy. Listing keys that it lacks would hide their loss. A fix needs a way to amend an answer.
+**A second road.** A store that answered after the first piece's snapshot, and before another's, had not listed that piece, and got it only when the survey ended.
+Taking it anyway is unsafe: if the peers that listed it are then given up, the plan makes the keys anew beside a live copy. Listing all that the map gives the store would let a wrong report hide a loss.
+So before it answers, the store asks the peers of each such region, and lists it as a copy without a leader if one of them has it, at the map's epoch or later, with this store as a voter.
+That costs one scan of the map for each answer. If it can reach no such peer just then, it still waits for the survey's end.
 
-**Case.** `TestCM5_SometimesAMajorityServesDuringASurvey`, in test/known/stores, shows that part.
+**Test.** `TestAStoreTakesInASurveyWhatItListedAsOwed`, in examples/raftstore.
