@@ -19,20 +19,21 @@ func TestStorenodeConvertsNoFolderThatItsStoreRanOnWithout(t *testing.T) {
 	c := startCluster(t, localcluster.Config{Replicas: 1, Unpinned: true})
 	led := regionOf(1, "", "", 1, 10)
 	announce(t, c.Client, led)
-	convert := func(lastUsed time.Time) error {
+	convert := func(lastUsed time.Time, had region.Region) error {
 		own, err := client.New(client.Config{Endpoints: c.Endpoints(), Timeout: patience})
 		require.NoError(t, err)
 		defer own.Close()
 		ctx, stop := context.WithCancel(t.Context())
 		n, err := storenode.Start(ctx, storenode.Config{
 			Client: own, Engine: newFolder(), Store: client.Store{ID: 1, Address: "127.0.0.1:1"}, Listen: storefeed.ListenConfig{Address: "127.0.0.1:0"},
-			Earlier: &storenode.Earlier{Store: 1, Timestamp: region.TimestampAt(lastUsed), Regions: []storenode.EarlierRegion{{Region: led}}},
+			Earlier: &storenode.Earlier{Store: 1, Timestamp: region.TimestampAt(lastUsed), Regions: []storenode.EarlierRegion{{Region: had}}},
 		})
 		if stop(); err == nil {
 			_ = n.Wait()
 		}
 		return err
 	}
-	require.ErrorIs(t, convert(time.Now().Add(-time.Hour)), client.ErrOldFolder)
-	require.NoError(t, convert(time.Now()))
+	require.ErrorIs(t, convert(time.Now().Add(-time.Hour), led), client.ErrOldFolder)
+	require.ErrorIs(t, convert(time.Now().Add(-time.Hour), regionOf(2, "a", "b", 1, 10)), client.ErrOldFolder, "it has none of the store's present regions")
+	require.NoError(t, convert(time.Now(), led))
 }

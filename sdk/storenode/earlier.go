@@ -2,7 +2,6 @@ package storenode
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"quarry.example/quarry/client"
@@ -24,7 +23,7 @@ func (n *Node) checkEarlier() error {
 	if closure, err := n.config.Client.Closure(n.life); err != nil || closure != nil {
 		return err
 	}
-	heard, err := n.lastHeard(earlier.Regions)
+	heard, err := n.lastHeard()
 	latest := earlier.Timestamp.Time().Add(reportDelay)
 	if err != nil || !heard.After(latest) {
 		return err
@@ -40,24 +39,15 @@ func (n *Node) checkEarlier() error {
 		client.ErrOldFolder, earlier.Store, earlier.Timestamp.Time().UTC().Format(time.RFC3339), heard.UTC().Format(time.RFC3339))
 }
 
-// lastHeard returns when the map last saved a report of one of some regions from this store.
-func (n *Node) lastHeard(regions []EarlierRegion) (time.Time, error) {
-	// So many fit in one answer, however long their keys.
-	const batch = 128
+// lastHeard returns when the map last saved a report of any region from this store. An old copy may know none of them.
+func (n *Node) lastHeard() (time.Time, error) {
 	var millis int64
-	for some := range slices.Chunk(regions, batch) {
-		queries := make([]region.Query, len(some))
-		for i := range some {
-			queries[i] = region.Query{By: region.ByID, ID: some[i].ID}
-		}
-		spans, err := n.config.Client.Lookup(n.life, queries)
+	for span, err := range n.config.Client.Scan(n.life, region.Range{}, region.Filter{Store: n.config.Store.ID}) {
 		if err != nil {
 			return time.Time{}, err
 		}
-		for i := range spans {
-			if spans[i].Leader == n.config.Store.ID {
-				millis = max(millis, spans[i].HeardMillis)
-			}
+		if span.Leader == n.config.Store.ID {
+			millis = max(millis, span.HeardMillis)
 		}
 	}
 	return time.UnixMilli(millis), nil
