@@ -13,6 +13,7 @@ func TestTheBestCopyOfLostKeysIsGranted(t *testing.T) {
 		"no plain removal takes the last":          (*owners).lastSpareStays,
 		"a taker's spare is better than a giver's": (*owners).bothEndsRejoin,
 		"no survey lifts a claim that is leaving":  (*owners).surveyBetweenLosses,
+		"a folder is better than its backup":       (*owners).folderAndBackupRejoin,
 	})
 }
 
@@ -93,6 +94,16 @@ func (o *owners) surveyBetweenLosses() {
 	o.quarry("survey")
 	o.rejoin(3, 4)
 	o.abandon(2)
+	o.survey()
+	o.requireValue("x", "new")
+}
+
+func (o *owners) folderAndBackupRejoin() {
+	o.dirs[4] = o.copyFolder(1)
+	o.put("new")
+	o.abandon(1)
+	o.startNode(4, "-rejoin")
+	o.rejoin(1, 5)
 	o.survey()
 	o.requireValue("x", "new")
 }

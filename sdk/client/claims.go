@@ -70,6 +70,9 @@ type Claim struct {
 	// So a claim that is leaving gives the Generation in which it began to.
 	Spare      bool
 	Generation uint64
+	// Rejoined is, for a spare whose folder has come back under a new ID, the last mark that the folder had under its own.
+	// It tells a folder from its older copies, whose claims may be the same.
+	Rejoined region.Mark
 	// Doubted says that a newer copy may exist, or may have, as when the map has refused a region of a store that has
 	// adopted no plan. The plan makes it a spare.
 	//

@@ -148,6 +148,9 @@ func answerPage(claims []Claim, offset uint64, standing Standing) *quarryv1.Answ
 		if listed.Region.Id = r.ID; claim.Doubted && !standing.KeepsClaims {
 			listed.Region.Peers = r.Peers
 		}
+		if claim.Rejoined != (region.Mark{}) {
+			listed.Rejoined = wire.MarkToProto(claim.Rejoined)
+		}
 		page.Claims, size = append(page.Claims, listed), size+proto.Size(listed)
 	}
 	page.Last = true

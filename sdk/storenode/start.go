@@ -104,6 +104,14 @@ type folder struct {
 	receipts []uint64
 }
 
+// progress orders the copies of one store's folder. One from before marks has only its bound to go by.
+func (f *folder) progress() region.Mark {
+	if f.imported {
+		return region.Mark{Saves: uint64(f.bound)}
+	}
+	return region.Mark{Registration: f.Registration, Saves: f.saves}
+}
+
 func (n *Node) load() (f folder, err error) {
 	engine := n.config.Engine
 	if f.saves, err = engine.Saves(); err != nil {
@@ -155,7 +163,7 @@ func (n *Node) register(store client.Store, stores []client.Store) error {
 		return err
 	}
 	f.Departures = claimed.DeparturesAfter(c.ClusterID(), registration)
-	edit := f.Register(ledger.Session{Store: store.ID, Cluster: c.ClusterID(), Registration: registration}, closed)
+	edit := f.Register(ledger.Session{Store: store.ID, Cluster: c.ClusterID(), Registration: registration, Found: f.progress()}, closed)
 	n.bound.Store(uint64(f.bound))
 	n.view.Store(&view{Ledger: edit.Next, waiting: true, unsaved: &f})
 	if edit.Next.Cluster != c.ClusterID() {

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"math"
 	"slices"
 
 	"quarry.example/quarry/region"
@@ -49,6 +50,8 @@ type Claim struct {
 	Term     uint64
 	// Taker is the store to which it is leaving, or was when it became a spare, or 0.
 	Taker uint64
+	// Rejoined is the mark with which a spare's folder came back under a new ID, if it did.
+	Rejoined region.Mark
 	// Spare says that nobody serves it. Doubted says that its store has reason to think that a newer copy exists, or did.
 	Spare, Doubted bool
 	// Recent says that it began to leave under the store's last plan, and Missed that its taker was given up without having served it.
@@ -136,7 +139,12 @@ func overlapping(held []Held) iter.Seq2[int, int] {
 // have a split that never counted. Of a region that is on both its giver and its taker, the taker's is better.
 func compare(a, b Held) int {
 	return cmp.Or(cmp.Compare(a.Generation, b.Generation), cmp.Compare(a.Released, b.Released), a.Epoch.Compare(b.Epoch), cmp.Compare(a.Term, b.Term),
-		cmp.Compare(min(b.Taker, 1), min(a.Taker, 1)), cmp.Compare(b.Store, a.Store))
+		cmp.Compare(min(b.Taker, 1), min(a.Taker, 1)), a.progress().Compare(b.progress()), cmp.Compare(b.Store, a.Store))
+}
+
+// progress ranks the copies of one folder, since writes change no claim. One that has not rejoined is the store's own, and so the last.
+func (c *Claim) progress() region.Mark {
+	return cmp.Or(c.Rejoined, region.Mark{Registration: math.MaxUint64})
 }
 
 // judge sorts out claims, which are in key order. One that is outranked for any key has been succeeded for all of them, so

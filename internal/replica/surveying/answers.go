@@ -109,6 +109,7 @@ func (s *Surveyor) add(l *list, page *quarryv1.AnswerPage, keepsClaims bool) err
 		l.claims = append(l.claims, plan.Claim{
 			Range: r.Range, ID: r.ID, Generation: given.GetGeneration(), Epoch: r.Epoch, Term: r.Term,
 			Released: region.Timestamp(given.GetReleased()), Taker: given.GetTaker(), Spare: given.GetSpare(), Doubted: given.GetDoubted(),
+			Rejoined: wire.MarkFromProto(given.GetRejoined()),
 		})
 	}
 	if l.bytes, s.bytes = l.bytes+size, s.bytes+size; l.bytes > maxListBytes || s.bytes > maxListsBytes {

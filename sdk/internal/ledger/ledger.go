@@ -6,6 +6,7 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -43,6 +44,8 @@ type Claim struct {
 	// Generation is the folder's when the claim began to leave, or else when it became a spare.
 	Generation uint64    `json:",omitempty"`
 	Horizons   []Horizon `json:",omitempty"`
+	// Rejoined is the mark with which a spare's folder first came back under a new ID.
+	Rejoined region.Mark `json:",omitzero"`
 }
 
 // Folder is all that is saved apart from claims and receipts.
@@ -62,7 +65,11 @@ type Folder struct {
 }
 
 // Session is one process's registration.
-type Session struct{ Store, Cluster, Registration uint64 }
+type Session struct {
+	Store, Cluster, Registration uint64
+	// Found is the mark that the folder had before.
+	Found region.Mark
+}
 
 // Ledger is a folder, as one process sees it.
 type Ledger struct {
@@ -162,7 +169,18 @@ func (l Ledger) each(change func(*Claim) *Claim) Ledger {
 // must still rise above its own, or those spares would outrank later copies.
 func (l Ledger) Register(session Session, closed bool) Edit {
 	if l.Store != 0 && l.Store != session.Store {
-		l = l.each(func(c *Claim) *Claim { return c.asSpare(l.Plan.Generation) })
+		served := session.Found
+		for _, d := range l.Departures {
+			// It has served nothing since it left its home.
+			if d.ClusterID == l.Home && l.Home != l.Cluster {
+				served = d.Mark
+			}
+		}
+		l = l.each(func(c *Claim) *Claim {
+			spare := *c.asSpare(l.Plan.Generation)
+			spare.Rejoined = cmp.Or(spare.Rejoined, served)
+			return &spare
+		})
 		l.Folder = Folder{Cluster: session.Cluster, Home: session.Cluster, Survey: max(l.Survey, l.Plan.Generation), RegionID: l.RegionID, Discarded: l.Discarded}
 	}
 	l.Session = session

@@ -38,7 +38,7 @@ func (l Ledger) List() []client.Claim {
 		case Leaving:
 			list[i].Taker, list[i].Generation = c.Leader, c.Generation
 		case Spare:
-			if list[i].Spare, list[i].Generation = true, c.Generation; c.Move != 0 {
+			if list[i].Spare, list[i].Generation, list[i].Rejoined = true, c.Generation, c.Rejoined; c.Move != 0 {
 				list[i].Taker = c.Leader
 			}
 		default:
