@@ -6,4 +6,4 @@
 
 **Cause.** The fix of [ZF4](ZF4.md) takes that for the giver's last report before the handover. It shows without that fix too.
 
-**Open.** No fix was tried. The known case shows it.
+**Fix.** That of [WF2](WF2.md), with the same tests. It also holds for a giver that leads on at the same epoch, of which the map shows nothing.

@@ -105,7 +105,7 @@ func (f *fetch) narrow(ctx context.Context) {
 
 // provenTaker returns the store that the first of some keys in transit have been handed to, or nil.
 func (f *fetch) provenTaker(ctx context.Context, keys region.Range) *frontier.Taker {
-	taker := f.takerOf(keys)
+	taker := f.takerOf(keys, f.through)
 	if taker == nil || f.lost[taker.Store] {
 		return nil
 	}

@@ -34,7 +34,7 @@ type Reader struct {
 	cluster Cluster
 	owners  Owners
 	// takerOf is that of the same frontier, or finds none.
-	takerOf   func(region.Range) *frontier.Taker
+	takerOf   func(region.Range, region.Timestamp) *frontier.Taker
 	routes    Routes
 	retention *retention
 	shares    sync.Map // store ID to *storeShare
@@ -54,7 +54,7 @@ type storeShare struct {
 
 // NewReader returns a reader.
 func NewReader(cluster Cluster, routes Routes, owners Owners) *Reader {
-	none := func(region.Range) *frontier.Taker { return nil }
+	none := func(region.Range, region.Timestamp) *frontier.Taker { return nil }
 	return &Reader{cluster: cluster, owners: owners, takerOf: none, routes: routes, retention: newRetention(cluster, false)}
 }
 

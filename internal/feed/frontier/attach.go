@@ -31,6 +31,10 @@ type attaching struct {
 	before doubt
 	// disputed is the source for keys that a rival claims too. They stand as the answer has them.
 	disputed *source
+	// lent, unless nil, is that for the keys in hand if the map still names their giver.
+	lent *source
+	// still has all the sources that those two have been.
+	still []*source
 	// declined is a partial part that the stream may not take, and so must not go on reading.
 	declined *storewire.Part
 }
@@ -84,7 +88,10 @@ func (s *Stream) ApplyAnswer(lane Lane) bool {
 			}
 		}
 	}
-	if a.disputed.retire(); scan.clarifies {
+	for _, still := range append(a.still, left.still...) {
+		f.sources.giveBack(still)
+	}
+	if scan.clarifies {
 		s.clarify(scan)
 	}
 	s.busy, s.knowsPromises = answer.Full, answer.KnowsPromises
@@ -125,7 +132,7 @@ func (a *attaching) applyPart(part *storewire.Part, keys region.Range) {
 func (a *attaching) applyRead(part *storewire.Part, keys region.Range) {
 	a.part, a.rank, a.word, a.asked = part, part.Rank, word{leader: a.store}, a.scan.Doubts(part)
 	if a.before = a.scan.needs[part.Asked].doubt; a.asked && a.disputed == nil && a.to.cause() != InTransit {
-		a.disputed = a.frontier.sources.add(a.store, Disputed, a.scan.answer.Tick)
+		a.disputed = a.stillAt(Disputed, a.scan.answer.Tick)
 	}
 	if a.scan.words == nil {
 		a.applyStretch(part, keys)
@@ -141,6 +148,7 @@ func (a *attaching) applyRead(part *storewire.Part, keys region.Range) {
 }
 
 func (a *attaching) applyStretch(part *storewire.Part, keys region.Range) {
+	a.lent = a.standIn(keys)
 	for z, keys := range a.frontier.zonesIn(keys) {
 		before := z.size
 		for rest, more := keys, true; more; {
@@ -163,6 +171,15 @@ func (a *attaching) applyStretch(part *storewire.Part, keys region.Range) {
 	}
 }
 
+// stillAt returns a source of the store's that will never advance. It must not be called with a zone locked.
+func (a *attaching) stillAt(cause Cause, tick region.Timestamp) *source {
+	if i := slices.IndexFunc(a.still, func(s *source) bool { return s.cause() == cause && s.tick.get() == tick }); i >= 0 {
+		return a.still[i]
+	}
+	a.still = append(a.still, a.frontier.sources.add(a.store, cause, tick))
+	return a.still[len(a.still)-1]
+}
+
 // lacks reports whether a piece is captured, and not attached to the stream.
 func (s *Stream) lacks(p piece) bool { return p.source != stopped && p.source != s.source.slot }
 
@@ -175,7 +192,7 @@ func (a *attaching) take(z *zone, at *standing, keys region.Range) *source {
 	if fits := !a.overdrawn() || z.pieces.Around(at.keys).Equal(at.keys); fits && !a.frontier.vague.rival(a.store, at.keys, at.mark) {
 		to = a.award(z, at)
 	}
-	if (to == nil || to == a.disputed) && a.to.cause() != InTransit {
+	if (to == nil || to == a.disputed || to == a.lent) && a.to.cause() != InTransit {
 		a.source.postpone(keys)
 	}
 	return to
@@ -203,7 +220,7 @@ func (a *attaching) attach(z *zone, keys region.Range, part *storewire.Part) {
 			a.source.postpone(keys)
 			continue
 		}
-		if !left && len(a.claims) > 0 {
+		if !left && to != a.lent && len(a.claims) > 0 {
 			if z.endClaim(t.keys, a.store, never); to != a.disputed {
 				z.endReport(t.keys)
 			}
@@ -213,12 +230,15 @@ func (a *attaching) attach(z *zone, keys region.Range, part *storewire.Part) {
 		// would repeat one that was resolved.
 		had.postpone(keys)
 		to.highestFloor.raise(t.stood)
-		if a.noteGivers(z, &t, had); !left {
+		to.used = true
+		unsettled := left || to == a.lent
+		if !unsettled {
+			z.forgetGivers(t.keys)
 			t.mark = 0
 		}
 		z.pieces.Set(t.keys, piece{
 			source: to.slot, floor: t.stood, rank: a.rank, mark: t.mark,
-			forked: t.forked && (!a.isNamed() || to != a.source),
+			forked: t.forked && (!a.isNamed() || to != a.source), unnamed: unsettled && !a.isNamed() && (t.unnamed || had.store != a.store),
 		})
 		for i := range later {
 			if event := &later[i]; event.Kind == storewire.Commit && event.Timestamp > t.stood {

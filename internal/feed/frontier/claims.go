@@ -27,7 +27,7 @@ type claimant struct {
 }
 
 // About what a claimant and a word take.
-const claimantBytes, wordBytes = 104, 16
+const claimantBytes, wordBytes = 112, 16
 
 // claimants has each store once. It is replaced, never changed.
 type claimants []claimant
@@ -37,6 +37,14 @@ func (c *claimants) all() claimants {
 		return nil
 	}
 	return *c
+}
+
+// of returns a store's claim, or the zero value.
+func (c claimants) of(store uint64) claimant {
+	if i := slices.IndexFunc(c, func(c claimant) bool { return c.store == store }); i >= 0 {
+		return c[i]
+	}
+	return claimant{}
 }
 
 // editClaims gives edit a copy of the claimants of each stretch of keys. Neighbours that come out alike are joined.
@@ -142,6 +150,7 @@ func (s *Stream) claim(keys region.Range, c claimant) {
 }
 
 func (z *zone) claim(keys region.Range, c claimant) {
+	z.markBack(keys, c.store)
 	for part, p := range z.pieces.Pieces(keys) {
 		if p.source == stopped || p.source == c.slot {
 			continue

@@ -78,6 +78,8 @@ type piece struct {
 	source uint32
 	// forked says that a store has released them against the map's word. No handover proves anything until the map names their store.
 	forked bool
+	// unnamed says that they went to their source's store while the map named another.
+	unnamed bool
 	// mark stands for claims that there was no room for.
 	mark mark
 	// floor is a timestamp through which the keys' changes need not be delivered, though their source

@@ -30,7 +30,7 @@ const (
 	Disputed
 	// NoMemory keys cannot be attached within the Limit.
 	NoMemory
-	// Replaced keys are Disputed ones for which the map has named another store than theirs.
+	// Replaced keys are those for which the map names another store than theirs.
 	Replaced
 	// TooManyWrites keys have more open writes than there is room for.
 	TooManyWrites
@@ -116,7 +116,7 @@ func (f *Frontier) Owners(keys region.Range, through region.Timestamp, limit int
 		for part, p := range z.pieces.Pieces(keys) {
 			s := f.sources.at(p.source)
 			owner := region.Region{ID: min(s.store, 1), Range: part, Leader: s.store}
-			if s.cause() == InTransit {
+			if s.cause() == InTransit || s.cause() == Replaced && s.tick.get() < through {
 				owner = region.Region{Range: part, Term: 1}
 			} else if s.cause() == Disputed && s.tick.get() < through {
 				owner = region.Region{Range: part}

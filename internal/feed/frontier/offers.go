@@ -11,8 +11,8 @@ import (
 // This file decides which store gets keys that several offer. Among stores that keep their obligations any choice is
 // safe, since only the owner can tick. But one that has kept keys wrongly ticks too, past the owner's writes.
 //
-// So no store gets keys on its own word. That takes the map's, or their last store's: it was heard to leave them, the next
-// has its proof of the handover, and nobody else claims them. Silence shows nothing: a leader whose events are held up looks just like
+// So no store gets keys on its own word. That takes the map's. Until then a proof of their handover takes them as far as the store
+// that the map names has ticked, if nobody else claims them. Silence shows nothing: a leader whose events are held up looks just like
 // one that is dead. Keys with two claimants go only as far as each answer of the store that the map, asked afterwards,
 // names, and not at all while the map may be about to name the other. A store that is refused, or loses keys, asks for
 // them again after its next tick.
@@ -36,6 +36,8 @@ type doubt struct {
 	tick region.Timestamp
 	// giver is their last store, and reported, unless it is 0, one that the map has named since.
 	giver, reported uint64
+	// unnamed says that the map has not been heard to name the store.
+	unnamed bool
 }
 
 type level uint8
@@ -56,7 +58,10 @@ func (d *doubt) add(other doubt) {
 	if differ(d.giver, other.giver) || differ(d.reported, other.reported) {
 		d.tick = never
 	}
-	*d = doubt{max(d.level, other.level), max(d.rank, other.rank), max(d.tick, other.tick), max(d.giver, other.giver), max(d.reported, other.reported)}
+	*d = doubt{
+		max(d.level, other.level), max(d.rank, other.rank), max(d.tick, other.tick),
+		max(d.giver, other.giver), max(d.reported, other.reported), d.unnamed || other.unnamed,
+	}
 }
 
 // wasHanded reports whether a part's keys came to its store from each that is known to have had them, since their last tick.
@@ -64,7 +69,7 @@ func (d doubt) wasHanded(part *storewire.Part) bool {
 	return part.Proof.Shows(d.giver, d.tick) && (d.reported == 0 || part.Proof.Shows(d.reported, d.tick))
 }
 
-// yields reports whether an offer needs no word from the map.
+// yields reports whether nothing that the stores have said speaks against an offer.
 func (d doubt) yields(part *storewire.Part) bool {
 	follows := d.level == vacant && (part.Rank == 0 || d.rank == 0) || d.level <= passedOn && part.Rank.Succeeds(d.rank)
 	return d.level == own || follows && d.wasHanded(part)
@@ -74,6 +79,7 @@ func (d doubt) yields(part *storewire.Part) bool {
 func (f *Frontier) doubtOf(s *source, p piece, claims claimants, through region.Timestamp) doubt {
 	had := f.sources.at(p.source)
 	d := doubt{level: vacant, rank: p.rank, tick: had.tick.get(), giver: had.store}
+	d.unnamed = (p.unnamed || had.store != s.store) && claims.report().leader != s.store
 	switch {
 	case p.source == unclaimed:
 		d.level = contested // Its owner may have yet to be heard, however long ago it was started.
@@ -111,7 +117,7 @@ func (a *attaching) isNamed() bool { return a.asked && a.word.leader == a.store 
 // award returns the source to which the offer in hand is to take a piece, or nil.
 func (a *attaching) award(z *zone, at *standing) *source {
 	named, left, reported := a.isNamed(), a.to.cause() == InTransit, a.claims.report()
-	through := never
+	had, through := a.frontier.sources.at(at.source), never
 	if left {
 		through = max(a.to.tick.get(), 1)
 	}
@@ -119,23 +125,27 @@ func (a *attaching) award(z *zone, at *standing) *source {
 	if left && a.rank < reported.rank {
 		d.reported = 0 // That store came after this one.
 	}
+	vouched, gave := a.vouched(z, at.keys), z.givers.At(at.keys.Start)
 	// Keys that move often may have left each store before the map is asked. Their terms need not rise.
-	wasOwner := d.wasHanded(a.part) || a.frontier.sources.at(at.source).store != a.store && reported.hasNamed(word{a.store, a.rank})
-	passedThrough := left && a.asked && d.level <= passedOn && wasOwner && at.rank < a.rank && a.rank < a.word.rank
-	if left && d.level <= passedOn && reported.rank.Succeeds(a.rank) {
-		d.rank = at.rank
-	}
-	if a.asked && !named {
-		d.rank = max(d.rank, a.word.rank)
-	}
+	wasOwner := (named || reported.number == 0 && !gave.outdates(a.part.Proof, had.store)) && d.wasHanded(a.part) ||
+		had.store != a.store && reported.hasNamed(word{a.store, a.rank})
+	passedThrough := left && a.asked && d.level <= passedOn && wasOwner && at.rank < a.rank && a.rank < max(a.word.rank, reported.rank) &&
+		(named || gave.gaveTowards(a.word.leader, a.part.Proof) == nil && !a.claims.mayHaveWritten(a.store, gave, through))
 	alone := at.mark.with(a.store) == markOf(a.store) && !slices.ContainsFunc(a.claims, func(c claimant) bool { return c.report.leader != a.store })
 	switch {
 	case left && a.before.level == denied && !named: // Its claim has ended with the rest.
 		return nil
-	case d.yields(a.part), passedThrough, at.source == unclaimed && alone && a.asked && a.word.leader == 0:
+	case d.yields(a.part) && (a.asked || !d.unnamed) && vouched == never, passedThrough,
+		at.source == unclaimed && alone && a.asked && a.word.leader == 0:
 		return a.to
 	case at.source == unclaimed && left && a.rank != 0 && a.rank == at.rank:
 		return a.to // The map named it before. Otherwise keys that move often might never be named in time.
+	case a.lent != nil && vouched >= a.lent.tick.get() && d.level <= passedOn && !at.forked &&
+		(had.store == a.store || a.part.Proof.Shows(had.store, had.tick.get())):
+		if a.lent.tick.get() > had.tick.get() {
+			return a.lent
+		}
+		return nil
 	case !named:
 		a.refuse(z, at)
 		return nil
@@ -184,7 +194,8 @@ func (a *attaching) refuse(z *zone, at *standing) {
 // Doubts reports whether the map must be asked about a part of the scan's answer. If so, give
 // all that it has for those keys to Mapped, and only then call Answer.
 func (c *Scan) Doubts(part *storewire.Part) bool {
-	return !c.needs[part.Asked].yields(part) && (part.Outcome <= storewire.Partial || part.Outcome == storewire.Expired)
+	d := c.needs[part.Asked].doubt
+	return (d.unnamed || !d.yields(part)) && (part.Outcome <= storewire.Partial || part.Outcome == storewire.Expired)
 }
 
 // Mapped notes a region or gap of the map that overlaps a part.

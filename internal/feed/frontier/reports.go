@@ -39,30 +39,21 @@ func (f *Frontier) Attached() (ranges []region.Range) {
 func (f *Frontier) Listed(r *region.Region) { f.report(r, false) }
 
 func (f *Frontier) report(r *region.Region, newest bool) {
-	claim := claimant{source: f.sources.at(unclaimed), report: report{word: wordOf(r), number: f.reports.Add(1)}}
+	claim := claimant{source: f.sources.at(unclaimed), report: report{word: wordOf(r), number: f.reports.Add(1), heard: f.newest.get()}}
 	// Keys that have had no store go by the map in any case. A claim matters only to an answer that is under way.
 	forUnclaimed := newest && f.RegionBytes()+f.claimBytes.Load() <= f.pieceLimit.Load()
 	var room [4]standing
 	for z, keys := range f.zonesIn(r.Range) {
 		found := room[:0]
 		for part, p := range z.pieces.Pieces(keys) {
-			for part, givers := range z.givers.Pieces(part) {
-				if beforeHandover := p.rank > claim.report.rank && givers.explain(claim.report.word); !beforeHandover {
-					found = append(found, standing{keys: part, piece: p})
-				}
-			}
+			found = append(found, standing{keys: part, piece: p})
 		}
 		for _, at := range found {
 			switch had := f.sources.at(at.source); {
 			case at.source == stopped, at.source == unclaimed && !forUnclaimed:
-			case had.store != r.Leader:
+			case had.store != r.Leader, had.cause() == InTransit, at.unnamed:
 				z.addReport(&at, claim, newest)
 				had.challenge(at.keys)
-			case had.cause() == InTransit && z.claims.At(at.keys.Start).all().report().namesAnother(r.Leader):
-				z.addReport(&at, claim, newest) // They have come back to it.
-				fallthrough
-			case at.rank <= claim.report.rank:
-				z.forgetGivers(at.keys)
 			}
 		}
 	}
@@ -72,8 +63,12 @@ func (f *Frontier) report(r *region.Region, newest bool) {
 type report struct {
 	word
 	number uint64
-	// supplants says that it came after the keys' store had them, though it does not outrank that, and is no giver's.
+	// heard is the newest tick of any store when the map was first heard to name its leader.
+	heard region.Timestamp
+	// supplants says that it came after the keys' store had them, though it does not outrank that.
 	supplants bool
+	// afterAnother says that it has replaced another store's.
+	afterAnother bool
 	// earlier has the words that it replaced, whose stores' answers may still be under way.
 	earlier *words
 }
@@ -115,6 +110,15 @@ func (c claimants) report() report {
 
 func (r report) namesAnother(store uint64) bool { return r.leader != 0 && r.leader != store }
 
+// mayHaveWritten reports whether the map had named another store before a timestamp, which has not been heard to offer or leave the keys.
+func (c claimants) mayHaveWritten(besides uint64, gave *givers, through region.Timestamp) bool {
+	r := c.report()
+	if i := gave.index(r.leader); i >= 0 && !(*gave)[i].back && (*gave)[i].tick.get() >= through {
+		return false
+	}
+	return r.namesAnother(besides) && r.heard < through && c.of(r.leader).source == nil
+}
+
 func (z *zone) addReport(at *standing, claim claimant, replace bool) {
 	// A merge keeps no history, or its stretches would never join.
 	first, _ := firstPiece(z.claims, at.keys)
@@ -123,6 +127,12 @@ func (z *zone) addReport(at *standing, claim claimant, replace bool) {
 	z.editClaims(at.keys, func(all claimants) claimants {
 		if !replace && slices.ContainsFunc(all, claimant.isReport) {
 			return all
+		}
+		claim := claim
+		if old := all.report(); old.leader == claim.report.leader {
+			claim.report.heard, claim.report.afterAnother = old.heard, old.afterAnother
+		} else {
+			claim.report.afterAnother = old.leader != 0
 		}
 		if whole {
 			claim.report.earlier = all.report().history(at.rank)

@@ -45,6 +45,8 @@ type source struct {
 	// zones counts those in which it has pieces. Once it is retired it is given no more.
 	zones   atomic.Int32
 	retired atomic.Bool
+	// used says that it has been given keys. It belongs to its stream.
+	used bool
 
 	// deferred are keys to want again once the store has ticked, which shows that it still owns what it
 	// has not left. A deposed store cannot tick, and so cannot keep asking for what it has lost. deferrals
@@ -115,6 +117,17 @@ func (t *sources) add(store uint64, state Cause, tick region.Timestamp) *source 
 		t.all.Store(new(append(all, s)))
 	}
 	return s
+}
+
+// giveBack retires a source that was added in case it was needed. If it was not, its slot is free at once.
+func (t *sources) giveBack(s *source) {
+	if s.used {
+		s.retire()
+		return
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	(*t.all.Load())[s.slot], t.free = nil, append(t.free, s.slot)
 }
 
 // retire may be called on nil.

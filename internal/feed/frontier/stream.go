@@ -331,8 +331,13 @@ func (s *Stream) leave(keys region.Range) {
 			s.leaveWhole(z, keys)
 		}
 		z.transfer(keys, s.source, s.transit)
+		z.addGiver(keys, s.source)
 		z.withdraw(keys, s.source)
 		s.countCuts(z.size - before)
+	}
+	if !s.transit.used {
+		s.frontier.sources.giveBack(s.transit)
+		s.transit = nil
 	}
 }
 
@@ -340,7 +345,7 @@ func (s *Stream) leave(keys region.Range) {
 func (z *zone) transfer(keys region.Range, from, to *source) {
 	z.pieces.Update(keys, func(p piece) piece {
 		if p.source == from.slot {
-			p.source = to.slot
+			p.source, to.used = to.slot, true
 		}
 		return p
 	})

@@ -1,6 +1,8 @@
 package frontier
 
 import (
+	"slices"
+
 	"quarry.example/quarry/internal/feed/keymap"
 	"quarry.example/quarry/internal/feed/storewire"
 	"quarry.example/quarry/region"
@@ -11,20 +13,31 @@ type Taker struct {
 	Store uint64
 	Keys  region.Range
 	doubt doubt
+	gave  *givers
 }
 
 // Proves reports whether a part of the store's, from a scan WithPromises, would get it the keys without the map.
-func (t *Taker) Proves(part *storewire.Part) bool { return t.doubt.yields(part) }
+func (t *Taker) Proves(part *storewire.Part) bool {
+	return t.doubt.yields(part) && !slices.ContainsFunc(*t.gave, func(g giver) bool { return !g.isShownBy(part.Proof) })
+}
 
-// TakerOf returns the store that alone has offered the first of some keys in transit, or nil.
-func (f *Frontier) TakerOf(keys region.Range) *Taker {
+// TakerOf returns the store that alone has offered the first of some keys in transit, or nil. Their givers must have
+// ticked through a timestamp, since one may have taken them back.
+func (f *Frontier) TakerOf(keys region.Range, through region.Timestamp) *Taker {
 	z := f.lockZone(keys.Start)
 	defer z.mu.Unlock()
 	keys, p := firstPiece(z.pieces, keymap.Clip(keys, z.keys))
 	keys, claims := firstPiece(z.claims, keys)
+	keys, gave := firstPiece(z.givers, keys)
+	if len(gave.all()) == 0 || slices.ContainsFunc(*gave, func(g giver) bool { return g.tick.get() < through }) {
+		return nil
+	}
 	for _, c := range claims.all() {
+		if claims.all().mayHaveWritten(c.store, gave, through) {
+			continue
+		}
 		if d := f.doubtOf(c.source, p, claims.all(), never); c.cause() == Ticking && d.level <= passedOn {
-			return &Taker{c.store, keys, d}
+			return &Taker{c.store, keys, d, gave}
 		}
 	}
 	return nil

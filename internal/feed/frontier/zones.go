@@ -45,7 +45,7 @@ type zone struct {
 	// pieces is nil once the zone has been merged into another.
 	pieces *keymap.Map[piece]
 	claims *keymap.Map[*claimants]
-	givers *keymap.Map[*words]
+	givers *keymap.Map[*givers]
 	holds  holdtree.Tree
 	// sources lists in order those that have pieces here, counts says how many each has, and size how many all have.
 	sources []uint32

@@ -7,11 +7,11 @@ import (
 	"quarry.example/quarry/region"
 )
 
-// maxGivers is how many handovers a feed server may be behind, and still follow them without the map.
-const maxGivers = 8
+// MaxGivers is how many handovers a feed server may be behind, and still follow them without the map.
+const MaxGivers = 8
 
 // MaxProofBytes is the length of the longest Proof.
-const MaxProofBytes = maxGivers * 20
+const MaxProofBytes = MaxGivers * 20
 
 // Proof lists the stores that have handed some keys on, one to the next, the last first. Each has two numbers: its ID, and the
 // highest timestamp that it had promised when it released them. It is empty for keys that were not handed over.
@@ -20,7 +20,7 @@ type Proof string
 // HandedOn returns the proof of the keys' next owner.
 func (p Proof) HandedOn(giver uint64, promised region.Timestamp) Proof {
 	next, d := wire.AppendUints(nil, giver, uint64(promised)), wire.Decode([]byte(p))
-	for givers := 1; givers < maxGivers && d.More(); {
+	for givers := 1; givers < MaxGivers && d.More(); {
 		if store, promised := d.Uint(), d.Uint(); store != giver {
 			next, givers = wire.AppendUints(next, store, promised), givers+1
 		}
