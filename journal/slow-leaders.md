@@ -27,7 +27,7 @@ Probes carry the sender's mean of the last six waits.
 
 **Slowness may come of leading.** An overloaded leader looks just like a starved one, and its successor would look the same three seconds later. Only trying
 tells them apart. So a leader that hands over announces its wait as *the cost of leading*, and no voter is expected to do better than that. It takes that back
-as soon as it finds itself slow as a follower too, which takes 1.5 s. Otherwise it stands until no leader has been slow for a minute, or for ten minutes.
+as soon as it finds itself slow as a follower too, which takes 1.5 s. Otherwise it stands for a minute. If the successor is slow from its start ([YA9](bugs/YA9.md)), it stands until no leader has been slow for a minute, or for ten minutes.
 
 Probes are a new kind of frame, sent only to a replica whose reply to the handshake says that it takes them. Nothing that decides an answer reads any of this.
 
@@ -97,7 +97,7 @@ Real processes on two crowded cores had no election in ten calm minutes, nor in 
 
 On [separate machines](separate-machines.md#a-second-small-visit-lost-packets-and-lost-power) no voter ever made an offer, since all were more than 5 ms rough. And 5% of loss one way counted as only 20 ms, which that jitter hid.
 Roughness is now added to an offer, in place of barring it. A window counts for up to 5%, and the share is the plain mean of three, so a burst ends sooner than under the old decay.
-Adding the roughness once cost a handover on one seed of nine, with all voters stopped half the time. It is added twice. This was run only in the simulation, where the old rule fails six seeds of six.
+Adding the roughness once cost a handover on one seed of nine, with all voters stopped half the time. It is added twice. This was run only in the simulation, where the old rule fails six seeds of six. That in turn hid a loss of 1% ([KC29](bugs/KC29.md)).
 
 ## The status
 

@@ -65,6 +65,8 @@ type window struct {
 	wait time.Duration
 	// excess is the part of that which is not distance, but stalls, queues and lost packets.
 	excess time.Duration
+	// loss is the part of excess that lost packets count for.
+	loss time.Duration
 	// disk is no part of wait. It is how long the log's writes took, which slowness fills in.
 	disk time.Duration
 }
@@ -118,14 +120,15 @@ func (p *prober) majorityTrip() window {
 	trips := []window{{}}
 	p.alert = false
 	for _, id := range p.others() {
-		sum, mean := p.trips[id], waitWindow
+		sum, mean, lost := p.trips[id], waitWindow, time.Duration(0)
 		if sum.count > 0 {
 			loss := p.losses[id]
 			loss.there.EndWindow(p.packets(id))
-			p.losses[id], mean = loss, sum.total/time.Duration(sum.count)+(loss.there.Cost+loss.back)/2
+			p.losses[id], lost = loss, (loss.there.Cost+loss.back)/2
+			mean = sum.total/time.Duration(sum.count) + lost
 			p.alert = p.alert || mean-sum.least >= slowMargin
 		}
-		trips = append(trips, window{wait: mean, excess: mean - sum.least})
+		trips = append(trips, window{wait: mean, excess: mean - sum.least, loss: lost})
 	}
 	slices.SortStableFunc(trips, func(a, b window) int { return cmp.Compare(a.wait, b.wait) })
 	return trips[len(trips)/2]

@@ -12,12 +12,16 @@ const (
 	judgedWindows = 6
 	slowFactor    = 2
 	slowMargin    = 5 * time.Millisecond
+	// lossMargin is what half a percent of lost packets counts for, which reaches a store's 99th percentile.
+	lossMargin = 20 * time.Millisecond
 	// A voter's roughness is the worst excess of its last roughWindows, but for a few. A quiet link loses
 	// few packets, so it takes longer than judgedWindows to tell that it loses none.
 	roughWindows, excusedWindows = 20, 4
 	// A cost of leading stands until no leader has been slow for calmTicks, and for longestCostTicks at most.
 	calmTicks        = int(time.Minute / TickInterval)
 	longestCostTicks = 10 * calmTicks
+	// Slow leaders prolong it only if one was slow within trialWindows of the handover. One that led well at first has a fault of its own.
+	trialWindows = 3 * judgedWindows
 )
 
 // Standing is what a voter tells the others of its waits.
@@ -106,7 +110,7 @@ func (s *slowness) tick() {
 	}
 	s.windows = s.windows[len(s.windows)-judgedWindows:]
 	id, offer := s.quickest()
-	s.own.Offer, s.own.Slow = 0, id != raft.None && s.clearlySlowerThan(offer)
+	s.own.Offer, s.own.Slow = 0, id != raft.None && s.slowBeside(offer)
 	// Distance would stay the same if it led, but stalls and losses would grow with its traffic.
 	if mean := s.mean(); keepsUp {
 		roughness := slices.Sorted(slices.Values(s.excesses[:]))[roughWindows-1-excusedWindows]
@@ -116,7 +120,8 @@ func (s *slowness) tick() {
 }
 
 func (s *slowness) reviseCostOfLeading() {
-	if s.standing(s.raft.leader).Slow {
+	confirmed := s.slowLeaderAt > s.handedOverAt
+	if s.standing(s.raft.leader).Slow && (confirmed || s.windowsSince < trialWindows) {
 		s.slowLeaderAt = s.clock.now
 	}
 	s.windowsSince++
@@ -130,9 +135,22 @@ func (s *slowness) mean() (mean window) {
 	for _, w := range s.windows {
 		mean.wait += w.wait / judgedWindows
 		mean.excess += w.excess / judgedWindows
+		mean.loss += w.loss / judgedWindows
 		mean.disk += w.disk / judgedWindows
 	}
 	return mean
+}
+
+func (s *slowness) slowBeside(offer time.Duration) bool {
+	return s.clearlySlowerThan(offer) || s.losesMoreThan(offer)
+}
+
+// losesMoreThan reports whether steady losses alone cost more than an offer. That counts the
+// network's jitter several times, so what this voter has of it too is left out.
+func (s *slowness) losesMoreThan(offer time.Duration) bool {
+	mean := s.mean()
+	offer = max(offer-(1+slowFactor)*(mean.excess-mean.loss), 0)
+	return mean.loss > offer+lossMargin && !slices.ContainsFunc(s.windows, func(w window) bool { return w.loss <= offer+slowMargin })
 }
 
 func (s *slowness) clearlySlowerThan(wait time.Duration) bool {
@@ -167,7 +185,7 @@ func (s *slowness) describe() *Slowness {
 	}
 	// As for being slow at all, the best window counts: one stall or lost packet does not make a distant voter sick.
 	distant := slices.ContainsFunc(s.windows, func(w window) bool { return w.excess <= slowFactor*quickest+slowMargin })
-	return &Slowness{Wait: s.mean().wait, Quickest: quickest, Distant: distant}
+	return &Slowness{Wait: s.mean().wait, Quickest: quickest, Distant: distant && !s.losesMoreThan(quickest)}
 }
 
 // successor is the voter that would be clearly quicker as the leader, if there is one. A new leader
@@ -176,12 +194,12 @@ func (s *slowness) successor() uint64 {
 	if s.windowsLed < judgedWindows || !s.slowNotCutOff() {
 		return raft.None
 	}
-	id, expected := s.quickest()
-	expected = max(expected, s.own.CostOfLeading)
+	id, offer := s.quickest()
+	cost := s.own.CostOfLeading
 	for _, other := range s.prober.others() {
-		expected = max(expected, s.standing(other).CostOfLeading)
+		cost = max(cost, s.standing(other).CostOfLeading)
 	}
-	if !s.clearlySlowerThan(expected) {
+	if !s.slowBeside(offer) || !s.clearlySlowerThan(cost) {
 		return raft.None
 	}
 	return id

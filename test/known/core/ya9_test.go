@@ -19,8 +19,7 @@ func TestYA9_SometimesASecondSlowLeaderStays(t *testing.T) {
 		t.Log("the first slow leader had no successor")
 		return
 	}
-	time.Sleep(20 * time.Second)
-	if !handsOver(3 * patience) {
+	if !handsOver(5 * patience) {
 		t.Fatal("the second slow leader still leads")
 	}
 }
