@@ -69,7 +69,7 @@ type Observer struct {
 // Observe needs no majority, though without one it learns only of the replicas.
 func (o *Observer) Observe(ctx context.Context) Observation {
 	shared, _, _ := o.observations.Do("", func() (any, error) {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), observeTimeout)
+		ctx, cancel := survey.WithPatience(context.WithoutCancel(ctx), observeTimeout)
 		defer cancel()
 		var seen Observation
 		var asking sync.WaitGroup

@@ -45,7 +45,7 @@ func (f Feed) Trouble() string {
 
 // Feeds asks the feed servers, all at once, how far behind they are.
 func Feeds(ctx context.Context, addresses []string, tlsConfig *tls.Config, request *quarryv1.LagRequest) []Feed {
-	ctx, cancel := context.WithTimeout(ctx, lagTimeout)
+	ctx, cancel := WithPatience(ctx, lagTimeout)
 	defer cancel()
 	feeds := make([]Feed, len(addresses))
 	var asking sync.WaitGroup

@@ -136,7 +136,7 @@ func (rs Replicas) disown(cluster uint64) {
 
 // ask fills in the replicas that have not been asked yet.
 func (rs Replicas) ask(ctx context.Context, c *client.Client) {
-	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
+	ctx, cancel := WithPatience(ctx, answerTimeout)
 	defer cancel()
 	var asking sync.WaitGroup
 	for i := range rs {
