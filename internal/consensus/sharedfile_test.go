@@ -23,7 +23,7 @@ func TestARunningReplicasMemberFileIsRefusedToAnother(t *testing.T) {
 	second.start()
 }
 
-func TestAStoppedMembersFileIsRefusedToAnother(t *testing.T) {
+func TestAFolderMayMoveToWhereAnotherMemberLeftItsFile(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3)
 	path := c[0].config.Dir + MemberFileSuffix
@@ -31,10 +31,7 @@ func TestAStoppedMembersFileIsRefusedToAnother(t *testing.T) {
 	for _, r := range c {
 		require.NoError(t, r.stop())
 	}
-	mistaken := c[1].config
-	mistaken.MemberFile = path
-	_, err := Open(mistaken, &counter{})
-	require.ErrorContains(t, err, "is of replica 1, and each needs its own")
+	c[0].config.MemberFile, c[1].config.MemberFile = filepath.Join(t.TempDir(), "member"), path
 	for _, r := range c {
 		r.start()
 	}

@@ -49,17 +49,12 @@ type memberFile struct {
 	triedAt int
 }
 
-// load follows the identity's. It refuses a folder that has been put back after its machine went on
-// to another cluster, and a file that another member needs.
+// load follows the identity's. It refuses a folder that has been put back after its machine went on to another cluster.
 func (f *memberFile) load() error {
 	r, err := readMemberRecord(f.file)
 	f.record.Store(&r)
 	f.written = &r
-	switch id := f.identity.identity; {
-	case r.isOfFellow(id):
-		return fmt.Errorf("it is of replica %d, but its member file %s is of replica %d, and each needs its own: name another with --member-file. "+
-			"If replica %[3]d no longer runs here, delete the member file", id.ID, f.file, r.ID)
-	case r.judge(id, 0, 0) == foreign:
+	if id := f.identity.identity; r.judge(id, 0, 0) == foreign {
 		return fmt.Errorf("it is of cluster %d, but its member file %s suggests that a replica has since served cluster %d here. "+
 			"If the folder is an old copy, empty it. If it was moved here, bring its own member file. "+
 			"If an earlier release made it after that cluster's time, delete the member file", id.Cluster, f.file, r.Cluster)

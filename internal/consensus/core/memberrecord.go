@@ -26,13 +26,6 @@ func (r memberRecord) isOf(id identity) bool {
 	return r.Cluster == id.Cluster && r.ID == id.ID && slices.Equal(r.Forks, id.Forks)
 }
 
-// isOfFellow reports whether the record was made by another member, while both belonged to the cluster.
-// A folder that is not whole may have taken that one's place, and have yet to record it.
-func (r memberRecord) isOfFellow(id identity) bool {
-	_, listed := r.Membership.Member(id.ID)
-	return r.Cluster == id.Cluster && slices.Equal(r.Forks, id.Forks) && r.ID != id.ID && listed && !r.Membership.Removed(r.ID) && id.whole()
-}
-
 // verdict is what a memberRecord makes of a history.
 type verdict int
 
