@@ -30,7 +30,7 @@ func check(t *testing.T, config sink.Config) error {
 
 func TestAWebhookTurnsASinkAwayBeforeItTakesOver(t *testing.T) {
 	const hangsUp = 0
-	for answer, admitted := range map[int]bool{200: true, 400: true, 409: true, 500: true, hangsUp: true, 303: false, 308: false, 401: false, 403: false, 404: false} {
+	for answer, admitted := range map[int]bool{200: true, 400: true, 409: true, 500: true, hangsUp: true, 303: false, 308: false, 401: false, 403: false, 404: false, 407: false, 421: false, 426: false} {
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			assert.Zero(t, r.ContentLength)
 			assert.Less(t, r.Header.Get("Quarry-Sequence"), "00000000000000000001")

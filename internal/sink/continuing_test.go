@@ -2,6 +2,8 @@ package sink_test
 
 import (
 	"errors"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -70,4 +72,20 @@ func TestALaterSubscriptionKeepsToThePartitionsOfTheLastRelease(t *testing.T) {
 	for _, record := range b.records() {
 		require.Zero(t, record.Partition)
 	}
+}
+
+func TestAFolderThatNamesNoSourceIsJudgedByItsMarkers(t *testing.T) {
+	cuts := [][]byte{[]byte("m")}
+	adopt := func(source sink.Source, markers ...region.Timestamp) error {
+		dir := t.TempDir()
+		markParts(t, dir, sink.Source{ID: 1, Cuts: cuts}, markers...)
+		require.NoError(t, os.RemoveAll(filepath.Join(dir, ".subscription")))
+		_, err := checkFolder(t, dir, source)
+		return err
+	}
+	require.ErrorContains(t, adopt(sink.Source{ID: 2, Cuts: cuts}, 9, 9), "is for another subscription")
+	require.ErrorContains(t, adopt(sink.Source{ID: 2, Cuts: cuts, After: 7}, 9, 7), "which keys each part had")
+	require.ErrorContains(t, adopt(sink.Source{ID: 2, Cuts: cuts, After: 7}, 7, 7, 9), "which keys each part had")
+	require.NoError(t, adopt(sink.Source{ID: 2, Cuts: cuts, After: 9}, 9, 9))
+	require.NoError(t, adopt(sink.Source{Cuts: cuts}, 9, 7))
 }

@@ -46,6 +46,7 @@ var turnedAway = []error{
 	status(http.StatusMovedPermanently), status(http.StatusFound), status(http.StatusSeeOther),
 	status(http.StatusTemporaryRedirect), status(http.StatusPermanentRedirect),
 	status(http.StatusUnauthorized), status(http.StatusForbidden), status(http.StatusNotFound), status(http.StatusMethodNotAllowed), status(http.StatusGone),
+	status(http.StatusProxyAuthRequired), status(http.StatusMisdirectedRequest), status(http.StatusUpgradeRequired),
 }
 
 // errRejected matches every status that does not ask for another try.

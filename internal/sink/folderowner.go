@@ -21,31 +21,44 @@ const ownerDir = ".subscription"
 
 func (f *folder) Check(_ context.Context, source Source) error {
 	markers := f.lastMarkers(len(source.Cuts) + 1)
-	marked := slices.Min(markers)
-	if source.After != 0 && marked == 0 && slices.Max(markers) != 0 {
+	if source.After != 0 && slices.Min(markers) == 0 && slices.Max(markers) != 0 {
 		return fmt.Errorf("some parts of %s have no marker, so they lack what came before --after: "+
 			"leave --after out, and if that is refused too, send to a new folder", f.root)
 	}
 	f.source = source.byParts()
-	err := f.claim(marked)
+	err := f.claim(markers)
 	f.source.After = 0 // The operator spoke only of the owner at the start.
 	return err
 }
 
-// lastMarkers has one for each of so many parts, or 0 for a part that has had none. A subscription without parts counts as one.
+// lastMarkers has one for each of so many parts and any others in the folder, or 0 for a part that has had none.
+// A subscription without parts counts as one.
 func (f *folder) lastMarkers(parts int) (markers []region.Timestamp) {
-	last := func(of *folder) region.Timestamp {
-		entries, _ := os.ReadDir(of.dir)
-		return of.lastMarker(entries)
-	}
-	for index := range parts {
-		markers = append(markers, max(last(f.part(index)), last(f)))
+	whole, _ := os.ReadDir(f.root)
+	for index := range region.MaxSubscriptionParts {
+		part := f.part(index)
+		if entries, err := os.ReadDir(part.dir); err == nil || index < parts {
+			markers = append(markers, max(part.lastMarker(entries), f.lastMarker(whole)))
+		}
 	}
 	return markers
 }
 
-// claim refuses another subscription's folder, and makes any other this one's. marked is the lowest of its last markers.
-func (f *folder) claim(marked region.Timestamp) error {
+// mayAdopt judges a folder that has been written, and does not say by which source: it is from before v0.7.0, or was copied without ownerDir.
+func (f *folder) mayAdopt(markers []region.Timestamp) error {
+	lowest := slices.Min(markers)
+	// A marker that its reader has deleted leaves no trace in such a folder.
+	if !f.source.mayFollow(unnamed, cmp.Or(lowest, f.source.After)) {
+		return anothers(f.root)
+	}
+	if f.source.ID != 0 && len(markers) > 1 && (lowest == 0 || lowest != slices.Max(markers)) {
+		return fmt.Errorf("%s does not say which keys each part had, so one's marker could hide another's changes: send to a new folder", f.root)
+	}
+	return nil
+}
+
+// claim refuses another subscription's folder, and makes any other this one's.
+func (f *folder) claim(markers []region.Timestamp) error {
 	if err := makeDurably(f.root); err != nil {
 		return err
 	}
@@ -54,11 +67,17 @@ func (f *folder) claim(marked region.Timestamp) error {
 	if err != nil {
 		return err
 	}
-	// Before v0.7.0, a marker that its reader had deleted left no trace.
-	remade := !f.source.mayFollow(unnamed, cmp.Or(marked, f.source.After)) && !slices.ContainsFunc(entries, func(e os.DirEntry) bool { return e.Name() == ownerDir })
+	written, claimed := slices.Max(markers) != 0, false
 	for _, entry := range entries {
-		if other, found := strings.CutPrefix(entry.Name(), ownerDir+"-"); found && (other != name || remade) {
+		other, found := strings.CutPrefix(entry.Name(), ownerDir+"-")
+		if found && other != name {
 			return anothers(f.root)
+		}
+		written, claimed = written || found, claimed || entry.Name() == ownerDir
+	}
+	if written && !claimed {
+		if err := f.mayAdopt(markers); err != nil {
+			return err
 		}
 	}
 	dir, own := filepath.Join(f.root, ownerDir), name+"-"+f.source.String()
@@ -66,7 +85,7 @@ func (f *folder) claim(marked region.Timestamp) error {
 	if err != nil {
 		return err
 	}
-	if source, sameName := strings.CutPrefix(owner, name+"-"); !sameName || !f.source.mayFollow(source, marked) {
+	if source, sameName := strings.CutPrefix(owner, name+"-"); !sameName || !f.source.mayFollow(source, slices.Min(markers)) {
 		return anothers(f.root)
 	}
 	if owner != own {

@@ -126,7 +126,18 @@ func (s *Sink) moveParts(ctx context.Context) error {
 	return err
 }
 
-// check waits for the destination before anything is taken over. Meanwhile it keeps the subscription from expiring.
+// awaitFeed returns once the feed servers of some keys can be reached.
+func (s *Sink) awaitFeed(ctx context.Context, keys region.Range) error {
+	return outlast(ctx, s.Logger, func() error {
+		feed, err := s.Client.Subscribe(ctx, client.SubscribeOptions{Range: keys})
+		if err != nil {
+			return err
+		}
+		return feed.Close()
+	})
+}
+
+// check waits for the destination and the feed before anything is taken over. Meanwhile it keeps the subscription from expiring.
 func (s *Sink) check(ctx context.Context, saved client.NamedSubscription) error {
 	var ancestors []uint64
 	if err := outlast(ctx, s.Logger, func() (err error) { ancestors, err = s.Client.RestoredFrom(ctx); return err }); err != nil {
@@ -140,7 +151,13 @@ func (s *Sink) check(ctx context.Context, saved client.NamedSubscription) error 
 	for _, part := range saved.Parts[min(1, len(saved.Parts)):] {
 		source.Cuts = append(source.Cuts, part.Range.Start)
 	}
-	go func() { checked <- s.To.Check(ctx, source) }()
+	go func() {
+		err := s.To.Check(ctx, source)
+		if err == nil && len(saved.Parts) == 0 {
+			err = s.awaitFeed(ctx, saved.Range)
+		}
+		checked <- err
+	}()
 	for ttl := saved.TTL; ; {
 		select {
 		case err := <-checked:

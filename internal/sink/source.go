@@ -39,10 +39,11 @@ func (s Source) String() string {
 
 // mayFollow says whether it may write where one of its name, with the given String, has sent everything up to marked.
 func (s Source) mayFollow(written string, marked region.Timestamp) bool {
-	continues := s.After != 0 && s.After <= marked
 	if written == unnamed {
-		return s.ID == 0 || continues
+		// It may be this one's own, whose checkpoint is rightly past the marker.
+		return s.ID == 0 || s.After != 0 && marked != 0
 	}
+	continues := s.After != 0 && s.After <= marked
 	_, keys, _ := strings.Cut(s.String(), "-")
 	return written == s.String() || continues && strings.HasSuffix(written, "-"+keys)
 }

@@ -40,6 +40,8 @@ func TestATopicOfTheLastReleaseTakesNoLaterSubscription(t *testing.T) {
 	b.markAsLastRelease()
 	_, err := b.openFor(sink.Source{ID: 1}, owner)
 	require.ErrorContains(t, err, "is for another subscription")
+	_, err = b.openFor(sink.Source{ID: 1, After: 10}, owner)
+	require.NoError(t, err)
 	to, err := b.openFor(sink.Source{}, owner)
 	require.NoError(t, err)
 	require.EqualValues(t, 9, to.Marked())

@@ -42,6 +42,7 @@ type webhook struct {
 	portion  portion
 	// failures counts the quick ones since changes were last taken.
 	failures int
+	throttle throttle
 	// transport is nil until a request needs it.
 	transport *http.Transport
 }
@@ -100,7 +101,7 @@ func (w *webhook) writePortion(ctx context.Context, changes []region.Change) (in
 		if err := lines.Encode(ChangeLine(changes[count])); err != nil {
 			return 0, backoff.Permanent(err)
 		}
-		if count > 0 && body.Len() > w.portion.bytes {
+		if count > 0 && body.Len() > w.throttle.limit(w.portion.bytes) {
 			body.Truncate(before)
 			break
 		}
@@ -112,9 +113,11 @@ func (w *webhook) writePortion(ctx context.Context, changes []region.Change) (in
 		if count < len(changes) {
 			w.portion.taken(time.Since(began))
 		}
+		w.throttle.taken(body.Len())
 		w.failures = 0
 		return count, nil
 	case errors.Is(err, status(http.StatusTooManyRequests)):
+		w.throttle.refused(count, body.Len())
 		return 0, err
 	case isAny(err, rejected) || time.Since(began) > w.portion.budget:
 		return 0, w.portion.failed(changes[:count], body.Len(), err)

@@ -3,12 +3,15 @@ package sink
 import (
 	"io"
 	"net/http"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
 
 	"quarry.example/quarry/region"
 )
@@ -91,6 +94,29 @@ func TestAnOutageKeepsNoRequestsShort(t *testing.T) {
 			require.NoError(t, to.Write(ctx, make([]region.Change, 5)))
 			require.NoError(t, to.Write(ctx, make([]region.Change, 1000)))
 			require.Less(t, requests.Load()-failures, int64(20), "after %d failures", failures)
+		})
+	}
+}
+
+func TestAWebhookWithARateLimitIsKeptNearIt(t *testing.T) {
+	for _, inBytes := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			// Either limit passes 2,000 bytes a second.
+			requests, bytes := rate.NewLimiter(0.2, 1), rate.NewLimiter(2000, 3000)
+			var taken atomic.Int64
+			ctx, to := new(pipes).serve(t, false, func(w http.ResponseWriter, r *http.Request) {
+				_, _ = io.ReadAll(r.Body)
+				if inBytes && bytes.AllowN(time.Now(), int(r.ContentLength)) || !inBytes && requests.Allow() {
+					taken.Add(r.ContentLength)
+					return
+				}
+				w.WriteHeader(http.StatusTooManyRequests)
+			})
+			began := time.Now()
+			to.(*webhook).MaxBytes = 10_000
+			require.NoError(t, to.Open(ctx, 1, func() error { return nil }))
+			require.NoError(t, to.Write(ctx, slices.Repeat([]region.Change{{Value: []byte(strings.Repeat("v", 200))}}, 6000)))
+			require.Greater(t, float64(taken.Load())/time.Since(began).Seconds(), 1000.0)
 		})
 	}
 }
