@@ -24,3 +24,5 @@ My first version rounded lengths to 4 KiB, and broke the simulation's bounds on 
 
 In one history, the replica crashes after entry 5. In the other, it crashes after entry 9, and a tool that sets the file's length first breaks off after entry 5. Both files have five entries and then zeros. A copy of a running replica is the same.
 A segment that an earlier release wrote has neither mark, and a cut at just one of those lengths passes too. `go run ./test/known BR7` shows the first.
+
+**A copy that lacked an earlier file** was refused as damaged even with `--incomplete`, as a model acting as tester noticed. It now counts as incomplete, and with the flag the log ends before the gap. `TestWhatIsLeftOfALogEndsBeforeAMissingFile` shows it.

@@ -14,8 +14,8 @@ import (
 	"quarry.example/quarry/server/internal/consensus/disk"
 )
 
-// ErrShort is the damage of a log that ends before Options.Reached, or sooner than its own files show.
-var ErrShort = fmt.Errorf("%w: the log, or its end, is missing", disk.ErrDamaged)
+// ErrShort is the damage of a log that ends before Options.Reached, or lacks a part that its own files show.
+var ErrShort = fmt.Errorf("%w: the log, or a part of it, is missing", disk.ErrDamaged)
 
 // Options say how to open a log.
 type Options struct {
@@ -59,10 +59,15 @@ func OpenReadOnly(folder disk.Folder, snapshot Position, reached Mark) (*Log, Co
 	return open(&replay{Log: &Log{folder: folder, options: options}, readOnly: true})
 }
 
-// OpenWhatIsLeft is OpenReadOnly for a log that may lack its end.
+// OpenWhatIsLeft is OpenReadOnly for a log that may lack parts. It ends before the first of them.
 func OpenWhatIsLeft(folder disk.Folder, snapshot Position) (*Log, Contents, error) {
-	options := Options{Snapshot: snapshot, OnDamage: func(cause error) error { return cause }}
-	return open(&replay{Log: &Log{folder: folder, options: options}, readOnly: true, dropped: true})
+	options := Options{Snapshot: snapshot, OnDamage: func(cause error) error {
+		if errors.Is(cause, ErrShort) {
+			return nil
+		}
+		return cause
+	}}
+	return open(&replay{Log: &Log{folder: folder, options: options}, readOnly: true})
 }
 
 func open(r *replay) (*Log, Contents, error) {
@@ -97,7 +102,7 @@ func (r *replay) run() error {
 	}
 	snapshot := r.options.Snapshot
 	if r.base > snapshot.Index {
-		if err := r.options.OnDamage(fmt.Errorf("%w: the entries from %d to %d are missing", disk.ErrDamaged, snapshot.Index+1, r.base)); err != nil {
+		if err := r.options.OnDamage(fmt.Errorf("%w: the entries from %d to %d", ErrShort, snapshot.Index+1, r.base)); err != nil {
 			return err
 		}
 	}
@@ -299,11 +304,16 @@ func (r *replay) laterWriteExists(s *segment) bool {
 }
 
 func (r *replay) dropAfter(i int) error {
-	s := r.live[i]
-	if err := r.options.OnDamage(fmt.Errorf("%s: %w at offset %d", s.name, disk.ErrDamaged, s.end)); err != nil {
+	s, next, cause := r.live[i], r.live[i+1:], disk.ErrDamaged
+	if len(next) > 0 && (next[0].header.Sequence != s.header.Sequence+1 || s.length < int64(next[0].header.PreviousEnd)) {
+		cause = ErrShort
+	}
+	if err := r.options.OnDamage(fmt.Errorf("%s: %w at offset %d", s.name, cause, s.end)); err != nil {
 		return err
 	}
-	r.dropped = true
+	if r.dropped = true; r.readOnly {
+		r.live, r.free = r.live[:i+1], append(r.free, next...)
+	}
 	for len(r.live) > i+1 {
 		last := r.current()
 		r.live = r.live[:len(r.live)-1]
