@@ -53,6 +53,9 @@ func (s mapService) checkKin(ctx context.Context, store uint64, folder *quarryv1
 	var unless string
 	if len(lineage) == 0 && s.state.Closure() != nil {
 		unless = fmt.Sprintf(", or if you know that both were restored from the same cluster, add --accept-cluster %d when you name the stores, and start it again", folder.GetClusterId())
+	} else if len(lineage) == 0 {
+		unless = fmt.Sprintf(". If you know that both were restored from the same cluster, restore a new backup of this one with every store, and add --accept-cluster %d when you name them: "+
+			"this one has opened without it, and may serve the same keys", folder.GetClusterId())
 	}
 	return refusal.OldFolder.Because("store %d's folder belongs to another cluster, %d: check the endpoints%s", store, folder.GetClusterId(), unless)
 }

@@ -14,3 +14,4 @@
 
 **Left.** The wait remains if v0.6.0 did the conversion, or if a reset had taken regions from the store that was given up. It ends with the survey. `test/known/placement` shows the first.
 The table of version 6 has one flag for resets and restores alike, so it no longer says which of them this was. To read the map again at version 7 was not tried.
+By reading, it would not be safe: after a reset, the map's report of a key may itself come from an old copy.

@@ -11,3 +11,5 @@ It has two faults. With five peers, one that has applied the merge no longer vot
 The way that remains is to carry the right region's log in the entry, or a snapshot of it once that is cut.
 
 **Case.** `TestKC22_AMergeEndsWhileAPeerIsDown`, in test/known/stores.
+
+No promise covers a merge while a peer is down, or an example's memory. The regions go on serving, so both are missing features.

@@ -53,6 +53,9 @@ func ClosureAdvice(c *client.Closure, registered []client.Store) string {
 		return fmt.Sprintf(closed+". Name every store that is left, with any that have yet to start: `%s`.%s", naming, feeds)
 	case len(c.Omitted) > 0:
 		return fmt.Sprintf(closed+", since these stores have not been named: %s. Whatever only they hold would be lost. Start them and run `%s`, or if they are gone for good, name the others again with --yes.", StoreList(c.Omitted), naming)
+	case len(c.Awaited) > 0 && c.Claims && !c.AcceptOldFolders:
+		return fmt.Sprintf(closed+" until these stores have registered: %s. Restart them on their newest folders. If only an older folder is left, which a store's log then says, "+
+			"name the stores again with --accept-old-folders, and lose what it lacks. If none is left, run `quarry store remove %d --give-up-keys`.", StoreList(c.Awaited), c.Awaited[0])
 	case len(c.Awaited) > 0:
 		return fmt.Sprintf(closed+" until these stores have registered: %s. Restart them, or if one is gone for good, run `quarry store remove %d --give-up-keys`.", StoreList(c.Awaited), c.Awaited[0])
 	default:
