@@ -43,6 +43,9 @@ func (n *Node) CheckHealth(ctx context.Context) Health {
 	if health.Reason != "" {
 		reasons = append(reasons, health.Reason)
 	}
+	if n.files.hangs() {
+		reasons = append(reasons, snapshotHangs)
+	}
 	if status.MemberFileTrouble != nil {
 		reasons = append(reasons, status.MemberFileTrouble.Error())
 	}

@@ -61,6 +61,7 @@ func (h *host) Pace(bytes int) error {
 	if h.pacer.WaitN(h.alive, min(bytes, h.pacer.Burst())) != nil {
 		return ErrStopped
 	}
+	h.files.step()
 	return nil
 }
 
@@ -113,6 +114,10 @@ func (n *Node) runQueue(kind core.Queue, q *workQueue) {
 }
 
 func (n *Node) runJob(kind core.Queue, j job) {
+	if kind == core.FileQueue {
+		n.files.setBusy(true)
+		defer n.files.setBusy(false)
+	}
 	began := time.Now()
 	err := j.work()
 	if kind == core.LogQueue {

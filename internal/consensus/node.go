@@ -40,6 +40,7 @@ type Node struct {
 	member *heldMemberFile
 	syncs  *syncTimes
 	pacer  *rate.Limiter
+	files  fileWork
 	// opened is where the monotonic clock starts.
 	opened time.Time
 	clock  quorumtime.Clock
@@ -67,6 +68,8 @@ type Node struct {
 	propose wake.Signal
 	idle    wake.Signal // no proposal awaits its commit
 	reads   readBatches
+
+	diskHangs atomic.Bool
 }
 
 // Open locks and reads the data folder. The application is first called in Run.
@@ -262,7 +265,8 @@ func (n *Node) pollCore(ctx context.Context, question func() bool) error {
 func (n *Node) runTicks() {
 	ticker := time.NewTicker(core.TickInterval)
 	defer ticker.Stop()
-	for n.do(n.core.Tick) == nil {
+	tick := func() { n.core.Tick(); n.watchDisk() }
+	for n.do(tick) == nil {
 		<-ticker.C
 	}
 }

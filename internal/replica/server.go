@@ -107,7 +107,7 @@ func Open(config Config) (*Server, error) {
 	s.surveyor = surveying.New(s.state, surveyService{s})
 	s.reads = reading.New(s.node, s.state)
 	s.timestamps = timestamps.New(s.node, s.state, s.writes)
-	s.topology.describe = func() *quarryv1.StatusResponse { return s.role(s.node.Status()) }
+	s.topology.describe = s.routing
 	for _, op := range s.listOperations() {
 		op.storesRequest = storesRequest(op.method)
 		s.operations[op.method] = &op
@@ -140,6 +140,13 @@ func (s *Server) peerDialler(config *tls.Config) func(context.Context, uint64, s
 		address = s.detours.address(id, address, node != nil && node.Phase() == consensus.Serving)
 		return dial.Framed(ctx, address, config, security.Replica, peerProtocol)
 	}
+}
+
+// routing is the role that framed clients are told. A hung disk holds up backups at once, and reads before long.
+func (s *Server) routing() *quarryv1.StatusResponse {
+	status := s.role(s.node.Status())
+	status.Stuck = status.Stuck || s.node.DiskHangs()
+	return status
 }
 
 // Address returns the host and port that the replica listens on.

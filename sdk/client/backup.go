@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc"
@@ -35,10 +36,11 @@ func (c *Client) BackupAndKeep(ctx context.Context, to io.Writer, keep func() er
 }
 
 // fetchBackup tries again until the first byte. The Timeout limits when a try may start, since a good one may take longer.
+// It begins again at the first failure, which may come late.
 func (c *Client) fetchBackup(ctx context.Context, to io.Writer) error {
 	trying, cancel := context.WithCancel(ctx)
 	defer cancel()
-	deadline := time.Now().Add(c.config.Timeout)
+	deadline := sync.OnceValue(func() time.Time { return time.Now().Add(c.config.Timeout) })
 	limit := time.AfterFunc(c.config.Timeout, cancel)
 	defer limit.Stop()
 	var outcome, cause error
@@ -52,7 +54,7 @@ func (c *Client) fetchBackup(ctx context.Context, to io.Writer) error {
 		}
 		if err != nil {
 			cause = refusal.From(err)
-			limit.Reset(time.Until(deadline))
+			limit.Reset(time.Until(deadline()))
 			return err
 		}
 		beat.answered()

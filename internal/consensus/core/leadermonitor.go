@@ -14,6 +14,9 @@ const (
 	hungDiskTicks = 500
 )
 
+// HungDisk is how long a disk may get no further before it counts as hung.
+const HungDisk = hungDiskTicks * TickInterval
+
 // leaderMonitor decides whether this replica should go on leading.
 type leaderMonitor struct {
 	logger   *slog.Logger

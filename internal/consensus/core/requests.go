@@ -20,6 +20,12 @@ func (c *Core) Read(done func(index uint64, err error)) { c.reads.add(done) }
 // applied. Unless done gets an error, the caller must call Unpin.
 func (c *Core) Pin(done func(file string, err error)) { c.snapshots.requestPin(done) }
 
+// FailPins ends the calls of Pin that still wait.
+func (c *Core) FailPins(cause error) { c.snapshots.answerPins(cause) }
+
+// LogHangs reports whether the write in progress has taken HungDisk.
+func (c *Core) LogHangs() bool { return c.writer.writeTicks() >= hungDiskTicks }
+
 // Unpin ends a reading of a snapshot, which had the given result. A snapshot
 // that was found damaged is replaced.
 func (c *Core) Unpin(file string, result error) { c.snapshots.unpin(file, result) }

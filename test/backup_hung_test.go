@@ -1,0 +1,53 @@
+package test
+
+import (
+	"context"
+	"io"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/server/internal/ops/localcluster"
+)
+
+func TestABackupLeavesAReplicaWhoseDiskHangs(t *testing.T) {
+	var disk sync.RWMutex
+	c := startCluster(t, localcluster.Config{Replicas: 1, Prepare: func(p *localcluster.Process) error {
+		if p.Name == "meta-2" {
+			p.HoldDiskCalls(func() time.Duration { disk.RLock(); defer disk.RUnlock(); return 0 })
+		}
+		return nil
+	}})
+	learner := c.startSpare()
+	c.quarry("member", "add", "--learner", learner.Addr)
+	c.waitHealthy()
+	backUp := func(config client.Config) error {
+		caller, err := client.New(config)
+		require.NoError(t, err)
+		defer caller.Close()
+		ctx, cancel := context.WithTimeout(t.Context(), patience)
+		defer cancel()
+		err = caller.Backup(ctx, io.Discard)
+		require.NoError(t, ctx.Err(), "the backup hung")
+		return err
+	}
+
+	disk.Lock()
+	mend := sync.OnceFunc(disk.Unlock)
+	defer mend()
+	require.NoError(t, backUp(client.Config{Endpoints: []string{learner.Addr}, Timeout: patience}))
+	alone := client.Config{Endpoints: []string{learner.Addr}, OnlyEndpoints: true, Timeout: time.Second}
+	require.Eventually(t, func() bool {
+		err := backUp(alone)
+		return err != nil && strings.Contains(err.Error(), "disk hangs")
+	}, patience, 20*time.Millisecond)
+	c.awaitStatus("its disk has")
+
+	mend()
+	alone.Timeout = patience
+	require.NoError(t, backUp(alone))
+}
