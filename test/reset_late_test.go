@@ -109,7 +109,7 @@ func TestASplitThatIsAskedForAgainIsSavedInOneStep(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, localcluster.Config{Replicas: 1})
 	announce(t, c.Client, regionOf(1, "a", "d", 1, 10))
-	c.quarry("reset-range", "--prefix", "x", "--yes")
+	c.quarry("reset-range", "--prefix", "c", "--yes")
 
 	var pieces []region.Report
 	for i := range rune(3) {

@@ -6,7 +6,6 @@ import (
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/server/internal/consensus"
-	"quarry.example/quarry/server/internal/replica/state"
 )
 
 // clusterService holds the operations on the consensus node.
@@ -31,7 +30,6 @@ func (s clusterService) Status(ctx context.Context, request *quarryv1.StatusRequ
 	if !status.Serving && status.Leader == status.Id {
 		status.Leader = 0 // It may have been deposed without hearing of it.
 	}
-	status.ClusterVersion, status.NewestVersion = uint32(s.state.Version()), uint32(state.Newest)
 	status.Regions, status.Gaps, status.Stores = stats.Regions, stats.Gaps, uint64(s.state.StoreCount())
 	status.DepartedIds, status.MapMemoryBytes = uint64(stats.DepartedIDs), uint64(stats.MemoryBytes)
 	status.IndexReady, status.IndexPosition, status.IndexBacklog = stats.IndexReady, stats.IndexPosition, uint64(stats.IndexBacklog)

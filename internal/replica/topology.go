@@ -13,6 +13,7 @@ import (
 	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/server/internal/consensus"
 	"quarry.example/quarry/server/internal/consensus/core"
+	"quarry.example/quarry/server/internal/replica/state"
 	"quarry.example/quarry/server/internal/transport/framedserver"
 )
 
@@ -45,7 +46,8 @@ func (s *Server) role(node consensus.Status) *quarryv1.StatusResponse {
 	status := &quarryv1.StatusResponse{
 		ClusterId: node.ClusterID, Id: node.ID, Leader: node.Leader, Term: node.Term,
 		Serving: node.Phase == consensus.Serving, Phase: node.Phase.String(), Reason: node.Reason,
-		Behind: s.reads.Behind() || distant, Stuck: s.reads.Stuck(), Gateways: s.gateways.list(), ClusterVersion: uint32(s.state.Version()),
+		Behind: s.reads.Behind() || distant, Stuck: s.reads.Stuck(), Gateways: s.gateways.list(),
+		ClusterVersion: uint32(s.state.Version()), NewestVersion: uint32(state.Newest),
 	}
 	for _, m := range node.Members {
 		status.Members = append(status.Members, &quarryv1.Member{Id: m.ID, Address: m.Address, Learner: m.Learner, Joining: m.Joining})

@@ -6,6 +6,6 @@
 
 **Cause.** Both protocols grew in v0.6.0, and the old programs cannot be changed.
 
-**Not fixed.** Neither shows if the programs are upgraded in the changelog's order. A cure would be code in the new programs for the old ones alone, and none was tried.
+**The gateway's part is fixed** with [MP1](MP1.md): the store goes round it. Its case, with the program of v0.5.0, then passed.
 
-**Test.** The known case, for the gateway.
+**The feed server's is not.** It does not show if the programs are upgraded in the changelog's order. A cure would be code in the new programs for the old ones alone, and none was tried.

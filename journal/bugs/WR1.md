@@ -6,4 +6,9 @@
 
 **Cause.** Under [the rule for resets](../after-a-reset.md) a full report is asked for again, while the short one behind it is saved.
 
-**Open.** The attempt for [WR8](WR8.md) mended it only for keys that were never reset. The known case shows it.
+**Fix.** Short reports are held to the same rule, and only by resets of their own keys. A report with no counter waits in the client for any of its region that gave an older position.
+The first attempt for [WR8](WR8.md) had mended it only for keys that were never reset.
+
+**Cost.** A store without counters can wait a round trip, if it reports one region twice within that time.
+
+**Tests.** `TestAResetLeavesARegionsReportsInOrder`, `TestAReportWithNoCounterWaitsForOneThatGaveAnOlderPosition`.

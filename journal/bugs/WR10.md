@@ -6,4 +6,4 @@
 
 **Cause.** The attempt for [WR8](WR8.md) went by amnesties, and those of the early steps had ended.
 
-**Fix.** That attempt is undone. `TestASplitFromBeforeAResetIsAskedForWhole` fails with it.
+**Fix.** That attempt is undone. `TestALongResetHoldsUpOnlyTheKeysOfEachStep` sends late reports once the amnesties have ended.

@@ -6,4 +6,8 @@
 
 **Cause.** Under [the rule for resets](../after-a-reset.md), each step makes every full report on its way too old, whatever its keys.
 
-**Open.** Asking again only for reports that touch an amnesty passed the case, but caused [WR10](WR10.md), and is undone. Left to try: one range around all that was ever reset, which never lapses. The known case shows it.
+**Fix.** The tree keeps when each key was last reset, and never forgets it. An earlier attempt went by amnesties, which lapse, and caused [WR10](WR10.md).
+
+**Cost.** Up to 1,024 keys and positions in a snapshot of format 7.
+
+**Tests.** `TestAResetHoldsUpNoReportOfOtherKeys`, `TestALongResetHoldsUpOnlyTheKeysOfEachStep`.

@@ -35,8 +35,6 @@ type pool struct {
 	// seen returns the highest log position that the client has been told of. Replicas hold an operator's vouching against it.
 	seen       func() uint64
 	firstWrite sync.Once
-	// takesSeen says that a replica has shown a cluster version at which reports may give a position.
-	takesSeen atomic.Bool
 
 	mu      sync.Mutex
 	state   *topology.State
@@ -258,9 +256,6 @@ func (s *statusCall) Answered(from *framed.Conn, body []byte, err error) {
 	s.pool.step(func(now time.Time) {
 		if l := s.pool.links[s.ask.Way]; l != nil && l.Conn == from {
 			s.pool.state.Answered(s.ask, status, err, now)
-			if status.GetClusterVersion() >= wire.SeenVersion && status.GetClusterId() == s.pool.state.ClusterID() {
-				s.pool.takesSeen.Store(true)
-			}
 		}
 	})
 }

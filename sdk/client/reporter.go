@@ -279,12 +279,16 @@ func (r *Reporter) nextFrame() *frame {
 	if atRisk != nil && slices.ContainsFunc(r.frames, func(f *frame) bool { return slices.ContainsFunc(f.reports, atRisk) }) {
 		return nil
 	}
+	seen := max(r.client.pool.seen(), 1)
+	if couldPass(reports, seen, r.frames) {
+		return nil
+	}
 	f := r.next
 	r.next = nil
 	if f == nil {
 		f = spareFrames.Get().(*frame)
 	}
-	f.fill(r, r.backlog.take(len(reports), f.reports), atRisk)
+	f.fill(r, r.backlog.take(len(reports), f.reports), seen, atRisk)
 	r.frames, r.sent = append(r.frames, f), r.sent+len(f.reports)
 	return f
 }

@@ -20,6 +20,8 @@ type frame struct {
 	// counts is how much it takes of maxFrames.
 	counts   int
 	contents contents
+	// seen is the Seen of all its reports.
+	seen uint64
 }
 
 // messagesWorth returns how many full messages these reports would make. Only a split or merge by itself can be longer than one.
@@ -39,12 +41,8 @@ var spareFrames = sync.Pool{New: func() any { return new(frame) }}
 
 func (f *frame) encode() []byte {
 	encoder := wire.ReportEncoder{Buf: f.body[:0]}
-	var seen uint64
-	if pool := f.reporter.client.pool; pool.takesSeen.Load() {
-		seen = max(pool.seen(), 1)
-	}
 	for i := range f.reports {
-		f.reports[i].Seen = seen
+		f.reports[i].Seen = f.seen
 		encoder.Add(&f.reports[i].Report, f.reports[i].piece > 0)
 	}
 	f.body = encoder.Buf
@@ -82,12 +80,30 @@ func atRiskFrom(next []queued) func(queued) bool {
 	}
 }
 
-func (f *frame) fill(r *Reporter, reports []queued, atRisk func(queued) bool) {
+// couldPass reports whether a report in next that has no counter could be saved, with the position seen, while an earlier one of
+// its region is asked for again for giving an older position. That one would then be saved over it.
+func couldPass(next []queued, seen uint64, sent []*frame) bool {
+	var uncounted []uint64
+	for i := 0; i < len(next) && len(sent) > 0; i++ {
+		if next[i].Counter == 0 {
+			uncounted = append(uncounted, next[i].ID)
+		}
+	}
+	slices.Sort(uncounted)
+	return uncounted != nil && slices.ContainsFunc(sent, func(f *frame) bool {
+		return f.seen < seen && slices.ContainsFunc(f.reports, func(q queued) bool {
+			_, found := slices.BinarySearch(uncounted, q.ID)
+			return found
+		})
+	})
+}
+
+func (f *frame) fill(r *Reporter, reports []queued, seen uint64, atRisk func(queued) bool) {
 	// A short one might have to be sent again in full.
 	for i := 0; atRisk != nil && i < len(reports); i++ {
 		reports[i].Short = reports[i].Short && !atRisk(reports[i])
 	}
-	f.reporter, f.reports = r, reports
+	f.reporter, f.reports, f.seen = r, reports, seen
 	f.counts, f.contents = messagesWorth(reports), contentsOf(len(reports), countFull(reports))
 }
 

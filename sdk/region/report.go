@@ -8,7 +8,7 @@ type Report struct {
 	Region
 	// Counter rises with each report that this leader makes of the region in this term.
 	Counter uint64
-	// Seen is a log position that the sender had been told of when it sent this in full, or 0 if it does not say. It shows that
+	// Seen is a log position that the sender had been told of when it sent this, or 0 if it does not say. It shows that
 	// the report was sent after a reset. The Go client sets it by itself.
 	Seen uint64
 	// Unmeasured says that Bytes and Keys are unknown, so the map keeps the size it has for this
@@ -32,7 +32,7 @@ const (
 	Saved Verdict = iota
 	// Outdated means that the map holds something newer for the report's ID or keys.
 	Outdated
-	// SendInFull means that a Short report named an ID and epoch that the map does not hold, or that a report may be from before a reset.
+	// SendInFull means that a Short report named an ID and epoch that the map does not hold, or that a report may be from before a reset of its keys.
 	SendInFull
 	// Invalid means that the report can never be saved as it is.
 	Invalid

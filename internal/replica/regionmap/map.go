@@ -133,8 +133,8 @@ func (w *Writer) WarmReports(reports []region.Report, hints []regiontree.Hint) {
 }
 
 // Plain is the tree's.
-func (w *Writer) Plain(leader uint64, beats []regiontree.Beat, hints []regiontree.Hint) (saved int) {
-	return w.tree.Plain(leader, beats, hints)
+func (w *Writer) Plain(leader, seen uint64, beats []regiontree.Beat, hints []regiontree.Hint) (saved int) {
+	return w.tree.Plain(leader, seen, beats, hints)
 }
 
 // Pieces judges and applies one split or merge, and fills in one verdict for each piece.

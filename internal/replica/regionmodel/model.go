@@ -27,12 +27,17 @@ type Model struct {
 	// resetSince has, for an ID that is not in the map, the ranges that have been reset since it left, or as it did.
 	resetSince map[uint64][]region.Range
 	// resets has every range that has been reset.
-	resets []region.Range
+	resets []datedRange
 	// taken has, by ID, the reports that resets took, in order.
 	taken map[uint64][]region.Report
-	// position counts the messages. resetAt is its value at the last reset, and refused when each ID was first outdated since.
-	position, resetAt uint64
-	refused           map[uint64]uint64
+	// position counts the messages, and refused has its value when each ID was first outdated since the last reset.
+	position uint64
+	refused  map[uint64]uint64
+}
+
+type datedRange struct {
+	region.Range
+	position uint64
 }
 
 // New returns a model that is one gap.
@@ -104,7 +109,7 @@ func (m *Model) report(r region.Report, nowMillis int64) region.Verdict {
 		return region.SendInFull
 	case live && r.Compare(&newest) < 0:
 		return region.Outdated
-	case r.Short && (!live || r.Epoch != held.Epoch || r.Term != held.Term && slices.ContainsFunc(m.resets, held.Range.Overlaps)):
+	case r.Short && (!live || r.Epoch != held.Epoch || r.Term != held.Term && m.resetAfter(r.Seen, held.Range)):
 		return region.SendInFull
 	case !live && r.Epoch.Version <= newest.Epoch.Version && !m.wasReset(r.Range) && !m.leftBeforeReset(&r):
 		return region.Outdated
@@ -203,7 +208,19 @@ func (m *Model) isUnsettled(keys region.Range) bool {
 	return m.wasReset(keys) && !slices.ContainsFunc(m.Spans(keys), func(s region.Span) bool { return !s.IsGap() && !m.wasReset(s.Range) })
 }
 
-func (m *Model) predatesReset(r region.Report) bool { return r.Seen != 0 && r.Seen < m.resetAt }
+// predatesReset is the rule for resets: no report that was sent before one of its keys was reset is judged after that.
+func (m *Model) predatesReset(r region.Report) bool {
+	if held, live := m.ByID(r.ID); live && r.Short {
+		r.Range = held.Range
+	}
+	return r.Seen != 0 && m.resetAfter(r.Seen, r.Range)
+}
+
+func (m *Model) resetAfter(position uint64, keys region.Range) bool {
+	return slices.ContainsFunc(m.resets, func(reset datedRange) bool {
+		return (position == 0 || reset.position > position) && reset.Overlaps(keys)
+	})
+}
 
 // insists reports whether r follows a refusal of its ID. If it cannot show that, neither its ID nor a region in its range may have been reported for 30 s.
 func (m *Model) insists(r *region.Report, nowMillis int64) bool {
@@ -262,9 +279,13 @@ func (m *Model) Reset(r region.Range) {
 			m.taken[s.ID] = append(m.taken[s.ID], m.newest[s.ID])
 		}
 	}
+	changed := region.Range{Start: m.spans[from].Range.Start, End: m.spans[to-1].Range.End}
+	if first := m.spans[from]; !first.Range.Overlaps(r) && first.Epoch.Version == 0 && m.wasReset(first.Range) {
+		changed.Start = first.Range.End
+	}
+	m.resets = append(m.resets, datedRange{changed, m.position})
 	m.spans = slices.Replace(m.spans, from, to, gap(m.spans[from].Range.Start, m.spans[to-1].Range.End, 0))
 	m.reset[string(m.spans[from].Range.Start)] = true
-	m.resetAt, m.resets = m.position, append(m.resets, m.spans[from].Range)
 	clear(m.refused)
 	for id := range m.newest {
 		if _, live := m.ByID(id); !live {

@@ -49,15 +49,6 @@ func (m *tombstones) hasAmnesty(r *region.Report) bool {
 	return starts && ends
 }
 
-// underAmnesty reports whether some keys of a span have an amnesty.
-func (t *Tree) underAmnesty(slot uint32) bool {
-	if len(t.tombstones.amnesties) == 0 {
-		return false
-	}
-	keys := t.spanAt(slot).Range
-	return slices.ContainsFunc(t.tombstones.amnesties, func(a amnesty) bool { return a.keys.Overlaps(keys) })
-}
-
 // endsIn reports whether the last keys of inner belong to outer.
 func endsIn(inner, outer region.Range) bool {
 	return bytes.Equal(inner.End, outer.End) || bytes.Compare(inner.End, outer.Start) > 0 && outer.EndsAfter(inner.End)

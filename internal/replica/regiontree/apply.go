@@ -32,7 +32,7 @@ func (t *Tree) Hinted(reports []region.Report, hints []Hint, verdicts []region.V
 func (t *Tree) applyGroup(reports []region.Report, hints []Hint, verdicts []region.Verdict) {
 	for i := 0; i < len(reports); i++ {
 		r, own := &reports[i], hints[i]
-		if r.Short && !r.Unmeasured && r.Roles == nil && t.Plain(r.Leader, []Beat{{r.ID, r.Epoch.Version, r.Epoch.ConfVer, r.Term, r.Counter, r.Bytes, r.Keys}}, hints[i:]) == 1 {
+		if r.Short && !r.Unmeasured && r.Roles == nil && t.Plain(r.Leader, r.Seen, []Beat{{r.ID, r.Epoch.Version, r.Epoch.ConfVer, r.Term, r.Counter, r.Bytes, r.Keys}}, hints[i:]) == 1 {
 			verdicts[i] = region.Saved
 			continue
 		}

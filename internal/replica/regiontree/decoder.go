@@ -37,7 +37,7 @@ type decoder struct {
 	accounts                   map[uint64]account
 	refunds                    refunds
 	skipped, claims, refused   ledger
-	resetAt                    uint64
+	resets                     resetDates
 	amnesties                  []amnesty
 	revoked                    revocations
 
@@ -106,8 +106,11 @@ func (d *decoder) header() error {
 	if err != nil || d.rules < Rules7 {
 		return err
 	}
+	if err := d.resets.readFrom(d); err != nil {
+		return err
+	}
 	var amnesties uint64
-	for err = d.numbers(&d.resetAt, &amnesties); amnesties > 0 && err == nil; amnesties-- {
+	for err = d.numbers(&amnesties); amnesties > 0 && err == nil; amnesties-- {
 		err = d.amnesty()
 	}
 	if err == nil {

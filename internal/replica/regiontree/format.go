@@ -16,8 +16,9 @@ import (
 //	           and from format 4 a counted list of accounts: store, bytes, time,
 //	           and from format 5 four more: refunds to accounts, refunds to holdings, stretches of
 //	           IDs skipped, and claims, each of them store, number,
-//	           and from format 7 the last reset's position and three more lists: amnesties, revocations,
+//	           and from format 7 four more lists: resets, amnesties, revocations,
 //	           and refusals: ID, position
+//	reset      position, the length of the key from which that holds, the key
 //	amnesty    how many of the recent tombstones it covers, the lengths of its start and end, those keys
 //	revocation ID, fingerprint, counter
 //	tombstone  ID, version, and from format 2: 1 if it is partial
@@ -65,7 +66,7 @@ func (c *Snapshotter) appendHeader(dst []byte) []byte {
 		}
 	}
 	if c.rules >= Rules7 {
-		dst = c.refused.appendTo(c.revoked.appendTo(m.appendAmnesties(appendNumbers(dst, c.resetAt))))
+		dst = c.refused.appendTo(c.revoked.appendTo(m.appendAmnesties(c.resets.appendTo(dst))))
 	}
 	return dst
 }

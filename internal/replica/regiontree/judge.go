@@ -45,7 +45,7 @@ func savedUnless(cause error, change effect) ruling {
 func (t *Tree) judge(r *region.Report, own uint32) ruling {
 	held := t.records.At(own)
 	switch {
-	case t.predatesReset(r):
+	case t.predatesReset(r, own):
 		return ruling{verdict: region.SendInFull}
 	case own != 0 && r.Epoch.Version < held.version:
 		return outdatedBy(own)
@@ -70,8 +70,8 @@ func (t *Tree) judgeInPlace(r *region.Report, own uint32, held *record) ruling {
 		return outdatedBy(own)
 	case r.Short && !sameEpoch:
 		return ruling{verdict: region.SendInFull}
-	case r.Short && r.Term != held.term && t.underAmnesty(own):
-		// Only a full report says when it was sent.
+	case r.Short && r.Term != held.term && t.resetSince(r, own):
+		// Its sender gives no position, and can show that it still runs only by answering this.
 		return ruling{verdict: region.SendInFull}
 	case r.Short && t.leaderOf(held) != r.Leader && !slices.Contains(t.peersOf(held), r.Leader):
 		return invalid(fmt.Errorf("the leader, store %d, is not among the peers %v", r.Leader, t.peersOf(held)))

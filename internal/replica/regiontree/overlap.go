@@ -70,7 +70,7 @@ func (t *Tree) survey(r *region.Report, own uint32) (obstacle uint32) {
 // the last survey did. It takes only a new region that is newer than that span and ends inside it.
 func (t *Tree) surveyInside(r *region.Report, slot uint32, sameStart bool) bool {
 	o, version := &t.overlap, t.records.At(slot).version
-	if r.Short || t.predatesReset(r) || len(r.Range.End) == 0 || !(region.Range{End: o.end}).EndsAfter(r.Range.End) ||
+	if r.Short || t.predatesReset(r, 0) || len(r.Range.End) == 0 || !(region.Range{End: o.end}).EndsAfter(r.Range.End) ||
 		version >= r.Epoch.Version || t.slotOf(r.ID) != 0 || t.overflows(r, new(record), t.total.Bytes, t.total.Keys) {
 		return false
 	}

@@ -12,7 +12,7 @@ import (
 // one that is invalid makes them all so. They are also asked for again together.
 func (t *Tree) Pieces(pieces []region.Report, hints []Hint, verdicts []region.Verdict) {
 	for i := range pieces {
-		if t.predatesReset(&pieces[i]) {
+		if t.predatesReset(&pieces[i], 0) {
 			copy(verdicts, slices.Repeat([]region.Verdict{region.SendInFull}, len(pieces)))
 			return
 		}

@@ -4,9 +4,10 @@ package regiontree
 type Beat = struct{ ID, Version, ConfVer, Term, Counter, Bytes, Keys uint64 }
 
 // Plain saves the leading beats that are what nearly every report is: the next heartbeat of the region that its hint names, with nothing
-// new but a modest size. Every version's rules save that in place. It returns how many those were. The hints must have passed Warm.
-func (t *Tree) Plain(leader uint64, beats []Beat, hints []Hint) (saved int) {
-	if t.Sweeping() {
+// new but a modest size. Every version's rules save that in place. It returns how many those were. They share their leader
+// and their Seen. The hints must have passed Warm.
+func (t *Tree) Plain(leader, seen uint64, beats []Beat, hints []Hint) (saved int) {
+	if t.Sweeping() || t.resets.anyAfter(seen) {
 		return 0
 	}
 	for i := range beats {

@@ -26,7 +26,7 @@ type Reset struct {
 // a report of marked keys. The first to fill them may be a late one, so they keep the mark until a
 // region is reported there a second time. After that, the reset's amnesty and revocations decide.
 //
-// From Rules7 on, a report that shows that it may have been sent before the reset is not judged, but asked for again.
+// From Rules7 on, a report that shows that it may have been sent before a reset of its keys is not judged, but asked for again.
 // An owner sends it again, and a store that has been stopped cannot.
 //
 // A reset of every key drops the earlier tombstones, as any does under
@@ -50,6 +50,14 @@ func (t *Tree) Reset(keys region.Range) (done Reset) {
 		if taken == resetSpans || !inside && t.records.At(c.Slot).kind() != Gap {
 			done.Range.End, done.More = bytes.Clone(c.Key), inside
 			break
+		}
+	}
+
+	changed := done.Range
+	if first := t.records.At(slots[0]); first.version == 0 && first.heard.wasReset() {
+		// The steps before this one have left that gap, and its owners need not wait for the rest.
+		if c.SeekLE(&t.order.View, start); c.Next() && bytes.Compare(c.Key, keys.Start) <= 0 {
+			changed.Start = bytes.Clone(c.Key)
 		}
 	}
 
@@ -85,7 +93,8 @@ func (t *Tree) Reset(keys region.Range) (done Reset) {
 	t.order.Lower(gap.leaf, floor)
 	t.joinGaps(slots[0])
 	if t.rules >= Rules7 {
-		t.resetAt, t.refused = t.position, nil
+		t.refused = nil
+		t.resets.add(changed, t.position)
 		t.tombstones.grantAmnesty(done.Range)
 	}
 	for i := range t.stores.books {
@@ -118,9 +127,6 @@ func (t *Tree) tombstoneOfReset(span *record) tombstone {
 	}
 	return tombstone{id: span.id, version: span.version - 1}
 }
-
-// predatesReset reports whether r's sender had heard nothing since the last Reset, of whichever keys.
-func (t *Tree) predatesReset(r *region.Report) bool { return r.Seen != 0 && r.Seen < t.resetAt }
 
 // overlapWasReset reports whether t.overlap starts and ends in keys that a Reset has marked.
 func (t *Tree) overlapWasReset() bool {

@@ -72,7 +72,7 @@ func (t *Tree) restore(d *decoder) error {
 	if err := d.header(); err != nil {
 		return err
 	}
-	t.rules, t.trusted, t.revoked, t.resetAt, t.refused = d.rules, d.trusted, d.revoked, d.resetAt, d.refused
+	t.rules, t.trusted, t.revoked, t.resets, t.refused = d.rules, d.trusted, d.revoked, d.resets, d.refused
 	t.sweeper.debt, t.sweeper.lingering, t.sweeper.refunds = d.debt, d.lingering, d.refunds
 	for store, account := range d.accounts {
 		t.stores.book(store).account = account

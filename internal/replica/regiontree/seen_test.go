@@ -56,7 +56,7 @@ func TestNothingThatWasSentBeforeAResetIsSavedAfterIt(t *testing.T) {
 func TestASplitFromBeforeAResetIsAskedForWhole(t *testing.T) {
 	s := newScene(t)
 	s.expect("saved, saved", at(1, "a-m", 1), at(9, "m-", 1))
-	left, right := at(2, "a-c", 2), s.sentNow(at(1, "c-m", 2))
+	left, right := at(2, "a-c", 2), s.sentNow(at(1, "c-n", 2))
 	s.reset(at(0, "x-", 0).Range)
 	s.expect("send in full, send in full", s.sentNow(left), right)
 	s.expect("saved, saved", s.sentNow(left), s.sentNow(right))

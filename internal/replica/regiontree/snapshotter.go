@@ -28,7 +28,7 @@ type Snapshotter struct {
 
 	tombstones     tombstones
 	revoked        revocations
-	resetAt        uint64
+	resets         resetDates
 	refused        ledger
 	rules          Rules
 	trusted, spans uint64
@@ -60,7 +60,7 @@ func (t *Tree) NewSnapshotter() *Snapshotter {
 	}
 	c := &Snapshotter{tree: t, state: t.Freeze(), slots: t.records.Len(), tombstones: t.tombstones, revoked: t.revoked, rules: t.rules, trusted: t.trusted, spans: t.spans()}
 	c.debt, c.books, c.refunds, c.lingering = t.sweeper.debt, slices.Clone(t.stores.books), t.sweeper.refunds.clone(), maps.Clone(t.sweeper.lingering)
-	c.resetAt, c.refused = t.resetAt, maps.Clone(t.refused)
+	c.resets, c.refused = t.resets, maps.Clone(t.refused)
 	c.census = census{total: t.total, reported: t.tombstones.reported, idSum: t.ids.sum}
 	c.tombstones.runs.blocks, c.tombstones.skipped = *t.tombstones.runs.blocks.Copy(), maps.Clone(t.tombstones.skipped)
 	c.walk, c.aside, c.arena = keytree.NewWalk(&c.pool, &c.state.Keys), slab.NewArray[slab.Block](&c.pool), slab.NewArena(&c.pool)

@@ -38,9 +38,8 @@ type Tree struct {
 	largeLoads loads
 	// highestID is at least every ID that is in the map or has a tombstone.
 	highestID uint64
-	// resetAt is the position of the last Reset, from Rules7 on.
-	resetAt uint64
-	// refused has, for IDs with a revocation, the position at which each was first told since then that it is outdated.
+	resets    resetDates
+	// refused has, for IDs with a revocation, the position at which each was first told since the last Reset that it is outdated.
 	refused ledger
 
 	position uint64

@@ -31,7 +31,7 @@ func (m *Machine) applyBeats(c *command) {
 			m.warmedBeats += len(group)
 		}
 		end := min(next+beatGroup, c.beats.end)
-		if next += m.writer.Plain(c.leader, m.beats[next:end], m.beatHints[next:end]); next < end {
+		if next += m.writer.Plain(c.leader, c.seen, m.beats[next:end], m.beatHints[next:end]); next < end {
 			m.judgeBeat(c, next)
 			next++
 		}
@@ -43,7 +43,7 @@ func (m *Machine) applyBeats(c *command) {
 
 func (m *Machine) judgeBeat(c *command, i int) {
 	b := &m.beats[i]
-	m.judged[0] = region.Report{Counter: b.Counter, Short: true, Region: region.Region{
+	m.judged[0] = region.Report{Counter: b.Counter, Seen: c.seen, Short: true, Region: region.Region{
 		ID: b.ID, Epoch: region.Epoch{Version: b.Version, ConfVer: b.ConfVer}, Leader: c.leader, Term: b.Term, Bytes: b.Bytes, Keys: b.Keys,
 	}}
 	var verdict [1]region.Verdict

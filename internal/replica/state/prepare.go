@@ -23,9 +23,9 @@ type command struct {
 	malformed  error
 	first, end int
 	// leader is set if it has a part of the entry's beats instead, and unheard if that store is not known.
-	leader  uint64
-	beats   part
-	unheard bool
+	leader, seen uint64
+	beats        part
+	unheard      bool
 	// refused says why the cluster takes no reports.
 	refused error
 	// breaks is its part of Machine.breaks.
@@ -73,7 +73,7 @@ func (p *prepared) prepare(inForce Version, data []byte, regions *regionmap.Map)
 		// Version 5 depends on each report's place in the batch: see refuse.
 		if c.kind == Reports && version >= Version6 {
 			c.beats.first = len(p.beats)
-			p.beats, c.leader = wire.AppendBeats(p.beats, payload)
+			p.beats, c.leader, c.seen = wire.AppendBeats(p.beats, payload, p.batch.NoSeen)
 			c.beats.end = len(p.beats)
 		}
 		if c.kind == Reports && c.leader == 0 {

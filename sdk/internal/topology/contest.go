@@ -99,7 +99,8 @@ func (s *State) pick(c *contest, replicas []*path, gateways bool, now time.Time)
 		c.dialAt = time.Time{}
 		s.try(c.plan.Rival)
 	}
-	chosen := Choice{Direct: s.find(Way{Address: c.plan.Use.Address}).Target, Gateway: c.plan.Use.Gateway, DeafUntil: c.plan.DeafUntil}
+	replica := s.find(Way{Address: c.plan.Use.Address})
+	chosen := Choice{Direct: replica.Target, NewestVersion: replica.status.GetNewestVersion(), Gateway: c.plan.Use.Gateway, DeafUntil: c.plan.DeafUntil}
 	if chosen.Direct.ClusterID = s.config.ClusterID; c.plan.Rival != c.plan.Use {
 		chosen.Rival = c.plan.Rival
 	}

@@ -10,14 +10,21 @@ import (
 )
 
 func TestBeatsAreWhatAValidBatchDecodesTo(t *testing.T) {
+	checkBeats(t, 0)
+	checkBeats(t, 1<<30)
+}
+
+func checkBeats(t *testing.T, position uint64) {
 	var e ReportEncoder
 	add := func(id uint64) {
-		e.Add(&region.Report{Short: true, Counter: 1 << 60, Region: region.Region{
+		e.Add(&region.Report{Short: true, Seen: position, Counter: 1 << 60, Region: region.Region{
 			ID: id, Epoch: region.Epoch{Version: 2, ConfVer: 3}, Term: 5, Leader: 4, Bytes: 1 << 40, Keys: 700,
 		}}, false)
 	}
 	taken := func(body []byte) bool {
-		beats, leader := AppendBeats(make([]Beat, 1), body)
+		beats, leader, seen := AppendBeats(make([]Beat, 1), body, false)
+		_, earlier, _ := AppendBeats(nil, body, true)
+		require.Equal(t, leader != 0 && (&ReportBatch{NoSeen: true}).Decode(body) == nil, earlier != 0)
 		if leader == 0 {
 			require.Len(t, beats, 1)
 			return false
@@ -29,7 +36,7 @@ func TestBeatsAreWhatAValidBatchDecodesTo(t *testing.T) {
 		for i, r := range batch.Reports {
 			require.NoError(t, r.Validate())
 			require.NoError(t, r.ValidateNumbers())
-			require.True(t, r.Short && !r.Unmeasured && r.Roles == nil && r.Leader == leader)
+			require.True(t, r.Short && !r.Unmeasured && r.Roles == nil && r.Leader == leader && r.Seen == seen)
 			require.Equal(t, Beat{r.ID, r.Epoch.Version, r.Epoch.ConfVer, r.Term, r.Counter, r.Bytes, r.Keys}, beats[1+i])
 		}
 		return true

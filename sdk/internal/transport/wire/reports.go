@@ -18,7 +18,7 @@ const (
 	flagNewLeader  // the leader differs from the previous report's, and follows
 	flagJoined     // a further piece of the previous report's split or merge
 	flagRoles      // learners and lagging stores follow the peers, from cluster version 6
-	flagNewSeen    // Seen differs from the previous full report's, and comes after all else, from cluster version 7
+	flagNewSeen    // Seen differs from the previous report's, and comes after all else, from cluster version 7
 	flagsEnd
 )
 
@@ -85,7 +85,7 @@ func (e *ReportEncoder) Add(r *region.Report, joined bool) {
 	if !r.Roles.Empty() {
 		flags |= flagRoles
 	}
-	if !r.Short && r.Seen != e.seen {
+	if r.Seen != e.seen {
 		flags |= flagNewSeen
 	}
 	buf := AppendUints(append(e.Buf, flags), r.ID, r.Epoch.Version, r.Epoch.ConfVer, r.Term, r.Counter)
@@ -189,9 +189,7 @@ func (b *ReportBatch) Append(body []byte) error {
 				d.Fail()
 			}
 		}
-		if !r.Short {
-			r.Seen = seen
-		}
+		r.Seen = seen
 	}
 	return d.Err()
 }

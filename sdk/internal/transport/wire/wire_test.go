@@ -35,7 +35,7 @@ func randomReports(rng *rand.Rand, count int) (want ReportBatch, body []byte) {
 		joined := i > 0 && rng.IntN(3) == 0
 		encoder.Add(&r, joined)
 		if r.Short {
-			r.Range, r.Peers, r.Seen = region.Range{}, nil, 0
+			r.Range, r.Peers = region.Range{}, nil
 		}
 		if r.Unmeasured {
 			r.Bytes, r.Keys = 0, 0
