@@ -29,7 +29,7 @@ type feedCmd struct {
 	Data      string            `required:"" type:"path" placeholder:"FOLDER" help:"Folder for the log of recent changes. Nothing in it outlives the process."`
 	Listen    string            `default:"127.0.0.1:7500" placeholder:"HOST:PORT" help:"Address to listen on. Default: ${default}."`
 	Advertise string            `placeholder:"HOST:PORT" help:"Address at which subscribers reach this server. Default: that of --listen."`
-	Memory    byteSize          `placeholder:"SIZE" help:"Most memory for the whole process. Default: 1.5GiB, and more if --log-memory is over 256MiB."`
+	Memory    byteSize          `placeholder:"SIZE" help:"Most memory for the process, apart from the kernel's socket buffers. Default: 1.5GiB, and more if --log-memory is over 256MiB."`
 	LogMemory byteSize          `placeholder:"SIZE" help:"How much of it holds the most recent changes. Default: a twelfth."`
 	LogDisk   byteSize          `default:"64GiB" placeholder:"SIZE" help:"Most to keep on disk, for subscribers that are behind. The log never takes more than it leaves free. Default: ${default}."`
 	StoreVia  map[uint64]string `placeholder:"ID=HOST:PORT" mapsep:"," help:"Dial this store through another address, such as a proxy's."`

@@ -38,7 +38,7 @@ type MapUpdate struct {
 	// An update that raises it leaves the regions exactly as they were at that position. Changes that are too many
 	// for one update come in several, and those before the last repeat the old Position.
 	Position uint64
-	// Recovery names the last forced recovery, which may have used positions again, or is 0. Keep it
+	// Recovery names an earlier release's last forced recovery, which may have used positions again, or is 0. Keep it
 	// with Position.
 	Recovery uint64
 	// Clear says to forget everything learnt so far.

@@ -45,7 +45,7 @@ type NamedSubscription struct {
 	ID uint64
 	// Range is fixed when the subscription is created.
 	Range region.Range
-	// Checkpoint says that every change at or before it has been consumed. Only a restore or forced recovery
+	// Checkpoint says that every change at or before it has been consumed. Only a restore
 	// lowers it. Zero means now when creating, and no change when renewing.
 	Checkpoint region.Timestamp
 	// TTL is how long the cluster may serve without a save before the subscription expires: a second

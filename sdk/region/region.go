@@ -98,7 +98,7 @@ type Span struct {
 func (s *Span) IsGap() bool { return s.ID == 0 }
 
 // Unconfirmed reports whether a span from a lookup or a scan is a region that nobody has reported since
-// a restore or forced recovery. Its keys may have changed hands long ago.
+// a restore, or an earlier release's forced recovery. Its keys may have changed hands long ago.
 func (s *Span) Unconfirmed() bool { return s.ID != 0 && s.HeardMillis == 0 }
 
 // MayHide reports whether a store may hold keys of the span without the map showing that. unaccounted

@@ -3,7 +3,8 @@
 // surveys. The node supplies a durable [Engine], and a [Courier] that moves data between stores.
 //
 // The store's folder says which keys it owns, and the map only routes. No save is shown to a client, a feed or another
-// store until the replicas have a mark that covers it, so an old copy of the folder cannot start.
+// store until the replicas have a mark that covers it, so an old copy of the folder cannot start,
+// unless a restore has lost that mark or the copy is from before marks.
 //
 // A node whose regions can be taken over, as by an election, uses client and storefeed directly.
 package storenode

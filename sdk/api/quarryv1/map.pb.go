@@ -1582,7 +1582,7 @@ type WatchResponse struct {
 	Regions []*Region `protobuf:"bytes,4,rep,name=regions,proto3" json:"regions,omitempty"`
 	// Stores that are new, or whose address or labels changed.
 	Stores []*Store `protobuf:"bytes,5,rep,name=stores,proto3" json:"stores,omitempty"`
-	// Names the last forced recovery, or is 0 if there has been none. Keep it with the position.
+	// Names the last forced recovery, which only releases before v0.6.0 made, or is 0. Keep it with the position.
 	Recovery      uint64 `protobuf:"varint,6,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -235,7 +235,7 @@ type Region struct {
 	Bytes uint64   `protobuf:"varint,7,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	Keys  uint64   `protobuf:"varint,8,opt,name=keys,proto3" json:"keys,omitempty"`
 	// In answers: when the newest report was saved, in Unix milliseconds. It is 0 if the region is
-	// unconfirmed: no report of it has been saved since a restore or forced recovery.
+	// unconfirmed: no report of it has been saved since a restore, or an earlier release's forced recovery.
 	HeardMillis int64 `protobuf:"varint,9,opt,name=heard_millis,json=heardMillis,proto3" json:"heard_millis,omitempty"`
 	// Only in a scan with mark_unmeasured: no report at this version has had a size, so bytes and keys
 	// are left over from other keys, or 0.
