@@ -113,7 +113,7 @@ func (m *Model) report(r region.Report, nowMillis int64) region.Verdict {
 		return region.SendInFull
 	case !live && r.Epoch.Version <= newest.Epoch.Version && !m.wasReset(r.Range) && !m.leftBeforeReset(&r):
 		return region.Outdated
-	case !live && m.precedesTaken(&r) && !m.isUnsettled(r.Range) && !m.insists(&r, nowMillis):
+	case !live && m.precedesTaken(&r) && !m.isUnsettled(r.Range) && !m.insists(&r, nowMillis) && !m.outlasts(&r, nowMillis):
 		return region.Outdated
 	case r.Short:
 		r.Range, r.Peers = held.Range, held.Peers
@@ -222,15 +222,20 @@ func (m *Model) resetAfter(position uint64, keys region.Range) bool {
 	})
 }
 
-// insists reports whether r follows a refusal of its ID. If it cannot show that, neither its ID nor a region in its range may have been reported for 30 s.
+// insists reports whether r follows a refusal of its ID.
 func (m *Model) insists(r *region.Report, nowMillis int64) bool {
 	if r.Seen == 0 && r.Counter == 0 {
-		own, _ := m.ByID(r.ID)
-		return !slices.ContainsFunc(append([]region.Span{own}, m.Spans(r.Range)...), func(s region.Span) bool {
-			return !s.IsGap() && nowMillis-s.HeardMillis < 30_000
-		})
+		return m.outlasts(r, nowMillis)
 	}
 	return m.refused[r.ID] != 0 && r.Seen >= m.refused[r.ID]
+}
+
+// outlasts reports whether r gives no position, and neither its ID nor a region in its range has been reported for 30 s.
+func (m *Model) outlasts(r *region.Report, nowMillis int64) bool {
+	own, _ := m.ByID(r.ID)
+	return r.Seen == 0 && !slices.ContainsFunc(append([]region.Span{own}, m.Spans(r.Range)...), func(s region.Span) bool {
+		return !s.IsGap() && nowMillis-s.HeardMillis < 30_000
+	})
 }
 
 // precedesTaken reports whether r is from before its ID's last version, and has no higher counter than a reset last took.

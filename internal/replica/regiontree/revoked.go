@@ -67,7 +67,7 @@ func (t *Tree) precedesRevoked(r *region.Report) bool {
 
 // resetExcuses reports whether a Reset lets r into the keys of t.overlap despite its tombstone.
 func (t *Tree) resetExcuses(r *region.Report) bool {
-	if t.precedesRevoked(r) && !t.insists(r) {
+	if t.precedesRevoked(r) && !t.insists(r) && !t.outlasts(r) {
 		return t.isUnsettled(r.Range)
 	}
 	return t.overlapWasReset() || t.tombstones.hasAmnesty(r)
@@ -84,15 +84,20 @@ func (t *Tree) noteRefusal(r *region.Report) {
 const abandonedMillis = 30_000
 
 // insists reports whether a revoked report must be an owner's after all. Retries end with an answer, and heartbeats go on.
-// A sender that gives neither a position nor a counter can show that only by going on when nobody reports the regions that it would replace.
 func (t *Tree) insists(r *region.Report) bool {
 	if r.Seen|r.Counter == 0 {
-		own := t.slotOf(r.ID)
-		silent := func(span *record) bool { return t.now-span.heard.millis() >= abandonedMillis }
-		return (own == 0 || silent(t.records.At(own))) && (r.Short || t.allRegions(r.Range, silent))
+		return t.outlasts(r)
 	}
 	refused := t.refused[r.ID]
 	return refused != 0 && r.Seen >= refused
+}
+
+// outlasts reports whether r gives no position, and comes when nobody reports the regions that it would replace. Such a sender has
+// no other way to show that it is an owner, if it has no counter or the one to beat is of another version.
+func (t *Tree) outlasts(r *region.Report) bool {
+	own := t.slotOf(r.ID)
+	silent := func(span *record) bool { return t.now-span.heard.millis() >= abandonedMillis }
+	return r.Seen == 0 && (own == 0 || silent(t.records.At(own))) && (r.Short || t.allRegions(r.Range, silent))
 }
 
 // isUnsettled reports whether no owner has come back to the keys of t.overlap since they were reset.
