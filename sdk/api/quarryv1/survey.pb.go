@@ -166,8 +166,8 @@ type Claim struct {
 	// The timestamp that was taken when any of its keys was last released by a store, or 0. Claims rank by generation,
 	// then by this, and then by epoch and term.
 	Released uint64 `protobuf:"varint,6,opt,name=released,proto3" json:"released,omitempty"`
-	// For a spare whose folder has rejoined under a new ID: the last mark that the folder had under its own. Of spares
-	// that otherwise rank alike, the best has none, or else the highest.
+	// For a spare whose folder has rejoined under a new ID: the last mark that the folder had under its own. Of two spares
+	// that otherwise rank alike, and both have one, the higher is better.
 	Rejoined      *Mark `protobuf:"bytes,7,opt,name=rejoined,proto3" json:"rejoined,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
