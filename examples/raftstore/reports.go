@@ -1,11 +1,9 @@
 package main
 
 import (
-	"log"
 	"math"
 	"slices"
 
-	"quarry.example/quarry/client"
 	"quarry.example/quarry/region"
 )
 
@@ -58,11 +56,14 @@ func (g *group) announceSplit(pieces []state) {
 // heartbeat reports every region that the store leads, which also makes up for any report that was refused.
 func (s *store) heartbeat() {
 	s.post(func() {
+		led := map[uint64]region.Range{}
 		for _, g := range s.copies {
 			if g.mayReport() {
+				led[g.ID] = g.Range
 				_ = s.reporter.Heartbeat(new(g.describe()), g.ID)
 			}
 		}
+		s.refusals.age(led)
 	})
 }
 
@@ -77,13 +78,4 @@ func (s *store) measure() {
 			}
 		})
 	})
-}
-
-// logInvalid leaves out outdated reports, which a leader that has just been deposed can send.
-func logInvalid(answers []client.Answer) {
-	for _, a := range answers {
-		if a.Verdict == region.Invalid {
-			log.Printf("the map refuses region %d: %v", a.Tag, a.Err)
-		}
-	}
 }

@@ -24,6 +24,7 @@ func newStore(ctx context.Context, settings settings) *store {
 	s := &store{
 		settings: settings, events: make(chan func(), maxEvents), requests: make(chan *request, maxEvents),
 		groups: map[uint64]*group{}, touched: map[*group]bool{}, links: map[uint64]*link{},
+		refusals: refusals{regions: map[uint64]refusal{}},
 	}
 	s.life, s.stop = context.WithCancelCause(ctx)
 	return s
@@ -75,7 +76,7 @@ func (s *store) connect() (err error) {
 	if s.cluster, err = client.New(client.Config{Endpoints: strings.Split(s.endpoints, ","), TLS: s.tls}); err != nil {
 		return err
 	}
-	s.reporter = s.cluster.NewReporter(client.ReporterConfig{OnAnswers: logInvalid})
+	s.reporter = s.cluster.NewReporter(client.ReporterConfig{OnAnswers: s.refusals.note})
 	s.opened = append(s.opened, s.cluster.Close, s.reporter.Close)
 	// Either call also tells the client its cluster's ID.
 	if s.folder.Cluster == 0 {

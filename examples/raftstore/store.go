@@ -31,6 +31,7 @@ type store struct {
 	tls      *tls.Config
 	cluster  *client.Client
 	reporter *client.Reporter
+	refusals refusals
 	meter    client.Meter
 	feed     *storefeed.Store
 	data     *data

@@ -14,7 +14,11 @@ import (
 // holder is the store's client.Holder. A plan grants it only keys of which no peer has a copy, as all are in a new cluster.
 type holder struct{ *store }
 
-func (h holder) Standing() client.Standing { return *h.standing.Load() }
+func (h holder) Standing() client.Standing {
+	standing := *h.standing.Load()
+	standing.Refused = h.refusals.anyLasts()
+	return standing
+}
 
 // change saves a new standing, together with whatever else edit does.
 func (h holder) change(edit func(*client.Standing)) error {
