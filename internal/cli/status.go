@@ -115,6 +115,10 @@ func (cmd *statusCmd) Run(ctx context.Context, env *Env) error {
 }
 
 func feedResults(seen health.Observation) (results []feedResult) {
+	// A closed cluster knows only its backup's feed servers, and none answers before it opens.
+	if seen.Closure != nil {
+		return nil
+	}
 	for _, feed := range seen.Feeds {
 		result := feedResult{Address: feed.Address, Trouble: feed.Trouble()}
 		if behind, known := feed.Behind(); known {

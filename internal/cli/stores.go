@@ -32,6 +32,14 @@ func (cmd *storesCmd) Run(ctx context.Context, env *Env) error {
 		if err != nil {
 			return err
 		}
+		closure, err := c.Closure(ctx)
+		if err != nil {
+			return err
+		}
+		for i := range stores {
+			// A store shows its session by taking a timestamp, which a closed cluster refuses.
+			stores[i].Unowned = stores[i].Unowned && closure == nil
+		}
 		stores = slices.DeleteFunc(stores, func(s client.Store) bool {
 			return s.ID <= cmd.AfterID || cmd.Silent != 0 && max(agreed.now().Sub(s.Heard), s.Silent) < cmd.Silent
 		})
