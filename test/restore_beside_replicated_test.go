@@ -4,6 +4,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/region"
 )
 
 func TestAReplicatedStoreThatTheOldClusterRemovedStaysOut(t *testing.T) {
@@ -17,6 +20,12 @@ func TestAReplicatedStoreThatTheOldClusterRemovedStaysOut(t *testing.T) {
 		"if it is named first": func(o *owners) {
 			o.restoreBesideARemoval(1)
 			o.requireRefused(1, o.dirs[1], "it has removed store 1")
+		},
+		"even without a roll": func(o *owners) {
+			folder := client.Folder{ClusterID: o.client().ClusterID(), Mark: region.Mark{Registration: 1 << 20}, Replicated: true}
+			o.restoreBesideARemoval(1)
+			_, err := o.client().RegisterFolder(o.t.Context(), client.Store{ID: 1, Address: "127.0.0.1:1"}, folder)
+			require.ErrorContains(o.t, err, "it has removed store 1")
 		},
 	})
 }

@@ -9,6 +9,7 @@ import (
 
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/storefeed"
 )
 
 // holder is the store's client.Holder. A plan grants it only keys of which no peer has a copy, as all are in a new cluster.
@@ -72,7 +73,7 @@ func (h holder) join(cluster, survey uint64, owed []state) ([]client.Claim, erro
 
 // findOwed returns the regions in which the store votes without a copy, as it does after skipping a split. The map only says whom to ask.
 func (s *store) findOwed(ctx context.Context) (owed []state, _ error) {
-	held := map[uint64]bool{}
+	held, silent := map[uint64]bool{}, map[uint64]bool{s.id: true}
 	for _, st := range s.find(func(*group) bool { return true }) {
 		held[st.ID] = true
 	}
@@ -84,27 +85,19 @@ func (s *store) findOwed(ctx context.Context) (owed []state, _ error) {
 			continue
 		}
 		for _, peer := range span.Peers {
-			if theirs := s.copyOnLink(peer, span.Range.Start); theirs.ID == span.ID && theirs.Epoch.Compare(span.Epoch) >= 0 && slices.Contains(theirs.voters(), s.id) {
+			if silent[peer] {
+				continue
+			}
+			asking, cancel := context.WithTimeout(ctx, redialTicks*storefeed.TickInterval)
+			theirs, err := s.copyOn(asking, peer, slices.Clone(span.Range.Start))
+			cancel()
+			if silent[peer] = err != nil; theirs.ID == span.ID && theirs.Epoch.Compare(span.Epoch) >= 0 && slices.Contains(theirs.voters(), s.id) {
 				owed = append(owed, theirs)
 				break
 			}
 		}
 	}
 	return owed, nil
-}
-
-// copyOnLink is copyOn for as long as the store is heard from. One that is silent counts as having none.
-func (s *store) copyOnLink(store uint64, key []byte) (theirs state) {
-	life, _ := ask(s, func() (life context.Context, _ error) {
-		if l := s.links[store]; l != nil && l.up {
-			life = l.life
-		}
-		return life, nil
-	})
-	if life != nil {
-		theirs, _ = s.copyOn(life, store, slices.Clone(key))
-	}
-	return theirs
 }
 
 // hasListed says whether a paused store's answer had all of some keys. It has had no others since.

@@ -196,7 +196,7 @@ func listStuck(plan *client.PlanSummary) string {
 		fmt.Fprintf(&lines, "  and %s more\n", count(uint64(more)))
 	}
 	fmt.Fprintf(&lines, "No survey deletes such a copy, which may be the last. If the next lists it too, move its store's other regions away, as with \"quarry store drain %d\". "+
-		"Then stop that store, keep its folder, give it up, and survey again.\n", plan.FirstStuck[0].Store)
+		"Then stop that store, keep its folder, give it up, and survey again. That loses these keys, and any region that could not move and needs its vote.\n", plan.FirstStuck[0].Store)
 	return lines.String()
 }
 

@@ -4,7 +4,7 @@
 - **How it showed:** A store was given up. Its folder and an older copy of it both rejoined. The keys began from the one with the lower new ID, and a confirmed write was gone.
 - **Cause:** A write changes nothing by which claims rank, so the two spares tied.
 - **Fix:** A spare keeps the mark with which its folder rejoined, and that breaks the tie. A folder of v0.5.0 gives its bound on timestamps.
-  Ranking by the mark first was turned down: a copy that has served in a trial restore has the higher mark, and would win where it now loses.
+  Ranking by the mark first was turned down: a copy that has served in a trial restore has the higher mark, and would always win.
 - **Cost:** One field in a spare's record, and one in the answer.
-- **What is left,** by reading: a folder whose last save was a split or release that was never shown still outranks a copy from just before, on which the store went on. Spares that v0.6.0 made have no mark, and win ties.
+- **What is left,** by reading: a folder whose last save was a split or release that was never shown still outranks a copy from just before, on which the store went on. See also [NR1](NR1.md) and [NR5](NR5.md).
 - **Test:** `TestTheBestCopyOfLostKeysIsGranted`: "a folder is better than its backup".

@@ -7,5 +7,5 @@
   A replicated folder that comes after the naming asks for itself, at its roll's addresses. Those may be new to the cluster, and the removal may be later than the naming.
   Having such a roll undo the naming was turned down: a program that names the stores first would wait for good.
 - **Cost:** Naming, and a late store's start, wait for one timeout if the old addresses drop packets. An old replica that runs without a majority must be stopped first, as with claims.
-- **What is left:** As with claims, nothing stops an operator from giving a store up in the old cluster after it has started in the new one. A late store ignores a server that does not identify itself, and without a roll asks nobody.
+- **What is left:** As with claims, nothing stops an operator from giving a store up in the old cluster after it has started in the new one. A late store ignores a server that does not identify itself ([NR4](NR4.md)).
 - **Test:** `TestAReplicatedStoreThatTheOldClusterRemovedStaysOut`.

@@ -60,8 +60,8 @@ func (c *Client) RegisterFolder(ctx context.Context, store Store, folder Folder)
 	if request.Folder.Roll, err = folder.Roll.shownTo(c.ClusterID()); err != nil {
 		return 0, err
 	}
-	if roll := request.GetFolder().GetRoll(); folder.Replicated && roll != nil && folder.ClusterID != c.ClusterID() {
-		if err := c.checkArrival(ctx, store.ID, roll); err != nil {
+	if folder.Replicated && folder.ClusterID != 0 {
+		if err := c.checkArrival(ctx, store.ID, request.GetFolder()); err != nil {
 			return 0, err
 		}
 	}

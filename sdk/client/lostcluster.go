@@ -53,13 +53,20 @@ func (c *Client) checkNaming(ctx context.Context, unrelated []string) error {
 
 // checkArrival is for a replicated folder from another cluster. If the stores have been named, no other check follows, and its
 // roll may have addresses at which nobody has asked.
-func (c *Client) checkArrival(ctx context.Context, store uint64, roll *quarryv1.Roll) error {
+func (c *Client) checkArrival(ctx context.Context, store uint64, folder *quarryv1.Folder) error {
+	roll := folder.GetRoll()
+	// This also tells the client its cluster's ID.
 	closure, err := c.Closure(ctx)
-	if err != nil || closure != nil && closure.Named == 0 {
+	if err != nil || folder.GetClusterId() == c.ClusterID() || closure != nil && closure.Named == 0 {
 		return err
 	}
+	status, err := c.SurveyStatus(ctx)
+	if err != nil {
+		return err
+	}
+	addresses := slices.Compact(slices.Sorted(slices.Values(slices.Concat(status.lost.replicas, roll.GetReplicas()))))
 	// Only the operator can judge a server that does not identify itself.
-	running, _ := c.findRunning(ctx, lostClusters{roll.GetClusters(), roll.GetReplicas()}, roll.GetReplicas())
+	running, _ := c.findRunning(ctx, lostClusters{slices.Concat(status.lost.ids, roll.GetClusters()), addresses}, addresses)
 	return c.checkNoneRemoved(ctx, running, func(id uint64, _ *Store) bool {
 		return id == store || closure != nil && !slices.Contains(closure.Gone, id) && !slices.Contains(roll.GetRemoved(), id)
 	})

@@ -21,8 +21,7 @@ func judgeCopies(copies []Held) (kept, outranked []Held) {
 	lost := uncovered(slices.DeleteFunc(slices.Clone(copies), func(h Held) bool { return h.Superseded }))
 	goes := make([]bool, len(copies))
 	for i, h := range copies {
-		gaps := endingAfter(lost, h.Range.Start)
-		goes[i] = len(gaps) > 0 && gaps[0].Contains(h.Range.Start)
+		goes[i] = covers(lost, h.Range.Start)
 	}
 	for again := len(lost) > 0; again; {
 		again = false
@@ -45,28 +44,8 @@ func judgeCopies(copies []Held) (kept, outranked []Held) {
 // findStuck looks for keys whose every copy has no leader, and too few peers that could vote for it. Such a copy may be
 // the last, or hold a live region's keys too, so no plan deletes it.
 func findStuck(kept []Held, answers []Answer) (stuck []Stuck) {
-	peersOf := func(h Held) []uint64 {
-		own, _ := find(answers, h.Store)
-		return answers[own].Leaderless[h.ID]
-	}
-	votes := map[int]int{}
-	for i, j := range overlapping(kept) {
-		// A later copy votes for no earlier one. A learner is among its own peers, but not among its fellows'.
-		order, theirs := kept[j].Epoch.Compare(kept[i].Epoch), peersOf(kept[j])
-		if slices.Contains(peersOf(kept[i]), kept[j].Store) && kept[j].Range.Contains(kept[i].Range.Start) &&
-			(order < 0 || order == 0 && slices.Contains(theirs, kept[i].Store)) {
-			votes[i]++
-		}
-	}
-	var able, unable []Held
-	for i, h := range kept {
-		if peers := peersOf(h); len(peers) == 0 || slices.Contains(peers, h.Store) && 2*(1+votes[i]) > len(peers) {
-			able = append(able, h)
-		} else {
-			unable = append(unable, h)
-		}
-	}
-	unserved := uncovered(able)
+	_, unserved := findUnable(kept, answers, nil)
+	unable, unserved := findUnable(kept, answers, unserved)
 	for _, h := range unable {
 		gaps := endingAfter(unserved, h.Range.Start)
 		if len(gaps) == 0 || !h.Range.Overlaps(gaps[0]) {
@@ -82,6 +61,38 @@ func findStuck(kept []Held, answers []Answer) (stuck []Stuck) {
 		stuck = append(stuck, Stuck{keys, h.Store})
 	}
 	return stuck
+}
+
+// findUnable returns the copies that can have no leader, and the keys that no other has. A copy whose first key is dead
+// never learns of a split, and so is no help to the other pieces.
+func findUnable(kept []Held, answers []Answer, dead []region.Range) (unable []Held, unserved []region.Range) {
+	peersOf := func(h Held) []uint64 {
+		own, _ := find(answers, h.Store)
+		return answers[own].Leaderless[h.ID]
+	}
+	votes := map[int]int{}
+	for i, j := range overlapping(kept) {
+		// A later copy votes for no earlier one. A learner is among its own peers, but not among its fellows'.
+		order, theirs := kept[j].Epoch.Compare(kept[i].Epoch), peersOf(kept[j])
+		if slices.Contains(peersOf(kept[i]), kept[j].Store) && kept[j].Range.Contains(kept[i].Range.Start) && !covers(dead, kept[j].Range.Start) &&
+			(order < 0 || order == 0 && slices.Contains(theirs, kept[i].Store)) {
+			votes[i]++
+		}
+	}
+	var able []Held
+	for i, h := range kept {
+		if peers := peersOf(h); len(peers) == 0 || slices.Contains(peers, h.Store) && 2*(1+votes[i]) > len(peers) {
+			able = append(able, h)
+		} else {
+			unable = append(unable, h)
+		}
+	}
+	return unable, uncovered(able)
+}
+
+func covers(ranges []region.Range, key []byte) bool {
+	ranges = endingAfter(ranges, key)
+	return len(ranges) > 0 && ranges[0].Contains(key)
 }
 
 // endingAfter is for ranges that are in order, and do not overlap.

@@ -10,7 +10,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"math"
 	"slices"
 
 	"quarry.example/quarry/region"
@@ -139,12 +138,15 @@ func overlapping(held []Held) iter.Seq2[int, int] {
 // have a split that never counted. Of a region that is on both its giver and its taker, the taker's is better.
 func compare(a, b Held) int {
 	return cmp.Or(cmp.Compare(a.Generation, b.Generation), cmp.Compare(a.Released, b.Released), a.Epoch.Compare(b.Epoch), cmp.Compare(a.Term, b.Term),
-		cmp.Compare(min(b.Taker, 1), min(a.Taker, 1)), a.progress().Compare(b.progress()), cmp.Compare(b.Store, a.Store))
+		cmp.Compare(min(b.Taker, 1), min(a.Taker, 1)), compareFolders(a, b), cmp.Compare(b.Store, a.Store))
 }
 
-// progress ranks the copies of one folder, since writes change no claim. One that has not rejoined is the store's own, and so the last.
-func (c *Claim) progress() region.Mark {
-	return cmp.Or(c.Rejoined, region.Mark{Registration: math.MaxUint64})
+// compareFolders ranks the copies of one folder, since writes change no claim. A spare may lack a mark because an earlier release made it.
+func compareFolders(a, b Held) int {
+	if a.Rejoined == (region.Mark{}) || b.Rejoined == (region.Mark{}) {
+		return 0
+	}
+	return a.Rejoined.Compare(b.Rejoined)
 }
 
 // judge sorts out claims, which are in key order. One that is outranked for any key has been succeeded for all of them, so

@@ -18,13 +18,14 @@ func TestKeysThatCanElectNoLeaderAreNamedAndKept(t *testing.T) {
 		answers []Answer
 		want    []Stuck
 	}{
-		"a learner":                  {[]Answer{has(2, all, 1, 3, 2)}, []Stuck{{all, 2}}},
-		"a learner and half":         {[]Answer{has(1, all, 1, 1, 3), has(2, all, 1, 1, 3, 2)}, []Stuck{{all, 1}, {all, 2}}},
-		"one of three":               {[]Answer{has(1, all, 1, 1, 2, 3)}, []Stuck{{all, 1}}},
-		"a missed split":             {[]Answer{has(1, right, 2), has(2, all, 1, 1, 2, 3)}, []Stuck{{left, 2}}},
-		"an election":                {[]Answer{has(1, all, 1, 1, 2, 3), has(2, all, 1, 1, 2, 3)}, nil},
-		"a vote from before a split": {[]Answer{has(1, right, 2, 1, 2, 3), has(2, all, 1, 1, 2, 3), has(4, left, 2)}, nil},
-		"a follower that is cut off": {[]Answer{has(1, all, 2), has(2, all, 1, 1, 2, 3)}, nil},
+		"a learner":                   {[]Answer{has(2, all, 1, 3, 2)}, []Stuck{{all, 2}}},
+		"a learner and half":          {[]Answer{has(1, all, 1, 1, 3), has(2, all, 1, 1, 3, 2)}, []Stuck{{all, 1}, {all, 2}}},
+		"one of three":                {[]Answer{has(1, all, 1, 1, 2, 3)}, []Stuck{{all, 1}}},
+		"a missed split":              {[]Answer{has(1, right, 2), has(2, all, 1, 1, 2, 3)}, []Stuck{{left, 2}}},
+		"a vote that is stuck itself": {[]Answer{has(1, right, 2, 1, 2, 3), has(2, all, 1, 1, 2, 3)}, []Stuck{{all, 2}, {right, 1}}},
+		"an election":                 {[]Answer{has(1, all, 1, 1, 2, 3), has(2, all, 1, 1, 2, 3)}, nil},
+		"a vote from before a split":  {[]Answer{has(1, right, 2, 1, 2, 3), has(2, all, 1, 1, 2, 3), has(4, left, 2)}, nil},
+		"a follower that is cut off":  {[]Answer{has(1, all, 2), has(2, all, 1, 1, 2, 3)}, nil},
 	} {
 		p, err := Make(c.answers, 0)
 		require.NoError(t, err, name)
@@ -32,4 +33,13 @@ func TestKeysThatCanElectNoLeaderAreNamedAndKept(t *testing.T) {
 		require.Empty(t, p.Outranked, name)
 		require.Empty(t, p.Grants, name)
 	}
+}
+
+func TestASpareWithoutAMarkWinsNoTie(t *testing.T) {
+	p, err := Make([]Answer{
+		{Store: 1, KeepsClaims: true, Claims: []Claim{{ID: 1, Spare: true, Rejoined: region.Mark{Registration: 2}}}},
+		{Store: 2, KeepsClaims: true, Claims: []Claim{{ID: 1, Spare: true}}},
+	}, 0)
+	require.NoError(t, err)
+	require.EqualValues(t, 1, p.Grants[0].Store)
 }

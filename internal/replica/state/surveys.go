@@ -72,8 +72,9 @@ type SurveyView struct {
 	Gone, Omitted []uint64
 	// AcceptsOld says that the operator has let a closed cluster's folders be old copies.
 	AcceptsOld bool
-	// Kin is set while a store that has been left out may still be serving in one of those clusters.
-	Kin stores.Kin
+	// Strays says that a store which has been left out may still be serving in one of Kin.
+	Kin    stores.Kin
+	Strays bool
 }
 
 // Survey is empty before version 6.
@@ -89,9 +90,7 @@ func (m *Machine) Survey() SurveyView {
 		view.Gone, view.Omitted, view.Lost = m.registry.Gone(), m.registry.Omitted(), m.surveys.Lost()
 		view.AcceptsOld = m.registry.Closure().GetAcceptOldFolders()
 	}
-	if m.registry.MayHaveStrays() {
-		view.Kin = stores.Kin{Clusters: m.kin(), Replicas: m.registry.Kin().Replicas}
-	}
+	view.Kin, view.Strays = stores.Kin{Clusters: m.kin(), Replicas: m.registry.Kin().Replicas}, m.registry.MayHaveStrays()
 	return view
 }
 

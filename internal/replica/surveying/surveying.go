@@ -87,7 +87,11 @@ func (s *Surveyor) Status() *quarryv1.GetSurveyResponse {
 		status.LastPlan = new(quarryv1.PlanSummary)
 		_ = proto.Unmarshal(view.Summary, status.GetLastPlan())
 	}
-	status.Refused, status.Kin, status.LostReplicas = s.state.RefusedStores(), view.Kin.Clusters, view.Kin.Replicas
+	status.Refused = s.state.RefusedStores()
+	// Beside a plan they mean that it must be checked. Otherwise they are for stores that come late.
+	if view.Strays || s.draft == nil {
+		status.Kin, status.LostReplicas = view.Kin.Clusters, view.Kin.Replicas
+	}
 	for _, member := range view.Roster {
 		l := s.listOf(member)
 		if l != nil && l.refused != nil {
@@ -121,7 +125,7 @@ func (s *Surveyor) Finish(request *quarryv1.FinishSurveyRequest) error {
 		return refusal.NotFound.Because("the leader no longer has that plan")
 	case s.draft.summary.GetLost() > 0 && !request.GetGiveUpKeys():
 		return refusal.Invalid.Because("some keys have no owner, and the plan needs consent to give them up")
-	case len(view.Kin.Replicas) > 0 && !request.GetAskedLostReplicas():
+	case view.Strays && len(view.Kin.Replicas) > 0 && !request.GetAskedLostReplicas():
 		return refusal.Invalid.Because("this program does not check that the cluster which this one was restored from has stopped: upgrade it, and run the survey again")
 	}
 	s.draft.approved = true

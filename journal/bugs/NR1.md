@@ -1,0 +1,6 @@
+# NR1: a folder's backup that was tried out beats the folder
+
+- **Found by:** A model acting as tester, on the real programs.
+- **How it showed:** A copy was opened in a trial restore. Later it and the true folder both rejoined, and a survey granted the copy.
+- **Cause:** The trial's plan raised the copy's generation, which ranks first.
+- **State:** Open. Ranking a copy as of when it left this cluster was worked out, and turned down. A folder that confirmed writes in a real restore has the same record, and would lose them instead, as in [ZR8](ZR8.md). A survey could refuse to choose, if each spare named its clusters. That was not built. The case is in `test/known/restores`.
