@@ -9,7 +9,10 @@
 The point could still pass between that answer and the move. So the stream that is left now stays open, unread, until the new one has advanced. If that is refused as expired, the feed goes back.
 It cannot once its resolved timestamp has risen, since the old stream would repeat what that covers.
 
-**Limit.** Such a subscriber still expires if it loses its server, as the manual says, or moves within its contents or a long value, neither of which can be taken up twice.
+During its contents it can go back too, until the new stream has given any (`TestAFeedGoesBackDuringItsContentsToo`).
+
+**Limit.** Such a subscriber still expires if it loses its server, as the manual says, or moves within a long value, which `go run ./test/known KF5` shows.
+The old stream would go on with the second half, and the first has been dropped. Keeping it would cost a gathering server a whole value for each subscriber. Not moving would leave the subscriber on a server that has stalled.
 
 **Cost.** One more probe in such a race, and two streams for a moment after each.
 

@@ -219,6 +219,7 @@ func (f *Feed) pass(p *piece, m feedwire.Message, now time.Time) feedwire.Messag
 		p.leastLag = min(p.leastLag, now.Sub(m.Resolved.Time()))
 	}
 	if f.inContents {
+		f.endRetreats(func(r retreat) bool { return r.keys().Overlaps(p.keys) }) // None of those may come twice.
 		f.passContents(m)
 		if m.Resolved != 0 && p == f.pieces[len(f.pieces)-1] {
 			m.Resolved = f.endContents(now)

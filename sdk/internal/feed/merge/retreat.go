@@ -12,9 +12,6 @@ import (
 
 // keepRetreat comes before a move to some places.
 func (f *Feed) keepRetreat(places []place) {
-	if f.inContents {
-		return // None of those may come twice.
-	}
 	keys := region.Range{Start: places[0].keys.Start, End: places[len(places)-1].keys.End}
 	f.endRetreats(func(r retreat) bool { return r.keys().Overlaps(keys) })
 	var left retreat

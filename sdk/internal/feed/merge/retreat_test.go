@@ -33,14 +33,16 @@ func TestTheStreamThatAFeedLeftIsClosedOnceTheNewOneAdvances(t *testing.T) {
 }
 
 type scripted struct {
-	next   region.Timestamp
-	err    error
-	closed bool
+	changes []byte
+	next    region.Timestamp
+	err     error
+	closed  bool
 }
 
 func (s *scripted) Read() (m feedwire.Message, some bool) {
 	m.Resolved, s.next = s.next, 0
-	return m, m.Resolved != 0
+	m.Changes, s.changes = s.changes, nil
+	return m, m.Resolved != 0 || m.Changes != nil
 }
 
 func (s *scripted) State() (bool, error) { return s.err == nil, s.err }
@@ -82,6 +84,10 @@ func (n *twoServers) Probe(server string, _ *quarryv1.SubscribeRequest) merge.Pr
 func (*twoServers) Refresh(bool) {}
 
 func leaveSlowServer(t *testing.T, verdict error) (*twoServers, *merge.Feed) {
+	return leaveSlowServerIn(t, false, verdict)
+}
+
+func leaveSlowServerIn(t *testing.T, contents bool, verdict error) (*twoServers, *merge.Feed) {
 	n, middle := &twoServers{now: time.Now(), verdict: verdict}, []byte("m")
 	var directory merge.Directory
 	directory.Update(&quarryv1.ListFeedServersResponse{
@@ -90,7 +96,7 @@ func leaveSlowServer(t *testing.T, verdict error) (*twoServers, *merge.Feed) {
 			{Server: "a", Range: &quarryv1.KeyRange{End: middle}}, {Server: "b", Range: &quarryv1.KeyRange{Start: middle}},
 		}},
 	})
-	feed := merge.New(merge.Config{Keys: region.Range{End: middle}, After: region.TimestampAt(n.now), Directory: &directory, Network: n}, n.now)
+	feed := merge.New(merge.Config{Keys: region.Range{End: middle}, After: region.TimestampAt(n.now), Contents: contents, Directory: &directory, Network: n}, n.now)
 	n.run(t, feed, 1000)
 	require.NotNil(t, n.last)
 	return n, feed
