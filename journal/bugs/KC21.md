@@ -12,4 +12,11 @@ So the keys wait, and `quarry lag` names the store. One whose process is frozen 
 
 A feed server has been sent the same in both, and only waiting is safe.
 
-**A tester broke this argument in part.** Feeds also wait for a rival that ticks and writes nothing, though its ticks show that it is safe to go on. That fix is left to try.
+**A tester broke this argument in part.** Feeds also wait for a rival that ticks and writes nothing, though its ticks show that it is safe to go on.
+
+That fix was designed, and not built: follow the map's store as far as the rival's last empty answer. It misses no write, but there are two histories again, in both of which store 1 ticks and writes nothing.
+
+1. Store 1 has a wrong term, and store 2 is the leader and commits. Feeds should deliver that.
+2. Store 1 is an idle heir. Store 2 is deposed, and saves writes that the region will never have. Feeds would deliver changes that were not committed.
+
+So keys wait while the map and the ranks disagree, as `TestKeysWaitWhileAnotherStoreOutranksTheOneThatTheMapNames` requires.
