@@ -6,4 +6,10 @@
 
 **Cause.** The fix of [ZF6](ZF6.md) goes on to other watches after a slow part, and here each of those has one.
 
-**Open.** No fix was tried. The known case shows it.
+**Fix.** After a slow part, offers whose subscribers have fallen behind leave the urgent lane. The healthy region's write then took 130 ms.
+
+**Left.** A region that moves together with the hung ones, or whose subscriber is already behind, queues with them. Only a read tells it from them, and a store serves 32 at once. `go run ./test/known WF4` shows that.
+
+**Cost.** A walk through the lane after each slow part.
+
+**Test.** `TestAnOfferDoesNotQueueBehindWatchedRangesThatHaveHungForAWhile`.

@@ -6,4 +6,6 @@
 
 **Cause.** That of [WF1](WF1.md), with claims to the gaps filling the room.
 
-**Open.** No fix was tried. The known case shows it.
+**Fix.** That of WF1. It was not enough: the heir's survey never got past its keys that still had to wait. So its lists now also ask for watched keys that are free.
+
+**Test.** `TestAnHeirWithTooManyOffersDoesNotWaitForAnotherThatAttachesNone`.

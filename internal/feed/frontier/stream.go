@@ -44,8 +44,9 @@ type Stream struct {
 	swamped bool
 	// offeredAt is the position of its last offer, and blurredThrough what that was when claims last became vague.
 	offeredAt, blurredThrough uint64
-	// clarifiedIn is what ticks was when it was last asked about those.
+	// clarifiedIn is what ticks was when it was last asked about those, and listedTo where that answer ended.
 	clarifiedIn uint
+	listedTo    []byte
 	// cuts is how many pieces it has added since the frontier became full.
 	cuts int
 	// shelved are keys that wait for memory, until the next tick or answer.

@@ -63,12 +63,16 @@ func endsInAPart(answer *storewire.Answer) bool {
 // It only moves forward, or the lane's other scan could take it back each time.
 func (s *Stream) moveOn(scan *Scan) {
 	var next []byte
+	slow := slices.ContainsFunc(scan.answer.Parts, func(part storewire.Part) bool { return part.Outcome == storewire.Slow })
+	if slow && scan.lane == Urgent {
+		s.demote()
+	}
 	switch {
 	case scan.answer.Covered == len(scan.Ranges):
 	case s.source.deferrals.Load() > 0 && slices.ContainsFunc(scan.needs, func(n needed) bool { return n.level >= contested || scan.words != nil }):
 		// Disputed keys are wanted again at every tick, so keys that were passed over might never have their turn.
 		next = bytes.Clone(scan.answer.Next)
-	case endsInAPart(scan.answer), slices.ContainsFunc(scan.answer.Parts, func(part storewire.Part) bool { return part.Outcome == storewire.Slow }):
+	case endsInAPart(scan.answer), slow:
 		// Zones end where watches do. So a watch waits for one answer of each backlog that is not its own, and not for all of it.
 		z := s.frontier.lockZone(scan.answer.Next)
 		next = z.keys.End
@@ -76,6 +80,24 @@ func (s *Stream) moveOn(scan *Scan) {
 	}
 	if l := &s.lanes[scan.lane]; bytes.Compare(next, l.next) > 0 {
 		l.next = next
+	}
+}
+
+// demote moves offers whose zones have fallen behind out of the urgent lane, which is then free for those that come later.
+func (s *Stream) demote() {
+	urgent := &s.lanes[Urgent].wanted
+	if urgent.isEmpty() {
+		return
+	}
+	var behind []region.Range
+	for keys, n := range urgent.needs.Pieces(region.Range{}) {
+		if n == offered && len(behind) < stepPieces && s.frontier.laneOf(keys) != Urgent {
+			behind = append(behind, keys)
+		}
+	}
+	for _, keys := range behind {
+		urgent.remove(keys)
+		s.want(Watched, keys, offered)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"quarry.example/quarry/internal/feed/storewire"
 	"quarry.example/quarry/region"
 )
 
@@ -14,14 +15,19 @@ import (
 //
 // The range shrinks from its start, as the store lists what it owns there and so makes exact claims again. The lowest keys
 // are always the exact ones, so stores that have marked the same piece never all wait for each other.
+// Those may never be attached, so the lists go on through the whole range, and unmark the pieces of which the store has nothing.
 // A mark outside the range only has its keys go to other stores by the map.
 
 // mark names the store that has claimed some of a piece, or is 0. Two stores may have the same.
 type mark uint16
 
-const severalStores mark = math.MaxUint16
+const (
+	severalStores mark = math.MaxUint16
+	// formerStores is what is left of that once none of them claims the piece vaguely.
+	formerStores = severalStores - 1
+)
 
-func markOf(store uint64) mark { return mark(store%uint64(severalStores-1)) + 1 }
+func markOf(store uint64) mark { return mark(store%uint64(formerStores-1)) + 1 }
 
 func (m mark) with(store uint64) mark {
 	if m == 0 || m == markOf(store) {
@@ -68,6 +74,24 @@ func (v *vagueClaims) rival(store uint64, keys region.Range, m mark) bool {
 		}
 	}
 	return false
+}
+
+// without returns the mark of a piece that a store does not claim.
+func (v *vagueClaims) without(store uint64, keys region.Range, m mark) (rest mark) {
+	if m.with(store) != m {
+		return m
+	}
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	for s, claimed := range v.ranges {
+		if s.store != store && m.with(s.store) == m && claimed.Overlaps(keys) {
+			rest = rest.with(s.store)
+		}
+	}
+	if rest == 0 && m == severalStores {
+		return formerStores
+	}
+	return rest
 }
 
 func (v *vagueClaims) isEmpty() bool {
@@ -162,22 +186,74 @@ func (z *zone) markPieces(keys region.Range, c claimant) {
 	})
 }
 
-// vagueToList returns the range of the store's vague claim, if a lane should have it listed now. That is at most once a tick.
+// vagueToList returns the rest of the range of the store's vague claim, if a lane should have it listed now. That is at most once a tick.
 func (s *Stream) vagueToList(in Lane) (keys region.Range, due bool) {
 	if in != Urgent || s.clarifiedIn == s.ticks || slices.ContainsFunc(s.scans, func(c *Scan) bool { return c.clarifies }) {
 		return keys, false
 	}
-	return s.frontier.vague.of(s.source)
+	if keys, due = s.frontier.vague.of(s.source); keys.Contains(s.listedTo) {
+		keys.Start = s.listedTo
+	}
+	return keys, due
 }
 
-// clarify takes what such a list has covered out of the range, unless claims that it lacks have become vague since.
+// clarify takes in what such a list has covered, unless claims that it lacks have become vague since.
 func (s *Stream) clarify(scan *Scan) {
-	vague, answer := &s.frontier.vague, scan.answer
-	switch keys, _ := vague.of(s.source); {
-	case answer.Position < s.blurredThrough || !keys.Equal(scan.Ranges[0].Keys):
-	case answer.Covered == len(scan.Ranges):
+	vague, answer, listed := &s.frontier.vague, scan.answer, scan.Ranges[0].Keys
+	if answer.Position < s.blurredThrough {
+		return
+	}
+	keys, _ := vague.of(s.source)
+	fromStart, toEnd := keys.Equal(listed), answer.Covered == len(scan.Ranges)
+	if s.listedTo = nil; !toEnd {
+		s.listedTo = bytes.Clone(answer.Next)
+		listed.End = s.listedTo
+	}
+	s.unmark(listed, answer.Parts)
+	for i := range answer.Parts {
+		s.wantIfFree(answer.Parts[i].Keys)
+	}
+	if fromStart && toEnd {
 		vague.end(s.source)
-	default:
+	} else if fromStart {
 		vague.set(s.source, region.Range{Start: answer.Next, End: keys.End})
+	}
+}
+
+// wantIfFree asks for watched keys of the store's that have no vague rival. Its own survey may never get past those that have.
+func (s *Stream) wantIfFree(owned region.Range) {
+	reads := func(c *Scan) bool {
+		return c.has(owned.Start) && c.Ranges[c.rangeAt(owned.Start)].Purpose == storewire.Attach
+	}
+	if s.lanes[Slow].wanted.has(owned.Start) || slices.ContainsFunc(s.scans, reads) {
+		return
+	}
+	for z, keys := range s.frontier.zonesIn(owned) {
+		in := Lane(z.lane.Load())
+		if in == Backlog || s.share.bytesOf(s.lanes[in].wanted.ranges) > offerRoom/8 {
+			continue
+		}
+		if first, p := firstPiece(z.pieces, keys); s.lacks(p) && !s.frontier.vague.rival(s.store, first, p.mark) {
+			s.want(in, keys, offered)
+		}
+	}
+}
+
+// unmark takes the store's mark off the listed pieces that touch none of its parts. It cuts none.
+func (s *Stream) unmark(listed region.Range, owned []storewire.Part) {
+	for z, keys := range s.frontier.zonesIn(listed) {
+		var found []standing
+		for part, p := range z.pieces.Pieces(keys) {
+			for len(owned) > 0 && !owned[0].Keys.EndsAfter(part.Start) {
+				owned = owned[1:]
+			}
+			if p.mark != 0 && (len(owned) == 0 || !owned[0].Keys.Overlaps(part)) && z.pieces.Around(part).Equal(part) {
+				found = append(found, standing{keys: part, piece: p})
+			}
+		}
+		for _, at := range found {
+			at.mark = s.frontier.vague.without(s.store, at.keys, at.mark)
+			z.pieces.Set(at.keys, at.piece)
+		}
 	}
 }
