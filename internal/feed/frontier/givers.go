@@ -121,6 +121,11 @@ func (a *attaching) vouched(z *zone, keys region.Range) region.Timestamp {
 	for keys, claims := range z.claims.Pieces(keys) {
 		reported := claims.all().report()
 		for _, g := range z.givers.Pieces(keys) {
+			for _, gave := range g.all() {
+				if a.word.leader == 0 && gave.store != a.store { // Before a gap, the map may have named any.
+					through = min(through, g.vouch(word{leader: gave.store}, false, a.part.Proof))
+				}
+			}
 			for _, named := range [...]word{a.word, reported.word} {
 				if named.leader == 0 || named.leader == a.store {
 					continue

@@ -135,7 +135,7 @@ func (a *attaching) award(z *zone, at *standing) *source {
 	switch {
 	case left && a.before.level == denied && !named: // Its claim has ended with the rest.
 		return nil
-	case d.yields(a.part) && (a.asked || !d.unnamed) && vouched == never, passedThrough,
+	case d.yields(a.part) && (named || !d.unnamed) && vouched == never, passedThrough,
 		at.source == unclaimed && alone && a.asked && a.word.leader == 0:
 		return a.to
 	case at.source == unclaimed && left && a.rank != 0 && a.rank == at.rank:

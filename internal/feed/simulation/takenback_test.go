@@ -113,3 +113,18 @@ func TestNoWriteIsPassedForAStrayHandover(t *testing.T) {
 		})
 	}
 }
+
+func TestAGapInTheMapPassesNoGiver(t *testing.T) {
+	s := newScene(t)
+	r := s.regionOf(leftKey)
+	s.leaderOf = func(int) uint64 { return 0 }
+	s.must(s.c.store.Adopt(s.strayHandover(r, 2)))
+	require.Equal(t, s.step(), s.left.Resolved())
+	s.adopt(r, s.a)
+	for range 5 {
+		written := s.write(leftKey, s.c)
+		require.Greater(t, written, s.left.Resolved())
+	}
+	s.c.drop(r.span)
+	s.requireRecovery(s.left)
+}
