@@ -21,9 +21,8 @@ func (c *cluster) serveBeside(sick, ticks int, stores ...int) {
 
 func TestAnHeirThatReadsNothingHoldsUpOnlyItsOwnKeys(t *testing.T) {
 	c, taken := twoOwners(t), longRanges(700)
-	stayed := c.Watch(region.Range{Start: taken[650].End, End: taken[651].Start})
-	c.tick()
 	c.adopt(2, taken...)
+	stayed := c.Watch(region.Range{Start: taken[650].End, End: taken[651].Start})
 	c.serveBeside(2, 20, 0, 1)
 	require.GreaterOrEqual(t, stayed.Resolved(), c.now)
 	for i, keys := range taken {
