@@ -146,6 +146,9 @@ func (a *attaching) award(z *zone, at *standing) *source {
 			return a.lent
 		}
 		return nil
+	case !a.asked && d.unnamed:
+		a.want(a.scan.lane, at.keys, owned) // They have changed hands since the scan was made. The next asks the map.
+		return nil
 	case !named:
 		a.refuse(z, at)
 		return nil
