@@ -27,7 +27,7 @@ type claimant struct {
 }
 
 // About what a claimant and a word take.
-const claimantBytes, wordBytes = 112, 16
+const claimantBytes, wordBytes = 112, 24
 
 // claimants has each store once. It is replaced, never changed.
 type claimants []claimant

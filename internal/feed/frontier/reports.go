@@ -74,7 +74,12 @@ type report struct {
 }
 
 // words are in the map's order. They are replaced, never changed.
-type words []word
+type words []heardWord
+
+type heardWord struct {
+	word
+	heard region.Timestamp
+}
 
 // maxEarlier bounds the memory of a report. Keys that move more often within one lookup need proof of their handovers.
 const maxEarlier = 32
@@ -91,12 +96,14 @@ func (r report) history(above storewire.Rank) *words {
 	if above == 0 || r.rank <= above {
 		return nil
 	}
-	all := slices.DeleteFunc(slices.Clone(r.earlier.all()), func(w word) bool { return w.rank <= above || w == r.word })
-	return new(append(all[max(len(all)+1-maxEarlier, 0):], r.word))
+	all := slices.DeleteFunc(slices.Clone(r.earlier.all()), func(w heardWord) bool { return w.rank <= above || w.word == r.word })
+	return new(append(all[max(len(all)+1-maxEarlier, 0):], heardWord{r.word, r.heard}))
 }
 
 // hasNamed reports whether the map has said so, in this report or one that it replaced.
-func (r report) hasNamed(w word) bool { return r.word == w || slices.Contains(r.earlier.all(), w) }
+func (r report) hasNamed(w word) bool {
+	return r.word == w || slices.ContainsFunc(r.earlier.all(), func(e heardWord) bool { return e.word == w })
+}
 
 func (c claimant) isReport() bool { return c.report.number != 0 }
 
@@ -110,13 +117,19 @@ func (c claimants) report() report {
 
 func (r report) namesAnother(store uint64) bool { return r.leader != 0 && r.leader != store }
 
-// mayHaveWritten reports whether the map had named another store before a timestamp, which has not been heard to offer or leave the keys.
-func (c claimants) mayHaveWritten(besides uint64, gave *givers, through region.Timestamp) bool {
+// mayHaveWritten reports whether, after a store and before a timestamp, the map had named one that has not been heard to offer or leave the keys.
+func (c claimants) mayHaveWritten(after uint64, gave *givers, through region.Timestamp) bool {
 	r := c.report()
-	if i := gave.index(r.leader); i >= 0 && !(*gave)[i].back && (*gave)[i].tick.get() >= through {
-		return false
+	for _, w := range slices.Backward(append(slices.Clip(r.earlier.all()), heardWord{r.word, r.heard})) {
+		if w.leader == after || w.leader == 0 {
+			break
+		}
+		i := gave.index(w.leader)
+		if gone := i >= 0 && !(*gave)[i].back && (*gave)[i].tick.get() >= through; !gone && w.heard < through && c.of(w.leader).source == nil {
+			return true
+		}
 	}
-	return r.namesAnother(besides) && r.heard < through && c.of(r.leader).source == nil
+	return false
 }
 
 func (z *zone) addReport(at *standing, claim claimant, replace bool) {

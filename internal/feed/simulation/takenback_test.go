@@ -128,3 +128,29 @@ func TestAGapInTheMapPassesNoGiver(t *testing.T) {
 	s.c.drop(r.span)
 	s.requireRecovery(s.left)
 }
+
+func TestAnOldLeadersLastAnswerPassesNoLeaderThatWasReportedInBetween(t *testing.T) {
+	s := sceneIn(newWorld(t, 4))
+	r := s.regionOf(leftKey)
+	s.move(r, s.b)
+	s.feed.sync(s.a)
+	s.announce(r)
+	s.announce(s.replace())
+	written, l := s.put(leftKey), s.feed.links[s.b.id-1]
+	hearOldLeader := func() {
+		l.flush()
+		l.receive(len(l.batches))
+	}
+	s.tick(s.b)
+	hearOldLeader()
+	s.move(r, s.nodes[3])
+	s.announce(r)
+	require.True(t, l.ask())
+	l.serve()
+	s.b.drop(r.span)
+	hearOldLeader()
+	l.hear(0)
+	l.applyAnswers()
+	require.Greater(t, written, s.left.Resolved())
+	s.requireRecovery(s.left)
+}
