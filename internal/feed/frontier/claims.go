@@ -187,7 +187,7 @@ func (s *Stream) holdChallenged() {
 	held := s.frontier.sources.add(s.store, Disputed, s.source.tick.get())
 	defer held.retire()
 	isRival := func(c claimant) bool {
-		return c.store != s.store && c.cause() == Ticking || c.report.namesAnother(s.store)
+		return c.store != s.store && c.cause() == Ticking || c.report.namesAnother(s.store) || c.report.afterAnother
 	}
 	for _, keys := range challenged {
 		for z, keys := range s.frontier.zonesIn(keys) {

@@ -51,7 +51,7 @@ func (f *Frontier) report(r *region.Region, newest bool) {
 		for _, at := range found {
 			switch had := f.sources.at(at.source); {
 			case at.source == stopped, at.source == unclaimed && !forUnclaimed:
-			case had.store != r.Leader, had.cause() == InTransit, at.unnamed:
+			case had.store != r.Leader, had.cause() == InTransit, at.unnamed, z.claims.At(at.keys.Start).all().report().namesAnother(r.Leader):
 				z.addReport(&at, claim, newest)
 				had.challenge(at.keys)
 			}

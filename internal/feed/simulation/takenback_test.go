@@ -136,21 +136,41 @@ func TestAnOldLeadersLastAnswerPassesNoLeaderThatWasReportedInBetween(t *testing
 	s.feed.sync(s.a)
 	s.announce(r)
 	s.announce(s.replace())
-	written, l := s.put(leftKey), s.feed.links[s.b.id-1]
-	hearOldLeader := func() {
+	s.requireLastAnswerPassesNothing(s.b, func() {
+		s.move(r, s.nodes[3])
+		s.announce(r)
+	})
+}
+
+func TestAnOldLeadersLastAnswerPassesNoStoreThatLeadsAgain(t *testing.T) {
+	s := newScene(t)
+	r := s.replace()
+	s.announce(r)
+	s.write(leftKey, s.a)
+	s.a.drop(r.span)
+	s.feed.sync(s.a)
+	s.recoverRegion(r, true)
+	s.adopt(r, s.a)
+	s.announce(r)
+	s.requireLastAnswerPassesNothing(s.c, func() {})
+}
+
+// requireLastAnswerPassesNothing has a deposed store tick past a write, answer, and leave the keys before that is applied.
+func (s *scene) requireLastAnswerPassesNothing(deposed *node, beforeAnswer func()) {
+	written, l := s.put(leftKey), s.feed.links[deposed.id-1]
+	hear := func() {
 		l.flush()
 		l.receive(len(l.batches))
 	}
-	s.tick(s.b)
-	hearOldLeader()
-	s.move(r, s.nodes[3])
-	s.announce(r)
-	require.True(t, l.ask())
+	s.tick(deposed)
+	hear()
+	beforeAnswer()
+	require.True(s.t, l.ask())
 	l.serve()
-	s.b.drop(r.span)
-	hearOldLeader()
+	deposed.drop(s.left.span)
+	hear()
 	l.hear(0)
 	l.applyAnswers()
-	require.Greater(t, written, s.left.Resolved())
+	require.Greater(s.t, written, s.left.Resolved())
 	s.requireRecovery(s.left)
 }
