@@ -86,6 +86,17 @@ func TestAFolderThatNamesNoSourceIsJudgedByItsMarkers(t *testing.T) {
 	require.ErrorContains(t, adopt(sink.Source{ID: 2, Cuts: cuts}, 9, 9), "is for another subscription")
 	require.ErrorContains(t, adopt(sink.Source{ID: 2, Cuts: cuts, After: 7}, 9, 7), "which keys each part had")
 	require.ErrorContains(t, adopt(sink.Source{ID: 2, Cuts: cuts, After: 7}, 7, 7, 9), "which keys each part had")
+	require.ErrorContains(t, adopt(sink.Source{Cuts: cuts, After: 7}, 9, 7), "which keys each part had")
 	require.NoError(t, adopt(sink.Source{ID: 2, Cuts: cuts, After: 9}, 9, 9))
 	require.NoError(t, adopt(sink.Source{Cuts: cuts}, 9, 7))
+}
+
+func TestATopicStaysASuccessorsThoughThatEndsBeforeItsFirstMarker(t *testing.T) {
+	b := startBrokers(t)
+	require.NoError(t, b.mustOpen(owner).Mark(t.Context(), 9))
+	for _, successor := range []sink.Source{{ID: 2, After: 9}, {ID: 2}} {
+		to, err := b.openFor(successor, owner)
+		require.NoError(t, err)
+		require.EqualValues(t, 9, to.Marked())
+	}
 }

@@ -1,6 +1,7 @@
 package sink
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -45,6 +46,20 @@ type kafka struct {
 
 func (k *kafka) ForPart(index int) (Destination, bool) {
 	return &kafka{topic: k.topic, maxBytes: k.maxBytes, part: index}, false
+}
+
+// Check repeats inherited markers as the subscription's own. Otherwise a sink that ended between its first checkpoint and its
+// first marker could not show that it has left no gap.
+func (k *kafka) Check(ctx context.Context, source Source) error {
+	if err := k.topic.Check(ctx, source); err != nil || !k.inherited {
+		return err
+	}
+	noPart := &kafka{topic: k.topic, part: -1}
+	defer noPart.Close()
+	if err := noPart.Open(ctx, 0, func() error { return nil }); err != nil {
+		return err
+	}
+	return noPart.markEach(ctx, func(partition int32) region.Timestamp { return cmp.Or(k.marks[partition], source.After) })
 }
 
 func (k *kafka) Open(ctx context.Context, _ region.Timestamp, owns func() error) error {
@@ -129,11 +144,16 @@ func (k *kafka) signature() kgo.RecordHeader {
 func (*kafka) Sync(context.Context) error { return nil }
 
 func (k *kafka) Mark(ctx context.Context, resolved region.Timestamp) error {
+	return k.markEach(ctx, func(int32) region.Timestamp { return resolved })
+}
+
+func (k *kafka) marker(partition int32, resolved region.Timestamp) kgo.Record {
 	digits := strconv.AppendUint(nil, uint64(resolved), 10)
-	headers := []kgo.RecordHeader{
-		{Key: resolvedHeader, Value: digits}, {Key: subscriptionHeader, Value: k.subscription},
-		k.signature(), k.spread(),
-	}
+	headers := []kgo.RecordHeader{{Key: resolvedHeader, Value: digits}, {Key: subscriptionHeader, Value: k.subscription}, k.signature(), k.spread()}
+	return kgo.Record{Key: k.markerKey(), Value: digits, Headers: headers, Partition: partition}
+}
+
+func (k *kafka) markEach(ctx context.Context, resolved func(partition int32) region.Timestamp) error {
 	return retry(ctx, k.logger, "Kafka", func() error {
 		if err := k.connect(ctx); err != nil {
 			return err
@@ -146,7 +166,7 @@ func (k *kafka) Mark(ctx context.Context, resolved region.Timestamp) error {
 		}
 		records := make([]kgo.Record, partitions)
 		for i := range records {
-			records[i] = kgo.Record{Key: k.markerKey(), Value: digits, Headers: headers, Partition: int32(i)}
+			records[i] = k.marker(int32(i), resolved(int32(i)))
 		}
 		return k.commit(ctx, records)
 	})

@@ -40,11 +40,11 @@ func TestATopicOfTheLastReleaseTakesNoLaterSubscription(t *testing.T) {
 	b.markAsLastRelease()
 	_, err := b.openFor(sink.Source{ID: 1}, owner)
 	require.ErrorContains(t, err, "is for another subscription")
-	_, err = b.openFor(sink.Source{ID: 1, After: 10}, owner)
-	require.NoError(t, err)
 	to, err := b.openFor(sink.Source{}, owner)
 	require.NoError(t, err)
 	require.EqualValues(t, 9, to.Marked())
+	_, err = b.openFor(sink.Source{ID: 1, After: 10}, owner)
+	require.NoError(t, err)
 }
 
 func TestAPartitionThatIsBehindIsNotCoveredByAnothersMarker(t *testing.T) {

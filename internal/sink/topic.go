@@ -35,6 +35,8 @@ type topic struct {
 	marks map[int32]region.Timestamp
 	// keyed is how many partitions the keys are spread over. It stays when more are added, so that each key stays in one.
 	keyed int
+	// inherited says that some of the markers are those of a subscription that this one continues.
+	inherited bool
 }
 
 func (t *topic) newClient(options ...kgo.Opt) (*kgo.Client, error) {
@@ -99,6 +101,7 @@ func (t *topic) Check(ctx context.Context, source Source) error {
 		if last := cmp.Or(p.marker, p.change); last != nil && !source.mayFollow(header(last, sourceHeader), t.marks[last.Partition]) {
 			return anothers("the topic " + t.name)
 		}
+		t.inherited = t.inherited || p.marker != nil && !source.mayFollow(header(p.marker, sourceHeader), 0)
 	}
 	return nil
 }
