@@ -103,7 +103,7 @@ func (k *kafka) writePortion(ctx context.Context, changes []region.Change) (int,
 	case alone && errors.Is(err, errSlow):
 		k.patience = min(2*k.patience, mostPatience)
 	}
-	return 0, k.portion.failed(changes[:len(records)], bytes, err)
+	return 0, k.portion.failed(changes[:len(records)], bytes, time.Since(began), err)
 }
 
 // records returns those of the first portion of the changes.

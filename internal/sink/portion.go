@@ -14,22 +14,18 @@ type portion struct {
 	bytes, most int
 	// budget is how long a request may be expected to take.
 	budget time.Duration
-	// grown says that no request has yet had its present length. If that one fails, spacing doubles, and as many must succeed
-	// before the next try: held counts them down. So only a length that fails again and again, between shorter ones that pass, is avoided.
-	grown         bool
-	spacing, held int
+	// grown says that no request has yet had its present length, and suspected that the last growth failed.
+	// If the next fails too, length is the cause and no outage, and it stays short until heldUntil.
+	grown, suspected bool
+	heldUntil        time.Time
 }
 
-// mostSpacing bounds how long a destination that has mended goes on getting short requests.
-const mostSpacing = 64
+// triesShare is how many times as long it stays short as the last try at a longer request took.
+const triesShare = 8
 
 // taken notes that a full request has succeeded.
 func (p *portion) taken(took time.Duration) {
-	if p.grown {
-		p.spacing = 0
-	}
-	if p.held > 0 {
-		p.held--
+	if p.suspected = p.suspected && !p.grown; time.Now().Before(p.heldUntil) {
 		return
 	}
 	growth := min(max(p.budget.Seconds()/took.Seconds(), 1), 2)
@@ -37,12 +33,12 @@ func (p *portion) taken(took time.Duration) {
 	p.bytes, p.grown = longer, longer > p.bytes
 }
 
-// failed halves the portion after a request has failed with err. It returns nil if the next can go at once.
-func (p *portion) failed(sent []region.Change, bytes int, err error) error {
-	if p.spacing = min(2*p.spacing+1, mostSpacing); !p.grown {
-		p.spacing = 0
+// failed halves the portion after a request has failed with err, in tries that took so long. It returns nil if the next can go at once.
+func (p *portion) failed(sent []region.Change, bytes int, took time.Duration, err error) error {
+	if p.heldUntil = time.Now(); p.grown && p.suspected {
+		p.heldUntil = p.heldUntil.Add(triesShare * took)
 	}
-	p.bytes, p.grown, p.held = min(p.bytes, bytes/2), false, p.spacing
+	p.bytes, p.grown, p.suspected = min(p.bytes, bytes/2), false, p.grown
 	switch {
 	case !isAny(err, rejected):
 		return err

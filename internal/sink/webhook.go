@@ -120,13 +120,13 @@ func (w *webhook) writePortion(ctx context.Context, changes []region.Change) (in
 		w.throttle.refused(count, body.Len())
 		return 0, err
 	case isAny(err, rejected) || time.Since(began) > w.portion.budget:
-		return 0, w.portion.failed(changes[:count], body.Len(), err)
+		return 0, w.portion.failed(changes[:count], body.Len(), time.Since(began), err)
 	case count == 1: // Shortening has not helped.
 		w.failures, w.portion.bytes = 0, w.portion.most
 		return 0, err
 	default:
 		if w.failures++; w.failures%triesAtALength == 0 {
-			err = w.portion.failed(changes[:count], body.Len(), err)
+			err = w.portion.failed(changes[:count], body.Len(), triesAtALength*time.Since(began), err)
 		}
 		return 0, err
 	}

@@ -120,3 +120,24 @@ func TestAWebhookWithARateLimitIsKeptNearIt(t *testing.T) {
 		})
 	}
 }
+
+func TestAWebhookThatIsSlowToFailLongRequestsIsKeptAtWork(t *testing.T) {
+	for _, failsAfter := range []time.Duration{10 * time.Second, 2 * silence} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, to := new(pipes).serve(t, false, func(w http.ResponseWriter, r *http.Request) {
+				_, _ = io.ReadAll(r.Body)
+				if time.Sleep(20 * time.Millisecond); r.ContentLength > 2000 {
+					select {
+					case <-time.After(failsAfter):
+					case <-r.Context().Done():
+					}
+					w.WriteHeader(http.StatusGatewayTimeout)
+				}
+			})
+			require.NoError(t, to.Write(ctx, make([]region.Change, 1000)))
+			began := time.Now()
+			require.NoError(t, to.Write(ctx, make([]region.Change, 10_000)))
+			require.Less(t, time.Since(began), time.Minute)
+		})
+	}
+}

@@ -1,11 +1,13 @@
-# NF3: a webhook that is silent on long requests gets few changes
+# NF3: a webhook that is slow to fail long requests got few changes
 
-**Found by** a model acting as a tester, on the programs of 61b0db39. It is older than the fix of [VF1](VF1.md).
+**Found by** a model acting as a tester, on the programs of 61b0db39. The fix of [VF1](VF1.md) brought [YB4](YB4.md) back for a slow 504. For silence the bug is older.
 
-**How it showed.** 71 of 1,600 changes arrived in 150 s.
+**How it showed.** 70 of 1,600 changes arrived in 150 s.
 
-**Cause.** Each try at a longer request costs 30 s of silence, and the sink makes one after 1, 3, 7 and at last 64 quick successes.
+**Cause.** Each try at a longer request cost 30 s, and the sink made one after at most 64 quick successes.
 
-**Not tried.** The tries could be spaced by what the last one cost. A rule of that kind caused [ZF3](ZF3.md), [ZF11](ZF11.md) and VF1, so it needs a tester's time. Meanwhile `--max-bytes` sets a length that passes.
+**Fix.** The rule keeps VF1's evidence and YB4's measure. Only when two growths in a row have failed is length the cause. Requests then stay short for eight times as long as the failed ones took, without the pauses. That is time on the clock, so it ends on a quiet stream too.
 
-**Test.** `go run ./test/known NF3`, on a simulated clock.
+**Cost.** A webhook that loses just the requests after two growths in a row gets short ones for up to four minutes.
+
+**Test.** `TestAWebhookThatIsSlowToFailLongRequestsIsKeptAtWork`.

@@ -11,3 +11,5 @@
 **Cost.** Behind a proxy that cuts long requests off, the first tries come closer together than before.
 
 **Test.** `TestAnOutageKeepsNoRequestsShort`, for outages of 0 to 39 failures.
+
+Counting requests was wrong where failures are slow: see [NF3](NF3.md).
