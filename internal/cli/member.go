@@ -109,14 +109,17 @@ type memberReplaceCmd struct {
 
 func (cmd *memberReplaceCmd) Run(ctx context.Context, env *Env) error {
 	return cmd.withClient(env, func(c *client.Client) error {
-		replicas := survey.Take(ctx, c, cmd.Endpoints)
+		waiting, cancel := context.WithTimeoutCause(ctx, cmd.Timeout, errors.New(`no replica leads: see "quarry status"`))
+		defer cancel()
+		replicas, err := survey.Until(waiting, c, cmd.Endpoints, func(replicas survey.Replicas) bool { _, led := replicas.Leader(); return led })
+		if err != nil {
+			return err
+		}
 		old, found := replicas.Member(cmd.ID)
 		adding := memberAddCmd{clusterFlags: cmd.clusterFlags, Address: cmd.Address, Learner: old.Learner && !old.Joining}
 		// One that has no vote may be left from a run that was interrupted.
 		successor, listed := replicas.Member(replicas.IDAt(cmd.Address))
-		switch _, led := replicas.Leader(); {
-		case !led:
-			return errors.New(`no replica leads: see "quarry status"`)
+		switch {
 		case !found:
 			return fmt.Errorf(`there is no member %d: see "quarry status"`, cmd.ID)
 		case old.Address == cmd.Address:
@@ -155,11 +158,18 @@ func (cmd *memberMoveCmd) Run(ctx context.Context, env *Env) error {
 		}
 		ctx, cancel := context.WithTimeoutCause(ctx, catchUpTimeout, errors.New("it has its new address, but does not serve yet"))
 		defer cancel()
+		var member survey.Replica
+		moved := time.Now()
 		if _, err := survey.Until(ctx, c, []string{cmd.Address}, func(replicas survey.Replicas) bool {
-			member, _ := replicas.Member(cmd.ID)
-			return member.Status.GetServing()
+			member, _ = replicas.Member(cmd.ID)
+			// It may need a voter whose own move is yet to be recorded.
+			needsOthers := member.Address == cmd.Address && member.State() == consensus.Recovering.String() && len(member.Status.GetUnreachable()) > 0
+			return member.Status.GetServing() || needsOthers && time.Since(moved) >= cmd.Timeout
 		}); err != nil {
 			return err
+		}
+		if !member.Status.GetServing() {
+			return done(env, cmd.ID, fmt.Sprintf("has its new address, but does not serve, since it cannot reach members %v. Start those, or record their moves too", member.Status.GetUnreachable()))
 		}
 		return done(env, cmd.ID, "serves at "+cmd.Address+". Put that in everyone's endpoints")
 	})

@@ -2,7 +2,9 @@ package consensus
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"net"
 	"slices"
 	"time"
 
@@ -26,7 +28,8 @@ func (n *Node) Init(ctx context.Context, addresses []string) error {
 		if err := CheckAddress(address); err != nil {
 			return err
 		}
-		r, err := n.probe(ctx, address, addresses...)
+		var r reply
+		err := outlastSilence(ctx, func() (err error) { r, err = n.probe(ctx, address, addresses...); return err })
 		if err != nil {
 			return err
 		}
@@ -47,11 +50,16 @@ func (n *Node) Init(ctx context.Context, addresses []string) error {
 	if !founded {
 		// Two runs of the same command pick the same founder, which obeys only one.
 		founder := max(slices.IndexFunc(replies, seeded), 0)
-		c, _, err := n.connect(ctx, addresses[founder], hello{Purpose: forFounding, Greeting: core.Greeting{To: uint64(founder + 1)}, Founders: addresses}, foundingTimeout)
+		err := outlastSilence(ctx, func() error {
+			c, _, err := n.connect(ctx, addresses[founder], hello{Purpose: forFounding, Greeting: core.Greeting{To: uint64(founder + 1)}, Founders: addresses}, foundingTimeout)
+			if err == nil {
+				c.close()
+			}
+			return err
+		})
 		if err != nil {
 			return fmt.Errorf("found the cluster at %s: %w", addresses[founder], err)
 		}
-		c.close()
 	}
 	for _, address := range addresses {
 		err := n.poll(ctx, func() bool {
@@ -63,6 +71,20 @@ func (n *Node) Init(ctx context.Context, addresses []string) error {
 		}
 	}
 	return nil
+}
+
+// outlastSilence repeats a call that times out, until ctx ends. The replica may only have stalled.
+func outlastSilence(ctx context.Context, call func() error) error {
+	for {
+		err := call()
+		if failure, ok := errors.AsType[net.Error](err); !ok || !failure.Timeout() || ctx.Err() != nil {
+			return err
+		}
+		// The caller should hear who is silent before it gives up.
+		if deadline, limited := ctx.Deadline(); limited && time.Until(deadline) < 2*helloTimeout {
+			return err
+		}
+	}
 }
 
 // checkFree refuses founders that belong to another cluster.

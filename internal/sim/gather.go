@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"quarry.example/quarry/client"
 	"quarry.example/quarry/server/internal/ops/localcluster"
 	"quarry.example/quarry/server/internal/ops/survey"
 	"quarry.example/quarry/server/internal/sim/keeper"
@@ -258,7 +259,7 @@ func (r *run) foundFleet(launch func(*process) error) error {
 	if _, err := r.waitUntil(survey.Replicas.Answered); err != nil {
 		return err
 	}
-	if _, err := r.client.Init(r.ctx); err != nil {
+	if err := localcluster.Found(r.ctx, client.Config{Endpoints: endpoints, TLS: r.TLS}); err != nil {
 		return fmt.Errorf("founding the cluster: %w", err)
 	}
 	_, err := r.waitUntil(survey.Replicas.Healthy)

@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
-	"strings"
 	"time"
 
 	"quarry.example/quarry/client"
@@ -71,7 +69,7 @@ func (c *Cluster) found() (err error) {
 		return err
 	}
 	if replicas.Newest().GetClusterId() == 0 {
-		if err := c.init(); err != nil {
+		if err := Found(c.ctx, client.Config{Endpoints: c.Endpoints(), TLS: c.TLS}); err != nil {
 			return fmt.Errorf("founding the cluster: %w", err)
 		}
 	}
@@ -79,18 +77,16 @@ func (c *Cluster) found() (err error) {
 	return err
 }
 
-// init asks again if one replica gave up waiting for another. All have just answered, so the machine has stalled.
-func (c *Cluster) init() error {
-	for giveUp := time.Now().Add(waitTimeout); ; {
-		_, err := c.Client.Init(c.ctx)
-		// The cause has come over the network, as text. The caller waits for a replica that is slow to serve.
-		if err != nil && strings.Contains(err.Error(), "the cluster is founded") {
-			return nil
-		}
-		if err == nil || !strings.Contains(err.Error(), os.ErrDeadlineExceeded.Error()) || time.Now().After(giveUp) {
-			return err
-		}
+// Found founds a cluster on the waiting replicas at the config's endpoints. It outlasts a machine that stalls.
+func Found(ctx context.Context, config client.Config) error {
+	config.Timeout = waitTimeout
+	founder, err := client.New(config)
+	if err != nil {
+		return err
 	}
+	defer founder.Close()
+	_, err = founder.Init(ctx)
+	return err
 }
 
 // WaitUntil surveys the replicas until they are as wanted, for example survey.Replicas.Healthy.

@@ -107,7 +107,13 @@ func Take(ctx context.Context, c *client.Client, endpoints []string) Replicas {
 	var found Replicas
 	for _, member := range newest.GetMembers() {
 		replica := Replica{ID: member.GetId(), Address: member.GetAddress(), Learner: member.GetLearner(), Joining: member.GetJoining()}
-		if i := slices.IndexFunc(asked, func(r Replica) bool { return r.Address == replica.Address || isMember(r.Status, member) }); i >= 0 {
+		i := slices.IndexFunc(asked, func(r Replica) bool {
+			return r.Status != nil && r.Address == replica.Address || isMember(r.Status, member)
+		})
+		if i < 0 {
+			i = slices.IndexFunc(asked, func(r Replica) bool { return r.Address == replica.Address })
+		}
+		if i >= 0 {
 			replica.Status, replica.Err, replica.AnsweredAt = asked[i].Status, asked[i].Err, asked[i].AnsweredAt
 			if asked[i].Address != replica.Address {
 				replica.FoundAt = asked[i].Address
