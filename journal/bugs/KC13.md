@@ -14,3 +14,7 @@
 
 In one history, the store reports its one region, and its machine freezes. In the other it lives, and has nothing to send for 10 s, or for longer while it retries. The replicas get the same bytes until its next heartbeat.
 A closed connection does not tell them apart either: a live store may connect for each report, or share a gateway's connection. One that leads no region sends nothing in either history, for good.
+
+## A second reading
+
+Another model tried to break the argument, on paper. It holds: any shorter limit calls some live store dead, unless stores promise a period, which is what taking orders does.

@@ -12,3 +12,7 @@
 A member file that was synced at every commit would tell them apart only where it is not put back too, which no replica can know, and would double each commit's syncs. So the operator is asked.
 
 **Case.** `TestKC18_ASoundMajorityServes`, in test/known/core.
+
+## A second reading
+
+Another model tried to break the argument, on paper. It holds. Naming both other voters as witnesses of a clean stop does not escape it: the stopped one could then restart on the word of 3 alone, take writes with it, and be put back, and 1 would approve the old seal.

@@ -6,6 +6,6 @@
 
 **Cause.** Timestamps follow most voters' clocks, and never fall ([quorum time](../quorum-time.md)).
 
-**Still open: no fix has been tried.**
+**Why it stays.** A timestamp that was handed out ahead may be held by anyone, so none may follow below it. Nor can the jump be refused: after a restart it looks just like the time that the voters were down.
 
 **Case.** `TestKC31_TimestampsTellTheDateOnceTheClockIsSet`, in test/known/clocks.

@@ -16,3 +16,7 @@
 
 **Measured later,** after [AN1](AN1.md). One store added 490 MiB of keys, nearly its whole allowance, and merged them away, ten times, with keys of 2,000 to 16,000 bytes. The map rose from 670 MiB to 916, and stayed there
 for the last four rounds. The replica had between 864 and 1,886 MiB resident after a round. Two small tries at pinning pages with keys that stay made the map 1.2 and 1.35 times as large. So no case is known in which it passes 1 GiB, and nothing proves that there is none.
+
+**Measured again,** with ten such rounds, in one run each. With keys that halved from 16,000 bytes to 2,000 and began again, the map stayed at 698 MiB and the replica's peak was 992.
+With short and long keys in turn, the map stayed at 940 and the peak was 1,376, from the fourth round on. That fits long leaves being mapped beside shared pages that lie free.
+Giving those pages back was not built: they are parts of huge pages, which the kernel would join again. There is no case yet.

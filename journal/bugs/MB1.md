@@ -17,3 +17,10 @@ An `emptyDir` would be lost with each pod. It costs one small volume for each re
 
 In one history, the only voter loses power and starts again: it must serve. In the other, its machine is copied at that moment, the cluster grows and takes writes, and the copy is put back while the others are out of reach: it must not.
 It reads the same bytes and hears nothing in both. Only having every cluster of one wait for an operator at every start is safe in both.
+
+## A second reading
+
+Another model tried to break the argument, on paper. It holds for a snapshot of a volume or a machine, with the others out of reach. It does not cover two narrower cases, and no remedy for them was built:
+
+- If the others can reach it, waiting 0.6 s for a greeting would expose the copy, as it does for `quarry init`. Each start of a cluster of one would take that much longer.
+- A member file that was put back by copying has another inode. So has one that was rightly moved, which would then need a vouch.

@@ -11,3 +11,7 @@
 
 In one history, 1, 2 and 3 crash, and 2's machine is replaced by an empty one: a majority is intact, and must serve. In the other, 3 stops, 1's machine is copied, 2 is replaced by 4, writes follow, and all crash. 1 returns as its copy, 2's address as an empty machine, and 4 is out of reach: they must not.
 The three hold the same files and exchange the same messages in both.
+
+## A second reading
+
+Another model tried to break the argument, on paper. It holds. No running process has any trace of the change, and requiring the absent member's knowledge of it would forbid replacing one while another is down. Refusing both histories is safe, at the price of a vouch after every crash of all that loses a machine.

@@ -10,3 +10,7 @@
 ## What no rule can tell apart
 
 In one history, an operator runs `quarry init` on a new machine. In the other, that machine replaces a member whose cluster is out of reach. It has no file, hears nobody and gets the same command in both, so refusing the second means that no cluster can be founded.
+
+## A second reading
+
+Another model tried to break the argument, on paper. It holds. Only something that the operator supplies anew for each cluster could differ, and a script that is run again would supply the same.
