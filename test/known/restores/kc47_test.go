@@ -16,7 +16,7 @@ func TestKC47_Control(t *testing.T)                                          { a
 
 func acceptAPeer(t *testing.T, old bool) {
 	t.Parallel()
-	s, copied := &site{t: t, program: "raftstore", backup: filepath.Join(t.TempDir(), "backup"), dirs: [3]string{1: t.TempDir()}}, t.TempDir()
+	s, copied := &site{t: t, program: "raftstore", backup: filepath.Join(t.TempDir(), "backup"), dirs: [4]string{1: t.TempDir()}}, t.TempDir()
 	s.found(t.TempDir(), 1)
 	s.put(1, "first")
 	s.nodes[1].Kill()

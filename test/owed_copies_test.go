@@ -1,0 +1,36 @@
+package test
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/region"
+)
+
+func TestAStoreAsksPeersThatItHasNoLinkToWhatItIsOwed(t *testing.T) {
+	t.Parallel()
+	var asked atomic.Bool
+	peer := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if key, _ := io.ReadAll(r.Body); strings.HasSuffix(r.URL.Path, "/stores/9/copy") && string(key) == "y" {
+			asked.Store(true)
+		}
+	}))
+	t.Cleanup(peer.Close)
+	o := startOwners(t, buildExample(t, "raftstore"), 0)
+	_, err := o.client().RegisterFolder(t.Context(),
+		client.Store{ID: 9, Address: "127.0.0.1:1", Labels: map[string]string{"http": peer.Listener.Addr().String()}}, client.Folder{Replicated: true})
+	require.NoError(t, err)
+	o.now.Load().claim(region.Region{ID: 1 << 20, Range: region.Range{Start: []byte("y")}, Epoch: region.Epoch{Version: 99}, Leader: 9, Term: 1, Peers: []uint64{2, 9}})
+	stop := inBackground(t, time.Millisecond, func(ctx context.Context) { _, _ = o.client().Survey(ctx, client.SurveyConfig{}) })
+	defer stop()
+	o.await("store 2 to ask its peer", asked.Load)
+}
