@@ -22,3 +22,5 @@ The second build also had the patches tried for [KB3](KB3.md), [KB5](KB5.md) and
 | With both | 82.9, 72.2, 45.8 | 190, 25.0, 154 | 1,575, 1,746, 1,678 |
 
 It helps heartbeats, but they still miss by over twice, the memory is further past its limit of 1,536, and every reader of a leader would pay. It is not kept.
+
+**Case.** None. The wait is in the scheduler's queue on full cores, which only a clock shows.

@@ -20,3 +20,14 @@ The last row's build also had the patches tried for [KB2](KB2.md), [KB5](KB5.md)
 
 **What a fix needs.** Steps do bound the wait. To stay atomic, the pieces must be staged in replicated state that no read, watch or size sees, and be put in place at once. Snapshots then need
 a format for half a split, and reports of those keys a rule. That was not built. A lower limit on pieces would break stores that follow v0.4.0's docs.
+
+**Long keys are enough.** A tester's split into 511 pieces, of nearly 16 MiB, gave a p99 of 318 ms, where the same build had 83 without it. That is no regression. In alternate runs with 240,000 regions, on four busy cores whose load was 9 to 16 ms late itself:
+
+| Build | With no split | With it |
+|---|---|---|
+| 528707f1 | 33, 41, 53 | 166, 277, 143 |
+| b516b870 | 53, 34, 46 | 213, 98, 277 |
+
+Lookups had 12 to 34 ms meanwhile, which suggests that this wait is for the entry to be sent and synced, and not applied. Staging would bound that too.
+
+**Case.** `TestKB3_HeartbeatsCanGoBetweenThePartsOfALongSplit`, in `test/known/core`, counts entries. A split of 8.6 MB takes one, where the same regions reported apart took 287.

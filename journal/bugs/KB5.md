@@ -24,3 +24,5 @@ the subscribers' process in the first 6 s, and the servers' halves 1.3 s between
 
 **Tried.** [Turns for the handshakes that a process dials](../../experiments/bounds/dial-in-turns.patch) gained nothing. In alternate runs of 10 s on a busy host, all void, heartbeats had 44.8 and 29.6 ms against 45.6, 29.6 and 45.3.
 A third run with it did not finish in 100 s, for a reason not found. That build also had the patches tried for [KB2](KB2.md), [KB3](KB3.md) and [KB8](KB8.md).
+
+**Case.** None. What is left is the real time that handshakes take on a full machine, with no order of events to assert.

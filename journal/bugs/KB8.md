@@ -18,6 +18,8 @@ It is not all the simulator's: by the leader's own histogram, 8 to 16% of report
 
 **Also unexplained.** The last second of these runs has a heartbeat p99 of 32 to 467 ms, and of 60 to 144 without feeds. The suspect is the return of the stores, which send 400,000 outdated reports while their hosts walk all their regions under one lock.
 
+**Case.** None. The wait is for cores on a full machine, which only a clock shows.
+
 ## Followers fell behind in applying
 
 **Found by** timing `takeover`: lookups had a p99 of 553 to 1,802 ms, against 57 to 289 at 94ca7c1.

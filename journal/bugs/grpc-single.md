@@ -19,3 +19,5 @@ On a busier host the same code had 37 to 53 ms.
 nothing: 60.7, 40.2 and 54.3 ms against 37.1, 41.5 and 37.4. The host was busy, and four of those runs were void.
 
 The Go client shares messages among heartbeats, and a store on plain gRPC can too.
+
+**Case.** None for this, which the README lists as KF26. No client waits for another's work in particular: the cores are full, which only a clock shows.
