@@ -26,6 +26,8 @@ type setting struct {
 	// where is the variable's name or the file's path.
 	where string
 	value any
+	// barred says that the command's flag must be typed.
+	barred bool
 	// mapper is the flag's own, for which a setting that is taken stands in.
 	mapper kong.Mapper
 }

@@ -41,6 +41,10 @@ var (
 	}
 )
 
+// bounds are the flags that limit a command's harm. Where one must be typed, the command refuses a setting for it,
+// and does not go on without.
+var bounds = []string{"from", "to", "prefix", "id-floor", "time-floor"}
+
 // alternatives are the flags and arguments that exclude each other, beside those that share an xor tag.
 var alternatives = map[string][]string{
 	"all":      {"from", "to", "prefix"},
@@ -90,9 +94,6 @@ func (f *globalFlags) BeforeResolve(ctx *kong.Context) error {
 	if err := refuseRepeats(ctx); err != nil {
 		return err
 	}
-	if err := refuseUntypedFloors(ctx); err != nil {
-		return err
-	}
 	offered, err := offeredSettings(ctx)
 	if err != nil {
 		return err
@@ -108,21 +109,15 @@ func (f *globalFlags) BeforeResolve(ctx *kong.Context) error {
 			return nil, nil
 		case slices.Contains(savedBy[flag.Name], command):
 			return nil, fmt.Errorf("set in %s, perhaps for another command, and this one would save it: give it on the command line, or unset it", s.where)
+		case s.barred && slices.Contains(bounds, flag.Name):
+			return nil, fmt.Errorf("it is not taken from %s: give it on the command line, or unset it", s.where)
+		case s.barred:
+			fmt.Fprintf(ctx.Stderr, "quarry: ignoring %q in %s, since this command takes it only on the command line\n", flag.Name, s.where)
+			return nil, nil
 		}
 		s.mapper, flag.Mapper = flag.Mapper, s
 		return s, nil
 	}))
-	return nil
-}
-
-// refuseUntypedFloors keeps a command from going on below a floor that is only in the environment.
-func refuseUntypedFloors(ctx *kong.Context) error {
-	variables := map[string]string{"id-floor": envPrefix + "_ID_FLOOR", "time-floor": envPrefix + "_TIME_FLOOR"}
-	for _, flag := range ctx.Flags() {
-		if variable, isFloor := variables[flag.Name]; isFloor && os.Getenv(variable) != "" && sourceOf(ctx, flag.Name) != fromCommandLine {
-			return fmt.Errorf("--%s is not taken from %s: give it on the command line, or unset it", flag.Name, variable)
-		}
-	}
 	return nil
 }
 
@@ -138,13 +133,21 @@ func offeredSettings(ctx *kong.Context) (map[string]*setting, error) {
 			}
 		}
 	}
+	// A flag that must be typed has no variable of its own. One of its name counts if another command takes it, or if it is a bound.
+	variables := map[string]string{}
+	for _, flag := range allFlags(ctx.Model) {
+		if !mustBeTyped(flag) && len(flag.Envs) > 0 {
+			variables[flag.Name] = flag.Envs[0]
+		} else if slices.Contains(bounds, flag.Name) {
+			variables[flag.Name] = envPrefix + "_" + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))
+		}
+	}
 	for _, flag := range ctx.Flags() {
-		switch {
-		case mustBeTyped(flag) || len(flag.Envs) == 0:
-		case os.Getenv(flag.Envs[0]) != "":
-			offered[flag.Name] = &setting{source: fromEnvironment, where: flag.Envs[0], value: os.Getenv(flag.Envs[0])}
-		case file[flag.Name] != nil:
-			offered[flag.Name] = file[flag.Name]
+		if s := file[flag.Name]; s != nil {
+			offered[flag.Name], s.barred = s, mustBeTyped(flag)
+		}
+		if value := os.Getenv(variables[flag.Name]); value != "" {
+			offered[flag.Name] = &setting{source: fromEnvironment, where: variables[flag.Name], value: value, barred: mustBeTyped(flag)}
 		}
 	}
 	// A sink's destination in the environment does not hide a range's end in the file.
@@ -181,7 +184,7 @@ func outranked(ctx *kong.Context, flag *kong.Flag, offered map[string]*setting) 
 	}
 	return slices.ContainsFunc(others, func(name string) bool {
 		other := offered[name]
-		return other != nil && other.source > offered[flag.Name].source && !other.isForAnother(ctx.Selected().Path(), name)
+		return other != nil && !other.barred && other.source > offered[flag.Name].source && !other.isForAnother(ctx.Selected().Path(), name)
 	})
 }
 
