@@ -144,6 +144,9 @@ func judgeRegions(ctx context.Context, c *client.Client, rules []placement.Rule)
 		labels[s.ID] = s.Labels
 	}
 	judge := placement.NewJudge(rules, labels)
+	for _, s := range stores {
+		judge.KeepsClaims[s.ID] = s.KeepsClaims
+	}
 	// These have the regions that start in each piece of the index, and those that reach into it.
 	starting, reaching := make([]compliance, len(judge.Index)), make([]compliance, len(judge.Index))
 	for span, err := range c.Scan(ctx, region.Range{}, region.Filter{}) {

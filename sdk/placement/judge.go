@@ -24,11 +24,13 @@ const (
 	WrongLeader
 	// Straddles is a region that has yet to be split at a rule's end.
 	Straddles
+	// OneCopy is a rule of several peers for a region whose store keeps the only copy, however many peers it names.
+	OneCopy
 )
 
 func (b Breach) String() string {
 	var found []string
-	for i, words := range []string{"too few peers", "too many peers", "on a wrong store", "not spread", "wrong leader", "not split"} {
+	for i, words := range []string{"too few peers", "too many peers", "on a wrong store", "not spread", "wrong leader", "not split", "its store keeps the only copy"} {
 		if b>>i&1 != 0 {
 			found = append(found, words)
 		}
@@ -38,7 +40,10 @@ func (b Breach) String() string {
 
 // Judge compares regions with their rules. It is for one goroutine.
 type Judge struct {
-	Index  Index
+	Index Index
+	// KeepsClaims is for the caller to fill, by store.
+	KeepsClaims map[uint64]bool
+
 	labels map[uint64]map[string]string
 	// places has each store's index in stores, which has their labels.
 	places map[uint64]int32
@@ -50,7 +55,7 @@ type Judge struct {
 
 // NewJudge takes the labels of each store that has not been removed, by its ID.
 func NewJudge(rules []Rule, labels map[uint64]map[string]string) *Judge {
-	j := &Judge{Index: NewIndex(rules), labels: labels, places: map[uint64]int32{}, shared: map[string]*spread.Takers{}}
+	j := &Judge{Index: NewIndex(rules), KeepsClaims: map[uint64]bool{}, labels: labels, places: map[uint64]int32{}, shared: map[string]*spread.Takers{}}
 	j.takers = make([]*spread.Takers, len(j.Index))
 	for id, own := range labels {
 		j.places[id], j.stores = int32(len(j.stores)), append(j.stores, own)
@@ -69,6 +74,7 @@ func (j *Judge) Breaches(r *region.Region) (found Breach) {
 		len(rule.Spread) > 0 && j.isCrowded(first, r.Peers),
 		len(rule.Leaders) > 0 && !rule.Leaders.Matches(j.labels[r.Leader]),
 		end > first+1,
+		rule.Peers > 1 && j.KeepsClaims[r.Leader],
 	} {
 		if breaks {
 			found |= 1 << i

@@ -75,6 +75,8 @@ type planner struct {
 	policies []policy
 	// ordered has, by ID, the regions with a pending order, as that will leave them.
 	ordered map[uint64]change
+	// claims says that the stores keep one copy of each region, whatever a rule asks for.
+	claims bool
 	// holding says that repairs are held back.
 	holding bool
 	// backlog says that some must wait their turn, so nothing is copied to even out stores.
@@ -99,7 +101,10 @@ func (l *layout) plan(options Options) (*Plan, error) {
 	}
 	// A claim has one copy, however many peers the moves that were cancelled have left.
 	if len(l.stores) > 0 && !slices.ContainsFunc(l.stores, func(s client.Store) bool { return !s.KeepsClaims }) {
-		p.Peers = cmp.Or(p.Peers, 1)
+		if p.Peers > 1 {
+			return nil, errors.New("the stores keep one copy of each region, so a plan cannot give it more: leave out --peers")
+		}
+		p.Peers, p.claims = 1, true
 	}
 	p.makePolicies()
 	l.estimateSizes()

@@ -69,6 +69,9 @@ func (p *planner) makePolicies() {
 		if rule.Spread == nil {
 			rule.Spread = p.Spread
 		}
+		if p.claims {
+			rule.Peers = 1
+		}
 		k := policy{
 			reach: reachOf(rule.Spread, rule.Require, rule.Leaders), anywhere: reachOf(rule.Spread, nil, rule.Leaders),
 			peers: cmp.Or(rule.Peers, p.Peers), noMerge: rule.NoMerge, scatter: rule.Scatter,

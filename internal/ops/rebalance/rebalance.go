@@ -100,6 +100,7 @@ const (
 	morePeers
 	unmeasured
 	ruleWaits
+	oneCopy
 	planFull
 	obstacles
 )
@@ -116,11 +117,12 @@ func (o Obstacle) String() string {
 		unreported:          "no store that is left has reported the keys: start every store that can be started, and run \"quarry survey\"",
 		peerLagging:         "one of its peers is lagging: a running planner replaces one that has not caught up after --silence",
 		crowded:             "only a store that is silent, cordoned or full could keep its peers apart: start it, add one beside it, or leave that label out of --spread",
-		noTaker:             "it needs another store, and none is up, takes orders and has room",
-		ruleUnmet:           "its rule cannot be met: too few stores with the labels that it asks for are up, take orders and have room",
+		noTaker:             "it needs another store, and none is up, takes orders and has room, unless it is cordoned or draining",
+		ruleUnmet:           "its rule cannot be met: too few stores with the labels that it asks for are up, take orders and have room, apart from any that are cordoned or draining",
 		morePeers:           "it has more peers than most, and none is dropped unless --peers or a rule gives their number",
 		unmeasured:          "its size is not known: no heartbeat has given one since it was made, split or merged",
 		ruleWaits:           "it breaks its rule, and any store that could meet that is silent, cordoned, slow or draining, or takes no orders",
+		oneCopy:             "its rule asks for several peers, and the stores keep one copy of each region: save the rule without --peers",
 		planFull:            "the plan has its most moves",
 	}[o]
 }

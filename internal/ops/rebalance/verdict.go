@@ -16,6 +16,9 @@ func (p *planner) noteBreaches() {
 		labels[s.ID] = s.Labels
 	}
 	judge := placement.NewJudge(p.saved.Rules, labels)
+	for _, s := range p.stores {
+		judge.KeepsClaims[s.ID] = s.KeepsClaims
+	}
 	var judged region.Region
 	for i := range p.regions {
 		r := &p.regions[i]
@@ -27,7 +30,9 @@ func (p *planner) noteBreaches() {
 		for _, peer := range p.peersOf(r) {
 			judged.Peers = append(judged.Peers, p.ids[peer])
 		}
-		if judge.Breaches(&judged) != 0 {
+		if breaches := judge.Breaches(&judged); breaches&placement.OneCopy != 0 {
+			r.obstacle = oneCopy
+		} else if breaches != 0 {
 			r.obstacle = ruleWaits
 		}
 	}

@@ -69,6 +69,7 @@ func NewCensus(stores []*quarryv1.Store, orders []*quarryv1.Order, rules []place
 	c.NoteOrders(orders)
 	if len(rules) > 0 {
 		c.judge = placement.NewJudge(rules, labels)
+		c.judge.KeepsClaims = c.claiming
 	}
 	return c
 }

@@ -32,7 +32,7 @@ type demand struct {
 func newDemand(c cluster, leaves func(uint64) bool, require placement.Selector) *demand {
 	d := &demand{leaves: leaves, free: map[uint64]float64{}, shared: map[uint64]float64{}, byKeepers: map[[region.MaxPeers]uint64]float64{}}
 	for store, s := range c.stores {
-		if !c.obeys(store) || leaves(store) || !require.Matches(s.GetLabels()) {
+		if !c.obeys(store) || s.GetCordoned() || leaves(store) || !require.Matches(s.GetLabels()) {
 			continue
 		}
 		if d.free[store] = math.Inf(1); s.GetCapacityBytes() > 0 {

@@ -79,6 +79,9 @@ func (d *drain) add(r *region.Region) error {
 	piece, _ := d.index.Find(r.Range)
 	rule, held := &d.index[piece], slices.Contains(r.Peers, d.store)
 	peers := cmp.Or(rule.Peers, d.usualPeers)
+	if d.stores[r.Leader].GetKeepsClaims() {
+		peers = 1
+	}
 	if d.all.add(r, peers); !held && !rule.Require.Matches(d.stores[d.store].GetLabels()) {
 		return nil
 	}
@@ -92,9 +95,9 @@ func (d *drain) add(r *region.Region) error {
 	case takers >= peers:
 		return d.checkSpread(r, piece, peers)
 	case rule.Peers == 0 && own == d.all:
-		return fmt.Errorf("regions have %d peers, and only %d other stores are up and take orders", peers, takers)
+		return fmt.Errorf("regions have %d peers, and only %d other stores are up and take orders without being cordoned or draining", peers, takers)
 	default:
-		return fmt.Errorf("under the rule %q, region %d needs %d stores, and only %d others that may hold it are up and take orders: add one, or change the rule",
+		return fmt.Errorf("under the rule %q, region %d needs %d stores, and only %d others that may hold it are up and take orders without being cordoned or draining: add one, or change the rule",
 			rule.Name, r.ID, peers, takers)
 	}
 }
