@@ -88,7 +88,8 @@ func TestAFolderThatNamesNoSourceIsJudgedByItsMarkers(t *testing.T) {
 	require.ErrorContains(t, adopt(sink.Source{ID: 2, Cuts: cuts, After: 7}, 7, 7, 9), "which keys each part had")
 	require.ErrorContains(t, adopt(sink.Source{Cuts: cuts, After: 7}, 9, 7), "which keys each part had")
 	require.NoError(t, adopt(sink.Source{ID: 2, Cuts: cuts, After: 9}, 9, 9))
-	require.NoError(t, adopt(sink.Source{Cuts: cuts}, 9, 7))
+	require.ErrorContains(t, adopt(sink.Source{Cuts: cuts, Checkpoints: map[int]region.Timestamp{0: 5, 1: 5}}, 9, 7), "which keys each part had")
+	require.NoError(t, adopt(sink.Source{Cuts: cuts, Checkpoints: map[int]region.Timestamp{0: 9, 1: 8}}, 9, 7))
 }
 
 func TestATopicStaysASuccessorsThoughThatEndsBeforeItsFirstMarker(t *testing.T) {

@@ -51,7 +51,11 @@ func (f *folder) mayAdopt(markers []region.Timestamp) error {
 	if !f.source.mayFollow(unnamed, cmp.Or(lowest, f.source.After)) {
 		return anothers(f.root)
 	}
-	if f.source.After != 0 && len(markers) > 1 && (lowest == 0 || lowest != slices.Max(markers)) {
+	skips := f.source.After != 0
+	for i, marker := range markers {
+		skips = skips || marker > f.source.Checkpoints[i]
+	}
+	if skips && len(markers) > 1 && (lowest == 0 || lowest != slices.Max(markers)) {
 		return fmt.Errorf("%s does not say which keys each part had, so one's marker could hide another's changes: send to a new folder", f.root)
 	}
 	return nil

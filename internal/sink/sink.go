@@ -144,12 +144,14 @@ func (s *Sink) check(ctx context.Context, saved client.NamedSubscription) error 
 		return err
 	}
 	checked, first := make(chan error, 1), append(ancestors, s.Client.ClusterID())[0]
-	source := Source{ID: saved.ID, Cluster: first, Name: s.Name, Range: saved.Range}
+	source := Source{ID: saved.ID, Cluster: first, Name: s.Name, Range: saved.Range, Checkpoints: map[int]region.Timestamp{}}
 	if owesContents := saved.WithContents && s.After <= saved.Checkpoint; !owesContents {
 		source.After = s.After
 	}
-	for _, part := range saved.Parts[min(1, len(saved.Parts)):] {
-		source.Cuts = append(source.Cuts, part.Range.Start)
+	for i, part := range saved.Parts {
+		if source.Checkpoints[i] = part.Checkpoint; i > 0 {
+			source.Cuts = append(source.Cuts, part.Range.Start)
+		}
 	}
 	go func() {
 		err := s.To.Check(ctx, source)

@@ -21,6 +21,8 @@ type Source struct {
 	Range       region.Range
 	// Cuts are the keys between its parts. They count only where each part has markers of its own.
 	Cuts [][]byte
+	// Checkpoints are those of its parts, by index.
+	Checkpoints map[int]region.Timestamp
 	// After, unless 0, is the operator's word that it goes on from there, where an earlier one of the same name and range left off.
 	After region.Timestamp
 

@@ -607,8 +607,8 @@ type RegionReport struct {
 	Unmeasured bool `protobuf:"varint,3,opt,name=unmeasured,proto3" json:"unmeasured,omitempty"`
 	// Range and peers are left out, because the map should hold them for this ID and epoch.
 	Short bool `protobuf:"varint,4,opt,name=short,proto3" json:"short,omitempty"`
-	// The highest position in any response that this process has had, or 1 before the first. It shows that a full report was
-	// sent after a reset. Without it, a wrong report that arrives late can undo the reset.
+	// The highest position in any response that this process has had, or 1 before the first. It shows that a report, full or
+	// short, was sent after a reset of its keys. Without it, a wrong report that arrives late can undo the reset.
 	Seen          uint64 `protobuf:"varint,5,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
