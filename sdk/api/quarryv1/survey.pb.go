@@ -168,7 +168,10 @@ type Claim struct {
 	Released uint64 `protobuf:"varint,6,opt,name=released,proto3" json:"released,omitempty"`
 	// For a spare whose folder has rejoined under a new ID: the last mark that the folder had under its own. Of two spares
 	// that otherwise rank alike, and both have one, the higher is better.
-	Rejoined      *Mark `protobuf:"bytes,7,opt,name=rejoined,proto3" json:"rejoined,omitempty"`
+	Rejoined *Mark `protobuf:"bytes,7,opt,name=rejoined,proto3" json:"rejoined,omitempty"`
+	// For a copy without a leader, in the middle of a swap: the peer that joins and the one that leaves. An election needs a
+	// majority without each.
+	Swapping      []uint64 `protobuf:"varint,8,rep,packed,name=swapping,proto3" json:"swapping,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -248,6 +251,13 @@ func (x *Claim) GetReleased() uint64 {
 func (x *Claim) GetRejoined() *Mark {
 	if x != nil {
 		return x.Rejoined
+	}
+	return nil
+}
+
+func (x *Claim) GetSwapping() []uint64 {
+	if x != nil {
+		return x.Swapping
 	}
 	return nil
 }
@@ -1514,7 +1524,7 @@ const file_quarry_v1_survey_proto_rawDesc = "" +
 	"\x06takers\x18\x01 \x03(\x04R\x06takers\x12\x16\n" +
 	"\x06doubts\x18\x02 \x01(\bR\x06doubts\x12\x18\n" +
 	"\arefused\x18\x03 \x01(\bR\arefused\x12\x16\n" +
-	"\x06spares\x18\x04 \x01(\bR\x06spares\"\xe1\x01\n" +
+	"\x06spares\x18\x04 \x01(\bR\x06spares\"\xfd\x01\n" +
 	"\x05Claim\x12)\n" +
 	"\x06region\x18\x01 \x01(\v2\x11.quarry.v1.RegionR\x06region\x12\x14\n" +
 	"\x05taker\x18\x02 \x01(\x04R\x05taker\x12\x14\n" +
@@ -1524,7 +1534,8 @@ const file_quarry_v1_survey_proto_rawDesc = "" +
 	"generation\x12\x18\n" +
 	"\adoubted\x18\x05 \x01(\bR\adoubted\x12\x1a\n" +
 	"\breleased\x18\x06 \x01(\x04R\breleased\x12+\n" +
-	"\brejoined\x18\a \x01(\v2\x0f.quarry.v1.MarkR\brejoined\"\\\n" +
+	"\brejoined\x18\a \x01(\v2\x0f.quarry.v1.MarkR\brejoined\x12\x1a\n" +
+	"\bswapping\x18\b \x03(\x04R\bswapping\"\\\n" +
 	"\bPlanName\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1e\n" +
 	"\n" +
