@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quarry.example/quarry/server/internal/ops/localcluster"
+	"quarry.example/quarry/server/internal/ops/survey"
 )
 
 // Of two replicas, the first needs a detour to have a majority.
@@ -39,7 +40,10 @@ func TestACertificateSpeaksForAMemberOnlyOnceThatIsOnItsHost(t *testing.T) {
 				first.AddEnv("QUARRY_PEER_VIA=2=" + address)
 				require.NoError(t, first.Start())
 			}
-			c.leader()
+			// The one that moved may be elected, and only its new address then finds a leader.
+			c.Replicas[1].Addr = address
+			_, err = c.WaitUntil(func(all survey.Replicas) bool { _, led := all.Leader(); return led })
+			require.NoError(t, err)
 			c.quarry("member", "move", "2", address)
 			require.Contains(t, c.memberAddresses(), address)
 		})
