@@ -30,3 +30,8 @@ It then passed 1,000 seeds.
 
 A move with a proof costs a lookup, unless its report is heard first. Until the map has it, the keys are read once a tick, and changes past the giver's tick are sent again.
 So a write just after such a move can come 100 ms later, and the keys wait for the report if their giver is out of reach. The workloads were not timed again.
+
+## Keys that waited for a tick
+
+With a lookup for each move, `TestCapturesHistoryThenLiveChangesThroughMoves` failed in about one run of 20 beside load. Its stores stop ticking at the end, and three kinds of keys waited for another tick:
+those that changed hands during a scan that had not asked the map, the same after a partial answer, and those put off by an answer that was older than the last tick. All are now asked for again at once.

@@ -37,6 +37,8 @@ type attaching struct {
 	still []*source
 	// declined is a partial part that the stream may not take, and so must not go on reading.
 	declined *storewire.Part
+	// unasked are keys that have changed hands since the scan was made. The next asks the map, and need not wait for a tick.
+	unasked []region.Range
 }
 
 // ApplyAnswer applies one of a lane's answers whose position the stream has reached, and reports whether there was one.
@@ -98,7 +100,12 @@ func (s *Stream) ApplyAnswer(lane Lane) bool {
 	if s.finish(scan, answer.Covered, answer.Next); a.declined != nil {
 		s.forget(a.declined.Keys)
 	}
-	s.moveOn(scan)
+	for _, keys := range a.unasked {
+		s.want(lane, keys, owned)
+	}
+	if s.moveOn(scan); s.ticks != scan.ticks && s.source.deferrals.Load() > 0 {
+		s.source.nudge() // The tick that they wait for came while the answer was on its way.
+	}
 	s.swamped = false
 	s.boundOffers()
 	return true

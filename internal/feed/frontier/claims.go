@@ -110,8 +110,7 @@ func (z *zone) withdraw(keys region.Range, giver *source) {
 	for _, claims := range z.claims.Pieces(keys) {
 		for _, c := range claims.all() {
 			if claimed = true; c.store != giver.store && c.deferrals.Load() > 0 {
-				c.nudged.Store(true)
-				c.wake(Urgent)
+				c.nudge()
 			}
 		}
 	}

@@ -147,7 +147,7 @@ func (a *attaching) award(z *zone, at *standing) *source {
 		}
 		return nil
 	case !a.asked && d.unnamed:
-		a.want(a.scan.lane, at.keys, owned) // They have changed hands since the scan was made. The next asks the map.
+		a.unasked = append(a.unasked, at.keys)
 		return nil
 	case !named:
 		a.refuse(z, at)

@@ -55,8 +55,9 @@ type Scan struct {
 	// version is that of the captured ranges when the scan was asked for. The live events after position
 	// lostThrough are kept for it: an older filter, or want of memory, has left out none of those.
 	version, lostThrough uint64
-	// reports is how many the frontier had heard by then.
+	// reports is how many the frontier had heard by then, and ticks how many the stream had.
 	reports uint64
+	ticks   uint
 	// void are keys that have since left the store. spoiled says that they were too many to keep, so that the answer is of no use.
 	void    rangeSet
 	spoiled bool
@@ -104,7 +105,7 @@ func (s *Stream) NextScan(in Lane) *Scan {
 	if lane.wanted.isEmpty() && !clarifies {
 		return nil
 	}
-	scan := &Scan{store: s.store, lane: in, version: f.Version(), lostThrough: s.cursor.Position, reports: f.reports.Load()}
+	scan := &Scan{store: s.store, lane: in, version: f.Version(), lostThrough: s.cursor.Position, reports: f.reports.Load(), ticks: s.ticks}
 	scan.Scan = storewire.Scan{Through: storewire.WithRanks, MaxBytes: smallScanBytes, MaxParts: 1}
 	if s.knowsPromises {
 		scan.Through = storewire.WithPromises

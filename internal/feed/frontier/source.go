@@ -54,7 +54,7 @@ type source struct {
 	mu        sync.Mutex
 	deferred  []region.Range
 	deferrals atomic.Int32
-	// nudged says that a rival has left some of them, so that they need not wait for the tick.
+	// nudged says that they need not wait for the tick, as when a rival has left some.
 	nudged atomic.Bool
 	// challenged are keys that others have claimed since the last tick.
 	challenged []region.Range
@@ -72,6 +72,11 @@ func (s *source) postpone(keys region.Range) {
 	if n := len(s.deferred); (n == 0 || !s.deferred[n-1].Equal(keys)) && s.deferrals.Add(1) <= fewDeferred {
 		s.deferred = append(s.deferred, keys.Clone())
 	}
+}
+
+func (s *source) nudge() {
+	s.nudged.Store(true)
+	s.wake(Urgent)
 }
 
 // takeDeferred returns the deferred keys, or says that they are too many.
