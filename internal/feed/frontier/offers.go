@@ -130,7 +130,7 @@ func (a *attaching) award(z *zone, at *standing) *source {
 	wasOwner := (named || reported.number == 0 && !gave.outdates(a.part.Proof, had.store)) && d.wasHanded(a.part) ||
 		had.store != a.store && reported.hasNamed(word{a.store, a.rank})
 	passedThrough := left && a.asked && d.level <= passedOn && wasOwner && at.rank < a.rank && a.rank < max(a.word.rank, reported.rank) &&
-		(named || gave.gaveTowards(a.word.leader, a.part.Proof) == nil && !a.claims.mayHaveWritten(a.store, gave, through))
+		(named || gave.gaveTowards(a.word.leader, a.part.Proof) == nil && !reported.mayHaveWritten(a.store, through, nil))
 	alone := at.mark.with(a.store) == markOf(a.store) && !slices.ContainsFunc(a.claims, func(c claimant) bool { return c.report.leader != a.store })
 	switch {
 	case left && a.before.level == denied && !named: // Its claim has ended with the rest.

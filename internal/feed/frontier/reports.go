@@ -51,7 +51,7 @@ func (f *Frontier) report(r *region.Region, newest bool) {
 		for _, at := range found {
 			switch had := f.sources.at(at.source); {
 			case at.source == stopped, at.source == unclaimed && !forUnclaimed:
-			case had.store != r.Leader, had.cause() == InTransit, at.unnamed, z.claims.At(at.keys.Start).all().report().namesAnother(r.Leader):
+			case had.store != r.Leader, had.wake == nil, z.reportsAnother(at.keys, r.Leader):
 				z.addReport(&at, claim, newest)
 				had.challenge(at.keys)
 			}
@@ -117,15 +117,23 @@ func (c claimants) report() report {
 
 func (r report) namesAnother(store uint64) bool { return r.leader != 0 && r.leader != store }
 
-// mayHaveWritten reports whether, after a store and before a timestamp, the map had named one that has not been heard to offer or leave the keys.
-func (c claimants) mayHaveWritten(after uint64, gave *givers, through region.Timestamp) bool {
-	r := c.report()
+// mayHaveWritten reports whether, after a store and before a timestamp, the map had named another, besides some givers.
+func (r report) mayHaveWritten(after uint64, through region.Timestamp, besides *givers) bool {
 	for _, w := range slices.Backward(append(slices.Clip(r.earlier.all()), heardWord{r.word, r.heard})) {
 		if w.leader == after || w.leader == 0 {
 			break
 		}
-		i := gave.index(w.leader)
-		if gone := i >= 0 && !(*gave)[i].back && (*gave)[i].tick.get() >= through; !gone && w.heard < through && c.of(w.leader).source == nil {
+		if w.heard < through && besides.index(w.leader) < 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// reportsAnother reports whether the map claims any of some keys for another store.
+func (z *zone) reportsAnother(keys region.Range, store uint64) bool {
+	for _, claims := range z.claims.Pieces(keys) {
+		if claims.all().report().namesAnother(store) {
 			return true
 		}
 	}

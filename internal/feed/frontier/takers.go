@@ -33,7 +33,7 @@ func (f *Frontier) TakerOf(keys region.Range, through region.Timestamp) *Taker {
 		return nil
 	}
 	for _, c := range claims.all() {
-		if claims.all().mayHaveWritten(c.store, gave, through) {
+		if claims.all().report().mayHaveWritten(c.store, through, gave) {
 			continue
 		}
 		if d := f.doubtOf(c.source, p, claims.all(), never); c.cause() == Ticking && d.level <= passedOn {

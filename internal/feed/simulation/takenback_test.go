@@ -130,29 +130,44 @@ func TestAGapInTheMapPassesNoGiver(t *testing.T) {
 }
 
 func TestAnOldLeadersLastAnswerPassesNoLeaderThatWasReportedInBetween(t *testing.T) {
-	s := sceneIn(newWorld(t, 4))
-	r := s.regionOf(leftKey)
-	s.move(r, s.b)
-	s.feed.sync(s.a)
-	s.announce(r)
-	s.announce(s.replace())
-	s.requireLastAnswerPassesNothing(s.b, func() {
-		s.move(r, s.nodes[3])
+	for _, heardToLeave := range []bool{false, true} {
+		s := sceneIn(newWorld(t, 4))
+		r := s.regionOf(leftKey)
+		s.move(r, s.b)
+		s.feed.sync(s.a)
 		s.announce(r)
-	})
+		s.announce(s.replace())
+		s.requireLastAnswerPassesNothing(s.b, func() {
+			s.move(r, s.nodes[3])
+			if s.announce(r); heardToLeave {
+				s.tick(s.c)
+				l := s.feed.links[s.c.id-1]
+				l.flush()
+				l.receive(len(l.batches))
+			}
+		})
+	}
 }
 
 func TestAnOldLeadersLastAnswerPassesNoStoreThatLeadsAgain(t *testing.T) {
-	s := newScene(t)
-	r := s.replace()
-	s.announce(r)
-	s.write(leftKey, s.a)
-	s.a.drop(r.span)
-	s.feed.sync(s.a)
-	s.recoverRegion(r, true)
-	s.adopt(r, s.a)
-	s.announce(r)
-	s.requireLastAnswerPassesNothing(s.c, func() {})
+	for _, merged := range []bool{false, true} {
+		s := newScene(t)
+		r := s.replace()
+		s.announce(r)
+		s.write(leftKey, s.a)
+		s.a.drop(r.span)
+		s.feed.sync(s.a)
+		s.recoverRegion(r, true)
+		if s.adopt(r, s.a); merged {
+			reported := s.mapped(0).Region
+			s.feed.frontier.Reported(&reported)
+			reported.Range = r.keys()
+			s.feed.frontier.Reported(&reported)
+		} else {
+			s.announce(r)
+		}
+		s.requireLastAnswerPassesNothing(s.c, func() {})
+	}
 }
 
 // requireLastAnswerPassesNothing has a deposed store tick past a write, answer, and leave the keys before that is applied.
