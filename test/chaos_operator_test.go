@@ -19,6 +19,7 @@ import (
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/server/internal/cli"
 	"quarry.example/quarry/server/internal/ops/localcluster"
+	"quarry.example/quarry/server/internal/ops/survey"
 )
 
 // forever is when a call returns whose effect may be yet to come.
@@ -341,7 +342,7 @@ func (w *chaos) survey(wait string) {
 	}
 	var ok bool
 	var printed string
-	if w.meanwhile(func() { ok, printed = w.operate(line...) }); ok || w.stopFormerIfAsked(printed) || !strings.Contains(printed, "survey --give-up-keys") {
+	if w.meanwhile(func() { ok, printed = w.operate(line...) }); ok || w.formerIsInTheWay(printed) && w.stopFormerIfAsked(printed) || !strings.Contains(printed, "survey --give-up-keys") {
 		return
 	}
 	if len(w.nodes) == int(w.lastStore.Load()) {
@@ -367,6 +368,20 @@ func (w *chaos) survey(wait string) {
 		w.grants = append(w.grants, grant{keysEvent{during{all.call, w.now()}, keyRange{keys.Start, keys.End}}, w.silent})
 	}
 	w.repeatParcels()
+}
+
+// formerIsInTheWay checks a refusal of a survey that gives up no keys. That must go through beside an old cluster, unless
+// the replica that it names cannot answer, or has removed a store.
+func (w *chaos) formerIsInTheWay(refusal string) bool {
+	if w.former == nil || !slices.ContainsFunc(w.former.Endpoints(), func(address string) bool { return strings.Contains(refusal, address) }) {
+		return false
+	}
+	removed := func(n *chaosNode) bool { return strings.Contains(refusal, fmt.Sprintf("has removed store %d,", n.id)) }
+	unable := func(r survey.Replica) bool {
+		return strings.Contains(refusal, r.Address) && (!r.Status.GetServing() || r.Status.GetLeader() == 0)
+	}
+	return strings.Contains(refusal, "has removed store") && !slices.ContainsFunc(slices.Collect(maps.Values(w.nodes)), removed) ||
+		slices.ContainsFunc(survey.Take(w.t.Context(), w.former.Client, w.former.Endpoints()), unable)
 }
 
 // stopFormerIfAsked does as a survey's refusal says, which must name a replica of the old cluster that still runs.

@@ -9,3 +9,7 @@
 **Fix.** The operator obeys that refusal from either survey. It is stricter too: the refusal must name a replica of the old cluster that does run. No wait, seed or fault has changed. A stuck run now prints the end of its story first.
 
 **Test.** `TestChaosOperatorStopsWhatIsLeftOfTheOldCluster` sets up both states. Both got stuck as CI's run did with the earlier operator.
+
+**Second reading.** A model that had not written the change found it looser in one way: a needless refusal beside a healthy old cluster would have been obeyed. The operator now asks the old replica itself, and obeys only if that cannot answer or has removed a store.
+
+**Runs.** With the first form of the fix, seeds 0 to 3 passed 160 times each, beside load.
