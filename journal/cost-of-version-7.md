@@ -20,6 +20,8 @@ Each set ran on a 32-core virtual machine, alternating with 528707f1. Latencies 
 
 The host was busy, so **these do not show that `rated` keeps its limits.** The new builds' median of CPU time is 4 to 7% higher, which is not traced.
 
+Longer runs of `rated-ticked`, all valid, are in [KF24](bugs/KF24.md). There the new builds took about 2 to 3% more CPU time.
+
 ## `faults`, whole
 
 | Build | Heartbeats | Lookups | Delivery | Resolved lag | CPU seconds | A replica's peak, MiB |
