@@ -44,6 +44,13 @@ func (st *state) voters() []uint64 {
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(st.Conf.GetVoters(), st.Conf.GetVotersOutgoing()))))
 }
 
+// swapping returns the voters that are in only one half of a joint configuration.
+func (st *state) swapping() []uint64 {
+	return slices.DeleteFunc(st.voters(), func(id uint64) bool {
+		return !st.isJoint() || slices.Contains(st.Conf.GetVoters(), id) && slices.Contains(st.Conf.GetVotersOutgoing(), id)
+	})
+}
+
 func (st *state) members() []uint64 { return append(st.voters(), st.Conf.GetLearners()...) }
 func (st *state) isJoint() bool     { return len(st.Conf.GetVotersOutgoing()) > 0 }
 

@@ -51,7 +51,7 @@ func (h holder) join(cluster, survey uint64, owed []state) ([]client.Claim, erro
 		for _, st := range owed {
 			if !h.hasAnyOf(st.Range) && (!again || h.hasListed(st.Range)) {
 				lacking = append(lacking, st.Range)
-				copies = append(copies, client.Claim{Region: region.Region{ID: st.ID, Range: st.Range, Epoch: st.Epoch, Peers: st.voters()}, Doubted: true})
+				copies = append(copies, client.Claim{Region: region.Region{ID: st.ID, Range: st.Range, Epoch: st.Epoch, Peers: st.voters()}, Doubted: true, Swapping: st.swapping()})
 			}
 		}
 		h.folder.Skipped = lacking
@@ -62,7 +62,7 @@ func (h holder) join(cluster, survey uint64, owed []state) ([]client.Claim, erro
 			if slices.Contains(g.Conf.GetLearners(), h.id) {
 				peers = append(peers, h.id)
 			}
-			copies = append(copies, client.Claim{Region: region.Region{ID: g.ID, Range: g.Range, Epoch: g.Epoch, Peers: peers}, Doubted: !g.hasLeader()})
+			copies = append(copies, client.Claim{Region: region.Region{ID: g.ID, Range: g.Range, Epoch: g.Epoch, Peers: peers}, Doubted: !g.hasLeader(), Swapping: g.swapping()})
 		}
 	})
 	if err != nil {

@@ -5,3 +5,4 @@
 - **Cause:** The fix of [VC1](VC1.md) ranked a spare without a mark highest.
 - **Fix:** That part is undone, and marks count only if both spares have one. Nothing says how old such a spare is, so the lower ID wins, as it did before.
 - **Test:** `TestASpareWithoutAMarkWinsNoTie`, in internal/replica/plan.
+- **What is left:** So the backup still wins if it has the lower ID.

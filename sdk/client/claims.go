@@ -80,6 +80,8 @@ type Claim struct {
 	// the store and was then lost, the plan outranks the copy, which the store must delete. Peers that leave the store out say that
 	// it has been removed, and will take no other copy of those keys during the survey.
 	Doubted bool
+	// Swapping has, for such a copy in the middle of a swap, those of its Peers that join or leave.
+	Swapping []uint64
 }
 
 // Plan is one store's part of the outcome of a survey. It keeps or gives up each claim whole.

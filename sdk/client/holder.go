@@ -146,7 +146,7 @@ func answerPage(claims []Claim, offset uint64, standing Standing) *quarryv1.Answ
 			Region: wire.CopyToProto(r), Released: uint64(claim.Released), Taker: claim.Taker, Spare: claim.Spare, Generation: claim.Generation, Doubted: claim.Doubted,
 		}
 		if listed.Region.Id = r.ID; claim.Doubted && !standing.KeepsClaims {
-			listed.Region.Peers = r.Peers
+			listed.Region.Peers, listed.Swapping = r.Peers, claim.Swapping
 		}
 		if claim.Rejoined != (region.Mark{}) {
 			listed.Rejoined = wire.MarkToProto(claim.Rejoined)

@@ -70,24 +70,55 @@ func findUnable(kept []Held, answers []Answer, dead []region.Range) (unable []He
 		own, _ := find(answers, h.Store)
 		return answers[own].Leaderless[h.ID]
 	}
-	votes := map[int]int{}
+	votes := map[int][]uint64{}
+	// A follower may still hear a leader whose majority has been removed.
+	doomed := map[int]bool{}
 	for i, j := range overlapping(kept) {
+		if kept[i].ID == kept[j].ID && kept[i].Epoch == kept[j].Epoch && lacksStores(kept[j], answers) {
+			doomed[i] = true
+		}
 		// A later copy votes for no earlier one. A learner is among its own peers, but not among its fellows'.
 		order, theirs := kept[j].Epoch.Compare(kept[i].Epoch), peersOf(kept[j])
 		if slices.Contains(peersOf(kept[i]), kept[j].Store) && kept[j].Range.Contains(kept[i].Range.Start) && !covers(dead, kept[j].Range.Start) &&
 			(order < 0 || order == 0 && slices.Contains(theirs, kept[i].Store)) {
-			votes[i]++
+			votes[i] = append(votes[i], kept[j].Store)
 		}
 	}
 	var able []Held
 	for i, h := range kept {
-		if peers := peersOf(h); len(peers) == 0 || slices.Contains(peers, h.Store) && 2*(1+votes[i]) > len(peers) {
+		own, _ := find(answers, h.Store)
+		if peers := peersOf(h); len(peers) == 0 && !doomed[i] || slices.Contains(peers, h.Store) && elects(append(votes[i], h.Store), peers, answers[own].Swapping[h.ID]) {
 			able = append(able, h)
 		} else {
 			unable = append(unable, h)
 		}
 	}
 	return unable, uncovered(able)
+}
+
+// lacksStores says that a copy has no leader, and that too few of its peers' stores are left to elect one.
+func lacksStores(h Held, answers []Answer) bool {
+	own, _ := find(answers, h.Store)
+	peers := answers[own].Leaderless[h.ID]
+	left := slices.DeleteFunc(slices.Clone(peers), func(store uint64) bool {
+		_, asked := find(answers, store)
+		return !asked
+	})
+	return len(peers) > 0 && !elects(left, peers, answers[own].Swapping[h.ID])
+}
+
+// elects says whether votes are a majority of peers, or in a swap, of those before it and of those after it.
+func elects(votes, peers, swapping []uint64) bool {
+	if len(swapping) == 0 {
+		return 2*len(votes) > len(peers)
+	}
+	return !slices.ContainsFunc(swapping, func(without uint64) bool {
+		count := len(votes)
+		if slices.Contains(votes, without) {
+			count--
+		}
+		return 2*count <= len(peers)-1
+	})
 }
 
 func covers(ranges []region.Range, key []byte) bool {

@@ -27,8 +27,8 @@ type Answer struct {
 	// Plan is the last that it saved.
 	Plan   Name
 	Claims []Claim
-	// Leaderless has, by ID, the peers of those of its copies that have no leader.
-	Leaderless map[uint64][]uint64
+	// Leaderless has, by ID, the peers of those of its copies that have no leader. Swapping has the two that one is exchanging.
+	Leaderless, Swapping map[uint64][]uint64
 }
 
 // Name names an earlier plan, and has the IDs of the stores that it asked, in order.

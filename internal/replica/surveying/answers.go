@@ -28,6 +28,7 @@ type list struct {
 	registration uint64
 	claims       []plan.Claim
 	leaderless   map[uint64][]uint64
+	swapping     map[uint64][]uint64
 	plan         plan.Name
 	bytes        int
 	complete     bool
@@ -87,7 +88,7 @@ func (s *Surveyor) restart(member stores.Member) *list {
 	if old := s.lists[member.ID]; old != nil {
 		s.bytes -= old.bytes
 	}
-	s.lists[member.ID] = &list{registration: member.Registration, leaderless: map[uint64][]uint64{}}
+	s.lists[member.ID] = &list{registration: member.Registration, leaderless: map[uint64][]uint64{}, swapping: map[uint64][]uint64{}}
 	return s.lists[member.ID]
 }
 
@@ -105,6 +106,9 @@ func (s *Surveyor) add(l *list, page *quarryv1.AnswerPage, keepsClaims bool) err
 		size += claimBytes + len(r.Range.Start) + len(r.Range.End)
 		if given.GetDoubted() && !keepsClaims {
 			l.leaderless[r.ID], size = r.Peers, size+claimBytes+8*len(r.Peers)
+			if two := given.GetSwapping(); len(two) == 2 {
+				l.swapping[r.ID] = two
+			}
 		}
 		l.claims = append(l.claims, plan.Claim{
 			Range: r.Range, ID: r.ID, Generation: given.GetGeneration(), Epoch: r.Epoch, Term: r.Term,

@@ -1,0 +1,7 @@
+# NR6: a survey did not name a region that was stuck in a swap
+
+- **Found by:** A model acting as tester, on the real programs.
+- **How it showed:** A region of two peers lost its newcomer. Nobody served it, and no survey said so.
+- **Cause:** The fix of [WS4](WS4.md) counted a majority of the old and new peers together. It also believed a follower that still heard a leader without a majority.
+- **Fix:** A copy names the two peers of its swap, and needs a majority without each. A copy that says it has a leader does not count if another, at the same epoch, shows that too few of the peers' stores are left. That changes only what a survey prints.
+- **Test:** `TestKeysThatCanElectNoLeaderAreNamedAndKept`, in internal/replica/plan.
