@@ -126,9 +126,13 @@ func (s *Sink) moveParts(ctx context.Context) error {
 	return err
 }
 
-// awaitFeed returns once the feed servers of some keys can be reached.
-func (s *Sink) awaitFeed(ctx context.Context, keys region.Range) error {
+// awaitFeed returns once the feed servers of the subscription, or of one of its parts, can be reached.
+func (s *Sink) awaitFeed(ctx context.Context, saved client.NamedSubscription) error {
+	keys, tries := saved.Range, 0
 	return outlast(ctx, s.Logger, func() error {
+		if tries++; len(saved.Parts) > 0 {
+			keys = saved.Parts[tries%len(saved.Parts)].Range
+		}
 		feed, err := s.Client.Subscribe(ctx, client.SubscribeOptions{Range: keys})
 		if err != nil {
 			return err
@@ -155,8 +159,8 @@ func (s *Sink) check(ctx context.Context, saved client.NamedSubscription) error 
 	}
 	go func() {
 		err := s.To.Check(ctx, source)
-		if err == nil && len(saved.Parts) == 0 {
-			err = s.awaitFeed(ctx, saved.Range)
+		if err == nil {
+			err = s.awaitFeed(ctx, saved)
 		}
 		checked <- err
 	}()

@@ -40,5 +40,7 @@ func (t *throttle) taken(bytes int) {
 	if bytes > t.doubted/2 && !t.shortTurn {
 		t.doubted = 0
 	}
-	*t = throttle{doubted: t.doubted}
+	if *t = (throttle{doubted: t.doubted}); t.doubted != 0 {
+		t.shorter = 2 * bytes
+	}
 }

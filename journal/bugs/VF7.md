@@ -6,6 +6,6 @@
 
 **Fix.** It first opens and closes an unnamed feed of the range, and keeps the subscription alive meanwhile.
 
-**Cost.** One more feed at the start. A group's worker is not checked so, since one absent shard would then keep it from all its parts.
+**Cost.** One more feed at the start. For a group's worker, see [NF4](NF4.md).
 
 **Test.** `TestASinkThatReachesNoFeedServerTakesNothingOver`.

@@ -1,0 +1,11 @@
+# NF5: a neighbour's markers move keys to other partitions
+
+**Found by** a model acting as a tester, on the programs of 61b0db39. It is what [VF4](VF4.md)'s fix left.
+
+**How it showed.** Two subscriptions of v0.6.0 shared a topic, and one began after it had grown. A later subscription put 15 of the other's 20 keys in new partitions.
+
+**Cause.** `keyedPartitions` takes anybody's markers, and those do not say whose keys a new subscription has.
+
+**Not tried.** The earlier records of its own range would show that.
+
+**Test.** `go run ./test/known NF5`.
