@@ -2,6 +2,7 @@ package test
 
 import (
 	"fmt"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -66,4 +67,20 @@ func TestAReplacementWaitsForALeaderUntilItsTimeout(t *testing.T) {
 	began := time.Now()
 	fails(t, "no replica leads", c.aimed("member", "replace", "2", "127.0.0.1:1", "--timeout=3s")...)
 	require.GreaterOrEqual(t, time.Since(began), 3*time.Second)
+}
+
+func TestASurveyTakesNoMemberForTheOneWhoseAddressItHas(t *testing.T) {
+	c := startCluster(t, localcluster.Config{})
+	second, third := c.Replicas[1], c.Replicas[2]
+	second.Stop()
+	third.Stop()
+	require.NoError(t, second.Wipe())
+	require.NoError(t, os.CopyFS(second.DataDir, os.DirFS(third.DataDir)))
+	require.NoError(t, second.Start())
+	require.Eventually(t, func() bool {
+		replicas := survey.Take(t.Context(), c.Client, c.Endpoints())
+		absent, _ := replicas.Member(2)
+		moved, _ := replicas.Member(3)
+		return absent.Status == nil && moved.FoundAt == second.Addr
+	}, patience, 20*time.Millisecond)
 }

@@ -19,6 +19,12 @@ func TestClaimsAreDrainedUnderARuleOfSeveralPeers(t *testing.T) {
 	require.Len(t, moves, 1)
 	require.Equal(t, Drain, moves[0].Purpose)
 	require.Len(t, moves[0].Peers, 1)
+	several := usual
+	several.Peers = 3
+	same, err := w.layout().plan(several)
+	require.NoError(t, err)
+	require.Len(t, same.Moves, 1)
+	require.Len(t, same.Moves[0].Peers, 1)
 
 	w.stores[0].Draining = false
 	l := w.layout()

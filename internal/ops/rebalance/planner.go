@@ -101,9 +101,6 @@ func (l *layout) plan(options Options) (*Plan, error) {
 	}
 	// A claim has one copy, however many peers the moves that were cancelled have left.
 	if len(l.stores) > 0 && !slices.ContainsFunc(l.stores, func(s client.Store) bool { return !s.KeepsClaims }) {
-		if p.Peers > 1 {
-			return nil, errors.New("the stores keep one copy of each region, so a plan cannot give it more: leave out --peers")
-		}
 		p.Peers, p.claims = 1, true
 	}
 	p.makePolicies()

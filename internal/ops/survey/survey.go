@@ -107,11 +107,10 @@ func Take(ctx context.Context, c *client.Client, endpoints []string) Replicas {
 	var found Replicas
 	for _, member := range newest.GetMembers() {
 		replica := Replica{ID: member.GetId(), Address: member.GetAddress(), Learner: member.GetLearner(), Joining: member.GetJoining()}
-		i := slices.IndexFunc(asked, func(r Replica) bool {
-			return r.Status != nil && r.Address == replica.Address || isMember(r.Status, member)
-		})
+		there := func(r Replica) bool { return r.Address == replica.Address && !isFellow(r.Status, replica.ID, newest) }
+		i := slices.IndexFunc(asked, func(r Replica) bool { return r.Status != nil && there(r) || isMember(r.Status, member) })
 		if i < 0 {
-			i = slices.IndexFunc(asked, func(r Replica) bool { return r.Address == replica.Address })
+			i = slices.IndexFunc(asked, there)
 		}
 		if i >= 0 {
 			replica.Status, replica.Err, replica.AnsweredAt = asked[i].Status, asked[i].Err, asked[i].AnsweredAt
@@ -127,6 +126,11 @@ func Take(ctx context.Context, c *client.Client, endpoints []string) Replicas {
 	}
 	found.ask(ctx, c)
 	found.disown(newest.GetClusterId())
+	for i, r := range found {
+		if isFellow(r.Status, r.ID, newest) {
+			found[i].Status, found[i].Err = nil, fmt.Errorf("%w: replica %d answers at its address", client.ErrUnavailable, r.Status.GetId())
+		}
+	}
 	slices.SortFunc(found, func(a, b Replica) int { return cmp.Compare(a.ID, b.ID) })
 	return append(found, slices.DeleteFunc(asked, func(r Replica) bool { return errors.Is(r.Err, client.ErrUnavailable) })...)
 }
@@ -241,4 +245,9 @@ func isMember(status *quarryv1.StatusResponse, member *quarryv1.Member) bool {
 		return m.GetId() == member.GetId() && m.GetAddress() != member.GetAddress()
 	}
 	return status.GetId() == member.GetId() && !slices.ContainsFunc(status.GetMembers(), elsewhere)
+}
+
+// isFellow says whether a status is that of another member than the one with this ID.
+func isFellow(status *quarryv1.StatusResponse, id uint64, newest *quarryv1.StatusResponse) bool {
+	return status.GetId() != id && slices.ContainsFunc(newest.GetMembers(), func(m *quarryv1.Member) bool { return isMember(status, m) })
 }

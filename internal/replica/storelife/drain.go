@@ -89,7 +89,14 @@ func (d *drain) add(r *region.Region) error {
 	if own != d.all {
 		own.add(r, peers)
 	}
-	switch takers := len(own.free); {
+	takers := len(own.free)
+	for _, peer := range r.Peers {
+		// A cordoned store takes nothing, but keeps what it has.
+		if s := d.stores[peer]; s.GetCordoned() && !d.leaves(peer) && rule.Require.Matches(s.GetLabels()) {
+			takers++
+		}
+	}
+	switch {
 	case held && !d.obeys(r.Leader):
 		return fmt.Errorf("store %d leads its region %d, and is down or takes no orders", r.Leader, r.ID)
 	case takers >= peers:

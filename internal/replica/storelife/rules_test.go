@@ -51,3 +51,16 @@ func TestADrainDoesNotCountOnACordonedStore(t *testing.T) {
 	r.send(state.CordonStore, &quarryv1.CordonStoreRequest{Store: 2})
 	require.ErrorContains(t, CheckDrain(t.Context(), r.Machine, 1), "cordoned")
 }
+
+func TestADrainCountsTheCopyThatACordonedStoreKeeps(t *testing.T) {
+	r := newReplica(t)
+	for store := range uint64(3) {
+		r.send(state.ReportStore, &quarryv1.ReportStoreRequest{Store: store + 1, TakesOrders: true})
+	}
+	r.report(1, "", "", 9, 1, 2)
+	r.send(state.SaveRule, &quarryv1.SaveRuleRequest{Rule: wire.RuleToProto(&placement.Rule{Name: "all", Peers: 2})})
+	r.send(state.CordonStore, &quarryv1.CordonStoreRequest{Store: 2})
+	require.NoError(t, CheckDrain(t.Context(), r.Machine, 1))
+	r.send(state.CordonStore, &quarryv1.CordonStoreRequest{Store: 3})
+	require.ErrorContains(t, CheckDrain(t.Context(), r.Machine, 1), "cordoned")
+}
