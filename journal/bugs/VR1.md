@@ -5,4 +5,4 @@
 - **Cause.** Such a store names a second peer only for a move. The check of a rule, the judge and the planner took it for a copy.
 - **Fix.** A rule of several peers is refused where all stores keep claims. One that is saved all the same, or before the stores came, is unmet for status, `rule list` and the planner, which name the cause.
 - **Cost.** None. **Not covered:** `order add-peer` by hand still names a peer without data, until a planner drops it.
-- **Test.** `TestARuleOfSeveralPeersIsRefusedWhereStoresKeepOneCopy`.
+- **Test.** `TestARuleOfSeveralPeersIsRefusedWhereStoresKeepOneCopy`. `go run ./test/known VR1` shows what is not covered.
