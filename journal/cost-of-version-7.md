@@ -17,8 +17,11 @@ Each set ran on a 32-core virtual machine, alternating with 528707f1. Latencies 
 | 3 | 9916207b | 24.5\*, 44.0\*, 13.8\* | 13.1, 27.7, 8.1 | 103, 157, 99 | 233, 418, 227 | 555, 533, 540 | 641 to 668 |
 | 4 | 528707f1 | 42.5\*, 16.0\*, 11.8\* | 24.8, 9.9, 7.3 | 352, 99, 96 | 420, 219, 219 | 561, 504, 493 | 584 to 601 |
 | 4 | 9f7077da | 26.1\*, 13.9\*, 10.6 | 15.7, 8.0, 6.4 | 117, 101, 95 | 279, 230, 219 | 541, 550, 501 | 649 to 673 |
+| 5 | 528707f1 | 18.1\*, 10.8, 10.1 | 8.5, 6.4, 6.2 | 159, 96, 98 | 266, 216, 218 | 524, 471, 449 | 591 to 604 |
+| 5 | b9d4f8bd | 12.5\*, 11.6, 10.6\* | 6.7, 6.6, 6.3 | 115, 98, 95 | 283, 266, 264 | 516, 516, 487 | 609 to 641 |
 
-The host was busy, so **these do not show that `rated` keeps its limits.** The new builds' median of CPU time is 4 to 7% higher, which is not traced.
+The host was busy, so **these do not show that `rated` keeps its limits.** The new builds' median of CPU time is 4 to 10% higher, which is not traced.
+In set 5 the resolved lag is about 50 ms longer. That fits the wait for a [giver's tick](givers-tick.md), but was not traced either.
 
 Longer runs of `rated-ticked`, all valid, are in [KF24](bugs/KF24.md). There the new builds took about 2 to 3% more CPU time.
 
