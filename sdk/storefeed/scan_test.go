@@ -109,6 +109,49 @@ func TestAScanHasNothingOfAnOpenWrite(t *testing.T) {
 	}
 }
 
+func TestASecondTimestampHidesNoOtherWriteFromAScan(t *testing.T) {
+	open, committed, again := changeOf("k", 7), changeOf("k", 9), changeOf("k", 11)
+	for name, finish := range map[string]bool{"stamped again": false, "stamped again and committed": true} {
+		storage := &shown{changes: []region.Change{open, committed}}
+		store := New(1, storage)
+		require.NoError(t, store.Adopt(Handover{}))
+		for txn, change := range storage.changes {
+			require.NoError(t, store.Begin(uint64(txn), change.Key))
+			require.NoError(t, store.Stamp(uint64(txn), change.Key, change.Timestamp))
+		}
+		require.NoError(t, store.Commit(1, committed))
+		storage.before = func(next region.Change) {
+			if next.Timestamp != committed.Timestamp {
+				return
+			}
+			storage.before = nil
+			require.NoError(t, store.Stamp(0, open.Key, again.Timestamp))
+			if finish {
+				require.NoError(t, store.Commit(0, again))
+			}
+		}
+		changes, waiting := attachAll(t, store)
+		require.Empty(t, changes, name)
+		require.Equal(t, []string{"k"}, waiting, "%s: the key must not be attached without its committed change", name)
+	}
+}
+
+func TestAPartThatIsReadAgainKeepsTheChangesBeforeAnOpenWrite(t *testing.T) {
+	old, open, lost := changeOf("a", 5), changeOf("a", 7), changeOf("n", 4)
+	storage := &shown{changes: []region.Change{old, open, lost}, lost: new(keysOf("m", "p"))}
+	store := New(1, storage)
+	require.NoError(t, store.Adopt(Handover{}))
+	require.NoError(t, store.Begin(1, open.Key))
+	require.NoError(t, store.Stamp(1, open.Key, open.Timestamp))
+	storage.before = func(next region.Change) {
+		if next.Timestamp == lost.Timestamp {
+			storage.before = nil
+			require.NoError(t, store.Commit(1, open))
+		}
+	}
+	require.Equal(t, encoded(old), attach(t, store, keysOf("a", "m\x00")).Parts[0].Changes)
+}
+
 func TestOnlyTheKeysThatLostTheirHistoryExpire(t *testing.T) {
 	left, right := changeOf("b", 5), changeOf("x", 6)
 	store := New(1, &shown{changes: []region.Change{left, changeOf("n", 4), right}, lost: new(keysOf("m", "p"))})

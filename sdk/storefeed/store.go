@@ -137,7 +137,10 @@ func (s *Store) Commit(txn uint64, change region.Change) error {
 		return err
 	}
 	s.stream.publish(&storewire.Event{Kind: storewire.Commit, Change: change})
-	if s.forget(txn, change.Key, after, young) && change.Timestamp != after+1 {
+	for _, c := range s.scans {
+		c.sieve.noteCommit(&change)
+	}
+	if stamped := s.forget(txn, change.Key, after, young); stamped && change.Timestamp != after+1 {
 		s.withdraw(change.Key, after+1)
 	}
 	s.commits++

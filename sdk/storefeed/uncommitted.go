@@ -37,29 +37,35 @@ type sieve struct {
 	// since and no longer are. Storage may be reading a snapshot from before.
 	withdrawn []changeName
 	doubted   holdtree.Tree
-	// skipped are the open writes' changes that were left out of the key in hand.
-	skipped []changeName
+	// skipped are the open writes' changes that were left out of the key in hand. streamed is the earliest of them that has
+	// committed since, or 0. A key's changes commit in order, so the stream brings that one and every later one.
+	skipped  []changeName
+	streamed region.Timestamp
 }
 
 func (v *sieve) judge(s *Store, change *region.Change) verdict {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if len(v.skipped) > 0 && v.skipped[0].key != string(change.Key) {
-		v.skipped = nil
-	}
-	hasCommitted := func(name changeName) bool {
-		return !s.isSaving([]byte(name.key), name.commit) && !slices.Contains(v.withdrawn, name)
+		v.skipped, v.streamed = nil, 0
 	}
 	switch {
 	case s.isSaving(change.Key, change.Timestamp):
 		v.skipped = append(v.skipped, changeName{string(change.Key), change.Timestamp})
 		return leaveOut
-	case slices.ContainsFunc(v.skipped, hasCommitted), slices.Contains(v.withdrawn, changeName{string(change.Key), change.Timestamp}):
+	case v.streamed != 0 && v.streamed <= change.Timestamp, slices.Contains(v.withdrawn, changeName{string(change.Key), change.Timestamp}):
 		return leaveOut
 	case mayBeOf(&s.doubted, change), mayBeOf(&v.doubted, change):
 		return putOff
 	default:
 		return give
+	}
+}
+
+// noteCommit is told of every change that enters the stream during the scan.
+func (v *sieve) noteCommit(change *region.Change) {
+	if v.streamed == 0 && slices.Contains(v.skipped, changeName{string(change.Key), change.Timestamp}) {
+		v.streamed = change.Timestamp
 	}
 }
 
