@@ -26,7 +26,9 @@ func Guard(config *tls.Config, ownHost string, next http.Handler) http.Handler {
 		case err != nil:
 			http.Error(w, err.Error(), http.StatusForbidden)
 		case ctx.Err() != nil:
-			http.Error(w, "this certificate has expired, or its authority is no longer trusted", http.StatusForbidden)
+			// A caller that has renewed shows its new certificate only on a new connection.
+			w.Header().Set("Connection", "close")
+			http.Error(w, "this connection's certificate has expired, or its authority is no longer trusted: connect again with a current one", http.StatusForbidden)
 		case r.Method == http.MethodGet || r.Method == http.MethodHead:
 			read.ServeHTTP(w, r.WithContext(ctx))
 		default:
