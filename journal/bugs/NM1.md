@@ -6,6 +6,8 @@
 
 **Cause.** Under [the rule for resets](../after-a-reset.md) a split is asked for again whole, while the later report is judged by its own keys. Both gave the same position, so the client holds nothing back, as it does for [WR1](WR1.md).
 
-**Not fixed.**
+**Fix.** The Go client has one message at a time in flight for a region with no counter, whatever positions the two give. That replaces the rule of WR1, which compared them. Other clients already must: two reports that are equal in the order of reports have to say the same.
 
-**Test.** The known case, in `test/known/core`.
+**Cost.** A store without counters waits a round trip if it reports one region twice within that time.
+
+**Tests.** `TestAResetOfOnePieceLeavesTheOthersReportsInOrder` and `TestAReportWithNoCounterWaitsForTheAnswerToItsRegionsLast`. One row of the latter had expected two messages in flight. `TestAReporterSendsNothingBehindASplitThatUsesUpItsCredit` now gives its pieces a counter, so that only credit holds its second message back.

@@ -11,4 +11,4 @@ The first attempt for [WR8](WR8.md) had mended it only for keys that were never 
 
 **Cost.** A store without counters can wait a round trip, if it reports one region twice within that time.
 
-**Tests.** `TestAResetLeavesARegionsReportsInOrder`, `TestAReportWithNoCounterWaitsForOneThatGaveAnOlderPosition`.
+**Tests.** `TestAResetLeavesARegionsReportsInOrder`, `TestAReportWithNoCounterWaitsForTheAnswerToItsRegionsLast`.

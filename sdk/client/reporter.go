@@ -279,8 +279,7 @@ func (r *Reporter) nextFrame() *frame {
 	if atRisk != nil && slices.ContainsFunc(r.frames, func(f *frame) bool { return slices.ContainsFunc(f.reports, atRisk) }) {
 		return nil
 	}
-	seen := max(r.client.pool.seen(), 1)
-	if couldPass(reports, seen, r.frames) {
+	if couldPass(reports, r.frames) {
 		return nil
 	}
 	f := r.next
@@ -288,7 +287,7 @@ func (r *Reporter) nextFrame() *frame {
 	if f == nil {
 		f = spareFrames.Get().(*frame)
 	}
-	f.fill(r, r.backlog.take(len(reports), f.reports), seen, atRisk)
+	f.fill(r, r.backlog.take(len(reports), f.reports), max(r.client.pool.seen(), 1), atRisk)
 	r.frames, r.sent = append(r.frames, f), r.sent+len(f.reports)
 	return f
 }

@@ -16,6 +16,7 @@ func TestAReporterSendsNothingBehindASplitThatUsesUpItsCredit(t *testing.T) {
 		key := func(i int) []byte { return fmt.Appendf(nil, "%0*d", keyBytes, i) }
 		pieces := make([]region.Report, 1000)
 		for i := range pieces {
+			pieces[i].Counter = 1
 			pieces[i].Region = region.Region{
 				ID: uint64(i + 1), Range: region.Range{Start: key(i), End: key(i + 1)}, Epoch: region.Epoch{Version: 1}, Leader: 1, Peers: []uint64{1},
 			}

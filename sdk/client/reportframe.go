@@ -80,9 +80,9 @@ func atRiskFrom(next []queued) func(queued) bool {
 	}
 }
 
-// couldPass reports whether a report in next that has no counter could be saved, with the position seen, while an earlier one of
-// its region is asked for again for giving an older position. That one would then be saved over it.
-func couldPass(next []queued, seen uint64, sent []*frame) bool {
+// couldPass reports whether a report in next that has no counter could be saved while an earlier one of its region, which is
+// still unanswered, is asked for again. Nothing would then tell the two apart, and the earlier would be saved over the later.
+func couldPass(next []queued, sent []*frame) bool {
 	var uncounted []uint64
 	for i := 0; i < len(next) && len(sent) > 0; i++ {
 		if next[i].Counter == 0 {
@@ -91,7 +91,7 @@ func couldPass(next []queued, seen uint64, sent []*frame) bool {
 	}
 	slices.Sort(uncounted)
 	return uncounted != nil && slices.ContainsFunc(sent, func(f *frame) bool {
-		return f.seen < seen && slices.ContainsFunc(f.reports, func(q queued) bool {
+		return slices.ContainsFunc(f.reports, func(q queued) bool {
 			_, found := slices.BinarySearch(uncounted, q.ID)
 			return found
 		})

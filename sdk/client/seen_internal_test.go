@@ -16,11 +16,11 @@ func wholeMap(counter uint64) region.Report {
 	return region.Report{Counter: counter, Region: region.Region{ID: 1, Epoch: region.Epoch{Version: 1}, Leader: 1, Peers: []uint64{1}}}
 }
 
-func TestAReportWithNoCounterWaitsForOneThatGaveAnOlderPosition(t *testing.T) {
+func TestAReportWithNoCounterWaitsForTheAnswerToItsRegionsLast(t *testing.T) {
 	for _, test := range []struct {
 		counter, heard uint64
 		open           int
-	}{{0, 9, 1}, {0, 0, 2}, {1, 9, 2}} {
+	}{{0, 9, 1}, {0, 0, 1}, {1, 9, 2}, {1, 0, 2}} {
 		c := settledClient(t, 1)
 		r := c.NewReporter(ReporterConfig{})
 		require.NoError(t, r.Announce([]region.Report{wholeMap(0)}, 0))

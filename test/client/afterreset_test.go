@@ -83,3 +83,22 @@ func TestAResetLeavesARegionsReportsInOrder(t *testing.T) {
 		require.Equal(t, r.Bytes, span.Bytes)
 	}
 }
+
+// A repeated split is asked for again whole if one piece's keys were reset, while a heartbeat of the other piece would be saved.
+func TestAResetOfOnePieceLeavesTheOthersReportsInOrder(t *testing.T) {
+	s := newStore(t, 1)
+	left, right := piece(1, "a", "b", 2, 5), piece(2, "b", "c", 2, 5)
+	s.save(left, right)
+	for range 20 {
+		s.resetUnseen(right.Range)
+		left.Bytes++
+		require.NoError(t, s.reporter.Announce([]region.Report{left, right}, 0))
+		left.Bytes++
+		require.NoError(t, s.heartbeat(left).Err)
+		require.NoError(t, (<-s.answers).Err)
+		require.NoError(t, (<-s.answers).Err)
+		span, err := s.Locate(t.Context(), []byte("a"))
+		require.NoError(t, err)
+		require.Equal(t, left.Bytes, span.Bytes)
+	}
+}
