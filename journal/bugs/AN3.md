@@ -13,3 +13,13 @@
 **Cost.** A lookup pins one state for its whole answer. A watcher that is more than 1 MiB or 16,384 changes behind gets responses that repeat its old position until it has caught up, and one that reconnects meanwhile gets those changes again. Those responses can have a part of a split.
 
 **Tests.** `TestALargeLookupSeesNothingOfASplitThatComesWhileItIsAnswered`, `TestAWatchersCopyIsExactlyTheMapAtEachNewPosition`, `TestAPartOfTheNextStateIsNotMergedIntoAWholeOne`.
+
+## Responses that repeat the position
+
+An outside record that checks a watcher's copy after every response found such a part twice in 271,732 commits. The protocol said which responses are exact, but told a watcher to apply them all.
+
+A replica cannot avoid parts. A region's present state needs all that changed around it since the watcher's position, which can be the whole map, and a response has a bound. So the watcher holds them: `map.proto` now says so, and the Go client does it for every watch that keeps a whole copy. It merges what it holds by ID, so that takes at most twice what the copy lacks. A watch with `ChangesOnly` still gets parts at once, since a cache treats a hole as a miss, and holding would only keep it stale for longer.
+
+A flag on the response was rejected: the position already tells, on replicas of v0.7.0 too.
+
+`TestAWatcherThatIsFarBehindSeesNoHalfOfASplit` fails without this. `TestPartsAreHeldInBoundedMemoryUntilThePositionRises` checks the bound.

@@ -61,8 +61,10 @@ func (u *MapUpdate) tears(before *MapUpdate) bool {
 	return u.Position > 0 && u.Position == before.Position && len(u.Removed)+len(u.Regions) > 0
 }
 
+func (u *MapUpdate) entries() int { return len(u.Removed) + len(u.Regions) + len(u.Stores) }
+
 func (u *MapUpdate) bytes() int {
-	bytes := entryBytes * (len(u.Removed) + len(u.Regions) + len(u.Stores))
+	bytes := entryBytes * u.entries()
 	for i := range u.Regions {
 		bytes += len(u.Regions[i].Range.Start) + len(u.Regions[i].Range.End)
 	}

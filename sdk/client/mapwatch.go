@@ -35,8 +35,10 @@ type MapWatch struct {
 // MapUpdate is a batch of routing changes. Apply Clear, then Removed, then Regions.
 type MapUpdate struct {
 	// Position is where a later watch may resume. It is 0 while the whole map is still being sent.
-	// An update that raises it leaves the regions exactly as they were at that position. Changes that are too many
-	// for one update come in several, and those before the last repeat the old Position.
+	// From then on, every update leaves the regions exactly as they were at its Position.
+	//
+	// With ChangesOnly that holds for an update that raises it. A cache wants news at once and looks up what it lacks, so
+	// it gets many changes in several updates, of which those before the last repeat the old Position.
 	Position uint64
 	// Recovery names an earlier release's last forced recovery, which may have used positions again, or is 0. Keep it
 	// with Position.
@@ -84,16 +86,24 @@ func (c *Client) followMap(ctx context.Context, from MapWatch, updates *mapUpdat
 	return c.persist(ctx, anyReplica, p, func(ctx context.Context, conn *grpc.ClientConn) error {
 		request := &quarryv1.WatchRequest{After: from.After, Recovery: from.Recovery, ChangesOnly: from.ChangesOnly}
 		stream, err := quarryv1.NewMapServiceClient(conn).Watch(ctx, request, grpc.ForceCodecV2(watchCodec{encoding.GetCodecV2(proto.Name)}))
+		// A stream that replaces this one sends again what was held.
+		held := heldParts{position: from.After}
 		for err == nil {
 			var update MapUpdate
 			if err = stream.RecvMsg(&update); err != nil {
 				break
 			}
 			p.answered()
-			if err = updates.put(ctx, update); err != nil {
-				break
+			ready := from.ChangesOnly
+			if !ready {
+				update, ready = held.add(update)
 			}
-			from.After, from.Recovery = update.Position, update.Recovery
+			if ready {
+				if err = updates.put(ctx, update); err != nil {
+					break
+				}
+				from.After, from.Recovery = update.Position, update.Recovery
+			}
 			if from.After > 0 && c.pool.look().spares(p.replica) {
 				return errWatchOnLeader
 			}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -161,4 +162,53 @@ func TestARouteCacheDropsARegionThatWasMergedAway(t *testing.T) {
 	}
 	s.save(piece(2, "", "", 2, 0))
 	awaitCached(2, 1)
+}
+
+func TestAWatcherThatIsFarBehindSeesNoHalfOfASplit(t *testing.T) {
+	const regions, perEntry = region.MaxBatch, 256
+	s := newStore(t, 1)
+	parents, ends := tiles(regions), map[string]string{}
+	var start, last uint64
+	for some := range slices.Chunk(parents, perEntry) {
+		start = s.announce(some...)[0].Position
+	}
+	for _, parent := range parents {
+		ends[string(parent.Range.Start)] = string(parent.Range.End)
+	}
+	// Each region is split twice, so that its present state is no use without the pieces of both splits.
+	for version, suffix := range []string{"y", "x"} {
+		for some := range slices.Chunk(parents, perEntry) {
+			var pieces []region.Report
+			for i := range some {
+				left, at := &some[i], key(int(some[i].ID)-1)+suffix
+				right := piece(left.ID+uint64(regions*(version+1)), at, string(left.Range.End), uint64(version+2), 1)
+				left.Range.End, left.Epoch = []byte(at), right.Epoch
+				pieces = append(pieces, *left, right)
+			}
+			for pair := range slices.Chunk(pieces, 2) {
+				require.NoError(t, s.reporter.Announce(pair, 0))
+			}
+			for range pieces {
+				answer := <-s.answers
+				require.NoError(t, answer.Err)
+				last = max(last, answer.Position)
+			}
+		}
+	}
+	require.ErrorIs(t, s.WatchMap(t.Context(), client.MapWatch{After: start}, func(update client.MapUpdate) error {
+		require.False(t, update.Clear)
+		for _, r := range update.Regions {
+			ends[string(r.Range.Start)] = string(r.Range.End)
+		}
+		for next := ends[""]; next != ""; next = ends[next] {
+			if _, found := ends[next]; !found {
+				t.Fatalf("at position %d the copy has no region for %q", update.Position, next)
+			}
+		}
+		if update.Position >= last {
+			return errCaughtUp
+		}
+		return nil
+	}), errCaughtUp)
+	require.Len(t, ends, 3*regions)
 }
