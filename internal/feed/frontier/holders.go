@@ -30,7 +30,7 @@ const (
 	Disputed
 	// NoMemory keys cannot be attached within the Limit.
 	NoMemory
-	// Replaced keys are those for which the map names another store than theirs.
+	// Replaced keys are those for which the map names another store than theirs, or has a gap.
 	Replaced
 	// TooManyWrites keys have more open writes than there is room for.
 	TooManyWrites
@@ -40,7 +40,7 @@ const (
 func (c Cause) String() string {
 	return [...]string{
 		"waiting for the store's tick", "open transaction", "in transit", "store unreachable", "no store", "catching up",
-		"offered by two stores", "feed server out of memory", "the map names another store", "too many open writes",
+		"offered by two stores", "feed server out of memory", "the map does not name the store", "too many open writes",
 	}[c]
 }
 
