@@ -12,27 +12,35 @@ import (
 // uptimeStep is how often a replica looks whether the cluster has a leader.
 const uptimeStep = state.TickPeriod / 10
 
+// stopwatch measures how long the cluster has had a leader since its last tick.
+type stopwatch struct {
+	served time.Duration
+	looked time.Time
+	uptime int64
+}
+
+// look takes the uptime that had been applied by now. A tick carries no time over, since a lease of three must last two whole periods.
+func (w *stopwatch) look(applied int64, now time.Time, hasLeader bool) {
+	switch waited := now.Sub(w.looked); {
+	case applied != w.uptime:
+		w.served = 0
+	case hasLeader && waited < state.TickPeriod: // A longer wait was a pause of this process, or an outage during the last tick.
+		w.served += waited
+	}
+	w.uptime, w.looked = applied, now
+}
+
 // countUptime has a tick proposed for each period in which the cluster has had a leader, until ctx ends.
 // Every replica counts, so a new leader goes on where the last one stopped. It also finishes an upgrade.
 func (s *Server) countUptime(ctx context.Context) {
-	var served time.Duration
-	var uptime int64
-	for looked := time.Now(); ; {
+	for watch := (stopwatch{looked: time.Now()}); ; {
 		select {
 		case <-time.After(uptimeStep):
 		case <-ctx.Done():
 			return
 		}
-		// A longer wait was a pause of this process, or an outage during the last tick.
-		waited := time.Since(looked)
-		looked = looked.Add(waited)
 		leader, _, leads := s.node.Leader()
-		if leader != 0 && waited < state.TickPeriod {
-			served += waited
-		}
-		if applied := s.state.Uptime(); applied != uptime {
-			served, uptime = 0, applied
-		}
+		watch.look(s.state.Uptime(), time.Now(), leader != 0)
 		if !leads {
 			continue
 		}
@@ -40,12 +48,12 @@ func (s *Server) countUptime(ctx context.Context) {
 			// A failure is tried again at the next step.
 			_, _ = s.writes.Write(ctx, state.AdoptIDs, ids)
 		}
-		if served < state.TickPeriod {
+		if watch.served < state.TickPeriod {
 			continue
 		}
 		// A tick that is lost only delays expiry.
-		if _, err := s.writes.Write(ctx, state.Tick, wire.AppendUints(nil, uint64(uptime))); err == nil {
-			served, uptime = min(served-state.TickPeriod, uptimeStep), s.state.Uptime()
+		if _, err := s.writes.Write(ctx, state.Tick, wire.AppendUints(nil, uint64(watch.uptime))); err == nil {
+			watch.look(s.state.Uptime(), time.Now(), true)
 		}
 	}
 }
