@@ -62,9 +62,9 @@ func TestATopicWithNoMarkerYetTakesNoOtherSubscription(t *testing.T) {
 	b.mustOpen(owner)
 }
 
-func TestALaterSubscriptionKeepsToThePartitionsOfTheLastRelease(t *testing.T) {
+func TestALaterSubscriptionKeepsToThePartitionsOfMarkersThatGiveNoNumber(t *testing.T) {
 	b := startBrokers(t)
-	b.markAsLastRelease()
+	b.markWithNoSource()
 	b.ask(&kmsg.CreatePartitionsRequest{Topics: []kmsg.CreatePartitionsRequestTopic{{Topic: "changes", Count: 5}}})
 	later, err := b.open("changes", sink.Config{Subscription: "later"})
 	require.NoError(t, err)
@@ -83,13 +83,24 @@ func TestAFolderThatNamesNoSourceIsJudgedByItsMarkers(t *testing.T) {
 		_, err := checkFolder(t, dir, source)
 		return err
 	}
-	require.ErrorContains(t, adopt(sink.Source{ID: 2, Cuts: cuts}, 9, 9), "is for another subscription")
+	require.ErrorContains(t, adopt(sink.Source{ID: 2, Cuts: cuts}, 9, 9), "give one of them --after")
 	require.ErrorContains(t, adopt(sink.Source{ID: 2, Cuts: cuts, After: 7}, 9, 7), "which keys each part had")
 	require.ErrorContains(t, adopt(sink.Source{ID: 2, Cuts: cuts, After: 7}, 7, 7, 9), "which keys each part had")
 	require.ErrorContains(t, adopt(sink.Source{Cuts: cuts, After: 7}, 9, 7), "which keys each part had")
 	require.NoError(t, adopt(sink.Source{ID: 2, Cuts: cuts, After: 9}, 9, 9))
-	require.ErrorContains(t, adopt(sink.Source{Cuts: cuts, Checkpoints: map[int]region.Timestamp{0: 5, 1: 5}}, 9, 7), "which keys each part had")
-	require.NoError(t, adopt(sink.Source{Cuts: cuts, Checkpoints: map[int]region.Timestamp{0: 9, 1: 8}}, 9, 7))
+	require.ErrorContains(t, adopt(sink.Source{Cuts: cuts, After: 5, Checkpoints: map[int]region.Timestamp{0: 5, 1: 5}}, 9, 7), "which keys each part had")
+	own := sink.Source{Cuts: cuts, Checkpoints: map[int]region.Timestamp{0: 9, 1: 8}}
+	require.ErrorContains(t, adopt(own, 9, 7), "give one of them --after")
+	own.After = 8
+	require.NoError(t, adopt(own, 9, 7))
+	require.NoError(t, adopt(own, 9, 7, 3), "it once had a third part")
+}
+
+func TestAPartThatIsLeftOverHoldsNoSuccessorBack(t *testing.T) {
+	dir, cuts := t.TempDir(), [][]byte{[]byte("m")}
+	markParts(t, dir, sink.Source{ID: 1, Cuts: cuts}, 9, 7, 3)
+	_, err := checkFolder(t, dir, sink.Source{ID: 2, Cuts: cuts, After: 7})
+	require.NoError(t, err)
 }
 
 func TestATopicStaysASuccessorsThoughThatEndsBeforeItsFirstMarker(t *testing.T) {

@@ -31,6 +31,8 @@ type Config struct {
 	// User, Password and SASL are Kafka's, and Header a webhook's.
 	User, Password, SASL string
 	Header               http.Header
+	// Partitions, unless 0, is over how many of a topic's partitions the keys have gone, for one whose records do not show it.
+	Partitions int
 	// MaxBytes is the longest transaction or request of more than one change. It is at most MostBytes.
 	MaxBytes int
 	Logger   *slog.Logger
@@ -93,6 +95,8 @@ func (c Config) checkFor(scheme string) error {
 		return errors.New("a user and a password are for Kafka: give a webhook a header")
 	case (c.User == "") != (c.Password == ""):
 		return errors.New("a user and a password go together")
+	case c.Partitions != 0 && !strings.HasPrefix(scheme, "kafka"):
+		return errors.New("partitions are for Kafka")
 	case len(c.Header) > 0 && !strings.HasPrefix(scheme, "http"):
 		return errors.New("headers are for a webhook")
 	default:
@@ -123,5 +127,5 @@ func (c Config) kafka(rest string, secure bool) (Destination, error) {
 		}
 		options = append(options, kgo.SASL(mechanism))
 	}
-	return &kafka{topic: topic{options: options, name: name, subscription: []byte(c.Subscription), logger: c.Logger}, maxBytes: c.MaxBytes}, nil
+	return &kafka{topic: topic{options: options, name: name, subscription: []byte(c.Subscription), logger: c.Logger, givenSpread: c.Partitions}, maxBytes: c.MaxBytes}, nil
 }

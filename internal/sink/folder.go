@@ -49,7 +49,7 @@ func (f *folder) part(index int) *folder {
 
 func (f *folder) Open(_ context.Context, run region.Timestamp, owns func() error) error {
 	f.run, f.staging, f.buffer = run, filepath.Join(f.dir, fmt.Sprint(stagingPrefix, uint64(run))), bufio.NewWriterSize(nil, 256<<10)
-	if err := f.claim([]region.Timestamp{0}); err != nil {
+	if err := f.claim(make([]region.Timestamp, f.parts())); err != nil {
 		return err
 	}
 	if err := makeDurably(f.staging); err != nil {

@@ -20,19 +20,20 @@ import (
 const ownerDir = ".subscription"
 
 func (f *folder) Check(_ context.Context, source Source) error {
-	markers := f.lastMarkers(len(source.Cuts) + 1)
-	if source.After != 0 && slices.Min(markers) == 0 && slices.Max(markers) != 0 {
-		return fmt.Errorf("some parts of %s have no marker, so they lack what came before --after: "+
-			"leave --after out, and if that is refused too, send to a new folder", f.root)
-	}
 	f.source = source.byParts()
+	markers := f.lastMarkers(f.parts())
+	if err := source.checkMarked("parts of "+f.root, markers[:f.parts()]); err != nil {
+		return err
+	}
 	err := f.claim(markers)
 	f.source.After = 0 // The operator spoke only of the owner at the start.
 	return err
 }
 
+// parts counts a subscription without any as one.
+func (f *folder) parts() int { return len(f.source.Cuts) + 1 }
+
 // lastMarkers has one for each of so many parts and any others in the folder, or 0 for a part that has had none.
-// A subscription without parts counts as one.
 func (f *folder) lastMarkers(parts int) (markers []region.Timestamp) {
 	whole, _ := os.ReadDir(f.root)
 	for index := range region.MaxSubscriptionParts {
@@ -46,17 +47,17 @@ func (f *folder) lastMarkers(parts int) (markers []region.Timestamp) {
 
 // mayAdopt judges a folder that has been written, and does not say by which source: it is from before v0.7.0, or was copied without ownerDir.
 func (f *folder) mayAdopt(markers []region.Timestamp) error {
-	lowest := slices.Min(markers)
-	// A marker that its reader has deleted leaves no trace in such a folder.
-	if !f.source.mayFollow(unnamed, cmp.Or(lowest, f.source.After)) {
-		return anothers(f.root)
+	if f.source.After == 0 {
+		return unclaimed(f.root)
 	}
-	skips := f.source.After != 0
+	skips := false
 	for i, marker := range markers {
-		skips = skips || marker > f.source.Checkpoints[i]
+		// A part that the subscription lacks is left from one that had more.
+		skips = skips || marker > cmp.Or(f.source.Checkpoints[i], f.source.After)
 	}
-	if skips && len(markers) > 1 && (lowest == 0 || lowest != slices.Max(markers)) {
-		return fmt.Errorf("%s does not say which keys each part had, so one's marker could hide another's changes: send to a new folder", f.root)
+	if skips && slices.Min(markers) != slices.Max(markers) {
+		return fmt.Errorf("%s does not say which keys each part had, so one's marker could hide another's changes: "+
+			"stop any sink that still writes it and try again, or send to a new folder", f.root)
 	}
 	return nil
 }
@@ -89,7 +90,7 @@ func (f *folder) claim(markers []region.Timestamp) error {
 	if err != nil {
 		return err
 	}
-	if source, sameName := strings.CutPrefix(owner, name+"-"); !sameName || !f.source.mayFollow(source, slices.Min(markers)) {
+	if source, sameName := strings.CutPrefix(owner, name+"-"); !sameName || !f.source.mayFollow(source, slices.Min(markers[:f.parts()])) {
 		return anothers(f.root)
 	}
 	if owner != own {

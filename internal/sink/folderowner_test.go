@@ -43,11 +43,11 @@ func TestOneOfTheSinksThatBeginTogetherGetsTheFolder(t *testing.T) {
 	}
 }
 
-func TestAFolderOfTheLastReleaseKeepsItsOwner(t *testing.T) {
+func TestAFolderThatHasOnlyANameKeepsItsOwner(t *testing.T) {
 	dir := t.TempDir()
 	require.NoError(t, os.Mkdir(filepath.Join(dir, fmt.Sprintf(".subscription-%.8x", sha256.Sum256([]byte("a")))), 0o777))
 	require.ErrorContains(t, openFolder(t, dir, "b"), "is for another subscription")
-	require.NoError(t, openFolder(t, dir, "a"))
+	require.ErrorContains(t, openFolder(t, dir, "a"), "give one of them --after")
 }
 
 func TestAFolderKnowsItsLastMarkerFromEitherTrace(t *testing.T) {

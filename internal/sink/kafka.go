@@ -1,7 +1,6 @@
 package sink
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -51,6 +50,7 @@ func (k *kafka) ForPart(index int) (Destination, bool) {
 // Check repeats inherited markers as the subscription's own. Otherwise a sink that ended between its first checkpoint and its
 // first marker could not show that it has left no gap.
 func (k *kafka) Check(ctx context.Context, source Source) error {
+	defer func() { k.source.After = 0 }() // The operator spoke only of the topic as it was at the start.
 	if err := k.topic.Check(ctx, source); err != nil || !k.inherited {
 		return err
 	}
@@ -59,7 +59,12 @@ func (k *kafka) Check(ctx context.Context, source Source) error {
 	if err := noPart.Open(ctx, 0, func() error { return nil }); err != nil {
 		return err
 	}
-	return noPart.markEach(ctx, func(partition int32) region.Timestamp { return cmp.Or(k.marks[partition], source.After) })
+	return noPart.markEach(ctx, func(partition int32) region.Timestamp {
+		if int(partition) < k.keyed {
+			return k.marks[partition]
+		}
+		return k.Marked() // It has no keys.
+	})
 }
 
 func (k *kafka) Open(ctx context.Context, _ region.Timestamp, owns func() error) error {

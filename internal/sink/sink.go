@@ -148,7 +148,7 @@ func (s *Sink) check(ctx context.Context, saved client.NamedSubscription) error 
 		return err
 	}
 	checked, first := make(chan error, 1), append(ancestors, s.Client.ClusterID())[0]
-	source := Source{ID: saved.ID, Cluster: first, Name: s.Name, Range: saved.Range, Checkpoints: map[int]region.Timestamp{}}
+	source := Source{ID: saved.ID, Cluster: first, Name: s.Name, Range: saved.Range, Checkpoints: map[int]region.Timestamp{0: saved.Checkpoint}}
 	if owesContents := saved.WithContents && s.After <= saved.Checkpoint; !owesContents {
 		source.After = s.After
 	}

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"strings"
 
 	"quarry.example/quarry/region"
@@ -21,7 +22,7 @@ type Source struct {
 	Range       region.Range
 	// Cuts are the keys between its parts. They count only where each part has markers of its own.
 	Cuts [][]byte
-	// Checkpoints are those of its parts, by index.
+	// Checkpoints are those of its parts, by index. A subscription without parts counts as one.
 	Checkpoints map[int]region.Timestamp
 	// After, unless 0, is the operator's word that it goes on from there, where an earlier one of the same name and range left off.
 	After region.Timestamp
@@ -43,11 +44,20 @@ func (s Source) String() string {
 func (s Source) mayFollow(written string, marked region.Timestamp) bool {
 	if written == unnamed {
 		// It may be this one's own, whose checkpoint is rightly past the marker.
-		return s.ID == 0 || s.After != 0 && marked != 0
+		return s.After != 0 && marked != 0
 	}
 	continues := s.After != 0 && s.After <= marked
 	_, keys, _ := strings.Cut(s.String(), "-")
 	return written == s.String() || continues && strings.HasSuffix(written, "-"+keys)
+}
+
+// checkMarked refuses to go on from After where only some of the parts or partitions with keys have a marker.
+func (s Source) checkMarked(which string, markers []region.Timestamp) error {
+	if s.After != 0 && slices.Min(markers) == 0 && slices.Max(markers) != 0 {
+		return fmt.Errorf("some %s have no marker, so they may lack what came before --after: "+
+			"leave --after out, and if that is refused too, send to a new destination", which)
+	}
+	return nil
 }
 
 // byParts returns the source as a destination must know it whose parts are read apart.
@@ -60,4 +70,10 @@ func anothers(destination string) error {
 	return fmt.Errorf("%s is for another subscription, perhaps an earlier one of this name, whose markers would hide this one's changes: "+
 		"send to a new one, and have its readers start afresh. If this one continues the same keys and parts, as after a restore, "+
 		"give --after the destination's lowest last marker", destination)
+}
+
+func unclaimed(destination string) error {
+	return fmt.Errorf("%s does not say which subscription wrote it, as none did before v0.7.0. If this one did, and has sent its contents, "+
+		"stop its sinks and give one of them --after the checkpoint from \"quarry subscription list\", or after a restore the lowest last marker. "+
+		"Otherwise send to a new one, and have its readers start afresh", destination)
 }

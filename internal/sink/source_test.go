@@ -26,7 +26,7 @@ func TestSubscriptionsWithNoIDAreToldApart(t *testing.T) {
 	require.NoError(t, err)
 }
 
-func (b brokers) markAsLastRelease() {
+func (b brokers) markWithNoSource() {
 	t := b.t
 	earlier, err := kgo.NewClient(kgo.SeedBrokers(b.ListenAddrs()...))
 	require.NoError(t, err)
@@ -35,16 +35,18 @@ func (b brokers) markAsLastRelease() {
 	require.NoError(t, earlier.ProduceSync(t.Context(), marker).FirstErr())
 }
 
-func TestATopicOfTheLastReleaseTakesNoLaterSubscription(t *testing.T) {
+func TestATopicThatNamesNoSourceNeedsTheOperatorsWordOnce(t *testing.T) {
 	b := startBrokers(t)
-	b.markAsLastRelease()
-	_, err := b.openFor(sink.Source{ID: 1}, owner)
-	require.ErrorContains(t, err, "is for another subscription")
-	to, err := b.openFor(sink.Source{}, owner)
-	require.NoError(t, err)
-	require.EqualValues(t, 9, to.Marked())
-	_, err = b.openFor(sink.Source{ID: 1, After: 10}, owner)
-	require.NoError(t, err)
+	b.markWithNoSource()
+	for id := range uint64(2) {
+		_, err := b.openFor(sink.Source{ID: id}, owner)
+		require.ErrorContains(t, err, "give one of them --after")
+	}
+	for _, after := range []region.Timestamp{10, 0} {
+		to, err := b.openFor(sink.Source{After: after}, owner)
+		require.NoError(t, err)
+		require.EqualValues(t, 9, to.Marked())
+	}
 }
 
 func TestAPartitionThatIsBehindIsNotCoveredByAnothersMarker(t *testing.T) {
@@ -74,14 +76,9 @@ func TestAPartitionThatIsBehindIsNotCoveredByAnothersMarker(t *testing.T) {
 	}
 }
 
-func TestKeysStayInThePartitionsThatTheLastReleaseMarked(t *testing.T) {
+func TestKeysStayInThePartitionsOfMarkersThatGiveNoNumber(t *testing.T) {
 	b := startBrokers(t)
-	b.markAsLastRelease()
+	b.markWithNoSource()
 	b.ask(&kmsg.CreatePartitionsRequest{Topics: []kmsg.CreatePartitionsRequestTopic{{Topic: "changes", Count: 5}}})
-	to, err := b.openFor(sink.Source{}, owner)
-	require.NoError(t, err)
-	require.NoError(t, to.Write(t.Context(), noise(20, 1)))
-	for _, record := range b.records() {
-		require.Zero(t, record.Partition)
-	}
+	require.Equal(t, 1, b.spread(b.openFor(sink.Source{After: 9}, owner)))
 }

@@ -60,7 +60,7 @@ func TestTheRightToTransactIsCheckedBeforeTakingOver(t *testing.T) {
 	require.ErrorIs(t, err, kerr.TransactionalIDAuthorizationFailed)
 }
 
-func TestAFolderOfTheLastReleaseTakesNoLaterSubscription(t *testing.T) {
+func TestAFolderThatNamesNoSourceNeedsTheOperatorsWord(t *testing.T) {
 	check := func(source sink.Source) error {
 		dir := t.TempDir()
 		require.NoError(t, os.Mkdir(filepath.Join(dir, fmt.Sprintf(".subscription-%.8x", sha256.Sum256([]byte("a")))), 0o777))
@@ -68,9 +68,10 @@ func TestAFolderOfTheLastReleaseTakesNoLaterSubscription(t *testing.T) {
 		require.NoError(t, err)
 		return to.Check(t.Context(), source)
 	}
-	require.ErrorContains(t, check(sink.Source{ID: 1}), "is for another subscription")
-	require.NoError(t, check(sink.Source{ID: 1, After: 9}))
-	require.NoError(t, check(sink.Source{}))
+	for id := range uint64(2) {
+		require.ErrorContains(t, check(sink.Source{ID: id}), "give one of them --after")
+		require.NoError(t, check(sink.Source{ID: id, After: 9}))
+	}
 }
 
 func TestEveryFileInAFolderIsForItsReaders(t *testing.T) {

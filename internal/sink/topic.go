@@ -27,12 +27,14 @@ type topic struct {
 	name         string
 	subscription []byte
 	logger       *slog.Logger
+	// givenSpread is Config.Partitions.
+	givenSpread int
 
 	// Check sets the rest.
 	source Source
 	id     [16]byte
-	// marks has each partition's last marker. They differ in a copy of a topic that was still being made.
-	marks map[int32]region.Timestamp
+	// marks has each partition's last marker, or 0. They differ in a copy of a topic that was still being made.
+	marks []region.Timestamp
 	// keyed is how many partitions the keys are spread over. It stays when more are added, so that each key stays in one.
 	keyed int
 	// inherited says that some of the markers are those of a subscription that this one continues.
@@ -46,12 +48,7 @@ func (t *topic) newClient(options ...kgo.Opt) (*kgo.Client, error) {
 
 func (t *topic) markerKey() []byte { return append([]byte(resolvedKey), t.subscription...) }
 
-func (t *topic) Marked() (highest region.Timestamp) {
-	for _, mark := range t.marks {
-		highest = max(highest, mark)
-	}
-	return highest
-}
+func (t *topic) Marked() region.Timestamp { return slices.Max(t.marks) }
 
 func (t *topic) Covers(c region.Change) bool {
 	return c.Timestamp <= t.marks[t.partitionOf(&kgo.Record{Key: c.Key})]
@@ -92,16 +89,33 @@ func (t *topic) Check(ctx context.Context, source Source) error {
 	if err != nil {
 		return err
 	}
-	t.marks, t.keyed = map[int32]region.Timestamp{}, keyedPartitions(left)
-	for _, p := range left {
-		if p.marker != nil {
-			resolved, _ := strconv.ParseUint(header(p.marker, resolvedHeader), 10, 64)
-			t.marks[p.marker.Partition] = region.Timestamp(resolved)
+	if err := t.readMarkers(left); err != nil {
+		return err
+	}
+	if t.keyed, err = t.keyedPartitions(left); err != nil {
+		return err
+	}
+	return source.checkMarked("partitions of the topic "+t.name, t.marks[:t.keyed])
+}
+
+// readMarkers notes each partition's last marker, and refuses any that the source may not follow.
+func (t *topic) readMarkers(left []traces) error {
+	t.marks = make([]region.Timestamp, len(left))
+	for i, p := range left {
+		last := cmp.Or(p.marker, p.change)
+		if last == nil {
+			continue
 		}
-		if last := cmp.Or(p.marker, p.change); last != nil && !source.mayFollow(header(last, sourceHeader), t.marks[last.Partition]) {
+		resolved, _ := strconv.ParseUint(header(last, resolvedHeader), 10, 64)
+		t.marks[i] = region.Timestamp(resolved)
+		switch written := header(last, sourceHeader); {
+		case t.source.mayFollow(written, t.marks[i]):
+			t.inherited = t.inherited || written != t.source.String()
+		case written == unnamed:
+			return unclaimed("the topic " + t.name)
+		default:
 			return anothers("the topic " + t.name)
 		}
-		t.inherited = t.inherited || p.marker != nil && !source.mayFollow(header(p.marker, sourceHeader), 0)
 	}
 	return nil
 }

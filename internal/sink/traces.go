@@ -13,14 +13,22 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 )
 
-// traces are what sinks have left in a partition. Any may be nil.
+// traces are what sinks have left in a partition.
 type traces struct {
-	// marker and change are the last under the subscription's name.
+	// marker and change are the last under the subscription's name, or nil.
 	marker, change *kgo.Record
-	// anyMarker is of any name, and spread is the last record that says how keys are spread.
-	anyMarker, spread *kgo.Record
+	// writers has the name of each subscription whose records were read.
+	writers map[string]writer
 	// cut says that the partition has lost its beginning.
 	cut bool
+}
+
+// writer is what one subscription has left in a partition.
+type writer struct {
+	marked bool
+	// spread is the partitionsHeader of its last record, which is at offset. It is 0 from a sink before v0.7.0.
+	spread int
+	offset int64
 }
 
 // readTraces reads each partition back to the subscription's last marker.
@@ -43,31 +51,6 @@ func (t *topic) readTraces(ctx context.Context, brokers *kgo.Client, all []kmsg.
 	return found, nil
 }
 
-// keyedPartitions returns over how many the keys have been spread: by the subscription itself if it has left a marker, and
-// otherwise by any, since that may have had the same keys.
-func keyedPartitions(all []traces) int {
-	own := slices.ContainsFunc(all, func(p traces) bool { return p.marker != nil })
-	used, marked := 0, false
-	for i, p := range all {
-		if own {
-			p.anyMarker, p.spread = p.marker, p.marker
-		}
-		if p.spread != nil {
-			if spread, _ := strconv.Atoi(header(p.spread, partitionsHeader)); spread > 0 {
-				return min(spread, len(all))
-			}
-		}
-		// A sink before v0.7.0 did not say, and marked only those that it spread keys over.
-		if marked = marked || p.anyMarker != nil; p.anyMarker != nil || p.cut {
-			used = i + 1
-		}
-	}
-	if !marked {
-		return len(all)
-	}
-	return used
-}
-
 // header returns the value of one of a record's, or nothing.
 func header(record *kgo.Record, key string) string {
 	if at := slices.IndexFunc(record.Headers, func(h kgo.RecordHeader) bool { return h.Key == key }); at >= 0 {
@@ -84,7 +67,7 @@ type partition struct {
 
 // search reads from the end, in ever longer stretches.
 func (p partition) search(ctx context.Context, start, end int64) (traces, error) {
-	found := traces{cut: start > 0}
+	found := traces{cut: start > 0, writers: map[string]writer{}}
 	// This finds a lack of the right to read while the topic is still empty, and not at the first restart.
 	if _, _, err := p.fetch(ctx, end); err != nil {
 		return found, fmt.Errorf("reading the topic, to find the last marker: %w", err)
@@ -105,16 +88,23 @@ func (p partition) search(ctx context.Context, start, end int64) (traces, error)
 }
 
 func (t *traces) note(record *kgo.Record, subscription []byte) {
-	keepIf := func(fits bool, last **kgo.Record) {
-		if fits && (*last == nil || record.Offset > (*last).Offset) {
-			*last = record
+	named, isMarker := bytes.CutPrefix(record.Key, []byte(resolvedKey))
+	name, last := string(named), &t.marker
+	if !isMarker {
+		if header(record, timestampHeader) == "" {
+			return
 		}
+		name, last = header(record, subscriptionHeader), &t.change
 	}
-	name, isMarker := bytes.CutPrefix(record.Key, []byte(resolvedKey))
-	keepIf(isMarker && bytes.Equal(name, subscription), &t.marker)
-	keepIf(isMarker, &t.anyMarker)
-	keepIf(header(record, timestampHeader) != "" && header(record, subscriptionHeader) == string(subscription), &t.change)
-	keepIf(header(record, partitionsHeader) != "", &t.spread)
+	if name == string(subscription) && (*last == nil || record.Offset > (*last).Offset) {
+		*last = record
+	}
+	w := t.writers[name]
+	if w.marked = w.marked || isMarker; record.Offset >= w.offset {
+		w.spread, _ = strconv.Atoi(header(record, partitionsHeader))
+		w.offset = record.Offset
+	}
+	t.writers[name] = w
 }
 
 func (p partition) offset(ctx context.Context, which int64) (int64, error) {

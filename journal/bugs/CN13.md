@@ -10,4 +10,4 @@
 
 **Cost.** A new hidden entry. The old one is still heeded.
 
-**Test.** `TestOneOfTheSinksThatBeginTogetherGetsTheFolder`, `TestAFolderOfTheLastReleaseKeepsItsOwner`.
+**Test.** `TestOneOfTheSinksThatBeginTogetherGetsTheFolder`, `TestAFolderThatHasOnlyANameKeepsItsOwner`.

@@ -8,4 +8,4 @@
 
 **Cost.** There, an operator who gives a later timestamp than the manual says skips what lies between.
 
-**Test.** `TestATopicOfTheLastReleaseTakesNoLaterSubscription`.
+**Test.** `TestATopicThatNamesNoSourceNeedsTheOperatorsWordOnce`.

@@ -8,6 +8,8 @@
 
 **Fix.** A folder that only v0.6.0 has claimed refuses a subscription that has an ID and has yet to send its contents.
 
-**Cost.** A subscription made at cluster version 7, whose v0.6.0 sink is upgraded before its contents are through, needs a new folder. Not caught: one made again before version 7, which has no ID.
+**Cost.** A subscription made at cluster version 7, whose v0.6.0 sink is upgraded before its contents are through, needs a new folder.
 
-**Test.** `TestAFolderOfTheLastReleaseTakesNoLaterSubscription`.
+**Later.** One that was made again before version 7 has no ID, and got in. Now [every subscription needs `--after`](../sinks-guess-nothing.md) for such a folder.
+
+**Test.** `TestAFolderThatNamesNoSourceNeedsTheOperatorsWord`.

@@ -8,6 +8,8 @@
 
 **Fix.** It counts as that of a subscription from before version 7. One with no ID is also refused if the marker is past its checkpoint, since only a restore does that to its own. `--after` overrules both, unless contents are owed.
 
-**Cost.** A subscription that was made at version 7, and first run by a sink of v0.6.0, needs `--after` once. Not caught: a folder whose reader has deleted every marker, and whose subscription was made again before version 7. The sink then skips nothing.
+**Cost.** A subscription that was made at version 7, and first run by a sink of v0.6.0, needs `--after` once.
 
-**Tests.** `TestATopicOfTheLastReleaseTakesNoLaterSubscription`, `TestAFolderOfTheLastReleaseTakesNoLaterSubscription`, `TestUpgradedSinkSkipsToNoMarkerThatMayBeAnothers`.
+**Later.** One that was made again before version 7 still got into a folder whose reader had deleted every marker. Now [every subscription needs `--after`](../sinks-guess-nothing.md) for a destination that names no source.
+
+**Tests.** `TestATopicThatNamesNoSourceNeedsTheOperatorsWordOnce`, `TestAFolderThatNamesNoSourceNeedsTheOperatorsWord`, `TestUpgradedSinkSkipsToNoMarkerThatMayBeAnothers`.
