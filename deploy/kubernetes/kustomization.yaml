@@ -5,7 +5,7 @@ namespace: quarry
 images:
   - name: quarry
     newName: registry.example/quarry
-    newTag: v0.7.0
+    newTag: v0.8.0
 resources: [meta.yaml, feed.yaml, planner.yaml, jobs.yaml]
 replacements:
   # Every pod is confined as the replicas' are.

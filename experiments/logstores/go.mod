@@ -14,7 +14,7 @@ require (
 
 require (
 	github.com/google/renameio/v2 v2.0.2 // indirect
-	quarry.example/quarry v0.7.0 // indirect
+	quarry.example/quarry v0.8.0 // indirect
 )
 
 require (

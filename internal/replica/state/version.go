@@ -14,6 +14,7 @@ const (
 	Version5 = rules.Version5
 	Version6 = rules.Version6
 	Version7 = rules.Version7
+	Version8 = rules.Version8
 
 	OldestLive = rules.OldestLive
 	Newest     = rules.Newest

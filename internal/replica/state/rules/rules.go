@@ -29,10 +29,11 @@ const (
 	Version5
 	Version6
 	Version7
+	Version8
 	// OldestLive is the first version under which this binary writes entries, beside replicas of an earlier release.
 	OldestLive = Version5
 	// Newest is the last version that this binary knows.
-	Newest = Version7
+	Newest = Version8
 )
 
 // Check refuses a format that this binary cannot read.
