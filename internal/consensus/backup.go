@@ -15,12 +15,16 @@ import (
 // Backup writes to w a checksummed snapshot that holds everything acknowledged
 // before the call, and returns its index. Any serving replica can do it.
 func (n *Node) Backup(ctx context.Context, w io.Writer) (uint64, error) {
-	if _, err := n.Barrier(ctx); err != nil {
+	err, answered := unlessCoreHangs(n, func() error { _, err := n.Barrier(ctx); return err })
+	if !answered {
+		return 0, errNoBackup
+	}
+	if err != nil {
 		return 0, err
 	}
 	var file string
 	// A pin must be given back, so the wait for it is not abandoned.
-	err := n.command(context.WithoutCancel(ctx), func(done func(error)) {
+	err = n.command(context.WithoutCancel(ctx), func(done func(error)) {
 		n.core.Pin(func(name string, err error) {
 			file = name
 			done(err)

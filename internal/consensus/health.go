@@ -31,6 +31,14 @@ type Health struct {
 
 // CheckHealth tries a read, so that its verdict rests on nothing from before the call.
 func (n *Node) CheckHealth(ctx context.Context) Health {
+	health, answered := unlessCoreHangs(n, func() Health { return n.checkHealth(ctx) })
+	if !answered {
+		return Health{State: "stalled", Reason: eventHangs}
+	}
+	return health
+}
+
+func (n *Node) checkHealth(ctx context.Context) Health {
 	ctx, cancel := context.WithTimeout(ctx, healthTimeout)
 	defer cancel()
 	_, readErr := n.Barrier(ctx)

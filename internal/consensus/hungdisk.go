@@ -41,5 +41,5 @@ func (n *Node) watchDisk() {
 
 var errNoBackup = refusal.Unavailable.Because("this replica's disk hangs, so it cannot make a backup")
 
-// DiskHangs reports whether the log or a snapshot has got no further for core.HungDisk. It takes no lock.
-func (n *Node) DiskHangs() bool { return n.diskHangs.Load() }
+// DiskHangs reports whether the log, a snapshot or an event has got no further for core.HungDisk. It takes no lock.
+func (n *Node) DiskHangs() bool { return n.diskHangs.Load() || n.coreHangs() }

@@ -70,6 +70,9 @@ type Node struct {
 	reads   readBatches
 
 	diskHangs atomic.Bool
+	// looksSinceEvent are those of watchCore since an event last ended.
+	looksSinceEvent atomic.Int64
+	lastStatus      atomic.Pointer[Status]
 }
 
 // Open locks and reads the data folder. The application is first called in Run.
@@ -122,6 +125,7 @@ func open(config Config, app Application, folder disk.Folder) (*Node, error) {
 		return nil, err
 	}
 	n.view.Store(new(n.core.View()))
+	n.lastStatus.Store(new(n.core.Status()))
 	return n, nil
 }
 
@@ -159,6 +163,7 @@ func (n *Node) unlockAndSend() {
 	links := append(make([]*link, 0, 8), n.unflushed...)
 	answers := n.reads.answers
 	n.unflushed, n.reads.answers = n.unflushed[:0], nil
+	n.looksSinceEvent.Store(0)
 	n.mu.Unlock()
 	for _, l := range links {
 		l.flush()
@@ -179,6 +184,7 @@ func (n *Node) Run(ctx context.Context) error {
 	for i, q := range n.queues {
 		queues[i].Go(func() { n.runQueue(core.Queue(i), q) })
 	}
+	n.spawn(n.watchCore)
 	n.spawn(n.runTicks)
 	n.spawn(n.runProposer)
 	select {
@@ -344,9 +350,21 @@ func (n *Node) Leader() (id uint64, addr string, isSelf bool) {
 	return v.Leader, v.LeaderAddress, v.Leader != 0 && v.Leader == v.ID
 }
 
-// Status describes the replica.
+// Status describes the replica. While the core waits for a hung disk, it is the last that was taken.
 func (n *Node) Status() Status {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	return n.core.Status()
+	takeAndUnlock := func() Status {
+		defer n.mu.Unlock()
+		status := n.core.Status()
+		n.lastStatus.Store(&status)
+		return status
+	}
+	if n.mu.TryLock() {
+		return takeAndUnlock()
+	}
+	status, answered := unlessCoreHangs(n, func() Status { n.mu.Lock(); return takeAndUnlock() })
+	if !answered {
+		status = *n.lastStatus.Load()
+		status.Reason = eventHangs
+	}
+	return status
 }

@@ -302,10 +302,7 @@ func (c *Core) Tick() {
 	if !c.raft.started() {
 		return
 	}
-	if err := c.memberFile.tick(); err != nil {
-		c.Stop(err)
-		return
-	}
+	c.memberFile.tick()
 	c.outbox.tick()
 	c.recovery.tick()
 	c.timeout.decay()

@@ -6,6 +6,8 @@ import (
 	"io"
 	"log/slog"
 	"slices"
+	"sync"
+	"sync/atomic"
 
 	"quarry.example/quarry/server/internal/consensus/blockfile"
 	"quarry.example/quarry/server/internal/consensus/disk"
@@ -57,6 +59,10 @@ type identityStore struct {
 	identity
 	// seeded says that the folder holds restored state to found a cluster on.
 	seeded bool
+
+	// writing orders the writes of save and saveBehind, and unsaved is what the latter has yet to write.
+	writing sync.Mutex
+	unsaved atomic.Pointer[identity]
 }
 
 func (s *identityStore) load() error {
@@ -98,12 +104,30 @@ func saveIdentity(folder disk.Folder, id identity) error {
 	return err
 }
 
+// save holds up the whole replica until the disk has finished, so it is only for events that cannot go on sooner.
 func (s *identityStore) save(id identity) error {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	s.unsaved.Store(nil)
 	if err := saveIdentity(s.folder, id); err != nil {
 		return err
 	}
 	s.identity = id
 	return nil
+}
+
+// saveBehind is for a change that matters only at the next start. It is durable before whatever is logged after it.
+func (s *identityStore) saveBehind(id identity) {
+	s.identity = id
+	s.unsaved.Store(&id)
+	s.host.Run(LogQueue, func() error {
+		s.writing.Lock()
+		defer s.writing.Unlock()
+		if unsaved := s.unsaved.Swap(nil); unsaved != nil {
+			return saveIdentity(s.folder, *unsaved)
+		}
+		return nil
+	}, nil)
 }
 
 func (s *identityStore) markDamaged(cause error) error {

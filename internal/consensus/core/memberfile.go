@@ -90,20 +90,21 @@ func (f *memberFile) start() error {
 	if f.mayUpdate() {
 		_ = f.save() // It is reported, and repeated.
 	}
-	return f.markFolder()
+	f.markFolder()
+	return nil
 }
 
 // mayUpdate is false for an empty replica, which may yet turn out to be another.
 func (f *memberFile) mayUpdate() bool { return !f.unsure() && f.raft.log.last.Index != 0 }
 
 // markFolder has a whole folder record that it has a file, once it has.
-func (f *memberFile) markFolder() error {
+func (f *memberFile) markFolder() {
 	if f.identity.MemberFile == f.file.String() || f.failure != nil || !f.written.isOf(f.identity.identity) || !f.identity.whole() {
-		return nil
+		return
 	}
 	id := f.identity.identity
 	id.HasMemberFile, id.MemberFile = true, f.file.String()
-	return f.identity.save(id)
+	f.identity.saveBehind(id)
 }
 
 // advance follows each change of members, and the end of recovery.
@@ -128,11 +129,11 @@ func (f *memberFile) save() error {
 }
 
 // tick writes until the file has the latest record.
-func (f *memberFile) tick() error {
+func (f *memberFile) tick() {
 	if f.written != f.record.Load() || f.failure != nil && f.clock.since(f.triedAt) >= memberFileTicks {
 		f.writeLater()
 	}
-	return f.markFolder()
+	f.markFolder()
 }
 
 // close records how far the log has come by a clean stop. It runs outside Core.Do, beside Status.
