@@ -114,7 +114,7 @@ type fixture struct {
 
 func start(tb testing.TB, s shape) *fixture {
 	ctx := tb.Context()
-	cluster, err := localcluster.Start(ctx, localcluster.Config{Dir: tb.TempDir(), Unpinned: true})
+	cluster, err := localcluster.Start(ctx, localcluster.Config{Binary: os.Args[0], Dir: tb.TempDir(), Unpinned: true})
 	require.NoError(tb, err)
 	tb.Cleanup(cluster.Close)
 	f := &fixture{shape: s, Cluster: cluster, tb: tb}

@@ -51,8 +51,12 @@ func (cmd *upCmd) Run(ctx context.Context, env *Env) (err error) {
 }
 
 func (cmd *upCmd) run(ctx context.Context, env *Env, dir string) error {
+	self, err := os.Executable()
+	if err != nil {
+		return err
+	}
 	cluster, err := localcluster.Start(ctx, localcluster.Config{
-		Dir: dir, Replicas: int(cmd.Replicas), TLS: cmd.Secure, Host: cmd.Host.String(), UsualPorts: true,
+		Dir: dir, Binary: self, Replicas: int(cmd.Replicas), TLS: cmd.Secure, Host: cmd.Host.String(), UsualPorts: true,
 		OnStopped: func(p *localcluster.Process) {
 			fmt.Fprintf(env.Stderr, "%s was stopped. Restarting it in %v.\n", p.Name, restartPause)
 			time.Sleep(restartPause)

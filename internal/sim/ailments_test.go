@@ -2,6 +2,7 @@ package sim_test
 
 import (
 	"errors"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -41,7 +42,7 @@ func TestASlowServerIsFelt(t *testing.T) {
 
 func TestTheFinalChecksWaitForADistantCluster(t *testing.T) {
 	t.Parallel()
-	cluster, err := localcluster.Start(t.Context(), localcluster.Config{Dir: t.TempDir(), Replicas: 1, Unpinned: true, Prepare: func(p *localcluster.Process) error {
+	cluster, err := localcluster.Start(t.Context(), localcluster.Config{Binary: os.Args[0], Dir: t.TempDir(), Replicas: 1, Unpinned: true, Prepare: func(p *localcluster.Process) error {
 		k := new(keeper.Keeper)
 		far := keeper.Way{Delay: 170 * time.Millisecond}
 		return errors.Join(k.Prepare(t.Context(), p, keeper.Rig{Front: true}, ""), k.Ail(keeper.Ailments{In: far, Out: far}, nil))

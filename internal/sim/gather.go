@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,7 +30,11 @@ func (r *run) detoursPeers() bool {
 // gatherHere starts every process on this machine.
 func (r *run) gatherHere() (err error) {
 	proxies := map[uint64]map[uint64]*keeper.Proxy{}
-	config := localcluster.Config{Dir: r.Dir, Replicas: r.Workload.Cluster.Replicas, TLS: r.Secure, Binary: r.ServerBinary}
+	self, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	config := localcluster.Config{Dir: r.Dir, Replicas: r.Workload.Cluster.Replicas, TLS: r.Secure, Binary: cmp.Or(r.ServerBinary, self)}
 	config.ReplicaCores = r.Workload.Cluster.ReplicaCores
 	config.Prepare = func(p *localcluster.Process) error {
 		return r.keeperOf(p.Name).Prepare(r.ctx, p, r.rigOf(p.Role), "")

@@ -74,7 +74,7 @@ func startCluster(t *testing.T, replicas, gateways int) *cluster {
 	if *keep != "" {
 		dir = filepath.Join(*keep, fmt.Sprint(*seed), t.Name())
 	}
-	local, err := localcluster.New(context.Background(), localcluster.Config{Dir: dir, Unpinned: true})
+	local, err := localcluster.New(context.Background(), localcluster.Config{Binary: os.Args[0], Dir: dir, Unpinned: true})
 	require.NoError(t, err)
 	c := &cluster{
 		Cluster: local, t: t, ctx: local.Context(), rng: random(replicas), mostIDs: uint64(replicas + 1 + *rounds*addsPerRound),

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -34,7 +35,7 @@ func TestGatewayRoles(t *testing.T) {
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
-	c, err := localcluster.Start(ctx, localcluster.Config{Dir: t.TempDir(), Replicas: 1, TLS: true, Unpinned: true})
+	c, err := localcluster.Start(ctx, localcluster.Config{Binary: os.Args[0], Dir: t.TempDir(), Replicas: 1, TLS: true, Unpinned: true})
 	require.NoError(t, err)
 	defer c.Close()
 	for _, id := range []uint64{7, 8} {

@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -68,7 +69,7 @@ type Config struct {
 	Replicas int
 	// ReplicaCores is how many each replica may use. The default is MaxReplicaCores.
 	ReplicaCores int
-	// Binary is the program that processes run at first. The default is the running one.
+	// Binary is the program that processes run at first. It has no default: a test binary that ran itself unawares would never stop multiplying.
 	Binary string
 	// TLS makes an authority in Dir and gives every process a certificate for its role.
 	TLS bool
@@ -136,16 +137,14 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 
 // New returns a cluster with no processes yet, for running some beside replicas that live elsewhere.
 func New(ctx context.Context, config Config) (c *Cluster, err error) {
+	if config.Binary == "" {
+		return nil, errors.New("the cluster was given no program to run")
+	}
 	config.Replicas, config.Host = cmp.Or(config.Replicas, 3), cmp.Or(config.Host, "127.0.0.1")
 	if err := os.MkdirAll(config.Dir, 0o700); err != nil {
 		return nil, err
 	}
 	c = &Cluster{config: config}
-	if config.Binary == "" {
-		if c.config.Binary, err = os.Executable(); err != nil {
-			return nil, err
-		}
-	}
 	if c.book, err = openAddressBook(filepath.Join(config.Dir, "addresses.json"), config.Host); err != nil {
 		return nil, err
 	}

@@ -29,7 +29,7 @@ func start(t *testing.T, config localcluster.Config) *localcluster.Cluster {
 }
 
 func TestACrashEndsTheContextAndQuotesTheLog(t *testing.T) {
-	c := start(t, localcluster.Config{Dir: t.TempDir(), Replicas: 1})
+	c := start(t, localcluster.Config{Binary: os.Args[0], Dir: t.TempDir(), Replicas: 1})
 	c.Replicas[0].Kill()
 	require.NoError(t, c.Context().Err(), "a kill that was asked for is no crash")
 
@@ -41,7 +41,7 @@ func TestACrashEndsTheContextAndQuotesTheLog(t *testing.T) {
 }
 
 func TestAFolderRunsOneClusterAtATime(t *testing.T) {
-	config := localcluster.Config{Dir: t.TempDir(), Replicas: 1}
+	config := localcluster.Config{Binary: os.Args[0], Dir: t.TempDir(), Replicas: 1}
 	first := start(t, config)
 	_, err := localcluster.Start(t.Context(), config)
 	require.ErrorContains(t, err, "already running")
@@ -51,7 +51,7 @@ func TestAFolderRunsOneClusterAtATime(t *testing.T) {
 }
 
 func TestUsageAddsUpOverRestarts(t *testing.T) {
-	p := start(t, localcluster.Config{Dir: t.TempDir(), Replicas: 1}).Replicas[0]
+	p := start(t, localcluster.Config{Binary: os.Args[0], Dir: t.TempDir(), Replicas: 1}).Replicas[0]
 	p.Stop()
 	first := p.Usage()
 	require.Positive(t, first.CPU)
@@ -69,7 +69,7 @@ func TestPauseReturnsOnceEveryThreadHasStopped(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("it reads /proc")
 	}
-	p := start(t, localcluster.Config{Dir: t.TempDir(), Replicas: 1}).Replicas[0]
+	p := start(t, localcluster.Config{Binary: os.Args[0], Dir: t.TempDir(), Replicas: 1}).Replicas[0]
 	for range 100 {
 		threads, err := procfs.AllThreads(p.PID())
 		require.NoError(t, err)
@@ -88,7 +88,7 @@ func TestReplicasHaveAtMostEightCores(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("it reads /proc")
 	}
-	c := start(t, localcluster.Config{Dir: t.TempDir()})
+	c := start(t, localcluster.Config{Binary: os.Args[0], Dir: t.TempDir()})
 	owners := map[uint64]int{}
 	for _, p := range c.Replicas {
 		proc, err := procfs.NewProc(p.PID())
@@ -103,4 +103,9 @@ func TestReplicasHaveAtMostEightCores(t *testing.T) {
 			require.True(t, owners[cpu] == 1 || runtime.NumCPU() < 24, "replicas share CPU %d", cpu)
 		}
 	}
+}
+
+func TestAClusterNeverGuessesItsProgram(t *testing.T) {
+	_, err := localcluster.New(t.Context(), localcluster.Config{Dir: t.TempDir()})
+	require.ErrorContains(t, err, "no program")
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"os"
 	"strconv"
 	"strings"
 
@@ -76,7 +77,11 @@ type Machine struct {
 // the run is over. It fails if the process crashes.
 func Serve(ctx context.Context, place Place, name, dir string, tlsConfig *tls.Config) error {
 	m := &Machine{Keeper: Keeper{TLS: tlsConfig}, place: place, name: name}
-	cluster, err := localcluster.New(ctx, localcluster.Config{Dir: dir, Unpinned: true, Prepare: func(p *localcluster.Process) error {
+	self, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	cluster, err := localcluster.New(ctx, localcluster.Config{Dir: dir, Binary: self, Unpinned: true, Prepare: func(p *localcluster.Process) error {
 		return m.Prepare(m.cluster.Context(), p, m.rig, place.Listen)
 	}})
 	if err != nil {
