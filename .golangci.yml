@@ -46,8 +46,11 @@ linters:
       # Reasons read as words, as in refusal.Invalid.Because(...).
       - path: sdk/internal/transport/refusal/
         linters: [errname]
-      - path: _test\.go
+      - path: _test\.go|test/harness/
         linters: [gocognit, unparam]
+      - path: test/harness/
+        linters: [revive]
+        text: "^exported:"
       # The cases of open bugs are kept as they were first shown, each folder with its own harness.
       - path: test/known/.*_test\.go
         linters: [errcheck, revive, staticcheck, unused, usestdlibvars]

@@ -1,0 +1,120 @@
+package manual
+
+import (
+	"cmp"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/server/test/harness"
+)
+
+// preamble stands in for the go command: CI builds and tests anyway.
+const preamble = `set -euxo pipefail
+go() { if [ "$1 $2" = "run ./cmd/quarry" ]; then quarry "${@:3}"; fi; }
+`
+
+var (
+	shellBlock   = regexp.MustCompile("(?s)```sh\n(.*?)```")
+	otherProgram = regexp.MustCompile(`\b(curl|grpcurl|jq)\b`)
+)
+
+// script joins a page's sh blocks, but for those that use a program which is not installed.
+func script(t *testing.T, page string) string {
+	text, err := os.ReadFile(page)
+	require.NoError(t, err)
+	var blocks strings.Builder
+	for _, block := range shellBlock.FindAllStringSubmatch(string(text), -1) {
+		if program := otherProgram.FindString(block[1]); program != "" {
+			if _, err := exec.LookPath(program); err != nil {
+				t.Logf("leaving out a block: %v", err)
+				continue
+			}
+		}
+		blocks.WriteString(block[1])
+	}
+	return blocks.String()
+}
+
+func runScript(t *testing.T, script string, env ...string) {
+	dir := t.TempDir()
+	// Servers in the background would hold a pipe open.
+	log, err := os.Create(filepath.Join(dir, "shell.log"))
+	require.NoError(t, err)
+	defer log.Close()
+	shell := harness.Command(t, dir, "bash", "-c", preamble+script)
+	shell.Env = append(append(shell.Env, env...), harness.InDocs+"=1", "QUARRY_TIMEOUT="+harness.Patience.String())
+	shell.Stdout, shell.Stderr = log, log
+	require.NoError(t, shell.Start())
+	defer func() { _ = shell.Cancel() }()
+	err = shell.Wait()
+	printed, _ := os.ReadFile(log.Name())
+	require.NoError(t, err, "%s", printed)
+}
+
+// The second page goes on in the shell of the first.
+const operationsPage, recoveryPage = "../../docs/operations.md", "../../docs/recovery.md"
+
+func TestTheOperationsManual(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("it needs a loopback address of its own, to stay clear of any cluster on the manual's ports")
+	}
+	runScript(t, strings.ReplaceAll(script(t, operationsPage)+script(t, recoveryPage), "127.0.0.1", harness.OwnLoopback()))
+}
+
+func TestTheOtherPagesAgainstTheDemo(t *testing.T) {
+	d := harness.StartUp(t, "quarry", "--demo")
+	d.Until("heartbeats")
+	aim := strings.NewReplacer("127.0.0.1:7400", d.Endpoints[0], "127.0.0.1:7500", d.Feeds[0], "http://127.0.0.1:7480", d.Dashboard)
+	pages, err := filepath.Glob("../../docs/*.md")
+	require.NoError(t, err)
+	for _, page := range append(pages, "../../README.md") {
+		if blocks := script(t, page); blocks != "" && page != operationsPage && page != recoveryPage {
+			t.Run(filepath.Base(page), func(t *testing.T) {
+				runScript(t, aim.Replace(blocks), "QUARRY_ENDPOINTS="+strings.Join(d.Endpoints, ","))
+			})
+		}
+	}
+}
+
+var (
+	link        = regexp.MustCompile(`\]\(([^)#:]*)(?:#([^)]*))?\)`)
+	heading     = regexp.MustCompile(`(?m)^#+ (.*)`)
+	punctuation = regexp.MustCompile(`[^\w -]`)
+)
+
+// anchors returns the names by which links reach a page's headings.
+func anchors(t *testing.T, page string) (names []string) {
+	text, err := os.ReadFile(page)
+	require.NoError(t, err)
+	for _, match := range heading.FindAllStringSubmatch(strings.ToLower(string(text)), -1) {
+		names = append(names, strings.ReplaceAll(punctuation.ReplaceAllString(match[1], ""), " ", "-"))
+	}
+	return names
+}
+
+func TestLinksLeadSomewhere(t *testing.T) {
+	for _, pattern := range []string{"../../*.md", "../../docs/*.md", "../*.md", "../*/*.md"} {
+		pages, err := filepath.Glob(pattern)
+		require.NoError(t, err)
+		for _, page := range pages {
+			text, err := os.ReadFile(page)
+			require.NoError(t, err)
+			for _, match := range link.FindAllStringSubmatch(string(text), -1) {
+				target, anchor := filepath.Join(filepath.Dir(page), cmp.Or(match[1], filepath.Base(page))), match[2]
+				if _, err := os.Stat(target); err != nil {
+					t.Errorf("%s: %v", page, err)
+				} else if anchor != "" && !slices.Contains(anchors(t, target), anchor) {
+					t.Errorf("%s: %s has no heading #%s", page, target, anchor)
+				}
+			}
+		}
+	}
+}

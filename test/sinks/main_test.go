@@ -1,0 +1,10 @@
+// Package sinks tests sinks.
+package sinks
+
+import (
+	"testing"
+
+	"quarry.example/quarry/server/test/harness"
+)
+
+func TestMain(m *testing.M) { harness.Main(m) }

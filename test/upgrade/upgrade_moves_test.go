@@ -1,0 +1,58 @@
+//go:build upgrade
+
+package upgrade
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/server/test/harness"
+)
+
+func TestUpgradeMovesRegionsBetweenOldAndNewStores(t *testing.T) {
+	t.Parallel()
+	dir := lastRelease.checkOut(t)
+	for _, example := range []string{"node", "raftstore"} {
+		t.Run(example, func(t *testing.T) {
+			old, current := buildIn(t, dir, "./examples/"+example), harness.BuildExample(t, example)
+			o := harness.StartOwners(t, old, 0)
+			o.Binary = current
+			o.StartNode(4)
+			for _, to := range []uint64{4, 2} {
+				o.Put(fmt.Sprint("for ", to))
+				// An election can end an order, so it is given again.
+				o.Await("the move", func() bool {
+					r := o.RegionOf("x")
+					steps := client.MoveSteps(&r, []uint64{to}, to)
+					if len(steps) > 0 {
+						_, _ = o.Client().AddOrder(t.Context(), client.Order{Region: r, Steps: steps})
+					}
+					return len(steps) == 0
+				})
+				o.RequireValue("x", fmt.Sprint("for ", to))
+			}
+		})
+	}
+}
+
+// The new node could not read the region, so the old one must not release it.
+func TestUpgradeRefusesTheOfferOfANodeWithoutClaims(t *testing.T) {
+	t.Parallel()
+	old, current := buildIn(t, fifthRelease.checkOut(t), "./examples/node"), harness.BuildExample(t, "node")
+	o := harness.StartOwners(t, old, 0)
+	o.Put("old")
+	o.Kill(2)
+	o.Binary = current
+	o.StartNode(2)
+	r := o.RegionOf("x")
+	id, err := o.Client().AddOrder(t.Context(), client.Order{Region: r, Steps: []client.Step{{Kind: client.AddPeer, Store: 2}}})
+	require.NoError(t, err)
+	order, err := o.Client().AwaitOrder(t.Context(), id)
+	require.NoError(t, err)
+	require.Contains(t, order.Detail, http.StatusText(http.StatusMethodNotAllowed))
+	o.RequireValue("x", "old")
+}

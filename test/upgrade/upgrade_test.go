@@ -1,0 +1,156 @@
+//go:build upgrade
+
+package upgrade
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/server/internal/ops/localcluster"
+	"quarry.example/quarry/server/internal/replica/state"
+	"quarry.example/quarry/server/test/harness"
+)
+
+// earlierRelease is one that a cluster can be upgraded from. These tests need a clone that has its commit.
+type earlierRelease struct {
+	commit  string
+	version state.Version
+}
+
+var (
+	fourthRelease = earlierRelease{"94ca7c1", state.Version4}
+	fifthRelease  = earlierRelease{"30a1359", state.Version5}
+	lastRelease   = earlierRelease{"528707f1", state.Version6}
+)
+
+// fromEachRelease is for those that can be upgraded while they run.
+func fromEachRelease(t *testing.T, test func(t *testing.T, from earlierRelease)) {
+	t.Parallel()
+	for _, from := range []earlierRelease{fifthRelease, lastRelease} {
+		t.Run(from.commit, func(t *testing.T) {
+			t.Parallel()
+			test(t, from)
+		})
+	}
+}
+
+var oldLogs = flag.String("old-logs", "100", "how many seeded logs both releases apply")
+
+func (r earlierRelease) checkOut(t *testing.T) (dir string) {
+	dir = t.TempDir()
+	harness.Output(t, exec.CommandContext(t.Context(), "sh", "-ec", `git -C ../.. archive "$1" | tar -x -C "$2"`, "sh", r.commit, dir))
+	return dir
+}
+
+func buildIn(t *testing.T, dir, program string) (binary string) {
+	binary = filepath.Join(t.TempDir(), filepath.Base(program))
+	harness.Output(t, exec.CommandContext(t.Context(), "go", "build", "-C", dir, "-trimpath", "-o", binary, program))
+	return binary
+}
+
+func (r earlierRelease) build(t *testing.T) (binary string) {
+	return buildIn(t, r.checkOut(t), "./cmd/quarry")
+}
+
+func restartAs(c *harness.Rig, p *localcluster.Process, binary string, l *harness.Load) {
+	c.T.Helper()
+	p.Stop()
+	l.WaitForProgress()
+	p.SetBinary(binary)
+	require.NoError(c.T, p.Start())
+	c.Quarry("status", "--wait", harness.Patience.String())
+	l.WaitForProgress()
+}
+
+func clusterVersion(c *harness.Rig) (version state.Version) {
+	for _, replica := range c.WaitHealthy() {
+		version = max(version, state.Version(replica.Status.GetClusterVersion()))
+	}
+	return version
+}
+
+func TestUpgradeLeavesTheCommandWorkingOnTheLastRelease(t *testing.T) {
+	fromEachRelease(t, commandWorksOn)
+}
+
+func commandWorksOn(t *testing.T, from earlierRelease) {
+	c := harness.StartCluster(t, localcluster.Config{Replicas: 1, Binary: from.build(t)})
+	c.Quarry("subscription", "create", "audit")
+	harness.Fails(t, "exists already", c.Aimed("subscription", "create", "audit", "--ttl=1s")...)
+	require.Contains(t, c.Quarry("subscription", "retention", "--max-wait=6h"), "6h")
+	harness.Output(t, harness.Command(t, "", "quarry", c.Aimed("backup", filepath.Join(t.TempDir(), "backup"), "--timeout=1h")...))
+}
+
+// The store is compiled against today's SDK, as its owner's next build would be.
+func TestUpgradeLeavesTheReleasedExampleStoreCompiling(t *testing.T) {
+	fromEachRelease(t, exampleStoreCompiles)
+}
+
+func exampleStoreCompiles(t *testing.T, from earlierRelease) {
+	dir := from.checkOut(t)
+	today, err := filepath.Abs("../../sdk")
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(os.RemoveAll(filepath.Join(dir, "sdk")), os.Symlink(today, filepath.Join(dir, "sdk"))))
+	buildIn(t, dir, "./examples/store")
+}
+
+func TestUpgradeAppliesOldLogsAsTheLastReleaseDoes(t *testing.T) {
+	fromEachRelease(t, logsAgree)
+}
+
+func logsAgree(t *testing.T, from earlierRelease) {
+	const program = "../testdata/programs/replay"
+	dir := from.checkOut(t)
+	require.NoError(t, os.CopyFS(filepath.Join(dir, "replay"), os.DirFS(program)))
+	pipeline := exec.CommandContext(t.Context(), "sh", "-c", `"$1" record "$2" | "$3" check`, "sh", buildIn(t, dir, "./replay"), *oldLogs, buildIn(t, ".", program))
+	require.Equal(t, *oldLogs+" logs agree\n", harness.Output(t, pipeline))
+}
+
+func TestUpgradeOneReplicaAtATimeUnderLoad(t *testing.T) {
+	fromEachRelease(t, upgradeOneReplicaAtATime)
+}
+
+func upgradeOneReplicaAtATime(t *testing.T, from earlierRelease) {
+	released := from.build(t)
+	current, err := os.Executable()
+	require.NoError(t, err)
+	c := harness.StartCluster(t, localcluster.Config{Binary: released, TLS: true})
+	load := c.StartLoad()
+
+	// While one member is old, either version can lead, and the log stays at the old version.
+	for i, p := range c.Replicas[:2] {
+		restartAs(c, p, current, load)
+		for _, leader := range []int{3, i + 1} {
+			c.Quarry("member", "transfer", fmt.Sprint(leader))
+			load.WaitForProgress()
+		}
+		require.Equal(t, from.version, clusterVersion(c))
+	}
+
+	c.AwaitStatus("run a release that knows it: " + c.Replicas[2].Addr + "\n")
+
+	// An old replica can be refilled from a new one's snapshot, which a backup makes it take.
+	c.Quarry("backup", filepath.Join(t.TempDir(), "backup"))
+	require.NoError(t, c.Replicas[2].Wipe())
+	restartAs(c, c.Replicas[2], released, load)
+	// And there is still a way back.
+	restartAs(c, c.Replicas[1], released, load)
+	restartAs(c, c.Replicas[1], current, load)
+	require.Equal(t, from.version, clusterVersion(c))
+
+	restartAs(c, c.Replicas[2], current, load)
+	require.Equal(t, state.Newest, clusterVersion(c))
+
+	// Each replica replays a log that has both versions in it.
+	for _, p := range c.Replicas {
+		restartAs(c, p, current, load)
+	}
+	load.Finish(c, c.Endpoints()...)
+}
