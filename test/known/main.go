@@ -5,7 +5,7 @@
 // Each folder here has cases, named TestID_What, that assert a promise and so are expected to fail, and controls that leave
 // the trigger out, named TestID_Control. A case that is a race is named TestID_SometimesWhat.
 // The command fails if any other case passes, if a control does not, if a test gives no verdict, if a case has no control
-// in its folder, or if the README does not name its bug. When a bug is fixed, its case becomes an ordinary test.
+// in its folder, or if docs/known-issues.md does not name its bug. When a bug is fixed, its case becomes an ordinary test.
 package main
 
 import (
@@ -46,7 +46,7 @@ func run(ctx context.Context, wanted []string) error {
 	if err != nil {
 		return err
 	}
-	listed, err := os.ReadFile("README.md")
+	listed, err := os.ReadFile("docs/known-issues.md")
 	if err != nil {
 		return err
 	}
@@ -123,7 +123,7 @@ func (f folder) judge(issues string) (err error) {
 	for _, name := range slices.Sorted(maps.Keys(f)) {
 		c := f[name]
 		if !c.control && !regexp.MustCompile(`\b`+c.bug+`\b`).MatchString(issues) {
-			err = errors.Join(err, fmt.Errorf("the README does not name %s", c.bug))
+			err = errors.Join(err, fmt.Errorf("docs/known-issues.md does not name %s", c.bug))
 		}
 		switch {
 		case c.verdict == "" || c.verdict == "skip":
