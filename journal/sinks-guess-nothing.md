@@ -19,3 +19,16 @@ A folder with no marker at all still takes `--after`: its readers may delete eve
 | Look for the subscription's own keys in the records | Not built: compaction and retention remove them |
 | Refuse unless all the records agree | Leaves no way in for a subscription of v0.6.0 beside a wider neighbour, once retention has trimmed the neighbour's partitions |
 | **Refuse likewise, and take `--partitions` only then** | Ships. The next record keeps the number, so it is needed once |
+
+## Where the changes go
+
+Two sinks of a group with different folders each took parts, and as parts moved, each folder got markers for changes that the other had. So did a lone sink that was aimed elsewhere for a while, as a relative path does from another directory.
+
+| Option | Verdict |
+|---|---|
+| A sink compares the destination's last marker with the checkpoint | A crash leaves the marker behind too, an empty folder has none, and a webhook cannot be asked |
+| Only a group's live workers must agree | Misses a restart that is aimed elsewhere |
+| **The subscription keeps a number for its destination, from the first checkpoint that a sink saves** | Ships, from cluster version 8. The replicas refuse a part's save that gives another, so of two sinks that begin together only one ever marks |
+| A flag to change the destination | Not built: it would stay in a unit file. `--after` the checkpoint says the same, and stops working once that has risen |
+
+A part's save that gives no destination is taken, since sinks of v0.7.0 share a group during an upgrade. So a worker that is no sink goes unseen.

@@ -33,6 +33,7 @@ type folder struct {
 	source                           Source
 	run, marked                      region.Timestamp
 	files                            int
+	id                               uint64
 
 	// file is nil between two.
 	file    *os.File

@@ -19,15 +19,32 @@ import (
 // A folder from before v0.7.0 has an entry beside it, with ownerDir, a dash and that hash for a name.
 const ownerDir = ".subscription"
 
+// idDir has one entry with a random name, since a folder may have several paths, and one path be another folder on each machine.
+const idDir = ".id"
+
 func (f *folder) Check(_ context.Context, source Source) error {
 	f.source = source.byParts()
 	markers := f.lastMarkers(f.parts())
 	if err := source.checkMarked("parts of "+f.root, markers[:f.parts()]); err != nil {
 		return err
 	}
-	err := f.claim(markers)
+	// A new folder is left for Open to claim, since this sink may yet be refused for being aimed at it.
+	if slices.Max(markers) != 0 || f.hasOwner() {
+		if err := f.claim(markers); err != nil {
+			return err
+		}
+	}
 	f.source.After = 0 // The operator spoke only of the owner at the start.
-	return err
+	name, err := firstEntry(filepath.Join(f.root, idDir), rand.Text())
+	f.id = destinationID(name)
+	return cmp.Or(err, syncDir(f.root))
+}
+
+func (f *folder) ID() uint64 { return f.id }
+
+func (f *folder) hasOwner() bool {
+	entries, _ := os.ReadDir(f.root)
+	return slices.ContainsFunc(entries, func(entry os.DirEntry) bool { return strings.HasPrefix(entry.Name(), ownerDir) })
 }
 
 // parts counts a subscription without any as one.

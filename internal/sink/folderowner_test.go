@@ -66,3 +66,14 @@ func TestAFolderKnowsItsLastMarkerFromEitherTrace(t *testing.T) {
 		}
 	}
 }
+
+func TestANewFolderStaysFreeUntilASinkOpensIt(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "new")
+	refused, err := checkFolder(t, dir, sink.Source{ID: 1})
+	require.NoError(t, err)
+	next, err := checkFolder(t, dir+"/../new", sink.Source{ID: 2})
+	require.NoError(t, err)
+	require.Equal(t, refused.ID(), next.ID())
+	require.NoError(t, next.Open(t.Context(), 1, owner))
+	require.ErrorContains(t, refused.Open(t.Context(), 1, owner), "is for another subscription")
+}

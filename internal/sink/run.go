@@ -29,9 +29,8 @@ type run struct {
 func (s *run) keepSending(ctx context.Context, part *client.SubscriptionPart) error {
 	return outlast(ctx, s.Logger, func() error {
 		now, err := s.Client.Subscription(ctx, s.Name)
-		if err == nil && part == nil && s.token == 0 && now.ID == s.listed.ID {
-			now, err = s.Client.ResumeSubscription(ctx, s.Name)
-			s.token = now.FencingToken
+		if err == nil && part == nil && now.ID == s.listed.ID {
+			now, err = s.takeOver(ctx, now)
 		}
 		if err == nil {
 			err = s.note(now)
@@ -39,13 +38,23 @@ func (s *run) keepSending(ctx context.Context, part *client.SubscriptionPart) er
 		if err != nil {
 			return err
 		}
-		options := client.SubscribeOptions{Part: part, FencingToken: s.token}
-		if part == nil && s.After > now.Checkpoint {
-			options.After = s.After
-		}
 		s.marked = now.Checkpoint
-		return s.send(ctx, options)
+		return s.send(ctx, client.SubscribeOptions{Part: part, FencingToken: s.token})
 	})
+}
+
+// takeOver resumes a subscription without parts, unless it has, and moves it as After says.
+func (s *run) takeOver(ctx context.Context, now client.NamedSubscription) (_ client.NamedSubscription, err error) {
+	if s.token == 0 {
+		if _, err := s.mustMove(now); err != nil {
+			return now, err
+		}
+		if now, err = s.Client.ResumeSubscription(ctx, s.Name); err != nil || now.ID != s.listed.ID {
+			return now, err
+		}
+		s.token = now.FencingToken
+	}
+	return s.move(ctx, now, s.token)
 }
 
 func (s *run) send(life context.Context, options client.SubscribeOptions) error {
@@ -117,7 +126,7 @@ func (s *run) drain(ctx context.Context, waiting *queue, saved client.NamedSubsc
 		s.bytes.Add(uint64(size))
 		// Contents are sent again until the checkpoint has risen, so the first timestamp itself is never marked.
 		if batch.Resolved > saved.Checkpoint {
-			saved.Checkpoint = batch.Resolved
+			saved.Checkpoint, saved.Destination = batch.Resolved, s.To.ID()
 			if err := s.resolve(ctx, saved); err != nil {
 				return err
 			}
@@ -157,6 +166,9 @@ func (s *run) save(ctx context.Context, saved client.NamedSubscription) error {
 func (s *run) note(now client.NamedSubscription) error {
 	if now.ID != s.listed.ID {
 		return fmt.Errorf("%w: the subscription %q has been dropped and made again", client.ErrFenced, s.Name)
+	}
+	if s.goesElsewhere(now) {
+		return sentElsewhere(now)
 	}
 	s.listed = now
 	s.checkpoint.Store(uint64(now.Checkpoint))

@@ -8,7 +8,6 @@ package sink
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"sync/atomic"
 	"time"
@@ -22,6 +21,8 @@ import (
 type Destination interface {
 	// Check comes first, and disturbs no sink that is running. It refuses a destination that cannot be used, or is another source's.
 	Check(ctx context.Context, source Source) error
+	// ID tells it from every other destination, once Check has passed. It is the same for every sink that writes there.
+	ID() uint64
 	// Open begins a run, which Close ends. run is higher than that of any earlier sink of the subscription, if owns
 	// then succeeds. That fails once a later one has begun.
 	Open(ctx context.Context, run region.Timestamp, owns func() error) error
@@ -48,7 +49,7 @@ type Sink struct {
 	To            Destination
 	ResolvedEvery time.Duration
 	Logger        *slog.Logger
-	// After, unless 0, becomes the checkpoint, and may not be before it.
+	// After, unless 0, becomes the checkpoint, and may not be before it. It also lets the subscription change its destination.
 	After region.Timestamp
 	// Worker is this sink's name among those that share a subscription's parts.
 	Worker string
@@ -82,8 +83,8 @@ func (s *Sink) Run(ctx context.Context) error {
 	if err := outlast(ctx, s.Logger, func() (err error) { saved, err = s.Client.Subscription(ctx, s.Name); return err }); err != nil {
 		return err
 	}
-	if s.After != 0 && s.After < saved.Checkpoint {
-		return fmt.Errorf("the checkpoint is at %d, and never goes back: leave --after out, or create another subscription with it", saved.Checkpoint)
+	if err := outlast(ctx, s.Logger, func() error { return s.checkAfter(ctx, saved) }); err != nil {
+		return err
 	}
 	s.checkpoint.Store(uint64(saved.Checkpoint))
 	whole := &run{Sink: s, to: s.To, listed: saved}
@@ -103,27 +104,6 @@ func (s *Sink) Run(ctx context.Context) error {
 			return r.keepSending(ctx, part)
 		})
 	})
-}
-
-// moveParts raises every part's checkpoint to After, since this sink may be given only some of them.
-func (s *Sink) moveParts(ctx context.Context) error {
-	now, err := s.Client.Subscription(ctx, s.Name)
-	// A dead worker, such as one of a backup's, is listed until its lease is over. A live one renews it first.
-	for heard := now.WorkersHeard; err == nil && s.After > now.Checkpoint && len(now.Workers) > 0 && now.WorkersHeard <= heard; {
-		time.Sleep(200 * time.Millisecond)
-		now, err = s.Client.Subscription(ctx, s.Name)
-	}
-	if err != nil || s.After <= now.Checkpoint {
-		return err
-	}
-	if len(now.Workers) > 0 {
-		return fmt.Errorf("--after moves every part's checkpoint, so stop the other workers first: %q", now.Workers)
-	}
-	if now, err = s.Client.ResumeSubscription(ctx, s.Name); err != nil {
-		return err
-	}
-	_, err = s.Client.RenewSubscription(ctx, client.NamedSubscription{Name: s.Name, Range: now.Range, Checkpoint: s.After, FencingToken: now.FencingToken})
-	return err
 }
 
 // awaitFeed returns once the feed servers of the subscription, or of one of its parts, can be reached.

@@ -46,6 +46,9 @@ func (t *topic) newClient(options ...kgo.Opt) (*kgo.Client, error) {
 	return kgo.NewClient(slices.Concat(t.options, options, []kgo.Opt{kgo.ClientID("quarry"), kgo.WithLogger(kafkaLog{t.logger}), kgo.MetadataMinAge(time.Second)})...)
 }
 
+// ID has only the name to go by before Kafka 2.8. The brokers' addresses may change.
+func (t *topic) ID() uint64 { return destinationID(fmt.Sprintf("topic %s %x", t.name, t.id)) }
+
 func (t *topic) markerKey() []byte { return append([]byte(resolvedKey), t.subscription...) }
 
 func (t *topic) Marked() region.Timestamp { return slices.Max(t.marks) }

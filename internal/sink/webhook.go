@@ -11,6 +11,7 @@ import (
 	"net/http/httptrace"
 	"net/url"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -65,6 +66,11 @@ func (w *webhook) Check(ctx context.Context, source Source) error {
 		}
 		return err
 	})
+}
+
+// ID leaves out the URL's user and password. A query may choose the receiver, so it counts.
+func (w *webhook) ID() uint64 {
+	return destinationID(w.url.Scheme + "://" + strings.ToLower(w.url.Host) + w.url.RequestURI())
 }
 
 // isReceivers says whether an error is what the receiver made of a request. In TLS 1.3 a certificate is refused after the handshake too.

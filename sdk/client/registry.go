@@ -66,6 +66,9 @@ type NamedSubscription struct {
 	// WithContents has each subscriber begin with the range's contents, until one has consumed them and the checkpoint
 	// has risen. It is set when creating.
 	WithContents bool
+	// Destination is an odd number that stands for where its changes go, or 0. A save with a FencingToken sets it, but a part's
+	// that gives another is ErrInvalid. It becomes even if a lone subscriber that gives none raises the checkpoint.
+	Destination uint64
 	// Parts, if any, cover Range in key order, for Work to share. They are fixed when creating. Checkpoint is the lowest of theirs.
 	Parts []SubscriptionPart
 	// Workers are the names of those that share them, in answers.
@@ -79,6 +82,7 @@ func subscriptionFromProto(s *quarryv1.Subscription) NamedSubscription {
 		Name: s.GetName(), ID: s.GetId(), Range: wire.RangeFromProto(s.GetRange()), Checkpoint: region.Timestamp(s.GetCheckpoint()),
 		TTL: time.Duration(s.GetTtlMillis()) * time.Millisecond, Expires: time.UnixMilli(s.GetExpiresMillis()),
 		FencingToken: s.GetFencingToken(), Owner: s.GetOwner(), HistoryExpired: s.GetHistoryExpired(), WithContents: s.GetWithContents(),
+		Destination: s.GetDestination(),
 	}
 	for i, p := range s.GetParts() {
 		named.Parts = append(named.Parts, SubscriptionPart{
@@ -126,7 +130,7 @@ func (c *Client) saveSubscription(ctx context.Context, s NamedSubscription, requ
 	}
 	request.Subscription = &quarryv1.Subscription{
 		Name: s.Name, Range: wire.RangeToProto(s.Range), Checkpoint: uint64(s.Checkpoint), TtlMillis: s.TTL.Milliseconds(),
-		FencingToken: s.FencingToken, Owner: s.Owner, HistoryExpired: s.HistoryExpired, WithContents: s.WithContents,
+		FencingToken: s.FencingToken, Owner: s.Owner, HistoryExpired: s.HistoryExpired, WithContents: s.WithContents, Destination: s.Destination,
 	}
 	for _, p := range s.Parts {
 		request.Subscription.Parts = append(request.Subscription.Parts, &quarryv1.SubscriptionPart{Range: wire.RangeToProto(p.Range)})

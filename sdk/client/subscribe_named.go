@@ -80,6 +80,9 @@ func (s *Subscription) findNamed() (NamedSubscription, error) {
 	if s.options.Part != nil {
 		token = s.options.Part.FencingToken
 	} else if !s.options.Peek && token == 0 {
+		if err := s.checkAfter(); err != nil {
+			return NamedSubscription{}, err
+		}
 		return s.client.ResumeSubscription(s.ctx, s.options.Name)
 	}
 	listed, err := s.client.Subscription(s.ctx, s.options.Name)
@@ -87,6 +90,18 @@ func (s *Subscription) findNamed() (NamedSubscription, error) {
 		return listed, err
 	}
 	return s.client.RenewSubscription(s.ctx, NamedSubscription{Name: listed.Name, Range: listed.Range, FencingToken: token})
+}
+
+// checkAfter refuses an After that could not become the checkpoint, before the last subscriber is fenced.
+func (s *Subscription) checkAfter() error {
+	if s.options.After == 0 {
+		return nil
+	}
+	newest, err := s.client.anonymousTimestamp(s.ctx)
+	if err == nil && s.options.After > newest {
+		return refusal.Invalid.Because("the timestamp %d is in the future: the newest is %d", s.options.After, newest)
+	}
+	return err
 }
 
 // ResumeSubscription takes a named subscription over, and returns it with a new FencingToken for

@@ -109,6 +109,8 @@ func (w *witness) ForPart(int) (sink.Destination, bool) { return w, false }
 
 func (*witness) Check(context.Context, sink.Source) error { return nil }
 
+func (*witness) ID() uint64 { return 1 }
+
 func (*witness) Marked() region.Timestamp { return 0 }
 
 func (*witness) Covers(region.Change) bool { return false }

@@ -879,7 +879,11 @@ type Subscription struct {
 	Workers []*SubscriptionWorker `protobuf:"bytes,401,rep,name=workers,proto3" json:"workers,omitempty"`
 	// In answers: tells it from any other that has had its name, here or in another cluster. It never changes, not even
 	// in a restore. It is 0 if the subscription was created before cluster version 7.
-	Id            uint64 `protobuf:"fixed64,402,opt,name=id,proto3" json:"id,omitempty"`
+	Id uint64 `protobuf:"fixed64,402,opt,name=id,proto3" json:"id,omitempty"`
+	// An odd number that stands for where its changes go, or 0. From cluster version 8, a save with a fencing token sets
+	// it, but a part's save that gives another is refused. 0 changes nothing, unless a lone subscriber raises the
+	// checkpoint: one that was set then becomes even, since that destination has missed changes.
+	Destination   uint64 `protobuf:"fixed64,403,opt,name=destination,proto3" json:"destination,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -994,6 +998,13 @@ func (x *Subscription) GetWorkers() []*SubscriptionWorker {
 func (x *Subscription) GetId() uint64 {
 	if x != nil {
 		return x.Id
+	}
+	return 0
+}
+
+func (x *Subscription) GetDestination() uint64 {
+	if x != nil {
+		return x.Destination
 	}
 	return 0
 }
@@ -1828,7 +1839,7 @@ const file_quarry_v1_feed_registry_proto_rawDesc = "" +
 	"\aservers\x18\x01 \x03(\v2\x15.quarry.v1.FeedServerR\aservers\x12-\n" +
 	"\x06shards\x18\x02 \x01(\v2\x15.quarry.v1.FeedShardsR\x06shards\x12\x18\n" +
 	"\aregions\x18\x03 \x01(\x04R\aregions\x12/\n" +
-	"\amissing\x18\x04 \x03(\v2\x15.quarry.v1.FeedServerR\amissing\"\xbc\x03\n" +
+	"\amissing\x18\x04 \x03(\v2\x15.quarry.v1.FeedServerR\amissing\"\xdf\x03\n" +
 	"\fSubscription\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
 	"\x05range\x18\x02 \x01(\v2\x13.quarry.v1.KeyRangeR\x05range\x12\x1e\n" +
@@ -1844,7 +1855,8 @@ const file_quarry_v1_feed_registry_proto_rawDesc = "" +
 	"\rwith_contents\x18\xd2\x01 \x01(\bR\fwithContents\x122\n" +
 	"\x05parts\x18\x90\x03 \x03(\v2\x1b.quarry.v1.SubscriptionPartR\x05parts\x128\n" +
 	"\aworkers\x18\x91\x03 \x03(\v2\x1d.quarry.v1.SubscriptionWorkerR\aworkers\x12\x0f\n" +
-	"\x02id\x18\x92\x03 \x01(\x06R\x02id\"\x94\x02\n" +
+	"\x02id\x18\x92\x03 \x01(\x06R\x02id\x12!\n" +
+	"\vdestination\x18\x93\x03 \x01(\x06R\vdestination\"\x94\x02\n" +
 	"\x10SubscriptionPart\x12)\n" +
 	"\x05range\x18\x01 \x01(\v2\x13.quarry.v1.KeyRangeR\x05range\x12\x1e\n" +
 	"\n" +

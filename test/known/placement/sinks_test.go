@@ -35,9 +35,9 @@ func fedCluster(t *testing.T) (k *cluster, put func(key string) uint64) {
 	}
 }
 
-func (k *cluster) startSink(name, to string) *process {
+func (k *cluster) startSink(name, to string, flags ...string) *process {
 	p := k.newProcess(name, "quarry")
-	p.args = []string{"sink", "out", "--to", to, "--endpoints", k.endpoints()[0]}
+	p.args = append([]string{"sink", "out", "--to", to, "--endpoints", k.endpoints()[0]}, flags...)
 	return p.start()
 }
 

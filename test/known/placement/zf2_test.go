@@ -5,29 +5,43 @@ package cases
 import (
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 )
 
-// A second sink is started beside a healthy one, with the address of an HTTPS port that it cannot use.
-func secondSinkFails(t *testing.T, scheme, complaint string) {
+// A second sink is started beside a healthy one, with a header for which the webhook fails every request.
+func secondSinkFails(t *testing.T, status int) {
 	k, put := fedCluster(t)
-	hook, secured := newReceiver(t, "Quarry-Subscription-Id", nil), httptest.NewTLSServer(http.NotFoundHandler())
-	defer secured.Close()
+	hook := newReceiver(t, "Quarry-Subscription-Id", nil)
+	behind, err := url.Parse(strings.TrimSuffix(hook.url, "/hook"))
+	require.NoError(t, err)
+	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		if request.Header.Get("Token") == "wrong" {
+			w.WriteHeader(status)
+			return
+		}
+		httputil.NewSingleHostReverseProxy(behind).ServeHTTP(w, request)
+	}))
+	defer front.Close()
 	k.mustRun("subscription", "create", "out")
-	k.startSink("first", hook.url)
+	k.startSink("first", front.URL+"/hook")
 	eventually(t, "a marker comes", hook.passed(put("a")))
-	second := k.startSink("second", scheme+"://"+secured.Listener.Addr().String())
-	eventually(t, "the second sink complains", func() bool { return strings.Contains(second.log(), complaint) })
+	second := k.startSink("second", front.URL+"/hook", "--header=Token: wrong")
+	eventually(t, "the second sink complains", func() bool { return strings.Contains(second.log(), "answered "+strconv.Itoa(status)) })
 	if !within(30*time.Second, hook.passed(put("b"))) {
 		t.Error("the healthy sink has stopped")
 	}
 }
 
-func TestZF2_ASinkWithTheWrongSchemeEndsNoOther(t *testing.T) {
-	secondSinkFails(t, "http", "400 Bad Request")
+func TestZF2_ASinkWithAWrongHeaderEndsNoOther(t *testing.T) {
+	secondSinkFails(t, http.StatusBadRequest)
 }
 
-// Its handshake fails, so it never gets as far as a request.
-func TestZF2_Control(t *testing.T) { secondSinkFails(t, "https", "waiting for the webhook") }
+// This answer is known to be about the sender.
+func TestZF2_Control(t *testing.T) { secondSinkFails(t, http.StatusUnauthorized) }

@@ -32,6 +32,9 @@ func (t *Table) SaveSubscription(s rules.Step, request *quarryv1.SaveSubscriptio
 	if err == nil && old == nil {
 		err = t.checkRoomForKeys(saved)
 	}
+	if err == nil && old != nil && s.Version >= rules.Version8 {
+		saved.Destination, err = t.destination(given, old)
+	}
 	if err == nil {
 		err = t.renewLease(s, request, old, saved)
 	}
@@ -110,6 +113,7 @@ func (t *Table) describe(s *quarryv1.Subscription, nowMillis int64, forWorker ui
 	return &quarryv1.Subscription{
 		Name: s.GetName(), Id: s.GetId(), Range: s.GetRange(), Checkpoint: s.GetCheckpoint(), TtlMillis: s.GetTtlMillis(), ExpiresMillis: nowMillis + t.timeLeft(s),
 		Owner: s.GetOwner(), HistoryExpired: s.GetHistoryExpired(), WithContents: s.GetWithContents(), Parts: parts, Workers: workers,
+		Destination: s.GetDestination(),
 	}
 }
 
