@@ -10,6 +10,7 @@ A successor with `--after` also marked an empty partition of a copied topic as c
 A destination that names no source was taken by any subscription with no ID. Now each needs `--after`, once. That costs one step for a sink that comes straight from v0.6.0.
 `--after` is refused where only some of the partitions or parts with keys have a marker. An emptied partition counts as unmarked, since retention and an unfinished copy can look alike.
 A folder with no marker at all still takes `--after`: its readers may delete every file, and v0.6.0 kept no other trace.
+Retention can remove all of a name's markers while a reader still holds one. So contents go to a trimmed topic with no record of that name only with `--after`. That costs a step for a new name in an old topic.
 
 ## Over how many partitions
 

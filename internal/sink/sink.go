@@ -132,6 +132,7 @@ func (s *Sink) check(ctx context.Context, saved client.NamedSubscription) error 
 	if owesContents := saved.WithContents && s.After <= saved.Checkpoint; !owesContents {
 		source.After = s.After
 	}
+	source.NeedsFreshReaders = saved.WithContents && s.After == 0
 	for i, part := range saved.Parts {
 		if source.Checkpoints[i] = part.Checkpoint; i > 0 {
 			source.Cuts = append(source.Cuts, part.Range.Start)

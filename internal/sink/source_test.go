@@ -82,3 +82,19 @@ func TestKeysStayInThePartitionsOfMarkersThatGiveNoNumber(t *testing.T) {
 	b.ask(&kmsg.CreatePartitionsRequest{Topics: []kmsg.CreatePartitionsRequestTopic{{Topic: "changes", Count: 5}}})
 	require.Equal(t, 1, b.spread(b.openFor(sink.Source{After: 9}, owner)))
 }
+
+// A reader may still hold a marker that retention has removed.
+func TestContentsGoToNoTrimmedTopicThatMayHaveBeenAnothers(t *testing.T) {
+	b := startBrokers(t)
+	require.NoError(t, b.mustOpen(owner).Mark(t.Context(), 9))
+	b.trim(0)
+	later := sink.Source{ID: 2, NeedsFreshReaders: true}
+	_, err := b.openFor(later, owner)
+	require.ErrorContains(t, err, "has lost its beginning")
+
+	to, err := b.openFor(sink.Source{ID: 2}, owner)
+	require.NoError(t, err)
+	require.NoError(t, to.Write(t.Context(), noise(1, 1)))
+	_, err = b.openFor(later, owner)
+	require.NoError(t, err, "its own records show that it was let in")
+}

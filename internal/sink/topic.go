@@ -95,10 +95,20 @@ func (t *topic) Check(ctx context.Context, source Source) error {
 	if err := t.readMarkers(left); err != nil {
 		return err
 	}
+	if source.NeedsFreshReaders && mayHideAnEarlierOne(left) {
+		return fmt.Errorf("the topic %s has lost its beginning, so its readers may hold markers of an earlier subscription of this name, which would hide the contents: "+
+			"send to a new topic. If the name is new here, or the readers have forgotten those markers, give --after the checkpoint from \"quarry subscription list\"", t.name)
+	}
 	if t.keyed, err = t.keyedPartitions(left); err != nil {
 		return err
 	}
 	return source.checkMarked("partitions of the topic "+t.name, t.marks[:t.keyed])
+}
+
+// mayHideAnEarlierOne says that no record has the subscription's name, though some that are gone may have had it.
+func mayHideAnEarlierOne(left []traces) bool {
+	return slices.ContainsFunc(left, func(p traces) bool { return p.cut }) &&
+		!slices.ContainsFunc(left, func(p traces) bool { return cmp.Or(p.marker, p.change) != nil })
 }
 
 // readMarkers notes each partition's last marker, and refuses any that the source may not follow.
