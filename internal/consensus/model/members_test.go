@@ -24,11 +24,22 @@ type circumstances struct {
 	copies, filesAreLost, onlyOneCopy   bool
 	bySnapshot, halfRefilledIsWhole     bool
 	trustsALoneVoter, halfWholeIsEnough bool
+	// A cluster of an earlier release had neither of these rules.
+	neverOneOfSeveral, blankMachinesWait bool
 	// mostVoters limits the outdated memberships that are tried.
 	mostVoters int
 }
 
 func count(s set) int { return bits.OnesCount(uint(s)) }
+
+func (c circumstances) forksFromAnyFounders() bool {
+	for founders := 1; founders <= machines; founders++ {
+		if c.forks(past{voters: []set{1<<founders - 1}}) {
+			return true
+		}
+	}
+	return false
+}
 
 // forks searches every history that continues p.
 func (c circumstances) forks(p past) bool {
@@ -48,7 +59,8 @@ func (c circumstances) forks(p past) bool {
 	for i := range machines {
 		next := now ^ 1<<i
 		fresh := i == count(used)
-		if version < maxChanges && next != 0 && (next < now || fresh) && c.forksAfter(p, next) {
+		refused := c.neverOneOfSeveral && min(count(now), count(next)) == 1
+		if version < maxChanges && next != 0 && !refused && (next < now || fresh) && c.forksAfter(p, next) {
 			return true
 		}
 	}
@@ -88,7 +100,11 @@ func (c circumstances) recovers(p past, version int, lost set) bool {
 		if forgets := isLost && c.filesAreLost || c.bySnapshot; p.knows[i] > version && !forgets {
 			return false
 		}
-		if copied := c.copies && (!c.onlyOneCopy || lost&voters&(1<<i-1) == 0); !isLost || copied || c.halfRefilledIsWhole {
+		copied := c.copies && (!c.onlyOneCopy || lost&voters&(1<<i-1) == 0)
+		if blank := isLost && !copied && c.filesAreLost; blank && c.blankMachinesWait && count(voters) > 2 {
+			return false
+		}
+		if !isLost || copied || c.halfRefilledIsWhole {
 			whole++
 		}
 	}
@@ -116,10 +132,28 @@ func TestNoOutdatedMembershipRecovers(t *testing.T) {
 		"a lone voter needs no member file":   {circumstances{copies: true, filesAreLost: true, onlyOneCopy: true, trustsALoneVoter: true, mostVoters: 2}, false},
 		"half of the disks is enough":         {circumstances{copies: true, filesAreLost: true, onlyOneCopy: true, halfWholeIsEnough: true, mostVoters: 2}, false},
 	} {
-		forked := false
-		for founders := 1; founders <= machines; founders++ {
-			forked = forked || c.forks(past{voters: []set{1<<founders - 1}})
+		require.Equal(t, c.safe, !c.forksFromAnyFounders(), name)
+	}
+}
+
+// A machine that is put back whole has the member file of its folder's time, so even a lone voter finds nothing amiss.
+func TestOneMachineThatIsPutBackBesideBlankOnesRevivesNoMembership(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		weaken func(*circumstances)
+		safe   bool
+	}{
+		"both rules":                   {func(*circumstances) {}, true},
+		"the voters grow from one":     {func(c *circumstances) { c.neverOneOfSeveral = false }, false},
+		"a blank machine joins anyone": {func(c *circumstances) { c.blankMachinesWait = false }, false},
+		"half of a pair is enough":     {func(c *circumstances) { c.halfWholeIsEnough = true }, false},
+		"two machines are put back":    {func(c *circumstances) { c.onlyOneCopy = false }, false},
+	} {
+		tried := circumstances{
+			copies: true, filesAreLost: true, onlyOneCopy: true, trustsALoneVoter: true,
+			neverOneOfSeveral: true, blankMachinesWait: true, mostVoters: machines,
 		}
-		require.Equal(t, c.safe, !forked, name)
+		c.weaken(&tried)
+		require.Equal(t, c.safe, !tried.forksFromAnyFounders(), name)
 	}
 }
