@@ -26,7 +26,7 @@ Only the last was built. The others failed on paper.
 
 ## The rules
 
-The *member file* has the cluster, the ID, the newest committed membership, and the term and commit index that the folder had saved at its last recovery, change of members or clean stop.
+The *member file* has the cluster, the ID, the newest committed membership, and the term and commit index that the folder has saved. It is written at each recovery, change of members and clean stop, and a second after the last write if more has been committed.
 It may lag, but all that it says has been true, so a stale one does no harm.
 
 **A machine lends no weight to a history that its file contradicts.** `memberRecord.judge` decides that, for a folder and for an offer of an ID alike.
@@ -42,7 +42,7 @@ It may lag, but all that it says has been true, so a stale one does no harm.
 - A blank cluster is not founded with a replica whose file names a member that is not among the founders.
 - A replica learns the file's membership before it answers. An empty one takes no ID that the file shows as removed.
 - A folder records that it has had a file, and where. **If that is missing, a lone voter waits to be vouched for.** Others go on, and write a new one.
-- A lone voter syncs the file before anything can commit among two. One that cannot write it serves, but takes no second voter. All other writes are in the background, and are repeated and shown in the status until they succeed.
+- A lone voter whose log has a second voter from v0.7.0 syncs the file before anything can commit among two. All other writes are in the background, and are repeated and shown in the status until they succeed.
 
 Three more rules need no file:
 
@@ -50,23 +50,43 @@ Three more rules need no file:
 - A replica that is removed or empty gives out no ID.
 - An ID is on trial until a recovery under it succeeds, which is what shows its source to be current. Until then a newer membership replaces it, and so does another cluster if no round is complete after 2 s.
 
-## Where it ends
+## A machine that is put back or emptied whole
 
-If the file is lost or put back along with the folder, as by a snapshot of the whole machine, the argument above applies again. What is then left:
+A snapshot of a machine puts its file back too, and a new machine has none. Up to v0.7.0, one such snapshot was enough for MB1 and QU3. The argument above says that the harmless twin of each state must then be given up, so two were:
+
+| Rule | What it ends | Its price |
+|---|---|---|
+| The voters never grow from one or shrink to one. | MB1, and the QU6 of a script that still names only the first replica | Growing takes `quarry recover` and `quarry init`. A lone voter is moved, not replaced |
+| Among three or more voters, an empty folder without that member's file joins only a cluster that is new or has a leader. | QU3 with a blank machine | A blank machine counts as silent, so after a crash of all the others need a vouch |
+
+| Option | Why not |
+|---|---|
+| The second rule for pairs too | A pair with one blank machine has no leader, and would need `quarry recover`. The rule about half of the disks already covers pairs |
+| A recovered replica may give out the ID, with or without a leader | One that was cut off during the replacement is recovered, and as ignorant as one that was down |
+| A change of members needs every other voter | Two dead voters of five could not be replaced |
+
+A machine that declines an ID would have been free for `quarry init`, which a greeting used to prevent. So it refuses a blank founding until 2 s after the last such greeting.
+A cluster was new while its replica knew of no commit. But a commit index is saved only with later entries, so a copy from just after `quarry init` passed for new in 60 seeds of 60. It is now new until its log has an entry, by when every founder has its ID.
+A learner that v0.7.0 left joining a lone voter gets no vote. A cluster that has already grown keeps the checks for a lone voter's file.
+
+The commit index in the file is the lower of what is committed and what is synced, which no crash and no leader takes away. So a sound folder is never behind it, and the simulation checks that at every start.
+
+## Where it ends
 
 | Case | It takes |
 |---|---|
-| MB1 | The folder and the file, both from before the growth |
-| QU3 | The file gone on every machine of the old membership that knew of the change, and most of those voters on copies or ignorant |
-| QU6 | The file gone, and no other member able to greet it in the 0.6 s that `quarry init` waits |
-| [KC5, KC6](bugs/KC5-KC6.md) | The file gone. Or a copy of a running replica, which then crashed with no recovery or change of members in between |
+| MB1 | A whole machine from when it was a cluster of one: before `quarry recover`, or before v0.7.0 grew it |
+| QU3 | Every machine of the old membership that knew of the change put back whole, which is at least two |
+| QU6 | `quarry init` with only blank machines, and no other member able to greet them in the 0.6 s that it waits |
+| [KC5, KC6](bugs/KC5-KC6.md) | The file gone or put back. Or a copy from the last second before a crash, or from while the file could not be written |
 
-The last could be closed by syncing the file at each commit, which makes it a second log, with the same question about that one.
+The last second could be closed by syncing the file at each commit, which makes it a second log, with the same question about that one.
 
 ## The checks
 
 `TestNoOutdatedMembershipRecovers` searches every history of three changes among five machines, with every minority of lost disks. It has no terms or entries.
 It shows the rules safe, each weaker one unsafe, and the second row above. It was written after the code, and refuted my claim that two voters are safe without files: not if both return on copies, which are a minority once there are five.
+`TestOneMachineThatIsPutBackBesideBlankOnesRevivesNoMembership` ran before the two later rules were coded. It finds them safe together, and unsafe without either or with two machines put back.
 `TestSeedsWithGrowthAndShrinking` runs the real code from one voter to five and back, with slow loads, disks from any earlier membership, empty processes at old addresses and restarts during refills.
 
 The new writes moved the simulation's random draws, and a failover among five then took 274 ms, against a limit of 260. The first candidate was behind two voters, neither of which could know that it had lost, so both waited for their turns.

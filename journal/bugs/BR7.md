@@ -26,3 +26,7 @@ In one history, the replica crashes after entry 5. In the other, it crashes afte
 A segment that an earlier release wrote has neither mark, and a cut at just one of those lengths passes too. `go run ./test/known BR7` shows the first.
 
 **A copy that lacked an earlier file** was refused as damaged even with `--incomplete`, as a model acting as tester noticed. It now counts as incomplete, and with the flag the log ends before the gap. `TestWhatIsLeftOfALogEndsBeforeAMissingFile` shows it.
+
+## Since v0.8.0
+
+The member file records the commit index each second. If it survives, `recover` refuses a log that lacks more than that last second. `TestRecoverRefusesACopyThatIsOlderThanTheMemberFileAfterACrash` shows it.

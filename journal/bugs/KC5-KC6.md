@@ -20,3 +20,7 @@ In each, no client that saw the later writes is connected.
 
 Another model tried to break the argument, on paper. It holds for snapshots of volumes or machines, with no such client. It claims too much in calling that all the evidence. Files that were put back by copying have other inodes, though so have those that were rightly moved.
 And a waiting client's position is heeded only while a voter is silent, so it does not stop KC6 when all answer. Heeding it there would let one store keep a whole cluster from starting.
+
+## Since v0.8.0
+
+The member file records the commit index each second, so it exposes a copy of a running replica after a crash too. `TestCopiesOfRunningReplicasAreRefusedAfterACrash` and `TestACopyOfARunningReplicaCannotBeVouchedForAfterACrash` show it.

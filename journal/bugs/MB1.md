@@ -24,3 +24,7 @@ Another model tried to break the argument, on paper. It holds for a snapshot of 
 
 - If the others can reach it, waiting 0.6 s for a greeting would expose the copy, as it does for `quarry init`. Each start of a cluster of one would take that much longer.
 - A member file that was put back by copying has another inode. So has one that was rightly moved, which would then need a vouch.
+
+## Since v0.8.0
+
+The voters no longer [grow from one](../member-file.md#a-machine-that-is-put-back-or-emptied-whole), so no such copy is of the same cluster. `TestTheOnlyVoterTakesNoOther` shows it. A copy from before v0.7.0 grew a cluster must be destroyed.

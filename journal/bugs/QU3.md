@@ -15,3 +15,7 @@ The three hold the same files and exchange the same messages in both.
 ## A second reading
 
 Another model tried to break the argument, on paper. It holds. No running process has any trace of the change, and requiring the absent member's knowledge of it would forbid replacing one while another is down. Refusing both histories is safe, at the price of a vouch after every crash of all that loses a machine.
+
+## Since v0.8.0
+
+A blank machine [joins only a cluster that serves](../member-file.md#a-machine-that-is-put-back-or-emptied-whole), at that price. `TestAnEmptyProcessAtAnOldAddressCompletesNoOldMembership` now runs among three without files too. What is left takes two machines that are put back whole.

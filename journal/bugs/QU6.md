@@ -14,3 +14,7 @@ In one history, an operator runs `quarry init` on a new machine. In the other, t
 ## A second reading
 
 Another model tried to break the argument, on paper. It holds. Only something that the operator supplies anew for each cluster could differ, and a script that is run again would supply the same.
+
+## Since v0.8.0
+
+The voters no longer [grow from one](../member-file.md#a-machine-that-is-put-back-or-emptied-whole), so a repeated `quarry init` names the other founders, and is refused unless they all answer as blank. What is left is an `init` that names only blank machines.

@@ -69,7 +69,7 @@ func onLeader[Request proto.Message, Response any](
 }
 
 // AddMember adds the empty replica at address. Unless it is a learner, it gets a vote once it has
-// caught up.
+// caught up. A cluster of one voter takes only learners.
 func (c *Client) AddMember(ctx context.Context, address string, learner bool) (id uint64, err error) {
 	response, err := onLeader(ctx, c, clusterClient.AddMember, &quarryv1.AddMemberRequest{Address: address, Learner: learner})
 	return response.GetId(), err
@@ -81,7 +81,7 @@ func (c *Client) MoveMember(ctx context.Context, id uint64, address string) erro
 	return err
 }
 
-// RemoveMember removes a replica for good.
+// RemoveMember removes a replica for good, unless that would leave one voter.
 func (c *Client) RemoveMember(ctx context.Context, id uint64) error {
 	_, err := onLeader(ctx, c, clusterClient.RemoveMember, &quarryv1.RemoveMemberRequest{Id: id})
 	return err

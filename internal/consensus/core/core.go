@@ -83,6 +83,7 @@ type Core struct {
 	stopped     error
 	// joinedAt is when this process took its identity.
 	joinedAt int
+	declined declinedOffer
 
 	clock     *clock
 	outbox    *outbox
@@ -169,7 +170,7 @@ func newCore(config Config) *Core {
 	c.reconfig = &reconfiguration{
 		logger: logger, clock: c.clock, raft: c.raft,
 		members: c.members, timeout: c.timeout, detector: c.detector, transfer: c.transfer, inGracePeriod: c.proposals.inGracePeriod,
-		memberFile: c.memberFile, send: c.send, servedIn: map[uint64]uint64{},
+		send: c.send, servedIn: map[uint64]uint64{},
 	}
 	c.reads = &reads{
 		incarnation: c.incarnation, clock: c.clock, raft: c.raft,

@@ -50,6 +50,9 @@ func (c *Core) Found(id uint64, addresses []string) error {
 
 // CheckBlankFounding says why this replica must be no part of a cluster that is founded on no state, if it must not.
 func (c *Core) CheckBlankFounding(addresses []string) error {
+	if cluster := c.awaitedBy(); cluster != "" {
+		return fmt.Errorf("%w: %s", ErrAlreadyInitialised, cluster)
+	}
 	return c.memberFile.checkFounding(addresses)
 }
 

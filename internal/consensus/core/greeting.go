@@ -3,6 +3,7 @@ package core
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 )
 
@@ -20,7 +21,7 @@ type Greeting struct {
 // Greeting returns this replica's to another. It may be called outside Do, though not during it.
 func (c *Core) Greeting(to uint64) Greeting {
 	snapshot := c.snapshots.current
-	isNew := snapshot.Term <= foundingTerm && c.raft.state.Commit <= snapshot.Index
+	isNew := snapshot.Term <= foundingTerm && c.raft.log.last.Index <= snapshot.Index
 	return Greeting{
 		Cluster: c.identity.Cluster, From: c.identity.ID, To: to, Membership: c.members.newest,
 		Empty: snapshot.Index == 0, Live: isNew || c.raft.hasLeader(), Side: c.Side(),
@@ -49,6 +50,7 @@ func (c *Core) Handshake(g Greeting) error {
 		return Refused("this replica holds restored state, and waits for `quarry init` to found a new cluster on it")
 	case own.ID == 0:
 		if err := c.checkOffer(g); err != nil {
+			c.noteDeclined(g, err)
 			return err
 		}
 		if err := c.join(c.addressee(g)); err != nil {
@@ -87,8 +89,34 @@ func (c *Core) checkOffer(g Greeting) error {
 	case !g.Live && served.judge(identity{Cluster: g.Cluster, ID: g.To}, 0, 0) == foreign:
 		// Its answer could bring back a cluster that has been given up.
 		return Refused("this empty replica last served cluster %d, and joins no other that is not known to serve: if it should, stop it, delete %s and start it again", served.Cluster, c.memberFile.file)
+	case !g.Live && len(g.Membership.Voters()) > 2 && (served.Cluster != g.Cluster || served.ID != g.To):
+		// It may have been the only witness that these members were replaced. In a pair, obstacleIn asks for as much.
+		return errNotServing
 	}
 	return nil
+}
+
+var errNotServing = Refused("this empty replica has no member file of that cluster, and joins it only once it serves")
+
+// declinedOffer is the last greeting of a cluster that this empty replica will join once it serves.
+type declinedOffer struct {
+	cluster, id uint64
+	until       int
+}
+
+func (c *Core) noteDeclined(g Greeting, refusal error) {
+	if errors.Is(refusal, errNotServing) {
+		c.declined = declinedOffer{cluster: g.Cluster, id: g.To, until: c.clock.now + attemptTicks}
+	}
+}
+
+// awaitedBy says which cluster still calls this empty replica, or is "".
+func (c *Core) awaitedBy() string {
+	if c.clock.now >= c.declined.until {
+		return ""
+	}
+	return fmt.Sprintf("cluster %d has its replica %d at this address, and refills it once it serves: without its member file it cannot help with that, "+
+		"so follow what `quarry status` says of the others, or stop them if that cluster is given up", c.declined.cluster, c.declined.id)
 }
 
 // claimedInError reports whether this replica still holds nothing, and should take the greeting's ID in place of its own.

@@ -21,7 +21,7 @@ type MemberFile interface {
 	String() string
 }
 
-// memberFileTicks is how long a failed write waits to be repeated, and how long one may take before it is reported.
+// memberFileTicks is the pause before a write that records new commits or repeats a failed one, and how long a write may take before it is reported.
 const memberFileTicks = 100
 
 // memberFile remembers what a folder cannot know of itself: that the members have changed since it was
@@ -44,7 +44,7 @@ type memberFile struct {
 	// written is the record of the last write, and failure its result.
 	written *memberRecord
 	failure error
-	// queued says that a write is under way in the background. The last began at triedAt.
+	// queued says that a write is under way in the background. The last began, or if it is over ended, at triedAt.
 	queued  bool
 	triedAt int
 }
@@ -117,7 +117,8 @@ func (f *memberFile) advance() error {
 	return f.save()
 }
 
-// save updates the record, and waits for the file's disk only if the only voter has been joined by another.
+// save updates the record, and waits for the file's disk only if the only voter has been joined by another,
+// which an earlier release may have left in the log.
 func (f *memberFile) save() error {
 	wasAlone := f.isOwn() && f.record.Load().alone()
 	if after := f.update(); wasAlone && !after.alone() {
@@ -128,9 +129,13 @@ func (f *memberFile) save() error {
 	return nil
 }
 
-// tick writes until the file has the latest record.
+// tick keeps the record up with the log, and writes until the file has the latest.
 func (f *memberFile) tick() {
-	if f.written != f.record.Load() || f.failure != nil && f.clock.since(f.triedAt) >= memberFileTicks {
+	rested := !f.queued && f.clock.since(f.triedAt) >= memberFileTicks
+	if rested && f.guard.recovered && f.savedCommit() > f.record.Load().Commit {
+		f.update()
+	}
+	if f.written != f.record.Load() || f.failure != nil && rested {
 		f.writeLater()
 	}
 	f.markFolder()
@@ -158,7 +163,7 @@ func (f *memberFile) writeLater() {
 	record := f.record.Load()
 	var err error
 	f.host.Run(MemberFileQueue, func() error { err = f.write(); return nil }, func() {
-		f.queued = false
+		f.queued, f.triedAt = false, f.clock.now
 		f.observe(record, err)
 	})
 }
@@ -170,11 +175,14 @@ func (f *memberFile) update() memberRecord {
 	}
 	r.Membership = f.members.newest
 	if f.guard.recovered {
-		r.Term, r.Commit = f.guard.fencingTerm, min(f.raft.state.Commit, f.raft.log.durable)
+		r.Term, r.Commit = f.guard.fencingTerm, f.savedCommit()
 	}
 	f.record.Store(&r)
 	return r
 }
+
+// savedCommit is an index that the folder keeps through any crash, since it is synced and no leader can overwrite it.
+func (f *memberFile) savedCommit() uint64 { return min(f.raft.state.Commit, f.raft.log.durable) }
 
 // write saves the latest record. It may run outside Core.Do.
 func (f *memberFile) write() error {
@@ -206,20 +214,6 @@ func (f *memberFile) trouble() error {
 		return fmt.Errorf("a write of its member file %s hangs", f.file)
 	}
 	return f.failure
-}
-
-// mayGrow is false for the only voter until a write that began after a tick has shown that it could record having a second.
-func (f *memberFile) mayGrow(after int) (bool, error) {
-	switch {
-	case len(f.members.current.Voters()) > 1:
-		return true, nil
-	case !f.hangs() && (f.queued || f.triedAt <= after):
-		f.writeLater()
-		return false, nil
-	case f.trouble() != nil:
-		return false, Refused("the only voter must first be able to record that the cluster has grown: %w", f.trouble())
-	}
-	return true, nil
 }
 
 // checkFounding refuses a blank cluster in place of one whose other members may still run.

@@ -71,6 +71,11 @@ func (m Membership) voters(keep func(id uint64) bool) (ids []uint64) {
 // Voters returns the IDs of the members that vote.
 func (m Membership) Voters() []uint64 { return m.voters(everyone) }
 
+func (m Membership) hasOneVoter() bool { return len(m.Voters()) == 1 }
+
+// leavesOneVoter reports whether id is one of a pair of voters.
+func (m Membership) leavesOneVoter(id uint64) bool { return m.votes(id) && len(m.Voters()) == 2 }
+
 func everyone(uint64) bool { return true }
 
 func (m Membership) hasMajority(counts func(id uint64) bool) bool {

@@ -14,6 +14,15 @@ import (
 // changeTicks is how long a change of membership may take.
 const changeTicks = 500
 
+// The only voter asks nobody when it starts, so a copy of its machine would serve beside the voters that came later.
+var (
+	errGrowsFromOne = Refused("a cluster of one voter takes no other, since an old copy of its machine could then serve alone. To grow it, stop it, run %s, "+
+		"start a replica on that folder and the others on empty ones, and run `quarry init` with all their addresses. "+
+		"To change its machine, use `quarry member move`. `quarry member add --learner` adds a replica that does not vote", recoverCommand)
+	errShrinksToOne = Refused("that would leave one voter, which could never take another: add a voter first, or use `quarry member replace`. "+
+		"For a cluster of one, stop every replica, run %s, start a replica on that folder, and run `quarry init` with its address", recoverCommand)
+)
+
 // reconfiguration changes the membership, one replica at a time: at the operator's
 // request, or to promote a learner that has caught up.
 type reconfiguration struct {
@@ -24,7 +33,6 @@ type reconfiguration struct {
 	timeout       *electionTimeout
 	detector      *failureDetector
 	transfer      *leaderTransfer
-	memberFile    *memberFile
 	inGracePeriod func() bool
 	send          func(Message)
 
@@ -59,6 +67,8 @@ func (r *reconfiguration) add(address string, learner bool, done func(id uint64,
 		wanted := Member{ID: m.NextID, Address: address, Learner: true, Joining: !learner}
 		i := slices.IndexFunc(m.Members, func(member Member) bool { return member.Address == address })
 		switch {
+		case !learner && m.hasOneVoter() && (i < 0 || m.Members[i].Learner):
+			return m, 0, errGrowsFromOne
 		case i < 0 && len(m.Members) >= MaxMembers:
 			return m, 0, Refused("a cluster has at most %d members", MaxMembers)
 		case i < 0:
@@ -93,7 +103,7 @@ func (r *reconfiguration) move(id uint64, address string, done func(error)) {
 }
 
 func (r *reconfiguration) remove(id uint64, done func(error)) {
-	if id == r.raft.id && r.raft.isLeader() {
+	if id == r.raft.id && r.raft.isLeader() && !r.members.current.leavesOneVoter(id) {
 		r.transfer.request(raft.None, func(err error) {
 			if err == nil {
 				err = ErrNotLeader
@@ -108,6 +118,8 @@ func (r *reconfiguration) remove(id uint64, done func(error)) {
 			return m, id, Refused("there is no replica %d", id)
 		case m.Removed(id):
 			return m, id, nil
+		case m.leavesOneVoter(id):
+			return m, id, errShrinksToOne
 		case id == r.raft.id:
 			return m, id, ErrNotLeader
 		}
@@ -180,14 +192,6 @@ func (r *reconfiguration) mayPropose() bool {
 func (r *reconfiguration) proposeChange(ch *change) {
 	next, id, err := ch.plan(r.members.current)
 	ch.id = id
-	if added, _ := next.Member(id); err == nil && added.Joining {
-		// A write that hangs may only be slow, and has until the deadline.
-		may, refused := r.memberFile.mayGrow(ch.liveness.began)
-		if !may && (refused == nil || r.memberFile.hangs() && r.clock.now+1 < ch.deadline) {
-			return
-		}
-		err = refused
-	}
 	if err != nil || next.Version == r.members.current.Version {
 		r.finish(err)
 		return
@@ -230,6 +234,9 @@ func (r *reconfiguration) observe(from uint64, response RecoveryResponse) {
 // promoteLearner gives a vote to a joining learner that serves. That can raise the size of a
 // majority, so the learner and a majority of the present voters must first prove alive.
 func (r *reconfiguration) promoteLearner() {
+	if r.members.current.hasOneVoter() {
+		return // An earlier release may have left a learner joining.
+	}
 	ready := func(m Member) bool {
 		return m.Joining && r.detector.responsive(m.ID) && r.servedIn[m.ID] == r.raft.state.Term
 	}
@@ -247,9 +254,6 @@ func (r *reconfiguration) promoteLearner() {
 	i := slices.IndexFunc(current.Members, func(m Member) bool { return ready(m) && alive(m.ID) })
 	if i < 0 || !current.hasMajority(alive) {
 		return
-	}
-	if may, _ := r.memberFile.mayGrow(r.promotion.began); !may {
-		return // Its status says why.
 	}
 	m := current.Members[i]
 	if err := r.propose(current.with(Member{ID: m.ID, Address: m.Address}), m.ID); err != nil {

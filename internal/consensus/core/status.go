@@ -148,6 +148,9 @@ func (c *Core) reason() string {
 		if c.identity.seeded {
 			return "it holds restored state: `quarry init`, given every replica's address, founds a new cluster on it"
 		}
+		if cluster := c.awaitedBy(); cluster != "" {
+			return "its data folder is empty, and " + cluster
+		}
 		return "its data folder is empty: `quarry init`, given every replica's address, founds a new cluster, `quarry member add` with its address adds it to one, and a cluster that it already belongs to will find it"
 	case Removed:
 		return "it was removed from the cluster: to use it again, empty its data folder and run `quarry member add` with its address"

@@ -40,6 +40,8 @@ func TestAnEmptyReplicaGivesUpAnOutdatedID(t *testing.T) {
 		require.NoError(t, greet())
 		require.EqualValues(t, 3, reused.status().ID)
 		start(w.replicas...)
+		w.requireNoService()
+		w.vouchUntilALeader()
 		w.await("its own ID", func() bool { return reused.status().ID == 4 })
 		require.ErrorIs(t, greet(), core.ErrRefused)
 		w.converge(w.replicas...)

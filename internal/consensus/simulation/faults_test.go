@@ -38,6 +38,15 @@ func TestSeeds(t *testing.T) {
 	})
 }
 
+// The disks are emptied and put back, but the machines keep their member files.
+func TestSeedsWithMemberFiles(t *testing.T) {
+	eachSeed(t, func(t *testing.T, seed uint64) {
+		s := newStorm(t, seed)
+		s.keepsMemberFiles = true
+		s.rage()
+	})
+}
+
 func TestASeedReplaysExactly(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(4) {
@@ -263,6 +272,7 @@ func (s *storm) heal() []*replica {
 		return recovered[:quorum]
 	}
 	start(s.replicas...)
+	s.vouchIfABlankMachineWaits()
 	s.commit()
 	s.run(6 * time.Second) // changes of membership are done, or given up
 	leader, _ := s.leader()

@@ -47,6 +47,7 @@ func TestAReplicaThatMissedAForcedRecoveryStopsForGoodAndIsRefilledOnceEmpty(t *
 		require.ErrorContains(t, absent.lastFailure, "move the folder away")
 		w.reconnect()
 		absent.restartEmpty()
+		w.vouchIfABlankMachineWaits()
 		w.converge(w.replicas...)
 	})
 }
@@ -59,6 +60,7 @@ func TestAnEmptyReplicaLeavesTheSideThatWasGivenUp(t *testing.T) {
 		w.rewriteIdentity("Lineage", forkWithID(finishedFork), w.replicas[1:]...)
 		emptied.restartEmpty()
 		emptied.command(func(c *core.Core) { w.must(c.Handshake(lost)) })
+		w.vouchUntilALeader()
 		w.converge(w.replicas...)
 	})
 }

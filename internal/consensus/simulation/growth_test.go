@@ -14,6 +14,9 @@ import (
 )
 
 func (w *world) growTo(voters int) {
+	if len(w.replicas) == 1 {
+		w.growFromOneAsEarlierRelease()
+	}
 	for len(w.replicas) < voters {
 		w.join(false)
 	}
@@ -47,6 +50,7 @@ func (w *world) writeBallast() {
 // A replica that takes long to load its snapshot has applied none of the later changes when it answers.
 func TestRecoveryCountsByTheMembersOfTheLog(t *testing.T) {
 	scenario(t, 3, func(_ *testing.T, w *world) {
+		w.keepsMemberFiles = true
 		w.writeBallast()
 		w.growTo(5)
 		emptied, lagging, holders := w.replicas[0], w.replicas[1:3], w.replicas[3:]
@@ -109,6 +113,7 @@ func TestAHalfRefilledReplicaDoesNotLeadAlone(t *testing.T) {
 
 func TestAHalfRefilledDiskCountsAsLost(t *testing.T) {
 	scenario(t, 3, func(t *testing.T, w *world) {
+		w.keepsMemberFiles = true
 		leader, followers := w.leader()
 		refilled, lagging := followers[0], followers[1]
 		leader.takeSnapshot()

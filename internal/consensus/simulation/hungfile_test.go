@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"quarry.example/quarry/server/internal/consensus/core"
 )
 
 // Only MemberFileQueue waits here, so a write that succeeds would have frozen a real replica.
@@ -18,10 +16,8 @@ func TestNeitherAStartNorAnAdditionWaitsForAHungMemberFile(t *testing.T) {
 		before := &r.memberFile.data[0]
 		r.start()
 		w.converge(r)
-		require.ErrorContains(t, r.request(func(c *core.Core, done func(error)) {
-			c.AddMember(added.address, false, func(_ uint64, err error) { done(err) })
-		}), "hangs")
-		w.converge(r)
+		w.converge(r, w.admit(added, true))
+		require.ErrorContains(t, r.status().MemberFileTrouble, "hangs")
 		require.Same(t, before, &r.memberFile.data[0])
 	})
 }

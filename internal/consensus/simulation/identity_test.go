@@ -16,6 +16,7 @@ import (
 
 type memberFile struct {
 	data       []byte
+	writes     int
 	failure    error // of each write
 	hangsUntil time.Duration
 }
@@ -31,7 +32,7 @@ func (f *memberFile) Read() ([]byte, error) {
 
 func (f *memberFile) Write(data []byte) error {
 	if f.failure == nil {
-		f.data = data
+		f.data, f.writes = data, f.writes+1
 	}
 	return f.failure
 }
@@ -88,7 +89,7 @@ func TestALoneVoterThatLacksItsMemberFileWaitsToBeVouchedForOnce(t *testing.T) {
 	})
 }
 
-func TestALoneVoterThatCannotWriteAMemberFileServesButDoesNotGrow(t *testing.T) {
+func TestALoneVoterThatCannotWriteAMemberFileServes(t *testing.T) {
 	w := newEmptyWorld(t, 0)
 	r := w.addReplica()
 	r.memberFile.failure = syscall.EROFS
@@ -96,10 +97,7 @@ func TestALoneVoterThatCannotWriteAMemberFileServesButDoesNotGrow(t *testing.T) 
 	w.converge(r)
 	r.crashAndRestart()
 	w.converge(r)
-	err := r.request(func(c *core.Core, done func(error)) {
-		c.AddMember(w.addReplica().address, false, func(_ uint64, err error) { done(err) })
-	})
-	require.ErrorContains(t, err, "--member-file")
+	require.ErrorContains(t, r.status().MemberFileTrouble, "--member-file")
 }
 
 // oldDiskBesideAnOldAddress replaces the second replica. The first then returns on an old disk, beside
@@ -124,10 +122,7 @@ func (w *world) oldDiskBesideAnOldAddress(ignorant ...*replica) {
 
 func TestAnEmptyProcessAtAnOldAddressCompletesNoOldMembership(t *testing.T) {
 	withAndWithoutMemberFiles(t, 2, func(_ *testing.T, w *world) { w.oldDiskBesideAnOldAddress() })
-	scenario(t, 3, func(_ *testing.T, w *world) {
-		w.keepsMemberFiles = true
-		w.oldDiskBesideAnOldAddress(w.replicas[2])
-	})
+	withAndWithoutMemberFiles(t, 3, func(_ *testing.T, w *world) { w.oldDiskBesideAnOldAddress(w.replicas[2]) })
 }
 
 func (r *replica) greet(g core.Greeting) (refusal error) {
@@ -160,6 +155,9 @@ func TestAnEmptyReplicaLeavesAClusterThatCannotRecover(t *testing.T) {
 			require.NoError(t, emptied.greet(stranger))
 			w.every(100*ms, func() bool { _ = emptied.greet(stranger); return true })
 			start(w.replicas...)
+			if allCrash && !w.keepsMemberFiles {
+				w.vouchUntilALeader()
+			}
 			w.converge(w.replicas...)
 		})
 	}
@@ -216,7 +214,8 @@ func TestAMajorityOfCopiesFromBeforeTheLastStopIsRefused(t *testing.T) {
 	})
 }
 
-// The cluster grows from one voter, and shrinks again. Removed members stay, or return on old or empty disks. All
+// The cluster grows from one voter, as an earlier release let it, and shrinks again.
+// Removed members stay, or return on old or empty disks. All
 // crash, and a minority returns on a disk from any earlier membership, or on an empty one whose refill is cut short.
 func TestSeedsWithGrowthAndShrinking(t *testing.T) {
 	eachSeed(t, func(t *testing.T, seed uint64) {
@@ -257,9 +256,17 @@ func (w *world) growOrShrink(members []*replica) []*replica {
 		members[1].kill()
 		w.commit()
 	}
-	if len(members) == 1 || len(members) < 5 && w.chance(0.6) {
+	switch {
+	case len(members) == 1:
+		members = append(members, w.growFromOneAsEarlierRelease())
+	case len(members) < 5 && w.chance(0.6):
 		members = append(members, w.join(false))
-	} else {
+	case len(members) == 2:
+		w.makeLeader(members[1])
+		w.commit()
+		w.removeAsEarlierRelease(members[0].id)
+		members = members[1:]
+	default:
 		w.order(func(c *core.Core, done func(error)) { c.RemoveMember(members[0].id, done) })
 		members = members[1:]
 	}

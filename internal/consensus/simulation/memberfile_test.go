@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"quarry.example/quarry/server/internal/consensus/core"
+	"quarry.example/quarry/server/internal/consensus/disk/memdisk"
 )
 
 func TestASlowEmptyReplicaStaysWithTheClusterThatAnswers(t *testing.T) {
@@ -53,18 +53,51 @@ func TestAHungMemberFileIsReportedAndHoldsUpNoSnapshot(t *testing.T) {
 	})
 }
 
-func TestALoneVoterPromotesNobodyWhileItCannotWriteItsMemberFile(t *testing.T) {
-	scenario(t, 1, func(t *testing.T, w *world) {
-		r, added := w.replicas[0], w.addReplica()
-		added.applyHangsUntil = w.now + time.Second
-		w.order(func(c *core.Core, done func(error)) {
-			c.AddMember(added.address, false, func(_ uint64, err error) { done(err) })
+// putBackAfterACrash gives replicas the copies of their disks from two seconds before all crashed.
+func (w *world) putBackAfterACrash(replicas ...*replica) {
+	w.keepsMemberFiles = true
+	w.converge(w.replicas...)
+	copies := map[*replica]*memdisk.Disk{}
+	for _, r := range replicas {
+		copies[r] = r.disk.Copy()
+	}
+	w.commit()
+	w.run(2 * time.Second)
+	kill(w.replicas...)
+	w.run(50 * ms)
+	for _, r := range replicas {
+		r.replaceDisk(copies[r])
+		r.start()
+	}
+}
+
+func TestCopiesOfRunningReplicasAreRefusedAfterACrash(t *testing.T) {
+	for _, size := range []int{1, 3} {
+		scenario(t, size, func(t *testing.T, w *world) {
+			w.putBackAfterACrash(w.replicas...)
+			w.requireNoService()
+			require.Contains(t, w.replicas[0].status().Reason, "quarry recover")
 		})
-		w.run(200 * ms)
-		r.memberFile.failure = syscall.EACCES
-		w.converge(r, added)
-		require.Len(t, r.process.core.Membership().Voters(), 1)
-		r.memberFile.failure = nil
-		w.await("the promotion", func() bool { return len(r.process.core.Membership().Voters()) == 2 })
+	}
+}
+
+func TestACopyOfARunningReplicaCannotBeVouchedForAfterACrash(t *testing.T) {
+	scenario(t, 3, func(t *testing.T, w *world) {
+		w.putBackAfterACrash(w.replicas[0])
+		_, err := w.replicas[0].vouch()
+		require.ErrorContains(t, err, "found empty or damaged")
+	})
+}
+
+func TestTheMemberFileIsWrittenOnceASecondAndOnlyAfterCommits(t *testing.T) {
+	scenario(t, 3, func(t *testing.T, w *world) {
+		file := &w.replicas[0].memberFile
+		w.run(3 * time.Second)
+		before := file.writes
+		w.run(5 * time.Second)
+		require.Equal(t, before, file.writes)
+		defer w.load(10 * ms)()
+		w.run(5 * time.Second)
+		require.InDelta(t, 5, file.writes-before, 1)
 	})
 }

@@ -84,7 +84,7 @@ func TestAnEmptyReplicaGreetedWithOutdatedMembersRecovers(t *testing.T) {
 				}
 				for _, r := range voters {
 					greeting := r.process.core.Greeting(wiped.id)
-					greeting.Membership = outdated
+					greeting.Membership, greeting.Live = outdated, true
 					wiped.command(func(c *core.Core) { w.must(c.Handshake(greeting)) })
 					r.process.greeted[greeting.To] = wiped.process
 				}
@@ -148,7 +148,9 @@ func TestARemovalAndALostDiskCannotEraseACommit(t *testing.T) {
 				require.Contains(t, leader.status().Reason, "quarry recover")
 
 				leader.replaceDisk(intact)
+				leader.damaged = false
 				leader.start()
+				w.vouchIfABlankMachineWaits()
 				w.converge(append(losing, behind...)...)
 			})
 		}

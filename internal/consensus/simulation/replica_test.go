@@ -37,7 +37,9 @@ type replica struct {
 	memberFile memberFile
 	// damaged says that its disk has lost something that it has yet to regain.
 	damaged bool
-	retired bool
+	// hasServed says that it has served at some time.
+	hasServed bool
+	retired   bool
 	// id is the last that it ran with. sealed says that its disk may have a seal for the next start.
 	id     uint64
 	sealed bool
@@ -113,6 +115,9 @@ func (r *replica) start() {
 	if err != nil {
 		p.stopped(err)
 		return
+	}
+	if !r.damaged && r.memberFile.data != nil && r.hasServed && !p.core.Status().Vouchable {
+		p.fail("%s takes its sound disk for a damaged one", r.address)
 	}
 	p.tick()
 	p.greetPeers()
@@ -298,8 +303,8 @@ func (p *process) do(event func()) {
 	}
 	p.checkFence()
 	p.id = p.core.View().ID
-	if p.damaged && p.serving() {
-		p.damaged = false
+	if (p.damaged || !p.hasServed) && p.serving() {
+		p.damaged, p.hasServed = false, true
 	}
 }
 

@@ -343,6 +343,7 @@ func rot(t *testing.T, r *replica, prefix string) {
 	for _, name := range names {
 		if strings.HasPrefix(name, prefix) {
 			r.disk.Rot(name, 90)
+			r.damaged = true
 		}
 	}
 }
@@ -395,15 +396,11 @@ func TestReadsDoNotFloodAFollowerThatIsBehind(t *testing.T) {
 }
 
 func TestTheLastVoterRestartsWithoutTheOneItRemoved(t *testing.T) {
-	scenario(t, 2, func(t *testing.T, w *world) {
+	scenario(t, 2, func(_ *testing.T, w *world) {
 		leader, others := w.leader()
 		w.run(50 * ms)
-		var result outcome
-		leader.command(func(c *core.Core) {
-			c.RemoveMember(others[0].status().ID, func(err error) { result = outcome{true, err} })
-		})
-		w.await("the removal", func() bool { return result.done })
-		require.NoError(t, result.err)
+		w.removeAsEarlierRelease(others[0].status().ID)
+		w.commit()
 		others[0].kill()
 		leader.losePower()
 		leader.start()
@@ -415,8 +412,7 @@ func TestTheLastVoterLearnsOfARemovalFromTheOneItRemoved(t *testing.T) {
 	scenario(t, 2, func(t *testing.T, w *world) {
 		leader, others := w.leader()
 		w.run(50 * ms)
-		leader.command(func(c *core.Core) { c.RemoveMember(others[0].status().ID, func(error) {}) })
-		w.await("the commit", func() bool { return len(leader.status().Members) == 1 })
+		w.removeAsEarlierRelease(others[0].status().ID)
 		others[0].command(func(c *core.Core) {
 			require.NoError(t, c.Handshake(leader.process.core.Greeting(c.View().ID)))
 		})

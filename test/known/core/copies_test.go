@@ -73,39 +73,19 @@ func (r *replica) wantVersion2OrNothing(isCase bool) {
 	}
 }
 
-func TestMB1_AMachineFromBeforeTheGrowthDoesNotServeAlone(t *testing.T) { revertAfterGrowth(t, true) }
-func TestMB1_Control(t *testing.T)                                      { revertAfterGrowth(t, false) }
-
-func revertAfterGrowth(t *testing.T, fileToo bool) {
-	k := newCluster(t, 1)
-	first := k.replicas[0]
-	images := k.imageAtVersion1(first)
-	k.growToThree()
-	k.stopAtVersion2()
-	first.revert(images[0], fileToo)
-	first.start().wantVersion2OrNothing(fileToo)
-}
-
-func (k *cluster) growToThree() {
-	for len(k.replicas) < 3 {
-		k.mustRun("member", "add", k.newReplica().start().address)
-	}
-}
-
-func TestQU6_InitOnAMembersNewMachineFoundsNoSecondCluster(t *testing.T) { initAgain(t, true) }
-func TestQU6_Control(t *testing.T)                                       { initAgain(t, false) }
+func TestQU6_InitWithOnlyAMembersNewMachineFoundsNoSecondCluster(t *testing.T) { initAgain(t, true) }
+func TestQU6_Control(t *testing.T)                                             { initAgain(t, false) }
 
 func initAgain(t *testing.T, fileToo bool) {
-	k := newCluster(t, 1)
+	k := newCluster(t, 3)
 	first := k.replicas[0]
-	k.growToThree()
 	k.stopAtVersion2()
 	first.revert(t.TempDir(), fileToo)
 	_, _ = k.run("init", first.start().address) // It should be refused.
 	first.wantVersion2OrNothing(fileToo)
 }
 
-func TestQU3_AnOldMachineAndANewOneCompleteNoOldMembership(t *testing.T) {
+func TestQU3_TwoOldMachinesCompleteNoOldMembership(t *testing.T) {
 	revertAfterReplacement(t, true)
 }
 func TestQU3_Control(t *testing.T) { revertAfterReplacement(t, false) }
@@ -113,13 +93,13 @@ func TestQU3_Control(t *testing.T) { revertAfterReplacement(t, false) }
 func revertAfterReplacement(t *testing.T, fileToo bool) {
 	k := newCluster(t, 3)
 	first, removed, ignorant := k.replicas[0], k.replicas[1], k.replicas[2]
-	images := k.imageAtVersion1(first)
+	images := k.imageAtVersion1(first, removed)
 	ignorant.stop()
 	k.saveVersion(1)
 	k.mustRun("member", "replace", "2", k.newReplica().start().address)
 	k.stopAtVersion2()
 	first.revert(images[0], fileToo)
-	removed.revert(t.TempDir(), fileToo)
+	removed.revert(images[1], fileToo)
 	removed.start()
 	ignorant.start()
 	first.start().wantVersion2OrNothing(fileToo)
