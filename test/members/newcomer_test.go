@@ -13,7 +13,7 @@ import (
 )
 
 func TestTheReplacementOfAVoterThatNeverCaughtUpVotes(t *testing.T) {
-	c := harness.StartCluster(t, localcluster.Config{Replicas: 1})
+	c := harness.StartCluster(t, localcluster.Config{Replicas: 2})
 	// The newcomer's first write fails, which ends it. So it runs where that counts as no crash.
 	apart, err := localcluster.New(t.Context(), localcluster.Config{Dir: t.TempDir(), Binary: harness.Binary})
 	require.NoError(t, err)
@@ -22,13 +22,13 @@ func TestTheReplacementOfAVoterThatNeverCaughtUpVotes(t *testing.T) {
 	require.NoError(t, err)
 	require.Eventually(t, func() bool { return harness.ErrorOf(c.Client.Status(t.Context(), newcomer.Addr)) == nil }, harness.Patience, 10*time.Millisecond)
 	require.NoError(t, os.MkdirAll(filepath.Join(newcomer.DataDir, "identity.partial"), 0o700))
-	id, err := c.NewClient(c.Replicas[0].Addr).AddMember(t.Context(), newcomer.Addr, false)
+	id, err := c.NewClient(c.Endpoints()...).AddMember(t.Context(), newcomer.Addr, false)
 	require.NoError(t, err)
-	require.EqualValues(t, 2, id)
+	require.EqualValues(t, 3, id)
 	newcomer.Kill()
 
-	c.Quarry("member", "replace", "2", c.StartSpare().Addr)
-	replacement, found := c.WaitHealthy().Member(3)
+	c.Quarry("member", "replace", "3", c.StartSpare().Addr)
+	replacement, found := c.WaitHealthy().Member(4)
 	require.True(t, found)
 	require.False(t, replacement.Learner)
 }

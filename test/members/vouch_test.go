@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/server/internal/consensus"
 	"quarry.example/quarry/server/internal/ops/localcluster"
 	"quarry.example/quarry/server/test/harness"
 )
@@ -131,7 +132,7 @@ func TestFourOfFiveComeBackThoughTheVotersChangedAfterTwoStops(t *testing.T) {
 	load.Finish(c, back...)
 }
 
-// loseWrites leaves two replicas of three, which lack what the load was last told. One has an old copy of its folder.
+// loseWrites leaves two replicas of three, which lack what the load was last told. One has an old copy of its folder and of its member file.
 func loseWrites(c *harness.Rig, l *harness.Load) (copied *localcluster.Process) {
 	c.WaitHealthy()
 	dead, copied, lagging := c.Replicas[0], c.Replicas[1], c.Replicas[2]
@@ -139,6 +140,8 @@ func loseWrites(c *harness.Rig, l *harness.Load) (copied *localcluster.Process) 
 	copied.Pause()
 	old := c.T.TempDir()
 	require.NoError(c.T, os.CopyFS(old, os.DirFS(copied.DataDir)))
+	oldFile, err := os.ReadFile(copied.DataDir + consensus.MemberFileSuffix)
+	require.NoError(c.T, err)
 	copied.Resume()
 	l.WaitForProgress()
 	lagging.Kill()
@@ -147,6 +150,7 @@ func loseWrites(c *harness.Rig, l *harness.Load) (copied *localcluster.Process) 
 	copied.Kill()
 	require.NoError(c.T, os.RemoveAll(copied.DataDir))
 	require.NoError(c.T, os.CopyFS(copied.DataDir, os.DirFS(old)))
+	require.NoError(c.T, os.WriteFile(copied.DataDir+consensus.MemberFileSuffix, oldFile, 0o600))
 	require.NoError(c.T, copied.Start())
 	require.NoError(c.T, lagging.Start())
 	return copied
