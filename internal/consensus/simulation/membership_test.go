@@ -102,7 +102,7 @@ func TestAnEmptyReplicaGreetedWithOutdatedMembersRecovers(t *testing.T) {
 func TestARemovalAndALostDiskCannotEraseACommit(t *testing.T) {
 	for _, size := range []int{3, 5} {
 		for _, empty := range []bool{true, false} {
-			scenario(t, size, func(t *testing.T, w *world) {
+			withAndWithoutMemberFiles(t, size, func(t *testing.T, w *world) {
 				leader, followers := w.leader()
 				leaving, behind := followers[0], followers[1:1+size/2]
 				losing := append([]*replica{leader}, followers[1+size/2:]...)
@@ -145,7 +145,9 @@ func TestARemovalAndALostDiskCannotEraseACommit(t *testing.T) {
 				}
 				w.reconnect()
 				w.requireNoService()
-				require.Contains(t, leader.status().Reason, "quarry recover")
+				if blank := empty && !w.keepsMemberFiles; !blank || !leader.declines() {
+					require.Contains(t, leader.status().Reason, "quarry recover")
+				}
 
 				leader.replaceDisk(intact)
 				leader.damaged = false
