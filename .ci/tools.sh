@@ -1,13 +1,12 @@
 #!/usr/bin/env bash
-# Sourced by .ci/run. Puts the checks' tools in bin/, and takes missing programs from Debian.
+# Sourced by .ci/run and .ci/quick. Puts the checks' tools in bin/, and takes missing programs from Debian.
 
 export GOBIN=$PWD/bin
 export PATH=$GOBIN:$PATH
 
 # install_tools returns once the tests have what they need. The rest arrives meanwhile: see await_tools.
 install_tools() {
-  npm --prefix examples/typescript ci --ignore-scripts --no-audit --no-fund
-  npm --prefix test/browser ci --ignore-scripts --no-audit --no-fund
+  local debian grpcurl
   xargs -P 0 -n 1 go install <<TOOLS &
 github.com/bufbuild/buf/cmd/buf@v1.75.0
 github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
@@ -15,15 +14,20 @@ google.golang.org/grpc/cmd/protoc-gen-go-grpc@v1.6.2
 google.golang.org/protobuf/cmd/protoc-gen-go@v1.36.12
 TOOLS
   installing=$!
-  go install github.com/fullstorydev/grpcurl/cmd/grpcurl@v1.9.4
-  install_from_debian
+  install_from_debian &
+  debian=$!
+  go install github.com/fullstorydev/grpcurl/cmd/grpcurl@v1.9.4 &
+  grpcurl=$!
+  xargs -P 0 -I {} npm --prefix {} ci --ignore-scripts --no-audit --no-fund <<<$'examples/typescript\ntest/browser'
+  wait "$debian"
+  wait "$grpcurl"
 } >&2
 
 await_tools() { wait "$installing"; }
 
 install_from_debian() {
   local program missing=()
-  for program in chromium curl kcat promtool shellcheck; do
+  for program in chromium curl jq kcat promtool shellcheck; do
     command -v "$program" >/dev/null || missing+=("$program")
   done
   if [ ${#missing[@]} -gt 0 ]; then
@@ -40,7 +44,7 @@ install_from_debian() {
 
 # Installing the package would also start a Prometheus server.
 unpack_promtool() (
-  cd "$GOBIN" || exit
+  mkdir -p "$GOBIN" && cd "$GOBIN" || exit
   apt-get download -qq prometheus
   dpkg-deb --fsys-tarfile prometheus_*.deb | tar -x --strip-components=3 ./usr/bin/promtool
   rm prometheus_*.deb
