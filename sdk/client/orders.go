@@ -30,6 +30,7 @@ const (
 	TransferLeader = StepKind(quarryv1.OrderStep_KIND_TRANSFER_LEADER)
 	// AddPeer makes Store a peer, and raises conf_ver. It is done once Store is among the peers and not lagging.
 	// If Store first becomes a learner at a new conf_ver, the step is given again under that.
+	// Where stores keep claims, it only names the other end of a move, which gets the data with TransferLeader.
 	AddPeer = StepKind(quarryv1.OrderStep_KIND_ADD_PEER)
 	// RemovePeer drops Store, which is a learner or a peer other than the leader. For a peer it raises conf_ver.
 	RemovePeer = StepKind(quarryv1.OrderStep_KIND_REMOVE_PEER)
