@@ -10,9 +10,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"quarry.example/quarry/client"
-	"quarry.example/quarry/region"
 )
 
 // interrupter is an output whose first line stops the command.
@@ -83,8 +80,7 @@ func TestFeedCommands(t *testing.T) {
 	require.Contains(t, said.String(), "stopped before --until")
 
 	// This puts timestamps ahead of the clock, as a restore does.
-	ahead := client.Store{ID: 99, Address: "127.0.0.1:1", HighestTimestamp: region.TimestampAt(time.Now().Add(10 * time.Minute))}
-	require.NoError(t, c.RegisterStore(t.Context(), ahead))
+	succeeds("raise-floors", "--time-floor", time.Now().Add(10*time.Minute).Format(time.RFC3339))
 	succeeds("put", "user/3", "ahead")
 	require.Contains(t, watch("--name=audit"), "user/3=ahead")
 	fails("ahead of the clock", "watch", "--name=audit", "--until=1ms")

@@ -3,7 +3,9 @@ package ownership
 import (
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -233,7 +235,17 @@ func raisedIDs(o *harness.Owners) {
 	o.Kill(2)
 	o.StartNode(2)
 	o.Quarry("survey")
-	upset(o, "restore")
+	roster := o.Running()
+	o.Restore(o.Backups[0], roster...)
+	// The backup is from before the jump, which the store shows and the operator has to accept again.
+	refused := harness.StartProgram(o.T, append([]string{o.Binary}, o.NodeFlags(2, o.Dirs[2], nil)...)...)
+	advice := regexp.MustCompile("`quarry (raise-floors --id-floor [0-9]+)").FindStringSubmatch(o.Now.Load().AwaitAdvice("raise-floors"))
+	refused.Kill()
+	o.Quarry(strings.Fields(advice[1])...)
+	for _, id := range roster {
+		o.StartNode(id)
+	}
+	o.Survey()
 	next, _ := o.Now.Load().HandOut()
 	require.Greater(o.T, next, used)
 }

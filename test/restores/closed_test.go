@@ -153,9 +153,7 @@ func TestNoLostClockTakesAStoresTimestampsBack(t *testing.T) {
 			requireClosed(c, c.Replicas[0].Addr, "a timestamp", func(ctx context.Context, c *client.Client) error { return harness.ErrorOf(c.Timestamp(ctx)) })
 			process, registered := c.NewClient(c.Endpoints()...), make(chan error, 1)
 			go func() { registered <- process.RegisterStore(t.Context(), store) }()
-			if fast > time.Hour {
-				advised(c, "raise-floors")
-			}
+			advised(c, "raise-floors")
 			require.NoError(t, <-registered)
 			advised(c, "store remove 2")
 			now, err := process.Timestamp(t.Context())

@@ -39,10 +39,17 @@ func TestARestoreStartsAboveTimestampsThatStoresPushedAhead(t *testing.T) {
 	old.HandOut()
 	backup := backup(old)
 	store := client.Store{ID: 7, Address: "store.invalid:1", HighestTimestamp: region.TimestampAt(time.Now().Add(30 * time.Minute))}
+	old.Quarry("raise-floors", "--time-floor", store.HighestTimestamp.Time().Add(time.Second).Format(time.RFC3339))
 	old.Registered(store)
 	_, last := old.HandOut()
 	store.HighestTimestamp = region.TimestampAt(last.Time().Add(5 * time.Second))
-	_, timestamp := harness.Restored(t, backup).Open(store).HandOut()
+	c := harness.Restored(t, backup)
+	require.NoError(t, c.Client.NameStores(t.Context(), []uint64{store.ID}, false))
+	process, registered := c.NewClient(c.Endpoints()...), make(chan error, 1)
+	go func() { registered <- process.RegisterStore(t.Context(), store) }()
+	advised(c, "raise-floors")
+	require.NoError(t, <-registered)
+	_, timestamp := c.HandOut()
 	require.Greater(t, timestamp, last, "timestamps went back by %v", last.Time().Sub(timestamp.Time()))
 }
 

@@ -21,7 +21,7 @@ func TestARestoredClusterPassesWhatAStoreHasUsed(t *testing.T) {
 	backup, _ := harness.SampleCopy(t)
 	c := harness.Restored(t, backup).Open()
 	id, timestamp := c.HandOut()
-	store := client.Store{ID: 7, Address: "store.invalid:1", HighestRegionID: id + 1<<32, HighestTimestamp: timestamp + 1<<36}
+	store := client.Store{ID: 7, Address: "store.invalid:1", HighestRegionID: id + 1<<32, HighestTimestamp: timestamp + 1<<28}
 	process := c.Registered(store)
 	id, timestamp = c.HandOut()
 	require.Greater(t, id, store.HighestRegionID)
@@ -29,6 +29,8 @@ func TestARestoredClusterPassesWhatAStoreHasUsed(t *testing.T) {
 
 	store.HighestTimestamp = region.Timestamp(time.Now().UnixNano())
 	require.ErrorContains(t, process.RegisterStore(t.Context(), store), "was never handed out")
+	far := client.Store{ID: 8, Address: "store.invalid:2", HighestTimestamp: region.TimestampAt(time.Now().Add(30 * time.Minute))}
+	require.ErrorContains(t, c.NewClient(c.Endpoints()...).RegisterStore(t.Context(), far), "quarry raise-floors --time-floor")
 }
 
 func TestAFeedCannotStartInTheFuture(t *testing.T) {

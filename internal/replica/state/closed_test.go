@@ -56,13 +56,13 @@ func TestAClusterWithoutClaimsOpensOnceTheNamedStoresHaveRegistered(t *testing.T
 	l.registerBound(2, 0)
 	l.requireClosed(false)
 	require.Equal(t, []uint64{7, 8}, l.Closure().GetAwaited())
-	l.registerBound(7, bound)
+	l.registerOnConsent(boundOf(7, bound))
 	l.requireClosed(false)
 	require.ErrorIs(t, l.remove(8, false), refusal.NotFound)
 	require.NoError(t, l.remove(8, true))
 	require.Nil(t, l.Closure())
 	requireAbove(t, l, Floors{Timestamp: bound})
-	require.EqualValues(t, bound, l.DescribeRetention().GetDoubtfulUntil())
+	require.EqualValues(t, counters.Later(bound, time.Second), l.DescribeRetention().GetDoubtfulUntil(), "the advised floor is a second later")
 	require.Equal(t, 4, l.StoreCount(), "a store that was not named may still come")
 }
 
@@ -120,8 +120,9 @@ func TestABoundFarAheadNeedsConsent(t *testing.T) {
 		bound := counters.TimestampAt(l.now + lead.Milliseconds())
 		return l.message(RegisterStore, &quarryv1.RegisterStoreRequest{Store: &quarryv1.Store{Id: id, Address: "s:1"}, HighestTimestamp: uint64(bound)})
 	}
-	require.NoError(t, register(1, 50*time.Minute))
-	require.ErrorIs(t, register(2, 100*time.Minute), refusal.NotReady, "stores cannot take turns to push it on")
+	require.NoError(t, register(1, counters.FloorLead))
+	require.ErrorIs(t, register(2, counters.FloorLead+counters.MaxSlack), refusal.Unavailable, "stores cannot take turns to push it on")
+	require.ErrorIs(t, register(2, 100*time.Minute), refusal.NotReady)
 	l.requireClosed(false)
 	ahead := l.Closure().GetAheadTimestamp()
 	require.NoError(t, l.message(RaiseFloors, &quarryv1.RaiseFloorsRequest{Timestamp: ahead}))

@@ -75,6 +75,6 @@ func TestANewerStoreShowsAJumpOfIDsAfterTheOpening(t *testing.T) {
 	l.startFolder(7, 70, returning(1, nil))
 	require.NoError(t, l.name(7))
 	seen := counters.UsualIDFloor(l.now + (5 * time.Minute).Milliseconds())
-	require.NoError(t, l.message(RegisterStore, &quarryv1.RegisterStoreRequest{Store: &quarryv1.Store{Id: 99, Address: "s:1"}, Session: 10, HighestRegionId: seen}))
+	l.registerOnConsent(&quarryv1.RegisterStoreRequest{Store: &quarryv1.Store{Id: 99, Address: "s:1"}, Session: 10, HighestRegionId: seen})
 	require.Greater(t, l.allocate(AllocateIDs, 1), seen+1000)
 }

@@ -170,8 +170,8 @@ func TestSkippingAheadPassesWhatWasLost(t *testing.T) {
 	require.Equal(t, before, kept.Issued())
 }
 
-func TestAStoreRaisesTheCountersButNotOutOfReach(t *testing.T) {
-	l := newLog(t)
+func TestAStoreRaisesTheCountersByAnHourUnderVersion7(t *testing.T) {
+	l := newLogAt(t, Version7)
 	register := func(used Floors) error {
 		return l.message(RegisterStore, &quarryv1.RegisterStoreRequest{
 			Store: &quarryv1.Store{Id: 1, Address: "s:1"}, HighestRegionId: used.ID, HighestTimestamp: uint64(used.Timestamp),

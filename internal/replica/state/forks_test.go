@@ -72,7 +72,7 @@ func TestRecoveringAClosedClusterKeepsWhoIsGone(t *testing.T) {
 func TestAStoreWithoutAFolderShowsAJumpOfIDs(t *testing.T) {
 	l := newClosedLog(t)
 	seen := counters.UsualIDFloor(l.now + (5 * time.Minute).Milliseconds())
-	require.NoError(t, l.message(RegisterStore, &quarryv1.RegisterStoreRequest{Store: &quarryv1.Store{Id: 1, Address: "s:1"}, Session: 10, HighestRegionId: seen}))
+	l.registerOnConsent(&quarryv1.RegisterStoreRequest{Store: &quarryv1.Store{Id: 1, Address: "s:1"}, Session: 10, HighestRegionId: seen})
 	require.NoError(t, l.name(1))
 	require.Greater(t, l.allocate(AllocateIDs, 1), seen+1000)
 }

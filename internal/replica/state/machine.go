@@ -85,6 +85,7 @@ func (m *Machine) Apply(position uint64, entry []byte, explain bool) ([]Result, 
 		return nil, fmt.Errorf("log entry %d cannot be applied: %w", position, err)
 	}
 	version, count := m.entryVersion, len(m.batch.Reports)
+	m.passLostIDs(version)
 	m.enterVersion(version)
 	clear(m.breaks)
 	m.breaks, m.verdicts = m.breaks[:0], slices.Grow(m.verdicts[:0], count)[:count]

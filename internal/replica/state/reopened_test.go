@@ -58,7 +58,7 @@ func TestIDsFromAfterTheLastRollAreNotHandedOutAgain(t *testing.T) {
 	l := closedOn(t, backup, lost.now)
 	l.reload()
 	request := &quarryv1.RegisterStoreRequest{Store: &quarryv1.Store{Id: 7, Address: "s:7"}, Session: 70, Folder: returning(1, nil), HighestRegionId: seen}
-	require.NoError(t, l.message(RegisterStore, request))
+	l.registerOnConsent(request)
 	require.NoError(t, l.name(7))
 	require.Greater(t, l.allocate(AllocateIDs, 1), last)
 }

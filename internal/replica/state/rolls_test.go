@@ -107,6 +107,9 @@ func TestAStartOnTheWrongDiskHidesNoBound(t *testing.T) {
 			for errors.Is(l.message(RegisterStore, request), refusal.Unavailable) {
 				l.serve(time.Second)
 			}
+			if lead > counters.FloorLead+counters.MaxSlack {
+				l.registerOnConsent(request)
+			}
 			require.NoError(t, l.timestampFor(session), name)
 			return bound
 		}

@@ -97,7 +97,7 @@ func TestTheLastTimestampThatLedTheClockIsKept(t *testing.T) {
 	l.allocate(AllocateTimestamps, 1)
 	require.Equal(t, ordinary, l.DescribeRetention().GetAheadUntil())
 
-	l.registerBound(1, counters.Later(counters.TimestampAt(l.now), 3*time.Minute))
+	l.registerOnConsent(boundOf(1, counters.Later(counters.TimestampAt(l.now), 3*time.Minute)))
 	early := l.allocate(AllocateTimestamps, 1)
 	l.allocate(AllocateTimestamps, 1)
 	l.serve(4 * time.Minute)

@@ -36,16 +36,51 @@ type Floors struct {
 // WaitForFloor says how long a store's bound must wait, so that its slack takes no timestamp past the floor of the next
 // restore. One that is further ahead than that is not slack, and does not wait. last is the floor that this cluster was given.
 func (t *Table) WaitForFloor(bound, last region.Timestamp, uptime, now int64) (wait time.Duration, must bool) {
-	served := uptime - t.Ahead.Uptime
-	usual := Later(TimestampAt(max(now, t.Ahead.Clock+served)), FloorLead)
-	// A floor that is far ahead rises slowly. Callers may add a burst to the bound.
-	risen := rules.Add(uint64(last), timestampRate.floorRise(served))
-	raised := region.Timestamp(risen - min(risen, timestampRate.burst))
-	if bound <= max(usual, raised, t.LastTimestamp) || bound > Later(max(usual, region.Timestamp(risen)), MaxSlack) {
+	usual, risen := t.nextTimeFloors(last, uptime, now)
+	// Callers may add a burst to the bound.
+	raised := risen - min(risen, region.Timestamp(timestampRate.burst))
+	if bound <= max(usual, raised, t.LastTimestamp) || bound > Later(max(usual, risen), MaxSlack) {
 		return 0, false
 	}
 	millis := min(uint64(bound-usual)/uint64(TimestampAt(1)), uint64(bound-raised)/timestampRate.floorRise(1))
 	return (time.Duration(millis) * time.Millisecond).Round(time.Second), true
+}
+
+// nextTimeFloors returns the two floors that the next restore passes: the clock's, and the one that this cluster was
+// given, which rises slowly.
+func (t *Table) nextTimeFloors(last region.Timestamp, uptime, now int64) (usual, risen region.Timestamp) {
+	served := uptime - t.Ahead.Uptime
+	return Later(TimestampAt(max(now, t.Ahead.Clock+served)), FloorLead), region.Timestamp(rules.Add(uint64(last), timestampRate.floorRise(served)))
+}
+
+// WaitForID is WaitForFloor for the highest ID that a store has used. It is 0 if that need not wait.
+func (t *Table) WaitForID(id uint64, now int64) time.Duration {
+	floor := UsualIDFloor(now)
+	if id <= max(floor, t.LastID) {
+		return 0
+	}
+	return time.Duration((id-floor)/idRate.floorRise(1000)+1) * time.Second
+}
+
+// OutOfReach returns those of a store's numbers for which it would have to wait for longer than its slack. Passing them
+// would be a jump that a restore of an earlier backup cannot know of, so only the operator may make it.
+func (t *Table) OutOfReach(used Floors, last region.Timestamp, uptime, now int64) (ahead Floors) {
+	if usual, risen := t.nextTimeFloors(last, uptime, now); used.Timestamp > max(t.LastTimestamp, Later(max(usual, risen), MaxSlack)) {
+		ahead.Timestamp = used.Timestamp
+	}
+	if used.ID > max(t.LastID, UsualIDFloor(now+MaxSlack.Milliseconds())) {
+		ahead.ID = used.ID
+	}
+	return ahead
+}
+
+// PassLostIDs is called on leaving version 6 or 7. The upgrade from version 5 to 6 could lower the counter, and left no
+// sign of that. The floor that a restore would take is above all that was handed out before.
+func (t *Table) PassLostIDs(now int64) {
+	if t.LastID > 0 && t.unshared == nil {
+		now = max(now, t.idBucket.clock)
+		t.LastID, t.idBucket = t.reported.leave(t.idFloor(0, now)), drainedBucket(idRate, now)
+	}
 }
 
 // SafeFloors returns floors of at least least, and above all that can have been handed out until now.

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// maxLead is how far ahead a store can move the counters, which never come back.
+	// maxLead is how far ahead a store's numbers may be even if they move no counter. Before version 8 they could move one so far.
 	maxLead = time.Hour
 	// maxFloorLead is how far the operator can. Any more can only be a slip.
 	maxFloorLead = 10 * 365 * 24 * time.Hour
@@ -47,10 +47,23 @@ func (t *Table) passBounds(at rules.Step, id uint64, used counters.Floors) error
 	if used.ID > max(t.counters.LastID, counters.UsualIDFloor(at.Now+maxLead.Milliseconds())) {
 		ahead.ID = used.ID
 	}
+	howFar := "over an hour"
+	if at.Version >= rules.Version8 {
+		howFar = "too far"
+		if counts {
+			ahead = t.counters.OutOfReach(used, t.gate.accepted, t.feeds.Uptime, at.Now)
+		}
+		if ahead.ID != 0 {
+			ahead.ID = t.afterJump(at, ahead.ID)
+		}
+	}
 	if ahead != (counters.Floors{}) {
-		return t.refuseBounds(id, ahead)
+		return t.refuseBounds(id, howFar, ahead)
 	}
 	if counts {
+		if wait := t.counters.WaitForID(used.ID, at.Now); wait > 0 && at.Version >= rules.Version8 {
+			return refusal.Unavailable.Because("store %d's highest region ID is further ahead than a restore allows for: it can register in %v", id, wait)
+		}
 		if wait, must := t.counters.WaitForFloor(used.Timestamp, t.gate.accepted, t.feeds.Uptime, at.Now); must {
 			// The wait is longer than the slack only if the floor is far ahead of the clock.
 			if at.Version >= rules.Version7 && t.gate.closed && wait > counters.MaxSlack {
@@ -71,8 +84,16 @@ func (t *Table) passBounds(at rules.Step, id uint64, used counters.Floors) error
 // after the folder's last roll.
 func (t *Table) passJump(at rules.Step, seen uint64) {
 	if seen >= t.counters.LastID && t.gate.backedUp != 0 {
-		t.pass(counters.Floors{ID: counters.IDFloorAbove(seen, max(at.Now-t.gate.backedUp, 0)+counters.ClockMargin.Milliseconds())})
+		t.pass(counters.Floors{ID: t.afterJump(at, seen)})
 	}
+}
+
+// afterJump returns an ID above any that a lost cluster can have handed out since it came to seen.
+func (t *Table) afterJump(at rules.Step, seen uint64) uint64 {
+	if t.gate.backedUp == 0 {
+		return seen
+	}
+	return counters.IDFloorAbove(seen, max(at.Now-t.gate.backedUp, 0)+counters.ClockMargin.Milliseconds())
 }
 
 func (t *Table) pass(floors counters.Floors) {
@@ -82,12 +103,12 @@ func (t *Table) pass(floors counters.Floors) {
 }
 
 // refuseBounds has the store try again if the cluster is closed, since the operator is at hand then.
-func (t *Table) refuseBounds(id uint64, ahead counters.Floors) error {
+func (t *Table) refuseBounds(id uint64, howFar string, ahead counters.Floors) error {
 	reason := refusal.Invalid
 	if t.gate.closed {
 		reason, t.gate.aheadStore, t.gate.ahead = refusal.NotReady, id, ahead
 	}
-	return reason.Because("%s", advise(id, "over an hour", ahead))
+	return reason.Because("%s", advise(id, howFar, ahead))
 }
 
 // AheadAdvice says what to do about a store whose bounds are too far ahead.
