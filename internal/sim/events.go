@@ -22,6 +22,10 @@ import (
 type director struct {
 	*run
 
+	loadEnded chan struct{}
+	// checking are the checks of quiesces.
+	checking sync.WaitGroup
+
 	// faultsMu guards the faults of processes.
 	faultsMu sync.Mutex
 	faults   map[*process]*faults
@@ -36,7 +40,7 @@ type director struct {
 }
 
 func newDirector(r *run) *director {
-	d := &director{run: r, faults: map[*process]*faults{}, away: map[*process]bool{}}
+	d := &director{run: r, loadEnded: make(chan struct{}), faults: map[*process]*faults{}, away: map[*process]bool{}}
 	for _, p := range r.crew.all {
 		d.faults[p] = new(faults)
 	}
@@ -60,20 +64,21 @@ func (r *run) prepareEvents() error {
 func (d *director) bringOnEvents() error {
 	load := d.result.Schedule.Load
 	events, ctx := errgroup.WithContext(d.ctx)
-	ended := make(chan struct{})
 	events.Go(func() error {
-		defer close(ended)
+		defer close(d.loadEnded)
 		if !d.sleepUntil(ctx, load.To) {
 			return nil
 		}
 		return d.setActive(worker.Active{Index: worker.FinalQuiesce}, true)
 	})
+	var beginning sync.WaitGroup
 	for i := range d.Workload.Events {
 		if at := load.From + d.Workload.Events[i].At.Duration(); at >= load.To {
 			d.notef("events[%d] was left out: the load ends before it", i)
 		} else {
+			beginning.Add(1)
 			events.Go(func() error {
-				if err := d.play(ctx, i, at, ended); err != nil {
+				if err := d.play(ctx, i, at, &beginning); err != nil {
 					return fmt.Errorf("events[%d]: %w", i, err)
 				}
 				return nil
@@ -98,12 +103,27 @@ type happening struct {
 	blocksChecks func() bool
 }
 
-func (d *director) play(ctx context.Context, index int, at time.Duration, loadEnded <-chan struct{}) error {
+// isInTheWay asks blocksChecks again once every event has begun: one that is late may yet make this one matter.
+func (h happening) isInTheWay(beginning *sync.WaitGroup) bool {
+	if h.blocksChecks == nil {
+		return false
+	}
+	if h.blocksChecks() {
+		return true
+	}
+	beginning.Wait()
+	return h.blocksChecks()
+}
+
+// play takes its event off beginning once that has begun, or never will.
+func (d *director) play(ctx context.Context, index int, at time.Duration, beginning *sync.WaitGroup) error {
 	event := &d.Workload.Events[index]
 	if !d.sleepUntil(ctx, at) {
+		beginning.Done()
 		return nil
 	}
 	h, err := d.begin(ctx, index, at)
+	beginning.Done()
 	if err != nil {
 		return err
 	}
@@ -119,8 +139,8 @@ func (d *director) play(ctx context.Context, index int, at time.Duration, loadEn
 	}
 	select {
 	case <-over:
-	case <-loadEnded:
-		if event.For == nil && (h.blocksChecks == nil || !h.blocksChecks()) {
+	case <-d.loadEnded:
+		if event.For == nil && !h.isInTheWay(beginning) {
 			return nil
 		}
 		d.notef("events[%d] was undone when the load ended, for the final checks", index)
@@ -140,7 +160,7 @@ func (d *director) begin(ctx context.Context, index int, at time.Duration) (happ
 	h := happening{hit: "every store", undo: func() error { return d.setActive(active, false) }}
 	switch {
 	case event.Do == workload.Quiesce:
-		return d.quiesce(ctx, active, at)
+		return d.quiesce(active, at)
 	case event.Do == workload.Resize || event.Do == workload.Surge:
 	case event.Ails():
 		return d.ail(ctx, index, rng)
@@ -214,7 +234,8 @@ func (d *director) withRunningHosts(do func([]*process) error) error {
 }
 
 // quiesce stops the stores and checks the map. It lasts until that is done, if that is later than its end.
-func (d *director) quiesce(ctx context.Context, active worker.Active, at time.Duration) (happening, error) {
+// Once the load has ended the stores stay stopped, so the checks hold nothing up: they would count as the feeds' drain.
+func (d *director) quiesce(active worker.Active, at time.Duration) (happening, error) {
 	var index int
 	d.record(func(result *report.Run) {
 		index, result.Quiesces = len(result.Quiesces), append(result.Quiesces, measure.Period{From: at, To: measure.Never})
@@ -223,17 +244,22 @@ func (d *director) quiesce(ctx context.Context, active worker.Active, at time.Du
 		return happening{}, err
 	}
 	checked, q := make(chan struct{}), new(quiet)
-	go func() {
+	d.checking.Go(func() {
 		defer close(checked)
-		if _, err := d.drainStores(ctx); err != nil {
+		if _, err := d.drainStores(d.ctx); err != nil {
 			d.skip(err, string(measure.AckedLost), report.SizeExactWithin)
 			return
 		}
-		d.checkQuiesce(ctx, q)
-	}()
-	return happening{hit: "every store", blocksChecks: func() bool { <-checked; return false }, undo: func() error {
+		d.checkQuiesce(d.ctx, q)
+	})
+	return happening{hit: "every store", undo: func() error {
 		due := d.clock.Now()
-		<-checked
+		select {
+		case <-checked:
+		case <-d.loadEnded:
+			d.notef("events[%d] lasted until the load ended, to finish its checks", active.Index)
+			return nil
+		}
 		if longer := d.clock.Now() - due; longer > roundPeriod {
 			d.notef("events[%d] lasted %.1f s longer, to finish its checks", active.Index, longer.Seconds())
 		}

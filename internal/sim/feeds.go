@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -35,16 +36,31 @@ func (r *run) waitForFeeds() error {
 	ctx, cancel := context.WithTimeoutCause(r.ctx, readyWait, errors.New("gave up waiting for the feed servers"))
 	defer cancel()
 	r.waitForShards(ctx)
-	// A server that lags by more than this at the start would spoil the first window.
+	// A server that lags by more than this at the start would spoil the first window. On a machine
+	// that is too slow for it, the load starts once waiting no longer helps.
 	const current = 500 * time.Millisecond
+	for before := measure.Never; ; {
+		lag, err := r.timeFeeds(ctx)
+		if err != nil || lag < current || lag >= before {
+			return err
+		}
+		before = lag
+	}
+}
+
+// timeFeeds returns how far the feed servers lag, once they are all resolved past the present moment.
+func (r *run) timeFeeds(ctx context.Context) (time.Duration, error) {
+	var began region.Timestamp
 	for {
 		resolved, err := r.feedServers(ctx)
-		now, timeErr := r.client.Timestamp(ctx)
-		if timeErr == nil && len(resolved) >= max(len(r.crew.feeds), 1) && now.Time().Sub(slices.Min(resolved).Time()) < current {
-			return nil
+		if now, timeErr := r.client.Timestamp(ctx); timeErr == nil {
+			began = cmp.Or(began, now)
+			if len(resolved) >= max(len(r.crew.feeds), 1) && slices.Min(resolved) >= began {
+				return now.Time().Sub(slices.Min(resolved).Time()), nil
+			}
 		}
 		if !r.sleepUntil(ctx, r.clock.Now()+probePause) {
-			return errors.Join(context.Cause(ctx), err)
+			return 0, errors.Join(context.Cause(ctx), err)
 		}
 	}
 }

@@ -329,6 +329,7 @@ func (r *run) finish() error {
 	checks.Go(func() error {
 		return r.crew.tolerate(r.crew.loads, func(p *process) error { return p.call(r.ctx, "WaitForRouters", none, nil) })
 	})
+	r.director.checking.Wait()
 	if err != nil {
 		r.skip(err, string(measure.AckedLost), report.SizeExactWithin, string(measure.StaleWatches), string(measure.StaleRoutes))
 	} else {

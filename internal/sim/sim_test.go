@@ -195,6 +195,8 @@ func TestOverlappingEventsLeaveTheChecksPossible(t *testing.T) {
 		"a quiesce under a frozen host": `{"at_s": 1, "do": "pause", "target": "store_host", "for_s": 1.5}, {"at_s": 1.2, "do": "quiesce", "for_s": 0.1}`,
 		"a restart that needs a replica that is gone for good": `{"at_s": 1, "do": "kill", "target": "follower"},
 			{"at_s": 2, "do": "kill", "target": "leader", "for_s": 0.1}`,
+		"such a restart as the load ends": `{"at_s": 1, "do": "kill", "target": "follower"},
+			{"at_s": 2.9999, "do": "kill", "target": "leader", "for_s": 0.1}`,
 		"a quiesce that ends during another's checks": `{"at_s": 1, "do": "quiesce", "for_s": 1}, {"at_s": 1.96, "do": "quiesce", "for_s": 0.5}`,
 		"two events that stop every store": `{"at_s": 1, "do": "kill", "target": "stores", "fraction": 0.8, "takeover_ms": 2000},
 			{"at_s": 1, "do": "kill", "target": "stores", "fraction": 0.8, "takeover_ms": 2000}`,
