@@ -3,6 +3,7 @@ package backups
 import (
 	"context"
 	"io"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -40,7 +41,14 @@ func TestABackupLeavesAReplicaWhoseDiskHangs(t *testing.T) {
 	mend := sync.OnceFunc(disk.Unlock)
 	defer mend()
 	require.NoError(t, backUp(client.Config{Endpoints: []string{learner.Addr}, Timeout: harness.Patience}))
+	alone := client.Config{Endpoints: []string{learner.Addr}, OnlyEndpoints: true, Timeout: time.Second}
+	require.Eventually(t, func() bool {
+		err := backUp(alone)
+		return err != nil && strings.Contains(err.Error(), "disk hangs")
+	}, harness.Patience, 20*time.Millisecond)
+	c.AwaitStatus("its disk has")
+
 	mend()
-	alone := client.Config{Endpoints: []string{learner.Addr}, OnlyEndpoints: true, Timeout: harness.Patience}
+	alone.Timeout = harness.Patience
 	require.NoError(t, backUp(alone))
 }
