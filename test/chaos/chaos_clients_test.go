@@ -58,18 +58,20 @@ func (w *chaos) startClients() (stop func()) {
 	ctx, cancel := context.WithCancel(w.t.Context())
 	var clients sync.WaitGroup
 	for i := range chaosKeys {
-		clients.Go(func() { w.use(ctx, i) })
+		clients.Go(func() { w.use(ctx, w.generator("key", i), i) })
 	}
-	for _, keys := range watched {
-		clients.Go(func() { w.subscribe(ctx, keys) })
+	for i, keys := range watched {
+		clients.Go(func() { w.subscribe(ctx, w.generator("subscriber", i), keys) })
 	}
-	clients.Go(func() { harness.Every(ctx, 300*time.Millisecond, func() { w.replay(ctx) }) })
-	for _, call := range []func(context.Context, *client.Client){w.takeTimestamp, w.lookUp, w.orderAnything} {
+	replays := w.generator("replays", 0)
+	clients.Go(func() { harness.Every(ctx, 300*time.Millisecond, func() { w.replay(ctx, replays) }) })
+	for i, call := range []func(context.Context, *rand.Rand, *client.Client){w.takeTimestamp, w.lookUp, w.orderAnything} {
+		rng := w.generator("caller", i)
 		clients.Go(func() {
 			harness.Every(ctx, 30*time.Millisecond, func() {
 				brief, cancel := context.WithTimeout(ctx, time.Second)
 				defer cancel()
-				call(brief, w.current.Load().Client)
+				call(brief, rng, w.current.Load().Client)
 			})
 		})
 	}
@@ -82,22 +84,22 @@ func (w *chaos) startClients() (stop func()) {
 }
 
 // use reads a key before each write, which would hide a loss. It also asks stores that should not have it, and writes some keys seldom.
-func (w *chaos) use(ctx context.Context, i int) {
+func (w *chaos) use(ctx context.Context, rng *rand.Rand, i int) {
 	var store uint64
 	harness.Every(ctx, 50*time.Millisecond, func() {
-		if store == 0 || rand.N(5) == 0 {
-			store = 1 + rand.N(w.lastStore.Load())
+		if store == 0 || rng.IntN(5) == 0 {
+			store = 1 + rng.Uint64N(w.lastStore.Load())
 		}
 		asked := store
-		if store = w.access(ctx, access{store: asked, key: chaosKey(i)}); store == asked && rand.N([]int{2, 2, 30}[i%3]) == 0 {
-			store = w.access(ctx, access{store: asked, key: chaosKey(i), value: fmt.Sprintf("%016x", rand.Uint64()), write: true})
+		if store = w.access(ctx, rng, access{store: asked, key: chaosKey(i)}); store == asked && rng.IntN([]int{2, 2, 30}[i%3]) == 0 {
+			store = w.access(ctx, rng, access{store: asked, key: chaosKey(i), value: fmt.Sprintf("%016x", rng.Uint64()), write: true})
 		}
 	})
 }
 
 // access records one request. It returns the store that answered, or that it was redirected to, or else 0.
-func (w *chaos) access(ctx context.Context, a access) (owner uint64) {
-	ctx, cancel := context.WithTimeout(ctx, 200*time.Millisecond<<rand.N(4))
+func (w *chaos) access(ctx context.Context, rng *rand.Rand, a access) (owner uint64) {
+	ctx, cancel := context.WithTimeout(ctx, 200*time.Millisecond<<rng.IntN(4))
 	defer cancel()
 	a.call = w.now()
 	status, answer, location := send(ctx, map[bool]string{true: http.MethodPut, false: http.MethodGet}[a.write], "http://"+w.address(a.store, 0)+"/keys/"+a.key, a.value)
@@ -128,7 +130,7 @@ func (w *chaos) access(ctx context.Context, a access) (owner uint64) {
 	return owner
 }
 
-func (w *chaos) takeTimestamp(ctx context.Context, c *client.Client) {
+func (w *chaos) takeTimestamp(ctx context.Context, _ *rand.Rand, c *client.Client) {
 	call := w.now()
 	if at, err := c.Timestamp(ctx); err == nil && c == w.current.Load().Client {
 		taken := stamp{during: during{call, w.now()}, at: at}
@@ -136,22 +138,22 @@ func (w *chaos) takeTimestamp(ctx context.Context, c *client.Client) {
 	}
 }
 
-func (w *chaos) lookUp(ctx context.Context, c *client.Client) {
-	call, key := w.now(), chaosKey(rand.N(chaosKeys))
+func (w *chaos) lookUp(ctx context.Context, rng *rand.Rand, c *client.Client) {
+	call, key := w.now(), chaosKey(rng.IntN(chaosKeys))
 	if span, err := c.Locate(ctx, []byte(key)); err == nil && !span.IsGap() && !span.Unconfirmed() {
 		found := lookup{during{call, w.now()}, key, span.ID, span.Epoch}
 		w.note(func() { w.lookups = append(w.lookups, found) })
 	}
 }
 
-func (w *chaos) orderAnything(ctx context.Context, c *client.Client) {
-	at, to := rand.N(chaosKeys), 1+rand.N(w.lastStore.Load())
+func (w *chaos) orderAnything(ctx context.Context, rng *rand.Rand, c *client.Client) {
+	at, to := rng.IntN(chaosKeys), 1+rng.Uint64N(w.lastStore.Load())
 	span, err := c.Locate(ctx, []byte(chaosKey(at)))
 	if err != nil || span.IsGap() || w.calm.Load() {
 		return
 	}
 	order := client.Order{Region: span.Region, Steps: client.MoveSteps(&span.Region, []uint64{to}, to)}
-	switch rand.N(5) {
+	switch rng.IntN(5) {
 	case 0:
 		order.Steps = []client.Step{{Kind: client.Split, Keys: [][]byte{[]byte(chaosKey(at))}}}
 	case 1:
@@ -161,7 +163,7 @@ func (w *chaos) orderAnything(ctx context.Context, c *client.Client) {
 		}
 		order.Other, order.Steps = next.Region, append(client.MoveSteps(&span.Region, []uint64{next.Leader}, next.Leader), client.Step{Kind: client.Merge})
 	}
-	if id, err := c.AddOrder(ctx, order); err == nil && rand.N(8) == 0 {
+	if id, err := c.AddOrder(ctx, order); err == nil && rng.IntN(8) == 0 {
 		_ = c.CancelOrder(ctx, id)
 	}
 }
@@ -170,7 +172,7 @@ func (w *chaos) orderAnything(ctx context.Context, c *client.Client) {
 var watched = []keyRange{{}, {"k00", "k01"}, {"k02", "k03"}, {"k04", "k06"}, {"k08", "k09"}, {"k10", ""}}
 
 // subscribe keeps a copy as the manual says: it resumes from the last resolved timestamp, and starts afresh when that has expired.
-func (w *chaos) subscribe(ctx context.Context, keys keyRange) {
+func (w *chaos) subscribe(ctx context.Context, rng *rand.Rand, keys keyRange) {
 	var s *stream
 	harness.Every(ctx, 50*time.Millisecond, func() {
 		if s == nil || s.expired || s.resolved() == 0 {
@@ -182,7 +184,7 @@ func (w *chaos) subscribe(ctx context.Context, keys keyRange) {
 			s = w.newStream(keys, stamp{during: during{call: call}, at: now})
 		}
 		// Some sessions are short, so that it also resumes.
-		batches := 20 << rand.N(8)
+		batches := 20 << rng.IntN(8)
 		err := w.follow(ctx, s, func(resolved region.Timestamp) bool {
 			w.note(func() { w.resolved[keys] = max(w.resolved[keys], resolved) })
 			batches--
@@ -193,11 +195,11 @@ func (w *chaos) subscribe(ctx context.Context, keys keyRange) {
 }
 
 // replay reads one key's feed from any timestamp of the run until the latest, as a subscriber does that has been away.
-func (w *chaos) replay(ctx context.Context) {
+func (w *chaos) replay(ctx context.Context, rng *rand.Rand) {
 	var taken []stamp
 	if w.note(func() { taken = w.stamps }); len(taken) > 0 {
-		i := rand.N(chaosKeys)
-		s := w.newStream(keyRange{chaosKey(i), chaosKey(i + 1)}, taken[rand.N(len(taken))])
+		i := rng.IntN(chaosKeys)
+		s := w.newStream(keyRange{chaosKey(i), chaosKey(i + 1)}, taken[rng.IntN(len(taken))])
 		_ = w.follow(ctx, s, func(resolved region.Timestamp) bool { return resolved < taken[len(taken)-1].at })
 	}
 }

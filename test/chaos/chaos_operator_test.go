@@ -165,6 +165,7 @@ func (w *chaos) mendReplicas() {
 
 // mend ends the faults, and does as the status says until it is healthy and everything serves.
 func (w *chaos) mend() {
+	defer w.drawApart()()
 	w.say("the operator comes")
 	w.mendReplicas()
 	if w.rng.IntN(2) == 0 {
@@ -246,6 +247,7 @@ func (w *chaos) bypassRelay(store uint64) (done bool) {
 
 // giveUp mostly saves the 30 s until a store counts as down, by leaving it nothing in the map.
 func (w *chaos) giveUp() {
+	defer w.drawApart()()
 	for _, id := range slices.Sorted(maps.Keys(w.lost)) {
 		n := w.lost[id]
 		w.await(func() string {
@@ -336,6 +338,7 @@ func (w *chaos) removeRetiring() {
 
 // survey gives keys up only when a first survey has said that it must, and records what the second says of them.
 func (w *chaos) survey(wait string) {
+	defer w.drawApart()()
 	line := []string{"survey", "--json", "--wait=" + wait}
 	if w.closure() != nil {
 		roster := strings.ReplaceAll(strings.Trim(fmt.Sprint(slices.Sorted(maps.Keys(w.nodes))), "[]"), " ", ",")
@@ -407,7 +410,7 @@ func (w *chaos) requireOneOwnerEach() {
 				return fmt.Sprint("a route to ", chaosKey(i))
 			}
 			for id := range w.nodes {
-				if w.access(w.t.Context(), access{store: id, key: chaosKey(i)}) != span.Leader {
+				if w.access(w.t.Context(), w.rng, access{store: id, key: chaosKey(i)}) != span.Leader {
 					return fmt.Sprintf("store %d to agree that store %d has %s", id, span.Leader, chaosKey(i))
 				}
 			}

@@ -40,8 +40,8 @@ var (
 )
 
 // A run has three replicas, a feed server, example nodes and sometimes a gateway, under reads, writes, orders and subscribers. Each round brings
-// a few faults, and then an honest operator does as the commands say until everything serves. The seed picks the faults,
-// and the machine decides what they interrupt.
+// a few faults, and then an honest operator does as the commands say until everything serves. A seed always brings the same
+// faults in the same order, and the machine decides what they interrupt.
 func TestChaos(t *testing.T) {
 	t.Parallel()
 	binary := harness.BuildExample(t, "node")
@@ -54,13 +54,13 @@ func TestChaos(t *testing.T) {
 			defer w.judge()
 			defer stop()
 			w.mend()
-			for range *chaosRounds {
+			for round := range *chaosRounds {
 				for range 2 + w.rng.IntN(4) {
 					w.dawdle()
 					if w.rng.IntN(2) == 0 {
 						w.keepCopies()
 					}
-					chaosFaults[w.rng.IntN(len(chaosFaults))](w)
+					w.bringFault(round)
 				}
 				w.dawdle()
 				w.mend()
@@ -142,7 +142,9 @@ var chaosFaults = []func(*chaos){
 
 // chaos is one run. Its faults and its operator share a goroutine.
 type chaos struct {
-	t      *testing.T
+	t    *testing.T
+	seed uint64
+	// rng is that of the step in hand: see drawApart.
 	rng    *rand.Rand
 	binary string
 	began  time.Time
@@ -227,7 +229,7 @@ const (
 
 func startChaos(t *testing.T, binary string, seed uint64) *chaos {
 	w := &chaos{
-		t: t, rng: rand.New(rand.NewPCG(seed, 0)), binary: binary, began: time.Now(), host: harness.OwnLoopback(), patient: seed%10 == 9,
+		t: t, seed: seed, rng: rand.New(rand.NewPCG(seed, 0)), binary: binary, began: time.Now(), host: harness.OwnLoopback(), patient: seed%10 == 9,
 		record: record{cutOff: map[uint64]during{}}, served: map[string]access{}, resolved: map[keyRange]region.Timestamp{}, feedErrors: map[keyRange]error{},
 		holding: map[uint64]heldAt{}, nodes: map[uint64]*chaosNode{}, lost: map[uint64]*chaosNode{},
 	}
@@ -352,6 +354,7 @@ func (w *chaos) copyOf(dir string) string {
 
 // keepCopies takes what a snapshot of one node's disk and of one replica's would hold, and a backup.
 func (w *chaos) keepCopies() {
+	defer w.drawApart()()
 	c, n := w.current.Load(), w.anyNode()
 	n.freeze()
 	n.copies = append(n.copies, w.copyOf(n.dir))
@@ -675,6 +678,7 @@ func (w *chaos) restore() {
 
 // refound runs a command that prepares a new cluster, and moves the stores there.
 func (w *chaos) refound(line []string, runsOn bool, call time.Duration) {
+	defer w.drawApart()()
 	old, dir := w.current.Load(), w.t.TempDir()
 	w.say("%v, and the old cluster runs on: %v", line, runsOn)
 	w.endSurveys()
