@@ -67,6 +67,25 @@ func (s *store) heartbeat() {
 	})
 }
 
+// count is a chore, so that the store's reports never wait for the loop.
+func (s *store) count() {
+	s.post(func() {
+		var leader, voter int64
+		for _, g := range s.copies {
+			if g.mayReport() {
+				leader++
+			}
+			if slices.Contains(g.voters(), s.id) {
+				voter++
+			}
+		}
+		s.leaderOf.Store(leader)
+		s.voterOf.Store(voter)
+	})
+}
+
+func (s *store) regions() (leader, peer int) { return int(s.leaderOf.Load()), int(s.voterOf.Load()) }
+
 // measure reads the regions that have changed, which is good enough for an example.
 func (s *store) measure() {
 	s.readEach(s.find(func(g *group) bool { return g.leads && g.size.index != g.Applied.Index }), func(st state) {

@@ -109,13 +109,14 @@ func (s *store) serve() error {
 	s.running.Go(func() { s.stop(web.Serve(listener)) })
 	s.running.Go(s.stamp)
 	s.every(time.Second, s.measure)
+	s.every(time.Second, s.count)
 	s.every(time.Second, s.sweep)
 	s.every(time.Second, s.noteAbsentees)
 	s.every(s.discardEvery, s.discard)
 	s.every(10*time.Second, s.heartbeat)
 	s.running.Go(func() {
 		s.stop(s.cluster.RunStore(s.life, client.StoreConfig{
-			ID: s.id, Capacity: s.room, Obey: s.obey, SwapsPeers: true, Holder: holder{s}, Vacant: s.isVacant, Meter: &s.meter,
+			ID: s.id, Capacity: s.room, Obey: s.obey, SwapsPeers: true, Holder: holder{s}, Vacant: s.isVacant, Meter: &s.meter, Regions: s.regions,
 		}))
 	})
 	return nil

@@ -41,6 +41,8 @@ type store struct {
 	txns     atomic.Uint64
 	standing atomic.Pointer[client.Standing]
 	vacant   atomic.Bool
+	// leaderOf and voterOf are what count last found.
+	leaderOf, voterOf atomic.Int64
 	// asking has the stores that sweep is asking.
 	asking sync.Map
 

@@ -25,6 +25,9 @@ type StoreConfig struct {
 	ID uint64
 	// Capacity, if set, returns the size of the store's disk and the room left. While it fails, the store does not report.
 	Capacity func() (total, available uint64, err error)
+	// Regions, if set, returns how many regions the store leads, and of how many it is a voting peer, those included.
+	// A cordon waits while the map shows fewer, as it does after a wrong report. They may be a second old.
+	Regions func() (leader, peer int)
 	// Meter, if set, gives the store's load, by which a planner cools hot spots and takes leaders off a slow store.
 	Meter *Meter
 	// OnDraining, if set, is called after each report with whether the store is being drained.
@@ -140,6 +143,10 @@ func (r *storeRun) request(orders []*quarryv1.Order) (request *quarryv1.ReportSt
 			return nil, false
 		}
 		request.CapacityBytes, request.AvailableBytes = total, min(available, total)
+	}
+	if r.Regions != nil {
+		leader, peer := r.Regions()
+		request.LeaderRegions, request.PeerRegions = uint64(leader), uint64(peer)
 	}
 	if r.Meter != nil {
 		if request.Load = r.Meter.Report(); request.GetLoad() != nil && !r.warm {

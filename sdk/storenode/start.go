@@ -81,10 +81,16 @@ func (n *Node) start() error {
 		defer witnessed()
 		n.stop(c.RunStore(n.life, client.StoreConfig{
 			ID: store.ID, Capacity: n.config.Capacity, Meter: &n.meter, Obey: n.Obey, Holder: holder{n}, Vacant: n.vacant, OnDraining: n.draining.Store,
-			OnWitnessed: witnessed,
+			OnWitnessed: witnessed, Regions: n.regions,
 		}))
 	})
 	return nil
+}
+
+// regions counts those that the store serves, of which it is the leader and the only peer.
+func (n *Node) regions() (leader, peer int) {
+	served := len(n.view.Load().served)
+	return served, served
 }
 
 // vacant is the store's word that it can be removed.

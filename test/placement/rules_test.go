@@ -67,6 +67,19 @@ func startZones(t *testing.T, config localcluster.Config) *harness.Rig {
 	return c
 }
 
+// startHeartbeats has the leaders repeat what the map says of their regions.
+func startHeartbeats(c *harness.Rig) {
+	reporter := c.Client.NewReporter(client.ReporterConfig{})
+	c.T.Cleanup(reporter.Close)
+	harness.InBackground(c.T, 200*time.Millisecond, func(ctx context.Context) {
+		for span, err := range c.Client.Scan(ctx, region.Range{}, region.Filter{}) {
+			if err == nil {
+				_ = reporter.Heartbeat(&region.Report{Region: span.Clone()}, 0)
+			}
+		}
+	})
+}
+
 func awaitRulesMet(c *harness.Rig) {
 	c.T.Helper()
 	c.RepeatUntil("rule list", func(printed string) bool { return !strings.Contains(printed, "unmet") })
@@ -122,13 +135,14 @@ func TestARangeIsScatteredAndAStoreCordonedWithNoPlanner(t *testing.T) {
 	})
 	require.Contains(t, c.Typed("scan"), "import/055")
 
+	startHeartbeats(c)
 	c.Typed("store cordon 1")
 	totals, _, err := c.Client.StoreTotals(t.Context())
 	require.NoError(t, err)
 	require.Zero(t, totals[0].LeaderRegions)
 	require.EqualValues(t, 6+2, totals[0].PeerRegions)
 	harness.Fails(t, "store 1 is cordoned", c.Aimed("order", "transfer", "1", "1")...)
-	harness.Fails(t, "not ready to be stopped", c.Aimed("store", "cordon", "2", "--wait=2s")...)
+	harness.Fails(t, "not ready to be stopped", c.Aimed("store", "cordon", "2", "--wait=6s")...)
 	c.Typed("store uncordon 1")
 	c.Typed("store cordon 2")
 

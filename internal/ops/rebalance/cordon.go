@@ -13,11 +13,15 @@ import (
 	"quarry.example/quarry/server/internal/ops/keytext"
 )
 
+// noticeTime is how long a leader may take to count a silent peer as lagging, and a store to count its regions.
+const noticeTime = 2 * time.Second
+
 // AwaitCordon waits until a cordoned store can be stopped: it leads nothing, no order will change that, and each of its
-// regions of three peers or more has a healthy majority elsewhere, on stores that have spoken since the call began.
+// regions of three peers or more has a healthy majority elsewhere. The map may be late or wrong, so the store itself,
+// those regions' leaders and their other peers must all bear it out, in reports from at least noticeTime after the call began.
 // If no planner is running, it moves the leaders itself.
 func AwaitCordon(ctx context.Context, c *client.Client, store uint64, waiting func(what string)) error {
-	w := &cordonWait{store: store, heard: map[uint64]time.Time{}, words: map[uint64]int{}}
+	w := &cordonWait{store: store, noticed: time.Now().Add(noticeTime), heard: map[uint64]time.Time{}, words: map[uint64]int{}}
 	return await(ctx, waiting, func() (string, error) { return w.look(ctx, c) })
 }
 
@@ -25,15 +29,21 @@ func AwaitCordon(ctx context.Context, c *client.Client, store uint64, waiting fu
 type cordonWait struct {
 	store uint64
 	roster
-	// words counts how often each store's time in heard has changed. beganMillis is the latest of the first of those times.
+	// counting is set by the first look that begins after noticed.
+	noticed  time.Time
+	counting bool
+	// words counts how often each store's time in heard has changed since that look. beganMillis is the latest time that it found.
 	heard       map[uint64]time.Time
 	words       map[uint64]int
 	beganMillis int64
 	// underWay has, by region, the orders whose present step can no longer be held back.
 	underWay map[uint64]*client.Order
+	// mapped is how many regions of the last scan have the store as a peer.
+	mapped uint64
 }
 
 func (w *cordonWait) look(ctx context.Context, c *client.Client) (awaited string, err error) {
+	late := time.Now().After(w.noticed)
 	// The orders come first, so that one which ends meanwhile is seen in the map.
 	orders, ordersErr := c.Orders(ctx)
 	stores, storesErr := c.Stores(ctx)
@@ -41,7 +51,9 @@ func (w *cordonWait) look(ctx context.Context, c *client.Client) (awaited string
 	if err = cmp.Or(ordersErr, storesErr, err); err != nil {
 		return "", err
 	}
-	if w.note(stores, orders); !w.isCordoned(w.store) {
+	w.note(stores, orders)
+	w.counting = late
+	if !w.isCordoned(w.store) {
 		return "", errors.New("its cordon has been ended meanwhile")
 	}
 	leads, awaited, err := w.scan(ctx, c, region.Filter{Store: w.store})
@@ -58,12 +70,35 @@ func (w *cordonWait) look(ctx context.Context, c *client.Client) (awaited string
 		// Only a scan of everything shows the gaps.
 		_, awaited, err = w.scan(ctx, c, region.Filter{})
 	}
-	return awaited, err
+	if err != nil || awaited != "" {
+		return awaited, err
+	}
+	return w.awaitedOfMap(ctx, c)
+}
+
+// awaitedOfMap says what is needed before the map can be believed, which a wrong report may have left without a gap.
+func (w *cordonWait) awaitedOfMap(ctx context.Context, c *client.Client) (string, error) {
+	const advice = ". If that lasts, `quarry status` says what to do"
+	survey, err := c.SurveyStatus(ctx)
+	switch own := w.byID[w.store]; {
+	case err != nil:
+		return "", err
+	case len(survey.Refused) > 0:
+		return fmt.Sprintf("the map to show the regions of store %d, which it keeps refusing"+advice, survey.Refused[0]), nil
+	case !own.TakesOrders || w.isSilent(w.store):
+		return "", nil
+	case !w.hasSpoken(w.store):
+		return "the store to be heard from", nil
+	case own.LeaderRegions > 0 || own.PeerRegions > w.mapped:
+		return "the map to show all the regions that the store says it has" + advice, nil
+	default:
+		return "", nil
+	}
 }
 
 func (w *cordonWait) note(stores []client.Store, orders []client.Order) {
 	for _, s := range stores {
-		if w.byID == nil {
+		if !w.counting {
 			w.beganMillis = max(w.beganMillis, s.Heard.UnixMilli())
 		} else if !s.Heard.Equal(w.heard[s.ID]) {
 			w.words[s.ID]++
@@ -80,10 +115,15 @@ func (w *cordonWait) note(stores []client.Store, orders []client.Order) {
 
 // scan returns whether the store leads a region, and what keeps it from being stopped.
 func (w *cordonWait) scan(ctx context.Context, c *client.Client, filter region.Filter) (leads bool, awaited string, _ error) {
+	w.mapped = 0
 	for span, err := range c.Scan(ctx, region.Range{}, filter) {
-		switch {
-		case err != nil:
+		if err != nil {
 			return false, "", err
+		}
+		if slices.Contains(span.Peers, w.store) {
+			w.mapped++
+		}
+		switch {
 		case span.Leader == w.store && len(span.Peers) == 1:
 			return false, "", fmt.Errorf("region %d has no other peer to lead it: drain the store, or do without those keys while it is stopped", span.ID)
 		case span.Leader == w.store:
@@ -114,8 +154,12 @@ func (w *cordonWait) awaitedBy(span *region.Span) string {
 		}
 		return fmt.Sprintf("region %d to have a majority without it: another peer is silent or lagging", span.ID)
 	}
-	if tooFewWithout(func(peer uint64) bool { return !w.hasSpoken(peer, span) }) {
+	if tooFewWithout(func(peer uint64) bool { return w.byID[peer].TakesOrders && !w.hasSpoken(peer) }) {
 		return "the other peers of its regions to be heard from"
+	}
+	// A peer may reach the replicas and not its leader, which only that leader can tell.
+	if !w.counting || span.HeardMillis <= w.beganMillis {
+		return "the next heartbeats of its regions"
 	}
 	if o := w.underWay[span.ID]; o != nil && o.Step().Kind == client.RemovePeer && slices.Contains(left, o.Step().Store) && 2*(len(left)-1) <= len(span.Peers)-1 {
 		return fmt.Sprintf("order %d, which drops a peer that region %d would need, to end or be cancelled", o.ID, span.ID)
@@ -123,8 +167,5 @@ func (w *cordonWait) awaitedBy(span *region.Span) string {
 	return ""
 }
 
-// hasSpoken needs two words, since the first may have been on its way when the wait began. A store that takes no orders
-// need not report, so the region's leader may speak for it.
-func (w *cordonWait) hasSpoken(peer uint64, span *region.Span) bool {
-	return w.words[peer] >= 2 || !w.byID[peer].TakesOrders && span.HeardMillis > w.beganMillis
-}
+// hasSpoken needs two words, since the first may have been on its way already.
+func (w *cordonWait) hasSpoken(store uint64) bool { return w.words[store] >= 2 }

@@ -297,6 +297,9 @@ type ReportStoreRequest struct {
 	VacantAt *Mark `protobuf:"bytes,130,opt,name=vacant_at,json=vacantAt,proto3" json:"vacant_at,omitempty"`
 	// The revision of the roll that its folder has saved.
 	KeptRoll uint64 `protobuf:"varint,7,opt,name=kept_roll,json=keptRoll,proto3" json:"kept_roll,omitempty"`
+	// How many regions it leads, and of how many it is a voting peer, those included. A cordon waits while the map shows fewer.
+	LeaderRegions uint64 `protobuf:"varint,8,opt,name=leader_regions,json=leaderRegions,proto3" json:"leader_regions,omitempty"`
+	PeerRegions   uint64 `protobuf:"varint,9,opt,name=peer_regions,json=peerRegions,proto3" json:"peer_regions,omitempty"`
 	// Only the leader keeps this, and it is not saved.
 	Load          *LoadReport `protobuf:"bytes,380,opt,name=load,proto3" json:"load,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -413,6 +416,20 @@ func (x *ReportStoreRequest) GetVacantAt() *Mark {
 func (x *ReportStoreRequest) GetKeptRoll() uint64 {
 	if x != nil {
 		return x.KeptRoll
+	}
+	return 0
+}
+
+func (x *ReportStoreRequest) GetLeaderRegions() uint64 {
+	if x != nil {
+		return x.LeaderRegions
+	}
+	return 0
+}
+
+func (x *ReportStoreRequest) GetPeerRegions() uint64 {
+	if x != nil {
+		return x.PeerRegions
 	}
 	return 0
 }
@@ -1594,7 +1611,7 @@ const file_quarry_v1_store_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"4\n" +
 	"\x16SetStoreLabelsResponse\x12\x1a\n" +
-	"\bdiffered\x18A \x01(\bR\bdiffered\"\x9d\x04\n" +
+	"\bdiffered\x18A \x01(\bR\bdiffered\"\xe7\x04\n" +
 	"\x12ReportStoreRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x06R\asession\x12%\n" +
@@ -1608,7 +1625,9 @@ const file_quarry_v1_store_proto_rawDesc = "" +
 	"\x06answer\x18B \x01(\v2\x19.quarry.v1.RollCallAnswerR\x06answer\x120\n" +
 	"\asurveys\x18\x96\x01 \x01(\v2\x15.quarry.v1.RespondentR\asurveys\x12-\n" +
 	"\tvacant_at\x18\x82\x01 \x01(\v2\x0f.quarry.v1.MarkR\bvacantAt\x12\x1b\n" +
-	"\tkept_roll\x18\a \x01(\x04R\bkeptRoll\x12*\n" +
+	"\tkept_roll\x18\a \x01(\x04R\bkeptRoll\x12%\n" +
+	"\x0eleader_regions\x18\b \x01(\x04R\rleaderRegions\x12!\n" +
+	"\fpeer_regions\x18\t \x01(\x04R\vpeerRegions\x12*\n" +
 	"\x04load\x18\xfc\x02 \x01(\v2\x15.quarry.v1.LoadReportR\x04loadJ\x06\b\x83\x01\x10\x84\x01\"T\n" +
 	"\x0eRollCallAnswer\x12\x1b\n" +
 	"\troll_call\x18\x01 \x01(\x04R\brollCall\x12%\n" +

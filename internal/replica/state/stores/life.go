@@ -19,6 +19,9 @@ type status struct {
 	swapsPeers              bool
 }
 
+// counts are a store's own word on its regions, which no wrong report of the map can change.
+type counts struct{ leaderRegions, peerRegions uint64 }
+
 func errRemoved(id uint64) error {
 	return refusal.Fenced.Because("store %d has been removed, and its ID cannot be used again", id)
 }
@@ -77,6 +80,9 @@ func (t *Table) Report(at rules.Step, request *quarryv1.ReportStoreRequest) (*qu
 		if s.keepsClaims || s.replicated {
 			t.hearRoll(s, request.GetKeptRoll(), response)
 		}
+	}
+	if at.Version >= rules.Version8 {
+		s.counts = counts{request.GetLeaderRegions(), request.GetPeerRegions()}
 	}
 	response.Orders, response.Cut = t.orders.Deliver(at, s.id)
 	response.NextMillis = wire.StoreReportPeriod(t.Count(), t.orders.Count() > 0).Milliseconds()

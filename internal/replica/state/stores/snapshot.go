@@ -46,6 +46,7 @@ func (t *Table) Sections() []rules.Section {
 		{Number: 138, Since: rules.Version7, Save: t.saveHistories, Load: t.loadHistories},
 		{Number: 139, Since: rules.Version7, Save: t.kin.saveClusters, Load: t.kin.loadClusters},
 		{Number: 143, Since: rules.Version7, Save: t.saveBackupClock, Load: t.loadBackupClock},
+		{Number: 148, Since: rules.Version8, Save: t.saveCounts, Load: t.loadCounts},
 	}
 }
 
@@ -122,5 +123,18 @@ func (t *Table) loadArrivals(d *wire.Decoder) {
 		s.keepsRoll, s.witnessed, s.returned = d.Uint() != 0, d.Uint() != 0, d.Uint() != 0
 		s.spares, s.brought.mark, s.exposed = d.Uint() != 0, region.Mark{Registration: d.Uint(), Saves: d.Uint()}, d.Uint()
 		rules.ReadEach(d, func() { s.disowns = append(s.disowns, d.Uint()) })
+	}
+}
+
+func (t *Table) saveCounts() (buf []byte) {
+	for _, s := range t.sorted {
+		buf = wire.AppendUints(buf, s.leaderRegions, s.peerRegions)
+	}
+	return buf
+}
+
+func (t *Table) loadCounts(d *wire.Decoder) {
+	for _, s := range t.sorted {
+		s.counts = counts{d.Uint(), d.Uint()}
 	}
 }
