@@ -44,6 +44,8 @@ type endpointFlags struct {
 type clusterFlags struct {
 	endpointFlags
 	Timeout time.Duration `default:"10s" positive:"" help:"How long to keep trying each call. Unless it is given, endpoints that all refuse connections fail at once."`
+	// only, unless 0, is the one cluster that the command may talk to.
+	only uint64
 }
 
 // connect returns a client, which the caller must close.
@@ -53,11 +55,12 @@ func (f *clusterFlags) connect(env *Env) (*client.Client, error) {
 			return nil, err
 		}
 	}
-	return connect(env, f.Endpoints, f.Timeout)
+	return connect(env, client.Config{Endpoints: f.Endpoints, Timeout: f.Timeout, ClusterID: f.only})
 }
 
-func connect(env *Env, endpoints []string, timeout time.Duration) (*client.Client, error) {
-	return client.New(client.Config{Endpoints: trimmed(endpoints), TLS: env.TLS, Timeout: timeout})
+func connect(env *Env, config client.Config) (*client.Client, error) {
+	config.Endpoints, config.TLS = trimmed(config.Endpoints), env.TLS
+	return client.New(config)
 }
 
 // trimmed removes, in place, the spaces that people type after commas.

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"quarry.example/quarry/client"
 	"quarry.example/quarry/server/internal/consensus"
 	"quarry.example/quarry/server/internal/ops/survey"
 )
@@ -25,7 +26,7 @@ func (cmd *initCmd) Run(ctx context.Context, env *Env) error {
 			return err
 		}
 	}
-	c, err := connect(env, addresses, cmd.Timeout)
+	c, err := connect(env, client.Config{Endpoints: addresses, Timeout: cmd.Timeout})
 	if err != nil {
 		return err
 	}

@@ -243,7 +243,7 @@ func (cmd *memberVouchCmd) Run(ctx context.Context, env *Env) error {
 	if err := consensus.CheckAddress(cmd.Address); err != nil {
 		return err
 	}
-	c, err := connect(env, []string{cmd.Address}, replayTimeout)
+	c, err := connect(env, client.Config{Endpoints: []string{cmd.Address}, Timeout: replayTimeout})
 	if err != nil {
 		return err
 	}

@@ -20,6 +20,7 @@ type watchCmd struct {
 	clusterFlags
 	rangeFlags
 	After         moment        `placeholder:"WHEN" help:"Start after this: a timestamp, a time such as 2027-01-02T15:04:05Z, or how long ago, such as 5m. Default: now, or the checkpoint of --name."`
+	Cluster       uint64        `placeholder:"ID" help:"Refuse any other cluster. Give it with a timestamp from an earlier watch, which a restored cluster may hand out again."`
 	Until         ending        `placeholder:"WHEN" help:"Stop once resolved this far, leaving out later changes. Takes what --after does; 0s is now. In both, a time includes the changes of its millisecond."`
 	Name          *string       `help:"Print a named subscription's changes from its checkpoint. Without --consume this only looks."`
 	Consume       bool          `env:"-" help:"Take the named subscription over, and add to each resolved line a receipt for \"quarry subscription confirm\"."`
@@ -62,12 +63,13 @@ func (cmd *watchCmd) Run(ctx context.Context, env *Env) error {
 		// A line that has been written may never be read, so printing confirms nothing.
 		options.Name, options.ManualCheckpoint, options.Peek = *cmd.Name, true, !cmd.Consume
 	}
+	cmd.only = cmd.Cluster
 	err = cmd.withClient(env, func(c *client.Client) error {
 		feed, until, err := cmd.subscribe(ctx, c, options)
 		if err != nil {
 			return err
 		}
-		fmt.Fprintf(env.Stderr, "Watching for changes after %d.\n", feed.After())
+		fmt.Fprintf(env.Stderr, "Watching for changes after %d. To resume, give --cluster %d with --after.\n", feed.After(), c.ClusterID())
 		if options.Peek {
 			fmt.Fprintln(env.Stderr, "This only looks: it neither moves the checkpoint nor keeps the subscription from expiring. To do so, use --consume and \"quarry subscription confirm\".")
 		}
