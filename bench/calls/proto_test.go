@@ -173,7 +173,7 @@ func (f *fixture) streams() []call {
 			request = new(quarryv1.ReportRequest)
 			for _, r := range reports {
 				r.Range, r.Peers = region.Range{}, nil
-				piece := &quarryv1.RegionReport{Region: wire.RegionToProto(&region.Span{Region: r.Region}), Counter: r.Counter, Short: true}
+				piece := &quarryv1.RegionReport{Seen: 1, Region: wire.RegionToProto(&region.Span{Region: r.Region}), Counter: r.Counter, Short: true}
 				request.Reports = append(request.Reports, &quarryv1.Report{Pieces: []*quarryv1.RegionReport{piece}})
 			}
 			return err

@@ -110,9 +110,6 @@ func (cmd *subscriptionCreateCmd) Run(ctx context.Context, env *Env) error {
 		if err != nil {
 			return err
 		}
-		if saved.WithContents != contents || len(saved.Parts) != len(parts) {
-			return errors.Join(errors.New("--contents, --parts and --split-at need every replica to be upgraded"), c.DropSubscription(ctx, cmd.Name))
-		}
 		return printSubscriptions(env, agreed, []client.NamedSubscription{saved})
 	})
 }

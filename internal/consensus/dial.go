@@ -49,10 +49,10 @@ func (n *Node) runLink(ctx context.Context, l *link) {
 		if h.Membership.Removed(l.id) {
 			retry = nil
 		}
-		c, r, err := n.connect(ctx, l.address, h, helloTimeout)
+		c, _, err := n.connect(ctx, l.address, h, helloTimeout)
 		if err == nil {
 			n.notify(func() { l.failure = nil })
-			err, wait = l.stream(ctx, c, r.TakesProbes, func(c *peerConn) error { return n.awaitPing(c, l.id) }), minRedial
+			err, wait = l.stream(ctx, c, func(c *peerConn) error { return n.awaitPing(c, l.id) }), minRedial
 			n.clock.Forget(l.id)
 		}
 		n.notify(func() {

@@ -35,10 +35,9 @@ type link struct {
 
 	mu sync.Mutex
 	// conn is nil while it is down.
-	conn        *linkConn
-	takesProbes bool
-	queue       []core.Message
-	bytes       int // of the entries in queue
+	conn  *linkConn
+	queue []core.Message
+	bytes int // of the entries in queue
 }
 
 // linkConn is one of a link's connections.
@@ -58,7 +57,7 @@ type linkConn struct {
 func (l *link) enqueue(m core.Message) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.conn == nil || m.Probe != nil && !l.takesProbes || len(l.queue) >= maxQueuedMessages || l.bytes >= maxQueuedBytes {
+	if l.conn == nil || len(l.queue) >= maxQueuedMessages || l.bytes >= maxQueuedBytes {
 		return false
 	}
 	for _, e := range m.Raft.GetEntries() {
@@ -106,14 +105,14 @@ func (l *link) write(c *linkConn, awaitRoom func() error) {
 	c.batch = c.batch[:0]
 }
 
-func (l *link) setConnected(conn *linkConn, takesProbes bool) {
+func (l *link) setConnected(conn *linkConn) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.conn, l.takesProbes, l.queue, l.bytes = conn, takesProbes, nil, 0
+	l.conn, l.queue, l.bytes = conn, nil, 0
 }
 
 // stream writes queued messages until the connection fails, and closes it.
-func (l *link) stream(ctx context.Context, peer *peerConn, takesProbes bool, awaitPing func(*peerConn) error) error {
+func (l *link) stream(ctx context.Context, peer *peerConn, awaitPing func(*peerConn) error) error {
 	ctx, fail := context.WithCancelCause(ctx)
 	c := &linkConn{peerConn: peer, socket: poll.SocketOf(peer.conn), fail: fail}
 	awaitRoom := ctx.Err
@@ -134,8 +133,8 @@ func (l *link) stream(ctx context.Context, peer *peerConn, takesProbes bool, awa
 	})
 	defer reader.Wait()
 	defer c.close()
-	l.setConnected(c, takesProbes)
-	defer l.setConnected(nil, false)
+	l.setConnected(c)
+	defer l.setConnected(nil)
 	for {
 		select {
 		case <-l.wake:

@@ -36,7 +36,7 @@ func TestAPeerThatStopsReadingHoldsUpNoSenderAndGetsAllThatWasKeptInOrder(t *tes
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	l, peer := &link{wake: wake.NewSignal()}, newPeerConn(ctx, untimed{&poll.Socket{TCPConn: near.(*net.TCPConn)}})
-	running.Go(func() { _ = l.stream(ctx, peer, true, func(*peerConn) error { <-ctx.Done(); return ctx.Err() }) })
+	running.Go(func() { _ = l.stream(ctx, peer, func(*peerConn) error { <-ctx.Done(); return ctx.Err() }) })
 	entries := []*pb.Entry{{Data: make([]byte, directBytes/2)}}
 	send := func(index uint64) bool {
 		defer l.flush()

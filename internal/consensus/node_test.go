@@ -362,10 +362,9 @@ func TestJSONBetweenReplicasKeepsItsReleasedNames(t *testing.T) {
 	var response core.RecoveryResponse
 	var handshake reply
 	for _, message := range []any{&greeting, &response, &handshake} {
-		require.NoError(t, json.Unmarshal([]byte(`{"Lineage": [{"ID": 9}], "KnowsLineages": true, "Life": 7}`), message))
+		require.NoError(t, json.Unmarshal([]byte(`{"Lineage": [{"ID": 9}], "Life": 7}`), message))
 	}
 	require.Len(t, greeting.Forks, 1)
-	require.True(t, handshake.KeepsForksApart)
 	require.EqualValues(t, 7, response.Incarnation)
 	require.EqualValues(t, 7, handshake.Incarnation)
 }

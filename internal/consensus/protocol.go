@@ -68,9 +68,7 @@ type reply struct {
 	Objection string `json:",omitempty"`
 	// Empty says that it holds no state, even if it has been given an ID.
 	Empty bool
-	// KeepsForksApart is always set. A replica of cluster version 5 that has forks asks for it.
-	KeepsForksApart bool `json:"KnowsLineages"`
-	// TakesProbes is always set. A release without it ends a connection that carries one.
+	// TakesProbes is always set. A replica of cluster version 7 sends none without it.
 	TakesProbes bool
 	core.Side
 }

@@ -75,7 +75,7 @@ func (n *Node) handshake(h hello, passesFor Caller) error {
 
 func (n *Node) reply(c *peerConn, h hello, refused error) error {
 	s := n.Status()
-	r := reply{Cluster: s.ClusterID, ID: s.ID, Incarnation: s.Incarnation, Phase: s.Phase, Seeded: s.Seeded, Newest: n.config.NewestVersion, KeepsForksApart: true}
+	r := reply{Cluster: s.ClusterID, ID: s.ID, Incarnation: s.Incarnation, Phase: s.Phase, Seeded: s.Seeded, Newest: n.config.NewestVersion}
 	r.Empty, r.TakesProbes = s.SnapshotIndex == 0, true
 	n.notify(func() {
 		r.Side = n.core.Side()

@@ -17,8 +17,8 @@ type versions struct {
 // meetVersion records what a member knows, and refuses one that could not apply the log.
 func (n *Node) meetVersion(id uint64, newest int) error {
 	if newest < n.config.OldestVersion {
-		return core.Refused("replica %d runs a release that is too old to work with this one: "+
-			"upgrade every replica to the release of cluster version %d first", id, n.config.OldestVersion)
+		return core.Refused("replica %d runs a release that is too old to work with this one: stop every replica and start them all "+
+			"on the new release, or first upgrade them all to the release of cluster version %d", id, n.config.OldestVersion)
 	}
 	n.notify(func() { n.versions.newest[id] = newest })
 	if reached := n.app.Version(); newest < reached {

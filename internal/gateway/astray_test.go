@@ -49,7 +49,7 @@ func TestALongSplitIsSavedThoughNewConnectionsGoAstray(t *testing.T) {
 	var split wire.ReportEncoder
 	for id := uint64(1); !isLong(len(split.Buf)); id++ {
 		keys := region.Range{Start: fmt.Appendf(nil, "%09d", id), End: fmt.Appendf(nil, "%09d", id+1)}
-		split.Add(&region.Report{Region: region.Region{ID: id, Range: keys, Epoch: region.Epoch{Version: 2}, Leader: 1, Peers: []uint64{1}}}, id > 1)
+		split.Add(&region.Report{Seen: 1, Region: region.Region{ID: id, Range: keys, Epoch: region.Epoch{Version: 2}, Leader: 1, Peers: []uint64{1}}}, id > 1)
 	}
 	store := framed.Dial(t.Context(), framed.Target{ID: 1, ClusterID: 7, Gateway: server.Address()}, framed.Options{})
 	_, err = store.CallWithin(t.Context(), wire.OpReport, split.Buf)

@@ -32,8 +32,8 @@ func ownRegions(store uint64, count, keyBytes int) ([]byte, *quarryv1.ReportRequ
 			ID: store<<32 + uint64(i), Range: region.Range{Start: key(i), End: key(i + 1)}, Epoch: region.Epoch{Version: 1},
 			Leader: store, Term: 1, Peers: []uint64{store},
 		}
-		encoder.Add(&region.Report{Region: r}, false)
-		piece := &quarryv1.RegionReport{Region: wire.RegionToProto(&region.Span{Region: r})}
+		encoder.Add(&region.Report{Seen: 1, Region: r}, false)
+		piece := &quarryv1.RegionReport{Seen: 1, Region: wire.RegionToProto(&region.Span{Region: r})}
 		request.Reports = append(request.Reports, &quarryv1.Report{Pieces: []*quarryv1.RegionReport{piece}})
 	}
 	return encoder.Buf, request

@@ -37,7 +37,7 @@ func forward(ctx context.Context, l *link, op wire.Op, store uint64, length int,
 	c := &session{server: &Server{replicas: newReplicas(Config{})}, conn: new(framedserver.Conn), link: l}
 	c.conn.Caller, c.conn.Intake = security.Unchecked(), framedserver.NewIntake()
 	var encoder wire.ReportEncoder
-	encoder.Add(&region.Report{Region: region.Region{Leader: store, Range: region.Range{Start: make([]byte, length)}}}, false)
+	encoder.Add(&region.Report{Seen: 1, Region: region.Region{Leader: store, Range: region.Range{Start: make([]byte, length)}}}, false)
 	c.forward(ctx, wire.Frame{Op: op, Body: encoder.Buf}, to, framedserver.Ticket{})
 }
 

@@ -65,7 +65,7 @@ func TestReportsKeepTheirOrderAroundALongOneWhilePingsPass(t *testing.T) {
 	for _, count := range []int{1, 40, 41, 2} {
 		var encoder wire.ReportEncoder
 		for i := range count {
-			encoder.Add(&region.Report{Region: region.Region{
+			encoder.Add(&region.Report{Seen: 1, Region: region.Region{
 				ID: uint64(i + 1), Epoch: region.Epoch{Version: 1}, Leader: 1, Peers: []uint64{1}, Range: region.Range{Start: make([]byte, 8<<10)},
 			}}, false)
 		}

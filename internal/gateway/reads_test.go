@@ -54,7 +54,7 @@ func TestAReportIsAnsweredInTheMiddleOfALookupsAnswer(t *testing.T) {
 	require.Eventually(t, func() bool { return server.Stats().Replicas == 1 }, time.Minute, time.Millisecond)
 
 	var batch wire.ReportEncoder
-	batch.Add(&region.Report{Region: region.Region{ID: 1, Epoch: region.Epoch{Version: 1}, Leader: 1, Peers: []uint64{1}}}, false)
+	batch.Add(&region.Report{Seen: 1, Region: region.Region{ID: 1, Epoch: region.Epoch{Version: 1}, Leader: 1, Peers: []uint64{1}}}, false)
 	target := framed.Target{ID: 1, ClusterID: 7, Gateway: server.Address()}
 	store, router := framed.Dial(t.Context(), target, framed.Options{}), framed.Dial(t.Context(), target, framed.Options{})
 	way := func(from *framed.Conn, op wire.Op, body []byte) string {

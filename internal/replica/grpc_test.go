@@ -27,7 +27,7 @@ func mapService(t *testing.T, address string) quarryv1.MapServiceClient {
 }
 
 func piece(id uint64, start, end string, version uint64) *quarryv1.RegionReport {
-	return &quarryv1.RegionReport{Region: &quarryv1.Region{
+	return &quarryv1.RegionReport{Seen: 1, Region: &quarryv1.Region{
 		Id: id, Range: &quarryv1.KeyRange{Start: []byte(start), End: []byte(end)}, Epoch: &quarryv1.Epoch{Version: version},
 		Leader: 1, Peers: []uint64{1}, Bytes: 5,
 	}}

@@ -30,7 +30,7 @@ func crowded(t *testing.T) (*budget.Budget, quarryv1.MapServiceClient) {
 
 func TestAReportStreamIsChargedForAMessageThatItCouldLeaveUnfinished(t *testing.T) {
 	reads, leaking := crowded(t)
-	piece := &quarryv1.RegionReport{Region: &quarryv1.Region{Id: 1, Range: &quarryv1.KeyRange{Start: make([]byte, 15<<10)}}}
+	piece := &quarryv1.RegionReport{Seen: 1, Region: &quarryv1.Region{Id: 1, Range: &quarryv1.KeyRange{Start: make([]byte, 15<<10)}}}
 	report := &quarryv1.Report{Pieces: []*quarryv1.RegionReport{piece}}
 	for range 300 {
 		// These fail once the connection is closed.

@@ -8,7 +8,6 @@ import (
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/hostport"
 	"quarry.example/quarry/internal/transport/refusal"
-	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/server/internal/replica/reading"
 	"quarry.example/quarry/server/internal/replica/state"
 	"quarry.example/quarry/server/internal/replica/state/stores"
@@ -22,10 +21,9 @@ func (s mapService) RegisterStore(ctx context.Context, request *quarryv1.Registe
 	if err := hostport.CheckAdvertised(request.GetStore().GetAddress()); err != nil {
 		return nil, err
 	}
-	// Only version 5 looks at this.
-	request.ByAdmin = security.PeerOf(ctx).Role == security.Admin
 	if folder := request.GetFolder(); folder != nil {
-		if s.state.Version() < state.Version6 {
+		// Older tables do not know their kin.
+		if s.state.Version() < state.OldestLive {
 			return nil, refusal.NotReady.Because("the replicas cannot keep a folder's marks until all of them have been upgraded")
 		}
 		folder.Foreign = folder.GetClusterId() != 0 && folder.GetClusterId() != s.node.ClusterID()
@@ -81,12 +79,10 @@ func (s mapService) AllocateTimestamps(ctx context.Context, request *quarryv1.Al
 }
 
 func (s mapService) ListStores(request *quarryv1.ListStoresRequest) (*quarryv1.ListStoresResponse, error) {
-	infers := request.GetWithRemoved_5()
-	stores, more := reading.TrimPage(s.state.ListStores(request.GetAfter(), request.GetWithRemoved() || infers, pageLimit(request.GetLimit(), reading.StoresPerPage)))
-	// Such a store then serves no region that it has loaded or had refused, takes none, and keeps whatever is leaving.
-	if infers && len(stores) > 0 && stores[0].GetUnaccounted() && s.state.Version() >= state.Version6 {
-		return nil, refusal.Invalid.Because("the map has been reset or restored, so it no longer shows who owns keys: upgrade this program, and then run `quarry survey`")
+	if request.GetWithRemoved_5() {
+		return nil, refusal.Invalid.Because("this program is built on Quarry v0.5.0, which is too old to work with these replicas: build it anew with their release")
 	}
+	stores, more := reading.TrimPage(s.state.ListStores(request.GetAfter(), request.GetWithRemoved(), pageLimit(request.GetLimit(), reading.StoresPerPage)))
 	response := &quarryv1.ListStoresResponse{Stores: stores, More: more, Closure: s.state.Closure()}
 	if store := request.GetRollFor(); store != 0 {
 		response.Roll = s.state.Roll(s.node.ClusterID(), store)

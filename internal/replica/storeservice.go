@@ -2,7 +2,6 @@ package replica
 
 import (
 	"context"
-	"slices"
 
 	"golang.org/x/sync/semaphore"
 
@@ -30,7 +29,6 @@ func (s storeService) SetStoreLabels(ctx context.Context, request *quarryv1.SetS
 }
 
 func (s storeService) ReportStore(ctx context.Context, request *quarryv1.ReportStoreRequest) (*quarryv1.ReportStoreResponse, error) {
-	request.SwapsPeers = request.GetSwapsPeers() && s.state.Version() >= state.Version6
 	return writing.WriteMessage(ctx, s.writes, state.ReportStore, request, new(quarryv1.ReportStoreResponse))
 }
 
@@ -52,9 +50,6 @@ func (s storeService) RemoveStore(ctx context.Context, request *quarryv1.RemoveS
 		return nil, err
 	}
 	defer s.checking.Release(1)
-	if s.state.Version() < state.Version6 {
-		return nil, refusal.Invalid.Because("no store can be removed until every replica has been upgraded")
-	}
 	down, err := storelife.CheckRemoval(ctx, s.state, request.GetStore(), request.GetGiveUpKeys())
 	if err != nil {
 		return nil, err
@@ -82,11 +77,6 @@ func (s storeService) catchUp(ctx context.Context) error {
 }
 
 func (s storeService) AddOrders(ctx context.Context, request *quarryv1.AddOrdersRequest) (*quarryv1.AddOrdersResponse, error) {
-	for _, o := range request.GetOrders() {
-		if s.state.Version() < state.Version6 && slices.ContainsFunc(o.GetSteps(), func(step *quarryv1.OrderStep) bool { return step.GetLeaving() != 0 }) {
-			return nil, refusal.NotReady.Because("a swap of peers needs every replica to run the new version of Quarry: `quarry status` shows which do not")
-		}
-	}
 	return writing.WriteMessage(ctx, s.writes, state.AddOrders, request, new(quarryv1.AddOrdersResponse))
 }
 

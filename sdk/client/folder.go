@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"quarry.example/quarry/api/quarryv1"
-	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 )
@@ -69,9 +68,6 @@ func (c *Client) RegisterFolder(ctx context.Context, store Store, folder Folder)
 	registration, err = c.register(ctx, request)
 	if err != nil {
 		return 0, err
-	}
-	if registration == 0 {
-		return 0, refusal.NotReady.Because("the replicas cannot keep a folder's marks until all of them have been upgraded")
 	}
 	c.timestamps.marked.Store(true)
 	return registration, nil

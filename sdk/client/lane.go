@@ -249,7 +249,7 @@ func (l *lane) send(now time.Time) {
 			return
 		case l.handsBack && c.body == nil:
 			l.fail(c, nil)
-		case !l.transmit(c.readableBy(v.choice(l.audience)), l.connOn(to), now):
+		case !l.transmit(c, l.connOn(to), now):
 			continue
 		default:
 			if c.replica = v.choice(l.audience).Direct.ID; l.inAHurry() {
@@ -284,14 +284,6 @@ func (l *lane) connOn(to *link) *framed.Conn {
 		l.own[to] = l.pool.dialApart(to)
 	}
 	return l.own[to]
-}
-
-// readableBy takes out of c what a replica that has yet to be upgraded would refuse.
-func (c *call) readableBy(replica *topology.Choice) *call {
-	if c.op == wire.OpReport && replica.NewestVersion < wire.SeenVersion {
-		c.body = wire.WithoutSeen(c.body)
-	}
-	return c
 }
 
 func (l *lane) transmit(c *call, conn *framed.Conn, now time.Time) bool {
@@ -379,11 +371,6 @@ func (c *call) Answered(from *framed.Conn, body []byte, err error) {
 	case errors.Is(err, ErrWrongCluster):
 		l.putBack(c, false)
 		l.failedOn(from, l.pool.unlessStranger(from.Target.Address, err), now)
-	case err != nil && from.Target.Gateway != "" && refusal.From(err).Cause == wire.ErrMalformed.Error():
-		// The client makes no such message, so the fault is the gateway's. The replica has the last word.
-		l.putBack(c, false)
-		l.pool.step(func(time.Time) { l.pool.state.Misread(wayOf(from.Target)) })
-		l.failedOn(from, refusal.Unavailable.Because("the gateway %s cannot read this client's messages: upgrade it", from.Target.Gateway), now)
 	case err != nil && retryable(err):
 		l.putBack(c, !errors.Is(err, ErrOverloaded))
 		l.failedOn(from, err, now)

@@ -2,12 +2,9 @@ package client
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"quarry.example/quarry/api/quarryv1"
-	"quarry.example/quarry/internal/topology"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 )
@@ -39,20 +36,13 @@ func TestAReportWithNoCounterWaitsForTheAnswerToItsRegionsLast(t *testing.T) {
 	}
 }
 
-func TestAFirstReportGivesAPositionToAnyLeaderThatReadsOne(t *testing.T) {
-	for newest, seen := range map[uint32]uint64{wire.SeenVersion - 1: 0, wire.SeenVersion: 1} {
-		c := settledClient(t, 1)
-		c.pool.step(func(now time.Time) {
-			status := &quarryv1.StatusResponse{ClusterId: 1, Id: 1, Leader: 1, Serving: true, NewestVersion: newest}
-			c.pool.state.Answered(topology.Ask{Way: topology.Way{Address: c.pool.config.Endpoints[0]}, Watch: true}, status, nil, now)
-		})
-		r := c.NewReporter(ReporterConfig{})
-		require.NoError(t, r.Announce([]region.Report{wholeMap(1)}, 0))
-		r.lane.mu.Lock()
-		body := r.lane.sent[0].body
-		r.lane.mu.Unlock()
-		var batch wire.ReportBatch
-		require.NoError(t, batch.Decode(body))
-		require.Equal(t, seen, batch.Reports[0].Seen)
-	}
+func TestAFirstReportGivesAPosition(t *testing.T) {
+	r := settledClient(t, 1).NewReporter(ReporterConfig{})
+	require.NoError(t, r.Announce([]region.Report{wholeMap(1)}, 0))
+	r.lane.mu.Lock()
+	body := r.lane.sent[0].body
+	r.lane.mu.Unlock()
+	var batch wire.ReportBatch
+	require.NoError(t, batch.Decode(body))
+	require.EqualValues(t, 1, batch.Reports[0].Seen)
 }

@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"errors"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -89,9 +88,7 @@ func (c *Client) readFeedServers() (list *quarryv1.ListFeedServersResponse, err 
 		}
 		return err
 	})
-	if errors.Is(err, refusal.Invalid) {
-		return c.FeedDirectory(ctx) // The replica has yet to be upgraded.
-	} else if err != nil {
+	if err != nil {
 		return nil, err
 	}
 	list = new(quarryv1.ListFeedServersResponse)

@@ -8,52 +8,37 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
 	"quarry.example/quarry/api/quarryv1"
-	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
 )
 
-func TestFeedServersAreListedOnTheFirstConnectionUnlessTheReplicaIsOlder(t *testing.T) {
-	listOf := func(address string) *quarryv1.ListFeedServersResponse {
-		return &quarryv1.ListFeedServersResponse{Servers: []*quarryv1.FeedServer{{Address: address}}}
-	}
-	for _, by := range []string{"frames", "gRPC"} {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		require.NoError(t, err)
-		later := grpc.NewServer(grpc.UnknownServiceHandler(func(_ any, call grpc.ServerStream) error { return call.SendMsg(listOf("gRPC")) }))
-		t.Cleanup(later.Stop)
-		answers := map[wire.Op]proto.Message{wire.OpStatus: &quarryv1.StatusResponse{Id: 1, Leader: 1, ClusterId: 1, Serving: true}}
-		if by == "frames" {
-			answers[wire.OpFeedServers] = listOf(by)
+func TestFeedServersAreListedOnTheFirstConnection(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	want := &quarryv1.ListFeedServersResponse{Servers: []*quarryv1.FeedServer{{Address: "feed:1"}}}
+	answers := map[wire.Op]proto.Message{wire.OpStatus: &quarryv1.StatusResponse{Id: 1, Leader: 1, ClusterId: 1, Serving: true}, wire.OpFeedServers: want}
+	go func() {
+		first, err := listener.Accept()
+		if err != nil {
+			return
 		}
-		go func() {
-			first, err := listener.Accept()
-			if err != nil {
-				return
-			}
-			defer first.Close()
-			go func() { _ = later.Serve(listener) }()
-			_, _ = io.ReadFull(first, make([]byte, len(wire.Protocol)))
-			_ = wire.NewFrameReader(first).Each(func(frame wire.Frame) error {
-				out := wire.AppendRefusal(nil, frame.ID, refusal.Invalid.Because("no such operation"))
-				if answer := answers[frame.Op]; answer != nil {
-					body, _ := proto.Marshal(answer)
-					out = wire.AppendFrame(nil, frame.ID, wire.OpDone, body)
-				}
-				_, err := first.Write(out)
-				return err
-			})
-		}()
-		c, err := New(Config{Endpoints: []string{listener.Addr().String()}, Timeout: time.Minute})
-		require.NoError(t, err)
-		t.Cleanup(c.Close)
-		list, err := c.readFeedServers()
-		require.NoError(t, err)
-		require.True(t, proto.Equal(listOf(by), list), list)
-	}
+		defer first.Close()
+		_, _ = io.ReadFull(first, make([]byte, len(wire.Protocol)))
+		_ = wire.NewFrameReader(first).Each(func(frame wire.Frame) error {
+			body, _ := proto.Marshal(answers[frame.Op])
+			_, err := first.Write(wire.AppendFrame(nil, frame.ID, wire.OpDone, body))
+			return err
+		})
+	}()
+	c, err := New(Config{Endpoints: []string{listener.Addr().String()}, Timeout: time.Minute})
+	require.NoError(t, err)
+	t.Cleanup(c.Close)
+	list, err := c.readFeedServers()
+	require.NoError(t, err)
+	require.True(t, proto.Equal(want, list), list)
 }
 
 func TestASlowListingComesOutOfSubscribesTimeout(t *testing.T) {

@@ -27,6 +27,18 @@ func (s *store) resetUnseen(r region.Range) {
 	require.NoError(s, err)
 }
 
+// returnsUnseen puts a region back as its owner does after a reset, and leaves the store's client without that position too.
+func (s *store) returnsUnseen(r region.Report) {
+	var verdict region.Verdict
+	for range 2 {
+		size, err := s.cluster.Client().Size(s.Context(), region.Range{})
+		require.NoError(s, err)
+		r.Seen = size.Position
+		verdict = s.arrives(r)
+	}
+	require.Equal(s, region.Saved, verdict)
+}
+
 func TestALateShortHeartbeatStaysOutAfterAReset(t *testing.T) {
 	s := newStore(t, 1)
 	owner, wrong := piece(1, "a", "b", 1, 5), piece(1, "a", "b", 1, 666)
@@ -60,7 +72,7 @@ func TestAResetLeavesARegionsReportsInOrder(t *testing.T) {
 	for _, reset := range []region.Range{keys("x", "y"), r.Range} {
 		s.resetUnseen(reset)
 		// With the region back in the map, a short report of it needs nothing else.
-		require.Equal(t, region.Saved, s.arrives(r))
+		s.returnsUnseen(r)
 		r.Bytes++
 		require.NoError(t, s.reporter.Announce([]region.Report{r}, 0))
 		r.Bytes++

@@ -101,7 +101,7 @@ func checkBadReports(ctx context.Context, t *testing.T, leader *replica) {
 	}
 	request := &pb.ReportRequest{}
 	for i, test := range tests {
-		report := &pb.RegionReport{Region: &pb.Region{
+		report := &pb.RegionReport{Seen: 1, Region: &pb.Region{
 			Id: uint64(i + 1), Range: cellRange(0, i, i+1), Epoch: &pb.Epoch{Version: 1}, Leader: 1, Term: 1, Peers: []uint64{1},
 		}}
 		test.change(report)

@@ -101,7 +101,7 @@ func (m *mapClients) ballastByGRPC(rng *rand.Rand, reports []region.Report) (got
 	for some := range slices.Chunk(reports, 100) {
 		request := &quarryv1.ReportRequest{}
 		for _, r := range some {
-			request.Reports = append(request.Reports, &quarryv1.Report{Pieces: []*quarryv1.RegionReport{{Counter: r.Counter, Short: true, Region: &quarryv1.Region{
+			request.Reports = append(request.Reports, &quarryv1.Report{Pieces: []*quarryv1.RegionReport{{Seen: 1, Counter: r.Counter, Short: true, Region: &quarryv1.Region{
 				Id: r.ID, Epoch: &quarryv1.Epoch{Version: r.Epoch.Version}, Leader: r.Leader, Term: r.Term, Bytes: r.Bytes,
 			}}}})
 		}

@@ -141,7 +141,7 @@ func (f *fieldClients) send(s step) (saved []bool) {
 			request.Reports = append(request.Reports, &quarryv1.Report{})
 		}
 		report := request.Reports[len(request.Reports)-1]
-		report.Pieces = append(report.Pieces, &quarryv1.RegionReport{Counter: 1, Region: &quarryv1.Region{
+		report.Pieces = append(report.Pieces, &quarryv1.RegionReport{Seen: max(f.position, 1), Counter: 1, Region: &quarryv1.Region{
 			Id: firstFieldID + uint64(t.id), Range: fieldKeyRange(int(t.from), int(t.to)), Epoch: &quarryv1.Epoch{Version: uint64(t.version)},
 			Leader: fieldStore, Term: 1, Peers: []uint64{fieldStore}, Bytes: uint64(t.version),
 		}})

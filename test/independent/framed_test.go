@@ -63,6 +63,7 @@ func (c *cluster) someGateway(rng *rand.Rand) *gateway {
 func encodeReport(pieces ...region.Report) []byte {
 	var encoder wire.ReportEncoder
 	for i := range pieces {
+		pieces[i].Seen = max(pieces[i].Seen, 1)
 		encoder.Add(&pieces[i], i > 0)
 	}
 	return encoder.Buf

@@ -75,7 +75,7 @@ func (m *mapClients) reportByGRPC(to *replica, c *call) (answered bool) {
 	c.via = byGRPC
 	message := &quarryv1.Report{}
 	for _, p := range c.report {
-		message.Pieces = append(message.Pieces, &quarryv1.RegionReport{Counter: p.counter, Unmeasured: p.unmeasured, Region: &quarryv1.Region{
+		message.Pieces = append(message.Pieces, &quarryv1.RegionReport{Seen: 1, Counter: p.counter, Unmeasured: p.unmeasured, Region: &quarryv1.Region{
 			Id: p.id, Range: cellRange(c.lane, p.from, p.to), Epoch: &quarryv1.Epoch{Version: p.version, ConfVer: p.confVer},
 			Leader: p.leader, Term: p.term, Peers: p.peers(), Bytes: p.bytes, Keys: p.keys,
 		}})
@@ -182,7 +182,7 @@ func (s *store) close() {
 
 func reportsOf(lane int, report []piece) (pieces []region.Report) {
 	for _, p := range report {
-		pieces = append(pieces, region.Report{Counter: p.counter, Unmeasured: p.unmeasured, Region: region.Region{
+		pieces = append(pieces, region.Report{Seen: 1, Counter: p.counter, Unmeasured: p.unmeasured, Region: region.Region{
 			ID: p.id, Range: region.Range{Start: cellKey(lane, p.from), End: cellKey(lane, p.to)}, Epoch: region.Epoch{Version: p.version, ConfVer: p.confVer},
 			Leader: p.leader, Term: p.term, Peers: p.peers(), Bytes: p.bytes, Keys: p.keys,
 		}})

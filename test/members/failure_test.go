@@ -51,7 +51,7 @@ func TestALoneReplicaAcknowledgesNothing(t *testing.T) {
 	report := func(ctx context.Context) error {
 		stream, err := direct.Report(ctx)
 		if err == nil {
-			_ = stream.Send(&quarryv1.ReportRequest{Reports: []*quarryv1.Report{{Pieces: []*quarryv1.RegionReport{{Region: &quarryv1.Region{
+			_ = stream.Send(&quarryv1.ReportRequest{Reports: []*quarryv1.Report{{Pieces: []*quarryv1.RegionReport{{Seen: 1, Region: &quarryv1.Region{
 				Id: 1 << 40, Range: &quarryv1.KeyRange{End: []byte("a")}, Epoch: &quarryv1.Epoch{Version: 1}, Leader: harness.LoadStore, Peers: []uint64{harness.LoadStore},
 			}}}}}})
 			_, err = stream.Recv()

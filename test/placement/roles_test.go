@@ -31,7 +31,7 @@ func leadOverGRPC(c *harness.Rig) *harness.GroupLeader {
 	reports, err := maps.Report(t.Context())
 	require.NoError(t, err)
 	g.Send = func(short bool) {
-		piece := &quarryv1.RegionReport{Region: wire.RegionToProto(&region.Span{Region: g.R.Region}), Counter: g.R.Counter, Short: short}
+		piece := &quarryv1.RegionReport{Seen: 1, Region: wire.RegionToProto(&region.Span{Region: g.R.Region}), Counter: g.R.Counter, Short: short}
 		require.NoError(t, reports.Send(&quarryv1.ReportRequest{Reports: []*quarryv1.Report{{Pieces: []*quarryv1.RegionReport{piece}}}}))
 		response, err := reports.Recv()
 		require.NoError(t, err)

@@ -82,7 +82,7 @@ func TestAClosedClusterWithClaimsRefusesOnEveryPath(t *testing.T) {
 	lookups, lookupsErr := service.LookupStream(ctx)
 	reports, err := service.Report(ctx)
 	require.NoError(t, errors.Join(lookupsErr, err))
-	heartbeat := &quarryv1.RegionReport{Region: &quarryv1.Region{Id: 1, Range: new(quarryv1.KeyRange), Epoch: &quarryv1.Epoch{Version: 1}, Leader: 1, Peers: []uint64{1}}}
+	heartbeat := &quarryv1.RegionReport{Seen: 1, Region: &quarryv1.Region{Id: 1, Range: new(quarryv1.KeyRange), Epoch: &quarryv1.Epoch{Version: 1}, Leader: 1, Peers: []uint64{1}}}
 	require.NoError(t, errors.Join(lookups.Send(lookup), reports.Send(&quarryv1.ReportRequest{Reports: []*quarryv1.Report{{Pieces: []*quarryv1.RegionReport{heartbeat}}}})))
 	for err == nil {
 		_, err = watch.Recv()

@@ -17,6 +17,7 @@ import (
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/ops/localcluster"
+	"quarry.example/quarry/server/internal/replica/state"
 	"quarry.example/quarry/server/test/harness"
 )
 
@@ -85,7 +86,7 @@ func TestWhatAStoppedStoreLeftOnTheWayDoesNotUndoAReset(t *testing.T) {
 	require.Eventually(t, func() bool {
 		var status quarryv1.StatusResponse
 		body, err := conn.Call(wire.OpStatus, nil)
-		return err == nil && proto.Unmarshal(body, &status) == nil && status.GetClusterVersion() >= wire.SeenVersion
+		return err == nil && proto.Unmarshal(body, &status) == nil && status.GetClusterVersion() >= uint32(state.OldestLive)
 	}, harness.Patience, time.Millisecond, "a new cluster has a version from its first write on")
 	late := map[string][]byte{
 		"an older epoch":          leftOnTheWay(t, replica, region.Report{Region: at(1, 2), Counter: 1}),

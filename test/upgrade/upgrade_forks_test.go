@@ -5,7 +5,6 @@ package upgrade
 import (
 	"os"
 	"os/exec"
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -16,36 +15,13 @@ import (
 	"quarry.example/quarry/server/test/harness"
 )
 
-// forceRecovery has the last release go on from the only disk that is left.
+// forceRecovery has v0.5.0 go on from the only disk that is left.
 func forceRecovery(t *testing.T, released string, emptied, survivor *localcluster.Process) {
 	require.NoError(t, emptied.Wipe())
 	harness.RestartAfterACrash(t, emptied, survivor)
 	require.Eventually(t, func() bool {
 		return exec.CommandContext(t.Context(), released, "member", "force-recover", emptied.Addr, "--accept-data-loss").Run() == nil
 	}, harness.Patience, 10*time.Millisecond)
-}
-
-// To write it again: go test ./test/upgrade -tags upgrade -run ReleasedSample -add-format v5-30a1359
-func TestWriteTheReleasedSample(t *testing.T) {
-	if *harness.AddFormat != "v5-"+fifthRelease.commit {
-		t.Skip("only for -add-format")
-	}
-	released := fifthRelease.build(t)
-	c := harness.StartCluster(t, localcluster.Config{Binary: released, Unpinned: true})
-	c.HandOut()
-	for _, p := range c.Replicas {
-		p.Kill()
-	}
-	forceRecovery(t, released, c.Replicas[1], c.Replicas[0])
-	c.HandOut()
-	c.Quarry("member", "remove", "3")
-	c.Quarry("member", "transfer", "1")
-	c.Quarry("member", "remove", "2")
-	harness.WriteSample(c, filepath.Join(harness.FormatsDir, *harness.AddFormat), func() {}, func() {
-		stores, err := c.Client.Stores(t.Context())
-		require.NoError(t, err)
-		require.True(t, stores[0].Awaited, "a roll call is under way")
-	})
 }
 
 func TestUpgradeOfAClusterThatWentThroughAForcedRecovery(t *testing.T) {
@@ -64,17 +40,17 @@ func TestUpgradeOfAClusterThatWentThroughAForcedRecovery(t *testing.T) {
 	lost := t.TempDir()
 	require.NoError(t, os.CopyFS(lost, os.DirFS(absent.DataDir)))
 	forceRecovery(t, released, emptied, survivor)
+	require.NoError(t, absent.Wipe())
+	require.NoError(t, absent.Start())
+	c.WaitHealthy()
+	restartAll(c, current)
+	awaitVersion(c, state.Newest)
 	load := c.StartLoad()
 
-	// An empty replica of either release learns of the fork from the other's.
-	require.NoError(t, absent.Wipe())
-	restartAs(c, absent, current, load)
-	restartAs(c, emptied, current, load)
+	// An empty replica learns of the fork from the others.
 	survivor.Kill()
 	require.NoError(t, survivor.Wipe())
-	restartAs(c, survivor, released, load)
 	restartAs(c, survivor, current, load)
-	require.Equal(t, state.Newest, clusterVersion(c))
 	harness.RestartAfterACrash(t, c.Replicas...)
 	c.WaitHealthy()
 

@@ -16,13 +16,10 @@ import (
 )
 
 func TestUpgradeGivesAVoteToAnOldReplicaThatWasJoining(t *testing.T) {
-	fromEachRelease(t, oldReplicaJoins)
-}
-
-func oldReplicaJoins(t *testing.T, from earlierRelease) {
+	t.Parallel()
 	current, err := os.Executable()
 	require.NoError(t, err)
-	c := harness.StartCluster(t, localcluster.Config{Binary: from.build(t)})
+	c := harness.StartCluster(t, localcluster.Config{Binary: lastRelease.build(t)})
 
 	// It cannot answer, and so cannot catch up, until every voter has been upgraded.
 	spare := c.StartSpare()

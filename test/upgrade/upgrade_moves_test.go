@@ -4,10 +4,7 @@ package upgrade
 
 import (
 	"fmt"
-	"net/http"
 	"testing"
-
-	"github.com/stretchr/testify/require"
 
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/server/test/harness"
@@ -37,22 +34,4 @@ func TestUpgradeMovesRegionsBetweenOldAndNewStores(t *testing.T) {
 			}
 		})
 	}
-}
-
-// The new node could not read the region, so the old one must not release it.
-func TestUpgradeRefusesTheOfferOfANodeWithoutClaims(t *testing.T) {
-	t.Parallel()
-	old, current := buildIn(t, fifthRelease.checkOut(t), "./examples/node"), harness.BuildExample(t, "node")
-	o := harness.StartOwners(t, old, 0)
-	o.Put("old")
-	o.Kill(2)
-	o.Binary = current
-	o.StartNode(2)
-	r := o.RegionOf("x")
-	id, err := o.Client().AddOrder(t.Context(), client.Order{Region: r, Steps: []client.Step{{Kind: client.AddPeer, Store: 2}}})
-	require.NoError(t, err)
-	order, err := o.Client().AwaitOrder(t.Context(), id)
-	require.NoError(t, err)
-	require.Contains(t, order.Detail, http.StatusText(http.StatusMethodNotAllowed))
-	o.RequireValue("x", "old")
 }

@@ -149,11 +149,8 @@ func (tr *traffic) moveLast(binary string) {
 }
 
 func TestUpgradeEveryProcessInTurnUnderLoad(t *testing.T) {
-	fromEachRelease(t, upgradeEveryProcessInTurn)
-}
-
-func upgradeEveryProcessInTurn(t *testing.T, from earlierRelease) {
-	dir := from.checkOut(t)
+	t.Parallel()
+	dir := lastRelease.checkOut(t)
 	oldQuarry, oldNode := buildIn(t, dir, "./cmd/quarry"), buildIn(t, dir, "./examples/node")
 	newQuarry, newNode := harness.Command(t, "", "quarry").Path, harness.BuildExample(t, "node")
 	c := harness.StartCluster(t, localcluster.Config{Binary: oldQuarry, Unpinned: true})

@@ -27,13 +27,14 @@ type earlierRelease struct {
 var (
 	fourthRelease = earlierRelease{"94ca7c1", state.Version4}
 	fifthRelease  = earlierRelease{"30a1359", state.Version5}
-	lastRelease   = earlierRelease{"528707f1", state.Version6}
+	sixthRelease  = earlierRelease{"528707f1", state.Version6}
+	// lastRelease is the only one that can be upgraded while it runs.
+	lastRelease = earlierRelease{"e305841f", state.Version7}
 )
 
-// fromEachRelease is for those that can be upgraded while they run.
-func fromEachRelease(t *testing.T, test func(t *testing.T, from earlierRelease)) {
+func fromEach(t *testing.T, test func(t *testing.T, from earlierRelease), releases ...earlierRelease) {
 	t.Parallel()
-	for _, from := range []earlierRelease{fifthRelease, lastRelease} {
+	for _, from := range releases {
 		t.Run(from.commit, func(t *testing.T) {
 			t.Parallel()
 			test(t, from)
@@ -77,11 +78,8 @@ func clusterVersion(c *harness.Rig) (version state.Version) {
 }
 
 func TestUpgradeLeavesTheCommandWorkingOnTheLastRelease(t *testing.T) {
-	fromEachRelease(t, commandWorksOn)
-}
-
-func commandWorksOn(t *testing.T, from earlierRelease) {
-	c := harness.StartCluster(t, localcluster.Config{Replicas: 1, Binary: from.build(t)})
+	t.Parallel()
+	c := harness.StartCluster(t, localcluster.Config{Replicas: 1, Binary: lastRelease.build(t)})
 	c.Quarry("subscription", "create", "audit")
 	harness.Fails(t, "exists already", c.Aimed("subscription", "create", "audit", "--ttl=1s")...)
 	require.Contains(t, c.Quarry("subscription", "retention", "--max-wait=6h"), "6h")
@@ -90,11 +88,8 @@ func commandWorksOn(t *testing.T, from earlierRelease) {
 
 // The store is compiled against today's SDK, as its owner's next build would be.
 func TestUpgradeLeavesTheReleasedExampleStoreCompiling(t *testing.T) {
-	fromEachRelease(t, exampleStoreCompiles)
-}
-
-func exampleStoreCompiles(t *testing.T, from earlierRelease) {
-	dir := from.checkOut(t)
+	t.Parallel()
+	dir := lastRelease.checkOut(t)
 	today, err := filepath.Abs("../../sdk")
 	require.NoError(t, err)
 	require.NoError(t, errors.Join(os.RemoveAll(filepath.Join(dir, "sdk")), os.Symlink(today, filepath.Join(dir, "sdk"))))
@@ -102,7 +97,7 @@ func exampleStoreCompiles(t *testing.T, from earlierRelease) {
 }
 
 func TestUpgradeAppliesOldLogsAsTheLastReleaseDoes(t *testing.T) {
-	fromEachRelease(t, logsAgree)
+	fromEach(t, logsAgree, fifthRelease, sixthRelease, lastRelease)
 }
 
 func logsAgree(t *testing.T, from earlierRelease) {
@@ -114,11 +109,8 @@ func logsAgree(t *testing.T, from earlierRelease) {
 }
 
 func TestUpgradeOneReplicaAtATimeUnderLoad(t *testing.T) {
-	fromEachRelease(t, upgradeOneReplicaAtATime)
-}
-
-func upgradeOneReplicaAtATime(t *testing.T, from earlierRelease) {
-	released := from.build(t)
+	t.Parallel()
+	released := lastRelease.build(t)
 	current, err := os.Executable()
 	require.NoError(t, err)
 	c := harness.StartCluster(t, localcluster.Config{Binary: released, TLS: true})
@@ -131,7 +123,7 @@ func upgradeOneReplicaAtATime(t *testing.T, from earlierRelease) {
 			c.Quarry("member", "transfer", fmt.Sprint(leader))
 			load.WaitForProgress()
 		}
-		require.Equal(t, from.version, clusterVersion(c))
+		require.Equal(t, lastRelease.version, clusterVersion(c))
 	}
 
 	c.AwaitStatus("run a release that knows it: " + c.Replicas[2].Addr + "\n")
@@ -143,7 +135,7 @@ func upgradeOneReplicaAtATime(t *testing.T, from earlierRelease) {
 	// And there is still a way back.
 	restartAs(c, c.Replicas[1], released, load)
 	restartAs(c, c.Replicas[1], current, load)
-	require.Equal(t, from.version, clusterVersion(c))
+	require.Equal(t, lastRelease.version, clusterVersion(c))
 
 	restartAs(c, c.Replicas[2], current, load)
 	require.Equal(t, state.Newest, clusterVersion(c))

@@ -18,7 +18,6 @@ import (
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/ops/survey"
-	"quarry.example/quarry/server/internal/replica/state"
 )
 
 // observeTimeout is how long a frozen server can hold up an observation.
@@ -37,7 +36,7 @@ type Observation struct {
 	Closure *client.Closure
 	// Survey says whether one is under way or due.
 	Survey client.SurveyStatus
-	// Placement is nil if it is unknown, as it is until an upgrade to version 6 has finished.
+	// Placement is nil if it is unknown.
 	Placement *Placement
 	// ClockOffset is how far the cluster's time is ahead of this machine's. Feeds and Stores allow for it.
 	ClockOffset time.Duration
@@ -82,9 +81,9 @@ func (o *Observer) Observe(ctx context.Context) Observation {
 		})
 		seen.Replicas = o.Replicas(ctx)
 		var err error
-		if leader, led := seen.Replicas.Leader(); !led {
+		if _, led := seen.Replicas.Leader(); !led {
 			cancel()
-		} else if leader.Status.GetClusterVersion() >= uint32(state.Version6) {
+		} else {
 			asking.Go(func() { seen.Placement, seen.PlacementErr = o.placement(ctx) })
 			seen.Survey, err = o.Client.SurveyStatus(ctx)
 		}

@@ -37,16 +37,6 @@ func (m *Machine) IDsToShare(room int, nowMillis int64) []byte {
 	return m.counters.IDsToShare(room, nowMillis)
 }
 
-// CheckAgreementOnIDs says why IDs from an entry of this version might be handed out again by another replica, if they might.
-func (m *Machine) CheckAgreementOnIDs(version Version) error {
-	if version > Version5 {
-		return nil
-	}
-	m.mu.RLock()
-	defer m.mu.RUnlock()
-	return m.counters.CheckAgreement()
-}
-
 func (m *Machine) adoptIDs(s rules.Step, payload []byte) error {
 	if s.Version >= Version7 {
 		m.counters.DateAdoption(s.Now)

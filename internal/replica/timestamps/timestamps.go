@@ -63,7 +63,7 @@ func (s *Service) Allocate(ctx context.Context, numbers ...uint64) (first uint64
 			return uint64(first), nil
 		}
 	}
-	return s.writes.Allocate(ctx, s.command(), numbers...)
+	return s.writes.Allocate(ctx, state.ReserveTimestamps, numbers...)
 }
 
 // Start is Allocate for a frame that loop has read. Unless it is refused, to gets exactly one reply.
@@ -89,14 +89,7 @@ func (s *Service) Start(loop *poll.Loop, payload []byte, to framedserver.Replier
 
 // Propose is Start by way of the log.
 func (s *Service) Propose(payload []byte, to framedserver.Replier, ticket framedserver.Ticket) error {
-	return s.writes.Propose(s.command(), payload, to, ticket)
-}
-
-func (s *Service) command() state.Kind {
-	if state.KnownAt(state.ReserveTimestamps, s.state.Version()) {
-		return state.ReserveTimestamps
-	}
-	return state.AllocateTimestamps
+	return s.writes.Propose(state.ReserveTimestamps, payload, to, ticket)
 }
 
 // fitsWindow reports whether a request is worth a barrier. It has a window that is half over moved on, so that no caller waits for that.

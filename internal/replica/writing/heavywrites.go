@@ -84,13 +84,6 @@ func (p *proposals) submitReports(from *Sender, payload []byte, to replier, tick
 	if err != nil {
 		return err
 	}
-	// A replica that has yet to be upgraded could not read them, and the rest of the report must not wait for it.
-	if reports.Roles && p.version() <= state.Version5 {
-		reports.Payload = wire.WithoutRoles(reports.Payload)
-	}
-	if reports.Seen && p.version() <= state.Version6 {
-		reports.Payload = wire.WithoutSeen(reports.Payload)
-	}
 
 	p.mu.Lock()
 	store := p.heavy.storeFor(from, id, a.arrived)

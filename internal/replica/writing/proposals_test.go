@@ -31,7 +31,7 @@ func batchOf(store uint64, count, keyBytes int, joined bool) []byte {
 	var encoder wire.ReportEncoder
 	key := make([]byte, keyBytes)
 	for i := range count {
-		report := region.Report{Region: region.Region{ID: uint64(i + 1), Leader: store, Range: region.Range{Start: key}}}
+		report := region.Report{Seen: 1, Region: region.Region{ID: uint64(i + 1), Leader: store, Range: region.Range{Start: key}}}
 		encoder.Add(&report, joined && i > 0)
 	}
 	return encoder.Buf
@@ -180,7 +180,7 @@ func TestLongCommandsTakeTurnsAndAreRefusedToTheirCallerAlone(t *testing.T) {
 func heartbeatsOf(store uint64) []byte {
 	var encoder wire.ReportEncoder
 	for i := range uint64(wire.WholeBatchReports) {
-		encoder.Add(&region.Report{Region: region.Region{ID: 1<<40 + i, Leader: store, Bytes: 1 << 40}, Short: true}, false)
+		encoder.Add(&region.Report{Seen: 1, Region: region.Region{ID: 1<<40 + i, Leader: store, Bytes: 1 << 40}, Short: true}, false)
 	}
 	return encoder.Buf
 }

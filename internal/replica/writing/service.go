@@ -68,7 +68,8 @@ func (s *Service) mayBegin() error {
 	}
 }
 
-var errNotUpgraded = refusal.NotReady.Because("this needs every replica to run the new version of Quarry: `quarry status` shows which do not")
+var errNotUpgraded = refusal.NotReady.Because("this needs every replica to run the new version of Quarry: `quarry status` shows which do not. " +
+	"Start them on it, with an empty folder if theirs is lost")
 
 // Propose sends a short command to the log, if this replica leads. Unless it is refused, to gets exactly one reply.
 func (s *Service) Propose(kind state.Kind, payload []byte, to framedserver.Replier, ticket framedserver.Ticket) error {
@@ -104,8 +105,6 @@ func (s *Service) MayPropose(kind state.Kind) error {
 		return errNotUpgraded
 	case self && s.sharedVersion() < state.OldestLive:
 		return s.mayBegin()
-	case self && kind == state.AllocateIDs:
-		return s.state.CheckAgreementOnIDs(s.version())
 	case self:
 		return nil
 	case id == 0:

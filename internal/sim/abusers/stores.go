@@ -127,7 +127,7 @@ func (a *abuser) key(index int) []byte {
 
 func (a *abuser) report(index int, keys region.Range) region.Report {
 	s := a.store
-	return region.Report{Region: region.Region{
+	return region.Report{Seen: 1, Region: region.Region{
 		ID: s.firstRegion + uint64(index), Range: keys, Epoch: region.Epoch{Version: s.version, ConfVer: 1},
 		Leader: s.id, Term: 1, Peers: []uint64{s.id},
 	}}
@@ -157,7 +157,7 @@ func (a *abuser) encode(reports []region.Report) []byte {
 			request.Reports = append(request.Reports, new(quarryv1.Report))
 		}
 		last := request.GetReports()[len(request.GetReports())-1]
-		last.Pieces = append(last.Pieces, &quarryv1.RegionReport{Region: wire.RegionToProto(&region.Span{Region: r.Region}), Counter: r.Counter})
+		last.Pieces = append(last.Pieces, &quarryv1.RegionReport{Region: wire.RegionToProto(&region.Span{Region: r.Region}), Counter: r.Counter, Seen: r.Seen})
 	}
 	return append(encoder.Buf, marshal(&request)...)
 }

@@ -58,6 +58,8 @@ type Reporter struct {
 	messages [][]piece
 	sent     int
 	answered uint64
+	// seen is the highest position in any answer.
+	seen uint64
 }
 
 type piece struct {
@@ -71,7 +73,7 @@ type piece struct {
 // New returns a Reporter, which must be closed.
 func New(config Config) *Reporter {
 	ctx, stop := context.WithCancel(context.Background())
-	r := &Reporter{config: config, stop: stop}
+	r := &Reporter{config: config, stop: stop, seen: 1}
 	r.sender = poll.Main.NewTimer(r.send)
 	go func() {
 		for ctx.Err() == nil {
@@ -184,12 +186,12 @@ func (r *Reporter) appendUnsent(buffer []byte) (_ []byte, some bool) {
 	if r.sent == len(r.messages) {
 		return buffer, false
 	}
-	buffer, _ = proto.MarshalOptions{}.MarshalAppend(buffer, encode(r.messages[r.sent])) // A report has no text that could be invalid.
+	buffer, _ = proto.MarshalOptions{}.MarshalAppend(buffer, encode(r.messages[r.sent], r.seen)) // A report has no text that could be invalid.
 	r.sent++
 	return buffer, true
 }
 
-func encode(message []piece) *quarryv1.ReportRequest {
+func encode(message []piece, seen uint64) *quarryv1.ReportRequest {
 	request := &quarryv1.ReportRequest{Reports: make([]*quarryv1.Report, 0, len(message))}
 	for i := range message {
 		p := &message[i]
@@ -201,7 +203,7 @@ func encode(message []piece) *quarryv1.ReportRequest {
 			encoded.Range, encoded.Peers = nil, nil
 		}
 		report := request.Reports[len(request.Reports)-1]
-		report.Pieces = append(report.Pieces, &quarryv1.RegionReport{Region: encoded, Counter: p.Counter, Unmeasured: p.Unmeasured, Short: p.Short})
+		report.Pieces = append(report.Pieces, &quarryv1.RegionReport{Region: encoded, Counter: p.Counter, Unmeasured: p.Unmeasured, Short: p.Short, Seen: seen})
 	}
 	return request
 }
@@ -237,7 +239,7 @@ func (r *Reporter) settle(answers []client.Answer, response *quarryv1.ReportResp
 		return nil, errors.New("the response does not match the oldest request")
 	}
 	message := r.messages[0]
-	r.messages[0] = nil
+	r.messages[0], r.seen = nil, max(r.seen, response.GetPosition())
 	r.messages, r.sent, r.answered = r.messages[1:], r.sent-1, r.answered+1
 	for i, given := range response.GetAnswers() {
 		p := &message[i]

@@ -39,9 +39,9 @@ func StoreOf(caller security.Identity, payload []byte) uint64 {
 }
 
 // ScreenReports takes out of a batch the reports that must not reach the log: those that are not
-// the caller's own and, if the batch is too long for a log entry, the invalid ones. It returns the
+// the caller's own or have no Seen and, if the batch is too long for a log entry, the invalid ones. It returns the
 // rest, with a Replier that turns the answer to those into the whole batch's and gives it to to.
-// A batch that is malformed, denied in full or still too long is refused.
+// A batch that is malformed, still too long, or has only reports of the first two kinds is refused.
 func ScreenReports(caller security.Identity, payload []byte, to Replier) (Reports, error) {
 	own := true
 	outline, err := wire.Skim(payload, func(leader uint64) { own = own && (leader == 0 || caller.SpeaksFor(leader) == nil) })
@@ -49,7 +49,7 @@ func ScreenReports(caller security.Identity, payload []byte, to Replier) (Report
 		return Reports{}, refusal.Invalid.If(err)
 	}
 	all, tooLong := Reports{Payload: payload, To: to, Outline: outline}, len(payload) > wire.MaxBatchBytes
-	if own && !tooLong {
+	if own && !outline.LacksSeen && !tooLong {
 		return all, nil
 	}
 
@@ -58,17 +58,17 @@ func ScreenReports(caller security.Identity, payload []byte, to Replier) (Report
 	_ = batch.Decode(payload) // It has been skimmed.
 	s := &screened{Replier: to}
 	var rest wire.ReportEncoder
-	denied := 0
+	unwanted := 0
 	for start, end := 0, 1; start < len(batch.Reports); start, end = end, end+1 {
 		for end < len(batch.Reports) && batch.Joined[end] {
 			end++
 		}
 		pieces := batch.Reports[start:end]
-		cause := speaksForAll(caller, pieces)
+		cause := cmp.Or(speaksForAll(caller, pieces), checkSeen(pieces))
 		if cause != nil {
-			denied += len(pieces)
+			unwanted += len(pieces)
 		}
-		if denied == len(batch.Reports) {
+		if unwanted == len(batch.Reports) {
 			return Reports{}, cause
 		}
 		for i := 0; tooLong && cause == nil && i < len(pieces); i++ {
@@ -102,6 +102,17 @@ func speaksForAll(caller security.Identity, reports []region.Report) error {
 			}
 			allowed = leader
 		}
+	}
+	return nil
+}
+
+var errNoSeen = refusal.Invalid.Because("the report has no `seen`: build the store with Quarry v0.7.0 or later, " +
+	"or over gRPC set it to the highest position in any answer, or at first to 1")
+
+// checkSeen refuses reports that do not say when they were sent, since a late one could undo a reset.
+func checkSeen(reports []region.Report) error {
+	if slices.ContainsFunc(reports, func(r region.Report) bool { return r.Seen == 0 }) {
+		return errNoSeen
 	}
 	return nil
 }

@@ -24,7 +24,7 @@ func batchOf(groups ...[]uint64) []byte {
 	for _, leaders := range groups {
 		for i, leader := range leaders {
 			id++
-			encoder.Add(&region.Report{Region: region.Region{ID: id, Leader: leader}}, i > 0)
+			encoder.Add(&region.Report{Seen: 1, Region: region.Region{ID: id, Leader: leader}}, i > 0)
 		}
 	}
 	return encoder.Buf
@@ -59,13 +59,31 @@ func TestADeniedReportIsTakenOutAndAnsweredAlone(t *testing.T) {
 	require.ErrorIs(t, err, refusal.Denied)
 }
 
+func TestAReportWithoutSeenIsTakenOutAndAnsweredAlone(t *testing.T) {
+	var encoder wire.ReportEncoder
+	for id, seen := range []uint64{5, 0, 5} {
+		encoder.Add(&region.Report{Seen: seen, Region: region.Region{ID: uint64(id), Leader: 1}}, false)
+	}
+	to := new(recorded)
+	screened, err := ScreenReports(security.Unchecked(), encoder.Buf, to)
+	require.NoError(t, err)
+	var batch wire.ReportBatch
+	require.NoError(t, batch.Decode(screened.Payload))
+	require.Len(t, batch.Reports, 2)
+
+	screened.To.Reply(Ticket{}, wire.AppendUints(nil, 42), nil)
+	_, exceptions, err := wire.DecodeVerdicts(to.body, 3)
+	require.NoError(t, err)
+	require.Equal(t, []wire.Exception{{Index: 1, Verdict: region.Invalid, Cause: errNoSeen.Error()}}, exceptions)
+}
+
 func BenchmarkScreenReports(b *testing.B) {
 	const batches, each = 1000, 83
 	for _, short := range []bool{true, false} {
 		random, encoders := rand.New(rand.NewPCG(1, 1)), make([]wire.ReportEncoder, batches)
 		for i := range batches * each {
 			size, store := random.Uint64N(1<<29), uint64(i/each+1)
-			encoders[i/each].Add(&region.Report{Short: short, Counter: 20, Region: region.Region{
+			encoders[i/each].Add(&region.Report{Seen: 1, Short: short, Counter: 20, Region: region.Region{
 				ID: random.Uint64N(20e6), Range: region.Range{Start: make([]byte, 30), End: make([]byte, 30)}, Leader: store, Peers: []uint64{store, 500, 600}, Bytes: size, Keys: size / 100,
 			}}, false)
 		}

@@ -608,7 +608,7 @@ type RegionReport struct {
 	// Range and peers are left out, because the map should hold them for this ID and epoch.
 	Short bool `protobuf:"varint,4,opt,name=short,proto3" json:"short,omitempty"`
 	// The highest position in any response that this process has had, or 1 before the first. It shows that a report, full or
-	// short, was sent after a reset of its keys. Without it, a wrong report that arrives late can undo the reset.
+	// short, was sent after a reset of its keys. A report without it is invalid.
 	Seen          uint64 `protobuf:"varint,5,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1668,8 +1668,7 @@ type ListStoresRequest struct {
 	Limit uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
 	// List those that have been removed too. A store that is missing even then is one that the cluster has not heard of.
 	WithRemoved bool `protobuf:"varint,150,opt,name=with_removed,json=withRemoved,proto3" json:"with_removed,omitempty"`
-	// The same, from programs for cluster version 5, whose stores infer from the list who owns keys. Once a reset or restore
-	// has made the map forget any, that is unsound at version 6, and the call is INVALID_ARGUMENT.
+	// Set by the stores of v0.5.0, which infer from the list who owns keys. That is unsound, so the call is INVALID_ARGUMENT.
 	WithRemoved_5 bool `protobuf:"varint,65,opt,name=with_removed_5,json=withRemoved5,proto3" json:"with_removed_5,omitempty"`
 	// Give too the roll that this store is to keep.
 	RollFor       uint64 `protobuf:"varint,3,opt,name=roll_for,json=rollFor,proto3" json:"roll_for,omitempty"`

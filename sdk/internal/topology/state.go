@@ -91,8 +91,6 @@ type path struct {
 	givenUp int
 	// doubted asks for a ping, and trial for a connection to a gateway.
 	doubted, trial bool
-	// misreads says that the gateway at the end of this connection has called a message malformed.
-	misreads bool
 	// racing says that its last Race is unanswered.
 	racing bool
 	// heard is when it last answered or failed, and repeats how often in a row that was no news.
@@ -193,14 +191,6 @@ func (s *State) MetStranger(address string, refused error, now time.Time) {
 	}
 }
 
-// Misread says that a gateway could not read a call, as one of an earlier release may not. It gets no more while
-// the replica goes on listing it, and its connection is kept.
-func (s *State) Misread(way Way) {
-	if p := s.find(way); p != nil {
-		p.misreads = p.open
-	}
-}
-
 // Answered takes the outcome of an Ask. An error, which may also be that of the way's connection, closes the way.
 func (s *State) Answered(ask Ask, status *quarryv1.StatusResponse, err error, now time.Time) {
 	p := s.find(ask.Way)
@@ -243,7 +233,7 @@ func (s *State) fail(p *path, err error, now time.Time) {
 }
 
 func (p *path) close() {
-	p.open, p.watching, p.misreads, p.pinged, p.arrivedBy = false, false, false, time.Time{}, time.Time{}
+	p.open, p.watching, p.pinged, p.arrivedBy = false, false, time.Time{}, time.Time{}
 }
 
 // admit learns from a replica's status, unless it is another cluster's.

@@ -36,8 +36,6 @@ type View struct {
 // Choice is a replica, or why there is none.
 type Choice struct {
 	Direct framed.Target
-	// NewestVersion is the last cluster version that the replica knows.
-	NewestVersion uint32
 	// Gateway is for the calls that gateways carry. It may be empty. If it is set, those can go on despite Err.
 	Gateway string
 	Err     error
@@ -163,7 +161,6 @@ func (s *State) choose(active bool, now time.Time) View {
 	if leader < 0 && active && s.mixed == nil {
 		if p := s.wayRound(id, now); p != nil {
 			v.Leader.Direct, v.Leader.Gateway = framed.Target{Address: p.Address, ID: id, ClusterID: v.ClusterID}, p.Gateway
-			v.Leader.NewestVersion = p.status.GetNewestVersion()
 		}
 	}
 	return v
@@ -173,7 +170,7 @@ func (s *State) choose(active bool, now time.Time) View {
 // No new one is tried, since the member is most often dead, and all its clients would try at once.
 func (s *State) wayRound(member uint64, now time.Time) *path {
 	for _, p := range s.paths {
-		if p.Gateway == "" || p.ID != member || !p.open || p.misreads || p.trouble() != nil || p.silent(now) {
+		if p.Gateway == "" || p.ID != member || !p.open || p.trouble() != nil || p.silent(now) {
 			continue
 		}
 		if direct := s.find(Way{Address: p.Address}); direct != nil && direct.failure != nil {
@@ -193,7 +190,7 @@ func (s *State) try(way Way) *path {
 // broken reports whether a way through a gateway is dead. A ping goes all the way, so
 // its silence is the gateway's only if the replica has answered its own.
 func (p *path) broken(replica *path, now time.Time) bool {
-	return p.failure != nil || p.misreads || p.silent(now) && (replica.pinged.IsZero() || p.pinged.Add(StallAfter).Before(replica.pinged))
+	return p.failure != nil || p.silent(now) && (replica.pinged.IsZero() || p.pinged.Add(StallAfter).Before(replica.pinged))
 }
 
 // chooseGateway returns the client's first choice among the replica's gateways that work, if any does,

@@ -26,6 +26,7 @@ func saveManyPieces(t *testing.T, oneSplit bool) {
 		for id := first; id < first+count; id++ {
 			r := report(id, "", 1)
 			r.Range = region.Range{Start: fmt.Appendf(nil, "%06d%250d", id, 0), End: fmt.Appendf(nil, "%06d%250d", id+1, 0)}
+			r.Seen = 1
 			encoder.Add(&r, oneSplit && id > first)
 		}
 		body, err := conn.CallWithin(t.Context(), wire.OpReport, encoder.Buf)

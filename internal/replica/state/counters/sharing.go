@@ -17,16 +17,6 @@ const MaxSharedRanges = 1 << 19
 
 var errUnshared = refusal.Unavailable.Because("the cluster is finishing its upgrade: try again")
 
-var errMayDiffer = refusal.NotReady.Because("stores have reported IDs that were never handed out, so replicas of v0.5.0 could repeat new ones: finish upgrading the replicas")
-
-// CheckAgreement is for version 5. It fails if there are reported IDs, since nothing says how many there once were.
-func (t *Table) CheckAgreement() error {
-	if t.reported.firsts.Len() > 0 {
-		return errMayDiffer
-	}
-	return nil
-}
-
 // SetIDsAside is called on leaving version 5.
 func (t *Table) SetIDsAside() {
 	if t.LastID > 0 || t.reported.firsts.Len() > 0 {

@@ -30,8 +30,8 @@ const (
 	Version6
 	Version7
 	Version8
-	// OldestLive is the first version under which this binary writes entries, beside replicas of an earlier release.
-	OldestLive = Version5
+	// OldestLive is the first version under which this binary writes entries, and the least that another replica must know.
+	OldestLive = Version7
 	// Newest is the last version that this binary knows.
 	Newest = Version8
 )

@@ -22,9 +22,6 @@ const (
 	flagsEnd
 )
 
-// SeenVersion is the first cluster version at which a report may have a Seen.
-const SeenVersion = 7
-
 // After its flags a report has its ID, version, conf_ver, term and counter.
 const numbersBeforeLeader = 5
 
@@ -192,23 +189,6 @@ func (b *ReportBatch) Append(body []byte) error {
 		r.Seen = seen
 	}
 	return d.Err()
-}
-
-// WithoutRoles returns a well-formed batch with no roles in it, as cluster version 5 needs it.
-func WithoutRoles(body []byte) []byte { return edited(body, func(r *region.Report) { r.Roles = nil }) }
-
-// WithoutSeen does the same for Seen, as cluster version 6 needs it.
-func WithoutSeen(body []byte) []byte { return edited(body, func(r *region.Report) { r.Seen = 0 }) }
-
-func edited(body []byte, edit func(*region.Report)) []byte {
-	var batch ReportBatch
-	var encoder ReportEncoder
-	_ = batch.Decode(body)
-	for i := range batch.Reports {
-		edit(&batch.Reports[i])
-		encoder.Add(&batch.Reports[i], batch.Joined[i])
-	}
-	return encoder.Buf
 }
 
 // Exception is the verdict on a report that was not saved. The answer to a batch is its log

@@ -11,13 +11,14 @@ import (
 type Outline struct {
 	// Count is how many reports it holds, and Full how many of those have their keys.
 	Count, Full int
-	// Roles says that some of them name learners or lagging peers, and Seen that some give a position.
-	Roles, Seen bool
+	// LacksSeen says that some of them have no Seen.
+	LacksSeen bool
 }
 
 // Skim outlines a batch without decoding it, and calls leader with each that it names. It accepts what ReportBatch.Decode does.
 func Skim(body []byte, leader func(store uint64)) (o Outline, err error) {
 	d := Decode(body)
+	var seen uint64
 	for ; d.More(); o.Count++ {
 		if o.Count == region.MaxBatch {
 			return o, errLongBatch
@@ -45,10 +46,9 @@ func Skim(body []byte, leader func(store uint64)) (o Outline, err error) {
 			d.skipUints(d.Uint())
 		}
 		if flags&flagNewSeen != 0 {
-			d.Uint()
-			o.Seen = true
+			seen = d.Uint()
 		}
-		o.Full, o.Roles = o.Full+int(^flags&flagShort), o.Roles || flags&flagRoles != 0
+		o.Full, o.LacksSeen = o.Full+int(^flags&flagShort), o.LacksSeen || seen == 0
 	}
 	return o, d.Err()
 }

@@ -59,12 +59,10 @@ func TestReportsSurviveEncoding(t *testing.T) {
 
 func TestAPlainHeartbeatPaysNothingForRoles(t *testing.T) {
 	plain := region.Report{Short: true, Counter: 5, Region: region.Region{ID: 1, Epoch: region.Epoch{Version: 2, ConfVer: 3}, Leader: 6, Term: 4, Bytes: 7, Keys: 8}}
-	for _, roles := range []*region.Roles{nil, {}, {Lagging: []uint64{9}}} {
+	for _, roles := range []*region.Roles{nil, {}} {
 		var encoder ReportEncoder
 		plain.Roles = roles
-		if encoder.Add(&plain, false); !roles.Empty() {
-			encoder.Buf = WithoutRoles(encoder.Buf)
-		}
+		encoder.Add(&plain, false)
 		require.Equal(t, []byte{flagShort | flagNewLeader, 1, 2, 3, 4, 5, 6, 7, 8}, encoder.Buf)
 	}
 }
@@ -205,9 +203,9 @@ func requireSkimAgrees(t *testing.T, body []byte) {
 	if err != nil {
 		return
 	}
-	want := Outline{Count: len(batch.Reports), Seen: (&ReportBatch{NoSeen: true}).Decode(body) != nil}
+	want := Outline{Count: len(batch.Reports)}
 	for _, r := range batch.Reports {
-		if decoded, want.Roles = append(decoded, r.Leader), want.Roles || r.Roles != nil; !r.Short {
+		if decoded, want.LacksSeen = append(decoded, r.Leader), want.LacksSeen || r.Seen == 0; !r.Short {
 			want.Full++
 		}
 	}
