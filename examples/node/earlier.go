@@ -4,9 +4,6 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"errors"
-	"fmt"
-	"slices"
-	"strings"
 
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/storenode"
@@ -37,9 +34,6 @@ func (e *engine) earlier() (*storenode.Earlier, error) {
 	var bounds struct {
 		Timestamp         region.Timestamp
 		RegionID, Cluster uint64
-		// Outdated says that the map had refused one of the regions that Doubted lists, or if that is empty, of any.
-		Outdated bool
-		Doubted  string
 	}
 	into := func(value any) func(_, _ []byte) error {
 		return func(_, encoded []byte) error { return json.Unmarshal(encoded, value) }
@@ -50,7 +44,6 @@ func (e *engine) earlier() (*storenode.Earlier, error) {
 		if r.Horizons == nil {
 			r.Horizons = []storenode.Horizon{{Keys: r.Range, Since: r.Since}}
 		}
-		r.Outdated = bounds.Outdated && (bounds.Doubted == "" || slices.Contains(strings.Fields(bounds.Doubted), fmt.Sprint(r.ID)))
 		folder.Regions = append(folder.Regions, r.EarlierRegion)
 		return err
 	}

@@ -34,7 +34,7 @@ func TestAnEarlierFolderIsReadUntilItsFirstSave(t *testing.T) {
 	require.Equal(t, &storenode.Earlier{
 		Store: 7, Cluster: 3, RegionID: 9, Timestamp: 50, Discarded: 4, Taken: []region.Region{{ID: 1, Term: 5}},
 		Regions: []storenode.EarlierRegion{
-			{Region: region.Region{ID: 1, Range: low}, Horizons: []storenode.Horizon{{Keys: region.Range{Start: []byte("a"), End: []byte("b")}, Since: 8}}, Outdated: true},
+			{Region: region.Region{ID: 1, Range: low}, Horizons: []storenode.Horizon{{Keys: region.Range{Start: []byte("a"), End: []byte("b")}, Since: 8}}},
 			{Region: region.Region{ID: 2, Range: high, Leader: 8}, Horizons: []storenode.Horizon{{Keys: high, Since: 6}}, Leaving: true},
 		},
 	}, read())

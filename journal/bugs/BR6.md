@@ -15,3 +15,7 @@
 **Left.** The wait remains if v0.6.0 did the conversion, or if a reset had taken regions from the store that was given up. It ends with the survey. `test/known/placement` shows the first.
 The table of version 6 has one flag for resets and restores alike, so it no longer says which of them this was. To read the map again at version 7 was not tried.
 By reading, it would not be safe: after a reset, the map's report of a key may itself come from an old copy.
+
+## Closed in v0.8.0
+
+The stores of v0.5.0 are now all stopped, upgraded and surveyed at once, and no store consults the map's past. [Refusing older programs](../older-programs.md) has the rule and its tests, which replace any known case named above.

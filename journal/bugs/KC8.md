@@ -19,3 +19,7 @@ So can any after a restore, or after a reset of all that the store led.
 At first only the folder's own regions were looked up, so a copy whose regions had all moved or merged away passed too. The scan has ended that.
 
 **Tried, and undone.** To go by when the store was last heard covered those too, but refused true folders ([YC11](YC11.md)): the table of v0.5.0 does not tell a registration from a report.
+
+## Closed in v0.8.0
+
+A folder without marks serves only once the operator has had a survey grant it its keys. [Refusing older programs](../older-programs.md) has the rule and its tests, which replace any known case named above.

@@ -1,6 +1,6 @@
 # KC9: under version 5's rules, replicas can differ on the next ID
 
-**Found by** a model reading the project's records. **Still open** while any member runs v0.5.0.
+**Found by** a model reading the project's records.
 
 **How it shows.** Past 4,096 runs of IDs that stores made up, a refused report is noted on some replicas and not on others. Their counters then part, and a new leader can repeat IDs.
 
@@ -18,3 +18,7 @@ Two members of v0.5.0 lead in turn, beside an upgraded follower. In one history 
 `TestKC9_SometimesNoIDRepeatsDuringAnUpgrade`, in test/known/ids, shows that.
 
 An upgraded leader also cannot tell a table that was never used from one that was full, once the counter has passed every run. Refusing there too would be safe, but would stop splits in every upgrade.
+
+## Closed in v0.8.0
+
+No replica of v0.5.0 can run beside a new one. [Refusing older programs](../older-programs.md) has the rule and its tests, which replace any known case named above.

@@ -9,3 +9,7 @@
 **The gateway's part is fixed** with [MP1](MP1.md): the store goes round it. Its case, with the program of v0.5.0, then passed.
 
 **The feed server's is not.** It does not show if the programs are upgraded in the changelog's order. A cure would be code in the new programs for the old ones alone, and none was tried.
+
+## Closed in v0.8.0
+
+The programs of v0.5.0 are no longer run beside new ones. [Refusing older programs](../older-programs.md) has the rule and its tests, which replace any known case named above.

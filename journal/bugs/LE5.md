@@ -26,3 +26,7 @@ A wrong report that another had replaced before the reset looked like an evicted
 `TestWhatAStoppedStoreLeftOnTheWayDoesNotUndoAReset`. The first case handed its "late" report to a running client after the reset, which is what an owner does, so it cannot pass.
 
 **Left.** The same, from a sender that gives no position. The known case shows it.
+
+## Closed in v0.8.0
+
+A report without `seen` is invalid. [Refusing older programs](../older-programs.md) has the rule and its tests, which replace any known case named above.

@@ -8,6 +8,6 @@ After 45 of its reports in 45 s, lookups still name the last leader, which has b
 **Cause.** The report matches a [revocation](../after-a-reset.md), so it needs a higher counter, or a position after its refusal. A store of v0.6.0 gives no position.
 The wait of 30 s is only for a sender with no counter, or for an earlier version than the one taken ([VR8](VR8.md)).
 
-**Not fixed.**
+## Closed in v0.8.0
 
-**Test.** The known case, in `test/known/core`.
+A report without `seen` is invalid. [Refusing older programs](../older-programs.md) has the rule and its tests, which replace any known case named above.

@@ -6,6 +6,10 @@
 
 **Cause.** The giver has released the region, and the new taker cannot read what it sends.
 
-**Still open.** No fix was tried: the taker would need code only for old programs. The steps of that upgrade now say to let moves end first.
+**At first** no fix was tried: the taker would need code only for old programs. The steps of that upgrade now say to let moves end first.
 
 **Case.** `TestZS10_AMoveEndsThoughItsTakerIsUpgraded`, in test/known/placement.
+
+## Closed in v0.8.0
+
+A node of v0.5.0 cannot start beside new replicas, so none is left to give a region. [Refusing older programs](../older-programs.md) has the rule and its tests, which replace any known case named above.

@@ -41,7 +41,7 @@ type Config struct {
 	// survey can grant if their keys have no owner.
 	Rejoin bool
 	// Earlier is what the folder held before stores kept claims. It is used if the engine has had no Save, and the first
-	// has all of it: that one should also make the folder unusable for earlier programs.
+	// has all of it: that one should also make the folder unusable for earlier programs. Its keys are served only once a survey has granted them.
 	Earlier *Earlier
 	// Capacity is as for client.StoreConfig.
 	Capacity func() (total, available uint64, err error)

@@ -70,9 +70,6 @@ func (n *Node) obey(ctx context.Context, order *client.Order) (err error) {
 	if err := n.view.Load().Guard(old...); err != nil {
 		return err
 	}
-	if n.view.Load().waiting {
-		return fmt.Errorf("%w: the store has been upgraded, and does not serve the region", ledger.ErrWait)
-	}
 	if kind := order.Step().Kind; kind == client.AddPeer || kind == client.TransferLeader {
 		if err := n.checkRoom(ctx, order); err != nil {
 			return err

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -24,7 +23,6 @@ type reports struct {
 	// unanswered has, by tag, each message that waits for its verdicts.
 	unanswered sync.Map
 	tags       atomic.Uint64
-	warnForgot sync.Once
 }
 
 // led is a region that the store owns. Its Claim never changes: a new epoch is a new led.
@@ -37,8 +35,6 @@ type led struct {
 	known atomic.Bool
 	// refusals counts its reports that the map has refused since it last saved one.
 	refusals atomic.Uint64
-	// outdated says that the map has ever held something newer.
-	outdated atomic.Bool
 	// unanswered counts its reports that wait for a verdict.
 	unanswered atomic.Int64
 }
@@ -142,7 +138,7 @@ func (n *Node) canReport(ctx context.Context) error {
 
 // announce reports the new regions that have some keys, and waits for the verdicts. ctx must end with the node.
 func (n *Node) announce(ctx context.Context, keys region.Range) error {
-	pieces := slices.DeleteFunc(slices.Clone(n.view.Load().led), func(r *led) bool { return !r.Range.Overlaps(keys) || r.known.Load() })
+	pieces := slices.DeleteFunc(slices.Clone(n.view.Load().served), func(r *led) bool { return !r.Range.Overlaps(keys) || r.known.Load() })
 	if err := n.canReport(ctx); err != nil {
 		return err
 	}
@@ -184,50 +180,9 @@ func siblings(regions []*led) (count int) {
 
 // heartbeat leaves out announcements that are still on their way, which the reporter could not coalesce.
 func (n *Node) heartbeat() {
-	if n.canReport(n.life) == nil && n.heedMap(n.life) == nil {
-		n.reportAll(slices.DeleteFunc(slices.Clone(n.view.Load().led), func(r *led) bool { return !r.known.Load() && r.unanswered.Load() > 0 }), true)
+	if n.canReport(n.life) == nil {
+		n.reportAll(slices.DeleteFunc(slices.Clone(n.view.Load().served), func(r *led) bool { return !r.known.Load() && r.unanswered.Load() > 0 }), true)
 	}
-}
-
-// heedMap is for regions from an earlier release, in which the map said who owns keys. Until the first plan, those that it
-// refuses are doubted, and the others are served. A map that has forgotten saves any copy, so then none is.
-func (n *Node) heedMap(ctx context.Context) error {
-	v := n.view.Load()
-	if !v.Planless() || len(v.led) == 0 {
-		return nil
-	}
-	if err := n.canReport(ctx); err != nil {
-		return err
-	}
-	if err := n.reportAll(v.led, false).wait(ctx); err != nil {
-		return err
-	}
-	refused := map[*ledger.Claim]bool{}
-	for _, r := range v.led {
-		known := r.known.Load()
-		if refused[r.Claim] = r.outdated.Load() || !known; !known && r.refusals.Load() == 0 {
-			return fmt.Errorf("the map has given no verdict on region %d", r.ID)
-		}
-	}
-	stores, err := n.config.Client.Stores(ctx)
-	if err != nil {
-		return err
-	}
-	forgot := slices.ContainsFunc(stores, func(s client.Store) bool { return s.Unaccounted })
-	if forgot && v.waiting {
-		n.warnForgot.Do(func() {
-			n.config.Logger.Warn("the map has been reset, so a store that is upgraded serves nothing until `quarry survey` has run", "store", n.config.Store.ID)
-		})
-	}
-	if err := n.changing.take(ctx); err != nil {
-		return err
-	}
-	defer n.changing.free()
-	err = n.commit(n.view.Load().Doubt(refused), n.config.Engine.Save)
-	if v = n.view.Load(); err != nil || !v.waiting || forgot {
-		return err
-	}
-	return n.show(v, v.after(&v.Ledger, false))
 }
 
 func (n *Node) onAnswers(answers []client.Answer) {
@@ -257,9 +212,6 @@ func (n *Node) note(r *led, a *client.Answer) {
 			n.config.Logger.Info("the map has saved a region that it had refused", "store", r.Leader, "region", r.ID)
 		}
 		return
-	}
-	if a.Verdict == region.Outdated {
-		r.outdated.Store(true)
 	}
 	if r.refusals.Add(1) == 1 && n.view.Load().Has(r.Claim) {
 		n.config.Logger.Warn("the map refuses a region of this store, so routers cannot find it: if that lasts, run `quarry reset-range`",

@@ -127,9 +127,8 @@ func (n *Node) load() (f folder, err error) {
 		if f.imported = n.config.Earlier != nil; f.imported {
 			f.Ledger, f.receipts = n.config.Earlier.Import()
 			f.bound = n.config.Earlier.Timestamp
-			err = n.checkEarlier()
 		}
-		return f, err
+		return f, nil
 	}
 	folders, folderErr := load[ledger.Folder](engine, folderRecord)
 	bounds, boundErr := load[region.Timestamp](engine, boundRecord)
@@ -171,7 +170,11 @@ func (n *Node) register(store client.Store, stores []client.Store) error {
 	f.Departures = claimed.DeparturesAfter(c.ClusterID(), registration)
 	edit := f.Register(ledger.Session{Store: store.ID, Cluster: c.ClusterID(), Registration: registration, Found: f.progress()}, closed)
 	n.bound.Store(uint64(f.bound))
-	n.view.Store(&view{Ledger: edit.Next, waiting: true, unsaved: &f})
+	n.view.Store(&view{Ledger: edit.Next, unsaved: &f})
+	if edit.Next.Standing().Doubts {
+		n.config.Logger.Warn("the folder is from v0.5.0, so nothing shows that it is the store's newest, and the store serves nothing: "+
+			"once every store runs on its newest folder, run `quarry survey --give-up-keys`, which grants them their own data", "store", store.ID)
+	}
 	if edit.Next.Cluster != c.ClusterID() {
 		n.config.Logger.Warn("the cluster has been restored, so the store serves nothing until `quarry survey` has run", "store", store.ID)
 		return nil

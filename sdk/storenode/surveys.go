@@ -14,15 +14,11 @@ type holder struct{ *Node }
 func (h holder) Standing() client.Standing {
 	v := h.view.Load()
 	standing := v.Standing()
-	standing.Doubts = standing.Doubts || v.waiting && len(v.led) > 0
 	standing.Refused = slices.ContainsFunc(v.served, func(r *led) bool { return r.refusals.Load() > 1 })
 	return standing
 }
 
 func (h holder) Join(ctx context.Context, cluster, survey uint64) ([]client.Claim, error) {
-	if err := h.heedMap(ctx); err != nil {
-		return nil, err
-	}
 	err := h.change(ctx, func(l *ledger.Ledger) (ledger.Edit, error) {
 		if cluster != l.Session.Cluster {
 			return ledger.Edit{}, h.fatal(client.ErrWrongCluster)

@@ -17,10 +17,8 @@ import (
 type view struct {
 	ledger.Ledger
 	mark region.Mark
-	// led has the regions that are reported, and served those of them that take reads and writes. Both are in key order.
-	led, served []*led
-	// waiting says that they are from an earlier release, and this process has yet to hear what the map says of them.
-	waiting bool
+	// served has the regions that are reported, and take reads and writes, in key order.
+	served []*led
 	// unsaved is what the disk has, until the process's first save.
 	unsaved *folder
 }
@@ -39,23 +37,21 @@ func (v *view) servedFrom(key []byte) []*led {
 }
 
 // after returns the view of the next ledger, but for its mark.
-func (v *view) after(next *ledger.Ledger, waiting bool) *view {
-	after := &view{Ledger: *next, mark: v.mark, waiting: waiting && next.Planless()}
-	before := make(map[*ledger.Claim]*led, len(v.led))
-	for _, r := range v.led {
+func (v *view) after(next *ledger.Ledger) *view {
+	after := &view{Ledger: *next, mark: v.mark}
+	before := make(map[*ledger.Claim]*led, len(v.served))
+	for _, r := range v.served {
 		before[r.Claim] = r
 	}
 	for _, c := range next.Claims {
-		if !next.Active() || c.State != ledger.Owned && c.State != ledger.Doubted {
+		if !next.Active() || c.State != ledger.Owned {
 			continue
 		}
 		r := before[c]
 		if r == nil {
 			r = &led{Claim: c}
 		}
-		if after.led = append(after.led, r); c.State == ledger.Owned && !after.waiting {
-			after.served = append(after.served, r)
-		}
+		after.served = append(after.served, r)
 	}
 	return after
 }
@@ -97,7 +93,7 @@ func (n *Node) commit(edit ledger.Edit, save func(Batch) (uint64, error)) error 
 	if err := context.Cause(n.life); err != nil || len(batch.Records) == 0 {
 		return err
 	}
-	next := old.after(&edit.Next, old.waiting)
+	next := old.after(&edit.Next)
 	n.withdraw(old, next)
 	saves, err := save(batch)
 	if err == nil && (old.unsaved != nil || len(edit.Receipts) > 0) {

@@ -91,10 +91,7 @@ func PlaceOwners(t *testing.T, binary string, seed uint64, config localcluster.C
 func NewOwners(t *testing.T, binary string, seed uint64, config localcluster.Config) *Owners {
 	o := PlaceOwners(t, binary, seed, config)
 	o.StartNode(1)
-	for i := range 40 {
-		o.Keys = append(o.Keys, &OwnedKey{Name: fmt.Sprintf("k%02d", i)})
-		o.Await("the first writes", func() bool { return o.Write(o.Keys[i], 1) })
-	}
+	o.WriteFirstKeys()
 	live, err := o.Client().Subscribe(t.Context(), client.SubscribeOptions{Contents: true})
 	require.NoError(t, err)
 	o.Live = live
@@ -102,6 +99,14 @@ func NewOwners(t *testing.T, binary string, seed uint64, config localcluster.Con
 	o.StartNode(2)
 	o.StartNode(3)
 	return o
+}
+
+// WriteFirstKeys fills Keys, through node 1.
+func (o *Owners) WriteFirstKeys() {
+	for i := range 40 {
+		o.Keys = append(o.Keys, &OwnedKey{Name: fmt.Sprintf("k%02d", i)})
+		o.Await("the first writes", func() bool { return o.Write(o.Keys[i], 1) })
+	}
 }
 
 func (o *Owners) Client() *client.Client { return o.Now.Load().Client }

@@ -370,8 +370,9 @@ func TestExampleNodesOpenFoldersOfAnEarlierReleaseInTheMiddleOfMoves(t *testing.
 		require.NoError(t, os.CopyFS(o.Dirs[id], os.DirFS(fmt.Sprint("../testdata/nodes/94ca7c1/", id))))
 		o.StartNode(id)
 	}
-	o.RequireValue("k00", "k00")
-	o.Quarry("survey")
+	o.RequireUnserved(1, "k00")
+	harness.Fails(t, "from its copy", o.Now.Load().Aimed("survey")...)
+	o.Survey()
 	for key, value := range map[string]string{"k00": "k00", "k10": "k10", "k20": "again", "k21": "k21", "k30": "k30"} {
 		o.RequireValue(key, value)
 	}

@@ -3,8 +3,10 @@
 package upgrade
 
 import (
-	"fmt"
+	"bytes"
 	"os"
+	"os/exec"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -15,104 +17,128 @@ import (
 	"quarry.example/quarry/server/test/harness"
 )
 
-// Three moves are under way on earlier example nodes: one region has not arrived, one has had no receipt, and one is from
-// a node that is still old when its taker is new.
+// startEarlierNodes runs three example nodes on a replica of their release.
+func startEarlierNodes(t *testing.T, from earlierRelease) *harness.Owners {
+	dir := from.checkOut(t)
+	o := harness.PlaceOwners(t, buildIn(t, dir, "./examples/node"), 0, localcluster.Config{Replicas: 1, Unpinned: true, Binary: buildIn(t, dir, "./cmd/quarry")})
+	o.StartNode(1)
+	o.WriteFirstKeys()
+	o.StartNode(2)
+	o.StartNode(3)
+	return o
+}
+
+// upgradeServers leaves the nodes stopped.
+func upgradeServers(o *harness.Owners) {
+	current, err := os.Executable()
+	require.NoError(o.T, err)
+	o.Kill(o.Running()...)
+	restartAll(o.Now.Load(), current)
+	awaitVersion(o.Now.Load(), state.Newest)
+}
+
+func upgradeNodes(o *harness.Owners) {
+	o.Binary = harness.BuildExample(o.T, "node")
+	for id := range uint64(3) {
+		o.StartNode(id + 1)
+	}
+}
+
+// requireOperatorsWord grants the nodes their keys, which nothing else does.
+func requireOperatorsWord(o *harness.Owners) {
+	o.RequireUnserved(1, "x")
+	o.Now.Load().Refuses("from its copy, which may be old", "survey")
+	o.RequireUnserved(1, "x")
+	o.Survey()
+}
+
+// requireToldToUpgrade is for a node of v0.5.0, which logs a refusal and tries again.
+func requireToldToUpgrade(o *harness.Owners) {
+	log, err := os.Create(filepath.Join(o.T.TempDir(), "log"))
+	require.NoError(o.T, err)
+	defer log.Close()
+	node := exec.CommandContext(o.T.Context(), o.Binary, o.NodeFlags(1, o.Dirs[1], nil)...)
+	node.Stderr = log
+	require.NoError(o.T, node.Start())
+	defer func() { _, _ = node.Process.Kill(), node.Wait() }()
+	o.Await("the refusal", func() bool {
+		said, _ := os.ReadFile(log.Name())
+		return bytes.Contains(said, []byte("too old to work with these replicas"))
+	})
+	o.RequireUnserved(1, "x")
+}
+
+func TestUpgradeKeepsTheNodesOfTheSixthReleaseServing(t *testing.T) {
+	t.Parallel()
+	o := startEarlierNodes(t, sixthRelease)
+	before := o.Put("old")
+	o.Move("x", 2)
+	upgradeServers(o)
+	upgradeNodes(o)
+	o.RequireValue("x", "old")
+	require.NoError(t, o.Replay(before))
+	o.Move("x", 3)
+}
+
+// One region has not arrived, and one has had no receipt.
 func TestUpgradeExampleNodesInTheMiddleOfMoves(t *testing.T) {
 	t.Parallel()
-	dir := fifthRelease.checkOut(t)
-	oldReplica, oldNode, newNode := buildIn(t, dir, "./cmd/quarry"), buildIn(t, dir, "./examples/node"), harness.BuildExample(t, "node")
-	o := harness.NewOwners(t, oldNode, 0, localcluster.Config{Replicas: 1, Unpinned: true, Binary: oldReplica})
-	o.StartNode(4)
-	before := o.Put("old")
+	o := startEarlierNodes(t, fifthRelease)
+	oldNode := o.Binary
+	o.Put("old")
 	o.Split("x", "k10", "k20", "k30")
 	stale := o.CopyFolder(1)
-	o.Move("k00", 4)
-	o.Await("a write", func() bool { return o.Write(o.Keys[0], 4) })
+	o.Move("k00", 2)
+	o.Await("a write", func() bool { return o.Write(o.Keys[0], 2) })
 	o.BeginMove("k10", 2, harness.TakerBeforeParcel)
 	o.BeginMove("k20", 3, harness.TakerBeforeReceipt)
 	o.Await("a write", func() bool { return o.Write(o.Keys[20], 3) })
 
-	// A new program on old replicas leaves the folder as it was.
-	o.Kill(4)
-	o.Binary = newNode
-	o.RequireRefused(4, o.Dirs[4], "upgraded")
-	o.Binary = oldNode
-	o.StartNode(4)
-
-	current, err := os.Executable()
-	require.NoError(t, err)
-	c := o.Now.Load()
-	for _, p := range c.Processes() {
-		p.Stop()
-		p.SetBinary(current)
-		require.NoError(t, p.Start())
-	}
-	o.Await("the cluster's new version", func() bool { return clusterVersion(c) == state.Newest })
-	upgrade := func(id uint64) {
-		o.Kill(id)
-		o.Binary = newNode
-		o.StartNode(id)
-	}
-	upgrade(2)
+	upgradeServers(o)
+	requireToldToUpgrade(o)
+	upgradeNodes(o)
+	requireOperatorsWord(o)
 	o.RequireValue("x", "old")
-	o.RequireUnserved(2, "k10")
-	harness.Fails(t, "1", c.Aimed("survey", "--wait=3s")...)
-	o.Kill(1)
-	for _, id := range []uint64{3, 4} {
-		upgrade(id)
-	}
-	o.StartNode(1)
-	o.RequireValue("x", "old")
-	harness.Fails(t, "quarry survey", c.Aimed("order", "move", fmt.Sprint(o.RegionOf("x").ID), "1", "2")...)
-
-	o.Quarry("survey")
 	o.Move("x", 2)
 	for _, k := range o.Keys {
 		o.RequireValue(k.Name, k.Confirmed)
 	}
-	require.NoError(t, o.Replay(before))
 	o.RequireOld(1, stale)
 	o.Kill(3)
 	o.Binary = oldNode
 	o.RequireRefused(3, o.Dirs[3], "unmarshal")
 }
 
-// An earlier node served only what the map had saved, and so must one that has been upgraded, until the first survey.
-func TestUpgradeServesNoOutdatedCopyOfAnExampleNode(t *testing.T) {
+// The copy is a second old, and the map has nothing against it.
+func TestUpgradeServesNoCopyOfAFolderWithoutMarksUnasked(t *testing.T) {
 	t.Parallel()
-	oldNode, node := buildIn(t, fifthRelease.checkOut(t), "./examples/node"), harness.BuildExample(t, "node")
-	for _, reset := range []bool{false, true} {
-		t.Run(fmt.Sprint("reset=", reset), func(t *testing.T) {
-			t.Parallel()
-			upgradeOutdatedNode(t, oldNode, node, reset)
-		})
-	}
-}
-
-func upgradeOutdatedNode(t *testing.T, oldNode, newNode string, reset bool) {
-	o := harness.StartOwners(t, oldNode, 0)
+	o := startEarlierNodes(t, fifthRelease)
 	o.Put("old")
 	stale := o.CopyFolder(1)
-	o.Move("x", 2)
 	before := o.Put("new")
-	o.Kill(1, 2, 3)
-	if reset {
-		o.Quarry("reset-range", "--all", "--yes")
-	}
-	o.Binary, o.Dirs[1] = newNode, stale
-	o.StartNode(1)
+	upgradeServers(o)
+	o.Dirs[1] = stale
+	upgradeNodes(o)
 	o.RequireUnserved(1, "x")
-	if reset {
-		o.StartNode(2)
-		o.StartNode(3)
-		o.Quarry("survey")
-		o.RequireValue("x", "new")
-		return
-	}
-	o.GiveUp(2)
-	o.GiveUp(3)
-	harness.Fails(t, "--give-up-keys", o.Now.Load().Aimed("survey")...)
-	o.Survey()
+	o.Now.Load().AwaitStatus("quarry survey")
+
+	// The doubt outlasts the process.
+	o.Kill(1)
+	o.StartNode(1)
+	requireOperatorsWord(o)
 	o.RequireValue("x", "old")
 	require.ErrorIs(t, o.Replay(before), client.ErrExpired)
+}
+
+func TestUpgradeOfNodesByARestoreOfTheirBackup(t *testing.T) {
+	t.Parallel()
+	o, backup := startEarlierNodes(t, fifthRelease), filepath.Join(t.TempDir(), "backup")
+	o.Put("old")
+	o.Quarry("backup", backup)
+	o.Move("x", 2)
+	o.Put("new")
+	o.Restore(backup, 1, 2, 3)
+	upgradeNodes(o)
+	requireOperatorsWord(o)
+	o.RequireValue("x", "new")
 }

@@ -23,8 +23,10 @@ type Earlier struct {
 type EarlierRegion struct {
 	region.Region
 	Horizons []Horizon
-	// Leaving says that it has been released to its Leader, and Outdated that the map may have called it so.
-	Leaving, Outdated bool
+	// Leaving says that it has been released to its Leader.
+	Leaving bool
+	// Outdated has no effect, since no region of such a folder is served before a survey.
+	Outdated bool
 }
 
 // earlierMove returns an ID that both ends of a move agree on. If two moves share it, the second's data becomes a spare.
@@ -41,8 +43,6 @@ func (e *Earlier) Import() (l Ledger, receipts []uint64) {
 		c := &Claim{Region: r.Region, State: Owned, Horizons: horizonsOf(r.Range, e.Discarded, r.Horizons)}
 		if r.Leaving {
 			c.State, c.Move = Leaving, earlierMove(&r.Region)
-		} else if r.Outdated {
-			c.State = Doubted
 		}
 		l.Claims, l.RegionID = append(l.Claims, c), max(l.RegionID, r.ID)
 	}
@@ -53,12 +53,13 @@ func (e *Earlier) Import() (l Ledger, receipts []uint64) {
 	return l, receipts
 }
 
-// Doubt follows the map's refusal of claims. That matters only until the first plan: before it, the map says who owns keys.
-func (l Ledger) Doubt(refused map[*Claim]bool) Edit {
-	return Edit{Next: l.each(func(c *Claim) *Claim {
-		if refused[c] && c.State == Owned && l.Planless() {
-			return &Claim{Region: c.Region, State: Doubted, Horizons: c.Horizons}
+// doubtEarlier is for a folder that has saved no plan. Its claims are from a release that kept no marks, so nothing shows
+// that it is no old copy. Only a survey in which the operator accepts that brings its keys back.
+func (l Ledger) doubtEarlier() Ledger {
+	return l.each(func(c *Claim) *Claim {
+		if c.State == Spare || c.State == Doubted {
+			return c
 		}
-		return c
-	})}
+		return &Claim{Region: c.Region, State: Doubted, Move: c.Move, Horizons: c.Horizons}
+	})
 }

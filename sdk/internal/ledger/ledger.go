@@ -27,8 +27,7 @@ const (
 	Leaving State = "leaving"
 	// Spare keys are served by nobody, until a plan grants them.
 	Spare State = "spare"
-	// Doubted keys are from an earlier release's folder, and the map has refused them. They are reported and not served,
-	// and the first plan makes them spares.
+	// Doubted keys are from a folder that kept no marks. They are not served, and the first plan makes them spares or grants them.
 	Doubted State = "doubted"
 )
 
@@ -182,6 +181,9 @@ func (l Ledger) Register(session Session, closed bool) Edit {
 			return &spare
 		})
 		l.Folder = Folder{Cluster: session.Cluster, Home: session.Cluster, Survey: max(l.Survey, l.Plan.Generation), RegionID: l.RegionID, Discarded: l.Discarded}
+	}
+	if l.Planless() {
+		l = l.doubtEarlier()
 	}
 	l.Session = session
 	if l.Cluster == 0 && !closed {

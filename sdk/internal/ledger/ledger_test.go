@@ -138,25 +138,17 @@ func TestWhatWasDiscardedTravelsWithARegion(t *testing.T) {
 	require.ErrorContains(t, registered(2).Admit(&offer), "another cluster")
 }
 
-func TestAnEarlierFolderMovesNothingUntilItsFirstPlan(t *testing.T) {
-	led, refused, leaving := whole, whole, whole
-	led.Range, refused.Range, leaving.Range, leaving.Leader, leaving.Term = rangeOf(0, 1), rangeOf(1, 2), rangeOf(2, 3), 2, 2
-	earlier := ledger.Earlier{Store: 1, Regions: []ledger.EarlierRegion{{Region: leaving, Leaving: true}, {Region: refused}, {Region: led}}}
+func TestAFolderWithNoPlanOwnsNothingUntilItIsGrantedItsKeys(t *testing.T) {
+	led, leaving := whole, whole
+	led.Range, leaving.Range, leaving.Leader, leaving.Term = rangeOf(0, 1), rangeOf(2, 3), 2, 2
+	earlier := ledger.Earlier{Store: 1, Regions: []ledger.EarlierRegion{{Region: leaving, Leaving: true}, {Region: led}}}
 	l, _ := earlier.Import()
 	l = l.Register(ledger.Session{Store: 1, Cluster: 1, Registration: 1}, false).Next
-	l = l.Doubt(map[*ledger.Claim]bool{l.Claims[1]: true}).Next
-	require.Equal(t, []client.Claim{{Region: led}, {Region: refused, Doubted: true}, {Region: leaving, Taker: 2}}, l.List())
-	require.Equal(t, client.Standing{KeepsClaims: true, Cluster: 1, Takers: []uint64{2}, Doubts: true}, l.Standing())
+	require.Equal(t, []client.Claim{{Region: led, Doubted: true}, {Region: leaving, Taker: 2, Doubted: true}}, l.List())
+	require.Equal(t, client.Standing{KeepsClaims: true, Cluster: 1, Doubts: true}, l.Standing())
 	_, err := l.Release(led, 2, 77, 0)
-	require.ErrorContains(t, err, "quarry survey")
-	_, err = l.Send(l.Claims[2])
-	require.ErrorContains(t, err, "quarry survey")
+	require.ErrorIs(t, err, client.ErrOutdated)
 
 	l = surveyed(t, l, 1, 1, 2)
-	require.Equal(t, ledger.Spare, l.Claims[1].State)
-	require.Equal(t, l.Claims, l.Doubt(map[*ledger.Claim]bool{l.Claims[0]: true}).Next.Claims, "the map only routes now")
-	sent, err := l.Send(l.Claims[2])
-	require.NoError(t, err)
-	_, receipts := (&ledger.Earlier{Store: 2, Taken: []region.Region{{ID: leaving.ID, Term: leaving.Term}}}).Import()
-	require.Equal(t, []uint64{sent.Move}, receipts)
+	require.Equal(t, []ledger.State{ledger.Spare, ledger.Spare}, []ledger.State{l.Claims[0].State, l.Claims[1].State})
 }

@@ -16,12 +16,8 @@ type Manifest struct {
 	Cluster, Plan uint64
 }
 
-// The ways in which a guard can fail, besides ErrWait.
-var (
-	// ErrNoTrace is client.ErrOutdated from a store that has no claim to the keys.
-	ErrNoTrace = fmt.Errorf("%w: the store has none of the region's keys", client.ErrOutdated)
-	errNoPlan  = errors.New("the store has been upgraded, and no region moves until `quarry survey` has run")
-)
+// ErrNoTrace is client.ErrOutdated from a store that has no claim to the keys.
+var ErrNoTrace = fmt.Errorf("%w: the store has none of the region's keys", client.ErrOutdated)
 
 // SameState says whether two regions are one, at one epoch and term.
 func SameState(a, b *region.Region) bool { return a.ID == b.ID && a.CompareState(b) == 0 }
@@ -77,9 +73,6 @@ func (l Ledger) Release(guard region.Region, taker, move uint64, now region.Time
 	if err := l.Guard(guard); err != nil {
 		return Edit{}, err
 	}
-	if l.Planless() {
-		return Edit{}, errNoPlan
-	}
 	c := *l.Overlapping(guard.Range)[0]
 	c.Leader, c.Term, c.State, c.Move, c.Generation = taker, c.Term+1, Leaving, move, l.Plan.Generation
 	c.Released = now
@@ -91,11 +84,8 @@ func (l Ledger) Has(c *Claim) bool { return slices.Contains(l.Overlapping(c.Rang
 
 // Send returns the manifest of a claim that is leaving. Its data must have been read before.
 func (l Ledger) Send(c *Claim) (Manifest, error) {
-	switch {
-	case !l.Has(c):
+	if !l.Has(c) {
 		return Manifest{}, errors.New("the move has ended")
-	case l.Planless():
-		return Manifest{}, errNoPlan
 	}
 	m := Manifest{Claim: *c, Cluster: l.Cluster, Plan: l.Plan.Generation}
 	m.Horizons = horizonsOf(c.Range, 0, c.Horizons, []Horizon{{c.Range, l.Discarded}})
@@ -110,9 +100,7 @@ func (l Ledger) Admit(m *Manifest) error {
 	switch {
 	case m.Leader != l.Store:
 		return fmt.Errorf("region %d is for store %d, and this is store %d", m.ID, m.Leader, l.Store)
-	case m.Plan == 0:
-		return errNoPlan
-	case m.Cluster != l.Cluster || m.Plan < l.Plan.Generation:
+	case m.Cluster != l.Cluster || m.Plan < max(l.Plan.Generation, 1):
 		return fmt.Errorf("region %d was sent in another cluster, or before the last survey", m.ID)
 	case m.Plan > l.Plan.Generation:
 		return wait("store %d has yet to save the last survey's plan", l.Store)

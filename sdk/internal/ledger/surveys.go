@@ -42,7 +42,9 @@ func (l Ledger) List() []client.Claim {
 				list[i].Taker = c.Leader
 			}
 		default:
-			list[i].Doubted = c.State == Doubted
+			if list[i].Doubted = c.State == Doubted; c.Move != 0 {
+				list[i].Taker = c.Leader
+			}
 		}
 	}
 	return list
