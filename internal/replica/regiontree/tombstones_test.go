@@ -24,41 +24,50 @@ var harsh = limits{runs: 2, narrow: 2, allowance: usualLimits.allowance}
 // A minute passes with every report, and regions that are long gone go on reporting.
 func TestNoIDReturnsAtAnOlderVersion(t *testing.T) {
 	t.Parallel()
-	search := func(rules Rules, limits limits) (fell, shutOut int) {
-		for seed := range *histories {
-			s := &scene{T: t, tree: New()}
-			s.tree.rules, s.tree.limits = rules, limits
-			all, live := shapes(rand.New(rand.NewPCG(seed, 2)))
-			if s.replay(seed, all) {
-				fell++
+	for _, c := range []struct {
+		rules  Rules
+		limits limits
+	}{
+		{Rules1, usualLimits}, {NewestRules, usualLimits},
+		{Rules2, harsh}, {Rules2, limits{runs: 100, narrow: 16}}, {Rules3, harsh}, {Rules4, harsh},
+	} {
+		t.Run(fmt.Sprint(c.rules, c.limits), func(t *testing.T) {
+			t.Parallel()
+			fell, shutOut := searchHistories(t, c.rules, c.limits)
+			t.Logf("an ID's version fell in %d of %d histories, and a live region was kept out in %d", fell, *histories, shutOut)
+			switch {
+			case c.rules == Rules1:
+				require.Positive(t, fell, "the histories are too mild to show what forgetting does")
+			case c.limits == usualLimits:
+				require.Zero(t, fell+shutOut)
+			default:
+				require.Zero(t, fell)
 			}
-			for _, r := range live {
-				r.Counter = 1000
-				if s.send(r) != "saved" {
-					shutOut++
-					r.Epoch.Version += 100
-					s.expect("saved", r)
-					break
-				}
-			}
-			s.tree.Free()
+		})
+	}
+}
+
+// searchHistories counts those in which an ID's version fell, and those in which a live region was kept out.
+func searchHistories(t *testing.T, rules Rules, limits limits) (fell, shutOut int) {
+	for seed := range *histories {
+		s := &scene{T: t, tree: New()}
+		s.tree.rules, s.tree.limits = rules, limits
+		all, live := shapes(rand.New(rand.NewPCG(seed, 2)))
+		if s.replay(seed, all) {
+			fell++
 		}
-		t.Logf("rules %v, %+v: an ID's version fell in %d of %d histories, and a live region was kept out in %d",
-			rules, limits, fell, *histories, shutOut)
-		return fell, shutOut
+		for _, r := range live {
+			r.Counter = 1000
+			if s.send(r) != "saved" {
+				shutOut++
+				r.Epoch.Version += 100
+				s.expect("saved", r)
+				break
+			}
+		}
+		s.tree.Free()
 	}
-	fell, _ := search(Rules1, usualLimits)
-	require.Positive(t, fell, "the histories are too mild to show what forgetting does")
-	fell, shutOut := search(NewestRules, usualLimits)
-	require.Zero(t, fell+shutOut)
-	for _, limits := range []limits{harsh, {runs: 100, narrow: 16}} {
-		fell, _ = search(Rules2, limits)
-		require.Zero(t, fell)
-	}
-	for _, rules := range []Rules{Rules3, Rules4} {
-		fell, _ = search(rules, harsh)
-		require.Zero(t, fell)
-	}
+	return fell, shutOut
 }
 
 // shapes splits and merges regions at three keys, so that boundaries come back and IDs wander. It
