@@ -37,10 +37,12 @@ type Stats struct {
 
 // Budget is one server's.
 type Budget struct {
-	limits   Limits
-	work     func([]*Job)
-	requests Room
-	accepts  *rate.Limiter
+	limits Limits
+	work   func([]*Job)
+	// cpuTimeOf is the function of that name, unless the time is simulated.
+	cpuTimeOf func(work func()) time.Duration
+	requests  Room
+	accepts   *rate.Limiter
 
 	mu        sync.Mutex
 	lanes     [2]lane
@@ -58,7 +60,7 @@ type Budget struct {
 // on several goroutines at once. It must not wait for the network.
 func New(limits Limits, work func([]*Job)) *Budget {
 	b := &Budget{
-		limits: limits, work: work, accepts: rate.NewLimiter(crowdedAccepts, crowdedAccepts/20),
+		limits: limits, work: work, cpuTimeOf: cpuTimeOf, accepts: rate.NewLimiter(crowdedAccepts, crowdedAccepts/20),
 		readers: map[*Client]struct{}{}, writers: map[*Client]struct{}{},
 	}
 	b.lanes[small].answerLimit, b.lanes[large].answerLimit = 2*limits.AnswerBytes, limits.AnswerBytes

@@ -27,6 +27,11 @@ func run(t *testing.T, limits Limits, test func(*testing.T, *rig)) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		r := &rig{Budget: New(limits, sleepThrough), ctx: ctx}
+		r.cpuTimeOf = func(work func()) time.Duration {
+			began := time.Now()
+			work()
+			return time.Since(began)
+		}
 		defer time.Sleep(time.Second) // for the workers to end their rests
 		defer r.running.Wait()
 		defer cancel()

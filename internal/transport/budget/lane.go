@@ -119,7 +119,30 @@ func (b *Budget) runRound(l *lane, r *round) {
 	if congested != nil && slices.ContainsFunc(r.jobs, func(j *Job) bool { return j.Large || j.Outside > 0 }) && congested() {
 		price = congestedPrice
 	}
-	b.work(r.jobs)
+	var worked, used, total time.Duration
+	if l == &b.lanes[large] {
+		// One client pays for this round. Were it charged for a stall, it would get no turn until each of the others had used as much.
+		used = b.cpuTimeOf(func() { r.do(b.work) })
+		worked = time.Since(began)
+		total = worked * time.Duration(price)
+	} else {
+		r.do(b.work)
+		worked = time.Since(began)
+		used, total = worked, worked
+	}
+	b.mu.Lock()
+
+	for _, c := range r.charges {
+		c.queue.used += used*time.Duration(c.weight)/time.Duration(weight) + c.outside
+		c.queue.credit -= c.outside
+		c.queue.place()
+		total += time.Duration(price) * c.outside
+	}
+	l.spent.Charge(began, time.Duration(float64(total)/l.cores), worked+longestDebt)
+}
+
+func (r *round) do(work func([]*Job)) {
+	work(r.jobs)
 	jobs := r.jobs
 	for i := range r.charges {
 		c := &r.charges[i]
@@ -129,20 +152,6 @@ func (b *Budget) runRound(l *lane, r *round) {
 		}
 		jobs = jobs[c.jobs:]
 	}
-	worked := time.Since(began)
-	b.mu.Lock()
-
-	total := worked
-	if l == &b.lanes[large] {
-		total *= time.Duration(price)
-	}
-	for _, c := range r.charges {
-		c.queue.used += worked*time.Duration(c.weight)/time.Duration(weight) + c.outside
-		c.queue.credit -= c.outside
-		c.queue.place()
-		total += time.Duration(price) * c.outside
-	}
-	l.spent.Charge(began, time.Duration(float64(total)/l.cores), worked+longestDebt)
 }
 
 // take fills the round, and returns its weight. A client that must first read some answers is dropped
