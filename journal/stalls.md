@@ -180,3 +180,24 @@ syncs for 0.7 s in each 5, and stopped the test itself for up to 0.3 s. The test
 | By reading: three controls of known issues | Two slept for a second, and one had a limit of a second | They wait for the map. The third is skipped when slow, so that its case shows nothing |
 
 **Left.** `TestFloodOfReportsDrainsUnderOneLeader` fails on any election, though it passed 242 runs of 242. Some of the dashboard's checks read a rate or a list once.
+
+## The simulator's own slowness, and a watch that stood still
+
+Race builds ran on one core beside four to six spinning processes. Each change uncovered the next cause.
+
+| Test | Cause | Change |
+|---|---|---|
+| `TestARunningClusterCanBeUsedAgain…`, `TestOverlappingEvents…` | The set-up waited for feeds to lag by under 500 ms, which a slow machine never does. Both gave up after two minutes | It waits until the feeds have passed the present, and again while their lag still falls. Set-up then took 21 to 41 s |
+| `TestOverlappingEvents…`: drains of 31.9 and 40.8 s | A quiesce whose checks outlasted the load held up the final drain, and that time was counted as the subscribers' | Those checks run beside the drain. The limit is still 30 s |
+| The same, with a follower that is gone for good | It was judged harmless when the load ended, though a late event was yet to restart the leader, which then waited for it | It is judged again once every event has begun. A new subtest has the restart begin as the load ends. Without the change it hung in 1 of at least 4 runs |
+| `TestARunningCluster…`: stale watches and routes | They had 15 s, however long a lookup took | They have 75 looks, each after a lookup |
+| The same: two of twelve watches stayed behind | A fault of the replica, found by reading. A large read that was descheduled was charged in full to its client, which got no turn until each other client had used as much | A client pays for a large read's time on a core. On a simulated clock a stall of 2 s among 15 clients cost 30 s, and now under 2. The two system calls for each large read were not timed |
+| `TestChaos` | A starved run is long, and its judge took time in the cube of that. It was still judging after 11 minutes | It looks versions up |
+
+`TestChaos` now gives each step and each client a generator of its own. Seeds 0 to 3 brought the same faults in the same order in a run of 70 s and in one of 150 s. Which store a fault hits can still differ, since that depends on which stores the run has left. The seeds pick other faults than before.
+
+**Left.**
+
+- No starved run has passed from end to end with all of these changes. The last, at a load average of 250, lost its load workers, whose scan of the map took over 90 s.
+- A round of small reads is still charged by the clock.
+- `TestGatewayFeeds` and `test/known/placement` were not starved, and are unchanged. By reading, the latter's controls have 20 s for each wait and 110 s in all, while up to 50 of its clusters run at once. The case of PL23 passes if its planner takes over 5 s to act.

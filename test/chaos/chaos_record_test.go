@@ -296,9 +296,18 @@ func checkCopy(name string, s *stream, versions []event, accesses []access, reso
 			shown[a.value] = a.ret
 		}
 	}
+	// A slow run is a long one, so nothing is searched for each access. place counts from 1, and
+	// laterShown has for each place when a version after it was first known.
+	place, laterShown := map[string]int{}, slices.Repeat([]time.Duration{forever}, len(versions)+1)
+	for i, e := range slices.Backward(versions) {
+		place[e.value], laterShown[i] = i+1, laterShown[i+1]
+		if first, known := shown[e.value]; known {
+			laterShown[i] = min(laterShown[i], first)
+		}
+	}
 	for _, a := range accesses {
-		at := slices.IndexFunc(versions, func(e event) bool { return e.value == a.value })
-		outdated := slices.ContainsFunc(versions[at+1:], func(e event) bool { first, known := shown[e.value]; return known && first < a.call })
+		at := place[a.value] - 1
+		outdated := laterShown[at+1] < a.call
 		switch {
 		case a.write && a.ret > s.call && a.commit > s.after && a.commit <= resolved && at < 0:
 			fail("%s has a gap: it resolved %d without %v", name, resolved, a)
