@@ -215,21 +215,11 @@ func (cmd *subscriptionDropCmd) Run(ctx context.Context, env *Env) error {
 
 type subscriptionRetentionCmd struct {
 	clusterFlags
-	Window    *time.Duration `arg:"" optional:"" help:"The least history to keep from now on, such as 1h."`
-	MaxWait   *time.Duration `env:"-" help:"How much longer to keep it, at most, for a range that feed servers have not captured."`
-	LostPoint moment         `env:"-" placeholder:"TIME" help:"After a restore: let feeds start from this time, on your word that the lost cluster's retention point never passed it. If it did, they miss changes with no error."`
+	Window  *time.Duration `arg:"" optional:"" help:"The least history to keep from now on, such as 1h."`
+	MaxWait *time.Duration `env:"-" help:"How much longer to keep it, at most, for a range that feed servers have not captured."`
 }
 
 func (cmd *subscriptionRetentionCmd) set(ctx context.Context, c *client.Client) error {
-	lostPoint, err := cmd.LostPoint.start(ctx, c)
-	if err != nil {
-		return err
-	}
-	if lostPoint != 0 {
-		if err := c.SetLostPoint(ctx, lostPoint); err != nil {
-			return err
-		}
-	}
 	switch {
 	case cmd.MaxWait != nil && cmd.Window != nil:
 		return c.SetRetentionLimits(ctx, *cmd.Window, *cmd.MaxWait)
@@ -268,7 +258,7 @@ func (cmd *subscriptionRetentionCmd) Run(ctx context.Context, env *Env) error {
 			if limits.RestoredAt != 0 {
 				fmt.Fprintf(w, "That is when the cluster was restored. The lost one may have let stores discard any earlier change.\n")
 				fmt.Fprintf(w, "They keep what they still have after the retention point, %s.\n", dated(point))
-				fmt.Fprintf(w, "Feeds can start from %s. --lost-point lets them start earlier.\n", dated(wholeAfter))
+				fmt.Fprintf(w, "Feeds can start from %s.\n", dated(wholeAfter))
 			}
 			fmt.Fprintf(w, "The retention point trails by %s, or by more while a named subscription needs it.\n", window)
 			fmt.Fprintf(w, "It also waits up to %s for a range that has not been captured.\n", limits.MaxWait)

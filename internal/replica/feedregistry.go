@@ -6,6 +6,7 @@ import (
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/hostport"
+	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/server/internal/replica/reading"
 	"quarry.example/quarry/server/internal/replica/shardplan"
@@ -60,6 +61,10 @@ func (s feedRegistryService) DropSubscription(ctx context.Context, request *quar
 }
 
 func (s feedRegistryService) SetRetention(ctx context.Context, request *quarryv1.SetRetentionRequest) (*quarryv1.SetRetentionResponse, error) {
+	if request.GetLostPoint() != 0 {
+		return nil, refusal.Invalid.Because("a lost cluster's retention point can no longer be given, since an untrue one hides changes: " +
+			"start each expired feed again from its range's contents")
+	}
 	return writing.WriteMessage(ctx, s.writes, state.SetRetention, request, new(quarryv1.SetRetentionResponse))
 }
 

@@ -25,10 +25,13 @@ func (s *Sink) checkAfter(ctx context.Context, saved client.NamedSubscription) e
 		return fmt.Errorf("the checkpoint is at %d, and never goes back: leave --after out, or create another subscription with it", saved.Checkpoint)
 	}
 	newest, err := s.Client.Timestamp(ctx)
-	if err == nil && s.After > newest {
+	if err != nil {
+		return err
+	}
+	if s.After > newest {
 		return fmt.Errorf("--after %d is in the future: the newest timestamp is %d", s.After, newest)
 	}
-	return err
+	return s.Client.CheckResume(ctx, saved, s.After)
 }
 
 func (s *Sink) goesElsewhere(now client.NamedSubscription) bool {

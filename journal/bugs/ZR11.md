@@ -3,6 +3,7 @@
 - **Found by:** A model acting as tester, on the real programs.
 - **How it showed:** After a restore with `--keep-feeds`, a feed resolved past a change that this store had discarded before it passed its keys on.
 - **Cause:** Rolls had the point only while such a store was listed.
-- **Fix:** A removed one counts too. A store that sets the flag only after it has passed keys on is not covered.
+- **Fix:** A removed one counts too. From version 8 the replicas also remember when a store last set the flag late, or was removed without it. A restore keeps no feed until the retention point has passed that, and rolls keep it for good, in section 149 of snapshots.
+  No trace is left of a store that joined after the backup without the flag, if no store keeps a roll.
 - **Cost:** In such a cluster, a restore expires the feeds from before the point for good.
-- **Test:** `TestARollKeepsTheRetentionPointOnceAStoreThatInheritsNoneIsRemoved`.
+- **Test:** `TestARollKeepsTheRetentionPointOnceAStoreThatInheritsNoneIsRemoved`, `TestFeedsAreKeptOnlyIfEveryStoreHasInheritedExpirySinceTheBackup`, `TestARollKeepsWhatStoresHadDiscardedBeforeTheyInheritedExpiry`.

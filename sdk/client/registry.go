@@ -209,11 +209,3 @@ func (c *Client) WholeAfter(ctx context.Context) (point region.Timestamp, restor
 	response, err := unary(ctx, c, anyReplica, quarryv1.NewFeedRegistryServiceClient, registryClient.GetRetention, &quarryv1.GetRetentionRequest{})
 	return region.Timestamp(max(response.GetPoint(), response.GetDoubtfulUntil())), response.GetDoubtfulUntil() != 0, err
 }
-
-// SetLostPoint gives an administrator's word that the cluster lost before the last restore never moved its
-// retention point past point. Feeds may then start from there. If it did, they can miss changes with no error.
-func (c *Client) SetLostPoint(ctx context.Context, point region.Timestamp) error {
-	request := &quarryv1.SetRetentionRequest{LostPoint: uint64(max(point, 1))}
-	_, err := unary(ctx, c, leaderOnly, quarryv1.NewFeedRegistryServiceClient, registryClient.SetRetention, request)
-	return err
-}

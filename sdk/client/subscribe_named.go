@@ -58,6 +58,11 @@ func (s *Subscription) resumeNamed() error {
 	if s.options.Peek {
 		return nil
 	}
+	if s.options.After > saved.Checkpoint && !s.options.Contents {
+		if err := s.client.CheckResume(s.ctx, saved, s.options.After); err != nil {
+			return err
+		}
+	}
 	if s.options.After > saved.Checkpoint {
 		consumed := NamedSubscription{Name: saved.Name, Range: saved.Range, Checkpoint: s.options.After, FencingToken: saved.FencingToken}
 		if _, err := s.client.RenewSubscription(s.ctx, consumed); err != nil {
@@ -102,6 +107,18 @@ func (s *Subscription) checkAfter() error {
 		return refusal.Invalid.Because("the timestamp %d is in the future: the newest is %d", s.options.After, newest)
 	}
 	return err
+}
+
+// CheckResume returns ErrExpired if a restore has expired a subscription's checkpoint, and after is later than that restore.
+// This cluster cannot have given the subscriber such a timestamp, but the lost one may have. Subscribe checks this by itself.
+func (c *Client) CheckResume(ctx context.Context, saved NamedSubscription, after region.Timestamp) error {
+	response, err := unary(ctx, c, anyReplica, quarryv1.NewFeedRegistryServiceClient, registryClient.GetRetention, &quarryv1.GetRetentionRequest{})
+	restoredAt := region.Timestamp(response.GetRestoredAt())
+	if err != nil || uint64(saved.Checkpoint) >= response.GetDoubtfulUntil() || after <= restoredAt {
+		return err
+	}
+	return refusal.Expired.Because("the subscription %q has had no feed since a restore, so the timestamp %d may be the lost cluster's: "+
+		"start again from the contents, or resume after %d and do without what came before", saved.Name, after, restoredAt)
 }
 
 // ResumeSubscription takes a named subscription over, and returns it with a new FencingToken for

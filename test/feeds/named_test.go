@@ -34,7 +34,7 @@ func consume(c *harness.Rig, name string, through region.Timestamp, flags ...str
 
 func TestNamedSubscribersAfterARestore(t *testing.T) {
 	t.Parallel()
-	old, oldFeed, oldStore := harness.StartFed(t, "", 1)
+	old, oldFeed, oldStore := harness.StartFed(t, "", 1, harness.Inheriting)
 	for _, name := range []string{"current", "behind"} {
 		old.Quarry("subscription", "create", name, "--prefix=user/")
 	}
@@ -54,7 +54,7 @@ func TestNamedSubscribersAfterARestore(t *testing.T) {
 
 	harness.Succeeds(t, "restore", backup, harness.Vouched(), "--keep-feeds", "--data", harness.FirstReplica(dir))
 	c := harness.StartCluster(t, localcluster.Config{Replicas: 1, Dir: dir})
-	store := c.StartNode(2)
+	store := c.StartNode(2, harness.Inheriting)
 	store.Versions, store.Discarded = oldStore.Versions, oldStore.Discarded
 	store.Lead(storefeed.Handover{}, 2)
 	_, err := c.StartFeed()
@@ -69,8 +69,6 @@ func TestNamedSubscribersAfterARestore(t *testing.T) {
 	require.Equal(t, "true true", c.Column("history_expired", "subscription", "list"))
 
 	last := store.Put([]byte("new"), []byte("user/3"))
-	harness.Fails(t, "--lost-point", c.Aimed("watch", fmt.Sprint("--after=", consumed))...)
-	c.Quarry("subscription", "retention", fmt.Sprint("--lost-point=", consumed))
 	printed := consume(c, "current", last, fmt.Sprint("--after=", consumed))
 	require.Equal(t, 2, strings.Count(printed, `"key"`), printed)
 	require.Equal(t, "true false", c.Column("history_expired", "subscription", "list"))

@@ -35,9 +35,12 @@ type Node struct {
 }
 
 // StartNode registers a store that owns nothing yet.
-func (c *Rig) StartNode(id uint64) *Node {
-	return c.StartNodeBehind(id, func(address string) string { return address })
+func (c *Rig) StartNode(id uint64, prepare ...func(*Node)) *Node {
+	return c.StartNodeBehind(id, func(address string) string { return address }, prepare...)
 }
+
+// Inheriting prepares a node to register with InheritsExpiry.
+func Inheriting(n *Node) { n.InheritsExpiry = true }
 
 // StartNodeBehind registers the address that front gives for the node's own.
 func (c *Rig) StartNodeBehind(id uint64, front func(address string) string, prepare ...func(*Node)) *Node {

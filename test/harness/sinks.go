@@ -70,11 +70,11 @@ func CheckGroupUnderFaults(t *testing.T, to Destination) {
 }
 
 // StartFed starts a replica, a feed server, and a store that leads every key.
-func StartFed(t *testing.T, dir string, version uint64) (*Rig, *localcluster.Process, *Node) {
+func StartFed(t *testing.T, dir string, version uint64, prepare ...func(*Node)) (*Rig, *localcluster.Process, *Node) {
 	c := StartCluster(t, localcluster.Config{Replicas: 1, Dir: dir})
 	feed, err := c.StartFeed()
 	require.NoError(t, err)
-	store := c.StartNode(version)
+	store := c.StartNode(version, prepare...)
 	store.Lead(storefeed.Handover{}, version)
 	return c, feed, store
 }

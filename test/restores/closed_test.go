@@ -168,7 +168,7 @@ func TestFeedsGoOnAfterARestoreOnlyIfTheyAreKept(t *testing.T) {
 	for name, keep := range map[string]bool{"kept": true, "not kept": false} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			old, oldFeed, oldStore := harness.StartFed(t, "", 1)
+			old, oldFeed, oldStore := harness.StartFed(t, "", 1, harness.Inheriting)
 			old.Quarry("subscription", "create", "copy")
 			backup := backup(old)
 			seen := oldStore.Put([]byte("seen"), []byte("key"))
@@ -209,9 +209,6 @@ func TestFeedsGoOnAfterARestoreOnlyIfTheyAreKept(t *testing.T) {
 				} else {
 					require.ErrorIs(t, got.err, client.ErrExpired)
 				}
-			}
-			if !keep {
-				harness.Fails(t, "--keep-feeds", c.Aimed("subscription", "retention", "--lost-point=1h")...)
 			}
 		})
 	}

@@ -52,6 +52,7 @@ func TestTheAdviceToNameMoreStoresKeepsTheFeeds(t *testing.T) {
 	_, refusal := o.Try("survey", "--stores=1", "--keep-feeds")
 	code, printed := o.Follow(refusal)
 	require.Zero(t, code, printed)
-	// This is refused unless feeds were kept.
-	c.Quarry("subscription", "retention", "--lost-point=10m")
+	_, expired, err := c.Client.WholeAfter(t.Context())
+	require.NoError(t, err)
+	require.False(t, expired)
 }

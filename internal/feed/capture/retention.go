@@ -78,7 +78,7 @@ func (r *retention) check(ctx context.Context, request *storewire.Scan, answer *
 				asked.After, point, point.Time().UTC().Format(time.RFC3339), part.Keys.Start)
 			if restored {
 				answer.Failure = fmt.Sprintf("the cluster was restored, so stores may lack changes up to %d (%s); "+
-					"if it was opened with --keep-feeds, an administrator who knows how far the lost one let them discard can say so with `quarry subscription retention --lost-point`", point, point.Time().UTC().Format(time.RFC3339))
+					"feeds go on through a restore only with --keep-feeds, and if every store has long registered with InheritsExpiry", point, point.Time().UTC().Format(time.RFC3339))
 			}
 		}
 	}

@@ -142,7 +142,7 @@ func TestFeedsGoOnOnlyOnTheOperatorsWord(t *testing.T) {
 		l.reload()
 		return l
 	}
-	l := newLog(t)
+	l := newInheritingLog(t)
 	require.Zero(t, open(l.snapshot(), l.now, true).DescribeRetention().GetDoubtfulUntil())
 	l = open(l.snapshot(), l.now, false)
 	first := l.DescribeRetention().GetRestoredAt()

@@ -79,10 +79,6 @@ func TestHistoryFromBeforeARestoreIsInDoubtUntilSomeoneVouches(t *testing.T) {
 	require.NoError(t, l.message(SetRetention, &quarryv1.SetRetentionRequest{LostPoint: consumed}))
 	require.Equal(t, consumed, doubt())
 	l.Refound(Floors{}, Founding{Vouched: true, KeepFeeds: true}, time.UnixMilli(l.now))
-	for id := range uint64(3) {
-		require.Greater(t, doubt(), consumed, "the word was given for another loss")
-		require.NoError(t, l.message(RegisterStore, &quarryv1.RegisterStoreRequest{Store: &quarryv1.Store{Id: id + 1, Address: "s:1", InheritsExpiry: true}}))
-	}
-	require.Zero(t, doubt())
+	require.Greater(t, doubt(), consumed, "the word was given for another loss")
 	require.Error(t, newLog(t).message(SetRetention, &quarryv1.SetRetentionRequest{LostPoint: consumed}))
 }

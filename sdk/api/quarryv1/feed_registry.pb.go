@@ -1674,8 +1674,7 @@ type SetRetentionRequest struct {
 	WindowMillis int64 `protobuf:"varint,1,opt,name=window_millis,json=windowMillis,proto3" json:"window_millis,omitempty"`
 	// Unchanged if absent.
 	MaxWaitMillis *int64 `protobuf:"varint,2,opt,name=max_wait_millis,json=maxWaitMillis,proto3,oneof" json:"max_wait_millis,omitempty"`
-	// If not 0, the administrator's word that the cluster lost before the last restore never moved its
-	// retention point past this timestamp. Feeds may then start from it. Nothing else is changed.
+	// Refused unless 0. Only stored logs have it.
 	LostPoint uint64 `protobuf:"varint,3,opt,name=lost_point,json=lostPoint,proto3" json:"lost_point,omitempty"`
 	// Ignore window_millis.
 	KeepWindow    bool `protobuf:"varint,80,opt,name=keep_window,json=keepWindow,proto3" json:"keep_window,omitempty"`

@@ -43,7 +43,7 @@ type Table struct {
 	// RestoredAt is the first timestamp after the last restore.
 	// Checkpoints and the retention point may have been anywhere up to it before they fell back.
 	RestoredAt region.Timestamp
-	// lostPoint, if set, is an administrator's word that the point had not passed it.
+	// lostPoint, if set, is an administrator's word that the point had not passed it. Only logs and snapshots of v0.7.0 or before have one.
 	lostPoint region.Timestamp
 	// missing are the feed servers that fell silent without stopping cleanly.
 	missing map[string]*quarryv1.FeedServer

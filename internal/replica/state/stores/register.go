@@ -38,6 +38,9 @@ func (t *Table) Register(at rules.Step, request *quarryv1.RegisterStoreRequest) 
 	t.adopted = t.adopted || keepsClaims(folder) && len(t.sorted) == 0
 	arrives := at.Version >= rules.Version7 && folder != nil && (t.gate.closed || t.isLate(s, folder))
 	s = t.add(given.GetId())
+	if given.GetInheritsExpiry() {
+		t.noteUntold(at, s)
+	}
 	// Only the first since a report is a sign of life, so that a store which keeps failing to start is down.
 	if s.position == 0 || s.registered <= s.leasedUntil.Load()-lease {
 		s.registered = t.feeds.Uptime

@@ -71,11 +71,7 @@ func (t *Table) rollRevision(id uint64) uint64 {
 
 // Roll returns what a store is to keep, but for the clusters' IDs. A closed cluster must give none, since the stores know more than it does.
 func (t *Table) Roll(id uint64) *quarryv1.Roll {
-	roll := &quarryv1.Roll{Revision: t.rollRevision(id), FeedsExpiredUntil: uint64(t.FeedsExpiredUntil()), HighestRegionId: t.counters.LastID}
-	// Nothing else would show a restored cluster how far these stores' history has been discarded. One that is removed may have passed keys on.
-	if !t.InheritExpiry() || slices.ContainsFunc(t.sorted, func(s *store) bool { return s.registration != 0 && !s.inheritsExpiry }) {
-		roll.FeedsExpiredUntil = max(roll.GetFeedsExpiredUntil(), uint64(t.feeds.Retention))
-	}
+	roll := &quarryv1.Roll{Revision: t.rollRevision(id), FeedsExpiredUntil: uint64(max(t.FeedsExpiredUntil(), t.untoldPoint())), HighestRegionId: t.counters.LastID}
 	for _, s := range t.sorted {
 		if s.removed {
 			roll.Removed = append(roll.Removed, s.id)

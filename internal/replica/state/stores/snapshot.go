@@ -47,6 +47,7 @@ func (t *Table) Sections() []rules.Section {
 		{Number: 139, Since: rules.Version7, Save: t.kin.saveClusters, Load: t.kin.loadClusters},
 		{Number: 143, Since: rules.Version7, Save: t.saveBackupClock, Load: t.loadBackupClock},
 		{Number: 148, Since: rules.Version8, Save: t.saveCounts, Load: t.loadCounts},
+		{Number: 149, Since: rules.Version8, Save: t.saveUntold, Load: t.loadUntold},
 	}
 }
 

@@ -38,6 +38,8 @@ type Table struct {
 	adopted bool
 	// mapForgot says that a reset or a restore has made the map forget keys, which any store may hold.
 	mapForgot bool
+	// untoldUntil is when a store that inherited no expiry last began to, or was removed.
+	untoldUntil region.Timestamp
 	processes
 	gate gate
 	kin  Kin
@@ -161,11 +163,6 @@ func (t *Table) Known(id uint64) bool { return t.byID[id] != nil }
 
 // Count returns how many stores are registered and not removed.
 func (t *Table) Count() int { return len(t.sorted) - t.removed }
-
-// InheritExpiry says whether every store knows what the earlier owners of its keys have discarded.
-func (t *Table) InheritExpiry() bool {
-	return !slices.ContainsFunc(t.sorted, func(s *store) bool { return !s.inheritsExpiry && !s.removed })
-}
 
 // NoteReset says that the map has forgotten some keys.
 func (t *Table) NoteReset() { t.mapForgot = true }

@@ -1,0 +1,61 @@
+package state
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/api/quarryv1"
+)
+
+func (l *log) inheritExpiry(stores ...uint64) {
+	for _, id := range stores {
+		require.NoError(l, l.message(RegisterStore, &quarryv1.RegisterStoreRequest{Store: &quarryv1.Store{Id: id, Address: "s:1", InheritsExpiry: true}}))
+	}
+}
+
+// outlastRetention lets the retention point pass all that has happened.
+func (l *log) outlastRetention() {
+	require.NoError(l, l.message(SetRetention, &quarryv1.SetRetentionRequest{WindowMillis: 1000, MaxWaitMillis: new(int64(0))}))
+	l.serve(time.Minute)
+}
+
+// newInheritingLog has three stores that have long inherited expiry.
+func newInheritingLog(t *testing.T) *log {
+	l := newLog(t)
+	l.inheritExpiry(1, 2, 3)
+	l.outlastRetention()
+	return l
+}
+
+// keepFeeds opens a restore of l with stores that inherit expiry, and returns up to when it has expired feeds all the same.
+func keepFeeds(t *testing.T, l *log, stores ...uint64) (expiredUntil uint64) {
+	l = closedOn(t, l.snapshot(), l.now)
+	l.inheritExpiry(stores...)
+	require.NoError(t, l.message(NameStores, &quarryv1.NameStoresRequest{Stores: stores, KeepFeeds: true}))
+	require.Nil(t, l.Closure())
+	l.reload()
+	return l.DescribeRetention().GetDoubtfulUntil()
+}
+
+func TestFeedsAreKeptOnlyIfEveryStoreHasInheritedExpirySinceTheBackup(t *testing.T) {
+	l := newLog(t)
+	l.inheritExpiry(1, 2)
+	l.outlastRetention()
+	require.NotZero(t, keepFeeds(t, l, 1, 2, 3), "store 3 may have passed keys on before it began to")
+	require.NotZero(t, keepFeeds(t, l, 1, 2), "or before it was lost")
+	require.Zero(t, keepFeeds(t, newInheritingLog(t), 1, 2))
+}
+
+func TestARollKeepsWhatStoresHadDiscardedBeforeTheyInheritedExpiry(t *testing.T) {
+	l := newLog(t)
+	l.outlastRetention()
+	point := l.DescribeRetention().GetPoint()
+	l.inheritExpiry(1, 2, 3)
+	require.Equal(t, point, l.Roll(1, 1).GetFeedsExpiredUntil())
+	l.outlastRetention()
+	l.reload()
+	require.GreaterOrEqual(t, l.Roll(1, 1).GetFeedsExpiredUntil(), point)
+	require.Less(t, l.Roll(1, 1).GetFeedsExpiredUntil(), l.DescribeRetention().GetPoint())
+}

@@ -1,0 +1,36 @@
+package stores
+
+import (
+	"slices"
+
+	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/replica/state/rules"
+)
+
+// InheritExpiry says whether every store knows what the earlier owners of its keys have discarded, as far as
+// that is after the retention point.
+func (t *Table) InheritExpiry() bool {
+	return t.untoldUntil <= t.feeds.Retention && !slices.ContainsFunc(t.sorted, func(s *store) bool { return !s.inheritsExpiry && !s.removed })
+}
+
+// noteUntold is called before a store begins to inherit expiry, or is removed. Until now, it may have passed keys
+// on without saying what it had discarded.
+func (t *Table) noteUntold(at rules.Step, s *store) {
+	if at.Version >= rules.Version8 && s.registration != 0 && !s.inheritsExpiry && !s.removed {
+		t.untoldUntil = t.counters.LastTimestamp
+	}
+}
+
+// untoldPoint is how far history may have been discarded without its present owner knowing. Nothing but a roll would
+// show that to a restored cluster.
+func (t *Table) untoldPoint() region.Timestamp {
+	// Before version 8, a removal left no other trace.
+	if !t.InheritExpiry() || slices.ContainsFunc(t.sorted, func(s *store) bool { return s.registration != 0 && !s.inheritsExpiry }) {
+		return t.feeds.Retention
+	}
+	return t.untoldUntil
+}
+
+func (t *Table) saveUntold() []byte         { return wire.AppendUints(nil, uint64(t.untoldUntil)) }
+func (t *Table) loadUntold(d *wire.Decoder) { t.untoldUntil = region.Timestamp(d.Uint()) }
