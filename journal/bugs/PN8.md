@@ -12,4 +12,8 @@
 
 **Tests.** `TestACordonWaitsForAPeerThatHasJustGoneSilent`.
 
-**Not covered.** A peer that reaches the replicas but has just lost its leader counts until that leader reports it. Waiting for a report of every region would add a heartbeat period to each cordon, and the leader may still not have noticed.
+## A peer that has lost only its leader
+
+It still reaches the replicas, so it counted until that leader reported it. A cordon now counts nothing from its first 2 s, in which a leader must notice, and then needs a new report of each region.
+That adds up to a heartbeat to each cordon: a test that reboots nine stores takes 112 s. Waiting only for the leader's store to speak would be quicker, but stores need not report a lagging peer before the next heartbeat.
+A report that was over 2 s on its way can still mislead. `TestACordonWaitsForALeadersWordOnAPeerThatHasJustLostIt` shows the rule.
