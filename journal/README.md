@@ -111,6 +111,12 @@ says where its figures were taken. The product's own are in [performance.md](../
 | [bugs/merged-feeds.md](bugs/merged-feeds.md) | What a stranger found in the redesigned feeds |
 | [feed-shapes.md](feed-shapes.md) | Changes on arrival or sorted, and one tier of servers or two |
 
+| Refusing in place of guessing | |
+|---|---|
+| [older-programs.md](older-programs.md) | Three rules in place of the code that ran beside older programs |
+| [jumps.md](jumps.md) | Only the operator makes the counters jump |
+| [sinks-guess-nothing.md](sinks-guess-nothing.md) | What a sink asks of its destination |
+
 | Checking | |
 |---|---|
 | [simulated-stores.md](simulated-stores.md) | Simulated stores with no process in charge |

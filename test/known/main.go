@@ -46,7 +46,7 @@ func run(ctx context.Context, wanted []string) error {
 	if err != nil {
 		return err
 	}
-	listed, err := os.ReadFile("docs/known-issues.md")
+	listed, err := readListed()
 	if err != nil {
 		return err
 	}
@@ -151,4 +151,11 @@ func (f folder) hasControl(bug string) bool {
 		}
 	}
 	return false
+}
+
+// readListed returns the pages that name the open bugs, and the cases of the fault model.
+func readListed() ([]byte, error) {
+	bugs, err := os.ReadFile("docs/known-issues.md")
+	exceptions, other := os.ReadFile("test/README.md")
+	return append(bugs, exceptions...), errors.Join(err, other)
 }
