@@ -51,7 +51,7 @@ linters:
       - path: test/harness/
         linters: [revive]
         text: "^exported:"
-      # The cases of open bugs are kept as they were first shown, each folder with its own harness.
+      # The cases of open bugs are kept as they were first shown.
       - path: test/known/.*_test\.go
         linters: [errcheck, revive, staticcheck, unused, usestdlibvars]
 

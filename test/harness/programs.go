@@ -23,9 +23,21 @@ import (
 	"quarry.example/quarry/region"
 )
 
+// examplesDir has the examples that BuildExample has built, and exampleBuilds has the function that builds each once.
+var (
+	examplesDir   string
+	exampleBuilds sync.Map
+)
+
+// BuildExample returns a program of examples/. All of a package's tests share the one file.
 func BuildExample(t *testing.T, name string) (binary string) {
-	binary = filepath.Join(t.TempDir(), name)
-	Output(t, exec.CommandContext(t.Context(), "go", "build", "-o", binary, "../../examples/"+name))
+	require.NotEmpty(t, examplesDir, "the package's TestMain must call Main")
+	binary = filepath.Join(examplesDir, name)
+	build, _ := exampleBuilds.LoadOrStore(name, sync.OnceValues(func() ([]byte, error) {
+		return exec.Command("go", "build", "-o", binary, "quarry.example/quarry/server/examples/"+name).CombinedOutput()
+	}))
+	printed, err := build.(func() ([]byte, error))()
+	require.NoError(t, err, "%s", printed)
 	return binary
 }
 

@@ -28,7 +28,7 @@ const Patience = 2 * time.Minute
 // Binary is the program that stands in for quarry. Only Main sets it, so that no test binary can start copies of its own tests.
 var Binary string
 
-// Main runs a package's tests, or else quarry if this process was started as that.
+// Main runs a package's tests, or else quarry if this process was started as that or given a command.
 func Main(m *testing.M) {
 	var err error
 	if Binary, err = os.Executable(); err != nil {
@@ -37,11 +37,20 @@ func Main(m *testing.M) {
 	switch {
 	case os.Getenv(InDocs) != "":
 		os.Exit(runFromDocs(os.Args[1:]))
-	case localcluster.IsChild() || filepath.Base(os.Args[0]) == "quarry":
+	case localcluster.IsChild() || filepath.Base(os.Args[0]) == "quarry" || len(os.Args) > 1 && !strings.HasPrefix(os.Args[1], "-"):
 		os.Exit(cli.Main(os.Args[1:]))
 	default:
-		os.Exit(m.Run())
+		os.Exit(runTests(m))
 	}
+}
+
+func runTests(m *testing.M) int {
+	var err error
+	if examplesDir, err = os.MkdirTemp("", "examples"); err != nil {
+		panic(err)
+	}
+	defer os.RemoveAll(examplesDir)
+	return m.Run()
 }
 
 // Rig is a cluster that ends with its test.

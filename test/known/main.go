@@ -51,17 +51,9 @@ func run(ctx context.Context, wanted []string) error {
 		return err
 	}
 	issues := string(listed)
-	programs, err := os.MkdirTemp("", "known")
-	if err != nil {
-		return err
-	}
-	defer os.RemoveAll(programs)
-	if printed, err := exec.CommandContext(ctx, "go", "build", "-o", programs, "./cmd/quarry", "./examples/store", "./examples/node", "./examples/raftstore").CombinedOutput(); err != nil {
-		return fmt.Errorf("%w: %s", err, printed)
-	}
 	var running sync.WaitGroup
 	for dir, cases := range folders {
-		running.Go(func() { cases.run(ctx, dir, programs) })
+		running.Go(func() { cases.run(ctx, dir) })
 	}
 	running.Wait()
 	for _, dir := range slices.Sorted(maps.Keys(folders)) {
@@ -95,10 +87,9 @@ func findCases(wanted []string) (map[string]folder, error) {
 	return folders, err
 }
 
-func (f folder) run(ctx context.Context, dir, programs string) {
+func (f folder) run(ctx context.Context, dir string) {
 	names := "^(" + strings.Join(slices.Collect(maps.Keys(f)), "|") + ")$"
 	cmd := exec.CommandContext(ctx, "go", "test", "-C", dir, "-tags=known", "-json", "-count=1", "-timeout=30m", "-parallel=50", "-run", names, ".")
-	cmd.Env = append(os.Environ(), "QUARRY_BINS="+programs, "QUARRY_BIN="+filepath.Join(programs, "quarry"))
 	cmd.Stderr = os.Stderr
 	events, _ := cmd.Output() // It is expected to fail, and a case with no verdict shows anything worse.
 	for line := range strings.Lines(string(events)) {

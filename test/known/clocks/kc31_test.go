@@ -5,7 +5,6 @@ package cases
 
 import (
 	"context"
-	"os"
 	"testing"
 	"time"
 
@@ -13,6 +12,7 @@ import (
 
 	"quarry.example/quarry/server/internal/ops/localcluster"
 	"quarry.example/quarry/server/test/clockshim"
+	"quarry.example/quarry/server/test/harness"
 )
 
 func TestKC31_TimestampsTellTheDateOnceTheClockIsSet(t *testing.T) { jumpAndReturn(t, 1000*time.Hour) }
@@ -20,7 +20,7 @@ func TestKC31_Control(t *testing.T)                                { jumpAndRetu
 
 func jumpAndReturn(t *testing.T, jump time.Duration) {
 	clock := clockshim.New(t, 1)[0]
-	c := start(t, localcluster.Config{Replicas: 1, Binary: os.Getenv("QUARRY_BIN"), Prepare: func(p *localcluster.Process) error {
+	c := start(t, localcluster.Config{Replicas: 1, Binary: harness.Binary, Prepare: func(p *localcluster.Process) error {
 		p.AddEnv(clock.Env...)
 		return nil
 	}})

@@ -3,7 +3,6 @@
 package cases
 
 import (
-	"os"
 	"testing"
 	"time"
 
@@ -11,6 +10,7 @@ import (
 
 	"quarry.example/quarry/server/internal/ops/localcluster"
 	"quarry.example/quarry/server/test/clockshim"
+	"quarry.example/quarry/server/test/harness"
 )
 
 func TestOT1_ARestartOfAllBesideASlowClockLosesNoTime(t *testing.T) { restartBeside(t, time.Hour) }
@@ -18,7 +18,7 @@ func TestOT1_Control(t *testing.T)                                  { restartBes
 
 func restartBeside(t *testing.T, slowBy time.Duration) {
 	clock := clockshim.New(t, 1)[0]
-	c := start(t, localcluster.Config{Binary: os.Getenv("QUARRY_BIN")})
+	c := start(t, localcluster.Config{Binary: harness.Binary})
 	for _, i := range []int{2, 0, 1} {
 		if c.Replicas[i].Stop(); i == 2 {
 			require.Eventually(t, func() bool { _, err := c.Client.Timestamp(t.Context()); return err == nil }, time.Minute, 100*time.Millisecond)

@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 )
 
 // In these cases a replica's member file shares the fate of its folder. In their controls it stays as it is.
@@ -17,7 +19,7 @@ import (
 // image copies the machine of a replica that is not running.
 func (r *replica) image() string {
 	to := filepath.Join(r.k.t.TempDir(), "image")
-	must(r.k.t, os.CopyFS(to, os.DirFS(filepath.Dir(r.folder))))
+	require.NoError(r.k.t, os.CopyFS(to, os.DirFS(filepath.Dir(r.folder))))
 	return to
 }
 
@@ -28,9 +30,9 @@ func (r *replica) revert(image string, fileToo bool) {
 		names = append(names, r.folder+".member")
 	}
 	for _, name := range names {
-		must(r.k.t, os.RemoveAll(name))
+		require.NoError(r.k.t, os.RemoveAll(name))
 		if err := os.Rename(filepath.Join(image, filepath.Base(name)), name); !errors.Is(err, fs.ErrNotExist) {
-			must(r.k.t, err)
+			require.NoError(r.k.t, err)
 		}
 	}
 }
@@ -39,7 +41,7 @@ func (r *replica) revert(image string, fileToo bool) {
 func (k *cluster) imageAtVersion1(replicas ...*replica) (images []string) {
 	k.saveVersion(1)
 	for _, r := range replicas {
-		r.kill()
+		r.Kill()
 		images = append(images, r.image())
 		r.start()
 		k.mustServe("after the copy", k.replicas...)
@@ -56,7 +58,7 @@ func (k *cluster) saveVersion(version uint64) {
 func (k *cluster) stopAtVersion2() {
 	k.saveVersion(2)
 	for _, r := range k.replicas {
-		r.stop()
+		r.Stop()
 	}
 }
 
@@ -94,7 +96,7 @@ func revertAfterReplacement(t *testing.T, fileToo bool) {
 	k := newCluster(t, 3)
 	first, removed, ignorant := k.replicas[0], k.replicas[1], k.replicas[2]
 	images := k.imageAtVersion1(first, removed)
-	ignorant.stop()
+	ignorant.Stop()
 	k.saveVersion(1)
 	k.mustRun("member", "replace", "2", k.newReplica().start().address)
 	k.stopAtVersion2()
@@ -112,7 +114,7 @@ func vouchForAnImage(t *testing.T, fileToo bool) {
 	k := newCluster(t, 3)
 	reverted, lagging := k.replicas[1], k.replicas[2]
 	images := k.imageAtVersion1(reverted)
-	lagging.kill()
+	lagging.Kill()
 	k.stopAtVersion2()
 	reverted.revert(images[0], fileToo)
 	for _, r := range []*replica{lagging.start(), reverted.start()} {

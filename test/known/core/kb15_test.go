@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"quarry.example/quarry/client"
 )
 
@@ -51,7 +53,7 @@ func storeBehindReaders(t *testing.T, readers int) (took time.Duration) {
 	answered := make(chan struct{}, 1)
 	reporter := c.NewReporter(client.ReporterConfig{OnAnswers: func([]client.Answer) { answered <- struct{}{} }})
 	defer reporter.Close()
-	must(t, reporter.Heartbeat(new(report(1, "a", 1)), 0))
+	require.NoError(t, reporter.Heartbeat(new(report(1, "a", 1)), 0))
 	select {
 	case <-answered:
 	case <-time.After(patience):

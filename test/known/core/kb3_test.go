@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"quarry.example/quarry/internal/transport/framed"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
@@ -30,9 +32,9 @@ func saveManyPieces(t *testing.T, oneSplit bool) {
 			encoder.Add(&r, oneSplit && id > first)
 		}
 		body, err := conn.CallWithin(t.Context(), wire.OpReport, encoder.Buf)
-		must(t, err)
+		require.NoError(t, err)
 		position, unsaved, err := wire.DecodeVerdicts(body, int(count))
-		if must(t, err); len(unsaved) > 0 {
+		if require.NoError(t, err); len(unsaved) > 0 {
 			t.Fatal("a report was not saved: ", unsaved[0].Verdict)
 		}
 		return position, len(encoder.Buf)

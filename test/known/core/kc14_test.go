@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/region"
 )
@@ -19,7 +21,7 @@ func silentRegion(t *testing.T, departures uint64) {
 	const keys = 1000
 	k := newCluster(t, 1)
 	c := k.connect()
-	must(t, c.RegisterStore(t.Context(), client.Store{ID: 1, Address: k.newAddress()}))
+	require.NoError(t, c.RegisterStore(t.Context(), client.Store{ID: 1, Address: k.newAddress()}))
 	k.save(c, report(1, "a", 1), report(2, "b", 1))
 	// Region 2 takes in region 1, and splits again. Only the new half is heard of.
 	k.save(c, report(3, "b", 3))

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
 
@@ -56,14 +55,14 @@ func restartInASurge(t *testing.T, surge bool) {
 	}
 	time.Sleep(3 * time.Second)
 	follower := k.replicas[2]
-	follower.kill()
+	follower.Kill()
 	time.Sleep(time.Second)
-	process := follower.start().cmd.Process
+	follower.start()
 	load.Go(func() {
 		for ctx.Err() == nil {
-			_ = process.Signal(syscall.SIGSTOP)
+			follower.Pause()
 			time.Sleep(30 * time.Millisecond)
-			_ = process.Signal(syscall.SIGCONT)
+			follower.Resume()
 			time.Sleep(10 * time.Millisecond)
 		}
 	})

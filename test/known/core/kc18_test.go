@@ -10,14 +10,14 @@ import (
 // Two disks of three are sound.
 func TestKC18_ASoundMajorityServes(t *testing.T) {
 	for name, fault := range map[string]func(r []*replica){
-		"a crash beside a dead voter": func(r []*replica) { r[2].kill(); r[1].kill(); r[1].start() },
-		"all crash and two return":    func(r []*replica) { r[0].kill(); r[1].kill(); r[2].kill(); r[0].start(); r[1].start() },
+		"a crash beside a dead voter": func(r []*replica) { r[2].Kill(); r[1].Kill(); r[1].start() },
+		"all crash and two return":    func(r []*replica) { r[0].Kill(); r[1].Kill(); r[2].Kill(); r[0].start(); r[1].start() },
 		"the witness of a clean stop dies": func(r []*replica) {
-			r[1].stop()
-			if strings.Contains(r[1].logTail(5), "witnesses=[1]") {
+			r[1].Stop()
+			if strings.Contains(r[1].LogTail(), "witnesses=[1]") {
 				r[0], r[2] = r[2], r[0]
 			}
-			r[2].kill()
+			r[2].Kill()
 			r[1].start()
 		},
 	} {
@@ -32,6 +32,6 @@ func TestKC18_ASoundMajorityServes(t *testing.T) {
 
 func TestKC18_Control(t *testing.T) {
 	k := newCluster(t, 3)
-	k.replicas[2].kill()
+	k.replicas[2].Kill()
 	k.mustServe("beside a dead voter", k.replicas[:2]...)
 }

@@ -23,7 +23,7 @@ func servesWith(t *testing.T, certificate string) bool {
 	k.mustRun(await...)
 
 	second := k.replicas[1]
-	second.stop()
+	second.Stop()
 	second.flags = []string{"--tls", in(certificate)}
 	second.start()
 	_, err := k.run(await...)

@@ -7,6 +7,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"quarry.example/quarry/server/internal/transport/budget"
 )
 
@@ -25,7 +27,7 @@ func readForAMinute(t *testing.T, busy bool) {
 		defer leave()
 		var used time.Duration
 		for began := time.Now(); time.Since(began) < time.Minute; used += cost {
-			must(t, budget.ClientOf(ctx).Do(ctx, &budget.Job{Outside: cost}, time.Time{}))
+			require.NoError(t, budget.ClientOf(ctx).Do(ctx, &budget.Job{Outside: cost}, time.Time{}))
 		}
 		if used < time.Minute/2 {
 			t.Errorf("with a share of one core, reads had %v of a minute", used)

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 )
@@ -24,19 +26,19 @@ func besideSlowHosts(t *testing.T, length int) {
 		from := net.ParseIP(k.host).To4()
 		from[3] = host
 		conn, err := (&net.Dialer{LocalAddr: &net.TCPAddr{IP: from}}).DialContext(t.Context(), "tcp", k.replicas[0].address)
-		must(t, err)
+		require.NoError(t, err)
 		t.Cleanup(func() { _ = conn.Close() })
-		must(t, conn.SetDeadline(time.Now().Add(4*patience)))
+		require.NoError(t, conn.SetDeadline(time.Now().Add(4*patience)))
 		all := wire.AppendFrame([]byte("QMC1"), 1, wire.OpReport, make([]byte, length))
 		_, err = conn.Write(all[:len(all)-withheld])
-		must(t, err)
+		require.NoError(t, err)
 		return conn
 	}
 	slow := []net.Conn{send(1, region.MaxMessageBytes, 1), send(2, region.MaxMessageBytes, 1)}
 	_, err := wire.NewFrameReader(send(3, length, 0)).One()
-	must(t, err)
+	require.NoError(t, err)
 	for _, conn := range slow {
-		must(t, conn.SetDeadline(time.Now().Add(100*time.Millisecond)))
+		require.NoError(t, conn.SetDeadline(time.Now().Add(100*time.Millisecond)))
 		if _, err := conn.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {
 			t.Fatalf("the batch was answered only once a slow host had been cut off: %v", err)
 		}

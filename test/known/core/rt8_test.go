@@ -6,6 +6,8 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"quarry.example/quarry/client"
 )
 
@@ -18,11 +20,11 @@ func TestRT8_Control(t *testing.T) { relabelSilentStore(t, false) }
 func relabelSilentStore(t *testing.T, registers bool) {
 	k := newCluster(t, 1)
 	own, tool, store := k.connect(), k.connect(), client.Store{ID: 1, Address: k.newAddress()}
-	must(t, own.RegisterStore(t.Context(), store))
+	require.NoError(t, own.RegisterStore(t.Context(), store))
 	if store.Labels = map[string]string{"zone": "a"}; registers {
 		eventually(t, "the tool has its answer", func() bool { return !errors.Is(tool.RegisterStore(t.Context(), store), client.ErrUnavailable) })
 	} else {
-		must(t, tool.SetStoreLabels(t.Context(), store.ID, store.Labels))
+		require.NoError(t, tool.SetStoreLabels(t.Context(), store.ID, store.Labels))
 	}
 	if _, err := own.Timestamp(t.Context()); err != nil {
 		t.Errorf("the store gets no timestamp: %v", err)

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"quarry.example/quarry/region"
 )
 
@@ -25,7 +27,7 @@ func scanOverLink(t *testing.T, perByte time.Duration) {
 	}
 	k.save(k.connect(), reports...)
 	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", k.newAddress())
-	must(t, err)
+	require.NoError(t, err)
 	defer listener.Close()
 	relay := func(near net.Conn) {
 		defer near.Close()
@@ -49,5 +51,5 @@ func scanOverLink(t *testing.T, perByte time.Duration) {
 		}
 	}()
 	_, err = k.connect(&replica{address: listener.Addr().String()}).ScanPage(t.Context(), region.Range{}, region.Filter{}, 4096)
-	must(t, err)
+	require.NoError(t, err)
 }

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 
@@ -30,15 +31,15 @@ func outpacedWatcher(t *testing.T, regions int) {
 
 	conn, err := grpc.NewClient(k.replicas[0].address,
 		grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy(), grpc.WithStaticStreamWindowSize(1<<16))
-	must(t, err)
+	require.NoError(t, err)
 	defer conn.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), 20*patience)
 	defer cancel()
 	watch, err := quarryv1.NewMapServiceClient(conn).Watch(ctx, new(quarryv1.WatchRequest))
-	must(t, err)
+	require.NoError(t, err)
 	for taken, changed := 0, 0; taken < 4*regions; {
 		response, err := watch.Recv()
-		if must(t, err); response.GetPosition() > 0 {
+		if require.NoError(t, err); response.GetPosition() > 0 {
 			return
 		}
 		for taken += len(response.GetRegions()); changed < 2*taken; changed += step {

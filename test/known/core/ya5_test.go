@@ -6,6 +6,8 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 func TestYA5_ALaterFolderOpensBesideAMemberFileThatItNeverSaw(t *testing.T) { foundAgain(t, false) }
@@ -14,8 +16,8 @@ func TestYA5_Control(t *testing.T)                                          { fo
 func foundAgain(t *testing.T, seesFile bool) {
 	k := newCluster(t, 1)
 	r := k.replicas[0]
-	r.stop()
-	must(t, os.RemoveAll(r.folder))
+	r.Stop()
+	require.NoError(t, os.RemoveAll(r.folder))
 	if !seesFile { // As under v0.6.0.
 		r.flags = []string{"--member-file", filepath.Join(t.TempDir(), "member")}
 	}
@@ -23,7 +25,7 @@ func foundAgain(t *testing.T, seesFile bool) {
 	k.newReplica().start()
 	k.newReplica().start()
 	k.found()
-	r.stop()
+	r.Stop()
 	r.flags = nil
 	k.mustServe("on its current folder", r.start())
 }

@@ -9,6 +9,10 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/server/test/harness"
 )
 
 // It is a race: the first leader's links must mend before it finds that it is slow as a follower too.
@@ -53,14 +57,14 @@ func slowLeaders(t *testing.T) (handsOver func(limit time.Duration) bool) {
 	return func(limit time.Duration) bool {
 		eventually(t, "there is a leader", func() bool { slow.Store(leader()); return slow.Load() != 0 })
 		defer slow.Store(0)
-		return within(limit, func() bool { now := leader(); return now != 0 && now != slow.Load() })
+		return harness.Within(limit, func() bool { now := leader(); return now != 0 && now != slow.Load() })
 	}
 }
 
 // slowLink returns the address of a proxy that delays what is sent to target while it is slow.
 func (k *cluster) slowLink(target string, slow func() bool) string {
 	listener, err := new(net.ListenConfig).Listen(k.t.Context(), "tcp", k.newAddress())
-	must(k.t, err)
+	require.NoError(k.t, err)
 	k.t.Cleanup(func() { _ = listener.Close() })
 	go func() {
 		for in, err := listener.Accept(); err == nil; in, err = listener.Accept() {

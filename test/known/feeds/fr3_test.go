@@ -5,7 +5,6 @@ package cases
 import (
 	"context"
 	"net"
-	"os"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -22,6 +21,7 @@ import (
 	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/ops/localcluster"
+	"quarry.example/quarry/server/test/harness"
 	"quarry.example/quarry/storefeed"
 )
 
@@ -79,7 +79,7 @@ func serveAllKeys(t *testing.T, c *localcluster.Cluster, storage storefeed.Stora
 func pauseInLongValues(t *testing.T, discard bool) {
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 	defer cancel()
-	c, err := localcluster.Start(ctx, localcluster.Config{Dir: t.TempDir(), Replicas: 1, Unpinned: true, Binary: os.Getenv("QUARRY_BIN")})
+	c, err := localcluster.Start(ctx, localcluster.Config{Dir: t.TempDir(), Replicas: 1, Unpinned: true, Binary: harness.Binary})
 	require.NoError(t, err)
 	defer c.Close()
 	start, err := c.Client.Timestamps(ctx, 2)

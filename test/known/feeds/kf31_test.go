@@ -11,6 +11,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/server/test/harness"
 )
 
 // Subscribers catch up within 15 s with a hot range that kept moving, under faults and on one core.
@@ -40,7 +42,7 @@ func moveHotRange(t *testing.T, writes int, prefix ...string) (report string) {
 			{"at_s": 4, "do": "kill", "target": "feed_server", "for_s": 3, "grace_s": 8},
 			{"at_s": 10, "do": "kill", "target": "stores", "fraction": 0.1, "for_s": 4, "takeover_ms": {"min": 500, "max": 2000}, "grace_s": 5}
 		]}`, writes, writes/100), 0o600))
-	prefix = append(prefix, os.Getenv("QUARRY_BIN"), "sim", "run", workload)
+	prefix = append(prefix, harness.Binary, "sim", "run", workload)
 	run := exec.CommandContext(t.Context(), prefix[0], prefix[1:]...)
 	run.Env = append(os.Environ(), "TMPDIR="+dir)
 	printed, _ := run.CombinedOutput() // A run on busy cores is void, and so ends with an error.

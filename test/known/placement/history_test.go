@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/region"
 )
@@ -35,7 +37,7 @@ func withHistories(t *testing.T, regions, historyMiB int) (k *cluster, admittedM
 	}
 	for i, room := range []uint64{1 << 30, roomMiB << 20} {
 		id := uint64(i + 1)
-		must(t, c.RegisterStore(k.ctx, client.Store{ID: id, Address: fmt.Sprint(k.host, ":", id)}))
+		require.NoError(t, c.RegisterStore(k.ctx, client.Store{ID: id, Address: fmt.Sprint(k.host, ":", id)}))
 		go c.RunStore(k.ctx, client.StoreConfig{ID: id, Obey: obey, Capacity: func() (uint64, uint64, error) { return room, room, nil }})
 	}
 	k.awaitOrderTakers(c, 2)
@@ -44,7 +46,7 @@ func withHistories(t *testing.T, regions, historyMiB int) (k *cluster, admittedM
 	for i := range byte(regions) {
 		keys := region.Range{Start: []byte{i}, End: []byte{i + 1}}
 		r := region.Region{ID: uint64(i + 1), Range: keys, Epoch: region.Epoch{Version: 1}, Leader: 1, Term: 1, Peers: []uint64{1}, Bytes: 1 << 20}
-		must(t, reporter.Heartbeat(&region.Report{Region: r}, 0))
+		require.NoError(t, reporter.Heartbeat(&region.Report{Region: r}, 0))
 	}
 	k.awaitRegions(c, regions)
 	return k, admittedMiB

@@ -31,7 +31,7 @@ func lateRequest(t *testing.T, heedsSequence bool) {
 	k.mustRun("subscription", "create", "out")
 	sink, written := k.startSink("sink", to.url), put("held")
 	eventually(t, "the sink sends the write", held.Load)
-	sink.kill()
+	sink.Kill()
 	sink.start()
 	eventually(t, "a marker passes it", to.passed(written))
 	release()

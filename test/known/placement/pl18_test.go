@@ -9,6 +9,8 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/region"
 )
@@ -49,7 +51,7 @@ func rebalanceWith(t *testing.T, maxMoves string) {
 		return nil
 	}
 	for id := uint64(1); id <= 3; id++ {
-		must(t, c.RegisterStore(k.ctx, client.Store{ID: id, Address: fmt.Sprint(k.host, ":", id)}))
+		require.NoError(t, c.RegisterStore(k.ctx, client.Store{ID: id, Address: fmt.Sprint(k.host, ":", id)}))
 		go c.RunStore(k.ctx, client.StoreConfig{ID: id, Obey: obey})
 	}
 	k.awaitOrderTakers(c, 3)

@@ -8,12 +8,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/test/harness"
 )
 
 // Store 1 is hot, and store 2 only just lacks room for its hot region. Once the planner is at rest, store 2's load is measured as a little less.
@@ -21,7 +23,7 @@ func waverBy(t *testing.T, share float64) {
 	k := newCluster(t, 1)
 	c := k.connect()
 	conn, err := grpc.NewClient(k.replicas[0].address, grpc.WithTransportCredentials(insecure.NewCredentials()))
-	must(t, err)
+	require.NoError(t, err)
 	defer conn.Close()
 	for id := uint64(1); id <= 2; id++ {
 		eventually(t, "a store registers", func() bool {
@@ -34,7 +36,7 @@ func waverBy(t *testing.T, share float64) {
 	edges := [][]byte{nil, {1}, {2}, nil}
 	for i, leader := range []uint64{1, 1, 2} {
 		r := region.Region{ID: uint64(i + 1), Range: region.Range{Start: edges[i], End: edges[i+1]}, Epoch: region.Epoch{Version: 1}, Leader: leader, Term: 1, Peers: []uint64{1, 2}}
-		must(t, reporter.Heartbeat(&region.Report{Region: r}, 0))
+		require.NoError(t, reporter.Heartbeat(&region.Report{Region: r}, 0))
 	}
 	ordersAt := func(loadOf2 float64) bool {
 		hot := []*quarryv1.HotRegion{{Id: 2, Rates: &quarryv1.Rates{Load: 400}}}
@@ -49,7 +51,7 @@ func waverBy(t *testing.T, share float64) {
 	planner.args = []string{"rebalance", "--apply", "--keep-running", "--merge-below", "0", "--endpoints", strings.Join(k.endpoints(), ",")}
 	planner.start()
 	for _, load := range []float64{840, 840 * (1 - share)} {
-		if within(5*time.Second, func() bool { return ordersAt(load) }) {
+		if harness.Within(5*time.Second, func() bool { return ordersAt(load) }) {
 			t.Fatalf("a region is moved once store 2 reports a load of %g", load)
 		}
 	}

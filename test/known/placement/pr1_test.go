@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/region"
 )
@@ -36,7 +38,7 @@ func planAfterAMerge(t *testing.T, first uint64, unmeasured bool, flags ...strin
 	c := k.connect()
 	var ordered atomic.Bool
 	for id := uint64(1); id <= 2; id++ {
-		must(t, c.RegisterStore(k.ctx, client.Store{ID: id, Address: fmt.Sprint(k.host, ":", id)}))
+		require.NoError(t, c.RegisterStore(k.ctx, client.Store{ID: id, Address: fmt.Sprint(k.host, ":", id)}))
 		go c.RunStore(k.ctx, client.StoreConfig{
 			ID:       id,
 			Capacity: func() (uint64, uint64, error) { return 3 * available, available, nil },
@@ -53,7 +55,7 @@ func planAfterAMerge(t *testing.T, first uint64, unmeasured bool, flags ...strin
 	defer reporter.Close()
 	save := func(id, version uint64, keys region.Range, bytes uint64, unmeasured bool) {
 		r := region.Region{ID: id, Range: keys, Epoch: region.Epoch{Version: version, ConfVer: 1}, Leader: 1, Term: 1, Peers: []uint64{1}, Bytes: bytes}
-		must(t, reporter.Announce([]region.Report{{Region: r, Unmeasured: unmeasured}}, 0))
+		require.NoError(t, reporter.Announce([]region.Report{{Region: r, Unmeasured: unmeasured}}, 0))
 		eventually(t, "a report is saved", func() bool { return k.at(c, string(keys.Start)).Epoch == r.Epoch })
 	}
 	save(1, 1, region.Range{End: []byte("m")}, first, false)

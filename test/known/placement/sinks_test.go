@@ -16,7 +16,7 @@ import (
 // fedCluster has a feed server and a store. put returns a write's timestamp.
 func fedCluster(t *testing.T) (k *cluster, put func(key string) uint64) {
 	k = newCluster(t, 1)
-	k.server("feed", "feed", "feed").start()
+	k.server("feed", "feed").start()
 	store := k.newProcess("store", "node")
 	store.args = []string{"-id=1", "-first", "-data", store.data, "-endpoints", k.endpoints()[0], "-listen", store.address, "-http", store.http}
 	store.start()

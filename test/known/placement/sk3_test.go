@@ -13,7 +13,7 @@ func madeAgain(t *testing.T, header string) {
 		k.mustRun("subscription", "create", "out", "--contents", "--prefix", prefix)
 		sink := k.startSink("sink", to.url)
 		eventually(t, "a marker comes", to.passed(put("other")))
-		sink.kill()
+		sink.Kill()
 		k.mustRun("subscription", "drop", "out")
 	}
 	to.requireNoneLate(t)

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/region"
 )
@@ -44,7 +46,7 @@ func drainWith(t *testing.T, leftover bool) {
 		return nil
 	}
 	for id := uint64(1); id <= 4; id++ {
-		must(t, c.RegisterStore(k.ctx, client.Store{ID: id, Address: fmt.Sprint(k.host, ":", id)}))
+		require.NoError(t, c.RegisterStore(k.ctx, client.Store{ID: id, Address: fmt.Sprint(k.host, ":", id)}))
 		go c.RunStore(k.ctx, client.StoreConfig{ID: id, Obey: obey})
 	}
 	k.awaitOrderTakers(c, 4)

@@ -9,6 +9,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/region"
 )
@@ -25,7 +27,7 @@ func drainBesideAFullSpare(t *testing.T, ruleFlags ...string) {
 	c := k.connect()
 	for i, rack := range []string{"a", "b", "a", "b"} {
 		id, room := uint64(i+1), []uint64{1 << 30, 1 << 30, 4 << 20, 1 << 30}[i]
-		must(t, c.RegisterStore(k.ctx, client.Store{ID: id, Address: fmt.Sprint(k.host, ":", id), Labels: map[string]string{"rack": rack}}))
+		require.NoError(t, c.RegisterStore(k.ctx, client.Store{ID: id, Address: fmt.Sprint(k.host, ":", id), Labels: map[string]string{"rack": rack}}))
 		go c.RunStore(k.ctx, client.StoreConfig{
 			ID:       id,
 			Capacity: func() (uint64, uint64, error) { return room, room, nil },
@@ -36,7 +38,7 @@ func drainBesideAFullSpare(t *testing.T, ruleFlags ...string) {
 	reporter := c.NewReporter(client.ReporterConfig{OnAnswers: func([]client.Answer) {}})
 	defer reporter.Close()
 	r := region.Region{ID: 1, Epoch: region.Epoch{Version: 1, ConfVer: 1}, Leader: 1, Term: 1, Peers: []uint64{1, 2}, Bytes: 8 << 20}
-	must(t, reporter.Announce([]region.Report{{Region: r}}, 0))
+	require.NoError(t, reporter.Announce([]region.Report{{Region: r}}, 0))
 	eventually(t, "the report is saved", func() bool { return k.at(c, "").Epoch == r.Epoch })
 	k.mustRun(append([]string{"rule", "set", "default", "--all", "--peers", "2"}, ruleFlags...)...)
 	planner := k.newProcess("planner", "quarry")

@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/server/test/harness"
 )
 
 // A second sink is started beside a healthy one, with a header for which the webhook fails every request.
@@ -34,7 +36,7 @@ func secondSinkFails(t *testing.T, status int) {
 	eventually(t, "a marker comes", hook.passed(put("a")))
 	second := k.startSink("second", front.URL+"/hook", "--header=Token: wrong")
 	eventually(t, "the second sink complains", func() bool { return strings.Contains(second.log(), "answered "+strconv.Itoa(status)) })
-	if !within(30*time.Second, hook.passed(put("b"))) {
+	if !harness.Within(30*time.Second, hook.passed(put("b"))) {
 		t.Error("the healthy sink has stopped")
 	}
 }

@@ -3,7 +3,6 @@
 package cases
 
 import (
-	"os"
 	"os/exec"
 	"path/filepath"
 	"testing"
@@ -12,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quarry.example/quarry/server/test/clockshim"
+	"quarry.example/quarry/server/test/harness"
 )
 
 func TestZR14_ARestoreOnASlowClockDoesNotDoubleTheIDs(t *testing.T) { restoreAgain(t, 20*time.Minute) }
@@ -32,7 +32,7 @@ func restoreAgain(t *testing.T, slowBy time.Duration) {
 	s.quarry("backup", s.backup, "--overwrite")
 	s.crash()
 	clock.Step(-slowBy)
-	restore := exec.CommandContext(t.Context(), os.Getenv("QUARRY_BIN"), "restore", s.backup, "--data", filepath.Join(dir, "meta-1"))
+	restore := exec.CommandContext(t.Context(), harness.Binary, "restore", s.backup, "--data", filepath.Join(dir, "meta-1"))
 	restore.Env = clock.Env
 	printed, err := restore.CombinedOutput()
 	require.NoError(t, err, "%s", printed)

@@ -9,8 +9,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"os"
-	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -21,6 +19,7 @@ import (
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/ops/localcluster"
+	"quarry.example/quarry/server/test/harness"
 )
 
 // cluster is one replica behind a proxy, one feed server and some stores.
@@ -38,24 +37,21 @@ type cluster struct {
 
 func newCluster(t *testing.T, program string, stores uint64) *cluster {
 	c := &cluster{t: t, ctx: t.Context(), web: http.Transport{MaxIdleConnsPerHost: 64}}
-	var err error
-	c.local, err = localcluster.Start(context.Background(), localcluster.Config{
-		Dir: t.TempDir(), Replicas: 1, Unpinned: true, Binary: os.Getenv("QUARRY_BIN"),
+	c.local = harness.StartCluster(t, localcluster.Config{
+		Replicas: 1, Unpinned: true,
 		Prepare: func(p *localcluster.Process) error {
 			if p.Role == localcluster.RoleMeta {
 				p.Addr = c.proxy("meta", p.ListenAddr)
 			}
 			return nil
 		},
-	})
-	require.NoError(t, err, "set-up")
-	t.Cleanup(c.local.Close)
+	}).Cluster
 	c.Client, c.meta = c.local.Client, c.local.Replicas[0]
-	_, err = c.local.StartFeed()
+	_, err := c.local.StartFeed()
 	require.NoError(t, err, "set-up")
 	for i := range stores {
 		p, err := c.local.Spawn(localcluster.Spec{Role: localcluster.RoleStoreHost, Args: func(p *localcluster.Process) []string {
-			p.SetBinary(filepath.Join(os.Getenv("QUARRY_BINS"), program))
+			p.SetBinary(harness.BuildExample(t, program))
 			return []string{fmt.Sprint("-id=", i+1), "-first", "-data", p.DataDir, "-listen", p.Addr, "-http", p.HTTPAddr, "-endpoints", c.meta.Addr}
 		}})
 		require.NoError(t, err, "set-up")
@@ -79,18 +75,9 @@ func (c *cluster) up(id uint64) {
 	})
 }
 
-func within(d time.Duration, ok func() bool) bool {
-	for end := time.Now().Add(d); !ok(); time.Sleep(30 * time.Millisecond) {
-		if time.Now().After(end) {
-			return false
-		}
-	}
-	return true
-}
-
 func (c *cluster) must(what string, d time.Duration, ok func() bool) {
 	c.t.Helper()
-	if !within(d, ok) {
+	if !harness.Within(d, ok) {
 		c.t.Fatalf("set-up: waited %v for %s", d, what)
 	}
 }
@@ -165,7 +152,7 @@ func show(r region.Region) string {
 func (c *cluster) order(key string, steps func(*client.Order) []client.Step) {
 	c.t.Helper()
 	var last any
-	if !within(40*time.Second, func() bool {
+	if !harness.Within(40*time.Second, func() bool {
 		o := client.Order{Region: c.region(key)}
 		if o.Steps = steps(&o); len(o.Steps) == 0 {
 			return true

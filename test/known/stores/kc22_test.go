@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/server/test/harness"
 )
 
 func TestKC22_AMergeEndsWhileAPeerIsDown(t *testing.T) { merge(t, true) }
@@ -22,7 +23,7 @@ func merge(t *testing.T, peerDown bool) {
 		c.store(3).Kill()
 	}
 	var err error
-	if !within(time.Minute, func() bool {
+	if !harness.Within(time.Minute, func() bool {
 		left, right := c.region("a"), c.region("x")
 		if left.ID == 0 || right.ID == 0 || left.ID == right.ID {
 			return left.ID != 0 && right.ID != 0

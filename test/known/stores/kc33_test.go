@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/server/test/harness"
 )
 
 func TestKC33_SometimesACancelledMoveLeavesNoExtraPeer(t *testing.T) { moveAPeer(t, true) }
@@ -33,7 +34,7 @@ func moveAPeer(t *testing.T, cancelled bool) {
 	mend()
 	_, err := c.local.StartPlanner()
 	require.NoError(t, err, "set-up")
-	if !within(time.Minute, func() bool { return copies() == 3 }) {
+	if !harness.Within(time.Minute, func() bool { return copies() == 3 }) {
 		t.Errorf("a minute later there is still a copy too many: %s", show(c.region("k")))
 	}
 	c.noCrash()

@@ -5,6 +5,8 @@ package cases
 import (
 	"testing"
 	"time"
+
+	"quarry.example/quarry/server/test/harness"
 )
 
 // missASplit has store 2 down while its region is split, and the left piece moves to store 4 alone.
@@ -23,7 +25,7 @@ func missASplit(t *testing.T, leftIsLost bool) {
 	lags := func() bool { r := c.region("x"); return len(r.Lagging()) > 0 }
 	c.must("store 2 to lag", time.Minute, lags)
 	c.up(2)
-	if !within(30*time.Second, func() bool { return !lags() }) {
+	if !harness.Within(30*time.Second, func() bool { return !lags() }) {
 		t.Errorf("store 2 does not catch up on %s", show(c.region("x")))
 	}
 }
