@@ -66,7 +66,7 @@ func (n *node) routed(serve func(w http.ResponseWriter, r *http.Request, change 
 
 func (n *node) redirect(w http.ResponseWriter, r *http.Request, key []byte) (done bool) {
 	span, err := n.cluster.Locate(r.Context(), key)
-	if err != nil || span.IsGap() || span.Unconfirmed() || span.Leader == n.id {
+	if err != nil || span.IsGap() || span.Leader == n.id {
 		return false
 	}
 	leader, err := n.urlOf(r.Context(), span.Leader)

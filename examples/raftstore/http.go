@@ -64,7 +64,7 @@ func (s *store) serveKey(w http.ResponseWriter, r *http.Request, key []byte) err
 		if err != nil {
 			return err
 		}
-		if span.IsGap() || span.Unconfirmed() || span.Leader == s.id {
+		if span.IsGap() || span.Leader == s.id {
 			continue
 		}
 		leader, err := s.urlOf(r.Context(), span.Leader)

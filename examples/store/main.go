@@ -100,9 +100,14 @@ func run(ctx context.Context) (err error) {
 
 // locate returns this store's region, or the gap that is to become it. After a reset, a gap may be other stores' keys.
 func (n *node) locate(ctx context.Context, stores []client.Store) (region.Span, error) {
-	held, err := n.cluster.Locate(ctx, nil)
+	// After a restore only a scan shows the region, until it has been reported again.
+	page, err := n.cluster.ScanPage(ctx, region.Range{}, region.Filter{}, 1)
+	if err != nil {
+		return region.Span{}, err
+	}
+	held := page.Spans[0]
 	hidden := slices.ContainsFunc(stores, func(s client.Store) bool { return s.ID != *storeID && !s.Removed && held.IsGap() })
-	if err == nil && (hidden || !held.Range.Equal(region.Range{}) || !held.IsGap() && held.Leader != *storeID) {
+	if hidden || !held.Range.Equal(region.Range{}) || !held.IsGap() && held.Leader != *storeID {
 		err = errors.New("this store is to hold every key, and the cluster has other regions")
 	}
 	return held, err

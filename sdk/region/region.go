@@ -97,8 +97,8 @@ type Span struct {
 // IsGap reports whether no region covers the span.
 func (s *Span) IsGap() bool { return s.ID == 0 }
 
-// Unconfirmed reports whether a span from a lookup or a scan is a region that nobody has reported since
-// a restore, or an earlier release's forced recovery. Its keys may have changed hands long ago.
+// Unconfirmed reports whether a span from a scan is a region that nobody has reported since a restore, or an earlier
+// release's forced recovery. Its keys may have changed hands long ago, so lookups and watches give them as a gap.
 func (s *Span) Unconfirmed() bool { return s.ID != 0 && s.HeardMillis == 0 }
 
 // MayHide reports whether a store may hold keys of the span without the map showing that. unaccounted

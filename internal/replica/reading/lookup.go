@@ -54,7 +54,7 @@ func (s *Service) lookUpAlone(c Codec, request, out []byte) ([]byte, error) {
 		s.state.Map.Read(func(r *regionmap.Reader) {
 			for chunk := range slices.Chunk(queries, lookupsPerRead/2) {
 				s.Lookups.Add(uint64(len(chunk)))
-				r.Lookup(chunk, func(span *region.Span) { out = c.appendSpan(out, span, extras) })
+				lookUpRoutes(r, chunk, func(span *region.Span) { out = c.appendSpan(out, span, extras) })
 				if paged && len(out) >= pageBytes {
 					return
 				}

@@ -74,7 +74,7 @@ func (s *Service) answerLookups(w *scratch) {
 		ends = append(ends, len(out))
 	}
 	s.Lookups.Add(uint64(len(w.queries)))
-	s.state.Map.Read(func(r *regionmap.Reader) { r.Lookup(w.queries, encode) })
+	s.state.Map.Read(func(r *regionmap.Reader) { lookUpRoutes(r, w.queries, encode) })
 	first := 0
 	for _, r := range w.lookups {
 		r.answered(out[ends[first]:ends[first+r.job.Keys]], nil)

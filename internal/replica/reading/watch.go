@@ -201,7 +201,7 @@ func (w *watcher) appendChanged(r *regionmap.Reader, round *watchRound, out []by
 			queries = append(queries, region.Query{By: region.ByID, ID: id})
 		}
 		w.readTo = r.Position()
-		r.Lookup(queries, func(span *region.Span) {
+		lookUpRoutes(r, queries, func(span *region.Span) {
 			switch {
 			case len(out) >= pageBytes:
 				return
@@ -220,7 +220,7 @@ func (w *watcher) appendMap(out []byte) []byte {
 	round, skips := w.round, pageSkips
 	limit := min(firstMapPageBytes+round.mapBytes/mapPageGrowth, mapPageBytes)
 	round.mapFrom = w.walk(region.Range{Start: round.mapFrom}, func(span *region.Span) bool {
-		if span.IsGap() {
+		if span.IsGap() || span.Unconfirmed() {
 			skips--
 		} else {
 			out = appendRegion(out, watchRegions, span, false)

@@ -79,6 +79,9 @@ func (t *Tree) update(r *region.Report, slot uint32) {
 	} else if (r.Roles != nil || held.hasRoles()) && !t.sameRoles(r, held) {
 		t.seat(held, t.peersOf(held), r.Leader, r.Roles)
 		t.rerouted = append(t.rerouted, r.ID)
+	} else if held.unconfirmed() {
+		// Watchers have known its keys as a gap.
+		t.rerouted = append(t.rerouted, r.ID)
 	}
 	unmeasured := r.Unmeasured && held.heard.unmeasured()
 	if !r.Unmeasured {

@@ -13,7 +13,7 @@ func (t *Tree) Plain(leader, seen uint64, beats []Beat, hints []Hint) (saved int
 	for i := range beats {
 		b, held := &beats[i], t.records.At(hints[i])
 		if b.ID != held.id || b.Version != held.version || b.ConfVer != held.confVer || b.Term != held.term || b.Counter <= held.counter ||
-			held.hasRoles() || leader != t.leaderOf(held) || isLarge(b.Bytes|held.bytes, b.Keys|held.keys) || t.total.Bytes|t.total.Keys >= 1<<63 {
+			held.hasRoles() || held.unconfirmed() || leader != t.leaderOf(held) || isLarge(b.Bytes|held.bytes, b.Keys|held.keys) || t.total.Bytes|t.total.Keys >= 1<<63 {
 			return i
 		}
 		t.records.Edit(hints[i])

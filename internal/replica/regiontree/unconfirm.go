@@ -16,3 +16,6 @@ func (t *Tree) Unconfirm(from uint32) (next uint32) {
 	}
 	return next % t.records.Len()
 }
+
+// unconfirmed reports whether a region has had no report since Unconfirm.
+func (r *record) unconfirmed() bool { return r.heard.millis() == 0 }

@@ -1570,6 +1570,10 @@ func (x *WatchRequest) GetRecovery() uint64 {
 
 // Apply in this order: clear, removed, regions. A region replaces the one with its ID, and any
 // that it overlaps. Changes of size alone are not sent. An idle watch gets five responses a second.
+//
+// A response that repeats the last position can have half of a split or merge. A watcher that keeps a whole
+// copy holds it back, and applies it together with the next that raises the position, or drops it if the
+// stream fails first. A cache that looks up what it lacks may apply it at once.
 type WatchResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Resume after this position. 0 while the whole map is still being sent.

@@ -236,6 +236,7 @@ type Region struct {
 	Keys  uint64   `protobuf:"varint,8,opt,name=keys,proto3" json:"keys,omitempty"`
 	// In answers: when the newest report was saved, in Unix milliseconds. It is 0 if the region is
 	// unconfirmed: no report of it has been saved since a restore, or an earlier release's forced recovery.
+	// Only a scan shows such a region. To lookups and watches its keys are a gap.
 	HeardMillis int64 `protobuf:"varint,9,opt,name=heard_millis,json=heardMillis,proto3" json:"heard_millis,omitempty"`
 	// Only in a scan with mark_unmeasured: no report at this version has had a size, so bytes and keys
 	// are left over from other keys, or 0.

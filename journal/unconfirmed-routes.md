@@ -1,0 +1,17 @@
+# A backup's regions are no routes
+
+**Problem.** A restored cluster whose stores keep no claims answered lookups from the backup's map. Those could be at an older epoch than one that had been acknowledged, which P2 forbids. The manual listed that as an exception. Only `HeardMillis` of 0 told such an answer, and route caches and watches dropped that field.
+
+| Option | Result |
+|---|---|
+| Refuse all lookups until every region has reported | One lost region would close the map for good |
+| Drop the backup's regions at the restore | Surveys, sizes and the planner need them, and the versions that keep older reports out would go too |
+| **Give their keys as a gap, to lookups and watches only** | Chosen. Every client already copes with a gap, and a scan still shows what the backup had |
+
+The gap's floor is the region's version, so a store that fills it by the rule for gaps gets in.
+
+A watcher that was told of no region must hear when it is confirmed, though no route has changed. So that report counts as a change for watches. This is no part of the replicated state, and needs no cluster version.
+
+**Costs.** Routers have no route for a key until its region's first heartbeat after the restore, up to one period. Watchers then get every region once. A store that asks the map for its own regions must scan, as `examples/store` now does. A plain heartbeat makes one more comparison, in a record that it has already read.
+
+**Test.** `TestABackupsRegionIsNoRouteUntilItIsReportedAgain`.
