@@ -115,6 +115,8 @@ says where its figures were taken. The product's own are in [performance.md](../
 |---|---|
 | [older-programs.md](older-programs.md) | Three rules in place of the code that ran beside older programs |
 | [jumps.md](jumps.md) | Only the operator makes the counters jump |
+| [unconfirmed-routes.md](unconfirmed-routes.md) | Why a backup's regions are gaps to lookups |
+| [fault-model.md](fault-model.md) | Which losses cannot be avoided, and which could |
 | [sinks-guess-nothing.md](sinks-guess-nothing.md) | What a sink asks of its destination |
 
 | Checking | |
