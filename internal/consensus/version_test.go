@@ -102,6 +102,6 @@ func TestAMemberFromBeforeTheLastReleaseIsToldToGoThroughIt(t *testing.T) {
 		r.restartAt(6, 0)
 	}
 	eventually(t, func() bool {
-		return strings.Contains(c[0].node.CheckHealth(t.Context()).Reason, "upgrade every replica to the release of cluster version 5 first")
+		return strings.Contains(c[0].node.CheckHealth(t.Context()).Reason, "first upgrade them all to the release of cluster version 5")
 	})
 }
