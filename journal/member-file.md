@@ -67,6 +67,9 @@ A snapshot of a machine puts its file back too, and a new machine has none. Up t
 
 A machine that declines an ID would have been free for `quarry init`, which a greeting used to prevent. So it refuses a blank founding until 2 s after the last such greeting.
 A cluster was new while its replica knew of no commit. But a commit index is saved only with later entries, so a copy from just after `quarry init` passed for new in 60 seeds of 60. It is now new until its log has an entry, by when every founder has its ID.
+At first one greeting from a replica that knew a leader was enough. A model acting as tester froze the leader, replaced a member, put another back, and thawed the leader beside a blank machine: the old members served without a confirmed write, in three runs of three.
+So the greeting now has its sender's clock, and when it sent its last read request that a majority confirmed. A blank machine waits for one that was sent after the first greeting it got, which no freeze can fake. A bound on the age would not hold for a suspended machine, whose clock stops. Greetings from v0.7.0 lack this, and are believed.
+Two blank machines of four now need `quarry recover`, where v0.7.0 refilled them.
 A learner that v0.7.0 left joining a lone voter gets no vote. A cluster that has already grown keeps the checks for a lone voter's file.
 
 The commit index in the file is the lower of what is committed and what is synced, which no crash and no leader takes away. So a sound folder is never behind it, and the simulation checks that at every start.

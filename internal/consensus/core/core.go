@@ -84,6 +84,8 @@ type Core struct {
 	// joinedAt is when this process took its identity.
 	joinedAt int
 	declined declinedOffer
+	// firstPulses has the Pulse.Now of the first greeting from each replica, while this one is empty.
+	firstPulses map[dialler]int
 
 	clock     *clock
 	outbox    *outbox
@@ -172,6 +174,7 @@ func newCore(config Config) *Core {
 		members: c.members, timeout: c.timeout, detector: c.detector, transfer: c.transfer, inGracePeriod: c.proposals.inGracePeriod,
 		send: c.send, servedIn: map[uint64]uint64{},
 	}
+	c.firstPulses = map[dialler]int{}
 	c.reads = &reads{
 		incarnation: c.incarnation, clock: c.clock, raft: c.raft,
 		members: c.members, timeout: c.timeout, observeRTT: c.detector.observeRTT, readable: c.readable, send: c.routeRead,

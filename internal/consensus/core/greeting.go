@@ -15,17 +15,29 @@ type Greeting struct {
 	Empty bool `json:",omitempty"`
 	// Live says that its cluster is new, or that it knows a leader. An earlier release never says so.
 	Live bool `json:",omitempty"`
+	// Pulse goes with a Live that rests on a leader, from cluster version 8.
+	Pulse *Pulse `json:",omitempty"`
 	Side
+}
+
+// Pulse shows how fresh a replica's knowledge of a leader is. One that has been frozen still knows a leader that is long gone.
+type Pulse struct {
+	// Now is its clock, and ConfirmedAt when it sent the last request that a leader answered with a majority behind it.
+	Now, ConfirmedAt int
 }
 
 // Greeting returns this replica's to another. It may be called outside Do, though not during it.
 func (c *Core) Greeting(to uint64) Greeting {
 	snapshot := c.snapshots.current
 	isNew := snapshot.Term <= foundingTerm && c.raft.log.last.Index <= snapshot.Index
-	return Greeting{
+	g := Greeting{
 		Cluster: c.identity.Cluster, From: c.identity.ID, To: to, Membership: c.members.newest,
 		Empty: snapshot.Index == 0, Live: isNew || c.raft.hasLeader(), Side: c.Side(),
 	}
+	if g.Live && !isNew {
+		g.Pulse = &Pulse{Now: c.clock.now, ConfirmedAt: c.reads.confirmedAt}
+	}
+	return g
 }
 
 // Greeter returns the member that a greeting claims to come from, by the newest membership that has it.
@@ -43,6 +55,7 @@ func (c *Core) Greeter(g Greeting) (Member, bool) {
 // after a crash of all, no dialler can show that it is current until the empty one has answered. See claimedInError.
 func (c *Core) Handshake(g Greeting) error {
 	cluster, id := g.Cluster, g.To
+	c.noteFirstPulse(g)
 	switch own := c.identity; {
 	case cluster == 0 || id == 0:
 		return Refused("the handshake names no cluster or no replica")
@@ -66,9 +79,9 @@ func (c *Core) Handshake(g Greeting) error {
 		return c.refuseOtherSide(g)
 	}
 	c.members.learn(g.Membership)
-	if dialler, ok := g.Membership.Member(g.From); ok && c.members.newest.Removed(g.From) {
+	if member, ok := g.Membership.Member(g.From); ok && c.members.newest.Removed(g.From) {
 		// It must be told, or it would wait for members that have forgotten its address.
-		c.members.addPeer(dialler)
+		c.members.addPeer(member)
 	}
 	return nil
 }
@@ -89,12 +102,30 @@ func (c *Core) checkOffer(g Greeting) error {
 	case !g.Live && served.judge(identity{Cluster: g.Cluster, ID: g.To}, 0, 0) == foreign:
 		// Its answer could bring back a cluster that has been given up.
 		return Refused("this empty replica last served cluster %d, and joins no other that is not known to serve: if it should, stop it, delete %s and start it again", served.Cluster, c.memberFile.file)
-	case !g.Live && len(g.Membership.Voters()) > 2 && (served.Cluster != g.Cluster || served.ID != g.To):
+	case !c.provesLive(g) && len(g.Membership.Voters()) > 2 && (served.Cluster != g.Cluster || served.ID != g.To):
 		// It may have been the only witness that these members were replaced. In a pair, obstacleIn asks for as much.
 		return errNotServing
 	}
 	return nil
 }
+
+// noteFirstPulse keeps, on an empty replica, the earliest clock that each dialler has shown it.
+func (c *Core) noteFirstPulse(g Greeting) {
+	from := dialler{g.Cluster, g.From}
+	if first, known := c.firstPulses[from]; g.Pulse != nil && c.isEmpty() && (!known || g.Pulse.Now < first) {
+		c.firstPulses[from] = g.Pulse.Now
+	}
+}
+
+func (c *Core) isEmpty() bool { return c.identity.ID == 0 || c.raft.log.last.Index == 0 }
+
+// provesLive reports whether the dialler's cluster is new, or has had a majority since it first greeted this process.
+func (c *Core) provesLive(g Greeting) bool {
+	first, known := c.firstPulses[dialler{g.Cluster, g.From}]
+	return g.Live && (g.Pulse == nil || known && g.Pulse.ConfirmedAt > first)
+}
+
+type dialler struct{ cluster, id uint64 }
 
 var errNotServing = Refused("this empty replica has no member file of that cluster, and joins it only once it serves")
 
@@ -116,7 +147,8 @@ func (c *Core) awaitedBy() string {
 		return ""
 	}
 	return fmt.Sprintf("cluster %d has its replica %d at this address, and refills it once it serves: without its member file it cannot help with that, "+
-		"so follow what `quarry status` says of the others, or stop them if that cluster is given up", c.declined.cluster, c.declined.id)
+		"so follow what `quarry status` says of the others. If half of its voters or more have lost their folders, stop every replica, and found a new cluster with %s "+
+		"on the folder that has the most", c.declined.cluster, c.declined.id, recoverCommand)
 }
 
 // claimedInError reports whether this replica still holds nothing, and should take the greeting's ID in place of its own.

@@ -36,6 +36,8 @@ type reads struct {
 	sentAt int
 	// confirmed is the highest read index that a leader has given.
 	confirmed uint64
+	// confirmedAt is when the latest request that has been answered was sent.
+	confirmedAt int
 }
 
 type readRequest struct{ id, term, leader uint64 }
@@ -97,7 +99,9 @@ func (r *reads) confirm(answer *pb.Message) {
 	}
 	r.confirmed = max(r.confirmed, answer.GetIndex())
 	id := binary.LittleEndian.Uint64(context[8:])
-	r.observeRTT(int(binary.LittleEndian.Uint64(context[16:])))
+	sentAt := int(binary.LittleEndian.Uint64(context[16:]))
+	r.confirmedAt = max(r.confirmedAt, sentAt)
+	r.observeRTT(sentAt)
 	for i := range r.waiting {
 		if w := &r.waiting[i]; w.id <= id && w.index == 0 {
 			w.index = answer.GetIndex()

@@ -67,6 +67,51 @@ func TestAfterACrashOfAllOnlyABlankMachineCostsAVouch(t *testing.T) {
 	})
 }
 
+// trustedGreeting is as v0.7.0 sends it. One is enough for a blank machine, if it says Live.
+func (r *replica) trustedGreeting(to uint64) core.Greeting {
+	g := r.process.core.Greeting(to)
+	g.Pulse = nil
+	return g
+}
+
+// What was sent to the leader while it was frozen is lost, so it wakes as the leader of the old members.
+func TestALeaderThatThawsGivesABlankMachineNoOutdatedID(t *testing.T) {
+	scenario(t, 3, func(t *testing.T, w *world) {
+		w.converge(w.replicas...)
+		frozen, others := w.leader()
+		putBack, replaced, old := others[0], others[1], others[0].disk.Copy()
+		stale := frozen.process.core.Greeting(replaced.status().ID)
+		require.True(t, stale.Live)
+		frozen.kill()
+		w.replace(replaced)
+		kill(w.replicas...)
+		w.run(50 * ms)
+		putBack.replaceDisk(old)
+		replaced.restartEmpty()
+		for range 3 {
+			require.ErrorIs(t, replaced.greet(stale), core.ErrRefused)
+			stale.Pulse.Now++
+		}
+		start(putBack, frozen)
+		w.requireNoService()
+	})
+}
+
+func TestBlankMachinesBesideARunningMinorityNameTheWayOut(t *testing.T) {
+	for _, voters := range []int{3, 4} {
+		scenario(t, voters, func(t *testing.T, w *world) {
+			w.converge(w.replicas...)
+			kill(w.replicas[:2]...)
+			w.run(3 * time.Second)
+			for _, r := range w.replicas[:2] {
+				r.restartEmpty()
+			}
+			w.requireNoService()
+			require.Contains(t, w.replicas[0].status().Reason, "quarry recover")
+		})
+	}
+}
+
 // The survivor leads no longer, but any change of members would have needed it.
 func TestABlankMachineIsRefilledByTheOtherOfAPair(t *testing.T) {
 	scenario(t, 2, func(_ *testing.T, w *world) {

@@ -14,7 +14,7 @@ import (
 func TestAnEmptyReplicaGivesUpAnOutdatedID(t *testing.T) {
 	scenario(t, 3, func(t *testing.T, w *world) {
 		reused := w.replicas[2]
-		outdated := w.replicas[0].process.core.Greeting(3)
+		outdated := w.replicas[0].trustedGreeting(3)
 		greet := func() (refusal error) {
 			reused.command(func(c *core.Core) { refusal = c.Handshake(outdated) })
 			return refusal

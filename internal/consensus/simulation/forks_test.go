@@ -55,7 +55,7 @@ func TestAReplicaThatMissedAForcedRecoveryStopsForGoodAndIsRefilledOnceEmpty(t *
 func TestAnEmptyReplicaLeavesTheSideThatWasGivenUp(t *testing.T) {
 	scenario(t, 3, func(_ *testing.T, w *world) {
 		emptied := w.replicas[0]
-		lost := w.replicas[1].process.core.Greeting(1)
+		lost := w.replicas[1].trustedGreeting(1)
 		emptied.kill()
 		w.rewriteIdentity("Lineage", forkWithID(finishedFork), w.replicas[1:]...)
 		emptied.restartEmpty()

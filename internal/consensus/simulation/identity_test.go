@@ -135,9 +135,9 @@ func TestARemovedOrEmptyReplicaGivesOutNoID(t *testing.T) {
 		removed, emptied := w.replicas[2], w.replicas[0]
 		w.replace(removed)
 		emptied.restartEmpty()
-		require.NoError(t, emptied.greet(w.replicas[1].process.core.Greeting(1)))
+		require.NoError(t, emptied.greet(w.replicas[1].trustedGreeting(1)))
 		for _, dialler := range []*replica{removed, emptied} {
-			require.ErrorIs(t, w.addReplica().greet(dialler.process.core.Greeting(2)), core.ErrRefused)
+			require.ErrorIs(t, w.addReplica().greet(dialler.trustedGreeting(2)), core.ErrRefused)
 		}
 	})
 }
@@ -146,7 +146,7 @@ func TestAnEmptyReplicaLeavesAClusterThatCannotRecover(t *testing.T) {
 	for _, allCrash := range []bool{false, true} {
 		withAndWithoutMemberFiles(t, 3, func(t *testing.T, w *world) {
 			emptied := w.replicas[0]
-			stranger := w.replicas[1].process.core.Greeting(1)
+			stranger := w.replicas[1].trustedGreeting(1)
 			stranger.Cluster += 2
 			if allCrash {
 				kill(w.replicas...)

@@ -13,7 +13,7 @@ import (
 func TestASlowEmptyReplicaStaysWithTheClusterThatAnswers(t *testing.T) {
 	scenario(t, 3, func(t *testing.T, w *world) {
 		emptied := w.replicas[0]
-		greeting := w.replicas[1].process.core.Greeting(1)
+		greeting := w.replicas[1].trustedGreeting(1)
 		emptied.leastSync = 1500 * ms
 		emptied.restartEmpty()
 		require.NoError(t, emptied.greet(greeting))

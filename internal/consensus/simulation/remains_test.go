@@ -16,7 +16,7 @@ func TestAnEmptiedMemberRevivesNoOtherCluster(t *testing.T) {
 		w.converge(w.replicas...)
 		w.run(time.Second)
 		emptied, other := w.replicas[0], w.replicas[1]
-		serving := other.process.core.Greeting(1)
+		serving := other.trustedGreeting(1)
 		kill(w.replicas...)
 		start(w.replicas[1:]...)
 		w.run(time.Second)

@@ -79,7 +79,7 @@ func TestAnOldOrEmptyVoterCannotEraseACommit(t *testing.T) {
 			a, c := followers[0], followers[1]
 			old := a.disk.Copy()
 			if empty {
-				old = memdisk.New()
+				old, w.keepsMemberFiles = memdisk.New(), true
 			}
 			w.isolate(c)
 			w.commit()

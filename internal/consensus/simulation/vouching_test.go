@@ -121,7 +121,7 @@ func TestFourOfFiveComeBackThoughTheVotersChangedAfterTwoStops(t *testing.T) {
 
 func TestAFolderThatWasEmptyOrDamagedCannotBeVouchedFor(t *testing.T) {
 	for name, spoil := range map[string]func(t *testing.T, w *world, r *replica){
-		"empty":   func(_ *testing.T, _ *world, r *replica) { r.replaceDisk(memdisk.New()) },
+		"empty":   func(_ *testing.T, w *world, r *replica) { w.keepsMemberFiles = true; r.replaceDisk(memdisk.New()) },
 		"damaged": func(t *testing.T, _ *world, r *replica) { r.replaceDisk(r.disk); rot(t, r, wal.FilePrefix) },
 		"refilled by half": func(_ *testing.T, w *world, r *replica) {
 			w.network.hold = func(m core.Message, _ func()) bool { return len(m.Raft.GetEntries()) > 0 && r.status().Applied > 0 }
@@ -151,6 +151,7 @@ func TestAFolderThatWasEmptyOrDamagedCannotBeVouchedFor(t *testing.T) {
 
 func TestNoStatementHelpsWhenMostDisksAreEmpty(t *testing.T) {
 	scenario(t, 3, func(t *testing.T, w *world) {
+		w.keepsMemberFiles = true
 		survivor, emptied := w.leader()
 		w.commit()
 		for _, r := range emptied {
