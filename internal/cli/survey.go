@@ -18,7 +18,7 @@ import (
 
 type surveyCmd struct {
 	clusterFlags
-	Stores           storeIDs      `env:"-" placeholder:"IDS" help:"After a restore: every store that is left, such as 1-600,700."`
+	Stores           storeIDs      `env:"-" placeholder:"IDS" help:"After a restore: every store that is left, such as 1-600,700. It states that the old cluster is stopped for good, and that each is on its newest folder: an older one may pass unnoticed."`
 	KeepFeeds        *bool         `env:"-" help:"With --stores: state that each is on its newest folder and was never given up, so that feeds may go on. It holds until you give --keep-feeds=false."`
 	GiveUpKeys       bool          `env:"-" help:"Accept the loss of the keys that have no owner, which are made anew. It implies --yes."`
 	Yes              bool          `env:"-" help:"With --stores: confirm that every other store is gone for good."`
@@ -62,7 +62,7 @@ func (cmd *surveyCmd) Run(ctx context.Context, env *Env) error {
 		}
 		if restored && closure == nil && !cmd.GiveUpKeys {
 			return env.Print(map[string]any{"opened": true}, func(w io.Writer) {
-				fmt.Fprintln(w, "The cluster is open: every store that was named has registered, and none keeps claims.")
+				fmt.Fprintln(w, "The cluster is open: it waits for no other store, and none keeps claims.")
 			})
 		}
 		waiting, stop := context.WithCancelCause(ctx)
@@ -90,8 +90,10 @@ func (cmd *surveyCmd) gather(ctx context.Context, c *client.Client, found *clien
 			return nil, err
 		}
 		if err := c.Name(ctx, naming); err != nil {
-			return nil, explainSurvey(err, client.SurveyStatus{}, true)
+			return nil, err
 		}
+	} else if found.Vouched {
+		return nil, c.Name(ctx, client.Naming{Unrelated: cmd.Unrelated})
 	}
 	for deadline := time.Now().Add(cmd.Wait); ; {
 		closure, err := c.Closure(ctx)
@@ -153,8 +155,6 @@ func explainSurvey(err error, status client.SurveyStatus, closed bool) error {
 		return fmt.Errorf("%s, since no store owns the keys of %s:\n%s"+
 			"If a store that has them is missing, %s. Otherwise accept their loss with \"quarry survey --give-up-keys\": their feeds then expire",
 			outcome, plural(uint64(status.Plan.Lost), "range"), listLost(status.Plan, "would go"), mend)
-	case errors.Is(err, client.ErrUnidentified):
-		return fmt.Errorf("%s, since %w\nIf it is a replica of the old cluster, stop it for good, and try again. If it is not, add --unrelated with its address", outcome, err)
 	case !errors.Is(err, client.ErrUnanswered):
 		return err
 	case len(status.Unable) > 0:

@@ -31,6 +31,11 @@ func (s mapService) RegisterStore(ctx context.Context, request *quarryv1.Registe
 			return nil, err
 		}
 	}
+	release, err := s.guardRegistration(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
 	return writing.WriteMessage(ctx, s.writes, state.RegisterStore, request, new(quarryv1.RegisterStoreResponse))
 }
 

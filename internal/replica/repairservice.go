@@ -16,6 +16,11 @@ func (s repairService) ResetRange(ctx context.Context, request *quarryv1.ResetRa
 }
 
 func (s repairService) NameStores(ctx context.Context, request *quarryv1.NameStoresRequest) (*quarryv1.NameStoresResponse, error) {
+	release, err := s.guardNaming(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
 	return writing.WriteMessage(ctx, s.writes, state.NameStores, request, new(quarryv1.NameStoresResponse))
 }
 

@@ -16,6 +16,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/metadata"
 
 	"quarry.example/quarry/api/quarryv1"
@@ -66,6 +67,7 @@ type Server struct {
 	gateways gateways
 	planner  shardplan.Planner
 	surveyor *surveying.Surveyor
+	opening  opening
 	detours  detours
 	loads    monitor.Loads
 	censuses censuses
@@ -86,6 +88,7 @@ type Server struct {
 func Open(config Config) (*Server, error) {
 	s := &Server{state: state.New(config.Logger), operations: map[string]*operation{}, detours: detours{via: maps.Clone(config.PeerVia)}}
 	s.topology.seen = map[*framedserver.Conn]uint64{}
+	s.opening = opening{tls: config.TLS, turns: semaphore.NewWeighted(allTurns)}
 	s.censuses.asked = wake.NewSignal()
 	s.writes = writing.New(s.state)
 	var err error
@@ -172,6 +175,7 @@ func (s *Server) Run(ctx context.Context) error {
 	running.Go(func() { s.keepHeat(serving) })
 	running.Go(func() { s.takeCensuses(serving) })
 	running.Go(func() { s.surveyor.Run(serving) })
+	running.Go(func() { s.openIfVouched(serving) })
 	return s.node.Run(ctx)
 }
 

@@ -54,6 +54,11 @@ func (s storeService) RemoveStore(ctx context.Context, request *quarryv1.RemoveS
 	if err != nil {
 		return nil, err
 	}
+	release, err := s.guardRemoval(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
 	request.OnlyIfDown = request.GetOnlyIfDown() || down
 	return writing.WriteMessage(ctx, s.writes, state.RemoveStore, request, new(quarryv1.RemoveStoreResponse))
 }
@@ -71,8 +76,8 @@ func (s storeService) beginCheck(ctx context.Context) error {
 }
 
 // catchUp makes a write that changes nothing. It shows that this replica leads, and has applied all before it.
-func (s storeService) catchUp(ctx context.Context) error {
-	_, err := s.AddOrders(ctx, new(quarryv1.AddOrdersRequest))
+func (s *Server) catchUp(ctx context.Context) error {
+	_, err := s.writes.Write(ctx, state.AddOrders, nil)
 	return err
 }
 

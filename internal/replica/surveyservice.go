@@ -6,6 +6,7 @@ import (
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/server/internal/consensus"
 	"quarry.example/quarry/server/internal/replica/state"
+	"quarry.example/quarry/server/internal/replica/state/stores"
 	"quarry.example/quarry/server/internal/replica/writing"
 )
 
@@ -47,6 +48,11 @@ func (s surveyService) GetSurvey(ctx context.Context, _ *quarryv1.GetSurveyReque
 func (s surveyService) FinishSurvey(ctx context.Context, request *quarryv1.FinishSurveyRequest) (*quarryv1.FinishSurveyResponse, error) {
 	if err := s.lead(ctx); err != nil {
 		return nil, err
+	}
+	if old := s.state.Predecessors(); old.Strays {
+		if err := s.checkStopped(ctx, old, stores.Kin{}, request.GetUnrelated()); err != nil {
+			return nil, err
+		}
 	}
 	return &quarryv1.FinishSurveyResponse{}, s.surveyor.Finish(request)
 }

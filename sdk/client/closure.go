@@ -15,6 +15,8 @@ import (
 type Closure struct {
 	// Claims says that its stores keep claims. It then refuses reports and reads of the map too, and only a survey's plan opens it.
 	Claims bool
+	// Vouched says that it was restored with a time floor, and waits for no store. It opens once no old replica answers.
+	Vouched bool
 	// Named is how many stores NameStores was given, or 0 before that call. Awaited are those that have yet to register.
 	Named   int
 	Awaited []uint64
@@ -43,7 +45,7 @@ func (c *Client) Closure(ctx context.Context) (*Closure, error) {
 		return nil, err
 	}
 	return &Closure{
-		Claims: closure.GetClaims(), Named: int(closure.GetNamed()), Awaited: closure.GetAwaited(), AheadStore: closure.GetAheadStore(),
+		Claims: closure.GetClaims(), Vouched: closure.GetVouched(), Named: int(closure.GetNamed()), Awaited: closure.GetAwaited(), AheadStore: closure.GetAheadStore(),
 		KeepFeeds: closure.GetKeepFeeds(), AcceptOldFolders: closure.GetAcceptOldFolders(), Gone: closure.GetGone(), Omitted: closure.GetOmitted(), Rivals: closure.GetRivals(),
 		AheadFloors: Floors{region.Timestamp(closure.GetAheadTimestamp()), closure.GetAheadRegionId()},
 	}, nil
@@ -66,7 +68,7 @@ func (c *Client) CheckEmptyFolder(ctx context.Context, store uint64) error {
 
 // Naming is what an administrator tells a closed cluster.
 type Naming struct {
-	// Stores are those that are left.
+	// Stores are those that are left. A cluster whose Closure is Vouched needs none.
 	Stores []uint64
 	// OthersGone is consent to open without any other. Otherwise the cluster stays closed while it knows of one.
 	OthersGone bool
@@ -78,20 +80,18 @@ type Naming struct {
 	// AcceptClusters is the word that these were restored from the same cluster as this one. It lets in their folders that
 	// have no roll to show that, and a later call does not take it back.
 	AcceptClusters []uint64
-	// Unrelated is as in SurveyConfig.
+	// Unrelated is as in SurveyConfig. A later call does not take it back.
 	Unrelated []string
 }
 
 // Name tells a closed cluster which stores are left. One without claims opens once they have all registered. In one
 // with claims a survey must ask them, and its plan gives up every other store. Until then, a later call replaces this one.
 //
-// Without claims it is ErrInvalid if the old cluster still answers and has removed a store that this one has not, and can be ErrUnidentified.
+// It is ErrInvalid while a replica of the old cluster, or of another restore of it, answers the leader, and can be ErrUnidentified.
 func (c *Client) Name(ctx context.Context, naming Naming) error {
-	if err := c.checkNaming(ctx, naming.Unrelated); err != nil {
-		return err
-	}
 	request := &quarryv1.NameStoresRequest{
 		Stores: naming.Stores, Whole: !naming.OthersGone, KeepFeeds: naming.KeepFeeds, AcceptOldFolders: naming.AcceptOldFolders, Kin: naming.AcceptClusters,
+		Unrelated: naming.Unrelated,
 	}
 	_, err := unary(ctx, c, leaderOnly, quarryv1.NewRepairServiceClient, quarryv1.RepairServiceClient.NameStores, request)
 	return err

@@ -44,7 +44,7 @@ func (f Folder) DeparturesAfter(cluster, registration uint64) []Departure {
 //
 // It is ErrOldFolder if the replicas have been given a higher mark, or if the folder is another cluster's, unless both
 // come from one cluster by restores, and this one is closed or the folder is replicated.
-// It is ErrInvalid if a replicated folder comes from a cluster that still answers, and has removed the store.
+// It is ErrInvalid if a replicated folder comes after a restored cluster's stores were named, and the old cluster answers.
 // Otherwise the same step fences the store's last process, without waiting if the address is the same.
 // It is ErrNotReady until every replica has been upgraded.
 //
@@ -58,11 +58,6 @@ func (c *Client) RegisterFolder(ctx context.Context, store Store, folder Folder)
 	}
 	if request.Folder.Roll, err = folder.Roll.shownTo(c.ClusterID()); err != nil {
 		return 0, err
-	}
-	if folder.Replicated && folder.ClusterID != 0 {
-		if err := c.checkArrival(ctx, store.ID, request.GetFolder()); err != nil {
-			return 0, err
-		}
 	}
 	request.HighestRegionId = max(store.HighestRegionID, request.GetFolder().GetRoll().GetHighestRegionId())
 	registration, err = c.register(ctx, request)

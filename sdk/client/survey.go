@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/region"
@@ -22,7 +23,7 @@ var (
 	// ErrKeysLost means that some keys have no owner, and GiveUpKeys was not set.
 	ErrKeysLost = errors.New("some keys have no owner")
 	// ErrUnidentified means that a server listens where the cluster that this one was restored from had a replica, and may be that replica.
-	ErrUnidentified = errors.New("a server that does not say which cluster it is listens where an old replica did")
+	ErrUnidentified error = refusal.ErrUnidentified
 )
 
 // SurveyConfig is for Survey.
@@ -57,7 +58,6 @@ type SurveyStatus struct {
 	Plan *PlanSummary
 	// last is the plan of Generation.
 	last *PlanSummary
-	lost lostClusters
 }
 
 // PlanSummary says what a plan does.
@@ -94,7 +94,6 @@ func (c *Client) SurveyStatus(ctx context.Context) (SurveyStatus, error) {
 		Survey: r.GetState().GetSurvey(), Generation: r.GetState().GetGeneration(), HasClaims: r.GetHasClaims(), Due: r.GetDue(), Refused: r.GetRefused(),
 		Stores: int(r.GetStores()), Awaited: r.GetAwaited(), Unable: r.GetUnable(), Obstacle: r.GetObstacle(),
 	}
-	status.lost = lostClusters{r.GetKin(), r.GetLostReplicas()}
 	status.Plan, status.last = summaryFromProto(r.GetPlan()), summaryFromProto(r.GetLastPlan())
 	return status, err
 }
@@ -118,7 +117,7 @@ func summaryFromProto(p *quarryv1.PlanSummary) *PlanSummary {
 //
 // It returns the survey's last status, with the plan that was committed. That is nil only if a replica of an earlier
 // release committed it for another caller. After an error it has tried to abandon the survey, unless the cluster is closed. An
-// Obstacle is ErrInvalid. The stores adopt the plan within one of their reports.
+// Obstacle is ErrInvalid, and so is an old cluster that still answers, as for Name. The stores adopt the plan within one of their reports.
 func (c *Client) Survey(ctx context.Context, config SurveyConfig) (SurveyStatus, error) {
 	request := &quarryv1.BeginSurveyRequest{WaitMillis: config.Wait.Milliseconds()}
 	begun, err := unary(ctx, c, leaderOnly, quarryv1.NewSurveyServiceClient, quarryv1.SurveyServiceClient.BeginSurvey, request)
@@ -136,7 +135,7 @@ func (c *Client) Survey(ctx context.Context, config SurveyConfig) (SurveyStatus,
 
 // conduct keeps in last the survey's status from before it ended.
 func (c *Client) conduct(ctx context.Context, config SurveyConfig, last *SurveyStatus) error {
-	for checked := uint64(0); ; {
+	for {
 		status, err := c.SurveyStatus(ctx)
 		switch {
 		case err != nil:
@@ -160,13 +159,7 @@ func (c *Client) conduct(ctx context.Context, config SurveyConfig, last *SurveyS
 		case status.Plan.Lost > 0 && !config.GiveUpKeys:
 			return ErrKeysLost
 		default:
-			if status.Plan.id != checked {
-				if err := c.checkStopped(ctx, status.lost, status.Plan.Lost > 0, config.Unrelated); err != nil {
-					return err
-				}
-				checked = status.Plan.id
-			}
-			request := &quarryv1.FinishSurveyRequest{Plan: status.Plan.id, GiveUpKeys: config.GiveUpKeys, AskedLostReplicas: true}
+			request := &quarryv1.FinishSurveyRequest{Plan: status.Plan.id, GiveUpKeys: config.GiveUpKeys, Unrelated: config.Unrelated}
 			_, err := unary(ctx, c, leaderOnly, quarryv1.NewSurveyServiceClient, quarryv1.SurveyServiceClient.FinishSurvey, request)
 			if err != nil && !errors.Is(err, ErrNotFound) {
 				return err

@@ -38,19 +38,22 @@ func ClosureAdvice(c *client.Closure, registered []client.Store) string {
 			silent = append(silent, s.ID)
 		}
 	}
+	const premise = " First stop the old cluster for good, and see that each store is on its newest folder, since an older one may pass unnoticed."
 	naming, feeds := NamingCommand(client.Naming{Stores: known, KeepFeeds: c.KeepFeeds, AcceptOldFolders: c.AcceptOldFolders}), " "+KeepFeedsAdvice
 	if c.KeepFeeds {
 		feeds = ""
 	}
 	switch {
+	case c.Vouched:
+		return closed + " while a replica of the old one may be answering. Stop those for good: `quarry survey` says where they are."
 	case c.AheadStore != 0:
 		return fmt.Sprintf(closed+": %s.", stores.AheadAdvice(c.AheadStore, counters.Floors{ID: c.AheadFloors.RegionID, Timestamp: c.AheadFloors.Timestamp}))
 	case len(c.Rivals) == 2:
 		return fmt.Sprintf(closed+", since stores %d and %d have gone on apart, each in a cluster that gave the other up. Name only the stores of the side that is to stay, and add --yes.", c.Rivals[0], c.Rivals[1])
 	case c.Named == 0 && len(silent) > 0:
-		return fmt.Sprintf(closed+". These stores have yet to register: %s. Restart them, and then name every store that is left: `%s`.%s", StoreList(silent), naming, feeds)
+		return fmt.Sprintf(closed+". These stores have yet to register: %s. Restart them, and then name every store that is left: `%s`."+premise+"%s", StoreList(silent), naming, feeds)
 	case c.Named == 0:
-		return fmt.Sprintf(closed+". Name every store that is left, with any that have yet to start: `%s`.%s", naming, feeds)
+		return fmt.Sprintf(closed+". Name every store that is left, with any that have yet to start: `%s`."+premise+"%s", naming, feeds)
 	case len(c.Omitted) > 0:
 		return fmt.Sprintf(closed+", since these stores have not been named: %s. Whatever only they hold would be lost. Start them and run `%s`, or if they are gone for good, name the others again with --yes.", StoreList(c.Omitted), naming)
 	case len(c.Awaited) > 0 && c.Claims && !c.AcceptOldFolders:

@@ -45,8 +45,8 @@ func (m *Machine) Refound(floors Floors, how Founding, now time.Time) {
 	m.counters.AdoptIDs(m.counters.UnsharedIDs(), m.Map)
 	m.counters.Refound(floors, now.UnixMilli(), m.feeds.Uptime)
 	m.counters.Recovery = 0
-	m.registry.Refound(how)
 	m.registry.NoteKin(stores.Kin{Replicas: m.rescuedFrom})
+	m.registry.Refound(how)
 	m.surveys.Refound()
 	m.feeds.NoteLoss(m.counters.LastTimestamp)
 	// Stores may know later orders by the next numbers. No cluster has given out one for each microsecond.
@@ -113,6 +113,32 @@ func (m *Machine) Kin() []uint64 {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
 	return m.kin()
+}
+
+// Predecessors is what a restored cluster knows of the clusters that must not run beside it.
+type Predecessors struct {
+	stores.Kin
+	// Unrelated are those of the addresses at which the operator has said that some other server listens.
+	Unrelated []string
+	// Strays says that a store which has been left out may still be serving in one of them.
+	Strays bool
+}
+
+// Predecessors is empty unless the cluster has been restored.
+func (m *Machine) Predecessors() Predecessors {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	if m.registry == nil {
+		return Predecessors{}
+	}
+	return Predecessors{stores.Kin{Clusters: m.kin(), Replicas: m.registry.Kin().Replicas}, m.registry.Unrelated(), m.registry.MayHaveStrays()}
+}
+
+// IsLate says that a cluster without claims has opened before this store came from an earlier one.
+func (m *Machine) IsLate(store uint64, folder *quarryv1.Folder) bool {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return m.registry != nil && m.registry.IsLate(store, folder)
 }
 
 func (t *tables) kin() []uint64 {

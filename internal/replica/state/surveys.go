@@ -72,9 +72,6 @@ type SurveyView struct {
 	Gone, Omitted []uint64
 	// AcceptsOld says that the operator has let a closed cluster's folders be old copies.
 	AcceptsOld bool
-	// Strays says that a store which has been left out may still be serving in one of Kin.
-	Kin    stores.Kin
-	Strays bool
 }
 
 // Survey is empty before version 6.
@@ -90,7 +87,6 @@ func (m *Machine) Survey() SurveyView {
 		view.Gone, view.Omitted, view.Lost = m.registry.Gone(), m.registry.Omitted(), m.surveys.Lost()
 		view.AcceptsOld = m.registry.Closure().GetAcceptOldFolders()
 	}
-	view.Kin, view.Strays = stores.Kin{Clusters: m.kin(), Replicas: m.registry.Kin().Replicas}, m.registry.MayHaveStrays()
 	return view
 }
 

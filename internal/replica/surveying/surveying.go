@@ -88,10 +88,6 @@ func (s *Surveyor) Status() *quarryv1.GetSurveyResponse {
 		_ = proto.Unmarshal(view.Summary, status.GetLastPlan())
 	}
 	status.Refused = s.state.RefusedStores()
-	// Beside a plan they mean that it must be checked. Otherwise they are for stores that come late.
-	if view.Strays || s.draft == nil {
-		status.Kin, status.LostReplicas = view.Kin.Clusters, view.Kin.Replicas
-	}
 	for _, member := range view.Roster {
 		l := s.listOf(member)
 		if l != nil && l.refused != nil {
@@ -116,17 +112,16 @@ func (s *Surveyor) Status() *quarryv1.GetSurveyResponse {
 	return status
 }
 
-// Finish has the plan committed in the background.
+// Finish has the plan committed in the background. The caller has made sure that no cluster from before a restore stands against it.
 func (s *Surveyor) Finish(request *quarryv1.FinishSurveyRequest) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	switch view := s.view(); {
+	s.view()
+	switch {
 	case s.draft == nil || s.draft.summary == nil || s.draft.summary.GetId() != request.GetPlan():
 		return refusal.NotFound.Because("the leader no longer has that plan")
 	case s.draft.summary.GetLost() > 0 && !request.GetGiveUpKeys():
 		return refusal.Invalid.Because("some keys have no owner, and the plan needs consent to give them up")
-	case view.Strays && len(view.Kin.Replicas) > 0 && !request.GetAskedLostReplicas():
-		return refusal.Invalid.Because("this program does not check that the cluster which this one was restored from has stopped: upgrade it, and run the survey again")
 	}
 	s.draft.approved = true
 	s.changed.Raise()

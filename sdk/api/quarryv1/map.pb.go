@@ -1838,8 +1838,10 @@ type Closure struct {
 	// As the stores were last named.
 	KeepFeeds        bool `protobuf:"varint,10,opt,name=keep_feeds,json=keepFeeds,proto3" json:"keep_feeds,omitempty"`
 	AcceptOldFolders bool `protobuf:"varint,11,opt,name=accept_old_folders,json=acceptOldFolders,proto3" json:"accept_old_folders,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// It was restored with a time floor, and waits for no store. The leader opens it once no old replica answers.
+	Vouched       bool `protobuf:"varint,12,opt,name=vouched,proto3" json:"vouched,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Closure) Reset() {
@@ -1945,6 +1947,13 @@ func (x *Closure) GetKeepFeeds() bool {
 func (x *Closure) GetAcceptOldFolders() bool {
 	if x != nil {
 		return x.AcceptOldFolders
+	}
+	return false
+}
+
+func (x *Closure) GetVouched() bool {
+	if x != nil {
+		return x.Vouched
 	}
 	return false
 }
@@ -2664,7 +2673,7 @@ const file_quarry_v1_map_proto_rawDesc = "" +
 	"\x06stores\x18\x01 \x03(\v2\x10.quarry.v1.StoreR\x06stores\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\x12-\n" +
 	"\aclosure\x18\x82\x01 \x01(\v2\x12.quarry.v1.ClosureR\aclosure\x12#\n" +
-	"\x04roll\x18\x03 \x01(\v2\x0f.quarry.v1.RollR\x04roll\"\xd6\x02\n" +
+	"\x04roll\x18\x03 \x01(\v2\x0f.quarry.v1.RollR\x04roll\"\xf0\x02\n" +
 	"\aClosure\x12\x16\n" +
 	"\x06claims\x18\x01 \x01(\bR\x06claims\x12\x14\n" +
 	"\x05named\x18\x02 \x01(\rR\x05named\x12\x18\n" +
@@ -2679,7 +2688,8 @@ const file_quarry_v1_map_proto_rawDesc = "" +
 	"\n" +
 	"keep_feeds\x18\n" +
 	" \x01(\bR\tkeepFeeds\x12,\n" +
-	"\x12accept_old_folders\x18\v \x01(\bR\x10acceptOldFolders\"8\n" +
+	"\x12accept_old_folders\x18\v \x01(\bR\x10acceptOldFolders\x12\x18\n" +
+	"\avouched\x18\f \x01(\bR\avouched\"8\n" +
 	"\vSizeRequest\x12)\n" +
 	"\x05range\x18\x01 \x01(\v2\x13.quarry.v1.KeyRangeR\x05range\"\xac\x01\n" +
 	"\fSizeResponse\x12\x1a\n" +

@@ -131,7 +131,7 @@ func (x *ResetRangeResponse) GetMore() bool {
 
 type NameStoresRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// 1 to 65,536 IDs.
+	// 1 to 65,536 IDs. With none, a cluster whose Closure is vouched opens at once, and only unrelated counts.
 	Stores []uint64 `protobuf:"varint,1,rep,packed,name=stores,proto3" json:"stores,omitempty"`
 	// The operator's word that each of them is on its newest folder, and was never given up. Feeds may then go on from
 	// before the restore. Otherwise they expire.
@@ -142,7 +142,10 @@ type NameStoresRequest struct {
 	AcceptOldFolders bool `protobuf:"varint,4,opt,name=accept_old_folders,json=acceptOldFolders,proto3" json:"accept_old_folders,omitempty"`
 	// The operator's word that these clusters come from the same one as this, by restores. It lets in their folders that
 	// cannot show that themselves. A later call does not take it back.
-	Kin           []uint64 `protobuf:"fixed64,5,rep,packed,name=kin,proto3" json:"kin,omitempty"`
+	Kin []uint64 `protobuf:"fixed64,5,rep,packed,name=kin,proto3" json:"kin,omitempty"`
+	// The operator's word that the servers at these addresses, which do not identify themselves, are no replicas of the old
+	// cluster. It never covers one that says that it is. A later call does not take it back.
+	Unrelated     []string `protobuf:"bytes,6,rep,name=unrelated,proto3" json:"unrelated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -208,6 +211,13 @@ func (x *NameStoresRequest) GetAcceptOldFolders() bool {
 func (x *NameStoresRequest) GetKin() []uint64 {
 	if x != nil {
 		return x.Kin
+	}
+	return nil
+}
+
+func (x *NameStoresRequest) GetUnrelated() []string {
+	if x != nil {
+		return x.Unrelated
 	}
 	return nil
 }
@@ -347,14 +357,15 @@ const file_quarry_v1_repair_proto_rawDesc = "" +
 	"\x12ResetRangeResponse\x12)\n" +
 	"\x05range\x18\x01 \x01(\v2\x13.quarry.v1.KeyRangeR\x05range\x12\x18\n" +
 	"\aregions\x18\x02 \x01(\x04R\aregions\x12\x12\n" +
-	"\x04more\x18\x03 \x01(\bR\x04more\"\xa0\x01\n" +
+	"\x04more\x18\x03 \x01(\bR\x04more\"\xbe\x01\n" +
 	"\x11NameStoresRequest\x12\x16\n" +
 	"\x06stores\x18\x01 \x03(\x04R\x06stores\x12\x1d\n" +
 	"\n" +
 	"keep_feeds\x18\x02 \x01(\bR\tkeepFeeds\x12\x14\n" +
 	"\x05whole\x18\x03 \x01(\bR\x05whole\x12,\n" +
 	"\x12accept_old_folders\x18\x04 \x01(\bR\x10acceptOldFolders\x12\x10\n" +
-	"\x03kin\x18\x05 \x03(\x06R\x03kin\"\x14\n" +
+	"\x03kin\x18\x05 \x03(\x06R\x03kin\x12\x1c\n" +
+	"\tunrelated\x18\x06 \x03(\tR\tunrelated\"\x14\n" +
 	"\x12NameStoresResponse\"O\n" +
 	"\x12RaiseFloorsRequest\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12\x1b\n" +

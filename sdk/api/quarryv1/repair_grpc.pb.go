@@ -39,6 +39,10 @@ type RepairServiceClient interface {
 	ResetRange(ctx context.Context, in *ResetRangeRequest, opts ...grpc.CallOption) (*ResetRangeResponse, error)
 	// Tells a closed cluster which stores are left. Without claims it opens once they have all registered. With claims
 	// a survey must ask them, and its plan gives up every other store. Until then, a later call replaces the list.
+	//
+	// The leader first asks wherever the old cluster is known to have had replicas, which can take 6 s. The call is
+	// INVALID_ARGUMENT if one of them answers, or one of another restore, or a server that does not identify itself.
+	// So is a RegisterStore or RemoveStore that could open the cluster.
 	NameStores(ctx context.Context, in *NameStoresRequest, opts ...grpc.CallOption) (*NameStoresResponse, error)
 	// Moves the counters forward for good, so that a store whose bounds are far ahead can register.
 	RaiseFloors(ctx context.Context, in *RaiseFloorsRequest, opts ...grpc.CallOption) (*RaiseFloorsResponse, error)
@@ -97,6 +101,10 @@ type RepairServiceServer interface {
 	ResetRange(context.Context, *ResetRangeRequest) (*ResetRangeResponse, error)
 	// Tells a closed cluster which stores are left. Without claims it opens once they have all registered. With claims
 	// a survey must ask them, and its plan gives up every other store. Until then, a later call replaces the list.
+	//
+	// The leader first asks wherever the old cluster is known to have had replicas, which can take 6 s. The call is
+	// INVALID_ARGUMENT if one of them answers, or one of another restore, or a server that does not identify itself.
+	// So is a RegisterStore or RemoveStore that could open the cluster.
 	NameStores(context.Context, *NameStoresRequest) (*NameStoresResponse, error)
 	// Moves the counters forward for good, so that a store whose bounds are far ahead can register.
 	RaiseFloors(context.Context, *RaiseFloorsRequest) (*RaiseFloorsResponse, error)

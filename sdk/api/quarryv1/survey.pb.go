@@ -994,12 +994,7 @@ type GetSurveyResponse struct {
 	// The stores that are up, and whose last report said that the map keeps refusing a region that they serve. Rising.
 	Refused []uint64 `protobuf:"varint,9,rep,packed,name=refused,proto3" json:"refused,omitempty"`
 	// What the plan of state.generation did, unless an earlier release or ClaimFirst made it.
-	LastPlan *PlanSummary `protobuf:"bytes,10,opt,name=last_plan,json=lastPlan,proto3" json:"last_plan,omitempty"`
-	// Where this cluster's kin have had replicas, while a store that has been left out may still be serving there. Make no keys
-	// anew if another cluster answers at one of them that is in kin, or has an ancestor there.
-	LostReplicas []string `protobuf:"bytes,12,rep,name=lost_replicas,json=lostReplicas,proto3" json:"lost_replicas,omitempty"`
-	// With lost_replicas: the clusters that are known to share an ancestor with this one, or to be one.
-	Kin           []uint64 `protobuf:"fixed64,13,rep,packed,name=kin,proto3" json:"kin,omitempty"`
+	LastPlan      *PlanSummary `protobuf:"bytes,10,opt,name=last_plan,json=lastPlan,proto3" json:"last_plan,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1100,20 +1095,6 @@ func (x *GetSurveyResponse) GetRefused() []uint64 {
 func (x *GetSurveyResponse) GetLastPlan() *PlanSummary {
 	if x != nil {
 		return x.LastPlan
-	}
-	return nil
-}
-
-func (x *GetSurveyResponse) GetLostReplicas() []string {
-	if x != nil {
-		return x.LostReplicas
-	}
-	return nil
-}
-
-func (x *GetSurveyResponse) GetKin() []uint64 {
-	if x != nil {
-		return x.Kin
 	}
 	return nil
 }
@@ -1336,10 +1317,10 @@ type FinishSurveyRequest struct {
 	Plan uint64 `protobuf:"fixed64,1,opt,name=plan,proto3" json:"plan,omitempty"`
 	// Accept the loss of the keys that have no owner, and grant them anew. Their feeds expire.
 	GiveUpKeys bool `protobuf:"varint,2,opt,name=give_up_keys,json=giveUpKeys,proto3" json:"give_up_keys,omitempty"`
-	// The caller has asked at each of GetSurveyResponse.lost_replicas, and found nothing against the plan. It is required if there are any.
-	AskedLostReplicas bool `protobuf:"varint,3,opt,name=asked_lost_replicas,json=askedLostReplicas,proto3" json:"asked_lost_replicas,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// As in NameStoresRequest, beside those that were given there.
+	Unrelated     []string `protobuf:"bytes,4,rep,name=unrelated,proto3" json:"unrelated,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FinishSurveyRequest) Reset() {
@@ -1386,11 +1367,11 @@ func (x *FinishSurveyRequest) GetGiveUpKeys() bool {
 	return false
 }
 
-func (x *FinishSurveyRequest) GetAskedLostReplicas() bool {
+func (x *FinishSurveyRequest) GetUnrelated() []string {
 	if x != nil {
-		return x.AskedLostReplicas
+		return x.Unrelated
 	}
-	return false
+	return nil
 }
 
 type FinishSurveyResponse struct {
@@ -1581,7 +1562,7 @@ const file_quarry_v1_survey_proto_rawDesc = "" +
 	"waitMillis\"-\n" +
 	"\x13BeginSurveyResponse\x12\x16\n" +
 	"\x06survey\x18\x01 \x01(\x04R\x06survey\"\x12\n" +
-	"\x10GetSurveyRequest\"\x90\x03\n" +
+	"\x10GetSurveyRequest\"\xd9\x02\n" +
 	"\x11GetSurveyResponse\x12,\n" +
 	"\x05state\x18\x01 \x01(\v2\x16.quarry.v1.SurveyStateR\x05state\x12\x1d\n" +
 	"\n" +
@@ -1594,9 +1575,7 @@ const file_quarry_v1_survey_proto_rawDesc = "" +
 	"\x03due\x18\b \x01(\tR\x03due\x12\x18\n" +
 	"\arefused\x18\t \x03(\x04R\arefused\x123\n" +
 	"\tlast_plan\x18\n" +
-	" \x01(\v2\x16.quarry.v1.PlanSummaryR\blastPlan\x12#\n" +
-	"\rlost_replicas\x18\f \x03(\tR\flostReplicas\x12\x10\n" +
-	"\x03kin\x18\r \x03(\x06R\x03kinJ\x04\b\v\x10\f\"\xe4\x01\n" +
+	" \x01(\v2\x16.quarry.v1.PlanSummaryR\blastPlanJ\x04\b\v\x10\x0e\"\xe4\x01\n" +
 	"\vPlanSummary\x12\x12\n" +
 	"\x04kept\x18\x01 \x01(\x04R\x04kept\x12\x1c\n" +
 	"\toutranked\x18\x02 \x01(\x04R\toutranked\x12\x12\n" +
@@ -1614,12 +1593,12 @@ const file_quarry_v1_survey_proto_rawDesc = "" +
 	"\x05range\x18\x01 \x01(\v2\x13.quarry.v1.KeyRangeR\x05range\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\x04R\x05store\x12\x1d\n" +
 	"\n" +
-	"from_spare\x18\x03 \x01(\bR\tfromSpare\"{\n" +
+	"from_spare\x18\x03 \x01(\bR\tfromSpare\"o\n" +
 	"\x13FinishSurveyRequest\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\x06R\x04plan\x12 \n" +
 	"\fgive_up_keys\x18\x02 \x01(\bR\n" +
-	"giveUpKeys\x12.\n" +
-	"\x13asked_lost_replicas\x18\x03 \x01(\bR\x11askedLostReplicas\"\x16\n" +
+	"giveUpKeys\x12\x1c\n" +
+	"\tunrelated\x18\x04 \x03(\tR\tunrelatedJ\x04\b\x03\x10\x04\"\x16\n" +
 	"\x14FinishSurveyResponse\".\n" +
 	"\x14AbandonSurveyRequest\x12\x16\n" +
 	"\x06survey\x18\x01 \x01(\x04R\x06survey\"\x17\n" +

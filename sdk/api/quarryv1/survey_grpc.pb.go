@@ -40,7 +40,8 @@ type SurveyServiceClient interface {
 	// Says who has yet to answer, and once all have, what the plan would do.
 	GetSurvey(ctx context.Context, in *GetSurveyRequest, opts ...grpc.CallOption) (*GetSurveyResponse, error)
 	// Starts to commit the plan that GetSurvey has shown. GetSurvey then says when that is done. It is NOT_FOUND if the
-	// leader no longer has that plan.
+	// leader no longer has that plan. After a restore it is refused as NameStores is, for as long as a store that was left
+	// out may serve in the old cluster.
 	FinishSurvey(ctx context.Context, in *FinishSurveyRequest, opts ...grpc.CallOption) (*FinishSurveyResponse, error)
 	// Ends a survey with no plan, so that regions move again. In a closed cluster it does nothing.
 	AbandonSurvey(ctx context.Context, in *AbandonSurveyRequest, opts ...grpc.CallOption) (*AbandonSurveyResponse, error)
@@ -143,7 +144,8 @@ type SurveyServiceServer interface {
 	// Says who has yet to answer, and once all have, what the plan would do.
 	GetSurvey(context.Context, *GetSurveyRequest) (*GetSurveyResponse, error)
 	// Starts to commit the plan that GetSurvey has shown. GetSurvey then says when that is done. It is NOT_FOUND if the
-	// leader no longer has that plan.
+	// leader no longer has that plan. After a restore it is refused as NameStores is, for as long as a store that was left
+	// out may serve in the old cluster.
 	FinishSurvey(context.Context, *FinishSurveyRequest) (*FinishSurveyResponse, error)
 	// Ends a survey with no plan, so that regions move again. In a closed cluster it does nothing.
 	AbandonSurvey(context.Context, *AbandonSurveyRequest) (*AbandonSurveyResponse, error)

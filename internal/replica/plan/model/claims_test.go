@@ -48,6 +48,7 @@ const (
 	foldersKeepDepartures
 	onlyOpenClustersShow
 	refusedFoldersShow
+	oldClusterStops
 )
 
 // scenario bounds a search. Writes, ticks, crashes, changes of folder, resets and jumps of the clock have no limit.
@@ -67,6 +68,7 @@ type scenario struct {
 	returned                                    bool // Key 1 is a region of its own that has been away, which counts as one move.
 	upgraded                                    bool // The three folders are from before claims.
 	oldClusterRuns                              bool // A restore leaves the last cluster with a majority.
+	oldClusterAnswers                           bool // With oldClusterRuns: the new one can reach it.
 	amends                                      bool // A closed cluster's roster can change, and a new leader loses the lists.
 	progress                                    cause
 	without                                     rule
@@ -93,6 +95,8 @@ func TestThePromiseHolds(t *testing.T) {
 		{name: "splits and merges", stores: 2, keys: 2, moves: 1, reshapes: 2, giveUps: 1, restores: 1, surveys: 2},
 		{name: "an old majority returns", stores: 2, keys: 1, moves: 1, giveUps: 1, restores: 1, surveys: 2, oldClusterRuns: true},
 		{name: "an old folder visits a restore", stores: 1, keys: 1, restores: 1, copied: 0b1, oldClusterRuns: true},
+		{name: "a given-up store runs in an old cluster that answers", givenUpStoresRun: true, stores: 2, keys: 1, giveUps: 1, restores: 1, surveys: 2, oldClusterRuns: true, oldClusterAnswers: true},
+		{name: "a copied folder runs in an old cluster that answers", stores: 1, keys: 1, restores: 1, surveys: 2, copied: 0b1, oldClusterRuns: true, oldClusterAnswers: true},
 		{name: "clocks", stores: 2, keys: 1, moves: 1, giveUps: 1, restores: 1, surveys: 1, clocks: true},
 		{name: "the operator settles rivals", stores: 2, keys: 1, giveUps: 1, restores: 2, surveys: 4, amends: true, progress: operator},
 
@@ -154,6 +158,7 @@ func TestEachRuleIsNeeded(t *testing.T) {
 		{name: "silence is no answer", without: wholeRoster, flaw: lostWrite, stores: 2, keys: 1, restores: 1, surveys: 1},
 		{name: "no folder comes late", without: noLateFolder, flaw: lostWrite, stores: 2, keys: 1, moves: 1, restores: 1, surveys: 1, copied: 0b01},
 		{name: "there is no way back", without: noWayBack, flaw: timeBack, stores: 2, keys: 1, restores: 1, surveys: 1, oldClusterRuns: true, clocks: true},
+		{name: "the old cluster stops first", without: oldClusterStops, flaw: lostWrite, givenUpStoresRun: true, stores: 2, keys: 1, giveUps: 1, restores: 1, surveys: 2, oldClusterRuns: true, oldClusterAnswers: true},
 		{name: "surveys rise", without: surveysRise, flaw: lostWrite, stores: 2, keys: 1, moves: 1, restores: 2, surveys: 2, oldClusterRuns: true},
 		{name: "the floor covers the stores", without: floorFromStores, flaw: timeBack, stores: 2, keys: 1, restores: 1, surveys: 1, clocks: true},
 		{name: "a taker raises its bound", without: takeRaisesBound, flaw: timeBack, stores: 2, keys: 1, moves: 1, giveUps: 1, restores: 1, surveys: 1, clocks: true},

@@ -14,6 +14,9 @@ func (w world) clusterSteps(c int) {
 			w.removalSteps(c, i)
 		}
 	}
+	if w.oldClusterAnswers && c != int(w.from.newest) {
+		w.stopForGood(c)
+	}
 	w.surveySteps(c)
 	if w.resets {
 		w.mapSteps(c)
@@ -118,6 +121,17 @@ func (w world) restore() {
 			if !roster.has(i) {
 				w.giveUp(n, i)
 			}
+		}
+	}
+}
+
+// stopForGood lets the operator name the newest cluster's stores, and so give up what the others have by now.
+func (w world) stopForGood(c int) {
+	n := w.step(operator, "cluster %d is stopped for good", c)
+	n.clusters[c] = cluster{}
+	for i := range w.stores {
+		if !n.clusters[n.newest].roster.has(i) {
+			w.giveUp(n, i)
 		}
 	}
 }

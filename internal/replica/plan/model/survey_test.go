@@ -32,6 +32,16 @@ func (w world) surveySteps(c int) {
 	}
 }
 
+// hearsAnother says that the stores of a closed cluster cannot be named yet, since another answers its leader.
+func (w world) hearsAnother(c int) bool {
+	for other, cl := range w.from.clusters {
+		if other != c && cl.alive {
+			return w.from.clusters[c].closed && w.oldClusterAnswers && w.without != oldClusterStops
+		}
+	}
+	return false
+}
+
 func (w world) beginSurvey(by cause, c int, number uint8) {
 	if int(number) <= w.surveys {
 		next := &w.step(by, "cluster %d begins survey %d", c, int(number)).clusters[c]
@@ -201,6 +211,7 @@ func (s *state) owesPlan(i int) bool {
 func (w world) answer(i int) {
 	st, c := &w.from.stores[i], w.from.clusterOf(i)
 	switch {
+	case w.hearsAnother(int(st.cluster)):
 	case !c.surveying || c.answered.has(i) || w.from.owesPlan(i) && w.without != planBeforeAnswer || !w.mayJoin(&st.disk, int(st.cluster)):
 	case st.disk.joined != c.survey || st.disk.cluster != st.cluster || !st.disk.paused:
 		n := w.step(automatic, "store %d joins survey %d", i, int(c.survey))

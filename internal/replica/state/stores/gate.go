@@ -17,6 +17,10 @@ type gate struct {
 	named []uint64
 	// whole says that they were meant to be all, and acceptsOld that their folders may be old copies.
 	whole, acceptsOld bool
+	// vouched says that the operator has given the floors, so that stores without folders need not be heard.
+	vouched bool
+	// unrelated are old replicas' addresses at which the operator has said that some other server listens.
+	unrelated []string
 	// granted says that a survey has made keys anew since the restore.
 	granted bool
 	// abandoned says that since then, or since the restore, a store has been given up that never came here, or saved nothing here.
@@ -31,14 +35,14 @@ type gate struct {
 
 // Founding is what the operator has said of a restore.
 type Founding struct {
-	// Vouched says that the floors are above every number that was used. A cluster whose stores have no folders then opens at once.
+	// Vouched says that the floors are above every number that was used. A cluster whose stores have no folders then waits for none.
 	Vouched bool
 	// KeepFeeds is as in NameStores.
 	KeepFeeds bool
 }
 
 // Refound closes a cluster whose state may be older than what its stores have seen. Every process must register
-// again. The caller has raised the floors, and has yet to tell the feeds.
+// again. The caller has raised the floors and noted the kin, and has yet to tell the feeds.
 func (t *Table) Refound(how Founding) {
 	t.processes = newProcesses()
 	t.forgetful, t.mapForgot = true, true
@@ -63,7 +67,13 @@ func (t *Table) Refound(how Founding) {
 		s.session, s.proven, s.bounded, s.vacant, s.arrival = 0, false, false, false, arrival{disowns: s.disowns}
 		t.await(s)
 	}
-	t.gate.closed = !how.Vouched || t.HasClaims() || slices.ContainsFunc(t.sorted, func(s *store) bool { return s.replicated && !s.removed })
+	t.gate.vouched = how.Vouched
+	t.gate.closed = !t.isVouched() || len(t.kin.Replicas) > 0
+}
+
+// isVouched says that a closed cluster waits only for the leader to find that no old replica answers.
+func (t *Table) isVouched() bool {
+	return t.gate.closed && t.gate.vouched && !t.HasClaims() && !slices.ContainsFunc(t.sorted, func(s *store) bool { return s.replicated && !s.removed })
 }
 
 // await has a store count as down until it registers.
@@ -176,6 +186,10 @@ func (t *Table) NameStores(at rules.Step, request *quarryv1.NameStoresRequest) (
 	switch {
 	case !t.gate.closed:
 		return nil, refusal.Invalid.Because("the cluster is open, so its stores are those that `quarry stores` lists")
+	case len(named) == 0 && t.isVouched():
+		t.noteUnrelated(at, request.GetUnrelated())
+		t.open()
+		return &quarryv1.NameStoresResponse{}, nil
 	case len(named) == 0 || len(named) > maxStores || named[0] == 0:
 		return nil, refusal.Invalid.Because("name 1 to %d stores, by IDs above 0", maxStores)
 	case !slices.ContainsFunc(named, func(id uint64) bool { return t.byID[id] == nil || t.exists(id) }):
@@ -191,6 +205,7 @@ func (t *Table) NameStores(at rules.Step, request *quarryv1.NameStoresRequest) (
 			t.exposeIfOld(at, s)
 		}
 	}
+	t.noteUnrelated(at, request.GetUnrelated())
 	t.openIfHeard(at)
 	return &quarryv1.NameStoresResponse{}, nil
 }
@@ -232,6 +247,12 @@ func (t *Table) NoteGrant(at rules.Step) {
 // MayHaveStrays says that a store which this cluster does without may still be serving in the one that it was restored from.
 func (t *Table) MayHaveStrays() bool { return t.gate.closed || t.gate.abandoned }
 
+// IsLate says that a cluster without claims has opened before this store came from an earlier one.
+func (t *Table) IsLate(id uint64, folder *quarryv1.Folder) bool {
+	s := t.byID[id]
+	return t.gate.restored && !t.gate.closed && !t.adopted && (t.isLate(s, folder) || s != nil && s.awaited && !s.removed)
+}
+
 // Open is for a survey's plan. It opens a closed cluster, and gives up the stores that were not named.
 func (t *Table) Open(at rules.Step) error {
 	if !t.gate.closed {
@@ -268,7 +289,7 @@ func (t *Table) Closure() *quarryv1.Closure {
 	gone, rivals := t.disowned()
 	return &quarryv1.Closure{
 		Gone: gone, Rivals: rivals, Omitted: t.Omitted(), KeepFeeds: !t.gate.expiresFeeds, AcceptOldFolders: t.gate.acceptsOld,
-		Claims: t.HasClaims(), Named: uint32(len(t.Roster())), Awaited: t.awaited(),
+		Claims: t.HasClaims(), Vouched: t.isVouched(), Named: uint32(len(t.Roster())), Awaited: t.awaited(),
 		AheadStore: t.gate.aheadStore, AheadTimestamp: uint64(t.gate.ahead.Timestamp), AheadRegionId: t.gate.ahead.ID,
 	}
 }

@@ -24,8 +24,27 @@ func (t *Table) Kin() Kin { return t.kin }
 
 // NoteKin adds to that.
 func (t *Table) NoteKin(more Kin) {
-	replicas := slices.DeleteFunc(slices.Clone(latest(more.Replicas, maxKin)), func(address string) bool { return rules.ValidateAddress(rules.Version7, address) != nil })
-	t.kin = Kin{withLatest(t.kin.Clusters, more.Clusters), withLatest(t.kin.Replicas, replicas)}
+	t.kin = Kin{withLatest(t.kin.Clusters, more.Clusters), withAddresses(t.kin.Replicas, more.Replicas)}
+}
+
+// With returns k and more, and leaves out none of k.
+func (k *Kin) With(more Kin) Kin {
+	replicas := slices.Concat(k.Replicas, withAddresses(nil, more.Replicas))
+	return Kin{slices.Concat(k.Clusters, more.Clusters), slices.Compact(slices.Sorted(slices.Values(replicas)))}
+}
+
+// Unrelated returns the addresses at which the operator has said that no old replica listens.
+func (t *Table) Unrelated() []string { return t.gate.unrelated }
+
+func (t *Table) noteUnrelated(at rules.Step, addresses []string) {
+	if at.Version >= rules.Version8 {
+		t.gate.unrelated = withAddresses(t.gate.unrelated, addresses)
+	}
+}
+
+func withAddresses(known, more []string) []string {
+	invalid := func(address string) bool { return rules.ValidateAddress(rules.Version7, address) != nil }
+	return withLatest(known, slices.DeleteFunc(slices.Clone(latest(more, maxKin)), invalid))
 }
 
 func withLatest[T comparable](known, more []T) []T {
@@ -55,14 +74,28 @@ func (k *Kin) loadClusters(d *wire.Decoder) {
 	}
 }
 
-func (k *Kin) saveReplicas() []byte {
-	buf := wire.AppendUints(nil, uint64(len(k.Replicas)))
-	for _, address := range k.Replicas {
+func (k *Kin) saveReplicas() []byte { return appendAddresses(nil, k.Replicas) }
+
+func (k *Kin) loadReplicas(d *wire.Decoder) { k.Replicas = readAddresses(d) }
+
+func (t *Table) saveOperatorsWord() []byte {
+	return appendAddresses(wire.AppendUints(nil, rules.Bit(t.gate.vouched)), t.gate.unrelated)
+}
+
+func (t *Table) loadOperatorsWord(d *wire.Decoder) {
+	t.gate.vouched = d.Uint() != 0
+	t.gate.unrelated = readAddresses(d)
+}
+
+func appendAddresses(buf []byte, addresses []string) []byte {
+	buf = wire.AppendUints(buf, uint64(len(addresses)))
+	for _, address := range addresses {
 		buf = wire.AppendBytes(buf, []byte(address))
 	}
 	return buf
 }
 
-func (k *Kin) loadReplicas(d *wire.Decoder) {
-	rules.ReadEach(d, func() { k.Replicas = append(k.Replicas, string(d.Bytes())) })
+func readAddresses(d *wire.Decoder) (addresses []string) {
+	rules.ReadEach(d, func() { addresses = append(addresses, string(d.Bytes())) })
+	return addresses
 }

@@ -46,6 +46,7 @@ func (t *Table) Sections() []rules.Section {
 		{Number: 138, Since: rules.Version7, Save: t.saveHistories, Load: t.loadHistories},
 		{Number: 139, Since: rules.Version7, Save: t.kin.saveClusters, Load: t.kin.loadClusters},
 		{Number: 143, Since: rules.Version7, Save: t.saveBackupClock, Load: t.loadBackupClock},
+		{Number: 146, Since: rules.Version8, Save: t.saveOperatorsWord, Load: t.loadOperatorsWord},
 		{Number: 148, Since: rules.Version8, Save: t.saveCounts, Load: t.loadCounts},
 		{Number: 149, Since: rules.Version8, Save: t.saveUntold, Load: t.loadUntold},
 	}

@@ -53,6 +53,9 @@ var reasons = map[Reason]struct {
 // ErrClosed is the refusal of a cluster that has yet to open. It has no reason of its own, so that every client retries it.
 var ErrClosed = NotReady.Because(`the cluster was restored, and is closed until it has heard from its stores: "quarry status" says what it waits for`)
 
+// ErrUnidentified starts the refusal of a restored cluster that cannot tell whether the old one has stopped.
+var ErrUnidentified = &Error{Reason: Invalid, Cause: "a server that does not say which cluster it is listens where an old replica did"}
+
 func (r Reason) Error() string { return reasons[r].words }
 
 // Because returns a refusal for this reason, with its cause in words.
@@ -81,10 +84,10 @@ func (e *Error) Error() string { return e.Reason.Error() + ": " + e.Cause }
 // Unwrap returns the reason.
 func (e *Error) Unwrap() error { return e.Reason }
 
-// Is lets errors.Is know a particular refusal, such as ErrClosed, after it has crossed the network.
+// Is lets errors.Is know a particular refusal, such as ErrClosed, after it has crossed the network. Details may follow its cause.
 func (e *Error) Is(target error) bool {
 	other, ok := target.(*Error)
-	return ok && other.Reason == e.Reason && other.Cause == e.Cause
+	return ok && other.Reason == e.Reason && strings.HasPrefix(e.Cause, other.Cause)
 }
 
 // GRPCStatus lets a gRPC handler return the refusal as it is.
