@@ -21,6 +21,7 @@ type surveyCmd struct {
 	Stores           storeIDs      `env:"-" placeholder:"IDS" help:"After a restore: every store that is left, such as 1-600,700. It states that the old cluster is stopped for good, and that each is on its newest folder: an older one may pass unnoticed."`
 	KeepFeeds        *bool         `env:"-" help:"With --stores: state that each is on its newest folder and was never given up, so that feeds may go on. It holds until you give --keep-feeds=false."`
 	GiveUpKeys       bool          `env:"-" help:"Accept the loss of the keys that have no owner, which are made anew. It implies --yes."`
+	PreferStores     []uint64      `env:"-" placeholder:"ID" help:"With --give-up-keys: where several stores have copies of a lost key, start from that of the first of these."`
 	Yes              bool          `env:"-" help:"With --stores: confirm that every other store is gone for good."`
 	AcceptOldFolders bool          `env:"-" help:"With --stores: let in folders with claims that are refused as old, and accept the loss of what they lack."`
 	AcceptCluster    []uint64      `env:"-" placeholder:"ID" help:"With --stores: state that this cluster is another restore of the same one, and let in its folders."`
@@ -38,6 +39,9 @@ func (cmd *surveyCmd) Validate() error {
 	}
 	if len(cmd.AcceptCluster) > 0 && len(cmd.Stores) == 0 {
 		return errors.New("--accept-cluster goes with --stores")
+	}
+	if len(cmd.PreferStores) > 0 && !cmd.GiveUpKeys {
+		return errors.New("--prefer-stores goes with --give-up-keys")
 	}
 	if cmd.Wait < time.Second || cmd.Wait > time.Hour {
 		return errors.New("--wait is from 1s to 1h")
@@ -68,7 +72,7 @@ func (cmd *surveyCmd) Run(ctx context.Context, env *Env) error {
 		waiting, stop := context.WithCancelCause(ctx)
 		defer stop(nil)
 		deadline := time.Now().Add(cmd.Wait)
-		status, err := c.Survey(waiting, client.SurveyConfig{Wait: cmd.Wait, GiveUpKeys: cmd.GiveUpKeys, Unrelated: cmd.Unrelated, OnStatus: func(status client.SurveyStatus) {
+		status, err := c.Survey(waiting, client.SurveyConfig{Wait: cmd.Wait, GiveUpKeys: cmd.GiveUpKeys, PreferStores: cmd.PreferStores, Unrelated: cmd.Unrelated, OnStatus: func(status client.SurveyStatus) {
 			// A closed cluster would wait for good.
 			if progress.show("answer", status.Awaited); closure != nil && len(status.Awaited) > 0 && time.Now().After(deadline) {
 				stop(client.ErrUnanswered)
@@ -170,6 +174,10 @@ func explainSurvey(err error, status client.SurveyStatus, closed bool) error {
 func listLost(plan *client.PlanSummary, verb string) string {
 	var lines strings.Builder
 	for _, lost := range plan.FirstLost {
+		if lost.Contested {
+			fmt.Fprintf(&lines, "  %s has copies on several stores, and you will be asked to pick one\n", keytext.Range(lost.Range))
+			continue
+		}
 		start := "empty"
 		if lost.FromSpare {
 			start = "from its copy, which may be old"

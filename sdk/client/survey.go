@@ -31,8 +31,11 @@ type SurveyConfig struct {
 	// Wait is how long a cluster that serves waits for the answers: a minute if it is 0, and at most an hour. No region
 	// moves meanwhile. A closed cluster waits for good.
 	Wait time.Duration
-	// GiveUpKeys accepts the loss of the keys that have no owner. They are granted anew, from the best spare or empty, and their feeds expire.
+	// GiveUpKeys accepts the loss of the keys that have no owner. They are granted anew, from a spare or empty, and their feeds expire.
 	GiveUpKeys bool
+	// PreferStores picks among copies: each lost key goes to the first of these stores that has one. If several stores
+	// have copies of a key, and none of them is listed, Survey is ErrInvalid, and describes them.
+	PreferStores []uint64
 	// Unrelated are addresses for which ErrUnidentified is not returned, on the caller's word that no store can use an old replica there.
 	Unrelated []string
 	// OnStatus, if set, is called ten times a second.
@@ -70,7 +73,9 @@ type PlanSummary struct {
 	// FirstStuck has up to 100 of them. Such keys are lost only once those stores have been given up too.
 	Stuck      int
 	FirstStuck []StuckKeys
-	id         uint64
+	// Choice, unless it is empty, describes the copies among which PreferStores must pick.
+	Choice string
+	id     uint64
 }
 
 // StuckKeys are served by nobody, though Store has a copy.
@@ -85,6 +90,8 @@ type LostKeys struct {
 	// Store is granted them. FromSpare says that it has a copy to start from, which may be old.
 	Store     uint64
 	FromSpare bool
+	// Contested says that other stores have copies too, so that Store is not settled yet.
+	Contested bool
 }
 
 // SurveyStatus asks the leader.
@@ -102,9 +109,9 @@ func summaryFromProto(p *quarryv1.PlanSummary) *PlanSummary {
 	if p == nil {
 		return nil
 	}
-	summary := &PlanSummary{Kept: int(p.GetKept()), Outranked: int(p.GetOutranked()), Lost: int(p.GetLost()), Stuck: int(p.GetStuck()), id: p.GetId()}
+	summary := &PlanSummary{Kept: int(p.GetKept()), Outranked: int(p.GetOutranked()), Lost: int(p.GetLost()), Stuck: int(p.GetStuck()), Choice: p.GetChoice(), id: p.GetId()}
 	for _, lost := range p.GetFirstLost() {
-		summary.FirstLost = append(summary.FirstLost, LostKeys{wire.RangeFromProto(lost.GetRange()), lost.GetStore(), lost.GetFromSpare()})
+		summary.FirstLost = append(summary.FirstLost, LostKeys{wire.RangeFromProto(lost.GetRange()), lost.GetStore(), lost.GetFromSpare(), lost.GetContested()})
 	}
 	for _, stuck := range p.GetFirstStuck() {
 		summary.FirstStuck = append(summary.FirstStuck, StuckKeys{wire.RangeFromProto(stuck.GetRange()), stuck.GetStore()})
@@ -159,7 +166,7 @@ func (c *Client) conduct(ctx context.Context, config SurveyConfig, last *SurveyS
 		case status.Plan.Lost > 0 && !config.GiveUpKeys:
 			return ErrKeysLost
 		default:
-			request := &quarryv1.FinishSurveyRequest{Plan: status.Plan.id, GiveUpKeys: config.GiveUpKeys, Unrelated: config.Unrelated}
+			request := &quarryv1.FinishSurveyRequest{Plan: status.Plan.id, GiveUpKeys: config.GiveUpKeys, Unrelated: config.Unrelated, PreferredStores: config.PreferStores}
 			_, err := unary(ctx, c, leaderOnly, quarryv1.NewSurveyServiceClient, quarryv1.SurveyServiceClient.FinishSurvey, request)
 			if err != nil && !errors.Is(err, ErrNotFound) {
 				return err

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"sort"
 
 	"github.com/tidwall/btree"
 
@@ -27,8 +28,8 @@ func uncovered(held []Held) (gaps []region.Range) {
 	return append(gaps, region.Range{Start: next})
 }
 
-// grant gives each lost key to the store with its best spare. The rest go to the stores in turn, the emptiest first.
-func grant(lost []region.Range, spares []Held, answers []Answer) (grants []Grant) {
+// grant gives each lost key to the first preferred store with a spare of it, or else to that with the best. The rest go to the stores in turn, the emptiest first.
+func grant(lost []region.Range, spares []Held, answers []Answer, preferred []uint64) (grants []Grant) {
 	if len(lost) == 0 {
 		return nil
 	}
@@ -37,7 +38,11 @@ func grant(lost []region.Range, spares []Held, answers []Answer) (grants []Grant
 	for _, keys := range lost {
 		left.Load(keys)
 	}
-	slices.SortStableFunc(spares, func(a, b Held) int { return compare(b, a) })
+	favour := map[uint64]int{}
+	for i, store := range slices.Backward(preferred) {
+		favour[store] = len(preferred) - i
+	}
+	slices.SortStableFunc(spares, func(a, b Held) int { return cmp.Or(cmp.Compare(favour[b.Store], favour[a.Store]), compare(b, a)) })
 	for _, spare := range spares {
 		for keys, found := left.Delete(spare.Range); found; keys, found = left.Delete(spare.Range) {
 			if bytes.Compare(keys.Start, spare.Range.Start) < 0 {
@@ -48,7 +53,7 @@ func grant(lost []region.Range, spares []Held, answers []Answer) (grants []Grant
 				left.Set(region.Range{Start: end, End: keys.End})
 				keys.End = end
 			}
-			grants = append(grants, Grant{keys, spare.Store, spare.Claim})
+			grants = append(grants, Grant{Range: keys, Store: spare.Store, From: spare.Claim})
 		}
 	}
 	takers := slices.DeleteFunc(slices.Clone(answers), func(a Answer) bool { return a.Draining })
@@ -60,5 +65,19 @@ func grant(lost []region.Range, spares []Held, answers []Answer) (grants []Grant
 		grants = append(grants, Grant{Range: keys, Store: takers[i%len(takers)].Store})
 	}
 	slices.SortFunc(grants, func(a, b Grant) int { return bytes.Compare(a.Range.Start, b.Range.Start) })
+	addRivals(grants, spares, favour)
 	return grants
+}
+
+// addRivals takes grants in key order, and spares with the best first.
+func addRivals(grants []Grant, spares []Held, favour map[uint64]int) {
+	for _, spare := range spares {
+		first := sort.Search(len(grants), func(i int) bool { return grants[i].Range.EndsAfter(spare.Range.Start) })
+		for i := first; i < len(grants) && spare.Range.EndsAfter(grants[i].Range.Start); i++ {
+			g := &grants[i]
+			if g.Store != spare.Store && favour[g.Store] == 0 && !slices.ContainsFunc(g.Rivals, func(h Held) bool { return h.Store == spare.Store }) {
+				g.Rivals = append(g.Rivals, spare)
+			}
+		}
+	}
 }

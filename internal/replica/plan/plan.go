@@ -49,7 +49,7 @@ type Claim struct {
 	Term     uint64
 	// Taker is the store to which it is leaving, or was when it became a spare, or 0.
 	Taker uint64
-	// Rejoined is the mark with which a spare's folder came back under a new ID, if it did.
+	// Rejoined is the mark with which a spare's folder came back under a new ID, if it did. It is only for the operator to see.
 	Rejoined region.Mark
 	// Spare says that nobody serves it. Doubted says that its store has reason to think that a newer copy exists, or did.
 	Spare, Doubted bool
@@ -71,6 +71,9 @@ type Grant struct {
 	Store uint64
 	// From is the store's copy that they start from, or nil.
 	From *Claim
+	// Rivals has a copy of some of them from each other store that has one, unless the operator has preferred Store.
+	// A plan with any must not be committed: writes change no claim, so no rank says which copy has the last.
+	Rivals []Held
 }
 
 // Plan is the outcome of a survey. Its lists are in key order, and share the answers' memory.
@@ -85,7 +88,8 @@ type Plan struct {
 
 // Make returns the plan for answers, which are in order of store. An error says what the operator must do first.
 // No store that was removed since their last plan may have served a claim that was released at intactFrom or later.
-func Make(answers []Answer, intactFrom region.Timestamp) (*Plan, error) {
+// Lost keys go to the first of preferred that has a copy.
+func Make(answers []Answer, intactFrom region.Timestamp, preferred ...uint64) (*Plan, error) {
 	if err := cmp.Or(checkOneKind(answers), checkNoRivals(answers)); err != nil {
 		return nil, err
 	}
@@ -113,7 +117,7 @@ func Make(answers []Answer, intactFrom region.Timestamp) (*Plan, error) {
 		p.Kept, p.Outranked = judgeCopies(claims)
 		p.Stuck = findStuck(p.Kept, answers)
 	}
-	p.Grants = grant(uncovered(p.Kept), spares, answers)
+	p.Grants = grant(uncovered(p.Kept), spares, answers, preferred)
 	return p, nil
 }
 
@@ -138,15 +142,7 @@ func overlapping(held []Held) iter.Seq2[int, int] {
 // have a split that never counted. Of a region that is on both its giver and its taker, the taker's is better.
 func compare(a, b Held) int {
 	return cmp.Or(cmp.Compare(a.Generation, b.Generation), cmp.Compare(a.Released, b.Released), a.Epoch.Compare(b.Epoch), cmp.Compare(a.Term, b.Term),
-		cmp.Compare(min(b.Taker, 1), min(a.Taker, 1)), compareFolders(a, b), cmp.Compare(b.Store, a.Store))
-}
-
-// compareFolders ranks the copies of one folder, since writes change no claim. A spare may lack a mark because an earlier release made it.
-func compareFolders(a, b Held) int {
-	if a.Rejoined == (region.Mark{}) || b.Rejoined == (region.Mark{}) {
-		return 0
-	}
-	return a.Rejoined.Compare(b.Rejoined)
+		cmp.Compare(min(b.Taker, 1), min(a.Taker, 1)), cmp.Compare(b.Store, a.Store))
 }
 
 // judge sorts out claims, which are in key order. One that is outranked for any key has been succeeded for all of them, so

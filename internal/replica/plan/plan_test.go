@@ -42,11 +42,16 @@ func randomAnswers(r *rand.Rand) (answers []Answer) {
 	return answers
 }
 
+func anyOn(held []Held, store uint64) bool {
+	return slices.ContainsFunc(held, func(h Held) bool { return h.Store == store })
+}
+
 func TestAPlanAgreesWithAJudgementOfEachKey(t *testing.T) {
 	for seed := range uint64(10_000) {
 		answers := randomAnswers(rand.New(rand.NewPCG(seed, 0)))
 		intactFrom := region.Timestamp(seed % 3)
-		p, err := Make(answers, intactFrom)
+		preferred := [][]uint64{nil, nil, {2}, {3, 1}, {4, 2, 4}}[seed%5]
+		p, err := Make(answers, intactFrom, preferred...)
 		require.NoError(t, err)
 		var claims, spares, kept []Held
 		for _, a := range answers {
@@ -78,6 +83,16 @@ func TestAPlanAgreesWithAJudgementOfEachKey(t *testing.T) {
 			case len(owners) > 0:
 				require.True(t, len(owners) == 1 || !answers[0].KeepsClaims, "seed %d, key %d", seed, key)
 			case len(copies) > 0:
+				if at := slices.IndexFunc(preferred, func(store uint64) bool { return anyOn(copies, store) }); at >= 0 {
+					copies = slices.DeleteFunc(copies, func(h Held) bool { return h.Store != preferred[at] })
+					require.Empty(t, grants[0].Rivals, "seed %d, key %d", seed, key)
+				}
+				for _, c := range copies {
+					require.Equal(t, c.Store != grants[0].Store, anyOn(grants[0].Rivals, c.Store), "seed %d, key %d", seed, key)
+				}
+				for _, rival := range grants[0].Rivals {
+					require.True(t, rival.Range.Overlaps(grants[0].Range), "seed %d, key %d", seed, key)
+				}
 				require.Zero(t, compare(slices.MaxFunc(copies, compare), Held{grants[0].From, grants[0].Store}), "seed %d, key %d", seed, key)
 				require.True(t, grants[0].From.Range.Contains([]byte{key}), "seed %d, key %d", seed, key)
 			default:

@@ -43,12 +43,3 @@ func TestKeysThatCanElectNoLeaderAreNamedAndKept(t *testing.T) {
 		require.Empty(t, p.Grants, name)
 	}
 }
-
-func TestASpareWithoutAMarkWinsNoTie(t *testing.T) {
-	p, err := Make([]Answer{
-		{Store: 1, KeepsClaims: true, Claims: []Claim{{ID: 1, Spare: true, Rejoined: region.Mark{Registration: 2}}}},
-		{Store: 2, KeepsClaims: true, Claims: []Claim{{ID: 1, Spare: true}}},
-	}, 0)
-	require.NoError(t, err)
-	require.EqualValues(t, 1, p.Grants[0].Store)
-}

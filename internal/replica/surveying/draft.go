@@ -29,12 +29,13 @@ const (
 
 // draft is a plan that has yet to be committed. It has a summary or an obstacle.
 type draft struct {
-	survey   uint64
-	roster   []stores.Member
-	gone     []uint64
-	summary  *quarryv1.PlanSummary
-	obstacle string
-	pieces   [][]byte
+	survey    uint64
+	roster    []stores.Member
+	gone      []uint64
+	preferred []uint64
+	summary   *quarryv1.PlanSummary
+	obstacle  string
+	pieces    [][]byte
 	// oldFolder is an obstacle unless the operator accepts old folders.
 	oldFolder string
 	// resets are the keys whose routes no owner may confirm.
@@ -43,13 +44,14 @@ type draft struct {
 	approved bool
 }
 
-func newDraft(view state.SurveyView, answers []plan.Answer, regions *regionmap.Map) *draft {
-	d := &draft{survey: view.GetSurvey(), roster: view.Roster, gone: view.Gone}
+func newDraft(view state.SurveyView, answers []plan.Answer, regions *regionmap.Map, preferred []uint64) *draft {
+	d := &draft{survey: view.GetSurvey(), roster: view.Roster, gone: view.Gone, preferred: preferred}
 	markSuperseded(answers, regions)
 	markMissed(answers, view.Lost)
-	p, err := plan.Make(answers, view.IntactFrom)
+	p, err := plan.Make(answers, view.IntactFrom, preferred...)
 	if err == nil {
 		d.summary = summarize(p)
+		d.summary.Choice = describeChoice(p.Grants, preferred)
 		err = d.encode(p, regions)
 	}
 	if err != nil {
@@ -73,7 +75,7 @@ func summarize(p *plan.Plan) *quarryv1.PlanSummary {
 	size := 0
 	for _, g := range p.Grants[:min(len(p.Grants), mostLost)] {
 		if size += len(g.Range.Start) + len(g.Range.End); size <= mostLostBytes {
-			summary.FirstLost = append(summary.FirstLost, &quarryv1.LostKeys{Range: wire.RangeToProto(g.Range), Store: g.Store, FromSpare: g.From != nil})
+			summary.FirstLost = append(summary.FirstLost, &quarryv1.LostKeys{Range: wire.RangeToProto(g.Range), Store: g.Store, FromSpare: g.From != nil, Contested: len(g.Rivals) > 0})
 		}
 	}
 	summary.Stuck, size = uint64(len(p.Stuck)), 0

@@ -43,6 +43,8 @@ type Surveyor struct {
 	// bytes is the memory of all lists.
 	bytes int
 	draft *draft
+	// preferred are the stores whose copies the operator has last picked.
+	preferred []uint64
 }
 
 // New returns a Surveyor that has no answers.
@@ -53,7 +55,7 @@ func New(machine *state.Machine, log Log) *Surveyor {
 // enter drops what belongs to any other survey. The caller holds mu.
 func (s *Surveyor) enter(survey uint64) {
 	if survey != s.survey {
-		s.survey, s.lists, s.bytes, s.draft = survey, map[uint64]*list{}, 0, nil
+		s.survey, s.lists, s.bytes, s.draft, s.preferred = survey, map[uint64]*list{}, 0, nil, nil
 	}
 }
 
@@ -122,6 +124,13 @@ func (s *Surveyor) Finish(request *quarryv1.FinishSurveyRequest) error {
 		return refusal.NotFound.Because("the leader no longer has that plan")
 	case s.draft.summary.GetLost() > 0 && !request.GetGiveUpKeys():
 		return refusal.Invalid.Because("some keys have no owner, and the plan needs consent to give them up")
+	case s.draft.approved:
+	case s.draft.summary.GetLost() > 0 && !slices.Equal(s.draft.preferred, request.GetPreferredStores()):
+		s.draft, s.preferred = nil, request.GetPreferredStores()
+		s.changed.Raise()
+		return refusal.NotFound.Because("the leader is making another plan, with the stores that are preferred")
+	case s.draft.summary.GetChoice() != "":
+		return refusal.Invalid.Because("%s", s.draft.summary.GetChoice())
 	}
 	s.draft.approved = true
 	s.changed.Raise()
@@ -142,7 +151,7 @@ func (s *Surveyor) Step(ctx context.Context) {
 	if !s.log.Leads() {
 		s.enter(0)
 	}
-	answers, d := s.answers(view), s.draft
+	answers, d, preferred := s.answers(view), s.draft, s.preferred
 	approved := d != nil && d.approved
 	s.mu.Unlock()
 	switch {
@@ -151,7 +160,7 @@ func (s *Surveyor) Step(ctx context.Context) {
 		_ = d.commit(ctx, s.log)
 		d = nil
 	case d == nil && answers != nil:
-		d = newDraft(view, answers, s.state.Map)
+		d = newDraft(view, answers, s.state.Map, preferred)
 	default:
 		return
 	}

@@ -166,8 +166,7 @@ type Claim struct {
 	// The timestamp that was taken when any of its keys was last released by a store, or 0. Claims rank by generation,
 	// then by this, and then by epoch and term.
 	Released uint64 `protobuf:"varint,6,opt,name=released,proto3" json:"released,omitempty"`
-	// For a spare whose folder has rejoined under a new ID: the last mark that the folder had under its own. Of two spares
-	// that otherwise rank alike, and both have one, the higher is better.
+	// For a spare whose folder has rejoined under a new ID: the last mark that the folder had under its own. The operator is shown it.
 	Rejoined *Mark `protobuf:"bytes,7,opt,name=rejoined,proto3" json:"rejoined,omitempty"`
 	// For a copy without a leader, in the middle of a swap: the peer that joins and the one that leaves. An election needs a
 	// majority without each.
@@ -1111,8 +1110,11 @@ type PlanSummary struct {
 	Id uint64 `protobuf:"fixed64,5,opt,name=id,proto3" json:"id,omitempty"`
 	// How many replicated copies have keys for which no copy has a leader, or enough peers left to elect one, and the
 	// first of them: at most 100. The plan leaves them as they are.
-	Stuck         uint64       `protobuf:"varint,6,opt,name=stuck,proto3" json:"stuck,omitempty"`
-	FirstStuck    []*StuckKeys `protobuf:"bytes,7,rep,name=first_stuck,json=firstStuck,proto3" json:"first_stuck,omitempty"`
+	Stuck      uint64       `protobuf:"varint,6,opt,name=stuck,proto3" json:"stuck,omitempty"`
+	FirstStuck []*StuckKeys `protobuf:"bytes,7,rep,name=first_stuck,json=firstStuck,proto3" json:"first_stuck,omitempty"`
+	// If several stores have copies of some lost keys: which, with what is known of each copy, in words. The plan is not
+	// committed until FinishSurveyRequest.preferred_stores settles them all.
+	Choice        string `protobuf:"bytes,8,opt,name=choice,proto3" json:"choice,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1196,6 +1198,13 @@ func (x *PlanSummary) GetFirstStuck() []*StuckKeys {
 	return nil
 }
 
+func (x *PlanSummary) GetChoice() string {
+	if x != nil {
+		return x.Choice
+	}
+	return ""
+}
+
 type StuckKeys struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Range *KeyRange              `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
@@ -1255,7 +1264,9 @@ type LostKeys struct {
 	// The store that would be granted them.
 	Store uint64 `protobuf:"varint,2,opt,name=store,proto3" json:"store,omitempty"`
 	// It has an older copy to start from.
-	FromSpare     bool `protobuf:"varint,3,opt,name=from_spare,json=fromSpare,proto3" json:"from_spare,omitempty"`
+	FromSpare bool `protobuf:"varint,3,opt,name=from_spare,json=fromSpare,proto3" json:"from_spare,omitempty"`
+	// Other stores have copies too, and the operator has yet to pick one.
+	Contested     bool `protobuf:"varint,4,opt,name=contested,proto3" json:"contested,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1311,6 +1322,13 @@ func (x *LostKeys) GetFromSpare() bool {
 	return false
 }
 
+func (x *LostKeys) GetContested() bool {
+	if x != nil {
+		return x.Contested
+	}
+	return false
+}
+
 type FinishSurveyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Its ID.
@@ -1318,9 +1336,12 @@ type FinishSurveyRequest struct {
 	// Accept the loss of the keys that have no owner, and grant them anew. Their feeds expire.
 	GiveUpKeys bool `protobuf:"varint,2,opt,name=give_up_keys,json=giveUpKeys,proto3" json:"give_up_keys,omitempty"`
 	// As in NameStoresRequest, beside those that were given there.
-	Unrelated     []string `protobuf:"bytes,4,rep,name=unrelated,proto3" json:"unrelated,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Unrelated []string `protobuf:"bytes,4,rep,name=unrelated,proto3" json:"unrelated,omitempty"`
+	// Each lost key goes to the first of these that has a copy. If the plan was made with another list, the call is
+	// NOT_FOUND, and GetSurvey soon shows one that is made with this.
+	PreferredStores []uint64 `protobuf:"varint,5,rep,packed,name=preferred_stores,json=preferredStores,proto3" json:"preferred_stores,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *FinishSurveyRequest) Reset() {
@@ -1370,6 +1391,13 @@ func (x *FinishSurveyRequest) GetGiveUpKeys() bool {
 func (x *FinishSurveyRequest) GetUnrelated() []string {
 	if x != nil {
 		return x.Unrelated
+	}
+	return nil
+}
+
+func (x *FinishSurveyRequest) GetPreferredStores() []uint64 {
+	if x != nil {
+		return x.PreferredStores
 	}
 	return nil
 }
@@ -1575,7 +1603,7 @@ const file_quarry_v1_survey_proto_rawDesc = "" +
 	"\x03due\x18\b \x01(\tR\x03due\x12\x18\n" +
 	"\arefused\x18\t \x03(\x04R\arefused\x123\n" +
 	"\tlast_plan\x18\n" +
-	" \x01(\v2\x16.quarry.v1.PlanSummaryR\blastPlanJ\x04\b\v\x10\x0e\"\xe4\x01\n" +
+	" \x01(\v2\x16.quarry.v1.PlanSummaryR\blastPlanJ\x04\b\v\x10\x0e\"\xfc\x01\n" +
 	"\vPlanSummary\x12\x12\n" +
 	"\x04kept\x18\x01 \x01(\x04R\x04kept\x12\x1c\n" +
 	"\toutranked\x18\x02 \x01(\x04R\toutranked\x12\x12\n" +
@@ -1585,20 +1613,23 @@ const file_quarry_v1_survey_proto_rawDesc = "" +
 	"\x02id\x18\x05 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05stuck\x18\x06 \x01(\x04R\x05stuck\x125\n" +
 	"\vfirst_stuck\x18\a \x03(\v2\x14.quarry.v1.StuckKeysR\n" +
-	"firstStuck\"L\n" +
+	"firstStuck\x12\x16\n" +
+	"\x06choice\x18\b \x01(\tR\x06choice\"L\n" +
 	"\tStuckKeys\x12)\n" +
 	"\x05range\x18\x01 \x01(\v2\x13.quarry.v1.KeyRangeR\x05range\x12\x14\n" +
-	"\x05store\x18\x02 \x01(\x04R\x05store\"j\n" +
+	"\x05store\x18\x02 \x01(\x04R\x05store\"\x88\x01\n" +
 	"\bLostKeys\x12)\n" +
 	"\x05range\x18\x01 \x01(\v2\x13.quarry.v1.KeyRangeR\x05range\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\x04R\x05store\x12\x1d\n" +
 	"\n" +
-	"from_spare\x18\x03 \x01(\bR\tfromSpare\"o\n" +
+	"from_spare\x18\x03 \x01(\bR\tfromSpare\x12\x1c\n" +
+	"\tcontested\x18\x04 \x01(\bR\tcontested\"\x9a\x01\n" +
 	"\x13FinishSurveyRequest\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\x06R\x04plan\x12 \n" +
 	"\fgive_up_keys\x18\x02 \x01(\bR\n" +
 	"giveUpKeys\x12\x1c\n" +
-	"\tunrelated\x18\x04 \x03(\tR\tunrelatedJ\x04\b\x03\x10\x04\"\x16\n" +
+	"\tunrelated\x18\x04 \x03(\tR\tunrelated\x12)\n" +
+	"\x10preferred_stores\x18\x05 \x03(\x04R\x0fpreferredStoresJ\x04\b\x03\x10\x04\"\x16\n" +
 	"\x14FinishSurveyResponse\".\n" +
 	"\x14AbandonSurveyRequest\x12\x16\n" +
 	"\x06survey\x18\x01 \x01(\x04R\x06survey\"\x17\n" +

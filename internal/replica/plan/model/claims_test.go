@@ -49,6 +49,7 @@ const (
 	onlyOpenClustersShow
 	refusedFoldersShow
 	oldClusterStops
+	operatorPicks
 )
 
 // scenario bounds a search. Writes, ticks, crashes, changes of folder, resets and jumps of the clock have no limit.
@@ -69,6 +70,8 @@ type scenario struct {
 	upgraded                                    bool // The three folders are from before claims.
 	oldClusterRuns                              bool // A restore leaves the last cluster with a majority.
 	oldClusterAnswers                           bool // With oldClusterRuns: the new one can reach it.
+	bothRejoin                                  bool // With two joiners: a store's own folder can join too, once it has been given up.
+	picksByRank                                 bool // Among spares the operator takes the first that is listed, and knows no better.
 	amends                                      bool // A closed cluster's roster can change, and a new leader loses the lists.
 	progress                                    cause
 	without                                     rule
@@ -89,6 +92,7 @@ func TestThePromiseHolds(t *testing.T) {
 		{name: "takers that held nothing", stores: 3, keys: 1, moves: 2, giveUps: 2, surveys: 1, vacancies: true},
 		{name: "old folders", stores: 2, keys: 1, moves: 1, copied: 0b11},
 		{name: "an old folder joins as spares", stores: 3, keys: 1, moves: 1, giveUps: 1, surveys: 1, copied: 0b001, joiners: 0b100},
+		{name: "a folder and its backup both join", stores: 3, keys: 1, giveUps: 1, surveys: 1, copied: 0b001, joiners: 0b110, bothRejoin: true},
 		{name: "the first survey", stores: 3, keys: 1, moves: 2, giveUps: 2, surveys: 2, upgraded: true},
 		{name: "a restore with an old giver", stores: 2, keys: 1, moves: 1, restores: 1, surveys: 1, copied: 0b01},
 		{name: "two restores", stores: 2, keys: 1, moves: 2, giveUps: 1, restores: 2, surveys: 2},
@@ -145,20 +149,21 @@ func TestEachRuleIsNeeded(t *testing.T) {
 		{name: "a registration voids an answer", without: registrationVoidsAnswer, flaw: lostWrite, stores: 2, keys: 1, moves: 1, restores: 1, surveys: 1, copied: 0b01},
 		{name: "a parcel has a generation", without: parcelHasGeneration, flaw: twoOwners, stores: 3, keys: 1, moves: 1, giveUps: 1, surveys: 1},
 		{name: "the generation ranks first", without: generationRanksFirst, flaw: lostWrite, stores: 2, keys: 1, moves: 1, giveUps: 1, restores: 1, surveys: 2},
-		{name: "a release outranks a split", without: releaseRanks, flaw: lostWrite, stores: 3, keys: 2, moves: 1, reshapes: 1, giveUps: 1, surveys: 1, copied: 0b001, joiners: 0b100},
+		{name: "a release outranks a split", without: releaseRanks, picksByRank: true, flaw: lostWrite, stores: 3, keys: 2, moves: 1, reshapes: 1, giveUps: 1, surveys: 1, copied: 0b001, joiners: 0b100},
 		{name: "doubt is listed", without: doubtListed, flaw: lostWrite, stores: 3, keys: 1, moves: 1, giveUps: 2, surveys: 1, upgraded: true},
 		{name: "a grant expires feeds", without: grantExpires, flaw: silentGap, stores: 2, keys: 1, giveUps: 1, surveys: 1},
 		{name: "expiry travels", without: expiryTravels, flaw: silentGap, stores: 3, keys: 1, moves: 1, giveUps: 1, surveys: 1},
 		{name: "a claim that nobody took returns", without: untakenReturns, flaw: needless, stores: 2, keys: 1, moves: 1, giveUps: 1, surveys: 1, vacancies: true},
 		{name: "none returns after a loss", without: returnNeedsNoLoss, flaw: lostWrite, stores: 2, keys: 1, moves: 1, giveUps: 1, surveys: 1},
 		{name: "none returns that a plan has kept", without: returnNeedsNoPlan, flaw: lostWrite, stores: 3, keys: 1, moves: 2, giveUps: 2, surveys: 2, vacancies: true},
-		{deep: true, name: "a spare that was leaving says so", without: spareHasTaker, flaw: lostWrite, stores: 3, keys: 1, moves: 1, giveUps: 1, surveys: 2, copied: 0b010, joiners: 0b100},
-		{deep: true, name: "no plan lifts a claim that is leaving", without: leavingKeepsRank, flaw: worseCopy, stores: 3, keys: 1, moves: 2, giveUps: 1, restores: 1, surveys: 2},
+		{deep: true, name: "a spare that was leaving says so", without: spareHasTaker, picksByRank: true, flaw: lostWrite, stores: 3, keys: 1, moves: 1, giveUps: 1, surveys: 2, copied: 0b010, joiners: 0b100},
+		{deep: true, name: "no plan lifts a claim that is leaving", without: leavingKeepsRank, picksByRank: true, flaw: worseCopy, stores: 3, keys: 1, moves: 2, giveUps: 1, restores: 1, surveys: 2},
 		{name: "rivals are refused", without: rivalsRefused, flaw: lostWrite, stores: 2, keys: 1, giveUps: 1, restores: 2, surveys: 2},
 		{name: "silence is no answer", without: wholeRoster, flaw: lostWrite, stores: 2, keys: 1, restores: 1, surveys: 1},
 		{name: "no folder comes late", without: noLateFolder, flaw: lostWrite, stores: 2, keys: 1, moves: 1, restores: 1, surveys: 1, copied: 0b01},
 		{name: "there is no way back", without: noWayBack, flaw: timeBack, stores: 2, keys: 1, restores: 1, surveys: 1, oldClusterRuns: true, clocks: true},
 		{name: "the old cluster stops first", without: oldClusterStops, flaw: lostWrite, givenUpStoresRun: true, stores: 2, keys: 1, giveUps: 1, restores: 1, surveys: 2, oldClusterRuns: true, oldClusterAnswers: true},
+		{name: "the operator picks among spares", without: operatorPicks, flaw: lostWrite, stores: 3, keys: 1, giveUps: 1, surveys: 1, copied: 0b001, joiners: 0b110, bothRejoin: true},
 		{name: "surveys rise", without: surveysRise, flaw: lostWrite, stores: 2, keys: 1, moves: 1, restores: 2, surveys: 2, oldClusterRuns: true},
 		{name: "the floor covers the stores", without: floorFromStores, flaw: timeBack, stores: 2, keys: 1, restores: 1, surveys: 1, clocks: true},
 		{name: "a taker raises its bound", without: takeRaisesBound, flaw: timeBack, stores: 2, keys: 1, moves: 1, giveUps: 1, restores: 1, surveys: 1, clocks: true},

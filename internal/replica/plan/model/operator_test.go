@@ -69,7 +69,7 @@ func (w world) giveUp(n *state, i int) {
 		}
 	}
 	// After the last restore no roster can name it again, so the search need not keep it.
-	if (w.oldClusterRuns || int(n.newest) == w.restores) && !w.givenUpStoresRun {
+	if (w.oldClusterRuns || int(n.newest) == w.restores) && !w.givenUpStoresRun && !w.bothRejoin {
 		n.stop(i)
 		if st.disk = (folder{}); n.unborn == 0 {
 			st.shelf = folder{}

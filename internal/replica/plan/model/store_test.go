@@ -16,6 +16,11 @@ func (w world) storeSteps(i int) {
 		n.stores[i].disk, n.stores[i].shelf = st.shelf, st.disk
 		w.rejoin(i)
 	}
+	if w.bothRejoin && st.disk.exists && !st.shelf.exists && !s.clusters[s.newest].roster.has(i) {
+		n := w.step(fault, "the folder of %d is set aside", i)
+		n.stop(i)
+		n.stores[i].disk, n.stores[i].shelf = folder{}, st.disk
+	}
 	for c := range int(s.newest) + 1 {
 		if st.disk.exists && (!st.running || int(st.cluster) != c) {
 			w.start(i, c)
@@ -117,7 +122,7 @@ func (w world) rejoin(i int) {
 			}
 		}
 		n.stores[i].shelf, n.stores[j].disk = folder{}, disk
-		n.unborn, n.clusters[s.newest].roster = 0, s.clusters[s.newest].roster|only(j)
+		n.unborn, n.clusters[s.newest].roster = s.unborn&^only(j), s.clusters[s.newest].roster|only(j)
 	}
 }
 

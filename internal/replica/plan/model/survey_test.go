@@ -21,7 +21,7 @@ func (w world) surveySteps(c int) {
 	}
 	if cl.answered == cl.roster || cl.answered != 0 && cl.closed && w.without == wholeRoster {
 		if p, err := w.makePlan(c); err == nil {
-			w.commit(c, p)
+			w.commit(c, w.pick(c, p))
 		}
 	}
 	if !cl.closed {
@@ -30,6 +30,25 @@ func (w world) surveySteps(c int) {
 	if w.amends && cl.answered != 0 {
 		w.step(fault, "cluster %d has a new leader, which lacks the lists", c).clusters[c].dropLists()
 	}
+}
+
+// pick has the operator prefer stores with complete copies, but only those among which a plan refuses to choose.
+func (w world) pick(c int, p *plan.Plan) *plan.Plan {
+	var preferred []uint64
+	for _, g := range p.Grants {
+		if len(g.Rivals) == 0 || w.picksByRank || w.without == operatorPicks {
+			continue
+		}
+		for _, h := range append(g.Rivals, plan.Held{Store: g.Store}) {
+			if w.keysIn(g.Range)&^w.from.clusters[c].records[h.Store-1].answer.completeKeys() == 0 {
+				preferred = append(preferred, h.Store)
+			}
+		}
+	}
+	if len(preferred) > 0 {
+		p, _ = w.makePlan(c, preferred...)
+	}
+	return p
 }
 
 // hearsAnother says that the stores of a closed cluster cannot be named yet, since another answers its leader.
@@ -66,7 +85,7 @@ func (c *cluster) endSurvey() {
 var keyRanges = [...]region.Range{{End: []byte{1}}, {Start: []byte{1}}, {}}
 
 // makePlan gives package plan the answers that the leader has. There a store's ID is one more than here.
-func (w world) makePlan(c int) (*plan.Plan, error) {
+func (w world) makePlan(c int, preferred ...uint64) (*plan.Plan, error) {
 	cl := &w.from.clusters[c]
 	if cl.answered == 0 {
 		return nil, nil
@@ -97,7 +116,7 @@ func (w world) makePlan(c int) (*plan.Plan, error) {
 	if w.without == untakenReturns {
 		intactFrom = anyRelease
 	}
-	return plan.Make(answers, intactFrom)
+	return plan.Make(answers, intactFrom, preferred...)
 }
 
 func (w world) listed(a *answer, k int) plan.Claim {

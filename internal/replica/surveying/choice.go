@@ -1,0 +1,57 @@
+package surveying
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/ops/keytext"
+	"quarry.example/quarry/server/internal/replica/plan"
+)
+
+// choiceBytes ends a description, which must fit in a gRPC trailer. The next refusal goes on from there.
+const choiceBytes = 2 << 10
+
+// describeChoice says among which copies the operator has yet to pick, and how. It is empty if there are none.
+func describeChoice(grants []plan.Grant, preferred []uint64) string {
+	var command strings.Builder
+	command.WriteString("quarry survey --give-up-keys --prefer-stores ")
+	for _, store := range preferred {
+		fmt.Fprintf(&command, "%d,", store)
+	}
+	var lines strings.Builder
+	contested := slices.DeleteFunc(slices.Clone(grants), func(g plan.Grant) bool { return len(g.Rivals) == 0 })
+	for i, g := range contested {
+		if lines.Len() > choiceBytes {
+			fmt.Fprintf(&lines, "  and %d more ranges\n", len(contested)-i)
+			break
+		}
+		fmt.Fprintf(&lines, "  %.200s\n", keytext.Range(g.Range))
+		for _, held := range append([]plan.Held{{Claim: g.From, Store: g.Store}}, g.Rivals...) {
+			fmt.Fprintf(&lines, "    store %d: %s. To start from it: `%s%[1]d`\n", held.Store, describeCopy(held.Claim), command.String())
+		}
+	}
+	if len(contested) == 0 {
+		return ""
+	}
+	return "several stores have copies of keys that have no owner, and only you can tell which has the last writes:\n" + lines.String() +
+		"Pick the folder that served last in the true cluster. Higher numbers are later, but a copy that was opened in a trial restore has them without the writes. " +
+		"The store that you pick gets every lost key that it has a copy of, unless one before it in the list does. " +
+		"The other copies are then deleted, so back their folders up first"
+}
+
+func describeCopy(c *plan.Claim) string {
+	facts := fmt.Sprintf("region %d at version %d, last held under survey %d", c.ID, c.Epoch.Version, c.Generation)
+	if c.Released != 0 {
+		facts += ", last moved at " + c.Released.Time().UTC().Format(time.RFC3339Nano)
+	}
+	if c.Taker != 0 {
+		facts += fmt.Sprintf(", was leaving for store %d", c.Taker)
+	}
+	if c.Rejoined != (region.Mark{}) {
+		facts += fmt.Sprintf(", its folder rejoined with the mark %v", c.Rejoined)
+	}
+	return facts
+}
