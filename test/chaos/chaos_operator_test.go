@@ -19,7 +19,6 @@ import (
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/server/internal/cli"
 	"quarry.example/quarry/server/internal/ops/localcluster"
-	"quarry.example/quarry/server/internal/ops/survey"
 	"quarry.example/quarry/server/test/harness"
 )
 
@@ -257,6 +256,7 @@ func (w *chaos) giveUp() {
 				w.cancelOrders()
 			}
 			if ok, _, refusal := w.quarry(harness.Patience, "store", "remove", fmt.Sprint(id), "--give-up-keys"); !ok {
+				w.stopFormerIfAsked(refusal)
 				time.Sleep(200 * time.Millisecond)
 				return refusal
 			}
@@ -346,7 +346,7 @@ func (w *chaos) survey(wait string) {
 	}
 	var ok bool
 	var printed string
-	if w.meanwhile(func() { ok, printed = w.operate(line...) }); ok || w.formerIsInTheWay(printed) && w.stopFormerIfAsked(printed) || !strings.Contains(printed, "survey --give-up-keys") {
+	if w.meanwhile(func() { ok, printed = w.operate(line...) }); ok || w.stopFormerIfAsked(printed) || !strings.Contains(printed, "survey --give-up-keys") {
 		return
 	}
 	if len(w.nodes) == int(w.lastStore.Load()) {
@@ -360,9 +360,8 @@ func (w *chaos) survey(wait string) {
 		Lost  int
 		First []struct{ Start, End string } `json:"first_lost"`
 	}
-	if w.meanwhile(func() { ok, printed = w.operate(append(line, "--give-up-keys")...) }); !ok || json.Unmarshal([]byte(printed), &plan) != nil || plan.Lost > len(plan.First) {
+	if w.meanwhile(func() { ok, printed = w.giveUpKeys(line) }); !ok || json.Unmarshal([]byte(printed), &plan) != nil || plan.Lost > len(plan.First) {
 		if w.stopFormerIfAsked(printed) {
-			w.silent = w.now()
 			return
 		}
 		w.grants = append(w.grants, all)
@@ -374,28 +373,27 @@ func (w *chaos) survey(wait string) {
 	w.repeatParcels()
 }
 
-// formerIsInTheWay checks a refusal of a survey that gives up no keys. That must go through beside an old cluster, unless
-// the replica that it names cannot answer, or has removed a store.
-func (w *chaos) formerIsInTheWay(refusal string) bool {
-	if w.former == nil || !slices.ContainsFunc(w.former.Endpoints(), func(address string) bool { return strings.Contains(refusal, address) }) {
-		return false
+// giveUpKeys takes the first copy that a survey offers, for as long as it asks.
+func (w *chaos) giveUpKeys(survey []string) (ok bool, printed string) {
+	for picked := ""; ; {
+		ok, printed = w.operate(slices.Concat(survey, []string{"--give-up-keys"}, strings.Fields(picked))...)
+		offer := regexp.MustCompile("--prefer-stores [0-9,]+").FindString(printed)
+		if len(offer) <= len(picked) {
+			return ok, printed
+		}
+		picked = offer
 	}
-	removed := func(n *chaosNode) bool { return strings.Contains(refusal, fmt.Sprintf("has removed store %d,", n.id)) }
-	unable := func(r survey.Replica) bool {
-		return strings.Contains(refusal, r.Address) && (!r.Status.GetServing() || r.Status.GetLeader() == 0)
-	}
-	return strings.Contains(refusal, "has removed store") && !slices.ContainsFunc(slices.Collect(maps.Values(w.nodes)), removed) ||
-		slices.ContainsFunc(survey.Take(w.t.Context(), w.former.Client, w.former.Endpoints()), unable)
 }
 
 // stopFormerIfAsked does as a survey's refusal says, which must name a replica of the old cluster that still runs.
 func (w *chaos) stopFormerIfAsked(refusal string) (asked bool) {
-	if !regexp.MustCompile("stop (it|its replicas) for good").MatchString(refusal) {
+	if !regexp.MustCompile("stop (it|all its replicas) for good").MatchString(refusal) {
 		return false
 	}
 	named := func(p *localcluster.Process) bool { return p.PID() != 0 && strings.Contains(refusal, p.Addr) }
 	require.True(w.t, w.former != nil && slices.ContainsFunc(w.former.Replicas, named), "no such replica runs: %s", refusal)
 	w.former.kill()
+	w.silent = w.now()
 	return true
 }
 

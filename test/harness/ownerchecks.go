@@ -148,8 +148,6 @@ func (o *Owners) Try(args ...string) (code int, printed string) {
 // Refound is restore, with no store named.
 func (o *Owners) Refound(backup string, flags ...string) {
 	o.Kill(o.Running()...)
-	for _, p := range o.Now.Load().Processes() {
-		p.Kill()
-	}
+	o.Now.Load().Lose()
 	o.Now.Store(Restored(o.T, backup, flags...))
 }

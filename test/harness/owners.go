@@ -215,9 +215,7 @@ func (o *Owners) Read(by *http.Client, k *OwnedKey, node uint64) (value string, 
 // Restore stops everything, and founds a cluster that waits for some stores.
 func (o *Owners) Restore(backup string, roster ...uint64) {
 	o.Kill(o.Running()...)
-	for _, p := range o.Now.Load().Processes() {
-		p.Kill()
-	}
+	o.Now.Load().Lose()
 	if o.Planner != nil {
 		o.Planner.Kill()
 	}

@@ -49,6 +49,13 @@ func Restored(t *testing.T, backup string, flags ...string) *Rig {
 	return StartCluster(t, config)
 }
 
+// Lose kills every process of the cluster, so that a restore of it can open.
+func (c *Rig) Lose() {
+	for _, p := range c.Processes() {
+		p.Kill()
+	}
+}
+
 // Vouched is the flag by which a restored cluster without claims opens at once, at the usual floor.
 func Vouched() string { return "--time-floor=" + time.Now().Add(time.Minute).Format(time.RFC3339) }
 

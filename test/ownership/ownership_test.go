@@ -335,12 +335,14 @@ func toolRegisters(o *harness.Owners) {
 func noWayBack(o *harness.Owners) {
 	old := o.Now.Load()
 	o.Kill(1, 2, 3)
+	old.Replicas[0].Stop()
 	o.Now.Store(harness.Restored(o.T, o.Backups[0]))
 	require.NoError(o.T, o.Client().NameStores(o.T.Context(), []uint64{1}, false))
 	o.StartNode(1)
 	o.Quarry("survey")
 	o.Put("new")
 	o.Kill(1)
+	require.NoError(o.T, old.Replicas[0].Start())
 	o.Now.Store(old)
 	o.RequireRefused(1, o.Dirs[1], "cluster")
 }

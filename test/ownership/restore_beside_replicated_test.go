@@ -16,17 +16,17 @@ func TestAReplicatedStoreThatTheOldClusterRemovedStaysOut(t *testing.T) {
 		"if it comes before it is named": func(o *harness.Owners) {
 			restoreBesideARemoval(o)
 			o.StartNode(1)
-			o.Now.Load().Refuses("it has removed store 1", "survey", "--stores=1", "--yes")
+			o.Now.Load().Refuses("still runs at", "survey", "--stores=1", "--yes")
 		},
 		"if it is named first": func(o *harness.Owners) {
 			restoreBesideARemoval(o, 1)
-			o.RequireRefused(1, o.Dirs[1], "it has removed store 1")
+			o.RequireRefused(1, o.Dirs[1], "still runs at")
 		},
 		"even without a roll": func(o *harness.Owners) {
 			folder := client.Folder{ClusterID: o.Client().ClusterID(), Mark: region.Mark{Registration: 1 << 20}, Replicated: true}
 			restoreBesideARemoval(o, 1)
 			_, err := o.Client().RegisterFolder(o.T.Context(), client.Store{ID: 1, Address: "127.0.0.1:1"}, folder)
-			require.ErrorContains(o.T, err, "it has removed store 1")
+			require.ErrorContains(o.T, err, "still runs at")
 		},
 	})
 }
@@ -38,8 +38,15 @@ func restoreBesideARemoval(o *harness.Owners, named ...uint64) {
 	o.Kill(1)
 	next := harness.Restored(o.T, o.Backups[0])
 	if len(named) > 0 {
-		require.NoError(o.T, next.Client.NameStores(o.T.Context(), named, false))
+		whileStopped(o.Now.Load(), func() { require.NoError(o.T, next.Client.NameStores(o.T.Context(), named, false)) })
 	}
 	o.GiveUp(1)
 	o.Now.Store(next)
+}
+
+func whileStopped(c *harness.Rig, do func()) {
+	c.Replicas[0].Stop()
+	do()
+	require.NoError(c.T, c.Replicas[0].Start())
+	c.AwaitLeader()
 }

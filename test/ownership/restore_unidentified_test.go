@@ -19,9 +19,9 @@ import (
 func TestASurveyMakesSureThatTheOldClusterHasStopped(t *testing.T) {
 	t.Parallel()
 	stories(t, "node", map[string]func(*harness.Owners){
-		"a server that it cannot identify is not silence":   strangerAtTheOldAddress,
-		"a client that has not asked cannot finish it":      finishedUnasked,
-		"a replica without a majority vouches for no store": oldClusterLacksAMajority,
+		"a server that it cannot identify is not silence":  strangerAtTheOldAddress,
+		"no client can finish it once the old one is back": oldClusterReturns,
+		"a replica without a majority counts":              oldClusterLacksAMajority,
 	})
 }
 
@@ -39,11 +39,12 @@ func strangerAtTheOldAddress(o *harness.Owners) {
 	require.Contains(o.T, o.Quarry(append(survey, "--unrelated", address)...), "The cluster is open")
 }
 
-func finishedUnasked(o *harness.Owners) {
+func oldClusterReturns(o *harness.Owners) {
+	old := o.Now.Load()
 	o.Kill(2)
 	o.Now.Store(harness.Restored(o.T, o.Backups[0]))
 	o.StartNode(2)
-	o.Now.Load().Refuses("still runs", "survey", "--stores=2", "--give-up-keys")
+	whileStopped(old, func() { o.Now.Load().Refuses("no store owns", "survey", "--stores=2", "--yes") })
 	conn, err := dial.GRPC(o.Now.Load().Endpoints()[0], nil, security.Replica)
 	require.NoError(o.T, err)
 	defer conn.Close()
@@ -51,7 +52,7 @@ func finishedUnasked(o *harness.Owners) {
 	status, err := surveys.GetSurvey(o.T.Context(), new(quarryv1.GetSurveyRequest))
 	require.NoError(o.T, err)
 	_, err = surveys.FinishSurvey(o.T.Context(), &quarryv1.FinishSurveyRequest{Plan: status.GetPlan().GetId(), GiveUpKeys: true})
-	require.ErrorContains(o.T, err, "upgrade it")
+	require.ErrorContains(o.T, err, "still runs at "+old.Endpoints()[0])
 }
 
 func oldClusterLacksAMajority(o *harness.Owners) {
@@ -66,7 +67,7 @@ func oldClusterLacksAMajority(o *harness.Owners) {
 	go func() { _ = server.Serve(listener) }()
 	defer server.Stop()
 	o.StartNode(1)
-	o.Now.Load().Refuses("cannot say which stores it has removed", "survey", "--stores=1", "--yes")
+	o.Now.Load().Refuses("still runs at", "survey", "--stores=1", "--yes")
 	server.Stop()
 	o.Quarry("survey", "--stores=1", "--yes")
 }

@@ -224,7 +224,7 @@ func oldClusterRunsOn(o *harness.Owners) {
 	o.StartNode(2)
 	o.Now.Load().Refuses("still runs at "+old.Replicas[0].Addr, "survey", "--stores=2", "--give-up-keys")
 	old.Replicas[0].Kill()
-	o.Survey()
+	o.Quarry("survey", "--stores=2", "--give-up-keys")
 	o.RequireValue("x", "")
 }
 

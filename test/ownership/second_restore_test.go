@@ -78,7 +78,7 @@ func requireNoGrantBeside(o *harness.Owners, other *harness.Rig, found func() *h
 	o.StartNode(2)
 	o.Now.Load().Refuses("still runs at "+other.Replicas[0].Addr, "survey", "--stores=2", "--give-up-keys")
 	other.Replicas[0].Kill()
-	o.Survey()
+	o.Quarry("survey", "--stores=2", "--give-up-keys")
 	o.RequireValue("x", "")
 }
 
@@ -96,9 +96,7 @@ func firstRestoreRunsOn(o *harness.Owners) {
 func unknownRestoreRunsOn(o *harness.Owners) {
 	replica := o.Now.Load().Replicas[0]
 	o.Kill(o.Running()...)
-	for _, p := range o.Now.Load().Processes() {
-		p.Kill()
-	}
+	o.Now.Load().Lose()
 	require.NoError(o.T, replica.Wipe())
 	harness.Succeeds(o.T, "restore", o.Backups[0], "--data", replica.DataDir)
 	require.NoError(o.T, replica.Start())

@@ -1,6 +1,7 @@
 package ownership
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -12,10 +13,11 @@ import (
 func TestTheBestCopyOfLostKeysIsGranted(t *testing.T) {
 	t.Parallel()
 	stories(t, "node", map[string]func(*harness.Owners){
-		"no plain removal takes the last":          lastSpareStays,
-		"a taker's spare is better than a giver's": bothEndsRejoin,
-		"no survey lifts a claim that is leaving":  surveyBetweenLosses,
-		"a folder is better than its backup":       folderAndBackupRejoin,
+		"no plain removal takes the last":                 lastSpareStays,
+		"the operator picks a taker's spare or a giver's": bothEndsRejoin,
+		"no survey lifts a claim that is leaving":         surveyBetweenLosses,
+		"or a folder or its backup":                       folderAndBackupRejoin,
+		"even one that has been tried out":                triedOutBackupRejoins,
 	})
 }
 
@@ -83,7 +85,7 @@ func bothEndsRejoin(o *harness.Owners) {
 	o.GiveUp(2)
 	rejoin(o, 1, 4)
 	rejoin(o, 2, 5)
-	o.Survey()
+	pick(o, 5)
 	o.RequireValue("x", "new")
 }
 
@@ -96,7 +98,7 @@ func surveyBetweenLosses(o *harness.Owners) {
 	o.Quarry("survey")
 	rejoin(o, 3, 4)
 	abandon(o, 2)
-	o.Survey()
+	pick(o, 4)
 	o.RequireValue("x", "new")
 }
 
@@ -106,6 +108,40 @@ func folderAndBackupRejoin(o *harness.Owners) {
 	abandon(o, 1)
 	o.StartNode(4, "-rejoin")
 	rejoin(o, 1, 5)
-	o.Survey()
+	pick(o, 5)
 	o.RequireValue("x", "new")
+}
+
+// triedOutBackupRejoins has a trial's plan raise the copy's generation above its folder's.
+func triedOutBackupRejoins(o *harness.Owners) {
+	live, copied := o.Now.Load(), o.CopyFolder(1)
+	o.Kill(1)
+	trial := harness.PlaceOwners(o.T, o.Binary, 0, harness.Alone)
+	whileStopped(live, func() {
+		trial.Dirs[1] = copied
+		trial.Restore(o.Backups[0], 1)
+		trial.StartNode(1)
+		trial.Quarry("survey")
+		trial.RequireValue("x", "old")
+		trial.Kill(1)
+	})
+	o.StartNode(1)
+	o.Put("new")
+	abandon(o, 1)
+	o.Dirs[4] = copied
+	o.StartNode(4, "-rejoin")
+	rejoin(o, 1, 5)
+	o.Now.Load().Refuses("you will be asked to pick one", "survey")
+	o.Now.Load().Refuses("--prefer-stores 2,4", "survey", "--give-up-keys", "--prefer-stores=2")
+	pick(o, 5)
+	o.RequireValue("x", "new")
+}
+
+// pick requires that a survey refuses to choose, and runs the command that it prints for one store.
+func pick(o *harness.Owners, store uint64) {
+	code, printed := o.Try("survey", "--give-up-keys")
+	require.NotZero(o.T, code, printed)
+	_, offer, _ := strings.Cut(printed, fmt.Sprintf("store %d: ", store))
+	code, printed = o.Follow(offer)
+	require.Zero(o.T, code, printed)
 }

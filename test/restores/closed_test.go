@@ -30,6 +30,13 @@ func backup(c *harness.Rig) (path string) {
 	return path
 }
 
+// replace loses a cluster, and restores its last backup.
+func replace(old *harness.Rig, flags ...string) *harness.Rig {
+	backup := backup(old)
+	old.Lose()
+	return harness.Restored(old.T, backup, flags...)
+}
+
 // requireClosed wants a call of a client that soon gives up to be refused by a closed cluster. Only a stalled machine makes it time out otherwise.
 func requireClosed(c *harness.Rig, endpoint, what string, call func(context.Context, *client.Client) error) {
 	c.T.Helper()
@@ -48,7 +55,7 @@ func TestAClosedClusterWithClaimsRefusesOnEveryPath(t *testing.T) {
 	// The backup is from before the cluster had claims.
 	old := harness.StartCluster(t, harness.Alone)
 	harness.Announce(t, old.Client, harness.RegionOf(1, "", "", 1, 100))
-	c := harness.Restored(t, backup(old))
+	c := replace(old)
 	ctx, endpoint := t.Context(), c.Replicas[0].Addr
 	require.Len(t, harness.WholeMap(t, c.Client), 1)
 	conn, err := dial.GRPC(endpoint, nil, security.Replica)

@@ -43,6 +43,7 @@ func TestARestoreStartsAboveTimestampsThatStoresPushedAhead(t *testing.T) {
 	old.Registered(store)
 	_, last := old.HandOut()
 	store.HighestTimestamp = region.TimestampAt(last.Time().Add(5 * time.Second))
+	old.Lose()
 	c := harness.Restored(t, backup)
 	require.NoError(t, c.Client.NameStores(t.Context(), []uint64{store.ID}, false))
 	process, registered := c.NewClient(c.Endpoints()...), make(chan error, 1)
@@ -57,5 +58,5 @@ func TestARestoreStartsAboveTimestampsThatStoresPushedAhead(t *testing.T) {
 func TestAStoreCanRestartWhileTimestampsAreHoursAhead(t *testing.T) {
 	t.Parallel()
 	floor := "--time-floor=" + time.Now().Add(3*time.Hour).Format(time.RFC3339)
-	restartStores(harness.Restored(t, backup(harness.StartCluster(t, harness.Alone)), floor, "--yes"), 1)
+	restartStores(replace(harness.StartCluster(t, harness.Alone), floor, "--yes"), 1)
 }

@@ -31,6 +31,7 @@ func convertAfterARestore(t *testing.T, meanwhile func(c *harness.Rig, lost uint
 	lost, backup, led := harness.StartCluster(t, harness.Alone), filepath.Join(t.TempDir(), "backup"), harness.RegionOf(1, "", "", 1, 10)
 	harness.Announce(t, lost.Client, led)
 	lost.Quarry("backup", backup)
+	lost.Lose()
 	c := harness.Restored(t, backup)
 	meanwhile(c, lost.Client.ClusterID())
 	ctx, stop := context.WithCancel(t.Context())

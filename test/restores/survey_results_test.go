@@ -44,7 +44,7 @@ func TestADiskFromDuringASurveyGetsNoGrantAgain(t *testing.T) {
 func TestTheAdviceToNameMoreStoresKeepsTheFeeds(t *testing.T) {
 	t.Parallel()
 	o := &harness.Owners{T: t}
-	c := harness.Restored(t, backup(harness.StartCluster(t, harness.Alone)))
+	c := replace(harness.StartCluster(t, harness.Alone))
 	o.Now.Store(c)
 	for id := range uint64(2) {
 		require.NoError(t, c.NewClient(c.Endpoints()...).RegisterStore(t.Context(), client.Store{ID: id + 1, Address: "store.invalid:1", InheritsExpiry: true}))

@@ -122,7 +122,7 @@ func TestLeavingAStoreOutOfARestoreNeedsConsent(t *testing.T) {
 		old.Registered(client.Store{ID: id + 1, Address: "store.invalid:1"})
 	}
 	harness.Fails(t, "leave out --stores", old.Aimed("survey", "--stores=1")...)
-	c := harness.Restored(t, backup(old))
+	c := replace(old)
 	for _, bad := range []string{"", "0", "3-1", "one", "1-99999999999"} {
 		harness.Fails(t, "--stores", c.Aimed("survey", "--stores="+bad)...)
 	}

@@ -48,6 +48,7 @@ func (m *Machine) Refound(floors Floors, how Founding, now time.Time) {
 	m.registry.NoteKin(stores.Kin{Replicas: m.rescuedFrom})
 	m.registry.Refound(how)
 	m.surveys.Refound()
+	m.feeds.ForgetServers()
 	m.feeds.NoteLoss(m.counters.LastTimestamp)
 	// Stores may know later orders by the next numbers. No cluster has given out one for each microsecond.
 	unused := uint64(max(m.counters.LastTimestamp.Time().UnixMilli()-EpochMillis, 0)) * 1000

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/replica/state"
@@ -149,8 +150,17 @@ func (c *cluster) answer(s *Surveyor, regions []region.Region) {
 	s.Step(c.Context())
 }
 
-func (c *cluster) finish(s *Surveyor) {
-	require.NoError(c, s.Finish(&quarryv1.FinishSurveyRequest{Plan: s.Status().GetPlan().GetId(), GiveUpKeys: true}))
+// finish prefers some stores, if the plan needs a choice.
+func (c *cluster) finish(s *Surveyor, preferred ...uint64) {
+	request := &quarryv1.FinishSurveyRequest{Plan: s.Status().GetPlan().GetId(), GiveUpKeys: true}
+	if choice := s.Status().GetPlan().GetChoice(); choice != "" {
+		require.ErrorContains(c, s.Finish(request), choice)
+		request.PreferredStores = preferred
+		require.ErrorIs(c, s.Finish(request), refusal.NotFound)
+		s.Step(c.Context())
+		request.Plan = s.Status().GetPlan().GetId()
+	}
+	require.NoError(c, s.Finish(request))
 	s.Step(c.Context())
 }
 

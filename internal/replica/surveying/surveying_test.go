@@ -61,7 +61,7 @@ func TestAfterARestoreTheMapTakesEveryOwnersReport(t *testing.T) {
 		}
 		s := c.begin()
 		c.answer(s, claims)
-		c.finish(s)
+		c.finish(s, 1+seed%3, 3, 2, 1)
 		require.Nil(t, c.Closure())
 		for store := range uint64(3) {
 			outranked, granted := c.part(store + 1)

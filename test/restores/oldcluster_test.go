@@ -1,0 +1,255 @@
+package restores
+
+import (
+	"fmt"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/transport/dial"
+	"quarry.example/quarry/internal/transport/security"
+	"quarry.example/quarry/server/internal/ops/localcluster"
+	"quarry.example/quarry/server/test/harness"
+)
+
+// beside is a restored cluster, and the one replica of the old, which has stores 1 and 2. Its calls are plain gRPC.
+type beside struct {
+	*harness.Rig
+	old    *localcluster.Process
+	oldID  uint64
+	maps   quarryv1.MapServiceClient
+	repair quarryv1.RepairServiceClient
+}
+
+func restoreBeside(t *testing.T, flags ...string) *beside {
+	t.Parallel()
+	old := startOld(t, harness.Alone)
+	c := harness.Restored(t, backup(old), flags...)
+	conn, err := dial.GRPC(c.Endpoints()[0], nil, security.Replica)
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = conn.Close() })
+	return &beside{c, old.Replicas[0], old.Client.ClusterID(), quarryv1.NewMapServiceClient(conn), quarryv1.NewRepairServiceClient(conn)}
+}
+
+// startOld gives the cluster a host of its own, so that no other test takes its ports once it has stopped.
+func startOld(t *testing.T, config localcluster.Config) *harness.Rig {
+	config.Host = harness.OwnLoopback()
+	old := harness.StartCluster(t, config)
+	for id := range uint64(2) {
+		old.Registered(client.Store{ID: id + 1, Address: "127.0.0.1:1"})
+	}
+	return old
+}
+
+func (b *beside) name(stores ...uint64) error {
+	return harness.ErrorOf(b.repair.NameStores(b.T.Context(), &quarryv1.NameStoresRequest{Stores: stores}))
+}
+
+func (b *beside) register(id uint64, folder *quarryv1.Folder) error {
+	request := &quarryv1.RegisterStoreRequest{Store: &quarryv1.Store{Id: id, Address: "127.0.0.1:1"}, Session: id, Folder: folder}
+	return harness.ErrorOf(b.maps.RegisterStore(b.T.Context(), request))
+}
+
+// nameWhileTheOldIsDown then starts it again.
+func (b *beside) nameWhileTheOldIsDown(stores ...uint64) {
+	b.old.Stop()
+	require.NoError(b.T, b.name(stores...))
+	require.NoError(b.T, b.old.Start())
+	require.NoError(b.T, b.old.WaitListening(b.T.Context()))
+}
+
+// requireOnlyAfterTheStop requires that a call is refused until the old replica has stopped, and leaves the cluster open then.
+func (b *beside) requireOnlyAfterTheStop(call func() error) {
+	b.T.Helper()
+	wasOpen := isOpen(b.Rig)
+	require.ErrorContains(b.T, call(), "still runs at "+b.old.Addr)
+	require.Equal(b.T, wasOpen, isOpen(b.Rig))
+	b.old.Kill()
+	require.NoError(b.T, call())
+	require.True(b.T, isOpen(b.Rig))
+}
+
+func isOpen(c *harness.Rig) bool {
+	closure, err := c.Client.Closure(c.T.Context())
+	require.NoError(c.T, err)
+	return closure == nil
+}
+
+func TestNoCallOpensARestoreWhileTheOldClusterAnswers(t *testing.T) {
+	t.Parallel()
+	t.Run("the naming", func(t *testing.T) {
+		b := restoreBeside(t)
+		require.NoError(t, b.register(1, nil))
+		b.requireOnlyAfterTheStop(func() error { return b.name(1) })
+	})
+	t.Run("the last registration", func(t *testing.T) {
+		b := restoreBeside(t)
+		b.nameWhileTheOldIsDown(1)
+		b.requireOnlyAfterTheStop(func() error { return b.register(1, nil) })
+	})
+	t.Run("a replicated folder without a roll", func(t *testing.T) {
+		b := restoreBeside(t)
+		b.nameWhileTheOldIsDown(1)
+		b.requireOnlyAfterTheStop(func() error {
+			return b.register(1, &quarryv1.Folder{ClusterId: b.oldID, Mark: &quarryv1.Mark{Registration: 1 << 20}, Replicated: true})
+		})
+	})
+	t.Run("giving up the last store that is awaited", func(t *testing.T) {
+		b := restoreBeside(t)
+		require.NoError(t, b.register(1, nil))
+		b.nameWhileTheOldIsDown(1, 2)
+		b.requireOnlyAfterTheStop(func() error { return b.Client.GiveUpStore(t.Context(), 2) })
+	})
+	t.Run("a store that comes after the opening", func(t *testing.T) {
+		b := restoreBeside(t)
+		require.NoError(t, b.register(1, nil))
+		b.nameWhileTheOldIsDown(1)
+		b.requireOnlyAfterTheStop(func() error { return b.register(2, nil) })
+	})
+	t.Run("an address that only the last store knows", func(t *testing.T) {
+		b := restoreBeside(t)
+		moved := harness.StartCluster(t, harness.Alone)
+		b.old.Kill()
+		require.NoError(t, b.name(1))
+		b.old = moved.Replicas[0]
+		roll := &quarryv1.Roll{Clusters: []uint64{b.oldID, moved.Client.ClusterID()}, Replicas: moved.Endpoints()}
+		b.requireOnlyAfterTheStop(func() error {
+			return b.register(1, &quarryv1.Folder{ClusterId: b.oldID, Mark: &quarryv1.Mark{Registration: 1 << 20}, Replicated: true, Roll: roll})
+		})
+	})
+	t.Run("a time floor", func(t *testing.T) {
+		b := restoreBeside(t, harness.Vouched())
+		require.False(t, isOpen(b.Rig))
+		b.AwaitAdvice("Stop those for good")
+		b.Refuses("still runs at "+b.old.Addr, "survey", "--unrelated", b.old.Addr)
+		b.old.Kill()
+		require.Eventually(t, func() bool { return isOpen(b.Rig) }, harness.Patience, 20*time.Millisecond)
+		b.HandOut()
+	})
+}
+
+func listenAsAStranger(t *testing.T, address string) {
+	listener, err := net.Listen("tcp", address)
+	require.NoError(t, err)
+	stranger := &httptest.Server{Listener: listener, Config: &http.Server{ReadHeaderTimeout: harness.Patience}}
+	stranger.Start()
+	t.Cleanup(stranger.Close)
+}
+
+func restoreInto(t *testing.T, backup string, config localcluster.Config, flags ...string) *harness.Rig {
+	harness.Succeeds(t, append([]string{"restore", backup, "--data", harness.FirstReplica(config.Dir)}, flags...)...)
+	return harness.StartCluster(t, config)
+}
+
+func TestTheWordThatAServerIsUnrelatedOutlastsTheLeader(t *testing.T) {
+	t.Parallel()
+	old := startOld(t, harness.Alone)
+	backup, address := backup(old), old.Endpoints()[0]
+	old.Lose()
+	listenAsAStranger(t, address)
+	c := restoreInto(t, backup, localcluster.Config{Dir: t.TempDir(), Unpinned: true})
+	naming := client.Naming{Stores: []uint64{1}, OthersGone: true}
+	require.ErrorIs(t, c.Client.Name(t.Context(), naming), client.ErrUnidentified)
+	naming.Unrelated = []string{address}
+	require.NoError(t, c.Client.Name(t.Context(), naming))
+	c.AwaitLeader().Kill()
+	c.Registered(client.Store{ID: 1, Address: "127.0.0.1:1"})
+	require.True(t, isOpen(c))
+}
+
+func TestATimeFloorBesideAStrangerNeedsOnlyTheOperatorsWord(t *testing.T) {
+	t.Parallel()
+	old := startOld(t, harness.Alone)
+	backup, address := backup(old), old.Endpoints()[0]
+	old.Lose()
+	listenAsAStranger(t, address)
+	c := harness.Restored(t, backup, harness.Vouched())
+	c.Refuses("add --unrelated "+address, "survey")
+	require.Contains(t, c.Quarry("survey", "--unrelated", address), "The cluster is open")
+	c.HandOut()
+}
+
+func TestTheLeaderAsksOldReplicasWithItsCertificate(t *testing.T) {
+	t.Parallel()
+	config := localcluster.Config{Dir: t.TempDir(), Replicas: 1, Unpinned: true, TLS: true}
+	old := startOld(t, config)
+	backup, address, certs := backup(old), old.Endpoints()[0], filepath.Join(config.Dir, "certs")
+
+	config.Dir = t.TempDir()
+	require.NoError(t, os.CopyFS(filepath.Join(config.Dir, "certs"), os.DirFS(certs)))
+	require.ErrorContains(t, restoreInto(t, backup, config).Client.NameStores(t.Context(), []uint64{1}, false), "still runs at "+address)
+
+	// Neither another authority nor plain TCP makes it pass for silence.
+	for _, config.TLS = range []bool{true, false} {
+		config.Dir = t.TempDir()
+		require.ErrorIs(t, restoreInto(t, backup, config).Client.NameStores(t.Context(), []uint64{1}, false), client.ErrUnidentified)
+	}
+}
+
+func TestARestoreOpensOnTheOldAddressesThoughOneOfItsReplicasHangs(t *testing.T) {
+	t.Parallel()
+	c := startOld(t, localcluster.Config{Unpinned: true})
+	backup := backup(c)
+	c.Lose()
+	for _, replica := range c.Replicas {
+		require.NoError(t, replica.Wipe())
+	}
+	harness.Succeeds(t, "restore", backup, "--data", c.Replicas[0].DataDir)
+	for _, replica := range c.Replicas {
+		require.NoError(t, replica.Start())
+	}
+	harness.Succeeds(t, slices.Concat([]string{"init", "--timeout", harness.Patience.String()}, c.Endpoints())...)
+	c.Client = c.NewClient(c.Endpoints()...)
+	c.Registered(client.Store{ID: 1, Address: "127.0.0.1:1"})
+	leader := c.AwaitLeader()
+	hung := c.Replicas[(slices.Index(c.Replicas, leader)+1)%3]
+	hung.Pause()
+	defer hung.Resume()
+	require.NoError(t, c.NewClient(leader.Addr).NameStores(t.Context(), []uint64{1}, false))
+	require.True(t, isOpen(c))
+}
+
+// The trial has a network of its own, as the manual says, and even the live cluster's address there.
+func TestABackupIsTriedOutOnANetworkOfItsOwn(t *testing.T) {
+	t.Parallel()
+	isolated := []string{"--map-root-user", "--net", "--pid", "--fork", "--kill-child", "sh", "-ec"}
+	if said, err := exec.CommandContext(t.Context(), "unshare", append(isolated, "ip link set lo up")...).CombinedOutput(); err != nil {
+		t.Skipf("this machine gives out no network namespaces: %v: %s", err, said)
+	}
+	live := startOld(t, harness.Alone)
+	trial := harness.Command(t, t.TempDir(), "unshare", append(isolated, fmt.Sprintf(`ip link set lo up
+		%[1]q restore %[2]q --data trial %[3]s
+		%[1]q meta --data trial --listen %[4]s &
+		%[1]q init %[4]s
+		%[1]q status --endpoints %[4]s --json || true`, harness.Binary, backup(live), harness.Vouched(), live.Endpoints()[0]))...)
+	printed := harness.Output(t, trial)
+	require.Contains(t, printed, `"replicas_ready"`)
+	require.NotContains(t, printed, "is closed")
+	live.HandOut()
+}
+
+func TestARestoreListsNoFeedServerOfTheOldCluster(t *testing.T) {
+	t.Parallel()
+	old := startOld(t, harness.Alone)
+	feed, err := old.StartFeed()
+	require.NoError(t, err)
+	listed := func(c *harness.Rig) bool {
+		servers, err := c.Client.FeedServers(t.Context())
+		require.NoError(t, err)
+		return len(servers) > 0
+	}
+	require.Eventually(t, func() bool { return listed(old) }, harness.Patience, 20*time.Millisecond)
+	c := harness.Restored(t, backup(old))
+	require.False(t, listed(c))
+	require.NotContains(t, c.AwaitAdvice("is closed"), feed.Addr)
+}
