@@ -38,7 +38,7 @@ func restoreBeside(t *testing.T, flags ...string) *beside {
 	conn, err := dial.GRPC(c.Endpoints()[0], nil, security.Replica)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = conn.Close() })
-	return &beside{c, old.Replicas[0], old.Client.ClusterID(), quarryv1.NewMapServiceClient(conn), quarryv1.NewRepairServiceClient(conn)}
+	return &beside{c, old.Replicas[0], idOf(old), quarryv1.NewMapServiceClient(conn), quarryv1.NewRepairServiceClient(conn)}
 }
 
 // startOld gives the cluster a host of its own, so that no other test takes its ports once it has stopped.
@@ -77,6 +77,12 @@ func (b *beside) requireOnlyAfterTheStop(call func() error) {
 	b.old.Kill()
 	require.NoError(b.T, call())
 	require.True(b.T, isOpen(b.Rig))
+}
+
+func idOf(c *harness.Rig) uint64 {
+	status, err := c.Client.Status(c.T.Context(), c.Endpoints()[0])
+	require.NoError(c.T, err)
+	return status.GetClusterId()
 }
 
 func isOpen(c *harness.Rig) bool {
@@ -122,7 +128,7 @@ func TestNoCallOpensARestoreWhileTheOldClusterAnswers(t *testing.T) {
 		b.old.Kill()
 		require.NoError(t, b.name(1))
 		b.old = moved.Replicas[0]
-		roll := &quarryv1.Roll{Clusters: []uint64{b.oldID, moved.Client.ClusterID()}, Replicas: moved.Endpoints()}
+		roll := &quarryv1.Roll{Clusters: []uint64{b.oldID, idOf(moved)}, Replicas: moved.Endpoints()}
 		b.requireOnlyAfterTheStop(func() error {
 			return b.register(1, &quarryv1.Folder{ClusterId: b.oldID, Mark: &quarryv1.Mark{Registration: 1 << 20}, Replicated: true, Roll: roll})
 		})
@@ -210,7 +216,7 @@ func TestARestoreOpensOnTheOldAddressesThoughOneOfItsReplicasHangs(t *testing.T)
 	}
 	harness.Succeeds(t, slices.Concat([]string{"init", "--timeout", harness.Patience.String()}, c.Endpoints())...)
 	c.Client = c.NewClient(c.Endpoints()...)
-	c.Registered(client.Store{ID: 1, Address: "127.0.0.1:1"})
+	require.NoError(t, c.Client.RegisterStore(t.Context(), client.Store{ID: 1, Address: "127.0.0.1:1"}))
 	leader := c.AwaitLeader()
 	hung := c.Replicas[(slices.Index(c.Replicas, leader)+1)%3]
 	hung.Pause()
@@ -228,10 +234,10 @@ func TestABackupIsTriedOutOnANetworkOfItsOwn(t *testing.T) {
 	}
 	live := startOld(t, harness.Alone)
 	trial := harness.Command(t, t.TempDir(), "unshare", append(isolated, fmt.Sprintf(`ip link set lo up
-		%[1]q restore %[2]q --data trial %[3]s
-		%[1]q meta --data trial --listen %[4]s &
-		%[1]q init %[4]s
-		%[1]q status --endpoints %[4]s --json || true`, harness.Binary, backup(live), harness.Vouched(), live.Endpoints()[0]))...)
+		quarry restore %[1]q --data trial %[2]s
+		quarry meta --data trial --listen %[3]s &
+		quarry init %[3]s
+		quarry status --endpoints %[3]s --json || true`, backup(live), harness.Vouched(), live.Endpoints()[0]))...)
 	printed := harness.Output(t, trial)
 	require.Contains(t, printed, `"replicas_ready"`)
 	require.NotContains(t, printed, "is closed")
