@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -18,15 +19,28 @@ import (
 
 type surveyCmd struct {
 	clusterFlags
-	Stores           storeIDs      `env:"-" placeholder:"IDS" help:"After a restore: every store that is left, such as 1-600,700. It states that the old cluster is stopped for good, and that each is on its newest folder: an older one may pass unnoticed."`
-	KeepFeeds        *bool         `env:"-" help:"With --stores: state that each is on its newest folder and was never given up, so that feeds may go on. It holds until you give --keep-feeds=false."`
-	GiveUpKeys       bool          `env:"-" help:"Accept the loss of the keys that have no owner, which are made anew. It implies --yes."`
-	PreferStores     []uint64      `env:"-" placeholder:"ID" help:"With --give-up-keys: where several stores have copies of a lost key, start from that of the first of these."`
-	Yes              bool          `env:"-" help:"With --stores: confirm that every other store is gone for good."`
-	AcceptOldFolders bool          `env:"-" help:"With --stores: let in folders with claims that are refused as old, and accept the loss of what they lack."`
-	AcceptCluster    []uint64      `env:"-" placeholder:"ID" help:"With --stores: state that this cluster is another restore of the same one, and let in its folders."`
-	Unrelated        []string      `env:"-" placeholder:"ADDRESS" help:"State that the server at this old replica's address, which does not identify itself, is no replica of the old cluster."`
-	Wait             time.Duration `default:"1m" help:"How long to wait for the stores. No region moves meanwhile."`
+	Stores           storeIDs        `env:"-" placeholder:"IDS" help:"After a restore: every store that is left, such as 1-600,700. It states that the old cluster is stopped for good, and that each is on its newest folder: an older one may pass unnoticed."`
+	KeepFeeds        *bool           `env:"-" help:"With --stores: state that each is on its newest folder and was never given up, so that feeds may go on. It holds until you give --keep-feeds=false."`
+	GiveUpKeys       bool            `env:"-" help:"Accept the loss of the keys that have no owner, which are made anew. It implies --yes."`
+	Prefer           []preferredCopy `env:"-" placeholder:"STORE[:REGION]" help:"With --give-up-keys: where several stores have copies of a lost key, start from the first of these that has it."`
+	Yes              bool            `env:"-" help:"With --stores: confirm that every other store is gone for good."`
+	AcceptOldFolders bool            `env:"-" help:"With --stores: let in folders with claims that are refused as old, and accept the loss of what they lack."`
+	AcceptCluster    []uint64        `env:"-" placeholder:"ID" help:"With --stores: state that this cluster is another restore of the same one, and let in its folders."`
+	Unrelated        []string        `env:"-" placeholder:"ADDRESS" help:"State that the server at this old replica's address, which does not identify itself, is no replica of the old cluster."`
+	Wait             time.Duration   `default:"1m" help:"How long to wait for the stores. No region moves meanwhile."`
+}
+
+type preferredCopy client.PreferredCopy
+
+func (p *preferredCopy) UnmarshalText(text []byte) (err error) {
+	store, region, hasRegion := strings.Cut(string(text), ":")
+	if p.Store, err = strconv.ParseUint(store, 10, 64); err == nil && hasRegion {
+		p.Region, err = strconv.ParseUint(region, 10, 64)
+	}
+	if err != nil || p.Store == 0 {
+		return fmt.Errorf("%q is neither a store's ID, such as 3, nor one with a region's, such as 3:12", text)
+	}
+	return nil
 }
 
 func (cmd *surveyCmd) Validate() error {
@@ -40,8 +54,8 @@ func (cmd *surveyCmd) Validate() error {
 	if len(cmd.AcceptCluster) > 0 && len(cmd.Stores) == 0 {
 		return errors.New("--accept-cluster goes with --stores")
 	}
-	if len(cmd.PreferStores) > 0 && !cmd.GiveUpKeys {
-		return errors.New("--prefer-stores goes with --give-up-keys")
+	if len(cmd.Prefer) > 0 && !cmd.GiveUpKeys {
+		return errors.New("--prefer goes with --give-up-keys")
 	}
 	if cmd.Wait < time.Second || cmd.Wait > time.Hour {
 		return errors.New("--wait is from 1s to 1h")
@@ -71,8 +85,12 @@ func (cmd *surveyCmd) Run(ctx context.Context, env *Env) error {
 		}
 		waiting, stop := context.WithCancelCause(ctx)
 		defer stop(nil)
+		var prefer []client.PreferredCopy
+		for _, given := range cmd.Prefer {
+			prefer = append(prefer, client.PreferredCopy(given))
+		}
 		deadline := time.Now().Add(cmd.Wait)
-		status, err := c.Survey(waiting, client.SurveyConfig{Wait: cmd.Wait, GiveUpKeys: cmd.GiveUpKeys, PreferStores: cmd.PreferStores, Unrelated: cmd.Unrelated, OnStatus: func(status client.SurveyStatus) {
+		status, err := c.Survey(waiting, client.SurveyConfig{Wait: cmd.Wait, GiveUpKeys: cmd.GiveUpKeys, Prefer: prefer, Unrelated: cmd.Unrelated, OnStatus: func(status client.SurveyStatus) {
 			// A closed cluster would wait for good.
 			if progress.show("answer", status.Awaited); closure != nil && len(status.Awaited) > 0 && time.Now().After(deadline) {
 				stop(client.ErrUnanswered)

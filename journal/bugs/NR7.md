@@ -3,4 +3,5 @@
 - **Found by:** A model acting as tester, on the real programs.
 - **How it showed:** As [NR4](NR4.md), with a store that still runs v0.6.0.
 - **Cause:** After the naming, only the store itself asks the old replicas.
-- **State:** Open. Refusing every late store that has not asked was turned down: no store of that release could then be named before it starts. The replicas would have to ask for it, which was not built. The case is in `test/known/restores`.
+- **Fix:** The leader asks, for a store in any language: see [restore-refusals.md](../restore-refusals.md).
+- **Test:** `TestNoCallOpensARestoreWhileTheOldClusterAnswers`: "a replicated folder without a roll".

@@ -33,14 +33,17 @@ type SurveyConfig struct {
 	Wait time.Duration
 	// GiveUpKeys accepts the loss of the keys that have no owner. They are granted anew, from a spare or empty, and their feeds expire.
 	GiveUpKeys bool
-	// PreferStores picks among copies: each lost key goes to the first of these stores that has one. If several stores
-	// have copies of a key, and none of them is listed, Survey is ErrInvalid, and describes them.
-	PreferStores []uint64
+	// Prefer picks among copies: each lost key starts from the first of these that has it. If several stores have copies
+	// of a key, and none of those is listed, Survey is ErrInvalid, and describes them.
+	Prefer []PreferredCopy
 	// Unrelated are addresses for which ErrUnidentified is not returned, on the caller's word that no store can use an old replica there.
 	Unrelated []string
 	// OnStatus, if set, is called ten times a second.
 	OnStatus func(SurveyStatus)
 }
+
+// PreferredCopy is a store's copy of a region, or with Region 0, all its copies.
+type PreferredCopy struct{ Store, Region uint64 }
 
 // SurveyStatus says where the cluster stands in surveys.
 type SurveyStatus struct {
@@ -73,7 +76,7 @@ type PlanSummary struct {
 	// FirstStuck has up to 100 of them. Such keys are lost only once those stores have been given up too.
 	Stuck      int
 	FirstStuck []StuckKeys
-	// Choice, unless it is empty, describes the copies among which PreferStores must pick.
+	// Choice, unless it is empty, describes the copies among which Prefer must pick.
 	Choice string
 	id     uint64
 }
@@ -166,7 +169,10 @@ func (c *Client) conduct(ctx context.Context, config SurveyConfig, last *SurveyS
 		case status.Plan.Lost > 0 && !config.GiveUpKeys:
 			return ErrKeysLost
 		default:
-			request := &quarryv1.FinishSurveyRequest{Plan: status.Plan.id, GiveUpKeys: config.GiveUpKeys, Unrelated: config.Unrelated, PreferredStores: config.PreferStores}
+			request := &quarryv1.FinishSurveyRequest{Plan: status.Plan.id, GiveUpKeys: config.GiveUpKeys, Unrelated: config.Unrelated}
+			for _, preferred := range config.Prefer {
+				request.Preferred = append(request.Preferred, &quarryv1.PreferredCopy{Store: preferred.Store, Region: preferred.Region})
+			}
 			_, err := unary(ctx, c, leaderOnly, quarryv1.NewSurveyServiceClient, quarryv1.SurveyServiceClient.FinishSurvey, request)
 			if err != nil && !errors.Is(err, ErrNotFound) {
 				return err

@@ -360,7 +360,7 @@ func (w *chaos) survey(wait string) {
 		Lost  int
 		First []struct{ Start, End string } `json:"first_lost"`
 	}
-	if w.meanwhile(func() { ok, printed = w.giveUpKeys(line) }); !ok || json.Unmarshal([]byte(printed), &plan) != nil || plan.Lost > len(plan.First) {
+	if w.meanwhile(func() { ok, printed = harness.GiveUpKeys(w.operate, line...) }); !ok || json.Unmarshal([]byte(printed), &plan) != nil || plan.Lost > len(plan.First) {
 		if w.stopFormerIfAsked(printed) {
 			return
 		}
@@ -371,18 +371,6 @@ func (w *chaos) survey(wait string) {
 		w.grants = append(w.grants, grant{keysEvent{during{all.call, w.now()}, keyRange{keys.Start, keys.End}}, w.silent})
 	}
 	w.repeatParcels()
-}
-
-// giveUpKeys takes the first copy that a survey offers, for as long as it asks.
-func (w *chaos) giveUpKeys(survey []string) (ok bool, printed string) {
-	for picked := ""; ; {
-		ok, printed = w.operate(slices.Concat(survey, []string{"--give-up-keys"}, strings.Fields(picked))...)
-		offer := regexp.MustCompile("--prefer-stores [0-9,]+").FindString(printed)
-		if len(offer) <= len(picked) {
-			return ok, printed
-		}
-		picked = offer
-	}
 }
 
 // stopFormerIfAsked does as a survey's refusal says, which must name a replica of the old cluster that still runs.

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -138,6 +139,40 @@ func (o *Owners) Follow(advice string, more ...string) (code int, printed string
 	line := regexp.MustCompile("[`\"]quarry (survey[^`\"]*)").FindStringSubmatch(advice)
 	require.NotNil(o.T, line, advice)
 	return o.Try(append(strings.Fields(strings.ReplaceAll(line[1], "'", "")), more...)...)
+}
+
+// Pick requires that a survey refuses to choose among copies, and runs the commands that it prints for those of one store.
+func (o *Owners) Pick(store uint64) {
+	o.T.Helper()
+	code, printed := o.Try("survey", "--give-up-keys")
+	require.NotZero(o.T, code, printed)
+	for code != 0 {
+		_, offer, offered := strings.Cut(printed, fmt.Sprintf("store %d: region", store))
+		require.True(o.T, offered, printed)
+		code, printed = o.Follow(offer)
+	}
+}
+
+// GiveUpKeys runs a survey as an operator who knows nothing of the copies, and takes the first that it offers.
+func GiveUpKeys(run func(args ...string) (ok bool, printed string), survey ...string) (ok bool, printed string) {
+	for picked := ""; ; {
+		ok, printed = run(slices.Concat(survey, []string{"--give-up-keys"}, strings.Fields(picked))...)
+		offer := regexp.MustCompile("--prefer [0-9][0-9:,]*").FindString(printed)
+		if len(offer) <= len(picked) {
+			return ok, printed
+		}
+		picked = offer
+	}
+}
+
+// SurveyByRank is Survey where several stores may have copies.
+func (o *Owners) SurveyByRank() {
+	o.T.Helper()
+	ok, printed := GiveUpKeys(func(args ...string) (bool, string) {
+		code, printed := o.Try(args...)
+		return code == 0, printed
+	}, "survey")
+	require.True(o.T, ok, printed)
 }
 
 func (o *Owners) Try(args ...string) (code int, printed string) {

@@ -140,7 +140,7 @@ func upset(o *harness.Owners, kind string, others ...uint64) {
 		for _, id := range roster {
 			o.StartNode(id)
 		}
-		if o.Survey(); planned {
+		if o.SurveyByRank(); planned {
 			startPlanner(o)
 		}
 	}
@@ -218,7 +218,7 @@ func remove(o *harness.Owners, victim uint64, led []region.Range) {
 	// A region that was leaving for the store is lost to feeds, even if that never had it.
 	if code, _, _ := harness.Run(o.T, o.Now.Load().Aimed("survey")...); code != 0 {
 		o.Live = nil
-		o.Survey()
+		o.SurveyByRank()
 	}
 	o.BackUp()
 }

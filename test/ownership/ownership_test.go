@@ -374,7 +374,7 @@ func TestExampleNodesOpenFoldersOfAnEarlierReleaseInTheMiddleOfMoves(t *testing.
 	}
 	o.RequireUnserved(1, "k00")
 	harness.Fails(t, "from its copy", o.Now.Load().Aimed("survey")...)
-	o.Survey()
+	o.Pick(3)
 	for key, value := range map[string]string{"k00": "k00", "k10": "k10", "k20": "again", "k21": "k21", "k30": "k30"} {
 		o.RequireValue(key, value)
 	}

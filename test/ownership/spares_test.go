@@ -1,7 +1,6 @@
 package ownership
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 
@@ -85,7 +84,7 @@ func bothEndsRejoin(o *harness.Owners) {
 	o.GiveUp(2)
 	rejoin(o, 1, 4)
 	rejoin(o, 2, 5)
-	pick(o, 5)
+	o.Pick(5)
 	o.RequireValue("x", "new")
 }
 
@@ -98,7 +97,7 @@ func surveyBetweenLosses(o *harness.Owners) {
 	o.Quarry("survey")
 	rejoin(o, 3, 4)
 	abandon(o, 2)
-	pick(o, 4)
+	o.Pick(4)
 	o.RequireValue("x", "new")
 }
 
@@ -108,7 +107,7 @@ func folderAndBackupRejoin(o *harness.Owners) {
 	abandon(o, 1)
 	o.StartNode(4, "-rejoin")
 	rejoin(o, 1, 5)
-	pick(o, 5)
+	o.Pick(5)
 	o.RequireValue("x", "new")
 }
 
@@ -132,16 +131,7 @@ func triedOutBackupRejoins(o *harness.Owners) {
 	o.StartNode(4, "-rejoin")
 	rejoin(o, 1, 5)
 	o.Now.Load().Refuses("you will be asked to pick one", "survey")
-	o.Now.Load().Refuses("--prefer-stores 2,4", "survey", "--give-up-keys", "--prefer-stores=2")
-	pick(o, 5)
+	o.Now.Load().Refuses("--prefer 2,4:", "survey", "--give-up-keys", "--prefer=2")
+	o.Pick(5)
 	o.RequireValue("x", "new")
-}
-
-// pick requires that a survey refuses to choose, and runs the command that it prints for one store.
-func pick(o *harness.Owners, store uint64) {
-	code, printed := o.Try("survey", "--give-up-keys")
-	require.NotZero(o.T, code, printed)
-	_, offer, _ := strings.Cut(printed, fmt.Sprintf("store %d: ", store))
-	code, printed = o.Follow(offer)
-	require.Zero(o.T, code, printed)
 }

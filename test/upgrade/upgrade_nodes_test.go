@@ -49,7 +49,7 @@ func requireOperatorsWord(o *harness.Owners) {
 	o.RequireUnserved(1, "x")
 	o.Now.Load().Refuses("from its copy, which may be old", "survey")
 	o.RequireUnserved(1, "x")
-	o.Survey()
+	o.SurveyByRank()
 }
 
 // requireToldToUpgrade is for a node of v0.5.0, which logs a refusal and tries again.

@@ -28,8 +28,8 @@ func uncovered(held []Held) (gaps []region.Range) {
 	return append(gaps, region.Range{Start: next})
 }
 
-// grant gives each lost key to the first preferred store with a spare of it, or else to that with the best. The rest go to the stores in turn, the emptiest first.
-func grant(lost []region.Range, spares []Held, answers []Answer, preferred []uint64) (grants []Grant) {
+// grant gives each lost key to the store with its first preferred spare, or else with its best. The rest go to the stores in turn, the emptiest first.
+func grant(lost []region.Range, spares []Held, answers []Answer, preferred []Pick) (grants []Grant) {
 	if len(lost) == 0 {
 		return nil
 	}
@@ -38,11 +38,8 @@ func grant(lost []region.Range, spares []Held, answers []Answer, preferred []uin
 	for _, keys := range lost {
 		left.Load(keys)
 	}
-	favour := map[uint64]int{}
-	for i, store := range slices.Backward(preferred) {
-		favour[store] = len(preferred) - i
-	}
-	slices.SortStableFunc(spares, func(a, b Held) int { return cmp.Or(cmp.Compare(favour[b.Store], favour[a.Store]), compare(b, a)) })
+	favour := favourOf(preferred)
+	slices.SortStableFunc(spares, func(a, b Held) int { return cmp.Or(cmp.Compare(favour(b), favour(a)), compare(b, a)) })
 	for _, spare := range spares {
 		for keys, found := left.Delete(spare.Range); found; keys, found = left.Delete(spare.Range) {
 			if bytes.Compare(keys.Start, spare.Range.Start) < 0 {
@@ -69,13 +66,22 @@ func grant(lost []region.Range, spares []Held, answers []Answer, preferred []uin
 	return grants
 }
 
+// favourOf returns a function that is higher for a spare that comes earlier in preferred, and 0 for one that is not there.
+func favourOf(preferred []Pick) func(Held) int {
+	places := map[Pick]int{}
+	for i, pick := range slices.Backward(preferred) {
+		places[pick] = len(preferred) - i
+	}
+	return func(h Held) int { return max(places[Pick{h.Store, h.ID}], places[Pick{Store: h.Store}]) }
+}
+
 // addRivals takes grants in key order, and spares with the best first.
-func addRivals(grants []Grant, spares []Held, favour map[uint64]int) {
+func addRivals(grants []Grant, spares []Held, favour func(Held) int) {
 	for _, spare := range spares {
 		first := sort.Search(len(grants), func(i int) bool { return grants[i].Range.EndsAfter(spare.Range.Start) })
 		for i := first; i < len(grants) && spare.Range.EndsAfter(grants[i].Range.Start); i++ {
 			g := &grants[i]
-			if g.Store != spare.Store && favour[g.Store] == 0 && !slices.ContainsFunc(g.Rivals, func(h Held) bool { return h.Store == spare.Store }) {
+			if g.Store != spare.Store && favour(Held{g.From, g.Store}) == 0 && !slices.ContainsFunc(g.Rivals, func(h Held) bool { return h.Store == spare.Store }) {
 				g.Rivals = append(g.Rivals, spare)
 			}
 		}

@@ -71,10 +71,13 @@ type Grant struct {
 	Store uint64
 	// From is the store's copy that they start from, or nil.
 	From *Claim
-	// Rivals has a copy of some of them from each other store that has one, unless the operator has preferred Store.
+	// Rivals has a copy of some of them from each other store that has one, unless the operator has picked From.
 	// A plan with any must not be committed: writes change no claim, so no rank says which copy has the last.
 	Rivals []Held
 }
+
+// Pick names a store's copy of a region, or with Region 0, all its copies.
+type Pick struct{ Store, Region uint64 }
 
 // Plan is the outcome of a survey. Its lists are in key order, and share the answers' memory.
 type Plan struct {
@@ -88,8 +91,8 @@ type Plan struct {
 
 // Make returns the plan for answers, which are in order of store. An error says what the operator must do first.
 // No store that was removed since their last plan may have served a claim that was released at intactFrom or later.
-// Lost keys go to the first of preferred that has a copy.
-func Make(answers []Answer, intactFrom region.Timestamp, preferred ...uint64) (*Plan, error) {
+// A lost key starts from the first of preferred that has it.
+func Make(answers []Answer, intactFrom region.Timestamp, preferred ...Pick) (*Plan, error) {
 	if err := cmp.Or(checkOneKind(answers), checkNoRivals(answers)); err != nil {
 		return nil, err
 	}

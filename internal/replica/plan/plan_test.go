@@ -50,7 +50,7 @@ func TestAPlanAgreesWithAJudgementOfEachKey(t *testing.T) {
 	for seed := range uint64(10_000) {
 		answers := randomAnswers(rand.New(rand.NewPCG(seed, 0)))
 		intactFrom := region.Timestamp(seed % 3)
-		preferred := [][]uint64{nil, nil, {2}, {3, 1}, {4, 2, 4}}[seed%5]
+		preferred := [][]Pick{nil, nil, {{2, 0}}, {{3, 0}, {1, 0}}, {{4, 0}, {2, 0}, {4, 0}}}[seed%5]
 		p, err := Make(answers, intactFrom, preferred...)
 		require.NoError(t, err)
 		var claims, spares, kept []Held
@@ -83,8 +83,8 @@ func TestAPlanAgreesWithAJudgementOfEachKey(t *testing.T) {
 			case len(owners) > 0:
 				require.True(t, len(owners) == 1 || !answers[0].KeepsClaims, "seed %d, key %d", seed, key)
 			case len(copies) > 0:
-				if at := slices.IndexFunc(preferred, func(store uint64) bool { return anyOn(copies, store) }); at >= 0 {
-					copies = slices.DeleteFunc(copies, func(h Held) bool { return h.Store != preferred[at] })
+				if at := slices.IndexFunc(preferred, func(p Pick) bool { return anyOn(copies, p.Store) }); at >= 0 {
+					copies = slices.DeleteFunc(copies, func(h Held) bool { return h.Store != preferred[at].Store })
 					require.Empty(t, grants[0].Rivals, "seed %d, key %d", seed, key)
 				}
 				for _, c := range copies {
@@ -101,6 +101,17 @@ func TestAPlanAgreesWithAJudgementOfEachKey(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestEachOfTwoStoresCanBePickedForOneRegion(t *testing.T) {
+	both := []Claim{{ID: 7, Range: keys(0, 4), Spare: true}, {ID: 8, Range: keys(4, testKeys), Spare: true}}
+	answers := []Answer{{Store: 1, KeepsClaims: true, Claims: both}, {Store: 2, KeepsClaims: true, Claims: both}}
+	p, err := Make(answers, 0, Pick{2, 7})
+	require.NoError(t, err)
+	require.NotEmpty(t, p.Grants[1].Rivals)
+	p, err = Make(answers, 0, Pick{2, 7}, Pick{1, 8})
+	require.NoError(t, err)
+	require.Equal(t, []Grant{{Range: both[0].Range, Store: 2, From: &both[0]}, {Range: both[1].Range, Store: 1, From: &both[1]}}, p.Grants)
 }
 
 func TestSomeAnswersAllowNoPlan(t *testing.T) {

@@ -15,11 +15,11 @@ import (
 const choiceBytes = 2 << 10
 
 // describeChoice says among which copies the operator has yet to pick, and how. It is empty if there are none.
-func describeChoice(grants []plan.Grant, preferred []uint64) string {
+func describeChoice(grants []plan.Grant, preferred []plan.Pick) string {
 	var command strings.Builder
-	command.WriteString("quarry survey --give-up-keys --prefer-stores ")
-	for _, store := range preferred {
-		fmt.Fprintf(&command, "%d,", store)
+	command.WriteString("quarry survey --give-up-keys --prefer ")
+	for _, pick := range preferred {
+		fmt.Fprintf(&command, "%s,", strings.TrimSuffix(fmt.Sprint(pick.Store, ":", pick.Region), ":0"))
 	}
 	var lines strings.Builder
 	contested := slices.DeleteFunc(slices.Clone(grants), func(g plan.Grant) bool { return len(g.Rivals) == 0 })
@@ -30,7 +30,7 @@ func describeChoice(grants []plan.Grant, preferred []uint64) string {
 		}
 		fmt.Fprintf(&lines, "  %.200s\n", keytext.Range(g.Range))
 		for _, held := range append([]plan.Held{{Claim: g.From, Store: g.Store}}, g.Rivals...) {
-			fmt.Fprintf(&lines, "    store %d: %s. To start from it: `%s%[1]d`\n", held.Store, describeCopy(held.Claim), command.String())
+			fmt.Fprintf(&lines, "    store %d: %s. To start from it: `%s%[1]d:%[4]d`\n", held.Store, describeCopy(held.Claim), command.String(), held.ID)
 		}
 	}
 	if len(contested) == 0 {
@@ -38,7 +38,7 @@ func describeChoice(grants []plan.Grant, preferred []uint64) string {
 	}
 	return "several stores have copies of keys that have no owner, and only you can tell which has the last writes:\n" + lines.String() +
 		"Pick the folder that served last in the true cluster. Higher numbers are later, but a copy that was opened in a trial restore has them without the writes. " +
-		"The store that you pick gets every lost key that it has a copy of, unless one before it in the list does. " +
+		"--prefer takes a list, of which the first that has a key wins. A store's ID alone stands for all its copies. " +
 		"The other copies are then deleted, so back their folders up first"
 }
 

@@ -32,7 +32,7 @@ type draft struct {
 	survey    uint64
 	roster    []stores.Member
 	gone      []uint64
-	preferred []uint64
+	preferred []plan.Pick
 	summary   *quarryv1.PlanSummary
 	obstacle  string
 	pieces    [][]byte
@@ -44,7 +44,7 @@ type draft struct {
 	approved bool
 }
 
-func newDraft(view state.SurveyView, answers []plan.Answer, regions *regionmap.Map, preferred []uint64) *draft {
+func newDraft(view state.SurveyView, answers []plan.Answer, regions *regionmap.Map, preferred []plan.Pick) *draft {
 	d := &draft{survey: view.GetSurvey(), roster: view.Roster, gone: view.Gone, preferred: preferred}
 	markSuperseded(answers, regions)
 	markMissed(answers, view.Lost)

@@ -155,7 +155,9 @@ func (c *cluster) finish(s *Surveyor, preferred ...uint64) {
 	request := &quarryv1.FinishSurveyRequest{Plan: s.Status().GetPlan().GetId(), GiveUpKeys: true}
 	if choice := s.Status().GetPlan().GetChoice(); choice != "" {
 		require.ErrorContains(c, s.Finish(request), choice)
-		request.PreferredStores = preferred
+		for _, store := range preferred {
+			request.Preferred = append(request.Preferred, &quarryv1.PreferredCopy{Store: store})
+		}
 		require.ErrorIs(c, s.Finish(request), refusal.NotFound)
 		s.Step(c.Context())
 		request.Plan = s.Status().GetPlan().GetId()

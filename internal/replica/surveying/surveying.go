@@ -43,8 +43,8 @@ type Surveyor struct {
 	// bytes is the memory of all lists.
 	bytes int
 	draft *draft
-	// preferred are the stores whose copies the operator has last picked.
-	preferred []uint64
+	// preferred are the copies that the operator has last picked.
+	preferred []plan.Pick
 }
 
 // New returns a Surveyor that has no answers.
@@ -116,6 +116,10 @@ func (s *Surveyor) Status() *quarryv1.GetSurveyResponse {
 
 // Finish has the plan committed in the background. The caller has made sure that no cluster from before a restore stands against it.
 func (s *Surveyor) Finish(request *quarryv1.FinishSurveyRequest) error {
+	var preferred []plan.Pick
+	for _, given := range request.GetPreferred() {
+		preferred = append(preferred, plan.Pick{Store: given.GetStore(), Region: given.GetRegion()})
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.view()
@@ -125,10 +129,10 @@ func (s *Surveyor) Finish(request *quarryv1.FinishSurveyRequest) error {
 	case s.draft.summary.GetLost() > 0 && !request.GetGiveUpKeys():
 		return refusal.Invalid.Because("some keys have no owner, and the plan needs consent to give them up")
 	case s.draft.approved:
-	case s.draft.summary.GetLost() > 0 && !slices.Equal(s.draft.preferred, request.GetPreferredStores()):
-		s.draft, s.preferred = nil, request.GetPreferredStores()
+	case s.draft.summary.GetLost() > 0 && !slices.Equal(s.draft.preferred, preferred):
+		s.draft, s.preferred = nil, preferred
 		s.changed.Raise()
-		return refusal.NotFound.Because("the leader is making another plan, with the stores that are preferred")
+		return refusal.NotFound.Because("the leader is making another plan, with the copies that are preferred")
 	case s.draft.summary.GetChoice() != "":
 		return refusal.Invalid.Because("%s", s.draft.summary.GetChoice())
 	}

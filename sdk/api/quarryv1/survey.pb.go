@@ -1113,7 +1113,7 @@ type PlanSummary struct {
 	Stuck      uint64       `protobuf:"varint,6,opt,name=stuck,proto3" json:"stuck,omitempty"`
 	FirstStuck []*StuckKeys `protobuf:"bytes,7,rep,name=first_stuck,json=firstStuck,proto3" json:"first_stuck,omitempty"`
 	// If several stores have copies of some lost keys: which, with what is known of each copy, in words. The plan is not
-	// committed until FinishSurveyRequest.preferred_stores settles them all.
+	// committed until FinishSurveyRequest.preferred settles them all.
 	Choice        string `protobuf:"bytes,8,opt,name=choice,proto3" json:"choice,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1337,11 +1337,11 @@ type FinishSurveyRequest struct {
 	GiveUpKeys bool `protobuf:"varint,2,opt,name=give_up_keys,json=giveUpKeys,proto3" json:"give_up_keys,omitempty"`
 	// As in NameStoresRequest, beside those that were given there.
 	Unrelated []string `protobuf:"bytes,4,rep,name=unrelated,proto3" json:"unrelated,omitempty"`
-	// Each lost key goes to the first of these that has a copy. If the plan was made with another list, the call is
+	// Each lost key starts from the first of these that has it. If the plan was made with another list, the call is
 	// NOT_FOUND, and GetSurvey soon shows one that is made with this.
-	PreferredStores []uint64 `protobuf:"varint,5,rep,packed,name=preferred_stores,json=preferredStores,proto3" json:"preferred_stores,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	Preferred     []*PreferredCopy `protobuf:"bytes,5,rep,name=preferred,proto3" json:"preferred,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FinishSurveyRequest) Reset() {
@@ -1395,11 +1395,64 @@ func (x *FinishSurveyRequest) GetUnrelated() []string {
 	return nil
 }
 
-func (x *FinishSurveyRequest) GetPreferredStores() []uint64 {
+func (x *FinishSurveyRequest) GetPreferred() []*PreferredCopy {
 	if x != nil {
-		return x.PreferredStores
+		return x.Preferred
 	}
 	return nil
+}
+
+type PreferredCopy struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Store uint64                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
+	// The ID of its copy's region, or 0 for all its copies.
+	Region        uint64 `protobuf:"varint,2,opt,name=region,proto3" json:"region,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PreferredCopy) Reset() {
+	*x = PreferredCopy{}
+	mi := &file_quarry_v1_survey_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PreferredCopy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PreferredCopy) ProtoMessage() {}
+
+func (x *PreferredCopy) ProtoReflect() protoreflect.Message {
+	mi := &file_quarry_v1_survey_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PreferredCopy.ProtoReflect.Descriptor instead.
+func (*PreferredCopy) Descriptor() ([]byte, []int) {
+	return file_quarry_v1_survey_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *PreferredCopy) GetStore() uint64 {
+	if x != nil {
+		return x.Store
+	}
+	return 0
+}
+
+func (x *PreferredCopy) GetRegion() uint64 {
+	if x != nil {
+		return x.Region
+	}
+	return 0
 }
 
 type FinishSurveyResponse struct {
@@ -1410,7 +1463,7 @@ type FinishSurveyResponse struct {
 
 func (x *FinishSurveyResponse) Reset() {
 	*x = FinishSurveyResponse{}
-	mi := &file_quarry_v1_survey_proto_msgTypes[21]
+	mi := &file_quarry_v1_survey_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1422,7 +1475,7 @@ func (x *FinishSurveyResponse) String() string {
 func (*FinishSurveyResponse) ProtoMessage() {}
 
 func (x *FinishSurveyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_survey_proto_msgTypes[21]
+	mi := &file_quarry_v1_survey_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1435,7 +1488,7 @@ func (x *FinishSurveyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishSurveyResponse.ProtoReflect.Descriptor instead.
 func (*FinishSurveyResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_survey_proto_rawDescGZIP(), []int{21}
+	return file_quarry_v1_survey_proto_rawDescGZIP(), []int{22}
 }
 
 type AbandonSurveyRequest struct {
@@ -1447,7 +1500,7 @@ type AbandonSurveyRequest struct {
 
 func (x *AbandonSurveyRequest) Reset() {
 	*x = AbandonSurveyRequest{}
-	mi := &file_quarry_v1_survey_proto_msgTypes[22]
+	mi := &file_quarry_v1_survey_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1459,7 +1512,7 @@ func (x *AbandonSurveyRequest) String() string {
 func (*AbandonSurveyRequest) ProtoMessage() {}
 
 func (x *AbandonSurveyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_survey_proto_msgTypes[22]
+	mi := &file_quarry_v1_survey_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1472,7 +1525,7 @@ func (x *AbandonSurveyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonSurveyRequest.ProtoReflect.Descriptor instead.
 func (*AbandonSurveyRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_survey_proto_rawDescGZIP(), []int{22}
+	return file_quarry_v1_survey_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *AbandonSurveyRequest) GetSurvey() uint64 {
@@ -1490,7 +1543,7 @@ type AbandonSurveyResponse struct {
 
 func (x *AbandonSurveyResponse) Reset() {
 	*x = AbandonSurveyResponse{}
-	mi := &file_quarry_v1_survey_proto_msgTypes[23]
+	mi := &file_quarry_v1_survey_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1502,7 +1555,7 @@ func (x *AbandonSurveyResponse) String() string {
 func (*AbandonSurveyResponse) ProtoMessage() {}
 
 func (x *AbandonSurveyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_survey_proto_msgTypes[23]
+	mi := &file_quarry_v1_survey_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1515,7 +1568,7 @@ func (x *AbandonSurveyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonSurveyResponse.ProtoReflect.Descriptor instead.
 func (*AbandonSurveyResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_survey_proto_rawDescGZIP(), []int{23}
+	return file_quarry_v1_survey_proto_rawDescGZIP(), []int{24}
 }
 
 var File_quarry_v1_survey_proto protoreflect.FileDescriptor
@@ -1623,13 +1676,16 @@ const file_quarry_v1_survey_proto_rawDesc = "" +
 	"\x05store\x18\x02 \x01(\x04R\x05store\x12\x1d\n" +
 	"\n" +
 	"from_spare\x18\x03 \x01(\bR\tfromSpare\x12\x1c\n" +
-	"\tcontested\x18\x04 \x01(\bR\tcontested\"\x9a\x01\n" +
+	"\tcontested\x18\x04 \x01(\bR\tcontested\"\xa7\x01\n" +
 	"\x13FinishSurveyRequest\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\x06R\x04plan\x12 \n" +
 	"\fgive_up_keys\x18\x02 \x01(\bR\n" +
 	"giveUpKeys\x12\x1c\n" +
-	"\tunrelated\x18\x04 \x03(\tR\tunrelated\x12)\n" +
-	"\x10preferred_stores\x18\x05 \x03(\x04R\x0fpreferredStoresJ\x04\b\x03\x10\x04\"\x16\n" +
+	"\tunrelated\x18\x04 \x03(\tR\tunrelated\x126\n" +
+	"\tpreferred\x18\x05 \x03(\v2\x18.quarry.v1.PreferredCopyR\tpreferredJ\x04\b\x03\x10\x04\"=\n" +
+	"\rPreferredCopy\x12\x14\n" +
+	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x16\n" +
+	"\x06region\x18\x02 \x01(\x04R\x06region\"\x16\n" +
 	"\x14FinishSurveyResponse\".\n" +
 	"\x14AbandonSurveyRequest\x12\x16\n" +
 	"\x06survey\x18\x01 \x01(\x04R\x06survey\"\x17\n" +
@@ -1656,7 +1712,7 @@ func file_quarry_v1_survey_proto_rawDescGZIP() []byte {
 	return file_quarry_v1_survey_proto_rawDescData
 }
 
-var file_quarry_v1_survey_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_quarry_v1_survey_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_quarry_v1_survey_proto_goTypes = []any{
 	(*SurveyState)(nil),           // 0: quarry.v1.SurveyState
 	(*Respondent)(nil),            // 1: quarry.v1.Respondent
@@ -1679,21 +1735,22 @@ var file_quarry_v1_survey_proto_goTypes = []any{
 	(*StuckKeys)(nil),             // 18: quarry.v1.StuckKeys
 	(*LostKeys)(nil),              // 19: quarry.v1.LostKeys
 	(*FinishSurveyRequest)(nil),   // 20: quarry.v1.FinishSurveyRequest
-	(*FinishSurveyResponse)(nil),  // 21: quarry.v1.FinishSurveyResponse
-	(*AbandonSurveyRequest)(nil),  // 22: quarry.v1.AbandonSurveyRequest
-	(*AbandonSurveyResponse)(nil), // 23: quarry.v1.AbandonSurveyResponse
-	(*Region)(nil),                // 24: quarry.v1.Region
-	(*Mark)(nil),                  // 25: quarry.v1.Mark
-	(*KeyRange)(nil),              // 26: quarry.v1.KeyRange
+	(*PreferredCopy)(nil),         // 21: quarry.v1.PreferredCopy
+	(*FinishSurveyResponse)(nil),  // 22: quarry.v1.FinishSurveyResponse
+	(*AbandonSurveyRequest)(nil),  // 23: quarry.v1.AbandonSurveyRequest
+	(*AbandonSurveyResponse)(nil), // 24: quarry.v1.AbandonSurveyResponse
+	(*Region)(nil),                // 25: quarry.v1.Region
+	(*Mark)(nil),                  // 26: quarry.v1.Mark
+	(*KeyRange)(nil),              // 27: quarry.v1.KeyRange
 }
 var file_quarry_v1_survey_proto_depIdxs = []int32{
-	24, // 0: quarry.v1.Claim.region:type_name -> quarry.v1.Region
-	25, // 1: quarry.v1.Claim.rejoined:type_name -> quarry.v1.Mark
+	25, // 0: quarry.v1.Claim.region:type_name -> quarry.v1.Region
+	26, // 1: quarry.v1.Claim.rejoined:type_name -> quarry.v1.Mark
 	5,  // 2: quarry.v1.AnswerSurveyRequest.page:type_name -> quarry.v1.AnswerPage
 	2,  // 3: quarry.v1.AnswerPage.claims:type_name -> quarry.v1.Claim
 	3,  // 4: quarry.v1.AnswerPage.plan:type_name -> quarry.v1.PlanName
-	24, // 5: quarry.v1.Grant.region:type_name -> quarry.v1.Region
-	26, // 6: quarry.v1.PlanPage.outranked:type_name -> quarry.v1.KeyRange
+	25, // 5: quarry.v1.Grant.region:type_name -> quarry.v1.Region
+	27, // 6: quarry.v1.PlanPage.outranked:type_name -> quarry.v1.KeyRange
 	7,  // 7: quarry.v1.PlanPage.grants:type_name -> quarry.v1.Grant
 	3,  // 8: quarry.v1.GetPlanResponse.plan:type_name -> quarry.v1.PlanName
 	8,  // 9: quarry.v1.GetPlanResponse.page:type_name -> quarry.v1.PlanPage
@@ -1702,27 +1759,28 @@ var file_quarry_v1_survey_proto_depIdxs = []int32{
 	17, // 12: quarry.v1.GetSurveyResponse.last_plan:type_name -> quarry.v1.PlanSummary
 	19, // 13: quarry.v1.PlanSummary.first_lost:type_name -> quarry.v1.LostKeys
 	18, // 14: quarry.v1.PlanSummary.first_stuck:type_name -> quarry.v1.StuckKeys
-	26, // 15: quarry.v1.StuckKeys.range:type_name -> quarry.v1.KeyRange
-	26, // 16: quarry.v1.LostKeys.range:type_name -> quarry.v1.KeyRange
-	13, // 17: quarry.v1.SurveyService.BeginSurvey:input_type -> quarry.v1.BeginSurveyRequest
-	15, // 18: quarry.v1.SurveyService.GetSurvey:input_type -> quarry.v1.GetSurveyRequest
-	20, // 19: quarry.v1.SurveyService.FinishSurvey:input_type -> quarry.v1.FinishSurveyRequest
-	22, // 20: quarry.v1.SurveyService.AbandonSurvey:input_type -> quarry.v1.AbandonSurveyRequest
-	4,  // 21: quarry.v1.SurveyService.AnswerSurvey:input_type -> quarry.v1.AnswerSurveyRequest
-	9,  // 22: quarry.v1.SurveyService.GetPlan:input_type -> quarry.v1.GetPlanRequest
-	11, // 23: quarry.v1.SurveyService.ClaimFirst:input_type -> quarry.v1.ClaimFirstRequest
-	14, // 24: quarry.v1.SurveyService.BeginSurvey:output_type -> quarry.v1.BeginSurveyResponse
-	16, // 25: quarry.v1.SurveyService.GetSurvey:output_type -> quarry.v1.GetSurveyResponse
-	21, // 26: quarry.v1.SurveyService.FinishSurvey:output_type -> quarry.v1.FinishSurveyResponse
-	23, // 27: quarry.v1.SurveyService.AbandonSurvey:output_type -> quarry.v1.AbandonSurveyResponse
-	6,  // 28: quarry.v1.SurveyService.AnswerSurvey:output_type -> quarry.v1.AnswerSurveyResponse
-	10, // 29: quarry.v1.SurveyService.GetPlan:output_type -> quarry.v1.GetPlanResponse
-	12, // 30: quarry.v1.SurveyService.ClaimFirst:output_type -> quarry.v1.ClaimFirstResponse
-	24, // [24:31] is the sub-list for method output_type
-	17, // [17:24] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	27, // 15: quarry.v1.StuckKeys.range:type_name -> quarry.v1.KeyRange
+	27, // 16: quarry.v1.LostKeys.range:type_name -> quarry.v1.KeyRange
+	21, // 17: quarry.v1.FinishSurveyRequest.preferred:type_name -> quarry.v1.PreferredCopy
+	13, // 18: quarry.v1.SurveyService.BeginSurvey:input_type -> quarry.v1.BeginSurveyRequest
+	15, // 19: quarry.v1.SurveyService.GetSurvey:input_type -> quarry.v1.GetSurveyRequest
+	20, // 20: quarry.v1.SurveyService.FinishSurvey:input_type -> quarry.v1.FinishSurveyRequest
+	23, // 21: quarry.v1.SurveyService.AbandonSurvey:input_type -> quarry.v1.AbandonSurveyRequest
+	4,  // 22: quarry.v1.SurveyService.AnswerSurvey:input_type -> quarry.v1.AnswerSurveyRequest
+	9,  // 23: quarry.v1.SurveyService.GetPlan:input_type -> quarry.v1.GetPlanRequest
+	11, // 24: quarry.v1.SurveyService.ClaimFirst:input_type -> quarry.v1.ClaimFirstRequest
+	14, // 25: quarry.v1.SurveyService.BeginSurvey:output_type -> quarry.v1.BeginSurveyResponse
+	16, // 26: quarry.v1.SurveyService.GetSurvey:output_type -> quarry.v1.GetSurveyResponse
+	22, // 27: quarry.v1.SurveyService.FinishSurvey:output_type -> quarry.v1.FinishSurveyResponse
+	24, // 28: quarry.v1.SurveyService.AbandonSurvey:output_type -> quarry.v1.AbandonSurveyResponse
+	6,  // 29: quarry.v1.SurveyService.AnswerSurvey:output_type -> quarry.v1.AnswerSurveyResponse
+	10, // 30: quarry.v1.SurveyService.GetPlan:output_type -> quarry.v1.GetPlanResponse
+	12, // 31: quarry.v1.SurveyService.ClaimFirst:output_type -> quarry.v1.ClaimFirstResponse
+	25, // [25:32] is the sub-list for method output_type
+	18, // [18:25] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_quarry_v1_survey_proto_init() }
@@ -1737,7 +1795,7 @@ func file_quarry_v1_survey_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quarry_v1_survey_proto_rawDesc), len(file_quarry_v1_survey_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

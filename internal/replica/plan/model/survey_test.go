@@ -34,14 +34,14 @@ func (w world) surveySteps(c int) {
 
 // pick has the operator prefer stores with complete copies, but only those among which a plan refuses to choose.
 func (w world) pick(c int, p *plan.Plan) *plan.Plan {
-	var preferred []uint64
+	var preferred []plan.Pick
 	for _, g := range p.Grants {
 		if len(g.Rivals) == 0 || w.picksByRank || w.without == operatorPicks {
 			continue
 		}
 		for _, h := range append(g.Rivals, plan.Held{Store: g.Store}) {
 			if w.keysIn(g.Range)&^w.from.clusters[c].records[h.Store-1].answer.completeKeys() == 0 {
-				preferred = append(preferred, h.Store)
+				preferred = append(preferred, plan.Pick{Store: h.Store})
 			}
 		}
 	}
@@ -85,7 +85,7 @@ func (c *cluster) endSurvey() {
 var keyRanges = [...]region.Range{{End: []byte{1}}, {Start: []byte{1}}, {}}
 
 // makePlan gives package plan the answers that the leader has. There a store's ID is one more than here.
-func (w world) makePlan(c int, preferred ...uint64) (*plan.Plan, error) {
+func (w world) makePlan(c int, preferred ...plan.Pick) (*plan.Plan, error) {
 	cl := &w.from.clusters[c]
 	if cl.answered == 0 {
 		return nil, nil

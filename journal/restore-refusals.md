@@ -1,0 +1,29 @@
+# Two refusals after a loss
+
+## A restore stays closed while the old cluster answers
+
+Up to v0.7.0 the Go client asked the old replicas, and refused only if keys were made anew or the old cluster had removed a store. That let a backup be tried out beside the live cluster. It also let the live cluster give a store up *afterwards*, and on real processes both then confirmed writes to one key. A store that spoke plain gRPC asked nobody ([NR7](bugs/NR7.md)).
+
+Now the leader asks before it logs any command that can open a cluster: a naming, a registration, a removal or a plan. It asks too before it lets a late store in. Nothing about the search is in the log, so stored logs replay as before, and a new leader has nothing to take over.
+
+| Option | Verdict |
+|---|---|
+| Check only the command that opens | The model lost a write in 14 steps. A store answers the survey, a copy of its folder confirms a write in the old cluster, that is stopped, and the plan goes through. So the naming is refused too, which also leaves the folders free to go back. With that, 576,785 states have no flaw. |
+| Refuse every registration | The cluster would not learn the addresses in a refused store's roll, and could then be opened without that store. So a store gets in if another check must follow. |
+| Let only a command of the leader open a cluster | One place instead of four, but a program that names its stores would no longer find the cluster open on return. Only a restore with `--time-floor` goes that way, and `quarry init` waits for it. |
+| Check in `quarry restore` | It has no certificate, and the old cluster can start again before the new one does. |
+| Keep `--unrelated` in the leader's memory | A store that registers under the next leader would be refused. It is in the state instead. |
+
+It costs up to 3 s for each such command if the old addresses drop packets, and a trial now needs a network of its own. A restore also forgets its backup's feed servers, which a trial showed as its own.
+
+The model takes an old cluster as either always answering or never. What is left is one that the leader cannot reach within 3 s ([RT5](bugs/RT5.md)). A late store is let in beside a server that does not identify itself, since an open cluster cannot be told that it is unrelated.
+
+## The operator picks among copies
+
+A write changes nothing by which spares rank. Three fixes of that rank each left a case where the older copy won ([VC1](bugs/VC1.md), [NR5](bugs/NR5.md), [NR1](bugs/NR1.md)). The model finds one in 12 steps, with a folder and its backup both rejoining. It finds none once a plan names the rivals and the operator picks a complete one.
+
+- The first form took a list of stores. That cannot say that each of two stores has the later copy of one region, as after two moves that crossed. So a pick names a store's region, or all of them.
+- The pick comes with the call that finishes a survey, and is not in the log. A leader whose plan was made with another list makes it again.
+- Ranks still order the list, and still decide among claims that are served.
+
+[ZR8](bugs/ZR8.md) stays. It is about two folders of one store, and is already a refusal.
