@@ -30,7 +30,9 @@ func TestJSONHasNoNumberThatADoubleRounds(t *testing.T) {
 	t.Parallel()
 	const large = 1<<60 + 1
 	backup, dir := filepath.Join(t.TempDir(), "backup"), t.TempDir()
-	harness.StartCluster(t, localcluster.Config{Replicas: 1}).Quarry("backup", backup)
+	old := harness.StartCluster(t, localcluster.Config{Replicas: 1})
+	old.Quarry("backup", backup)
+	old.Lose()
 	requireExact(t, harness.Succeeds(t, "restore", backup, harness.Vouched(), "--json", "--data", harness.FirstReplica(dir)))
 	c, _, _ := harness.StartFed(t, dir, large)
 	c.StartNode(large + 1)

@@ -150,6 +150,7 @@ func TestARangeIsScatteredAndAStoreCordonedWithNoPlanner(t *testing.T) {
 	c.Typed("planner set --split-above 2GiB")
 	backup, dir := filepath.Join(t.TempDir(), "backup"), t.TempDir()
 	c.Quarry("backup", backup)
+	c.Lose()
 	harness.Succeeds(t, "restore", backup, harness.Vouched(), "--data", harness.FirstReplica(dir))
 	restored := harness.StartCluster(t, localcluster.Config{Dir: dir, Replicas: 1})
 	require.Regexp(t, `--silence 24h0m0s .* "2.0 GiB" .* --rate 7 `, restored.Typed("planner"))

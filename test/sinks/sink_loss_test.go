@@ -129,8 +129,10 @@ func TestASinksSourceOutlastsARestore(t *testing.T) {
 	old, backup, dir := harness.StartCluster(t, localcluster.Config{Replicas: 1}), filepath.Join(t.TempDir(), "backup"), t.TempDir()
 	old.Quarry("subscription", "create", "out")
 	old.Quarry("backup", backup)
+	before := withoutID(old)
+	old.Lose()
 	harness.Succeeds(t, "restore", backup, harness.Vouched(), "--keep-feeds", "--data", harness.FirstReplica(dir))
-	require.Equal(t, withoutID(old), withoutID(harness.StartCluster(t, localcluster.Config{Replicas: 1, Dir: dir})))
+	require.Equal(t, before, withoutID(harness.StartCluster(t, localcluster.Config{Replicas: 1, Dir: dir})))
 }
 
 // A restore has put the checkpoints back to before the contents, of which the folder has only the first part's.

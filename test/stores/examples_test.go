@@ -75,7 +75,9 @@ func firstNodeAfterAReset(t *testing.T, wiped bool) {
 func TestTheFirstExampleNodeMakesNoRegionAfterARestore(t *testing.T) {
 	t.Parallel()
 	binary, backup := harness.BuildExample(t, "node"), filepath.Join(t.TempDir(), "backup")
-	harness.StartCluster(t, localcluster.Config{Replicas: 1, Unpinned: true}).Quarry("backup", backup)
+	old := harness.StartCluster(t, localcluster.Config{Replicas: 1, Unpinned: true})
+	old.Quarry("backup", backup)
+	old.Lose()
 	c := harness.Restored(t, backup)
 	require.NoError(t, c.Client.NameStores(t.Context(), []uint64{1}, false))
 	said, err := harness.Command(t, "", binary, "-id=1", "-first", "-data", t.TempDir(), "-endpoints", c.Endpoints()[0]).CombinedOutput()
