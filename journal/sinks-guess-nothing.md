@@ -32,4 +32,8 @@ Two sinks of a group with different folders each took parts, and as parts moved,
 | **The subscription keeps a number for its destination, from the first checkpoint that a sink saves** | Ships, from cluster version 8. The replicas refuse a part's save that gives another, so of two sinks that begin together only one ever marks |
 | A flag to change the destination | Not built: it would stay in a unit file. `--after` the checkpoint says the same, and stops working once that has risen |
 
-A part's save that gives no destination is taken, since sinks of v0.7.0 share a group during an upgrade. So a worker that is no sink goes unseen.
+At first a part's save that gave no destination was taken, so that sinks of v0.7.0 could share a group during an upgrade. A Go worker then joined a group of sinks, and their folder lacked its part's changes.
+Now such a save is refused if it raises the part's checkpoint. Sinks of v0.7.0 therefore stop once a newer one has saved, and it takes their parts. Until a sink has saved, the replicas cannot tell the two kinds apart.
+
+A change of destination at first left each part at its own checkpoint. With one part stuck, which is a likely reason to change, the new folder lacked the other's contents and changes, though they followed `--after`.
+Now the parts go back to the subscription's checkpoint. That only repeats changes if it is the same destination at a new address. Demanding the highest part's checkpoint would have skipped the stuck part's changes.

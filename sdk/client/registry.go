@@ -67,7 +67,8 @@ type NamedSubscription struct {
 	// has risen. It is set when creating.
 	WithContents bool
 	// Destination is an odd number that stands for where its changes go, or 0. A save with a FencingToken sets it, but a part's
-	// that gives another is ErrInvalid. It becomes even if a lone subscriber that gives none raises the checkpoint.
+	// that gives another, or none with a higher checkpoint, is ErrInvalid. It becomes even if a lone subscriber that gives none
+	// raises the checkpoint. When it changes, every part goes back to the subscription's checkpoint.
 	Destination uint64
 	// Parts, if any, cover Range in key order, for Work to share. They are fixed when creating. Checkpoint is the lowest of theirs.
 	Parts []SubscriptionPart

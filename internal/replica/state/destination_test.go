@@ -29,7 +29,10 @@ func TestAGroupsPartsGoToOneDestination(t *testing.T) {
 	w.renew(l)
 	require.ErrorIs(t, l.saveFor(13, w.tokens[1], base+1), refusal.Invalid)
 	require.Equal(t, base, l.subscription("s").GetCheckpoint())
-	require.NoError(t, l.saveFor(0, w.tokens[1], base+2), "a sink of the last release gives none")
+	require.NoError(t, l.saveFor(0, w.tokens[0], base+1), "a part is opened with a save that gives none")
+	require.ErrorIs(t, l.saveFor(0, w.tokens[1], base+1), refusal.Invalid)
+	require.Equal(t, base, l.subscription("s").GetCheckpoint())
+	require.NoError(t, l.saveFor(11, w.tokens[1], base+2))
 	require.EqualValues(t, 11, l.subscription("s").GetDestination())
 
 	require.NoError(t, l.save(saving{resume: 7}))
@@ -38,4 +41,28 @@ func TestAGroupsPartsGoToOneDestination(t *testing.T) {
 	require.EqualValues(t, 11, l.subscription("s").GetDestination())
 	require.NoError(t, l.saveFor(13, 7, 0))
 	require.EqualValues(t, 13, l.subscription("s").GetDestination())
+}
+
+func TestWorkersThatNameNoDestinationGoOnWhereALoneSubscriberLeftOff(t *testing.T) {
+	l, w := newLogAt(t, rules.Version8), &sharer{id: 1}
+	require.NoError(t, l.createInParts("", "a", "a", ""))
+	base := l.allocate(AllocateTimestamps, 100)
+	require.NoError(t, l.save(saving{resume: 7}))
+	require.NoError(t, l.saveFor(11, 7, base))
+	require.NoError(t, l.saveFor(0, 7, base+1))
+	w.renew(l)
+	require.NoError(t, l.saveFor(0, w.tokens[0], base+2))
+}
+
+func TestPartsGoBackToTheCheckpointOnlyForAnotherDestination(t *testing.T) {
+	l, w := newLogAt(t, rules.Version8), &sharer{id: 1}
+	require.NoError(t, l.createInParts("", "a", "a", ""))
+	base := l.allocate(AllocateTimestamps, 100)
+	w.renew(l)
+	require.NoError(t, l.saveFor(11, w.tokens[0], base+9))
+	require.NoError(t, l.save(saving{resume: 7}))
+	for _, save := range []struct{ destination, leaves uint64 }{{11, base + 9}, {13, base}} {
+		require.NoError(t, l.saveFor(save.destination, 7, base))
+		require.Equal(t, save.leaves, l.subscription("s").GetParts()[0].GetCheckpoint())
+	}
 }

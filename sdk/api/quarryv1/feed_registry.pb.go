@@ -881,8 +881,9 @@ type Subscription struct {
 	// in a restore. It is 0 if the subscription was created before cluster version 7.
 	Id uint64 `protobuf:"fixed64,402,opt,name=id,proto3" json:"id,omitempty"`
 	// An odd number that stands for where its changes go, or 0. From cluster version 8, a save with a fencing token sets
-	// it, but a part's save that gives another is refused. 0 changes nothing, unless a lone subscriber raises the
-	// checkpoint: one that was set then becomes even, since that destination has missed changes.
+	// it. While it is odd, a part's save is refused if it gives another, or gives 0 with a higher checkpoint. If a lone
+	// subscriber does the latter, it becomes even, since that destination has missed changes. When it changes, every part
+	// goes back to the subscription's checkpoint.
 	Destination   uint64 `protobuf:"fixed64,403,opt,name=destination,proto3" json:"destination,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
