@@ -14,4 +14,8 @@ A watcher that was told of no region must hear when it is confirmed, though no r
 
 **Costs.** Routers have no route for a key until its region's first heartbeat after the restore, up to one period. Watchers then get every region once. A store that asks the map for its own regions must scan, as `examples/store` now does. A plain heartbeat makes one more comparison, in a record that it has already read.
 
-**Test.** `TestABackupsRegionIsNoRouteUntilItIsReportedAgain`.
+**Two readers that the first version missed.** A model acting as tester found both on the real programs.
+- `RouteCache.Load` fills the cache from a scan, and so gave the backup's routes. It now skips them.
+- A feed server gives a gap's keys to a store that claims them alone. So it believed a deposed store while the owner that the backup names was starting, and resolved past a write: 4 runs of 4, and none before the rule. It now scans wherever a lookup gives a gap with a floor. That costs a scan for each part that it attaches before its region has reported. Holding every such gap shut would have been one more rule for rival stores.
+
+**Tests.** `TestABackupsRegionIsNoRouteUntilItIsReportedAgain`, `TestARouteCacheLoadsNoRegionThatOnlyABackupHas`, `TestAFeedBelievesNoStoreAgainstTheBackup`.

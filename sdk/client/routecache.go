@@ -184,7 +184,7 @@ func (rc *RouteCache) Load(ctx context.Context, keys region.Range) (err error) {
 		rc.routes.fill(func() (found []*region.Region) {
 			page, err = rc.client.ScanPage(ctx, keys, region.Filter{}, min(room, routesPerFill))
 			for i := range page.Spans {
-				if !page.Spans[i].IsGap() {
+				if !page.Spans[i].IsGap() && !page.Spans[i].Unconfirmed() {
 					found = append(found, new(page.Spans[i].Clone()))
 				}
 			}

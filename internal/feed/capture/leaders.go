@@ -46,8 +46,10 @@ func (c *Capture) findLeaders(ctx context.Context, scan *frontier.Scan, parts []
 }
 
 // lookUp finds the next region of every part in one call, round after round, since most parts have few.
-// Once that has cost as much as listing the rest of each would, it does that.
+// Once that has cost as much as listing the rest of each would, it does that. It also lists at a gap with a floor, which
+// may hide the store that a backup names: the keys of a true gap go to a store that claims them alone.
 func (c *Capture) lookUp(ctx context.Context, scan *frontier.Scan, left []unmapped) error {
+	var atGaps []unmapped
 	queries := make([]region.Query, len(left))
 	for calls := 0; len(left) > calls/listingCalls; calls++ {
 		for i := range left {
@@ -60,12 +62,14 @@ func (c *Capture) lookUp(ctx context.Context, scan *frontier.Scan, left []unmapp
 		asked := left
 		left = left[:0]
 		for i, rest := range asked {
-			if rest.pass(scan, spans[i:i+1]) {
+			if spans[i].IsGap() && spans[i].Epoch.Version > 0 {
+				atGaps = append(atGaps, rest)
+			} else if rest.pass(scan, spans[i:i+1]) {
 				left = append(left, rest)
 			}
 		}
 	}
-	for _, rest := range left {
+	for _, rest := range append(atGaps, left...) {
 		for some := true; some; {
 			spans, err := firstRegions(ctx, c.config.Cluster, rest.keys)
 			if err != nil {
