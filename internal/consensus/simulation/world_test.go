@@ -191,8 +191,8 @@ func (w *world) findLeader() (leader *replica) {
 }
 
 func (w *world) must(err error) {
-	w.t.Helper()
 	if err != nil {
+		w.t.Helper() // It walks the stack, which is too slow for every event.
 		w.fail("%v", err)
 	}
 }
