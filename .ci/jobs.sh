@@ -36,13 +36,15 @@ modules() { git ls-files '*go.mod' | xargs dirname; }
 # tested [FLAG] PACKAGE... prints the folders of those that have tests.
 tested() { go list -f '{{if or .TestGoFiles .XTestGoFiles}}{{.Dir}}{{end}}' "$@" | sed "s|^$(pwd -P)|.|"; }
 
-# shards PATTERN FLAG PACKAGE... prints jobs for the tests that match, built with this flag.
+# shards PATTERN FLAG PACKAGE... prints jobs for the tests that match, built with this flag, in the order of the packages.
 shards() {
-  local pattern=${1:?} flag=$2
+  local pattern=${1:?} flag=$2 dirs
   shift 2
   # The first compiles what they share. Both give way to the jobs that are running already.
   nice -n 5 go list "$flag" -export -test -deps "$@" >/dev/null
-  tested "$flag" "$@" | nice -n 5 xargs -r -P "$(nproc)" -n 1 .ci/shards "${built:?}/$flag" "$pattern" "$flag"
+  dirs=$(tested "$flag" "$@")
+  nice -n 5 xargs -r -P "$(nproc)" -n 1 .ci/shards "${built:?}/$flag" "$pattern" "$flag" <<<"$dirs"
+  xargs -I {} cat "$built/$flag/{}/jobs" <<<"$dirs"
 }
 
 # job_of_planted PATCH COMMAND prints a job of the kind of the package that catches the patch.
