@@ -10,6 +10,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"quarry.example/quarry/internal/stage"
 	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/server/internal/consensus/core"
 )
@@ -54,7 +55,7 @@ func (h *host) AddPeer(m core.Member) {
 }
 
 func (h *host) Run(queue core.Queue, work func() error, done func()) {
-	h.queues[queue].add(job{work, done})
+	h.queues[queue].add(job{work, done, time.Now()})
 }
 
 func (h *host) Pace(bytes int) error {
@@ -68,14 +69,16 @@ func (h *host) Pace(bytes int) error {
 // workQueue holds the jobs for one goroutine. The core bounds what it queues.
 type workQueue struct {
 	wake     wake.Signal
+	meter    stage.Meter
 	mu       sync.Mutex
 	jobs     []job
 	finished bool
 }
 
 type job struct {
-	work func() error
-	done func()
+	work   func() error
+	done   func()
+	queued time.Time
 }
 
 func (q *workQueue) add(j job) {
@@ -123,9 +126,19 @@ func (n *Node) runJob(kind core.Queue, j job) {
 	if kind == core.LogQueue {
 		n.syncs.record(began, time.Since(began))
 	}
+	defer func() { n.queues[kind].meter.Record(began.Sub(j.queued), time.Since(began)) }()
 	if err != nil {
 		n.notify(func() { n.core.Stop(err) })
 	} else if j.done != nil {
 		n.notify(j.done)
+	}
+}
+
+// Stages returns the meters of the queues that writes pass through, and of the one that writes snapshots beside them.
+func (n *Node) Stages() []stage.Named {
+	return []stage.Named{
+		{Name: "log", Meter: &n.queues[core.LogQueue].meter},
+		{Name: "apply", Meter: &n.queues[core.ApplyQueue].meter},
+		{Name: "snapshot", Meter: &n.queues[core.FileQueue].meter},
 	}
 }

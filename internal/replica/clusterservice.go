@@ -46,6 +46,7 @@ func (s clusterService) Status(ctx context.Context, request *quarryv1.StatusRequ
 	status.LastBackupMillis, status.Ancestors = s.lastBackupMillis.Load(), s.state.Ancestors()
 	if request.GetSyncs() {
 		status.ReportLatency, status.ReportLatencySumMicros = s.writes.Latency()
+		status.Stages = s.writes.Stages()
 		for _, second := range s.node.SyncTimes() {
 			status.SlowestSyncs = append(status.SlowestSyncs, &quarryv1.SlowestSync{
 				UnixSeconds: second.Unix, Micros: second.Slowest.Microseconds(), Count: int64(second.Count), TotalMicros: second.Total.Microseconds(),

@@ -13,7 +13,7 @@ import (
 
 const statusPeriod = time.Second
 
-// watcher asks the replicas how they are: who leads, and how slow their disks have been.
+// watcher asks the replicas how they are: who leads, and where their time goes.
 type watcher struct {
 	*run
 
@@ -21,11 +21,10 @@ type watcher struct {
 	members      []string
 	leader, term uint64
 	elections    uint64
-	// syncs holds the slowest sync of any replica, by Unix second.
-	syncs map[int64]time.Duration
+	strains      strains
 }
 
-func newWatcher(r *run) *watcher { return &watcher{run: r, syncs: map[int64]time.Duration{}} }
+func newWatcher(r *run) *watcher { return &watcher{run: r, strains: newStrains()} }
 
 func (w *watcher) start() error {
 	replicas, err := w.waitUntil(survey.Replicas.Healthy)
@@ -71,10 +70,9 @@ func (w *watcher) look(ctx context.Context) (led bool) {
 			w.leader, w.term = status.GetLeader(), status.GetTerm()
 			w.elections++
 		}
-		for _, sync := range status.GetSlowestSyncs() {
-			w.syncs[sync.GetUnixSeconds()] = max(w.syncs[sync.GetUnixSeconds()], time.Duration(sync.GetMicros())*time.Microsecond)
-		}
+		w.strains.noteStatus(status)
 	}
+	w.strains.noteStolen()
 	return slices.ContainsFunc(statuses, func(s *quarryv1.StatusResponse) bool { return s.GetId() == w.leader && s.GetLeader() == w.leader })
 }
 
@@ -89,15 +87,18 @@ func (w *watcher) finish() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.record(func(result *report.Run) {
-		result.Elections, result.SlowestSyncs = w.elections, map[int]time.Duration{}
+		result.Elections, result.Strains = w.elections, map[int]report.Strain{}
 		schedule := result.Schedule
-		for second, slowest := range w.syncs {
+		for second, strain := range w.strains.seconds {
 			from := w.clock.Of(time.Unix(second, 0))
 			if !schedule.Load.Meets(from, from+time.Second) {
 				continue
 			}
+			result.Stolen += strain.Stolen
 			for step := schedule.StepOf(max(from, schedule.Load.From)); step <= schedule.StepOf(from+time.Second-1); step++ {
-				result.SlowestSyncs[step] = max(result.SlowestSyncs[step], slowest)
+				worst := result.Strains[step]
+				worst.Include(strain)
+				result.Strains[step] = worst
 			}
 		}
 	})

@@ -94,6 +94,7 @@ func measureReplica(m *meter, s *quarryv1.StatusResponse) {
 
 	m.counter("reports_total", s.GetReports(), "Heartbeats, and pieces of splits and merges, applied.")
 	m.latency("report_duration_seconds", s.GetReportLatency(), s.GetReportLatencySumMicros(), "From a report's arrival at the leader to its answer.")
+	measureStages(m, s.GetStages())
 	m.counter("lookups_total", s.GetLookups(), "Lookups answered.")
 	m.counter("size_queries_total", s.GetSizeQueries(), "Size queries answered.")
 	m.counter("overload_refusals_total", s.GetOverloadRefusals(), "Requests refused because a queue was full.")
@@ -102,6 +103,18 @@ func measureReplica(m *meter, s *quarryv1.StatusResponse) {
 	m.gauge("index_position", float64(s.GetIndexPosition()), "The log position that the size index describes.")
 	m.gauge("index_backlog_regions", float64(s.GetIndexBacklog()), "Regions changed in the map but not yet in the size index.")
 	m.counter("index_mismatches_total", s.GetIndexMismatches(), "Times the audit found the size index wrong.")
+}
+
+func measureStages(m *meter, stages []*quarryv1.Stage) {
+	busy := prometheus.NewDesc(metricPrefix+"stage_busy_seconds_total", "Time that a step of the writes' path has worked. Its rate should stay under 0.5.", []string{"stage"}, nil)
+	for _, stage := range stages {
+		var slowest int64
+		for _, second := range stage.GetSeconds() {
+			slowest = max(slowest, second.GetSlowestMicros())
+		}
+		m.out <- prometheus.MustNewConstMetric(busy, prometheus.CounterValue, float64(stage.GetBusyMicros())/1e6, stage.GetName())
+		m.labelled("stage_slowest_seconds", "stage", stage.GetName(), float64(slowest)/1e6, "The longest that a step of the writes' path took in the last minute, with the wait for it.")
+	}
 }
 
 func measureVerdict(m *meter, healthy bool) {

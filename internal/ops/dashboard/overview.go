@@ -104,7 +104,7 @@ func statusJSON(status *quarryv1.StatusResponse) json.RawMessage {
 		return nil
 	}
 	status = proto.CloneOf(status)
-	status.SlowestSyncs = nil
+	status.SlowestSyncs, status.Stages = nil, nil
 	return asJSON(status)
 }
 

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"quarry.example/quarry/internal/stage"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/server/internal/consensus"
@@ -35,7 +36,9 @@ type proposals struct {
 
 	state   *state.Machine
 	latency histogram
-	wake    func()
+	// proposing measures the gathering of each entry, and answering the handing out of its results.
+	proposing, answering stage.Meter
+	wake                 func()
 	// version returns what to stamp entries with. It never falls.
 	version func() state.Version
 	// stamp returns the time for a new entry, and followStamp takes that of each as it is applied.
@@ -117,7 +120,8 @@ func (p *proposals) gather(kind state.Kind, payload []byte, a asker, ahead bool)
 
 // Next hands a batch to the consensus node: in turn the oldest that waits, and steps from the fair queue.
 func (p *proposals) Next() (data []byte, waiter any) {
-	b, steps := p.take(time.Now())
+	began := time.Now()
+	b, steps := p.take(began)
 	if len(steps) > 0 {
 		b = spareBatches.Get().(*batch)
 	}
@@ -130,6 +134,7 @@ func (p *proposals) Next() (data []byte, waiter any) {
 		return nil, nil
 	}
 	state.Stamp(b.entry, p.version(), p.stamp())
+	p.proposing.Record(began.Sub(b.askers[0].arrived), time.Since(began))
 	return b.entry, b
 }
 
@@ -195,13 +200,14 @@ func (p *proposals) Apply(index uint64, data []byte, waiter any) error {
 		b.results[i].Body = b.bodies[start:]
 	}
 	// Writing to hundreds of connections takes several times as long as applying.
-	go p.answer(b)
+	go p.answer(b, time.Now())
 	return nil
 }
 
-func (p *proposals) answer(b *batch) {
+func (p *proposals) answer(b *batch, applied time.Time) {
 	p.release(b)
 	now := time.Now()
+	defer func() { p.answering.Record(now.Sub(applied), time.Since(now)) }()
 	for i, a := range b.askers {
 		a.replier.Reply(a.ticket, b.results[i].Body, b.results[i].Err)
 		p.latency.observe(now.Sub(a.arrived), b.results[i].Reports)

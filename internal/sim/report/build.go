@@ -24,8 +24,9 @@ type Run struct {
 	Sheet    *measure.Sheet
 	// Silences are the periods without an acknowledgement, and Quiesces those with nothing to acknowledge.
 	Silences, Quiesces []measure.Period
-	// SlowestSyncs holds the slowest sync of any replica, by step.
-	SlowestSyncs map[int]time.Duration
+	// Strains has, by step, the worst of the seconds that it touches. Stolen is the sum of the load's seconds.
+	Strains map[int]Strain
+	Stolen  time.Duration
 	// SizeExactAfter is the longest that size answers stayed wrong in any quiesce, and Drain how
 	// long the subscribers took to drain. Either may be measure.Never.
 	SizeExactAfter, Drain time.Duration
@@ -55,7 +56,7 @@ func (r *Run) Report() *Report {
 			RoutersP99MS: Millis(r.whole(measure.RouterLateness).Judged.Quantile(0.99)),
 		},
 		Checked: map[measure.Counter]uint64{}, Examples: r.Sheet.Examples, ClockErrorMS: Millis(r.ClockError),
-		WallClockSpreadMS: Millis(r.WallClockSpread), Elections: r.Elections,
+		WallClockSpreadMS: Millis(r.WallClockSpread), Elections: r.Elections, StolenCoreS: Seconds(r.Stolen),
 		AckPauseMS: Millis(r.longestSilence(r.Schedule.Load)), Windows: r.windows(), Series: r.series(), Events: r.events(),
 		Limits: r.limits(), Load: []Load{}, Abusers: r.abusers(), Processes: list(r.Processes),
 		LostHosts: list(r.LostHosts), LateHosts: list(r.LateHosts), Notes: list(r.Notes), VoidReasons: []string{},
@@ -67,6 +68,7 @@ func (r *Run) Report() *Report {
 	} {
 		report.Checked[counter] = counts[counter]
 	}
+	report.Stages = stagesOf(report.Series)
 	r.addLoad(report)
 	if late := max(report.Lateness.StoresP99MS, report.Lateness.RoutersP99MS); late > Millis(maxLateness) {
 		report.VoidReasons = append(report.VoidReasons, fmt.Sprintf("the simulator's own p99 lateness was %.2f ms, past %v", late, maxLateness))
@@ -159,7 +161,7 @@ func (r *Run) latency(metric measure.Metric) Latency {
 func (r *Run) slowestSync(first, end int) float64 {
 	var slowest time.Duration
 	for step := first; step < end; step++ {
-		slowest = max(slowest, r.SlowestSyncs[step])
+		slowest = max(slowest, r.Strains[step].SlowestSync)
 	}
 	return Millis(slowest)
 }
@@ -188,6 +190,7 @@ func (r *Run) series() (series []Step) {
 			HeartbeatMaxMS: Millis(reports.Quantile(1)), KeysAnswered: r.step(measure.Lookup, step).Answered,
 			LookupP99MS: p99(measure.Lookup), SizeP99MS: p99(measure.Size), DeliveryP99MS: p99(measure.Delivery), ResolvedLagP99MS: p99(measure.ResolvedLag),
 			LatenessP99MS: max(p99(measure.StoreLateness), p99(measure.RouterLateness)), SlowestSyncMS: r.slowestSync(step, step+1),
+			Stages: r.Strains[step].Stages, StolenCoreS: Seconds(r.Strains[step].Stolen),
 		})
 	}
 	return series

@@ -41,6 +41,11 @@ type Report struct {
 	Events    []Event                      `json:"events"`
 	Processes []Process                    `json:"processes"`
 
+	// Stages are the leader's, by name.
+	Stages map[string]Stage `json:"stages"`
+	// StolenCoreS is how long the host withheld the cores of the coordinator's machine during the load, added up.
+	StolenCoreS float64 `json:"stolen_core_s"`
+
 	Lateness Lateness `json:"lateness"`
 	// ClockErrorMS is how well a fleet's clocks follow the coordinator's, and so the error of delivery times.
 	ClockErrorMS float64 `json:"clock_error_ms"`
@@ -147,6 +152,9 @@ type Step struct {
 	ResolvedLagP99MS float64 `json:"resolved_lag_p99_ms"`
 	LatenessP99MS    float64 `json:"lateness_p99_ms"`
 	SlowestSyncMS    float64 `json:"slowest_sync_ms"`
+	// Stages are the leader's, by name. They and StolenCoreS are the worst of the clock's seconds that the step touches.
+	Stages      map[string]Stage `json:"stages"`
+	StolenCoreS float64          `json:"stolen_core_s"`
 }
 
 // Endless stands for an infinite wait, which JSON has no number for.

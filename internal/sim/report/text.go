@@ -36,6 +36,7 @@ func (r *Report) WriteText(w io.Writer) {
 	}
 	r.writeAbusers(w)
 	r.writeProcesses(w)
+	r.writeStrain(w)
 	fmt.Fprintln(w, "\nLIMIT\tAT MOST\tMEASURED\t")
 	for _, l := range r.Limits {
 		verdict := "held"
@@ -75,7 +76,8 @@ func (r *Report) writeVerdict(w io.Writer) {
 	for _, window := range r.Windows {
 		slowestSync = max(slowestSync, window.SlowestSyncMS)
 	}
-	fmt.Fprintf(w, "Elections: %d. Longest wait for any acknowledgement: %s ms. Slowest sync: %s ms.\n", r.Elections, Figure(r.AckPauseMS), Figure(slowestSync))
+	fmt.Fprintf(w, "Elections: %d. Longest wait for any acknowledgement: %s ms. Slowest sync: %s ms. Stolen by the host: %s core-seconds.\n",
+		r.Elections, Figure(r.AckPauseMS), Figure(slowestSync), Figure(r.StolenCoreS))
 	fmt.Fprintf(w, "The simulator's p99 lateness: stores %s ms, routers %s ms. Its clocks agree within %s ms.\n",
 		Figure(r.Lateness.StoresP99MS), Figure(r.Lateness.RoutersP99MS), Figure(r.ClockErrorMS))
 	for _, counter := range slices.Sorted(maps.Keys(r.Examples)) {

@@ -170,6 +170,131 @@ func (x *SlowestSync) GetTotalMicros() int64 {
 	return 0
 }
 
+// One of the steps that a write passes through: read-N, propose, log, apply and answer. Snapshots are
+// written beside them. Each but answer does one piece of work at a time.
+type Stage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// How long it has worked since this process started.
+	BusyMicros int64 `protobuf:"varint,2,opt,name=busy_micros,json=busyMicros,proto3" json:"busy_micros,omitempty"`
+	// About the last minute's seconds in which some of its work ended, oldest first.
+	Seconds       []*StageSecond `protobuf:"bytes,3,rep,name=seconds,proto3" json:"seconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Stage) Reset() {
+	*x = Stage{}
+	mi := &file_quarry_v1_cluster_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Stage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Stage) ProtoMessage() {}
+
+func (x *Stage) ProtoReflect() protoreflect.Message {
+	mi := &file_quarry_v1_cluster_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Stage.ProtoReflect.Descriptor instead.
+func (*Stage) Descriptor() ([]byte, []int) {
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Stage) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Stage) GetBusyMicros() int64 {
+	if x != nil {
+		return x.BusyMicros
+	}
+	return 0
+}
+
+func (x *Stage) GetSeconds() []*StageSecond {
+	if x != nil {
+		return x.Seconds
+	}
+	return nil
+}
+
+type StageSecond struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	UnixSeconds int64                  `protobuf:"varint,1,opt,name=unix_seconds,json=unixSeconds,proto3" json:"unix_seconds,omitempty"`
+	BusyMicros  int64                  `protobuf:"varint,2,opt,name=busy_micros,json=busyMicros,proto3" json:"busy_micros,omitempty"`
+	// The longest that one piece of work took, with its wait for the stage.
+	SlowestMicros int64 `protobuf:"varint,3,opt,name=slowest_micros,json=slowestMicros,proto3" json:"slowest_micros,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StageSecond) Reset() {
+	*x = StageSecond{}
+	mi := &file_quarry_v1_cluster_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StageSecond) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StageSecond) ProtoMessage() {}
+
+func (x *StageSecond) ProtoReflect() protoreflect.Message {
+	mi := &file_quarry_v1_cluster_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StageSecond.ProtoReflect.Descriptor instead.
+func (*StageSecond) Descriptor() ([]byte, []int) {
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *StageSecond) GetUnixSeconds() int64 {
+	if x != nil {
+		return x.UnixSeconds
+	}
+	return 0
+}
+
+func (x *StageSecond) GetBusyMicros() int64 {
+	if x != nil {
+		return x.BusyMicros
+	}
+	return 0
+}
+
+func (x *StageSecond) GetSlowestMicros() int64 {
+	if x != nil {
+		return x.SlowestMicros
+	}
+	return 0
+}
+
 // How many took at most upper_micros, and more than the bucket before. The last has no bound.
 type LatencyBucket struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -181,7 +306,7 @@ type LatencyBucket struct {
 
 func (x *LatencyBucket) Reset() {
 	*x = LatencyBucket{}
-	mi := &file_quarry_v1_cluster_proto_msgTypes[2]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -193,7 +318,7 @@ func (x *LatencyBucket) String() string {
 func (*LatencyBucket) ProtoMessage() {}
 
 func (x *LatencyBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_cluster_proto_msgTypes[2]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -206,7 +331,7 @@ func (x *LatencyBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LatencyBucket.ProtoReflect.Descriptor instead.
 func (*LatencyBucket) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{2}
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LatencyBucket) GetUpperMicros() int64 {
@@ -225,7 +350,7 @@ func (x *LatencyBucket) GetCount() uint64 {
 
 type StatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Include slowest_syncs and report_latency.
+	// Include slowest_syncs, report_latency and stages.
 	Syncs         bool `protobuf:"varint,1,opt,name=syncs,proto3" json:"syncs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -233,7 +358,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_quarry_v1_cluster_proto_msgTypes[3]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -245,7 +370,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_cluster_proto_msgTypes[3]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -258,7 +383,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{3}
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StatusRequest) GetSyncs() bool {
@@ -336,14 +461,16 @@ type StatusResponse struct {
 	// Set while this voter is clearly slower than another.
 	Slowness *Slowness `protobuf:"bytes,230,opt,name=slowness,proto3" json:"slowness,omitempty"`
 	// By address, the gateways that are clearly slower than most.
-	SlowGateways  map[string]*SlowGateway `protobuf:"bytes,250,rep,name=slow_gateways,json=slowGateways,proto3" json:"slow_gateways,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	SlowGateways map[string]*SlowGateway `protobuf:"bytes,250,rep,name=slow_gateways,json=slowGateways,proto3" json:"slow_gateways,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Sent with slowest_syncs.
+	Stages        []*Stage `protobuf:"bytes,260,rep,name=stages,proto3" json:"stages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_quarry_v1_cluster_proto_msgTypes[4]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -355,7 +482,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_cluster_proto_msgTypes[4]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -368,7 +495,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{4}
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StatusResponse) GetClusterId() uint64 {
@@ -658,6 +785,13 @@ func (x *StatusResponse) GetSlowGateways() map[string]*SlowGateway {
 	return nil
 }
 
+func (x *StatusResponse) GetStages() []*Stage {
+	if x != nil {
+		return x.Stages
+	}
+	return nil
+}
+
 // Recent mean waits for a round trip to a replica, with a cost added for lost packets.
 type SlowGateway struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -670,7 +804,7 @@ type SlowGateway struct {
 
 func (x *SlowGateway) Reset() {
 	*x = SlowGateway{}
-	mi := &file_quarry_v1_cluster_proto_msgTypes[5]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -682,7 +816,7 @@ func (x *SlowGateway) String() string {
 func (*SlowGateway) ProtoMessage() {}
 
 func (x *SlowGateway) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_cluster_proto_msgTypes[5]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -695,7 +829,7 @@ func (x *SlowGateway) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlowGateway.ProtoReflect.Descriptor instead.
 func (*SlowGateway) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{5}
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SlowGateway) GetWaitMicros() uint32 {
@@ -726,7 +860,7 @@ type Slowness struct {
 
 func (x *Slowness) Reset() {
 	*x = Slowness{}
-	mi := &file_quarry_v1_cluster_proto_msgTypes[6]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -738,7 +872,7 @@ func (x *Slowness) String() string {
 func (*Slowness) ProtoMessage() {}
 
 func (x *Slowness) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_cluster_proto_msgTypes[6]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -751,7 +885,7 @@ func (x *Slowness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slowness.ProtoReflect.Descriptor instead.
 func (*Slowness) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{6}
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Slowness) GetWaitMicros() uint32 {
@@ -785,7 +919,7 @@ type InitRequest struct {
 
 func (x *InitRequest) Reset() {
 	*x = InitRequest{}
-	mi := &file_quarry_v1_cluster_proto_msgTypes[7]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -797,7 +931,7 @@ func (x *InitRequest) String() string {
 func (*InitRequest) ProtoMessage() {}
 
 func (x *InitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_cluster_proto_msgTypes[7]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -810,7 +944,7 @@ func (x *InitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitRequest.ProtoReflect.Descriptor instead.
 func (*InitRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{7}
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *InitRequest) GetAddresses() []string {
@@ -829,7 +963,7 @@ type InitResponse struct {
 
 func (x *InitResponse) Reset() {
 	*x = InitResponse{}
-	mi := &file_quarry_v1_cluster_proto_msgTypes[8]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -841,7 +975,7 @@ func (x *InitResponse) String() string {
 func (*InitResponse) ProtoMessage() {}
 
 func (x *InitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_cluster_proto_msgTypes[8]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -854,7 +988,7 @@ func (x *InitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitResponse.ProtoReflect.Descriptor instead.
 func (*InitResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{8}
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *InitResponse) GetClusterId() uint64 {
@@ -875,7 +1009,7 @@ type AddMemberRequest struct {
 
 func (x *AddMemberRequest) Reset() {
 	*x = AddMemberRequest{}
-	mi := &file_quarry_v1_cluster_proto_msgTypes[9]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -887,7 +1021,7 @@ func (x *AddMemberRequest) String() string {
 func (*AddMemberRequest) ProtoMessage() {}
 
 func (x *AddMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_cluster_proto_msgTypes[9]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -900,7 +1034,7 @@ func (x *AddMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddMemberRequest.ProtoReflect.Descriptor instead.
 func (*AddMemberRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{9}
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AddMemberRequest) GetAddress() string {
@@ -926,7 +1060,7 @@ type AddMemberResponse struct {
 
 func (x *AddMemberResponse) Reset() {
 	*x = AddMemberResponse{}
-	mi := &file_quarry_v1_cluster_proto_msgTypes[10]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -938,7 +1072,7 @@ func (x *AddMemberResponse) String() string {
 func (*AddMemberResponse) ProtoMessage() {}
 
 func (x *AddMemberResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_cluster_proto_msgTypes[10]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -951,7 +1085,7 @@ func (x *AddMemberResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddMemberResponse.ProtoReflect.Descriptor instead.
 func (*AddMemberResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{10}
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AddMemberResponse) GetId() uint64 {
@@ -971,7 +1105,7 @@ type MoveMemberRequest struct {
 
 func (x *MoveMemberRequest) Reset() {
 	*x = MoveMemberRequest{}
-	mi := &file_quarry_v1_cluster_proto_msgTypes[11]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -983,7 +1117,7 @@ func (x *MoveMemberRequest) String() string {
 func (*MoveMemberRequest) ProtoMessage() {}
 
 func (x *MoveMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_cluster_proto_msgTypes[11]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -996,7 +1130,7 @@ func (x *MoveMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveMemberRequest.ProtoReflect.Descriptor instead.
 func (*MoveMemberRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{11}
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *MoveMemberRequest) GetId() uint64 {
@@ -1021,7 +1155,7 @@ type MoveMemberResponse struct {
 
 func (x *MoveMemberResponse) Reset() {
 	*x = MoveMemberResponse{}
-	mi := &file_quarry_v1_cluster_proto_msgTypes[12]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1033,7 +1167,7 @@ func (x *MoveMemberResponse) String() string {
 func (*MoveMemberResponse) ProtoMessage() {}
 
 func (x *MoveMemberResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_cluster_proto_msgTypes[12]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1046,7 +1180,7 @@ func (x *MoveMemberResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveMemberResponse.ProtoReflect.Descriptor instead.
 func (*MoveMemberResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{12}
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 type RemoveMemberRequest struct {
@@ -1058,7 +1192,7 @@ type RemoveMemberRequest struct {
 
 func (x *RemoveMemberRequest) Reset() {
 	*x = RemoveMemberRequest{}
-	mi := &file_quarry_v1_cluster_proto_msgTypes[13]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1070,7 +1204,7 @@ func (x *RemoveMemberRequest) String() string {
 func (*RemoveMemberRequest) ProtoMessage() {}
 
 func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_cluster_proto_msgTypes[13]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1083,7 +1217,7 @@ func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberRequest.ProtoReflect.Descriptor instead.
 func (*RemoveMemberRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{13}
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RemoveMemberRequest) GetId() uint64 {
@@ -1101,7 +1235,7 @@ type RemoveMemberResponse struct {
 
 func (x *RemoveMemberResponse) Reset() {
 	*x = RemoveMemberResponse{}
-	mi := &file_quarry_v1_cluster_proto_msgTypes[14]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1113,7 +1247,7 @@ func (x *RemoveMemberResponse) String() string {
 func (*RemoveMemberResponse) ProtoMessage() {}
 
 func (x *RemoveMemberResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_cluster_proto_msgTypes[14]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1126,7 +1260,7 @@ func (x *RemoveMemberResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberResponse.ProtoReflect.Descriptor instead.
 func (*RemoveMemberResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{14}
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 type TransferLeaderRequest struct {
@@ -1139,7 +1273,7 @@ type TransferLeaderRequest struct {
 
 func (x *TransferLeaderRequest) Reset() {
 	*x = TransferLeaderRequest{}
-	mi := &file_quarry_v1_cluster_proto_msgTypes[15]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1151,7 +1285,7 @@ func (x *TransferLeaderRequest) String() string {
 func (*TransferLeaderRequest) ProtoMessage() {}
 
 func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_cluster_proto_msgTypes[15]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1164,7 +1298,7 @@ func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{15}
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *TransferLeaderRequest) GetId() uint64 {
@@ -1182,7 +1316,7 @@ type TransferLeaderResponse struct {
 
 func (x *TransferLeaderResponse) Reset() {
 	*x = TransferLeaderResponse{}
-	mi := &file_quarry_v1_cluster_proto_msgTypes[16]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1194,7 +1328,7 @@ func (x *TransferLeaderResponse) String() string {
 func (*TransferLeaderResponse) ProtoMessage() {}
 
 func (x *TransferLeaderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_cluster_proto_msgTypes[16]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1207,7 +1341,7 @@ func (x *TransferLeaderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderResponse.ProtoReflect.Descriptor instead.
 func (*TransferLeaderResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{16}
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 type VouchRequest struct {
@@ -1220,7 +1354,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_quarry_v1_cluster_proto_msgTypes[17]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1232,7 +1366,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_cluster_proto_msgTypes[17]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1245,7 +1379,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{17}
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *VouchRequest) GetCrashed() []uint64 {
@@ -1267,7 +1401,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_quarry_v1_cluster_proto_msgTypes[18]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1279,7 +1413,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_cluster_proto_msgTypes[18]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1292,7 +1426,7 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{18}
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *VouchResponse) GetLastServedMillis() int64 {
@@ -1319,7 +1453,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_quarry_v1_cluster_proto_msgTypes[19]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1331,7 +1465,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_cluster_proto_msgTypes[19]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1344,7 +1478,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{19}
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *BackupRequest) GetWillConfirm() bool {
@@ -1362,7 +1496,7 @@ type ConfirmBackupRequest struct {
 
 func (x *ConfirmBackupRequest) Reset() {
 	*x = ConfirmBackupRequest{}
-	mi := &file_quarry_v1_cluster_proto_msgTypes[20]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1374,7 +1508,7 @@ func (x *ConfirmBackupRequest) String() string {
 func (*ConfirmBackupRequest) ProtoMessage() {}
 
 func (x *ConfirmBackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_cluster_proto_msgTypes[20]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1387,7 +1521,7 @@ func (x *ConfirmBackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmBackupRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmBackupRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{20}
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 type ConfirmBackupResponse struct {
@@ -1398,7 +1532,7 @@ type ConfirmBackupResponse struct {
 
 func (x *ConfirmBackupResponse) Reset() {
 	*x = ConfirmBackupResponse{}
-	mi := &file_quarry_v1_cluster_proto_msgTypes[21]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1410,7 +1544,7 @@ func (x *ConfirmBackupResponse) String() string {
 func (*ConfirmBackupResponse) ProtoMessage() {}
 
 func (x *ConfirmBackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_cluster_proto_msgTypes[21]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1423,7 +1557,7 @@ func (x *ConfirmBackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmBackupResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmBackupResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{21}
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 type BackupResponse struct {
@@ -1436,7 +1570,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_quarry_v1_cluster_proto_msgTypes[22]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1448,7 +1582,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_cluster_proto_msgTypes[22]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1461,7 +1595,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{22}
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *BackupResponse) GetChunk() []byte {
@@ -1486,12 +1620,22 @@ const file_quarry_v1_cluster_proto_rawDesc = "" +
 	"\funix_seconds\x18\x01 \x01(\x03R\vunixSeconds\x12\x16\n" +
 	"\x06micros\x18\x02 \x01(\x03R\x06micros\x12\x14\n" +
 	"\x05count\x18\x03 \x01(\x03R\x05count\x12!\n" +
-	"\ftotal_micros\x18\x04 \x01(\x03R\vtotalMicros\"H\n" +
+	"\ftotal_micros\x18\x04 \x01(\x03R\vtotalMicros\"n\n" +
+	"\x05Stage\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
+	"\vbusy_micros\x18\x02 \x01(\x03R\n" +
+	"busyMicros\x120\n" +
+	"\aseconds\x18\x03 \x03(\v2\x16.quarry.v1.StageSecondR\aseconds\"x\n" +
+	"\vStageSecond\x12!\n" +
+	"\funix_seconds\x18\x01 \x01(\x03R\vunixSeconds\x12\x1f\n" +
+	"\vbusy_micros\x18\x02 \x01(\x03R\n" +
+	"busyMicros\x12%\n" +
+	"\x0eslowest_micros\x18\x03 \x01(\x03R\rslowestMicros\"H\n" +
 	"\rLatencyBucket\x12!\n" +
 	"\fupper_micros\x18\x01 \x01(\x03R\vupperMicros\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\"%\n" +
 	"\rStatusRequest\x12\x14\n" +
-	"\x05syncs\x18\x01 \x01(\bR\x05syncs\"\xad\f\n" +
+	"\x05syncs\x18\x01 \x01(\bR\x05syncs\"\xd8\f\n" +
 	"\x0eStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x12\x1c\n" +
@@ -1537,7 +1681,8 @@ const file_quarry_v1_cluster_proto_rawDesc = "" +
 	"\vtime_millis\x18\xbf\x01 \x01(\x03R\n" +
 	"timeMillis\x120\n" +
 	"\bslowness\x18\xe6\x01 \x01(\v2\x13.quarry.v1.SlownessR\bslowness\x12Q\n" +
-	"\rslow_gateways\x18\xfa\x01 \x03(\v2+.quarry.v1.StatusResponse.SlowGatewaysEntryR\fslowGateways\x1aW\n" +
+	"\rslow_gateways\x18\xfa\x01 \x03(\v2+.quarry.v1.StatusResponse.SlowGatewaysEntryR\fslowGateways\x12)\n" +
+	"\x06stages\x18\x84\x02 \x03(\v2\x10.quarry.v1.StageR\x06stages\x1aW\n" +
 	"\x11SlowGatewaysEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12,\n" +
 	"\x05value\x18\x02 \x01(\v2\x16.quarry.v1.SlowGatewayR\x05value:\x028\x01J\x04\b4\x105J\x04\b5\x106J\x04\b=\x10>\"Q\n" +
@@ -1605,63 +1750,67 @@ func file_quarry_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_quarry_v1_cluster_proto_rawDescData
 }
 
-var file_quarry_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_quarry_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_quarry_v1_cluster_proto_goTypes = []any{
 	(*Member)(nil),                 // 0: quarry.v1.Member
 	(*SlowestSync)(nil),            // 1: quarry.v1.SlowestSync
-	(*LatencyBucket)(nil),          // 2: quarry.v1.LatencyBucket
-	(*StatusRequest)(nil),          // 3: quarry.v1.StatusRequest
-	(*StatusResponse)(nil),         // 4: quarry.v1.StatusResponse
-	(*SlowGateway)(nil),            // 5: quarry.v1.SlowGateway
-	(*Slowness)(nil),               // 6: quarry.v1.Slowness
-	(*InitRequest)(nil),            // 7: quarry.v1.InitRequest
-	(*InitResponse)(nil),           // 8: quarry.v1.InitResponse
-	(*AddMemberRequest)(nil),       // 9: quarry.v1.AddMemberRequest
-	(*AddMemberResponse)(nil),      // 10: quarry.v1.AddMemberResponse
-	(*MoveMemberRequest)(nil),      // 11: quarry.v1.MoveMemberRequest
-	(*MoveMemberResponse)(nil),     // 12: quarry.v1.MoveMemberResponse
-	(*RemoveMemberRequest)(nil),    // 13: quarry.v1.RemoveMemberRequest
-	(*RemoveMemberResponse)(nil),   // 14: quarry.v1.RemoveMemberResponse
-	(*TransferLeaderRequest)(nil),  // 15: quarry.v1.TransferLeaderRequest
-	(*TransferLeaderResponse)(nil), // 16: quarry.v1.TransferLeaderResponse
-	(*VouchRequest)(nil),           // 17: quarry.v1.VouchRequest
-	(*VouchResponse)(nil),          // 18: quarry.v1.VouchResponse
-	(*BackupRequest)(nil),          // 19: quarry.v1.BackupRequest
-	(*ConfirmBackupRequest)(nil),   // 20: quarry.v1.ConfirmBackupRequest
-	(*ConfirmBackupResponse)(nil),  // 21: quarry.v1.ConfirmBackupResponse
-	(*BackupResponse)(nil),         // 22: quarry.v1.BackupResponse
-	nil,                            // 23: quarry.v1.StatusResponse.SlowGatewaysEntry
+	(*Stage)(nil),                  // 2: quarry.v1.Stage
+	(*StageSecond)(nil),            // 3: quarry.v1.StageSecond
+	(*LatencyBucket)(nil),          // 4: quarry.v1.LatencyBucket
+	(*StatusRequest)(nil),          // 5: quarry.v1.StatusRequest
+	(*StatusResponse)(nil),         // 6: quarry.v1.StatusResponse
+	(*SlowGateway)(nil),            // 7: quarry.v1.SlowGateway
+	(*Slowness)(nil),               // 8: quarry.v1.Slowness
+	(*InitRequest)(nil),            // 9: quarry.v1.InitRequest
+	(*InitResponse)(nil),           // 10: quarry.v1.InitResponse
+	(*AddMemberRequest)(nil),       // 11: quarry.v1.AddMemberRequest
+	(*AddMemberResponse)(nil),      // 12: quarry.v1.AddMemberResponse
+	(*MoveMemberRequest)(nil),      // 13: quarry.v1.MoveMemberRequest
+	(*MoveMemberResponse)(nil),     // 14: quarry.v1.MoveMemberResponse
+	(*RemoveMemberRequest)(nil),    // 15: quarry.v1.RemoveMemberRequest
+	(*RemoveMemberResponse)(nil),   // 16: quarry.v1.RemoveMemberResponse
+	(*TransferLeaderRequest)(nil),  // 17: quarry.v1.TransferLeaderRequest
+	(*TransferLeaderResponse)(nil), // 18: quarry.v1.TransferLeaderResponse
+	(*VouchRequest)(nil),           // 19: quarry.v1.VouchRequest
+	(*VouchResponse)(nil),          // 20: quarry.v1.VouchResponse
+	(*BackupRequest)(nil),          // 21: quarry.v1.BackupRequest
+	(*ConfirmBackupRequest)(nil),   // 22: quarry.v1.ConfirmBackupRequest
+	(*ConfirmBackupResponse)(nil),  // 23: quarry.v1.ConfirmBackupResponse
+	(*BackupResponse)(nil),         // 24: quarry.v1.BackupResponse
+	nil,                            // 25: quarry.v1.StatusResponse.SlowGatewaysEntry
 }
 var file_quarry_v1_cluster_proto_depIdxs = []int32{
-	0,  // 0: quarry.v1.StatusResponse.members:type_name -> quarry.v1.Member
-	1,  // 1: quarry.v1.StatusResponse.slowest_syncs:type_name -> quarry.v1.SlowestSync
-	2,  // 2: quarry.v1.StatusResponse.report_latency:type_name -> quarry.v1.LatencyBucket
-	6,  // 3: quarry.v1.StatusResponse.slowness:type_name -> quarry.v1.Slowness
-	23, // 4: quarry.v1.StatusResponse.slow_gateways:type_name -> quarry.v1.StatusResponse.SlowGatewaysEntry
-	5,  // 5: quarry.v1.StatusResponse.SlowGatewaysEntry.value:type_name -> quarry.v1.SlowGateway
-	3,  // 6: quarry.v1.ClusterService.Status:input_type -> quarry.v1.StatusRequest
-	7,  // 7: quarry.v1.ClusterService.Init:input_type -> quarry.v1.InitRequest
-	9,  // 8: quarry.v1.ClusterService.AddMember:input_type -> quarry.v1.AddMemberRequest
-	11, // 9: quarry.v1.ClusterService.MoveMember:input_type -> quarry.v1.MoveMemberRequest
-	13, // 10: quarry.v1.ClusterService.RemoveMember:input_type -> quarry.v1.RemoveMemberRequest
-	15, // 11: quarry.v1.ClusterService.TransferLeader:input_type -> quarry.v1.TransferLeaderRequest
-	17, // 12: quarry.v1.ClusterService.Vouch:input_type -> quarry.v1.VouchRequest
-	19, // 13: quarry.v1.ClusterService.Backup:input_type -> quarry.v1.BackupRequest
-	20, // 14: quarry.v1.ClusterService.ConfirmBackup:input_type -> quarry.v1.ConfirmBackupRequest
-	4,  // 15: quarry.v1.ClusterService.Status:output_type -> quarry.v1.StatusResponse
-	8,  // 16: quarry.v1.ClusterService.Init:output_type -> quarry.v1.InitResponse
-	10, // 17: quarry.v1.ClusterService.AddMember:output_type -> quarry.v1.AddMemberResponse
-	12, // 18: quarry.v1.ClusterService.MoveMember:output_type -> quarry.v1.MoveMemberResponse
-	14, // 19: quarry.v1.ClusterService.RemoveMember:output_type -> quarry.v1.RemoveMemberResponse
-	16, // 20: quarry.v1.ClusterService.TransferLeader:output_type -> quarry.v1.TransferLeaderResponse
-	18, // 21: quarry.v1.ClusterService.Vouch:output_type -> quarry.v1.VouchResponse
-	22, // 22: quarry.v1.ClusterService.Backup:output_type -> quarry.v1.BackupResponse
-	21, // 23: quarry.v1.ClusterService.ConfirmBackup:output_type -> quarry.v1.ConfirmBackupResponse
-	15, // [15:24] is the sub-list for method output_type
-	6,  // [6:15] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	3,  // 0: quarry.v1.Stage.seconds:type_name -> quarry.v1.StageSecond
+	0,  // 1: quarry.v1.StatusResponse.members:type_name -> quarry.v1.Member
+	1,  // 2: quarry.v1.StatusResponse.slowest_syncs:type_name -> quarry.v1.SlowestSync
+	4,  // 3: quarry.v1.StatusResponse.report_latency:type_name -> quarry.v1.LatencyBucket
+	8,  // 4: quarry.v1.StatusResponse.slowness:type_name -> quarry.v1.Slowness
+	25, // 5: quarry.v1.StatusResponse.slow_gateways:type_name -> quarry.v1.StatusResponse.SlowGatewaysEntry
+	2,  // 6: quarry.v1.StatusResponse.stages:type_name -> quarry.v1.Stage
+	7,  // 7: quarry.v1.StatusResponse.SlowGatewaysEntry.value:type_name -> quarry.v1.SlowGateway
+	5,  // 8: quarry.v1.ClusterService.Status:input_type -> quarry.v1.StatusRequest
+	9,  // 9: quarry.v1.ClusterService.Init:input_type -> quarry.v1.InitRequest
+	11, // 10: quarry.v1.ClusterService.AddMember:input_type -> quarry.v1.AddMemberRequest
+	13, // 11: quarry.v1.ClusterService.MoveMember:input_type -> quarry.v1.MoveMemberRequest
+	15, // 12: quarry.v1.ClusterService.RemoveMember:input_type -> quarry.v1.RemoveMemberRequest
+	17, // 13: quarry.v1.ClusterService.TransferLeader:input_type -> quarry.v1.TransferLeaderRequest
+	19, // 14: quarry.v1.ClusterService.Vouch:input_type -> quarry.v1.VouchRequest
+	21, // 15: quarry.v1.ClusterService.Backup:input_type -> quarry.v1.BackupRequest
+	22, // 16: quarry.v1.ClusterService.ConfirmBackup:input_type -> quarry.v1.ConfirmBackupRequest
+	6,  // 17: quarry.v1.ClusterService.Status:output_type -> quarry.v1.StatusResponse
+	10, // 18: quarry.v1.ClusterService.Init:output_type -> quarry.v1.InitResponse
+	12, // 19: quarry.v1.ClusterService.AddMember:output_type -> quarry.v1.AddMemberResponse
+	14, // 20: quarry.v1.ClusterService.MoveMember:output_type -> quarry.v1.MoveMemberResponse
+	16, // 21: quarry.v1.ClusterService.RemoveMember:output_type -> quarry.v1.RemoveMemberResponse
+	18, // 22: quarry.v1.ClusterService.TransferLeader:output_type -> quarry.v1.TransferLeaderResponse
+	20, // 23: quarry.v1.ClusterService.Vouch:output_type -> quarry.v1.VouchResponse
+	24, // 24: quarry.v1.ClusterService.Backup:output_type -> quarry.v1.BackupResponse
+	23, // 25: quarry.v1.ClusterService.ConfirmBackup:output_type -> quarry.v1.ConfirmBackupResponse
+	17, // [17:26] is the sub-list for method output_type
+	8,  // [8:17] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_quarry_v1_cluster_proto_init() }
@@ -1675,7 +1824,7 @@ func file_quarry_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quarry_v1_cluster_proto_rawDesc), len(file_quarry_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

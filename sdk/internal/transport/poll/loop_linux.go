@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"quarry.example/quarry/internal/stage"
 )
 
 const (
@@ -33,6 +35,9 @@ func clock() time.Duration { return time.Since(epoch) }
 
 // Loop gives turns to sockets that have something to read, and then to timers that are due.
 type Loop struct {
+	// Sweeps measures them. What arrives during one waits for the next, so the slowest is about the longest wait to be read.
+	Sweeps stage.Meter
+
 	// cadence is the least time between two sweeps when it has fullLoad things to do in a second. With half as many,
 	// it is a quarter of that. It is added to a message's wait at most once at each end. See journal/lookup-waits.md.
 	cadence  time.Duration
@@ -154,6 +159,9 @@ func (l *Loop) run(keeper int) {
 		}
 		if l.keeper != keeper {
 			return
+		}
+		if l.began > 0 {
+			l.Sweeps.Record(0, clock()-l.began)
 		}
 		l.wait()
 		l.beginSweep()

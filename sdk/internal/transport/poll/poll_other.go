@@ -2,10 +2,17 @@
 
 package poll
 
-import "time"
+import (
+	"time"
+
+	"quarry.example/quarry/internal/stage"
+)
 
 // Loop stands for Go's own poller and timers.
-type Loop struct{}
+type Loop struct {
+	// Sweeps stays empty, since it makes none.
+	Sweeps stage.Meter
+}
 
 // The process's loops, each of which starts when it is first used.
 var (

@@ -1,0 +1,23 @@
+package report
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestASlowStepNamesWhereItsTimeWent(t *testing.T) {
+	calm := map[string]Stage{"apply": {Busy: 0.2, SlowestMS: 1}, "read-1": {Busy: 0.4, SlowestMS: 2}}
+	held := map[string]Stage{"apply": {Busy: 0.8, SlowestMS: 41}, "read-1": {Busy: 0.4, SlowestMS: 3}, "snapshot": {Busy: 1, SlowestMS: 900}}
+	r := Report{Series: []Step{
+		{FromS: 0, HeartbeatP99MS: 19, Stages: calm},
+		{FromS: 1, HeartbeatP99MS: 45, LatenessP99MS: 1.5, SlowestSyncMS: 4, StolenCoreS: 0.25, Stages: held},
+	}}
+	r.Stages = stagesOf(r.Series)
+	var text strings.Builder
+	r.writeStrain(&text)
+	require.Contains(t, text.String(), "apply\t50%\t41\nread-1\t40%\t3\n")
+	require.Contains(t, text.String(), "in 1 of 2 steps")
+	require.True(t, strings.HasSuffix(text.String(), "CORE-S\n1\t45\t1.5\t4\tapply\t41\t80%\t0.25\n"), text.String())
+}

@@ -1,0 +1,61 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/server/internal/sim/report"
+)
+
+// strains gathers what the replicas and this machine say of each second, by Unix time.
+type strains struct {
+	seconds map[int64]*report.Strain
+	// stolen is the machine's total at the last look, or negative before the first.
+	stolen time.Duration
+}
+
+func newStrains() strains { return strains{seconds: map[int64]*report.Strain{}, stolen: -1} }
+
+func (s *strains) at(unix int64) *report.Strain {
+	if s.seconds[unix] == nil {
+		s.seconds[unix] = new(report.Strain)
+	}
+	return s.seconds[unix]
+}
+
+// noteStatus takes any replica's syncs, since a commit needs a majority's, and the stages of the one that leads.
+func (s *strains) noteStatus(status *quarryv1.StatusResponse) {
+	for _, sync := range status.GetSlowestSyncs() {
+		s.at(sync.GetUnixSeconds()).Include(&report.Strain{SlowestSync: micros(sync.GetMicros())})
+	}
+	if status.GetLeader() != status.GetId() {
+		return
+	}
+	for _, stage := range status.GetStages() {
+		for _, second := range stage.GetSeconds() {
+			figures := report.Stage{Busy: micros(second.GetBusyMicros()).Seconds(), SlowestMS: report.Millis(micros(second.GetSlowestMicros()))}
+			s.at(second.GetUnixSeconds()).Include(&report.Strain{Stages: map[string]report.Stage{stage.GetName(): figures}})
+		}
+	}
+}
+
+// noteStolen charges what the host has withheld from this machine's cores since the last look to the second that is mostly over.
+func (s *strains) noteStolen() {
+	system, err := procfs.NewDefaultFS()
+	if err != nil {
+		return // Only Linux tells.
+	}
+	stat, err := system.Stat()
+	if err != nil {
+		return
+	}
+	total := time.Duration(stat.CPUTotal.Steal * float64(time.Second))
+	if s.stolen >= 0 {
+		s.at(time.Now().Add(-statusPeriod / 2).Unix()).Stolen += total - s.stolen
+	}
+	s.stolen = total
+}
+
+func micros(count int64) time.Duration { return time.Duration(count) * time.Microsecond }
