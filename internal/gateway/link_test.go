@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"quarry.example/quarry/internal/transport/poll"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/internal/transport/wire"
@@ -35,7 +36,7 @@ func silentLink(t *testing.T) (*link, net.Listener) {
 // forward sends a request of about this length, on a new client connection of the store's.
 func forward(ctx context.Context, l *link, op wire.Op, store uint64, length int, to answers) {
 	c := &session{server: &Server{replicas: newReplicas(Config{})}, conn: new(framedserver.Conn), link: l}
-	c.conn.Caller, c.conn.Intake = security.Unchecked(), framedserver.NewIntake()
+	c.conn.Caller, c.conn.Intake = security.Unchecked(), framedserver.NewIntake(poll.Main)
 	var encoder wire.ReportEncoder
 	encoder.Add(&region.Report{Seen: 1, Region: region.Region{Leader: store, Range: region.Range{Start: make([]byte, length)}}}, false)
 	c.forward(ctx, wire.Frame{Op: op, Body: encoder.Buf}, to, framedserver.Ticket{})

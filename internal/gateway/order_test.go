@@ -52,11 +52,11 @@ func TestReportsKeepTheirOrderAroundALongOneWhilePingsPass(t *testing.T) {
 	}
 	arrivals := make(chan arrival, 16)
 	replica := serve(wire.Protocol, func(ctx context.Context, accepted net.Conn) {
-		if conn, err := framedserver.NewConn(ctx, accepted, framedserver.NewIntake(), poll.Background, func(int) {}); err == nil {
+		if conn, err := framedserver.NewConn(ctx, accepted, framedserver.NewIntake(poll.Main), poll.Background, func(int) {}); err == nil {
 			conn.Serve(ctx, heldReplica{conn, arrivals})
 		}
 	})
-	gateway := &Server{replicas: newReplicas(Config{}), intake: framedserver.NewIntake()}
+	gateway := &Server{replicas: newReplicas(Config{}), intake: framedserver.NewIntake(poll.Main)}
 	gateway.replicas.links[replicaID{1, 1}] = dialLink(t.Context(), replica, Config{})
 	client := framed.Dial(t.Context(), framed.Target{ClusterID: 1, ID: 1, Gateway: serve(wire.GatewayProtocol, gateway.serve)}, framed.Options{})
 

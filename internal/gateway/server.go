@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 
 	"quarry.example/quarry/internal/transport/dial"
+	"quarry.example/quarry/internal/transport/poll"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/server/internal/transport/budget"
 	"quarry.example/quarry/server/internal/transport/framedserver"
@@ -66,7 +67,7 @@ func Listen(config Config) (*Server, error) {
 		return nil, err
 	}
 	config.Advertise = cmp.Or(config.Advertise, listener.Address())
-	s := &Server{port: listener, replicas: newReplicas(config), intake: framedserver.NewIntake(), unread: budget.NewPool(unreadBytes, "unread answers")}
+	s := &Server{port: listener, replicas: newReplicas(config), intake: framedserver.NewIntake(poll.Main), unread: budget.NewPool(unreadBytes, "unread answers")}
 	// Its own dials are few.
 	listener.KeepBack = func() int { return 0 }
 	listener.Handle(wire.GatewayProtocol, s.serve)

@@ -106,7 +106,7 @@ func (p *proposals) submitReports(from *Sender, payload []byte, to replier, tick
 	if !light {
 		p.queueReports(from.store, reports.Slices(), len(payload), a)
 	}
-	p.wake()
+	p.wakeFor(to)
 	return nil
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"quarry.example/quarry/internal/stage"
+	"quarry.example/quarry/internal/transport/poll"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/server/internal/consensus"
@@ -38,7 +39,9 @@ type proposals struct {
 	latency histogram
 	// proposing measures the gathering of each entry, and answering the handing out of its results.
 	proposing, answering stage.Meter
-	wake                 func()
+	// wake has the node ask for an entry. Each of wakers does so at the end of its loop's sweep.
+	wake   func()
+	wakers map[*poll.Loop]func()
 	// version returns what to stamp entries with. It never falls.
 	version func() state.Version
 	// stamp returns the time for a new entry, and followStamp takes that of each as it is applied.
@@ -94,8 +97,17 @@ func (p *proposals) submit(kind state.Kind, payload []byte, to replier, ticket f
 	p.mu.Lock()
 	p.gather(kind, payload, a, true)
 	p.mu.Unlock()
-	p.wake()
+	p.wakeFor(to)
 	return nil
+}
+
+// wakeFor is wake at the end of the sweep, if any, that is reading the asker's connection.
+func (p *proposals) wakeFor(to replier) {
+	if conn, framed := to.(*framedserver.Conn); framed && conn.Writes {
+		p.wakers[conn.Loop()]()
+	} else {
+		p.wake()
+	}
 }
 
 // gather adds a command to the last waiting batch. One that goes ahead joins the first that has room, and such commands

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"quarry.example/quarry/internal/transport/poll"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/internal/transport/wire"
@@ -23,7 +24,7 @@ func newTestProposals() *proposals {
 }
 
 func newTestSender() *Sender {
-	return &Sender{Sender: &framedserver.Sender{Caller: security.Unchecked(), Intake: framedserver.NewIntake()}}
+	return &Sender{Sender: &framedserver.Sender{Caller: security.Unchecked(), Intake: framedserver.NewIntake(poll.Main)}}
 }
 
 // batchOf returns full reports of one store, separate or as one split.

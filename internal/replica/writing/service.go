@@ -39,13 +39,17 @@ type Service struct {
 
 // New returns the Service that applies the log to machine.
 func New(machine *state.Machine) *Service {
-	return &Service{proposals: proposals{state: machine}, Intake: framedserver.NewIntake()}
+	return &Service{proposals: proposals{state: machine}, Intake: framedserver.NewIntake(framedserver.WriteLoops()...)}
 }
 
 // Bind names the node whose application s is.
 func (s *Service) Bind(node *consensus.Node) {
 	// What arrives in one sweep shares an entry.
-	s.node, s.wake = node, poll.Main.NewTimer(node.Wake).AfterSweep
+	s.wakers = map[*poll.Loop]func(){}
+	for _, loop := range framedserver.WriteLoops() {
+		s.wakers[loop] = loop.NewTimer(node.Wake).AfterSweep
+	}
+	s.node, s.wake = node, s.wakers[poll.Main]
 	s.version = func() state.Version { return max(s.sharedVersion(), state.OldestLive) }
 	s.stamp, s.followStamp = node.Stamp, node.FollowStamp
 }

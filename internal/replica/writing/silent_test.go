@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/mem"
 
 	"quarry.example/quarry/internal/transport/framed"
+	"quarry.example/quarry/internal/transport/poll"
 	"quarry.example/quarry/server/internal/transport/framedserver"
 )
 
@@ -44,7 +45,7 @@ func (c narrowCall) Context() context.Context {
 
 func TestAStreamKeepsItsHostsRoomUntilItFallsSilent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		intake, link, began := framedserver.NewIntake(), &narrowStream{bytes: 1 << 20, cut: make(chan struct{})}, time.Now()
+		intake, link, began := framedserver.NewIntake(poll.Main), &narrowStream{bytes: 1 << 20, cut: make(chan struct{})}, time.Now()
 		r := &reportStream{stream: narrowCall{over: link}}
 		r.sender.Sender = &framedserver.Sender{From: "a:1", Intake: intake, HangUp: func() { close(link.cut) }}
 		go func() { _ = r.receive(t.Context(), framedserver.Ticket{}, 5<<20, 0) }()

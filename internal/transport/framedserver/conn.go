@@ -20,6 +20,9 @@ const (
 	BriefBytes = 16 << 10
 	// WriteOverhead is added to the length of each write that awaits its answer, which bounds their number too.
 	WriteOverhead = 1 << 10
+	// asideBytes is the most that waits for another goroutine to write it. A client that is owed more is read no further
+	// until that has been written, since only a write shows whether it takes its answers.
+	asideBytes = 64 << 10
 )
 
 // A connection has credit in bytes for each kind of request, and is not read while it has used one up. One long batch
@@ -49,7 +52,8 @@ type Handler interface {
 }
 
 // Conn is one client's connection. Its requests are read and handled by a loop, and by its own goroutine
-// only when one has to wait. Whoever gives an answer also writes it, and a slow client never holds that up.
+// only when one has to wait. Whoever gives an answer also writes it, unless that is a writeLoop, and a slow client never
+// holds that up.
 type Conn struct {
 	Guard
 	Sender
@@ -58,9 +62,11 @@ type Conn struct {
 	// Writes says that it has carried a write.
 	Writes bool
 
-	conn       net.Conn
-	socket     *poll.Socket
-	loop       *poll.Loop
+	conn   net.Conn
+	socket *poll.Socket
+	loop   *poll.Loop
+	// writeLoop is nil until it has carried a write.
+	writeLoop  *writeLoop
 	reader     *wire.FrameReader
 	credit     *[kinds]int64
 	unanswered [kinds]atomic.Int64
@@ -70,10 +76,14 @@ type Conn struct {
 
 	mu  sync.Mutex
 	out *[]byte
+	// owed is the length of out, and aside says that the writeLoop will have it flushed. The loop reads them without mu, which
+	// is held during a write.
+	owed  atomic.Int64
+	aside atomic.Bool
 }
 
 // NewConn returns the Conn of a connection that a port accepted, whose handler was given ctx. It starts
-// on loop, and moves to the main one with its first write. owe is as for poll.Socket.Adopt.
+// on loop, and moves to one of the Intake's with its first write. owe is as for poll.Socket.Adopt.
 func NewConn(ctx context.Context, conn net.Conn, intake *Intake, loop *poll.Loop, owe func(bytes int)) (*Conn, error) {
 	c := &Conn{
 		Guard: newGuard(security.PeerOf(ctx)), conn: conn, socket: poll.SocketOf(conn),
@@ -133,21 +143,37 @@ var errMustWait = errors.New("the next request must wait")
 func (c *Conn) Serve(ctx context.Context, h Handler) {
 	step := func() error {
 		op, length, err := c.reader.Peek()
-		if err == nil && (length > BriefBytes || !c.hasCredit(op) || c.socket.Backlogged() || c.paused() || c.beginsToWrite(op)) {
+		if err == nil && (length > BriefBytes || !c.hasCredit(op) || c.socket.Backlogged() || c.paused() || c.beginsToWrite(op) || c.owesTooMuch()) {
 			err = errMustWait
 		}
 		if err == nil {
 			err = c.handleNext(ctx, h)
 		}
 		if err != nil || !c.reader.Buffered() {
-			c.Flush()
+			c.endTurn()
 		}
 		return err
 	}
-	for err := error(nil); err == nil && errors.Is(c.socket.Lend(step), errMustWait); {
-		err = c.awaitNext(ctx, h)
+	for err := error(nil); err == nil; {
+		err = c.socket.Lend(step)
+		c.Flush()
+		if errors.Is(err, errMustWait) {
+			err = c.awaitNext(ctx, h)
+		}
 	}
 }
+
+// endTurn sees to the answers that were given on the loop.
+func (c *Conn) endTurn() {
+	switch {
+	case !c.reports:
+		c.Flush() // Its client may do nothing until it is answered, and a handover would slow every call.
+	case c.owed.Load() > 0 && !c.aside.Swap(true):
+		c.writeLoop.flushAside(c)
+	}
+}
+
+func (c *Conn) owesTooMuch() bool { return c.reports && c.owed.Load() > asideBytes }
 
 func (c *Conn) hasCredit(op wire.Op) bool {
 	return c.unanswered[kindOf(op)].Load() < c.credit[kindOf(op)]
@@ -161,7 +187,8 @@ func (c *Conn) beginsToWrite(op wire.Op) bool {
 func (c *Conn) awaitNext(ctx context.Context, h Handler) error {
 	op, length, _ := c.reader.Peek() // It has been read.
 	if c.beginsToWrite(op) {
-		c.Writes, c.loop = true, poll.Main
+		c.Writes, c.writeLoop = true, c.Intake.nextLoop()
+		c.loop = c.writeLoop.Loop
 		c.socket.Move(c.loop)
 	}
 	for !c.hasCredit(op) && ctx.Err() == nil {
@@ -215,7 +242,7 @@ func (c *Conn) handleNext(ctx context.Context, h Handler) error {
 		ticket.weight = int32(len(frame.Body) + WriteOverhead)
 	}
 	c.unanswered[ticket.kind].Add(int64(ticket.weight))
-	c.reports = c.reports || frame.Op == wire.OpReport
+	c.reports = c.reports || frame.Op == wire.OpReport && c.Writes
 	return h.Handle(ctx, frame, ticket)
 }
 
@@ -228,6 +255,7 @@ func (c *Conn) Reply(ticket Ticket, body []byte, err error) {
 	c.mu.Lock()
 	c.out = buffers.Grow(c.out, wire.HeaderBytes+len(body))
 	*c.out = wire.AppendFrame(*c.out, ticket.ID, op, body)
+	c.owed.Store(int64(len(*c.out)))
 	c.mu.Unlock()
 	c.unanswered[ticket.kind].Add(-int64(ticket.weight))
 	c.answered.Raise()
@@ -237,6 +265,8 @@ func (c *Conn) Reply(ticket Ticket, body []byte, err error) {
 func (c *Conn) Flush() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.owed.Store(0)
+	c.aside.Store(false)
 	if c.out != nil {
 		_, _ = c.conn.Write(*c.out) // A failed write needs no handling: the next read fails too.
 		buffers.Put(c.out)

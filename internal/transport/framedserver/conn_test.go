@@ -34,7 +34,7 @@ func serveTo(t *testing.T, held holder) (*framed.Conn, <-chan *Conn) {
 	require.NoError(t, err)
 	conns := make(chan *Conn, 1)
 	server.Handle(wire.Protocol, func(ctx context.Context, accepted net.Conn) {
-		if conn, err := NewConn(ctx, accepted, NewIntake(), poll.Background, func(int) {}); err == nil {
+		if conn, err := NewConn(ctx, accepted, NewIntake(poll.Main), poll.Background, func(int) {}); err == nil {
 			conns <- conn
 			conn.Serve(ctx, held)
 		}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"quarry.example/quarry/internal/transport/framed"
+	"quarry.example/quarry/internal/transport/poll"
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/server/internal/transport/bucket"
@@ -35,9 +36,12 @@ const (
 	lateCheck = 20 * time.Millisecond
 )
 
-// Intake bounds the memory of the long batches of reports that a server is reading, and the rate of
-// those that it refuses.
+// Intake divides a server's writers among its loops. It bounds the memory of the long batches of reports that it is
+// reading, and the rate of those that it refuses.
 type Intake struct {
+	loops   []*writeLoop
+	writers atomic.Uint64
+
 	medium, large room
 	commands      budget.Room
 
@@ -48,10 +52,16 @@ type Intake struct {
 	swept  int
 }
 
-// NewIntake returns one server's Intake.
-func NewIntake() *Intake {
-	return &Intake{paused: map[uint64]bucket.Bucket{}}
+// NewIntake returns the Intake of a server whose writes are read by one or more loops.
+func NewIntake(loops ...*poll.Loop) *Intake {
+	in := &Intake{paused: map[uint64]bucket.Bucket{}}
+	for _, loop := range loops {
+		in.loops = append(in.loops, newWriteLoop(loop))
+	}
+	return in
 }
+
+func (in *Intake) nextLoop() *writeLoop { return in.loops[in.writers.Add(1)%uint64(len(in.loops))] }
 
 // AwaitCommand waits until a caller's unanswered commands, with one more of this length, are within what a store may have waiting.
 func (in *Intake) AwaitCommand(ctx context.Context, caller string, length int) (release func(), err error) {

@@ -10,13 +10,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"quarry.example/quarry/internal/transport/poll"
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/region"
 )
 
 func TestLongBatchesWaitForRoomThatAStalledSenderLoses(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		intake, began := NewIntake(), time.Now()
+		intake, began := NewIntake(poll.Main), time.Now()
 		for host := range allRoom / region.MaxMessageBytes {
 			hungUp := make(chan struct{})
 			release, err := (&Sender{From: fmt.Sprint(host, ":1"), Intake: intake, HangUp: func() { close(hungUp) }}).Admit(t.Context(), region.MaxMessageBytes)
@@ -54,7 +55,7 @@ func TestLongBatchesWaitForRoomThatAStalledSenderLoses(t *testing.T) {
 
 func TestAStoresRefusalsPauseAllItsSendersAndNobodyElse(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		intake := NewIntake()
+		intake := NewIntake(poll.Main)
 		pause := func(store uint64) time.Duration {
 			s, began := &Sender{Intake: intake}, time.Now()
 			s.Refused(store, 0)
@@ -85,7 +86,7 @@ func TestASlowLinkTakesOnlyItsShareOfTheRoom(t *testing.T) {
 	} {
 		for _, length := range []int{LargeBytes, 4 * LargeBytes} {
 			synctest.Test(t, func(t *testing.T) {
-				intake, began := NewIntake(), time.Now()
+				intake, began := NewIntake(poll.Main), time.Now()
 				ctx, stop := context.WithCancel(t.Context())
 				defer stop()
 				send := func(f from, carry func()) {

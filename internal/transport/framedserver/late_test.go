@@ -8,13 +8,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"quarry.example/quarry/internal/transport/poll"
 	"quarry.example/quarry/region"
 )
 
 func TestASlowSenderIsCutOffOnlyOnceItsRoomIsWanted(t *testing.T) {
 	for _, waiter := range []string{"a:2", "c:1"} {
 		synctest.Test(t, func(t *testing.T) {
-			intake, cut := NewIntake(), make(chan string, 2)
+			intake, cut := NewIntake(poll.Main), make(chan string, 2)
 			admit := func(from string) (func(), error) {
 				return (&Sender{From: from, Intake: intake, HangUp: func() { cut <- from }}).Admit(t.Context(), region.MaxMessageBytes)
 			}
@@ -38,7 +39,7 @@ func TestASlowSenderIsCutOffOnlyOnceItsRoomIsWanted(t *testing.T) {
 
 func TestSlowSendersOfOneHostTakeTurns(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		intake := NewIntake()
+		intake := NewIntake(poll.Main)
 		for _, from := range []string{"a:1", "a:2", "a:3"} {
 			go func() {
 				near, far := net.Pipe()

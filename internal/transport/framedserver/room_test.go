@@ -10,13 +10,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"quarry.example/quarry/internal/transport/poll"
 	"quarry.example/quarry/region"
 )
 
 func TestAnyNumberOfSlowHostsLeaveRoomForAShorterBatch(t *testing.T) {
 	for _, length := range []int{300 << 10, LargeBytes, 4 << 20, region.MaxMessageBytes} {
 		synctest.Test(t, func(t *testing.T) {
-			intake := NewIntake()
+			intake := NewIntake(poll.Main)
 			ctx, stop := context.WithTimeout(t.Context(), time.Second)
 			defer stop()
 			admit := func(host, length int) (func(), error) {

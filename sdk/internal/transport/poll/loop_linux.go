@@ -18,6 +18,8 @@ const (
 	// A goroutine that spends from one to two reliefPeriods on one sweep is relieved by another, so
 	// a callback that waits holds up only its own socket.
 	reliefPeriod = 4 * time.Millisecond
+	// turnsPerPass take about a cadence. After so many, a long sweep passes on what it has read, as it does at its end.
+	turnsPerPass = 64
 	never        = time.Duration(math.MaxInt64)
 )
 
@@ -147,16 +149,11 @@ func (l *Loop) run(keeper int) {
 			s := l.ready[l.next]
 			l.ready[l.next], l.next, l.done = nil, l.next+1, l.done+1
 			l.giveTurn(s)
-		}
-		for l.keeper == keeper && len(l.timers) > 0 && l.timers[0].at <= l.began {
-			t, _ := heap.Pop(&l.timers).(*Timer)
-			if t.at > 0 {
-				l.done++
+			if l.next%turnsPerPass == 0 {
+				l.fireTimers(keeper, 0)
 			}
-			l.mu.Unlock()
-			t.fire()
-			l.mu.Lock()
 		}
+		l.fireTimers(keeper, l.began)
 		if l.keeper != keeper {
 			return
 		}
@@ -166,6 +163,26 @@ func (l *Loop) run(keeper int) {
 		l.wait()
 		l.beginSweep()
 	}
+}
+
+// fireTimers releases the lock meanwhile. Those of AfterSweep are due by 0.
+func (l *Loop) fireTimers(keeper int, dueBy time.Duration) {
+	for l.keeper == keeper && len(l.timers) > 0 && l.timers[0].at <= dueBy {
+		t, _ := heap.Pop(&l.timers).(*Timer)
+		if t.at > 0 {
+			l.done++
+		}
+		l.mu.Unlock()
+		t.fire()
+		l.mu.Lock()
+	}
+}
+
+// Sibling returns a new loop that is paced as l is.
+func (l *Loop) Sibling() *Loop {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return &Loop{cadence: l.cadence, fullLoad: l.fullLoad}
 }
 
 // Awaited says that the present turn serves a sender which does nothing until it is answered. A rest would only

@@ -22,6 +22,9 @@ var (
 	Background = new(Loop)
 )
 
+// Sibling returns a new loop.
+func (*Loop) Sibling() *Loop { return new(Loop) }
+
 // SetFullLoad does nothing, since this loop never rests.
 func (*Loop) SetFullLoad(float64) {}
 

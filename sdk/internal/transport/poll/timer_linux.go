@@ -48,7 +48,8 @@ func (t *Timer) Stop() {
 	}
 }
 
-// AfterSweep has the function called once at the end of the sweep under way. If there is none, it calls it now.
+// AfterSweep has the function called once at the end of the sweep under way, or within turnsPerPass turns.
+// If there is no sweep, it calls it now.
 func (t *Timer) AfterSweep() {
 	t.loop.mu.Lock()
 	sweeping := t.loop.sweeping
