@@ -48,4 +48,6 @@ func TestAPeerIsNotAddedByHandWhereStoresKeepOneCopy(t *testing.T) {
 	require.Equal(t, exitFailure, code, output)
 	require.Contains(t, output, "keep one copy")
 	require.Contains(t, output, "quarry order move 5 1 2")
+	_, output = run(t, "order", "add-peer", "5", "1")
+	require.Contains(t, output, "is a peer of region 5 already")
 }

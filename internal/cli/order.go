@@ -210,7 +210,7 @@ func (cmd *orderAddPeerCmd) Run(ctx context.Context, env *Env) error {
 	return cmd.add(ctx, env, func(c *client.Client, o *client.Order) error {
 		// The step itself is allowed there, since a move begins with it.
 		status, err := c.SurveyStatus(ctx)
-		if err == nil && status.HasClaims {
+		if err == nil && status.HasClaims && cmd.Store != o.Region.Leader {
 			err = fmt.Errorf("the stores keep one copy of each region, so store %d would get none of its data: to move it there, run `quarry order move %d %d %d`",
 				cmd.Store, o.Region.ID, o.Region.Leader, cmd.Store)
 		}
