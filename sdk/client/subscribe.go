@@ -23,7 +23,8 @@ type SubscribeOptions struct {
 	// Range is the keys to follow. The zero Range is all of them.
 	Range region.Range
 	// After asks for the changes later than it. Zero means now: every write that begins after
-	// Subscribe returns. With Name, zero means the checkpoint, and anything later becomes the checkpoint.
+	// Subscribe returns. With Name, zero means the checkpoint, and anything later becomes the checkpoint,
+	// with Contents once those are consumed.
 	After region.Timestamp
 	// Name resumes a named subscription, which gives the range and the timestamp, and saves its
 	// checkpoint as batches are consumed. SaveSubscription creates one. If it was dropped or has

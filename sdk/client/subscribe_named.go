@@ -58,12 +58,11 @@ func (s *Subscription) resumeNamed() error {
 	if s.options.Peek {
 		return nil
 	}
+	// Contents move the checkpoint only once they are consumed, or the next subscriber would go on without them.
 	if s.options.After > saved.Checkpoint && !s.options.Contents {
 		if err := s.client.CheckResume(s.ctx, saved, s.options.After); err != nil {
 			return err
 		}
-	}
-	if s.options.After > saved.Checkpoint {
 		consumed := NamedSubscription{Name: saved.Name, Range: saved.Range, Checkpoint: s.options.After, FencingToken: saved.FencingToken}
 		if _, err := s.client.RenewSubscription(s.ctx, consumed); err != nil {
 			return err
@@ -118,7 +117,7 @@ func (c *Client) CheckResume(ctx context.Context, saved NamedSubscription, after
 		return err
 	}
 	return refusal.Expired.Because("the subscription %q has had no feed since a restore, so the timestamp %d may be the lost cluster's: "+
-		"start again from the contents, or resume after %d and do without what came before", saved.Name, after, restoredAt)
+		"create it again with the contents, or resume after %d and do without what came before", saved.Name, after, restoredAt)
 }
 
 // ResumeSubscription takes a named subscription over, and returns it with a new FencingToken for
