@@ -37,3 +37,6 @@ Now such a save is refused if it raises the part's checkpoint. Sinks of v0.7.0 t
 
 A change of destination at first left each part at its own checkpoint. With one part stuck, which is a likely reason to change, the new folder lacked the other's contents and changes, though they followed `--after`.
 Now the parts go back to the subscription's checkpoint. That only repeats changes if it is the same destination at a new address. Demanding the highest part's checkpoint would have skipped the stuck part's changes.
+
+The refusal's advice, `--after` the checkpoint, also led into a copied topic that was behind, which then got markers past the changes that it lacked. A change of destination is now refused if the new one has markers, and they end before `--after`.
+A whole copy can be refused too, since markers trail the checkpoint. The way out is the one after a restore: a subscription that is made again continues from the lowest last marker. A spare one is made first, since a drop would let the backlog expire.

@@ -37,7 +37,7 @@ func (f *folder) Check(_ context.Context, source Source) error {
 	f.source.After = 0 // The operator spoke only of the owner at the start.
 	name, err := firstEntry(filepath.Join(f.root, idDir), rand.Text())
 	f.id = destinationID(name)
-	return cmp.Or(err, syncDir(f.root))
+	return cmp.Or(err, syncDir(f.root), source.checkCaughtUp(f.root, f.id, markers[:f.parts()]))
 }
 
 func (f *folder) ID() uint64 { return f.id }

@@ -132,7 +132,7 @@ func (s *Sink) check(ctx context.Context, saved client.NamedSubscription) error 
 	if owesContents := saved.WithContents && s.After <= saved.Checkpoint; !owesContents {
 		source.After = s.After
 	}
-	source.NeedsFreshReaders = saved.WithContents && s.After == 0
+	source.NeedsFreshReaders, source.Destination = saved.WithContents && s.After == 0, saved.Destination
 	for i, part := range saved.Parts {
 		if source.Checkpoints[i] = part.Checkpoint; i > 0 {
 			source.Cuts = append(source.Cuts, part.Range.Start)

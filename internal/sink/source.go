@@ -28,6 +28,8 @@ type Source struct {
 	After region.Timestamp
 	// NeedsFreshReaders says that it owes its contents, which an earlier one's marker would hide, and that the operator has given no word.
 	NeedsFreshReaders bool
+	// Destination is the subscription's: the ID of where its sinks last sent it, if it is odd.
+	Destination uint64
 
 	apart bool
 }
@@ -58,6 +60,17 @@ func (s Source) checkMarked(which string, markers []region.Timestamp) error {
 	if s.After != 0 && slices.Min(markers) == 0 && slices.Max(markers) != 0 {
 		return fmt.Errorf("some %s have no marker, so they may lack what came before --after: "+
 			"leave --after out, and if that is refused too, send to a new destination", which)
+	}
+	return nil
+}
+
+// checkCaughtUp refuses to change over to a destination, with the given ID and last markers, that left off before After.
+func (s Source) checkCaughtUp(destination string, id uint64, markers []region.Timestamp) error {
+	changesOver, lowest := s.Destination%2 == 1 && s.Destination != id, slices.Min(markers)
+	if changesOver && lowest != 0 && lowest < s.After {
+		return fmt.Errorf("%s has markers only up to %d, so it may lack what came between that and --after, as a copy that is behind does: "+
+			"send to a new destination. Or create a spare subscription with --after %[2]d, to keep that history, and only if that works, "+
+			"drop this one, create it again with the same --after, give a sink that too, and drop the spare", destination, lowest)
 	}
 	return nil
 }

@@ -131,3 +131,15 @@ func TestNoSubscriptionSkipsAheadInAHalfMarkedTopic(t *testing.T) {
 	b.markFirst(2, "out", 2)
 	require.Equal(t, 2, b.spread(b.openFor(sink.Source{ID: 2, After: 9}, owner)))
 }
+
+func TestACopyOfATopicThatIsBehindIsNotSkippedAhead(t *testing.T) {
+	b := startWithFive(t)
+	b.markFirst(5, "out", 2)
+	const original = 11
+	_, err := b.openFor(sink.Source{ID: 1, After: 10, Destination: original}, owner)
+	require.ErrorContains(t, err, "may lack what came between")
+	copied, err := b.openFor(sink.Source{ID: 1, After: 9, Destination: original}, owner)
+	require.NoError(t, err)
+	_, err = b.openFor(sink.Source{ID: 1, After: 10, Destination: copied.ID()}, owner)
+	require.NoError(t, err, "the operator may still skip changes at the subscription's own destination")
+}

@@ -102,7 +102,8 @@ func (t *topic) Check(ctx context.Context, source Source) error {
 	if t.keyed, err = t.keyedPartitions(left); err != nil {
 		return err
 	}
-	return source.checkMarked("partitions of the topic "+t.name, t.marks[:t.keyed])
+	keyed := t.marks[:t.keyed]
+	return cmp.Or(source.checkMarked("partitions of the topic "+t.name, keyed), source.checkCaughtUp("the topic "+t.name, t.ID(), keyed))
 }
 
 // mayHideAnEarlierOne says that no record has the subscription's name, though some that are gone may have had it.

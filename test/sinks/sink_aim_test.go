@@ -104,3 +104,28 @@ func TestAStartInTheFutureEndsNoOtherSubscriber(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEarlierDestinationIsGivenNoMarkerPastWhatItMissed(t *testing.T) {
+	t.Parallel()
+	c, _, store := harness.StartFed(t, "", 1)
+	c.Quarry("subscription", "create", "out")
+	var truth []region.Change
+	first := harness.ToFolder(t)
+	for _, to := range []harness.Destination{first, harness.ToFolder(t)} {
+		running := c.StartSink(to, fmt.Sprint("--after=", c.Checkpoint()))
+		to.AwaitMarkers(t, writeBoth(store, &truth))
+		require.NoError(t, running.Cancel())
+		_ = running.Wait()
+		// This fences any save that the killed sink still had on its way.
+		require.NoError(t, harness.ErrorOf(c.Client.ResumeSubscription(t.Context(), "out")))
+	}
+	_, await := c.SinkLog(append(first.Flags, fmt.Sprint("--after=", c.Checkpoint()))...)
+	await("may lack what came between")
+
+	after := fmt.Sprint("--after=", truth[0].Timestamp)
+	c.Quarry("subscription", "create", "spare", after)
+	c.Quarry("subscription", "drop", "out")
+	c.Quarry("subscription", "create", "out", after)
+	c.StartSink(first, after)
+	first.Check(t, first.AwaitMarkers(t, writeBoth(store, &truth)), truth)
+}
