@@ -35,6 +35,10 @@ func TestABackupsRegionIsNoRouteUntilItIsReportedAgain(t *testing.T) {
 		require.True(t, span.IsGap(), "query %d", i)
 		require.Equal(t, i != 1, span.Range.Equal(moved.Range) && span.Epoch.Version == 3, "query %d", i)
 	}
+	// A large lookup is answered by other code.
+	spans, err = c.Client.Lookup(ctx, make([]region.Query, region.MaxBatch))
+	require.NoError(t, err)
+	require.True(t, spans[region.MaxBatch-1].IsGap())
 	conn, err := dial.GRPC(c.Replicas[0].Addr, nil, security.Replica)
 	require.NoError(t, err)
 	defer conn.Close()

@@ -48,6 +48,19 @@ func TestFeedsAreKeptOnlyIfEveryStoreHasInheritedExpirySinceTheBackup(t *testing
 	require.Zero(t, keepFeeds(t, newInheritingLog(t), 1, 2))
 }
 
+func TestGivingUpAStoreThatInheritedNoExpiryBringsNoFeedBack(t *testing.T) {
+	l := newLog(t)
+	l.inheritExpiry(1, 2)
+	l.outlastRetention()
+	l = closedOn(t, l.snapshot(), l.now+time.Hour.Milliseconds())
+	l.inheritExpiry(1, 2)
+	require.NoError(t, l.message(NameStores, &quarryv1.NameStoresRequest{Stores: []uint64{1, 2}, KeepFeeds: true}))
+	require.NoError(t, l.message(RemoveStore, &quarryv1.RemoveStoreRequest{Store: 3, GiveUpKeys: true}))
+	for restoredAt := l.DescribeRetention().GetRestoredAt(); l.DescribeRetention().GetPoint() < restoredAt; l.serve(time.Second) {
+		require.Equal(t, restoredAt, l.DescribeRetention().GetDoubtfulUntil())
+	}
+}
+
 func TestARollKeepsWhatStoresHadDiscardedBeforeTheyInheritedExpiry(t *testing.T) {
 	l := newLog(t)
 	l.outlastRetention()
