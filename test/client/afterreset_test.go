@@ -106,9 +106,12 @@ func TestAResetOfOnePieceLeavesTheOthersReportsInOrder(t *testing.T) {
 		left.Bytes++
 		require.NoError(t, s.reporter.Announce([]region.Report{left, right}, 0))
 		left.Bytes++
-		require.NoError(t, s.heartbeat(left).Err)
-		require.NoError(t, (<-s.answers).Err)
-		require.NoError(t, (<-s.answers).Err)
+		require.NoError(t, s.reporter.Heartbeat(&left, 0))
+		// Otherwise it would wait for others to join it, and the split would be answered first.
+		s.reporter.Flush()
+		for range 3 {
+			require.NoError(t, (<-s.answers).Err)
+		}
 		span, err := s.Locate(t.Context(), []byte("a"))
 		require.NoError(t, err)
 		require.Equal(t, left.Bytes, span.Bytes)
