@@ -116,6 +116,9 @@ func (cmd *surveyCmd) gather(ctx context.Context, c *client.Client, found *clien
 		}
 	} else if found.Vouched {
 		return nil, c.Name(ctx, client.Naming{Unrelated: cmd.Unrelated})
+	} else if len(cmd.Unrelated) > 0 && !found.Claims {
+		// No plan follows, so only a naming can pass it on.
+		return nil, errors.New("in this cluster --unrelated goes with --stores: name the stores again, and add it")
 	}
 	for deadline := time.Now().Add(cmd.Wait); ; {
 		closure, err := c.Closure(ctx)

@@ -173,6 +173,20 @@ func TestTheWordThatAServerIsUnrelatedOutlastsTheLeader(t *testing.T) {
 	require.True(t, isOpen(c))
 }
 
+func TestTheAdviceOnAStrangerThatComesAfterTheNamingLeadsOn(t *testing.T) {
+	t.Parallel()
+	old := startOld(t, harness.Alone)
+	address, store := old.Endpoints()[0], client.Store{ID: 1, Address: "127.0.0.1:1"}
+	c := replace(old)
+	require.NoError(t, c.Client.NameStores(t.Context(), []uint64{1}, false))
+	listenAsAStranger(t, address)
+	require.ErrorContains(t, c.Client.RegisterStore(t.Context(), store), "add --unrelated "+address)
+	c.Refuses("goes with --stores", "survey", "--unrelated", address, "--wait=1s")
+	c.Refuses("until these stores have registered", "survey", "--stores=1", "--yes", "--unrelated", address, "--wait=1s")
+	require.NoError(t, c.Client.RegisterStore(t.Context(), store))
+	require.True(t, isOpen(c))
+}
+
 func TestATimeFloorBesideAStrangerNeedsOnlyTheOperatorsWord(t *testing.T) {
 	t.Parallel()
 	old := startOld(t, harness.Alone)

@@ -71,7 +71,7 @@ func newDraft(view state.SurveyView, answers []plan.Answer, regions *regionmap.M
 }
 
 func summarize(p *plan.Plan) *quarryv1.PlanSummary {
-	summary := &quarryv1.PlanSummary{Id: rand.Uint64(), Kept: uint64(len(p.Kept)), Outranked: uint64(len(p.Outranked)), Lost: uint64(len(p.Grants))}
+	summary := &quarryv1.PlanSummary{Id: rand.Uint64(), Kept: uint64(len(p.Kept)), Outranked: uint64(len(p.Outranked)), Lost: uint64(len(p.Grants)), HeedsPreferred: true}
 	size := 0
 	for _, g := range p.Grants[:min(len(p.Grants), mostLost)] {
 		if size += len(g.Range.Start) + len(g.Range.End); size <= mostLostBytes {

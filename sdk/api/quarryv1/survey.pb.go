@@ -1114,9 +1114,11 @@ type PlanSummary struct {
 	FirstStuck []*StuckKeys `protobuf:"bytes,7,rep,name=first_stuck,json=firstStuck,proto3" json:"first_stuck,omitempty"`
 	// If several stores have copies of some lost keys: which, with what is known of each copy, in words. The plan is not
 	// committed until FinishSurveyRequest.preferred settles them all.
-	Choice        string `protobuf:"bytes,8,opt,name=choice,proto3" json:"choice,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Choice string `protobuf:"bytes,8,opt,name=choice,proto3" json:"choice,omitempty"`
+	// Always set. A leader of v0.7.0 does not set it, and would ignore FinishSurveyRequest.preferred.
+	HeedsPreferred bool `protobuf:"varint,9,opt,name=heeds_preferred,json=heedsPreferred,proto3" json:"heeds_preferred,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PlanSummary) Reset() {
@@ -1203,6 +1205,13 @@ func (x *PlanSummary) GetChoice() string {
 		return x.Choice
 	}
 	return ""
+}
+
+func (x *PlanSummary) GetHeedsPreferred() bool {
+	if x != nil {
+		return x.HeedsPreferred
+	}
+	return false
 }
 
 type StuckKeys struct {
@@ -1656,7 +1665,7 @@ const file_quarry_v1_survey_proto_rawDesc = "" +
 	"\x03due\x18\b \x01(\tR\x03due\x12\x18\n" +
 	"\arefused\x18\t \x03(\x04R\arefused\x123\n" +
 	"\tlast_plan\x18\n" +
-	" \x01(\v2\x16.quarry.v1.PlanSummaryR\blastPlanJ\x04\b\v\x10\x0e\"\xfc\x01\n" +
+	" \x01(\v2\x16.quarry.v1.PlanSummaryR\blastPlanJ\x04\b\v\x10\x0e\"\xa5\x02\n" +
 	"\vPlanSummary\x12\x12\n" +
 	"\x04kept\x18\x01 \x01(\x04R\x04kept\x12\x1c\n" +
 	"\toutranked\x18\x02 \x01(\x04R\toutranked\x12\x12\n" +
@@ -1667,7 +1676,8 @@ const file_quarry_v1_survey_proto_rawDesc = "" +
 	"\x05stuck\x18\x06 \x01(\x04R\x05stuck\x125\n" +
 	"\vfirst_stuck\x18\a \x03(\v2\x14.quarry.v1.StuckKeysR\n" +
 	"firstStuck\x12\x16\n" +
-	"\x06choice\x18\b \x01(\tR\x06choice\"L\n" +
+	"\x06choice\x18\b \x01(\tR\x06choice\x12'\n" +
+	"\x0fheeds_preferred\x18\t \x01(\bR\x0eheedsPreferred\"L\n" +
 	"\tStuckKeys\x12)\n" +
 	"\x05range\x18\x01 \x01(\v2\x13.quarry.v1.KeyRangeR\x05range\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\x04R\x05store\"\x88\x01\n" +
