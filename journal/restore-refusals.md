@@ -27,3 +27,8 @@ A write changes nothing by which spares rank. Three fixes of that rank each left
 - Ranks still order the list, and still decide among claims that are served.
 
 [ZR8](bugs/ZR8.md) stays. It is about two folders of one store, and is already a refusal.
+
+## What a tester changed
+
+- A cluster with a time floor asked twice a second, and so opened as soon as a live old cluster restarted. A replica that has found an old one now leaves the opening to `quarry survey`. That is kept in memory, so a new leader asks once more.
+- A leader of v0.7.0 ignored `--prefer`, and granted another store's copy. A plan now says that its leader heeds it, and the client checks.

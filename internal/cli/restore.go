@@ -105,7 +105,7 @@ func within(path string, folder os.FileInfo) bool {
 type seedFlags struct {
 	Data      string    `required:"" type:"path" placeholder:"FOLDER" help:"Empty data folder for one replica of the new cluster."`
 	IDFloor   *uint64   `name:"id-floor" env:"-" placeholder:"ID" help:"At least the highest region ID that the old cluster ever handed out."`
-	TimeFloor time.Time `env:"-" placeholder:"TIME" help:"Your word that the old cluster handed out no later timestamp, written as 2027-01-31T12:00:00Z. A cluster whose stores give no marks then opens as soon as no old replica answers."`
+	TimeFloor time.Time `env:"-" placeholder:"TIME" help:"Your word that the old cluster handed out no later timestamp, written as 2027-01-31T12:00:00Z. A cluster whose stores give no marks then opens by itself, unless an old replica answers."`
 	KeepFeeds bool      `env:"-" help:"With --time-floor: your word that every store is on its newest data, and was never given up. Feeds may then go on."`
 	Yes       bool      `env:"-" help:"Accept a floor that is far ahead."`
 }

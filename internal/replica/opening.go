@@ -103,12 +103,16 @@ func (s *Server) guardRegistration(ctx context.Context, request *quarryv1.Regist
 	return release, nil
 }
 
-// openIfVouched opens a cluster that waits for no store, once it can.
+// openIfVouched opens a cluster that waits for no store. Once it has found an old replica, it leaves that to the operator,
+// since a later silence may be only a restart.
 func (s *Server) openIfVouched(ctx context.Context) {
 	for wake.Sleep(ctx, vouchedPoll) {
-		if s.state.Closure().GetVouched() {
-			// After a refusal, the next round or the next leader tries again.
-			_, _ = repairService{s}.NameStores(ctx, new(quarryv1.NameStoresRequest))
+		if !s.state.Closure().GetVouched() {
+			continue
+		}
+		_, err := repairService{s}.NameStores(ctx, new(quarryv1.NameStoresRequest))
+		if errors.Is(err, refusal.Invalid) && !errors.Is(err, refusal.ErrUnidentified) {
+			return
 		}
 	}
 }

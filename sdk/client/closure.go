@@ -15,7 +15,7 @@ import (
 type Closure struct {
 	// Claims says that its stores keep claims. It then refuses reports and reads of the map too, and only a survey's plan opens it.
 	Claims bool
-	// Vouched says that it was restored with a time floor, and waits for no store. It opens once no old replica answers.
+	// Vouched says that it was restored with a time floor, and waits for no store. It opens by itself unless an old replica answers, and then needs Name.
 	Vouched bool
 	// Named is how many stores NameStores was given, or 0 before that call. Awaited are those that have yet to register.
 	Named   int

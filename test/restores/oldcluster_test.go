@@ -139,7 +139,9 @@ func TestNoCallOpensARestoreWhileTheOldClusterAnswers(t *testing.T) {
 		b.AwaitAdvice("Stop those for good")
 		b.Refuses("still runs at "+b.old.Addr, "survey", "--unrelated", b.old.Addr)
 		b.old.Kill()
-		require.Eventually(t, func() bool { return isOpen(b.Rig) }, harness.Patience, 20*time.Millisecond)
+		time.Sleep(2 * time.Second)
+		require.False(t, isOpen(b.Rig), "the old cluster may only be restarting")
+		require.Contains(t, b.Quarry("survey"), "The cluster is open")
 		b.HandOut()
 	})
 }

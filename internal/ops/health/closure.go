@@ -45,7 +45,7 @@ func ClosureAdvice(c *client.Closure, registered []client.Store) string {
 	}
 	switch {
 	case c.Vouched:
-		return closed + " while a replica of the old one may be answering. Stop those for good: `quarry survey` says where they are."
+		return closed + " while a replica of the old one may be answering. Stop those for good, and run `quarry survey`, which opens it or says where they are."
 	case c.AheadStore != 0:
 		return fmt.Sprintf(closed+": %s.", stores.AheadAdvice(c.AheadStore, counters.Floors{ID: c.AheadFloors.RegionID, Timestamp: c.AheadFloors.Timestamp}))
 	case len(c.Rivals) == 2:

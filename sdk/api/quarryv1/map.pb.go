@@ -1838,7 +1838,7 @@ type Closure struct {
 	// As the stores were last named.
 	KeepFeeds        bool `protobuf:"varint,10,opt,name=keep_feeds,json=keepFeeds,proto3" json:"keep_feeds,omitempty"`
 	AcceptOldFolders bool `protobuf:"varint,11,opt,name=accept_old_folders,json=acceptOldFolders,proto3" json:"accept_old_folders,omitempty"`
-	// It was restored with a time floor, and waits for no store. The leader opens it once no old replica answers.
+	// It was restored with a time floor, and waits for no store. The leader opens it, or if it finds an old replica, waits for NameStores.
 	Vouched       bool `protobuf:"varint,12,opt,name=vouched,proto3" json:"vouched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
