@@ -105,7 +105,8 @@ func (cmd *surveyCmd) Run(ctx context.Context, env *Env) error {
 
 // gather names a closed cluster's stores, and waits for them to register. It returns nil if that has opened the cluster.
 func (cmd *surveyCmd) gather(ctx context.Context, c *client.Client, found *client.Closure, progress *awaiting) (*client.Closure, error) {
-	if len(cmd.Stores) > 0 {
+	switch {
+	case len(cmd.Stores) > 0:
 		naming := client.Naming{Stores: cmd.Stores, OthersGone: cmd.Yes || cmd.GiveUpKeys, AcceptOldFolders: cmd.AcceptOldFolders, AcceptClusters: cmd.AcceptCluster, Unrelated: cmd.Unrelated}
 		naming.KeepFeeds = *cmp.Or(cmd.KeepFeeds, &found.KeepFeeds) && !cmd.AcceptOldFolders
 		if err := checkLeftOut(ctx, c, naming, found.Gone); err != nil {
@@ -114,9 +115,9 @@ func (cmd *surveyCmd) gather(ctx context.Context, c *client.Client, found *clien
 		if err := c.Name(ctx, naming); err != nil {
 			return nil, err
 		}
-	} else if found.Vouched {
+	case found.Vouched:
 		return nil, c.Name(ctx, client.Naming{Unrelated: cmd.Unrelated})
-	} else if len(cmd.Unrelated) > 0 && !found.Claims {
+	case len(cmd.Unrelated) > 0 && !found.Claims:
 		// No plan follows, so only a naming can pass it on.
 		return nil, errors.New("in this cluster --unrelated goes with --stores: name the stores again, and add it")
 	}
