@@ -50,3 +50,51 @@ consensus simulation 1,108. The nine Raft stores took only 31 s, or about 100 un
 
 They, `TestChaos` and the dashboard of 600 stores now share a shard with no other test. The packages with the longest race jobs have shards of half the size, and the two models go early with them.
 Every `go test` has 30 minutes, through `GOFLAGS`, but for a planted bug's five. None of this has been timed, and no run was made on an idle machine.
+
+## Lanes by kind of job
+
+**Problem.** A run took 18 minutes on 32 idle cores and 44 on busy ones, so it was run late and seldom. The README's command waited for one package of 129 files. And a job that only waits
+held four cores: the known cases of `core` used 92 CPU-seconds in 363 s.
+
+**Chosen.** `test/` is divided by area. Each job has a kind, and each kind has its own lanes, which overlap. Jobs that only compute run ten steps lower on all cores, and so take what the others leave.
+Every job now prints its CPU time.
+
+| Runner, on 16 cores of a busy machine | Result |
+|---|---|
+| Four lanes of four cores, with `test/` divided | Stopped after 1,017 s. Of the race shards it had done little but the consensus simulation's |
+| Lanes by kind | 1,140 s. All 439 jobs passed, with 267 CPU-minutes: 88% of the cores' time, not counting the builds between the jobs |
+
+| Where that went | CPU-minutes |
+|---|---|
+| The consensus simulation under `-race` | 79 |
+| Other race shards | 105 |
+| The README's command | 37 |
+| Planted bugs, and their tests without the bugs | 21 |
+| Upgrades, third parties, known cases, linters and the other modules | 26 |
+
+So the run is now bound by CPU, and 32 cores cannot take less than about nine minutes.
+
+| Change | What it gains by itself |
+|---|---|
+| Jobs are dealt in the order of their packages, not as those are linked. Simulations have shards of four tests | A shard of 746 CPU-seconds had begun at 912 s, and was the last to end. The gain was not timed |
+| Listing a race binary's tests sets `atexit_sleep_ms=0`, and packages are listed side by side | Such a binary sleeps a second as it ends, and a hundred were listed in turn |
+| The two models' own test files are built without the detector | They have no goroutines, and the product's code that they call keeps it. The consensus model took 82 CPU-seconds, as it does in a plain build. It was not timed with the detector |
+| The six searches of `TestNoIDReturnsAtAnOlderVersion` run side by side | Its shard was 153 CPU-seconds, most of them on one thread, and took 489 s at the low priority |
+| `test/ownership` runs at least six tests at once | They wait about 1,000 s in all: 256 s with four at once, and 143 with twelve |
+| The known cases are dealt by bug, five to a job | The longest job of them had taken 363 s |
+| A planted bug's run stops at the first failure | Not timed |
+| A package builds each example once | `test/ownership` had linked one 14 times or more |
+| The simulation's `must` calls `Helper` only on failure | 6% of a plain profile of the seeds |
+
+**What failed.** On eight seeds of the consensus simulation under `-race`, which took 38.7 CPU-seconds, `GOGC=400` took 38.9, one thread 37.6, and leaving the simulator's own code uninstrumented 36.8.
+The profile is flat: the detector's reads and writes are half of it.
+
+**Not chosen.**
+
+- **No pinning at all.** A local cluster that sees enough cores binds its replicas to the first of them, so all clusters would meet there. A lane of eight cores moves them apart.
+- **Starting the tests before `grpcurl` and Debian's programs are there.** The manual's test leaves out a block whose program is missing, so it would check less and not say so.
+- **The consensus simulation with spoiled slices but no detector.** It would save about 70 CPU-minutes, or two minutes of 32 cores, and each of its worlds runs on one goroutine. It would still check less. It is the next thing to try.
+
+`.ci/quick` finds the affected packages with `go list`. Go's test cache would need an earlier run of the base, and does not see the programs that a test builds.
+
+The known cases now run on the shared harness. Those of restores take no `Rig`: it fails a test whose process ends by itself, as a refused store rightly does, and a case would then have gone on failing after its fix.
