@@ -41,9 +41,9 @@ shards() {
   local pattern=${1:?} flag=$2 dirs
   shift 2
   # The first compiles what they share. Both give way to the jobs that are running already.
-  nice -n 5 go list "$flag" -export -test -deps "$@" >/dev/null
+  nice -n 8 go list "$flag" -export -test -deps "$@" >/dev/null
   dirs=$(tested "$flag" "$@")
-  nice -n 5 xargs -r -P "$(nproc)" -n 1 .ci/shards "${built:?}/$flag" "$pattern" "$flag" <<<"$dirs"
+  nice -n 8 xargs -r -P "$(nproc)" -n 1 .ci/shards "${built:?}/$flag" "$pattern" "$flag" <<<"$dirs"
   xargs -I {} cat "$built/$flag/{}/jobs" <<<"$dirs"
 }
 

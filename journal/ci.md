@@ -56,7 +56,7 @@ Every `go test` has 30 minutes, through `GOFLAGS`, but for a planted bug's five.
 **Problem.** A run took 18 minutes on 32 idle cores and 44 on busy ones, so it was run late and seldom. The README's command waited for one package of 129 files. And a job that only waits
 held four cores: the known cases of `core` used 92 CPU-seconds in 363 s.
 
-**Chosen.** `test/` is divided by area. Each job has a kind, and each kind has its own lanes, which overlap. Jobs that only compute run ten steps lower on all cores, and so take what the others leave.
+**Chosen.** `test/` is divided by area. Each job has a kind, and each kind has its own lanes, which overlap. Jobs that only compute run at a much lower priority on all cores, and so take what the others leave.
 Every job now prints its CPU time.
 
 | Runner, on 16 cores of a busy machine | Result |
@@ -86,7 +86,10 @@ So the run is now bound by CPU, and 32 cores cannot take less than about nine mi
 | A package builds each example once | `test/ownership` had linked one 14 times or more |
 | The simulation's `must` calls `Helper` only on failure | 6% of a plain profile of the seeds |
 
-**What failed.** On eight seeds of the consensus simulation under `-race`, which took 38.7 CPU-seconds, `GOGC=400` took 38.9, one thread 37.6, and leaving the simulator's own code uninstrumented 36.8.
+**What failed.** At first three crowding jobs and eight that wait shared 16 cores as equals. `TestCleanStops` needs three cores under `-race`, and then takes 51 s. It got 1.2 and took 123 s, and in the next run,
+beside other work, it got one, and a replica did not catch up in time. Crowding jobs now go first, and both kinds have fewer lanes.
+
+On eight seeds of the consensus simulation under `-race`, which took 38.7 CPU-seconds, `GOGC=400` took 38.9, one thread 37.6, and leaving the simulator's own code uninstrumented 36.8.
 The profile is flat: the detector's reads and writes are half of it.
 
 **Not chosen.**
