@@ -11,6 +11,7 @@ import (
 )
 
 func TestABackupThatFindsNoRoomStopsNoReplica(t *testing.T) {
+	t.Parallel()
 	scenario(t, 3, func(t *testing.T, w *world) {
 		w.run(time.Second)
 		for _, r := range w.replicas {

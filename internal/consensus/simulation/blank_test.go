@@ -47,6 +47,7 @@ func (w *world) vouchIfABlankMachineWaits() {
 }
 
 func TestAfterACrashOfAllOnlyABlankMachineCostsAVouch(t *testing.T) {
+	t.Parallel()
 	withAndWithoutMemberFiles(t, 3, func(t *testing.T, w *world) {
 		w.converge(w.replicas...)
 		emptied := w.replicas[0]
@@ -76,6 +77,7 @@ func (r *replica) trustedGreeting(to uint64) core.Greeting {
 
 // What was sent to the leader while it was frozen is lost, so it wakes as the leader of the old members.
 func TestALeaderThatThawsGivesABlankMachineNoOutdatedID(t *testing.T) {
+	t.Parallel()
 	scenario(t, 3, func(t *testing.T, w *world) {
 		w.converge(w.replicas...)
 		frozen, others := w.leader()
@@ -98,6 +100,7 @@ func TestALeaderThatThawsGivesABlankMachineNoOutdatedID(t *testing.T) {
 }
 
 func TestBlankMachinesBesideARunningMinorityNameTheWayOut(t *testing.T) {
+	t.Parallel()
 	for _, voters := range []int{3, 4} {
 		scenario(t, voters, func(t *testing.T, w *world) {
 			w.converge(w.replicas...)
@@ -114,6 +117,7 @@ func TestBlankMachinesBesideARunningMinorityNameTheWayOut(t *testing.T) {
 
 // The survivor leads no longer, but any change of members would have needed it.
 func TestABlankMachineIsRefilledByTheOtherOfAPair(t *testing.T) {
+	t.Parallel()
 	scenario(t, 2, func(_ *testing.T, w *world) {
 		w.converge(w.replicas...)
 		w.replicas[0].kill()
@@ -124,6 +128,7 @@ func TestABlankMachineIsRefilledByTheOtherOfAPair(t *testing.T) {
 }
 
 func TestABlankMachineCanBeFoundedOnOnceItsClusterHasStopped(t *testing.T) {
+	t.Parallel()
 	scenario(t, 3, func(t *testing.T, w *world) {
 		blank := w.replicas[0]
 		kill(w.replicas...)
@@ -139,6 +144,7 @@ func TestABlankMachineCanBeFoundedOnOnceItsClusterHasStopped(t *testing.T) {
 
 // A copy of a machine from just after the founding may know of no commit, but its cluster is not new.
 func TestAReplicaThatHasHadALeaderCallsItsClusterNewNoLonger(t *testing.T) {
+	t.Parallel()
 	eachSeed(t, func(t *testing.T, seed uint64) {
 		w := newWorld(t, seed, 3)
 		w.awaitServing(w.replicas...)

@@ -56,6 +56,7 @@ func (w *world) slowlyRefill(d time.Duration) (leader, slow *replica) {
 }
 
 func TestASlowRecipientOfASnapshotDoesNotFillTheLeadersDisk(t *testing.T) {
+	t.Parallel()
 	scenario(t, 3, func(_ *testing.T, w *world) {
 		stop := w.load(2 * ms)
 		w.run(time.Second)
@@ -71,6 +72,7 @@ func TestASlowRecipientOfASnapshotDoesNotFillTheLeadersDisk(t *testing.T) {
 }
 
 func TestBackupsAndElectionsLeaveOneSnapshotOnItsWay(t *testing.T) {
+	t.Parallel()
 	scenario(t, 5, func(t *testing.T, w *world) {
 		for w.replicas[0].status().Applied < 400 {
 			w.commit()
@@ -102,6 +104,7 @@ func TestBackupsAndElectionsLeaveOneSnapshotOnItsWay(t *testing.T) {
 }
 
 func TestASnapshotArrivesWhileTermsAndLeadersComeAndGo(t *testing.T) {
+	t.Parallel()
 	for name, disturb := range map[string]func(w *world, slow *replica){
 		"a replica keeps crashing": func(w *world, slow *replica) {
 			_, others := w.leader()
@@ -133,6 +136,7 @@ func TestASnapshotArrivesWhileTermsAndLeadersComeAndGo(t *testing.T) {
 }
 
 func TestAFollowerThatAppliesSlowlyStaysWithinItsDiskAndDelaysNoWrite(t *testing.T) {
+	t.Parallel()
 	scenario(t, 3, func(t *testing.T, w *world) {
 		_, followers := w.leader()
 		slow := followers[0]
@@ -146,6 +150,7 @@ func TestAFollowerThatAppliesSlowlyStaysWithinItsDiskAndDelaysNoWrite(t *testing
 }
 
 func TestWritesGoOnAtThePaceOfAMajorityThatAppliesSlowly(t *testing.T) {
+	t.Parallel()
 	scenario(t, 3, func(t *testing.T, w *world) {
 		leader, followers := w.leader()
 		followers[0].kill()
@@ -166,6 +171,7 @@ func TestWritesGoOnAtThePaceOfAMajorityThatAppliesSlowly(t *testing.T) {
 }
 
 func TestAFollowerCatchesUpFromASlowDiskAndDelaysNoWrite(t *testing.T) {
+	t.Parallel()
 	scenario(t, 3, func(t *testing.T, w *world) {
 		leader, followers := w.leader()
 		behind := followers[0]
@@ -189,6 +195,7 @@ func TestAFollowerCatchesUpFromASlowDiskAndDelaysNoWrite(t *testing.T) {
 }
 
 func TestARestartedFollowerServesOnlyOnceItHasAppliedWhatCameDuringItsReplay(t *testing.T) {
+	t.Parallel()
 	scenario(t, 3, func(t *testing.T, w *world) {
 		leader, followers := w.leader()
 		restarted := followers[0]

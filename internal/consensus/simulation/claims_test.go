@@ -12,6 +12,7 @@ import (
 
 // A greeting from an old disk, or from a replica that has yet to replay its log, names whoever had the address then.
 func TestAnEmptyReplicaGivesUpAnOutdatedID(t *testing.T) {
+	t.Parallel()
 	scenario(t, 3, func(t *testing.T, w *world) {
 		reused := w.replicas[2]
 		outdated := w.replicas[0].trustedGreeting(3)

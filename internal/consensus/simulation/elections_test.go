@@ -29,6 +29,7 @@ func (w *world) electionsDuring(d time.Duration) (count uint64) {
 }
 
 func TestAFullNetworkDoesNotKeepReplacingTheLeader(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		onset      time.Duration
 		leaderOnly bool // the load, and so the congestion, follows the leader
@@ -58,6 +59,7 @@ func TestAFullNetworkDoesNotKeepReplacingTheLeader(t *testing.T) {
 }
 
 func TestAFrozenLeaderIsReplacedOnAFullNetwork(t *testing.T) {
+	t.Parallel()
 	scenario(t, 3, func(t *testing.T, w *world) {
 		w.congest(2*time.Second, everyLink)
 		w.run(settle)
@@ -71,6 +73,7 @@ func TestAFrozenLeaderIsReplacedOnAFullNetwork(t *testing.T) {
 }
 
 func TestAHealthyNetworkReplacesASilentLeaderSooner(t *testing.T) {
+	t.Parallel()
 	for name, past := range map[string]func(w *world){
 		"since the start": func(w *world) { w.run(settle) },
 		"after a full network": func(w *world) {
@@ -102,6 +105,7 @@ func TestAHealthyNetworkReplacesASilentLeaderSooner(t *testing.T) {
 }
 
 func TestBriefOutagesDoNotSlowTheNextElectionForLong(t *testing.T) {
+	t.Parallel()
 	for _, size := range []int{3, 5} {
 		scenario(t, size, func(t *testing.T, w *world) {
 			for range 3 {
@@ -130,6 +134,7 @@ func (w *world) holdUp(r *replica, d time.Duration) {
 }
 
 func TestALeaderThatFreezesRightAfterOtherFailuresIsReplacedPromptly(t *testing.T) {
+	t.Parallel()
 	for name, fail := range map[string]func(w *world, leader, follower *replica, d time.Duration){
 		"frozen leaders":     func(_ *world, r, _ *replica, d time.Duration) { r.pause(d) },
 		"leaders cut off":    func(w *world, r, _ *replica, d time.Duration) { w.holdUp(r, d) },
@@ -153,6 +158,7 @@ func TestALeaderThatFreezesRightAfterOtherFailuresIsReplacedPromptly(t *testing.
 }
 
 func TestANetworkThatKeepsStoppingStopsCausingElections(t *testing.T) {
+	t.Parallel()
 	for _, stop := range []time.Duration{600 * ms, 1500 * ms} {
 		scenario(t, 3, func(t *testing.T, w *world) {
 			w.run(settle)
@@ -171,6 +177,7 @@ func TestANetworkThatKeepsStoppingStopsCausingElections(t *testing.T) {
 
 // What is held up arrives all at once, in any order.
 func TestANetworkThatKeepsStoppingAndReordersStopsCausingElections(t *testing.T) {
+	t.Parallel()
 	for _, stop := range []time.Duration{600 * ms, 1500 * ms} {
 		scenario(t, 3, func(t *testing.T, w *world) {
 			w.run(settle)
@@ -182,6 +189,7 @@ func TestANetworkThatKeepsStoppingAndReordersStopsCausingElections(t *testing.T)
 }
 
 func TestAFollowerThatIsBehindDoesNotHoldUpTheElection(t *testing.T) {
+	t.Parallel()
 	scenario(t, 3, func(t *testing.T, w *world) {
 		w.run(settle)
 		leader, followers := w.leader()
@@ -196,6 +204,7 @@ func TestAFollowerThatIsBehindDoesNotHoldUpTheElection(t *testing.T) {
 }
 
 func TestAStallCausesNoElectionAtTheShortestTimeout(t *testing.T) {
+	t.Parallel()
 	scenario(t, 3, func(t *testing.T, w *world) {
 		leader, _ := w.leader()
 		term := leader.status().Term
@@ -214,6 +223,7 @@ func TestAStallCausesNoElectionAtTheShortestTimeout(t *testing.T) {
 }
 
 func TestALeaderThatIsWritingWhenItHearsOfAFenceLeadsAgainAtOnce(t *testing.T) {
+	t.Parallel()
 	scenario(t, 3, func(t *testing.T, w *world) {
 		leader, followers := w.leader()
 		leaderID := leader.status().ID

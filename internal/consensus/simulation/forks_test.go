@@ -36,6 +36,7 @@ func (w *world) rewriteIdentity(field string, value any, replicas ...*replica) {
 func forkWithID(id int) []map[string]int { return []map[string]int{{"ID": id, "Term": 2}} }
 
 func TestAReplicaThatMissedAForcedRecoveryStopsForGoodAndIsRefilledOnceEmpty(t *testing.T) {
+	t.Parallel()
 	scenario(t, 3, func(t *testing.T, w *world) {
 		absent, forced := w.replicas[0], w.replicas[1:]
 		absent.forked = true
@@ -53,6 +54,7 @@ func TestAReplicaThatMissedAForcedRecoveryStopsForGoodAndIsRefilledOnceEmpty(t *
 }
 
 func TestAnEmptyReplicaLeavesTheSideThatWasGivenUp(t *testing.T) {
+	t.Parallel()
 	scenario(t, 3, func(_ *testing.T, w *world) {
 		emptied := w.replicas[0]
 		lost := w.replicas[1].trustedGreeting(1)
@@ -66,6 +68,7 @@ func TestAnEmptyReplicaLeavesTheSideThatWasGivenUp(t *testing.T) {
 }
 
 func TestAFolderThatWasBeingSetAsideIsRefused(t *testing.T) {
+	t.Parallel()
 	scenario(t, 3, func(t *testing.T, w *world) {
 		w.rewriteIdentity("Aside", map[string]any{"Folder": "set-aside-1", "Successor": forkWithID(finishedFork)}, w.replicas[0])
 		require.ErrorContains(t, w.replicas[0].lastFailure, "move the folder away")
@@ -73,6 +76,7 @@ func TestAFolderThatWasBeingSetAsideIsRefused(t *testing.T) {
 }
 
 func TestAnUnfinishedForcedRecoveryNeverServes(t *testing.T) {
+	t.Parallel()
 	scenario(t, 3, func(t *testing.T, w *world) {
 		w.run(50 * ms)
 		for _, r := range w.replicas {
@@ -85,6 +89,7 @@ func TestAnUnfinishedForcedRecoveryNeverServes(t *testing.T) {
 }
 
 func TestAnUnfinishedForcedRecoveryStopsNobodyElse(t *testing.T) {
+	t.Parallel()
 	scenario(t, 3, func(t *testing.T, w *world) {
 		w.rewriteIdentity("Lineage", forkWithID(unfinishedFork), w.replicas[0])
 		w.run(time.Second)

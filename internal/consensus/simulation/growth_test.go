@@ -49,6 +49,7 @@ func (w *world) writeBallast() {
 
 // A replica that takes long to load its snapshot has applied none of the later changes when it answers.
 func TestRecoveryCountsByTheMembersOfTheLog(t *testing.T) {
+	t.Parallel()
 	scenario(t, 3, func(_ *testing.T, w *world) {
 		w.keepsMemberFiles = true
 		w.writeBallast()
@@ -89,6 +90,7 @@ func (w *world) refillUpTo(r *replica, appends int) {
 }
 
 func TestAHalfRefilledReplicaDoesNotLeadAlone(t *testing.T) {
+	t.Parallel()
 	for _, appends := range []int{0, 5} {
 		t.Run(fmt.Sprint(appends, " appends"), func(t *testing.T) {
 			scenario(t, 1, func(t *testing.T, w *world) {
@@ -112,6 +114,7 @@ func TestAHalfRefilledReplicaDoesNotLeadAlone(t *testing.T) {
 }
 
 func TestAHalfRefilledDiskCountsAsLost(t *testing.T) {
+	t.Parallel()
 	scenario(t, 3, func(t *testing.T, w *world) {
 		w.keepsMemberFiles = true
 		leader, followers := w.leader()
@@ -129,6 +132,7 @@ func TestAHalfRefilledDiskCountsAsLost(t *testing.T) {
 
 // Its members start out empty, but have lost nothing.
 func TestANewClusterSurvivesACrashAtAnyMoment(t *testing.T) {
+	t.Parallel()
 	eachSeed(t, func(t *testing.T, seed uint64) {
 		w := newWorld(t, seed, 3+2*int(seed%2))
 		w.await("a leader", func() bool { return w.findLeader() != nil })

@@ -9,6 +9,7 @@ import (
 
 // Only MemberFileQueue waits here, so a write that succeeds would have frozen a real replica.
 func TestNeitherAStartNorAnAdditionWaitsForAHungMemberFile(t *testing.T) {
+	t.Parallel()
 	scenario(t, 1, func(t *testing.T, w *world) {
 		r, added := w.replicas[0], w.addReplica()
 		w.stopCleanly(r)

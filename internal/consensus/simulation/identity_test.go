@@ -59,6 +59,7 @@ func (r *replica) sealedCopy() *memdisk.Disk {
 }
 
 func TestACopyFromWhenThereWasOneVoterDoesNotServeAlone(t *testing.T) {
+	t.Parallel()
 	withAndWithoutMemberFiles(t, 1, func(t *testing.T, w *world) {
 		first := w.replicas[0]
 		old := first.sealedCopy()
@@ -75,6 +76,7 @@ func TestACopyFromWhenThereWasOneVoterDoesNotServeAlone(t *testing.T) {
 }
 
 func TestALoneVoterThatLacksItsMemberFileWaitsToBeVouchedForOnce(t *testing.T) {
+	t.Parallel()
 	scenario(t, 1, func(t *testing.T, w *world) {
 		r := w.replicas[0]
 		w.stopCleanly(r)
@@ -90,6 +92,7 @@ func TestALoneVoterThatLacksItsMemberFileWaitsToBeVouchedForOnce(t *testing.T) {
 }
 
 func TestALoneVoterThatCannotWriteAMemberFileServes(t *testing.T) {
+	t.Parallel()
 	w := newEmptyWorld(t, 0)
 	r := w.addReplica()
 	r.memberFile.failure = syscall.EROFS
@@ -121,6 +124,7 @@ func (w *world) oldDiskBesideAnOldAddress(ignorant ...*replica) {
 }
 
 func TestAnEmptyProcessAtAnOldAddressCompletesNoOldMembership(t *testing.T) {
+	t.Parallel()
 	withAndWithoutMemberFiles(t, 2, func(_ *testing.T, w *world) { w.oldDiskBesideAnOldAddress() })
 	withAndWithoutMemberFiles(t, 3, func(_ *testing.T, w *world) { w.oldDiskBesideAnOldAddress(w.replicas[2]) })
 }
@@ -131,6 +135,7 @@ func (r *replica) greet(g core.Greeting) (refusal error) {
 }
 
 func TestARemovedOrEmptyReplicaGivesOutNoID(t *testing.T) {
+	t.Parallel()
 	scenario(t, 3, func(t *testing.T, w *world) {
 		removed, emptied := w.replicas[2], w.replicas[0]
 		w.replace(removed)
@@ -143,6 +148,7 @@ func TestARemovedOrEmptyReplicaGivesOutNoID(t *testing.T) {
 }
 
 func TestAnEmptyReplicaLeavesAClusterThatCannotRecover(t *testing.T) {
+	t.Parallel()
 	for _, allCrash := range []bool{false, true} {
 		withAndWithoutMemberFiles(t, 3, func(t *testing.T, w *world) {
 			emptied := w.replicas[0]
@@ -164,6 +170,7 @@ func TestAnEmptyReplicaLeavesAClusterThatCannotRecover(t *testing.T) {
 }
 
 func TestAnEmptiedMemberFoundsNoSecondCluster(t *testing.T) {
+	t.Parallel()
 	scenario(t, 1, func(t *testing.T, w *world) {
 		w.keepsMemberFiles = true
 		first := w.replicas[0]
@@ -181,6 +188,7 @@ func TestAnEmptiedMemberFoundsNoSecondCluster(t *testing.T) {
 }
 
 func TestACopyFromBeforeTheLastStartCannotBeVouchedFor(t *testing.T) {
+	t.Parallel()
 	scenario(t, 3, func(t *testing.T, w *world) {
 		w.keepsMemberFiles = true
 		copied, lagging := w.replicas[1], w.replicas[2]
@@ -198,6 +206,7 @@ func TestACopyFromBeforeTheLastStartCannotBeVouchedFor(t *testing.T) {
 }
 
 func TestAMajorityOfCopiesFromBeforeTheLastStopIsRefused(t *testing.T) {
+	t.Parallel()
 	scenario(t, 3, func(t *testing.T, w *world) {
 		w.keepsMemberFiles = true
 		for _, r := range w.replicas {

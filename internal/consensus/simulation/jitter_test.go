@@ -8,6 +8,7 @@ import (
 )
 
 func TestALeaderHandsOverForFewLossesAmidJitter(t *testing.T) {
+	t.Parallel()
 	scenario(t, 3, func(t *testing.T, w *world) {
 		var lossy *replica
 		mendingAmid(10*ms, 0.01)(w, func(r *replica) bool { return r == lossy })

@@ -38,6 +38,7 @@ func (r *replica) request(command func(*core.Core, func(error))) error {
 }
 
 func TestARemovalDoesNotCountOnAVoterThatJustFailed(t *testing.T) {
+	t.Parallel()
 	forEachSuddenFailure(t, func(t *testing.T, w *world, fail func(r, leader *replica)) {
 		leader, others := w.leader()
 		failed, sound := others[0].status().ID, others[1].status().ID
@@ -51,6 +52,7 @@ func TestARemovalDoesNotCountOnAVoterThatJustFailed(t *testing.T) {
 }
 
 func TestALearnerThatJustFailedGetsNoVote(t *testing.T) {
+	t.Parallel()
 	forEachSuddenFailure(t, func(t *testing.T, w *world, fail func(r, leader *replica)) {
 		learner := w.join(true)
 		id := learner.status().ID
@@ -68,6 +70,7 @@ func TestALearnerThatJustFailedGetsNoVote(t *testing.T) {
 }
 
 func TestWritesDoNotWaitForASuccessorThatJustFailed(t *testing.T) {
+	t.Parallel()
 	forEachSuddenFailure(t, func(t *testing.T, w *world, fail func(r, leader *replica)) {
 		leader, others := w.leader()
 		id := others[0].status().ID
@@ -82,6 +85,7 @@ func TestWritesDoNotWaitForASuccessorThatJustFailed(t *testing.T) {
 }
 
 func TestTheDefaultSuccessorIsNotOneThatJustFailed(t *testing.T) {
+	t.Parallel()
 	forEachSuddenFailure(t, func(t *testing.T, w *world, fail func(r, leader *replica)) {
 		leader, others := w.leader()
 		fail(others[0], leader)
@@ -91,6 +95,7 @@ func TestTheDefaultSuccessorIsNotOneThatJustFailed(t *testing.T) {
 }
 
 func TestALeaderThatAppliesNothingGivesWayToOneThatDoes(t *testing.T) {
+	t.Parallel()
 	for stuck := range 2 {
 		scenario(t, 3, func(t *testing.T, w *world) {
 			leader, others := w.leader()
@@ -108,6 +113,7 @@ func TestALeaderThatAppliesNothingGivesWayToOneThatDoes(t *testing.T) {
 }
 
 func TestALeaderThatIsIdleOrAppliesSlowlyStays(t *testing.T) {
+	t.Parallel()
 	scenario(t, 3, func(t *testing.T, w *world) {
 		leader, _ := w.leader()
 		term := leader.status().Term

@@ -70,6 +70,7 @@ func (r *replica) addVoter(address string) error {
 }
 
 func TestTheOnlyVoterTakesNoOther(t *testing.T) {
+	t.Parallel()
 	scenario(t, 1, func(t *testing.T, w *world) {
 		only, learner := w.replicas[0], w.join(true)
 		for _, address := range []string{w.addReplica().address, learner.address} {
@@ -81,6 +82,7 @@ func TestTheOnlyVoterTakesNoOther(t *testing.T) {
 }
 
 func TestALearnerThatAnEarlierReleaseLeftJoiningTheOnlyVoterGetsNoVote(t *testing.T) {
+	t.Parallel()
 	scenario(t, 1, func(t *testing.T, w *world) {
 		only, learner := w.replicas[0], w.join(true)
 		w.changeAsEarlierRelease(2, pb.ConfChangeAddLearnerNode, func(m *core.Member) { m.Joining = true })
@@ -93,6 +95,7 @@ func TestALearnerThatAnEarlierReleaseLeftJoiningTheOnlyVoterGetsNoVote(t *testin
 }
 
 func TestNeitherOfAPairIsRemovedButEachCanBeReplaced(t *testing.T) {
+	t.Parallel()
 	scenario(t, 2, func(t *testing.T, w *world) {
 		leader, _ := w.leader()
 		pair := slices.Clone(w.replicas)

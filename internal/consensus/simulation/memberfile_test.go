@@ -11,6 +11,7 @@ import (
 )
 
 func TestASlowEmptyReplicaStaysWithTheClusterThatAnswers(t *testing.T) {
+	t.Parallel()
 	scenario(t, 3, func(t *testing.T, w *world) {
 		emptied := w.replicas[0]
 		greeting := w.replicas[1].trustedGreeting(1)
@@ -24,6 +25,7 @@ func TestASlowEmptyReplicaStaysWithTheClusterThatAnswers(t *testing.T) {
 }
 
 func TestAFailedWriteOfTheMemberFileIsReportedAndRepeated(t *testing.T) {
+	t.Parallel()
 	scenario(t, 1, func(t *testing.T, w *world) {
 		w.keepsMemberFiles = true
 		r := w.replicas[0]
@@ -43,6 +45,7 @@ func TestAFailedWriteOfTheMemberFileIsReportedAndRepeated(t *testing.T) {
 }
 
 func TestAHungMemberFileIsReportedAndHoldsUpNoSnapshot(t *testing.T) {
+	t.Parallel()
 	scenario(t, 3, func(t *testing.T, w *world) {
 		r := w.replicas[0]
 		r.memberFile.hangsUntil = w.now + time.Hour
@@ -72,6 +75,7 @@ func (w *world) putBackAfterACrash(replicas ...*replica) {
 }
 
 func TestCopiesOfRunningReplicasAreRefusedAfterACrash(t *testing.T) {
+	t.Parallel()
 	for _, size := range []int{1, 3} {
 		scenario(t, size, func(t *testing.T, w *world) {
 			w.putBackAfterACrash(w.replicas...)
@@ -82,6 +86,7 @@ func TestCopiesOfRunningReplicasAreRefusedAfterACrash(t *testing.T) {
 }
 
 func TestACopyOfARunningReplicaCannotBeVouchedForAfterACrash(t *testing.T) {
+	t.Parallel()
 	scenario(t, 3, func(t *testing.T, w *world) {
 		w.putBackAfterACrash(w.replicas[0])
 		_, err := w.replicas[0].vouch()
@@ -90,6 +95,7 @@ func TestACopyOfARunningReplicaCannotBeVouchedForAfterACrash(t *testing.T) {
 }
 
 func TestTheMemberFileIsWrittenOnceASecondAndOnlyAfterCommits(t *testing.T) {
+	t.Parallel()
 	scenario(t, 3, func(t *testing.T, w *world) {
 		file := &w.replicas[0].memberFile
 		w.run(3 * time.Second)

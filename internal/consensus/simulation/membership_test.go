@@ -52,6 +52,7 @@ func (w *world) replace(old *replica) (added *replica) {
 
 // A replica greets its peers once, and may hear of later members only afterwards.
 func TestAnEmptyReplicaGreetedWithOutdatedMembersRecovers(t *testing.T) {
+	t.Parallel()
 	for name, learner := range map[string]bool{"learner": true, "voter": false} {
 		t.Run(name, func(t *testing.T) {
 			scenario(t, 2, func(t *testing.T, w *world) {
@@ -100,6 +101,7 @@ func TestAnEmptyReplicaGreetedWithOutdatedMembersRecovers(t *testing.T) {
 // A removal can commit with the help of the replica that it removes. If the others
 // that held it then lose their disks, no remaining voter has the writes before it.
 func TestARemovalAndALostDiskCannotEraseACommit(t *testing.T) {
+	t.Parallel()
 	for _, size := range []int{3, 5} {
 		for _, empty := range []bool{true, false} {
 			withAndWithoutMemberFiles(t, size, func(t *testing.T, w *world) {
@@ -162,6 +164,7 @@ func TestARemovalAndALostDiskCannotEraseACommit(t *testing.T) {
 // An addition that is never committed leaves its ID free for another replica. If the first
 // had been told that ID, two processes would share one vote.
 func TestAnAdditionThatFailsGivesOutNoID(t *testing.T) {
+	t.Parallel()
 	scenario(t, 3, func(t *testing.T, w *world) {
 		old, _ := w.leader()
 		w.run(50 * ms)
@@ -183,6 +186,7 @@ func TestAnAdditionThatFailsGivesOutNoID(t *testing.T) {
 }
 
 func TestRepeatingAnAdditionDoesNotStarveThePromotion(t *testing.T) {
+	t.Parallel()
 	scenario(t, 3, func(_ *testing.T, w *world) {
 		leader, _ := w.leader()
 		added := w.addReplica()
@@ -205,6 +209,7 @@ func (w *world) addLearner() {
 }
 
 func TestReplicasThatWereReplacedWhileDownAreToldByAMemberThatHasForgottenThem(t *testing.T) {
+	t.Parallel()
 	scenario(t, 3, func(_ *testing.T, w *world) {
 		a, replaced := w.leader()
 		members := []*replica{a}

@@ -10,6 +10,7 @@ import (
 )
 
 func TestANewMemberGetsNoVoteBeforeItServes(t *testing.T) {
+	t.Parallel()
 	scenario(t, 3, func(t *testing.T, w *world) {
 		leader, others := w.leader()
 		others[0].kill()
@@ -26,6 +27,7 @@ func TestANewMemberGetsNoVoteBeforeItServes(t *testing.T) {
 }
 
 func TestANewMemberGetsItsVoteHoweverLateItAnswers(t *testing.T) {
+	t.Parallel()
 	for name, slow := range map[string]func(w *world, r *replica){
 		"far away": func(w *world, r *replica) {
 			w.network.queues = func(from, _ *replica) time.Duration {

@@ -39,6 +39,7 @@ func (w *world) readInTurn(times int, replicas ...*replica) {
 }
 
 func TestAFollowerOfThreeReadsWithoutHeartbeats(t *testing.T) {
+	t.Parallel()
 	scenario(t, 3, func(_ *testing.T, w *world) {
 		_, followers := w.leader()
 		w.run(50 * ms)
@@ -48,6 +49,7 @@ func TestAFollowerOfThreeReadsWithoutHeartbeats(t *testing.T) {
 }
 
 func TestReadsShareRoundsAmongTheVoters(t *testing.T) {
+	t.Parallel()
 	scenario(t, 5, func(t *testing.T, w *world) {
 		learner := w.join(true)
 		w.converge(w.replicas...)
@@ -62,6 +64,7 @@ func TestReadsShareRoundsAmongTheVoters(t *testing.T) {
 
 // The two are frozen while the rest elect another leader, so neither knows of it.
 func TestAnOldLeaderAndOneWhoFollowsItNeedAMajorityToRead(t *testing.T) {
+	t.Parallel()
 	story := func(t *testing.T, w *world, leader, follower *replica) {
 		w.run(50 * ms)
 		for _, r := range []*replica{leader, follower} {
@@ -102,6 +105,7 @@ func TestAnOldLeaderAndOneWhoFollowsItNeedAMajorityToRead(t *testing.T) {
 
 // Older versions send no term.
 func TestARequestWithoutATermWaitsForARound(t *testing.T) {
+	t.Parallel()
 	scenario(t, 3, func(t *testing.T, w *world) {
 		_, followers := w.leader()
 		w.run(50 * ms)
@@ -122,6 +126,7 @@ func TestARequestWithoutATermWaitsForARound(t *testing.T) {
 }
 
 func TestNoticeOfACommitRidesOnOtherMessages(t *testing.T) {
+	t.Parallel()
 	scenario(t, 3, func(t *testing.T, w *world) {
 		leader, followers := w.leader()
 		w.run(50 * ms)

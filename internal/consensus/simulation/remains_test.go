@@ -11,6 +11,7 @@ import (
 )
 
 func TestAnEmptiedMemberRevivesNoOtherCluster(t *testing.T) {
+	t.Parallel()
 	scenario(t, 3, func(t *testing.T, w *world) {
 		w.keepsMemberFiles = true
 		w.converge(w.replicas...)

@@ -47,6 +47,7 @@ func (w *world) pauseAfter(fault func()) time.Duration {
 }
 
 func TestALaggingFollowerNeverServesTheOldEpoch(t *testing.T) {
+	t.Parallel()
 	scenario(t, 3, func(_ *testing.T, w *world) {
 		leader, followers := w.leader()
 		w.isolate(followers[0])
@@ -59,6 +60,7 @@ func TestALaggingFollowerNeverServesTheOldEpoch(t *testing.T) {
 }
 
 func TestARestoredDiskCatchesUpTwiceUnderOneLeader(t *testing.T) {
+	t.Parallel()
 	scenario(t, 3, func(t *testing.T, w *world) {
 		leader, followers := w.leader()
 		old := followers[0].disk.Copy()
@@ -73,6 +75,7 @@ func TestARestoredDiskCatchesUpTwiceUnderOneLeader(t *testing.T) {
 }
 
 func TestAnOldOrEmptyVoterCannotEraseACommit(t *testing.T) {
+	t.Parallel()
 	for _, empty := range []bool{true, false} {
 		scenario(t, 3, func(t *testing.T, w *world) {
 			b, followers := w.leader()
@@ -98,6 +101,7 @@ func TestAnOldOrEmptyVoterCannotEraseACommit(t *testing.T) {
 // A replica that has been fenced, but has fetched nothing yet, must not elect
 // a log that lacks what it once acknowledged.
 func TestAVoterThatIsCatchingUpKeepsToItsFloor(t *testing.T) {
+	t.Parallel()
 	scenario(t, 3, func(_ *testing.T, w *world) {
 		b, followers := w.leader()
 		a, c := followers[0], followers[1]
@@ -121,6 +125,7 @@ func TestAVoterThatIsCatchingUpKeepsToItsFloor(t *testing.T) {
 // With five replicas, one can recover without hearing from the leader, which
 // still counts what its earlier incarnation acknowledged.
 func TestAnEarlierLifesAcknowledgementStopsCounting(t *testing.T) {
+	t.Parallel()
 	scenario(t, 5, func(t *testing.T, w *world) {
 		leader, f := w.leader()
 		w.run(50 * ms)
@@ -144,6 +149,7 @@ func TestAnEarlierLifesAcknowledgementStopsCounting(t *testing.T) {
 }
 
 func TestAThawedLeaderAnswersFreshOrNotAtAll(t *testing.T) {
+	t.Parallel()
 	scenario(t, 3, func(t *testing.T, w *world) {
 		leader, _ := w.leader()
 		var late []func()
@@ -174,6 +180,7 @@ func TestAThawedLeaderAnswersFreshOrNotAtAll(t *testing.T) {
 }
 
 func TestNothingIsAcknowledgedBeforeAMajorityHasSynced(t *testing.T) {
+	t.Parallel()
 	scenario(t, 3, func(t *testing.T, w *world) {
 		leader, followers := w.leader()
 		w.run(50 * ms)
@@ -194,6 +201,7 @@ func TestNothingIsAcknowledgedBeforeAMajorityHasSynced(t *testing.T) {
 }
 
 func TestALeaderStaysWhenEveryDiskStalls(t *testing.T) {
+	t.Parallel()
 	scenario(t, 3, func(t *testing.T, w *world) {
 		leader, followers := w.leader()
 		leader.diskHangsUntil = w.now + 2*time.Second
@@ -205,6 +213,7 @@ func TestALeaderStaysWhenEveryDiskStalls(t *testing.T) {
 }
 
 func TestALeaderStaysWhenTheOtherDisksStallJustAfterItsOwn(t *testing.T) {
+	t.Parallel()
 	scenario(t, 3, func(t *testing.T, w *world) {
 		leader, followers := w.leader()
 		leader.diskHangsUntil = w.now + 2*time.Second
@@ -217,6 +226,7 @@ func TestALeaderStaysWhenTheOtherDisksStallJustAfterItsOwn(t *testing.T) {
 }
 
 func TestALeaderWithAHungDiskHandsOverWithoutAPause(t *testing.T) {
+	t.Parallel()
 	scenario(t, 3, func(t *testing.T, w *world) {
 		leader, _ := w.leader()
 		require.Less(t, w.pauseAfter(func() { leader.diskHangsUntil = w.now + time.Hour }), 100*ms)
@@ -225,6 +235,7 @@ func TestALeaderWithAHungDiskHandsOverWithoutAPause(t *testing.T) {
 }
 
 func TestALeaderWhoseDiskFailsStops(t *testing.T) {
+	t.Parallel()
 	for _, failure := range []error{syscall.ENOSPC, syscall.EIO} {
 		scenario(t, 3, func(t *testing.T, w *world) {
 			leader, _ := w.leader()
@@ -237,6 +248,7 @@ func TestALeaderWhoseDiskFailsStops(t *testing.T) {
 }
 
 func TestFailoverInSimulatedTime(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		limit time.Duration
 		fault func(w *world, leader, follower *replica)
@@ -261,6 +273,7 @@ func TestFailoverInSimulatedTime(t *testing.T) {
 }
 
 func TestAFollowersRestartLosesNoProposal(t *testing.T) {
+	t.Parallel()
 	scenario(t, 3, func(t *testing.T, w *world) {
 		leader, followers := w.leader()
 		w.run(50 * ms)
@@ -273,6 +286,7 @@ func TestAFollowersRestartLosesNoProposal(t *testing.T) {
 }
 
 func TestShortStallsCauseNoElection(t *testing.T) {
+	t.Parallel()
 	scenario(t, 3, func(t *testing.T, w *world) {
 		leader, _ := w.leader()
 		term := leader.status().Term
@@ -293,6 +307,7 @@ func TestShortStallsCauseNoElection(t *testing.T) {
 }
 
 func TestAMinorityRefusesPromptly(t *testing.T) {
+	t.Parallel()
 	scenario(t, 5, func(t *testing.T, w *world) {
 		leader, followers := w.leader()
 		w.run(50 * ms)
@@ -311,6 +326,7 @@ func TestAMinorityRefusesPromptly(t *testing.T) {
 }
 
 func TestDamageIsRepairedFromPeers(t *testing.T) {
+	t.Parallel()
 	for _, prefix := range []string{"snapshot-", wal.FilePrefix} {
 		scenario(t, 3, func(t *testing.T, w *world) {
 			victim := w.replicas[0]
@@ -324,6 +340,7 @@ func TestDamageIsRepairedFromPeers(t *testing.T) {
 }
 
 func TestALoneReplicaDoesNotServeFromADamagedLog(t *testing.T) {
+	t.Parallel()
 	scenario(t, 1, func(t *testing.T, w *world) {
 		r := w.replicas[0]
 		r.kill()
@@ -349,6 +366,7 @@ func rot(t *testing.T, r *replica, prefix string) {
 }
 
 func TestEveryReplicaIsReplacedUnderLoad(t *testing.T) {
+	t.Parallel()
 	scenario(t, 3, func(t *testing.T, w *world) {
 		stop := w.load(5 * ms)
 		w.run(50 * ms)
@@ -368,6 +386,7 @@ func TestEveryReplicaIsReplacedUnderLoad(t *testing.T) {
 // Each read on the leader costs a round of heartbeats, and the library answers each heartbeat
 // from a follower that it is probing with another batch of entries.
 func TestReadsDoNotFloodAFollowerThatIsBehind(t *testing.T) {
+	t.Parallel()
 	scenario(t, 3, func(t *testing.T, w *world) {
 		leader, followers := w.leader()
 		slow, id := followers[0], followers[0].status().ID
@@ -396,6 +415,7 @@ func TestReadsDoNotFloodAFollowerThatIsBehind(t *testing.T) {
 }
 
 func TestTheLastVoterRestartsWithoutTheOneItRemoved(t *testing.T) {
+	t.Parallel()
 	scenario(t, 2, func(_ *testing.T, w *world) {
 		leader, others := w.leader()
 		w.run(50 * ms)
@@ -409,6 +429,7 @@ func TestTheLastVoterRestartsWithoutTheOneItRemoved(t *testing.T) {
 }
 
 func TestTheLastVoterLearnsOfARemovalFromTheOneItRemoved(t *testing.T) {
+	t.Parallel()
 	scenario(t, 2, func(t *testing.T, w *world) {
 		leader, others := w.leader()
 		w.run(50 * ms)
@@ -423,6 +444,7 @@ func TestTheLastVoterLearnsOfARemovalFromTheOneItRemoved(t *testing.T) {
 }
 
 func TestALeaderThatHearsOfAFenceSecondHandLeadsAgainAtOnce(t *testing.T) {
+	t.Parallel()
 	scenario(t, 3, func(t *testing.T, w *world) {
 		leader, followers := w.leader()
 		leaderID := leader.process.core.View().Leader

@@ -51,6 +51,7 @@ func (w *world) requireCopyRefused(old *memdisk.Disk, a, b, c *replica) {
 }
 
 func TestABareMajorityRestartsCleanlyOneByOne(t *testing.T) {
+	t.Parallel()
 	for _, size := range []int{3, 4, 5} {
 		scenario(t, size, func(_ *testing.T, w *world) {
 			left := w.loseAMinority()
@@ -65,6 +66,7 @@ func TestABareMajorityRestartsCleanlyOneByOne(t *testing.T) {
 }
 
 func TestFourOfFiveComeBackAfterACleanStop(t *testing.T) {
+	t.Parallel()
 	for _, together := range []bool{true, false} {
 		for lost := range 5 {
 			scenario(t, 5, func(_ *testing.T, w *world) {
@@ -86,6 +88,7 @@ func TestFourOfFiveComeBackAfterACleanStop(t *testing.T) {
 }
 
 func TestTheLastTwoOfThreeToStopComeBack(t *testing.T) {
+	t.Parallel()
 	scenario(t, 3, func(_ *testing.T, w *world) {
 		for _, r := range w.replicas {
 			w.stopCleanly(r)
@@ -101,6 +104,7 @@ func TestTheLastTwoOfThreeToStopComeBack(t *testing.T) {
 
 // In each story a later incarnation of a commits with c alone, and a's sealed copy then meets b.
 func TestASealedCopyCannotEraseACommit(t *testing.T) {
+	t.Parallel()
 	for name, meanwhile := range map[string]func(w *world, a, b *replica){
 		"its seal was used":         func(_ *world, a, _ *replica) { a.start() },
 		"it came back empty":        func(_ *world, a, _ *replica) { a.restartEmpty() },
@@ -127,6 +131,7 @@ func TestASealedCopyCannotEraseACommit(t *testing.T) {
 
 // With the witness left out, an incarnation could commit without its knowing, and the seal be believed again.
 func TestASealCountsOnlyWithItsWitness(t *testing.T) {
+	t.Parallel()
 	scenario(t, 3, func(_ *testing.T, w *world) {
 		a, witness, other := w.replicas[0], w.replicas[1], w.replicas[2]
 		w.isolate(other)
@@ -141,6 +146,7 @@ func TestASealCountsOnlyWithItsWitness(t *testing.T) {
 }
 
 func TestASealServesForOneStart(t *testing.T) {
+	t.Parallel()
 	scenario(t, 3, func(t *testing.T, w *world) {
 		w.replicas[0].kill()
 		a := w.replicas[1]

@@ -106,6 +106,7 @@ func longScenario(t *testing.T, name string, story func(t *testing.T, w *world))
 }
 
 func TestEachLeaderThatTurnsSlowHandsOverOnce(t *testing.T) {
+	t.Parallel()
 	for name, fault := range slownesses {
 		t.Run(name, func(t *testing.T) {
 			for _, size := range []int{3, 5} {
@@ -128,6 +129,7 @@ func TestEachLeaderThatTurnsSlowHandsOverOnce(t *testing.T) {
 }
 
 func TestALeaderHandsOverForLossesThatItsRoundTripsDoNotShow(t *testing.T) {
+	t.Parallel()
 	scenario(t, 3, func(t *testing.T, w *world) {
 		var lossy *replica
 		mending(0.05)(w, func(r *replica) bool { return r == lossy })
@@ -143,6 +145,7 @@ func TestALeaderHandsOverForLossesThatItsRoundTripsDoNotShow(t *testing.T) {
 }
 
 func TestALeaderHandsOverForLossesOnANetworkWithJitter(t *testing.T) {
+	t.Parallel()
 	scenario(t, 3, func(t *testing.T, w *world) {
 		var lossy *replica
 		mendingAmid(12*ms, 0.05)(w, func(r *replica) bool { return r == lossy })
@@ -156,6 +159,7 @@ func TestALeaderHandsOverForLossesOnANetworkWithJitter(t *testing.T) {
 }
 
 func TestASlowLeaderPassesOverVotersThatWouldBeNoBetter(t *testing.T) {
+	t.Parallel()
 	scenario(t, 5, func(t *testing.T, w *world) {
 		leader, followers := w.leader()
 		away(15*ms)(w, only(leader, followers[0]))
@@ -203,6 +207,7 @@ func TestTheLeaderStaysForTenMinutesWhenNoVoterIsClearlyQuicker(t *testing.T) {
 }
 
 func TestASlowFollowerCausesNoHandover(t *testing.T) {
+	t.Parallel()
 	for name, fault := range slownesses {
 		story := func(t *testing.T, w *world) {
 			_, followers := w.leader()
@@ -238,6 +243,7 @@ func TestSlownessThatComesOfLeadingCostsOneHandover(t *testing.T) {
 }
 
 func TestOnlyTheSlowVoterSaysSoAndOnlyWhileItIs(t *testing.T) {
+	t.Parallel()
 	for name, fault := range slownesses {
 		t.Run(name, func(t *testing.T) {
 			scenario(t, 3, func(t *testing.T, w *world) {
@@ -260,6 +266,7 @@ func TestOnlyTheSlowVoterSaysSoAndOnlyWhileItIs(t *testing.T) {
 
 // A leader that stops, or is being removed, gives way to the voter with the longest log, which may be a slow one.
 func TestASlowSuccessorGivesTheLastLeaderTimeToLeave(t *testing.T) {
+	t.Parallel()
 	scenario(t, 3, func(t *testing.T, w *world) {
 		leaving, followers := w.leader()
 		slow := followers[0]
@@ -273,6 +280,7 @@ func TestASlowSuccessorGivesTheLastLeaderTimeToLeave(t *testing.T) {
 }
 
 func TestADistantLeaderDoesNotTradePlacesWithSlowDisks(t *testing.T) {
+	t.Parallel()
 	for _, delay := range []time.Duration{300 * ms, 700 * ms} {
 		t.Run(delay.String(), func(t *testing.T) {
 			scenario(t, 3, func(t *testing.T, w *world) {
@@ -288,6 +296,7 @@ func TestADistantLeaderDoesNotTradePlacesWithSlowDisks(t *testing.T) {
 }
 
 func TestADistantVoterIsNotCalledSickForOneStall(t *testing.T) {
+	t.Parallel()
 	scenario(t, 3, func(t *testing.T, w *world) {
 		_, followers := w.leader()
 		far := followers[0]

@@ -101,6 +101,7 @@ func TestSeedsWithAnyFourOfFiveAfterCleanStops(t *testing.T) {
 }
 
 func TestFourOfFiveComeBackThoughTheVotersChangedAfterTheFirstStop(t *testing.T) {
+	t.Parallel()
 	for absent := range 4 {
 		scenario(t, 5, func(_ *testing.T, w *world) {
 			first, replaced, rest := w.replicas[0], w.replicas[1], slices.Clone(w.replicas[2:])
@@ -118,6 +119,7 @@ func TestFourOfFiveComeBackThoughTheVotersChangedAfterTheFirstStop(t *testing.T)
 // d and e stop before a change of voters. They run again and commit with a, and neither b nor f ever hears from them.
 // So b, f and the copies of d and e are four of five that stopped cleanly, for all they know, and lack those commits.
 func TestTwoSealedCopiesFromBeforeAChangeOfVotersCannotEraseACommit(t *testing.T) {
+	t.Parallel()
 	scenario(t, 5, func(_ *testing.T, w *world) {
 		a, b, c, d, e := w.replicas[0], w.replicas[1], w.replicas[2], w.replicas[3], w.replicas[4]
 		w.isolate(b)
@@ -152,6 +154,7 @@ func TestTwoSealedCopiesFromBeforeAChangeOfVotersCannotEraseACommit(t *testing.T
 
 // The leader alone holds the entry that becomes the floor.
 func TestACleanRestartOutlastsTheLeadersDeath(t *testing.T) {
+	t.Parallel()
 	scenario(t, 3, func(_ *testing.T, w *world) {
 		a, others := w.leader()
 		b, c := others[0], others[1]
@@ -175,6 +178,7 @@ func TestACleanRestartOutlastsTheLeadersDeath(t *testing.T) {
 }
 
 func TestACopyOfASealThatWasPassedOnCannotEraseACommit(t *testing.T) {
+	t.Parallel()
 	scenario(t, 3, func(_ *testing.T, w *world) {
 		a, b, c := w.replicas[0], w.replicas[1], w.replicas[2]
 		w.isolate(c)

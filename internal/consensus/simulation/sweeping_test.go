@@ -91,6 +91,7 @@ func (s *sickStore) step() {
 
 // Each replica sweeps at its own pace. All must give the same answers, and end in the same state.
 func TestReplicasAgreeOnANearlyFullMap(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(2 * state.Newest) {
 		version := state.Version1 + state.Version(seed)%state.Newest
 		t.Run(fmt.Sprintf("seed %d, version %d", seed, version), func(t *testing.T) {

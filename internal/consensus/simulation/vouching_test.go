@@ -78,6 +78,7 @@ func (r *replica) crashAndRestart() {
 }
 
 func TestOneIsDeadAndAnotherCrashes(t *testing.T) {
+	t.Parallel()
 	for _, size := range []int{3, 4, 5} {
 		scenario(t, size, func(t *testing.T, w *world) {
 			w.clientsWait = true
@@ -94,6 +95,7 @@ func TestOneIsDeadAndAnotherCrashes(t *testing.T) {
 }
 
 func TestAllLosePowerAndAMinorityNeverReturns(t *testing.T) {
+	t.Parallel()
 	for _, size := range []int{3, 5} {
 		scenario(t, size, func(t *testing.T, w *world) {
 			left := w.loseAMinority()
@@ -106,6 +108,7 @@ func TestAllLosePowerAndAMinorityNeverReturns(t *testing.T) {
 }
 
 func TestFourOfFiveComeBackThoughTheVotersChangedAfterTwoStops(t *testing.T) {
+	t.Parallel()
 	scenario(t, 5, func(t *testing.T, w *world) {
 		a, b, c, d, e := w.replicas[0], w.replicas[1], w.replicas[2], w.replicas[3], w.replicas[4]
 		w.stopAll(false, d, e)
@@ -120,6 +123,7 @@ func TestFourOfFiveComeBackThoughTheVotersChangedAfterTwoStops(t *testing.T) {
 }
 
 func TestAFolderThatWasEmptyOrDamagedCannotBeVouchedFor(t *testing.T) {
+	t.Parallel()
 	for name, spoil := range map[string]func(t *testing.T, w *world, r *replica){
 		"empty":   func(_ *testing.T, w *world, r *replica) { w.keepsMemberFiles = true; r.replaceDisk(memdisk.New()) },
 		"damaged": func(t *testing.T, _ *world, r *replica) { r.replaceDisk(r.disk); rot(t, r, wal.FilePrefix) },
@@ -150,6 +154,7 @@ func TestAFolderThatWasEmptyOrDamagedCannotBeVouchedFor(t *testing.T) {
 }
 
 func TestNoStatementHelpsWhenMostDisksAreEmpty(t *testing.T) {
+	t.Parallel()
 	scenario(t, 3, func(t *testing.T, w *world) {
 		w.keepsMemberFiles = true
 		survivor, emptied := w.leader()
@@ -175,6 +180,7 @@ func TestNoStatementHelpsWhenMostDisksAreEmpty(t *testing.T) {
 }
 
 func TestAWaitingClientRefutesAFalseStatement(t *testing.T) {
+	t.Parallel()
 	scenario(t, 3, func(t *testing.T, w *world) {
 		w.clientsWait = true
 		absent, others := w.leader()
@@ -199,6 +205,7 @@ func TestAWaitingClientRefutesAFalseStatement(t *testing.T) {
 
 // A client may arrive between two commands. No statement may then be left, to take effect when it has gone.
 func TestAWaitingClientWithdrawsEveryStatement(t *testing.T) {
+	t.Parallel()
 	scenario(t, 3, func(t *testing.T, w *world) {
 		absent, others := w.leader()
 		w.run(200 * ms)
@@ -231,6 +238,7 @@ func TestAWaitingClientWithdrawsEveryStatement(t *testing.T) {
 }
 
 func TestAWitnessOfTheLastSealMustAnswerOrHaveCrashed(t *testing.T) {
+	t.Parallel()
 	for _, crashedSince := range []bool{false, true} {
 		scenario(t, 3, func(t *testing.T, w *world) {
 			a, witness, other := w.replicas[0], w.replicas[1], w.replicas[2]
@@ -261,6 +269,7 @@ func TestAWitnessOfTheLastSealMustAnswerOrHaveCrashed(t *testing.T) {
 
 // b would be fenced in a term that only a had saved, and a copy of a's sealed folder could then forget it.
 func TestAStatementCountsForOthersOnlyWithItsWitnessToo(t *testing.T) {
+	t.Parallel()
 	scenario(t, 3, func(t *testing.T, w *world) {
 		a, b, witness := w.replicas[0], w.replicas[1], w.replicas[2]
 		w.run(200 * ms)

@@ -14,6 +14,7 @@ import (
 // This file has what a replica must not wait for in vain.
 
 func TestAChangeThatCanNoLongerCommitHoldsNobodyOut(t *testing.T) {
+	t.Parallel()
 	scenario(t, 5, func(t *testing.T, w *world) {
 		proposer, others := w.leader()
 		logged := false
@@ -34,6 +35,7 @@ func TestAChangeThatCanNoLongerCommitHoldsNobodyOut(t *testing.T) {
 }
 
 func TestRecoveryEndsBesideAVerySlowDisk(t *testing.T) {
+	t.Parallel()
 	const eachSync = 2500 * ms
 	t.Run("all crash", func(t *testing.T) {
 		scenario(t, 3, func(_ *testing.T, w *world) {
@@ -60,6 +62,7 @@ func TestRecoveryEndsBesideAVerySlowDisk(t *testing.T) {
 }
 
 func TestALeaderWhoseSnapshotHangsRefillsAFollower(t *testing.T) {
+	t.Parallel()
 	scenario(t, 3, func(_ *testing.T, w *world) {
 		leader, followers := w.leader()
 		w.run(200 * ms)
