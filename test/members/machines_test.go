@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"fmt"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/consensus"
 	"quarry.example/quarry/server/internal/ops/localcluster"
 	"quarry.example/quarry/server/test/harness"
@@ -29,10 +31,11 @@ func TestAClusterOfOneGrowsOnlyByBeingFoundedAgain(t *testing.T) {
 	harness.Succeeds(t, "recover", one.Replicas[0].DataDir, "--data", harness.FirstReplica(dir))
 	three := harness.StartCluster(t, localcluster.Config{Dir: dir, Replicas: 3, Unpinned: true}).Open()
 	require.Len(t, three.MemberAddresses(), 3)
+	// Until they are reported again, only a scan shows them.
+	spans := harness.WholeMap(t, three.Client)
 	for _, saved := range harness.SampleRegions {
-		span, err := three.Client.Locate(t.Context(), saved.Range.Start)
-		require.NoError(t, err)
-		require.Equal(t, saved.ID, span.ID)
+		isSaved := func(span region.Span) bool { return span.ID == saved.ID && span.Range.Equal(saved.Range) }
+		require.True(t, slices.ContainsFunc(spans, isSaved), "region %d is not in %v", saved.ID, spans)
 	}
 	id, timestamp := three.HandOut()
 	require.Greater(t, id, lastID)
