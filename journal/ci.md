@@ -82,12 +82,15 @@ So the run is now bound by CPU, and 32 cores cannot take less than about nine mi
 | The six searches of `TestNoIDReturnsAtAnOlderVersion` run side by side | Its shard was 153 CPU-seconds, most of them on one thread, and took 489 s at the low priority |
 | `test/ownership` runs at least six tests at once | They wait about 1,000 s in all: 256 s with four at once, and 143 with twelve |
 | The known cases are dealt by bug, five to a job | The longest job of them had taken 363 s |
+| The consensus simulation's tests run side by side, not only each one's seeds | 121 s on eight shared cores, with 427 CPU-seconds. It had taken 227 s on four, and over 600 in a run beside other work |
 | A planted bug's run stops at the first failure | Not timed |
 | A package builds each example once | `test/ownership` had linked one 14 times or more |
 | The simulation's `must` calls `Helper` only on failure | 6% of a plain profile of the seeds |
 
 **What failed.** At first three crowding jobs and eight that wait shared 16 cores as equals. `TestCleanStops` needs three cores under `-race`, and then takes 51 s. It got 1.2 and took 123 s, and in the next run,
 beside other work, it got one, and a replica did not catch up in time. Crowding jobs now go first, and both kinds have fewer lanes.
+
+CI also dropped its `-timeout` when the README did, and that run lost the simulation to Go's ten minutes. It has thirty again.
 
 On eight seeds of the consensus simulation under `-race`, which took 38.7 CPU-seconds, `GOGC=400` took 38.9, one thread 37.6, and leaving the simulator's own code uninstrumented 36.8.
 The profile is flat: the detector's reads and writes are half of it.
