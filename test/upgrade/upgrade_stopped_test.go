@@ -143,6 +143,7 @@ func undoUpgrade(t *testing.T, from earlierRelease) {
 	restartAll(c, current, c.Replicas[1:]...)
 	c.AwaitLeader()
 	c.Refuses("needs every replica to run the new version", "subscription", "retention", "1h")
+	c.Refuses("go back to the earlier release", "member", "remove", "1")
 
 	restartAll(c, released)
 	require.Equal(t, from.version, clusterVersion(c))

@@ -64,7 +64,7 @@ func (s *Service) sharedVersion() state.Version {
 func (s *Service) mayBegin() error {
 	switch status := s.node.Status(); {
 	case !s.state.Blank():
-		return errNotUpgraded
+		return errNoSharedVersion
 	case status.Phase != consensus.Serving || status.Applied < status.Commit:
 		return refusal.Unavailable.Because("the leader is still applying its log")
 	default:
@@ -74,6 +74,9 @@ func (s *Service) mayBegin() error {
 
 var errNotUpgraded = refusal.NotReady.Because("this needs every replica to run the new version of Quarry: `quarry status` shows which do not. " +
 	"Start them on it, with an empty folder if theirs is lost")
+
+// errNoSharedVersion refuses the removal of a member too, so it must name another way to be rid of a dead one.
+var errNoSharedVersion = refusal.NotReady.Because("%s. If one is gone for good, go back to the earlier release and remove it there", refusal.From(errNotUpgraded).Cause)
 
 // Propose sends a short command to the log, if this replica leads. Unless it is refused, to gets exactly one reply.
 func (s *Service) Propose(kind state.Kind, payload []byte, to framedserver.Replier, ticket framedserver.Ticket) error {
