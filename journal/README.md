@@ -24,6 +24,7 @@ says where its figures were taken. The product's own are in [performance.md](../
 |---|---|
 | [timestamps.md](timestamps.md) | Timestamps from a saved window, behind a read barrier |
 | [lookup-waits.md](lookup-waits.md) | Each wait of a lookup, and rests that follow the load |
+| [serial-stages.md](serial-stages.md) | Measuring each step of a write, and a reading loop that lateness does not slow |
 | [bad-day.md](bad-day.md) | Where heartbeats wait in takeovers and crowds |
 | [placement-rules.md](placement-rules.md) | Rules, cordons, the planners' lease, and repairs that take turns |
 | [hot-spots.md](hot-spots.md) | Sampling load, cooling stores, and counting regions at risk |
@@ -114,6 +115,7 @@ says where its figures were taken. The product's own are in [performance.md](../
 | Refusing in place of guessing | |
 |---|---|
 | [older-programs.md](older-programs.md) | Three rules in place of the code that ran beside older programs |
+| [restore-refusals.md](restore-refusals.md) | Why a restore stays closed beside the old cluster, and why the operator picks among copies |
 | [jumps.md](jumps.md) | Only the operator makes the counters jump |
 | [unconfirmed-routes.md](unconfirmed-routes.md) | Why a backup's regions are gaps to lookups |
 | [fault-model.md](fault-model.md) | Which losses cannot be avoided, and which could |
