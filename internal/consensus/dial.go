@@ -99,6 +99,12 @@ func (n *Node) helloTo(l *link, p purpose) (hello, bool) {
 	return h, h.To != h.From
 }
 
+func (n *Node) greeting(to uint64) core.Greeting {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.core.Greeting(to)
+}
+
 // connect dials a replica and does the handshake. The connection ends with ctx.
 func (n *Node) connect(ctx context.Context, address string, h hello, timeout time.Duration) (*peerConn, reply, error) {
 	dialCtx, cancel := context.WithTimeout(ctx, helloTimeout)
@@ -108,6 +114,10 @@ func (n *Node) connect(ctx context.Context, address string, h hello, timeout tim
 		return nil, reply{}, err
 	}
 	c := newPeerConn(ctx, conn)
+	if h.Purpose == forMessages || h.Purpose == forSnapshot {
+		// A blank machine counts from its first greeting, so none may be from before the machine was there.
+		h.Greeting = n.greeting(h.To)
+	}
 	h.Version, h.Newest = protocolVersion, n.config.NewestVersion
 	var r reply
 	err = c.say(opHello, h)
