@@ -96,6 +96,7 @@ func (f *heldMemberFile) hold() error {
 		return cmp.Or(err, errShared)
 	}
 	f.lock.Store(lock)
+	disk.RemoveUnfinished(path)
 	return nil
 }
 

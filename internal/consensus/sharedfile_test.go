@@ -6,7 +6,9 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/google/renameio/v2"
 	"github.com/stretchr/testify/require"
 )
 
@@ -52,4 +54,28 @@ func TestAMemberFileWhoseFolderComesLateGoesToOneReplica(t *testing.T) {
 		first, second := both[0].node.Status().MemberFileTrouble, both[1].node.Status().MemberFileTrouble
 		return (first == nil) != (second == nil) && strings.Contains(errors.Join(first, second).Error(), "another replica uses it")
 	})
+}
+
+func TestAStartRemovesWhatKilledWritesOfItsMemberFileLeft(t *testing.T) {
+	t.Parallel()
+	r, folder := newReplica(t), t.TempDir()
+	r.config.MemberFile = filepath.Join(folder, "member")
+	unfinished, err := renameio.NewPendingFile(r.config.MemberFile, renameio.WithTempDir(folder))
+	require.NoError(t, err)
+	require.NoError(t, unfinished.Close())
+	others := []string{".member", ".member.swp", ".member2.lock", "member2", "7"}
+	for _, name := range others {
+		require.NoError(t, os.WriteFile(filepath.Join(folder, name), nil, 0o600))
+	}
+	for _, name := range append(others, filepath.Base(unfinished.Name())) {
+		require.NoError(t, os.Chtimes(filepath.Join(folder, name), time.Time{}, time.Now().Add(-time.Hour)))
+	}
+	neighbours, err := renameio.NewPendingFile(r.config.MemberFile+"2", renameio.WithTempDir(folder))
+	require.NoError(t, err)
+	r.start()
+	require.NoError(t, neighbours.CloseAtomicallyReplace())
+	require.NoFileExists(t, unfinished.Name())
+	for _, name := range others {
+		require.FileExists(t, filepath.Join(folder, name))
+	}
 }

@@ -6,6 +6,9 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
+	"strings"
+	"time"
 
 	"github.com/google/renameio/v2"
 )
@@ -47,6 +50,22 @@ func WriteFile(path string, data []byte, mode fs.FileMode) error {
 		return err
 	}
 	return SyncDir(dir)
+}
+
+// RemoveUnfinished removes, as far as it can, what writes of path by killed processes have left. It spares
+// files of the last minute, since a write of a longer name that ends in digits may be using one.
+func RemoveUnfinished(path string) {
+	dir, name := filepath.Split(path)
+	unfinished := regexp.MustCompile(`^\.` + regexp.QuoteMeta(strings.ToValidUTF8(name, "")) + `\d{10,}$`)
+	entries, _ := os.ReadDir(dir)
+	for _, entry := range entries {
+		if !unfinished.MatchString(entry.Name()) {
+			continue
+		}
+		if info, err := entry.Info(); err == nil && time.Since(info.ModTime()) > time.Minute {
+			_ = os.Remove(filepath.Join(dir, entry.Name()))
+		}
+	}
 }
 
 // FollowLinks returns the file that writing to path would reach, which need not exist. Renaming onto a link replaces the link.
