@@ -70,7 +70,7 @@ func (seen Observation) Problems() []Problem {
 	}
 	if refused := seen.Survey.Refused; len(refused) > 0 {
 		problems = append(problems, Map.problem("The map keeps refusing regions that these stores own, so routers cannot find their keys: %s. Their logs give the keys and the cause. "+
-			"Mend or stop any store that has sent a wrong report, and run `quarry reset-range --all`, or give it only those keys.", StoreList(refused)))
+			"If that is a release which is too old, only upgrade that store. Otherwise mend or stop any store that has sent a wrong report, and run `quarry reset-range --all`, or give it only those keys.", StoreList(refused)))
 	}
 	if len(seen.RemovedLeaders) > 0 && seen.Survey.Due == "" {
 		problems = append(problems, Map.problem("Store %d has been removed, and no store serves the regions that it led. "+

@@ -52,7 +52,10 @@ func TestEachFailureIsNamedOnceAndBlamedOnItsCause(t *testing.T) {
 			"is slow: it takes 12.0 ms": func(o *Observation) { o.Replicas[1].Status.Slowness = &quarryv1.Slowness{WaitMicros: 12_000} },
 			"serves, but":               func(o *Observation) { o.Replicas[1].Status.Unreachable = []uint64{3} },
 		},
-		Map: {"has a gap": func(o *Observation) { o.Replicas[0].Status.Gaps = 1 }},
+		Map: {
+			"has a gap":               func(o *Observation) { o.Replicas[0].Status.Gaps = 1 },
+			"only upgrade that store": func(o *Observation) { o.Survey.Refused = []uint64{7} },
+		},
 		Stores: {
 			"No store has reported for 4s":                          func(o *Observation) { o.Stores[0].Silence = 4 * time.Second },
 			"1 of 3 stores, starting with store 8":                  func(o *Observation) { o.Stores[1].Silence = time.Minute },
