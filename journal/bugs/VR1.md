@@ -6,4 +6,4 @@
 - **Fix.** A rule of several peers is refused where all stores keep claims. One that is saved all the same, or before the stores came, is unmet for status, `rule list` and the planner, which name the cause.
 - **Cost.** None.
 - **By hand.** `quarry order add-peer` is refused there too, and names `order move`. Refusing the step in the replicas was rejected: a program may give a move's steps as separate orders, and `storetest` does, to stop a node between two. The API's comment says what the step means there.
-- **Tests.** `TestARuleOfSeveralPeersIsRefusedWhereStoresKeepOneCopy`, `TestAPeerIsNotAddedByHandWhereStoresKeepOneCopy`.
+- **Tests.** `TestARuleOfSeveralPeersIsRefusedWhereStoresKeepOneCopy`, `TestAPeerIsNotAddedByHandWhereStoresKeepOneCopy`, `TestAPeerThatIsAddedByHandToRaftStoresGetsACopy`.
