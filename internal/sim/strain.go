@@ -12,11 +12,15 @@ import (
 // strains gathers what the replicas and this machine say of each second, by Unix time.
 type strains struct {
 	seconds map[int64]*report.Strain
+	// followed has the last second in which each replica was seen not to lead.
+	followed map[uint64]int64
 	// stolen is the machine's total at the last look, or negative before the first.
 	stolen time.Duration
 }
 
-func newStrains() strains { return strains{seconds: map[int64]*report.Strain{}, stolen: -1} }
+func newStrains() strains {
+	return strains{seconds: map[int64]*report.Strain{}, followed: map[uint64]int64{}, stolen: -1}
+}
 
 func (s *strains) at(unix int64) *report.Strain {
 	if s.seconds[unix] == nil {
@@ -31,10 +35,14 @@ func (s *strains) noteStatus(status *quarryv1.StatusResponse) {
 		s.at(sync.GetUnixSeconds()).Include(&report.Strain{SlowestSync: micros(sync.GetMicros())})
 	}
 	if status.GetLeader() != status.GetId() {
+		s.followed[status.GetId()] = time.Now().Unix()
 		return
 	}
 	for _, stage := range status.GetStages() {
 		for _, second := range stage.GetSeconds() {
+			if second.GetUnixSeconds() < s.followed[status.GetId()] {
+				continue // A new leader's history goes back to when it followed.
+			}
 			figures := report.Stage{Busy: micros(second.GetBusyMicros()).Seconds(), SlowestMS: report.Millis(micros(second.GetSlowestMicros()))}
 			s.at(second.GetUnixSeconds()).Include(&report.Strain{Stages: map[string]report.Stage{stage.GetName(): figures}})
 		}

@@ -95,6 +95,7 @@ func (w *watcher) finish() {
 				continue
 			}
 			result.Stolen += strain.Stolen
+			result.StrainBySecond = append(result.StrainBySecond, *strain)
 			for step := schedule.StepOf(max(from, schedule.Load.From)); step <= schedule.StepOf(from+time.Second-1); step++ {
 				worst := result.Strains[step]
 				worst.Include(strain)

@@ -106,7 +106,7 @@ func measureReplica(m *meter, s *quarryv1.StatusResponse) {
 }
 
 func measureStages(m *meter, stages []*quarryv1.Stage) {
-	busy := prometheus.NewDesc(metricPrefix+"stage_busy_seconds_total", "Time that a step of the writes' path has worked. Its rate should stay under 0.5.", []string{"stage"}, nil)
+	busy := prometheus.NewDesc(metricPrefix+"stage_busy_seconds_total", "Time that a step of the writes' path has worked. Its rate should stay under 0.5, except for the log and snapshots.", []string{"stage"}, nil)
 	for _, stage := range stages {
 		var slowest int64
 		for _, second := range stage.GetSeconds() {

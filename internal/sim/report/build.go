@@ -27,6 +27,8 @@ type Run struct {
 	// Strains has, by step, the worst of the seconds that it touches. Stolen is the sum of the load's seconds.
 	Strains map[int]Strain
 	Stolen  time.Duration
+	// StrainBySecond has each of the load's seconds once, in any order.
+	StrainBySecond []Strain
 	// SizeExactAfter is the longest that size answers stayed wrong in any quiesce, and Drain how
 	// long the subscribers took to drain. Either may be measure.Never.
 	SizeExactAfter, Drain time.Duration
@@ -68,7 +70,7 @@ func (r *Run) Report() *Report {
 	} {
 		report.Checked[counter] = counts[counter]
 	}
-	report.Stages = stagesOf(report.Series)
+	report.Stages = stagesOf(r.StrainBySecond)
 	r.addLoad(report)
 	if late := max(report.Lateness.StoresP99MS, report.Lateness.RoutersP99MS); late > Millis(maxLateness) {
 		report.VoidReasons = append(report.VoidReasons, fmt.Sprintf("the simulator's own p99 lateness was %.2f ms, past %v", late, maxLateness))

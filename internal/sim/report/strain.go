@@ -44,11 +44,12 @@ func (s *Strain) Include(other *Strain) {
 }
 
 // stagesOf returns each stage's mean busy share, and its slowest piece of work.
-func stagesOf(series []Step) map[string]Stage {
+// It cannot go by steps, each of which has the worst of two seconds.
+func stagesOf(seconds []Strain) map[string]Stage {
 	all := map[string]Stage{}
-	for _, step := range series {
-		for name, stage := range step.Stages {
-			all[name] = Stage{Busy: all[name].Busy + stage.Busy/float64(len(series)), SlowestMS: max(all[name].SlowestMS, stage.SlowestMS)}
+	for _, second := range seconds {
+		for name, stage := range second.Stages {
+			all[name] = Stage{Busy: all[name].Busy + stage.Busy/float64(len(seconds)), SlowestMS: max(all[name].SlowestMS, stage.SlowestMS)}
 		}
 	}
 	return all

@@ -14,7 +14,7 @@ func TestASlowStepNamesWhereItsTimeWent(t *testing.T) {
 		{FromS: 0, HeartbeatP99MS: 19, Stages: calm},
 		{FromS: 1, HeartbeatP99MS: 45, LatenessP99MS: 1.5, SlowestSyncMS: 4, StolenCoreS: 0.25, Stages: held},
 	}}
-	r.Stages = stagesOf(r.Series)
+	r.Stages = stagesOf([]Strain{{Stages: calm}, {Stages: held}})
 	var text strings.Builder
 	r.writeStrain(&text)
 	require.Contains(t, text.String(), "apply\t50%\t41\nread-1\t40%\t3\n")
