@@ -11,3 +11,11 @@
 **Cost.** A store without counters waits a round trip if it reports one region twice within that time.
 
 **Tests.** `TestAResetOfOnePieceLeavesTheOthersReportsInOrder` and `TestAReportWithNoCounterWaitsForTheAnswerToItsRegionsLast`. One row of the latter had expected two messages in flight. `TestAReporterSendsNothingBehindASplitThatUsesUpItsCredit` now gives its pieces a counter, so that only credit holds its second message back.
+
+## Within one message
+
+A model acting as a tester then gave random reports to a real replica, while resetting one piece's keys again and again. The other piece kept an old size in several of 600 rounds. The split and the later report had queued behind another message, and so shared the next.
+
+A message now ends before it would report again, with no counter and at the same epoch and term, a piece of one of its own splits. The same trial then passed 2,400 rounds. Ending it at every repeated region was rejected: reports without a counter cannot stand for one another, so a store that gave more than one a round trip would fall behind for good.
+
+**Test.** `TestAReportWithNoCounterSharesNoMessageWithItsSplit`.

@@ -305,7 +305,7 @@ func (r *Reporter) sendable() []queued {
 	case open > 0 && r.lane.troubled.Load():
 		return nil
 	case next&awaited == 0 && (open < maxFrames || next == announcements), fills && !late && open < maxFrames:
-		return r.backlog.peek()
+		return beforeRepeatedPiece(r.backlog.peek())
 	default:
 		return nil
 	}

@@ -49,13 +49,17 @@ func (f *frame) encode() []byte {
 	return f.body
 }
 
+// tenure is what orders reports that have no counter. Of two with the same, the last to be saved counts.
+type tenure struct {
+	id, term uint64
+	epoch    region.Epoch
+}
+
+func (q *queued) tenure() tenure { return tenure{q.ID, q.Term, q.Epoch} }
+
 // atRiskFrom returns a test for the reports that one in next must not overtake, or nil if there can be none. A measured report
 // would be outdated by an unmeasured one, and its size lost. A heartbeat at counter 0 would be saved over an announcement of the same epoch and term.
 func atRiskFrom(next []queued) func(queued) bool {
-	type tenure struct {
-		id, term uint64
-		epoch    region.Epoch
-	}
 	var unmeasured []uint64
 	var uncounted map[tenure]bool
 	for i := range next {
@@ -67,7 +71,7 @@ func atRiskFrom(next []queued) func(queued) bool {
 			if uncounted == nil {
 				uncounted = map[tenure]bool{}
 			}
-			uncounted[tenure{q.ID, q.Term, q.Epoch}] = true
+			uncounted[q.tenure()] = true
 		}
 	}
 	if unmeasured == nil && uncounted == nil {
@@ -76,7 +80,7 @@ func atRiskFrom(next []queued) func(queued) bool {
 	ids, tenures := slices.Sorted(slices.Values(unmeasured)), uncounted
 	return func(q queued) bool {
 		_, found := slices.BinarySearch(ids, q.ID)
-		return found && !q.Unmeasured || q.Short && tenures[tenure{q.ID, q.Term, q.Epoch}]
+		return found && !q.Unmeasured || q.Short && tenures[q.tenure()]
 	}
 }
 
@@ -96,6 +100,22 @@ func couldPass(next []queued, sent []*frame) bool {
 			return found
 		})
 	})
+}
+
+// beforeRepeatedPiece ends a message before it reports again, with no counter, a piece of one of its own splits or merges. That
+// is asked for again whole if any piece's keys were reset, and would then be saved over the later report.
+func beforeRepeatedPiece(next []queued) []queued {
+	pieces := map[tenure]bool{}
+	for i := range next {
+		switch q := &next[i]; {
+		case q.Counter > 0:
+		case pieces[q.tenure()]:
+			return next[:i-int(q.piece)]
+		case q.inGroup:
+			pieces[q.tenure()] = true
+		}
+	}
+	return next
 }
 
 func (f *frame) fill(r *Reporter, reports []queued, seen uint64, atRisk func(queued) bool) {

@@ -36,6 +36,43 @@ func TestAReportWithNoCounterWaitsForTheAnswerToItsRegionsLast(t *testing.T) {
 	}
 }
 
+func TestAReportWithNoCounterSharesNoMessageWithItsSplit(t *testing.T) {
+	left, right := wholeMap(0), wholeMap(0)
+	left.Range.End, right.Range.Start, right.ID = []byte("m"), []byte("m"), 2
+	counted, newer, other := right, right, right
+	counted.Counter, newer.Epoch.Version, other.ID = 1, 2, 3
+	split := func(pieces ...region.Report) (reports []queued) {
+		for i := range pieces {
+			reports = append(reports, queued{Report: pieces[i], piece: int32(i), inGroup: true})
+		}
+		return reports
+	}
+	otherLeft := left
+	otherLeft.ID = 4
+	for name, test := range map[string]struct {
+		later []queued
+		sent  int
+	}{
+		"a piece":                {[]queued{{Report: other}, {Report: right}}, 3},
+		"a group with a piece":   {split(otherLeft, right), 2},
+		"a piece with a counter": {[]queued{{Report: counted}}, 3},
+		"a later epoch":          {[]queued{{Report: newer}}, 3},
+		"another region twice":   {[]queued{{Report: other}, {Report: other}}, 4},
+	} {
+		r := settledClient(t, 1).NewReporter(ReporterConfig{})
+		r.mu.Lock()
+		for _, q := range append(split(left, right), test.later...) {
+			r.backlog.add(&q)
+		}
+		r.mu.Unlock()
+		r.Flush()
+		r.mu.Lock()
+		sent := r.sent
+		r.mu.Unlock()
+		require.Equal(t, test.sent, sent, name)
+	}
+}
+
 func TestAFirstReportGivesAPosition(t *testing.T) {
 	r := settledClient(t, 1).NewReporter(ReporterConfig{})
 	require.NoError(t, r.Announce([]region.Report{wholeMap(1)}, 0))
