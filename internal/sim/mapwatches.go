@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"context"
 	"sync"
 	"time"
 
@@ -11,8 +10,7 @@ import (
 	"quarry.example/quarry/server/internal/sim/truth"
 )
 
-// staleForGood is how long after the map's last change a watch or a route cache may still be behind. The time in
-// which the coordinator stands still, or waits for a plain lookup, does not count: a watch cannot be quicker than those.
+// staleForGood is how long after the map's last change a watch or a route cache may still be behind.
 const staleForGood = 15 * time.Second
 
 // startWatches has the coordinator itself run the map watches and route caches: it has the history
@@ -55,10 +53,7 @@ func (c *checker) checkWatches() {
 		}
 	})
 	since := c.clock.Now()
-	ctx, cancel := context.WithTimeout(c.ctx, readyWait)
-	defer cancel()
-	for settled, looks := false, staleForGood/roundPeriod; !settled && looks > 0 && c.sleepUntil(ctx, c.clock.Now()+roundPeriod); looks-- {
-		_, _ = c.client.Locate(ctx, nil) // Only the time that it takes matters.
+	for settled := false; !settled && c.clock.Now() < since+staleForGood && c.sleepUntil(c.ctx, c.clock.Now()+roundPeriod); {
 		c.locked(func() { settled = c.watches.Settled(position, since) })
 	}
 	c.locked(func() { c.watches.Finish(position, since, c.slack(), c.sheet) })
