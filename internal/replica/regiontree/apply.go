@@ -70,16 +70,17 @@ func (t *Tree) apply(r *region.Report, own uint32) ruling {
 func (t *Tree) update(r *region.Report, slot uint32) {
 	held := t.records.Edit(slot)
 	t.refund(held)
-	if r.Epoch.ConfVer != held.confVer || r.Term != held.term || r.Leader != t.leaderOf(held) {
+	switch {
+	case r.Epoch.ConfVer != held.confVer || r.Term != held.term || r.Leader != t.leaderOf(held):
 		t.noteSuccessor(r, slot)
 		from, to := t.handOver(held, t.stores.number(r.Leader))
 		lower(&from.claim, held.price()*bit(from != to))
 		to.claim += held.price() * bit(from != to)
 		t.route(r, held)
-	} else if (r.Roles != nil || held.hasRoles()) && !t.sameRoles(r, held) {
+	case (r.Roles != nil || held.hasRoles()) && !t.sameRoles(r, held):
 		t.seat(held, t.peersOf(held), r.Leader, r.Roles)
 		t.rerouted = append(t.rerouted, r.ID)
-	} else if held.unconfirmed() {
+	case held.unconfirmed():
 		// Watchers have known its keys as a gap.
 		t.rerouted = append(t.rerouted, r.ID)
 	}
