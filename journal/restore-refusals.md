@@ -4,7 +4,7 @@
 
 Up to v0.7.0 the Go client asked the old replicas, and refused only if keys were made anew or the old cluster had removed a store. That let a backup be tried out beside the live cluster. It also let the live cluster give a store up *afterwards*, and on real processes both then confirmed writes to one key. A store that spoke plain gRPC asked nobody ([NR7](bugs/NR7.md)).
 
-Now the leader asks before it logs any command that can open a cluster: a naming, a registration, a removal or a plan. It asks too before it lets a late store in. Nothing about the search is in the log, so stored logs replay as before, and a new leader has nothing to take over.
+Now the leader asks before it logs any command that can open a cluster: a naming, a registration, a removal or a plan. It asks too before it lets a late store in. Those commands are applied as before, so stored logs replay unchanged.
 
 | Option | Verdict |
 |---|---|
@@ -30,5 +30,5 @@ A write changes nothing by which spares rank. Three fixes of that rank each left
 
 ## What a tester changed
 
-- A cluster with a time floor asked twice a second, and so opened as soon as a live old cluster restarted. A replica that has found an old one now leaves the opening to `quarry survey`. That is kept in memory, so a new leader asks once more.
+- A cluster with a time floor asked twice a second, and so opened as soon as a live old cluster restarted. A replica that has found an old one now leaves the opening to `quarry survey`. That was kept in memory, so a new leader asked once more, and a store's retry of the last registration could open a cluster without claims in the same way. From version 8 the leader logs the sighting, which takes back the naming: the usual advice of a closed cluster then leads on. If the leader dies before that entry is saved, the sighting is lost.
 - A leader of v0.7.0 ignored `--prefer`, and granted another store's copy. A plan now says that its leader heeds it, and the client checks.

@@ -19,7 +19,8 @@ import (
 )
 
 // A restored cluster never opens while an old replica answers. Four commands can open one: a naming, a registration, a
-// removal and a plan. The leader looks for such replicas before it logs each, so a new leader has nothing to take over.
+// removal and a plan. The leader looks for such replicas before it logs each. It logs that it has found one, too,
+// and only the operator can then open the cluster.
 
 const (
 	allTurns    = math.MaxInt32
@@ -40,8 +41,18 @@ func (s *Server) checkStopped(ctx context.Context, old state.Predecessors, more 
 	for _, member := range s.node.Status().Members {
 		excused = append(excused, member.Address)
 	}
-	return oldreplicas.Search{Own: s.node.ClusterID(), Kin: kin.Clusters, Addresses: kin.Replicas, Excused: excused, TLS: s.opening.tls}.Check(ctx)
+	err := oldreplicas.Search{Own: s.node.ClusterID(), Kin: kin.Clusters, Addresses: kin.Replicas, Excused: excused, TLS: s.opening.tls}.Check(ctx)
+	if isSighting(err) && s.state.OpensByItself() {
+		// The caller may have given up during the search. If the write fails, its retry searches again.
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), oldreplicas.Patience)
+		defer cancel()
+		_, _ = s.writes.Write(ctx, state.NoteSighting, nil)
+	}
+	return err
 }
+
+// isSighting says that a search has found an old replica, or a server that may be one with other certificates.
+func isSighting(err error) bool { return errors.Is(err, refusal.Invalid) }
 
 // whileClosed runs check if the cluster is closed, with every earlier command applied. Unless that fails, the caller
 // logs its own and then calls release.
@@ -107,11 +118,12 @@ func (s *Server) guardRegistration(ctx context.Context, request *quarryv1.Regist
 // since a later silence may be only a restart.
 func (s *Server) openIfVouched(ctx context.Context) {
 	for wake.Sleep(ctx, vouchedPoll) {
-		if !s.state.Closure().GetVouched() {
+		// A new leader may have yet to apply its predecessor's sighting.
+		if !s.state.Closure().GetVouched() || s.catchUp(ctx) != nil || !s.state.OpensByItself() {
 			continue
 		}
-		_, err := repairService{s}.NameStores(ctx, new(quarryv1.NameStoresRequest))
-		if errors.Is(err, refusal.Invalid) && !errors.Is(err, refusal.ErrUnidentified) {
+		// A log of version 7 takes no sighting.
+		if _, err := (repairService{s}).NameStores(ctx, new(quarryv1.NameStoresRequest)); isSighting(err) {
 			return
 		}
 	}

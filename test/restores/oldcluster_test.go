@@ -35,10 +35,9 @@ func restoreBeside(t *testing.T, flags ...string) *beside {
 	t.Parallel()
 	old := startOld(t, harness.Alone)
 	c := harness.Restored(t, backup(old), flags...)
-	conn, err := dial.GRPC(c.Endpoints()[0], nil, security.Replica)
-	require.NoError(t, err)
-	t.Cleanup(func() { _ = conn.Close() })
-	return &beside{c, old.Replicas[0], idOf(old), quarryv1.NewMapServiceClient(conn), quarryv1.NewRepairServiceClient(conn)}
+	b := &beside{Rig: c, old: old.Replicas[0], oldID: idOf(old)}
+	b.connect()
+	return b
 }
 
 // startOld gives the cluster a host of its own, so that no other test takes its ports once it has stopped.
@@ -79,6 +78,33 @@ func (b *beside) requireOnlyAfterTheStop(call func() error) {
 	require.True(b.T, isOpen(b.Rig))
 }
 
+// requireOnlyAfterANewNaming requires that a call which has found the old replica opens nothing at that one's next silence.
+func (b *beside) requireOnlyAfterANewNaming(call func() error) {
+	b.T.Helper()
+	require.ErrorContains(b.T, call(), "still runs at "+b.old.Addr)
+	b.old.Kill()
+	b.restart()
+	require.NoError(b.T, call())
+	require.False(b.T, isOpen(b.Rig), "the old cluster may only be restarting")
+	b.AwaitAdvice("First stop the old cluster for good")
+	require.Contains(b.T, b.Quarry("survey", "--stores=1", "--yes"), "The cluster is open")
+}
+
+// restart leaves the new cluster only what it has saved.
+func (b *beside) restart() {
+	b.Replicas[0].Stop()
+	require.NoError(b.T, b.Replicas[0].Start())
+	b.WaitHealthy()
+	b.connect()
+}
+
+func (b *beside) connect() {
+	conn, err := dial.GRPC(b.Endpoints()[0], nil, security.Replica)
+	require.NoError(b.T, err)
+	b.T.Cleanup(func() { _ = conn.Close() })
+	b.maps, b.repair = quarryv1.NewMapServiceClient(conn), quarryv1.NewRepairServiceClient(conn)
+}
+
 func idOf(c *harness.Rig) uint64 {
 	status, err := c.Client.Status(c.T.Context(), c.Endpoints()[0])
 	require.NoError(c.T, err)
@@ -101,12 +127,12 @@ func TestNoCallOpensARestoreWhileTheOldClusterAnswers(t *testing.T) {
 	t.Run("the last registration", func(t *testing.T) {
 		b := restoreBeside(t)
 		b.nameWhileTheOldIsDown(1)
-		b.requireOnlyAfterTheStop(func() error { return b.register(1, nil) })
+		b.requireOnlyAfterANewNaming(func() error { return b.register(1, nil) })
 	})
 	t.Run("a replicated folder without a roll", func(t *testing.T) {
 		b := restoreBeside(t)
 		b.nameWhileTheOldIsDown(1)
-		b.requireOnlyAfterTheStop(func() error {
+		b.requireOnlyAfterANewNaming(func() error {
 			return b.register(1, &quarryv1.Folder{ClusterId: b.oldID, Mark: &quarryv1.Mark{Registration: 1 << 20}, Replicated: true})
 		})
 	})
@@ -114,7 +140,7 @@ func TestNoCallOpensARestoreWhileTheOldClusterAnswers(t *testing.T) {
 		b := restoreBeside(t)
 		require.NoError(t, b.register(1, nil))
 		b.nameWhileTheOldIsDown(1, 2)
-		b.requireOnlyAfterTheStop(func() error { return b.Client.GiveUpStore(t.Context(), 2) })
+		b.requireOnlyAfterANewNaming(func() error { return b.Client.GiveUpStore(t.Context(), 2) })
 	})
 	t.Run("a store that comes after the opening", func(t *testing.T) {
 		b := restoreBeside(t)
@@ -129,7 +155,7 @@ func TestNoCallOpensARestoreWhileTheOldClusterAnswers(t *testing.T) {
 		require.NoError(t, b.name(1))
 		b.old = moved.Replicas[0]
 		roll := &quarryv1.Roll{Clusters: []uint64{b.oldID, idOf(moved)}, Replicas: moved.Endpoints()}
-		b.requireOnlyAfterTheStop(func() error {
+		b.requireOnlyAfterANewNaming(func() error {
 			return b.register(1, &quarryv1.Folder{ClusterId: b.oldID, Mark: &quarryv1.Mark{Registration: 1 << 20}, Replicated: true, Roll: roll})
 		})
 	})
@@ -139,6 +165,7 @@ func TestNoCallOpensARestoreWhileTheOldClusterAnswers(t *testing.T) {
 		b.AwaitAdvice("Stop those for good")
 		b.Refuses("still runs at "+b.old.Addr, "survey", "--unrelated", b.old.Addr)
 		b.old.Kill()
+		b.restart()
 		time.Sleep(2 * time.Second)
 		require.False(t, isOpen(b.Rig), "the old cluster may only be restarting")
 		require.Contains(t, b.Quarry("survey"), "The cluster is open")
@@ -146,12 +173,13 @@ func TestNoCallOpensARestoreWhileTheOldClusterAnswers(t *testing.T) {
 	})
 }
 
-func listenAsAStranger(t *testing.T, address string) {
+func listenAsAStranger(t *testing.T, address string) (leave func()) {
 	listener, err := net.Listen("tcp", address)
 	require.NoError(t, err)
 	stranger := &httptest.Server{Listener: listener, Config: &http.Server{ReadHeaderTimeout: harness.Patience}}
 	stranger.Start()
 	t.Cleanup(stranger.Close)
+	return stranger.Close
 }
 
 func restoreInto(t *testing.T, backup string, config localcluster.Config, flags ...string) *harness.Rig {
@@ -199,6 +227,20 @@ func TestATimeFloorBesideAStrangerNeedsOnlyTheOperatorsWord(t *testing.T) {
 	c.Refuses("add --unrelated "+address, "survey")
 	require.Contains(t, c.Quarry("survey", "--unrelated", address), "The cluster is open")
 	c.HandOut()
+}
+
+func TestATimeFloorOpensNothingWhenAStrangerFallsSilent(t *testing.T) {
+	t.Parallel()
+	old := startOld(t, harness.Alone)
+	backup, address := backup(old), old.Endpoints()[0]
+	old.Lose()
+	leave := listenAsAStranger(t, address)
+	c := harness.Restored(t, backup, harness.Vouched())
+	c.Refuses("add --unrelated "+address, "survey")
+	leave()
+	time.Sleep(2 * time.Second)
+	require.False(t, isOpen(c), "it may be an old replica with other certificates, which is restarting")
+	require.Contains(t, c.Quarry("survey"), "The cluster is open")
 }
 
 func TestTheLeaderAsksOldReplicasWithItsCertificate(t *testing.T) {

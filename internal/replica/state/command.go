@@ -41,7 +41,8 @@ const (
 	CallStore          Kind = 80  // a store's ID, as a varint; nothing
 	NameStores         Kind = 130 // again the gRPC messages of the same name
 	RaiseFloors        Kind = 131
-	BeginSurvey        Kind = 150
+	NoteSighting       Kind = 132 // nothing; nothing
+	BeginSurvey        Kind = 150 // again the gRPC messages of the same name
 	AbandonSurvey      Kind = 151
 	ClaimFirst         Kind = 152
 	RenumberSurvey     Kind = 153 // those of AnswerSurvey
@@ -87,6 +88,7 @@ var commandTable = map[Kind]struct {
 	RemoveStore:    {run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.removeStore) }},
 	NameStores:     {since: Version6, run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.registry.NameStores) }},
 	RaiseFloors:    {since: Version6, run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.registry.RaiseFloors) }},
+	NoteSighting:   {since: rules.Version8, run: (*Machine).noteSighting},
 
 	BeginSurvey:    {since: Version6, run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.surveys.Begin) }},
 	AbandonSurvey:  {since: Version6, run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.surveys.Abandon) }},

@@ -135,6 +135,18 @@ func (m *Machine) Predecessors() Predecessors {
 	return Predecessors{stores.Kin{Clusters: m.kin(), Replicas: m.registry.Kin().Replicas}, m.registry.Unrelated(), m.registry.MayHaveStrays()}
 }
 
+// OpensByItself says that the cluster is closed, and needs no further word from the operator to open.
+func (m *Machine) OpensByItself() bool {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return m.registry != nil && m.registry.OpensByItself()
+}
+
+func (m *Machine) noteSighting(rules.Step, []byte) error {
+	m.registry.NoteSighting()
+	return nil
+}
+
 // IsLate says that a cluster without claims has opened before this store came from an earlier one.
 func (m *Machine) IsLate(store uint64, folder *quarryv1.Folder) bool {
 	m.mu.RLock()

@@ -19,6 +19,8 @@ type gate struct {
 	whole, acceptsOld bool
 	// vouched says that the operator has given the floors, so that stores without folders need not be heard.
 	vouched bool
+	// sighted says that an old replica has answered, so that only the operator may open a vouched cluster.
+	sighted bool
 	// unrelated are old replicas' addresses at which the operator has said that some other server listens.
 	unrelated []string
 	// granted says that a survey has made keys anew since the restore.
@@ -208,6 +210,18 @@ func (t *Table) NameStores(at rules.Step, request *quarryv1.NameStoresRequest) (
 	t.noteUnrelated(at, request.GetUnrelated())
 	t.openIfHeard(at)
 	return &quarryv1.NameStoresResponse{}, nil
+}
+
+// OpensByItself says that the cluster needs no further word from the operator to open.
+func (t *Table) OpensByItself() bool {
+	return t.isVouched() && !t.gate.sighted || t.gate.closed && !t.HasClaims() && len(t.gate.named) > 0
+}
+
+// NoteSighting takes back the operator's word that the old cluster has stopped. Its next silence may be only a restart.
+func (t *Table) NoteSighting() {
+	if t.OpensByItself() {
+		t.gate.sighted, t.gate.named, t.gate.whole = true, nil, false
+	}
 }
 
 func (t *Table) allHeard() bool {

@@ -47,6 +47,7 @@ func (t *Table) Sections() []rules.Section {
 		{Number: 139, Since: rules.Version7, Save: t.kin.saveClusters, Load: t.kin.loadClusters},
 		{Number: 143, Since: rules.Version7, Save: t.saveBackupClock, Load: t.loadBackupClock},
 		{Number: 146, Since: rules.Version8, Save: t.saveOperatorsWord, Load: t.loadOperatorsWord},
+		{Number: 147, Since: rules.Version8, Save: t.saveSighting, Load: t.loadSighting},
 		{Number: 148, Since: rules.Version8, Save: t.saveCounts, Load: t.loadCounts},
 		{Number: 149, Since: rules.Version8, Save: t.saveUntold, Load: t.loadUntold},
 	}
@@ -107,6 +108,9 @@ func (t *Table) loadGate(d *wire.Decoder) {
 
 func (t *Table) saveBackupClock() []byte         { return wire.AppendUints(nil, uint64(t.gate.backedUp)) }
 func (t *Table) loadBackupClock(d *wire.Decoder) { t.gate.backedUp = int64(d.Uint()) }
+
+func (t *Table) saveSighting() []byte         { return wire.AppendUints(nil, rules.Bit(t.gate.sighted)) }
+func (t *Table) loadSighting(d *wire.Decoder) { t.gate.sighted = d.Uint() != 0 }
 
 // saveArrivals writes the rest of the gate, and of each store in order.
 func (t *Table) saveArrivals() []byte {
