@@ -68,6 +68,9 @@ func (cmd *surveyCmd) Run(ctx context.Context, env *Env) error {
 		progress := &awaiting{to: env.Stderr, shown: time.Now()}
 		closure, err := c.Closure(ctx)
 		restored := closure != nil
+		if restored && *cmp.Or(cmd.KeepFeeds, &closure.KeepFeeds) && !cmd.AcceptOldFolders {
+			defer noteExpiry(ctx, env, c)
+		}
 		switch {
 		case err != nil:
 		case restored:
@@ -101,6 +104,17 @@ func (cmd *surveyCmd) Run(ctx context.Context, env *Env) error {
 		}
 		return printPlan(env, status, restored)
 	})
+}
+
+// noteExpiry tells an operator who meant to keep feeds if the cluster has opened, and they expire all the same.
+func noteExpiry(ctx context.Context, env *Env, c *client.Client) {
+	if closure, err := c.Closure(ctx); err != nil || closure != nil {
+		return
+	}
+	if limits, err := c.RetentionLimits(ctx); err == nil && limits.DoubtfulUntil != 0 {
+		fmt.Fprintf(env.Stderr, "In spite of --keep-feeds, feeds from before timestamp %d expire, and must start again from their contents. "+
+			"A store has not set InheritsExpiry for long enough, or an earlier restore has expired them.\n", limits.DoubtfulUntil)
+	}
 }
 
 // gather names a closed cluster's stores, and waits for them to register. It returns nil if that has opened the cluster.

@@ -27,6 +27,8 @@ type RetentionLimits struct {
 	// RestoredAt is when the cluster was restored, until the retention point passes that, and otherwise
 	// 0. The lost cluster may have let stores discard changes between the two.
 	RestoredAt region.Timestamp
+	// DoubtfulUntil is the timestamp from before which a restore lets no feed go on, or 0.
+	DoubtfulUntil region.Timestamp
 	// AheadUntil is the last timestamp that was over a second ahead of the leader's clock, or 0. A change that
 	// was made before then may have any timestamp up to it.
 	AheadUntil region.Timestamp
@@ -44,6 +46,7 @@ func (c *Client) RetentionLimits(ctx context.Context) (RetentionLimits, error) {
 	return RetentionLimits{
 		Window: time.Duration(response.GetWindowMillis()) * time.Millisecond, MaxWait: time.Duration(response.GetMaxWaitMillis()) * time.Millisecond,
 		RestoredAt: region.Timestamp(response.GetRestoredAt()), AheadUntil: region.Timestamp(response.GetAheadUntil()),
+		DoubtfulUntil: region.Timestamp(response.GetDoubtfulUntil()),
 	}, err
 }
 

@@ -2,6 +2,7 @@ package restores
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -75,4 +76,18 @@ func TestAnExpiredSubscriptionStartsAgainFromItsContents(t *testing.T) {
 	changes, err := harness.ReadThrough(feed, written)
 	require.NoError(t, err)
 	require.Equal(t, 1, changes)
+}
+
+func TestASurveySaysIfFeedsExpireThoughTheyWereToBeKept(t *testing.T) {
+	t.Parallel()
+	for _, inherits := range []bool{false, true} {
+		store := client.Store{ID: 1, Address: "127.0.0.1:1", InheritsExpiry: inherits}
+		old := harness.StartCluster(t, harness.Alone)
+		old.Registered(store)
+		c := replace(old)
+		require.NoError(t, c.Client.RegisterStore(t.Context(), store))
+		code, _, stderr := harness.Run(t, c.Aimed("survey", "--stores=1", "--keep-feeds")...)
+		require.Zero(t, code, stderr)
+		require.Equal(t, !inherits, strings.Contains(stderr, "In spite of --keep-feeds"), stderr)
+	}
 }
