@@ -99,7 +99,7 @@ type orderFlags struct {
 // add fills in an order for the region as it stands, and saves it.
 func (f *orderFlags) add(ctx context.Context, env *Env, fill func(*client.Client, *client.Order) error) error {
 	return f.withClient(env, func(c *client.Client) error {
-		span, err := c.RegionByID(ctx, f.Region)
+		span, err := findRegion(ctx, c, f.Region)
 		if err != nil {
 			return err
 		}
@@ -153,7 +153,7 @@ type orderMergeCmd struct {
 
 func (cmd *orderMergeCmd) Run(ctx context.Context, env *Env) error {
 	return cmd.add(ctx, env, func(c *client.Client, o *client.Order) error {
-		other, err := c.RegionByID(ctx, cmd.Neighbour)
+		other, err := findRegion(ctx, c, cmd.Neighbour)
 		if err != nil {
 			return err
 		}

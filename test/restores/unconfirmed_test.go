@@ -72,3 +72,18 @@ func TestABackupsRegionIsNoRouteUntilItIsReportedAgain(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, still.ID, route.ID)
 }
+
+func TestCommandsSayThatOnlyTheBackupHasARegion(t *testing.T) {
+	t.Parallel()
+	old := harness.StartCluster(t, harness.Alone)
+	harness.Announce(t, old.Client, region.Region{ID: 1, Epoch: region.Epoch{Version: 3}, Term: 1, Leader: 1, Peers: []uint64{1}})
+	c := replace(old).Open()
+
+	const cause = "region 1 is known only from the backup"
+	c.Refuses(cause, "locate", "--region=1")
+	c.Refuses(cause, "order", "split", "1")
+	c.Refuses("the map has no region 2", "locate", "--region=2")
+	code, _, stderr := harness.Run(t, c.Aimed("locate", "a")...)
+	require.Zero(t, code, stderr)
+	require.Contains(t, stderr, cause)
+}
