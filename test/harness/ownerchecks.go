@@ -93,6 +93,15 @@ func (o *Owners) Kill(ids ...uint64) {
 	}
 }
 
+// AwaitExit is for a node that has been removed, which ends by itself, and so may be gone before Kill.
+func (o *Owners) AwaitExit(id uint64) {
+	cmd := o.Nodes[id].Cmd
+	overdue := time.AfterFunc(Patience, func() { _ = cmd.Process.Kill() })
+	_ = cmd.Wait()
+	require.True(o.T, overdue.Stop(), "node %d has run on", id)
+	delete(o.Nodes, id)
+}
+
 func (o *Owners) CopyFolder(id uint64) (dir string) {
 	o.Kill(id)
 	dir = o.T.TempDir()

@@ -92,7 +92,7 @@ func replaceSecond(o *harness.Owners) {
 	o.BackUp()
 	o.Quarry("store", "drain", "1")
 	o.Await("store 1 to hold nothing", func() bool { return o.Client().RemoveStore(o.T.Context(), 1) == nil })
-	o.Kill(1)
+	o.AwaitExit(1)
 	abandon(o, 2)
 	o.StartNode(4)
 	o.Survey()
