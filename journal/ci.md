@@ -72,7 +72,8 @@ Every job now prints its CPU time.
 | Planted bugs, and their tests without the bugs | 21 |
 | Upgrades, third parties, known cases, linters and the other modules | 26 |
 
-So the run is now bound by CPU, and 32 cores cannot take less than about nine minutes.
+So the run is now bound by CPU. With this release's new tests it had 475 jobs and 312 CPU-minutes, and took 1,543 s on 16 cores beside other work. On 32 idle cores that is
+about eleven minutes by arithmetic, and over the goal of ten. No such run has been made.
 
 | Change | What it gains by itself |
 |---|---|
@@ -99,7 +100,10 @@ The profile is flat: the detector's reads and writes are half of it.
 
 - **No pinning at all.** A local cluster that sees enough cores binds its replicas to the first of them, so all clusters would meet there. A lane of eight cores moves them apart.
 - **Starting the tests before `grpcurl` and Debian's programs are there.** The manual's test leaves out a block whose program is missing, so it would check less and not say so.
-- **The consensus simulation with spoiled slices but no detector.** It would save about 70 CPU-minutes, or two minutes of 32 cores, and each of its worlds runs on one goroutine. It would still check less. It is the next thing to try.
+- **The consensus simulation with spoiled slices but no detector.** It would save about 70 CPU-minutes, or two minutes of 32 cores, and each of its worlds runs on one goroutine. It would still check less.
+
+**Two cores.** Plain `go test` was tried only in thirds, on pairs of cores that other work halved at least. There the consensus simulation reached Go's ten minutes. It needs 427 CPU-seconds, so two idle cores
+should do, with little to spare. `internal/sim` took 375 s, and no other package over 290. Five packages of `test/` were not tried.
 
 `.ci/quick` finds the affected packages with `go list`. Go's test cache would need an earlier run of the base, and does not see the programs that a test builds.
 
