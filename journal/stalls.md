@@ -190,7 +190,7 @@ Race builds ran on one core beside four to six spinning processes. Each change u
 | `TestARunningClusterCanBeUsedAgain…`, `TestOverlappingEvents…` | The set-up waited for feeds to lag by under 500 ms, which a slow machine never does. Both gave up after two minutes | It waits until the feeds have passed the present, and again while their lag still falls. Set-up then took 21 to 41 s |
 | `TestOverlappingEvents…`: drains of 31.9 and 40.8 s | A quiesce whose checks outlasted the load held up the final drain, and that time was counted as the subscribers' | Those checks run beside the drain. The limit is still 30 s |
 | The same, with a follower that is gone for good | It was judged harmless when the load ended, though a late event was yet to restart the leader, which then waited for it | It is judged again once every event has begun. A new subtest has the restart begin as the load ends. Without the change it hung in 1 of at least 4 runs |
-| `TestARunningCluster…`: stale watches and routes | They had 15 s, however long a lookup took | They have 75 looks, each after a lookup |
+| `TestARunningCluster…`: stale watches and routes | They had 15 s, however long a lookup took | Unchanged. Counting 75 looks, each after a lookup, was tried and undone: a second reader showed that a slow product then lengthens its own limit. The starved read behind this failure is fixed |
 | The same: two of twelve watches stayed behind | A fault of the replica, found by reading. A large read that was descheduled was charged in full to its client, which got no turn until each other client had used as much | A client pays for a large read's time on a core. On a simulated clock a stall of 2 s among 15 clients cost 30 s, and now under 2. The two system calls for each large read were not timed |
 | `TestChaos` | A starved run is long, and its judge took time in the cube of that. It was still judging after 11 minutes | It looks versions up |
 
