@@ -12,9 +12,9 @@
 
 The rule is applied from the log, so it starts at cluster version 8.
 
-**A trap.** A restored cluster takes an ID above its own as proof that the lost one had jumped, and passes all that it can have handed out since. Raising the floor to exactly that ID would have hidden the proof from an open cluster. So the refusal advises the floor after that allowance.
+**A trap.** A restored cluster takes an ID above its own as proof that the lost one had jumped, and passes all that it can have handed out since. Raising the floor to exactly that ID would have hidden the proof from an open cluster. So the refusal advises the floor after that allowance. At first an ID that was under a minute ahead still brought that jump with nobody told ([AW1](bugs/AW1.md)), so a restored cluster now refuses every higher ID.
 
-**What is left** is a jump by `raise-floors`, or by most clocks, after the backup. It is in the [fault model](fault-model.md). In a restored cluster a store can still cause one, by that allowance ([AW1](bugs/AW1.md)).
+**What is left** is a jump by `raise-floors`, or by most clocks, after the backup. It is in the [fault model](fault-model.md).
 
 **Cost.** A restore from before such a jump now needs one more command, which the refusal and `quarry status` print. The tests that let a store make such a jump now expect the refusal first, and follow its advice.
 

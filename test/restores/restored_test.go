@@ -1,6 +1,7 @@
 package restores
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -22,6 +23,9 @@ func TestARestoredClusterPassesWhatAStoreHasUsed(t *testing.T) {
 	c := harness.Restored(t, backup).Open()
 	id, timestamp := c.HandOut()
 	store := client.Store{ID: 7, Address: "store.invalid:1", HighestRegionID: id + 1<<32, HighestTimestamp: timestamp + 1<<28}
+	refused := c.NewClient(c.Endpoints()...).RegisterStore(t.Context(), store)
+	require.ErrorContains(t, refused, "quarry raise-floors --id-floor")
+	c.Quarry(strings.Fields(strings.Split(refused.Error(), "`")[1])[1:]...)
 	process := c.Registered(store)
 	id, timestamp = c.HandOut()
 	require.Greater(t, id, store.HighestRegionID)

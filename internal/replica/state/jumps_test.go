@@ -54,6 +54,9 @@ func TestNoStoreMovesACounterPastTheNextRestoresFloor(t *testing.T) {
 					l = closedOn(t, backup, l.now)
 				}
 				used, limit := Floors{ID: counters.UsualIDFloor(l.now + lead.Milliseconds())}, counters.MaxSlack
+				if closed {
+					limit = counters.ClockMargin
+				}
 				if flag == "--time-floor" {
 					used, limit = Floors{Timestamp: counters.TimestampAt(l.now + lead.Milliseconds())}, counters.FloorLead+counters.MaxSlack
 				}
@@ -64,10 +67,7 @@ func TestNoStoreMovesACounterPastTheNextRestoresFloor(t *testing.T) {
 					l.serve(time.Second)
 				}
 				next := closedOn(t, backup, l.now+10).Issued()
-				// To a restored cluster, an ID above its floor shows that the lost one had jumped already.
-				if followsAJump := closed && flag == "--id-floor" && lead > counters.ClockMargin && err == nil; !followsAJump {
-					require.Greater(t, next.ID, l.Issued().ID, "%s by %v", flag, lead)
-				}
+				require.Greater(t, next.ID, l.Issued().ID, "%s by %v", flag, lead)
 				require.Greater(t, next.Timestamp, l.Issued().Timestamp, "%s by %v", flag, lead)
 				if lead > limit {
 					require.ErrorContains(t, err, "quarry raise-floors "+flag)

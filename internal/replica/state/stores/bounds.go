@@ -53,8 +53,9 @@ func (t *Table) passBounds(at rules.Step, id uint64, used counters.Floors) error
 		if counts {
 			ahead = t.counters.OutOfReach(used, t.gate.accepted, t.feeds.Uptime, at.Now)
 		}
-		if ahead.ID != 0 {
-			ahead.ID = t.afterJump(at, ahead.ID)
+		// To a restored cluster any higher ID shows that the lost one had jumped, and following it is a jump too.
+		if ahead.ID != 0 || t.gate.backedUp != 0 && used.ID > t.counters.LastID {
+			ahead.ID = t.afterJump(at, used.ID)
 		}
 	}
 	if ahead != (counters.Floors{}) {
