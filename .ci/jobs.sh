@@ -1,13 +1,15 @@
 #!/usr/bin/env bash
-# Sourced by .ci/run and .ci/quick, which print jobs for .ci/lanes. A job is of one of four kinds:
+# Sourced by .ci/run and .ci/quick, which print jobs for .ci/lanes. A job is of one of five kinds:
 #
 #   spreads   runs many packages at once, on all cores
 #   crowds    keeps a dozen processes under steady load
 #   waits     mostly waits for processes and timers
 #   computes  has no real timers, and so can give way to all others
+#   replays   restarts replicas under a load that keeps applying nearly full, and so runs when all others have ended
 
 # shellcheck disable=SC2034 # The scripts that source this use it.
 crowding_tests='^Test(RaftStores|Chaos$|ThirdPartyBrowserFindsTrouble)'
+replaying_tests='CleanStops|Map'
 crowding_packages=(./test/independent ./internal/sim)
 # The longest come first.
 computing_packages=(

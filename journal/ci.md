@@ -91,6 +91,10 @@ about eleven minutes by arithmetic, and over the goal of ten. No such run has be
 **What failed.** At first three crowding jobs and eight that wait shared 16 cores as equals. `TestCleanStops` needs three cores under `-race`, and then takes 51 s. It got 1.2 and took 123 s, and in the next run,
 beside other work, it got one, and a replica did not catch up in time. Crowding jobs now go first, and both kinds have fewer lanes.
 
+That was not enough: it failed again with first claim on its cores. Its log showed why. Under `-race` its load keeps applying about two thirds full, on one goroutine, and the test is too short for a snapshot.
+So a restarted replica replayed the whole log at 74 entries a second while that grew by 45, and a minute did not suffice. The earlier runner left most cores idle, and the others were then quicker. This test and `TestMap`,
+which has the same load, now run last, on an idle machine, with their limits unchanged. That adds about a minute. The cure in the product would be a snapshot that is due by the time spent applying, and not only by bytes.
+
 CI also dropped its `-timeout` when the README did, and that run lost the simulation to Go's ten minutes. It has thirty again.
 
 On eight seeds of the consensus simulation under `-race`, which took 38.7 CPU-seconds, `GOGC=400` took 38.9, one thread 37.6, and leaving the simulator's own code uninstrumented 36.8.
