@@ -95,7 +95,10 @@ func (w *watcher) finish() {
 				continue
 			}
 			result.Stolen += strain.Stolen
-			result.StrainBySecond = append(result.StrainBySecond, *strain)
+			// The watcher goes on looking, so the result must share no map with it.
+			var copied report.Strain
+			copied.Include(strain)
+			result.StrainBySecond = append(result.StrainBySecond, copied)
 			for step := schedule.StepOf(max(from, schedule.Load.From)); step <= schedule.StepOf(from+time.Second-1); step++ {
 				worst := result.Strains[step]
 				worst.Include(strain)
