@@ -98,3 +98,12 @@ func TestVersion8PassesEveryIDThatALoweredCounterForgot(t *testing.T) {
 	}
 	require.EqualValues(t, 1, newLog(t).allocate(AllocateIDs, 1), "a new cluster has forgotten none")
 }
+
+func TestALateStoreThatUsedTheLastIDCausesNoJump(t *testing.T) {
+	l := newClosedLog(t)
+	l.registerBound(1, 0)
+	require.NoError(t, l.name(1))
+	last := l.allocate(AllocateIDs, 1)
+	require.NoError(t, l.message(RegisterStore, &quarryv1.RegisterStoreRequest{Store: &quarryv1.Store{Id: 2, Address: "s:2"}, Session: 20, HighestRegionId: last}))
+	require.Equal(t, last+1, l.allocate(AllocateIDs, 1))
+}

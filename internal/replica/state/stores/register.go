@@ -62,7 +62,8 @@ func (t *Table) Register(at rules.Step, request *quarryv1.RegisterStoreRequest) 
 	if arrives {
 		t.learn(at, s, folder)
 	}
-	if arrives || returns || strange {
+	// From version 8 a higher ID has been refused, and an open cluster may have handed out its last one itself.
+	if (arrives || returns || strange) && (at.Version < rules.Version8 || t.gate.closed) {
 		t.passJump(at, used.ID)
 	}
 	// Opening removes a store that the others' rolls show to have been removed.
