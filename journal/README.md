@@ -140,6 +140,7 @@ says where its figures were taken. The product's own are in [performance.md](../
 | [stalls.md](stalls.md) | Tests that a stall of the machine cannot fail, and those that it still can |
 | [manual.md](manual.md) | What the manual keeps, and where the rest went |
 | [independent-check.md](independent-check.md) | The check from outside: its design, runs and findings |
+| [outside-record-v8.md](outside-record-v8.md) | Its runs on v0.8.0, and what broke |
 
 | Measuring | |
 |---|---|
