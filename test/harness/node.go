@@ -185,10 +185,18 @@ func (n *Node) Contents(keys region.Range, at region.Timestamp, yield func(regio
 	}, yield)
 }
 
-// ReadThrough counts a subscription's changes until it is resolved through a timestamp, or fails.
+// ReadThrough counts a feed's changes until it has passed a timestamp. A repeat counts once, since any feed may give one.
 func ReadThrough(feed *client.Subscription, last region.Timestamp) (changes int, err error) {
-	for batch := (client.Batch{}); err == nil && batch.Resolved < last; changes += len(batch.Changes) {
-		batch, err = feed.Next()
+	type name struct {
+		key    string
+		commit region.Timestamp
 	}
-	return changes, err
+	seen := map[name]bool{}
+	for batch := (client.Batch{}); err == nil && batch.Resolved < last; {
+		batch, err = feed.Next()
+		for _, change := range batch.Changes {
+			seen[name{string(change.Key), change.Timestamp}] = true
+		}
+	}
+	return len(seen), err
 }

@@ -158,7 +158,7 @@ func givenUpStoreStaysOut(o *harness.Owners) {
 	o.StartNode(3)
 	o.StartNode(4)
 	o.Quarry("survey", "--stores=2-4")
-	o.Kill(2)
+	o.AwaitExit(2)
 	o.RequireRefused(2, o.Dirs[2], "store 2 has been removed")
 	o.RequireValue("x", "new")
 }
