@@ -1,0 +1,90 @@
+# What stalls the whole leader
+
+**The leader's threads wait for a core behind its own long jobs, while a fifth of its cores' time is idle.** Collections are a second cause.
+The cures are patches in [experiments/tenfold](../experiments/tenfold), and are not in the product. With them one short run of three held 20 ms, so **the target is still missed.**
+
+## The problem
+
+In `tenfold`'s slow seconds all of the leader's stages took 10 to 25 ms together, though nothing was stolen. I suspected collections, too few processors, page faults, a lock, or the simulator.
+
+All runs are of 1d03a952 at full size, on 32 virtual cores (AMD EPYC, in three virtual machines), and all were void. Each replica is pinned to 8 cores, and the simulator uses any.
+Waits are in ms, *stolen* is in core-seconds, and a slow second has a heartbeat p99 of 20 or more. [stall-probe.patch](../experiments/tenfold/stall-probe.patch) has the instruments.
+
+## The trace
+
+| Instrument | Finding |
+|---|---|
+| The kernel's switches, 12 s | The leader's threads waited over 2 ms for a core 3,636 times, for 12.3 s in all and up to 16 ms. **87% of that was behind its own threads**, and 8% behind store hosts. Its cores were idle for 19 of 96 s |
+| Go's trace, 15 s | All 8 processors were busy for only 0.6 s. Yet reading loops, the proposer and the log's or applying goroutine stayed runnable for up to 11 ms |
+| The same | Runs of over 4 ms without a break: the snapshot 1,700, for 12 s; the size index 390, for 3 s; reading loops 225 |
+| The same | A collection every 4.5 s, marking for 44 to 61 ms. Pauses were at most 4 ms, and assists 20 ms in all. Seconds with one had a median p99 of 26, and others 13.5 |
+| Allocations | 52 MB a second. 32 are protobuf's copies of bytes, which fits the Raft library's clone of each proposed entry |
+| Page faults; locks | At most 3,000 faults in a slow second. One reading loop waited for the other's lock 77 times, for up to 10 ms |
+
+So the kernel queues a waking thread behind a running one of the same process. Short turns (`cores.ShortenTurns`) do not help there, since both have them.
+Two steps are my reading, and were not traced. The kernel probably passes over idle virtual cores, and looks again only at its tick, which is 4 ms on a like machine.
+And Go wakes no further thread while one that it woke to look for work has yet to run, which would spread one wait to every stage.
+
+## Each change by itself
+
+Variants took turns within one run. Here turns were of 3 s, with `GOGC=400` throughout, 24 seconds each, and little stolen.
+
+| Variant | Median second's p99 | Slow seconds | Worst second |
+|---|---|---|---|
+| None | 13.3 | 6 | 101 |
+| The snapshot and the index yield their core every 150 µs | 11.6 | 1 | 30 |
+| **And so do applying and the reading loops** | **10.4** | **1** | **23** |
+| The snapshot and the index on threads with long turns | 12.7 | 5 | 436 |
+| The same, with the snapshot in the idle class | 12.0 | 7 | 127 |
+| The snapshot paused | 11.5 | 7 | 47 |
+
+The worst seconds of the fourth and fifth rows came with syncs of 92 and 93 ms, so chance may be against them. Pausing the snapshot is no cure, since the other long jobs remain.
+With all four yielding, another run's switches showed 85 ms a second of waits over 2 ms, against 1,030, and the longest was 5. The sum of all waits hardly changed.
+
+An earlier run had turns of 5 s, 20 seconds each, the usual collections, and 60 stolen.
+
+| Variant | Slow seconds | Worst second |
+|---|---|---|
+| None | 12 | 63 |
+| The simulator kept off the leader's cores | 2 | 29 |
+| The same, with 16 processors | 7 | 86 |
+| Nothing pinned, with 16 processors | 12 | 63 |
+| Replicas at nice −15 | 12 | 142, with the simulator 134 late |
+
+**Cores of the leader's own also help**, probably because more of them are then found idle. That was not tried together with yielding.
+
+## Together
+
+The candidate has [give-way.patch](../experiments/tenfold/give-way.patch), [rarer-collections.patch](../experiments/tenfold/rarer-collections.patch), and [two changes to applying](applying-at-tenfold.md):
+entries are read during their commit, and applying does not take the node's lock. Runs of 50 s took turns. **The candidate had less stolen each time, which flatters it.**
+
+| Seed | Build | Stolen | Worst window | Slow seconds | Median | Applying busy | Replicas' cores | Largest replica, MiB |
+|---|---|---|---|---|---|---|---|---|
+| 201 | 1d03a952 | 314 | Collapsed | 48 | 5,505 | 91% | 8.2 | 4,520 |
+| 201 | Candidate | 184 | 215 | 45 | 14.1 | 52% | 10.4 | 4,915 |
+| 202 | 1d03a952 | 181 | 90 | 45 | 15.1 | 85% | 10.3 | 4,191 |
+| 202 | Candidate | 14 | 23 | 11 | 4.9 | 49% | 10.8 | 4,689 |
+| 203 | 1d03a952 | 7.7 | 55 | 9 | 5.4 | 80% | 10.8 | 3,930 |
+| 203 | Candidate | 1.9 | **15.6** | 2 | 4.0 | 49% | 10.8 | 4,676 |
+
+Only the last pair is near fair. **At about 180 stolen the candidate was the worse**, 215 against 90, with both reading loops 99% busy.
+Yielding may cost a loop its share when cores are short. Try that before taking the patch, and try it without the loops' yields.
+
+The instrumented runs, in order, had worst windows of 96 (39 s, with the kernel's record), 28 (30 s, with Go's trace), 80 (100 s, the second table), 375 (144 s, the first table) and 30 (36 s, yielding, with the kernel's record).
+
+## Wrong guesses
+
+- **Too few processors.** Sixteen were no better than eight.
+- **The simulator takes the leader's cores.** It was ahead for about a tenth of the long waits. Keeping it away helped all the same.
+- **Long turns for background threads would let others in.** They showed no gain.
+
+## The distance from the roofline
+
+The roofline is about 5.3 cores for the three replicas, and they take 10.8, of which a snapshot under way takes 0.9 on each replica. Nothing here saves any. The best seconds have a p99 of 6 ms, and the best run's windows had 9 to 16, against an aim of 10.
+
+What is left:
+
+- **The simulator** is 25 to 134 ms late in some seconds. Its hosts and coordinator keep a core for up to 170 ms at a time. That was not traced further.
+- **Syncs** of 36 to 93 ms made the worst seconds of two quiet runs. Their cause is not known.
+- **Collections** are only rarer. Sparing Raft's clone would remove three fifths of the garbage, and cost no memory.
+- **Answering** is 76% busy, which makes it the fullest stage.
