@@ -7,7 +7,7 @@ This continues [frozen-states.md](frozen-states.md). **None of it is in the prod
 The leader's applying stage was 69 to 80% busy in `tenfold`, or 340 to 400 ns a report. At 80% a stall takes four times its length to work off, so the aim was under 50%.
 
 **A third of it was reading the entry, which was meant to happen on other goroutines.** Entries were read ahead only from a backlog. In a cluster that keeps up there is none: a job
-held 1.0 entries. The benchmark runs flat out, so it always had one. Reading during the commit takes the stage from 69% to about 50%, and three small changes take it to 44%.
+held 1.0 entries. The benchmark runs flat out, so it always had one. Reading during the commit takes the stage from 69% to about 50%, and three small changes take it to 44% in one run and 47% in another.
 
 ## How it was measured
 
@@ -49,6 +49,15 @@ By itself, 1 gains 77 ns as measured, and about 100 once it is running. 2 gains 
 In the replay, 1 took a report from 154 ns to 75. In another replay, 1 gave 95, and still 95 with 4a, with 4b, or with 3 and 4a. With both 4a and 4b it gave 92.
 Patches 1, 3 and 4 were tidied after these runs, and not timed again.
 
+A second run at full size, of 30 s with 6.3 stolen, gave 50% and 247 ns with 1 and 2, and 47% and 233 with 1 to 4.
+
+Separate builds also took turns, for 50 s each. One had patches 1 and 2 **and two other cures**, for giving way and for the collector, so this shows no change by itself. The unpatched runs had more stolen.
+
+| | Applying busy | Worst window, ms | Stolen |
+|---|---|---|---|
+| 1d03a952 | 91%, 85%, 80% | Collapsed, 90, 55 | 314, 181, 7.7 |
+| Patched | 52%, 49%, 49% | 215, 23, 15.6 | 184, 14, 1.9 |
+
 ## Wrong guesses
 
 - **That the benchmark takes 135 ns.** That was a prototype's figure. The product's took 217 in [frozen-states.md](frozen-states.md), which is what the stage now takes.
@@ -71,8 +80,9 @@ At 219 ns, 4 million reports a second would fill the stage to 88%, or 76% if spl
 A short report reads and changes only its own record, as long as the totals are far from overflowing. So verdicts and snapshots are those of applying in order, whether or not a replica uses lanes.
 A test compares both byte for byte, and fails if later beats of a slot are not held back.
 
-**No gain is shown.** In the replay a report took 82 ns by the clock with one helper or three, against 77 with none. But its cores were full, so helpers can seldom have come in time. It was not run at full size.
-Two goroutines can save at most 57 ns of 219, less a wake-up.
+**It does not pay.** In the replay a report took 82 ns by the clock with one helper or three, against 77 with none. But its cores were full, so helpers can seldom have come in time.
+In the second run at full size, beats took 136 ns with no helper, 140 with one and 127 with three. The stage was 50%, 49% and 47% busy, and entries waited 698, 752 and 860 µs.
+So four goroutines gain what patch 4 does on one. Why was not traced. I suppose that helpers start too late for 220 µs of work, and did not count the lanes that they took.
 
 It still waits for a helper that loses its core within a lane. Beats that it leaves are not fetched together, and are searched for in a list, so a takeover would be slower.
 
