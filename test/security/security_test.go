@@ -229,7 +229,8 @@ func TestMovingToANewAuthorityShutsAHolderOut(t *testing.T) {
 			replica.Kill()
 			require.NoError(t, replica.Start())
 			require.Eventually(t, func() bool {
-				code, _, _ := harness.Run(t, c.Aimed("status")...)
+				// Without --wait, two of the three would do.
+				code, _, _ := harness.Run(t, c.Aimed("status", "--wait=10s")...)
 				return code == 0
 			}, harness.Patience, 20*time.Millisecond)
 			c.Quarry("locate", "a")
