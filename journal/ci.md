@@ -112,3 +112,21 @@ should do, with little to spare. `internal/sim` took 375 s, and no other package
 `.ci/quick` finds the affected packages with `go list`. Go's test cache would need an earlier run of the base, and does not see the programs that a test builds.
 
 The known cases now run on the shared harness. Those of restores take no `Rig`: it fails a test whose process ends by itself, as a refused store rightly does, and a case would then have gone on failing after its fix.
+
+## Whole runs, and what failed in them
+
+Each was from a fresh clone with warm caches. All but the last two had other work on the remaining cores.
+
+| Commit | Cores | Result |
+|---|---|---|
+| 46a63268 | 16 | Passed in 1,140 s |
+| eba54bc4 | 16 | Four jobs failed, as above |
+| 78ef4b5b | 16 | Stopped. The build cache had been trimmed under it, and a test killed a removed store that had already exited |
+| 1de216db | 28 | Stopped at `TestCleanStops` |
+| 4df79716 | 28 | 763 s. One job failed, on a true data race in the simulator's report |
+| 0af194a4 | 28 | Stopped. The removed store again, at a second place, and a test that took a repeated change for a second one |
+| d5624c1f | 32 | Stopped. A test asked a restarted replica before its port was open. A start before that one ended after 6 s with no job and no message, which was not traced |
+| 19517822 | 32 | Passed in 670 s, with 278 CPU-minutes |
+
+The three faults of tests were races that the old runner's idle cores had hidden. Each now waits for the event itself, or counts distinct changes, and none has a longer limit.
+That almost every run found a new one suggests that more are left. Three passes in a row have not been seen.

@@ -40,10 +40,12 @@ Answering a ping only with the store's next verdicts would save the write altoge
 | The replicas' cores | 11.0, 10.5, 10.4 | 11.0, 10.9, 10.3 |
 | Stolen, core-seconds | 12, 11, 13 | 4, 8, 8 |
 
+The report then took each step's busy share from the worse of two seconds, so these shares are a few points too high.
+
 **Reading is now under half full, and there are a third as many slow seconds. The worst window has not improved, and the limit is still missed.** The earlier build also had more time stolen. The three changes were not timed apart here. In the prototype's runs, within one process at a smaller size, the first alone took the p99 of 5 s turns from 38, 33, 12 and 12 ms to 15, under 8 and 12, the second alone gave 25, under 8, 22, 14 and under 8, and the third 8, 22, 25 and 42.
 
 ## What is left
 
-In the slow seconds that remain, every stage is slow together, with almost nothing stolen. One had a p99 of 61 ms, with sweeps of 27 and 25 ms, 22 ms to propose, 17 to apply, a sync of 7 and the simulator 14 late. So something holds up the whole leader. Applying is also far from half full, and a snapshot is always being written. The roofline is 5.3 cores, and the replicas take twice that.
+In the slow seconds that remain, every stage is slow together, with almost nothing stolen. One had a p99 of 61 ms, with sweeps of 27 and 25 ms, 22 ms to propose, 17 to apply, a sync of 7 and the simulator 14 late. So something holds up the whole leader. Applying is also far from half full, and a snapshot is always being written. The roofline is 5.3 cores, and the replicas take twice that. [leader-stalls.md](leader-stalls.md) and [applying-at-tenfold.md](applying-at-tenfold.md) go on from here.
 
 **Tests.** `TestAStoresReportIsReadWhileTheAnswerToItsPingIsBeingWritten`, `TestAStoreThatPingsWithoutPauseIsOwedLittleAndGetsEveryAnswer`, `TestWritersAreDividedEvenlyAmongTheLoops`, `TestALongSweepPassesOnWhatItHasReadBeforeItEnds` and `TestASlowStepNamesWhereItsTimeWent`.
