@@ -51,7 +51,7 @@ Figures are of commits, unless they say otherwise. Upgrades were from e305841f.
 
 ## What broke, and why
 
-1. **A timestamp led the clock by 40.1 ms.** That is the product's, and as old as the window of 40 ms. `quorumtime` rounds the wall clock and the monotonic one apart, and keeps the highest difference, so a stamp can lead by up to a millisecond. A trial of it alone showed 0.9. The manual now mentions the rounding, and the check is unchanged.
+1. **A timestamp led the clock by 40.1 ms.** That is the product's, and as old as the window of 40 ms. `quorumtime` rounds the wall clock and the monotonic one apart, and keeps the highest difference, so a stamp can lead by up to a millisecond. A trial of it alone showed 0.9. It is [mended](quorum-time.md#rounding), and the check is unchanged.
 2. **A witness was behind 30 s after a storm.** The four cores also had another run and compilers. The exact zone made 70 splits and merges, against 9,881 in a whole earlier run, and four feed servers of five did not answer within a second. The fifth was 7 s behind. This is taken for overload. The same seed held once the compilers had gone.
 3. **`-big` is too much for these cores, in v0.7.0 too.** It made four to seven times the commits of the run that held in the last round. Webhook sinks that are killed every few seconds fell two minutes behind. In the run of v0.7.0, which was watched for longer, they moved all the time, and were there after 45 and 63 s. Twice a newcomer to every key had no resolved timestamp within 30 s, while each feed server had sent 0.4 to 1.2 GB. Whether it was moving was not recorded. v0.7.0 passed that step, but took 102 s over it. **So this mode has no passing run of v0.8.0.**
 

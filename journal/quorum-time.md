@@ -34,6 +34,13 @@ Only the last was built. The others failed on paper.
 It ran before the package was connected. My first bound for a step back, one second, was wrong by a reading's delay. Other tests cover a lone voter, and clocks that were all wrong and are then set.
 `test/clocks_test.go` has the five bugs on real processes, with `quarry recover` in place of the forced recovery.
 
+## Rounding
+
+A check from outside saw a timestamp lead the clock by 40.1 ms, where the window is 40. Each time was kept as the difference of two clocks that had been rounded down apart, which can be
+a millisecond too high, and the rule keeps the highest. A stamp that went to a follower and back could gain a second one. Differences are now exact, and only the stamp is rounded, downwards.
+Shortening the window by 2 ms would have hidden it, and left every stamp ahead of the clock. The tests are `TestAStampNeverLeadsRightClocks` and
+`TestAfterAWindowIsClosedTimestampsLeadByNoMoreThanItsLength`. The older tests missed it because their monotonic clocks began on a whole millisecond, or allowed 2 ms.
+
 ## What is left
 
 - A lone voter's clock is a majority.

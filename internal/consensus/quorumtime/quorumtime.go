@@ -19,11 +19,32 @@ type Clock struct {
 	mu     sync.Mutex
 	self   uint64
 	voters []uint64
-	// readings, kept and last are times less the monotonic clock, so they advance with it.
-	readings, kept map[uint64]int64
-	last           int64
+	// readings, kept and last are origins.
+	readings, kept map[uint64]time.Time
+	last           time.Time
 	// followed is the stamp of the last entry.
 	followed int64
+}
+
+// origin returns what a clock read when the monotonic one was at 0. It does not round: the Clock keeps the latest of many
+// origins, so it would keep the largest error too, and lead every clock by that.
+func origin(reading int64, elapsed time.Duration) time.Time {
+	return time.UnixMilli(reading).Add(-elapsed)
+}
+
+func later(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}
+
+// at returns the last stamp, advanced by the monotonic clock and rounded down. Before the first it counts from 1970.
+func (c *Clock) at(elapsed time.Duration) int64 {
+	if c.last.IsZero() {
+		return elapsed.Milliseconds()
+	}
+	return c.last.Add(elapsed).UnixMilli()
 }
 
 // SetVoters says whose clocks count.
@@ -38,9 +59,9 @@ func (c *Clock) Hear(member uint64, reading int64, elapsed time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.readings == nil {
-		c.readings = map[uint64]int64{}
+		c.readings = map[uint64]time.Time{}
 	}
-	c.readings[member] = reading - elapsed.Milliseconds()
+	c.readings[member] = origin(reading, elapsed)
 }
 
 // Kept returns the last stamp, advanced by the monotonic clock. A replica that has just
@@ -48,7 +69,7 @@ func (c *Clock) Hear(member uint64, reading int64, elapsed time.Duration) {
 func (c *Clock) Kept(elapsed time.Duration) int64 {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.last + elapsed.Milliseconds()
+	return c.at(elapsed)
 }
 
 // HearKept is Hear for another member's Kept.
@@ -56,10 +77,10 @@ func (c *Clock) HearKept(member uint64, kept int64, elapsed time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.kept == nil {
-		c.kept = map[uint64]int64{}
+		c.kept = map[uint64]time.Time{}
 	}
-	// It may be this replica's own time, to which rounding has added a millisecond on its way there and back.
-	c.kept[member] = kept - elapsed.Milliseconds() - 1
+	// It may be this replica's own time, to which a member of v0.7.0 adds up to a millisecond by rounding.
+	c.kept[member] = origin(kept-1, elapsed)
 }
 
 // Forget drops the reading of a member that has fallen silent.
@@ -75,7 +96,7 @@ func (c *Clock) Forget(member uint64) {
 func (c *Clock) Follow(stamp int64, elapsed time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if last := stamp - elapsed.Milliseconds(); last > c.last || stamp < c.followed {
+	if last := origin(stamp, elapsed); last.After(c.last) || stamp < c.followed {
 		c.last = last
 	}
 	c.followed = stamp
@@ -86,31 +107,30 @@ func (c *Clock) Follow(stamp int64, elapsed time.Duration) {
 func (c *Clock) Stamp(own int64, elapsed time.Duration) int64 {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	own -= elapsed.Milliseconds()
-	known := make([]int64, 0, 8)
+	mine, known := origin(own, elapsed), make([]time.Time, 0, 8)
 	for _, id := range c.voters {
 		if reading, heard := c.readings[id]; id == c.self {
-			known = append(known, own)
+			known = append(known, mine)
 		} else if heard {
 			known = append(known, reading)
 		}
 	}
 	if majority := len(c.voters)/2 + 1; len(known) >= majority {
-		slices.Sort(known)
+		slices.SortFunc(known, time.Time.Compare)
 		reached, unpassed := known[len(known)-majority], known[majority-1]
-		if c.last > unpassed+Lateness.Milliseconds() {
+		if c.last.After(unpassed.Add(Lateness)) {
 			c.last = unpassed
 		}
-		c.last = max(c.last, reached)
+		c.last = later(c.last, reached)
 		// Where the clocks disagree, a voter that has run for longer knows better.
 		for _, id := range c.voters {
 			if kept, heard := c.kept[id]; heard {
-				c.last = max(c.last, min(kept, unpassed))
+				c.last = later(c.last, slices.MinFunc([]time.Time{kept, unpassed}, time.Time.Compare))
 			}
 		}
-		if own <= reached+Lateness.Milliseconds() {
-			c.last = max(c.last, own)
+		if !mine.After(reached.Add(Lateness)) {
+			c.last = later(c.last, mine)
 		}
 	}
-	return c.last + elapsed.Milliseconds()
+	return c.at(elapsed)
 }

@@ -28,8 +28,9 @@ import (
 
 type replica struct {
 	*timestamps.Service
-	node  *consensus.Node
-	state *state.Machine
+	node   *consensus.Node
+	state  *state.Machine
+	writes *writing.Service
 	// beforeHearing, if set, can hold up each message from the others.
 	beforeHearing atomic.Pointer[func()]
 }
@@ -87,7 +88,7 @@ func start(t *testing.T, delay time.Duration) []*replica {
 		node, err := consensus.Open(consensus.Config{Dir: t.TempDir(), Dial: dial, Logger: logger, NewestVersion: int(state.Newest)}, writes)
 		require.NoError(t, err)
 		writes.Bind(node)
-		r.node, r.Service = node, timestamps.New(node, r.state, writes)
+		r.node, r.writes, r.Service = node, writes, timestamps.New(node, r.state, writes)
 		var running sync.WaitGroup
 		running.Go(func() { assert.NoError(t, node.Run(t.Context())) })
 		t.Cleanup(func() { running.Wait(); r.state.Map.Close() })
@@ -173,6 +174,22 @@ func TestTimestampsFollowTheClockAndFewNeedTheLog(t *testing.T) {
 			time.Sleep(time.Second / calls / 2)
 		}
 		require.Less(t, leader.state.Map.Position()-position, uint64(calls/20))
+	})
+}
+
+// The replicas' monotonic clocks begin in the middle of a millisecond of the wall clock.
+func TestAfterAWindowIsClosedTimestampsLeadByNoMoreThanItsLength(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(500 * time.Microsecond)
+		leader := start(t, 0)[0]
+		for range 50 {
+			time.Sleep(state.WindowLength + 130*time.Microsecond)
+			_, err := leader.Allocate(t.Context(), 1)
+			require.NoError(t, err)
+			ts, err := leader.writes.Allocate(t.Context(), state.AllocateTimestamps, 1)
+			require.NoError(t, err)
+			require.InDelta(t, state.WindowLength-time.Millisecond/2, time.Until(region.Timestamp(ts).Time()), float64(time.Millisecond/2))
+		}
 	})
 }
 
