@@ -40,3 +40,7 @@ Now the parts go back to the subscription's checkpoint. That only repeats change
 
 The refusal's advice, `--after` the checkpoint, also led into a copied topic that was behind, which then got markers past the changes that it lacked. A change of destination is now refused if the new one has markers, and they end before `--after`.
 A whole copy can be refused too, since markers trail the checkpoint. The way out is the one after a restore: a subscription that is made again continues from the lowest last marker. A spare one is made first, since a drop would let the backlog expire.
+
+That check at first applied only if another sink had moved the checkpoint last (MF2). After `quarry watch --consume` had taken some changes, the refusal's advice led straight back into the folder that lacked them.
+Now it applies whoever had them, and also to a folder or topic that was used and never got a marker. A sink of v0.7.0 that is run in between counts as another subscriber, so its destination is refused too if its last marker trails.
+Two cases are left as they were. `--after` past the checkpoint, into the subscription's own destination, is the operator's order to skip. And until a newer sink has saved, the replicas cannot tell a sink of v0.7.0 from any other subscriber.

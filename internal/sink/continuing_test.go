@@ -112,3 +112,36 @@ func TestATopicStaysASuccessorsThoughThatEndsBeforeItsFirstMarker(t *testing.T) 
 		require.EqualValues(t, 9, to.Marked())
 	}
 }
+
+func TestADestinationThatFellBehindIsRefusedWhoeverHadTheChanges(t *testing.T) {
+	const anotherSink, noSink = 11, 2
+	for _, marked := range []bool{true, false} {
+		b, dir := startBrokers(t), t.TempDir()
+		for _, open := range []func(sink.Source) (sink.Destination, error){
+			func(source sink.Source) (sink.Destination, error) { return b.openFor(source, owner) },
+			func(source sink.Source) (sink.Destination, error) {
+				to, err := checkFolder(t, dir, source)
+				if err == nil {
+					err = to.Open(t.Context(), 1, owner)
+					t.Cleanup(to.Close)
+				}
+				return to, err
+			},
+		} {
+			to, err := open(sink.Source{ID: 1, After: 5, Destination: noSink})
+			require.NoError(t, err, "a new destination gets what follows")
+			require.NoError(t, errors.Join(to.Write(t.Context(), noise(1, 1)), to.Sync(t.Context())))
+			if marked {
+				require.NoError(t, to.Mark(t.Context(), 9))
+				_, err = open(sink.Source{ID: 1, After: 9, Destination: noSink})
+				require.NoError(t, err, "it has missed nothing")
+			}
+			for _, last := range []uint64{anotherSink, noSink} {
+				_, err = open(sink.Source{ID: 1, After: 10, Destination: last})
+				require.ErrorContains(t, err, "may lack what came", "marked: %v, last: %d", marked, last)
+			}
+			_, err = open(sink.Source{ID: 1, After: 10, Destination: to.ID()})
+			require.NoError(t, err, "its own markers may trail the checkpoint")
+		}
+	}
+}

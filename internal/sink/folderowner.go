@@ -29,7 +29,8 @@ func (f *folder) Check(_ context.Context, source Source) error {
 		return err
 	}
 	// A new folder is left for Open to claim, since this sink may yet be refused for being aimed at it.
-	if slices.Max(markers) != 0 || f.hasOwner() {
+	used := slices.Max(markers) != 0 || f.hasOwner()
+	if used {
 		if err := f.claim(markers); err != nil {
 			return err
 		}
@@ -37,7 +38,7 @@ func (f *folder) Check(_ context.Context, source Source) error {
 	f.source.After = 0 // The operator spoke only of the owner at the start.
 	name, err := firstEntry(filepath.Join(f.root, idDir), rand.Text())
 	f.id = destinationID(name)
-	return cmp.Or(err, syncDir(f.root), source.checkCaughtUp(f.root, f.id, markers[:f.parts()]))
+	return cmp.Or(err, syncDir(f.root), source.checkCaughtUp(f.root, f.id, markers[:f.parts()], used))
 }
 
 func (f *folder) ID() uint64 { return f.id }

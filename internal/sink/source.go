@@ -28,7 +28,8 @@ type Source struct {
 	After region.Timestamp
 	// NeedsFreshReaders says that it owes its contents, which an earlier one's marker would hide, and that the operator has given no word.
 	NeedsFreshReaders bool
-	// Destination is the subscription's: the ID of where its sinks last sent it, if it is odd.
+	// Destination is the subscription's: the ID of where its sinks last sent it, or an even number if another subscriber has moved it on since.
+	// It is 0 until a sink has saved one.
 	Destination uint64
 
 	apart bool
@@ -65,14 +66,22 @@ func (s Source) checkMarked(which string, markers []region.Timestamp) error {
 }
 
 // checkCaughtUp refuses to change over to a destination, with the given ID and last markers, that left off before After.
-func (s Source) checkCaughtUp(destination string, id uint64, markers []region.Timestamp) error {
-	changesOver, lowest := s.Destination%2 == 1 && s.Destination != id, slices.Min(markers)
-	if changesOver && lowest != 0 && lowest < s.After {
-		return fmt.Errorf("%s has markers only up to %d, so it may lack what came between that and --after, as a copy that is behind does: "+
+// It does not matter who has had the changes since. used says that the destination may have had some, though it has no marker.
+func (s Source) checkCaughtUp(destination string, id uint64, markers []region.Timestamp, used bool) error {
+	switch lowest := slices.Min(markers); {
+	case s.Destination == 0 || s.Destination == id || s.After == 0:
+		return nil
+	case lowest == 0 && used:
+		return fmt.Errorf("%s has been used but has no marker, and another destination or subscriber has had the changes since, "+
+			"so it may lack what came before --after: send to a new destination", destination)
+	case lowest != 0 && lowest < s.After:
+		return fmt.Errorf("%s has markers only up to %d, and another destination or subscriber has had the changes since, "+
+			"so it may lack what came between that and --after: "+
 			"send to a new destination. Or create a spare subscription with --after %[2]d, to keep that history, and only if that works, "+
 			"drop this one, create it again with the same --after, give a sink that too, and drop the spare", destination, lowest)
+	default:
+		return nil
 	}
-	return nil
 }
 
 // byParts returns the source as a destination must know it whose parts are read apart.

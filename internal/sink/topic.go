@@ -102,8 +102,8 @@ func (t *topic) Check(ctx context.Context, source Source) error {
 	if t.keyed, err = t.keyedPartitions(left); err != nil {
 		return err
 	}
-	keyed := t.marks[:t.keyed]
-	return cmp.Or(source.checkMarked("partitions of the topic "+t.name, keyed), source.checkCaughtUp("the topic "+t.name, t.ID(), keyed))
+	keyed, used := t.marks[:t.keyed], slices.ContainsFunc(left, func(p traces) bool { return p.change != nil })
+	return cmp.Or(source.checkMarked("partitions of the topic "+t.name, keyed), source.checkCaughtUp("the topic "+t.name, t.ID(), keyed, used))
 }
 
 // mayHideAnEarlierOne says that no record has the subscription's name, though some that are gone may have had it.

@@ -87,6 +87,8 @@ func TestASinkMarksNothingThatAnotherSubscriberTook(t *testing.T) {
 	require.NoError(t, err)
 	_, await := c.SinkLog(to.Flags...)
 	await(sentElsewhere)
+	_, await = c.SinkLog(append(to.Flags, fmt.Sprint("--after=", taken.Checkpoint))...)
+	await("may lack what came between")
 }
 
 func TestAStartInTheFutureEndsNoOtherSubscriber(t *testing.T) {
