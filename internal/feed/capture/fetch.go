@@ -98,7 +98,7 @@ func (f *fetch) narrow(ctx context.Context) {
 	}
 	if taker := f.provenTaker(ctx, next.Range); taker != nil {
 		f.end, f.mapped = taker.Keys.End, taker.Store
-	} else if found, err := f.cluster.Lookup(ctx, []region.Query{firstKey(next.Range)}); err == nil && found[0].Range.Overlaps(next.Range) {
+	} else if found, err := f.cluster.Lookup(ctx, []region.Query{FirstKey(next.Range)}); err == nil && found[0].Range.Overlaps(next.Range) {
 		f.end, f.mapped = keymap.Clip(next.Range, found[0].Range).End, found[0].Leader
 	}
 }

@@ -53,7 +53,7 @@ func (c *Capture) lookUp(ctx context.Context, scan *frontier.Scan, left []unmapp
 	queries := make([]region.Query, len(left))
 	for calls := 0; len(left) > calls/listingCalls; calls++ {
 		for i := range left {
-			queries[i] = firstKey(left[i].keys)
+			queries[i] = FirstKey(left[i].keys)
 		}
 		spans, err := c.config.Cluster.Lookup(ctx, queries[:len(left)])
 		if err != nil {
@@ -81,7 +81,8 @@ func (c *Capture) lookUp(ctx context.Context, scan *frontier.Scan, left []unmapp
 	return nil
 }
 
-func firstKey(keys region.Range) region.Query {
+// FirstKey returns the query for the region that keys begin in. The key after one of the longest finds the region of that one.
+func FirstKey(keys region.Range) region.Query {
 	return region.Query{By: region.ByKey, Key: keys.Start[:min(len(keys.Start), region.MaxKeyBytes)]}
 }
 

@@ -241,7 +241,7 @@ func (l *link) overdue(ctx context.Context, scan *frontier.Scan) {
 	cluster, keys := l.capture.config.Cluster, scan.Ranges[0].Keys
 	for ; divides; divides = wake.Sleep(ctx, slowestRetry) {
 		// Most scans are of one region, or of more than the store has. Two lookups tell, for less than a listing.
-		first, err := cluster.Lookup(ctx, []region.Query{firstKey(keys)})
+		first, err := cluster.Lookup(ctx, []region.Query{FirstKey(keys)})
 		if err == nil && keymap.Clip(keys, first[0].Range).Equal(keys) {
 			return
 		}

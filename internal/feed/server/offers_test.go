@@ -118,3 +118,28 @@ func TestAGapInTheMapIsNotReadFromAUsurperWhileItsOwnerIsDown(t *testing.T) {
 	f.stores[0].restart()
 	reader.expect(old)
 }
+
+func TestLagBlamesTheMapForKeysInAGap(t *testing.T) {
+	t.Parallel()
+	for cause, hold := range map[frontier.Cause]func(*fleet){
+		frontier.InTransit: func(f *fleet) { f.stores[0].feed.Release(left) },
+		frontier.Disputed:  func(f *fleet) { f.usurp(left) },
+	} {
+		t.Run(cause.String(), func(t *testing.T) {
+			t.Parallel()
+			f := newFleet(t)
+			s := f.serve()
+			s.awaitResolved(f.timestamp())
+			awaitCause := func(cause frontier.Cause) {
+				f.await("the cause "+cause.String(), func() bool {
+					lag, err := s.Lag(f.ctx, &quarryv1.LagRequest{Range: wire.RangeToProto(left), Limit: 1})
+					return err == nil && len(lag.GetHolders()) > 0 && lag.GetHolders()[0].GetCause() == cause.String()
+				})
+			}
+			hold(f)
+			awaitCause(cause)
+			f.reset()
+			awaitCause(frontier.Replaced)
+		})
+	}
+}
