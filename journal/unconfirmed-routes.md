@@ -18,4 +18,8 @@ A watcher that was told of no region must hear when it is confirmed, though no r
 - `RouteCache.Load` fills the cache from a scan, and so gave the backup's routes. It now skips them.
 - A feed server gives a gap's keys to a store that claims them alone. So it believed a deposed store while the owner that the backup names was starting, and resolved past a write: 4 runs of 4, and none before the rule. It now scans wherever a lookup gives a gap with a floor. That costs a scan for each part that it attaches before its region has reported. Holding every such gap shut would have been one more rule for rival stores.
 
-**Tests.** `TestABackupsRegionIsNoRouteUntilItIsReportedAgain`, `TestARouteCacheLoadsNoRegionThatOnlyABackupHas`, `TestAFeedBelievesNoStoreAgainstTheBackup`.
+**Watchers of v0.7.0's replicas.** A watcher kept the backup's regions that an old replica had given it, since no change named them. The reverse could happen too: one that had got a gap from a new replica, and was on an old one when the region was confirmed, never heard of it. Now the entry that starts version 8 makes every earlier position too old, so each watch is cleared once. Only a cluster that was restored or forced to recover pays for that.
+
+Another value in the watch's `recovery` field would have cleared a watch at each move between old and new replicas. But a route cache whose watch is on a new replica can look keys up on an old one, and only the end of the upgrade ends that. Until then old replicas give those routes to anyone, as their release did.
+
+**Tests.** `TestUpgradeTakesABackupsRegionsFromWatchers`, `TestOnlyARestoredClustersWatchesStartAfreshAtVersion8`, `TestABackupsRegionIsNoRouteUntilItIsReportedAgain`, `TestARouteCacheLoadsNoRegionThatOnlyABackupHas`, `TestAFeedBelievesNoStoreAgainstTheBackup`.

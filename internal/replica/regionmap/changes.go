@@ -96,6 +96,13 @@ func (r *Reader) Changes(after uint64, limit int) (ids []uint64, upTo uint64, ok
 	return ids, upTo, true
 }
 
+// ForgetChangesBefore makes every watcher start afresh that is not at the entry at position, which is applied next.
+func (m *Map) ForgetChangesBefore(position uint64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.changes.completeAfter = position
+}
+
 // Changed returns a channel that is closed at the next routing change or restore. A watcher gets
 // it before it calls Changes.
 func (m *Map) Changed() <-chan struct{} { return m.changed.next() }

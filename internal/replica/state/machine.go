@@ -86,6 +86,7 @@ func (m *Machine) Apply(position uint64, entry []byte, explain bool) ([]Result, 
 	}
 	version, count := m.entryVersion, len(m.batch.Reports)
 	m.passLostIDs(version)
+	m.restartWatches(version, position)
 	m.enterVersion(version)
 	clear(m.breaks)
 	m.breaks, m.verdicts = m.breaks[:0], slices.Grow(m.verdicts[:0], count)[:count]

@@ -45,6 +45,15 @@ func (m *Machine) adoptIDs(s rules.Step, payload []byte) error {
 	return nil
 }
 
+// restartWatches ends what watchers learnt from replicas of version 7, once none is left. Those gave a backup's regions
+// as routes, and did not count the report that confirms one as a change. Only a restore or a forced recovery leaves
+// such regions, so other clusters' watchers go on.
+func (m *Machine) restartWatches(version Version, position uint64) {
+	if m.version < Version8 && version >= Version8 && (m.feeds.RestoredAt != 0 || m.counters.Recovery != 0) {
+		m.Map.ForgetChangesBefore(position)
+	}
+}
+
 // enterVersion puts a version in force, between two entries.
 func (m *Machine) enterVersion(version Version) {
 	if version == m.version {
