@@ -30,5 +30,21 @@ A write changes nothing by which spares rank. Three fixes of that rank each left
 
 ## What a tester changed
 
-- A cluster with a time floor asked twice a second, and so opened as soon as a live old cluster restarted. A replica that has found an old one now leaves the opening to `quarry survey`. That was kept in memory, so a new leader asked once more, and a store's retry of the last registration could open a cluster without claims in the same way. From version 8 the leader logs the sighting, which takes back the naming: the usual advice of a closed cluster then leads on. If the leader dies before that entry is saved, the sighting is lost.
+- A cluster with a time floor asked twice a second, and so opened as soon as a live old cluster restarted. A replica that has found an old one now leaves the opening to `quarry survey`. That was kept in memory, so a new leader asked once more, and a store's retry of the last registration could open a cluster without claims in the same way. From version 8 the leader logs the sighting, which takes back the naming: the usual advice of a closed cluster then leads on.
 - A leader of v0.7.0 ignored `--prefer`, and granted another store's copy. A plan now says that its leader heeds it, and the client checks.
+
+## A search is logged before it begins
+
+A leader that died between finding an old replica and logging that took the sighting with it, and a log of version 7 took none. The next leader then opened the cluster at the old one's next silence.
+
+| Option | Verdict |
+|---|---|
+| Tell nobody of a sighting until it is saved | It hides the loss, and the cluster opens all the same |
+| The operator's word holds only for the leader that heard it | Needs no log, but every election between the naming and the last registration would ask for a new naming |
+| **Log each search before it begins, and its end if it found nothing** | Chosen. One that another finds unfinished counts as a sighting |
+
+Searches that overlap share an ID, so 600 stores can still register together. It costs two small writes for each registration in a closed cluster without claims. A leader that dies during a search, of up to 3 s if the old addresses drop packets, costs the operator one more `quarry survey`.
+A log of version 7 cannot take the first write, so there no new leader searches, or lets a store open the cluster, until the upgrade is over. A leader that still runs v0.7.0 asks nobody, which is why the manual has a restore opened before an upgrade.
+
+Nothing is left that a leader has seen. An old cluster that is silent during every search is [RT5](bugs/RT5.md).
+`TestASightingOutlastsALeaderThatCouldNotSaveIt` and `TestUpgradeMustEndBeforeAStoreOpensARestore` fail without this.

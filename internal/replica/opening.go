@@ -1,26 +1,32 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
 	"math"
+	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/server/internal/replica/oldreplicas"
 	"quarry.example/quarry/server/internal/replica/state"
 	"quarry.example/quarry/server/internal/replica/state/stores"
+	"quarry.example/quarry/server/internal/replica/writing"
 )
 
 // A restored cluster never opens while an old replica answers. Four commands can open one: a naming, a registration, a
-// removal and a plan. The leader looks for such replicas before it logs each. It logs that it has found one, too,
-// and only the operator can then open the cluster.
+// removal and a plan. The leader looks for such replicas before it logs each. Once it has found one, only the operator
+// can open the cluster. A leader may die with what it has found, so while the cluster can open by itself, a search is
+// logged before it begins, and counts as a sighting unless its end is logged too.
 
 const (
 	allTurns    = math.MaxInt32
@@ -32,6 +38,17 @@ type opening struct {
 	// turns orders a closed cluster's commands, since a registration can bring addresses that the next must ask at.
 	// Registrations take one each, and the others all.
 	turns *semaphore.Weighted
+
+	mu sync.Mutex
+	// round is the one that a new search joins, or nil.
+	round *searchRound
+}
+
+// searchRound is a run of searches that overlap, which the log knows by one ID.
+type searchRound struct {
+	id       uint64
+	running  int
+	sighting error
 }
 
 // checkStopped looks for old's replicas, and for more that the state does not know of yet.
@@ -41,14 +58,49 @@ func (s *Server) checkStopped(ctx context.Context, old state.Predecessors, more 
 	for _, member := range s.node.Status().Members {
 		excused = append(excused, member.Address)
 	}
-	err := oldreplicas.Search{Own: s.node.ClusterID(), Kin: kin.Clusters, Addresses: kin.Replicas, Excused: excused, TLS: s.opening.tls}.Check(ctx)
-	if isSighting(err) && s.state.OpensByItself() {
-		// The caller may have given up during the search. If the write fails, its retry searches again.
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), oldreplicas.Patience)
-		defer cancel()
-		_, _ = s.writes.Write(ctx, state.NoteSighting, nil)
+	search := oldreplicas.Search{Own: s.node.ClusterID(), Kin: kin.Clusters, Addresses: kin.Replicas, Excused: excused, TLS: s.opening.tls}
+	if !s.state.OpensByItself() {
+		return search.Check(ctx)
 	}
-	return err
+	// A log of version 7 cannot take this, so such a cluster opens only once its upgrade is over.
+	round := s.opening.join()
+	_, err := s.writes.Write(ctx, state.BeginSearch, wire.AppendUints(nil, round.id))
+	var sighting error
+	if err == nil {
+		if err = search.Check(ctx); isSighting(err) {
+			sighting = err
+		}
+	}
+	return cmp.Or(s.endSearch(ctx, round, sighting), err)
+}
+
+func (o *opening) join() *searchRound {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.round == nil || o.round.running == 0 || o.round.sighting != nil {
+		o.round = &searchRound{id: max(rand.Uint64(), 1)}
+	}
+	o.round.running++
+	return o.round
+}
+
+// endSearch logs the outcome of a round, if this search decides it, and returns what any search of the round has sighted.
+func (s *Server) endSearch(ctx context.Context, round *searchRound, sighting error) error {
+	// The caller may have given up. If a write fails, the next round finds this one unfinished.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), oldreplicas.Patience)
+	defer cancel()
+	s.opening.mu.Lock()
+	defer s.opening.mu.Unlock()
+	round.running--
+	switch {
+	case round.sighting != nil:
+	case sighting != nil:
+		round.sighting = sighting
+		_, _ = s.writes.Write(ctx, state.NoteSighting, nil)
+	case round.running == 0:
+		_, _ = s.writes.Write(ctx, state.EndSearch, wire.AppendUints(nil, round.id))
+	}
+	return round.sighting
 }
 
 // isSighting says that a search has found an old replica, or a server that may be one with other certificates.
@@ -118,14 +170,20 @@ func (s *Server) guardRegistration(ctx context.Context, request *quarryv1.Regist
 // since a later silence may be only a restart.
 func (s *Server) openIfVouched(ctx context.Context) {
 	for wake.Sleep(ctx, vouchedPoll) {
-		// A new leader may have yet to apply its predecessor's sighting.
-		if !s.state.Closure().GetVouched() || s.catchUp(ctx) != nil || !s.state.OpensByItself() {
+		if !s.state.Closure().GetVouched() || !s.state.OpensByItself() {
 			continue
 		}
-		// A log of version 7 takes no sighting.
-		if _, err := (repairService{s}).NameStores(ctx, new(quarryv1.NameStoresRequest)); isSighting(err) {
-			return
+		release, err := s.whileClosed(ctx, allTurns, func(*quarryv1.Closure) error {
+			return s.checkStopped(ctx, s.state.Predecessors(), stores.Kin{}, nil)
+		})
+		if err != nil {
+			continue
 		}
+		// The search may have found an earlier leader's unfinished.
+		if s.state.OpensByItself() {
+			_, _ = writing.WriteMessage(ctx, s.writes, state.NameStores, new(quarryv1.NameStoresRequest), new(quarryv1.NameStoresResponse))
+		}
+		release()
 	}
 }
 

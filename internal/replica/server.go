@@ -88,7 +88,7 @@ type Server struct {
 func Open(config Config) (*Server, error) {
 	s := &Server{state: state.New(config.Logger), operations: map[string]*operation{}, detours: detours{via: maps.Clone(config.PeerVia)}}
 	s.topology.seen = map[*framedserver.Conn]uint64{}
-	s.opening = opening{tls: config.TLS, turns: semaphore.NewWeighted(allTurns)}
+	s.opening.tls, s.opening.turns = config.TLS, semaphore.NewWeighted(allTurns)
 	s.censuses.asked = wake.NewSignal()
 	s.writes = writing.New(s.state)
 	var err error

@@ -1,6 +1,8 @@
 package restores
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -241,6 +243,86 @@ func TestATimeFloorOpensNothingWhenAStrangerFallsSilent(t *testing.T) {
 	time.Sleep(2 * time.Second)
 	require.False(t, isOpen(c), "it may be an old replica with other certificates, which is restarting")
 	require.Contains(t, c.Quarry("survey"), "The cluster is open")
+}
+
+// loseWithItsClients leaves only a backup of a cluster, so that nobody but a restore of it calls at its address.
+func loseWithItsClients(t *testing.T) (backup, address string) {
+	t.Parallel()
+	backup = filepath.Join(t.TempDir(), "backup")
+	require.True(t, t.Run("the old cluster", func(t *testing.T) {
+		old := startOld(t, harness.Alone)
+		old.Quarry("backup", backup)
+		address = old.Endpoints()[0]
+	}))
+	return backup, address
+}
+
+// dieOfASighting listens at an old address, and says nothing. It returns a function that kills a replica once that has
+// called there, and so before it can save what it has found, and then falls silent.
+func dieOfASighting(t *testing.T, address string) (kill func(*localcluster.Process)) {
+	listener, err := net.Listen("tcp", address)
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = listener.Close() })
+	return func(replica *localcluster.Process) {
+		require.NoError(t, listener.(*net.TCPListener).SetDeadline(time.Now().Add(harness.Patience)))
+		call, err := listener.Accept()
+		require.NoError(t, err)
+		replica.Kill()
+		require.NoError(t, errors.Join(call.Close(), listener.Close()))
+	}
+}
+
+func TestASightingOutlastsALeaderThatCouldNotSaveIt(t *testing.T) {
+	t.Parallel()
+	t.Run("by a registration", func(t *testing.T) {
+		backup, address := loseWithItsClients(t)
+		b := &beside{Rig: harness.Restored(t, backup)}
+		b.connect()
+		require.NoError(t, b.name(1))
+		kill, refused := dieOfASighting(t, address), make(chan error)
+		go func() { refused <- b.register(1, nil) }()
+		kill(b.Replicas[0])
+		require.Error(t, <-refused)
+		b.restart()
+		require.NoError(t, b.register(1, nil))
+		require.False(t, isOpen(b.Rig), "the old cluster may only be restarting")
+		require.Contains(t, b.Quarry("survey", "--stores=1", "--yes"), "The cluster is open")
+	})
+	t.Run("with a time floor", func(t *testing.T) {
+		backup, address := loseWithItsClients(t)
+		config, kill := harness.Alone, dieOfASighting(t, address)
+		config.Dir, config.Binary = t.TempDir(), harness.Binary
+		harness.Succeeds(t, "restore", backup, harness.Vouched(), "--data", harness.FirstReplica(config.Dir))
+
+		// The founding returns only after the first search.
+		founding, abandon := context.WithCancel(t.Context())
+		first, replica, ended := config, make(chan *localcluster.Process, 1), make(chan struct{})
+		first.Prepare = func(p *localcluster.Process) error { replica <- p; return nil }
+		go func() {
+			defer close(ended)
+			if c, err := localcluster.Start(founding, first); err == nil {
+				<-founding.Done()
+				c.Close()
+			}
+		}()
+		kill(<-replica)
+		abandon()
+		<-ended
+
+		c := harness.StartCluster(t, config)
+		time.Sleep(2 * time.Second)
+		require.False(t, isOpen(c), "the old cluster may only be restarting")
+		require.Contains(t, c.Quarry("survey"), "The cluster is open")
+	})
+	t.Run("but a search that found nothing does not", func(t *testing.T) {
+		b := restoreBeside(t)
+		b.old.Kill()
+		require.NoError(t, errors.Join(b.name(1, 2), b.register(1, nil)))
+		b.Replicas[0].Kill()
+		b.restart()
+		require.NoError(t, b.register(2, nil))
+		require.True(t, isOpen(b.Rig))
+	})
 }
 
 func TestTheLeaderAsksOldReplicasWithItsCertificate(t *testing.T) {

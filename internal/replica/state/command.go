@@ -7,6 +7,7 @@ import (
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/server/internal/replica/state/oldstores"
 	"quarry.example/quarry/server/internal/replica/state/rules"
+	"quarry.example/quarry/server/internal/replica/state/stores"
 )
 
 // Kind says what a command does. The values are stored in the log.
@@ -42,6 +43,8 @@ const (
 	NameStores         Kind = 130 // again the gRPC messages of the same name
 	RaiseFloors        Kind = 131
 	NoteSighting       Kind = 132 // nothing; nothing
+	BeginSearch        Kind = 133 // the search's ID, as a varint; nothing
+	EndSearch          Kind = 134 // likewise
 	BeginSurvey        Kind = 150 // again the gRPC messages of the same name
 	AbandonSurvey      Kind = 151
 	ClaimFirst         Kind = 152
@@ -89,6 +92,8 @@ var commandTable = map[Kind]struct {
 	NameStores:     {since: Version6, run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.registry.NameStores) }},
 	RaiseFloors:    {since: Version6, run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.registry.RaiseFloors) }},
 	NoteSighting:   {since: rules.Version8, run: (*Machine).noteSighting},
+	BeginSearch:    {since: rules.Version8, run: onSearch((*stores.Table).BeginSearch)},
+	EndSearch:      {since: rules.Version8, run: onSearch((*stores.Table).EndSearch)},
 
 	BeginSurvey:    {since: Version6, run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.surveys.Begin) }},
 	AbandonSurvey:  {since: Version6, run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.surveys.Abandon) }},

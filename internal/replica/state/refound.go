@@ -147,6 +147,14 @@ func (m *Machine) noteSighting(rules.Step, []byte) error {
 	return nil
 }
 
+func onSearch(note func(*stores.Table, uint64)) handler {
+	return func(m *Machine, _ rules.Step, payload []byte) error {
+		d := wire.Decode(payload)
+		note(m.registry, d.Uint())
+		return nil
+	}
+}
+
 // IsLate says that a cluster without claims has opened before this store came from an earlier one.
 func (m *Machine) IsLate(store uint64, folder *quarryv1.Folder) bool {
 	m.mu.RLock()

@@ -21,6 +21,8 @@ type gate struct {
 	vouched bool
 	// sighted says that an old replica has answered, so that only the operator may open a vouched cluster.
 	sighted bool
+	// search is the ID of a search for old replicas that has begun and is not known to have found none, or 0.
+	search uint64
 	// unrelated are old replicas' addresses at which the operator has said that some other server listens.
 	unrelated []string
 	// granted says that a survey has made keys anew since the restore.
@@ -221,6 +223,25 @@ func (t *Table) OpensByItself() bool {
 func (t *Table) NoteSighting() {
 	if t.OpensByItself() {
 		t.gate.sighted, t.gate.named, t.gate.whole = true, nil, false
+	}
+	t.gate.search = 0
+}
+
+// BeginSearch says that the leader is about to look for old replicas. If another search has not ended, its leader may
+// have died with a sighting.
+func (t *Table) BeginSearch(id uint64) {
+	if t.gate.search != 0 && t.gate.search != id {
+		t.NoteSighting()
+	}
+	if t.OpensByItself() {
+		t.gate.search = id
+	}
+}
+
+// EndSearch says that a search has found none.
+func (t *Table) EndSearch(id uint64) {
+	if t.gate.search == id {
+		t.gate.search = 0
 	}
 }
 

@@ -48,6 +48,7 @@ func (t *Table) Sections() []rules.Section {
 		{Number: 143, Since: rules.Version7, Save: t.saveBackupClock, Load: t.loadBackupClock},
 		{Number: 146, Since: rules.Version8, Save: t.saveOperatorsWord, Load: t.loadOperatorsWord},
 		{Number: 147, Since: rules.Version8, Save: t.saveSighting, Load: t.loadSighting},
+		{Number: 151, Since: rules.Version8, Save: t.saveSearch, Load: t.loadSearch},
 		{Number: 148, Since: rules.Version8, Save: t.saveCounts, Load: t.loadCounts},
 		{Number: 149, Since: rules.Version8, Save: t.saveUntold, Load: t.loadUntold},
 	}
@@ -111,6 +112,9 @@ func (t *Table) loadBackupClock(d *wire.Decoder) { t.gate.backedUp = int64(d.Uin
 
 func (t *Table) saveSighting() []byte         { return wire.AppendUints(nil, rules.Bit(t.gate.sighted)) }
 func (t *Table) loadSighting(d *wire.Decoder) { t.gate.sighted = d.Uint() != 0 }
+
+func (t *Table) saveSearch() []byte         { return wire.AppendUints(nil, t.gate.search) }
+func (t *Table) loadSearch(d *wire.Decoder) { t.gate.search = d.Uint() }
 
 // saveArrivals writes the rest of the gate, and of each store in order.
 func (t *Table) saveArrivals() []byte {
