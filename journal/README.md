@@ -29,6 +29,8 @@ says where its figures were taken. The product's own are in [performance.md](../
 | [leader-stalls.md](leader-stalls.md) | Why the whole leader stalls at ten times the load, and giving way to waking threads |
 | [bad-day.md](bad-day.md) | Where heartbeats wait in takeovers and crowds |
 | [placement-rules.md](placement-rules.md) | Rules, cordons, the planners' lease, and repairs that take turns |
+| [tenant-borders.md](tenant-borders.md) | One rule for every tenant's border, and listing sizes and quotas |
+| [unattended-planner.md](unattended-planner.md) | Stores that keep crashing or fill with history, empty regions, and declined orders |
 | [hot-spots.md](hot-spots.md) | Sampling load, cooling stores, and counting regions at risk |
 | [raftstore.md](raftstore.md) | How a Raft store confirms all its leaders at once |
 | [raftstore-alive-and-timely.md](raftstore-alive-and-timely.md) | Why a live link does not make a timely peer |

@@ -27,6 +27,9 @@ http:
       get: /v1/stores
     - selector: quarry.v1.MapService.StoreTotals
       get: /v1/store-totals
+    - selector: quarry.v1.MapService.ListTenants
+      get: /v1/tenants
+      additional_bindings: [{post: /v1/tenants, body: "*"}]
     - selector: quarry.v1.StoreService.ListOrders
       get: /v1/orders
     - selector: quarry.v1.MonitorService.GetLoad

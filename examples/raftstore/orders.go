@@ -67,6 +67,10 @@ func (s *store) guarded(guard region.Region) *group {
 	return nil
 }
 
+func (s *store) keys(_ context.Context, keys region.Range, yield func(key []byte) error) error {
+	return s.data.Contents(keys, math.MaxUint64, func(c region.Change) error { return yield(c.Key) })
+}
+
 func (s *store) planSplit(ctx context.Context, keys region.Range, at [][]byte) (*split, error) {
 	if len(at) == 0 {
 		total, _, _, err := s.data.size(keys, math.MaxUint64)

@@ -116,7 +116,7 @@ func (s *store) serve() error {
 	s.every(10*time.Second, s.heartbeat)
 	s.running.Go(func() {
 		s.stop(s.cluster.RunStore(s.life, client.StoreConfig{
-			ID: s.id, Capacity: s.room, Obey: s.obey, SwapsPeers: true, Holder: holder{s}, Vacant: s.isVacant, Meter: &s.meter, Regions: s.regions,
+			ID: s.id, Capacity: s.room, Obey: s.obey, SwapsPeers: true, Holder: holder{s}, Vacant: s.isVacant, Meter: &s.meter, Regions: s.regions, Keys: s.keys,
 		}))
 	})
 	return nil

@@ -45,6 +45,7 @@ type commands struct {
 
 	Locate  locateCmd  `cmd:"" group:"map" help:"Find the region that holds a key."`
 	Size    sizeCmd    `cmd:"" group:"map" help:"Add up a range of keys, or cut it into equal parts."`
+	Tenants tenantsCmd `cmd:"" group:"map" help:"List the tenants and their sizes, or those over their quota."`
 	Scan    scanCmd    `cmd:"" group:"map" help:"List regions: all of them, one store's, the silent ones, or the gaps."`
 	Largest largestCmd `cmd:"" group:"map" help:"List the largest regions."`
 	Hot     hotCmd     `cmd:"" group:"map" help:"List the regions, or the stores, with the most load."`

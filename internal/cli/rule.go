@@ -9,6 +9,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/dustin/go-humanize"
+
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/placement"
 	"quarry.example/quarry/region"
@@ -46,6 +48,8 @@ type ruleSetCmd struct {
 	Leaders    []string      `env:"-" sep:"none" placeholder:"LABEL=VALUE,..." help:"Prefer leaders on stores that have one of these values. Repeat it for more labels."`
 	NoMerge    bool          `env:"-" help:"Merge no regions."`
 	Scatter    bool          `env:"-" help:"Merge no regions, and give stores equal numbers of them, whatever their sizes."`
+	SplitAfter *Key          `env:"-" placeholder:"SEPARATOR" help:"Give each tenant regions of its own. A tenant's name follows the prefix, and ends with this."`
+	MaxBytes   anySize       `env:"-" placeholder:"SIZE" help:"A quota for each tenant, or without --split-after for the range. \"quarry tenants --over-quota\" lists those past it, for stores to enforce."`
 	For        time.Duration `env:"-" positive:"" placeholder:"DURATION" help:"Drop the rule after this long."`
 	AllowUnmet bool          `env:"-" help:"Save the rule even if today's stores cannot meet it."`
 }
@@ -54,9 +58,12 @@ func (cmd *ruleSetCmd) rule() (placement.Rule, error) {
 	keys, keysErr := cmd.keyRange()
 	require, requireErr := parseSelector(cmd.Require)
 	leaders, err := parseSelector(cmd.Leaders)
+	if cmd.SplitAfter != nil && len(*cmd.SplitAfter) == 0 {
+		err = errors.New("--split-after needs the separator that ends a tenant's name, such as /")
+	}
 	return placement.Rule{
 		Name: cmd.Name, Range: keys, Peers: int(cmd.Peers), Require: require, Spread: trimmed(cmd.Spread), Leaders: leaders,
-		NoMerge: cmd.NoMerge, Scatter: cmd.Scatter, TTL: cmd.For,
+		NoMerge: cmd.NoMerge, Scatter: cmd.Scatter, SplitAfter: *cmp.Or(cmd.SplitAfter, new(Key)), MaxBytes: uint64(cmd.MaxBytes), TTL: cmd.For,
 	}, cmp.Or(keysErr, requireErr, err)
 }
 
@@ -103,7 +110,7 @@ func (cmd *ruleSetCmd) Run(ctx context.Context, env *Env) error {
 func ruleResult(r *placement.Rule) map[string]any {
 	return map[string]any{
 		"name": r.Name, "start": Key(r.Range.Start), "end": Key(r.Range.End), "peers": r.Peers, "require": r.Require, "spread": r.Spread, "leaders": r.Leaders,
-		"no_merge": r.NoMerge, "scatter": r.Scatter, "ttl_seconds": r.TTL.Seconds(),
+		"no_merge": r.NoMerge, "scatter": r.Scatter, "split_after": Key(r.SplitAfter), "max_bytes": r.MaxBytes, "ttl_seconds": r.TTL.Seconds(),
 	}
 }
 
@@ -214,6 +221,8 @@ func describeRule(r *placement.Rule) string {
 	ask(r.Leaders != nil, "leaders on ", cmp.Or(r.Leaders.String(), "any store"))
 	ask(r.NoMerge, "no merges")
 	ask(r.Scatter, "scattered")
+	ask(len(r.SplitAfter) > 0, "tenants that end with ", keytext.Quote(r.SplitAfter))
+	ask(r.MaxBytes != 0, "a quota of ", humanize.IBytes(r.MaxBytes))
 	ask(r.TTL != 0, "for ", r.TTL)
 	return cmp.Or(strings.Join(asks, "; "), "regions of its own")
 }

@@ -57,6 +57,7 @@ func (s *Server) listOperations() []operation {
 		{method: pb.MapService_Sizes_FullMethodName, maxBytes: longest, read: s.reads.ManySizes},
 		{method: pb.MapService_Cut_FullMethodName, maxBytes: readBytes, read: s.reads.Cut},
 		{method: pb.MapService_StoreTotals_FullMethodName, maxBytes: readBytes, read: s.reads.StoreTotals},
+		{method: pb.MapService_ListTenants_FullMethodName, maxBytes: readBytes, read: s.reads.Tenants},
 		{method: pb.MapService_ListStores_FullMethodName, maxBytes: readBytes, read: reading.Try(maps.ListStores)},
 		{method: pb.MapService_Watch_FullMethodName, maxBytes: readBytes, stream: watch},
 

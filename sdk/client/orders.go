@@ -11,6 +11,7 @@ import (
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/placement"
 	"quarry.example/quarry/region"
 )
 
@@ -72,6 +73,9 @@ type Step struct {
 	Keys  [][]byte
 	// Leaving is the peer whose place Store takes in a swap. It is not the leader.
 	Leaving uint64
+	// Tenants, in a split with no Keys, has the store pick them at the borders of the tenants that it finds in the region.
+	// RunStore does that before it calls Obey.
+	Tenants placement.Tenants
 }
 
 // Order is steps for one region, which are given to its leader one at a time.
@@ -111,7 +115,8 @@ func orderFromProto(o *quarryv1.Order) Order {
 		Delivered: o.GetDelivered(), Purpose: o.GetPurpose(),
 	}
 	for _, s := range o.GetSteps() {
-		order.Steps = append(order.Steps, Step{StepKind(s.GetKind()), s.GetStore(), s.GetKeys(), s.GetLeaving()})
+		tenants := placement.Tenants{Prefix: s.GetTenants().GetPrefix(), Separator: s.GetTenants().GetSeparator()}
+		order.Steps = append(order.Steps, Step{StepKind(s.GetKind()), s.GetStore(), s.GetKeys(), s.GetLeaving(), tenants})
 	}
 	return order
 }
@@ -125,7 +130,11 @@ func (o *Order) toProto() *quarryv1.Order {
 		order.Other = guard(&o.Other)
 	}
 	for _, s := range o.Steps {
-		order.Steps = append(order.Steps, &quarryv1.OrderStep{Kind: quarryv1.OrderStep_Kind(s.Kind), Store: s.Store, Keys: s.Keys, Leaving: s.Leaving})
+		step := &quarryv1.OrderStep{Kind: quarryv1.OrderStep_Kind(s.Kind), Store: s.Store, Keys: s.Keys, Leaving: s.Leaving}
+		if len(s.Tenants.Separator) > 0 {
+			step.Tenants = &quarryv1.Tenants{Prefix: s.Tenants.Prefix, Separator: s.Tenants.Separator}
+		}
+		order.Steps = append(order.Steps, step)
 	}
 	return order
 }

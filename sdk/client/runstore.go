@@ -45,6 +45,9 @@ type StoreConfig struct {
 	Obey func(ctx context.Context, order Order) error
 	// SwapsPeers says that Obey can carry out SwapPeer, which moves are then made of.
 	SwapsPeers bool
+	// Keys, if set, yields the live keys that the store has in a range, in order, up to yield's first error, which it returns.
+	// Without it the store's regions are not split at tenants' borders.
+	Keys func(ctx context.Context, keys region.Range, yield func(key []byte) error) error
 	// Holder answers surveys and adopts their plans. If it is nil, no survey can end until the store has been removed.
 	Holder Holder
 	// OnWitnessed, if set, is called once another store has saved a mark of this process in its [Roll], or none that would is up.
@@ -82,6 +85,9 @@ func (c *Client) RunStore(ctx context.Context, config StoreConfig) error {
 	if config.Obey != nil {
 		r.Obey = func(ctx context.Context, order Order) error {
 			c.awaitRoll(ctx, config.ID, config.Holder)
+			if err := config.findBorders(ctx, &order); err != nil {
+				return err
+			}
 			return config.Obey(ctx, order)
 		}
 	}
@@ -131,7 +137,7 @@ func (c *Client) RunStore(ctx context.Context, config StoreConfig) error {
 }
 
 func (r *storeRun) request(orders []*quarryv1.Order) (request *quarryv1.ReportStoreRequest, ok bool) {
-	request = &quarryv1.ReportStoreRequest{Store: r.ID, TakesOrders: r.Obey != nil, SwapsPeers: r.SwapsPeers}
+	request = &quarryv1.ReportStoreRequest{Store: r.ID, TakesOrders: r.Obey != nil, SwapsPeers: r.SwapsPeers, FindsTenants: r.Keys != nil}
 	if r.Holder != nil {
 		standing := r.Holder.Standing()
 		takers := slices.Compact(slices.Sorted(slices.Values(standing.Takers)))

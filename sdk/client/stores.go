@@ -49,8 +49,8 @@ type Store struct {
 	Silent time.Duration
 	Down   bool
 	// These are what it last said through RunStore, less the room that orders have taken since. Capacity is 0 if that is unknown.
-	Capacity, Available     uint64
-	TakesOrders, SwapsPeers bool
+	Capacity, Available                   uint64
+	TakesOrders, SwapsPeers, FindsTenants bool
 	// These are its own counts, from StoreConfig.Regions. StoreTotals has the map's.
 	LeaderRegions, PeerRegions uint64
 }
@@ -62,7 +62,7 @@ func storeFromProto(s *quarryv1.Store) Store {
 		Silent: time.Duration(s.GetSilentMillis()) * time.Millisecond, Down: s.GetDown(), Cordoned: s.GetCordoned(), Replicated: s.GetReplicatedFolder(),
 		Capacity: s.GetCapacityBytes(), Available: s.GetAvailableBytes(), TakesOrders: s.GetTakesOrders(), SwapsPeers: s.GetSwapsPeers(),
 		GivenUp: s.GetGivenUp(), Awaited: s.GetAwaited(), Unaccounted: s.GetUnaccounted(), Restored: s.GetRestored(), KeepsClaims: s.GetKeepsClaims(),
-		LeaderRegions: s.GetLeaderRegions(), PeerRegions: s.GetPeerRegions(),
+		LeaderRegions: s.GetLeaderRegions(), PeerRegions: s.GetPeerRegions(), FindsTenants: s.GetFindsTenants(),
 	}
 }
 

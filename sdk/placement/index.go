@@ -43,6 +43,9 @@ func NewIndex(rules []Rule) Index {
 
 func (r *Rule) narrow(inner *Rule) {
 	r.Name, r.Peers, r.NoMerge, r.Scatter = inner.Name, cmp.Or(inner.Peers, r.Peers), r.NoMerge || inner.NoMerge, r.Scatter || inner.Scatter
+	if len(inner.SplitAfter) > 0 {
+		r.SplitAfter, r.prefix = inner.SplitAfter, &inner.Range.Start
+	}
 	if inner.Require != nil {
 		r.Require = inner.Require
 	}

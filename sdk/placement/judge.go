@@ -26,11 +26,13 @@ const (
 	Straddles
 	// OneCopy is a rule of several peers for a region whose store keeps the only copy, however many peers it names.
 	OneCopy
+	// Shared is a region among tenants that has keys, and is not one tenant's.
+	Shared
 )
 
 func (b Breach) String() string {
 	var found []string
-	for i, words := range []string{"too few peers", "too many peers", "on a wrong store", "not spread", "wrong leader", "not split", "its store keeps the only copy"} {
+	for i, words := range []string{"too few peers", "too many peers", "on a wrong store", "not spread", "wrong leader", "not split", "its store keeps the only copy", "has keys outside any tenant's own regions"} {
 		if b>>i&1 != 0 {
 			found = append(found, words)
 		}
@@ -75,6 +77,7 @@ func (j *Judge) Breaches(r *region.Region) (found Breach) {
 		len(rule.Leaders) > 0 && !rule.Leaders.Matches(j.labels[r.Leader]),
 		end > first+1,
 		rule.Peers > 1 && j.KeepsClaims[r.Leader],
+		rule.Shares(r),
 	} {
 		if breaks {
 			found |= 1 << i

@@ -12,6 +12,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"quarry.example/quarry/internal/feed/keymap"
 	"quarry.example/quarry/internal/spread"
 	"quarry.example/quarry/region"
 )
@@ -25,7 +26,7 @@ const (
 	// MaxSpread is how many labels peers can be spread over.
 	MaxSpread = spread.MaxLabels
 
-	maxTextBytes = 256
+	maxTextBytes, maxSeparatorBytes = 256, 16
 )
 
 // Rule says how the regions of a range are to be placed. They are split at its ends.
@@ -46,8 +47,20 @@ type Rule struct {
 	// NoMerge keeps planners from merging regions, and Scatter also has them give stores equal numbers of regions, whatever
 	// their sizes. No narrower rule lifts either.
 	NoMerge, Scatter bool
+	// SplitAfter divides the range, which must be all the keys with some prefix, into [Tenants]. Planners give each regions of its own.
+	SplitAfter []byte
+	// MaxBytes is a quota for each of those tenants, or without SplitAfter for the whole range. If that is a tenant, it replaces the wider rule's.
+	MaxBytes uint64
 	// TTL is for how much longer the rule holds, in the cluster's uptime. 0 is for good.
 	TTL time.Duration
+
+	// prefix is that of the tenants, in a piece of an Index.
+	prefix *[]byte
+}
+
+// Tenants says how the rule's keys name their tenants.
+func (r *Rule) Tenants() Tenants {
+	return Tenants{Prefix: *cmp.Or(r.prefix, &r.Range.Start), Separator: r.SplitAfter}
 }
 
 // Selector chooses the stores that have, for each of its labels, one of the values.
@@ -88,6 +101,10 @@ func (r *Rule) Validate() error {
 		return fmt.Errorf("a rule asks for at most %d peers, since a move takes one more", MaxPeers)
 	case len(r.Spread) > MaxSpread:
 		return fmt.Errorf("peers can be spread over at most %d labels", MaxSpread)
+	case len(r.SplitAfter) > maxSeparatorBytes:
+		return fmt.Errorf("the separator that ends a tenant's name has at most %d bytes", maxSeparatorBytes)
+	case len(r.SplitAfter) > 0 && !r.Range.Equal(keymap.Prefix(r.Range.Start)):
+		return errors.New("a rule that splits after tenants' names is for the keys with some prefix, or for all keys")
 	case r.TTL < 0:
 		return errors.New("a rule's time cannot be negative")
 	default:
@@ -97,18 +114,18 @@ func (r *Rule) Validate() error {
 
 // CheckBeside says why a cluster cannot have both rules, if it cannot: some keys would have two, and neither is the narrower.
 func (r *Rule) CheckBeside(other *Rule) error {
+	if len(r.SplitAfter) > 0 && len(other.SplitAfter) > 0 && r.Range.Overlaps(other.Range) {
+		return fmt.Errorf("the rule %q already divides some of these keys into tenants, and a key can have only one: change that rule, or drop it", other.Name)
+	}
 	both := slices.Index([]bool{
 		r.Peers != 0 && other.Peers != 0, r.Require != nil && other.Require != nil, r.Spread != nil && other.Spread != nil, r.Leaders != nil && other.Leaders != nil,
+		r.MaxBytes != 0 && other.MaxBytes != 0 && len(r.SplitAfter)+len(other.SplitAfter) == 0 && r.Range.Equal(other.Range),
 	}, true)
-	if both < 0 || !r.Range.Overlaps(other.Range) || covers(r.Range, other.Range) != covers(other.Range, r.Range) {
+	if both < 0 || !r.Range.Overlaps(other.Range) || r.Range.Covers(other.Range) != other.Range.Covers(r.Range) {
 		return nil
 	}
 	return fmt.Errorf("the rule %q also sets %q for some of these keys, and neither range is a smaller part of the other: change that rule, or drop it",
-		other.Name, []string{"peers", "require", "spread", "leaders"}[both])
-}
-
-func covers(outer, inner region.Range) bool {
-	return outer.Contains(inner.Start) && compareEnds(inner, outer) <= 0
+		other.Name, []string{"peers", "require", "spread", "leaders", "max-bytes"}[both])
 }
 
 func compareEnds(a, b region.Range) int {

@@ -32,6 +32,11 @@ func (r Range) Overlaps(other Range) bool {
 	return r.EndsAfter(other.Start) && other.EndsAfter(r.Start)
 }
 
+// Covers reports whether r has every key of inner.
+func (r Range) Covers(inner Range) bool {
+	return r.Contains(inner.Start) && (len(r.End) == 0 || len(inner.End) > 0 && bytes.Compare(inner.End, r.End) <= 0)
+}
+
 // Equal reports whether r and other hold the same keys.
 func (r Range) Equal(other Range) bool {
 	return bytes.Equal(r.Start, other.Start) && bytes.Equal(r.End, other.End)

@@ -119,6 +119,14 @@ func (n *Node) checkRoom(ctx context.Context, order *client.Order) error {
 	})
 }
 
+func (n *Node) keys(ctx context.Context, keys region.Range, yield func(key []byte) error) error {
+	now, err := n.Timestamp(ctx)
+	if err != nil {
+		return err
+	}
+	return n.config.Engine.Contents(keys, now, func(c region.Change) error { return yield(c.Key) })
+}
+
 func (n *Node) split(ctx context.Context, parent region.Region, cuts [][]byte) (pieces []region.Region, err error) {
 	if len(cuts) == 0 {
 		_, _, middle, err := n.config.Engine.Measure(parent.Range)

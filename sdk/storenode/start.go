@@ -81,7 +81,7 @@ func (n *Node) start() error {
 		defer witnessed()
 		n.stop(c.RunStore(n.life, client.StoreConfig{
 			ID: store.ID, Capacity: n.config.Capacity, Meter: &n.meter, Obey: n.Obey, Holder: holder{n}, Vacant: n.vacant, OnDraining: n.draining.Store,
-			OnWitnessed: witnessed, Regions: n.regions,
+			OnWitnessed: witnessed, Regions: n.regions, Keys: n.keys,
 		}))
 	})
 	return nil

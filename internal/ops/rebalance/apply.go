@@ -56,37 +56,31 @@ type applier struct {
 	limits Limits
 	pace   *rate.Limiter
 	queue  []*Move
-	// ours has the bytes that each pending order of this plan copies. ended is the last end that has been seen.
-	ours  map[uint64]uint64
+	// ours has the move of each pending order of this plan. ended is the last end that has been seen.
+	ours  map[uint64]*Move
 	ended uint64
 	// filled is when each store was last seen to have a copy on its way.
 	filled map[uint64]time.Time
-	// declined has the regions whose move a store has declined, in this plan or an earlier one.
-	declined map[uint64]bool
+	pauses pauses
 	// refused has, by region, the last few stores that it was not copied to for that reason, if this plan has added one.
 	refused map[uint64][]uint64
 	Outcome
 }
 
 func newApplier(c *client.Client, plan *Plan, limits Limits, pace *rate.Limiter) *applier {
-	a := &applier{client: c, plan: plan, limits: limits, pace: pace, ours: map[uint64]uint64{}, filled: map[uint64]time.Time{}, declined: map[uint64]bool{}}
+	a := &applier{client: c, plan: plan, limits: limits, pace: pace, ours: map[uint64]*Move{}, filled: map[uint64]time.Time{}, pauses: pauses{}}
 	a.refused = map[uint64][]uint64{}
+	if plan.layout != nil {
+		maps.Copy(a.pauses, plan.layout.pauses)
+	}
 	for i := range plan.Moves {
-		a.queue = append(a.queue, &plan.Moves[i])
+		if m := &plan.Moves[i]; a.pauses.holds(m.Region, m.Purpose, m) {
+			a.refused[m.Region] = plan.layout.refused[m.Region]
+		} else {
+			a.queue = append(a.queue, m)
+		}
 	}
 	return a
-}
-
-// postpone puts last the moves that a store has declined before, or they could use up the rate of every plan. No repair or cordon waits so.
-func (a *applier) postpone(declined map[uint64]bool) {
-	var last []*Move
-	a.queue = slices.DeleteFunc(a.queue, func(m *Move) bool {
-		if declined[m.Region] && m.Purpose > Cordon {
-			last, a.declined[m.Region] = append(last, m), true
-		}
-		return a.declined[m.Region]
-	})
-	a.queue = append(a.queue, last...)
 }
 
 // Apply carries a plan out, and calls progress after each round. The orders that it has added go on if it fails.
@@ -188,12 +182,12 @@ func (a *applier) noteEnded(ctx context.Context, pending []client.Order) error {
 	}
 	for _, o := range ended {
 		a.ended = o.EndNumber
-		switch bytes, ours := a.ours[o.ID]; {
+		switch m, ours := a.ours[o.ID]; {
 		case !ours:
 		case o.Outcome == client.OrderDone:
-			a.Moved, a.MovedBytes = a.Moved+1, a.MovedBytes+bytes
+			a.Moved, a.MovedBytes = a.Moved+1, a.MovedBytes+m.Bytes*uint64(len(m.joining))
 		case o.Outcome == client.OrderDeclined:
-			a.Declined, a.Cause, a.declined[o.Region.ID] = a.Declined+1, o.Detail, true
+			a.noteDeclined(m, o.Detail)
 			a.noteRefused(&o)
 		default:
 			a.Skipped++
@@ -201,7 +195,7 @@ func (a *applier) noteEnded(ctx context.Context, pending []client.Order) error {
 		delete(a.ours, o.ID)
 	}
 	// The cluster keeps only so many that have ended.
-	maps.DeleteFunc(a.ours, func(id, _ uint64) bool {
+	maps.DeleteFunc(a.ours, func(id uint64, _ *Move) bool {
 		_, found := slices.BinarySearchFunc(pending, id, func(o client.Order, id uint64) int { return cmp.Compare(o.ID, id) })
 		if !found {
 			a.Skipped++
@@ -209,6 +203,11 @@ func (a *applier) noteEnded(ctx context.Context, pending []client.Order) error {
 		return !found
 	})
 	return nil
+}
+
+func (a *applier) noteDeclined(m *Move, cause string) {
+	a.Declined, a.Cause = a.Declined+1, cause
+	a.pauses.begin(m)
 }
 
 // noteRefused has the next plan try another store, since only a region's leader can tell that it does not fit.
@@ -316,13 +315,13 @@ func (a *applier) order(ctx context.Context, moves []*Move) error {
 	for i, answer := range added {
 		switch m := ordered[i]; {
 		case answer.Err == nil:
-			a.ours[answer.ID] = m.Bytes * uint64(len(m.joining))
+			a.ours[answer.ID] = m
 		case errors.Is(answer.Err, client.ErrOverloaded):
 			a.queue = append(a.queue, m)
 		case errors.Is(answer.Err, client.ErrNotFound), m.Purpose == Merge:
 			a.Skipped++
 		default:
-			a.Declined, a.Cause = a.Declined+1, answer.Err.Error()
+			a.noteDeclined(m, answer.Err.Error())
 		}
 	}
 	return err

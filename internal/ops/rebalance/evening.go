@@ -157,8 +157,8 @@ func (p *planner) evenLeaders() {
 // reshape splits and merges the regions that have no other move.
 func (p *planner) reshape() {
 	held, led := p.heldBand(), p.ledBand()
-	// A merge must not make a region that is split again, or one too coarse to even out stores with.
-	p.small = min(p.MergeBelow, uint64(p.Tolerance*float64(led.mean)/4))
+	// A merge must not make a region that is split again, or one too coarse to even out stores with. An empty one is neither.
+	p.small = min(p.MergeBelow, max(uint64(p.Tolerance*float64(led.mean)/4), 1))
 	large := uint64(math.MaxUint64)
 	if p.SplitAbove > 0 {
 		p.small, large = min(p.small, p.SplitAbove/4), p.SplitAbove
@@ -172,7 +172,8 @@ func (p *planner) reshape() {
 		case r.bytes > large && !r.unmeasured && p.maySplit(r):
 			p.set(i, Split, p.peersOf(r), r.leader)
 		case !free(r):
-		case i+1 < len(p.regions) && p.regions[i+1].follows && p.regions[i+1].piece == r.piece && free(&p.regions[i+1]) && r.bytes+p.regions[i+1].bytes < p.small:
+		case i+1 < len(p.regions) && p.regions[i+1].follows && p.regions[i+1].piece == r.piece && free(&p.regions[i+1]) && r.bytes+p.regions[i+1].bytes < p.small &&
+			mayJoin(r, &p.regions[i+1]):
 			mover, stays := i, &p.regions[i+1]
 			if r.bytes > stays.bytes {
 				mover, stays = i+1, r

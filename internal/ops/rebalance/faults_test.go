@@ -116,7 +116,7 @@ func (w *troubled) direct() {
 	}
 	a := w.applier
 	for _, o := range w.orders {
-		a.ours[o.ID] = 0
+		a.ours[o.ID] = nil
 	}
 	w.end(a.stuck(w.orders))
 	for _, m := range a.choose(w.orders) {

@@ -12,25 +12,43 @@ import (
 // laggard is a peer or learner that is lagging.
 type laggard struct{ region, store uint64 }
 
+// lag is how long one has been. A store that comes back gets the whole time to catch up, but only once, or one that keeps crashing would never be replaced.
+type lag struct {
+	// since is zero during the store's first outage.
+	since   time.Time
+	wasDown bool
+}
+
+func (l lag) at(now time.Time, down bool) lag {
+	switch {
+	case down && !l.wasDown:
+		return lag{wasDown: true}
+	case down:
+		return l
+	default:
+		return lag{cmp.Or(l.since, now), l.wasDown}
+	}
+}
+
+func (l lag) hasLasted(now time.Time, length time.Duration) bool {
+	return !l.since.IsZero() && now.Sub(l.since) >= length
+}
+
 // noteLagging marks the regions with a peer that has been lagging in every plan for as long as a store may be down, and
 // returns since when each has. It marks none while so many have that they are likelier to be cut off than broken.
-func (l *layout) noteLagging(before map[laggard]time.Time, now time.Time, options *Options) map[laggard]time.Time {
-	since, stores := map[laggard]time.Time{}, map[uint64]bool{}
+func (l *layout) noteLagging(before map[laggard]lag, now time.Time, options *Options) map[laggard]lag {
+	since, stores := map[laggard]lag{}, map[uint64]bool{}
 	var marked []*entry
 	for i := range l.regions {
 		r := &l.regions[i]
 		for left := r.lagging; left != 0; left &= left - 1 {
 			at := bits.TrailingZeros16(left)
 			store := l.peersOf(r)[at]
-			// The time starts again when a store comes back.
-			if int(store) >= len(l.stores) || l.stores[store].Down {
+			if int(store) >= len(l.stores) {
 				continue
 			}
 			peer := laggard{r.id, l.ids[store]}
-			if since[peer] = before[peer]; since[peer].IsZero() {
-				since[peer] = now
-			}
-			if now.Sub(since[peer]) >= options.LostAfter {
+			if since[peer] = before[peer].at(now, l.stores[store].Down); since[peer].hasLasted(now, options.LostAfter) {
 				r.stalled, stores[peer.store], marked = r.stalled|1<<at, true, append(marked, r)
 			}
 		}
@@ -45,8 +63,8 @@ func (l *layout) noteLagging(before map[laggard]time.Time, now time.Time, option
 
 // noteLearners gives up the learners that an order has awaited for too long, and returns since when each has been lagging.
 // The time doubles with each that a region gives up, so that a copy which is only slow gets made in the end.
-func (l *layout) noteLearners(before map[laggard]time.Time, failed map[uint64][]uint64, now time.Time, patience time.Duration) map[laggard]time.Time {
-	since := map[laggard]time.Time{}
+func (l *layout) noteLearners(before map[laggard]lag, failed map[uint64][]uint64, now time.Time, patience time.Duration) map[laggard]lag {
+	since := map[laggard]lag{}
 	l.failed, l.overdue = map[uint64][]uint64{}, map[uint64]bool{}
 	for i := 0; i < len(l.regions) && len(failed) > 0; i++ {
 		if r := &l.regions[i]; r.learners > 0 && failed[r.id] != nil {
@@ -62,7 +80,7 @@ func (l *layout) noteLearners(before map[laggard]time.Time, failed map[uint64][]
 			continue
 		}
 		learner := laggard{r.ID, step.Store}
-		if since[learner] = cmp.Or(before[learner], now); now.Sub(since[learner])>>len(failed[r.ID]) >= patience {
+		if since[learner] = before[learner].at(now, false); now.Sub(since[learner].since)>>len(failed[r.ID]) >= patience {
 			l.failed[r.ID], l.overdue[r.ID] = append(slices.Clip(failed[r.ID]), step.Store), true
 		}
 	}

@@ -63,3 +63,18 @@ func TestAnOrderThatNeedsAStalledPeerIsCancelled(t *testing.T) {
 		require.Len(t, planAfter(usual.LostAfter).Stuck, c.stuck, c.steps)
 	}
 }
+
+func TestAPeerWhoseStoreKeepsCrashingIsReplaced(t *testing.T) {
+	w := newWorld(t, 4, 0, 0)
+	w.put(0, 1, 2, 3)
+	w.regions[0].Roles = &region.Roles{Lagging: []uint64{2}}
+	planAfter, store := w.running(), &w.stores[1]
+	require.Empty(t, planAfter(0).Moves)
+	store.Down, store.Silent = true, usual.LostAfter/2
+	require.Empty(t, planAfter(usual.LostAfter/2).Moves)
+	store.Down, store.Silent = false, 0
+	require.Empty(t, planAfter(usual.LostAfter/3).Moves)
+	store.Down, store.Silent = true, usual.LostAfter/2
+	require.Empty(t, planAfter(usual.LostAfter-time.Second).Moves, "after its first return it has the whole time")
+	require.ElementsMatch(t, []uint64{1, 3, 4}, planAfter(time.Second).Moves[0].Peers)
+}

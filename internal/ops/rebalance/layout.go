@@ -42,6 +42,8 @@ type layout struct {
 	overdue map[uint64]bool
 	// refused is that of the plan before.
 	refused map[uint64][]uint64
+	// pauses are those that earlier plans began.
+	pauses pauses
 }
 
 // place is the index of a store.
@@ -73,6 +75,7 @@ type entry struct {
 	follows, pinned, scattered bool
 	// unconfirmed and unmeasured are as for a span.
 	unconfirmed, unmeasured bool
+	tenancy                 tenancy
 }
 
 func newLayout(stores []client.Store, orders []client.Order) *layout {
@@ -111,6 +114,7 @@ func (l *layout) add(r *region.Region, follows bool) {
 	e := entry{id: r.ID, bytes: r.Bytes, epoch: r.Epoch, first: uint32(len(l.peers)), count: uint8(len(r.Peers)), follows: follows}
 	first, end := l.index.Find(r.Range)
 	e.piece, e.edges, e.pinned = uint16(first), uint8(min(end-first-1, math.MaxUint8)), end > first+1
+	e.tenancy = tenancyOf(r, &l.index[first])
 	for i, peer := range r.Peers {
 		if l.peers = append(l.peers, l.placeOf(peer)); peer == r.Leader {
 			e.leader = l.peers[len(l.peers)-1]

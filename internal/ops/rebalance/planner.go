@@ -61,7 +61,8 @@ type change struct {
 	other      uint64
 	otherEpoch region.Epoch
 	// keys are where it is to be split.
-	keys [][]byte
+	keys    [][]byte
+	tenants placement.Tenants
 }
 
 type planner struct {
@@ -128,6 +129,7 @@ func (l *layout) plan(options Options) (*Plan, error) {
 	p.placeAll()
 	if p.plansFor(Scatter) {
 		p.splitAtEdges()
+		p.splitAtTenants()
 		p.scatter()
 	}
 	if plan.Filling = l.filling; p.plansFor(EvenBytes) && !l.filling {
@@ -157,13 +159,13 @@ func (p *planner) plansFor(purpose Purpose) bool {
 func (p *planner) weighStores() {
 	var sum, known float64
 	for _, store := range p.lightest {
-		if capacity := p.stores[store].Capacity; capacity > 0 {
+		if capacity := p.usableCapacity(store); capacity > 0 {
 			sum, known = sum+float64(capacity), known+1
 		}
 	}
 	for i := range p.loads {
 		if p.loads[i].scale = 1; i < len(p.stores) && p.stores[i].Capacity > 0 && known > 0 {
-			p.loads[i].scale = sum / known / float64(p.stores[i].Capacity)
+			p.loads[i].scale = sum / known / float64(p.usableCapacity(place(i)))
 		}
 		p.loads[i].level = p.heldWith(place(i), 0)
 	}
@@ -417,7 +419,7 @@ func (p *planner) describe(plan *Plan) {
 				Purpose: c.purpose, Region: r.id, Other: c.other, Bytes: r.bytes, Peers: slices.Clip(ids[first:]), Leader: p.ids[c.leader],
 				room: r.room, epoch: r.epoch, otherEpoch: c.otherEpoch, below: p.small, sender: p.ids[r.leader], joining: ids[first : first+joining],
 				silent: p.silentAmong(p.peersOf(r)), From: p.ids[firstMissing(p.peersOf(r), c.peers, r.leader)], To: p.ids[firstMissing(c.peers, p.peersOf(r), c.leader)],
-				shed: p.shedBy(r, c.peers), keys: c.keys,
+				shed: p.shedBy(r, c.peers), keys: c.keys, tenants: c.tenants,
 			})
 		}
 	}

@@ -101,6 +101,8 @@ const (
 	unmeasured
 	ruleWaits
 	oneCopy
+	keysUnknown
+	noTenantFound
 	planFull
 	obstacles
 )
@@ -123,6 +125,8 @@ func (o Obstacle) String() string {
 		unmeasured:          "its size is not known: no heartbeat has given one since it was made, split or merged",
 		ruleWaits:           "it breaks its rule, and any store that could meet that is silent, cordoned, slow or draining, or takes no orders",
 		oneCopy:             "its rule asks for several peers, and the stores keep one copy of each region: save the rule without --peers",
+		keysUnknown:         "it may hold several tenants' keys, and its leader cannot find those: upgrade that store, and give it StoreConfig.Keys",
+		noTenantFound:       "it has keys among tenants, and its leader found no tenant to split at, so their bytes count for none",
 		planFull:            "the plan has its most moves",
 	}[o]
 }
@@ -152,6 +156,8 @@ type Move struct {
 	below      uint64
 	// keys are where it is to be split, if that is not in the middle.
 	keys [][]byte
+	// tenants, if set, says that its leader is to choose them.
+	tenants placement.Tenants
 	// silent are the peers that did not answer then.
 	silent []uint64
 }
@@ -193,7 +199,7 @@ type Plan struct {
 	basis  client.PlanBasis
 	layout *layout
 	// laggards has, for each peer or learner that is lagging, the time of the first plan in a row that found it so.
-	laggards map[laggard]time.Time
+	laggards map[laggard]lag
 	// gapsChanged is when a plan last found another number of gaps than the one before it.
 	gapsChanged time.Time
 }
@@ -218,7 +224,7 @@ const fillingTime = 30 * time.Second
 
 func (l *layout) planAfter(options Options, last *applier, now time.Time) (*Plan, error) {
 	var changed time.Time
-	var laggards map[laggard]time.Time
+	var laggards map[laggard]lag
 	var failed map[uint64][]uint64
 	if last != nil {
 		laggards, failed = last.plan.laggards, last.plan.layout.failed
@@ -228,7 +234,9 @@ func (l *layout) planAfter(options Options, last *applier, now time.Time) (*Plan
 			changed = now
 		}
 		if last.plan.Fits(l.stores) && last.plan.basis.Revision == l.saved.Revision {
-			l.unordered = last.queue
+			// A change of the stores or the rules may be the cure for what was declined.
+			l.unordered, l.pauses = last.queue, last.pauses
+			l.pauses.forgetOld()
 		}
 	}
 	l.filling = l.gaps > 0 && (now.Sub(changed) < fillingTime || l.saved.LatelyReset)

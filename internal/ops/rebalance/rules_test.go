@@ -251,8 +251,10 @@ func TestMovesThatAreAlwaysDeclinedHoldUpNoOthers(t *testing.T) {
 	for r.last == nil || r.last.Declined == 0 {
 		require.NoError(t, r.turn(t.Context(), 0))
 	}
-	next := newApplier(nil, &Plan{Moves: []Move{{Purpose: Drain, Region: 1}, {Purpose: Merge, Region: 9}}}, Limits{}, nil)
-	next.postpone(r.last.declined)
+	declined := r.last.plan.Moves[slices.IndexFunc(r.last.plan.Moves, func(m Move) bool { return r.last.pauses[m.Region] != nil })]
+	r.last.pauses[declined.Region][0].until = time.Now().Add(time.Hour)
+	next := newApplier(nil, &Plan{Moves: []Move{declined, {Purpose: Merge, Region: 9}}, layout: &layout{pauses: r.last.pauses}}, Limits{}, nil)
+	require.Len(t, next.queue, 1)
 	require.EqualValues(t, 9, next.queue[0].Region)
 }
 

@@ -82,11 +82,7 @@ func (r *runner) turn(ctx context.Context, lease uint64) error {
 	if r.limits != plan.Limits {
 		r.limits, r.pace = plan.Limits, plan.Limits.newPace()
 	}
-	next := newApplier(r.client, plan, r.limits, r.pace)
-	if r.last != nil {
-		next.postpone(r.last.declined)
-	}
-	r.told, r.last = tellBlocked(r.logger, plan, r.told), next
+	r.told, r.last = tellBlocked(r.logger, plan, r.told), newApplier(r.client, plan, r.limits, r.pace)
 	return follow(ctx, r.last, shortestPlanLife, r.logger.With("planned_in", time.Since(began).Round(time.Millisecond)))
 }
 

@@ -40,8 +40,9 @@ func (stores roster) ranked(r *region.Region) *region.Region {
 
 func (m *Move) order(r, other *region.Region, stores roster) client.Order {
 	o := client.Order{Region: *r, Purpose: m.Purpose.String()}
-	if m.Purpose == Split || m.keys != nil {
+	if m.Purpose == Split || m.keys != nil || m.tenants.Separator != nil {
 		o.Steps = []client.Step{splitStep(m.keys)}
+		o.Steps[0].Tenants = m.tenants
 		return o
 	}
 	r = stores.ranked(r)

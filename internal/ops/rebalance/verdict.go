@@ -34,6 +34,8 @@ func (p *planner) noteBreaches() {
 			r.obstacle = oneCopy
 		} else if breaches != 0 {
 			r.obstacle = ruleWaits
+		} else if r.tenancy == shared {
+			r.obstacle = p.whyShared(r)
 		}
 	}
 }

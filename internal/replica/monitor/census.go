@@ -103,7 +103,8 @@ func (c *Census) Count(span *region.Span) {
 	wanted, breaches := 0, placement.Breach(0)
 	if c.judge != nil {
 		first, _ := c.judge.Index.Find(span.Range)
-		wanted, breaches = c.judge.Index[first].Peers, c.judge.Breaches(&span.Region)&^placement.TooFewPeers
+		// Keys that name no tenant are shared for good, and put nothing at risk.
+		wanted, breaches = c.judge.Index[first].Peers, c.judge.Breaches(&span.Region)&^(placement.TooFewPeers|placement.Shared)
 	}
 	// Half way through a move a region has one peer more, which may be beside the one that it replaces.
 	switch {

@@ -3,6 +3,7 @@ package regionmap
 import (
 	"context"
 
+	"quarry.example/quarry/placement"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/replica/sizeindex"
 )
@@ -43,4 +44,9 @@ func (m *Map) CutSome(ctx context.Context, minPosition uint64, r region.Range, n
 // position that they describe.
 func (m *Map) StoreTotals(ctx context.Context, minPosition uint64) ([]region.StoreTotal, uint64, error) {
 	return m.index.StoreTotals(ctx, minPosition)
+}
+
+// Tenants lists a page of the tenants that the rules define inside the valid range r, or of those over their quota.
+func (m *Map) Tenants(ctx context.Context, r region.Range, rules []placement.Rule, overQuota bool) (sizeindex.TenantPage, error) {
+	return m.index.Tenants(ctx, r, rules, overQuota)
 }

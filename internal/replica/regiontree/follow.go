@@ -47,6 +47,13 @@ func (s *State) Load(slot uint32) (_ Place, bytes, keys uint64) {
 	return r.place(), r.bytes, r.keys
 }
 
+// Unmeasured says whether a slot's size is from before its last split or merge.
+func (s *State) Unmeasured(slot uint32) bool {
+	var r record
+	s.records.Get(slot, &r)
+	return r.heard.unmeasured()
+}
+
 // Voters returns how many peers a place in s has, and which of them leads.
 func (s *State) Voters(p Place) (count, leader int) {
 	if count = p.peers.Len(); p.leader&withRoles != 0 {

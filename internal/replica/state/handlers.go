@@ -75,7 +75,10 @@ func (m *Machine) allocateTimestamps(s rules.Step, payload []byte) (err error) {
 	return err
 }
 
-func (m *Machine) saveRule(_ rules.Step, request *quarryv1.SaveRuleRequest) (*quarryv1.SaveRuleResponse, error) {
+func (m *Machine) saveRule(s rules.Step, request *quarryv1.SaveRuleRequest) (*quarryv1.SaveRuleResponse, error) {
+	if rule := request.GetRule(); rule != nil && s.Version < Version8 {
+		rule.SplitAfter, rule.MaxBytes = nil, 0
+	}
 	return &quarryv1.SaveRuleResponse{}, m.planning.SaveRule(request, m.registry.LabelsOfStaying())
 }
 

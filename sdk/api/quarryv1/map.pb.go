@@ -2371,6 +2371,229 @@ func (x *CutResponse) GetNext() []byte {
 	return nil
 }
 
+type ListTenantsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only those that lie wholly inside it are listed.
+	Range *KeyRange `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
+	// List only those that hold more than their quota, which is far cheaper.
+	OverQuota     bool `protobuf:"varint,2,opt,name=over_quota,json=overQuota,proto3" json:"over_quota,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListTenantsRequest) Reset() {
+	*x = ListTenantsRequest{}
+	mi := &file_quarry_v1_map_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListTenantsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListTenantsRequest) ProtoMessage() {}
+
+func (x *ListTenantsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_quarry_v1_map_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListTenantsRequest.ProtoReflect.Descriptor instead.
+func (*ListTenantsRequest) Descriptor() ([]byte, []int) {
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *ListTenantsRequest) GetRange() *KeyRange {
+	if x != nil {
+		return x.Range
+	}
+	return nil
+}
+
+func (x *ListTenantsRequest) GetOverQuota() bool {
+	if x != nil {
+		return x.OverQuota
+	}
+	return false
+}
+
+// One tenant, or the range of a rule that has a quota and no tenants.
+type Tenant struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Range *KeyRange              `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
+	// The rule that makes it a tenant, or gives it its own quota.
+	Rule string `protobuf:"bytes,2,opt,name=rule,proto3" json:"rule,omitempty"`
+	// These three count the regions that lie wholly inside it and are known to hold only its data.
+	Bytes   uint64 `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Keys    uint64 `protobuf:"varint,4,opt,name=keys,proto3" json:"keys,omitempty"`
+	Regions uint64 `protobuf:"varint,5,opt,name=regions,proto3" json:"regions,omitempty"`
+	// No other region can have any of its data. Otherwise it holds at least as much.
+	Exact bool `protobuf:"varint,6,opt,name=exact,proto3" json:"exact,omitempty"`
+	// Its quota, or 0.
+	MaxBytes      uint64 `protobuf:"varint,7,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Tenant) Reset() {
+	*x = Tenant{}
+	mi := &file_quarry_v1_map_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Tenant) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Tenant) ProtoMessage() {}
+
+func (x *Tenant) ProtoReflect() protoreflect.Message {
+	mi := &file_quarry_v1_map_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Tenant.ProtoReflect.Descriptor instead.
+func (*Tenant) Descriptor() ([]byte, []int) {
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *Tenant) GetRange() *KeyRange {
+	if x != nil {
+		return x.Range
+	}
+	return nil
+}
+
+func (x *Tenant) GetRule() string {
+	if x != nil {
+		return x.Rule
+	}
+	return ""
+}
+
+func (x *Tenant) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *Tenant) GetKeys() uint64 {
+	if x != nil {
+		return x.Keys
+	}
+	return 0
+}
+
+func (x *Tenant) GetRegions() uint64 {
+	if x != nil {
+		return x.Regions
+	}
+	return 0
+}
+
+func (x *Tenant) GetExact() bool {
+	if x != nil {
+		return x.Exact
+	}
+	return false
+}
+
+func (x *Tenant) GetMaxBytes() uint64 {
+	if x != nil {
+		return x.MaxBytes
+	}
+	return 0
+}
+
+type ListTenantsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The figures are those of this log position, which is no older than the request.
+	Position uint64 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	// In key order. A tenant that holds nothing is left out.
+	Tenants []*Tenant `protobuf:"bytes,2,rep,name=tenants,proto3" json:"tenants,omitempty"`
+	// What lies among them and counts for none: keys that name no tenant, and regions that are yet to be split. It is 0 with over_quota.
+	UnassignedBytes uint64 `protobuf:"varint,3,opt,name=unassigned_bytes,json=unassignedBytes,proto3" json:"unassigned_bytes,omitempty"`
+	// Set if the answer ended early, as it does after 16,384 tenants. Ask again from this key.
+	Next          []byte `protobuf:"bytes,4,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListTenantsResponse) Reset() {
+	*x = ListTenantsResponse{}
+	mi := &file_quarry_v1_map_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListTenantsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListTenantsResponse) ProtoMessage() {}
+
+func (x *ListTenantsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_quarry_v1_map_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListTenantsResponse.ProtoReflect.Descriptor instead.
+func (*ListTenantsResponse) Descriptor() ([]byte, []int) {
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *ListTenantsResponse) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *ListTenantsResponse) GetTenants() []*Tenant {
+	if x != nil {
+		return x.Tenants
+	}
+	return nil
+}
+
+func (x *ListTenantsResponse) GetUnassignedBytes() uint64 {
+	if x != nil {
+		return x.UnassignedBytes
+	}
+	return 0
+}
+
+func (x *ListTenantsResponse) GetNext() []byte {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
 type StoreTotalsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -2379,7 +2602,7 @@ type StoreTotalsRequest struct {
 
 func (x *StoreTotalsRequest) Reset() {
 	*x = StoreTotalsRequest{}
-	mi := &file_quarry_v1_map_proto_msgTypes[33]
+	mi := &file_quarry_v1_map_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2391,7 +2614,7 @@ func (x *StoreTotalsRequest) String() string {
 func (*StoreTotalsRequest) ProtoMessage() {}
 
 func (x *StoreTotalsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[33]
+	mi := &file_quarry_v1_map_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2404,7 +2627,7 @@ func (x *StoreTotalsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreTotalsRequest.ProtoReflect.Descriptor instead.
 func (*StoreTotalsRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{33}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{36}
 }
 
 type StoreTotal struct {
@@ -2423,7 +2646,7 @@ type StoreTotal struct {
 
 func (x *StoreTotal) Reset() {
 	*x = StoreTotal{}
-	mi := &file_quarry_v1_map_proto_msgTypes[34]
+	mi := &file_quarry_v1_map_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2435,7 +2658,7 @@ func (x *StoreTotal) String() string {
 func (*StoreTotal) ProtoMessage() {}
 
 func (x *StoreTotal) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[34]
+	mi := &file_quarry_v1_map_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2448,7 +2671,7 @@ func (x *StoreTotal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreTotal.ProtoReflect.Descriptor instead.
 func (*StoreTotal) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{34}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *StoreTotal) GetStore() uint64 {
@@ -2503,7 +2726,7 @@ type StoreTotalsResponse struct {
 
 func (x *StoreTotalsResponse) Reset() {
 	*x = StoreTotalsResponse{}
-	mi := &file_quarry_v1_map_proto_msgTypes[35]
+	mi := &file_quarry_v1_map_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2515,7 +2738,7 @@ func (x *StoreTotalsResponse) String() string {
 func (*StoreTotalsResponse) ProtoMessage() {}
 
 func (x *StoreTotalsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[35]
+	mi := &file_quarry_v1_map_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2528,7 +2751,7 @@ func (x *StoreTotalsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreTotalsResponse.ProtoReflect.Descriptor instead.
 func (*StoreTotalsResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{35}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *StoreTotalsResponse) GetPosition() uint64 {
@@ -2716,7 +2939,24 @@ const file_quarry_v1_map_proto_rawDesc = "" +
 	"\vCutResponse\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12%\n" +
 	"\x05parts\x18\x02 \x03(\v2\x0f.quarry.v1.PartR\x05parts\x12\x12\n" +
-	"\x04next\x18\x03 \x01(\fR\x04next\"\x14\n" +
+	"\x04next\x18\x03 \x01(\fR\x04next\"^\n" +
+	"\x12ListTenantsRequest\x12)\n" +
+	"\x05range\x18\x01 \x01(\v2\x13.quarry.v1.KeyRangeR\x05range\x12\x1d\n" +
+	"\n" +
+	"over_quota\x18\x02 \x01(\bR\toverQuota\"\xbe\x01\n" +
+	"\x06Tenant\x12)\n" +
+	"\x05range\x18\x01 \x01(\v2\x13.quarry.v1.KeyRangeR\x05range\x12\x12\n" +
+	"\x04rule\x18\x02 \x01(\tR\x04rule\x12\x14\n" +
+	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\x12\x12\n" +
+	"\x04keys\x18\x04 \x01(\x04R\x04keys\x12\x18\n" +
+	"\aregions\x18\x05 \x01(\x04R\aregions\x12\x14\n" +
+	"\x05exact\x18\x06 \x01(\bR\x05exact\x12\x1b\n" +
+	"\tmax_bytes\x18\a \x01(\x04R\bmaxBytes\"\x9d\x01\n" +
+	"\x13ListTenantsResponse\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\x12+\n" +
+	"\atenants\x18\x02 \x03(\v2\x11.quarry.v1.TenantR\atenants\x12)\n" +
+	"\x10unassigned_bytes\x18\x03 \x01(\x04R\x0funassignedBytes\x12\x12\n" +
+	"\x04next\x18\x04 \x01(\fR\x04next\"\x14\n" +
 	"\x12StoreTotalsRequest\"\xcf\x01\n" +
 	"\n" +
 	"StoreTotal\x12\x14\n" +
@@ -2736,7 +2976,7 @@ const file_quarry_v1_map_proto_rawDesc = "" +
 	"\rVERDICT_SAVED\x10\x01\x12\x14\n" +
 	"\x10VERDICT_OUTDATED\x10\x02\x12\x18\n" +
 	"\x14VERDICT_SEND_IN_FULL\x10\x03\x12\x13\n" +
-	"\x0fVERDICT_INVALID\x10\x042\x97\a\n" +
+	"\x0fVERDICT_INVALID\x10\x042\xe5\a\n" +
 	"\n" +
 	"MapService\x12R\n" +
 	"\rRegisterStore\x12\x1f.quarry.v1.RegisterStoreRequest\x1a .quarry.v1.RegisterStoreResponse\x12A\n" +
@@ -2752,7 +2992,8 @@ const file_quarry_v1_map_proto_rawDesc = "" +
 	"\x04Size\x12\x16.quarry.v1.SizeRequest\x1a\x17.quarry.v1.SizeResponse\x12:\n" +
 	"\x05Sizes\x12\x17.quarry.v1.SizesRequest\x1a\x18.quarry.v1.SizesResponse\x124\n" +
 	"\x03Cut\x12\x15.quarry.v1.CutRequest\x1a\x16.quarry.v1.CutResponse\x12L\n" +
-	"\vStoreTotals\x12\x1d.quarry.v1.StoreTotalsRequest\x1a\x1e.quarry.v1.StoreTotalsResponseB$Z\"quarry.example/quarry/api/quarryv1b\x06proto3"
+	"\vStoreTotals\x12\x1d.quarry.v1.StoreTotalsRequest\x1a\x1e.quarry.v1.StoreTotalsResponse\x12L\n" +
+	"\vListTenants\x12\x1d.quarry.v1.ListTenantsRequest\x1a\x1e.quarry.v1.ListTenantsResponseB$Z\"quarry.example/quarry/api/quarryv1b\x06proto3"
 
 var (
 	file_quarry_v1_map_proto_rawDescOnce sync.Once
@@ -2767,7 +3008,7 @@ func file_quarry_v1_map_proto_rawDescGZIP() []byte {
 }
 
 var file_quarry_v1_map_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_quarry_v1_map_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_quarry_v1_map_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_quarry_v1_map_proto_goTypes = []any{
 	(Verdict)(0),                       // 0: quarry.v1.Verdict
 	(*RegisterStoreRequest)(nil),       // 1: quarry.v1.RegisterStoreRequest
@@ -2803,79 +3044,87 @@ var file_quarry_v1_map_proto_goTypes = []any{
 	(*CutRequest)(nil),                 // 31: quarry.v1.CutRequest
 	(*Part)(nil),                       // 32: quarry.v1.Part
 	(*CutResponse)(nil),                // 33: quarry.v1.CutResponse
-	(*StoreTotalsRequest)(nil),         // 34: quarry.v1.StoreTotalsRequest
-	(*StoreTotal)(nil),                 // 35: quarry.v1.StoreTotal
-	(*StoreTotalsResponse)(nil),        // 36: quarry.v1.StoreTotalsResponse
-	(*Store)(nil),                      // 37: quarry.v1.Store
-	(*Mark)(nil),                       // 38: quarry.v1.Mark
-	(*Region)(nil),                     // 39: quarry.v1.Region
-	(*Span)(nil),                       // 40: quarry.v1.Span
-	(*KeyRange)(nil),                   // 41: quarry.v1.KeyRange
+	(*ListTenantsRequest)(nil),         // 34: quarry.v1.ListTenantsRequest
+	(*Tenant)(nil),                     // 35: quarry.v1.Tenant
+	(*ListTenantsResponse)(nil),        // 36: quarry.v1.ListTenantsResponse
+	(*StoreTotalsRequest)(nil),         // 37: quarry.v1.StoreTotalsRequest
+	(*StoreTotal)(nil),                 // 38: quarry.v1.StoreTotal
+	(*StoreTotalsResponse)(nil),        // 39: quarry.v1.StoreTotalsResponse
+	(*Store)(nil),                      // 40: quarry.v1.Store
+	(*Mark)(nil),                       // 41: quarry.v1.Mark
+	(*Region)(nil),                     // 42: quarry.v1.Region
+	(*Span)(nil),                       // 43: quarry.v1.Span
+	(*KeyRange)(nil),                   // 44: quarry.v1.KeyRange
 }
 var file_quarry_v1_map_proto_depIdxs = []int32{
-	37, // 0: quarry.v1.RegisterStoreRequest.store:type_name -> quarry.v1.Store
+	40, // 0: quarry.v1.RegisterStoreRequest.store:type_name -> quarry.v1.Store
 	2,  // 1: quarry.v1.RegisterStoreRequest.folder:type_name -> quarry.v1.Folder
-	38, // 2: quarry.v1.Folder.mark:type_name -> quarry.v1.Mark
+	41, // 2: quarry.v1.Folder.mark:type_name -> quarry.v1.Mark
 	4,  // 3: quarry.v1.Folder.roll:type_name -> quarry.v1.Roll
 	3,  // 4: quarry.v1.Folder.departures:type_name -> quarry.v1.Departure
-	38, // 5: quarry.v1.Departure.mark:type_name -> quarry.v1.Mark
+	41, // 5: quarry.v1.Departure.mark:type_name -> quarry.v1.Mark
 	5,  // 6: quarry.v1.Roll.marks:type_name -> quarry.v1.StoreMark
-	38, // 7: quarry.v1.StoreMark.mark:type_name -> quarry.v1.Mark
-	39, // 8: quarry.v1.RegionReport.region:type_name -> quarry.v1.Region
+	41, // 7: quarry.v1.StoreMark.mark:type_name -> quarry.v1.Mark
+	42, // 8: quarry.v1.RegionReport.region:type_name -> quarry.v1.Region
 	7,  // 9: quarry.v1.Report.pieces:type_name -> quarry.v1.RegionReport
 	8,  // 10: quarry.v1.ReportRequest.reports:type_name -> quarry.v1.Report
 	0,  // 11: quarry.v1.ReportAnswer.verdict:type_name -> quarry.v1.Verdict
-	40, // 12: quarry.v1.ReportAnswer.held:type_name -> quarry.v1.Span
+	43, // 12: quarry.v1.ReportAnswer.held:type_name -> quarry.v1.Span
 	10, // 13: quarry.v1.ReportResponse.answers:type_name -> quarry.v1.ReportAnswer
-	38, // 14: quarry.v1.AllocateTimestampsRequest.mark:type_name -> quarry.v1.Mark
+	41, // 14: quarry.v1.AllocateTimestampsRequest.mark:type_name -> quarry.v1.Mark
 	16, // 15: quarry.v1.LookupRequest.queries:type_name -> quarry.v1.Query
-	40, // 16: quarry.v1.LookupResponse.spans:type_name -> quarry.v1.Span
-	41, // 17: quarry.v1.ScanRequest.range:type_name -> quarry.v1.KeyRange
+	43, // 16: quarry.v1.LookupResponse.spans:type_name -> quarry.v1.Span
+	44, // 17: quarry.v1.ScanRequest.range:type_name -> quarry.v1.KeyRange
 	19, // 18: quarry.v1.ScanRequest.filter:type_name -> quarry.v1.ScanFilter
-	40, // 19: quarry.v1.ScanResponse.spans:type_name -> quarry.v1.Span
-	39, // 20: quarry.v1.WatchResponse.regions:type_name -> quarry.v1.Region
-	37, // 21: quarry.v1.WatchResponse.stores:type_name -> quarry.v1.Store
-	37, // 22: quarry.v1.ListStoresResponse.stores:type_name -> quarry.v1.Store
+	43, // 19: quarry.v1.ScanResponse.spans:type_name -> quarry.v1.Span
+	42, // 20: quarry.v1.WatchResponse.regions:type_name -> quarry.v1.Region
+	40, // 21: quarry.v1.WatchResponse.stores:type_name -> quarry.v1.Store
+	40, // 22: quarry.v1.ListStoresResponse.stores:type_name -> quarry.v1.Store
 	26, // 23: quarry.v1.ListStoresResponse.closure:type_name -> quarry.v1.Closure
 	4,  // 24: quarry.v1.ListStoresResponse.roll:type_name -> quarry.v1.Roll
-	41, // 25: quarry.v1.SizeRequest.range:type_name -> quarry.v1.KeyRange
-	41, // 26: quarry.v1.SizesRequest.ranges:type_name -> quarry.v1.KeyRange
+	44, // 25: quarry.v1.SizeRequest.range:type_name -> quarry.v1.KeyRange
+	44, // 26: quarry.v1.SizesRequest.ranges:type_name -> quarry.v1.KeyRange
 	28, // 27: quarry.v1.SizesResponse.sizes:type_name -> quarry.v1.SizeResponse
-	41, // 28: quarry.v1.CutRequest.range:type_name -> quarry.v1.KeyRange
-	41, // 29: quarry.v1.Part.range:type_name -> quarry.v1.KeyRange
+	44, // 28: quarry.v1.CutRequest.range:type_name -> quarry.v1.KeyRange
+	44, // 29: quarry.v1.Part.range:type_name -> quarry.v1.KeyRange
 	32, // 30: quarry.v1.CutResponse.parts:type_name -> quarry.v1.Part
-	35, // 31: quarry.v1.StoreTotalsResponse.totals:type_name -> quarry.v1.StoreTotal
-	1,  // 32: quarry.v1.MapService.RegisterStore:input_type -> quarry.v1.RegisterStoreRequest
-	9,  // 33: quarry.v1.MapService.Report:input_type -> quarry.v1.ReportRequest
-	12, // 34: quarry.v1.MapService.AllocateIds:input_type -> quarry.v1.AllocateIdsRequest
-	14, // 35: quarry.v1.MapService.AllocateTimestamps:input_type -> quarry.v1.AllocateTimestampsRequest
-	17, // 36: quarry.v1.MapService.Lookup:input_type -> quarry.v1.LookupRequest
-	17, // 37: quarry.v1.MapService.LookupStream:input_type -> quarry.v1.LookupRequest
-	20, // 38: quarry.v1.MapService.Scan:input_type -> quarry.v1.ScanRequest
-	22, // 39: quarry.v1.MapService.Watch:input_type -> quarry.v1.WatchRequest
-	24, // 40: quarry.v1.MapService.ListStores:input_type -> quarry.v1.ListStoresRequest
-	27, // 41: quarry.v1.MapService.Size:input_type -> quarry.v1.SizeRequest
-	29, // 42: quarry.v1.MapService.Sizes:input_type -> quarry.v1.SizesRequest
-	31, // 43: quarry.v1.MapService.Cut:input_type -> quarry.v1.CutRequest
-	34, // 44: quarry.v1.MapService.StoreTotals:input_type -> quarry.v1.StoreTotalsRequest
-	6,  // 45: quarry.v1.MapService.RegisterStore:output_type -> quarry.v1.RegisterStoreResponse
-	11, // 46: quarry.v1.MapService.Report:output_type -> quarry.v1.ReportResponse
-	13, // 47: quarry.v1.MapService.AllocateIds:output_type -> quarry.v1.AllocateIdsResponse
-	15, // 48: quarry.v1.MapService.AllocateTimestamps:output_type -> quarry.v1.AllocateTimestampsResponse
-	18, // 49: quarry.v1.MapService.Lookup:output_type -> quarry.v1.LookupResponse
-	18, // 50: quarry.v1.MapService.LookupStream:output_type -> quarry.v1.LookupResponse
-	21, // 51: quarry.v1.MapService.Scan:output_type -> quarry.v1.ScanResponse
-	23, // 52: quarry.v1.MapService.Watch:output_type -> quarry.v1.WatchResponse
-	25, // 53: quarry.v1.MapService.ListStores:output_type -> quarry.v1.ListStoresResponse
-	28, // 54: quarry.v1.MapService.Size:output_type -> quarry.v1.SizeResponse
-	30, // 55: quarry.v1.MapService.Sizes:output_type -> quarry.v1.SizesResponse
-	33, // 56: quarry.v1.MapService.Cut:output_type -> quarry.v1.CutResponse
-	36, // 57: quarry.v1.MapService.StoreTotals:output_type -> quarry.v1.StoreTotalsResponse
-	45, // [45:58] is the sub-list for method output_type
-	32, // [32:45] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	44, // 31: quarry.v1.ListTenantsRequest.range:type_name -> quarry.v1.KeyRange
+	44, // 32: quarry.v1.Tenant.range:type_name -> quarry.v1.KeyRange
+	35, // 33: quarry.v1.ListTenantsResponse.tenants:type_name -> quarry.v1.Tenant
+	38, // 34: quarry.v1.StoreTotalsResponse.totals:type_name -> quarry.v1.StoreTotal
+	1,  // 35: quarry.v1.MapService.RegisterStore:input_type -> quarry.v1.RegisterStoreRequest
+	9,  // 36: quarry.v1.MapService.Report:input_type -> quarry.v1.ReportRequest
+	12, // 37: quarry.v1.MapService.AllocateIds:input_type -> quarry.v1.AllocateIdsRequest
+	14, // 38: quarry.v1.MapService.AllocateTimestamps:input_type -> quarry.v1.AllocateTimestampsRequest
+	17, // 39: quarry.v1.MapService.Lookup:input_type -> quarry.v1.LookupRequest
+	17, // 40: quarry.v1.MapService.LookupStream:input_type -> quarry.v1.LookupRequest
+	20, // 41: quarry.v1.MapService.Scan:input_type -> quarry.v1.ScanRequest
+	22, // 42: quarry.v1.MapService.Watch:input_type -> quarry.v1.WatchRequest
+	24, // 43: quarry.v1.MapService.ListStores:input_type -> quarry.v1.ListStoresRequest
+	27, // 44: quarry.v1.MapService.Size:input_type -> quarry.v1.SizeRequest
+	29, // 45: quarry.v1.MapService.Sizes:input_type -> quarry.v1.SizesRequest
+	31, // 46: quarry.v1.MapService.Cut:input_type -> quarry.v1.CutRequest
+	37, // 47: quarry.v1.MapService.StoreTotals:input_type -> quarry.v1.StoreTotalsRequest
+	34, // 48: quarry.v1.MapService.ListTenants:input_type -> quarry.v1.ListTenantsRequest
+	6,  // 49: quarry.v1.MapService.RegisterStore:output_type -> quarry.v1.RegisterStoreResponse
+	11, // 50: quarry.v1.MapService.Report:output_type -> quarry.v1.ReportResponse
+	13, // 51: quarry.v1.MapService.AllocateIds:output_type -> quarry.v1.AllocateIdsResponse
+	15, // 52: quarry.v1.MapService.AllocateTimestamps:output_type -> quarry.v1.AllocateTimestampsResponse
+	18, // 53: quarry.v1.MapService.Lookup:output_type -> quarry.v1.LookupResponse
+	18, // 54: quarry.v1.MapService.LookupStream:output_type -> quarry.v1.LookupResponse
+	21, // 55: quarry.v1.MapService.Scan:output_type -> quarry.v1.ScanResponse
+	23, // 56: quarry.v1.MapService.Watch:output_type -> quarry.v1.WatchResponse
+	25, // 57: quarry.v1.MapService.ListStores:output_type -> quarry.v1.ListStoresResponse
+	28, // 58: quarry.v1.MapService.Size:output_type -> quarry.v1.SizeResponse
+	30, // 59: quarry.v1.MapService.Sizes:output_type -> quarry.v1.SizesResponse
+	33, // 60: quarry.v1.MapService.Cut:output_type -> quarry.v1.CutResponse
+	39, // 61: quarry.v1.MapService.StoreTotals:output_type -> quarry.v1.StoreTotalsResponse
+	36, // 62: quarry.v1.MapService.ListTenants:output_type -> quarry.v1.ListTenantsResponse
+	49, // [49:63] is the sub-list for method output_type
+	35, // [35:49] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_quarry_v1_map_proto_init() }
@@ -2896,7 +3145,7 @@ func file_quarry_v1_map_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quarry_v1_map_proto_rawDesc), len(file_quarry_v1_map_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   36,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -32,6 +32,7 @@ const (
 	MapService_Sizes_FullMethodName              = "/quarry.v1.MapService/Sizes"
 	MapService_Cut_FullMethodName                = "/quarry.v1.MapService/Cut"
 	MapService_StoreTotals_FullMethodName        = "/quarry.v1.MapService/StoreTotals"
+	MapService_ListTenants_FullMethodName        = "/quarry.v1.MapService/ListTenants"
 )
 
 // MapServiceClient is the client API for MapService service.
@@ -68,6 +69,8 @@ type MapServiceClient interface {
 	Cut(ctx context.Context, in *CutRequest, opts ...grpc.CallOption) (*CutResponse, error)
 	// Says how much each store holds.
 	StoreTotals(ctx context.Context, in *StoreTotalsRequest, opts ...grpc.CallOption) (*StoreTotalsResponse, error)
+	// Lists the tenants that placement rules define, with their sizes and quotas.
+	ListTenants(ctx context.Context, in *ListTenantsRequest, opts ...grpc.CallOption) (*ListTenantsResponse, error)
 }
 
 type mapServiceClient struct {
@@ -223,6 +226,16 @@ func (c *mapServiceClient) StoreTotals(ctx context.Context, in *StoreTotalsReque
 	return out, nil
 }
 
+func (c *mapServiceClient) ListTenants(ctx context.Context, in *ListTenantsRequest, opts ...grpc.CallOption) (*ListTenantsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListTenantsResponse)
+	err := c.cc.Invoke(ctx, MapService_ListTenants_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // MapServiceServer is the server API for MapService service.
 // All implementations must embed UnimplementedMapServiceServer
 // for forward compatibility.
@@ -257,6 +270,8 @@ type MapServiceServer interface {
 	Cut(context.Context, *CutRequest) (*CutResponse, error)
 	// Says how much each store holds.
 	StoreTotals(context.Context, *StoreTotalsRequest) (*StoreTotalsResponse, error)
+	// Lists the tenants that placement rules define, with their sizes and quotas.
+	ListTenants(context.Context, *ListTenantsRequest) (*ListTenantsResponse, error)
 	mustEmbedUnimplementedMapServiceServer()
 }
 
@@ -305,6 +320,9 @@ func (UnimplementedMapServiceServer) Cut(context.Context, *CutRequest) (*CutResp
 }
 func (UnimplementedMapServiceServer) StoreTotals(context.Context, *StoreTotalsRequest) (*StoreTotalsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method StoreTotals not implemented")
+}
+func (UnimplementedMapServiceServer) ListTenants(context.Context, *ListTenantsRequest) (*ListTenantsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListTenants not implemented")
 }
 func (UnimplementedMapServiceServer) mustEmbedUnimplementedMapServiceServer() {}
 func (UnimplementedMapServiceServer) testEmbeddedByValue()                    {}
@@ -532,6 +550,24 @@ func _MapService_StoreTotals_Handler(srv interface{}, ctx context.Context, dec f
 	return interceptor(ctx, in, info, handler)
 }
 
+func _MapService_ListTenants_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListTenantsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MapServiceServer).ListTenants(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: MapService_ListTenants_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MapServiceServer).ListTenants(ctx, req.(*ListTenantsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // MapService_ServiceDesc is the grpc.ServiceDesc for MapService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -578,6 +614,10 @@ var MapService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "StoreTotals",
 			Handler:    _MapService_StoreTotals_Handler,
+		},
+		{
+			MethodName: "ListTenants",
+			Handler:    _MapService_ListTenants_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

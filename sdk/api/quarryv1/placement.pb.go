@@ -42,7 +42,12 @@ type PlacementRule struct {
 	// Likewise, and stores get equal numbers of the range's regions, whatever their sizes.
 	Scatter bool `protobuf:"varint,8,opt,name=scatter,proto3" json:"scatter,omitempty"`
 	// For how much longer the rule holds, in the cluster's uptime. 0 is for good.
-	TtlMillis     int64 `protobuf:"varint,9,opt,name=ttl_millis,json=ttlMillis,proto3" json:"ttl_millis,omitempty"`
+	TtlMillis int64 `protobuf:"varint,9,opt,name=ttl_millis,json=ttlMillis,proto3" json:"ttl_millis,omitempty"`
+	// At most 16 bytes. The range, which must be all the keys with some prefix, is divided into tenants, each with regions of its own.
+	// A tenant has the keys that are the same up to and including the first of these separators after the prefix. Such rules cannot overlap.
+	SplitAfter []byte `protobuf:"bytes,10,opt,name=split_after,json=splitAfter,proto3" json:"split_after,omitempty"`
+	// A quota for each of those tenants, or without split_after for the whole range. If that is a tenant, it replaces the wider rule's.
+	MaxBytes      uint64 `protobuf:"varint,11,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -136,6 +141,20 @@ func (x *PlacementRule) GetScatter() bool {
 func (x *PlacementRule) GetTtlMillis() int64 {
 	if x != nil {
 		return x.TtlMillis
+	}
+	return 0
+}
+
+func (x *PlacementRule) GetSplitAfter() []byte {
+	if x != nil {
+		return x.SplitAfter
+	}
+	return nil
+}
+
+func (x *PlacementRule) GetMaxBytes() uint64 {
+	if x != nil {
+		return x.MaxBytes
 	}
 	return 0
 }
@@ -1109,7 +1128,7 @@ var File_quarry_v1_placement_proto protoreflect.FileDescriptor
 
 const file_quarry_v1_placement_proto_rawDesc = "" +
 	"\n" +
-	"\x19quarry/v1/placement.proto\x12\tquarry.v1\x1a\x16quarry/v1/region.proto\"\xca\x02\n" +
+	"\x19quarry/v1/placement.proto\x12\tquarry.v1\x1a\x16quarry/v1/region.proto\"\x88\x03\n" +
 	"\rPlacementRule\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
 	"\x05range\x18\x02 \x01(\v2\x13.quarry.v1.KeyRangeR\x05range\x12\x14\n" +
@@ -1120,7 +1139,11 @@ const file_quarry_v1_placement_proto_rawDesc = "" +
 	"\bno_merge\x18\a \x01(\bR\anoMerge\x12\x18\n" +
 	"\ascatter\x18\b \x01(\bR\ascatter\x12\x1d\n" +
 	"\n" +
-	"ttl_millis\x18\t \x01(\x03R\tttlMillis\"\x9a\x01\n" +
+	"ttl_millis\x18\t \x01(\x03R\tttlMillis\x12\x1f\n" +
+	"\vsplit_after\x18\n" +
+	" \x01(\fR\n" +
+	"splitAfter\x12\x1b\n" +
+	"\tmax_bytes\x18\v \x01(\x04R\bmaxBytes\"\x9a\x01\n" +
 	"\rStoreSelector\x12<\n" +
 	"\x06labels\x18\x01 \x03(\v2$.quarry.v1.StoreSelector.LabelsEntryR\x06labels\x1aK\n" +
 	"\vLabelsEntry\x12\x10\n" +

@@ -536,6 +536,7 @@ type Store struct {
 	SwapsPeers     bool   `protobuf:"varint,170,opt,name=swaps_peers,json=swapsPeers,proto3" json:"swaps_peers,omitempty"`
 	LeaderRegions  uint64 `protobuf:"varint,15,opt,name=leader_regions,json=leaderRegions,proto3" json:"leader_regions,omitempty"`
 	PeerRegions    uint64 `protobuf:"varint,16,opt,name=peer_regions,json=peerRegions,proto3" json:"peer_regions,omitempty"`
+	FindsTenants   bool   `protobuf:"varint,17,opt,name=finds_tenants,json=findsTenants,proto3" json:"finds_tenants,omitempty"`
 	// It was removed with give_up_keys.
 	GivenUp bool `protobuf:"varint,65,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
 	// It is not removed, and has yet to register since a restore.
@@ -716,6 +717,13 @@ func (x *Store) GetPeerRegions() uint64 {
 		return x.PeerRegions
 	}
 	return 0
+}
+
+func (x *Store) GetFindsTenants() bool {
+	if x != nil {
+		return x.FindsTenants
+	}
+	return false
 }
 
 func (x *Store) GetGivenUp() bool {
@@ -956,7 +964,7 @@ const file_quarry_v1_region_proto_rawDesc = "" +
 	"\x04Span\x12+\n" +
 	"\x06region\x18\x01 \x01(\v2\x11.quarry.v1.RegionH\x00R\x06region\x12\"\n" +
 	"\x03gap\x18\x02 \x01(\v2\x0e.quarry.v1.GapH\x00R\x03gapB\x06\n" +
-	"\x04kind\"\x8c\t\n" +
+	"\x04kind\"\xb1\t\n" +
 	"\x05Store\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x124\n" +
@@ -977,7 +985,8 @@ const file_quarry_v1_region_proto_rawDesc = "" +
 	"\vswaps_peers\x18\xaa\x01 \x01(\bR\n" +
 	"swapsPeers\x12%\n" +
 	"\x0eleader_regions\x18\x0f \x01(\x04R\rleaderRegions\x12!\n" +
-	"\fpeer_regions\x18\x10 \x01(\x04R\vpeerRegions\x12\x19\n" +
+	"\fpeer_regions\x18\x10 \x01(\x04R\vpeerRegions\x12#\n" +
+	"\rfinds_tenants\x18\x11 \x01(\bR\ffindsTenants\x12\x19\n" +
 	"\bgiven_up\x18A \x01(\bR\agivenUp\x12\x18\n" +
 	"\aawaited\x18C \x01(\bR\aawaited\x12 \n" +
 	"\vunaccounted\x18D \x01(\bR\vunaccounted\x12\x1a\n" +

@@ -148,7 +148,7 @@ func (x Order_Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Order_Outcome.Descriptor instead.
 func (Order_Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_quarry_v1_store_proto_rawDescGZIP(), []int{13, 0}
+	return file_quarry_v1_store_proto_rawDescGZIP(), []int{14, 0}
 }
 
 type SetStoreLabelsRequest struct {
@@ -285,6 +285,8 @@ type ReportStoreRequest struct {
 	TakesOrders    bool   `protobuf:"varint,5,opt,name=takes_orders,json=takesOrders,proto3" json:"takes_orders,omitempty"`
 	// It can carry out KIND_SWAP_PEER.
 	SwapsPeers bool `protobuf:"varint,170,opt,name=swaps_peers,json=swapsPeers,proto3" json:"swaps_peers,omitempty"`
+	// It can carry out a split that has tenants.
+	FindsTenants bool `protobuf:"varint,10,opt,name=finds_tenants,json=findsTenants,proto3" json:"finds_tenants,omitempty"`
 	// At most 4,096, or 256 before cluster version 5.
 	Declined []*Declined `protobuf:"bytes,6,rep,name=declined,proto3" json:"declined,omitempty"`
 	// These two are read only at cluster version 5, for its roll calls.
@@ -374,6 +376,13 @@ func (x *ReportStoreRequest) GetTakesOrders() bool {
 func (x *ReportStoreRequest) GetSwapsPeers() bool {
 	if x != nil {
 		return x.SwapsPeers
+	}
+	return false
+}
+
+func (x *ReportStoreRequest) GetFindsTenants() bool {
+	if x != nil {
+		return x.FindsTenants
 	}
 	return false
 }
@@ -954,7 +963,9 @@ type OrderStep struct {
 	// Rising, inside the region, and at most 64 KiB in all.
 	Keys [][]byte `protobuf:"bytes,3,rep,name=keys,proto3" json:"keys,omitempty"`
 	// For a swap, the peer whose place store takes. It is not the leader.
-	Leaving       uint64 `protobuf:"varint,170,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	Leaving uint64 `protobuf:"varint,170,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	// For a split with no keys: the store picks borders of the tenants whose keys it has in the region, and declines if there are none.
+	Tenants       *Tenants `protobuf:"bytes,4,opt,name=tenants,proto3" json:"tenants,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1017,6 +1028,66 @@ func (x *OrderStep) GetLeaving() uint64 {
 	return 0
 }
 
+func (x *OrderStep) GetTenants() *Tenants {
+	if x != nil {
+		return x.Tenants
+	}
+	return nil
+}
+
+// A tenant has all the keys that start with prefix, and are the same up to and including the first separator after that.
+type Tenants struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Prefix        []byte                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Separator     []byte                 `protobuf:"bytes,2,opt,name=separator,proto3" json:"separator,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Tenants) Reset() {
+	*x = Tenants{}
+	mi := &file_quarry_v1_store_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Tenants) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Tenants) ProtoMessage() {}
+
+func (x *Tenants) ProtoReflect() protoreflect.Message {
+	mi := &file_quarry_v1_store_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Tenants.ProtoReflect.Descriptor instead.
+func (*Tenants) Descriptor() ([]byte, []int) {
+	return file_quarry_v1_store_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Tenants) GetPrefix() []byte {
+	if x != nil {
+		return x.Prefix
+	}
+	return nil
+}
+
+func (x *Tenants) GetSeparator() []byte {
+	if x != nil {
+		return x.Separator
+	}
+	return nil
+}
+
 // Steps for one region, which are given to its leader one at a time.
 type Order struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1053,7 +1124,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_quarry_v1_store_proto_msgTypes[13]
+	mi := &file_quarry_v1_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1065,7 +1136,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_store_proto_msgTypes[13]
+	mi := &file_quarry_v1_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1078,7 +1149,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_store_proto_rawDescGZIP(), []int{13}
+	return file_quarry_v1_store_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Order) GetRegion() *Region {
@@ -1199,7 +1270,7 @@ type PlanBasis struct {
 
 func (x *PlanBasis) Reset() {
 	*x = PlanBasis{}
-	mi := &file_quarry_v1_store_proto_msgTypes[14]
+	mi := &file_quarry_v1_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1211,7 +1282,7 @@ func (x *PlanBasis) String() string {
 func (*PlanBasis) ProtoMessage() {}
 
 func (x *PlanBasis) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_store_proto_msgTypes[14]
+	mi := &file_quarry_v1_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1224,7 +1295,7 @@ func (x *PlanBasis) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanBasis.ProtoReflect.Descriptor instead.
 func (*PlanBasis) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_store_proto_rawDescGZIP(), []int{14}
+	return file_quarry_v1_store_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PlanBasis) GetLease() uint64 {
@@ -1253,7 +1324,7 @@ type AddOrdersRequest struct {
 
 func (x *AddOrdersRequest) Reset() {
 	*x = AddOrdersRequest{}
-	mi := &file_quarry_v1_store_proto_msgTypes[15]
+	mi := &file_quarry_v1_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1265,7 +1336,7 @@ func (x *AddOrdersRequest) String() string {
 func (*AddOrdersRequest) ProtoMessage() {}
 
 func (x *AddOrdersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_store_proto_msgTypes[15]
+	mi := &file_quarry_v1_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1278,7 +1349,7 @@ func (x *AddOrdersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddOrdersRequest.ProtoReflect.Descriptor instead.
 func (*AddOrdersRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_store_proto_rawDescGZIP(), []int{15}
+	return file_quarry_v1_store_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AddOrdersRequest) GetOrders() []*Order {
@@ -1307,7 +1378,7 @@ type AddedOrder struct {
 
 func (x *AddedOrder) Reset() {
 	*x = AddedOrder{}
-	mi := &file_quarry_v1_store_proto_msgTypes[16]
+	mi := &file_quarry_v1_store_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1319,7 +1390,7 @@ func (x *AddedOrder) String() string {
 func (*AddedOrder) ProtoMessage() {}
 
 func (x *AddedOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_store_proto_msgTypes[16]
+	mi := &file_quarry_v1_store_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1332,7 +1403,7 @@ func (x *AddedOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddedOrder.ProtoReflect.Descriptor instead.
 func (*AddedOrder) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_store_proto_rawDescGZIP(), []int{16}
+	return file_quarry_v1_store_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AddedOrder) GetId() uint64 {
@@ -1365,7 +1436,7 @@ type AddOrdersResponse struct {
 
 func (x *AddOrdersResponse) Reset() {
 	*x = AddOrdersResponse{}
-	mi := &file_quarry_v1_store_proto_msgTypes[17]
+	mi := &file_quarry_v1_store_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1377,7 +1448,7 @@ func (x *AddOrdersResponse) String() string {
 func (*AddOrdersResponse) ProtoMessage() {}
 
 func (x *AddOrdersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_store_proto_msgTypes[17]
+	mi := &file_quarry_v1_store_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1390,7 +1461,7 @@ func (x *AddOrdersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddOrdersResponse.ProtoReflect.Descriptor instead.
 func (*AddOrdersResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_store_proto_rawDescGZIP(), []int{17}
+	return file_quarry_v1_store_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AddOrdersResponse) GetAdded() []*AddedOrder {
@@ -1410,7 +1481,7 @@ type CancelOrderRequest struct {
 
 func (x *CancelOrderRequest) Reset() {
 	*x = CancelOrderRequest{}
-	mi := &file_quarry_v1_store_proto_msgTypes[18]
+	mi := &file_quarry_v1_store_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1422,7 +1493,7 @@ func (x *CancelOrderRequest) String() string {
 func (*CancelOrderRequest) ProtoMessage() {}
 
 func (x *CancelOrderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_store_proto_msgTypes[18]
+	mi := &file_quarry_v1_store_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1435,7 +1506,7 @@ func (x *CancelOrderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelOrderRequest.ProtoReflect.Descriptor instead.
 func (*CancelOrderRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_store_proto_rawDescGZIP(), []int{18}
+	return file_quarry_v1_store_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CancelOrderRequest) GetId() uint64 {
@@ -1460,7 +1531,7 @@ type CancelOrderResponse struct {
 
 func (x *CancelOrderResponse) Reset() {
 	*x = CancelOrderResponse{}
-	mi := &file_quarry_v1_store_proto_msgTypes[19]
+	mi := &file_quarry_v1_store_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1472,7 +1543,7 @@ func (x *CancelOrderResponse) String() string {
 func (*CancelOrderResponse) ProtoMessage() {}
 
 func (x *CancelOrderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_store_proto_msgTypes[19]
+	mi := &file_quarry_v1_store_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1485,7 +1556,7 @@ func (x *CancelOrderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelOrderResponse.ProtoReflect.Descriptor instead.
 func (*CancelOrderResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_store_proto_rawDescGZIP(), []int{19}
+	return file_quarry_v1_store_proto_rawDescGZIP(), []int{20}
 }
 
 type ListOrdersRequest struct {
@@ -1499,7 +1570,7 @@ type ListOrdersRequest struct {
 
 func (x *ListOrdersRequest) Reset() {
 	*x = ListOrdersRequest{}
-	mi := &file_quarry_v1_store_proto_msgTypes[20]
+	mi := &file_quarry_v1_store_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1511,7 +1582,7 @@ func (x *ListOrdersRequest) String() string {
 func (*ListOrdersRequest) ProtoMessage() {}
 
 func (x *ListOrdersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_store_proto_msgTypes[20]
+	mi := &file_quarry_v1_store_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1524,7 +1595,7 @@ func (x *ListOrdersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOrdersRequest.ProtoReflect.Descriptor instead.
 func (*ListOrdersRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_store_proto_rawDescGZIP(), []int{20}
+	return file_quarry_v1_store_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListOrdersRequest) GetAfter() uint64 {
@@ -1551,7 +1622,7 @@ type ListOrdersResponse struct {
 
 func (x *ListOrdersResponse) Reset() {
 	*x = ListOrdersResponse{}
-	mi := &file_quarry_v1_store_proto_msgTypes[21]
+	mi := &file_quarry_v1_store_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1563,7 +1634,7 @@ func (x *ListOrdersResponse) String() string {
 func (*ListOrdersResponse) ProtoMessage() {}
 
 func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_store_proto_msgTypes[21]
+	mi := &file_quarry_v1_store_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1576,7 +1647,7 @@ func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOrdersResponse.ProtoReflect.Descriptor instead.
 func (*ListOrdersResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_store_proto_rawDescGZIP(), []int{21}
+	return file_quarry_v1_store_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListOrdersResponse) GetOrders() []*Order {
@@ -1611,7 +1682,7 @@ const file_quarry_v1_store_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"4\n" +
 	"\x16SetStoreLabelsResponse\x12\x1a\n" +
-	"\bdiffered\x18A \x01(\bR\bdiffered\"\xe7\x04\n" +
+	"\bdiffered\x18A \x01(\bR\bdiffered\"\x8c\x05\n" +
 	"\x12ReportStoreRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x06R\asession\x12%\n" +
@@ -1619,7 +1690,9 @@ const file_quarry_v1_store_proto_rawDesc = "" +
 	"\x0favailable_bytes\x18\x04 \x01(\x04R\x0eavailableBytes\x12!\n" +
 	"\ftakes_orders\x18\x05 \x01(\bR\vtakesOrders\x12 \n" +
 	"\vswaps_peers\x18\xaa\x01 \x01(\bR\n" +
-	"swapsPeers\x12/\n" +
+	"swapsPeers\x12#\n" +
+	"\rfinds_tenants\x18\n" +
+	" \x01(\bR\ffindsTenants\x12/\n" +
 	"\bdeclined\x18\x06 \x03(\v2\x13.quarry.v1.DeclinedR\bdeclined\x12,\n" +
 	"\x12answers_roll_calls\x18A \x01(\bR\x10answersRollCalls\x121\n" +
 	"\x06answer\x18B \x01(\v2\x19.quarry.v1.RollCallAnswerR\x06answer\x120\n" +
@@ -1662,12 +1735,13 @@ const file_quarry_v1_store_proto_rawDesc = "" +
 	"giveUpKeys\x12 \n" +
 	"\fonly_if_down\x18A \x01(\bR\n" +
 	"onlyIfDown\"\x15\n" +
-	"\x13RemoveStoreResponse\"\xa8\x02\n" +
+	"\x13RemoveStoreResponse\"\xd6\x02\n" +
 	"\tOrderStep\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.quarry.v1.OrderStep.KindR\x04kind\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\x04R\x05store\x12\x12\n" +
 	"\x04keys\x18\x03 \x03(\fR\x04keys\x12\x19\n" +
-	"\aleaving\x18\xaa\x01 \x01(\x04R\aleaving\"\xa6\x01\n" +
+	"\aleaving\x18\xaa\x01 \x01(\x04R\aleaving\x12,\n" +
+	"\atenants\x18\x04 \x01(\v2\x12.quarry.v1.TenantsR\atenants\"\xa6\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -1678,7 +1752,10 @@ const file_quarry_v1_store_proto_rawDesc = "" +
 	"\rKIND_ADD_PEER\x10\x04\x12\x14\n" +
 	"\x10KIND_REMOVE_PEER\x10\x05\x12\x11\n" +
 	"\rKIND_RECREATE\x10\x06\x12\x12\n" +
-	"\x0eKIND_SWAP_PEER\x10\a\"\xe6\x04\n" +
+	"\x0eKIND_SWAP_PEER\x10\a\"?\n" +
+	"\aTenants\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x1c\n" +
+	"\tseparator\x18\x02 \x01(\fR\tseparator\"\xe6\x04\n" +
 	"\x05Order\x12)\n" +
 	"\x06region\x18\x01 \x01(\v2\x11.quarry.v1.RegionR\x06region\x12'\n" +
 	"\x05other\x18\x02 \x01(\v2\x11.quarry.v1.RegionR\x05other\x12*\n" +
@@ -1757,7 +1834,7 @@ func file_quarry_v1_store_proto_rawDescGZIP() []byte {
 }
 
 var file_quarry_v1_store_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_quarry_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_quarry_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_quarry_v1_store_proto_goTypes = []any{
 	(OrderStep_Kind)(0),                 // 0: quarry.v1.OrderStep.Kind
 	(Order_Outcome)(0),                  // 1: quarry.v1.Order.Outcome
@@ -1774,92 +1851,94 @@ var file_quarry_v1_store_proto_goTypes = []any{
 	(*RemoveStoreRequest)(nil),          // 12: quarry.v1.RemoveStoreRequest
 	(*RemoveStoreResponse)(nil),         // 13: quarry.v1.RemoveStoreResponse
 	(*OrderStep)(nil),                   // 14: quarry.v1.OrderStep
-	(*Order)(nil),                       // 15: quarry.v1.Order
-	(*PlanBasis)(nil),                   // 16: quarry.v1.PlanBasis
-	(*AddOrdersRequest)(nil),            // 17: quarry.v1.AddOrdersRequest
-	(*AddedOrder)(nil),                  // 18: quarry.v1.AddedOrder
-	(*AddOrdersResponse)(nil),           // 19: quarry.v1.AddOrdersResponse
-	(*CancelOrderRequest)(nil),          // 20: quarry.v1.CancelOrderRequest
-	(*CancelOrderResponse)(nil),         // 21: quarry.v1.CancelOrderResponse
-	(*ListOrdersRequest)(nil),           // 22: quarry.v1.ListOrdersRequest
-	(*ListOrdersResponse)(nil),          // 23: quarry.v1.ListOrdersResponse
-	nil,                                 // 24: quarry.v1.SetStoreLabelsRequest.LabelsEntry
-	nil,                                 // 25: quarry.v1.SetStoreLabelsRequest.ExpectedEntry
-	(*Respondent)(nil),                  // 26: quarry.v1.Respondent
-	(*Mark)(nil),                        // 27: quarry.v1.Mark
-	(*LoadReport)(nil),                  // 28: quarry.v1.LoadReport
-	(*Region)(nil),                      // 29: quarry.v1.Region
-	(*SurveyState)(nil),                 // 30: quarry.v1.SurveyState
-	(Refusal_Reason)(0),                 // 31: quarry.v1.Refusal.Reason
-	(*SaveRuleRequest)(nil),             // 32: quarry.v1.SaveRuleRequest
-	(*DropRuleRequest)(nil),             // 33: quarry.v1.DropRuleRequest
-	(*SavePlannerSettingsRequest)(nil),  // 34: quarry.v1.SavePlannerSettingsRequest
-	(*GetPlacementRequest)(nil),         // 35: quarry.v1.GetPlacementRequest
-	(*RenewPlannerLeaseRequest)(nil),    // 36: quarry.v1.RenewPlannerLeaseRequest
-	(*ListPlannersRequest)(nil),         // 37: quarry.v1.ListPlannersRequest
-	(*SaveRuleResponse)(nil),            // 38: quarry.v1.SaveRuleResponse
-	(*DropRuleResponse)(nil),            // 39: quarry.v1.DropRuleResponse
-	(*SavePlannerSettingsResponse)(nil), // 40: quarry.v1.SavePlannerSettingsResponse
-	(*GetPlacementResponse)(nil),        // 41: quarry.v1.GetPlacementResponse
-	(*RenewPlannerLeaseResponse)(nil),   // 42: quarry.v1.RenewPlannerLeaseResponse
-	(*ListPlannersResponse)(nil),        // 43: quarry.v1.ListPlannersResponse
+	(*Tenants)(nil),                     // 15: quarry.v1.Tenants
+	(*Order)(nil),                       // 16: quarry.v1.Order
+	(*PlanBasis)(nil),                   // 17: quarry.v1.PlanBasis
+	(*AddOrdersRequest)(nil),            // 18: quarry.v1.AddOrdersRequest
+	(*AddedOrder)(nil),                  // 19: quarry.v1.AddedOrder
+	(*AddOrdersResponse)(nil),           // 20: quarry.v1.AddOrdersResponse
+	(*CancelOrderRequest)(nil),          // 21: quarry.v1.CancelOrderRequest
+	(*CancelOrderResponse)(nil),         // 22: quarry.v1.CancelOrderResponse
+	(*ListOrdersRequest)(nil),           // 23: quarry.v1.ListOrdersRequest
+	(*ListOrdersResponse)(nil),          // 24: quarry.v1.ListOrdersResponse
+	nil,                                 // 25: quarry.v1.SetStoreLabelsRequest.LabelsEntry
+	nil,                                 // 26: quarry.v1.SetStoreLabelsRequest.ExpectedEntry
+	(*Respondent)(nil),                  // 27: quarry.v1.Respondent
+	(*Mark)(nil),                        // 28: quarry.v1.Mark
+	(*LoadReport)(nil),                  // 29: quarry.v1.LoadReport
+	(*Region)(nil),                      // 30: quarry.v1.Region
+	(*SurveyState)(nil),                 // 31: quarry.v1.SurveyState
+	(Refusal_Reason)(0),                 // 32: quarry.v1.Refusal.Reason
+	(*SaveRuleRequest)(nil),             // 33: quarry.v1.SaveRuleRequest
+	(*DropRuleRequest)(nil),             // 34: quarry.v1.DropRuleRequest
+	(*SavePlannerSettingsRequest)(nil),  // 35: quarry.v1.SavePlannerSettingsRequest
+	(*GetPlacementRequest)(nil),         // 36: quarry.v1.GetPlacementRequest
+	(*RenewPlannerLeaseRequest)(nil),    // 37: quarry.v1.RenewPlannerLeaseRequest
+	(*ListPlannersRequest)(nil),         // 38: quarry.v1.ListPlannersRequest
+	(*SaveRuleResponse)(nil),            // 39: quarry.v1.SaveRuleResponse
+	(*DropRuleResponse)(nil),            // 40: quarry.v1.DropRuleResponse
+	(*SavePlannerSettingsResponse)(nil), // 41: quarry.v1.SavePlannerSettingsResponse
+	(*GetPlacementResponse)(nil),        // 42: quarry.v1.GetPlacementResponse
+	(*RenewPlannerLeaseResponse)(nil),   // 43: quarry.v1.RenewPlannerLeaseResponse
+	(*ListPlannersResponse)(nil),        // 44: quarry.v1.ListPlannersResponse
 }
 var file_quarry_v1_store_proto_depIdxs = []int32{
-	24, // 0: quarry.v1.SetStoreLabelsRequest.labels:type_name -> quarry.v1.SetStoreLabelsRequest.LabelsEntry
-	25, // 1: quarry.v1.SetStoreLabelsRequest.expected:type_name -> quarry.v1.SetStoreLabelsRequest.ExpectedEntry
+	25, // 0: quarry.v1.SetStoreLabelsRequest.labels:type_name -> quarry.v1.SetStoreLabelsRequest.LabelsEntry
+	26, // 1: quarry.v1.SetStoreLabelsRequest.expected:type_name -> quarry.v1.SetStoreLabelsRequest.ExpectedEntry
 	6,  // 2: quarry.v1.ReportStoreRequest.declined:type_name -> quarry.v1.Declined
 	5,  // 3: quarry.v1.ReportStoreRequest.answer:type_name -> quarry.v1.RollCallAnswer
-	26, // 4: quarry.v1.ReportStoreRequest.surveys:type_name -> quarry.v1.Respondent
-	27, // 5: quarry.v1.ReportStoreRequest.vacant_at:type_name -> quarry.v1.Mark
-	28, // 6: quarry.v1.ReportStoreRequest.load:type_name -> quarry.v1.LoadReport
-	29, // 7: quarry.v1.RollCallAnswer.kept:type_name -> quarry.v1.Region
-	15, // 8: quarry.v1.ReportStoreResponse.orders:type_name -> quarry.v1.Order
-	30, // 9: quarry.v1.ReportStoreResponse.surveys:type_name -> quarry.v1.SurveyState
+	27, // 4: quarry.v1.ReportStoreRequest.surveys:type_name -> quarry.v1.Respondent
+	28, // 5: quarry.v1.ReportStoreRequest.vacant_at:type_name -> quarry.v1.Mark
+	29, // 6: quarry.v1.ReportStoreRequest.load:type_name -> quarry.v1.LoadReport
+	30, // 7: quarry.v1.RollCallAnswer.kept:type_name -> quarry.v1.Region
+	16, // 8: quarry.v1.ReportStoreResponse.orders:type_name -> quarry.v1.Order
+	31, // 9: quarry.v1.ReportStoreResponse.surveys:type_name -> quarry.v1.SurveyState
 	0,  // 10: quarry.v1.OrderStep.kind:type_name -> quarry.v1.OrderStep.Kind
-	29, // 11: quarry.v1.Order.region:type_name -> quarry.v1.Region
-	29, // 12: quarry.v1.Order.other:type_name -> quarry.v1.Region
-	14, // 13: quarry.v1.Order.steps:type_name -> quarry.v1.OrderStep
-	1,  // 14: quarry.v1.Order.outcome:type_name -> quarry.v1.Order.Outcome
-	29, // 15: quarry.v1.Order.replaces:type_name -> quarry.v1.Region
-	15, // 16: quarry.v1.AddOrdersRequest.orders:type_name -> quarry.v1.Order
-	16, // 17: quarry.v1.AddOrdersRequest.plan:type_name -> quarry.v1.PlanBasis
-	31, // 18: quarry.v1.AddedOrder.reason:type_name -> quarry.v1.Refusal.Reason
-	18, // 19: quarry.v1.AddOrdersResponse.added:type_name -> quarry.v1.AddedOrder
-	16, // 20: quarry.v1.CancelOrderRequest.plan:type_name -> quarry.v1.PlanBasis
-	15, // 21: quarry.v1.ListOrdersResponse.orders:type_name -> quarry.v1.Order
-	2,  // 22: quarry.v1.StoreService.SetStoreLabels:input_type -> quarry.v1.SetStoreLabelsRequest
-	4,  // 23: quarry.v1.StoreService.ReportStore:input_type -> quarry.v1.ReportStoreRequest
-	8,  // 24: quarry.v1.StoreService.DrainStore:input_type -> quarry.v1.DrainStoreRequest
-	10, // 25: quarry.v1.StoreService.CordonStore:input_type -> quarry.v1.CordonStoreRequest
-	12, // 26: quarry.v1.StoreService.RemoveStore:input_type -> quarry.v1.RemoveStoreRequest
-	17, // 27: quarry.v1.StoreService.AddOrders:input_type -> quarry.v1.AddOrdersRequest
-	20, // 28: quarry.v1.StoreService.CancelOrder:input_type -> quarry.v1.CancelOrderRequest
-	22, // 29: quarry.v1.StoreService.ListOrders:input_type -> quarry.v1.ListOrdersRequest
-	32, // 30: quarry.v1.StoreService.SaveRule:input_type -> quarry.v1.SaveRuleRequest
-	33, // 31: quarry.v1.StoreService.DropRule:input_type -> quarry.v1.DropRuleRequest
-	34, // 32: quarry.v1.StoreService.SavePlannerSettings:input_type -> quarry.v1.SavePlannerSettingsRequest
-	35, // 33: quarry.v1.StoreService.GetPlacement:input_type -> quarry.v1.GetPlacementRequest
-	36, // 34: quarry.v1.StoreService.RenewPlannerLease:input_type -> quarry.v1.RenewPlannerLeaseRequest
-	37, // 35: quarry.v1.StoreService.ListPlanners:input_type -> quarry.v1.ListPlannersRequest
-	3,  // 36: quarry.v1.StoreService.SetStoreLabels:output_type -> quarry.v1.SetStoreLabelsResponse
-	7,  // 37: quarry.v1.StoreService.ReportStore:output_type -> quarry.v1.ReportStoreResponse
-	9,  // 38: quarry.v1.StoreService.DrainStore:output_type -> quarry.v1.DrainStoreResponse
-	11, // 39: quarry.v1.StoreService.CordonStore:output_type -> quarry.v1.CordonStoreResponse
-	13, // 40: quarry.v1.StoreService.RemoveStore:output_type -> quarry.v1.RemoveStoreResponse
-	19, // 41: quarry.v1.StoreService.AddOrders:output_type -> quarry.v1.AddOrdersResponse
-	21, // 42: quarry.v1.StoreService.CancelOrder:output_type -> quarry.v1.CancelOrderResponse
-	23, // 43: quarry.v1.StoreService.ListOrders:output_type -> quarry.v1.ListOrdersResponse
-	38, // 44: quarry.v1.StoreService.SaveRule:output_type -> quarry.v1.SaveRuleResponse
-	39, // 45: quarry.v1.StoreService.DropRule:output_type -> quarry.v1.DropRuleResponse
-	40, // 46: quarry.v1.StoreService.SavePlannerSettings:output_type -> quarry.v1.SavePlannerSettingsResponse
-	41, // 47: quarry.v1.StoreService.GetPlacement:output_type -> quarry.v1.GetPlacementResponse
-	42, // 48: quarry.v1.StoreService.RenewPlannerLease:output_type -> quarry.v1.RenewPlannerLeaseResponse
-	43, // 49: quarry.v1.StoreService.ListPlanners:output_type -> quarry.v1.ListPlannersResponse
-	36, // [36:50] is the sub-list for method output_type
-	22, // [22:36] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	15, // 11: quarry.v1.OrderStep.tenants:type_name -> quarry.v1.Tenants
+	30, // 12: quarry.v1.Order.region:type_name -> quarry.v1.Region
+	30, // 13: quarry.v1.Order.other:type_name -> quarry.v1.Region
+	14, // 14: quarry.v1.Order.steps:type_name -> quarry.v1.OrderStep
+	1,  // 15: quarry.v1.Order.outcome:type_name -> quarry.v1.Order.Outcome
+	30, // 16: quarry.v1.Order.replaces:type_name -> quarry.v1.Region
+	16, // 17: quarry.v1.AddOrdersRequest.orders:type_name -> quarry.v1.Order
+	17, // 18: quarry.v1.AddOrdersRequest.plan:type_name -> quarry.v1.PlanBasis
+	32, // 19: quarry.v1.AddedOrder.reason:type_name -> quarry.v1.Refusal.Reason
+	19, // 20: quarry.v1.AddOrdersResponse.added:type_name -> quarry.v1.AddedOrder
+	17, // 21: quarry.v1.CancelOrderRequest.plan:type_name -> quarry.v1.PlanBasis
+	16, // 22: quarry.v1.ListOrdersResponse.orders:type_name -> quarry.v1.Order
+	2,  // 23: quarry.v1.StoreService.SetStoreLabels:input_type -> quarry.v1.SetStoreLabelsRequest
+	4,  // 24: quarry.v1.StoreService.ReportStore:input_type -> quarry.v1.ReportStoreRequest
+	8,  // 25: quarry.v1.StoreService.DrainStore:input_type -> quarry.v1.DrainStoreRequest
+	10, // 26: quarry.v1.StoreService.CordonStore:input_type -> quarry.v1.CordonStoreRequest
+	12, // 27: quarry.v1.StoreService.RemoveStore:input_type -> quarry.v1.RemoveStoreRequest
+	18, // 28: quarry.v1.StoreService.AddOrders:input_type -> quarry.v1.AddOrdersRequest
+	21, // 29: quarry.v1.StoreService.CancelOrder:input_type -> quarry.v1.CancelOrderRequest
+	23, // 30: quarry.v1.StoreService.ListOrders:input_type -> quarry.v1.ListOrdersRequest
+	33, // 31: quarry.v1.StoreService.SaveRule:input_type -> quarry.v1.SaveRuleRequest
+	34, // 32: quarry.v1.StoreService.DropRule:input_type -> quarry.v1.DropRuleRequest
+	35, // 33: quarry.v1.StoreService.SavePlannerSettings:input_type -> quarry.v1.SavePlannerSettingsRequest
+	36, // 34: quarry.v1.StoreService.GetPlacement:input_type -> quarry.v1.GetPlacementRequest
+	37, // 35: quarry.v1.StoreService.RenewPlannerLease:input_type -> quarry.v1.RenewPlannerLeaseRequest
+	38, // 36: quarry.v1.StoreService.ListPlanners:input_type -> quarry.v1.ListPlannersRequest
+	3,  // 37: quarry.v1.StoreService.SetStoreLabels:output_type -> quarry.v1.SetStoreLabelsResponse
+	7,  // 38: quarry.v1.StoreService.ReportStore:output_type -> quarry.v1.ReportStoreResponse
+	9,  // 39: quarry.v1.StoreService.DrainStore:output_type -> quarry.v1.DrainStoreResponse
+	11, // 40: quarry.v1.StoreService.CordonStore:output_type -> quarry.v1.CordonStoreResponse
+	13, // 41: quarry.v1.StoreService.RemoveStore:output_type -> quarry.v1.RemoveStoreResponse
+	20, // 42: quarry.v1.StoreService.AddOrders:output_type -> quarry.v1.AddOrdersResponse
+	22, // 43: quarry.v1.StoreService.CancelOrder:output_type -> quarry.v1.CancelOrderResponse
+	24, // 44: quarry.v1.StoreService.ListOrders:output_type -> quarry.v1.ListOrdersResponse
+	39, // 45: quarry.v1.StoreService.SaveRule:output_type -> quarry.v1.SaveRuleResponse
+	40, // 46: quarry.v1.StoreService.DropRule:output_type -> quarry.v1.DropRuleResponse
+	41, // 47: quarry.v1.StoreService.SavePlannerSettings:output_type -> quarry.v1.SavePlannerSettingsResponse
+	42, // 48: quarry.v1.StoreService.GetPlacement:output_type -> quarry.v1.GetPlacementResponse
+	43, // 49: quarry.v1.StoreService.RenewPlannerLease:output_type -> quarry.v1.RenewPlannerLeaseResponse
+	44, // 50: quarry.v1.StoreService.ListPlanners:output_type -> quarry.v1.ListPlannersResponse
+	37, // [37:51] is the sub-list for method output_type
+	23, // [23:37] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_quarry_v1_store_proto_init() }
@@ -1877,7 +1956,7 @@ func file_quarry_v1_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quarry_v1_store_proto_rawDesc), len(file_quarry_v1_store_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

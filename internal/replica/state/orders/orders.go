@@ -131,6 +131,11 @@ func (t *Table) Add(at rules.Step, request *quarryv1.AddOrdersRequest) (*quarryv
 	}
 	response := &quarryv1.AddOrdersResponse{}
 	for _, given := range request.GetOrders() {
+		if at.Version < rules.Version8 {
+			for _, s := range given.GetSteps() {
+				s.Tenants = nil
+			}
+		}
 		id, err := t.addOrder(at, request.GetPlan(), given)
 		added := &quarryv1.AddedOrder{Id: id}
 		if err != nil {

@@ -109,6 +109,9 @@ func (t *Table) checkStep(r, other *quarryv1.Region, s *quarryv1.OrderStep) erro
 	if t.version >= rules.Version6 && (kind == quarryv1.OrderStep_KIND_SWAP_PEER) != (s.GetLeaving() != 0) {
 		return errors.New("a swap names the peer that is leaving, and no other step does")
 	}
+	if err := t.checkTenants(r, s); err != nil {
+		return err
+	}
 	switch kind {
 	case quarryv1.OrderStep_KIND_SPLIT:
 		return checkSplit(wire.RangeFromProto(r.GetRange()), s.GetKeys())
@@ -190,6 +193,19 @@ func checkSplit(keys region.Range, cuts [][]byte) error {
 		return fmt.Errorf("a split has fewer than %d keys, of at most %d bytes in all", region.MaxPieces, maxSplitKeyBytes)
 	}
 	return nil
+}
+
+func (t *Table) checkTenants(r *quarryv1.Region, s *quarryv1.OrderStep) error {
+	switch tenants := s.GetTenants(); {
+	case tenants == nil:
+		return nil
+	case s.GetKind() != quarryv1.OrderStep_KIND_SPLIT || len(s.GetKeys()) > 0 || len(tenants.GetSeparator()) == 0:
+		return errors.New("only a split with no keys names tenants, and they have a separator")
+	case !t.Stores.Standing(r.GetLeader()).FindsTenants:
+		return fmt.Errorf("store %d has not said that it can find tenants' keys", r.GetLeader())
+	default:
+		return cmp.Or(region.ValidateKey(tenants.GetPrefix()), region.ValidateKey(tenants.GetSeparator()))
+	}
 }
 
 func checkMerge(r, other *quarryv1.Region) error {

@@ -14,7 +14,7 @@ type Stores interface {
 
 // Standing is how a store stands. It is zero for one that was never registered.
 type Standing struct {
-	Known, Removed, Draining, Cordoned, Down, TakesOrders, SwapsPeers bool
+	Known, Removed, Draining, Cordoned, Down, TakesOrders, SwapsPeers, FindsTenants bool
 }
 
 // Recreations are version 5's rules for orders that make keys anew.

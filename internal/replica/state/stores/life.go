@@ -15,8 +15,8 @@ type status struct {
 	// which the last may have been measured without.
 	taken, takenBefore uint64
 	// tookOrders is takesOrders as of its last report, which a new process does not clear.
-	takesOrders, tookOrders bool
-	swapsPeers              bool
+	takesOrders, tookOrders  bool
+	swapsPeers, findsTenants bool
 }
 
 // counts are a store's own word on its regions, which no wrong report of the map can change.
@@ -82,7 +82,7 @@ func (t *Table) Report(at rules.Step, request *quarryv1.ReportStoreRequest) (*qu
 		}
 	}
 	if at.Version >= rules.Version8 {
-		s.counts = counts{request.GetLeaderRegions(), request.GetPeerRegions()}
+		s.counts, s.findsTenants = counts{request.GetLeaderRegions(), request.GetPeerRegions()}, request.GetFindsTenants()
 	}
 	response.Orders, response.Cut = t.orders.Deliver(at, s.id)
 	response.NextMillis = wire.StoreReportPeriod(t.Count(), t.orders.Count() > 0).Milliseconds()
@@ -97,6 +97,7 @@ func (t *Table) Standing(id uint64) orders.Standing {
 	}
 	return orders.Standing{
 		Known: true, Removed: s.removed, Draining: s.draining, Cordoned: s.cordoned, Down: t.isDown(s), TakesOrders: s.takesOrders, SwapsPeers: s.swapsPeers,
+		FindsTenants: s.findsTenants,
 	}
 }
 

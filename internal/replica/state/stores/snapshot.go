@@ -82,7 +82,7 @@ func (t *Table) loadStores(d *wire.Decoder) {
 		s.leasedUntil.Store(int64(d.Uint()))
 		s.registered, s.session, s.proven, s.awaited, s.bounded = int64(d.Uint()), d.Uint(), set(), set(), set()
 		s.mark, s.restoredMark, s.vacant = mark(), mark(), set()
-		s.status = status{d.Uint(), d.Uint(), d.Uint(), d.Uint(), set(), set(), set()}
+		s.status = status{d.Uint(), d.Uint(), d.Uint(), d.Uint(), set(), set(), set(), false}
 		t.resume(s, int64(d.Uint()))
 	}
 }
@@ -138,13 +138,13 @@ func (t *Table) loadArrivals(d *wire.Decoder) {
 
 func (t *Table) saveCounts() (buf []byte) {
 	for _, s := range t.sorted {
-		buf = wire.AppendUints(buf, s.leaderRegions, s.peerRegions)
+		buf = wire.AppendUints(buf, s.leaderRegions, s.peerRegions, rules.Bit(s.findsTenants))
 	}
 	return buf
 }
 
 func (t *Table) loadCounts(d *wire.Decoder) {
 	for _, s := range t.sorted {
-		s.counts = counts{d.Uint(), d.Uint()}
+		s.counts, s.findsTenants = counts{d.Uint(), d.Uint()}, d.Uint() != 0
 	}
 }

@@ -51,6 +51,7 @@ var policy = map[string][]Role{
 	"/quarry.v1.MapService/Sizes":              Roles,
 	"/quarry.v1.MapService/Cut":                Roles,
 	"/quarry.v1.MapService/StoreTotals":        Roles,
+	"/quarry.v1.MapService/ListTenants":        Roles,
 
 	"/quarry.v1.StoreService/SetStoreLabels": {Store},
 	"/quarry.v1.StoreService/ReportStore":    {Store},

@@ -12,7 +12,7 @@ import (
 func RuleToProto(r *placement.Rule) *quarryv1.PlacementRule {
 	rule := &quarryv1.PlacementRule{
 		Name: r.Name, Range: RangeToProto(r.Range), Peers: uint32(r.Peers), Require: selectorToProto(r.Require), Leaders: selectorToProto(r.Leaders),
-		NoMerge: r.NoMerge, Scatter: r.Scatter, TtlMillis: toMillis(r.TTL),
+		NoMerge: r.NoMerge, Scatter: r.Scatter, TtlMillis: toMillis(r.TTL), SplitAfter: r.SplitAfter, MaxBytes: r.MaxBytes,
 	}
 	if r.Spread != nil {
 		rule.Spread = &quarryv1.Words{Words: r.Spread}
@@ -25,6 +25,7 @@ func RuleFromProto(r *quarryv1.PlacementRule) placement.Rule {
 	rule := placement.Rule{
 		Name: r.GetName(), Range: RangeFromProto(r.GetRange()), Peers: int(r.GetPeers()), Require: selectorFromProto(r.GetRequire()),
 		Leaders: selectorFromProto(r.GetLeaders()), NoMerge: r.GetNoMerge(), Scatter: r.GetScatter(), TTL: fromMillis(r.GetTtlMillis()),
+		SplitAfter: r.GetSplitAfter(), MaxBytes: r.GetMaxBytes(),
 	}
 	if r.GetSpread() != nil {
 		rule.Spread = append([]string{}, r.GetSpread().GetWords()...)
@@ -88,4 +89,16 @@ func toMillis(d time.Duration) int64 { return max(d.Milliseconds(), min(int64(d)
 func fromMillis(millis int64) time.Duration {
 	const most = int64(math.MaxInt64 / time.Millisecond)
 	return time.Duration(min(max(millis, -most), most)) * time.Millisecond
+}
+
+// UsageToProto converts u, sharing its keys.
+func UsageToProto(u *placement.Usage) *quarryv1.Tenant {
+	return &quarryv1.Tenant{Range: RangeToProto(u.Range), Rule: u.Rule, Bytes: u.Bytes, Keys: u.Keys, Regions: u.Regions, Exact: u.Exact, MaxBytes: u.MaxBytes}
+}
+
+// UsageFromProto converts t, sharing its keys.
+func UsageFromProto(t *quarryv1.Tenant) placement.Usage {
+	return placement.Usage{
+		Range: RangeFromProto(t.GetRange()), Rule: t.GetRule(), Bytes: t.GetBytes(), Keys: t.GetKeys(), Regions: t.GetRegions(), Exact: t.GetExact(), MaxBytes: t.GetMaxBytes(),
+	}
 }

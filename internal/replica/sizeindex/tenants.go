@@ -1,0 +1,147 @@
+package sizeindex
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"quarry.example/quarry/internal/feed/keymap"
+	"quarry.example/quarry/placement"
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/replica/keytree"
+)
+
+// A page of tenants ends after this many looks at the index, or this many bytes of keys and names.
+const pageLooks, pageBytes = region.MaxBatch, 2 << 20
+
+// TenantPage lists tenants in key order, at one position.
+type TenantPage struct {
+	Tenants []placement.Usage
+	// Unassigned is the bytes that lie among tenants, and count for none. It is 0 in a list of those over their quota.
+	Unassigned uint64
+	// Next is the key from which to ask for the rest, or nil.
+	Next     []byte
+	Position uint64
+}
+
+// Tenants lists the tenants that lie wholly inside the valid range r and hold anything, and the other ranges that have a quota. Its
+// cost follows the number of tenants. With overQuota it lists only those, and looks at most once for each quota's worth of bytes.
+func (x *Index) Tenants(ctx context.Context, r region.Range, rules []placement.Rule, overQuota bool) (TenantPage, error) {
+	var l tenantLister
+	position, err := x.read(ctx, progress{}, func(s *sums) {
+		l = tenantLister{sums: s, keys: r, overQuota: overQuota, own: map[string]bool{}}
+		l.list(rules)
+	})
+	l.Position = position
+	return l.TenantPage, err
+}
+
+type tenantLister struct {
+	*sums
+	TenantPage
+	keys      region.Range
+	overQuota bool
+	// own has the tenants that a rule of their own gives a quota, by their first keys.
+	own          map[string]bool
+	cursor       keytree.Cursor
+	looks, bytes int
+}
+
+func (l *tenantLister) list(rules []placement.Rule) {
+	var dividing, limiting []placement.Rule
+	for _, rule := range rules {
+		switch {
+		case !rule.Range.Overlaps(l.keys):
+		case len(rule.SplitAfter) > 0:
+			dividing = append(dividing, rule)
+		case rule.MaxBytes != 0 && l.keys.Covers(rule.Range):
+			limiting = append(limiting, rule)
+		}
+	}
+	slices.SortFunc(dividing, func(a, b placement.Rule) int { return bytes.Compare(a.Range.Start, b.Range.Start) })
+	for _, wide := range dividing {
+		for _, narrow := range limiting {
+			if tenant, found := wide.Tenants().Of(narrow.Range.Start); found && tenant.Equal(narrow.Range) {
+				l.own[string(tenant.Start)] = true
+			}
+		}
+	}
+	for i := 0; i < len(dividing) && l.Next == nil; i++ {
+		if !l.overQuota || dividing[i].MaxBytes != 0 {
+			l.divide(&dividing[i])
+		}
+	}
+	for i := range limiting {
+		if rule := &limiting[i]; l.Next == nil || bytes.Compare(rule.Range.Start, l.Next) < 0 {
+			l.add(l.usage(rule.Range, rule))
+		}
+	}
+	slices.SortStableFunc(l.Tenants, func(a, b placement.Usage) int { return bytes.Compare(a.Range.Start, b.Range.Start) })
+}
+
+// divide finds a rule's tenants by their bytes. One that has over n bytes after some point has the byte that lies n further on, or starts later still.
+func (l *tenantLister) divide(rule *placement.Rule) {
+	var stride uint64
+	if l.overQuota {
+		stride = rule.MaxBytes
+	}
+	keys, tenants := keymap.Clip(rule.Range, l.keys), rule.Tenants()
+	start, end := l.edges(keys)
+	for passed := start.started.Bytes; end.started.Bytes-min(passed, end.started.Bytes) > stride; {
+		before := l.cursor.Select(l.order, bytesOf, passed+stride)
+		through := before.Bytes + l.sizes.At(l.cursor.Slot).Bytes
+		tenant, found := tenants.Of(l.cursor.Key)
+		if l.looks++; l.looks > pageLooks || l.bytes > pageBytes {
+			if l.Next = bytes.Clone(l.cursor.Key); found && keys.Covers(tenant) {
+				l.Next = tenant.Start
+			}
+			return
+		}
+		var assigned uint64
+		if found {
+			usage := l.usage(tenant, rule)
+			if assigned = usage.Bytes; assigned > 0 && keys.Covers(tenant) && !l.own[string(tenant.Start)] {
+				l.add(usage)
+			}
+			_, last := l.edges(tenant)
+			through = max(through, last.started.Bytes)
+		}
+		if !l.overQuota {
+			l.Unassigned += through - passed - min(assigned, through-passed)
+		}
+		passed = through
+	}
+}
+
+func (l *tenantLister) add(usage placement.Usage) {
+	if !l.overQuota || usage.OverQuota() {
+		l.Tenants = append(l.Tenants, usage)
+		l.bytes += len(usage.Range.Start) + len(usage.Range.End) + len(usage.Rule)
+	}
+}
+
+// usage leaves out a region at either end that has not been measured since its split, which may still have the size of other keys too.
+func (l *tenantLister) usage(keys region.Range, rule *placement.Rule) placement.Usage {
+	start, end := l.edges(keys)
+	touched := end.started.Minus(start.ended)
+	var inside keytree.Weight
+	if end.ended.Regions > start.started.Regions {
+		inside = end.ended.Minus(start.started)
+	}
+	exact := touched.Gaps == 0
+	if touched.Regions > 0 {
+		last := end.started.Regions - 1
+		for _, rank := range slices.Compact([]uint64{start.ended.Regions, min(start.started.Regions, last), max(end.ended.Regions, start.ended.Regions+1) - 1, last}) {
+			if l.cursor.Select(l.order, regionsOf, rank); !l.from.Unmeasured(l.cursor.Slot) {
+				continue
+			}
+			if exact = false; rank >= start.started.Regions && rank < end.ended.Regions {
+				inside = inside.Minus(l.sizes.Weigh(l.cursor.Slot))
+			}
+		}
+	}
+	return placement.Usage{
+		Range: keys, Rule: rule.Name, Bytes: inside.Bytes, Keys: inside.Keys, Regions: inside.Regions, MaxBytes: rule.MaxBytes,
+		Exact: exact && touched.Bytes == inside.Bytes && touched.Keys == inside.Keys,
+	}
+}
