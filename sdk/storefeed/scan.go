@@ -146,7 +146,7 @@ func (c *scan) begin() error {
 		return errClosed
 	}
 	c.answer = storewire.Answer{Cursor: s.stream.head, Tick: s.tick, Covered: len(c.request.Ranges)}
-	c.answer.KnowsPromises, c.answer.Promising = true, c.attaches() && c.request.Through == storewire.WithPromises
+	c.answer.Abilities, c.answer.Promising = storewire.CanPromise, c.attaches() && c.request.Through == storewire.WithPromises
 	c.answer.Ranked = c.answer.Promising || c.attaches() && c.request.Through == storewire.WithRanks
 	c.plan()
 	c.released = make([]atomic.Bool, len(c.planned))

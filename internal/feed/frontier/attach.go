@@ -96,7 +96,7 @@ func (s *Stream) ApplyAnswer(lane Lane) bool {
 	if scan.clarifies {
 		s.clarify(scan)
 	}
-	s.busy, s.knowsPromises = answer.Full, answer.KnowsPromises
+	s.busy, s.abilities = answer.Full, answer.Abilities
 	if s.finish(scan, answer.Covered, answer.Next); a.declined != nil {
 		s.forget(a.declined.Keys)
 	}

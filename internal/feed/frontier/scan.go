@@ -107,7 +107,7 @@ func (s *Stream) NextScan(in Lane) *Scan {
 	}
 	scan := &Scan{store: s.store, lane: in, version: f.Version(), lostThrough: s.cursor.Position, reports: f.reports.Load(), ticks: s.ticks}
 	scan.Scan = storewire.Scan{Through: storewire.WithRanks, MaxBytes: smallScanBytes, MaxParts: 1}
-	if s.knowsPromises {
+	if s.abilities.Has(storewire.CanPromise) {
 		scan.Through = storewire.WithPromises
 	}
 	if in != Slow {

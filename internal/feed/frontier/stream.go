@@ -58,8 +58,9 @@ type Stream struct {
 	overdue int
 	// apart, unless nil, cuts the keys into stretches that are each read by themselves. regions has the IDs of those that have failed.
 	apart, regions *keymap.Map[uint64]
-	// busy says that the last answer was full, and knowsPromises is as that had it.
-	busy, knowsPromises bool
+	// busy says that the last answer was full, and abilities are as that had them.
+	busy      bool
+	abilities storewire.Abilities
 }
 
 var changeBuffers = sync.Pool{New: func() any { return new([]byte) }}
@@ -161,7 +162,7 @@ func (s *Stream) restart(at storewire.Cursor) {
 	s.cursor, s.filter, s.offeredAt, s.blurredThrough = at, 0, 0, 0
 	last := s.source
 	s.source = s.frontier.sources.add(s.store, Ticking, 0)
-	s.source.wake, s.source.share, s.knowsPromises = s.wake, s.share, false
+	s.source.wake, s.source.share, s.abilities = s.wake, s.share, 0
 	if keys, some := s.frontier.vague.of(last); some {
 		s.frontier.vague.set(s.source, keys)
 		s.frontier.vague.end(last)

@@ -99,9 +99,8 @@ type Answer struct {
 	Full bool
 	// Ranked and Promising say that the parts have Rank and Proof, which they may only if the scan asked for those.
 	Ranked, Promising bool
-	// KnowsPromises says that the store may be asked WithPromises.
-	KnowsPromises bool
-	Failure       string
+	Abilities         Abilities
+	Failure           string
 }
 
 // Part is a stretch of keys that the store owns.
@@ -142,20 +141,17 @@ func (s *Scan) Decode(body []byte) error {
 	return d.Err()
 }
 
-// The flags of an encoded Answer.
-const fullFlag, rankedFlag, knowsPromisesFlag, promisingFlag = 1, 2, 4, 8
+// The flags of an encoded Answer. All others are Abilities.
+const fullFlag, rankedFlag, promisingFlag = 1, 2, 8
 
 // AppendAnswer appends a, without a frame's header.
 func AppendAnswer(buf []byte, a *Answer) []byte {
-	var flags uint64
+	flags := uint64(a.Abilities)
 	if a.Full {
 		flags |= fullFlag
 	}
 	if a.Ranked {
 		flags |= rankedFlag
-	}
-	if a.KnowsPromises {
-		flags |= knowsPromisesFlag
 	}
 	if a.Promising {
 		flags |= promisingFlag
@@ -186,7 +182,7 @@ func (a *Answer) Decode(body []byte, s *Scan) error {
 	a.Covered = int(min(d.Uint(), uint64(len(s.Ranges))))
 	flags := d.Uint()
 	a.Full, a.Ranked = flags&fullFlag != 0, flags&rankedFlag != 0
-	a.KnowsPromises, a.Promising = flags&knowsPromisesFlag != 0, flags&promisingFlag != 0
+	a.Abilities, a.Promising = Abilities(flags&^(fullFlag|rankedFlag|promisingFlag)), flags&promisingFlag != 0
 	a.Parts = make([]Part, 0, min(d.Uint(), 2*MaxRanges))
 	// Next is kept for the following scan, and must not keep the changes in memory.
 	a.Next, a.Failure = bytes.Clone(d.Bytes()), string(d.Bytes())

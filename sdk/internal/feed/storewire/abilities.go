@@ -1,0 +1,17 @@
+package storewire
+
+// Abilities are what a store may be asked beyond the first protocol. Every Answer has them among its flags, and a feed server
+// ignores those that it does not know. It uses one only once an answer from the store's present run has shown it.
+//
+// They are in the answer and not in the greeting, since a relay passes on the scans of servers of any release. For the same
+// reason the stream gains no events: all followers share it, and a relay refuses a kind that it does not know.
+type Abilities uint64
+
+// The abilities. The flags 1, 2 and 8 say other things.
+const (
+	// CanPromise says that the store may be asked WithPromises.
+	CanPromise Abilities = 4
+)
+
+// Has reports whether a includes an ability.
+func (a Abilities) Has(ability Abilities) bool { return a&ability != 0 }
