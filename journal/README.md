@@ -96,6 +96,7 @@ says where its figures were taken. The product's own are in [performance.md](../
 | [capture-scans.md](capture-scans.md) | A resumable stream, and one scan for all of the past |
 | [store-safety.md](store-safety.md) | Discarded history after a move, replaced stores, and timestamps after a restore |
 | [attaching.md](attaching.md) | Attaching beside live events, and why a takeover stalled |
+| [report-again.md](report-again.md) | Why a takeover waited for late reports, and what it costs a region |
 | [parallel-frontier.md](parallel-frontier.md) | The roofline of attaching; zones that work side by side, and lanes by who waits; gated imports |
 | [stopping-keys.md](stopping-keys.md) | A key's order while its capture stops |
 | [sinks.md](sinks.md) | The order of sync, checkpoint and marker; fencing a frozen sink |

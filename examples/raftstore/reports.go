@@ -67,6 +67,21 @@ func (s *store) heartbeat() {
 	})
 }
 
+// reportAgain is a chore that waits until feeds wait for the map, and then repeats the reports that it lacks.
+func (s *store) reportAgain() {
+	select {
+	case unmapped := <-s.feed.Unmapped():
+		s.post(func() {
+			for _, g := range s.copies {
+				if g.mayReport() && slices.ContainsFunc(unmapped, g.Range.Overlaps) {
+					_ = s.reporter.Announce([]region.Report{g.describe()}, g.ID)
+				}
+			}
+		})
+	case <-s.life.Done():
+	}
+}
+
 // count is a chore, so that the store's reports never wait for the loop.
 func (s *store) count() {
 	s.post(func() {

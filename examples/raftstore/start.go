@@ -114,6 +114,7 @@ func (s *store) serve() error {
 	s.every(time.Second, s.noteAbsentees)
 	s.every(s.discardEvery, s.discard)
 	s.every(10*time.Second, s.heartbeat)
+	s.every(0, s.reportAgain)
 	s.running.Go(func() {
 		s.stop(s.cluster.RunStore(s.life, client.StoreConfig{
 			ID: s.id, Capacity: s.room, Obey: s.obey, SwapsPeers: true, Holder: holder{s}, Vacant: s.isVacant, Meter: &s.meter, Regions: s.regions, Keys: s.keys,

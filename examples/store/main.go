@@ -135,7 +135,7 @@ func (n *node) takeOver(ctx context.Context, stores []client.Store) (led region.
 	return led, err
 }
 
-// report announces the region, and then sends its size every second.
+// report announces the region, and then sends its size every second, or sooner if a feed waits for the map.
 func (n *node) report(led region.Region, saved func()) {
 	reporter := n.cluster.NewReporter(client.ReporterConfig{OnAnswers: func(answers []client.Answer) {
 		for _, answer := range answers {
@@ -150,7 +150,10 @@ func (n *node) report(led region.Region, saved func()) {
 	report := region.Report{Region: led}
 	err := reporter.Announce([]region.Report{report}, 0)
 	for ; err == nil; err = reporter.Heartbeat(&report, 0) {
-		time.Sleep(time.Second)
+		select {
+		case <-time.After(time.Second):
+		case <-n.feed.Unmapped():
+		}
 		report.Counter++
 		report.Keys, report.Bytes = n.data.size()
 	}

@@ -22,7 +22,8 @@
 //     history until Release has returned. Writes that were open are stamped again, and finished, on the
 //     new owner.
 //  5. After a restart or a takeover, Adopt each range with a Handover of the node's own making.
-//     It must list every write that may still commit with a timestamp taken before.
+//     It must list every write that may still commit with a timestamp taken before. Then report
+//     the range to the map, and again whenever [Store.Unmapped] names it.
 //  6. Keep every change after the cluster's retention point, and each key's value as of that point.
 //  7. Register the store before the first Tick, and take timestamps through the client that did. If
 //     that says ErrFenced, another process has the store's ID: Release every key, so that no open

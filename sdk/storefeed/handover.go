@@ -147,6 +147,7 @@ func (s *Store) release(keys region.Range) (handover Handover, open, doubted hol
 	}
 	handover.Proof = []byte(s.proofFor(keys))
 	s.owned.Set(keys, notOwned)
+	s.unmapped.forget(keys)
 	// Feed servers keep the holds on keys that leave, until the next owner's replace them.
 	s.stream.publish(&storewire.Event{Kind: storewire.Leave, Keys: keys})
 	open = s.held.Cut(keys)

@@ -148,7 +148,9 @@ func (c *scan) begin() error {
 	c.answer = storewire.Answer{Cursor: s.stream.head, Tick: s.tick, Covered: len(c.request.Ranges)}
 	c.answer.Abilities, c.answer.Promising = storewire.CanPromise, c.attaches() && c.request.Through == storewire.WithPromises
 	c.answer.Ranked = c.answer.Promising || c.attaches() && c.request.Through == storewire.WithRanks
+	c.answer.Abilities |= s.unmapped.abilities()
 	c.plan()
+	s.unmapped.passOn(c.request, c.planned, s.stream.ticks)
 	c.released = make([]atomic.Bool, len(c.planned))
 	s.scans = append(s.scans, c)
 	// The answer cannot be used before the stream has come this far.

@@ -62,10 +62,11 @@ type Store struct {
 	commits int
 	// stamped is just below the latest commit timestamp seen. A write that begins later is given a
 	// later one, so on a busy store a tick that passes it holds its key here, not a whole tick back.
-	stamped region.Timestamp
-	stream  stream
-	scans   []*scan
-	closed  bool
+	stamped  region.Timestamp
+	stream   stream
+	unmapped unmapped
+	scans    []*scan
+	closed   bool
 }
 
 // New returns the feed state of store id, which owns nothing yet. Add it to a Server.

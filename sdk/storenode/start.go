@@ -35,6 +35,7 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 	n.life, n.stop = context.WithCancelCause(ctx)
 	n.reporter = config.Client.NewReporter(client.ReporterConfig{OnAnswers: n.onAnswers})
 	n.running.Go(n.awaitRemoval)
+	n.running.Go(n.reportAgain)
 	if err := n.start(); err != nil {
 		n.stop(err)
 		return nil, n.Wait()

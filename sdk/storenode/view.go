@@ -36,6 +36,16 @@ func (v *view) servedFrom(key []byte) []*led {
 	return v.served[sort.Search(len(v.served), func(i int) bool { return v.served[i].Range.EndsAfter(key) }):]
 }
 
+// servedIn returns a new slice of the served regions that overlap some ranges, which are in key order.
+func (v *view) servedIn(ranges []region.Range) (found []*led) {
+	for _, keys := range ranges {
+		for from := v.servedFrom(keys.Start); len(from) > 0 && from[0].Range.Overlaps(keys); from = from[1:] {
+			found = append(found, from[0])
+		}
+	}
+	return slices.Compact(found)
+}
+
 // after returns the view of the next ledger, but for its mark.
 func (v *view) after(next *ledger.Ledger) *view {
 	after := &view{Ledger: *next, mark: v.mark}

@@ -173,7 +173,7 @@ func (a *attaching) applyStretch(part *storewire.Part, keys region.Range) {
 			}
 		}
 		if a.countCuts(z.size - before); a.to.cause() != InTransit {
-			z.claim(keys, claimant{source: a.source, rank: a.rank, answered: true})
+			z.claim(keys, claimant{source: a.source, rank: a.rank, answered: true, unmappedIn: a.unmappedIn()})
 		}
 	}
 }

@@ -22,12 +22,14 @@ type claimant struct {
 	heard region.Timestamp
 	// refused says that the map has named another. Even alone, its own word is then not enough.
 	refused bool
+	// unmappedIn, unless it is 0, is the number that the next report had when the map was last asked, and did not name the store.
+	unmappedIn uint64
 	// report is set in the claim that the map makes, whose source is the unclaimed one.
 	report report
 }
 
 // About what a claimant and a word take.
-const claimantBytes, wordBytes = 112, 24
+const claimantBytes, wordBytes = 120, 24
 
 // claimants has each store once. It is replaced, never changed.
 type claimants []claimant
@@ -81,7 +83,10 @@ func (z *zone) addClaim(keys region.Range, c claimant) {
 	z.editClaims(keys, func(all claimants) claimants {
 		for i, old := range all {
 			if old.store == c.store {
-				all[i] = claimant{source: c.source, since: old.since, rank: max(old.rank, c.rank), answered: old.answered || c.answered, heard: old.heard, refused: old.refused || c.refused}
+				all[i] = claimant{
+					source: c.source, since: old.since, rank: max(old.rank, c.rank), answered: old.answered || c.answered, heard: old.heard,
+					refused: old.refused || c.refused, unmappedIn: c.unmappedIn,
+				}
 				return all
 			}
 		}

@@ -165,3 +165,20 @@ func (z *zone) addReport(at *standing, claim claimant, replace bool) {
 func (z *zone) endReport(keys region.Range) {
 	z.editClaims(keys, func(all claimants) claimants { return slices.DeleteFunc(all, claimant.isReport) })
 }
+
+// Keys that wait for the map wait for a report, which may be late or lost. So the next scan of a store that the map has not
+// named asks it to report them again. That gives it no say that its next heartbeat would not, and weighs in no choice here.
+
+// unmappedIn returns what the store's claim to the keys in hand is to have.
+func (a *attaching) unmappedIn() uint64 {
+	if !a.asked || a.isNamed() {
+		return 0
+	}
+	return a.scan.reports + 1
+}
+
+// owesReport says whether to ask. It is false once the report has been heard, as most are within a tick.
+func (s *Stream) owesReport(claims claimants) bool {
+	in, reported := claims.of(s.store).unmappedIn, claims.report()
+	return in != 0 && (reported.leader != s.store || reported.number < in) && s.abilities.Has(storewire.CanReportAgain)
+}

@@ -184,12 +184,13 @@ func (s *Stream) fillOwned(scan *Scan, keys region.Range, n need) (rest []byte) 
 		z := s.frontier.lockZone(keys.Start)
 		found := z.standings(room[:], keymap.Clip(keys, z.keys), never, stepPieces)
 		for _, at := range found {
-			last, needs := len(scan.Ranges)-1, needed{need: n}
+			last, needs, unmapped := len(scan.Ranges)-1, needed{need: n}, false
 			for _, claims := range z.claims.Pieces(at.keys) {
 				needs.add(s.frontier.doubtOf(s.source, at.piece, claims.all(), never))
+				unmapped = unmapped || s.owesReport(claims.all())
 			}
 			joins := joinable && n != exact && scan.needs[last].level == needs.level && scan.needs[last].rank == needs.rank &&
-				at.unheld.Time().Sub(unheld.Time()).Abs() <= sameStanding
+				scan.Ranges[last].Unmapped == unmapped && at.unheld.Time().Sub(unheld.Time()).Abs() <= sameStanding
 			switch {
 			case scan.full(joins):
 				z.mu.Unlock()
@@ -205,7 +206,7 @@ func (s *Stream) fillOwned(scan *Scan, keys region.Range, n need) (rest []byte) 
 				scan.keyBytes += len(at.keys.End) - len(scan.Ranges[last].Keys.End)
 				scan.Ranges[last].Keys.End, scan.Ranges[last].After = at.keys.End, min(scan.Ranges[last].After, at.stood)
 			default:
-				scan.add(storewire.Asked{Keys: at.keys, Purpose: storewire.Attach, After: at.stood}, needs)
+				scan.add(storewire.Asked{Keys: at.keys, Purpose: storewire.Attach, After: at.stood, Unmapped: unmapped}, needs)
 				joinable, unheld = true, at.unheld
 			}
 		}

@@ -1,6 +1,8 @@
 package storehost
 
 import (
+	"context"
+
 	"quarry.example/quarry/server/internal/sim/storehost/table"
 	"quarry.example/quarry/server/internal/transport/port"
 	"quarry.example/quarry/storefeed"
@@ -8,11 +10,12 @@ import (
 
 // feeds keeps each store's change feed in step with the regions that it leads.
 type feeds struct {
-	run     *runner
-	history *history
-	stores  *storeSet
-	regions *regionSet
-	writes  *writeSet
+	run       *runner
+	history   *history
+	stores    *storeSet
+	regions   *regionSet
+	writes    *writeSet
+	reporting *reporting
 
 	// server is nil on a host without feeds.
 	server *storefeed.Server
@@ -44,6 +47,29 @@ func (f *feeds) start(s *store, released func(*table.Row) bool) {
 		}
 	})
 	f.server.Add(s.feed)
+	f.heed(s)
+}
+
+// heed has a store repeat the reports that feed servers ask of its feed, until it has another.
+func (f *feeds) heed(s *store) {
+	if s.endHeeding != nil {
+		s.endHeeding()
+	}
+	ctx, end := context.WithCancel(f.run.ctx)
+	unmapped := s.feed.Unmapped()
+	s.endHeeding = end
+	f.run.spawn(func() {
+		for {
+			select {
+			case list := <-unmapped:
+				for _, keys := range list {
+					f.run.lockedInTurn(func() { f.reporting.repeat(s, keys) })
+				}
+			case <-ctx.Done():
+				return
+			}
+		}
+	})
 }
 
 // release takes a region from its leader's feed. A stopped store is not told: it is fenced, since it

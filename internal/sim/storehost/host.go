@@ -148,7 +148,7 @@ func (h *Host) assemble(ctx context.Context, cfg *Config, record *simpb.SimHostR
 	}
 	coordinator := &coordinator{run: run, client: cfg.Client, peers: h.peers, keys: keys, room: semaphore.NewWeighted(maxKeysInFlight)}
 	h.participant = &participant{run: run, table: h.regions.table, writes: h.writes, tickets: map[uint64]*write{}}
-	feeds := &feeds{run: run, history: h.history, stores: h.stores, regions: h.regions, writes: h.writes}
+	feeds := &feeds{run: run, history: h.history, stores: h.stores, regions: h.regions, writes: h.writes, reporting: h.reporting}
 	topology := &topology{regions: h.regions, reporting: h.reporting, feeds: feeds}
 	mover := &mover{
 		run: run, client: cfg.Client, peers: h.peers, keys: keys, batches: h.batches, history: h.history, stores: h.stores, regions: h.regions,

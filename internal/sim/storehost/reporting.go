@@ -135,6 +135,23 @@ func (r *reporting) announce(rows ...*table.Row) {
 	})
 }
 
+// repeat announces again the regions that a store leads of some keys. Each report is as likely to be late as any other.
+func (r *reporting) repeat(s *store, keys region.Range) {
+	for row := r.regions.table.Find(keys.Start); row != nil && s.live() && r.clock.running(); {
+		if r.regions.leaderOf(row) == s && r.reportable(uint32(row.Handle())) != nil {
+			o := outgoing{via: s.reporter, pieces: r.regions.nextReport(row), announcement: true}
+			if now := time.Now(); !r.holdBack(o, now) {
+				r.send(o, now)
+			}
+		}
+		end := r.regions.table.Range(row).End
+		if len(end) == 0 || !keys.EndsAfter(end) {
+			return
+		}
+		row = r.regions.table.Find(end)
+	}
+}
+
 func (r *reporting) restartHeartbeats() {
 	r.nextHeartbeats = timerQueue[*store]{}
 	for _, s := range r.stores.all {

@@ -30,6 +30,8 @@ type store struct {
 	meter    client.Meter
 	// feed is nil on a host without feeds.
 	feed *storefeed.Store
+	// endHeeding ends the goroutine that repeats the reports that the feed asks for.
+	endHeeding func()
 	// brakes slow its reads of history.
 	brakes brakes
 	// outage is nil while the store is live.

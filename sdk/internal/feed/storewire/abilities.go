@@ -11,6 +11,8 @@ type Abilities uint64
 const (
 	// CanPromise says that the store may be asked WithPromises.
 	CanPromise Abilities = 4
+	// CanReportAgain says that a range may be Unmapped.
+	CanReportAgain Abilities = 32
 )
 
 // Has reports whether a includes an ability.

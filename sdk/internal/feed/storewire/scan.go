@@ -61,7 +61,12 @@ type Asked struct {
 	Keys    region.Range
 	Purpose Purpose
 	After   region.Timestamp
+	// Unmapped says that the map did not name the store after its last answer for the keys. It should report them again.
+	Unmapped bool
 }
+
+// unmappedFlag is added to an encoded Purpose.
+const unmappedFlag = 64
 
 // Outcome says how the reading of a part ended.
 type Outcome uint8
@@ -121,7 +126,10 @@ type Part struct {
 func AppendScan(buf []byte, s *Scan) []byte {
 	buf = wire.AppendUints(buf, uint64(s.Through), uint64(s.MaxBytes), uint64(s.MaxParts))
 	for i := range s.Ranges {
-		r := &s.Ranges[i]
+		r := s.Ranges[i]
+		if r.Unmapped {
+			r.Purpose |= unmappedFlag
+		}
 		buf = wire.AppendUints(wire.AppendRange(buf, r.Keys), uint64(r.Purpose), uint64(r.After))
 	}
 	return buf
@@ -133,6 +141,7 @@ func (s *Scan) Decode(body []byte) error {
 	*s = Scan{Through: region.Timestamp(d.Uint()), MaxBytes: int(min(d.Uint(), MaxChangeBytes)), MaxParts: int(min(d.Uint(), MaxRanges))}
 	for d.More() {
 		r, n := Asked{Keys: readKeys(&d), Purpose: Purpose(d.Uint()), After: region.Timestamp(d.Uint())}, len(s.Ranges)
+		r.Unmapped, r.Purpose = r.Purpose&unmappedFlag != 0, r.Purpose&^unmappedFlag
 		if r.Purpose > Contents || n == MaxRanges || n > 0 && s.Ranges[n-1].Keys.EndsAfter(r.Keys.Start) {
 			d.Fail()
 		}

@@ -58,7 +58,7 @@ func TestFilteredEventsKeepTheirPositions(t *testing.T) {
 
 func sampleScan() (Scan, Answer) {
 	change := feedwire.AppendChange(nil, &region.Change{Key: []byte("b"), Timestamp: 6})
-	return Scan{Ranges: []Asked{{keysOf("a", "c"), Attach, 5}, {keysOf("c", "f"), List, 0}}, Through: 9, MaxBytes: 100},
+	return Scan{Ranges: []Asked{{Keys: keysOf("a", "c"), Purpose: Attach, After: 5, Unmapped: true}, {Keys: keysOf("c", "f")}}, Through: 9, MaxBytes: 100},
 		Answer{Cursor: Cursor{1, 2}, Tick: 3, Covered: 1, Next: []byte("d"), Full: true, Failure: "why", Parts: []Part{
 			{Keys: keysOf("b", "c"), Changes: change, Holds: []holdtree.Hold{{Key: "b", Txn: 4, After: 7}}},
 			{Asked: 1, Keys: keysOf("c", "d"), Outcome: Failed, Changes: []byte{}},
