@@ -74,3 +74,8 @@ The reader's rule did not save a compacted topic ([SK5](bugs/SK5.md)), and itsel
 Neither Debian nor conda-forge had a broker, so all this ran only against `kfake`. The fence's test runs with the protocols of Kafka 2.8, 3.6 and the newest.
 
 One run that shuffled `kfake`'s leaders seemed to show 93,804 changes after their markers. In four more, which noted offsets, the test's reader went back to offset 0 several times. With each offset counted once, there were none. Why it went back was not found.
+
+## The brokers' limit on transactions
+
+A sink doubled its transactions' time after a slow one, and exited when the brokers refused that. They do not tell their limit without the right to read their configuration,
+so a producer now halves its time until it is taken. That costs at most twelve requests, and follows a limit that is changed later. It was tried on `kfake` alone, with a limit of a minute and an outage of 35 s.

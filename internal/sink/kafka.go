@@ -23,7 +23,7 @@ const (
 	recordBytes = 170
 	// firstPortion is short, since the client takes long to give up on a request that the link is too slow for.
 	firstPortion = 64 << 10
-	// usualPatience is how long the client gives a request to be written. mostPatience keeps a transaction within the brokers' 15 minutes.
+	// usualPatience is how long the client gives a request to be written. mostPatience keeps a transaction within the brokers' usual 15 minutes.
 	usualPatience, mostPatience = 10 * time.Second, 150 * time.Second
 )
 

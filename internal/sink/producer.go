@@ -17,6 +17,9 @@ import (
 // abortWait is how long a sink that is ending waits for the brokers to abort its transaction.
 const abortWait = 3 * time.Second
 
+// leastLimit is too short for a transaction to commit in.
+const leastLimit = 100 * time.Millisecond
+
 var errSlow = errors.New("a transaction has taken too long")
 
 // producer is a Kafka client that has fenced all earlier ones of its transactional ID.
@@ -36,8 +39,18 @@ type dealing struct {
 	end  func()
 }
 
-func newProducer(ctx context.Context, to *topic, id string, patience time.Duration) (_ *producer, err error) {
-	p := &producer{id: id, limit: 3 * patience}
+// newProducer gives a transaction three times the patience, or less if the brokers allow none so long. They do not tell their limit.
+func newProducer(ctx context.Context, to *topic, id string, patience time.Duration) (*producer, error) {
+	for limit := 3 * patience; ; limit /= 2 {
+		p, err := newProducerWithin(ctx, to, id, patience, limit)
+		if !errors.Is(err, kerr.InvalidTransactionTimeout) || limit < leastLimit {
+			return p, err
+		}
+	}
+}
+
+func newProducerWithin(ctx context.Context, to *topic, id string, patience, limit time.Duration) (_ *producer, err error) {
+	p := &producer{id: id, limit: limit}
 	p.client, err = to.newClient(
 		kgo.TransactionalID(id), kgo.TransactionTimeout(2*p.limit), kgo.RequestTimeoutOverhead(patience), kgo.WithHooks(p),
 		kgo.DefaultProduceTopic(to.name), kgo.RecordPartitioner(kgo.ManualPartitioner()), kgo.ManualFlushing(),
@@ -51,10 +64,22 @@ func newProducer(ctx context.Context, to *topic, id string, patience time.Durati
 		if _, _, err = p.client.ProducerID(ctx); err == nil {
 			return p, nil
 		}
-		err = fmt.Errorf("the transactional ID %q: %w", id, err)
+		err = cannotTransact(id, err)
 	}
 	p.client.Close()
 	return nil, err
+}
+
+// cannotTransact says what the brokers lack for a transactional ID.
+func cannotTransact(id string, err error) error {
+	var advice string
+	switch {
+	case errors.Is(err, kerr.CoordinatorNotAvailable):
+		advice = " Kafka cannot make or reach its topic __transaction_state: that needs as many brokers as transaction.state.log.replication.factor, which is 3 unless it is set"
+	case errors.Is(err, kerr.InvalidTransactionTimeout):
+		advice = " Raise transaction.max.timeout.ms"
+	}
+	return fmt.Errorf("the transactional ID %q: %w%s", id, err, advice)
 }
 
 // transact commits the records, and moves ends past them. After an error the producer must be closed.
@@ -95,7 +120,7 @@ func (p *producer) transact(life context.Context, records []kgo.Record, ends map
 }
 
 // abort ends the open transaction, which holds up the topic's readers. Unlike EndTxn, a new epoch also
-// fences the records that are still on their way. Naming the old one leaves a successor alone.
+// fences the records that are still on their way. It can also abort a transaction of a successor, which then repeats that.
 func (p *producer) abort(ctx context.Context, number int64, epoch int16) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), abortWait)
 	defer cancel()

@@ -43,3 +43,35 @@ func TestNothingGetsPastARefusalThatComesWhileRecordsAreDealt(t *testing.T) {
 	p.client.Close()
 	require.Zero(t, brokers.PartitionInfo("changes", 0).HighWatermark)
 }
+
+func TestAProducerKeepsWithinTheBrokersLimitOnTransactions(t *testing.T) {
+	for allowed, limit := range map[string]time.Duration{"900000": 3 * mostPatience, "60000": 3 * mostPatience / 16, "5000": 3 * mostPatience / 256, "100": 0} {
+		brokers, err := kfake.NewCluster(kfake.NumBrokers(1), kfake.SeedTopics(1, "changes"), kfake.BrokerConfigs(map[string]string{"transaction.max.timeout.ms": allowed}))
+		require.NoError(t, err)
+		defer brokers.Close()
+		to := &topic{name: "changes", logger: slog.New(slog.DiscardHandler), options: []kgo.Opt{kgo.SeedBrokers(brokers.ListenAddrs()...)}}
+		require.NoError(t, to.Check(t.Context(), Source{}))
+		p, err := newProducer(t.Context(), to, "id", mostPatience)
+		if limit == 0 {
+			require.ErrorContains(t, err, "transaction.max.timeout.ms")
+			continue
+		}
+		require.NoError(t, err)
+		p.client.Close()
+		require.Equal(t, limit, p.limit)
+	}
+}
+
+func TestASinkSaysThatItWaitsForKafkasTopicOfTransactions(t *testing.T) {
+	brokers, err := kfake.NewCluster(kfake.NumBrokers(1), kfake.SeedTopics(1, "changes"))
+	require.NoError(t, err)
+	defer brokers.Close()
+	brokers.Fault(kfake.Fault{Keys: []kmsg.Key{kmsg.FindCoordinator}, Err: kerr.CoordinatorNotAvailable, Count: -1})
+	to := &topic{name: "changes", logger: slog.New(slog.DiscardHandler), options: []kgo.Opt{kgo.SeedBrokers(brokers.ListenAddrs()...), kgo.RequestRetries(0)}}
+	client, err := to.newClient()
+	require.NoError(t, err)
+	defer client.Close()
+	err = to.mayTransact(t.Context(), client)
+	require.ErrorContains(t, err, "transaction.state.log.replication.factor")
+	require.False(t, isAny(err, final))
+}

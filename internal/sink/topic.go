@@ -141,13 +141,13 @@ func (t *topic) transactionalID(use string) string {
 // mayTransact tries the right to the transactional IDs on one that no part has, so it fences nobody.
 func (t *topic) mayTransact(ctx context.Context, brokers *kgo.Client) error {
 	request, id := kmsg.NewPtrInitProducerIDRequest(), t.transactionalID("check")
-	request.TransactionalID, request.TransactionTimeoutMillis = &id, int32(usualPatience.Milliseconds())
+	request.TransactionalID, request.TransactionTimeoutMillis = &id, int32(leastLimit.Milliseconds())
 	answer, err := request.RequestWith(ctx, brokers)
 	if err == nil {
 		err = kerr.ErrorForCode(answer.ErrorCode)
 	}
 	if err != nil {
-		return fmt.Errorf("the transactional ID %q: %w", id, err)
+		return cannotTransact(id, err)
 	}
 	return nil
 }
