@@ -80,6 +80,7 @@ says where its figures were taken. The product's own are in [performance.md](../
 | [health.md](health.md) | One verdict for status, dashboard and metrics; renewing certificates |
 | [authorisation.md](authorisation.md) | Knowing who calls and who answers, without failing open |
 | [placement.md](placement.md) | Orders in the log, one planner, and the kit for storage nodes |
+| [limited-certificates.md](limited-certificates.md) | Certificates for a tenant's keys, and what an answer may show |
 | [roles.md](roles.md) | Learners, lagging peers and swaps |
 | [spreading.md](spreading.md) | Missing labels, and a half-reported map |
 | [modules.md](modules.md) | A module of their own for the public packages |

@@ -20,6 +20,7 @@ type certsCmd struct {
 	CA     string          `name:"ca" default:"certs/ca" type:"path" placeholder:"FOLDER" help:"Folder of the cluster's authority, created on first use. Default: ${default}."`
 	Hosts  []string        `placeholder:"HOST" help:"Names and IP addresses at which the holder is reached. Needed by replicas, feed servers, gateways, stores that serve feeds, and sinks with --http."`
 	Store  security.Stores `placeholder:"ID" help:"The store that the holder speaks for, or a range such as 1-600."`
+	Prefix []Key           `sep:"none" placeholder:"KEY" help:"Limit a subscriber or reader to the keys that start with this. It may be repeated."`
 	Days   uint16          `default:"825" help:"Days until the certificate expires."`
 
 	Overwrite bool `env:"-" help:"Replace the folder's certificate even if it is another holder's, is from another authority, or would lose any of its hosts."`
@@ -38,6 +39,8 @@ func (c *certsCmd) Validate() error {
 		return errors.New("--store goes with the role store, which needs it")
 	case len(c.Hosts) == 0 && slices.Contains([]security.Role{security.Replica, security.Feed, security.Gateway}, c.Role):
 		return fmt.Errorf("the role %s needs --hosts: the names or IP addresses at which it is reached", c.Role)
+	case len(c.Prefix) > 0 && !c.Role.MayBeLimited():
+		return fmt.Errorf("--prefix goes with the role subscriber or reader: the role %s cannot be limited", c.Role)
 	case c.Days == 0:
 		return errors.New("--days must be at least 1")
 	case absolute(c.Folder) == absolute(c.CA):
@@ -54,7 +57,15 @@ func absolute(path string) string {
 }
 
 func (c *certsCmd) Run(env *Env) error {
-	holder := security.Identity{Role: c.Role, Stores: c.Store}
+	var prefixes [][]byte
+	for _, prefix := range c.Prefix {
+		prefixes = append(prefixes, prefix)
+	}
+	limits, err := security.NewLimits(prefixes...)
+	if err != nil {
+		return fmt.Errorf("--prefix: %w", err)
+	}
+	holder := security.Identity{Role: c.Role, Stores: c.Store, Limits: limits}
 	if err := authority.CheckRenewal(c.Folder, c.CA, holder, c.Hosts); err != nil && !c.Overwrite {
 		return fmt.Errorf("%w; --overwrite replaces it all the same", err)
 	}
@@ -71,11 +82,14 @@ func (c *certsCmd) Run(env *Env) error {
 		return err
 	}
 	expires := signer.Expiry(life).Format(time.DateOnly)
-	return env.Print(map[string]any{"folder": c.Folder, "role": c.Role, "expires": expires, "ca_created": created, "authorities": trusted}, func(w io.Writer) {
+	return env.Print(map[string]any{"folder": c.Folder, "role": c.Role, "expires": expires, "ca_created": created, "authorities": trusted, "prefixes": append([]Key{}, c.Prefix...)}, func(w io.Writer) {
 		if created {
 			fmt.Fprintf(w, "Created an authority in %s. Whoever reads its ca.key can take any role: keep it off the servers.\n", c.CA)
 		}
 		fmt.Fprintf(w, "Wrote %s for the role %s, valid until %s. Use it with --tls.\n", c.Folder, c.Role, expires)
+		if limits != nil {
+			fmt.Fprintf(w, "It is limited to %s. Servers of v0.7.0 refuse it.\n", limits)
+		}
 		if signer.Shortens(life) {
 			fmt.Fprintln(w, "That is when the authority expires. To go on past it, move every holder to a new authority first.")
 		}

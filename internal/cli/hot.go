@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -12,6 +13,8 @@ import (
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/transport/security"
+	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/ops/keytext"
 )
@@ -20,12 +23,23 @@ const ratesHeader = "LOAD\tREADS/S\tWRITES/S\tREAD/S\tWRITTEN/S"
 
 type hotCmd struct {
 	clusterFlags
+	rangeFlags
 	Stores bool   `xor:"which" help:"List the busiest stores, instead of regions."`
 	Store  uint64 `xor:"which" placeholder:"ID" positive:"" help:"Only the regions that this store leads."`
 	Limit  uint16 `default:"20" positive:"" help:"How many to list."`
 }
 
 func (cmd *hotCmd) Run(ctx context.Context, env *Env) error {
+	keys, err := cmd.keyRange()
+	if err != nil {
+		return err
+	}
+	limits := security.OwnLimits(env.TLS)
+	if cmd.Stores && limits != nil {
+		return fmt.Errorf("this certificate is limited to %s, and a store's load is that of all its keys", limits)
+	} else if cmd.Stores && !keys.Equal(region.Range{}) {
+		return errors.New("--stores can't be used together with --from, --to or --prefix")
+	}
 	return cmd.withClient(env, func(c *client.Client) error {
 		if err := checkStoreFilter(ctx, c, cmd.Store); err != nil {
 			return err
@@ -34,17 +48,20 @@ func (cmd *hotCmd) Run(ctx context.Context, env *Env) error {
 		if !cmd.Stores {
 			request.Regions = min(uint32(cmd.Limit), region.MaxBatch)
 		}
+		if !keys.Equal(region.Range{}) {
+			request.Within = []*quarryv1.KeyRange{wire.RangeToProto(keys)}
+		}
 		load, err := c.Load(ctx, request)
 		if err != nil {
 			return err
 		}
-		if !slices.ContainsFunc(load.GetStores(), func(s *quarryv1.StoreLoad) bool { return cmd.Store == 0 || s.GetStore() == cmd.Store }) {
+		if limits == nil && !slices.ContainsFunc(load.GetStores(), func(s *quarryv1.StoreLoad) bool { return cmd.Store == 0 || s.GetStore() == cmd.Store }) {
 			fmt.Fprintln(env.Stderr, "No load has been reported in the last minute. A store needs a meter for that, and a new leader up to 10 s.")
 		}
 		if cmd.Stores {
 			return printBusiest(env, load.GetStores(), int(cmd.Limit))
 		}
-		return printHottest(ctx, env, c, load.GetRegions())
+		return printHottest(ctx, env, c, keys, load.GetRegions())
 	})
 }
 
@@ -71,7 +88,7 @@ type hotRow struct {
 	keys region.Range
 }
 
-func printHottest(ctx context.Context, env *Env, c *client.Client, hottest []*quarryv1.HotRegion) error {
+func printHottest(ctx context.Context, env *Env, c *client.Client, keys region.Range, hottest []*quarryv1.HotRegion) error {
 	var rows []hotRow
 	for some := range slices.Chunk(hottest, 256) {
 		var queries []region.Query
@@ -84,7 +101,8 @@ func printHottest(ctx context.Context, env *Env, c *client.Client, hottest []*qu
 		}
 		for i, r := range some {
 			// It may have been merged away since its store reported.
-			if !spans[i].IsGap() {
+			// And replicas of the last release list the regions of every range.
+			if !spans[i].IsGap() && spans[i].Range.Overlaps(keys) {
 				rows = append(rows, hotRow{r, spans[i].Range})
 			}
 		}

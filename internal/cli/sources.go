@@ -36,7 +36,7 @@ var (
 		"after":    {"subscription create"},
 		"contents": {"subscription create"},
 		"from":     {"subscription create", "rule set", "scatter"},
-		"prefix":   {"subscription create", "rule set", "scatter"},
+		"prefix":   {"subscription create", "rule set", "scatter", "certs"},
 		"to":       {"subscription create", "rule set", "scatter"},
 	}
 )

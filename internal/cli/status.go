@@ -41,6 +41,8 @@ type statusResult struct {
 	// Problems is empty if the cluster is Healthy. ReplicasReady is what --wait waits for.
 	Problems      []health.Problem `json:"problems"`
 	ReplicasReady bool             `json:"replicas_ready"`
+	// Limited says that the certificate is limited to some keys, so that only the servers have been checked.
+	Limited bool `json:"limited,omitempty"`
 	// DrainingStores are among Stores.
 	DrainingStores uint64 `json:"draining_stores"`
 	// RegionsAtRisk is nil if that is unknown.
@@ -139,7 +141,7 @@ func newStatusResult(seen health.Observation) *statusResult {
 	result := &statusResult{
 		ClusterID: newest.GetClusterId(), Healthy: len(problems) == 0, Problems: problems, ReplicasReady: replicas.Healthy(), Leader: leader.ID, Feeds: feedResults(seen),
 		Regions: newest.GetRegions(), Gaps: newest.GetGaps(), Stores: newest.GetStores(), Gateways: leader.Status.GetGateways(),
-		RegionsAtRisk: seen.Placement.RegionsAtRisk(),
+		RegionsAtRisk: seen.Placement.RegionsAtRisk(), Limited: seen.Limits != nil,
 	}
 	result.NetworkWaitMS = float64(leader.Status.GetNetworkWaitMicros()) / 1000
 	result.NeedsGateways = result.NetworkWaitMS >= longestNetworkWaitMS && leader.Status.GetSlowness() == nil
@@ -217,6 +219,9 @@ func (s *statusResult) write(w io.Writer) {
 		if r.Distance != "" {
 			fmt.Fprintf(w, "Replica %s is far from the others: %s.\n", text(r.Address), r.Distance)
 		}
+	}
+	if s.Limited {
+		fmt.Fprintln(w, "This certificate is limited to some keys, so the stores and their regions have not been checked.")
 	}
 	if s.Healthy {
 		fmt.Fprintln(w, "Healthy.")

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
@@ -71,6 +72,8 @@ func (c *session) Handle(ctx context.Context, frame wire.Frame, ticket framedser
 		var reports framedserver.Reports
 		reports, err = framedserver.ScreenReports(c.conn.Caller, frame.Body, to)
 		frame.Body, to = reports.Payload, reports.To
+	} else if own := c.conn.Caller.Limits; own != nil && frame.Op == wire.OpLookup {
+		to = clipped{to, own, wire.ExtrasAsked(frame.Body)}
 	}
 	if err != nil {
 		c.conn.Reply(ticket, nil, err)
@@ -142,7 +145,7 @@ func (c *session) check(frame wire.Frame) (err error) {
 		return wire.CheckCount(frame.Body)
 	case wire.OpLookup:
 		c.queries, err = wire.DecodeSmallLookup(c.queries[:0], frame.Body)
-		return err
+		return cmp.Or(err, c.conn.Caller.Limits.CheckQueries(c.queries))
 	default:
 		return refusal.Invalid.Because("a gateway does not carry operation %d", frame.Op)
 	}

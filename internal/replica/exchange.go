@@ -35,8 +35,8 @@ type caller struct {
 	server *Server
 }
 
-func (s *Server) newCaller(over *reading.Transport, client *budget.Client) caller {
-	return caller{Caller: reading.Caller{Service: s.reads, Transport: over, Client: client}, server: s}
+func (s *Server) newCaller(ctx context.Context, over *reading.Transport, client *budget.Client) caller {
+	return caller{Caller: s.reads.NewCaller(over, client, security.PeerOf(ctx).Limits), server: s}
 }
 
 // serve runs one call of an operation.
@@ -81,7 +81,7 @@ func (c *caller) serve(ctx context.Context, op *operation, x exchange) error {
 func (c *caller) keepResponse(ctx context.Context, op *operation, request []byte, x exchange) error {
 	response, err := c.server.writes.Once(ctx, op.method, op.call, request)
 	if err != nil {
-		return err
+		return security.PeerOf(ctx).Limits.ScreenRefusal(err)
 	}
 	answer, err := reading.Append(nil, response)
 	if err == nil {

@@ -4,13 +4,18 @@ import (
 	"context"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/hostport"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/security"
+	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/server/internal/consensus"
 	"quarry.example/quarry/server/internal/replica/reading"
 	"quarry.example/quarry/server/internal/replica/shardplan"
 	"quarry.example/quarry/server/internal/replica/state"
+	"quarry.example/quarry/server/internal/replica/state/feeds"
 	"quarry.example/quarry/server/internal/replica/writing"
 )
 
@@ -54,6 +59,32 @@ func (s feedRegistryService) SaveSubscription(ctx context.Context, request *quar
 	}
 	request.Administrator = security.PeerOf(ctx).AdministratorName()
 	return writing.WriteMessage(ctx, s.writes, state.SaveSubscription, request, new(quarryv1.SaveSubscriptionResponse))
+}
+
+// withSavedRange lets a limited subscriber leave out its subscription's range, as others may. Its saves must name one, so that
+// they cannot reach another tenant's subscription.
+func (s feedRegistryService) withSavedRange(save writing.Call) writing.Call {
+	return func(ctx context.Context, body []byte) (proto.Message, error) {
+		own := security.PeerOf(ctx).Limits
+		if own == nil {
+			return save(ctx, body)
+		}
+		request, err := reading.Decode[quarryv1.SaveSubscriptionRequest](body)
+		if given := request.GetSubscription(); err == nil && given != nil && given.GetRange() == nil && feeds.FromSubscriber(request) {
+			// A leader that has yet to apply the subscription's creation would not find it.
+			if _, err := s.node.Barrier(ctx); err != nil {
+				return nil, consensus.Refusal(err)
+			}
+			if given.Range = s.state.SubscriptionRange(given.GetName()); given.GetRange() == nil || !own.Holds(wire.RangeFromProto(given.GetRange())) {
+				return nil, feeds.NoSubscription(given.GetName())
+			}
+			body, err = proto.Marshal(request)
+		}
+		if err != nil {
+			return nil, err
+		}
+		return save(ctx, body)
+	}
 }
 
 func (s feedRegistryService) DropSubscription(ctx context.Context, request *quarryv1.DropSubscriptionRequest) (*quarryv1.DropSubscriptionResponse, error) {

@@ -47,7 +47,7 @@ func (s *Server) registerGRPC() {
 			methods[i].Handler = func(_ any, stream grpc.ServerStream) error {
 				ctx := stream.Context()
 				x := &grpcExchange{stream: stream, oneRequest: !method.ClientStreams, written: wake.NewSignal()}
-				x.caller = s.newCaller(over, port.ClientOf(ctx))
+				x.caller = s.newCaller(ctx, over, port.ClientOf(ctx))
 				defer x.writeOff()
 				err := x.serve(ctx, op, x)
 				stream.SetTrailer(metadata.Pairs(wire.PositionTrailer, strconv.FormatUint(s.state.Map.Position(), 10)))

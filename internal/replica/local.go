@@ -48,7 +48,7 @@ func (l localConn) NewStream(ctx context.Context, _ *grpc.StreamDesc, method str
 	}
 	headers, _ := metadata.FromOutgoingContext(ctx)
 	return &localExchange{
-		caller: l.server.newCaller(reading.OverHTTP, budget.ClientOf(ctx)), op: op,
+		caller: l.server.newCaller(ctx, reading.OverHTTP, budget.ClientOf(ctx)), op: op,
 		ctx: metadata.NewIncomingContext(ctx, headers), asks: wake.NewSignal(), answers: make(chan []byte),
 	}, nil
 }

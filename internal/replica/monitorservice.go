@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -11,9 +12,13 @@ import (
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/internal/wake"
+	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/replica/monitor"
+	"quarry.example/quarry/server/internal/replica/regionmap"
 	"quarry.example/quarry/server/internal/replica/state"
 )
+
+const mostLoadRanges = 64
 
 // monitorService holds the operations on what is observed and not saved.
 type monitorService struct{ storeService }
@@ -36,7 +41,25 @@ func (s monitorService) GetLoad(request *quarryv1.GetLoadRequest) (*quarryv1.Get
 	if err := s.writes.MayPropose(state.Tick); err != nil {
 		return nil, err
 	}
-	return s.loads.Get(request), nil
+	if len(request.GetWithin()) == 0 {
+		return s.loads.Get(request), nil
+	} else if len(request.GetWithin()) > mostLoadRanges {
+		return nil, refusal.Invalid.Because("the load is of at most %d ranges, not %d", mostLoadRanges, len(request.GetWithin()))
+	}
+	var within []region.Range
+	for _, keys := range request.GetWithin() {
+		if err := wire.RangeFromProto(keys).Validate(); err != nil {
+			return nil, refusal.Invalid.If(err)
+		}
+		within = append(within, wire.RangeFromProto(keys))
+	}
+	var span region.Span
+	return s.loads.GetAmong(request, func(id uint64) (touches bool) {
+		s.state.Map.Read(func(r *regionmap.Reader) {
+			touches = r.ByID(id, &span) && slices.ContainsFunc(within, span.Range.Overlaps)
+		})
+		return touches
+	}), nil
 }
 
 func (s monitorService) GetHeat(request *quarryv1.GetHeatRequest) (*quarryv1.GetHeatResponse, error) {

@@ -9,6 +9,7 @@ import (
 
 	pb "quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/replica/reading"
@@ -64,7 +65,7 @@ func (s *Server) listOperations() []operation {
 		{method: pb.FeedRegistryService_RegisterFeedServer_FullMethodName, maxBytes: command, writes: true, call: call(feeds.RegisterFeedServer)},
 		{method: pb.FeedRegistryService_RenewFeedLease_FullMethodName, maxBytes: longest, writes: true, call: call(feeds.RenewFeedLease)},
 		{method: pb.FeedRegistryService_DismissFeedServer_FullMethodName, maxBytes: command, call: call(feeds.DismissFeedServer)},
-		{method: pb.FeedRegistryService_SaveSubscription_FullMethodName, maxBytes: command, call: call(feeds.SaveSubscription)},
+		{method: pb.FeedRegistryService_SaveSubscription_FullMethodName, maxBytes: command, call: feeds.withSavedRange(call(feeds.SaveSubscription))},
 		{method: pb.FeedRegistryService_DropSubscription_FullMethodName, maxBytes: command, call: call(feeds.DropSubscription)},
 		{method: pb.FeedRegistryService_SetRetention_FullMethodName, maxBytes: command, call: call(feeds.SetRetention)},
 		{method: pb.FeedRegistryService_ListFeedServers_FullMethodName, frame: wire.OpFeedServers, maxBytes: readBytes, read: reading.Small(reading.List(feeds.ListFeedServers))},
@@ -136,6 +137,6 @@ func call[T any, Request reading.Message[T], Response proto.Message](
 		if err != nil {
 			return nil, err
 		}
-		return answer(ctx, request)
+		return security.Answer(security.PeerOf(ctx).Limits, request, func(request Request) (Response, error) { return answer(ctx, request) })
 	}
 }

@@ -41,7 +41,7 @@ func (s *Server) serveFrames(ctx context.Context, accepted net.Conn) {
 	if err != nil {
 		return
 	}
-	c := &session{caller: s.newCaller(reading.OverFrames, client), conn: conn, sender: writing.Sender{Sender: &conn.Sender, Unordered: true}}
+	c := &session{caller: s.newCaller(ctx, reading.OverFrames, client), conn: conn, sender: writing.Sender{Sender: &conn.Sender, Unordered: true}}
 	defer s.gateways.leave(c)
 	defer s.topology.leave(conn)
 	conn.Serve(ctx, c)

@@ -14,13 +14,14 @@ import (
 	"quarry.example/quarry/internal/feed/repeats"
 	"quarry.example/quarry/internal/spoil"
 	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/region"
 )
 
 // SubscribeOptions says what to subscribe to.
 type SubscribeOptions struct {
-	// Range is the keys to follow. The zero Range is all of them.
+	// Range is the keys to follow. The zero Range is all of them, or all that a limited certificate is for.
 	Range region.Range
 	// After asks for the changes later than it. Zero means now: every write that begins after
 	// Subscribe returns. With Name, zero means the checkpoint, and anything later becomes the checkpoint,
@@ -125,7 +126,7 @@ func (c *Client) Subscribe(ctx context.Context, options SubscribeOptions) (*Subs
 	var err error
 	if options.Name != "" {
 		err = s.resumeNamed()
-	} else if options.After == 0 {
+	} else if s.options.Range, err = security.OwnLimits(c.config.TLS).Narrow(options.Range); err == nil && options.After == 0 {
 		s.options.After, err = c.anonymousTimestamp(ctx)
 	}
 	if err == nil {

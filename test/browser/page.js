@@ -1,5 +1,5 @@
 // The dashboard in headless Chromium, for scripts whose first arguments are CHROMIUM URL.
-// If SCREENSHOTS names a folder, pictures of the page are saved there.
+// If SCREENSHOTS names a folder, pictures of the page are saved there. If TLS_FOLDER does, the browser shows its certificate.
 
 import assert from "node:assert/strict";
 import { chromium } from "playwright-core";
@@ -7,7 +7,9 @@ import { chromium } from "playwright-core";
 export const [executablePath, url, ...args] = process.argv.slice(2);
 
 const browser = await chromium.launch({ executablePath });
-export const page = await browser.newPage({ viewport: { width: 1280, height: 900 } });
+const folder = process.env.TLS_FOLDER;
+const certificate = folder ? { ignoreHTTPSErrors: true, clientCertificates: [{ origin: new URL(url).origin, certPath: `${folder}/tls.crt`, keyPath: `${folder}/tls.key` }] } : {};
+export const page = await browser.newPage({ viewport: { width: 1280, height: 900 }, ...certificate });
 page.setDefaultTimeout(60_000);
 
 /**

@@ -2,8 +2,10 @@ package harness
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"testing"
@@ -12,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/storefeed"
 )
@@ -30,6 +33,8 @@ type Node struct {
 	mu        sync.Mutex
 	Versions  []region.Change // in commit order
 	Discarded region.Timestamp
+	// expiry, if set, is its error for a read from before that.
+	expiry error
 	// InheritsExpiry is what it registers with.
 	InheritsExpiry bool
 }
@@ -54,7 +59,11 @@ func (c *Rig) StartNodeBehind(id uint64, front func(address string) string, prep
 	server := storefeed.NewServer(n.Client.ClusterID())
 	server.Add(n.Feed)
 	ctx, cancel := context.WithCancel(c.T.Context())
-	address, err := server.Listen(ctx, storefeed.ListenConfig{Address: "127.0.0.1:0"})
+	listen := storefeed.ListenConfig{Address: "127.0.0.1:0"}
+	if c.TLS != nil {
+		listen.TLS = c.Named(fmt.Sprint("node-", id), security.Identity{Role: security.Store, Stores: security.Stores{First: id, Last: id}}).TLS
+	}
+	address, err := server.Listen(ctx, listen)
 	require.NoError(c.T, err)
 	require.NoError(c.T, n.Client.TakeOverStore(ctx, client.Store{ID: id, Address: front(address), InheritsExpiry: n.InheritsExpiry}))
 	var ticking sync.WaitGroup
@@ -142,6 +151,13 @@ func (n *Node) DiscardThrough(last region.Timestamp) {
 	n.Discarded = point
 }
 
+// Forget refuses reads from before a timestamp with err, whatever the retention point is.
+func (n *Node) Forget(through region.Timestamp, err error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.Discarded, n.expiry = through, err
+}
+
 func (n *Node) between(keys region.Range, after, through region.Timestamp) []region.Change {
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -154,10 +170,10 @@ func (n *Node) between(keys region.Range, after, through region.Timestamp) []reg
 
 func (n *Node) read(from region.Timestamp, find func() []region.Change, yield func(region.Change) error) error {
 	n.mu.Lock()
-	discarded := n.Discarded
+	discarded, expiry := n.Discarded, n.expiry
 	n.mu.Unlock()
 	if from < discarded {
-		return storefeed.ErrExpired
+		return cmp.Or[error](expiry, storefeed.ErrExpired)
 	}
 	n.Reading.RLock()
 	defer n.Reading.RUnlock()

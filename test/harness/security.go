@@ -22,7 +22,22 @@ type Holder struct {
 }
 
 func (c *Rig) Holder(role security.Role) Holder {
-	dir, err := c.Issue("test-"+string(role), security.Identity{Role: role, Stores: security.Stores{First: 1, Last: 1}})
+	return c.Named("test-"+string(role), security.Identity{Role: role, Stores: security.Stores{First: 1, Last: 1}})
+}
+
+// Tenant is a subscriber that is limited to prefixes.
+func (c *Rig) Tenant(name string, prefixes ...string) Holder {
+	var keys [][]byte
+	for _, prefix := range prefixes {
+		keys = append(keys, []byte(prefix))
+	}
+	limits, err := security.NewLimits(keys...)
+	require.NoError(c.T, err)
+	return c.Named(name, security.Identity{Role: security.Subscriber, Limits: limits})
+}
+
+func (c *Rig) Named(name string, id security.Identity) Holder {
+	dir, err := c.Issue(name, id)
 	require.NoError(c.T, err)
 	h := Holder{Dir: dir}
 	h.TLS, err = tlsfolder.Load(dir)

@@ -43,7 +43,7 @@ func script(t *testing.T, page string) string {
 	return blocks.String()
 }
 
-func runScript(t *testing.T, script string, env ...string) {
+func runScript(t *testing.T, script string, env ...string) string {
 	dir := t.TempDir()
 	// Servers in the background would hold a pipe open.
 	log, err := os.Create(filepath.Join(dir, "shell.log"))
@@ -57,6 +57,7 @@ func runScript(t *testing.T, script string, env ...string) {
 	err = shell.Wait()
 	printed, _ := os.ReadFile(log.Name())
 	require.NoError(t, err, "%s", printed)
+	return string(printed)
 }
 
 // The second page goes on in the shell of the first.
@@ -69,6 +70,20 @@ func TestTheOperationsManual(t *testing.T) {
 	runScript(t, strings.ReplaceAll(script(t, operationsPage)+script(t, recoveryPage), "127.0.0.1", harness.OwnLoopback()))
 }
 
+const tenantsPage = "../../docs/tenants.md"
+
+func TestTheTenantsManual(t *testing.T) {
+	dir := t.TempDir()
+	d := harness.StartUp(t, "quarry", "--secure", "--keep", dir)
+	printed := runScript(t, strings.ReplaceAll(script(t, tenantsPage), "cluster/", dir+"/"), "QUARRY_ENDPOINTS="+strings.Join(d.Endpoints, ","))
+	_, asAcme, _ := strings.Cut(printed, "+ QUARRY_TLS=certs/acme\n")
+	asAcme, _, _ = strings.Cut(asAcme, "+ export QUARRY_TLS=")
+	require.Contains(t, asAcme, `"key":"t/acme/plan","value":"anvils"`)
+	require.Regexp(t, "t/acme/ +t/acme0", asAcme)
+	require.Contains(t, asAcme, `limited to the keys that start with "t/acme/"`)
+	require.NotContains(t, asAcme, "hammocks")
+}
+
 func TestTheOtherPagesAgainstTheDemo(t *testing.T) {
 	d := harness.StartUp(t, "quarry", "--demo")
 	d.Until("heartbeats")
@@ -76,7 +91,7 @@ func TestTheOtherPagesAgainstTheDemo(t *testing.T) {
 	pages, err := filepath.Glob("../../docs/*.md")
 	require.NoError(t, err)
 	for _, page := range append(pages, "../../README.md") {
-		if blocks := script(t, page); blocks != "" && page != operationsPage && page != recoveryPage {
+		if blocks := script(t, page); blocks != "" && page != operationsPage && page != recoveryPage && page != tenantsPage {
 			t.Run(filepath.Base(page), func(t *testing.T) {
 				runScript(t, aim.Replace(blocks), "QUARRY_ENDPOINTS="+strings.Join(d.Endpoints, ","))
 			})

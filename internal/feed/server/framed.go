@@ -56,6 +56,7 @@ func (s *Server) runFramed(ctx context.Context, conn net.Conn) error {
 	}
 	defer remove()
 	m := newMux(s, conn)
+	m.limits = security.PeerOf(ctx).Limits
 	if socket, err := socketOf(conn); err == nil {
 		limitUnsent(socket)
 		m.pace.path = pathOf(socket)

@@ -12,6 +12,7 @@ import (
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/feed/feedwire"
 	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/transport/port"
@@ -77,7 +78,7 @@ func (s *Server) Subscribe(request *quarryv1.SubscribeRequest, stream quarryv1.F
 		port.Disconnect(ctx)
 		<-ctx.Done()
 	}
-	return refusal.From(err)
+	return refusal.From(security.PeerOf(ctx).Limits.ScreenFeedEnd(err))
 }
 
 // addStream is addSender for a gRPC stream, and for its connection if it is the first on that.

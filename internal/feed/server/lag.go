@@ -1,7 +1,6 @@
 package server
 
 import (
-	"cmp"
 	"context"
 
 	"quarry.example/quarry/api/quarryv1"
@@ -11,11 +10,6 @@ import (
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/feed/capture"
 	"quarry.example/quarry/server/internal/feed/frontier"
-)
-
-const (
-	defaultLagLimit = 10
-	maxLagLimit     = 1000
 )
 
 // FeedStatus implements quarryv1.FeedServiceServer.
@@ -37,7 +31,7 @@ func (s *Server) Lag(ctx context.Context, request *quarryv1.LagRequest) (*quarry
 	if err := keys.Validate(); err != nil {
 		return nil, refusal.Invalid.If(err)
 	}
-	limit := int(min(cmp.Or(request.GetLimit(), defaultLagLimit), maxLagLimit))
+	limit := wire.LagRows(request)
 	status, _ := s.FeedStatus(ctx, nil) // It cannot fail.
 	response := &quarryv1.LagResponse{Status: status, Subscribers: s.slowest(keys, limit)}
 	// A stuck capture would not answer.

@@ -18,7 +18,7 @@ func (m *mux) step(sub *subscription, now time.Time) {
 	message, more, err := sub.read(room, now)
 	if err != nil {
 		m.remove(sub)
-		m.refuse(sub.id, err)
+		m.refuse(sub.id, m.limits.ScreenFeedEnd(err))
 		return
 	}
 	if m.sendMessage(sub, message); sub.credit > 0 && more {

@@ -91,6 +91,9 @@ func asReader[R reader](made R, err error) (reader, error) {
 
 // check refuses a request that cannot be served, and fills in its start.
 func (s *Server) check(ctx context.Context, request *quarryv1.SubscribeRequest) error {
+	if err := security.PeerOf(ctx).Limits.NarrowFeed(request); err != nil {
+		return err
+	}
 	keys, after := wire.RangeFromProto(request.GetRange()), region.Timestamp(request.GetAfter())
 	if err := keys.Validate(); err != nil {
 		return refusal.Invalid.If(err)
@@ -340,6 +343,8 @@ func (s *subscriber) describe() *quarryv1.Subscriber {
 // sender is a connection or a gRPC stream.
 type sender struct {
 	address string
+	// limits are those of its certificate.
+	limits *security.Limits
 	// blockedSince is when the write in progress began, in Unix nanoseconds, or 0.
 	blockedSince atomic.Int64
 	// passUntil is when its pass runs out, likewise. left says that this has led to a move.

@@ -4,31 +4,38 @@ import (
 	"context"
 
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/transport/security"
 )
 
 // leadersView passes the calls that only the leader can answer on to it, so that every replica's dashboard works. Any role may make them.
 type leadersView struct{ *ownCluster }
 
+// askLeader calls with the replica's own certificate, so it keeps to the HTTP caller's limits itself.
+func askLeader[Request, Response proto.Message](
+	ctx context.Context, l leadersView, request Request, ask func(*client.Client, context.Context, Request) (Response, error),
+) (Response, error) {
+	return security.Answer(security.PeerOf(ctx).Limits, request, func(request Request) (none Response, _ error) {
+		if observer := l.connect(ctx); observer != nil {
+			return ask(observer.Client, ctx, request)
+		}
+		return none, client.ErrNotReady
+	})
+}
+
 func (l leadersView) GetLoad(ctx context.Context, request *quarryv1.GetLoadRequest, _ ...grpc.CallOption) (*quarryv1.GetLoadResponse, error) {
-	if observer := l.connect(ctx); observer != nil {
-		return observer.Client.Load(ctx, request)
-	}
-	return nil, client.ErrNotReady
+	return askLeader(ctx, l, request, (*client.Client).Load)
 }
 
 func (l leadersView) GetHeat(ctx context.Context, request *quarryv1.GetHeatRequest, _ ...grpc.CallOption) (*quarryv1.GetHeatResponse, error) {
-	if observer := l.connect(ctx); observer != nil {
-		return observer.Client.Heat(ctx, request)
-	}
-	return nil, client.ErrNotReady
+	return askLeader(ctx, l, request, (*client.Client).Heat)
 }
 
-func (l leadersView) GetRisk(ctx context.Context, _ *quarryv1.GetRiskRequest, _ ...grpc.CallOption) (*quarryv1.GetRiskResponse, error) {
-	if observer := l.connect(ctx); observer != nil {
-		return observer.Client.Risk(ctx)
-	}
-	return nil, client.ErrNotReady
+func (l leadersView) GetRisk(ctx context.Context, request *quarryv1.GetRiskRequest, _ ...grpc.CallOption) (*quarryv1.GetRiskResponse, error) {
+	return askLeader(ctx, l, request, func(c *client.Client, ctx context.Context, _ *quarryv1.GetRiskRequest) (*quarryv1.GetRiskResponse, error) {
+		return c.Risk(ctx)
+	})
 }

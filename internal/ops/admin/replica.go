@@ -55,9 +55,9 @@ func ListenReplica(ctx context.Context, config Config, local *replica.Server) (*
 		return nil
 	}))
 	s.handleProbes(func(ctx context.Context) bool { return cluster.self(ctx).Status.GetServing() })
-	s.handle("/overview", security.OpRead, s.limited(dashboard.Overview(cluster.observe, cluster.self)))
+	s.handle("/overview", security.OpBrowse, s.limited(dashboard.Overview(cluster.observe, cluster.self)))
 	s.handleReset()
-	s.handle("/", security.OpRead, dashboard.Handler())
+	s.handle("/", security.OpBrowse, dashboard.Handler())
 	return s, errors.Join(
 		routes.RegisterClusterServiceHandlerClient(ctx, s.json, quarryv1.NewClusterServiceClient(s.self)),
 		routes.RegisterMapServiceHandlerClient(ctx, s.json, quarryv1.NewMapServiceClient(s.self)),

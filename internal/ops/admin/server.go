@@ -67,7 +67,7 @@ func listenBeside(config Config) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	return listen(config, self, func() { _ = self.Close() })
+	return listen(config, onBehalf{self}, func() { _ = self.Close() })
 }
 
 // listen calls release if it fails, and otherwise leaves that to Serve.
@@ -86,7 +86,7 @@ func listen(config Config, self grpc.ClientConnInterface, release func()) (*Serv
 		s.metrics.MustRegister(certificateExpiry(config.TLS))
 	}
 	s.handle("/metrics", security.OpRead, promhttp.HandlerFor(s.metrics, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapes}))
-	s.handle(jsonPrefix, security.OpRead, s.limited(sizedBodies(s.json)))
+	s.handle(jsonPrefix, security.OpBrowse, s.limited(sizedBodies(s.json)))
 	s.handle("/debug/pprof/", security.OpProfile, http.HandlerFunc(pprof.Index))
 	s.handle("/debug/pprof/profile", security.OpProfile, http.HandlerFunc(pprof.Profile))
 	s.handle("/debug/pprof/trace", security.OpProfile, http.HandlerFunc(pprof.Trace))

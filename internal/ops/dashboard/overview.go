@@ -11,6 +11,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/transport/security"
+	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/server/internal/ops/health"
 	"quarry.example/quarry/server/internal/ops/survey"
 )
@@ -23,7 +25,7 @@ const usualLag = time.Second
 func Overview(observe func(context.Context) health.Observation, self func(context.Context) survey.Replica) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
 		w.Header().Set("Content-Type", "application/json")
-		answer := newOverview(observe(request.Context()))
+		answer := newOverview(observe(request.Context()).Within(security.PeerOf(request.Context()).Limits))
 		answer.OwnState = self(request.Context()).State()
 		_ = json.NewEncoder(w).Encode(answer) // It fails only if the page has gone.
 	})
@@ -37,6 +39,8 @@ type overview struct {
 	Leader   *reading     `json:"leader"`
 	Replicas []replicaRow `json:"replicas"`
 	Feeds    []feedRow    `json:"feeds"`
+	// OwnKeys are the ranges that the caller's certificate is limited to, if it is.
+	OwnKeys []json.RawMessage `json:"ownKeys,omitempty"`
 }
 
 // reading is the leader's status. Its age lets the page compute rates however long a survey takes.
@@ -73,6 +77,11 @@ func newOverview(seen health.Observation) overview {
 		result.Problems = append(result.Problems, problem.Text)
 	}
 	result.Healthy = len(result.Problems) == 0
+	if seen.Limits != nil {
+		for _, keys := range seen.Limits.Ranges() {
+			result.OwnKeys = append(result.OwnKeys, asJSON(wire.RangeToProto(keys)))
+		}
+	}
 	leader, led := seen.Replicas.Leader()
 	if led {
 		result.Leader = &reading{Address: leader.Address, Status: statusJSON(leader.Status), AgeMillis: time.Since(leader.AnsweredAt).Milliseconds()}

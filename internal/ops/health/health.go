@@ -15,6 +15,7 @@ import (
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/ops/survey"
@@ -40,6 +41,8 @@ type Observation struct {
 	Placement *Placement
 	// ClockOffset is how far the cluster's time is ahead of this machine's. Feeds and Stores allow for it.
 	ClockOffset time.Duration
+	// Limits are those of the certificate that it is for. With any, it has only the servers.
+	Limits *security.Limits
 	// These say why a list is unknown.
 	FeedsErr, StoresErr, PlacementErr error
 }
@@ -90,7 +93,7 @@ func (o *Observer) Observe(ctx context.Context) Observation {
 		asking.Wait()
 		seen.StoresErr = cmp.Or(seen.StoresErr, err)
 		seen.useClusterTime(asked)
-		return seen, nil
+		return seen.Within(security.OwnLimits(o.TLS)), nil
 	})
 	return shared.(Observation)
 }

@@ -173,8 +173,13 @@ func (l *Loads) recent() []*storeLoad {
 	return slices.Collect(maps.Values(l.stores))
 }
 
-// Get answers a request.
+// Get answers a request that names no ranges.
 func (l *Loads) Get(request *quarryv1.GetLoadRequest) *quarryv1.GetLoadResponse {
+	return l.GetAmong(request, func(uint64) bool { return true })
+}
+
+// GetAmong is Get for only the regions that are wanted.
+func (l *Loads) GetAmong(request *quarryv1.GetLoadRequest, wanted func(id uint64) bool) *quarryv1.GetLoadResponse {
 	stores, response := l.recent(), new(quarryv1.GetLoadResponse)
 	slices.SortFunc(stores, func(a, b *storeLoad) int { return cmp.Or(cmp.Compare(b.loads[0], a.loads[0]), cmp.Compare(a.id, b.id)) })
 	for rank, s := range stores {
@@ -189,12 +194,12 @@ func (l *Loads) Get(request *quarryv1.GetLoadRequest) *quarryv1.GetLoadResponse 
 	}
 	slices.SortFunc(response.GetStores(), func(a, b *quarryv1.StoreLoad) int { return cmp.Compare(a.GetStore(), b.GetStore()) })
 	if n := int(min(request.GetRegions(), region.MaxBatch)); n > 0 {
-		response.Regions = hottest(slices.DeleteFunc(stores, func(s *storeLoad) bool { return cmp.Or(request.GetStore(), s.id) != s.id }), n)
+		response.Regions = hottest(slices.DeleteFunc(stores, func(s *storeLoad) bool { return cmp.Or(request.GetStore(), s.id) != s.id }), n, wanted)
 	}
 	return response
 }
 
-func hottest(stores []*storeLoad, n int) (regions []*quarryv1.HotRegion) {
+func hottest(stores []*storeLoad, n int, wanted func(id uint64) bool) (regions []*quarryv1.HotRegion) {
 	type candidate struct {
 		load         float32
 		store, index int32
@@ -208,7 +213,7 @@ func hottest(stores []*storeLoad, n int) (regions []*quarryv1.HotRegion) {
 	}
 	for at, s := range stores {
 		for i, load := range s.named[0].GetLoads()[:len(s.regions.ends)] {
-			if load > least {
+			if load > least && wanted(s.named[0].GetIds()[i]) {
 				best = append(best, candidate{load, int32(at), int32(i)})
 			}
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/server/internal/consensus"
 	"quarry.example/quarry/server/internal/transport/budget"
 )
@@ -35,6 +36,17 @@ type Caller struct {
 	*Service
 	*Transport
 	Client *budget.Client
+	// codec is the transport's, within the caller's limits.
+	codec Codec
+}
+
+// NewCaller returns a Caller whose reads keep to limits, which may be nil.
+func (s *Service) NewCaller(over *Transport, client *budget.Client, limits *security.Limits) Caller {
+	c := Caller{Service: s, Transport: over, Client: client, codec: over.codec}
+	if limits != nil {
+		c.codec = limitedCodec{over.codec, limits}
+	}
+	return c
 }
 
 // Open checks a request and says what answering it takes. It runs outside the budget, so it leaves a
@@ -52,6 +64,7 @@ type Read struct {
 	answer func(out []byte) ([]byte, error)
 
 	transport *Transport
+	codec     Codec
 	request   []byte
 	// batch is the first ReadIndex batch to begin after the read arrived, or nil if it needs none.
 	batch *consensus.ReadBatch
@@ -73,7 +86,7 @@ func (r *Read) fail(err error) {
 // Begin checks a request that has just arrived.
 func (c *Caller) Begin(open Open, request []byte) Read {
 	r, err := open(c.codec, request)
-	r.transport, r.request = c.Transport, request
+	r.transport, r.codec, r.request = c.Transport, c.codec, request
 	r.job.Large, r.job.Outside = r.job.Large || len(request) > budget.SmallRequestBytes, c.perRead
 	if err != nil {
 		r.fail(err)

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 )
@@ -18,10 +19,14 @@ type Codec interface {
 	// endScan completes a scan's page.
 	endScan(page, next []byte) []byte
 	appendSize(out []byte, size region.Size) []byte
+	// limits are those of the caller's certificate. The methods above keep to them, and a read must see to any other key.
+	limits() *security.Limits
 }
 
 // compactCodec is package wire's encoding.
 type compactCodec struct{}
+
+func (compactCodec) limits() *security.Limits { return nil }
 
 func (compactCodec) decodeLookup(queries []region.Query, request []byte) ([]region.Query, bool, error) {
 	queries, err := wire.DecodeQueries(queries, request)

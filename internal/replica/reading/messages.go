@@ -4,6 +4,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/server/internal/transport/budget"
 )
 
@@ -31,10 +32,10 @@ func List[T any, Request Message[T], Response proto.Message](answer func(Request
 
 // Try is List for a function that can refuse.
 func Try[T any, Request Message[T], Response proto.Message](answer func(Request) (Response, error)) Open {
-	return func(_ Codec, body []byte) (Read, error) {
+	return func(c Codec, body []byte) (Read, error) {
 		request, err := Decode[T, Request](body)
 		return Read{job: budget.Job{Large: true}, answer: func(out []byte) ([]byte, error) {
-			response, err := answer(request)
+			response, err := security.Answer(c.limits(), request, answer)
 			if err != nil {
 				return out, err
 			}

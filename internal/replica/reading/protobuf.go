@@ -8,6 +8,7 @@ import (
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 )
@@ -16,6 +17,8 @@ import (
 // straight from the tree into bytes: generated messages would be seven allocations for each, and
 // collecting those delays heartbeats.
 type protobufCodec struct{}
+
+func (protobufCodec) limits() *security.Limits { return nil }
 
 func (protobufCodec) decodeLookup(queries []region.Query, request []byte) (_ []region.Query, paged bool, err error) {
 	f := wire.FieldsOf(request)

@@ -29,6 +29,7 @@ const (
 func (s *Service) Scan(c Codec, body []byte) (Read, error) {
 	request, err := Decode[quarryv1.ScanRequest](body)
 	keys, filter := wire.RangeFromProto(request.GetRange()), wire.FilterFromProto(request.GetFilter())
+	keys, denied := c.limits().Bound(keys)
 	spans := min(cmp.Or(int(request.GetLimit()), defaultPageSpans), region.MaxBatch)
 	var extras wire.Extras
 	if request.GetMarkUnmeasured() {
@@ -42,7 +43,7 @@ func (s *Service) Scan(c Codec, body []byte) (Read, error) {
 		routes: true,
 		answer: func(out []byte) ([]byte, error) {
 			skips := pageSkips
-			next := s.walk(keys, func(span *region.Span) bool {
+			next := s.walk(keys, c.limits(), func(span *region.Span) bool {
 				if filter.Keeps(span) {
 					out, spans = c.appendSpan(out, span, extras), spans-1
 				} else {
@@ -52,7 +53,7 @@ func (s *Service) Scan(c Codec, body []byte) (Read, error) {
 			})
 			return c.endScan(out, next), nil
 		},
-	}, cmp.Or(err, refusal.Invalid.If(cmp.Or(keys.Validate(), filter.Validate())))
+	}, cmp.Or(err, denied, refusal.Invalid.If(cmp.Or(keys.Validate(), filter.Validate())))
 }
 
 // The size index has caught up before a read has its round, so the reads below name no position to
@@ -69,9 +70,10 @@ func (s *Service) Size(c Codec, request []byte) (Read, error) {
 }
 
 // Cut is the Open of a cut.
-func (s *Service) Cut(_ Codec, body []byte) (Read, error) {
+func (s *Service) Cut(c Codec, body []byte) (Read, error) {
 	request, err := Decode[quarryv1.CutRequest](body)
 	keys, count, limit := wire.RangeFromProto(request.GetRange()), int(request.GetParts()), cutBytes
+	keys, denied := c.limits().Narrow(keys)
 	if request.GetPaged() {
 		limit = pageBytes
 	}
@@ -91,7 +93,7 @@ func (s *Service) Cut(_ Codec, body []byte) (Read, error) {
 			return out, refusal.Invalid.Because("the keys of %d parts are too long for one answer: ask for fewer, or for pages", count)
 		}
 		return appendBytes(out, 3, next), nil
-	}}, cmp.Or(err, wire.ValidateCut(keys, count))
+	}}, cmp.Or(err, denied, wire.ValidateCut(keys, count))
 }
 
 // StoreTotals is the Open of the stores' totals, which need no pages. The sums over all stores fit 64 bits, which keeps the totals of 65,536

@@ -61,8 +61,8 @@ func (s *Service) answerRound(round []*budget.Job) {
 // answerLookups looks up the keys of many reads together. Their cache misses then overlap.
 func (s *Service) answerLookups(w *scratch) {
 	for _, r := range w.lookups {
-		w.queries, _, _ = r.transport.codec.decodeLookup(w.queries, r.request) // It has been checked.
-		for codec := (askedCodec{r.transport.codec, wire.ExtrasAsked(r.request)}); len(w.codecs) < len(w.queries); {
+		w.queries, _, _ = r.codec.decodeLookup(w.queries, r.request) // It has been checked.
+		for codec := (askedCodec{r.codec, wire.ExtrasAsked(r.request)}); len(w.codecs) < len(w.queries); {
 			w.codecs = append(w.codecs, codec)
 		}
 	}

@@ -13,6 +13,9 @@ import (
 func (s *Service) ManySizes(c Codec, request []byte) (Read, error) {
 	return Read{job: budget.Job{Large: true}, needs: needsSizes, routes: true, answer: func(out []byte) ([]byte, error) {
 		ranges, err := decodeRanges(request)
+		for i := 0; err == nil && i < len(ranges); i++ {
+			ranges[i], err = c.limits().Narrow(ranges[i])
+		}
 		if err != nil {
 			return out, err
 		}
@@ -36,20 +39,26 @@ func decodeRanges(request []byte) (ranges []region.Range, _ error) {
 		if len(ranges) == region.MaxBatch {
 			return nil, refusal.Invalid.Because("the query is past the limit of %d ranges", region.MaxBatch)
 		}
-		keys, ends := region.Range{}, f.Enter()
-		for ends.Next() {
-			switch ends.Tag {
-			case 1<<3 | wire.BytesField:
-				keys.Start = ends.Bytes
-			case 2<<3 | wire.BytesField:
-				keys.End = ends.Bytes
-			}
-		}
-		f.Leave(&ends)
+		keys := readRange(&f)
 		if err := keys.Validate(); err != nil {
 			return nil, refusal.Invalid.Because("range %d: %v", len(ranges), err)
 		}
 		ranges = append(ranges, keys)
 	}
 	return ranges, refusal.Invalid.If(f.Err())
+}
+
+// readRange reads the field that outer is at, which is a KeyRange.
+func readRange(outer *wire.Fields) (keys region.Range) {
+	ends := outer.Enter()
+	for ends.Next() {
+		switch ends.Tag {
+		case 1<<3 | wire.BytesField:
+			keys.Start = ends.Bytes
+		case 2<<3 | wire.BytesField:
+			keys.End = ends.Bytes
+		}
+	}
+	outer.Leave(&ends)
+	return keys
 }

@@ -9,6 +9,7 @@ import (
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/replica/regionmap"
 )
@@ -37,6 +38,7 @@ const watchRemoved, watchRegions = 3, 4
 type watcher struct {
 	*Service
 	changesOnly bool
+	own         *security.Limits
 	// after is the position up to which every change has been sent, or 0 before the map has been.
 	after, recovery uint64
 	// whole is the last position at which the client's copy was exactly the map, or 0.
@@ -79,7 +81,7 @@ type Stream interface {
 // Watch serves a watch of the map, until it fails or ctx ends.
 func (c *Caller) Watch(ctx context.Context, request *quarryv1.WatchRequest, x Stream) error {
 	s := c.Service
-	w := &watcher{Service: s, changesOnly: request.GetChangesOnly(), after: request.GetAfter(), recovery: request.GetRecovery()}
+	w := &watcher{Service: s, own: c.codec.limits(), changesOnly: request.GetChangesOnly(), after: request.GetAfter(), recovery: request.GetRecovery()}
 	defer s.backlogs.drop(w)
 	for first := true; ; first = false {
 		position, err := s.node.Barrier(ctx)
@@ -165,6 +167,14 @@ func (w *watcher) respond(out []byte) ([]byte, error) {
 		}
 	}
 	response.Position, response.Recovery = w.whole, w.recovery
+	if w.own != nil {
+		var err error
+		if out, err = clipWatched(out, w.own); err != nil {
+			return out, err
+		} else if err = w.own.CheckAnswer(response); err != nil {
+			return out, err
+		}
+	}
 	return Append(out, response)
 }
 
@@ -219,7 +229,7 @@ func (w *watcher) appendChanged(r *regionmap.Reader, round *watchRound, out []by
 func (w *watcher) appendMap(out []byte) []byte {
 	round, skips := w.round, pageSkips
 	limit := min(firstMapPageBytes+round.mapBytes/mapPageGrowth, mapPageBytes)
-	round.mapFrom = w.walk(region.Range{Start: round.mapFrom}, func(span *region.Span) bool {
+	round.mapFrom = w.walk(region.Range{Start: round.mapFrom}, w.own, func(span *region.Span) bool {
 		if span.IsGap() || span.Unconfirmed() {
 			skips--
 		} else {

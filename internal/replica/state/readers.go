@@ -97,6 +97,13 @@ func (m *Machine) Subscriptions(after string, limit int, nowMillis int64) (page 
 	return m.feeds.Subscriptions(after, limit, nowMillis)
 }
 
+// SubscriptionRange returns the keys of a named subscription, which must not be changed, or nil if there is none.
+func (m *Machine) SubscriptionRange(name string) *quarryv1.KeyRange {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return m.feeds.SubscriptionRange(name)
+}
+
 // Retention returns the retention point, and the least history that is kept, in milliseconds.
 func (m *Machine) Retention() (point region.Timestamp, windowMillis int64) {
 	m.mu.RLock()

@@ -2,6 +2,7 @@ package port
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"io"
 	"slices"
@@ -53,7 +54,11 @@ func (s *Services) RegisterService(service *grpc.ServiceDesc, server any) {
 	methods, own := slices.Clone(service.Streams), !strings.HasPrefix(service.ServiceName, "grpc.")
 	for _, unary := range service.Methods {
 		methods = append(methods, grpc.StreamDesc{StreamName: unary.MethodName, Handler: func(server any, stream grpc.ServerStream) error {
-			response, err := unary.Handler(server, stream.Context(), stream.RecvMsg, nil)
+			var limit grpc.UnaryServerInterceptor
+			if own {
+				limit = withinLimits
+			}
+			response, err := unary.Handler(server, stream.Context(), stream.RecvMsg, limit)
 			if err != nil {
 				return err
 			}
@@ -76,6 +81,15 @@ func (s *Services) RegisterService(service *grpc.ServiceDesc, server any) {
 		}
 	}
 	s.RegisterRaw(service, methods, server)
+}
+
+// withinLimits runs a call under the rule for its caller's limits, if it has any.
+func withinLimits(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+	return security.Answer(security.PeerOf(ctx).Limits, request.(proto.Message), func(request proto.Message) (proto.Message, error) {
+		answer, err := handle(ctx, request)
+		response, _ := answer.(proto.Message)
+		return response, err
+	})
 }
 
 // RegisterRaw serves a service by handlers that check the caller's role, receive with NextLength and

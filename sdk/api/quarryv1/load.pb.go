@@ -431,8 +431,10 @@ type GetLoadRequest struct {
 	// How many regions to list at most. The list also ends at 2 MiB.
 	Regions uint32 `protobuf:"varint,1,opt,name=regions,proto3" json:"regions,omitempty"`
 	// List only the regions of this store.
-	Store         uint64 `protobuf:"varint,2,opt,name=store,proto3" json:"store,omitempty"`
-	Warm          bool   `protobuf:"varint,3,opt,name=warm,proto3" json:"warm,omitempty"`
+	Store uint64 `protobuf:"varint,2,opt,name=store,proto3" json:"store,omitempty"`
+	Warm  bool   `protobuf:"varint,3,opt,name=warm,proto3" json:"warm,omitempty"`
+	// If there are any, list only the regions that touch one of these ranges. At most 64.
+	Within        []*KeyRange `protobuf:"bytes,4,rep,name=within,proto3" json:"within,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -486,6 +488,13 @@ func (x *GetLoadRequest) GetWarm() bool {
 		return x.Warm
 	}
 	return false
+}
+
+func (x *GetLoadRequest) GetWithin() []*KeyRange {
+	if x != nil {
+		return x.Within
+	}
+	return nil
 }
 
 type GetLoadResponse struct {
@@ -940,11 +949,12 @@ const file_quarry_v1_load_proto_rawDesc = "" +
 	"\x04slow\x18\x05 \x01(\bR\x04slow\x12\x1d\n" +
 	"\n" +
 	"age_millis\x18\x06 \x01(\x03R\tageMillis\x12*\n" +
-	"\x04warm\x18\a \x01(\v2\x16.quarry.v1.WarmRegionsR\x04warm\"T\n" +
+	"\x04warm\x18\a \x01(\v2\x16.quarry.v1.WarmRegionsR\x04warm\"\x81\x01\n" +
 	"\x0eGetLoadRequest\x12\x18\n" +
 	"\aregions\x18\x01 \x01(\rR\aregions\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\x04R\x05store\x12\x12\n" +
-	"\x04warm\x18\x03 \x01(\bR\x04warm\"o\n" +
+	"\x04warm\x18\x03 \x01(\bR\x04warm\x12+\n" +
+	"\x06within\x18\x04 \x03(\v2\x13.quarry.v1.KeyRangeR\x06within\"o\n" +
 	"\x0fGetLoadResponse\x12,\n" +
 	"\x06stores\x18\x01 \x03(\v2\x14.quarry.v1.StoreLoadR\x06stores\x12.\n" +
 	"\aregions\x18\x02 \x03(\v2\x14.quarry.v1.HotRegionR\aregions\"Q\n" +
@@ -1014,27 +1024,28 @@ var file_quarry_v1_load_proto_depIdxs = []int32{
 	2,  // 3: quarry.v1.LoadReport.warm:type_name -> quarry.v1.WarmRegions
 	0,  // 4: quarry.v1.StoreLoad.rates:type_name -> quarry.v1.Rates
 	2,  // 5: quarry.v1.StoreLoad.warm:type_name -> quarry.v1.WarmRegions
-	4,  // 6: quarry.v1.GetLoadResponse.stores:type_name -> quarry.v1.StoreLoad
-	1,  // 7: quarry.v1.GetLoadResponse.regions:type_name -> quarry.v1.HotRegion
-	13, // 8: quarry.v1.GetHeatRequest.range:type_name -> quarry.v1.KeyRange
-	11, // 9: quarry.v1.GetHeatResponse.moments:type_name -> quarry.v1.GetHeatResponse.Moment
-	12, // 10: quarry.v1.GetRiskResponse.lacking_copies:type_name -> quarry.v1.GetRiskResponse.Count
-	12, // 11: quarry.v1.GetRiskResponse.last_copy:type_name -> quarry.v1.GetRiskResponse.Count
-	12, // 12: quarry.v1.GetRiskResponse.no_majority:type_name -> quarry.v1.GetRiskResponse.Count
-	12, // 13: quarry.v1.GetRiskResponse.lagging:type_name -> quarry.v1.GetRiskResponse.Count
-	12, // 14: quarry.v1.GetRiskResponse.breaking_rules:type_name -> quarry.v1.GetRiskResponse.Count
-	12, // 15: quarry.v1.GetRiskResponse.silent:type_name -> quarry.v1.GetRiskResponse.Count
-	5,  // 16: quarry.v1.MonitorService.GetLoad:input_type -> quarry.v1.GetLoadRequest
-	7,  // 17: quarry.v1.MonitorService.GetHeat:input_type -> quarry.v1.GetHeatRequest
-	9,  // 18: quarry.v1.MonitorService.GetRisk:input_type -> quarry.v1.GetRiskRequest
-	6,  // 19: quarry.v1.MonitorService.GetLoad:output_type -> quarry.v1.GetLoadResponse
-	8,  // 20: quarry.v1.MonitorService.GetHeat:output_type -> quarry.v1.GetHeatResponse
-	10, // 21: quarry.v1.MonitorService.GetRisk:output_type -> quarry.v1.GetRiskResponse
-	19, // [19:22] is the sub-list for method output_type
-	16, // [16:19] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	13, // 6: quarry.v1.GetLoadRequest.within:type_name -> quarry.v1.KeyRange
+	4,  // 7: quarry.v1.GetLoadResponse.stores:type_name -> quarry.v1.StoreLoad
+	1,  // 8: quarry.v1.GetLoadResponse.regions:type_name -> quarry.v1.HotRegion
+	13, // 9: quarry.v1.GetHeatRequest.range:type_name -> quarry.v1.KeyRange
+	11, // 10: quarry.v1.GetHeatResponse.moments:type_name -> quarry.v1.GetHeatResponse.Moment
+	12, // 11: quarry.v1.GetRiskResponse.lacking_copies:type_name -> quarry.v1.GetRiskResponse.Count
+	12, // 12: quarry.v1.GetRiskResponse.last_copy:type_name -> quarry.v1.GetRiskResponse.Count
+	12, // 13: quarry.v1.GetRiskResponse.no_majority:type_name -> quarry.v1.GetRiskResponse.Count
+	12, // 14: quarry.v1.GetRiskResponse.lagging:type_name -> quarry.v1.GetRiskResponse.Count
+	12, // 15: quarry.v1.GetRiskResponse.breaking_rules:type_name -> quarry.v1.GetRiskResponse.Count
+	12, // 16: quarry.v1.GetRiskResponse.silent:type_name -> quarry.v1.GetRiskResponse.Count
+	5,  // 17: quarry.v1.MonitorService.GetLoad:input_type -> quarry.v1.GetLoadRequest
+	7,  // 18: quarry.v1.MonitorService.GetHeat:input_type -> quarry.v1.GetHeatRequest
+	9,  // 19: quarry.v1.MonitorService.GetRisk:input_type -> quarry.v1.GetRiskRequest
+	6,  // 20: quarry.v1.MonitorService.GetLoad:output_type -> quarry.v1.GetLoadResponse
+	8,  // 21: quarry.v1.MonitorService.GetHeat:output_type -> quarry.v1.GetHeatResponse
+	10, // 22: quarry.v1.MonitorService.GetRisk:output_type -> quarry.v1.GetRiskResponse
+	20, // [20:23] is the sub-list for method output_type
+	17, // [17:20] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_quarry_v1_load_proto_init() }

@@ -26,7 +26,8 @@
  * @typedef {{address: string, trouble: string, shard: KeyRange | null, subscribers: number | null, lagMillis: number | null,
  *   heldBy: string, heldAt: KeyRange | null}} Feed
  * @typedef {{address: string, status: Status, ageMillis: number}} Leader
- * @typedef {{healthy: boolean, problems: string[], ownState: string, leader: Leader | null, replicas: Replica[], feeds: Feed[] | null}} Overview
+ * @typedef {{healthy: boolean, problems: string[], ownState: string, leader: Leader | null, replicas: Replica[], feeds: Feed[] | null,
+ *   ownKeys?: KeyRange[]}} Overview
  */
 
 const timeoutMillis = 3000;
@@ -51,9 +52,13 @@ let clockOffset = Number.NaN;
 /** It is NaN until an overview has had a leader. */
 export const clusterMillis = () => Date.now() + clockOffset;
 
+/** @type {KeyRange[]} The ranges that the browser's certificate is limited to. There are none before the first overview, or if it has no limits. */
+export let ownKeys = [];
+
 export async function overview() {
   /** @type {Overview} */
   const answer = await call("overview");
+  ownKeys = answer.ownKeys ?? [];
   if (answer.leader) {
     const agreed = Number(answer.leader.status.timeMillis);
     clockOffset = agreed ? agreed + answer.leader.ageMillis - Date.now() : 0;

@@ -57,7 +57,7 @@ function draw([{ starts, moments }, { regions: [hottest] }]) {
 /** @param {api.HotRegion} region */
 function name({ id, store, rates, hotKey, hotKeyLoad }) {
   const key = hotKeyLoad > 0 ? [`, of which ${format.percent(hotKeyLoad / rates.load)} is the key `, keys.bounds({ start: hotKey, end: "" })[0]] : ["."];
-  return [`The hottest region of all, ${id} on `, place.link("store", store, `store ${store}`), `, has ${format.count(rates.load)}`, ...key];
+  return [`The hottest region of ${api.ownKeys.length > 0 ? "yours" : "all"}, ${id} on `, place.link("store", store, `store ${store}`), `, has ${format.count(rates.load)}`, ...key];
 }
 
 function erase() {

@@ -20,7 +20,9 @@ const chooser = new Chooser("keyspace-chart", { several: true, onChange: describ
 
 export const keyspace = new Panel("keyspace", draw, erase);
 
-export const zoomedRange = () => ({ start: keys.read(place.get("from") ?? ""), end: keys.read(place.get("to") ?? "") });
+const isZoomed = () => Boolean(place.get("from") || place.get("to"));
+
+export const zoomedRange = () => (!isZoomed() && api.ownKeys[0]) || { start: keys.read(place.get("from") ?? ""), end: keys.read(place.get("to") ?? "") };
 
 export const refreshKeyspace = () => keyspace.load(() => partsOf(zoomedRange()));
 
@@ -102,7 +104,6 @@ export function zoomTo({ start, end }) {
 
 const whole = { from: null, to: null };
 const zoomOut = () => place.go(outerZooms().at(-1) ?? whole, { outerZooms: outerZooms().slice(0, -1) });
-const isZoomed = () => Boolean(place.get("from") || place.get("to"));
 
 byId("zoom-out").addEventListener("click", zoomOut);
 byId("zoom-reset").addEventListener("click", () => place.go(whole, { outerZooms: [] }));

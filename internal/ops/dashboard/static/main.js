@@ -1,3 +1,4 @@
+import * as api from "./api.js";
 import { balance, refreshBalance } from "./balance.js";
 import { heat, refreshHeat } from "./heat.js";
 import { keyspace, refreshKeyspace } from "./keyspace.js";
@@ -19,7 +20,11 @@ async function poll(pauseMillis, refresh, clear) {
   setTimeout(poll, pauseMillis, pauseMillis, refresh, clear);
 }
 
-let outage = "";
+// The first overview says whether the certificate is limited, so the panels wait for it.
+let outage = "connecting";
+
+/** @param {() => Promise<void>} refresh */
+const unlessLimited = (refresh) => async () => (api.ownKeys.length > 0 ? undefined : refresh());
 
 /** Without a leader the sizes are out of date too, and with one they are back. Their own slower polls would find that later. */
 async function refreshCluster() {
@@ -29,7 +34,7 @@ async function refreshCluster() {
     for (const panel of [keyspace, heat, moves, balance, storePanel]) panel.clear(`Unknown: ${outage}.`);
     lookup.clear(isAsked() ? `Unknown: ${outage}.` : "");
   } else if (before) {
-    for (const refresh of [refreshKeyspace, refreshHeat, refreshMoves, refreshBalance, refreshLookup, refreshStore]) void refresh();
+    for (const refresh of [refreshKeyspace, refreshHeat, unlessLimited(refreshMoves), unlessLimited(refreshBalance), refreshLookup, refreshStore]) void refresh();
   }
 }
 
@@ -39,7 +44,7 @@ const unlessOut = (refresh) => async () => (outage ? undefined : refresh());
 void poll(1000, refreshCluster, clearOverview);
 void poll(3000, unlessOut(refreshKeyspace), () => keyspace.clear());
 void poll(5000, unlessOut(refreshHeat), () => heat.clear());
-void poll(3000, unlessOut(refreshMoves), () => moves.clear());
-void poll(3000, unlessOut(refreshBalance), () => balance.clear());
+void poll(3000, unlessOut(unlessLimited(refreshMoves)), () => moves.clear());
+void poll(3000, unlessOut(unlessLimited(refreshBalance)), () => balance.clear());
 void poll(3000, unlessOut(refreshLookup), () => lookup.clear());
 void poll(10_000, unlessOut(refreshStore), () => storePanel.clear());

@@ -26,12 +26,23 @@ export async function refreshOverview() {
   else if (!healthy) showHealth("degraded", "bad", problems);
   else if (feeds?.length === 0) showHealth("healthy, with no feed server", "good", []);
   else showHealth("healthy", "good", []);
+  showOwnKeys();
   showHeartbeats(leader);
   show("leader", leader ? `${leader.address} leads` : "");
   showMap(leader?.status);
   show("replicas", replicas.map(replicaRow));
   showFeeds(feeds);
   return leader ? "" : "there is no leader";
+}
+
+/** A limited certificate is told nothing of the stores, and sees one of its ranges at a time. */
+function showOwnKeys() {
+  document.body.classList.toggle("limited", api.ownKeys.length > 0);
+  const links = api.ownKeys.map(({ start, end }) => {
+    const zoom = new URLSearchParams({ from: keys.write(start), to: keys.write(end) });
+    return Object.assign(element("a", keys.write(start), "key"), { href: `#${zoom}` });
+  });
+  show("own-keys", links.length > 0 ? ["limited to", ...links.flatMap((link) => [" ", link])] : "");
 }
 
 export function clearOverview() {

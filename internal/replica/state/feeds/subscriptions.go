@@ -43,14 +43,15 @@ func (t *Table) SaveSubscription(s rules.Step, request *quarryv1.SaveSubscriptio
 	}
 	t.subscriptions.Set(name, saved)
 	answer := t.describe(saved, s.Now, request.GetWorker().GetId())
-	if old == nil || fromSubscriber(request) {
+	if old == nil || FromSubscriber(request) {
 		// A part's save is answered with the part's token.
 		answer.FencingToken = cmp.Or(request.GetResumeToken(), given.GetFencingToken(), saved.GetFencingToken())
 	}
 	return &quarryv1.SaveSubscriptionResponse{Subscription: answer, Rank: t.leases[name].rank * rules.Bit(request.GetResumeToken() != 0)}, nil
 }
 
-func fromSubscriber(request *quarryv1.SaveSubscriptionRequest) bool {
+// FromSubscriber reports whether a save is by whoever consumes the subscription, and so may leave out its range.
+func FromSubscriber(request *quarryv1.SaveSubscriptionRequest) bool {
 	return request.GetResumeToken() != 0 || request.GetSubscription().GetFencingToken() != 0 || request.GetWorker() != nil
 }
 
@@ -61,7 +62,7 @@ func (t *Table) draft(s rules.Step, request *quarryv1.SaveSubscriptionRequest, o
 		return nil, err
 	}
 	name, keys, checkpoint := given.GetName(), wire.RangeFromProto(given.GetRange()), given.GetCheckpoint()
-	oldKeys, bySubscriber := wire.RangeFromProto(old.GetRange()), fromSubscriber(request)
+	oldKeys, bySubscriber := wire.RangeFromProto(old.GetRange()), FromSubscriber(request)
 	if bySubscriber && given.GetRange() == nil && s.Version >= rules.Version6 {
 		keys = oldKeys
 	}
@@ -75,7 +76,7 @@ func (t *Table) draft(s rules.Step, request *quarryv1.SaveSubscriptionRequest, o
 	case old != nil:
 		return nil, refusal.Invalid.Because("the subscription %q exists with another range; drop it to change that", name)
 	case request.GetMustExist(), bySubscriber:
-		return nil, noSubscription(name)
+		return nil, NoSubscription(name)
 	case t.subscriptions.Len() == MaxSubscriptions:
 		return nil, refusal.Invalid.Because("the cluster already has its limit of %d named subscriptions", MaxSubscriptions)
 	case s.Version >= rules.Version7 && t.hasItsShare(request.GetCaller()):
@@ -135,7 +136,8 @@ func ValidateSubscription(given *quarryv1.Subscription, newest region.Timestamp)
 	}
 }
 
-func noSubscription(name string) error {
+// NoSubscription is the refusal of a name that none has.
+func NoSubscription(name string) error {
 	return refusal.NotFound.Because("there is no subscription named %.256q: it may have been dropped, or have expired", name)
 }
 
@@ -143,7 +145,7 @@ func noSubscription(name string) error {
 func (t *Table) DropSubscription(_ rules.Step, request *quarryv1.DropSubscriptionRequest) (*quarryv1.DropSubscriptionResponse, error) {
 	name := request.GetName()
 	if _, found := t.subscriptions.Delete(name); !found {
-		return nil, noSubscription(name)
+		return nil, NoSubscription(name)
 	}
 	t.remove(name)
 	return &quarryv1.DropSubscriptionResponse{}, nil
@@ -171,6 +173,12 @@ func (t *Table) Subscriptions(after string, limit int, nowMillis int64) (page []
 		return !more
 	})
 	return page, more
+}
+
+// SubscriptionRange returns the keys of a named subscription, or nil if there is none.
+func (t *Table) SubscriptionRange(name string) *quarryv1.KeyRange {
+	s, _ := t.subscriptions.Get(name)
+	return s.GetRange()
 }
 
 func (t *Table) checkRoomForKeys(added *quarryv1.Subscription) error {

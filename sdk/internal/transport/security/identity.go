@@ -1,5 +1,6 @@
 // Package security decides who may do what. A caller's role comes from its certificate, and one
-// table (policy.go) lists the roles that may perform each operation.
+// table (policy.go) lists the roles that may perform each operation. Another (tenants.go) says what
+// becomes of each for a certificate that is limited to some keys.
 //
 // Every listener must pass its address to CheckListen. It then establishes each caller's Identity:
 // Verified with TLS, or Unchecked if it was configured without. A handler gets that from PeerOf and
@@ -71,6 +72,8 @@ type Identity struct {
 	Role Role
 	// Stores are the stores that a holder of the Store role speaks for.
 	Stores Stores
+	// Limits, unless nil, are the only keys that a Reader or Subscriber may know of.
+	Limits *Limits
 	// name is the certificate's common name.
 	name string
 	// certificate is set if a handshake verified it.
@@ -82,17 +85,34 @@ type Identity struct {
 // A certificate names its role in a URI, such as quarry://reader or quarry://store/7.
 const uriScheme = "quarry"
 
+// A limited one has a URI such as quarry://limited-reader?prefix=t%2Facme%2F. Releases that know no limits would pass
+// over the query, so it names a role that they do not know, and they let its holder do nothing.
+const limitedMark, prefixParameter = "limited-", "prefix"
+
+// MayBeLimited reports whether a certificate with the role can have Limits.
+func (r Role) MayBeLimited() bool { return r == Reader || r == Subscriber }
+
 // URI returns the name by which a certificate carries the identity.
 func (id Identity) URI() *url.URL {
 	uri := &url.URL{Scheme: uriScheme, Host: string(id.Role)}
 	if id.Role == Store {
 		uri.Path = "/" + id.Stores.String()
 	}
+	if id.Limits != nil {
+		query := url.Values{}
+		for _, prefix := range id.Limits.prefixes {
+			query.Add(prefixParameter, string(prefix))
+		}
+		uri.Host, uri.RawQuery = limitedMark+uri.Host, query.Encode()
+	}
 	return uri
 }
 
 // IdentityIn returns the identity that a certificate claims, without checking who signed it.
 func IdentityIn(certificate *x509.Certificate) Identity {
+	if slices.ContainsFunc(certificate.URIs, meansLimits) {
+		return limitedIdentityIn(certificate)
+	}
 	for _, uri := range certificate.URIs {
 		id := Identity{Role: Role(uri.Host), name: certificate.Subject.CommonName}
 		if uri.Scheme != uriScheme || !slices.Contains(Roles, id.Role) {
@@ -103,6 +123,29 @@ func IdentityIn(certificate *x509.Certificate) Identity {
 		}
 	}
 	return Identity{}
+}
+
+func meansLimits(uri *url.URL) bool {
+	return uri.Scheme == uriScheme && (strings.HasPrefix(uri.Host, limitedMark) || strings.Contains(uri.RawQuery, prefixParameter))
+}
+
+// limitedIdentityIn gives no role to a certificate that any release could read as having more than its limits.
+func limitedIdentityIn(certificate *x509.Certificate) Identity {
+	own := slices.DeleteFunc(slices.Clone(certificate.URIs), func(uri *url.URL) bool { return uri.Scheme != uriScheme })
+	role, marked := strings.CutPrefix(own[0].Host, limitedMark)
+	query, err := url.ParseQuery(own[0].RawQuery)
+	if len(own) > 1 || !marked || !Role(role).MayBeLimited() || err != nil || len(query) != 1 {
+		return Identity{}
+	}
+	var prefixes [][]byte
+	for _, prefix := range query[prefixParameter] {
+		prefixes = append(prefixes, []byte(prefix))
+	}
+	limits, _ := NewLimits(prefixes...)
+	if limits == nil {
+		return Identity{}
+	}
+	return Identity{Role: Role(role), Limits: limits, name: certificate.Subject.CommonName}
 }
 
 // HasRole reports whether there is anything that the holder may do.
@@ -142,6 +185,9 @@ func (id Identity) isStore(store uint64) bool {
 
 // String describes the identity for a refusal.
 func (id Identity) String() string {
+	if id.Limits != nil {
+		return fmt.Sprintf("a certificate with the role %s for %s", id.Role, id.Limits)
+	}
 	switch id.Role {
 	case "":
 		return "a certificate that names no role"

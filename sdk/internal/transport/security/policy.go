@@ -13,6 +13,8 @@ const (
 	OpRaft = "replicate"
 	// OpRead is any read of the map, its sizes or the cluster's state.
 	OpRead = "read"
+	// OpBrowse is using the dashboard or the JSON routes, whose calls are each checked as well.
+	OpBrowse = "browse"
 	// OpCapture is taking changes from a store.
 	OpCapture = "capture"
 	// OpSubscribe is taking changes from a feed server.
@@ -32,6 +34,7 @@ const (
 var policy = map[string][]Role{
 	OpRaft:      {Replica},
 	OpRead:      Roles,
+	OpBrowse:    Roles,
 	OpCapture:   {Feed},
 	OpGateway:   {Gateway},
 	OpSubscribe: {Subscriber, Feed},
@@ -95,15 +98,22 @@ var policy = map[string][]Role{
 
 // May says why the holder may not perform operation, if it may not.
 func (id Identity) May(operation string) error {
-	allowed, listed := policy[operation]
-	if !listed {
-		allowed = policy[operation[:strings.LastIndexByte(operation, '/')+1]]
-	}
+	allowed, _ := rowOf(policy, operation)
 	if id.unchecked || id.Role == Admin || slices.Contains(allowed, id.Role) {
+		if _, ruled := rowOf(tenantRules, operation); id.Limits != nil && !ruled {
+			return id.Limits.deny(operation + " is for the whole cluster")
+		}
 		return nil
 	}
 	if !slices.Contains(allowed, Admin) {
 		allowed = append(slices.Clone(allowed), Admin)
 	}
 	return refusal.Denied.Because("%s takes one of the roles %v, and this is %s", operation, allowed, id)
+}
+
+func rowOf[Row any](table map[string]Row, operation string) (row Row, listed bool) {
+	if row, listed = table[operation]; !listed {
+		row, listed = table[operation[:strings.LastIndexByte(operation, '/')+1]]
+	}
+	return row, listed
 }

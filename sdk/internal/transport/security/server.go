@@ -70,3 +70,13 @@ func Own(config *tls.Config) Identity {
 	}
 	return IdentityIn(config.Certificates[0].Leaf)
 }
+
+// OwnLimits returns the limits in a process's newest credentials. They are nil too if config has none that can be read.
+func OwnLimits(config *tls.Config) *Limits {
+	if newest := Newest(config); newest != nil {
+		return IdentityIn(newest.Pair.Leaf).Limits
+	} else if config == nil || len(config.Certificates) == 0 || config.Certificates[0].Leaf == nil {
+		return nil
+	}
+	return Own(config).Limits
+}

@@ -1,0 +1,22 @@
+package health
+
+import (
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/transport/security"
+	"quarry.example/quarry/server/internal/ops/survey"
+)
+
+// Within returns what the holder of a certificate with these limits may learn: how the servers are, and nothing of the stores or of others' keys.
+func (seen Observation) Within(limits *security.Limits) Observation {
+	if limits == nil {
+		return seen
+	}
+	own := Observation{Replicas: seen.Replicas, Missing: seen.Missing, Closure: seen.Closure, ClockOffset: seen.ClockOffset, FeedsErr: seen.FeedsErr, Limits: limits}
+	for _, feed := range seen.Feeds {
+		status, _ := security.Answer(limits, new(quarryv1.FeedStatusRequest), func(*quarryv1.FeedStatusRequest) (*quarryv1.FeedStatusResponse, error) {
+			return feed.Lag.GetStatus(), nil
+		})
+		own.Feeds = append(own.Feeds, survey.Feed{Address: feed.Address, AnsweredAt: feed.AnsweredAt, Err: feed.Err, Lag: &quarryv1.LagResponse{Status: status}})
+	}
+	return own
+}

@@ -1,0 +1,194 @@
+package tenants
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	pb "quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/feed/keymap"
+	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/test/harness"
+)
+
+// row is one request for acme's keys, and what must become of it on every transport.
+type row struct {
+	request proto.Message
+	// names says that the request names acme's keys, so that only a certificate for all of them gets an answer.
+	names bool
+	// own matches acme's answer. all matches that of a certificate without limits, which shows that there was something to hide.
+	own, all string
+}
+
+// wholeCluster are the operations that every limited certificate is refused.
+var wholeCluster = strings.Fields(`
+	RegisterStore Report AllocateIds StoreTotals GetRisk RelayScan
+	RegisterFeedServer RenewFeedLease DismissFeedServer DropSubscription SetRetention
+	SetStoreLabels ReportStore DrainStore CordonStore RemoveStore AddOrders CancelOrder ListOrders
+	SaveRule DropRule SavePlannerSettings GetPlacement RenewPlannerLease ListPlanners
+	BeginSurvey GetSurvey FinishSurvey AbandonSurvey AnswerSurvey GetPlan ClaimFirst
+	ResetRange NameStores RaiseFloors
+	Init AddMember MoveMember RemoveMember TransferLeader Vouch Backup ConfirmBackup
+`)
+
+// rows has every other operation, by its method's name.
+func (s *shared) rows() map[string][]row {
+	keys := wire.RangeToProto(acmeKeys)
+	byKey := func(key string) *pb.Query { return &pb.Query{By: &pb.Query_Key{Key: []byte(key)}} }
+	before := func(key string) *pb.Query { return &pb.Query{By: &pb.Query_BeforeKey{BeforeKey: []byte(key)}} }
+	byID := new(pb.LookupRequest)
+	for _, r := range s.regions {
+		byID.Queries = append(byID.Queries, &pb.Query{By: &pb.Query_Id{Id: r.ID}})
+	}
+	lookups := []row{
+		{request: &pb.LookupRequest{Queries: []*pb.Query{byKey(acme + "m/z"), byKey(acme)}}, names: true, own: "LATE.*t/acme0.*EARLY", all: "SECRET-3.*SECRET-2"},
+		{request: &pb.LookupRequest{Queries: []*pb.Query{before(acme + "m/z"), before(acme)}}, names: true, own: "EARLY", all: "SECRET-1"},
+		{request: byID, own: "EARLY.*LATE", all: "SECRET-1.*SECRET-4"},
+	}
+	return map[string][]row{
+		"Lookup": lookups, "LookupStream": lookups,
+		"Scan": {
+			{request: &pb.ScanRequest{Range: keys}, names: true, own: "EARLY.*LATE.*t/acme0", all: "SECRET-2.*SECRET-3"},
+			{request: &pb.ScanRequest{}, own: "EARLY.*LATE", all: "SECRET-1.*SECRET-4"},
+			{request: &pb.ScanRequest{Limit: 1}, own: "EARLY", all: "SECRET-1"},
+		},
+		"Watch": {
+			{request: &pb.WatchRequest{}, own: "EARLY.*LATE", all: "SECRET-1.*SECRET-4"},
+			{request: &pb.WatchRequest{After: 1}, own: "EARLY.*LATE", all: "SECRET-1.*SECRET-4"},
+		},
+		"Size":  {{request: &pb.SizeRequest{Range: keys}, names: true, own: `regions:\s*3\b`}, {request: &pb.SizeRequest{}, own: `regions:\s*3\b`, all: `regions:\s*7\b`}},
+		"Sizes": {{request: &pb.SizesRequest{Ranges: []*pb.KeyRange{{}, keys}}, names: true, own: `regions:\s*3\b.*regions:\s*3\b`, all: `regions:\s*7\b`}},
+		"Cut": {
+			{request: &pb.CutRequest{Range: keys, Parts: 9}, names: true, own: "EARLY.*LATE"},
+			{request: &pb.CutRequest{Parts: 9}, own: "EARLY.*LATE", all: "SECRET-1.*SECRET-4"},
+		},
+		"ListTenants": {
+			{request: &pb.ListTenantsRequest{Range: keys}, names: true, own: "t/acme0"},
+			{request: &pb.ListTenantsRequest{}, own: "t/acme0", all: "SECRET"},
+		},
+		"GetHeat": {
+			{request: &pb.GetHeatRequest{Range: keys, Parts: 9}, names: true, own: "EARLY.*LATE"},
+			{request: &pb.GetHeatRequest{Parts: 9}, own: "EARLY.*LATE", all: "SECRET-1.*SECRET-4"},
+		},
+		"GetLoad": {
+			{request: &pb.GetLoadRequest{Regions: 9, Within: []*pb.KeyRange{keys}}, names: true, own: "EARLY", all: "SECRET-2"},
+			{request: &pb.GetLoadRequest{Regions: 9, Warm: true}, own: "LATE", all: "SECRET-4"},
+		},
+		"Subscribe": {
+			{request: &pb.SubscribeRequest{Range: keys, Contents: true, After: uint64(s.written)}, names: true, own: "EARLY.*LATE"},
+			{request: &pb.SubscribeRequest{Contents: true, After: uint64(s.written)}, own: "EARLY.*LATE", all: "SECRET-1.*SECRET-4"},
+			{request: &pb.SubscribeRequest{Contents: true, After: uint64(s.written), ContentsFrom: []byte(acme + "F")}, names: true, own: "LATE", all: "SECRET-4"},
+		},
+		"SaveSubscription":  {{request: &pb.SaveSubscriptionRequest{Subscription: &pb.Subscription{Name: "EARLY", Range: keys}}, names: true, own: "t/acme0"}},
+		"ListSubscriptions": {{request: &pb.ListSubscriptionsRequest{}, own: "EARLY", all: "SECRET"}},
+		"ListFeedServers":   {{request: &pb.ListFeedServersRequest{}, own: "shards", all: "SECRET|EARLY|LATE"}},
+		"FeedStatus":        {{request: &pb.FeedStatusRequest{}, own: "address", all: "SECRET|EARLY|LATE"}},
+		"Lag": {
+			{request: &pb.LagRequest{Range: keys}, names: true, own: "address"},
+			{request: &pb.LagRequest{}, own: "address", all: "SECRET"},
+		},
+		"Status":             {{request: &pb.StatusRequest{}, own: "members"}},
+		"ListStores":         {{request: &pb.ListStoresRequest{}, own: "address"}},
+		"GetRetention":       {{request: &pb.GetRetentionRequest{}, own: "window_millis"}},
+		"AllocateTimestamps": {{request: &pb.AllocateTimestampsRequest{Count: 1}, own: "first"}},
+	}
+}
+
+// pages are what HTTP ports serve beside the JSON routes, and what acme's answer must match, or "" for a refusal.
+var pages = map[string]string{"/": "<title>Quarry", "/overview": `"ownKeys"`, "/metrics": "", "/debug/pprof/": "", "/debug/pprof/profile": "", "/debug/pprof/trace": ""}
+
+// column is a certificate, which must never be shown anything that hidden matches.
+type column struct {
+	name string
+	harness.Holder
+	hidden *regexp.Regexp
+	// covers says that it is for all of acme's keys, and shutOut that it may do nothing.
+	covers, shutOut bool
+}
+
+func (c column) check(r row, answer string, err error) error {
+	shown := fmt.Sprint(answer, err)
+	switch refused := c.shutOut || r.own == "" || r.names && !c.covers; {
+	case c.hidden.MatchString(shown):
+		return fmt.Errorf("it is shown %q in %s", c.hidden.FindString(shown), shown)
+	case refused && !errors.Is(err, refusal.Denied):
+		return fmt.Errorf("it must be denied, and gets %s", shown)
+	case !refused && err != nil:
+		return err
+	case !refused && c.covers && !matches(r.own, answer):
+		return fmt.Errorf("%q is missing from %s", r.own, answer)
+	default:
+		return nil
+	}
+}
+
+func matches(pattern, answer string) bool {
+	return regexp.MustCompile("(?s)" + pattern).MatchString(answer)
+}
+
+func TestEveryOperationOnEveryTransportKeepsToACertificatesKeys(t *testing.T) {
+	s := startShared(t, 1)
+	s.heat()
+	gateway, ctx := s.AddGateway(), t.Context()
+	for _, named := range []client.NamedSubscription{
+		{Name: "EARLY", Range: acmeKeys, Owner: "inside"}, {Name: "SECRET-all", Range: region.Range{Start: []byte(borders[0])}}, {Name: "SECRET-globex", Range: keymap.Prefix([]byte("t/globex/SECRET"))},
+	} {
+		require.NoError(t, harness.ErrorOf(s.Client.CreateSubscription(ctx, named)))
+	}
+	s.Typed("rule set tenants --prefix t/ --split-after /")
+	s.Typed("rule set quota --from t/globex/SECRET-3 --to t/zzz/SECRET-4 --max-bytes 1")
+	everything, err := s.Client.Subscribe(ctx, client.SubscribeOptions{Name: "SECRET-all", Peek: true})
+	require.NoError(t, err)
+	defer everything.Close()
+	columns := []column{
+		{name: "inside", Holder: s.Tenant("inside", acme), hidden: regexp.MustCompile("SECRET"), covers: true},
+		{name: "outside", Holder: s.Tenant("outside", "u/"), hidden: regexp.MustCompile("SECRET|EARLY|LATE|t/acme")},
+		{name: "across", Holder: s.Tenant("across", acme+"m/"), hidden: regexp.MustCompile("SECRET|EARLY|t/acme0")},
+	}
+	rows, methods := s.rows(), allMethods()
+	require.ElementsMatch(t, slices.Collect(maps.Keys(methods)), append(slices.Collect(maps.Keys(rows)), wholeCluster...), "each operation is in rows or in wholeCluster")
+	for _, name := range wholeCluster {
+		rows[name] = []row{{request: newMessage(methods[name].Input())}}
+	}
+	for _, way := range s.ways(methods, gateway) {
+		for i, r := range rows[way.method] {
+			t.Run(fmt.Sprint(way.method, " ", i, " over ", way.name), func(t *testing.T) {
+				// Loads and shards take a while to be known.
+				await(t, func() error {
+					if r.all == "" {
+						return nil
+					} else if answer, err := way.ask(t, s.TLS, r.request); err != nil || !matches(r.all, answer) {
+						return fmt.Errorf("an administrator gets no %q, but %s%w", r.all, answer, err)
+					}
+					return nil
+				})
+				for _, c := range columns {
+					answer, err := way.ask(t, c.TLS, r.request)
+					require.NoError(t, c.check(r, answer, err), c.name)
+				}
+			})
+		}
+	}
+	for path, own := range pages {
+		for _, c := range columns {
+			answer, err := fetch(t, c.TLS, s.Replicas[0].HTTPAddr, path, nil)
+			require.NoError(t, c.check(row{own: own}, withKeysDecoded(answer), err), "%s of %s", c.name, path)
+		}
+	}
+	await(t, func() error {
+		if overview, err := fetch(t, s.TLS, s.Replicas[0].HTTPAddr, "/overview", nil); !matches("SECRET|EARLY|LATE", withKeysDecoded(overview)) {
+			return fmt.Errorf("an administrator's overview has no shard: %s%w", overview, err)
+		}
+		return nil
+	})
+}
