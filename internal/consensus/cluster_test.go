@@ -23,6 +23,7 @@ const patience = 30 * time.Second
 
 // counter is an application whose state is the number of bytes ever logged.
 type counter struct {
+	appended     atomic.Uint64
 	mu           sync.Mutex
 	queue        []*write
 	index, total uint64
@@ -75,6 +76,8 @@ func (c *counter) Apply(index uint64, data []byte, waiter any) error {
 func (*counter) AllowedFor(uint64) bool { return true }
 
 func (c *counter) Version() int { return c.version }
+
+func (c *counter) Appended(index uint64, _ []byte) { c.appended.Store(index) }
 
 func (*counter) Expect(uint64, []byte) {}
 

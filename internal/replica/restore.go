@@ -116,6 +116,7 @@ func (o *offline) Apply(position uint64, entry []byte, _ any) error {
 	return err
 }
 
+func (o *offline) Appended(uint64, []byte)      {}
 func (o *offline) Expect(uint64, []byte)        {}
 func (o *offline) Lost(any, error)              {}
 func (o *offline) Snapshot() consensus.Snapshot { return o.state.Snapshot() }

@@ -181,6 +181,9 @@ func (c *Core) save(m *pb.Message, voted bool) {
 	if len(update.Entries) > 0 {
 		c.raft.log.append(update.Entries)
 	}
+	for _, e := range update.Entries {
+		c.config.Machine.Appended(e.GetIndex(), payload(e))
+	}
 	c.members.learnFromLog()
 	if voted || update.Reset != nil || len(update.Entries) > 0 {
 		c.writer.enqueue(update)

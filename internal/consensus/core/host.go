@@ -41,6 +41,8 @@ func (e refusedError) Unwrap() []error { return []error{ErrRefused, e.error} }
 // StateMachine is what the log is applied to. All its methods are called on
 // ApplyQueue.
 type StateMachine interface {
+	// Appended is called, on another goroutine, when an entry enters the log. It may never be committed. It must not block.
+	Appended(index uint64, data []byte)
 	// Expect is called, on another goroutine, when an entry is queued for Apply. It must not block.
 	Expect(index uint64, data []byte)
 	// Apply is called for every committed index, in order. data is nil for

@@ -126,7 +126,8 @@ func (a *application) Apply(index uint64, data []byte, waiter any) error {
 	return nil
 }
 
-func (*application) Expect(uint64, []byte) {}
+func (*application) Appended(uint64, []byte) {}
+func (*application) Expect(uint64, []byte)   {}
 
 func (a *application) Lost(waiter any, _ error) {
 	a.settle(waiter)

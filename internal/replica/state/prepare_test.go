@@ -78,8 +78,8 @@ func TestReadingAheadChangesNoOutcome(t *testing.T) {
 			require.NoError(t, eager.Restore(position, bufio.NewReader(bytes.NewReader(plain.snapshot()))))
 			continue
 		}
-		for j := range aheadEntries {
-			if eager.ahead.readers[j].position == position {
+		for _, r := range eager.ahead.begun {
+			if r.position == position {
 				readAhead++
 			}
 		}
@@ -124,4 +124,71 @@ func TestHeartbeatIsRefusedWhereverItStandsInItsFrame(t *testing.T) {
 		require.Equal(t, []region.Verdict{region.Invalid, region.SendInFull, region.Invalid},
 			[]region.Verdict{refused[0].Verdict, refused[1].Verdict, refused[2].Verdict}, name)
 	}
+}
+
+// A new leader replaces the log's last entries, which may have been read by then.
+func TestEntriesReadBeforeTheirCommitChangeNoOutcome(t *testing.T) {
+	eager, plain, world := newLog(t), newLog(t), regionmodel.NewWorld(1, 300)
+	next := func() (entry []byte) {
+		for len(entry) < aheadBytes {
+			entry = AppendCommand(entry, Reports, encodeMessage(world.Next()))
+		}
+		Stamp(entry, Newest, plain.now)
+		return entry
+	}
+	position := plain.position
+	eager.Expect(position, nil)
+	for _, count := range []int{1, 5, earlyEntries + 3, 2} {
+		entries := make([][]byte, count)
+		for i := range entries {
+			entries[i] = next()
+			eager.Appended(position+1+uint64(i), entries[i])
+		}
+		require.Len(t, eager.ahead.begun, min(count, earlyEntries))
+		for i := (count + 1) / 2; i < count; i++ {
+			if entries[i] = next(); i%3 == 0 {
+				entries[i] = nil
+			}
+			eager.Appended(position+1+uint64(i), entries[i])
+		}
+		for i, entry := range entries {
+			eager.Expect(position+1+uint64(i), entry)
+		}
+		for _, entry := range entries {
+			position++
+			want, err := plain.Apply(position, entry, true)
+			require.NoError(t, err)
+			got, err := eager.Apply(position, entry, true)
+			require.NoError(t, err)
+			require.Equal(t, fmt.Sprint(want), fmt.Sprint(got), "position %d", position)
+		}
+		// This takes up what was read for a position that a new leader has left empty.
+		position++
+		tick := entryOf(plain.now, nil)
+		eager.Expect(position, tick)
+		for _, l := range []*log{plain, eager} {
+			_, err := l.Apply(position, tick, true)
+			require.NoError(t, err)
+		}
+	}
+	require.Equal(t, plain.snapshot(), eager.snapshot())
+}
+
+func TestABacklogIsReadAheadOfTheEntriesThatArriveBehindIt(t *testing.T) {
+	l, long := newLog(t), make([]byte, aheadBytes)
+	l.Appended(100, long)
+	l.Expect(10, long)
+	l.Appended(11, long)
+	require.Empty(t, l.ahead.begun)
+	require.Len(t, l.ahead.expected, 1)
+}
+
+// Under load some entries are always between the log and their commit.
+func TestReadingEarlyResumesBeforeThePipelineIsEmpty(t *testing.T) {
+	l := newLog(t)
+	l.Expect(10, nil)
+	l.Appended(11, make([]byte, earlyBytes+1))
+	l.Appended(12, make([]byte, aheadBytes))
+	require.Len(t, l.ahead.begun, 1)
+	require.Error(t, l.ahead.begun[0].finish())
 }

@@ -187,6 +187,9 @@ func (p *proposals) release(b *batch) {
 	}
 }
 
+// Appended is the state's.
+func (p *proposals) Appended(index uint64, data []byte) { p.state.Appended(index, data) }
+
 // Expect is the state's.
 func (p *proposals) Expect(index uint64, data []byte) { p.state.Expect(index, data) }
 
