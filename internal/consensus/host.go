@@ -96,7 +96,8 @@ func (q *workQueue) finish() {
 	q.wake.Raise()
 }
 
-func (n *Node) runQueue(kind core.Queue, q *workQueue) {
+// run takes the jobs in order, until the queue is finished.
+func (q *workQueue) run(take func(job)) {
 	var jobs []job
 	for {
 		clear(jobs)
@@ -111,7 +112,7 @@ func (n *Node) runQueue(kind core.Queue, q *workQueue) {
 			<-q.wake
 		}
 		for _, j := range jobs {
-			n.runJob(kind, j)
+			take(j)
 		}
 	}
 }
@@ -127,9 +128,13 @@ func (n *Node) runJob(kind core.Queue, j job) {
 		n.syncs.record(began, time.Since(began))
 	}
 	defer func() { n.queues[kind].meter.Record(began.Sub(j.queued), time.Since(began)) }()
-	if err != nil {
+	switch {
+	case err != nil:
 		n.notify(func() { n.core.Stop(err) })
-	} else if j.done != nil {
+	case j.done == nil:
+	case kind == core.ApplyQueue:
+		n.applied.add(j)
+	default:
 		n.notify(j.done)
 	}
 }

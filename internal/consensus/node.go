@@ -52,6 +52,9 @@ type Node struct {
 	done   chan struct{}
 	tasks  sync.WaitGroup
 	queues [core.Queues]*workQueue
+	// applied has the jobs of ApplyQueue that the core has yet to hear of. Whoever tells it waits for mu, and
+	// may then have messages to send and reads to answer, none of which should hold up the next entry.
+	applied *workQueue
 
 	mu       sync.Mutex
 	core     *core.Core
@@ -107,6 +110,7 @@ func open(config Config, app Application, folder disk.Folder) (*Node, error) {
 	n.alive, n.end = context.WithCancel(context.Background())
 	n.reads.next.Store(n.newReadBatch())
 	n.versions.newest = map[uint64]int{}
+	n.applied = &workQueue{wake: wake.NewSignal()}
 	for i := range n.queues {
 		n.queues[i] = &workQueue{wake: wake.NewSignal()}
 	}
@@ -182,8 +186,10 @@ func (n *Node) Run(ctx context.Context) error {
 	defer close(n.done)
 	var queues [core.Queues]sync.WaitGroup
 	for i, q := range n.queues {
-		queues[i].Go(func() { n.runQueue(core.Queue(i), q) })
+		queues[i].Go(func() { q.run(func(j job) { n.runJob(core.Queue(i), j) }) })
 	}
+	var telling sync.WaitGroup
+	telling.Go(func() { n.applied.run(func(j job) { n.notify(j.done) }) })
 	n.spawn(n.watchCore)
 	n.spawn(n.runTicks)
 	n.spawn(n.runProposer)
@@ -203,6 +209,8 @@ func (n *Node) Run(ctx context.Context) error {
 		q.finish()
 		queues[i].Wait()
 	}
+	n.applied.finish()
+	telling.Wait()
 	if errors.Is(cause, ErrStopped) {
 		cause = n.core.Seal()
 	}
