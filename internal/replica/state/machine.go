@@ -119,6 +119,10 @@ func (m *Machine) runOnTables(s rules.Step) (forMap bool) {
 		m.feeds.Begin(s.Now)
 		m.mu.Unlock()
 	}
+	// Hear's atomic write would otherwise wait for each store's cache misses in turn.
+	for i := 0; i < len(m.commands) && m.registry != nil; i++ {
+		m.registry.Warm(m.commands[i].leader)
+	}
 	for i := range m.commands {
 		m.unwrapTry(s, &m.commands[i])
 		c := &m.commands[i]
