@@ -124,8 +124,11 @@ func (w *Writer) Hinted(reports []region.Report, hints []regiontree.Hint, verdic
 	w.tree.Hinted(reports, hints, verdicts)
 }
 
-// Warm is the tree's.
-func (w *Writer) Warm(hints []regiontree.Hint) { w.tree.Warm(hints) }
+// Warm is the tree's, for beats.
+func (w *Writer) Warm(hints []regiontree.Hint) {
+	w.tree.Warm(hints)
+	w.tree.WarmHistory(len(hints))
+}
 
 // WarmReports is the tree's.
 func (w *Writer) WarmReports(reports []region.Report, hints []regiontree.Hint) {

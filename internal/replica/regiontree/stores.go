@@ -36,6 +36,14 @@ func (s *stores) number(id uint64) storeNumber {
 	return storeNumber(*guess)
 }
 
+// find returns a store's number, or 0.
+func (s *stores) find(id uint64) storeNumber {
+	if guess := s.guesses[id%uint64(len(s.guesses))]; s.ids[guess] == id {
+		return storeNumber(guess)
+	}
+	return s.numbers[id]
+}
+
 // book returns a store's, which is valid until another store is added.
 func (s *stores) book(id uint64) *book {
 	number := s.number(id)

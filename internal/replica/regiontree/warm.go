@@ -40,3 +40,6 @@ func (t *Tree) WarmReports(reports []region.Report, hints []Hint) {
 	}
 	t.warming = [...][]uint32{leaves, homes, beside}
 }
+
+// WarmHistory fetches the room for the former states of so many records, some way ahead.
+func (t *Tree) WarmHistory(count int) { t.records.WarmHistory(count) }

@@ -36,3 +36,16 @@ next:
 	DECQ BX
 	JNZ  item
 	RET
+
+// func prefetchToWrite(from unsafe.Pointer, size uintptr)
+TEXT ·prefetchToWrite(SB), NOSPLIT, $0-16
+	MOVQ from+0(FP), AX
+	MOVQ size+8(FP), BX
+	ADDQ AX, BX
+
+line:
+	BYTE $0x0f; BYTE $0x0d; BYTE $0x08 // PREFETCHW (AX)
+	ADDQ $64, AX
+	CMPQ AX, BX
+	JB   line
+	RET

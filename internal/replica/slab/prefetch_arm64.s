@@ -36,3 +36,16 @@ next:
 	SUB  $1, R1
 	CBNZ R1, item
 	RET
+
+// func prefetchToWrite(from unsafe.Pointer, size uintptr)
+TEXT ·prefetchToWrite(SB), NOSPLIT, $0-16
+	MOVD from+0(FP), R0
+	MOVD size+8(FP), R1
+	ADD  R0, R1
+
+line:
+	PRFM (R0), PSTL1KEEP
+	ADD  $64, R0
+	CMP  R1, R0
+	BLO  line
+	RET

@@ -13,3 +13,8 @@ func prefetch(from unsafe.Pointer, size uintptr)
 //
 //go:noescape
 func prefetchAll(pointers unsafe.Pointer, count int, last uintptr)
+
+// prefetchToWrite is prefetch that also takes the lines from other cores. size is above 0.
+//
+//go:noescape
+func prefetchToWrite(from unsafe.Pointer, size uintptr)

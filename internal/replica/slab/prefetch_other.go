@@ -7,3 +7,5 @@ import "unsafe"
 func prefetch(unsafe.Pointer, uintptr) {}
 
 func prefetchAll(unsafe.Pointer, int, uintptr) {}
+
+func prefetchToWrite(unsafe.Pointer, uintptr) {}

@@ -176,3 +176,37 @@ func (f *Frozen[T]) Changed(until *Frozen[T]) iter.Seq2[uint32, *T] {
 		}
 	}
 }
+
+// WarmHistory takes the room for so many former states from the caches of those who last read it, some way ahead of its use.
+func (v *Versioned[T]) WarmHistory(count int) {
+	const ahead = 32
+	if v.next%historyChunk == 0 {
+		return
+	}
+	rest := v.history.chunks[len(v.history.chunks)-1][min(v.next%historyChunk+ahead, historyChunk):]
+	if rest = rest[:min(count, len(rest))]; len(rest) > 0 {
+		prefetchToWrite(unsafe.Pointer(&rest[0]), uintptr(len(rest))*unsafe.Sizeof(rest[0]))
+	}
+}
+
+// EditAll is Edit for several items.
+func (v *Versioned[T]) EditAll(numbers []uint32) {
+	next, frozen := v.next, v.frozen
+	var room []former[T]
+	for _, number := range numbers {
+		s := v.items.At(number)
+		if s.stamp >= frozen {
+			continue
+		}
+		if len(room) == 0 {
+			if next%historyChunk == 0 {
+				v.addChunk()
+			}
+			room = v.history.chunks[len(v.history.chunks)-1][next%historyChunk:]
+		}
+		room[0].stamped, room[0].number = *s, number
+		storeStamp(&s.stamp, next)
+		room, next = room[1:], next+1
+	}
+	v.next = next
+}

@@ -2,13 +2,14 @@ package state
 
 import (
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/replica/regiontree"
 	"quarry.example/quarry/server/internal/replica/state/rules"
 )
 
 // This file is the short path for a command of wire.Beats. Its outcome is that of reports.go.
 
 // beatGroup is how many records are fetched together. Three groups fit in the first cache.
-const beatGroup = 32
+const beatGroup = regiontree.PlainGroup
 
 // unsavedBeat waits to be explained, once its whole command has been applied.
 type unsavedBeat struct {
