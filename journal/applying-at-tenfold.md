@@ -1,6 +1,6 @@
 # Applying at `tenfold`: under half full
 
-This continues [frozen-states.md](frozen-states.md). **None of it is in the product yet.** The changes are the patches `experiments/tenfold/apply-*.patch`, which came too late for an independent test.
+This continues [frozen-states.md](frozen-states.md). Changes 1 to 4 are in the product. The patches that it names are in `experiments/tenfold`.
 
 ## The problem
 
@@ -57,6 +57,21 @@ Separate builds also took turns, for 50 s each. One had patches 1 and 2 **and tw
 |---|---|---|---|
 | 1d03a952 | 91%, 85%, 80% | Collapsed, 90, 55 | 314, 181, 7.7 |
 | Patched | 52%, 49%, 49% | 215, 23, 15.6 | 184, 14, 1.9 |
+
+Changes 1 to 4 and nothing else then took turns with da93f8e2, for 20 s each and while being profiled. All runs were void. The earlier build had more stolen in two pairs of three.
+
+| Seed | Applying busy | Worst window, ms | Slow seconds, of 20 | Replicas' cores | Stolen |
+|---|---|---|---|---|---|
+| 9101 | 80%, then 46% | 138, then 25 | 15, then 7 | 10.4, then 11.2 | 36, then 4.9 |
+| 9102 | 75%, then 41% | 35, then 13.5 | 15, then 1 | 9.8, then 10.4 | 33, then 1.2 |
+| 9103 | 71%, then 41% | 59, then 11.5 | 5, then 1 | 10.6, then 10.2 | 1.3, then 4.5 |
+
+`bench/stages/cores` gave the cores of the first patched run, in hundredths:
+
+| | Snapshot | Size index | Applying | Reading entries | Answering | Reading loops | Reads | The rest | All |
+|---|---|---|---|---|---|---|---|---|---|
+| Leader | 74 | 54 | 40 | 27 | 113 | 65 | | 65 | 438 |
+| A follower | 85 | 56 | 40 | 27 | | 18 | 51 | 40 | 317 |
 
 ## Wrong guesses
 
