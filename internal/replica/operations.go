@@ -78,6 +78,7 @@ func (s *Server) listOperations() []operation {
 		{method: pb.StoreService_RemoveStore_FullMethodName, maxBytes: command, call: call(stores.RemoveStore)},
 		{method: pb.StoreService_AddOrders_FullMethodName, maxBytes: command, call: call(stores.AddOrders)},
 		{method: pb.StoreService_CancelOrder_FullMethodName, maxBytes: command, call: call(stores.CancelOrder)},
+		{method: pb.StoreService_ReserveRoom_FullMethodName, maxBytes: readBytes, writes: true, call: call(stores.ReserveRoom)},
 		{method: pb.StoreService_ListOrders_FullMethodName, maxBytes: readBytes, read: reading.List(stores.ListOrders)},
 		{method: pb.StoreService_CordonStore_FullMethodName, maxBytes: readBytes, call: call(stores.CordonStore)},
 		{method: pb.StoreService_SaveRule_FullMethodName, maxBytes: readBytes, call: call(stores.SaveRule)},

@@ -89,6 +89,10 @@ func (s storeService) CancelOrder(ctx context.Context, request *quarryv1.CancelO
 	return writing.WriteMessage(ctx, s.writes, state.CancelOrder, request, new(quarryv1.CancelOrderResponse))
 }
 
+func (s storeService) ReserveRoom(ctx context.Context, request *quarryv1.ReserveRoomRequest) (*quarryv1.ReserveRoomResponse, error) {
+	return writing.WriteMessage(ctx, s.writes, state.ReserveRoom, request, new(quarryv1.ReserveRoomResponse))
+}
+
 func (s storeService) ListOrders(request *quarryv1.ListOrdersRequest) *quarryv1.ListOrdersResponse {
 	list := s.state.Orders
 	if request.GetEnded() {

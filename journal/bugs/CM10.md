@@ -12,6 +12,6 @@
 
 **Tests.** `TestAStoreDeclinesAPlannedCopyWhoseHistoryDoesNotFit`, `TestAfterACopyIsDeclinedThePlannerTriesAnotherStore`.
 
-**Not covered.** Copies to one store at the same time are each checked alone, and `drain` still accepts by the map's sizes. Both have cases in test/known/placement. Sharing the room among the pending orders would not do: the first may have been checked before the second was given.
+**Later.** Copies to one store at the same time were each checked alone, until [room was reserved](../unattended-planner.md#room-for-a-copy). `drain` still accepts by the map's sizes ([XA2](XA2.md)).
 
 **Rejected.** Reporting sizes with history. Size queries promise the live bytes, and a region of one key would be split for ever.

@@ -228,6 +228,19 @@ func obeying(ctx context.Context, s *store, _ *client.Client) error {
 	return nil
 }
 
+// measuring has store 1 give its capacity.
+func measuring(ctx context.Context, s *store, _ *client.Client) error {
+	running, stop := context.WithCancel(ctx)
+	defer stop()
+	_ = s.RunStore(running, client.StoreConfig{ID: 1, OnDraining: func(bool) { stop() }, Capacity: func() (uint64, uint64, error) { return 10, 10, nil }})
+	return nil
+}
+
+func reserving(ctx context.Context, _ *store, c *client.Client) error {
+	order := client.Order{ID: 1, Store: 1, Purpose: "drain", Steps: []client.Step{{Kind: client.AddPeer, Store: 1}}}
+	return c.CheckRoom(ctx, &order, func(func(region.Change) error) error { return nil })
+}
+
 func ordering(ctx context.Context, _ *store, c *client.Client) error {
 	split := client.Step{Kind: client.Split, Keys: [][]byte{[]byte("m")}}
 	_, err := c.AddOrder(ctx, client.Order{Region: piece(1, "a", "z", 1, 10).Region, Steps: []client.Step{split}})
@@ -296,6 +309,7 @@ var writes = map[string]struct {
 	"set a rate":   {method: quarryv1.StoreService_SavePlannerSettings_FullMethodName, write: pacing},
 	"order":        {method: quarryv1.StoreService_AddOrders_FullMethodName, before: []action{reporting, obeying}, write: ordering, after: []action{cancelling}},
 	"cancel":       {method: quarryv1.StoreService_CancelOrder_FullMethodName, before: []action{reporting, obeying, ordering}, write: cancelling},
+	"reserve":      {method: quarryv1.StoreService_ReserveRoom_FullMethodName, before: []action{reporting, measuring}, write: reserving, refused: client.ErrNotFound},
 	"reset":        {method: quarryv1.RepairService_ResetRange_FullMethodName, before: []action{reporting}, write: resetting, after: []action{reporting}},
 	"name stores":  {method: quarryv1.RepairService_NameStores_FullMethodName, write: naming, refused: client.ErrInvalid},
 	"raise floors": {method: quarryv1.RepairService_RaiseFloors_FullMethodName, write: raising},

@@ -34,7 +34,7 @@ type row struct {
 var wholeCluster = strings.Fields(`
 	RegisterStore Report AllocateIds StoreTotals GetRisk RelayScan
 	RegisterFeedServer RenewFeedLease DismissFeedServer DropSubscription SetRetention
-	SetStoreLabels ReportStore DrainStore CordonStore RemoveStore AddOrders CancelOrder ListOrders
+	SetStoreLabels ReportStore DrainStore CordonStore RemoveStore AddOrders CancelOrder ReserveRoom ListOrders
 	SaveRule DropRule SavePlannerSettings GetPlacement RenewPlannerLease ListPlanners
 	BeginSurvey GetSurvey FinishSurvey AbandonSurvey AnswerSurvey GetPlan ClaimFirst
 	ResetRange NameStores RaiseFloors

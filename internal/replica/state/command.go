@@ -58,6 +58,7 @@ const (
 	DropRule            Kind = 222
 	SavePlannerSettings Kind = 223
 	RenewPlannerLease   Kind = 224
+	ReserveRoom         Kind = 225
 )
 
 // handler runs a command, and appends its reply to Machine.replies.
@@ -104,6 +105,7 @@ var commandTable = map[Kind]struct {
 
 	AddOrders:   {run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.orders.Add) }},
 	CancelOrder: {run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.orders.Cancel) }},
+	ReserveRoom: {since: Version8, run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.orders.Reserve) }},
 
 	CordonStore:         {since: Version6, run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.registry.Cordon) }},
 	SaveRule:            {since: Version6, run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.saveRule) }},

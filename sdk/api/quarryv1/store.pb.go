@@ -1116,6 +1116,8 @@ type Order struct {
 	Detail string `protobuf:"bytes,12,opt,name=detail,proto3" json:"detail,omitempty"`
 	// Rises with each order that ends.
 	EndNumber uint64 `protobuf:"varint,13,opt,name=end_number,json=endNumber,proto3" json:"end_number,omitempty"`
+	// The room that it holds, for one store each.
+	Reservations []*Reservation `protobuf:"bytes,14,rep,name=reservations,proto3" json:"reservations,omitempty"`
 	// Only at cluster version 5: the gap or unconfirmed region that a recreation replaces.
 	Replaces      *Region `protobuf:"bytes,65,opt,name=replaces,proto3" json:"replaces,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1250,11 +1252,168 @@ func (x *Order) GetEndNumber() uint64 {
 	return 0
 }
 
+func (x *Order) GetReservations() []*Reservation {
+	if x != nil {
+		return x.Reservations
+	}
+	return nil
+}
+
 func (x *Order) GetReplaces() *Region {
 	if x != nil {
 		return x.Replaces
 	}
 	return nil
+}
+
+type Reservation struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Taker         uint64                 `protobuf:"varint,1,opt,name=taker,proto3" json:"taker,omitempty"`
+	Bytes         uint64                 `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reservation) Reset() {
+	*x = Reservation{}
+	mi := &file_quarry_v1_store_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reservation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reservation) ProtoMessage() {}
+
+func (x *Reservation) ProtoReflect() protoreflect.Message {
+	mi := &file_quarry_v1_store_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reservation.ProtoReflect.Descriptor instead.
+func (*Reservation) Descriptor() ([]byte, []int) {
+	return file_quarry_v1_store_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Reservation) GetTaker() uint64 {
+	if x != nil {
+		return x.Taker
+	}
+	return 0
+}
+
+func (x *Reservation) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+type ReserveRoomRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The store that is to carry out the order's present step.
+	Store uint64 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
+	Order uint64 `protobuf:"varint,2,opt,name=order,proto3" json:"order,omitempty"`
+	// All that it would send to the store of that step, with the history. It replaces what the order held there.
+	Bytes         uint64 `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReserveRoomRequest) Reset() {
+	*x = ReserveRoomRequest{}
+	mi := &file_quarry_v1_store_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReserveRoomRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReserveRoomRequest) ProtoMessage() {}
+
+func (x *ReserveRoomRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_quarry_v1_store_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReserveRoomRequest.ProtoReflect.Descriptor instead.
+func (*ReserveRoomRequest) Descriptor() ([]byte, []int) {
+	return file_quarry_v1_store_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *ReserveRoomRequest) GetStore() uint64 {
+	if x != nil {
+		return x.Store
+	}
+	return 0
+}
+
+func (x *ReserveRoomRequest) GetOrder() uint64 {
+	if x != nil {
+		return x.Order
+	}
+	return 0
+}
+
+func (x *ReserveRoomRequest) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+type ReserveRoomResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReserveRoomResponse) Reset() {
+	*x = ReserveRoomResponse{}
+	mi := &file_quarry_v1_store_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReserveRoomResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReserveRoomResponse) ProtoMessage() {}
+
+func (x *ReserveRoomResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_quarry_v1_store_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReserveRoomResponse.ProtoReflect.Descriptor instead.
+func (*ReserveRoomResponse) Descriptor() ([]byte, []int) {
+	return file_quarry_v1_store_proto_rawDescGZIP(), []int{17}
 }
 
 // What a planner's plan was made under.
@@ -1270,7 +1429,7 @@ type PlanBasis struct {
 
 func (x *PlanBasis) Reset() {
 	*x = PlanBasis{}
-	mi := &file_quarry_v1_store_proto_msgTypes[15]
+	mi := &file_quarry_v1_store_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1282,7 +1441,7 @@ func (x *PlanBasis) String() string {
 func (*PlanBasis) ProtoMessage() {}
 
 func (x *PlanBasis) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_store_proto_msgTypes[15]
+	mi := &file_quarry_v1_store_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1295,7 +1454,7 @@ func (x *PlanBasis) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanBasis.ProtoReflect.Descriptor instead.
 func (*PlanBasis) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_store_proto_rawDescGZIP(), []int{15}
+	return file_quarry_v1_store_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PlanBasis) GetLease() uint64 {
@@ -1324,7 +1483,7 @@ type AddOrdersRequest struct {
 
 func (x *AddOrdersRequest) Reset() {
 	*x = AddOrdersRequest{}
-	mi := &file_quarry_v1_store_proto_msgTypes[16]
+	mi := &file_quarry_v1_store_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1336,7 +1495,7 @@ func (x *AddOrdersRequest) String() string {
 func (*AddOrdersRequest) ProtoMessage() {}
 
 func (x *AddOrdersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_store_proto_msgTypes[16]
+	mi := &file_quarry_v1_store_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1349,7 +1508,7 @@ func (x *AddOrdersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddOrdersRequest.ProtoReflect.Descriptor instead.
 func (*AddOrdersRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_store_proto_rawDescGZIP(), []int{16}
+	return file_quarry_v1_store_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AddOrdersRequest) GetOrders() []*Order {
@@ -1378,7 +1537,7 @@ type AddedOrder struct {
 
 func (x *AddedOrder) Reset() {
 	*x = AddedOrder{}
-	mi := &file_quarry_v1_store_proto_msgTypes[17]
+	mi := &file_quarry_v1_store_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1390,7 +1549,7 @@ func (x *AddedOrder) String() string {
 func (*AddedOrder) ProtoMessage() {}
 
 func (x *AddedOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_store_proto_msgTypes[17]
+	mi := &file_quarry_v1_store_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1403,7 +1562,7 @@ func (x *AddedOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddedOrder.ProtoReflect.Descriptor instead.
 func (*AddedOrder) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_store_proto_rawDescGZIP(), []int{17}
+	return file_quarry_v1_store_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AddedOrder) GetId() uint64 {
@@ -1436,7 +1595,7 @@ type AddOrdersResponse struct {
 
 func (x *AddOrdersResponse) Reset() {
 	*x = AddOrdersResponse{}
-	mi := &file_quarry_v1_store_proto_msgTypes[18]
+	mi := &file_quarry_v1_store_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1448,7 +1607,7 @@ func (x *AddOrdersResponse) String() string {
 func (*AddOrdersResponse) ProtoMessage() {}
 
 func (x *AddOrdersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_store_proto_msgTypes[18]
+	mi := &file_quarry_v1_store_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1461,7 +1620,7 @@ func (x *AddOrdersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddOrdersResponse.ProtoReflect.Descriptor instead.
 func (*AddOrdersResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_store_proto_rawDescGZIP(), []int{18}
+	return file_quarry_v1_store_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AddOrdersResponse) GetAdded() []*AddedOrder {
@@ -1481,7 +1640,7 @@ type CancelOrderRequest struct {
 
 func (x *CancelOrderRequest) Reset() {
 	*x = CancelOrderRequest{}
-	mi := &file_quarry_v1_store_proto_msgTypes[19]
+	mi := &file_quarry_v1_store_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1493,7 +1652,7 @@ func (x *CancelOrderRequest) String() string {
 func (*CancelOrderRequest) ProtoMessage() {}
 
 func (x *CancelOrderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_store_proto_msgTypes[19]
+	mi := &file_quarry_v1_store_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1506,7 +1665,7 @@ func (x *CancelOrderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelOrderRequest.ProtoReflect.Descriptor instead.
 func (*CancelOrderRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_store_proto_rawDescGZIP(), []int{19}
+	return file_quarry_v1_store_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CancelOrderRequest) GetId() uint64 {
@@ -1531,7 +1690,7 @@ type CancelOrderResponse struct {
 
 func (x *CancelOrderResponse) Reset() {
 	*x = CancelOrderResponse{}
-	mi := &file_quarry_v1_store_proto_msgTypes[20]
+	mi := &file_quarry_v1_store_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1543,7 +1702,7 @@ func (x *CancelOrderResponse) String() string {
 func (*CancelOrderResponse) ProtoMessage() {}
 
 func (x *CancelOrderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_store_proto_msgTypes[20]
+	mi := &file_quarry_v1_store_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1556,7 +1715,7 @@ func (x *CancelOrderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelOrderResponse.ProtoReflect.Descriptor instead.
 func (*CancelOrderResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_store_proto_rawDescGZIP(), []int{20}
+	return file_quarry_v1_store_proto_rawDescGZIP(), []int{23}
 }
 
 type ListOrdersRequest struct {
@@ -1570,7 +1729,7 @@ type ListOrdersRequest struct {
 
 func (x *ListOrdersRequest) Reset() {
 	*x = ListOrdersRequest{}
-	mi := &file_quarry_v1_store_proto_msgTypes[21]
+	mi := &file_quarry_v1_store_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1582,7 +1741,7 @@ func (x *ListOrdersRequest) String() string {
 func (*ListOrdersRequest) ProtoMessage() {}
 
 func (x *ListOrdersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_store_proto_msgTypes[21]
+	mi := &file_quarry_v1_store_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1595,7 +1754,7 @@ func (x *ListOrdersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOrdersRequest.ProtoReflect.Descriptor instead.
 func (*ListOrdersRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_store_proto_rawDescGZIP(), []int{21}
+	return file_quarry_v1_store_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListOrdersRequest) GetAfter() uint64 {
@@ -1622,7 +1781,7 @@ type ListOrdersResponse struct {
 
 func (x *ListOrdersResponse) Reset() {
 	*x = ListOrdersResponse{}
-	mi := &file_quarry_v1_store_proto_msgTypes[22]
+	mi := &file_quarry_v1_store_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1634,7 +1793,7 @@ func (x *ListOrdersResponse) String() string {
 func (*ListOrdersResponse) ProtoMessage() {}
 
 func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_store_proto_msgTypes[22]
+	mi := &file_quarry_v1_store_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1647,7 +1806,7 @@ func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOrdersResponse.ProtoReflect.Descriptor instead.
 func (*ListOrdersResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_store_proto_rawDescGZIP(), []int{22}
+	return file_quarry_v1_store_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListOrdersResponse) GetOrders() []*Order {
@@ -1755,7 +1914,7 @@ const file_quarry_v1_store_proto_rawDesc = "" +
 	"\x0eKIND_SWAP_PEER\x10\a\"?\n" +
 	"\aTenants\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x1c\n" +
-	"\tseparator\x18\x02 \x01(\fR\tseparator\"\xe6\x04\n" +
+	"\tseparator\x18\x02 \x01(\fR\tseparator\"\xa2\x05\n" +
 	"\x05Order\x12)\n" +
 	"\x06region\x18\x01 \x01(\v2\x11.quarry.v1.RegionR\x06region\x12'\n" +
 	"\x05other\x18\x02 \x01(\v2\x11.quarry.v1.RegionR\x05other\x12*\n" +
@@ -1772,14 +1931,23 @@ const file_quarry_v1_store_proto_rawDesc = "" +
 	"\aoutcome\x18\v \x01(\x0e2\x18.quarry.v1.Order.OutcomeR\aoutcome\x12\x16\n" +
 	"\x06detail\x18\f \x01(\tR\x06detail\x12\x1d\n" +
 	"\n" +
-	"end_number\x18\r \x01(\x04R\tendNumber\x12-\n" +
+	"end_number\x18\r \x01(\x04R\tendNumber\x12:\n" +
+	"\freservations\x18\x0e \x03(\v2\x16.quarry.v1.ReservationR\freservations\x12-\n" +
 	"\breplaces\x18A \x01(\v2\x11.quarry.v1.RegionR\breplaces\"w\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fOUTCOME_DONE\x10\x01\x12\x14\n" +
 	"\x10OUTCOME_OUTDATED\x10\x02\x12\x14\n" +
 	"\x10OUTCOME_DECLINED\x10\x03\x12\x15\n" +
-	"\x11OUTCOME_CANCELLED\x10\x04\"=\n" +
+	"\x11OUTCOME_CANCELLED\x10\x04\"9\n" +
+	"\vReservation\x12\x14\n" +
+	"\x05taker\x18\x01 \x01(\x04R\x05taker\x12\x14\n" +
+	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\"V\n" +
+	"\x12ReserveRoomRequest\x12\x14\n" +
+	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x14\n" +
+	"\x05order\x18\x02 \x01(\x04R\x05order\x12\x14\n" +
+	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\"\x15\n" +
+	"\x13ReserveRoomResponse\"=\n" +
 	"\tPlanBasis\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\"g\n" +
@@ -1802,7 +1970,7 @@ const file_quarry_v1_store_proto_rawDesc = "" +
 	"\x05ended\x18\x02 \x01(\bR\x05ended\"R\n" +
 	"\x12ListOrdersResponse\x12(\n" +
 	"\x06orders\x18\x01 \x03(\v2\x10.quarry.v1.OrderR\x06orders\x12\x12\n" +
-	"\x04more\x18\x02 \x01(\bR\x04more2\xed\b\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more2\xbb\t\n" +
 	"\fStoreService\x12U\n" +
 	"\x0eSetStoreLabels\x12 .quarry.v1.SetStoreLabelsRequest\x1a!.quarry.v1.SetStoreLabelsResponse\x12L\n" +
 	"\vReportStore\x12\x1d.quarry.v1.ReportStoreRequest\x1a\x1e.quarry.v1.ReportStoreResponse\x12I\n" +
@@ -1811,7 +1979,8 @@ const file_quarry_v1_store_proto_rawDesc = "" +
 	"\vCordonStore\x12\x1d.quarry.v1.CordonStoreRequest\x1a\x1e.quarry.v1.CordonStoreResponse\x12L\n" +
 	"\vRemoveStore\x12\x1d.quarry.v1.RemoveStoreRequest\x1a\x1e.quarry.v1.RemoveStoreResponse\x12F\n" +
 	"\tAddOrders\x12\x1b.quarry.v1.AddOrdersRequest\x1a\x1c.quarry.v1.AddOrdersResponse\x12L\n" +
-	"\vCancelOrder\x12\x1d.quarry.v1.CancelOrderRequest\x1a\x1e.quarry.v1.CancelOrderResponse\x12I\n" +
+	"\vCancelOrder\x12\x1d.quarry.v1.CancelOrderRequest\x1a\x1e.quarry.v1.CancelOrderResponse\x12L\n" +
+	"\vReserveRoom\x12\x1d.quarry.v1.ReserveRoomRequest\x1a\x1e.quarry.v1.ReserveRoomResponse\x12I\n" +
 	"\n" +
 	"ListOrders\x12\x1c.quarry.v1.ListOrdersRequest\x1a\x1d.quarry.v1.ListOrdersResponse\x12C\n" +
 	"\bSaveRule\x12\x1a.quarry.v1.SaveRuleRequest\x1a\x1b.quarry.v1.SaveRuleResponse\x12C\n" +
@@ -1834,7 +2003,7 @@ func file_quarry_v1_store_proto_rawDescGZIP() []byte {
 }
 
 var file_quarry_v1_store_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_quarry_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_quarry_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_quarry_v1_store_proto_goTypes = []any{
 	(OrderStep_Kind)(0),                 // 0: quarry.v1.OrderStep.Kind
 	(Order_Outcome)(0),                  // 1: quarry.v1.Order.Outcome
@@ -1853,92 +2022,98 @@ var file_quarry_v1_store_proto_goTypes = []any{
 	(*OrderStep)(nil),                   // 14: quarry.v1.OrderStep
 	(*Tenants)(nil),                     // 15: quarry.v1.Tenants
 	(*Order)(nil),                       // 16: quarry.v1.Order
-	(*PlanBasis)(nil),                   // 17: quarry.v1.PlanBasis
-	(*AddOrdersRequest)(nil),            // 18: quarry.v1.AddOrdersRequest
-	(*AddedOrder)(nil),                  // 19: quarry.v1.AddedOrder
-	(*AddOrdersResponse)(nil),           // 20: quarry.v1.AddOrdersResponse
-	(*CancelOrderRequest)(nil),          // 21: quarry.v1.CancelOrderRequest
-	(*CancelOrderResponse)(nil),         // 22: quarry.v1.CancelOrderResponse
-	(*ListOrdersRequest)(nil),           // 23: quarry.v1.ListOrdersRequest
-	(*ListOrdersResponse)(nil),          // 24: quarry.v1.ListOrdersResponse
-	nil,                                 // 25: quarry.v1.SetStoreLabelsRequest.LabelsEntry
-	nil,                                 // 26: quarry.v1.SetStoreLabelsRequest.ExpectedEntry
-	(*Respondent)(nil),                  // 27: quarry.v1.Respondent
-	(*Mark)(nil),                        // 28: quarry.v1.Mark
-	(*LoadReport)(nil),                  // 29: quarry.v1.LoadReport
-	(*Region)(nil),                      // 30: quarry.v1.Region
-	(*SurveyState)(nil),                 // 31: quarry.v1.SurveyState
-	(Refusal_Reason)(0),                 // 32: quarry.v1.Refusal.Reason
-	(*SaveRuleRequest)(nil),             // 33: quarry.v1.SaveRuleRequest
-	(*DropRuleRequest)(nil),             // 34: quarry.v1.DropRuleRequest
-	(*SavePlannerSettingsRequest)(nil),  // 35: quarry.v1.SavePlannerSettingsRequest
-	(*GetPlacementRequest)(nil),         // 36: quarry.v1.GetPlacementRequest
-	(*RenewPlannerLeaseRequest)(nil),    // 37: quarry.v1.RenewPlannerLeaseRequest
-	(*ListPlannersRequest)(nil),         // 38: quarry.v1.ListPlannersRequest
-	(*SaveRuleResponse)(nil),            // 39: quarry.v1.SaveRuleResponse
-	(*DropRuleResponse)(nil),            // 40: quarry.v1.DropRuleResponse
-	(*SavePlannerSettingsResponse)(nil), // 41: quarry.v1.SavePlannerSettingsResponse
-	(*GetPlacementResponse)(nil),        // 42: quarry.v1.GetPlacementResponse
-	(*RenewPlannerLeaseResponse)(nil),   // 43: quarry.v1.RenewPlannerLeaseResponse
-	(*ListPlannersResponse)(nil),        // 44: quarry.v1.ListPlannersResponse
+	(*Reservation)(nil),                 // 17: quarry.v1.Reservation
+	(*ReserveRoomRequest)(nil),          // 18: quarry.v1.ReserveRoomRequest
+	(*ReserveRoomResponse)(nil),         // 19: quarry.v1.ReserveRoomResponse
+	(*PlanBasis)(nil),                   // 20: quarry.v1.PlanBasis
+	(*AddOrdersRequest)(nil),            // 21: quarry.v1.AddOrdersRequest
+	(*AddedOrder)(nil),                  // 22: quarry.v1.AddedOrder
+	(*AddOrdersResponse)(nil),           // 23: quarry.v1.AddOrdersResponse
+	(*CancelOrderRequest)(nil),          // 24: quarry.v1.CancelOrderRequest
+	(*CancelOrderResponse)(nil),         // 25: quarry.v1.CancelOrderResponse
+	(*ListOrdersRequest)(nil),           // 26: quarry.v1.ListOrdersRequest
+	(*ListOrdersResponse)(nil),          // 27: quarry.v1.ListOrdersResponse
+	nil,                                 // 28: quarry.v1.SetStoreLabelsRequest.LabelsEntry
+	nil,                                 // 29: quarry.v1.SetStoreLabelsRequest.ExpectedEntry
+	(*Respondent)(nil),                  // 30: quarry.v1.Respondent
+	(*Mark)(nil),                        // 31: quarry.v1.Mark
+	(*LoadReport)(nil),                  // 32: quarry.v1.LoadReport
+	(*Region)(nil),                      // 33: quarry.v1.Region
+	(*SurveyState)(nil),                 // 34: quarry.v1.SurveyState
+	(Refusal_Reason)(0),                 // 35: quarry.v1.Refusal.Reason
+	(*SaveRuleRequest)(nil),             // 36: quarry.v1.SaveRuleRequest
+	(*DropRuleRequest)(nil),             // 37: quarry.v1.DropRuleRequest
+	(*SavePlannerSettingsRequest)(nil),  // 38: quarry.v1.SavePlannerSettingsRequest
+	(*GetPlacementRequest)(nil),         // 39: quarry.v1.GetPlacementRequest
+	(*RenewPlannerLeaseRequest)(nil),    // 40: quarry.v1.RenewPlannerLeaseRequest
+	(*ListPlannersRequest)(nil),         // 41: quarry.v1.ListPlannersRequest
+	(*SaveRuleResponse)(nil),            // 42: quarry.v1.SaveRuleResponse
+	(*DropRuleResponse)(nil),            // 43: quarry.v1.DropRuleResponse
+	(*SavePlannerSettingsResponse)(nil), // 44: quarry.v1.SavePlannerSettingsResponse
+	(*GetPlacementResponse)(nil),        // 45: quarry.v1.GetPlacementResponse
+	(*RenewPlannerLeaseResponse)(nil),   // 46: quarry.v1.RenewPlannerLeaseResponse
+	(*ListPlannersResponse)(nil),        // 47: quarry.v1.ListPlannersResponse
 }
 var file_quarry_v1_store_proto_depIdxs = []int32{
-	25, // 0: quarry.v1.SetStoreLabelsRequest.labels:type_name -> quarry.v1.SetStoreLabelsRequest.LabelsEntry
-	26, // 1: quarry.v1.SetStoreLabelsRequest.expected:type_name -> quarry.v1.SetStoreLabelsRequest.ExpectedEntry
+	28, // 0: quarry.v1.SetStoreLabelsRequest.labels:type_name -> quarry.v1.SetStoreLabelsRequest.LabelsEntry
+	29, // 1: quarry.v1.SetStoreLabelsRequest.expected:type_name -> quarry.v1.SetStoreLabelsRequest.ExpectedEntry
 	6,  // 2: quarry.v1.ReportStoreRequest.declined:type_name -> quarry.v1.Declined
 	5,  // 3: quarry.v1.ReportStoreRequest.answer:type_name -> quarry.v1.RollCallAnswer
-	27, // 4: quarry.v1.ReportStoreRequest.surveys:type_name -> quarry.v1.Respondent
-	28, // 5: quarry.v1.ReportStoreRequest.vacant_at:type_name -> quarry.v1.Mark
-	29, // 6: quarry.v1.ReportStoreRequest.load:type_name -> quarry.v1.LoadReport
-	30, // 7: quarry.v1.RollCallAnswer.kept:type_name -> quarry.v1.Region
+	30, // 4: quarry.v1.ReportStoreRequest.surveys:type_name -> quarry.v1.Respondent
+	31, // 5: quarry.v1.ReportStoreRequest.vacant_at:type_name -> quarry.v1.Mark
+	32, // 6: quarry.v1.ReportStoreRequest.load:type_name -> quarry.v1.LoadReport
+	33, // 7: quarry.v1.RollCallAnswer.kept:type_name -> quarry.v1.Region
 	16, // 8: quarry.v1.ReportStoreResponse.orders:type_name -> quarry.v1.Order
-	31, // 9: quarry.v1.ReportStoreResponse.surveys:type_name -> quarry.v1.SurveyState
+	34, // 9: quarry.v1.ReportStoreResponse.surveys:type_name -> quarry.v1.SurveyState
 	0,  // 10: quarry.v1.OrderStep.kind:type_name -> quarry.v1.OrderStep.Kind
 	15, // 11: quarry.v1.OrderStep.tenants:type_name -> quarry.v1.Tenants
-	30, // 12: quarry.v1.Order.region:type_name -> quarry.v1.Region
-	30, // 13: quarry.v1.Order.other:type_name -> quarry.v1.Region
+	33, // 12: quarry.v1.Order.region:type_name -> quarry.v1.Region
+	33, // 13: quarry.v1.Order.other:type_name -> quarry.v1.Region
 	14, // 14: quarry.v1.Order.steps:type_name -> quarry.v1.OrderStep
 	1,  // 15: quarry.v1.Order.outcome:type_name -> quarry.v1.Order.Outcome
-	30, // 16: quarry.v1.Order.replaces:type_name -> quarry.v1.Region
-	16, // 17: quarry.v1.AddOrdersRequest.orders:type_name -> quarry.v1.Order
-	17, // 18: quarry.v1.AddOrdersRequest.plan:type_name -> quarry.v1.PlanBasis
-	32, // 19: quarry.v1.AddedOrder.reason:type_name -> quarry.v1.Refusal.Reason
-	19, // 20: quarry.v1.AddOrdersResponse.added:type_name -> quarry.v1.AddedOrder
-	17, // 21: quarry.v1.CancelOrderRequest.plan:type_name -> quarry.v1.PlanBasis
-	16, // 22: quarry.v1.ListOrdersResponse.orders:type_name -> quarry.v1.Order
-	2,  // 23: quarry.v1.StoreService.SetStoreLabels:input_type -> quarry.v1.SetStoreLabelsRequest
-	4,  // 24: quarry.v1.StoreService.ReportStore:input_type -> quarry.v1.ReportStoreRequest
-	8,  // 25: quarry.v1.StoreService.DrainStore:input_type -> quarry.v1.DrainStoreRequest
-	10, // 26: quarry.v1.StoreService.CordonStore:input_type -> quarry.v1.CordonStoreRequest
-	12, // 27: quarry.v1.StoreService.RemoveStore:input_type -> quarry.v1.RemoveStoreRequest
-	18, // 28: quarry.v1.StoreService.AddOrders:input_type -> quarry.v1.AddOrdersRequest
-	21, // 29: quarry.v1.StoreService.CancelOrder:input_type -> quarry.v1.CancelOrderRequest
-	23, // 30: quarry.v1.StoreService.ListOrders:input_type -> quarry.v1.ListOrdersRequest
-	33, // 31: quarry.v1.StoreService.SaveRule:input_type -> quarry.v1.SaveRuleRequest
-	34, // 32: quarry.v1.StoreService.DropRule:input_type -> quarry.v1.DropRuleRequest
-	35, // 33: quarry.v1.StoreService.SavePlannerSettings:input_type -> quarry.v1.SavePlannerSettingsRequest
-	36, // 34: quarry.v1.StoreService.GetPlacement:input_type -> quarry.v1.GetPlacementRequest
-	37, // 35: quarry.v1.StoreService.RenewPlannerLease:input_type -> quarry.v1.RenewPlannerLeaseRequest
-	38, // 36: quarry.v1.StoreService.ListPlanners:input_type -> quarry.v1.ListPlannersRequest
-	3,  // 37: quarry.v1.StoreService.SetStoreLabels:output_type -> quarry.v1.SetStoreLabelsResponse
-	7,  // 38: quarry.v1.StoreService.ReportStore:output_type -> quarry.v1.ReportStoreResponse
-	9,  // 39: quarry.v1.StoreService.DrainStore:output_type -> quarry.v1.DrainStoreResponse
-	11, // 40: quarry.v1.StoreService.CordonStore:output_type -> quarry.v1.CordonStoreResponse
-	13, // 41: quarry.v1.StoreService.RemoveStore:output_type -> quarry.v1.RemoveStoreResponse
-	20, // 42: quarry.v1.StoreService.AddOrders:output_type -> quarry.v1.AddOrdersResponse
-	22, // 43: quarry.v1.StoreService.CancelOrder:output_type -> quarry.v1.CancelOrderResponse
-	24, // 44: quarry.v1.StoreService.ListOrders:output_type -> quarry.v1.ListOrdersResponse
-	39, // 45: quarry.v1.StoreService.SaveRule:output_type -> quarry.v1.SaveRuleResponse
-	40, // 46: quarry.v1.StoreService.DropRule:output_type -> quarry.v1.DropRuleResponse
-	41, // 47: quarry.v1.StoreService.SavePlannerSettings:output_type -> quarry.v1.SavePlannerSettingsResponse
-	42, // 48: quarry.v1.StoreService.GetPlacement:output_type -> quarry.v1.GetPlacementResponse
-	43, // 49: quarry.v1.StoreService.RenewPlannerLease:output_type -> quarry.v1.RenewPlannerLeaseResponse
-	44, // 50: quarry.v1.StoreService.ListPlanners:output_type -> quarry.v1.ListPlannersResponse
-	37, // [37:51] is the sub-list for method output_type
-	23, // [23:37] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	17, // 16: quarry.v1.Order.reservations:type_name -> quarry.v1.Reservation
+	33, // 17: quarry.v1.Order.replaces:type_name -> quarry.v1.Region
+	16, // 18: quarry.v1.AddOrdersRequest.orders:type_name -> quarry.v1.Order
+	20, // 19: quarry.v1.AddOrdersRequest.plan:type_name -> quarry.v1.PlanBasis
+	35, // 20: quarry.v1.AddedOrder.reason:type_name -> quarry.v1.Refusal.Reason
+	22, // 21: quarry.v1.AddOrdersResponse.added:type_name -> quarry.v1.AddedOrder
+	20, // 22: quarry.v1.CancelOrderRequest.plan:type_name -> quarry.v1.PlanBasis
+	16, // 23: quarry.v1.ListOrdersResponse.orders:type_name -> quarry.v1.Order
+	2,  // 24: quarry.v1.StoreService.SetStoreLabels:input_type -> quarry.v1.SetStoreLabelsRequest
+	4,  // 25: quarry.v1.StoreService.ReportStore:input_type -> quarry.v1.ReportStoreRequest
+	8,  // 26: quarry.v1.StoreService.DrainStore:input_type -> quarry.v1.DrainStoreRequest
+	10, // 27: quarry.v1.StoreService.CordonStore:input_type -> quarry.v1.CordonStoreRequest
+	12, // 28: quarry.v1.StoreService.RemoveStore:input_type -> quarry.v1.RemoveStoreRequest
+	21, // 29: quarry.v1.StoreService.AddOrders:input_type -> quarry.v1.AddOrdersRequest
+	24, // 30: quarry.v1.StoreService.CancelOrder:input_type -> quarry.v1.CancelOrderRequest
+	18, // 31: quarry.v1.StoreService.ReserveRoom:input_type -> quarry.v1.ReserveRoomRequest
+	26, // 32: quarry.v1.StoreService.ListOrders:input_type -> quarry.v1.ListOrdersRequest
+	36, // 33: quarry.v1.StoreService.SaveRule:input_type -> quarry.v1.SaveRuleRequest
+	37, // 34: quarry.v1.StoreService.DropRule:input_type -> quarry.v1.DropRuleRequest
+	38, // 35: quarry.v1.StoreService.SavePlannerSettings:input_type -> quarry.v1.SavePlannerSettingsRequest
+	39, // 36: quarry.v1.StoreService.GetPlacement:input_type -> quarry.v1.GetPlacementRequest
+	40, // 37: quarry.v1.StoreService.RenewPlannerLease:input_type -> quarry.v1.RenewPlannerLeaseRequest
+	41, // 38: quarry.v1.StoreService.ListPlanners:input_type -> quarry.v1.ListPlannersRequest
+	3,  // 39: quarry.v1.StoreService.SetStoreLabels:output_type -> quarry.v1.SetStoreLabelsResponse
+	7,  // 40: quarry.v1.StoreService.ReportStore:output_type -> quarry.v1.ReportStoreResponse
+	9,  // 41: quarry.v1.StoreService.DrainStore:output_type -> quarry.v1.DrainStoreResponse
+	11, // 42: quarry.v1.StoreService.CordonStore:output_type -> quarry.v1.CordonStoreResponse
+	13, // 43: quarry.v1.StoreService.RemoveStore:output_type -> quarry.v1.RemoveStoreResponse
+	23, // 44: quarry.v1.StoreService.AddOrders:output_type -> quarry.v1.AddOrdersResponse
+	25, // 45: quarry.v1.StoreService.CancelOrder:output_type -> quarry.v1.CancelOrderResponse
+	19, // 46: quarry.v1.StoreService.ReserveRoom:output_type -> quarry.v1.ReserveRoomResponse
+	27, // 47: quarry.v1.StoreService.ListOrders:output_type -> quarry.v1.ListOrdersResponse
+	42, // 48: quarry.v1.StoreService.SaveRule:output_type -> quarry.v1.SaveRuleResponse
+	43, // 49: quarry.v1.StoreService.DropRule:output_type -> quarry.v1.DropRuleResponse
+	44, // 50: quarry.v1.StoreService.SavePlannerSettings:output_type -> quarry.v1.SavePlannerSettingsResponse
+	45, // 51: quarry.v1.StoreService.GetPlacement:output_type -> quarry.v1.GetPlacementResponse
+	46, // 52: quarry.v1.StoreService.RenewPlannerLease:output_type -> quarry.v1.RenewPlannerLeaseResponse
+	47, // 53: quarry.v1.StoreService.ListPlanners:output_type -> quarry.v1.ListPlannersResponse
+	39, // [39:54] is the sub-list for method output_type
+	24, // [24:39] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_quarry_v1_store_proto_init() }
@@ -1956,7 +2131,7 @@ func file_quarry_v1_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quarry_v1_store_proto_rawDesc), len(file_quarry_v1_store_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   25,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -26,6 +26,7 @@ const (
 	StoreService_RemoveStore_FullMethodName         = "/quarry.v1.StoreService/RemoveStore"
 	StoreService_AddOrders_FullMethodName           = "/quarry.v1.StoreService/AddOrders"
 	StoreService_CancelOrder_FullMethodName         = "/quarry.v1.StoreService/CancelOrder"
+	StoreService_ReserveRoom_FullMethodName         = "/quarry.v1.StoreService/ReserveRoom"
 	StoreService_ListOrders_FullMethodName          = "/quarry.v1.StoreService/ListOrders"
 	StoreService_SaveRule_FullMethodName            = "/quarry.v1.StoreService/SaveRule"
 	StoreService_DropRule_FullMethodName            = "/quarry.v1.StoreService/DropRule"
@@ -55,6 +56,9 @@ type StoreServiceClient interface {
 	AddOrders(ctx context.Context, in *AddOrdersRequest, opts ...grpc.CallOption) (*AddOrdersResponse, error)
 	// Drops an order's later steps. A step that its store has been told of stays until that store declines it, or the region changes.
 	CancelOrder(ctx context.Context, in *CancelOrderRequest, opts ...grpc.CallOption) (*CancelOrderResponse, error)
+	// For a store that is about to copy a region. It is INVALID_ARGUMENT if that, with the copies that other orders have reserved room
+	// for, would fill the last tenth of the taker's disk. The room is held until the order has ended and the taker has measured its disk.
+	ReserveRoom(ctx context.Context, in *ReserveRoomRequest, opts ...grpc.CallOption) (*ReserveRoomResponse, error)
 	// Lists one page of the pending orders, or of the last 4,096 that ended.
 	ListOrders(ctx context.Context, in *ListOrdersRequest, opts ...grpc.CallOption) (*ListOrdersResponse, error)
 	// Adds a placement rule, or replaces the one of its name. A cluster has at most 4,096, of 1 MiB in all.
@@ -140,6 +144,16 @@ func (c *storeServiceClient) CancelOrder(ctx context.Context, in *CancelOrderReq
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(CancelOrderResponse)
 	err := c.cc.Invoke(ctx, StoreService_CancelOrder_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *storeServiceClient) ReserveRoom(ctx context.Context, in *ReserveRoomRequest, opts ...grpc.CallOption) (*ReserveRoomResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ReserveRoomResponse)
+	err := c.cc.Invoke(ctx, StoreService_ReserveRoom_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -236,6 +250,9 @@ type StoreServiceServer interface {
 	AddOrders(context.Context, *AddOrdersRequest) (*AddOrdersResponse, error)
 	// Drops an order's later steps. A step that its store has been told of stays until that store declines it, or the region changes.
 	CancelOrder(context.Context, *CancelOrderRequest) (*CancelOrderResponse, error)
+	// For a store that is about to copy a region. It is INVALID_ARGUMENT if that, with the copies that other orders have reserved room
+	// for, would fill the last tenth of the taker's disk. The room is held until the order has ended and the taker has measured its disk.
+	ReserveRoom(context.Context, *ReserveRoomRequest) (*ReserveRoomResponse, error)
 	// Lists one page of the pending orders, or of the last 4,096 that ended.
 	ListOrders(context.Context, *ListOrdersRequest) (*ListOrdersResponse, error)
 	// Adds a placement rule, or replaces the one of its name. A cluster has at most 4,096, of 1 MiB in all.
@@ -277,6 +294,9 @@ func (UnimplementedStoreServiceServer) AddOrders(context.Context, *AddOrdersRequ
 }
 func (UnimplementedStoreServiceServer) CancelOrder(context.Context, *CancelOrderRequest) (*CancelOrderResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method CancelOrder not implemented")
+}
+func (UnimplementedStoreServiceServer) ReserveRoom(context.Context, *ReserveRoomRequest) (*ReserveRoomResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReserveRoom not implemented")
 }
 func (UnimplementedStoreServiceServer) ListOrders(context.Context, *ListOrdersRequest) (*ListOrdersResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListOrders not implemented")
@@ -446,6 +466,24 @@ func _StoreService_CancelOrder_Handler(srv interface{}, ctx context.Context, dec
 	return interceptor(ctx, in, info, handler)
 }
 
+func _StoreService_ReserveRoom_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReserveRoomRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(StoreServiceServer).ReserveRoom(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: StoreService_ReserveRoom_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(StoreServiceServer).ReserveRoom(ctx, req.(*ReserveRoomRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _StoreService_ListOrders_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ListOrdersRequest)
 	if err := dec(in); err != nil {
@@ -606,6 +644,10 @@ var StoreService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "CancelOrder",
 			Handler:    _StoreService_CancelOrder_Handler,
+		},
+		{
+			MethodName: "ReserveRoom",
+			Handler:    _StoreService_ReserveRoom_Handler,
 		},
 		{
 			MethodName: "ListOrders",

@@ -15,6 +15,8 @@ type Stores interface {
 // Standing is how a store stands. It is zero for one that was never registered.
 type Standing struct {
 	Known, Removed, Draining, Cordoned, Down, TakesOrders, SwapsPeers, FindsTenants bool
+	// Capacity is 0 if that is unknown. Available leaves out the copies that the store may not have measured yet.
+	Capacity, Available uint64
 }
 
 // Recreations are version 5's rules for orders that make keys anew.
@@ -36,13 +38,4 @@ func (t *Table) awaitedBy(o *quarryv1.Order) uint64 {
 		return 0
 	}
 	return t.Recreations.AwaitedBy(o)
-}
-
-// takeRoom counts the copies of an order that ends. That of its present step is among them, since it may have been made.
-func (t *Table) takeRoom(o *quarryv1.Order) {
-	for _, s := range o.GetSteps()[:o.GetStep()+1] {
-		if Brings(s) {
-			t.Stores.TakeRoom(s.GetStore(), o.GetRegion().GetBytes())
-		}
-	}
 }

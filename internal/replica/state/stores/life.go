@@ -19,6 +19,9 @@ type status struct {
 	swapsPeers, findsTenants bool
 }
 
+// room leaves out the copies that the last report may have been measured without.
+func (s *status) room() uint64 { return s.available - min(s.available, s.takenBefore) }
+
 // counts are a store's own word on its regions, which no wrong report of the map can change.
 type counts struct{ leaderRegions, peerRegions uint64 }
 
@@ -97,7 +100,7 @@ func (t *Table) Standing(id uint64) orders.Standing {
 	}
 	return orders.Standing{
 		Known: true, Removed: s.removed, Draining: s.draining, Cordoned: s.cordoned, Down: t.isDown(s), TakesOrders: s.takesOrders, SwapsPeers: s.swapsPeers,
-		FindsTenants: s.findsTenants,
+		FindsTenants: s.findsTenants, Capacity: s.capacity, Available: s.room(),
 	}
 }
 

@@ -197,7 +197,7 @@ func (t *Table) list(s *store) *quarryv1.Store {
 	listed.Unowned, listed.SilentMillis, listed.Down, listed.Unaccounted = !s.proven, t.silence(s), t.isDown(s), t.mapForgot
 	listed.SwapsPeers, listed.Awaited, listed.Restored = s.swapsPeers, s.awaited && !s.removed, t.gate.restored
 	listed.LeaderRegions, listed.PeerRegions, listed.FindsTenants = s.leaderRegions, s.peerRegions, s.findsTenants
-	listed.CapacityBytes, listed.AvailableBytes = s.capacity, s.available-min(s.available, s.takenBefore)
+	listed.CapacityBytes, listed.AvailableBytes = s.capacity, s.room()
 	// A process that died before its first report leaves a store whose silence still means that it is lost.
 	listed.TakesOrders = s.takesOrders || s.tookOrders && t.silence(s) > wire.TwoStoreReports(t.Count()).Milliseconds()
 	return listed

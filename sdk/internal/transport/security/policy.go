@@ -57,6 +57,7 @@ var policy = map[string][]Role{
 	"/quarry.v1.MapService/ListTenants":        Roles,
 
 	"/quarry.v1.StoreService/SetStoreLabels": {Store},
+	"/quarry.v1.StoreService/ReserveRoom":    {Store},
 	"/quarry.v1.StoreService/ReportStore":    {Store},
 	"/quarry.v1.StoreService/ListOrders":     Roles,
 	"/quarry.v1.StoreService/GetPlacement":   Roles,
