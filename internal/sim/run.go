@@ -296,6 +296,9 @@ func (r *run) startLoad() error {
 func (r *run) runLoad() error {
 	load := r.result.Schedule.Load
 	r.progressf("Set up in %.1f s. Running %q for %v.", load.From.Seconds(), r.Workload.Name, r.Workload.Duration.Duration())
+	var seating sync.WaitGroup
+	defer seating.Wait()
+	seating.Go(r.clearLeadersCores)
 	r.sleepUntil(r.ctx, load.From)
 	// Events may need proxies, which run here and must not wait for the checks.
 	if len(r.Workload.Events) == 0 {

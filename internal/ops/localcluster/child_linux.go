@@ -7,6 +7,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"quarry.example/quarry/server/internal/transport/cores"
 )
 
 // startChild starts cmd on the given CPUs, or on any if there are none. The caller's goroutine must
@@ -14,11 +16,7 @@ import (
 func startChild(cmd *exec.Cmd, cpus []int) error {
 	runtime.LockOSThread()
 	if len(cpus) > 0 {
-		var set unix.CPUSet
-		for _, cpu := range cpus {
-			set.Set(cpu)
-		}
-		if err := unix.SchedSetaffinity(0, &set); err != nil {
+		if err := cores.BindThread(0, cpus); err != nil {
 			return err
 		}
 	}
@@ -32,19 +30,4 @@ func awaitStop(pid int) {
 	for err := error(unix.EINTR); errors.Is(err, unix.EINTR); {
 		err = unix.Waitid(unix.P_PID, pid, nil, unix.WSTOPPED|unix.WEXITED|unix.WNOWAIT, nil)
 	}
-}
-
-// usableCPUs lists the CPUs that children can be bound to.
-func usableCPUs() []int {
-	var set unix.CPUSet
-	if unix.SchedGetaffinity(0, &set) != nil {
-		return nil
-	}
-	var cpus []int
-	for cpu := 0; len(cpus) < set.Count(); cpu++ {
-		if set.IsSet(cpu) {
-			cpus = append(cpus, cpu)
-		}
-	}
-	return cpus
 }

@@ -15,5 +15,3 @@ func startChild(cmd *exec.Cmd, _ []int) error { return cmd.Start() }
 func holdDiskCalls(bool, func() time.Duration) error { return errors.New("a slow disk needs Linux") }
 
 func awaitStop(int) {}
-
-func usableCPUs() []int { return nil }

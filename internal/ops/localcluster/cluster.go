@@ -23,6 +23,7 @@ import (
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/server/internal/ops/authority"
+	"quarry.example/quarry/server/internal/transport/cores"
 	"quarry.example/quarry/tlsfolder"
 )
 
@@ -265,7 +266,7 @@ func (c *Cluster) newProcess(spec Spec) (p *Process, err error) {
 		replicaCores := cmp.Or(spec.Cores, c.config.ReplicaCores, MaxReplicaCores)
 		p.env = append(p.env, "GOMAXPROCS="+strconv.Itoa(min(replicaCores, runtime.GOMAXPROCS(0))))
 		// Where there are enough, each founding replica has cores that no other replica uses.
-		if cpus := usableCPUs(); !c.config.Unpinned && index < c.config.Replicas && len(cpus) >= c.config.Replicas*replicaCores {
+		if cpus := cores.Usable(); !c.config.Unpinned && index < c.config.Replicas && len(cpus) >= c.config.Replicas*replicaCores {
 			p.cpus = cpus[index*replicaCores:][:replicaCores]
 		}
 	}

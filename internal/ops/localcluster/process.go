@@ -197,6 +197,9 @@ func (p *Process) Wipe() error {
 	return nil
 }
 
+// Cores returns those that the process is bound to, or nil.
+func (p *Process) Cores() []int { return p.cpus }
+
 // PID returns the process's ID, or 0 if it is not running.
 func (p *Process) PID() int {
 	p.mu.Lock()

@@ -15,13 +15,13 @@ const promptSlice = 100 * time.Microsecond
 // Linux 6.12 such a thread runs as soon as it wakes, where another waits up to 4 ms for the one that is
 // running. It gets no larger share of the time.
 func ShortenTurns() {
-	for _, thread := range threads() {
+	for _, thread := range threads(os.Getpid()) {
 		setSlice(thread, promptSlice)
 	}
 }
 
-func threads() (ids []int) {
-	entries, _ := os.ReadDir("/proc/self/task")
+func threads(pid int) (ids []int) {
+	entries, _ := os.ReadDir("/proc/" + strconv.Itoa(pid) + "/task")
 	for _, entry := range entries {
 		id, _ := strconv.Atoi(entry.Name())
 		ids = append(ids, id)
