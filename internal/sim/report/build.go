@@ -192,7 +192,7 @@ func (r *Run) series() (series []Step) {
 			HeartbeatMaxMS: Millis(reports.Quantile(1)), KeysAnswered: r.step(measure.Lookup, step).Answered,
 			LookupP99MS: p99(measure.Lookup), SizeP99MS: p99(measure.Size), DeliveryP99MS: p99(measure.Delivery), ResolvedLagP99MS: p99(measure.ResolvedLag),
 			LatenessP99MS: max(p99(measure.StoreLateness), p99(measure.RouterLateness)), SlowestSyncMS: r.slowestSync(step, step+1),
-			Stages: r.Strains[step].Stages, StolenCoreS: Seconds(r.Strains[step].Stolen),
+			StoresLatenessP99MS: p99(measure.StoreLateness), Stages: r.Strains[step].Stages, StolenCoreS: Seconds(r.Strains[step].Stolen),
 		})
 	}
 	return series

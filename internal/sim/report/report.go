@@ -151,7 +151,9 @@ type Step struct {
 	DeliveryP99MS    float64 `json:"delivery_p99_ms"`
 	ResolvedLagP99MS float64 `json:"resolved_lag_p99_ms"`
 	LatenessP99MS    float64 `json:"lateness_p99_ms"`
-	SlowestSyncMS    float64 `json:"slowest_sync_ms"`
+	// StoresLatenessP99MS is the part of that which heartbeats bear. The routers' is in lookups and sizes.
+	StoresLatenessP99MS float64 `json:"stores_lateness_p99_ms"`
+	SlowestSyncMS       float64 `json:"slowest_sync_ms"`
 	// Stages are the leader's, by name. They and StolenCoreS are the worst of the clock's seconds that the step touches.
 	Stages      map[string]Stage `json:"stages"`
 	StolenCoreS float64          `json:"stolen_core_s"`

@@ -78,10 +78,10 @@ func (r *Report) writeStrain(w io.Writer) {
 	}
 	slices.SortStableFunc(slow, func(a, b Step) int { return cmp.Compare(b.HeartbeatP99MS, a.HeartbeatP99MS) })
 	fmt.Fprintf(w, "\nThe heartbeats' p99 reached %d ms in %d of %d steps. The worst:\n", slowMS, len(slow), len(r.Series))
-	fmt.Fprintln(w, "AT S\tP99 MS\tSIMULATOR LATE MS\tSLOWEST SYNC MS\tSLOWEST STAGE\tITS MS\tITS BUSY\tSTOLEN CORE-S")
+	fmt.Fprintln(w, "AT S\tP99 MS\tSTORES LATE MS\tSLOWEST SYNC MS\tSLOWEST STAGE\tITS MS\tITS BUSY\tSTOLEN CORE-S")
 	for _, s := range slow[:min(len(slow), mostExplained)] {
 		name := s.slowestStage()
-		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\t%.0f%%\t%s\n", Figure(s.FromS), Figure(s.HeartbeatP99MS), Figure(s.LatenessP99MS), Figure(s.SlowestSyncMS),
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\t%.0f%%\t%s\n", Figure(s.FromS), Figure(s.HeartbeatP99MS), Figure(s.StoresLatenessP99MS), Figure(s.SlowestSyncMS),
 			name, Figure(s.Stages[name].SlowestMS), 100*s.Stages[name].Busy, Figure(s.StolenCoreS))
 	}
 }

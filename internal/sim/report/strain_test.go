@@ -12,7 +12,7 @@ func TestASlowStepNamesWhereItsTimeWent(t *testing.T) {
 	held := map[string]Stage{"apply": {Busy: 0.8, SlowestMS: 41}, "read-1": {Busy: 0.4, SlowestMS: 3}, "snapshot": {Busy: 1, SlowestMS: 900}}
 	r := Report{Series: []Step{
 		{FromS: 0, HeartbeatP99MS: 19, Stages: calm},
-		{FromS: 1, HeartbeatP99MS: 45, LatenessP99MS: 1.5, SlowestSyncMS: 4, StolenCoreS: 0.25, Stages: held},
+		{FromS: 1, HeartbeatP99MS: 45, LatenessP99MS: 9, StoresLatenessP99MS: 1.5, SlowestSyncMS: 4, StolenCoreS: 0.25, Stages: held},
 	}}
 	r.Stages = stagesOf([]Strain{{Stages: calm}, {Stages: held}})
 	var text strings.Builder
