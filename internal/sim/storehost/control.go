@@ -76,9 +76,7 @@ func (h *Host) Surge(factor float64) (undo func()) {
 // connections and its unanswered reports. A paused one keeps both, and does nothing new. With a
 // takeover, each of their regions goes to a live store after a time drawn from it, in milliseconds.
 func (h *Host) StopStores(ids []uint64, pause bool, takeover *workload.Dist) {
-	for _, id := range ids {
-		h.run.lockedInTurn(func() { h.faults.stopStore(id, pause, takeover) })
-	}
+	h.run.lockedInTurn(func() { h.faults.stopStores(ids, pause, takeover) })
 }
 
 // ReturnStores undoes one StopStores. A store that comes back sends its outdated reports over one

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/sim/storehost/schedule"
 	"quarry.example/quarry/server/internal/sim/storehost/table"
 	"quarry.example/quarry/server/internal/sim/workload"
 )
@@ -37,6 +38,19 @@ type faults struct {
 	mover     *mover
 }
 
+// stopStores stops them all at once, and then goes through their regions between heartbeats.
+func (f *faults) stopStores(ids []uint64, pause bool, takeover *workload.Dist) {
+	now := time.Now()
+	for _, id := range ids {
+		f.stopStore(id, pause, takeover)
+	}
+	for _, id := range ids {
+		if s := f.stores.byID[id]; s != nil {
+			f.inSteps(s, func(row *table.Row) { f.loseLeader(row, takeover, now) })
+		}
+	}
+}
+
 func (f *faults) stopStore(id uint64, pause bool, takeover *workload.Dist) {
 	s := f.stores.byID[id]
 	if s == nil {
@@ -46,7 +60,7 @@ func (f *faults) stopStore(id uint64, pause bool, takeover *workload.Dist) {
 	if s.live() {
 		s.outage = &outage{}
 	}
-	o, now := s.outage, time.Now()
+	o := s.outage
 	o.faults++
 	o.takeover = cmp.Or(takeover, o.takeover)
 	if !pause && !o.killed {
@@ -56,14 +70,22 @@ func (f *faults) stopStore(id uint64, pause bool, takeover *workload.Dist) {
 			s.feed.Close()
 		}
 	}
-	f.regions.eachLedBy(s, func(row *table.Row) { f.loseLeader(row, takeover, now) })
+}
+
+// inSteps visits the regions that s leads, and releases the lock meanwhile. It may miss those that come to s by then.
+func (f *faults) inSteps(s *store, visit func(*table.Row)) {
+	f.run.each(len(s.schedule.Members()), func(turn int) {
+		if member := s.schedule.Members()[turn]; member != schedule.Vacant {
+			visit(f.regions.table.Row(table.Handle(member)))
+		}
+	})
 }
 
 // loseLeader notes that a region's leader is stopped, and schedules its takeover if there is to be one.
-func (f *faults) loseLeader(row *table.Row, takeover *workload.Dist, now time.Time) {
-	f.regions.markLeaderless(row, now)
+func (f *faults) loseLeader(row *table.Row, takeover *workload.Dist, since time.Time) {
+	f.regions.markLeaderless(row, since)
 	if takeover != nil {
-		f.scheduleTakeover(takeover.Millis(f.rng), row, f.regions.leaderOf(row).outage, 0)
+		f.scheduleTakeover(takeover.Millis(f.rng)-time.Since(since), row, f.regions.leaderOf(row).outage, 0)
 	}
 }
 
@@ -110,27 +132,38 @@ func (f *faults) returnStore(id uint64) {
 	if o.faults > 0 {
 		return
 	}
+	f.readyReturn(s, o)
 	s.outage = nil
 	if o.killed {
 		s.reporter = f.stores.newReporter(s.id)
 		f.feeds.start(s, f.mover.released)
-	} else if s.feed != nil {
-		for i := range o.lost {
-			s.feed.Release(o.lost[i].Range)
-		}
 	}
 	// Even an outdated epoch is reported only once it has been saved.
 	via := s.reporter
 	f.batches.afterSave(func() { f.reporting.sendOutdated(via, o.lost) })
-	f.regions.eachLedBy(s, func(row *table.Row) {
+	f.regions.eachLedBy(s, f.markLed)
+	f.inSteps(s, func(row *table.Row) {
 		f.writes.assign(s, f.regions.table.Range(row))
-		if row.State == table.Frozen {
-			return
-		}
-		f.regions.markLed(row)
-		if o.killed {
+		if o.killed && row.State != table.Frozen {
 			row.Term, row.Counter = row.Term+1, 0
 			f.reporting.announce(row)
 		}
 	})
+}
+
+// readyReturn does, between heartbeats, the long work that must be over before a store is live.
+func (f *faults) readyReturn(s *store, o *outage) {
+	f.inSteps(s, f.markLed)
+	// Takeovers go on meanwhile.
+	for left := o.lost; len(left) > 0 && !o.killed && s.feed != nil && f.run.ctx.Err() == nil; {
+		released := len(o.lost)
+		f.run.each(len(left), func(i int) { s.feed.Release(left[i].Range) })
+		left = o.lost[released:]
+	}
+}
+
+func (f *faults) markLed(row *table.Row) {
+	if row.State != table.Frozen {
+		f.regions.markLed(row)
+	}
 }

@@ -178,6 +178,28 @@ func TestStoppedStoresAreTakenOverAndReturnOutdated(t *testing.T) {
 	}
 }
 
+func TestTheEventLoopGoesOnWhileAStoreStopsAndReturns(t *testing.T) {
+	c := startCluster(t, `"cluster": {"stores": 2, "store_hosts": 1, "regions": 2000}`)
+	c.start()
+	h := c.hosts[0]
+	requireAStepDuring := func(what string, do func()) {
+		h.run.lockedInTurn(func() {
+			stepped := false
+			h.run.after(-time.Hour, func() { stepped = true })
+			do()
+			require.True(t, stepped, what)
+		})
+	}
+	requireAStepDuring("the stop", func() { h.faults.stopStores([]uint64{1}, true, new(workload.Fixed(0))) })
+	c.until("the stopped store leads nothing", func() bool {
+		return !slices.ContainsFunc(c.regions(), func(r region.Region) bool { return r.Leader == 1 })
+	})
+	requireAStepDuring("the return", func() { h.faults.returnStore(1) })
+	c.quiesce()
+	c.requireSameMap()
+	h.run.locked(func() { require.Zero(t, c.observers[0].leaderless) })
+}
+
 func TestRegionsOnTheirWayToAHostWhoseStoresStopAreTakenOver(t *testing.T) {
 	for _, pause := range []bool{false, true} {
 		c := startCluster(t, `"cluster": {"stores": 3, "regions": 300}, "heartbeats": {"interval_s": 0.3},

@@ -51,12 +51,16 @@ func Fingerprint(c *region.Change) (key, whole uint64) {
 
 // Journal is safe for concurrent use. Its first failure is kept, and returned by Export.
 type Journal struct {
+	// writing is held for the file's calls, and mu never: the host's heartbeats wait for whoever notes an outage.
+	writing sync.Mutex
+	file    *os.File
+	size    int64
+	spare   []byte
+	err     error
+
 	mu         sync.Mutex
-	file       *os.File
-	size       int64
 	unwritten  []byte
 	leaderless map[string]Outage // by start key
-	err        error
 }
 
 // Open opens the journal in dir, or starts one.
@@ -79,7 +83,6 @@ func Open(dir string) (*Journal, error) {
 // Saving records the changes of a batch that is about to be synced.
 func (j *Journal) Saving(batch uint64, count int, change func(int) region.Change) {
 	j.mu.Lock()
-	defer j.mu.Unlock()
 	for next := 0; next < count; {
 		j.record(opSaving, func(buf []byte) []byte {
 			limit := len(buf) + frameBytes
@@ -92,7 +95,8 @@ func (j *Journal) Saving(batch uint64, count int, change func(int) region.Change
 			return buf
 		})
 	}
-	j.flush()
+	j.mu.Unlock()
+	_, _ = j.flush() // Export has its error.
 }
 
 // Saved records when a batch committed. The record waits for the next write: if a kill loses it,
@@ -134,13 +138,12 @@ func (j *Journal) Led(keys region.Range, at time.Time) {
 // Export writes the journal so far to w, for Read. It leaves out the writes that are not to keys.
 func (j *Journal) Export(w io.Writer, keys region.Range) error {
 	j.mu.Lock()
-	j.flush()
 	var ongoing []byte
 	for _, outage := range j.leaderless {
 		ongoing = appendFrame(ongoing, opOutage, outage.appendTo)
 	}
-	size, err := j.size, j.err
 	j.mu.Unlock()
+	size, err := j.flush()
 	if err != nil {
 		return err
 	}
@@ -176,25 +179,26 @@ func appendWithin(buf []byte, frame wire.Frame, keys region.Range) []byte {
 
 // Close writes what is left and closes the file.
 func (j *Journal) Close() error {
-	j.mu.Lock()
-	defer j.mu.Unlock()
-	j.flush()
-	return errors.Join(j.err, j.file.Close())
+	_, err := j.flush()
+	return errors.Join(err, j.file.Close())
 }
 
 func (j *Journal) record(op wire.Op, body func([]byte) []byte) {
 	j.unwritten = appendFrame(j.unwritten, op, body)
-	if len(j.unwritten) >= frameBytes {
-		j.flush()
-	}
 }
 
-func (j *Journal) flush() {
+// flush writes all that has been recorded, and returns the file's size and first failure.
+func (j *Journal) flush() (size int64, err error) {
+	j.writing.Lock()
+	defer j.writing.Unlock()
+	j.mu.Lock()
+	j.spare, j.unwritten = j.unwritten, j.spare[:0]
+	j.mu.Unlock()
 	if j.err == nil {
-		_, j.err = j.file.WriteAt(j.unwritten, j.size)
-		j.size += int64(len(j.unwritten))
+		_, j.err = j.file.WriteAt(j.spare, j.size)
+		j.size += int64(len(j.spare))
 	}
-	j.unwritten = j.unwritten[:0]
+	return j.size, j.err
 }
 
 func appendFrame(buf []byte, op wire.Op, body func([]byte) []byte) []byte {
