@@ -233,6 +233,15 @@ groups:
         annotations:
           summary: "Nobody saves {{ $labels.subscription }}, which will soon expire and lose its place."
 
+      - alert: QuarrySubscriptionNearMaxHold
+        expr: |
+          (max by (subscription) (quarry_subscription_hold_ratio)
+            or max by (subscription) (last_over_time(quarry_subscription_hold_ratio[3m]))) >= 0.5
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.subscription }} is so far behind that it will lose its history. \"quarry status\" says when."
+
       - alert: QuarrySubscriptionLostHistory
         expr: |
           (max by (subscription) (quarry_subscription_history_expired)

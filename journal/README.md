@@ -78,6 +78,8 @@ says where its figures were taken. The product's own are in [performance.md](../
 | [strain.md](strain.md) | Overload, sick disks and handovers with real processes |
 | [operating.md](operating.md) | Metrics, the dashboard and backups that cost heartbeats nothing |
 | [health.md](health.md) | One verdict for status, dashboard and metrics; renewing certificates |
+| [revocation.md](revocation.md) | Which certificates a name stands for, and telling every server without polling |
+| [audit-log.md](audit-log.md) | Where administrative calls and denials are logged, and summing up floods |
 | [authorisation.md](authorisation.md) | Knowing who calls and who answers, without failing open |
 | [placement.md](placement.md) | Orders in the log, one planner, and the kit for storage nodes |
 | [limited-certificates.md](limited-certificates.md) | Certificates for a tenant's keys, and what an answer may show |
@@ -150,7 +152,7 @@ says where its figures were taken. The product's own are in [performance.md](../
 | Measuring | |
 |---|---|
 | [dashboard.md](dashboard.md) | What the dashboard may claim about a failing cluster |
-| [retention.md](retention.md) | Retention through second outages, fast clocks and restores; the SQLite copy |
+| [retention.md](retention.md) | Retention through second outages, fast clocks and restores; a limit on holds; the SQLite copy |
 | [subscriptions.md](subscriptions.md) | Uptime in place of clocks, fencing tokens and store leases |
 | [map-watch.md](map-watch.md) | How the map watch lost changes, and how the simulator checks it |
 | [route-cache.md](route-cache.md) | Hits without a lock, shared misses, and loading a range ahead |

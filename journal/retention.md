@@ -65,3 +65,23 @@ A token fences the checkpoint, not the consumer's database, so the example keeps
 each transaction. A timestamp on each row would also be safe, but needs tombstones for ever and shows states that never
 existed. Staging changes until they are resolved writes each twice: 37,000 random changes a second with SQLite's
 default cache, and 47,000 with 64 MiB, on a busy machine. The shell loop did 30.
+
+## A limit on holds
+
+One subscriber with a TTL of ten years kept every store's history, while status said "Healthy".
+
+| Choice | Option | Verdict |
+|---|---|---|
+| What is bounded | The TTL | A subscriber that saves and never moves holds as long |
+| | **The checkpoint's age** | Whatever the cause |
+| The age | Now less the checkpoint | A wrong clock, a raised floor or a long outage would expire them all at once |
+| | **Uptime since a later timestamp was reached** | One sample a tick, thinned to 1/128 of its age and dropped behind the retention point. It is never too long |
+| At the limit | Drop the subscription | Its subscriber would hear "not found", and one that had only failed to save would lose a place that is still good |
+| | Stop the point at the limit | Stores keep that much for as long as the subscription lasts |
+| | **The checkpoint stops holding** | Nothing is marked. Once the point has passed it, listings say "expired", and the feed ends as any expired one does. Parts go one by one |
+| The default | A day, as TiCDC's | That is the default TTL, and the manual's example has two |
+| | **72 hours** | Status and an alert name it from 36 |
+
+An upgraded cluster has no limit, and status names a subscription that passes 72 hours there. Samples begin at version 8, so a limit that is set later counts from the upgrade.
+A new cluster can write its first entries at version 7, before its leader has heard from each member, so "new" is under 3 s of uptime.
+A setting that would expire a subscription at once names it, and needs `--yes`. A window that is longer than the limit takes its place, so a program that sets a week's goes on working.

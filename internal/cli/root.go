@@ -66,7 +66,7 @@ type commands struct {
 	Restore     restoreCmd     `cmd:"" group:"operate" help:"Prepare a new cluster from a backup."`
 	Recover     recoverCmd     `cmd:"" group:"operate" help:"Prepare a new cluster from a survivor, after a majority is lost for good."`
 	RaiseFloors raiseFloorsCmd `cmd:"" group:"operate" help:"Move timestamps or IDs forward for good, for a store that has used numbers far ahead."`
-	Certs       certsCmd       `cmd:"" group:"operate" help:"Make a certificate, and the cluster's authority if there is none."`
+	Certs       certsGroup     `cmd:"" group:"operate" help:"Make a certificate, as with \"certs admin certs/admin\", or revoke one."`
 
 	Version    versionCmd    `cmd:"" help:"Print the version."`
 	Completion completionCmd `cmd:"" help:"Print the line that turns on tab completion in a shell."`
@@ -173,7 +173,7 @@ func isServer(parsed *kong.Context) bool {
 
 // usesTLS is false for the commands that dial nobody, and may be run before the folder exists.
 func usesTLS(parsed *kong.Context) bool {
-	return !slices.Contains([]string{"certs", "version", "completion", "restore", "recover"}, parsed.Selected().Path())
+	return !slices.Contains([]string{"certs issue", "version", "completion", "restore", "recover"}, parsed.Selected().Path())
 }
 
 // isPatient is true for a server, for status, which says what each replica does, and if --timeout is given.

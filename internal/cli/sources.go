@@ -23,7 +23,7 @@ var (
 		"keep":  {"sim run", "sim worker"},
 		"parts": {"size"},
 		"role":  {"sim child"},
-		"store": {"certs"},
+		"store": {"certs issue"},
 		"wait":  {"status", "survey"},
 		// A setting is one planner's, and this command saves for all.
 		"hot-above": {"planner set"}, "max-lost": {"planner set"}, "max-moves": {"planner set"},
@@ -36,7 +36,7 @@ var (
 		"after":    {"subscription create"},
 		"contents": {"subscription create"},
 		"from":     {"subscription create", "rule set", "scatter"},
-		"prefix":   {"subscription create", "rule set", "scatter", "certs"},
+		"prefix":   {"subscription create", "rule set", "scatter", "certs issue"},
 		"to":       {"subscription create", "rule set", "scatter"},
 	}
 )

@@ -22,7 +22,7 @@ type subscriptionCmd struct {
 	List      subscriptionListCmd      `cmd:"" help:"List the named subscriptions and their checkpoints."`
 	Confirm   subscriptionConfirmCmd   `cmd:"" help:"Move a checkpoint, once everything before a receipt from \"quarry watch --consume\" has been dealt with."`
 	Drop      subscriptionDropCmd      `cmd:"" help:"Delete a named subscription, so that it no longer holds back the retention point."`
-	Retention subscriptionRetentionCmd `cmd:"" help:"Show the retention point, or set the least history that is kept."`
+	Retention subscriptionRetentionCmd `cmd:"" help:"Show the retention point, or set the least and the most history that is kept."`
 }
 
 type subscriptionCreateCmd struct {
@@ -110,6 +110,9 @@ func (cmd *subscriptionCreateCmd) Run(ctx context.Context, env *Env) error {
 		if err != nil {
 			return err
 		}
+		if limits, err := c.RetentionLimits(ctx); err == nil && limits.MaxHold > 0 && cmd.TTL > limits.LongestHold() {
+			fmt.Fprintf(env.Stderr, "Whatever its TTL, it loses its history if it falls %s behind, which is the cluster's --max-hold.\n", limits.LongestHold())
+		}
 		return printSubscriptions(env, agreed, []client.NamedSubscription{saved})
 	})
 }
@@ -143,7 +146,7 @@ func printSubscriptions(env *Env, agreed clusterClock, all []client.NamedSubscri
 		}
 		return map[string]any{
 			"name": s.Name, "start": Key(s.Range.Start), "end": Key(s.Range.End), "checkpoint": jsonID(s.Checkpoint),
-			"ttl_ms": s.TTL.Milliseconds(), "expires": s.Expires.UTC(), "owner": s.Owner, "history_expired": s.HistoryExpired,
+			"ttl_ms": s.TTL.Milliseconds(), "expires": s.Expires.UTC(), "owner": s.Owner, "history_expired": s.HistoryExpired, "held_ms": s.Held.Milliseconds(),
 			"parts": parts, "workers": append([]string{}, s.Workers...),
 		}
 	}, func(w io.Writer, s *client.NamedSubscription) {
@@ -217,9 +220,16 @@ type subscriptionRetentionCmd struct {
 	clusterFlags
 	Window  *time.Duration `arg:"" optional:"" help:"The least history to keep from now on, such as 1h."`
 	MaxWait *time.Duration `env:"-" help:"How much longer to keep it, at most, for a range that feed servers have not captured."`
+	MaxHold *time.Duration `env:"-" help:"How old a named subscription's checkpoint may grow before its history expires. 0 is no limit."`
+	Yes     bool           `env:"-" help:"With --max-hold, let the history of the subscriptions that are older expire at once."`
 }
 
 func (cmd *subscriptionRetentionCmd) set(ctx context.Context, c *client.Client) error {
+	if cmd.MaxHold != nil {
+		if err := c.SetMaxHold(ctx, *cmd.MaxHold, cmd.Yes); err != nil {
+			return err
+		}
+	}
 	switch {
 	case cmd.MaxWait != nil && cmd.Window != nil:
 		return c.SetRetentionLimits(ctx, *cmd.Window, *cmd.MaxWait)
@@ -250,6 +260,7 @@ func (cmd *subscriptionRetentionCmd) Run(ctx context.Context, env *Env) error {
 			return err
 		}
 		answer := map[string]any{"point": jsonID(point), "whole_after": jsonID(wholeAfter), "window_ms": window.Milliseconds(), "max_wait_ms": limits.MaxWait.Milliseconds()}
+		answer["max_hold_ms"] = limits.MaxHold.Milliseconds()
 		if limits.RestoredAt != 0 {
 			answer["restored_at"] = jsonID(limits.RestoredAt)
 		}
@@ -262,6 +273,11 @@ func (cmd *subscriptionRetentionCmd) Run(ctx context.Context, env *Env) error {
 			}
 			fmt.Fprintf(w, "The retention point trails by %s, or by more while a named subscription needs it.\n", window)
 			fmt.Fprintf(w, "It also waits up to %s for a range that has not been captured.\n", limits.MaxWait)
+			if limits.MaxHold == 0 {
+				fmt.Fprintln(w, "A named subscription can hold it for ever. --max-hold sets a limit.")
+			} else {
+				fmt.Fprintf(w, "A named subscription that falls %s behind loses its history.\n", limits.LongestHold())
+			}
 		})
 	})
 }

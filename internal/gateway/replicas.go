@@ -12,11 +12,15 @@ import (
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/internal/transport/wire"
 )
 
 // forgetAfter is how long the others must go on without naming a replica before it is left alone.
 const forgetAfter = time.Minute
+
+// listPatience is how long a page of revocations may hold up the next announcement.
+const listPatience = time.Second
 
 // replicaID is how a client names a replica. It never gives an address, so a gateway dials only members.
 type replicaID struct{ cluster, member uint64 }
@@ -31,10 +35,12 @@ type replicas struct {
 	// named says when each address was last listed as a member, and lastNamed when any was.
 	named     map[string]time.Time
 	lastNamed time.Time
+	// revocations are by cluster.
+	revocations map[uint64]*security.RevocationReader
 }
 
 func newReplicas(config Config) *replicas {
-	return &replicas{config: config, links: map[replicaID]*link{}, named: map[string]time.Time{}}
+	return &replicas{config: config, links: map[replicaID]*link{}, named: map[string]time.Time{}, revocations: map[uint64]*security.RevocationReader{}}
 }
 
 // start keeps the links until ctx ends. Its result waits for that.
@@ -69,7 +75,7 @@ func (r *replicas) keep(ctx context.Context, address string) {
 		// A steady period could keep in step with a CPU quota, and never meet its stops.
 		due = time.Now().Add(wire.GatewayPeriod/2 + rand.N(wire.GatewayPeriod))
 		if err == nil {
-			r.learn(ctx, l, status)
+			r.learn(ctx, l, status, r.readRevocations(ctx, l, status) == nil)
 			trouble = ""
 			continue
 		}
@@ -88,8 +94,25 @@ func (r *replicas) keep(ctx context.Context, address string) {
 	}
 }
 
-// learn offers a link to the clients that name its replica, and looks for new members.
-func (r *replicas) learn(ctx context.Context, l *link, status *quarryv1.StatusResponse) {
+// readRevocations puts in force those that a status tells of. The replica cannot, since it sees only the gateway's certificate.
+func (r *replicas) readRevocations(ctx context.Context, l *link, status *quarryv1.StatusResponse) error {
+	r.mu.Lock()
+	reader := r.revocations[status.GetClusterId()]
+	if reader == nil {
+		reader = &security.RevocationReader{TLS: r.config.TLS}
+		r.revocations[status.GetClusterId()] = reader
+	}
+	r.mu.Unlock()
+	return reader.CatchUp(status.GetLastRevocation(), func(request *quarryv1.ListRevocationsRequest) (*quarryv1.ListRevocationsResponse, error) {
+		ctx, cancel := context.WithTimeout(ctx, listPatience)
+		defer cancel()
+		page := new(quarryv1.ListRevocationsResponse)
+		return page, l.conn.Ask(ctx, wire.OpRevocations, request, page)
+	})
+}
+
+// learn looks for new members. If the gateway knows whom the replica has revoked, it offers the link to the clients that name that one.
+func (r *replicas) learn(ctx context.Context, l *link, status *quarryv1.StatusResponse, knowsRevoked bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	id, direct := replicaID{cluster: status.GetClusterId(), member: status.GetId()}, false
@@ -98,7 +121,7 @@ func (r *replicas) learn(ctx context.Context, l *link, status *quarryv1.StatusRe
 		direct = direct || member.GetId() == id.member && member.GetAddress() == l.conn.Target.Address
 	}
 	// Any other address may be a balancer's, which takes the next connection elsewhere.
-	if id.member != 0 && (direct || r.links[id] == nil) {
+	if knowsRevoked && id.member != 0 && (direct || r.links[id] == nil) {
 		r.links[id] = l
 	}
 	if direct && !l.paired {

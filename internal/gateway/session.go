@@ -72,6 +72,7 @@ func (c *session) Handle(ctx context.Context, frame wire.Frame, ticket framedser
 		var reports framedserver.Reports
 		reports, err = framedserver.ScreenReports(c.conn.Caller, frame.Body, to)
 		frame.Body, to = reports.Payload, reports.To
+		c.conn.LogIfDenied(wire.OpReport, reports.Denied)
 	} else if own := c.conn.Caller.Limits; own != nil && frame.Op == wire.OpLookup {
 		to = clipped{to, own, wire.ExtrasAsked(frame.Body)}
 	}

@@ -51,7 +51,9 @@ func (c *caller) serve(ctx context.Context, op *operation, x exchange) error {
 	defer c.Client.Grow(-callBytes)
 	x = limited{exchange: x, op: op}
 	if op.stream != nil {
-		return op.stream(ctx, c, x)
+		err := op.stream(ctx, c, x)
+		c.server.audit(ctx, op, nil, nil, err)
+		return err
 	}
 	request, free, err := c.receive(ctx, x, time.Now().Add(reading.Patience))
 	if err != nil {
@@ -79,11 +81,14 @@ func (c *caller) serve(ctx context.Context, op *operation, x exchange) error {
 }
 
 func (c *caller) keepResponse(ctx context.Context, op *operation, request []byte, x exchange) error {
+	var answer []byte
 	response, err := c.server.writes.Once(ctx, op.method, op.call, request)
-	if err != nil {
-		return security.PeerOf(ctx).Limits.ScreenRefusal(err)
+	if err == nil {
+		answer, err = reading.Append(nil, response)
+	} else {
+		err = security.PeerOf(ctx).Limits.ScreenRefusal(err)
 	}
-	answer, err := reading.Append(nil, response)
+	c.server.audit(ctx, op, request, answer, err)
 	if err == nil {
 		x.Keep(answer)
 	}

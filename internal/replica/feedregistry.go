@@ -99,6 +99,10 @@ func (s feedRegistryService) SetRetention(ctx context.Context, request *quarryv1
 	return writing.WriteMessage(ctx, s.writes, state.SetRetention, request, new(quarryv1.SetRetentionResponse))
 }
 
+func (s feedRegistryService) SetMaxHold(ctx context.Context, request *quarryv1.SetMaxHoldRequest) (*quarryv1.SetMaxHoldResponse, error) {
+	return writing.WriteMessage(ctx, s.writes, state.SetMaxHold, request, new(quarryv1.SetMaxHoldResponse))
+}
+
 func (s feedRegistryService) ListFeedServers(_ *quarryv1.ListFeedServersRequest) *quarryv1.ListFeedServersResponse {
 	return s.feedDirectory()
 }

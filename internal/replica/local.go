@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/server/internal/consensus"
 	"quarry.example/quarry/server/internal/replica/reading"
@@ -96,7 +97,7 @@ func (x *localExchange) SendMsg(request any) (err error) {
 	}
 	go func() {
 		defer close(x.answers)
-		x.err = x.serve(x.ctx, x.op, x)
+		x.err = security.LogIfDenied(x.ctx, x.op.method, x.serve(x.ctx, x.op, x))
 	}()
 	return nil
 }

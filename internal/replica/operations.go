@@ -28,6 +28,8 @@ type operation struct {
 	writes bool
 	// storesRequest is derived from method, so that no row can leave it out.
 	storesRequest protoreflect.MessageType
+	// audited is derived too, and describes the method if its calls are administrative.
+	audited protoreflect.MethodDescriptor
 
 	read reading.Open
 	// call answers outside the read budget.
@@ -68,6 +70,7 @@ func (s *Server) listOperations() []operation {
 		{method: pb.FeedRegistryService_SaveSubscription_FullMethodName, maxBytes: command, call: feeds.withSavedRange(call(feeds.SaveSubscription))},
 		{method: pb.FeedRegistryService_DropSubscription_FullMethodName, maxBytes: command, call: call(feeds.DropSubscription)},
 		{method: pb.FeedRegistryService_SetRetention_FullMethodName, maxBytes: command, call: call(feeds.SetRetention)},
+		{method: pb.FeedRegistryService_SetMaxHold_FullMethodName, maxBytes: readBytes, call: call(feeds.SetMaxHold)},
 		{method: pb.FeedRegistryService_ListFeedServers_FullMethodName, frame: wire.OpFeedServers, maxBytes: readBytes, read: reading.Small(reading.List(feeds.ListFeedServers))},
 		{method: pb.FeedRegistryService_ListSubscriptions_FullMethodName, maxBytes: readBytes, read: reading.List(feeds.ListSubscriptions)},
 		{method: pb.FeedRegistryService_GetRetention_FullMethodName, maxBytes: readBytes, read: reading.Small(reading.List(feeds.GetRetention))},
@@ -113,6 +116,8 @@ func (s *Server) listOperations() []operation {
 		{method: pb.ClusterService_TransferLeader_FullMethodName, maxBytes: command, call: s.writes.ChangingMembers(call(cluster.TransferLeader))},
 		{method: pb.ClusterService_Backup_FullMethodName, maxBytes: readBytes, stream: cluster.backup},
 		{method: pb.ClusterService_ConfirmBackup_FullMethodName, maxBytes: command, call: call(cluster.ConfirmBackup)},
+		{method: pb.ClusterService_Revoke_FullMethodName, maxBytes: readBytes, call: call(cluster.Revoke)},
+		{method: pb.ClusterService_ListRevocations_FullMethodName, frame: wire.OpRevocations, maxBytes: readBytes, read: reading.Small(reading.List(s.state.Revocations))},
 	}
 }
 

@@ -18,18 +18,27 @@ func storesRequest(method string) protoreflect.MessageType {
 	if (security.Identity{Role: security.Store}).May(method) != nil || (security.Identity{Role: security.Reader}).May(method) == nil {
 		return nil
 	}
-	described, err := protoregistry.GlobalFiles.FindDescriptorByName(protoreflect.FullName(strings.ReplaceAll(method[1:], "/", ".")))
-	if err != nil {
-		panic(err)
-	}
-	request, err := protoregistry.GlobalTypes.FindMessageByName(described.(protoreflect.MethodDescriptor).Input().FullName())
-	if err != nil {
-		panic(err)
-	}
+	request := typeOf(describe(method).Input())
 	if _, named := storeNamedBy(request.Zero().Interface()); !named {
 		return nil
 	}
 	return request
+}
+
+func describe(method string) protoreflect.MethodDescriptor {
+	described, err := protoregistry.GlobalFiles.FindDescriptorByName(protoreflect.FullName(strings.ReplaceAll(method[1:], "/", ".")))
+	if err != nil {
+		panic(err)
+	}
+	return described.(protoreflect.MethodDescriptor)
+}
+
+func typeOf(message protoreflect.MessageDescriptor) protoreflect.MessageType {
+	found, err := protoregistry.GlobalTypes.FindMessageByName(message.FullName())
+	if err != nil {
+		panic(err)
+	}
+	return found
 }
 
 func storeNamedBy(request proto.Message) (store uint64, named bool) {

@@ -59,6 +59,8 @@ type Config struct {
 // Server is one replica.
 type Server struct {
 	port     *port.Server
+	tls      *tls.Config
+	logger   *slog.Logger
 	node     *consensus.Node
 	state    *state.Machine
 	reads    *reading.Service
@@ -86,7 +88,7 @@ type Server struct {
 
 // Open prepares a replica. With an empty data folder it will wait to be made part of a cluster.
 func Open(config Config) (*Server, error) {
-	s := &Server{state: state.New(config.Logger), operations: map[string]*operation{}, detours: detours{via: maps.Clone(config.PeerVia)}}
+	s := &Server{tls: config.TLS, logger: config.Logger, state: state.New(config.Logger), operations: map[string]*operation{}, detours: detours{via: maps.Clone(config.PeerVia)}}
 	s.topology.seen = map[*framedserver.Conn]uint64{}
 	s.opening.tls, s.opening.turns = config.TLS, semaphore.NewWeighted(allTurns)
 	s.censuses.asked = wake.NewSignal()
@@ -113,6 +115,7 @@ func Open(config Config) (*Server, error) {
 	s.topology.describe = s.routing
 	for _, op := range s.listOperations() {
 		op.storesRequest = storesRequest(op.method)
+		op.audited = auditOf(&op)
 		s.operations[op.method] = &op
 		if op.frame != 0 {
 			s.framed[op.frame] = &op
@@ -125,8 +128,7 @@ func Open(config Config) (*Server, error) {
 	s.port.Handle(wire.Protocol, s.serveFrames)
 	s.port.Handle(peerProtocol, func(ctx context.Context, conn net.Conn) {
 		caller := security.PeerOf(ctx)
-		if err := caller.May(security.OpRaft); err != nil {
-			config.Logger.Warn("refused a replica's connection", "from", conn.RemoteAddr(), "cause", err)
+		if security.LogIfDenied(ctx, security.OpRaft, caller.May(security.OpRaft)) != nil {
 			return
 		}
 		budget.ClientOf(ctx).Exempt()
@@ -176,6 +178,7 @@ func (s *Server) Run(ctx context.Context) error {
 	running.Go(func() { s.takeCensuses(serving) })
 	running.Go(func() { s.surveyor.Run(serving) })
 	running.Go(func() { s.openIfVouched(serving) })
+	running.Go(func() { s.enforceRevocations(serving) })
 	return s.node.Run(ctx)
 }
 

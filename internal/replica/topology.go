@@ -47,7 +47,7 @@ func (s *Server) role(node consensus.Status) *quarryv1.StatusResponse {
 		ClusterId: node.ClusterID, Id: node.ID, Leader: node.Leader, Term: node.Term,
 		Serving: node.Phase == consensus.Serving, Phase: node.Phase.String(), Reason: node.Reason,
 		Behind: s.reads.Behind() || distant, Stuck: s.reads.Stuck(), Gateways: s.gateways.list(),
-		ClusterVersion: uint32(s.state.Version()), NewestVersion: uint32(state.Newest),
+		ClusterVersion: uint32(s.state.Version()), NewestVersion: uint32(state.Newest), LastRevocation: s.state.LastRevocation(),
 	}
 	for _, m := range node.Members {
 		status.Members = append(status.Members, &quarryv1.Member{Id: m.ID, Address: m.Address, Learner: m.Learner, Joining: m.Joining})

@@ -93,6 +93,7 @@ type Client struct {
 	reporter    atomic.Pointer[Reporter]
 	feedServers feedServers
 	roll        keptRoll
+	revocations *revocationWatch
 	// answered has the last survey that each store has answered through this client.
 	answered sync.Map
 }
@@ -109,6 +110,8 @@ func New(config Config) (*Client, error) {
 	c := &Client{config: config, writes: writeIDs{client: rand.Text()}}
 	c.life, c.stop = context.WithCancelCause(context.Background())
 	c.pool = newPool(c.life, config, c.writes.highest.Load)
+	c.revocations = newRevocationWatch(c)
+	c.pool.onRevocation = c.revocations.hear
 	newLane := func(kind laneKind) *lane {
 		kind.timeout = config.Timeout
 		return c.pool.newLane(c.life, kind)

@@ -16,6 +16,9 @@ type registryClient = quarryv1.FeedRegistryServiceClient
 
 // RegisterFeedServer lists a feed server for the next 30 seconds.
 func (c *Client) RegisterFeedServer(ctx context.Context, address string) error {
+	if err := c.awaitRevocations(ctx); err != nil {
+		return err
+	}
 	request := &quarryv1.RegisterFeedServerRequest{Address: address}
 	_, err := unary(ctx, c, leaderOnly, quarryv1.NewFeedRegistryServiceClient, registryClient.RegisterFeedServer, request)
 	return err
@@ -60,9 +63,11 @@ type NamedSubscription struct {
 	// Owner is the name of the only certificate, besides administrators', that may save it. Only they
 	// can set it. If it is empty, the first to resume the subscription becomes its owner, even an administrator.
 	Owner string
-	// HistoryExpired says that its subscriber has found changes after the checkpoint to be gone. It is
-	// then not renewed, and soon holds nothing back, unless it is resumed from a later timestamp.
+	// HistoryExpired says that the retention point has passed the checkpoint, or that its subscriber has found later changes
+	// to be gone. It then soon holds nothing back, unless it is resumed from a later timestamp.
 	HistoryExpired bool
+	// Held is set in answers. It is the checkpoint's age, which RetentionLimits.MaxHold bounds. Outages of the cluster do not count.
+	Held time.Duration
 	// WithContents has each subscriber begin with the range's contents, until one has consumed them and the checkpoint
 	// has risen. It is set when creating.
 	WithContents bool
@@ -83,7 +88,7 @@ func subscriptionFromProto(s *quarryv1.Subscription) NamedSubscription {
 		Name: s.GetName(), ID: s.GetId(), Range: wire.RangeFromProto(s.GetRange()), Checkpoint: region.Timestamp(s.GetCheckpoint()),
 		TTL: time.Duration(s.GetTtlMillis()) * time.Millisecond, Expires: time.UnixMilli(s.GetExpiresMillis()),
 		FencingToken: s.GetFencingToken(), Owner: s.GetOwner(), HistoryExpired: s.GetHistoryExpired(), WithContents: s.GetWithContents(),
-		Destination: s.GetDestination(),
+		Destination: s.GetDestination(), Held: time.Duration(s.GetHeldMillis()) * time.Millisecond,
 	}
 	for i, p := range s.GetParts() {
 		named.Parts = append(named.Parts, SubscriptionPart{

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/region"
 )
 
@@ -24,6 +25,9 @@ type RetentionLimits struct {
 	Window time.Duration
 	// MaxWait is how long retention waits for them to do so.
 	MaxWait time.Duration
+	// MaxHold is how old a named subscription's checkpoint may grow before its history expires, or 0 if there is no limit.
+	// A longer Window takes its place.
+	MaxHold time.Duration
 	// RestoredAt is when the cluster was restored, until the retention point passes that, and otherwise
 	// 0. The lost cluster may have let stores discard changes between the two.
 	RestoredAt region.Timestamp
@@ -43,11 +47,15 @@ func (c *Client) RestoredFrom(ctx context.Context) ([]uint64, error) {
 // RetentionLimits returns the limits in force.
 func (c *Client) RetentionLimits(ctx context.Context) (RetentionLimits, error) {
 	response, err := unary(ctx, c, anyReplica, quarryv1.NewFeedRegistryServiceClient, registryClient.GetRetention, &quarryv1.GetRetentionRequest{})
+	return limitsFromProto(response), err
+}
+
+func limitsFromProto(response *quarryv1.GetRetentionResponse) RetentionLimits {
 	return RetentionLimits{
 		Window: time.Duration(response.GetWindowMillis()) * time.Millisecond, MaxWait: time.Duration(response.GetMaxWaitMillis()) * time.Millisecond,
 		RestoredAt: region.Timestamp(response.GetRestoredAt()), AheadUntil: region.Timestamp(response.GetAheadUntil()),
-		DoubtfulUntil: region.Timestamp(response.GetDoubtfulUntil()),
-	}, err
+		DoubtfulUntil: region.Timestamp(response.GetDoubtfulUntil()), MaxHold: time.Duration(response.GetMaxHoldMillis()) * time.Millisecond,
+	}
 }
 
 // SetRetentionLimits is SetRetention that also sets how long retention waits for capture.
@@ -62,4 +70,29 @@ func (c *Client) SetMaxWait(ctx context.Context, maxWait time.Duration) error {
 	request := &quarryv1.SetRetentionRequest{KeepWindow: true, MaxWaitMillis: new(maxWait.Milliseconds())}
 	_, err := unary(ctx, c, leaderOnly, quarryv1.NewFeedRegistryServiceClient, registryClient.SetRetention, request)
 	return err
+}
+
+// SetMaxHold sets how old a checkpoint may grow, or with 0 lifts the limit. If one is older already, that is ErrInvalid, unless
+// expire lets its history go at once.
+func (c *Client) SetMaxHold(ctx context.Context, maxHold time.Duration, expire bool) error {
+	if maxHold != 0 && maxHold.Milliseconds() == 0 {
+		return refusal.Invalid.Because("a checkpoint may grow a second old at least, not %v", maxHold)
+	}
+	request := &quarryv1.SetMaxHoldRequest{MaxHoldMillis: maxHold.Milliseconds(), Expire: expire}
+	_, err := unary(ctx, c, leaderOnly, quarryv1.NewFeedRegistryServiceClient, registryClient.SetMaxHold, request)
+	return err
+}
+
+// Held returns the limits in force, and the age of the retention point. No checkpoint that holds it back is older.
+func (c *Client) Held(ctx context.Context) (RetentionLimits, time.Duration, error) {
+	response, err := unary(ctx, c, anyReplica, quarryv1.NewFeedRegistryServiceClient, registryClient.GetRetention, &quarryv1.GetRetentionRequest{})
+	return limitsFromProto(response), time.Duration(response.GetHeldMillis()) * time.Millisecond, err
+}
+
+// LongestHold returns the age at which a checkpoint's history expires, or 0 if none does.
+func (l RetentionLimits) LongestHold() time.Duration {
+	if l.MaxHold == 0 {
+		return 0
+	}
+	return max(l.MaxHold, l.Window)
 }

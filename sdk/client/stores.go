@@ -107,6 +107,10 @@ func registerRequest(store Store) *quarryv1.RegisterStoreRequest {
 }
 
 func (c *Client) register(ctx context.Context, request *quarryv1.RegisterStoreRequest) (registration uint64, err error) {
+	// The list is read first, so that a failure to read it leaves nothing done.
+	if err := c.awaitRevocations(ctx); err != nil {
+		return 0, err
+	}
 	a := c.timestamps
 	request.Session, request.RegisteredBefore = a.token, a.session.Load() != 0
 	response, err := unary(ctx, c, leaderOnly, quarryv1.NewMapServiceClient, quarryv1.MapServiceClient.RegisterStore, request)

@@ -7,14 +7,10 @@ import (
 	"sync"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/feed/commitorder"
 	"quarry.example/quarry/internal/feed/feedconn"
 	"quarry.example/quarry/internal/feed/merge"
-	"quarry.example/quarry/internal/topology"
-	"quarry.example/quarry/internal/transport/framed"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
@@ -72,28 +68,11 @@ func (c *Client) listFeedServers(urgent bool) (done <-chan struct{}, known bool)
 	return f.listing, !f.listed.IsZero()
 }
 
-// readFeedServers is FeedDirectory on the one connection that an idle client keeps. Over gRPC, each listing would cost a handshake.
-func (c *Client) readFeedServers() (list *quarryv1.ListFeedServersResponse, err error) {
-	ctx, cancel := context.WithTimeout(c.life, c.config.Timeout)
-	defer cancel()
-	var body []byte
-	err = c.persistAt(ctx, anyReplica, &pulse{patience: topology.StallAfter}, func(ctx context.Context, replica framed.Target) (err error) {
-		l := c.pool.look().links[wayOf(replica)]
-		if l == nil {
-			return errIdle
-		}
-		body, err = l.CallWithin(ctx, wire.OpFeedServers, nil)
-		if err != nil && ctx.Err() != nil {
-			return errNoAnswer
-		}
-		return err
-	})
-	if err != nil {
+// readFeedServers is FeedDirectory without a handshake.
+func (c *Client) readFeedServers() (*quarryv1.ListFeedServersResponse, error) {
+	list := new(quarryv1.ListFeedServersResponse)
+	if err := c.readOnLink(c.life, wire.OpFeedServers, new(quarryv1.ListFeedServersRequest), list); err != nil {
 		return nil, err
-	}
-	list = new(quarryv1.ListFeedServersResponse)
-	if err := proto.Unmarshal(body, list); err != nil {
-		return nil, refusal.Unavailable.If(err)
 	}
 	return list, nil
 }

@@ -176,3 +176,20 @@ func invoke[S any, Request proto.Message, Response any](
 	})
 	return response, err
 }
+
+// readOnLink makes a read on the one connection that an idle client keeps. Over gRPC, each would cost a handshake.
+func (c *Client) readOnLink(ctx context.Context, op wire.Op, request, response proto.Message) error {
+	ctx, cancel := context.WithTimeout(ctx, c.config.Timeout)
+	defer cancel()
+	return c.persistAt(ctx, anyReplica, &pulse{patience: topology.StallAfter}, func(ctx context.Context, replica framed.Target) error {
+		l := c.pool.look().links[wayOf(replica)]
+		if l == nil {
+			return errIdle
+		}
+		err := l.Ask(ctx, op, request, response)
+		if err != nil && ctx.Err() != nil {
+			return errNoAnswer
+		}
+		return err
+	})
+}

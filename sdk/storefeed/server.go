@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"net"
 	"sync"
 	"time"
@@ -73,7 +74,7 @@ func (s *Server) Listen(ctx context.Context, config ListenConfig) (string, error
 	}
 	server.Lobby = lobby
 	server.Handle(Protocol, func(ctx context.Context, conn net.Conn) {
-		denied := mayCapture(security.PeerOf(ctx))
+		denied := mayCapture(conn, security.PeerOf(ctx))
 		if denied != nil {
 			accept.AccountOf(ctx).Recall()
 		}
@@ -94,9 +95,10 @@ func (s *Server) ServeConn(ctx context.Context, conn net.Conn) {
 	case interface{ ConnectionState() tls.ConnectionState }:
 		s.ServeTLS(ctx, conn, seen.ConnectionState())
 	case *net.TCPConn:
-		s.serve(ctx, conn, checkLoopback(seen))
+		s.serve(ctx, conn, logIfDenied(conn, security.Identity{}, checkLoopback(seen)))
 	default:
-		s.serve(ctx, conn, refusal.Denied.Because("this store cannot see who calls on a %T: it must use storefeed's ServeTLS or ServeInsecure", conn))
+		unseen := refusal.Denied.Because("this store cannot see who calls on a %T: it must use storefeed's ServeTLS or ServeInsecure", conn)
+		s.serve(ctx, conn, logIfDenied(conn, security.Identity{}, unseen))
 	}
 }
 
@@ -106,7 +108,7 @@ func (s *Server) ServeTLS(ctx context.Context, conn net.Conn, state tls.Connecti
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	security.OnDistrust(ctx, security.AcceptedUnder(&state), &state, stop)
-	s.serve(ctx, conn, mayCapture(security.Verified(&state)))
+	s.serve(ctx, conn, mayCapture(conn, security.Verified(&state)))
 }
 
 // ServeInsecure is ServeConn with no check of the caller, who can then read every change.
@@ -114,7 +116,13 @@ func (s *Server) ServeInsecure(ctx context.Context, conn net.Conn) {
 	s.serve(ctx, conn, nil)
 }
 
-func mayCapture(caller security.Identity) error { return caller.May(security.OpCapture) }
+func mayCapture(conn net.Conn, caller security.Identity) error {
+	return logIfDenied(conn, caller, caller.May(security.OpCapture))
+}
+
+func logIfDenied(conn net.Conn, caller security.Identity, err error) error {
+	return security.Attempt{Caller: caller, From: fmt.Sprint(conn.RemoteAddr()), Operation: security.OpCapture}.LogIfDenied(err)
+}
 
 func checkLoopback(conn *net.TCPConn) error {
 	if from, ok := conn.RemoteAddr().(*net.TCPAddr); ok && from.IP.IsLoopback() {

@@ -6,8 +6,13 @@ import (
 	"crypto/tls"
 	"net/http"
 
+	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/security"
 )
+
+var errDistrusted = &refusal.Error{
+	Reason: refusal.Denied, Cause: "this connection's certificate has expired or been revoked, or its authority is no longer trusted: connect again with a current one",
+}
 
 // Guard checks each request to a listener that has config, which is nil if it has no TLS.
 //
@@ -24,11 +29,13 @@ func Guard(config *tls.Config, ownHost string, next http.Handler) http.Handler {
 		}
 		switch err := security.CheckHost(r, ownHost); {
 		case err != nil:
+			security.LogHTTPDenial(r, security.Verified(r.TLS), err)
 			http.Error(w, err.Error(), http.StatusForbidden)
 		case ctx.Err() != nil:
 			// A caller that has renewed shows its new certificate only on a new connection.
 			w.Header().Set("Connection", "close")
-			http.Error(w, "this connection's certificate has expired, or its authority is no longer trusted: connect again with a current one", http.StatusForbidden)
+			security.LogHTTPDenial(r, security.Verified(r.TLS), errDistrusted)
+			http.Error(w, errDistrusted.Cause, http.StatusForbidden)
 		case r.Method == http.MethodGet || r.Method == http.MethodHead:
 			read.ServeHTTP(w, r.WithContext(ctx))
 		default:

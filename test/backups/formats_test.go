@@ -24,7 +24,11 @@ import (
 var (
 	sampleRule     = placement.Rule{Name: "fast", Peers: 5, Require: placement.Selector{"disk": {"ssd"}}, Spread: []string{}, NoMerge: true}
 	sampleSettings = placement.Settings{Silence: new(time.Hour), MergeBelow: new(uint64(0))}
+
+	sampleRevocation = client.Revocation{Name: "leaked", Before: time.UnixMilli(1_700_000_000_000)}
 )
+
+const sampleMaxHold = 100 * time.Hour
 
 // writeParts leaves a subscription whose second part is ahead of its first.
 func writeParts(t *testing.T, c *harness.Rig) {
@@ -94,11 +98,13 @@ func requireTables(t *testing.T, c *client.Client, regions []region.Region) {
 func TestEarlierFormatsAreRead(t *testing.T) {
 	if *harness.AddFormat != "" {
 		require.Equal(t, fmt.Sprint("v", state.Newest), *harness.AddFormat)
-		c := harness.StartCluster(t, localcluster.Config{Replicas: 1})
+		c := harness.StartCluster(t, localcluster.Config{Replicas: 1, TLS: true})
 		writeParts(t, c)
 		harness.WriteSample(c, filepath.Join(harness.FormatsDir, *harness.AddFormat), func() {
 			_, err := c.Client.RenewPlannerLease(t.Context(), 1, "sample", client.MoveSummary{})
 			require.NoError(t, errors.Join(err, c.Client.SaveUnmetRule(t.Context(), sampleRule), c.Client.SetPlannerSettings(t.Context(), sampleSettings)))
+			require.NoError(t, c.Client.SetMaxHold(t.Context(), sampleMaxHold, false))
+			require.NoError(t, harness.ErrorOf(c.Client.Revoke(t.Context(), sampleRevocation)))
 		}, func() {})
 	}
 	samples, err := filepath.Glob(filepath.Join(harness.FormatsDir, "*"))
@@ -127,6 +133,14 @@ func TestEarlierFormatsAreRead(t *testing.T) {
 				require.Equal(t, "m", string(shared.Parts[1].Range.Start))
 				require.Equal(t, shared.Checkpoint, shared.Parts[0].Checkpoint)
 				require.Less(t, shared.Checkpoint, shared.Parts[1].Checkpoint)
+			}
+			if filepath.Base(sample) >= "v8" {
+				revoked, err := c.Revocations(t.Context())
+				require.NoError(t, err)
+				require.Equal(t, []client.Revocation{sampleRevocation}, revoked)
+				limits, err := c.RetentionLimits(t.Context())
+				require.NoError(t, err)
+				require.Equal(t, sampleMaxHold, limits.MaxHold)
 			}
 			if filepath.Base(sample) >= "v5" {
 				stores, err := c.AllStores(t.Context())

@@ -158,6 +158,10 @@ func retaining(window time.Duration) action {
 	return func(ctx context.Context, _ *store, c *client.Client) error { return c.SetRetention(ctx, window) }
 }
 
+func bounding(maxHold time.Duration) action {
+	return func(ctx context.Context, _ *store, c *client.Client) error { return c.SetMaxHold(ctx, maxHold, false) }
+}
+
 func listing(ctx context.Context, _ *store, c *client.Client) error {
 	return c.RegisterFeedServer(ctx, "feed:1")
 }
@@ -295,6 +299,7 @@ var writes = map[string]struct {
 	"drop":         {method: quarryv1.FeedRegistryService_DropSubscription_FullMethodName, before: []action{creating}, write: dropping, after: []action{creating}},
 	"drop nothing": {method: quarryv1.FeedRegistryService_DropSubscription_FullMethodName, write: dropping, refused: client.ErrNotFound, after: []action{creating}},
 	"retain":       {method: quarryv1.FeedRegistryService_SetRetention_FullMethodName, write: retaining(time.Hour), after: []action{retaining(2 * time.Hour)}},
+	"bound":        {method: quarryv1.FeedRegistryService_SetMaxHold_FullMethodName, write: bounding(time.Hour), after: []action{bounding(2 * time.Hour)}},
 	"list":         {method: quarryv1.FeedRegistryService_RegisterFeedServer_FullMethodName, write: listing, after: []action{dismissing}},
 	"lease":        {method: quarryv1.FeedRegistryService_RenewFeedLease_FullMethodName, write: leasing, after: []action{dismissing}},
 	"dismiss":      {method: quarryv1.FeedRegistryService_DismissFeedServer_FullMethodName, before: []action{listing}, write: dismissing, after: []action{listing}},

@@ -33,12 +33,12 @@ type row struct {
 // wholeCluster are the operations that every limited certificate is refused.
 var wholeCluster = strings.Fields(`
 	RegisterStore Report AllocateIds StoreTotals GetRisk RelayScan
-	RegisterFeedServer RenewFeedLease DismissFeedServer DropSubscription SetRetention
+	RegisterFeedServer RenewFeedLease DismissFeedServer DropSubscription SetRetention SetMaxHold
 	SetStoreLabels ReportStore DrainStore CordonStore RemoveStore AddOrders CancelOrder ReserveRoom ListOrders
 	SaveRule DropRule SavePlannerSettings GetPlacement RenewPlannerLease ListPlanners
 	BeginSurvey GetSurvey FinishSurvey AbandonSurvey AnswerSurvey GetPlan ClaimFirst
 	ResetRange NameStores RaiseFloors
-	Init AddMember MoveMember RemoveMember TransferLeader Vouch Backup ConfirmBackup
+	Init AddMember MoveMember RemoveMember TransferLeader Vouch Backup ConfirmBackup Revoke ListRevocations
 `)
 
 // rows has every other operation, by its method's name.

@@ -283,6 +283,7 @@ var frames = map[wire.Op]frameKind{
 	wire.OpGateway:     {method: "Report", notRelayed: true},
 	wire.OpTrip:        {method: "Report"},
 	wire.OpFeedServers: {method: "ListFeedServers", notRelayed: true, show: showAs(new(pb.ListFeedServersResponse))},
+	wire.OpRevocations: {method: "ListRevocations", notRelayed: true},
 }
 
 func showAs(m proto.Message) func([]byte) string {

@@ -20,6 +20,7 @@ tests:
       - {series: 'quarry_problems{part="stores"}', values: 0 1 1 0x40}
       - {series: 'quarry_subscription_expiry_seconds{subscription="s"}', values: 86000x40}
       - {series: 'quarry_subscription_ttl_seconds{subscription="s"}', values: 86400x40}
+      - {series: 'quarry_subscription_hold_ratio{subscription="s"}', values: 0.4x40}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 10m, exp_samples: []}
 
@@ -132,6 +133,7 @@ tests:
       - {series: quarry_sink_waiting_seconds, values: 0+60x70}
       - {series: 'quarry_subscription_expiry_seconds{subscription="s"}', values: 16400x70}
       - {series: 'quarry_subscription_ttl_seconds{subscription="s"}', values: 86400x70}
+      - {series: 'quarry_subscription_hold_ratio{subscription="s"}', values: 0.5x70}
       - {series: 'quarry_subscription_history_expired{subscription="s"}', values: 1x70}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
@@ -153,6 +155,7 @@ tests:
           - {labels: '{alertname="QuarrySubscriptionBehind"}', value: 1}
           - {labels: '{alertname="QuarrySinkWaiting"}', value: 1}
           - {labels: '{alertname="QuarrySubscriptionExpiring"}', value: 1}
+          - {labels: '{alertname="QuarrySubscriptionNearMaxHold"}', value: 1}
           - {labels: '{alertname="QuarrySubscriptionLostHistory"}', value: 1}
 
   - name: a backup counts for a day, though its replica restarts

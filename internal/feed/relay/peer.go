@@ -45,7 +45,7 @@ func (p *peer) catchUpLimit() int { return p.liveLimit() / 4 }
 // Serve is the handler of Protocol.
 func (m *Mesh) Serve(ctx context.Context, conn net.Conn) {
 	if err := security.PeerOf(ctx).May(security.OpCapture); err != nil {
-		_, _ = conn.Write(wire.AppendRefusal(nil, 0, err))
+		_, _ = conn.Write(wire.AppendRefusal(nil, 0, security.LogIfDenied(ctx, security.OpCapture, err)))
 		return
 	}
 	m.servePeer(ctx, conn)

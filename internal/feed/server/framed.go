@@ -36,7 +36,7 @@ var errNoDescriptor = refusal.Overloaded.Because("this feed server has no file d
 // serveFramed serves one connection of feedwire.Protocol. After the refusal that ends it, it reads on until
 // the client hangs up, because closing a socket that has unread bytes resets it, and the refusal could be lost.
 func (s *Server) serveFramed(ctx context.Context, conn net.Conn) {
-	err := s.runFramed(ctx, conn)
+	err := security.LogIfDenied(ctx, security.OpSubscribe, s.runFramed(ctx, conn))
 	_ = conn.SetDeadline(time.Now().Add(refusalTimeout))
 	if _, err := conn.Write(wire.AppendRefusal(nil, 0, err)); err == nil {
 		_, _ = io.Copy(io.Discard, conn)
@@ -57,6 +57,7 @@ func (s *Server) runFramed(ctx context.Context, conn net.Conn) error {
 	defer remove()
 	m := newMux(s, conn)
 	m.limits = security.PeerOf(ctx).Limits
+	m.call = security.AttemptOf(ctx, security.OpSubscribe)
 	if socket, err := socketOf(conn); err == nil {
 		limitUnsent(socket)
 		m.pace.path = pathOf(socket)

@@ -13,6 +13,7 @@ import (
 
 	"quarry.example/quarry/internal/feed/feedwire"
 	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/region"
@@ -36,6 +37,8 @@ var errStopping = refusal.Unavailable.Because("the feed server is stopping")
 // a message each in rotation, so they delay the others by one message at most.
 type mux struct {
 	sender
+	// call is for the log of denials.
+	call     security.Attempt
 	server   *Server
 	conn     net.Conn
 	requests chan request

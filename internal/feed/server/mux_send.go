@@ -72,7 +72,7 @@ func (m *mux) send(id uint32, op wire.Op, changes []byte, resolved region.Timest
 // refuse writes at once, since a refusal may not fit in the send buffer.
 func (m *mux) refuse(id uint32, err error) {
 	m.flush()
-	m.write(wire.AppendRefusal(nil, id, err))
+	m.write(wire.AppendRefusal(nil, id, m.call.LogIfDenied(err)))
 }
 
 func (m *mux) flush() {

@@ -66,8 +66,9 @@ func countFunc[T any](items []T, counts func(T) bool) float64 {
 
 func measureSubscriptions(ctx context.Context, m *meter, c *client.Client) {
 	offset, clockErr := c.ClockOffset(ctx)
+	limits, limitsErr := c.RetentionLimits(ctx)
 	subscriptions, err := c.Subscriptions(ctx)
-	if err != nil || clockErr != nil {
+	if err != nil || clockErr != nil || limitsErr != nil {
 		return
 	}
 	// Timestamps can be ahead of the clock. Any that is saved is in the past.
@@ -81,6 +82,9 @@ func measureSubscriptions(ctx context.Context, m *meter, c *client.Client) {
 		m.labelled("subscription_lag_seconds", "subscription", s.Name, present.Sub(s.Checkpoint.Time()).Seconds(), "How old a named subscription's checkpoint is.")
 		m.labelled("subscription_expiry_seconds", "subscription", s.Name, (time.Until(s.Expires) - offset).Seconds(), "How long it lasts without another save.")
 		m.labelled("subscription_ttl_seconds", "subscription", s.Name, s.TTL.Seconds(), "How long it lasts after a save.")
+		if limit := limits.LongestHold(); limit > 0 && !s.HistoryExpired {
+			m.labelled("subscription_hold_ratio", "subscription", s.Name, s.Held.Seconds()/limit.Seconds(), "Its checkpoint's age as a part of --max-hold. At 1 its history expires.")
+		}
 		m.labelled("subscription_history_expired", "subscription", s.Name, asNumber(s.HistoryExpired), "1 if changes after its checkpoint are gone.")
 	}
 }

@@ -22,7 +22,7 @@ func (o onBehalf) Invoke(ctx context.Context, method string, request, response a
 	if err == nil {
 		proto.Merge(wanted, answer)
 	}
-	return err
+	return security.LogIfDenied(ctx, method, err)
 }
 
 func (onBehalf) NewStream(context.Context, *grpc.StreamDesc, string, ...grpc.CallOption) (grpc.ClientStream, error) {

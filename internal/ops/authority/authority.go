@@ -28,8 +28,6 @@ const (
 	authorityKeyFile = "ca.key"
 	certificateBlock = "CERTIFICATE"
 	authorityLife    = 10 * 365 * 24 * time.Hour
-	// backdate lets a machine whose clock is a little behind accept a new certificate.
-	backdate = time.Hour
 )
 
 // Authority signs a cluster's certificates.
@@ -137,7 +135,7 @@ func (a *Authority) Issue(dir string, id security.Identity, hosts []string, life
 		return err
 	}
 	template := &x509.Certificate{
-		Subject:     pkix.Name{CommonName: filepath.Base(whole)},
+		Subject:     security.Subject(filepath.Base(whole)),
 		URIs:        []*url.URL{id.URI()},
 		NotAfter:    a.Expiry(life),
 		KeyUsage:    x509.KeyUsageDigitalSignature,
@@ -197,7 +195,7 @@ func newPair(template *x509.Certificate, signer *tls.Certificate) (certificate, 
 	if signer == nil {
 		signer = &tls.Certificate{Leaf: template, PrivateKey: key}
 	}
-	template.NotBefore = time.Now().Add(-backdate)
+	template.NotBefore = time.Now().Add(-security.Backdate)
 	certDER, err := x509.CreateCertificate(rand.Reader, template, signer.Leaf, key.Public(), signer.PrivateKey)
 	if err != nil {
 		return nil, nil, err

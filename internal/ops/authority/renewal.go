@@ -2,6 +2,7 @@ package authority
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/x509"
 	"fmt"
 	"net"
@@ -51,10 +52,18 @@ func hasHost(hosts []string, wanted string) bool {
 
 // certificateIn returns an empty certificate for a folder without one.
 func certificateIn(dir string) *x509.Certificate {
-	if chain, _ := readCertificates(filepath.Join(dir, tlsfolder.CertificateFile)); len(chain) > 0 {
-		if certificate, err := x509.ParseCertificate(chain[0]); err == nil {
-			return certificate
-		}
+	if certificate, err := ReadCertificate(dir); err == nil {
+		return certificate
 	}
 	return new(x509.Certificate)
+}
+
+// ReadCertificate returns the holder's own certificate in a TLS folder. It needs no key.
+func ReadCertificate(dir string) (*x509.Certificate, error) {
+	path := filepath.Join(dir, tlsfolder.CertificateFile)
+	chain, err := readCertificates(path)
+	if len(chain) == 0 {
+		return nil, cmp.Or(err, fmt.Errorf("%s holds no PEM certificate", path))
+	}
+	return x509.ParseCertificate(chain[0])
 }

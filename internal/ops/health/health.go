@@ -39,12 +39,13 @@ type Observation struct {
 	Survey client.SurveyStatus
 	// Placement is nil if it is unknown.
 	Placement *Placement
+	Holds     Holds
 	// ClockOffset is how far the cluster's time is ahead of this machine's. Feeds and Stores allow for it.
 	ClockOffset time.Duration
-	// Limits are those of the certificate that it is for. With any, it has only the servers.
+	// Limits are those of the certificate that it is for. With any, it has only the servers, and the holds on its own keys.
 	Limits *security.Limits
 	// These say why a list is unknown.
-	FeedsErr, StoresErr, PlacementErr error
+	FeedsErr, StoresErr, PlacementErr, HoldsErr error
 }
 
 // Store is a registered store.
@@ -88,6 +89,7 @@ func (o *Observer) Observe(ctx context.Context) Observation {
 			cancel()
 		} else {
 			asking.Go(func() { seen.Placement, seen.PlacementErr = o.placement(ctx) })
+			asking.Go(func() { seen.Holds, seen.HoldsErr = o.holds(ctx) })
 			seen.Survey, err = o.Client.SurveyStatus(ctx)
 		}
 		asking.Wait()

@@ -29,15 +29,16 @@ type Part string
 
 // The parts.
 const (
-	Replicas    Part = "replicas"
-	Map         Part = "map"
-	Stores      Part = "stores"
-	Regions     Part = "regions"
-	FeedServers Part = "feed_servers"
+	Replicas      Part = "replicas"
+	Map           Part = "map"
+	Stores        Part = "stores"
+	Regions       Part = "regions"
+	FeedServers   Part = "feed_servers"
+	Subscriptions Part = "subscriptions"
 )
 
 // Parts lists every part.
-var Parts = []Part{Replicas, Map, Stores, Regions, FeedServers}
+var Parts = []Part{Replicas, Map, Stores, Regions, FeedServers, Subscriptions}
 
 // Problem is one thing that is wrong.
 type Problem struct {
@@ -83,9 +84,11 @@ func (seen Observation) Problems() []Problem {
 	}
 	if seen.FeedsErr != nil {
 		problems = append(problems, FeedServers.problem("The feed servers' state is unknown: %v.", seen.FeedsErr))
+	} else if seen.HoldsErr != nil {
+		problems = append(problems, Subscriptions.problem("Whether a subscription is far behind is unknown: %v.", seen.HoldsErr))
 	}
 	ofStores := storeProblems(seen.Stores, leader.Status.GetRegions())
-	return slices.Concat(problems, ofStores, firstElectionProblems(seen.Stores), seen.placementProblems(), seen.feedProblems(len(ofStores) > 0))
+	return slices.Concat(problems, ofStores, firstElectionProblems(seen.Stores), seen.placementProblems(), seen.feedProblems(len(ofStores) > 0), seen.Holds.problems())
 }
 
 // majorityProblems names the way back when too few voters answer. One that is restarting has advice of its own.

@@ -52,8 +52,7 @@ type state struct {
 	changes  changeLog
 }
 
-// New returns an empty map at position 0. logger receives the audit's findings, mass evictions
-// and resets.
+// New returns an empty map at position 0. logger receives the audit's findings and mass evictions.
 func New(logger *slog.Logger) *Map {
 	m := &Map{logger: logger, chores: wake.NewSignal(), maxKept: maxKeptBytes, tree: regiontree.New()}
 	m.index = sizeindex.New(m.pin, logger)
@@ -104,8 +103,8 @@ func (m *Map) Guess(reports []region.Report, hints []regiontree.Hint, beats []re
 // region.Report.Validate or region.ValidatePieces, and are only borrowed.
 type Writer struct {
 	tree *regiontree.Tree
-	// resets are this entry's, to be logged once the lock is free.
-	resets []regiontree.Reset
+	// hasReset says that this entry has reset a range.
+	hasReset bool
 }
 
 // Upgrade turns on the rules and the snapshot format of a cluster version, for good.
@@ -114,7 +113,7 @@ func (w *Writer) Upgrade(to regiontree.Rules) { w.tree.Upgrade(to) }
 // Reset makes the map forget the first regions and gaps of the valid range keys, or all of them.
 func (w *Writer) Reset(keys region.Range) regiontree.Reset {
 	done := w.tree.Reset(keys)
-	w.resets = append(w.resets, done)
+	w.hasReset = true
 	return done
 }
 
@@ -147,7 +146,7 @@ func (w *Writer) Pieces(pieces []region.Report, hints []regiontree.Hint, verdict
 
 // Displaced returns the regions that this entry has taken from their leaders so far, and whether it has reset a range.
 func (w *Writer) Displaced() (regions []region.Region, reset bool) {
-	return w.tree.Displaced(), len(w.resets) > 0
+	return w.tree.Displaced(), w.hasReset
 }
 
 // Pardon is the tree's.
@@ -183,10 +182,7 @@ func (m *Map) Apply(position uint64, nowMillis int64, change func(*Writer)) {
 			"evicted", evictions[i].Regions, "store", by.Leader, "region", by.ID, "version", by.Epoch.Version,
 			"range", keytext.Range(by.Range), "position", position)
 	}
-	for _, done := range m.writer.resets {
-		m.logger.Warn("an administrator reset a range", "evicted", done.Regions, "range", keytext.Range(done.Range), "position", position)
-	}
-	m.writer.resets = nil
+	m.writer.hasReset = false
 }
 
 // MarkUnused says, between entries, that the IDs from first to last were never reported.

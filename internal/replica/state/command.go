@@ -59,6 +59,9 @@ const (
 	SavePlannerSettings Kind = 223
 	RenewPlannerLease   Kind = 224
 	ReserveRoom         Kind = 225
+
+	Revoke     Kind = 230
+	SetMaxHold Kind = 231
 )
 
 // handler runs a command, and appends its reply to Machine.replies.
@@ -127,6 +130,9 @@ var commandTable = map[Kind]struct {
 	}},
 	DropSubscription: {run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.feeds.DropSubscription) }},
 	SetRetention:     {run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.setRetention) }},
+
+	Revoke:     {since: rules.Version8, run: (*Machine).revoke},
+	SetMaxHold: {since: rules.Version8, run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.feeds.SetMaxHold) }},
 
 	SkipAhead:   {run: onOldStores((*oldstores.Table).SkipAhead)},
 	OpenLineage: {run: onOldStores((*oldstores.Table).OpenLineage)},

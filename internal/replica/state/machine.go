@@ -16,6 +16,7 @@ import (
 
 	"quarry.example/quarry/internal/spoil"
 	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/replica/regionmap"
 	"quarry.example/quarry/server/internal/replica/regiontree"
@@ -26,6 +27,8 @@ import (
 type Machine struct {
 	// Map is the region map. Its Run must be running for size queries to be answered.
 	Map *regionmap.Map
+	// Revoked is raised when LastRevocation may have risen.
+	Revoked wake.Signal
 
 	// mu guards tables against readers. The applying goroutine reads them without it.
 	mu sync.RWMutex
@@ -36,7 +39,8 @@ type Machine struct {
 	// publishedVersion is the tables' version, for other goroutines.
 	publishedVersion atomic.Uint32
 	// hidesMap says, for them too, that the cluster is closed and has claims.
-	hidesMap atomic.Bool
+	hidesMap       atomic.Bool
+	lastRevocation atomic.Uint64
 
 	ahead lookahead
 
@@ -67,7 +71,7 @@ type Result struct {
 
 // New returns the state before the first log entry.
 func New(logger *slog.Logger) *Machine {
-	m := &Machine{Map: regionmap.New(logger)}
+	m := &Machine{Map: regionmap.New(logger), Revoked: wake.NewSignal()}
 	m.tables = newTables(Version1, m.Map)
 	return m
 }

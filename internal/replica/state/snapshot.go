@@ -91,6 +91,7 @@ func (m *Machine) Restore(position uint64, r *bufio.Reader) error {
 	m.mu.Lock()
 	m.tables, m.window = *restored, window{}
 	m.publishClosure()
+	m.publishRevocations()
 	m.mu.Unlock()
 	m.publishedVersion.Store(uint32(restored.version))
 	return m.Map.Restore(position, r)

@@ -12,6 +12,7 @@ import (
 	"quarry.example/quarry/server/internal/replica/state/once"
 	"quarry.example/quarry/server/internal/replica/state/orders"
 	"quarry.example/quarry/server/internal/replica/state/planning"
+	"quarry.example/quarry/server/internal/replica/state/revocations"
 	"quarry.example/quarry/server/internal/replica/state/rules"
 	"quarry.example/quarry/server/internal/replica/state/stores"
 	"quarry.example/quarry/server/internal/replica/state/surveys"
@@ -25,6 +26,8 @@ type tables struct {
 	orders   *orders.Table
 	planning *planning.Table
 	writes   *once.Table
+
+	revocations *revocations.Table
 	// stores is the store table in force: old up to version 5, and then registry. The other is nil.
 	stores   storeTable
 	old      *oldstores.Table
@@ -67,7 +70,7 @@ type storeTable interface {
 
 // newTables returns the empty tables of a version.
 func newTables(version Version, regions *regionmap.Map) tables {
-	t := tables{version: version, counters: new(counters.Table), feeds: feeds.New(), orders: orders.New(version, regions), writes: once.New()}
+	t := tables{version: version, counters: new(counters.Table), feeds: feeds.New(), orders: orders.New(version, regions), writes: once.New(), revocations: revocations.New()}
 	t.planning = planning.New(t.feeds, t.orders)
 	t.orders.Planners = t.planning
 	if version >= Version6 {
@@ -90,5 +93,5 @@ func (t *tables) useRegistry(regions *regionmap.Map) {
 // sections are whatever a snapshot has beside its first numbers, its lists and the map.
 func (t *tables) sections() []rules.Section {
 	return slices.Concat(t.counters.Sections(), t.feeds.Sections(), t.orders.Sections(), t.writes.Sections(), t.stores.Sections(), t.surveys.Sections(),
-		t.planning.Sections(), t.ancestrySections())
+		t.planning.Sections(), t.revocations.Sections(), t.ancestrySections())
 }

@@ -73,6 +73,9 @@ func (m *Machine) enterVersion(version Version) {
 		m.useRegistry(m.Map)
 		m.registry.Convert(kept)
 	}
+	if m.version < Version8 && version >= Version8 {
+		m.feeds.EnterVersion8(m.version)
+	}
 	m.orders.Enter(version)
 	m.version = version
 	m.publishedVersion.Store(uint32(version))

@@ -84,6 +84,7 @@ func (p *proposals) submitReports(from *Sender, payload []byte, to replier, tick
 	if err != nil {
 		return err
 	}
+	from.LogIfDenied(wire.OpReport, reports.Denied)
 
 	p.mu.Lock()
 	store := p.heavy.storeFor(from, id, a.arrived)

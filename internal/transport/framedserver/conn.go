@@ -39,6 +39,7 @@ type Ticket struct {
 	// weight is what it has taken of the connection's credit of one kind.
 	weight int32
 	kind   uint8
+	op     wire.Op
 }
 
 // Handler handles one connection's requests, one at a time.
@@ -204,7 +205,7 @@ func (c *Conn) awaitNext(ctx context.Context, h Handler) error {
 	release, err := h.AwaitRoom(ctx, op, length)
 	defer c.Flush()
 	if err != nil {
-		return c.refuseNext(ctx, err)
+		return c.refuseNext(ctx, op, err)
 	}
 	defer release()
 	if length > ShortBytes {
@@ -213,13 +214,13 @@ func (c *Conn) awaitNext(ctx context.Context, h Handler) error {
 	return c.handleNext(ctx, h)
 }
 
-func (c *Conn) refuseNext(ctx context.Context, cause error) error {
+func (c *Conn) refuseNext(ctx context.Context, op wire.Op, cause error) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
 	id, err := c.reader.Skip()
 	if err == nil {
-		c.Reply(Ticket{ID: id}, nil, cause)
+		c.Reply(Ticket{ID: id, op: op}, nil, cause)
 	}
 	return err
 }
@@ -237,7 +238,7 @@ func (c *Conn) handleNext(ctx context.Context, h Handler) error {
 		c.ClusterID, c.ReplicaID = d.Uint(), d.Uint()
 		return nil
 	}
-	ticket := Ticket{ID: frame.ID, kind: kindOf(frame.Op), weight: int32(wire.ReadWeight(len(frame.Body)))}
+	ticket := Ticket{ID: frame.ID, op: frame.Op, kind: kindOf(frame.Op), weight: int32(wire.ReadWeight(len(frame.Body)))}
 	if ticket.kind != reads {
 		ticket.weight = int32(len(frame.Body) + WriteOverhead)
 	}
@@ -251,6 +252,7 @@ func (c *Conn) Reply(ticket Ticket, body []byte, err error) {
 	op := wire.OpDone
 	if err != nil {
 		op, body = wire.OpRefused, wire.RefusalBody(err)
+		c.LogIfDenied(ticket.op, err)
 	}
 	c.mu.Lock()
 	c.out = buffers.Grow(c.out, wire.HeaderBytes+len(body))

@@ -19,6 +19,7 @@ var operations = [...]string{
 	wire.OpGateway:     security.OpGateway,
 	wire.OpTrip:        quarryv1.MapService_Report_FullMethodName,
 	wire.OpFeedServers: quarryv1.FeedRegistryService_ListFeedServers_FullMethodName,
+	wire.OpRevocations: quarryv1.ClusterService_ListRevocations_FullMethodName,
 }
 
 // Guard knows what the caller on one connection may do.
@@ -37,4 +38,11 @@ func (g *Guard) Allow(op wire.Op) error {
 		return refusal.Invalid.Because("this version of Quarry has no operation %d", op)
 	}
 	return g.denied[op]
+}
+
+// LogIfDenied logs a request's error, if that is a denial.
+func (s *Sender) LogIfDenied(op wire.Op, err error) {
+	if err != nil && int(op) < len(operations) {
+		_ = security.Attempt{Caller: s.Caller, From: s.From, Operation: operations[op]}.LogIfDenied(err)
+	}
 }

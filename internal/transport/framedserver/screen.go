@@ -25,6 +25,8 @@ var reportBatches = make(buffers.Spares[wire.ReportBatch], 4)
 type Reports struct {
 	Payload []byte
 	To      Replier
+	// Denied is the cause for which one of the reports that were taken out was denied, if any was. It is for the log.
+	Denied error
 	// The Outline is of the batch as it arrived.
 	wire.Outline
 }
@@ -64,7 +66,9 @@ func ScreenReports(caller security.Identity, payload []byte, to Replier) (Report
 			end++
 		}
 		pieces := batch.Reports[start:end]
-		cause := cmp.Or(speaksForAll(caller, pieces), checkSeen(pieces))
+		denied := speaksForAll(caller, pieces)
+		all.Denied = cmp.Or(all.Denied, denied)
+		cause := cmp.Or(denied, checkSeen(pieces))
 		if cause != nil {
 			unwanted += len(pieces)
 		}

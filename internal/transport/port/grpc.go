@@ -25,7 +25,7 @@ const setUpCost, setUpPatience = 300 * time.Microsecond, 3 * time.Second
 
 func guardUnary(ctx context.Context, request any, info *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
 	if err := security.PeerOf(ctx).May(info.FullMethod); err != nil {
-		return nil, err
+		return nil, security.LogIfDenied(ctx, info.FullMethod, err)
 	}
 	return handle(ctx, request)
 }

@@ -93,14 +93,15 @@ func withinLimits(ctx context.Context, request any, _ *grpc.UnaryServerInfo, han
 }
 
 // RegisterRaw serves a service by handlers that check the caller's role, receive with NextLength and
-// Receive, and bound their open calls. It charges only for metadata.
+// Receive, and bound their open calls. It charges only for metadata, and logs their denials.
 func (s *Services) RegisterRaw(service *grpc.ServiceDesc, methods []grpc.StreamDesc, server any) {
 	for i, method := range methods {
+		name := "/" + service.ServiceName + "/" + method.StreamName
 		methods[i].Handler = func(server any, stream grpc.ServerStream) error {
 			metadata := charge{conn: connOf(stream.Context())}
 			metadata.set(unusualMetadataBytes(stream.Context()))
 			defer metadata.set(0)
-			return method.Handler(server, stream)
+			return security.LogIfDenied(stream.Context(), name, method.Handler(server, stream))
 		}
 	}
 	s.Server.RegisterService(&grpc.ServiceDesc{ServiceName: service.ServiceName, HandlerType: service.HandlerType, Streams: methods, Metadata: service.Metadata}, server)
@@ -112,7 +113,7 @@ func (s *Services) guard(server any, stream grpc.ServerStream, info *grpc.Stream
 		return refuseUnknown(server, stream)
 	}
 	if err := security.PeerOf(stream.Context()).May(info.FullMethod); err != nil {
-		return err
+		return security.LogIfDenied(stream.Context(), info.FullMethod, err)
 	}
 	return handle(server, stream)
 }

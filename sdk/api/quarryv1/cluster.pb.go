@@ -463,9 +463,11 @@ type StatusResponse struct {
 	// By address, the gateways that are clearly slower than most.
 	SlowGateways map[string]*SlowGateway `protobuf:"bytes,250,rep,name=slow_gateways,json=slowGateways,proto3" json:"slow_gateways,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Sent with slowest_syncs.
-	Stages        []*Stage `protobuf:"bytes,260,rep,name=stages,proto3" json:"stages,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Stages []*Stage `protobuf:"bytes,260,rep,name=stages,proto3" json:"stages,omitempty"`
+	// The number of the last revocation. A server that has not read that far calls ListRevocations.
+	LastRevocation uint64 `protobuf:"varint,270,opt,name=last_revocation,json=lastRevocation,proto3" json:"last_revocation,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StatusResponse) Reset() {
@@ -790,6 +792,13 @@ func (x *StatusResponse) GetStages() []*Stage {
 		return x.Stages
 	}
 	return nil
+}
+
+func (x *StatusResponse) GetLastRevocation() uint64 {
+	if x != nil {
+		return x.LastRevocation
+	}
+	return 0
 }
 
 // Recent mean waits for a round trip to a replica, with a cost added for lost packets.
@@ -1605,6 +1614,293 @@ func (x *BackupResponse) GetChunk() []byte {
 	return nil
 }
 
+// The certificates with this common name that were issued before a time. That is the time in a certificate's
+// subject if "quarry certs" put one there, and otherwise the start of its validity.
+type Revocation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// In Unix milliseconds. It only rises.
+	BeforeMillis int64 `protobuf:"varint,2,opt,name=before_millis,json=beforeMillis,proto3" json:"before_millis,omitempty"`
+	// Counts the cluster's revocations. A name that is revoked again gets a new number.
+	Number        uint64 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Revocation) Reset() {
+	*x = Revocation{}
+	mi := &file_quarry_v1_cluster_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Revocation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Revocation) ProtoMessage() {}
+
+func (x *Revocation) ProtoReflect() protoreflect.Message {
+	mi := &file_quarry_v1_cluster_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
+func (*Revocation) Descriptor() ([]byte, []int) {
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *Revocation) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Revocation) GetBeforeMillis() int64 {
+	if x != nil {
+		return x.BeforeMillis
+	}
+	return 0
+}
+
+func (x *Revocation) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+type RevokeRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 1 to 256 bytes.
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Spare the certificates that were issued at this time or later, in Unix milliseconds. 0 spares only those yet to be issued.
+	BeforeMillis int64 `protobuf:"varint,2,opt,name=before_millis,json=beforeMillis,proto3" json:"before_millis,omitempty"`
+	// The caller's clock, in case certificates are issued by it and it is ahead of the cluster's.
+	ClockMillis int64 `protobuf:"varint,3,opt,name=clock_millis,json=clockMillis,proto3" json:"clock_millis,omitempty"`
+	// The server overwrites these with the name in the caller's certificate, and when that was issued.
+	Caller             string `protobuf:"bytes,4,opt,name=caller,proto3" json:"caller,omitempty"`
+	CallerIssuedMillis int64  `protobuf:"varint,5,opt,name=caller_issued_millis,json=callerIssuedMillis,proto3" json:"caller_issued_millis,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *RevokeRequest) Reset() {
+	*x = RevokeRequest{}
+	mi := &file_quarry_v1_cluster_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokeRequest) ProtoMessage() {}
+
+func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_quarry_v1_cluster_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
+func (*RevokeRequest) Descriptor() ([]byte, []int) {
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *RevokeRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *RevokeRequest) GetBeforeMillis() int64 {
+	if x != nil {
+		return x.BeforeMillis
+	}
+	return 0
+}
+
+func (x *RevokeRequest) GetClockMillis() int64 {
+	if x != nil {
+		return x.ClockMillis
+	}
+	return 0
+}
+
+func (x *RevokeRequest) GetCaller() string {
+	if x != nil {
+		return x.Caller
+	}
+	return ""
+}
+
+func (x *RevokeRequest) GetCallerIssuedMillis() int64 {
+	if x != nil {
+		return x.CallerIssuedMillis
+	}
+	return 0
+}
+
+type RevokeResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// What is now in force for the name.
+	Revocation    *Revocation `protobuf:"bytes,1,opt,name=revocation,proto3" json:"revocation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevokeResponse) Reset() {
+	*x = RevokeResponse{}
+	mi := &file_quarry_v1_cluster_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokeResponse) ProtoMessage() {}
+
+func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_quarry_v1_cluster_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokeResponse.ProtoReflect.Descriptor instead.
+func (*RevokeResponse) Descriptor() ([]byte, []int) {
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *RevokeResponse) GetRevocation() *Revocation {
+	if x != nil {
+		return x.Revocation
+	}
+	return nil
+}
+
+type ListRevocationsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// List those with a higher number.
+	After         uint64 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListRevocationsRequest) Reset() {
+	*x = ListRevocationsRequest{}
+	mi := &file_quarry_v1_cluster_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListRevocationsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListRevocationsRequest) ProtoMessage() {}
+
+func (x *ListRevocationsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_quarry_v1_cluster_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListRevocationsRequest.ProtoReflect.Descriptor instead.
+func (*ListRevocationsRequest) Descriptor() ([]byte, []int) {
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *ListRevocationsRequest) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+type ListRevocationsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 256.
+	Revocations   []*Revocation `protobuf:"bytes,1,rep,name=revocations,proto3" json:"revocations,omitempty"`
+	More          bool          `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListRevocationsResponse) Reset() {
+	*x = ListRevocationsResponse{}
+	mi := &file_quarry_v1_cluster_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListRevocationsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListRevocationsResponse) ProtoMessage() {}
+
+func (x *ListRevocationsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_quarry_v1_cluster_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListRevocationsResponse.ProtoReflect.Descriptor instead.
+func (*ListRevocationsResponse) Descriptor() ([]byte, []int) {
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *ListRevocationsResponse) GetRevocations() []*Revocation {
+	if x != nil {
+		return x.Revocations
+	}
+	return nil
+}
+
+func (x *ListRevocationsResponse) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
 var File_quarry_v1_cluster_proto protoreflect.FileDescriptor
 
 const file_quarry_v1_cluster_proto_rawDesc = "" +
@@ -1635,7 +1931,7 @@ const file_quarry_v1_cluster_proto_rawDesc = "" +
 	"\fupper_micros\x18\x01 \x01(\x03R\vupperMicros\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\"%\n" +
 	"\rStatusRequest\x12\x14\n" +
-	"\x05syncs\x18\x01 \x01(\bR\x05syncs\"\xd8\f\n" +
+	"\x05syncs\x18\x01 \x01(\bR\x05syncs\"\x82\r\n" +
 	"\x0eStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x12\x1c\n" +
@@ -1682,7 +1978,8 @@ const file_quarry_v1_cluster_proto_rawDesc = "" +
 	"timeMillis\x120\n" +
 	"\bslowness\x18\xe6\x01 \x01(\v2\x13.quarry.v1.SlownessR\bslowness\x12Q\n" +
 	"\rslow_gateways\x18\xfa\x01 \x03(\v2+.quarry.v1.StatusResponse.SlowGatewaysEntryR\fslowGateways\x12)\n" +
-	"\x06stages\x18\x84\x02 \x03(\v2\x10.quarry.v1.StageR\x06stages\x1aW\n" +
+	"\x06stages\x18\x84\x02 \x03(\v2\x10.quarry.v1.StageR\x06stages\x12(\n" +
+	"\x0flast_revocation\x18\x8e\x02 \x01(\x04R\x0elastRevocation\x1aW\n" +
 	"\x11SlowGatewaysEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12,\n" +
 	"\x05value\x18\x02 \x01(\v2\x16.quarry.v1.SlowGatewayR\x05value:\x028\x01J\x04\b4\x105J\x04\b5\x106J\x04\b=\x10>\"Q\n" +
@@ -1725,7 +2022,27 @@ const file_quarry_v1_cluster_proto_rawDesc = "" +
 	"\x14ConfirmBackupRequest\"\x17\n" +
 	"\x15ConfirmBackupResponse\"&\n" +
 	"\x0eBackupResponse\x12\x14\n" +
-	"\x05chunk\x18\x01 \x01(\fR\x05chunk2\x94\x05\n" +
+	"\x05chunk\x18\x01 \x01(\fR\x05chunk\"]\n" +
+	"\n" +
+	"Revocation\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
+	"\rbefore_millis\x18\x02 \x01(\x03R\fbeforeMillis\x12\x16\n" +
+	"\x06number\x18\x03 \x01(\x04R\x06number\"\xb5\x01\n" +
+	"\rRevokeRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
+	"\rbefore_millis\x18\x02 \x01(\x03R\fbeforeMillis\x12!\n" +
+	"\fclock_millis\x18\x03 \x01(\x03R\vclockMillis\x12\x16\n" +
+	"\x06caller\x18\x04 \x01(\tR\x06caller\x120\n" +
+	"\x14caller_issued_millis\x18\x05 \x01(\x03R\x12callerIssuedMillis\"G\n" +
+	"\x0eRevokeResponse\x125\n" +
+	"\n" +
+	"revocation\x18\x01 \x01(\v2\x15.quarry.v1.RevocationR\n" +
+	"revocation\".\n" +
+	"\x16ListRevocationsRequest\x12\x14\n" +
+	"\x05after\x18\x01 \x01(\x04R\x05after\"f\n" +
+	"\x17ListRevocationsResponse\x127\n" +
+	"\vrevocations\x18\x01 \x03(\v2\x15.quarry.v1.RevocationR\vrevocations\x12\x12\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more2\xad\x06\n" +
 	"\x0eClusterService\x12=\n" +
 	"\x06Status\x12\x18.quarry.v1.StatusRequest\x1a\x19.quarry.v1.StatusResponse\x127\n" +
 	"\x04Init\x12\x16.quarry.v1.InitRequest\x1a\x17.quarry.v1.InitResponse\x12F\n" +
@@ -1736,7 +2053,9 @@ const file_quarry_v1_cluster_proto_rawDesc = "" +
 	"\x0eTransferLeader\x12 .quarry.v1.TransferLeaderRequest\x1a!.quarry.v1.TransferLeaderResponse\x12:\n" +
 	"\x05Vouch\x12\x17.quarry.v1.VouchRequest\x1a\x18.quarry.v1.VouchResponse\x12?\n" +
 	"\x06Backup\x12\x18.quarry.v1.BackupRequest\x1a\x19.quarry.v1.BackupResponse0\x01\x12R\n" +
-	"\rConfirmBackup\x12\x1f.quarry.v1.ConfirmBackupRequest\x1a .quarry.v1.ConfirmBackupResponseB$Z\"quarry.example/quarry/api/quarryv1b\x06proto3"
+	"\rConfirmBackup\x12\x1f.quarry.v1.ConfirmBackupRequest\x1a .quarry.v1.ConfirmBackupResponse\x12=\n" +
+	"\x06Revoke\x12\x18.quarry.v1.RevokeRequest\x1a\x19.quarry.v1.RevokeResponse\x12X\n" +
+	"\x0fListRevocations\x12!.quarry.v1.ListRevocationsRequest\x1a\".quarry.v1.ListRevocationsResponseB$Z\"quarry.example/quarry/api/quarryv1b\x06proto3"
 
 var (
 	file_quarry_v1_cluster_proto_rawDescOnce sync.Once
@@ -1750,34 +2069,39 @@ func file_quarry_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_quarry_v1_cluster_proto_rawDescData
 }
 
-var file_quarry_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_quarry_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_quarry_v1_cluster_proto_goTypes = []any{
-	(*Member)(nil),                 // 0: quarry.v1.Member
-	(*SlowestSync)(nil),            // 1: quarry.v1.SlowestSync
-	(*Stage)(nil),                  // 2: quarry.v1.Stage
-	(*StageSecond)(nil),            // 3: quarry.v1.StageSecond
-	(*LatencyBucket)(nil),          // 4: quarry.v1.LatencyBucket
-	(*StatusRequest)(nil),          // 5: quarry.v1.StatusRequest
-	(*StatusResponse)(nil),         // 6: quarry.v1.StatusResponse
-	(*SlowGateway)(nil),            // 7: quarry.v1.SlowGateway
-	(*Slowness)(nil),               // 8: quarry.v1.Slowness
-	(*InitRequest)(nil),            // 9: quarry.v1.InitRequest
-	(*InitResponse)(nil),           // 10: quarry.v1.InitResponse
-	(*AddMemberRequest)(nil),       // 11: quarry.v1.AddMemberRequest
-	(*AddMemberResponse)(nil),      // 12: quarry.v1.AddMemberResponse
-	(*MoveMemberRequest)(nil),      // 13: quarry.v1.MoveMemberRequest
-	(*MoveMemberResponse)(nil),     // 14: quarry.v1.MoveMemberResponse
-	(*RemoveMemberRequest)(nil),    // 15: quarry.v1.RemoveMemberRequest
-	(*RemoveMemberResponse)(nil),   // 16: quarry.v1.RemoveMemberResponse
-	(*TransferLeaderRequest)(nil),  // 17: quarry.v1.TransferLeaderRequest
-	(*TransferLeaderResponse)(nil), // 18: quarry.v1.TransferLeaderResponse
-	(*VouchRequest)(nil),           // 19: quarry.v1.VouchRequest
-	(*VouchResponse)(nil),          // 20: quarry.v1.VouchResponse
-	(*BackupRequest)(nil),          // 21: quarry.v1.BackupRequest
-	(*ConfirmBackupRequest)(nil),   // 22: quarry.v1.ConfirmBackupRequest
-	(*ConfirmBackupResponse)(nil),  // 23: quarry.v1.ConfirmBackupResponse
-	(*BackupResponse)(nil),         // 24: quarry.v1.BackupResponse
-	nil,                            // 25: quarry.v1.StatusResponse.SlowGatewaysEntry
+	(*Member)(nil),                  // 0: quarry.v1.Member
+	(*SlowestSync)(nil),             // 1: quarry.v1.SlowestSync
+	(*Stage)(nil),                   // 2: quarry.v1.Stage
+	(*StageSecond)(nil),             // 3: quarry.v1.StageSecond
+	(*LatencyBucket)(nil),           // 4: quarry.v1.LatencyBucket
+	(*StatusRequest)(nil),           // 5: quarry.v1.StatusRequest
+	(*StatusResponse)(nil),          // 6: quarry.v1.StatusResponse
+	(*SlowGateway)(nil),             // 7: quarry.v1.SlowGateway
+	(*Slowness)(nil),                // 8: quarry.v1.Slowness
+	(*InitRequest)(nil),             // 9: quarry.v1.InitRequest
+	(*InitResponse)(nil),            // 10: quarry.v1.InitResponse
+	(*AddMemberRequest)(nil),        // 11: quarry.v1.AddMemberRequest
+	(*AddMemberResponse)(nil),       // 12: quarry.v1.AddMemberResponse
+	(*MoveMemberRequest)(nil),       // 13: quarry.v1.MoveMemberRequest
+	(*MoveMemberResponse)(nil),      // 14: quarry.v1.MoveMemberResponse
+	(*RemoveMemberRequest)(nil),     // 15: quarry.v1.RemoveMemberRequest
+	(*RemoveMemberResponse)(nil),    // 16: quarry.v1.RemoveMemberResponse
+	(*TransferLeaderRequest)(nil),   // 17: quarry.v1.TransferLeaderRequest
+	(*TransferLeaderResponse)(nil),  // 18: quarry.v1.TransferLeaderResponse
+	(*VouchRequest)(nil),            // 19: quarry.v1.VouchRequest
+	(*VouchResponse)(nil),           // 20: quarry.v1.VouchResponse
+	(*BackupRequest)(nil),           // 21: quarry.v1.BackupRequest
+	(*ConfirmBackupRequest)(nil),    // 22: quarry.v1.ConfirmBackupRequest
+	(*ConfirmBackupResponse)(nil),   // 23: quarry.v1.ConfirmBackupResponse
+	(*BackupResponse)(nil),          // 24: quarry.v1.BackupResponse
+	(*Revocation)(nil),              // 25: quarry.v1.Revocation
+	(*RevokeRequest)(nil),           // 26: quarry.v1.RevokeRequest
+	(*RevokeResponse)(nil),          // 27: quarry.v1.RevokeResponse
+	(*ListRevocationsRequest)(nil),  // 28: quarry.v1.ListRevocationsRequest
+	(*ListRevocationsResponse)(nil), // 29: quarry.v1.ListRevocationsResponse
+	nil,                             // 30: quarry.v1.StatusResponse.SlowGatewaysEntry
 }
 var file_quarry_v1_cluster_proto_depIdxs = []int32{
 	3,  // 0: quarry.v1.Stage.seconds:type_name -> quarry.v1.StageSecond
@@ -1785,32 +2109,38 @@ var file_quarry_v1_cluster_proto_depIdxs = []int32{
 	1,  // 2: quarry.v1.StatusResponse.slowest_syncs:type_name -> quarry.v1.SlowestSync
 	4,  // 3: quarry.v1.StatusResponse.report_latency:type_name -> quarry.v1.LatencyBucket
 	8,  // 4: quarry.v1.StatusResponse.slowness:type_name -> quarry.v1.Slowness
-	25, // 5: quarry.v1.StatusResponse.slow_gateways:type_name -> quarry.v1.StatusResponse.SlowGatewaysEntry
+	30, // 5: quarry.v1.StatusResponse.slow_gateways:type_name -> quarry.v1.StatusResponse.SlowGatewaysEntry
 	2,  // 6: quarry.v1.StatusResponse.stages:type_name -> quarry.v1.Stage
-	7,  // 7: quarry.v1.StatusResponse.SlowGatewaysEntry.value:type_name -> quarry.v1.SlowGateway
-	5,  // 8: quarry.v1.ClusterService.Status:input_type -> quarry.v1.StatusRequest
-	9,  // 9: quarry.v1.ClusterService.Init:input_type -> quarry.v1.InitRequest
-	11, // 10: quarry.v1.ClusterService.AddMember:input_type -> quarry.v1.AddMemberRequest
-	13, // 11: quarry.v1.ClusterService.MoveMember:input_type -> quarry.v1.MoveMemberRequest
-	15, // 12: quarry.v1.ClusterService.RemoveMember:input_type -> quarry.v1.RemoveMemberRequest
-	17, // 13: quarry.v1.ClusterService.TransferLeader:input_type -> quarry.v1.TransferLeaderRequest
-	19, // 14: quarry.v1.ClusterService.Vouch:input_type -> quarry.v1.VouchRequest
-	21, // 15: quarry.v1.ClusterService.Backup:input_type -> quarry.v1.BackupRequest
-	22, // 16: quarry.v1.ClusterService.ConfirmBackup:input_type -> quarry.v1.ConfirmBackupRequest
-	6,  // 17: quarry.v1.ClusterService.Status:output_type -> quarry.v1.StatusResponse
-	10, // 18: quarry.v1.ClusterService.Init:output_type -> quarry.v1.InitResponse
-	12, // 19: quarry.v1.ClusterService.AddMember:output_type -> quarry.v1.AddMemberResponse
-	14, // 20: quarry.v1.ClusterService.MoveMember:output_type -> quarry.v1.MoveMemberResponse
-	16, // 21: quarry.v1.ClusterService.RemoveMember:output_type -> quarry.v1.RemoveMemberResponse
-	18, // 22: quarry.v1.ClusterService.TransferLeader:output_type -> quarry.v1.TransferLeaderResponse
-	20, // 23: quarry.v1.ClusterService.Vouch:output_type -> quarry.v1.VouchResponse
-	24, // 24: quarry.v1.ClusterService.Backup:output_type -> quarry.v1.BackupResponse
-	23, // 25: quarry.v1.ClusterService.ConfirmBackup:output_type -> quarry.v1.ConfirmBackupResponse
-	17, // [17:26] is the sub-list for method output_type
-	8,  // [8:17] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	25, // 7: quarry.v1.RevokeResponse.revocation:type_name -> quarry.v1.Revocation
+	25, // 8: quarry.v1.ListRevocationsResponse.revocations:type_name -> quarry.v1.Revocation
+	7,  // 9: quarry.v1.StatusResponse.SlowGatewaysEntry.value:type_name -> quarry.v1.SlowGateway
+	5,  // 10: quarry.v1.ClusterService.Status:input_type -> quarry.v1.StatusRequest
+	9,  // 11: quarry.v1.ClusterService.Init:input_type -> quarry.v1.InitRequest
+	11, // 12: quarry.v1.ClusterService.AddMember:input_type -> quarry.v1.AddMemberRequest
+	13, // 13: quarry.v1.ClusterService.MoveMember:input_type -> quarry.v1.MoveMemberRequest
+	15, // 14: quarry.v1.ClusterService.RemoveMember:input_type -> quarry.v1.RemoveMemberRequest
+	17, // 15: quarry.v1.ClusterService.TransferLeader:input_type -> quarry.v1.TransferLeaderRequest
+	19, // 16: quarry.v1.ClusterService.Vouch:input_type -> quarry.v1.VouchRequest
+	21, // 17: quarry.v1.ClusterService.Backup:input_type -> quarry.v1.BackupRequest
+	22, // 18: quarry.v1.ClusterService.ConfirmBackup:input_type -> quarry.v1.ConfirmBackupRequest
+	26, // 19: quarry.v1.ClusterService.Revoke:input_type -> quarry.v1.RevokeRequest
+	28, // 20: quarry.v1.ClusterService.ListRevocations:input_type -> quarry.v1.ListRevocationsRequest
+	6,  // 21: quarry.v1.ClusterService.Status:output_type -> quarry.v1.StatusResponse
+	10, // 22: quarry.v1.ClusterService.Init:output_type -> quarry.v1.InitResponse
+	12, // 23: quarry.v1.ClusterService.AddMember:output_type -> quarry.v1.AddMemberResponse
+	14, // 24: quarry.v1.ClusterService.MoveMember:output_type -> quarry.v1.MoveMemberResponse
+	16, // 25: quarry.v1.ClusterService.RemoveMember:output_type -> quarry.v1.RemoveMemberResponse
+	18, // 26: quarry.v1.ClusterService.TransferLeader:output_type -> quarry.v1.TransferLeaderResponse
+	20, // 27: quarry.v1.ClusterService.Vouch:output_type -> quarry.v1.VouchResponse
+	24, // 28: quarry.v1.ClusterService.Backup:output_type -> quarry.v1.BackupResponse
+	23, // 29: quarry.v1.ClusterService.ConfirmBackup:output_type -> quarry.v1.ConfirmBackupResponse
+	27, // 30: quarry.v1.ClusterService.Revoke:output_type -> quarry.v1.RevokeResponse
+	29, // 31: quarry.v1.ClusterService.ListRevocations:output_type -> quarry.v1.ListRevocationsResponse
+	21, // [21:32] is the sub-list for method output_type
+	10, // [10:21] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_quarry_v1_cluster_proto_init() }
@@ -1824,7 +2154,7 @@ func file_quarry_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quarry_v1_cluster_proto_rawDesc), len(file_quarry_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,15 +19,17 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	ClusterService_Status_FullMethodName         = "/quarry.v1.ClusterService/Status"
-	ClusterService_Init_FullMethodName           = "/quarry.v1.ClusterService/Init"
-	ClusterService_AddMember_FullMethodName      = "/quarry.v1.ClusterService/AddMember"
-	ClusterService_MoveMember_FullMethodName     = "/quarry.v1.ClusterService/MoveMember"
-	ClusterService_RemoveMember_FullMethodName   = "/quarry.v1.ClusterService/RemoveMember"
-	ClusterService_TransferLeader_FullMethodName = "/quarry.v1.ClusterService/TransferLeader"
-	ClusterService_Vouch_FullMethodName          = "/quarry.v1.ClusterService/Vouch"
-	ClusterService_Backup_FullMethodName         = "/quarry.v1.ClusterService/Backup"
-	ClusterService_ConfirmBackup_FullMethodName  = "/quarry.v1.ClusterService/ConfirmBackup"
+	ClusterService_Status_FullMethodName          = "/quarry.v1.ClusterService/Status"
+	ClusterService_Init_FullMethodName            = "/quarry.v1.ClusterService/Init"
+	ClusterService_AddMember_FullMethodName       = "/quarry.v1.ClusterService/AddMember"
+	ClusterService_MoveMember_FullMethodName      = "/quarry.v1.ClusterService/MoveMember"
+	ClusterService_RemoveMember_FullMethodName    = "/quarry.v1.ClusterService/RemoveMember"
+	ClusterService_TransferLeader_FullMethodName  = "/quarry.v1.ClusterService/TransferLeader"
+	ClusterService_Vouch_FullMethodName           = "/quarry.v1.ClusterService/Vouch"
+	ClusterService_Backup_FullMethodName          = "/quarry.v1.ClusterService/Backup"
+	ClusterService_ConfirmBackup_FullMethodName   = "/quarry.v1.ClusterService/ConfirmBackup"
+	ClusterService_Revoke_FullMethodName          = "/quarry.v1.ClusterService/Revoke"
+	ClusterService_ListRevocations_FullMethodName = "/quarry.v1.ClusterService/ListRevocations"
 )
 
 // ClusterServiceClient is the client API for ClusterService service.
@@ -56,6 +58,11 @@ type ClusterServiceClient interface {
 	Backup(ctx context.Context, in *BackupRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[BackupResponse], error)
 	// Says that a backup has been saved whole. Call any replica.
 	ConfirmBackup(ctx context.Context, in *ConfirmBackupRequest, opts ...grpc.CallOption) (*ConfirmBackupResponse, error)
+	// Shuts out, for good, the certificates that have been issued under a name. It is refused if the caller's
+	// own or a running member's is among them. Call the leader.
+	Revoke(ctx context.Context, in *RevokeRequest, opts ...grpc.CallOption) (*RevokeResponse, error)
+	// Lists one page of the revoked names, in the order in which they were last revoked.
+	ListRevocations(ctx context.Context, in *ListRevocationsRequest, opts ...grpc.CallOption) (*ListRevocationsResponse, error)
 }
 
 type clusterServiceClient struct {
@@ -165,6 +172,26 @@ func (c *clusterServiceClient) ConfirmBackup(ctx context.Context, in *ConfirmBac
 	return out, nil
 }
 
+func (c *clusterServiceClient) Revoke(ctx context.Context, in *RevokeRequest, opts ...grpc.CallOption) (*RevokeResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RevokeResponse)
+	err := c.cc.Invoke(ctx, ClusterService_Revoke_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clusterServiceClient) ListRevocations(ctx context.Context, in *ListRevocationsRequest, opts ...grpc.CallOption) (*ListRevocationsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListRevocationsResponse)
+	err := c.cc.Invoke(ctx, ClusterService_ListRevocations_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // ClusterServiceServer is the server API for ClusterService service.
 // All implementations must embed UnimplementedClusterServiceServer
 // for forward compatibility.
@@ -191,6 +218,11 @@ type ClusterServiceServer interface {
 	Backup(*BackupRequest, grpc.ServerStreamingServer[BackupResponse]) error
 	// Says that a backup has been saved whole. Call any replica.
 	ConfirmBackup(context.Context, *ConfirmBackupRequest) (*ConfirmBackupResponse, error)
+	// Shuts out, for good, the certificates that have been issued under a name. It is refused if the caller's
+	// own or a running member's is among them. Call the leader.
+	Revoke(context.Context, *RevokeRequest) (*RevokeResponse, error)
+	// Lists one page of the revoked names, in the order in which they were last revoked.
+	ListRevocations(context.Context, *ListRevocationsRequest) (*ListRevocationsResponse, error)
 	mustEmbedUnimplementedClusterServiceServer()
 }
 
@@ -227,6 +259,12 @@ func (UnimplementedClusterServiceServer) Backup(*BackupRequest, grpc.ServerStrea
 }
 func (UnimplementedClusterServiceServer) ConfirmBackup(context.Context, *ConfirmBackupRequest) (*ConfirmBackupResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ConfirmBackup not implemented")
+}
+func (UnimplementedClusterServiceServer) Revoke(context.Context, *RevokeRequest) (*RevokeResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Revoke not implemented")
+}
+func (UnimplementedClusterServiceServer) ListRevocations(context.Context, *ListRevocationsRequest) (*ListRevocationsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListRevocations not implemented")
 }
 func (UnimplementedClusterServiceServer) mustEmbedUnimplementedClusterServiceServer() {}
 func (UnimplementedClusterServiceServer) testEmbeddedByValue()                        {}
@@ -404,6 +442,42 @@ func _ClusterService_ConfirmBackup_Handler(srv interface{}, ctx context.Context,
 	return interceptor(ctx, in, info, handler)
 }
 
+func _ClusterService_Revoke_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RevokeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServiceServer).Revoke(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ClusterService_Revoke_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServiceServer).Revoke(ctx, req.(*RevokeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _ClusterService_ListRevocations_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListRevocationsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServiceServer).ListRevocations(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ClusterService_ListRevocations_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServiceServer).ListRevocations(ctx, req.(*ListRevocationsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // ClusterService_ServiceDesc is the grpc.ServiceDesc for ClusterService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -442,6 +516,14 @@ var ClusterService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ConfirmBackup",
 			Handler:    _ClusterService_ConfirmBackup_Handler,
+		},
+		{
+			MethodName: "Revoke",
+			Handler:    _ClusterService_Revoke_Handler,
+		},
+		{
+			MethodName: "ListRevocations",
+			Handler:    _ClusterService_ListRevocations_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -869,6 +869,7 @@ type Subscription struct {
 	// feed ends with OUT_OF_RANGE. Saves then renew nothing, and after one more retention window the
 	// checkpoint holds nothing back. Saving a later checkpoint that retention has not passed clears it.
 	// With a part's token all that goes for the one part, and the others' saves still renew the subscription.
+	// In answers it is also set once the retention point has passed the checkpoint.
 	HistoryExpired bool `protobuf:"varint,8,opt,name=history_expired,json=historyExpired,proto3" json:"history_expired,omitempty"`
 	// Its subscriber is to begin with the range's contents. It is set when creating, and ends once the checkpoint has risen.
 	WithContents bool `protobuf:"varint,210,opt,name=with_contents,json=withContents,proto3" json:"with_contents,omitempty"`
@@ -884,7 +885,9 @@ type Subscription struct {
 	// it. While it is odd, a part's save is refused if it gives another, or gives 0 with a higher checkpoint. If a lone
 	// subscriber does the latter, it becomes even, since that destination has missed changes. When it changes, every part
 	// goes back to the subscription's checkpoint.
-	Destination   uint64 `protobuf:"fixed64,403,opt,name=destination,proto3" json:"destination,omitempty"`
+	Destination uint64 `protobuf:"fixed64,403,opt,name=destination,proto3" json:"destination,omitempty"`
+	// In answers: how old the checkpoint is, in the time that the cluster has served since, at version 8 or later.
+	HeldMillis    int64 `protobuf:"varint,404,opt,name=held_millis,json=heldMillis,proto3" json:"held_millis,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1006,6 +1009,13 @@ func (x *Subscription) GetId() uint64 {
 func (x *Subscription) GetDestination() uint64 {
 	if x != nil {
 		return x.Destination
+	}
+	return 0
+}
+
+func (x *Subscription) GetHeldMillis() int64 {
+	if x != nil {
+		return x.HeldMillis
 	}
 	return 0
 }
@@ -1585,7 +1595,11 @@ type GetRetentionResponse struct {
 	// before then may have any timestamp up to it.
 	AheadUntil uint64 `protobuf:"varint,61,opt,name=ahead_until,json=aheadUntil,proto3" json:"ahead_until,omitempty"`
 	// The IDs of the clusters that this one descends from by restores, oldest first.
-	RestoredFrom  []uint64 `protobuf:"varint,80,rep,packed,name=restored_from,json=restoredFrom,proto3" json:"restored_from,omitempty"`
+	RestoredFrom []uint64 `protobuf:"varint,80,rep,packed,name=restored_from,json=restoredFrom,proto3" json:"restored_from,omitempty"`
+	// How old a checkpoint may grow, or 0 if there is no limit. A longer window takes its place.
+	MaxHoldMillis int64 `protobuf:"varint,404,opt,name=max_hold_millis,json=maxHoldMillis,proto3" json:"max_hold_millis,omitempty"`
+	// How old the point is, counted as a subscription's held_millis. No checkpoint that holds it is older.
+	HeldMillis    int64 `protobuf:"varint,405,opt,name=held_millis,json=heldMillis,proto3" json:"held_millis,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1667,6 +1681,20 @@ func (x *GetRetentionResponse) GetRestoredFrom() []uint64 {
 		return x.RestoredFrom
 	}
 	return nil
+}
+
+func (x *GetRetentionResponse) GetMaxHoldMillis() int64 {
+	if x != nil {
+		return x.MaxHoldMillis
+	}
+	return 0
+}
+
+func (x *GetRetentionResponse) GetHeldMillis() int64 {
+	if x != nil {
+		return x.HeldMillis
+	}
+	return 0
 }
 
 type SetRetentionRequest struct {
@@ -1777,6 +1805,96 @@ func (*SetRetentionResponse) Descriptor() ([]byte, []int) {
 	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{26}
 }
 
+type SetMaxHoldRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At least 1,000, or 0 for no limit.
+	MaxHoldMillis int64 `protobuf:"varint,1,opt,name=max_hold_millis,json=maxHoldMillis,proto3" json:"max_hold_millis,omitempty"`
+	// Let the history of the subscriptions that are older expire at once. Without this, the call is refused if there are any.
+	Expire        bool `protobuf:"varint,2,opt,name=expire,proto3" json:"expire,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetMaxHoldRequest) Reset() {
+	*x = SetMaxHoldRequest{}
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetMaxHoldRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetMaxHoldRequest) ProtoMessage() {}
+
+func (x *SetMaxHoldRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetMaxHoldRequest.ProtoReflect.Descriptor instead.
+func (*SetMaxHoldRequest) Descriptor() ([]byte, []int) {
+	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *SetMaxHoldRequest) GetMaxHoldMillis() int64 {
+	if x != nil {
+		return x.MaxHoldMillis
+	}
+	return 0
+}
+
+func (x *SetMaxHoldRequest) GetExpire() bool {
+	if x != nil {
+		return x.Expire
+	}
+	return false
+}
+
+type SetMaxHoldResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetMaxHoldResponse) Reset() {
+	*x = SetMaxHoldResponse{}
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetMaxHoldResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetMaxHoldResponse) ProtoMessage() {}
+
+func (x *SetMaxHoldResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetMaxHoldResponse.ProtoReflect.Descriptor instead.
+func (*SetMaxHoldResponse) Descriptor() ([]byte, []int) {
+	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{28}
+}
+
 var File_quarry_v1_feed_registry_proto protoreflect.FileDescriptor
 
 const file_quarry_v1_feed_registry_proto_rawDesc = "" +
@@ -1839,7 +1957,7 @@ const file_quarry_v1_feed_registry_proto_rawDesc = "" +
 	"\aservers\x18\x01 \x03(\v2\x15.quarry.v1.FeedServerR\aservers\x12-\n" +
 	"\x06shards\x18\x02 \x01(\v2\x15.quarry.v1.FeedShardsR\x06shards\x12\x18\n" +
 	"\aregions\x18\x03 \x01(\x04R\aregions\x12/\n" +
-	"\amissing\x18\x04 \x03(\v2\x15.quarry.v1.FeedServerR\amissing\"\xdf\x03\n" +
+	"\amissing\x18\x04 \x03(\v2\x15.quarry.v1.FeedServerR\amissing\"\x81\x04\n" +
 	"\fSubscription\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
 	"\x05range\x18\x02 \x01(\v2\x13.quarry.v1.KeyRangeR\x05range\x12\x1e\n" +
@@ -1856,7 +1974,9 @@ const file_quarry_v1_feed_registry_proto_rawDesc = "" +
 	"\x05parts\x18\x90\x03 \x03(\v2\x1b.quarry.v1.SubscriptionPartR\x05parts\x128\n" +
 	"\aworkers\x18\x91\x03 \x03(\v2\x1d.quarry.v1.SubscriptionWorkerR\aworkers\x12\x0f\n" +
 	"\x02id\x18\x92\x03 \x01(\x06R\x02id\x12!\n" +
-	"\vdestination\x18\x93\x03 \x01(\x06R\vdestination\"\x94\x02\n" +
+	"\vdestination\x18\x93\x03 \x01(\x06R\vdestination\x12 \n" +
+	"\vheld_millis\x18\x94\x03 \x01(\x03R\n" +
+	"heldMillis\"\x94\x02\n" +
 	"\x10SubscriptionPart\x12)\n" +
 	"\x05range\x18\x01 \x01(\v2\x13.quarry.v1.KeyRangeR\x05range\x12\x1e\n" +
 	"\n" +
@@ -1895,7 +2015,7 @@ const file_quarry_v1_feed_registry_proto_rawDesc = "" +
 	"\x17DropSubscriptionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\x1a\n" +
 	"\x18DropSubscriptionResponse\"\x15\n" +
-	"\x13GetRetentionRequest\"\x87\x02\n" +
+	"\x13GetRetentionRequest\"\xd2\x02\n" +
 	"\x14GetRetentionResponse\x12\x14\n" +
 	"\x05point\x18\x01 \x01(\x04R\x05point\x12#\n" +
 	"\rwindow_millis\x18\x02 \x01(\x03R\fwindowMillis\x12&\n" +
@@ -1905,7 +2025,10 @@ const file_quarry_v1_feed_registry_proto_rawDesc = "" +
 	"\x0edoubtful_until\x18\x05 \x01(\x04R\rdoubtfulUntil\x12\x1f\n" +
 	"\vahead_until\x18= \x01(\x04R\n" +
 	"aheadUntil\x12#\n" +
-	"\rrestored_from\x18P \x03(\x04R\frestoredFrom\"\xbb\x01\n" +
+	"\rrestored_from\x18P \x03(\x04R\frestoredFrom\x12'\n" +
+	"\x0fmax_hold_millis\x18\x94\x03 \x01(\x03R\rmaxHoldMillis\x12 \n" +
+	"\vheld_millis\x18\x95\x03 \x01(\x03R\n" +
+	"heldMillis\"\xbb\x01\n" +
 	"\x13SetRetentionRequest\x12#\n" +
 	"\rwindow_millis\x18\x01 \x01(\x03R\fwindowMillis\x12+\n" +
 	"\x0fmax_wait_millis\x18\x02 \x01(\x03H\x00R\rmaxWaitMillis\x88\x01\x01\x12\x1d\n" +
@@ -1914,7 +2037,11 @@ const file_quarry_v1_feed_registry_proto_rawDesc = "" +
 	"\vkeep_window\x18P \x01(\bR\n" +
 	"keepWindowB\x12\n" +
 	"\x10_max_wait_millis\"\x16\n" +
-	"\x14SetRetentionResponse2\xc5\x06\n" +
+	"\x14SetRetentionResponse\"S\n" +
+	"\x11SetMaxHoldRequest\x12&\n" +
+	"\x0fmax_hold_millis\x18\x01 \x01(\x03R\rmaxHoldMillis\x12\x16\n" +
+	"\x06expire\x18\x02 \x01(\bR\x06expire\"\x14\n" +
+	"\x12SetMaxHoldResponse2\x90\a\n" +
 	"\x13FeedRegistryService\x12a\n" +
 	"\x12RegisterFeedServer\x12$.quarry.v1.RegisterFeedServerRequest\x1a%.quarry.v1.RegisterFeedServerResponse\x12U\n" +
 	"\x0eRenewFeedLease\x12 .quarry.v1.RenewFeedLeaseRequest\x1a!.quarry.v1.RenewFeedLeaseResponse\x12^\n" +
@@ -1924,7 +2051,9 @@ const file_quarry_v1_feed_registry_proto_rawDesc = "" +
 	"\x11ListSubscriptions\x12#.quarry.v1.ListSubscriptionsRequest\x1a$.quarry.v1.ListSubscriptionsResponse\x12[\n" +
 	"\x10DropSubscription\x12\".quarry.v1.DropSubscriptionRequest\x1a#.quarry.v1.DropSubscriptionResponse\x12O\n" +
 	"\fGetRetention\x12\x1e.quarry.v1.GetRetentionRequest\x1a\x1f.quarry.v1.GetRetentionResponse\x12O\n" +
-	"\fSetRetention\x12\x1e.quarry.v1.SetRetentionRequest\x1a\x1f.quarry.v1.SetRetentionResponseB$Z\"quarry.example/quarry/api/quarryv1b\x06proto3"
+	"\fSetRetention\x12\x1e.quarry.v1.SetRetentionRequest\x1a\x1f.quarry.v1.SetRetentionResponse\x12I\n" +
+	"\n" +
+	"SetMaxHold\x12\x1c.quarry.v1.SetMaxHoldRequest\x1a\x1d.quarry.v1.SetMaxHoldResponseB$Z\"quarry.example/quarry/api/quarryv1b\x06proto3"
 
 var (
 	file_quarry_v1_feed_registry_proto_rawDescOnce sync.Once
@@ -1938,7 +2067,7 @@ func file_quarry_v1_feed_registry_proto_rawDescGZIP() []byte {
 	return file_quarry_v1_feed_registry_proto_rawDescData
 }
 
-var file_quarry_v1_feed_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_quarry_v1_feed_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_quarry_v1_feed_registry_proto_goTypes = []any{
 	(*FeedServer)(nil),                 // 0: quarry.v1.FeedServer
 	(*FeedShard)(nil),                  // 1: quarry.v1.FeedShard
@@ -1967,13 +2096,15 @@ var file_quarry_v1_feed_registry_proto_goTypes = []any{
 	(*GetRetentionResponse)(nil),       // 24: quarry.v1.GetRetentionResponse
 	(*SetRetentionRequest)(nil),        // 25: quarry.v1.SetRetentionRequest
 	(*SetRetentionResponse)(nil),       // 26: quarry.v1.SetRetentionResponse
-	(*KeyRange)(nil),                   // 27: quarry.v1.KeyRange
+	(*SetMaxHoldRequest)(nil),          // 27: quarry.v1.SetMaxHoldRequest
+	(*SetMaxHoldResponse)(nil),         // 28: quarry.v1.SetMaxHoldResponse
+	(*KeyRange)(nil),                   // 29: quarry.v1.KeyRange
 }
 var file_quarry_v1_feed_registry_proto_depIdxs = []int32{
-	27, // 0: quarry.v1.FeedShard.range:type_name -> quarry.v1.KeyRange
+	29, // 0: quarry.v1.FeedShard.range:type_name -> quarry.v1.KeyRange
 	2,  // 1: quarry.v1.FeedShard.progress:type_name -> quarry.v1.CaptureProgress
 	3,  // 2: quarry.v1.CaptureProgress.lagging:type_name -> quarry.v1.LaggingRange
-	27, // 3: quarry.v1.LaggingRange.range:type_name -> quarry.v1.KeyRange
+	29, // 3: quarry.v1.LaggingRange.range:type_name -> quarry.v1.KeyRange
 	1,  // 4: quarry.v1.FeedShards.shards:type_name -> quarry.v1.FeedShard
 	2,  // 5: quarry.v1.RenewFeedLeaseRequest.progress:type_name -> quarry.v1.CaptureProgress
 	5,  // 6: quarry.v1.RenewFeedLeaseRequest.writes:type_name -> quarry.v1.KeyLoad
@@ -1983,10 +2114,10 @@ var file_quarry_v1_feed_registry_proto_depIdxs = []int32{
 	0,  // 10: quarry.v1.ListFeedServersResponse.servers:type_name -> quarry.v1.FeedServer
 	4,  // 11: quarry.v1.ListFeedServersResponse.shards:type_name -> quarry.v1.FeedShards
 	0,  // 12: quarry.v1.ListFeedServersResponse.missing:type_name -> quarry.v1.FeedServer
-	27, // 13: quarry.v1.Subscription.range:type_name -> quarry.v1.KeyRange
+	29, // 13: quarry.v1.Subscription.range:type_name -> quarry.v1.KeyRange
 	15, // 14: quarry.v1.Subscription.parts:type_name -> quarry.v1.SubscriptionPart
 	16, // 15: quarry.v1.Subscription.workers:type_name -> quarry.v1.SubscriptionWorker
-	27, // 16: quarry.v1.SubscriptionPart.range:type_name -> quarry.v1.KeyRange
+	29, // 16: quarry.v1.SubscriptionPart.range:type_name -> quarry.v1.KeyRange
 	16, // 17: quarry.v1.SubscriptionPart.holder:type_name -> quarry.v1.SubscriptionWorker
 	14, // 18: quarry.v1.SaveSubscriptionRequest.subscription:type_name -> quarry.v1.Subscription
 	16, // 19: quarry.v1.SaveSubscriptionRequest.worker:type_name -> quarry.v1.SubscriptionWorker
@@ -2001,17 +2132,19 @@ var file_quarry_v1_feed_registry_proto_depIdxs = []int32{
 	21, // 28: quarry.v1.FeedRegistryService.DropSubscription:input_type -> quarry.v1.DropSubscriptionRequest
 	23, // 29: quarry.v1.FeedRegistryService.GetRetention:input_type -> quarry.v1.GetRetentionRequest
 	25, // 30: quarry.v1.FeedRegistryService.SetRetention:input_type -> quarry.v1.SetRetentionRequest
-	9,  // 31: quarry.v1.FeedRegistryService.RegisterFeedServer:output_type -> quarry.v1.RegisterFeedServerResponse
-	7,  // 32: quarry.v1.FeedRegistryService.RenewFeedLease:output_type -> quarry.v1.RenewFeedLeaseResponse
-	11, // 33: quarry.v1.FeedRegistryService.DismissFeedServer:output_type -> quarry.v1.DismissFeedServerResponse
-	13, // 34: quarry.v1.FeedRegistryService.ListFeedServers:output_type -> quarry.v1.ListFeedServersResponse
-	18, // 35: quarry.v1.FeedRegistryService.SaveSubscription:output_type -> quarry.v1.SaveSubscriptionResponse
-	20, // 36: quarry.v1.FeedRegistryService.ListSubscriptions:output_type -> quarry.v1.ListSubscriptionsResponse
-	22, // 37: quarry.v1.FeedRegistryService.DropSubscription:output_type -> quarry.v1.DropSubscriptionResponse
-	24, // 38: quarry.v1.FeedRegistryService.GetRetention:output_type -> quarry.v1.GetRetentionResponse
-	26, // 39: quarry.v1.FeedRegistryService.SetRetention:output_type -> quarry.v1.SetRetentionResponse
-	31, // [31:40] is the sub-list for method output_type
-	22, // [22:31] is the sub-list for method input_type
+	27, // 31: quarry.v1.FeedRegistryService.SetMaxHold:input_type -> quarry.v1.SetMaxHoldRequest
+	9,  // 32: quarry.v1.FeedRegistryService.RegisterFeedServer:output_type -> quarry.v1.RegisterFeedServerResponse
+	7,  // 33: quarry.v1.FeedRegistryService.RenewFeedLease:output_type -> quarry.v1.RenewFeedLeaseResponse
+	11, // 34: quarry.v1.FeedRegistryService.DismissFeedServer:output_type -> quarry.v1.DismissFeedServerResponse
+	13, // 35: quarry.v1.FeedRegistryService.ListFeedServers:output_type -> quarry.v1.ListFeedServersResponse
+	18, // 36: quarry.v1.FeedRegistryService.SaveSubscription:output_type -> quarry.v1.SaveSubscriptionResponse
+	20, // 37: quarry.v1.FeedRegistryService.ListSubscriptions:output_type -> quarry.v1.ListSubscriptionsResponse
+	22, // 38: quarry.v1.FeedRegistryService.DropSubscription:output_type -> quarry.v1.DropSubscriptionResponse
+	24, // 39: quarry.v1.FeedRegistryService.GetRetention:output_type -> quarry.v1.GetRetentionResponse
+	26, // 40: quarry.v1.FeedRegistryService.SetRetention:output_type -> quarry.v1.SetRetentionResponse
+	28, // 41: quarry.v1.FeedRegistryService.SetMaxHold:output_type -> quarry.v1.SetMaxHoldResponse
+	32, // [32:42] is the sub-list for method output_type
+	22, // [22:32] is the sub-list for method input_type
 	22, // [22:22] is the sub-list for extension type_name
 	22, // [22:22] is the sub-list for extension extendee
 	0,  // [0:22] is the sub-list for field type_name
@@ -2031,7 +2164,7 @@ func file_quarry_v1_feed_registry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quarry_v1_feed_registry_proto_rawDesc), len(file_quarry_v1_feed_registry_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   27,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -28,6 +28,7 @@ const (
 	FeedRegistryService_DropSubscription_FullMethodName   = "/quarry.v1.FeedRegistryService/DropSubscription"
 	FeedRegistryService_GetRetention_FullMethodName       = "/quarry.v1.FeedRegistryService/GetRetention"
 	FeedRegistryService_SetRetention_FullMethodName       = "/quarry.v1.FeedRegistryService/SetRetention"
+	FeedRegistryService_SetMaxHold_FullMethodName         = "/quarry.v1.FeedRegistryService/SetMaxHold"
 )
 
 // FeedRegistryServiceClient is the client API for FeedRegistryService service.
@@ -57,6 +58,8 @@ type FeedRegistryServiceClient interface {
 	GetRetention(ctx context.Context, in *GetRetentionRequest, opts ...grpc.CallOption) (*GetRetentionResponse, error)
 	// Sets how much history is kept when no subscription needs more.
 	SetRetention(ctx context.Context, in *SetRetentionRequest, opts ...grpc.CallOption) (*SetRetentionResponse, error)
+	// Sets how old a checkpoint may grow before the retention point no longer waits for it.
+	SetMaxHold(ctx context.Context, in *SetMaxHoldRequest, opts ...grpc.CallOption) (*SetMaxHoldResponse, error)
 }
 
 type feedRegistryServiceClient struct {
@@ -157,6 +160,16 @@ func (c *feedRegistryServiceClient) SetRetention(ctx context.Context, in *SetRet
 	return out, nil
 }
 
+func (c *feedRegistryServiceClient) SetMaxHold(ctx context.Context, in *SetMaxHoldRequest, opts ...grpc.CallOption) (*SetMaxHoldResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SetMaxHoldResponse)
+	err := c.cc.Invoke(ctx, FeedRegistryService_SetMaxHold_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // FeedRegistryServiceServer is the server API for FeedRegistryService service.
 // All implementations must embed UnimplementedFeedRegistryServiceServer
 // for forward compatibility.
@@ -184,6 +197,8 @@ type FeedRegistryServiceServer interface {
 	GetRetention(context.Context, *GetRetentionRequest) (*GetRetentionResponse, error)
 	// Sets how much history is kept when no subscription needs more.
 	SetRetention(context.Context, *SetRetentionRequest) (*SetRetentionResponse, error)
+	// Sets how old a checkpoint may grow before the retention point no longer waits for it.
+	SetMaxHold(context.Context, *SetMaxHoldRequest) (*SetMaxHoldResponse, error)
 	mustEmbedUnimplementedFeedRegistryServiceServer()
 }
 
@@ -220,6 +235,9 @@ func (UnimplementedFeedRegistryServiceServer) GetRetention(context.Context, *Get
 }
 func (UnimplementedFeedRegistryServiceServer) SetRetention(context.Context, *SetRetentionRequest) (*SetRetentionResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetRetention not implemented")
+}
+func (UnimplementedFeedRegistryServiceServer) SetMaxHold(context.Context, *SetMaxHoldRequest) (*SetMaxHoldResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetMaxHold not implemented")
 }
 func (UnimplementedFeedRegistryServiceServer) mustEmbedUnimplementedFeedRegistryServiceServer() {}
 func (UnimplementedFeedRegistryServiceServer) testEmbeddedByValue()                             {}
@@ -404,6 +422,24 @@ func _FeedRegistryService_SetRetention_Handler(srv interface{}, ctx context.Cont
 	return interceptor(ctx, in, info, handler)
 }
 
+func _FeedRegistryService_SetMaxHold_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SetMaxHoldRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(FeedRegistryServiceServer).SetMaxHold(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: FeedRegistryService_SetMaxHold_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(FeedRegistryServiceServer).SetMaxHold(ctx, req.(*SetMaxHoldRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // FeedRegistryService_ServiceDesc is the grpc.ServiceDesc for FeedRegistryService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -446,6 +482,10 @@ var FeedRegistryService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SetRetention",
 			Handler:    _FeedRegistryService_SetRetention_Handler,
+		},
+		{
+			MethodName: "SetMaxHold",
+			Handler:    _FeedRegistryService_SetMaxHold_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -40,6 +40,7 @@ type Table struct {
 	// tombstones are the names last dropped or expired under version 2, oldest first.
 	tombstones []string
 	shards     shardTable
+	holds      holds
 	// RestoredAt is the first timestamp after the last restore.
 	// Checkpoints and the retention point may have been anywhere up to it before they fell back.
 	RestoredAt region.Timestamp
@@ -69,6 +70,9 @@ func (t *Table) Begin(now int64) {
 // Tick adds a period to the uptime, drops what has expired, and raises the retention point.
 func (t *Table) Tick(s rules.Step) {
 	t.advance(s)
+	if s.Version >= rules.Version8 {
+		t.sampleHolds(s)
+	}
 	// The window starts once a change is captured, so whoever waited for a range has all of it to catch up in.
 	captured := t.shards.tick(sample{t.Uptime, s.Timestamp}, recentSamples)
 	// It starts again if they have to wait once more: for a store's history, or for any feed server at all.
@@ -104,8 +108,9 @@ func (t *Table) advance(s rules.Step) {
 
 // raiseRetention moves the retention point towards point, as far as subscriptions allow.
 func (t *Table) raiseRetention(point region.Timestamp) {
+	oldest := t.oldestHold(t.holds.limit, t.Window)
 	t.subscriptions.Scan(func(_ string, s *quarryv1.Subscription) bool {
-		point = t.heldBackBy(s, point)
+		point = t.heldBackBy(s, point, oldest)
 		return true
 	})
 	t.Retention = max(t.Retention, point)
@@ -137,6 +142,9 @@ func (t *Table) SetRetention(_ rules.Step, request *quarryv1.SetRetentionRequest
 	}
 	if window < rules.TickMillis || window > longestPeriod {
 		return nil, refusal.Invalid.Because("history is kept for between a second and ten years, not %d ms", window)
+	}
+	if err := t.checkNoneExpires(t.holds.limit, window, "Let them catch up, drop them, or first raise --max-hold"); err != nil {
+		return nil, err
 	}
 	if request.MaxWaitMillis != nil {
 		wait := request.GetMaxWaitMillis()
@@ -176,7 +184,9 @@ func (t *Table) NoteLoss(upTo region.Timestamp) { t.RestoredAt, t.lostPoint = up
 // DescribeRetention returns the retention point and its limits. inherited says whether every store knows what the earlier
 // owners of its keys have discarded: unless each does, a gap would not show.
 func (t *Table) DescribeRetention(inherited func() bool) *quarryv1.GetRetentionResponse {
-	answer := &quarryv1.GetRetentionResponse{Point: uint64(t.Retention), WindowMillis: t.Window, MaxWaitMillis: t.shards.maxWait}
+	answer := &quarryv1.GetRetentionResponse{
+		Point: uint64(t.Retention), WindowMillis: t.Window, MaxWaitMillis: t.shards.maxWait, MaxHoldMillis: t.holds.limit, HeldMillis: t.age(t.Retention),
+	}
 	if t.RestoredAt > t.Retention {
 		answer.RestoredAt = uint64(t.RestoredAt)
 	}

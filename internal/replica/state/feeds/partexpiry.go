@@ -40,17 +40,3 @@ func (t *Table) noteProgressOfParts(s rules.Step, request *quarryv1.SaveSubscrip
 	}
 	return t.noteProgress(request, old, saved)
 }
-
-// heldBackBy returns as much of a retention point as the subscription allows. A part whose history has expired holds it for one more window.
-func (t *Table) heldBackBy(s *quarryv1.Subscription, point region.Timestamp) region.Timestamp {
-	if s.GetHistoryExpired() && slices.ContainsFunc(s.GetParts(), isExpired) {
-		for _, p := range s.GetParts() {
-			if !isExpired(p) || t.Uptime-p.GetExpiredMillis() <= t.Window {
-				point = min(point, region.Timestamp(p.GetCheckpoint()))
-			}
-		}
-	} else if t.holdsRetention(s) {
-		point = min(point, region.Timestamp(s.GetCheckpoint()))
-	}
-	return point
-}

@@ -16,6 +16,7 @@ func (t *Table) Sections() []rules.Section {
 		{Number: 30, Save: t.saveFeeds, Load: t.loadFeeds},
 		{Number: 32, Save: t.shards.saveShards, Load: t.shards.loadShards},
 		{Number: 50, Save: t.saveMissingServers, Load: t.loadMissingServers},
+		{Number: 231, Since: rules.Version8, Save: t.holds.save, Load: t.holds.load},
 	}
 }
 

@@ -111,10 +111,11 @@ func (t *Table) hasItsShare(caller string) bool {
 // describe leaves out the token, with which any reader could pass for the subscriber.
 func (t *Table) describe(s *quarryv1.Subscription, nowMillis int64, forWorker uint64) *quarryv1.Subscription {
 	parts, workers := t.describeParts(s, forWorker)
+	checkpoint := region.Timestamp(s.GetCheckpoint())
 	return &quarryv1.Subscription{
 		Name: s.GetName(), Id: s.GetId(), Range: s.GetRange(), Checkpoint: s.GetCheckpoint(), TtlMillis: s.GetTtlMillis(), ExpiresMillis: nowMillis + t.timeLeft(s),
-		Owner: s.GetOwner(), HistoryExpired: s.GetHistoryExpired(), WithContents: s.GetWithContents(), Parts: parts, Workers: workers,
-		Destination: s.GetDestination(),
+		Owner: s.GetOwner(), HistoryExpired: s.GetHistoryExpired() || checkpoint < t.passed(), WithContents: s.GetWithContents(), Parts: parts, Workers: workers,
+		Destination: s.GetDestination(), HeldMillis: t.age(checkpoint),
 	}
 }
 

@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"quarry.example/quarry/internal/transport/dial"
 	"quarry.example/quarry/internal/transport/packets"
 	"quarry.example/quarry/internal/transport/poll"
@@ -254,6 +256,18 @@ func (c *Conn) CallWithin(ctx context.Context, op wire.Op, body []byte) ([]byte,
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
+}
+
+// Ask is CallWithin for an op whose request and answer are protobuf messages.
+func (c *Conn) Ask(ctx context.Context, op wire.Op, request, response proto.Message) error {
+	body, err := proto.Marshal(request)
+	if err != nil {
+		return refusal.Invalid.If(err)
+	}
+	if body, err = c.CallWithin(ctx, op, body); err != nil {
+		return err
+	}
+	return refusal.Unavailable.If(proto.Unmarshal(body, response))
 }
 
 type waiter struct {

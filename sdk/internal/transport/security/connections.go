@@ -17,16 +17,21 @@ import (
 // clockCheck is the longest wait between two looks at a connection's dates. Timers miss a clock that is set, and a machine's sleep.
 const clockCheck = time.Minute
 
-// OnDistrust calls end if, before open ends, a certificate that a handshake relied on expires or its
-// authority stops being trusted. Every connection that was accepted is given to it. config may be nil.
+// OnDistrust calls end if, before open ends, a certificate that a handshake relied on expires or is revoked, or its
+// authority stops being trusted. Every connection that was accepted is given to it, before it is given to Verified:
+// a caller that was revoked earlier stays connected, with no role, so as to be told. config may be nil.
 func OnDistrust(open context.Context, config *tls.Config, state *tls.ConnectionState, end func()) {
 	config = cmp.Or(config, new(tls.Config))
-	reliance{config, isFollowed(config, config.ClientCAs), state.VerifiedChains, end}.watch(open, nil)
+	reliance{config, isFollowed(config, config.ClientCAs), state.VerifiedChains, end}.begin(open)
 }
 
 // OnDistrustOfServer is OnDistrust for a connection that was dialled with config.
 func OnDistrustOfServer(open context.Context, config *tls.Config, state *tls.ConnectionState, end func()) {
-	reliance{config, isFollowed(config, config.RootCAs), state.VerifiedChains, end}.watch(open, nil)
+	reliance{config, isFollowed(config, config.RootCAs), state.VerifiedChains, end}.begin(open)
+	// It may have been revoked since Expect looked.
+	if revoked.covers(state.VerifiedChains) {
+		end()
+	}
 }
 
 // reliance is what one connection knows of its other end.
@@ -38,9 +43,16 @@ type reliance struct {
 	end      func()
 }
 
+func (r reliance) begin(open context.Context) {
+	if len(r.chains) > 0 {
+		context.AfterFunc(open, revoked.watch(&r))
+		r.watch(open, nil)
+	}
+}
+
 // watch is given what the folder held at its last look, if it has had one.
 func (r reliance) watch(open context.Context, held *Credentials) {
-	if len(r.chains) == 0 || open.Err() != nil {
+	if open.Err() != nil {
 		return
 	}
 	expiry, replaced, now := lastExpiry(r.chains), context.Background(), time.Now()
@@ -71,7 +83,7 @@ func (r reliance) watch(open context.Context, held *Credentials) {
 	})
 }
 
-// Accept makes a server's handshake on raw, which it closes if the caller's certificate expires, or its
+// Accept makes a server's handshake on raw, which it closes if the caller's certificate expires or is revoked, or its
 // authority is dropped, before open ends.
 func Accept(open context.Context, raw net.Conn, config *tls.Config) (*tls.Conn, error) {
 	current := Current(config).Clone()

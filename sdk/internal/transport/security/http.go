@@ -21,6 +21,7 @@ func GuardHTTP(operation, ownHost string, secured bool, next http.Handler) http.
 		}
 		for _, err := range []error{wrongHost, checkOrigin(r), caller.May(operation)} {
 			if err != nil {
+				LogHTTPDenial(r, caller, err)
 				http.Error(w, err.Error(), http.StatusForbidden)
 				return
 			}
@@ -29,6 +30,11 @@ func GuardHTTP(operation, ownHost string, secured bool, next http.Handler) http.
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		next.ServeHTTP(w, r.WithContext(WithCaller(r.Context(), caller)))
 	})
+}
+
+// LogHTTPDenial leaves out the request's query, which may hold keys.
+func LogHTTPDenial(r *http.Request, caller Identity, err error) {
+	_ = Attempt{Caller: caller, From: r.RemoteAddr, Operation: r.Method + " " + r.URL.Path}.LogIfDenied(err)
 }
 
 // CheckHost refuses a request for any host but an IP address, localhost or ownHost.

@@ -80,6 +80,8 @@ type Identity struct {
 	certificate *x509.Certificate
 	// unchecked marks a caller on a listener without TLS.
 	unchecked bool
+	// revoked says why the holder has no role.
+	revoked bool
 }
 
 // A certificate names its role in a URI, such as quarry://reader or quarry://store/7.
@@ -190,6 +192,9 @@ func (id Identity) String() string {
 	}
 	switch id.Role {
 	case "":
+		if id.revoked {
+			return describeRevoked(id.name)
+		}
 		return "a certificate that names no role"
 	case Store:
 		return "the certificate of store " + id.Stores.String()

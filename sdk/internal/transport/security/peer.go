@@ -12,12 +12,15 @@ import (
 // may do everything, so it must come from configuration, and never from a failure to find TLS.
 func Unchecked() Identity { return Identity{unchecked: true} }
 
-// Verified returns the identity in the certificate that a TLS handshake verified, if there is one.
+// Verified returns the identity in the certificate that a TLS handshake verified, if there is one. A revoked one has no role.
 func Verified(state *tls.ConnectionState) Identity {
 	if state == nil || len(state.VerifiedChains) == 0 {
 		return Identity{}
 	}
 	id := IdentityIn(state.VerifiedChains[0][0])
+	if revoked.covers(state.VerifiedChains) {
+		id = Identity{name: id.name, revoked: true}
+	}
 	id.certificate = state.VerifiedChains[0][0]
 	return id
 }
@@ -30,9 +33,13 @@ func WithPeer(ctx context.Context, conn net.Conn, caller Identity) context.Conte
 	return peer.NewContext(ctx, &peer.Peer{Addr: conn.RemoteAddr(), LocalAddr: conn.LocalAddr(), AuthInfo: caller})
 }
 
-// WithCaller is WithPeer for a call that is made within the process.
+// WithCaller is WithPeer for a call that is made within the process. It keeps the address of the connection that led to it, if any did.
 func WithCaller(ctx context.Context, caller Identity) context.Context {
-	return peer.NewContext(ctx, &peer.Peer{AuthInfo: caller})
+	named := &peer.Peer{AuthInfo: caller}
+	if connected, ok := peer.FromContext(ctx); ok {
+		named.Addr = connected.Addr
+	}
+	return peer.NewContext(ctx, named)
 }
 
 // PeerOf returns the caller of a gRPC handler or a framed protocol's handler. If the listener did

@@ -72,7 +72,8 @@ var policy = map[string][]Role{
 	"/quarry.v1.MonitorService/GetHeat": Roles,
 	"/quarry.v1.MonitorService/GetRisk": Roles,
 
-	"/quarry.v1.ClusterService/Status": Roles,
+	"/quarry.v1.ClusterService/Status":          Roles,
+	"/quarry.v1.ClusterService/ListRevocations": Roles,
 
 	"/quarry.v1.FeedRegistryService/RegisterFeedServer": {Feed},
 	"/quarry.v1.FeedRegistryService/RenewFeedLease":     {Feed},
@@ -105,6 +106,9 @@ func (id Identity) May(operation string) error {
 			return id.Limits.deny(operation + " is for the whole cluster")
 		}
 		return nil
+	}
+	if id.revoked {
+		return refusal.Denied.Because("this is %s", id)
 	}
 	if !slices.Contains(allowed, Admin) {
 		allowed = append(slices.Clone(allowed), Admin)

@@ -40,7 +40,13 @@ func (i Itself) check(reached Identity) error { return Role(i).check(reached) }
 // dialler has sent a request, or its own certificate.
 func Expect(config *tls.Config, server Server) *tls.Config {
 	// VerifiedChains would be empty for a config that verifies chains in callbacks of its own.
-	expecting := alsoVerifying(config, func(state tls.ConnectionState) error { return server.check(IdentityIn(state.PeerCertificates[0])) })
+	expecting := alsoVerifying(config, func(state tls.ConnectionState) error {
+		reached := IdentityIn(state.PeerCertificates[0])
+		if revoked.covers(state.VerifiedChains) {
+			return fmt.Errorf("the server presents %s", describeRevoked(reached.name))
+		}
+		return server.check(reached)
+	})
 	if _, own := server.(Itself); own {
 		if hosts := Hosts(expecting.Certificates[0].Leaf); len(hosts) > 0 {
 			expecting.ServerName = hosts[0]

@@ -46,6 +46,7 @@ const (
 	OpGateway               // where clients reach the gateway that sends it, and perhaps a space and more; a protobuf StatusResponse
 	OpTrip                  // how many microseconds the sender's reports have lately taken to be answered; empty
 	OpFeedServers           // empty; a protobuf ListFeedServersResponse
+	OpRevocations           // a protobuf ListRevocationsRequest; its response
 )
 
 // GatewayAnnouncement is the format of OpGateway: the address, and how many microseconds the last ones took to be answered.

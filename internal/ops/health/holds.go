@@ -1,0 +1,55 @@
+package health
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/server/internal/replica/state/feeds"
+)
+
+// mostNamed is how many subscriptions have a problem of their own.
+const mostNamed = 3
+
+// Holds are the named subscriptions that have kept every store's history for too long.
+type Holds struct {
+	// Limit is the age at which a checkpoint's history expires, or 0.
+	Limit time.Duration
+	// Overdue have used half of it, or if there is none, all of a new cluster's. The oldest is first.
+	Overdue []client.NamedSubscription
+}
+
+// holds lists the subscriptions only if the retention point is old enough for one to be overdue.
+func (o *Observer) holds(ctx context.Context) (Holds, error) {
+	limits, oldest, err := o.Client.Held(ctx)
+	h := Holds{Limit: limits.LongestHold()}
+	overdue := cmp.Or(h.Limit/2, max(feeds.DefaultMaxHold, limits.Window))
+	if err != nil || oldest < overdue {
+		return h, err
+	}
+	all, err := o.Client.Subscriptions(ctx)
+	h.Overdue = slices.DeleteFunc(all, func(s client.NamedSubscription) bool { return s.Held < overdue || s.HistoryExpired })
+	slices.SortStableFunc(h.Overdue, func(a, b client.NamedSubscription) int { return cmp.Compare(b.Held, a.Held) })
+	return h, err
+}
+
+func (h Holds) problems() (problems []Problem) {
+	for _, s := range h.Overdue[:min(len(h.Overdue), mostNamed)] {
+		next := "Nothing limits that: `quarry subscription retention --max-hold DURATION` does."
+		if h.Limit > 0 {
+			next = fmt.Sprintf("It loses its history in %v, unless it catches up or you run `quarry subscription retention --max-hold DURATION` with a longer one.", max(h.Limit-s.Held, 0))
+		}
+		// Backquotes mark the commands that an operator may paste, and a subscriber chose this name.
+		name := strings.ReplaceAll(strconv.Quote(s.Name), "`", `\x60`)
+		problems = append(problems, Subscriptions.problem("The subscription %s is %v behind, and stores keep all history since. %s", name, s.Held, next))
+	}
+	if more := len(h.Overdue) - mostNamed; more > 0 {
+		problems = append(problems, Subscriptions.problem("More subscriptions are far behind: %d. `quarry subscription list` shows them.", more))
+	}
+	return problems
+}

@@ -1,0 +1,84 @@
+package replica
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/transport/dial"
+	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/security"
+	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/server/internal/replica/state"
+	"quarry.example/quarry/server/internal/replica/writing"
+)
+
+// showPatience is how long a member has to show its certificate. One that is down must not hold up a revocation.
+const showPatience = time.Second
+
+func (s clusterService) Revoke(ctx context.Context, request *quarryv1.RevokeRequest) (*quarryv1.RevokeResponse, error) {
+	caller := security.PeerOf(ctx).Certificate()
+	if caller == nil {
+		return nil, refusal.Invalid.Because("this cluster runs without TLS, so it checks no certificates")
+	}
+	request.Caller, request.CallerIssuedMillis = caller.Subject.CommonName, security.Issued(caller).UnixMilli()
+	if err := s.writes.MayPropose(state.Revoke); err != nil {
+		return nil, err
+	}
+	if err := s.checkSparesMembers(ctx, request); err != nil {
+		return nil, err
+	}
+	return writing.WriteMessage(ctx, s.writes, state.Revoke, request, new(quarryv1.RevokeResponse))
+}
+
+// checkSparesMembers refuses to shut out a running member. All may have one name, and the cluster would then stop.
+func (s *Server) checkSparesMembers(ctx context.Context, request *quarryv1.RevokeRequest) error {
+	var asking errgroup.Group
+	node := s.node.Status()
+	for _, m := range node.Members {
+		asking.Go(func() error {
+			shown := security.Current(s.tls).Certificates[0].Leaf
+			if m.ID != node.ID {
+				shown = s.certificateAt(ctx, s.detours.address(m.ID, m.Address, false))
+			}
+			if shown == nil || shown.Subject.CommonName != request.GetName() ||
+				request.GetBeforeMillis() != 0 && security.Issued(shown).UnixMilli() >= request.GetBeforeMillis() {
+				return nil
+			}
+			return refusal.Invalid.Because("that would shut out member %d at %s. Remove it first, or renew the certificate of every member that is named %q, "+
+				"and give --keep the folder that was renewed first", m.ID, m.Address, request.GetName())
+		})
+	}
+	return asking.Wait()
+}
+
+// certificateAt returns what a replica shows now, or nil. Its open connections may be from before a renewal.
+func (s *Server) certificateAt(ctx context.Context, address string) *x509.Certificate {
+	ctx, cancel := context.WithTimeout(ctx, showPatience)
+	defer cancel()
+	conn, err := dial.Framed(ctx, address, s.tls, security.Replica, wire.Protocol)
+	if err != nil {
+		return nil
+	}
+	defer conn.Close()
+	return conn.(*tls.Conn).ConnectionState().PeerCertificates[0]
+}
+
+// enforceRevocations closes the connections of revoked holders, away from applying, until ctx ends.
+func (s *Server) enforceRevocations(ctx context.Context) {
+	reader := security.RevocationReader{TLS: s.tls}
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.state.Revoked:
+			_ = reader.CatchUp(s.state.LastRevocation(), func(request *quarryv1.ListRevocationsRequest) (*quarryv1.ListRevocationsResponse, error) {
+				return s.state.Revocations(request), nil
+			})
+		}
+	}
+}

@@ -1,0 +1,95 @@
+package security
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+)
+
+// revoked is what this process has learned of revocations. It is the process's, and no listener's or client's, so that
+// a store's ports are covered by the client that it has anyway. Nothing is ever taken back, so any source will do, however stale.
+var revoked = revocations{before: map[string]map[*tls.Config]time.Time{}, open: map[string]map[*reliance]bool{}}
+
+type revocations struct {
+	mu sync.RWMutex
+	// before has, by name, the time before which certificates are revoked. Each holds for the authorities of the config
+	// with which it was learned, since one process may talk to several clusters.
+	before map[string]map[*tls.Config]time.Time
+	// open has the connections that are to be ended by a revocation, by the name at their other end.
+	open map[string]map[*reliance]bool
+}
+
+// revoke returns once the holder's connections have been ended.
+func (l *revocations) revoke(config *tls.Config, name string, before time.Time) {
+	l.mu.Lock()
+	if l.before[name] == nil {
+		l.before[name] = map[*tls.Config]time.Time{}
+	}
+	if before.After(l.before[name][config]) {
+		l.before[name][config] = before
+	}
+	open := slices.Collect(maps.Keys(l.open[name]))
+	l.mu.Unlock()
+	for _, r := range open {
+		if l.covers(r.chains) {
+			r.end()
+		}
+	}
+}
+
+// covers reports whether the certificate that a handshake verified has been revoked.
+func (l *revocations) covers(chains [][]*x509.Certificate) bool {
+	if len(chains) == 0 {
+		return false
+	}
+	leaf := chains[0][0]
+	l.mu.RLock()
+	learned := maps.Clone(l.before[leaf.Subject.CommonName])
+	l.mu.RUnlock()
+	for config, before := range learned {
+		if Issued(leaf).Before(before) && trustsAny(config, chains) {
+			return true
+		}
+	}
+	return false
+}
+
+// trustsAny is true of a config that has no authorities, and so checks certificates in a way of its own.
+func trustsAny(config *tls.Config, chains [][]*x509.Certificate) bool {
+	roots := Current(config).RootCAs
+	return roots == nil || slices.ContainsFunc(chains, func(chain []*x509.Certificate) bool {
+		// The last link is nearly always one of the roots, which takes no signature to see.
+		for _, link := range slices.Backward(chain) {
+			if _, err := link.Verify(x509.VerifyOptions{Roots: roots, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageAny}}); err == nil {
+				return true
+			}
+		}
+		return false
+	})
+}
+
+// watch has a connection ended by any revocation of its other end, until forget is called.
+func (l *revocations) watch(r *reliance) (forget func()) {
+	name := r.chains[0][0].Subject.CommonName
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.open[name] == nil {
+		l.open[name] = map[*reliance]bool{}
+	}
+	l.open[name][r] = true
+	return func() {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		if delete(l.open[name], r); len(l.open[name]) == 0 {
+			delete(l.open, name)
+		}
+	}
+}
+
+func describeRevoked(name string) string {
+	return fmt.Sprintf("a certificate of %.256q that has been revoked: have a new one issued", name)
+}
