@@ -45,3 +45,8 @@ After a rule has run, every field of bytes in its answer is taken for a key, and
 - A save with a token may leave out its range, and then reached any subscription with the same owner's name, or with none. The replica now fills the range in, and the state compares it.
 - A store's own words for expired history reach the subscriber, and may name its whole region.
 - The dashboard's overview is gathered with the replica's certificate. A tenant's is built anew from a list of what it may have.
+
+## A trial
+
+On `quarry up --demo --secure`, with 60,000 regions, a tenant's 13,000 lay across two shards. In 75 s a feed server and the leading replica were killed, and another feed server was paused.
+The tenant's feed had the same 392 changes as an administrator's for its prefix, its two sinks went on, and none of the 13,667 regions in its watch over HTTP showed another's key.

@@ -112,3 +112,6 @@ func (f *listenFlags) checkServer(env *Env, role security.Role, listen, http str
 	}
 	return cmp.Or(security.CheckOwnRole(env.TLS, role), f.checkHTTP(env, http))
 }
+
+// limited reports whether --tls is limited to some keys.
+func (env *Env) limited() bool { return security.OwnLimits(env.TLS) != nil }

@@ -28,9 +28,11 @@ func (cmd *storesCmd) Run(ctx context.Context, env *Env) error {
 		if err != nil {
 			return err
 		}
-		totals, _, err := c.StoreTotals(ctx)
-		if err != nil {
-			return err
+		var totals []region.StoreTotal
+		if !env.limited() {
+			if totals, _, err = c.StoreTotals(ctx); err != nil {
+				return err
+			}
 		}
 		closure, err := c.Closure(ctx)
 		if err != nil {
@@ -56,15 +58,19 @@ func printStores(env *Env, agreed clusterClock, stores []client.Store, totals []
 	for _, total := range totals {
 		totalOf[total.Store] = total
 	}
+	limited := env.limited()
 	const header = "STORE\tSTATE\tADDRESS\tLEADS\tLED SIZE\tHOLDS\tHELD SIZE\tFREE\tHEARD\tLABELS"
 	return printRows(env, header, stores, func(s *client.Store) any {
 		t := totalOf[s.ID]
-		return map[string]any{
+		result := map[string]any{
 			"id": jsonID(s.ID), "address": s.Address, "labels": s.Labels, "heard": s.Heard.UTC(), "state": describeState(s),
 			"capacity_bytes": s.Capacity, "available_bytes": s.Available, "takes_orders": s.TakesOrders,
-			"leader_regions": t.LeaderRegions, "leader_bytes": t.LeaderBytes, "leader_keys": t.LeaderKeys,
-			"peer_regions": t.PeerRegions, "peer_bytes": t.PeerBytes,
 		}
+		if !limited {
+			result["leader_regions"], result["leader_bytes"], result["leader_keys"] = t.LeaderRegions, t.LeaderBytes, t.LeaderKeys
+			result["peer_regions"], result["peer_bytes"] = t.PeerRegions, t.PeerBytes
+		}
+		return result
 	}, func(w io.Writer, s *client.Store) {
 		var labels []string
 		for _, name := range slices.Sorted(maps.Keys(s.Labels)) {
@@ -74,8 +80,11 @@ func printStores(env *Env, agreed clusterClock, stores []client.Store, totals []
 		if s.Capacity > 0 {
 			free = humanize.IBytes(s.Available)
 		}
-		fmt.Fprintf(w, "%d\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", s.ID, describeState(s), text(s.Address), count(t.LeaderRegions), humanize.IBytes(t.LeaderBytes),
-			count(t.PeerRegions), humanize.IBytes(t.PeerBytes), free, agreed.ago(s.Heard), strings.Join(labels, " "))
+		held := "-\t-\t-\t-"
+		if !limited {
+			held = fmt.Sprintf("%s\t%s\t%s\t%s", count(t.LeaderRegions), humanize.IBytes(t.LeaderBytes), count(t.PeerRegions), humanize.IBytes(t.PeerBytes))
+		}
+		fmt.Fprintf(w, "%d\t%s\t%s\t%s\t%s\t%s\t%s\n", s.ID, describeState(s), text(s.Address), held, free, agreed.ago(s.Heard), strings.Join(labels, " "))
 	})
 }
 

@@ -11,6 +11,8 @@ await run(async () => {
   await sees("#lookup-result", "t/acme0");
   await page.click("#own-keys a >> nth=1");
   await sees("#keyspace-start", "u/acme/");
+  await page.click("#keyspace-note a >> nth=0");
+  await sees("#store-regions", "u/acme0");
   await locate("t/globex/");
   await sees("#lookup .problem", "limited to the keys that start with");
   await screenshot("tenant");

@@ -246,7 +246,7 @@ func TestATenantsCommandsNeedNoRange(t *testing.T) {
 		{"locate t/acme/x", "LATE +t/acme0"}, {"locate t/acme/x --before", "EARLY"}, {"hot", "is the key t/acme/EARLY"},
 		{"watch --contents --until 0s", "EARLY.*LATE"},
 		{"subscription create mine --parts 2", "t/acme/ .. t/acme0"}, {"subscription list", "mine"}, {"subscription retention", "keep every change"},
-		{"watch --name mine --until 0s", ""}, {"lag", "mine"}, {"tenants", ""}, {"status", "have not been checked"},
+		{"watch --name mine --until 0s", ""}, {"lag", "mine"}, {"tenants", ""}, {"stores", "1 +up +\\S+ +- +- "}, {"status", "have not been checked"},
 	} {
 		await(t, func() error {
 			code, stdout, stderr := harness.Run(t, append(strings.Fields(step.line), aim...)...)
@@ -258,7 +258,7 @@ func TestATenantsCommandsNeedNoRange(t *testing.T) {
 			return nil
 		})
 	}
-	for _, line := range []string{"scan --prefix t/", "size --from t/acme/ --to u", "locate u", "watch --prefix t/globex/", "hot --stores", "stores", "subscription create all --prefix t/"} {
+	for _, line := range []string{"scan --prefix t/", "size --from t/acme/ --to u", "locate u", "watch --prefix t/globex/", "hot --stores", "order list", "subscription create all --prefix t/"} {
 		harness.Fails(t, `limited to the keys that start with "t/acme/"`, append(strings.Fields(line), aim...)...)
 	}
 }

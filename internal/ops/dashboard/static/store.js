@@ -22,10 +22,12 @@ export async function refreshStore() {
 /** @param {string} id */
 async function ask(id) {
   if (!/^[1-9]\d{0,19}$/.test(id)) throw new Error("A store's ID is a number from 1 up.");
-  const [store, totals] = await Promise.all([api.store(id), api.storeTotals()]);
+  // A limited certificate is told no totals, and its scan has only its own regions.
+  const limited = api.ownKeys.length > 0;
+  const [store, totals] = await Promise.all([api.store(id), limited ? [] : api.storeTotals()]);
   if (!store) throw new Error("No such store is registered.");
   const total = totals.find((each) => each.store === id);
-  const held = Number(total?.peerRegions ?? 0);
+  const held = limited ? Infinity : Number(total?.peerRegions ?? 0);
   const listed = held > 0 ? await api.scan({ start: page.start, end: "" }, Math.min(held, regionsListed), id) : { regions: [], next: "" };
   return { store, total, regions: listed.regions, next: listed.regions.length < held ? listed.next : "" };
 }
@@ -39,8 +41,10 @@ function draw({ store, total, regions, next }) {
     State: stateOf({ store }),
     Labels: Object.entries(store.labels).map((label) => label.join("=")).join(", ") || "none",
     Heard: new Date(Number(store.heardMillis)).toLocaleString(),
-    Leads: `${format.bytes(total?.leaderBytes ?? 0)} in ${format.plural(total?.leaderRegions ?? 0, "region")}`,
-    Holds: `${format.bytes(total?.peerBytes ?? 0)} in ${format.plural(total?.peerRegions ?? 0, "region")}`,
+    ...(api.ownKeys.length === 0 && {
+      Leads: `${format.bytes(total?.leaderBytes ?? 0)} in ${format.plural(total?.leaderRegions ?? 0, "region")}`,
+      Holds: `${format.bytes(total?.peerBytes ?? 0)} in ${format.plural(total?.peerRegions ?? 0, "region")}`,
+    }),
   }));
   const rows = regions.map((region) => row(
     "store-regions",
