@@ -82,6 +82,7 @@ func TestTheTenantsManual(t *testing.T) {
 	require.Regexp(t, "t/acme/ +t/acme0", asAcme)
 	require.Contains(t, asAcme, `limited to the keys that start with "t/acme/"`)
 	require.NotContains(t, asAcme, "hammocks")
+	require.Contains(t, harness.Succeeds(t, "certs", "revoked", "--tls", dir+"/certs/admin", "--endpoints", d.Endpoints[0], "--timeout", harness.Patience.String()), "acme")
 }
 
 func TestTheOtherPagesAgainstTheDemo(t *testing.T) {

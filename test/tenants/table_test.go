@@ -18,6 +18,7 @@ import (
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/ops/localcluster"
 	"quarry.example/quarry/server/test/harness"
 )
 
@@ -154,13 +155,24 @@ func TestEveryOperationOnEveryTransportKeepsToACertificatesKeys(t *testing.T) {
 		{name: "inside", Holder: s.Tenant("inside", acme), hidden: regexp.MustCompile("SECRET"), covers: true},
 		{name: "outside", Holder: s.Tenant("outside", "u/"), hidden: regexp.MustCompile("SECRET|EARLY|LATE|t/acme")},
 		{name: "across", Holder: s.Tenant("across", acme+"m/"), hidden: regexp.MustCompile("SECRET|EARLY|t/acme0")},
+		{name: "revoked", Holder: s.Tenant("revoked", acme), hidden: regexp.MustCompile("SECRET|EARLY|LATE"), shutOut: true},
 	}
+	require.NoError(t, harness.ErrorOf(s.Client.Revoke(ctx, client.Revocation{Name: "revoked"})))
 	rows, methods := s.rows(), allMethods()
 	require.ElementsMatch(t, slices.Collect(maps.Keys(methods)), append(slices.Collect(maps.Keys(rows)), wholeCluster...), "each operation is in rows or in wholeCluster")
 	for _, name := range wholeCluster {
 		rows[name] = []row{{request: newMessage(methods[name].Input())}}
 	}
-	for _, way := range s.ways(methods, gateway) {
+	ways := s.ways(methods, gateway)
+	for _, p := range append([]*localcluster.Process{gateway, s.Replicas[0]}, s.feeds...) {
+		await(t, func() error {
+			if _, err := fetch(t, columns[3].TLS, p.HTTPAddr, "/v1/status", nil); !strings.Contains(fmt.Sprint(err), "revoked") {
+				return fmt.Errorf("%s has not learnt of the revocation: %w", p.Name, err)
+			}
+			return nil
+		})
+	}
+	for _, way := range ways {
 		for i, r := range rows[way.method] {
 			t.Run(fmt.Sprint(way.method, " ", i, " over ", way.name), func(t *testing.T) {
 				// Loads and shards take a while to be known.

@@ -119,18 +119,17 @@ type try = func(*testing.T, *tls.Config, proto.Message) (string, error)
 
 // onEach joins the servers' answers. All must answer, or all refuse for one reason.
 func onEach(servers []*localcluster.Process, on func(*localcluster.Process) try) try {
-	return func(t *testing.T, config *tls.Config, request proto.Message) (answers string, first error) {
+	return func(t *testing.T, config *tls.Config, request proto.Message) (answers string, all error) {
 		for i, p := range servers {
 			answer, err := on(p)(t, config, request)
 			if err != nil && refusal.Retryable(err) {
 				return "", err
-			} else if i == 0 {
-				first = err
 			}
-			require.Equal(t, fmt.Sprint(first), fmt.Sprint(err))
-			answers += answer
+			reasons := func(err error) [2]bool { return [2]bool{err == nil, errors.Is(err, refusal.Denied)} }
+			require.True(t, i == 0 || reasons(err) == reasons(all), "%v, but %v", all, err)
+			answers, all = answers+answer, errors.Join(all, err)
 		}
-		return answers, first
+		return answers, all
 	}
 }
 
