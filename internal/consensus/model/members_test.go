@@ -26,6 +26,10 @@ type circumstances struct {
 	trustsALoneVoter, halfWholeIsEnough bool
 	// A cluster of an earlier release had neither of these rules.
 	neverOneOfSeveral, blankMachinesWait bool
+	// allButOne lets one of an even number of voters be silent, and allButOneOfAny one of any number.
+	allButOne, allButOneOfAny bool
+	// memos lets a bare majority recover on its memos, of which one may be stale. anyMemo asks no support for them.
+	memos, anyMemo bool
 	// mostVoters limits the outdated memberships that are tried.
 	mostVoters int
 }
@@ -47,7 +51,7 @@ func (c circumstances) forks(p past) bool {
 	now := p.voters[version]
 	for outdated := range version {
 		for lost := range set(1 << machines) {
-			if 2*count(lost&now) < count(now) && c.recovers(p, outdated, lost) {
+			if 2*count(lost&now) < count(now) && (c.recovers(p, outdated, lost, 0) || c.recoversWithoutOne(p, outdated, lost) || c.recoversByMemos(p, outdated, lost)) {
 				return true
 			}
 		}
@@ -88,19 +92,52 @@ func (c circumstances) forksAfter(p past, next set) bool {
 	return false
 }
 
-// recovers reports whether all the voters of a version can answer with nothing later, and enough of them as whole.
+func (c circumstances) recoversWithoutOne(p past, version int, lost set) bool {
+	voters := p.voters[version]
+	if c.allButOneOfAny && count(voters) > 2 || c.allButOne && enoughWhole(count(voters)) < count(voters) {
+		for i := range voters.members {
+			if c.recovers(p, version, lost, 1<<i) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// recoversByMemos reports whether a majority of a version's voters can know of nothing later, and all count.
+// A lost disk has no memo, unless its replica moved under that version, learned more elsewhere, and has gone back.
+func (c circumstances) recoversByMemos(p past, version int, lost set) bool {
+	voters := p.voters[version]
+	for some := range set(1 << machines) {
+		stale, ignorant := some&lost, true
+		for i := range (some &^ lost).members {
+			ignorant = ignorant && p.knows[i] <= version
+		}
+		if !c.memos || some&^voters != 0 || 2*count(some) <= count(voters) || !ignorant || count(stale) > 1 || count(voters) == 1 {
+			continue
+		}
+		// Its supporters are among those whom it did not have to ask when it moved.
+		asked := min(count(voters)/2+1, enoughWhole(count(voters))-1)
+		if unasked := count(voters) - 1 - asked; stale == 0 || c.anyMemo || unasked >= count(some)-1 {
+			return true
+		}
+	}
+	return false
+}
+
+// recovers reports whether all the voters of a version but the silent can answer with nothing later, and enough of them as whole.
 // A lost disk is the worst that it can be: a copy from then, or else one that is refilled up to then.
-func (c circumstances) recovers(p past, version int, lost set) bool {
+func (c circumstances) recovers(p past, version int, lost, silent set) bool {
 	voters, whole := p.voters[version], 0
 	for i := range machines {
-		if voters>>i&1 == 0 {
+		if !voters.has(i) || silent.has(i) {
 			continue
 		}
 		isLost := lost>>i&1 == 1
 		if forgets := isLost && c.filesAreLost || c.bySnapshot; p.knows[i] > version && !forgets {
 			return false
 		}
-		copied := c.copies && (!c.onlyOneCopy || lost&voters&(1<<i-1) == 0)
+		copied := c.copies && (!c.onlyOneCopy || lost&voters&^silent&(1<<i-1) == 0)
 		if blank := isLost && !copied && c.filesAreLost; blank && c.blankMachinesWait && count(voters) > 2 {
 			return false
 		}
@@ -111,6 +148,9 @@ func (c circumstances) recovers(p past, version int, lost set) bool {
 	if count(voters) > c.mostVoters || count(voters) == 1 && voters&lost != 0 && !c.trustsALoneVoter {
 		return false
 	}
+	if silent != 0 {
+		return whole == count(voters)-1
+	}
 	return 2*whole > count(voters) || c.halfWholeIsEnough && 2*whole == count(voters)
 }
 
@@ -120,8 +160,8 @@ func TestNoOutdatedMembershipRecovers(t *testing.T) {
 		circumstances
 		safe bool
 	}{
-		"any disks, beside their member files": {circumstances{copies: true, mostVoters: 5}, true},
-		"new machines":                         {circumstances{filesAreLost: true, mostVoters: 5}, true},
+		"any disks, beside their member files": {circumstances{copies: true, allButOne: true, memos: true, mostVoters: 5}, true},
+		"new machines":                         {circumstances{filesAreLost: true, allButOne: true, mostVoters: 5}, true},
 		"a copy on a new machine, of two":      {circumstances{copies: true, filesAreLost: true, onlyOneCopy: true, mostVoters: 2}, true},
 		// No rule can tell these from a crash of all.
 		"two copies on new machines":        {circumstances{copies: true, filesAreLost: true, mostVoters: 2}, false},
@@ -147,11 +187,13 @@ func TestOneMachineThatIsPutBackBesideBlankOnesRevivesNoMembership(t *testing.T)
 		"the voters grow from one":     {func(c *circumstances) { c.neverOneOfSeveral = false }, false},
 		"a blank machine joins anyone": {func(c *circumstances) { c.blankMachinesWait = false }, false},
 		"half of a pair is enough":     {func(c *circumstances) { c.halfWholeIsEnough = true }, false},
+		"one of three may be silent":   {func(c *circumstances) { c.allButOneOfAny = true }, false},
+		"a memo needs no support":      {func(c *circumstances) { c.anyMemo = true }, false},
 		"two machines are put back":    {func(c *circumstances) { c.onlyOneCopy = false }, false},
 	} {
 		tried := circumstances{
 			copies: true, filesAreLost: true, onlyOneCopy: true, trustsALoneVoter: true,
-			neverOneOfSeveral: true, blankMachinesWait: true, mostVoters: machines,
+			neverOneOfSeveral: true, blankMachinesWait: true, allButOne: true, memos: true, mostVoters: machines,
 		}
 		c.weaken(&tried)
 		require.Equal(t, c.safe, !tried.forksFromAnyFounders(), name)

@@ -72,6 +72,7 @@ type rule struct {
 	noPreVote    bool // let a term begin before a majority has held the last
 	noLevelling  bool // fence straight after the first round
 	anyAnswerers bool // count replicas that have not themselves recovered
+	anyMajority  bool // let one voter be silent, though the voters are odd in number
 }
 
 // word is what an operator makes sure of before vouching.
@@ -81,8 +82,11 @@ const (
 	sameSinceServing word = iota // the disk has lost nothing since its replica last served
 	sameSinceCrash               // it is the disk that the last process left
 	unchecked
-	heardByClients // as unchecked, but waiting clients have seen every commit, and some answering log must reach them
-	savedOnDisk    // as sameSinceServing, but the word outlasts the process
+	heardByClients   // as unchecked, but waiting clients have seen every commit, and some answering log must reach them
+	savedOnDisk      // as sameSinceServing, but the word outlasts the process
+	memoOnly         // nobody vouches, but a process that crashes passes on that its disk was current
+	bootOnly         // as memoOnly, but the next process does not notice another disk
+	memoOfAnyProcess // as memoOnly, but one that has not recovered passes that on too
 )
 
 type model struct {
@@ -94,6 +98,14 @@ type model struct {
 
 func (m model) majority(n int) bool { return 2*n > m.size }
 func (m model) all() set            { return 1<<m.size - 1 }
+
+// enoughWhole is how many disks complete a round, though none of them is known to be current.
+func enoughWhole(voters int) int {
+	if voters >= 4 && voters%2 == 0 {
+		return voters - 1
+	}
+	return voters
+}
 
 // violation names the promise that s breaks, if any.
 func (s *state) violation() string {
@@ -212,13 +224,17 @@ func (m model) crash(s state, i int, next func(state)) {
 		n.replicas[i] = replica{stage: learning, term: term, log: l, voted: voted, damaged: swapped || old.damaged, everHeld: old.everHeld, eligible: m.all()}
 		n.replicas[i].swapped = swapped && m.word == sameSinceCrash
 		n.replicas[i].trusted = old.trusted && m.word == savedOnDisk
+		if m.word >= memoOnly && (!swapped || m.word == bootOnly) {
+			next(n) // after a reboot
+			n.replicas[i].trusted = old.stage == recovered || old.trusted || m.word == memoOfAnyProcess
+		}
 		if m.noRecovery {
 			n.replicas[i].stage, n.replicas[i].eligible = recovered, 0
 		}
 		next(n)
 	}
 	restart(old.term, old.log, old.voted, false)
-	if m.majority(damaged) {
+	if 2*damaged >= m.size {
 		return
 	}
 	for term := range old.term + 1 {
@@ -233,7 +249,7 @@ func (m model) crash(s state, i int, next func(state)) {
 
 func (m model) vouch(s state, i int, next func(state)) {
 	r := &s.replicas[i]
-	if r.stage != recovered && !r.trusted && (!r.damaged || m.word == unchecked || m.word == heardByClients || m.word == sameSinceCrash && !r.swapped) {
+	if m.word < memoOnly && r.stage != recovered && !r.trusted && (!r.damaged || m.word == unchecked || m.word == heardByClients || m.word == sameSinceCrash && !r.swapped) {
 		r.trusted = true
 		next(s)
 	}
@@ -261,7 +277,8 @@ func (m model) finishRound(s state, i int, next func(state)) {
 	if r.trusted {
 		r.vouched |= 1 << i
 	}
-	if r.inRaft() || !m.majority(r.vouched.size()) && r.answered|1<<i != m.all() {
+	answers := (r.answered | 1<<i).size()
+	if r.inRaft() || !m.majority(r.vouched.size()) && answers < enoughWhole(m.size) && (!m.anyMajority || answers < m.size-1) {
 		return
 	}
 	if m.word == heardByClients && r.stage == fencing && r.minLog < s.committed.last() {

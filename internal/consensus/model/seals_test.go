@@ -35,6 +35,7 @@ type sealingReplica struct {
 	// trusted says that the operator has vouched for this incarnation, and crashed which witnesses could not testify then.
 	trusted bool
 	crashed set
+	remembering
 	// The rest is known to the checker only. lastFence is that of its last incarnation to be fenced.
 	damaged   bool
 	lastFence uint8
@@ -47,12 +48,13 @@ type sealingState struct {
 	replicas                     [maxReplicas]sealingReplica
 	committed, restarts, attempt uint8
 	// bySeal counts the attempts that needed a seal.
-	bySeal    uint8
-	violation uint8
+	bySeal, byMemo uint8
+	violation      uint8
 }
 
 var sealViolations = []string{
 	"", "a stale seal is believed", "a committed entry is in no answer", "a fence is not above an earlier one", "a fenced witness has forgotten a fence",
+	"a stale memo is believed",
 }
 
 // sealRule is the real rule, less the parts that are set.
@@ -74,6 +76,7 @@ type sealRule struct {
 
 type sealModel struct {
 	sealRule
+	memoRule
 	size               int
 	restarts, attempts uint8
 	// checkMemory holds witnesses to what the argument needs of them, which fails many steps before a seal goes wrong.
@@ -206,6 +209,7 @@ func (m sealModel) commit(s sealingState, majority set, next func(sealingState))
 	for i := range majority.members {
 		r := &s.replicas[i]
 		r.term, r.log, r.current, r.damaged = term, term, true, false
+		m.writeMemo(r)
 	}
 	next(s)
 }
@@ -220,13 +224,17 @@ func (m sealModel) recover(s sealingState, i int, answered set, next func(sealin
 	current := proved
 	for j := range answered.members {
 		// A word counts only if each witness of that replica's last seal sees this attempt, or has crashed.
-		if r := &s.replicas[j]; r.trusted && (r.unspent&^(answered|r.crashed) == 0 || m.pastWitnesses || m.othersPass && j != i) {
+		if r := &s.replicas[j]; r.trusted && (m.seenByWitnesses(r, answered|r.crashed) || m.pastWitnesses || m.othersPass && j != i) {
 			current |= 1 << j
 		}
 	}
-	everyone := answered.size() == m.size
-	if current.size() < m.quorum() && !everyone {
+	remembered := m.rememberedAmong(&s, answered)
+	everyone := answered.size() >= enoughWhole(m.size)
+	if (current|remembered).size() < m.quorum() && !everyone {
 		return
+	}
+	if current.size() < m.quorum() && !everyone {
+		s.byMemo = 1
 	}
 	s.attempt++
 	var fence, log uint8
@@ -236,12 +244,16 @@ func (m sealModel) recover(s sealingState, i int, answered set, next func(sealin
 		if proved.has(j) && !r.current && r.seal < r.lastFence {
 			s.violation = 1
 		}
+		if remembered.has(j) && !r.current && r.memo.overtaken {
+			s.violation = 5
+		}
 	}
 	if m.wordIsSeal {
 		proved = current
 	}
 	ask := func(s *sealingState, j int) {
 		s.replicas[j].term, s.replicas[j].latest[i] = fence, fence
+		m.sight(s, j, i, fence)
 	}
 	for j := range answered.members {
 		cutShort := s
@@ -271,6 +283,7 @@ func (m sealModel) recover(s sealingState, i int, answered set, next func(sealin
 	if current.has(i) && !everyone {
 		s.bySeal = 1
 	}
+	m.fenceMemo(r, fence, again || remembered.has(i))
 	r.fence, r.lastFence, r.current = fence, fence, current.has(i)
 	r.seal, r.named, r.unspent, r.earlier[i], r.latest[i] = 0, 0, 0, 0, 0
 	next(s)
@@ -281,7 +294,7 @@ func (m sealModel) start(s sealingState, i int, disk sealedDisk) sealingState {
 	r := &s.replicas[i]
 	r.sealedDisk, r.fence, r.current, r.trusted, r.crashed = disk, 0, false, false, 0
 	for j := range m.size {
-		for _, d := range []*sealedDisk{&s.replicas[j].sealedDisk, &s.replicas[j].kept} {
+		for _, d := range []*sealedDisk{&s.replicas[j].sealedDisk, &s.replicas[j].kept, &s.replicas[j].leftDisk} {
 			d.earlier[i], d.latest[i] = max(d.earlier[i], d.latest[i]), 0
 		}
 	}
@@ -292,7 +305,7 @@ func (m sealModel) start(s sealingState, i int, disk sealedDisk) sealingState {
 func (m sealModel) stopCleanly(s sealingState, i int, next func(sealingState)) {
 	m.subsets(m.quorum()-1, func(named set) {
 		r := s.replicas[i]
-		if r.current && !named.has(i) && named.size() == m.quorum()-1 {
+		if r.current && !named.has(i) && (named.size() == m.quorum()-1 || m.memos && m.size == 3) {
 			r.seal, r.named, r.unspent = max(r.fence, r.log), named, named
 		} else if r.seal == 0 || r.named != named {
 			return
@@ -301,7 +314,7 @@ func (m sealModel) stopCleanly(s sealingState, i int, next func(sealingState)) {
 		if r.fence == 0 || m.forgetAny {
 			// Its seal says that it was never fenced, so every witness may forget it.
 			for j := range m.size {
-				n.replicas[j].latest[i], n.replicas[j].kept.latest[i] = 0, 0
+				n.replicas[j].latest[i], n.replicas[j].kept.latest[i], n.replicas[j].leftDisk.latest[i] = 0, 0, 0
 			}
 		}
 		n = m.start(n, i, r.sealedDisk)
@@ -318,13 +331,14 @@ func (m sealModel) restart(s sealingState, i int, next func(sealingState)) {
 		return
 	}
 	s.restarts++
-	m.stopCleanly(s, i, next)
+	sameDisk := func(n sealingState) { m.passMemoOn(n, i, next) }
+	m.stopCleanly(s, i, sameDisk)
 	r := s.replicas[i]
 	crashed := sealedDisk{term: r.term, log: r.log, unspent: r.unspent}
 	if m.keepSeal {
 		crashed, crashed.term, crashed.log = r.kept, r.term, r.log
 	}
-	next(m.start(s, i, crashed))
+	sameDisk(m.start(s, i, crashed))
 	s.replicas[i].damaged = true
 	damaged := 0
 	for _, other := range s.replicas {
@@ -333,8 +347,9 @@ func (m sealModel) restart(s sealingState, i int, next func(sealingState)) {
 		}
 	}
 	if damaged < m.size-m.size/2 {
-		next(m.start(s, i, sealedDisk{}))
-		next(m.start(s, i, r.kept))
+		next(m.forgetMemo(m.start(s, i, sealedDisk{}), i))
+		next(m.forgetMemo(m.start(s, i, r.kept), i))
+		m.goBack(s, i, crashed, next)
 	}
 }
 
@@ -343,6 +358,7 @@ func (m sealModel) beginnings() []sealingState {
 	serving := sealingState{committed: 1}
 	for i := range m.size {
 		serving.replicas[i] = sealingReplica{sealedDisk: sealedDisk{term: 1, log: 1}, fence: 1, lastFence: 1, current: true}
+		m.writeMemo(&serving.replicas[i])
 	}
 	all := []sealingState{serving}
 	for i, from := 0, 0; i < m.size; i++ {
@@ -377,6 +393,7 @@ func (m sealModel) search() (r result) {
 
 func (r *result) count(s *sealingState) {
 	r.states, r.recoveries, r.violation = r.states+1, r.recoveries+int(s.bySeal), sealViolations[s.violation]
+	r.byMemo += int(s.byMemo)
 }
 
 // wander takes seeded random walks, which go deeper than a search can. Restarts far outnumber

@@ -26,6 +26,7 @@ var (
 var weakerRules = map[string]rule{
 	"recovery": {noRecovery: true}, "fence": {noFence: true}, "minLog": {noMinLog: true},
 	"pre-vote": {noPreVote: true}, "levelling": {noLevelling: true}, "vouching": {anyAnswerers: true},
+	"parity": {anyMajority: true},
 }
 
 func raw[T any](v *T) []byte { return unsafe.Slice((*byte)(unsafe.Pointer(v)), unsafe.Sizeof(*v)) }
@@ -68,6 +69,8 @@ type result struct {
 	violation string
 	// recoveries counts states in which a replica has recovered past a fence.
 	recoveries int
+	// byMemo counts those after a recovery that needed a memo.
+	byMemo int
 }
 
 // search visits every reachable state, or stops at the first violation.
@@ -120,7 +123,7 @@ func TestWeakerRulesFail(t *testing.T) {
 		without        string
 		size           int
 		terms, crashes uint8
-	}{{"recovery", 3, 3, 2}, {"recovery", 5, 2, 1}, {"minLog", 3, 3, 1}, {"fence", 5, 2, 1}} {
+	}{{"recovery", 3, 3, 2}, {"recovery", 5, 2, 1}, {"minLog", 3, 3, 1}, {"fence", 5, 2, 1}, {"parity", 3, 3, 1}} {
 		t.Run(fmt.Sprint(c.without, c.size), func(t *testing.T) {
 			t.Parallel()
 			r := model{rule: weakerRules[c.without], size: c.size, terms: c.terms, crashes: c.crashes}.search()
@@ -129,11 +132,24 @@ func TestWeakerRulesFail(t *testing.T) {
 	}
 }
 
-var weakerWords = map[string]word{"unchecked": unchecked, "clients": heardByClients, "sinceCrash": sameSinceCrash, "saved": savedOnDisk}
+var weakerWords = map[string]word{
+	"unchecked": unchecked, "clients": heardByClients, "sinceCrash": sameSinceCrash, "saved": savedOnDisk,
+	"memo": memoOnly, "boot": bootOnly, "anyMemo": memoOfAnyProcess,
+}
+
+func TestAMemoNeedsNoOperator(t *testing.T) {
+	t.Parallel()
+	model{word: memoOnly, size: 3, terms: 3, crashes: 1}.requireSafe(t)
+}
+
+func TestThreeWholeDisksOfFour(t *testing.T) {
+	t.Parallel()
+	model{word: memoOnly, size: 4, terms: 2, crashes: 1}.requireSafe(t)
+}
 
 // Clients' positions catch many false words, but are no proof. The other weaker words fail only after two restarts: see TestBound's flags.
 func TestAFalseWordFails(t *testing.T) {
-	for _, name := range []string{"unchecked", "clients"} {
+	for _, name := range []string{"unchecked", "clients", "boot"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			require.NotEmpty(t, model{word: weakerWords[name], size: 3, terms: 3, crashes: 1}.search().violation)
