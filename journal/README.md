@@ -44,6 +44,8 @@ says where its figures were taken. The product's own are in [performance.md](../
 | [handshakes.md](handshakes.md) | Keeping TLS handshakes away from heartbeats |
 | [log-storage.md](log-storage.md) | Where the log lives: segments, Pebble or etcd's WAL |
 | [lineages.md](lineages.md) | The forced recovery, which vouching has replaced |
+| [memos.md](memos.md) | Going on unaided after a crash, or with four voters after a power cut |
+| [joining.md](joining.md) | Replacing a dead replica by starting one |
 | [vouching.md](vouching.md) | One command for a crash beside a dead replica |
 | [member-file.md](member-file.md) | What a copied or emptied folder cannot know |
 | [quorum-time.md](quorum-time.md) | Stamps that one clock cannot move |

@@ -1,10 +1,13 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"runtime"
+
+	"golang.org/x/sync/errgroup"
 
 	"quarry.example/quarry/internal/transport/hostport"
 	"quarry.example/quarry/internal/transport/security"
@@ -22,9 +25,70 @@ type metaCmd struct {
 	Data   string `required:"" type:"path" placeholder:"FOLDER" help:"Folder for the log and snapshots. If it is empty, the replica waits for \"quarry init\" or \"quarry member add\"."`
 	Listen string `default:"127.0.0.1:7400" placeholder:"HOST:PORT" help:"Address for clients and the other replicas. Default: ${default}."`
 	memberFileFlag
+	MemoDir string `default:"${memo_dir}" placeholder:"FOLDER" help:"A folder on a tmpfs, or \"off\". The replica notes there where its log ends, so that it can vouch for its own disk after a crash. Default: ${default}."`
+	// It gains a return from a power cut that loses one voter of three. See core.Config.TrustDisk and journal/memos.md.
+	TrustDisk bool `help:"Take a data folder that matches its member file to have lost nothing, even after a power cut. If the two are ever put back together, acknowledged writes can be lost."`
+	joinFlags
 	httpFlags
 	listenFlags
 	PeerVia map[uint64]string `placeholder:"ID=HOST:PORT" mapsep:"," help:"Dial this member through another address, such as a proxy's."`
+}
+
+// joinFlags may stay in a replica's settings, since they do nothing once it is a member.
+type joinFlags struct {
+	Join      []string `placeholder:"HOST:PORT" help:"Addresses of one or more members. If the data folder is empty, ask them for the place of the member that --replace names."`
+	Replace   *uint64  `placeholder:"ID" help:"The dead member, as \"quarry status\" numbers it. It is removed once this replica has caught up."`
+	Advertise string   `placeholder:"HOST:PORT" help:"With --join, the address at which the others reach this replica. Default: --listen."`
+}
+
+func (f *joinFlags) check(listen string) error {
+	switch {
+	case len(f.Join) == 0 && f.Replace == nil:
+		return nil
+	case len(f.Join) == 0:
+		return errors.New("--replace needs --join, with the address of a member that runs")
+	case f.Replace == nil:
+		return errors.New(`--join needs --replace, with the ID of a dead member. To grow the cluster, leave it out and run "quarry member add"`)
+	case *f.Replace == 0:
+		return errors.New("--replace: members are numbered from 1")
+	}
+	for _, address := range trimmed(f.Join) {
+		if err := hostport.Check(address); err != nil {
+			return fmt.Errorf("--join: %w", err)
+		}
+	}
+	return checkAdvertise(listen, f.Advertise)
+}
+
+// joining is a replica that asks for a member's place while it runs.
+type joining struct {
+	*replica.Server
+	consensus.Replacement
+}
+
+func (j joining) Address() string { return j.Server.Address() }
+
+func (j joining) Run(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return j.Server.Run(ctx) })
+	group.Go(func() error { return j.Join(ctx, j.Replacement) })
+	return group.Wait()
+}
+
+// memoDir returns "" if no memo is to be kept. A machine that lacks the default folder still runs a replica.
+func (cmd *metaCmd) memoDir(env *Env) (string, error) {
+	if cmd.MemoDir == "off" {
+		return "", nil
+	}
+	err := consensus.CheckMemoDir(cmd.MemoDir)
+	if err == nil {
+		return cmd.MemoDir, nil
+	}
+	if cmd.MemoDir != consensus.DefaultMemoDir {
+		return "", fmt.Errorf("--memo-dir: %w", err)
+	}
+	env.Logger.Warn("this replica keeps no memo, so after a crash beside a dead voter it will wait for you to vouch for its disk", "error", err)
+	return "", nil
 }
 
 func (cmd *metaCmd) Validate() error {
@@ -36,11 +100,15 @@ func (cmd *metaCmd) Validate() error {
 			return fmt.Errorf("--peer-via: %w", err)
 		}
 	}
-	return nil
+	return cmd.joinFlags.check(cmd.Listen)
 }
 
 func (cmd *metaCmd) Run(ctx context.Context, env *Env) error {
 	if err := cmd.checkServer(env, security.Replica, cmd.Listen, cmd.HTTP); err != nil {
+		return err
+	}
+	memoDir, err := cmd.memoDir(env)
+	if err != nil {
 		return err
 	}
 	cores.ShareByThreads()
@@ -48,18 +116,25 @@ func (cmd *metaCmd) Run(ctx context.Context, env *Env) error {
 	// With a thousand connections a collection takes tens of milliseconds, and heartbeats have to help.
 	defer runtime.KeepAlive(make([]byte, ballastBytes))
 	for {
-		if err := cmd.run(ctx, env); !errors.Is(err, consensus.ErrReopen) {
+		if err := cmd.run(ctx, env, memoDir); !errors.Is(err, consensus.ErrReopen) {
 			return err
 		}
 	}
 }
 
-func (cmd *metaCmd) run(ctx context.Context, env *Env) error {
-	server, err := replica.Open(replica.Config{Dir: cmd.Data, MemberFile: cmd.MemberFile, Listen: cmd.Listen, TLS: env.TLS, PeerVia: cmd.PeerVia, Logger: env.Logger})
+func (cmd *metaCmd) run(ctx context.Context, env *Env, memoDir string) error {
+	server, err := replica.Open(replica.Config{
+		Dir: cmd.Data, MemberFile: cmd.MemberFile, MemoDir: memoDir, TrustDisk: cmd.TrustDisk,
+		Listen: cmd.Listen, TLS: env.TLS, PeerVia: cmd.PeerVia, Logger: env.Logger,
+	})
 	if err != nil {
 		return err
 	}
-	return cmd.serve(ctx, env, server, func(ctx context.Context, config admin.Config) (*admin.Server, error) {
+	var running daemon = server
+	if cmd.Replace != nil {
+		running = joining{server, consensus.Replacement{Endpoints: cmd.Join, Of: *cmd.Replace, Address: cmp.Or(cmd.Advertise, server.Address())}}
+	}
+	return cmd.serve(ctx, env, running, func(ctx context.Context, config admin.Config) (*admin.Server, error) {
 		return admin.ListenReplica(ctx, config, server)
 	})
 }

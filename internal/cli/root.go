@@ -24,6 +24,7 @@ import (
 	"github.com/willabides/kongplete"
 
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/server/internal/consensus"
 )
 
 type commands struct {
@@ -110,7 +111,7 @@ func newParser(ctx context.Context, cli *commands, stdout, stderr io.Writer, exi
 		kong.DefaultEnvars(envPrefix),
 		kong.ExplicitGroups(groups),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true, FlagsLast: true, WrapUpperBound: 110}),
-		kong.Vars{"usual_endpoints": usualEndpoints},
+		kong.Vars{"usual_endpoints": usualEndpoints, "memo_dir": consensus.DefaultMemoDir},
 		decoders(),
 		kong.BindFor(ctx),
 	)

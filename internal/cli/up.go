@@ -57,6 +57,7 @@ func (cmd *upCmd) run(ctx context.Context, env *Env, dir string) error {
 	}
 	cluster, err := localcluster.Start(ctx, localcluster.Config{
 		Dir: dir, Binary: self, Replicas: int(cmd.Replicas), TLS: cmd.Secure, Host: cmd.Host.String(), UsualPorts: true,
+		Prepare: func(p *localcluster.Process) error { p.KeepMemory(true); return nil },
 		OnStopped: func(p *localcluster.Process) {
 			fmt.Fprintf(env.Stderr, "%s was stopped. Restarting it in %v.\n", p.Name, restartPause)
 			time.Sleep(restartPause)

@@ -148,11 +148,8 @@ func (n *Node) AddMember(ctx context.Context, addr string, learner bool) (uint64
 	if err != nil {
 		return 0, err
 	}
-	if r.Seeded || r.Cluster != 0 && !n.mayKeepFolder(ctx, r, addr) {
-		return 0, core.Refused("the data folder of %s is not empty (replica %d of cluster %d)", addr, r.ID, r.Cluster)
-	}
-	if r.Newest < n.config.NewestVersion {
-		return 0, core.Refused("%s runs an older version of Quarry than the leader: upgrade it first", addr)
+	if err := n.checkAddable(ctx, r, addr); err != nil {
+		return 0, err
 	}
 	var id uint64
 	err = n.command(ctx, func(done func(error)) {
@@ -165,6 +162,16 @@ func (n *Node) AddMember(ctx context.Context, addr string, learner bool) (uint64
 		return 0, err
 	}
 	return id, nil
+}
+
+func (n *Node) checkAddable(ctx context.Context, r reply, addr string) error {
+	if r.Seeded || r.Cluster != 0 && !n.mayKeepFolder(ctx, r, addr) {
+		return core.Refused("the data folder of %s is not empty (replica %d of cluster %d)", addr, r.ID, r.Cluster)
+	}
+	if r.Newest < n.config.NewestVersion {
+		return core.Refused("%s runs an older version of Quarry than the leader: upgrade it first", addr)
+	}
+	return nil
 }
 
 // onTrial reports whether a replica has no more than an ID, which it gives up for a better one.

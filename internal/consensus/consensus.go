@@ -82,6 +82,10 @@ type Config struct {
 	Dir string
 	// MemberFile is the path of a core.MemberFile. By default it lies beside Dir.
 	MemberFile string
+	// MemoDir is the folder for a core.Memo, which must pass CheckMemoDir. Without one no memo is kept.
+	MemoDir string
+	// TrustDisk is as in core.Config.
+	TrustDisk bool
 	// Dial connects to the ServePeer of the replica at addr. replicaID is 0 for
 	// one that is not yet a member.
 	Dial   func(ctx context.Context, replicaID uint64, addr string) (net.Conn, error)

@@ -38,6 +38,7 @@ type Node struct {
 	folder disk.Folder
 	unlock func() error
 	member *heldMemberFile
+	memo   memoFile
 	syncs  *syncTimes
 	pacer  *rate.Limiter
 	files  fileWork
@@ -114,11 +115,16 @@ func open(config Config, app Application, folder disk.Folder) (*Node, error) {
 	for i := range n.queues {
 		n.queues[i] = &workQueue{wake: wake.NewSignal()}
 	}
+	var memory core.Memory
+	if n.memo.dir = config.MemoDir; n.memo.dir != "" {
+		memory = &n.memo
+	}
 	// Links start dialling as soon as the core names its peers.
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.core, err = core.Open(core.Config{
 		Folder: folder, MemberFile: memberFile, Host: (*host)(n), Machine: overlapping{app}, AllowedFor: app.AllowedFor, Seen: config.Seen, Logger: config.Logger, Seed: rand.Uint64(),
+		Memory: memory, TrustDisk: config.TrustDisk,
 		ElectionTicks: int(config.ElectionTimeout / core.TickInterval), PipelineDepth: config.PipelineDepth,
 		Elapsed: func() time.Duration { return time.Since(n.opened) }, Packets: n.packetsTo,
 		SegmentBytes: config.SegmentBytes, CacheBytes: logCacheBytes, SnapshotBytes: config.SnapshotBytes,
@@ -126,6 +132,7 @@ func open(config Config, app Application, folder disk.Folder) (*Node, error) {
 	if err != nil {
 		n.end()
 		memberFile.release()
+		n.memo.release()
 		return nil, err
 	}
 	n.view.Store(new(n.core.View()))
@@ -222,6 +229,7 @@ func (n *Node) Run(ctx context.Context) error {
 	case <-time.After(memberFileTimeout):
 		n.config.Logger.Warn("stopping without waiting for the member file, whose disk hangs")
 	}
+	n.memo.release()
 	return errors.Join(cause, n.core.Close(), n.unlock())
 }
 

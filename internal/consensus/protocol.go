@@ -44,6 +44,7 @@ const (
 	forSnapshot purpose = "snapshot" // the bytes of a file, then another reply
 	forProbe    purpose = "probe"    // only the reply
 	forFounding purpose = "founding" // only the reply, once Founders form a cluster
+	forJoining  purpose = "joining"  // only the reply, once the dialler is a member
 )
 
 type hello struct {
@@ -51,6 +52,7 @@ type hello struct {
 	Purpose purpose
 	core.Greeting
 	Founders []string
+	Newcomer *newcomer `json:",omitempty"`
 	// Newest is the last cluster version that the sender knows.
 	Newest int
 	// Term is the sender's, and Index the snapshot's.
@@ -70,6 +72,10 @@ type reply struct {
 	Empty bool
 	// TakesProbes is always set. A replica of cluster version 7 sends none without it.
 	TakesProbes bool
+	// Leader is the address of the one that it knows.
+	Leader string `json:",omitempty"`
+	// Hopeless says that a newcomer's Refusal will stand until the operator does something.
+	Hopeless bool `json:",omitempty"`
 	core.Side
 }
 

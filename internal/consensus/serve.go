@@ -40,6 +40,9 @@ func (n *Node) serve(c *peerConn, passesFor Caller) error {
 	if refused == nil && h.Purpose == forMessages {
 		refused = n.meetVersion(h.From, h.Newest)
 	}
+	if refused == nil && h.Purpose == forJoining {
+		refused = n.admit(n.alive, h.Newcomer, passesFor)
+	}
 	if err := cmp.Or(n.reply(c, h, refused), refused); err != nil {
 		return err
 	}
@@ -60,7 +63,7 @@ func (n *Node) handshake(h hello, passesFor Caller) error {
 		return fmt.Errorf("it speaks version %d of the replicas' protocol, not %d", protocolVersion, h.Version)
 	}
 	switch h.Purpose {
-	case forProbe:
+	case forProbe, forJoining:
 		return nil
 	case forFounding:
 		return n.core.Found(h.To, h.Founders)
@@ -77,6 +80,7 @@ func (n *Node) reply(c *peerConn, h hello, refused error) error {
 	s := n.Status()
 	r := reply{Cluster: s.ClusterID, ID: s.ID, Incarnation: s.Incarnation, Phase: s.Phase, Seeded: s.Seeded, Newest: n.config.NewestVersion}
 	r.Empty, r.TakesProbes = s.SnapshotIndex == 0, true
+	r.Leader, r.Hopeless = s.LeaderAddress, errors.As(refused, new(hopelessError))
 	n.notify(func() {
 		r.Side = n.core.Side()
 		if err := n.core.CheckBlankFounding(h.Founders); err != nil && h.Founders != nil {

@@ -45,8 +45,9 @@ const peerProtocol = "QMR1"
 type Config struct {
 	// Dir is the data folder.
 	Dir string
-	// MemberFile is as in consensus.Config.
-	MemberFile string
+	// MemberFile, MemoDir and TrustDisk are as in consensus.Config.
+	MemberFile, MemoDir string
+	TrustDisk           bool
 	// Listen is the host and port for clients and the other replicas.
 	Listen string
 	// TLS is nil for plain TCP.
@@ -100,6 +101,7 @@ func Open(config Config) (*Server, error) {
 	}
 	s.node, err = consensus.Open(consensus.Config{
 		Dir: config.Dir, MemberFile: config.MemberFile, Dial: s.peerDialler(config.TLS), Logger: config.Logger, Seen: s.topology.highestSeen,
+		MemoDir: config.MemoDir, TrustDisk: config.TrustDisk,
 		OldestVersion: int(state.OldestLive), NewestVersion: int(state.Newest),
 	}, s.writes)
 	if err != nil {
@@ -156,6 +158,9 @@ func (s *Server) routing() *quarryv1.StatusResponse {
 
 // Address returns the host and port that the replica listens on.
 func (s *Server) Address() string { return s.port.Address() }
+
+// Join is consensus.Node.Join. It is called beside Run.
+func (s *Server) Join(ctx context.Context, r consensus.Replacement) error { return s.node.Join(ctx, r) }
 
 // Run serves until ctx ends or the replica cannot go on. A leader hands over before it stops.
 // After consensus.ErrReopen the caller must open and run it again.

@@ -1,5 +1,7 @@
 # KC18: a sound majority serves nothing until it is vouched for
 
+Ended since, where no machine was rebooted and for four voters: see [memos](../memos.md). The argument below still holds for a power cut among three, which is now in the manual's table of what failures cost.
+
 **Found by** a model reading the project's records, and shown by one acting as tester.
 
 **How it shows.** Two of three disks are sound, and there is no service: after a crash beside a dead voter, after all crash and two return, or after the witness of a clean stop dies.
@@ -11,7 +13,7 @@
 
 A member file that was synced at every commit would tell them apart only where it is not put back too, which no replica can know, and would double each commit's syncs. So the operator is asked.
 
-**Case.** `TestKC18_ASoundMajorityServes`, in test/known/core.
+**Tests.** `TestProcessesThatCrashBesideADeadReplicaNeedNoOperator` and `TestACleanRestartOutlastsEitherOtherReplica` have its three cases.
 
 ## A second reading
 

@@ -39,6 +39,8 @@ func (c *cluster) command(args ...string) *exec.Cmd {
 
 func (c *cluster) serve(args ...string) (stop func()) {
 	cmd := c.command(append(args, "--log-level=warn")...)
+	// A memo would stay in the machine's memory after the test.
+	cmd.Env = append(cmd.Environ(), "QUARRY_MEMO_DIR=off")
 	must(c.t, cmd.Start())
 	stop = sync.OnceFunc(func() {
 		_ = cmd.Process.Kill()

@@ -125,6 +125,7 @@ func (c *Rig) AwaitAdvice(words string) (table string) {
 	return table
 }
 
+// RestartAfterACrash is a power cut, unless the replicas keep their memory.
 func RestartAfterACrash(t *testing.T, replicas ...*localcluster.Process) {
 	for _, p := range replicas {
 		p.Kill()

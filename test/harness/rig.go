@@ -50,6 +50,12 @@ func runTests(m *testing.M) int {
 		panic(err)
 	}
 	defer os.RemoveAll(examplesDir)
+	// Replicas that tests start by hand must leave nothing in the machine's memory.
+	memos, err := localcluster.NewMemoDir()
+	if err = cmp.Or(err, os.Setenv(localcluster.MemoVariable, cmp.Or(memos, "off"))); err != nil {
+		panic(err)
+	}
+	defer os.RemoveAll(memos)
 	return m.Run()
 }
 

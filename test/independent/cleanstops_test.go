@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// TestCleanStops is TestMap with the faults of "Clean stops" in docs/runbook.md. What that says goes on by
+// TestCleanStops is TestMap with the clean stops of "What restarts by itself" in docs/operations.md. What that says goes on by
 // itself must do so. A copy of a disk that was stopped cleanly looks the same, and must undo no write.
 func TestCleanStops(t *testing.T) {
 	t.Parallel()
@@ -76,7 +76,7 @@ func restartBesideDead(c *cluster, dead, living []*replica) {
 
 func (c *cluster) awaitServing(r *replica) {
 	c.t.Helper()
-	c.await(r.Name+" serves after a clean restart", func() bool { return c.status(r).GetServing() })
+	c.await(r.Name+" serves after its restart", func() bool { return c.status(r).GetServing() })
 }
 
 // stopAndCopy keeps a copy of a replica's disk as a clean stop leaves it, for rollBack.

@@ -12,6 +12,7 @@
 package core
 
 import (
+	"cmp"
 	"errors"
 	"log/slog"
 	"math/rand/v2"
@@ -44,13 +45,19 @@ const (
 	maxApplyingBytes = 4 << 20
 )
 
-// Config configures a Core. Every field must be set.
+// Config configures a Core. Every field must be set, unless it says otherwise.
 type Config struct {
 	Folder     disk.Folder
 	MemberFile MemberFile
 	Host       Host
 	Machine    StateMachine
 	Logger     *slog.Logger
+	// Memory keeps the Memo, and may be nil.
+	Memory Memory
+	// TrustDisk has a folder count as current if it matches its MemberFile, so that a majority comes back by itself
+	// from a power cut. It is off by default, because a machine that was put back to a snapshot looks the same, and can
+	// then erase acknowledged writes. Turn it on if that never happens and nobody will be there to vouch: see journal/memos.md.
+	TrustDisk bool
 	// AllowedFor reports whether the state has allowed for an earlier release's forced recovery. It is called beside ApplyQueue.
 	AllowedFor func(fork uint64) bool
 	// Seen returns the highest position that a connected client has been told of.
@@ -86,6 +93,7 @@ type Core struct {
 	declined declinedOffer
 	// firstPulses has the Pulse.Now of the first greeting from each replica, while this one is empty.
 	firstPulses map[dialler]int
+	explainer   explainer
 
 	clock     *clock
 	outbox    *outbox
@@ -110,6 +118,7 @@ type Core struct {
 	catchUp   *catchUp
 	acks      *acknowledger
 	rollCall  *rollCall
+	memo      *memoKeeper
 	sealer    *sealer
 	recovery  *recovery
 	responder *recoveryResponder
@@ -145,7 +154,7 @@ func newCore(config Config) *Core {
 	c.memberFile = &memberFile{file: config.MemberFile, host: host, logger: logger, clock: c.clock, identity: c.identity, raft: c.raft, members: c.members, guard: c.guard}
 	c.timeout = newElectionTimeout(c.clock, config.ElectionTicks)
 	c.detector = &failureDetector{clock: c.clock, raft: c.raft, timeout: c.timeout, lastHeard: map[uint64]int{}}
-	c.writer = &logWriter{host: host, clock: c.clock, raft: c.raft}
+	c.writer = &logWriter{host: host, clock: c.clock, raft: c.raft, onSync: c.handleSync}
 	c.election = &election{
 		logger: logger, random: random, clock: c.clock, raft: c.raft,
 		members: c.members, guard: c.guard, timeout: c.timeout, detector: c.detector, writer: c.writer, send: c.send,
@@ -189,25 +198,29 @@ func newCore(config Config) *Core {
 	c.catchUp = &catchUp{host: host, raft: c.raft, send: c.send, stop: c.Stop, waiting: map[uint64][]*pb.Message{}}
 	c.acks = &acknowledger{clock: c.clock, raft: c.raft, maxLagBytes: c.snapshots.maxLagBytes, send: c.send}
 	c.rollCall = &rollCall{clock: c.clock, raft: c.raft, members: c.members, send: c.send, peers: map[uint64]attendance{}}
+	c.memo = &memoKeeper{
+		memory: config.Memory, logger: logger, identity: c.identity, raft: c.raft, members: c.members, guard: c.guard, election: c.election,
+		record: memoRecord{Memo: Memo{Line: c.incarnation}},
+	}
 	c.sealer = &sealer{
 		host: host, folder: config.Folder, logger: logger, identity: c.identity, raft: c.raft, members: c.members, guard: c.guard,
-		election: c.election, rollCall: c.rollCall, heard: &Testimony{Seen: map[uint64]Sighting{}, Exact: true},
+		election: c.election, rollCall: c.rollCall, memo: c.memo, heard: &Testimony{Seen: map[uint64]Sighting{}, Exact: true},
 	}
 	c.recovery = &recovery{
-		incarnation: c.incarnation, sealer: c.sealer, logger: logger, random: random, clock: c.clock, identity: c.identity, raft: c.raft,
+		incarnation: c.incarnation, memo: c.memo, sealer: c.sealer, logger: logger, random: random, clock: c.clock, identity: c.identity, raft: c.raft,
 		members: c.members, guard: c.guard, writer: c.writer, election: c.election, forkCheck: c.forkCheck, addPeer: host.AddPeer, send: c.send, stop: c.Stop,
 	}
 	c.responder = &recoveryResponder{
 		incarnation: c.incarnation, identity: c.identity, raft: c.raft, members: c.members, guard: c.guard,
 		writer: c.writer, election: c.election, transfer: c.transfer, snapshots: c.snapshots, sealer: c.sealer,
-		recovery: c.recovery, memberFile: c.memberFile, serving: c.serving, seen: config.Seen, send: c.send,
+		memo: c.memo, recovery: c.recovery, memberFile: c.memberFile, trustDisk: config.TrustDisk, serving: c.serving, seen: config.Seen, send: c.send, stop: c.Stop,
 	}
 	return c
 }
 
 // startRaft starts Raft on what the folder holds, once the replica has an identity.
 func (c *Core) startRaft() error {
-	stored, err := openStored(c.config.Folder, c.identity, c.config.SegmentBytes, c.random.Uint64())
+	stored, err := openStored(c.config.Folder, c.identity, c.memo, c.config.SegmentBytes, c.random.Uint64())
 	if err != nil {
 		return err
 	}
@@ -223,6 +236,9 @@ func (c *Core) startRaft() error {
 	c.snapshots.start(stored.snapshot, unusedBytes)
 	c.members.learnFromLog()
 	if err := c.memberFile.start(); err != nil {
+		return err
+	}
+	if err := c.memo.start(stored.Found); err != nil {
 		return err
 	}
 	if err := c.sealer.load(stored.Found); err != nil {
@@ -254,7 +270,7 @@ func (c *Core) Do(event func()) (stopped error) {
 		c.transfer.advance()
 		c.reads.advance()
 		c.readResponder.advance()
-		if err := c.memberFile.advance(); err != nil {
+		if err := cmp.Or(c.memo.advance(), c.memberFile.advance()); err != nil {
 			c.Stop(err)
 		} else if !c.raft.raw.HasReady() {
 			c.writer.startWrite()
@@ -303,6 +319,7 @@ func (c *Core) Close() error {
 // Tick advances time.
 func (c *Core) Tick() {
 	c.clock.now++
+	c.explainWaiting()
 	if !c.raft.started() {
 		return
 	}

@@ -126,6 +126,14 @@ func (c *Core) routeRead(m *pb.Message) {
 	}
 }
 
+func (c *Core) handleSync() bool {
+	err := c.memo.observeSync()
+	if err != nil {
+		c.Stop(err)
+	}
+	return err == nil
+}
+
 func (c *Core) handleRoleChange(wasLeader, hadLeader bool) {
 	c.readResponder.reset()
 	if c.guard.fenced {

@@ -41,6 +41,8 @@ type memberFile struct {
 	writing sync.Mutex
 	// missing says that the folder was last used with a file that is not here.
 	missing bool
+	// knewFolder says that the file was this member's at the start, from a time when it served.
+	knewFolder bool
 	// written is the record of the last write, and failure its result.
 	written *memberRecord
 	failure error
@@ -86,7 +88,7 @@ func (f *memberFile) start() error {
 			return err
 		}
 	}
-	f.missing = id.HasMemberFile && !f.isOwn()
+	f.missing, f.knewFolder = id.HasMemberFile && !f.isOwn(), f.isOwn() && r.Term != 0
 	if f.mayUpdate() {
 		_ = f.save() // It is reported, and repeated.
 	}

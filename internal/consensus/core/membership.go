@@ -22,6 +22,8 @@ type Member struct {
 	Learner bool
 	// Joining marks a learner that gets a vote once it has caught up.
 	Joining bool
+	// Replaces is the member that the leader removes once this one has taken up its role.
+	Replaces uint64 `json:",omitempty"`
 }
 
 // Membership is who belongs to the cluster. Values are never changed in place.
@@ -75,6 +77,10 @@ func (m Membership) hasOneVoter() bool { return len(m.Voters()) == 1 }
 
 // leavesOneVoter reports whether id is one of a pair of voters.
 func (m Membership) leavesOneVoter(id uint64) bool { return m.votes(id) && len(m.Voters()) == 2 }
+
+// sparesOne reports whether the whole disks of all voters but one hold every promise between them. Of an even number,
+// a majority has two more than the minority whose disks may be old, so one that is sound and not silent.
+func (m Membership) sparesOne() bool { n := len(m.Voters()); return n >= 4 && n%2 == 0 }
 
 func everyone(uint64) bool { return true }
 

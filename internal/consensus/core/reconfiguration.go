@@ -44,6 +44,8 @@ type reconfiguration struct {
 	pendingIndex uint64
 	// servedIn is the last term in which each replica said that it serves. A restart would have ended that term.
 	servedIn map[uint64]uint64
+	// nextRemoval leaves the operator room for other changes, between tries at removing a member that has been replaced.
+	nextRemoval int
 }
 
 // plan returns the membership wanted in place of the current one, and the replica that differs in it.
@@ -157,6 +159,7 @@ func (r *reconfiguration) tick() {
 	case !r.mayPropose():
 	case ch == nil:
 		r.promoteLearner()
+		r.removeReplaced()
 	case ch.followed:
 		r.finish(nil)
 	case ch.committed:
@@ -213,13 +216,13 @@ func (r *reconfiguration) proposeChange(ch *change) {
 	ch.entry = wal.Position{Term: r.raft.state.Term, Index: r.pendingIndex}
 }
 
-// askLearners has the joining learners describe themselves, until they serve. The request changes nothing.
+// askLearners has the joining learners and the replacements describe themselves, until they serve. The request changes nothing.
 func (r *reconfiguration) askLearners() {
 	if !r.raft.isLeader() || r.clock.now%resendTicks != 0 {
 		return
 	}
 	for _, m := range r.members.current.Members {
-		if m.Joining && r.detector.responsive(m.ID) && r.servedIn[m.ID] != r.raft.state.Term {
+		if (m.Joining || r.replaced(m) != 0) && r.detector.responsive(m.ID) && r.servedIn[m.ID] != r.raft.state.Term {
 			r.send(Message{To: m.ID, RecoveryRequest: &RecoveryRequest{}})
 		}
 	}
@@ -256,7 +259,7 @@ func (r *reconfiguration) promoteLearner() {
 		return
 	}
 	m := current.Members[i]
-	if err := r.propose(current.with(Member{ID: m.ID, Address: m.Address}), m.ID); err != nil {
+	if err := r.propose(current.with(Member{ID: m.ID, Address: m.Address, Replaces: m.Replaces}), m.ID); err != nil {
 		r.logger.Warn("cannot promote a learner", "replica", m.ID, "error", err)
 	}
 }

@@ -25,6 +25,7 @@ const (
 type recovery struct {
 	incarnation uint64
 
+	memo      *memoKeeper
 	sealer    *sealer
 	logger    *slog.Logger
 	random    *rand.Rand
@@ -57,7 +58,7 @@ type recovery struct {
 func (r *recovery) beginAttempt() {
 	r.overdue = nil
 	r.attempt = &recoveryAttempt{
-		request: RecoveryRequest{Nonce: r.random.Uint64(), Incarnation: r.incarnation, Unfenced: r.sealer.unfenced()},
+		request: RecoveryRequest{Nonce: r.random.Uint64(), Incarnation: r.incarnation, Line: r.memo.record.Line, Unfenced: r.sealer.unfenced()},
 		base:    r.identity.Forks.last().Base, began: r.clock.now, answers: map[uint64]RecoveryResponse{},
 	}
 }
@@ -76,6 +77,7 @@ func (r *recovery) tick() {
 	}
 	age := r.clock.since(r.attempt.began)
 	if age >= responseTicks {
+		r.attempt.waited = true
 		r.obstacle = r.attempt.obstacle(r.raft.id, r.members.newest)
 		r.withdrawIfContradicted()
 		r.reportStuck()
@@ -150,17 +152,21 @@ func (r *recovery) enterRaft() {
 		}
 	}
 	minLog, sealed := a.minLog(r.members.newest), a.provedSeals(r.members.newest)
-	first := !r.guard.fenced
+	first, remembered := !r.guard.fenced, a.remembered(r.raft.id, r.members.newest)
 	r.guard.fenced, r.guard.fencingTerm, r.guard.minLog = true, a.request.Term, minLog
 	r.attempt, r.obstacle, r.fencedAt = nil, "", r.clock.now
 	r.raft.raiseTerm(a.highestTerm())
 	if first {
 		_, r.guard.proved = sealed[r.raft.id]
 		r.sealer.observeFence(a.answers, sealed)
+		if err := r.memo.observeFence(remembered); err != nil {
+			r.stop(err)
+			return
+		}
 	}
 	r.election.schedule(staggerTicks)
 	r.answerOperator("", nil)
-	r.logger.Info("catching up", "disk_proved_current", r.guard.proved, "vouched_for", r.statement != nil, "fence", r.guard.fencingTerm, "min_term", minLog.Term, "min_index", minLog.Index)
+	r.logger.Info("catching up", "disk_proved_current", r.guard.proved || remembered, "vouched_for", a.answers[r.raft.id].Vouched, "fence", r.guard.fencingTerm, "min_term", minLog.Term, "min_index", minLog.Index)
 	r.maybeFinish()
 }
 

@@ -16,8 +16,9 @@ type RecoveryRequest struct {
 	Term uint64
 	// Fencing says that this is the last round. Otherwise the sender may be fenced one term further.
 	Fencing bool `json:",omitempty"`
-	// Incarnation is the sender's.
+	// Incarnation is the sender's, and Line that of its Memo. An earlier release gives no Line.
 	Incarnation uint64
+	Line        uint64 `json:",omitempty"`
 	// Unfenced are those of the sender's Seal. They promised nothing, so witnesses may forget them.
 	Unfenced []uint64 `json:",omitempty"`
 	// Stopping makes it a roll call.
@@ -40,6 +41,10 @@ type RecoveryResponse struct {
 	Fenced    bool
 	Seal      *Seal
 	Testimony *Testimony
+	// Memo counts only with the support of Unspent, the witnesses of its last seal. Lines is its own support of the others' memos.
+	Memo    *Memo      `json:",omitempty"`
+	Unspent []uint64   `json:",omitempty"`
+	Lines   *Testimony `json:",omitempty"`
 	// Fence is its fencing term, if it has one. Earlier incarnations' seals are below that, and its own will not be.
 	Fence uint64 `json:",omitempty"`
 	// Damaged says that its disk is known to have lost something, or is empty.
@@ -48,7 +53,7 @@ type RecoveryResponse struct {
 	Unserved bool `json:",omitempty"`
 	// Unsure says that its MemberFile is missing. That matters only if it has no other voter to ask.
 	Unsure bool `json:",omitempty"`
-	// Vouched says that the operator has vouched for this incarnation.
+	// Vouched says that the operator has vouched for this incarnation, or has set Config.TrustDisk.
 	Vouched bool `json:",omitempty"`
 	// Witnesses could still testify to its last seal. Vouched counts only in an attempt that they answer too.
 	Witnesses []uint64 `json:",omitempty"`
@@ -80,6 +85,8 @@ type recoveryAttempt struct {
 	began    int                         // when this round began
 	previous map[uint64]RecoveryResponse // nil in the first round
 	answers  map[uint64]RecoveryResponse
+	// waited says that every replica that runs has had time to answer.
+	waited bool
 }
 
 // record returns false if the answer shows that the replica has restarted.
@@ -157,7 +164,7 @@ func (a *recoveryAttempt) obstacle(self uint64, committed Membership) string {
 	// Its own answer says Recovered only in a further attempt, after its seal was proved.
 	current := func(id uint64) bool { _, proved := sealed[id]; return proved || a.answers[id].Recovered }
 	counts := func(id uint64) bool {
-		return current(id) || a.answers[id].Vouched && len(a.unseenBy(id)) == 0
+		return current(id) || a.answers[id].Vouched && len(a.unseenBy(id)) == 0 || a.remembered(id, committed)
 	}
 	if voters := committed.Voters(); len(voters) == 1 {
 		if answer := a.answers[voters[0]]; answer.Unsure && answer.whole() && !answer.Vouched {
@@ -193,9 +200,10 @@ func (a *recoveryAttempt) obstacleIn(m Membership, self uint64, counts func(id u
 	switch {
 	case len(silent) > 0 && m.hasMajority(a.answered) && a.contradiction() != "":
 		return a.contradiction()
+	case a.waited && m.sparesOne() && len(silent) == 1 && len(m.voters(func(id uint64) bool { return a.answered(id) && damaged(id) })) == 0:
 	case len(silent) > 0 && !m.hasMajority(counts):
 		return a.advise(self, m, silent, counts)
-	case len(silent) > 0: // The operator's word is enough.
+	case len(silent) > 0: // Memos and the operator's word are enough.
 	case a.minLog(m).Index == 0:
 		return "no voter holds any state: stop every replica, and found a new cluster with " + recoverCommand + " on a learner's folder, or with `quarry restore`"
 	case a.founding(m):

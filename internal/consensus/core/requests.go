@@ -40,6 +40,12 @@ func (c *Core) AddMember(address string, learner bool, done func(id uint64, err 
 	c.reconfig.add(address, learner, done)
 }
 
+// ReplaceMember adds the replica at address in the role of member id, and is done then. Whoever leads
+// removes that member once the new one serves. It changes nothing if address is a member's.
+func (c *Core) ReplaceMember(id uint64, address string, done func(error)) {
+	c.reconfig.replace(id, address, done)
+}
+
 // MoveMember gives a replica a new address. It must no longer run at its old one. Repeating it is harmless.
 func (c *Core) MoveMember(id uint64, address string, done func(error)) {
 	c.reconfig.move(id, address, done)
@@ -70,5 +76,5 @@ func (c *Core) BeginRollCall() {
 
 // RollCallDone reports whether there is nothing to gain by waiting, for more answers or for others to stop first.
 func (c *Core) RollCallDone() bool {
-	return !c.guard.current() || c.rollCall.done()
+	return !c.guard.current() || c.rollCall.done() && (!c.memo.kept() || !c.rollCall.awaitsEither())
 }

@@ -79,6 +79,22 @@ func (r *rollCall) witnesses() []uint64 {
 	return others[:(len(others)+1)/2]
 }
 
+// bothStay reports whether there are two other voters, and both have answered that they go on. With one of
+// them for its witness, a replica whose memo lasts would have to wait if that one died.
+func (r *rollCall) bothStay() bool {
+	others := r.others()
+	return len(others) == 2 && !slices.ContainsFunc(others, func(id uint64) bool { return !r.peers[id].present || r.peers[id].stopping })
+}
+
+// awaitsEither reports whether one of two other voters, which was heard from lately, has yet to answer.
+func (r *rollCall) awaitsEither() bool {
+	others := r.others()
+	return len(others) == 2 && slices.ContainsFunc(others, func(id uint64) bool {
+		peer := r.peers[id]
+		return !peer.present && !peer.left && r.clock.since(peer.lastHeard) <= gossipTicks+responseTicks
+	})
+}
+
 // done reports whether the witnesses have answered, and it is this replica's turn.
 func (r *rollCall) done() bool {
 	witnesses := r.witnesses()

@@ -24,6 +24,9 @@ type Seal struct {
 	// Witnesses and the replica itself are a bare majority of the voters in that Version of the membership.
 	Witnesses []uint64
 	Version   uint64
+	// Unanimous says that the witnesses are both others of three voters. A copy of the seal then needs both, so a memo or
+	// the operator's word may go on with either.
+	Unanimous bool `json:",omitempty"`
 	// Unfenced are incarnations that asked for terms on this seal, and stopped cleanly before they were fenced.
 	Unfenced []uint64 `json:",omitempty"`
 }
@@ -48,6 +51,7 @@ type sealer struct {
 	guard    *voteGuard
 	election *election
 	rollCall *rollCall
+	memo     *memoKeeper
 
 	// seal is the one that this incarnation started with, until it is fenced.
 	seal *Seal
@@ -80,7 +84,7 @@ func (s *sealer) load(mark wal.Mark) error {
 // unspent returns the witnesses that could approve a copy of this folder as it was at its last clean stop.
 func (s *sealer) unspent() []uint64 {
 	switch {
-	case s.left == nil:
+	case s.left == nil, s.left.Unanimous:
 		return nil
 	case s.left.Term == 0:
 		return s.rollCall.others()
@@ -159,6 +163,9 @@ func (s *sealer) save() error {
 	seal := s.seal
 	if s.guard.current() && s.members.newest.votes(s.raft.id) {
 		seal = &Seal{Term: max(s.guard.fencingTerm, s.election.lastLeaderTerm), Witnesses: s.rollCall.witnesses(), Version: s.members.newest.Version}
+		if s.memo.kept() && s.rollCall.bothStay() {
+			seal.Witnesses, seal.Unanimous = s.rollCall.others(), true
+		}
 	}
 	if seal == nil {
 		return nil

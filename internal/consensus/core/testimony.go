@@ -60,9 +60,14 @@ func (t *Testimony) with(id uint64, request RecoveryRequest) *Testimony {
 
 // vouchesFor reports whether no incarnation of a replica was seen between its seal and its answer.
 func (t *Testimony) vouchesFor(id uint64, answer RecoveryResponse) bool {
+	return t.sawNoneBut(id, answer.Incarnation, answer.Seal.Term)
+}
+
+// sawNoneBut reports whether at most one incarnation of a replica can have been fenced above a term.
+func (t *Testimony) sawNoneBut(id, incarnation, term uint64) bool {
 	if t == nil {
 		return false
 	}
 	seen := t.of(id)
-	return seen.Earlier <= answer.Seal.Term && (seen.Incarnation == answer.Incarnation || seen.Term <= answer.Seal.Term)
+	return seen.Earlier <= term && (seen.Incarnation == incarnation || seen.Term <= term)
 }

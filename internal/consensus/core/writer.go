@@ -15,6 +15,8 @@ type logWriter struct {
 	host  Host
 	clock *clock
 	raft  *raftNode
+	// onSync follows each write, and reports whether what waits for that may go on.
+	onSync func() bool
 
 	current, next batch
 	busy          bool
@@ -74,6 +76,9 @@ func (w *logWriter) startWrite() {
 }
 
 func (w *logWriter) finishWrite(last uint64) {
+	if !w.onSync() {
+		return
+	}
 	// What the next batch overwrites does not count as durable.
 	for _, u := range w.next.updates {
 		if u.Reset != nil {

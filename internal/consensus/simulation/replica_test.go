@@ -35,6 +35,9 @@ type replica struct {
 	process    *process // nil while it is down
 	copies     []*memdisk.Disk
 	memberFile memberFile
+	memory     memory
+	// trustsDisk is the setting of its next process.
+	trustsDisk bool
 	// damaged says that its disk has lost something that it has yet to regain.
 	damaged bool
 	// hasServed says that it has served at some time.
@@ -97,6 +100,9 @@ func (r *replica) start() {
 	p := &process{replica: r, greeted: map[uint64]*process{}, sending: map[*pb.Message]bool{}}
 	p.app = newApplication(p)
 	r.process, r.sealed = p, false
+	if !r.keepsMemory {
+		r.memory = memory{}
+	}
 	if r.sealedAfter != nil {
 		p.diskFences = r.sealedAfter[r.sealHash()]
 	}
@@ -108,6 +114,7 @@ func (r *replica) start() {
 	// Everything is tiny, so that segments, snapshots and the cache turn over.
 	p.core, err = core.Open(core.Config{
 		Folder: r.disk, MemberFile: &r.memberFile, Host: p, Machine: p.app, AllowedFor: p.app.allowedFor, Seen: r.seen, Logger: logger, Seed: r.random.Uint64(),
+		Memory: &r.memory, TrustDisk: r.trustsDisk,
 		ElectionTicks: electionTicks, PipelineDepth: 1 + r.random.IntN(4),
 		Elapsed: func() time.Duration { return r.now + p.applying }, Packets: func(to uint64) packets.Count { return r.packets[to] },
 		SegmentBytes: 2048, CacheBytes: 1024, SnapshotBytes: r.snapshotBytes,
@@ -206,6 +213,7 @@ func (r *replica) losePower() {
 		p.app.close()
 	}
 	r.disk.PowerLoss(r.random)
+	r.memory = memory{}
 }
 
 // replaceDisk stops the replica and gives it an old or empty disk.

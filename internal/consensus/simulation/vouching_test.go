@@ -77,9 +77,10 @@ func (r *replica) crashAndRestart() {
 	r.start()
 }
 
+// Four voters need no operator: see TestThreeOfFourComeBackFromAPowerCut.
 func TestOneIsDeadAndAnotherCrashes(t *testing.T) {
 	t.Parallel()
-	for _, size := range []int{3, 4, 5} {
+	for _, size := range []int{3, 5} {
 		scenario(t, size, func(t *testing.T, w *world) {
 			w.clientsWait = true
 			left := w.loseAMinority()

@@ -38,6 +38,8 @@ type world struct {
 	version state.Version
 	// keepsMemberFiles says that a machine keeps its member file when it gets an old or empty disk.
 	keepsMemberFiles bool
+	// keepsMemory says that a process starts in the same boot as the last, unless the power has been lost.
+	keepsMemory bool
 	// padding is how many bytes each of those entries is made longer by.
 	padding int
 	// snapshotBytes is the setting of the processes that start from now on.

@@ -30,6 +30,8 @@ type Options struct {
 	// OnDamage is called before anything that had been synced is dropped. The
 	// log then opens as it stood before the damaged record was written.
 	OnDamage func(cause error) error
+	// OnFound, if set, is told where the log ends, before Open moves that.
+	OnFound func(end Mark) error
 }
 
 // Contents describe an opened log, which starts right after Options.Snapshot.
@@ -95,7 +97,7 @@ func (r *replay) run() error {
 		return err
 	}
 	r.contents.Segments, r.contents.Found = len(r.live), r.Mark()
-	if len(r.live) > 0 && r.current().lacksEnd() && !r.dropped || r.contents.Found.before(r.options.Reached) || r.lacksSegmentOf(r.options.Reached) {
+	if len(r.live) > 0 && r.current().lacksEnd() && !r.dropped || r.contents.Found.Before(r.options.Reached) || r.lacksSegmentOf(r.options.Reached) {
 		if err := r.options.OnDamage(ErrShort); err != nil {
 			return err
 		}
@@ -135,6 +137,11 @@ func (r *replay) resume(update Update) error {
 			r.note(record{kind: kindReset, Position: *update.Reset}, nil, 0)
 		}
 		return nil
+	}
+	if onFound := r.options.OnFound; onFound != nil {
+		if err := onFound(r.contents.Found); err != nil {
+			return err
+		}
 	}
 	// A crash may have come between the last segment's first write and this mark.
 	if n := len(r.live); n > 1 {

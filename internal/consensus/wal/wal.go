@@ -83,7 +83,11 @@ type Mark struct {
 // Is reports whether two marks name one place.
 func (m Mark) Is(other Mark) bool { return m.Salt == other.Salt && m.End == other.End }
 
-func (m Mark) before(other Mark) bool {
+// Opening is the Options.Salt with which the log was open when it came to the mark.
+func (m Mark) Opening() uint64 { return m.Salt - m.Sequence }
+
+// Before reports whether a log comes to m sooner than to other.
+func (m Mark) Before(other Mark) bool {
 	return m.Sequence < other.Sequence || m.Salt == other.Salt && m.End < other.End
 }
 

@@ -120,6 +120,11 @@ type Cluster struct {
 	mu        sync.Mutex
 	book      *addressBook
 	processes []*Process
+
+	memos struct {
+		sync.Mutex
+		dir string
+	}
 }
 
 // Start runs the replicas, founds the cluster if it is new, and returns once it answers.
@@ -303,5 +308,6 @@ func (c *Cluster) Close() {
 		wg.Go(p.Kill)
 	}
 	wg.Wait()
+	c.removeMemos()
 	c.book.close()
 }

@@ -46,6 +46,8 @@ type Process struct {
 	binary string
 	life   *life // nil while the process is not running
 	past   Usage // of the lives that have ended
+	// keepsMemory is set by KeepMemory.
+	keepsMemory bool
 }
 
 // life is one run of a process.
@@ -73,13 +75,17 @@ func (p *Process) Start() error {
 	if err := context.Cause(p.cluster.ctx); err != nil {
 		return err
 	}
+	memory, err := p.prepareMemory()
+	if err != nil {
+		return err
+	}
 	log, err := os.OpenFile(p.LogPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return err
 	}
 	defer log.Close()
 	cmd := exec.Command(p.binary, p.args...)
-	cmd.Stdout, cmd.Stderr, cmd.Env = log, log, p.env
+	cmd.Stdout, cmd.Stderr, cmd.Env = log, log, slices.Concat(memory, p.env)
 	run := &life{ended: make(chan struct{})}
 	started := make(chan error)
 	go func() {
