@@ -23,22 +23,27 @@ import (
 	"quarry.example/quarry/region"
 )
 
-// examplesDir has the examples that BuildExample has built, and exampleBuilds has the function that builds each once.
+// sharedDir has what Shared has made, and sharedFiles has the function that makes each once.
 var (
-	examplesDir   string
-	exampleBuilds sync.Map
+	sharedDir   string
+	sharedFiles sync.Map
 )
 
-// BuildExample returns a program of examples/. All of a package's tests share the one file.
-func BuildExample(t *testing.T, name string) (binary string) {
-	require.NotEmpty(t, examplesDir, "the package's TestMain must call Main")
-	binary = filepath.Join(examplesDir, name)
-	build, _ := exampleBuilds.LoadOrStore(name, sync.OnceValues(func() ([]byte, error) {
-		return exec.Command("go", "build", "-o", binary, "quarry.example/quarry/server/examples/"+name).CombinedOutput()
-	}))
-	printed, err := build.(func() ([]byte, error))()
+// Shared returns the path of a file or folder that all of a package's tests share. The first to ask runs the command that makes it.
+func Shared(t *testing.T, name string, command func(path string) *exec.Cmd) (path string) {
+	require.NotEmpty(t, sharedDir, "the package's TestMain must call Main")
+	path = filepath.Join(sharedDir, name)
+	run, _ := sharedFiles.LoadOrStore(name, sync.OnceValues(func() ([]byte, error) { return command(path).CombinedOutput() }))
+	printed, err := run.(func() ([]byte, error))()
 	require.NoError(t, err, "%s", printed)
-	return binary
+	return path
+}
+
+// BuildExample returns a program of examples/.
+func BuildExample(t *testing.T, name string) (binary string) {
+	return Shared(t, name, func(binary string) *exec.Cmd {
+		return exec.Command("go", "build", "-o", binary, "quarry.example/quarry/server/examples/"+name)
+	})
 }
 
 // Program is a process that a test kills and pauses.

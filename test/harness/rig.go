@@ -46,10 +46,10 @@ func Main(m *testing.M) {
 
 func runTests(m *testing.M) int {
 	var err error
-	if examplesDir, err = os.MkdirTemp("", "examples"); err != nil {
+	if sharedDir, err = os.MkdirTemp("", "shared"); err != nil {
 		panic(err)
 	}
-	defer os.RemoveAll(examplesDir)
+	defer os.RemoveAll(sharedDir)
 	// Replicas that tests start by hand must leave nothing in the machine's memory.
 	memos, err := localcluster.NewMemoDir()
 	if err = cmp.Or(err, os.Setenv(localcluster.MemoVariable, cmp.Or(memos, "off"))); err != nil {

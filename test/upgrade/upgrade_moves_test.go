@@ -12,10 +12,9 @@ import (
 
 func TestUpgradeMovesRegionsBetweenOldAndNewStores(t *testing.T) {
 	t.Parallel()
-	dir := lastRelease.checkOut(t)
 	for _, example := range []string{"node", "raftstore"} {
 		t.Run(example, func(t *testing.T) {
-			old, current := buildIn(t, dir, "./examples/"+example), harness.BuildExample(t, example)
+			old, current := lastRelease.program(t, "./examples/"+example), harness.BuildExample(t, example)
 			o := harness.StartOwners(t, old, 0)
 			o.Binary = current
 			o.StartNode(4)

@@ -19,8 +19,7 @@ import (
 
 // startEarlierNodes runs three example nodes on a replica of their release.
 func startEarlierNodes(t *testing.T, from earlierRelease) *harness.Owners {
-	dir := from.checkOut(t)
-	o := harness.PlaceOwners(t, buildIn(t, dir, "./examples/node"), 0, localcluster.Config{Replicas: 1, Unpinned: true, Binary: buildIn(t, dir, "./cmd/quarry")})
+	o := harness.PlaceOwners(t, from.program(t, "./examples/node"), 0, localcluster.Config{Replicas: 1, Unpinned: true, Binary: from.program(t, "./cmd/quarry")})
 	o.StartNode(1)
 	o.WriteFirstKeys()
 	o.StartNode(2)

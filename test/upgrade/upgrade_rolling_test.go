@@ -150,8 +150,7 @@ func (tr *traffic) moveLast(binary string) {
 
 func TestUpgradeEveryProcessInTurnUnderLoad(t *testing.T) {
 	t.Parallel()
-	dir := lastRelease.checkOut(t)
-	oldQuarry, oldNode := buildIn(t, dir, "./cmd/quarry"), buildIn(t, dir, "./examples/node")
+	oldQuarry, oldNode := lastRelease.program(t, "./cmd/quarry"), lastRelease.program(t, "./examples/node")
 	newQuarry, newNode := harness.Command(t, "", "quarry").Path, harness.BuildExample(t, "node")
 	c := harness.StartCluster(t, localcluster.Config{Binary: oldQuarry, Unpinned: true})
 	for _, start := range []func() (*localcluster.Process, error){c.StartGateway, c.StartGateway, c.StartFeed, c.StartFeed} {

@@ -44,21 +44,24 @@ func fromEach(t *testing.T, test func(t *testing.T, from earlierRelease), releas
 
 var oldLogs = flag.String("old-logs", "100", "how many seeded logs both releases apply")
 
-func (r earlierRelease) checkOut(t *testing.T) (dir string) {
-	dir = t.TempDir()
-	harness.Output(t, exec.CommandContext(t.Context(), "sh", "-ec", `git -C ../.. archive "$1" | tar -x -C "$2"`, "sh", r.commit, dir))
-	return dir
+func (r earlierRelease) unpackInto(dir string) *exec.Cmd {
+	return exec.Command("sh", "-ec", `mkdir -p "$2"; git -C ../.. archive "$1" | tar -x -C "$2"`, "sh", r.commit, dir)
 }
 
-func buildIn(t *testing.T, dir, program string) (binary string) {
-	binary = filepath.Join(t.TempDir(), filepath.Base(program))
-	harness.Output(t, exec.CommandContext(t.Context(), "go", "build", "-C", dir, "-trimpath", "-o", binary, program))
-	return binary
+// source is shared by all tests.
+func (r earlierRelease) source(t *testing.T) (dir string) {
+	return harness.Shared(t, r.commit, r.unpackInto)
 }
 
-func (r earlierRelease) build(t *testing.T) (binary string) {
-	return buildIn(t, r.checkOut(t), "./cmd/quarry")
+// program builds one of the release's once. With -trimpath every library would be compiled a second time.
+func (r earlierRelease) program(t *testing.T, folder string) (binary string) {
+	dir := r.source(t)
+	return harness.Shared(t, filepath.Join(r.commit, "bin", filepath.Base(folder)), func(binary string) *exec.Cmd {
+		return exec.Command("go", "build", "-C", dir, "-o", binary, folder)
+	})
 }
+
+func (r earlierRelease) build(t *testing.T) (binary string) { return r.program(t, "./cmd/quarry") }
 
 func restartAs(c *harness.Rig, p *localcluster.Process, binary string, l *harness.Load) {
 	c.T.Helper()
@@ -89,11 +92,12 @@ func TestUpgradeLeavesTheCommandWorkingOnTheLastRelease(t *testing.T) {
 // The store is compiled against today's SDK, as its owner's next build would be.
 func TestUpgradeLeavesTheReleasedExampleStoreCompiling(t *testing.T) {
 	t.Parallel()
-	dir := lastRelease.checkOut(t)
+	dir := t.TempDir()
+	harness.Output(t, lastRelease.unpackInto(dir))
 	today, err := filepath.Abs("../../sdk")
 	require.NoError(t, err)
 	require.NoError(t, errors.Join(os.RemoveAll(filepath.Join(dir, "sdk")), os.Symlink(today, filepath.Join(dir, "sdk"))))
-	buildIn(t, dir, "./examples/store")
+	harness.Output(t, exec.CommandContext(t.Context(), "go", "build", "-C", dir, "./examples/store"))
 }
 
 func TestUpgradeAppliesOldLogsAsTheLastReleaseDoes(t *testing.T) {
@@ -102,9 +106,9 @@ func TestUpgradeAppliesOldLogsAsTheLastReleaseDoes(t *testing.T) {
 
 func logsAgree(t *testing.T, from earlierRelease) {
 	const program = "../testdata/programs/replay"
-	dir := from.checkOut(t)
-	require.NoError(t, os.CopyFS(filepath.Join(dir, "replay"), os.DirFS(program)))
-	pipeline := exec.CommandContext(t.Context(), "sh", "-c", `"$1" record "$2" | "$3" check`, "sh", buildIn(t, dir, "./replay"), *oldLogs, buildIn(t, ".", program))
+	require.NoError(t, os.CopyFS(filepath.Join(from.source(t), "replay"), os.DirFS(program)))
+	today := harness.Shared(t, "replay", func(binary string) *exec.Cmd { return exec.Command("go", "build", "-o", binary, program) })
+	pipeline := exec.CommandContext(t.Context(), "sh", "-c", `"$1" record "$2" | "$3" check`, "sh", from.program(t, "./replay"), *oldLogs, today)
 	require.Equal(t, *oldLogs+" logs agree\n", harness.Output(t, pipeline))
 }
 

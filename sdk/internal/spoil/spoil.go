@@ -1,11 +1,11 @@
 // Package spoil poisons lent and pooled memory when it is taken back, in builds with the race
-// detector. Code that kept a slice too long then reads junk at once, or is reported as a race,
+// detector or the tag "spoil". Code that kept a slice too long then reads junk at once, or is reported as a race,
 // instead of going wrong only under load. In other builds it costs nothing.
 package spoil
 
 const junk = 0xdbdbdbdbdbdbdbdb
 
-// Slice returns s emptied for reuse. With the race detector it first overwrites the elements: bytes
+// Slice returns s emptied for reuse. In those builds it first overwrites the elements: bytes
 // and IDs with junk, and anything else with its zero value.
 func Slice[T any](s []T) []T {
 	if Enabled {
