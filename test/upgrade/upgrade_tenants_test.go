@@ -56,7 +56,9 @@ func TestUpgradeFindsTheLastReleaseRefusingLimitedCertificates(t *testing.T) {
 		toReplica, err := dial.GRPC(replica.Addr, tenant, security.Replica)
 		require.NoError(t, err)
 		defer toReplica.Close()
-		denied("gRPC", func() error { return harness.ErrorOf(quarryv1.NewMapServiceClient(toReplica).Scan(ctx, new(quarryv1.ScanRequest))) })
+		denied("gRPC", func() error {
+			return harness.ErrorOf(quarryv1.NewMapServiceClient(toReplica).Scan(ctx, new(quarryv1.ScanRequest)))
+		})
 		toFeed, err := dial.GRPC(feed.Addr, tenant, security.Feed)
 		require.NoError(t, err)
 		defer toFeed.Close()
