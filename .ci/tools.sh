@@ -6,7 +6,7 @@ export PATH=$GOBIN:$PATH
 
 # install_tools returns once the tests have what they need. The rest arrives meanwhile: see await_tools.
 install_tools() {
-  local debian grpcurl
+  local debian grpcurl kubernetes
   xargs -P 0 -n 1 go install <<TOOLS &
 github.com/bufbuild/buf/cmd/buf@v1.75.0
 github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
@@ -18,12 +18,21 @@ TOOLS
   debian=$!
   go install github.com/fullstorydev/grpcurl/cmd/grpcurl@v1.9.4 &
   grpcurl=$!
+  install_kubernetes &
+  kubernetes=$!
   xargs -P 0 -I {} npm --prefix {} ci --ignore-scripts --no-audit --no-fund <<<$'examples/typescript\ntest/browser'
   wait "$debian"
   wait "$grpcurl"
+  wait "$kubernetes"
 } >&2
 
 await_tools() { wait "$installing"; }
+
+# The test of rollouts runs a real API server and controller manager.
+install_kubernetes() {
+  [ -x "$GOBIN/kubernetes/bin/kubectl" ] ||
+    micromamba create -y -q -p "$GOBIN/kubernetes" -c conda-forge kubernetes-server=1.34.3 kubernetes-client=1.34.3 etcd
+}
 
 install_from_debian() {
   local program missing=()

@@ -81,6 +81,7 @@ says where its figures were taken. The product's own are in [performance.md](../
 | [operating.md](operating.md) | Metrics, the dashboard and backups that cost heartbeats nothing |
 | [health.md](health.md) | One verdict for status, dashboard and metrics; renewing certificates |
 | [revocation.md](revocation.md) | Which certificates a name stands for, and telling every server without polling |
+| [kubernetes-rollouts.md](kubernetes-rollouts.md) | Keeping a rollout from taking the majority away |
 | [audit-log.md](audit-log.md) | Where administrative calls and denials are logged, and summing up floods |
 | [authorisation.md](authorisation.md) | Knowing who calls and who answers, without failing open |
 | [placement.md](placement.md) | Orders in the log, one planner, and the kit for storage nodes |

@@ -6,7 +6,13 @@ images:
   - name: quarry
     newName: registry.example/quarry
     newTag: v0.8.0
-resources: [meta.yaml, feed.yaml, planner.yaml, jobs.yaml]
+resources: [rollout.yaml, meta.yaml, feed.yaml, planner.yaml, jobs.yaml]
+patches:
+  # The root is read-only, and a sink or a watch that is far behind needs a temporary folder.
+  - target: {group: apps}
+    patch: |
+      - {op: add, path: /spec/template/spec/volumes/-, value: {name: tmp, emptyDir: {}}}
+      - {op: add, path: /spec/template/spec/containers/0/volumeMounts/-, value: {name: tmp, mountPath: /tmp}}
 replacements:
   # Every pod is confined as the replicas' are.
   - source: {kind: StatefulSet, name: meta, fieldPath: spec.template.spec.securityContext}

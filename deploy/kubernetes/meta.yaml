@@ -15,7 +15,7 @@ spec:
   serviceName: meta
   # A pod is a member only by "quarry init" or "quarry member add".
   replicas: 3
-  # No replica is ready alone, so all start at once. Updates still go one at a time.
+  # No replica is ready alone, so all start at once. Updates still go one at a time, and rollout.yaml holds them while any is not ready.
   podManagementPolicy: Parallel
   selector: {matchLabels: {app: quarry-meta}}
   template:
