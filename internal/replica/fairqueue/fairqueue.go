@@ -23,12 +23,12 @@ const (
 	// A store is light while it is at most lightBurst ahead of that rate, and waits past heavyBurst.
 	lightBurst, heavyBurst = 4 * time.Millisecond, 128 * time.Millisecond
 
-	// A step that costs over longStep is one split or merge, and delays everybody. Such steps have a
-	// second bucket, which keeps them to about a hundredth of the time.
+	// Work that costs over longStep is one split or merge, whose last step delays everybody. It has a second
+	// bucket, which keeps that to about a hundredth of the time even if each piece must be judged by itself.
 	longStep     = 320 << 10
-	longStepRate = 1 << 20
+	longStepRate = 2 << 20
 	// No store is more than longStepDebt behind, which is less than a client waits for an answer.
-	longStepBurst, longStepDebt = time.Second, 9 * time.Second
+	longStepBurst, longStepDebt = 3 * time.Second, 9 * time.Second
 
 	// window is how much of the queue may be in the log and not yet applied, about 3 ms of work.
 	// With no light store to delay, it is soleWindow.
@@ -45,6 +45,9 @@ type Step[T any] struct {
 	Item T
 	// Bytes is the memory that it holds.
 	Bytes, Cost int
+	// Rest is the cost of the steps that follow this one as parts of the same work. They must all be added together.
+	// Such work waits for its store's buckets only before it begins, and only one store has any under way.
+	Rest int
 }
 
 // Store is one store's account.
@@ -70,7 +73,7 @@ func timeAt(rate, cost int) time.Duration {
 // due returns when the buckets allow the store's next step.
 func (s *Store[T]) due(now time.Time) time.Time {
 	wait := s.all.Debt(now) - heavyBurst
-	if s.steps[0].Cost > longStep {
+	if s.steps[0].Cost+s.steps[0].Rest > longStep {
 		wait = max(wait, s.long.Debt(now)-longStepBurst)
 	}
 	return now.Add(wait)
@@ -84,6 +87,8 @@ type Queue[T any] struct {
 	// turns holds the stores that have steps, the next first.
 	turns    []*Store[T]
 	inFlight int
+	// midway is the store whose last step had a Rest, if any.
+	midway *Store[T]
 	// light holds the last two different stores that sent a light message, the latest first.
 	light [2]sighting[T]
 }
@@ -153,14 +158,27 @@ func (q *Queue[T]) Next(now time.Time, ready func(*Step[T]) bool) (step Step[T],
 			return step, false, time.Time{}
 		}
 		q.turns[0], q.turns = nil, q.turns[1:]
-		if due := s.due(now); shared && due.After(now) {
+		if q.midway != nil && q.midway != s && s.steps[0].Rest > 0 {
+			q.turns = append(q.turns, s)
+			continue
+		}
+		if due := s.due(now); shared && q.midway != s && due.After(now) {
 			q.turns = append(q.turns, s)
 			if retry.IsZero() || due.Before(retry) {
 				retry = due
 			}
 			continue
 		}
-		step = s.take(now, shared)
+		step = s.steps[0]
+		s.steps[0], s.steps, s.bytes = Step[T]{}, s.steps[1:], s.bytes-step.Bytes
+		if q.midway != s {
+			s.charge(now, shared, step.Cost+step.Rest)
+		}
+		if step.Rest > 0 {
+			q.midway = s
+		} else if q.midway == s {
+			q.midway = nil
+		}
 		if len(s.steps) > 0 {
 			q.turns = append(q.turns, s)
 		}
@@ -170,18 +188,15 @@ func (q *Queue[T]) Next(now time.Time, ready func(*Step[T]) bool) (step Step[T],
 	return step, false, retry
 }
 
-func (s *Store[T]) take(now time.Time, shared bool) Step[T] {
-	step := s.steps[0]
-	s.steps[0], s.steps, s.bytes = Step[T]{}, s.steps[1:], s.bytes-step.Bytes
+func (s *Store[T]) charge(now time.Time, shared bool, cost int) {
 	if !shared {
 		// Capacity that nobody else wanted is free.
 		s.all, s.long = bucket.Bucket{}, bucket.Bucket{}
 	}
-	s.all.Charge(now, timeAt(storeRate, min(step.Cost, longStep)), longStepDebt)
-	if step.Cost > longStep {
-		s.long.Charge(now, timeAt(longStepRate, step.Cost), longStepDebt)
+	s.all.Charge(now, timeAt(storeRate, min(cost, longStep)), longStepDebt)
+	if cost > longStep {
+		s.long.Charge(now, timeAt(longStepRate, cost), longStepDebt)
 	}
-	return step
 }
 
 // Done says that steps of this cost have left the log, and reports whether others wait.
@@ -196,6 +211,6 @@ func (q *Queue[T]) Drain() (steps []Step[T]) {
 		steps = append(steps, s.steps...)
 		s.steps, s.bytes = nil, 0
 	}
-	q.turns = nil
+	q.turns, q.midway = nil, nil
 	return steps
 }

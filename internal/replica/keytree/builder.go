@@ -1,5 +1,10 @@
 package keytree
 
+import (
+	"slices"
+	"sort"
+)
+
 // builtKeys leaves room in a built leaf, so that the first inserts do not all split.
 const builtKeys = Fanout * 7 / 8
 
@@ -8,6 +13,8 @@ type Builder struct {
 	tree *Tree
 	// last is the last leaf written.
 	last Leaf
+	// first is the leaf to write first, which counts for nothing in the summaries above it.
+	first Leaf
 	// key is the last key added.
 	key []byte
 	// separator and draft describe the leaf being gathered.
@@ -16,7 +23,7 @@ type Builder struct {
 }
 
 // NewBuilder returns a builder for t, which must not be used until Flush.
-func NewBuilder(t *Tree) *Builder { return &Builder{tree: t} }
+func NewBuilder(t *Tree) *Builder { return &Builder{tree: t, first: t.root} }
 
 // Add appends a key above all those added before. The slot must already have its summary.
 func (b *Builder) Add(key []byte, slot uint32) {
@@ -37,8 +44,9 @@ func (b *Builder) Flush() {
 		return
 	}
 	if t, left := b.tree, b.last; left == 0 {
-		b.last = t.root
+		b.last = b.first
 		t.fill(b.last, &b.draft)
+		t.Add(t.table.At(b.last).parent, t.table.At(b.last).Summary)
 	} else {
 		b.last = t.addNode(node{})
 		t.fill(b.last, &b.draft)
@@ -46,4 +54,33 @@ func (b *Builder) Flush() {
 		t.addAfter(left, b.last, b.separator)
 	}
 	b.draft.reset()
+}
+
+// Splice adds any number of slots, whose keys ascend and have none of the tree's among them. The slots must already have their
+// summaries. It writes each leaf once, where InsertRun would write it several times.
+func (t *Tree) Splice(slots []uint32, key func(i int) []byte) {
+	for done := 0; done < len(slots); {
+		leaf := t.descend(key(done))
+		end := done + sort.Search(len(slots)-done, func(i int) bool { return !t.reaches(leaf, key(done+i)) })
+		old, n := t.page(leaf), t.table.At(leaf)
+		old = page{slices.Clone(old.headers), slices.Clone(old.suffixes)}
+		at, _, _ := old.search(key(done))
+		t.Add(n.parent, Summary{Count: Count{}.Minus(n.Count)})
+		b := Builder{tree: t, first: leaf}
+		b.addFrom(&old, 0, at)
+		for ; done < end; done++ {
+			b.Add(key(done), slots[done])
+		}
+		b.addFrom(&old, at, len(old.headers))
+		b.Flush()
+	}
+}
+
+// addFrom adds keys [from, to) of a page.
+func (b *Builder) addFrom(p *page, from, to int) {
+	var key []byte
+	for i := from; i < to; i++ {
+		key, _ = p.key(key, i)
+		b.Add(key, p.headers[i].slot)
+	}
 }

@@ -105,6 +105,14 @@ func (f *fixture) check() {
 	}
 }
 
+// checkSummaries compares each node's with what is in it.
+func (f *fixture) checkSummaries(id uint32) {
+	require.Equal(f, f.tree.summarise(id), f.tree.table.At(id).Summary)
+	for i := 0; i < len(f.tree.page(id).headers) && f.tree.table.At(id).level > 0; i++ {
+		f.checkSummaries(f.tree.page(id).headers[i].slot)
+	}
+}
+
 // checkView asks every question about every key, present or not.
 func (f *fixture) checkView() {
 	var walk, c Cursor
@@ -173,6 +181,24 @@ func TestTreeMatchesASortedList(t *testing.T) {
 					f.set(1+rng.Uint32N(slots), rng.Float64() < share)
 				}
 				f.check()
+			}
+			// Stretches are emptied, whose separators then lie among the keys that return.
+			for slot := uint32(1); slot <= slots; slot++ {
+				f.set(slot, f.weights[slot].Regions == 1 && slot/100%4 == 0)
+			}
+			var absent []uint32
+			for slot := uint32(1); slot <= slots; slot++ {
+				if f.weights[slot].Regions == 1 || slot == slots || rng.IntN(500) == 0 {
+					f.tree.Splice(absent, func(i int) []byte { return f.keys[absent[i]] })
+					absent = nil
+				} else {
+					f.weights[slot], absent = weightOf(slot), append(absent, slot)
+				}
+			}
+			f.check()
+			f.checkSummaries(f.tree.root)
+			for range 2 * slots {
+				f.set(1+rng.Uint32N(slots), rng.IntN(50) == 0)
 			}
 			var run Run
 			for slot := uint32(1); slot <= slots; slot++ {

@@ -144,6 +144,17 @@ func (w *Writer) Pieces(pieces []region.Report, hints []regiontree.Hint, verdict
 	w.tree.Pieces(pieces, hints, verdicts)
 }
 
+// Prepay does, for count more pieces of a LongSplit, all that need not wait for the last. total counts those so far.
+func (w *Writer) Prepay(count, total int) {
+	w.tree.Prepay(count)
+	w.tree.Expect(total)
+}
+
+// LongSplit is Pieces for those that have been paid for.
+func (w *Writer) LongSplit(pieces []region.Report, verdicts []region.Verdict) {
+	w.tree.LongSplit(pieces, verdicts)
+}
+
 // Displaced returns the regions that this entry has taken from their leaders so far, and whether it has reset a range.
 func (w *Writer) Displaced() (regions []region.Region, reset bool) {
 	return w.tree.Displaced(), w.hasReset

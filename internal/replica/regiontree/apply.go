@@ -168,10 +168,17 @@ func (t *Tree) reshape(r *region.Report, own uint32) {
 		t.joinGaps(gap)
 	}
 	t.chargeGrowth(r.Leader, spans)
-	if t.sweeper.debt > 0 {
-		t.pay(paidPerReshape)
+	if !t.prepaid {
+		t.tidy(1)
 	}
-	t.compact(compactionsPerReshape)
+}
+
+// tidy does the sweeping and compacting that so many reshapes owe.
+func (t *Tree) tidy(reshapes int) {
+	if t.sweeper.debt > 0 {
+		t.pay(uint64(reshapes) * paidPerReshape)
+	}
+	t.compact(reshapes * compactionsPerReshape)
 }
 
 // occupy turns a gap into the region reported.

@@ -11,12 +11,24 @@ import (
 // verdicts. A piece can be outdated by itself, since it may already have split again. From Rules5 on,
 // one that is invalid makes them all so. They are also asked for again together.
 func (t *Tree) Pieces(pieces []region.Report, hints []Hint, verdicts []region.Verdict) {
+	if !t.predateReset(pieces, verdicts) {
+		t.savePieces(pieces, hints, verdicts, nil)
+	}
+}
+
+// predateReset asks for all the pieces again, if one was sent before its keys were reset.
+func (t *Tree) predateReset(pieces []region.Report, verdicts []region.Verdict) bool {
 	for i := range pieces {
 		if t.predatesReset(&pieces[i], 0) {
 			copy(verdicts, slices.Repeat([]region.Verdict{region.SendInFull}, len(pieces)))
-			return
+			return true
 		}
 	}
+	return false
+}
+
+// savePieces takes pieces of which some may stand for series.
+func (t *Tree) savePieces(pieces []region.Report, hints []Hint, verdicts []region.Verdict, all []series) {
 	// unmeasured lists the pieces that will have a size from another version, or none.
 	var unmeasured []int
 	if slices.ContainsFunc(pieces, func(r region.Report) bool { return r.Unmeasured }) {
@@ -37,14 +49,21 @@ func (t *Tree) Pieces(pieces []region.Report, hints []Hint, verdicts []region.Ve
 		return
 	}
 	t.near = min(hints[0], t.records.Len()-1)
-	if cause := t.judgeWhole(pieces); cause != nil {
+	if cause := t.judgeWhole(pieces, all); cause != nil {
 		for i := range pieces {
 			verdicts[i], t.invalid[nameOf(&pieces[i])] = region.Invalid, cause
 		}
 		return
 	}
 	t.admitted = true
-	t.Hinted(pieces, hints, verdicts)
+	next := 0
+	for _, s := range all {
+		t.Hinted(pieces[next:s.head+1], hints[next:], verdicts[next:])
+		if next = s.head + 1; verdicts[s.head] == region.Saved {
+			t.divide(&pieces[s.head], s.followers)
+		}
+	}
+	t.Hinted(pieces[next:], hints[next:], verdicts[next:])
 	t.admitted = false
 	for _, i := range unmeasured {
 		if slot := t.slotOf(pieces[i].ID); slot != 0 && verdicts[i] == region.Saved {
@@ -54,7 +73,7 @@ func (t *Tree) Pieces(pieces []region.Report, hints []Hint, verdicts []region.Ve
 }
 
 // judgeWhole says what makes any piece invalid against the map as it is, or all of them together.
-func (t *Tree) judgeWhole(pieces []region.Report) error {
+func (t *Tree) judgeWhole(pieces []region.Report, all []series) error {
 	var sum piecesSum
 	joined := false
 	for i := range pieces {
@@ -84,6 +103,12 @@ func (t *Tree) judgeWhole(pieces []region.Report) error {
 				return err
 			}
 		}
+		if len(all) > 0 && all[0].head == i {
+			if err := sum.addFollowers(t, piece, all[0].followers); err != nil {
+				return err
+			}
+			all = all[1:]
+		}
 		joined = ruling.effect == reshapes
 	}
 	return nil
@@ -102,9 +127,13 @@ func (s *piecesSum) addSize(t *Tree, piece *region.Report, held *record) error {
 	if isLarge(piece.Bytes, piece.Keys) {
 		s.large = s.large.plus(load{piece.Bytes, piece.Keys})
 	}
+	return s.addTotal(t, load{piece.Bytes, piece.Keys})
+}
+
+func (s *piecesSum) addTotal(t *Tree, more load) error {
 	var bytesCarry, keysCarry uint64
-	s.size.bytes, bytesCarry = bits.Add64(s.size.bytes, piece.Bytes, 0)
-	s.size.keys, keysCarry = bits.Add64(s.size.keys, piece.Keys, 0)
+	s.size.bytes, bytesCarry = bits.Add64(s.size.bytes, more.bytes, 0)
+	s.size.keys, keysCarry = bits.Add64(s.size.keys, more.keys, 0)
 	all := region.Report{Region: region.Region{Bytes: s.size.bytes, Keys: s.size.keys}}
 	if bytesCarry|keysCarry != 0 || t.overflows(&all, new(record), t.total.Bytes, t.total.Keys) && t.overflowsExactly(&all, 0, false) {
 		return errOverflow

@@ -167,7 +167,9 @@ func (t *Tree) bridged(low, high uint64) bool {
 func (t *Tree) holdFloor(id uint64) {
 	if m := &t.tombstones; t.rules >= Rules3 && m.exactVersion(id) == 0 {
 		m.recent.push(tombstone{id: id, version: m.runs.version(id), partial: true})
-		t.compact(compactionsPerReshape)
+		if !t.prepaid {
+			t.compact(compactionsPerReshape)
+		}
 	}
 }
 

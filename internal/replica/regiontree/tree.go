@@ -58,6 +58,8 @@ type Tree struct {
 
 	// admitted says that the reports are pieces which have met the stores' limits together.
 	admitted bool
+	// prepaid says that their tidying has been done.
+	prepaid bool
 
 	// run has the keys of new gaps, which have no leaf yet. While carving, they wait there.
 	run     keytree.Run

@@ -27,6 +27,7 @@ const (
 	AssignFeedShards   Kind = 33 // FeedShards, with the generation to replace; nothing
 	Tick               Kind = 30 // the uptime that it follows, as a varint, or nothing; nothing
 	ResetRange         Kind = 12
+	SplitPart          Kind = 13 // from AppendSplitPart; as for Reports, with the verdicts on all pieces after the last part
 	SkipAhead          Kind = 20 // only in logs from before version 5: the Raft term of a forced recovery, as a varint; nothing
 	SetStoreLabels     Kind = 40 // from here on, again the gRPC messages of the same name
 	ReportStore        Kind = 41
@@ -67,7 +68,7 @@ const (
 // handler runs a command, and appends its reply to Machine.replies.
 type handler func(m *Machine, s rules.Step, payload []byte) error
 
-// commandTable says how each kind is run. Reports take another path, and Once is unwrapped.
+// commandTable says how each kind is run. Reports and the parts of a split take other paths, and Once is unwrapped.
 var commandTable = map[Kind]struct {
 	// since is the first version whose log may hold the kind, if that is later than version 5.
 	since Version
@@ -78,6 +79,7 @@ var commandTable = map[Kind]struct {
 	before func(m *Machine, s rules.Step, payload []byte)
 }{
 	Reports:    {},
+	SplitPart:  {since: rules.Version8},
 	Once:       {},
 	Settle:     {run: (*Machine).settleWrite},
 	Tick:       {run: (*Machine).tick},

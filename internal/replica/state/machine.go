@@ -81,6 +81,8 @@ func New(logger *slog.Logger) *Machine {
 // the replica must stop.
 func (m *Machine) Apply(position uint64, entry []byte, explain bool) ([]Result, error) {
 	if len(entry) == 0 {
+		// Each leader's first entry is empty, and it will not finish an earlier one's split.
+		m.staged = nil
 		m.Map.Pass(position)
 		return nil, nil
 	}
@@ -136,6 +138,11 @@ func (m *Machine) runOnTables(s rules.Step) (forMap bool) {
 			c.forMap, forMap = true, true
 			continue
 		}
+		if c.kind == SplitPart {
+			m.stagePart(s, c)
+			c.forMap, forMap = true, true
+			continue
+		}
 		m.mu.Lock()
 		if before := commandTable[c.kind].before; before != nil {
 			before(m, s, c.payload)
@@ -181,6 +188,8 @@ func (m *Machine) run(s rules.Step, c *command) (result Result) {
 	switch {
 	case c.kind == Reports:
 		result.Reports, result.Err = m.applyReports(s, c)
+	case c.kind == SplitPart:
+		result.Reports, result.Err = m.applyPart(s, c)
 	case c.write != nil:
 		result.Err = m.runOnce(s, c)
 	default:

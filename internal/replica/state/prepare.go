@@ -32,6 +32,10 @@ type command struct {
 	breaks []runBreak
 	// idsLeft says that some IDs above the counter are to be noted if their reports are saved.
 	idsLeft bool
+	// split is what a SplitPart has been added to. first and end are then its place among the pieces of that.
+	split *stagedSplit
+	// invalid is why all the pieces are refused, after the last part.
+	invalid error
 }
 
 type part struct{ first, end int }

@@ -109,21 +109,28 @@ func (m *Machine) check(s rules.Step, pieces []region.Report, heard *uint64) err
 		if err := piece.ValidateNumbers(); err != nil && s.Version >= Version2 {
 			return err
 		}
-		if piece.Leader != *heard {
-			if !m.stores.Hear(s, piece.Leader) {
-				return rules.UnknownStore(piece.Leader)
-			}
-			*heard = piece.Leader
+		if err := m.checkStores(s, piece, heard); err != nil {
+			return err
 		}
-		for _, peer := range piece.Peers {
-			if !m.stores.Known(peer) {
-				return rules.UnknownStore(peer)
-			}
+	}
+	return nil
+}
+
+func (m *Machine) checkStores(s rules.Step, r *region.Report, heard *uint64) error {
+	if r.Leader != *heard {
+		if !m.stores.Hear(s, r.Leader) {
+			return rules.UnknownStore(r.Leader)
 		}
-		for _, learner := range piece.Learners() {
-			if !m.stores.Known(learner) {
-				return rules.UnknownStore(learner)
-			}
+		*heard = r.Leader
+	}
+	for _, peer := range r.Peers {
+		if !m.stores.Known(peer) {
+			return rules.UnknownStore(peer)
+		}
+	}
+	for _, learner := range r.Learners() {
+		if !m.stores.Known(learner) {
+			return rules.UnknownStore(learner)
 		}
 	}
 	return nil

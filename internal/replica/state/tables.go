@@ -36,6 +36,8 @@ type tables struct {
 	surveys *surveys.Table
 	// pardons is how the tree asks old about a report, and is nil with it.
 	pardons func(*region.Report) bool
+	// staged is the split whose last part has yet to come, if any. Only the applying goroutine uses it.
+	staged *stagedSplit
 	// ancestors are the IDs of the clusters that this one was restored from, oldest first.
 	ancestors []uint64
 	// rescuedFrom has the addresses of the last one's members, from Descend until Refound.
@@ -93,5 +95,5 @@ func (t *tables) useRegistry(regions *regionmap.Map) {
 // sections are whatever a snapshot has beside its first numbers, its lists and the map.
 func (t *tables) sections() []rules.Section {
 	return slices.Concat(t.counters.Sections(), t.feeds.Sections(), t.orders.Sections(), t.writes.Sections(), t.stores.Sections(), t.surveys.Sections(),
-		t.planning.Sections(), t.revocations.Sections(), t.ancestrySections())
+		t.planning.Sections(), t.revocations.Sections(), t.ancestrySections(), t.stagingSections())
 }

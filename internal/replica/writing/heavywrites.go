@@ -2,6 +2,8 @@ package writing
 
 import (
 	"bytes"
+	"math/rand/v2"
+	"slices"
 	"time"
 
 	"quarry.example/quarry/internal/transport/refusal"
@@ -105,20 +107,32 @@ func (p *proposals) submitReports(from *Sender, payload []byte, to replier, tick
 		return err
 	}
 	if !light {
-		p.queueReports(from.store, reports.Slices(), len(payload), a)
+		p.queueReports(from.store, reports.Slices(p.version() >= state.Version8), len(payload), a)
 	}
 	p.wakeFor(to)
 	return nil
 }
 
 func (p *proposals) queueReports(id uint64, parts []framedserver.Reports, messageBytes int, a asker) {
+	steps, split, rest := make([]heavyStep, len(parts)), rand.Uint64(), 0
+	for i, part := range slices.Backward(parts) {
+		a.replier = part.To
+		command := heavyCommand{kind: state.Reports, payload: part.Payload, asker: a, messageBytes: messageBytes}
+		if part.Part.Total > 0 {
+			command.kind, command.payload = state.SplitPart, state.AppendSplitPart(nil, split, part.Part.Total, part.Part.First, part.Payload)
+		}
+		steps[i] = heavyStep{Item: command, Cost: part.Cost(), Rest: rest}
+		if rest += part.Cost(); part.Part.First == 0 {
+			split, rest = split+1, 0
+		}
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	store := p.heavy.queue.Store(id, a.arrived)
-	for _, part := range parts {
-		a.replier = part.To
-		p.countInTurn(&a, 1)
-		p.heavy.add(store, heavyCommand{kind: state.Reports, payload: part.Payload, asker: a, messageBytes: messageBytes, after: p.begun}, part.Cost())
+	for _, step := range steps {
+		step.Item.after = p.begun
+		p.countInTurn(&step.Item.asker, 1)
+		p.heavy.add(store, step)
 	}
 }
 
@@ -142,7 +156,7 @@ func (p *proposals) submitLong(caller uint64, kind state.Kind, payload []byte, t
 	account := p.heavy.queue.Store(caller, command.asker.arrived)
 	err := p.heavy.admit(account, len(payload))
 	if err == nil {
-		p.heavy.add(account, command, len(payload))
+		p.heavy.add(account, heavyStep{Item: command, Cost: len(payload)})
 	}
 	p.mu.Unlock()
 	if err != nil {
@@ -153,10 +167,10 @@ func (p *proposals) submitLong(caller uint64, kind state.Kind, payload []byte, t
 	return nil
 }
 
-func (h *heavyWrites) add(account *heavyStore, command heavyCommand, cost int) {
-	step := heavyStep{Item: command, Bytes: len(command.payload) + heavyOverhead, Cost: cost}
+func (h *heavyWrites) add(account *heavyStore, step heavyStep) {
+	step.Bytes = len(step.Item.payload) + heavyOverhead
 	h.queue.Add(account, step)
-	h.bytes.Of(command.messageBytes).Add(int64(step.Bytes))
+	h.bytes.Of(step.Item.messageBytes).Add(int64(step.Bytes))
 }
 
 // heavyOverhead is what a step in the fair queue takes beyond its payload.

@@ -155,7 +155,8 @@ func (p *proposals) take(now time.Time) (*batch, []heavyStep) {
 	defer p.mu.Unlock()
 	if !p.heavy.wentLast || len(p.waiting) == 0 {
 		if steps := p.heavy.next(now, p.begun-len(p.waiting), p.wake); len(steps) > 0 {
-			p.heavy.wentLast = true
+			// The queue's window is all that a split's parts wait for, or each would wait out the pause after a short entry.
+			p.heavy.wentLast = steps[len(steps)-1].Rest == 0
 			for i := range steps {
 				p.countInTurn(&steps[i].Item.asker, -1)
 			}

@@ -88,8 +88,9 @@ func TestOneConnectionHasOneShareWhomeverItNames(t *testing.T) {
 	require.NoError(t, p.submitReports(newTestSender(), batchOf(store, 100, 100, false), newFuture(), framedserver.Ticket{}))
 }
 
-func TestALongSplitIsOneEntryAndKeepsItsPlace(t *testing.T) {
+func TestBeforeVersion8ALongSplitIsOneEntryAndKeepsItsPlace(t *testing.T) {
 	p, from := newTestProposals(), newTestSender()
+	p.version = func() state.Version { return state.Version7 }
 	payloads := [][]byte{batchOf(1, 1, 10, false), batchOf(1, 1023, region.MaxKeyBytes, true)}
 	for _, payload := range payloads {
 		require.NoError(t, p.submitReports(from, payload, newFuture(), framedserver.Ticket{}))
@@ -121,10 +122,15 @@ func TestASlicedMessageGetsOneAnswerWithEveryVerdict(t *testing.T) {
 }
 
 func TestAHeavyStoreIsPacedOnlyBesideLightOnes(t *testing.T) {
-	loggedInASecond := func(beside bool, flood []byte) (total int) {
+	loggedInASecond := func(beside, steady bool, flood []byte) (total int) {
 		synctest.Test(t, func(t *testing.T) {
 			p := newTestProposals()
-			for range 1000 {
+			for i := range 2000 {
+				if i == 1000 && steady {
+					total = 0
+				} else if i == 1000 {
+					break
+				}
 				if beside {
 					require.NoError(t, p.submitReports(newTestSender(), batchOf(2, 1, 10, false), newFuture(), framedserver.Ticket{}))
 				}
@@ -140,9 +146,11 @@ func TestAHeavyStoreIsPacedOnlyBesideLightOnes(t *testing.T) {
 		return total
 	}
 	separate := batchOf(1, 4, region.MaxKeyBytes, false)
-	require.Greater(t, loggedInASecond(false, separate), 60<<20)
-	require.InDelta(t, 9<<20, loggedInASecond(true, separate), 1<<20)
-	require.Less(t, loggedInASecond(true, batchOf(1, 64, region.MaxKeyBytes, true)), 3<<20)
+	require.Greater(t, loggedInASecond(false, false, separate), 60<<20)
+	require.InDelta(t, 9<<20, loggedInASecond(true, false, separate), 1<<20)
+	split := batchOf(1, 64, region.MaxKeyBytes, true)
+	require.Less(t, loggedInASecond(true, false, split), 9<<20)
+	require.Less(t, loggedInASecond(true, true, split), 3<<20)
 }
 
 func TestManyStoresBacklogsShareEntries(t *testing.T) {

@@ -29,6 +29,7 @@ type Reports struct {
 	Denied error
 	// The Outline is of the batch as it arrived.
 	wire.Outline
+	Part Part
 }
 
 // StoreOf returns the store that a batch is charged to: the leader of its first report, unless the

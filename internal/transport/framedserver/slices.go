@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/region"
 )
 
 const (
@@ -15,16 +16,24 @@ const (
 	reportCost, fullReportCost, batchCost = 8, 48, 64
 	// sliceCost ends a slice: about 250 full reports, or 1,400 short heartbeats.
 	sliceCost = 32 << 10
+	// partCost ends a part of a split: about 700 pieces. A much shorter entry would be held back, for others to join it.
+	partCost = 64 << 10
 )
+
+// Part says where a batch belongs in a split that is too long for one entry. It is zero for any other batch.
+type Part struct {
+	// First counts the pieces before the batch's, and Total all of them.
+	First, Total int
+}
 
 // Cost estimates what the batch takes of the write path, in bytes of log.
 func (r *Reports) Cost() int {
 	return batchCost + len(r.Payload) + reportCost*r.Count + fullReportCost*r.Full
 }
 
-// Slices returns copies of the batch's parts, which may be applied one after another. It never cuts
-// a split or merge. The answers to the parts are merged, and given to r.To when all have come.
-func (r *Reports) Slices() []Reports {
+// Slices returns copies of the batch's parts, which may be applied one after another. It cuts a split or merge only with
+// inParts, if it is long, and marks each Part. The answers to them all are merged, and given to r.To when all have come.
+func (r *Reports) Slices(inParts bool) []Reports {
 	whole := *r
 	if r.Cost() <= sliceCost || r.Count <= wire.WholeBatchReports && len(r.Payload) <= wire.WholeBatchBytes || len(r.Payload) == 0 {
 		whole.Payload = bytes.Clone(r.Payload)
@@ -34,24 +43,78 @@ func (r *Reports) Slices() []Reports {
 	defer recycle(batch)
 	_ = batch.Decode(r.Payload) // It has been screened.
 
-	m := &merger{Replier: r.To}
-	var parts []Reports
-	var encoder wire.ReportEncoder
-	first, full := 0, 0
-	for i := range batch.Reports {
-		encoder.Add(&batch.Reports[i], batch.Joined[i])
-		if !batch.Reports[i].Short {
-			full++
+	c := cutter{merger: &merger{Replier: r.To}}
+	for start, end := 0, 1; start < len(batch.Reports); start, end = end, end+1 {
+		for end < len(batch.Reports) && batch.Joined[end] {
+			end++
 		}
-		part := Reports{Payload: encoder.Buf, Outline: wire.Outline{Count: i + 1 - first, Full: full}}
-		if i+1 < len(batch.Reports) && (batch.Joined[i+1] || part.Cost() < sliceCost) {
-			continue
+		if pieces := batch.Reports[start:end]; inParts && isLong(pieces) {
+			c.addInParts(pieces)
+		} else {
+			c.add(pieces)
 		}
-		part.Payload, part.To = bytes.Clone(encoder.Buf), &slice{merger: m, first: first, count: part.Count}
-		parts, encoder, first, full = append(parts, part), wire.ReportEncoder{Buf: encoder.Buf[:0]}, i+1, 0
 	}
-	m.awaited = len(parts)
-	return parts
+	c.cut()
+	c.merger.awaited = len(c.slices)
+	return c.slices
+}
+
+func isLong(pieces []region.Report) bool {
+	keyBytes := 0
+	for i := range pieces {
+		keyBytes += len(pieces[i].Range.Start) + len(pieces[i].Range.End)
+	}
+	return len(pieces) > wire.WholeBatchReports || len(pieces) > 1 && keyBytes > wire.WholeBatchBytes
+}
+
+// cutter makes a batch's slices.
+type cutter struct {
+	merger *merger
+	slices []Reports
+	// next is the slice being filled, whose payload is the encoder's.
+	next    Reports
+	encoder wire.ReportEncoder
+	// answered counts the reports whose verdicts come with earlier slices, and answers those whose come with the next.
+	answered, answers int
+}
+
+func (c *cutter) add(pieces []region.Report) {
+	for i := range pieces {
+		c.encode(&pieces[i], i > 0)
+		if !pieces[i].Short {
+			c.next.Full++
+		}
+	}
+	if c.answers += len(pieces); c.next.Cost() >= sliceCost {
+		c.cut()
+	}
+}
+
+// addInParts does not count the pieces as Full, since a part is only read. The verdicts on them all come with the last.
+func (c *cutter) addInParts(pieces []region.Report) {
+	for i := range pieces {
+		if i == 0 || c.next.Cost() >= partCost {
+			c.cut()
+			c.next.Part = Part{First: i, Total: len(pieces)}
+		}
+		c.encode(&pieces[i], false)
+	}
+	c.answers = len(pieces)
+	c.cut()
+}
+
+func (c *cutter) encode(r *region.Report, joined bool) {
+	c.encoder.Add(r, joined)
+	c.next.Payload, c.next.Count = c.encoder.Buf, c.next.Count+1
+}
+
+// cut ends the next slice, unless it is empty.
+func (c *cutter) cut() {
+	if c.next.Count == 0 {
+		return
+	}
+	c.next.Payload, c.next.To = bytes.Clone(c.encoder.Buf), &slice{merger: c.merger, first: c.answered, count: c.answers}
+	*c = cutter{merger: c.merger, slices: append(c.slices, c.next), encoder: wire.ReportEncoder{Buf: c.encoder.Buf[:0]}, answered: c.answered + c.answers}
 }
 
 // merger gathers the answers to a batch's slices.

@@ -1,0 +1,160 @@
+package regiontree
+
+import (
+	"math"
+	"slices"
+
+	"quarry.example/quarry/region"
+)
+
+// Nearly all the pieces of a long split are new regions that differ only in their IDs, keys and sizes. The rules need to see
+// such a series only once, as one region. Once that is saved it is divided, with no searching or judging. The outcome is
+// that of judging each piece.
+
+// shortestSeries is the fewest pieces that are worth taking together.
+const shortestSeries = 4
+
+// series is some pieces for which one stands, which reaches to the end of them all.
+type series struct {
+	// head is the place of that one among those that are judged, and followers are the others.
+	head      int
+	followers []region.Report
+}
+
+// Prepay does the tidying that so many pieces of a LongSplit would bring about.
+func (t *Tree) Prepay(pieces int) { t.tidy(pieces) }
+
+// Expect makes room for so many more regions. No outcome depends on it.
+func (t *Tree) Expect(regions int) { t.ids.reserve(t.ids.count + uint64(regions)) }
+
+// LongSplit is Pieces for those that have been given to Prepay, from Rules5 on.
+func (t *Tree) LongSplit(pieces []region.Report, verdicts []region.Verdict) {
+	if t.predateReset(pieces, verdicts) {
+		return
+	}
+	judged, all := t.findSeries(pieces)
+	theirs := make([]region.Verdict, len(judged))
+	t.prepaid = true
+	t.savePieces(judged, make([]Hint, len(judged)), theirs, all)
+	t.prepaid = false
+	for i, verdict := range theirs {
+		count := 1
+		if len(all) > 0 && all[0].head == i {
+			count, all = 1+len(all[0].followers), all[1:]
+		}
+		for j := range count {
+			if verdicts[j] = verdict; verdict == region.Invalid {
+				t.invalid[nameOf(&pieces[j])] = t.invalid[nameOf(&judged[i])]
+			}
+		}
+		pieces, verdicts = pieces[count:], verdicts[count:]
+	}
+}
+
+// findSeries returns the pieces that need judging, and the series among them.
+func (t *Tree) findSeries(pieces []region.Report) (judged []region.Report, all []series) {
+	fresh := t.findFresh(pieces)
+	// With many runs, a piece's price depends on whether the IDs beside its own have been used.
+	inOrder := t.tombstones.runs.count >= t.limits.freeRuns
+	for start, end := 0, 1; start < len(pieces); start, end = end, end+1 {
+		for fresh[start] && end < len(pieces) && fresh[end] && alike(&pieces[start], &pieces[end]) && (!inOrder || pieces[end].ID == pieces[end-1].ID+1) {
+			end++
+		}
+		// The last may end where a span does, or have a used ID after its own.
+		if last := end - 1; end-start >= shortestSeries {
+			whole := pieces[start]
+			if whole.Range.End = pieces[last].Range.Start; t.survey(&whole, 0) == 0 && len(t.overlap.slots) == 1 && !t.overlap.sameEnd {
+				all = append(all, series{len(judged), pieces[start+1 : last]})
+				judged = append(judged, whole, pieces[last])
+				continue
+			}
+		}
+		judged = append(judged, pieces[start:end]...)
+	}
+	return judged, all
+}
+
+// findFresh says of each piece whether it is of modest size, and has an ID that no rule knows.
+func (t *Tree) findFresh(pieces []region.Report) []bool {
+	fresh := make([]bool, len(pieces))
+	// No run has the IDs from low to high.
+	low, high := uint64(1), uint64(0)
+	for i := range pieces {
+		t.warmIDs(pieces, i)
+		id := pieces[i].ID
+		if id < low || id > high {
+			low, high = id, math.MaxUint64
+			if next, found := t.tombstones.runs.from(id); found {
+				high = next.first - 1
+			}
+		}
+		fresh[i] = id <= high && !isLarge(pieces[i].Bytes, pieces[i].Keys) &&
+			t.slotOf(id) == 0 && t.tombstones.exactVersion(id) == 0 && len(t.revoked.byID[id]) == 0
+	}
+	return fresh
+}
+
+// warmIDs fetches the buckets of the next group of pieces, if the one at place at starts a group.
+func (t *Tree) warmIDs(pieces []region.Report, at int) {
+	const group = 16
+	if at%group != 0 {
+		return
+	}
+	homes := make([]uint32, 0, 2*group)
+	for i := at + group; i < min(at+2*group, len(pieces)); i++ {
+		home := t.ids.homeOf(pieces[i].ID)
+		homes = append(homes, home, following(home))
+	}
+	t.ids.buckets.Warm(homes)
+}
+
+func alike(a, b *region.Report) bool {
+	return a.Epoch == b.Epoch && a.Term == b.Term && a.Leader == b.Leader && slices.Equal(a.Peers, b.Peers) &&
+		(a.Roles == b.Roles || slices.Equal(a.Learners(), b.Learners()) && slices.Equal(a.Lagging(), b.Lagging()))
+}
+
+// addFollowers is addGrowth and addSize for the followers of the piece that those were last given.
+func (s *piecesSum) addFollowers(t *Tree, head *region.Report, followers []region.Report) error {
+	var size load
+	for i := range followers {
+		r := &followers[i]
+		price := priceOfSpan(len(r.Range.Start))
+		s.growth.bytes, s.growth.kept = s.growth.bytes+price, s.growth.kept+price
+		if !r.Unmeasured {
+			size = size.plus(load{r.Bytes, r.Keys})
+		}
+	}
+	if count := uint64(len(followers)); t.tombstones.runs.count >= t.limits.freeRuns {
+		s.growth.bytes, s.growth.kept, s.growth.skips = s.growth.bytes+count*stretchPrice, s.growth.kept+count*runPrice, true
+	}
+	if err := t.checkAllowance(head.Leader, &s.growth); err != nil {
+		return err
+	}
+	return s.addTotal(t, size)
+}
+
+// divide gives their keys to the followers of a region that has just been saved.
+func (t *Tree) divide(head *region.Report, followers []region.Report) {
+	before := t.slotOf(head.ID)
+	model, prices := *t.records.At(before), uint64(0)
+	list, slots := t.peers.AppendList(make([]uint64, 0, maxList), model.peers), make([]uint32, len(followers))
+	for i := range followers {
+		t.warmIDs(followers, i)
+		r := &followers[i]
+		slot, held := t.records.Alloc()
+		*held = model
+		held.id, held.counter, held.load, held.keyBytes, held.peers = r.ID, r.Counter, load{}, uint16(len(r.Range.Start)), t.peers.PutList(list)
+		if held.heard.markUnmeasured(r.Unmeasured); !r.Unmeasured {
+			held.load = load{r.Bytes, r.Keys}
+		}
+		held.addTo(&t.total)
+		t.file(r.ID, slot)
+		t.trust(model.version)
+		t.rerouted, slots[i], prices = append(t.rerouted, r.ID), slot, prices+held.price()
+	}
+	t.order.Splice(slots, func(i int) []byte { return followers[i].Range.Start })
+	t.tombstones.reported += uint64(len(followers))
+	t.stores.book(head.Leader).holdings += prices
+	t.growth = growth{bytes: prices}
+	t.chargeGrowth(head.Leader, t.spans())
+}

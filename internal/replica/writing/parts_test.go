@@ -1,0 +1,147 @@
+package writing
+
+import (
+	"fmt"
+	"log/slog"
+	"slices"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/replica/state"
+	"quarry.example/quarry/server/internal/transport/framedserver"
+)
+
+// applier applies what its proposals offer, one entry at a time.
+type applier struct {
+	*testing.T
+	*proposals
+	position uint64
+}
+
+func newApplier(t *testing.T) *applier {
+	a := &applier{T: t, proposals: newTestProposals()}
+	a.state = state.New(slog.New(slog.DiscardHandler))
+	t.Cleanup(a.state.Map.Close)
+	for id := range uint64(3) {
+		payload, err := proto.Marshal(&quarryv1.RegisterStoreRequest{Store: &quarryv1.Store{Id: id + 1, Address: "s:1"}})
+		require.NoError(t, err)
+		require.NoError(t, a.submit(state.RegisterStore, payload, newFuture(), framedserver.Ticket{}))
+	}
+	a.step()
+	return a
+}
+
+// step returns the entry's length, or 0 if there was none.
+func (a *applier) step() int {
+	data, waiter := a.Next()
+	if data != nil {
+		a.position++
+		require.NoError(a, a.Apply(a.position, slices.Clone(data), waiter))
+		synctest.Wait()
+	}
+	return len(data)
+}
+
+func (a *applier) finish() {
+	for more := true; more; {
+		more = a.step() > 0
+	}
+}
+
+// splitOf returns regions of a store, with IDs from first on, whose keys have some padding.
+func splitOf(store uint64, first, count, padding int) []byte {
+	var encoder wire.ReportEncoder
+	key := func(id int) []byte { return fmt.Appendf(nil, "%06d%*d", id, padding, 0) }
+	for id := first; id < first+count; id++ {
+		encoder.Add(&region.Report{Seen: 1, Region: region.Region{
+			ID: uint64(id), Range: region.Range{Start: key(id), End: key(id + 1)}, Epoch: region.Epoch{Version: 1}, Leader: store, Peers: []uint64{store},
+		}}, id > first)
+	}
+	return encoder.Buf
+}
+
+func (a *applier) report(payload []byte) *future {
+	f := newFuture()
+	require.NoError(a, a.submitReports(newTestSender(), payload, f, framedserver.Ticket{}))
+	return f
+}
+
+func (a *applier) unsaved(f *future, count int) (places []int) {
+	body, err := f.wait(a.Context(), nil)
+	require.NoError(a, err)
+	_, exceptions, err := wire.DecodeVerdicts(body, count)
+	require.NoError(a, err)
+	for _, e := range exceptions {
+		places = append(places, e.Index)
+	}
+	return places
+}
+
+func TestTwoStoresLongSplitsGoInShortEntriesAndEachAppearsAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := newApplier(t)
+		many, long := a.report(splitOf(1, 1, region.MaxPieces, 100)), a.report(splitOf(2, 100_000, 100, region.MaxKeyBytes-10))
+		var counts []uint64
+		for length := a.step(); length > 0; length = a.step() {
+			require.Less(t, length, 128<<10)
+			counts = append(counts, a.state.Map.Stats().Regions)
+		}
+		require.Equal(t, []uint64{0, region.MaxPieces, region.MaxPieces + 100}, slices.Compact(counts))
+		require.Empty(t, a.unsaved(many, region.MaxPieces))
+		require.Empty(t, a.unsaved(long, 100))
+	})
+}
+
+func TestAHeartbeatWaitsForAFewPartsOfASplitAtMost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := newApplier(t)
+		a.report(splitOf(1, 1, region.MaxPieces, 100))
+		for range 5 {
+			a.report(splitOf(2, 100_000, 1, 0))
+			batches, bytes := takeAll(a.proposals)
+			require.Less(t, bytes, 350<<10)
+			require.True(t, slices.ContainsFunc(batches, func(b *batch) bool { return b.heavyCost == 0 }))
+			for _, b := range batches {
+				a.release(b)
+			}
+		}
+	})
+}
+
+func TestAMessageWithLongSplitsAmongOtherReportsGetsEachVerdictInItsPlace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := newApplier(t)
+		// Store 9 is not registered.
+		f := a.report(slices.Concat(splitOf(1, 1, 2, 0), splitOf(9, 10, 1, 0), splitOf(1, 100, 3000, 20), splitOf(9, 5000, 2000, 20), splitOf(1, 9000, 1, 0), splitOf(9, 9100, 1, 0)))
+		a.finish()
+		want := []int{2}
+		for i := range 2000 {
+			want = append(want, 3003+i)
+		}
+		require.Equal(t, append(want, 5004), a.unsaved(f, 5005))
+		require.EqualValues(t, 3003, a.state.Map.Stats().Regions)
+	})
+}
+
+func TestASplitThatIsLostMidwayIsRefusedAndHoldsUpNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := newApplier(t)
+		f := a.report(splitOf(1, 1, 5000, 20))
+		a.step()
+		_, waiter := a.Next()
+		a.Lost(waiter, refusal.Unavailable.Because("deposed"))
+		_, err := f.wait(t.Context(), nil)
+		require.ErrorIs(t, err, refusal.Unavailable)
+		f = a.report(splitOf(2, 10_000, 4000, 20))
+		a.finish()
+		require.Empty(t, a.unsaved(f, 4000))
+		require.EqualValues(t, 4000, a.state.Map.Stats().Regions)
+	})
+}
