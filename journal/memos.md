@@ -35,6 +35,8 @@ The plan was to delete seals if memos made them needless. They do not: a memo en
 
 The two conflict in one case. A stops cleanly and names C. If its memo then let it go on with B alone, a copy of its sealed folder could later meet C, which saw nothing. The model finds that in 1,330 steps.
 So a clean stop would have been worse than a kill. Now, when both others of three say that they stay, the seal names both, and the memo can go on with either.
+A model acting as tester found the same fault in the survivor of an outage, whose seal named a voter that had died. That names both now too.
+Of three that all stop cleanly, only the last two can still go on alone, even within one boot. Their seals must be good after a reboot, and no other pair may then pass them by.
 The price: if that machine is rebooted, and one of the others dies meanwhile, it waits. Before, it waited only if the one that died was its witness.
 
 ## Four voters

@@ -163,7 +163,7 @@ func (r *replica) accept(listener net.Listener) {
 			return
 		}
 		if node, _ := r.running(); node != nil && !r.missCall.Swap(false) {
-			go node.ServePeer(conn, func(uint64, string) bool { return true })
+			go node.ServePeer(conn, Caller{PassesFor: func(uint64, string) bool { return true }})
 		} else {
 			_ = conn.Close()
 		}

@@ -89,15 +89,23 @@ func (n *Node) askForPlace(ctx context.Context, endpoints []string, h hello) err
 	return cmp.Or(leaderless, unreached, errors.New("no other replica at those endpoints leads"))
 }
 
-// admit is the leader's side of Join. It has only the word of a replica's certificate, so it takes none but a dead member's place.
-func (n *Node) admit(ctx context.Context, c *newcomer, passesFor Caller) error {
+func (n *Node) admitAndAudit(c *newcomer, caller Caller) error {
 	if c == nil {
 		return core.Refused("the hello names no newcomer")
 	}
+	err := n.admit(n.alive, c, caller)
+	if caller.Audit != nil && (err == nil || errors.As(err, new(hopelessError))) {
+		caller.Audit(fmt.Sprintf("replace:%d address:%q", c.Replaces, c.Address), err)
+	}
+	return err
+}
+
+// admit is the leader's side of Join. It has only the word of a replica's certificate, so it takes none but a dead member's place.
+func (n *Node) admit(ctx context.Context, c *newcomer, caller Caller) error {
 	if err := CheckAddress(c.Address); err != nil {
 		return hopelessError{err}
 	}
-	if !passesFor(0, c.Address) {
+	if !caller.PassesFor(0, c.Address) {
 		return hopelessError{fmt.Errorf("its certificate is not for the host of %s", c.Address)}
 	}
 	if _, _, isSelf := n.Leader(); !isSelf {

@@ -12,36 +12,41 @@ import (
 	"quarry.example/quarry/server/internal/consensus/core"
 )
 
-// Caller reports whether the other end of a connection would pass for that replica if Config.Dial had reached it.
-type Caller func(replicaID uint64, addr string) bool
+// Caller is the other end of a connection.
+type Caller struct {
+	// PassesFor reports whether it would pass for that replica if Config.Dial had reached it.
+	PassesFor func(replicaID uint64, addr string) bool
+	// Audit is told of its request to become a member, once that is done or refused for good. It may be nil.
+	Audit func(request string, refusal error)
+}
 
 // ServePeer serves a connection from another replica until it ends, and closes it.
-func (n *Node) ServePeer(conn net.Conn, passesFor Caller) {
+func (n *Node) ServePeer(conn net.Conn, caller Caller) {
 	c := newPeerConn(n.alive, conn)
 	defer c.close()
 	if err := n.do(func() { n.tasks.Add(1) }); err != nil {
 		return
 	}
 	defer n.tasks.Done()
-	if err := n.serve(c, passesFor); err != nil {
+	if err := n.serve(c, caller); err != nil {
 		n.config.Logger.Debug("a replica's connection ended", "remote", conn.RemoteAddr(), "error", err)
 	}
 }
 
-func (n *Node) serve(c *peerConn, passesFor Caller) error {
+func (n *Node) serve(c *peerConn, caller Caller) error {
 	var h hello
 	if err := c.expect(opHello, &h, helloTimeout); err != nil {
 		return err
 	}
 	var refused error
-	if err := n.do(func() { refused = n.handshake(h, passesFor) }); err != nil {
+	if err := n.do(func() { refused = n.handshake(h, caller) }); err != nil {
 		return err
 	}
 	if refused == nil && h.Purpose == forMessages {
 		refused = n.meetVersion(h.From, h.Newest)
 	}
 	if refused == nil && h.Purpose == forJoining {
-		refused = n.admit(n.alive, h.Newcomer, passesFor)
+		refused = n.admitAndAudit(h.Newcomer, caller)
 	}
 	if err := cmp.Or(n.reply(c, h, refused), refused); err != nil {
 		return err
@@ -58,7 +63,7 @@ func (n *Node) serve(c *peerConn, passesFor Caller) error {
 	}
 }
 
-func (n *Node) handshake(h hello, passesFor Caller) error {
+func (n *Node) handshake(h hello, caller Caller) error {
 	if h.Version != protocolVersion {
 		return fmt.Errorf("it speaks version %d of the replicas' protocol, not %d", protocolVersion, h.Version)
 	}
@@ -68,7 +73,7 @@ func (n *Node) handshake(h hello, passesFor Caller) error {
 	case forFounding:
 		return n.core.Found(h.To, h.Founders)
 	case forMessages, forSnapshot:
-		if m, known := n.core.Greeter(h.Greeting); known && !passesFor(m.ID, m.Address) {
+		if m, known := n.core.Greeter(h.Greeting); known && !caller.PassesFor(m.ID, m.Address) {
 			return core.Refused("the caller's certificate is not for the host of replica %d, at %s: if that has moved, run `quarry member move`", m.ID, m.Address)
 		}
 		return n.core.Handshake(h.Greeting)

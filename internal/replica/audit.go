@@ -53,6 +53,15 @@ func (s *Server) audit(ctx context.Context, op *operation, request, answer []byt
 	s.logger.Info("administered", security.AttemptOf(ctx, op.method).Details("request", asText(asked), "outcome", outcome)...)
 }
 
+// auditJoining logs a new replica's request for a dead member's place, which comes by no operation.
+func (s *Server) auditJoining(caller security.Identity, from, request string, err error) {
+	outcome := "done"
+	if err != nil {
+		outcome = "refused: " + err.Error()
+	}
+	s.logger.Info("administered", security.Attempt{Caller: caller, From: from, Operation: "join"}.Details("request", request, "outcome", outcome)...)
+}
+
 // isRoutine is true of the saves that a subscriber may make as often as it likes: all but the one that creates its subscription.
 // An administrator's are routine only while it consumes one, and gives it to nobody else.
 func isRoutine(caller security.Identity, save *quarryv1.SaveSubscriptionRequest, answer *quarryv1.SaveSubscriptionResponse) bool {

@@ -134,8 +134,11 @@ func Open(config Config) (*Server, error) {
 			return
 		}
 		budget.ClientOf(ctx).Exempt()
-		s.node.ServePeer(conn, func(id uint64, address string) bool {
-			return caller.Covers(address) || caller.Covers(s.detours.address(id, address, false))
+		s.node.ServePeer(conn, consensus.Caller{
+			PassesFor: func(id uint64, address string) bool {
+				return caller.Covers(address) || caller.Covers(s.detours.address(id, address, false))
+			},
+			Audit: func(request string, err error) { s.auditJoining(caller, conn.RemoteAddr().String(), request, err) },
 		})
 	})
 	return s, nil

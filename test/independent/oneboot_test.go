@@ -3,6 +3,7 @@ package independent
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 )
 
@@ -18,8 +19,8 @@ func TestOneBoot(t *testing.T) {
 				r.KeepMemory(true)
 			}
 			faults := slices.Concat(cleanStopFaults, oneBootFaults)
-			for i := range cleanStopFaults {
-				faults[i].short = false
+			for i, f := range cleanStopFaults {
+				faults[i].short = f.short && strings.HasPrefix(f.name, "sealed copies")
 			}
 			record := m.record(append(faults, replicaFault("isolate the leader"), replicaFault("transfer leadership")))
 			record.check().report(t)

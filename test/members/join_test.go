@@ -1,9 +1,12 @@
 package members
 
 import (
+	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -88,4 +91,12 @@ func TestAReplacementTakesOnlyADeadMembersPlaceOnItsOwnHost(t *testing.T) {
 	c.Replicas[2].Kill()
 	refused("certificate is not for the host", certificate("localhost"), join, "--replace=3")
 	awaitVoters(c, c.Endpoints()...)
+	var logs []byte
+	require.Eventually(t, func() bool {
+		for _, p := range c.Replicas {
+			log, _ := os.ReadFile(p.LogPath)
+			logs = append(logs, log...)
+		}
+		return regexp.MustCompile(`administered who=tls role=replica .* what=join request="replace:3 .*refused: its certificate`).Match(logs)
+	}, harness.Patience, 20*time.Millisecond)
 }

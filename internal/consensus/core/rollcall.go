@@ -25,6 +25,8 @@ type attendance struct {
 	lastHeard int
 	// present says that it has answered the roll call, stopping that it has begun its own, and left that it has since gone.
 	present, stopping, left bool
+	// lost says that its connection has ended with no roll call, and that it has not been heard from since.
+	lost bool
 }
 
 func (r *rollCall) begin(nonce uint64) {
@@ -48,14 +50,17 @@ func (r *rollCall) observe(m Message) {
 	case answer != nil && answer.Fenced && r.nonce != 0 && answer.Nonce == r.nonce:
 		peer.present = !peer.left
 	}
-	peer.lastHeard = r.clock.now
+	peer.lastHeard, peer.lost = r.clock.now, false
 	r.peers[m.From] = peer
 }
 
 func (r *rollCall) disconnected(id uint64) {
-	if r.peers[id].stopping {
-		r.peers[id] = attendance{lastHeard: r.clock.now, left: true}
+	peer := r.peers[id]
+	if peer.stopping {
+		peer = attendance{lastHeard: r.clock.now, left: true}
 	}
+	peer.lost = !peer.left
+	r.peers[id] = peer
 }
 
 // witnesses are the voters most likely to be there at the next start: those that
@@ -79,11 +84,12 @@ func (r *rollCall) witnesses() []uint64 {
 	return others[:(len(others)+1)/2]
 }
 
-// bothStay reports whether there are two other voters, and both have answered that they go on. With one of
-// them for its witness, a replica whose memo lasts would have to wait if that one died.
-func (r *rollCall) bothStay() bool {
+// prefersNeither reports whether there are two other voters, and both have answered that they stay, or the better witness has crashed.
+// With just that one named, a replica whose memo lasts could not go on with the other.
+func (r *rollCall) prefersNeither() bool {
 	others := r.others()
-	return len(others) == 2 && !slices.ContainsFunc(others, func(id uint64) bool { return !r.peers[id].present || r.peers[id].stopping })
+	stays := func(id uint64) bool { return r.peers[id].present && !r.peers[id].stopping }
+	return len(others) == 2 && (stays(others[0]) && stays(others[1]) || r.peers[r.witnesses()[0]].lost)
 }
 
 // awaitsEither reports whether one of two other voters, which was heard from lately, has yet to answer.

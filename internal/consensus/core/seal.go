@@ -163,7 +163,7 @@ func (s *sealer) save() error {
 	seal := s.seal
 	if s.guard.current() && s.members.newest.votes(s.raft.id) {
 		seal = &Seal{Term: max(s.guard.fencingTerm, s.election.lastLeaderTerm), Witnesses: s.rollCall.witnesses(), Version: s.members.newest.Version}
-		if s.memo.kept() && s.rollCall.bothStay() {
+		if s.memo.kept() && s.rollCall.prefersNeither() {
 			seal.Witnesses, seal.Unanimous = s.rollCall.others(), true
 		}
 	}

@@ -118,6 +118,22 @@ func TestACleanRestartInOneBootOutlastsEitherOther(t *testing.T) {
 	}
 }
 
+func TestTheSurvivorOfAnOutageRestartsCleanlyAndGoesOnWithEitherOther(t *testing.T) {
+	t.Parallel()
+	for back := range 2 {
+		inOneBoot(t, 3, func(_ *testing.T, w *world) {
+			survivor := w.replicas[2]
+			w.replicas[0].kill()
+			w.commit()
+			w.replicas[1].kill()
+			w.run(10 * ms)
+			w.stopAll(true, survivor)
+			start(survivor, w.replicas[back])
+			w.converge(survivor, w.replicas[back])
+		})
+	}
+}
+
 // a goes on by its memo with c alone. Then its machine is put back to the clean stop, and meets b.
 func TestASealedCopyCannotEraseWhatAMemoLetCommit(t *testing.T) {
 	t.Parallel()

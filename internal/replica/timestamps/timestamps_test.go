@@ -78,7 +78,7 @@ func start(t *testing.T, delay time.Duration) []*replica {
 		if delay > 0 {
 			far = afar(far, delay)
 		}
-		go to.node.ServePeer(ear{far, to}, func(uint64, string) bool { return true })
+		go to.node.ServePeer(ear{far, to}, consensus.Caller{PassesFor: func(uint64, string) bool { return true }})
 		return near, nil
 	}
 	logger := slog.New(slog.DiscardHandler)

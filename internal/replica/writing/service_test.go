@@ -21,7 +21,7 @@ func TestAWriteToALeaderThatHasStoppedIsAnswered(t *testing.T) {
 	defer s.state.Map.Close()
 	dial := func(context.Context, uint64, string) (net.Conn, error) {
 		near, far := net.Pipe()
-		go s.node.ServePeer(far, func(uint64, string) bool { return true })
+		go s.node.ServePeer(far, consensus.Caller{PassesFor: func(uint64, string) bool { return true }})
 		return near, nil
 	}
 	node, err := consensus.Open(consensus.Config{Dir: t.TempDir(), Dial: dial, Logger: slog.New(slog.DiscardHandler), NewestVersion: int(state.Newest)}, s)
