@@ -18,8 +18,8 @@ import (
 type rebalanceCmd struct {
 	clusterFlags
 	rangeFlags
-	Peers  uint     `placeholder:"N" help:"How many peers each region should have where no rule says. Stores that keep claims always have one. Default: as many as most have, up to three, but none loses one."`
-	Spread []string `placeholder:"LABEL" help:"Where no rule says, spread each region's peers over the values of these labels, the widest first, or with \"\" over none. Default: zone, if any store has one."`
+	Peers  uint     `placeholder:"N" help:"How many peers each region should have where no other rule says. --apply saves it in the rule cluster-default. Default: what that has, or the map makes evident."`
+	Spread []string `placeholder:"LABEL" help:"Where no rule says, spread each region's peers over the values of these labels, the widest first, or with \"\" over none. --apply saves it too. Default: zone, if any store has one."`
 	Drain  []uint64 `placeholder:"STORE" positive:"" help:"Plan only to empty these stores. \"quarry store drain\" marks one for every plan."`
 	Why    uint64   `placeholder:"REGION" env:"-" help:"Only say what is planned for this region, or why nothing is."`
 
@@ -58,7 +58,7 @@ func (cmd *rebalanceCmd) Run(ctx context.Context, env *Env) error {
 	if err != nil {
 		return err
 	}
-	options := rebalance.Options{Range: keys, Drain: cmd.Drain, Peers: int(cmd.Peers), Spread: trimmed(cmd.Spread), Given: new(cmd.settings())}
+	options := rebalance.Options{Range: keys, Drain: cmd.Drain, Peers: int(cmd.Peers), Spread: trimmed(cmd.Spread), SaveDefault: cmd.Apply, Given: new(cmd.settings())}
 	return cmd.withClient(env, func(c *client.Client) error {
 		if cmd.KeepRunning {
 			return rebalance.Run(ctx, c, options, env.Logger)

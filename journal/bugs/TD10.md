@@ -6,10 +6,10 @@
 
 **Cause.** Without `--peers` a region keeps its number of peers, so the draining one must be replaced.
 
-**Open.** The tester's case stays in test/known/placement. The plan now gives the real cause, and `--peers` finishes the drain.
+**Fix.** A planner [saves the number of peers](../unattended-planner.md#the-number-of-peers) where the map makes it evident. Elsewhere the plan gives the real cause, and `--peers` finishes the drain.
 
-**Test.** `TestADrainThatWaitsOnlyForANumberOfPeersSaysSo`, `TestADrainDropsAPeerThatItCannotReplaceOnlyIfTheirNumberIsGiven`. The second stands beside the tester's case, which
-wants the peer dropped without `--peers`. It has the same stores and commands, and requires that the other regions move, that this one keeps its four, that the message names the flag, and that the flag ends the drain.
+**Test.** `TestADrainFinishesThoughAnOrderLeftAnExtraPeer`, `TestADrainThatWaitsOnlyForANumberOfPeersSaysSo`, `TestADrainDropsAPeerThatItCannotReplaceOnlyIfTheirNumberIsGiven`. The last
+has a map with a gap, and requires that the other regions move, that this one keeps its four, that the message names the flag, and that the flag ends the drain.
 
 **What failed, and wrong guesses.** Dropping that peer by default was rejected: a region of five among regions of three looks just the same. A narrower rule was built, which dropped it only if the region
 was on every store that stays. The seeded test of faults refused it at once: it cost a region a copy that no later plan gives back, when a cancelled drain or a new store would have kept it. A drain says

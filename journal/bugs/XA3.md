@@ -10,6 +10,6 @@
 
 **Cost.** A look at the stores for each such region, while the drain is checked. Beside a planner that is told not to spread over zones, such a drain needs a rule that says the same.
 
-**Not covered.** A spread that only the planner's own option gives is unknown to a replica, and each region is judged alone against its zone's room. Status names a drain that halts so. The first has a case in test/known.
+**Not covered.** Each region is judged alone against its zone's room, and status names a drain that halts so. A planner's own `--spread` was unknown to the replicas, until it was [saved as a rule](../unattended-planner.md#the-number-of-peers).
 
-**Test.** `TestADrainThatWouldWaitToKeepPeersApartIsRefused`.
+**Test.** `TestADrainThatWouldWaitToKeepPeersApartIsRefused`, `TestADrainThatThePlannersOwnSpreadWouldHoldUpIsRefused`.

@@ -15,9 +15,10 @@ type Index []Rule
 
 // NewIndex works out which rule holds where.
 func NewIndex(rules []Rule) Index {
+	depth := func(r Rule) int { return slices.Index([]bool{r.IsDefault(), true}, true) }
 	// Of the rules that cover a key, each comes after those that it lies inside.
 	rules = slices.SortedFunc(slices.Values(rules), func(a, b Rule) int {
-		return cmp.Or(bytes.Compare(a.Range.Start, b.Range.Start), compareEnds(b.Range, a.Range), cmp.Compare(a.Name, b.Name))
+		return cmp.Or(bytes.Compare(a.Range.Start, b.Range.Start), compareEnds(b.Range, a.Range), cmp.Compare(depth(a), depth(b)), cmp.Compare(a.Name, b.Name))
 	})
 	edges := [][]byte{nil}
 	for i := range rules {

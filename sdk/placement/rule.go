@@ -58,6 +58,14 @@ type Rule struct {
 	prefix *[]byte
 }
 
+// DefaultName is that of the rule which planners save, with the number of peers and their spread.
+const DefaultName = "cluster-default"
+
+// IsDefault reports whether r is that rule. From cluster version 8 it counts as wider than any other, even one for all keys.
+func (r *Rule) IsDefault() bool {
+	return r.Name == DefaultName && r.Range.Equal(region.Range{}) && r.Require == nil && r.Leaders == nil && len(r.SplitAfter) == 0 && r.MaxBytes == 0
+}
+
 // Tenants says how the rule's keys name their tenants.
 func (r *Rule) Tenants() Tenants {
 	return Tenants{Prefix: *cmp.Or(r.prefix, &r.Range.Start), Separator: r.SplitAfter}

@@ -15,7 +15,7 @@ import (
 	"quarry.example/quarry/server/test/harness"
 )
 
-// Ten regions are on stores 1, 2 and 3, and the first is on store 4 as well. Nothing says whether that is meant.
+// Ten regions are on stores 1, 2 and 3, and the first is on store 4 as well. The map has gaps, so nothing says whether that is meant.
 func TestADrainDropsAPeerThatItCannotReplaceOnlyIfTheirNumberIsGiven(t *testing.T) {
 	t.Parallel()
 	c := harness.StartCluster(t, localcluster.Config{Replicas: 1})

@@ -23,7 +23,7 @@ import (
 
 var raftFaults = flag.Int("raft-faults", 4, "how often stores of examples/raftstore are killed or paused at random")
 
-// raftCluster has nine of examples/raftstore, under TLS. Stores 1 to 3 are one zone, and so on.
+// raftCluster has several of examples/raftstore, under TLS. Stores 1 to 3 are one zone, and so on.
 type raftCluster struct {
 	*harness.Rig
 	stores []*localcluster.Process
@@ -31,23 +31,25 @@ type raftCluster struct {
 
 func zoneOfStore(id uint64) uint64 { return (id - 1) / 3 }
 
-func startRaftStores(t *testing.T) *raftCluster {
+func startRaftStores(t *testing.T) *raftCluster { return startSomeRaftStores(t, 9) }
+
+func startSomeRaftStores(t *testing.T, count uint64, flags ...string) *raftCluster {
 	binary := harness.BuildExample(t, "raftstore")
 	c := &raftCluster{Rig: harness.StartCluster(t, localcluster.Config{Replicas: 1, Unpinned: true, TLS: true})}
-	for id := uint64(1); id <= 9; id++ {
+	for id := uint64(1); id <= count; id++ {
 		credentials, err := c.Issue(fmt.Sprint("store-", id), security.Identity{Role: security.Store, Stores: security.Stores{First: id, Last: id}})
 		require.NoError(t, err)
 		store, err := c.Spawn(localcluster.Spec{Role: localcluster.RoleStoreHost, Args: func(p *localcluster.Process) []string {
 			p.SetBinary(binary)
-			return []string{
+			return append([]string{
 				fmt.Sprint("-id=", id), fmt.Sprint("-label=zone=", zoneOfStore(id)), "-first",
 				"-data", p.DataDir, "-listen", p.Addr, "-http", p.HTTPAddr, "-tls", credentials, "-endpoints", strings.Join(c.Endpoints(), ","),
-			}
+			}, flags...)
 		}})
 		require.NoError(t, err)
 		c.stores = append(c.stores, store)
 	}
-	for id := uint64(1); id <= 9; id++ {
+	for id := uint64(1); id <= count; id++ {
 		c.AwaitStore(id, func(s client.Store) bool { return s.TakesOrders })
 	}
 	return c

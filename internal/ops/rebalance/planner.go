@@ -101,7 +101,7 @@ func (l *layout) plan(options Options) (*Plan, error) {
 		return nil, err
 	}
 	// A claim has one copy, however many peers the moves that were cancelled have left.
-	if len(l.stores) > 0 && !slices.ContainsFunc(l.stores, func(s client.Store) bool { return !s.KeepsClaims }) {
+	if l.keepOneCopy() {
 		p.Peers, p.claims = 1, true
 	}
 	p.makePolicies()
@@ -398,11 +398,16 @@ func (p *planner) byUrgency() (groups [Merge + 1][]*change) {
 
 func (p *planner) describe(plan *Plan) {
 	plan.Peers, plan.Cut = p.Peers, p.cut
+	for _, rule := range p.saved.Rules {
+		if rule.IsDefault() && !p.claims {
+			plan.Peers, plan.Rules = cmp.Or(rule.Peers, p.Peers), plan.Rules-1
+		}
+	}
 	for i := range plan.Stores {
 		plan.Stores[i].HeldAfter, plan.Stores[i].LedAfter = uint64(p.loads[i].held), uint64(p.loads[i].led)
 	}
 	plan.Moves = make([]Move, 0, len(p.changes))
-	ids := make([]uint64, 0, len(p.changes)*p.Peers)
+	ids := make([]uint64, 0, len(p.changes)*plan.Peers)
 	for _, changes := range p.byUrgency() {
 		for _, c := range changes {
 			r, first := &p.regions[c.index], len(ids)

@@ -23,9 +23,10 @@ type Options struct {
 	Drain []uint64
 	// Only is Cordon if nothing else is to be planned, Scatter if nothing less urgent is, and otherwise 0.
 	Only Purpose
-	// Peers and Spread hold where no saved rule sets them.
-	//
-	// Peers is how many a region should have. If it is 0, that is one with claims, or else as many as most have, up to three, and none loses one.
+	// SaveDefault has Peers and Spread saved as the cluster's default rule before the plan is made. Otherwise the plan only assumes that.
+	SaveDefault bool
+	// Peers is how many a region should have where no other rule says. If neither it nor the default rule has a number, that
+	// rule gets the one that the map makes evident. Failing that, a region is to have as many as most, up to three, and none loses one.
 	Peers int
 	// Spread is the labels over whose values each region's peers are spread, the widest first. Each must be some
 	// store's. If it is nil, that is "zone" if any store has one.
@@ -198,24 +199,30 @@ type Plan struct {
 
 	basis  client.PlanBasis
 	layout *layout
+	// defaultInForce says that the cluster has saved what the options say of peers and their spread.
+	defaultInForce bool
 	// laggards has, for each peer or learner that is lagging, the time of the first plan in a row that found it so.
 	laggards map[laggard]lag
 	// gapsChanged is when a plan last found another number of gaps than the one before it.
 	gapsChanged time.Time
 }
 
-// Make reads the cluster and returns a plan. It changes nothing.
+// Make reads the cluster and returns a plan. It moves nothing.
 func Make(ctx context.Context, c *client.Client, options Options) (*Plan, error) {
 	return makeAfter(ctx, c, options, nil)
 }
 
 // makeAfter is Make with what followed the plan before, or nil.
 func makeAfter(ctx context.Context, c *client.Client, options Options, last *applier) (*Plan, error) {
-	l, err := readLayout(ctx, c, options.Range)
+	l, inForce, err := readWithDefault(ctx, c, &options)
 	if err != nil {
 		return nil, err
 	}
-	return l.planAfter(options, last, time.Now())
+	plan, err := l.planAfter(options, last, time.Now())
+	if err == nil {
+		plan.defaultInForce = inForce
+	}
+	return plan, err
 }
 
 // fillingTime is how long the number of gaps must stay the same for the map to count as complete. A store that has not

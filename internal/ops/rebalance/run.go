@@ -24,6 +24,14 @@ const (
 // Run makes plans and carries them out until ctx ends, whenever it has the planners' lease. It outlasts any outage of the cluster.
 // One that is only for some keys or stores cannot stand in for another, and so runs without the lease.
 func Run(ctx context.Context, c *client.Client, options Options, logger *slog.Logger) error {
+	if options.Peers != 0 || options.Spread != nil {
+		// They are saved even if it only stands by. If the cluster does not answer, its first plan saves them.
+		if _, inForce, err := readWithDefault(ctx, c, &options); inForce {
+			options.leaveToTheRule()
+		} else if err != nil && ctx.Err() == nil && !refusal.Retryable(err) {
+			return err
+		}
+	}
 	l, shares := newLease(), options.Range.Equal(region.Range{}) && len(options.Drain) == 0
 	group, ctx := errgroup.WithContext(ctx)
 	if shares {
@@ -75,6 +83,9 @@ func (r *runner) turn(ctx context.Context, lease uint64) error {
 		return err
 	}
 	plan.basis.Lease = lease
+	if plan.defaultInForce {
+		r.options.leaveToTheRule()
+	}
 	r.lease.plan.Store(plan.summary(r.lease.plan.Load().Number + 1))
 	if plan.Filling && (r.last == nil || !r.last.plan.Filling) {
 		r.logger.Info("stores are reporting keys that the map lacks, so evening out waits")

@@ -79,7 +79,7 @@ func (m *Machine) saveRule(s rules.Step, request *quarryv1.SaveRuleRequest) (*qu
 	if rule := request.GetRule(); rule != nil && s.Version < Version8 {
 		rule.SplitAfter, rule.MaxBytes = nil, 0
 	}
-	return &quarryv1.SaveRuleResponse{}, m.planning.SaveRule(request, m.registry.LabelsOfStaying())
+	return &quarryv1.SaveRuleResponse{}, m.planning.SaveRule(request, m.registry.LabelsOfStaying(), s.Version)
 }
 
 func (m *Machine) tick(s rules.Step, payload []byte) error {

@@ -101,7 +101,7 @@ func (d *drain) add(r *region.Region) error {
 		return fmt.Errorf("store %d leads its region %d, and is down or takes no orders", r.Leader, r.ID)
 	case takers >= peers:
 		return d.checkSpread(r, piece, peers)
-	case rule.Peers == 0 && own == d.all:
+	case (rule.Peers == 0 || rule.Name == placement.DefaultName) && own == d.all:
 		return fmt.Errorf("regions have %d peers, and only %d other stores are up and take orders without being cordoned or draining", peers, takers)
 	default:
 		return fmt.Errorf("under the rule %q, region %d needs %d stores, and only %d others that may hold it are up and take orders without being cordoned or draining: add one, or change the rule",

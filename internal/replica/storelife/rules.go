@@ -119,5 +119,7 @@ func CheckRule(m *state.Machine, request *quarryv1.SaveRuleRequest) error {
 
 func isRefusedByTheLog(rule *placement.Rule, others []placement.Rule, stores []map[string]string) bool {
 	return rule.Validate() != nil || rule.CheckStores(stores) != nil ||
-		slices.ContainsFunc(others, func(other placement.Rule) bool { return rule.CheckBeside(&other) != nil })
+		slices.ContainsFunc(others, func(other placement.Rule) bool {
+			return rule.CheckBeside(&other) != nil && !rule.IsDefault() && !other.IsDefault()
+		})
 }

@@ -67,7 +67,7 @@ func ValidateRule(given *quarryv1.PlacementRule) error {
 }
 
 // SaveRule adds a rule, or replaces the one of its name. stores has the labels of those that can be given peers.
-func (t *Table) SaveRule(request *quarryv1.SaveRuleRequest, stores []map[string]string) error {
+func (t *Table) SaveRule(request *quarryv1.SaveRuleRequest, stores []map[string]string, version rules.Version) error {
 	if err := ValidateRule(request.GetRule()); err != nil {
 		return err
 	}
@@ -75,7 +75,8 @@ func (t *Table) SaveRule(request *quarryv1.SaveRuleRequest, stores []map[string]
 	count, bytes := 1, r.bytes
 	for i := range t.rules {
 		if other := &t.rules[i]; other.Name != r.Name {
-			if err := r.CheckBeside(&other.Rule); err != nil {
+			yields := version >= rules.Version8 && (r.IsDefault() || other.IsDefault())
+			if err := r.CheckBeside(&other.Rule); err != nil && !yields {
 				return refusal.Invalid.If(err)
 			}
 			count, bytes = count+1, bytes+other.bytes
