@@ -97,7 +97,7 @@ func TestOnlyWaitingForAnEchoMakesALinkSlow(t *testing.T) {
 func TestAnEchoSaysWhetherTheQueueHasOverflowedSinceTheLast(t *testing.T) {
 	t.Parallel()
 	p := &peer{out: newOutbox()}
-	require.False(t, p.out.offer(0, []byte("batch")))
+	require.False(t, p.out.offer(0, 1, []byte("batch")))
 	for _, overflowed := range []bool{true, false} {
 		require.NoError(t, p.handle(t.Context(), wire.Frame{Op: opPing, Body: []byte{1}}))
 		require.Equal(t, echoFrame(overflowed), p.out.take()[0])

@@ -1,23 +1,26 @@
 package relay
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"quarry.example/quarry/internal/feed/storewire"
 	"quarry.example/quarry/internal/transport/wire"
-	"quarry.example/quarry/server/internal/feed/beat"
+	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/server/internal/feed/timeouts"
 )
 
 // hub shares the connections to each store among the servers that follow it through this relay.
 //
 // A follower takes the first of a store's streams that leaves it no gap, and opens another if there is none. So the
-// first is live, and the rest are catching up with it. A stream goes at the pace of its quickest follower. One whose
-// queue is full drops out, and looks for a stream again once it has room.
+// first is live, and the rest are catching up with it. While all of a stream's followers are behind, it waits its turn for room in their
+// queues, and the backlog stays in the stores, in all of them alike. Otherwise one whose queue is full drops out, and looks for a stream again.
 type hub struct {
 	stores   Stores
 	timeouts timeouts.Set
@@ -44,6 +47,10 @@ type stream struct {
 	stop      context.CancelFunc
 	at        storewire.Cursor
 	followers []*follower
+	// news is raised when its followers change, or one is given room.
+	news wake.Signal
+	// catchUps, unless it is nil, is those of which it holds one. It belongs to the stream's goroutine.
+	catchUps *semaphore.Weighted
 }
 
 // follower is one peer's interest in one store.
@@ -60,6 +67,8 @@ type follower struct {
 func (h *hub) follow(ctx context.Context, store uint64, f *follower) (err error) {
 	src := h.use(store, 1)
 	defer h.use(store, -1)
+	f.peer.out.follows.Add(1)
+	defer f.peer.out.follows.Add(-1)
 	for err == nil {
 		if err = h.place(ctx, src, f); err != nil {
 			break
@@ -97,16 +106,18 @@ func (h *hub) relayed() int {
 	return len(h.sources)
 }
 
-// place gives f a stream. One that is opened beside another takes one of the peer's catchUps, until it has caught up.
+// place gives f a stream, once its peer has room. One that is opened beside another takes one of the peer's catchUps.
 func (h *hub) place(ctx context.Context, src *source, f *follower) error {
+	room := f.peer.out.await(&ticket{follow: f.id, limit: f.peer.catchUpLimit(), news: wake.NewSignal()})
 	select {
-	case <-f.peer.out.room(f.peer.catchUpLimit()):
+	case <-room.news:
 	case <-ctx.Done():
+		f.peer.out.withdraw(room)
 		return ctx.Err()
 	}
 	src.mu.Lock()
 	if len(src.streams) == 0 {
-		h.open(src, f.at, func() {})
+		h.open(src, f.at, nil)
 	}
 	joined := f.join(src.streams)
 	src.mu.Unlock()
@@ -116,13 +127,12 @@ func (h *hub) place(ctx context.Context, src *source, f *follower) error {
 	if err := f.peer.catchUps.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	caughtUp := sync.OnceFunc(func() { f.peer.catchUps.Release(1) })
 	src.mu.Lock()
 	defer src.mu.Unlock()
 	if f.join(src.streams) {
-		caughtUp()
+		f.peer.catchUps.Release(1)
 	} else {
-		f.moveTo(h.open(src, f.at, caughtUp))
+		f.moveTo(h.open(src, f.at, f.peer.catchUps))
 	}
 	return nil
 }
@@ -146,9 +156,11 @@ func (f *follower) moveTo(next *stream) {
 			s.streams = slices.DeleteFunc(s.streams, func(other *stream) bool { return other == s })
 			s.stop()
 		}
+		s.news.Raise()
 	}
 	if f.stream = next; next != nil {
 		next.followers = append(next.followers, f)
+		next.news.Raise()
 	}
 }
 
@@ -157,15 +169,23 @@ func (f *follower) drop(why error) {
 	f.dropped <- why
 }
 
-func (h *hub) open(src *source, from storewire.Cursor, caughtUp func()) *stream {
+func (h *hub) open(src *source, from storewire.Cursor, catchUps *semaphore.Weighted) *stream {
 	ctx, stop := context.WithCancel(context.Background())
-	s := &stream{source: src, stop: stop, at: from}
+	s := &stream{source: src, stop: stop, at: from, catchUps: catchUps, news: wake.NewSignal()}
 	src.streams = append(src.streams, s)
 	h.running.Go(func() {
-		defer caughtUp()
-		s.end(s.run(ctx, h, from, caughtUp))
+		defer s.endTurn()
+		s.end(s.run(ctx, h, from))
 	})
 	return s
+}
+
+// endTurn gives up the stream's place among those that catch up, and returns what it was taken from, or nil.
+func (s *stream) endTurn() (catchUps *semaphore.Weighted) {
+	if catchUps, s.catchUps = s.catchUps, nil; catchUps != nil {
+		catchUps.Release(1)
+	}
+	return catchUps
 }
 
 func (s *stream) end(why error) {
@@ -178,7 +198,7 @@ func (s *stream) end(why error) {
 
 // run passes the store's batches on. After each hedge timeout in which it has never had all that the store has sent,
 // it tells its followers how much did come. They could not tell a slow way from a backlog of their own.
-func (s *stream) run(ctx context.Context, h *hub, from storewire.Cursor, caughtUp func()) error {
+func (s *stream) run(ctx context.Context, h *hub, from storewire.Cursor) error {
 	var received atomic.Uint64
 	late := time.NewTicker(h.timeouts.Hedge)
 	defer late.Stop()
@@ -196,20 +216,23 @@ func (s *stream) run(ctx context.Context, h *hub, from storewire.Cursor, caughtU
 		if s.isLive() {
 			h.witness(s.store, batch.Events)
 		}
-		room, err := s.broadcast(batch)
-		for ; room != nil; room, err = s.broadcast(batch) {
-			late.Reset(h.timeouts.Hedge)
-			select {
-			case <-room:
-			case <-time.After(beat.Every): // Another follower may have room by then.
-			case <-lent.Done():
+		waiting, err := s.broadcast(batch)
+		if len(waiting) > 0 {
+			late.Stop()
+			catchUps := s.endTurn()
+			s.await(lent, h.timeouts.Hedge, waiting)
+			if catchUps != nil && !last && !s.isLive() && catchUps.Acquire(lent, 1) == nil {
+				s.catchUps = catchUps
+			}
+			if lent.Err() != nil {
 				s.end(nil)
 			}
+			late.Reset(h.timeouts.Hedge)
 		}
 		if last {
 			late.Reset(h.timeouts.Hedge)
 			received.Store(0)
-			caughtUp()
+			s.endTurn()
 		}
 		return err
 	})
@@ -229,8 +252,14 @@ func (s *stream) warn(received uint64) {
 	}
 }
 
-// broadcast sends each follower its part of a batch. If none has room it does nothing, and returns when to try again.
-func (s *stream) broadcast(batch *storewire.Batch) (room <-chan struct{}, err error) {
+// waiter is a follower whose part of a batch is in its peer's line.
+type waiter struct {
+	*follower
+	*ticket
+}
+
+// broadcast sends each follower its part of a batch. It returns those that have no room, which must be given to await.
+func (s *stream) broadcast(batch *storewire.Batch) (waiting []waiter, err error) {
 	cut := cutters.Get().(*cutter)
 	defer cut.recycle()
 	cut.Reset(batch.Events)
@@ -239,11 +268,10 @@ func (s *stream) broadcast(batch *storewire.Batch) (room <-chan struct{}, err er
 	if len(s.followers) == 0 {
 		return nil, context.Canceled
 	}
-	before, limit := s.streams[:slices.Index(s.streams, s)], s.followers[0].peer.liveLimit()
-	if len(before) > 0 {
+	limit := s.followers[0].peer.liveLimit()
+	if s.streams[0] != s {
 		limit = s.followers[0].peer.catchUpLimit()
 	}
-	var unsent []*follower
 	to := storewire.Cursor{Run: batch.Run, Position: batch.To}
 	for _, f := range s.followers {
 		if f.at.Run == to.Run && f.at.Position > to.Position {
@@ -255,24 +283,63 @@ func (s *stream) broadcast(batch *storewire.Batch) (room <-chan struct{}, err er
 			continue
 		}
 		frame, err := cut.frame(f.id, *batch, f.peer.filter.Load())
-		switch {
-		case err != nil:
-			return nil, err
-		case f.peer.out.offer(limit, frame...):
-			f.at = to
-		default:
-			unsent = append(unsent, f)
+		if err != nil {
+			return waiting, err
 		}
-	}
-	if len(unsent) > 0 && len(unsent) == len(s.followers) {
-		return unsent[0].peer.out.room(limit), nil
-	}
-	for _, f := range unsent {
-		f.drop(nil)
+		if f.peer.out.offer(limit, f.id, frame...) {
+			f.at = to
+			continue
+		}
+		frame = append([][]byte{bytes.Clone(frame[0])}, frame[1:]...) // Only the events outlast the cutter.
+		waiting = append(waiting, waiter{f, f.peer.out.await(&ticket{follow: f.id, frame: frame, limit: f.peer.catchUpLimit(), news: s.news})})
 	}
 	s.at = to
-	for _, f := range s.followers {
-		f.join(before)
+	if len(waiting) == 0 {
+		s.moveUp()
 	}
-	return nil, nil
+	return waiting, nil
+}
+
+// moveUp has the followers that have caught up with an earlier stream take that.
+func (s *stream) moveUp() {
+	for _, f := range s.followers {
+		f.join(s.streams[:slices.Index(s.streams, s)])
+	}
+}
+
+// await gives the waiters as long as mayWait allows, and drops those that still have no room.
+func (s *stream) await(lent context.Context, patience time.Duration, waiting []waiter) {
+	began := time.Now()
+	for wait := s.mayWait(began, patience, waiting); wait > 0 && s.news.Wait(lent, wait); {
+		wait = s.mayWait(began, patience, waiting)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, w := range waiting {
+		if w.peer.out.withdraw(w.ticket) {
+			w.at = s.at
+		} else if w.stream == s {
+			w.drop(nil)
+		}
+	}
+	s.moveUp()
+}
+
+// mayWait returns how much longer the stream may wait for room: until some follower that does not wait has
+// kept up for patience. A peer that keeps up is never held, and those that are all behind share one connection.
+func (s *stream) mayWait(began time.Time, patience time.Duration, waiting []waiter) time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	wait, some := patience, false
+	for _, f := range s.followers {
+		if slices.ContainsFunc(waiting, func(w waiter) bool { return w.follower == f && !w.admitted.Load() }) {
+			some = true
+		} else {
+			wait = min(wait, patience-f.peer.out.keptUpFor(began))
+		}
+	}
+	if !some {
+		return 0
+	}
+	return wait
 }

@@ -2,7 +2,6 @@ package relay
 
 import (
 	"context"
-	"math"
 	"net"
 	"slices"
 	"sync"
@@ -16,13 +15,15 @@ import (
 )
 
 const (
-	// After a smaller write the next waits for the beat, so that many stores share a packet.
+	// After a smaller write to a peer that keeps up, the next waits for the beat, so that many stores share a packet.
 	smallWriteBytes = 64 << 10
 	// pingEvery is the longest that a connection goes without a write.
 	pingEvery = 100 * time.Millisecond
 	// chunkBytes is the size of a queue's buffers. A longer frame has one of its own.
 	chunkBytes = 256 << 10
 )
+
+var pingFrame = wire.AppendFrame(nil, 0, opPing, nil)
 
 var chunks = sync.Pool{New: func() any { return new([chunkBytes]byte) }}
 
@@ -31,28 +32,61 @@ type outbox struct {
 	wake wake.Signal
 	// overflowed is set whenever a frame finds no room.
 	overflowed atomic.Bool
+	// follows counts those that share the queue.
+	follows atomic.Int64
 
 	mu sync.Mutex
 	// Each of chunks has whole frames. bytes counts those, and the room that is left between them.
 	chunks [][]byte
 	bytes  int
-	// drained is closed when the queue is next emptied. It is nil while nobody waits for that.
-	drained chan struct{}
+	// line has those who wait for room, in order of arrival.
+	line []*ticket
+	// turns is nil unless the peer is behind: from a refusal, until the queue is emptied and nobody waits. It has how much each follow has queued.
+	turns map[uint32]int
+	// The peer last kept up from calmFrom, and until calmTo if it is behind again. writingTurns says that frames which took turns are still being written.
+	calmFrom, calmTo time.Time
+	writingTurns     bool
+}
+
+// ticket is a place in the line. Its frame, if it has one, is only lent until it is admitted or withdrawn.
+type ticket struct {
+	follow uint32
+	frame  [][]byte
+	// limit is how much may be queued before it. news is raised once it is admitted.
+	limit    int
+	news     wake.Signal
+	admitted atomic.Bool
 }
 
 func newOutbox() *outbox { return &outbox{wake: wake.NewSignal()} }
 
-// offer queues a copy of the frame that has these pieces, unless limit bytes are waiting already.
-func (o *outbox) offer(limit int, frame ...[]byte) bool {
+// offer queues a copy of a follow's frame that has these pieces, unless limit bytes are waiting already or it has had its turn.
+func (o *outbox) offer(limit int, follow uint32, frame ...[]byte) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	fits := o.hasRoom(limit, follow)
+	if fits {
+		o.add(follow, frame)
+	} else if o.overflowed.Store(true); o.turns == nil {
+		if o.turns = map[uint32]int{}; !o.writingTurns {
+			o.calmTo = time.Now()
+		}
+	}
+	return fits
+}
+
+// hasRoom gives each follow of a peer that is behind an equal part of half the limit. A quiet store then stays live, and the others advance alike.
+func (o *outbox) hasRoom(limit int, follow uint32) bool {
+	return o.bytes < limit && 2*o.turns[follow]*int(o.follows.Load()) < limit
+}
+
+func (o *outbox) add(follow uint32, frame [][]byte) {
 	length := 0
 	for _, piece := range frame {
 		length += len(piece)
 	}
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	if o.bytes >= limit {
-		o.overflowed.Store(true)
-		return false
+	if length == 0 {
+		return
 	}
 	last := len(o.chunks) - 1
 	if last < 0 || len(o.chunks[last])+length > cap(o.chunks[last]) {
@@ -65,9 +99,10 @@ func (o *outbox) offer(limit int, frame ...[]byte) bool {
 	for _, piece := range frame {
 		chunk = append(chunk, piece...)
 	}
-	o.chunks[last], o.bytes = chunk, o.bytes+length
+	if o.chunks[last], o.bytes = chunk, o.bytes+length; o.turns != nil {
+		o.turns[follow] += length
+	}
 	o.wake.Raise()
-	return true
 }
 
 func newChunk(least int) []byte {
@@ -78,33 +113,70 @@ func newChunk(least int) []byte {
 }
 
 // put queues a control frame. Each answers or ends something that is itself bounded.
-func (o *outbox) put(frame []byte) { o.offer(math.MaxInt, frame) }
-
-// room returns a channel that is closed once fewer than limit bytes are waiting.
-func (o *outbox) room(limit int) <-chan struct{} {
+func (o *outbox) put(frame []byte) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if o.bytes < limit {
-		now := make(chan struct{})
-		close(now)
-		return now
+	o.add(0, [][]byte{frame})
+}
+
+// await joins the line, which has the first claim to the queue whenever that is emptied. It returns t.
+func (o *outbox) await(t *ticket) *ticket {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if len(o.line) == 0 && o.hasRoom(t.limit, t.follow) {
+		o.admit(t)
+	} else {
+		o.line = append(o.line, t)
 	}
-	if o.drained == nil {
-		o.drained = make(chan struct{})
+	return t
+}
+
+func (o *outbox) admit(t *ticket) {
+	o.add(t.follow, t.frame)
+	t.admitted.Store(true)
+	t.news.Raise()
+}
+
+// withdraw leaves the line, and reports whether the ticket had been admitted.
+func (o *outbox) withdraw(t *ticket) (admitted bool) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if !t.admitted.Load() {
+		o.line = slices.DeleteFunc(o.line, func(other *ticket) bool { return other == t })
 	}
-	return o.drained
+	return t.admitted.Load()
 }
 
 // take empties the queue.
 func (o *outbox) take() (waiting [][]byte) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	waiting, o.chunks, o.bytes = o.chunks, nil, 0
-	if o.drained != nil {
-		close(o.drained)
-		o.drained = nil
+	if o.writingTurns && o.turns == nil {
+		o.calmFrom = time.Now()
+	}
+	waiting, o.chunks, o.bytes, o.writingTurns = o.chunks, nil, 0, o.turns != nil
+	if clear(o.turns); len(o.line) == 0 {
+		o.turns = nil
+	}
+	for len(o.line) > 0 && o.bytes < o.line[0].limit {
+		o.admit(o.line[0])
+		o.line[0], o.line = nil, o.line[1:]
 	}
 	return waiting
+}
+
+// keptUpFor returns for how long the peer has kept up, or had when it fell behind, if that was after a time.
+func (o *outbox) keptUpFor(after time.Time) time.Duration {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	switch {
+	case o.turns == nil && !o.writingTurns:
+		return time.Since(o.calmFrom)
+	case o.calmTo.After(after):
+		return o.calmTo.Sub(o.calmFrom)
+	default:
+		return 0
+	}
 }
 
 // writeTo empties the outbox into conn until ctx ends or a write fails, and then closes conn.
@@ -122,13 +194,14 @@ func (o *outbox) passTo(ctx context.Context, handle func(wire.Frame) error) erro
 }
 
 func (o *outbox) drain(ctx context.Context, send func(chunk []byte) error) error {
-	idle := time.NewTimer(0)
+	o.put(pingFrame)
+	idle := time.NewTimer(pingEvery)
 	defer idle.Stop()
 	for {
 		select {
 		case <-o.wake:
 		case <-idle.C:
-			o.put(wire.AppendFrame(nil, 0, opPing, nil))
+			o.put(pingFrame)
 		case <-ctx.Done():
 			return ctx.Err()
 		}
@@ -142,7 +215,7 @@ func (o *outbox) drain(ctx context.Context, send func(chunk []byte) error) error
 			}
 			idle.Reset(pingEvery)
 		}
-		if sent > 0 && sent < smallWriteBytes {
+		if sent > 0 && sent < smallWriteBytes && o.keptUpFor(time.Now()) > 0 {
 			time.Sleep(beat.Until(time.Now(), beat.Relay, beat.Every))
 		}
 	}

@@ -19,7 +19,7 @@ const (
 	// have as much again on its way to the socket.
 	queueBytes = 32 << 20
 	// maxCatchUps is how many stores a peer catches up on at once. Each costs the store's whole stream
-	// again, so if all shared the bandwidth, none might ever finish.
+	// again, so if all shared the bandwidth, none might ever finish. One that waits for the peer lets the next have a turn.
 	maxCatchUps = 8
 	// maxFollows is the most stores that one peer follows through one relay.
 	maxFollows = 1 << 17
@@ -40,7 +40,7 @@ type peer struct {
 func (p *peer) liveLimit() int { return queueBytes / int(max(p.mesh.peers.Load(), 1)) }
 
 // catchUpLimit leaves room for the stores on which the peer is not behind.
-func (p *peer) catchUpLimit() int { return p.liveLimit() / 4 }
+func (p *peer) catchUpLimit() int { return p.liveLimit() / 2 }
 
 // Serve is the handler of Protocol.
 func (m *Mesh) Serve(ctx context.Context, conn net.Conn) {
