@@ -132,7 +132,7 @@ func (c *scan) skipSlowPart() (*storewire.Answer, error) {
 }
 
 func (c *scan) asksForOnePart() bool {
-	return c.request.MaxParts == 1 || len(c.request.Ranges) == 1 && c.planned[0].Keys.Equal(c.request.Ranges[0].Keys)
+	return !c.sums() && (c.request.MaxParts == 1 || len(c.request.Ranges) == 1 && c.planned[0].Keys.Equal(c.request.Ranges[0].Keys))
 }
 
 func (c *scan) stopAt(asked int, key []byte) { c.answer.Covered, c.answer.Next = asked, key }
@@ -146,7 +146,7 @@ func (c *scan) begin() error {
 		return errClosed
 	}
 	c.answer = storewire.Answer{Cursor: s.stream.head, Tick: s.tick, Covered: len(c.request.Ranges)}
-	c.answer.Abilities, c.answer.Promising = storewire.CanPromise, c.attaches() && c.request.Through == storewire.WithPromises
+	c.answer.Abilities, c.answer.Promising = storewire.CanPromise|storewire.CanSum, c.attaches() && c.request.Through == storewire.WithPromises
 	c.answer.Ranked = c.answer.Promising || c.attaches() && c.request.Through == storewire.WithRanks
 	c.answer.Abilities |= s.unmapped.abilities()
 	c.plan()
@@ -163,13 +163,15 @@ func (c *scan) plan() {
 	for i, asked := range c.request.Ranges {
 		for keys, t := range s.ownedIn(asked.Keys, c.answer.Ranked, c.answer.Promising) {
 			for left := true; left; {
-				if len(c.planned) == cmp.Or(c.request.MaxParts, storewire.MaxRanges) || c.crowded() {
+				if len(c.planned) == c.mostParts() || c.crowded() {
 					c.stopAt(i, keys.Start)
 					return
 				}
 				c.planned = append(c.planned, storewire.Part{Asked: i, Keys: keys, Rank: t.rank - 1, Proof: t.proof})
 				part := &c.planned[len(c.planned)-1]
-				c.keyBytes += len(keys.Start) + len(keys.End)
+				if !c.sums() {
+					c.keyBytes += len(keys.Start) + len(keys.End)
+				}
 				if asked.Purpose == storewire.Attach {
 					c.addHolds(part)
 				} else if asked.Purpose >= storewire.History && s.resolved(keys) < c.request.Through {
@@ -179,6 +181,13 @@ func (c *scan) plan() {
 			}
 		}
 	}
+}
+
+func (c *scan) mostParts() int {
+	if c.sums() {
+		return summedParts
+	}
+	return cmp.Or(c.request.MaxParts, storewire.MaxRanges)
 }
 
 // crowded reports whether the answer has no room for another key.
@@ -336,7 +345,7 @@ func (c *scan) readAround(ctx context.Context, part storewire.Part, key, earlier
 	switch c.keyBytes += 4 * len(key); {
 	case !rest.Keys.EndsAfter(point.End):
 		return true
-	case c.keyBytes > storewire.MaxKeyBytes || len(c.answer.Parts) >= cmp.Or(c.request.MaxParts, storewire.MaxRanges):
+	case c.keyBytes > storewire.MaxKeyBytes || len(c.answer.Parts) >= c.mostParts():
 		c.stopAt(part.Asked, point.End)
 		return false
 	default:
@@ -384,6 +393,9 @@ func (c *scan) end() error {
 	c.store.mu.Unlock()
 	if closed {
 		return errClosed
+	}
+	if c.sums() {
+		c.sumUp()
 	}
 	return nil
 }

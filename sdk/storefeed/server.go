@@ -228,7 +228,7 @@ func (c *scan) serve(ctx context.Context, conn net.Conn, running *sync.WaitGroup
 	defer cancel()
 	done, began := make(chan result, 1), time.Now()
 	running.Go(func() {
-		answer, err := c.run(ctx, func() bool { return time.Since(began) > scanTime })
+		answer, err := c.run(ctx, func() bool { return time.Since(began) > scanTime && (!c.sums() || time.Since(began) > sumTime) })
 		done <- result{answer, err}
 	})
 	check := time.NewTicker(scanTime)

@@ -38,7 +38,7 @@ func TestNoScanGoesAheadOfLiveEvents(t *testing.T) {
 	l := &link{path: &path{ctx: t.Context()}, mail: make(chan *storewire.Batch, mailBatches)}
 	var replayedAt []uint64
 	c := New(Config{Output: frontier.Output{Changes: func([]byte) { replayedAt = append(replayedAt, l.stream.Cursor().Position) }}})
-	c.Start(region.Range{}, 1)
+	c.Frontier.Start(region.Range{}, 1)
 	l.stream = c.Follow(1, func(frontier.Lane) {})
 	require.NoError(t, l.stream.Apply(&storewire.Batch{Run: 1}))
 	history := feedwire.AppendChange(nil, &region.Change{Key: []byte("k"), Timestamp: 2})

@@ -6,14 +6,17 @@ package capture
 
 import (
 	"context"
+	"iter"
 	"log/slog"
 	"runtime"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/internal/feed/storewire"
+	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/feed/frontier"
 )
@@ -24,6 +27,8 @@ type Cluster interface {
 	Stores(ctx context.Context) ([]client.Store, error)
 	WatchMap(ctx context.Context, from client.MapWatch, apply func(client.MapUpdate) error) error
 	ScanPage(ctx context.Context, keys region.Range, filter region.Filter, limit int) (client.Page, error)
+	Scan(ctx context.Context, keys region.Range, filter region.Filter) iter.Seq2[*region.Span, error]
+	Cut(ctx context.Context, keys region.Range, n int) (parts []region.Part, position uint64, err error)
 	Lookup(ctx context.Context, queries []region.Query) ([]region.Span, error)
 	Size(ctx context.Context, keys region.Range) (region.Size, error)
 	WholeAfter(ctx context.Context) (point region.Timestamp, restored bool, err error)
@@ -56,7 +61,6 @@ type Config struct {
 // Capture fills a frontier from the stores. Its caller uses all of that but the streams.
 type Capture struct {
 	*frontier.Frontier
-	leisure
 	config    Config
 	retention *retention
 	// askingMap bounds the parts whose leaders are being looked up.
@@ -66,8 +70,15 @@ type Capture struct {
 	// turns bounds the goroutines that work in each lane. Go's scheduler has no priorities, so otherwise
 	// live events and the more urgent lanes would queue behind every store's backlog.
 	turns [frontier.Lanes]chan struct{}
-	// limit is the memory that regions have now. It belongs to Advance.
-	limit int64
+	// started is signalled when keys wait to be listed, and starting bounds the stores that are asked for them.
+	started  wake.Signal
+	starting *semaphore.Weighted
+	// attachedAt is in Unix nanoseconds.
+	attachedAt atomic.Int64
+
+	// limit is the memory that regions have now.
+	fitting sync.Mutex
+	limit   int64
 
 	// announced is the last version given to Routes.Want.
 	announcing sync.Mutex
@@ -80,7 +91,7 @@ func New(config Config) *Capture {
 	for lane := range c.turns {
 		c.turns[lane] = make(chan struct{}, max(runtime.GOMAXPROCS(0)*3/4, 1))
 	}
-	c.turn, c.limit = make(chan struct{}, 1), config.Regions.Own
+	c.started, c.starting, c.limit = wake.NewSignal(), semaphore.NewWeighted(startingStores), config.Regions.Own
 	c.fit()
 	return c
 }

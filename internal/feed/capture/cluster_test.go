@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"log/slog"
 	"net"
 	"slices"
@@ -255,6 +256,23 @@ func (c *testCluster) ScanPage(_ context.Context, keys region.Range, _ region.Fi
 		page.Spans = append(page.Spans, region.Span{Region: r})
 	}
 	return page, nil
+}
+
+func (c *testCluster) Scan(ctx context.Context, keys region.Range, filter region.Filter) iter.Seq2[*region.Span, error] {
+	return func(yield func(*region.Span, error) bool) {
+		page, _ := c.ScanPage(ctx, keys, filter, len(c.leaders))
+		for i := 0; i < len(page.Spans) && yield(&page.Spans[i], nil); {
+			i++
+		}
+	}
+}
+
+func (c *testCluster) Cut(_ context.Context, _ region.Range, n int) (parts []region.Part, _ uint64, _ error) {
+	each := len(c.leaders)/n + 1
+	for i := 0; i < len(c.leaders); i += each {
+		parts = append(parts, region.Part{Range: c.regions(i, i+each), Regions: uint64(each)})
+	}
+	return parts, 0, nil
 }
 
 func (c *testCluster) Lookup(ctx context.Context, queries []region.Query) (spans []region.Span, _ error) {

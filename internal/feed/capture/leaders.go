@@ -101,18 +101,17 @@ func (u *unmapped) pass(scan *frontier.Scan, spans []region.Span) (some bool) {
 
 // firstRegions asks the map for the regions that keys begin with.
 func firstRegions(ctx context.Context, cluster Cluster, keys region.Range) ([]region.Span, error) {
-	start := keys.Start
-	// The key after one of the longest is too long to ask the map about. So ask from the one before it.
-	long := len(keys.Start) > region.MaxKeyBytes
-	if long {
-		keys.Start = keys.Start[:region.MaxKeyBytes]
-	}
-	if len(keys.End) > region.MaxKeyBytes {
-		keys.End = nil
-	}
-	page, err := cluster.ScanPage(ctx, keys, region.Filter{}, pageRegions)
-	if long && len(page.Spans) > 0 && !page.Spans[0].Range.EndsAfter(start) {
+	page, err := cluster.ScanPage(ctx, askable(keys), region.Filter{}, pageRegions)
+	if len(keys.Start) > region.MaxKeyBytes && len(page.Spans) > 0 && !page.Spans[0].Range.EndsAfter(keys.Start) {
 		return page.Spans[1:], err
 	}
 	return page.Spans, err
+}
+
+// askable returns a range around keys. The key after one of the longest is too long to ask the map about.
+func askable(keys region.Range) region.Range {
+	if keys.Start = keys.Start[:min(len(keys.Start), region.MaxKeyBytes)]; len(keys.End) > region.MaxKeyBytes {
+		keys.End = nil
+	}
+	return keys
 }

@@ -59,6 +59,8 @@ type path struct {
 	scans sync.WaitGroup
 	// complaint limits the log to one failed scan.
 	complaint sync.Once
+	// summing says that a scan for a sum waits for its turn.
+	summing bool
 	// After a batch is refused, the rest are dropped.
 	heard   bool
 	refused error
@@ -70,9 +72,6 @@ func newBackoff() *backoff.ExponentialBackOff {
 
 func (l *link) run(ctx context.Context) {
 	c := l.capture
-	l.mu.Lock()
-	l.stream = c.Follow(l.store, l.wake)
-	l.unlock()
 	defer func() {
 		l.mu.Lock()
 		defer l.unlock()
@@ -157,24 +156,34 @@ func (l *link) serve(lane frontier.Lane) {
 	if l.applyMail(); l.stream.ApplyAnswer(lane) || l.resting[lane].Load() || l.path != nil && l.path.ctx.Err() != nil {
 		return
 	}
-	if scan, p := l.stream.NextScan(lane), l.path; scan != nil {
-		p.scans.Go(func() { l.scan(p, lane, scan) })
+	p := l.path
+	if lane == frontier.Backlog && l.stream.SumDue() && !p.summing {
+		p.summing = true
+		p.scans.Go(func() { l.askForSum(p) })
+	}
+	if scan := l.stream.NextScan(lane); scan != nil {
+		p.scans.Go(func() {
+			endTurn := func() {}
+			if scan.IsFresh() {
+				endTurn = l.capture.takeTurn(p.ctx)
+			}
+			defer endTurn()
+			l.scan(p, lane, scan, endTurn)
+		})
 	}
 }
 
-func (l *link) scan(p *path, lane frontier.Lane, scan *frontier.Scan) {
+// scan makes one, and calls endTurn once the store has done its part.
+func (l *link) scan(p *path, lane frontier.Lane, scan *frontier.Scan, endTurn func()) {
 	c := l.capture
 	c.announce()
-	fresh, endTurn := scan.IsFresh(), func() {}
-	if fresh {
-		endTurn = c.await(p.ctx, &scan.Scan)
-	}
 	asking, answered := context.WithCancel(p.ctx)
 	overdue := time.AfterFunc(overdueAfter, func() { l.overdue(asking, scan) })
 	ctx, giveWay := context.WithCancelCause(p.ctx)
 	memory := &charge{pool: &c.answers, giveWay: func() { giveWay(errNoRoom) }}
 	answer, err := ask(ctx, c.config.Routes, c.retention, l.store, &scan.Scan, func(ctx context.Context, length int, body io.Reader) ([]byte, error) {
 		defer answered()
+		defer endTurn()
 		return c.receiver(scan, memory)(ctx, length, body)
 	})
 	overdue.Stop()
@@ -193,11 +202,11 @@ func (l *link) scan(p *path, lane frontier.Lane, scan *frontier.Scan) {
 		complain(answer.Failure)
 	}
 	if err == nil {
-		if fresh {
-			c.note(answer.Parts)
+		if (scan.IsFresh() || scan.IsSum()) && len(answer.Parts) > 0 {
+			c.attachedAt.Store(time.Now().UnixNano())
 		}
 		l.separateFailed(p, answer.Parts)
-		if (lane == frontier.Watched || lane == frontier.Backlog) && answer.Covered == len(scan.Ranges) && len(answer.Parts) < fewParts {
+		if (lane == frontier.Watched || lane == frontier.Backlog) && !scan.IsSum() && answer.Covered == len(scan.Ranges) && len(answer.Parts) < fewParts {
 			l.rest(lane)
 		}
 	}
@@ -210,7 +219,6 @@ func (l *link) scan(p *path, lane frontier.Lane, scan *frontier.Scan) {
 		l.stream.Answer(scan, nil)
 	})
 	l.stream.AfterFinish(scan, func() {
-		endTurn()
 		keep()
 		giveWay(nil)
 		memory.release()

@@ -32,6 +32,8 @@ func (c *Capture) fit() {
 	if memory.Lender == nil {
 		return
 	}
+	c.fitting.Lock()
+	defer c.fitting.Unlock()
 	wanted := c.RegionBytes() + borrowedBytes
 	for c.limit < wanted && c.limit+borrowedBytes <= memory.Most && memory.Lender.TryAcquire(borrowedBytes) {
 		c.limit += borrowedBytes

@@ -46,10 +46,12 @@ func (c *Capture) Run(ctx context.Context) error {
 }
 
 func (f *roster) listStores(ctx context.Context) error {
+	listStarted := sync.OnceFunc(func() { f.group.Go(func() error { f.capture.listStarted(ctx); return nil }) })
 	for {
 		stores, err := f.capture.config.Routes.Stores(ctx)
 		if err == nil {
 			f.link(ctx, stores)
+			listStarted()
 		} else if f.relist.Raise(); ctx.Err() == nil && !refusal.Retryable(err) {
 			return err
 		}
@@ -127,6 +129,9 @@ func (f *roster) link(ctx context.Context, stores []client.Store) {
 		if l == nil {
 			ctx, end := context.WithCancel(ctx)
 			l = &link{capture: f.capture, store: store.ID, alive: wake.NewSignal(), mail: make(chan *storewire.Batch, mailBatches), end: end}
+			l.mu.Lock()
+			l.stream = f.capture.Follow(l.store, l.wake)
+			l.unlock()
 			f.group.Go(func() error { l.run(ctx); return nil })
 		} else if !sameProcess(l.listed, store) {
 			l.alive.Raise()

@@ -55,7 +55,11 @@ func (s *Stream) ApplyAnswer(lane Lane) bool {
 		s.fail(scan)
 		return true
 	}
-	s.tick(answer.Tick)
+	if s.tick(answer.Tick); scan.IsSum() {
+		s.abilities = answer.Abilities
+		s.applySum(scan)
+		return true
+	}
 	a := attaching{Stream: s, scan: scan, to: s.source}
 	if scan.lostThrough > answer.Position {
 		a.to = f.sources.add(s.store, CatchingUp, answer.Tick)
@@ -157,6 +161,7 @@ func (a *attaching) applyRead(part *storewire.Part, keys region.Range) {
 func (a *attaching) applyStretch(part *storewire.Part, keys region.Range) {
 	a.lent = a.standIn(keys)
 	for z, keys := range a.frontier.zonesIn(keys) {
+		z.unlist(keys)
 		before := z.size
 		for rest, more := keys, true; more; {
 			some, claims := firstPiece(z.claims, rest)
@@ -187,8 +192,10 @@ func (a *attaching) stillAt(cause Cause, tick region.Timestamp) *source {
 	return a.still[len(a.still)-1]
 }
 
-// lacks reports whether a piece is captured, and not attached to the stream.
-func (s *Stream) lacks(p piece) bool { return p.source != stopped && p.source != s.source.slot }
+// lacks reports whether a piece of a locked zone is captured, and not attached to the stream.
+func (s *Stream) lacks(p piece) bool {
+	return p.source != stopped && s.frontier.sources.at(p.source) != s.source
+}
 
 // take returns the source that a piece of keys which the store owns should go to. If none yet, it defers keys.
 func (a *attaching) take(z *zone, at *standing, keys region.Range) *source {

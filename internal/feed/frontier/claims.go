@@ -154,9 +154,10 @@ func (s *Stream) claim(keys region.Range, c claimant) {
 }
 
 func (z *zone) claim(keys region.Range, c claimant) {
+	z.unlist(keys)
 	z.markBack(keys, c.store)
 	for part, p := range z.pieces.Pieces(keys) {
-		if p.source == stopped || p.source == c.slot {
+		if p.source == stopped || z.isOf(p, c.source) {
 			continue
 		}
 		z.addClaim(part, c)
@@ -195,7 +196,7 @@ func (s *Stream) holdChallenged() {
 	}
 	for _, keys := range challenged {
 		for z, keys := range s.frontier.zonesIn(keys) {
-			if _, has := slices.BinarySearch(z.sources, s.source.slot); !has {
+			if !z.mayHave(s.source) {
 				continue
 			}
 			found := z.vaguelyClaimed(keys, s.source)
@@ -204,7 +205,7 @@ func (s *Stream) holdChallenged() {
 					continue
 				}
 				for part, p := range z.pieces.Pieces(keys) {
-					if p.source == s.source.slot {
+					if z.isOf(p, s.source) {
 						found = append(found, standing{keys: part, piece: p})
 					}
 				}

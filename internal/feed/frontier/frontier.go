@@ -44,18 +44,22 @@ type Output struct {
 type Frontier struct {
 	out Output
 
-	// Streams share mu for each call, and it guards the next six.
+	// Streams share mu for each call, and it guards the next seven.
 	mu       sync.RWMutex
 	captured *keymap.Map[start]
 	// stopping, unless nil, has the keys that Stop is at work on. They count as captured, but only their pieces can tell.
 	stopping *region.Range
 	streams  []*Stream
+	// unlisted, unless nil, has the keys that wait for NextListing.
+	unlisted *Listing
 	// version counts the changes to captured, and stoppedIn is the last that stopped any keys.
 	version   atomic.Uint64
 	stoppedIn uint64
 	// missedIn is the number that the last MissedReports took from reports, which counts what the map has said.
 	missedIn uint64
 	reports  atomic.Uint64
+	// droppedIn is the number of the last report that there was no memory for.
+	droppedIn atomic.Uint64
 
 	sources sources
 	// first and newest are the first tick heard and the latest, of any store.
@@ -93,6 +97,8 @@ type piece struct {
 type start struct {
 	captured  bool
 	after, at region.Timestamp
+	// listing is nil if they are attached a region at a time.
+	listing *Listing
 }
 
 // New returns a frontier that captures nothing yet.
@@ -118,6 +124,10 @@ func New(out Output) *Frontier {
 func (f *Frontier) Start(keys region.Range, after region.Timestamp) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	f.start(keys, after, nil)
+}
+
+func (f *Frontier) start(keys region.Range, after region.Timestamp, listing *Listing) {
 	var started []region.Range
 	for part, was := range f.captured.Pieces(keys) {
 		if !was.captured {
@@ -126,24 +136,31 @@ func (f *Frontier) Start(keys region.Range, after region.Timestamp) {
 	}
 	for _, part := range started {
 		f.version.Add(1)
-		f.captured.Set(part, start{true, after, f.newest.get()})
+		f.captured.Set(part, start{true, after, f.newest.get(), listing})
 		for z, keys := range f.zonesIn(part) {
 			z.pieces.Set(keys, piece{source: unclaimed, floor: after})
 		}
 		for _, s := range f.streams {
-			s.want(Backlog, part, fresh)
+			if listing == nil {
+				s.want(Backlog, part, fresh)
+			}
 		}
 	}
 }
 
 // Stop ends the capture of keys. No change to them is delivered after it returns, and none after an
-// earlier one was left out. Streams go on meanwhile, since a million pieces take about a second.
+// earlier one was left out. Streams go on meanwhile.
 func (f *Frontier) Stop(keys region.Range) {
 	f.mu.Lock()
 	f.stopping = &keys
 	f.mu.Unlock()
 	for z, keys := range f.zonesIn(keys) {
-		z.pieces.Set(keys, piece{source: stopped})
+		z.takeOffTickets(keys, false)
+		if keys.Equal(z.keys) {
+			z.refill([][]byte{keys.Start}, []piece{{source: stopped}}, make([]int32, stopped+1))
+		} else {
+			z.pieces.Set(keys, piece{source: stopped})
+		}
 		z.cutHolds(keys)
 		z.endReport(keys)
 		z.forgetGivers(keys)
@@ -152,6 +169,11 @@ func (f *Frontier) Stop(keys region.Range) {
 	defer f.mu.Unlock()
 	f.captured.Set(keys, start{})
 	f.stopping, f.stoppedIn = nil, f.version.Add(1)
+	for _, s := range f.streams {
+		if len(s.tickets) > 0 {
+			s.wake(Backlog)
+		}
+	}
 }
 
 // isStopping is for a caller that shares mu.

@@ -45,7 +45,7 @@ func (z *zone) pieceAround(key []byte) region.Range { return z.pieces.Around(key
 // leaveWhole stops the pieces that would be cut for keys to leave. The rest of them is asked for again.
 func (s *Stream) leaveWhole(z *zone, keys region.Range) {
 	for _, border := range [][]byte{keys.Start, keys.End} {
-		if !z.keys.Contains(border) || z.pieces.At(border).source != s.source.slot {
+		if !z.keys.Contains(border) || !z.isOf(z.pieces.At(border), s.source) {
 			continue
 		}
 		if whole := z.pieceAround(border); !bytes.Equal(whole.Start, border) {

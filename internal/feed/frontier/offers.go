@@ -81,7 +81,7 @@ func (f *Frontier) doubtOf(s *source, p piece, claims claimants, through region.
 	d := doubt{level: vacant, rank: p.rank, tick: had.tick.get(), giver: had.store}
 	d.unnamed = (p.unnamed || had.store != s.store) && claims.report().leader != s.store
 	switch {
-	case p.source == unclaimed:
+	case had.slot == unclaimed:
 		d.level = contested // Its owner may have yet to be heard, however long ago it was started.
 	case p.mark != 0 && (p.mark != markOf(s.store) || p.forked):
 		d.level = contested
@@ -198,7 +198,7 @@ func (a *attaching) refuse(z *zone, at *standing) {
 // all that it has for those keys to Mapped, and only then call Answer.
 func (c *Scan) Doubts(part *storewire.Part) bool {
 	d := c.needs[part.Asked].doubt
-	return (d.unnamed || !d.yields(part)) && (part.Outcome <= storewire.Partial || part.Outcome == storewire.Expired)
+	return !c.IsSum() && (d.unnamed || !d.yields(part)) && (part.Outcome <= storewire.Partial || part.Outcome == storewire.Expired)
 }
 
 // Mapped notes a region or gap of the map that overlaps a part.

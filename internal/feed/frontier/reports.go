@@ -42,15 +42,26 @@ func (f *Frontier) report(r *region.Region, newest bool) {
 	claim := claimant{source: f.sources.at(unclaimed), report: report{word: wordOf(r), number: f.reports.Add(1), heard: f.newest.get()}}
 	// Keys that have had no store go by the map in any case. A claim matters only to an answer that is under way.
 	forUnclaimed := newest && f.RegionBytes()+f.claimBytes.Load() <= f.pieceLimit.Load()
+	if newest && !forUnclaimed {
+		f.droppedIn.Store(claim.report.number)
+	}
+	if newest && f.sources.listed.Load() {
+		f.mu.RLock()
+		f.leaveOut(r.Leader, r.Range)
+		f.mu.RUnlock()
+	}
 	var room [4]standing
 	for z, keys := range f.zonesIn(r.Range) {
+		if newest || !z.lists(keys, r.Leader) {
+			z.unlist(keys)
+		}
 		found := room[:0]
 		for part, p := range z.pieces.Pieces(keys) {
 			found = append(found, standing{keys: part, piece: p})
 		}
 		for _, at := range found {
 			switch had := f.sources.at(at.source); {
-			case at.source == stopped, at.source == unclaimed && !forUnclaimed:
+			case at.source == stopped, had.slot == unclaimed && !forUnclaimed:
 			case had.store != r.Leader, had.wake == nil, z.reportsAnother(at.keys, r.Leader):
 				z.addReport(&at, claim, newest)
 				had.challenge(at.keys)

@@ -63,6 +63,9 @@ type Scan struct {
 	spoiled bool
 	// clarifies says that it is a list of the range of a vague claim.
 	clarifies bool
+	// ticket is set if it asks for a sum, and edits is the count that that had.
+	ticket *ticket
+	edits  int
 	// answer waits here until the stream has reached its position.
 	answer *storewire.Answer
 	// finished, unless it is nil, is called once the answer is no longer held.
@@ -98,14 +101,14 @@ func (s *Stream) NextScan(in Lane) *Scan {
 	if in == Urgent && s.source != nil {
 		s.triage()
 	}
-	if s.source == nil || s.source.cause() != Ticking || lane.scans == laneScans {
+	if s.source == nil || s.source.cause() != Ticking || lane.scans >= laneScans {
 		return nil
 	}
 	vague, clarifies := s.vagueToList(in)
 	if lane.wanted.isEmpty() && !clarifies {
 		return nil
 	}
-	scan := &Scan{store: s.store, lane: in, version: f.Version(), lostThrough: s.cursor.Position, reports: f.reports.Load(), ticks: s.ticks}
+	scan := s.newScan(in)
 	scan.Scan = storewire.Scan{Through: storewire.WithRanks, MaxBytes: smallScanBytes, MaxParts: 1}
 	if s.abilities.Has(storewire.CanPromise) {
 		scan.Through = storewire.WithPromises
@@ -135,9 +138,19 @@ func (s *Stream) NextScan(in Lane) *Scan {
 	} else {
 		f.largeScans.Add(-1)
 	}
-	s.scans, lane.scans = append(s.scans, scan), lane.scans+1
-	f.scans.Add(1)
+	s.begin(scan)
 	return scan
+}
+
+func (s *Stream) newScan(in Lane) *Scan {
+	f := s.frontier
+	return &Scan{store: s.store, lane: in, version: f.Version(), lostThrough: s.cursor.Position, reports: f.reports.Load(), ticks: s.ticks}
+}
+
+func (s *Stream) begin(scan *Scan) {
+	s.scans = append(s.scans, scan)
+	s.lanes[scan.lane].scans++
+	s.frontier.scans.Add(1)
 }
 
 // fill adds a lane's keys to a scan until it is full, and returns the first one left, or nil.
@@ -152,7 +165,7 @@ func (s *Stream) fill(scan *Scan, lane *lane) (rest []byte) {
 				switch isFresh := n == fresh || f.justStarted(began); {
 				case scan.full(false):
 					return part.Start
-				case !began.captured:
+				case !began.captured, s.awaits(began):
 				case isFresh && f.Full(), !isFresh && (listed > laneScans*scan.MaxParts || s.share.bytesOf(listed) > offerRoom/4):
 					s.shelved.add(part, n)
 				case isFresh:

@@ -47,6 +47,11 @@ type source struct {
 	retired atomic.Bool
 	// used says that it has been given keys. It belongs to its stream.
 	used bool
+	// ticket is nil unless its pieces were listed. It then stands for another source: the unclaimed one, and once they are
+	// attached its store's. That has the slots of such sources in otherSlots, which belong to its stream.
+	ticket     *ticket
+	standsFor  atomic.Pointer[source]
+	otherSlots []uint32
 
 	// deferred are keys to want again once the store has ticked, which shows that it still owns what it
 	// has not left. A deposed store cannot tick, and so cannot keep asking for what it has lost. deferrals
@@ -102,16 +107,43 @@ type sources struct {
 	mu   sync.Mutex
 	all  atomic.Pointer[[]*source] // nil where free
 	free []uint32
+	// listed says that any may have keys that are listed and not attached.
+	listed atomic.Bool
 }
 
-// at is for a slot that a piece has, in a zone that the caller has locked.
-func (t *sources) at(slot uint32) *source { return (*t.all.Load())[slot] }
+// at is for a slot that a piece has, in a zone that the caller has locked. A source may have several.
+func (t *sources) at(slot uint32) *source { return t.holder(slot).speaker() }
+
+// holder is at for a caller that counts slots.
+func (t *sources) holder(slot uint32) *source { return (*t.all.Load())[slot] }
+
+func (s *source) speaker() *source {
+	if s.ticket != nil {
+		return s.standsFor.Load()
+	}
+	return s
+}
+
+// isOf reports whether one of the zone's pieces is attached to a source.
+func (z *zone) isOf(p piece, s *source) bool {
+	return p.source == s.slot || z.frontier.sources.at(p.source) == s
+}
+
+// mayHave is for the source's stream. It reports false only if none of the pieces is.
+func (z *zone) mayHave(s *source) bool {
+	has := func(slot uint32) bool { _, found := slices.BinarySearch(z.sources, slot); return found }
+	return has(s.slot) || slices.ContainsFunc(s.otherSlots, has)
+}
 
 // add must not be called with a zone locked.
 func (t *sources) add(store uint64, state Cause, tick region.Timestamp) *source {
 	s := &source{store: store}
 	s.state.Store(uint32(state))
 	s.tick.raise(tick)
+	return t.file(s)
+}
+
+func (t *sources) file(s *source) *source {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if all, last := *t.all.Load(), len(t.free)-1; last >= 0 {

@@ -51,6 +51,8 @@ type Stream struct {
 	cuts int
 	// shelved are keys that wait for memory, until the next tick or answer.
 	shelved rangeSet
+	// tickets are for the listings that await its sum, the oldest first.
+	tickets []*ticket
 	// scans are those under way, and kept the live events that their answers may lack, each after its position.
 	scans []*Scan
 	kept  []byte
@@ -90,8 +92,8 @@ func (s *Stream) Close() {
 func (s *Stream) Needed() bool {
 	s.frontier.mu.RLock()
 	defer s.frontier.mu.RUnlock()
-	return s.frontier.sources.at(unclaimed).zones.Load() > 0 ||
-		s.source != nil && (s.source.zones.Load() > 0 || len(s.offers) > 0 || slices.ContainsFunc(s.lanes[:], func(l lane) bool { return !l.wanted.isEmpty() }))
+	return s.frontier.sources.at(unclaimed).zones.Load() > 0 || s.frontier.sources.listed.Load() ||
+		s.source != nil && (s.source.zones.Load() > 0 || len(s.source.otherSlots) > 0 || len(s.offers) > 0 || slices.ContainsFunc(s.lanes[:], func(l lane) bool { return !l.wanted.isEmpty() }))
 }
 
 // Cursor returns where the next batch should begin.
@@ -194,10 +196,12 @@ func (s *Stream) apply(event *storewire.Event, encoded []byte) {
 		}
 	case storewire.Offer:
 		s.share.measure(event.Keys)
+		s.moved(event.Keys)
 		s.hearOffer(event.Keys)
 		s.boundOffers()
 	case storewire.Leave:
 		s.share.measure(event.Keys)
+		s.moved(event.Keys)
 		s.leave(event.Keys)
 		s.boundOffers()
 	}
@@ -212,7 +216,7 @@ func (s *Stream) hold(event *storewire.Event, encoded []byte) (fits bool) {
 	}
 	z := s.frontier.lockZone(event.Key)
 	defer z.mu.Unlock()
-	if attached := z.sources[0] != stopped && settled || z.pieces.At(event.Key).source == s.source.slot; !attached {
+	if attached := z.sources[0] != stopped && settled || z.isOf(z.pieces.At(event.Key), s.source); !attached {
 		return true
 	}
 	// A store may say less of a write than its ticks have promised already, and the key must not fall back.
@@ -238,9 +242,10 @@ func (s *Stream) commit(event *storewire.Event, encoded []byte) {
 	}
 	z := s.frontier.lockZone(event.Key)
 	p := z.pieces.At(event.Key)
+	attached := z.isOf(p, s.source)
 	z.mu.Unlock()
 	switch {
-	case p.source != s.source.slot:
+	case !attached:
 		s.keep(encoded)
 	case event.Timestamp > p.floor:
 		s.deliver(event.Encoded)
@@ -253,12 +258,12 @@ func (s *Stream) settled() bool {
 	for i := range s.lanes {
 		pending += s.lanes[i].wanted.ranges
 	}
-	return pending == 0
+	return pending == 0 && !s.awaitsAny()
 }
 
 // isSettled is settled for one key. A server that is behind has some scan of nearly every store under way.
 func (s *Stream) isSettled(key []byte) bool {
-	if len(s.offers) > 0 || s.source.deferrals.Load() > 0 || s.shelved.has(key) {
+	if len(s.offers) > 0 || s.source.deferrals.Load() > 0 || s.shelved.has(key) || s.awaitsAny() && s.awaits(s.frontier.captured.At(key)) {
 		return false
 	}
 	for i := range s.lanes {
@@ -328,6 +333,7 @@ func (s *Stream) leave(keys region.Range) {
 		s.transit = s.frontier.sources.add(s.store, InTransit, s.source.tick.get())
 	}
 	for z, keys := range s.frontier.zonesIn(keys) {
+		z.unlist(keys)
 		before := z.size
 		if s.overdrawn() {
 			s.leaveWhole(z, keys)
@@ -346,7 +352,7 @@ func (s *Stream) leave(keys region.Range) {
 // transfer gives one source those of keys that another has.
 func (z *zone) transfer(keys region.Range, from, to *source) {
 	z.pieces.Update(keys, func(p piece) piece {
-		if p.source == from.slot {
+		if z.isOf(p, from) {
 			p.source, to.used = to.slot, true
 		}
 		return p

@@ -17,7 +17,7 @@ func (s *Stream) Overdue(scan *Scan, answered bool) bool {
 	if !scan.arriving.Load() {
 		s.frontier.ReleaseLarge(scan)
 	}
-	if len(scan.Ranges) > 1 && !answered || scan.overdue || s.overdue == maxOverdue || !slices.Contains(s.scans, scan) {
+	if len(scan.Ranges) > 1 && !answered || scan.overdue || scan.IsSum() || s.overdue == maxOverdue || !slices.Contains(s.scans, scan) {
 		return false
 	}
 	scan.overdue = true

@@ -106,7 +106,7 @@ func (z *zone) vaguelyClaimed(keys region.Range, s *source) (found []standing) {
 		return nil
 	}
 	for part, p := range z.pieces.Pieces(keys) {
-		if p.source == s.slot && z.frontier.vague.rival(s.store, part, p.mark) {
+		if z.isOf(p, s) && z.frontier.vague.rival(s.store, part, p.mark) {
 			found = append(found, standing{keys: part, piece: p})
 		}
 	}

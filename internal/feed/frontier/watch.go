@@ -12,6 +12,9 @@ import (
 // One Advance moves about admitPieces between zones for new and ended watches, each of which counts as watchPieces.
 const admitPieces, watchPieces = 128 << 10, 64
 
+// rankedSources is as many as lowestTick tries, for a full zone.
+const rankedSources = zonePieces / 32
+
 // Watch is the resolved timestamp of one range.
 type Watch struct {
 	keys region.Range
@@ -38,7 +41,7 @@ type watching struct {
 	// newestIn has the newest tick as of each of the last rounds.
 	newestIn [healthyRounds]region.Timestamp
 	watches  []*Watch
-	// By a source's slot: its tick, and how many views have it. ranked has those that are in any, furthest behind first.
+	// By a source's slot: its tick, and how many views have it. ranked has up to rankedSources of those that are in any, furthest behind first.
 	ticks           []region.Timestamp
 	viewed          []int32
 	ranked, retired []uint32
@@ -139,7 +142,7 @@ func (f *Frontier) Advance() region.Timestamp {
 		f.reorder()
 	}
 	f.findFullStores()
-	slices.SortFunc(f.ranked, func(a, b uint32) int { return cmp.Compare(f.ticks[a], f.ticks[b]) })
+	f.rank()
 	lowest, n := never, len(f.ordered)
 	if i := slices.IndexFunc(f.ranked, func(slot uint32) bool { return slot != stopped }); i >= 0 {
 		lowest = f.ticks[f.ranked[i]]
@@ -179,14 +182,17 @@ func (f *Frontier) refresh() {
 	all := *f.sources.all.Load()
 	f.ticks, f.ranked, f.retired = slices.Grow(f.ticks[:0], len(all))[:len(all)], f.ranked[:0], f.retired[:0]
 	f.viewed = append(f.viewed, make([]int32, len(all)-len(f.viewed))...)
+	listed := false
 	for slot, s := range all {
 		if s == nil {
 			continue
 		}
-		if f.ticks[slot] = s.tick.get(); s.retired.Load() && s.zones.Load() == 0 {
+		listed = listed || s.isListed()
+		if f.ticks[slot] = s.speaker().tick.get(); s.retired.Load() && s.zones.Load() == 0 {
 			f.retired = append(f.retired, s.slot)
 		}
 	}
+	f.sources.listed.Store(listed)
 	f.touchedMu.Lock()
 	f.stale, f.touched = f.touched, f.stale[:0]
 	f.touchedMu.Unlock()
@@ -199,11 +205,25 @@ func (f *Frontier) refresh() {
 			all[slot], f.sources.free = nil, append(f.sources.free, slot)
 		}
 	}
-	for slot, views := range f.viewed {
-		if views > 0 {
-			f.ranked = append(f.ranked, uint32(slot))
+}
+
+// rank finds the sources that are furthest behind. Sorting them all would be half of the cost of their ticks.
+func (w *watching) rank() {
+	bound := never
+	trim := func() {
+		slices.SortFunc(w.ranked, func(a, b uint32) int { return cmp.Compare(w.ticks[a], w.ticks[b]) })
+		if len(w.ranked) >= rankedSources {
+			w.ranked, bound = w.ranked[:rankedSources], w.ticks[w.ranked[rankedSources-1]]
 		}
 	}
+	for slot, views := range w.viewed {
+		if views > 0 && w.ticks[slot] < bound {
+			if w.ranked = append(w.ranked, uint32(slot)); len(w.ranked) == 2*rankedSources {
+				trim()
+			}
+		}
+	}
+	trim()
 }
 
 func (f *Frontier) refreshView(z *zone) {
@@ -253,7 +273,7 @@ func (f *Frontier) reorder() {
 // lowestTick returns the least tick of some sources. Regions are scattered, so a zone with many is
 // likely to have one of the few that are furthest behind.
 func (w *watching) lowestTick(sources []uint32) region.Timestamp {
-	for _, slot := range w.ranked[:len(sources)/32] {
+	for _, slot := range w.ranked[:min(len(sources)/32, len(w.ranked))] {
 		if _, has := slices.BinarySearch(sources, slot); has {
 			return w.ticks[slot]
 		}

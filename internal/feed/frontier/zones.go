@@ -112,13 +112,36 @@ func (z *zone) count(p piece, delta, bytes int) {
 	i, found := slices.BinarySearch(z.sources, p.source)
 	if !found {
 		z.sources, z.counts = slices.Insert(z.sources, i, p.source), slices.Insert(z.counts, i, 0)
-		z.frontier.sources.at(p.source).zones.Add(1)
+		z.frontier.sources.holder(p.source).zones.Add(1)
 		z.touch()
 	}
 	if z.counts[i] += int32(delta); z.counts[i] == 0 {
 		z.sources, z.counts = slices.Delete(z.sources, i, i+1), slices.Delete(z.counts, i, i+1)
-		z.frontier.sources.at(p.source).zones.Add(-1)
+		z.frontier.sources.holder(p.source).zones.Add(-1)
 		z.touch()
+	}
+}
+
+// refill replaces all the pieces, and does for them what count does for one. counts has a zero for each of their slots.
+func (z *zone) refill(starts [][]byte, pieces []piece, counts []int32) {
+	f, slots := z.frontier, 0
+	f.pieceBytes.Add(int64(z.pieces.Refill(starts, pieces)))
+	for _, p := range pieces {
+		if counts[p.source]++; counts[p.source] == 1 {
+			slots++
+		}
+	}
+	old := z.sources
+	z.size, z.sources, z.counts = len(pieces), make([]uint32, 0, slots), make([]int32, 0, slots)
+	for slot, count := range counts {
+		if count > 0 {
+			z.sources, z.counts = append(z.sources, uint32(slot)), append(z.counts, count)
+			f.sources.holder(uint32(slot)).zones.Add(1)
+		}
+	}
+	z.touch()
+	for _, slot := range old {
+		f.sources.holder(slot).zones.Add(-1)
 	}
 }
 
@@ -242,19 +265,25 @@ func (f *Frontier) splitIfLarge(z *zone) {
 }
 
 // tidy clears the floors that their sources have passed, which lets neighbours join. Otherwise
-// every boundary that a region ever had would be kept.
+// every boundary that a region ever had would be kept. It also frees the slots of tickets whose keys have been attached.
 func (f *Frontier) tidy() {
 	for f.tidyCredit += tidyPieces; f.tidyCredit > 0; {
 		z := f.tidied
 		z.mu.Lock()
 		held, untidy := z.holds.Lowest(z.keys), false
 		passed := func(p piece) bool { return p.floor != 0 && p.floor <= min(held, f.sources.at(p.source).tick.get()) }
+		ownSlot := func(p piece) uint32 {
+			if s := f.sources.at(p.source); s.slot != unclaimed && !s.retired.Load() {
+				return s.slot
+			}
+			return p.source
+		}
 		for _, p := range z.pieces.Pieces(z.keys) {
-			untidy = untidy || passed(p)
+			untidy = untidy || passed(p) || ownSlot(p) != p.source
 		}
 		if untidy {
 			z.pieces.Update(z.keys, func(p piece) piece {
-				if passed(p) {
+				if p.source = ownSlot(p); passed(p) {
 					p.floor = 0
 				}
 				return p

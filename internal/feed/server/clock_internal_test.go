@@ -66,7 +66,7 @@ func (b *bench) resolve(ts region.Timestamp) { b.capture.resolved.Store(uint64(t
 type stillCapture struct {
 	Capture
 	resolved atomic.Uint64
-	leisure  atomic.Bool
+	full     atomic.Bool
 }
 
 func (b *bench) NewCapture(frontier.Output) Capture {
@@ -77,7 +77,7 @@ func (*stillCapture) Newest() region.Timestamp { return logBase }
 
 func (c *stillCapture) Advance() region.Timestamp { return region.Timestamp(c.resolved.Load()) }
 
-func (c *stillCapture) SetLeisure(on bool) { c.leisure.Store(on) }
+func (c *stillCapture) Full() bool { return c.full.Load() }
 
 func (*stillCapture) Start(region.Range, region.Timestamp) {}
 

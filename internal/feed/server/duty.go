@@ -23,8 +23,6 @@ const (
 	longestReplay = 20 * time.Second
 	// resumeMargin is how far back they are started for subscribers that have yet to come, a few ticks behind.
 	resumeMargin = time.Second
-	// A shard with busyChanges a second needs its relief now, and would be written faster than it is replayed at leisure.
-	busyChanges = 75_000
 )
 
 // duty is what a server does about a key.
@@ -57,8 +55,10 @@ func (v *view) startPoint(after region.Timestamp) region.Timestamp {
 func (s *source) adopt(table *quarryv1.FeedShards, given *quarryv1.FeedShard) {
 	defer s.change()()
 	s.generation, s.keepFor = table.GetGeneration(), handoverReviews
-	s.hurried = false
-	s.pace()
+	// A server that is out of memory could attach no new keys beside its old ones, and has only some of those.
+	if s.capture.Full() && s.resolved.Load() == 0 {
+		s.detach(slices.Concat(s.having(region.Range{}, attaching), s.having(region.Range{}, captured)))
+	}
 	for _, lagging := range given.GetProgress().GetLagging() {
 		s.attach(wire.RangeFromProto(lagging.GetRange()), region.Timestamp(lagging.GetCaptured()))
 	}
@@ -101,7 +101,6 @@ func (s *source) caughtUp() {
 	for _, part := range s.having(region.Range{}, attaching) {
 		s.setDuty(part, captured)
 	}
-	s.hurried = true
 }
 
 // review lets go of the keys that the shards give to others, once those have caught up.
@@ -112,7 +111,7 @@ func (s *source) review(context.Context) error {
 	if merge.Settled(directory) {
 		s.settled = table
 	}
-	if s.pace(); s.settled != table || s.generation != table.GetGeneration() {
+	if s.settled != table || s.generation != table.GetGeneration() {
 		return nil
 	}
 	if s.keepFor--; s.keepFor > 0 {
@@ -126,11 +125,15 @@ func (s *source) review(context.Context) error {
 	return nil
 }
 
-// defers reports whether some of keys are being attached at leisure, so that their old servers should give them.
+// defers reports whether some of keys are being attached while all their old servers are there to give them.
 func (s *source) defers(keys region.Range) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.atLeisure && len(s.having(keys, attaching)) > 0
+	servers, old := s.view.Load().directory.GetServers(), s.settled.GetShards()
+	isAway := func(shard *quarryv1.FeedShard) bool {
+		return !slices.ContainsFunc(servers, func(f *quarryv1.FeedServer) bool { return f.GetAddress() == shard.GetServer() && f.GetLeased() })
+	}
+	return len(old) > 1 && s.settled.GetGeneration() != s.generation && len(s.having(keys, attaching)) > 0 && !slices.ContainsFunc(old, isAway)
 }
 
 // change takes both locks, for a caller that attaches or detaches keys.
@@ -151,20 +154,6 @@ func (s *source) having(keys region.Range, wanted duty) (parts []region.Range) {
 		}
 	}
 	return parts
-}
-
-// pace has keys attached at leisure while there are subscribers to disturb, both old servers of every key serve them, and none waits here.
-func (s *source) pace() {
-	servers, old := s.view.Load().directory.GetServers(), s.settled.GetShards()
-	isAway := func(shard *quarryv1.FeedShard) bool {
-		return !slices.ContainsFunc(servers, func(f *quarryv1.FeedServer) bool { return f.GetAddress() == shard.GetServer() && f.GetLeased() })
-	}
-	inUse := s.spans.Len() > 0 || slices.ContainsFunc(servers, func(f *quarryv1.FeedServer) bool { return f.GetSubscribers() > 0 })
-	s.hurried = s.hurried || slices.ContainsFunc(servers, func(f *quarryv1.FeedServer) bool { return f.GetChangesPerSecond() > busyChanges })
-	s.atLeisure = inUse && !s.hurried && len(old) > 1 && s.settled.GetGeneration() != s.generation && !slices.ContainsFunc(old, isAway)
-	s.capture.SetLeisure(s.atLeisure && !slices.ContainsFunc(s.spans.Items(), func(sp *span) bool {
-		return sp.read.Load() && sp.resolved() == 0 && len(s.having(sp.keys, attaching)) > 0
-	}))
 }
 
 // attach starts to capture those of keys that are not yet.

@@ -71,14 +71,14 @@ func (b *bench) capturing(first, last region.Timestamp) {
 }
 
 // cutAnew has a server of three see shards settle, and then take up others, in which it gains the keys from "d" to "e".
-func (b *bench) cutAnew(subscribers uint32) *quarryv1.ListFeedServersResponse {
+func (b *bench) cutAnew() *quarryv1.ListFeedServersResponse {
 	s, list := b.source, new(quarryv1.ListFeedServersResponse)
 	b.letGo(region.Range{Start: []byte("d")})
 	for generation, last := range []string{"d", "e"} {
 		list = &quarryv1.ListFeedServersResponse{Shards: &quarryv1.FeedShards{Generation: uint64(generation + 1)}}
 		borders := []string{"", "b", last, ""}
 		for i, address := range []string{"bench", "second", "third"} {
-			list.Servers = append(list.Servers, &quarryv1.FeedServer{Address: address, Leased: true, CaughtUp: generation == 0, Subscribers: subscribers})
+			list.Servers = append(list.Servers, &quarryv1.FeedServer{Address: address, Leased: true, CaughtUp: generation == 0})
 			list.Shards.Shards = append(list.Shards.Shards, &quarryv1.FeedShard{Server: address, Range: &quarryv1.KeyRange{Start: []byte(borders[i]), End: []byte(borders[i+1])}})
 		}
 		s.view.Store(&view{now: logBase, directory: list})
@@ -89,43 +89,24 @@ func (b *bench) cutAnew(subscribers uint32) *quarryv1.ListFeedServersResponse {
 	return list
 }
 
-func TestKeysAreAttachedAtLeisureOnlyWhileNobodyNeedsThem(t *testing.T) {
-	request := func() *quarryv1.SubscribeRequest {
-		return &quarryv1.SubscribeRequest{Range: oneKey('d'), After: logBase, Direct: true}
-	}
-	comeEarly := func(t *testing.T, b *bench) {
-		b.cluster = numbered{}
-		b.hangUp() // so that nothing is dialled
-		b.cutAnew(1)
-		sub, err := b.admit(b.ctx, request(), new(sender), func() {})
-		require.NoError(t, err)
-		require.EqualValues(t, 1, b.passedOn.Load())
-		sub.dismiss()
-	}
-	wait := func(t *testing.T, b *bench) {
-		b.cutAnew(1)
-		sub, err := b.newSubscriber(request(), new(sender), func() {})
-		require.NoError(t, err)
-		b.resolve(0)
-		t.Cleanup(sub.dismiss)
-	}
+func TestAClientThatComesEarlyIsServedFromTheOldShards(t *testing.T) {
 	for name, c := range map[string]struct {
-		happens func(*testing.T, *bench)
-		leisure bool
+		happens  func(*bench)
+		passedOn int
 	}{
-		"the old servers serve":    {func(_ *testing.T, b *bench) { b.cutAnew(1) }, true},
-		"nobody subscribes":        {func(_ *testing.T, b *bench) { b.cutAnew(0) }, false},
-		"an old server is lost":    {func(_ *testing.T, b *bench) { b.cutAnew(1).Servers[2].Leased = false }, false},
-		"it counts as caught up":   {func(_ *testing.T, b *bench) { b.cutAnew(1); b.source.caughtUp() }, false},
-		"a shard is busy":          {func(_ *testing.T, b *bench) { b.cutAnew(1).Servers[2].ChangesPerSecond = 2 * busyChanges }, false},
-		"a client comes early":     {comeEarly, true},
-		"a subscriber has to wait": {wait, false},
+		"the old servers serve":  {func(b *bench) { b.cutAnew() }, 1},
+		"an old server is lost":  {func(b *bench) { b.cutAnew().Servers[2].Leased = false }, 0},
+		"it counts as caught up": {func(b *bench) { b.cutAnew(); b.source.caughtUp() }, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			onBench(t, func(t *testing.T, b *bench) {
-				c.happens(t, b)
-				require.NoError(t, b.source.review(b.ctx))
-				require.Equal(t, c.leisure, b.capture.leisure.Load())
+				b.cluster = numbered{}
+				b.hangUp() // so that nothing is dialled
+				c.happens(b)
+				sub, err := b.admit(b.ctx, &quarryv1.SubscribeRequest{Range: oneKey('d'), After: logBase, Direct: true}, new(sender), func() {})
+				require.NoError(t, err)
+				defer sub.dismiss()
+				require.EqualValues(t, c.passedOn, b.passedOn.Load())
 			})
 		})
 	}
@@ -137,4 +118,20 @@ func TestAServerThatIsStillAttachingHasNotCaughtUp(t *testing.T) {
 	require.False(t, request.GetCaughtUp())
 	l.report(request, new(measurement), 0, time.Now().Add(-2*longestCatchUp))
 	require.True(t, request.GetCaughtUp())
+}
+
+func TestAServerThatIsOutOfMemoryStartsANewShardAfresh(t *testing.T) {
+	for name, full := range map[string]bool{"with room": false, "without": true} {
+		t.Run(name, func(t *testing.T) {
+			onBench(t, func(t *testing.T, b *bench) {
+				b.source.caughtUp()
+				b.resolve(0)
+				b.capture.full.Store(full)
+				b.cutAnew()
+				b.source.mu.Lock()
+				defer b.source.mu.Unlock()
+				require.Equal(t, full, b.source.duties.At([]byte("a")) == attaching)
+			})
+		})
+	}
 }

@@ -57,10 +57,8 @@ type source struct {
 	// generation is that of the shards last adopted. Other keys than theirs are kept for keepFor more reviews.
 	generation uint64
 	keepFor    int
-	// settled is the last shards that all holders had caught up with. atLeisure says that those serve the keys that are
-	// attaching, and hurried that these cannot wait all the same.
-	settled            *quarryv1.FeedShards
-	atLeisure, hurried bool
+	// settled is the last shards that all holders had caught up with.
+	settled *quarryv1.FeedShards
 	// ranges counts those that are captured, and shard is nil if the server holds none.
 	// They are changed under mu, and read without it, so that a stuck server can still say what it is doing.
 	ranges atomic.Int64
@@ -123,10 +121,15 @@ func (s *source) healthy() bool {
 	return s.mesh.Clock.Now()-time.Duration(s.workedAt.Load()) < s.stuck && !s.mesh.Isolated(s.stuck) || !s.hasPeers()
 }
 
-func (s *source) hasPeers() bool {
-	return slices.ContainsFunc(s.view.Load().directory.GetServers(), func(server *quarryv1.FeedServer) bool {
-		return server.GetLeased() && server.GetAddress() != s.address
-	})
+func (s *source) hasPeers() bool { return s.leasedPeers() > 0 }
+
+func (s *source) leasedPeers() (peers int) {
+	for _, server := range s.view.Load().directory.GetServers() {
+		if server.GetLeased() && server.GetAddress() != s.address {
+			peers++
+		}
+	}
+	return peers
 }
 
 func (s *source) reachesEveryShard() bool {

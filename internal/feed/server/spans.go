@@ -14,8 +14,6 @@ type span struct {
 	keys  region.Range
 	watch Watch
 	users atomic.Int64
-	// read says that one of those has been more than a probe.
-	read atomic.Bool
 	// lost says that some of the keys are no longer captured. last is set before it, to how far they got.
 	lost atomic.Bool
 	last region.Timestamp

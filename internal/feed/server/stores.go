@@ -24,8 +24,8 @@ type Capture interface {
 	Run(ctx context.Context) error
 	Start(keys region.Range, after region.Timestamp)
 	Stop(keys region.Range)
-	SetLeisure(on bool)
 	AttachedAt() time.Time
+	Full() bool
 	Advance() region.Timestamp
 	Newest() region.Timestamp
 	Progress(keys region.Range, floor, cutoff region.Timestamp, limit int) []frontier.Mark

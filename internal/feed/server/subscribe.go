@@ -156,7 +156,6 @@ func (s *Server) newSubscriber(request *quarryv1.SubscribeRequest, sender *sende
 	if err != nil {
 		return nil, err
 	}
-	sp.read.Store(true)
 	after := region.Timestamp(request.GetAfter())
 	sub := &subscriber{
 		session: s.newSession(sp, after, wake),

@@ -275,7 +275,7 @@ func (c *fakeCapture) Progress(keys region.Range, _, _ region.Timestamp, _ int) 
 	return []frontier.Mark{{Keys: keys, Resolved: c.resolved(keys)}}
 }
 
-func (*fakeCapture) SetLeisure(bool) {}
+func (*fakeCapture) Full() bool { return false }
 
 func (*fakeCapture) AttachedAt() time.Time { return time.Time{} }
 

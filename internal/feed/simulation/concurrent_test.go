@@ -16,8 +16,8 @@ import (
 	"quarry.example/quarry/server/internal/feed/frontier"
 )
 
-// TestAllAtOnce gives each stream a goroutine, as a feed server does, beside one that starts and stops keys and one
-// that advances. The seed fixes the steps of each, and the scheduler their order. What the frontier says is
+// TestAllAtOnce gives each stream a goroutine, as a feed server does, beside one that starts and stops keys, one that
+// lists them and one that advances. The seed fixes the steps of each, and the scheduler their order. What the frontier says is
 // recorded, and checked against the truth afterwards.
 func TestAllAtOnce(t *testing.T) {
 	for seed := *first; seed < *first+*seeds/10; seed++ {
@@ -65,6 +65,13 @@ func (r *race) run() {
 	}
 	captured := make([]bool, len(allKeys))
 	repeat(0, func(*rand.Rand) { r.advance() })
+	repeat(99, func(rng *rand.Rand) {
+		r.feed.listStep(1+rng.IntN(len(allKeys)), func(key int) *region.Span {
+			r.worldMu.Lock()
+			defer r.worldMu.Unlock()
+			return r.mapped(key)
+		})
+	})
 	for rng, turn := rand.New(rand.NewPCG(r.seed, 100)), 0; turn < 150; turn++ {
 		r.startOrStop(rng, captured)
 	}
@@ -135,7 +142,7 @@ func (r *race) start(keys span, after region.Timestamp, captured []bool) {
 		r.setWatch(key, nil)
 		r.note(func(keys []capturedKey) { keys[key] = capturedKey{true, after, after, after} })
 	}
-	r.feed.frontier.Start(keys.keys(), after)
+	r.feed.frontier.StartListed(keys.keys(), after)
 	for _, key := range started {
 		captured[key] = true
 		r.setWatch(key, r.feed.frontier.Watch(span{key, key + 1}.keys()))

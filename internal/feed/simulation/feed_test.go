@@ -22,6 +22,7 @@ type feed struct {
 	streams []*frontier.Stream
 	links   []*link
 	watches []watch
+	listing listing
 	keys    []capturedKey
 	// repeats and expired count the changes delivered again, and the keys skipped ahead.
 	repeats, expired int
@@ -78,7 +79,7 @@ func (w *world) addFeedWith(output func(*feed) frontier.Output) *feed {
 }
 
 func (f *feed) start(keys region.Range, after region.Timestamp) *feed {
-	f.frontier.Start(keys, after)
+	f.frontier.StartListed(keys, after)
 	for _, key := range keysIn(keys) {
 		if !f.keys[key].captured {
 			f.keys[key] = capturedKey{true, after, after, after}
@@ -286,6 +287,12 @@ func (l *link) ask() bool {
 }
 
 func (l *link) askIn(lane frontier.Lane) bool {
+	if lane == frontier.Backlog {
+		if scan := l.stream.NextSum(); scan != nil {
+			l.asked = append(l.asked, scan)
+			return true
+		}
+	}
 	for range 2 { // the first call may only find that some keys are not needed
 		if scan := l.stream.NextScan(lane); scan != nil {
 			l.asked = append(l.asked, scan)
@@ -307,11 +314,26 @@ func (l *link) serve() {
 	w.said = crc32.Update(w.said, crc32.IEEETable, encoded)
 	w.must(request.Decode(encoded))
 	request.MaxBytes = min(request.MaxBytes, w.pieceBytes)
+	old := scan.IsSum() && w.noSums()
+	if old {
+		request.Through = 0
+	}
+	if scan.IsSum() {
+		w.sums++
+	} else {
+		w.scans++
+		for _, asked := range request.Ranges {
+			w.named = append(w.named, asked.Keys)
+		}
+	}
 	answer, err := storestep.Scan(context.Background(), l.store, &request, w.overdue)
+	if err == nil && old {
+		answer.Abilities = storewire.CanPromise
+	}
 	if err == nil {
 		w.must(answer.Decode(storewire.AppendAnswer(nil, answer), &request))
 	}
-	if err == nil && len(answer.Parts) > 1 && w.overdue() {
+	if err == nil && len(answer.Parts) > 1 && !answer.Summed && w.overdue() {
 		// A store does this by its clock.
 		if last := &answer.Parts[len(answer.Parts)-1]; request.Ranges[last.Asked].Purpose == storewire.Attach {
 			last.Outcome, last.Changes, last.Holds = storewire.Slow, nil, nil
@@ -350,6 +372,7 @@ func (l *link) applyAnswers() (some bool) {
 // roundTrip brings the feed up to date with the store's stream, and makes the scans that it then
 // needs. It checks the watches after every event, and reports whether there was anything to do.
 func (f *feed) roundTrip(n *node) (busy bool) {
+	f.list()
 	l := f.links[n.id-1]
 	if l == nil {
 		l = f.connect(n)

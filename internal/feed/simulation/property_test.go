@@ -111,6 +111,8 @@ func newStorm(t *testing.T, seed uint64) *storm {
 	// Stores give their terms, or none, or only some do.
 	terms := rand.New(rand.NewPCG(seed, 1))
 	s.told = []func(uint64) uint64{trueTerm, noTerm, func(term uint64) uint64 { return term * terms.Uint64N(2) }}[seed%3]
+	// Some stores know no sums, or none does.
+	s.noSums = func() bool { return seed%8 == 7 || seed%8 == 6 && s.oneIn(2) }
 	// The map is often out of date, or has a gap.
 	s.leaderOf = func(key int) uint64 {
 		if !s.calm && s.oneIn(4) {
@@ -134,7 +136,7 @@ func newStorm(t *testing.T, seed uint64) *storm {
 		step   func()
 	}{
 		{10, s.beginStep}, {60, s.writeStep}, {40, s.tickStep}, {20, s.regionStep},
-		{240, s.linkStep}, {20, s.watchStep}, {6, s.rangeStep}, {6, s.faultStep},
+		{240, s.linkStep}, {20, s.watchStep}, {6, s.rangeStep}, {40, s.listStep}, {6, s.faultStep},
 	} {
 		s.steps = append(s.steps, slices.Repeat([]func(){kind.step}, 1+s.rng.IntN(kind.weight))...)
 	}
@@ -252,6 +254,8 @@ func (s *storm) rangeStep() {
 		f.start(s.span().keys(), s.past())
 	}
 }
+
+func (s *storm) listStep() { pick(s, s.feeds).listStep(1+s.key(), s.mapped) }
 
 func (s *storm) faultStep() {
 	f, n, r := pick(s, s.feeds), pick(s, s.nodes), pick(s, s.regions)

@@ -68,6 +68,10 @@ type world struct {
 	// stubborn nodes tick without confirming. adopted, if set, is called for each region that has a new owner.
 	stubborn bool
 	adopted  func(*modelRegion)
+	// noSums has a node answer as those of v0.7.0 do. sums and scans count those of each kind, and named has the others' ranges.
+	noSums      func() bool
+	sums, scans int
+	named       []region.Range
 }
 
 type modelRegion struct {
@@ -115,7 +119,7 @@ type write struct {
 func newWorld(t *testing.T, nodes int) *world {
 	w := &world{t: t, clock: 1, pace: 10, committed: make([][]region.Change, len(allKeys))}
 	w.meanwhile, w.pieceBytes, w.overdue = func() {}, math.MaxInt, func() bool { return false }
-	w.leaderOf, w.told = w.ownerOf, trueTerm
+	w.leaderOf, w.told, w.noSums = w.ownerOf, trueTerm, func() bool { return false }
 	for id := range uint64(nodes) {
 		n := &node{world: w, id: id + 1, disk: make([][]region.Change, len(allKeys)), reported: make([]modelRegion, len(allKeys))}
 		n.store = storefeed.New(n.id, n)

@@ -123,3 +123,25 @@ func TestSplitMapsEachKeepTheirOwnKeysAndJoinAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestARefilledMapGoesOnAsAnyOther(t *testing.T) {
+	var model [cells]int
+	var starts [][]byte
+	var values []int
+	for i := range cells {
+		if model[i] = i / 2 % 4; i%2 == 0 {
+			starts, values = append(starts, cellKey(i)), append(values, model[i])
+		}
+	}
+	taken := 0
+	m := New(0, func(_, _, bytes int) { taken += bytes })
+	empty := taken
+	m.Set(cellRange(5, 9), 1)
+	taken += m.Refill(starts, values)
+	checkPieces(t, m, &model, 0, cells)
+	m.Set(cellRange(100, 900), 0)
+	clear(model[100:900])
+	checkPieces(t, m, &model, 0, cells)
+	m.Set(region.Range{}, 0)
+	require.Equal(t, empty, taken)
+}

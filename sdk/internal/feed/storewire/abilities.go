@@ -7,10 +7,12 @@ package storewire
 // reason the stream gains no events: all followers share it, and a relay refuses a kind that it does not know.
 type Abilities uint64
 
-// The abilities. The flags 1, 2 and 8 say other things.
+// The abilities. The flags 1, 2, 8 and 128 say other things.
 const (
 	// CanPromise says that the store may be asked WithPromises.
 	CanPromise Abilities = 4
+	// CanSum says that it knows WithSum.
+	CanSum Abilities = 16
 	// CanReportAgain says that a range may be Unmapped.
 	CanReportAgain Abilities = 32
 )

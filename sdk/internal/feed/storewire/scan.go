@@ -2,6 +2,7 @@ package storewire
 
 import (
 	"bytes"
+	"slices"
 
 	"quarry.example/quarry/internal/feed/feedwire"
 	"quarry.example/quarry/internal/feed/holdtree"
@@ -104,8 +105,11 @@ type Answer struct {
 	Full bool
 	// Ranked and Promising say that the parts have Rank and Proof, which they may only if the scan asked for those.
 	Ranked, Promising bool
-	Abilities         Abilities
-	Failure           string
+	// Summed says that each part is a whole range asked for, and that Sum is of the keys that the store owns in them.
+	Summed    bool
+	Sum       Sum
+	Abilities Abilities
+	Failure   string
 }
 
 // Part is a stretch of keys that the store owns.
@@ -151,7 +155,7 @@ func (s *Scan) Decode(body []byte) error {
 }
 
 // The flags of an encoded Answer. All others are Abilities.
-const fullFlag, rankedFlag, promisingFlag = 1, 2, 8
+const fullFlag, rankedFlag, promisingFlag, summedFlag = 1, 2, 8, 128
 
 // AppendAnswer appends a, without a frame's header.
 func AppendAnswer(buf []byte, a *Answer) []byte {
@@ -165,8 +169,14 @@ func AppendAnswer(buf []byte, a *Answer) []byte {
 	if a.Promising {
 		flags |= promisingFlag
 	}
+	if a.Summed {
+		flags |= summedFlag
+	}
 	buf = wire.AppendUints(buf, a.Run, a.Position, uint64(a.Tick), uint64(a.Covered), flags, uint64(len(a.Parts)))
 	buf = wire.AppendBytes(wire.AppendBytes(buf, a.Next), []byte(a.Failure))
+	if a.Summed {
+		buf = wire.AppendUints(buf, a.Sum.high, a.Sum.low)
+	}
 	for i := range a.Parts {
 		p := &a.Parts[i]
 		buf = wire.AppendBytes(wire.AppendRange(buf, p.Keys), p.Changes)
@@ -191,10 +201,13 @@ func (a *Answer) Decode(body []byte, s *Scan) error {
 	a.Covered = int(min(d.Uint(), uint64(len(s.Ranges))))
 	flags := d.Uint()
 	a.Full, a.Ranked = flags&fullFlag != 0, flags&rankedFlag != 0
-	a.Abilities, a.Promising = Abilities(flags&^(fullFlag|rankedFlag|promisingFlag)), flags&promisingFlag != 0
+	a.Abilities, a.Promising = Abilities(flags&^(fullFlag|rankedFlag|promisingFlag|summedFlag)), flags&promisingFlag != 0
 	a.Parts = make([]Part, 0, min(d.Uint(), 2*MaxRanges))
 	// Next is kept for the following scan, and must not keep the changes in memory.
 	a.Next, a.Failure = bytes.Clone(d.Bytes()), string(d.Bytes())
+	if a.Summed = flags&summedFlag != 0; a.Summed {
+		a.Sum = Sum{d.Uint(), d.Uint()}
+	}
 	if a.Covered < len(s.Ranges) && !s.Ranges[a.Covered].Keys.Contains(a.Next) {
 		d.Fail()
 	}
@@ -213,6 +226,10 @@ func (a *Answer) Decode(body []byte, s *Scan) error {
 			d.Fail()
 		}
 		a.Parts = append(a.Parts, p)
+	}
+	isWhole := func(p Part, asked Asked) bool { return p.Keys.Equal(asked.Keys) }
+	if a.Summed && (s.Through != WithSum || a.Covered < len(s.Ranges) || !slices.EqualFunc(a.Parts, s.Ranges, isWhole)) {
+		d.Fail()
 	}
 	return d.Err()
 }

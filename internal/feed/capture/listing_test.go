@@ -1,0 +1,53 @@
+package capture
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/region"
+)
+
+// unsteadyMap breaks each scan off after so many regions, and counts the lookups that attaching by name takes.
+type unsteadyMap struct {
+	*testCluster
+	regionsPerScan int
+	lookups        atomic.Int64
+}
+
+func (m *unsteadyMap) Scan(ctx context.Context, keys region.Range, filter region.Filter) iter.Seq2[*region.Span, error] {
+	return func(yield func(*region.Span, error) bool) {
+		left := m.regionsPerScan
+		for span := range m.testCluster.Scan(ctx, keys, filter) {
+			if left--; left < 0 {
+				yield(nil, errors.New("the replica has gone"))
+				return
+			}
+			if !yield(span, nil) {
+				return
+			}
+		}
+	}
+}
+
+func (m *unsteadyMap) Lookup(ctx context.Context, queries []region.Query) ([]region.Span, error) {
+	m.lookups.Add(int64(len(queries)))
+	return m.testCluster.Lookup(ctx, queries)
+}
+
+func TestKeysAreAttachedByNameOnlyIfTheMapCannotBeListed(t *testing.T) {
+	const regions = 2*manyRegions + 5
+	for _, perScan := range []int{regions, 5000, 0} {
+		synctest.Test(t, func(t *testing.T) {
+			m := &unsteadyMap{testCluster: newCluster(t, 7, regions, true), regionsPerScan: perScan}
+			want := []region.Change{m.put(0, "first"), m.put(manyRegions, "middle"), m.put(regions-1, "last")}
+			require.Equal(t, want, startCapture(t, m, 1).through(m.tick()))
+			require.Equal(t, perScan == 0, m.lookups.Load() > 0, perScan)
+		})
+	}
+}
