@@ -47,7 +47,9 @@ func (s feedRegistryService) RenewFeedLease(ctx context.Context, request *quarry
 	request.Writes, request.Subscriptions, request.Stretches = &quarryv1.KeyLoad{Total: s.planner.Written(request.GetAddress())}, nil, nil
 	response, err := writing.WriteMessage(ctx, s.writes, state.RenewFeedLease, request, new(quarryv1.RenewFeedLeaseResponse))
 	if err == nil {
-		s.planner.Note(request.GetAddress(), load)
+		if s.planner.Note(request.GetAddress(), load); request.GetGeneration() == 0 && response.GetShard() == nil {
+			s.newFeedServer.Raise()
+		}
 	}
 	return response, err
 }

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/feed/shard"
 	"quarry.example/quarry/server/internal/replica/state"
@@ -19,11 +20,16 @@ func (s *Server) feedDirectory() *quarryv1.ListFeedServersResponse {
 	return directory
 }
 
+// othersArrive is how long a new feed server waits for a shard, so that those which start with it share one cut.
+const othersArrive = 250 * time.Millisecond
+
 // placeFeedShards moves the feed servers' shards to follow their leases and load, while this replica leads.
 func (s *Server) placeFeedShards(ctx context.Context) {
 	for {
 		select {
 		case <-time.After(state.TickPeriod):
+		case <-s.newFeedServer:
+			wake.Sleep(ctx, othersArrive)
 		case <-ctx.Done():
 			return
 		}
@@ -31,7 +37,7 @@ func (s *Server) placeFeedShards(ctx context.Context) {
 		if _, _, leads := s.node.Leader(); !leads {
 			continue
 		}
-		directory := s.state.FeedDirectory()
+		directory := s.feedDirectory()
 		var regions []region.Part
 		if len(directory.GetServers()) > 1 {
 			// While the size index is being built, the plan does without it.

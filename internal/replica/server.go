@@ -76,6 +76,8 @@ type Server struct {
 	censuses censuses
 	// opened is node, for the connections that it dials while it is being opened.
 	opened atomic.Pointer[consensus.Node]
+	// newFeedServer is signalled when one that has yet to hear of any shards renews its lease.
+	newFeedServer wake.Signal
 	// mapRegions is at most a second old.
 	mapRegions       atomic.Uint64
 	lastBackupMillis atomic.Int64
@@ -92,7 +94,7 @@ func Open(config Config) (*Server, error) {
 	s := &Server{tls: config.TLS, logger: config.Logger, state: state.New(config.Logger), operations: map[string]*operation{}, detours: detours{via: maps.Clone(config.PeerVia)}}
 	s.topology.seen = map[*framedserver.Conn]uint64{}
 	s.opening.tls, s.opening.turns = config.TLS, semaphore.NewWeighted(allTurns)
-	s.censuses.asked = wake.NewSignal()
+	s.censuses.asked, s.newFeedServer = wake.NewSignal(), wake.NewSignal()
 	s.writes = writing.New(s.state)
 	var err error
 	if s.port, err = port.Listen(config.Listen, config.TLS, grpcOptions...); err != nil {

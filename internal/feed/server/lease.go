@@ -30,6 +30,8 @@ type lease struct {
 	givenUp atomic.Uint64
 	// awaited is the least floor of the sessions that the stores have kept waiting since progress was last reported, or 0.
 	awaited atomic.Uint64
+	// hurriedUntil is nil once it has caught up.
+	hurriedUntil atomic.Pointer[time.Time]
 	// The rest belongs to the goroutine that renews.
 	generation uint64
 	// inherited is the shard's progress when it was taken up, at adopted. A key's capture may start later
@@ -74,6 +76,7 @@ func (s *Server) renew(ctx context.Context) error {
 	}
 	if request.GetCaughtUp() {
 		s.source.caughtUp()
+		s.lease.hurriedUntil.Store(nil)
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*renewEvery)
 	defer cancel()
@@ -91,6 +94,7 @@ func (s *Server) renew(ctx context.Context) error {
 	}
 	s.lease.generation, s.lease.inherited = response.GetGeneration(), response.GetShard().GetProgress()
 	s.lease.adopted, s.lease.caughtUp = sighting{s.source.view.Load().now, time.Now()}, false
+	s.lease.hurry()
 	s.source.adopt(directory.GetShards(), response.GetShard())
 	s.config.Logger.Info("the shards have changed", "generation", s.lease.generation, "holds_one", response.GetShard() != nil)
 	return nil

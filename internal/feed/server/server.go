@@ -199,15 +199,16 @@ func (s *Server) Run(ctx context.Context) error {
 	defer s.past.running.Wait()
 
 	running, alive := errgroup.WithContext(ctx)
-	running.Go(func() error { return s.source.capture.Run(alive) })
+	s.lease.hurry()
+	running.Go(func() error { s.meetPeers(alive); return s.source.capture.Run(alive) })
 	running.Go(func() error { return s.source.advance(alive) })
 	for _, run := range []func(context.Context){
 		s.mesh.Run, s.port.Serve,
 		s.repeat(0, "saving the log to disk", s.saveLog),
-		s.repeat(refreshEvery, "reading the feed registry", s.refresh),
+		s.repeatAfter(s.lease.every(refreshEvery), "reading the feed registry", s.refresh),
 		s.repeat(registerEvery, "registering", s.register),
-		s.repeat(renewEvery, "measuring progress", s.measure),
-		s.repeat(renewEvery, "renewing the lease", s.renew),
+		s.repeatAfter(s.lease.every(renewEvery), "measuring progress", s.measure),
+		s.repeatAfter(s.lease.every(renewEvery), "renewing the lease", s.renew),
 		s.repeat(refreshEvery, "checking who is in reach", s.source.checkReach),
 		s.repeat(passEvery, "freeing a pass", s.passes.free),
 		s.repeat(uplinkEvery, "looking at the uplink", s.uplink.look),
@@ -284,9 +285,13 @@ func (s *Server) refresh(ctx context.Context) error {
 
 // repeat returns a loop that does a chore until its context ends, and logs the first of each run of failures.
 func (s *Server) repeat(every time.Duration, chore string, do func(context.Context) error) func(context.Context) {
+	return s.repeatAfter(func() time.Duration { return every }, chore, do)
+}
+
+func (s *Server) repeatAfter(pause func() time.Duration, chore string, do func(context.Context) error) func(context.Context) {
 	return func(ctx context.Context) {
 		var lastFailure time.Time
-		for alive := true; alive; alive = wake.Sleep(ctx, every) {
+		for alive := true; alive; alive = wake.Sleep(ctx, pause()) {
 			if err := do(ctx); err != nil && ctx.Err() == nil {
 				if time.Since(lastFailure) > time.Minute {
 					s.config.Logger.Warn(chore+" failed", "error", err)

@@ -29,6 +29,8 @@ const (
 	// Keys that move leave their log behind. So for awaitPlans after a server is lost, as in a restart, the boundaries
 	// stay for its return, unless that gives a shard over busyLoad.
 	awaitPlans, busyLoad = 120, 300_000
+	// A map of largeMap regions takes seconds to attach. One that gains loadingRegions from one plan to the next is still being reported.
+	largeMap, loadingRegions = 500_000, 50_000
 )
 
 // Planner is safe for concurrent use. The zero value is ready.
@@ -48,6 +50,8 @@ type Planner struct {
 	// whole is the shards from before a server was lost, and awaiting counts down the plans for which they are kept.
 	whole    *quarryv1.FeedShards
 	awaiting int
+	// mapped is how many regions the map had at the last plan.
+	mapped uint64
 }
 
 // Note keeps a server's latest report.
@@ -75,21 +79,25 @@ func (p *Planner) Plan(directory *quarryv1.ListFeedServersResponse, regions []re
 	table := directory.GetShards()
 	servers, vacant := lineUp(directory)
 	complete := p.gather(table, servers)
-	if len(servers) == 0 {
+	loading := p.mapped > 0 && directory.GetRegions() > p.mapped+loadingRegions
+	if p.mapped = directory.GetRegions(); len(servers) == 0 {
 		return nil
 	}
 	load, idle := newProfile(p.load, regions), newProfile(demand{stretches: p.load.stretches}, regions)
 	if plan, kept := p.keepBoundaries(table, servers, vacant, load); kept {
 		return plan
 	}
-	if vacant || complete && len(servers) > len(table.GetShards()) {
+	catchingUp := slices.ContainsFunc(table.GetShards(), func(held *quarryv1.FeedShard) bool { return isCatchingUp(directory, held) })
+	// A cut wastes what its servers have attached so far. So newcomers wait for that, unless they would at least halve the work.
+	waits := catchingUp && p.mapped >= largeMap && len(servers) < 2*len(table.GetShards())
+	if vacant || complete && len(servers) > len(table.GetShards()) && !waits {
 		p.known = weightOf(idle)
 		return p.adopt(table, load.cut(len(servers)), servers)
 	}
 	p.known = cmp.Or(p.known, weightOf(idle))
 	// Shards that were cut from part of a map are not worth catching up with.
 	grown := weightOf(idle) > (1+leastGainShare)*p.known+leastGain
-	if !complete || p.mixed || !grown && slices.ContainsFunc(directory.GetServers(), func(s *quarryv1.FeedServer) bool { return isCatchingUp(s, servers) }) {
+	if !complete || p.mixed || loading || len(servers) > len(table.GetShards()) || !grown && catchingUp {
 		return nil
 	}
 	var present [][]byte
@@ -135,8 +143,8 @@ func (p *Planner) keepBoundaries(table *quarryv1.FeedShards, servers []string, v
 }
 
 // isCatchingUp says whether a holder is still taking up its last shard. Its load is then not what it will be.
-func isCatchingUp(server *quarryv1.FeedServer, holders []string) bool {
-	return !server.GetCaughtUp() && slices.Contains(holders, server.GetAddress())
+func isCatchingUp(directory *quarryv1.ListFeedServersResponse, held *quarryv1.FeedShard) bool {
+	return slices.ContainsFunc(directory.GetServers(), func(s *quarryv1.FeedServer) bool { return s.GetAddress() == held.GetServer() && !s.GetCaughtUp() })
 }
 
 // lineUp returns the servers that may hold a shard, and whether some keys lack a live holder. Holders

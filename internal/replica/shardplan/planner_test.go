@@ -260,3 +260,29 @@ func TestRelaysReportsAreAddedUpOnlyOnceAllAreOfThatKind(t *testing.T) {
 	require.True(t, moves(true, true))
 	require.InDelta(t, 6e5, c.planner.Written(c.directory.GetShards().GetShards()[0].GetServer()), 1)
 }
+
+func TestNewcomersWaitWhileALargeMapIsAttached(t *testing.T) {
+	c := newCluster(t, 7, rand.New(rand.NewPCG(1, 2)).Uint64)
+	all := c.directory.GetServers()
+	c.rate, c.directory.Regions, c.directory.Servers, all[0].CaughtUp = 0, 20_000_000, all[:1], false
+	require.Equal(t, 1, c.run(5))
+	c.directory.Servers = all[:4]
+	require.Equal(t, 1, c.run(5), "these at least halve the work")
+	c.directory.Servers = all
+	require.Zero(t, c.run(20))
+	all[0].CaughtUp = true
+	require.Equal(t, 1, c.run(5))
+	require.Len(t, c.shares, len(all))
+}
+
+func TestNoShardsAreCutWhileTheMapIsLoaded(t *testing.T) {
+	c := newCluster(t, 8, rand.New(rand.NewPCG(5, 6)).Uint64)
+	c.rate = 0
+	c.run(1)
+	for i := range uint64(64) {
+		c.regions = append(c.regions, region.Part{Range: region.Range{Start: binary.BigEndian.AppendUint64(nil, i<<40)}, Regions: 300_000})
+		c.directory.Regions += 300_000
+		require.Zero(t, c.run(1))
+	}
+	require.Equal(t, 1, c.run(20))
+}
