@@ -23,12 +23,12 @@ type unsteadyMap struct {
 func (m *unsteadyMap) Scan(ctx context.Context, keys region.Range, filter region.Filter) iter.Seq2[*region.Span, error] {
 	return func(yield func(*region.Span, error) bool) {
 		left := m.regionsPerScan
-		for span := range m.testCluster.Scan(ctx, keys, filter) {
+		for span, err := range m.testCluster.Scan(ctx, keys, filter) {
 			if left--; left < 0 {
 				yield(nil, errors.New("the replica has gone"))
 				return
 			}
-			if !yield(span, nil) {
+			if !yield(span, err) {
 				return
 			}
 		}
