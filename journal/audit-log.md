@@ -21,3 +21,8 @@ leaves a transport, and a new rule needs no line of its own. The path of a reque
 
 One limit for all would let a flood hide another caller's denial. Each name on each host has ten lines in 5 s, and then one with the count. Past 64 callers the rest share
 a line, so the log takes at most 705 lines in 5 s, and every denial is counted in one.
+
+## Old events
+
+Two more lines came from applying, and so again at each restart, with its time: a change of members, and a report that evicts many regions. They are now left out for an entry that was
+dispatched while the replica did not serve. Comparing the entry's time with the start of the process would have let a fast clock hide a real one.

@@ -39,14 +39,19 @@ func (cmd *backupCmd) Run(ctx context.Context, env *Env) error {
 	if err != nil {
 		return err
 	}
-	file, err := renameio.NewPendingFile(path, renameio.WithPermissions(0o600), renameio.WithTempDir(filepath.Dir(path)))
+	scratch, err := disk.NewScratch(filepath.Dir(path), ".quarry-backup-")
+	if err != nil {
+		return fmt.Errorf("cannot write %s: %w", cmd.File, err)
+	}
+	defer func() { _ = scratch.Remove() }() // Otherwise the next backup does.
+	file, err := renameio.NewPendingFile(path, renameio.WithPermissions(0o600), renameio.WithTempDir(scratch.Path))
 	if err != nil {
 		return fmt.Errorf("cannot write %s: %w", cmd.File, err)
 	}
 	defer func() { _ = file.Cleanup() }()
 	var size int64
 	keep := func() (err error) {
-		size, err = cmd.keep(file, earlier)
+		size, err = cmd.keep(file, filepath.Dir(path), earlier)
 		return err
 	}
 	if err := cmd.withClient(env, func(c *client.Client) error { return c.BackupAndKeep(ctx, file, keep) }); err != nil {
@@ -58,7 +63,7 @@ func (cmd *backupCmd) Run(ctx context.Context, env *Env) error {
 }
 
 // keep puts a whole backup in the place of the earlier cluster's, and returns its size.
-func (cmd *backupCmd) keep(file *renameio.PendingFile, earlier uint64) (int64, error) {
+func (cmd *backupCmd) keep(file *renameio.PendingFile, folder string, earlier uint64) (int64, error) {
 	size, err := file.Seek(0, io.SeekCurrent)
 	if err != nil {
 		return 0, err
@@ -73,7 +78,7 @@ func (cmd *backupCmd) keep(file *renameio.PendingFile, earlier uint64) (int64, e
 	if err := file.CloseAtomicallyReplace(); err != nil {
 		return 0, err
 	}
-	if err := disk.SyncDir(filepath.Dir(file.Name())); err != nil {
+	if err := disk.SyncDir(folder); err != nil {
 		return 0, fmt.Errorf("%s may not outlast a loss of power: %w", cmd.File, err)
 	}
 	return size, nil

@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -78,12 +79,15 @@ func (cmd *revokeCmd) Run(ctx context.Context, env *Env) error {
 	})
 }
 
-// folderWithoutIt returns the folder around the administrator's own, if certificates are issued there and none has the name that was typed.
+// folderWithoutIt returns the folder around the administrator's own, if certificates are issued there and none nearby has the name that was typed.
 func (cmd *revokeCmd) folderWithoutIt(env *Env) string {
 	around := filepath.Dir(env.TLSDir)
 	_, errAuthority := os.Stat(filepath.Join(around, "ca", tlsfolder.AuthorityFile))
-	_, errHolder := os.Stat(filepath.Join(around, cmd.Name))
-	if errAuthority != nil || errHolder == nil || cmd.Keep != "" || cmd.Name != filepath.Base(cmd.Name) {
+	issued := slices.ContainsFunc([]string{around, "certs", "."}, func(dir string) bool {
+		_, err := authority.ReadCertificate(filepath.Join(dir, cmd.Name))
+		return err == nil
+	})
+	if errAuthority != nil || issued || cmd.Keep != "" || cmd.Name != filepath.Base(cmd.Name) {
 		return ""
 	}
 	return around

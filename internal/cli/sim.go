@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"quarry.example/quarry/internal/transport/hostport"
+	"quarry.example/quarry/server/internal/consensus/disk"
 	"quarry.example/quarry/server/internal/ops/localcluster"
 	"quarry.example/quarry/server/internal/sim"
 	"quarry.example/quarry/server/internal/sim/keeper"
@@ -39,11 +40,16 @@ func (f *scratchFlags) withScratch(env *Env, work func(dir string) error) error 
 			return err
 		}
 	}
-	dir, err := os.MkdirTemp(f.Scratch, "quarry-sim-")
+	scratch, err := disk.NewScratch(f.Scratch, "quarry-sim-")
 	if err != nil {
 		return err
 	}
+	if f.Keep {
+		scratch.Keep()
+	}
+	dir := scratch.Path
 	err = work(dir)
+	scratch.Keep()
 	entries, _ := os.ReadDir(dir) // What cannot be listed cannot be tidied either.
 	for _, entry := range entries {
 		if failed := err != nil && !errors.Is(err, context.Canceled); !f.Keep && (!failed || !strings.HasSuffix(entry.Name(), ".log")) {

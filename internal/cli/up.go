@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"quarry.example/quarry/server/internal/consensus/disk"
 	"quarry.example/quarry/server/internal/ops/localcluster"
 	"quarry.example/quarry/server/internal/sim"
 )
@@ -34,13 +35,15 @@ func (cmd *upCmd) Validate() error {
 	return nil
 }
 
-func (cmd *upCmd) Run(ctx context.Context, env *Env) (err error) {
+func (cmd *upCmd) Run(ctx context.Context, env *Env) error {
 	dir := cmd.Keep
 	if dir == "" {
-		if dir, err = os.MkdirTemp("", "quarry-up-"); err != nil {
+		scratch, err := disk.NewScratch("", "quarry-up-")
+		if err != nil {
 			return err
 		}
-		defer os.RemoveAll(dir)
+		defer func() { _ = scratch.Remove() }() // Otherwise the next run does.
+		dir = scratch.Path
 	}
 	fmt.Fprintf(env.Stderr, "Starting a local cluster. Its data and logs are in %s\n", dir)
 	if err := cmd.run(ctx, env, dir); ctx.Err() == nil {

@@ -360,6 +360,9 @@ func (n *Node) Phase() Phase { return n.view.Load().Phase }
 // Replaying reports whether a replica that does not serve yet has a backlog to apply. It takes no lock.
 func (n *Node) Replaying() bool { return n.view.Load().Replaying }
 
+// IsNews is the core's. It takes no lock.
+func (n *Node) IsNews(index uint64) bool { return n.core.IsNews(index) }
+
 // Leader names the leader, or gives ID 0 if none is known. It takes no lock.
 func (n *Node) Leader() (id uint64, addr string, isSelf bool) {
 	v := n.view.Load()

@@ -59,6 +59,7 @@ func ReadSurvivor(dir, memberFile string, incomplete bool, logger *slog.Logger) 
 
 func rescue(logger *slog.Logger, origin consensus.Origin, load func(consensus.StateMachine) (uint64, error)) (*Rescued, error) {
 	machine := &offline{state: state.New(logger)}
+	machine.state.Map.IsNews = func(uint64) bool { return false }
 	position, err := load(machine)
 	if err != nil {
 		machine.state.Map.Close()

@@ -113,6 +113,7 @@ func Open(config Config) (*Server, error) {
 	s.opened.Store(s.node)
 	s.writes.Bind(s.node)
 	s.state.Map.PostponeIndex(s.node.Replaying)
+	s.state.Map.IsNews = s.node.IsNews
 	s.surveyor = surveying.New(s.state, surveyService{s})
 	s.reads = reading.New(s.node, s.state)
 	s.timestamps = timestamps.New(s.node, s.state, s.writes)

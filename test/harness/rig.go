@@ -51,11 +51,11 @@ func runTests(m *testing.M) int {
 	}
 	defer os.RemoveAll(sharedDir)
 	// Replicas that tests start by hand must leave nothing in the machine's memory.
-	memos, err := localcluster.NewMemoDir()
+	memos, removeMemos, err := localcluster.NewMemoDir()
 	if err = cmp.Or(err, os.Setenv(localcluster.MemoVariable, cmp.Or(memos, "off"))); err != nil {
 		panic(err)
 	}
-	defer os.RemoveAll(memos)
+	defer removeMemos()
 	return m.Run()
 }
 

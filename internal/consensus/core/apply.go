@@ -9,6 +9,10 @@ import (
 	"quarry.example/quarry/server/internal/consensus/wal"
 )
 
+// IsNews reports whether the entry that is being applied was committed while this replica served. Any other is old, and
+// what it does must not be logged as happening now. Any goroutine may call it.
+func (c *Core) IsNews(index uint64) bool { return index > c.replayed.Load() }
+
 // dispatch queues committed entries for the state machine.
 func (c *Core) dispatch(m *pb.Message) {
 	c.proposals.failOverwritten()
@@ -25,8 +29,11 @@ func (c *Core) dispatch(m *pb.Message) {
 		c.snapshots.countEntry(e)
 		c.config.Machine.Expect(e.GetIndex(), payload(e))
 		waiters[i] = c.proposals.takeWaiter(position(e))
+		if !c.serving() {
+			c.replayed.Store(e.GetIndex())
+		}
 		if e.GetType() == pb.EntryConfChange {
-			c.reconfig.applyCommitted(e)
+			c.reconfig.applyCommitted(e, c.serving())
 		}
 	}
 	last := c.raft.dispatched

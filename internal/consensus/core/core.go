@@ -16,6 +16,7 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -126,6 +127,9 @@ type Core struct {
 
 	memberFile    *memberFile
 	readResponder *readResponder
+
+	// replayed is the last entry that was dispatched while it did not serve.
+	replayed atomic.Uint64
 }
 
 // Open reads the folder and starts the replica. It is called outside Do.

@@ -278,12 +278,14 @@ func (r *reconfiguration) propose(next Membership, changed uint64) error {
 }
 
 // applyCommitted puts a committed change of membership into effect.
-func (r *reconfiguration) applyCommitted(e *pb.Entry) {
+func (r *reconfiguration) applyCommitted(e *pb.Entry, isNews bool) {
 	confChange, m := decodeConfChange(e)
 	r.raft.raw.ApplyConfChange(confChange)
 	r.members.set(m)
 	r.raft.log.confChangeCommitted(e.GetIndex())
-	r.logger.Info("membership changed", "change", confChange.GetType().String(), "replica", confChange.GetNodeId())
+	if isNews {
+		r.logger.Info("membership changed", "change", confChange.GetType().String(), "replica", confChange.GetNodeId())
+	}
 	if ch := r.change; ch != nil && ch.entry == m.Entry {
 		ch.committed = true
 	}

@@ -31,6 +31,10 @@ func locked(dir string, write func() error) error {
 	if err := lock.Lock(); err != nil {
 		return err
 	}
+	// A command that was killed may have left a copy of a key.
+	for _, name := range []string{authorityKeyFile, pendingFile, tlsfolder.AuthorityFile, tlsfolder.CertificateFile, tlsfolder.KeyFile} {
+		disk.RemoveUnfinished(filepath.Join(dir, name))
+	}
 	return errors.Join(write(), lock.Unlock())
 }
 

@@ -123,7 +123,8 @@ type Cluster struct {
 
 	memos struct {
 		sync.Mutex
-		dir string
+		dir    string
+		remove func()
 	}
 }
 

@@ -7,19 +7,24 @@ import (
 	"slices"
 
 	"quarry.example/quarry/server/internal/consensus"
+	"quarry.example/quarry/server/internal/consensus/disk"
 )
 
 // MemoVariable gives a replica its --memo-dir. Earlier releases ignore it.
 const MemoVariable = "QUARRY_MEMO_DIR"
 
-// NewMemoDir makes a folder for replicas' memos, which the caller must remove. Without a tmpfs it returns "".
-func NewMemoDir() (string, error) {
+// NewMemoDir makes a folder for replicas' memos, which remove takes away. Without a tmpfs it returns "".
+func NewMemoDir() (dir string, remove func(), _ error) {
 	for _, parent := range []string{os.TempDir(), consensus.DefaultMemoDir} {
 		if consensus.CheckMemoDir(parent) == nil {
-			return os.MkdirTemp(parent, "quarry-memos-")
+			scratch, err := disk.NewScratch(parent, "quarry-memos-")
+			if err != nil {
+				return "", nil, err
+			}
+			return scratch.Path, func() { _ = scratch.Remove() }, nil
 		}
 	}
-	return "", nil
+	return "", func() {}, nil
 }
 
 // KeepMemory says whether the next starts are in the same boot as the last. By default each
@@ -51,7 +56,7 @@ func (c *Cluster) memoDir() (_ string, err error) {
 	c.memos.Lock()
 	defer c.memos.Unlock()
 	if c.memos.dir == "" {
-		c.memos.dir, err = NewMemoDir()
+		c.memos.dir, c.memos.remove, err = NewMemoDir()
 	}
 	return c.memos.dir, err
 }
@@ -59,5 +64,7 @@ func (c *Cluster) memoDir() (_ string, err error) {
 func (c *Cluster) removeMemos() {
 	c.memos.Lock()
 	defer c.memos.Unlock()
-	_ = os.RemoveAll(c.memos.dir) // It ends with the boot at the latest.
+	if c.memos.remove != nil {
+		c.memos.remove()
+	}
 }

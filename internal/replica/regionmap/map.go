@@ -25,6 +25,9 @@ import (
 
 // Map is the region map at the last position applied.
 type Map struct {
+	// IsNews says whether what an entry does is to be logged, as it is by default. Set it before the first is applied.
+	IsNews func(position uint64) bool
+
 	// mu is for those who change the tree: whoever applies the log, and the sweeper. No reader takes it.
 	mu       sync.Mutex
 	tree     *regiontree.Tree
@@ -54,7 +57,7 @@ type state struct {
 
 // New returns an empty map at position 0. logger receives the audit's findings and mass evictions.
 func New(logger *slog.Logger) *Map {
-	m := &Map{logger: logger, chores: wake.NewSignal(), maxKept: maxKeptBytes, tree: regiontree.New()}
+	m := &Map{IsNews: func(uint64) bool { return true }, logger: logger, chores: wake.NewSignal(), maxKept: maxKeptBytes, tree: regiontree.New()}
 	m.index = sizeindex.New(m.pin, logger)
 	m.readers.New = func() any { return new(Reader) }
 	m.publish()
@@ -187,7 +190,7 @@ func (m *Map) Apply(position uint64, nowMillis int64, change func(*Writer)) {
 	m.position = position
 	evictions := m.tree.MassEvictions()
 	m.boundKept(m.publishAndUnlock(m.tree.End()))
-	for i := range evictions {
+	for i := 0; i < len(evictions) && m.IsNews(position); i++ {
 		by := &evictions[i].By
 		m.logger.Warn(`one report evicted many regions; if it was wrong, stop its store and run "quarry reset-range"`,
 			"evicted", evictions[i].Regions, "store", by.Leader, "region", by.ID, "version", by.Epoch.Version,
