@@ -19,7 +19,7 @@ import (
 
 type certsGroup struct {
 	Issue   certsCmd   `cmd:"" default:"withargs" help:"Make a certificate, and the cluster's authority if there is none. The word \"issue\" may be left out."`
-	Revoke  revokeCmd  `cmd:"" help:"Shut the certificates that have been issued under a name out of every server, for good."`
+	Revoke  revokeCmd  `cmd:"" help:"Shut the certificates that have been issued under a name out of every server, for good. One that \"quarry certs\" did not make counts as issued at the start of its validity."`
 	Revoked revokedCmd `cmd:"" help:"List the names that have been revoked."`
 }
 

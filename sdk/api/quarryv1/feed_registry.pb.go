@@ -1193,6 +1193,11 @@ type SaveSubscriptionRequest struct {
 	MustNotExist bool `protobuf:"varint,80,opt,name=must_not_exist,json=mustNotExist,proto3" json:"must_not_exist,omitempty"`
 	// Join the workers that share the subscription's parts, or with the fencing token from the answer to that, renew this
 	// one's leases for 2 to 3 seconds. With release, leave. Implies must_exist, and moves no checkpoint.
+	//
+	// A worker repeats the call twice a second, with the tokens of the parts that are still running. It runs exactly those
+	// parts that have a token in the last answer, and pauses them once that answer's request is 2 seconds old. It subscribes to
+	// each part's range after its checkpoint, and saves with its token as fencing_token. It asks for the part's contents if the
+	// answer has with_contents, and the part's checkpoint is still the subscription's.
 	Worker *SubscriptionWorker `protobuf:"bytes,400,opt,name=worker,proto3" json:"worker,omitempty"`
 	// With worker: the tokens of the parts that it has yet to stop. A recalled part moves once it is left out, or its lease ends.
 	Running []uint64 `protobuf:"fixed64,401,rep,packed,name=running,proto3" json:"running,omitempty"`
