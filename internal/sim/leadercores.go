@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math"
 	"os"
 	"slices"
 	"time"
@@ -9,27 +10,33 @@ import (
 	"quarry.example/quarry/server/internal/transport/cores"
 )
 
-// The other processes get the leader's cores too once they fill the first share of the rest, and until they fit in the second.
-const fullShare, roomyShare = 0.9, 0.8
+const (
+	// seatingPeriod is the time between two looks at the others' use, and seatingLooks how many make up its mean. That is
+	// long enough for the leader to keep its cores through a takeover.
+	seatingPeriod, seatingLooks = 250 * time.Millisecond, 40
+	// fullShare is how much of their cores the others may fill. They need the rest for their peaks.
+	fullShare = 0.75
+)
 
 // seating says which cores the processes beside the replicas may use.
 type seating struct {
 	all []int
-	// shared says that the others need the leader's cores too.
-	shared bool
+	// used is the mean of the last looks.
+	used  float64
+	looks int
 }
 
-// choose is given the leader's cores, and how many every other process has used together, the followers included.
-func (s *seating) choose(leaders []int, used float64) []int {
-	rest := slices.DeleteFunc(slices.Clone(s.all), func(core int) bool { return slices.Contains(leaders, core) })
-	share := fullShare
-	if s.shared {
-		share = roomyShare
-	}
-	if s.shared = used >= share*float64(len(rest)); s.shared {
-		return s.all
-	}
-	return rest
+// note takes the cores that all processes but the leader have used since the last look, the followers included.
+func (s *seating) note(used float64) {
+	s.looks = min(s.looks+1, seatingLooks)
+	s.used += (used - s.used) / float64(s.looks)
+}
+
+// choose leaves out as many of the leader's cores as the others can spare.
+func (s *seating) choose(leaders []int) []int {
+	spare := len(s.all) - max(int(math.Ceil(s.used/fullShare)), 1)
+	kept := leaders[:min(max(spare, 0), len(leaders))]
+	return slices.DeleteFunc(slices.Clone(s.all), func(core int) bool { return slices.Contains(kept, core) })
 }
 
 // clearLeadersCores keeps every other process off the cores of whichever replica leads, until the load ends. The kernel would
@@ -39,7 +46,7 @@ func (r *run) clearLeadersCores() {
 	if cluster == nil || len(cluster.Replicas) == 0 || cluster.Replicas[0].Cores() == nil {
 		return
 	}
-	s, bound, sharedFor := seating{all: cores.Usable()}, map[int][]int{}, time.Duration(0)
+	s, bound, fewest := seating{all: cores.Usable()}, map[int][]int{}, math.MaxInt
 	bind := func(to []int) {
 		pids := []int{os.Getpid()}
 		for _, p := range cluster.Processes() {
@@ -56,14 +63,18 @@ func (r *run) clearLeadersCores() {
 	}
 	defer bind(s.all)
 	meter := othersMeter{cluster: cluster, used: map[*localcluster.Process]time.Duration{}}
-	for end := r.result.Schedule.Load.To; r.clock.Now() < end && r.ctx.Err() == nil; r.sleepUntil(r.ctx, min(r.clock.Now()+statusPeriod, end)) {
+	load := r.result.Schedule.Load
+	for ; r.clock.Now() < load.To && r.ctx.Err() == nil; r.sleepUntil(r.ctx, min(r.clock.Now()+seatingPeriod, load.To)) {
 		leader := cluster.Replicas[min(int(r.watcher.lastLeader()), len(cluster.Replicas))-1]
-		if bind(s.choose(leader.Cores(), meter.coresBeside(leader))); s.shared {
-			sharedFor += statusPeriod
+		if used := meter.coresBeside(leader); r.clock.Now() >= load.From+seatingPeriod {
+			s.note(used)
 		}
+		others := s.choose(leader.Cores())
+		bind(others)
+		fewest = min(fewest, len(s.all)-len(others))
 	}
-	if sharedFor > 0 {
-		r.notef("the machine was so full that the leader shared its cores for %v", sharedFor)
+	if all := len(cluster.Replicas[0].Cores()); fewest < all {
+		r.notef("the machine was so full that the leader had at times only %d of its %d cores to itself", fewest, all)
 	}
 }
 
