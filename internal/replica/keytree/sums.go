@@ -103,8 +103,11 @@ type Size struct {
 // Resize is Add for many changes of size, and overwrites its arguments. Each is a chain of cache misses from its leaf to the
 // root, so they climb together, a level at a time.
 func (s *Sums) Resize(ids []Leaf, deltas []Size) {
-	for len(ids) > 0 {
-		s.nodes.Warm(ids)
+	for level := 0; len(ids) > 0; level++ {
+		// The higher nodes are few enough to stay in the cache.
+		if level < tiers-1 {
+			s.nodes.Warm(ids)
+		}
 		left := 0
 		for i, id := range ids {
 			n, delta := s.nodes.At(id), deltas[i]

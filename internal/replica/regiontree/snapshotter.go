@@ -48,6 +48,7 @@ type Snapshotter struct {
 
 	leaves  [stepLeaves]keytree.Cursor
 	group   []uint32
+	blocks  [stepLeaves * keytree.Fanout]slab.Block
 	members members
 	encoded []byte
 }
@@ -128,14 +129,15 @@ func (c *Snapshotter) Step(dst []byte) (_ []byte, more bool) {
 		c.group = c.leaves[leaves].AppendRest(c.group)
 	}
 	c.aside.Warm(c.group)
-	unchanged := c.group[:0]
+	unchanged, changed := c.group[:0], c.blocks[:0]
 	for _, slot := range c.group {
 		if block := *c.aside.At(slot); block.Len() > 0 {
-			slab.Prefetch(c.arena.Bytes(block))
+			changed = append(changed, block)
 		} else {
 			unchanged = append(unchanged, slot)
 		}
 	}
+	c.arena.Warm(changed)
 	c.state.Warm(unchanged)
 	for i := range leaves {
 		for leaf, more := &c.leaves[i], true; more; more = leaf.NextInLeaf() {
@@ -153,10 +155,9 @@ func (c *Snapshotter) appendSpan(dst, key []byte, slot uint32) []byte {
 	// The length is filled in last, and nearly always takes one byte.
 	start := len(dst)
 	dst = append(appendNumbers(dst, 0, uint64(shared), uint64(len(key)-shared)), key[shared:]...)
-	// A block that has been released still marks its slot, which is not set aside again.
+	// Blocks are not released, since using one again would cost a cache miss that nothing can overlap.
 	if block := *c.aside.At(slot); block.Len() > 0 {
 		dst = append(dst, c.arena.Bytes(block)...)
-		c.arena.Release(block)
 	} else {
 		var r record
 		c.state.records.Get(slot, &r)

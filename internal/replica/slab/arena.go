@@ -3,6 +3,8 @@ package slab
 import (
 	"encoding/binary"
 	"math/bits"
+	"slices"
+	"unsafe"
 )
 
 const (
@@ -61,6 +63,17 @@ func NewArena(pool *Pool) *Arena {
 func (a *Blocks) Bytes(b Block) []byte {
 	offset := b.address & (1<<offsetBits - 1) * unit
 	return a.pages[b.address>>offsetBits][offset : offset+b.length]
+}
+
+// Warm fetches the starts of some blocks together. None may be empty.
+func (a *Blocks) Warm(blocks []Block) {
+	var starts [WarmGroup / 2]*[unit]byte
+	for group := range slices.Chunk(blocks, len(starts)) {
+		for i, b := range group {
+			starts[i] = (*[unit]byte)(unsafe.Pointer(unsafe.SliceData(a.Bytes(b))))
+		}
+		PrefetchAll(starts[:len(group)])
+	}
 }
 
 // Retire releases a block, once Reclaim is given a copy of Blocks from after this call.

@@ -10,6 +10,8 @@ import (
 const (
 	// historyChunk is how many former states are kept together, and spareChunks how many chunks are kept for reuse.
 	historyChunk, spareChunks = 1024, 128
+	// historyGroup divides a chunk into the parts that a reader fetches together.
+	historyGroup = 64
 	// WarmGroup is about how many items are worth fetching together.
 	WarmGroup = 128
 )
@@ -170,6 +172,10 @@ func (f *Frozen[T]) Get(number uint32, into *T) {
 func (f *Frozen[T]) Changed(until *Frozen[T]) iter.Seq2[uint32, *T] {
 	return func(yield func(uint32, *T) bool) {
 		for h, place := until.history.Load(), f.end; place < until.end; place++ {
+			// The history is in the cache of the core that wrote it, which the processor is slow to fetch from by itself.
+			if place == f.end || place%historyGroup == 0 {
+				Prefetch(unsafe.Slice(h.at(place), min(historyGroup-place%historyGroup, until.end-place)))
+			}
 			if saved := h.at(place); saved.stamp < f.end && !yield(saved.number, &saved.item) {
 				return
 			}
