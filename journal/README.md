@@ -27,6 +27,7 @@ says where its figures were taken. The product's own are in [performance.md](../
 | [timestamps.md](timestamps.md) | Timestamps from a saved window, behind a read barrier |
 | [lookup-waits.md](lookup-waits.md) | Each wait of a lookup, and rests that follow the load |
 | [serial-stages.md](serial-stages.md) | Measuring each step of a write, and a reading loop that lateness does not slow |
+| [rarer-snapshots.md](rarer-snapshots.md) | Cheaper snapshots, and so fewer at the same time to restart |
 | [leader-stalls.md](leader-stalls.md) | Why the whole leader stalls at ten times the load, and giving way to waking threads |
 | [bad-day.md](bad-day.md) | Where heartbeats wait in takeovers and crowds |
 | [placement-rules.md](placement-rules.md) | Rules, cordons, the planners' lease, and repairs that take turns |

@@ -46,6 +46,7 @@ func (c *Core) dispatch(m *pb.Message) {
 		took = c.config.Elapsed() - began
 		return err
 	}, func() {
+		c.snapshots.applying += took
 		c.yielding.observeApplied(took)
 		c.meter.observeApplied(bytes, took, c.serving())
 		for _, response := range m.GetResponses() {

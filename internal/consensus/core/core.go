@@ -63,7 +63,7 @@ type Config struct {
 	AllowedFor func(fork uint64) bool
 	// Seen returns the highest position that a connected client has been told of.
 	Seen func() Seen
-	// Elapsed reads a monotonic clock, on ApplyQueue too. It only tells how quick the members are.
+	// Elapsed reads a monotonic clock, on ApplyQueue too. It only tells how quick the members are, and when a snapshot is worth its cost.
 	Elapsed func() time.Duration
 	// Packets counts those on the connection to another replica, for the same purpose.
 	Packets func(to uint64) packets.Count
@@ -194,7 +194,7 @@ func newCore(config Config) *Core {
 	}
 	c.readResponder = &readResponder{clock: c.clock, raft: c.raft, members: c.members, send: c.routeRead}
 	c.snapshots = &snapshots{
-		host: host, folder: config.Folder, machine: config.Machine, logger: logger, random: random, minLogBytes: config.SnapshotBytes,
+		host: host, folder: config.Folder, machine: config.Machine, logger: logger, random: random, elapsed: config.Elapsed, minLogBytes: config.SnapshotBytes,
 		identity: c.identity, raft: c.raft, members: c.members, guard: c.guard, onRestored: c.handleApplied, pinned: map[string]int{},
 	}
 	c.sender = &snapshotSender{host: host, logger: logger, raft: c.raft, snapshots: c.snapshots}

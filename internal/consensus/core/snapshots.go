@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"syscall"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -21,6 +22,9 @@ import (
 // maxRestores lets a snapshot arrive while another is loading, as one is after a start.
 const maxRestores = 2
 
+// leastApplying is the least time spent applying that is worth replacing with a snapshot.
+const leastApplying = 4 * time.Second
+
 // snapshots writes, receives, restores and removes the folder's snapshots, and compacts the log.
 type snapshots struct {
 	host        Host
@@ -28,6 +32,7 @@ type snapshots struct {
 	machine     StateMachine
 	logger      *slog.Logger
 	random      *rand.Rand
+	elapsed     func() time.Duration
 	minLogBytes int64 // Config.SnapshotBytes
 	identity    *identityStore
 	raft        *raftNode
@@ -48,7 +53,9 @@ type snapshots struct {
 	// logBytes counts what was applied since the last snapshot, dueAt the count
 	// at which the next one is taken.
 	logBytes, dueAt int64
-	pinRequests     []pinRequest
+	// applying is the time that this took, and took that of the last snapshot that was written or restored.
+	applying, took time.Duration
+	pinRequests    []pinRequest
 	// pinned counts the readers of each file, which stays until they are done.
 	pinned map[string]int
 }
@@ -72,8 +79,9 @@ func (s *snapshots) start(found SnapshotFile, logBytes int64) {
 func (s *snapshots) setCurrent(file SnapshotFile) {
 	s.discard(s.current.name)
 	s.current, s.damaged = file, false
-	// Replaying a log takes as long as restoring a snapshot of twice its size. The jitter keeps replicas that share a disk from writing together.
-	least := max(s.minLogBytes, file.bytes/2)
+	// This weighs the cores that snapshots take against the time to restart: see journal/rarer-snapshots.md.
+	// The jitter keeps replicas that share a disk from writing together.
+	least := max(s.minLogBytes, file.bytes*3/4)
 	s.dueAt = least + s.random.Int64N(least/2+1)
 }
 
@@ -82,6 +90,12 @@ func (s *snapshots) maxLagBytes() int64 { return 2 * max(s.minLogBytes, s.curren
 
 func (s *snapshots) countEntry(e *pb.Entry) {
 	s.logBytes += int64(len(e.GetData()) + wal.RecordOverhead)
+}
+
+// dearToReplay reports whether the log since the last snapshot has taken long to apply, however short it is. Snapshots
+// for that reason take at most half as long as applying does.
+func (s *snapshots) dearToReplay() bool {
+	return !s.replaying && s.applying >= max(leastApplying, 2*s.took)
 }
 
 // discard removes a snapshot that nobody has pinned, after any restore from it that is queued.
@@ -107,18 +121,18 @@ func (s *snapshots) tick() {
 	if s.replaying {
 		dueAt += s.maxLagBytes()
 	}
-	grown := s.logBytes >= dueAt && at.Index > s.current.Index && s.guard.recovered
+	grown := (s.logBytes >= dueAt || s.dearToReplay()) && at.Index > s.current.Index && s.guard.recovered
 	due := grown || len(s.pinRequests) > 0 || s.damaged
 	if !due || s.writing || s.restoring > 0 || at.Index == 0 {
 		return
 	}
 	onlyForPins, logBytes := !grown && !s.damaged, s.logBytes
-	s.writing, s.logBytes = true, 0
+	s.writing, s.logBytes, s.applying = true, 0, 0
 	header := snapshotHeader{Position: at, Cluster: s.identity.Cluster, Membership: s.members.current}
 	file := SnapshotFile{snapshotHeader: header, name: snapshotName(header.Index, s.random.Uint64())}
 	s.host.Run(ApplyQueue, func() error {
 		captured := s.machine.Snapshot()
-		vanished, noRoom := false, false
+		vanished, noRoom, began := false, false, s.elapsed()
 		s.host.Run(FileQueue, func() (err error) {
 			defer captured.Close()
 			file.bytes, err = blockfile.SaveLarge(s.folder, file.name, s.host.Pace, func(w io.Writer) error {
@@ -137,6 +151,7 @@ func (s *snapshots) tick() {
 			case vanished:
 				s.writeAgain()
 			default:
+				s.took = s.elapsed() - began
 				s.finishWrite(file)
 			}
 		})
@@ -155,7 +170,7 @@ func (s *snapshots) finishWrite(file SnapshotFile) {
 	s.onCompacted()
 	s.setCurrent(file)
 	s.writing = false
-	s.logger.Info("snapshot written", "index", file.Index, "bytes", file.bytes)
+	s.logger.Info("snapshot written", "index", file.Index, "bytes", file.bytes, "took", s.took.Round(time.Millisecond))
 	s.answerPins(nil)
 }
 
@@ -254,7 +269,7 @@ func (s *snapshots) receive(leader, term uint64, file SnapshotFile, deliver func
 // installReceived replaces the log and the state with the received snapshot.
 func (s *snapshots) installReceived() wal.Position {
 	file := *s.received
-	s.received, s.logBytes = nil, 0
+	s.received, s.logBytes, s.applying = nil, 0, 0
 	s.raft.log.reset(file.Position)
 	s.raft.log.compact(file.Index)
 	s.setCurrent(file)
@@ -273,8 +288,9 @@ func (s *snapshots) restore(file SnapshotFile) {
 	s.raft.dispatched = file.Position
 	s.members.set(file.Membership)
 	s.restoring, s.replaying = s.restoring+1, true
+	began := s.elapsed()
 	s.host.Run(ApplyQueue, func() error { return file.restoreInto(s.machine, s.folder) }, func() {
-		s.restoring--
+		s.restoring, s.took = s.restoring-1, s.elapsed()-began
 		s.onRestored(file.Position)
 	})
 }

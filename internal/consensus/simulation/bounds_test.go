@@ -216,3 +216,23 @@ func TestARestartedFollowerServesOnlyOnceItHasAppliedWhatCameDuringItsReplay(t *
 		require.False(t, restarted.status().Replaying)
 	})
 }
+
+func TestALogThatWasSlowToApplyIsReplacedThoughItIsShort(t *testing.T) {
+	t.Parallel()
+	scenario(t, 3, func(t *testing.T, w *world) {
+		w.snapshotBytes = 1 << 30
+		_, followers := w.leader()
+		for _, r := range followers {
+			r.kill()
+			r.start()
+			w.awaitServing(r)
+		}
+		slow, quick := followers[0], followers[1]
+		slow.applyDelay = 100 * ms
+		slowFrom, quickFrom := slow.status().SnapshotIndex, quick.status().SnapshotIndex
+		defer w.load(200 * ms)()
+		w.run(12 * time.Second)
+		require.Greater(t, slow.status().SnapshotIndex, slowFrom)
+		require.Equal(t, quickFrom, quick.status().SnapshotIndex)
+	})
+}
