@@ -1,7 +1,7 @@
 # What stalls the whole leader
 
 **The leader's threads wait for a core behind its own long jobs, while a fifth of its cores' time is idle.** Collections are a second cause.
-The cures are patches in [experiments/tenfold](../experiments/tenfold), and are not in the product. With them one short run of three held 20 ms, so **the target is still missed.**
+The snapshot and the size index now give way, and a large map's leader collects less often: see [what went in](#what-went-in).
 
 ## The problem
 
@@ -55,7 +55,7 @@ An earlier run had turns of 5 s, 20 seconds each, the usual collections, and 60 
 
 ## Together
 
-The candidate has [give-way.patch](../experiments/tenfold/give-way.patch), [rarer-collections.patch](../experiments/tenfold/rarer-collections.patch), and [two changes to applying](applying-at-tenfold.md):
+The candidate has all four jobs yielding, 768 MiB of ballast, and [two changes to applying](applying-at-tenfold.md):
 entries are read during their commit, and applying does not take the node's lock. Runs of 50 s took turns. **The candidate had less stolen each time, which flatters it.**
 
 | Seed | Build | Stolen | Worst window | Slow seconds | Median | Applying busy | Replicas' cores | Largest replica, MiB |
@@ -88,3 +88,31 @@ What is left:
 - **Syncs** of 36 to 93 ms made the worst seconds of two quiet runs. Their cause is not known.
 - **Collections** are only rarer. Sparing Raft's clone would remove three fifths of the garbage, and cost no memory.
 - **Answering** is 76% busy, which makes it the fullest stage.
+
+## What went in
+
+**Only the snapshot and the size index give way.** A yield can cost a thread its share of a crowded core, which those two can afford and the reading loops cannot.
+The other half is [give-way.patch](../experiments/tenfold/give-way.patch). A snapshot also works in parts of 16 KiB, and follows the tree after 1 MiB of changes in place of 4.
+
+**The garbage could not be removed at its source.** Of 52 MB a second, 32 are the Raft library's clone of each proposal, which its newest release still makes. At 6,000 stores about 8 more are gRPC's, for their reports on themselves.
+
+| Option | Verdict |
+|---|---|
+| Propose one byte, and put the data into the library's clone afterwards | Not built. The library has by then counted the entry against each follower's window, so flow control would be blind. And the data still needs a buffer that outlives the log's cache, the links' queues and applying: a mistake there would be checksummed into the log |
+| A smaller live heap, for shorter collections | A profile at 6,000 stores has 150 MB in use and 27 of stacks, nearly all of it each connection's own |
+| Ballast of 768 MiB | Every replica of every cluster would pay |
+| **A leader lets garbage grow to a fifth of its map's memory** | Chosen. Nothing changes up to about 5 million regions, nor on followers, whose heaps have a sixth of the objects. In `tenfold` the leader's peak was 250 to 450 MiB above its followers', against 30 to 340 before |
+
+Runs of `tenfold` for 40 s took turns. Both builds read entries during their commit. The candidate has the two changes above, and [rarer snapshots](rarer-snapshots.md) before they were made cheaper. They were not timed apart.
+All were void, and a profiler ran. **The candidate had less stolen each time, which flatters it.**
+
+| Seed | Build | Stolen | The four windows | Slow seconds | Lookups; sizes | Replicas' cores |
+|---|---|---|---|---|---|---|
+| 1301 | Before | 125 | 53, 190, 3,588, 4,653 | 38 | 440; 1,270 | 10.2 |
+| 1301 | Candidate | 113 | 56, 28, 54, 169 | 26 | 410; 1,073 | 9.7 |
+| 1302 | Before | 206 | 38, 610, 311, 169 | 37 | 354; 623 | 9.4 |
+| 1302 | Candidate | 24 | 53, 23, 75, 11 | 9 | 25; 57 | 9.8 |
+| 1303 | Before | 20 | 7, 13, 29, 106 | 6 | 25; 47 | 10.4 |
+| 1303 | Candidate | 3 | **9, 8, 7, 9** | 0 | 9; 14 | 9.9 |
+
+So on crowded cores this much yielding did no harm. In the second pair the candidate's worst seconds had syncs of 59 and 66 ms.

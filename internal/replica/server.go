@@ -190,6 +190,7 @@ func (s *Server) Run(ctx context.Context) error {
 	running.Go(func() { s.surveyor.Run(serving) })
 	running.Go(func() { s.openIfVouched(serving) })
 	running.Go(func() { s.enforceRevocations(serving) })
+	running.Go(func() { s.spaceCollections(serving) })
 	return s.node.Run(ctx)
 }
 

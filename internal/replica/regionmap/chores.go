@@ -8,7 +8,7 @@ import (
 
 const (
 	// followBytes is how much may be kept for an open snapshot before it is made to follow the tree.
-	followBytes = 4 << 20
+	followBytes = 1 << 20
 	// maxKeptBytes is the most that is kept for readers of earlier positions, after an entry. It is about three million reports.
 	maxKeptBytes = 256 << 20
 	// readerPoll is how often the map looks for a reader to finish, in the rare cases that it must.

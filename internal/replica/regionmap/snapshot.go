@@ -13,8 +13,8 @@ import (
 	"quarry.example/quarry/server/internal/transport/cores"
 )
 
-// writeBytes is how much of a snapshot is gathered for one write.
-const writeBytes = 64 << 10
+// writeBytes is how much of a snapshot is gathered for one write. That takes about as long as a long job may keep its core.
+const writeBytes = 16 << 10
 
 // errSnapshotAbandoned ends a snapshot that was closed, or whose map was restored or closed,
 // before it had been written.
@@ -52,7 +52,8 @@ func (s *Snapshot) WriteTo(w io.Writer) (written int64, err error) {
 		s.m.sweep()
 	}
 	var buffer []byte
-	for more := true; more; {
+	var job cores.LongJob
+	for more := true; more; job.Step() {
 		began := time.Now()
 		if buffer, more, err = s.step(buffer); err != nil {
 			return written, err

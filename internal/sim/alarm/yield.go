@@ -59,7 +59,7 @@ func Yield(item int) {
 func yieldIfDue() {
 	if now := time.Since(epoch); now-time.Duration(yielded.Load()) >= stint {
 		yielded.Store(int64(now))
-		yieldCore()
+		cores.GiveWay()
 		Rest()
 	}
 }

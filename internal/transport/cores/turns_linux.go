@@ -36,3 +36,6 @@ func setSlice(thread int, slice time.Duration) {
 		_ = unix.SchedSetAttr(thread, attributes, 0)
 	}
 }
+
+// GiveWay lets any thread go first that is queued for this core. If there is none, it costs one system call.
+func GiveWay() { _, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0) }

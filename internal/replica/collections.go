@@ -1,0 +1,51 @@
+package replica
+
+import (
+	"context"
+	"os"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+
+	"quarry.example/quarry/internal/wake"
+)
+
+const (
+	usualGCPercent, gcPercentStep = 100, 50
+	// A leader lets garbage build up to one part in garbageShare of its map's memory.
+	garbageShare = 5
+)
+
+// spaceCollections keeps the garbage collections of a large map's leader over ten seconds apart, unless GOGC is set.
+//
+// With thousands of stores connected, one takes every idle processor for 50 ms, and two in ten seconds can make a hundredth
+// of the reports late. Most of the garbage is the Raft library's copy of each entry. See journal/leader-stalls.md.
+func (s *Server) spaceCollections(ctx context.Context) {
+	if os.Getenv("GOGC") != "" {
+		return
+	}
+	current := usualGCPercent
+	set := func(percent int) {
+		// Setting it stops every goroutine for a moment.
+		if percent != current {
+			current = percent
+			debug.SetGCPercent(percent)
+		}
+	}
+	defer set(usualGCPercent)
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}}
+	for wake.Sleep(ctx, time.Second) {
+		if _, _, leads := s.node.Leader(); !leads {
+			set(usualGCPercent)
+			continue
+		}
+		metrics.Read(samples)
+		set(gcPercentFor(uint64(s.state.Map.Stats().MemoryBytes), samples[0].Value.Uint64()+samples[1].Value.Uint64()))
+	}
+}
+
+// gcPercentFor returns the setting for a heap of which so much is in use.
+func gcPercentFor(mapBytes, liveBytes uint64) int {
+	percent := int(100 * (mapBytes / garbageShare) / max(liveBytes, 32<<20))
+	return max(percent-percent%gcPercentStep, usualGCPercent)
+}

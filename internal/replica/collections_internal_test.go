@@ -1,0 +1,15 @@
+package replica
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestOnlyALargeMapSpacesCollectionsOut(t *testing.T) {
+	const mib = 1 << 20
+	require.Equal(t, usualGCPercent, gcPercentFor(0, 0))
+	require.Equal(t, usualGCPercent, gcPercentFor(320*mib, 120*mib), "the rated load")
+	require.Equal(t, 250, gcPercentFor(3200*mib, 240*mib), "ten times that")
+	require.Equal(t, usualGCPercent, gcPercentFor(3200*mib, 1000*mib), "a heap that an overload has filled")
+}
