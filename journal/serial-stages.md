@@ -22,6 +22,10 @@ A loop's figure is the length of its sweep, since what arrives during one waits 
 
 Answering a ping only with the store's next verdicts would save the write altogether. It was rejected by reading: the same request tells a client that its connection lives and which way is quicker, and both would then measure the commit.
 
+**A gateway had the same mistake.** Its one loop reads the stores and the replica's answers, and wrote the last 60 of each batch of those, pings' included. Answers to reports and pings now go to another goroutine (`TestALinkIsReadWhileAStoresAnswerIsBeingWritten`). That was not timed.
+Its loop still writes one message to the replica for each that is answered, which does not grow with lateness, and the answers of callers who wait.
+**A follower does not have it.** A late router sends no ping, and its copies to another replica have a budget. The goroutine that reads the leader takes all that has come as one event, and leaves acknowledgements to the log's writer.
+
 ## Runs
 
 `tenfold` for 50 s on a quiet machine of 32 virtual cores, taking turns, on seeds 801 to 803. Both builds had the meters. Every run was void, and none gave a wrong answer or lost a report.

@@ -36,9 +36,11 @@ type link struct {
 	conn *framed.Conn
 	// afterSweep calls write, and overdue gives up waiting.
 	afterSweep, overdue *poll.Timer
-	// answered belongs to conn's reader, and holds those who have been given answers that arrived together.
-	answered []framedserver.Replier
-	turns    turns
+	// answered and aside belong to conn's reader, and hold those who have been given answers that arrived together.
+	// The first have a caller that does nothing until then. The others are written by another goroutine, so that the loop
+	// goes on reading reports: writing takes twice as long, and every store pings once its reports are late.
+	answered, aside []framedserver.Replier
+	turns           turns
 	// reads is nil, or a second link to the same replica, for lookups. paired says that keepReads has been started.
 	reads  atomic.Pointer[link]
 	paired bool
@@ -184,16 +186,23 @@ func (r *request) Answered(from *framed.Conn, body []byte, err error) {
 	if r.hangUp != nil {
 		r.hangUp()
 	}
-	// An error may be the connection's, which comes on any goroutine.
-	if err != nil || from != l.conn {
+	switch {
+	case from != l.conn || err != nil && l.conn.Err() != nil:
+		// The connection's own error comes on any goroutine.
 		r.to.Flush()
-	} else {
+	case r.op == wire.OpReport || r.op == wire.OpStatus || r.op == wire.OpTrip:
+		l.aside = append(l.aside, r.to)
+	default:
 		l.answered = append(l.answered, r.to)
 	}
 }
 
 func (l *link) flush() {
 	l.write()
+	if len(l.aside) > 0 {
+		go framedserver.FlushAll(slices.Compact(l.aside))
+		l.aside = make([]framedserver.Replier, 0, len(l.aside))
+	}
 	framedserver.FlushAll(slices.Compact(l.answered))
 	clear(l.answered)
 	l.answered = l.answered[:0]

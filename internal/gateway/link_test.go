@@ -2,8 +2,10 @@ package gateway
 
 import (
 	"context"
+	"io"
 	"net"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -34,7 +36,7 @@ func silentLink(t *testing.T) (*link, net.Listener) {
 }
 
 // forward sends a request of about this length, on a new client connection of the store's.
-func forward(ctx context.Context, l *link, op wire.Op, store uint64, length int, to answers) {
+func forward(ctx context.Context, l *link, op wire.Op, store uint64, length int, to framedserver.Replier) {
 	c := &session{server: &Server{replicas: newReplicas(Config{})}, conn: new(framedserver.Conn), link: l}
 	c.conn.Caller, c.conn.Intake = security.Unchecked(), framedserver.NewIntake(poll.Main)
 	var encoder wire.ReportEncoder
@@ -87,4 +89,46 @@ func TestTheLongestMessageHasItsOwnConnectionAndRoom(t *testing.T) {
 	require.ErrorIs(t, <-to, refusal.Overloaded)
 	require.NoError(t, own.Close())
 	require.ErrorIs(t, <-to, refusal.Unavailable)
+}
+
+// gatedStore's answers are written only once its gate is closed.
+type gatedStore struct {
+	answers
+	writing, gate chan struct{}
+}
+
+func (g gatedStore) Flush() {
+	g.writing <- struct{}{}
+	<-g.gate
+}
+
+// A link gets no other turn until its last has ended, so a write in that turn would keep its next answer unread.
+func TestALinkIsReadWhileAStoresAnswerIsBeingWritten(t *testing.T) {
+	for _, op := range []wire.Op{wire.OpReport, wire.OpStatus} {
+		for _, outcome := range []wire.Op{wire.OpDone, wire.OpRefused} {
+			l, listener := silentLink(t)
+			replica, err := listener.Accept()
+			require.NoError(t, err)
+			_, err = io.ReadFull(replica, make([]byte, len(wire.Protocol)))
+			require.NoError(t, err)
+			requests := wire.NewFrameReader(replica)
+			exchange := func(to framedserver.Replier) {
+				forward(t.Context(), l, op, 1, 1, to)
+				request, err := requests.One()
+				for err == nil && request.Op != op {
+					request, err = requests.One()
+				}
+				require.NoError(t, err)
+				_, err = replica.Write(wire.AppendFrame(nil, request.ID, outcome, wire.RefusalBody(refusal.Unavailable.Because("not now"))))
+				require.NoError(t, err)
+			}
+			slow, next := gatedStore{make(answers, 1), make(chan struct{}), make(chan struct{})}, make(answers, 1)
+			exchange(slow)
+			<-slow.writing
+			exchange(next)
+			require.Eventually(t, func() bool { return len(next) == 1 }, time.Minute, time.Millisecond)
+			close(slow.gate)
+			require.NoError(t, replica.Close())
+		}
+	}
 }
