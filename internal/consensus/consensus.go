@@ -54,6 +54,9 @@ var (
 	ErrReopen             = core.ErrReopen
 )
 
+// LargeEntryBytes is the length from which an entry is followed by the next at once. After a shorter one, writes are left to gather.
+const LargeEntryBytes = core.LargeProposalBytes
+
 // MaxEntryBytes is the most that Application.Next may return.
 const MaxEntryBytes = maxFrameBytes - 1<<10
 

@@ -98,7 +98,7 @@ func (p *proposals) submitReports(from *Sender, payload []byte, to replier, tick
 	if light {
 		a.replier = reports.To
 		p.countInTurn(&a, 1)
-		p.gather(state.Reports, reports.Payload, a, ahead)
+		p.gather(state.Reports, reports.Payload, reports.Full, a, ahead)
 	} else {
 		err = p.admitHeavy(from, store, len(payload))
 	}

@@ -19,6 +19,8 @@ import (
 const (
 	// entryBytes ends a log entry, which bounds one hold of the tree's lock: about 4,000 heartbeats.
 	entryBytes = 64 << 10
+	// entryFullReports ends one too, since each takes as long as a few dozen heartbeats: about a millisecond for them all.
+	entryFullReports = 512
 	// reportQueueBytes is how much may bypass the fair queue and not yet be applied. Announcements get half as much
 	// again, and commands other than reports twice as much, so that they survive a flood of reports.
 	reportQueueBytes = 16 << 20
@@ -66,11 +68,18 @@ type batch struct {
 	askers []asker
 	// bytes is its part of proposals.bytes, and heavyCost its part of the fair queue's window.
 	bytes, heavyCost int
+	// fullReports counts those with keys, of the commands that bypassed the fair queue.
+	fullReports int
 	// results has the indexes of askers once the entry is applied, and bodies holds their bytes.
 	results []state.Result
 	bodies  []byte
 	// answered is room for the askers' repliers.
 	answered []replier
+}
+
+// fills reports whether a batch takes no more. It is never ended while it is so short that the log would pause after it.
+func (b *batch) fills(room int) bool {
+	return len(b.entry) >= room || b.fullReports >= entryFullReports && len(b.entry) >= consensus.LargeEntryBytes
 }
 
 // spareBatches spares the collector most of a leader's garbage. The log has its own copy of an entry.
@@ -95,7 +104,7 @@ func (p *proposals) submit(kind state.Kind, payload []byte, to replier, ticket f
 	}
 	a := asker{replier: to, ticket: ticket, arrived: time.Now()}
 	p.mu.Lock()
-	p.gather(kind, payload, a, true)
+	p.gather(kind, payload, 0, a, true)
 	p.mu.Unlock()
 	p.wakeFor(to)
 	return nil
@@ -112,12 +121,12 @@ func (p *proposals) wakeFor(to replier) {
 
 // gather adds a command to the last waiting batch. One that goes ahead joins the first that has room, and such commands
 // may double a batch, so they keep their own order and leave half of the log to the rest. The caller holds mu.
-func (p *proposals) gather(kind state.Kind, payload []byte, a asker, ahead bool) {
+func (p *proposals) gather(kind state.Kind, payload []byte, fullReports int, a asker, ahead bool) {
 	at, room := max(len(p.waiting)-1, 0), entryBytes
 	if ahead {
 		at, room = 0, 2*entryBytes
 	}
-	for at < len(p.waiting) && len(p.waiting[at].entry) >= room {
+	for at < len(p.waiting) && p.waiting[at].fills(room) {
 		at++
 	}
 	if at == len(p.waiting) {
@@ -126,7 +135,7 @@ func (p *proposals) gather(kind state.Kind, payload []byte, a asker, ahead bool)
 	}
 	b := p.waiting[at]
 	b.entry, b.askers = state.AppendCommand(b.entry, kind, payload), append(b.askers, a)
-	b.bytes += len(payload) + commandOverhead
+	b.bytes, b.fullReports = b.bytes+len(payload)+commandOverhead, b.fullReports+fullReports
 	p.bytes.Add(int64(len(payload) + commandOverhead))
 }
 

@@ -249,3 +249,23 @@ func TestNoAnnouncementGoesAheadOfAnEarlierOne(t *testing.T) {
 		}
 	}
 }
+
+func TestAMassTakeoverIsSpreadOverEntriesInOrder(t *testing.T) {
+	const stores, each = 300, 20
+	p := newTestProposals()
+	for store := range uint32(stores) {
+		from := newTestSender()
+		from.Unordered = true
+		require.NoError(t, p.submitReports(from, batchOf(uint64(store+1), each, 70, false), nil, framedserver.Ticket{ID: store}))
+	}
+	batches, _ := takeAll(p)
+	next := uint32(0)
+	for _, b := range batches {
+		require.Less(t, each*len(b.askers), entryFullReports+each)
+		for _, a := range b.askers {
+			require.Equal(t, next, a.ticket.ID)
+			next++
+		}
+	}
+	require.EqualValues(t, stores, next)
+}
