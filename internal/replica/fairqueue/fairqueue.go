@@ -154,7 +154,7 @@ func (q *Queue[T]) Next(now time.Time, ready func(*Step[T]) bool) (step Step[T],
 	for range q.turns {
 		s := q.turns[0]
 		shared := q.shared(s, now)
-		if q.inFlight >= soleWindow || shared && q.inFlight >= window+windowPerStore*len(q.turns) || !ready(&s.steps[0]) {
+		if q.inFlight >= soleWindow || shared && q.inFlight >= q.window() || !ready(&s.steps[0]) {
 			return step, false, time.Time{}
 		}
 		q.turns[0], q.turns = nil, q.turns[1:]
@@ -186,6 +186,14 @@ func (q *Queue[T]) Next(now time.Time, ready func(*Step[T]) bool) (step Step[T],
 		return step, true, time.Time{}
 	}
 	return step, false, retry
+}
+
+// window is twice as wide while work is midway. Its steps are quick to apply, and none of it is saved until the last has gone.
+func (q *Queue[T]) window() int {
+	if q.midway != nil {
+		return 2*window + windowPerStore*len(q.turns)
+	}
+	return window + windowPerStore*len(q.turns)
 }
 
 func (s *Store[T]) charge(now time.Time, shared bool, cost int) {

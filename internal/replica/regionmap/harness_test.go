@@ -68,6 +68,7 @@ func (r *replica) deliver(message regionmodel.Message) []region.Verdict {
 		for i, verdict := range verdicts {
 			report := &message.Reports[i]
 			held, cause := w.Explain(report, verdict)
+			held = held.CloneSpan()
 			if (cause != nil) != (verdict == region.Invalid) || verdict == region.Outdated && held.Epoch.Version < report.Epoch.Version {
 				r.t.Errorf("%+v is %v, which is not explained by %+v or %v", report, verdict, held, cause)
 			}

@@ -113,6 +113,9 @@ type Writer struct {
 // Upgrade turns on the rules and the snapshot format of a cluster version, for good.
 func (w *Writer) Upgrade(to regiontree.Rules) { w.tree.Upgrade(to) }
 
+// PaceCompaction is the tree's.
+func (w *Writer) PaceCompaction() { w.tree.PaceCompaction() }
+
 // Reset makes the map forget the first regions and gaps of the valid range keys, or all of them.
 func (w *Writer) Reset(keys region.Range) regiontree.Reset {
 	done := w.tree.Reset(keys)
@@ -132,6 +135,9 @@ func (w *Writer) Warm(hints []regiontree.Hint) {
 	w.tree.WarmHistory(len(hints))
 }
 
+// WarmGrounds is the tree's.
+func (w *Writer) WarmGrounds(hints []regiontree.Hint) { w.tree.WarmGrounds(hints) }
+
 // WarmReports is the tree's.
 func (w *Writer) WarmReports(reports []region.Report, hints []regiontree.Hint) {
 	w.tree.WarmReports(reports, hints)
@@ -147,11 +153,8 @@ func (w *Writer) Pieces(pieces []region.Report, hints []regiontree.Hint, verdict
 	w.tree.Pieces(pieces, hints, verdicts)
 }
 
-// Prepay does, for count more pieces of a LongSplit, all that need not wait for the last. total counts those so far.
-func (w *Writer) Prepay(count, total int) {
-	w.tree.Prepay(count)
-	w.tree.Expect(total)
-}
+// Prepay is the tree's.
+func (w *Writer) Prepay(pieces []region.Report, first int) { w.tree.Prepay(pieces, first) }
 
 // LongSplit is Pieces for those that have been paid for.
 func (w *Writer) LongSplit(pieces []region.Report, verdicts []region.Verdict) {
@@ -171,8 +174,8 @@ func (w *Writer) Amend(r *region.Report, verdict region.Verdict) region.Verdict 
 	return w.tree.Amend(r, verdict)
 }
 
-// Explain gives the grounds of a verdict passed during this entry: for an Outdated report a copy
-// of what the map holds against it, and for an Invalid one the cause.
+// Explain gives the grounds of a verdict passed during this entry: for an Outdated report what the
+// map holds against it, which is lent until the Writer's next call, and for an Invalid one the cause.
 func (w *Writer) Explain(r *region.Report, verdict region.Verdict) (held region.Span, cause error) {
 	return w.tree.Explain(r, verdict)
 }

@@ -214,6 +214,9 @@ func (t *Tree) vacate(slot uint32) {
 func (t *Tree) file(id uint64, slot uint32) {
 	t.ids.add(id, slot)
 	t.highestID = max(t.highestID, id)
+	if t.unknown.has(id) {
+		t.unknown = idRange{}
+	}
 }
 
 // unfile ends what a region has outside its record and the sums.

@@ -194,8 +194,8 @@ func nameOf(r *region.Report) reportName {
 	return reportName{id: r.ID, leader: r.Leader, term: r.Term, counter: r.Counter, epoch: r.Epoch}
 }
 
-// Explain gives the grounds of a verdict passed in the current entry: for an Outdated report a
-// copy of the span that the map holds against it, and for an Invalid one the cause. If only the
+// Explain gives the grounds of a verdict passed in the current entry: for an Outdated report the
+// span that the map holds against it, which is lent until the tree's next call, and for an Invalid one the cause. If only the
 // tombstone of a departed ID stands against a report, the span is a gap over the report's range whose
 // floor is the version that the ID must exceed. A short report has no range, so it must have passed Amend.
 func (t *Tree) Explain(r *region.Report, verdict region.Verdict) (held region.Span, cause error) {
@@ -207,7 +207,7 @@ func (t *Tree) Explain(r *region.Report, verdict region.Verdict) (held region.Sp
 	}
 	own := t.slotOf(r.ID)
 	if obstacle := cmp.Or(t.judge(r, own).obstacle, own); obstacle != 0 {
-		held = t.spanAt(obstacle)
+		t.lendSpan(obstacle, &held)
 	} else {
 		held.Range, held.Epoch.Version = r.Range.Clone(), max(t.tombstones.lastVersion(r.ID), r.Epoch.Version*bit(t.isRevoked(r, 0)))
 	}

@@ -21,11 +21,29 @@ type series struct {
 	followers []region.Report
 }
 
-// Prepay does the tidying that so many pieces of a LongSplit would bring about.
-func (t *Tree) Prepay(pieces int) { t.tidy(pieces) }
+// idRange is the IDs from first on, of which there are count.
+type idRange struct{ first, count uint64 }
 
-// Expect makes room for so many more regions. No outcome depends on it.
-func (t *Tree) Expect(regions int) { t.ids.reserve(t.ids.count + uint64(regions)) }
+func (s idRange) has(id uint64) bool { return id-s.first < s.count }
+
+// Prepay does all that need not wait for the last part of a LongSplit, for the pieces from first on. That is the tidying which
+// they would bring about. It also makes room for their IDs and looks those up, on which no outcome depends.
+func (t *Tree) Prepay(pieces []region.Report, first int) {
+	t.tidy(len(pieces) - first)
+	t.ids.reserve(t.ids.count + uint64(len(pieces)))
+	if first == 0 {
+		t.unknown = idRange{}
+	}
+	for i, unknown := range t.findUnknown(pieces[first:]) {
+		switch id := pieces[first+i].ID; {
+		case !unknown:
+		case id == t.unknown.first+t.unknown.count:
+			t.unknown.count++
+		case t.unknown.count < shortestSeries:
+			t.unknown = idRange{id, 1}
+		}
+	}
+}
 
 // LongSplit is Pieces for those that have been given to Prepay, from Rules5 on.
 func (t *Tree) LongSplit(pieces []region.Report, verdicts []region.Verdict) {
@@ -53,11 +71,11 @@ func (t *Tree) LongSplit(pieces []region.Report, verdicts []region.Verdict) {
 
 // findSeries returns the pieces that need judging, and the series among them.
 func (t *Tree) findSeries(pieces []region.Report) (judged []region.Report, all []series) {
-	fresh := t.findFresh(pieces)
+	unknown := t.findUnknown(pieces)
 	// With many runs, a piece's price depends on whether the IDs beside its own have been used.
 	inOrder := t.tombstones.runs.count >= t.limits.freeRuns
 	for start, end := 0, 1; start < len(pieces); start, end = end, end+1 {
-		for fresh[start] && end < len(pieces) && fresh[end] && alike(&pieces[start], &pieces[end]) && (!inOrder || pieces[end].ID == pieces[end-1].ID+1) {
+		for unknown[start] && end < len(pieces) && unknown[end] && alike(&pieces[start], &pieces[end]) && (!inOrder || pieces[end].ID == pieces[end-1].ID+1) {
 			end++
 		}
 		// The last may end where a span does, or have a used ID after its own.
@@ -74,24 +92,26 @@ func (t *Tree) findSeries(pieces []region.Report) (judged []region.Report, all [
 	return judged, all
 }
 
-// findFresh says of each piece whether it is of modest size, and has an ID that no rule knows.
-func (t *Tree) findFresh(pieces []region.Report) []bool {
-	fresh := make([]bool, len(pieces))
+// findUnknown says of each piece whether no rule knows its ID.
+func (t *Tree) findUnknown(pieces []region.Report) []bool {
+	unknown := make([]bool, len(pieces))
 	// No run has the IDs from low to high.
 	low, high := uint64(1), uint64(0)
 	for i := range pieces {
-		t.warmIDs(pieces, i)
 		id := pieces[i].ID
+		if unknown[i] = t.unknown.has(id); unknown[i] {
+			continue
+		}
+		t.warmIDs(pieces, i)
 		if id < low || id > high {
 			low, high = id, math.MaxUint64
 			if next, found := t.tombstones.runs.from(id); found {
 				high = next.first - 1
 			}
 		}
-		fresh[i] = id <= high && !isLarge(pieces[i].Bytes, pieces[i].Keys) &&
-			t.slotOf(id) == 0 && t.tombstones.exactVersion(id) == 0 && len(t.revoked.byID[id]) == 0
+		unknown[i] = id <= high && t.slotOf(id) == 0 && t.tombstones.exactVersion(id) == 0 && len(t.revoked.byID[id]) == 0
 	}
-	return fresh
+	return unknown
 }
 
 // warmIDs fetches the buckets of the next group of pieces, if the one at place at starts a group.
@@ -108,8 +128,9 @@ func (t *Tree) warmIDs(pieces []region.Report, at int) {
 	t.ids.buckets.Warm(homes)
 }
 
+// alike reports whether two pieces may be in one series.
 func alike(a, b *region.Report) bool {
-	return a.Epoch == b.Epoch && a.Term == b.Term && a.Leader == b.Leader && slices.Equal(a.Peers, b.Peers) &&
+	return !isLarge(a.Bytes|b.Bytes, a.Keys|b.Keys) && a.Epoch == b.Epoch && a.Term == b.Term && a.Leader == b.Leader && slices.Equal(a.Peers, b.Peers) &&
 		(a.Roles == b.Roles || slices.Equal(a.Learners(), b.Learners()) && slices.Equal(a.Lagging(), b.Lagging()))
 }
 

@@ -79,13 +79,18 @@ func TestSeriesAgreeWithTheRules(t *testing.T) {
 			}
 			for range 1 + traffic.rng.IntN(5)/4 {
 				swept := traffic.rng.IntN(2) == 0
+				// Another report may take a piece's ID between two parts.
+				intruder, intrudes := cover(traffic.grid, pieces[len(pieces)/2].ID, 59, 60, traffic.version+1), traffic.rng.IntN(6) == 0
 				got, want := make([]region.Verdict, len(pieces)), make([]region.Verdict, len(pieces))
 				for _, s := range []*scene{both, ruled} {
 					if swept {
 						s.tree.sweepDownTo(0)
 					}
 					s.tree.Begin(s.tree.Position()+1, s.now)
-					s.tree.Prepay(len(pieces))
+					s.tree.Prepay(pieces, 0)
+					if intrudes {
+						s.tree.Heartbeats([]region.Report{intruder}, make([]region.Verdict, 1))
+					}
 				}
 				judged, _ := both.tree.findSeries(pieces)
 				inSeries += len(pieces) - len(judged)
@@ -129,7 +134,7 @@ func TestALongSplitOfNewPiecesIsJudgedAsAFewAndTidiesNothing(t *testing.T) {
 	}
 	s.tree.Begin(s.tree.Position()+1, s.now)
 	waiting := s.tree.tombstones.recent.count
-	s.tree.Prepay(100)
+	s.tree.Prepay(pieces[:100], 0)
 	require.Less(t, s.tree.tombstones.recent.count, waiting-100)
 	waiting = s.tree.tombstones.recent.count
 	require.Less(t, s.work(func() { s.tree.LongSplit(pieces, make([]region.Verdict, len(pieces))) }), uint64(10))

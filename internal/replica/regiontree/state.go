@@ -49,7 +49,12 @@ func (t *Tree) live() *State {
 
 // spanAt returns a copy of a slot's span as it is now.
 func (t *Tree) spanAt(slot uint32) (span region.Span) {
-	t.view.state, t.view.record = t.live(), *t.records.At(slot)
-	t.view.bySlot(slot, &span)
+	t.lendSpan(slot, &span)
 	return span.CloneSpan()
+}
+
+// lendSpan is spanAt without the copy. The span's slices are valid until the next call of either.
+func (t *Tree) lendSpan(slot uint32, span *region.Span) {
+	t.view.state, t.view.record = t.live(), *t.records.At(slot)
+	t.view.bySlot(slot, span)
 }

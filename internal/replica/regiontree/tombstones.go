@@ -13,6 +13,9 @@ const (
 	compactionsPerReshape = 2
 	// earlierCompactionsPerEntry holds up to Rules5. A whole cycle's tombstones ripen at once, and at this pace they slow heartbeats down.
 	earlierCompactionsPerEntry = 64
+	// compactionsWhenPaced is the most that one entry compacts from cluster version 8 on, in about half a millisecond, unless
+	// the tombstones are as many as they may be. Those that are merely ripe can wait.
+	compactionsWhenPaced = 256
 	// lookupsPerCompaction is how many IDs, looked up to join runs, count as one more.
 	lookupsPerCompaction = 8
 	// legacyCycleMillis is the shortest cycle under Rules1.
@@ -100,7 +103,11 @@ func (t *Tree) compact(steps int) {
 	m, keep := &t.tombstones, t.limits.tombstones
 	t.compactionCredit = min(t.compactionCredit, 0) + steps*lookupsPerCompaction
 	for ; t.compactionCredit > 0 && t.rules >= Rules2 && t.sweeper.debt == 0; t.compactionCredit -= lookupsPerCompaction {
-		if m.recent.count > keep && (m.ripe > 0 || m.recent.count > keep+int(t.spans())) {
+		tooMany := m.recent.count > keep+int(t.spans())
+		if t.compacted++; t.paced && t.compacted > compactionsWhenPaced && !tooMany && !t.olderIsFull() {
+			return
+		}
+		if m.recent.count > keep && (m.ripe > 0 || tooMany) {
 			m.ripe, m.beforeCycle = max(m.ripe-1, 0), max(m.beforeCycle-1, 0)
 			m.endAmnesties()
 			switch gone, last := m.recent.pop(); {

@@ -366,3 +366,28 @@ func TestCompactionInALargeSplitLooksUpFewIDs(t *testing.T) {
 	require.Greater(t, work, uint64(10*maxBridge))
 	require.Less(t, work, uint64(pieces+(compactionsPerEntry+pieces*compactionsPerReshape)*lookupsPerCompaction+2*maxBridge))
 }
+
+func TestAPacedEntryCompactsFewRipeTombstonesButAllThatAreTooMany(t *testing.T) {
+	grid := regionmodel.Grid{Regions: 6000}
+	s := gridScene(t, grid, NewestRules)
+	version := uint64(1)
+	// replace gives so many regions new IDs in one paced entry.
+	replace := func(count int) {
+		version++
+		reports := make([]region.Report, count)
+		for i := range reports {
+			reports[i] = cover(grid, version<<20+uint64(i), i, i+1, version)
+		}
+		s.tree.Begin(s.tree.Position()+1, s.now)
+		s.tree.PaceCompaction()
+		s.tree.Heartbeats(reports, make([]region.Verdict, count))
+		s.tree.End()
+	}
+	replace(3000)
+	waiting := &s.tree.tombstones.recent.count
+	s.tree.limits.tombstones, s.tree.tombstones.ripe = 0, *waiting
+	replace(1000)
+	require.Equal(t, 4000-compactionsWhenPaced, *waiting)
+	replace(5000)
+	require.Equal(t, grid.Regions, *waiting)
+}

@@ -43,3 +43,15 @@ func (t *Tree) WarmReports(reports []region.Report, hints []Hint) {
 
 // WarmHistory fetches the room for the former states of so many records, some way ahead.
 func (t *Tree) WarmHistory(count int) { t.records.WarmHistory(count) }
+
+// WarmGrounds fetches what Amend and Explain will need for some short reports, whose hints have passed Warm.
+func (t *Tree) WarmGrounds(hints []Hint) {
+	leaves, homes := t.warming[0][:0], t.warming[1][:0]
+	for _, slot := range hints {
+		held := t.records.At(slot)
+		leaves, homes = append(leaves, held.leaf), append(homes, t.ids.homeOf(held.id))
+	}
+	t.ids.buckets.Warm(homes)
+	t.order.Warm(leaves)
+	t.warming[0], t.warming[1] = leaves, homes
+}

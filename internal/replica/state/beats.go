@@ -1,6 +1,8 @@
 package state
 
 import (
+	"slices"
+
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/replica/regiontree"
 	"quarry.example/quarry/server/internal/replica/state/rules"
@@ -13,7 +15,6 @@ const beatGroup = regiontree.PlainGroup
 
 // unsavedBeat waits to be explained, once its whole command has been applied.
 type unsavedBeat struct {
-	report  region.Report
 	index   int
 	verdict region.Verdict
 }
@@ -37,18 +38,36 @@ func (m *Machine) applyBeats(c *command) {
 			next++
 		}
 	}
-	for i := 0; i < len(m.unsaved) && m.explaining; i++ {
-		m.explainReport(&m.unsaved[i].report, m.unsaved[i].index, m.unsaved[i].verdict)
+	m.explainBeats(c)
+}
+
+// explainBeats adds the unsaved beats to the answer. A store that is back from an outage sends nothing else.
+func (m *Machine) explainBeats(c *command) {
+	for group := range slices.Chunk(m.unsaved, beatGroup/2) {
+		hints := make([]regiontree.Hint, 0, beatGroup)
+		for _, u := range group {
+			hints = append(hints, m.beatHints[c.beats.first+u.index])
+		}
+		m.writer.WarmGrounds(hints)
+		for _, u := range group {
+			m.explainReport(m.reportOf(c, c.beats.first+u.index), u.index, u.verdict)
+		}
 	}
 }
 
-func (m *Machine) judgeBeat(c *command, i int) {
+// reportOf returns a beat as m.judged.
+func (m *Machine) reportOf(c *command, i int) *region.Report {
 	b := &m.beats[i]
 	m.judged[0] = region.Report{Counter: b.Counter, Seen: c.seen, Short: true, Region: region.Region{
 		ID: b.ID, Epoch: region.Epoch{Version: b.Version, ConfVer: b.ConfVer}, Leader: c.leader, Term: b.Term, Bytes: b.Bytes, Keys: b.Keys,
 	}}
+	return &m.judged[0]
+}
+
+func (m *Machine) judgeBeat(c *command, i int) {
+	m.reportOf(c, i)
 	var verdict [1]region.Verdict
-	if m.writer.Hinted(m.judged[:], m.beatHints[i:], verdict[:]); verdict[0] != region.Saved {
-		m.unsaved = append(m.unsaved, unsavedBeat{m.judged[0], i - c.beats.first, verdict[0]})
+	if m.writer.Hinted(m.judged[:], m.beatHints[i:], verdict[:]); verdict[0] != region.Saved && m.explaining {
+		m.unsaved = append(m.unsaved, unsavedBeat{i - c.beats.first, verdict[0]})
 	}
 }

@@ -164,6 +164,9 @@ func (m *Machine) changeMap(s rules.Step) {
 	m.Map.Apply(s.Position, s.Now, func(w *regionmap.Writer) {
 		m.writer, m.warmedBeats, m.warmedReports = w, 0, 0
 		w.Upgrade(regiontree.Rules(s.Version))
+		if s.Version >= Version8 {
+			w.PaceCompaction()
+		}
 		w.Pardon(m.pardons)
 		for i := range m.commands {
 			if c := &m.commands[i]; c.forMap {

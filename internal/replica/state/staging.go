@@ -106,10 +106,10 @@ func (m *Machine) applyPart(s rules.Step, c *command) (count int, err error) {
 		return 0, c.refused
 	}
 	m.replies = wire.AppendUints(m.replies, s.Position)
-	if m.writer.Prepay(c.end-c.first, c.end); c.end < split.total {
+	pieces := split.batch.Reports[:c.end]
+	if m.writer.Prepay(pieces, c.first); c.end < split.total {
 		return 0, nil
 	}
-	pieces := split.batch.Reports
 	if c.invalid != nil {
 		m.refuseAll(0, len(pieces), c.invalid)
 		return len(pieces), nil

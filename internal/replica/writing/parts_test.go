@@ -106,7 +106,7 @@ func TestAHeartbeatWaitsForAFewPartsOfASplitAtMost(t *testing.T) {
 		for range 5 {
 			a.report(splitOf(2, 100_000, 1, 0))
 			batches, bytes := takeAll(a.proposals)
-			require.Less(t, bytes, 350<<10)
+			require.Less(t, bytes, 600<<10)
 			require.True(t, slices.ContainsFunc(batches, func(b *batch) bool { return b.heavyCost == 0 }))
 			for _, b := range batches {
 				a.release(b)
