@@ -3,6 +3,7 @@ package alarm
 import (
 	"context"
 	"runtime"
+	"sync"
 	"syscall"
 	"time"
 )
@@ -16,22 +17,44 @@ const (
 	calmLooks = 10
 )
 
+// economy is the state of Economize. most is 0 while that is not running.
+var economy struct {
+	sync.Mutex
+	most  int
+	gauge gauge
+}
+
 // Economize runs the process on one processor whenever that can carry its work, until ctx ends. With a second, Go wakes a
 // thread for each goroutine that becomes ready, which costs more than most of them do. See journal/simulator-cost.md.
 func Economize(ctx context.Context) {
-	most := runtime.GOMAXPROCS(0)
-	defer useProcessors(most)
+	economy.Lock()
+	defer economy.Unlock()
+	economy.most, economy.gauge = runtime.GOMAXPROCS(0), gauge{}
 	useProcessors(1)
-	var g gauge
 	for used, at := cpuTime(), time.Now(); ctx.Err() == nil; {
+		economy.Unlock()
 		time.Sleep(lookPeriod)
+		economy.Lock()
 		usedBefore, before := used, at
 		used, at = cpuTime(), time.Now()
-		if g.needsSeveral(float64(used-usedBefore) / float64(at.Sub(before))) {
-			useProcessors(most)
+		if economy.gauge.needsSeveral(float64(used-usedBefore) / float64(at.Sub(before))) {
+			useProcessors(economy.most)
 		} else {
 			useProcessors(1)
 		}
+	}
+	useProcessors(economy.most)
+	economy.most = 0
+}
+
+// ExpectLongJob is called before a long job that cannot Yield, such as a library's. It gives back the processors that
+// Economize has taken, until the process is calm again.
+func ExpectLongJob() {
+	economy.Lock()
+	defer economy.Unlock()
+	if economy.most > 0 {
+		economy.gauge = gauge{several: true}
+		useProcessors(economy.most)
 	}
 }
 

@@ -3,9 +3,12 @@ package worker
 import (
 	"os"
 	"runtime"
+	"runtime/debug"
 	"runtime/metrics"
 	"slices"
+	"time"
 
+	"quarry.example/quarry/server/internal/sim/alarm"
 	"quarry.example/quarry/server/internal/sim/workload"
 )
 
@@ -17,6 +20,35 @@ func hostGCPercent(w *workload.Workload) int {
 		return forTakeovers
 	}
 	return usual
+}
+
+// spacing keeps a small heap from being collected many times a second, as when hot regions move with their history.
+type spacing struct {
+	// percent is the collector's setting, and least the usual one.
+	percent, least int
+	// allocated is the process's total at the last look.
+	allocated uint64
+	looked    time.Time
+}
+
+func (s *spacing) look() {
+	heap := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}}
+	metrics.Read(heap)
+	if s.adjust(heap[0].Value.Uint64(), heap[1].Value.Uint64(), time.Now()) {
+		debug.SetGCPercent(s.percent)
+	}
+}
+
+// adjust gives the heap room for some seconds of garbage. It makes only large changes, since each stops the process for a moment.
+func (s *spacing) adjust(allocated, live uint64, now time.Time) (changed bool) {
+	const seconds, mostRoom = 4, 512 << 20
+	room := min(float64(allocated-s.allocated)*seconds/now.Sub(s.looked).Seconds(), mostRoom)
+	s.allocated, s.looked = allocated, now
+	wanted := int(100 * room / float64(live+1))
+	if changed = wanted > 2*s.percent || wanted < s.percent/4 && s.percent > s.least; changed {
+		s.percent = max(wanted, s.least)
+	}
+	return changed
 }
 
 // A store host collects in only one of collectingRounds. Hosts fill their heaps at the same rate, and a collection
@@ -50,6 +82,7 @@ func warmHeap() {
 // its goal makes whoever allocates wait for it, and that includes the goroutines that keep time.
 func collectEarly() {
 	if room, used := heapRoom(); used > room*3/4 {
+		alarm.ExpectLongJob()
 		runtime.GC()
 	}
 }

@@ -42,6 +42,8 @@ type Host struct {
 	work   []storehost.Work // as last told
 	events inForce
 	rounds int
+	// spacing is nil until the load begins.
+	spacing *spacing
 	// held says that the inbox is blocked.
 	held bool
 }
@@ -134,19 +136,22 @@ func (h *Host) Start(zero time.Duration, _ *None) error {
 	h.ledger.Start(measure.NewSchedule(h.workload, zero))
 	h.stores.Start(h.clock.Local(zero))
 	h.economize(zero)
+	h.spacing = &spacing{percent: hostGCPercent(h.workload), least: hostGCPercent(h.workload)}
 	return nil
 }
 
-// economize leaves a host of many heartbeats its processors: on one it would save a tenth, and be over 2 ms late.
+// economize puts a host on one processor only where that saves much: if it sends without a tick, or takes many writes.
+// With many heartbeats it would save a tenth, and be over 2 ms late. See journal/simulator-stalls.md.
 func (h *Host) economize(zero time.Duration) {
-	const mostPerSecond = 50_000
+	const mostPerSecond, manyWrites = 50_000, 20_000
 	// The loop counts its answers, and not the sending, which is twice as much work.
 	const busyLoop = 8000
-	if float64(h.keys.OnHost(h.config.Index)) <= mostPerSecond*float64(h.workload.Heartbeats.Interval) {
-		h.base.economize(zero)
-	} else {
+	switch w := h.workload; {
+	case float64(h.keys.OnHost(h.config.Index)) > mostPerSecond*float64(w.Heartbeats.Interval):
 		poll.Main.SetFullLoad(busyLoop)
 		go h.keepEntering()
+	case w.Heartbeats.Tick == 0 || w.WritesPerSecond() >= manyWrites*float64(w.Cluster.StoreHosts):
+		h.base.economize(zero)
 	}
 }
 
@@ -259,6 +264,9 @@ func (h *Host) Sync(b *ledger.Briefing, s *Synced) error {
 		s.Sheet.Merge(h.newWork(h.stores.Work()))
 	}
 	if h.rounds++; (h.rounds+h.config.Index)%collectingRounds == 0 {
+		if h.spacing != nil {
+			h.spacing.look()
+		}
 		collectEarly()
 	}
 	return nil

@@ -19,11 +19,15 @@ func (w *Workload) HostsOnOneMachine() int {
 	if !c.MoreHosts || slices.ContainsFunc(w.Events, func(e Event) bool { return e.Target == TargetStoreHost }) {
 		return c.StoreHosts
 	}
-	var hosts float64
+	return max(c.StoreHosts, int(min(math.Ceil(w.WritesPerSecond()/writesPerHost), mostHosts, float64(c.Stores))))
+}
+
+// WritesPerSecond adds up the rates of all writes, whenever each runs.
+func (w *Workload) WritesPerSecond() (total float64) {
 	for _, l := range w.Load {
 		if l.Kind == Write {
-			hosts += l.PerSecond / writesPerHost
+			total += l.PerSecond
 		}
 	}
-	return max(c.StoreHosts, int(min(math.Ceil(hosts), mostHosts, float64(c.Stores))))
+	return total
 }

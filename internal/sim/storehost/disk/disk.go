@@ -24,6 +24,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
+	"quarry.example/quarry/server/internal/sim/alarm"
 	"quarry.example/quarry/server/internal/sim/simpb"
 )
 
@@ -71,6 +72,12 @@ func Open(dir, identity string, slotOf func(key []byte) int, logger *slog.Logger
 		MemTableSize:          memtableBytes,
 		L0StopWritesThreshold: 100,
 		Logger:                pebbleLogger{logger},
+		// A new log comes with a new memtable. See journal/simulator-stalls.md.
+		EventListener: &pebble.EventListener{
+			WALCreated:      func(pebble.WALCreateInfo) { alarm.ExpectLongJob() },
+			FlushBegin:      func(pebble.FlushInfo) { alarm.ExpectLongJob() },
+			CompactionBegin: func(pebble.CompactionInfo) { alarm.ExpectLongJob() },
+		},
 	})
 	if err != nil {
 		return nil, nil, fmt.Errorf("open %s: %w", dir, err)
