@@ -50,3 +50,15 @@ After a rule has run, every field of bytes in its answer is taken for a key, and
 
 On `quarry up --demo --secure`, with 60,000 regions, a tenant's 13,000 lay across two shards. In 75 s a feed server and the leading replica were killed, and another feed server was paused.
 The tenant's feed had the same 392 changes as an administrator's for its prefix, its two sinks went on, and none of the 13,667 regions in its watch over HTTP showed another's key.
+
+## What a tester found
+
+A model that wrote none of this sent 120,664 random requests on every transport, with four limited certificates, during splits and pauses. No answer or error had another's key. It found these, which are fixed:
+
+| Find | Now |
+|---|---|
+| A certificate that was issued again with `--prefix` left the old one, and its open feeds, unlimited without a word | The command names the revocation that ends that. It cannot revoke by itself, since it works without a cluster |
+| One tenant could take all the room for subscriptions with parts | An owner takes no more than it leaves, as with their number |
+| A tenant could not drop a subscription that it had created, or read its own sink's metrics | It can |
+| The simulated stores of the manual's page could not find tenants' borders | They list their keys |
+| `--prefix t/acme` covered `t/acme2/` without a word | The command says so |

@@ -9,9 +9,12 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode"
+	"unicode/utf8"
 
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/server/internal/ops/authority"
+	"quarry.example/quarry/server/internal/ops/keytext"
 )
 
 type certsCmd struct {
@@ -69,6 +72,7 @@ func (c *certsCmd) Run(env *Env) error {
 	if err := authority.CheckRenewal(c.Folder, c.CA, holder, c.Hosts); err != nil && !c.Overwrite {
 		return fmt.Errorf("%w; --overwrite replaces it all the same", err)
 	}
+	old, _ := authority.ReadCertificate(c.Folder) // There may be none.
 	signer, created, err := authority.Open(c.CA)
 	if err != nil {
 		return err
@@ -80,6 +84,15 @@ func (c *certsCmd) Run(env *Env) error {
 	trusted, err := authority.CountTrusted(c.Folder)
 	if err != nil {
 		return err
+	}
+	if old != nil && *security.IdentityIn(old).URI() != *holder.URI() {
+		defer fmt.Fprintf(env.Stderr, "The certificate that it replaces keeps its own rights, in every copy and open connection, until you run: quarry certs revoke %s --keep %s\n",
+			shellWord(old.Subject.CommonName), shellWord(c.Folder))
+	}
+	for _, prefix := range c.Prefix {
+		if last := rune(prefix[len(prefix)-1]); last < utf8.RuneSelf && (unicode.IsLetter(last) || unicode.IsDigit(last)) {
+			defer fmt.Fprintf(env.Stderr, "The prefix %s ends in no separator, so it covers %s too.\n", keytext.Quote(prefix), keytext.Quote(append(slices.Clip(prefix), '2')))
+		}
 	}
 	expires := signer.Expiry(life).Format(time.DateOnly)
 	return env.Print(map[string]any{"folder": c.Folder, "role": c.Role, "expires": expires, "ca_created": created, "authorities": trusted, "prefixes": append([]Key{}, c.Prefix...)}, func(w io.Writer) {

@@ -90,6 +90,15 @@ func (s feedRegistryService) withSavedRange(save writing.Call) writing.Call {
 }
 
 func (s feedRegistryService) DropSubscription(ctx context.Context, request *quarryv1.DropSubscriptionRequest) (*quarryv1.DropSubscriptionResponse, error) {
+	caller := security.PeerOf(ctx)
+	var err error
+	if request.Caller, err = caller.OwnerName(); err != nil {
+		return nil, err
+	} else if request.GetCaller() != "" && s.state.Version() < state.Version8 {
+		return nil, refusal.Denied.Because("only an administrator can drop a subscription until every replica has been upgraded")
+	} else if caller.Limits == nil {
+		request.Within = nil
+	}
 	return writing.WriteMessage(ctx, s.writes, state.DropSubscription, request, new(quarryv1.DropSubscriptionResponse))
 }
 

@@ -27,6 +27,10 @@ func TestNoSlipIssuesACertificateForMoreKeysThanWereMeant(t *testing.T) {
 	config, err := tlsfolder.Load(folder)
 	require.NoError(t, err)
 	require.Equal(t, []region.Range{{Start: []byte{0, 0xff}, End: []byte{1}}, {Start: []byte("a,b"), End: []byte("a,c")}}, security.OwnLimits(config).Ranges())
+	code, _, said := harness.Run(t, certs("reader", "--prefix", "t/acme", "--overwrite")...)
+	require.Zero(t, code, said)
+	require.Regexp(t, "quarry certs revoke 'acme' --keep .*acme", said)
+	require.Contains(t, said, "covers t/acme2 too")
 	t.Setenv("QUARRY_PREFIX", "a")
 	harness.Fails(t, "give it on the command line", certs("reader", "--overwrite")...)
 }

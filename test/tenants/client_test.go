@@ -23,6 +23,7 @@ import (
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/ops/localcluster"
 	"quarry.example/quarry/server/test/harness"
 	"quarry.example/quarry/storefeed"
 )
@@ -235,6 +236,14 @@ func TestATenantReachesOnlySubscriptionsToItsOwnKeys(t *testing.T) {
 	}
 	_, err = s.Client.RenewSubscription(ctx, theirs)
 	require.NoError(t, err, "its token has not changed")
+
+	require.ErrorIs(t, tenant.DropSubscription(ctx, "theirs"), client.ErrNotFound)
+	require.ErrorIs(t, s.Tenant("colleague", acme).DropSubscription(ctx, "own"), client.ErrDenied)
+	require.ErrorIs(t, s.Tenant("elsewhere/tenant", "t/globex/").DropSubscription(ctx, "own"), client.ErrNotFound)
+	require.NoError(t, harness.ErrorOf(s.Client.CreateSubscription(ctx, client.NamedSubscription{Name: "given", Range: acmeKeys, Owner: "other"})))
+	require.ErrorIs(t, s.Tenant("other", acme).DropSubscription(ctx, "given"), client.ErrDenied)
+	require.NoError(t, tenant.DropSubscription(ctx, "own"))
+	require.ErrorIs(t, harness.ErrorOf(s.Client.Subscription(ctx, "own")), client.ErrNotFound)
 }
 
 func TestATenantsCommandsNeedNoRange(t *testing.T) {
@@ -261,4 +270,32 @@ func TestATenantsCommandsNeedNoRange(t *testing.T) {
 	for _, line := range []string{"scan --prefix t/", "size --from t/acme/ --to u", "locate u", "watch --prefix t/globex/", "hot --stores", "order list", "subscription create all --prefix t/"} {
 		harness.Fails(t, `limited to the keys that start with "t/acme/"`, append(strings.Fields(line), aim...)...)
 	}
+}
+
+func TestOneTenantLeavesRoomForOthersSubscriptionsWithParts(t *testing.T) {
+	c := harness.StartCluster(t, localcluster.Config{TLS: true, Replicas: 1})
+	create := func(h harness.Holder, name, prefix string) error {
+		parts := []client.SubscriptionPart{{Range: keymap.Prefix([]byte(prefix))}}
+		return harness.ErrorOf(h.CreateSubscription(t.Context(), client.NamedSubscription{Name: name, Parts: parts}))
+	}
+	var err error
+	for i, greedy := 0, c.Tenant("acme", acme); err == nil; i++ {
+		err = create(greedy, fmt.Sprint(i), acme)
+	}
+	require.ErrorContains(t, err, "as the cluster has left for others")
+	require.NoError(t, create(c.Tenant("globex", "t/globex/"), "globex", "t/globex/"))
+}
+
+func TestATenantReadsTheMetricsOfItsOwnSink(t *testing.T) {
+	s := startShared(t, 1)
+	tenant := s.Tenant("acme", acme)
+	require.NoError(t, harness.ErrorOf(tenant.CreateSubscription(t.Context(), client.NamedSubscription{Name: "s"})))
+	sink, err := s.Spawn(localcluster.Spec{Role: localcluster.RoleLoad, Args: func(p *localcluster.Process) []string {
+		return []string{"sink", "s", "--to", p.DataDir, "--http", p.HTTPAddr, "--tls", tenant.Dir, "--endpoints", s.Endpoints()[0], "--timeout", harness.Patience.String()}
+	}})
+	require.NoError(t, err)
+	metrics, err := fetch(t, tenant.TLS, sink.HTTPAddr, "/metrics", nil)
+	require.NoError(t, err)
+	require.Contains(t, metrics, "quarry_sink_changes_total")
+	require.ErrorIs(t, harness.ErrorOf(fetch(t, s.Tenant("part", acme+"m/").TLS, sink.HTTPAddr, "/metrics", nil)), client.ErrDenied)
 }

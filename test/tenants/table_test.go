@@ -27,6 +27,8 @@ type row struct {
 	request proto.Message
 	// names says that the request names acme's keys, so that only a certificate for all of them gets an answer.
 	names bool
+	// absent says that it is for something of another's, which no tenant finds.
+	absent bool
 	// own matches acme's answer. all matches that of a certificate without limits, which shows that there was something to hide.
 	own, all string
 }
@@ -34,7 +36,7 @@ type row struct {
 // wholeCluster are the operations that every limited certificate is refused.
 var wholeCluster = strings.Fields(`
 	RegisterStore Report AllocateIds StoreTotals GetRisk RelayScan
-	RegisterFeedServer RenewFeedLease DismissFeedServer DropSubscription SetRetention SetMaxHold
+	RegisterFeedServer RenewFeedLease DismissFeedServer SetRetention SetMaxHold
 	SetStoreLabels ReportStore DrainStore CordonStore RemoveStore AddOrders CancelOrder ReserveRoom ListOrders
 	SaveRule DropRule SavePlannerSettings GetPlacement RenewPlannerLease ListPlanners
 	BeginSurvey GetSurvey FinishSurvey AbandonSurvey AnswerSurvey GetPlan ClaimFirst
@@ -91,6 +93,7 @@ func (s *shared) rows() map[string][]row {
 			{request: &pb.SubscribeRequest{Contents: true, After: uint64(s.written), ContentsFrom: []byte(acme + "F")}, names: true, own: "LATE", all: "SECRET-4"},
 		},
 		"SaveSubscription":  {{request: &pb.SaveSubscriptionRequest{Subscription: &pb.Subscription{Name: "EARLY", Range: keys}}, names: true, own: "t/acme0"}},
+		"DropSubscription":  {{request: &pb.DropSubscriptionRequest{Name: "theirs", Within: []*pb.KeyRange{{}}}, absent: true}},
 		"ListSubscriptions": {{request: &pb.ListSubscriptionsRequest{}, own: "EARLY", all: "SECRET"}},
 		"ListFeedServers":   {{request: &pb.ListFeedServersRequest{}, own: "shards", all: "SECRET|EARLY|LATE"}},
 		"FeedStatus":        {{request: &pb.FeedStatusRequest{}, own: "address", all: "SECRET|EARLY|LATE"}},
@@ -119,12 +122,14 @@ type column struct {
 
 func (c column) check(r row, answer string, err error) error {
 	shown := fmt.Sprint(answer, err)
-	switch refused := c.shutOut || r.own == "" || r.names && !c.covers; {
+	switch refused := c.shutOut || r.own == "" && !r.absent || r.names && !c.covers; {
 	case c.hidden.MatchString(shown):
 		return fmt.Errorf("it is shown %q in %s", c.hidden.FindString(shown), shown)
 	case refused && !errors.Is(err, refusal.Denied):
 		return fmt.Errorf("it must be denied, and gets %s", shown)
-	case !refused && err != nil:
+	case !refused && r.absent != errors.Is(err, refusal.NotFound):
+		return fmt.Errorf("it gets %s", shown)
+	case !refused && !r.absent && err != nil:
 		return err
 	case !refused && c.covers && !matches(r.own, answer):
 		return fmt.Errorf("%q is missing from %s", r.own, answer)
@@ -142,7 +147,7 @@ func TestEveryOperationOnEveryTransportKeepsToACertificatesKeys(t *testing.T) {
 	s.heat()
 	gateway, ctx := s.AddGateway(), t.Context()
 	for _, named := range []client.NamedSubscription{
-		{Name: "EARLY", Range: acmeKeys, Owner: "inside"}, {Name: "SECRET-all", Range: region.Range{Start: []byte(borders[0])}}, {Name: "SECRET-globex", Range: keymap.Prefix([]byte("t/globex/SECRET"))},
+		{Name: "EARLY", Range: acmeKeys, Owner: "inside"}, {Name: "SECRET-all", Range: region.Range{Start: []byte(borders[0])}}, {Name: "theirs", Owner: "inside", Range: keymap.Prefix([]byte("t/globex/SECRET"))},
 	} {
 		require.NoError(t, harness.ErrorOf(s.Client.CreateSubscription(ctx, named)))
 	}

@@ -85,7 +85,7 @@ func listen(config Config, self grpc.ClientConnInterface, release func()) (*Serv
 	if config.TLS != nil {
 		s.metrics.MustRegister(certificateExpiry(config.TLS))
 	}
-	s.handle("/metrics", security.OpRead, promhttp.HandlerFor(s.metrics, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapes}))
+	s.handle("/metrics", security.OpBrowse, s.ofOwnKeys(promhttp.HandlerFor(s.metrics, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapes})))
 	s.handle(jsonPrefix, security.OpBrowse, s.limited(sizedBodies(s.json)))
 	s.handle("/debug/pprof/", security.OpProfile, http.HandlerFunc(pprof.Index))
 	s.handle("/debug/pprof/profile", security.OpProfile, http.HandlerFunc(pprof.Profile))
@@ -96,6 +96,20 @@ func listen(config Config, self grpc.ClientConnInterface, release func()) (*Serv
 func (s *Server) handle(pattern, operation string, handler http.Handler) {
 	host, _, _ := net.SplitHostPort(s.config.Listen)
 	s.routes.Handle(pattern, security.GuardHTTP(operation, host, s.config.TLS != nil, handler))
+}
+
+// ofOwnKeys refuses a caller that is limited to fewer keys than this process is.
+func (s *Server) ofOwnKeys(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if caller := security.PeerOf(r.Context()); caller.Limits != nil {
+			if err := caller.Limits.CheckProcess(security.OwnLimits(s.config.TLS)); err != nil {
+				security.LogHTTPDenial(r, caller, err)
+				http.Error(w, err.Error(), http.StatusForbidden)
+				return
+			}
+		}
+		next.ServeHTTP(w, r)
+	})
 }
 
 func (s *Server) limited(next http.Handler) http.Handler {

@@ -118,7 +118,7 @@ func (h *Host) open(ctx context.Context, cfg *Config, record *simpb.SimHostRecor
 			mover.resume(row, handover)
 		}
 	})
-	obeyer{cfg.Client, h.executor}.start()
+	obeyer{cfg.Client, h.executor, h.disk}.start()
 	h.run.spawn(func() { cfg.Port.Serve(h.run.ctx) })
 	return nil
 }

@@ -1468,8 +1468,12 @@ func (x *ListSubscriptionsResponse) GetMore() bool {
 }
 
 type DropSubscriptionRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The server overwrites this with the name in the caller's certificate, unless that is an administrator's.
+	Caller string `protobuf:"bytes,2,opt,name=caller,proto3" json:"caller,omitempty"`
+	// And these, with the keys that the certificate is limited to.
+	Within        []*KeyRange `protobuf:"bytes,3,rep,name=within,proto3" json:"within,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1509,6 +1513,20 @@ func (x *DropSubscriptionRequest) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *DropSubscriptionRequest) GetCaller() string {
+	if x != nil {
+		return x.Caller
+	}
+	return ""
+}
+
+func (x *DropSubscriptionRequest) GetWithin() []*KeyRange {
+	if x != nil {
+		return x.Within
+	}
+	return nil
 }
 
 type DropSubscriptionResponse struct {
@@ -2016,9 +2034,11 @@ const file_quarry_v1_feed_registry_proto_rawDesc = "" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"n\n" +
 	"\x19ListSubscriptionsResponse\x12=\n" +
 	"\rsubscriptions\x18\x01 \x03(\v2\x17.quarry.v1.SubscriptionR\rsubscriptions\x12\x12\n" +
-	"\x04more\x18\x02 \x01(\bR\x04more\"-\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\"r\n" +
 	"\x17DropSubscriptionRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\x1a\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06caller\x18\x02 \x01(\tR\x06caller\x12+\n" +
+	"\x06within\x18\x03 \x03(\v2\x13.quarry.v1.KeyRangeR\x06within\"\x1a\n" +
 	"\x18DropSubscriptionResponse\"\x15\n" +
 	"\x13GetRetentionRequest\"\xd2\x02\n" +
 	"\x14GetRetentionResponse\x12\x14\n" +
@@ -2128,31 +2148,32 @@ var file_quarry_v1_feed_registry_proto_depIdxs = []int32{
 	16, // 19: quarry.v1.SaveSubscriptionRequest.worker:type_name -> quarry.v1.SubscriptionWorker
 	14, // 20: quarry.v1.SaveSubscriptionResponse.subscription:type_name -> quarry.v1.Subscription
 	14, // 21: quarry.v1.ListSubscriptionsResponse.subscriptions:type_name -> quarry.v1.Subscription
-	8,  // 22: quarry.v1.FeedRegistryService.RegisterFeedServer:input_type -> quarry.v1.RegisterFeedServerRequest
-	6,  // 23: quarry.v1.FeedRegistryService.RenewFeedLease:input_type -> quarry.v1.RenewFeedLeaseRequest
-	10, // 24: quarry.v1.FeedRegistryService.DismissFeedServer:input_type -> quarry.v1.DismissFeedServerRequest
-	12, // 25: quarry.v1.FeedRegistryService.ListFeedServers:input_type -> quarry.v1.ListFeedServersRequest
-	17, // 26: quarry.v1.FeedRegistryService.SaveSubscription:input_type -> quarry.v1.SaveSubscriptionRequest
-	19, // 27: quarry.v1.FeedRegistryService.ListSubscriptions:input_type -> quarry.v1.ListSubscriptionsRequest
-	21, // 28: quarry.v1.FeedRegistryService.DropSubscription:input_type -> quarry.v1.DropSubscriptionRequest
-	23, // 29: quarry.v1.FeedRegistryService.GetRetention:input_type -> quarry.v1.GetRetentionRequest
-	25, // 30: quarry.v1.FeedRegistryService.SetRetention:input_type -> quarry.v1.SetRetentionRequest
-	27, // 31: quarry.v1.FeedRegistryService.SetMaxHold:input_type -> quarry.v1.SetMaxHoldRequest
-	9,  // 32: quarry.v1.FeedRegistryService.RegisterFeedServer:output_type -> quarry.v1.RegisterFeedServerResponse
-	7,  // 33: quarry.v1.FeedRegistryService.RenewFeedLease:output_type -> quarry.v1.RenewFeedLeaseResponse
-	11, // 34: quarry.v1.FeedRegistryService.DismissFeedServer:output_type -> quarry.v1.DismissFeedServerResponse
-	13, // 35: quarry.v1.FeedRegistryService.ListFeedServers:output_type -> quarry.v1.ListFeedServersResponse
-	18, // 36: quarry.v1.FeedRegistryService.SaveSubscription:output_type -> quarry.v1.SaveSubscriptionResponse
-	20, // 37: quarry.v1.FeedRegistryService.ListSubscriptions:output_type -> quarry.v1.ListSubscriptionsResponse
-	22, // 38: quarry.v1.FeedRegistryService.DropSubscription:output_type -> quarry.v1.DropSubscriptionResponse
-	24, // 39: quarry.v1.FeedRegistryService.GetRetention:output_type -> quarry.v1.GetRetentionResponse
-	26, // 40: quarry.v1.FeedRegistryService.SetRetention:output_type -> quarry.v1.SetRetentionResponse
-	28, // 41: quarry.v1.FeedRegistryService.SetMaxHold:output_type -> quarry.v1.SetMaxHoldResponse
-	32, // [32:42] is the sub-list for method output_type
-	22, // [22:32] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	29, // 22: quarry.v1.DropSubscriptionRequest.within:type_name -> quarry.v1.KeyRange
+	8,  // 23: quarry.v1.FeedRegistryService.RegisterFeedServer:input_type -> quarry.v1.RegisterFeedServerRequest
+	6,  // 24: quarry.v1.FeedRegistryService.RenewFeedLease:input_type -> quarry.v1.RenewFeedLeaseRequest
+	10, // 25: quarry.v1.FeedRegistryService.DismissFeedServer:input_type -> quarry.v1.DismissFeedServerRequest
+	12, // 26: quarry.v1.FeedRegistryService.ListFeedServers:input_type -> quarry.v1.ListFeedServersRequest
+	17, // 27: quarry.v1.FeedRegistryService.SaveSubscription:input_type -> quarry.v1.SaveSubscriptionRequest
+	19, // 28: quarry.v1.FeedRegistryService.ListSubscriptions:input_type -> quarry.v1.ListSubscriptionsRequest
+	21, // 29: quarry.v1.FeedRegistryService.DropSubscription:input_type -> quarry.v1.DropSubscriptionRequest
+	23, // 30: quarry.v1.FeedRegistryService.GetRetention:input_type -> quarry.v1.GetRetentionRequest
+	25, // 31: quarry.v1.FeedRegistryService.SetRetention:input_type -> quarry.v1.SetRetentionRequest
+	27, // 32: quarry.v1.FeedRegistryService.SetMaxHold:input_type -> quarry.v1.SetMaxHoldRequest
+	9,  // 33: quarry.v1.FeedRegistryService.RegisterFeedServer:output_type -> quarry.v1.RegisterFeedServerResponse
+	7,  // 34: quarry.v1.FeedRegistryService.RenewFeedLease:output_type -> quarry.v1.RenewFeedLeaseResponse
+	11, // 35: quarry.v1.FeedRegistryService.DismissFeedServer:output_type -> quarry.v1.DismissFeedServerResponse
+	13, // 36: quarry.v1.FeedRegistryService.ListFeedServers:output_type -> quarry.v1.ListFeedServersResponse
+	18, // 37: quarry.v1.FeedRegistryService.SaveSubscription:output_type -> quarry.v1.SaveSubscriptionResponse
+	20, // 38: quarry.v1.FeedRegistryService.ListSubscriptions:output_type -> quarry.v1.ListSubscriptionsResponse
+	22, // 39: quarry.v1.FeedRegistryService.DropSubscription:output_type -> quarry.v1.DropSubscriptionResponse
+	24, // 40: quarry.v1.FeedRegistryService.GetRetention:output_type -> quarry.v1.GetRetentionResponse
+	26, // 41: quarry.v1.FeedRegistryService.SetRetention:output_type -> quarry.v1.SetRetentionResponse
+	28, // 42: quarry.v1.FeedRegistryService.SetMaxHold:output_type -> quarry.v1.SetMaxHoldResponse
+	33, // [33:43] is the sub-list for method output_type
+	23, // [23:33] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_quarry_v1_feed_registry_proto_init() }

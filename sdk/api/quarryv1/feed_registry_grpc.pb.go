@@ -55,7 +55,7 @@ type FeedRegistryServiceClient interface {
 	SaveSubscription(ctx context.Context, in *SaveSubscriptionRequest, opts ...grpc.CallOption) (*SaveSubscriptionResponse, error)
 	// Lists one page of named subscriptions, in order of name.
 	ListSubscriptions(ctx context.Context, in *ListSubscriptionsRequest, opts ...grpc.CallOption) (*ListSubscriptionsResponse, error)
-	// Deletes a named subscription, so that it no longer holds back the retention point.
+	// Deletes a named subscription, so that it no longer holds back the retention point. A subscriber may drop those that it created and owns.
 	DropSubscription(ctx context.Context, in *DropSubscriptionRequest, opts ...grpc.CallOption) (*DropSubscriptionResponse, error)
 	// Reads the retention point.
 	GetRetention(ctx context.Context, in *GetRetentionRequest, opts ...grpc.CallOption) (*GetRetentionResponse, error)
@@ -197,7 +197,7 @@ type FeedRegistryServiceServer interface {
 	SaveSubscription(context.Context, *SaveSubscriptionRequest) (*SaveSubscriptionResponse, error)
 	// Lists one page of named subscriptions, in order of name.
 	ListSubscriptions(context.Context, *ListSubscriptionsRequest) (*ListSubscriptionsResponse, error)
-	// Deletes a named subscription, so that it no longer holds back the retention point.
+	// Deletes a named subscription, so that it no longer holds back the retention point. A subscriber may drop those that it created and owns.
 	DropSubscription(context.Context, *DropSubscriptionRequest) (*DropSubscriptionResponse, error)
 	// Reads the retention point.
 	GetRetention(context.Context, *GetRetentionRequest) (*GetRetentionResponse, error)

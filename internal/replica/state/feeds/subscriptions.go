@@ -2,6 +2,7 @@ package feeds
 
 import (
 	"cmp"
+	"slices"
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/refusal"
@@ -30,7 +31,7 @@ func (t *Table) SaveSubscription(s rules.Step, request *quarryv1.SaveSubscriptio
 		err = draftParts(given.GetParts(), old, saved)
 	}
 	if err == nil && old == nil {
-		err = t.checkRoomForKeys(saved)
+		err = t.checkRoomForKeys(s, request.GetCaller(), saved)
 	}
 	if err == nil && old != nil && s.Version >= rules.Version8 {
 		saved.Destination, err = t.destination(given, old)
@@ -143,10 +144,17 @@ func NoSubscription(name string) error {
 }
 
 // DropSubscription forgets a named subscription.
-func (t *Table) DropSubscription(_ rules.Step, request *quarryv1.DropSubscriptionRequest) (*quarryv1.DropSubscriptionResponse, error) {
-	name := request.GetName()
-	if _, found := t.subscriptions.Delete(name); !found {
+func (t *Table) DropSubscription(s rules.Step, request *quarryv1.DropSubscriptionRequest) (*quarryv1.DropSubscriptionResponse, error) {
+	name, caller, within := request.GetName(), request.GetCaller(), request.GetWithin()
+	old, found := t.subscriptions.Get(name)
+	covers := func(own *quarryv1.KeyRange) bool {
+		return wire.RangeFromProto(own).Covers(wire.RangeFromProto(old.GetRange()))
+	}
+	switch checked := s.Version >= rules.Version8 && caller != ""; {
+	case !found, checked && len(within) > 0 && !slices.ContainsFunc(within, covers):
 		return nil, NoSubscription(name)
+	case checked && (old.GetOwner() != caller || t.leases[name].flags&leaseCreatedByOwner == 0):
+		return nil, refusal.Denied.Because("only an administrator can drop the subscription %q, or an owner that created it", name)
 	}
 	t.remove(name)
 	return &quarryv1.DropSubscriptionResponse{}, nil
@@ -182,7 +190,7 @@ func (t *Table) SubscriptionRange(name string) *quarryv1.KeyRange {
 	return s.GetRange()
 }
 
-func (t *Table) checkRoomForKeys(added *quarryv1.Subscription) error {
+func (t *Table) checkRoomForKeys(step rules.Step, caller string, added *quarryv1.Subscription) error {
 	size := func(s *quarryv1.Subscription) int {
 		total := len(s.GetRange().GetStart()) + len(s.GetRange().GetEnd()) + groupBytes*min(len(s.GetParts()), 1)
 		for _, p := range s.GetParts() {
@@ -190,7 +198,20 @@ func (t *Table) checkRoomForKeys(added *quarryv1.Subscription) error {
 		}
 		return total
 	}
-	return rules.CheckBulk("the subscription's keys", size(added), func(yield func(int) bool) {
+	err := rules.CheckBulk("the subscription's keys", size(added), func(yield func(int) bool) {
 		t.subscriptions.Scan(func(_ string, s *quarryv1.Subscription) bool { return yield(size(s)) })
 	})
+	if err != nil || step.Version < rules.Version8 || caller == "" {
+		return err
+	}
+	// With its own counted twice, an owner takes no more than it leaves.
+	if rules.CheckBulk("", size(added), func(yield func(int) bool) {
+		t.subscriptions.Scan(func(_ string, s *quarryv1.Subscription) bool {
+			return yield(size(s)) && (s.GetOwner() != caller || yield(size(s)))
+		})
+	}) != nil {
+		return refusal.Invalid.Because("%q already has as much room for subscriptions with parts or long keys as the cluster has left for others: "+
+			"drop some, or have an administrator create this one", caller)
+	}
+	return nil
 }

@@ -80,6 +80,7 @@ var policy = map[string][]Role{
 	"/quarry.v1.FeedRegistryService/DismissFeedServer":  {Feed},
 	"/quarry.v1.FeedRegistryService/ListFeedServers":    Roles,
 	"/quarry.v1.FeedRegistryService/SaveSubscription":   {Subscriber, Feed},
+	"/quarry.v1.FeedRegistryService/DropSubscription":   {Subscriber},
 	"/quarry.v1.FeedRegistryService/ListSubscriptions":  Roles,
 	"/quarry.v1.FeedRegistryService/GetRetention":       Roles,
 

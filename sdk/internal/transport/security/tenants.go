@@ -36,7 +36,7 @@ var tenantRules = map[string]tenantRule{
 	// NarrowFeed for each subscription, and ScreenFeedEnd.
 	OpSubscribe:                             {},
 	pb.FeedService_Subscribe_FullMethodName: {},
-	// The dashboard's files, and routes that each run the rule of what they call.
+	// The dashboard's files, routes that each run the rule of what they call, and metrics after CheckProcess.
 	OpBrowse: {},
 
 	"/grpc.health.v1.Health/":                    {},
@@ -54,6 +54,7 @@ var tenantRules = map[string]tenantRule{
 	pb.FeedRegistryService_ListFeedServers_FullMethodName:   rule(ownShards),
 	pb.FeedRegistryService_ListSubscriptions_FullMethodName: rule(ownSubscriptions),
 	pb.FeedRegistryService_SaveSubscription_FullMethodName:  rule(saveOwnSubscription),
+	pb.FeedRegistryService_DropSubscription_FullMethodName:  rule(dropOwnSubscription),
 	pb.FeedService_FeedStatus_FullMethodName:                rule(ownFeedStatus),
 	pb.FeedService_Lag_FullMethodName:                       rule(ownLag),
 }
@@ -138,6 +139,13 @@ func keyless[Request, Response any](_ *Limits, request Request, call func(Reques
 	return call(request)
 }
 
+func (l *Limits) asProto() (ranges []*pb.KeyRange) {
+	for _, keys := range l.ranges {
+		ranges = append(ranges, wire.RangeToProto(keys))
+	}
+	return ranges
+}
+
 func (l *Limits) narrow(keys **pb.KeyRange) error {
 	narrowed, err := l.Narrow(wire.RangeFromProto(*keys))
 	if err == nil {
@@ -169,9 +177,7 @@ func ownLoad(l *Limits, request *pb.GetLoadRequest, call func(*pb.GetLoadRequest
 		}
 	}
 	if len(request.GetWithin()) == 0 {
-		for _, keys := range l.ranges {
-			request.Within = append(request.Within, wire.RangeToProto(keys))
-		}
+		request.Within = l.asProto()
 	}
 	all, err := call(request)
 	own := new(pb.GetLoadResponse)
@@ -248,6 +254,21 @@ func saveOwnSubscription(
 		}
 	}
 	return call(request)
+}
+
+func dropOwnSubscription(
+	l *Limits, request *pb.DropSubscriptionRequest, call func(*pb.DropSubscriptionRequest) (*pb.DropSubscriptionResponse, error),
+) (*pb.DropSubscriptionResponse, error) {
+	request.Within = l.asProto()
+	return call(request)
+}
+
+// CheckProcess refuses the metrics of a process whose own limits have any other key. So a tenant reads only those of its own sinks.
+func (l *Limits) CheckProcess(its *Limits) error {
+	if slices.ContainsFunc(its.Ranges(), func(keys region.Range) bool { return !l.Holds(keys) }) {
+		return l.deny("these metrics are of others too")
+	}
+	return nil
 }
 
 // ScreenRefusal takes the other range out of the refusal of a save. An earlier try's refusal can be given again from the log, so a rule cannot do that.
