@@ -24,7 +24,8 @@ It now saves them as a rule before it plans. Without flags it saves the number t
 
 | Question | Choice | Rejected |
 |---|---|---|
-| Which rule | `cluster-default`, which is wider than any other, even one for all keys | An ordinary rule: the operator's own for all keys would be refused beside it, and a planner would save it again as soon as it was dropped. The manual's `default`: a planner could overwrite a 5 that was saved a moment before |
+| Which rule | `+default`, which is wider than any other, even one for all keys | An ordinary rule: the operator's own for all keys would be refused beside it, and a planner would save it again as soon as it was dropped. The manual's `default`: a planner could overwrite a 5 that was saved a moment before |
+| Its name | It sorts first | `cluster-default`, which was tried: a planner of v0.7.0 that had yet to be upgraded would have put it above a rule named `all`, and dropped copies |
 | What is evident | The map is whole and confirmed. Over half of the regions at rest have one odd number from three up, and none has two more. Above three, none has fewer | Any most common number: a map that is still being reported may lack the regions of five, and four is what unfinished moves leave ([TV3](bugs/TD10.md)) |
 | When flags are saved | Once, when the planner starts | In every plan: two planners with different flags would each void the other's orders |
 | During an upgrade | Nothing is saved before version 8, and plans are as before | An earlier leader would not let the rule yield |

@@ -18,7 +18,7 @@ import (
 type rebalanceCmd struct {
 	clusterFlags
 	rangeFlags
-	Peers  uint     `placeholder:"N" help:"How many peers each region should have where no other rule says. --apply saves it in the rule cluster-default. Default: what that has, or the map makes evident."`
+	Peers  uint     `placeholder:"N" help:"How many peers each region should have where no other rule says. --apply saves it in the rule +default. Default: what that has, or the map makes evident."`
 	Spread []string `placeholder:"LABEL" help:"Where no rule says, spread each region's peers over the values of these labels, the widest first, or with \"\" over none. --apply saves it too. Default: zone, if any store has one."`
 	Drain  []uint64 `placeholder:"STORE" positive:"" help:"Plan only to empty these stores. \"quarry store drain\" marks one for every plan."`
 	Why    uint64   `placeholder:"REGION" env:"-" help:"Only say what is planned for this region, or why nothing is."`

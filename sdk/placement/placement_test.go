@@ -75,3 +75,10 @@ func TestBreaches(t *testing.T) {
 		require.Equal(t, c.want, judge.Breaches(&region.Region{Range: keys(c.start, c.end), Leader: c.peers[0], Peers: c.peers}), c)
 	}
 }
+
+func TestTheDefaultRuleYieldsToAnyOtherAndSortsBeforeUsualNames(t *testing.T) {
+	for _, name := range []string{"-", ".", "0", "ALL", "_", "all", "!"} {
+		require.Equal(t, 5, NewIndex([]Rule{{Name: name, Peers: 5}, {Name: DefaultName, Peers: 3}})[0].Peers, name)
+		require.True(t, DefaultName < name || name == "!", name)
+	}
+}

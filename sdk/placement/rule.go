@@ -58,8 +58,9 @@ type Rule struct {
 	prefix *[]byte
 }
 
-// DefaultName is that of the rule which planners save, with the number of peers and their spread.
-const DefaultName = "cluster-default"
+// DefaultName is that of the rule which planners save, with the number of peers and their spread. It sorts before
+// names that people choose, since of two rules for the same keys a planner of v0.7.0 lets the later name win.
+const DefaultName = "+default"
 
 // IsDefault reports whether r is that rule. From cluster version 8 it counts as wider than any other, even one for all keys.
 func (r *Rule) IsDefault() bool {
