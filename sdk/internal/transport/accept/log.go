@@ -10,14 +10,16 @@ import (
 	"time"
 )
 
-// sparseLog writes to the default logger, once a second at most. last is the second in which it did.
-type sparseLog struct{ last atomic.Int64 }
+// sparseLog writes to the default logger, once a second at most. last is the second in which it did, and times counts
+// what has happened since.
+type sparseLog struct{ last, times atomic.Int64 }
 
 var accepts, handshakes, crowding sparseLog
 
 func (l *sparseLog) warn(message string, details ...any) {
+	l.times.Add(1)
 	if now := time.Now().Unix(); l.last.Swap(now) != now {
-		slog.Warn(message, details...)
+		slog.Warn(message, append(details, "times", l.times.Swap(0))...)
 	}
 }
 

@@ -12,26 +12,33 @@ import (
 
 // revoked is what this process has learned of revocations. It is the process's, and no listener's or client's, so that
 // a store's ports are covered by the client that it has anyway. Nothing is ever taken back, so any source will do, however stale.
-var revoked = revocations{before: map[string]map[*tls.Config]time.Time{}, open: map[string]map[*reliance]bool{}}
+var revoked = revocations{cutoffs: map[string][]cutoff{}, open: map[string]map[*reliance]bool{}}
 
 type revocations struct {
 	mu sync.RWMutex
-	// before has, by name, the time before which certificates are revoked. Each holds for the authorities of the config
-	// with which it was learned, since one process may talk to several clusters.
-	before map[string]map[*tls.Config]time.Time
+	// cutoffs are by name. Each list is replaced, never changed.
+	cutoffs map[string][]cutoff
 	// open has the connections that are to be ended by a revocation, by the name at their other end.
 	open map[string]map[*reliance]bool
+}
+
+// cutoff is the time before which a name's certificates are revoked. It holds for the authorities of the config with
+// which it was learned, since one process may talk to several clusters.
+type cutoff struct {
+	config *tls.Config
+	before time.Time
 }
 
 // revoke returns once the holder's connections have been ended.
 func (l *revocations) revoke(config *tls.Config, name string, before time.Time) {
 	l.mu.Lock()
-	if l.before[name] == nil {
-		l.before[name] = map[*tls.Config]time.Time{}
+	learned := slices.Clone(l.cutoffs[name])
+	if at := slices.IndexFunc(learned, func(c cutoff) bool { return c.config == config }); at < 0 {
+		learned = append(learned, cutoff{config, before})
+	} else if before.After(learned[at].before) {
+		learned[at].before = before
 	}
-	if before.After(l.before[name][config]) {
-		l.before[name][config] = before
-	}
+	l.cutoffs[name] = learned
 	open := slices.Collect(maps.Keys(l.open[name]))
 	l.mu.Unlock()
 	for _, r := range open {
@@ -48,14 +55,9 @@ func (l *revocations) covers(chains [][]*x509.Certificate) bool {
 	}
 	leaf := chains[0][0]
 	l.mu.RLock()
-	learned := maps.Clone(l.before[leaf.Subject.CommonName])
+	learned := l.cutoffs[leaf.Subject.CommonName]
 	l.mu.RUnlock()
-	for config, before := range learned {
-		if Issued(leaf).Before(before) && trustsAny(config, chains) {
-			return true
-		}
-	}
-	return false
+	return slices.ContainsFunc(learned, func(c cutoff) bool { return Issued(leaf).Before(c.before) && trustsAny(c.config, chains) })
 }
 
 // trustsAny is true of a config that has no authorities, and so checks certificates in a way of its own.
