@@ -47,7 +47,25 @@ A feed server or a store reads the list before it registers, and a gateway befor
 Connections are filed by the name at their other end, so a revocation touches only its holder's. No request is checked against the list, except on HTTP ports. A revoked holder that
 connects again gets through the handshake, with no role, so that it is told why. A failed handshake would look like an outage, and be retried.
 
+## Timings
+
+From the start of the command until an open connection had closed, on a replica, a gateway, a feed server and an example node, on three shared cores: 20 to 53 ms in three runs. With one of three replicas
+frozen it took 1.0 to 1.4 s in nine, of which a second is the wait for that member's certificate.
+
+Four callers revoked 10,000 names in 26 s under `quarry up --demo --secure`, on the same three cores. Heartbeat p99 in two-second steps was 4 to 11 ms before, and 7 to 21 ms meanwhile.
+A feed server then took 51 ms from listening to serving, against 17 ms with an empty list. Nothing was timed at the rated load.
+
+## What a tester found
+
+A model that wrote none of this tried it for about 20 minutes. In 22 revocations beside a frozen, killed or emptied server, every running server closed within 0.3 s. It found six faults, all mended:
+
+- After a power cut just behind a revocation, no replica knew it to be committed, and the revoked administrator could vouch. An entry now follows before the answer, and `Vouch` looks again after the replay.
+- A name that is only a renamed folder's, and `--keep` without a renewal, both said "Revoked" and shut nobody out.
+- With a member down, a revoked client took the answer for an outage. A revoked member took the others for dead.
+- `--log-level warn` turned the audit log off.
+
 ## What it does not do
 
+A replica knows only what it has applied. So while it loads, or with an old or empty folder, it gives a revoked holder its status and metrics, and a blank one obeys `quarry init`.
 A server that is cut off from every replica learns nothing, and goes on serving what it can. Routers and subscribers do not read the list, so they would still believe a revoked
 server, if the map or the replicas sent them to it. Nor does a sink whose certificate is limited to a prefix, so its metrics stay open to a revoked holder.

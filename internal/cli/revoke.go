@@ -1,20 +1,19 @@
 package cli
 
 import (
+	"cmp"
 	"context"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"time"
 
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/server/internal/ops/authority"
-	"quarry.example/quarry/tlsfolder"
 )
 
 type certsGroup struct {
@@ -35,7 +34,7 @@ func (cmd *revokeCmd) request() (client.Revocation, error) {
 	if strings.TrimSpace(r.Name) == "" {
 		return r, errors.New("the name is empty")
 	}
-	if strings.ContainsRune(r.Name, filepath.Separator) || r.Name == "." {
+	if cmd.namesFolder() {
 		held, err := authority.ReadCertificate(r.Name)
 		if err != nil {
 			return r, fmt.Errorf("%w: give the name alone, such as %s", err, shellWord(filepath.Base(r.Name)))
@@ -67,30 +66,42 @@ func (cmd *revokeCmd) Run(ctx context.Context, env *Env) error {
 		if cmd.Keep != "" && inForce.Before.After(request.Before) {
 			return fmt.Errorf("--keep: the certificate in %s had been revoked already, with the earlier ones: issue a new one", cmd.Keep)
 		}
+		dir, held := cmd.folderNearby(env)
+		if held != nil && held.Subject.CommonName != inForce.Name {
+			return fmt.Errorf("the name %q is revoked, but the certificate in %s is named %q, and still works: to shut that out, run this again with its path",
+				inForce.Name, dir, held.Subject.CommonName)
+		}
 		return env.Print(revocationJSON(&inForce), func(w io.Writer) {
 			fmt.Fprintf(w, "Revoked every certificate named %s that was issued before %s. Later ones work.\n", text(inForce.Name), issuedText(inForce.Before))
-			if ahead := time.Until(inForce.Before); ahead > 0 {
+			switch ahead := time.Until(inForce.Before); {
+			case cmd.Keep != "":
+				fmt.Fprintf(w, "The one in %s, issued %v ago, still works. If that is the one that has leaked, renew it and run this again.\n", cmd.Keep, (-ahead).Round(time.Second))
+			case ahead > 0:
 				fmt.Fprintf(w, "This machine's clock is behind the cluster's, so wait %v before you issue one here.\n", ahead.Round(time.Second))
 			}
-			if around := cmd.folderWithoutIt(env); around != "" {
-				fmt.Fprintf(w, "%s has no folder of that name, so check the spelling: the cluster does not know which names were issued.\n", around)
+			if dir == "" {
+				fmt.Fprintln(w, "No folder nearby has a certificate of that name, so check the spelling: the cluster does not know which names were issued.")
 			}
 		})
 	})
 }
 
-// folderWithoutIt returns the folder around the administrator's own, if certificates are issued there and none nearby has the name that was typed.
-func (cmd *revokeCmd) folderWithoutIt(env *Env) string {
-	around := filepath.Dir(env.TLSDir)
-	_, errAuthority := os.Stat(filepath.Join(around, "ca", tlsfolder.AuthorityFile))
-	issued := slices.ContainsFunc([]string{around, "certs", "."}, func(dir string) bool {
-		_, err := authority.ReadCertificate(filepath.Join(dir, cmd.Name))
-		return err == nil
-	})
-	if errAuthority != nil || issued || cmd.Keep != "" || cmd.Name != filepath.Base(cmd.Name) {
-		return ""
+// folderNearby returns the folder that the name most likely stands for, if any. Its certificate is nil if the user has named a folder.
+func (cmd *revokeCmd) folderNearby(env *Env) (dir string, held *x509.Certificate) {
+	if cmd.Keep != "" || cmd.namesFolder() {
+		return cmp.Or(cmd.Keep, cmd.Name), nil
 	}
-	return around
+	for _, parent := range []string{filepath.Dir(env.TLSDir), "certs", "."} {
+		path := filepath.Join(parent, cmd.Name)
+		if found, err := authority.ReadCertificate(path); err == nil && (held == nil || found.Subject.CommonName == cmd.Name) {
+			dir, held = path, found
+		}
+	}
+	return dir, held
+}
+
+func (cmd *revokeCmd) namesFolder() bool {
+	return strings.ContainsRune(cmd.Name, filepath.Separator) || cmd.Name == "."
 }
 
 func issuedText(at time.Time) string { return at.UTC().Format("2006-01-02T15:04:05.000Z") }

@@ -33,6 +33,15 @@ func (n *Node) ServePeer(conn net.Conn, caller Caller) {
 	}
 }
 
+// RefusePeer gives another replica a cause, and nothing else. Otherwise it would take those that refuse it for dead.
+func RefusePeer(ctx context.Context, conn net.Conn, cause error) {
+	c := newPeerConn(ctx, conn)
+	defer c.close()
+	if c.expect(opHello, new(hello), helloTimeout) == nil {
+		_ = c.say(opReply, reply{Refusal: cause.Error()})
+	}
+}
+
 func (n *Node) serve(c *peerConn, caller Caller) error {
 	var h hello
 	if err := c.expect(opHello, &h, helloTimeout); err != nil {

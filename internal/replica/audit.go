@@ -3,6 +3,8 @@ package replica
 import (
 	"context"
 	"errors"
+	"log/slog"
+	"time"
 
 	"google.golang.org/protobuf/encoding/prototext"
 	"google.golang.org/protobuf/proto"
@@ -30,6 +32,10 @@ func (s *Server) audit(ctx context.Context, op *operation, request, answer []byt
 	if op.audited == nil || errors.Is(err, refusal.Denied) || errors.Is(err, once.ErrForgotten) {
 		return
 	}
+	// A subscriber's refused calls change nothing, and it could fill the log with them.
+	if security.PeerOf(ctx).Role == security.Subscriber && err != nil && !errors.Is(err, refusal.Unavailable) {
+		return
+	}
 	asked := decoded(op.audited.Input(), request)
 	if save, ok := asked.(*quarryv1.SaveSubscriptionRequest); ok {
 		if isRoutine(security.PeerOf(ctx), save, decoded(op.audited.Output(), answer).(*quarryv1.SaveSubscriptionResponse)) {
@@ -50,7 +56,7 @@ func (s *Server) audit(ctx context.Context, op *operation, request, answer []byt
 	case err != nil:
 		outcome = "refused: " + err.Error()
 	}
-	s.logger.Info("administered", security.AttemptOf(ctx, op.method).Details("request", asText(asked), "outcome", outcome)...)
+	s.logAdministered(security.AttemptOf(ctx, op.method).Details("request", asText(asked), "outcome", outcome))
 }
 
 // auditJoining logs a new replica's request for a dead member's place, which comes by no operation.
@@ -59,7 +65,14 @@ func (s *Server) auditJoining(caller security.Identity, from, request string, er
 	if err != nil {
 		outcome = "refused: " + err.Error()
 	}
-	s.logger.Info("administered", security.Attempt{Caller: caller, From: from, Operation: "join"}.Details("request", request, "outcome", outcome)...)
+	s.logAdministered(security.Attempt{Caller: caller, From: from, Operation: "join"}.Details("request", request, "outcome", outcome))
+}
+
+// logAdministered writes whatever the logger's level, which is set to quieten a server and not to end its record.
+func (s *Server) logAdministered(details []any) {
+	line := slog.NewRecord(time.Now(), slog.LevelInfo, "administered", 0)
+	line.Add(details...)
+	_ = s.logger.Handler().Handle(context.Background(), line)
 }
 
 // isRoutine is true of the saves that a subscriber may make as often as it likes: all but the one that creates its subscription.

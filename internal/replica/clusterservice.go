@@ -91,6 +91,9 @@ func (s clusterService) Vouch(ctx context.Context, request *quarryv1.VouchReques
 	if err := s.node.AwaitEvidence(ctx); err != nil {
 		return nil, consensus.Refusal(err)
 	}
+	if err := s.checkNotRevoked(ctx); err != nil {
+		return nil, err
+	}
 	lastServed := s.writes.LastStamp()
 	waitsFor, err := s.node.Vouch(ctx, request.GetCrashed())
 	return &quarryv1.VouchResponse{LastServedMillis: lastServed, WaitsFor: waitsFor}, consensus.Refusal(err)

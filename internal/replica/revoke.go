@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/dial"
@@ -32,7 +33,22 @@ func (s clusterService) Revoke(ctx context.Context, request *quarryv1.RevokeRequ
 	if err := s.checkSparesMembers(ctx, request); err != nil {
 		return nil, err
 	}
-	return writing.WriteMessage(ctx, s.writes, state.Revoke, request, new(quarryv1.RevokeResponse))
+	response, err := writing.WriteMessage(ctx, s.writes, state.Revoke, request, new(quarryv1.RevokeResponse))
+	if err == nil {
+		// A replica that restarts without a majority applies only what it knows to be committed, and saves that with the next entry.
+		// This one changes nothing.
+		again, _ := proto.Marshal(&quarryv1.RevokeRequest{Name: request.GetName(), BeforeMillis: 1})
+		_, err = s.writes.Write(ctx, state.Revoke, again)
+	}
+	return response, err
+}
+
+// checkNotRevoked looks at a caller again, who may have connected before this replica had replayed its log.
+func (s *Server) checkNotRevoked(ctx context.Context) error {
+	if caller := security.PeerOf(ctx).Certificate(); caller != nil {
+		return s.state.CheckNotRevoked(caller.Subject.CommonName, security.Issued(caller).UnixMilli())
+	}
+	return nil
 }
 
 // checkSparesMembers refuses to shut out a running member. All may have one name, and the cluster would then stop.

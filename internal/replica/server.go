@@ -133,7 +133,10 @@ func Open(config Config) (*Server, error) {
 	s.port.Handle(wire.Protocol, s.serveFrames)
 	s.port.Handle(peerProtocol, func(ctx context.Context, conn net.Conn) {
 		caller := security.PeerOf(ctx)
-		if security.LogIfDenied(ctx, security.OpRaft, caller.May(security.OpRaft)) != nil {
+		if err := security.LogIfDenied(ctx, security.OpRaft, caller.May(security.OpRaft)); err != nil {
+			if errors.Is(err, refusal.ErrRevoked) {
+				consensus.RefusePeer(ctx, conn, err)
+			}
 			return
 		}
 		budget.ClientOf(ctx).Exempt()

@@ -55,6 +55,7 @@ func TestEachAdministrativeWriteLeavesOneLine(t *testing.T) {
 
 	// A restart applies them all again.
 	replica.Stop()
+	replica.AddEnv("QUARRY_LOG_LEVEL=error")
 	require.NoError(t, replica.Start())
 	c.Typed("subscription retention 1h")
 	const byAdmin = `msg=administered who=admin role=admin` + fromLoopback

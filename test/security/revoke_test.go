@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"cmp"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -184,7 +185,7 @@ func TestARevokedHolderIsShutOutOfEveryServer(t *testing.T) {
 		d.awaitEntry(t, name, later)
 	}
 	require.NoError(t, bystander())
-	harness.Fails(t, `"ops" that has been revoked`, "stores", "--tls", leakedDir, "--endpoints", c.Endpoints()[0], "--timeout", harness.Patience.String())
+	harness.Fails(t, `has been revoked: have a new one issued for "ops"`, "stores", "--tls", leakedDir, "--endpoints", c.Endpoints()[0], "--timeout", harness.Patience.String())
 
 	// A server that starts later has the list before it passes anything on.
 	for name, p := range map[string]*localcluster.Process{"gateway": gateway, "feed": feed} {
@@ -235,6 +236,9 @@ func TestNoSlipRevokesTheCallerOrAMember(t *testing.T) {
 	c.Refuses(`is named "admin", not "acme"`, "certs", "revoke", "acme", "--keep", c.TLSDir)
 	leader := c.AwaitLeader()
 	require.Contains(t, c.Typed("certs revoke mispelt"), "check the spelling")
+	issued, _ := issue(t, c, "reader", "acme")
+	require.NoError(t, os.Rename(issued, filepath.Join(certs, "renamed")))
+	c.Refuses(`is named "acme", and still works`, "certs", "revoke", "renamed")
 
 	// The administrator's and a member's are replaced while they are in use.
 	earlier := map[string]*tls.Config{}
@@ -244,7 +248,7 @@ func TestNoSlipRevokesTheCallerOrAMember(t *testing.T) {
 		earlier[name], err = tlsfolder.Load(dir)
 		require.NoError(t, err)
 		harness.Succeeds(t, "certs", role, dir, "--ca", filepath.Join(certs, "ca"), "--hosts", "127.0.0.1,localhost")
-		c.Quarry("certs", "revoke", name, "--keep", dir)
+		require.Contains(t, c.Quarry("certs", "revoke", name, "--keep", dir), "ago, still works")
 	}
 	for name, config := range earlier {
 		framedDoor(t, framed.Target{Address: leader.Addr}).awaitDenial(t, name, config, false)
@@ -257,4 +261,45 @@ func TestARunningMemberCannotBeRevoked(t *testing.T) {
 	c := harness.StartCluster(t, localcluster.Config{TLS: true, Replicas: 1})
 	c.Refuses("would shut out member 1", "certs", "revoke", c.Replicas[0].Name)
 	harness.StartCluster(t, localcluster.Config{Replicas: 1}).Refuses("without TLS", "certs", "revoke", "acme")
+}
+
+func TestARevokedAdministratorCannotVouchAfterAPowerCut(t *testing.T) {
+	t.Parallel()
+	c := harness.StartCluster(t, localcluster.Config{TLS: true, Unpinned: true})
+	_, leaked := issue(t, c, "admin", "ops")
+	c.Typed("certs revoke ops")
+	for _, p := range c.Replicas {
+		p.Kill()
+	}
+	// Two of three cannot serve without an administrator's word for each, and one of any two has the revocation.
+	holder, err := client.New(client.Config{Endpoints: c.Endpoints(), TLS: leaked, Timeout: harness.Patience})
+	require.NoError(t, err)
+	defer holder.Close()
+	denied := false
+	for _, p := range c.Replicas[:2] {
+		require.NoError(t, p.Start())
+		await(t, p.Name+" answers", func() bool {
+			_, err := holder.Vouch(t.Context(), p.Addr)
+			denied = denied || errors.Is(err, client.ErrDenied)
+			return !errors.Is(err, client.ErrUnavailable)
+		})
+	}
+	require.True(t, denied)
+}
+
+func TestARevokedHolderIsToldSoWhileAMemberIsDown(t *testing.T) {
+	t.Parallel()
+	c := harness.StartCluster(t, localcluster.Config{TLS: true, Unpinned: true})
+	_, leaked := issue(t, c, "reader", "acme")
+	down := c.Replicas[2]
+	down.Stop()
+	c.Typed("certs revoke acme")
+	c.Typed("certs revoke " + down.Name)
+	holder, err := client.New(client.Config{Endpoints: c.Endpoints(), TLS: leaked, Timeout: harness.Patience})
+	require.NoError(t, err)
+	defer holder.Close()
+	await(t, "the client gives up", func() bool { return errors.Is(harness.ErrorOf(holder.Stores(t.Context())), client.ErrDenied) })
+
+	require.NoError(t, down.Start())
+	awaitLines(t, down, "this certificate has been revoked")
 }

@@ -24,3 +24,10 @@ func (m *Machine) Revocations(request *quarryv1.ListRevocationsRequest) *quarryv
 	defer m.mu.RUnlock()
 	return m.revocations.Page(request.GetAfter())
 }
+
+// CheckNotRevoked refuses a certificate that has been.
+func (m *Machine) CheckNotRevoked(name string, issuedMillis int64) error {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return m.revocations.Check(name, issuedMillis)
+}

@@ -208,7 +208,7 @@ func (s *State) chooseGateway(replica *path, now time.Time) string {
 	return ""
 }
 
-// summarize gives one error for all replicas. It is final if each of theirs is, or if the cluster has been replaced.
+// summarize gives one error for all replicas. It is final if each of theirs is, if the certificate is revoked, or if the cluster has been replaced.
 func summarize(replicas []*path) error {
 	var troubles []error
 	for _, p := range replicas {
@@ -227,6 +227,9 @@ func summarize(replicas []*path) error {
 		if final || !someServe && refused.Reason == refusal.NotReady {
 			reason = refused.Reason
 		}
+	}
+	if !someServe && slices.ContainsFunc(troubles, func(err error) bool { return errors.Is(err, refusal.ErrRevoked) }) {
+		reason = refusal.Denied
 	}
 	if replaced(replicas) {
 		reason = refusal.WrongCluster

@@ -38,10 +38,10 @@ func (t *Table) Revoke(s rules.Step, request *quarryv1.RevokeRequest) (*quarryv1
 	if before == 0 {
 		before = max(s.Now, latest) + 1
 	}
-	old, own := t.byName[name], t.byName[request.GetCaller()]
-	switch {
-	case own != nil && issued < own.GetBeforeMillis():
-		return nil, refusal.Denied.Because("this certificate of %q has been revoked", own.GetName())
+	if err := t.Check(request.GetCaller(), issued); err != nil {
+		return nil, err
+	}
+	switch old := t.byName[name]; {
 	case name == "" || len(name) > rules.MaxTextBytes:
 		return nil, refusal.Invalid.Because("a certificate's name has 1 to %d bytes, not %d", rules.MaxTextBytes, len(name))
 	case request.GetBeforeMillis() < 0:
@@ -58,6 +58,14 @@ func (t *Table) Revoke(s rules.Step, request *quarryv1.RevokeRequest) (*quarryv1
 		t.put(&quarryv1.Revocation{Name: name, BeforeMillis: before, Number: t.Last() + 1})
 	}
 	return &quarryv1.RevokeResponse{Revocation: t.byName[name]}, nil
+}
+
+// Check refuses a certificate that has been revoked.
+func (t *Table) Check(name string, issuedMillis int64) error {
+	if r := t.byName[name]; r != nil && issuedMillis < r.GetBeforeMillis() {
+		return refusal.Revoked(name)
+	}
+	return nil
 }
 
 func (t *Table) put(r *quarryv1.Revocation) {

@@ -53,6 +53,14 @@ var reasons = map[Reason]struct {
 // ErrClosed is the refusal of a cluster that has yet to open. It has no reason of its own, so that every client retries it.
 var ErrClosed = NotReady.Because(`the cluster was restored, and is closed until it has heard from its stores: "quarry status" says what it waits for`)
 
+// ErrRevoked starts the refusal of a revoked certificate. Every server would give it, so one's word is final.
+var ErrRevoked = &Error{Reason: Denied, Cause: "this certificate has been revoked"}
+
+// Revoked returns ErrRevoked for a certificate of this name.
+func Revoked(name string) error {
+	return Denied.Because("%s: have a new one issued for %.256q", ErrRevoked.Cause, name)
+}
+
 // ErrUnidentified starts the refusal of a restored cluster that cannot tell whether the old one has stopped.
 var ErrUnidentified = &Error{Reason: Invalid, Cause: "a server that does not say which cluster it is listens where an old replica did"}
 

@@ -109,7 +109,7 @@ func (id Identity) May(operation string) error {
 		return nil
 	}
 	if id.revoked {
-		return refusal.Denied.Because("this is %s", id)
+		return refusal.Revoked(id.name)
 	}
 	if !slices.Contains(allowed, Admin) {
 		allowed = append(slices.Clone(allowed), Admin)
