@@ -12,7 +12,7 @@ import (
 
 // A long split comes in parts, so that other entries can go between them. Each part is read, checked and paid for when it
 // comes, and then waits where no reader sees it. The last part puts all the pieces in the map, at one position.
-// Only one split waits at a time: the first part of another drops it. journal/long-splits.md has the reasons.
+// Only one split waits at a time, and it is dropped if another has to wait. journal/long-splits.md has the reasons.
 
 var errPartMissing = refusal.Unavailable.Because("the leader changed while the split was being saved: send it again")
 
@@ -39,12 +39,12 @@ type stagedSplit struct {
 	changes []int
 }
 
-// addPart returns the split that a part belongs to, and the place of its first piece there. It drops the staged split if that is another.
+// addPart returns the split that a part belongs to, and the place of its first piece there.
 func (t *tables) addPart(payload []byte) (_ *stagedSplit, first int, err error) {
 	payload = bytes.Clone(payload)
 	d, split := wire.Decode(payload), t.staged
 	id, total, before, batch := d.Uint(), d.Uint(), d.Uint(), d.Bytes()
-	switch t.staged = nil; {
+	switch {
 	case d.Err() != nil || total == 0 || total > region.MaxPieces:
 		return nil, 0, refusal.Invalid.If(wire.ErrMalformed)
 	case before == 0:
@@ -52,6 +52,8 @@ func (t *tables) addPart(payload []byte) (_ *stagedSplit, first int, err error) 
 		split.batch.Reports = make([]region.Report, 0, total)
 	case split == nil || split.id != id || uint64(len(split.batch.Reports)) != before:
 		return nil, 0, errPartMissing
+	default:
+		t.staged = nil
 	}
 	split.payloads, split.bytes = append(split.payloads, payload), split.bytes+len(payload)
 	err = split.batch.Append(batch)

@@ -130,6 +130,21 @@ func TestAMessageWithLongSplitsAmongOtherReportsGetsEachVerdictInItsPlace(t *tes
 	})
 }
 
+func TestSplitsOfAnyLengthGoBesideOneAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, counts := newApplier(t), []int{9000, 600, 2, 3000, 513, 1400}
+		var futures []*future
+		for i, count := range counts {
+			futures = append(futures, a.report(splitOf(uint64(i%3+1), 1+10_000*i, count, 10)))
+			a.step()
+		}
+		a.finish()
+		for i, count := range counts {
+			require.Empty(t, a.unsaved(futures[i], count))
+		}
+	})
+}
+
 func TestASplitThatIsLostMidwayIsRefusedAndHoldsUpNoOther(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		a := newApplier(t)
