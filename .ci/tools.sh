@@ -39,6 +39,7 @@ install_from_debian() {
   for program in chromium curl jq kcat promtool shellcheck; do
     command -v "$program" >/dev/null || missing+=("$program")
   done
+  compgen -G '/usr/lib/postgresql/*/bin/postgres' >/dev/null || missing+=(postgresql)
   if [ ${#missing[@]} -gt 0 ]; then
     apt-get update -qq
   fi

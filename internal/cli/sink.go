@@ -23,12 +23,13 @@ type sinkCmd struct {
 	listenFlags
 	httpFlags
 	Name          string        `arg:"" help:"A subscription from \"quarry subscription create\"."`
-	To            string        `required:"" placeholder:"URL" help:"kafka://HOST:PORT,.../TOPIC, kafka+tls://..., a webhook's https://..., or a folder as ./PATH or file:///PATH."`
+	To            string        `required:"" placeholder:"URL" help:"kafka://HOST:PORT,.../TOPIC, kafka+tls://..., postgres://USER@HOST/DATABASE, a webhook's https://..., or a folder as ./PATH or file:///PATH."`
+	Table         string        `placeholder:"NAME" help:"The PostgreSQL table, or SCHEMA.NAME, which is created if need be."`
 	After         moment        `placeholder:"WHEN" help:"Move the checkpoint forward to here first, and so leave out all before: a timestamp, a time, or how long ago."`
 	ResolvedEvery time.Duration `placeholder:"DURATION" help:"Least time between two resolved timestamps, and so between two checkpoints. Default: 1s, and 10s for a folder."`
 	MaxBytes      int           `default:"1000000" placeholder:"BYTES" help:"Most to send at once to Kafka or a webhook. A longer change goes alone. Default: ${default}."`
 	Partitions    uint16        `placeholder:"N" help:"Over how many of a Kafka topic's partitions the keys have gone. A sink asks for it if the records do not show that."`
-	User          string        `help:"Kafka's SASL user."`
+	User          string        `help:"Kafka's SASL user, or PostgreSQL's."`
 	Password      string        `help:"Its password. Set QUARRY_PASSWORD, or use --config, to keep it out of the process list."`
 	SASL          string        `name:"sasl" default:"scram-sha-512" help:"plain, scram-sha-256 or scram-sha-512."`
 	Header        []string      `sep:"none" placeholder:"'NAME: VALUE'" help:"A header for each request to a webhook. It may be repeated."`
@@ -80,7 +81,7 @@ func (cmd *sinkCmd) Run(ctx context.Context, env *Env) error {
 func (cmd *sinkCmd) destination(env *Env) (config sink.Config, err error) {
 	config = sink.Config{
 		URL: cmd.To, Subscription: cmd.Name, User: cmd.User, Password: cmd.Password, SASL: cmd.SASL, Header: http.Header{}, MaxBytes: cmd.MaxBytes, Logger: env.Logger,
-		Partitions: int(cmd.Partitions),
+		Partitions: int(cmd.Partitions), Table: cmd.Table,
 	}
 	for _, header := range cmd.Header {
 		name, value, found := strings.Cut(header, ":")

@@ -130,7 +130,7 @@ func TestADestinationThatFellBehindIsRefusedWhoeverHadTheChanges(t *testing.T) {
 		} {
 			to, err := open(sink.Source{ID: 1, After: 5, Destination: noSink})
 			require.NoError(t, err, "a new destination gets what follows")
-			require.NoError(t, errors.Join(to.Write(t.Context(), noise(1, 1)), to.Sync(t.Context())))
+			require.NoError(t, errors.Join(to.Write(t.Context(), noise(1, 1)), to.Sync(t.Context(), 1)))
 			if marked {
 				require.NoError(t, to.Mark(t.Context(), 9))
 				_, err = open(sink.Source{ID: 1, After: 9, Destination: noSink})

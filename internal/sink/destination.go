@@ -28,9 +28,9 @@ type Config struct {
 	Subscription string
 	// TLS is for kafka+tls and https. It is nil for the system's authorities, and no certificate.
 	TLS *tls.Config
-	// User, Password and SASL are Kafka's, and Header a webhook's.
-	User, Password, SASL string
-	Header               http.Header
+	// User and Password are for Kafka or PostgreSQL. SASL is Kafka's, Table is PostgreSQL's, and Header is a webhook's.
+	User, Password, SASL, Table string
+	Header                      http.Header
 	// Partitions, unless 0, is over how many of a topic's partitions the keys have gone, for one whose records do not show it.
 	Partitions int
 	// MaxBytes is the longest transaction or request of more than one change. It is at most MostBytes.
@@ -38,7 +38,7 @@ type Config struct {
 	Logger   *slog.Logger
 }
 
-var errURL = errors.New("give kafka://HOST:PORT/TOPIC, kafka+tls://HOST:PORT/TOPIC, https://HOST/PATH, or a folder as ./PATH or file:///PATH")
+var errURL = errors.New("give kafka://HOST:PORT/TOPIC, kafka+tls://HOST:PORT/TOPIC, postgres://HOST/DATABASE, https://HOST/PATH, or a folder as ./PATH or file:///PATH")
 
 // IsDestination says whether text is written as a destination is: as a URL, or as a path from the root or from here.
 func IsDestination(text string) bool {
@@ -69,6 +69,9 @@ func (c Config) Destination() (Destination, time.Duration, error) {
 			return nil, 0, errURL
 		}
 		return &webhook{Config: c, url: parsed}, time.Second, nil
+	case isPostgres(scheme):
+		to, err := c.postgres(scheme + "://" + rest)
+		return to, time.Second, err
 	case scheme == "kafka", scheme == "kafka+tls":
 		to, err := c.kafka(rest, scheme == "kafka+tls")
 		return to, time.Second, err
@@ -76,6 +79,8 @@ func (c Config) Destination() (Destination, time.Duration, error) {
 		return nil, 0, errURL
 	}
 }
+
+func isPostgres(scheme string) bool { return scheme == "postgres" || scheme == "postgresql" }
 
 // localPath returns the folder that the rest of a file URL names, or nothing if it has more than that.
 func localPath(rest string) string {
@@ -90,10 +95,12 @@ func localPath(rest string) string {
 func (c Config) checkFor(scheme string) error {
 	switch {
 	case c.TLS != nil && scheme != "https" && scheme != "kafka+tls":
-		return errors.New("certificates are for https:// and kafka+tls://")
-	case (c.User != "" || c.Password != "") && !strings.HasPrefix(scheme, "kafka"):
-		return errors.New("a user and a password are for Kafka: give a webhook a header")
-	case (c.User == "") != (c.Password == ""):
+		return errors.New("certificates are for https:// and kafka+tls://: PostgreSQL's go in its URL, as sslrootcert, sslcert and sslkey")
+	case (c.User != "" || c.Password != "") && !strings.HasPrefix(scheme, "kafka") && !isPostgres(scheme):
+		return errors.New("a user and a password are for Kafka and PostgreSQL: give a webhook a header")
+	case c.Table != "" && !isPostgres(scheme):
+		return errors.New("a table is for postgres://")
+	case (c.User == "") != (c.Password == "") && !isPostgres(scheme):
 		return errors.New("a user and a password go together")
 	case c.Partitions != 0 && !strings.HasPrefix(scheme, "kafka"):
 		return errors.New("partitions are for Kafka")

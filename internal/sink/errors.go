@@ -20,12 +20,14 @@ import (
 var (
 	// errLost ends a run, so that the next begins at the checkpoint.
 	errLost = errors.New("the destination has lost changes that it had acknowledged: those after the checkpoint are sent again, and any before it are gone")
+	// errInterrupted does too, for a destination that forgets what was not synced.
+	errInterrupted = errors.New("the destination cannot take changes now")
 	// errRemade is final, since the new topic lacks all that was sent so far.
 	errRemade = errors.New("the topic has been deleted and made again")
 )
 
 // passing are the only errors after which a run begins again, or the cluster is asked again.
-var passing = []error{client.ErrUnavailable, client.ErrNotReady, client.ErrOverloaded, errLost}
+var passing = []error{client.ErrUnavailable, client.ErrNotReady, client.ErrOverloaded, errLost, errInterrupted}
 
 // A destination is tried again after any error but these.
 var (

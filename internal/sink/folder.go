@@ -113,10 +113,10 @@ func (f *folder) Write(ctx context.Context, changes []region.Change) error {
 	if f.written < fileBytes {
 		return nil
 	}
-	return f.Sync(ctx)
+	return f.Sync(ctx, 0)
 }
 
-func (f *folder) Sync(context.Context) error {
+func (f *folder) Sync(context.Context, region.Timestamp) error {
 	if f.file == nil {
 		return nil
 	}

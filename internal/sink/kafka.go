@@ -146,7 +146,7 @@ func (k *kafka) signature() kgo.RecordHeader {
 	return kgo.RecordHeader{Key: sourceHeader, Value: []byte(k.source.String())}
 }
 
-func (*kafka) Sync(context.Context) error { return nil }
+func (*kafka) Sync(context.Context, region.Timestamp) error { return nil }
 
 func (k *kafka) Mark(ctx context.Context, resolved region.Timestamp) error {
 	return k.markEach(ctx, func(int32) region.Timestamp { return resolved })

@@ -87,6 +87,10 @@ func (s *run) open(ctx context.Context, saved client.NamedSubscription) error {
 	if !s.mayHaveMarked(s.to.Marked(), saved.Checkpoint) {
 		return anothers("the destination")
 	}
+	if table, is := s.to.(*table); is {
+		// It is ahead of the checkpoint whenever a sink ends between the two.
+		return table.checkResumes(saved.Checkpoint, s.listed.WithContents)
+	}
 	if s.to.Marked() > saved.Checkpoint {
 		s.Logger.Warn("the destination's last marker is past the checkpoint, and the changes between are not sent again", "marker", s.to.Marked())
 	}
@@ -135,7 +139,7 @@ func (s *run) drain(ctx context.Context, waiting *queue, saved client.NamedSubsc
 }
 
 func (s *run) resolve(ctx context.Context, saved client.NamedSubscription) error {
-	if err := s.timed(func() error { return s.to.Sync(ctx) }); err != nil {
+	if err := s.timed(func() error { return s.to.Sync(ctx, saved.Checkpoint) }); err != nil {
 		return err
 	}
 	if err := s.save(ctx, saved); err != nil {

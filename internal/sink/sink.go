@@ -1,4 +1,4 @@
-// Package sink runs a named subscription into Kafka, a folder of files or a webhook. It uses only the public SDK.
+// Package sink runs a named subscription into Kafka, a folder of files, a webhook or a PostgreSQL table. It uses only the public SDK.
 //
 // At each resolved timestamp the destination is synced, then the checkpoint is saved, and only then is the timestamp
 // marked at the destination. So a restart loses nothing, and repeats nothing that a marker has passed.
@@ -32,8 +32,8 @@ type Destination interface {
 	Covers(change region.Change) bool
 	// Write takes changes, which are only lent. None may arrive before an earlier one of its key has.
 	Write(ctx context.Context, changes []region.Change) error
-	// Sync returns once all that was written is safe at the destination.
-	Sync(ctx context.Context) error
+	// Sync returns once all that was written up to a resolved timestamp is safe at the destination.
+	Sync(ctx context.Context, resolved region.Timestamp) error
 	// Mark tells every reader of a resolved timestamp.
 	Mark(ctx context.Context, resolved region.Timestamp) error
 	Close()
@@ -129,7 +129,7 @@ func (s *Sink) check(ctx context.Context, saved client.NamedSubscription) error 
 	}
 	checked, first := make(chan error, 1), append(ancestors, s.Client.ClusterID())[0]
 	source := Source{ID: saved.ID, Cluster: first, Name: s.Name, Range: saved.Range, Checkpoints: map[int]region.Timestamp{0: saved.Checkpoint}}
-	if owesContents := saved.WithContents && s.After <= saved.Checkpoint; !owesContents {
+	if source.OwesContents = saved.WithContents && s.After <= saved.Checkpoint; !source.OwesContents {
 		source.After = s.After
 	}
 	source.NeedsFreshReaders, source.Destination = saved.WithContents && s.After == 0, saved.Destination

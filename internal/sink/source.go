@@ -26,6 +26,8 @@ type Source struct {
 	Checkpoints map[int]region.Timestamp
 	// After, unless 0, is the operator's word that it goes on from there, where an earlier one of the same name and range left off.
 	After region.Timestamp
+	// OwesContents says that it will begin with the keys that exist. After is then 0.
+	OwesContents bool
 	// NeedsFreshReaders says that it owes its contents, which an earlier one's marker would hide, and that the operator has given no word.
 	NeedsFreshReaders bool
 	// Destination is the subscription's: the ID of where its sinks last sent it, or an even number if another subscriber has moved it on since.

@@ -83,9 +83,9 @@ func (w *webhook) Open(_ context.Context, run region.Timestamp, owns func() erro
 	return owns()
 }
 
-func (*webhook) Marked() region.Timestamp   { return 0 }
-func (*webhook) Covers(region.Change) bool  { return false }
-func (*webhook) Sync(context.Context) error { return nil }
+func (*webhook) Marked() region.Timestamp                     { return 0 }
+func (*webhook) Covers(region.Change) bool                    { return false }
+func (*webhook) Sync(context.Context, region.Timestamp) error { return nil }
 
 func (w *webhook) Close() {
 	if w.transport != nil {

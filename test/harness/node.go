@@ -105,13 +105,22 @@ func (n *Node) Lead(handover storefeed.Handover, version uint64) {
 
 // Put commits a value to each key, in one transaction.
 func (n *Node) Put(value []byte, keys ...[]byte) region.Timestamp {
+	return n.commit(region.Change{Value: value}, keys)
+}
+
+// Delete is Put for deletes.
+func (n *Node) Delete(keys ...[]byte) region.Timestamp {
+	return n.commit(region.Change{Deleted: true}, keys)
+}
+
+func (n *Node) commit(change region.Change, keys [][]byte) region.Timestamp {
 	const txn = 1
 	for _, key := range keys {
 		require.NoError(n.t, n.Feed.Begin(txn, key))
 	}
 	commit := n.Timestamp()
 	for _, key := range keys {
-		change := region.Change{Key: key, Value: value, Timestamp: commit}
+		change.Key, change.Timestamp = key, commit
 		require.NoError(n.t, n.Feed.Stamp(txn, key, commit))
 		n.mu.Lock()
 		n.Versions = append(n.Versions, change)

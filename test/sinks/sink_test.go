@@ -124,7 +124,7 @@ func (w *witness) Write(_ context.Context, changes []region.Change) error {
 	return nil
 }
 
-func (w *witness) Sync(context.Context) error {
+func (w *witness) Sync(context.Context, region.Timestamp) error {
 	if len(w.unsynced) > 0 && w.Checkpoint() >= slices.Min(w.unsynced) {
 		return fmt.Errorf("the checkpoint has passed the unsynced change at %d", slices.Min(w.unsynced))
 	}

@@ -1,0 +1,98 @@
+package sink
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+
+	"github.com/jackc/pgx/v5"
+
+	"quarry.example/quarry/region"
+)
+
+// A copy is known by its regclass, which follows a new name and a dump, but not a table that is dropped and made again.
+const (
+	createProgress = "CREATE TABLE %s (copy regclass PRIMARY KEY, resolved bigint NOT NULL, id bigint NOT NULL, source text NOT NULL, writer bigint NOT NULL)"
+	createCopy     = "CREATE TABLE %s (key bytea PRIMARY KEY, value bytea NOT NULL, commit_timestamp bigint NOT NULL)"
+	// creationLock is the advisory lock under which sinks that start together create tables.
+	creationLock = 0x717561727279
+)
+
+// Check creates the table if need be, and makes it the source's.
+func (t *table) Check(ctx context.Context, source Source) error {
+	if len(source.Cuts) > 0 {
+		return errors.New("a table stands at one timestamp, so its subscription can have no parts: create one without, or one for each table")
+	}
+	t.source = source
+	return outlast(ctx, t.logger, func() error {
+		conn, err := pgx.ConnectConfig(ctx, t.config)
+		if err != nil {
+			return t.explain(err)
+		}
+		defer disconnect(conn)
+		var refused error
+		err = pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) error {
+			found, err := t.find(ctx, tx)
+			if err != nil {
+				return err
+			}
+			if refused = t.checkOwner(found); refused != nil || found.source == source.String() && found.resolved == t.resolved {
+				return refused
+			}
+			// Only a sink that has moved the table on meanwhile can make this miss, and Open then refuses it.
+			_, err = tx.Exec(ctx, "UPDATE "+t.progress()+" SET source = $1, resolved = $2, writer = 0 WHERE id = $3 AND resolved = $4", source.String(), t.resolved, t.id, found.resolved)
+			return err
+		})
+		if refused != nil {
+			return refused
+		}
+		return t.explain(err)
+	})
+}
+
+// ownership is what the database says of a copy.
+type ownership struct {
+	source   string
+	resolved region.Timestamp
+	hasRows  bool
+}
+
+func (t *table) find(ctx context.Context, tx pgx.Tx) (found ownership, err error) {
+	// The time limit frees the lock of a sink that freezes here.
+	if _, err := tx.Exec(ctx, fmt.Sprintf("SET LOCAL idle_in_transaction_session_timeout = '10s'; SELECT pg_advisory_xact_lock(%d)", creationLock)); err != nil {
+		return found, err
+	}
+	if err := t.qualify(ctx, tx); err != nil {
+		return found, err
+	}
+	for name, create := range map[string]string{t.progress(): createProgress, t.name.Sanitize(): createCopy} {
+		var missing bool
+		if err = tx.QueryRow(ctx, "SELECT to_regclass($1) IS NULL", name).Scan(&missing); err == nil && missing {
+			_, err = tx.Exec(ctx, fmt.Sprintf(create, name))
+		}
+		if err != nil {
+			return found, err
+		}
+	}
+	name := t.name.Sanitize()
+	if _, err := tx.Exec(ctx, "INSERT INTO "+t.progress()+" SELECT $1::text::regclass, 0, $2, '', 0 WHERE NOT EXISTS (SELECT FROM "+t.progress()+" WHERE copy = $1::text::regclass)", name, rand.Int64()); err != nil {
+		return found, err
+	}
+	return found, tx.QueryRow(ctx, "SELECT id, source, resolved, EXISTS (SELECT key, value, commit_timestamp FROM "+name+") FROM "+t.progress()+" WHERE copy = $1::text::regclass", name).
+		Scan(&t.id, &found.source, &found.resolved, &found.hasRows)
+}
+
+// checkOwner sets the timestamp at which the table stands, or says why the source may not write it.
+func (t *table) checkOwner(found ownership) error {
+	switch t.resolved = found.resolved; {
+	case t.resolved != 0 && !t.source.mayFollow(found.source, t.resolved):
+		return fmt.Errorf("%s is the copy of another subscription, perhaps an earlier one of this name: use a new table. "+
+			"If this one continues the same keys, as after a restore, give --after %d", t, t.resolved)
+	case t.resolved == 0 && t.source.After != 0:
+		t.resolved = t.source.After
+	case t.resolved == 0 && found.hasRows:
+		return fmt.Errorf("%s has rows that no sink wrote: use a new table. If they are the range as it stood at the checkpoint, give that as --after", t)
+	}
+	return t.checkResumes(max(t.source.Checkpoints[0], t.source.After), t.source.OwesContents)
+}
