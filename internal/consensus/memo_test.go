@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func memoDir(t *testing.T) string {
+func memoDir(t testing.TB) string {
 	if err := CheckMemoDir(DefaultMemoDir); err != nil {
 		t.Skip(err)
 	}
@@ -72,4 +72,15 @@ func TestAReplacementOfAMemberThatAnswersIsRefused(t *testing.T) {
 	added := newReplica(t).start()
 	err := added.node.Join(t.Context(), Replacement{Endpoints: []string{c[0].address}, Of: 3, Address: added.address})
 	require.ErrorContains(t, err, "still answers")
+}
+
+// BenchmarkMemo is what each sync of the log gains in work.
+func BenchmarkMemo(b *testing.B) {
+	m := &memoFile{dir: memoDir(b)}
+	defer m.release()
+	_, err := m.Take(7, 1)
+	require.NoError(b, err)
+	for data := make([]byte, 400); b.Loop(); {
+		require.NoError(b, m.Write(data))
+	}
 }

@@ -397,6 +397,9 @@ func TestSeedsWithMemos(t *testing.T) {
 			for _, other := range s.shuffled(s.replicas)[:(size-1)/2] {
 				s.isolate(other)
 			}
+			if s.chance(0.5) { // A copy from mid-run differs from the folder only in where its log ends.
+				r.copies = append(r.copies, r.disk.Copy())
+			}
 			s.run(s.upTo(800 * ms))
 			if leader := s.findLeader(); s.changes && leader != nil {
 				s.changeMembership(leader)
