@@ -65,6 +65,37 @@ The model was changed first. Its first run refuted my rule, after 4,709 steps: I
 The walks are weak among five voters. They did not refute "one supporter is enough", which fails on paper, in 20,000 walks.
 Memos and changes of members meet only in the coarse model of the last row, and in the simulation of the real code.
 
+## On real processes
+
+The seeded simulation runs the real code. Its storm of memos passes seeds 0 to 599, and three other new storms seeds 0 to 459. The storm is weak: it catches each of the two planted bugs in 5 and 7 seeds of 200, so each has a story of its own.
+
+The [outside checker](outside-record-v8.md) got [a mode](../experiments/checker/beside-a-dead-one.patch) that kills, reboots, rolls back, empties and replaces replicas beside a dead minority. I wrote those faults, and left its clients and its judge as they were.
+Its three cores were shared with other work.
+
+| Run | Faults | Reads | Writes | Promises broken |
+|---|---|---|---|---|
+RUNS
+| `-vouch -blank`, its own faults | 61 | 84,279 | 258,869 | 0 |
+| `-members`, its own, with 25 changes of members | 46 | 151,372 | 16,270 | 0 |
+| The control: `--trust-disk` on three, and a machine is put back | 1 | 87,571 | 25,059 | 4, as the manual warns |
+
+The control passed at first. Waiting Go clients told the replicas how far the log had come, which stopped them, so the trap now hides those clients.
+
+| From the start of the process to the next write | Median | Longest |
+|---|---|---|
+| Three voters, a crash beside a dead one | 0.22 and 0.24 s | 0.49 s |
+| Three voters, five crashes in a row | 0.26 and 0.46 s | 0.62 s |
+| Three voters, a clean stop and then a death | 0.47 and 0.21 s | 0.71 s |
+| Four voters, a power cut that loses one | 0.60 s | 0.75 s |
+| Five voters, five crashes in a row | 0.86 s | 1.1 s |
+| Three voters with 2 million regions and no other load: the follower; the leader | 0.17 s; 0.93 s | 0.19 s; 1.2 s |
+
+The last includes loading the map. A write of the memo takes 1.2 µs (`BenchmarkMemo`), which at 4,000 syncs a second is 0.5% of one core. Its effect at the rated load was not timed.
+
+A restart in new process, IPC and mount namespaces went on when `/dev/shm` was kept, and waited when it was not. No systemd, Docker or kubelet was run. systemd's source binds the host's `/dev/shm` into a private `/dev`.
+
+Two models acting as testers made about 190 rounds of faults under load, and found no loss. They found the survivor's seal above, and three log lines whose advice was wrong, such as `quarry recover` for a replica that had only moved.
+
 ## Where it ends
 
 | Case | Why |

@@ -44,7 +44,7 @@ type joinFlags struct {
 func (f *joinFlags) check(listen string) error {
 	switch {
 	case len(f.Join) == 0 && f.Replace == nil:
-		return nil
+		return nil // A settings file may have --advertise for another kind of server.
 	case len(f.Join) == 0:
 		return errors.New("--replace needs --join, with the address of a member that runs")
 	case f.Replace == nil:
@@ -77,7 +77,7 @@ func (j joining) Run(ctx context.Context) error {
 
 // memoDir returns "" if no memo is to be kept. A machine that lacks the default folder still runs a replica.
 func (cmd *metaCmd) memoDir(env *Env) (string, error) {
-	if cmd.MemoDir == "off" {
+	if cmd.MemoDir == "off" || cmd.MemoDir == "" {
 		return "", nil
 	}
 	err := consensus.CheckMemoDir(cmd.MemoDir)

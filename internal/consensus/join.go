@@ -40,6 +40,7 @@ type hopelessError struct{ error }
 // does nothing at later starts. It returns an error only if there is no point in asking again.
 func (n *Node) Join(ctx context.Context, r Replacement) error {
 	h := hello{Purpose: forJoining, Newcomer: &newcomer{Replaces: r.Of, Incarnation: n.Status().Incarnation, Address: r.Address}}
+	n.joining.Store(true)
 	var logged string
 	for n.Phase() == WaitingForInit {
 		err := n.askForPlace(ctx, r.Endpoints, h)

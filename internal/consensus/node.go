@@ -73,6 +73,9 @@ type Node struct {
 	idle    wake.Signal // no proposal awaits its commit
 	reads   readBatches
 
+	// joining says that Join has been called.
+	joining atomic.Bool
+
 	diskHangs atomic.Bool
 	// looksSinceEvent are those of watchCore since an event last ended.
 	looksSinceEvent atomic.Int64
@@ -199,6 +202,7 @@ func (n *Node) Run(ctx context.Context) error {
 	telling.Go(func() { n.applied.run(func(j job) { n.notify(j.done) }) })
 	n.spawn(n.watchCore)
 	n.spawn(n.runTicks)
+	n.spawn(n.explainWaiting)
 	n.spawn(n.runProposer)
 	select {
 	case <-ctx.Done():

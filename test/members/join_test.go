@@ -65,6 +65,9 @@ func TestAReplacementWaitsForALeader(t *testing.T) {
 	c.Replicas[1].Stop()
 	added := startReplacement(c, "3", c.Replicas[1].Addr)
 	awaitLogged(t, added, "waiting to replace a member")
+	// The survivor takes as long to log its own reason.
+	awaitLogged(t, c.Replicas[0], "this replica does not serve")
+	require.NotContains(t, awaitLogged(t, added, ""), "quarry init")
 	require.NoError(t, c.Replicas[1].Start())
 	awaitVoters(c, append(c.Endpoints()[:2], added.Addr)...)
 }

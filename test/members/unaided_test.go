@@ -105,6 +105,17 @@ func TestAReplicaThatWaitsLogsTheCommand(t *testing.T) {
 	load.Finish(c, c.Endpoints()[:2]...)
 }
 
+func TestAReplicaAtANewAddressLogsHowToRecordIt(t *testing.T) {
+	t.Parallel()
+	c := harness.StartCluster(t, localcluster.Config{Unpinned: true})
+	c.Replicas[2].Stop()
+	moved, err := c.Spawn(localcluster.Spec{Role: localcluster.RoleMeta, Args: func(p *localcluster.Process) []string {
+		return []string{"meta", "--data", c.Replicas[2].DataDir, "--listen", p.Addr}
+	}})
+	require.NoError(t, err)
+	awaitLogged(t, moved, "`quarry member move 3 ")
+}
+
 func TestThreeOfFourComeBackFromAPowerCut(t *testing.T) {
 	t.Parallel()
 	c := harness.StartCluster(t, localcluster.Config{Replicas: 4, Unpinned: true})

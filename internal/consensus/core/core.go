@@ -94,7 +94,6 @@ type Core struct {
 	declined declinedOffer
 	// firstPulses has the Pulse.Now of the first greeting from each replica, while this one is empty.
 	firstPulses map[dialler]int
-	explainer   explainer
 
 	clock     *clock
 	outbox    *outbox
@@ -323,7 +322,6 @@ func (c *Core) Close() error {
 // Tick advances time.
 func (c *Core) Tick() {
 	c.clock.now++
-	c.explainWaiting()
 	if !c.raft.started() {
 		return
 	}

@@ -186,6 +186,10 @@ func (a *recoveryAttempt) obstacle(self uint64, committed Membership) string {
 	}
 	// A removal may have been committed with the help of the replica that it removed.
 	if a.minLog(committed).Compare(committed.Entry) < 0 {
+		if silent := committed.voters(func(id uint64) bool { return !a.answered(id) }); len(silent) > 0 {
+			return fmt.Sprintf("no voter that answers holds the last change of membership: start replicas %v, or if they are gone for good, "+
+				"stop every replica and found a new cluster with %s on the folder that has the most, which may be a removed replica's", silent, recoverCommand)
+		}
 		return "no voter still holds the last change of membership, or perhaps the writes before it; " +
 			recoverCommand + " founds a cluster on the folder of the replica that was removed, which does"
 	}

@@ -110,8 +110,12 @@ func (a *recoveryAttempt) advise(self uint64, m Membership, silent []uint64, cou
 		return answered && !counts(id) && answer.whole()
 	}
 	if !m.hasMajority(func(id uint64) bool { return counts(id) || vouchable(id) }) {
-		return fmt.Sprintf("it has no majority of sound disks without replicas %v: start them, or if they are gone for good, "+
-			"stop every replica and found a new cluster with %s", silent, recoverCommand)
+		moved := ""
+		if len(a.answers) == 1 { // The others answer to the address that they have on record.
+			moved = fmt.Sprintf("or if they run and this replica has a new address, run `quarry member move %d ITS_ADDRESS`, ", self)
+		}
+		return fmt.Sprintf("it has no majority of sound disks without replicas %v: start them, %sor if they are gone for good, "+
+			"stop every replica and found a new cluster with %s", silent, moved, recoverCommand)
 	}
 	next, whose := m.voters(vouchable)[0], "its"
 	if vouchable(self) {
