@@ -165,7 +165,7 @@ for its older design. [The journal](peers.md#pd-and-ticdc-as-published) has PD's
 
 ## On a fleet
 
-To run a workload across machines, see [the simulator](../docs/simulator.md#on-a-fleet). These figures are from shared AMD EPYC virtual machines, whose
+To run a workload across machines, see [the simulator](../bench/README.md#on-a-fleet). These figures are from shared AMD EPYC virtual machines, whose
 processors differ by up to a factor of two. Their network is a user-space tunnel with a round trip of 1 to 2 ms. It passed 40,000 to 100,000 packets a
 second into one machine, depending on the day and the number of peers, and the link between two machines sometimes stopped for up to a second.
 Every run is in the [journal](fleet.md).
