@@ -10,7 +10,7 @@ In a trial, 13 administrative commands and a denial logged no name. The one line
 | **Where the call ends, on the replica that took it** | One place for gRPC and HTTP. It knows the caller and the outcome. A replica that dies between the commit and the line leaves none |
 
 What is administrative follows from the tables that there are: any call that a reader may not make, and that servers do not make as a matter of course. A new operation is
-therefore logged unless somebody says otherwise. A subscriber's saves are left out, but for the one that creates its subscription, or any tenant could fill the log.
+therefore logged unless somebody says otherwise. A subscriber's saves are left out, but for the one that creates its subscription, as are its calls that fail, or any tenant could fill the log.
 
 A try whose outcome is not known has a line of its own. Joining tries would need the replicas to share what they have logged.
 

@@ -32,8 +32,8 @@ func (s *Server) audit(ctx context.Context, op *operation, request, answer []byt
 	if op.audited == nil || errors.Is(err, refusal.Denied) || errors.Is(err, once.ErrForgotten) {
 		return
 	}
-	// A subscriber's refused calls change nothing, and it could fill the log with them.
-	if security.PeerOf(ctx).Role == security.Subscriber && err != nil && !errors.Is(err, refusal.Unavailable) {
+	// A subscriber's calls have a line only once they succeed, since it could fill the log with those that fail.
+	if security.PeerOf(ctx).Role == security.Subscriber && err != nil {
 		return
 	}
 	asked := decoded(op.audited.Input(), request)

@@ -42,6 +42,7 @@ func TestEachAdministrativeWriteLeavesOneLine(t *testing.T) {
 	require.NoError(t, harness.ErrorOf(subscriber.RenewSubscription(t.Context(), created)))
 	require.NoError(t, harness.ErrorOf(subscriber.SaveSubscription(t.Context(), client.NamedSubscription{Name: name})))
 	require.NoError(t, c.Holder(security.Store).RegisterStore(t.Context(), client.Store{ID: 1, Address: "127.0.0.1:1"}))
+	require.ErrorIs(t, subscriber.DropSubscription(t.Context(), "nobody's"), client.ErrNotFound)
 	c.Quarry("subscription", "drop", name)
 	c.Refuses("no subscription", "subscription", "drop", "none")
 	c.Typed("reset-range --prefix zzz --yes")
@@ -77,6 +78,7 @@ func TestEachAdministrativeWriteLeavesOneLine(t *testing.T) {
 	require.NotContains(t, log, "\nlevel=INFO msg=forged")
 	require.NotContains(t, log, strconv.FormatUint(created.FencingToken, 10))
 	require.NotContains(t, log, "RegisterStore")
+	require.NotContains(t, log, "nobody's")
 	require.NotContains(t, log, "reset a range")
 }
 
