@@ -14,8 +14,8 @@ Waits are in ms, and are the heartbeats' p99 in the worst window unless stated. 
 |---|---|---|---|
 | A returning store released its lost regions under the host's lock, and a stopping one walked its own | The loop waited 15 to 23 ms for the lock, 25 stores in a row | Both go through their regions between heartbeats. All stores stop first, so they now stop together | An eighth of `third`: the second of the return had 88 and 38, and then under 6 |
 | A host had one processor while Pebble flushed ([KF24](bugs/KF24.md)) | With ten times the changes, it woke over 6 ms late 245 times in 70 s | It takes its processors back for a flush or a compaction | 39 times. The stores' p99 lateness went from 4.9 to 2.3, with a flight record running |
-| Or while it collected, or copied a hot region's history | The rest of those 39 came with collections. An eighth of `hot-range` woke late 132 times in 20 s | A collection takes them back too. **A host with a tick keeps them**, unless it takes 20,000 writes a second | `hot-range`: 16.9 before; 8.6 if each job takes them back; 4.2 and valid if they are kept. Those two include the next row |
-| A small heap was collected twelve times a second, at 30% | The count of collections | The heap gets room for 4 s of garbage, up to 512 MiB | 26 collections with the setting up, against about 200 |
+| Or while it collected, or copied a hot region's history | The rest of those 39 came with collections. Two hosts of `hot-range` woke late 132 times in 20 s | A collection takes them back too. **A host with a tick keeps them**, unless it takes 20,000 writes a second | `hot-range`: 16.9 before; 8.6 if each job takes them back; 4.2 and valid if they are kept. Those two include the next row |
+| A small heap was collected twelve times a second, at 30% | The count of collections | The heap gets room for 4 s of garbage, up to 512 MiB | 26 collections in 17 s. A run with twice the writes had had about 190 |
 | The journal of outages wrote its file under the lock that each takeover needs | By reading. A later record showed such a write taking 5.7 ms | The file has its own lock | Not measured |
 
 Hosts without a tick still go to one processor. At full size, `rated` was 1.84 ms late so, and 2.03 and void with all four, for 0.6 cores more.
@@ -55,7 +55,7 @@ That is long enough for it to keep most of them through a takeover. The report h
 | Or in the idle class, on any core | 10.6 | 11.6 | 2.8 | 11,731 | 20,054 | 6 |
 
 The stores' return is no longer slow: its window had 7 to 10. **What is left is a full machine in the takeovers' five seconds.** None of the leader's stages is over 70% busy then.
-In an eighth, each region that changes hands cost about 25 µs of its host, 30 of a feed server and 30 of the coordinator, whose twelve watches each get it. All three profiles are flat. At 80,000 a second, that is about nine cores with two feed servers.
+In an eighth, each region that changes hands cost about 25 µs of its host, 30 of a feed server and 30 of the coordinator, whose twelve watches each get it. All three profiles are flat. At 80,000 a second, that is about seven cores.
 
 Putting feeds last shows that the replicas hold 11 ms when they get their cores. It is [not kept](../experiments/simcost/feeds-last.patch): it only moves the wait to the feeds, cannot be undone without privileges, and would starve them beside other work.
 
