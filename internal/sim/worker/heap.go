@@ -45,7 +45,8 @@ func (s *spacing) adjust(allocated, live uint64, now time.Time) (changed bool) {
 	room := min(float64(allocated-s.allocated)*seconds/now.Sub(s.looked).Seconds(), mostRoom)
 	s.allocated, s.looked = allocated, now
 	wanted := int(100 * room / float64(live+1))
-	if changed = wanted > 2*s.percent || wanted < s.percent/4 && s.percent > s.least; changed {
+	tooWide := wanted < s.percent/4 || live/100*uint64(s.percent) > mostRoom*5/4
+	if changed = wanted > 2*s.percent || tooWide && s.percent > s.least; changed {
 		s.percent = max(wanted, s.least)
 	}
 	return changed

@@ -19,5 +19,6 @@ func TestASmallHeapGetsRoomForItsGarbage(t *testing.T) {
 	require.Equal(t, 200, percentAfter(50, 100))
 	require.Equal(t, 200, percentAfter(30, 100))
 	require.Equal(t, 512, percentAfter(1000, 100))
+	require.Equal(t, 256, percentAfter(1000, 200), "the room does not grow with the heap")
 	require.Equal(t, 30, percentAfter(1, 100))
 }
