@@ -26,7 +26,8 @@ That is `go test ./test/stores -run OneRuleGives -tenants 10000`, read from the 
 **The list** comes from the size index. It finds tenants by their bytes: the next one that holds anything has the next byte. One that is over a quota of *n* bytes has the byte that lies *n* further on,
 or starts later still. So stores that ask for those over their quota cost one look for each quota's worth of data, however many tenants there are.
 
-A piece of a split keeps the size of the whole until it is measured, which would put a small tenant over its quota. So an unmeasured region at either end of a tenant is left out, and the size is given as a lower bound.
-One in the middle of a tenant is counted, since it nearly always comes from a split within that tenant. The exception is a split by hand into three or more pieces, of a region that was shared, and lasts one heartbeat.
+A piece of a split keeps the size of the whole until it is measured, which would put a small tenant over its quota. So the index counts unmeasured regions in its sums, a tenant's are left out, and its size is given as a lower bound.
+At first only those at a tenant's ends were looked at. A model acting as a tester then got a wrong "exact", a wrong "over quota" and a tenant that vanished from the list, with a store that reports pieces unmeasured.
+It found no wrong size in 5,000 lists while stores, planner and leader were killed.
 
 **What failed.** With names of 16 KiB only one tenant fits a split, and taking the first made 40 rounds of 40 tenants. It now takes the middle one, and needs 6.

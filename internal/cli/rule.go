@@ -49,7 +49,7 @@ type ruleSetCmd struct {
 	NoMerge    bool          `env:"-" help:"Merge no regions."`
 	Scatter    bool          `env:"-" help:"Merge no regions, and give stores equal numbers of them, whatever their sizes."`
 	SplitAfter *Key          `env:"-" placeholder:"SEPARATOR" help:"Give each tenant regions of its own. A tenant's name follows the prefix, and ends with this."`
-	MaxBytes   anySize       `env:"-" placeholder:"SIZE" help:"A quota for each tenant, or without --split-after for the range. \"quarry tenants --over-quota\" lists those past it, for stores to enforce."`
+	MaxBytes   *anySize      `env:"-" placeholder:"SIZE" help:"A quota for each tenant, or without --split-after for the range. \"quarry tenants --over-quota\" lists those past it, for stores to enforce."`
 	For        time.Duration `env:"-" positive:"" placeholder:"DURATION" help:"Drop the rule after this long."`
 	AllowUnmet bool          `env:"-" help:"Save the rule even if today's stores cannot meet it."`
 }
@@ -61,9 +61,12 @@ func (cmd *ruleSetCmd) rule() (placement.Rule, error) {
 	if cmd.SplitAfter != nil && len(*cmd.SplitAfter) == 0 {
 		err = errors.New("--split-after needs the separator that ends a tenant's name, such as /")
 	}
+	if cmd.MaxBytes != nil && *cmd.MaxBytes == 0 {
+		err = errors.New("--max-bytes must be at least 1: leave it out for no quota")
+	}
 	return placement.Rule{
 		Name: cmd.Name, Range: keys, Peers: int(cmd.Peers), Require: require, Spread: trimmed(cmd.Spread), Leaders: leaders,
-		NoMerge: cmd.NoMerge, Scatter: cmd.Scatter, SplitAfter: *cmp.Or(cmd.SplitAfter, new(Key)), MaxBytes: uint64(cmd.MaxBytes), TTL: cmd.For,
+		NoMerge: cmd.NoMerge, Scatter: cmd.Scatter, SplitAfter: *cmp.Or(cmd.SplitAfter, new(Key)), MaxBytes: uint64(*cmp.Or(cmd.MaxBytes, new(anySize))), TTL: cmd.For,
 	}, cmp.Or(keysErr, requireErr, err)
 }
 
@@ -155,7 +158,8 @@ func judgeRegions(ctx context.Context, c *client.Client, rules []placement.Rule)
 		judge.KeepsClaims[s.ID] = s.KeepsClaims
 	}
 	// These have the regions that start in each piece of the index, and those that reach into it.
-	starting, reaching := make([]compliance, len(judge.Index)), make([]compliance, len(judge.Index))
+	// The second of each pair is for a rule with tenants, which alone is broken by a region that they share.
+	starting, reaching := make([][2]compliance, len(judge.Index)), make([][2]compliance, len(judge.Index))
 	for span, err := range c.Scan(ctx, region.Range{}, region.Filter{}) {
 		if err != nil {
 			return nil, err
@@ -163,21 +167,25 @@ func judgeRegions(ctx context.Context, c *client.Client, rules []placement.Rule)
 		if span.IsGap() {
 			continue
 		}
-		one := compliance{regions: 1, how: judge.Breaches(&span.Region)}
-		if one.how != 0 {
-			one.unmet, one.example = 1, span.ID
-		}
+		breaches := judge.Breaches(&span.Region)
 		first, end := judge.Index.Find(span.Range)
-		starting[first].add(one)
-		for i := first + 1; i < end; i++ {
-			reaching[i].add(one)
+		for kind, how := range [...]placement.Breach{breaches &^ placement.Shared, breaches} {
+			one := compliance{regions: 1, how: how}
+			if how != 0 {
+				one.unmet, one.example = 1, span.ID
+			}
+			starting[first][kind].add(one)
+			for i := first + 1; i < end; i++ {
+				reaching[i][kind].add(one)
+			}
 		}
 	}
 	return func(r *placement.Rule) compliance {
 		first, end := judge.Index.Find(r.Range)
-		sum := reaching[first]
+		kind := min(len(r.SplitAfter), 1)
+		sum := reaching[first][kind]
 		for _, n := range starting[first:end] {
-			sum.add(n)
+			sum.add(n[kind])
 		}
 		return sum
 	}, nil

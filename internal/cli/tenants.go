@@ -34,14 +34,14 @@ func (cmd *tenantsCmd) Run(ctx context.Context, env *Env) error {
 		}
 		switch {
 		case sizes.Unassigned > 0:
-			defer fmt.Fprintf(env.Stderr, "%s count for no tenant: their keys name none, or a planner has yet to split their regions.\n", humanize.IBytes(sizes.Unassigned))
+			defer fmt.Fprintf(env.Stderr, "%s count for no tenant: their keys name none, or their regions are yet to be split or measured.\n", humanize.IBytes(sizes.Unassigned))
 		case len(sizes.Tenants) == 0 && !cmd.OverQuota:
 			defer fmt.Fprintln(env.Stderr, `No tenant holds anything here. A rule says what tenants are, such as "quarry rule set tenants --prefix t/ --split-after /".`)
 		}
 		return printRows(env, "START\tEND\tSIZE\tKEYS\tREGIONS\tQUOTA\tRULE", sizes.Tenants, func(u *placement.Usage) any {
 			return map[string]any{
 				"start": Key(u.Range.Start), "end": Key(u.Range.End), "bytes": u.Bytes, "keys": u.Keys, "regions": u.Regions, "exact": u.Exact,
-				"max_bytes": u.MaxBytes, "over_quota": u.OverQuota(), "rule": u.Rule, "position": jsonID(sizes.Position),
+				"max_bytes": u.MaxBytes, "over_quota": u.OverQuota(), "rule": u.Rule, "position": jsonID(u.Position),
 			}
 		}, printUsage)
 	})

@@ -48,11 +48,9 @@ func (c *Client) saveRule(ctx context.Context, rule *placement.Rule, allowUnmet 
 	}
 	if len(rule.SplitAfter) > 0 || rule.MaxBytes != 0 || rule.IsDefault() {
 		// A leader of an earlier release would save the rule without these, or let the default one stand in the way of others.
-		status, err := unary(ctx, c, leaderOnly, quarryv1.NewClusterServiceClient, servingStatus, new(quarryv1.StatusRequest))
-		if err != nil {
+		if upgraded, err := c.isUpgraded(ctx); err != nil {
 			return err
-		}
-		if status.GetClusterVersion() < tenantsVersion {
+		} else if !upgraded {
 			return refusal.Invalid.Because(`tenants, quotas and the default rule need every replica to run the new version of Quarry: "quarry status" shows which do not`)
 		}
 	}

@@ -10,17 +10,12 @@ import (
 	"quarry.example/quarry/region"
 )
 
-// tenantsVersion is the first cluster version whose rules have tenants and quotas.
-const tenantsVersion = 8
-
-// TenantSizes is a list of tenants, in key order.
+// TenantSizes is a list of tenants, in key order. Up to 16,384 of them come in one call, and so at one position.
 type TenantSizes struct {
 	Tenants []placement.Usage
 	// Unassigned is the bytes that lie among tenants and count for none: those of keys that name no tenant, and of regions that a
-	// planner has yet to split.
+	// planner has yet to split, or a store to measure.
 	Unassigned uint64
-	// Position is the log position of the figures. A list of over 16,384 tenants takes several calls, and has that of the first.
-	Position uint64
 }
 
 // Tenants lists the tenants inside keys that hold anything, as the rules with SplitAfter define them, and the other ranges whose rules have MaxBytes.
@@ -40,11 +35,8 @@ func (c *Client) listTenants(ctx context.Context, keys region.Range, overQuota b
 		if err != nil {
 			return TenantSizes{}, err
 		}
-		if first {
-			sizes.Position = page.GetPosition()
-		}
 		for _, tenant := range page.GetTenants() {
-			sizes.Tenants = append(sizes.Tenants, wire.UsageFromProto(tenant))
+			sizes.Tenants = append(sizes.Tenants, wire.UsageFromProto(tenant, page.GetPosition()))
 		}
 		sizes.Unassigned, keys.Start = sizes.Unassigned+page.GetUnassignedBytes(), page.GetNext()
 	}

@@ -85,7 +85,9 @@ type Usage struct {
 	Range region.Range
 	// Rule names the rule that makes it a tenant, or gives it its own quota.
 	Rule string
-	// Bytes, Keys and Regions count the regions that lie wholly inside it and are known to hold only its data.
+	// Position is the log position of its figures.
+	Position uint64
+	// Bytes, Keys and Regions count the regions that lie wholly inside it, and have been measured since their last split or merge.
 	Bytes, Keys, Regions uint64
 	// Exact says that no other region can have any of its data. Otherwise it holds at least Bytes.
 	Exact bool

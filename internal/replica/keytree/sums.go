@@ -7,6 +7,16 @@ type Weight struct {
 	Bytes, Keys, Regions, Gaps uint64
 }
 
+// OneUnmeasured is what a region that has no size of its own yet may add to Gaps, whose upper half then counts those.
+// A fifth field would keep a Weight out of the registers.
+const OneUnmeasured = 1 << 32
+
+// Unmeasured returns the upper half of Gaps.
+func (w Weight) Unmeasured() uint64 { return w.Gaps / OneUnmeasured }
+
+// Plain returns w without that count.
+func (w Weight) Plain() Weight { return Weight{w.Bytes, w.Keys, w.Regions, w.Gaps % OneUnmeasured} }
+
 // Plus returns the sum of two weights.
 func (w Weight) Plus(other Weight) Weight {
 	return Weight{w.Bytes + other.Bytes, w.Keys + other.Keys, w.Regions + other.Regions, w.Gaps + other.Gaps}
@@ -35,13 +45,12 @@ type Sums struct {
 
 // subtree is always the sum of those that name it as their parent.
 type subtree struct {
-	bytes, keys uint64
-	count       Count
-	parent      uint32
+	bytes, keys, gaps uint64
+	regions, parent   uint32
 }
 
 func (s *subtree) weight() Weight {
-	return Weight{s.bytes, s.keys, uint64(s.count.Regions), uint64(s.count.Gaps)}
+	return Weight{s.bytes, s.keys, uint64(s.regions), s.gaps}
 }
 
 // NewSums returns the sums of v.
@@ -89,9 +98,9 @@ func (s *Sums) move(id, parent uint32) {
 
 // Add records that the slots of a leaf have together grown by delta.
 func (s *Sums) Add(id Leaf, delta Weight) {
-	for count := (Count{uint32(delta.Regions), uint32(delta.Gaps)}); id != 0; {
+	for id != 0 {
 		n := s.nodes.At(id)
-		n.bytes, n.keys, n.count, id = n.bytes+delta.Bytes, n.keys+delta.Keys, n.count.plus(count), n.parent
+		n.bytes, n.keys, n.gaps, n.regions, id = n.bytes+delta.Bytes, n.keys+delta.Keys, n.gaps+delta.Gaps, n.regions+uint32(delta.Regions), n.parent
 	}
 }
 

@@ -16,7 +16,11 @@ type Place struct {
 }
 
 func (r *record) place() Place {
-	return Place{peers: r.peers, Leaf: r.leaf, Kind: r.kind(), leader: r.leader}
+	p := Place{peers: r.peers, Leaf: r.leaf, Kind: r.kind(), leader: r.leader}
+	if p.Kind == Region && r.heard.unmeasured() {
+		p.Kind = UnmeasuredRegion
+	}
+	return p
 }
 
 // Slots is above every slot.
@@ -45,13 +49,6 @@ func (s *State) Load(slot uint32) (_ Place, bytes, keys uint64) {
 	var r record
 	s.records.Get(slot, &r)
 	return r.place(), r.bytes, r.keys
-}
-
-// Unmeasured says whether a slot's size is from before its last split or merge.
-func (s *State) Unmeasured(slot uint32) bool {
-	var r record
-	s.records.Get(slot, &r)
-	return r.heard.unmeasured()
 }
 
 // Voters returns how many peers a place in s has, and which of them leads.

@@ -14,6 +14,8 @@ const (
 	Unused Kind = iota
 	Gap
 	Region
+	// UnmeasuredRegion is a Region whose size is from before its last split or merge. Only a Place tells the two apart.
+	UnmeasuredRegion
 )
 
 // Weight returns what a span of this kind and size adds to the map's sums.
@@ -21,6 +23,8 @@ func (k Kind) Weight(bytes, keys uint64) keytree.Weight {
 	switch k {
 	case Region:
 		return keytree.Weight{Bytes: bytes, Keys: keys, Regions: 1}
+	case UnmeasuredRegion:
+		return keytree.Weight{Bytes: bytes, Keys: keys, Regions: 1, Gaps: keytree.OneUnmeasured}
 	case Gap:
 		return keytree.Weight{Gaps: 1}
 	default:

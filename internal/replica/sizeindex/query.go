@@ -95,7 +95,7 @@ func (s *sums) size(r region.Range) region.Size {
 	start, end := s.edges(r)
 	touched := end.started.Minus(start.ended)
 	return region.Size{
-		Bytes: touched.Bytes, Keys: touched.Keys, Regions: touched.Regions, HasGaps: touched.Gaps > 0,
+		Bytes: touched.Bytes, Keys: touched.Keys, Regions: touched.Regions, HasGaps: touched.Plain().Gaps > 0,
 		InsideBytes: end.ended.Bytes - min(start.started.Bytes, end.ended.Bytes),
 	}
 }

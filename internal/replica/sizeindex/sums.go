@@ -136,7 +136,7 @@ func (s *sums) reload(state *regiontree.State, slots []uint32, places []regiontr
 			s.order.Add(was.Leaf, keytree.Weight{}.Minus(was.Kind.Weight(held.Bytes, held.Keys)))
 			s.order.Add(place.Leaf, place.Kind.Weight(bytes, keys))
 			*s.sizes.kinds.At(slot) = place.Kind
-		} else if place.Kind == regiontree.Region {
+		} else if place.Kind == regiontree.Region || place.Kind == regiontree.UnmeasuredRegion {
 			leaves, deltas = append(leaves, place.Leaf), append(deltas, delta)
 		}
 		*held = keytree.Size{Bytes: bytes, Keys: keys}

@@ -11,8 +11,8 @@ import (
 	"quarry.example/quarry/server/internal/replica/keytree"
 )
 
-// A page of tenants ends after this many looks at the index, or this many bytes of keys and names.
-const pageLooks, pageBytes = region.MaxBatch, 2 << 20
+// A page of tenants ends after this many of them, this many looks at the index, or this many bytes of keys and names.
+const pageTenants, pageLooks, pageBytes = region.MaxBatch, 4 * region.MaxBatch, 2 << 20
 
 // TenantPage lists tenants in key order, at one position.
 type TenantPage struct {
@@ -73,7 +73,8 @@ func (l *tenantLister) list(rules []placement.Rule) {
 	}
 	for i := range limiting {
 		if rule := &limiting[i]; l.Next == nil || bytes.Compare(rule.Range.Start, l.Next) < 0 {
-			l.add(l.usage(rule.Range, rule))
+			usage, _ := l.usage(rule.Range, rule)
+			l.add(usage)
 		}
 	}
 	slices.SortStableFunc(l.Tenants, func(a, b placement.Usage) int { return bytes.Compare(a.Range.Start, b.Range.Start) })
@@ -91,7 +92,7 @@ func (l *tenantLister) divide(rule *placement.Rule) {
 		before := l.cursor.Select(l.order, bytesOf, passed+stride)
 		through := before.Bytes + l.sizes.At(l.cursor.Slot).Bytes
 		tenant, found := tenants.Of(l.cursor.Key)
-		if l.looks++; l.looks > pageLooks || l.bytes > pageBytes {
+		if l.looks++; l.looks > pageLooks || len(l.Tenants) >= pageTenants || l.bytes > pageBytes {
 			if l.Next = bytes.Clone(l.cursor.Key); found && keys.Covers(tenant) {
 				l.Next = tenant.Start
 			}
@@ -99,8 +100,8 @@ func (l *tenantLister) divide(rule *placement.Rule) {
 		}
 		var assigned uint64
 		if found {
-			usage := l.usage(tenant, rule)
-			if assigned = usage.Bytes; assigned > 0 && keys.Covers(tenant) && !l.own[string(tenant.Start)] {
+			usage, reported := l.usage(tenant, rule)
+			if assigned = usage.Bytes; reported > 0 && keys.Covers(tenant) && !l.own[string(tenant.Start)] {
 				l.add(usage)
 			}
 			_, last := l.edges(tenant)
@@ -120,28 +121,25 @@ func (l *tenantLister) add(usage placement.Usage) {
 	}
 }
 
-// usage leaves out a region at either end that has not been measured since its split, which may still have the size of other keys too.
-func (l *tenantLister) usage(keys region.Range, rule *placement.Rule) placement.Usage {
+// usage leaves out the regions that have not been measured since a split or merge, which may have the size of other keys too.
+// reported counts them in.
+func (l *tenantLister) usage(keys region.Range, rule *placement.Rule) (_ placement.Usage, reported uint64) {
 	start, end := l.edges(keys)
-	touched := end.started.Minus(start.ended)
 	var inside keytree.Weight
 	if end.ended.Regions > start.started.Regions {
 		inside = end.ended.Minus(start.started)
 	}
-	exact := touched.Gaps == 0
-	if touched.Regions > 0 {
-		last := end.started.Regions - 1
-		for _, rank := range slices.Compact([]uint64{start.ended.Regions, min(start.started.Regions, last), max(end.ended.Regions, start.ended.Regions+1) - 1, last}) {
-			if l.cursor.Select(l.order, regionsOf, rank); !l.from.Unmeasured(l.cursor.Slot) {
-				continue
-			}
-			if exact = false; rank >= start.started.Regions && rank < end.ended.Regions {
-				inside = inside.Minus(l.sizes.Weigh(l.cursor.Slot))
-			}
+	var sure keytree.Weight
+	if inside.Unmeasured() <= pageTenants {
+		sure = inside
+		for i := range inside.Unmeasured() {
+			l.cursor.Select(l.order, keytree.Weight.Unmeasured, start.started.Unmeasured()+i)
+			sure, l.looks = sure.Minus(l.sizes.Weigh(l.cursor.Slot)), l.looks+1
 		}
 	}
+	touched := end.started.Minus(start.ended)
 	return placement.Usage{
-		Range: keys, Rule: rule.Name, Bytes: inside.Bytes, Keys: inside.Keys, Regions: inside.Regions, MaxBytes: rule.MaxBytes,
-		Exact: exact && touched.Bytes == inside.Bytes && touched.Keys == inside.Keys,
-	}
+		Range: keys, Rule: rule.Name, Bytes: sure.Bytes, Keys: sure.Keys, Regions: sure.Regions, MaxBytes: rule.MaxBytes, Position: l.from.Position,
+		Exact: touched.Gaps == 0 && touched.Bytes == sure.Bytes && touched.Keys == sure.Keys,
+	}, inside.Bytes
 }

@@ -41,7 +41,7 @@ func (r *rig) tenants(rules []placement.Rule, overQuota bool) (all []placement.U
 func prefix(text string) region.Range { return keymap.Prefix([]byte(text)) }
 
 func naiveUsage(reports []region.Report, keys region.Range, rule placement.Rule) placement.Usage {
-	u := placement.Usage{Range: keys, Rule: rule.Name, MaxBytes: rule.MaxBytes, Exact: true}
+	u := placement.Usage{Range: keys, Rule: rule.Name, MaxBytes: rule.MaxBytes, Exact: true, Position: 1}
 	for _, r := range reports {
 		if keys.Covers(r.Range) {
 			u.Bytes, u.Keys, u.Regions = u.Bytes+r.Bytes, u.Keys+r.Keys, u.Regions+1
@@ -95,9 +95,9 @@ func manyTenants(r *rig, count int) []placement.Rule {
 
 func TestALongListOfTenantsComesInPages(t *testing.T) {
 	r := newRig(t)
-	rules := manyTenants(r, pageLooks+10)
+	rules := manyTenants(r, pageTenants+10)
 	all, unassigned, pages := r.tenants(rules, false)
-	require.Equal(t, []int{pageLooks + 10, 2}, []int{len(all), pages})
+	require.Equal(t, []int{pageTenants + 10, 2}, []int{len(all), pages})
 	require.Zero(t, unassigned)
 	for i, u := range all {
 		require.True(t, u.Exact && u.Bytes == uint64(2*i+1) && bytes.Equal(u.Range.Start, fmt.Appendf(nil, "t/%05d/", i)), u)
@@ -127,4 +127,24 @@ func TestAPieceThatKeepsTheSizeOfTheWholePutsNoTenantOverItsQuota(t *testing.T) 
 	r.build()
 	over, _, _ = r.tenants(rules, true)
 	require.Len(t, over, 1)
+}
+
+func TestAnUnmeasuredRegionAnywhereInATenantLeavesALowerBound(t *testing.T) {
+	for unmeasured, want := range map[[2]int]uint64{{1, 2}: 400, {3, 4}: 400, {2, 5}: 200, {1, 6}: 0} {
+		r := newRig(t)
+		r.tree.Upgrade(regiontree.NewestRules)
+		reports := r.cutAt([]string{"t/a/", "t/a/1", "t/a/2", "t/a/3", "t/a/4", "t/a0"}, func(i int) uint64 { return uint64(min(i%6, 1) * 100) })
+		for _, report := range reports[unmeasured[0]:unmeasured[1]] {
+			report.Epoch.Version, report.Unmeasured = 2, true
+			r.apply(report)
+		}
+		r.build()
+		r.Audit()
+		all, _, _ := r.tenants([]placement.Rule{{Name: "all", Range: prefix("t/"), SplitAfter: []byte("/")}}, false)
+		require.Len(t, all, 1)
+		require.Equal(t, []any{want, false}, []any{all[0].Bytes, all[0].Exact})
+		size, err := r.Size(t.Context(), 0, everything)
+		require.NoError(t, err)
+		require.False(t, size.HasGaps)
+	}
 }

@@ -2431,7 +2431,7 @@ type Tenant struct {
 	Range *KeyRange              `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
 	// The rule that makes it a tenant, or gives it its own quota.
 	Rule string `protobuf:"bytes,2,opt,name=rule,proto3" json:"rule,omitempty"`
-	// These three count the regions that lie wholly inside it and are known to hold only its data.
+	// These three count the regions that lie wholly inside it, and have been measured since their last split or merge.
 	Bytes   uint64 `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	Keys    uint64 `protobuf:"varint,4,opt,name=keys,proto3" json:"keys,omitempty"`
 	Regions uint64 `protobuf:"varint,5,opt,name=regions,proto3" json:"regions,omitempty"`
@@ -2528,7 +2528,7 @@ type ListTenantsResponse struct {
 	Position uint64 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
 	// In key order. A tenant that holds nothing is left out.
 	Tenants []*Tenant `protobuf:"bytes,2,rep,name=tenants,proto3" json:"tenants,omitempty"`
-	// What lies among them and counts for none: keys that name no tenant, and regions that are yet to be split. It is 0 with over_quota.
+	// What lies among them and counts for none: keys that name no tenant, and regions that are yet to be split or measured. It is 0 with over_quota.
 	UnassignedBytes uint64 `protobuf:"varint,3,opt,name=unassigned_bytes,json=unassignedBytes,proto3" json:"unassigned_bytes,omitempty"`
 	// Set if the answer ended early, as it does after 16,384 tenants. Ask again from this key.
 	Next          []byte `protobuf:"bytes,4,opt,name=next,proto3" json:"next,omitempty"`

@@ -97,8 +97,9 @@ func UsageToProto(u *placement.Usage) *quarryv1.Tenant {
 }
 
 // UsageFromProto converts t, sharing its keys.
-func UsageFromProto(t *quarryv1.Tenant) placement.Usage {
+func UsageFromProto(t *quarryv1.Tenant, position uint64) placement.Usage {
 	return placement.Usage{
 		Range: RangeFromProto(t.GetRange()), Rule: t.GetRule(), Bytes: t.GetBytes(), Keys: t.GetKeys(), Regions: t.GetRegions(), Exact: t.GetExact(), MaxBytes: t.GetMaxBytes(),
+		Position: position,
 	}
 }
