@@ -64,7 +64,9 @@ func (f *Frontier) report(r *region.Region, newest bool) {
 			case at.source == stopped, had.slot == unclaimed && !forUnclaimed:
 			case had.store != r.Leader, had.wake == nil, z.reportsAnother(at.keys, r.Leader):
 				z.addReport(&at, claim, newest)
-				had.challenge(at.keys)
+				if had.challenge(at.keys); had.ahead || had.cause() == Disputed {
+					z.askAhead(at.keys)
+				}
 			}
 		}
 	}
