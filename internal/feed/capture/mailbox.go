@@ -14,6 +14,8 @@ const (
 	mailBatches = 16
 	// worthWaking is ten times what it costs to wake another thread.
 	worthWaking = 100 * time.Microsecond
+	// More offers and leaves than fewMoves take about that long. When stores return, each brings thousands at once.
+	fewMoves = 8
 )
 
 // receive applies a batch at once if that is quick. Otherwise another goroutine does, beside other stores'.
@@ -23,7 +25,7 @@ func (l *link) receive(batch *storewire.Batch) {
 	if long {
 		l.mu.Lock()
 	}
-	if long || !l.costly.Load() && l.mu.TryLock() {
+	if long || !l.costly.Load() && batch.Moves() <= fewMoves && l.mu.TryLock() {
 		l.applyMail()
 		l.apply(batch)
 		l.unlock()

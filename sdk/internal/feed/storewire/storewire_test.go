@@ -111,3 +111,13 @@ func FuzzDecode(f *testing.F) {
 		}
 	})
 }
+
+func TestMovesCountsOffersAndLeavesThoughTheLastIsCutShort(t *testing.T) {
+	var batch Batch
+	for kind := Commit; kind <= Leave; kind++ {
+		batch.Events = AppendEvent(batch.Events, 0, &Event{Kind: kind, Keys: keysOf("a", "b")})
+	}
+	require.Equal(t, 2, batch.Moves())
+	batch.Events = batch.Events[:len(batch.Events)-1]
+	require.Equal(t, 2, batch.Moves())
+}

@@ -45,6 +45,17 @@ func (b *Batch) Decode(body []byte) error {
 // Position returns the position of one of b's events.
 func (b *Batch) Position(e *Event) uint64 { return b.To - uint64(uint32(b.To)-e.mark) }
 
+// Moves counts b's offers and leaves, from their headers alone.
+func (b *Batch) Moves() (count int) {
+	for rest := b.Events; len(rest) >= eventHeaderBytes; {
+		if Kind(rest[8]) >= Offer {
+			count++
+		}
+		rest = rest[min(eventHeaderBytes+uint64(binary.LittleEndian.Uint32(rest)), uint64(len(rest))):]
+	}
+	return count
+}
+
 // Kind says what an event is.
 type Kind uint8
 
