@@ -113,8 +113,8 @@ func all(wanted func(pod) bool) func([]pod) bool {
 
 func TestUpgradeOnKubernetesEndsByItselfAndKeepsAMajority(t *testing.T) {
 	t.Parallel()
-	old := lastRelease.checkOut(t)
-	k := &kubelet{released: buildIn(t, old, "./cmd/quarry"), processes: map[string]*localcluster.Process{}, running: map[string]string{}, down: map[string]bool{}}
+	old := lastRelease.source(t)
+	k := &kubelet{released: lastRelease.build(t), processes: map[string]*localcluster.Process{}, running: map[string]string{}, down: map[string]bool{}}
 	var err error
 	k.current, err = os.Executable()
 	require.NoError(t, err)
