@@ -92,6 +92,8 @@ What is left:
 ## What went in
 
 **Only the snapshot and the size index give way.** A yield can cost a thread its share of a crowded core, which those two can afford and the reading loops cannot.
+At first the index gave way while it held its lock. A tester, which is a model, showed that beside two busy loops on each core this took the sizes' p99 from 9.5 ms to 37. It now does so only between two passes that follow at once, and only if no query waits.
+The same trial then gave 9 and 17, against 8, 14 and 38 with no giving way, so the trial is too noisy to show more. The runs below are from before that change.
 The other half is [give-way.patch](../experiments/tenfold/give-way.patch). A snapshot also works in parts of 16 KiB, and follows the tree after 1 MiB of changes in place of 4.
 
 **The garbage could not be removed at its source.** Of 52 MB a second, 32 are the Raft library's clone of each proposal, which its newest release still makes. At 6,000 stores about 8 more are gRPC's, for their reports on themselves.

@@ -31,7 +31,7 @@ The index also no longer fetches the tree's upper levels, which are in the cache
 
 A snapshot is due after 0.75 to 1.125 of its size in log, where it was 0.5 to 0.75. In `tenfold` that takes I from 18 s to 27.
 
-It is also due once applying has taken 4 s, and twice as long as the last snapshot did. Bytes are a poor measure of a first load, of splits, or of a slow machine, whose restart could replay for minutes.
+It is also due once applying has taken 4 s, and twice as long as the last snapshot did, with the same jitter: without it, a tester saw three replicas write together. Bytes are a poor measure of a first load, of splits, or of a slow machine, whose restart could replay for minutes.
 `TestALogThatWasSlowToApplyIsReplacedThoughItIsShort` covers that.
 
 ## Not built

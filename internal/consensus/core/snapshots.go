@@ -55,7 +55,9 @@ type snapshots struct {
 	logBytes, dueAt int64
 	// applying is the time that this took, and took that of the last snapshot that was written or restored.
 	applying, took time.Duration
-	pinRequests    []pinRequest
+	// jitter, from 1 to 1.5, is the factor by which the next is put off.
+	jitter      float64
+	pinRequests []pinRequest
 	// pinned counts the readers of each file, which stays until they are done.
 	pinned map[string]int
 }
@@ -83,6 +85,7 @@ func (s *snapshots) setCurrent(file SnapshotFile) {
 	// The jitter keeps replicas that share a disk from writing together.
 	least := max(s.minLogBytes, file.bytes*3/4)
 	s.dueAt = least + s.random.Int64N(least/2+1)
+	s.jitter = float64(s.dueAt) / float64(max(least, 1))
 }
 
 // maxLagBytes is how much log is kept for a replica that is behind.
@@ -95,7 +98,7 @@ func (s *snapshots) countEntry(e *pb.Entry) {
 // dearToReplay reports whether the log since the last snapshot has taken long to apply, however short it is. Snapshots
 // for that reason take at most half as long as applying does.
 func (s *snapshots) dearToReplay() bool {
-	return !s.replaying && s.applying >= max(leastApplying, 2*s.took)
+	return !s.replaying && s.applying.Seconds() >= s.jitter*max(leastApplying, 2*s.took).Seconds()
 }
 
 // discard removes a snapshot that nobody has pinned, after any restore from it that is queued.

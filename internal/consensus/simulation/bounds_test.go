@@ -231,7 +231,7 @@ func TestALogThatWasSlowToApplyIsReplacedThoughItIsShort(t *testing.T) {
 		slow.applyDelay = 100 * ms
 		slowFrom, quickFrom := slow.status().SnapshotIndex, quick.status().SnapshotIndex
 		defer w.load(200 * ms)()
-		w.run(12 * time.Second)
+		w.run(15 * time.Second)
 		require.Greater(t, slow.status().SnapshotIndex, slowFrom)
 		require.Equal(t, quickFrom, quick.status().SnapshotIndex)
 	})

@@ -6,12 +6,10 @@ import (
 	"quarry.example/quarry/server/internal/replica/keytree"
 	"quarry.example/quarry/server/internal/replica/regiontree"
 	"quarry.example/quarry/server/internal/replica/slab"
-	"quarry.example/quarry/server/internal/transport/cores"
 )
 
 // sums is the index's data: a copy of every span's size, by the tree's slots, and their sums by subtree and by store.
 type sums struct {
-	job  cores.LongJob
 	pool slab.Pool
 	// from is the state that it describes. Queries use only its keys and the stores' IDs.
 	from  Pinned
@@ -90,7 +88,6 @@ func (s *sums) follow(to Pinned) {
 		if count++; count == len(slots) {
 			s.reload(to.State, slots[:], places[:])
 			count = 0
-			s.job.Step()
 		}
 	}
 	s.reload(to.State, slots[:count], places[:])
