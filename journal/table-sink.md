@@ -29,3 +29,6 @@ PostgreSQL 15 with default settings, the store, the servers and the sink shared 
 
 **What failed.** At first the changes after a resolved timestamp were copied aside and back, so that the one staging table could be emptied. Behind a backlog those are most of them.
 Two tables now take turns, and each is emptied once all of it has been passed. The runs did not alternate.
+
+A model acting as a tester found a loss: a transaction checked only the writer's number, so a dump that was restored under a running sink, or a table swapped for another, went on with a gap.
+It now also checks the timestamp and the table that it expects. Frozen sinks, a standby, a failover that lost 8 s and odd URLs all held.

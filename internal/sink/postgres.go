@@ -75,7 +75,7 @@ func (d *database) explain(err error) error {
 	}
 	switch code := answer.Code; {
 	case code == pgerrcode.DivisionByZero:
-		return fmt.Errorf("%w: another sink has taken %s", errInterrupted, d)
+		return fmt.Errorf("%w: another sink has taken %s, or it has been replaced", errInterrupted, d)
 	case pgerrcode.IsConnectionException(code), pgerrcode.IsInsufficientResources(code), pgerrcode.IsOperatorIntervention(code), pgerrcode.IsSystemError(code),
 		pgerrcode.IsTransactionRollback(code), pgerrcode.IsInvalidTransactionState(code), code == pgerrcode.LockNotAvailable:
 		return fmt.Errorf("%w: %w", errInterrupted, err)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -20,13 +21,18 @@ SET default_transaction_isolation = 'read committed';
 SET enable_hashjoin = off;
 SET enable_mergejoin = off;
 SET jit = off;
+SET standard_conforming_strings = on;
 CREATE TEMPORARY TABLE quarry_staged_0 (key bytea NOT NULL, value bytea, commit_timestamp bigint NOT NULL);
 CREATE TEMPORARY TABLE quarry_staged_1 (LIKE pg_temp.quarry_staged_0)`
 
 // advance is one request and so one transaction, which the server ends by itself: a sink that freezes holds no lock. It is given
-// the copy, the table of progress, the copy's ID, the writer, and the old and new timestamps. Another writer makes it divide by zero.
+// the copy, the table of progress, the copy's ID, the writer, the old and new timestamps, and the copy's name as a string.
+// It divides by zero if there is another writer, or if either table has been put back or swapped for another.
 const advance = `
-WITH owned AS (UPDATE %[2]s SET resolved = %[6]d WHERE id = %[3]d AND writer = %[4]d RETURNING id) SELECT 1 / count(*) FROM owned;
+LOCK TABLE %[1]s IN ROW EXCLUSIVE MODE;
+WITH owned AS (
+	UPDATE %[2]s SET resolved = %[6]d WHERE id = %[3]d AND writer = %[4]d AND resolved = %[5]d AND copy = '%[7]s'::regclass RETURNING id
+) SELECT 1 / count(*) FROM owned;
 MERGE INTO %[1]s AS copy
 USING (
 	SELECT DISTINCT ON (key) * FROM (TABLE pg_temp.quarry_staged_0 UNION ALL TABLE pg_temp.quarry_staged_1) AS staged
@@ -119,7 +125,8 @@ func (t *table) Sync(ctx context.Context, resolved region.Timestamp) error {
 	if resolved <= t.resolved {
 		return nil
 	}
-	statements := fmt.Sprintf(advance, t.name.Sanitize(), t.progress(), t.id, t.writer, t.resolved, resolved)
+	name := t.name.Sanitize()
+	statements := fmt.Sprintf(advance, name, t.progress(), t.id, t.writer, t.resolved, resolved, strings.ReplaceAll(name, "'", "''"))
 	for number, newest := range t.newest {
 		if newest != 0 && newest <= resolved {
 			statements, t.newest[number] = statements+"; TRUNCATE "+stagedTable(number).Sanitize(), 0
