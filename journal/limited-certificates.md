@@ -63,8 +63,9 @@ A model that wrote none of this sent 120,664 random requests on every transport,
 | The simulated stores of the manual's page could not find tenants' borders | They list their keys |
 | `--prefix t/acme` covered `t/acme2/` without a word | The command says so |
 
+It then checked each fix, and sent 76,059 more requests, drops among them, while two replicas and a feed server were killed in turn. Again none showed another's key, and no other tenant's subscription changed.
+
 ## What it costs a heartbeat
 
 No code that a report runs has changed, and a read without limits pays a comparison with nil. **That has not been shown at full size.** A twentieth of `rated --secure` ran for 15 s, before and after in turn,
 on three cores that other work shared. Every run was void. The heartbeats' p99 was 50, 55 and 28 ms before, and 34, 13 and 42 after, which says only that the noise is larger than any difference.
-It then checked each fix, and sent 76,059 more requests, drops among them, while two replicas and a feed server were killed in turn. Again none showed another's key, and no other tenant's subscription changed.

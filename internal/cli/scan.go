@@ -82,8 +82,22 @@ func (cmd *scanCmd) Run(ctx context.Context, env *Env) error {
 				return err
 			}
 		}
+		defer cmd.noteUnconfirmed(ctx, env, c, keys)
 		return printTables(env, agreed, rows)
 	})
+}
+
+// noteUnconfirmed follows a list of gaps, which leaves out the regions that are gaps only to lookups. Only a restored cluster has any.
+func (cmd *scanCmd) noteUnconfirmed(ctx context.Context, env *Env, c *client.Client, keys region.Range) {
+	if !cmd.Gaps {
+		return
+	}
+	if ancestors, _ := c.RestoredFrom(ctx); len(ancestors) == 0 {
+		return
+	}
+	if saved := findUnconfirmed(ctx, c, keys, func(*region.Span) bool { return true }); saved != nil {
+		fmt.Fprintf(env.Stderr, "Other keys have no route either, since %s. --silent 1h lists such regions.\n", describeUnconfirmed(saved))
+	}
 }
 
 // printTables prints at least one table, so that an empty listing has its header.

@@ -110,6 +110,7 @@ func (seen Observation) placementProblems() (problems []Problem) {
 		count        *quarryv1.GetRiskResponse_Count
 		what, advice string
 	}{
+		{p.Risk.GetUnconfirmed(), "that no store has reported since the restore", "Their keys have no route. Start their stores. `quarry scan --silent 1h` lists them."},
 		{p.Risk.GetNoMajority(), "with no majority of their peers on live stores", "Start the stores that are down."},
 		{p.Risk.GetLastCopy(), "down to one live copy, or none", "The loss of a disk can now lose data."},
 		{p.Risk.GetLackingCopies(), "that lack copies", "`quarry rebalance` shows the repairs, and what holds them up."},

@@ -30,7 +30,7 @@ type Census struct {
 	// suspects break a rule only as a region does half way through a move.
 	suspects []suspect
 
-	lacking, lastCopy, noMajority, lagging, breaking, silent tally
+	lacking, lastCopy, noMajority, lagging, breaking, silent, unconfirmed tally
 }
 
 // suspect is a region, and its number of peers if no rule sets that.
@@ -99,6 +99,7 @@ func (c *Census) Count(span *region.Span) {
 	c.noMajority.addIf(2*live <= len(copies), one)
 	c.lagging.addIf(lags, one)
 	c.silent.addIf(span.HeardMillis < c.silentBefore, one)
+	c.unconfirmed.addIf(span.Unconfirmed(), one)
 
 	wanted, breaches := 0, placement.Breach(0)
 	if c.judge != nil {
@@ -150,6 +151,6 @@ func (c *Census) Finish() *quarryv1.GetRiskResponse {
 	}
 	return &quarryv1.GetRiskResponse{
 		LackingCopies: c.lacking.count(), LastCopy: c.lastCopy.count(), NoMajority: c.noMajority.count(),
-		Lagging: c.lagging.count(), BreakingRules: c.breaking.count(), Silent: c.silent.count(),
+		Lagging: c.lagging.count(), BreakingRules: c.breaking.count(), Silent: c.silent.count(), Unconfirmed: c.unconfirmed.count(),
 	}
 }

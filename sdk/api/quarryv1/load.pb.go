@@ -712,7 +712,9 @@ type GetRiskResponse struct {
 	// They have not been reported for 5 minutes.
 	Silent *GetRiskResponse_Count `protobuf:"bytes,7,opt,name=silent,proto3" json:"silent,omitempty"`
 	// The first count is under way, so there are no figures yet. Ask again.
-	Counting      bool `protobuf:"varint,8,opt,name=counting,proto3" json:"counting,omitempty"`
+	Counting bool `protobuf:"varint,8,opt,name=counting,proto3" json:"counting,omitempty"`
+	// They have not been reported since a restore, so their keys have no route.
+	Unconfirmed   *GetRiskResponse_Count `protobuf:"bytes,9,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -801,6 +803,13 @@ func (x *GetRiskResponse) GetCounting() bool {
 		return x.Counting
 	}
 	return false
+}
+
+func (x *GetRiskResponse) GetUnconfirmed() *GetRiskResponse_Count {
+	if x != nil {
+		return x.Unconfirmed
+	}
+	return nil
 }
 
 type GetHeatResponse_Moment struct {
@@ -968,7 +977,7 @@ const file_quarry_v1_load_proto_rawDesc = "" +
 	"\n" +
 	"age_millis\x18\x01 \x01(\x03R\tageMillis\x12\x14\n" +
 	"\x05loads\x18\x02 \x03(\x02R\x05loads\"\x10\n" +
-	"\x0eGetRiskRequest\"\x93\x04\n" +
+	"\x0eGetRiskRequest\"\xd7\x04\n" +
 	"\x0fGetRiskResponse\x12\x1d\n" +
 	"\n" +
 	"age_millis\x18\x01 \x01(\x03R\tageMillis\x12G\n" +
@@ -979,7 +988,8 @@ const file_quarry_v1_load_proto_rawDesc = "" +
 	"\alagging\x18\x05 \x01(\v2 .quarry.v1.GetRiskResponse.CountR\alagging\x12G\n" +
 	"\x0ebreaking_rules\x18\x06 \x01(\v2 .quarry.v1.GetRiskResponse.CountR\rbreakingRules\x128\n" +
 	"\x06silent\x18\a \x01(\v2 .quarry.v1.GetRiskResponse.CountR\x06silent\x12\x1a\n" +
-	"\bcounting\x18\b \x01(\bR\bcounting\x1a;\n" +
+	"\bcounting\x18\b \x01(\bR\bcounting\x12B\n" +
+	"\vunconfirmed\x18\t \x01(\v2 .quarry.v1.GetRiskResponse.CountR\vunconfirmed\x1a;\n" +
 	"\x05Count\x12\x18\n" +
 	"\aregions\x18\x01 \x01(\x04R\aregions\x12\x18\n" +
 	"\aexample\x18\x02 \x01(\x04R\aexample2\xd6\x01\n" +
@@ -1035,17 +1045,18 @@ var file_quarry_v1_load_proto_depIdxs = []int32{
 	12, // 14: quarry.v1.GetRiskResponse.lagging:type_name -> quarry.v1.GetRiskResponse.Count
 	12, // 15: quarry.v1.GetRiskResponse.breaking_rules:type_name -> quarry.v1.GetRiskResponse.Count
 	12, // 16: quarry.v1.GetRiskResponse.silent:type_name -> quarry.v1.GetRiskResponse.Count
-	5,  // 17: quarry.v1.MonitorService.GetLoad:input_type -> quarry.v1.GetLoadRequest
-	7,  // 18: quarry.v1.MonitorService.GetHeat:input_type -> quarry.v1.GetHeatRequest
-	9,  // 19: quarry.v1.MonitorService.GetRisk:input_type -> quarry.v1.GetRiskRequest
-	6,  // 20: quarry.v1.MonitorService.GetLoad:output_type -> quarry.v1.GetLoadResponse
-	8,  // 21: quarry.v1.MonitorService.GetHeat:output_type -> quarry.v1.GetHeatResponse
-	10, // 22: quarry.v1.MonitorService.GetRisk:output_type -> quarry.v1.GetRiskResponse
-	20, // [20:23] is the sub-list for method output_type
-	17, // [17:20] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	12, // 17: quarry.v1.GetRiskResponse.unconfirmed:type_name -> quarry.v1.GetRiskResponse.Count
+	5,  // 18: quarry.v1.MonitorService.GetLoad:input_type -> quarry.v1.GetLoadRequest
+	7,  // 19: quarry.v1.MonitorService.GetHeat:input_type -> quarry.v1.GetHeatRequest
+	9,  // 20: quarry.v1.MonitorService.GetRisk:input_type -> quarry.v1.GetRiskRequest
+	6,  // 21: quarry.v1.MonitorService.GetLoad:output_type -> quarry.v1.GetLoadResponse
+	8,  // 22: quarry.v1.MonitorService.GetHeat:output_type -> quarry.v1.GetHeatResponse
+	10, // 23: quarry.v1.MonitorService.GetRisk:output_type -> quarry.v1.GetRiskResponse
+	21, // [21:24] is the sub-list for method output_type
+	18, // [18:21] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_quarry_v1_load_proto_init() }
