@@ -74,21 +74,24 @@ Its three cores were shared with other work.
 
 | Run | Faults | Reads | Writes | Promises broken |
 |---|---|---|---|---|
-RUNS
+| Three voters, seeds 1, 2 and 11, the last with TLS. The first had the weak trap | 175 | 637,297 | 81,067 | 0 |
+| Four voters, seeds 1, 2 and 12, the second with TLS and only traps | 150 | 567,081 | 59,451 | 0 |
+| Five voters, seed 3 | 30 | 129,181 | 8,324 | 0 |
 | `-vouch -blank`, its own faults | 61 | 84,279 | 258,869 | 0 |
 | `-members`, its own, with 25 changes of members | 46 | 151,372 | 16,270 | 0 |
 | The control: `--trust-disk` on three, and a machine is put back | 1 | 87,571 | 25,059 | 4, as the manual warns |
 
 The control passed at first. Waiting Go clients told the replicas how far the log had come, which stopped them, so the trap now hides those clients.
 
-| From the start of the process to the next write | Median | Longest |
+| From the start of the process to the next write | Each run's median | Longest |
 |---|---|---|
-| Three voters, a crash beside a dead one | 0.22 and 0.24 s | 0.49 s |
-| Three voters, five crashes in a row | 0.26 and 0.46 s | 0.62 s |
-| Three voters, a clean stop and then a death | 0.47 and 0.21 s | 0.71 s |
-| Four voters, a power cut that loses one | 0.60 s | 0.75 s |
-| Five voters, five crashes in a row | 0.86 s | 1.1 s |
-| Three voters with 2 million regions and no other load: the follower; the leader | 0.17 s; 0.93 s | 0.19 s; 1.2 s |
+| Three voters, a crash beside a dead one | 0.22, 0.24, 0.57 s | 0.57 s |
+| Three voters, five crashes in a row | 0.26, 0.46, 0.86 s | 1.03 s |
+| Three voters, a clean stop and then a death | 0.47, 0.21, 0.94 s | 0.94 s |
+| Four voters, a crash beside a dead one | 0.25, 0.97 s | 0.97 s |
+| Four voters, a power cut that loses one | 0.60, 0.88 s | 1.08 s |
+| Five voters, five crashes in a row | 0.86 s | 1.11 s |
+| Three voters with 2 million regions and no other load: the follower; the leader | 0.17 s; 0.93 s | 0.19 s; 1.23 s |
 
 The last includes loading the map. A write of the memo takes 1.2 µs (`BenchmarkMemo`), which at 4,000 syncs a second is 0.5% of one core. Its effect at the rated load was not timed.
 
