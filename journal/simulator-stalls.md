@@ -72,6 +72,7 @@ Putting feeds last shows that the replicas hold 11 ms when they get their cores.
 
 **An import waited for its turn, and not for applying.** An eighth of it, with a split each second, had 13,566: a store's long splits were let in at 1 MiB a second, and its heartbeats waited behind them. [Splits in parts](long-splits.md) have a larger allowance.
 A host still stands for 35 to 60 ms while it makes such a split, which delays under a thousandth of a window's heartbeats.
+But each piece counts as a report, so 20,000 in a window make the splits' own wait its p99. The `Reporter` took 11 and 12 ms to queue and encode 16,000 pieces, mostly in growing its buffers. With those sized at once it takes 4.3 and 5.3.
 
 **Tests.** `TestTheEventLoopGoesOnWhileAStoreStopsAndReturns`, `TestAFlushTakesTheHostsProcessorsBack`, `TestASmallHeapGetsRoomForItsGarbage`, `TestTheLeaderHasToItselfTheCoresThatTheOthersCanSpare`, `TestBindMovesEveryThread`.
 

@@ -83,7 +83,9 @@ func (a *arrears) first() *line {
 // appendNext appends copies of the next message's reports.
 func (a *arrears) appendNext(reports []queued) []queued {
 	front := a.first().front()
-	for _, p := range front[:messageLength(len(front), func(i int) *queued { return &front[i].queued })] {
+	front = front[:messageLength(len(front), func(i int) *queued { return &front[i].queued })]
+	reports = slices.Grow(reports, len(front))
+	for _, p := range front {
 		reports = append(reports, p.queued)
 	}
 	return reports

@@ -161,6 +161,8 @@ func (r *Reporter) Announce(pieces []region.Report, tag uint64) error {
 	r.mu.Lock()
 	err := r.admit(len(pieces))
 	if err == nil {
+		// Growing a piece at a time would take most of a long split's time here.
+		r.backlog.queue = slices.Grow(r.backlog.queue, len(pieces))
 		for i := range pieces {
 			r.backlog.add(&queued{Report: pieces[i], tag: tag, piece: int32(i), inGroup: len(pieces) > 1})
 		}
@@ -354,7 +356,7 @@ func (r *Reporter) resume() {
 // deliver answers each of a message's reports as judge says, and requeues the ones wanted in full.
 func (r *Reporter) deliver(f *frame, judge func(index int, a *Answer)) {
 	r.delivering.Lock()
-	answers := f.answers
+	answers := slices.Grow(f.answers, len(f.reports))
 	r.mu.Lock()
 	for i := range f.reports {
 		q := &f.reports[i]

@@ -40,7 +40,7 @@ func messagesWorth(reports []queued) int {
 var spareFrames = sync.Pool{New: func() any { return new(frame) }}
 
 func (f *frame) encode() []byte {
-	encoder := wire.ReportEncoder{Buf: f.body[:0]}
+	encoder := wire.ReportEncoder{Buf: slices.Grow(f.body[:0], max(f.counts-1, 0)*frameBytes)}
 	for i := range f.reports {
 		f.reports[i].Seen = f.seen
 		encoder.Add(&f.reports[i].Report, f.reports[i].piece > 0)
