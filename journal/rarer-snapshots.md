@@ -43,3 +43,10 @@ It is also due once applying has taken 4 s, and twice as long as the last snapsh
 | An image of the memory | 2.6 GB for 1, and the disk is shared with the log |
 | No reading back, which is a quarter of the cost | It has caught a fault of the encoder, and guards the log against damaged memory |
 | Fewer snapshots on the leader | A leader that dies would take longer to return |
+
+## A tester's trials
+
+A model read the changes, and ran the real programs for about 15 minutes on four busy cores. Servers built with the race detector went through five faults and 24 snapshots behind two gateways.
+Others, under TLS and with long splits, were killed, emptied and put back. Neither run gave a wrong answer or a race. The second missed a grace, since its simulator was 2.7 s late.
+
+It found that the size index gave way while it held its lock, which took sizes from 9 to 37 ms beside busy threads, and that the rule of 4 s had no jitter. Both are mended. It did not time a restart at full size.

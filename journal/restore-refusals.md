@@ -48,3 +48,6 @@ A log of version 7 cannot take the first write, so there no new leader searches,
 
 Nothing is left that a leader has seen. An old cluster that is silent during every search is [RT5](bugs/RT5.md).
 `TestASightingOutlastsALeaderThatCouldNotSaveIt` and `TestUpgradeMustEndBeforeAStoreOpensARestore` fail without this.
+
+A model acting as tester had twelve stores register with three replicas. At the sighting it killed, paused, stopped or replaced the leader, paused both followers, or killed all.
+The cluster stayed closed in all 18 runs, and a survey then opened it. Without the rule, three of those six ways opened it.
