@@ -31,4 +31,4 @@ PostgreSQL 15 with default settings, the store, the servers and the sink shared 
 Two tables now take turns, and each is emptied once all of it has been passed. The runs did not alternate.
 
 A model acting as a tester found a loss: a transaction checked only the writer's number, so a dump that was restored under a running sink, or a table swapped for another, went on with a gap.
-It now also checks the timestamp and the table that it expects. Frozen sinks, a standby, a failover that lost 8 s and odd URLs all held.
+It now also checks the timestamp and the table that it expects. A table that was made unlogged came back empty from a crash, and is now refused. Frozen sinks, a full disk, a standby, a failover that lost 8 s and odd URLs all held.

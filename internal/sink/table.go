@@ -25,6 +25,10 @@ SET standard_conforming_strings = on;
 CREATE TEMPORARY TABLE quarry_staged_0 (key bytea NOT NULL, value bytea, commit_timestamp bigint NOT NULL);
 CREATE TEMPORARY TABLE quarry_staged_1 (LIKE pg_temp.quarry_staged_0)`
 
+const takeOver = `
+UPDATE %s SET writer = $1 WHERE id = $2 AND source = $3 AND copy = $4::text::regclass
+RETURNING resolved, EXISTS (SELECT FROM pg_class WHERE relpersistence <> 'p' AND oid IN (SELECT copy UNION SELECT relid FROM pg_partition_tree(copy)))`
+
 // advance is one request and so one transaction, which the server ends by itself: a sink that freezes holds no lock. It is given
 // the copy, the table of progress, the copy's ID, the writer, the old and new timestamps, and the copy's name as a string.
 // It divides by zero if there is another writer, or if either table has been put back or swapped for another.
@@ -80,13 +84,15 @@ func (t *table) Open(ctx context.Context, _ region.Timestamp, owns func() error)
 		return t.explain(err)
 	}
 	t.writer, t.newest = rand.Int64(), [2]region.Timestamp{}
-	err = t.conn.QueryRow(ctx, "UPDATE "+t.progress()+" SET writer = $1 WHERE id = $2 AND source = $3 AND copy = $4::text::regclass RETURNING resolved",
-		t.writer, t.id, t.source.String(), t.name.Sanitize()).Scan(&t.resolved)
+	var unlogged bool
+	err = t.conn.QueryRow(ctx, fmt.Sprintf(takeOver, t.progress()), t.writer, t.id, t.source.String(), t.name.Sanitize()).Scan(&t.resolved, &unlogged)
 	switch {
 	case errors.Is(err, pgx.ErrNoRows):
 		return fmt.Errorf("%s has been replaced, or taken by another subscription, since this sink started", t)
 	case err != nil:
 		return t.explain(err)
+	case unlogged:
+		return fmt.Errorf("%s is unlogged, so a crash of PostgreSQL empties it: use a new table. If there has been no crash since, ALTER TABLE can SET LOGGED", t)
 	default:
 		return owns()
 	}

@@ -75,6 +75,10 @@ func (t *table) find(ctx context.Context, tx pgx.Tx) (found ownership, err error
 			return found, err
 		}
 	}
+	// In a dump, the number of a table that is gone could become another's.
+	if _, err := tx.Exec(ctx, "DELETE FROM "+t.progress()+" WHERE NOT EXISTS (SELECT FROM pg_class WHERE oid = copy)"); err != nil {
+		return found, err
+	}
 	name := t.name.Sanitize()
 	if _, err := tx.Exec(ctx, "INSERT INTO "+t.progress()+" SELECT $1::text::regclass, 0, $2, '', 0 WHERE NOT EXISTS (SELECT FROM "+t.progress()+" WHERE copy = $1::text::regclass)", name, rand.Int64()); err != nil {
 		return found, err
