@@ -52,3 +52,11 @@ Any other part takes 0.2 ms. A small copy of `bench/badday/import.json`, with 40
   Filing the IDs on a second goroutine could save a fifth.
 - **Pieces that are no series are judged one by one,** at 0.5 to 1 µs each: those of a repeated or outdated split, those of 2 GiB or more, and those that each name other stores. The bucket is priced for them.
 - A split takes a round trip for each 256 KiB, and waits for other stores' long splits.
+
+## A tester's trials
+
+A model that wrote none of this read it, and tried it on real processes for 25 minutes. Four stores divided their ranges again and again, in 1 to 16,384 pieces with keys of up to 12 KB, while readers held each range's size against whole splits.
+Leaders were killed, paused and moved, replicas wiped, and backups taken and restored: 3,100 splits in all, also under TLS, through a gateway, during an upgrade from v0.7.0, and under the race detector. The simulator ran such splits under six faults too.
+No reader saw half a split, the replicas ended alike, and no timestamp led the clock by over 36 ms.
+
+It found that a split short enough for one part dropped another store's that was waiting, which then took up to 4.5 s of retries. With the fix the same trial's slowest took 0.8.
