@@ -83,7 +83,7 @@ func (s *snapshots) setCurrent(file SnapshotFile) {
 	s.current, s.damaged = file, false
 	// This weighs the cores that snapshots take against the time to restart: see journal/rarer-snapshots.md.
 	// The jitter keeps replicas that share a disk from writing together.
-	least := max(s.minLogBytes, file.bytes*3/4)
+	least := max(s.minLogBytes, file.bytes*2/3)
 	s.dueAt = least + s.random.Int64N(least/2+1)
 	s.jitter = float64(s.dueAt) / float64(max(least, 1))
 }
