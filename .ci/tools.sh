@@ -36,7 +36,7 @@ install_kubernetes() {
 
 install_from_debian() {
   local program missing=()
-  for program in chromium curl jq kcat promtool shellcheck; do
+  for program in chromium curl jq kcat promtool python3 shellcheck; do
     command -v "$program" >/dev/null || missing+=("$program")
   done
   compgen -G '/usr/lib/postgresql/*/bin/postgres' >/dev/null || missing+=(postgresql)

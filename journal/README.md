@@ -88,6 +88,7 @@ says where its figures were taken. The product's own are in [performance.md](../
 | [audit-log.md](audit-log.md) | Where administrative calls and denials are logged, and summing up floods |
 | [authorisation.md](authorisation.md) | Knowing who calls and who answers, without failing open |
 | [placement.md](placement.md) | Orders in the log, one planner, and the kit for storage nodes |
+| [http-consumers.md](http-consumers.md) | Named subscriptions over HTTP, and a feed server that acts for its caller |
 | [limited-certificates.md](limited-certificates.md) | Certificates for a tenant's keys, and what an answer may show |
 | [roles.md](roles.md) | Learners, lagging peers and swaps |
 | [spreading.md](spreading.md) | Missing labels, and a half-reported map |

@@ -8,13 +8,13 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/ops/keytext"
+	"quarry.example/quarry/server/internal/sink"
 )
 
 type subscriptionCmd struct {
@@ -162,44 +162,14 @@ func printSubscriptions(env *Env, agreed clusterClock, all []client.NamedSubscri
 	})
 }
 
-// receipt is a checkpoint, with the fencing token of the subscriber that printed it.
-type receipt struct {
-	checkpoint region.Timestamp
-	token      uint64
-}
-
-func (r *receipt) MarshalText() ([]byte, error) {
-	return fmt.Appendf(nil, "%d-%016x", r.checkpoint, r.token), nil
-}
-
-func (r *receipt) UnmarshalText(typed []byte) error {
-	// jq leaves the quotes on unless it is given -r.
-	first, second, _ := strings.Cut(strings.Trim(string(typed), "\" \t\r\n"), "-")
-	checkpoint, errCheckpoint := strconv.ParseUint(first, 10, 64)
-	token, errToken := strconv.ParseUint(second, 16, 64)
-	if errCheckpoint != nil || errToken != nil || checkpoint == 0 || token == 0 {
-		return fmt.Errorf("%q is not a receipt, which \"quarry watch --consume\" prints on each resolved line", typed)
-	}
-	*r = receipt{region.Timestamp(checkpoint), token}
-	return nil
-}
-
 type subscriptionConfirmCmd struct {
 	clusterFlags
-	Name    string  `arg:""`
-	Receipt receipt `arg:""`
+	Name    string       `arg:""`
+	Receipt sink.Receipt `arg:""`
 }
 
 func (cmd *subscriptionConfirmCmd) Run(ctx context.Context, env *Env) error {
-	return cmd.withClient(env, func(c *client.Client) error {
-		named, err := c.Subscription(ctx, cmd.Name)
-		if err == nil {
-			_, err = c.RenewSubscription(ctx, client.NamedSubscription{
-				Name: cmd.Name, Range: named.Range, Checkpoint: cmd.Receipt.checkpoint, FencingToken: cmd.Receipt.token,
-			})
-		}
-		return err
-	})
+	return cmd.withClient(env, func(c *client.Client) error { return cmd.Receipt.Confirm(ctx, c, cmd.Name) })
 }
 
 type subscriptionDropCmd struct {

@@ -30,11 +30,6 @@ type watchCmd struct {
 	Repeats       bool          `help:"Print a change again if it is delivered again, as after a reconnect."`
 }
 
-type watchLine struct {
-	sink.Line
-	Receipt *receipt `json:"receipt,omitempty"`
-}
-
 func (cmd *watchCmd) Validate(ctx *kong.Context) error {
 	switch {
 	case cmd.Consume && cmd.After.given() && sourceOf(ctx, "after") != fromCommandLine:
@@ -140,9 +135,9 @@ func (cmd *watchCmd) print(env *Env, feed *client.Subscription, until region.Tim
 		}
 		resolved := min(batch.Resolved, until)
 		if resolved != 0 && !cmd.ChangesOnly {
-			line := watchLine{Line: sink.ResolvedLine(resolved)}
+			line := sink.ResolvedLine(resolved)
 			if cmd.Consume {
-				line.Receipt = &receipt{checkpoint: resolved, token: feed.FencingToken()}
+				line.Receipt = &sink.Receipt{Checkpoint: resolved, Token: feed.FencingToken()}
 			}
 			_ = lines.Encode(line)
 		}

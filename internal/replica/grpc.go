@@ -14,6 +14,7 @@ import (
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/server/internal/consensus"
@@ -45,9 +46,9 @@ func (s *Server) registerGRPC() {
 				over = reading.OverStream
 			}
 			methods[i].Handler = func(_ any, stream grpc.ServerStream) error {
-				ctx := stream.Context()
+				ctx := security.AsPrincipal(stream.Context(), op.method)
 				x := &grpcExchange{stream: stream, oneRequest: !method.ClientStreams, written: wake.NewSignal()}
-				x.caller = s.newCaller(ctx, over, port.ClientOf(ctx))
+				x.caller = s.newCaller(ctx, over, port.ClientOf(stream.Context()))
 				defer x.writeOff()
 				err := x.serve(ctx, op, x)
 				stream.SetTrailer(metadata.Pairs(wire.PositionTrailer, strconv.FormatUint(s.state.Map.Position(), 10)))

@@ -18,6 +18,7 @@ type Line struct {
 	Timestamp region.Timestamp `json:"timestamp,omitempty,string"`
 	Resolved  region.Timestamp `json:"resolved,omitempty,string"`
 	Time      time.Time        `json:"time"`
+	Receipt   *Receipt         `json:"receipt,omitempty"`
 }
 
 // ChangeLine has a key or value that is not printable text as hex after 0x.

@@ -40,11 +40,17 @@ func (c *Client) ClockOffset(ctx context.Context) (time.Duration, error) {
 	return wire.ClockOffset(status, time.Now()), err
 }
 
+// Version returns the cluster version in force. It never falls.
+func (c *Client) Version(ctx context.Context) (uint32, error) {
+	status, err := unary(ctx, c, leaderOnly, quarryv1.NewClusterServiceClient, servingStatus, new(quarryv1.StatusRequest))
+	return status.GetClusterVersion(), err
+}
+
 // isUpgraded says whether the cluster version of this release is in force.
 func (c *Client) isUpgraded(ctx context.Context) (bool, error) {
 	const version = 8
-	status, err := unary(ctx, c, leaderOnly, quarryv1.NewClusterServiceClient, servingStatus, new(quarryv1.StatusRequest))
-	return status.GetClusterVersion() >= version, err
+	inForce, err := c.Version(ctx)
+	return inForce >= version, err
 }
 
 func servingStatus(replica clusterClient, ctx context.Context, request *quarryv1.StatusRequest, options ...grpc.CallOption) (*quarryv1.StatusResponse, error) { //nolint:revive // It has the shape of a method.

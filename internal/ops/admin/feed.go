@@ -38,6 +38,7 @@ func ListenFeed(ctx context.Context, config Config, cluster *client.Client) (*Se
 		status, err := quarryv1.NewFeedServiceClient(s.self).FeedStatus(ctx, &quarryv1.FeedStatusRequest{})
 		return err == nil && status.GetClusterId() != 0 && !status.GetGivingWay()
 	})
+	s.handleConsumers(cluster)
 	return s, routes.RegisterFeedServiceHandlerClient(ctx, s.json, quarryv1.NewFeedServiceClient(s.self))
 }
 

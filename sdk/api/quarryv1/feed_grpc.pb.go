@@ -33,8 +33,11 @@ type FeedServiceClient interface {
 	// Streams the changes to a range, and resolved timestamps. Each key's changes first arrive in
 	// commit order. One may be repeated, until a resolved timestamp passes it.
 	//
-	// When the stream breaks, or is silent for a few seconds, call any feed server again with the
-	// last resolved timestamp as after. A server sends a message at least twice a second.
+	// Call any server that ListFeedServers gives, with the cluster_id from ClusterService.Status. A dead one stays listed
+	// for up to 30 s. A live one sends a message at least twice a second. When the stream breaks, or is silent for a few
+	// seconds, call any again, after the highest resolved or after that you were given. If it broke during the contents,
+	// ask for them again, with the first response's contents_at as after. Inside a long value any error, even expiry,
+	// can show as INTERNAL.
 	Subscribe(ctx context.Context, in *SubscribeRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[SubscribeResponse], error)
 	// Says what the server is doing.
 	FeedStatus(ctx context.Context, in *FeedStatusRequest, opts ...grpc.CallOption) (*FeedStatusResponse, error)
@@ -98,8 +101,11 @@ type FeedServiceServer interface {
 	// Streams the changes to a range, and resolved timestamps. Each key's changes first arrive in
 	// commit order. One may be repeated, until a resolved timestamp passes it.
 	//
-	// When the stream breaks, or is silent for a few seconds, call any feed server again with the
-	// last resolved timestamp as after. A server sends a message at least twice a second.
+	// Call any server that ListFeedServers gives, with the cluster_id from ClusterService.Status. A dead one stays listed
+	// for up to 30 s. A live one sends a message at least twice a second. When the stream breaks, or is silent for a few
+	// seconds, call any again, after the highest resolved or after that you were given. If it broke during the contents,
+	// ask for them again, with the first response's contents_at as after. Inside a long value any error, even expiry,
+	// can show as INTERNAL.
 	Subscribe(*SubscribeRequest, grpc.ServerStreamingServer[SubscribeResponse]) error
 	// Says what the server is doing.
 	FeedStatus(context.Context, *FeedStatusRequest) (*FeedStatusResponse, error)

@@ -1,0 +1,249 @@
+package admin
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"io"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
+	"golang.org/x/sync/semaphore"
+
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/security"
+	"quarry.example/quarry/internal/wake"
+	"quarry.example/quarry/server/internal/sink"
+)
+
+const (
+	// maxStreams is how many consumers a feed server has over HTTP, and maxEncoders how many of their batches it encodes at once.
+	maxStreams, maxEncoders = 128, 2
+	// Batches of over usualBatchBytes share longBytes, at about six times their length, and must be taken within longPatience.
+	usualBatchBytes, longBytes, longPatience = 256 << 10, 128 << 20, time.Minute
+	// resolvedEvery is also how often a stream with nothing to say shows that it is alive.
+	resolvedEvery = time.Second
+	// lastWords is how long a stream that has ended waits for its consumer to take the cause.
+	lastWords = 10 * time.Second
+	// behalfVersion is the first cluster version at which every replica knows for whom a feed server calls.
+	behalfVersion = 8
+)
+
+// consumers serves named subscriptions over HTTP. It is a subscriber like any other, so it finds each shard's servers, and
+// moves on from one that fails. It keeps nothing: a consumer that loses this server goes on at any other.
+type consumers struct {
+	*Server
+	cluster        *client.Client
+	encoders, long *semaphore.Weighted
+	upgraded       atomic.Bool
+
+	mu sync.Mutex
+	// streams counts all, and held each holder's.
+	streams int
+	held    map[string]int
+}
+
+func (s *Server) handleConsumers(cluster *client.Client) {
+	c := &consumers{Server: s, cluster: cluster, encoders: semaphore.NewWeighted(maxEncoders), long: semaphore.NewWeighted(longBytes), held: map[string]int{}}
+	s.handle("GET /v1/subscriptions/{name}/changes", security.OpSubscribe, c.route(c.stream))
+	s.handle("POST /v1/subscriptions/{name}/confirm", security.OpSubscribe, s.limited(c.route(c.confirm)))
+}
+
+// route runs serve on the caller's behalf, and answers with its error as the other routes would.
+func (c *consumers) route(serve func(context.Context, http.ResponseWriter, *http.Request) error) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		caller := security.PeerOf(r.Context())
+		ctx, err := security.OnBehalfOf(r.Context(), caller)
+		if err == nil {
+			err = c.checkUpgraded(ctx)
+		}
+		if err == nil {
+			err = serve(ctx, w, r)
+		}
+		if err != nil {
+			security.LogHTTPDenial(r, caller, err)
+			runtime.HTTPError(runtime.NewServerMetadataContext(r.Context(), runtime.ServerMetadata{}), c.json, jsonFormat, w, r, screened(r, err))
+		}
+	})
+}
+
+func screened(r *http.Request, err error) *refusal.Error {
+	return refusal.From(security.PeerOf(r.Context()).Limits.ScreenFeedEnd(err))
+}
+
+func (c *consumers) checkUpgraded(ctx context.Context) error {
+	if c.config.TLS == nil || c.upgraded.Load() {
+		return nil
+	}
+	version, err := c.cluster.Version(ctx)
+	if err == nil && version < behalfVersion {
+		return refusal.NotReady.Because(`consuming over HTTP needs every replica to run the new version of Quarry: "quarry status" shows which do not`)
+	}
+	c.upgraded.Store(err == nil)
+	return err
+}
+
+func (c *consumers) confirm(ctx context.Context, w http.ResponseWriter, r *http.Request) error {
+	const longestBody = 1 << 10
+	body, err := io.ReadAll(io.LimitReader(withoutBOM(r.Body), longestBody))
+	if err != nil {
+		return err
+	}
+	// The body is the receipt, or any object that has it, such as its whole line.
+	line := struct{ Receipt json.RawMessage }{body}
+	_ = json.Unmarshal(body, &line)
+	var receipt sink.Receipt
+	if err := receipt.UnmarshalText(line.Receipt); err != nil {
+		return refusal.Invalid.If(err)
+	} else if err := receipt.Confirm(ctx, c.cluster, r.PathValue("name")); err != nil {
+		return err
+	}
+	w.Header().Set("Content-Type", "application/json")
+	_, _ = io.WriteString(w, "{}\n") // It fails only if the consumer has gone.
+	return nil
+}
+
+// admit lets a holder take no more streams than it leaves for others.
+func (c *consumers) admit(holder string) (leave func(), _ error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if free := maxStreams - c.streams; free == 0 || holder != "" && c.held[holder] >= free {
+		return nil, refusal.Overloaded.Because("this feed server has no room for another of this caller's streams over HTTP: try another server")
+	}
+	c.streams++
+	c.held[holder]++
+	return func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.streams--
+		if c.held[holder]--; c.held[holder] == 0 {
+			delete(c.held, holder)
+		}
+	}, nil
+}
+
+// subscribe takes the subscription over. With a receipt it confirms that instead, and goes on under the same token, so that a
+// consumer which reconnects learns if it has been replaced, and a request of its own that comes late does not replace it.
+func (c *consumers) subscribe(ctx context.Context, r *http.Request) (*client.Subscription, error) {
+	options, query := client.SubscribeOptions{Name: r.PathValue("name"), ManualCheckpoint: true, ResolvedEvery: resolvedEvery}, r.URL.Query()
+	typed := query.Get("receipt")
+	if query.Del("receipt"); len(query) > 0 || r.Method != http.MethodGet {
+		return nil, refusal.Invalid.Because("the changes are asked for by GET, and its only parameter is receipt")
+	}
+	if typed != "" {
+		var receipt sink.Receipt
+		if err := receipt.UnmarshalText([]byte(typed)); err != nil {
+			return nil, refusal.Invalid.If(err)
+		} else if err := receipt.Confirm(ctx, c.cluster, options.Name); err != nil {
+			return nil, err
+		}
+		options.FencingToken = receipt.Token
+	}
+	return c.cluster.Subscribe(ctx, options)
+}
+
+func (c *consumers) stream(ctx context.Context, w http.ResponseWriter, r *http.Request) error {
+	leave, err := c.admit(security.PeerOf(ctx).Holder())
+	if err != nil {
+		return err
+	}
+	defer leave()
+	feed, err := c.subscribe(ctx, r)
+	if err != nil {
+		return err
+	}
+	defer feed.Close()
+	w.Header().Set("Content-Type", "application/x-ndjson")
+	w.Header().Set("Cache-Control", "no-store")
+	out := &lineWriter{to: w, control: http.NewResponseController(w)}
+	defer out.keepAlive(feed.Context())()
+	for err == nil {
+		var batch client.Batch
+		if batch, err = feed.Next(); err == nil {
+			err = c.send(feed, &batch, out)
+		}
+	}
+	if cause := screened(r, err); !refusal.Retryable(cause) && ctx.Err() == nil {
+		line, _ := json.Marshal(map[string]string{"error": cause.Error()}) // Text can always be encoded.
+		_ = out.write(append(line, '\n'))
+	}
+	// A feed has no good end, so the response must not seem whole.
+	panic(http.ErrAbortHandler)
+}
+
+func (c *consumers) send(feed *client.Subscription, batch *client.Batch, out *lineWriter) error {
+	length := 0
+	for _, change := range batch.Changes {
+		length += len(change.Key) + len(change.Value)
+	}
+	if weight := int64(min(6*length, longBytes)); length > usualBatchBytes {
+		if c.long.Acquire(feed.Context(), weight) != nil {
+			return nil // Next says why the feed has ended.
+		}
+		defer c.long.Release(weight)
+		defer time.AfterFunc(longPatience, func() { _ = out.control.SetWriteDeadline(time.Now()) }).Stop()
+	}
+	if c.encoders.Acquire(feed.Context(), 1) != nil {
+		return nil
+	}
+	var encoded bytes.Buffer
+	lines := sink.NewEncoder(&encoded)
+	for _, change := range batch.Changes {
+		_ = lines.Encode(sink.ChangeLine(change)) // A line can always be encoded.
+	}
+	if batch.Resolved != 0 {
+		line := sink.ResolvedLine(batch.Resolved)
+		line.Receipt = &sink.Receipt{Checkpoint: batch.Resolved, Token: feed.FencingToken()}
+		_ = lines.Encode(line)
+	}
+	c.encoders.Release(1)
+	return out.write(encoded.Bytes())
+}
+
+// lineWriter sends whole lines at once.
+type lineWriter struct {
+	control *http.ResponseController
+
+	mu    sync.Mutex
+	to    io.Writer
+	wrote time.Time
+}
+
+func (l *lineWriter) write(lines []byte) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if _, err := l.to.Write(lines); err != nil {
+		return err
+	}
+	l.wrote = time.Now()
+	return l.control.Flush()
+}
+
+// keepAlive writes an empty object into each silence, so that a consumer can tell a feed that is held up from a server that
+// has frozen. Once the feed has ended, it frees any write that the consumer does not take.
+func (l *lineWriter) keepAlive(feed context.Context) (stop func()) {
+	ctx, cancel := context.WithCancel(feed)
+	var running sync.WaitGroup
+	running.Go(func() {
+		<-ctx.Done()
+		_ = l.control.SetWriteDeadline(time.Now().Add(lastWords))
+	})
+	running.Go(func() {
+		for alive := true; alive; alive = wake.Sleep(ctx, resolvedEvery) {
+			l.mu.Lock()
+			silent := time.Since(l.wrote) > 2*resolvedEvery
+			l.mu.Unlock()
+			if silent {
+				_ = l.write([]byte("{}\n")) // A consumer that has gone ends the request's context.
+			}
+		}
+	})
+	return func() {
+		cancel()
+		running.Wait()
+	}
+}
