@@ -20,8 +20,16 @@ func (s *Server) feedDirectory() *quarryv1.ListFeedServersResponse {
 	return directory
 }
 
-// othersArrive is how long a new feed server waits for a shard, so that those which start with it share one cut.
-const othersArrive = 250 * time.Millisecond
+// awaitOtherFeedServers waits a little for as long as more keep coming, so that those which start together share one cut.
+func (s *Server) awaitOtherFeedServers(ctx context.Context) {
+	const pause, mostPauses = 250 * time.Millisecond, 6
+	for range mostPauses {
+		before := len(s.state.FeedDirectory().GetServers())
+		if !wake.Sleep(ctx, pause) || len(s.state.FeedDirectory().GetServers()) <= before {
+			return
+		}
+	}
+}
 
 // placeFeedShards moves the feed servers' shards to follow their leases and load, while this replica leads.
 func (s *Server) placeFeedShards(ctx context.Context) {
@@ -29,7 +37,7 @@ func (s *Server) placeFeedShards(ctx context.Context) {
 		select {
 		case <-time.After(state.TickPeriod):
 		case <-s.newFeedServer:
-			wake.Sleep(ctx, othersArrive)
+			s.awaitOtherFeedServers(ctx)
 		case <-ctx.Done():
 			return
 		}
