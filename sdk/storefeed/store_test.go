@@ -118,7 +118,7 @@ func (w writeLog) Write(frames []byte) (int, error) {
 	return len(frames), nil
 }
 
-func TestCommitsShareAWriteButTicksAndOffersDoNotWait(t *testing.T) {
+func TestABusyStoresCommitsShareAWriteButTicksAndOffersDoNotWait(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store, writes := New(1, nil), make(writeLog, 10)
 		ctx, stop := context.WithCancel(t.Context())
@@ -131,13 +131,22 @@ func TestCommitsShareAWriteButTicksAndOffersDoNotWait(t *testing.T) {
 			last = <-writes
 			return last.Sub(before)
 		}
-		for txn := range uint64(3) {
+		var txn uint64
+		commit := func() {
+			txn++
 			require.NoError(t, store.Begin(txn, []byte("a")))
-			require.NoError(t, store.Commit(txn, region.Change{Key: []byte("a"), Timestamp: region.Timestamp(txn + 1)}))
+			require.NoError(t, store.Commit(txn, region.Change{Key: []byte("a"), Timestamp: region.Timestamp(txn)}))
+		}
+		for range quietBurst {
+			commit()
+			require.Zero(t, waited())
+		}
+		for range 3 {
+			commit()
 			time.Sleep(time.Millisecond)
 		}
 		require.Equal(t, 20*time.Millisecond, waited())
-		store.Tick(10)
+		store.Tick(100)
 		require.Zero(t, waited())
 		require.NoError(t, store.Adopt(Handover{Range: keysOf("b", "c")}))
 		require.Zero(t, waited())

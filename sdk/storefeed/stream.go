@@ -20,9 +20,10 @@ const (
 	// ringTicks is for how many ticks events are kept that every follower has had, so that a feed
 	// server can resume by another path.
 	ringTicks = 50
-	// flushInterval is the least time between two small writes to a feed server, apart from ticks
-	// and the first offer after each. An event after a quiet spell goes at once; on a busy store, events share a write.
-	flushInterval = 20 * time.Millisecond
+	// flushInterval is the least time between two small writes of a busy store, apart from ticks and the first offer after each.
+	// A store is busy once it is quietBurst events ahead of one each quietEvery. Until then each goes at once.
+	flushInterval          = 20 * time.Millisecond
+	quietEvery, quietBurst = 10 * time.Millisecond, 10
 )
 
 var errClosed = refusal.Unavailable.Because("the store has stopped")
@@ -34,7 +35,9 @@ type stream struct {
 	chunks []chunk
 	// ticks counts them, and offeredBefore is the count that the next had at the last offer.
 	ticks, offeredBefore uint64
-	followers            []*follower
+	// others counts the events that are no ticks.
+	others    uint64
+	followers []*follower
 }
 
 type chunk struct {
@@ -49,6 +52,9 @@ type follower struct {
 	position uint64
 	// waiting is signalled when there starts to be something to send, and urgent when it must not wait.
 	waiting, urgent wake.Signal
+	// others is the stream's count at the last batch, and quietAt when a quiet store would have had so many.
+	others  uint64
+	quietAt time.Time
 }
 
 func (s *stream) publish(event *storewire.Event) {
@@ -58,6 +64,8 @@ func (s *stream) publish(event *storewire.Event) {
 	s.head.Position += uint64(len(last.events) - size)
 	if event.Kind == storewire.Tick {
 		s.ticks++
+	} else {
+		s.others++
 	}
 	full := len(last.events) >= chunkBytes
 	if full || s.ticks-last.ticks >= ringTicks/5 {
@@ -111,7 +119,7 @@ func (s *Store) follow(from storewire.Cursor) *follower {
 	if from.Run != s.stream.head.Run || from.Position > s.stream.head.Position {
 		f.position = s.stream.head.Position
 	}
-	s.stream.followers = append(s.stream.followers, f)
+	f.others, s.stream.followers = s.stream.others, append(s.stream.followers, f)
 	return f
 }
 
@@ -132,6 +140,10 @@ func (f *follower) next() (storewire.Batch, error) {
 	s := &f.store.stream
 	if f.position < s.chunks[0].from {
 		f.position = s.head.Position
+	}
+	if now := time.Now(); f.others != s.others {
+		ahead := max(f.quietAt.Sub(now), 0) + time.Duration(s.others-f.others)*quietEvery
+		f.others, f.quietAt = s.others, now.Add(min(ahead, 2*quietBurst*quietEvery))
 	}
 	c := s.chunks[sort.Search(len(s.chunks), func(i int) bool { return s.chunks[i].from > f.position })-1]
 	batch := storewire.Batch{Run: s.head.Run, From: f.position, To: c.from + uint64(len(c.events)), Events: c.events[f.position-c.from:]}
@@ -166,6 +178,9 @@ func (f *follower) await(ctx context.Context, timer *time.Timer) {
 	for {
 		select {
 		case <-f.waiting:
+			if time.Until(f.quietAt) < quietBurst*quietEvery {
+				return
+			}
 			timer.Reset(flushInterval - time.Since(written))
 			continue
 		case <-timer.C:

@@ -30,6 +30,8 @@ var chunks = sync.Pool{New: func() any { return new([chunkBytes]byte) }}
 // outbox queues frames for one connection, so that whoever makes them never waits for its other end.
 type outbox struct {
 	wake wake.Signal
+	// pause returns the wait after a small write.
+	pause func() time.Duration
 	// overflowed is set whenever a frame finds no room.
 	overflowed atomic.Bool
 	// follows counts those that share the queue.
@@ -58,7 +60,9 @@ type ticket struct {
 	admitted atomic.Bool
 }
 
-func newOutbox() *outbox { return &outbox{wake: wake.NewSignal()} }
+func newOutbox() *outbox { return &outbox{wake: wake.NewSignal(), pause: untilBeat} }
+
+func untilBeat() time.Duration { return beat.Until(time.Now(), beat.Relay, beat.Every) }
 
 // offer queues a copy of a follow's frame that has these pieces, unless limit bytes are waiting already or it has had its turn.
 func (o *outbox) offer(limit int, follow uint32, frame ...[]byte) bool {
@@ -216,7 +220,7 @@ func (o *outbox) drain(ctx context.Context, send func(chunk []byte) error) error
 			idle.Reset(pingEvery)
 		}
 		if sent > 0 && sent < smallWriteBytes && o.keptUpFor(time.Now()) > 0 {
-			time.Sleep(beat.Until(time.Now(), beat.Relay, beat.Every))
+			time.Sleep(o.pause())
 		}
 	}
 }

@@ -112,6 +112,7 @@ func (g *grpcSubscription) run(ctx context.Context, wakeup <-chan struct{}) erro
 		if !g.server.source.healthy() {
 			return errGivingWay
 		}
+		early := g.server.nextEarly(&pace)
 		for more := true; more && ctx.Err() == nil; {
 			var err error
 			if more, err = g.step(ctx); err != nil {
@@ -122,6 +123,7 @@ func (g *grpcSubscription) run(ctx context.Context, wakeup <-chan struct{}) erro
 		due.Reset(pace.wait(time.Now()))
 		select {
 		case <-due.C:
+		case <-early:
 		case <-wakeup:
 		case <-ctx.Done():
 			return errStopping

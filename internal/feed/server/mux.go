@@ -108,6 +108,7 @@ var ready = func() <-chan struct{} {
 func (m *mux) run(ctx context.Context) error {
 	due := time.NewTimer(time.Microsecond)
 	defer due.Stop()
+	var early <-chan struct{}
 	for m.err == nil {
 		var next, turns <-chan struct{}
 		if len(m.behind) > 0 {
@@ -125,10 +126,14 @@ func (m *mux) run(ctx context.Context) error {
 			}
 			// The round needs the period that follows it, to tell whether a keep-alive can wait.
 			m.pace.adjust(m.period())
-			m.written, m.roundAt = 0, time.Now()
+			m.written, m.roundAt, early = 0, time.Now(), m.server.nextEarly(&m.pace)
 			m.round()
 			m.flush()
 			due.Reset(m.pace.wait(time.Now()))
+		case <-early:
+			early = m.server.nextEarly(&m.pace)
+			m.round()
+			m.flush()
 		case r := <-m.requests:
 			m.handle(r)
 		case <-m.wakeup:

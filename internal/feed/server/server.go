@@ -103,6 +103,7 @@ type Server struct {
 	turns  turns
 	passes passes
 	uplink uplink
+	early  earlyRounds
 
 	sentBytes atomic.Uint64
 
@@ -163,7 +164,7 @@ func newServer(config Config) *Server {
 	s.direct.Timeouts = config.Timeouts
 	s.mesh = relay.New(relay.Config{
 		Stores: s.direct, Address: config.Advertise, ClusterID: s.cluster.ClusterID, TLS: config.TLS, Timeouts: config.Timeouts, Logger: config.Logger,
-		Witness: s.writes.add,
+		Witness: s.writes.add, Hurried: s.early.on,
 	})
 	if config.Stores == nil {
 		regions := Budget{Total: config.MemoryBytes, Log: config.Limits.MemoryBytes}.regions(s.memory.subscribers, config.Logger)
@@ -206,6 +207,7 @@ func (s *Server) Run(ctx context.Context) error {
 		s.mesh.Run, s.port.Serve,
 		s.repeat(0, "saving the log to disk", s.saveLog),
 		s.repeatAfter(s.lease.every(refreshEvery), "reading the feed registry", s.refresh),
+		s.repeat(0, "sealing early", s.sealEarly),
 		s.repeat(registerEvery, "registering", s.register),
 		s.repeatAfter(s.lease.every(renewEvery), "measuring progress", s.measure),
 		s.repeatAfter(s.lease.every(renewEvery), "renewing the lease", s.renew),
@@ -273,6 +275,7 @@ func (s *Server) refresh(ctx context.Context) error {
 	s.source.view.Store(&v)
 	s.log.Forget(v.retention)
 	s.source.servers.Update(v.directory)
+	s.early.note(v.directory.GetServers())
 	var peers, lapsed []string
 	for _, server := range v.directory.GetServers() {
 		if peers = append(peers, server.GetAddress()); !server.GetLeased() {

@@ -39,6 +39,8 @@ type source struct {
 	view              atomic.Pointer[view]
 	sightings         sightings
 	changes, expiries atomic.Uint64
+	// changed is signalled when the log is given any.
+	changed wake.Signal
 	// broken, once set, is why the log lacks a change that was captured.
 	broken atomic.Pointer[error]
 	// resolved is of all the keys captured.
@@ -79,7 +81,7 @@ func (v *view) ago(d time.Duration) region.Timestamp {
 
 func newSource(config Config, log *changelog.Log, mesh *relay.Mesh) *source {
 	s := &source{
-		address: config.Advertise, log: log, mesh: mesh, stuck: config.Timeouts.Stuck,
+		address: config.Advertise, log: log, mesh: mesh, stuck: config.Timeouts.Stuck, changed: wake.NewSignal(),
 		duties: keymap.New(uncaptured, nil), spans: btree.NewBTreeGOptions((*span).before, btree.Options{NoLocks: true}),
 	}
 	s.setDuty(region.Range{}, uncaptured)
@@ -93,6 +95,7 @@ func (s *source) append(encoded []byte) {
 	if s.changes.Add(uint64(count)); err != nil {
 		s.broken.Store(new(err))
 	}
+	s.changed.Raise()
 	s.workedAt.Store(int64(s.mesh.Clock.Now()))
 }
 
