@@ -5,6 +5,8 @@ Unless stated, figures are single runs on 8 cores of a shared machine, with one 
 
 ## Attaching at leisure
 
+This has since been replaced: see [attach-by-sum.md](attach-by-sum.md).
+
 A cut was forced under 4,600 writes a second, with eight servers, 200 stores, a million regions, and 100 wide and 200 narrow subscribers. **That the new holders kept subscribers waiting was a wrong guess:** the old ones did go on serving.
 But every server asked every store for its new keys at once. The stores' own ticks were then a second late, so every feed was. Servers took the silent stores for lost, and opened second streams to them.
 

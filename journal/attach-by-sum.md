@@ -1,0 +1,54 @@
+# Attaching a store at a time
+
+## The problem
+
+Eight feed servers had not attached 20 million regions on 6,000 stores after two minutes, and a server that joined under heavy writes took 30 s to serve. There were three causes.
+
+- **A region cost its server about 10 µs.** Each store's regions are scattered, so each was a search of the pieces with cold caches, and a lookup in the map.
+- **Shards were cut again and again** while servers started or the map was loaded, 44 times in one run, and each cut wasted what had been attached.
+- **Joins were slow on purpose.** [Attaching at leisure](feed-handover.md#attaching-at-leisure) hid the first cause from live subscribers.
+
+## The design
+
+Newly started keys are listed from the map in key order, and their zones are built whole. Each region's piece names its leader's *ticket*, and stands as an unclaimed piece does.
+The store is then asked once for its changes, its holds, and the sum of hash(end) − hash(start) over what it owns. Inner borders cancel, so splits do not matter. If that is the ticket's sum, one assignment makes the ticket's slot stand for the store's stream.
+
+One rule covers all that can happen meanwhile: an offer, a leave, a report or another store's answer first takes its keys off their ticket. They are left out of the next request, and attached by name.
+So the code that decides between stores never sees a listed piece, and did not change. A store whose sum differs names all its keys, which is what finds a dispute.
+
+| Option | Verdict |
+|---|---|
+| Sums for a new process only, as a prototype had them | A joiner's neighbours stay slow. It also corrected the sum for each move, in code that had two bugs |
+| A new frontier for each new shard, so that no keys start or stop in a live one | Not built. Five million pieces take 425 of the 512 MiB that regions may have, so two do not fit, and a small step of one boundary would attach every key again |
+| Rewrite a store's pieces when its sum agrees | Not built: a cache miss for each region again. `tidy` does it afterwards, to free the slots |
+| Let a report that names the listed store leave its keys on the ticket | Not built. Another store's answer may be under way with an older word of the map, and only the report's claim stops it |
+| Sums in several pages | Not built. The server would need its own sum up to any key. An answer that passes 8 MiB, 32,768 changes or 2,048 holds falls back to names, and is then mostly the cost of those |
+| Rationing hedges between relays, as a prototype did | Left out. A relay that is cut off from 750 stores would be gone round in 3 s and not in 0.5 |
+| **Tickets in the live frontier** | Ships |
+
+The sum has 128 bits of SHA-256. That tells accidents apart, and is no defence against a store that lies, which could as well lie about its changes.
+A store of v0.7.0 takes the request for an ordinary scan of one part, so it costs no round trip to find out.
+
+**`internal/feed` has grown by about 700 lines,** against the aim that it should not. Leisure is gone, but attaching by name stays for moves, disputes and older stores, and so do starting and stopping.
+
+## Cutting shards
+
+| Rule | Why |
+|---|---|
+| A new server's first renewal starts a plan, 250 ms after the last of those that come with it | Servers that start together share one cut, and a joiner waits for no tick |
+| Until it has caught up, a server renews every 150 ms | Three waits of 750 ms were most of a join |
+| On a map of 500,000 regions, newcomers wait for holders that are attaching, unless they at least halve the work | A lone first server may have no memory for the map |
+| No cut for load while the map gains over 50,000 regions a second | Stores own regions that the map lacks, so no sum could agree |
+| A server that is out of memory and has no resolved timestamp drops all its keys at a cut | Shards cut from an empty map give two servers everything. Stopping now replaces whole zones |
+| With over 256 stores, a server meets its peers before it follows any | Otherwise each is followed through the first relay, and then moved |
+
+Sixteen stores are asked at a time, in place of leisure's one with rests.
+
+## Ticks
+
+A third of an idle server's time was `Advance`, and half of that was sorting every source by its tick, 67 times a second. It needs only the 128 that are furthest behind, and now picks those.
+
+## Checks
+
+The model in `internal/feed/simulation` now starts all keys by listings, read a page at a time from a map that is often wrong, and an eighth of its seeds have only stores that know no sums. 2,100 seeds passed.
+A wrong store, a gap and an overlap each have a test and a planted bug. The outside checker held its promises in two `-shards` runs of 60 s, one with TLS: 37,089 and 32,568 commits.
