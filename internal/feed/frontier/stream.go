@@ -312,7 +312,9 @@ func (s *Stream) tick(now region.Timestamp) {
 	}
 	s.source.tick.raise(now)
 	f.newest.raise(now)
-	f.first.value.CompareAndSwap(0, uint64(now))
+	if f.first.get() == 0 { // Even an exchange that fails takes the word from the other cores.
+		f.first.value.CompareAndSwap(0, uint64(now))
+	}
 }
 
 // retireStill gives no more keys to the sources that stand at the last tick.

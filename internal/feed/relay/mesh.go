@@ -122,7 +122,8 @@ func (m *Mesh) witness(store uint64, events []byte) {
 }
 
 func (m *Mesh) hear(now time.Duration) {
-	if m.heard.Load() != 0 {
+	// Every link's reader calls it for each batch, so most calls only read.
+	if last := time.Duration(m.heard.Load()); last != 0 && now-last >= time.Millisecond {
 		m.heard.Store(int64(now))
 	}
 }

@@ -63,7 +63,7 @@ func TestProgressStaysForASubscriberThatIsAboutToBeSentAway(t *testing.T) {
 	})
 }
 
-func (*stillCapture) Stop(region.Range) {}
+func (c *stillCapture) Stop(region.Range) { time.Sleep(c.stopTakes) }
 
 type numbered struct{ Cluster }
 

@@ -67,6 +67,8 @@ type stillCapture struct {
 	Capture
 	resolved atomic.Uint64
 	full     atomic.Bool
+	// stopTakes is how long Stop does.
+	stopTakes time.Duration
 }
 
 func (b *bench) NewCapture(frontier.Output) Capture {

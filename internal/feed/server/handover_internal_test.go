@@ -2,6 +2,8 @@ package server
 
 import (
 	"context"
+	"log/slog"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -134,4 +136,30 @@ func TestAServerThatIsOutOfMemoryStartsANewShardAfresh(t *testing.T) {
 			})
 		})
 	}
+}
+
+// renewals is a cluster that has a new generation of shards, and counts the renewals.
+type renewals struct {
+	Cluster
+	count atomic.Int64
+}
+
+func (r *renewals) RenewFeedLease(context.Context, *quarryv1.RenewFeedLeaseRequest) (*quarryv1.RenewFeedLeaseResponse, error) {
+	r.count.Add(1)
+	return &quarryv1.RenewFeedLeaseResponse{Generation: 1}, nil
+}
+
+func (*renewals) FeedDirectory(context.Context) (*quarryv1.ListFeedServersResponse, error) {
+	return &quarryv1.ListFeedServersResponse{Shards: &quarryv1.FeedShards{Generation: 1}}, nil
+}
+
+func TestALeaseIsRenewedWhileKeysAreSlowToStop(t *testing.T) {
+	onBench(t, func(t *testing.T, b *bench) {
+		cluster := new(renewals)
+		b.cluster, b.config.Logger, b.capture.stopTakes = cluster, slog.New(slog.DiscardHandler), 10*renewEvery+time.Millisecond
+		b.source.view.Store(&view{now: logBase, directory: &quarryv1.ListFeedServersResponse{Shards: new(quarryv1.FeedShards)}})
+		b.capture.full.Store(true)
+		require.NoError(t, b.renew(b.ctx))
+		require.EqualValues(t, 11, cluster.count.Load())
+	})
 }

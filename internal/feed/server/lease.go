@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/feed/frontier"
 	"quarry.example/quarry/server/internal/feed/shard"
@@ -60,7 +62,7 @@ func (s *Server) measure(context.Context) error {
 }
 
 // renew saves the shard's progress, reports the load, and takes up whichever shard it is given.
-func (s *Server) renew(ctx context.Context) error {
+func (s *Server) renew(life context.Context) error {
 	v, held := s.source.view.Load(), s.source.shard.Load()
 	if v.directory.GetShards() == nil {
 		return nil
@@ -78,7 +80,7 @@ func (s *Server) renew(ctx context.Context) error {
 		s.source.caughtUp()
 		s.lease.hurriedUntil.Store(nil)
 	}
-	ctx, cancel := context.WithTimeout(ctx, 2*renewEvery)
+	ctx, cancel := context.WithTimeout(life, 2*renewEvery)
 	defer cancel()
 	response, err := s.cluster.RenewFeedLease(ctx, request)
 	if err != nil {
@@ -95,9 +97,24 @@ func (s *Server) renew(ctx context.Context) error {
 	s.lease.generation, s.lease.inherited = response.GetGeneration(), response.GetShard().GetProgress()
 	s.lease.adopted, s.lease.caughtUp = sighting{s.source.view.Load().now, time.Now()}, false
 	s.lease.hurry()
-	s.source.adopt(directory.GetShards(), response.GetShard())
+	s.keepLeaseDuring(life, func() { s.source.adopt(directory.GetShards(), response.GetShard()) })
 	s.config.Logger.Info("the shards have changed", "generation", s.lease.generation, "holds_one", response.GetShard() != nil)
 	return nil
+}
+
+// keepLeaseDuring is for work that may stop millions of regions. If the lease lapsed meanwhile, the shards would be cut again.
+func (s *Server) keepLeaseDuring(ctx context.Context, work func()) {
+	ctx, done := context.WithCancel(ctx)
+	var renewing sync.WaitGroup
+	defer renewing.Wait()
+	defer done()
+	renewing.Go(func() {
+		for wake.Sleep(ctx, renewEvery) && s.source.healthy() {
+			// The next renewal of the usual kind reports any failure.
+			_, _ = s.cluster.RenewFeedLease(ctx, &quarryv1.RenewFeedLeaseRequest{Address: s.Address(), Generation: s.lease.generation, WritesRelayed: true})
+		}
+	})
+	work()
 }
 
 // report says in a renewal how far the shard has come. resolved is of all the keys captured, those
