@@ -106,6 +106,7 @@ says where its figures were taken. The product's own are in [performance.md](../
 | [capture-scans.md](capture-scans.md) | A resumable stream, and one scan for all of the past |
 | [store-safety.md](store-safety.md) | Discarded history after a move, replaced stores, and timestamps after a restore |
 | [attach-by-sum.md](attach-by-sum.md) | Attaching a store at a time, by the sum of its keys; cutting shards once |
+| [early-rounds.md](early-rounds.md) | Few subscribers get their changes without waiting for the beat |
 | [attaching.md](attaching.md) | Attaching beside live events, and why a takeover stalled |
 | [report-again.md](report-again.md) | Why a takeover waited for late reports, and what it costs a region |
 | [parallel-frontier.md](parallel-frontier.md) | The roofline of attaching; zones that work side by side, and lanes by who waits; gated imports |

@@ -40,6 +40,7 @@ A store of v0.7.0 takes the request for an ordinary scan of one part, so it cost
 | On a map of 500,000 regions, newcomers wait for holders that are attaching, unless they at least halve the work | A lone first server may have no memory for the map |
 | No cut for load while the map gains over 50,000 regions a second | Stores own regions that the map lacks, so no sum could agree |
 | A server that is out of memory and has no resolved timestamp drops all its keys at a cut | Shards cut from an empty map give two servers everything. Stopping now replaces whole zones |
+| A server renews its lease while it takes up new shards | Stopping millions of regions may outlast it |
 | With over 256 stores, a server meets its peers before it follows any | Otherwise each is followed through the first relay, and then moved |
 
 Sixteen stores are asked at a time, in place of leisure's one with rests.
@@ -47,6 +48,32 @@ Sixteen stores are asked at a time, in place of leisure's one with rests.
 ## Ticks
 
 A third of an idle server's time was `Advance`, and half of that was sorting every source by its tick, 67 times a second. It needs only the 128 that are furthest behind, and now picks those.
+
+## Results
+
+[The pump](../experiments/pump) has one replica, and stores with no disk. Full size is `-regions 20000000 -stores 6000 -hosts 8 -servers 8`, run three times alternately on 32 cores that everything shared, with new seeds.
+
+| Eight servers start on 20 million regions | e305841f | Now |
+|---|---|---|
+| Seconds until every server is current | None had a resolved timestamp when it was stopped at 20 s | 11.2, 8.5, 9.4 |
+| Cuts | 1, 2, 1 in the first 10 s | 1, 1, 1 |
+| Stores that the busiest relay followed | 2,529, 905, 1,672 | 799 each time |
+| Core-seconds of the servers; the stores; the replica | | 130, 101, 107; 121, 95, 94; 23, 19, 21 |
+| Cores of each server in the 3 s that followed | | 0.94, 0.83, 0.83 |
+
+**One run of three missed 10 s.** The machine is the limit: 220 core-seconds take 7 s of its 32 cores. A region costs its server 0.8 µs to list, of which 0.15 is its hash, so the floor for a server with cores to itself is about 2 s.
+**Ticks are only just under a core a server.** That figure includes the aftermath of attaching, and was not profiled. On four cores, with 3,000 stores and three servers, it was 0.35: a relay spends 12 µs on each tick that it reads, mostly in system calls, and each server 2.5 µs to apply it.
+
+The rest are single runs on four cores of a busy machine.
+
+| | Before | Now |
+|---|---|---|
+| One server, 2.5 million regions on 3,000 stores, under writes and moves. This is the sums alone | 18.0 s, and 38 core-seconds of the server | 4.7 s, and 5.8 |
+| Three servers, 600,000 regions, with stores of e305841f | 8.8 s | 7.0 s |
+| A fifth server joins a million regions under 100,000 writes a second | | JOIN |
+
+**`tenfold` with feeds now starts, and keeps none of its limits on time.** In one run of 20 s on the 32 cores, the map took 71 s to load and the feeds 70 s more. The simulator was then 5.5 s late, heartbeats took 5.8 s and delivery 6.3 s.
+Its feed servers start before the map, so two of them attach by name until their memory is full. The shards were then cut four times in 8 s, in the pattern of lapsed leases. Renewing during a cut came after that run, and is not timed.
 
 ## Checks
 

@@ -1,0 +1,33 @@
+# Early rounds for few subscribers
+
+## The problem
+
+With 300 subscribers and 1,000 writes a second, delivery took 38 ms at p99 on idle cores. A change waited for its store's flush of 20 ms, then for its relay's beat, and then for the round.
+Those waits share packets and wake-ups among thousands of subscribers, and save little for a few.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A flush of 2 ms, a beat of 1 and rounds of 4, always | A prototype had 9 ms for 300. With 3,000 it filled the cores, and delivered in 134 to 494 ms. An idle server would poll 1,000 times a second |
+| Rounds of 30 ms for 3,000, within the same budget | Not built. The prototype took twice the cores of servers and subscribers, and two and a half times the packets, which are what a fleet lacks |
+| **The beat stays, and a change starts an early round if a budget allows** | Ships. An idle server does nothing more, and a crowd is served as before |
+
+A round takes about 10 µs for each sender, so half a core pays for one every 3 ms with 150 senders. Past 250 on any one server, or 64 changes between two rounds, there are none. Relays follow the same rule, by the counts that the replicas list.
+A store sends each event at once until it is ten ahead of 100 a second. In one run 6 of 9,302 writes waited.
+
+## Results
+
+Three runs each of 10 s, alternating with e305841f on 32 cores, with one replica, two feed servers and 300 subscribers to every key.
+
+| | e305841f | Now |
+|---|---|---|
+| Delivery p99, ms | 38.7, 37.6, 38.4 | 21.9, 41.2, 21.2 |
+| Feed servers' cores | 1.39, 1.31, 1.31 | 3.04, 3.05, 2.52 |
+| Subscribers' cores | 0.79, 0.76, 0.75 | 1.84, 1.69, 1.59 |
+| Heartbeat p99, ms | 3.2, 2.9, 2.9 | 3.1, 27.8, 2.6 |
+
+The second run was void, with the simulator 9 ms late on a busy host. The three changes were not timed apart.
+
+**The aim of 10 ms is missed, and so is that of 40 ms for 3,000, who still wait 95.** The budget also undercounts: each server took 0.6 to 0.9 of a core more.
+Early rounds begin up to 3 s after the first subscribers come, since their count goes through the replicas. That may be all of the p99 of so short a run, but it was not shown.
