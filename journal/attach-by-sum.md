@@ -64,13 +64,16 @@ A third of an idle server's time was `Advance`, and half of that was sorting eve
 **One run of three missed 10 s.** The machine is the limit: 220 core-seconds take 7 s of its 32 cores. A region costs its server 0.8 µs to list, of which 0.15 is its hash, so the floor for a server with cores to itself is about 2 s.
 **Ticks are only just under a core a server.** That figure includes the aftermath of attaching, and was not profiled. On four cores, with 3,000 stores and three servers, it was 0.35: a relay spends 12 µs on each tick that it reads, mostly in system calls, and each server 2.5 µs to apply it.
 
-The rest are single runs on four cores of a busy machine.
+The rest are on four cores of a busy machine.
 
 | | Before | Now |
 |---|---|---|
 | One server, 2.5 million regions on 3,000 stores, under writes and moves. This is the sums alone | 18.0 s, and 38 core-seconds of the server | 4.7 s, and 5.8 |
 | Three servers, 600,000 regions, with stores of e305841f | 8.8 s | 7.0 s |
-| A fifth server joins a million regions under 100,000 writes a second | | JOIN |
+| A fifth server joins 500,000 regions under 50,000 writes a second, until all holders have caught up. Three runs each | Over 15 s each time | 3.9, 1.5, 5.2 s |
+| Narrow subscribers' worst second of resolved lag in those runs, ms | 292, 282, 263 | 588, 251, 1,248 |
+
+**So two joins of three missed 3 s, and live subscribers felt them,** on cores that other work shared. No join was timed at full size.
 
 **`tenfold` with feeds now starts, and keeps none of its limits on time.** In one run of 20 s on the 32 cores, the map took 71 s to load and the feeds 70 s more. The simulator was then 5.5 s late, heartbeats took 5.8 s and delivery 6.3 s.
 Its feed servers start before the map, so two of them attach by name until their memory is full. The shards were then cut four times in 8 s, in the pattern of lapsed leases. Renewing during a cut came after that run, and is not timed.
