@@ -6,7 +6,7 @@ export PATH=$GOBIN:$PATH
 
 # install_tools returns once the tests have what they need. The rest arrives meanwhile: see await_tools.
 install_tools() {
-  local debian grpcurl kubernetes
+  local debian conda grpcurl
   xargs -P 0 -n 1 go install <<TOOLS &
 github.com/bufbuild/buf/cmd/buf@v1.75.0
 github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
@@ -18,18 +18,19 @@ TOOLS
   debian=$!
   go install github.com/fullstorydev/grpcurl/cmd/grpcurl@v1.9.4 &
   grpcurl=$!
-  install_kubernetes &
-  kubernetes=$!
+  install_from_conda &
+  conda=$!
   xargs -P 0 -I {} npm --prefix {} ci --ignore-scripts --no-audit --no-fund <<<$'examples/typescript\ntest/browser'
   wait "$debian"
   wait "$grpcurl"
-  wait "$kubernetes"
+  wait "$conda"
 } >&2
 
 await_tools() { wait "$installing"; }
 
-# The test of rollouts runs a real API server and controller manager.
-install_kubernetes() {
+# The test of rollouts runs a real API server and controller manager, and those of S3 a real server.
+install_from_conda() {
+  [ -x "$GOBIN/s3/bin/minio" ] || micromamba create -y -q -p "$GOBIN/s3" -c conda-forge minio-server=2025.01.20.14.49.07
   [ -x "$GOBIN/kubernetes/bin/kubectl" ] ||
     micromamba create -y -q -p "$GOBIN/kubernetes" -c conda-forge kubernetes-server=1.34.3 kubernetes-client=1.34.3 etcd
 }

@@ -23,15 +23,16 @@ var groups = map[string][]string{
 	"transport": {},
 	"consensus": {},
 	"hugepages": {},
+	"objects":   {},
 	"replica":   {"consensus", "feed/shard", "hugepages", "transport"},
 	"gateway":   {"transport"},
 	"feed":      {"transport"},
-	"sink":      {},
+	"sink":      {"objects"},
 	// The simulator's checks share no logic with what they check.
 	"sim": {"hugepages", "transport", "ops/localcluster", "ops/survey"},
 	"ops": {"consensus", "feed", "gateway", "replica", "sink", "transport"},
 	// Nothing but the command line depends on the simulator.
-	"cli": {"consensus", "feed", "gateway", "ops", "replica", "sim", "sink", "transport"},
+	"cli": {"consensus", "feed", "gateway", "objects", "ops", "replica", "sim", "sink", "transport"},
 }
 
 // The pure packages reach no clock, lock, goroutine or I/O of their own. Memory comes from package slab.

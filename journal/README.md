@@ -112,6 +112,7 @@ says where its figures were taken. The product's own are in [performance.md](../
 | [parallel-frontier.md](parallel-frontier.md) | The roofline of attaching; zones that work side by side, and lanes by who waits; gated imports |
 | [stopping-keys.md](stopping-keys.md) | A key's order while its capture stops |
 | [table-sink.md](table-sink.md) | A PostgreSQL table that is always the range at one timestamp |
+| [s3.md](s3.md) | Fencing a sink in S3, where a write can depend only on its own object |
 | [sinks.md](sinks.md) | The order of sync, checkpoint and marker; fencing a frozen sink |
 | [groups.md](groups.md) | Workers that share a subscription; markers from several sinks |
 | [feed-fanout.md](feed-fanout.md) | Serving thousands of subscribers from one log |

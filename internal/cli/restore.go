@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -24,33 +25,38 @@ const (
 )
 
 type restoreCmd struct {
-	File string `arg:"" help:"What \"quarry backup\" wrote."`
+	File string `arg:"" help:"What \"quarry backup\" wrote: a file, s3://BUCKET/PATH, or - for standard input."`
 	seedFlags
 }
 
-func (cmd *restoreCmd) Run(env *Env) error {
+func (cmd *restoreCmd) Run(ctx context.Context, env *Env) error {
 	if err := cmd.check(); err != nil {
 		return err
 	}
-	info, err := os.Stat(cmd.File)
-	if err != nil {
-		return err
+	if cmd.File == "-" {
+		return consensus.Restoring(cmd.Data, func() error { return cmd.restore(env, os.Stdin, "the input") })
 	}
-	if info.IsDir() {
+	if info, err := os.Stat(cmd.File); err == nil && info.IsDir() {
 		return fmt.Errorf(`%s is a folder, and a backup is a file: "quarry recover" reads a replica's data folder`, cmd.File)
 	}
-	return consensus.Restoring(cmd.Data, func() error { return cmd.restore(env) })
-}
-
-func (cmd *restoreCmd) restore(env *Env) error {
-	file, err := os.Open(cmd.File)
+	from, err := openPlace(cmd.File)
 	if err != nil {
 		return err
 	}
-	defer file.Close()
+	return consensus.Restoring(cmd.Data, func() error {
+		file, err := from.open(ctx)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		return cmd.restore(env, file, from.String())
+	})
+}
+
+func (cmd *restoreCmd) restore(env *Env, file io.Reader, name string) error {
 	rescued, err := replica.ReadBackup(file, env.Logger)
 	if err != nil {
-		return fmt.Errorf("%s cannot be read as a backup: %w", cmd.File, err)
+		return fmt.Errorf("%s cannot be read as a backup: %w", name, err)
 	}
 	defer rescued.Close()
 	return cmd.seed(env, rescued)

@@ -23,13 +23,13 @@ type sinkCmd struct {
 	listenFlags
 	httpFlags
 	Name          string        `arg:"" help:"A subscription from \"quarry subscription create\"."`
-	To            string        `required:"" placeholder:"URL" help:"kafka://HOST:PORT,.../TOPIC, kafka+tls://..., postgres://USER@HOST/DATABASE, a webhook's https://..., or a folder as ./PATH or file:///PATH."`
+	To            string        `required:"" placeholder:"URL" help:"kafka://HOST:PORT,.../TOPIC, kafka+tls://..., postgres://USER@HOST/DATABASE, s3://BUCKET/PATH?endpoint=URL, a webhook's https://..., or a folder as ./PATH or file:///PATH."`
 	Table         string        `placeholder:"NAME" help:"The PostgreSQL table, or SCHEMA.NAME, which is created if need be."`
 	After         moment        `placeholder:"WHEN" help:"Move the checkpoint forward to here first, and so leave out all before: a timestamp, a time, or how long ago."`
-	ResolvedEvery time.Duration `placeholder:"DURATION" help:"Least time between two resolved timestamps, and so between two checkpoints. Default: 1s, and 10s for a folder."`
+	ResolvedEvery time.Duration `placeholder:"DURATION" help:"Least time between two resolved timestamps, and so between two checkpoints. Default: 1s, and 10s for a folder or S3."`
 	MaxBytes      int           `default:"1000000" placeholder:"BYTES" help:"Most to send at once to Kafka or a webhook. A longer change goes alone. Default: ${default}."`
 	Partitions    uint16        `placeholder:"N" help:"Over how many of a Kafka topic's partitions the keys have gone. A sink asks for it if the records do not show that."`
-	User          string        `help:"Kafka's SASL user, or PostgreSQL's."`
+	User          string        `help:"Kafka's SASL user, PostgreSQL's, or S3's access key in place of AWS_ACCESS_KEY_ID."`
 	Password      string        `help:"Its password. Set QUARRY_PASSWORD, or use --config, to keep it out of the process list."`
 	SASL          string        `name:"sasl" default:"scram-sha-512" help:"plain, scram-sha-256 or scram-sha-512."`
 	Header        []string      `sep:"none" placeholder:"'NAME: VALUE'" help:"A header for each request to a webhook. It may be repeated."`

@@ -16,6 +16,8 @@ import (
 	"github.com/twmb/franz-go/pkg/sasl"
 	"github.com/twmb/franz-go/pkg/sasl/plain"
 	"github.com/twmb/franz-go/pkg/sasl/scram"
+
+	"quarry.example/quarry/server/internal/objects"
 )
 
 // MostBytes is the highest Config.MaxBytes.
@@ -28,7 +30,7 @@ type Config struct {
 	Subscription string
 	// TLS is for kafka+tls and https. It is nil for the system's authorities, and no certificate.
 	TLS *tls.Config
-	// User and Password are for Kafka or PostgreSQL. SASL is Kafka's, Table is PostgreSQL's, and Header is a webhook's.
+	// User and Password are for Kafka, PostgreSQL or S3. SASL is Kafka's, Table is PostgreSQL's, and Header is a webhook's.
 	User, Password, SASL, Table string
 	Header                      http.Header
 	// Partitions, unless 0, is over how many of a topic's partitions the keys have gone, for one whose records do not show it.
@@ -38,7 +40,7 @@ type Config struct {
 	Logger   *slog.Logger
 }
 
-var errURL = errors.New("give kafka://HOST:PORT/TOPIC, kafka+tls://HOST:PORT/TOPIC, postgres://HOST/DATABASE, https://HOST/PATH, or a folder as ./PATH or file:///PATH")
+var errURL = errors.New("give kafka://HOST:PORT/TOPIC, kafka+tls://HOST:PORT/TOPIC, postgres://HOST/DATABASE, s3://BUCKET/PATH, https://HOST/PATH, or a folder as ./PATH or file:///PATH")
 
 // IsDestination says whether text is written as a destination is: as a URL, or as a path from the root or from here.
 func IsDestination(text string) bool {
@@ -63,6 +65,10 @@ func (c Config) Destination() (Destination, time.Duration, error) {
 	case scheme == "file":
 		// Each marker is a file.
 		return &folder{root: filepath.Clean(rest), dir: filepath.Clean(rest), subscription: c.Subscription}, 10 * time.Second, nil
+	case scheme == "s3":
+		// The sink tries again by itself, once it has found out what became of the last try.
+		root, err := objects.Config{Key: c.User, Secret: c.Password, TLS: c.TLS, Tries: 1}.Open(c.URL)
+		return &bucket{root: root, dir: root, subscription: c.Subscription, logger: c.Logger}, 10 * time.Second, err
 	case scheme == "http", scheme == "https":
 		parsed, err := url.Parse(scheme + "://" + rest)
 		if err != nil || parsed.Host == "" {
@@ -94,10 +100,10 @@ func localPath(rest string) string {
 // checkFor refuses a setting that would do nothing, as it may be meant to protect.
 func (c Config) checkFor(scheme string) error {
 	switch {
-	case c.TLS != nil && scheme != "https" && scheme != "kafka+tls":
-		return errors.New("certificates are for https:// and kafka+tls://: PostgreSQL's go in its URL, as sslrootcert, sslcert and sslkey")
-	case (c.User != "" || c.Password != "") && !strings.HasPrefix(scheme, "kafka") && !isPostgres(scheme):
-		return errors.New("a user and a password are for Kafka and PostgreSQL: give a webhook a header")
+	case c.TLS != nil && scheme != "https" && scheme != "kafka+tls" && scheme != "s3":
+		return errors.New("certificates are for https://, s3:// and kafka+tls://: PostgreSQL's go in its URL, as sslrootcert, sslcert and sslkey")
+	case (c.User != "" || c.Password != "") && !strings.HasPrefix(scheme, "kafka") && !isPostgres(scheme) && scheme != "s3":
+		return errors.New("a user and a password are for Kafka, PostgreSQL and S3: give a webhook a header")
 	case c.Table != "" && !isPostgres(scheme):
 		return errors.New("a table is for postgres://")
 	case (c.User == "") != (c.Password == "") && !isPostgres(scheme):

@@ -14,6 +14,7 @@ import (
 
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/objects"
 	"quarry.example/quarry/server/internal/ops/keytext"
 )
 
@@ -35,7 +36,7 @@ var (
 	tooLong  = []error{kerr.MessageTooLarge, kerr.RecordListTooLarge, status(http.StatusRequestEntityTooLarge)}
 	rejected = append([]error{kerr.InvalidRecord, errRejected}, tooLong...)
 	final    = append([]error{
-		errLost, errRemade,
+		errLost, errRemade, errTakenOver, objects.ErrRefused,
 		kerr.SaslAuthenticationFailed, kerr.UnsupportedSaslMechanism, kerr.IllegalSaslState,
 		kerr.TopicAuthorizationFailed, kerr.TransactionalIDAuthorizationFailed, kerr.ClusterAuthorizationFailed,
 		kerr.InvalidTopicException, kerr.InvalidTimestamp, kerr.InvalidRequiredAcks, kerr.InvalidTransactionTimeout,

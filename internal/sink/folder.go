@@ -19,6 +19,7 @@ const (
 	// fileBytes is how many bytes of keys and values end a file before a resolved timestamp does.
 	fileBytes     = 64 << 20
 	stagingPrefix = ".staging-"
+	partPrefix    = "part-"
 	// markedDir has a folder named for the last marker's timestamp, since readers may read and delete every file.
 	markedDir = ".marked"
 )
@@ -41,11 +42,17 @@ type folder struct {
 	written int
 }
 
+func partName(index int) string { return fmt.Sprintf("%s%02d", partPrefix, index) }
+
+func fileName(run region.Timestamp, number int, extension string) string {
+	return fmt.Sprintf("%020d-%010d.%s", run, number, extension)
+}
+
 // ForPart gives each part a folder, since the names of two writers' files would not sort in the order in which they appear.
 func (f *folder) ForPart(index int) (Destination, bool) { return f.part(index), true }
 
 func (f *folder) part(index int) *folder {
-	return &folder{root: f.root, dir: filepath.Join(f.root, fmt.Sprintf("part-%02d", index)), subscription: f.subscription, source: f.source}
+	return &folder{root: f.root, dir: filepath.Join(f.root, partName(index)), subscription: f.subscription, source: f.source}
 }
 
 func (f *folder) Open(_ context.Context, run region.Timestamp, owns func() error) error {
@@ -172,7 +179,7 @@ func (f *folder) publish(extension string) error {
 	if err := errors.Join(f.buffer.Flush(), file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	if err := os.Rename(file.Name(), filepath.Join(f.dir, fmt.Sprintf("%020d-%010d.%s", f.run, f.files, extension))); err != nil {
+	if err := os.Rename(file.Name(), filepath.Join(f.dir, fileName(f.run, f.files, extension))); err != nil {
 		return f.explain(err)
 	}
 	return syncDir(f.dir)

@@ -85,7 +85,7 @@ func (f *folder) claim(markers []region.Timestamp) error {
 	if err := makeDurably(f.root); err != nil {
 		return err
 	}
-	name := fmt.Sprintf("%.8x", sha256.Sum256([]byte(f.subscription)))
+	name := hashOfName(f.subscription)
 	entries, err := os.ReadDir(f.root)
 	if err != nil {
 		return err
@@ -103,18 +103,32 @@ func (f *folder) claim(markers []region.Timestamp) error {
 			return err
 		}
 	}
-	dir, own := filepath.Join(f.root, ownerDir), name+"-"+f.source.String()
+	dir, own := filepath.Join(f.root, ownerDir), ownerEntry(f.subscription, f.source)
 	owner, err := firstEntry(dir, own)
 	if err != nil {
 		return err
 	}
-	if source, sameName := strings.CutPrefix(owner, name+"-"); !sameName || !f.source.mayFollow(source, slices.Min(markers[:f.parts()])) {
+	if !f.source.mayReplace(owner, f.subscription, slices.Min(markers[:f.parts()])) {
 		return anothers(f.root)
 	}
 	if owner != own {
 		err = os.Rename(filepath.Join(dir, owner), filepath.Join(dir, own))
 	}
 	return errors.Join(err, syncDir(dir), syncDir(f.root))
+}
+
+func hashOfName(subscription string) string {
+	return fmt.Sprintf("%.8x", sha256.Sum256([]byte(subscription)))
+}
+
+func ownerEntry(subscription string, source Source) string {
+	return hashOfName(subscription) + "-" + source.String()
+}
+
+// mayReplace is mayFollow for an ownerEntry, which may be of another name.
+func (s Source) mayReplace(owner, subscription string, marked region.Timestamp) bool {
+	written, sameName := strings.CutPrefix(owner, hashOfName(subscription)+"-")
+	return sameName && s.mayFollow(written, marked)
 }
 
 // firstEntry makes dir with one entry, unless another has, and returns the name of the entry that it then has.

@@ -52,7 +52,7 @@ func TestRecoverReadsASurvivorWhoseIdentityIsDamaged(t *testing.T) {
 func TestSlipsInABackupsNameAreRefused(t *testing.T) {
 	_, data := harness.SampleCopy(t)
 	for path, cause := range map[string]string{
-		"": "is empty", "-": "standard output", data: "is a folder", data + "/new/": "is a folder",
+		"": "is empty", data: "is a folder", data + "/new/": "is a folder",
 		data + "/identity": "save the backup elsewhere", data + "/snapshot-monday": "save the backup elsewhere",
 	} {
 		harness.Fails(t, cause, "backup", path, "--endpoints=127.0.0.1:1", "--timeout=1s")

@@ -112,7 +112,7 @@ type Destination struct {
 	Fenced bool
 }
 
-func parseLines(t *testing.T, text []byte) (arrivals []Arrival) {
+func ParseLines(t *testing.T, text []byte) (arrivals []Arrival) {
 	for line := range bytes.Lines(text) {
 		var l struct {
 			Key, Value          string
@@ -140,7 +140,7 @@ func ToFolder(t *testing.T, parts ...string) Destination {
 			for _, name := range listFiles(t, filepath.Join(dir, part)) {
 				text, err := os.ReadFile(name)
 				require.NoError(t, err)
-				all[i] = append(all[i], parseLines(t, text)...)
+				all[i] = append(all[i], ParseLines(t, text)...)
 			}
 		}
 		return all
@@ -177,7 +177,7 @@ func ToWebhook(t *testing.T, status func(body []byte) int) Destination {
 	return Destination{Flags: []string{"--to", server.URL, "--header", "Authorization: Bearer a,b"}, Read: func() [][]Arrival {
 		mu.Lock()
 		defer mu.Unlock()
-		return [][]Arrival{parseLines(t, taken)}
+		return [][]Arrival{ParseLines(t, taken)}
 	}}
 }
 

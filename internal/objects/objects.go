@@ -1,0 +1,211 @@
+// Package objects reaches a path in an S3 bucket.
+//
+// It sends requests only to the endpoint that it is given, and never searches for credentials on the network.
+package objects
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/md5" //nolint:gosec // See Finish.
+	"crypto/tls"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"os"
+	"path"
+	"strings"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/minio/minio-go/v7/pkg/s3utils"
+)
+
+var (
+	// ErrChanged means that the condition of a write did not hold.
+	ErrChanged = errors.New("another has written the object")
+	// ErrRefused matches every answer that another try would get too.
+	ErrRefused = errors.New("refused")
+
+	errURL = errors.New("give s3://BUCKET/PATH, with ?endpoint=https://HOST:PORT unless it is Amazon's, and perhaps &region=NAME")
+)
+
+// IsURL says whether text is meant for this package.
+func IsURL(text string) bool {
+	return strings.HasPrefix(strings.ToLower(strings.TrimSpace(text)), "s3://")
+}
+
+// Config says how to reach a bucket.
+type Config struct {
+	// Key and Secret default to AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, with AWS_SESSION_TOKEN.
+	Key, Secret string
+	// TLS is nil for the system's authorities.
+	TLS *tls.Config
+	// Tries is how often a request is made before it fails. The default is ten.
+	Tries int
+}
+
+// Path is an object, or the start of the names of some. It need not exist.
+type Path struct {
+	core         *minio.Core
+	bucket, name string
+}
+
+// Open makes no request. Its errors do not repeat the URL, which may hold a secret.
+func (c Config) Open(text string) (Path, error) {
+	given, err := url.Parse(strings.TrimSpace(text))
+	if err != nil || given.Fragment != "" || s3utils.CheckValidBucketName(given.Host) != nil {
+		return Path{}, errURL
+	}
+	query := given.Query()
+	endpoint, err := url.Parse(cmp.Or(query.Get("endpoint"), os.Getenv("AWS_ENDPOINT_URL"), "https://s3.amazonaws.com"))
+	region := cmp.Or(query.Get("region"), os.Getenv("AWS_REGION"))
+	query.Del("endpoint")
+	query.Del("region")
+	switch {
+	case err != nil || len(query) > 0 || endpoint.Scheme != "http" && endpoint.Scheme != "https" || strings.Trim(endpoint.Path, "/") != "":
+		return Path{}, errURL
+	case given.User != nil || endpoint.User != nil:
+		return Path{}, errors.New("an S3 URL has no credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
+	case c.TLS != nil && endpoint.Scheme != "https":
+		return Path{}, errors.New("certificates are for an endpoint that begins with https://")
+	}
+	token := ""
+	if c.Key == "" {
+		c.Key, c.Secret, token = os.Getenv("AWS_ACCESS_KEY_ID"), os.Getenv("AWS_SECRET_ACCESS_KEY"), os.Getenv("AWS_SESSION_TOKEN")
+	}
+	if c.Key == "" || c.Secret == "" {
+		return Path{}, errors.New("S3 needs credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
+	}
+	transport, err := minio.DefaultTransport(endpoint.Scheme == "https")
+	if err != nil {
+		return Path{}, err
+	}
+	transport.TLSClientConfig = cmp.Or(c.TLS, transport.TLSClientConfig)
+	core, err := minio.NewCore(endpoint.Host, &minio.Options{
+		Creds: credentials.NewStaticV4(c.Key, c.Secret, token), Secure: endpoint.Scheme == "https", Region: region, Transport: transport, MaxRetries: c.Tries,
+	})
+	if err != nil {
+		return Path{}, errURL
+	}
+	return Path{core: core, bucket: given.Host}.Join(given.Path), nil
+}
+
+// Join returns a path below p.
+func (p Path) Join(name string) Path {
+	p.name = path.Join("/", p.name, name)[1:]
+	return p
+}
+
+// IsBucket says whether the path is empty, and so can name no object.
+func (p Path) IsBucket() bool { return p.name == "" }
+
+func (p Path) String() string { return "s3://" + path.Join(p.bucket, p.name) }
+
+// explain names the path and the server's own code, and says of which kind the error is.
+func (p Path) explain(err error) error {
+	answer := minio.ToErrorResponse(err)
+	var kind error
+	switch status := answer.StatusCode; {
+	case err == nil:
+		return nil
+	case answer.Code == minio.NoSuchKey:
+		kind = os.ErrNotExist
+	case status == http.StatusPreconditionFailed:
+		kind = ErrChanged
+	case status/100 != 3 && status/100 != 4, status == http.StatusRequestTimeout, status == http.StatusConflict, status == http.StatusTooManyRequests,
+		answer.Code == minio.NoSuchUpload, answer.Code == "RequestTimeout", answer.Code == "InvalidPart", answer.Code == "IncompleteBody":
+		return fmt.Errorf("%s: %w", p, err)
+	default:
+		kind = ErrRefused
+	}
+	return fmt.Errorf("%s: %w: %s: %w", p, kind, answer.Code, err)
+}
+
+// Read returns the object's bytes and its version. The caller must close them. A missing object is os.ErrNotExist.
+func (p Path) Read(ctx context.Context) (_ io.ReadCloser, version string, _ error) {
+	body, info, _, err := p.core.GetObject(ctx, p.bucket, p.name, minio.GetObjectOptions{})
+	return body, info.ETag, p.explain(err)
+}
+
+// Get is Read for a short object. A missing one is empty, and so is its version.
+func (p Path) Get(ctx context.Context) (content []byte, version string, err error) {
+	const longest = 64 << 10
+	body, version, err := p.Read(ctx)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, "", nil
+	} else if err != nil {
+		return nil, "", err
+	}
+	defer body.Close()
+	content, err = io.ReadAll(io.LimitReader(body, longest))
+	return content, version, p.explain(err)
+}
+
+// Swap writes a short object if it still has a version that Get gave, and returns its new one. Otherwise that is ErrChanged.
+func (p Path) Swap(ctx context.Context, version string, content []byte) (string, error) {
+	options := minio.PutObjectOptions{SendContentMd5: true}
+	if version == "" {
+		options.SetMatchETagExcept("*")
+	} else {
+		options.SetMatchETag(version)
+	}
+	info, err := p.core.Client.PutObject(ctx, p.bucket, p.name, bytes.NewReader(content), int64(len(content)), options)
+	if err = p.explain(err); errors.Is(err, os.ErrNotExist) {
+		err = fmt.Errorf("%s: %w", p, ErrChanged)
+	}
+	return info.ETag, err
+}
+
+// Put writes an object of any length, whole or not at all.
+func (p Path) Put(ctx context.Context, content *io.SectionReader) error {
+	_, err := p.core.Client.PutObject(ctx, p.bucket, p.name, content, content.Size(), minio.PutObjectOptions{SendContentMd5: true})
+	return p.explain(err)
+}
+
+// Remove succeeds if there is no such object too.
+func (p Path) Remove(ctx context.Context) error {
+	return p.explain(p.core.RemoveObject(ctx, p.bucket, p.name, minio.RemoveObjectOptions{}))
+}
+
+// List returns, in order, up to limit of the names just below p that begin with prefix. One that has others below it ends in a slash.
+func (p Path) List(ctx context.Context, prefix string, limit int) (names []string, _ error) {
+	above := strings.TrimPrefix(p.name+"/", "/")
+	for found := range p.core.ListObjectsIter(ctx, p.bucket, minio.ListObjectsOptions{Prefix: above + prefix}) {
+		if found.Err != nil {
+			return nil, p.explain(found.Err)
+		}
+		if names = append(names, strings.TrimPrefix(found.Key, above)); len(names) == limit {
+			break
+		}
+	}
+	return names, ctx.Err()
+}
+
+// Begin starts an upload. The object appears only at Finish, which fails once anyone has called Abort.
+func (p Path) Begin(ctx context.Context) (upload string, err error) {
+	upload, err = p.core.NewMultipartUpload(ctx, p.bucket, p.name, minio.PutObjectOptions{ContentType: "application/x-ndjson"})
+	return upload, p.explain(err)
+}
+
+// Finish gives an upload its content, and makes the object appear.
+func (p Path) Finish(ctx context.Context, upload string, content []byte) error {
+	sum := md5.Sum(content) //nolint:gosec // It is S3's check against damage.
+	options := minio.PutObjectPartOptions{Md5Base64: base64.StdEncoding.EncodeToString(sum[:])}
+	part, err := p.core.PutObjectPart(ctx, p.bucket, p.name, upload, 1, bytes.NewReader(content), int64(len(content)), options)
+	if err == nil {
+		_, err = p.core.CompleteMultipartUpload(ctx, p.bucket, p.name, upload, []minio.CompletePart{{PartNumber: 1, ETag: part.ETag}}, minio.PutObjectOptions{})
+	}
+	return p.explain(err)
+}
+
+// Abort succeeds if the upload has ended already too.
+func (p Path) Abort(ctx context.Context, upload string) error {
+	if err := p.core.AbortMultipartUpload(ctx, p.bucket, p.name, upload); minio.ToErrorResponse(err).Code != minio.NoSuchUpload {
+		return p.explain(err)
+	}
+	return nil
+}
