@@ -109,6 +109,7 @@ says where its figures were taken. The product's own are in [performance.md](../
 | [early-rounds.md](early-rounds.md) | Few subscribers get their changes without waiting for the beat |
 | [attaching.md](attaching.md) | Attaching beside live events, and why a takeover stalled |
 | [report-again.md](report-again.md) | Why a takeover waited for late reports, and what it costs a region |
+| [feed-overload.md](feed-overload.md) | Turns in a relay's queue, and moves during a backlog |
 | [parallel-frontier.md](parallel-frontier.md) | The roofline of attaching; zones that work side by side, and lanes by who waits; gated imports |
 | [stopping-keys.md](stopping-keys.md) | A key's order while its capture stops |
 | [table-sink.md](table-sink.md) | A PostgreSQL table that is always the range at one timestamp |

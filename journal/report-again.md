@@ -23,3 +23,28 @@ The prototype also passed every request on. Replicas that were 5 s behind would 
 The node reads a channel, so a slow node delays no scan. A store shows the ability only once its node has taken that channel, and stores of v0.7.0 are never asked.
 
 In the simulator a repeated report is as likely to be late as any other.
+
+## What it gained
+
+These are the worst lags, in seconds. The full-size runs alternated with v0.7.0 on 32 cores, with seeds 7701 to 7703, each build under its own simulator. They had the other feed changes of that day too, and all were void for the simulator's lateness.
+
+| Run | Forced | v0.7.0 | Now |
+|---|---|---|---|
+| `takeover`, 16 s | 6 | 13.9, 13.8, 14.0, each still rising when the run ended | 9.1, 9.0, 9.0 |
+| Its delivery p99 | | 2.8, 1.2, 1.5 | 2.8, 2.8, 2.7 |
+| A third of the stores, within 3 s | 4 | 12.0, 12.6, 12.0 | 11.3, 10.8, 11.8 |
+| When those return | 0 | 1.9, 1.7, 1.7 | 1.4, 1.5, 1.7 |
+| A third of 200,000 regions, on four cores, this change alone | 4 | | 4.9 under the profiler, 4.2 |
+
+**The target of the forced time and half a second is missed at full size.** The tail of late reports is gone, and what is left is work. The machine was probably full: the run takes about 20 cores before any fault, and the newer
+simulator keeps everything off the leader's eight. That would also explain the later deliveries. It was not checked by a run under one simulator.
+
+## What a region costs
+
+By profile, each of the two servers spends 44 µs on each of 660,000 regions: 11 on its Offer, 10 to ask for it, 15 to apply the answer, 4 on its report and 4 on the scan and lookup. A third of the stores in 3 s would need 10 cores a server.
+The profile is flat. A region is visited four times, each time with cold searches of its zone's pieces and claims, and half of the time is those searches.
+
+The roofline is about 1 µs, which is what a region costs when a start attaches it by sum. The next step is to take a failed store's regions in the same way: in key order from the map, and one sum for each heir. It was not built.
+
+When stores return, each sends thousands of Leaves at once. A store's first batch was applied on the relay's goroutine, so 200 of them held every other store's events. A batch with over eight offers or leaves now goes to its store's own goroutine.
+That was found by reading, came after the runs above, and was not timed.

@@ -14,3 +14,5 @@ In a profile, the largest tasks were their copying and sorting of history for mo
 Feed servers were current 15 s after the load should have ended, while the hosts were still making moves. Whether a feed server adds a wait of its own was not ruled out.
 
 **Not fixed.** No step of a feed server was found that waits needlessly. `go run ./test/known KF31` has the run on one core.
+
+**Since then** waits of the servers' own were found, and [three were removed](../feed-overload.md). A hot range still falls behind while it is read from history, above all if the shards are cut anew meanwhile.

@@ -20,8 +20,8 @@ const (
 	// have left their lanes: as many as a store serves at once.
 	laneScans, maxOverdue = 2, 32
 	// An answer has smallScanBytes of changes, except that maxLargeScans may have the most allowed.
-	// Half of those are kept for stores whose last answer was full.
-	smallScanBytes, maxLargeScans = 32 << 10, 8
+	// Half of those are kept for stores whose last answer was full, and the other scans of such stores share out sharedScanBytes.
+	smallScanBytes, maxLargeScans, sharedScanBytes = 32 << 10, 8, 64 << 20
 	// A stream keeps ownKeptBytes of live events, and up to maxKeptBytes while all keep under sharedKeptBytes.
 	ownKeptBytes, maxKeptBytes, sharedKeptBytes = 64 << 10, 32 << 20, 64 << 20
 	// The scans under way share out sharedParts among their answers, which bounds the memory of those.
@@ -139,8 +139,8 @@ func (s *Stream) NextScan(in Lane) *Scan {
 	if large := f.largeScans.Add(1); large <= maxLargeScans/2 || s.busy && large <= maxLargeScans {
 		scan.MaxBytes = storewire.MaxChangeBytes
 		scan.large.Store(true)
-	} else {
-		f.largeScans.Add(-1)
+	} else if f.largeScans.Add(-1); s.busy {
+		scan.MaxBytes = max(sharedScanBytes/int(f.scans.Load()+maxLargeScans), smallScanBytes)
 	}
 	s.begin(scan)
 	return scan
@@ -255,10 +255,10 @@ func (c *Scan) has(key []byte) bool {
 	return i < len(c.Ranges) && c.Ranges[i].Keys.Contains(key)
 }
 
-// keep saves a live event for when the answers under way have been replayed. It does not look whether any
-// has its key, until memory is short. If it still is then, they will each need another scan.
-func (s *Stream) keep(event []byte) {
-	if len(s.scans) == 0 {
+// keep saves a live event for when the answers under way have been replayed, if any may lack it. If memory
+// is short, they will each need another scan.
+func (s *Stream) keep(key, event []byte) {
+	if !s.isLacked(s.cursor.Position, key) {
 		return
 	}
 	s.kept = append(binary.LittleEndian.AppendUint64(s.kept, s.cursor.Position), event...)
@@ -266,15 +266,17 @@ func (s *Stream) keep(event []byte) {
 	if shared := s.frontier.keptBytes.Add(int64(8 + len(event))); before <= ownKeptBytes || before <= maxKeptBytes && shared <= sharedKeptBytes {
 		return
 	}
-	s.retain(func(position uint64, key []byte) bool {
-		return slices.ContainsFunc(s.scans, func(c *Scan) bool { return position > c.lostThrough && c.has(key) })
-	})
-	if len(s.kept) > before/2 {
+	if s.trimKept(); len(s.kept) > before/2 {
 		for _, scan := range s.scans {
 			scan.lostThrough = max(scan.lostThrough, s.cursor.Position)
 		}
-		s.retain(func(uint64, []byte) bool { return false })
+		s.trimKept()
 	}
+}
+
+// isLacked reports whether the answer to any scan may lack an event.
+func (s *Stream) isLacked(position uint64, key []byte) bool {
+	return slices.ContainsFunc(s.scans, func(c *Scan) bool { return position > c.lostThrough && c.has(key) })
 }
 
 // keptEvents yields each with its position, and its bytes in kept.
@@ -290,11 +292,11 @@ func (s *Stream) keptEvents(event *storewire.Event) iter.Seq2[uint64, []byte] {
 	}
 }
 
-func (s *Stream) retain(needed func(position uint64, key []byte) bool) {
+func (s *Stream) trimKept() {
 	var kept []byte
 	var event storewire.Event
 	for position, entry := range s.keptEvents(&event) {
-		if needed(position, event.Key) {
+		if s.isLacked(position, event.Key) {
 			kept = append(kept, entry...)
 		}
 	}
@@ -362,9 +364,7 @@ func (s *Stream) finish(scan *Scan, first int, key []byte) {
 	}
 	s.frontier.scans.Add(-1)
 	s.frontier.ReleaseLarge(scan)
-	s.retain(func(position uint64, _ []byte) bool {
-		return slices.ContainsFunc(s.scans, func(c *Scan) bool { return position > c.lostThrough })
-	})
+	s.trimKept()
 	s.unshelve()
 	s.wake(scan.lane)
 }

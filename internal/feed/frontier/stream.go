@@ -214,7 +214,7 @@ func (s *Stream) hold(event *storewire.Event, encoded []byte) (fits bool) {
 	s.flush()
 	settled := s.isSettled(event.Key)
 	if !settled {
-		s.keep(encoded)
+		s.keep(event.Key, encoded)
 	}
 	z := s.frontier.lockZone(event.Key)
 	defer z.mu.Unlock()
@@ -248,7 +248,7 @@ func (s *Stream) commit(event *storewire.Event, encoded []byte) {
 	z.mu.Unlock()
 	switch {
 	case !attached:
-		s.keep(encoded)
+		s.keep(event.Key, encoded)
 	case event.Timestamp > p.floor:
 		s.deliver(event.Encoded)
 	}

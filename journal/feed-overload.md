@@ -1,0 +1,62 @@
+# Overload that outlasts its cause
+
+## The problem
+
+After a surge of 5 s, feeds stood still for 14 s more, although the writes were back at two thirds of the servers' cores. [Earlier traces](ingest.md#on-a-network-that-is-too-narrow) had shown that the shortfall lands on a few stores.
+
+**All timings here are from four cores of a busy machine, whose speed changed by half from run to run.** They use [the pump](../experiments/pump). The exact figures are those on a simulated clock. Nothing was run at full size.
+
+## Relays
+
+A full queue dropped whichever stores sent next. Those were read again eight at a time, behind the live ones, and by each server apart.
+
+The test has 24 stores, and peers that can take 60% of what those send, for 6 s. No rule can leave less than 2.4 s of lag.
+
+| Rule | Lag at the worst store, s | Verdict |
+|---|---|---|
+| v0.7.0 | 5.15 | The stores also sent 1.6 times what they had made |
+| Wait for every peer | | One sick server holds all the others |
+| Wait if most peers have lately had a long queue, the prototype | | Turned down on paper. A slow peer's bursts keep the others' queues long, and a healthy minority is held |
+| A line for room, in order of arrival | 3.3 to 4.5 | Streams that had just been let in took the rest of the queue |
+| The same, and 64 KiB a store in each filling of the queue | Under 3.3, and 4.0 with a smaller queue | Live stores kept half of the queue for themselves |
+| **The same, and an equal part of half the queue** | 2.45 | Chosen. A quiet store stays live |
+
+A stream waits for a full peer only while every other follower has been behind within half a second. So servers that are all behind share one connection to each store, and one that keeps up is never held.
+At first a peer that had recovered could be held for good: the first streams that left the slow peer put it behind again, and so the others went on waiting. A stream now remembers that it had kept up.
+
+The limit of eight catch-ups stays, since it protects a relay's own link. One that waits for its peer gives up its place.
+
+| A surge from 150,000 to 600,000 writes a second, on four servers that share two cores | Seconds until feeds are current again | Worst lag, s |
+|---|---|---|
+| No moves: v0.7.0's relay; a line that never waits; a line that does | 6; 3; 2 | 8.4; 4.7; 2.6 |
+| 120 moves a second: v0.7.0, and once its relay in a later build | 3, 2, 8; 14 | 5.3, 4.9, 11.0; 17.4 |
+| The same, with all of this page | 5, 4, over 6, 3 | 6.1, 4.4, 8.0, 4.7 |
+
+**So with moves these runs do not show a gain.** A server that is stopped for 90 ms of each 100 delayed the others by at most 0.6 s before and 0.7 s after, in three runs each. That is the half second for which they wait for it as their relay.
+
+## Moves during a backlog
+
+A report stops keys while their stream is still in the past. They then waited for the Offer, for a free scan, and for the stream to reach the answer. A region that moved more often than that was asked only of stores that had left it.
+
+| Option | Verdict |
+|---|---|
+| An Offer carries the handover, so a move needs no scan | The real cure, and not built. Relays and servers of v0.7.0 refuse a longer event, and all followers share one stream |
+| Apply reports at the stream's time | It changes how rivals are weighed, and does nothing for the wait after the Offer |
+| Apply an answer at once, and ask again when the stream has come that far | Turned down on paper. Behind a constant delay no moved key is ever attached, and the polling grows |
+| **Ask the store that the map names at once, apply its answer as for keys that have left again, and attach by the same answer later** | Chosen. No rule between stores changes |
+
+In the simulation, with streams 24 ticks late, a moved region now trails by at most 26 ticks after one scan, and so does one that moves every 5 ticks. **On full cores this showed no gain by itself,** as the next table has it.
+
+A trace of a hot range then showed what did matter. All but eight scans could bring 32 KiB, and each took 0.4 s, so history came at 20 to 60 MB/s however much was owed. Copying live events that no answer lacked took a quarter of a server's time.
+Stores whose last answer was full now share 64 MiB, and only events that an answer may lack are kept.
+
+| 400 regions take 300 moves a second, and a surge from 50,000 to 300,000 writes. Two servers share one core | Seconds until current again |
+|---|---|
+| The new relay alone | 5, 8, over 10 |
+| With answers applied ahead | 9, over 10, 7 |
+| With larger answers and fewer copies instead | 8, 3, 3 |
+| With both | 3, 2, 5, 1, 4, 4 |
+
+## What is left
+
+A hot region that misses its stream is sent twice, once in the stream that it has missed and once as history. With four servers, the surge also has the shards cut anew, and three servers then attach the hot range from behind. That run recovered only when the writes ended ([KF31](bugs/KF31.md)).
