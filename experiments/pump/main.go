@@ -1,3 +1,5 @@
+//go:build linux
+
 // Command pump loads a real replica and real feed servers from stores that use storefeed and have no disk.
 // It times attaching, or heavy writes. It checks only the count of changes, and that none follows its resolved timestamp.
 package main
