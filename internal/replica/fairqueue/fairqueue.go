@@ -24,9 +24,11 @@ const (
 	lightBurst, heavyBurst = 4 * time.Millisecond, 128 * time.Millisecond
 
 	// Work that costs over longStep is one split or merge, whose last step delays everybody. It has a second
-	// bucket, which keeps that to about a hundredth of the time even if each piece must be judged by itself.
+	// bucket, which keeps that to about a hundredth of the time.
 	longStep     = 320 << 10
 	longStepRate = 2 << 20
+	// slowPiece is what that bucket is charged afterwards for a piece that had to be judged by itself.
+	slowPiece = 150 * time.Microsecond
 	// No store is more than longStepDebt behind, which is less than a client waits for an answer.
 	longStepBurst, longStepDebt = 3 * time.Second, 9 * time.Second
 
@@ -205,6 +207,11 @@ func (s *Store[T]) charge(now time.Time, shared bool, cost int) {
 	if cost > longStep {
 		s.long.Charge(now, timeAt(longStepRate, cost), longStepDebt)
 	}
+}
+
+// Surcharge is for a store's split, of which so many pieces turned out to be slow.
+func (s *Store[T]) Surcharge(pieces int, now time.Time) {
+	s.long.Charge(now, time.Duration(pieces)*slowPiece, longStepDebt)
 }
 
 // Done says that steps of this cost have left the log, and reports whether others wait.

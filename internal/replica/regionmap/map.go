@@ -156,9 +156,9 @@ func (w *Writer) Pieces(pieces []region.Report, hints []regiontree.Hint, verdict
 // Prepay is the tree's.
 func (w *Writer) Prepay(pieces []region.Report, first int) { w.tree.Prepay(pieces, first) }
 
-// LongSplit is Pieces for those that have been paid for.
-func (w *Writer) LongSplit(pieces []region.Report, verdicts []region.Verdict) {
-	w.tree.LongSplit(pieces, verdicts)
+// LongSplit is Pieces for those that have been paid for. It returns how many had to be judged one by one.
+func (w *Writer) LongSplit(pieces []region.Report, verdicts []region.Verdict) (singly int) {
+	return w.tree.LongSplit(pieces, verdicts)
 }
 
 // Displaced returns the regions that this entry has taken from their leaders so far, and whether it has reset a range.

@@ -104,7 +104,7 @@ func (t *Tree) judgeWhole(pieces []region.Report, all []series) error {
 			}
 		}
 		if len(all) > 0 && all[0].head == i {
-			if err := sum.addFollowers(t, piece, all[0].followers); err != nil {
+			if err := sum.addFollowers(t, piece, &all[0]); err != nil {
 				return err
 			}
 			all = all[1:]

@@ -74,6 +74,15 @@ func (s *runs) from(id uint64) (next run, found bool) {
 	return next, false
 }
 
+// around returns the run that holds id, or else the IDs from id up to the next run, with version 0.
+func (s *runs) around(id uint64) run {
+	next, found := s.from(id)
+	if found && next.first <= id {
+		return next
+	}
+	return run{first: id, last: next.first - 1}
+}
+
 // version returns that of the run that holds id, or 0.
 func (s *runs) version(id uint64) uint64 {
 	if r, found := s.from(id); found && r.first <= id {

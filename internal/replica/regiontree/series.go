@@ -1,13 +1,13 @@
 package regiontree
 
 import (
-	"math"
+	"cmp"
 	"slices"
 
 	"quarry.example/quarry/region"
 )
 
-// Nearly all the pieces of a long split are new regions that differ only in their IDs, keys and sizes. The rules need to see
+// Nearly all the pieces of a long split are regions that the map lacks, and that differ only in their IDs, keys and sizes. The rules need to see
 // such a series only once, as one region. Once that is saved it is divided, with no searching or judging. The outcome is
 // that of judging each piece.
 
@@ -19,7 +19,19 @@ type series struct {
 	// head is the place of that one among those that are judged, and followers are the others.
 	head      int
 	followers []region.Report
+	past      past
 }
+
+// past is what the rules know of a piece's ID.
+type past uint8
+
+const (
+	// needsJudging is any past but the two below.
+	needsJudging past = iota
+	neverUsed
+	// leftEarlier means that the ID has left the map, at a lower version than the piece's.
+	leftEarlier
+)
 
 // idRange is the IDs from first on, of which there are count.
 type idRange struct{ first, count uint64 }
@@ -33,10 +45,12 @@ func (t *Tree) Prepay(pieces []region.Report, first int) {
 	t.ids.reserve(t.ids.count + uint64(len(pieces)))
 	if first == 0 {
 		t.unknown = idRange{}
+	} else if !t.unknown.has(pieces[first-1].ID) {
+		return
 	}
-	for i, unknown := range t.findUnknown(pieces[first:]) {
+	for i, past := range t.findPasts(pieces[first:]) {
 		switch id := pieces[first+i].ID; {
-		case !unknown:
+		case past != neverUsed:
 		case id == t.unknown.first+t.unknown.count:
 			t.unknown.count++
 		case t.unknown.count < shortestSeries:
@@ -45,10 +59,10 @@ func (t *Tree) Prepay(pieces []region.Report, first int) {
 	}
 }
 
-// LongSplit is Pieces for those that have been given to Prepay, from Rules5 on.
-func (t *Tree) LongSplit(pieces []region.Report, verdicts []region.Verdict) {
+// LongSplit is Pieces for those that have been given to Prepay, from Rules5 on. It returns how many had to be judged one by one.
+func (t *Tree) LongSplit(pieces []region.Report, verdicts []region.Verdict) (singly int) {
 	if t.predateReset(pieces, verdicts) {
-		return
+		return 0
 	}
 	judged, all := t.findSeries(pieces)
 	theirs := make([]region.Verdict, len(judged))
@@ -67,22 +81,25 @@ func (t *Tree) LongSplit(pieces []region.Report, verdicts []region.Verdict) {
 		}
 		pieces, verdicts = pieces[count:], verdicts[count:]
 	}
+	return len(judged)
 }
 
 // findSeries returns the pieces that need judging, and the series among them.
 func (t *Tree) findSeries(pieces []region.Report) (judged []region.Report, all []series) {
-	unknown := t.findUnknown(pieces)
-	// With many runs, a piece's price depends on whether the IDs beside its own have been used.
+	pasts := t.findPasts(pieces)
+	// With many runs, the price of a new ID depends on whether those beside it have been used.
 	inOrder := t.tombstones.runs.count >= t.limits.freeRuns
 	for start, end := 0, 1; start < len(pieces); start, end = end, end+1 {
-		for unknown[start] && end < len(pieces) && unknown[end] && alike(&pieces[start], &pieces[end]) && (!inOrder || pieces[end].ID == pieces[end-1].ID+1) {
+		past := pasts[start]
+		for past != needsJudging && end < len(pieces) && pasts[end] == past && alike(&pieces[start], &pieces[end]) &&
+			(!inOrder || past == leftEarlier || pieces[end].ID == pieces[end-1].ID+1) {
 			end++
 		}
 		// The last may end where a span does, or have a used ID after its own.
 		if last := end - 1; end-start >= shortestSeries {
 			whole := pieces[start]
 			if whole.Range.End = pieces[last].Range.Start; t.survey(&whole, 0) == 0 && len(t.overlap.slots) == 1 && !t.overlap.sameEnd {
-				all = append(all, series{len(judged), pieces[start+1 : last]})
+				all = append(all, series{len(judged), pieces[start+1 : last], past})
 				judged = append(judged, whole, pieces[last])
 				continue
 			}
@@ -92,26 +109,31 @@ func (t *Tree) findSeries(pieces []region.Report) (judged []region.Report, all [
 	return judged, all
 }
 
-// findUnknown says of each piece whether no rule knows its ID.
-func (t *Tree) findUnknown(pieces []region.Report) []bool {
-	unknown := make([]bool, len(pieces))
-	// No run has the IDs from low to high.
-	low, high := uint64(1), uint64(0)
+// findPasts returns that of each piece.
+func (t *Tree) findPasts(pieces []region.Report) []past {
+	pasts := make([]past, len(pieces))
+	// around is the last run that was looked up, or a stretch between runs with version 0.
+	around := run{first: 1}
 	for i := range pieces {
 		id := pieces[i].ID
-		if unknown[i] = t.unknown.has(id); unknown[i] {
+		if t.unknown.has(id) {
+			pasts[i] = neverUsed
 			continue
 		}
-		t.warmIDs(pieces, i)
-		if id < low || id > high {
-			low, high = id, math.MaxUint64
-			if next, found := t.tombstones.runs.from(id); found {
-				high = next.first - 1
-			}
+		if t.warmIDs(pieces, i); t.slotOf(id) != 0 || len(t.revoked.byID[id]) > 0 {
+			continue
 		}
-		unknown[i] = id <= high && t.slotOf(id) == 0 && t.tombstones.exactVersion(id) == 0 && len(t.revoked.byID[id]) == 0
+		left := t.tombstones.exactVersion(id)
+		if left == 0 && (id < around.first || id > around.last) {
+			around = t.tombstones.runs.around(id)
+		}
+		if left = cmp.Or(left, around.version); left == 0 {
+			pasts[i] = neverUsed
+		} else if left < pieces[i].Epoch.Version {
+			pasts[i] = leftEarlier
+		}
 	}
-	return unknown
+	return pasts
 }
 
 // warmIDs fetches the buckets of the next group of pieces, if the one at place at starts a group.
@@ -135,8 +157,9 @@ func alike(a, b *region.Report) bool {
 }
 
 // addFollowers is addGrowth and addSize for the followers of the piece that those were last given.
-func (s *piecesSum) addFollowers(t *Tree, head *region.Report, followers []region.Report) error {
+func (s *piecesSum) addFollowers(t *Tree, head *region.Report, of *series) error {
 	var size load
+	followers := of.followers
 	for i := range followers {
 		r := &followers[i]
 		price := priceOfSpan(len(r.Range.Start))
@@ -145,7 +168,7 @@ func (s *piecesSum) addFollowers(t *Tree, head *region.Report, followers []regio
 			size = size.plus(load{r.Bytes, r.Keys})
 		}
 	}
-	if count := uint64(len(followers)); t.tombstones.runs.count >= t.limits.freeRuns {
+	if count := uint64(len(followers)); of.past == neverUsed && t.tombstones.runs.count >= t.limits.freeRuns {
 		s.growth.bytes, s.growth.kept, s.growth.skips = s.growth.bytes+count*stretchPrice, s.growth.kept+count*runPrice, true
 	}
 	if err := t.checkAllowance(head.Leader, &s.growth); err != nil {

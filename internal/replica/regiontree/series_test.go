@@ -17,6 +17,10 @@ import (
 func longSplit(w *wideTraffic, nextID *uint64) (pieces []region.Report) {
 	w.version++
 	rng, from := w.rng, w.rng.IntN(w.grid.Regions-3)
+	if rng.IntN(3) == 0 {
+		// These have been used, and many have left the map since.
+		nextID = new(rng.Uint64N(*nextID))
+	}
 	for i := from; i <= from+rng.IntN(5)/3*2; i++ {
 		r := cover(w.grid, 0, i, i+1, w.version)
 		r.Unmeasured, r.Seen = rng.IntN(3) == 0, 1<<40
@@ -54,7 +58,7 @@ func longSplit(w *wideTraffic, nextID *uint64) (pieces []region.Report) {
 
 // One tree takes each series as one region, and its twin judges every piece.
 func TestSeriesAgreeWithTheRules(t *testing.T) {
-	inSeries, verdicts := 0, map[region.Verdict]int{}
+	inSeries, verdicts := map[past]int{}, map[region.Verdict]int{}
 	for seed := range uint64(8) {
 		traffic := wideTraffic{grid: regionmodel.Grid{Regions: 60}, rng: rand.New(rand.NewPCG(seed, 5)), huge: seed%8 == 7}
 		both, ruled := gridScene(t, traffic.grid, NewestRules), gridScene(t, traffic.grid, NewestRules)
@@ -92,8 +96,10 @@ func TestSeriesAgreeWithTheRules(t *testing.T) {
 						s.tree.Heartbeats([]region.Report{intruder}, make([]region.Verdict, 1))
 					}
 				}
-				judged, _ := both.tree.findSeries(pieces)
-				inSeries += len(pieces) - len(judged)
+				_, all := both.tree.findSeries(pieces)
+				for _, s := range all {
+					inSeries[s.past] += len(s.followers)
+				}
 				both.tree.LongSplit(pieces, got)
 				ruled.tree.prepaid = true
 				ruled.tree.Pieces(pieces, make([]Hint, len(pieces)), want)
@@ -116,7 +122,7 @@ func TestSeriesAgreeWithTheRules(t *testing.T) {
 		both.tree.sweepDownTo(0)
 		require.NoError(t, check(t, both.tree, func() {}))
 	}
-	require.Greater(t, inSeries, 3000)
+	require.Greater(t, min(inSeries[neverUsed], inSeries[leftEarlier]), 1000)
 	require.Len(t, verdicts, 3)
 }
 

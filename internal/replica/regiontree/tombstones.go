@@ -1,8 +1,6 @@
 package regiontree
 
 import (
-	"cmp"
-
 	"quarry.example/quarry/region"
 )
 
@@ -69,12 +67,18 @@ func (f floors) add(floor uint64, gaps int) {
 
 // exactVersion returns the version in an ID's tombstone, or 0 if it has none or only a run.
 func (m *tombstones) exactVersion(id uint64) uint64 {
-	return cmp.Or(m.recent.byID[id].version, m.older.byID[id].version)
+	if version := m.recent.byID[id].version; version != 0 {
+		return version
+	}
+	return m.older.byID[id].version
 }
 
 // lastVersion returns at least the version at which an ID left the map, or 0 if it is new.
 func (m *tombstones) lastVersion(id uint64) uint64 {
-	return cmp.Or(m.exactVersion(id), m.runs.version(id))
+	if version := m.exactVersion(id); version != 0 {
+		return version
+	}
+	return m.runs.version(id)
 }
 
 func (m *tombstones) records() int { return m.older.count + m.recent.count + m.runs.count }

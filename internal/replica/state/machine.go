@@ -67,6 +67,8 @@ type Result struct {
 	Err  error
 	// Reports is how many reports the command held.
 	Reports int
+	// Singly counts the pieces of a long split that were dealt with one by one, which takes several times as long.
+	Singly int
 }
 
 // New returns the state before the first log entry.
@@ -192,7 +194,7 @@ func (m *Machine) run(s rules.Step, c *command) (result Result) {
 	case c.kind == Reports:
 		result.Reports, result.Err = m.applyReports(s, c)
 	case c.kind == SplitPart:
-		result.Reports, result.Err = m.applyPart(s, c)
+		result = m.applyPart(s, c)
 	case c.write != nil:
 		result.Err = m.runOnce(s, c)
 	default:

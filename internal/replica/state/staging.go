@@ -102,22 +102,22 @@ func (m *Machine) stagePart(s rules.Step, c *command) {
 }
 
 // applyPart pays for a part, and after the last judges the split.
-func (m *Machine) applyPart(s rules.Step, c *command) (count int, err error) {
+func (m *Machine) applyPart(s rules.Step, c *command) Result {
 	split := c.split
 	if c.split = nil; c.refused != nil {
-		return 0, c.refused
+		return Result{Err: c.refused}
 	}
 	m.replies = wire.AppendUints(m.replies, s.Position)
 	pieces := split.batch.Reports[:c.end]
 	if m.writer.Prepay(pieces, c.first); c.end < split.total {
-		return 0, nil
+		return Result{}
 	}
 	if c.invalid != nil {
 		m.refuseAll(0, len(pieces), c.invalid)
-		return len(pieces), nil
+		return Result{Reports: len(pieces), Singly: len(pieces)}
 	}
 	verdicts := make([]region.Verdict, len(pieces))
-	m.writer.LongSplit(pieces, verdicts)
+	singly := m.writer.LongSplit(pieces, verdicts)
 	for i := 0; i < len(pieces) && m.explaining; i++ {
 		if verdicts[i] != region.Saved {
 			m.explainReport(&pieces[i], i, verdicts[i])
@@ -126,7 +126,7 @@ func (m *Machine) applyPart(s rules.Step, c *command) (count int, err error) {
 	if split.idsLeft {
 		m.counters.NoteSavedIDs(pieces, verdicts)
 	}
-	return len(pieces), nil
+	return Result{Reports: len(pieces), Singly: singly}
 }
 
 func (t *tables) stagingSections() []rules.Section {

@@ -61,7 +61,7 @@ func TestNoReaderSeesASplitBeforeItsLastPart(t *testing.T) {
 		require.Equal(t, 2, l.regionCount())
 	}
 	result := l.command(SplitPart, parts[len(parts)-1])
-	require.Equal(t, Result{Body: wire.AppendUints(nil, l.position), Reports: 100}, result)
+	require.Equal(t, Result{Body: wire.AppendUints(nil, l.position), Reports: 100, Singly: 3}, result)
 	require.Equal(t, 101, l.regionCount())
 	require.Nil(t, l.staged)
 }
@@ -100,7 +100,7 @@ func TestASplitInPartsIsAnsweredAndSavedAsAWholeOneIs(t *testing.T) {
 				got = parted.command(SplitPart, part)
 			}
 			body, _ := encode(pieces)
-			whole.position = parted.position - 1
+			whole.position, got.Singly = parted.position-1, 0
 			require.Equal(t, whole.command(Reports, body), got, "round %d", round)
 			require.Equal(t, whole.snapshot(), parted.snapshot(), "round %d", round)
 		}

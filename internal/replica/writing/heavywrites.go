@@ -116,7 +116,7 @@ func (p *proposals) submitReports(from *Sender, payload []byte, to replier, tick
 func (p *proposals) queueReports(id uint64, parts []framedserver.Reports, messageBytes int, a asker) {
 	steps, split, rest := make([]heavyStep, len(parts)), rand.Uint64(), 0
 	for i, part := range slices.Backward(parts) {
-		a.replier = part.To
+		a.replier, a.store = part.To, id
 		command := heavyCommand{kind: state.Reports, payload: part.Payload, asker: a, messageBytes: messageBytes}
 		if part.Part.Total > 0 {
 			command.kind, command.payload = state.SplitPart, state.AppendSplitPart(nil, split, part.Part.Total, part.Part.First, part.Payload)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
@@ -159,4 +160,30 @@ func TestASplitThatIsLostMidwayIsRefusedAndHoldsUpNoOther(t *testing.T) {
 		require.Empty(t, a.unsaved(f, 4000))
 		require.EqualValues(t, 4000, a.state.Map.Stats().Regions)
 	})
+}
+
+// The pieces of a split that is repeated are in the map, so each must be judged.
+func TestSplitsThatAreSlowToApplyGetFewerTurns(t *testing.T) {
+	savedIn := func(period time.Duration, repeated bool) (saved int) {
+		synctest.Test(t, func(t *testing.T) {
+			const pieces = 6000
+			a := newApplier(t)
+			for end := time.Now().Add(period); time.Now().Before(end); saved++ {
+				first := 1
+				if !repeated {
+					first += saved * pieces
+				}
+				f := a.report(splitOf(1, first, pieces, 20))
+				for a.heavy.queue.Store(1, time.Now()).Bytes() > 0 {
+					a.report(splitOf(2, 900_000, 1, 0))
+					a.finish()
+					time.Sleep(20 * time.Millisecond)
+				}
+				require.Empty(t, a.unsaved(f, pieces))
+			}
+		})
+		return saved
+	}
+	require.Greater(t, savedIn(time.Second, false), 15)
+	require.Less(t, savedIn(time.Second, true), 8)
 }

@@ -91,6 +91,8 @@ type asker struct {
 	arrived time.Time
 	// inTurn is set if the command counts in proposals.inTurn.
 	inTurn announcer
+	// store is whose account a command from the fair queue was charged to.
+	store uint64
 }
 
 var errOverloaded = refusal.Overloaded.Because("the leader has more than %d MiB of writes waiting", reportQueueBytes>>20)
@@ -230,6 +232,13 @@ func (p *proposals) Apply(index uint64, data []byte, waiter any) error {
 }
 
 func (p *proposals) answer(b *batch, applied time.Time) {
+	for i := 0; i < len(b.askers) && b.heavyCost > 0; i++ {
+		if singly := b.results[i].Singly; singly > 0 {
+			p.mu.Lock()
+			p.heavy.queue.Store(b.askers[i].store, applied).Surcharge(singly, applied)
+			p.mu.Unlock()
+		}
+	}
 	p.release(b)
 	now := time.Now()
 	defer func() { p.answering.Record(now.Sub(applied), time.Since(now)) }()
