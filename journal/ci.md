@@ -130,3 +130,20 @@ Each was from a fresh clone with warm caches. All but the last two had other wor
 
 The three faults of tests were races that the old runner's idle cores had hidden. Each now waits for the event itself, or counts distinct changes, and none has a longer limit.
 That almost every run found a new one suggests that more are left. Three passes in a row have not been seen.
+
+## Less work, and two more causes of failure
+
+| Change | CPU-seconds before | After |
+|---|---|---|
+| The consensus simulation runs with spoiled slices and checked pointers, and under the detector for two seeds of each kind | 3,839 | 402, and about 60 |
+| Each earlier release is built once, without `-trimpath`, so from the libraries that are compiled already | 1,515, with empty caches | 602, with seven more tests |
+
+The first was declined above as checking less. But a world has one goroutine, and the packages that it runs start none, so all that the detector can find is what worlds share in package variables. Any two seeds show that.
+The figures are from one whole run each, beside other work. A run fell from 303 CPU-minutes to 223, though it had 105 more tests. It is now bound by the lanes of jobs that wait.
+
+| Failure | Cause |
+|---|---|
+| `TestKafkaIsTriedAgainAfterAnErrorThatCanPass`, 5 times in 2,880 | The Kafka client kept a sequence number across an epoch. Its later release failed none of 4,320 |
+| `TestEarlierFormatsAreRead` hung | Another test listened at an address that a restored sample had for its old cluster |
+| `TestGatewayFeeds`, beside eight other builds | The feeds' backlog under moves, as under [starvation](stalls.md#starvation) |
+| `TestSlowServersGiveRightAnswers` and `TestAFleetSlowsItsOwnServers`, at the same moment | Both clusters had no leader for 10 s, after syncs of up to a second. Gigabytes were being deleted from their disk by other work. That is a guess, and ten starved runs passed |
