@@ -73,6 +73,18 @@ Changes 1 to 4 and nothing else then took turns with da93f8e2, for 20 s each and
 | Leader | 74 | 54 | 40 | 27 | 113 | 65 | | 65 | 438 |
 | A follower | 85 | 56 | 40 | 27 | | 18 | 51 | 40 | 317 |
 
+## Four million a second
+
+`bench/badday/twentyfold.json` ran twice for 30 s, at 7abe9435 and while being profiled. **Both runs collapsed,** and were void: their windows had 0.2 to 2.3 s, and 2.7 s to unanswered. Under 2 core-seconds were stolen.
+
+| | Applying | Each reading loop | The size index | The simulator, in the worst second | The replicas' cores |
+|---|---|---|---|---|---|
+| Busy | 76%, 70% | 82%, 84% | | 1.1 s and 6.9 s late | 12.1, 11.7 |
+| Cores, on the leader | 0.58, 0.49 | 0.57, 0.50 | 0.87, 0.73 | | |
+
+Each of those stages was busy for half as long again as it had a core, and the simulator was seconds late. So I take the machine of 32 cores to be full, and these runs do not show what the replicas alone would do.
+With cores of their own, applying and reading would still be over half full, and the index nearly full.
+
 ## Wrong guesses
 
 - **That the benchmark takes 135 ns.** That was a prototype's figure. The product's took 217 in [frozen-states.md](frozen-states.md), which is what the stage now takes.

@@ -21,9 +21,10 @@ Readers must see a split whole or not at all, also if its leader dies.
 
 1. **Parts.** From cluster version 8 the leader cuts a split of over 512 pieces or 256 KiB of keys into entries of about 60 KB. Each is decoded and checked when it is applied, and does the compaction,
    the sweeping and the growth of the ID table that its pieces would have brought about. One split waits at a time, in the snapshot too, so that state takes 20 MB at most. A new leader's first entry drops it, and the store sends it again.
-2. **Series.** New pieces that differ only in ID, keys and size are judged once, as one region, which is then divided. `TestSeriesAgreeWithTheRules` compares verdicts and snapshots with judging each.
+2. **Series.** Pieces that the map lacks, and that differ only in ID, keys and size are judged once, as one region, which is then divided. `TestSeriesAgreeWithTheRules` compares verdicts and snapshots with judging each.
 3. **Splicing.** Their keys are written into full leaves, once each.
 4. **Pacing.** A split waits for its store's bucket only before its first part. The bucket holds 6 MiB and refills at 2 a second, where both were 1.
+   Its parts have twice the usual window. Each piece that was in no series costs its store 0.15 ms more of the bucket, afterwards.
 
 ## Each change by itself
 
@@ -34,8 +35,10 @@ Readers must see a split whole or not at all, also if its leader dies.
 | One entry | 15.3 | 28.1 |
 | Parts and series | 5.6 | 9.8 |
 | And splicing | 4.2, as a profile's mean | Not timed |
-| The first and the last again, on cores shared with a test run | 17.4, then 6.0 | 45.3, then 15.1 |
+| And looking up new IDs as the parts come | 4.3, likewise, on busier cores | Not timed |
+| The first and the last row, on a quiet machine | 17.6, then 4.2 | 45.1, then 9.0 |
 
+The early lookups took that step out of the profile, where it was a fifth, but no timing shows their gain by itself.
 Any other part takes 0.2 ms. A small copy of `bench/badday/import.json`, with 400,000 regions and everything on four cores, gave these worst windows. The simulator was up to 100 ms late in each.
 
 | Build | Worst window, ms | From a split's arrival to its answer |
@@ -46,17 +49,28 @@ Any other part takes 0.2 ms. A small copy of `bench/badday/import.json`, with 40
 
 **My wrong guess** was that the queue's window would set the pace. An entry under 32 KiB is followed by a pause of 1 ms, so that reports gather, and parts took turns with such entries.
 
+## At full size
+
+On 32 virtual cores, taking turns with e305841f under the same simulator, on seeds 9201 to 9203. These are worst windows in ms, with the stolen core-seconds. Only the first run of e305841f's import was void.
+
+| Workload | e305841f | In parts |
+|---|---|---|
+| `bench/badday/import.json`, 20 s | 198 (3.8), 77 (1.1), 50 (2.7) | 60 (10), 53 (12), 76 (0.5) |
+| Its worst second | 773, 829, 91 | 62, 60, 79 |
+| Its lookups | 22, 12, 13 | 7.8, 10, 8.4 |
+| `bench/crowd/split-long-keys.json`, 10 s, once | 32 (0.1) | **8.0** (0.1) |
+| `bench/crowd/split.json`, 10 s | 20.5, 20.5, 19.7 (0.1 each) | **43, 46, 44** (0.1 to 0.3) |
+
+**The last row was a regression, and my mistake.** That store splits with the same IDs each time. A series then took only IDs that had never been used, so every piece was judged, after two more lookups, and twice as often.
+I had priced the bucket for the quick case, and had timed only that. A series now also takes IDs that left the map at a lower version, and slow pieces are charged for. In `BenchmarkLongSplit`, on busy cores and 500,000 regions, such a split's longest entry then took 11.7 ms, against 29 for one entry.
+**That workload has not been run at full size since.**
+
+**The import still misses 20 ms.** Each piece counts as a heartbeat, so a window's p99 is the wait of its longest splits themselves. In the slowest seconds the simulator was 3 to 25 ms late, a split's last part waited 15 to 39 ms
+to be proposed, and the slowest entry took 8 to 19 ms with its wait. The others' heartbeats were not measured apart. The roofline for 16,000 pieces is about 8 ms: two for the bytes, one commit, and four to apply.
+
 ## What is left
 
-- **The last step of the largest split is twice the aim of 2 ms,** which holds up to about 8,000 pieces. The roofline is about 100 ns a piece, and it takes 250. The profile is flat: two visits to the ID table take 45%, and the keys 35%.
-  Filing the IDs on a second goroutine could save a fifth.
-- **Pieces that are no series are judged one by one,** at 0.5 to 1 µs each: those of a repeated or outdated split, those of 2 GiB or more, and those that each name other stores. The bucket is priced for them.
-- A split takes a round trip for each 256 KiB, and waits for other stores' long splits.
-
-## A tester's trials
-
-A model that wrote none of this read it, and tried it on real processes for 25 minutes. Four stores divided their ranges again and again, in 1 to 16,384 pieces with keys of up to 12 KB, while readers held each range's size against whole splits.
-Leaders were killed, paused and moved, replicas wiped, and backups taken and restored: 3,100 splits in all, also under TLS, through a gateway, during an upgrade from v0.7.0, and under the race detector. The simulator ran such splits under six faults too.
-No reader saw half a split, the replicas ended alike, and no timestamp led the clock by over 36 ms.
-
-It found that a split short enough for one part dropped another store's that was waiting, which then took up to 4.5 s of retries. With the fix the same trial's slowest took 0.8.
+- **The last step of the largest split is twice the aim of 2 ms,** which holds up to about 8,000 pieces. The roofline is about 100 ns a piece, and it takes 250. The profile is flat: the keys take 36%, and the ID table 35%.
+  Filing the IDs on a second goroutine could save a third. IDs that have been used before are looked up in that step too.
+- **Pieces that are no series are judged one by one,** at 0.5 to 2 µs each: those of a repeated or outdated split, those of 2 GiB or more, and those that each name other stores.
+- **A split waits for a commit after each 512 KiB,** and for other stores' long splits. The leader also decodes and encodes it before the first part goes, which takes 2.5 ms or more. It could cut the bytes instead.

@@ -106,3 +106,17 @@ Two models acting as testers made about 190 rounds of faults under load, and fou
 | A virtual machine that goes back with its memory | The memo goes back too. So does the running process, which has never been noticed: it does not start |
 | A replica that was vouched for elsewhere, and goes back to its old machine | The voter that supports the old memo was never asked. The model finds it |
 | Two replicas that go back so | They support each other. Striking off unproved supporters, as seals do, would make three of five wait after they all crash |
+
+## A second tester
+
+Another model tested memos, four voters, `--trust-disk` and [replacements](joining.md) for about 30 minutes, on real processes under load, and ran its random trials again after the fixes. It found no loss and no hang.
+
+| Trial | Count | Result |
+|---|---|---|
+| A replacement beside crashes, wipes, pauses and the old member's return, among three to five voters | 54 | Each finished by itself |
+| A power cut with one machine lost, and another sound, old, emptied or without its member file | 54 | It served or waited as the manual says |
+| Bursts of kills and stops beside dead voters, also in the middle of a start, under long splits and snapshots | 150 | Each went on. Every size answer was of one whole split |
+| A run without the memo, or on v0.7.0, and then the folder put back | 30 | Each waited |
+| The time from a crashed replica's start to the next timestamp, beside a dead one | 20 | 0.09 to 0.48 s, with a nearly empty map |
+
+It found three wrong pieces of advice, which are mended. A replica that was started at a new address was told only to found a new cluster, a newcomer that waited was offered `quarry init`, and one message passed over a silent voter.

@@ -156,11 +156,24 @@ func BenchmarkLongSplit(b *testing.B) {
 	for _, c := range []struct {
 		name          string
 		each, padding int
-	}{{"whole", 0, 0}, {"parts", 740, 0}, {"whole/long-keys", 0, 480}, {"parts/long-keys", 64, 480}} {
+		// returning has each split's IDs be those of an earlier one, which has been merged.
+		returning bool
+	}{
+		{"whole", 0, 0, false}, {"parts", 740, 0, false}, {"whole/long-keys", 0, 480, false}, {"parts/long-keys", 64, 480, false},
+		{"whole/returning", 0, 0, true}, {"parts/returning", 740, 0, true},
+	} {
 		b.Run(c.name, func(b *testing.B) {
 			var others, last []time.Duration
 			for b.Loop() {
-				pieces := divided(t.full(int(nextID/region.MaxPieces*1000)%t.grid.Regions), region.MaxPieces, nextID, c.padding)
+				whole := t.full(int(nextID/region.MaxPieces*1000) % t.grid.Regions)
+				if c.returning {
+					earlier, _ := encode(divided(whole, region.MaxPieces, nextID, 0))
+					whole.Epoch.Version += 2
+					merged, _ := encode([]region.Report{whole})
+					applyAndIndex(l, entryOf(l.now, earlier))
+					applyAndIndex(l, entryOf(l.now, merged))
+				}
+				pieces := divided(whole, region.MaxPieces, nextID, c.padding)
 				nextID += region.MaxPieces
 				kind, payloads := Reports, [][]byte{nil}
 				if payloads[0], _ = encode(pieces); c.each > 0 {
