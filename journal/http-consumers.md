@@ -17,10 +17,17 @@ With TLS it waits for cluster version 8, since an earlier replica would judge a 
 
 ## Bounds
 
-A server has 128 streams, of which a holder takes no more than it leaves, and encodes two batches at once. Long batches share 128 MiB while they are written.
-Each stream can also hold one value that waits for that room, so 128 stalled consumers of 8 MiB values can take 1 GiB outside `--memory`'s plan. That was not tried.
+A server has 128 streams, of which a holder takes no more than it leaves, and encodes two batches at once. A batch is written in pieces of 64 KiB, and a stream has no turn while it waits for its consumer. [Memory is not planned](bugs/HC1-HC2.md).
 
 ## Figures
 
 On three shared cores, with TLS, one consumer read 200,000 changes of 300 bytes in 1.06, 0.72 and 0.92 s. That took the feed server 3.3 to 4.4 µs a change.
 With 61 more that read nothing, its peak memory rose by 71 MiB, and a new consumer got a write in 18 ms.
+
+## A test by a model that did not write it
+
+With TLS, the Python consumer went through 19 kills and freezes of three feed servers, the leader and itself, and got all 198,560 keys, with 11,850 repeats. It was back within 2.1 s, or in 15.9 to 16.7 s when its own server froze. Mixed versions were not tried. Three finds are fixed:
+
+- The example confirmed a short write, so a full disk lost changes.
+- Long batches shared 128 MiB while they were written. Beside 60 consumers that read nothing, a healthy one got none of three 8 MiB values in 78 s. It now gets them in 0.8 s.
+- A query that did not parse was taken for one without a receipt, and so took over.

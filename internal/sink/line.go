@@ -1,6 +1,9 @@
 package sink
 
 import (
+	"bufio"
+	"bytes"
+	"encoding/hex"
 	"encoding/json"
 	"io"
 	"time"
@@ -40,6 +43,36 @@ func NewEncoder(w io.Writer) *json.Encoder {
 	lines := json.NewEncoder(w)
 	lines.SetEscapeHTML(false)
 	return lines
+}
+
+// WriteInPieces writes the changes' lines, and makes no copy of a long value. It leaves a failure for Flush to report.
+func WriteInPieces(w *bufio.Writer, changes []region.Change) {
+	lines := NewEncoder(w)
+	for _, c := range changes {
+		value := c.Value
+		if c.Deleted || len(value) <= w.Size() {
+			_ = lines.Encode(ChangeLine(c))
+			continue
+		}
+		c.Value = nil
+		var line bytes.Buffer
+		_ = NewEncoder(&line).Encode(ChangeLine(c))
+		const opening = `,"value":"`
+		_, _ = w.Write(line.Next(bytes.LastIndex(line.Bytes(), []byte(opening)) + len(opening)))
+		if keytext.IsText(value) {
+			// Printable text has nothing else that JSON escapes.
+			for _, b := range value {
+				if b == '"' || b == '\\' {
+					_ = w.WriteByte('\\')
+				}
+				_ = w.WriteByte(b)
+			}
+		} else {
+			_, _ = w.WriteString("0x")
+			_, _ = hex.NewEncoder(w).Write(value)
+		}
+		_, _ = w.Write(line.Bytes())
+	}
 }
 
 func writeChanges(w io.Writer, changes []region.Change) error {

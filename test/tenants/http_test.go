@@ -6,7 +6,9 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
@@ -96,6 +98,7 @@ func TestATenantConsumesItsSubscriptionOverHTTPAlone(t *testing.T) {
 	keys, _ = again.through(last)
 	require.Subset(t, []string{acme + "next"}, keys)
 	require.NotEmpty(t, keys)
+	require.ErrorContains(t, harness.ErrorOf(consume(t, tenant.TLS, s.feeds[1], name+"/changes?receipt="+string(receipt)+";x=1")), "only parameter")
 	require.NoError(t, confirm(tenant.TLS, receipt), "going on replaces nobody")
 
 	successor, err := consume(t, tenant.TLS, s.feeds[1], name+"/changes")
@@ -105,6 +108,22 @@ func TestATenantConsumesItsSubscriptionOverHTTPAlone(t *testing.T) {
 	require.ErrorContains(t, harness.ErrorOf(consume(t, tenant.TLS, s.feeds[0], name+"/changes?receipt="+string(receipt))), "resumed by another")
 	require.NoError(t, harness.ErrorOf(s.Client.Revoke(ctx, client.Revocation{Name: "acme"})))
 	successor.rest()
+}
+
+func TestConsumersThatReadNothingHoldUpNoOther(t *testing.T) {
+	s := startShared(t, 1)
+	tenant := s.Tenant("acme", acme)
+	var healthy consumer
+	for _, name := range []string{"a", "b", "c", "d", "e", "f", "g", ".."} {
+		_, err := tenant.CreateSubscription(t.Context(), client.NamedSubscription{Name: name})
+		require.NoError(t, err)
+		healthy, err = consume(t, tenant.TLS, s.feeds[0], strings.ReplaceAll(name, ".", "%2E")+"/changes")
+		require.NoError(t, err)
+	}
+	began := time.Now()
+	keys, _ := healthy.through(s.node.Put(make([]byte, region.MaxValueBytes), []byte(acme+"1"), []byte(acme+"2")))
+	require.Len(t, keys, 2)
+	require.Less(t, time.Since(began), time.Minute, "that is when the others are cut off")
 }
 
 func TestAFeedServerLendsItsRightsToNoConsumer(t *testing.T) {

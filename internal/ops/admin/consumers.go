@@ -1,17 +1,17 @@
 package admin
 
 import (
-	"bytes"
+	"bufio"
 	"context"
 	"encoding/json"
 	"io"
 	"net/http"
+	"net/url"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
-	"golang.org/x/sync/semaphore"
 
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/internal/transport/refusal"
@@ -23,8 +23,8 @@ import (
 const (
 	// maxStreams is how many consumers a feed server has over HTTP, and maxEncoders how many of their batches it encodes at once.
 	maxStreams, maxEncoders = 128, 2
-	// Batches of over usualBatchBytes share longBytes, at about six times their length, and must be taken within longPatience.
-	usualBatchBytes, longBytes, longPatience = 256 << 10, 128 << 20, time.Minute
+	// A batch is written in pieces. One of over usualBatchBytes must be taken within longPatience.
+	pieceBytes, usualBatchBytes, longPatience = 64 << 10, 256 << 10, time.Minute
 	// resolvedEvery is also how often a stream with nothing to say shows that it is alive.
 	resolvedEvery = time.Second
 	// lastWords is how long a stream that has ended waits for its consumer to take the cause.
@@ -37,9 +37,9 @@ const (
 // moves on from one that fails. It keeps nothing: a consumer that loses this server goes on at any other.
 type consumers struct {
 	*Server
-	cluster        *client.Client
-	encoders, long *semaphore.Weighted
-	upgraded       atomic.Bool
+	cluster  *client.Client
+	encoders chan struct{}
+	upgraded atomic.Bool
 
 	mu sync.Mutex
 	// streams counts all, and held each holder's.
@@ -48,7 +48,7 @@ type consumers struct {
 }
 
 func (s *Server) handleConsumers(cluster *client.Client) {
-	c := &consumers{Server: s, cluster: cluster, encoders: semaphore.NewWeighted(maxEncoders), long: semaphore.NewWeighted(longBytes), held: map[string]int{}}
+	c := &consumers{Server: s, cluster: cluster, encoders: make(chan struct{}, maxEncoders), held: map[string]int{}}
 	s.handle("GET /v1/subscriptions/{name}/changes", security.OpSubscribe, c.route(c.stream))
 	s.handle("POST /v1/subscriptions/{name}/confirm", security.OpSubscribe, s.limited(c.route(c.confirm)))
 }
@@ -129,9 +129,10 @@ func (c *consumers) admit(holder string) (leave func(), _ error) {
 // subscribe takes the subscription over. With a receipt it confirms that instead, and goes on under the same token, so that a
 // consumer which reconnects learns if it has been replaced, and a request of its own that comes late does not replace it.
 func (c *consumers) subscribe(ctx context.Context, r *http.Request) (*client.Subscription, error) {
-	options, query := client.SubscribeOptions{Name: r.PathValue("name"), ManualCheckpoint: true, ResolvedEvery: resolvedEvery}, r.URL.Query()
+	options := client.SubscribeOptions{Name: r.PathValue("name"), ManualCheckpoint: true, ResolvedEvery: resolvedEvery}
+	query, err := url.ParseQuery(r.URL.RawQuery)
 	typed := query.Get("receipt")
-	if query.Del("receipt"); len(query) > 0 || r.Method != http.MethodGet {
+	if query.Del("receipt"); err != nil || len(query) > 0 || r.Method != http.MethodGet {
 		return nil, refusal.Invalid.Because("the changes are asked for by GET, and its only parameter is receipt")
 	}
 	if typed != "" {
@@ -168,8 +169,7 @@ func (c *consumers) stream(ctx context.Context, w http.ResponseWriter, r *http.R
 		}
 	}
 	if cause := screened(r, err); !refusal.Retryable(cause) && ctx.Err() == nil {
-		line, _ := json.Marshal(map[string]string{"error": cause.Error()}) // Text can always be encoded.
-		_ = out.write(append(line, '\n'))
+		_ = out.writeLine(map[string]string{"error": cause.Error()})
 	}
 	// A feed has no good end, so the response must not seem whole.
 	panic(http.ErrAbortHandler)
@@ -180,28 +180,33 @@ func (c *consumers) send(feed *client.Subscription, batch *client.Batch, out *li
 	for _, change := range batch.Changes {
 		length += len(change.Key) + len(change.Value)
 	}
-	if weight := int64(min(6*length, longBytes)); length > usualBatchBytes {
-		if c.long.Acquire(feed.Context(), weight) != nil {
-			return nil // Next says why the feed has ended.
-		}
-		defer c.long.Release(weight)
+	if length > usualBatchBytes {
 		defer time.AfterFunc(longPatience, func() { _ = out.control.SetWriteDeadline(time.Now()) }).Stop()
 	}
-	if c.encoders.Acquire(feed.Context(), 1) != nil {
-		return nil
-	}
-	var encoded bytes.Buffer
-	lines := sink.NewEncoder(&encoded)
-	for _, change := range batch.Changes {
-		_ = lines.Encode(sink.ChangeLine(change)) // A line can always be encoded.
-	}
-	if batch.Resolved != 0 {
-		line := sink.ResolvedLine(batch.Resolved)
-		line.Receipt = &sink.Receipt{Checkpoint: batch.Resolved, Token: feed.FencingToken()}
-		_ = lines.Encode(line)
-	}
-	c.encoders.Release(1)
-	return out.write(encoded.Bytes())
+	return out.write(func(w io.Writer) error {
+		c.encoders <- struct{}{}
+		defer func() { <-c.encoders }()
+		pieces := bufio.NewWriterSize(betweenTurns{w, c.encoders}, min(pieceBytes, length+1<<10))
+		sink.WriteInPieces(pieces, batch.Changes)
+		if batch.Resolved != 0 {
+			line := sink.ResolvedLine(batch.Resolved)
+			line.Receipt = &sink.Receipt{Checkpoint: batch.Resolved, Token: feed.FencingToken()}
+			_ = sink.NewEncoder(pieces).Encode(line) // Flush fails too.
+		}
+		return pieces.Flush()
+	})
+}
+
+// betweenTurns gives up its turn while it writes, so that a consumer which reads nothing holds up no other.
+type betweenTurns struct {
+	to    io.Writer
+	turns chan struct{}
+}
+
+func (b betweenTurns) Write(piece []byte) (int, error) {
+	<-b.turns
+	defer func() { b.turns <- struct{}{} }()
+	return b.to.Write(piece)
 }
 
 // lineWriter sends whole lines at once.
@@ -213,14 +218,18 @@ type lineWriter struct {
 	wrote time.Time
 }
 
-func (l *lineWriter) write(lines []byte) error {
+func (l *lineWriter) write(lines func(io.Writer) error) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if _, err := l.to.Write(lines); err != nil {
+	if err := lines(l.to); err != nil {
 		return err
 	}
 	l.wrote = time.Now()
 	return l.control.Flush()
+}
+
+func (l *lineWriter) writeLine(line any) error {
+	return l.write(func(w io.Writer) error { return json.NewEncoder(w).Encode(line) })
 }
 
 // keepAlive writes an empty object into each silence, so that a consumer can tell a feed that is held up from a server that
@@ -238,7 +247,7 @@ func (l *lineWriter) keepAlive(feed context.Context) (stop func()) {
 			silent := time.Since(l.wrote) > 2*resolvedEvery
 			l.mu.Unlock()
 			if silent {
-				_ = l.write([]byte("{}\n")) // A consumer that has gone ends the request's context.
+				_ = l.writeLine(struct{}{}) // A consumer that has gone ends the request's context.
 			}
 		}
 	})

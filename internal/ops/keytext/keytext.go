@@ -5,6 +5,7 @@
 package keytext
 
 import (
+	"bytes"
 	"encoding/hex"
 	"fmt"
 	"strings"
@@ -30,11 +31,15 @@ func Parse(word string) ([]byte, error) {
 // Format returns a word that Parse turns back into key: the key itself if it is printable text,
 // and hex if not.
 func Format(key []byte) string {
-	text := string(key)
-	if isHex(text) || !utf8.Valid(key) || strings.ContainsFunc(text, func(r rune) bool { return !unicode.IsPrint(r) }) {
+	if !IsText(key) {
 		return toHex(key)
 	}
-	return text
+	return string(key)
+}
+
+// IsText says whether Format leaves key as it is.
+func IsText(key []byte) bool {
+	return !isHex(string(key[:min(len(key), 2)])) && utf8.Valid(key) && !bytes.ContainsFunc(key, func(r rune) bool { return !unicode.IsPrint(r) })
 }
 
 // needsQuotes reports whether a shell might give r a meaning of its own.
