@@ -23,6 +23,24 @@ A sink that is killed between beginning an upload and naming it leaves an empty 
 
 `backup` and `restore` take the same URLs, and `-`. `--every` writes into a folder or path under names that sort by time, and `--keep` deletes only files with such names, after a newer one is whole.
 
-## Not tested
+## Figures
 
-Amazon's own service, TLS to the endpoint, and a full bucket. The fault tests kill the sink, a feed server and MinIO, and not the leader.
+The destination alone, without a feed, on three shared cores with MinIO's data in memory. Each of three rounds was 30 MB of values, a sync and a marker.
+
+| Values | S3, in seconds | A folder |
+|---|---|---|
+| 100,000 of 300 bytes | 0.99, 0.82, 0.85 | 0.53, 0.45, 0.50 |
+| 300 of 100 kB | 0.65, 0.48, 0.61 | 0.26, 0.26, 0.35 |
+
+A run writes one file at a time, so a distant bucket will be slower.
+
+## What an independent trial found
+
+It lost none of 72,000 writes under faults, and tried TLS, a full bucket, values of 8 MiB and `--after`.
+
+- Two series on one path with `--keep 1` deleted each other's backups, and left none. Each now deletes only those before its own.
+- On MinIO an object hides the names below it. A backup refuses to be that object, and a sink refuses a path that it cannot list.
+- A frozen server held a backup up without end. A try now ends after 20 s of silence, and a backup's request has three.
+- A rule that expires old objects also takes `.id` and `.subscription`, and the sink's next start is refused. The manual warns of it.
+
+Amazon's own service was never tried. The fault tests in CI kill the sink, a feed server and MinIO, and not the leader.

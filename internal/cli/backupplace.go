@@ -34,7 +34,7 @@ func openPlace(typed string) (place, error) {
 	if !objects.IsURL(typed) {
 		return onDisk(typed), nil
 	}
-	path, err := objects.Config{}.Open(typed)
+	path, err := objects.Config{Tries: 3}.Open(typed)
 	return inBucket{path}, err
 }
 
@@ -103,13 +103,17 @@ func (p inBucket) open(ctx context.Context) (io.ReadCloser, error) {
 }
 
 func (p inBucket) stagingFolder() (string, error) {
-	if p.IsBucket() {
-		return "", fmt.Errorf("%s is a bucket, and a backup is an object in it", p)
+	if p.IsFolder() {
+		return "", fmt.Errorf("%s/ is a bucket or a folder, and a backup is an object in it", p)
 	}
 	return os.TempDir(), nil
 }
 
 func (p inBucket) replace(ctx context.Context, staged *os.File, size int64) error {
+	// On some servers an object hides those below its name. Whoever may write need not be allowed to list.
+	if below, _ := p.List(ctx, "", 1); len(below) > 0 {
+		return fmt.Errorf("%s is a folder, and a backup is an object in it", p)
+	}
 	return p.Put(ctx, io.NewSectionReader(staged, 0, size))
 }
 

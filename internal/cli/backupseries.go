@@ -59,9 +59,13 @@ func (cmd *backupCmd) takeNext(ctx context.Context, env *Env, c *client.Client, 
 		return err
 	}
 	others, err := folder.list(ctx, prefix)
+	if err == nil && (len(others) == 0 || others[len(others)-1] < newest) {
+		err = fmt.Errorf("the listing of %s lacks the backup just saved: is that an object's name too?", folder)
+	}
+	// Two series that deleted each other's later backups could leave none.
 	others = slices.DeleteFunc(others, func(name string) bool {
 		_, err := time.Parse(seriesLayout, strings.TrimPrefix(name, prefix))
-		return err != nil || name == newest
+		return err != nil || name >= newest
 	})
 	for ; err == nil && uint(len(others)) >= cmd.Keep; others = others[1:] {
 		err = folder.join(others[0]).remove(ctx)

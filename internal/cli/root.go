@@ -40,7 +40,7 @@ type commands struct {
 	Put          putCmd          `cmd:"" group:"data" help:"Write a key to the simulated store that leads it."`
 	Delete       deleteCmd       `cmd:"" group:"data" help:"Delete a key from the simulated store that leads it."`
 	Watch        watchCmd        `cmd:"" group:"data" help:"Follow the changes to a range of keys, as JSON lines."`
-	Sink         sinkCmd         `cmd:"" group:"data" help:"Send a named subscription's changes to Kafka, PostgreSQL, a folder or a webhook."`
+	Sink         sinkCmd         `cmd:"" group:"data" help:"Send a named subscription's changes to Kafka, PostgreSQL, S3, a folder or a webhook."`
 	Subscription subscriptionCmd `cmd:"" group:"data" help:"Create, list or drop named subscriptions, or set how long history is kept."`
 	Lag          lagCmd          `cmd:"" group:"data" help:"Say why a feed is behind."`
 

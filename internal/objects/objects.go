@@ -13,11 +13,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/url"
 	"os"
 	"path"
 	"strings"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
@@ -46,12 +48,15 @@ type Config struct {
 	TLS *tls.Config
 	// Tries is how often a request is made before it fails. The default is ten.
 	Tries int
+	// Silence ends a try in which nothing has moved for that long. The default is 20 s.
+	Silence time.Duration
 }
 
 // Path is an object, or the start of the names of some. It need not exist.
 type Path struct {
 	core         *minio.Core
 	bucket, name string
+	folder       bool
 }
 
 // Open makes no request. Its errors do not repeat the URL, which may hold a secret.
@@ -85,6 +90,17 @@ func (c Config) Open(text string) (Path, error) {
 		return Path{}, err
 	}
 	transport.TLSClientConfig = cmp.Or(c.TLS, transport.TLSClientConfig)
+	dial, silence := transport.DialContext, cmp.Or(c.Silence, 20*time.Second)
+	transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		ctx, cancel := context.WithTimeout(ctx, silence)
+		defer cancel()
+		conn, err := dial(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		return impatient{conn, silence}, nil
+	}
+	transport.IdleConnTimeout = silence / 2
 	core, err := minio.NewCore(endpoint.Host, &minio.Options{
 		Creds: credentials.NewStaticV4(c.Key, c.Secret, token), Secure: endpoint.Scheme == "https", Region: region, Transport: transport, MaxRetries: c.Tries,
 	})
@@ -94,14 +110,31 @@ func (c Config) Open(text string) (Path, error) {
 	return Path{core: core, bucket: given.Host}.Join(given.Path), nil
 }
 
+// impatient bounds a silence, and not a whole request, which may be of any length.
+type impatient struct {
+	net.Conn
+	silence time.Duration
+}
+
+func (c impatient) Read(into []byte) (int, error) {
+	_ = c.SetDeadline(time.Now().Add(c.silence)) // If it is closed, Read says so.
+	return c.Conn.Read(into)
+}
+
+func (c impatient) Write(from []byte) (int, error) {
+	_ = c.SetDeadline(time.Now().Add(c.silence)) // It puts off that of the read which awaits the answer too.
+	return c.Conn.Write(from)
+}
+
 // Join returns a path below p.
 func (p Path) Join(name string) Path {
 	p.name = path.Join("/", p.name, name)[1:]
+	p.folder = p.name == "" || strings.HasSuffix(name, "/")
 	return p
 }
 
-// IsBucket says whether the path is empty, and so can name no object.
-func (p Path) IsBucket() bool { return p.name == "" }
+// IsFolder says whether the path is empty or was given with a last slash, and so names no object.
+func (p Path) IsFolder() bool { return p.folder }
 
 func (p Path) String() string { return "s3://" + path.Join(p.bucket, p.name) }
 

@@ -126,6 +126,11 @@ func (b *bucket) identify(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if listed, err := b.root.List(ctx, idDir, 1); err != nil {
+		return err
+	} else if len(listed) == 0 {
+		return backoff.Permanent(fmt.Errorf("no reader could list what is written below %s, perhaps since that is an object's name too: send to another path", b.root))
+	}
 	b.id = destinationID(string(name))
 	for _, untrue := range []string{"", "0123456789abcdef0123456789abcdef"} {
 		// A server that refuses a write before reading it may reset the connection, which is not worth a warning.

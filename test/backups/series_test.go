@@ -31,7 +31,7 @@ func TestASeriesOfBackupsOutlastsAnOutageAndDeletesOnlyItsOwn(t *testing.T) {
 	c, dir := harness.StartCluster(t, harness.Alone), t.TempDir()
 	c.Timestamp()
 	own := fmt.Sprint(c.Client.ClusterID(), "-")
-	oldest, spared := filepath.Join(dir, own+"20200101T000000Z.backup"), []string{"1-20200101T000000Z.backup", own + "by-hand"}
+	oldest, spared := filepath.Join(dir, own+"20200101T000000Z.backup"), []string{"1-20200101T000000Z.backup", own + "by-hand", own + "30000101T000000Z.backup"}
 	for _, name := range append(spared, filepath.Base(oldest)) {
 		require.NoError(t, os.WriteFile(filepath.Join(dir, name), nil, 0o600))
 	}
