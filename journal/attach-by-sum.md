@@ -81,4 +81,7 @@ Its feed servers start before the map, so two of them attach by name until their
 ## Checks
 
 The model in `internal/feed/simulation` now starts all keys by listings, read a page at a time from a map that is often wrong, and an eighth of its seeds have only stores that know no sums. 2,100 seeds passed.
+A tester, a model, then broke "feeds recover" on cores that were far too few. The replicas took 1 to 2 s for each page of the map, so even a small range waited for its listing, where lookups would have done.
+A listing is now given up once it has taken longer than attaching by name would. A store with 20,000 adjacent regions whose sum differs still needs 20 such pages, as it did before, and took over 20 s there.
+
 A wrong store, a gap and an overlap each have a test and a planted bug. The outside checker held its promises in two `-shards` runs of 60 s, one with TLS: 37,089 and 32,568 commits.

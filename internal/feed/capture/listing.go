@@ -3,11 +3,11 @@ package capture
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"quarry.example/quarry/internal/feed/keymap"
 	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/feed/frontier"
@@ -18,6 +18,9 @@ const (
 	listingPause = 5 * time.Millisecond
 	// A range of more than manyRegions is listed in listedParts, side by side.
 	manyRegions, listedParts = 32 << 10, 16
+	// Scans of the map are large reads, which busy replicas ration, and attaching by name mostly needs none. So a listing
+	// is given up once it has taken longer than that would: leastByName, and so much for each store and region.
+	leastByName, storeByName, regionByName = 500 * time.Millisecond, time.Millisecond, 25 * time.Microsecond
 	// listingTries is how many scans of the map in a row may get nowhere.
 	listingTries = 4
 	// So many stores are asked for newly started keys at once, each for longestTurn at most. Asked all
@@ -50,40 +53,55 @@ func (c *Capture) listStarted(ctx context.Context) {
 
 func (c *Capture) list(ctx context.Context, listing *frontier.Listing) {
 	defer listing.End()
+	parts, counted := c.cut(ctx, listing.Keys)
+	ctx, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	var listed atomic.Uint64
 	var listers errgroup.Group
 	listers.SetLimit(min(cap(c.turns[frontier.Backlog]), 4))
-	for _, keys := range listing.Keys {
-		for _, part := range c.cut(ctx, keys) {
-			listers.Go(func() error { c.listPart(ctx, listing, part); return nil })
+	go func(began time.Time) {
+		defer giveUp()
+		// The replicas may not have counted the regions, so each that is listed earns its time too.
+		for left := leastByName; left > 0 && wake.Sleep(ctx, left); {
+			left = leastByName + time.Duration(listing.Stores())*storeByName + time.Duration(max(counted, listed.Load()))*regionByName - time.Since(began)
 		}
+	}(time.Now())
+	for _, part := range parts {
+		listers.Go(func() error { c.listPart(ctx, listing, part, &listed); return nil })
 	}
 	_ = listers.Wait() // None fails.
 }
 
-// cut returns keys as they are if they are few, or while the replicas cannot tell.
-func (c *Capture) cut(ctx context.Context, keys region.Range) (ranges []region.Range) {
+// cut also counts the regions. It leaves a range as it is if those are few, or while the replicas cannot tell.
+func (c *Capture) cut(ctx context.Context, whole []region.Range) (ranges []region.Range, total uint64) {
 	ctx, cancel := context.WithTimeout(ctx, slowestRetry)
 	defer cancel()
-	parts, _, _ := c.config.Cluster.Cut(ctx, keys, listedParts)
-	var regions uint64
-	for _, part := range parts {
-		if regions += part.Regions; regions > manyRegions && keys.Contains(part.Range.End) && len(part.Range.End) > 0 && part.Range.EndsAfter(keys.Start) {
-			ranges, keys.Start, regions = append(ranges, keymap.Clip(keys, region.Range{End: part.Range.End})), part.Range.End, 0
+	for _, keys := range whole {
+		parts, _, _ := c.config.Cluster.Cut(ctx, keys, listedParts)
+		var regions uint64
+		for _, part := range parts {
+			regions, total = regions+part.Regions, total+part.Regions
+			if end := part.Range.End; regions > manyRegions && len(end) > 0 && keys.Contains(end) && part.Range.EndsAfter(keys.Start) {
+				ranges, keys.Start, regions = append(ranges, region.Range{Start: keys.Start, End: end}), end, 0
+			}
 		}
+		ranges = append(ranges, keys)
 	}
-	return append(ranges, keys)
+	return ranges, total
 }
 
-func (c *Capture) listPart(ctx context.Context, listing *frontier.Listing, keys region.Range) {
+func (c *Capture) listPart(ctx context.Context, listing *frontier.Listing, keys region.Range, listed *atomic.Uint64) {
 	for tries := 1; ; tries++ {
-		lister := listing.NewLister(keys)
+		lister, added := listing.NewLister(keys), uint64(0)
 		flush := func() bool {
+			listed.Add(added)
+			added = 0
 			c.fit()
 			c.attachedAt.Store(time.Now().UnixNano())
 			return lister.Flush()
 		}
 		for span, err := range c.config.Cluster.Scan(ctx, askable(keys), region.Filter{}) {
-			if err != nil || lister.Add(&span.Region) && !flush() {
+			if added++; err != nil || lister.Add(&span.Region) && !flush() {
 				break
 			}
 		}
@@ -92,7 +110,7 @@ func (c *Capture) listPart(ctx context.Context, listing *frontier.Listing, keys 
 		if !rest.Equal(keys) {
 			keys, tries = rest, 0
 		}
-		if !some || ctx.Err() != nil {
+		if !some {
 			return
 		}
 		if tries == listingTries || c.Full() || !wake.Sleep(ctx, time.Duration(tries)*firstRetry) {

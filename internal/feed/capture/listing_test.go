@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -50,4 +51,23 @@ func TestKeysAreAttachedByNameOnlyIfTheMapCannotBeListed(t *testing.T) {
 			require.Equal(t, perScan == 0, m.lookups.Load() > 0, perScan)
 		})
 	}
+}
+
+// rationedMap answers lookups at once, and no scan.
+type rationedMap struct{ *testCluster }
+
+func (rationedMap) Scan(ctx context.Context, _ region.Range, _ region.Filter) iter.Seq2[*region.Span, error] {
+	return func(yield func(*region.Span, error) bool) {
+		<-ctx.Done()
+		yield(nil, ctx.Err())
+	}
+}
+
+func TestReplicasThatRationScansHoldUpNoFewRegions(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m, began := rationedMap{newCluster(t, 7, 500, true)}, time.Now()
+		want := []region.Change{m.put(3, "first")}
+		require.Equal(t, want, startCapture(t, m, 1).through(m.tick()))
+		require.Less(t, time.Since(began), 2*leastByName)
+	})
 }

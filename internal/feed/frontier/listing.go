@@ -40,7 +40,11 @@ func (f *Frontier) NextListing() *Listing {
 	l, inUse := f.unlisted, map[*Listing]bool{}
 	f.unlisted = nil
 	for part, began := range f.captured.Pieces(region.Range{}) {
-		if inUse[began.listing] = true; l != nil && began.listing == l {
+		switch inUse[began.listing] = true; {
+		case l == nil || began.listing != l:
+		case len(l.Keys) > 0 && bytes.Equal(l.Keys[len(l.Keys)-1].End, part.Start):
+			l.Keys[len(l.Keys)-1].End = part.End
+		default:
 			l.Keys = append(l.Keys, part)
 		}
 	}
@@ -56,6 +60,9 @@ func (f *Frontier) NextListing() *Listing {
 	}
 	return l
 }
+
+// Stores returns how many will be asked for their sums.
+func (l *Listing) Stores() int { return len(l.tickets) }
 
 // GiveUp has keys attached a region at a time, since they have not been listed and will not be.
 func (l *Listing) GiveUp(keys region.Range) {
