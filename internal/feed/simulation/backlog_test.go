@@ -106,3 +106,27 @@ func TestAWrongStoreGainsNothingByItsBacklog(t *testing.T) {
 	}
 	b.requireRecovery(b.left)
 }
+
+// Keys that have had no store go to one that has left them at the map's rank. One whose answer is merely ahead has not left them.
+func TestAnAnswerAheadOfItsStreamGivesNoKeysAgainstTheMap(t *testing.T) {
+	s := newScene(t)
+	s.pace = region.TimestampAt(time.UnixMilli(1000))
+	s.b.usurp(s.left.span)
+	s.startAfresh()
+	for range 2 {
+		s.tick()
+		s.feed.sync(s.b, s.c)
+	}
+	s.usurped.version, s.usurped.term = s.regionOf(leftKey).version-1, s.regionOf(leftKey).term-1
+	s.c.usurp(s.left.span)
+	l := s.feed.links[s.c.id-1]
+	l.flush()
+	l.receive(len(l.batches))
+	written := s.put(leftKey)
+	s.tick()
+	require.True(t, l.ask())
+	l.serve()
+	l.hear(0)
+	require.True(t, l.applyAnswers())
+	require.Less(t, s.left.Resolved(), written)
+}
