@@ -24,7 +24,7 @@ Readers must see a split whole or not at all, also if its leader dies.
 2. **Series.** Pieces that the map lacks, and that differ only in ID, keys and size are judged once, as one region, which is then divided. `TestSeriesAgreeWithTheRules` compares verdicts and snapshots with judging each.
 3. **Splicing.** Their keys are written into full leaves, once each.
 4. **Pacing.** A split waits for its store's bucket only before its first part. The bucket holds 6 MiB and refills at 2 a second, where both were 1.
-   Its parts have twice the usual window. Each piece that was in no series costs its store 0.15 ms more of the bucket, afterwards.
+   Its parts have twice the usual window. Each piece that was in no series, or whose ID is not new, costs its store 0.15 ms more of the bucket, afterwards.
 
 ## Each change by itself
 
@@ -61,7 +61,7 @@ On 32 virtual cores, taking turns with e305841f under the same simulator, on see
 | `bench/crowd/split-long-keys.json`, 10 s, once | 32 (0.1) | **8.0** (0.1) |
 | `bench/crowd/split.json`, 10 s | 20.5, 20.5, 19.7 (0.1 each) | **43, 46, 44** (0.1 to 0.3) |
 
-**The last row was a regression, and my mistake.** That store splits with the same IDs each time. A series then took only IDs that had never been used, so every piece was judged, after two more lookups, and twice as often.
+**The last row was a regression, and my mistake.** That store splits with the same IDs each time. A series then took only IDs that had never been used, so every piece was judged, after two more lookups, and nearly four times as often: the rate had doubled, and parts are priced lower.
 I had priced the bucket for the quick case, and had timed only that. A series now also takes IDs that left the map at a lower version, and slow pieces are charged for. In `BenchmarkLongSplit`, on busy cores and 500,000 regions, such a split's longest entry then took 11.7 ms, against 29 for one entry.
 **That workload has not been run at full size since.**
 

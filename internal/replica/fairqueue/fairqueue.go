@@ -27,7 +27,7 @@ const (
 	// bucket, which keeps that to about a hundredth of the time.
 	longStep     = 320 << 10
 	longStepRate = 2 << 20
-	// slowPiece is what that bucket is charged afterwards for a piece that had to be judged by itself.
+	// slowPiece is what that bucket is charged afterwards for a piece that had to be dealt with by itself.
 	slowPiece = 150 * time.Microsecond
 	// No store is more than longStepDebt behind, which is less than a client waits for an answer.
 	longStepBurst, longStepDebt = 3 * time.Second, 9 * time.Second

@@ -156,7 +156,7 @@ func (w *Writer) Pieces(pieces []region.Report, hints []regiontree.Hint, verdict
 // Prepay is the tree's.
 func (w *Writer) Prepay(pieces []region.Report, first int) { w.tree.Prepay(pieces, first) }
 
-// LongSplit is Pieces for those that have been paid for. It returns how many had to be judged one by one.
+// LongSplit is Pieces for those that have been paid for. It returns how many had to be dealt with one by one.
 func (w *Writer) LongSplit(pieces []region.Report, verdicts []region.Verdict) (singly int) {
 	return w.tree.LongSplit(pieces, verdicts)
 }

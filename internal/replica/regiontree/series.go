@@ -59,12 +59,16 @@ func (t *Tree) Prepay(pieces []region.Report, first int) {
 	}
 }
 
-// LongSplit is Pieces for those that have been given to Prepay, from Rules5 on. It returns how many had to be judged one by one.
+// LongSplit is Pieces for those that have been given to Prepay, from Rules5 on. It returns how many had to be judged, or looked up among the tombstones, one by one.
 func (t *Tree) LongSplit(pieces []region.Report, verdicts []region.Verdict) (singly int) {
 	if t.predateReset(pieces, verdicts) {
 		return 0
 	}
 	judged, all := t.findSeries(pieces)
+	singly = len(judged)
+	for _, s := range all {
+		singly += len(s.followers) * int(bit(s.past == leftEarlier))
+	}
 	theirs := make([]region.Verdict, len(judged))
 	t.prepaid = true
 	t.savePieces(judged, make([]Hint, len(judged)), theirs, all)
@@ -81,7 +85,7 @@ func (t *Tree) LongSplit(pieces []region.Report, verdicts []region.Verdict) (sin
 		}
 		pieces, verdicts = pieces[count:], verdicts[count:]
 	}
-	return len(judged)
+	return singly
 }
 
 // findSeries returns the pieces that need judging, and the series among them.

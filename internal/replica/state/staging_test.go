@@ -64,6 +64,11 @@ func TestNoReaderSeesASplitBeforeItsLastPart(t *testing.T) {
 	require.Equal(t, Result{Body: wire.AppendUints(nil, l.position), Reports: 100, Singly: 3}, result)
 	require.Equal(t, 101, l.regionCount())
 	require.Nil(t, l.staged)
+
+	whole.Epoch.Version += 2
+	l.announce(whole)
+	require.Equal(t, 100, l.command(SplitPart, inParts(8, divided(whole, 100, 10, 0), 100)[0]).Singly, "IDs that return are slow")
+	require.Equal(t, 101, l.regionCount())
 }
 
 // One replica is given each split whole, and the other in parts, with a restart from a snapshot between some of them.
