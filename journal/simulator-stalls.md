@@ -20,6 +20,8 @@ Waits are in ms, and are the heartbeats' p99 in the worst window unless stated. 
 
 Hosts without a tick still go to one processor. At full size, `rated` was 1.84 ms late so, and 2.03 and void with all four, for 0.6 cores more.
 
+An eighth of `rated-ticked` ran for 540 s on both builds at once, on four cores that others shared, so both were void. The stores were 18.0 ms late before, and 8.6 after. That machine was too busy to show a flush.
+
 **The report blamed the wrong lateness.** A second's figure was the larger of the stores' and the routers', though no heartbeat waits for a router. The stores' is now given apart.
 
 ## The lateness at `tenfold`
