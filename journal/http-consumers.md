@@ -31,3 +31,5 @@ With TLS, the Python consumer went through 19 kills and freezes of three feed se
 - The example confirmed a short write, so a full disk lost changes.
 - Long batches shared 128 MiB while they were written. Beside 60 consumers that read nothing, a healthy one got none of three 8 MiB values in 78 s. It now gets them in 0.8 s.
 - A query that did not parse was taken for one without a receipt, and so took over.
+
+Repeated after the fixes, the run got all 195,460 keys, and the healthy consumer waited 1.0 s.
