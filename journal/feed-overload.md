@@ -60,3 +60,15 @@ Stores whose last answer was full now share 64 MiB, and only events that an answ
 ## What is left
 
 A hot region that misses its stream is sent twice, once in the stream that it has missed and once as history. With four servers, the surge also has the shards cut anew, and three servers then attach the hot range from behind. That run recovered only when the writes ended ([KF31](bugs/KF31.md)).
+
+## A tester's trials
+
+A model that had not written this code or [the requests for reports](report-again.md) tried both for about 20 minutes, on four shared cores. It found no loss, no change out of order and none after its resolved timestamp.
+
+| Trial | Result |
+|---|---|
+| A third of the stores taken over and returning, beside a surge of 25,000 or 80,000 writes a second on a moving range, a paused server and a killed one. Five runs: one with TLS, two with stores of e305841f, one with its servers | Every check of the feeds held, and each drained in under 0.2 s. All were too late to time |
+| The outside checker: `-nodes`, `-nodes -raft`, and `-shards -held -stripe 1` at half its rate, for 50 to 60 s | Held |
+| One of four servers stopped for 90 ms of each 100, at 80,000 writes a second | The others' worst lag was 865, 626 and 435 ms. e305841f had 554 and 328 |
+| The model's tests of deposed stores and late reports on 1,000 to 2,000 new seeds each, and `TestAllAtOnce` on 40 with answers far ahead | Passed |
+| Five changes taken out, one at a time | Tests failed for four, the cause that `quarry lag` gives for a gap among them. None failed if an answer that is ahead is applied though the map names another store |
