@@ -1,7 +1,7 @@
 # What stalls the whole leader
 
 **The leader's threads wait for a core behind its own long jobs, while a fifth of its cores' time is idle.** Collections are a second cause.
-The snapshot and the size index now give way, and a large map's leader collects less often: see [what went in](#what-went-in).
+The snapshot and the size index now give way, and a large map's leader collects less often: see [what went in](#what-went-in). **The target is still missed** in [whole runs](#whole-runs-against-v070).
 
 ## The problem
 
@@ -118,3 +118,27 @@ All were void, and a profiler ran. **The candidate had less stolen each time, wh
 | 1303 | Candidate | 3 | **9, 8, 7, 9** | 0 | 9; 14 | 9.9 |
 
 So on crowded cores this much yielding did no harm. In the second pair the candidate's worst seconds had syncs of 59 and 66 ms.
+
+## Whole runs against v0.7.0
+
+The servers of e305841f and of 15c44181 took turns under the later one's simulator, which keeps off most of the leader's cores. `tenfold` ran for all 120 s. Every run was void, and none gave a wrong answer.
+
+| Seed | Servers | Stolen | Worst window | The twelve windows | Slow seconds | Lookups; sizes | Replicas' cores |
+|---|---|---|---|---|---|---|---|
+| 1401 | v0.7.0 | 222 | 229 | 39 40 229 85 50 49 45 47 101 55 74 37 | 106 | 362; 995 | 10.7 |
+| 1401 | New | 29 | 31 | 8 10 11 9 12 11 20 14 14 31 10 11 | 12 | 35; 103 | 10.3 |
+| 1404 | v0.7.0 | 32 | 63 | 15 8 9 41 31 12 56 51 52 47 41 63 | 42 | 76; 140 | 10.5 |
+| 1404 | New | 88 | 91 | 10 44 10 10 26 22 16 45 91 34 88 13 | 24 | 110; 202 | 10.1 |
+| 1407 | v0.7.0 | 3 | 34 | 29 9 9 24 9 25 34 26 28 9 34 26 | 16 | 22; 25 | 10.2 |
+| 1407 | New | 138 | 754 | 80 91 110 272 74 47 132 13 428 11 237 754 | 42 | 446; 705 | 10.0 |
+
+**No whole run held 20 ms, and the new servers were the worse in two pairs of three.** The host decided each pair: the run with less stolen always won. The only like runs are of different seeds, with 29 and 32 stolen, and gave 31 against 63.
+So these runs show no gain by themselves, and do not rule out that giving way does harm on a host that withholds much.
+
+- In the best new run, the two worst seconds were the simulator's, which was 62 and 73 ms late with little stolen. The third had a sweep of 20 ms.
+- The 754 came with a sync of 110 ms and little stolen. Its cause is not known.
+- A snapshot took 10.1 to 12.5 s, and the leader was writing one for 43 to 48% of the time. Its peak was 4.3 GiB, against 3.8 to 4.0.
+- **The replicas take 10 cores, against an aim of 7 and a roofline of 5.3.** In the earlier profiles the size index took 1.5, applying and reading entries 1.9, snapshots about 1.2, and the leader's sockets 1.6.
+
+`crowd` ran for 20 s after each, and nothing here was aimed at it. Heartbeats had 31, 26 and 32 ms on v0.7.0, with 10, 4 and 5 stolen, and now 29, 80 and 160, with 5, 46 and 69. Both were over the limit on memory.
+A profile at a tenth of its map had 29,000 goroutines and a million objects on the leader, nearly all gRPC's, so [KB2](bugs/KB2.md) stands.

@@ -29,7 +29,7 @@ The index also no longer fetches the tree's upper levels, which are in the cache
 
 ## Rarer
 
-A snapshot is due after 0.67 to 1 of its size in log, where it was 0.5 to 0.75. In `tenfold` that takes I from 18 s to 24, so B stays at 23 s if T falls from 14 to 11.
+A snapshot is due after 0.67 to 1 of its size in log, where it was 0.5 to 0.75. In `tenfold` that takes I from 18 s to 24, so B stays at 23 s if T falls from 14 to 11. In three whole runs the leader's T was 10.1 to 12.5 s.
 I first chose 0.75, which by this formula let B grow. **No restart was timed at full size.** On one folder of 4 million regions, v0.7.0 served after 1.9, 1.3, 1.6 and 2.6 s, and this build after 2.0, 1.4, 1.5 and 2.3, in turns.
 
 It is also due once applying has taken 4 s, and twice as long as the last snapshot did, with the same jitter: without it, a tester saw three replicas write together. Bytes are a poor measure of a first load, of splits, or of a slow machine, whose restart could replay for minutes.
