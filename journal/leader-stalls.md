@@ -142,3 +142,5 @@ So these runs show no gain by themselves, and do not rule out that giving way do
 
 `crowd` ran for 20 s after each, and nothing here was aimed at it. Heartbeats had 31, 26 and 32 ms on v0.7.0, with 10, 4 and 5 stolen, and now 29, 80 and 160, with 5, 46 and 69. Both were over the limit on memory.
 A profile at a tenth of its map had 29,000 goroutines and a million objects on the leader, nearly all gRPC's, so [KB2](bugs/KB2.md) stands.
+
+`rated --secure` was not run: the simulator does not take `--secure` together with `--server-binary`, which I had not tried beforehand.
