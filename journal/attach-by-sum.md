@@ -85,3 +85,7 @@ A tester, a model, then broke "feeds recover" on cores that were far too few. Th
 A listing is now given up once it has taken longer than attaching by name would. A store with 20,000 adjacent regions whose sum differs still needs 20 such pages, as it did before, and took over 20 s there.
 
 A wrong store, a gap and an overlap each have a test and a planted bug. The outside checker held its promises in two `-shards` runs of 60 s, one with TLS: 37,089 and 32,568 commits.
+
+A model that had not written this tested it for 25 minutes, by reading it and with the outside checker's `-shards`, in which servers join and die under writes and moves. No answer was wrong. Single runs held every promise, one with TLS and one with stores of e305841f.
+With two checkers on four cores, feeds did not recover within 30 s, and neither did those of a build from before the sums. In one such run two new servers had attached nothing of an idle store after 40 s, since starved replicas rationed the pages of their listings.
+It planted no wrong store, gap or overlap of its own.

@@ -30,7 +30,8 @@ The limit of eight catch-ups stays, since it protects a relay's own link. One th
 |---|---|---|
 | No moves: v0.7.0's relay; a line that never waits; a line that does | 6; 3; 2 | 8.4; 4.7; 2.6 |
 | 120 moves a second: v0.7.0, and once its relay in a later build | 3, 2, 8; 14 | 5.3, 4.9, 11.0; 17.4 |
-| The same, with all of this page | 5, 4, over 6, 3 | 6.1, 4.4, 8.0, 4.7 |
+| The same, with what ships | 5, over 6, over 6 | 5.2, 7.7, 7.7 |
+| The same, and answers applied ahead | 5, 4, over 6, 3 | 6.1, 4.4, 8.0, 4.7 |
 
 **So with moves these runs do not show a gain.** A server that is stopped for 90 ms of each 100 delayed the others by at most 0.6 s before and 0.7 s after, in three runs each. That is the half second for which they wait for it as their relay.
 
@@ -43,9 +44,10 @@ A report stops keys while their stream is still in the past. They then waited fo
 | An Offer carries the handover, so a move needs no scan | The real cure, and not built. Relays and servers of v0.7.0 refuse a longer event, and all followers share one stream |
 | Apply reports at the stream's time | It changes how rivals are weighed, and does nothing for the wait after the Offer |
 | Apply an answer at once, and ask again when the stream has come that far | Turned down on paper. Behind a constant delay no moved key is ever attached, and the polling grows |
-| **Ask the store that the map names at once, apply its answer as for keys that have left again, and attach by the same answer later** | Chosen. No rule between stores changes |
+| Ask the store that the map names at once, apply its answer as for keys that have left again, and attach by the same answer later | Built, and taken out again: [the patch](../experiments/relays/answers-ahead.patch) |
 
-In the simulation, with streams 24 ticks late, a moved region now trails by at most 26 ticks after one scan, and so does one that moves every 5 ticks. **On full cores this showed no gain by itself,** as the next table has it.
+In the simulation, with streams 24 ticks late, a moved region then trails by at most 26 ticks after one scan, and so does one that moves every 5 ticks. **On full cores this showed no gain by itself,** as the next table has it.
+It may also have cost something. With it, the outside checker's storms took 8 to 29 s to calm, and six of nine took over 14. Without it five took 5 to 13. The cores were shared and no cause was traced, but nothing spoke for the extra scans.
 
 A trace of a hot range then showed what did matter. All but eight scans could bring 32 KiB, and each took 0.4 s, so history came at 20 to 60 MB/s however much was owed. Copying live events that no answer lacked took a quarter of a server's time.
 Stores whose last answer was full now share 64 MiB, and only events that an answer may lack are kept.
@@ -54,7 +56,7 @@ Stores whose last answer was full now share 64 MiB, and only events that an answ
 |---|---|
 | The new relay alone | 5, 8, over 10 |
 | With answers applied ahead | 9, over 10, 7 |
-| With larger answers and fewer copies instead | 8, 3, 3 |
+| **With larger answers and fewer copies instead, which ships** | 8, 3, 3 |
 | With both | 3, 2, 5, 1, 4, 4 |
 
 ## What is left

@@ -11,7 +11,7 @@ import (
 	"quarry.example/quarry/region"
 )
 
-// attaching is the work of applying an answer. The stream is at or past its position, unless its source is ahead.
+// attaching is the work of applying an answer. The stream is at or past its position.
 type attaching struct {
 	*Stream
 	scan *Scan
@@ -48,10 +48,10 @@ func (s *Stream) ApplyAnswer(lane Lane) bool {
 	defer f.mu.RUnlock()
 	i := slices.IndexFunc(s.scans, func(scan *Scan) bool { return scan.lane == lane && s.ready(scan) })
 	if i < 0 {
-		return s.applyAhead(lane)
+		return false
 	}
 	scan, answer := s.scans[i], s.scans[i].answer
-	if s.isStale(scan) {
+	if scan.version < f.stoppedIn || scan.reports < f.missedIn || scan.spoiled {
 		s.fail(scan)
 		return true
 	}
@@ -115,11 +115,6 @@ func (s *Stream) ApplyAnswer(lane Lane) bool {
 	return true
 }
 
-// isStale reports whether an answer is of no use.
-func (s *Stream) isStale(scan *Scan) bool {
-	return scan.version < s.frontier.stoppedIn || scan.reports < s.frontier.missedIn || scan.spoiled
-}
-
 func (a *attaching) applyPart(part *storewire.Part, keys region.Range) {
 	switch asked := &a.scan.Ranges[part.Asked]; {
 	case a.scan.clarifies:
@@ -164,9 +159,6 @@ func (a *attaching) applyRead(part *storewire.Part, keys region.Range) {
 }
 
 func (a *attaching) applyStretch(part *storewire.Part, keys region.Range) {
-	if a.to.ahead && a.asked && !a.isNamed() {
-		return
-	}
 	a.lent = a.standIn(keys)
 	for z, keys := range a.frontier.zonesIn(keys) {
 		z.unlist(keys)

@@ -214,7 +214,6 @@ func (s *Stream) holdChallenged() {
 				s.source.postpone(at.keys)
 				z.addClaim(at.keys, claimant{source: s.source, rank: at.rank, answered: true})
 				z.transfer(at.keys, s.source, held)
-				z.askAhead(at.keys)
 			}
 		}
 	}

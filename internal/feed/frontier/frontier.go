@@ -64,8 +64,6 @@ type Frontier struct {
 	sources sources
 	// first and newest are the first tick heard and the latest, of any store.
 	first, newest rising
-	// followed has each stream's source, by store.
-	followed sync.Map
 	// scans counts those under way, and largeScans and keptBytes what they have of their shared budgets.
 	scans, largeScans, keptBytes atomic.Int64
 	// pieceBytes is what the pieces take, and pieceLimit the most that they may.

@@ -136,10 +136,6 @@ func (r *rangeSet) isEmpty() bool { return r.ranges == 0 }
 
 func (r *rangeSet) has(key []byte) bool { return !r.isEmpty() && r.needs.At(key) != none }
 
-func (r *rangeSet) overlaps(keys region.Range) bool {
-	return !r.isEmpty() && (r.has(keys.Start) || r.needs.Count(keys) > 1)
-}
-
 // add raises the keys' need. The set must not be copied afterwards.
 func (r *rangeSet) add(keys region.Range, least need) {
 	if r.needs == nil {

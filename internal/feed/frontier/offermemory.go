@@ -62,7 +62,7 @@ func (s *Stream) hearOffer(keys region.Range) {
 	s.claim(keys, claimant{since: s.source.tick.get()})
 	if s.swamped {
 		s.want(Backlog, region.Range{}, survey)
-	} else if !s.isAnswered(keys) {
-		s.offer(keys)
+		return
 	}
+	s.offer(keys)
 }

@@ -64,9 +64,7 @@ func (f *Frontier) report(r *region.Region, newest bool) {
 			case at.source == stopped, had.slot == unclaimed && !forUnclaimed:
 			case had.store != r.Leader, had.wake == nil, z.reportsAnother(at.keys, r.Leader):
 				z.addReport(&at, claim, newest)
-				if had.challenge(at.keys); had.ahead || had.cause() == Disputed {
-					z.askAhead(at.keys)
-				}
+				had.challenge(at.keys)
 			}
 		}
 	}

@@ -66,8 +66,6 @@ type Scan struct {
 	// ticket is set if it asks for a sum, and edits is the count that that had.
 	ticket *ticket
 	edits  int
-	// nextAt, unless it is 0, says that the answer has been applied ahead of the stream. The lane's next scan waits for that tick.
-	nextAt region.Timestamp
 	// answer waits here until the stream has reached its position.
 	answer *storewire.Answer
 	// finished, unless it is nil, is called once the answer is no longer held.
@@ -78,8 +76,6 @@ type Scan struct {
 type needed struct {
 	need
 	doubt
-	// stopped says that some of its keys were attached to no connected store.
-	stopped bool
 }
 
 // IsFresh reports whether the scan is only of keys that have had no store since they were started.
@@ -105,7 +101,7 @@ func (s *Stream) NextScan(in Lane) *Scan {
 	if in == Urgent && s.source != nil {
 		s.triage()
 	}
-	if s.source == nil || s.source.cause() != Ticking || lane.scans >= laneScans || s.isPaced(in) {
+	if s.source == nil || s.source.cause() != Ticking || lane.scans >= laneScans {
 		return nil
 	}
 	vague, clarifies := s.vagueToList(in)
@@ -173,7 +169,7 @@ func (s *Stream) fill(scan *Scan, lane *lane) (rest []byte) {
 				case isFresh && f.Full(), !isFresh && (listed > laneScans*scan.MaxParts || s.share.bytesOf(listed) > offerRoom/4):
 					s.shelved.add(part, n)
 				case isFresh:
-					scan.add(storewire.Asked{Keys: part, Purpose: storewire.Attach, After: began.after}, needed{need: fresh, doubt: doubt{level: contested}})
+					scan.add(storewire.Asked{Keys: part, Purpose: storewire.Attach, After: began.after}, needed{fresh, doubt{level: contested}})
 				default:
 					scan.add(storewire.Asked{Keys: part, Purpose: storewire.List}, needed{need: n})
 				}
@@ -201,7 +197,7 @@ func (s *Stream) fillOwned(scan *Scan, keys region.Range, n need) (rest []byte) 
 		z := s.frontier.lockZone(keys.Start)
 		found := z.standings(room[:], keymap.Clip(keys, z.keys), never, stepPieces)
 		for _, at := range found {
-			last, needs, unmapped := len(scan.Ranges)-1, needed{need: n, stopped: s.frontier.sources.at(at.source).cause() != Ticking}, false
+			last, needs, unmapped := len(scan.Ranges)-1, needed{need: n}, false
 			for _, claims := range z.claims.Pieces(at.keys) {
 				needs.add(s.frontier.doubtOf(s.source, at.piece, claims.all(), never))
 				unmapped = unmapped || s.owesReport(claims.all())
@@ -220,7 +216,6 @@ func (s *Stream) fillOwned(scan *Scan, keys region.Range, n need) (rest []byte) 
 				joinable = false
 			case joins:
 				scan.needs[last].add(needs.doubt)
-				scan.needs[last].stopped = scan.needs[last].stopped || needs.stopped
 				scan.keyBytes += len(at.keys.End) - len(scan.Ranges[last].Keys.End)
 				scan.Ranges[last].Keys.End, scan.Ranges[last].After = at.keys.End, min(scan.Ranges[last].After, at.stood)
 			default:
@@ -330,28 +325,23 @@ func (s *Stream) ready(scan *Scan) bool {
 }
 
 func (s *Stream) wakeIfReady(scan *Scan) {
-	if s.ready(scan) || s.isAhead(scan) {
+	if s.ready(scan) {
 		s.wake(scan.lane)
 	}
 }
 
 func (s *Stream) fail(scan *Scan) { s.finish(scan, 0, scan.Ranges[0].Keys.Start) }
 
-func (s *Stream) wantFrom(scan *Scan, first int, key []byte) {
-	for i := first; i < len(scan.Ranges); i++ {
+// finish frees a scan's budgets, and wants its keys again from a key of one of its ranges on.
+func (s *Stream) finish(scan *Scan, first int, key []byte) {
+	// The rest of a divided scan's backlog is left to the scans beside it, or each would go on to read all of it.
+	leftToOthers := scan.divided && scan.answer != nil && endsInAPart(scan.answer)
+	for i := first; i < len(scan.Ranges) && !leftToOthers; i++ {
 		keys := scan.Ranges[i].Keys
 		if i == first {
 			keys.Start = key
 		}
 		s.want(scan.lane, keys, scan.needs[i].need)
-	}
-}
-
-// finish frees a scan's budgets, and wants its keys again from a key of one of its ranges on.
-func (s *Stream) finish(scan *Scan, first int, key []byte) {
-	// The rest of a divided scan's backlog is left to the scans beside it, or each would go on to read all of it.
-	if !scan.divided || scan.answer == nil || !endsInAPart(scan.answer) {
-		s.wantFrom(scan, first, key)
 	}
 	s.scans = slices.DeleteFunc(s.scans, func(other *Scan) bool { return other == scan })
 	if scan.finished != nil {

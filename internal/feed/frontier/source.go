@@ -45,8 +45,6 @@ type source struct {
 	// zones counts those in which it has pieces. Once it is retired it is given no more.
 	zones   atomic.Int32
 	retired atomic.Bool
-	// ahead says that it stands at an answer which its store's stream had not reached. It is set before it has keys.
-	ahead bool
 	// used says that it has been given keys. It belongs to its stream.
 	used bool
 	// ticket is nil unless its pieces were listed. It then stands for another source: the unclaimed one, and once they are

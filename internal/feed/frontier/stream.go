@@ -84,7 +84,6 @@ func (s *Stream) Close() {
 	defer f.mu.Unlock()
 	f.streams = slices.DeleteFunc(f.streams, func(other *Stream) bool { return other == s })
 	f.vague.end(s.source)
-	f.followed.CompareAndDelete(s.store, s.source)
 	s.source.retire()
 	s.retireStill()
 }
@@ -166,7 +165,6 @@ func (s *Stream) restart(at storewire.Cursor) {
 	last := s.source
 	s.source = s.frontier.sources.add(s.store, Ticking, 0)
 	s.source.wake, s.source.share, s.abilities = s.wake, s.share, 0
-	s.frontier.followed.Store(s.store, s.source)
 	if keys, some := s.frontier.vague.of(last); some {
 		s.frontier.vague.set(s.source, keys)
 		s.frontier.vague.end(last)

@@ -17,20 +17,14 @@ func (s *Stream) Overdue(scan *Scan, answered bool) bool {
 	if !scan.arriving.Load() {
 		s.frontier.ReleaseLarge(scan)
 	}
-	if len(scan.Ranges) > 1 && !answered || scan.overdue || scan.IsSum() || s.overdue >= maxOverdue || !slices.Contains(s.scans, scan) {
+	if len(scan.Ranges) > 1 && !answered || scan.overdue || scan.IsSum() || s.overdue == maxOverdue || !slices.Contains(s.scans, scan) {
 		return false
 	}
-	s.leaveLane(scan)
-	return scan.Ranges[0].Purpose == storewire.Attach && !answered
-}
-
-func (s *Stream) leaveLane(scan *Scan) {
-	if !scan.overdue {
-		scan.overdue = true
-		s.overdue++
-		s.lanes[scan.lane].scans--
-	}
+	scan.overdue = true
+	s.overdue++
+	s.lanes[scan.lane].scans--
 	s.wake(scan.lane)
+	return scan.Ranges[0].Purpose == storewire.Attach && !answered
 }
 
 // Divide has the regions of an overdue scan read apart beside it, since only one of them may be stalled.

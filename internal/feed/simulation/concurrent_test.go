@@ -8,7 +8,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -44,9 +43,6 @@ type race struct {
 
 func newRace(t *testing.T, seed uint64) *race {
 	r := &race{world: newWorld(t, 3), seed: seed, watches: make([]*frontier.Watch, len(allKeys))}
-	if seed%2 == 1 { // Answers are then far ahead of their streams.
-		r.pace = region.TimestampAt(time.UnixMilli(400))
-	}
 	r.feed = r.addFeedWith(func(*feed) frontier.Output { return frontier.Output{Changes: r.deliver} })
 	for key := range allKeys {
 		r.split(key)
