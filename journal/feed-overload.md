@@ -73,4 +73,4 @@ A model that had not written this code or [the requests for reports](report-agai
 | The outside checker: `-nodes`, `-nodes -raft`, and `-shards -held -stripe 1` at half its rate, for 50 to 60 s | Held |
 | One of four servers stopped for 90 ms of each 100, at 80,000 writes a second | The others' worst lag was 865, 626 and 435 ms. e305841f had 554 and 328 |
 | The model's tests of deposed stores and late reports on 1,000 to 2,000 new seeds each, and `TestAllAtOnce` on 40 with answers far ahead | Passed |
-| Five changes taken out, one at a time | Tests failed for four, the cause that `quarry lag` gives for a gap among them. None failed if an answer that is ahead is applied though the map names another store |
+| Five changes taken out, one at a time | Tests failed for four, the cause that `quarry lag` gives for a gap among them. None failed if an answer that is ahead is applied though the map names another store. The patch now has that test |

@@ -26,7 +26,7 @@ In the simulator a repeated report is as likely to be late as any other.
 
 ## What it gained
 
-These are the worst lags, in seconds. The full-size runs alternated with v0.7.0 on 32 cores, with seeds 7701 to 7703, each build under its own simulator. They had the other feed changes of that day too, and all were void for the simulator's lateness.
+These are the worst lags, in seconds. The full-size runs alternated with v0.7.0 on 32 cores, with seeds 7701 to 7703, each build under its own simulator. They had the other feed changes of that day too, of which [one was later taken out](feed-overload.md#moves-during-a-backlog). All were void for the simulator's lateness.
 
 | Run | Forced | v0.7.0 | Now |
 |---|---|---|---|
