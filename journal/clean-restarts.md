@@ -84,7 +84,7 @@ one is believed, and catches them in 20 and 2 seeds of 200.
 - Of five: the four that come back, if two of them stopped before a change of voters. [No rule can prove that safe](bugs/CO7.md).
 - Of five: two dead, and two more stopped at once. Both could be old copies.
 
-In each case the operator can [vouch](vouching.md) for the disks.
+In each case the operator can [vouch](vouching.md) for the disks. Most now take a reboot too, since until then a replica has its [memo](memos.md).
 
 ## A new address
 

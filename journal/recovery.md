@@ -64,7 +64,7 @@ exception is a cluster that has committed nothing since its founding.
 
 Where no round can complete (three replicas, one dead, another restarting) the status says who is
 missing and names [`quarry member vouch`](vouching.md). After a
-clean stop, [a seal](clean-restarts.md) spares the operator that.
+clean stop, [a seal](clean-restarts.md) spares the operator that, and after a crash [a memo](memos.md). So do three whole disks of four.
 
 ## What it costs
 
