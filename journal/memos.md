@@ -67,7 +67,7 @@ Memos and changes of members meet only in the coarse model of the last row, and 
 
 ## On real processes
 
-The seeded simulation runs the real code. Its storm of memos passes seeds 0 to 599, and three other new storms seeds 0 to 459. The storm is weak: it catches each of the two planted bugs in 5 and 7 seeds of 200, so each has a story of its own.
+The seeded simulation runs the real code. Its storm of memos passes seeds 0 to 599, and three other new storms seeds 0 to 459. With four voters, four of the earlier storms pass 200 further seeds each. The storm of memos is weak: it catches each of the two planted bugs in 5 and 7 seeds of 200, so each has a story of its own.
 
 The [outside checker](outside-record-v8.md) got [a mode](../experiments/checker/beside-a-dead-one.patch) that kills, reboots, rolls back, empties and replaces replicas beside a dead minority. I wrote those faults, and left its clients and its judge as they were.
 Its three cores were shared with other work.

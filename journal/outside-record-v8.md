@@ -55,6 +55,26 @@ Figures are of commits, unless they say otherwise. Upgrades were from e305841f.
 2. **A witness was behind 30 s after a storm.** The four cores also had another run and compilers. The exact zone made 70 splits and merges, against 9,881 in a whole earlier run, and four feed servers of five did not answer within a second. The fifth was 7 s behind. This is taken for overload. The same seed held once the compilers had gone.
 3. **`-big` is too much for these cores, in v0.7.0 too.** It made four to seven times the commits of the run that held in the last round. Webhook sinks that are killed every few seconds fell two minutes behind. In the run of v0.7.0, which was watched for longer, they moved all the time, and were there after 45 and 63 s. Twice a newcomer to every key had no resolved timestamp within 30 s, while each feed server had sent 0.4 to 1.2 GB. Whether it was moving was not recorded. v0.7.0 passed that step, but took 102 s over it. **So this mode has no passing run of v0.8.0.**
 
+## Late in the release
+
+A model that wrote the [memos](memos.md), and none of the feeds, ran the checker again on three shared cores, beside CI. The replicas kept their memos, so every restart was within one boot. **No run showed a lost, repeated or wrong answer. Two missed a limit of 30 s.**
+
+| Flags | Seed | Commit | Result |
+|---|---|---|---|
+| `-upgrade -vouch` | 8 | 15c44181 | Held: 162,226 |
+| `-shards -vouch -gateways 2 -for 120s` | 1 | 15c44181 | Held: 208,313 |
+| `-shards -tls -for 120s` | 5 | 15c44181 | Held: 204,776 |
+| `-nodes`; `-nodes -raft` | 3; 4 | 15c44181 | Held: 11,463; 5,685 |
+| `-wide 100000` | 11 | 15c44181 | Held: 797,952 verdicts |
+| `-shards -held -stripe 1 -for 120s` | 6; 6; 7 | 15c44181; 483956db; 483956db | **Broke "feeds recover"**; held, with logging added; **broke it**. See [OR1](bugs/OR1.md) |
+| `-upgrade` | 1 | 483956db | Held: 179,901 |
+| `-shards -tls -for 100s` | 15 | 483956db | Held: 168,731 |
+| `-members -beside 3`, and `4`, both at once | 21; 22 | 483956db | Held: 41 faults, 159,976 reads |
+| `-shards -vouch -gateways 2 -for 80s` | 16 | 266d89de | Held: 163,941 |
+| `-vouch -blank -for 45s` | 17 | 266d89de | Held: 35,260 |
+
+`-big`, `-surveys` and servers built with `-race` were not run again.
+
 ## Two leads of the last round
 
 4. **Feeds that stood still after an upgrade** were waiting for reports that the checker's stores had lost. The seed that broke then stood still again. All seven ranges that the servers waited for were in gaps of the map, and they went on once the reports were sent. `quarry lag` gave three causes for them: "the map does not name the store", "offered by two stores" and "in transit". Only the first leads an operator to the gap.
