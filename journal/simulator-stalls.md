@@ -41,7 +41,7 @@ The simulator now keeps every other process off the cores of whichever replica l
 | `tenfold`, 50 s, void | Not run beside it | **1,081**, with 2 stolen. The stores fell a second behind, twice |
 
 `tenfold`'s other processes take 19 cores on average, and 24 left no room for their peaks. `fanout` and `ingest` fill all 32. So the leader keeps only as many as leave the others three quarters full, by their mean over ten seconds.
-That is long enough for it to keep most of them through a takeover. The report has a note when it kept fewer than all.
+That was meant to let it keep them through a takeover, and [does so only in part](#with-all-of-it). The report has a note when it kept fewer than all.
 
 **A first version gave all eight back at once** when the others filled nine tenths of theirs. It would have done so just as a takeover began, and a second too late for `tenfold`.
 
@@ -60,6 +60,25 @@ The stores' return is no longer slow: its window had 7 to 10. **What is left is 
 In an eighth, each region that changes hands cost about 25 µs of its host, 30 of a feed server and 30 of the coordinator, whose twelve watches each get it. All three profiles are flat. At 80,000 a second, that is about seven cores.
 
 Putting feeds last shows that the replicas hold 11 ms when they get their cores. It is [not kept](../experiments/simcost/feeds-last.patch): it only moves the wait to the feeds, cannot be undone without privileges, and would starve them beside other work.
+
+## With all of it
+
+These are of a0e47b37, at full size, one run each. It also has other work on feeds, applying and snapshots. No earlier build ran beside them, and none gave a wrong answer.
+
+| Workload | Heartbeats | Its other windows | Lookups | Stores late | The leader's own cores, at least | Stolen |
+|---|---|---|---|---|---|---|
+| `takeover`, whole, void | 23.3 | 4 to 9 | 33.8 | 4.4 | 5 | 12 |
+| The same under TLS, 50 s, void | 25.1 | 5 to 9 | 38.7 | 5.9 | 2 | 7 |
+| `third`, whole, void | 27.5 | 8 | 42.5 | 6.7 | 5 | 1 |
+| `hot-writes`, 30 s, void | 23.7 | 14, 19 | 99.3 | 13.8 | 0 | 1 |
+| `rated --secure`, 15 s, void | 24.1 | 16 | 22.3 | 5.8 | 1 | 41 |
+| `rated-ticked`, 60 s, valid | 4.6 | 4 to 5 | 6.0 | 1.2 | 8 | 1 |
+
+**The takeovers and `hot-writes` still miss 20 ms, and the simulator is still part of that.** In their slowest seconds the stores were 14 to 47 ms late, and the takeovers' slowest syncs took 14 to 27.
+The leader's log was the only stage to hold anything over 13 ms. The leader also lost three to six of its cores in a takeover, so the mean over ten seconds is too quick. That may be why `takeover` had 19.6 with all eight.
+Try a longer mean first, and then feeds and stores on machines of their own.
+
+Earlier, on an experimental build, and off all eight cores, `hot-range` had 3.8 and was valid. `hot-writes` had 33.3 over 20 s, and `third` 19.2 with feeds at nice 10, both void.
 
 ## Workloads
 
