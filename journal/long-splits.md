@@ -64,7 +64,8 @@ On 32 virtual cores, taking turns with e305841f under the same simulator, on see
 **The last row was a regression, and my mistake.** That store splits with the same IDs each time. A series then took only IDs that had never been used, so every piece was judged, after two more lookups, and nearly four times as often: the rate had doubled, and parts are priced lower.
 I had priced the bucket for the quick case, and had timed only that. A series now also takes IDs that left the map at a lower version, and slow pieces are charged for. In `BenchmarkLongSplit`, on busy cores and 500,000 regions, such a split's longest entry then took 11.7 ms, against 29 for one entry.
 A fifth of the workload, with everything on four crowded cores, then gave 29 and 87, in turn with 71 and 242 for e305841f. The last steps took 5 to 10 ms of their thread's time, and came a fifth as often.
-**It has not been run at full size since.**
+**At full size it then had 5.0 and 3.7,** in two valid runs of a0e47b37 on seeds 9211 and 9212, with nothing stolen. Those did not take turns with e305841f.
+Part of that gain is that the store gets fewer splits through: each waits 2.75 s.
 
 **The import still misses 20 ms.** Each piece counts as a heartbeat, so a window's p99 is the wait of its longest splits themselves. In the slowest seconds the simulator was 3 to 25 ms late, a split's last part waited 15 to 39 ms
 to be proposed, and the slowest entry took 8 to 19 ms with its wait. The others' heartbeats were not measured apart. The roofline for 16,000 pieces is about 8 ms: two for the bytes, one commit, and four to apply.
