@@ -67,5 +67,16 @@ It then checked each fix, and sent 76,059 more requests, drops among them, while
 
 ## What it costs a heartbeat
 
-No code that a report runs has changed, and a read without limits pays a comparison with nil. **That has not been shown at full size.** A twentieth of `rated --secure` ran for 15 s, before and after in turn,
+No code that a report runs has changed, and a read without limits pays a comparison with nil. A twentieth of `rated --secure` ran for 15 s, before and after in turn,
 on three cores that other work shared. Every run was void. The heartbeats' p99 was 50, 55 and 28 ms before, and 34, 13 and 42 after, which says only that the noise is larger than any difference.
+
+At full size, `rated --secure` then ran for 20 s on e305841f and 36ba0218 in turn, with seeds 8801 to 8803. No tenant's certificate was in use. All six runs were void, and none lost a report or gave a wrong answer.
+
+| | e305841f | With limits, revocation and the audit log |
+|---|---|---|
+| Worst window, ms | 24.2, 16.8, 17.0 | 14.1, 12.3, 12.2 |
+| Median, ms | 6.5, 6.8, 6.3 | 6.3, 6.0, 5.9 |
+| The replicas' cores | 7.1, 7.3, 6.8 | 7.7, 7.5, 7.2 |
+| Seconds that the machine waited for its host | 2.0, 4.8, 0.5 | 5.4, 1.1, 0.4 |
+
+So no delay shows. But the later build has all of this release's other changes, and its own simulator, whose gains could hide a small one. What took the 0.4 cores more was not traced.

@@ -66,6 +66,6 @@ A model that wrote none of this tried it for about 20 minutes. In 22 revocations
 
 ## What it does not do
 
-A replica knows only what it has applied. So while it loads, or with an old or empty folder, it gives a revoked holder its status and metrics, and a blank one obeys `quarry init`.
+A replica knows only what it has applied (RV1). So while it loads, or with an old or empty folder, it gives a revoked holder its status and metrics, and a blank one obeys `quarry init`.
 A server that is cut off from every replica learns nothing, and goes on serving what it can. Routers and subscribers do not read the list, so they would still believe a revoked
 server, if the map or the replicas sent them to it. Nor does a sink whose certificate is limited to a prefix, so its metrics stay open to a revoked holder.
