@@ -165,7 +165,7 @@ func TestASinkNamesWhatIsWrongWithItsFlags(t *testing.T) {
 	c, _, _ := harness.StartFed(t, "", 1)
 	for flags, cause := range map[string]string{
 		"--to=changes":             "or a folder as ./PATH",
-		"--to=ftp://bucket":         "give kafka://",
+		"--to=ftp://bucket":        "give kafka://",
 		"--to=file://host/changes": "file:///PATH",
 		"--to=kafka://127.0.0.1:1,kafka://127.0.0.1:2/t": "give kafka://",
 		"--to=kafka://127.0.0.1:1":                       "give kafka://",
