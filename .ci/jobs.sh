@@ -8,7 +8,7 @@
 #   replays   restarts replicas under a load that keeps applying nearly full, and so runs when all others have ended
 
 # shellcheck disable=SC2034 # The scripts that source this use it.
-crowding_tests='^Test(RaftStores|Chaos$|ThirdPartyBrowserFindsTrouble|UpgradeOnKubernetes)'
+crowding_tests='^Test(AHotRegionOfRealNodes|RaftStores|Chaos$|ThirdPartyBrowserFindsTrouble|UpgradeOnKubernetes)'
 replaying_tests='CleanStops|Map'
 crowding_packages=(./test/independent ./internal/sim)
 # The longest come first.

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -122,7 +123,8 @@ func TestConsumersThatReadNothingHoldUpNoOther(t *testing.T) {
 	}
 	began := time.Now()
 	keys, _ := healthy.through(s.node.Put(make([]byte, region.MaxValueBytes), []byte(acme+"1"), []byte(acme+"2")))
-	require.Len(t, keys, 2)
+	// A change may come twice, as when a feed server that is short of cores gives way.
+	require.Equal(t, []string{acme + "1", acme + "2"}, slices.Compact(slices.Sorted(slices.Values(keys))))
 	require.Less(t, time.Since(began), time.Minute, "that is when the others are cut off")
 }
 
