@@ -147,3 +147,17 @@ The figures are from one whole run each, beside other work. A run fell from 303 
 | `TestEarlierFormatsAreRead` hung | Another test listened at an address that a restored sample had for its old cluster |
 | `TestGatewayFeeds`, beside eight other builds | The feeds' backlog under moves, as under [starvation](stalls.md#starvation) |
 | `TestSlowServersGiveRightAnswers` and `TestAFleetSlowsItsOwnServers`, at the same moment | Both clusters had no leader for 10 s, after syncs of up to a second. Gigabytes were being deleted from their disk by other work. That is a guess, and ten starved runs passed |
+| `TestThirdPartyTableIsAlwaysTheRangeAtOneTimestamp` | The test took its last reading before its background reader had stopped |
+| `TestConsumersThatReadNothingHoldUpNoOther` | A feed server that was short of cores gave way, and the test took the repeat of a change for a third. It now compares the distinct keys |
+| `TestAHotRegionOfRealNodesIsSplitAndSharedOut`, under `-race` | The planner moved a piece 120 s after the split, just past the test's limit. Presumably its four writers offered no steady load, as with [PL23](bugs/PL23.md); that was not traced. It now runs as a crowding job, with the same limit |
+
+| Commit | Cores | Result |
+|---|---|---|
+| 7ac47e74 | 32, shared, empty caches | 930 s. `TestGatewayFeeds` |
+| 51a4c7c7 | 16, empty caches | 1,290 s. A file's format |
+| 1fcebce4 | 16 | Passed in 1,123 s |
+| 543ed90a | 16 | A test did not compile after a merge |
+| 3c7fb90e | 16 | 1,260 s. The simulator's two tests, and a program that built only on Linux |
+| d1a8a497 | 16 | The table's test, and one that took `s3://` for an unknown scheme |
+| aceaaa0e | 28 | 860 s, with 272 CPU-minutes. A file's format |
+| 8ac217e2 | 32, idle | Stopped at 540 s. The last two tests above |
