@@ -146,7 +146,7 @@ The figures are from one whole run each, beside other work. A run fell from 303 
 | `TestKafkaIsTriedAgainAfterAnErrorThatCanPass`, 5 times in 2,880 | The Kafka client kept a sequence number across an epoch. Its later release failed none of 4,320 |
 | `TestEarlierFormatsAreRead` hung | Another test listened at an address that a restored sample had for its old cluster |
 | `TestGatewayFeeds`, beside eight other builds | The feeds' backlog under moves, as under [starvation](stalls.md#starvation) |
-| `TestSlowServersGiveRightAnswers` and `TestAFleetSlowsItsOwnServers`, at the same moment | Both clusters had no leader for 10 s, after syncs of up to a second. Gigabytes were being deleted from their disk by other work. That is a guess, and ten starved runs passed |
+| `TestSlowServersGiveRightAnswers` and `TestAFleetSlowsItsOwnServers`, at the same moment | Both clusters had no leader for 10 s, after syncs of up to a second. The first then failed in the same way under `-race`, with its files in memory and no other work, at a load average of 450: the last scan of the map had no answer for 10 s. So it is not the disk. They had taken 13 to 19 s, and now take 27 to 111. **Not traced.** Ten starved runs passed. Suspects are the simulator's placing of cores, and jobs that give way |
 | `TestThirdPartyTableIsAlwaysTheRangeAtOneTimestamp` | The test took its last reading before its background reader had stopped |
 | `TestConsumersThatReadNothingHoldUpNoOther` | A feed server that was short of cores gave way, and the test took the repeat of a change for a third. It now compares the distinct keys |
 | `TestAHotRegionOfRealNodesIsSplitAndSharedOut`, under `-race` | The planner moved a piece 120 s after the split, just past the test's limit. Presumably its four writers offered no steady load, as with [PL23](bugs/PL23.md); that was not traced. It now runs as a crowding job, with the same limit |
@@ -161,3 +161,4 @@ The figures are from one whole run each, beside other work. A run fell from 303 
 | d1a8a497 | 16 | The table's test, and one that took `s3://` for an unknown scheme |
 | aceaaa0e | 28 | 860 s, with 272 CPU-minutes. A file's format |
 | 8ac217e2 | 32, idle | Stopped at 540 s. The last two tests above |
+| a9ea3ef9 | 32, idle | `TestSlowServersGiveRightAnswers` |
