@@ -203,9 +203,23 @@ func ask[Reply any](ctx context.Context, c *checker, workers []*process, method 
 		if method == "Sync" && c.started && took > lateAfter {
 			c.late[p] = max(c.late[p], took)
 		}
+		if sheet := sheetOf(&reply); sheet != nil {
+			p.waits.Add(sheet)
+		}
 		take(&reply)
 		return nil
 	})
+}
+
+// sheetOf returns the measurements in a reply to a round, or nil.
+func sheetOf(reply any) *measure.Sheet {
+	switch reply := reply.(type) {
+	case *worker.Synced:
+		return reply.Sheet
+	case *routers.Findings:
+		return reply.Sheet
+	}
+	return nil
 }
 
 func (c *checker) syncHosts(ctx context.Context) (marks []truth.Mark, err error) {

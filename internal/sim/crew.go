@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"net/rpc"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -13,6 +14,8 @@ import (
 
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/server/internal/ops/localcluster"
+	"quarry.example/quarry/server/internal/sim/keeper"
+	"quarry.example/quarry/server/internal/sim/measure"
 	"quarry.example/quarry/server/internal/sim/report"
 	"quarry.example/quarry/server/internal/sim/worker"
 	"quarry.example/quarry/server/internal/transport/port"
@@ -87,6 +90,8 @@ type process struct {
 	lost     atomic.Bool
 	// clockError bounds that of the worker's run clock, and wallAhead is how far its date is ahead of the coordinator's.
 	clockError, wallAhead atomic.Int64
+	// waits are the judged ones that a worker has measured. The checker's lock guards them.
+	waits measure.Totals
 }
 
 func (p *process) call(ctx context.Context, method string, args, reply any) error {
@@ -148,7 +153,7 @@ func (c *crew) add(role, name, address string) *process {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	peers := c.ofRole(role)
-	p := &process{role: role, name: name, address: address, index: len(*peers), arrivals: make(chan *link, 1)}
+	p := &process{role: role, name: name, address: address, index: len(*peers), waits: measure.Totals{}, arrivals: make(chan *link, 1)}
 	*peers, c.all = append(*peers, p), append(c.all, p)
 	return p
 }
@@ -243,19 +248,23 @@ func (c *crew) lose(p *process, cause error) {
 // whole reports whether no worker is lost.
 func (c *crew) whole() bool { return !c.lostWorker.Load() }
 
-// finish adds the processes' peak memory to the result, which the final checks may have raised.
+// finish adds the processes' waits to the result, and their peak memory, which the final checks may have raised.
 func (c *crew) finish() {
 	for i, usage := range c.usages() {
 		c.run.result.Processes[i].PeakRSSBytes = max(c.run.result.Processes[i].PeakRSSBytes, usage.PeakRSSBytes)
 	}
+	for i, p := range c.all {
+		c.run.result.Processes[i].Waits = report.WaitsOf(p.waits)
+	}
 }
 
-func (c *crew) usages() []localcluster.Usage {
-	usages := make([]localcluster.Usage, len(c.all))
+// usages returns those of all processes, and then the coordinator's.
+func (c *crew) usages() []keeper.Usage {
+	usages := append(make([]keeper.Usage, len(c.all)), keeper.UsageOf(os.Getpid(), localcluster.UsageOf(os.Getpid())))
 	ctx, cancel := context.WithTimeout(c.run.ctx, lostAfter)
 	defer cancel()
 	_ = c.tolerate(c.all, func(p *process) error { // A keeper returns no error of its own.
-		var usage localcluster.Usage
+		var usage keeper.Usage
 		if err := p.tell(ctx, "Usage", none, &usage); err != nil {
 			return err
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -33,6 +34,10 @@ func (r *run) waitForFeeds() error {
 	if len(r.Workload.Subscribers) == 0 {
 		return nil
 	}
+	return r.timePhase("attaching feeds", r.attachFeeds)
+}
+
+func (r *run) attachFeeds(finished func(string)) error {
 	ctx, cancel := context.WithTimeoutCause(r.ctx, readyWait, errors.New("gave up waiting for the feed servers"))
 	defer cancel()
 	r.waitForShards(ctx)
@@ -40,7 +45,7 @@ func (r *run) waitForFeeds() error {
 	// that is too slow for it, the load starts once waiting no longer helps.
 	const current = 500 * time.Millisecond
 	for before := measure.Never; ; {
-		lag, err := r.timeFeeds(ctx)
+		lag, err := r.timeFeeds(ctx, finished)
 		if err != nil || lag < current || lag >= before {
 			return err
 		}
@@ -49,12 +54,18 @@ func (r *run) waitForFeeds() error {
 }
 
 // timeFeeds returns how far the feed servers lag, once they are all resolved past the present moment.
-func (r *run) timeFeeds(ctx context.Context) (time.Duration, error) {
+func (r *run) timeFeeds(ctx context.Context, finished func(string)) (time.Duration, error) {
 	var began region.Timestamp
 	for {
-		resolved, err := r.feedServers(ctx)
+		servers, err := r.feedServers(ctx)
 		if now, timeErr := r.client.Timestamp(ctx); timeErr == nil {
 			began = cmp.Or(began, now)
+			for address, at := range servers {
+				if at >= began {
+					finished(address)
+				}
+			}
+			resolved := slices.Collect(maps.Values(servers))
 			if len(resolved) >= max(len(r.crew.feeds), 1) && slices.Min(resolved) >= began {
 				return now.Time().Sub(slices.Min(resolved).Time()), nil
 			}
@@ -82,11 +93,12 @@ func (r *run) waitForShards(ctx context.Context) {
 
 // feedServers returns the resolved timestamp of each feed server that answers. Those of an earlier
 // run stay listed for a while.
-func (r *run) feedServers(ctx context.Context) (resolved []region.Timestamp, err error) {
+func (r *run) feedServers(ctx context.Context) (map[string]region.Timestamp, error) {
+	resolved := map[string]region.Timestamp{}
 	listed, err := r.client.FeedServers(ctx)
 	for _, address := range listed {
 		if at, err := r.resolvedAt(ctx, address); err == nil {
-			resolved = append(resolved, at)
+			resolved[address] = at
 		}
 	}
 	return resolved, err

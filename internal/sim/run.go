@@ -250,11 +250,11 @@ func (r *run) loadMap() (err error) {
 		r.checker.admit(h)
 	}
 	go r.checker.keepChecking()
-	if err := each(r.crew.hosts, func(h *process) error { return h.call(r.ctx, "Open", none, nil) }); err != nil {
+	if err := r.timeHosts("opening stores", "Open"); err != nil {
 		return err
 	}
 	began := r.clock.Now()
-	if err := each(r.crew.hosts, func(h *process) error { return h.call(r.ctx, "ReportAll", none, nil) }); err != nil {
+	if err := r.timeHosts("loading the map", "ReportAll"); err != nil {
 		return err
 	}
 	if _, err := r.waitUntil(survey.Replicas.Healthy); err != nil {
@@ -289,6 +289,7 @@ func (r *run) startLoad() error {
 	}
 	zero := r.clock.Now() + headStart
 	r.assignment.Zero, r.result.Schedule = zero, measure.NewSchedule(r.Workload, zero)
+	r.watcher.watchUntil(r.result.Schedule.Load.To)
 	r.checker.start()
 	return each(r.crew.workers(), func(p *process) error { return p.call(r.ctx, "Start", zero, nil) })
 }
@@ -311,6 +312,7 @@ func (r *run) runLoad() error {
 	var running errgroup.Group
 	running.Go(r.director.bringOnEvents)
 	running.Go(r.measureProcesses)
+	running.Go(r.probeNetwork)
 	running.Go(r.takeProfiles)
 	running.Go(func() error {
 		r.showProgress(progressPeriod)

@@ -8,6 +8,7 @@ import (
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/server/internal/ops/survey"
+	"quarry.example/quarry/server/internal/sim/measure"
 	"quarry.example/quarry/server/internal/sim/report"
 )
 
@@ -17,11 +18,14 @@ const statusPeriod = time.Second
 type watcher struct {
 	*run
 
-	mu           sync.Mutex
-	members      []string
-	leader, term uint64
-	elections    uint64
-	strains      strains
+	mu            sync.Mutex
+	members       []string
+	leader, term  uint64
+	leaderAddress string
+	elections     uint64
+	strains       strains
+	// until is the end of the load, once that is known.
+	until time.Duration
 }
 
 func newWatcher(r *run) *watcher { return &watcher{run: r, strains: newStrains()} }
@@ -65,12 +69,16 @@ func (w *watcher) look(ctx context.Context) (led bool) {
 	asking.Wait()
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	for _, status := range statuses {
+	for i, status := range statuses {
 		if status.GetLeader() != 0 && status.GetTerm() > w.term {
 			w.leader, w.term = status.GetLeader(), status.GetTerm()
 			w.elections++
 		}
+		if status.GetId() == w.leader {
+			w.leaderAddress = addresses[i]
+		}
 		w.strains.noteStatus(status)
+		w.strains.notePieces(status, w.clock.Now() < w.until)
 	}
 	w.strains.noteStolen()
 	return slices.ContainsFunc(statuses, func(s *quarryv1.StatusResponse) bool { return s.GetId() == w.leader && s.GetLeader() == w.leader })
@@ -82,12 +90,31 @@ func (w *watcher) lastLeader() uint64 {
 	return w.leader
 }
 
+// runningLeader returns the last leader's address, unless an event has stopped it.
+func (w *watcher) runningLeader() string {
+	w.mu.Lock()
+	address := w.leaderAddress
+	w.mu.Unlock()
+	if !slices.Contains(w.addresses(), address) {
+		return ""
+	}
+	return address
+}
+
+// watchUntil has the replicas' pieces of work counted from now on.
+func (w *watcher) watchUntil(end time.Duration) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.until = end
+}
+
 func (w *watcher) finish() {
 	w.look(w.ctx)
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.record(func(result *report.Run) {
 		result.Elections, result.Strains = w.elections, map[int]report.Strain{}
+		result.Pieces, w.strains.pieces = w.strains.pieces, measure.Totals{}
 		schedule := result.Schedule
 		for second, strain := range w.strains.seconds {
 			from := w.clock.Of(time.Unix(second, 0))

@@ -59,7 +59,8 @@ type life struct {
 
 // Usage is what a process has consumed, over all its restarts.
 type Usage struct {
-	CPU time.Duration
+	// System is the part of CPU that the kernel took.
+	CPU, System time.Duration
 	// PeakRSSBytes is known on Linux only.
 	PeakRSSBytes uint64
 }
@@ -132,6 +133,7 @@ func (p *Process) reap(cmd *exec.Cmd, run *life) {
 	defer p.mu.Unlock()
 	p.life = nil
 	p.past.CPU += cmd.ProcessState.UserTime() + cmd.ProcessState.SystemTime()
+	p.past.System += cmd.ProcessState.SystemTime()
 	onStopped, code := p.cluster.config.OnStopped, cmd.ProcessState.ExitCode()
 	switch {
 	case run.expected:
@@ -228,7 +230,7 @@ func (p *Process) usage() Usage {
 		return p.past
 	}
 	now := UsageOf(p.life.os.Pid)
-	return Usage{CPU: p.past.CPU + now.CPU, PeakRSSBytes: max(p.past.PeakRSSBytes, now.PeakRSSBytes)}
+	return Usage{CPU: p.past.CPU + now.CPU, System: p.past.System + now.System, PeakRSSBytes: max(p.past.PeakRSSBytes, now.PeakRSSBytes)}
 }
 
 // UsageOf returns what any running process has consumed. It is known on Linux only.
@@ -239,6 +241,7 @@ func UsageOf(pid int) (usage Usage) {
 	}
 	if stat, err := proc.Stat(); err == nil {
 		usage.CPU = time.Duration(stat.CPUTime() * float64(time.Second))
+		usage.System = usage.CPU * time.Duration(stat.STime) / time.Duration(max(stat.UTime+stat.STime, 1))
 	}
 	if status, err := proc.NewStatus(); err == nil {
 		usage.PeakRSSBytes = status.VmHWM

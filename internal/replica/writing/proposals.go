@@ -41,6 +41,7 @@ type proposals struct {
 	latency histogram
 	// proposing measures the gathering of each entry, and answering the handing out of its results.
 	proposing, answering stage.Meter
+	committing           commitMeter
 	// wake has the node ask for an entry. Each of wakers does so at the end of its loop's sweep.
 	wake   func()
 	wakers map[*poll.Loop]func()
@@ -200,10 +201,16 @@ func (p *proposals) release(b *batch) {
 }
 
 // Appended is the state's.
-func (p *proposals) Appended(index uint64, data []byte) { p.state.Appended(index, data) }
+func (p *proposals) Appended(index uint64, data []byte) {
+	p.committing.noteAppended(index)
+	p.state.Appended(index, data)
+}
 
 // Expect is the state's.
-func (p *proposals) Expect(index uint64, data []byte) { p.state.Expect(index, data) }
+func (p *proposals) Expect(index uint64, data []byte) {
+	p.committing.noteCommitted(index)
+	p.state.Expect(index, data)
+}
 
 // Apply runs a committed entry, and only then answers its askers.
 func (p *proposals) Apply(index uint64, data []byte, waiter any) error {

@@ -107,12 +107,6 @@ func (k *Keeper) CutOff(peers []uint64, _ *struct{}) error {
 	return nil
 }
 
-// Usage says what the process has used so far.
-func (k *Keeper) Usage(_ struct{}, usage *localcluster.Usage) error {
-	*usage = k.Process.Usage()
-	return nil
-}
-
 // ReadClock reads the machine's wall clock.
 func (k *Keeper) ReadClock(_ struct{}, reading *worker.Reading) error {
 	reading.Wall = time.Now()

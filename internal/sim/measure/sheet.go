@@ -181,3 +181,23 @@ func (s *Sheet) Take() *Sheet {
 	*s = *NewSheet()
 	return &taken
 }
+
+// Totals is judged waits, whenever they were.
+type Totals map[Metric]*Histogram
+
+// Of returns a metric's histogram, to read or to record in.
+func (t Totals) Of(metric Metric) *Histogram {
+	if t[metric] == nil {
+		t[metric] = new(Histogram)
+	}
+	return t[metric]
+}
+
+// Add adds those of a sheet's waits by which workers are compared.
+func (t Totals) Add(s *Sheet) {
+	for _, metric := range []Metric{Heartbeat, StoreLateness, Lookup, RouterLateness, Delivery} {
+		for _, slice := range s.Waits[metric] {
+			t.Of(metric).Merge(&slice.Judged)
+		}
+	}
+}

@@ -29,6 +29,10 @@ type Run struct {
 	Stolen  time.Duration
 	// StrainBySecond has each of the load's seconds once, in any order.
 	StrainBySecond []Strain
+	// Pieces has how long the replicas' pieces of work took, by stage, and Network the round trips from stores to the leader.
+	Pieces  measure.Totals
+	Network measure.Histogram
+	Setup   []Phase
 	// SizeExactAfter is the longest that size answers stayed wrong in any quiesce, and Drain how
 	// long the subscribers took to drain. Either may be measure.Never.
 	SizeExactAfter, Drain time.Duration
@@ -71,6 +75,7 @@ func (r *Run) Report() *Report {
 		report.Checked[counter] = counts[counter]
 	}
 	report.Stages = stagesOf(r.StrainBySecond)
+	report.Setup, report.Path, report.Workers = list(r.Setup), r.path(), compareWorkers(r.Processes)
 	r.addLoad(report)
 	if late := max(report.Lateness.StoresP99MS, report.Lateness.RoutersP99MS); late > Millis(maxLateness) {
 		report.VoidReasons = append(report.VoidReasons, fmt.Sprintf("the simulator's own p99 lateness was %.2f ms, past %v", late, maxLateness))

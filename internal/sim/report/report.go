@@ -41,6 +41,10 @@ type Report struct {
 	Events    []Event                      `json:"events"`
 	Processes []Process                    `json:"processes"`
 
+	// Setup is the phases before the load. Path is those of a heartbeat, in order, and Workers compares the workers' p99s in ms.
+	Setup   []Phase                   `json:"setup"`
+	Path    []Leg                     `json:"path"`
+	Workers map[measure.Metric]Spread `json:"workers"`
 	// Stages are the leader's, by name.
 	Stages map[string]Stage `json:"stages"`
 	// StolenCoreS is how long the host withheld the cores of the coordinator's machine during the load, added up.
@@ -118,6 +122,13 @@ type Process struct {
 	Name         string  `json:"name"`
 	CPUCores     float64 `json:"cpu_cores"`
 	PeakRSSBytes uint64  `json:"peak_rss_bytes"`
+	// SystemCores is the kernel's part of CPUCores, which is mostly sockets. QueuedCores is how many threads were ready and had no core.
+	SystemCores float64 `json:"system_cores"`
+	QueuedCores float64 `json:"queued_cores"`
+	// Machine is given for the coordinator, and in a fleet for every process.
+	Machine *Machine `json:"machine,omitempty"`
+	// Waits are those that a worker measured.
+	Waits map[measure.Metric]Wait `json:"waits,omitempty"`
 }
 
 // Lateness is how late the simulator itself began its work.

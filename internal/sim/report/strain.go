@@ -55,10 +55,10 @@ func stagesOf(seconds []Strain) map[string]Stage {
 	return all
 }
 
-// slowestStage leaves out snapshots, for which no report waits.
+// slowestStage leaves out snapshots, for which no report waits, and commits, which include the log.
 func (s *Step) slowestStage() (slowest string) {
 	for _, name := range slices.Sorted(maps.Keys(s.Stages)) {
-		if name != "snapshot" && s.Stages[name].SlowestMS > s.Stages[slowest].SlowestMS {
+		if name != "snapshot" && name != "commit" && s.Stages[name].SlowestMS > s.Stages[slowest].SlowestMS {
 			slowest = name
 		}
 	}

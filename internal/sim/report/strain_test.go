@@ -1,8 +1,10 @@
 package report
 
 import (
+	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -20,4 +22,12 @@ func TestASlowStepNamesWhereItsTimeWent(t *testing.T) {
 	require.Contains(t, text.String(), "apply\t50%\t41\nread-1\t40%\t3\n")
 	require.Contains(t, text.String(), "in 1 of 2 steps")
 	require.True(t, strings.HasSuffix(text.String(), "CORE-S\n1\t45\t1.5\t4\tapply\t41\t80%\t0.25\n"), text.String())
+}
+
+func TestAPhaseSaysWhenHalfMostAndAllHadFinished(t *testing.T) {
+	took := map[string]time.Duration{}
+	for i := 1; i <= 20; i++ {
+		took[fmt.Sprint("host-", i)] = time.Duration(i) * time.Second
+	}
+	require.Equal(t, Spread{Of: 20, Median: 10, P90: 18, Worst: 20, Who: "host-20"}, NewPhase("", took, nil).FinishedS)
 }

@@ -35,7 +35,7 @@ func (r *Report) WriteText(w io.Writer) {
 		fmt.Fprintf(w, "%s\t%s %s (%s)\t%s\n", Figure(e.AtS), e.Do, e.Target, e.Hit, Figure(e.AckPauseMS))
 	}
 	r.writeAbusers(w)
-	r.writeProcesses(w)
+	r.writeTime(w)
 	r.writeStrain(w)
 	fmt.Fprintln(w, "\nLIMIT\tAT MOST\tMEASURED\t")
 	for _, l := range r.Limits {
@@ -46,23 +46,6 @@ func (r *Report) WriteText(w io.Writer) {
 		fmt.Fprintf(w, "%s\t%s\t%s\t%s\n", l.Name, Figure(l.Limit), Figure(l.Measured), verdict)
 	}
 	r.writeVerdict(w)
-}
-
-// writeProcesses lists the replicas one by one, and the other processes by role.
-func (r *Report) writeProcesses(w io.Writer) {
-	fmt.Fprintln(w, "\nPROCESSES\tCORES\tPEAK MEMORY")
-	sums, counts := map[string]Process{}, map[string]int{}
-	for _, p := range r.Processes {
-		if p.Role == "meta" {
-			fmt.Fprintf(w, "%s\t%.2f\t%s\n", p.Name, p.CPUCores, humanize.IBytes(p.PeakRSSBytes))
-			continue
-		}
-		counts[p.Role]++
-		sums[p.Role] = Process{CPUCores: sums[p.Role].CPUCores + p.CPUCores, PeakRSSBytes: sums[p.Role].PeakRSSBytes + p.PeakRSSBytes}
-	}
-	for _, role := range slices.Sorted(maps.Keys(sums)) {
-		fmt.Fprintf(w, "%d × %s\t%.2f\t%s\n", counts[role], role, sums[role].CPUCores, humanize.IBytes(sums[role].PeakRSSBytes))
-	}
 }
 
 func (r *Report) writeVerdict(w io.Writer) {

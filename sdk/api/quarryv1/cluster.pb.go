@@ -170,15 +170,18 @@ func (x *SlowestSync) GetTotalMicros() int64 {
 	return 0
 }
 
-// One of the steps that a write passes through: read-N, propose, log, apply and answer. Snapshots are
-// written beside them. Each but answer does one piece of work at a time.
+// One of the steps that a write passes through: read-N, propose, log, commit, apply and answer. Snapshots are
+// written beside them. Each but commit and answer does one piece of work at a time. Commit is an entry's wait for a
+// majority's disks, and is never busy.
 type Stage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// How long it has worked since this process started.
 	BusyMicros int64 `protobuf:"varint,2,opt,name=busy_micros,json=busyMicros,proto3" json:"busy_micros,omitempty"`
 	// About the last minute's seconds in which some of its work ended, oldest first.
-	Seconds       []*StageSecond `protobuf:"bytes,3,rep,name=seconds,proto3" json:"seconds,omitempty"`
+	Seconds []*StageSecond `protobuf:"bytes,3,rep,name=seconds,proto3" json:"seconds,omitempty"`
+	// Its pieces of work since this process started, by how long they took with their wait for the stage.
+	Pieces        []*LatencyBucket `protobuf:"bytes,4,rep,name=pieces,proto3" json:"pieces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -230,6 +233,13 @@ func (x *Stage) GetBusyMicros() int64 {
 func (x *Stage) GetSeconds() []*StageSecond {
 	if x != nil {
 		return x.Seconds
+	}
+	return nil
+}
+
+func (x *Stage) GetPieces() []*LatencyBucket {
+	if x != nil {
+		return x.Pieces
 	}
 	return nil
 }
@@ -1916,12 +1926,13 @@ const file_quarry_v1_cluster_proto_rawDesc = "" +
 	"\funix_seconds\x18\x01 \x01(\x03R\vunixSeconds\x12\x16\n" +
 	"\x06micros\x18\x02 \x01(\x03R\x06micros\x12\x14\n" +
 	"\x05count\x18\x03 \x01(\x03R\x05count\x12!\n" +
-	"\ftotal_micros\x18\x04 \x01(\x03R\vtotalMicros\"n\n" +
+	"\ftotal_micros\x18\x04 \x01(\x03R\vtotalMicros\"\xa0\x01\n" +
 	"\x05Stage\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vbusy_micros\x18\x02 \x01(\x03R\n" +
 	"busyMicros\x120\n" +
-	"\aseconds\x18\x03 \x03(\v2\x16.quarry.v1.StageSecondR\aseconds\"x\n" +
+	"\aseconds\x18\x03 \x03(\v2\x16.quarry.v1.StageSecondR\aseconds\x120\n" +
+	"\x06pieces\x18\x04 \x03(\v2\x18.quarry.v1.LatencyBucketR\x06pieces\"x\n" +
 	"\vStageSecond\x12!\n" +
 	"\funix_seconds\x18\x01 \x01(\x03R\vunixSeconds\x12\x1f\n" +
 	"\vbusy_micros\x18\x02 \x01(\x03R\n" +
@@ -2105,42 +2116,43 @@ var file_quarry_v1_cluster_proto_goTypes = []any{
 }
 var file_quarry_v1_cluster_proto_depIdxs = []int32{
 	3,  // 0: quarry.v1.Stage.seconds:type_name -> quarry.v1.StageSecond
-	0,  // 1: quarry.v1.StatusResponse.members:type_name -> quarry.v1.Member
-	1,  // 2: quarry.v1.StatusResponse.slowest_syncs:type_name -> quarry.v1.SlowestSync
-	4,  // 3: quarry.v1.StatusResponse.report_latency:type_name -> quarry.v1.LatencyBucket
-	8,  // 4: quarry.v1.StatusResponse.slowness:type_name -> quarry.v1.Slowness
-	30, // 5: quarry.v1.StatusResponse.slow_gateways:type_name -> quarry.v1.StatusResponse.SlowGatewaysEntry
-	2,  // 6: quarry.v1.StatusResponse.stages:type_name -> quarry.v1.Stage
-	25, // 7: quarry.v1.RevokeResponse.revocation:type_name -> quarry.v1.Revocation
-	25, // 8: quarry.v1.ListRevocationsResponse.revocations:type_name -> quarry.v1.Revocation
-	7,  // 9: quarry.v1.StatusResponse.SlowGatewaysEntry.value:type_name -> quarry.v1.SlowGateway
-	5,  // 10: quarry.v1.ClusterService.Status:input_type -> quarry.v1.StatusRequest
-	9,  // 11: quarry.v1.ClusterService.Init:input_type -> quarry.v1.InitRequest
-	11, // 12: quarry.v1.ClusterService.AddMember:input_type -> quarry.v1.AddMemberRequest
-	13, // 13: quarry.v1.ClusterService.MoveMember:input_type -> quarry.v1.MoveMemberRequest
-	15, // 14: quarry.v1.ClusterService.RemoveMember:input_type -> quarry.v1.RemoveMemberRequest
-	17, // 15: quarry.v1.ClusterService.TransferLeader:input_type -> quarry.v1.TransferLeaderRequest
-	19, // 16: quarry.v1.ClusterService.Vouch:input_type -> quarry.v1.VouchRequest
-	21, // 17: quarry.v1.ClusterService.Backup:input_type -> quarry.v1.BackupRequest
-	22, // 18: quarry.v1.ClusterService.ConfirmBackup:input_type -> quarry.v1.ConfirmBackupRequest
-	26, // 19: quarry.v1.ClusterService.Revoke:input_type -> quarry.v1.RevokeRequest
-	28, // 20: quarry.v1.ClusterService.ListRevocations:input_type -> quarry.v1.ListRevocationsRequest
-	6,  // 21: quarry.v1.ClusterService.Status:output_type -> quarry.v1.StatusResponse
-	10, // 22: quarry.v1.ClusterService.Init:output_type -> quarry.v1.InitResponse
-	12, // 23: quarry.v1.ClusterService.AddMember:output_type -> quarry.v1.AddMemberResponse
-	14, // 24: quarry.v1.ClusterService.MoveMember:output_type -> quarry.v1.MoveMemberResponse
-	16, // 25: quarry.v1.ClusterService.RemoveMember:output_type -> quarry.v1.RemoveMemberResponse
-	18, // 26: quarry.v1.ClusterService.TransferLeader:output_type -> quarry.v1.TransferLeaderResponse
-	20, // 27: quarry.v1.ClusterService.Vouch:output_type -> quarry.v1.VouchResponse
-	24, // 28: quarry.v1.ClusterService.Backup:output_type -> quarry.v1.BackupResponse
-	23, // 29: quarry.v1.ClusterService.ConfirmBackup:output_type -> quarry.v1.ConfirmBackupResponse
-	27, // 30: quarry.v1.ClusterService.Revoke:output_type -> quarry.v1.RevokeResponse
-	29, // 31: quarry.v1.ClusterService.ListRevocations:output_type -> quarry.v1.ListRevocationsResponse
-	21, // [21:32] is the sub-list for method output_type
-	10, // [10:21] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	4,  // 1: quarry.v1.Stage.pieces:type_name -> quarry.v1.LatencyBucket
+	0,  // 2: quarry.v1.StatusResponse.members:type_name -> quarry.v1.Member
+	1,  // 3: quarry.v1.StatusResponse.slowest_syncs:type_name -> quarry.v1.SlowestSync
+	4,  // 4: quarry.v1.StatusResponse.report_latency:type_name -> quarry.v1.LatencyBucket
+	8,  // 5: quarry.v1.StatusResponse.slowness:type_name -> quarry.v1.Slowness
+	30, // 6: quarry.v1.StatusResponse.slow_gateways:type_name -> quarry.v1.StatusResponse.SlowGatewaysEntry
+	2,  // 7: quarry.v1.StatusResponse.stages:type_name -> quarry.v1.Stage
+	25, // 8: quarry.v1.RevokeResponse.revocation:type_name -> quarry.v1.Revocation
+	25, // 9: quarry.v1.ListRevocationsResponse.revocations:type_name -> quarry.v1.Revocation
+	7,  // 10: quarry.v1.StatusResponse.SlowGatewaysEntry.value:type_name -> quarry.v1.SlowGateway
+	5,  // 11: quarry.v1.ClusterService.Status:input_type -> quarry.v1.StatusRequest
+	9,  // 12: quarry.v1.ClusterService.Init:input_type -> quarry.v1.InitRequest
+	11, // 13: quarry.v1.ClusterService.AddMember:input_type -> quarry.v1.AddMemberRequest
+	13, // 14: quarry.v1.ClusterService.MoveMember:input_type -> quarry.v1.MoveMemberRequest
+	15, // 15: quarry.v1.ClusterService.RemoveMember:input_type -> quarry.v1.RemoveMemberRequest
+	17, // 16: quarry.v1.ClusterService.TransferLeader:input_type -> quarry.v1.TransferLeaderRequest
+	19, // 17: quarry.v1.ClusterService.Vouch:input_type -> quarry.v1.VouchRequest
+	21, // 18: quarry.v1.ClusterService.Backup:input_type -> quarry.v1.BackupRequest
+	22, // 19: quarry.v1.ClusterService.ConfirmBackup:input_type -> quarry.v1.ConfirmBackupRequest
+	26, // 20: quarry.v1.ClusterService.Revoke:input_type -> quarry.v1.RevokeRequest
+	28, // 21: quarry.v1.ClusterService.ListRevocations:input_type -> quarry.v1.ListRevocationsRequest
+	6,  // 22: quarry.v1.ClusterService.Status:output_type -> quarry.v1.StatusResponse
+	10, // 23: quarry.v1.ClusterService.Init:output_type -> quarry.v1.InitResponse
+	12, // 24: quarry.v1.ClusterService.AddMember:output_type -> quarry.v1.AddMemberResponse
+	14, // 25: quarry.v1.ClusterService.MoveMember:output_type -> quarry.v1.MoveMemberResponse
+	16, // 26: quarry.v1.ClusterService.RemoveMember:output_type -> quarry.v1.RemoveMemberResponse
+	18, // 27: quarry.v1.ClusterService.TransferLeader:output_type -> quarry.v1.TransferLeaderResponse
+	20, // 28: quarry.v1.ClusterService.Vouch:output_type -> quarry.v1.VouchResponse
+	24, // 29: quarry.v1.ClusterService.Backup:output_type -> quarry.v1.BackupResponse
+	23, // 30: quarry.v1.ClusterService.ConfirmBackup:output_type -> quarry.v1.ConfirmBackupResponse
+	27, // 31: quarry.v1.ClusterService.Revoke:output_type -> quarry.v1.RevokeResponse
+	29, // 32: quarry.v1.ClusterService.ListRevocations:output_type -> quarry.v1.ListRevocationsResponse
+	22, // [22:33] is the sub-list for method output_type
+	11, // [11:22] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_quarry_v1_cluster_proto_init() }

@@ -5,12 +5,23 @@
 package stage
 
 import (
+	"math"
+	"slices"
 	"sync"
 	"time"
 )
 
 // History is how many seconds a Meter keeps.
 const History = 64
+
+// BoundMicros are the upper bounds of the buckets in which a Meter counts pieces of work: 10 µs, and each a quarter more, up to 5 s.
+var BoundMicros = func() (bounds [61]int64) {
+	for i := range bounds {
+		bounds[i] = int64(10 * math.Pow(1.25, float64(i)))
+	}
+	bounds[len(bounds)-1] = math.MaxInt64
+	return bounds
+}()
 
 // Second describes the work that ended in one second.
 type Second struct {
@@ -25,11 +36,13 @@ type Meter struct {
 	mu      sync.Mutex
 	busy    time.Duration
 	seconds [History]Second
+	pieces  [len(BoundMicros)]uint64
 }
 
 // Record notes a piece of work that has just ended.
 func (m *Meter) Record(waited, worked time.Duration) {
 	unix := time.Now().Unix()
+	bucket, _ := slices.BinarySearch(BoundMicros[:], (waited + worked).Microseconds())
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	second := &m.seconds[uint64(unix)%History]
@@ -37,6 +50,7 @@ func (m *Meter) Record(waited, worked time.Duration) {
 		*second = Second{Unix: unix}
 	}
 	m.busy += worked
+	m.pieces[bucket]++
 	second.Busy += worked
 	second.Slowest = max(second.Slowest, waited+worked)
 }
@@ -52,6 +66,13 @@ func (m *Meter) Read() (busy time.Duration, recent []Second) {
 		}
 	}
 	return m.busy, recent
+}
+
+// Pieces counts all pieces of work by how long they took, with their wait for the stage.
+func (m *Meter) Pieces() [len(BoundMicros)]uint64 {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.pieces
 }
 
 // Named is a Meter with the name under which it is published.

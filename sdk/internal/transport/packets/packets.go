@@ -4,6 +4,7 @@ package packets
 import (
 	"crypto/tls"
 	"net"
+	"syscall"
 	"time"
 )
 
@@ -12,7 +13,8 @@ type Count struct {
 	// Lost is those of Sent that were sent again. It falls when one turns out to have been only late.
 	Sent, Lost uint32
 	// Early is those received while an earlier one was missing.
-	Early uint32
+	Early     uint32
+	roundTrip time.Duration
 }
 
 // MendedSince reports whether a packet has gone missing either way since an earlier Count.
@@ -29,6 +31,14 @@ func Of(conn net.Conn) (count Count) {
 		socket.Control(func(fd uintptr) { count = read(fd) })
 	}
 	return count
+}
+
+// Handshake returns the round trip of a connection that has just been made, or 0 unless on Linux.
+func Handshake(conn syscall.Conn) (trip time.Duration) {
+	if raw, err := conn.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { trip = read(fd).roundTrip }) // A closed connection has none.
+	}
+	return trip
 }
 
 const (
