@@ -14,7 +14,12 @@ func TestAFailedApplyStopsReadsAndSnapshots(t *testing.T) {
 	old := c.followers()[0]
 	require.NoError(t, old.stop())
 	old.unknown = string(make([]byte, poisonBytes))
-	old.start().read()
+	old.start()
+	// A replica that catches up can cause an election, which any of them may win.
+	for _, r := range c {
+		r.read()
+	}
+	eventually(t, func() bool { return c.leader() != old || old.node.TransferLeadership(t.Context(), 0) == nil })
 
 	require.NoError(t, c.leader().write(poisonBytes))
 	_, err := old.node.Barrier(t.Context())
