@@ -64,8 +64,17 @@ A model that wrote none of this tried it for about 20 minutes. In 22 revocations
 - With a member down, a revoked client took the answer for an outage. A revoked member took the others for dead.
 - `--log-level warn` turned the audit log off.
 
+## Servers that cannot follow the list (RV1)
+
+A replica knew only what it had applied. So while it loaded, or on an old folder, it gave a revoked holder its status, and let a revoked administrator vouch for that folder.
+A sink with a tenant's certificate may not read others' names, so its metrics stayed open. `RecallRevocations` now answers from what a replica has applied, with no majority.
+
+| Who asks | When | Not chosen |
+|---|---|---|
+| A replica, of every other member | Each second until it serves, and before it takes a vouch | The ordinary client: vouching is for when there is no majority. Refusing status meanwhile: that is when an operator needs it |
+| A tenant's sink, about one certificate that it shows | At each request to its HTTP port | Hashes of the names, or a question by name: either lets a tenant guess the others' |
+
 ## What it does not do
 
-A replica knows only what it has applied (RV1). So while it loads, or with an old or empty folder, it gives a revoked holder its status and metrics, and a blank one obeys `quarry init`.
-A server that is cut off from every replica learns nothing, and goes on serving what it can. Routers and subscribers do not read the list, so they would still believe a revoked
-server, if the map or the replicas sent them to it. Nor does a sink whose certificate is limited to a prefix, so its metrics stay open to a revoked holder.
+A server that reaches no replica which knows of a revocation goes on serving what it can. So does a replica for the moment until the first answer comes. An emptied machine that no member
+has reached is like a new one, and obeys `quarry init`: that is in the fault model. Routers and subscribers do not read the list, so they would still believe a revoked server, if the map or the replicas sent them to it.

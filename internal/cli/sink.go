@@ -73,7 +73,7 @@ func (cmd *sinkCmd) Run(ctx context.Context, env *Env) error {
 		defer context.AfterFunc(ctx, func() { time.AfterFunc(time.Second, c.Close) })()
 		s.Client = c
 		return cmd.runBeside(ctx, env, s.Run, "", func(_ context.Context, config admin.Config) (*admin.Server, error) {
-			return admin.ListenSink(config, s.Stats)
+			return admin.ListenSink(config, s)
 		})
 	})
 }

@@ -118,6 +118,7 @@ func (s *Server) listOperations() []operation {
 		{method: pb.ClusterService_ConfirmBackup_FullMethodName, maxBytes: command, call: call(cluster.ConfirmBackup)},
 		{method: pb.ClusterService_Revoke_FullMethodName, maxBytes: readBytes, call: call(cluster.Revoke)},
 		{method: pb.ClusterService_ListRevocations_FullMethodName, frame: wire.OpRevocations, maxBytes: readBytes, read: reading.Small(reading.List(s.state.Revocations))},
+		{method: pb.ClusterService_RecallRevocations_FullMethodName, maxBytes: readBytes, call: call(cluster.RecallRevocations)},
 	}
 }
 

@@ -74,6 +74,8 @@ type Server struct {
 	detours  detours
 	loads    monitor.Loads
 	censuses censuses
+	// revocations are those that it has applied, or that other members have.
+	revocations security.RevocationReader
 	// opened is node, for the connections that it dials while it is being opened.
 	opened atomic.Pointer[consensus.Node]
 	// newFeedServer is signalled when one that has yet to hear of any shards renews its lease.
@@ -92,6 +94,7 @@ type Server struct {
 // Open prepares a replica. With an empty data folder it will wait to be made part of a cluster.
 func Open(config Config) (*Server, error) {
 	s := &Server{tls: config.TLS, logger: config.Logger, state: state.New(config.Logger), operations: map[string]*operation{}, detours: detours{via: maps.Clone(config.PeerVia)}}
+	s.revocations.TLS = config.TLS
 	s.topology.seen = map[*framedserver.Conn]uint64{}
 	s.opening.tls, s.opening.turns = config.TLS, semaphore.NewWeighted(allTurns)
 	s.censuses.asked, s.newFeedServer = wake.NewSignal(), wake.NewSignal()
@@ -193,6 +196,7 @@ func (s *Server) Run(ctx context.Context) error {
 	running.Go(func() { s.surveyor.Run(serving) })
 	running.Go(func() { s.openIfVouched(serving) })
 	running.Go(func() { s.enforceRevocations(serving) })
+	running.Go(func() { s.recallUntilServing(serving) })
 	running.Go(func() { s.spaceCollections(serving) })
 	return s.node.Run(ctx)
 }

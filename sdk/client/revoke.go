@@ -2,11 +2,13 @@ package client
 
 import (
 	"context"
+	"crypto/x509"
 	"time"
 	"unicode/utf8"
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/security"
 )
 
 // Revocation stands for the certificates that were issued under a name before a time.
@@ -62,4 +64,15 @@ func (c *Client) Revocations(ctx context.Context) (all []Revocation, _ error) {
 			return all, nil
 		}
 	}
+}
+
+// LearnRevocationOf is for a server with a limited certificate, which may not read the revoked names. If a caller's
+// chain has been revoked, the process shuts it out from now on. Any other server knows that already, and asks nothing.
+func (c *Client) LearnRevocationOf(ctx context.Context, chain []*x509.Certificate) error {
+	if security.OwnLimits(c.config.TLS) == nil {
+		return nil
+	}
+	known, err := unary(ctx, c, anyReplica, quarryv1.NewClusterServiceClient, clusterClient.RecallRevocations, security.Show(chain))
+	security.Enforce(c.config.TLS, known.GetPage().GetRevocations())
+	return err
 }

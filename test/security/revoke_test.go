@@ -287,6 +287,23 @@ func TestARevokedAdministratorCannotVouchAfterAPowerCut(t *testing.T) {
 	require.True(t, denied)
 }
 
+func TestAReplicaWithAnOldFolderLearnsOfRevocationsWithoutAMajority(t *testing.T) {
+	t.Parallel()
+	c := harness.StartCluster(t, localcluster.Config{TLS: true, Unpinned: true})
+	_, leaked := issue(t, c, "admin", "ops")
+	old, witness, dead := c.Replicas[0], c.Replicas[1], c.Replicas[2]
+	old.Kill()
+	c.Typed("certs revoke ops")
+	webDoor(t, witness.HTTPAddr, "/metrics").awaitDenial(t, witness.Name, leaked, false)
+	dead.Kill()
+	require.NoError(t, old.Start())
+	webDoor(t, old.HTTPAddr, "/metrics").awaitDenial(t, old.Name, leaked, false)
+	holder, err := client.New(client.Config{Endpoints: c.Endpoints(), TLS: leaked, Timeout: harness.Patience})
+	require.NoError(t, err)
+	defer holder.Close()
+	require.ErrorIs(t, harness.ErrorOf(holder.Vouch(t.Context(), old.Addr)), client.ErrDenied)
+}
+
 func TestARevokedHolderIsToldSoWhileAMemberIsDown(t *testing.T) {
 	t.Parallel()
 	c := harness.StartCluster(t, localcluster.Config{TLS: true, Unpinned: true})

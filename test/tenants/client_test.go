@@ -3,6 +3,8 @@ package tenants
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -298,4 +300,20 @@ func TestATenantReadsTheMetricsOfItsOwnSink(t *testing.T) {
 	require.NoError(t, err)
 	require.Contains(t, metrics, "quarry_sink_changes_total")
 	require.ErrorIs(t, harness.ErrorOf(fetch(t, s.Tenant("part", acme+"m/").TLS, sink.HTTPAddr, "/metrics", nil)), client.ErrDenied)
+
+	for _, leaked := range []harness.Holder{s.Tenant("leaked", acme), s.Named("leaked too", security.Identity{Role: security.Admin})} {
+		require.NoError(t, harness.ErrorOf(fetch(t, leaked.TLS, sink.HTTPAddr, "/metrics", nil)))
+		require.NoError(t, harness.ErrorOf(s.Client.Revoke(t.Context(), client.Revocation{Name: leaked.TLS.Certificates[0].Leaf.Subject.CommonName})))
+		await(t, func() error {
+			if _, err := fetch(t, leaked.TLS, sink.HTTPAddr, "/metrics", nil); !errors.Is(err, client.ErrDenied) {
+				return fmt.Errorf("the sink does not deny a revoked holder: %w", err)
+			}
+			return nil
+		})
+	}
+	require.NoError(t, harness.ErrorOf(fetch(t, tenant.TLS, sink.HTTPAddr, "/metrics", nil)))
+
+	// Whoever could ask with a certificate of their own making could try names.
+	forged := harness.StartCluster(t, localcluster.Config{TLS: true, Replicas: 1}).Tenant("leaked", acme)
+	require.ErrorIs(t, tenant.LearnRevocationOf(t.Context(), []*x509.Certificate{forged.TLS.Certificates[0].Leaf}), client.ErrInvalid)
 }

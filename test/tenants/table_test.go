@@ -1,6 +1,7 @@
 package tenants
 
 import (
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"maps"
@@ -16,6 +17,7 @@ import (
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/internal/feed/keymap"
 	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/ops/localcluster"
@@ -101,15 +103,16 @@ func (s *shared) rows() map[string][]row {
 			{request: &pb.LagRequest{Range: keys}, names: true, own: "address"},
 			{request: &pb.LagRequest{}, own: "address", all: "SECRET"},
 		},
+		"RecallRevocations": {
+			{request: &pb.RecallRevocationsRequest{}, all: "SECRET"},
+			{request: security.Show([]*x509.Certificate{s.Tenant("revoked", acme).TLS.Certificates[0].Leaf}), own: "revoked"},
+		},
 		"Status":             {{request: &pb.StatusRequest{}, own: "members"}},
 		"ListStores":         {{request: &pb.ListStoresRequest{}, own: "address"}},
 		"GetRetention":       {{request: &pb.GetRetentionRequest{}, own: "window_millis"}},
 		"AllocateTimestamps": {{request: &pb.AllocateTimestampsRequest{Count: 1}, own: "first"}},
 	}
 }
-
-// pages are what HTTP ports serve beside the JSON routes, and what acme's answer must match, or "" for a refusal.
-var pages = map[string]string{"/": "<title>Quarry", "/overview": `"ownKeys"`, "/metrics": "", "/debug/pprof/": "", "/debug/pprof/profile": "", "/debug/pprof/trace": ""}
 
 // column is a certificate, which must never be shown anything that hidden matches.
 type column struct {
@@ -163,6 +166,7 @@ func TestEveryOperationOnEveryTransportKeepsToACertificatesKeys(t *testing.T) {
 		{name: "revoked", Holder: s.Tenant("revoked", acme), hidden: regexp.MustCompile("SECRET|EARLY|LATE"), shutOut: true},
 	}
 	require.NoError(t, harness.ErrorOf(s.Client.Revoke(ctx, client.Revocation{Name: "revoked"})))
+	require.NoError(t, harness.ErrorOf(s.Client.Revoke(ctx, client.Revocation{Name: "SECRET-name"})))
 	rows, methods := s.rows(), allMethods()
 	require.ElementsMatch(t, slices.Collect(maps.Keys(methods)), append(slices.Collect(maps.Keys(rows)), wholeCluster...), "each operation is in rows or in wholeCluster")
 	for _, name := range wholeCluster {
@@ -196,12 +200,7 @@ func TestEveryOperationOnEveryTransportKeepsToACertificatesKeys(t *testing.T) {
 			})
 		}
 	}
-	for path, own := range pages {
-		for _, c := range columns {
-			answer, err := fetch(t, c.TLS, s.Replicas[0].HTTPAddr, path, nil)
-			require.NoError(t, c.check(row{own: own}, withKeysDecoded(answer), err), "%s of %s", c.name, path)
-		}
-	}
+	s.checkRoutes(t, columns)
 	await(t, func() error {
 		if overview, err := fetch(t, s.TLS, s.Replicas[0].HTTPAddr, "/overview", nil); !matches("SECRET|EARLY|LATE", withKeysDecoded(overview)) {
 			return fmt.Errorf("an administrator's overview has no shard: %s%w", overview, err)

@@ -183,6 +183,8 @@ func open(t *testing.T, config *tls.Config, address, path string, body []byte) (
 	switch {
 	case response.StatusCode == http.StatusForbidden:
 		return nil, refusal.Denied.Because("%s", cause)
+	case response.StatusCode == http.StatusNotFound:
+		return nil, refusal.NotFound.Because("%s", cause)
 	case response.StatusCode == http.StatusTooManyRequests || response.StatusCode >= http.StatusInternalServerError:
 		return nil, refusal.Unavailable.Because("%s", cause)
 	default:

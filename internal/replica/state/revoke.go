@@ -25,9 +25,9 @@ func (m *Machine) Revocations(request *quarryv1.ListRevocationsRequest) *quarryv
 	return m.revocations.Page(request.GetAfter())
 }
 
-// CheckNotRevoked refuses a certificate that has been.
-func (m *Machine) CheckNotRevoked(name string, issuedMillis int64) error {
+// RevocationOf returns a name's, which must not be changed, or nil.
+func (m *Machine) RevocationOf(name string) *quarryv1.Revocation {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	return m.revocations.Check(name, issuedMillis)
+	return m.revocations.Of(name)
 }

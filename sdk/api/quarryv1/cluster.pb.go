@@ -1911,6 +1911,104 @@ func (x *ListRevocationsResponse) GetMore() bool {
 	return false
 }
 
+type RecallRevocationsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// List those with a higher number.
+	After uint64 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
+	// A certificate in PEM, followed by its issuers. Only its name's revocation is then listed. A tenant must give one.
+	Certificate   string `protobuf:"bytes,2,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecallRevocationsRequest) Reset() {
+	*x = RecallRevocationsRequest{}
+	mi := &file_quarry_v1_cluster_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecallRevocationsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecallRevocationsRequest) ProtoMessage() {}
+
+func (x *RecallRevocationsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_quarry_v1_cluster_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecallRevocationsRequest.ProtoReflect.Descriptor instead.
+func (*RecallRevocationsRequest) Descriptor() ([]byte, []int) {
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *RecallRevocationsRequest) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *RecallRevocationsRequest) GetCertificate() string {
+	if x != nil {
+		return x.Certificate
+	}
+	return ""
+}
+
+type RecallRevocationsResponse struct {
+	state         protoimpl.MessageState   `protogen:"open.v1"`
+	Page          *ListRevocationsResponse `protobuf:"bytes,1,opt,name=page,proto3" json:"page,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecallRevocationsResponse) Reset() {
+	*x = RecallRevocationsResponse{}
+	mi := &file_quarry_v1_cluster_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecallRevocationsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecallRevocationsResponse) ProtoMessage() {}
+
+func (x *RecallRevocationsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_quarry_v1_cluster_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecallRevocationsResponse.ProtoReflect.Descriptor instead.
+func (*RecallRevocationsResponse) Descriptor() ([]byte, []int) {
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *RecallRevocationsResponse) GetPage() *ListRevocationsResponse {
+	if x != nil {
+		return x.Page
+	}
+	return nil
+}
+
 var File_quarry_v1_cluster_proto protoreflect.FileDescriptor
 
 const file_quarry_v1_cluster_proto_rawDesc = "" +
@@ -2053,7 +2151,12 @@ const file_quarry_v1_cluster_proto_rawDesc = "" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\"f\n" +
 	"\x17ListRevocationsResponse\x127\n" +
 	"\vrevocations\x18\x01 \x03(\v2\x15.quarry.v1.RevocationR\vrevocations\x12\x12\n" +
-	"\x04more\x18\x02 \x01(\bR\x04more2\xad\x06\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\"R\n" +
+	"\x18RecallRevocationsRequest\x12\x14\n" +
+	"\x05after\x18\x01 \x01(\x04R\x05after\x12 \n" +
+	"\vcertificate\x18\x02 \x01(\tR\vcertificate\"S\n" +
+	"\x19RecallRevocationsResponse\x126\n" +
+	"\x04page\x18\x01 \x01(\v2\".quarry.v1.ListRevocationsResponseR\x04page2\x8d\a\n" +
 	"\x0eClusterService\x12=\n" +
 	"\x06Status\x12\x18.quarry.v1.StatusRequest\x1a\x19.quarry.v1.StatusResponse\x127\n" +
 	"\x04Init\x12\x16.quarry.v1.InitRequest\x1a\x17.quarry.v1.InitResponse\x12F\n" +
@@ -2066,7 +2169,8 @@ const file_quarry_v1_cluster_proto_rawDesc = "" +
 	"\x06Backup\x12\x18.quarry.v1.BackupRequest\x1a\x19.quarry.v1.BackupResponse0\x01\x12R\n" +
 	"\rConfirmBackup\x12\x1f.quarry.v1.ConfirmBackupRequest\x1a .quarry.v1.ConfirmBackupResponse\x12=\n" +
 	"\x06Revoke\x12\x18.quarry.v1.RevokeRequest\x1a\x19.quarry.v1.RevokeResponse\x12X\n" +
-	"\x0fListRevocations\x12!.quarry.v1.ListRevocationsRequest\x1a\".quarry.v1.ListRevocationsResponseB$Z\"quarry.example/quarry/api/quarryv1b\x06proto3"
+	"\x0fListRevocations\x12!.quarry.v1.ListRevocationsRequest\x1a\".quarry.v1.ListRevocationsResponse\x12^\n" +
+	"\x11RecallRevocations\x12#.quarry.v1.RecallRevocationsRequest\x1a$.quarry.v1.RecallRevocationsResponseB$Z\"quarry.example/quarry/api/quarryv1b\x06proto3"
 
 var (
 	file_quarry_v1_cluster_proto_rawDescOnce sync.Once
@@ -2080,39 +2184,41 @@ func file_quarry_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_quarry_v1_cluster_proto_rawDescData
 }
 
-var file_quarry_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_quarry_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_quarry_v1_cluster_proto_goTypes = []any{
-	(*Member)(nil),                  // 0: quarry.v1.Member
-	(*SlowestSync)(nil),             // 1: quarry.v1.SlowestSync
-	(*Stage)(nil),                   // 2: quarry.v1.Stage
-	(*StageSecond)(nil),             // 3: quarry.v1.StageSecond
-	(*LatencyBucket)(nil),           // 4: quarry.v1.LatencyBucket
-	(*StatusRequest)(nil),           // 5: quarry.v1.StatusRequest
-	(*StatusResponse)(nil),          // 6: quarry.v1.StatusResponse
-	(*SlowGateway)(nil),             // 7: quarry.v1.SlowGateway
-	(*Slowness)(nil),                // 8: quarry.v1.Slowness
-	(*InitRequest)(nil),             // 9: quarry.v1.InitRequest
-	(*InitResponse)(nil),            // 10: quarry.v1.InitResponse
-	(*AddMemberRequest)(nil),        // 11: quarry.v1.AddMemberRequest
-	(*AddMemberResponse)(nil),       // 12: quarry.v1.AddMemberResponse
-	(*MoveMemberRequest)(nil),       // 13: quarry.v1.MoveMemberRequest
-	(*MoveMemberResponse)(nil),      // 14: quarry.v1.MoveMemberResponse
-	(*RemoveMemberRequest)(nil),     // 15: quarry.v1.RemoveMemberRequest
-	(*RemoveMemberResponse)(nil),    // 16: quarry.v1.RemoveMemberResponse
-	(*TransferLeaderRequest)(nil),   // 17: quarry.v1.TransferLeaderRequest
-	(*TransferLeaderResponse)(nil),  // 18: quarry.v1.TransferLeaderResponse
-	(*VouchRequest)(nil),            // 19: quarry.v1.VouchRequest
-	(*VouchResponse)(nil),           // 20: quarry.v1.VouchResponse
-	(*BackupRequest)(nil),           // 21: quarry.v1.BackupRequest
-	(*ConfirmBackupRequest)(nil),    // 22: quarry.v1.ConfirmBackupRequest
-	(*ConfirmBackupResponse)(nil),   // 23: quarry.v1.ConfirmBackupResponse
-	(*BackupResponse)(nil),          // 24: quarry.v1.BackupResponse
-	(*Revocation)(nil),              // 25: quarry.v1.Revocation
-	(*RevokeRequest)(nil),           // 26: quarry.v1.RevokeRequest
-	(*RevokeResponse)(nil),          // 27: quarry.v1.RevokeResponse
-	(*ListRevocationsRequest)(nil),  // 28: quarry.v1.ListRevocationsRequest
-	(*ListRevocationsResponse)(nil), // 29: quarry.v1.ListRevocationsResponse
-	nil,                             // 30: quarry.v1.StatusResponse.SlowGatewaysEntry
+	(*Member)(nil),                    // 0: quarry.v1.Member
+	(*SlowestSync)(nil),               // 1: quarry.v1.SlowestSync
+	(*Stage)(nil),                     // 2: quarry.v1.Stage
+	(*StageSecond)(nil),               // 3: quarry.v1.StageSecond
+	(*LatencyBucket)(nil),             // 4: quarry.v1.LatencyBucket
+	(*StatusRequest)(nil),             // 5: quarry.v1.StatusRequest
+	(*StatusResponse)(nil),            // 6: quarry.v1.StatusResponse
+	(*SlowGateway)(nil),               // 7: quarry.v1.SlowGateway
+	(*Slowness)(nil),                  // 8: quarry.v1.Slowness
+	(*InitRequest)(nil),               // 9: quarry.v1.InitRequest
+	(*InitResponse)(nil),              // 10: quarry.v1.InitResponse
+	(*AddMemberRequest)(nil),          // 11: quarry.v1.AddMemberRequest
+	(*AddMemberResponse)(nil),         // 12: quarry.v1.AddMemberResponse
+	(*MoveMemberRequest)(nil),         // 13: quarry.v1.MoveMemberRequest
+	(*MoveMemberResponse)(nil),        // 14: quarry.v1.MoveMemberResponse
+	(*RemoveMemberRequest)(nil),       // 15: quarry.v1.RemoveMemberRequest
+	(*RemoveMemberResponse)(nil),      // 16: quarry.v1.RemoveMemberResponse
+	(*TransferLeaderRequest)(nil),     // 17: quarry.v1.TransferLeaderRequest
+	(*TransferLeaderResponse)(nil),    // 18: quarry.v1.TransferLeaderResponse
+	(*VouchRequest)(nil),              // 19: quarry.v1.VouchRequest
+	(*VouchResponse)(nil),             // 20: quarry.v1.VouchResponse
+	(*BackupRequest)(nil),             // 21: quarry.v1.BackupRequest
+	(*ConfirmBackupRequest)(nil),      // 22: quarry.v1.ConfirmBackupRequest
+	(*ConfirmBackupResponse)(nil),     // 23: quarry.v1.ConfirmBackupResponse
+	(*BackupResponse)(nil),            // 24: quarry.v1.BackupResponse
+	(*Revocation)(nil),                // 25: quarry.v1.Revocation
+	(*RevokeRequest)(nil),             // 26: quarry.v1.RevokeRequest
+	(*RevokeResponse)(nil),            // 27: quarry.v1.RevokeResponse
+	(*ListRevocationsRequest)(nil),    // 28: quarry.v1.ListRevocationsRequest
+	(*ListRevocationsResponse)(nil),   // 29: quarry.v1.ListRevocationsResponse
+	(*RecallRevocationsRequest)(nil),  // 30: quarry.v1.RecallRevocationsRequest
+	(*RecallRevocationsResponse)(nil), // 31: quarry.v1.RecallRevocationsResponse
+	nil,                               // 32: quarry.v1.StatusResponse.SlowGatewaysEntry
 }
 var file_quarry_v1_cluster_proto_depIdxs = []int32{
 	3,  // 0: quarry.v1.Stage.seconds:type_name -> quarry.v1.StageSecond
@@ -2121,38 +2227,41 @@ var file_quarry_v1_cluster_proto_depIdxs = []int32{
 	1,  // 3: quarry.v1.StatusResponse.slowest_syncs:type_name -> quarry.v1.SlowestSync
 	4,  // 4: quarry.v1.StatusResponse.report_latency:type_name -> quarry.v1.LatencyBucket
 	8,  // 5: quarry.v1.StatusResponse.slowness:type_name -> quarry.v1.Slowness
-	30, // 6: quarry.v1.StatusResponse.slow_gateways:type_name -> quarry.v1.StatusResponse.SlowGatewaysEntry
+	32, // 6: quarry.v1.StatusResponse.slow_gateways:type_name -> quarry.v1.StatusResponse.SlowGatewaysEntry
 	2,  // 7: quarry.v1.StatusResponse.stages:type_name -> quarry.v1.Stage
 	25, // 8: quarry.v1.RevokeResponse.revocation:type_name -> quarry.v1.Revocation
 	25, // 9: quarry.v1.ListRevocationsResponse.revocations:type_name -> quarry.v1.Revocation
-	7,  // 10: quarry.v1.StatusResponse.SlowGatewaysEntry.value:type_name -> quarry.v1.SlowGateway
-	5,  // 11: quarry.v1.ClusterService.Status:input_type -> quarry.v1.StatusRequest
-	9,  // 12: quarry.v1.ClusterService.Init:input_type -> quarry.v1.InitRequest
-	11, // 13: quarry.v1.ClusterService.AddMember:input_type -> quarry.v1.AddMemberRequest
-	13, // 14: quarry.v1.ClusterService.MoveMember:input_type -> quarry.v1.MoveMemberRequest
-	15, // 15: quarry.v1.ClusterService.RemoveMember:input_type -> quarry.v1.RemoveMemberRequest
-	17, // 16: quarry.v1.ClusterService.TransferLeader:input_type -> quarry.v1.TransferLeaderRequest
-	19, // 17: quarry.v1.ClusterService.Vouch:input_type -> quarry.v1.VouchRequest
-	21, // 18: quarry.v1.ClusterService.Backup:input_type -> quarry.v1.BackupRequest
-	22, // 19: quarry.v1.ClusterService.ConfirmBackup:input_type -> quarry.v1.ConfirmBackupRequest
-	26, // 20: quarry.v1.ClusterService.Revoke:input_type -> quarry.v1.RevokeRequest
-	28, // 21: quarry.v1.ClusterService.ListRevocations:input_type -> quarry.v1.ListRevocationsRequest
-	6,  // 22: quarry.v1.ClusterService.Status:output_type -> quarry.v1.StatusResponse
-	10, // 23: quarry.v1.ClusterService.Init:output_type -> quarry.v1.InitResponse
-	12, // 24: quarry.v1.ClusterService.AddMember:output_type -> quarry.v1.AddMemberResponse
-	14, // 25: quarry.v1.ClusterService.MoveMember:output_type -> quarry.v1.MoveMemberResponse
-	16, // 26: quarry.v1.ClusterService.RemoveMember:output_type -> quarry.v1.RemoveMemberResponse
-	18, // 27: quarry.v1.ClusterService.TransferLeader:output_type -> quarry.v1.TransferLeaderResponse
-	20, // 28: quarry.v1.ClusterService.Vouch:output_type -> quarry.v1.VouchResponse
-	24, // 29: quarry.v1.ClusterService.Backup:output_type -> quarry.v1.BackupResponse
-	23, // 30: quarry.v1.ClusterService.ConfirmBackup:output_type -> quarry.v1.ConfirmBackupResponse
-	27, // 31: quarry.v1.ClusterService.Revoke:output_type -> quarry.v1.RevokeResponse
-	29, // 32: quarry.v1.ClusterService.ListRevocations:output_type -> quarry.v1.ListRevocationsResponse
-	22, // [22:33] is the sub-list for method output_type
-	11, // [11:22] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	29, // 10: quarry.v1.RecallRevocationsResponse.page:type_name -> quarry.v1.ListRevocationsResponse
+	7,  // 11: quarry.v1.StatusResponse.SlowGatewaysEntry.value:type_name -> quarry.v1.SlowGateway
+	5,  // 12: quarry.v1.ClusterService.Status:input_type -> quarry.v1.StatusRequest
+	9,  // 13: quarry.v1.ClusterService.Init:input_type -> quarry.v1.InitRequest
+	11, // 14: quarry.v1.ClusterService.AddMember:input_type -> quarry.v1.AddMemberRequest
+	13, // 15: quarry.v1.ClusterService.MoveMember:input_type -> quarry.v1.MoveMemberRequest
+	15, // 16: quarry.v1.ClusterService.RemoveMember:input_type -> quarry.v1.RemoveMemberRequest
+	17, // 17: quarry.v1.ClusterService.TransferLeader:input_type -> quarry.v1.TransferLeaderRequest
+	19, // 18: quarry.v1.ClusterService.Vouch:input_type -> quarry.v1.VouchRequest
+	21, // 19: quarry.v1.ClusterService.Backup:input_type -> quarry.v1.BackupRequest
+	22, // 20: quarry.v1.ClusterService.ConfirmBackup:input_type -> quarry.v1.ConfirmBackupRequest
+	26, // 21: quarry.v1.ClusterService.Revoke:input_type -> quarry.v1.RevokeRequest
+	28, // 22: quarry.v1.ClusterService.ListRevocations:input_type -> quarry.v1.ListRevocationsRequest
+	30, // 23: quarry.v1.ClusterService.RecallRevocations:input_type -> quarry.v1.RecallRevocationsRequest
+	6,  // 24: quarry.v1.ClusterService.Status:output_type -> quarry.v1.StatusResponse
+	10, // 25: quarry.v1.ClusterService.Init:output_type -> quarry.v1.InitResponse
+	12, // 26: quarry.v1.ClusterService.AddMember:output_type -> quarry.v1.AddMemberResponse
+	14, // 27: quarry.v1.ClusterService.MoveMember:output_type -> quarry.v1.MoveMemberResponse
+	16, // 28: quarry.v1.ClusterService.RemoveMember:output_type -> quarry.v1.RemoveMemberResponse
+	18, // 29: quarry.v1.ClusterService.TransferLeader:output_type -> quarry.v1.TransferLeaderResponse
+	20, // 30: quarry.v1.ClusterService.Vouch:output_type -> quarry.v1.VouchResponse
+	24, // 31: quarry.v1.ClusterService.Backup:output_type -> quarry.v1.BackupResponse
+	23, // 32: quarry.v1.ClusterService.ConfirmBackup:output_type -> quarry.v1.ConfirmBackupResponse
+	27, // 33: quarry.v1.ClusterService.Revoke:output_type -> quarry.v1.RevokeResponse
+	29, // 34: quarry.v1.ClusterService.ListRevocations:output_type -> quarry.v1.ListRevocationsResponse
+	31, // 35: quarry.v1.ClusterService.RecallRevocations:output_type -> quarry.v1.RecallRevocationsResponse
+	24, // [24:36] is the sub-list for method output_type
+	12, // [12:24] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_quarry_v1_cluster_proto_init() }
@@ -2166,7 +2275,7 @@ func file_quarry_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quarry_v1_cluster_proto_rawDesc), len(file_quarry_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   31,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

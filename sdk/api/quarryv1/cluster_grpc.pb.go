@@ -19,17 +19,18 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	ClusterService_Status_FullMethodName          = "/quarry.v1.ClusterService/Status"
-	ClusterService_Init_FullMethodName            = "/quarry.v1.ClusterService/Init"
-	ClusterService_AddMember_FullMethodName       = "/quarry.v1.ClusterService/AddMember"
-	ClusterService_MoveMember_FullMethodName      = "/quarry.v1.ClusterService/MoveMember"
-	ClusterService_RemoveMember_FullMethodName    = "/quarry.v1.ClusterService/RemoveMember"
-	ClusterService_TransferLeader_FullMethodName  = "/quarry.v1.ClusterService/TransferLeader"
-	ClusterService_Vouch_FullMethodName           = "/quarry.v1.ClusterService/Vouch"
-	ClusterService_Backup_FullMethodName          = "/quarry.v1.ClusterService/Backup"
-	ClusterService_ConfirmBackup_FullMethodName   = "/quarry.v1.ClusterService/ConfirmBackup"
-	ClusterService_Revoke_FullMethodName          = "/quarry.v1.ClusterService/Revoke"
-	ClusterService_ListRevocations_FullMethodName = "/quarry.v1.ClusterService/ListRevocations"
+	ClusterService_Status_FullMethodName            = "/quarry.v1.ClusterService/Status"
+	ClusterService_Init_FullMethodName              = "/quarry.v1.ClusterService/Init"
+	ClusterService_AddMember_FullMethodName         = "/quarry.v1.ClusterService/AddMember"
+	ClusterService_MoveMember_FullMethodName        = "/quarry.v1.ClusterService/MoveMember"
+	ClusterService_RemoveMember_FullMethodName      = "/quarry.v1.ClusterService/RemoveMember"
+	ClusterService_TransferLeader_FullMethodName    = "/quarry.v1.ClusterService/TransferLeader"
+	ClusterService_Vouch_FullMethodName             = "/quarry.v1.ClusterService/Vouch"
+	ClusterService_Backup_FullMethodName            = "/quarry.v1.ClusterService/Backup"
+	ClusterService_ConfirmBackup_FullMethodName     = "/quarry.v1.ClusterService/ConfirmBackup"
+	ClusterService_Revoke_FullMethodName            = "/quarry.v1.ClusterService/Revoke"
+	ClusterService_ListRevocations_FullMethodName   = "/quarry.v1.ClusterService/ListRevocations"
+	ClusterService_RecallRevocations_FullMethodName = "/quarry.v1.ClusterService/RecallRevocations"
 )
 
 // ClusterServiceClient is the client API for ClusterService service.
@@ -63,6 +64,8 @@ type ClusterServiceClient interface {
 	Revoke(ctx context.Context, in *RevokeRequest, opts ...grpc.CallOption) (*RevokeResponse, error)
 	// Lists one page of the revoked names, in the order in which they were last revoked.
 	ListRevocations(ctx context.Context, in *ListRevocationsRequest, opts ...grpc.CallOption) (*ListRevocationsResponse, error)
+	// Lists them as far as this replica knows, which takes no majority. It is for servers that cannot follow the list.
+	RecallRevocations(ctx context.Context, in *RecallRevocationsRequest, opts ...grpc.CallOption) (*RecallRevocationsResponse, error)
 }
 
 type clusterServiceClient struct {
@@ -192,6 +195,16 @@ func (c *clusterServiceClient) ListRevocations(ctx context.Context, in *ListRevo
 	return out, nil
 }
 
+func (c *clusterServiceClient) RecallRevocations(ctx context.Context, in *RecallRevocationsRequest, opts ...grpc.CallOption) (*RecallRevocationsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RecallRevocationsResponse)
+	err := c.cc.Invoke(ctx, ClusterService_RecallRevocations_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // ClusterServiceServer is the server API for ClusterService service.
 // All implementations must embed UnimplementedClusterServiceServer
 // for forward compatibility.
@@ -223,6 +236,8 @@ type ClusterServiceServer interface {
 	Revoke(context.Context, *RevokeRequest) (*RevokeResponse, error)
 	// Lists one page of the revoked names, in the order in which they were last revoked.
 	ListRevocations(context.Context, *ListRevocationsRequest) (*ListRevocationsResponse, error)
+	// Lists them as far as this replica knows, which takes no majority. It is for servers that cannot follow the list.
+	RecallRevocations(context.Context, *RecallRevocationsRequest) (*RecallRevocationsResponse, error)
 	mustEmbedUnimplementedClusterServiceServer()
 }
 
@@ -265,6 +280,9 @@ func (UnimplementedClusterServiceServer) Revoke(context.Context, *RevokeRequest)
 }
 func (UnimplementedClusterServiceServer) ListRevocations(context.Context, *ListRevocationsRequest) (*ListRevocationsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListRevocations not implemented")
+}
+func (UnimplementedClusterServiceServer) RecallRevocations(context.Context, *RecallRevocationsRequest) (*RecallRevocationsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RecallRevocations not implemented")
 }
 func (UnimplementedClusterServiceServer) mustEmbedUnimplementedClusterServiceServer() {}
 func (UnimplementedClusterServiceServer) testEmbeddedByValue()                        {}
@@ -478,6 +496,24 @@ func _ClusterService_ListRevocations_Handler(srv interface{}, ctx context.Contex
 	return interceptor(ctx, in, info, handler)
 }
 
+func _ClusterService_RecallRevocations_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RecallRevocationsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServiceServer).RecallRevocations(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ClusterService_RecallRevocations_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServiceServer).RecallRevocations(ctx, req.(*RecallRevocationsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // ClusterService_ServiceDesc is the grpc.ServiceDesc for ClusterService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -524,6 +560,10 @@ var ClusterService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListRevocations",
 			Handler:    _ClusterService_ListRevocations_Handler,
+		},
+		{
+			MethodName: "RecallRevocations",
+			Handler:    _ClusterService_RecallRevocations_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

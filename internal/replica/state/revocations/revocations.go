@@ -68,6 +68,9 @@ func (t *Table) Check(name string, issuedMillis int64) error {
 	return nil
 }
 
+// Of returns a name's revocation, or nil.
+func (t *Table) Of(name string) *quarryv1.Revocation { return t.byName[name] }
+
 func (t *Table) put(r *quarryv1.Revocation) {
 	t.byNumber.Delete(t.byName[r.GetName()].GetNumber())
 	t.byNumber.Set(r.GetNumber(), r)

@@ -72,8 +72,9 @@ var policy = map[string][]Role{
 	"/quarry.v1.MonitorService/GetHeat": Roles,
 	"/quarry.v1.MonitorService/GetRisk": Roles,
 
-	"/quarry.v1.ClusterService/Status":          Roles,
-	"/quarry.v1.ClusterService/ListRevocations": Roles,
+	"/quarry.v1.ClusterService/Status":            Roles,
+	"/quarry.v1.ClusterService/ListRevocations":   Roles,
+	"/quarry.v1.ClusterService/RecallRevocations": Roles,
 
 	"/quarry.v1.FeedRegistryService/RegisterFeedServer": {Feed},
 	"/quarry.v1.FeedRegistryService/RenewFeedLease":     {Feed},

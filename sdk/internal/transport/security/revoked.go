@@ -29,7 +29,7 @@ type cutoff struct {
 	before time.Time
 }
 
-// revoke returns once the holder's connections have been ended.
+// revoke ends the holder's connections, if it is news.
 func (l *revocations) revoke(config *tls.Config, name string, before time.Time) {
 	l.mu.Lock()
 	learned := slices.Clone(l.cutoffs[name])
@@ -37,6 +37,10 @@ func (l *revocations) revoke(config *tls.Config, name string, before time.Time) 
 		learned = append(learned, cutoff{config, before})
 	} else if before.After(learned[at].before) {
 		learned[at].before = before
+	} else {
+		// A holder that has connected again is to be told why it is refused.
+		l.mu.Unlock()
+		return
 	}
 	l.cutoffs[name] = learned
 	open := slices.Collect(maps.Keys(l.open[name]))

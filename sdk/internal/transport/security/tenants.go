@@ -48,6 +48,7 @@ var tenantRules = map[string]tenantRule{
 	pb.FeedRegistryService_GetRetention_FullMethodName: rule(keyless[*pb.GetRetentionRequest, *pb.GetRetentionResponse]),
 	pb.MapService_ListStores_FullMethodName:            rule(keyless[*pb.ListStoresRequest, *pb.ListStoresResponse]),
 
+	pb.ClusterService_RecallRevocations_FullMethodName:      rule(ownCaller),
 	pb.MapService_ListTenants_FullMethodName:                rule(ownTenants),
 	pb.MonitorService_GetLoad_FullMethodName:                rule(ownLoad),
 	pb.MonitorService_GetHeat_FullMethodName:                rule(ownHeat),
@@ -152,6 +153,16 @@ func (l *Limits) narrow(keys **pb.KeyRange) error {
 		*keys = wire.RangeToProto(narrowed)
 	}
 	return err
+}
+
+// ownCaller tells only of a name whose certificate has been shown, since the others' names are theirs.
+func ownCaller(
+	l *Limits, request *pb.RecallRevocationsRequest, call func(*pb.RecallRevocationsRequest) (*pb.RecallRevocationsResponse, error),
+) (*pb.RecallRevocationsResponse, error) {
+	if request.GetCertificate() == "" {
+		return nil, l.deny("the revoked names are of others too")
+	}
+	return call(request)
 }
 
 // ownTenants gives each prefix a page of its own.
