@@ -2,7 +2,9 @@ package stores
 
 import (
 	"crypto/rand"
+	"fmt"
 	"net/http"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -104,6 +106,45 @@ func TestAStoreThatIsFullOfHistoryIsRelievedUnderLoad(t *testing.T) {
 			}
 		}
 		return slices.ContainsFunc(own, func(key int) bool { r := c.regionOf(key); return r.ID != 0 && !r.Names(2) })
+	}))
+	traffic.check()
+}
+
+func TestEmptyRegionsAreMergedUnderLoad(t *testing.T) {
+	t.Parallel()
+	c := startSomeRaftStores(t, 3)
+	c.growTo(0, 3)
+	traffic := startCheckedTraffic(c.Rig)
+	// These lie between two checked keys.
+	const first, last = 60, 64
+	for key := first; key <= last; key++ {
+		c.splitAt(key)
+	}
+	harness.StartProgram(t, append([]string{"quarry"}, c.Aimed("rebalance", "--apply", "--keep-running")...)...)
+	require.Eventually(t, func() bool { return c.regionOf(first).Range.Contains([]byte(checkedKey(last - 1))) }, harness.Patience, 50*time.Millisecond)
+	traffic.check()
+}
+
+// The store is back for a moment whenever it has come to count as down. Its certificate is not for the address that it then has, so it can never catch up.
+func TestAStoreThatKeepsCrashingIsReplacedUnderLoad(t *testing.T) {
+	t.Parallel()
+	c := startSomeRaftStores(t, 4)
+	c.growTo(0, 3)
+	traffic := startCheckedTraffic(c.Rig)
+	var before region.Region
+	require.Eventually(t, func() bool { before = c.regionOf(0); return len(before.Peers) == 3 }, harness.Patience, 50*time.Millisecond)
+	victim := slices.DeleteFunc(slices.Clone(before.Peers), func(id uint64) bool { return id == before.Leader })[0]
+	c.stores[victim-1].Kill()
+	harness.StartProgram(t, append([]string{"quarry"}, c.Aimed("rebalance", "--apply", "--keep-running", "--silence=36s")...)...)
+	require.True(t, harness.Within(2*harness.Patience, func() bool {
+		if stores, err := c.Client.Stores(t.Context()); err == nil && stores[victim-1].Silent > 33*time.Second {
+			life := harness.StartProgram(t, harness.BuildExample(t, "raftstore"), fmt.Sprint("-id=", victim), "-data", c.stores[victim-1].DataDir, "-http", harness.OwnLoopback()+":0",
+				"-tls", filepath.Join(filepath.Dir(c.TLSDir), fmt.Sprint("store-", victim)), "-endpoints", c.Endpoints()[0])
+			c.AwaitStore(victim, func(s client.Store) bool { return s.Silent < stores[victim-1].Silent })
+			life.Kill()
+		}
+		r := c.regionOf(0)
+		return len(r.Peers) == 3 && !r.Names(victim)
 	}))
 	traffic.check()
 }
