@@ -7,7 +7,7 @@ displaced regions, doubt and recreation orders each patched one case of that, an
 and TO1 from inference, and UM1, UF4, UJ3 and TF5 from taking 30 s of heartbeats for an answer.
 
 A survey replaces them all. Every store that is not removed lists what it holds while nothing moves, one pure function makes a plan, and one entry
-commits it. [stores.md](../docs/stores.md#ownership) has the rules.
+commits it. [store-rules.md](../docs/store-rules.md#ownership) has the rules.
 
 ## Choices
 

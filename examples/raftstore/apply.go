@@ -89,7 +89,7 @@ func (g *group) apply(e *pb.Entry) {
 	}
 }
 
-// applyPeers leaves a copy that has been removed to sweep, since peers that have yet to hear of that may need its vote.
+// applyPeers leaves a copy that has been removed for the kit to drop, since peers that have yet to hear of that may need its vote.
 func (g *group) applyPeers(e *pb.Entry) {
 	change, guard := new(pb.ConfChangeV2), peersContext{}
 	check(proto.Unmarshal(e.GetData(), change))
@@ -115,7 +115,6 @@ func (g *group) applyPeers(e *pb.Entry) {
 
 // applySplit moves no data. Each new region starts in the entry's term, in which it has no leader, so it elects one.
 func (g *group) applySplit(cut *split) {
-	g.release()
 	g.Epoch.Version++
 	ends := append(slices.Clone(cut.Keys), g.Range.End)
 	g.Range.End = ends[0]
@@ -139,7 +138,5 @@ func (g *group) applySplit(cut *split) {
 			_ = child.raft.Campaign()
 		}
 	}
-	if g.isLeader() {
-		g.s.whenSaved(func() { g.announceSplit(pieces) })
-	}
+	g.tellSplit(pieces)
 }

@@ -28,7 +28,6 @@ func (d testedData) Save(changes []region.Change) error {
 }
 
 func (d testedData) Discard(point region.Timestamp) error {
-	d.horizons.Store(&[]horizon{{Before: point}})
 	return d.discard(region.Range{}, point)
 }
 
@@ -36,7 +35,7 @@ func TestDataConforms(t *testing.T) {
 	d, err := openData(t.TempDir())
 	require.NoError(t, err)
 	defer d.close()
-	storetest.TestStorage(t, testedData{d})
+	storetest.TestData(t, testedData{d})
 }
 
 type testedStore struct{ *store }

@@ -74,11 +74,6 @@ func (s *store) at(key []byte) *group {
 	return s.copies[i]
 }
 
-func (s *store) hasAnyOf(keys region.Range) bool {
-	next, _ := s.search(keys.Start)
-	return s.at(keys.Start) != nil || next < len(s.copies) && s.copies[next].Range.Overlaps(keys)
-}
-
 func (s *store) list(g *group) {
 	if i, found := s.search(g.Range.Start); !found {
 		s.copies = slices.Insert(s.copies, i, g)
@@ -128,41 +123,6 @@ func (g *group) drop(confVer uint64) {
 	g.failWrites(errUnknown)
 }
 
-// sweep deletes the copies of regions that have gone on without this store. The map only says whom to ask.
-func (s *store) sweep() {
-	byLeader := map[uint64][]state{}
-	for _, mine := range s.find(func(g *group) bool { return g.leaderless > silentTicks }) {
-		span, err := s.cluster.Locate(s.life, mine.Range.Start)
-		if err != nil {
-			break
-		}
-		if !span.IsGap() && (span.ID != mine.ID || !span.Names(s.id)) {
-			byLeader[span.Leader] = append(byLeader[span.Leader], mine)
-		}
-	}
-	for leader, copies := range byLeader {
-		// A store that is silent holds up only the questions for it.
-		if _, asking := s.asking.LoadOrStore(leader, true); !asking {
-			s.running.Go(func() {
-				defer s.asking.Delete(leader)
-				s.askAbout(leader, copies)
-			})
-		}
-	}
-}
-
-func (s *store) askAbout(leader uint64, copies []state) {
-	for _, mine := range copies {
-		theirs, err := s.copyOn(s.life, leader, mine.Range.Start)
-		if err != nil {
-			return
-		}
-		if theirs.holdsKeys() {
-			s.post(func() { s.group(mine.ID).dropIfLeftOut(theirs) })
-		}
-	}
-}
-
 // copyOn asks another store for the state of its copy of a key. That holds no keys if it has none.
 func (s *store) copyOn(ctx context.Context, store uint64, key []byte) (theirs state, _ error) {
 	answer, err := s.call(ctx, store, "copy", bytes.NewReader(key))
@@ -201,11 +161,8 @@ func (g *group) dropIfLeftOut(theirs state) {
 	}
 }
 
-// vacate clears a copy's data. If the copy has missed a split, the store may still be sent some of the pieces, even in a survey.
+// vacate clears a copy's data.
 func (g *group) vacate() {
-	s, keys := g.s, g.Range
-	clearKeys(s.batch, keys)
-	if s.folder.Standing.Paused && !slices.ContainsFunc(s.folder.Skipped, keys.Equal) {
-		s.folder.Skipped = append(s.folder.Skipped, keys)
-	}
+	clearKeys(g.s.batch, g.Range)
+	g.s.kit.Replaced(g.Range)
 }

@@ -14,7 +14,6 @@ import (
 
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/region"
-	"quarry.example/quarry/storefeed"
 )
 
 // idleStore is store 1, with some copies and no loop.
@@ -79,18 +78,6 @@ func TestASnapshotReplacesOnlyRegionsThatWereMergedIntoIt(t *testing.T) {
 		_, err := s.admit(&snapshot{State: st})
 		require.ErrorContains(t, err, "another copy", "%+v", st)
 	}
-}
-
-func TestLostHistoryExpiresOnlyItsOwnKeys(t *testing.T) {
-	s := idleStore(t)
-	s.raise(horizon{between("c", "e"), 20})
-	s.raise(horizon{Before: 10})
-	s.raise(horizon{Before: 5})
-	require.Equal(t, storefeed.ExpiredError{Keys: between("a", "z")}, s.data.checkHorizons(between("a", "z"), 9))
-	require.Equal(t, storefeed.ExpiredError{Keys: between("c", "e")}, s.data.checkHorizons(between("a", ""), 10))
-	require.Equal(t, storefeed.ExpiredError{Keys: between("d", "e")}, s.data.checkHorizons(between("d", "z"), 19))
-	require.NoError(t, s.data.checkHorizons(between("e", "z"), 10))
-	require.NoError(t, s.data.checkHorizons(between("a", "z"), 20))
 }
 
 // listen gives an idle store a link whose messages the test can read.

@@ -5,19 +5,16 @@ import (
 	"encoding/binary"
 	"errors"
 	"log"
-	"math"
 	"sync"
-	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"quarry.example/quarry/region"
 )
 
-// data is the committed versions of users' keys, and a storefeed.Storage. Any goroutine may read it.
+// data is the committed versions of users' keys. Any goroutine may read it.
 type data struct {
-	db       *pebble.DB
-	horizons atomic.Pointer[[]horizon]
+	db *pebble.DB
 	// replacing is held to take a snapshot or discard history, since either could undo part of the other.
 	replacing sync.Mutex
 
@@ -37,7 +34,6 @@ var exitOnFailure = pebble.EventListener{BackgroundError: func(err error) {
 
 func openData(dir string) (d *data, err error) {
 	d = new(data)
-	d.horizons.Store(new([]horizon))
 	d.db, err = pebble.Open(dir, &pebble.Options{Logger: quietLogger{pebble.DefaultLogger}, EventListener: new(exitOnFailure)})
 	return d, err
 }
@@ -93,33 +89,25 @@ func drain(it *pebble.Iterator, visit func(region.Change) error) (err error) {
 	return errors.Join(err, it.Close())
 }
 
-// versions visits all that are kept of some keys, unless some that a reader from since needs are gone.
-func (d *data) versions(keys region.Range, since region.Timestamp, visit func(region.Change) error) error {
+// iterate gives use an iterator, which that closes.
+func (d *data) iterate(bounds *pebble.IterOptions, use func(*pebble.Iterator) error) error {
 	d.open.RLock()
 	defer d.open.RUnlock()
 	if d.closed {
 		return pebble.ErrClosed
 	}
-	it := must(d.db.NewIter(boundsOf(keys)))
-	// A horizon rises before anything is deleted, so it is read after the iterator has fixed its view.
-	if err := d.checkHorizons(keys, since); err != nil {
-		return errors.Join(err, it.Close())
-	}
-	return drain(it, visit)
+	return use(must(d.db.NewIter(bounds)))
 }
 
-// newest returns a key's last change, which is a delete if it has none. It is for the loop.
-func (d *data) newest(key []byte) (region.Change, error) {
-	it := must(d.db.NewIter(&pebble.IterOptions{LowerBound: versionKey(key, 0), UpperBound: versionKey(key, math.MaxUint64)}))
-	change := region.Change{Key: key, Deleted: true}
-	if it.Last() {
-		change = changeAt(it)
-	}
-	return change, it.Close()
+// versions visits all that are kept of some keys.
+func (d *data) versions(bounds *pebble.IterOptions, visit func(region.Change) error) error {
+	return d.iterate(bounds, func(it *pebble.Iterator) error { return drain(it, visit) })
 }
 
 func (d *data) History(keys region.Range, after, through region.Timestamp, yield func(region.Change) error) error {
-	return d.versions(keys, after, func(c region.Change) error {
+	bounds := boundsOf(keys)
+	bounds.LowerBound = versionKey(keys.Start, after)
+	return d.versions(bounds, func(c region.Change) error {
 		if c.Timestamp <= after || c.Timestamp > through {
 			return nil
 		}
@@ -127,9 +115,24 @@ func (d *data) History(keys region.Range, after, through region.Timestamp, yield
 	})
 }
 
+// contentsOfOne seeks, since a key that is read often may have many versions.
+func (d *data) contentsOfOne(key []byte, at region.Timestamp, yield func(region.Change) error) error {
+	return d.iterate(&pebble.IterOptions{LowerBound: versionKey(key, 0), UpperBound: append(versionKey(key, at), 0)}, func(it *pebble.Iterator) (err error) {
+		if it.Last() {
+			if newest := changeAt(it); !newest.Deleted {
+				err = yield(newest)
+			}
+		}
+		return errors.Join(err, it.Close())
+	})
+}
+
 func (d *data) Contents(keys region.Range, at region.Timestamp, yield func(region.Change) error) error {
+	if string(keys.End) == string(keys.Start)+"\x00" {
+		return d.contentsOfOne(keys.Start, at, yield)
+	}
 	newest := region.Change{Deleted: true}
-	err := d.versions(keys, at, func(c region.Change) (err error) {
+	err := d.versions(boundsOf(keys), func(c region.Change) (err error) {
 		if c.Timestamp > at {
 			return nil
 		}
@@ -145,18 +148,27 @@ func (d *data) Contents(keys region.Range, at region.Timestamp, yield func(regio
 	return yield(newest)
 }
 
-// size measures some keys. It stops after the first key that has upTo bytes before it, and returns that too.
-func (d *data) size(keys region.Range, upTo uint64) (total, count uint64, last []byte, err error) {
-	errEnough := errors.New("enough")
-	err = d.Contents(keys, math.MaxUint64, func(c region.Change) error {
-		if count, last = count+1, c.Key; total >= upTo {
-			return errEnough
+// discard keeps each key's value as of point, and all that is later. It reads every version, which is good enough for an example.
+func (d *data) discard(keys region.Range, point region.Timestamp) error {
+	d.replacing.Lock()
+	defer d.replacing.Unlock()
+	b := d.db.NewBatch()
+	defer b.Close()
+	var last region.Change
+	err := d.versions(boundsOf(keys), func(c region.Change) error {
+		if c.Timestamp > point {
+			return nil
 		}
-		total += uint64(len(c.Key) + len(c.Value))
+		if last.Timestamp != 0 && bytes.Equal(last.Key, c.Key) {
+			check(b.Delete(versionKey(last.Key, last.Timestamp), nil))
+		}
+		if last = c; c.Deleted {
+			check(b.Delete(versionKey(c.Key, c.Timestamp), nil))
+		}
 		return nil
 	})
-	if errors.Is(err, errEnough) {
-		err = nil
+	if err != nil {
+		return err
 	}
-	return total, count, last, err
+	return b.Commit(pebble.NoSync)
 }

@@ -5,12 +5,8 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"errors"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-
-	"quarry.example/quarry/client"
-	"quarry.example/quarry/region"
 )
 
 // The first byte of a Pebble key says what it holds.
@@ -21,29 +17,6 @@ const (
 	rollPrefix    = 'r'
 	versionPrefix = 'v' // the user's key, escaped, and a timestamp
 )
-
-// folder is what the store saves of itself, with every sync.
-type folder struct {
-	Store, Cluster uint64
-	// Earlier has the clusters that the folder was in before Cluster.
-	Earlier    []uint64
-	Mark       region.Mark
-	Departures []client.Departure
-	// No timestamp above Bound and no ID above RegionID has been used. A restored cluster opens above them.
-	Bound    region.Timestamp
-	RegionID uint64
-	Horizons []horizon
-	Standing client.Standing
-	// Skipped has the keys that the store listed for the survey, in copies that it is owed, or that have since been replaced or deleted.
-	Skipped []region.Range `json:",omitempty"`
-}
-
-// cover has the turn save a bound above a timestamp.
-func (s *store) cover(used region.Timestamp) {
-	if used > s.folder.Bound {
-		s.folder.Bound, s.mustSync = used.Bound(time.Now()), true
-	}
-}
 
 func groupKey(id uint64) []byte { return binary.BigEndian.AppendUint64([]byte{groupPrefix}, id) }
 

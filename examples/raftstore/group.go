@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/storekit"
 )
 
 // A peer with no leader campaigns after one to three times electionTicks. That doubles with each election that
@@ -47,10 +48,10 @@ type group struct {
 	supported uint64
 	// backers have granted it a pre-vote while it was Unsure.
 	backers []uint64
-	// serving says that the feed has adopted the keys.
+	// serving says that the kit has been told of this leader.
 	serving bool
 	// writes have been proposed here, and are kept by their timestamps until their outcome is known.
-	writes map[region.Timestamp]*request
+	writes map[region.Timestamp]storekit.Write
 	// restore saves a snapshot that has arrived, if Raft wants it.
 	restore func()
 
@@ -66,18 +67,15 @@ type group struct {
 	leaderless, untilCampaign, frozenFor, queuedAt int
 	undecided                                      int
 	transferring, queued                           bool
-
-	size     measurement
-	reported region.Report
 }
 
 // group returns the group of a region, whether or not the store has a copy.
 func (s *store) group(id uint64) *group {
 	g := s.groups[id]
 	if g == nil {
-		g = &group{s: s, heard: map[uint64]uint64{}, refills: map[uint64]refill{}, writes: map[region.Timestamp]*request{}}
+		g = &group{s: s, heard: map[uint64]uint64{}, refills: map[uint64]refill{}, writes: map[region.Timestamp]storekit.Write{}}
 		g.prompted = map[uint64]region.Timestamp{}
-		g.ID, s.groups[id], s.folder.RegionID = id, g, max(s.folder.RegionID, id)
+		g.ID, s.groups[id] = id, g
 		s.load(groupKey(id), &g.record)
 		g.startRaft()
 	}

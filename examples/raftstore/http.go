@@ -8,10 +8,8 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
-	"sync"
 	"time"
 
-	"quarry.example/quarry/client"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/storehttp"
 )
@@ -26,7 +24,7 @@ const (
 
 // peerPath keeps a store from taking what is meant for one that had its address before, or comes from another cluster.
 func (s *store) peerPath(store uint64, what string) string {
-	return fmt.Sprintf("/clusters/%d/stores/%d/%s", s.cluster.ClusterID(), store, what)
+	return fmt.Sprintf("/clusters/%d/stores/%d/%s", s.folder.Cluster, store, what)
 }
 
 func (s *store) routes() http.Handler {
@@ -60,7 +58,7 @@ func (s *store) serveKey(w http.ResponseWriter, r *http.Request, key []byte) err
 		if err := s.answer(w, r, key, value); !errors.Is(err, errNotLeader) || time.Since(began) > leaderWait {
 			return err
 		}
-		span, err := s.cluster.Locate(r.Context(), key)
+		span, err := s.kit.Client().Locate(r.Context(), key)
 		if err != nil {
 			return err
 		}
@@ -101,32 +99,6 @@ func (s *store) answer(w http.ResponseWriter, r *http.Request, key, value []byte
 		fmt.Fprintln(w, uint64(commit))
 	}
 	return err
-}
-
-// addressBook is the list of stores, which is read at most once a second.
-type addressBook struct {
-	sync.Mutex
-	stores []client.Store
-	read   time.Time
-}
-
-// urlOf returns where a store serves HTTP.
-func (s *store) urlOf(ctx context.Context, id uint64) (string, error) {
-	s.book.Lock()
-	defer s.book.Unlock()
-	if time.Since(s.book.read) > time.Second {
-		stores, err := s.cluster.Stores(ctx)
-		if err != nil {
-			return "", err
-		}
-		s.book.stores, s.book.read = stores, time.Now()
-	}
-	for _, store := range s.book.stores {
-		if store.ID == id {
-			return s.url(store.Labels[httpLabel]), nil
-		}
-	}
-	return "", fmt.Errorf("the cluster does not list store %d", id)
 }
 
 func (s *store) url(address string) string {

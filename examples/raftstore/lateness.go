@@ -7,7 +7,6 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"quarry.example/quarry/region"
-	"quarry.example/quarry/storefeed"
 )
 
 // A link is up while any bytes flow, so that a store behind a backlog gains ground. That does not make the store timely.
@@ -17,7 +16,7 @@ import (
 const dueTicks = 2 * silentTicks
 
 func (s *store) isOld(at region.Timestamp) bool {
-	return at != 0 && s.now.Time().Sub(at.Time()) > silentTicks*storefeed.TickInterval
+	return at != 0 && s.now.Time().Sub(at.Time()) > silentTicks*tickLength
 }
 
 // isLate says that a message would wait behind a backlog, one way or the other. One old beat may only follow a pause in timestamps.

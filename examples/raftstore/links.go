@@ -16,7 +16,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"quarry.example/quarry/region"
-	"quarry.example/quarry/storefeed"
 )
 
 const (
@@ -258,17 +257,19 @@ func (l *link) receive(e *envelope, m *pb.Message) {
 	switch s := l.s; {
 	case e.Kind == beat:
 		if e.Time > s.now {
-			l.overtaken += min(e.Time.Time().Sub(l.told.Time()), storefeed.TickInterval)
+			l.overtaken += min(e.Time.Time().Sub(l.told.Time()), tickLength)
 		}
 		l.told, l.echo, l.silent = e.Time, cmp.Or(e.Echo, e.Time), 0
 		// A store that gets no timestamps while others do must fall silent, so that they take over its regions.
-		l.setUp(!e.Deaf && l.overtaken < silentTicks*storefeed.TickInterval)
+		l.setUp(!e.Deaf && l.overtaken < silentTicks*tickLength)
 	case e.Kind == beatWanted:
-		s.enqueue(&request{beatFor: l, done: make(chan error, 1)})
+		select {
+		case s.beatsWanted <- l:
+		default: // The next tick has one.
+		}
 	case e.Kind == withdrawal && s.groups[e.Group] != nil:
 		s.groups[e.Group].forget(l.store)
 	case e.Kind == raftMessage:
-		s.cover(e.Time)
 		g := s.group(e.Group)
 		// An entry or a vote is worth having however late it is. But a link that is down would not wake the group again.
 		if g.step(e, m); !l.up {

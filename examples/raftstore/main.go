@@ -1,19 +1,18 @@
-// Command raftstore is a storage node whose regions are Raft groups, on etcd's raft and Pebble. It is written against the
-// public packages alone, and serves GET, PUT and DELETE at /keys/KEY:
+// Command raftstore is a storage node whose regions are Raft groups, on etcd's raft and Pebble. It is built on package
+// storekit, and serves GET, PUT and DELETE at /keys/KEY:
 //
 //	go run ./examples/raftstore -id 1 -data data/store1 -http 127.0.0.1:7701 -label zone=a -first
 //
 // Any store redirects to the key's leader. A write's answer is its commit timestamp, and one that fails with 503 or gets
 // no answer may still be made. docs/stores.md has the example's limits. Read its files in this order:
 //
-//	store.go, group.go                    one loop runs all groups, and shows a batch's results only once it is saved
-//	support.go, links.go                  how leaders are confirmed, and why idle groups can sleep
-//	requests.go, http.go                  reads and writes, and the calls to storefeed
-//	orders.go, apply.go, merge.go         each step of an order is an entry in the region's log
-//	snapshot.go, copies.go                how a copy arrives, and when it is deleted
-//	start.go, reports.go, surveys.go      the rest of what a store tells the replicas
-//	restore.go                            what a store does in a cluster that has been restored
-//	disk.go, log.go, data.go, history.go  what is kept in Pebble
+//	quarry.go                     all that the kit asks of the store, and nearly all that it is told
+//	store.go, group.go            one loop runs all groups, and shows a batch's results only once it is saved
+//	support.go, links.go          how leaders are confirmed, and why idle groups can sleep
+//	apply.go, steps.go, merge.go  each step of an order is an entry in the region's log
+//	snapshot.go, copies.go        how a copy arrives, and when it is deleted
+//	restore.go                    the first elections in a cluster that has been restored
+//	disk.go, log.go, data.go      what is kept in Pebble
 package main
 
 import (

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"errors"
 	"slices"
 
 	"quarry.example/quarry/region"
@@ -20,18 +19,6 @@ type freeze struct {
 	Left        uint64
 	Epoch       region.Epoch
 	Term, Index uint64
-}
-
-func beginMerge(left, right *group) error {
-	switch {
-	case string(left.Range.End) != string(right.Range.Start), !slices.Equal(left.members(), right.members()),
-		len(left.Conf.GetLearners())+len(right.Conf.GetLearners()) > 0:
-		return errors.New("only neighbours with the same peers and no learners can merge")
-	case len(left.lagging())+len(right.lagging()) > 0:
-		return errNotYet
-	default:
-		return right.propose(command{Freeze: &freeze{Left: left.ID, Epoch: left.Epoch, Term: left.term}})
-	}
 }
 
 // mayMerge says whether this store's copy of the left region may yet take this one in.
@@ -66,7 +53,6 @@ func (g *group) applyMerge(frozen *state) {
 	if right.Frozen == nil || *right.Frozen != *frozen.Frozen {
 		panic("a merge has found no frozen copy to take in")
 	}
-	g.release()
 	right.drop(mergedAway)
 	g.Range.End, g.Epoch.Version = frozen.Range.End, max(g.Epoch.Version, frozen.Epoch.Version)+1
 }

@@ -3,18 +3,19 @@ package main
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/gob"
 	"errors"
 	"io"
 	"net/http"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/storekit"
 )
 
 const maxSnapshotsOut = 4
@@ -25,7 +26,7 @@ type snapshot struct {
 	// Plan is the generation of the sender's last plan.
 	Plan     uint64
 	State    state
-	Horizons []horizon
+	Horizons []storekit.Horizon
 }
 
 // sendSnapshot is called when the turn is saved, so the disk agrees with the group.
@@ -36,8 +37,9 @@ func (g *group) sendSnapshot(to uint64) {
 		return
 	}
 	s.snapshotsOut++
-	head := snapshot{Cluster: s.folder.Cluster, From: s.id, Term: g.term, Plan: s.folder.Standing.Plan.Generation, State: g.state, Horizons: s.folder.Horizons}
 	versions, life := must(s.data.db.NewIter(boundsOf(g.Range))), l.life
+	m := s.kit.Manifest()
+	head := snapshot{Cluster: m.Cluster, Plan: m.Plan, Horizons: m.Horizons, From: s.id, Term: g.term, State: g.state}
 	sent := refill{g.Applied.Index, life}
 	g.refills[to] = sent
 	s.running.Go(func() {
@@ -99,14 +101,8 @@ func (s *store) serveSnapshot(r *http.Request) ([]byte, error) {
 
 // admit says why a snapshot cannot be taken now, or returns the copies of the regions that have been merged into it.
 func (s *store) admit(head *snapshot) (merged []*group, _ error) {
-	st, g, standing := &head.State, s.group(head.State.ID), s.folder.Standing
-	switch {
-	case head.Plan != standing.Plan.Generation, standing.Paused && !s.hasListed(st.Range):
-		return nil, errors.New("a survey is under way")
-	case standing.Paused && !slices.Contains(st.voters(), s.id):
-		// What it listed may be a former peer's copy, which the plan can outrank.
-		return nil, errors.New("a store joins no region while a survey is under way")
-	case !g.holdsKeys() && st.Epoch.ConfVer <= g.Epoch.ConfVer:
+	st, g := &head.State, s.group(head.State.ID)
+	if !g.holdsKeys() && st.Epoch.ConfVer <= g.Epoch.ConfVer {
 		return nil, errors.New("the store has left the region since")
 	}
 	for _, other := range s.copies {
@@ -118,7 +114,7 @@ func (s *store) admit(head *snapshot) (merged []*group, _ error) {
 		}
 		merged = append(merged, other)
 	}
-	return merged, context.Cause(s.life)
+	return merged, cmp.Or(s.admitKeys(head), context.Cause(s.life))
 }
 
 func (s *store) install(head *snapshot, versions *pebble.Batch) error {
@@ -134,9 +130,6 @@ func (s *store) install(head *snapshot, versions *pebble.Batch) error {
 		for _, other := range merged {
 			other.vacate()
 			other.drop(mergedAway)
-		}
-		for _, h := range head.Horizons {
-			s.raise(h)
 		}
 		check(s.batch.Apply(versions, nil))
 		g.become(head.State)

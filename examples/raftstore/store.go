@@ -3,16 +3,13 @@ package main
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"quarry.example/quarry/client"
 	"quarry.example/quarry/region"
-	"quarry.example/quarry/storefeed"
+	"quarry.example/quarry/storekit"
 )
 
 const (
@@ -24,30 +21,19 @@ const (
 // wait, saves what they changed in one batch, and only then shows the results to anyone.
 type store struct {
 	settings
-	life     context.Context
-	stop     context.CancelCauseFunc
-	running  sync.WaitGroup
-	opened   []func()
-	tls      *tls.Config
-	cluster  *client.Client
-	reporter *client.Reporter
-	refusals refusals
-	meter    client.Meter
-	feed     *storefeed.Store
-	data     *data
-	book     addressBook
-	events   chan func()
-	requests chan *request
-	txns     atomic.Uint64
-	standing atomic.Pointer[client.Standing]
-	vacant   atomic.Bool
-	// leaderOf and voterOf are what count last found.
-	leaderOf, voterOf atomic.Int64
-	// asking has the stores that sweep is asking.
-	asking sync.Map
+	life    context.Context
+	stop    context.CancelCauseFunc
+	running sync.WaitGroup
+	opened  []func()
+	tls     *tls.Config
+	kit     *storekit.Kit
+	folder  *storekit.Folder
+	data    *data
+	events  chan func()
+	// beatsWanted has the links whose stores wait for a new timestamp.
+	beatsWanted chan *link
 
 	// The rest is the loop's own.
-	folder   folder
 	batch    *pebble.Batch
 	mustSync bool
 	// results are called once the batch is saved.
@@ -60,21 +46,19 @@ type store struct {
 	touched map[*group]bool
 	awake   []*group
 	links   map[uint64]*link
-	reads   []*request
-	// absent has the stores that have not come back since a restore, or have been removed.
-	absent map[uint64]bool
-	// now is the latest timestamp taken, and promised the latest that feeds were given.
+	// questions wait until their leaders are confirmed, and confirming for the end of a turn with a tick.
+	questions  []*question
+	confirming chan<- region.Timestamp
+	// now is the latest timestamp taken, and promised the latest that all leaders were confirmed through.
 	now, promised region.Timestamp
 	ticked        bool
 	ticks         int
 	snapshotsOut  int
-	reports       uint64
 	// late counts the ticks in a row at which promised was old, though the loop kept up.
 	late int
 }
 
 func (s *store) loop() {
-	s.awaitOpening()
 	for s.endTurn(); s.life.Err() == nil; s.endTurn() {
 		if len(s.touched) == 0 {
 			select {
@@ -108,45 +92,30 @@ func (s *store) endTurn() {
 	}
 	s.results = nil
 	for g := range touched {
-		g.serveOrRelease()
-		g.report()
+		g.leadOrResign()
 	}
-	s.answerReads()
+	s.answerQuestions()
 	s.promise()
-	s.vacant.Store(len(s.copies) == 0 && !s.folder.Standing.Paused)
 }
 
-// save commits the turn's batch. If that must be synced, it also gives the replicas its mark, so that no copy of the
-// folder without it can start. Raft is safe only if a peer never forgets a vote or an acknowledgement.
+// save commits the turn's batch. The kit has one that must be synced committed with its own record.
 func (s *store) save() error {
+	if s.mustSync {
+		return s.kit.Synced()
+	}
+	return s.commit(pebble.NoSync)
+}
+
+func (s *store) commit(how *pebble.WriteOptions) error {
 	batch := s.batch
 	defer func() { _ = batch.Close(); s.batch, s.mustSync = s.data.db.NewIndexedBatch(), false }()
-	if !s.mustSync {
-		return batch.Commit(pebble.NoSync)
+	if !how.Sync {
+		return batch.Commit(how)
 	}
-	s.folder.Mark.Saves++
-	s.put([]byte{folderPrefix}, &s.folder)
-	if err := s.sync(); err != nil {
-		return err
-	}
-	return s.giveMark(s.folder.Mark)
-}
-
-// giveMark fails only if the store has been fenced, or stops.
-func (s *store) giveMark(mark region.Mark) error {
-	for ; ; time.Sleep(retryPause) {
-		if err := s.cluster.SaveMark(s.life, mark); err == nil || errors.Is(err, client.ErrFenced) || s.life.Err() != nil {
-			return err
-		}
-	}
-}
-
-func (s *store) sync() error {
-	defer s.meter.Saving()()
 	if err := s.aroundSync(false); err != nil {
 		return err
 	}
-	if err := s.batch.Commit(pebble.Sync); err != nil {
+	if err := batch.Commit(how); err != nil {
 		return err
 	}
 	return s.aroundSync(true)

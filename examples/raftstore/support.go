@@ -36,7 +36,7 @@ func (g *group) withdraw() {
 	}
 	g.supported, g.transferring = 0, false
 	clear(g.heard)
-	g.release()
+	g.resign()
 }
 
 func (g *group) withdrawFrom(stores ...uint64) {
@@ -77,24 +77,59 @@ func (g *group) confirmedBy(voters []uint64) region.Timestamp {
 	return times[(len(times)-1)/2]
 }
 
-// serveOrRelease has the feed own the keys only while a majority supports this leader.
-func (g *group) serveOrRelease() {
-	switch confirmed := g.confirmed(); {
-	case !g.isLeader() || g.Frozen != nil || confirmed == 0:
-		g.release()
-	case !g.serving && len(g.writes) == 0 && confirmed >= g.s.promised:
-		// No write is in doubt: those of earlier terms have been applied or never will be, and none of this term is open.
-		check(g.s.feed.Adopt(storefeed.Handover{Range: g.Range, Epoch: g.Epoch, Term: g.term}))
-		g.serving = true
+// question asks whether the store led a region, in a term, when a timestamp was taken.
+type question struct {
+	region, term uint64
+	at           region.Timestamp
+	done         chan error
+}
+
+func (s *store) askSupporters(q *question) {
+	s.now, s.questions = max(s.now, q.at), append(s.questions, q)
+	if g := s.groups[q.region]; g != nil && g.serving {
+		for id := range g.heard {
+			s.links[id].askForBeat()
+		}
 	}
 }
 
-func (g *group) release() {
-	if g.serving {
-		g.s.feed.Release(g.Range)
-		g.serving = false
+func (s *store) answerQuestions() {
+	s.questions = slices.DeleteFunc(s.questions, func(q *question) bool {
+		switch g := s.groups[q.region]; {
+		case g == nil || !g.serving || g.term != q.term:
+			q.done <- errNotLeader
+		case g.confirmed() >= q.at:
+			q.done <- nil
+		default:
+			return false
+		}
+		return true
+	})
+}
+
+// beatOnRequest takes one timestamp for all the stores that want a beat.
+func (s *store) beatOnRequest() {
+	var wanting []*link
+	select {
+	case l := <-s.beatsWanted:
+		wanting = append(wanting, l)
+	case <-s.life.Done():
+		return
+	}
+	for range len(s.beatsWanted) {
+		wanting = append(wanting, <-s.beatsWanted)
+	}
+	if now, err := s.kit.Timestamp(s.life); err == nil {
+		s.post(func() {
+			s.now = max(s.now, now)
+			for _, l := range wanting {
+				l.beat()
+			}
+		})
 	}
 }
+
+const tickLength = storefeed.TickInterval
 
 // One link can wake every group. They take turns, so that their messages do not crowd out the beats and users' writes on the other links.
 const groupsPerTick = 1024
@@ -117,11 +152,15 @@ func (s *store) tick() {
 	}
 }
 
-// promise passes a tick on to the feeds. Every group that has lost its majority must have been released.
+// promise answers the tick, if the turn had one. Every group that has lost its majority must have been resigned.
 func (s *store) promise() {
-	if s.ticked {
-		s.ticked, s.promised = false, max(s.promised, s.confirmed())
-		s.feed.Tick(s.promised)
+	if !s.ticked {
+		return
+	}
+	confirmed := s.confirmed()
+	if s.ticked, s.promised = false, max(s.promised, confirmed); s.confirming != nil {
+		s.confirming <- confirmed
+		s.confirming = nil
 	}
 }
 
@@ -133,7 +172,7 @@ func (s *store) confirmed() region.Timestamp {
 			least = min(least, l.told)
 		}
 	}
-	if s.now.Time().Sub(least.Time()) < 2*storefeed.TickInterval {
+	if s.now.Time().Sub(least.Time()) < 2*tickLength {
 		return least
 	}
 	// A slow store must not hold up feeds, unless some group needs it for its majority.

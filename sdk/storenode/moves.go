@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/duty"
 	"quarry.example/quarry/internal/ledger"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/region"
@@ -63,7 +64,7 @@ func (n *Node) deliver(c *ledger.Claim) {
 		return encode(m), err
 	}
 	warnAt := time.Now().Add(time.Second)
-	err := retry(n.life, leaving, func() error {
+	err := duty.Retry(n.life, leaving, func() error {
 		_, err := manifest()
 		if n.config.Courier == nil {
 			err = errNoCourier
@@ -78,7 +79,7 @@ func (n *Node) deliver(c *ledger.Claim) {
 		return err
 	})
 	if err == nil {
-		_ = retry(n.life, mustWait, func() error {
+		_ = duty.Retry(n.life, mustWait, func() error {
 			return n.change(n.life, func(l *ledger.Ledger) (ledger.Edit, error) { return l.Forget(c) })
 		})
 	}
@@ -92,7 +93,7 @@ func (n *Node) tellNewestClaim(old, saved *view) error {
 			newest = max(newest, c.Released)
 		}
 	}
-	return retry(n.life, refusal.Retryable, func() error { return n.config.Client.SaveNewestClaim(n.life, newest) })
+	return duty.Retry(n.life, refusal.Retryable, func() error { return n.config.Client.SaveNewestClaim(n.life, newest) })
 }
 
 func decodeManifest(encoded []byte) (*ledger.Manifest, error) {
@@ -112,9 +113,9 @@ func (n *Node) AwaitVacancy(ctx context.Context, manifest []byte) error {
 	if n.draining.Load() {
 		return fmt.Errorf("store %d is being drained", n.config.Store.ID)
 	}
-	ctx, release := n.whileAlive(ctx)
+	ctx, release := n.process.WhileAlive(ctx)
 	defer release()
-	return retry(ctx, mustWait, func() error { return n.view.Load().Admit(m) })
+	return duty.Retry(ctx, mustWait, func() error { return n.view.Load().Admit(m) })
 }
 
 // Take is for a region that has been sent. Unless the store has taken it before, it calls save, which must add the region's
@@ -124,7 +125,7 @@ func (n *Node) Take(ctx context.Context, manifest []byte, save func(Batch) (save
 	if err != nil {
 		return err
 	}
-	ctx, release := n.whileAlive(ctx)
+	ctx, release := n.process.WhileAlive(ctx)
 	defer release()
 	// The saved bound must cover the history, whose giver may be lost before the next restore.
 	if _, err := n.Timestamp(ctx); err != nil {

@@ -6,7 +6,7 @@
 // store until the replicas have a mark that covers it, so an old copy of the folder cannot start,
 // unless a restore has lost that mark or the copy is from before marks.
 //
-// A node whose regions can be taken over, as by an election, uses client and storefeed directly.
+// A node whose regions can be taken over, as by an election, uses package storekit.
 package storenode
 
 import (
@@ -19,8 +19,8 @@ import (
 	"time"
 
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/duty"
 	"quarry.example/quarry/internal/ledger"
-	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/storefeed"
 )
@@ -55,10 +55,10 @@ type Config struct {
 type Node struct {
 	meter   client.Meter
 	config  Config
-	life    context.Context
-	stop    context.CancelCauseFunc
-	running sync.WaitGroup
-	feed    *storefeed.Store
+	process *duty.Process
+	// life is the process's.
+	life context.Context
+	feed *storefeed.Store
 
 	// view is replaced only by the holder of changing.
 	view     atomic.Pointer[view]
@@ -107,7 +107,7 @@ func (n *Node) Wait() error {
 	n.bounding.Lock()
 	n.feed.Close()
 	n.bounding.Unlock()
-	n.running.Wait()
+	n.process.Running.Wait()
 	n.reporter.Close()
 	return context.Cause(n.life)
 }
@@ -116,43 +116,7 @@ func (n *Node) Wait() error {
 func (n *Node) Done() <-chan struct{} { return n.life.Done() }
 
 // fatal stops the node if err is set, and returns it.
-func (n *Node) fatal(err error) error {
-	if err != nil {
-		n.stop(err)
-	}
-	return err
-}
-
-// whileAlive returns a context that also ends with the node.
-func (n *Node) whileAlive(ctx context.Context) (_ context.Context, release func()) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	forget := context.AfterFunc(n.life, func() { cancel(context.Cause(n.life)) })
-	return ctx, func() { forget(); cancel(nil) }
-}
-
-func (n *Node) every(period time.Duration, do func()) {
-	n.running.Go(func() {
-		for ticks := time.Tick(period); n.life.Err() == nil; {
-			do()
-			select {
-			case <-ticks:
-			case <-n.life.Done():
-			}
-		}
-	})
-}
-
-// The pause between two tries doubles from the first to the longest.
-const firstPause, longestPause = 10 * time.Millisecond, 500 * time.Millisecond
-
-// retry calls try until again is false of its error, or ctx ends. It returns the last error.
-func retry(ctx context.Context, again func(error) bool, try func() error) error {
-	for pause := firstPause; ; pause = min(2*pause, longestPause) {
-		if err := try(); err == nil || !again(err) || !wake.Sleep(ctx, pause) {
-			return err
-		}
-	}
-}
+func (n *Node) fatal(err error) error { return n.process.Fatal(err) }
 
 func mustWait(err error) bool { return errors.Is(err, ledger.ErrWait) }
 
@@ -161,7 +125,7 @@ func (n *Node) Timestamp(ctx context.Context) (region.Timestamp, error) {
 	if !n.view.Load().Active() {
 		return 0, ErrNotLeader
 	}
-	now, err := n.unfenced(ctx)
+	now, err := n.process.Timestamps(ctx, 1)
 	if err != nil || uint64(now) <= n.bound.Load() {
 		return now, err
 	}
@@ -176,15 +140,6 @@ func (n *Node) Timestamp(ctx context.Context) (region.Timestamp, error) {
 	}
 	n.bound.Store(uint64(bound))
 	return now, nil
-}
-
-// unfenced returns a new timestamp, which proves that this process still had the store when it was called.
-func (n *Node) unfenced(ctx context.Context) (region.Timestamp, error) {
-	now, err := n.config.Client.Timestamp(ctx)
-	if errors.Is(err, client.ErrFenced) {
-		return 0, n.fatal(err)
-	}
-	return now, err
 }
 
 func (n *Node) tick() {

@@ -1,7 +1,6 @@
 package storenode
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -9,15 +8,16 @@ import (
 	"slices"
 
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/duty"
 	"quarry.example/quarry/internal/ledger"
 	"quarry.example/quarry/region"
 )
 
 // Obey carries out an order's present step, once no survey is under way. The node calls it for each order that it is given.
 func (n *Node) Obey(ctx context.Context, order client.Order) error {
-	ctx, release := n.whileAlive(ctx)
+	ctx, release := n.process.WhileAlive(ctx)
 	defer release()
-	err := retry(ctx, mustWait, func() error { return n.obey(ctx, &order) })
+	err := duty.Retry(ctx, mustWait, func() error { return n.obey(ctx, &order) })
 	if err != nil {
 		// The step may have been done by an earlier call, or be on disk, and must not be declined then.
 		if stale := n.checkUndone(&order); stale != nil {
@@ -32,7 +32,7 @@ func (n *Node) checkUndone(order *client.Order) error {
 	if n.changing.take(n.life) != nil {
 		return client.ErrOutdated
 	}
-	err := n.view.Load().Guard(guardsOf(order)...)
+	err := n.view.Load().Guard(duty.Guards(order)...)
 	n.changing.free()
 	switch {
 	case n.life.Err() != nil:
@@ -55,23 +55,13 @@ func (n *Node) explainAbsence(guard *region.Region) error {
 	return fmt.Errorf("store %d does not have region %d on its disk", n.config.Store.ID, guard.ID)
 }
 
-// guardsOf returns the regions that a step replaces, in key order.
-func guardsOf(order *client.Order) []region.Region {
-	guards := []region.Region{order.Region}
-	if order.Step().Kind == client.Merge {
-		guards = append(guards, order.Other)
-		slices.SortFunc(guards, func(a, b region.Region) int { return bytes.Compare(a.Range.Start, b.Range.Start) })
-	}
-	return guards
-}
-
 func (n *Node) obey(ctx context.Context, order *client.Order) (err error) {
-	old, next := guardsOf(order), []region.Region{order.Region.Clone()}
+	old, next := duty.Guards(order), []region.Region{order.Region.Clone()}
 	if err := n.view.Load().Guard(old...); err != nil {
 		return err
 	}
 	if kind := order.Step().Kind; kind == client.AddPeer || kind == client.TransferLeader {
-		if err := n.checkRoom(ctx, order); err != nil {
+		if err := n.orders().CheckRoom(ctx, order, order.Region.Range); err != nil {
 			return err
 		}
 	}
@@ -82,7 +72,7 @@ func (n *Node) obey(ctx context.Context, order *client.Order) (err error) {
 		}
 		return n.release(ctx, order)
 	case client.Split:
-		next, err = n.split(ctx, order.Region, step.Keys)
+		next, err = n.orders().Split(ctx, order.Region, step.Keys, false)
 	case client.Merge:
 		// The neighbour stays, since it is the one whose stores the other has joined.
 		*r = order.Other
@@ -109,41 +99,6 @@ func (n *Node) obey(ctx context.Context, order *client.Order) (err error) {
 	return err
 }
 
-func (n *Node) checkRoom(ctx context.Context, order *client.Order) error {
-	return n.config.Client.CheckRoom(ctx, order, func(yield func(region.Change) error) error {
-		now, err := n.Timestamp(ctx)
-		if err != nil {
-			return err
-		}
-		return n.config.Engine.History(order.Region.Range, 0, now, yield)
-	})
-}
-
-func (n *Node) keys(ctx context.Context, keys region.Range, yield func(key []byte) error) error {
-	now, err := n.Timestamp(ctx)
-	if err != nil {
-		return err
-	}
-	return n.config.Engine.Contents(keys, now, func(c region.Change) error { return yield(c.Key) })
-}
-
-func (n *Node) split(ctx context.Context, parent region.Region, cuts [][]byte) (pieces []region.Region, err error) {
-	if len(cuts) == 0 {
-		_, _, middle, err := n.config.Engine.Measure(parent.Range)
-		if err != nil || bytes.Compare(middle, parent.Range.Start) <= 0 {
-			return nil, cmp.Or(err, errors.New("the region has no second key to split at"))
-		}
-		cuts = [][]byte{middle}
-	}
-	first, err := n.config.Client.AllocateIDs(ctx, uint64(len(cuts)))
-	if err != nil {
-		return nil, err
-	}
-	parent.Epoch.Version++
-	for i, cut := range cuts {
-		piece := parent
-		piece.ID, piece.Range.End, parent.Range.Start = first+uint64(i), cut, cut
-		pieces = append(pieces, piece)
-	}
-	return append(pieces, parent), nil
+func (n *Node) orders() duty.Orders {
+	return duty.Orders{Client: n.config.Client, Data: n.config.Engine, Now: n.Timestamp, Measure: n.config.Engine.Measure}
 }

@@ -1,12 +1,10 @@
 package storenode
 
 import (
-	"cmp"
 	"context"
 
-	"quarry.example/quarry/internal/feed/keymap"
+	"quarry.example/quarry/internal/duty"
 	"quarry.example/quarry/region"
-	"quarry.example/quarry/storefeed"
 )
 
 // Get returns a key's last committed value, and waits for no write. It fails as Write does: with ErrNotLeader,
@@ -27,10 +25,7 @@ func (n *Node) Get(ctx context.Context, key []byte) (value []byte, found bool, e
 }
 
 func (n *Node) committed(key []byte, at region.Timestamp) (value []byte, found bool, err error) {
-	err = n.config.Engine.Contents(keymap.Point(key), at, func(c region.Change) error {
-		value, found = append(value, c.Value...), true
-		return nil
-	})
+	value, found, err = duty.ValueAt(n.config.Engine, key, at)
 	// The engine shows a change before the replicas have its mark, and may before it is durable.
 	if commit, open := n.saving.Load(string(key)); open && commit.(region.Timestamp) <= at {
 		return n.committed(key, commit.(region.Timestamp)-1)
@@ -58,32 +53,10 @@ func (n *Node) beginRead(ctx context.Context, key []byte) (*led, region.Timestam
 	if r == nil || n.life.Err() != nil {
 		return nil, 0, ErrNotLeader
 	}
-	now, err := n.unfenced(ctx)
+	now, err := n.process.Timestamps(ctx, 1)
 	return r, now, err
 }
 
-// history is the engine as feed servers read it: a read is refused if it needs changes that are gone.
-type history struct{ *Node }
-
-func (h history) History(keys region.Range, after, through region.Timestamp, yield func(region.Change) error) error {
-	return h.unlessExpired(keys, after, func() error { return h.config.Engine.History(keys, after, through, yield) })
-}
-
-func (h history) Contents(keys region.Range, at region.Timestamp, yield func(region.Change) error) error {
-	return h.unlessExpired(keys, at, func() error { return h.config.Engine.Contents(keys, at, yield) })
-}
-
-// unlessExpired checks afterwards too, since history may be discarded meanwhile.
-func (h history) unlessExpired(keys region.Range, from region.Timestamp, read func() error) error {
-	check := func() error {
-		if gone, some := h.view.Load().Expired(keys, from); some {
-			return storefeed.ExpiredError{Keys: gone}
-		}
-		return nil
-	}
-	if err := check(); err != nil {
-		return err
-	}
-	err := read()
-	return cmp.Or(check(), err)
+func (n *Node) expired(keys region.Range, from region.Timestamp) (_ region.Range, some bool) {
+	return n.view.Load().Expired(keys, from)
 }

@@ -185,17 +185,10 @@ func (n *Node) heartbeat() {
 	}
 }
 
-// reportAgain sends the reports that feeds wait for, until the node stops. It leaves out those that are still on their way.
-func (n *Node) reportAgain() {
-	for {
-		select {
-		case <-n.life.Done():
-			return
-		case list := <-n.feed.Unmapped():
-			if n.canReport(n.life) == nil {
-				n.reportAll(slices.DeleteFunc(n.view.Load().servedIn(list), func(r *led) bool { return r.unanswered.Load() > 0 }), true)
-			}
-		}
+// reportAgain sends the reports that feeds wait for. It leaves out those that are still on their way.
+func (n *Node) reportAgain(unmapped []region.Range) {
+	if n.canReport(n.life) == nil {
+		n.reportAll(slices.DeleteFunc(n.view.Load().servedIn(unmapped), func(r *led) bool { return r.unanswered.Load() > 0 }), true)
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/duty"
 	"quarry.example/quarry/internal/ledger"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/storefeed"
@@ -25,19 +26,20 @@ const witnessPatience = 3 * time.Second
 //
 // It is client.ErrOldFolder, and fences nobody, if the folder is an old copy or is empty though the store has run.
 func Start(ctx context.Context, config Config) (*Node, error) {
-	config.HeartbeatEvery, config.DiscardEvery = cmp.Or(config.HeartbeatEvery, 10*time.Second), cmp.Or(config.DiscardEvery, time.Minute)
+	config.HeartbeatEvery, config.DiscardEvery = cmp.Or(config.HeartbeatEvery, duty.HeartbeatEvery), cmp.Or(config.DiscardEvery, duty.DiscardEvery)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	n := &Node{config: config, seed: maphash.MakeSeed(), changing: make(lock, 1)}
 	for i := range n.keyLocks {
 		n.keyLocks[i] = make(lock, 1)
 	}
-	n.feed = storefeed.New(config.Store.ID, history{n})
-	n.life, n.stop = context.WithCancelCause(ctx)
+	n.feed = storefeed.New(config.Store.ID, duty.Expiring{Data: config.Engine, Expired: n.expired})
+	n.process = duty.NewProcess(ctx, config.Client)
+	n.life = n.process.Life
 	n.reporter = config.Client.NewReporter(client.ReporterConfig{OnAnswers: n.onAnswers})
-	n.running.Go(n.awaitRemoval)
-	n.running.Go(n.reportAgain)
+	n.process.Running.Go(n.awaitRemoval)
+	n.process.OnUnmapped(n.feed, n.reportAgain)
 	if err := n.start(); err != nil {
-		n.stop(err)
+		n.process.Stop(err)
 		return nil, n.Wait()
 	}
 	return n, nil
@@ -50,12 +52,10 @@ func (n *Node) start() error {
 	if err != nil {
 		return err
 	}
-	server := storefeed.NewServer(c.ClusterID())
-	address, err := server.Listen(n.life, n.config.Listen)
+	server, err := n.process.Listen(n.config.Listen, &store)
 	if err != nil {
 		return err
 	}
-	store.Address, store.InheritsExpiry = cmp.Or(store.Address, address), true
 	if err := n.register(store, stores); err != nil {
 		return err
 	}
@@ -69,20 +69,20 @@ func (n *Node) start() error {
 		return err
 	}
 	server.Add(n.feed)
-	n.every(storefeed.TickInterval, n.tick)
-	n.every(n.config.HeartbeatEvery, n.heartbeat)
-	n.every(n.config.DiscardEvery, n.discard)
+	n.process.Every(storefeed.TickInterval, n.tick)
+	n.process.Every(n.config.HeartbeatEvery, n.heartbeat)
+	n.process.Every(n.config.DiscardEvery, n.discard)
 	var witnessed context.CancelFunc
 	n.unwitnessed, witnessed = context.WithCancel(n.life)
 	n.beginPatience = sync.OnceFunc(func() { time.AfterFunc(witnessPatience, witnessed) })
 	if n.view.Load().Active() {
 		n.beginPatience()
 	}
-	n.running.Go(func() {
+	n.process.Running.Go(func() {
 		defer witnessed()
-		n.stop(c.RunStore(n.life, client.StoreConfig{
+		n.process.Stop(c.RunStore(n.life, client.StoreConfig{
 			ID: store.ID, Capacity: n.config.Capacity, Meter: &n.meter, Obey: n.Obey, Holder: holder{n}, Vacant: n.vacant, OnDraining: n.draining.Store,
-			OnWitnessed: witnessed, Regions: n.regions, Keys: n.keys,
+			OnWitnessed: witnessed, Regions: n.regions, Keys: n.orders().Keys,
 		}))
 	})
 	return nil

@@ -40,7 +40,7 @@ func (h holder) Adopt(ctx context.Context, plan client.Plan) error {
 	if plan.LostBefore != 0 && len(plan.Grants) > 0 {
 		h.config.Logger.Warn("a survey has granted the store keys that were lost", "store", h.config.Store.ID, "survey", plan.Generation, "regions", len(plan.Grants))
 	}
-	h.running.Go(h.heartbeat)
+	h.process.Running.Go(h.heartbeat)
 	return nil
 }
 

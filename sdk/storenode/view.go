@@ -8,7 +8,6 @@ import (
 
 	"quarry.example/quarry/internal/feed/keymap"
 	"quarry.example/quarry/internal/ledger"
-	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/storefeed"
 )
@@ -132,11 +131,7 @@ func (f *folder) firstBatch(edit ledger.Edit) Batch {
 
 // lodge returns once the replicas have a mark. It fails only if the node stops.
 func (n *Node) lodge(mark region.Mark) error {
-	err := retry(n.life, refusal.Retryable, func() error { return n.config.Client.SaveMark(n.life, mark) })
-	if n.fatal(err) != nil {
-		return context.Cause(n.life)
-	}
-	return nil
+	return n.process.Insist(func() error { return n.config.Client.SaveMark(n.life, mark) })
 }
 
 // withdraw stops serving the keys that next lacks. When it returns, no write to them is open.
@@ -170,7 +165,7 @@ func (n *Node) show(old, next *view) (err error) {
 	}
 	n.view.Store(next)
 	for _, c := range without(next.leaving(), old.leaving()) {
-		n.running.Go(func() { n.deliver(c) })
+		n.process.Running.Go(func() { n.deliver(c) })
 	}
 	return n.fatal(err)
 }

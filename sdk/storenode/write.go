@@ -4,22 +4,22 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"hash/maphash"
 	"slices"
 	"sync"
 
+	"quarry.example/quarry/internal/duty"
 	"quarry.example/quarry/region"
 )
 
 // ErrNotLeader means that the store does not lead a key now. Nothing was done: look the key up, and try there.
-var ErrNotLeader = errors.New("the store does not lead the key")
+var ErrNotLeader = duty.ErrNotLeader
 
 // Write commits changes to different keys at one timestamp, and returns that. An error means that nothing was written, unless
 // the node has stopped. So once the changes are on disk, it waits for the replicas to have their mark even after ctx has ended.
 func (n *Node) Write(ctx context.Context, changes ...region.Change) (commit region.Timestamp, err error) {
 	changes, txn := slices.Clone(changes), n.writes.Add(1)
-	if err := validate(changes); err != nil {
+	if err := duty.ValidateWrite(changes); err != nil {
 		return 0, err
 	}
 	if !n.view.Load().Active() {
@@ -64,20 +64,6 @@ func (n *Node) Write(ctx context.Context, changes ...region.Change) (commit regi
 		err = errors.Join(err, n.feed.Commit(txn, change))
 	}
 	return commit, n.fatal(err)
-}
-
-func validate(changes []region.Change) error {
-	seen := map[string]bool{}
-	for _, change := range changes {
-		if err := region.ValidateKey(change.Key); err != nil {
-			return err
-		}
-		if len(change.Value) > region.MaxValueBytes || seen[string(change.Key)] {
-			return fmt.Errorf("the key %.64q is written twice, or its value is past the limit of %d bytes", change.Key, region.MaxValueBytes)
-		}
-		seen[string(change.Key)] = true
-	}
-	return nil
 }
 
 // lockKeys fails once ctx has ended or the node has stopped.

@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"quarry.example/quarry/region"
-	"quarry.example/quarry/storefeed"
 	"quarry.example/quarry/storenode"
 )
 
@@ -21,7 +20,7 @@ func TestEngine(t *testing.T, open func(dir string) (_ storenode.Engine, closeIt
 		defer func() { must(t, closeIt()) }()
 		use(engine)
 	}
-	with(t.TempDir(), func(e storenode.Engine) { TestStorage(t, &engineStorage{Engine: e}) })
+	with(t.TempDir(), func(e storenode.Engine) { TestData(t, engineStorage{e}) })
 
 	const writers, each = 8, 50
 	dir := t.TempDir()
@@ -92,31 +91,9 @@ func testBatches(t *testing.T, e storenode.Engine) {
 }
 
 // engineStorage refuses what has been discarded, as a storenode.Node does.
-type engineStorage struct {
-	storenode.Engine
-	discarded region.Timestamp
-}
+type engineStorage struct{ storenode.Engine }
 
-func (s *engineStorage) Save(changes []region.Change) error {
+func (s engineStorage) Save(changes []region.Change) error {
 	_, err := s.Engine.Save(storenode.Batch{Changes: changes})
 	return err
-}
-
-func (s *engineStorage) Discard(point region.Timestamp) error {
-	s.discarded = point
-	return s.Engine.Discard(point)
-}
-
-func (s *engineStorage) History(keys region.Range, after, through region.Timestamp, yield func(region.Change) error) error {
-	if after < s.discarded {
-		return storefeed.ErrExpired
-	}
-	return s.Engine.History(keys, after, through, yield)
-}
-
-func (s *engineStorage) Contents(keys region.Range, at region.Timestamp, yield func(region.Change) error) error {
-	if at < s.discarded {
-		return storefeed.ErrExpired
-	}
-	return s.Engine.Contents(keys, at, yield)
 }

@@ -61,6 +61,8 @@ type Config struct {
 	Refusal func(t *testing.T, s Setting) error
 	// NotLeader is the error of a write that was not made because the store does not lead its key now.
 	NotLeader error
+	// FixedRegions has TestReplicatedNode order no split or merge.
+	FixedRegions bool
 }
 
 // TestNode runs three nodes on a cluster of their own, twice. "traffic" has writes, orders, crashes and a fence, and checks the

@@ -45,7 +45,14 @@ func newReplicatedSuite(t *testing.T, config Config, stores int) *suite {
 	s := newSuite(t, config)
 	s.replicated = true
 	s.addStores(stores)
-	s.moveCopies("", 1, 2, 3)
+	// A node with fixed regions may start with several.
+	for next := ""; ; {
+		await(t, "the first regions are in the map", func() bool { return s.at(next).ID != 0 })
+		s.moveCopies(next, 1, 2, 3)
+		if next = string(s.at(next).Range.End); next == "" {
+			break
+		}
+	}
 	return s
 }
 
@@ -83,6 +90,9 @@ func (s *suite) moveCopies(key string, peers ...uint64) {
 
 func (s *suite) split(keys ...string) {
 	s.Helper()
+	if s.FixedRegions {
+		return
+	}
 	s.insist("a region has split", func() (order client.Order) {
 		step := client.Step{Kind: client.Split}
 		for _, key := range keys {
@@ -113,6 +123,12 @@ func (s *suite) merge(key, other string, peers ...uint64) {
 func (s *suite) reshapeCopies() {
 	s.split("k05", "k10")
 	s.moveCopies(lastKey, 4, 2, 3)
+	if s.FixedRegions {
+		s.moveCopies(lastKey, 1, 2, 3)
+		s.moveCopies(firstKey, 2, 1, 3)
+		s.repeatOrders()
+		return
+	}
 	s.merge("k05", lastKey, 1, 2, 3)
 	s.merge(lastKey, firstKey, 2, 1, 3)
 	s.insist("a region has split in the middle", func() (order client.Order) {

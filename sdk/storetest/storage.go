@@ -1,5 +1,5 @@
-// Package storetest is the conformance suite for storage nodes. A node calls [TestStorage] or [TestEngine], and [TestNode] or
-// [TestReplicatedNode], from its own tests.
+// Package storetest is the conformance suite for storage nodes. A node calls [TestData], [TestEngine] or [TestStorage], and
+// [TestNode] or [TestReplicatedNode], from its own tests.
 package storetest
 
 import (
@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"quarry.example/quarry/internal/duty"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/storefeed"
 )
@@ -62,6 +63,26 @@ func TestStorage(t *testing.T, storage Storage) {
 		}
 	}
 	stalledReadsDelayNoWrite(t, storage, writes+1)
+}
+
+// TestData is TestStorage for the data of a storekit.Store, which need not know what it has discarded.
+func TestData(t *testing.T, data Storage) {
+	var discarded region.Timestamp
+	expired := func(keys region.Range, from region.Timestamp) (region.Range, bool) { return keys, from < discarded }
+	TestStorage(t, expiring{duty.Expiring{Data: data, Expired: expired}, data, &discarded})
+}
+
+type expiring struct {
+	duty.Expiring
+	data      Storage
+	discarded *region.Timestamp
+}
+
+func (e expiring) Save(changes []region.Change) error { return e.data.Save(changes) }
+
+func (e expiring) Discard(point region.Timestamp) error {
+	*e.discarded = point
+	return e.data.Discard(point)
 }
 
 // compare requires that a read gives what is wanted, or ErrExpired if it may, and that it stops when it is told to.

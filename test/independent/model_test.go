@@ -6,7 +6,7 @@ import (
 	"slices"
 )
 
-// laneMap is the map of one lane, written from "Reporting regions" in docs/stores.md.
+// laneMap is the map of one lane, written from "Reporting regions" in docs/store-rules.md.
 type laneMap struct {
 	cells [cells]piece
 	// departed is the version at which each ID left. It is never changed in place.

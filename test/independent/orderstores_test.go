@@ -40,7 +40,7 @@ type effect struct {
 	before, after region.Region
 }
 
-// estate is the regions as their stores have them. It follows "Taking orders" in docs/stores.md, and
+// estate is the regions as their stores have them. It follows "Taking orders" in docs/store-rules.md, and
 // remembers only what it has declined: nothing but a guard keeps it from doing a step twice.
 type estate struct {
 	announce func(delay time.Duration, pieces ...region.Region)

@@ -14,7 +14,7 @@ import (
 )
 
 // restartStores starts stores, and then restarts one after another. Each gives a bound five seconds past its last
-// timestamp, as docs/stores.md suggests. It returns the timestamp that follows.
+// timestamp, as docs/store-rules.md suggests. It returns the timestamp that follows.
 func restartStores(c *harness.Rig, count int) region.Timestamp {
 	_, last := c.HandOut()
 	for id := range uint64(count) {

@@ -1,4 +1,4 @@
-// Package model has only tests. They check the rules of ownership in docs/stores.md by visiting every state of small clusters, in
+// Package model has only tests. They check the rules of ownership in docs/store-rules.md by visiting every state of small clusters, in
 // which plans come from package plan itself. Each rule is also taken out, which must give a counterexample.
 //
 //	go test ./internal/replica/plan/model -v            prints the counterexamples

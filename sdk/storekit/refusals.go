@@ -1,7 +1,7 @@
-package main
+package storekit
 
 import (
-	"log"
+	"log/slog"
 	"sync"
 
 	"quarry.example/quarry/client"
@@ -10,6 +10,7 @@ import (
 
 // refusals has the regions whose last report the map has refused. It is safe for concurrent use.
 type refusals struct {
+	logger  *slog.Logger
 	mu      sync.Mutex
 	regions map[uint64]refusal
 }
@@ -28,7 +29,7 @@ func (r *refusals) note(answers []client.Answer) {
 	defer r.mu.Unlock()
 	for _, a := range answers {
 		if a.Verdict == region.Invalid {
-			log.Printf("the map refuses region %d: %v", a.Tag, a.Err)
+			r.logger.Warn("the map refuses a region", "region", a.Tag, "cause", a.Err)
 		}
 		if a.Verdict == region.Saved {
 			delete(r.regions, a.Tag)
@@ -48,7 +49,7 @@ func (r *refusals) age(led map[uint64]region.Range) {
 		if keys, leads := led[id]; !leads {
 			delete(r.regions, id)
 		} else if refused.heartbeats == 2 {
-			log.Printf("the map keeps refusing region %d, from %q to %q: %v", id, keys.Start, keys.End, refused.cause)
+			r.logger.Warn("the map keeps refusing a region", "region", id, "from", string(keys.Start), "to", string(keys.End), "cause", refused.cause)
 		}
 	}
 }

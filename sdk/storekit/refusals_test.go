@@ -1,4 +1,4 @@
-package main
+package storekit
 
 import (
 	"testing"
@@ -10,11 +10,11 @@ import (
 )
 
 func TestAStoreSaysWhenTheMapKeepsRefusingARegionThatItLeads(t *testing.T) {
-	s, led := idleStore(t), map[uint64]region.Range{7: {}}
+	s, led := idleKit(t), map[uint64]region.Range{7: {}}
 	beat := func(led map[uint64]region.Range, answer client.Answer) bool {
 		s.refusals.age(led)
 		s.refusals.note([]client.Answer{answer})
-		return holder{s}.Standing().Refused
+		return holder{Kit: s}.Standing().Refused
 	}
 	outdated := client.Answer{Tag: 7, Verdict: region.Outdated, Err: client.ErrOutdated}
 	for range 2 {
