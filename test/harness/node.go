@@ -202,7 +202,7 @@ func (n *Node) Contents(keys region.Range, at region.Timestamp, yield func(regio
 	return n.read(at, func() (newest []region.Change) {
 		all := n.between(keys, 0, at)
 		for i, change := range all {
-			if i+1 == len(all) || !bytes.Equal(all[i+1].Key, change.Key) {
+			if !change.Deleted && (i+1 == len(all) || !bytes.Equal(all[i+1].Key, change.Key)) {
 				newest = append(newest, change)
 			}
 		}
