@@ -44,6 +44,6 @@ It lost none of 72,000 writes under faults, and tried TLS, a full bucket, values
 - A rule that expires old objects also takes `.id` and `.subscription`, and the sink's next start is refused. The manual warns of it.
 
 The trial was repeated after these fixes. One sink passed, with 23,904 writes. A group's run failed before its changes were compared: a killed MinIO left an object's data without its description, and listed that as a folder, `NAME.jsonl/`, which the trial's reader tried to get.
-With a reader that skips folders and the same comparison, a group passed with 37,025 writes, though no such folder arose in that run. A bucket over its quota still ends `backup --every` (SB1), and only `SSL_CERT_FILE` gives a backup another authority.
+With a reader that skips folders and the same comparison, a group passed with 37,025 writes, though no such folder arose in that run. A bucket over its quota ended `backup --every` (SB1), since MinIO answers that with 400. It is now waited out. Only `SSL_CERT_FILE` gives a backup another authority.
 
 Amazon's own service was never tried. The fault tests in CI kill the sink, a feed server and MinIO, and not the leader.

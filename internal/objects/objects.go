@@ -150,7 +150,9 @@ func (p Path) explain(err error) error {
 	case status == http.StatusPreconditionFailed:
 		kind = ErrChanged
 	case status/100 != 3 && status/100 != 4, status == http.StatusRequestTimeout, status == http.StatusConflict, status == http.StatusTooManyRequests,
-		answer.Code == minio.NoSuchUpload, answer.Code == "RequestTimeout", answer.Code == "InvalidPart", answer.Code == "IncompleteBody":
+		answer.Code == minio.NoSuchUpload, answer.Code == "RequestTimeout", answer.Code == "InvalidPart", answer.Code == "IncompleteBody",
+		// A bucket that is over its quota has room again once something is deleted, or the quota raised.
+		strings.Contains(answer.Code, "QuotaExceeded"):
 		return fmt.Errorf("%s: %w", p, err)
 	default:
 		kind = ErrRefused
