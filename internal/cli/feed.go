@@ -15,6 +15,7 @@ import (
 	"quarry.example/quarry/internal/transport/hostport"
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/server/internal/feed/changelog"
+	"quarry.example/quarry/server/internal/feed/hosted"
 	"quarry.example/quarry/server/internal/feed/server"
 	"quarry.example/quarry/server/internal/ops/admin"
 )
@@ -52,8 +53,9 @@ func (cmd *feedCmd) Run(ctx context.Context, env *Env) error {
 	}
 	limitCores()
 	return cmd.withClient(env, func(c *client.Client) error {
+		host := hosted.New(c, budget.Hosted())
 		feed, err := server.Listen(server.Config{
-			Cluster: detoured{c, cmd.StoreVia}, Listen: cmd.Listen, Advertise: cmd.Advertise, TLS: env.TLS, Dir: cmd.Data, Logger: env.Logger,
+			Cluster: detoured{c, cmd.StoreVia}, Host: host, Listen: cmd.Listen, Advertise: cmd.Advertise, TLS: env.TLS, Dir: cmd.Data, Logger: env.Logger,
 			MemoryBytes: budget.Total, Limits: changelog.Limits{MemoryBytes: budget.Log, DiskBytes: int64(cmd.LogDisk)},
 		})
 		if err != nil {
@@ -61,7 +63,7 @@ func (cmd *feedCmd) Run(ctx context.Context, env *Env) error {
 		}
 		err = cmd.serve(ctx, env, feed, func(ctx context.Context, config admin.Config) (*admin.Server, error) {
 			config.Server = feed.ListenAddress()
-			return admin.ListenFeed(ctx, config, c)
+			return admin.ListenFeed(ctx, config, host)
 		})
 		if err != nil {
 			return err

@@ -24,3 +24,23 @@ func (f *rangeFlags) keyRange() (region.Range, error) {
 	}
 	return keys, nil
 }
+
+// feedFlags are for commands that say what a feed has.
+type feedFlags struct {
+	From   Key   `xor:"from" placeholder:"KEY" help:"First key of the range. Default: the start of the keyspace."`
+	To     Key   `xor:"to" placeholder:"KEY" help:"Key at which the range ends, itself left out. Default: the end of the keyspace."`
+	Prefix []Key `xor:"from,to" sep:"none" placeholder:"KEY" help:"All keys that start with this. It may be repeated."`
+	Diff   bool  `help:"Add to each change the value that it replaced, as before."`
+}
+
+// keyRanges returns ranges that are in order and apart.
+func (f *feedFlags) keyRanges() (ranges []region.Range, _ error) {
+	if len(f.Prefix) == 0 {
+		keys, err := (&rangeFlags{From: f.From, To: f.To}).keyRange()
+		return []region.Range{keys}, err
+	}
+	for _, prefix := range f.Prefix {
+		ranges = append(ranges, keymap.Prefix(prefix))
+	}
+	return keymap.Union(ranges), nil
+}

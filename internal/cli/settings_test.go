@@ -103,7 +103,7 @@ func TestEveryFlagIsSetAsIfTypedOrNotAtAll(t *testing.T) {
 // A flag that takes a name already in use fails here, until it is listed in sources.go or below.
 func TestASettingMeansOneThing(t *testing.T) {
 	sameInOtherWords := []string{
-		"advertise", "coordinator", "data", "feed-servers", "limit", "listen", "resolved-every", "secure", "silent", "store", "timeout",
+		"advertise", "coordinator", "data", "feed-servers", "limit", "listen", "prefix", "resolved-every", "secure", "silent", "store", "timeout",
 	}
 	first := map[string]string{}
 	everyFlag(t, func(command string, flag *kong.Flag) {

@@ -25,6 +25,7 @@ type sinkCmd struct {
 	Name          string        `arg:"" help:"A subscription from \"quarry subscription create\"."`
 	To            string        `required:"" placeholder:"URL" help:"kafka://HOST:PORT,.../TOPIC, kafka+tls://..., postgres://USER@HOST/DATABASE, s3://BUCKET/PATH?endpoint=URL, a webhook's https://..., or a folder as ./PATH or file:///PATH."`
 	Table         string        `placeholder:"NAME" help:"The PostgreSQL table, or SCHEMA.NAME, which is created if need be."`
+	Format        string        `enum:"quarry,debezium" default:"quarry" help:"How changes are written: quarry, or debezium for Kafka Connect and other readers of Debezium's events."`
 	After         moment        `placeholder:"WHEN" help:"Move the checkpoint forward to here first, and so leave out all before: a timestamp, a time, or how long ago."`
 	ResolvedEvery time.Duration `placeholder:"DURATION" help:"Least time between two resolved timestamps, and so between two checkpoints. Default: 1s, and 10s for a folder or S3."`
 	MaxBytes      int           `default:"1000000" placeholder:"BYTES" help:"Most to send at once to Kafka or a webhook. A longer change goes alone. Default: ${default}."`
@@ -59,6 +60,7 @@ func (cmd *sinkCmd) Run(ctx context.Context, env *Env) error {
 	}
 	host, _ := os.Hostname()
 	s := &sink.Sink{Name: cmd.Name, Worker: fmt.Sprintf("%s/%d", host, os.Getpid()), Logger: env.Logger}
+	s.Format = sink.Format{Debezium: cmd.Format == "debezium", Subscription: cmd.Name, Release: release}
 	if s.To, s.ResolvedEvery, err = config.Destination(); err != nil {
 		return fmt.Errorf("--to: %w", err)
 	}

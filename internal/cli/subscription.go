@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/feed/keymap"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/ops/keytext"
 	"quarry.example/quarry/server/internal/sink"
@@ -27,7 +28,7 @@ type subscriptionCmd struct {
 
 type subscriptionCreateCmd struct {
 	clusterFlags
-	rangeFlags
+	feedFlags
 	Name     string        `arg:""`
 	After    moment        `placeholder:"WHEN" help:"Start after this: a timestamp, a time, or how long ago. Default: now."`
 	Contents *bool         `help:"Have its sink or subscriber begin with the range as it stands at the start."`
@@ -50,17 +51,11 @@ func (cmd *subscriptionCreateCmd) Validate() error {
 	}
 }
 
-func (cmd *subscriptionCreateCmd) cut(ctx context.Context, c *client.Client, keys region.Range) (parts []client.SubscriptionPart, _ error) {
-	ends := slices.SortedFunc(slices.Values(cmd.SplitAt), func(a, b Key) int { return bytes.Compare(a, b) })
+func (cmd *subscriptionCreateCmd) cut(ctx context.Context, c *client.Client, ranges []region.Range) (parts []client.SubscriptionPart, err error) {
+	keys, ends := keymap.Hull(ranges), slices.SortedFunc(slices.Values(cmd.SplitAt), func(a, b Key) int { return bytes.Compare(a, b) })
 	if cmd.Parts > 1 {
-		equal, _, err := c.Cut(ctx, keys, int(cmd.Parts))
-		if err != nil {
+		if ends, err = equalCuts(ctx, c, ranges, int(cmd.Parts)); err != nil {
 			return nil, err
-		} else if len(equal) < int(cmd.Parts) {
-			return nil, fmt.Errorf("the range has too few regions for %d parts: ask for fewer, or name the keys with --split-at", cmd.Parts)
-		}
-		for _, part := range equal[1:] {
-			ends = append(ends, part.Range.Start)
 		}
 	}
 	if len(ends) > 0 || cmd.Parts == 1 {
@@ -69,6 +64,35 @@ func (cmd *subscriptionCreateCmd) cut(ctx context.Context, c *client.Client, key
 		}
 	}
 	return parts, nil
+}
+
+// equalCuts returns the keys between n parts of about equal size. Each range is cut into n, and the smallest neighbours are joined.
+func equalCuts(ctx context.Context, c *client.Client, ranges []region.Range, n int) (cuts []Key, _ error) {
+	var pieces []region.Part
+	for _, keys := range ranges {
+		equal, _, err := c.Cut(ctx, keys, n)
+		if err != nil {
+			return nil, err
+		}
+		pieces = append(pieces, equal...)
+	}
+	if len(pieces) < n {
+		return nil, fmt.Errorf("the range has too few regions for %d parts: ask for fewer, or name the keys with --split-at", n)
+	}
+	for len(pieces) > n {
+		least := 1
+		for i := 2; i < len(pieces); i++ {
+			if pieces[i-1].Bytes+pieces[i].Bytes < pieces[least-1].Bytes+pieces[least].Bytes {
+				least = i
+			}
+		}
+		pieces[least-1].Bytes += pieces[least].Bytes
+		pieces = slices.Delete(pieces, least, least+1)
+	}
+	for _, piece := range pieces[1:] {
+		cuts = append(cuts, piece.Range.Start)
+	}
+	return cuts, nil
 }
 
 // wantsContents assumes nothing of a subscription that starts where another still owes its contents, since it may be meant to replace that.
@@ -87,7 +111,7 @@ func (cmd *subscriptionCreateCmd) wantsContents(ctx context.Context, c *client.C
 }
 
 func (cmd *subscriptionCreateCmd) Run(ctx context.Context, env *Env) error {
-	keys, err := cmd.keyRange()
+	keys, err := cmd.keyRanges()
 	if err != nil {
 		return err
 	}
@@ -96,7 +120,7 @@ func (cmd *subscriptionCreateCmd) Run(ctx context.Context, env *Env) error {
 		if err != nil {
 			return err
 		}
-		contents, err := cmd.wantsContents(ctx, c, keys, after)
+		contents, err := cmd.wantsContents(ctx, c, keymap.Hull(keys), after)
 		if err != nil {
 			return err
 		}
@@ -105,7 +129,7 @@ func (cmd *subscriptionCreateCmd) Run(ctx context.Context, env *Env) error {
 			return err
 		}
 		saved, err := c.CreateSubscription(ctx, client.NamedSubscription{
-			Name: cmd.Name, Range: keys, Checkpoint: after, TTL: cmd.TTL, Owner: cmd.Owner, WithContents: contents, Parts: parts,
+			Name: cmd.Name, Ranges: keys, PreviousValues: cmd.Diff, Checkpoint: after, TTL: cmd.TTL, Owner: cmd.Owner, WithContents: contents, Parts: parts,
 		})
 		if err != nil {
 			return err
@@ -140,21 +164,31 @@ func (cmd *subscriptionListCmd) Run(ctx context.Context, env *Env) error {
 
 func printSubscriptions(env *Env, agreed clusterClock, all []client.NamedSubscription) error {
 	return printRows(env, "NAME\tRANGE\tCHECKPOINT\tBEHIND\tEXPIRES IN\tOWNER\tHISTORY\tWORKERS", all, func(s *client.NamedSubscription) any {
-		parts := []any{}
+		parts, ranges := []any{}, []any{}
+		for _, keys := range s.Keys() {
+			ranges = append(ranges, map[string]any{"start": Key(keys.Start), "end": Key(keys.End)})
+		}
 		for _, p := range s.Parts {
 			parts = append(parts, map[string]any{"start": Key(p.Range.Start), "end": Key(p.Range.End), "checkpoint": jsonID(p.Checkpoint), "worker": p.Worker})
 		}
 		return map[string]any{
 			"name": s.Name, "start": Key(s.Range.Start), "end": Key(s.Range.End), "checkpoint": jsonID(s.Checkpoint),
 			"ttl_ms": s.TTL.Milliseconds(), "expires": s.Expires.UTC(), "owner": s.Owner, "history_expired": s.HistoryExpired, "held_ms": s.Held.Milliseconds(),
-			"parts": parts, "workers": append([]string{}, s.Workers...),
+			"ranges": ranges, "diff": s.PreviousValues, "parts": parts, "workers": append([]string{}, s.Workers...),
 		}
 	}, func(w io.Writer, s *client.NamedSubscription) {
 		history, now := "-", region.TimestampAt(agreed.now())
 		if s.HistoryExpired {
 			history = "expired"
 		}
-		fmt.Fprintf(w, "%s\t%s\t%d\t%s\t%s\t%s\t%s\t%d\n", text(s.Name), keytext.Range(s.Range), s.Checkpoint,
+		var what []string
+		for _, keys := range s.Keys() {
+			what = append(what, keytext.Range(keys))
+		}
+		if s.PreviousValues {
+			what = append(what, "--diff")
+		}
+		fmt.Fprintf(w, "%s\t%s\t%d\t%s\t%s\t%s\t%s\t%d\n", text(s.Name), strings.Join(what, ", "), s.Checkpoint,
 			behind(s.Checkpoint, now), s.Expires.Sub(agreed.now()).Round(time.Second), text(cmp.Or(s.Owner, "-")), history, len(s.Workers))
 		for _, p := range s.Parts {
 			fmt.Fprintf(w, "  part %d\t%s\t%d\t%s\t\t\t\t%s\n", p.Index, keytext.Range(p.Range), p.Checkpoint, behind(p.Checkpoint, now), text(cmp.Or(p.Worker, "-")))

@@ -18,7 +18,7 @@ import (
 
 type watchCmd struct {
 	clusterFlags
-	rangeFlags
+	feedFlags
 	After         moment        `placeholder:"WHEN" help:"Start after this: a timestamp, a time such as 2027-01-02T15:04:05Z, or how long ago, such as 5m. Default: now, or the checkpoint of --name."`
 	Cluster       uint64        `placeholder:"ID" help:"Refuse any other cluster. Give it with a timestamp from an earlier watch, which a restored cluster may hand out again."`
 	Until         ending        `placeholder:"WHEN" help:"Stop once resolved this far, leaving out later changes. Takes what --after does; 0s is now. In both, a time includes the changes of its millisecond."`
@@ -46,12 +46,12 @@ func (cmd *watchCmd) Validate(ctx *kong.Context) error {
 }
 
 func (cmd *watchCmd) Run(ctx context.Context, env *Env) error {
-	keys, err := cmd.keyRange()
+	keys, err := cmd.keyRanges()
 	if err != nil {
 		return err
 	}
 	options := client.SubscribeOptions{
-		Range: keys, Contents: cmd.Contents, ResolvedEvery: cmd.ResolvedEvery, Deduplicate: !cmd.Repeats,
+		Ranges: keys, PreviousValues: cmd.Diff, Contents: cmd.Contents, ResolvedEvery: cmd.ResolvedEvery, Deduplicate: !cmd.Repeats,
 		OnLost: func(err error) { env.Logger.Warn("lost the feed server; trying again", "error", err) },
 	}
 	if cmd.Name != nil {

@@ -59,6 +59,9 @@ func (s feedRegistryService) SaveSubscription(ctx context.Context, request *quar
 	if request.Caller, err = security.PeerOf(ctx).OwnerName(); err != nil {
 		return nil, err
 	}
+	if given := request.GetSubscription(); (len(given.GetRanges()) > 0 || given.GetPreviousValues()) && s.state.Version() < state.Version8 {
+		return nil, wire.ErrScopeTooNew
+	}
 	request.Administrator = security.PeerOf(ctx).AdministratorName()
 	return writing.WriteMessage(ctx, s.writes, state.SaveSubscription, request, new(quarryv1.SaveSubscriptionResponse))
 }
@@ -77,8 +80,12 @@ func (s feedRegistryService) withSavedRange(save writing.Call) writing.Call {
 			if _, err := s.node.Barrier(ctx); err != nil {
 				return nil, consensus.Refusal(err)
 			}
-			if given.Range = s.state.SubscriptionRange(given.GetName()); given.GetRange() == nil || !own.Holds(wire.RangeFromProto(given.GetRange())) {
+			saved := new(quarryv1.Subscription)
+			if saved.Range, saved.Ranges = s.state.SubscriptionRange(given.GetName()); saved.GetRange() == nil || !own.HoldsAll(wire.KeysOf(saved)) {
 				return nil, feeds.NoSubscription(given.GetName())
+			}
+			if given.Range = saved.GetRange(); !feeds.TakesOver(request) {
+				given.Ranges = saved.GetRanges()
 			}
 			body, err = proto.Marshal(request)
 		}

@@ -162,6 +162,21 @@ func TestEveryKindOfSubscriberUnderEveryFeedEvent(t *testing.T) {
 	require.NotZero(t, outcome.Feed.HistoryMiB, said)
 }
 
+func TestPreviousValuesUnderSplitsMovesAndKills(t *testing.T) {
+	t.Parallel()
+	workload := strings.Replace(small, `"subscribers": [`, `"subscribers": [{"previous": true}, {"previous": true, "protocol": "grpc"},
+		{"previous": true, "named": true, "contents": true, "from_s": 3, "rewind_s": 2},`, 1)
+	workload = strings.Replace(workload, `"load": [`, `"load": [{"kind": "write", "per_s": 300, "pick": "zipf", "delete_fraction": 0.2},`, 1)
+	outcome, said := simRun(t.Context(), t, workload+`"duration_s": 7, "events": [
+		{"at_s": 1, "do": "kill", "target": "stores", "fraction": 0.3, "for_s": 1},
+		{"at_s": 2.5, "do": "kill", "target": "feed_server", "for_s": 0.5},
+		{"at_s": 4, "do": "kill", "target": "store_host", "for_s": 0.5},
+		{"at_s": 5.5, "do": "kill", "target": "subscribers", "fraction": 1, "for_s": 0.3}
+	]}`)
+	requireRight(t, outcome, said)
+	require.NotZero(t, outcome.Checked[measure.CheckedPrevious], said)
+}
+
 // Feed servers know of the retention point some 4 s late. It has long passed both late starts, but for the name's checkpoint.
 func TestStoresReallyDiscardHistory(t *testing.T) {
 	t.Parallel()

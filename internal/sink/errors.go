@@ -96,5 +96,5 @@ func retryUnless(ctx context.Context, logger *slog.Logger, message string, stop 
 }
 
 func refused(c *region.Change, cause error) error {
-	return fmt.Errorf("the destination refuses the change to %.200s at %d, of %d bytes, and nothing is skipped: %w", keytext.Quote(c.Key), c.Timestamp, size(c), cause)
+	return fmt.Errorf("the destination refuses the change to %.200s at %d, of %d bytes, and nothing is skipped: %w", keytext.Quote(c.Key), c.Timestamp, c.Size(), cause)
 }

@@ -111,11 +111,11 @@ func (f *folder) Write(ctx context.Context, changes []region.Change) error {
 	if err := f.begin(); err != nil {
 		return err
 	}
-	if err := writeChanges(f.buffer, changes); err != nil {
+	if err := f.source.Format.writeChanges(f.buffer, changes); err != nil {
 		return err
 	}
 	for i := range changes {
-		f.written += size(&changes[i])
+		f.written += changes[i].Size()
 	}
 	if f.written < fileBytes {
 		return nil

@@ -16,7 +16,7 @@ import (
 
 const (
 	timestampHeader, resolvedHeader, subscriptionHeader = "quarry-timestamp", "quarry-resolved", "quarry-subscription"
-	sourceHeader, partitionsHeader                      = "quarry-subscription-id", "quarry-partitions"
+	sourceHeader, partitionsHeader, beforeHeader        = "quarry-subscription-id", "quarry-partitions", "quarry-before"
 	// resolvedKey and the subscription's name are the key of every marker, since a compacted topic takes no record without one.
 	resolvedKey = "\xffquarry-resolved "
 	// recordBytes is more than a record has beside its key, its value and the subscription's name.
@@ -93,47 +93,51 @@ func (k *kafka) Write(ctx context.Context, changes []region.Change) error {
 }
 
 func (k *kafka) writePortion(ctx context.Context, changes []region.Change) (int, error) {
-	records, bytes := k.records(changes)
+	records, count, bytes := k.records(changes)
 	began := time.Now()
 	err := k.commit(ctx, records)
-	switch alone := len(records) == 1; {
+	switch alone := count == 1; {
 	case err == nil:
-		if len(records) < len(changes) {
+		if count < len(changes) {
 			k.portion.taken(time.Since(began))
 		}
 		k.patience = usualPatience
-		return len(records), nil
+		return count, nil
 	case alone && isAny(err, tooLong):
 		err = fmt.Errorf("%w: raise the topic's max.message.bytes", err)
 	case alone && errors.Is(err, errSlow):
 		k.patience = min(2*k.patience, mostPatience)
 	}
-	return 0, k.portion.failed(changes[:len(records)], bytes, time.Since(began), err)
+	return 0, k.portion.failed(changes[:count], bytes, time.Since(began), err)
 }
 
-// records returns those of the first portion of the changes.
-func (k *kafka) records(changes []region.Change) (records []kgo.Record, bytes int) {
-	count := 0
-	for ; count < len(changes); count++ {
-		next := size(&changes[count]) + len(k.subscription) + recordBytes
-		if count > 0 && bytes+next > k.portion.bytes {
+// records returns those of the first portion of the changes, and how many changes that has.
+func (k *kafka) records(changes []region.Change) (records []kgo.Record, count, bytes int) {
+	format, spread, source := k.source.Format, k.spread(), k.signature()
+	for _, c := range changes {
+		key, values, size := format.recordKey(c.Key), format.recordValues(c), 0
+		digits := strconv.AppendUint(make([]byte, 0, 20), uint64(c.Timestamp), 10)
+		headers := []kgo.RecordHeader{{Key: timestampHeader, Value: digits}, {Key: subscriptionHeader, Value: k.subscription}, spread, source}
+		if c.Before != nil && !format.Debezium {
+			before := kgo.RecordHeader{Key: beforeHeader}
+			if c.Before.Existed {
+				before.Value = c.Before.Value
+			}
+			headers, size = append(headers, before), len(before.Key)+len(before.Value)
+		}
+		for _, value := range values {
+			size += len(key) + len(value) + len(k.subscription) + recordBytes
+		}
+		if count > 0 && bytes+size > k.portion.bytes {
 			break
 		}
-		bytes += next
-	}
-	records = make([]kgo.Record, count)
-	headers, digits := make([][4]kgo.RecordHeader, count), make([]byte, 0, 20*count)
-	spread, source := k.spread(), k.signature()
-	for i, c := range changes[:count] {
-		start := len(digits)
-		digits = strconv.AppendUint(digits, uint64(c.Timestamp), 10)
-		headers[i] = [4]kgo.RecordHeader{{Key: timestampHeader, Value: digits[start:]}, {Key: subscriptionHeader, Value: k.subscription}, spread, source}
-		if records[i] = (kgo.Record{Key: c.Key, Headers: headers[i][:]}); !c.Deleted {
-			records[i].Value = c.Value
+		for _, value := range values {
+			records = append(records, kgo.Record{Key: key, Value: value, Headers: headers})
+			records[len(records)-1].Partition = k.partitionOf(&records[len(records)-1])
 		}
-		records[i].Partition = k.partitionOf(&records[i])
+		count, bytes = count+1, bytes+size
 	}
-	return records, bytes
+	return records, count, bytes
 }
 
 // spread is on every record, so that any that is left tells the next sink over how many partitions the keys go.
@@ -155,7 +159,8 @@ func (k *kafka) Mark(ctx context.Context, resolved region.Timestamp) error {
 func (k *kafka) marker(partition int32, resolved region.Timestamp) kgo.Record {
 	digits := strconv.AppendUint(nil, uint64(resolved), 10)
 	headers := []kgo.RecordHeader{{Key: resolvedHeader, Value: digits}, {Key: subscriptionHeader, Value: k.subscription}, k.signature(), k.spread()}
-	return kgo.Record{Key: k.markerKey(), Value: digits, Headers: headers, Partition: partition}
+	key, value := k.source.Format.marker(string(k.subscription), digits)
+	return kgo.Record{Key: key, Value: value, Headers: headers, Partition: partition}
 }
 
 func (k *kafka) markEach(ctx context.Context, resolved func(partition int32) region.Timestamp) error {

@@ -15,9 +15,11 @@ import (
 // Line is a change or a resolved timestamp, in JSON. Timestamps are strings, because they are too large
 // for a JSON number to hold exactly.
 type Line struct {
-	Key       *string          `json:"key,omitempty"`
-	Value     *string          `json:"value,omitempty"`
-	Deleted   bool             `json:"deleted,omitempty"`
+	Key     *string `json:"key,omitempty"`
+	Value   *string `json:"value,omitempty"`
+	Deleted bool    `json:"deleted,omitempty"`
+	// Before is absent unless the feed has previous values. It is null if the key held none.
+	Before    **string         `json:"before,omitempty"`
 	Timestamp region.Timestamp `json:"timestamp,omitempty,string"`
 	Resolved  region.Timestamp `json:"resolved,omitempty,string"`
 	Time      time.Time        `json:"time"`
@@ -29,6 +31,11 @@ func ChangeLine(c region.Change) Line {
 	line := Line{Key: new(keytext.Format(c.Key)), Deleted: c.Deleted, Timestamp: c.Timestamp, Time: c.Timestamp.Time().UTC()}
 	if !c.Deleted {
 		line.Value = new(keytext.Format(c.Value))
+	}
+	if c.Before != nil {
+		if line.Before = new(*string); c.Before.Existed {
+			*line.Before = new(keytext.Format(c.Before.Value))
+		}
 	}
 	return line
 }
@@ -49,36 +56,47 @@ func NewEncoder(w io.Writer) *json.Encoder {
 func WriteInPieces(w *bufio.Writer, changes []region.Change) {
 	lines := NewEncoder(w)
 	for _, c := range changes {
-		value := c.Value
-		if c.Deleted || len(value) <= w.Size() {
+		if c.Size()-len(c.Key) <= w.Size() {
 			_ = lines.Encode(ChangeLine(c))
 			continue
 		}
-		c.Value = nil
+		value, before := c.Value, c.Before
+		if c.Value = nil; before != nil {
+			c.Before = &region.Before{Existed: before.Existed}
+		}
 		var line bytes.Buffer
 		_ = NewEncoder(&line).Encode(ChangeLine(c))
-		const opening = `,"value":"`
-		_, _ = w.Write(line.Next(bytes.LastIndex(line.Bytes(), []byte(opening)) + len(opening)))
-		if keytext.IsText(value) {
-			// Printable text has nothing else that JSON escapes.
-			for _, b := range value {
-				if b == '"' || b == '\\' {
-					_ = w.WriteByte('\\')
-				}
-				_ = w.WriteByte(b)
-			}
-		} else {
-			_, _ = w.WriteString("0x")
-			_, _ = hex.NewEncoder(w).Write(value)
+		if !c.Deleted {
+			fillIn(w, &line, `,"value":"`, value)
+		}
+		if before != nil && before.Existed {
+			fillIn(w, &line, `,"before":"`, before.Value)
 		}
 		_, _ = w.Write(line.Bytes())
 	}
 }
 
-func writeChanges(w io.Writer, changes []region.Change) error {
+// fillIn writes a line as far as the opening of a field that is empty, and then that field's value.
+func fillIn(w *bufio.Writer, line *bytes.Buffer, opening string, value []byte) {
+	_, _ = w.Write(line.Next(bytes.LastIndex(line.Bytes(), []byte(opening)) + len(opening)))
+	if !keytext.IsText(value) {
+		_, _ = w.WriteString("0x")
+		_, _ = hex.NewEncoder(w).Write(value)
+		return
+	}
+	// Printable text has nothing else that JSON escapes.
+	for _, b := range value {
+		if b == '"' || b == '\\' {
+			_ = w.WriteByte('\\')
+		}
+		_ = w.WriteByte(b)
+	}
+}
+
+func (f Format) writeChanges(w io.Writer, changes []region.Change) error {
 	lines := NewEncoder(w)
 	for _, c := range changes {
-		if err := lines.Encode(ChangeLine(c)); err != nil {
+		if err := lines.Encode(f.line(c)); err != nil {
 			return err
 		}
 	}

@@ -55,7 +55,7 @@ func (q *queue) fill(feed *client.Subscription) error {
 func clone(batch client.Batch) queued {
 	own := queued{Batch: client.Batch{Changes: make([]region.Change, len(batch.Changes)), Resolved: batch.Resolved}}
 	for i := range batch.Changes {
-		own.bytes += size(&batch.Changes[i])
+		own.bytes += batch.Changes[i].Size()
 	}
 	data := make([]byte, 0, own.bytes)
 	keep := func(lent []byte) []byte {
@@ -63,7 +63,10 @@ func clone(batch client.Batch) queued {
 		return data[len(data)-len(lent):]
 	}
 	for i, c := range batch.Changes {
-		c.Key, c.Value = keep(c.Key), keep(c.Value)
+		if c.Key, c.Value = keep(c.Key), keep(c.Value); c.Before != nil {
+			c.Before = new(*c.Before)
+			c.Before.Value = keep(c.Before.Value)
+		}
 		own.Changes[i] = c
 	}
 	return own

@@ -39,7 +39,7 @@ func (r *Receipt) UnmarshalText(typed []byte) error {
 func (r *Receipt) Confirm(ctx context.Context, c *client.Client, name string) error {
 	named, err := c.Subscription(ctx, name)
 	if err == nil {
-		_, err = c.RenewSubscription(ctx, client.NamedSubscription{Name: name, Range: named.Range, Checkpoint: r.Checkpoint, FencingToken: r.Token})
+		_, err = c.RenewSubscription(ctx, named.Renewal(r.Token, r.Checkpoint))
 	}
 	return err
 }

@@ -63,13 +63,16 @@ func (s *run) send(life context.Context, options client.SubscribeOptions) error 
 	options.OnLost = func(err error) { s.Logger.Warn("lost the feed server; trying again", "error", err) }
 	// A feed may repeat a change after a later one, and compaction would keep that.
 	_, options.Deduplicate = s.to.(*kafka)
+	if s.Format.Debezium {
+		options.Deduplicate, options.PreviousValues = true, true
+	}
 	feed, err := s.Client.Subscribe(ctx, options)
 	if err != nil {
 		return err
 	}
 	defer func() { _ = feed.Close() }() // It has no checkpoint to save.
 	defer s.to.Close()
-	saved := client.NamedSubscription{Name: s.Name, Range: s.listed.Range, Checkpoint: feed.After(), FencingToken: feed.FencingToken()}
+	saved := s.listed.Renewal(feed.FencingToken(), feed.After())
 	waiting := newQueue()
 	group.Go(func() error { return waiting.fill(feed) })
 	group.Go(func() error { return s.drain(ctx, waiting, saved) })
@@ -184,5 +187,3 @@ func (s *run) timed(call func() error) error {
 	defer s.waitingSince[s.part].Store(nil)
 	return call()
 }
-
-func size(c *region.Change) int { return len(c.Key) + len(c.Value) }

@@ -8,11 +8,13 @@ package sink
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"sync/atomic"
 	"time"
 
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/feed/keymap"
 	"quarry.example/quarry/region"
 )
 
@@ -47,6 +49,7 @@ type Sink struct {
 	Client        *client.Client
 	Name          string
 	To            Destination
+	Format        Format
 	ResolvedEvery time.Duration
 	Logger        *slog.Logger
 	// After, unless 0, becomes the checkpoint, and may not be before it. It also lets the subscription change its destination.
@@ -79,6 +82,9 @@ func (s *Sink) Stats() Stats {
 
 // Run takes the subscription over, or joins its workers if it has parts, and goes on until ctx ends or something fails for good.
 func (s *Sink) Run(ctx context.Context) error {
+	if _, is := s.To.(*table); is && s.Format.Debezium {
+		return errors.New("a table has rows, and no format")
+	}
 	var saved client.NamedSubscription
 	if err := outlast(ctx, s.Logger, func() (err error) { saved, err = s.Client.Subscription(ctx, s.Name); return err }); err != nil {
 		return err
@@ -113,7 +119,7 @@ func (s *Sink) awaitFeed(ctx context.Context, saved client.NamedSubscription) er
 		if tries++; len(saved.Parts) > 0 {
 			keys = saved.Parts[tries%len(saved.Parts)].Range
 		}
-		feed, err := s.Client.Subscribe(ctx, client.SubscribeOptions{Range: keys})
+		feed, err := s.Client.Subscribe(ctx, client.SubscribeOptions{Ranges: keymap.ClipAll(saved.Keys(), keys)})
 		if err != nil {
 			return err
 		}
@@ -128,7 +134,7 @@ func (s *Sink) check(ctx context.Context, saved client.NamedSubscription) error 
 		return err
 	}
 	checked, first := make(chan error, 1), append(ancestors, s.Client.ClusterID())[0]
-	source := Source{ID: saved.ID, Cluster: first, Name: s.Name, Range: saved.Range, Checkpoints: map[int]region.Timestamp{0: saved.Checkpoint}}
+	source := Source{ID: saved.ID, Cluster: first, Name: s.Name, Range: saved.Range, Ranges: saved.Ranges, Format: s.Format, Checkpoints: map[int]region.Timestamp{0: saved.Checkpoint}}
 	if source.OwesContents = saved.WithContents && s.After <= saved.Checkpoint; !source.OwesContents {
 		source.After = s.After
 	}
@@ -153,8 +159,9 @@ func (s *Sink) check(ctx context.Context, saved client.NamedSubscription) error 
 		}
 		now, err := s.Client.Subscription(ctx, s.Name)
 		if err == nil {
-			ttl = now.TTL
-			_, err = s.Client.RenewSubscription(ctx, client.NamedSubscription{Name: s.Name, Range: saved.Range, TTL: ttl})
+			renewal := saved.Renewal(0, 0)
+			ttl, renewal.TTL = now.TTL, now.TTL
+			_, err = s.Client.RenewSubscription(ctx, renewal)
 		}
 		if err != nil && ctx.Err() == nil {
 			s.Logger.Warn("could not renew the subscription", "error", err)

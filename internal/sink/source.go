@@ -20,6 +20,9 @@ type Source struct {
 	ID, Cluster uint64
 	Name        string
 	Range       region.Range
+	// Ranges, if any, are the only keys of Range that it has.
+	Ranges []region.Range
+	Format Format
 	// Cuts are the keys between its parts. They count only where each part has markers of its own.
 	Cuts [][]byte
 	// Checkpoints are those of its parts, by index. A subscription without parts counts as one.
@@ -41,6 +44,12 @@ func (s Source) String() string {
 	standIn := sha256.Sum256(fmt.Appendf(nil, "%d %s", s.Cluster, s.Name))
 	id := cmp.Or(s.ID, binary.BigEndian.Uint64(standIn[:]))
 	keys := fmt.Appendf(nil, "%x %x", s.Range.Start, s.Range.End)
+	if len(s.Ranges) > 0 {
+		keys = fmt.Appendf(keys, " only %x", s.Ranges)
+	}
+	if s.Format.Debezium {
+		keys = append(keys, " debezium"...)
+	}
 	if s.apart && len(s.Cuts) > 0 {
 		keys = fmt.Appendf(keys, " %x", s.Cuts)
 	}
@@ -93,7 +102,7 @@ func (s Source) byParts() Source {
 }
 
 func anothers(destination string) error {
-	return fmt.Errorf("%s is for another subscription, perhaps an earlier one of this name, whose markers would hide this one's changes: "+
+	return fmt.Errorf("%s is for another subscription, perhaps an earlier one of this name, whose markers would hide this one's changes, or has another --format: "+
 		"send to a new one, and have its readers start afresh. If this one continues the same keys and parts, as after a restore, "+
 		"give --after the destination's lowest last marker", destination)
 }

@@ -61,7 +61,9 @@ func (s *Sink) move(ctx context.Context, now client.NamedSubscription, token uin
 	if moves, err := s.mustMove(now); !moves {
 		return now, err
 	}
-	return s.Client.RenewSubscription(ctx, client.NamedSubscription{Name: s.Name, Range: now.Range, Checkpoint: s.After, Destination: s.To.ID(), FencingToken: token})
+	moved := now.Renewal(token, s.After)
+	moved.Destination = s.To.ID()
+	return s.Client.RenewSubscription(ctx, moved)
 }
 
 // moveParts moves every part, since this sink may be given only some of them.

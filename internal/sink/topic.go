@@ -49,12 +49,10 @@ func (t *topic) newClient(options ...kgo.Opt) (*kgo.Client, error) {
 // ID has only the name to go by before Kafka 2.8. The brokers' addresses may change.
 func (t *topic) ID() uint64 { return destinationID(fmt.Sprintf("topic %s %x", t.name, t.id)) }
 
-func (t *topic) markerKey() []byte { return append([]byte(resolvedKey), t.subscription...) }
-
 func (t *topic) Marked() region.Timestamp { return slices.Max(t.marks) }
 
 func (t *topic) Covers(c region.Change) bool {
-	return c.Timestamp <= t.marks[t.partitionOf(&kgo.Record{Key: c.Key})]
+	return c.Timestamp <= t.marks[t.partitionOf(&kgo.Record{Key: t.source.Format.recordKey(c.Key)})]
 }
 
 // byKey keeps no state for records that have a key.

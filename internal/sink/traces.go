@@ -90,7 +90,9 @@ func (p partition) search(ctx context.Context, start, end int64) (traces, error)
 func (t *traces) note(record *kgo.Record, subscription []byte) {
 	named, isMarker := bytes.CutPrefix(record.Key, []byte(resolvedKey))
 	name, last := string(named), &t.marker
-	if !isMarker {
+	if !isMarker && header(record, resolvedHeader) != "" {
+		name, isMarker = header(record, subscriptionHeader), true
+	} else if !isMarker {
 		if header(record, timestampHeader) == "" {
 			return
 		}

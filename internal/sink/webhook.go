@@ -104,7 +104,7 @@ func (w *webhook) writePortion(ctx context.Context, changes []region.Change) (in
 	count, lines := 0, NewEncoder(&body)
 	for ; count < len(changes); count++ {
 		before := body.Len()
-		if err := lines.Encode(ChangeLine(changes[count])); err != nil {
+		if err := lines.Encode(w.source.Format.line(changes[count])); err != nil {
 			return 0, backoff.Permanent(err)
 		}
 		if count > 0 && body.Len() > w.throttle.limit(w.portion.bytes) {

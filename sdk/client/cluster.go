@@ -50,6 +50,12 @@ func (c *Client) Version(ctx context.Context) (uint32, error) {
 func (c *Client) isUpgraded(ctx context.Context) (bool, error) {
 	const version = 8
 	inForce, err := c.Version(ctx)
+	if err == nil && inForce <= 1 {
+		// A new cluster has no version until its first write.
+		if _, err = c.anonymousTimestamp(ctx); err == nil {
+			inForce, err = c.Version(ctx)
+		}
+	}
 	return inForce >= version, err
 }
 

@@ -48,6 +48,10 @@ type NamedSubscription struct {
 	ID uint64
 	// Range is fixed when the subscription is created.
 	Range region.Range
+	// Ranges, if any, are the only keys of Range that it is for. They may be given in its place, and are fixed too.
+	Ranges []region.Range
+	// PreviousValues has each subscriber ask for those. It is fixed when creating.
+	PreviousValues bool
 	// Checkpoint says that every change at or before it has been consumed. Only a restore
 	// lowers it. Zero means now when creating, and no change when renewing.
 	Checkpoint region.Timestamp
@@ -83,12 +87,23 @@ type NamedSubscription struct {
 	WorkersHeard time.Duration
 }
 
+// Renewal returns what to give RenewSubscription to save a checkpoint, and change nothing else. Either argument may be 0.
+func (s NamedSubscription) Renewal(token uint64, checkpoint region.Timestamp) NamedSubscription {
+	return NamedSubscription{Name: s.Name, Range: s.Range, Ranges: s.Ranges, PreviousValues: s.PreviousValues, FencingToken: token, Checkpoint: checkpoint}
+}
+
+// Keys returns its Ranges, or else its Range.
+func (s NamedSubscription) Keys() []region.Range { return rangesOf(s.Range, s.Ranges) }
+
 func subscriptionFromProto(s *quarryv1.Subscription) NamedSubscription {
 	named := NamedSubscription{
 		Name: s.GetName(), ID: s.GetId(), Range: wire.RangeFromProto(s.GetRange()), Checkpoint: region.Timestamp(s.GetCheckpoint()),
 		TTL: time.Duration(s.GetTtlMillis()) * time.Millisecond, Expires: time.UnixMilli(s.GetExpiresMillis()),
 		FencingToken: s.GetFencingToken(), Owner: s.GetOwner(), HistoryExpired: s.GetHistoryExpired(), WithContents: s.GetWithContents(),
-		Destination: s.GetDestination(), Held: time.Duration(s.GetHeldMillis()) * time.Millisecond,
+		Destination: s.GetDestination(), Held: time.Duration(s.GetHeldMillis()) * time.Millisecond, PreviousValues: s.GetPreviousValues(),
+	}
+	if len(s.GetRanges()) > 0 {
+		named.Ranges = wire.KeysOf(s)
 	}
 	for i, p := range s.GetParts() {
 		named.Parts = append(named.Parts, SubscriptionPart{
@@ -134,9 +149,16 @@ func (c *Client) saveSubscription(ctx context.Context, s NamedSubscription, requ
 	if s.TTL != 0 && s.TTL.Milliseconds() == 0 {
 		return NamedSubscription{}, refusal.Invalid.Because("a subscription's TTL is at least a second, not %v", s.TTL)
 	}
+	if err := c.tidy(ctx, &s, request.GetMustExist()); err != nil {
+		return NamedSubscription{}, err
+	}
 	request.Subscription = &quarryv1.Subscription{
 		Name: s.Name, Range: wire.RangeToProto(s.Range), Checkpoint: uint64(s.Checkpoint), TtlMillis: s.TTL.Milliseconds(),
 		FencingToken: s.FencingToken, Owner: s.Owner, HistoryExpired: s.HistoryExpired, WithContents: s.WithContents, Destination: s.Destination,
+		PreviousValues: s.PreviousValues,
+	}
+	for _, keys := range s.Ranges {
+		request.Subscription.Ranges = append(request.Subscription.Ranges, wire.RangeToProto(keys))
 	}
 	for _, p := range s.Parts {
 		request.Subscription.Parts = append(request.Subscription.Parts, &quarryv1.SubscriptionPart{Range: wire.RangeToProto(p.Range)})

@@ -12,9 +12,9 @@ import (
 	"quarry.example/quarry/internal/feed/feedwire"
 	"quarry.example/quarry/internal/feed/merge"
 	"quarry.example/quarry/internal/feed/repeats"
+	"quarry.example/quarry/internal/feed/room"
 	"quarry.example/quarry/internal/spoil"
 	"quarry.example/quarry/internal/transport/refusal"
-	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/region"
 )
@@ -23,6 +23,8 @@ import (
 type SubscribeOptions struct {
 	// Range is the keys to follow. The zero Range is all of them, or all that a limited certificate is for.
 	Range region.Range
+	// Ranges takes the place of Range, for keys that are not all together. There may be region.MaxRanges, in any order.
+	Ranges []region.Range
 	// After asks for the changes later than it. Zero means now: every write that begins after
 	// Subscribe returns. With Name, zero means the checkpoint, and anything later becomes the checkpoint,
 	// with Contents once those are consumed.
@@ -44,6 +46,9 @@ type SubscribeOptions struct {
 	// Contents first delivers the range as it stood at the starting timestamp: each live key's last
 	// change, once, in key order. The first resolved timestamp marks their end.
 	Contents bool
+	// PreviousValues gives each change its Before. That is read from the key's store, so changes come a tick later, and
+	// all wait for a store that is down. A named subscription that was created with it always has it.
+	PreviousValues bool
 	// ResolvedEvery is the least time between two resolved timestamps. With 0 they come as often as
 	// they advance.
 	ResolvedEvery time.Duration
@@ -80,7 +85,7 @@ type Subscription struct {
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
 
-	feed *merge.Feed
+	feed merge.Reader
 	// news is raised by its streams, by the end of ctx, and by timer at due.
 	news  wake.Signal
 	timer *time.Timer
@@ -92,16 +97,20 @@ type Subscription struct {
 	decoded *[]region.Change
 	told    region.Timestamp
 	// seen is for Deduplicate.
-	seen   *repeats.Filter
-	named  *checkpointer
-	sorter *commitorder.Sorter
+	seen     *repeats.Filter
+	named    *checkpointer
+	sorter   *commitorder.Sorter
+	lookback *lookback
+	// room is nil outside a feed server.
+	room room.Room
 }
 
 // Subscribe starts a feed, which lasts until ctx ends or it is closed. It returns once a feed server
 // has accepted it. Starting before the retention point is ErrExpired.
 func (c *Client) Subscribe(ctx context.Context, options SubscribeOptions) (*Subscription, error) {
-	if err := options.Range.Validate(); err != nil {
-		return nil, refusal.Invalid.If(err)
+	var err error
+	if options.Range, options.Ranges, err = tidyRanges(options.Range, options.Ranges); err != nil {
+		return nil, err
 	}
 	if options.Name == "" && (options.Peek || options.ManualCheckpoint || options.Part != nil || options.FencingToken != 0) {
 		return nil, refusal.Invalid.Because("FencingToken, Part, Peek and ManualCheckpoint are for a named subscription, and Name is empty")
@@ -110,8 +119,7 @@ func (c *Client) Subscribe(ctx context.Context, options SubscribeOptions) (*Subs
 		return nil, refusal.Invalid.Because("TransactionBytes is negative")
 	}
 	giveUp := time.Now().Add(c.config.Timeout)
-	options.Range = options.Range.Clone()
-	s := &Subscription{client: c, options: options, news: wake.NewSignal()}
+	s := &Subscription{client: c, options: options, news: wake.NewSignal(), room: room.Of(ctx)}
 	s.timer = time.AfterFunc(0, s.news.Raise)
 	s.ctx, s.cancel = context.WithCancelCause(ctx)
 	unhook := context.AfterFunc(c.life, func() { s.cancel(ErrClosed) })
@@ -123,10 +131,9 @@ func (c *Client) Subscribe(ctx context.Context, options SubscribeOptions) (*Subs
 	if options.Deduplicate && !options.Transactions {
 		s.seen = repeats.New(s.ctx, repeats.MemoryKeys)
 	}
-	var err error
 	if options.Name != "" {
 		err = s.resumeNamed()
-	} else if s.options.Range, err = security.OwnLimits(c.config.TLS).Narrow(options.Range); err == nil && options.After == 0 {
+	} else if err = s.narrow(); err == nil && options.After == 0 {
 		s.options.After, err = c.anonymousTimestamp(ctx)
 	}
 	if err == nil {
@@ -182,27 +189,61 @@ func (s *Subscription) read() (Batch, error) {
 		decodedPool.Put(s.decoded)
 		s.decoded = nil
 	}
-	contents := s.feed.InContents()
-	m, some, err := s.feed.Read(time.Now())
-	switch {
-	case errors.Is(err, merge.ErrTorn):
-		s.parts = feedwire.Parts{}
-		return Batch{}, nil
-	case err != nil:
-		return Batch{}, err
-	case !some:
-		s.await()
-		return Batch{}, nil
+	if s.room != nil && !s.parts.Begun() && s.lookback.idle() {
+		s.room.Leave()
 	}
-	s.decoded = decodedPool.Get().(*[]region.Change)
-	*s.decoded, err = feedwire.ReadChanges(*s.decoded, s.parts.Join(m.Changes, m.Part))
-	batch := Batch{Changes: *s.decoded, Resolved: m.Resolved}
+	if s.lookback != nil {
+		return s.readWithPrevious()
+	}
+	batch, some, err := s.readFeed()
+	if !some && err == nil {
+		s.await(s.feed)
+	}
+	return batch, err
+}
+
+// readFeed returns the next batch, if one has come.
+func (s *Subscription) readFeed() (Batch, bool, error) {
+	contents := s.feed.InContents()
+	batch, some, err := s.decode(s.feed, &s.parts)
 	if s.seen != nil && !contents && err == nil {
 		if batch.Changes, err = s.seen.Drop(batch.Changes, batch.Resolved); err != nil {
 			err = fmt.Errorf("too many keys have changed since the last resolved timestamp to drop repeats without a file: set TMPDIR to a folder with room: %w", err)
 		}
 	}
-	return batch, err
+	return batch, some, err
+}
+
+// decode returns the whole changes of a feed's next message, if one has come.
+func (s *Subscription) decode(feed merge.Reader, parts *feedwire.Parts) (Batch, bool, error) {
+	m, some, err := feed.Read(time.Now())
+	if err == nil && m.Part && s.room != nil && !parts.Begun() {
+		err = s.enterRoom(feedwire.ChangeBytes(m.Changes))
+	}
+	switch {
+	case errors.Is(err, merge.ErrTorn):
+		*parts = feedwire.Parts{}
+		return Batch{}, true, nil
+	case err != nil || !some:
+		return Batch{}, false, err
+	}
+	s.decoded = decodedPool.Get().(*[]region.Change)
+	*s.decoded, err = feedwire.ReadChanges(*s.decoded, parts.Join(m.Changes, m.Part))
+	return Batch{Changes: *s.decoded, Resolved: m.Resolved}, true, err
+}
+
+// enterRoom comes before a change of some length is put together. It asks for all that the change may come to need, since
+// subscriptions that each held some and waited for more would wait for ever.
+func (s *Subscription) enterRoom(length int) error {
+	switch {
+	case length <= room.ShortBytes:
+		return nil
+	case s.lookback != nil:
+		// The change is copied, and so may its previous value be.
+		return s.room.Enter(s.ctx, 2*(length+region.MaxValueBytes))
+	default:
+		return s.room.Enter(s.ctx, length)
+	}
 }
 
 // Close ends the feed. For a named subscription it first saves what has been consumed, and that is

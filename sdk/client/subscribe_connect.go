@@ -90,7 +90,7 @@ func (s *Subscription) connect(giveUp time.Time) error {
 		return refusal.Unavailable.Because("no replica has listed the feed servers in time")
 	}
 	s.open(s.options.After, s.options.Contents)
-	for ; s.ctx.Err() == nil; s.await() {
+	for ; s.ctx.Err() == nil; s.await(s.feed) {
 		if accepted, err := s.feed.Accepted(time.Now()); accepted || err != nil {
 			return err
 		}
@@ -106,10 +106,16 @@ func (s *Subscription) open(after region.Timestamp, contents bool) {
 	if s.options.Transactions {
 		s.sorter = commitorder.New(s.ctx, after, cmp.Or(s.options.TransactionBytes, defaultTransactionBytes))
 	}
-	s.feed = merge.New(merge.Config{
-		Keys: s.options.Range, After: after, Contents: contents, ResolvedEvery: s.options.ResolvedEvery,
-		Directory: &s.client.feedServers.directory, Network: feedNetwork{s}, Seed: rand.Uint64(), Lost: s.lost,
-	}, time.Now())
+	if s.lookback.close(); s.options.PreviousValues {
+		s.lookback = new(lookback)
+	}
+	s.feed = s.follow(merge.Config{After: after, Contents: contents, ResolvedEvery: s.options.ResolvedEvery})
+}
+
+// follow opens a feed of the subscription's keys.
+func (s *Subscription) follow(config merge.Config) merge.Reader {
+	config.Directory, config.Network, config.Seed, config.Lost = &s.client.feedServers.directory, feedNetwork{s}, rand.Uint64(), s.lost
+	return merge.Follow(rangesOf(s.options.Range, s.options.Ranges), config, time.Now())
 }
 
 // awaitListing reports false if the client's first listing is still under way after patience.
@@ -129,9 +135,9 @@ func (s *Subscription) awaitListing(patience time.Duration) bool {
 	return true
 }
 
-// await returns when the feed may have something to do.
-func (s *Subscription) await() {
-	if due := s.feed.Due(); !due.Equal(s.due) || time.Until(due) <= 0 {
+// await returns when a feed may have something to do.
+func (s *Subscription) await(feed merge.Reader) {
+	if due := feed.Due(); !due.Equal(s.due) || time.Until(due) <= 0 {
 		s.due = due
 		s.timer.Reset(time.Until(due))
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/feed/keymap"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/region"
@@ -38,19 +39,20 @@ type checkpointer struct {
 func newToken() uint64 { return rand.Uint64() | 1 }
 
 func (s *Subscription) resumeNamed() error {
-	if !s.options.Range.Equal(region.Range{}) {
+	if !s.options.Range.Equal(region.Range{}) || s.options.Ranges != nil {
 		return refusal.Invalid.Because("a named subscription has its own range, so none may be given")
 	}
 	saved, err := s.findNamed()
 	if err != nil {
 		return err
 	}
-	s.options.Range = saved.Range
+	s.options.Range, s.options.Ranges, s.options.PreviousValues = saved.Range, saved.Ranges, s.options.PreviousValues || saved.PreviousValues
 	if given := s.options.Part; given != nil {
 		if given.Index < 0 || given.Index >= len(saved.Parts) {
 			return refusal.Invalid.Because("the subscription %q has no part %d", saved.Name, given.Index)
 		}
 		part := saved.Parts[given.Index]
+		s.options.Ranges = keymap.ClipAll(saved.Ranges, part.Range)
 		s.options.Range, saved.Checkpoint, saved.WithContents = part.Range, part.Checkpoint, saved.WithContents && part.Checkpoint == saved.Checkpoint
 	}
 	s.options.After = cmp.Or(s.options.After, saved.Checkpoint)
@@ -63,8 +65,7 @@ func (s *Subscription) resumeNamed() error {
 		if err := s.client.CheckResume(s.ctx, saved, s.options.After); err != nil {
 			return err
 		}
-		consumed := NamedSubscription{Name: saved.Name, Range: saved.Range, Checkpoint: s.options.After, FencingToken: saved.FencingToken}
-		if _, err := s.client.RenewSubscription(s.ctx, consumed); err != nil {
+		if _, err := s.client.RenewSubscription(s.ctx, saved.Renewal(saved.FencingToken, s.options.After)); err != nil {
 			return err
 		}
 	}
@@ -93,7 +94,7 @@ func (s *Subscription) findNamed() (NamedSubscription, error) {
 	if err != nil || s.options.Peek {
 		return listed, err
 	}
-	return s.client.RenewSubscription(s.ctx, NamedSubscription{Name: listed.Name, Range: listed.Range, FencingToken: token})
+	return s.client.RenewSubscription(s.ctx, listed.Renewal(token, 0))
 }
 
 // checkAfter refuses an After that could not become the checkpoint, before the last subscriber is fenced.
@@ -128,7 +129,7 @@ func (c *Client) ResumeSubscription(ctx context.Context, name string) (NamedSubs
 		return NamedSubscription{}, err
 	}
 	request := &quarryv1.SaveSubscriptionRequest{MustExist: true, ResumeToken: newToken()}
-	return c.saveSubscription(ctx, NamedSubscription{Name: name, Range: listed.Range}, request)
+	return c.saveSubscription(ctx, listed.Renewal(0, 0), request)
 }
 
 // run saves until ctx ends or the subscription is no longer this subscriber's.
@@ -148,10 +149,9 @@ func subscriptionLost(err error) bool {
 }
 
 func (c *checkpointer) save(ctx context.Context, release bool) error {
-	saved, err := c.client.saveSubscription(ctx, NamedSubscription{
-		Name: c.saved.Name, Range: c.saved.Range, Checkpoint: region.Timestamp(c.consumed.Load()), FencingToken: c.saved.FencingToken,
-		HistoryExpired: c.expired.Load(),
-	}, &quarryv1.SaveSubscriptionRequest{MustExist: true, Release: release})
+	renewal := c.saved.Renewal(c.saved.FencingToken, region.Timestamp(c.consumed.Load()))
+	renewal.HistoryExpired = c.expired.Load()
+	saved, err := c.client.saveSubscription(ctx, renewal, &quarryv1.SaveSubscriptionRequest{MustExist: true, Release: release})
 	if saved.TTL != 0 && c.ttl.Swap(int64(saved.TTL)) > int64(saved.TTL) {
 		c.shortened.Raise()
 	}
@@ -175,8 +175,8 @@ func (s *Subscription) explain(err error) error {
 		advice = "if the cluster was restored and this subscriber had got further, resume after the last resolved timestamp that it dealt with; " +
 			"otherwise drop the subscription, create it again and start with the range's contents"
 	}
-	resolved := s.options.After
-	if s.feed != nil {
+	resolved := max(s.options.After, s.told)
+	if s.feed != nil && s.lookback.idle() {
 		resolved = s.feed.Resolved()
 	}
 	if s.named != nil && resolved >= s.named.saved.Checkpoint {

@@ -43,7 +43,7 @@ func (c *Client) Work(ctx context.Context, name, worker string, consume func(con
 		return err
 	}
 	w := &groupWorker{
-		client: c, self: &quarryv1.SubscriptionWorker{Id: newToken(), Name: worker}, named: NamedSubscription{Name: name, Range: listed.Range},
+		client: c, self: &quarryv1.SubscriptionWorker{Id: newToken(), Name: worker}, named: listed.Renewal(0, 0),
 		consume: consume, calls: map[uint64]*partCall{}, returned: wake.NewSignal(),
 	}
 	saved, err := w.renew(ctx, false)

@@ -10,4 +10,23 @@ type Change struct {
 	Timestamp Timestamp
 	// Deleted says that the key was deleted. Value is then empty.
 	Deleted bool
+	// Before is nil unless the feed asked for previous values.
+	Before *Before
+}
+
+// Before is what a key held just before a change.
+type Before struct {
+	Value []byte
+	// Existed is false if it held nothing, and in a range's contents, which begin a copy.
+	Existed bool
+	// Contents says that the change is one of those.
+	Contents bool
+}
+
+// Size returns the length of the key and the values.
+func (c *Change) Size() int {
+	if c.Before == nil {
+		return len(c.Key) + len(c.Value)
+	}
+	return len(c.Key) + len(c.Value) + len(c.Before.Value)
 }

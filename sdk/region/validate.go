@@ -25,6 +25,8 @@ const (
 	MaxTimestamps = 1 << logicalBits
 	// MaxParts is the most parts that a range is cut into.
 	MaxParts = 4096
+	// MaxRanges is the most separate ranges that one subscription follows.
+	MaxRanges = 64
 	// MaxSequence is the highest version, conf_ver, term or counter. Unix nanoseconds fit.
 	MaxSequence = 1<<62 - 1
 	// MaxEpochJump is how far a version or conf_ver may be ahead of what the map has seen.

@@ -61,6 +61,7 @@ func TestStorage(t *testing.T, storage Storage) {
 			compare(t, fmt.Sprintf("Contents(%q, %d)", keys, after), model.between(keys, 0, after).newest(), after < point,
 				func(yield func(region.Change) error) error { return storage.Contents(keys, after, yield) })
 		}
+		checkPreviousValues(t, storage, model, point)
 	}
 	stalledReadsDelayNoWrite(t, storage, writes+1)
 }

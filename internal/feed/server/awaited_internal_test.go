@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/feed/previous"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/region"
@@ -119,4 +121,8 @@ func TestLagDoesNotBlameASubscriberThatWaitsForHistory(t *testing.T) {
 		time.Sleep(time.Second)
 		require.Equal(t, phaseHistory, b.slowest(region.Range{}, 1)[0].GetState())
 	})
+}
+
+func (*bench) Previous(context.Context, previous.Question, func(*region.Change) error) error {
+	return errors.ErrUnsupported
 }

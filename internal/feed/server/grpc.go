@@ -63,11 +63,7 @@ func (s *Server) Subscribe(request *quarryv1.SubscribeRequest, stream quarryv1.F
 		return err
 	}
 	defer sub.dismiss()
-	first := &quarryv1.SubscribeResponse{After: request.GetAfter()}
-	if request.GetContents() {
-		first = &quarryv1.SubscribeResponse{ContentsAt: request.GetAfter()}
-	}
-	if err := stream.Send(first); err != nil {
+	if err := stream.Send(firstResponse(request)); err != nil {
 		return err
 	}
 	g := &grpcSubscription{proxy: sub, stream: stream, told: region.Timestamp(request.GetAfter()), sentAt: time.Now()}
@@ -79,6 +75,13 @@ func (s *Server) Subscribe(request *quarryv1.SubscribeRequest, stream quarryv1.F
 		<-ctx.Done()
 	}
 	return refusal.From(security.PeerOf(ctx).Limits.ScreenFeedEnd(err))
+}
+
+func firstResponse(request *quarryv1.SubscribeRequest) *quarryv1.SubscribeResponse {
+	if request.GetContents() {
+		return &quarryv1.SubscribeResponse{ContentsAt: request.GetAfter()}
+	}
+	return &quarryv1.SubscribeResponse{After: request.GetAfter()}
 }
 
 // addStream is addSender for a gRPC stream, and for its connection if it is the first on that.

@@ -60,6 +60,9 @@ const restParts, ownParts, mostParts = 17, 3, 8
 
 func (b Budget) serving() int64 { return b.rest() / restParts * (restParts - ownParts) }
 
+// Hosted returns the share for the long values of hosted streams, beside those of memory.
+func (b Budget) Hosted() int64 { return b.serving() / 7 }
+
 func (b Budget) regions(subscribers *semaphore.Weighted, logger *slog.Logger) capture.RegionMemory {
 	part := b.rest() / restParts
 	return capture.RegionMemory{Own: ownParts * part, Most: mostParts * part, Lender: subscribers, Short: func(regions, lacking int64) {

@@ -53,16 +53,19 @@ type query struct {
 	changelog.Window
 	from            changelog.Position
 	contents, soFar bool
+	// inquiry, unless it is nil, has its answers take the place of the contents.
+	inquiry *inquiry
 }
 
 type pageKey struct {
 	from, end                 string
 	fromAfter, after, through region.Timestamp
 	contents, soFar           bool
+	inquiry                   digest
 }
 
 func (q *query) key() pageKey {
-	return pageKey{string(q.from.Key), string(q.Keys.End), q.from.After, q.After, q.Through, q.contents, q.soFar}
+	return pageKey{string(q.from.Key), string(q.Keys.End), q.from.After, q.After, q.Through, q.contents, q.soFar, q.inquiry.digest()}
 }
 
 // page is the beginning of a query's answer.

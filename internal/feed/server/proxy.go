@@ -51,7 +51,7 @@ func (s *Server) newProxy(request *quarryv1.SubscribeRequest, sender *sender, wa
 	s.subscriberCount.Add(1)
 	p.feed = p.follow(merge.Config{
 		Keys: wire.RangeFromProto(request.GetRange()), After: region.Timestamp(request.GetAfter()),
-		Contents: request.GetContents(), ContentsFrom: request.GetContentsFrom(),
+		Contents: request.GetContents(), ContentsFrom: request.GetContentsFrom(), PreviousOf: request.GetPreviousOf(),
 		ResolvedEvery: time.Duration(request.GetResolvedEveryMillis()) * time.Millisecond,
 	})
 	if p.err != nil {

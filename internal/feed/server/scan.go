@@ -82,6 +82,9 @@ func (s *scan) read(ctx context.Context) error {
 	s.mu.Unlock()
 	stores, keys := s.past.stores, region.Range{Start: bytes.Clone(q.from.Key), End: q.Keys.End}
 	add := func(c *region.Change) error { return s.add(ctx, c) }
+	if q.inquiry != nil {
+		return stores.Previous(ctx, q.inquiry.Past(region.Change{Key: keys.Start, Timestamp: q.from.After}), add)
+	}
 	history := stores.History
 	if s.skipped = nil; q.soFar {
 		history = func(ctx context.Context, keys region.Range, after, through region.Timestamp, yield func(*region.Change) error) error {

@@ -32,6 +32,7 @@ import (
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/feed/capture"
 	"quarry.example/quarry/server/internal/feed/changelog"
+	"quarry.example/quarry/server/internal/feed/hosted"
 	"quarry.example/quarry/server/internal/feed/relay"
 	"quarry.example/quarry/server/internal/feed/timeouts"
 	"quarry.example/quarry/server/internal/transport/port"
@@ -62,6 +63,8 @@ type Config struct {
 	Cluster Cluster
 	// Stores is nil for those that the cluster lists.
 	Stores Stores
+	// Host runs the subscriptions with previous values over gRPC. With nil there are none.
+	Host *hosted.Host
 	// Listen is the address to listen on. Advertise is where others reach it, if that differs.
 	Listen, Advertise string
 	// TLS is nil for plain TCP.
@@ -136,6 +139,7 @@ func Listen(config Config) (*Server, error) {
 	listening.KeepBack = func() int { return 2 * (s.direct.Known() + len(s.source.view.Load().directory.GetServers())) }
 	// Contents go on from a key of a store's, which can be longer than a region's.
 	listening.GRPC.Allow(quarryv1.FeedService_Subscribe_FullMethodName, port.Allowance{RequestBytes: region.MaxMessageBytes, OwnAccount: true})
+	listening.GRPC.Allow(quarryv1.FeedService_SubscribeWithPrevious_FullMethodName, port.Allowance{OwnAccount: true})
 	// Only feed servers call it, and each bounds its own scans.
 	listening.GRPC.Allow(quarryv1.FeedRelayService_RelayScan_FullMethodName, port.Allowance{RequestBytes: 4 * storewire.MaxKeyBytes, OwnAccount: true})
 	quarryv1.RegisterFeedServiceServer(listening.GRPC, s)

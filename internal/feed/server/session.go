@@ -144,7 +144,7 @@ func (s *session) next(out *changelog.Batch) (more bool, err error) {
 	}
 	if !s.query.contents {
 		s.phase.Store(&phaseHistory)
-	} else if s.phase.Store(&phaseContents); available < s.floor {
+	} else if s.phase.Store(&phaseContents); available < s.floor && s.query.inquiry == nil {
 		// Until the range is resolved that far, a write that belongs in the contents may still be open.
 		return false, nil
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/feed/previous"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/feed/capture"
 	"quarry.example/quarry/server/internal/feed/frontier"
@@ -17,6 +18,7 @@ type Stores interface {
 	History(ctx context.Context, keys region.Range, after, through region.Timestamp, yield func(*region.Change) error) error
 	HistorySoFar(ctx context.Context, keys region.Range, after, through region.Timestamp, yield func(*region.Change) error, skip func(region.Range)) error
 	Contents(ctx context.Context, keys region.Range, at region.Timestamp, yield func(*region.Change) error) error
+	Previous(ctx context.Context, question previous.Question, yield func(*region.Change) error) error
 }
 
 // Capture takes the changes to the keys that are started.

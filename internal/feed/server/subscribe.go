@@ -40,6 +40,8 @@ type subscriber struct {
 	resolvedEvery time.Duration
 	// proxied says that it is a piece of a proxy, here or on another server. That is what counts as a subscriber.
 	proxied bool
+	// asks says that it wants only the answers to a question.
+	asks bool
 	// release gives back its span and its memory.
 	release func()
 	// large is a change that is being sent in parts, or nil.
@@ -104,6 +106,9 @@ func (s *Server) check(ctx context.Context, request *quarryv1.SubscribeRequest) 
 	if len(request.GetContentsFrom()) > 0 && request.GetContents() && after == 0 {
 		return refusal.Invalid.Because("contents that go on from a key must be read at the same timestamp: give the first message's contents_at as after")
 	}
+	if err := checkQuestion(request); err != nil {
+		return err
+	}
 	if id := request.GetClusterId(); id != 0 && id != s.cluster.ClusterID() {
 		return refusal.WrongCluster.Because("the feed server at %s belongs to cluster %d, not %d", s.Address(), s.cluster.ClusterID(), id)
 	}
@@ -131,7 +136,7 @@ func (s *Server) check(ctx context.Context, request *quarryv1.SubscribeRequest) 
 
 // chargeFor returns a subscription's memory. The span, the frontier and the queries each keep a copy of the keys.
 func chargeFor(request *quarryv1.SubscribeRequest) int64 {
-	return int64(subscriptionBytes + 4*(len(request.GetRange().GetStart())+len(request.GetRange().GetEnd())+len(request.GetContentsFrom())))
+	return int64(subscriptionBytes + 4*(len(request.GetRange().GetStart())+len(request.GetRange().GetEnd())+len(request.GetContentsFrom())+len(request.GetPreviousOf())))
 }
 
 // hold sets aside the memory for a request, and acquires its span.
@@ -164,6 +169,7 @@ func (s *Server) newSubscriber(request *quarryv1.SubscribeRequest, sender *sende
 	}
 	if request.GetContents() {
 		sub.startContents(slices.MaxFunc([][]byte{sp.keys.Start, request.GetContentsFrom()}, bytes.Compare))
+		sub.ask(request.GetPreviousOf())
 	} else {
 		sub.told = after
 	}
@@ -171,7 +177,7 @@ func (s *Server) newSubscriber(request *quarryv1.SubscribeRequest, sender *sende
 	if s.subscribers.Store(sub, nil); !sub.proxied {
 		s.subscriberCount.Add(1)
 	}
-	switch history := s.log.Base(sp.keys) > after; {
+	switch history := s.log.Base(sp.keys) > after && !sub.asks; {
 	case history && request.GetUnlessHistory():
 		err = merge.ErrShortLog
 	case (history || request.GetContents()) && !sub.reserveScan():
@@ -282,6 +288,9 @@ func (s *subscriber) produce(out *changelog.Batch) (more bool, err error) {
 	// Contents that end in a large value are not yet marked as ended, and no change may come before that.
 	if s.told == 0 && !s.inContents() {
 		return true, nil
+	}
+	if s.asks && !s.inContents() {
+		return false, nil
 	}
 	if more, err = s.next(out); out.Size() > 0 {
 		if s.server.sentBytes.Add(uint64(out.Size())); s.query != nil {

@@ -73,7 +73,7 @@ func (s *Server) tapFor(c *crowd, request *quarryv1.SubscribeRequest, after regi
 	if c.tap == nil && c.size >= leastCrowd && s.memory.subscribers.TryAcquire(2*tapBytes) || c.tap != nil && c.tap.isOverFor(after) {
 		c.tap.close()
 		shared := proto.CloneOf(request)
-		shared.After, shared.Label, shared.Contents, shared.ContentsFrom = uint64(after), "", false, nil
+		shared.After, shared.Label, shared.Contents, shared.ContentsFrom, shared.PreviousOf = uint64(after), "", false, nil, nil
 		c.tap = newTap(after, func(arrived func(bool)) merge.Stream {
 			return s.peers.Stream(context.Background(), c.server, shared, arrived)
 		})

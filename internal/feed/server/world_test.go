@@ -21,6 +21,7 @@ import (
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/internal/feed/feedwire"
 	"quarry.example/quarry/internal/feed/keymap"
+	"quarry.example/quarry/internal/feed/previous"
 	"quarry.example/quarry/internal/transport/dial"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/security"
@@ -463,4 +464,8 @@ func stranding(after time.Duration) timeouts.Set {
 	limits := timeouts.Default
 	limits.Stuck, limits.Stranded = patience, after
 	return limits
+}
+
+func (*world) Previous(context.Context, previous.Question, func(*region.Change) error) error {
+	return errors.ErrUnsupported
 }

@@ -4,9 +4,12 @@ import (
 	"bufio"
 	"context"
 	"encoding/json"
+	"errors"
 	"io"
 	"net/http"
 	"net/url"
+	"path"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,14 +20,15 @@ import (
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/internal/wake"
+	"quarry.example/quarry/server/internal/feed/hosted"
 	"quarry.example/quarry/server/internal/sink"
 )
 
 const (
-	// maxStreams is how many consumers a feed server has over HTTP, and maxEncoders how many of their batches it encodes at once.
-	maxStreams, maxEncoders = 128, 2
-	// A batch is written in pieces. One of over usualBatchBytes must be taken within longPatience.
-	pieceBytes, usualBatchBytes, longPatience = 64 << 10, 256 << 10, time.Minute
+	// maxEncoders is how many of its consumers' batches a feed server encodes at once. Each is written in pieces.
+	maxEncoders, pieceBytes = 2, 64 << 10
+	// subscriptionsPath is followed by a name, which may have slashes, and then by one of the two ends.
+	subscriptionsPath, changesEnd, confirmEnd = "/v1/subscriptions/", "/changes", "/confirm"
 	// resolvedEvery is also how often a stream with nothing to say shows that it is alive.
 	resolvedEvery = time.Second
 	// lastWords is how long a stream that has ended waits for its consumer to take the cause.
@@ -37,20 +41,37 @@ const (
 // moves on from one that fails. It keeps nothing: a consumer that loses this server goes on at any other.
 type consumers struct {
 	*Server
+	host     *hosted.Host
 	cluster  *client.Client
 	encoders chan struct{}
 	upgraded atomic.Bool
-
-	mu sync.Mutex
-	// streams counts all, and held each holder's.
-	streams int
-	held    map[string]int
 }
 
-func (s *Server) handleConsumers(cluster *client.Client) {
-	c := &consumers{Server: s, cluster: cluster, encoders: make(chan struct{}, maxEncoders), held: map[string]int{}}
-	s.handle("GET /v1/subscriptions/{name}/changes", security.OpSubscribe, c.route(c.stream))
-	s.handle("POST /v1/subscriptions/{name}/confirm", security.OpSubscribe, s.limited(c.route(c.confirm)))
+func (s *Server) handleConsumers(host *hosted.Host) {
+	c := &consumers{Server: s, host: host, cluster: host.Client, encoders: make(chan struct{}, maxEncoders)}
+	s.handle("GET "+subscriptionsPath+"{rest...}", security.OpSubscribe, named(changesEnd, c.route(c.stream)))
+	s.handle("POST "+subscriptionsPath+"{rest...}", security.OpSubscribe, named(confirmEnd, s.limited(c.route(c.confirm))))
+	// Otherwise the list's path would be sent on to those.
+	s.handle(path.Clean(subscriptionsPath), security.OpBrowse, http.NotFoundHandler())
+}
+
+// named finds the subscription's name in a path with the given end. A pattern's wildcard would not match a name that is one slash.
+func named(end string, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		name, found := strings.CutSuffix(r.PathValue("rest"), end)
+		if r.SetPathValue("name", name); found {
+			next.ServeHTTP(w, r)
+		} else {
+			http.Error(w, "a subscription has GET "+subscriptionsPath+"NAME"+changesEnd+" and POST "+subscriptionsPath+"NAME"+confirmEnd, http.StatusNotFound)
+		}
+	})
+}
+
+// pointToFeedServers is for a replica's port.
+func (s *Server) pointToFeedServers() {
+	s.handle(subscriptionsPath+"{name}/{rest...}", security.OpBrowse, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		http.Error(w, "this is a replica, and subscriptions are consumed at a feed server's --http port", http.StatusNotFound)
+	}))
 }
 
 // route runs serve on the caller's behalf, and answers with its error as the other routes would.
@@ -107,25 +128,6 @@ func (c *consumers) confirm(ctx context.Context, w http.ResponseWriter, r *http.
 	return nil
 }
 
-// admit lets a holder take no more streams than it leaves for others.
-func (c *consumers) admit(holder string) (leave func(), _ error) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if free := maxStreams - c.streams; free == 0 || holder != "" && c.held[holder] >= free {
-		return nil, refusal.Overloaded.Because("this feed server has no room for another of this caller's streams over HTTP: try another server")
-	}
-	c.streams++
-	c.held[holder]++
-	return func() {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		c.streams--
-		if c.held[holder]--; c.held[holder] == 0 {
-			delete(c.held, holder)
-		}
-	}, nil
-}
-
 // subscribe takes the subscription over. With a receipt it confirms that instead, and goes on under the same token, so that a
 // consumer which reconnects learns if it has been replaced, and a request of its own that comes late does not replace it.
 func (c *consumers) subscribe(ctx context.Context, r *http.Request) (*client.Subscription, error) {
@@ -148,11 +150,11 @@ func (c *consumers) subscribe(ctx context.Context, r *http.Request) (*client.Sub
 }
 
 func (c *consumers) stream(ctx context.Context, w http.ResponseWriter, r *http.Request) error {
-	leave, err := c.admit(security.PeerOf(ctx).Holder())
+	ctx, guest, err := c.host.Admit(ctx, security.PeerOf(ctx).Holder())
 	if err != nil {
 		return err
 	}
-	defer leave()
+	defer guest.Close()
 	feed, err := c.subscribe(ctx, r)
 	if err != nil {
 		return err
@@ -160,7 +162,7 @@ func (c *consumers) stream(ctx context.Context, w http.ResponseWriter, r *http.R
 	defer feed.Close()
 	w.Header().Set("Content-Type", "application/x-ndjson")
 	w.Header().Set("Cache-Control", "no-store")
-	out := &lineWriter{to: w, control: http.NewResponseController(w)}
+	out := &lineWriter{to: w, guest: guest, control: http.NewResponseController(w)}
 	defer out.keepAlive(feed.Context())()
 	for err == nil {
 		var batch client.Batch
@@ -178,10 +180,7 @@ func (c *consumers) stream(ctx context.Context, w http.ResponseWriter, r *http.R
 func (c *consumers) send(feed *client.Subscription, batch *client.Batch, out *lineWriter) error {
 	length := 0
 	for _, change := range batch.Changes {
-		length += len(change.Key) + len(change.Value)
-	}
-	if length > usualBatchBytes {
-		defer time.AfterFunc(longPatience, func() { _ = out.control.SetWriteDeadline(time.Now()) }).Stop()
+		length += change.Size()
 	}
 	return out.write(func(w io.Writer) error {
 		c.encoders <- struct{}{}
@@ -212,6 +211,7 @@ func (b betweenTurns) Write(piece []byte) (int, error) {
 // lineWriter sends whole lines at once.
 type lineWriter struct {
 	control *http.ResponseController
+	guest   *hosted.Stream
 
 	mu    sync.Mutex
 	to    io.Writer
@@ -221,11 +221,20 @@ type lineWriter struct {
 func (l *lineWriter) write(lines func(io.Writer) error) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if err := lines(l.to); err != nil {
+	if err := lines(l); err != nil {
 		return err
 	}
 	l.wrote = time.Now()
+	l.guest.Writing()
+	defer l.guest.Written()
 	return l.control.Flush()
+}
+
+// Write is for write's lines alone.
+func (l *lineWriter) Write(piece []byte) (int, error) {
+	l.guest.Writing()
+	defer l.guest.Written()
+	return l.to.Write(piece)
 }
 
 func (l *lineWriter) writeLine(line any) error {
@@ -239,7 +248,11 @@ func (l *lineWriter) keepAlive(feed context.Context) (stop func()) {
 	var running sync.WaitGroup
 	running.Go(func() {
 		<-ctx.Done()
-		_ = l.control.SetWriteDeadline(time.Now().Add(lastWords))
+		deadline := time.Now()
+		if !errors.Is(context.Cause(ctx), hosted.ErrStalled) {
+			deadline = deadline.Add(lastWords)
+		}
+		_ = l.control.SetWriteDeadline(deadline)
 	})
 	running.Go(func() {
 		for alive := true; alive; alive = wake.Sleep(ctx, resolvedEvery) {

@@ -7,13 +7,13 @@ import (
 	"time"
 
 	"quarry.example/quarry/api/quarryv1"
-	"quarry.example/quarry/client"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/feed/hosted"
 	routes "quarry.example/quarry/server/internal/ops/admin/quarryv1"
 )
 
 // ListenFeed opens the HTTP port of a feed server.
-func ListenFeed(ctx context.Context, config Config, cluster *client.Client) (*Server, error) {
+func ListenFeed(ctx context.Context, config Config, host *hosted.Host) (*Server, error) {
 	s, err := listenBeside(config)
 	if err != nil {
 		return nil, err
@@ -28,7 +28,7 @@ func ListenFeed(ctx context.Context, config Config, cluster *client.Client) (*Se
 		read := time.Now()
 		ctx, cancel := context.WithTimeout(ctx, askTimeout/4)
 		defer cancel()
-		if offset, err := cluster.ClockOffset(ctx); err == nil {
+		if offset, err := host.Client.ClockOffset(ctx); err == nil {
 			clockOffset.Store(int64(offset))
 		}
 		measureFeed(m, status, read.Add(time.Duration(clockOffset.Load())))
@@ -38,7 +38,7 @@ func ListenFeed(ctx context.Context, config Config, cluster *client.Client) (*Se
 		status, err := quarryv1.NewFeedServiceClient(s.self).FeedStatus(ctx, &quarryv1.FeedStatusRequest{})
 		return err == nil && status.GetClusterId() != 0 && !status.GetGivingWay()
 	})
-	s.handleConsumers(cluster)
+	s.handleConsumers(host)
 	return s, routes.RegisterFeedServiceHandlerClient(ctx, s.json, quarryv1.NewFeedServiceClient(s.self))
 }
 

@@ -57,6 +57,7 @@ func ListenReplica(ctx context.Context, config Config, local *replica.Server) (*
 	s.handleProbes(func(ctx context.Context) bool { return cluster.self(ctx).Status.GetServing() })
 	s.handle("/overview", security.OpBrowse, s.limited(dashboard.Overview(cluster.observe, cluster.self)))
 	s.handleReset()
+	s.pointToFeedServers()
 	s.handle("/", security.OpBrowse, dashboard.Handler())
 	return s, errors.Join(
 		routes.RegisterClusterServiceHandlerClient(ctx, s.json, quarryv1.NewClusterServiceClient(s.self)),

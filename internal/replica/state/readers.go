@@ -98,7 +98,7 @@ func (m *Machine) Subscriptions(after string, limit int, nowMillis int64) (page 
 }
 
 // SubscriptionRange returns the keys of a named subscription, which must not be changed, or nil if there is none.
-func (m *Machine) SubscriptionRange(name string) *quarryv1.KeyRange {
+func (m *Machine) SubscriptionRange(name string) (*quarryv1.KeyRange, []*quarryv1.KeyRange) {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
 	return m.feeds.SubscriptionRange(name)

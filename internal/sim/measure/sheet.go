@@ -62,6 +62,8 @@ const (
 	FeedUndrained Counter = "feed_undrained"
 	// FeedWrongContents counts those whose contents were not each live key's last change, once and in key order.
 	FeedWrongContents Counter = "feed_wrong_contents"
+	// FeedWrongPrevious counts the changes whose previous value was missing, or not that of the key's write before.
+	FeedWrongPrevious Counter = "feed_wrong_previous"
 	// StaleWatches counts the changes that a watch had not been sent when it claimed their position, the regions that no store
 	// reported, and the watches that ended or had not caught up 15 s after the final check of the map.
 	StaleWatches Counter = "stale_watches"
@@ -83,6 +85,7 @@ const (
 	CheckedTimestamps     Counter = "timestamps"
 	CheckedChanges        Counter = "changes"
 	CheckedContents       Counter = "contents"
+	CheckedPrevious       Counter = "previous_values"
 	CheckedScanned        Counter = "scanned_regions"
 	CheckedOutdated       Counter = "outdated_verdicts"
 	CheckedSizeSums       Counter = "size_sums"

@@ -68,7 +68,7 @@ func (r *Run) Report() *Report {
 		LostHosts: list(r.LostHosts), LateHosts: list(r.LateHosts), Notes: list(r.Notes), VoidReasons: []string{},
 	}
 	for _, counter := range []measure.Counter{
-		measure.CheckedReports, measure.CheckedLookups, measure.CheckedSizes, measure.CheckedChanges, measure.CheckedContents, measure.CheckedScanned,
+		measure.CheckedReports, measure.CheckedLookups, measure.CheckedSizes, measure.CheckedChanges, measure.CheckedContents, measure.CheckedPrevious, measure.CheckedScanned,
 		measure.CheckedOutdated, measure.CheckedSizeSums, measure.CheckedExactSums, measure.CheckedMapRegions, measure.CheckedTimestamps,
 		measure.CheckedWatchedRegions, measure.CheckedWatchedChanges, measure.CheckedRoutes, measure.CheckedReplacedRoutes,
 	} {

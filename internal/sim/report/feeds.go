@@ -37,7 +37,7 @@ type FeedWaits struct {
 // FeedFaults are the counts that the subscribers' final check makes.
 var FeedFaults = []measure.Counter{
 	measure.FeedMissing, measure.FeedSkipped, measure.FeedOutOfOrder, measure.FeedAfterResolved, measure.FeedResolvedBack,
-	measure.FeedWrongContents, measure.FeedUndrained,
+	measure.FeedWrongContents, measure.FeedWrongPrevious, measure.FeedUndrained,
 }
 
 // audience is the index of a cohort, or everyone.

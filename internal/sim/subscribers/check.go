@@ -41,6 +41,8 @@ type Result struct {
 	// WrongContents, Undrained and Expired count subscribers.
 	WrongContents, Undrained, Expired uint64
 	Repeats, Reconnects               uint64
+	// CheckedPrevious counts the deliveries that should have had a previous value, and WrongPrevious those without the right one.
+	CheckedPrevious, WrongPrevious uint64
 	// Examples describes a few of the broken promises.
 	Examples []string
 }
@@ -89,6 +91,8 @@ type audit struct {
 	longWrites []longWrites
 	// committed has the commit time of each sampled change, by fingerprint.
 	committed map[uint64]int64
+	// versions has every write to the keys whose previous values were given, by the key's hash.
+	versions map[uint64][]version
 	// aheadMicros is the lead of the clock whose journal is being read.
 	aheadMicros int64
 }
@@ -107,7 +111,7 @@ type expectation struct {
 }
 
 func newAudit(g *Group) *audit {
-	a := &audit{group: g, cuts: [][]byte{nil}, expected: map[*Cohort]*expectation{}, committed: map[uint64]int64{}}
+	a := &audit{group: g, cuts: [][]byte{nil}, expected: map[*Cohort]*expectation{}, committed: map[uint64]int64{}, versions: claimedKeys(g)}
 	for _, s := range g.subscribers {
 		a.cuts = append(a.cuts, s.keys.Start, s.keys.End)
 		for _, arrival := range s.arrivals {
@@ -160,6 +164,7 @@ func (a *audit) cellsOf(keys region.Range) cells {
 func (a *audit) Write(w writetruth.Write) {
 	w.CommittedMicros -= a.aheadMicros
 	cell := a.cellOf(w.Key)
+	a.noteVersion(&w)
 	for _, e := range a.cohorts {
 		if e.after < w.Timestamp && w.Timestamp <= e.end {
 			e.cells[cell].add(digest{1, w.Fingerprint})
@@ -256,6 +261,7 @@ func (a *audit) result() Result {
 		if s.cohort.Contents && !s.contents.awaited {
 			a.judgeContents(s, &r)
 		}
+		a.judgeClaims(s, &r)
 		r.OutOfOrder += s.stream.outOfOrder
 		r.AfterResolved += s.stream.afterResolved
 		r.ResolvedBack += s.stream.resolvedBack

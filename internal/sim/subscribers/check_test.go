@@ -130,6 +130,25 @@ func TestEachCheckerFailsOnItsBrokenHistory(t *testing.T) {
 	}
 }
 
+func TestAWrongOrMissingPreviousValueIsCounted(t *testing.T) {
+	none, empty, x := &region.Before{}, &region.Before{Existed: true}, &region.Before{Existed: true, Value: []byte("x")}
+	right := map[string]*region.Before{"d@1=y": x, "b@1=x": none, "b@3=": x, "b@4": empty, "b@5=y": none}
+	for word, before := range right {
+		for _, given := range []*region.Before{none, empty, x, nil} {
+			b := newBench(t, workload.Cohort{Previous: true})
+			for word := range strings.FieldsSeq("b@5=y d@0=x d@1=y b@1=x b@3= b@4") {
+				b.commit(word, 5)
+			}
+			delivered := change(word)
+			delivered.Before = given
+			b.check([]region.Change{delivered}, 0)
+			result, _ := b.judge(t)
+			require.EqualValues(t, 1, result.CheckedPrevious)
+			require.Equal(t, given != before, result.WrongPrevious == 1, "%s after %v", word, given)
+		}
+	}
+}
+
 func TestTimesRunFromCommitAndFromSafety(t *testing.T) {
 	b := newBench(t, workload.Cohort{})
 	sample := func(resolved region.Timestamp, millis int) {

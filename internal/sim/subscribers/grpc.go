@@ -125,7 +125,11 @@ func (f *grpcFeed) call() error {
 	var ctx context.Context
 	ctx, f.hangUp = context.WithCancel(f.ctx)
 	defer time.AfterFunc(grpcSilence, f.hangUp).Stop()
-	f.stream, err = quarryv1.NewFeedServiceClient(conn).Subscribe(ctx, f.request)
+	subscribe := quarryv1.NewFeedServiceClient(conn).Subscribe
+	if f.options.PreviousValues {
+		subscribe = quarryv1.NewFeedServiceClient(conn).SubscribeWithPrevious
+	}
+	f.stream, err = subscribe(ctx, f.request)
 	return err
 }
 
@@ -140,6 +144,9 @@ func (f *grpcFeed) batchOf(response *quarryv1.SubscribeResponse) client.Batch {
 			f.request.ContentsFrom = append([]byte{}, c.GetKey()...)
 		}
 		f.changes = append(f.changes, region.Change{Key: c.GetKey(), Value: c.GetValue(), Deleted: c.GetDeleted(), Timestamp: region.Timestamp(c.GetTimestamp())})
+		if before := c.GetBefore(); before != nil {
+			f.changes[len(f.changes)-1].Before = &region.Before{Value: before.GetValue(), Existed: before.GetExisted()}
+		}
 	}
 	if resolved := response.GetResolved(); resolved != 0 {
 		f.request.After, f.request.Contents, f.request.ContentsFrom = resolved, false, nil

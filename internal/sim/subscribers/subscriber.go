@@ -26,7 +26,9 @@ type subscriber struct {
 	name     string
 	stream   stream
 	contents contents
-	rng      *rand.Rand
+	// claims are the previous values that it was given.
+	claims []claim
+	rng    *rand.Rand
 
 	arrivals     []arrivalSample
 	untilSample  int
@@ -105,7 +107,7 @@ func (s *subscriber) live(ctx context.Context) error {
 		return err
 	}
 	defer s.via.release()
-	options := client.SubscribeOptions{Name: s.name, Contents: s.contents.awaited}
+	options := client.SubscribeOptions{Name: s.name, Contents: s.contents.awaited, PreviousValues: s.cohort.Previous}
 	if s.name == "" {
 		options.Range, options.After = s.keys, s.stream.resolved
 	}
@@ -163,6 +165,9 @@ func (s *subscriber) check(changes []region.Change, now int64) {
 		if s.contents.awaited {
 			s.contents.take(&changes[i])
 			continue
+		}
+		if s.cohort.Previous && changes[i].Timestamp <= s.stream.end {
+			s.claims = append(s.claims, claimOf(&changes[i]))
 		}
 		if fingerprint, first := s.stream.take(&changes[i]); first {
 			s.untilSample--

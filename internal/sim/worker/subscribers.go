@@ -109,6 +109,7 @@ func (l *Load) CheckFeeds(journals []Journal, sheet *measure.Sheet) error {
 	result, err := l.subscribers.Check(l.ctx, sources, feedRecorder{l, sheet, map[cohortMetric]measure.Series{}})
 	sheet.Counts = map[measure.Counter]uint64{
 		measure.CheckedChanges: result.Checked, measure.CheckedContents: result.CheckedContents,
+		measure.CheckedPrevious: result.CheckedPrevious, measure.FeedWrongPrevious: result.WrongPrevious,
 		measure.FeedMissing: result.Missing, measure.FeedSkipped: result.Skipped,
 		measure.FeedOutOfOrder: result.OutOfOrder, measure.FeedAfterResolved: result.AfterResolved,
 		measure.FeedResolvedBack: result.ResolvedBack, measure.FeedWrongContents: result.WrongContents, measure.FeedUndrained: result.Undrained,

@@ -12,6 +12,8 @@ type Cohort struct {
 	// Rewind is how far back each starts. With Contents it first asks for its range as it stood then.
 	Rewind   Seconds `json:"rewind_s"`
 	Contents bool    `json:"contents"`
+	// Previous has each ask for previous values, which are all checked.
+	Previous bool `json:"previous"`
 	// Named gives each a named subscription, which is created at the time that it starts after.
 	Named bool `json:"named"`
 	// Protocol is ProtocolFramed for the Go client, which is the default, or ProtocolGRPC.

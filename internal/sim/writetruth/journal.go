@@ -40,13 +40,23 @@ const (
 // Fingerprint returns a hash of c's key, and one of all of c.
 func Fingerprint(c *region.Change) (key, whole uint64) {
 	key = xxhash.Sum64(c.Key)
-	whole = key ^ uint64(c.Timestamp)*0x9e3779b97f4a7c15
-	if !c.Deleted {
-		whole += xxhash.Sum64(c.Value)
+	return key, Combine(key, c.Timestamp, HashValue(c.Value, !c.Deleted))
+}
+
+// HashValue is 0 for a value that does not exist.
+func HashValue(value []byte, exists bool) uint64 {
+	if !exists {
+		return 0
 	}
+	return xxhash.Sum64(value)
+}
+
+// Combine returns the hash of a whole change, given those of its key and value.
+func Combine(key uint64, ts region.Timestamp, value uint64) uint64 {
+	whole := (key ^ uint64(ts)*0x9e3779b97f4a7c15) + value
 	// Fingerprints are summed, so they must not be linear in their parts.
 	whole = (whole ^ whole>>32) * 0xd6e8feb86659fd93
-	return key, whole ^ whole>>32
+	return whole ^ whole>>32
 }
 
 // Journal is safe for concurrent use. Its first failure is kept, and returned by Export.

@@ -28,8 +28,10 @@ type Change struct {
 	Timestamp uint64 `protobuf:"fixed64,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	Key       []byte `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	// At most 8 MiB, which is more than some gRPC libraries receive by default.
-	Value         []byte `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
-	Deleted       bool   `protobuf:"varint,4,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	Value   []byte `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
+	Deleted bool   `protobuf:"varint,4,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	// Only from SubscribeWithPrevious.
+	Before        *Before `protobuf:"bytes,5,opt,name=before,proto3" json:"before,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -92,6 +94,76 @@ func (x *Change) GetDeleted() bool {
 	return false
 }
 
+func (x *Change) GetBefore() *Before {
+	if x != nil {
+		return x.Before
+	}
+	return nil
+}
+
+// What a key held just before a change.
+type Before struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Value []byte                 `protobuf:"bytes,1,opt,name=value,proto3" json:"value,omitempty"`
+	// False if it held nothing, and in the contents, which begin a copy.
+	Existed bool `protobuf:"varint,2,opt,name=existed,proto3" json:"existed,omitempty"`
+	// The change is one of the contents.
+	Contents      bool `protobuf:"varint,3,opt,name=contents,proto3" json:"contents,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Before) Reset() {
+	*x = Before{}
+	mi := &file_quarry_v1_feed_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Before) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Before) ProtoMessage() {}
+
+func (x *Before) ProtoReflect() protoreflect.Message {
+	mi := &file_quarry_v1_feed_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Before.ProtoReflect.Descriptor instead.
+func (*Before) Descriptor() ([]byte, []int) {
+	return file_quarry_v1_feed_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Before) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *Before) GetExisted() bool {
+	if x != nil {
+		return x.Existed
+	}
+	return false
+}
+
+func (x *Before) GetContents() bool {
+	if x != nil {
+		return x.Contents
+	}
+	return false
+}
+
 type SubscribeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Every key, if absent.
@@ -128,14 +200,17 @@ type SubscribeRequest struct {
 	// With probe: the subscriber is late, and asks to compare this server with another. Unless too many are doing so, it is answered at once.
 	AsksPass bool `protobuf:"varint,341,opt,name=asks_pass,json=asksPass,proto3" json:"asks_pass,omitempty"`
 	// With probe: the subscriber has left for a server that is on time, so more of the others should compare.
-	Left          bool `protobuf:"varint,342,opt,name=left,proto3" json:"left,omitempty"`
+	Left bool `protobuf:"varint,342,opt,name=left,proto3" json:"left,omitempty"`
+	// With contents: in their place, send these changes back, each with the value that it replaced. They are encoded as a
+	// SubscribeResponse's are, in order of key and timestamp, and are later than after.
+	PreviousOf    []byte `protobuf:"bytes,343,opt,name=previous_of,json=previousOf,proto3,oneof" json:"previous_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubscribeRequest) Reset() {
 	*x = SubscribeRequest{}
-	mi := &file_quarry_v1_feed_proto_msgTypes[1]
+	mi := &file_quarry_v1_feed_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -147,7 +222,7 @@ func (x *SubscribeRequest) String() string {
 func (*SubscribeRequest) ProtoMessage() {}
 
 func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_feed_proto_msgTypes[1]
+	mi := &file_quarry_v1_feed_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -160,7 +235,7 @@ func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeRequest.ProtoReflect.Descriptor instead.
 func (*SubscribeRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_feed_proto_rawDescGZIP(), []int{1}
+	return file_quarry_v1_feed_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *SubscribeRequest) GetRange() *KeyRange {
@@ -268,6 +343,13 @@ func (x *SubscribeRequest) GetLeft() bool {
 	return false
 }
 
+func (x *SubscribeRequest) GetPreviousOf() []byte {
+	if x != nil {
+		return x.PreviousOf
+	}
+	return nil
+}
+
 type SubscribeResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Changes []*Change              `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
@@ -285,7 +367,7 @@ type SubscribeResponse struct {
 
 func (x *SubscribeResponse) Reset() {
 	*x = SubscribeResponse{}
-	mi := &file_quarry_v1_feed_proto_msgTypes[2]
+	mi := &file_quarry_v1_feed_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -297,7 +379,7 @@ func (x *SubscribeResponse) String() string {
 func (*SubscribeResponse) ProtoMessage() {}
 
 func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_feed_proto_msgTypes[2]
+	mi := &file_quarry_v1_feed_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -310,7 +392,7 @@ func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeResponse.ProtoReflect.Descriptor instead.
 func (*SubscribeResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_feed_proto_rawDescGZIP(), []int{2}
+	return file_quarry_v1_feed_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SubscribeResponse) GetChanges() []*Change {
@@ -349,7 +431,7 @@ type FeedStatusRequest struct {
 
 func (x *FeedStatusRequest) Reset() {
 	*x = FeedStatusRequest{}
-	mi := &file_quarry_v1_feed_proto_msgTypes[3]
+	mi := &file_quarry_v1_feed_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -361,7 +443,7 @@ func (x *FeedStatusRequest) String() string {
 func (*FeedStatusRequest) ProtoMessage() {}
 
 func (x *FeedStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_feed_proto_msgTypes[3]
+	mi := &file_quarry_v1_feed_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -374,7 +456,7 @@ func (x *FeedStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedStatusRequest.ProtoReflect.Descriptor instead.
 func (*FeedStatusRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_feed_proto_rawDescGZIP(), []int{3}
+	return file_quarry_v1_feed_proto_rawDescGZIP(), []int{4}
 }
 
 type FeedStatusResponse struct {
@@ -417,7 +499,7 @@ type FeedStatusResponse struct {
 
 func (x *FeedStatusResponse) Reset() {
 	*x = FeedStatusResponse{}
-	mi := &file_quarry_v1_feed_proto_msgTypes[4]
+	mi := &file_quarry_v1_feed_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -429,7 +511,7 @@ func (x *FeedStatusResponse) String() string {
 func (*FeedStatusResponse) ProtoMessage() {}
 
 func (x *FeedStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_feed_proto_msgTypes[4]
+	mi := &file_quarry_v1_feed_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -442,7 +524,7 @@ func (x *FeedStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedStatusResponse.ProtoReflect.Descriptor instead.
 func (*FeedStatusResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_feed_proto_rawDescGZIP(), []int{4}
+	return file_quarry_v1_feed_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FeedStatusResponse) GetAddress() string {
@@ -590,7 +672,7 @@ type LagRequest struct {
 
 func (x *LagRequest) Reset() {
 	*x = LagRequest{}
-	mi := &file_quarry_v1_feed_proto_msgTypes[5]
+	mi := &file_quarry_v1_feed_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -602,7 +684,7 @@ func (x *LagRequest) String() string {
 func (*LagRequest) ProtoMessage() {}
 
 func (x *LagRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_feed_proto_msgTypes[5]
+	mi := &file_quarry_v1_feed_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -615,7 +697,7 @@ func (x *LagRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LagRequest.ProtoReflect.Descriptor instead.
 func (*LagRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_feed_proto_rawDescGZIP(), []int{5}
+	return file_quarry_v1_feed_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LagRequest) GetRange() *KeyRange {
@@ -651,7 +733,7 @@ type Holder struct {
 
 func (x *Holder) Reset() {
 	*x = Holder{}
-	mi := &file_quarry_v1_feed_proto_msgTypes[6]
+	mi := &file_quarry_v1_feed_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -663,7 +745,7 @@ func (x *Holder) String() string {
 func (*Holder) ProtoMessage() {}
 
 func (x *Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_feed_proto_msgTypes[6]
+	mi := &file_quarry_v1_feed_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -676,7 +758,7 @@ func (x *Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holder.ProtoReflect.Descriptor instead.
 func (*Holder) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_feed_proto_rawDescGZIP(), []int{6}
+	return file_quarry_v1_feed_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Holder) GetRange() *KeyRange {
@@ -741,7 +823,7 @@ type Subscriber struct {
 
 func (x *Subscriber) Reset() {
 	*x = Subscriber{}
-	mi := &file_quarry_v1_feed_proto_msgTypes[7]
+	mi := &file_quarry_v1_feed_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -753,7 +835,7 @@ func (x *Subscriber) String() string {
 func (*Subscriber) ProtoMessage() {}
 
 func (x *Subscriber) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_feed_proto_msgTypes[7]
+	mi := &file_quarry_v1_feed_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -766,7 +848,7 @@ func (x *Subscriber) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscriber.ProtoReflect.Descriptor instead.
 func (*Subscriber) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_feed_proto_rawDescGZIP(), []int{7}
+	return file_quarry_v1_feed_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Subscriber) GetLabel() string {
@@ -831,7 +913,7 @@ type LagResponse struct {
 
 func (x *LagResponse) Reset() {
 	*x = LagResponse{}
-	mi := &file_quarry_v1_feed_proto_msgTypes[8]
+	mi := &file_quarry_v1_feed_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -843,7 +925,7 @@ func (x *LagResponse) String() string {
 func (*LagResponse) ProtoMessage() {}
 
 func (x *LagResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_feed_proto_msgTypes[8]
+	mi := &file_quarry_v1_feed_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -856,7 +938,7 @@ func (x *LagResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LagResponse.ProtoReflect.Descriptor instead.
 func (*LagResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_feed_proto_rawDescGZIP(), []int{8}
+	return file_quarry_v1_feed_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LagResponse) GetStatus() *FeedStatusResponse {
@@ -884,12 +966,17 @@ var File_quarry_v1_feed_proto protoreflect.FileDescriptor
 
 const file_quarry_v1_feed_proto_rawDesc = "" +
 	"\n" +
-	"\x14quarry/v1/feed.proto\x12\tquarry.v1\x1a\x16quarry/v1/region.proto\"h\n" +
+	"\x14quarry/v1/feed.proto\x12\tquarry.v1\x1a\x16quarry/v1/region.proto\"\x93\x01\n" +
 	"\x06Change\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12\x18\n" +
-	"\adeleted\x18\x04 \x01(\bR\adeleted\"\x94\x04\n" +
+	"\adeleted\x18\x04 \x01(\bR\adeleted\x12)\n" +
+	"\x06before\x18\x05 \x01(\v2\x11.quarry.v1.BeforeR\x06before\"T\n" +
+	"\x06Before\x12\x14\n" +
+	"\x05value\x18\x01 \x01(\fR\x05value\x12\x18\n" +
+	"\aexisted\x18\x02 \x01(\bR\aexisted\x12\x1a\n" +
+	"\bcontents\x18\x03 \x01(\bR\bcontents\"\xcb\x04\n" +
 	"\x10SubscribeRequest\x12)\n" +
 	"\x05range\x18\x01 \x01(\v2\x13.quarry.v1.KeyRangeR\x05range\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x122\n" +
@@ -906,7 +993,10 @@ const file_quarry_v1_feed_proto_rawDesc = "" +
 	"\x0eunless_history\x18\x90\x02 \x01(\bR\runlessHistory\x12\x17\n" +
 	"\x06merges\x18\xd4\x02 \x01(\bR\x06merges\x12\x1c\n" +
 	"\tasks_pass\x18\xd5\x02 \x01(\bR\basksPass\x12\x13\n" +
-	"\x04left\x18\xd6\x02 \x01(\bR\x04leftJ\x04\b-\x10.J\x04\bd\x10eJ\x06\b\xac\x02\x10\xad\x02R\vlast_resortR\blog_onlyR\x06merged\"\x93\x01\n" +
+	"\x04left\x18\xd6\x02 \x01(\bR\x04left\x12%\n" +
+	"\vprevious_of\x18\xd7\x02 \x01(\fH\x00R\n" +
+	"previousOf\x88\x01\x01B\x0e\n" +
+	"\f_previous_ofJ\x04\b-\x10.J\x04\bd\x10eJ\x06\b\xac\x02\x10\xad\x02R\vlast_resortR\blog_onlyR\x06merged\"\x93\x01\n" +
 	"\x11SubscribeResponse\x12+\n" +
 	"\achanges\x18\x01 \x03(\v2\x11.quarry.v1.ChangeR\achanges\x12\x1a\n" +
 	"\bresolved\x18\x02 \x01(\x04R\bresolved\x12\x14\n" +
@@ -961,9 +1051,10 @@ const file_quarry_v1_feed_proto_rawDesc = "" +
 	"\vLagResponse\x125\n" +
 	"\x06status\x18\x01 \x01(\v2\x1d.quarry.v1.FeedStatusResponseR\x06status\x12+\n" +
 	"\aholders\x18\x02 \x03(\v2\x11.quarry.v1.HolderR\aholders\x127\n" +
-	"\vsubscribers\x18\x03 \x03(\v2\x15.quarry.v1.SubscriberR\vsubscribers2\xd8\x01\n" +
+	"\vsubscribers\x18\x03 \x03(\v2\x15.quarry.v1.SubscriberR\vsubscribers2\xae\x02\n" +
 	"\vFeedService\x12H\n" +
-	"\tSubscribe\x12\x1b.quarry.v1.SubscribeRequest\x1a\x1c.quarry.v1.SubscribeResponse0\x01\x12I\n" +
+	"\tSubscribe\x12\x1b.quarry.v1.SubscribeRequest\x1a\x1c.quarry.v1.SubscribeResponse0\x01\x12T\n" +
+	"\x15SubscribeWithPrevious\x12\x1b.quarry.v1.SubscribeRequest\x1a\x1c.quarry.v1.SubscribeResponse0\x01\x12I\n" +
 	"\n" +
 	"FeedStatus\x12\x1c.quarry.v1.FeedStatusRequest\x1a\x1d.quarry.v1.FeedStatusResponse\x124\n" +
 	"\x03Lag\x12\x15.quarry.v1.LagRequest\x1a\x16.quarry.v1.LagResponseB$Z\"quarry.example/quarry/api/quarryv1b\x06proto3"
@@ -980,40 +1071,44 @@ func file_quarry_v1_feed_proto_rawDescGZIP() []byte {
 	return file_quarry_v1_feed_proto_rawDescData
 }
 
-var file_quarry_v1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_quarry_v1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_quarry_v1_feed_proto_goTypes = []any{
 	(*Change)(nil),             // 0: quarry.v1.Change
-	(*SubscribeRequest)(nil),   // 1: quarry.v1.SubscribeRequest
-	(*SubscribeResponse)(nil),  // 2: quarry.v1.SubscribeResponse
-	(*FeedStatusRequest)(nil),  // 3: quarry.v1.FeedStatusRequest
-	(*FeedStatusResponse)(nil), // 4: quarry.v1.FeedStatusResponse
-	(*LagRequest)(nil),         // 5: quarry.v1.LagRequest
-	(*Holder)(nil),             // 6: quarry.v1.Holder
-	(*Subscriber)(nil),         // 7: quarry.v1.Subscriber
-	(*LagResponse)(nil),        // 8: quarry.v1.LagResponse
-	(*KeyRange)(nil),           // 9: quarry.v1.KeyRange
+	(*Before)(nil),             // 1: quarry.v1.Before
+	(*SubscribeRequest)(nil),   // 2: quarry.v1.SubscribeRequest
+	(*SubscribeResponse)(nil),  // 3: quarry.v1.SubscribeResponse
+	(*FeedStatusRequest)(nil),  // 4: quarry.v1.FeedStatusRequest
+	(*FeedStatusResponse)(nil), // 5: quarry.v1.FeedStatusResponse
+	(*LagRequest)(nil),         // 6: quarry.v1.LagRequest
+	(*Holder)(nil),             // 7: quarry.v1.Holder
+	(*Subscriber)(nil),         // 8: quarry.v1.Subscriber
+	(*LagResponse)(nil),        // 9: quarry.v1.LagResponse
+	(*KeyRange)(nil),           // 10: quarry.v1.KeyRange
 }
 var file_quarry_v1_feed_proto_depIdxs = []int32{
-	9,  // 0: quarry.v1.SubscribeRequest.range:type_name -> quarry.v1.KeyRange
-	0,  // 1: quarry.v1.SubscribeResponse.changes:type_name -> quarry.v1.Change
-	9,  // 2: quarry.v1.FeedStatusResponse.shard:type_name -> quarry.v1.KeyRange
-	9,  // 3: quarry.v1.LagRequest.range:type_name -> quarry.v1.KeyRange
-	9,  // 4: quarry.v1.Holder.range:type_name -> quarry.v1.KeyRange
-	9,  // 5: quarry.v1.Subscriber.range:type_name -> quarry.v1.KeyRange
-	4,  // 6: quarry.v1.LagResponse.status:type_name -> quarry.v1.FeedStatusResponse
-	6,  // 7: quarry.v1.LagResponse.holders:type_name -> quarry.v1.Holder
-	7,  // 8: quarry.v1.LagResponse.subscribers:type_name -> quarry.v1.Subscriber
-	1,  // 9: quarry.v1.FeedService.Subscribe:input_type -> quarry.v1.SubscribeRequest
-	3,  // 10: quarry.v1.FeedService.FeedStatus:input_type -> quarry.v1.FeedStatusRequest
-	5,  // 11: quarry.v1.FeedService.Lag:input_type -> quarry.v1.LagRequest
-	2,  // 12: quarry.v1.FeedService.Subscribe:output_type -> quarry.v1.SubscribeResponse
-	4,  // 13: quarry.v1.FeedService.FeedStatus:output_type -> quarry.v1.FeedStatusResponse
-	8,  // 14: quarry.v1.FeedService.Lag:output_type -> quarry.v1.LagResponse
-	12, // [12:15] is the sub-list for method output_type
-	9,  // [9:12] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	1,  // 0: quarry.v1.Change.before:type_name -> quarry.v1.Before
+	10, // 1: quarry.v1.SubscribeRequest.range:type_name -> quarry.v1.KeyRange
+	0,  // 2: quarry.v1.SubscribeResponse.changes:type_name -> quarry.v1.Change
+	10, // 3: quarry.v1.FeedStatusResponse.shard:type_name -> quarry.v1.KeyRange
+	10, // 4: quarry.v1.LagRequest.range:type_name -> quarry.v1.KeyRange
+	10, // 5: quarry.v1.Holder.range:type_name -> quarry.v1.KeyRange
+	10, // 6: quarry.v1.Subscriber.range:type_name -> quarry.v1.KeyRange
+	5,  // 7: quarry.v1.LagResponse.status:type_name -> quarry.v1.FeedStatusResponse
+	7,  // 8: quarry.v1.LagResponse.holders:type_name -> quarry.v1.Holder
+	8,  // 9: quarry.v1.LagResponse.subscribers:type_name -> quarry.v1.Subscriber
+	2,  // 10: quarry.v1.FeedService.Subscribe:input_type -> quarry.v1.SubscribeRequest
+	2,  // 11: quarry.v1.FeedService.SubscribeWithPrevious:input_type -> quarry.v1.SubscribeRequest
+	4,  // 12: quarry.v1.FeedService.FeedStatus:input_type -> quarry.v1.FeedStatusRequest
+	6,  // 13: quarry.v1.FeedService.Lag:input_type -> quarry.v1.LagRequest
+	3,  // 14: quarry.v1.FeedService.Subscribe:output_type -> quarry.v1.SubscribeResponse
+	3,  // 15: quarry.v1.FeedService.SubscribeWithPrevious:output_type -> quarry.v1.SubscribeResponse
+	5,  // 16: quarry.v1.FeedService.FeedStatus:output_type -> quarry.v1.FeedStatusResponse
+	9,  // 17: quarry.v1.FeedService.Lag:output_type -> quarry.v1.LagResponse
+	14, // [14:18] is the sub-list for method output_type
+	10, // [10:14] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_quarry_v1_feed_proto_init() }
@@ -1022,13 +1117,14 @@ func file_quarry_v1_feed_proto_init() {
 		return
 	}
 	file_quarry_v1_region_proto_init()
+	file_quarry_v1_feed_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quarry_v1_feed_proto_rawDesc), len(file_quarry_v1_feed_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,9 +19,10 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	FeedService_Subscribe_FullMethodName  = "/quarry.v1.FeedService/Subscribe"
-	FeedService_FeedStatus_FullMethodName = "/quarry.v1.FeedService/FeedStatus"
-	FeedService_Lag_FullMethodName        = "/quarry.v1.FeedService/Lag"
+	FeedService_Subscribe_FullMethodName             = "/quarry.v1.FeedService/Subscribe"
+	FeedService_SubscribeWithPrevious_FullMethodName = "/quarry.v1.FeedService/SubscribeWithPrevious"
+	FeedService_FeedStatus_FullMethodName            = "/quarry.v1.FeedService/FeedStatus"
+	FeedService_Lag_FullMethodName                   = "/quarry.v1.FeedService/Lag"
 )
 
 // FeedServiceClient is the client API for FeedService service.
@@ -39,6 +40,9 @@ type FeedServiceClient interface {
 	// ask for them again, with the first response's contents_at as after. Inside a long value any error, even expiry,
 	// can show as INTERNAL.
 	Subscribe(ctx context.Context, in *SubscribeRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[SubscribeResponse], error)
+	// Is Subscribe, with before in every change. It is a call of its own so that a server which cannot give that says so, with
+	// UNIMPLEMENTED. A message can hold two values of 8 MiB. A server has 128 such streams at most, with those over HTTP.
+	SubscribeWithPrevious(ctx context.Context, in *SubscribeRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[SubscribeResponse], error)
 	// Says what the server is doing.
 	FeedStatus(ctx context.Context, in *FeedStatusRequest, opts ...grpc.CallOption) (*FeedStatusResponse, error)
 	// Says what holds a range's resolved timestamp back, and which subscribers are slowest.
@@ -71,6 +75,25 @@ func (c *feedServiceClient) Subscribe(ctx context.Context, in *SubscribeRequest,
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type FeedService_SubscribeClient = grpc.ServerStreamingClient[SubscribeResponse]
+
+func (c *feedServiceClient) SubscribeWithPrevious(ctx context.Context, in *SubscribeRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[SubscribeResponse], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &FeedService_ServiceDesc.Streams[1], FeedService_SubscribeWithPrevious_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[SubscribeRequest, SubscribeResponse]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type FeedService_SubscribeWithPreviousClient = grpc.ServerStreamingClient[SubscribeResponse]
 
 func (c *feedServiceClient) FeedStatus(ctx context.Context, in *FeedStatusRequest, opts ...grpc.CallOption) (*FeedStatusResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -107,6 +130,9 @@ type FeedServiceServer interface {
 	// ask for them again, with the first response's contents_at as after. Inside a long value any error, even expiry,
 	// can show as INTERNAL.
 	Subscribe(*SubscribeRequest, grpc.ServerStreamingServer[SubscribeResponse]) error
+	// Is Subscribe, with before in every change. It is a call of its own so that a server which cannot give that says so, with
+	// UNIMPLEMENTED. A message can hold two values of 8 MiB. A server has 128 such streams at most, with those over HTTP.
+	SubscribeWithPrevious(*SubscribeRequest, grpc.ServerStreamingServer[SubscribeResponse]) error
 	// Says what the server is doing.
 	FeedStatus(context.Context, *FeedStatusRequest) (*FeedStatusResponse, error)
 	// Says what holds a range's resolved timestamp back, and which subscribers are slowest.
@@ -123,6 +149,9 @@ type UnimplementedFeedServiceServer struct{}
 
 func (UnimplementedFeedServiceServer) Subscribe(*SubscribeRequest, grpc.ServerStreamingServer[SubscribeResponse]) error {
 	return status.Error(codes.Unimplemented, "method Subscribe not implemented")
+}
+func (UnimplementedFeedServiceServer) SubscribeWithPrevious(*SubscribeRequest, grpc.ServerStreamingServer[SubscribeResponse]) error {
+	return status.Error(codes.Unimplemented, "method SubscribeWithPrevious not implemented")
 }
 func (UnimplementedFeedServiceServer) FeedStatus(context.Context, *FeedStatusRequest) (*FeedStatusResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method FeedStatus not implemented")
@@ -161,6 +190,17 @@ func _FeedService_Subscribe_Handler(srv interface{}, stream grpc.ServerStream) e
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type FeedService_SubscribeServer = grpc.ServerStreamingServer[SubscribeResponse]
+
+func _FeedService_SubscribeWithPrevious_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(SubscribeRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(FeedServiceServer).SubscribeWithPrevious(m, &grpc.GenericServerStream[SubscribeRequest, SubscribeResponse]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type FeedService_SubscribeWithPreviousServer = grpc.ServerStreamingServer[SubscribeResponse]
 
 func _FeedService_FeedStatus_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(FeedStatusRequest)
@@ -218,6 +258,11 @@ var FeedService_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "Subscribe",
 			Handler:       _FeedService_Subscribe_Handler,
+			ServerStreams: true,
+		},
+		{
+			StreamName:    "SubscribeWithPrevious",
+			Handler:       _FeedService_SubscribeWithPrevious_Handler,
 			ServerStreams: true,
 		},
 	},

@@ -887,9 +887,17 @@ type Subscription struct {
 	// goes back to the subscription's checkpoint.
 	Destination uint64 `protobuf:"fixed64,403,opt,name=destination,proto3" json:"destination,omitempty"`
 	// In answers: how old the checkpoint is, in the time that the cluster has served since, at version 8 or later.
-	HeldMillis    int64 `protobuf:"varint,404,opt,name=held_millis,json=heldMillis,proto3" json:"held_millis,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HeldMillis int64 `protobuf:"varint,404,opt,name=held_millis,json=heldMillis,proto3" json:"held_millis,omitempty"`
+	// If it is for only some keys of its range: 2 to 64 ranges, in order and apart, that reach from its start to its end. Subscribe to
+	// each, or to what each has of a part, and save the lowest resolved timestamp. Every part starts inside one.
+	//
+	// This and previous_values are fixed when it is created, and need cluster version 8. Whoever resumes it or joins its workers
+	// must repeat both, and so show that it heeds them. A limited certificate gives the ranges in every save.
+	Ranges []*KeyRange `protobuf:"bytes,405,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	// Its subscriber is to ask for previous values.
+	PreviousValues bool `protobuf:"varint,406,opt,name=previous_values,json=previousValues,proto3" json:"previous_values,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Subscription) Reset() {
@@ -1018,6 +1026,20 @@ func (x *Subscription) GetHeldMillis() int64 {
 		return x.HeldMillis
 	}
 	return 0
+}
+
+func (x *Subscription) GetRanges() []*KeyRange {
+	if x != nil {
+		return x.Ranges
+	}
+	return nil
+}
+
+func (x *Subscription) GetPreviousValues() bool {
+	if x != nil {
+		return x.PreviousValues
+	}
+	return false
 }
 
 type SubscriptionPart struct {
@@ -1980,7 +2002,7 @@ const file_quarry_v1_feed_registry_proto_rawDesc = "" +
 	"\aservers\x18\x01 \x03(\v2\x15.quarry.v1.FeedServerR\aservers\x12-\n" +
 	"\x06shards\x18\x02 \x01(\v2\x15.quarry.v1.FeedShardsR\x06shards\x12\x18\n" +
 	"\aregions\x18\x03 \x01(\x04R\aregions\x12/\n" +
-	"\amissing\x18\x04 \x03(\v2\x15.quarry.v1.FeedServerR\amissing\"\x81\x04\n" +
+	"\amissing\x18\x04 \x03(\v2\x15.quarry.v1.FeedServerR\amissing\"\xd9\x04\n" +
 	"\fSubscription\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
 	"\x05range\x18\x02 \x01(\v2\x13.quarry.v1.KeyRangeR\x05range\x12\x1e\n" +
@@ -1999,7 +2021,9 @@ const file_quarry_v1_feed_registry_proto_rawDesc = "" +
 	"\x02id\x18\x92\x03 \x01(\x06R\x02id\x12!\n" +
 	"\vdestination\x18\x93\x03 \x01(\x06R\vdestination\x12 \n" +
 	"\vheld_millis\x18\x94\x03 \x01(\x03R\n" +
-	"heldMillis\"\x94\x02\n" +
+	"heldMillis\x12,\n" +
+	"\x06ranges\x18\x95\x03 \x03(\v2\x13.quarry.v1.KeyRangeR\x06ranges\x12(\n" +
+	"\x0fprevious_values\x18\x96\x03 \x01(\bR\x0epreviousValues\"\x94\x02\n" +
 	"\x10SubscriptionPart\x12)\n" +
 	"\x05range\x18\x01 \x01(\v2\x13.quarry.v1.KeyRangeR\x05range\x12\x1e\n" +
 	"\n" +
@@ -2142,38 +2166,39 @@ var file_quarry_v1_feed_registry_proto_depIdxs = []int32{
 	29, // 13: quarry.v1.Subscription.range:type_name -> quarry.v1.KeyRange
 	15, // 14: quarry.v1.Subscription.parts:type_name -> quarry.v1.SubscriptionPart
 	16, // 15: quarry.v1.Subscription.workers:type_name -> quarry.v1.SubscriptionWorker
-	29, // 16: quarry.v1.SubscriptionPart.range:type_name -> quarry.v1.KeyRange
-	16, // 17: quarry.v1.SubscriptionPart.holder:type_name -> quarry.v1.SubscriptionWorker
-	14, // 18: quarry.v1.SaveSubscriptionRequest.subscription:type_name -> quarry.v1.Subscription
-	16, // 19: quarry.v1.SaveSubscriptionRequest.worker:type_name -> quarry.v1.SubscriptionWorker
-	14, // 20: quarry.v1.SaveSubscriptionResponse.subscription:type_name -> quarry.v1.Subscription
-	14, // 21: quarry.v1.ListSubscriptionsResponse.subscriptions:type_name -> quarry.v1.Subscription
-	29, // 22: quarry.v1.DropSubscriptionRequest.within:type_name -> quarry.v1.KeyRange
-	8,  // 23: quarry.v1.FeedRegistryService.RegisterFeedServer:input_type -> quarry.v1.RegisterFeedServerRequest
-	6,  // 24: quarry.v1.FeedRegistryService.RenewFeedLease:input_type -> quarry.v1.RenewFeedLeaseRequest
-	10, // 25: quarry.v1.FeedRegistryService.DismissFeedServer:input_type -> quarry.v1.DismissFeedServerRequest
-	12, // 26: quarry.v1.FeedRegistryService.ListFeedServers:input_type -> quarry.v1.ListFeedServersRequest
-	17, // 27: quarry.v1.FeedRegistryService.SaveSubscription:input_type -> quarry.v1.SaveSubscriptionRequest
-	19, // 28: quarry.v1.FeedRegistryService.ListSubscriptions:input_type -> quarry.v1.ListSubscriptionsRequest
-	21, // 29: quarry.v1.FeedRegistryService.DropSubscription:input_type -> quarry.v1.DropSubscriptionRequest
-	23, // 30: quarry.v1.FeedRegistryService.GetRetention:input_type -> quarry.v1.GetRetentionRequest
-	25, // 31: quarry.v1.FeedRegistryService.SetRetention:input_type -> quarry.v1.SetRetentionRequest
-	27, // 32: quarry.v1.FeedRegistryService.SetMaxHold:input_type -> quarry.v1.SetMaxHoldRequest
-	9,  // 33: quarry.v1.FeedRegistryService.RegisterFeedServer:output_type -> quarry.v1.RegisterFeedServerResponse
-	7,  // 34: quarry.v1.FeedRegistryService.RenewFeedLease:output_type -> quarry.v1.RenewFeedLeaseResponse
-	11, // 35: quarry.v1.FeedRegistryService.DismissFeedServer:output_type -> quarry.v1.DismissFeedServerResponse
-	13, // 36: quarry.v1.FeedRegistryService.ListFeedServers:output_type -> quarry.v1.ListFeedServersResponse
-	18, // 37: quarry.v1.FeedRegistryService.SaveSubscription:output_type -> quarry.v1.SaveSubscriptionResponse
-	20, // 38: quarry.v1.FeedRegistryService.ListSubscriptions:output_type -> quarry.v1.ListSubscriptionsResponse
-	22, // 39: quarry.v1.FeedRegistryService.DropSubscription:output_type -> quarry.v1.DropSubscriptionResponse
-	24, // 40: quarry.v1.FeedRegistryService.GetRetention:output_type -> quarry.v1.GetRetentionResponse
-	26, // 41: quarry.v1.FeedRegistryService.SetRetention:output_type -> quarry.v1.SetRetentionResponse
-	28, // 42: quarry.v1.FeedRegistryService.SetMaxHold:output_type -> quarry.v1.SetMaxHoldResponse
-	33, // [33:43] is the sub-list for method output_type
-	23, // [23:33] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	29, // 16: quarry.v1.Subscription.ranges:type_name -> quarry.v1.KeyRange
+	29, // 17: quarry.v1.SubscriptionPart.range:type_name -> quarry.v1.KeyRange
+	16, // 18: quarry.v1.SubscriptionPart.holder:type_name -> quarry.v1.SubscriptionWorker
+	14, // 19: quarry.v1.SaveSubscriptionRequest.subscription:type_name -> quarry.v1.Subscription
+	16, // 20: quarry.v1.SaveSubscriptionRequest.worker:type_name -> quarry.v1.SubscriptionWorker
+	14, // 21: quarry.v1.SaveSubscriptionResponse.subscription:type_name -> quarry.v1.Subscription
+	14, // 22: quarry.v1.ListSubscriptionsResponse.subscriptions:type_name -> quarry.v1.Subscription
+	29, // 23: quarry.v1.DropSubscriptionRequest.within:type_name -> quarry.v1.KeyRange
+	8,  // 24: quarry.v1.FeedRegistryService.RegisterFeedServer:input_type -> quarry.v1.RegisterFeedServerRequest
+	6,  // 25: quarry.v1.FeedRegistryService.RenewFeedLease:input_type -> quarry.v1.RenewFeedLeaseRequest
+	10, // 26: quarry.v1.FeedRegistryService.DismissFeedServer:input_type -> quarry.v1.DismissFeedServerRequest
+	12, // 27: quarry.v1.FeedRegistryService.ListFeedServers:input_type -> quarry.v1.ListFeedServersRequest
+	17, // 28: quarry.v1.FeedRegistryService.SaveSubscription:input_type -> quarry.v1.SaveSubscriptionRequest
+	19, // 29: quarry.v1.FeedRegistryService.ListSubscriptions:input_type -> quarry.v1.ListSubscriptionsRequest
+	21, // 30: quarry.v1.FeedRegistryService.DropSubscription:input_type -> quarry.v1.DropSubscriptionRequest
+	23, // 31: quarry.v1.FeedRegistryService.GetRetention:input_type -> quarry.v1.GetRetentionRequest
+	25, // 32: quarry.v1.FeedRegistryService.SetRetention:input_type -> quarry.v1.SetRetentionRequest
+	27, // 33: quarry.v1.FeedRegistryService.SetMaxHold:input_type -> quarry.v1.SetMaxHoldRequest
+	9,  // 34: quarry.v1.FeedRegistryService.RegisterFeedServer:output_type -> quarry.v1.RegisterFeedServerResponse
+	7,  // 35: quarry.v1.FeedRegistryService.RenewFeedLease:output_type -> quarry.v1.RenewFeedLeaseResponse
+	11, // 36: quarry.v1.FeedRegistryService.DismissFeedServer:output_type -> quarry.v1.DismissFeedServerResponse
+	13, // 37: quarry.v1.FeedRegistryService.ListFeedServers:output_type -> quarry.v1.ListFeedServersResponse
+	18, // 38: quarry.v1.FeedRegistryService.SaveSubscription:output_type -> quarry.v1.SaveSubscriptionResponse
+	20, // 39: quarry.v1.FeedRegistryService.ListSubscriptions:output_type -> quarry.v1.ListSubscriptionsResponse
+	22, // 40: quarry.v1.FeedRegistryService.DropSubscription:output_type -> quarry.v1.DropSubscriptionResponse
+	24, // 41: quarry.v1.FeedRegistryService.GetRetention:output_type -> quarry.v1.GetRetentionResponse
+	26, // 42: quarry.v1.FeedRegistryService.SetRetention:output_type -> quarry.v1.SetRetentionResponse
+	28, // 43: quarry.v1.FeedRegistryService.SetMaxHold:output_type -> quarry.v1.SetMaxHoldResponse
+	34, // [34:44] is the sub-list for method output_type
+	24, // [24:34] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_quarry_v1_feed_registry_proto_init() }

@@ -30,6 +30,9 @@ func (t *Table) SaveSubscription(s rules.Step, request *quarryv1.SaveSubscriptio
 	if err == nil && s.Version >= rules.Version6 {
 		err = draftParts(given.GetParts(), old, saved)
 	}
+	if err == nil && s.Version >= rules.Version8 {
+		err = draftScope(request, old, saved)
+	}
 	if err == nil && old == nil {
 		err = t.checkRoomForKeys(s, request.GetCaller(), saved)
 	}
@@ -116,7 +119,7 @@ func (t *Table) describe(s *quarryv1.Subscription, nowMillis int64, forWorker ui
 	return &quarryv1.Subscription{
 		Name: s.GetName(), Id: s.GetId(), Range: s.GetRange(), Checkpoint: s.GetCheckpoint(), TtlMillis: s.GetTtlMillis(), ExpiresMillis: nowMillis + t.timeLeft(s),
 		Owner: s.GetOwner(), HistoryExpired: s.GetHistoryExpired() || checkpoint < t.passed(), WithContents: s.GetWithContents(), Parts: parts, Workers: workers,
-		Destination: s.GetDestination(), HeldMillis: t.age(checkpoint),
+		Destination: s.GetDestination(), HeldMillis: t.age(checkpoint), Ranges: s.GetRanges(), PreviousValues: s.GetPreviousValues(),
 	}
 }
 
@@ -147,11 +150,11 @@ func NoSubscription(name string) error {
 func (t *Table) DropSubscription(s rules.Step, request *quarryv1.DropSubscriptionRequest) (*quarryv1.DropSubscriptionResponse, error) {
 	name, caller, within := request.GetName(), request.GetCaller(), request.GetWithin()
 	old, found := t.subscriptions.Get(name)
-	covers := func(own *quarryv1.KeyRange) bool {
-		return wire.RangeFromProto(own).Covers(wire.RangeFromProto(old.GetRange()))
+	outside := func(keys region.Range) bool {
+		return !slices.ContainsFunc(within, func(own *quarryv1.KeyRange) bool { return wire.RangeFromProto(own).Covers(keys) })
 	}
 	switch checked := s.Version >= rules.Version8 && caller != ""; {
-	case !found, checked && len(within) > 0 && !slices.ContainsFunc(within, covers):
+	case !found, checked && len(within) > 0 && slices.ContainsFunc(wire.KeysOf(old), outside):
 		return nil, NoSubscription(name)
 	case checked && (old.GetOwner() != caller || t.leases[name].flags&leaseCreatedByOwner == 0):
 		return nil, refusal.Denied.Because("only an administrator can drop the subscription %q, or an owner that created it", name)
@@ -184,10 +187,10 @@ func (t *Table) Subscriptions(after string, limit int, nowMillis int64) (page []
 	return page, more
 }
 
-// SubscriptionRange returns the keys of a named subscription, or nil if there is none.
-func (t *Table) SubscriptionRange(name string) *quarryv1.KeyRange {
+// SubscriptionRange returns the range of a named subscription, or nil if there is none, and its ranges.
+func (t *Table) SubscriptionRange(name string) (*quarryv1.KeyRange, []*quarryv1.KeyRange) {
 	s, _ := t.subscriptions.Get(name)
-	return s.GetRange()
+	return s.GetRange(), s.GetRanges()
 }
 
 func (t *Table) checkRoomForKeys(step rules.Step, caller string, added *quarryv1.Subscription) error {
@@ -195,6 +198,9 @@ func (t *Table) checkRoomForKeys(step rules.Step, caller string, added *quarryv1
 		total := len(s.GetRange().GetStart()) + len(s.GetRange().GetEnd()) + groupBytes*min(len(s.GetParts()), 1)
 		for _, p := range s.GetParts() {
 			total += len(p.GetRange().GetStart()) + len(p.GetRange().GetEnd())
+		}
+		for _, keys := range s.GetRanges() {
+			total += rangeBytes + len(keys.GetStart()) + len(keys.GetEnd())
 		}
 		return total
 	}

@@ -41,7 +41,7 @@ func New(ctx context.Context, after region.Timestamp, limit int) *Sorter {
 	return &Sorter{resolved: after, told: after, limit: limit, spill: spill{life: ctx}, held: btree.NewBTreeGOptions(before, btree.Options{NoLocks: true})}
 }
 
-func sizeOf(c region.Change) int { return overhead + len(c.Key) + len(c.Value) }
+func sizeOf(c region.Change) int { return overhead + c.Size() }
 
 // Close gives up its file, if it has one.
 func (s *Sorter) Close() { s.spill.close() }
@@ -51,6 +51,9 @@ func (s *Sorter) Add(changes []region.Change, resolved region.Timestamp) {
 	for _, c := range changes {
 		both := slices.Concat(c.Key, c.Value)
 		c.Key, c.Value = slices.Clip(both[:len(c.Key)]), both[len(c.Key):]
+		if c.Before != nil {
+			c.Before = &region.Before{Value: bytes.Clone(c.Before.Value), Existed: c.Before.Existed}
+		}
 		s.hold(c)
 	}
 	s.resolved = max(s.resolved, resolved)

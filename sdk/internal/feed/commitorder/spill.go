@@ -37,6 +37,8 @@ type run struct {
 	*bufio.Reader
 	next   region.Timestamp
 	length int
+	// paired says that each change is followed by one that has its previous value.
+	paired bool
 }
 
 // add saves changes, which are in order, as a run.
@@ -50,11 +52,15 @@ func (s *spill) add(changes []region.Change) (err error) {
 		}
 	}
 	from, w := s.size, bufio.NewWriter(io.NewOffsetWriter(s.file, s.size))
-	for i := range changes {
-		n, _ := w.Write(feedwire.AppendChange(w.AvailableBuffer(), &changes[i])) // Flush has the error.
+	for _, c := range changes {
+		encoded := feedwire.AppendChange(w.AvailableBuffer(), &c)
+		if c.Before != nil {
+			encoded = feedwire.AppendChange(encoded, &region.Change{Key: c.Key, Value: c.Before.Value, Deleted: !c.Before.Existed})
+		}
+		n, _ := w.Write(encoded) // Flush has the error.
 		s.size += int64(n)
 	}
-	r := &run{Reader: bufio.NewReaderSize(io.NewSectionReader(s.file, from, s.size-from), runBytes)}
+	r := &run{Reader: bufio.NewReaderSize(io.NewSectionReader(s.file, from, s.size-from), runBytes), paired: changes[0].Before != nil}
 	if err = cmp.Or(w.Flush(), r.peek()); err == nil {
 		s.runs = append(s.runs, r)
 	}
@@ -77,6 +83,16 @@ func (r *run) peek() error {
 }
 
 func (r *run) pop() (region.Change, error) {
+	c, err := r.read()
+	if err != nil || !r.paired {
+		return c, err
+	}
+	before, err := r.read()
+	c.Before = &region.Before{Value: before.Value, Existed: !before.Deleted}
+	return c, err
+}
+
+func (r *run) read() (region.Change, error) {
 	encoded := make([]byte, r.length)
 	if _, err := io.ReadFull(r, encoded); err != nil {
 		return region.Change{}, err

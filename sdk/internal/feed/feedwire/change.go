@@ -85,6 +85,9 @@ func ReadChange(data []byte, c *region.Change) int {
 // Parts puts together a change that comes in several frames. The zero value is ready.
 type Parts struct{ begun []byte }
 
+// Begun reports whether it has some of a change.
+func (p *Parts) Begun() bool { return p.begun != nil }
+
 // Join takes a frame's changes, and returns those that are now whole. part says that it is an OpPart.
 func (p *Parts) Join(data []byte, part bool) (whole []byte) {
 	if p.begun == nil && !part {

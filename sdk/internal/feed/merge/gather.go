@@ -36,7 +36,7 @@ func (f *Feed) choose(keys region.Range, apart bool, now time.Time, allowed func
 		}
 		return allowed(o)
 	})
-	if apart || f.weight.heavy || f.config.Unserved != nil || !slices.ContainsFunc(places, func(p place) bool { return p.server != places[0].server }) {
+	if apart || f.weight.heavy || f.config.PreviousOf != nil || f.config.Unserved != nil || !slices.ContainsFunc(places, func(p place) bool { return p.server != places[0].server }) {
 		return places
 	}
 	one := f.cover(keys, now, func(o *offer) bool { return o.indirect && slices.Contains(near, o.server) })

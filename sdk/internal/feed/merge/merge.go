@@ -16,6 +16,7 @@ import (
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/feed/feedwire"
 	"quarry.example/quarry/internal/feed/keymap"
+	"quarry.example/quarry/internal/feed/previous"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/region"
 )
@@ -55,6 +56,8 @@ type Config struct {
 	Contents      bool
 	ContentsFrom  []byte
 	ResolvedEvery time.Duration
+	// PreviousOf, with Contents, asks for its answers in their place. Nothing that follows those is of use.
+	PreviousOf previous.Question
 
 	Directory *Directory
 	Network   Network
@@ -116,6 +119,7 @@ type piece struct {
 func New(config Config, now time.Time) *Feed {
 	f := &Feed{config: config, told: config.After, inContents: config.Contents}
 	f.contentsFrom = slices.MaxFunc([][]byte{config.Keys.Start, config.ContentsFrom}, bytes.Compare)
+	f.config.PreviousOf = config.PreviousOf.Within(config.Keys)
 	f.pieces = []*piece{{place: place{keys: config.Keys}, resolved: config.After}}
 	f.homing.due = now.Add(f.homingPause())
 	f.reopen(f.pieces[0], now)
@@ -246,8 +250,16 @@ func (f *Feed) passContents(m feedwire.Message) {
 	default:
 		last, some = feedwire.LastKey(m.Changes)
 	}
-	if some && !m.Part {
+	switch {
+	case !some || m.Part:
+	case f.config.PreviousOf == nil:
 		f.contentsFrom, f.begun = keymap.Point(last).End, nil
+	default:
+		// The key may have more answers to come.
+		if f.begun != nil {
+			m.Changes = f.begun
+		}
+		f.config.PreviousOf, f.contentsFrom, f.begun = f.config.PreviousOf.Answered(m.Changes), bytes.Clone(last), nil
 	}
 }
 

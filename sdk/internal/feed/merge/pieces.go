@@ -188,6 +188,9 @@ func (f *Feed) open(p *piece, now time.Time) {
 	if request.Contents = f.owesContents(p); request.Contents && bytes.Compare(f.contentsFrom, p.keys.Start) > 0 {
 		request.ContentsFrom = f.contentsFrom
 	}
+	if request.Contents {
+		request.PreviousOf = f.config.PreviousOf.Within(p.keys)
+	}
 	request.UnlessHistory = p.search.isPatient(now) && allSound(f.cover(p.keys, now, func(o *offer) bool { return isDirect(o) && o.server != p.server && p.search.untried(o) }))
 	p.stream = f.config.Network.Open(p.server, request)
 }

@@ -100,6 +100,11 @@ func (l *Limits) Holds(keys region.Range) bool {
 	return found && keymap.Clip(keys, own).Equal(keys)
 }
 
+// HoldsAll is Holds for several ranges.
+func (l *Limits) HoldsAll(ranges []region.Range) bool {
+	return !slices.ContainsFunc(ranges, func(keys region.Range) bool { return !l.Holds(keys) })
+}
+
 // Clip cuts keys down to start at the first own key among them, and to end with the last. It reports whether there is any.
 // A region can reach from one prefix to another, and stays one range, since it has one ID.
 func (l *Limits) Clip(keys region.Range) (_ region.Range, found bool) {

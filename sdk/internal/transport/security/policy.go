@@ -85,9 +85,10 @@ var policy = map[string][]Role{
 	"/quarry.v1.FeedRegistryService/ListSubscriptions":  Roles,
 	"/quarry.v1.FeedRegistryService/GetRetention":       Roles,
 
-	"/quarry.v1.FeedService/Subscribe":  {Subscriber, Feed},
-	"/quarry.v1.FeedService/FeedStatus": Roles,
-	"/quarry.v1.FeedService/Lag":        Roles,
+	"/quarry.v1.FeedService/Subscribe":             {Subscriber, Feed},
+	"/quarry.v1.FeedService/SubscribeWithPrevious": {Subscriber, Feed},
+	"/quarry.v1.FeedService/FeedStatus":            Roles,
+	"/quarry.v1.FeedService/Lag":                   Roles,
 
 	"/quarry.v1.FeedRelayService/RelayScan": {Feed},
 

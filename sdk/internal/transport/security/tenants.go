@@ -34,8 +34,9 @@ var tenantRules = map[string]tenantRule{
 	pb.MapService_Sizes_FullMethodName: {},
 	pb.MapService_Cut_FullMethodName:   {},
 	// NarrowFeed for each subscription, and ScreenFeedEnd.
-	OpSubscribe:                             {},
-	pb.FeedService_Subscribe_FullMethodName: {},
+	OpSubscribe:                                         {},
+	pb.FeedService_Subscribe_FullMethodName:             {},
+	pb.FeedService_SubscribeWithPrevious_FullMethodName: {},
 	// The dashboard's files, routes that each run the rule of what they call, and metrics after CheckProcess.
 	OpBrowse: {},
 
@@ -236,7 +237,7 @@ func ownSubscriptions(
 			return nil, err
 		}
 		for _, s := range page.GetSubscriptions() {
-			if request.After = s.GetName(); l.Holds(wire.RangeFromProto(s.GetRange())) {
+			if request.After = s.GetName(); l.HoldsAll(wire.KeysOf(s)) {
 				own.Subscriptions = append(own.Subscriptions, s)
 			}
 		}
@@ -255,6 +256,13 @@ func saveOwnSubscription(
 	given := request.GetSubscription()
 	if given == nil {
 		return nil, refusal.Invalid.Because("the request has no subscription")
+	}
+	// The replicas check that its range and parts reach no further than those, and that a saved subscription has the same.
+	if len(given.GetRanges()) > 0 {
+		if !l.HoldsAll(wire.KeysOf(given)) {
+			return nil, l.deny("the ranges have others")
+		}
+		return call(request)
 	}
 	if err := l.narrow(&given.Range); err != nil {
 		return nil, err
@@ -276,7 +284,7 @@ func dropOwnSubscription(
 
 // CheckProcess refuses the metrics of a process whose own limits have any other key. So a tenant reads only those of its own sinks.
 func (l *Limits) CheckProcess(its *Limits) error {
-	if slices.ContainsFunc(its.Ranges(), func(keys region.Range) bool { return !l.Holds(keys) }) {
+	if !l.HoldsAll(its.Ranges()) {
 		return l.deny("these metrics are of others too")
 	}
 	return nil

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/region"
 )
 
@@ -59,3 +60,18 @@ func FilterToProto(f region.Filter) *quarryv1.ScanFilter {
 func FilterFromProto(f *quarryv1.ScanFilter) region.Filter {
 	return region.Filter{Store: f.GetStore(), MinBytes: f.GetMinBytes(), HeardBeforeMillis: f.GetHeardBeforeMillis(), Gaps: f.GetGaps()}
 }
+
+// KeysOf returns a named subscription's ranges, or else its range.
+func KeysOf(s *quarryv1.Subscription) (keys []region.Range) {
+	if len(s.GetRanges()) == 0 {
+		return []region.Range{RangeFromProto(s.GetRange())}
+	}
+	for _, r := range s.GetRanges() {
+		keys = append(keys, RangeFromProto(r))
+	}
+	return keys
+}
+
+// ErrScopeTooNew refuses a named subscription of which a replica would keep only the range.
+var ErrScopeTooNew = refusal.NotReady.Because(`a subscription with several ranges or previous values needs every replica to run the new version of Quarry: ` +
+	`"quarry status" shows which do not`)

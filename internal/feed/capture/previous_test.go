@@ -1,0 +1,108 @@
+package capture
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/internal/feed/feedwire"
+	"quarry.example/quarry/internal/feed/previous"
+	"quarry.example/quarry/internal/feed/storewire"
+	"quarry.example/quarry/region"
+)
+
+// askAbout returns the question about the changes that are picked, and its answers.
+func (c *testCluster) askAbout(pick func(region.Change) bool) (q previous.Question, want []string) {
+	for i, change := range c.history {
+		before := region.Change{Deleted: true}
+		if i > 0 && bytes.Equal(c.history[i-1].Key, change.Key) {
+			before = c.history[i-1]
+		}
+		if before.Key, before.Timestamp = change.Key, change.Timestamp; pick(change) {
+			q, want = feedwire.AppendChange(q, &region.Change{Key: change.Key, Timestamp: change.Timestamp, Deleted: true}), append(want, told(&before))
+		}
+	}
+	return q, want
+}
+
+func told(c *region.Change) string {
+	return fmt.Sprintf("%s %d %t %d %.8s", c.Key, c.Timestamp, c.Deleted, len(c.Value), c.Value)
+}
+
+func TestPreviousValuesOfAnyChangesWhileRegionsMove(t *testing.T) {
+	for seed := range uint64(6) {
+		synctest.Test(t, func(t *testing.T) {
+			rng, regions := rand.New(rand.NewPCG(seed, 80)), []int{3, 40, 2500}[seed%3]
+			c := newCluster(t, 1+int(seed/3)*4, regions, true)
+			for i := range 3000 {
+				value := fmt.Append(nil, i)
+				switch kind := rng.IntN(400); {
+				case kind == 0:
+					value = append(value, make([]byte, 3<<20)...)
+				case kind < 80:
+					value = nil
+				case kind < 100:
+					value = []byte{}
+				}
+				c.open(rng.IntN(1+rng.IntN(regions)), value)()
+			}
+			q, want := c.askAbout(func(region.Change) bool { return rng.IntN(3) > 0 })
+			// No store has ticked yet, and one key has a write that stays open for a while.
+			commit := c.open(0, nil)
+			time.AfterFunc(50*time.Millisecond, func() { c.tick() })
+			time.AfterFunc(5*time.Second, func() { commit() })
+			var got []string
+			require.NoError(t, newTestReader(t, c).Previous(t.Context(), q, func(answer *region.Change) error {
+				if got = append(got, told(answer)); len(got)%100 == 0 {
+					c.move(1 + rng.IntN(regions-1))
+				}
+				return nil
+			}))
+			require.Equal(t, want, got, "seed %d", seed)
+		})
+	}
+}
+
+type countedScans struct {
+	Routes
+	scans atomic.Int64
+}
+
+func (r *countedScans) Scan(ctx context.Context, store uint64, request []byte, receive storewire.Receive) ([]byte, error) {
+	r.scans.Add(1)
+	return r.Routes.Scan(ctx, store, request, receive)
+}
+
+func TestPreviousValuesAreReadManyAtOnceAndHoldNoMemoryWhileAStoreIsDown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 2, 1000, true)
+		for i := range 3000 {
+			c.put(i%1000, fmt.Sprint(i))
+		}
+		c.tick()
+		q, want := c.askAbout(func(change region.Change) bool { return change.Timestamp > 1500 })
+		routes := &countedScans{Routes: newTestRoutes(t, c)}
+		var got []region.Change
+		require.NoError(t, NewReader(c, routes, ownersIn(c)).Previous(t.Context(), q, collect(&got)))
+		require.Len(t, got, len(want))
+		require.EqualValues(t, 4, routes.scans.Load())
+
+		c.dead = uint64(c.leaders[0]) + 1
+		ctx, cancel := context.WithCancel(t.Context())
+		r := newTestReader(t, c)
+		time.AfterFunc(time.Minute, func() {
+			defer cancel()
+			if left := r.memory.spareLeft(); left < spareBytes-aheadBytes/16 {
+				t.Errorf("it holds %d bytes", spareBytes-left)
+			}
+		})
+		require.ErrorIs(t, r.Previous(ctx, q, collect(&got)), context.Canceled)
+	})
+}
