@@ -17,7 +17,9 @@ import (
 
 // Map cuts the keyspace into pieces, each with one value. Neighbours never have equal values.
 type Map[V comparable] struct {
-	leaves  []filed[V]
+	leaves []filed[V]
+	// first is the first of those, which spares a small map a cache miss.
+	first   *leaf[V]
 	observe Observer[V]
 	// end is where the keys end that Split has left it, or empty.
 	end []byte
@@ -34,9 +36,12 @@ type prefix struct{ high, middle, low uint64 }
 
 func prefixOf(key []byte) prefix {
 	var padded [24]byte
-	copy(padded[:], key)
+	if len(key) < len(padded) {
+		copy(padded[:], key)
+		key = padded[:]
+	}
 	order := binary.BigEndian
-	return prefix{order.Uint64(padded[:]), order.Uint64(padded[8:]), order.Uint64(padded[16:])}
+	return prefix{order.Uint64(key), order.Uint64(key[8:]), order.Uint64(key[16:])}
 }
 
 // startsAfter reports whether the leaf's first key is past key, whose prefix is p.
@@ -62,8 +67,9 @@ func New[V comparable](initial V, observe Observer[V]) *Map[V] {
 	if observe == nil {
 		observe = func(V, int, int) {}
 	}
-	m := &Map[V]{leaves: []filed[V]{{leaf: new(leaf[V])}}, observe: observe}
-	m.insert(m.leaves[0].leaf, 0, nil, initial)
+	m := &Map[V]{first: new(leaf[V]), observe: observe}
+	m.leaves = []filed[V]{{leaf: m.first}}
+	m.insert(m.first, 0, nil, initial)
 	return m
 }
 
@@ -193,15 +199,15 @@ func (m *Map[V]) Split(key []byte, observe Observer[V]) *Map[V] {
 		m.file(at.leaf.split(at.index))
 	}
 	i := m.find(key)
-	right, first := &Map[V]{leaves: slices.Clone(m.leaves[i:]), observe: observe, end: m.end}, m.leaves[i].leaf
-	m.leaves, m.end, first.previous.next, first.previous = slices.Clone(m.leaves[:i]), bytes.Clone(key), nil, nil
+	right := &Map[V]{leaves: slices.Clone(m.leaves[i:]), first: m.leaves[i].leaf, observe: observe, end: m.end}
+	m.leaves, m.end, right.first.previous.next, right.first.previous = slices.Clone(m.leaves[:i]), bytes.Clone(key), nil, nil
 	right.handOver(m.observe, observe)
 	return right
 }
 
 // Join undoes Split. right must not be used again.
 func (m *Map[V]) Join(right *Map[V]) {
-	last, first := m.leaves[len(m.leaves)-1].leaf, right.leaves[0].leaf
+	last, first := m.leaves[len(m.leaves)-1].leaf, right.first
 	m.leaves, m.end, last.next, first.previous = append(m.leaves, right.leaves...), right.end, first, last
 	right.handOver(right.observe, m.observe)
 	m.join(cursor[V]{leaf: first})
@@ -226,7 +232,10 @@ func (m *Map[V]) startOf(at cursor[V]) []byte {
 
 // seek finds the piece that holds key.
 func (m *Map[V]) seek(key []byte) cursor[V] {
-	found := m.leaves[m.find(key)].leaf
+	found := m.first
+	if len(m.leaves) > 1 {
+		found = m.leaves[m.find(key)].leaf
+	}
 	return cursor[V]{found, found.search(key)}
 }
 

@@ -15,6 +15,8 @@ const leafEntries = 64
 // spareEntries is how many more entries a full leaf is given room for, with their keys.
 const spareEntries = 8
 
+const headsInALine = 16
+
 // leaf is a run of consecutive pieces.
 type leaf[V comparable] struct {
 	// arena holds the keys. Its bytes are never overwritten, so keys can be handed out uncopied.
@@ -40,7 +42,14 @@ func (l *leaf[V]) key(i int) []byte {
 
 // search returns the last entry that starts at or before key. The first one does.
 func (l *leaf[V]) search(key []byte) int {
+	if len(l.entries) == 1 {
+		return 0
+	}
 	low, high, head := 0, len(l.entries), headOf(key[min(l.shared, len(key)):])
+	// These loads do not depend on each other, so their cache misses overlap.
+	for i := headsInALine; i < len(l.heads); i += headsInALine {
+		low += headsInALine & int((int64(l.heads[i])-int64(head))>>63)
+	}
 	for high-low > 1 {
 		if middle := (low + high) / 2; l.heads[middle] < head || l.heads[middle] == head && bytes.Compare(l.key(middle), key) <= 0 {
 			low = middle

@@ -26,5 +26,6 @@ func (m *Map[V]) Refill(starts [][]byte, values []V) (bytes int) {
 		}
 		m.leaves, last = append(m.leaves, filed[V]{prefixOf(l.key(0)), l}), l
 	}
+	m.first = m.leaves[0].leaf
 	return bytes
 }
