@@ -29,12 +29,8 @@ type attaching struct {
 	// claims are those to the keys in hand, and before the doubt with which they were asked for.
 	claims claimants
 	before doubt
-	// disputed is the source for keys that a rival claims too. They stand as the answer has them.
-	disputed *source
 	// lent, unless nil, is that for the keys in hand if the map still names their giver.
 	lent *source
-	// still has all the sources that those two have been.
-	still []*source
 	// declined is a partial part that the stream may not take, and so must not go on reading.
 	declined *storewire.Part
 	// unasked are keys that have changed hands since the scan was made. The next asks the map, and need not wait for a tick.
@@ -62,8 +58,7 @@ func (s *Stream) ApplyAnswer(lane Lane) bool {
 	}
 	a := attaching{Stream: s, scan: scan, to: s.source}
 	if scan.lostThrough > answer.Position {
-		a.to = f.sources.add(s.store, CatchingUp, answer.Tick)
-		defer a.to.retire()
+		a.to = s.stillAt(CatchingUp, answer.Tick)
 	} else {
 		s.filter = max(s.filter, scan.version)
 		var event storewire.Event
@@ -77,8 +72,7 @@ func (s *Stream) ApplyAnswer(lane Lane) bool {
 	// Keys that have left again still get as far as the answer, or a region that keeps moving never would.
 	left := attaching{Stream: s, scan: scan}
 	if !scan.void.isEmpty() {
-		left.to = f.sources.add(s.store, InTransit, answer.Tick)
-		defer left.to.retire()
+		left.to = s.stillAt(InTransit, answer.Tick)
 	}
 	for i := range answer.Parts {
 		part := &answer.Parts[i]
@@ -93,9 +87,6 @@ func (s *Stream) ApplyAnswer(lane Lane) bool {
 				left.applyPart(part, keys)
 			}
 		}
-	}
-	for _, still := range append(a.still, left.still...) {
-		f.sources.giveBack(still)
 	}
 	if scan.clarifies {
 		s.clarify(scan)
@@ -142,9 +133,7 @@ func (a *attaching) applyPart(part *storewire.Part, keys region.Range) {
 // applyRead applies some of a part that has been read, or has expired, in stretches of which the map says one thing.
 func (a *attaching) applyRead(part *storewire.Part, keys region.Range) {
 	a.part, a.rank, a.word, a.asked = part, part.Rank, word{leader: a.store}, a.scan.Doubts(part)
-	if a.before = a.scan.needs[part.Asked].doubt; a.asked && a.disputed == nil && a.to.cause() != InTransit {
-		a.disputed = a.stillAt(Disputed, a.scan.answer.Tick)
-	}
+	a.before = a.scan.needs[part.Asked].doubt
 	if a.scan.words == nil {
 		a.applyStretch(part, keys)
 		return
@@ -183,15 +172,6 @@ func (a *attaching) applyStretch(part *storewire.Part, keys region.Range) {
 	}
 }
 
-// stillAt returns a source of the store's that will never advance. It must not be called with a zone locked.
-func (a *attaching) stillAt(cause Cause, tick region.Timestamp) *source {
-	if i := slices.IndexFunc(a.still, func(s *source) bool { return s.cause() == cause && s.tick.get() == tick }); i >= 0 {
-		return a.still[i]
-	}
-	a.still = append(a.still, a.frontier.sources.add(a.store, cause, tick))
-	return a.still[len(a.still)-1]
-}
-
 // lacks reports whether a piece of a locked zone is captured, and not attached to the stream.
 func (s *Stream) lacks(p piece) bool {
 	return p.source != stopped && s.frontier.sources.at(p.source) != s.source
@@ -206,7 +186,7 @@ func (a *attaching) take(z *zone, at *standing, keys region.Range) *source {
 	if fits := !a.overdrawn() || z.pieces.Around(at.keys).Equal(at.keys); fits && !a.frontier.vague.rival(a.store, at.keys, at.mark) {
 		to = a.award(z, at)
 	}
-	if (to == nil || to == a.disputed || to == a.lent) && a.to.cause() != InTransit {
+	if (to == nil || to.cause() == Disputed || to == a.lent) && a.to.cause() != InTransit {
 		a.source.postpone(keys)
 	}
 	return to
@@ -235,7 +215,7 @@ func (a *attaching) attach(z *zone, keys region.Range, part *storewire.Part) {
 			continue
 		}
 		if !left && to != a.lent && len(a.claims) > 0 {
-			if z.endClaim(t.keys, a.store, never); to != a.disputed {
+			if z.endClaim(t.keys, a.store, never); to.cause() != Disputed {
 				z.endReport(t.keys)
 			}
 		}
@@ -244,7 +224,6 @@ func (a *attaching) attach(z *zone, keys region.Range, part *storewire.Part) {
 		// would repeat one that was resolved.
 		had.postpone(keys)
 		to.highestFloor.raise(t.stood)
-		to.used = true
 		unsettled := left || to == a.lent
 		if !unsettled {
 			z.forgetGivers(t.keys)

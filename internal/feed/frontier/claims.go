@@ -189,8 +189,6 @@ func (s *Stream) holdChallenged() {
 	if len(challenged) > fewDeferred {
 		challenged = []region.Range{{}}
 	}
-	held := s.frontier.sources.add(s.store, Disputed, s.source.tick.get())
-	defer held.retire()
 	isRival := func(c claimant) bool {
 		return c.store != s.store && c.cause() == Ticking || c.report.namesAnother(s.store) || c.report.afterAnother
 	}
@@ -213,7 +211,7 @@ func (s *Stream) holdChallenged() {
 			for _, at := range found {
 				s.source.postpone(at.keys)
 				z.addClaim(at.keys, claimant{source: s.source, rank: at.rank, answered: true})
-				z.transfer(at.keys, s.source, held)
+				s.halt(z, at.keys, Disputed)
 			}
 		}
 	}

@@ -101,13 +101,10 @@ func (s *Stream) admitEvent(z *zone, event *storewire.Event) bool {
 
 // shed stops the piece that has a key, for want of room for its hold.
 func (s *Stream) shed(key []byte) {
-	if s.overfull == nil {
-		s.overfull = s.frontier.sources.add(s.store, TooManyWrites, s.source.tick.get())
-	}
 	z := s.frontier.lockZone(key)
 	defer z.mu.Unlock()
 	keys := z.pieceAround(key)
 	s.source.postpone(keys)
 	z.addClaim(keys, claimant{source: s.source, rank: z.pieces.At(key).rank, answered: true})
-	z.transfer(keys, s.source, s.overfull)
+	s.halt(z, keys, TooManyWrites)
 }

@@ -2,6 +2,7 @@ package frontier
 
 import (
 	"encoding/binary"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -28,15 +29,18 @@ func TestAFullStoreGetsBackTheRoomOfHoldsThatLeftWithARegion(t *testing.T) {
 		}
 		c.Advance()
 	}
+	hasShed := func() bool {
+		return slices.ContainsFunc(s.stills, func(still *source) bool { return still.cause() == TooManyWrites })
+	}
 	// This stands for other stores' holds, which leave no room.
 	c.holdBytes.Add(holdRoom)
 	hold(own[0], 1)
 	for _, i := range own[1:5] {
 		hold(i, spareHoldBytes/2)
-		require.Nil(t, s.overfull)
+		require.False(t, hasShed())
 		c.move(i, 1)
 		c.Advance()
 	}
 	hold(own[5], 2*spareHoldBytes)
-	require.NotNil(t, s.overfull)
+	require.True(t, hasShed())
 }

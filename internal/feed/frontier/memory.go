@@ -50,7 +50,7 @@ func (s *Stream) leaveWhole(z *zone, keys region.Range) {
 		}
 		if whole := z.pieceAround(border); !bytes.Equal(whole.Start, border) {
 			s.source.postpone(whole)
-			z.transfer(whole, s.source, s.transit)
+			s.halt(z, whole, InTransit)
 		}
 	}
 }

@@ -165,7 +165,7 @@ func (a *attaching) weighRivals(z *zone, at *standing, through region.Timestamp)
 	for _, c := range append(slices.Clip(a.claims), claimant{source: had, rank: at.rank, answered: true}) {
 		switch {
 		case c.report.namesAnother(a.store) && c.report.number > a.scan.reports && !left:
-			to = a.disputed // The map may have changed since it was asked.
+			to = a.stillAt(Disputed, a.scan.answer.Tick) // The map may have changed since it was asked.
 		case c.store == a.store || c.cause() != Ticking:
 		case c.source == had && had.tick.get() > a.source.tick.get():
 			return nil // This one shows by its next tick that it is not deposed.
@@ -175,7 +175,7 @@ func (a *attaching) weighRivals(z *zone, at *standing, through region.Timestamp)
 			z.endClaim(at.keys, a.store, never)
 			return nil // That may be an heir whose report is on its way, so neither is believed.
 		case c.source != had && !left:
-			to = a.disputed
+			to = a.stillAt(Disputed, a.scan.answer.Tick)
 		}
 	}
 	return to

@@ -45,8 +45,6 @@ type source struct {
 	// zones counts those in which it has pieces. Once it is retired it is given no more.
 	zones   atomic.Int32
 	retired atomic.Bool
-	// used says that it has been given keys. It belongs to its stream.
-	used bool
 	// ticket is nil unless its pieces were listed. It then stands for another source: the unclaimed one, and once they are
 	// attached its store's. That has the slots of such sources in otherSlots, which belong to its stream.
 	ticket     *ticket
@@ -135,7 +133,6 @@ func (z *zone) mayHave(s *source) bool {
 	return has(s.slot) || slices.ContainsFunc(s.otherSlots, has)
 }
 
-// add must not be called with a zone locked.
 func (t *sources) add(store uint64, state Cause, tick region.Timestamp) *source {
 	s := &source{store: store}
 	s.state.Store(uint32(state))
@@ -156,15 +153,12 @@ func (t *sources) file(s *source) *source {
 	return s
 }
 
-// giveBack retires a source that was added in case it was needed. If it was not, its slot is free at once.
-func (t *sources) giveBack(s *source) {
-	if s.used {
-		s.retire()
-		return
-	}
+func (t *sources) remove(slots []uint32) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	(*t.all.Load())[s.slot], t.free = nil, append(t.free, s.slot)
+	for _, slot := range slots {
+		(*t.all.Load())[slot], t.free = nil, append(t.free, slot)
+	}
 }
 
 // retire may be called on nil.

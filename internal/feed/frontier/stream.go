@@ -26,8 +26,8 @@ type Stream struct {
 	// recent has its latest ticks, the oldest at ticks modulo their number.
 	recent [silentTicks]region.Timestamp
 	ticks  uint
-	// transit has the keys that have left since the last tick, if any, and overfull those that have been shed.
-	transit, overfull *source
+	// stills are the sources that will never advance, and that it has needed since the last tick.
+	stills []*source
 	// spareUsed is how much of spareHoldBytes it has taken, and counted the last count of its holds that this allows for.
 	spareUsed int
 	counted   *fullness
@@ -315,11 +315,20 @@ func (s *Stream) tick(now region.Timestamp) {
 	}
 }
 
-// retireStill gives no more keys to the sources that stand at the last tick.
+// stillAt returns a source of the store's that will never advance.
+func (s *Stream) stillAt(cause Cause, tick region.Timestamp) *source {
+	if i := slices.IndexFunc(s.stills, func(still *source) bool { return still.cause() == cause && still.tick.get() == tick }); i >= 0 {
+		return s.stills[i]
+	}
+	s.stills = append(s.stills, s.frontier.sources.add(s.store, cause, tick))
+	return s.stills[len(s.stills)-1]
+}
+
 func (s *Stream) retireStill() {
-	s.transit.retire()
-	s.overfull.retire()
-	s.transit, s.overfull = nil, nil
+	for _, still := range s.stills {
+		still.retire()
+	}
+	s.stills = nil
 }
 
 // leave moves the keys that the store gave up to a source that will never advance. Their holds stay.
@@ -331,31 +340,24 @@ func (s *Stream) leave(keys region.Range) {
 			scan.void.add(keys, owned)
 		}
 	}
-	if s.transit == nil {
-		s.transit = s.frontier.sources.add(s.store, InTransit, s.source.tick.get())
-	}
 	for z, keys := range s.frontier.zonesIn(keys) {
 		z.unlist(keys)
 		before := z.size
 		if s.overdrawn() {
 			s.leaveWhole(z, keys)
 		}
-		z.transfer(keys, s.source, s.transit)
+		s.halt(z, keys, InTransit)
 		z.addGiver(keys, s.source)
 		z.withdraw(keys, s.source)
 		s.countCuts(z.size - before)
 	}
-	if !s.transit.used {
-		s.frontier.sources.giveBack(s.transit)
-		s.transit = nil
-	}
 }
 
-// transfer gives one source those of keys that another has.
-func (z *zone) transfer(keys region.Range, from, to *source) {
+// halt stops, at the stream's last tick, those of a zone's keys that are attached to it.
+func (s *Stream) halt(z *zone, keys region.Range, cause Cause) {
 	z.pieces.Update(keys, func(p piece) piece {
-		if z.isOf(p, from) {
-			p.source, to.used = to.slot, true
+		if z.isOf(p, s.source) {
+			p.source = s.stillAt(cause, s.source.tick.get()).slot
 		}
 		return p
 	})

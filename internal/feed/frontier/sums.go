@@ -281,7 +281,7 @@ func (s *Stream) replaySum(scan *Scan) {
 func (s *Stream) close(t *ticket, to *source) {
 	t.mu.Lock()
 	if t.closed = true; to != nil {
-		to.otherSlots, to.used = append(to.otherSlots, t.source.slot), true
+		to.otherSlots = append(to.otherSlots, t.source.slot)
 		t.source.standsFor.Store(to)
 	}
 	leftOut, overflowed := t.leftOut, t.bytes > leftOutBytes

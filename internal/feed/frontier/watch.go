@@ -175,16 +175,27 @@ func (f *Frontier) Advance() region.Timestamp {
 }
 
 // refresh copies the ticks, and then the zones that have changed. In that order each view has every hold
-// and departure that its ticks came after. No source is added meanwhile.
+// and departure that its ticks came after.
 func (f *Frontier) refresh() {
+	f.copyTicks()
+	f.touchedMu.Lock()
+	f.stale, f.touched = f.touched, f.stale[:0]
+	f.touchedMu.Unlock()
+	for _, z := range f.stale {
+		f.refreshView(z)
+	}
+	clear(f.stale)
+	f.sources.remove(slices.DeleteFunc(f.retired, func(slot uint32) bool { return f.viewed[slot] > 0 }))
+}
+
+func (f *Frontier) copyTicks() {
 	f.sources.mu.Lock()
 	defer f.sources.mu.Unlock()
-	all := *f.sources.all.Load()
-	f.ticks, f.ranked, f.retired = slices.Grow(f.ticks[:0], len(all))[:len(all)], f.ranked[:0], f.retired[:0]
-	f.viewed = append(f.viewed, make([]int32, len(all)-len(f.viewed))...)
-	listed := false
+	all, listed := *f.sources.all.Load(), false
+	f.makeRoomFor(uint32(len(all) - 1))
+	f.ranked, f.retired = f.ranked[:0], f.retired[:0]
 	for slot, s := range all {
-		if s == nil {
+		if f.ticks[slot] = never; s == nil {
 			continue
 		}
 		listed = listed || s.isListed()
@@ -193,17 +204,11 @@ func (f *Frontier) refresh() {
 		}
 	}
 	f.sources.listed.Store(listed)
-	f.touchedMu.Lock()
-	f.stale, f.touched = f.touched, f.stale[:0]
-	f.touchedMu.Unlock()
-	for _, z := range f.stale {
-		f.refreshView(z)
-	}
-	clear(f.stale)
-	for _, slot := range f.retired {
-		if f.viewed[slot] == 0 {
-			all[slot], f.sources.free = nil, append(f.sources.free, slot)
-		}
+}
+
+func (w *watching) makeRoomFor(slot uint32) {
+	for len(w.ticks) <= int(slot) {
+		w.ticks, w.viewed = append(w.ticks, never), append(w.viewed, 0)
 	}
 }
 
@@ -244,6 +249,10 @@ func (f *Frontier) refreshView(z *zone) {
 	}
 	z.slots = append(z.slots[:0], z.sources...)
 	for _, slot := range z.slots {
+		// A source that has been added since the ticks were copied is in no earlier view.
+		if f.makeRoomFor(slot); f.ticks[slot] == never {
+			f.ticks[slot] = f.sources.at(slot).tick.get()
+		}
 		f.viewed[slot]++
 	}
 }
