@@ -27,7 +27,7 @@ type attaching struct {
 	word  word
 	asked bool
 	// claims are those to the keys in hand, and before the doubt with which they were asked for.
-	claims claimants
+	claims *claims
 	before doubt
 	// lent, unless nil, is that for the keys in hand if the map still names their giver.
 	lent *source
@@ -98,7 +98,7 @@ func (s *Stream) ApplyAnswer(lane Lane) bool {
 	for _, keys := range a.unasked {
 		s.want(lane, keys, owned)
 	}
-	if s.moveOn(scan); s.ticks != scan.ticks && s.source.deferrals.Load() > 0 {
+	if s.moveOn(scan); s.ticks != scan.ticks && !s.source.deferred.isEmpty() {
 		s.source.nudge() // The tick that they wait for came while the answer was on its way.
 	}
 	s.swamped = false
@@ -153,8 +153,8 @@ func (a *attaching) applyStretch(part *storewire.Part, keys region.Range) {
 		z.unlist(keys)
 		before := z.size
 		for rest, more := keys, true; more; {
-			some, claims := firstPiece(z.claims, rest)
-			a.claims = claims.all()
+			var some region.Range
+			some, a.claims = firstPiece(z.claims, rest)
 			rest, more = after(rest, some)
 			a.found = z.standings(a.found, some, never, stepPieces)
 			switch part.Outcome {
@@ -214,10 +214,12 @@ func (a *attaching) attach(z *zone, keys region.Range, part *storewire.Part) {
 			a.source.postpone(keys)
 			continue
 		}
-		if !left && to != a.lent && len(a.claims) > 0 {
-			if z.endClaim(t.keys, a.store, never); to.cause() != Disputed {
-				z.endReport(t.keys)
-			}
+		if !left && to != a.lent && a.claims != nil {
+			z.editClaims(t.keys, func(all *claims) {
+				if all.end(a.store, never); to.cause() != Disputed {
+					all.mapped = report{}
+				}
+			})
 		}
 		a.replay(part, t.keys, t.stood)
 		// Each key's floor becomes exactly where it stood: any higher would drop a change, and any lower

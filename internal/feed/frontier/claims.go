@@ -15,106 +15,131 @@ import (
 type claimant struct {
 	*source
 	// since is its tick when it adopted them, if that is known. Its rank is, once it has answered for them.
-	since    region.Timestamp
-	rank     storewire.Rank
-	answered bool
+	since region.Timestamp
+	rank  storewire.Rank
 	// heard is the newest tick of any store when the claim was made, or 0 once another has been preferred.
 	heard region.Timestamp
-	// refused says that the map has named another. Even alone, its own word is then not enough.
-	refused bool
 	// unmappedIn, unless it is 0, is the number that the next report had when the map was last asked, and did not name the store.
 	unmappedIn uint64
-	// report is set in the claim that the map makes, whose source is the unclaimed one.
-	report report
+	// refused says that the map has named another. Even alone, its own word is then not enough.
+	answered, refused bool
 }
 
-// About what a claimant and a word take.
-const claimantBytes, wordBytes = 120, 24
+// About what a stretch of claims, a claimant and a word take.
+const claimsBytes, claimantBytes, wordBytes = 80, 48, 24
 
-// claimants has each store once. It is replaced, never changed.
-type claimants []claimant
+// claims are all those to a stretch of keys. They are replaced, never changed, and nil where there are none.
+type claims struct {
+	// mapped is the claim that the map makes, or the zero value.
+	mapped report
+	// stores has each once. One lies in room.
+	stores []claimant
+	room   [1]claimant
+}
 
-func (c *claimants) all() claimants {
+func (c *claims) all() []claimant {
 	if c == nil {
 		return nil
 	}
-	return *c
+	return c.stores
+}
+
+func (c *claims) report() report {
+	if c == nil {
+		return report{}
+	}
+	return c.mapped
+}
+
+func (c *claims) equal(other *claims) bool {
+	return c.report() == other.report() && slices.Equal(c.all(), other.all())
+}
+
+func (c *claims) index(store uint64) int {
+	return slices.IndexFunc(c.all(), func(c claimant) bool { return c.store == store })
 }
 
 // of returns a store's claim, or the zero value.
-func (c claimants) of(store uint64) claimant {
-	if i := slices.IndexFunc(c, func(c claimant) bool { return c.store == store }); i >= 0 {
-		return c[i]
+func (c *claims) of(store uint64) claimant {
+	if i := c.index(store); i >= 0 {
+		return c.stores[i]
 	}
 	return claimant{}
 }
 
-// editClaims gives edit a copy of the claimants of each stretch of keys. Neighbours that come out alike are joined.
-func (z *zone) editClaims(keys region.Range, edit func(claimants) claimants) {
-	var last *claimants
-	z.claims.Update(keys, func(old *claimants) *claimants {
-		switch next := edit(slices.Clone(old.all())); {
-		case len(next) == 0:
+// editClaims gives edit a copy of the claims to each stretch of keys. Neighbours that come out alike are joined.
+func (z *zone) editClaims(keys region.Range, edit func(*claims)) {
+	var last *claims
+	z.claims.Update(keys, func(old *claims) *claims {
+		next := &claims{mapped: old.report()}
+		next.stores = append(next.room[:0], old.all()...)
+		switch edit(next); {
+		case next.equal(nil):
 			return nil
-		case slices.Equal(next, last.all()):
-		case slices.Equal(next, old.all()):
+		case next.equal(last):
+		case next.equal(old):
 			last = old
 		default:
-			last = new(next)
+			last = next
 		}
 		return last
 	})
 }
 
 // countClaims keeps claimBytes, and each stream's count, current as stretches of claims come and go.
-func (f *Frontier) countClaims(claims *claimants, delta, bytes int) {
-	each := len(claims.all())*claimantBytes + len(claims.all().report().earlier.all())*wordBytes
-	f.claimBytes.Add(int64(bytes + delta*each))
-	for _, c := range claims.all() {
-		if !c.isReport() {
-			c.share.claims.Add(int64(delta))
-		}
+func (f *Frontier) countClaims(c *claims, delta, bytes int) {
+	if c != nil {
+		bytes += delta * (claimsBytes + len(c.stores)*claimantBytes + len(c.mapped.earlier.all())*wordBytes)
+	}
+	if bytes != 0 {
+		f.claimBytes.Add(int64(bytes))
+	}
+	for _, c := range c.all() {
+		c.share.claims.Add(int64(delta))
 	}
 }
 
 // addClaim keeps what is known of the store from an earlier one.
 func (z *zone) addClaim(keys region.Range, c claimant) {
 	c.heard = max(z.frontier.newest.get(), 1)
-	z.editClaims(keys, func(all claimants) claimants {
-		for i, old := range all {
-			if old.store == c.store {
-				all[i] = claimant{
-					source: c.source, since: old.since, rank: max(old.rank, c.rank), answered: old.answered || c.answered, heard: old.heard,
-					refused: old.refused || c.refused, unmappedIn: c.unmappedIn,
-				}
-				return all
-			}
+	z.editClaims(keys, func(all *claims) {
+		i := all.index(c.store)
+		if i < 0 {
+			all.stores = append(all.stores, c)
+			return
 		}
-		return append(all, c)
+		old := all.stores[i]
+		all.stores[i] = claimant{
+			source: c.source, since: old.since, rank: max(old.rank, c.rank), answered: old.answered || c.answered, heard: old.heard,
+			refused: old.refused || c.refused, unmappedIn: c.unmappedIn,
+		}
 	})
 }
 
 // endClaim ends a store's claim. If it had the keys as of a timestamp, those who have claimed them since may be its heirs.
 // If that is never, it has been preferred to them all.
 func (z *zone) endClaim(keys region.Range, store uint64, asOf region.Timestamp) {
-	z.editClaims(keys, func(all claimants) claimants {
-		for i := range all {
-			if c := &all[i]; c.heard >= asOf {
-				c.refused = c.refused && asOf == 0
-			} else if asOf == never {
-				c.refused, c.heard = true, 0
-			}
+	z.editClaims(keys, func(all *claims) { all.end(store, asOf) })
+}
+
+func (c *claims) end(store uint64, asOf region.Timestamp) {
+	for i := range c.stores {
+		if c := &c.stores[i]; c.heard >= asOf {
+			c.refused = c.refused && asOf == 0
+		} else if asOf == never {
+			c.refused, c.heard = true, 0
 		}
-		return slices.DeleteFunc(all, func(c claimant) bool { return c.store == store })
-	})
+	}
+	c.stores = slices.DeleteFunc(c.stores, func(c claimant) bool { return c.store == store })
 }
 
 // withdraw is for a store that leaves keys.
 func (z *zone) withdraw(keys region.Range, giver *source) {
 	claimed := false
 	for _, claims := range z.claims.Pieces(keys) {
+		claimed = claimed || claims != nil
 		for _, c := range claims.all() {
-			if claimed = true; c.store != giver.store && c.deferrals.Load() > 0 {
+			if c.store != giver.store && !c.deferred.isEmpty() {
 				c.nudge()
 			}
 		}
@@ -134,8 +159,8 @@ func (z *zone) withdraw(keys region.Range, giver *source) {
 // markForked notes which of the keys that their last store leaves were another's, as far as the map has said.
 func (z *zone) markForked(keys region.Range, giver uint64) {
 	for part, claims := range z.claims.Pieces(keys) {
-		refused := slices.ContainsFunc(claims.all(), func(c claimant) bool { return c.store == giver && c.refused })
-		if reported := claims.all().report(); refused || reported.namesAnother(giver) {
+		refused := claims.of(giver).refused
+		if refused || claims.report().namesAnother(giver) {
 			z.pieces.Update(part, func(p piece) piece {
 				had := z.frontier.sources.at(p.source)
 				p.forked = p.forked || had.store == giver && (refused || had.cause() == Disputed)
@@ -165,33 +190,13 @@ func (z *zone) claim(keys region.Range, c claimant) {
 	}
 }
 
-// challenge has the source look at the claims to keys before its next tick, or at all claims if they are many.
-func (s *source) challenge(keys region.Range) {
-	if s.wake == nil || s.retired.Load() {
-		return
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if len(s.challenged) <= fewDeferred {
-		s.challenged = append(s.challenged, keys.Clone())
-	}
-}
-
 // holdChallenged moves the keys that the map or a connected store still claims to a source that will never advance.
 func (s *Stream) holdChallenged() {
-	s.source.mu.Lock()
-	challenged := s.source.challenged
-	s.source.challenged = nil
-	s.source.mu.Unlock()
-	if challenged == nil {
-		return
-	}
-	if len(challenged) > fewDeferred {
+	challenged, all := s.source.challenged.take()
+	if all {
 		challenged = []region.Range{{}}
 	}
-	isRival := func(c claimant) bool {
-		return c.store != s.store && c.cause() == Ticking || c.report.namesAnother(s.store) || c.report.afterAnother
-	}
+	isRival := func(c claimant) bool { return c.store != s.store && c.cause() == Ticking }
 	for _, keys := range challenged {
 		for z, keys := range s.frontier.zonesIn(keys) {
 			if !z.mayHave(s.source) {
@@ -199,7 +204,7 @@ func (s *Stream) holdChallenged() {
 			}
 			found := z.vaguelyClaimed(keys, s.source)
 			for keys, claims := range z.claims.Pieces(keys) {
-				if !slices.ContainsFunc(claims.all(), isRival) {
+				if reported := claims.report(); !reported.namesAnother(s.store) && !reported.afterAnother && !slices.ContainsFunc(claims.all(), isRival) {
 					continue
 				}
 				for part, p := range z.pieces.Pieces(keys) {

@@ -114,7 +114,7 @@ func New(out Output) *Frontier {
 	first.lane.Store(int32(Backlog))
 	first.pieces = keymap.New(piece{source: stopped}, first.count)
 	first.claims = keymap.New(nil, f.countClaims)
-	first.givers = keymap.New(nil, f.countGivers)
+	first.givers = keymap.New(nil, first.countGivers)
 	f.directory, f.tidied, f.reordered = keymap.New(first, nil), first, true
 	return f
 }
@@ -162,7 +162,7 @@ func (f *Frontier) Stop(keys region.Range) {
 			z.pieces.Set(keys, piece{source: stopped})
 		}
 		z.cutHolds(keys)
-		z.endReport(keys)
+		z.editClaims(keys, func(all *claims) { all.mapped = report{} })
 		z.forgetGivers(keys)
 	}
 	f.mu.Lock()

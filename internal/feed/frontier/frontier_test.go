@@ -229,7 +229,7 @@ func TestEachWatchIsTheMinimumOverItsOwnStores(t *testing.T) {
 }
 
 func TestDeposedStoresThatReturnDisturbNothing(t *testing.T) {
-	t.Run("few regions each", func(t *testing.T) { testDeposedStoresReturn(t, 30*fewDeferred/4, false) })
+	t.Run("few regions each", func(t *testing.T) { testDeposedStoresReturn(t, 30*fewNamed/4, false) })
 	t.Run("too many to name", func(t *testing.T) { testDeposedStoresReturn(t, 30_000, true) })
 }
 
@@ -272,7 +272,7 @@ func testDeposedStoresReturn(t *testing.T, regions int, surveyed bool) {
 	require.LessOrEqual(t, c.pieces(), pieces)
 	for _, s := range slices.Concat(returning, c.stores) {
 		require.True(t, s.settled())
-		require.Empty(t, s.source.deferred)
+		require.Empty(t, s.source.deferred.named)
 	}
 }
 
@@ -284,17 +284,17 @@ func TestDeposedStoresLeaveNoListsForMovesToSearch(t *testing.T) {
 	for _, keys := range c.owns[0] {
 		c.apply(heir, storewire.Event{Kind: storewire.Offer, Keys: keys})
 		c.attach(heir, c.owns[0])
-		require.LessOrEqual(t, len(deposed.source.deferred), fewDeferred)
+		require.LessOrEqual(t, len(deposed.source.deferred.named), fewNamed)
 	}
 	// The first few stay named until it ticks, but nothing looks at them.
-	named := slices.Clone(deposed.source.deferred)
+	named := slices.Clone(deposed.source.deferred.named)
 	for _, keys := range c.owns[0] {
 		c.apply(deposed, storewire.Event{Kind: storewire.Leave, Keys: keys})
 	}
-	require.Equal(t, named, deposed.source.deferred, "the list was searched")
+	require.Equal(t, named, deposed.source.deferred.named, "the list was searched")
 	require.False(t, wantsAny(deposed))
 	c.apply(deposed, storewire.Event{Kind: storewire.Tick, Change: region.Change{Timestamp: c.now + 1000}})
-	require.Empty(t, deposed.source.deferred)
+	require.Empty(t, deposed.source.deferred.named)
 	scan := nextScan(deposed)
 	require.NotNil(t, scan, "if it ticks again, it is asked what it owns")
 	c.answer(deposed, scan, nil)

@@ -61,8 +61,11 @@ func (g *givers) vouch(named word, afterAnother bool, proof storewire.Proof) reg
 }
 
 // countGivers counts their memory with the claims', since attaching the keys ends both.
-func (f *Frontier) countGivers(g *givers, delta, bytes int) {
-	f.claimBytes.Add(int64(bytes + delta*len(g.all())*giverBytes))
+func (z *zone) countGivers(g *givers, delta, bytes int) {
+	if g != nil {
+		z.given += delta
+	}
+	z.frontier.claimBytes.Add(int64(bytes + delta*len(g.all())*giverBytes))
 }
 
 // addGiver is for a store that has left keys. It notes only whole pieces, which bounds the memory.
@@ -75,7 +78,7 @@ func (z *zone) addGiver(keys region.Range, s *source) {
 		}
 		gave := giver{source: s, left: s.tick.get(), rank: p.rank}
 		if had.store != s.store {
-			gave.rank = max(z.claims.At(part.Start).all().of(s.store).rank, 1) // It may not have answered.
+			gave.rank = max(z.claims.At(part.Start).of(s.store).rank, 1) // It may not have answered.
 		}
 		z.givers.Update(part, func(old *givers) *givers {
 			all, gave := slices.Clone(old.all()), gave
@@ -111,6 +114,9 @@ func (z *zone) forgetGivers(keys region.Range) {
 }
 
 func (z *zone) hasGivers(keys region.Range) bool {
+	if z.given == 0 {
+		return false
+	}
 	first, g := firstPiece(z.givers, keys)
 	return g != nil || !first.Equal(keys)
 }
@@ -119,7 +125,7 @@ func (z *zone) hasGivers(keys region.Range) bool {
 func (a *attaching) vouched(z *zone, keys region.Range) region.Timestamp {
 	through := never
 	for keys, claims := range z.claims.Pieces(keys) {
-		reported := claims.all().report()
+		reported := claims.report()
 		for _, g := range z.givers.Pieces(keys) {
 			for _, gave := range g.all() {
 				if a.word.leader == 0 && gave.store != a.store { // Before a gap, the map may have named any.
@@ -133,7 +139,7 @@ func (a *attaching) vouched(z *zone, keys region.Range) region.Timestamp {
 				without := g.vouch(named, reported.afterAnother, a.part.Proof)
 				// Its offer says when it adopted them, which will do unless it, or a reported store, had them in between.
 				if reported.number == 0 && !g.outdates(a.part.Proof, named.leader) {
-					without = max(without, claims.all().of(named.leader).since)
+					without = max(without, claims.of(named.leader).since)
 				}
 				through = min(through, without)
 			}

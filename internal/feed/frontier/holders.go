@@ -96,10 +96,10 @@ func (f *Frontier) Holders(keys region.Range, limit int) (holders []Holder) {
 
 // causeOf returns why a key of a source stands where it does.
 func (z *zone) causeOf(s *source, key []byte) Cause {
-	switch claims := z.claims.At(key).all(); {
+	switch claims := z.claims.At(key); {
 	case s.cause() == Unclaimed && z.frontier.Full():
 		return NoMemory
-	case s.cause() == Unclaimed && len(slices.DeleteFunc(slices.Clone(claims), claimant.isReport)) > 1:
+	case s.cause() == Unclaimed && len(claims.all()) > 1:
 		return Disputed
 	case s.cause() == Disputed && claims.report().namesAnother(s.store):
 		return Replaced

@@ -78,10 +78,7 @@ func (s *Stream) offer(keys region.Range) {
 }
 
 func (s *Stream) wantDeferred() {
-	if s.source.deferrals.Load() == 0 {
-		return
-	}
-	named, all := s.source.takeDeferred()
+	named, all := s.source.deferred.take()
 	if all {
 		s.want(Backlog, region.Range{}, survey)
 	}
@@ -92,7 +89,7 @@ func (s *Stream) wantDeferred() {
 
 // triage gives offers their lanes.
 func (s *Stream) triage() {
-	if s.source.nudged.Swap(false) && s.source.deferrals.Load() <= fewDeferred {
+	if s.source.nudged.Swap(false) && !s.source.deferred.isAll() {
 		s.wantDeferred()
 	}
 	d := wire.Decode(s.offers)

@@ -1,8 +1,6 @@
 package frontier
 
 import (
-	"slices"
-
 	"quarry.example/quarry/internal/feed/keymap"
 	"quarry.example/quarry/internal/feed/storewire"
 	"quarry.example/quarry/region"
@@ -76,7 +74,7 @@ func (d doubt) yields(part *storewire.Part) bool {
 }
 
 // doubtOf weighs a piece's source and claimants against s. Those that adopted it since a timestamp do not contest it.
-func (f *Frontier) doubtOf(s *source, p piece, claims claimants, through region.Timestamp) doubt {
+func (f *Frontier) doubtOf(s *source, p piece, claims *claims, through region.Timestamp) doubt {
 	had := f.sources.at(p.source)
 	d := doubt{level: vacant, rank: p.rank, tick: had.tick.get(), giver: had.store}
 	d.unnamed = (p.unnamed || had.store != s.store) && claims.report().leader != s.store
@@ -93,13 +91,13 @@ func (f *Frontier) doubtOf(s *source, p piece, claims claimants, through region.
 	if p.forked || had.store == s.store && claims.report().namesAnother(s.store) {
 		d.tick = never // What the store was promised may come from a wrong owner, such as itself.
 	}
-	for _, c := range claims {
+	if r := claims.report(); r.namesAnother(s.store) {
+		if d.add(doubt{level: passedOn, rank: r.rank}); r.rank > p.rank || r.supplants {
+			d.reported = r.leader
+		}
+	}
+	for _, c := range claims.all() {
 		switch {
-		case c.report.namesAnother(s.store):
-			if d.add(doubt{level: passedOn, rank: c.report.rank}); c.report.rank > p.rank || c.report.supplants {
-				d.reported = c.report.leader
-			}
-		case c.isReport():
 		case c.store == s.store && c.refused:
 			d.level = denied
 		case c.store == s.store, c.heard == 0 && c.cause() != Ticking:
@@ -131,7 +129,7 @@ func (a *attaching) award(z *zone, at *standing) *source {
 		had.store != a.store && reported.hasNamed(word{a.store, a.rank})
 	passedThrough := left && a.asked && d.level <= passedOn && wasOwner && at.rank < a.rank && a.rank < max(a.word.rank, reported.rank) &&
 		(named || gave.gaveTowards(a.word.leader, a.part.Proof) == nil && !reported.mayHaveWritten(a.store, through, nil))
-	alone := at.mark.with(a.store) == markOf(a.store) && !slices.ContainsFunc(a.claims, func(c claimant) bool { return c.report.leader != a.store })
+	alone := at.mark.with(a.store) == markOf(a.store) && len(a.claims.all()) == 0 && (reported.number == 0 || reported.leader == a.store)
 	switch {
 	case left && a.before.level == denied && !named: // Its claim has ended with the rest.
 		return nil
@@ -162,10 +160,11 @@ func (a *attaching) weighRivals(z *zone, at *standing, through region.Timestamp)
 	had, left, to := a.frontier.sources.at(at.source), through != never, a.to
 	// It has kept the keys since before any rival offered them.
 	incumbent := had.store == a.store && a.part.Rank <= at.rank && max(a.rank, a.word.rank) != 0
-	for _, c := range append(slices.Clip(a.claims), claimant{source: had, rank: at.rank, answered: true}) {
+	if r := a.claims.report(); r.namesAnother(a.store) && r.number > a.scan.reports && !left {
+		to = a.stillAt(Disputed, a.scan.answer.Tick) // The map may have changed since it was asked.
+	}
+	for _, c := range append(append(make([]claimant, 0, 2), a.claims.all()...), claimant{source: had, rank: at.rank, answered: true}) {
 		switch {
-		case c.report.namesAnother(a.store) && c.report.number > a.scan.reports && !left:
-			to = a.stillAt(Disputed, a.scan.answer.Tick) // The map may have changed since it was asked.
 		case c.store == a.store || c.cause() != Ticking:
 		case c.source == had && had.tick.get() > a.source.tick.get():
 			return nil // This one shows by its next tick that it is not deposed.

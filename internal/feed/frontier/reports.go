@@ -39,11 +39,11 @@ func (f *Frontier) Attached() (ranges []region.Range) {
 func (f *Frontier) Listed(r *region.Region) { f.report(r, false) }
 
 func (f *Frontier) report(r *region.Region, newest bool) {
-	claim := claimant{source: f.sources.at(unclaimed), report: report{word: wordOf(r), number: f.reports.Add(1), heard: f.newest.get()}}
+	claim := report{word: wordOf(r), number: f.reports.Add(1), heard: f.newest.get()}
 	// Keys that have had no store go by the map in any case. A claim matters only to an answer that is under way.
 	forUnclaimed := newest && f.RegionBytes()+f.claimBytes.Load() <= f.pieceLimit.Load()
 	if newest && !forUnclaimed {
-		f.droppedIn.Store(claim.report.number)
+		f.droppedIn.Store(claim.number)
 	}
 	if newest && f.sources.listed.Load() {
 		f.mu.RLock()
@@ -116,16 +116,6 @@ func (r report) hasNamed(w word) bool {
 	return r.word == w || slices.ContainsFunc(r.earlier.all(), func(e heardWord) bool { return e.word == w })
 }
 
-func (c claimant) isReport() bool { return c.report.number != 0 }
-
-// report returns the map's claim, or the zero value.
-func (c claimants) report() report {
-	if i := slices.IndexFunc(c, claimant.isReport); i >= 0 {
-		return c[i].report
-	}
-	return report{}
-}
-
 func (r report) namesAnother(store uint64) bool { return r.leader != 0 && r.leader != store }
 
 // mayHaveWritten reports whether, after a store and before a timestamp, the map had named another, besides some givers.
@@ -144,37 +134,32 @@ func (r report) mayHaveWritten(after uint64, through region.Timestamp, besides *
 // reportsAnother reports whether the map claims any of some keys for another store.
 func (z *zone) reportsAnother(keys region.Range, store uint64) bool {
 	for _, claims := range z.claims.Pieces(keys) {
-		if claims.all().report().namesAnother(store) {
+		if claims.report().namesAnother(store) {
 			return true
 		}
 	}
 	return false
 }
 
-func (z *zone) addReport(at *standing, claim claimant, replace bool) {
+func (z *zone) addReport(at *standing, claim report, replace bool) {
 	// A merge keeps no history, or its stretches would never join.
 	first, _ := firstPiece(z.claims, at.keys)
 	whole := first.Equal(at.keys)
-	claim.report.supplants = claim.report.rank <= at.rank
-	z.editClaims(at.keys, func(all claimants) claimants {
-		if !replace && slices.ContainsFunc(all, claimant.isReport) {
-			return all
+	claim.supplants = claim.rank <= at.rank
+	z.editClaims(at.keys, func(all *claims) {
+		old := all.mapped
+		if !replace && old.number != 0 {
+			return
 		}
-		claim := claim
-		if old := all.report(); old.leader == claim.report.leader {
-			claim.report.heard, claim.report.afterAnother = old.heard, old.afterAnother
+		if all.mapped = claim; old.leader == claim.leader {
+			all.mapped.heard, all.mapped.afterAnother = old.heard, old.afterAnother
 		} else {
-			claim.report.afterAnother = old.leader != 0
+			all.mapped.afterAnother = old.leader != 0
 		}
 		if whole {
-			claim.report.earlier = all.report().history(at.rank)
+			all.mapped.earlier = old.history(at.rank)
 		}
-		return append(slices.DeleteFunc(all, claimant.isReport), claim)
 	})
-}
-
-func (z *zone) endReport(keys region.Range) {
-	z.editClaims(keys, func(all claimants) claimants { return slices.DeleteFunc(all, claimant.isReport) })
 }
 
 // Keys that wait for the map wait for a report, which may be late or lost. So the next scan of a store that the map has not
@@ -189,7 +174,7 @@ func (a *attaching) unmappedIn() uint64 {
 }
 
 // owesReport says whether to ask. It is false once the report has been heard, as most are within a tick.
-func (s *Stream) owesReport(claims claimants) bool {
+func (s *Stream) owesReport(claims *claims) bool {
 	in, reported := claims.of(s.store).unmappedIn, claims.report()
 	return in != 0 && (reported.leader != s.store || reported.number < in) && s.abilities.Has(storewire.CanReportAgain)
 }

@@ -12,7 +12,9 @@ import (
 func claimedStretches(f *Frontier) (n int) {
 	for z, keys := range f.zonesIn(region.Range{}) {
 		for _, claims := range z.claims.Pieces(keys) {
-			n += min(len(claims.all()), 1)
+			if claims != nil {
+				n++
+			}
 		}
 	}
 	return n

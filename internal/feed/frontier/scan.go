@@ -199,8 +199,8 @@ func (s *Stream) fillOwned(scan *Scan, keys region.Range, n need) (rest []byte) 
 		for _, at := range found {
 			last, needs, unmapped := len(scan.Ranges)-1, needed{need: n}, false
 			for _, claims := range z.claims.Pieces(at.keys) {
-				needs.add(s.frontier.doubtOf(s.source, at.piece, claims.all(), never))
-				unmapped = unmapped || s.owesReport(claims.all())
+				needs.add(s.frontier.doubtOf(s.source, at.piece, claims, never))
+				unmapped = unmapped || s.owesReport(claims)
 			}
 			joins := joinable && n != exact && scan.needs[last].level == needs.level && scan.needs[last].rank == needs.rank &&
 				scan.Ranges[last].Unmapped == unmapped && at.unheld.Time().Sub(unheld.Time()).Abs() <= sameStanding

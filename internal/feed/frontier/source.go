@@ -16,8 +16,8 @@ const never = holdtree.None
 // store has spoken for yet.
 const stopped, unclaimed = 0, 1
 
-// fewDeferred is how many ranges are worth naming, rather than asking the store for all it owns.
-const fewDeferred = 256
+// fewNamed is how many ranges are worth naming, rather than going through all that a store owns.
+const fewNamed = 256
 
 // rising is a timestamp that any goroutine may read or raise.
 type rising struct{ value atomic.Uint64 }
@@ -52,28 +52,27 @@ type source struct {
 	otherSlots []uint32
 
 	// deferred are keys to want again once the store has ticked, which shows that it still owns what it
-	// has not left. A deposed store cannot tick, and so cannot keep asking for what it has lost. deferrals
-	// counts them. Past fewDeferred they are no longer named, and the store is asked for all it owns.
-	mu        sync.Mutex
-	deferred  []region.Range
-	deferrals atomic.Int32
+	// has not left. A deposed store cannot tick, and so cannot keep asking for what it has lost.
+	deferred fewRanges
 	// nudged says that they need not wait for the tick, as when a rival has left some.
 	nudged atomic.Bool
 	// challenged are keys that others have claimed since the last tick.
-	challenged []region.Range
+	challenged fewRanges
 }
 
 func (s *source) cause() Cause { return Cause(s.state.Load()) }
 
 // postpone defers keys, if the source can advance.
 func (s *source) postpone(keys region.Range) {
-	if s.wake == nil || s.deferrals.Load() > fewDeferred {
-		return
+	if s.wake != nil {
+		s.deferred.add(keys)
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if n := len(s.deferred); (n == 0 || !s.deferred[n-1].Equal(keys)) && s.deferrals.Add(1) <= fewDeferred {
-		s.deferred = append(s.deferred, keys.Clone())
+}
+
+// challenge has the source look at the claims to keys before its next tick.
+func (s *source) challenge(keys region.Range) {
+	if s.wake != nil && !s.retired.Load() {
+		s.challenged.add(keys)
 	}
 }
 
@@ -82,22 +81,45 @@ func (s *source) nudge() {
 	s.wake(Urgent)
 }
 
-// takeDeferred returns the deferred keys, or says that they are too many.
-func (s *source) takeDeferred() (named []region.Range, all bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	named, s.deferred = s.deferred, nil
-	return named, s.deferrals.Swap(0) > fewDeferred
+// fewRanges is a list for any goroutine. Past fewNamed it names no more, and stands for all keys.
+type fewRanges struct {
+	mu    sync.Mutex
+	named []region.Range
+	count atomic.Int32
 }
 
-// left notes that the store has given keys up.
-func (s *source) left(keys region.Range) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.deferrals.Load() <= fewDeferred {
-		s.deferred = slices.DeleteFunc(s.deferred, func(d region.Range) bool { return d.Overlaps(keys) && keymap.Clip(d, keys).Equal(d) })
-		s.deferrals.Store(int32(len(s.deferred)))
+func (f *fewRanges) isEmpty() bool { return f.count.Load() == 0 }
+func (f *fewRanges) isAll() bool   { return f.count.Load() > fewNamed }
+
+func (f *fewRanges) add(keys region.Range) {
+	if f.isAll() {
+		return
 	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if n := len(f.named); (n == 0 || !f.named[n-1].Equal(keys)) && f.count.Add(1) <= fewNamed {
+		f.named = append(f.named, keys.Clone())
+	}
+}
+
+// remove strikes off the ranges that lie within keys.
+func (f *fewRanges) remove(keys region.Range) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if !f.isAll() {
+		f.named = slices.DeleteFunc(f.named, func(d region.Range) bool { return d.Overlaps(keys) && keymap.Clip(d, keys).Equal(d) })
+		f.count.Store(int32(len(f.named)))
+	}
+}
+
+func (f *fewRanges) take() (named []region.Range, all bool) {
+	if f.isEmpty() {
+		return nil, false
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	named, f.named = f.named, nil
+	return named, f.count.Swap(0) > fewNamed
 }
 
 // sources numbers them densely, so that pieces can name them without pointers.

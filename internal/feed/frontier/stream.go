@@ -254,7 +254,7 @@ func (s *Stream) commit(event *storewire.Event, encoded []byte) {
 
 // settled reports whether all the captured keys that the store owns are attached to it, but for those that are stopping.
 func (s *Stream) settled() bool {
-	pending := len(s.scans) + len(s.offers) + s.shelved.ranges + int(s.source.deferrals.Load())
+	pending := len(s.scans) + len(s.offers) + s.shelved.ranges + int(s.source.deferred.count.Load())
 	for i := range s.lanes {
 		pending += s.lanes[i].wanted.ranges
 	}
@@ -263,7 +263,7 @@ func (s *Stream) settled() bool {
 
 // isSettled is settled for one key. A server that is behind has some scan of nearly every store under way.
 func (s *Stream) isSettled(key []byte) bool {
-	if len(s.offers) > 0 || s.source.deferrals.Load() > 0 || s.shelved.has(key) || s.awaitsAny() && s.awaits(s.frontier.captured.At(key)) {
+	if len(s.offers) > 0 || !s.source.deferred.isEmpty() || s.shelved.has(key) || s.awaitsAny() && s.awaits(s.frontier.captured.At(key)) {
 		return false
 	}
 	for i := range s.lanes {
@@ -333,7 +333,7 @@ func (s *Stream) retireStill() {
 
 // leave moves the keys that the store gave up to a source that will never advance. Their holds stay.
 func (s *Stream) leave(keys region.Range) {
-	defer s.source.left(keys)
+	defer s.source.deferred.remove(keys)
 	s.forget(keys)
 	for _, scan := range s.scans {
 		if i := scan.rangeAt(keys.Start); i < len(scan.Ranges) && scan.Ranges[i].Keys.Overlaps(keys) {

@@ -8,6 +8,7 @@ import (
 
 	"quarry.example/quarry/internal/feed/storewire"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/hugepages"
 )
 
 // BenchmarkTakeover has a third of the stores fall silent. The others take their regions over in 200 rounds, as they would in 3 s,
@@ -20,6 +21,7 @@ func BenchmarkTakeover(b *testing.B) {
 		do()
 		spent[step] += time.Since(began)
 	}
+	hugepages.ForHeap(2 << 30)
 	for b.Loop() {
 		c := newCluster(b, stores, 2_000_000)
 		c.watchMany(3000, 20_000)

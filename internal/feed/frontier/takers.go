@@ -33,10 +33,10 @@ func (f *Frontier) TakerOf(keys region.Range, through region.Timestamp) *Taker {
 		return nil
 	}
 	for _, c := range claims.all() {
-		if claims.all().report().mayHaveWritten(c.store, through, gave) {
+		if claims.report().mayHaveWritten(c.store, through, gave) {
 			continue
 		}
-		if d := f.doubtOf(c.source, p, claims.all(), never); c.cause() == Ticking && d.level <= passedOn {
+		if d := f.doubtOf(c.source, p, claims, never); c.cause() == Ticking && d.level <= passedOn {
 			return &Taker{c.store, keys, d, gave}
 		}
 	}

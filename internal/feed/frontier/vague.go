@@ -125,11 +125,11 @@ func (s *Stream) boundClaims() {
 	for z, keys := range s.frontier.zonesIn(region.Range{}) {
 		var ended []region.Range
 		for keys, claims := range z.claims.Pieces(keys) {
-			i := slices.IndexFunc(claims.all(), func(c claimant) bool { return c.store == s.store })
+			i := claims.index(s.store)
 			if i < 0 {
 				continue
 			}
-			switch c := (*claims)[i]; {
+			switch c := claims.stores[i]; {
 			case z.isOutranked(keys, c, claims.report()):
 			case c.source != s.source:
 				z.markPieces(keys, c)

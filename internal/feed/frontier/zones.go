@@ -44,9 +44,11 @@ type zone struct {
 	keys region.Range
 	// pieces is nil once the zone has been merged into another.
 	pieces *keymap.Map[piece]
-	claims *keymap.Map[*claimants]
+	claims *keymap.Map[*claims]
 	givers *keymap.Map[*givers]
-	holds  holdtree.Tree
+	// given counts the stretches that have any.
+	given int
+	holds holdtree.Tree
 	// sources lists in order those that have pieces here, counts says how many each has, and size how many all have.
 	sources []uint32
 	counts  []int32
@@ -205,7 +207,7 @@ func (f *Frontier) cut(key []byte) *zone {
 	}
 	right.pieces, right.holds, left.keys.End = left.pieces.Split(key, right.count), left.cutHolds(right.keys), right.keys.Start
 	right.claims = left.claims.Split(key, f.countClaims)
-	right.givers = left.givers.Split(key, f.countGivers)
+	right.givers = left.givers.Split(key, right.countGivers)
 	right.lane.Store(left.lane.Load())
 	f.file(right.keys, right)
 	f.spent += right.size
