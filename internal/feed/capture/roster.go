@@ -67,9 +67,7 @@ func (f *roster) watchMap(ctx context.Context) error {
 			f.capture.MissedReports()
 			f.recheck.Raise()
 		}
-		for i := range update.Regions {
-			f.capture.Reported(&update.Regions[i])
-		}
+		f.capture.Reported(update.Regions...)
 		return nil
 	})
 }

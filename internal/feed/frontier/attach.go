@@ -74,8 +74,7 @@ func (s *Stream) ApplyAnswer(lane Lane) bool {
 	if !scan.void.isEmpty() {
 		left.to = s.stillAt(InTransit, answer.Tick)
 	}
-	for i := range answer.Parts {
-		part := &answer.Parts[i]
+	for part := range warmly(f, answer.Parts, func(part *storewire.Part) []byte { return part.Keys.Start }) {
 		if s.share.measure(part.Keys); scan.void.isEmpty() {
 			a.applyPart(part, part.Keys)
 			continue

@@ -10,8 +10,12 @@ import (
 // A leader's report may reach the map though its offer cannot reach this server. So a report is a claim too, which the
 // map makes for its leader. It stops the keys on any other store, until the map, asked afterwards, names one.
 
-// Reported takes in a region that has changed in the map. Call it for all of them, in the map's order.
-func (f *Frontier) Reported(r *region.Region) { f.report(r, true) }
+// Reported takes in regions that have changed in the map. Call it for all of them, in the map's order.
+func (f *Frontier) Reported(regions ...region.Region) {
+	for r := range warmly(f, regions, func(r *region.Region) []byte { return r.Range.Start }) {
+		f.report(r, true)
+	}
+}
 
 // MissedReports says that some calls of Reported were left out. Then pass every region of the Attached keys to Listed.
 func (f *Frontier) MissedReports() {

@@ -27,13 +27,13 @@ func TestTheReportsOfAStoreThatIsNeverReachedDoNotPileUp(t *testing.T) {
 		f.Limit(limit)
 		f.Start(region.Range{}, 1)
 		for i := range regions {
-			f.Reported(&region.Region{Range: region.Range{Start: fmt.Appendf(nil, "%05d%*s", i, keyBytes, "")}, Leader: 1})
+			f.Reported(region.Region{Range: region.Range{Start: fmt.Appendf(nil, "%05d%*s", i, keyBytes, "")}, Leader: 1})
 		}
 		return f
 	}
 	merged := split(100)
 	require.Equal(t, 100, claimedStretches(merged))
-	merged.Reported(&region.Region{Leader: 1})
+	merged.Reported(region.Region{Leader: 1})
 	require.Equal(t, 1, claimedStretches(merged))
 
 	full := split(5000)

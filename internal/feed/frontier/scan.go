@@ -1,6 +1,7 @@
 package frontier
 
 import (
+	"bytes"
 	"encoding/binary"
 	"iter"
 	"slices"
@@ -157,7 +158,11 @@ func (s *Stream) begin(scan *Scan) {
 func (s *Stream) fill(scan *Scan, lane *lane) (rest []byte) {
 	// A store lists its ranges no faster than they are attached, or the lists could take as much memory as the pieces.
 	f, listed := s.frontier, s.lanes[Urgent].wanted.offered+s.lanes[Watched].wanted.offered+s.lanes[Backlog].wanted.offered
+	cold := lane.next
 	for keys, n := range s.wantedIn(lane) {
+		if n >= owned && bytes.Compare(keys.Start, cold) >= 0 {
+			cold = f.warmWanted(lane, keys.Start)
+		}
 		switch n {
 		case none:
 		case fresh, survey:

@@ -123,10 +123,13 @@ func (s *Stream) Apply(batch *storewire.Batch) error {
 		}
 	}
 	var event storewire.Event
-	for events := batch.Events; len(events) > 0; {
+	for events, cold := batch.Events, batch.Events; len(events) > 0; {
 		size := event.Read(events)
 		if size == 0 {
 			return wire.ErrMalformed
+		}
+		if event.Kind >= storewire.Offer && len(events) <= len(cold) {
+			cold = s.frontier.warmMoves(events)
 		}
 		if position := batch.Position(&event); position > s.cursor.Position {
 			s.cursor.Position = position

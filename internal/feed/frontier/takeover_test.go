@@ -11,6 +11,18 @@ import (
 	"quarry.example/quarry/server/internal/hugepages"
 )
 
+// applyEach gives a store one batch, with an event for each range.
+func (c *cluster) applyEach(s *Stream, kind storewire.Kind, ranges []region.Range) {
+	at := s.Cursor().Position
+	c.events = c.events[:0]
+	for _, keys := range ranges {
+		c.events = storewire.AppendEvent(c.events, at+uint64(len(c.events)), &storewire.Event{Kind: kind, Keys: keys})
+	}
+	if err := s.Apply(&storewire.Batch{Run: s.Cursor().Run, From: at, To: at + uint64(len(c.events)), Events: c.events}); err != nil {
+		c.tb.Fatal(err)
+	}
+}
+
 // BenchmarkTakeover has a third of the stores fall silent. The others take their regions over in 200 rounds, as they would in 3 s,
 // and then the first return. It gives each step's time for one region.
 func BenchmarkTakeover(b *testing.B) {
@@ -39,16 +51,16 @@ func BenchmarkTakeover(b *testing.B) {
 				reports[i] = region.Region{Range: keys.Clone(), Leader: c.stores[heir].store, Epoch: region.Epoch{Version: 1}, Term: 2}
 				taken[heir] = append(taken[heir], reports[i].Range)
 			}
+			offers := make([][]region.Range, len(c.stores))
+			for _, r := range reports {
+				offers[r.Leader-deposed-1] = append(offers[r.Leader-deposed-1], r.Range)
+			}
 			timed("offer", func() {
-				for i := range reports {
-					c.apply(c.stores[reports[i].Leader-deposed-1], storewire.Event{Kind: storewire.Offer, Keys: reports[i].Range})
+				for heir, ranges := range offers {
+					c.applyEach(c.stores[heir], storewire.Offer, ranges)
 				}
 			})
-			timed("report", func() {
-				for i := range reports {
-					c.Reported(&reports[i])
-				}
-			})
+			timed("report", func() { c.Reported(reports...) })
 			scans := map[int][]*Scan{}
 			timed("ask", func() {
 				for heir := round % 4; heir < len(c.stores); heir += 4 {
@@ -76,9 +88,7 @@ func BenchmarkTakeover(b *testing.B) {
 		}
 		timed("leave", func() {
 			for i, s := range returning {
-				for _, keys := range c.owns[i] {
-					c.apply(s, storewire.Event{Kind: storewire.Leave, Keys: keys})
-				}
+				c.applyEach(s, storewire.Leave, c.owns[i])
 			}
 		})
 	}

@@ -15,7 +15,7 @@ import (
 func (w *world) announce(r *modelRegion) {
 	for _, f := range w.feeds {
 		for key := r.lo; key < r.hi; key++ {
-			f.frontier.Reported(&w.mapped(key).Region)
+			f.frontier.Reported(w.mapped(key).Region)
 		}
 	}
 }
@@ -146,7 +146,7 @@ func TestReportsThatAreHeardLateHoldNothingUp(t *testing.T) {
 			for range 4000 {
 				if s.step(); len(unheard) > 0 && rng.IntN(100) == 0 {
 					for _, f := range s.feeds {
-						f.frontier.Reported(&unheard[0])
+						f.frontier.Reported(unheard[0])
 					}
 					unheard = unheard[1:]
 				}

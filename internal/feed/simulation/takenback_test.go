@@ -160,9 +160,9 @@ func TestAnOldLeadersLastAnswerPassesNoStoreThatLeadsAgain(t *testing.T) {
 		s.recoverRegion(r, true)
 		if s.adopt(r, s.a); merged {
 			reported := s.mapped(0).Region
-			s.feed.frontier.Reported(&reported)
+			s.feed.frontier.Reported(reported)
 			reported.Range = r.keys()
-			s.feed.frontier.Reported(&reported)
+			s.feed.frontier.Reported(reported)
 		} else {
 			s.announce(r)
 		}

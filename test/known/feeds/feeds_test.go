@@ -62,7 +62,7 @@ func (f *server) adopt(s *store, h storefeed.Handover, term uint64) {
 
 func (f *server) report(leader, term uint64) {
 	f.mapped.Region = region.Region{ID: 1, Leader: leader, Epoch: region.Epoch{Version: 1}, Term: term}
-	f.Reported(&f.mapped.Region)
+	f.Reported(f.mapped.Region)
 }
 
 func (f *server) drain(s *store) {

@@ -232,11 +232,15 @@ func (m *Map[V]) startOf(at cursor[V]) []byte {
 
 // seek finds the piece that holds key.
 func (m *Map[V]) seek(key []byte) cursor[V] {
-	found := m.first
-	if len(m.leaves) > 1 {
-		found = m.leaves[m.find(key)].leaf
-	}
+	found := m.leafOf(key)
 	return cursor[V]{found, found.search(key)}
+}
+
+func (m *Map[V]) leafOf(key []byte) *leaf[V] {
+	if len(m.leaves) == 1 {
+		return m.first
+	}
+	return m.leaves[m.find(key)].leaf
 }
 
 // find returns the index of the leaf that holds key.

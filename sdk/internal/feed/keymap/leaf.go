@@ -15,8 +15,6 @@ const leafEntries = 64
 // spareEntries is how many more entries a full leaf is given room for, with their keys.
 const spareEntries = 8
 
-const headsInALine = 16
-
 // leaf is a run of consecutive pieces.
 type leaf[V comparable] struct {
 	// arena holds the keys. Its bytes are never overwritten, so keys can be handed out uncopied.
@@ -46,10 +44,6 @@ func (l *leaf[V]) search(key []byte) int {
 		return 0
 	}
 	low, high, head := 0, len(l.entries), headOf(key[min(l.shared, len(key)):])
-	// These loads do not depend on each other, so their cache misses overlap.
-	for i := headsInALine; i < len(l.heads); i += headsInALine {
-		low += headsInALine & int((int64(l.heads[i])-int64(head))>>63)
-	}
 	for high-low > 1 {
 		if middle := (low + high) / 2; l.heads[middle] < head || l.heads[middle] == head && bytes.Compare(l.key(middle), key) <= 0 {
 			low = middle
