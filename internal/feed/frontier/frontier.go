@@ -110,7 +110,7 @@ func New(out Output) *Frontier {
 	f.sources.all.Store(new([]*source))
 	f.sources.add(0, Unclaimed, 0) // stopped
 	f.sources.add(0, Unclaimed, 0) // unclaimed
-	first := &zone{frontier: f}
+	first := &zone{frontier: f, view: view{lowest: never}}
 	first.lane.Store(int32(Backlog))
 	first.pieces = keymap.New(piece{source: stopped}, first.count)
 	first.claims = keymap.New(nil, f.countClaims)

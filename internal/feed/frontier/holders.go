@@ -81,7 +81,7 @@ func (f *Frontier) Holders(keys region.Range, limit int) (holders []Holder) {
 				add(Holder{OpenWrite, hold.After, point, s.store, hold.Txn})
 			}
 		}
-		if !slices.ContainsFunc(z.sources, isNew) {
+		if !z.sources.any(isNew) {
 			continue
 		}
 		for part, p := range z.pieces.Pieces(keys) {

@@ -41,18 +41,18 @@ func (f *Frontier) Progress(keys region.Range, givenUp, cutoff region.Timestamp,
 	defer f.mu.RUnlock()
 	for z, keys := range f.zonesIn(keys) {
 		lowest, lagging := z.holds.Lowest(keys), 0
-		for i, slot := range z.sources {
+		for slot, pieces := range z.sources.all() {
 			tick := f.sources.at(slot).tick.get()
 			if lowest = min(lowest, tick); tick < cutoff {
-				lagging += int(z.counts[i])
+				lagging += int(pieces)
 			}
 		}
 		started := never
 		for _, began := range f.captured.Pieces(keys) {
 			started = min(started, began.after)
 		}
-		// The stopped source sorts first, and its tick of 0 says nothing of the captured keys.
-		if stood := max(lowest, started); z.sources[0] != stopped && (lowest >= max(cutoff, 1) || lagging > finelyLagging && stood >= givenUp) {
+		// The stopped source's tick of 0 says nothing of the captured keys.
+		if stood := max(lowest, started); !z.sources.has(stopped) && (lowest >= max(cutoff, 1) || lagging > finelyLagging && stood >= givenUp) {
 			p.add(Mark{keys, stood}, z.size)
 			continue
 		}

@@ -28,7 +28,7 @@ func (f *Frontier) MissedReports() {
 func (f *Frontier) Attached() (ranges []region.Range) {
 	joins := false
 	for z, keys := range f.zonesIn(region.Range{}) {
-		some := z.sources[len(z.sources)-1] > unclaimed
+		some := z.sources.any(func(slot uint32) bool { return slot > unclaimed })
 		if some && joins {
 			ranges[len(ranges)-1].End = keys.End
 		} else if some {

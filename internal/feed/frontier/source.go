@@ -151,8 +151,7 @@ func (z *zone) isOf(p piece, s *source) bool {
 
 // mayHave is for the source's stream. It reports false only if none of the pieces is.
 func (z *zone) mayHave(s *source) bool {
-	has := func(slot uint32) bool { _, found := slices.BinarySearch(z.sources, slot); return found }
-	return has(s.slot) || slices.ContainsFunc(s.otherSlots, has)
+	return z.sources.has(s.slot) || slices.ContainsFunc(s.otherSlots, z.sources.has)
 }
 
 func (t *sources) add(store uint64, state Cause, tick region.Timestamp) *source {

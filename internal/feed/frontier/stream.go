@@ -219,7 +219,7 @@ func (s *Stream) hold(event *storewire.Event, encoded []byte) (fits bool) {
 	}
 	z := s.frontier.lockZone(event.Key)
 	defer z.mu.Unlock()
-	if attached := z.sources[0] != stopped && settled || z.isOf(z.pieces.At(event.Key), s.source); !attached {
+	if attached := settled && !z.sources.has(stopped) || z.isOf(z.pieces.At(event.Key), s.source); !attached {
 		return true
 	}
 	// A store may say less of a write than its ticks have promised already, and the key must not fall back.

@@ -53,7 +53,7 @@ func (f *Frontier) warm(w *warmer) {
 	}
 	locked := zones[:n]
 	for _, z := range locked {
-		read += len(z.counts) + len(z.keys.End)
+		read += z.size + len(z.keys.End)
 	}
 	for _, z := range locked {
 		if len(z.keys.Start) > 0 && len(z.keys.End) > 0 {

@@ -12,8 +12,8 @@ import (
 // One Advance moves about admitPieces between zones for new and ended watches, each of which counts as watchPieces.
 const admitPieces, watchPieces = 128 << 10, 64
 
-// rankedSources is as many as lowestTick tries, for a full zone.
-const rankedSources = zonePieces / 32
+// rankedSources is the most that lowestTick tries.
+const rankedSources = 128
 
 // Watch is the resolved timestamp of one range.
 type Watch struct {
@@ -57,13 +57,13 @@ type watching struct {
 	fullStores atomic.Pointer[map[uint64]*fullness]
 }
 
-// view is Advance's copy of what a zone's timestamp follows from. Most zones of narrow watches have few
-// sources, which then lie in the view itself.
+// view is Advance's copy of what a zone's timestamp follows from.
 type view struct {
-	held      region.Timestamp
-	holdBytes int
-	slots     []uint32
-	few       [6]uint32
+	// slowest is one of slots whose tick, lowest, was the least. That holds while it has not ticked, unless lowest is never.
+	lowest, held region.Timestamp
+	slowest      uint32
+	slots        tally
+	holdBytes    int
 	// holdShares is holdBytes by store, or nil until that is needed.
 	holdShares map[uint64]int
 }
@@ -152,7 +152,7 @@ func (f *Frontier) Advance() region.Timestamp {
 	for i, z := range f.ordered {
 		lane := Backlog
 		if lowest = min(lowest, z.held); z.watched {
-			tick := f.lowestTick(z.slots)
+			tick := f.lowestTick(&z.view)
 			if f.minima[n+i], lane = min(z.held, tick), Watched; tick >= *past {
 				lane = Urgent
 			}
@@ -238,22 +238,31 @@ func (f *Frontier) refreshView(z *zone) {
 		z.touch()
 	}
 	f.holdBytes.Add(int64(z.holds.Bytes() - z.holdBytes))
-	if z.holdBytes, z.holdShares = z.holds.Bytes(), nil; slices.Equal(z.slots, z.sources) {
-		return
+	z.holdBytes, z.holdShares = z.holds.Bytes(), nil
+	if len(z.changed) > len(z.slots.cells) {
+		z.slots.rebuild(int(max(z.slots.slots, z.sources.slots)))
 	}
-	for _, slot := range z.slots {
-		f.viewed[slot]--
-	}
-	if len(z.sources) <= len(z.few) {
-		z.slots = z.few[:]
-	}
-	z.slots = append(z.slots[:0], z.sources...)
-	for _, slot := range z.slots {
-		// A source that has been added since the ticks were copied is in no earlier view.
-		if f.makeRoomFor(slot); f.ticks[slot] == never {
-			f.ticks[slot] = f.sources.at(slot).tick.get()
+	for _, slot := range z.changed {
+		switch has := z.sources.has(slot); {
+		case has == z.slots.has(slot):
+		case has:
+			// A source that has been added since the ticks were copied is in no earlier view.
+			if f.makeRoomFor(slot); f.ticks[slot] == never {
+				f.ticks[slot] = f.sources.at(slot).tick.get()
+			}
+			z.slots.add(slot, 1)
+			if f.viewed[slot]++; f.ticks[slot] < z.lowest {
+				z.lowest = never
+			}
+		default:
+			z.slots.add(slot, -1)
+			if f.viewed[slot]--; slot == z.slowest {
+				z.lowest = never
+			}
 		}
-		f.viewed[slot]++
+	}
+	if z.changed = z.changed[:0]; cap(z.changed) > fewNamed {
+		z.changed = nil
 	}
 }
 
@@ -279,19 +288,23 @@ func (f *Frontier) reorder() {
 	}
 }
 
-// lowestTick returns the least tick of some sources. Regions are scattered, so a zone with many is
+// lowestTick returns the least tick of a view's sources. Regions are scattered, so a zone with many is
 // likely to have one of the few that are furthest behind.
-func (w *watching) lowestTick(sources []uint32) region.Timestamp {
-	for _, slot := range w.ranked[:min(len(sources)/32, len(w.ranked))] {
-		if _, has := slices.BinarySearch(sources, slot); has {
-			return w.ticks[slot]
+func (w *watching) lowestTick(v *view) region.Timestamp {
+	if v.lowest != never && v.lowest == w.ticks[v.slowest] {
+		return v.lowest
+	}
+	if i := slices.IndexFunc(w.ranked[:min(int(v.slots.slots)/8, len(w.ranked))], v.slots.has); i >= 0 {
+		v.slowest, v.lowest = w.ranked[i], w.ticks[w.ranked[i]]
+		return v.lowest
+	}
+	v.lowest = never
+	for slot := range v.slots.all() {
+		if w.ticks[slot] < v.lowest {
+			v.slowest, v.lowest = slot, w.ticks[slot]
 		}
 	}
-	lowest := never
-	for _, slot := range sources {
-		lowest = min(lowest, w.ticks[slot])
-	}
-	return lowest
+	return v.lowest
 }
 
 // lowestBetween returns the minimum over the zones from index from up to, not including, to.

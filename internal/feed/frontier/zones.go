@@ -2,8 +2,8 @@ package frontier
 
 import (
 	"bytes"
+	"cmp"
 	"iter"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -49,9 +49,9 @@ type zone struct {
 	// given counts the stretches that have any.
 	given int
 	holds holdtree.Tree
-	// sources lists in order those that have pieces here, counts says how many each has, and size how many all have.
-	sources []uint32
-	counts  []int32
+	// sources counts each one's pieces, and size those of all. changed has the slots that have come or gone since the view was made.
+	sources tally
+	changed []uint32
 	size    int
 	touched bool
 
@@ -111,39 +111,37 @@ func (z *zone) count(p piece, delta, bytes int) {
 	if z.size += delta; z.size > zonePieces {
 		z.touch()
 	}
-	i, found := slices.BinarySearch(z.sources, p.source)
-	if !found {
-		z.sources, z.counts = slices.Insert(z.sources, i, p.source), slices.Insert(z.counts, i, 0)
-		z.frontier.sources.holder(p.source).zones.Add(1)
+	z.countFor(p.source, int32(delta))
+}
+
+func (z *zone) countFor(slot uint32, pieces int32) {
+	if z.sources.add(slot, pieces) {
+		z.changed = append(z.changed, slot)
 		z.touch()
-	}
-	if z.counts[i] += int32(delta); z.counts[i] == 0 {
-		z.sources, z.counts = slices.Delete(z.sources, i, i+1), slices.Delete(z.counts, i, i+1)
-		z.frontier.sources.holder(p.source).zones.Add(-1)
-		z.touch()
+		z.frontier.sources.holder(slot).zones.Add(int32(cmp.Compare(pieces, 0)))
 	}
 }
 
 // refill replaces all the pieces, and does for them what count does for one. counts has a zero for each of their slots.
 func (z *zone) refill(starts [][]byte, pieces []piece, counts []int32) {
-	f, slots := z.frontier, 0
-	f.pieceBytes.Add(int64(z.pieces.Refill(starts, pieces)))
+	z.frontier.pieceBytes.Add(int64(z.pieces.Refill(starts, pieces)))
+	slots := 0
 	for _, p := range pieces {
 		if counts[p.source]++; counts[p.source] == 1 {
 			slots++
 		}
 	}
 	old := z.sources
-	z.size, z.sources, z.counts = len(pieces), make([]uint32, 0, slots), make([]int32, 0, slots)
+	z.size, z.sources = len(pieces), tally{}
+	z.sources.rebuild(slots)
 	for slot, count := range counts {
 		if count > 0 {
-			z.sources, z.counts = append(z.sources, uint32(slot)), append(z.counts, count)
-			f.sources.holder(uint32(slot)).zones.Add(1)
+			z.countFor(uint32(slot), count)
 		}
 	}
-	z.touch()
-	for _, slot := range old {
-		f.sources.holder(slot).zones.Add(-1)
+	for slot := range old.all() {
+		z.changed = append(z.changed, slot)
+		z.frontier.sources.holder(slot).zones.Add(-1)
 	}
 }
 
@@ -199,7 +197,7 @@ func (f *Frontier) cut(key []byte) *zone {
 	if bytes.Equal(left.keys.Start, key) {
 		return left
 	}
-	right := &zone{frontier: f, keys: region.Range{Start: bytes.Clone(key), End: left.keys.End}, previous: left, next: left.next}
+	right := &zone{frontier: f, view: view{lowest: never}, keys: region.Range{Start: bytes.Clone(key), End: left.keys.End}, previous: left, next: left.next}
 	right.mu.Lock()
 	defer right.mu.Unlock()
 	if left.next = right; right.next != nil {
