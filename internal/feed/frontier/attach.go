@@ -125,7 +125,9 @@ func (a *attaching) applyPart(part *storewire.Part, keys region.Range) {
 		return
 	}
 	if a.to.cause() != InTransit {
-		a.claim(keys, claimant{rank: part.Rank, answered: part.Rank != 0})
+		for z, keys := range a.frontier.zonesIn(keys) {
+			z.claim(keys, claimant{source: a.source, rank: part.Rank, answered: part.Rank != 0})
+		}
 	}
 }
 

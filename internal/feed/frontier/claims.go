@@ -170,14 +170,7 @@ func (z *zone) markForked(keys region.Range, giver uint64) {
 	}
 }
 
-// claim is for keys that the store owns, as of the stream's position. So a Leave will end it.
-func (s *Stream) claim(keys region.Range, c claimant) {
-	c.source = s.source
-	for z, keys := range s.frontier.zonesIn(keys) {
-		z.claim(keys, c)
-	}
-}
-
+// claim is for keys that a store owns, as of its stream's position. So a Leave will end it.
 func (z *zone) claim(keys region.Range, c claimant) {
 	z.unlist(keys)
 	z.markBack(keys, c.store)

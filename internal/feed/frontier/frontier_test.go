@@ -93,7 +93,7 @@ func (c *cluster) attach(s *Stream, owns []region.Range) {
 }
 
 func wantsAny(s *Stream) bool {
-	return len(s.offers) > 0 || slices.ContainsFunc(s.lanes[:], func(l lane) bool { return !l.wanted.isEmpty() })
+	return len(s.offers) > 0 || slices.ContainsFunc(s.lanes[:], func(l lane) bool { return l.ranges() > 0 })
 }
 
 func (c *cluster) pieces() (count int) {

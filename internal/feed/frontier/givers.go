@@ -126,6 +126,9 @@ func (a *attaching) vouched(z *zone, keys region.Range) region.Timestamp {
 	through := never
 	for keys, claims := range z.claims.Pieces(keys) {
 		reported := claims.report()
+		if a.word.leader == a.store && !reported.namesAnother(a.store) {
+			continue
+		}
 		for _, g := range z.givers.Pieces(keys) {
 			for _, gave := range g.all() {
 				if a.word.leader == 0 && gave.store != a.store { // Before a gap, the map may have named any.

@@ -28,10 +28,13 @@ const healthyRounds = 20
 
 // lane has keys that the store may own and that are not attached. Requests go through them in order, from next.
 type lane struct {
-	wanted rangeSet
-	next   []byte
-	scans  int
+	wanted   rangeSet
+	prepared []prepared
+	next     []byte
+	scans    int
 }
+
+func (l *lane) ranges() int { return l.wanted.ranges + len(l.prepared) }
 
 // need is what must be asked of a store about some keys.
 type need uint8

@@ -29,7 +29,7 @@ func (s *Stream) boundOffers() {
 	s.boundClaims()
 	ranges := 0
 	for i := range s.lanes {
-		ranges += s.lanes[i].wanted.ranges
+		ranges += s.lanes[i].ranges()
 	}
 	for _, scan := range s.scans {
 		ranges += scan.void.ranges
@@ -51,7 +51,7 @@ func (s *Stream) relist() {
 	s.offers, s.shelved = nil, rangeSet{}
 	// A lane keeps its place, or a store that keeps overrunning its stream might never be read past its first keys.
 	for i := range s.lanes {
-		s.lanes[i].wanted = rangeSet{}
+		s.lanes[i].wanted, s.lanes[i].prepared = rangeSet{}, nil
 	}
 	s.want(Backlog, region.Range{}, survey)
 }
@@ -59,10 +59,14 @@ func (s *Stream) relist() {
 // hearOffer takes in a live one.
 func (s *Stream) hearOffer(keys region.Range) {
 	s.offeredAt = s.cursor.Position
-	s.claim(keys, claimant{since: s.source.tick.get()})
+	prepared := false
+	for z, part := range s.frontier.zonesIn(keys) {
+		z.claim(part, claimant{source: s.source, since: s.source.tick.get()})
+		prepared = !s.swamped && part.Equal(keys) && s.prepare(z, keys)
+	}
 	if s.swamped {
 		s.want(Backlog, region.Range{}, survey)
-		return
+	} else if !prepared {
+		s.offer(keys)
 	}
-	s.offer(keys)
 }

@@ -123,7 +123,10 @@ func (a *attaching) award(z *zone, at *standing) *source {
 	if left && a.rank < reported.rank {
 		d.reported = 0 // That store came after this one.
 	}
-	vouched, gave := a.vouched(z, at.keys), z.givers.At(at.keys.Start)
+	vouched, gave := a.vouched(z, at.keys), (*givers)(nil)
+	if z.given > 0 {
+		gave = z.givers.At(at.keys.Start)
+	}
 	// Keys that move often may have left each store before the map is asked. Their terms need not rise.
 	wasOwner := (named || reported.number == 0 && !gave.outdates(a.part.Proof, had.store)) && d.wasHanded(a.part) ||
 		had.store != a.store && reported.hasNamed(word{a.store, a.rank})

@@ -1,7 +1,6 @@
 package frontier
 
 import (
-	"bytes"
 	"encoding/binary"
 	"iter"
 	"slices"
@@ -106,7 +105,7 @@ func (s *Stream) NextScan(in Lane) *Scan {
 		return nil
 	}
 	vague, clarifies := s.vagueToList(in)
-	if lane.wanted.isEmpty() && !clarifies {
+	if lane.ranges() == 0 && !clarifies {
 		return nil
 	}
 	scan := s.newScan(in)
@@ -117,17 +116,17 @@ func (s *Stream) NextScan(in Lane) *Scan {
 	if in != Slow {
 		scan.MaxParts = min(max(sharedParts/int(f.scans.Load()+1), leastParts), storewire.MaxRanges, offerRoom/4/s.share.bytesOf(1))
 	}
-	room := min(lane.wanted.ranges, scan.MaxParts)
+	room := min(lane.ranges(), scan.MaxParts)
 	scan.Ranges, scan.needs = make([]storewire.Asked, 0, room), make([]needed, 0, room)
 	if clarifies {
 		s.clarifiedIn, scan.clarifies = s.ticks, true
 		scan.add(storewire.Asked{Keys: vague, Purpose: storewire.List}, needed{})
-	} else {
+	} else if !lane.wanted.isEmpty() {
 		taken := region.Range{Start: lane.next, End: s.fill(scan, lane)}
 		lane.wanted.remove(taken)
 		lane.next = taken.End
 	}
-	if !lane.wanted.isEmpty() {
+	if s.addPrepared(scan); lane.ranges() > 0 {
 		s.wake(in)
 	}
 	if len(scan.Ranges) == 0 {
@@ -158,11 +157,7 @@ func (s *Stream) begin(scan *Scan) {
 func (s *Stream) fill(scan *Scan, lane *lane) (rest []byte) {
 	// A store lists its ranges no faster than they are attached, or the lists could take as much memory as the pieces.
 	f, listed := s.frontier, s.lanes[Urgent].wanted.offered+s.lanes[Watched].wanted.offered+s.lanes[Backlog].wanted.offered
-	cold := lane.next
 	for keys, n := range s.wantedIn(lane) {
-		if n >= owned && bytes.Compare(keys.Start, cold) >= 0 {
-			cold = f.warmWanted(lane, keys.Start)
-		}
 		switch n {
 		case none:
 		case fresh, survey:
@@ -240,8 +235,10 @@ func (c *Scan) full(joins bool) bool {
 	return c.steps > stepPieces || !joins && len(c.Ranges) == c.MaxParts || c.keyBytes > storewire.MaxKeyBytes
 }
 
-func (c *Scan) add(asked storewire.Asked, n needed) {
-	c.Ranges, c.needs = append(c.Ranges, asked), append(c.needs, n)
+func (c *Scan) add(asked storewire.Asked, n needed) { c.insert(len(c.Ranges), asked, n) }
+
+func (c *Scan) insert(i int, asked storewire.Asked, n needed) {
+	c.Ranges, c.needs = slices.Insert(c.Ranges, i, asked), slices.Insert(c.needs, i, n)
 	c.keyBytes += len(asked.Keys.Start) + len(asked.Keys.End)
 }
 

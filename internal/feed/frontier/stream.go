@@ -93,7 +93,7 @@ func (s *Stream) Needed() bool {
 	s.frontier.mu.RLock()
 	defer s.frontier.mu.RUnlock()
 	return s.frontier.sources.at(unclaimed).zones.Load() > 0 || s.frontier.sources.listed.Load() ||
-		s.source != nil && (s.source.zones.Load() > 0 || len(s.source.otherSlots) > 0 || len(s.offers) > 0 || slices.ContainsFunc(s.lanes[:], func(l lane) bool { return !l.wanted.isEmpty() }))
+		s.source != nil && (s.source.zones.Load() > 0 || len(s.source.otherSlots) > 0 || len(s.offers) > 0 || slices.ContainsFunc(s.lanes[:], func(l lane) bool { return l.ranges() > 0 }))
 }
 
 // Cursor returns where the next batch should begin.
@@ -259,7 +259,7 @@ func (s *Stream) commit(event *storewire.Event, encoded []byte) {
 func (s *Stream) settled() bool {
 	pending := len(s.scans) + len(s.offers) + s.shelved.ranges + int(s.source.deferred.count.Load())
 	for i := range s.lanes {
-		pending += s.lanes[i].wanted.ranges
+		pending += s.lanes[i].ranges()
 	}
 	return pending == 0 && !s.awaitsAny()
 }
@@ -270,7 +270,7 @@ func (s *Stream) isSettled(key []byte) bool {
 		return false
 	}
 	for i := range s.lanes {
-		if s.lanes[i].wanted.has(key) {
+		if len(s.lanes[i].prepared) > 0 || s.lanes[i].wanted.has(key) {
 			return false
 		}
 	}

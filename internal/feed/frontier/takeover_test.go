@@ -43,6 +43,9 @@ func BenchmarkTakeover(b *testing.B) {
 		lost, returning := slices.Concat(c.owns[:deposed]...), c.stores[:deposed]
 		c.rng.Shuffle(len(lost), func(i, j int) { lost[i], lost[j] = lost[j], lost[i] })
 		c.stores, regions = c.stores[deposed:], regions+len(lost)
+		for range healthyRounds + 1 {
+			c.tick()
+		}
 		taken := make([][]region.Range, len(c.stores))
 		for round, some := range slices.Collect(slices.Chunk(lost, len(lost)/rounds+1)) {
 			reports := make([]region.Region, len(some))

@@ -7,7 +7,6 @@ import (
 
 	"quarry.example/quarry/internal/feed/keymap"
 	"quarry.example/quarry/internal/feed/storewire"
-	"quarry.example/quarry/region"
 )
 
 // A visit to a region is about twenty cache misses, one after another, and little else. So whoever has many to visit tells
@@ -107,16 +106,4 @@ func warmly[T any](f *Frontier, items []T, start func(*T) []byte) iter.Seq[*T] {
 			}
 		}
 	}
-}
-
-// warmWanted is for the first ranges of a lane from a key on. It returns where the last of them starts.
-func (f *Frontier) warmWanted(lane *lane, from []byte) (last []byte) {
-	var w warmer
-	for keys, n := range lane.wanted.needs.Pieces(region.Range{Start: from}) {
-		if last = keys.Start; n >= owned && !w.add(last) {
-			break
-		}
-	}
-	f.warm(&w)
-	return last
 }

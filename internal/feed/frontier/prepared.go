@@ -1,0 +1,58 @@
+package frontier
+
+import (
+	"bytes"
+	"slices"
+
+	"quarry.example/quarry/internal/feed/storewire"
+	"quarry.example/quarry/region"
+)
+
+// In a takeover, the visit that makes an offer's claim also works out what to ask the store, which spares the scan a visit.
+// That may be out of date by then, and does no harm: keys only move on, and the map is asked about them in any case.
+
+// prepared is a range for a lane's next scan.
+type prepared struct {
+	storewire.Asked
+	needed
+	// version is that of the captured ranges. Keys that are stopped and started may stand further back.
+	version uint64
+}
+
+// prepare reports whether it has dealt with an offer of some of a zone's keys.
+func (s *Stream) prepare(z *zone, keys region.Range) bool {
+	var room [2]standing
+	in, found := Lane(z.lane.Load()), z.standings(room[:], keys, never, len(room))
+	stretch, claims := firstPiece(z.claims, keys)
+	if at := &found[0]; in == Urgent || s.apart != nil || at.source == unclaimed || !s.lacks(at.piece) || !at.keys.Equal(keys) || !stretch.Equal(keys) {
+		return false
+	}
+	l, d := &s.lanes[in], s.frontier.doubtOf(s.source, found[0].piece, claims, never)
+	if d.level != contested {
+		return false
+	}
+	if len(l.prepared) == 0 {
+		s.wake(in)
+	}
+	asked := storewire.Asked{Keys: keys.Clone(), Purpose: storewire.Attach, After: found[0].stood}
+	l.prepared = append(l.prepared, prepared{asked, needed{offered, d}, s.frontier.Version()})
+	return true
+}
+
+// addPrepared gives a scan as many of its lane's prepared ranges as it has room for, the oldest first.
+func (s *Stream) addPrepared(scan *Scan) {
+	l := &s.lanes[scan.lane]
+	taken := l.prepared[:min(len(l.prepared), scan.MaxParts-len(scan.Ranges))]
+	if l.prepared = l.prepared[len(taken):]; len(l.prepared) == 0 {
+		l.prepared = nil
+	}
+	slices.SortFunc(taken, func(a, b prepared) int { return bytes.Compare(a.Keys.Start, b.Keys.Start) })
+	for _, p := range taken {
+		i := scan.rangeAt(p.Keys.Start)
+		if i < len(scan.Ranges) && scan.Ranges[i].Keys.Overlaps(p.Keys) || scan.keyBytes > storewire.MaxKeyBytes || p.version < s.frontier.stoppedIn {
+			s.want(scan.lane, p.Keys, offered)
+		} else {
+			scan.insert(i, p.Asked, p.needed)
+		}
+	}
+}
