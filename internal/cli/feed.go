@@ -17,6 +17,7 @@ import (
 	"quarry.example/quarry/server/internal/feed/changelog"
 	"quarry.example/quarry/server/internal/feed/hosted"
 	"quarry.example/quarry/server/internal/feed/server"
+	"quarry.example/quarry/server/internal/hugepages"
 	"quarry.example/quarry/server/internal/ops/admin"
 )
 
@@ -46,6 +47,7 @@ func (cmd *feedCmd) Run(ctx context.Context, env *Env) error {
 	}
 	// GOMEMLIMIT may have set a lower one.
 	debug.SetMemoryLimit(min(budget.Runtime(), debug.SetMemoryLimit(-1)))
+	hugepages.ForHeap(int(budget.Runtime() / 2))
 	for _, address := range cmd.StoreVia {
 		if err := hostport.Check(address); err != nil {
 			return fmt.Errorf("--store-via: %w", err)
