@@ -145,3 +145,23 @@ func TestARefilledMapGoesOnAsAnyOther(t *testing.T) {
 	m.Set(region.Range{}, 0)
 	require.Equal(t, empty, taken)
 }
+
+func TestAtEachIsAtForEachMapAndKey(t *testing.T) {
+	rng, maps := rand.New(rand.NewPCG(1, 0)), make([]*Map[int], BatchKeys)
+	for i := range maps {
+		maps[i] = New(0, nil)
+		for value := range i * i * i {
+			maps[i].Set(cellRange(randomCells(rng, 2)), value)
+		}
+	}
+	for range 1000 {
+		var keys [][]byte
+		var want [BatchKeys]int
+		for i, m := range maps[:rng.IntN(len(maps)+1)] {
+			key := cellKey(rng.IntN(cells))
+			keys = append(keys, key[:rng.IntN(len(key)+1)])
+			want[i] = m.At(keys[i])
+		}
+		require.Equal(t, want, AtEach(maps[:len(keys)], keys))
+	}
+}
