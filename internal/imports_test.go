@@ -32,7 +32,7 @@ var groups = map[string][]string{
 	"sim": {"hugepages", "transport", "ops/localcluster", "ops/survey"},
 	"ops": {"consensus", "feed", "gateway", "replica", "sink", "transport"},
 	// Nothing but the command line depends on the simulator.
-	"cli": {"consensus", "feed", "gateway", "objects", "ops", "replica", "sim", "sink", "transport"},
+	"cli": {"consensus", "feed", "gateway", "hugepages", "objects", "ops", "replica", "sim", "sink", "transport"},
 }
 
 // The pure packages reach no clock, lock, goroutine or I/O of their own. Memory comes from package slab.

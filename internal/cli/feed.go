@@ -47,7 +47,7 @@ func (cmd *feedCmd) Run(ctx context.Context, env *Env) error {
 	}
 	// GOMEMLIMIT may have set a lower one.
 	debug.SetMemoryLimit(min(budget.Runtime(), debug.SetMemoryLimit(-1)))
-	hugepages.ForHeap(int(budget.Runtime() / 2))
+	hugepages.ForHeap(int(min(budget.Runtime()/2, 1<<30)))
 	for _, address := range cmd.StoreVia {
 		if err := hostport.Check(address); err != nil {
 			return fmt.Errorf("--store-via: %w", err)
