@@ -216,11 +216,7 @@ func (a *attaching) attach(z *zone, keys region.Range, part *storewire.Part) {
 			continue
 		}
 		if !left && to != a.lent && a.claims != nil {
-			z.editClaims(t.keys, func(all *claims) {
-				if all.end(a.store, never); to.cause() != Disputed {
-					all.mapped = report{}
-				}
-			})
+			z.settle(t.keys, to)
 		}
 		a.replay(part, t.keys, t.stood)
 		// Each key's floor becomes exactly where it stood: any higher would drop a change, and any lower

@@ -122,6 +122,15 @@ func (z *zone) endClaim(keys region.Range, store uint64, asOf region.Timestamp) 
 	z.editClaims(keys, func(all *claims) { all.end(store, asOf) })
 }
 
+// settle is for keys that go to a source whose store has been preferred. The map's claim ends too, unless they are disputed.
+func (z *zone) settle(keys region.Range, to *source) {
+	z.editClaims(keys, func(all *claims) {
+		if all.end(to.store, never); to.cause() != Disputed {
+			all.mapped = report{}
+		}
+	})
+}
+
 func (c *claims) end(store uint64, asOf region.Timestamp) {
 	for i := range c.stores {
 		if c := &c.stores[i]; c.heard >= asOf {
