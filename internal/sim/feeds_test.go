@@ -56,6 +56,9 @@ func TestTroubleStaysInItsOwnRange(t *testing.T) {
 			outcome, said := simRun(t.Context(), t, "{"+workload+"}")
 			requireHeld(t, outcome, said)
 			require.NotZero(t, outcome.Checked[measure.CheckedChanges], said)
+			if name == "stores are taken over and come back" {
+				require.Positive(t, outcome.Events[0].LastTakeoverS, said)
+			}
 		})
 	}
 }

@@ -4,19 +4,17 @@ import (
 	"strings"
 	"time"
 
-	"github.com/prometheus/procfs"
-
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/server/internal/sim/measure"
 	"quarry.example/quarry/server/internal/sim/report"
 )
 
-// strains gathers what the replicas and this machine say of each second, by Unix time.
+// strains gathers what the replicas and their machines say of each second, by Unix time.
 type strains struct {
 	seconds map[int64]*report.Strain
 	// followed has the last second in which each replica was seen not to lead.
 	followed map[uint64]int64
-	// stolen is the machine's total at the last look, or negative before the first.
+	// stolen is the total at the last look, or negative before the first.
 	stolen time.Duration
 	// pieces has how long the pieces of work took, by phase, and earlier each replica's last status.
 	pieces  measure.Totals
@@ -95,17 +93,8 @@ func addSince(h *measure.Histogram, earlier, now []*quarryv1.LatencyBucket) {
 	}
 }
 
-// noteStolen charges what the host has withheld from this machine's cores since the last look to the second that is mostly over.
-func (s *strains) noteStolen() {
-	system, err := procfs.NewDefaultFS()
-	if err != nil {
-		return // Only Linux tells.
-	}
-	stat, err := system.Stat()
-	if err != nil {
-		return
-	}
-	total := time.Duration(stat.CPUTotal.Steal * float64(time.Second))
+// noteStolen takes what hosts have withheld from the replicas' machines so far, and charges its growth to the second that is mostly over.
+func (s *strains) noteStolen(total time.Duration) {
 	if s.stolen >= 0 {
 		s.at(time.Now().Add(-statusPeriod / 2).Unix()).Stolen += total - s.stolen
 	}

@@ -4,10 +4,12 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/server/internal/ops/survey"
+	"quarry.example/quarry/server/internal/sim/keeper"
 	"quarry.example/quarry/server/internal/sim/measure"
 	"quarry.example/quarry/server/internal/sim/report"
 )
@@ -66,6 +68,7 @@ func (w *watcher) look(ctx context.Context) (led bool) {
 	for i, address := range addresses {
 		asking.Go(func() { statuses[i], _ = w.client.Status(ctx, address) }) // One that does not answer has no status.
 	}
+	stolen, known := w.stolen(ctx)
 	asking.Wait()
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -80,8 +83,27 @@ func (w *watcher) look(ctx context.Context) (led bool) {
 		w.strains.noteStatus(status)
 		w.strains.notePieces(status, w.clock.Now() < w.until)
 	}
-	w.strains.noteStolen()
+	if known {
+		w.strains.noteStolen(stolen)
+	}
 	return slices.ContainsFunc(statuses, func(s *quarryv1.StatusResponse) bool { return s.GetId() == w.leader && s.GetLeader() == w.leader })
+}
+
+// stolen returns what has been withheld from the replicas' machines in a fleet, and otherwise from this one.
+func (w *watcher) stolen(ctx context.Context) (_ time.Duration, known bool) {
+	if w.Listen == "" {
+		return keeper.Stolen(), true
+	}
+	var total atomic.Int64
+	err := each(w.crew.replicas, func(p *process) error {
+		var stolen time.Duration
+		if err := p.tell(ctx, "Stolen", none, &stolen); err != nil {
+			return err
+		}
+		total.Add(int64(stolen))
+		return nil
+	})
+	return time.Duration(total.Load()), err == nil
 }
 
 func (w *watcher) lastLeader() uint64 {

@@ -32,15 +32,11 @@ func (k *Keeper) Usage(_ struct{}, usage *Usage) error {
 
 // UsageOf adds the rest to a process's own usage. What cannot be read stays 0.
 func UsageOf(pid int, own localcluster.Usage) Usage {
-	usage := Usage{Usage: own}
+	usage := Usage{Usage: own, Cores: coreTimes()}
 	threads, _ := procfs.AllThreads(pid)
 	for _, thread := range threads {
 		turns, _ := thread.Schedstat()
 		usage.Queued += time.Duration(turns.WaitingNanoseconds)
-	}
-	if system, err := procfs.NewDefaultFS(); err == nil {
-		stat, _ := system.Stat()
-		usage.Cores = stat.CPUTotal
 	}
 	if self, err := procfs.Self(); err == nil {
 		if counts, _ := self.Snmp(); counts.InSegs != nil {
@@ -54,6 +50,24 @@ func UsageOf(pid int, own localcluster.Usage) Usage {
 		}
 	}
 	return usage
+}
+
+func coreTimes() procfs.CPUStat {
+	system, err := procfs.NewDefaultFS()
+	if err != nil {
+		return procfs.CPUStat{}
+	}
+	stat, _ := system.Stat()
+	return stat.CPUTotal
+}
+
+// Stolen returns how long the host has withheld this machine's cores, added up.
+func Stolen() time.Duration { return time.Duration(coreTimes().Steal * float64(time.Second)) }
+
+// Stolen gives that of a fleet's machine.
+func (m *Machine) Stolen(_ struct{}, stolen *time.Duration) error {
+	*stolen = Stolen()
+	return nil
 }
 
 // TimeHandshake gives the network's round trip from this machine to an address, as the two kernels made it, or 0 if there was none.

@@ -24,6 +24,8 @@ type Run struct {
 	Sheet    *measure.Sheet
 	// Silences are the periods without an acknowledgement, and Quiesces those with nothing to acknowledge.
 	Silences, Quiesces []measure.Period
+	// Takeovers has, in order, the last that had ended by each round of checks.
+	Takeovers []time.Duration
 	// Strains has, by step, the worst of the seconds that it touches. Stolen is the sum of the load's seconds.
 	Strains map[int]Strain
 	Stolen  time.Duration
@@ -214,6 +216,11 @@ func (r *Run) events() []Event {
 			}
 		}
 		events[i].AckPauseMS = Millis(r.longestSilence(period))
+		for _, takeover := range r.Takeovers {
+			if event.Target == workload.TargetStores && period.Meets(takeover, takeover) {
+				events[i].LastTakeoverS = Seconds(takeover - period.From)
+			}
+		}
 	}
 	return events
 }

@@ -2,6 +2,7 @@ package report
 
 import (
 	"fmt"
+	"io"
 	"slices"
 
 	"github.com/dustin/go-humanize"
@@ -25,8 +26,10 @@ type Feed struct {
 	Cohorts    []FeedWaits `json:"cohorts"`
 }
 
-// FeedWaits is what all subscribers, or one cohort, waited. The percentiles are those of the worst window.
+// FeedWaits is what all subscribers, or one cohort, waited. The p99s are those of the worst window.
 type FeedWaits struct {
+	DeliveryP50MS    float64 `json:"delivery_p50_ms"`
+	ResolvedLagP50MS float64 `json:"resolved_lag_p50_ms"`
 	DeliveryP99MS    float64 `json:"delivery_p99_ms"`
 	DeliveryMaxMS    float64 `json:"delivery_max_ms"`
 	ResolvedLagP99MS float64 `json:"resolved_lag_p99_ms"`
@@ -72,9 +75,18 @@ func mebibytes(bytes uint64) float64 { return float64(bytes) / humanize.MiByte }
 func (r *Run) feedWaits(of audience) FeedWaits {
 	delivery, lag := of.part(measure.Delivery), of.part(measure.ResolvedLag)
 	return FeedWaits{
+		DeliveryP50MS: Millis(r.whole(delivery).Judged.Quantile(0.5)), ResolvedLagP50MS: Millis(r.whole(lag).Judged.Quantile(0.5)),
 		DeliveryP99MS: Millis(r.worstP99(delivery)), DeliveryMaxMS: Millis(r.whole(delivery).Judged.Quantile(1)),
 		ResolvedLagP99MS: Millis(r.worstP99(lag)), ResolvedLagMaxMS: Millis(r.whole(lag).Judged.Quantile(1)),
 		ConvergeS: Seconds(r.whole(of.part(measure.Convergence)).Judged.Quantile(1)),
+	}
+}
+
+func (f *Feed) writeWaits(w io.Writer) {
+	fmt.Fprintln(w, "COHORT\tDELIVERY P50 MS\tWORST WINDOW\tMAX\tRESOLVED LAG P50 MS\tWORST WINDOW\tMAX")
+	for i, c := range f.Cohorts {
+		fmt.Fprintf(w, "subscribers[%d]\t%s\t%s\t%s\t%s\t%s\t%s\n", i, Figure(c.DeliveryP50MS), Figure(c.DeliveryP99MS), Figure(c.DeliveryMaxMS),
+			Figure(c.ResolvedLagP50MS), Figure(c.ResolvedLagP99MS), Figure(c.ResolvedLagMaxMS))
 	}
 }
 

@@ -47,7 +47,7 @@ type Report struct {
 	Workers map[measure.Metric]Spread `json:"workers"`
 	// Stages are the leader's, by name.
 	Stages map[string]Stage `json:"stages"`
-	// StolenCoreS is how long the host withheld the cores of the coordinator's machine during the load, added up.
+	// StolenCoreS is how long the host withheld the cores of the replicas' machines during the load, added up.
 	StolenCoreS float64 `json:"stolen_core_s"`
 
 	Lateness Lateness `json:"lateness"`
@@ -112,6 +112,8 @@ type Event struct {
 	Hit string `json:"hit"`
 	// AckPauseMS is the longest time without an acknowledgement from this event to the next.
 	AckPauseMS float64 `json:"ack_pause_ms"`
+	// LastTakeoverS is how long after it a stopped store last lost a region, up to the next event.
+	LastTakeoverS float64 `json:"last_takeover_s,omitzero"`
 	// ReplicaReturnS is how long the replicas that it killed took to serve again, once restarted.
 	ReplicaReturnS float64 `json:"replica_return_s,omitzero"`
 }

@@ -28,7 +28,7 @@ type Strain struct {
 	// SlowestSync is that of any replica.
 	SlowestSync time.Duration
 	Stages      map[string]Stage
-	// Stolen is the time for which the host withheld the cores of the coordinator's machine, added up.
+	// Stolen is the time for which the host withheld the cores of the replicas' machines, added up.
 	Stolen time.Duration
 }
 

@@ -24,6 +24,7 @@ func (r *Report) WriteText(w io.Writer) {
 	if r.Feed.WritesPerS > 0 || r.Feed.DeliveriesPerS > 0 {
 		fmt.Fprintf(w, "\nFeeds: %s writes and %s deliveries a second, %d repeats, %d reconnects\n",
 			Figure(r.Feed.WritesPerS), Figure(r.Feed.DeliveriesPerS), r.Feed.Repeats, r.Feed.Reconnects)
+		r.Feed.writeWaits(w)
 	}
 	if s := r.Surge; s != nil {
 		fmt.Fprintf(w, "\nSurge: %s reports a second were offered and %s saved, against %s at best\n", Figure(s.OfferedPerS), Figure(s.SavedPerS), Figure(s.BestPerS))
@@ -59,7 +60,7 @@ func (r *Report) writeVerdict(w io.Writer) {
 	for _, window := range r.Windows {
 		slowestSync = max(slowestSync, window.SlowestSyncMS)
 	}
-	fmt.Fprintf(w, "Elections: %d. Longest wait for any acknowledgement: %s ms. Slowest sync: %s ms. Stolen by the host: %s core-seconds.\n",
+	fmt.Fprintf(w, "Elections: %d. Longest wait for any acknowledgement: %s ms. Slowest sync: %s ms. Stolen from the replicas' machines: %s core-seconds.\n",
 		r.Elections, Figure(r.AckPauseMS), Figure(slowestSync), Figure(r.StolenCoreS))
 	fmt.Fprintf(w, "The simulator's p99 lateness: stores %s ms, routers %s ms. Its clocks agree within %s ms.\n",
 		Figure(r.Lateness.StoresP99MS), Figure(r.Lateness.RoutersP99MS), Figure(r.ClockErrorMS))

@@ -152,6 +152,13 @@ func (r *Report) writeTime(w io.Writer) {
 	for _, metric := range slices.Sorted(maps.Keys(r.Workers)) {
 		spread(string(metric)+" p99, ms", r.Workers[metric])
 	}
+	stolen := map[string]float64{}
+	for _, p := range r.Processes {
+		if cores := p.Machine.cores(); cores > 0 {
+			stolen[p.Name] = 100 * p.Machine.StolenCores / cores
+		}
+	}
+	spread("stolen from a machine, %", spreadOf(stolen))
 	groups := groupProcesses(r.Processes)
 	fmt.Fprintln(w, "\nPROCESSES\tCORES\tIN THE KERNEL\tWAITING FOR A CORE\tPEAK MEMORY")
 	for _, g := range groups {

@@ -109,6 +109,12 @@ func (h *Host) Regions(visit func(*region.Report)) {
 // LastCommit returns a timestamp that none of the host's committed writes is later than.
 func (h *Host) LastCommit() region.Timestamp { return region.Timestamp(h.batches.newestVersion.Load()) }
 
+// LastTakeover returns when a stopped store last lost a region, or the zero time.
+func (h *Host) LastTakeover() (at time.Time) {
+	h.run.locked(func() { at = h.faults.lastTakeover })
+	return at
+}
+
 // Work returns the counts of each of the workload's load entries.
 func (h *Host) Work() (work []Work) {
 	h.run.locked(func() { work = slices.Clone(h.executor.counts) })

@@ -36,6 +36,8 @@ type faults struct {
 	writes    *writeSet
 	feeds     *feeds
 	mover     *mover
+	// lastTakeover is when one last ended, or zero.
+	lastTakeover time.Time
 }
 
 // stopStores stops them all at once, and then goes through their regions between heartbeats.
@@ -110,7 +112,9 @@ func (f *faults) takeOver(row *table.Row, o *outage, tries int) {
 		to = s.id
 	}
 	mv := moveTo(to).then(func(result moveResult) {
-		if result.err != nil && tries < maxTries {
+		if result.err == nil {
+			f.lastTakeover = time.Now()
+		} else if tries < maxTries {
 			f.scheduleTakeover(takeoverBackoff, row, o, tries+1)
 		}
 	})

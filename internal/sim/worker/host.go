@@ -251,6 +251,8 @@ func (h *Host) Drain(patience time.Duration, d *Drained) (err error) {
 type Synced struct {
 	ledger.Harvest
 	Shares []ledger.Share
+	// LastTakeover is 0 before the first.
+	LastTakeover time.Duration
 }
 
 // Sync brings the ledger and the coordinator up to date with each other.
@@ -262,6 +264,9 @@ func (h *Host) Sync(b *ledger.Briefing, s *Synced) error {
 	s.Harvest = h.ledger.Harvest()
 	if h.stores != nil {
 		s.Sheet.Merge(h.newWork(h.stores.Work()))
+		if at := h.stores.LastTakeover(); !at.IsZero() {
+			s.LastTakeover = h.clock.Of(at)
+		}
 	}
 	if h.rounds++; (h.rounds+h.config.Index)%collectingRounds == 0 {
 		if h.spacing != nil {
