@@ -49,9 +49,11 @@ type fetch struct {
 	share int
 	// shortagesBefore is the reader's count as the present wait began.
 	shortagesBefore uint64
+	// misses counts the stretches that have been read by themselves.
+	misses int
 }
 
-// run reads the keys. Unless they are wide, which is more than one region, it needs no spare memory.
+// run reads the keys, or some of them. Unless they are wide, which is more than one region, it needs no spare memory.
 func (f *fetch) run(ctx context.Context, wide bool) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	f.giveWay, f.visits, f.answered = func() { cancel(errNoRoom) }, map[uint64]*visit{}, make(chan *call, fewRegions)
@@ -76,7 +78,7 @@ func (f *fetch) run(ctx context.Context, wide bool) error {
 		located.shrink(len(f.spans) * regionBytes)
 		for i := range f.spans {
 			for span := &f.spans[i]; !f.reached(span.Range.End); {
-				if err := f.step(ctx, f.visits[span.Leader], span.Range); err != nil {
+				if err := f.step(ctx, f.visits[span.Leader], span.Range); err != nil || f.isStale() {
 					return err
 				}
 			}
@@ -84,6 +86,10 @@ func (f *fetch) run(ctx context.Context, wide bool) error {
 	}
 	return nil
 }
+
+// isStale says that its misses have cost more scans than a new fetch would. A store that was away when the keys
+// were located, or asked for, would otherwise cost a round trip for each of its regions, one after another.
+func (f *fetch) isStale() bool { return f.misses > len(f.visits) }
 
 func (f *fetch) newCharge() *charge { return &charge{pool: &f.memory, giveWay: f.giveWay} }
 
@@ -200,7 +206,7 @@ func (f *fetch) miss(ctx context.Context, end []byte, why error) error {
 		f.skipTo(end)
 		return nil
 	default:
-		f.shortagesBefore = f.shortages.Load()
+		f.misses, f.shortagesBefore = f.misses+1, f.shortages.Load()
 		return f.readTo(ctx, end, f)
 	}
 }

@@ -1,6 +1,8 @@
 package capture
 
 import (
+	"bytes"
+	"context"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -73,5 +75,44 @@ func TestKeysAreReadOnlyFromTheStoreThatCaptureFollows(t *testing.T) {
 			return nil
 		}))
 		require.Equal(t, []bool{false, true}, whenFollowed)
+	})
+}
+
+// distant counts the readings of the retention point. Each answer of a store waits for one.
+type distant struct {
+	*testCluster
+	trips atomic.Int64
+}
+
+func (d *distant) WholeAfter(ctx context.Context) (region.Timestamp, bool, error) {
+	d.trips.Add(1)
+	time.Sleep(50 * time.Millisecond)
+	return d.testCluster.WholeAfter(ctx)
+}
+
+func TestAStoreThatWasAwayAsAReadBeganCostsNoTripForEachRegion(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const regions = 2000
+		c := &distant{testCluster: newCluster(t, 2, regions, true)}
+		for i := range regions {
+			c.put(i, "value")
+		}
+		var back atomic.Bool
+		owners := func(keys region.Range, _ region.Timestamp, limit int) []region.Span {
+			spans := ownersIn(c)(keys, 0, limit)
+			for i := range spans {
+				if spans[i].Leader == 2 && !back.Load() && bytes.Compare(spans[i].Range.Start, keyOf(fewRegions)) > 0 {
+					spans[i].Leader = 0
+				}
+			}
+			return spans
+		}
+		time.AfterFunc(time.Minute, func() { back.Store(true) })
+		var got []region.Change
+		now := c.tick()
+		require.NoError(t, NewReader(c, newTestRoutes(t, c.testCluster), owners).History(t.Context(), region.Range{}, 0, now, collect(&got)))
+		require.Equal(t, c.between(region.Range{}, 0, now), got)
+		require.Less(t, c.trips.Load(), int64(30))
 	})
 }
