@@ -12,3 +12,65 @@ These were written before the machines were borrowed. Each was left by runs on 3
 | What do TLS, a lost zone and a cut of power to all replicas cost at peak? | A killed process leaves its unsynced writes in the kernel's cache, and the takeovers on one machine are void |
 
 The smallest fleet that gives each server a machine has 38: three replicas, eight feed servers and a coordinator of 8 cores; 12 store hosts, 8 load workers and 6 gateways of 4.
+
+## The first visit
+
+The build was 0b0801f9. The machines were shared virtual ones, joined by user-space tunnels that use their cores, with round trips of 2 ms or more. They were held for 15 minutes, or 50 core-hours.
+Hosts withheld up to 54% of a machine's time. **Every run was void, and each row is one run.** None lost a report, gave a wrong answer or skipped a change.
+
+    quarry sim run WORKLOAD --fleet ... --store-hosts 12 --gateways 6 --feed-servers 8 --load-workers 8
+
+The floor is a probe that only forwards the same traffic through six relays, syncs it on two of three disks and acknowledges it. It has 600 senders, not 6,000. It was taken before and after the runs, and the ratio is to the mean of the two.
+Waits are in ms: the median, the p99 of the run, and the worst window's p99.
+
+| Run | Seed | Heartbeats | p99 over the floor's | Lookups | Delivery; lag |
+|---|---|---|---|---|---|
+| The floor, 200,000 a second | | 13.9, 43; then 13.9, 34 | | 13.5, 47; then 12.0, 27 | |
+| The floor, 2 million | | 14.8, 51; then 12.4, 34 | | 10.7, 51; then 10.4, 24 | |
+| `tenfold`, 120 s | 90301 | 13.5, 56, 103 | 1.3 | 17, 64, 111 | |
+| `tenfold` with feeds, 40 s | 90302 | 15.7, 49, 59 | 1.2 | 19, 55, 69 | 196; 860 |
+| `ingest`, 30 s, at 970,000 writes a second | 90303 | 11.3, 39, 47 | 1.0 | 15, 39, 44 | Narrow: 532; 938. To every key: **10,289; 10,682** |
+| `zone` under TLS, 55 s | 90304 | 20, 75, 108 | 2.0 | 18, 85, 112 | 4,391; **31,195** |
+| 4 million a second, 30 s | 90305 | **219, 4,522, 5,603** | | 30, 247, 334 | |
+
+### Where the time went in `tenfold`
+
+| Phase of a heartbeat | Typical, ms | Slowest 1% |
+|---|---|---|
+| From due to sent, in the store | 0.4 | 9.6 |
+| One round trip to the leader | 1.6 | 14 |
+| Reading | 0.09 | 0.4 |
+| Waiting to be proposed | 0.4 | 2.7 |
+| Until a majority has it, with a sync of 0.5 (2.3) | 2.5 | 6.5 |
+| Applying | 0.5 | 2.1 |
+| Answering | 0.06 | 0.7 |
+| **In the leader, in all** | 4.0 | 11.9 |
+| **From due to answered** | 13.5 | 56 |
+| The floor | 13.6 | 42 |
+
+| Phase | Half had finished | 90% | The last |
+|---|---|---|---|
+| Opening the stores, of 12 hosts | 2.8 s | 3.6 | 3.7 |
+| Loading 20 million regions | 47.9 s | 48.8 | 49.3 |
+| Attaching them, of 8 feed servers (the run with feeds) | 9.5 s | | 47.8 |
+| A host's heartbeat p99 | 42 ms | 60 | 100 |
+
+| The busiest machine of | Computing | In the kernel and tunnel's sending | Waiting for its disk | Stolen | Idle |
+|---|---|---|---|---|---|
+| Replicas | 18% | 18% | 4% | 5% | 55% |
+| Gateways | 9% | 40% | 0% | 4% | 47% |
+| Store hosts | 12% | 22% | 3% | 36% | 28% |
+| Routers | 4% | 13% | 0% | 12% | 71% |
+
+**The machines mostly waited, for the network.** Two thirds of a typical heartbeat is outside the leader: two hops each way, and its turn behind the last answer at store and gateway. The floor has the same.
+**The last were last on slower machines.** The store host with 100 ms was also the latest in sending, at 32 ms, and a store host lost up to 36% of its time to its own host. In the worst seconds no stage of the leader took over 7 ms, with one exception of 36.
+
+### What it showed
+
+- `tenfold` is at this network's floor. The replicas took 5.7 cores in all, against 10 where they share a machine with the simulator. Applying was 32% busy and the log 52%.
+- `tenfold` with feeds runs, and misses only its lag among the feeds' limits. A feed server takes 2.5 cores for 1,000 writes a second.
+- `ingest` no longer collapses. The three subscribers to every key fall behind.
+- **When a zone froze, with the leader, a gateway, a feed server and 200 stores, some feeds stood still until it thawed.**
+- **Four million a second held about 120 ms for ten seconds, and then collapsed.** Reports waited 166 ms at the median to be proposed, though applying was 59% busy. Store hosts lost up to half of their time.
+- The busiest gateway handled 109,000 segments a second, and the floor's relay 19,000.
+- A cut of power was not tried.
