@@ -162,3 +162,20 @@ The figures are from one whole run each, beside other work. A run fell from 303 
 | aceaaa0e | 28 | 860 s, with 272 CPU-minutes. A file's format |
 | 8ac217e2 | 32, idle | Stopped at 540 s. The last two tests above |
 | a9ea3ef9 | 32, idle | `TestSlowServersGiveRightAnswers` |
+
+## Crowds after the job that spreads
+
+Crowding jobs now start once `go test ./...` has ended. The first run with that, on 28 cores with empty caches, took 930 s. The simulator's tests passed, and one test of 520 jobs failed: it took a restarted replica for a follower, though that had won the election that its own start caused.
+
+Its jobs took 17,400 CPU-seconds, besides building. That alone is 545 s of 32 cores.
+
+| Jobs | CPU-seconds |
+|---|---|
+| `go test ./...` | 3,254 |
+| Planted bugs | 956 |
+| The tests that catch them, run again without the bugs | 1,050 |
+| Third parties' programs; upgrades; known issues | 885; 859; 576 |
+| Vetting for another system | 458 |
+| All others, most of them under the race detector | About 9,400 |
+
+The third row repeated what `go test ./...` had shown, and is gone. It would have noticed a test that fails only when it runs alone, as `test/planted/run` by hand still does.
