@@ -1,12 +1,15 @@
 package worker
 
 import (
+	"context"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"quarry.example/quarry/client"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/sim/abusers"
 	"quarry.example/quarry/server/internal/sim/alarm"
@@ -131,29 +134,36 @@ type Count struct {
 func (l *Load) Census(order *CensusOrder, counts *[]Count) error {
 	*counts = make([]Count, len(order.Districts))
 	scans, ctx := errgroup.WithContext(l.ctx)
-	scans.SetLimit(runtime.GOMAXPROCS(0))
-	for i, district := range order.Districts {
+	var taken atomic.Int64
+	// Each scanner keeps its client. Connecting costs many times what a small district does.
+	for range min(runtime.GOMAXPROCS(0), len(order.Districts)) {
 		scans.Go(func() error {
 			c, err := l.connect()
 			if err != nil {
 				return err
 			}
 			defer c.Close()
-			keys, _ := ledger.DistrictRange(l.keys, district)
-			census := ledger.NewCensus(keys)
-			if order.Detailed {
-				census.Expect(order.Expected[district])
+			for i := int(taken.Add(1)) - 1; i < len(order.Districts) && err == nil; i = int(taken.Add(1)) - 1 {
+				(*counts)[i], err = l.count(ctx, c, order, order.Districts[i])
 			}
-			for span, err := range c.Scan(ctx, keys, region.Filter{}) {
-				if err != nil {
-					return err
-				}
-				census.See(span)
-			}
-			census.Finish()
-			(*counts)[i] = Count{district, census.Digest, census.Sheet}
-			return nil
+			return err
 		})
 	}
 	return scans.Wait()
+}
+
+func (l *Load) count(ctx context.Context, c *client.Client, order *CensusOrder, district int) (Count, error) {
+	keys, _ := ledger.DistrictRange(l.keys, district)
+	census := ledger.NewCensus(keys)
+	if order.Detailed {
+		census.Expect(order.Expected[district])
+	}
+	for span, err := range c.Scan(ctx, keys, region.Filter{}) {
+		if err != nil {
+			return Count{}, err
+		}
+		census.See(span)
+	}
+	census.Finish()
+	return Count{district, census.Digest, census.Sheet}, nil
 }
