@@ -287,7 +287,9 @@ func (s *stream) broadcast(batch *storewire.Batch) (waiting []waiter, err error)
 			return waiting, err
 		}
 		if f.peer.out.offer(limit, f.id, frame...) {
-			f.at = to
+			if f.at = to; len(batch.Events) > tickBytes {
+				f.peer.out.urgent.Raise()
+			}
 			continue
 		}
 		frame = append([][]byte{bytes.Clone(frame[0])}, frame[1:]...) // Only the events outlast the cutter.

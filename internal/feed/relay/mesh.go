@@ -49,8 +49,6 @@ type Config struct {
 	Logger   *slog.Logger
 	// Witness, if set, is lent the live events of the stores that try this relay first, whether or not other servers keep up with them.
 	Witness func(events []byte)
-	// Hurried, if set, reports whether changes should be passed on without waiting for the beat.
-	Hurried func() bool
 }
 
 // Mesh is one server's relay, and its way to the stores through all relays. It implements

@@ -15,8 +15,10 @@ import (
 )
 
 const (
-	// After a smaller write to a peer that keeps up, the next waits for the beat, so that many stores share a packet.
+	// After a smaller write to a peer that keeps up, the next waits for the beat or a change, so that many stores' ticks share a packet.
 	smallWriteBytes = 64 << 10
+	// Events of over tickBytes have more than a tick.
+	tickBytes = 19
 	// pingEvery is the longest that a connection goes without a write.
 	pingEvery = 100 * time.Millisecond
 	// chunkBytes is the size of a queue's buffers. A longer frame has one of its own.
@@ -29,9 +31,10 @@ var chunks = sync.Pool{New: func() any { return new([chunkBytes]byte) }}
 
 // outbox queues frames for one connection, so that whoever makes them never waits for its other end.
 type outbox struct {
-	wake wake.Signal
-	// pause returns the wait after a small write.
-	pause func() time.Duration
+	// urgent is raised besides wake for a frame that has more than a tick.
+	wake, urgent wake.Signal
+	// least returns the wait after a small write, however urgent the next.
+	least func() time.Duration
 	// overflowed is set whenever a frame finds no room.
 	overflowed atomic.Bool
 	// follows counts those that share the queue.
@@ -60,9 +63,9 @@ type ticket struct {
 	admitted atomic.Bool
 }
 
-func newOutbox() *outbox { return &outbox{wake: wake.NewSignal(), pause: untilBeat} }
-
-func untilBeat() time.Duration { return beat.Until(time.Now(), beat.Relay, beat.Every) }
+func newOutbox() *outbox {
+	return &outbox{wake: wake.NewSignal(), urgent: wake.NewSignal(), least: func() time.Duration { return 0 }}
+}
 
 // offer queues a copy of a follow's frame that has these pieces, unless limit bytes are waiting already or it has had its turn.
 func (o *outbox) offer(limit int, follow uint32, frame ...[]byte) bool {
@@ -210,6 +213,10 @@ func (o *outbox) drain(ctx context.Context, send func(chunk []byte) error) error
 			return ctx.Err()
 		}
 		sent := 0
+		select {
+		case <-o.urgent:
+		default:
+		}
 		for out := o.take(); len(out) > 0; out = slices.Delete(out, 0, 1) {
 			if err := send(out[0]); err != nil {
 				return err
@@ -220,7 +227,10 @@ func (o *outbox) drain(ctx context.Context, send func(chunk []byte) error) error
 			idle.Reset(pingEvery)
 		}
 		if sent > 0 && sent < smallWriteBytes && o.keptUpFor(time.Now()) > 0 {
-			time.Sleep(o.pause())
+			untilBeat := beat.Until(time.Now(), beat.Relay, beat.Every)
+			least := min(o.least(), untilBeat)
+			time.Sleep(least)
+			o.urgent.Wait(ctx, untilBeat-least)
 		}
 	}
 }

@@ -22,8 +22,8 @@ const (
 	// maxCatchUps is how many stores a peer catches up on at once. Each costs the store's whole stream
 	// again, so if all shared the bandwidth, none might ever finish. One that waits for the peer lets the next have a turn.
 	maxCatchUps = 8
-	// A relay in a hurry waits hurriedPause for each of its peers between two writes to one, which takes about a twentieth of a core.
-	hurriedPause = 500 * time.Microsecond
+	// A relay waits leastPause for each of its peers between two small writes to one, which then take about a twentieth of a core.
+	leastPause = 500 * time.Microsecond
 	// maxFollows is the most stores that one peer follows through one relay.
 	maxFollows = 1 << 17
 )
@@ -59,12 +59,7 @@ func (m *Mesh) newPeer() *peer {
 	m.peers.Add(1)
 	p := &peer{mesh: m, out: newOutbox(), catchUps: semaphore.NewWeighted(maxCatchUps), follows: map[uint32]context.CancelFunc{}}
 	p.filter.Store(new(filter))
-	p.out.pause = func() time.Duration {
-		if m.config.Hurried != nil && m.config.Hurried() {
-			return min(time.Duration(m.peers.Load())*hurriedPause, untilBeat())
-		}
-		return untilBeat()
-	}
+	p.out.least = func() time.Duration { return time.Duration(m.peers.Load()) * leastPause }
 	return p
 }
 

@@ -6,77 +6,86 @@ import (
 	"sync/atomic"
 	"time"
 
-	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/wake"
-	"quarry.example/quarry/server/internal/feed/beat"
 )
 
-// While subscribers are few, a change need not wait for the beat: it is sealed as it comes, and every sender has an early round.
-// See journal/early-rounds.md.
+// While changes come, rounds are as frequent as a budget of cores allows, each just after a seal. The usual period is for
+// resolved timestamps alone, and for a server whose changes take the budget themselves. See journal/early-rounds.md.
 const (
-	// A round takes senderCost of a core for each sender. Early ones may take one core in earlyShare, or half of one if that is less.
-	senderCost, earlyShare = 10 * time.Microsecond, 8
-	// They are at least leastGap apart. None are made if the budget puts them over longestGap apart, since they would gain little.
-	leastGap, longestGap = time.Millisecond, beat.Every / 3
-	// Nor are they for busyRest after one has found over busyChanges. The cores are then better spent on those.
-	busyChanges, busyRest = 64, time.Second
+	// The budget is one core in budgetShare, and mostCores at most.
+	budgetShare, mostCores = 6, 0.6
+	// What a round takes of it for each sender and subscription, and what a change takes.
+	senderCost, subscriptionCost, changeCost = 10 * time.Microsecond, time.Microsecond, 3 * time.Microsecond
+	// Senders are in groups that take turns, so that a crowd's packets are spread out. Seals are at least leastStep apart.
+	senderGroups, leastStep = 8, time.Millisecond
+	// The rate of changes is taken over rateSpan.
+	rateSpan = 250 * time.Millisecond
 )
 
 // earlyRounds is a server's state for them.
 type earlyRounds struct {
-	// wanted says that there are subscribers, and that no server has too many. busy says that this one has too many changes.
-	wanted, busy atomic.Bool
-	// sealed is closed at the next early seal.
-	sealed atomic.Pointer[chan struct{}]
+	// due has a channel for each group, which is closed at its next early round.
+	due [senderGroups]atomic.Pointer[chan struct{}]
+
+	// The rest belongs to startRounds. The changes up to counted came before countedAt, and took so many cores.
+	next      int
+	counted   uint64
+	countedAt time.Time
+	cores     float64
 }
 
-// gapFor returns the time between early rounds that keeps so many senders within the budget.
-func gapFor(senders int64) time.Duration {
-	return max(time.Duration(senders)*senderCost*earlyShare/time.Duration(min(runtime.GOMAXPROCS(0), earlyShare/2)), leastGap)
-}
+func budget() float64 { return min(float64(runtime.GOMAXPROCS(0))/budgetShare, mostCores) }
 
-// note goes by all the servers, since a relay's changes are for the others' subscribers too.
-func (e *earlyRounds) note(servers []*quarryv1.FeedServer) {
-	var most uint32
-	for _, server := range servers {
-		most = max(most, server.GetSubscribers())
+// gapFor returns the time between early rounds that keeps them within the budget, of which some cores are spent.
+func gapFor(senders, subscriptions int64, spent float64) time.Duration {
+	round := time.Duration(senders)*senderCost + time.Duration(subscriptions)*subscriptionCost
+	left := budget() - spent
+	if left <= 0 {
+		return longestRound
 	}
-	e.wanted.Store(most > 0 && gapFor(int64(most)) <= longestGap)
+	return time.Duration(min(float64(round)/left, float64(longestRound)))
 }
 
-func (e *earlyRounds) on() bool { return e.wanted.Load() && !e.busy.Load() }
-
-// sealEarly is a chore, which waits for a change.
-func (s *Server) sealEarly(ctx context.Context) error {
-	before := s.source.changes.Load()
+// startRounds is a chore. It waits for a change, and goes on until every group has had a round since the last.
+func (s *Server) startRounds(ctx context.Context) error {
 	select {
 	case <-s.source.changed:
 	case <-ctx.Done():
-		return nil
 	}
-	gap := gapFor(s.senderCount.Load())
-	if !s.early.wanted.Load() || gap > longestGap {
-		wake.Sleep(ctx, refreshEvery)
-		return nil
+	e, at := &s.early, time.Now()
+	for owed := senderGroups; owed > 0 && ctx.Err() == nil; {
+		if span := time.Since(e.countedAt); span >= rateSpan {
+			changes := s.source.changes.Load()
+			e.cores, e.counted, e.countedAt = float64(changes-e.counted)*float64(changeCost)/float64(span), changes, time.Now()
+		}
+		gap := max(gapFor(s.senderCount.Load(), s.subscriberCount.Load(), e.cores), leastStep)
+		if gap >= s.usualPeriod() || s.senderCount.Load() == 0 {
+			wake.Sleep(ctx, rateSpan)
+			return nil
+		}
+		groups := int((senderGroups*leastStep + gap - 1) / gap)
+		s.log.Seal()
+		for range groups {
+			close(*e.due[e.next].Swap(new(make(chan struct{}))))
+			e.next, owed = (e.next+1)%senderGroups, owed-1
+		}
+		// A timer that is late shortens the next wait, by half at most.
+		step := gap * time.Duration(groups) / senderGroups
+		at = at.Add(max(step, time.Since(at)+step/2))
+		wake.Sleep(ctx, time.Until(at))
+		select {
+		case <-s.source.changed:
+			owed = senderGroups
+		default:
+		}
 	}
-	s.log.Seal()
-	if last := s.early.sealed.Swap(new(make(chan struct{}))); last != nil {
-		close(*last)
-	}
-	wake.Sleep(ctx, gap)
-	for span := gap; s.source.changes.Load()-before > busyChanges*uint64(span/gap) && ctx.Err() == nil; span = busyRest {
-		before = s.source.changes.Load()
-		s.early.busy.Store(true)
-		wake.Sleep(ctx, busyRest)
-	}
-	s.early.busy.Store(false)
 	return nil
 }
 
 // nextEarly returns when a sender should next have an early round, or nil. It must be called before the round in hand.
 func (s *Server) nextEarly(pace *pacer) <-chan struct{} {
-	if sealed := s.early.sealed.Load(); sealed != nil && s.early.on() && pace.slowed <= pace.usual {
-		return *sealed
+	if pace.slowed > pace.usual {
+		return nil
 	}
-	return nil
+	return *s.early.due[int(pace.moment*senderGroups)].Load()
 }

@@ -13,47 +13,56 @@ import (
 	"quarry.example/quarry/region"
 )
 
-func TestOnlyFewSubscribersOfFewChangesNeedNotWaitForTheBeat(t *testing.T) {
-	const changes = 20
+func TestRoundsAreAsFrequentAsTheBudgetAllows(t *testing.T) {
 	for name, c := range map[string]struct {
-		// elsewhere is another server's subscribers, and rush how many changes came in a millisecond just before.
-		elsewhere uint32
-		rush      int
-		early     int
+		// senders are in each core of the budget. changes come in each millisecond.
+		senders float64
+		changes int
+		gap     time.Duration
 	}{
-		"few":               {elsewhere: 1, early: changes},
-		"a crowd elsewhere": {elsewhere: 1500},
-		"many changes":      {elsewhere: 1, rush: 2 * busyChanges},
+		"few":          {senders: 200, changes: 1, gap: 2 * time.Millisecond},
+		"a crowd":      {senders: 3000, changes: 1, gap: 30 * time.Millisecond},
+		"too many":     {senders: 20_000, changes: 1, gap: longestRound},
+		"many changes": {senders: 5000, changes: 250, gap: longestRound},
 	} {
 		t.Run(name, func(t *testing.T) {
 			onBench(t, func(t *testing.T, b *bench) {
-				b.early.note([]*quarryv1.FeedServer{{Subscribers: 2}, {Subscribers: c.elsewhere}})
-				b.serving.Go(func() { b.repeat(0, "sealing early", b.sealEarly)(b.ctx) })
+				b.senderCount.Add(int64(c.senders * budget()))
+				b.serving.Go(func() { b.repeat(0, "starting rounds", b.startRounds)(b.ctx) })
 				grpc, framed := b.subscribe(&quarryv1.SubscribeRequest{After: logBase}, 0), &b.connect(t).listener
-				commit := region.Timestamp(logBase)
-				write := func() {
-					commit++
-					b.source.append(feedwire.AppendChange(nil, &region.Change{Key: []byte("k"), Timestamp: commit}))
-					synctest.Wait()
-					b.log.Seal()
-				}
-				for range 1 + c.rush {
-					write()
-				}
-				time.Sleep(100*time.Millisecond + time.Microsecond)
-				var early [2]int
-				for range changes {
-					time.Sleep(7 * time.Millisecond)
-					write()
-					for i, l := range []*listener{grpc, framed} {
-						if l.mu.Lock(); slices.ContainsFunc(l.messages, time.Now().Equal) {
-							early[i]++
-						}
-						l.mu.Unlock()
+				for ms := range 1000 {
+					b.source.append(feedwire.AppendChange(nil, &region.Change{Key: []byte("k"), Timestamp: b.tickFor(time.Millisecond) + 1}))
+					if ms%15 == 0 {
+						b.log.Seal()
+					}
+					if b.source.changes.Add(uint64(c.changes - 1)); ms == 500 {
+						grpc.take()
+						framed.take()
 					}
 				}
-				require.Equal(t, [2]int{c.early, c.early}, early)
+				synctest.Wait()
+				for _, l := range []*listener{grpc, framed} {
+					gaps, _ := l.take()
+					require.InEpsilon(t, c.gap, slices.Min(gaps), 0.2)
+					require.InEpsilon(t, c.gap, slices.Max(gaps), 0.2)
+				}
 			})
 		})
 	}
+}
+
+func TestALoneChangeIsSentAtOnce(t *testing.T) {
+	onBench(t, func(t *testing.T, b *bench) {
+		b.serving.Go(func() { b.repeat(0, "starting rounds", b.startRounds)(b.ctx) })
+		grpc, framed := b.subscribe(&quarryv1.SubscribeRequest{After: logBase}, 0), &b.connect(t).listener
+		time.Sleep(100*time.Millisecond + time.Microsecond)
+		for i := range region.Timestamp(20) {
+			time.Sleep(7 * time.Millisecond)
+			b.source.append(feedwire.AppendChange(nil, &region.Change{Key: []byte("k"), Timestamp: logBase + 1 + i}))
+			synctest.Wait()
+			for _, l := range []*listener{grpc, framed} {
+				require.True(t, slices.ContainsFunc(l.messages, time.Now().Equal))
+			}
+		}
+	})
 }

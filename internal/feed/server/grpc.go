@@ -43,13 +43,7 @@ type grpcSubscription struct {
 // Subscribe implements quarryv1.FeedServiceServer.
 func (s *Server) Subscribe(request *quarryv1.SubscribeRequest, stream quarryv1.FeedService_SubscribeServer) error {
 	ctx, from := stream.Context(), new(sender)
-	if caller, ok := peer.FromContext(ctx); ok {
-		from.address = caller.Addr.String()
-	}
-	if !port.TryAdmit(ctx) {
-		return errNoDescriptor
-	}
-	remove, err := s.addStream(from.address)
+	remove, err := s.addStream(ctx, from)
 	if err != nil {
 		return err
 	}
@@ -84,25 +78,47 @@ func firstResponse(request *quarryv1.SubscribeRequest) *quarryv1.SubscribeRespon
 	return &quarryv1.SubscribeResponse{After: request.GetAfter()}
 }
 
+// grpcConn is a connection that has subscribers.
+type grpcConn struct {
+	streams int
+	path    *path
+	remove  func()
+}
+
 // addStream is addSender for a gRPC stream, and for its connection if it is the first on that.
-func (s *Server) addStream(address string) (remove func(), err error) {
+func (s *Server) addStream(ctx context.Context, from *sender) (remove func(), err error) {
+	if !port.TryAdmit(ctx) {
+		return nil, errNoDescriptor
+	}
+	if caller, ok := peer.FromContext(ctx); ok {
+		from.address = caller.Addr.String()
+	}
 	s.grpcMu.Lock()
 	defer s.grpcMu.Unlock()
 	removeSender, err := s.addSender(streamBytes)
 	if err != nil {
 		return nil, err
 	}
-	if s.grpcStreams[address] == 0 && !s.memory.subscribers.TryAcquire(connectionBytes) {
-		removeSender()
-		return nil, errFull
+	c := s.grpcConns[from.address]
+	if c == nil {
+		if !s.memory.subscribers.TryAcquire(connectionBytes) {
+			removeSender()
+			return nil, errFull
+		}
+		c = new(grpcConn)
+		if socket, err := socketOf(port.ConnOf(ctx)); err == nil {
+			c.path = pathOf(socket)
+		}
+		c.remove, s.grpcConns[from.address] = s.uplink.add(c.path), c
 	}
-	s.grpcStreams[address]++
+	c.streams, from.path = c.streams+1, c.path
 	return func() {
 		s.grpcMu.Lock()
 		defer s.grpcMu.Unlock()
 		removeSender()
-		if s.grpcStreams[address]--; s.grpcStreams[address] == 0 {
-			delete(s.grpcStreams, address)
+		if c.streams--; c.streams == 0 {
+			c.remove()
+			delete(s.grpcConns, from.address)
 			s.memory.subscribers.Release(connectionBytes)
 		}
 	}, nil
@@ -111,7 +127,7 @@ func (s *Server) addStream(address string) (remove func(), err error) {
 func (g *grpcSubscription) run(ctx context.Context, wakeup <-chan struct{}) error {
 	pace, due := pacer{moment: rand.Float64()}, time.NewTimer(longestRound)
 	defer due.Stop()
-	for {
+	for wasEarly := false; ; {
 		if !g.server.source.healthy() {
 			return errGivingWay
 		}
@@ -122,11 +138,16 @@ func (g *grpcSubscription) run(ctx context.Context, wakeup <-chan struct{}) erro
 				return err
 			}
 		}
-		pace.adjust(g.server.usualPeriod())
-		due.Reset(pace.wait(time.Now()))
+		if pace.adjust(g.server.usualPeriod()); wasEarly {
+			due.Reset(pace.period())
+		} else {
+			due.Reset(pace.wait(time.Now()))
+		}
 		select {
 		case <-due.C:
+			wasEarly = false
 		case <-early:
+			wasEarly = true
 		case <-wakeup:
 		case <-ctx.Done():
 			return errStopping
@@ -142,7 +163,7 @@ func (g *grpcSubscription) step(ctx context.Context) (more bool, err error) {
 	defer func() { buffers.giveBack(buf, err == nil) }()
 	now, goesOn := time.Now(), g.begun != nil
 	m, more, err := g.read((*buf)[:0:cap(*buf)-feedwire.ResolvedBytes], now)
-	if turn.end(g.server.uplink.rest(len(m.Changes))); err != nil || goesOn && len(m.Changes) == 0 {
+	if turn.end(); err != nil || goesOn && len(m.Changes) == 0 {
 		return more, err
 	}
 	if *buf = (*buf)[:len(m.Changes)]; goesOn {
@@ -189,6 +210,7 @@ func (g *grpcSubscription) send(ctx context.Context, data []byte, part *port.Par
 		g.sender.blockedSince.Store(0)
 		g.sentAt = time.Now()
 	}()
+	g.sender.path.give(len(data))
 	written := make(writtenSignal, 1)
 	encoded := mem.BufferSlice{mem.NewBuffer(&data, written)}
 	var message any = encoded

@@ -30,10 +30,9 @@ func (s *Server) SubscribeWithPrevious(request *quarryv1.SubscribeRequest, strea
 	ctx, caller := stream.Context(), security.PeerOf(stream.Context())
 	if s.config.Host == nil {
 		return s.UnimplementedFeedServiceServer.SubscribeWithPrevious(request, stream)
-	} else if !port.TryAdmit(ctx) {
-		return errNoDescriptor
 	}
-	remove, err := s.addStream(port.RemoteOf(ctx))
+	from := new(sender)
+	remove, err := s.addStream(ctx, from)
 	if err != nil {
 		return err
 	}
@@ -46,7 +45,7 @@ func (s *Server) SubscribeWithPrevious(request *quarryv1.SubscribeRequest, strea
 		return err
 	}
 	defer guest.Close()
-	out := &previousStream{grpcSubscription: grpcSubscription{proxy: &proxy{sender: new(sender)}, stream: stream}, guest: guest, request: request}
+	out := &previousStream{grpcSubscription: grpcSubscription{proxy: &proxy{sender: from}, stream: stream}, guest: guest, request: request}
 	err = out.run(ctx, s.config.Host.Client)
 	if out.torn && stream.Context().Err() == nil {
 		port.Disconnect(ctx)

@@ -121,19 +121,11 @@ func (m *mux) run(ctx context.Context) error {
 		}
 		select {
 		case <-due.C:
-			if !m.server.source.healthy() {
-				return errGivingWay
-			}
-			// The round needs the period that follows it, to tell whether a keep-alive can wait.
-			m.pace.adjust(m.period())
-			m.written, m.roundAt, early = 0, time.Now(), m.server.nextEarly(&m.pace)
-			m.round()
-			m.flush()
+			early = m.pacedRound()
 			due.Reset(m.pace.wait(time.Now()))
 		case <-early:
-			early = m.server.nextEarly(&m.pace)
-			m.round()
-			m.flush()
+			early = m.pacedRound()
+			due.Reset(m.pace.period())
 		case r := <-m.requests:
 			m.handle(r)
 		case <-m.wakeup:
@@ -150,6 +142,20 @@ func (m *mux) run(ctx context.Context) error {
 	return m.err
 }
 
+// pacedRound returns when the next may come early.
+func (m *mux) pacedRound() (early <-chan struct{}) {
+	if !m.server.source.healthy() {
+		m.err = errGivingWay
+		return nil
+	}
+	// The round needs the period that follows it, to tell whether a keep-alive can wait.
+	m.pace.adjust(m.period())
+	m.written, m.roundAt, early = 0, time.Now(), m.server.nextEarly(&m.pace)
+	m.round()
+	m.flush()
+	return early
+}
+
 func (m *mux) period() time.Duration {
 	if m.peer {
 		return periodFor(1, int64(len(m.byID)))
@@ -164,10 +170,7 @@ func (m *mux) catchUp() {
 	for steps, before := 0, m.written; steps < stepsPerTurn && len(m.behind) > 0 && m.written == before; steps++ {
 		m.step(dequeue(&m.behind), time.Now())
 	}
-	if m.server.uplink.isFull() {
-		m.flush()
-	}
-	m.turn.end(0)
+	m.turn.end()
 }
 
 // close dismisses every subscriber. Requests must no longer be read.

@@ -112,9 +112,9 @@ type Server struct {
 
 	subscribers                  sync.Map // of *subscriber
 	subscriberCount, senderCount atomic.Int64
-	// grpcStreams counts the subscribers on each gRPC connection, by its address.
-	grpcMu      sync.Mutex
-	grpcStreams map[string]int
+	// grpcConns are by address.
+	grpcMu    sync.Mutex
+	grpcConns map[string]*grpcConn
 }
 
 // Listen opens a server's port. The caller must then Run it.
@@ -150,7 +150,7 @@ func Listen(config Config) (*Server, error) {
 			accept.AccountOf(ctx).Admit()
 		}
 		if socket, err := socketOf(conn); err == nil {
-			defer s.uplink.add(pathOf(socket))()
+			defer s.uplink.add(pathOf(socket).unpaced())()
 		}
 		s.mesh.Serve(ctx, conn)
 	})
@@ -161,14 +161,17 @@ func Listen(config Config) (*Server, error) {
 func newServer(config Config) *Server {
 	config.Timeouts = cmp.Or(config.Timeouts, timeouts.Default)
 	s := &Server{
-		config: config, cluster: config.Cluster, grpcStreams: map[string]int{}, crowds: crowds{of: map[question]*crowd{}},
+		config: config, cluster: config.Cluster, grpcConns: map[string]*grpcConn{}, crowds: crowds{of: map[question]*crowd{}},
 		direct: capture.NewDirect(config.Cluster, config.TLS), log: changelog.New(config.Dir, changelog.Never, config.Limits),
 		memory: newMemory(Budget{Total: config.MemoryBytes, Log: config.Limits.MemoryBytes}), turns: newTurns(), passes: make(passes, sparePasses),
+	}
+	for group := range s.early.due {
+		s.early.due[group].Store(new(make(chan struct{})))
 	}
 	s.direct.Timeouts = config.Timeouts
 	s.mesh = relay.New(relay.Config{
 		Stores: s.direct, Address: config.Advertise, ClusterID: s.cluster.ClusterID, TLS: config.TLS, Timeouts: config.Timeouts, Logger: config.Logger,
-		Witness: s.writes.add, Hurried: s.early.on,
+		Witness: s.writes.add,
 	})
 	if config.Stores == nil {
 		regions := Budget{Total: config.MemoryBytes, Log: config.Limits.MemoryBytes}.regions(s.memory.subscribers, config.Logger)
@@ -177,6 +180,7 @@ func newServer(config Config) *Server {
 	var life context.Context
 	life, s.hangUp = context.WithCancel(context.Background())
 	s.source, s.peers = newSource(config, s.log, s.mesh), feedconn.NewPool(life, config.TLS)
+	s.peers.OnChanges = s.source.changed.Raise
 	s.past = newPast(config.Stores, &s.memory)
 	return s
 }
@@ -211,13 +215,13 @@ func (s *Server) Run(ctx context.Context) error {
 		s.mesh.Run, s.port.Serve,
 		s.repeat(0, "saving the log to disk", s.saveLog),
 		s.repeatAfter(s.lease.every(refreshEvery), "reading the feed registry", s.refresh),
-		s.repeat(0, "sealing early", s.sealEarly),
+		s.repeat(0, "starting rounds", s.startRounds),
 		s.repeat(registerEvery, "registering", s.register),
 		s.repeatAfter(s.lease.every(renewEvery), "measuring progress", s.measure),
 		s.repeatAfter(s.lease.every(renewEvery), "renewing the lease", s.renew),
 		s.repeat(refreshEvery, "checking who is in reach", s.source.checkReach),
 		s.repeat(passEvery, "freeing a pass", s.passes.free),
-		s.repeat(uplinkEvery, "looking at the uplink", s.uplink.look),
+		s.repeat(uplinkEvery, "sending at full speed", s.uplink.look),
 		s.repeat(reviewEvery, "reviewing the shards", s.source.review),
 	} {
 		running.Go(func() error {
@@ -279,7 +283,6 @@ func (s *Server) refresh(ctx context.Context) error {
 	s.source.view.Store(&v)
 	s.log.Forget(v.retention)
 	s.source.servers.Update(v.directory)
-	s.early.note(v.directory.GetServers())
 	var peers, lapsed []string
 	for _, server := range v.directory.GetServers() {
 		if peers = append(peers, server.GetAddress()); !server.GetLeased() {

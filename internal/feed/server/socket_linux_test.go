@@ -21,7 +21,7 @@ func TestPathCountsThePacketsSent(t *testing.T) {
 	socket, err := socketOf(conn)
 	require.NoError(t, err)
 
-	path, message := pathOf(socket), make([]byte, 100)
+	path, message := pathOf(socket).state, make([]byte, 100)
 	for sent := range uint32(5) {
 		require.Equal(t, sent, path().sent)
 		_, err = conn.Write(message)

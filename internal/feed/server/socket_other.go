@@ -5,4 +5,4 @@ package server
 import "syscall"
 
 // pathOf returns nil: only Linux is asked.
-func pathOf(syscall.RawConn) func() pathState { return nil }
+func pathOf(syscall.RawConn) *path { return nil }

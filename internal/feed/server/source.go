@@ -39,7 +39,7 @@ type source struct {
 	view              atomic.Pointer[view]
 	sightings         sightings
 	changes, expiries atomic.Uint64
-	// changed is signalled when the log is given any.
+	// changed is signalled when the log is given any, or a proxy is.
 	changed wake.Signal
 	// broken, once set, is why the log lacks a change that was captured.
 	broken atomic.Pointer[error]

@@ -2,67 +2,172 @@ package server
 
 import (
 	"context"
+	"errors"
+	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"quarry.example/quarry/server/internal/feed/beat"
 )
 
 const (
-	uplinkEvery = 30 * time.Millisecond
-	// Each look that finds the link full doubles the rest, within these. Any other takes off one part in restEase.
-	shortestRest, longestRest, restEase = 250 * time.Microsecond, 100 * time.Millisecond, 32
+	uplinkEvery = beat.Every
+	// A subscriber's connection is looked at once it has been given lookBytes, and then for as long as any are under way.
+	lookBytes = 16 << 10
+	// The link's queue is kept at about shortQueue. A path that has lost packets within lately counts as having twice that,
+	// and one that has carried nothing for so long is left out.
+	shortQueue, lately = 15 * time.Millisecond, 200 * time.Millisecond
+	// A queue that grows by response divides the share by e. So does one that stands that much too long for four times as long.
+	response = 100 * time.Millisecond
+	// While there is no queue the share grows ever faster, and after calmSpan there is none.
+	calmSpan = 2 * time.Second
+	// A queue that stays though the subscribers are down to one part in leastPart is not theirs.
+	leastPart = 4
+	// The kernel sends up to 64 KiB at once, so with a smaller share than leastShare a server could seem silent.
+	leastShare = 128 << 10
 )
 
-// uplink gives the relay and live subscribers the first claim on this server's link. TCP would share that equally, but every
-// feed waits for what the relay sends. So while that waits for the network, the turns of those who catch up rest between writes.
+var errLinkFull = errors.New("this server's network link is full, so the subscribers that take the most are slowed: add feed servers, or give them faster links")
+
+// uplink keeps the queue of this server's link short, since every feed waits in it. Once most paths show one, the kernel paces
+// the subscribers' connections to one share each, which follows the queue. So only those that want more are delayed, and
+// the relay and the rest get by. See journal/full-link.md.
 type uplink struct {
-	paths sync.Map // of *relayPath
-	// perBuffer is the rest after a write of framedBytes.
-	perBuffer atomic.Int64
+	paths sync.Map // of *path
+	full  atomic.Bool
+
+	// The rest belongs to look. share is in bytes a second, and 0 while there is none. carried is what the subscribers get, and peak the most that they have.
+	share, carried, peak float64
+	queue, calm          time.Duration
+	lookedAt             time.Time
 }
 
-// relayPath is a connection of the relay's to another server.
-type relayPath struct {
-	state  func() pathState
-	before pathState
+// path is a connection to a subscriber, or the relay's to another server. A nil one is never paced.
+type path struct {
+	state func() pathState
+	// pace is nil for the relay's. It takes bytes a second, or 0 for no limit.
+	pace  func(float64)
+	given atomic.Int64
+
+	before                      pathState
+	lookedAt, lostAt, carriedAt time.Time
+	// queue and rate are as last seen. paced is its limit, which it has only once it has shown the link's queue itself.
+	queue       time.Duration
+	rate, paced float64
 }
 
-// add takes nil if the transport cannot tell.
-func (u *uplink) add(state func() pathState) (remove func()) {
-	path := &relayPath{state: state}
-	if state != nil {
-		u.paths.Store(path, nil)
+func (p *path) unpaced() *path {
+	if p != nil {
+		p.pace = nil
 	}
-	return func() { u.paths.Delete(path) }
+	return p
 }
 
-// look finds the link full if several paths, and most that carry anything, have more left to send than they have carried since the last.
-// With fewer, or if their readers are slow, the trouble is at the other end.
+func (p *path) give(bytes int) {
+	if p != nil {
+		p.given.Add(int64(bytes))
+	}
+}
+
+func (u *uplink) add(p *path) (remove func()) {
+	if p != nil {
+		u.paths.Store(p, nil)
+	}
+	return func() { u.paths.Delete(p) }
+}
+
+func (p *path) look(now time.Time) {
+	if p.pace != nil && p.given.Load() < lookBytes && !p.before.underWay {
+		return
+	}
+	p.given.Store(0)
+	state := p.state()
+	// A packet or two may be sent again only because their acknowledgement is late.
+	if int32(state.lost-p.before.lost) > 2 {
+		p.lostAt = now
+	}
+	if p.queue = state.queued; now.Sub(p.lostAt) < lately {
+		p.queue = max(p.queue, 2*shortQueue)
+	}
+	if p.rate = float64(state.carried-p.before.carried) / max(now.Sub(p.lookedAt), uplinkEvery).Seconds(); p.rate > 0 {
+		p.carriedAt = now
+	}
+	p.before, p.lookedAt = state, now
+}
+
 func (u *uplink) look(context.Context) error {
-	var busy, held int
+	now := time.Now()
+	span := max(now.Sub(u.lookedAt), uplinkEvery)
+	u.lookedAt = now
+	var relays, busy, paced []*path
+	var carried, backlogs, inFlight float64
 	for key := range u.paths.Range {
-		path := key.(*relayPath)
-		now := path.state()
-		if carried := now.carried - path.before.carried; carried > 0 {
-			if busy++; now.unsent > carried && now.unread == path.before.unread {
-				held++
+		p := key.(*path)
+		if p.look(now); p.pace == nil {
+			relays = append(relays, p)
+			continue
+		}
+		if now.Sub(p.carriedAt) < lately {
+			busy, carried, inFlight = append(busy, p), carried+p.rate, inFlight+float64(p.before.inFlight)
+		}
+		if p.before.underWay {
+			backlogs++
+		}
+		if p.paced != 0 {
+			paced = append(paced, p)
+		}
+	}
+	steps := min(float64(span)/float64(4*response), 1)
+	u.carried += (carried - u.carried) * steps
+	// If the other servers are reached without a wait, then the queues are at the subscribers' ends.
+	if carried > 0 && queueOf(busy) > shortQueue && (len(relays) == 0 || queueOf(relays) > shortQueue/3) {
+		// Round trips are long too while acknowledgements are put off, but then next to nothing is in flight.
+		loses := slices.ContainsFunc(busy, func(p *path) bool { return p.lostAt.Equal(now) })
+		if u.share == 0 && (inFlight > carried*shortQueue.Seconds()/2 || loses) {
+			u.share, u.queue, u.peak = carried/max(backlogs, 1), queueOf(busy), u.carried
+		}
+		for _, p := range busy {
+			if u.share != 0 && p.paced == 0 && p.queue > shortQueue {
+				p.paced, paced = math.Inf(1), append(paced, p)
 			}
 		}
-		path.before = now
 	}
-	rest := time.Duration(u.perBuffer.Load())
-	if held > max(busy/2, 1) {
-		rest = min(max(2*rest, shortestRest), longestRest)
-	} else if rest -= rest / restEase; rest < shortestRest {
-		rest = 0
+	if u.share != 0 {
+		u.steer(min(queueOf(slices.DeleteFunc(busy, func(p *path) bool { return p.paced == 0 })), 3*response), span, steps)
 	}
-	u.perBuffer.Store(int64(rest))
+	for _, p := range paced {
+		if math.Abs(p.paced-u.share) > u.share/32 {
+			p.paced = u.share
+			p.pace(u.share)
+		}
+	}
+	if was := u.full.Swap(u.share != 0); u.share != 0 && !was {
+		return errLinkFull
+	}
 	return nil
 }
 
-func (u *uplink) isFull() bool { return u.perBuffer.Load() > 0 }
+// queueOf returns a wait that two thirds of some paths have. A longer one is a path's own.
+func queueOf(paths []*path) time.Duration {
+	if len(paths) == 0 {
+		return 0
+	}
+	slices.SortFunc(paths, func(a, b *path) int { return int(a.queue - b.queue) })
+	return paths[len(paths)/3].queue
+}
 
-// rest returns how long a turn rests after a write.
-func (u *uplink) rest(bytes int) time.Duration {
-	return time.Duration(u.perBuffer.Load()) * time.Duration(bytes) / framedBytes
+func (u *uplink) steer(queue, span time.Duration, steps float64) {
+	if u.peak = max(u.peak, u.carried); u.carried < u.peak/leastPart {
+		queue = 0
+	}
+	if u.calm += span; queue > shortQueue/3 {
+		u.calm = 0
+	}
+	excess := float64(queue-shortQueue) * (1 + float64(u.calm)/float64(2*response))
+	u.share = max(u.share*math.Exp((float64(u.queue-queue)-excess*steps)/float64(response)), leastShare)
+	if u.queue = queue; u.calm >= calmSpan {
+		u.share, u.calm = 0, 0
+	}
 }

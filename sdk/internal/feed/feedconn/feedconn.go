@@ -35,6 +35,9 @@ var errUnanswered = errors.New("a new connection has not been answered")
 
 // Pool is safe for concurrent use.
 type Pool struct {
+	// OnChanges, if set before the first stream, is called after any has been given changes.
+	OnChanges func()
+
 	life context.Context
 	tls  *tls.Config
 
@@ -213,7 +216,9 @@ func (c *conn) deliver(frame wire.Frame) {
 	case frame.Op == feedwire.OpCredit:
 		to.takeBack(int(credit))
 	default:
-		to.receive(changes, resolved, frame.Op == feedwire.OpPart)
+		if to.receive(changes, resolved, frame.Op == feedwire.OpPart); len(changes) > 0 && c.pool.OnChanges != nil {
+			c.pool.OnChanges()
+		}
 	}
 }
 
