@@ -16,7 +16,7 @@ None of those was built. A subscription with parts is refused, since each part w
 
 ## Rates
 
-`go test -tags thirdparty ./test/thirdparty -run TableRate -table-dir DIR -table-values N`: a million changes or 500 MB, to uniformly random keys, written as fast as the store takes them.
+`go test -tags thirdparty ./test/thirdparty -run TableRate -rate-dir DIR -rate-values N`: a million changes or 500 MB, to uniformly random keys, written as fast as the store takes them.
 The time ends once the checkpoint has passed the last, so it includes up to a second of waiting for a resolved timestamp. The plain client has the same changes at hand, and merges them in ten lots.
 PostgreSQL 15 with default settings, the store, the servers and the sink shared three cores with other work.
 

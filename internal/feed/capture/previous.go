@@ -36,6 +36,9 @@ func (r *Reader) Previous(ctx context.Context, q previous.Question, yield func(*
 			}
 		}
 		done, err := rd.run(ctx, yield)
+		if done < rd.planned {
+			size = 0
+		}
 		if err == nil && done < len(rd.changes) {
 			err = r.answerAlone(ctx, rd.changes[done].Change, yield)
 			done++
@@ -43,8 +46,8 @@ func (r *Reader) Previous(ctx context.Context, q previous.Question, yield func(*
 		if err != nil {
 			return err
 		}
-		// The next round is no longer than twice what this one could use, nor than its values have room for.
-		q, size = q.Rest(done), max(min(2*done, roundChanges, done*roundBytes/max(int(rd.bytes.Load()), 1)), 1)
+		// After reading in vain, the next round is twice as long as what this one could use, if its values have room.
+		q, size = q.Rest(done), max(min(max(size, 2*done), roundChanges, done*roundBytes/max(int(rd.bytes.Load()), 1)), 1)
 	}
 	return nil
 }
@@ -65,6 +68,8 @@ func (r *Reader) answerAlone(ctx context.Context, c region.Change, yield func(*r
 type round struct {
 	*Reader
 	changes []answer
+	// planned is how many of them the stores were asked about.
+	planned int
 	// bytes is the length of what the stores had to send.
 	bytes atomic.Int64
 }
@@ -124,6 +129,7 @@ func (rd *round) plan() (all []*lookup) {
 			open[store], all = l, append(all, l)
 		}
 		l.ranges, l.changes, l.keyBytes = append(l.ranges, storewire.Asked{Keys: key}), append(l.changes, rest[:n]), l.keyBytes+2*len(key.End)
+		rd.planned += n
 		l.after, l.newest, rest = min(l.after, rest[0].Timestamp-1), max(l.newest, newest), rest[n:]
 	}
 	return all
