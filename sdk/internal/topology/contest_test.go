@@ -101,7 +101,7 @@ func TestWritesThatAreAlwaysOverdueCostAPingASecond(t *testing.T) {
 			pings++
 		}
 	}
-	require.Equal(t, 60+spareNudges, pings)
+	require.Equal(t, 60+sparePings, pings)
 }
 
 func TestAGatewayThatFreezesAgainAfterItsTrialIsLeftAsSoon(t *testing.T) {

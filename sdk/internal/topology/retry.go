@@ -20,9 +20,9 @@ const (
 	successesPerMove = 10
 	// A copy of a read costs as much if it is answered first, and otherwise successesPerCopy. So many copies may be unpaid.
 	successesPerCopy, unpaidCopies = 100, 64
-	// Overdue writes are followed by one ping in each nudgePeriod, after the first spareNudges.
-	nudgePeriod, spareNudges = time.Second, 4
-	mostDoublings            = 10
+	// A pingBudget has one ping in each pingPeriod, after the first sparePings.
+	pingPeriod, sparePings = time.Second, 4
+	mostDoublings          = 10
 )
 
 // DeadAfter is how long a ping may go unanswered before its connection is replaced, so that a call with this timeout
@@ -36,6 +36,15 @@ func backoff(first, longest time.Duration, failures int, jitter float64) time.Du
 	return time.Duration(float64(min(first<<min(failures, mostDoublings), longest)) * (1 + jitter) / 2)
 }
 
+// pingBudget bounds the pings that go to a leader because it is late. Every store would otherwise send more of them than it does reports.
+type pingBudget struct{ paidAt time.Time }
+
+func (b *pingBudget) allows(now time.Time) bool { return b.paidAt.Sub(now) < sparePings*pingPeriod }
+
+func (b *pingBudget) charge(now time.Time) {
+	b.paidAt = now.Add(max(b.paidAt.Sub(now), 0) + pingPeriod)
+}
+
 // Retry is the budget for sending one kind of call after failures. A failure leaves room for one
 // call, which tests the way, and each success makes room for one more. So calls are sent again no
 // faster than others are answered, however many wait. The zero Retry has had no failure.
@@ -46,8 +55,8 @@ type Retry struct {
 	// moves counts the times that calls were taken from a way that had stalled, since unpaid was last 0.
 	moves, unpaid int
 	// owed is how many successes the copies still cost.
-	owed         int
-	nudgesPaidAt time.Time
+	owed   int
+	nudges pingBudget
 	// way is the one that failed last, which gets no call before resume.
 	way    Way
 	resume time.Time
@@ -83,11 +92,10 @@ func (r *Retry) MayCopy() bool {
 
 // MayNudge reports whether a ping may follow an overdue write, and if so counts it.
 func (r *Retry) MayNudge(now time.Time) bool {
-	unpaid := max(r.nudgesPaidAt.Sub(now), 0)
-	if unpaid >= spareNudges*nudgePeriod {
+	if !r.nudges.allows(now) {
 		return false
 	}
-	r.nudgesPaidAt = now.Add(unpaid + nudgePeriod)
+	r.nudges.charge(now)
 	return true
 }
 

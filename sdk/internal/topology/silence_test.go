@@ -53,3 +53,24 @@ func TestAnOutageDrawsAPingASecondFromEachClient(t *testing.T) {
 	w.run(10*time.Second, nil)
 	require.LessOrEqual(t, w.asks, 3*10)
 }
+
+func TestALeaderThatIsBehindDrawsAPingASecondAndIsStillReplacedAtOnce(t *testing.T) {
+	for gateways := range 3 {
+		w := newWorld(Config{Endpoints: []string{"r1"}}, 3, gateways)
+		w.run(time.Second, nil)
+		way := w.orders.Leader.Way()
+		w.asks = 0
+		w.run(10*time.Second, func() {
+			if w.Doubt(way, w.now) {
+				w.step()
+			}
+		})
+		require.Equal(t, way, w.orders.Leader.Way())
+		require.LessOrEqual(t, w.asks, (1+min(gateways, 1))*(10+sparePings))
+
+		w.servers["r1"].health = frozen
+		w.elect(2)
+		w.run(10*time.Millisecond, nil)
+		require.Equal(t, "r2", w.orders.Leader.Direct.Address)
+	}
+}

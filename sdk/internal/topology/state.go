@@ -61,6 +61,8 @@ type State struct {
 	reads, writes contest
 	standsBy      bool
 	thrift        thrift
+	// leaderPings counts those that showed the way of writes to be only slow. The others tell of a new leader unasked.
+	leaderPings pingBudget
 }
 
 // path is a Way, and what is known of it.
@@ -158,7 +160,7 @@ func (s *State) Doubt(way Way, now time.Time) (news bool) {
 			p.repeats, news = 0, true
 		}
 		if p.way() == way || p.way() == (Way{Address: way.Address}) || cutOff && p.Address == way.Address || p.mayHaveRecovered(way, now) {
-			p.doubted = p.mayPing(now)
+			p.doubted = s.mayPing(p, now)
 			news = news || p.doubted
 		}
 	}
@@ -172,9 +174,11 @@ func (p *path) mayHaveRecovered(troubled Way, now time.Time) bool {
 	return p.Gateway == "" && now.Sub(p.heard) >= lostAfter && (troubled == Way{} || p.status.GetStuck() || p.trouble() != nil)
 }
 
-func (p *path) mayPing(now time.Time) bool {
-	return p.open && p.pinged.IsZero() && now.Sub(p.heard) >= StallAfter
+func (s *State) mayPing(p *path, now time.Time) bool {
+	return p.open && p.pinged.IsZero() && now.Sub(p.heard) >= StallAfter && (!p.leads() || s.leaderPings.allows(now))
 }
+
+func (p *path) leads() bool { return p.ID != 0 && p.status.GetLeader() == p.ID }
 
 // Sending says until when a long request may hold up the pings on this way.
 func (s *State) Sending(way Way, arrivedBy time.Time) {
@@ -211,6 +215,9 @@ func (s *State) Answered(ask Ask, status *quarryv1.StatusResponse, err error, no
 		p.watching = false
 	} else {
 		p.pinged, p.trip = time.Time{}, min(now.Sub(p.pinged), longestTrip)
+		if p.leads() && ask.Way == s.writes.plan.Use {
+			s.leaderPings.charge(now)
+		}
 	}
 	s.note(p, p.status == nil || p.status.GetTopology() != status.GetTopology(), now)
 	if status.GetBehind() && !p.status.GetBehind() && p.status != nil && p.Address == s.reader {

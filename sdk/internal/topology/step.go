@@ -117,7 +117,7 @@ func (s *State) tend(p *path, o *Orders, now time.Time) {
 	due := p.heard.Add(backoff(firstPause, longest, p.repeats, p.jitter))
 	switch {
 	case !p.pinged.IsZero():
-	case p.doubted && p.mayPing(now):
+	case p.doubted && s.mayPing(p, now):
 		p.pinged, o.Asks = now, append(o.Asks, Ask{Way: p.way()})
 	case p.open && (p.watching || p.Gateway != ""):
 	case now.Before(due) && p.repeats > 0:
