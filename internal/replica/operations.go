@@ -76,7 +76,7 @@ func (s *Server) listOperations() []operation {
 		{method: pb.FeedRegistryService_GetRetention_FullMethodName, maxBytes: readBytes, read: reading.Small(reading.List(feeds.GetRetention))},
 
 		{method: pb.StoreService_SetStoreLabels_FullMethodName, maxBytes: command, call: call(stores.SetStoreLabels)},
-		{method: pb.StoreService_ReportStore_FullMethodName, maxBytes: command, writes: true, call: call(observed.ReportStore)},
+		{method: pb.StoreService_ReportStore_FullMethodName, frame: wire.OpReportStore, maxBytes: command, writes: true, call: call(observed.ReportStore)},
 		{method: pb.StoreService_DrainStore_FullMethodName, maxBytes: command, call: call(stores.DrainStore)},
 		{method: pb.StoreService_RemoveStore_FullMethodName, maxBytes: command, call: call(stores.RemoveStore)},
 		{method: pb.StoreService_AddOrders_FullMethodName, maxBytes: command, call: call(stores.AddOrders)},

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"net"
@@ -19,7 +20,10 @@ import (
 // A gateway's connection carries reports too, so it is always read, and past gatewayReadBytes its reads are refused.
 const gatewayReadBytes = 8 << 20
 
-var errGatewayReads = refusal.Overloaded.Because("this replica has too many reads waiting from the gateway")
+var (
+	errGatewayReads = refusal.Overloaded.Because("this replica has too many reads waiting from the gateway")
+	errLongCall     = refusal.Invalid.Because("a request of this kind and of over %d KiB must go over gRPC", framedserver.BriefBytes>>10)
+)
 
 // session handles the requests of one framed connection.
 type session struct {
@@ -115,10 +119,37 @@ func (c *session) start(ctx context.Context, frame wire.Frame, ticket framedserv
 		}
 		c.conn.Awaited()
 		return s.timestamps.Start(c.conn.Loop(), frame.Body, c.conn, ticket)
+	case wire.OpReportStore:
+		return c.call(ctx, op, frame.Body, ticket)
 	default:
 		return c.read(ctx, op.read, frame.Body, ticket)
 	}
 }
+
+// call answers a short write that has a handler, as gRPC would. The answer opens with what gRPC has in a trailer.
+func (c *session) call(ctx context.Context, op *operation, request []byte, ticket framedserver.Ticket) error {
+	if len(request) > framedserver.BriefBytes {
+		return errLongCall
+	}
+	x := &framedExchange{request: bytes.Clone(request)}
+	go func() {
+		err := c.serve(ctx, op, x)
+		c.conn.Reply(ticket, append(wire.AppendUints(nil, c.server.state.Map.Position()), x.answer...), err)
+		c.conn.Flush()
+	}()
+	return nil
+}
+
+// framedExchange is a call with one request and one answer.
+type framedExchange struct{ request, answer []byte }
+
+func (x *framedExchange) next() (int, error) { return len(x.request), nil }
+
+func (x *framedExchange) receive(int) ([]byte, func(), error) { return x.request, func() {}, nil }
+
+func (x *framedExchange) Keep(answer []byte) { x.answer = bytes.Clone(answer) }
+
+func (*framedExchange) Send(int) error { return nil }
 
 func (c *session) read(ctx context.Context, open reading.Open, request []byte, ticket framedserver.Ticket) error {
 	switch {

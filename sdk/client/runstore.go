@@ -1,7 +1,9 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"slices"
 	"strings"
@@ -9,7 +11,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/protobuf/proto"
+
 	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/topology"
+	"quarry.example/quarry/internal/transport/framed"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/internal/wake"
@@ -104,7 +112,7 @@ func (c *Client) RunStore(ctx context.Context, config StoreConfig) error {
 	for period, pause := time.Second, time.Second; ; pause = min(2*pause, period) {
 		if request, ok := r.request(orders); ok {
 			request.Session, request.KeptRoll = c.timestamps.session.Load(), c.roll.saved.Load()
-			response, err := unary(ctx, c, leaderOnly, quarryv1.NewStoreServiceClient, quarryv1.StoreServiceClient.ReportStore, request)
+			response, err := c.reportStore(ctx, request)
 			switch {
 			case err == nil:
 				orders, period = response.GetOrders(), time.Duration(response.GetNextMillis())*time.Millisecond
@@ -134,6 +142,45 @@ func (c *Client) RunStore(ctx context.Context, config StoreConfig) error {
 			return context.Cause(ctx)
 		}
 	}
+}
+
+// reportStore uses the link to the leader, if there is one. Among many stores each reports so seldom that its gRPC connection
+// would have been closed, and thousands would each make a new one every time.
+func (c *Client) reportStore(ctx context.Context, request *quarryv1.ReportStoreRequest) (response *quarryv1.ReportStoreResponse, err error) {
+	body, err := proto.Marshal(request)
+	if err = cmp.Or(refusal.Invalid.If(err), checkRequestBytes(len(body))); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.config.Timeout)
+	defer cancel()
+	overGRPC := func(ctx context.Context, conn *grpc.ClientConn) (err error) {
+		var trailer metadata.MD
+		if response, err = quarryv1.NewStoreServiceClient(conn).ReportStore(ctx, request, grpc.Trailer(&trailer)); err == nil {
+			c.writes.hear(trailer)
+		}
+		return err
+	}
+	err = c.persistAt(ctx, leaderOnly, &pulse{patience: topology.StallAfter}, func(ctx context.Context, replica framed.Target) error {
+		v := c.pool.look()
+		l := v.links[wayOf(replica)]
+		if l == nil || v.Leader.Direct != replica || v.Leader.NewestVersion < wire.ReportStoreVersion || len(body) > wire.BriefBytes {
+			return c.callAt(ctx, replica, overGRPC)
+		}
+		answer, err := l.CallWithin(ctx, wire.OpReportStore, body)
+		if err != nil && ctx.Err() != nil {
+			return errNoAnswer
+		} else if err != nil {
+			return err
+		}
+		position, length := binary.Uvarint(answer)
+		response = new(quarryv1.ReportStoreResponse)
+		if length <= 0 || proto.Unmarshal(answer[length:], response) != nil {
+			return refusal.Unavailable.If(wire.ErrMalformed)
+		}
+		c.writes.hearPosition(position)
+		return nil
+	})
+	return response, err
 }
 
 func (r *storeRun) request(orders []*quarryv1.Order) (request *quarryv1.ReportStoreRequest, ok bool) {

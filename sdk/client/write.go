@@ -37,10 +37,14 @@ type heardPosition struct {
 func (w *writeIDs) hear(trailer metadata.MD) {
 	for _, text := range trailer[wire.PositionTrailer] {
 		if position, err := strconv.ParseUint(text, 10, 64); err == nil {
-			w.heard.Store(&heardPosition{position, time.Now()})
-			w.see(position)
+			w.hearPosition(position)
 		}
 	}
+}
+
+func (w *writeIDs) hearPosition(position uint64) {
+	w.heard.Store(&heardPosition{position, time.Now()})
+	w.see(position)
 }
 
 func (w *writeIDs) see(position uint64) {
@@ -62,7 +66,7 @@ func mayRepeat(request any) bool {
 	switch request := request.(type) {
 	case *quarryv1.SaveSubscriptionRequest:
 		return request.GetWorker() != nil && request.GetSubscription().GetFencingToken() != 0
-	case *quarryv1.ReportStoreRequest, *quarryv1.AllocateTimestampsRequest, *quarryv1.RenewPlannerLeaseRequest,
+	case *quarryv1.AllocateTimestampsRequest, *quarryv1.RenewPlannerLeaseRequest,
 		*quarryv1.AnswerSurveyRequest, *quarryv1.GetSurveyRequest, *quarryv1.FinishSurveyRequest, *quarryv1.GetLoadRequest, *quarryv1.GetHeatRequest,
 		*quarryv1.GetRiskRequest:
 		return true

@@ -285,6 +285,7 @@ var frames = map[wire.Op]frameKind{
 	wire.OpTrip:        {method: "Report"},
 	wire.OpFeedServers: {method: "ListFeedServers", notRelayed: true, show: showAs(new(pb.ListFeedServersResponse))},
 	wire.OpRevocations: {method: "ListRevocations", notRelayed: true},
+	wire.OpReportStore: {method: "ReportStore", notRelayed: true},
 }
 
 func showAs(m proto.Message) func([]byte) string {

@@ -17,7 +17,7 @@ import (
 
 const (
 	// BriefBytes is the longest request that is handled on a loop.
-	BriefBytes = 16 << 10
+	BriefBytes = wire.BriefBytes
 	// WriteOverhead is added to the length of each write that awaits its answer, which bounds their number too.
 	WriteOverhead = 1 << 10
 	// asideBytes is the most that waits for another goroutine to write it. A client that is owed more is read no further
@@ -131,7 +131,7 @@ func kindOf(op wire.Op) uint8 {
 	switch op {
 	case wire.OpReport, wire.OpGateway:
 		return writes
-	case wire.OpIDs, wire.OpTimestamps:
+	case wire.OpIDs, wire.OpTimestamps, wire.OpReportStore:
 		return allocations
 	default:
 		return reads

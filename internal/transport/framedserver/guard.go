@@ -20,6 +20,7 @@ var operations = [...]string{
 	wire.OpTrip:        quarryv1.MapService_Report_FullMethodName,
 	wire.OpFeedServers: quarryv1.FeedRegistryService_ListFeedServers_FullMethodName,
 	wire.OpRevocations: quarryv1.ClusterService_ListRevocations_FullMethodName,
+	wire.OpReportStore: quarryv1.StoreService_ReportStore_FullMethodName,
 }
 
 // Guard knows what the caller on one connection may do.

@@ -100,7 +100,7 @@ func (s *State) pick(c *contest, replicas []*path, gateways bool, now time.Time)
 		s.try(c.plan.Rival)
 	}
 	replica := s.find(Way{Address: c.plan.Use.Address})
-	chosen := Choice{Direct: replica.Target, Gateway: c.plan.Use.Gateway, DeafUntil: c.plan.DeafUntil}
+	chosen := Choice{Direct: replica.Target, Gateway: c.plan.Use.Gateway, DeafUntil: c.plan.DeafUntil, NewestVersion: replica.status.GetNewestVersion()}
 	if chosen.Direct.ClusterID = s.config.ClusterID; c.plan.Rival != c.plan.Use {
 		chosen.Rival = c.plan.Rival
 	}

@@ -39,6 +39,8 @@ type Choice struct {
 	// Gateway is for the calls that gateways carry. It may be empty. If it is set, those can go on despite Err.
 	Gateway string
 	Err     error
+	// NewestVersion is the last cluster version that the replica knows.
+	NewestVersion uint32
 	// Rival is the next best way, or zero. It may have no connection yet. Overdue does nothing before DeafUntil.
 	Rival     Way
 	DeafUntil time.Time

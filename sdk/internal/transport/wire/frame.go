@@ -47,7 +47,11 @@ const (
 	OpTrip                  // how many microseconds the sender's reports have lately taken to be answered; empty
 	OpFeedServers           // empty; a protobuf ListFeedServersResponse
 	OpRevocations           // a protobuf ListRevocationsRequest; its response
+	OpReportStore           // a protobuf ReportStoreRequest; a log position, and then its response. From ReportStoreVersion
 )
+
+// ReportStoreVersion is the newest cluster version of the first replicas that take OpReportStore.
+const ReportStoreVersion = 8
 
 // GatewayAnnouncement is the format of OpGateway: the address, and how many microseconds the last ones took to be answered.
 const GatewayAnnouncement = "%s wait=%d"
@@ -61,6 +65,8 @@ const TripPeriod = 2 * time.Second
 const (
 	// HeaderBytes is the length of a frame before its body: the length of the body, the ID and the op.
 	HeaderBytes = 9
+	// BriefBytes is the longest request that a server handles without waiting for room.
+	BriefBytes = 16 << 10
 	// idleBufferBytes is what a connection holds between large frames. Replicas have thousands.
 	idleBufferBytes = 4 << 10
 	keptBufferBytes = 256 << 10
