@@ -79,7 +79,7 @@ func (l *lane) checkStall(oldest *call, now time.Time) {
 	case min(quiet, now.Sub(conn.ArrivedBy())) >= framed.DeadAfter:
 		go conn.GiveUp()
 	default:
-		if l.apart {
+		if l.apart && l.retry.MayNudge(now) {
 			conn.Ping(topology.DeadAfter(l.pool.config.Timeout, l.redials))
 		}
 		l.await(v)

@@ -90,7 +90,7 @@ func (r *Retry) MayCopy() bool {
 	return true
 }
 
-// MayNudge reports whether a ping may follow an overdue write, and if so counts it.
+// MayNudge reports whether a ping may follow an overdue call, and if so counts it.
 func (r *Retry) MayNudge(now time.Time) bool {
 	if !r.nudges.allows(now) {
 		return false
