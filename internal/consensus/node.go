@@ -309,6 +309,11 @@ func (n *Node) Wake() {
 // Every entry costs each replica messages, wake-ups and perhaps a sync, whatever its size.
 const proposeInterval = time.Millisecond
 
+// pauseAfter is shorter for an entry that is nearly large, since a backlog is often cut into those.
+func pauseAfter(bytes int) time.Duration {
+	return min(proposeInterval, 2*proposeInterval*time.Duration(core.LargeProposalBytes-bytes)/core.LargeProposalBytes)
+}
+
 func (n *Node) runProposer() {
 	pause := time.NewTimer(0)
 	defer pause.Stop()
@@ -327,7 +332,7 @@ func (n *Node) runProposer() {
 			if err := n.offer(data, waiter); err != nil {
 				n.app.Lost(waiter, err)
 			} else if len(data) < core.LargeProposalBytes {
-				pause.Reset(proposeInterval)
+				pause.Reset(pauseAfter(len(data)))
 				select {
 				case <-pause.C:
 				case <-n.idle:

@@ -178,8 +178,8 @@ func newCore(config Config) *Core {
 	c.yielding = &yielding{elapsed: config.Elapsed}
 	c.meter = &replayMeter{elapsed: config.Elapsed, raft: c.raft, send: c.send}
 	c.proposals = &proposals{
-		host: host, machine: config.Machine, depth: uint64(config.PipelineDepth), clock: c.clock, raft: c.raft,
-		timeout: c.timeout, writer: c.writer, transfer: c.transfer, forkCheck: c.forkCheck, slowness: c.slowness, yielding: c.yielding,
+		host: host, machine: config.Machine, pipeline: pipeline{depth: uint64(config.PipelineDepth)}, clock: c.clock, raft: c.raft,
+		timeout: c.timeout, writer: c.writer, transfer: c.transfer, forkCheck: c.forkCheck, yielding: c.yielding,
 	}
 	c.reconfig = &reconfiguration{
 		logger: logger, clock: c.clock, raft: c.raft,

@@ -1,8 +1,6 @@
 package core
 
 import (
-	"time"
-
 	"quarry.example/quarry/server/internal/consensus/wal"
 )
 
@@ -10,14 +8,6 @@ import (
 // proposals. Most changes of leader are planned and take a few milliseconds,
 // after which the proposals commit as if nothing had happened.
 const graceTicks = 15
-
-const (
-	// LargeProposalBytes is the size from which proposals are limited only by pipelineBytes. Small
-	// ones are held back so that they gather, which for large ones would only cap the throughput.
-	LargeProposalBytes = 32 << 10
-	// The pipeline holds leastPipelineBytes, and as much more as pipelineRate a second comes to while an entry is on the wire or the disks.
-	leastPipelineBytes, maxPipelineBytes, pipelineRate = 768 << 10, 4 << 20, 64 << 20
-)
 
 // Gate is the backpressure on proposals: what would become of one made now.
 type Gate int
@@ -33,19 +23,17 @@ const (
 type proposals struct {
 	host      Host
 	machine   StateMachine
-	depth     uint64 // Config.PipelineDepth
+	pipeline  pipeline
 	clock     *clock
 	raft      *raftNode
 	timeout   *electionTimeout
 	writer    *logWriter
 	transfer  *leaderTransfer
 	forkCheck *forkCheck
-	slowness  *slowness
 	yielding  *yielding
 
 	held       []proposal // not yet in the log
 	logged     []proposal // in the log, in order
-	lastBytes  int        // the size of the last one logged
 	graceUntil int
 	stopped    bool
 }
@@ -92,20 +80,7 @@ func (p *proposals) gateForNext() Gate {
 }
 
 func (p *proposals) pipelineFull() bool {
-	last := p.raft.log.last.Index
-	uncommitted, unapplied := last-p.raft.state.Commit, last-p.raft.applied.Index
-	if p.lastBytes >= LargeProposalBytes {
-		return unapplied*uint64(p.lastBytes) >= p.pipelineBytes()
-	}
-	return uncommitted >= p.depth || unapplied >= 2*p.depth
-}
-
-// pipelineBytes is how much may be in the log and not yet applied. Every read and every later write waits for that, so it
-// follows distance and slow disks, but not queues.
-func (p *proposals) pipelineBytes() uint64 {
-	mean := p.slowness.mean()
-	travel := min(max(mean.wait-mean.excess, 0)+2*mean.disk, time.Second)
-	return min(leastPipelineBytes+uint64(travel*pipelineRate/time.Second), maxPipelineBytes)
+	return p.pipeline.full(p.raft.applied.Index, p.raft.state.Commit, p.raft.log.last.Index)
 }
 
 func (p *proposals) add(data []byte, waiter any) {
@@ -118,6 +93,9 @@ func (p *proposals) add(data []byte, waiter any) {
 
 // advance moves held proposals into the log, as far as the gate allows.
 func (p *proposals) advance() {
+	if !p.raft.isLeader() {
+		p.pipeline.reset()
+	}
 	if !p.raft.isLeader() && !p.inGracePeriod() {
 		p.failAll(ErrNotLeader)
 	}
@@ -133,7 +111,7 @@ func (p *proposals) advance() {
 			continue
 		}
 		p.logged = append(p.logged, proposal{at: wal.Position{Term: p.raft.state.Term, Index: p.raft.log.last.Index + 1}, waiter: next.waiter})
-		p.lastBytes = len(next.data)
+		p.pipeline.add(p.raft.log.last.Index+1, len(next.data))
 		p.yielding.observeProposed(len(next.data))
 		p.raft.drainReady()
 	}
