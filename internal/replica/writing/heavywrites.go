@@ -102,6 +102,7 @@ func (p *proposals) submitReports(from *Sender, payload []byte, to replier, tick
 	} else {
 		err = p.admitHeavy(from, store, len(payload))
 	}
+	due := !light || p.batchIsDue()
 	p.mu.Unlock()
 	if err != nil {
 		return err
@@ -109,7 +110,9 @@ func (p *proposals) submitReports(from *Sender, payload []byte, to replier, tick
 	if !light {
 		p.queueReports(from.store, reports.Slices(p.version() >= state.Version8), len(payload), a)
 	}
-	p.wakeFor(to)
+	if due {
+		p.wakeFor(to)
+	}
 	return nil
 }
 

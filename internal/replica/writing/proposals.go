@@ -26,6 +26,9 @@ const (
 	reportQueueBytes = 16 << 20
 	// commandOverhead is what a queued command takes beyond its payload.
 	commandOverhead = 64
+	// An entry of busyBytes from busyCommands or more is followed by no other for gatherFor, unless one fills. Each costs every
+	// replica a sync and a dozen wake-ups, whatever its size. See journal/busy-leader.md.
+	busyBytes, busyCommands, gatherFor = 12 << 10, 16, 1250 * time.Microsecond
 )
 
 // replier receives the result of a command.
@@ -45,6 +48,9 @@ type proposals struct {
 	// wake has the node ask for an entry. Each of wakers does so at the end of its loop's sweep.
 	wake   func()
 	wakers map[*poll.Loop]func()
+	// gathering holds back a batch that is not full. gatherAWhile has endGathering called after gatherFor.
+	gathering    atomic.Bool
+	gatherAWhile func()
 	// version returns what to stamp entries with. It never falls.
 	version func() state.Version
 	// stamp returns the time for a new entry, and followStamp takes that of each as it is applied.
@@ -108,8 +114,11 @@ func (p *proposals) submit(kind state.Kind, payload []byte, to replier, ticket f
 	a := asker{replier: to, ticket: ticket, arrived: time.Now()}
 	p.mu.Lock()
 	p.gather(kind, payload, 0, a, true)
+	due := p.batchIsDue()
 	p.mu.Unlock()
-	p.wakeFor(to)
+	if due {
+		p.wakeFor(to)
+	}
 	return nil
 }
 
@@ -142,6 +151,16 @@ func (p *proposals) gather(kind state.Kind, payload []byte, fullReports int, a a
 	p.bytes.Add(int64(len(payload) + commandOverhead))
 }
 
+// batchIsDue reports whether the oldest batch that waits may go. The caller holds mu.
+func (p *proposals) batchIsDue() bool {
+	return len(p.waiting) > 0 && (!p.gathering.Load() || p.waiting[0].fills(entryBytes))
+}
+
+func (p *proposals) endGathering() {
+	p.gathering.Store(false)
+	p.wake()
+}
+
 // Next hands a batch to the consensus node: in turn the oldest that waits, and steps from the fair queue.
 func (p *proposals) Next() (data []byte, waiter any) {
 	began := time.Now()
@@ -165,7 +184,8 @@ func (p *proposals) Next() (data []byte, waiter any) {
 func (p *proposals) take(now time.Time) (*batch, []heavyStep) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if !p.heavy.wentLast || len(p.waiting) == 0 {
+	due := p.batchIsDue()
+	if !p.heavy.wentLast || !due {
 		if steps := p.heavy.next(now, p.begun-len(p.waiting), p.wake); len(steps) > 0 {
 			// The queue's window is all that a split's parts wait for, or each would wait out the pause after a short entry.
 			p.heavy.wentLast = steps[len(steps)-1].Rest == 0
@@ -175,10 +195,13 @@ func (p *proposals) take(now time.Time) (*batch, []heavyStep) {
 			return nil, steps
 		}
 	}
-	if len(p.waiting) == 0 {
+	if !due {
 		return nil, nil
 	}
 	b := p.waiting[0]
+	if len(b.entry) >= busyBytes && len(b.askers) >= busyCommands && !p.gathering.Swap(true) {
+		p.gatherAWhile()
+	}
 	p.waiting[0], p.waiting, p.heavy.wentLast = nil, p.waiting[1:], false
 	for i := 0; i < len(b.askers) && len(p.inTurn) > 0; i++ {
 		p.countInTurn(&b.askers[i], -1)

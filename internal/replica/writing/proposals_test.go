@@ -20,7 +20,9 @@ import (
 )
 
 func newTestProposals() *proposals {
-	return &proposals{wake: func() {}, followStamp: func(int64) {}, stamp: func() int64 { return 1 }, version: func() state.Version { return state.Newest }}
+	p := &proposals{wake: func() {}, followStamp: func(int64) {}, stamp: func() int64 { return 1 }, version: func() state.Version { return state.Newest }}
+	p.gatherAWhile = p.endGathering
+	return p
 }
 
 func newTestSender() *Sender {
@@ -268,4 +270,30 @@ func TestAMassTakeoverIsSpreadOverEntriesInOrder(t *testing.T) {
 		}
 	}
 	require.EqualValues(t, stores, next)
+}
+
+func TestABusyLeaderGathersUntilItsTimeIsUpOrAnEntryIsFull(t *testing.T) {
+	p, timers, wakes, store := newTestProposals(), 0, 0, uint64(0)
+	p.gatherAWhile, p.wake = func() { timers++ }, func() { wakes++ }
+	send := func(messages int) (entries int) {
+		for range messages {
+			store++
+			require.NoError(t, p.submitReports(newTestSender(), batchOf(store, 1, 1000, false), newFuture(), framedserver.Ticket{}))
+		}
+		batches, _ := takeAll(p)
+		return len(batches)
+	}
+	require.Equal(t, 1, send(busyCommands-1))
+	require.Equal(t, 1, send(busyCommands))
+	wakes = 0
+	require.Zero(t, send(1))
+	require.Zero(t, wakes)
+	require.Equal(t, 1, send(entryBytes/1000+1), "a full entry goes, and the rest waits")
+	require.Equal(t, 1, timers)
+
+	wakes = 0
+	p.endGathering()
+	require.Equal(t, 1, wakes)
+	require.Equal(t, 1, send(0))
+	require.Equal(t, 1, send(1), "a light load waits for nothing")
 }

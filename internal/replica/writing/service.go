@@ -50,6 +50,9 @@ func (s *Service) Bind(node *consensus.Node) {
 		s.wakers[loop] = loop.NewTimer(node.Wake).AfterSweep
 	}
 	s.node, s.wake = node, s.wakers[poll.Main]
+	// A busy loop calls it just after a sweep.
+	gathered := poll.Main.NewTimer(s.endGathering)
+	s.gatherAWhile = func() { gathered.Set(gatherFor) }
 	s.version = func() state.Version { return max(s.sharedVersion(), state.OldestLive) }
 	s.stamp, s.followStamp = node.Stamp, node.FollowStamp
 }
