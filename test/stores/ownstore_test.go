@@ -11,7 +11,9 @@ import (
 
 	pb "quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/dial"
+	"quarry.example/quarry/internal/transport/framed"
 	"quarry.example/quarry/internal/transport/security"
+	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/server/internal/ops/localcluster"
 	"quarry.example/quarry/server/test/harness"
 )
@@ -31,6 +33,8 @@ func TestAStoreMakesNoCallInAnothersName(t *testing.T) {
 	} {
 		require.ErrorContains(t, conn.Invoke(t.Context(), method, request, new(emptypb.Empty)), "cannot speak for store 2", method)
 	}
+	link := framed.Dial(t.Context(), framed.Target{Address: c.Replicas[0].Addr}, framed.Options{TLS: c.Holder(security.Store).TLS})
+	require.ErrorContains(t, link.Ask(t.Context(), wire.OpReportStore, &pb.ReportStoreRequest{Store: 2}, new(emptypb.Empty)), "cannot speak for store 2")
 	require.Eventually(t, func() bool {
 		_, err := pb.NewSurveyServiceClient(conn).GetPlan(t.Context(), &pb.GetPlanRequest{Store: 1})
 		return err == nil
