@@ -180,6 +180,7 @@ says where its figures were taken. The product's own are in [performance.md](../
 | [calls.md](calls.md) | Each call and command timed, and the gaps that showed |
 | [fleet.md](fleet.md) | Runs on many machines, and what they changed |
 | [separate-machines.md](separate-machines.md) | The redesigns of applying and feeds, with a machine for each server |
+| [where-the-time-goes.md](where-the-time-goes.md) | The main job on one machine: each phase, each process, and the distance from the limit |
 | [fleet-v8.md](fleet-v8.md) | Where the time goes at ten and twenty times the load, with a machine for each server |
 | [feed-scaling.md](feed-scaling.md) | Feeds on 1 to 8 machines |
 | [peers.md](peers.md) | Quarry beside etcd |
