@@ -37,8 +37,8 @@ type Standing struct {
 	Paused bool
 	// Plan is the last that it adopted.
 	Plan PlanName
-	// Takers are the stores to which it has claims that are leaving, and Doubts says that it has one that is Doubted. From
-	// these `quarry status` tells when a survey is due.
+	// Takers are the stores to which it has claims that are leaving, or with which a copy that has no leader was swapping peers.
+	// Doubts says that it has a claim that is Doubted. From these `quarry status` tells when a survey is due.
 	Takers []uint64
 	Doubts bool
 	// Spares says that it has a spare, so that it is not removed while that may be the last copy of some keys.

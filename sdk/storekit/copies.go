@@ -92,6 +92,8 @@ type stock struct {
 	// strays are the copies that had no leader the last two times, and leaderless those that had none the last.
 	strays     atomic.Pointer[[]Copy]
 	leaderless map[uint64]bool
+	// takers are the stores that the strays were swapping with.
+	takers atomic.Pointer[[]uint64]
 	// admitted has all the keys that the process has started with or been given.
 	admitted keySet
 	// asking has the stores that sweep is asking.
@@ -104,6 +106,7 @@ func (s *stock) regions() (leader, peer int)   { return int(s.leads.Load()), int
 func (k *Kit) takeStock() {
 	_ = k.withCopies(func(copies []Copy) error {
 		var strays []Copy
+		var takers []uint64
 		var leads, votes int64
 		held, leaderless := make(map[uint64]bool, len(copies)), map[uint64]bool{}
 		for _, c := range copies {
@@ -119,7 +122,7 @@ func (k *Kit) takeStock() {
 				leaderless[c.ID] = true
 			}
 			if c.Leaderless && k.stock.leaderless[c.ID] {
-				strays = append(strays, c)
+				strays, takers = append(strays, c), append(takers, c.Swapping...)
 			}
 		}
 		k.mu.Lock()
@@ -134,6 +137,7 @@ func (k *Kit) takeStock() {
 		k.stock.leads.Store(leads)
 		k.stock.vote.Store(votes)
 		k.stock.strays.Store(&strays)
+		k.stock.takers.Store(&takers)
 		k.stock.leaderless = leaderless
 		return nil
 	})

@@ -19,11 +19,15 @@ type holder struct {
 func (h holder) Standing() client.Standing {
 	standing := h.saves.last.Load().Standing
 	standing.Refused = h.refusals.anyLasts()
+	// The map shows the voters of both halves of a swap together, so it cannot tell that one half has lost its majority.
+	if takers := h.stock.takers.Load(); takers != nil {
+		standing.Takers = *takers
+	}
 	return standing
 }
 
-// change saves the folder, together with whatever else work does.
-func (h holder) change(ctx context.Context, work func([]Copy) error) error {
+// withCopies waits until the store is open.
+func (h holder) withCopies(ctx context.Context, work func([]Copy) error) error {
 	if h.after != nil {
 		select {
 		case <-h.after:
@@ -31,7 +35,12 @@ func (h holder) change(ctx context.Context, work func([]Copy) error) error {
 			return context.Cause(ctx)
 		}
 	}
-	return h.withCopies(func(copies []Copy) error {
+	return h.Kit.withCopies(work)
+}
+
+// change saves the folder, together with whatever else work does.
+func (h holder) change(ctx context.Context, work func([]Copy) error) error {
+	return h.withCopies(ctx, func(copies []Copy) error {
 		if err := h.process.Fatal(work(copies)); err != nil {
 			return err
 		}
@@ -41,7 +50,7 @@ func (h holder) change(ctx context.Context, work func([]Copy) error) error {
 
 func (h holder) Join(ctx context.Context, cluster, survey uint64) ([]client.Claim, error) {
 	var copies []Copy
-	if err := h.change(ctx, func(held []Copy) error { copies = held; return nil }); err != nil {
+	if err := h.withCopies(ctx, func(held []Copy) error { copies = held; return nil }); err != nil {
 		return nil, err
 	}
 	owed, err := h.findOwed(ctx, copies)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -34,6 +35,8 @@ type scripted struct {
 
 	mu     sync.Mutex
 	copies map[string]region.Region
+	// stuckWith, if set, has every copy leaderless in a swap with those stores.
+	stuckWith []uint64
 }
 
 func newScripted(t *testing.T, rig *harness.Rig) *scripted {
@@ -160,7 +163,7 @@ func (s *scripted) Copies() (copies []storekit.Copy) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, r := range slices.Collect(maps.Values(s.copies)) {
-		copies = append(copies, storekit.Copy{Region: r})
+		copies = append(copies, storekit.Copy{Region: r, Leaderless: s.stuckWith != nil, Swapping: s.stuckWith})
 	}
 	return copies
 }
@@ -325,4 +328,28 @@ func TestStorekitDeclinesWhatAStoreWithFixedRegionsCannotDo(t *testing.T) {
 	split.Region.Term--
 	require.ErrorIs(t, s.kit.Obey(t.Context(), split), client.ErrOutdated)
 	require.ErrorContains(t, harness.ErrorOf(s.kit.Write(t.Context(), region.Change{Key: []byte("a")}, region.Change{Key: []byte("x")})), "one region")
+}
+
+func TestStorekitHasStatusNameARegionThatIsStuckInASwap(t *testing.T) {
+	t.Parallel()
+	s := startScripted(t)
+	life, lose := context.WithCancel(t.Context())
+	newcomer, err := storekit.New(life, storekit.Config{ID: 3, Endpoints: s.rig.Endpoints()}, newScripted(t, s.rig))
+	require.NoError(t, err)
+	require.NoError(t, newcomer.Start())
+	lose()
+	require.ErrorIs(t, newcomer.Wait(), context.Canceled)
+	require.Eventually(t, func() bool {
+		_ = s.rig.Client.DrainStore(t.Context(), 3)
+		return s.rig.Client.GiveUpStore(t.Context(), 3) == nil
+	}, harness.Patience, 100*time.Millisecond)
+	for _, stuckWith := range [][]uint64{{2, 3}, nil} {
+		s.mu.Lock()
+		s.stuckWith = stuckWith
+		s.mu.Unlock()
+		require.Eventually(t, func() bool {
+			_, printed, _ := harness.Run(t, s.rig.Aimed("status")...)
+			return strings.Contains(printed, "store 1 has a region that nobody serves") == (stuckWith != nil)
+		}, harness.Patience, 100*time.Millisecond)
+	}
 }
