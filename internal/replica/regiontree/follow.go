@@ -51,6 +51,12 @@ func (s *State) Load(slot uint32) (_ Place, bytes, keys uint64) {
 	return r.place(), r.bytes, r.keys
 }
 
+// ThreeVoters returns the numbers of the stores of the usual place, which has three peers and no roles.
+func (p *Place) ThreeVoters() (first, second, third, leader uint32, ok bool) {
+	first, second, third, ok = p.peers.Trio()
+	return first, second, third, p.peers.OfTrio(p.leader), ok && p.leader&withRoles == 0
+}
+
 // Voters returns how many peers a place in s has, and which of them leads.
 func (s *State) Voters(p Place) (count, leader int) {
 	if count = p.peers.Len(); p.leader&withRoles != 0 {

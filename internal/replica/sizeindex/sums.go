@@ -114,31 +114,50 @@ func (s *sums) extend() (more bool) {
 }
 
 // reload makes a few slots as they are in a state. Until now they have counted in the given places.
+//
+// Nearly all have changed only in size. Their sums are left to loops of their own, in which the cache misses overlap.
 func (s *sums) reload(state *regiontree.State, slots []uint32, places []regiontree.Place) {
-	leaves, deltas := make([]keytree.Leaf, 0, slab.WarmGroup), make([]keytree.Size, 0, slab.WarmGroup)
-	s.sizes.Array.Warm(slots)
+	var (
+		held   [slab.WarmGroup]*keytree.Size
+		leaves [slab.WarmGroup]keytree.Leaf
+		deltas [slab.WarmGroup]keytree.Size
+	)
+	for i, slot := range slots {
+		held[i] = s.sizes.At(slot)
+	}
+	slab.PrefetchAll(held[:len(slots)])
 	state.Warm(slots)
 	s.reloads += len(slots)
 	for i, slot := range slots {
-		held, was, totals := s.sizes.At(slot), places[i], s.totalsOf(slot)
 		place, bytes, keys := state.Load(slot)
-		delta := keytree.Size{Bytes: bytes - held.Bytes, Keys: keys - held.Keys}
-		if place == was {
-			totals.credit(state, place, keytree.Weight{Bytes: delta.Bytes, Keys: delta.Keys})
+		if place == places[i] {
+			leaves[i], deltas[i] = place.Leaf, keytree.Size{Bytes: bytes - held[i].Bytes, Keys: keys - held[i].Keys}
 		} else {
-			totals.credit(s.from.State, was, keytree.Weight{}.Minus(was.Kind.Weight(held.Bytes, held.Keys)))
-			totals.credit(state, place, place.Kind.Weight(bytes, keys))
-		}
-		if place.Leaf != was.Leaf || place.Kind != was.Kind {
-			s.order.Add(was.Leaf, keytree.Weight{}.Minus(was.Kind.Weight(held.Bytes, held.Keys)))
-			s.order.Add(place.Leaf, place.Kind.Weight(bytes, keys))
+			was, totals := places[i], s.totalsOf(slot)
+			lost, gained := keytree.Weight{}.Minus(was.Kind.Weight(held[i].Bytes, held[i].Keys)), place.Kind.Weight(bytes, keys)
+			totals.credit(s.from.State, was, lost)
+			totals.credit(state, place, gained)
+			s.order.Add(was.Leaf, lost)
+			s.order.Add(place.Leaf, gained)
 			*s.sizes.kinds.At(slot) = place.Kind
-		} else if place.Kind == regiontree.Region || place.Kind == regiontree.UnmeasuredRegion {
-			leaves, deltas = append(leaves, place.Leaf), append(deltas, delta)
 		}
-		*held = keytree.Size{Bytes: bytes, Keys: keys}
+		*held[i] = keytree.Size{Bytes: bytes, Keys: keys}
 	}
-	s.order.Resize(leaves, deltas)
+	for i, slot := range slots {
+		totals, delta := s.totalsOf(slot), deltas[i]
+		switch first, second, third, leader, three := places[i].ThreeVoters(); {
+		case delta == keytree.Size{}:
+		case three:
+			totals.peerBytes[first] += delta.Bytes
+			totals.peerBytes[second] += delta.Bytes
+			totals.peerBytes[third] += delta.Bytes
+			totals.rest[leader].leaderBytes += delta.Bytes
+			totals.rest[leader].leaderKeys += delta.Keys
+		default:
+			totals.credit(state, places[i], keytree.Weight{Bytes: delta.Bytes, Keys: delta.Keys})
+		}
+	}
+	s.order.Resize(leaves[:len(slots)], deltas[:len(slots)])
 }
 
 func (s *sums) totalsOf(slot uint32) *totals {

@@ -31,6 +31,14 @@ func (l List) Len() int {
 	return (bits.Len64(uint64(l)) + packedBits - 1) / packedBits
 }
 
+// Trio returns the items of a list that has three in its own word.
+func (l List) Trio() (first, second, third uint32, ok bool) {
+	return uint32(l & packedMask), uint32(l >> packedBits & packedMask), uint32(l >> (2 * packedBits)), int64(l)>>(2*packedBits) > 0
+}
+
+// OfTrio returns one of those.
+func (l List) OfTrio(i uint8) uint32 { return uint32(l >> (i * packedBits % 64) & packedMask) }
+
 // PutList stores a copy of items.
 func (a *Arena) PutList(items []uint64) List {
 	if len(items) <= packedItems && !slices.ContainsFunc(items, func(item uint64) bool { return item == 0 || item > packedMask }) {
