@@ -82,6 +82,9 @@ func (c *Cursor) NextInLeaf() bool {
 	return true
 }
 
+// Shared returns how long a prefix Key shares with the one before it in its leaf.
+func (c *Cursor) Shared() int { return int(c.page.headers[c.next-1].shared) }
+
 // AppendRest appends the current slot and those after it in its leaf.
 func (c *Cursor) AppendRest(dst []uint32) []uint32 {
 	return (&page{headers: c.page.headers[c.next-1:]}).appendSlots(dst)

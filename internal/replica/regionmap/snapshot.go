@@ -112,17 +112,16 @@ func (s *Snapshot) follow() {
 
 // Close releases the snapshot. It may be called at any time, and more than once.
 func (s *Snapshot) Close() {
-	s.m.mu.Lock()
-	open := s.m.snapshot.CompareAndSwap(s, nil)
-	if open {
-		s.snapshotter.Detach()
-	}
-	s.m.mu.Unlock()
-	if open {
-		s.mu.Lock()
-		defer s.mu.Unlock()
+	s.mu.Lock()
+	if s.reached != nil {
 		s.reached.Unpin()
 		s.reached = nil
 		s.snapshotter.Free()
+	}
+	s.mu.Unlock()
+	s.m.mu.Lock()
+	defer s.m.mu.Unlock()
+	if s.m.snapshot.CompareAndSwap(s, nil) {
+		s.snapshotter.Detach()
 	}
 }

@@ -19,12 +19,16 @@ type Source interface {
 	io.ByteReader
 }
 
+// regionNumbers is how many a region has between its version and its peers.
+const regionNumbers = 8
+
 // decoder reads a snapshot's header, then its tombstones, runs and spans. It refuses whatever can
 // be seen to be wrong without remembering the spans before the last.
 type decoder struct {
 	source Source
-	// fields holds the span being read.
-	fields fields
+	// fields holds the span being read, and decoded a region's numbers and then its peers.
+	fields  fields
+	decoded [regionNumbers + resetShape/2]uint64
 
 	// The header.
 	rules                      Rules
@@ -233,9 +237,10 @@ func (d *decoder) state(r *record) error {
 		r.heard.markReset(reset)
 		return nil
 	}
-	r.id, r.confVer, r.term, r.counter = f.long(), f.number(), f.number(), f.number()
-	r.bytes, r.keys = f.long(), f.long()
-	heard, leader := f.long(), f.number()
+	n := &d.decoded
+	f.numbers(n[:regionNumbers+count])
+	r.id, r.confVer, r.term, r.counter, r.bytes, r.keys, d.peers = n[0], n[1], n[2], n[3], n[4], n[5], n[regionNumbers:][:count]
+	heard, leader := n[6], n[7]
 	r.heard, r.leader = heardAt(d.began+(int64(heard>>1)^-int64(heard&1)), cycle), uint8(leader)
 	r.heard.markReset(reset)
 	r.heard.markUnmeasured(shape&unmeasuredShape != 0)
@@ -245,12 +250,10 @@ func (d *decoder) state(r *record) error {
 	case r.bytes > math.MaxUint64-d.total.Bytes || r.keys > math.MaxUint64-d.total.Keys:
 		return errOverflow
 	}
-	for range count {
-		peer := f.long()
-		if slices.Contains(d.peers, peer) {
+	for i, peer := range d.peers {
+		if slices.Contains(d.peers[:i], peer) {
 			return fmt.Errorf("region %d has store %d twice", r.id, peer)
 		}
-		d.peers = append(d.peers, peer)
 	}
 	if shape&rolesShape == 0 {
 		return nil

@@ -96,17 +96,29 @@ func (c *Snapshotter) appendTombstones(dst []byte) []byte {
 }
 
 func (c *Snapshotter) appendState(dst []byte, r *record) []byte {
-	peers, roles := c.members.of(r, &c.state.peers, c.state.stores)
-	marks := resetShape*bit(r.heard.wasReset()) + unmeasuredShape*bit(r.heard.unmeasured()) + rolesShape*bit(roles != nil)
-	dst = appendNumbers(dst, bit(r.heard.cycle())+2*uint64(len(peers))+marks, r.version)
+	shape := bit(r.heard.cycle()) + resetShape*bit(r.heard.wasReset()) + unmeasuredShape*bit(r.heard.unmeasured())
+	stores, since := c.state.stores, r.heard.millis()-c.tombstones.began
+	heard := uint64(since<<1 ^ since>>63)
+	// Nearly every span is a region with three peers, no roles and modest numbers. This writes it as the rest would, in half the time.
+	if a, b, c, three := r.peers.Trio(); three && !r.hasRoles() {
+		if a, b, c := stores[a], stores[b], stores[c]; r.id|r.version|r.confVer|r.term|r.counter|r.bytes|r.keys|heard|a|b|c <= maxModest {
+			dst = slices.Grow(dst, len(scrap{}))
+			p := (*scrap)(dst[len(dst):cap(dst)])
+			at := p.put(p.put(p.put(p.put(p.put(0, shape+2*3), r.version), r.id), r.confVer), r.term)
+			at = p.put(p.put(p.put(p.put(at, r.counter), r.bytes), r.keys), heard)
+			p[at] = r.leader
+			return dst[:len(dst)+int(p.put(p.put(p.put(at+1, a), b), c))]
+		}
+	}
+	peers, roles := c.members.of(r, &c.state.peers, stores)
+	dst = appendNumbers(dst, shape+2*uint64(len(peers))+rolesShape*bit(roles != nil), r.version)
 	if r.kind() == Gap {
 		if c.rules >= Rules5 {
-			dst = appendNumbers(dst, c.state.stores[r.counter])
+			dst = appendNumbers(dst, stores[r.counter])
 		}
 		return dst
 	}
-	heard := r.heard.millis() - c.tombstones.began
-	dst = appendNumbers(dst, r.id, r.confVer, r.term, r.counter, r.bytes, r.keys, uint64(heard<<1^heard>>63), uint64(r.leaderPlace()))
+	dst = appendNumbers(dst, r.id, r.confVer, r.term, r.counter, r.bytes, r.keys, heard, uint64(r.leaderPlace()))
 	dst = appendNumbers(dst, peers...)
 	if roles != nil {
 		for _, list := range [...][]uint64{roles.Learners, roles.Lagging} {

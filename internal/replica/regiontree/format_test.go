@@ -43,15 +43,18 @@ func TestNumbersAreCodedAsTheLibraryDoes(t *testing.T) {
 			numbers, want = append(numbers, n), binary.AppendUvarint(want, n)
 			one := binary.AppendUvarint(make([]byte, 0, 16), n)
 			cut := fields{data: one[:len(one)-1]}
-			cut.long()
+			cut.numbers(make([]uint64, 1))
 			require.True(t, cut.broken)
+			if p := new(scrap); n <= maxModest {
+				require.Equal(t, one, p[:p.put(0, n)])
+			}
 		}
 	}
 	require.Equal(t, want, appendNumbers(nil, numbers...))
-	f := fields{data: slices.Clip(want)}
-	for _, n := range numbers {
-		require.Equal(t, n, f.long())
-	}
+	f, got := fields{data: slices.Clip(want)}, make([]uint64, len(numbers))
+	f.numbers(got)
+	require.Equal(t, numbers, got)
+	require.False(t, f.broken)
 }
 
 func TestFirstFormatIsStillRead(t *testing.T) {

@@ -17,14 +17,15 @@ const stepLeaves, stepTombstones = 6, 2048
 // happens once to a slot at most, so even a snapshotter that stalls holds less memory than the tree.
 type Snapshotter struct {
 	tree *Tree
-	pool slab.Pool
+	pool *slab.Pool
 	// state is the last that it has followed, and slots is above those of the first.
 	state State
 	slots uint32
 	walk  *keytree.Walk
 	// aside has, by slot, the encoded states in arena.
-	aside slab.Array[slab.Block]
-	arena *slab.Arena
+	aside      slab.Array[slab.Block]
+	arena      *slab.Arena
+	asideCount uint64
 
 	tombstones     tombstones
 	revoked        revocations
@@ -43,7 +44,7 @@ type Snapshotter struct {
 	lastID     uint64
 	written    uint64
 	started    bool
-	// last is the last key written.
+	// last is the last key of the last leaf written.
 	last []byte
 
 	leaves  [stepLeaves]keytree.Cursor
@@ -59,12 +60,12 @@ func (t *Tree) NewSnapshotter() *Snapshotter {
 	if t.snapshotter != nil {
 		panic("regiontree: a snapshot is already being taken")
 	}
-	c := &Snapshotter{tree: t, state: t.Freeze(), slots: t.records.Len(), tombstones: t.tombstones, revoked: t.revoked, rules: t.rules, trusted: t.trusted, spans: t.spans()}
+	c := &Snapshotter{tree: t, pool: &t.snapshotPool, state: t.Freeze(), slots: t.records.Len(), tombstones: t.tombstones, revoked: t.revoked, rules: t.rules, trusted: t.trusted, spans: t.spans()}
 	c.debt, c.books, c.refunds, c.lingering = t.sweeper.debt, slices.Clone(t.stores.books), t.sweeper.refunds.clone(), maps.Clone(t.sweeper.lingering)
 	c.resets, c.refused = t.resets, maps.Clone(t.refused)
 	c.census = census{total: t.total, reported: t.tombstones.reported, idSum: t.ids.sum}
 	c.tombstones.runs.blocks, c.tombstones.skipped = *t.tombstones.runs.blocks.Copy(), maps.Clone(t.tombstones.skipped)
-	c.walk, c.aside, c.arena = keytree.NewWalk(&c.pool, &c.state.Keys), slab.NewArray[slab.Block](&c.pool), slab.NewArena(&c.pool)
+	c.walk, c.aside, c.arena = keytree.NewWalk(c.pool, &c.state.Keys), slab.NewArray[slab.Block](c.pool), slab.NewArena(c.pool)
 	t.snapshotter = c
 	return c
 }
@@ -74,11 +75,18 @@ func (c *Snapshotter) AwaitsSweep() bool {
 	return c.tree.Sweeping() && c.tree.sweeper.lists[0].snapshotter != c
 }
 
-// Detach lets the tree have another snapshotter. It counts as a change.
+// Detach lets the tree have another snapshotter, once this one is freed too. It counts as a change.
 func (c *Snapshotter) Detach() { c.tree.snapshotter = nil }
 
-// Free releases the snapshotter's memory.
-func (c *Snapshotter) Free() { c.pool.Free() }
+// Free releases the snapshotter's memory. If the map changes so quickly that much was set aside, the next will soon need it.
+func (c *Snapshotter) Free() {
+	const busyShare = 16
+	if c.asideCount > c.spans/busyShare {
+		c.pool.Recycle()
+	} else {
+		c.pool.Free()
+	}
+}
 
 // Follow ends the snapshotter's need for any State before to.
 func (c *Snapshotter) Follow(to *State) {
@@ -106,6 +114,7 @@ func (c *Snapshotter) setAside(slots []uint32, former []*record) {
 			c.encoded = c.appendState(c.encoded[:0], former[i])
 			*block = c.arena.Alloc(len(c.encoded))
 			copy(c.arena.Bytes(*block), c.encoded)
+			c.asideCount++
 		}
 	}
 }
@@ -140,21 +149,22 @@ func (c *Snapshotter) Step(dst []byte) (_ []byte, more bool) {
 	c.arena.Warm(changed)
 	c.state.Warm(unchanged)
 	for i := range leaves {
-		for leaf, more := &c.leaves[i], true; more; more = leaf.NextInLeaf() {
-			dst = c.appendSpan(dst, leaf.Key, leaf.Slot)
+		leaf := &c.leaves[i]
+		dst = c.appendSpan(dst, leaf.Key, keytree.SharedPrefix(c.last, leaf.Key), leaf.Slot)
+		for leaf.NextInLeaf() {
+			dst = c.appendSpan(dst, leaf.Key, leaf.Shared(), leaf.Slot)
 		}
+		c.last = append(c.last[:0], leaf.Key...)
 	}
 	// A damaged tree may run out of spans early.
 	return dst, leaves > 0 && c.written < c.spans
 }
 
-func (c *Snapshotter) appendSpan(dst, key []byte, slot uint32) []byte {
-	shared := keytree.SharedPrefix(c.last, key)
-	c.last = append(c.last[:shared], key[shared:]...)
+func (c *Snapshotter) appendSpan(dst, key []byte, shared int, slot uint32) []byte {
 	c.written++
 	// The length is filled in last, and nearly always takes one byte.
 	start := len(dst)
-	dst = append(appendNumbers(dst, 0, uint64(shared), uint64(len(key)-shared)), key[shared:]...)
+	dst = append(appendNumbers(append(dst, 0), uint64(shared), uint64(len(key)-shared)), key[shared:]...)
 	// Blocks are not released, since using one again would cost a cache miss that nothing can overlap.
 	if block := *c.aside.At(slot); block.Len() > 0 {
 		dst = append(dst, c.arena.Bytes(block)...)

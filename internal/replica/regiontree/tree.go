@@ -58,6 +58,8 @@ type Tree struct {
 	pardons     func(*region.Report) bool
 	invalid     map[reportName]error
 	snapshotter *Snapshotter
+	// snapshotPool belongs to each snapshotter in turn.
+	snapshotPool slab.Pool
 
 	// admitted says that the reports are pieces which have met the stores' limits together.
 	admitted bool
@@ -120,7 +122,10 @@ func newEmpty() *Tree {
 }
 
 // Free releases the tree's memory. Neither the tree nor anything borrowed from it may be used again.
-func (t *Tree) Free() { t.pool.Free() }
+func (t *Tree) Free() {
+	t.pool.Free()
+	t.snapshotPool.Free()
+}
 
 // Rules is a cluster version whose rules and snapshot format a tree follows.
 type Rules uint8

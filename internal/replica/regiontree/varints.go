@@ -3,34 +3,39 @@ package regiontree
 import (
 	"encoding/binary"
 	"math/bits"
-	"slices"
 )
 
-// The lengths of a snapshot's numbers cannot be predicted, so those of up to 8 bytes are coded a word at a time.
-const continued = 0x8080808080808080
+// The lengths of a snapshot's numbers cannot be predicted, so modest ones, of up to 5 bytes, are coded a word at a time.
+const maxModest, modestContinued = 1<<35 - 1, 0x8080808080
 
 func appendNumbers(dst []byte, numbers ...uint64) []byte {
-	at := len(dst)
-	dst = slices.Grow(dst, len(numbers)*binary.MaxVarintLen64)
-	dst = dst[:cap(dst)]
 	for _, n := range numbers {
-		switch {
-		case n < 0x80:
-			dst[at] = byte(n)
-			at++
-		case n >= 1<<56:
-			at += binary.PutUvarint(dst[at:], n)
-		default:
-			n = n&0x0fffffff | n&^0x0fffffff<<4
-			n = n&0x00003fff00003fff | n&^0x00003fff00003fff<<2
-			n = n&0x007f007f007f007f | n&^0x007f007f007f007f<<1
-			last := (bits.Len64(n|1) - 1) &^ 7
-			binary.LittleEndian.PutUint64(dst[at:at+8], n|continued&(1<<(last&63)-1))
-			at += last>>3 + 1
+		dst = binary.AppendUvarint(dst, n)
+	}
+	return dst
+}
+
+// scrap is room for some modest numbers. No place in it needs checking.
+type scrap [256 + 8]byte
+
+// put writes a modest number at a place, and returns the next place.
+func (p *scrap) put(at uint8, n uint64) uint8 {
+	shape := modestShapes[bits.Len64(n|1)]
+	n += n &^ 0x0fffffff * 15
+	n += n & 0x0fffc000 * 3
+	binary.LittleEndian.PutUint64(p[at:], n+n&0x3f803f80|shape>>8)
+	return at + uint8(shape)
+}
+
+// modestShapes has, by the bits in a number, its length in the lowest byte, and above that the marks of the bytes that are continued.
+var modestShapes = func() (shapes [65]uint64) {
+	for length := range uint64(5) {
+		for i := range uint64(7) {
+			shapes[7*length+i+1] = modestContinued&(1<<(8*length)-1)<<8 | (length + 1)
 		}
 	}
-	return dst[:at]
-}
+	return shapes
+}()
 
 // fields reads varints from one span, and remembers whether any was missing.
 type fields struct {
@@ -51,19 +56,26 @@ func (f *fields) number() uint64 {
 	return 0
 }
 
-// long is number for one that is seldom short.
-func (f *fields) long() uint64 {
-	if f.at+8 > cap(f.data) {
-		return f.number()
+// numbers is number for several, which are seldom all short.
+func (f *fields) numbers(into []uint64) {
+	text, at := f.data[:cap(f.data)], f.at
+	for i := range into {
+		if at+8 <= len(text) {
+			n := binary.LittleEndian.Uint64(text[at : at+8])
+			if n&0x80 == 0 {
+				into[i], at = n&0x7f, at+1
+				continue
+			}
+			if ends := ^n & modestContinued; ends != 0 {
+				n &= ends ^ (ends - 1)
+				n = n&0x7f007f007f | n>>1&0x3f803f80
+				into[i], at = n&0x3fff|n>>2&0xfffc000|n>>32<<28, at+bits.TrailingZeros64(ends)/8+1
+				continue
+			}
+		}
+		f.at = at
+		into[i] = f.number()
+		at = f.at
 	}
-	n := binary.LittleEndian.Uint64(f.data[f.at : f.at+8])
-	ends := ^n & continued
-	next := f.at + bits.TrailingZeros64(ends)/8 + 1
-	if ends == 0 || next > len(f.data) {
-		return f.number()
-	}
-	f.at, n = next, n&(ends^(ends-1))
-	n = n&0x007f007f007f007f | n&0x7f007f007f007f00>>1
-	n = n&0x00003fff00003fff | n&0x3fff00003fff0000>>2
-	return n&0x0fffffff | n&0x0fffffff00000000>>4
+	f.at, f.broken = min(at, len(f.data)), f.broken || at > len(f.data)
 }

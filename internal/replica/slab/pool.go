@@ -9,9 +9,7 @@ package slab
 
 import (
 	"fmt"
-	"maps"
 	"os"
-	"slices"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -38,8 +36,9 @@ const (
 // heap, where the collector would let as much garbage pile up again as they hold. The zero Pool is
 // ready to use.
 type Pool struct {
-	mappings [][]byte
-	unused   []byte
+	// mappings are in use, and kept were before the last Recycle.
+	mappings, kept []mapping
+	unused         []byte
 	// spare delivers the next mappings. The first touch of a huge page can take milliseconds, so
 	// goroutines make them ahead of need.
 	spare chan mapping
@@ -60,12 +59,22 @@ func (p *Pool) Bytes() int { return p.taken + p.lentBytes }
 // Free returns the pool's memory to the system.
 func (p *Pool) Free() {
 	for range cap(p.spare) {
-		p.mappings = append(p.mappings, (<-p.spare).whole)
+		p.kept = append(p.kept, <-p.spare)
 	}
-	for _, whole := range slices.AppendSeq(p.mappings, maps.Values(p.lent)) {
+	*p = Pool{kept: append(p.kept, p.mappings...), lent: p.lent}
+	p.Recycle()
+}
+
+// Recycle is Free, but keeps what the pool has had in use since the last, to hand out again. Fresh memory from the
+// system can cost a virtual machine a microsecond for each KiB.
+func (p *Pool) Recycle() {
+	for _, unneeded := range p.kept {
+		unmap(unneeded.whole)
+	}
+	for _, whole := range p.lent {
 		unmap(whole)
 	}
-	*p = Pool{}
+	*p = Pool{kept: p.mappings, spare: p.spare}
 }
 
 // borrow is take for memory that may be given back by itself, at the price of two system calls.
@@ -111,13 +120,23 @@ func (p *Pool) take(size int) []byte {
 		return make([]byte, size)
 	}
 	if len(p.unused) < size {
-		next := <-p.spare
-		p.mappings, p.unused = append(p.mappings, next.whole), next.usable
-		go prepare(max(p.taken/growthShare/hugePage, 1)*hugePage, p.spare)
+		next := p.nextMapping()
+		p.mappings, p.unused = append(p.mappings, next), next.usable
 	}
 	memory := p.unused[:size:size]
 	p.unused = p.unused[size:]
 	return memory
+}
+
+func (p *Pool) nextMapping() (next mapping) {
+	if len(p.kept) > 0 {
+		next, p.kept = p.kept[0], p.kept[1:]
+		clear(next.usable)
+		return next
+	}
+	next = <-p.spare
+	go prepare(max(p.taken/growthShare/hugePage, 1)*hugePage, p.spare)
+	return next
 }
 
 func prepare(size int, ready chan<- mapping) {

@@ -31,6 +31,22 @@ func TestItemsKeepTheirPlaceAsAnArrayOutgrowsTheHeap(t *testing.T) {
 	}
 }
 
+func TestARecycledPoolGivesZeroedMemoryAndKeepsOnlyWhatItLastUsed(t *testing.T) {
+	pool := newPool(t)
+	fill := func(total int) (last *byte) {
+		for pool.Bytes() < total {
+			memory := pool.take(chunkBytes)
+			require.Equal(t, len(memory), bytes.Count(memory, []byte{0}))
+			memory[0], memory[len(memory)-1], last = 1, 1, &memory[0]
+		}
+		pool.Recycle()
+		return last
+	}
+	require.Same(t, fill(3*heapBytes), fill(3*heapBytes))
+	fill(heapBytes + chunkBytes)
+	require.Len(t, pool.kept, 1)
+}
+
 func TestTableReusesNumbersButNeverZero(t *testing.T) {
 	table := NewVersioned[int](newPool(t))
 	first, _ := table.Alloc()
