@@ -135,6 +135,9 @@ func (w *Writer) Warm(hints []regiontree.Hint) {
 	w.tree.WarmHistory(len(hints))
 }
 
+// WarmStores is the tree's.
+func (w *Writer) WarmStores(ids []uint64) { w.tree.WarmStores(ids) }
+
 // WarmGrounds is the tree's.
 func (w *Writer) WarmGrounds(hints []regiontree.Hint) { w.tree.WarmGrounds(hints) }
 

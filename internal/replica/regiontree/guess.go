@@ -65,11 +65,12 @@ func (s *State) guessByID(reports []region.Report, hints []Hint) {
 }
 
 // guessByHash turns the hashes of some IDs into hints. A heartbeat is two dependent cache misses and little
-// else, and this is the first.
+// else, and this is the first. Its reads race with changes, which can only spoil a guess.
+//
+//go:norace
 func (s *State) guessByHash(hints []Hint) {
 	var hashes, buckets [guessGroup]uint32
 	var places [guessGroup]uint8
-	var b bucket
 	for i, hash := range hints {
 		hashes[i], buckets[i], places[i] = hash, s.layout.home(hash), uint8(i)
 	}
@@ -79,7 +80,7 @@ func (s *State) guessByHash(hints []Hint) {
 		s.buckets.Warm(buckets[:left])
 		left = 0
 		for i, place := range searched {
-			s.buckets.Get(buckets[i], &b)
+			b := s.buckets.Glimpse(buckets[i])
 			if hints[place] = b.guess(hashes[place]); hints[place] == 0 && b.isFull() {
 				buckets[left], places[left] = following(buckets[i]), place
 				left++

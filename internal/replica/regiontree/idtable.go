@@ -41,9 +41,12 @@ type cell struct {
 	hash, slot uint32
 }
 
+//go:norace
 func (b *bucket) isFull() bool { return b[bucketCells-1].slot != 0 }
 
 // guess returns a slot filed under hash, or 0. It has no branch to mispredict.
+//
+//go:norace
 func (b *bucket) guess(hash uint32) (slot uint32) {
 	for _, c := range b {
 		if c.hash == hash {

@@ -24,9 +24,11 @@ type book struct {
 	account account
 }
 
+func (s *stores) guess(id uint64) *uint32 { return &s.guesses[id%uint64(len(s.guesses))] }
+
 // number returns a store's, which it adds if need be.
 func (s *stores) number(id uint64) storeNumber {
-	guess := &s.guesses[id%uint64(len(s.guesses))]
+	guess := s.guess(id)
 	if s.ids[*guess] != id {
 		if id != 0 && s.numbers[id] == 0 {
 			s.numbers[id], s.ids, s.books = storeNumber(len(s.ids)), append(s.ids, id), append(s.books, book{})
@@ -38,7 +40,7 @@ func (s *stores) number(id uint64) storeNumber {
 
 // find returns a store's number, or 0.
 func (s *stores) find(id uint64) storeNumber {
-	if guess := s.guesses[id%uint64(len(s.guesses))]; s.ids[guess] == id {
+	if guess := *s.guess(id); s.ids[guess] == id {
 		return storeNumber(guess)
 	}
 	return s.numbers[id]

@@ -1,6 +1,11 @@
 package regiontree
 
-import "quarry.example/quarry/region"
+import (
+	"slices"
+
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/replica/slab"
+)
 
 // Warm fetches the records that some hints name.
 func (t *Tree) Warm(hints []Hint) {
@@ -39,6 +44,20 @@ func (t *Tree) WarmReports(reports []region.Report, hints []Hint) {
 		t.records.Warm(beside)
 	}
 	t.warming = [...][]uint32{leaves, homes, beside}
+}
+
+// WarmStores fetches the numbers and the books of some stores.
+func (t *Tree) WarmStores(ids []uint64) {
+	var numbered [slab.WarmGroup]*uint64
+	var books [slab.WarmGroup]*book
+	for group := range slices.Chunk(ids, slab.WarmGroup) {
+		for i, id := range group {
+			number := *t.stores.guess(id)
+			numbered[i], books[i] = &t.stores.ids[number], &t.stores.books[number]
+		}
+		slab.PrefetchAll(numbered[:len(group)])
+		slab.PrefetchAll(books[:len(group)])
+	}
 }
 
 // WarmHistory fetches the room for the former states of so many records, some way ahead.

@@ -9,6 +9,13 @@ func Prefetch[T any](items []T) {
 	prefetch(unsafe.Pointer(unsafe.SliceData(items)), uintptr(len(items))*unsafe.Sizeof(items[0]))
 }
 
+// PrefetchToWrite is Prefetch that also takes the items from the caches of other cores.
+func PrefetchToWrite[T any](items []T) {
+	if len(items) > 0 {
+		prefetchToWrite(unsafe.Pointer(&items[0]), uintptr(len(items))*unsafe.Sizeof(items[0]))
+	}
+}
+
 // PrefetchAll is Prefetch for many items of up to 128 bytes. With no other work between them, more of their misses overlap.
 func PrefetchAll[T any](items []*T) {
 	if len(items) > 0 {

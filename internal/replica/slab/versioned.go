@@ -168,6 +168,9 @@ func (f *Frozen[T]) Get(number uint32, into *T) {
 	}
 }
 
+// Glimpse returns an item where it lies. It may be newer than f, or half changed, so it is good only for a guess.
+func (f *Frozen[T]) Glimpse(number uint32) *T { return &f.items.At(number).item }
+
 // Changed yields each item that was edited between f and a later moment, once, as it was in f.
 func (f *Frozen[T]) Changed(until *Frozen[T]) iter.Seq2[uint32, *T] {
 	return func(yield func(uint32, *T) bool) {
@@ -190,9 +193,7 @@ func (v *Versioned[T]) WarmHistory(count int) {
 		return
 	}
 	rest := v.history.chunks[len(v.history.chunks)-1][min(v.next%historyChunk+ahead, historyChunk):]
-	if rest = rest[:min(count, len(rest))]; len(rest) > 0 {
-		prefetchToWrite(unsafe.Pointer(&rest[0]), uintptr(len(rest))*unsafe.Sizeof(rest[0]))
-	}
+	PrefetchToWrite(rest[:min(count, len(rest))])
 }
 
 // EditAll is Edit for several items.

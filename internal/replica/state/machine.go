@@ -128,8 +128,8 @@ func (m *Machine) runOnTables(s rules.Step) (forMap bool) {
 		m.mu.Unlock()
 	}
 	// Hear's atomic write would otherwise wait for each store's cache misses in turn.
-	for i := 0; i < len(m.commands) && m.registry != nil; i++ {
-		m.registry.Warm(m.commands[i].leader)
+	if m.registry != nil {
+		m.registry.Warm(m.named)
 	}
 	for i := range m.commands {
 		m.unwrapTry(s, &m.commands[i])
@@ -170,6 +170,7 @@ func (m *Machine) changeMap(s rules.Step) {
 			w.PaceCompaction()
 		}
 		w.Pardon(m.pardons)
+		w.WarmStores(m.named)
 		for i := range m.commands {
 			if c := &m.commands[i]; c.forMap {
 				m.results[i] = m.run(s, c)

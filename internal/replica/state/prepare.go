@@ -8,8 +8,12 @@ import (
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/server/internal/replica/regionmap"
 	"quarry.example/quarry/server/internal/replica/regiontree"
+	"quarry.example/quarry/server/internal/replica/slab"
 	"quarry.example/quarry/server/internal/replica/state/once"
 )
+
+// usualBeatBytes is about the length of a short heartbeat.
+const usualBeatBytes = 16
 
 // command is one command of the entry being applied.
 type command struct {
@@ -51,6 +55,8 @@ type prepared struct {
 	hints        []regiontree.Hint
 	beats        []wire.Beat
 	beatHints    []regiontree.Hint
+	// named has the first stores that the reports name.
+	named []uint64
 }
 
 // prepare reads an entry that follows one of the given version, and does all that needs neither the tables nor a change to the map.
@@ -77,6 +83,8 @@ func (p *prepared) prepare(inForce Version, data []byte, regions *regionmap.Map)
 		// Version 5 depends on each report's place in the batch: see refuse.
 		if c.kind == Reports && version >= Version6 {
 			c.beats.first = len(p.beats)
+			// The room for them was last read by the applying core.
+			slab.PrefetchToWrite(p.beats[len(p.beats):min(cap(p.beats), len(p.beats)+len(payload)/usualBeatBytes+1)])
 			p.beats, c.leader, c.seen = wire.AppendBeats(p.beats, payload, p.batch.NoSeen)
 			c.beats.end = len(p.beats)
 		}
@@ -86,9 +94,22 @@ func (p *prepared) prepare(inForce Version, data []byte, regions *regionmap.Map)
 		c.end = len(p.batch.Reports)
 		p.commands = append(p.commands, c)
 	}
+	p.findNamed()
 	count := len(p.batch.Reports)
 	p.hints = slices.Grow(p.hints[:0], count)[:count]
 	p.beatHints = slices.Grow(p.beatHints[:0], len(p.beats))[:len(p.beats)]
 	regions.Guess(p.batch.Reports, p.hints, p.beats, p.beatHints)
 	return nil
+}
+
+func (p *prepared) findNamed() {
+	const most = 2 * slab.WarmGroup
+	p.named = p.named[:0]
+	for i := 0; i < len(p.commands) && len(p.named) < most; i++ {
+		if c := &p.commands[i]; c.leader != 0 {
+			p.named = append(p.named, c.leader)
+		} else if c.first < c.end {
+			p.named = append(p.named, p.batch.Reports[c.first].Peers...)
+		}
+	}
 }

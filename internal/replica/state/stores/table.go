@@ -30,6 +30,8 @@ const (
 type Table struct {
 	byID   map[uint64]*store
 	sorted []*store
+	// likely has, by the last bits of an ID, the last store added.
+	likely [likelyStores]*store
 	// removed counts those of them that have been removed.
 	removed int
 	// changed is the last position at which any record changed.
@@ -132,6 +134,7 @@ func (t *Table) checkRoomFor(id uint64) error {
 func (t *Table) add(id uint64) *store {
 	if t.byID[id] == nil {
 		t.byID[id] = &store{record: record{id: id}}
+		t.likely[id%likelyStores] = t.byID[id]
 		at, _ := t.search(id)
 		t.sorted = slices.Insert(t.sorted, at, t.byID[id])
 	}
@@ -147,7 +150,7 @@ func (t *Table) announce(at rules.Step, s *store) { s.position, t.changed = at.P
 
 // Hear notes that a store has reported, and says whether it is registered and not removed.
 func (t *Table) Hear(at rules.Step, id uint64) bool {
-	s := t.byID[id]
+	s := t.quickly(id)
 	if s == nil || s.removed {
 		return false
 	}
@@ -159,7 +162,7 @@ func (t *Table) Hear(at rules.Step, id uint64) bool {
 }
 
 // Known says whether a store was ever registered.
-func (t *Table) Known(id uint64) bool { return t.byID[id] != nil }
+func (t *Table) Known(id uint64) bool { return t.quickly(id) != nil }
 
 // Count returns how many stores are registered and not removed.
 func (t *Table) Count() int { return len(t.sorted) - t.removed }
