@@ -63,12 +63,14 @@ func (s *shared) routes(t *testing.T) map[string][]route {
 		`"/debug/pprof/"`: page("/debug/pprof/", ""), `"/debug/pprof/profile"`: page("/debug/pprof/profile", ""), `"/debug/pprof/trace"`: page("/debug/pprof/trace", ""),
 		`"GET /livez"`:  {{row: row{own: "alive"}, open: true, ask: get(replica, "/livez")}},
 		`"GET /readyz"`: {{row: row{own: "ready"}, open: true, ask: get(replica, "/readyz")}},
-		`"GET /v1/subscriptions/{name}/changes"`: {
+		`"GET /v1/subscriptions/{rest...}"`: {
 			{row: row{own: "EARLY.*LATE"}, named: true, ask: changes("read")}, {row: row{absent: true}, ask: changes("theirs")},
 		},
-		`"POST /v1/subscriptions/{name}/confirm"`: {
+		`"POST /v1/subscriptions/{rest...}"`: {
 			{row: row{own: "{}"}, named: true, ask: confirm("read")}, {row: row{absent: true}, ask: confirm("theirs")},
 		},
+		// These give everyone the same 404.
+		`"/v1/subscriptions"`: nil, `"/v1/subscriptions/{name}/{rest...}"`: nil,
 		// These are among the ways of their methods.
 		"jsonPrefix": nil, `"POST /v1/reset-range"`: nil,
 	}

@@ -8,7 +8,6 @@ import (
 	"io"
 	"net/http"
 	"net/url"
-	"path"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -27,8 +26,6 @@ import (
 const (
 	// maxEncoders is how many of its consumers' batches a feed server encodes at once. Each is written in pieces.
 	maxEncoders, pieceBytes = 2, 64 << 10
-	// subscriptionsPath is followed by a name, which may have slashes, and then by one of the two ends.
-	subscriptionsPath, changesEnd, confirmEnd = "/v1/subscriptions/", "/changes", "/confirm"
 	// resolvedEvery is also how often a stream with nothing to say shows that it is alive.
 	resolvedEvery = time.Second
 	// lastWords is how long a stream that has ended waits for its consumer to take the cause.
@@ -49,10 +46,10 @@ type consumers struct {
 
 func (s *Server) handleConsumers(host *hosted.Host) {
 	c := &consumers{Server: s, host: host, cluster: host.Client, encoders: make(chan struct{}, maxEncoders)}
-	s.handle("GET "+subscriptionsPath+"{rest...}", security.OpSubscribe, named(changesEnd, c.route(c.stream)))
-	s.handle("POST "+subscriptionsPath+"{rest...}", security.OpSubscribe, named(confirmEnd, s.limited(c.route(c.confirm))))
+	s.handle("GET /v1/subscriptions/{rest...}", security.OpSubscribe, named("/changes", c.route(c.stream)))
+	s.handle("POST /v1/subscriptions/{rest...}", security.OpSubscribe, named("/confirm", s.limited(c.route(c.confirm))))
 	// Otherwise the list's path would be sent on to those.
-	s.handle(path.Clean(subscriptionsPath), security.OpBrowse, http.NotFoundHandler())
+	s.handle("/v1/subscriptions", security.OpBrowse, http.NotFoundHandler())
 }
 
 // named finds the subscription's name in a path with the given end. A pattern's wildcard would not match a name that is one slash.
@@ -62,14 +59,14 @@ func named(end string, next http.Handler) http.Handler {
 		if r.SetPathValue("name", name); found {
 			next.ServeHTTP(w, r)
 		} else {
-			http.Error(w, "a subscription has GET "+subscriptionsPath+"NAME"+changesEnd+" and POST "+subscriptionsPath+"NAME"+confirmEnd, http.StatusNotFound)
+			http.Error(w, "a subscription has GET /v1/subscriptions/NAME/changes and POST /v1/subscriptions/NAME/confirm", http.StatusNotFound)
 		}
 	})
 }
 
 // pointToFeedServers is for a replica's port.
 func (s *Server) pointToFeedServers() {
-	s.handle(subscriptionsPath+"{name}/{rest...}", security.OpBrowse, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+	s.handle("/v1/subscriptions/{name}/{rest...}", security.OpBrowse, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		http.Error(w, "this is a replica, and subscriptions are consumed at a feed server's --http port", http.StatusNotFound)
 	}))
 }
