@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"net"
 	"os"
 	"strconv"
 	"strings"
@@ -77,6 +78,11 @@ type Machine struct {
 // the run is over. It fails if the process crashes.
 func Serve(ctx context.Context, place Place, name, dir string, tlsConfig *tls.Config) error {
 	m := &Machine{Keeper: Keeper{TLS: tlsConfig}, place: place, name: name}
+	if host, _, err := net.SplitHostPort(place.Listen); err == nil && tlsConfig != nil {
+		// Profiles are taken on loopback, which the process's certificate does not name.
+		m.TLS = tlsConfig.Clone()
+		m.TLS.ServerName = host
+	}
 	self, err := os.Executable()
 	if err != nil {
 		return err
