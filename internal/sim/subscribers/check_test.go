@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"fmt"
 	"io"
+	"math"
 	"math/rand/v2"
 	"strconv"
 	"strings"
@@ -290,17 +292,25 @@ func TestRecentAgainstAMap(t *testing.T) {
 	require.Less(t, len(r.ring), 4096)
 }
 
-func BenchmarkStream(b *testing.B) {
-	s := stream{end: 1<<64 - 1}
-	c := region.Change{Key: make([]byte, 32), Value: make([]byte, 100)}
-	b.ReportAllocs()
-	for b.Loop() {
-		c.Timestamp++
-		binary.BigEndian.PutUint64(c.Key, uint64(c.Timestamp))
-		s.take(&c)
-		if c.Timestamp%400 == 0 {
-			s.resolve(c.Timestamp - 400)
-		}
+func BenchmarkSubscriber(b *testing.B) {
+	for _, unresolved := range []region.Timestamp{400, 1_000_000} {
+		b.Run(fmt.Sprint(unresolved, " unresolved"), func(b *testing.B) {
+			s := subscriber{cohort: new(Cohort), stream: stream{end: 1<<64 - 1}, untilSample: math.MaxInt}
+			changes, now := make([]region.Change, 200), region.Timestamp(0)
+			for i := range changes {
+				changes[i] = region.Change{Key: make([]byte, 32), Value: make([]byte, 100)}
+			}
+			for b.Loop() {
+				for i := range changes {
+					now++
+					changes[i].Timestamp = now
+					binary.BigEndian.PutUint64(changes[i].Key, uint64(now))
+				}
+				s.check(changes, 0)
+				s.resolve(max(now, unresolved) - unresolved)
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(now), "ns/change")
+		})
 	}
 }
 

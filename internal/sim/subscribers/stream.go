@@ -99,6 +99,8 @@ type recent struct {
 	heads []link // for each hash bucket, its last arrival
 	// Arrivals are numbered from 1. Those after tail, up to last, are remembered.
 	tail, last uint64
+	// touched keeps the compiler from leaving out the reads of expect.
+	touched uint64
 }
 
 type arrival struct {
@@ -117,6 +119,22 @@ type link struct {
 func (r *recent) at(number uint64) *arrival { return &r.ring[number&uint64(len(r.ring)-1)] }
 
 func (r *recent) head(key uint64) *link { return &r.heads[key&uint64(len(r.heads)-1)] }
+
+const touchedAtOnce = 32
+
+// expect brings the heads of some changes into the processor's cache. In a loop of their own, the misses overlap.
+func (r *recent) expect(changes []region.Change) {
+	if len(r.ring) <= cachedRing {
+		return
+	}
+	var keys [touchedAtOnce]uint64
+	for i := range changes {
+		keys[i] = writetruth.HashKey(changes[i].Key)
+	}
+	for _, key := range keys[:len(changes)] {
+		r.touched += r.head(key).number
+	}
+}
 
 // notBefore returns key's arrival at ts, or else one that is later, or else nil.
 func (r *recent) notBefore(key uint64, ts region.Timestamp) (found *arrival) {
@@ -153,6 +171,9 @@ func (r *recent) resize(size int) {
 	}
 	*r = recent{ring: make([]arrival, size), heads: make([]link, buckets)}
 	for n := old.tail + 1; n <= old.last; n++ {
+		for ahead := n; (n-old.tail)%touchedAtOnce == 1 && ahead < n+touchedAtOnce; ahead++ {
+			r.touched += r.head(old.at(ahead).key).number
+		}
 		a := old.at(n)
 		r.add(a.key, a.timestamp, a.fingerprint)
 	}

@@ -166,6 +166,9 @@ func (s *subscriber) check(changes []region.Change, now int64) {
 			s.contents.take(&changes[i])
 			continue
 		}
+		if i%touchedAtOnce == 0 {
+			s.stream.recent.expect(changes[i:min(i+touchedAtOnce, len(changes))])
+		}
 		if s.cohort.Previous && changes[i].Timestamp <= s.stream.end {
 			s.claims = append(s.claims, claimOf(&changes[i]))
 		}

@@ -39,9 +39,12 @@ const (
 
 // Fingerprint returns a hash of c's key, and one of all of c.
 func Fingerprint(c *region.Change) (key, whole uint64) {
-	key = xxhash.Sum64(c.Key)
+	key = HashKey(c.Key)
 	return key, Combine(key, c.Timestamp, HashValue(c.Value, !c.Deleted))
 }
+
+// HashKey is the first hash of Fingerprint.
+func HashKey(key []byte) uint64 { return xxhash.Sum64(key) }
 
 // HashValue is 0 for a value that does not exist.
 func HashValue(value []byte, exists bool) uint64 {
