@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+
+	"quarry.example/quarry/internal/distinct"
 )
 
 // Limits on what the service accepts.
@@ -106,7 +108,7 @@ func ValidatePieces(pieces []Report) error {
 	if len(pieces) == 0 || len(pieces) > MaxPieces {
 		return fmt.Errorf("a split or merge has 1 to %d pieces, not %d", MaxPieces, len(pieces))
 	}
-	seen := make(map[uint64]struct{}, len(pieces))
+	var seen distinct.IDs
 	for i := range pieces {
 		piece := &pieces[i]
 		if err := piece.Validate(); err != nil {
@@ -115,10 +117,9 @@ func ValidatePieces(pieces []Report) error {
 		if piece.Short {
 			return fmt.Errorf("piece %d: a split or merge must give its keys", i)
 		}
-		if _, twice := seen[piece.ID]; twice {
+		if !seen.Add(piece.ID) {
 			return fmt.Errorf("piece %d: region ID %d is used twice", i, piece.ID)
 		}
-		seen[piece.ID] = struct{}{}
 		if i == 0 {
 			continue
 		}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"quarry.example/quarry/internal/distinct"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
@@ -34,7 +35,7 @@ type stagedSplit struct {
 	batch    wire.ReportBatch
 	// flawed says that the pieces will be refused, whatever the state. ids has theirs.
 	flawed bool
-	ids    map[uint64]struct{}
+	ids    distinct.IDs
 	// changes has the places of the pieces that name other stores than the one before.
 	changes []int
 }
@@ -48,7 +49,7 @@ func (t *tables) addPart(payload []byte) (_ *stagedSplit, first int, err error) 
 	case d.Err() != nil || total == 0 || total > region.MaxPieces:
 		return nil, 0, refusal.Invalid.If(wire.ErrMalformed)
 	case before == 0:
-		split = &stagedSplit{id: id, total: int(total), ids: make(map[uint64]struct{}, total)}
+		split = &stagedSplit{id: id, total: int(total)}
 		split.batch.Reports = make([]region.Report, 0, total)
 	case split == nil || split.id != id || uint64(len(split.batch.Reports)) != before:
 		return nil, 0, errPartMissing
@@ -72,8 +73,7 @@ func (s *stagedSplit) inspect(first int) {
 	pieces := s.batch.Reports
 	for i := first; i < len(pieces) && !s.flawed; i++ {
 		piece, last := &pieces[i], &pieces[max(i-1, 0)]
-		s.ids[piece.ID] = struct{}{}
-		s.flawed = len(s.ids) <= i || piece.Short || piece.Validate() != nil || piece.ValidateNumbers() != nil ||
+		s.flawed = !s.ids.Add(piece.ID) || piece.Short || piece.Validate() != nil || piece.ValidateNumbers() != nil ||
 			i > 0 && (len(last.Range.End) == 0 || !bytes.Equal(last.Range.End, piece.Range.Start))
 		if i == 0 || piece.Leader != last.Leader || !slices.Equal(piece.Peers, last.Peers) || !slices.Equal(piece.Learners(), last.Learners()) {
 			s.changes = append(s.changes, i)
