@@ -32,7 +32,8 @@ const (
 	Saved Verdict = iota
 	// Outdated means that the map holds something newer for the report's ID or keys.
 	Outdated
-	// SendInFull means that a Short report named an ID and epoch that the map does not hold, or that a report may be from before a reset of its keys.
+	// SendInFull means that a Short report named an ID and epoch that the map does not hold, that a report may be from before a reset of its keys,
+	// or that it would replace several regions and came among too many such.
 	SendInFull
 	// Invalid means that the report can never be saved as it is.
 	Invalid

@@ -113,8 +113,8 @@ type Writer struct {
 // Upgrade turns on the rules and the snapshot format of a cluster version, for good.
 func (w *Writer) Upgrade(to regiontree.Rules) { w.tree.Upgrade(to) }
 
-// PaceCompaction is the tree's.
-func (w *Writer) PaceCompaction() { w.tree.PaceCompaction() }
+// Pace is the tree's.
+func (w *Writer) Pace() { w.tree.Pace() }
 
 // Reset makes the map forget the first regions and gaps of the valid range keys, or all of them.
 func (w *Writer) Reset(keys region.Range) regiontree.Reset {
@@ -127,6 +127,11 @@ func (w *Writer) Reset(keys region.Range) regiontree.Reset {
 // for each. hints are what Map.Guess gave for the reports, at any earlier position.
 func (w *Writer) Hinted(reports []region.Report, hints []regiontree.Hint, verdicts []region.Verdict) {
 	w.tree.Hinted(reports, hints, verdicts)
+}
+
+// Warmed is the tree's.
+func (w *Writer) Warmed(reports []region.Report, hints []regiontree.Hint, verdicts []region.Verdict) {
+	w.tree.Warmed(reports, hints, verdicts)
 }
 
 // Warm is the tree's, for beats.

@@ -5,6 +5,7 @@ import (
 
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/replica/regiontree"
+	"quarry.example/quarry/server/internal/replica/slab"
 )
 
 // Reader reads the map as it was at Position. The slices in its spans are only lent: they are valid until
@@ -17,12 +18,23 @@ type Reader struct {
 
 // Read calls read with the map at the last position applied. It neither waits for applying nor delays it, but
 // whatever changes meanwhile is kept twice, so a long job must be divided.
-func (m *Map) Read(read func(*Reader)) {
-	r := m.readers.Get().(*Reader)
-	defer m.readers.Put(r)
-	epoch := m.published.Pin()
-	defer epoch.Unpin()
-	r.state = &epoch.State
+func (m *Map) Read(read func(*Reader)) { m.Hold().Read(read) }
+
+// Held is the map at one position.
+type Held struct {
+	m     *Map
+	epoch *slab.Epoch[state]
+}
+
+// Hold begins a Read that another goroutine may finish. That must be done soon, and once.
+func (m *Map) Hold() Held { return Held{m, m.published.Pin()} }
+
+// Read finishes it.
+func (h Held) Read(read func(*Reader)) {
+	r := h.m.readers.Get().(*Reader)
+	defer h.m.readers.Put(r)
+	defer h.epoch.Unpin()
+	r.state = &h.epoch.State
 	r.view.Of(&r.state.State)
 	read(r)
 	r.view.Release()

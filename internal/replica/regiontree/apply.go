@@ -25,11 +25,12 @@ func (t *Tree) Hinted(reports []region.Report, hints []Hint, verdicts []region.V
 	for start := 0; start < len(reports); start += slab.WarmGroup {
 		slots := hints[start:min(start+slab.WarmGroup, len(reports))]
 		t.WarmReports(reports[start:], slots)
-		t.applyGroup(reports[start:start+len(slots)], slots, verdicts[start:])
+		t.Warmed(reports[start:start+len(slots)], slots, verdicts[start:])
 	}
 }
 
-func (t *Tree) applyGroup(reports []region.Report, hints []Hint, verdicts []region.Verdict) {
+// Warmed is Hinted for a few reports, whose hints have passed Warm.
+func (t *Tree) Warmed(reports []region.Report, hints []Hint, verdicts []region.Verdict) {
 	for i := 0; i < len(reports); i++ {
 		r, own := &reports[i], hints[i]
 		if r.Short && !r.Unmeasured && r.Roles == nil && t.Plain(r.Leader, r.Seen, []Beat{{r.ID, r.Epoch.Version, r.Epoch.ConfVer, r.Term, r.Counter, r.Bytes, r.Keys}}, hints[i:]) == 1 {
@@ -54,6 +55,8 @@ func (t *Tree) apply(r *region.Report, own uint32) ruling {
 	switch {
 	case ruling.effect == inPlace:
 		t.update(r, own)
+	case ruling.effect == reshapes && t.mustWait():
+		ruling.verdict, ruling.effect = region.SendInFull, 0
 	case ruling.effect == reshapes:
 		t.reshape(r, own)
 	case ruling.cause != nil:

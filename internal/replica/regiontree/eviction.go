@@ -9,6 +9,23 @@ const (
 	wholeMap     = 3
 )
 
+// A report is broad if it touches broadSpans or more, as no split or merge of two does. Each takes over a microsecond to replace, and the leader
+// cannot know how many there will be. So from cluster version 8, once an entry's broad reports have touched broadPerEntry, any more are asked for again.
+const broadSpans, broadPerEntry = 4, 512
+
+// broadCost is what t.overlap counts for that.
+func (t *Tree) broadCost() int {
+	if t.overlap.wide {
+		return t.limits.narrow
+	}
+	return len(t.overlap.slots) * int(bit(len(t.overlap.slots) >= broadSpans))
+}
+
+// mustWait reports whether the report over t.overlap is left for a later entry.
+func (t *Tree) mustWait() bool {
+	return t.paced && t.broad >= broadPerEntry && t.broadCost() > 0 && !t.admitted && !t.prepaid
+}
+
 // Eviction is a report that replaced many regions at once.
 type Eviction struct {
 	By      region.Region
@@ -21,6 +38,9 @@ func (t *Tree) MassEvictions() []Eviction { return t.evictions }
 // evict vacates the regions in t.overlap, which r replaces, and leaves a tombstone for each.
 func (t *Tree) evict(r *region.Report) {
 	o, before := &t.overlap, t.total.Regions
+	if t.broad += t.broadCost(); len(o.slots) >= broadSpans {
+		t.WarmGrounds(o.slots)
+	}
 	for i, slot := range o.slots {
 		if i > 0 && o.wide {
 			t.detach(r, o.slots[0], slot)

@@ -48,6 +48,10 @@ func (t *Tree) survey(r *region.Report, own uint32) (obstacle uint32) {
 			o.sameEnd = bytes.Equal(o.end, r.Range.End)
 			break
 		}
+		if len(o.slots) == broadSpans-1 || len(o.slots) >= broadSpans && c.Leaf != leaf {
+			rest := c.AppendRest(make([]uint32, 0, keytree.Fanout))
+			t.records.Warm(rest[:min(len(rest), t.limits.narrow)])
+		}
 		if len(o.slots) < t.limits.narrow {
 			o.innerKeyBytes += t.keyPrice(c.Key)
 			o.narrowPrice += priceOfSpan(len(c.Key))

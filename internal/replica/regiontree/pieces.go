@@ -1,6 +1,7 @@
 package regiontree
 
 import (
+	"errors"
 	"math/bits"
 	"slices"
 
@@ -20,12 +21,20 @@ func (t *Tree) Pieces(pieces []region.Report, hints []Hint, verdicts []region.Ve
 func (t *Tree) predateReset(pieces []region.Report, verdicts []region.Verdict) bool {
 	for i := range pieces {
 		if t.predatesReset(&pieces[i], 0) {
-			copy(verdicts, slices.Repeat([]region.Verdict{region.SendInFull}, len(pieces)))
+			askAgain(verdicts[:len(pieces)])
 			return true
 		}
 	}
 	return false
 }
+
+func askAgain(verdicts []region.Verdict) {
+	for i := range verdicts {
+		verdicts[i] = region.SendInFull
+	}
+}
+
+var errMustWait = errors.New("the entry has replaced as many regions as it may")
 
 // savePieces takes pieces of which some may stand for series.
 func (t *Tree) savePieces(pieces []region.Report, hints []Hint, verdicts []region.Verdict, all []series) {
@@ -49,7 +58,10 @@ func (t *Tree) savePieces(pieces []region.Report, hints []Hint, verdicts []regio
 		return
 	}
 	t.near = min(hints[0], t.records.Len()-1)
-	if cause := t.judgeWhole(pieces, all); cause != nil {
+	if cause := t.judgeWhole(pieces, all); errors.Is(cause, errMustWait) {
+		askAgain(verdicts[:len(pieces)])
+		return
+	} else if cause != nil {
 		for i := range pieces {
 			verdicts[i], t.invalid[nameOf(&pieces[i])] = region.Invalid, cause
 		}
@@ -93,6 +105,9 @@ func (t *Tree) judgeWhole(pieces []region.Report, all []series) error {
 			return ruling.cause
 		}
 		if ruling.effect == reshapes {
+			if t.mustWait() {
+				return errMustWait
+			}
 			if err := sum.addGrowth(t, piece, joined); err != nil {
 				return err
 			}

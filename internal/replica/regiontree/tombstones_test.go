@@ -379,7 +379,7 @@ func TestAPacedEntryCompactsFewRipeTombstonesButAllThatAreTooMany(t *testing.T) 
 			reports[i] = cover(grid, version<<20+uint64(i), i, i+1, version)
 		}
 		s.tree.Begin(s.tree.Position()+1, s.now)
-		s.tree.PaceCompaction()
+		s.tree.Pace()
 		s.tree.Heartbeats(reports, make([]region.Verdict, count))
 		s.tree.End()
 	}

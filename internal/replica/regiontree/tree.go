@@ -48,9 +48,9 @@ type Tree struct {
 	stamp heard
 	// compactionCredit is what compaction may still spend in this entry, in lookups of IDs.
 	compactionCredit int
-	// compacted counts its tries in this entry, and paced says that they are limited.
-	compacted int
-	paced     bool
+	// compacted counts its tries in this entry, and broad the spans that broad reports have touched. paced says that both are limited.
+	compacted, broad int
+	paced            bool
 
 	rerouted    []uint64
 	evictions   []Eviction
@@ -159,14 +159,14 @@ func (t *Tree) Upgrade(to Rules) {
 func (t *Tree) Begin(position uint64, nowMillis int64) {
 	t.position, t.now, t.rerouted = position, nowMillis, spoil.Slice(t.rerouted)
 	t.stamp, t.evictions, t.displaced = heardAt(nowMillis, t.tombstones.cycle), nil, nil
-	t.compactionCredit, t.compacted, t.paced = 0, 0, false
+	t.compactionCredit, t.compacted, t.broad, t.paced = 0, 0, 0, false
 	if len(t.invalid) > 0 {
 		clear(t.invalid)
 	}
 }
 
-// PaceCompaction holds the present entry to compactionsWhenPaced. It is a rule of cluster version 8, whose snapshots are those of Rules7.
-func (t *Tree) PaceCompaction() { t.paced = true }
+// Pace holds the present entry to compactionsWhenPaced and broadPerEntry. It is a rule of cluster version 8, whose snapshots are those of Rules7.
+func (t *Tree) Pace() { t.paced = true }
 
 // End finishes the entry, and returns the IDs whose range, epoch, leader, term, peers, roles or presence
 // it changed, perhaps with repeats. They are valid until the next Begin.

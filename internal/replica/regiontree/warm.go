@@ -63,7 +63,7 @@ func (t *Tree) WarmStores(ids []uint64) {
 // WarmHistory fetches the room for the former states of so many records, some way ahead.
 func (t *Tree) WarmHistory(count int) { t.records.WarmHistory(count) }
 
-// WarmGrounds fetches what Amend and Explain will need for some short reports, whose hints have passed Warm.
+// WarmGrounds fetches the leaves and the IDs of some slots, whose records have been fetched. That is what it takes to explain or evict them.
 func (t *Tree) WarmGrounds(hints []Hint) {
 	leaves, homes := t.warming[0][:0], t.warming[1][:0]
 	for _, slot := range hints {

@@ -15,6 +15,7 @@ import (
 func BenchmarkBadDay(b *testing.B) {
 	l, t := newLog(b), newTraffic()
 	t.load(l)
+	l.Postpones, l.Map.IsNews = true, func(uint64) bool { return false }
 	evictor := make([]byte, 64<<20)
 	// Each case has its own regions, and gives their reports in the order in which they are applied.
 	next, own := 0, func(*region.Report) {}
@@ -31,6 +32,11 @@ func BenchmarkBadDay(b *testing.B) {
 		{"old-heartbeats", takeOver, shorten},
 		{"old-full-reports", takeOver, own},
 		{"new-versions", nil, func(r *region.Report) { r.Epoch.Version++ }},
+		{"merges-of-16", nil, func(r *region.Report) {
+			at := next * 101 % (t.grid.Regions/20 - 1) * 20
+			*r = t.full(at)
+			r.Epoch.Version, r.Range.End = uint64(next), t.grid.Key(at+16)
+		}},
 	} {
 		b.Run(c.name, func(b *testing.B) {
 			var times []time.Duration

@@ -16,13 +16,14 @@ const beatGroup = regiontree.PlainGroup
 // unsavedBeat waits to be explained, once its whole command has been applied.
 type unsavedBeat struct {
 	index   int
+	id      uint64
 	verdict region.Verdict
 }
 
-func (m *Machine) applyBeats(c *command) {
+func (m *Machine) applyBeats(c *command) (rest *postponed) {
 	if c.unheard {
 		m.refuseAll(0, c.beats.len(), rules.UnknownStore(c.leader))
-		return
+		return nil
 	}
 	m.unsaved = m.unsaved[:0]
 	for next := c.beats.first; next < c.beats.end; {
@@ -38,10 +39,13 @@ func (m *Machine) applyBeats(c *command) {
 			next++
 		}
 	}
-	m.explainBeats(c)
+	if rest = m.postpone(); rest == nil {
+		m.explainBeats(c)
+	}
+	return rest
 }
 
-// explainBeats adds the unsaved beats to the answer. A store that is back from an outage sends nothing else.
+// explainBeats adds the unsaved beats to the answer.
 func (m *Machine) explainBeats(c *command) {
 	for group := range slices.Chunk(m.unsaved, beatGroup/2) {
 		hints := make([]regiontree.Hint, 0, beatGroup)
@@ -67,7 +71,7 @@ func (m *Machine) reportOf(c *command, i int) *region.Report {
 func (m *Machine) judgeBeat(c *command, i int) {
 	m.reportOf(c, i)
 	var verdict [1]region.Verdict
-	if m.writer.Hinted(m.judged[:], m.beatHints[i:], verdict[:]); verdict[0] != region.Saved && m.explaining {
-		m.unsaved = append(m.unsaved, unsavedBeat{i - c.beats.first, verdict[0]})
+	if m.writer.Warmed(m.judged[:], m.beatHints[i:], verdict[:]); verdict[0] != region.Saved && m.explaining {
+		m.unsaved = append(m.unsaved, unsavedBeat{i - c.beats.first, m.beats[i].ID, verdict[0]})
 	}
 }

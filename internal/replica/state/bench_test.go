@@ -133,9 +133,12 @@ func entryOf(now int64, reports []byte) []byte {
 func applyAndIndex(l *log, entry []byte) (applying, indexing time.Duration) {
 	l.position++
 	start := time.Now()
-	_, err := l.Apply(l.position, entry, true)
+	results, err := l.Apply(l.position, entry, true)
 	applied := time.Now()
 	require.NoError(l, err)
+	for i := range results {
+		results[i].Complete()
+	}
 	for building := true; building; {
 		building = l.Map.Step()
 	}

@@ -116,3 +116,42 @@ func heaviestOnTables(b *testing.B) {
 	timed("tick-µs", func() { require.NoError(b, l.command(Tick, nil).Err) })
 	timed("snapshot-µs", func() { l.Snapshot().Close() })
 }
+
+// Each merge replaces 10 regions. They come alone, or as the two pieces of one change.
+func TestAnEntryReplacesOnlySoManyRegionsAndAsksForTheRestAgain(t *testing.T) {
+	const merges, width = 200, 10
+	for _, version := range []Version{Version7, Newest} {
+		for _, pieces := range []int{1, 2} {
+			l := newLogAt(t, version)
+			key := func(i int) string { return fmt.Sprintf("%05d", i) }
+			var waiting [][]region.Report
+			for i := range merges * width {
+				l.announce(report(uint64(i+1), key(i), key(i+1)))
+				if i%width == 0 {
+					if i/width%pieces == 0 {
+						waiting = append(waiting, nil)
+					}
+					last := &waiting[len(waiting)-1]
+					*last = append(*last, report(uint64(i+1), key(i), key(i+width), func(r *region.Report) { r.Epoch.Version++ }))
+				}
+			}
+			entries := 0
+			for ; len(waiting) > 0; entries++ {
+				narrow := report(9000, "x", "y", func(r *region.Report) { r.Epoch.Version += uint64(entries) })
+				body, count := encode(append(waiting, []region.Report{narrow})...)
+				before := l.regionCount()
+				_, again, err := wire.DecodeVerdicts(l.command(Reports, body).Body, count)
+				require.NoError(t, err)
+				saved := count - 1 - len(again)
+				require.Zero(t, saved%pieces)
+				for i, e := range again {
+					require.Equal(t, wire.Exception{Index: saved + i, Verdict: region.SendInFull}, e)
+				}
+				require.InDelta(t, saved*(width-1), before-l.regionCount(), 1)
+				waiting = waiting[saved/pieces:]
+			}
+			require.Equal(t, map[Version]int{Version7: 1, Newest: 4}[version], entries)
+			require.EqualValues(t, merges+1, l.regionCount())
+		}
+	}
+}

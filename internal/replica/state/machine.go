@@ -29,6 +29,8 @@ type Machine struct {
 	Map *regionmap.Map
 	// Revoked is raised when LastRevocation may have risen.
 	Revoked wake.Signal
+	// Postpones may be set before the first Apply, by a caller that soon calls Complete for every Result.
+	Postpones bool
 
 	// mu guards tables against readers. The applying goroutine reads them without it.
 	mu sync.RWMutex
@@ -52,6 +54,7 @@ type Machine struct {
 	warmedBeats, warmedReports int
 	judged                     [1]region.Report
 	unsaved                    []unsavedBeat
+	unsavedInEntry             int
 	// writer is set while the map changes, and explaining if the results are wanted.
 	writer     *regionmap.Writer
 	explaining bool
@@ -69,6 +72,7 @@ type Result struct {
 	Reports int
 	// Singly counts the pieces of a long split that were dealt with one by one, which takes several times as long.
 	Singly int
+	rest   *postponed
 }
 
 // New returns the state before the first log entry.
@@ -164,10 +168,10 @@ func (m *Machine) changeMap(s rules.Step) {
 	var displaced []region.Region
 	reset, reports := false, 0
 	m.Map.Apply(s.Position, s.Now, func(w *regionmap.Writer) {
-		m.writer, m.warmedBeats, m.warmedReports = w, 0, 0
+		m.writer, m.warmedBeats, m.warmedReports, m.unsavedInEntry = w, 0, 0, 0
 		w.Upgrade(regiontree.Rules(s.Version))
 		if s.Version >= Version8 {
-			w.PaceCompaction()
+			w.Pace()
 		}
 		w.Pardon(m.pardons)
 		w.WarmStores(m.named)
@@ -180,6 +184,7 @@ func (m *Machine) changeMap(s rules.Step) {
 		displaced, reset = w.Displaced()
 		m.writer = nil
 	})
+	m.holdForPostponed()
 	m.reportCount.Add(uint64(reports))
 	if m.old != nil && (len(displaced) > 0 || reset && s.Version >= Version5) {
 		m.mu.Lock()
@@ -193,7 +198,7 @@ func (m *Machine) run(s rules.Step, c *command) (result Result) {
 	m.replyStart = len(m.replies)
 	switch {
 	case c.kind == Reports:
-		result.Reports, result.Err = m.applyReports(s, c)
+		result = m.applyReports(s, c)
 	case c.kind == SplitPart:
 		result = m.applyPart(s, c)
 	case c.write != nil:

@@ -55,14 +55,13 @@ func isPlain(r *region.Report, heard uint64) bool {
 
 // applyReports judges a command's checked reports in order. Heartbeats go to the tree in runs, which
 // lets it fetch their memory ahead.
-func (m *Machine) applyReports(s rules.Step, c *command) (count int, err error) {
+func (m *Machine) applyReports(s rules.Step, c *command) Result {
 	if err := cmp.Or(refusal.Invalid.If(c.malformed), c.refused); err != nil {
-		return 0, err
+		return Result{Err: err}
 	}
 	m.replies = wire.AppendUints(m.replies, s.Position)
 	if c.leader != 0 {
-		m.applyBeats(c)
-		return c.beats.len(), nil
+		return Result{Reports: c.beats.len(), rest: m.applyBeats(c)}
 	}
 	// Short commands are fetched for together. The tree does that for the parts of a long one.
 	if end := min(c.first+fewReports, len(m.hints)); m.warmedReports < c.end && c.end < end {
@@ -84,7 +83,7 @@ func (m *Machine) applyReports(s rules.Step, c *command) (count int, err error) 
 	if c.idsLeft {
 		m.counters.NoteSavedIDs(m.batch.Reports[c.first:c.end], m.verdicts[c.first:c.end])
 	}
-	return c.end - c.first, nil
+	return Result{Reports: c.end - c.first}
 }
 
 func (m *Machine) saveHeartbeats(c *command, start, end int) {

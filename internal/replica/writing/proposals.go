@@ -273,6 +273,7 @@ func (p *proposals) answer(b *batch, applied time.Time) {
 	now := time.Now()
 	defer func() { p.answering.Record(now.Sub(applied), time.Since(now)) }()
 	for i, a := range b.askers {
+		b.results[i].Complete()
 		a.replier.Reply(a.ticket, b.results[i].Body, b.results[i].Err)
 		p.latency.observe(now.Sub(a.arrived), b.results[i].Reports)
 		b.answered = append(b.answered, a.replier)

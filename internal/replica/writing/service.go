@@ -39,6 +39,7 @@ type Service struct {
 
 // New returns the Service that applies the log to machine.
 func New(machine *state.Machine) *Service {
+	machine.Postpones = true
 	return &Service{proposals: proposals{state: machine}, Intake: framedserver.NewIntake(framedserver.WriteLoops()...)}
 }
 
