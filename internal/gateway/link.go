@@ -26,12 +26,14 @@ const (
 	// slowAnswer is how long requests wait for the answer to the link's last message. That may have held
 	// only the reports of a store that must wait its turn, which is no reason for others to.
 	slowAnswer = 8 * time.Millisecond
+	// fullMessage requests would gain little from sharing a packet with more, and so wait for no answer.
+	fullMessage = 16
 )
 
 var errOverShare = refusal.Overloaded.Because("this store sends reports faster than its share of the gateway can carry them")
 
 // link is a connection to a replica that all clients share. It has one message unanswered, and the
-// requests that come meanwhile leave together with its answer.
+// requests that come meanwhile leave together with its answer, or once they fill a message.
 type link struct {
 	conn *framed.Conn
 	// afterSweep calls write, and overdue gives up waiting.
@@ -53,6 +55,8 @@ type link struct {
 	lookups, lookupBytes int
 	// queued is the number of the last message with a request in it, and awaited that of the unanswered one, or 0.
 	queued, awaited uint64
+	// unsent counts the requests that wait.
+	unsent int
 }
 
 // request is a client's request on its way.
@@ -140,23 +144,25 @@ func (l *link) send(r *request, body []byte) {
 	l.mu.Lock()
 	message, err := l.conn.Queue(r.op, body, r)
 	if r.op != wire.OpTrip {
-		r.message, l.queued = message, message
+		r.message, l.queued, l.unsent = message, message, l.unsent+1
 	}
-	idle := l.awaited == 0
+	due := l.mayWrite()
 	l.mu.Unlock()
 	if err != nil {
 		r.Answered(l.conn, nil, err)
-	} else if idle {
+	} else if due {
 		l.afterSweep.AfterSweep()
 	}
 }
 
-// write sends the requests that wait, unless a message is unanswered.
+func (l *link) mayWrite() bool { return l.awaited == 0 || l.unsent >= fullMessage }
+
+// write sends the requests that wait, if it may.
 func (l *link) write() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.awaited == 0 && l.queued > l.conn.Written() {
-		l.awaited = l.queued
+	if l.mayWrite() && l.queued > l.conn.Written() {
+		l.awaited, l.unsent = l.queued, 0
 		l.conn.Flush()
 		l.overdue.Set(slowAnswer)
 	}

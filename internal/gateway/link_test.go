@@ -132,3 +132,20 @@ func TestALinkIsReadWhileAStoresAnswerIsBeingWritten(t *testing.T) {
 		}
 	}
 }
+
+func TestRequestsWaitForTheLastMessagesAnswerUnlessTheyFillOne(t *testing.T) {
+	l, _ := silentLink(t)
+	l.overdue = poll.Main.NewTimer(func() {})
+	awaitMessages := func(count uint64) {
+		require.Eventually(t, func() bool { return l.conn.Written() == count }, time.Minute, time.Millisecond)
+	}
+	awaitMessages(1) // The hello.
+	forward(t.Context(), l, wire.OpReport, 1, 1, make(answers, 1))
+	awaitMessages(2)
+	for range fullMessage {
+		l.write()
+		require.EqualValues(t, 2, l.conn.Written())
+		forward(t.Context(), l, wire.OpReport, 1, 1, make(answers, 1))
+	}
+	awaitMessages(3)
+}
