@@ -276,13 +276,15 @@ func (c *Conn) Flush() {
 	}
 }
 
-// flushesPerGoroutine take about a third of a millisecond, which is several times what starting one costs.
-const flushesPerGoroutine = 40
+// flushesPerGoroutine take up to half a millisecond, which is several times what starting one costs.
+const flushesPerGoroutine = 36
 
 // FlushAll flushes each of to, on several goroutines if they are many. It does not keep the slice.
 func FlushAll(to []Replier) {
-	for ; len(to) > flushesPerGoroutine*3/2; to = to[flushesPerGoroutine:] {
-		go FlushAll(slices.Clone(to[:flushesPerGoroutine]))
+	for parts := (len(to) + flushesPerGoroutine - 1) / flushesPerGoroutine; parts > 1; parts-- {
+		share := len(to) / parts
+		go FlushAll(slices.Clone(to[:share]))
+		to = to[share:]
 	}
 	for _, replier := range to {
 		replier.Flush()
