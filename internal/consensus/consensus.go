@@ -103,7 +103,7 @@ type Config struct {
 	// ElectionTimeout is how long a leader may at first be silent before it is replaced.
 	// From there it follows the delays between replicas: see core.Config.ElectionTicks.
 	ElectionTimeout time.Duration
-	// PipelineDepth is how many entries may await their commit.
+	// PipelineDepth is how many small entries may await their commit.
 	PipelineDepth int
 	// SegmentBytes is the size of a log file.
 	SegmentBytes int64
@@ -125,7 +125,7 @@ func (c Config) withDefaults() Config {
 	c.NewestVersion = cmp.Or(c.NewestVersion, 1)
 	c.Logger = cmp.Or(c.Logger, slog.Default())
 	c.ElectionTimeout = cmp.Or(c.ElectionTimeout, 400*time.Millisecond)
-	c.PipelineDepth = cmp.Or(c.PipelineDepth, 4)
+	c.PipelineDepth = cmp.Or(c.PipelineDepth, 16)
 	c.SegmentBytes = cmp.Or(c.SegmentBytes, defaultSegmentBytes)
 	c.SnapshotBytes = cmp.Or(c.SnapshotBytes, 64<<20)
 	c.BackgroundBytesPerSecond = cmp.Or(c.BackgroundBytesPerSecond, 160<<20)

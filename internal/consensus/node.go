@@ -309,8 +309,12 @@ func (n *Node) Wake() {
 // Every entry costs each replica messages, wake-ups and perhaps a sync, whatever its size.
 const proposeInterval = time.Millisecond
 
-// pauseAfter is shorter for an entry that is nearly large, since a backlog is often cut into those.
-func pauseAfter(bytes int) time.Duration {
+// pauseAfter is shorter for an entry that is nearly large, since a backlog is often cut into those. It is longer
+// behind other small ones that await their commit, which would otherwise use the pipeline up and leave a gap as long as a commit.
+func pauseAfter(bytes, smallAhead int) time.Duration {
+	if smallAhead > 2 {
+		return proposeInterval * time.Duration(smallAhead) / 2
+	}
 	return min(proposeInterval, 2*proposeInterval*time.Duration(core.LargeProposalBytes-bytes)/core.LargeProposalBytes)
 }
 
@@ -329,10 +333,10 @@ func (n *Node) runProposer() {
 				continue
 			}
 			n.waiting.Store(true)
-			if err := n.offer(data, waiter); err != nil {
+			if smallAhead, err := n.offer(data, waiter); err != nil {
 				n.app.Lost(waiter, err)
 			} else if len(data) < core.LargeProposalBytes {
-				pause.Reset(pauseAfter(len(data)))
+				pause.Reset(pauseAfter(len(data), smallAhead))
 				select {
 				case <-pause.C:
 				case <-n.idle:
@@ -342,22 +346,23 @@ func (n *Node) runProposer() {
 	}
 }
 
-func (n *Node) offer(data []byte, waiter any) (refusal error) {
+func (n *Node) offer(data []byte, waiter any) (smallAhead int, refusal error) {
 	if len(data) > MaxEntryBytes {
-		return core.Refused("an entry of %d bytes is over the limit of %d", len(data), MaxEntryBytes)
+		return 0, core.Refused("an entry of %d bytes is over the limit of %d", len(data), MaxEntryBytes)
 	}
 	err := n.do(func() {
 		if n.core.Gate() == core.Refuse {
 			refusal = ErrNotLeader
 			return
 		}
+		smallAhead = n.core.SmallUncommitted()
 		n.core.Propose(data, waiter)
 		select {
 		case <-n.idle:
 		default:
 		}
 	})
-	return cmp.Or(err, refusal)
+	return smallAhead, cmp.Or(err, refusal)
 }
 
 // ClusterID is 0 until the replica belongs to a cluster. It takes no lock.

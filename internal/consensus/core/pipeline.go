@@ -35,6 +35,13 @@ func (p *pipeline) add(index uint64, bytes int) {
 // reset is for a replica that does not lead, whose entries may be replaced.
 func (p *pipeline) reset() { *p = pipeline{depth: p.depth} }
 
+func (p *pipeline) smallUncommitted() int {
+	if p.logged-p.applied >= LargeProposalBytes {
+		return 0
+	}
+	return len(p.entries) - p.committed
+}
+
 // full takes the log's indexes as they are now.
 func (p *pipeline) full(applied, commit, last uint64) bool {
 	if p.committed < len(p.entries) && p.entries[p.committed].index <= commit {

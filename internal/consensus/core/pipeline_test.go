@@ -63,4 +63,7 @@ func TestSmallEntriesAreLeftToGather(t *testing.T) {
 	}
 	require.True(t, p.full(0, 0, p.depth))
 	require.False(t, p.full(0, 1, p.depth))
+	require.Equal(t, 3, p.smallUncommitted())
+	p.add(p.depth+1, LargeProposalBytes)
+	require.Zero(t, p.smallUncommitted(), "a backlog waits for nothing")
 }

@@ -12,6 +12,9 @@ func (c *Core) Propose(data []byte, waiter any) { c.proposals.add(data, waiter) 
 // Idle reports whether no proposal waits for its outcome.
 func (c *Core) Idle() bool { return c.proposals.idle() }
 
+// SmallUncommitted returns how many proposals await their commit, or 0 if the pipeline holds LargeProposalBytes.
+func (c *Core) SmallUncommitted() int { return c.proposals.pipeline.smallUncommitted() }
+
 // Read calls done once the state machine holds every entry that was committed,
 // anywhere, before this call. index is a position that covers them all.
 func (c *Core) Read(done func(index uint64, err error)) { c.reads.add(done) }
