@@ -11,6 +11,18 @@
 | 0363e571, on four shared cores | 7 | Held, and was calm after 7 to 17 s. That commit ends another cause of slow recovery, in attaching |
 | aed4446b, on four cores of its own | 7 | Held. It was calm after 16, 9 and 31 s |
 
-**Cause.** Not traced. The control was slow too, so this may be [KF31](KF31.md): history that is read slowly on too few cores. But three subscribers at the very same timestamp also fit a read that does not end, and one control run cannot rule out a fault that is newer than it.
+**Cause.** A read of the past looks up the stores of up to 4,096 regions at once, and reads by itself any stretch that its answers then lack. That is meant for a region that has moved.
+But if a store was away at that moment, as after a kill, every one of its regions was such a stretch, long after it was back. Each cost a trip to the store and one to the replicas, one after another: 30 to 60 ms on starved cores.
+Readers that ask the same question share a read, which is why three stood at one timestamp.
 
-**Next.** Run seed 7 on eight idle cores, and if it stands still, take the feed server's goroutines. There is no case.
+It was found by having each read log its steps. Goroutine dumps had shown only reads that waited for the replicas, and the first guesses, that pages were evicted or scans given up before their readers came, were wrong.
+
+**Fix.** A fetch ends once it has had more misses than it has stores, and the next one looks them up anew. So beginning again never costs more scans than the misses did.
+
+| Seeds 6 and 7, on three cores each | Reads | Stretches read alone | The most in one read | Longest read |
+|---|---|---|---|---|
+| Before | 3,080 | 3,142 | 235 | 14.5 s, of which 13.3 in misses |
+| After | 2,720 | 856 | 26 | 9.5 s, during a storm |
+
+In `TestAStoreThatWasAwayAsAReadBeganCostsNoTripForEachRegion` a read took 941 trips, and now takes under 30. None of the four runs before the fix missed the limit, so that this caused the two that did is an inference.
+Storms still take up to 25 s to calm in this mode, since its stores keep transactions open for that long.
