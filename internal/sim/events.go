@@ -23,6 +23,7 @@ type director struct {
 	*run
 
 	loadEnded chan struct{}
+	endings   []ending
 	// checking are the checks of quiesces.
 	checking sync.WaitGroup
 
@@ -43,6 +44,9 @@ func newDirector(r *run) *director {
 	d := &director{run: r, loadEnded: make(chan struct{}), faults: map[*process]*faults{}, away: map[*process]bool{}}
 	for _, p := range r.crew.all {
 		d.faults[p] = new(faults)
+	}
+	for range r.Workload.Events {
+		d.endings = append(d.endings, ending{undone: make(chan struct{})})
 	}
 	return d
 }
@@ -122,6 +126,7 @@ func (d *director) play(ctx context.Context, index int, at time.Duration, beginn
 		beginning.Done()
 		return nil
 	}
+	d.awaitTurn(ctx, index)
 	h, err := d.begin(ctx, index, at)
 	beginning.Done()
 	if err != nil {
@@ -146,7 +151,9 @@ func (d *director) play(ctx context.Context, index int, at time.Duration, beginn
 		d.notef("events[%d] was undone when the load ended, for the final checks", index)
 	}
 	undone := d.clock.Now()
-	if err := h.undo(); err != nil || len(h.killed) == 0 {
+	err = h.undo()
+	d.endings[index].killed = h.killed
+	if close(d.endings[index].undone); err != nil || len(h.killed) == 0 {
 		return err
 	}
 	took := d.timeReturn(ctx, h.killed, undone)

@@ -114,6 +114,15 @@ func TestEveryEventOnOneMachine(t *testing.T) {
 	require.NotZero(t, outcome.Elections)
 }
 
+// No machine refills a replica between these.
+func TestDisksThatAreLostInTurnAreNeverLostTogether(t *testing.T) {
+	t.Parallel()
+	outcome, said := simRun(t.Context(), t, `{"duration_s": 2, "cluster": {"stores": 2, "regions": 100}, "heartbeats": {"interval_s": 1}, "events": [
+		{"at_s": 1, "do": "wipe", "target": "follower", "for_s": 0.001}, {"at_s": 1.002, "do": "rollback", "target": "leader", "for_s": 0.001}]}`)
+	requireHeld(t, outcome, said)
+	require.Len(t, outcome.Events, 2)
+}
+
 func TestAStuckReaderOfThePastAndARestartAreTimed(t *testing.T) {
 	t.Parallel()
 	outcome, said := simRun(t.Context(), t, `{"duration_s": 6, "cluster": {"stores": 2, "regions": 50, "store_hosts": 1, "feed_servers": 1},

@@ -1,0 +1,52 @@
+package sim
+
+import (
+	"context"
+	"time"
+
+	"quarry.example/quarry/server/internal/sim/workload"
+)
+
+// ending is that of one event. killed is set before undone is closed.
+type ending struct {
+	undone chan struct{}
+	killed []*process
+}
+
+func losesDisk(e *workload.Event) bool { return e.Do == workload.Wipe || e.Do == workload.Rollback }
+
+// awaitTurn holds a fault of replicas back until the events that the workload ends before it are over, and the loss of a disk
+// until those lost before have been refilled. On a slow machine, faults that are harmless in turn would otherwise take a
+// majority's data, or fail a store host's return.
+func (d *director) awaitTurn(ctx context.Context, index int) {
+	event, due := &d.Workload.Events[index], d.clock.Now()
+	if !event.HitsReplicas() || event.Ails() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, readyWait)
+	defer cancel()
+	for i := range d.Workload.Events {
+		earlier := &d.Workload.Events[i]
+		if earlier.For == nil || earlier.At >= event.At || earlier.At+*earlier.For > event.At || earlier.Do == workload.Quiesce {
+			continue
+		}
+		select {
+		case <-d.endings[i].undone:
+		case <-ctx.Done():
+			return
+		}
+		for _, p := range d.endings[i].killed {
+			for losesDisk(earlier) && losesDisk(event) && d.mayRefill(p) && d.readFrom(ctx, p) != nil && ctx.Err() == nil {
+				time.Sleep(probePause)
+			}
+		}
+	}
+	if waited := d.clock.Now() - due; waited > time.Second {
+		d.notef("events[%d] began %.1f s late, since earlier ones were not over", index, waited.Seconds())
+	}
+}
+
+// mayRefill is false while the workload itself keeps a replica from that.
+func (d *director) mayRefill(p *process) bool {
+	return len(d.those([]*process{p}, (*faults).sound)) > 0 && !d.tooFewRun(p.role)
+}
