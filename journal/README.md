@@ -113,6 +113,7 @@ says where its figures were taken. The product's own are in [performance.md](../
 | [feed-overload.md](feed-overload.md) | Turns in a relay's queue, and moves during a backlog |
 | [parallel-frontier.md](parallel-frontier.md) | The roofline of attaching; zones that work side by side, and lanes by who waits; gated imports |
 | [stopping-keys.md](stopping-keys.md) | A key's order while its capture stops |
+| [previous-values.md](previous-values.md) | Looking previous values up, several prefixes in one feed, and Debezium's format |
 | [table-sink.md](table-sink.md) | A PostgreSQL table that is always the range at one timestamp |
 | [s3.md](s3.md) | Fencing a sink in S3, where a write can depend only on its own object |
 | [sinks.md](sinks.md) | The order of sync, checkpoint and marker; fencing a frozen sink |

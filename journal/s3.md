@@ -32,6 +32,9 @@ The destination alone, without a feed, on three shared cores with MinIO's data i
 | 100,000 of 300 bytes | 0.99, 0.82, 0.85 | 0.53, 0.45, 0.50 |
 | 300 of 100 kB | 0.65, 0.48, 0.61 | 0.26, 0.26, 0.35 |
 
+From a store to the checkpoint, as [the table is timed](table-sink.md#rates) but with `-run S3Rate`, on eight cores and a disk: 114,885, 134,378 and 118,450 changes of 300 bytes a second, and 595, 641 and 512 of 100 kB.
+Those values are random, so they are written as hex, at twice their length. The host stole 23, 0.5 and 8 core-seconds of the whole machine in the first three runs, and 0.9, 0.6 and 20 in the others.
+
 A run writes one file at a time, so a distant bucket will be slower.
 
 ## What an independent trial found
@@ -46,4 +49,4 @@ It lost none of 72,000 writes under faults, and tried TLS, a full bucket, values
 The trial was repeated after these fixes. One sink passed, with 23,904 writes. A group's run failed before its changes were compared: a killed MinIO left an object's data without its description, and listed that as a folder, `NAME.jsonl/`, which the trial's reader tried to get.
 With a reader that skips folders and the same comparison, a group passed with 37,025 writes, though no such folder arose in that run. A bucket over its quota ended `backup --every` (SB1), since MinIO answers that with 400. It is now waited out. Only `SSL_CERT_FILE` gives a backup another authority.
 
-Amazon's own service was never tried. The fault tests in CI kill the sink, a feed server and MinIO, and not the leader.
+Amazon's own service was never tried. The fault tests in CI kill the sink, a feed server, the leader and MinIO, under load.

@@ -26,6 +26,10 @@ PostgreSQL 15 with default settings, the store, the servers and the sink shared 
 | 300 bytes, two that take turns | 110,172; 103,572 | 109,366; 107,207 |
 | 100 kB, one staging table | 563; 571 | 1,580; 1,411 |
 | 100 kB, two | 960; 1,127 | 1,377; 1,413 |
+| 300 bytes, later, on eight cores | 105,243; 130,903; 114,787 | 112,601; 142,511; 102,329 |
+| 100 kB, likewise | 1,062; 1,102; 908 | 1,512; 1,430; 1,256 |
+
+In those last runs the host stole 90, 1.3 and 19 core-seconds of the whole machine, and 1.9, 2.7 and 30.
 
 **What failed.** At first the changes after a resolved timestamp were copied aside and back, so that the one staging table could be emptied. Behind a backlog those are most of them.
 Two tables now take turns, and each is emptied once all of it has been passed. The runs did not alternate.

@@ -1,0 +1,61 @@
+# Previous values
+
+**Problem.** A change said what a key holds, and not what it held. In a trial, the only way to learn that was one `watch --contents --until` for each change.
+Feeds that do not ask must pay nothing, and a program of an earlier release must never give a wrong or missing value.
+
+## Where the value comes from
+
+Only the chosen design was built. The others were weighed by what they would add.
+
+| Design | Why not |
+|---|---|
+| Stores send it with every commit | Every write reads first, and every relay and log carries twice the bytes, whoever asks |
+| Stores send it for the ranges that someone asks about | That interest must reach each store through the relays, follow moves, and be joined to history without a gap. The log gets two forms, and every store a new duty |
+| The subscriber keeps the range's contents | Memory as large as the range, and reading all of it at each start |
+| Sort into transactions, and read the contents before each lot | One timestamp for a whole scan, but one open write holds up every key, and a feed server sorts for each consumer over HTTP |
+| A new kind of scan, with a timestamp for each key | One read in place of two. But no store of v0.7.0 could answer, and each one not written in Go would have to learn it |
+| **Ask about each batch, by the scans that stores have** | Chosen |
+
+Stores already keep each key's value as of the retention point, and every change since. So the value before a change is the contents of one key, one timestamp earlier, and it is there for as long as the change is.
+
+The Go client gathers what has come, and sends the keys and timestamps as a request for contents. So shards, failover, long values, pages, memory and a tenant's limits are the existing code.
+The feed server reads many keys at once, with two scans for each store: what they held before the earliest change, and their history since. Whatever is not plainly complete is read alone, by the reader that waits out moves.
+Nothing is remembered, so a repeated change gets the same answer. HTTP and gRPC run the Go client in the feed server.
+
+A server of v0.7.0 ignores the new field, and sends real contents. An answer has the timestamp of the change that was asked about, and contents are all earlier, so the client sees that and ends with an error.
+gRPC has a method of its own for the same reason. A named subscription refuses a subscriber that does not repeat its settings, so an old sink cannot drop them. An old `watch --name`, which only looks, cannot be refused.
+
+Contents have `before: null`. A key's last change may be years old, and what it replaced is gone.
+
+## Figures
+
+`bench/feeds/previous-values.json`, cut to 12 s, on eight cores: 50,000 writes of 280 bytes a second, a fifth of them to hot keys, with 10 splits, merges and moves a second. All runs were void, since the host stole time.
+
+With 16 subscribers to every key and 200 narrow ones, none of which asks, in turn:
+
+| Cores | Before | After |
+|---|---|---|
+| Feed servers | 0.68; 0.77; 0.73 | 0.68; 0.75; 0.75 |
+| Subscribers | 0.52; 0.60; 0.59 | 0.52; 0.56; 0.56 |
+| Stores | 0.70; 0.82; 0.75 | 0.69; 0.77; 0.77 |
+| Core-seconds stolen | 0.9; 8.3; 1.0 | 1.6; 4.7; 3.6 |
+
+FIGURES
+
+## What it costs
+
+- A store must tick past a change before it is asked, which is most of the delay.
+- Each subscriber that asks costs the stores two reads a change. Those with the very same batch share them, and others do not.
+- Changes pass in order, so a store that dies with changes unanswered holds up the whole feed. If that lasts longer than the retention window, a feed without a name can expire where another would not.
+
+## Several prefixes
+
+A feed of the whole span with a filter would have carried the keys between, waited for their open writes, and been refused to a tenant. So each range has a feed of its own, and the union is resolved as far as the last.
+A named subscription keeps the span as its range, which its parts cover, and the ranges beside it. Each part starts inside one, so none is empty.
+
+## Debezium's format
+
+It was checked against the pages on the PostgreSQL connector's events and on `ExtractNewRecordState` in Debezium's repository: the envelope's fields and which are optional, the four values of `op`, the two `ts_ms`, a key with its own schema, and a tombstone after each delete.
+No Kafka Connect or Debezium program has read it. One difference is meant: those pages show `snapshot` as a boolean, and an event of version 3.0 has text, as ours do.
+
+A sink needs its markers in the topic, and Debezium's readers expect nothing but events there. A heartbeat would pass through to a table as a row, and text that is not JSON stops a connector. So a marker is a tombstone, of a key that no row has.

@@ -1,0 +1,46 @@
+package feeds
+
+import (
+	"bufio"
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/test/harness"
+)
+
+func TestConsumersThatStallInALongValueAreCutOffForOthers(t *testing.T) {
+	t.Parallel()
+	const room, stalled = 16, 24
+	c, feed, store := harness.StartFed(t, "", 1)
+	harness.SinkMetrics(t, feed.HTTPAddr)
+	var streams []*bufio.Reader
+	for i := range stalled {
+		require.NoError(t, harness.ErrorOf(c.Client.CreateSubscription(t.Context(), client.NamedSubscription{Name: fmt.Sprint(i)})))
+		response, err := http.Get(fmt.Sprintf("http://%s/v1/subscriptions/%d/changes", feed.HTTPAddr, i))
+		require.NoError(t, err)
+		defer response.Body.Close()
+		streams = append(streams, bufio.NewReader(response.Body))
+	}
+	store.Put(make([]byte, region.MaxValueBytes), []byte("k"))
+	// Each gets as far as the value, though there is not room for all.
+	for _, stream := range streams {
+		for field := ""; !strings.HasSuffix(field, `"value":`); {
+			var err error
+			field, err = stream.ReadString(':')
+			require.NoError(t, err)
+		}
+	}
+	whole := 0
+	for _, stream := range streams {
+		if _, err := stream.ReadString('\n'); err == nil {
+			whole++
+		}
+	}
+	require.LessOrEqual(t, whole, room)
+}
