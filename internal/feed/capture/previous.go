@@ -3,6 +3,7 @@ package capture
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"slices"
 	"sync"
@@ -18,9 +19,9 @@ import (
 )
 
 const (
-	// A round is for at most roundChanges, and asks the stores for roundBytes between them.
+	// A round is for at most roundChanges, and asks the stores for about roundBytes between them.
 	roundChanges, roundBytes = 8 << 10, 4 << 20
-	// It waits up to tickPatience for a store to tick past its changes, and roundPatience in all.
+	// It waits up to tickPatience for a store to tick past its changes, and holds memory for roundPatience in all.
 	tickPatience, roundPatience = 300 * time.Millisecond, time.Second
 )
 
@@ -29,47 +30,31 @@ const (
 // An answer is the Contents of one key, just before its change. Rounds only read many of those at once, where nothing is in the way.
 func (r *Reader) Previous(ctx context.Context, q previous.Question, yield func(*region.Change) error) error {
 	for size := roundChanges; len(q) > 0; {
-		rd := &round{Reader: r}
+		rd := &round{Reader: r, yield: yield}
 		for _, c := range q.All() {
 			if rd.changes = append(rd.changes, answer{Change: c}); len(rd.changes) == size {
 				break
 			}
 		}
-		done, err := rd.run(ctx, yield)
-		if done < rd.planned {
-			size = 0
-		}
-		if err == nil && done < len(rd.changes) {
-			err = r.answerAlone(ctx, rd.changes[done].Change, yield)
-			done++
+		err := rd.run(ctx)
+		if err == nil && rd.done == 0 {
+			err = rd.answerAlone(ctx)
 		}
 		if err != nil {
 			return err
 		}
-		// After reading in vain, the next round is twice as long as what this one could use, if its values have room.
-		q, size = q.Rest(done), max(min(max(size, 2*done), roundChanges, done*roundBytes/max(int(rd.bytes.Load()), 1)), 1)
+		// The next round is as long as values like these have room for.
+		q, size = q.Rest(rd.done), max(min(2*size, roundChanges, rd.done*roundBytes/max(int(rd.bytes.Load()), 1)), 1)
 	}
 	return nil
 }
 
-func (r *Reader) answerAlone(ctx context.Context, c region.Change, yield func(*region.Change) error) error {
-	found := false
-	err := r.Contents(ctx, keymap.Point(c.Key), c.Timestamp-1, func(before *region.Change) error {
-		found = true
-		return yield(&region.Change{Key: c.Key, Timestamp: c.Timestamp, Value: before.Value, Deleted: before.Deleted})
-	})
-	if err != nil || found {
-		return err
-	}
-	return yield(&region.Change{Key: c.Key, Timestamp: c.Timestamp, Deleted: true})
-}
-
-// round is one try at some changes of a question.
+// round is one try at some changes of a question. The first done have been yielded.
 type round struct {
 	*Reader
 	changes []answer
-	// planned is how many of them the stores were asked about.
-	planned int
+	done    int
+	yield   func(*region.Change) error
 	// bytes is the length of what the stores had to send.
 	bytes atomic.Int64
 }
@@ -79,113 +64,144 @@ type answer struct {
 	known bool
 }
 
-// lookup is a round's changes to some keys of one store. They are all later than after, and none is later than newest.
-type lookup struct {
-	store         uint64
-	ranges        []storewire.Asked
-	changes       [][]answer
-	keyBytes      int
-	after, newest region.Timestamp
-	charges       [2]charge
-}
-
-// run yields the answers up to the first that it could not get, and returns how many those are.
-func (rd *round) run(ctx context.Context, yield func(*region.Change) error) (done int, _ error) {
-	if len(rd.changes) == 1 {
-		return 0, nil
-	}
+// run asks every store at once, and yields as far as they have answered. It then waits for the change that is in the way, which has
+// usually moved, and asks again about those that are still unknown.
+func (rd *round) run(ctx context.Context) error {
 	asking, cancel := context.WithTimeout(ctx, roundPatience)
 	defer cancel()
-	var running sync.WaitGroup
-	for _, l := range rd.plan() {
-		defer l.charges[0].release()
-		defer l.charges[1].release()
-		running.Go(func() { rd.look(asking, l) })
-	}
-	for running.Wait(); done < len(rd.changes) && rd.changes[done].known; done++ {
-		if err := yield(&rd.changes[done].Change); err != nil {
-			return done, err
+	var held []*charge
+	defer func() {
+		for _, c := range held {
+			c.release()
+		}
+	}()
+	for rd.done+1 < len(rd.changes) && rd.bytes.Load() < 2*roundBytes && asking.Err() == nil {
+		var running sync.WaitGroup
+		for _, l := range rd.plan() {
+			held = append(held, &l.charges[0], &l.charges[1])
+			running.Go(func() { rd.look(asking, l) })
+		}
+		for running.Wait(); rd.done < len(rd.changes) && rd.changes[rd.done].known; rd.done++ {
+			if err := rd.yield(&rd.changes[rd.done].Change); err != nil {
+				return err
+			}
+		}
+		if rd.done < len(rd.changes) {
+			if err := rd.answerAlone(asking); err != nil && !errors.Is(err, context.DeadlineExceeded) {
+				return err
+			}
 		}
 	}
-	return done, nil
+	return nil
 }
 
-// plan shares the changes out to their stores, up to the first whose key has none.
+// answerAlone yields the next answer, and waits out whatever is in its way.
+func (rd *round) answerAlone(ctx context.Context) error {
+	c, yielded := rd.changes[rd.done], false
+	give := func(before *region.Change) (err error) {
+		yielded = true
+		if err = rd.yield(&region.Change{Key: c.Key, Timestamp: c.Timestamp, Value: before.Value, Deleted: before.Deleted}); err == nil {
+			rd.done++
+		}
+		return err
+	}
+	if err := rd.Contents(ctx, keymap.Point(c.Key), c.Timestamp-1, give); err != nil || yielded {
+		return err
+	}
+	return give(&region.Change{Deleted: true})
+}
+
+// lookup is a round's changes to some keys of one store. They are all later than after, and none is later than newest.
+type lookup struct {
+	store           uint64
+	keys            []region.Range
+	changes         [][]answer
+	count, keyBytes int
+	after, newest   region.Timestamp
+	charges         [2]charge
+}
+
+// plan shares the changes that are unknown out to their stores. It leaves out those whose keys have none.
 func (rd *round) plan() (all []*lookup) {
 	open := map[uint64]*lookup{}
-	for rest := rd.changes; len(rest) > 0; {
-		n := 1
-		for n < len(rest) && bytes.Equal(rest[n].Key, rest[0].Key) {
+	for rest, n := rd.changes[rd.done:], 0; len(rest) > 0; rest = rest[n:] {
+		for n = 1; n < len(rest) && bytes.Equal(rest[n].Key, rest[0].Key); {
 			n++
+		}
+		if rest[0].known {
+			continue
 		}
 		key, newest := keymap.Point(rest[0].Key), rest[n-1].Timestamp
 		store := rd.owners(key, newest-1, 1)[0].Leader
 		if store == 0 {
-			break
+			continue
 		}
 		l := open[store]
-		if l == nil || len(l.ranges) == storewire.MaxRanges || l.keyBytes > storewire.MaxKeyBytes/2 {
+		if l == nil || len(l.keys) == storewire.MaxRanges || l.keyBytes > storewire.MaxKeyBytes/2 {
 			l = &lookup{store: store, after: newest, charges: [2]charge{{pool: &rd.memory}, {pool: &rd.memory}}}
 			open[store], all = l, append(all, l)
 		}
-		l.ranges, l.changes, l.keyBytes = append(l.ranges, storewire.Asked{Keys: key}), append(l.changes, rest[:n]), l.keyBytes+2*len(key.End)
-		rd.planned += n
-		l.after, l.newest, rest = min(l.after, rest[0].Timestamp-1), max(l.newest, newest), rest[n:]
+		l.keys, l.changes, l.count, l.keyBytes = append(l.keys, key), append(l.changes, rest[:n]), l.count+n, l.keyBytes+2*len(key.End)
+		l.after, l.newest = min(l.after, rest[0].Timestamp-1), max(l.newest, newest)
 	}
 	return all
 }
 
 // look reads what the keys held at one timestamp, and all their changes since. A scan has only one timestamp to read at.
 func (rd *round) look(ctx context.Context, l *lookup) {
-	var since, held []*storewire.Part
+	var reading sync.WaitGroup
+	var since []*storewire.Part
 	if l.newest-1 > l.after {
-		if since = rd.scan(ctx, l, storewire.History, l.newest-1, &l.charges[0]); since == nil {
-			return
-		}
+		reading.Go(func() { since = rd.scan(ctx, l, storewire.History, l.newest-1, &l.charges[0]) })
 	}
-	held = rd.scan(ctx, l, storewire.Contents, l.after, &l.charges[1])
+	held := rd.scan(ctx, l, storewire.Contents, l.after, &l.charges[1])
+	reading.Wait()
 	for i, part := range held {
-		if part == nil || since != nil && since[i] == nil {
+		if part == nil || part.Outcome != storewire.Complete || since != nil && since[i] == nil {
 			continue
 		}
-		var later []byte
+		var later storewire.Part
 		if since != nil {
-			later = since[i].Changes
+			later = *since[i]
 		}
-		last := region.Change{Deleted: true}
-		feedwire.ReadChange(part.Changes, &last)
-		for j := range l.changes[i] {
-			a := &l.changes[i][j]
-			for len(later) > 0 && feedwire.TimestampOf(later) < a.Timestamp {
-				later = later[feedwire.ReadChange(later, &last):]
-			}
-			a.Value, a.Deleted, a.known = last.Value, last.Deleted, true
-		}
+		fillIn(l.changes[i], part.Changes, later)
 	}
 }
 
-// scan returns each key's part if that is complete, or nil if the store gave no answer.
+// fillIn answers one key's changes, from what it held before them all and its history since, as far as that goes.
+func fillIn(changes []answer, held []byte, since storewire.Part) {
+	last, later := region.Change{Deleted: true}, since.Changes
+	feedwire.ReadChange(held, &last)
+	for i := range changes {
+		a := &changes[i]
+		for len(later) > 0 && feedwire.TimestampOf(later) < a.Timestamp {
+			later = later[feedwire.ReadChange(later, &last):]
+		}
+		if len(later) == 0 && since.Outcome == storewire.Partial {
+			return
+		}
+		a.Value, a.Deleted, a.known = last.Value, last.Deleted, true
+	}
+}
+
+// scan returns each key's part, or nil for one that could not be read.
 func (rd *round) scan(ctx context.Context, l *lookup, purpose storewire.Purpose, through region.Timestamp, held *charge) []*storewire.Part {
-	for i := range l.ranges {
-		l.ranges[i].Purpose, l.ranges[i].After = purpose, l.after
+	request := &storewire.Scan{Through: through, MaxBytes: min(max(roundBytes*l.count/len(rd.changes), leastBytes), aheadBytes)}
+	for _, key := range l.keys {
+		request.Ranges = append(request.Ranges, storewire.Asked{Keys: key, Purpose: purpose, After: l.after})
 	}
-	count := 0
-	for _, changes := range l.changes {
-		count += len(changes)
-	}
-	request := &storewire.Scan{Ranges: l.ranges, Through: through, MaxBytes: min(max(roundBytes*count/len(rd.changes), leastBytes), aheadBytes)}
 	unresolved := func(part storewire.Part) bool { return part.Outcome == storewire.Unresolved }
+	parts := make([]*storewire.Part, len(l.keys))
 	for began := time.Now(); ; {
 		answer, length, err := rd.ask(ctx, l, request, held)
 		if err == nil && slices.ContainsFunc(answer.Parts, unresolved) && time.Since(began) < tickPatience && wake.Sleep(ctx, tickPatience/15) {
 			continue
 		}
 		if rd.bytes.Add(int64(length)); err != nil {
-			return nil
+			return parts
 		}
-		parts := make([]*storewire.Part, len(l.ranges))
 		for i, part := range answer.Parts {
-			if part.Outcome == storewire.Complete && part.Keys.Equal(l.ranges[part.Asked].Keys) {
+			if part.Outcome <= storewire.Partial && part.Keys.Equal(l.keys[part.Asked]) {
 				parts[part.Asked] = &answer.Parts[i]
 			}
 		}
@@ -203,7 +219,7 @@ func (rd *round) ask(ctx context.Context, l *lookup, request *storewire.Scan, he
 	ctx, refuse := context.WithCancel(ctx)
 	defer refuse()
 	answer, err := ask(ctx, rd.routes, rd.retention, l.store, request, func(ctx context.Context, bytes int, body io.Reader) ([]byte, error) {
-		if length = bytes; length > 2*aheadBytes || !held.takeSpare(length+len(l.ranges)*partBytes) {
+		if length = bytes; length > 2*aheadBytes || !held.takeSpare(length+len(l.keys)*partBytes) {
 			refuse()
 			return nil, errUncharged
 		}

@@ -46,6 +46,8 @@ func TestPreviousValuesOfAnyChangesWhileRegionsMove(t *testing.T) {
 				switch kind := rng.IntN(400); {
 				case kind == 0:
 					value = append(value, make([]byte, 3<<20)...)
+				case kind < 20:
+					value = append(value, make([]byte, 50<<10)...)
 				case kind < 80:
 					value = nil
 				case kind < 100:
