@@ -40,8 +40,6 @@ With 16 subscribers to every key and 200 narrow ones, none of which asks, in tur
 | Stores | 0.70; 0.82; 0.75 | 0.69; 0.77; 0.77 |
 | Core-seconds stolen | 0.9; 8.3; 1.0 | 1.6; 4.7; 3.6 |
 
-FIGURES
-
 ## What it costs
 
 - A store must tick past a change before it is asked, which is most of the delay.
