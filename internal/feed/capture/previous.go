@@ -124,14 +124,16 @@ type lookup struct {
 // plan shares the changes that are unknown out to their stores. It leaves out those whose keys have none.
 func (rd *round) plan() (all []*lookup) {
 	open := map[uint64]*lookup{}
-	for rest, n := rd.changes[rd.done:], 0; len(rest) > 0; rest = rest[n:] {
-		for n = 1; n < len(rest) && bytes.Equal(rest[n].Key, rest[0].Key); {
+	for rest := rd.changes[rd.done:]; len(rest) > 0; {
+		n := 1
+		for n < len(rest) && bytes.Equal(rest[n].Key, rest[0].Key) {
 			n++
 		}
-		if rest[0].known {
+		changes := rest[:n]
+		if rest = rest[n:]; changes[0].known {
 			continue
 		}
-		key, newest := keymap.Point(rest[0].Key), rest[n-1].Timestamp
+		key, newest := keymap.Point(changes[0].Key), changes[n-1].Timestamp
 		store := rd.owners(key, newest-1, 1)[0].Leader
 		if store == 0 {
 			continue
@@ -141,8 +143,8 @@ func (rd *round) plan() (all []*lookup) {
 			l = &lookup{store: store, after: newest, charges: [2]charge{{pool: &rd.memory}, {pool: &rd.memory}}}
 			open[store], all = l, append(all, l)
 		}
-		l.keys, l.changes, l.count, l.keyBytes = append(l.keys, key), append(l.changes, rest[:n]), l.count+n, l.keyBytes+2*len(key.End)
-		l.after, l.newest = min(l.after, rest[0].Timestamp-1), max(l.newest, newest)
+		l.keys, l.changes, l.count, l.keyBytes = append(l.keys, key), append(l.changes, changes), l.count+n, l.keyBytes+2*len(key.End)
+		l.after, l.newest = min(l.after, changes[0].Timestamp-1), max(l.newest, newest)
 	}
 	return all
 }
