@@ -23,6 +23,17 @@ type claimant struct {
 	unmappedIn uint64
 	// refused says that the map has named another. Even alone, its own word is then not enough.
 	answered, refused bool
+	// current says that it has not offered them again since its last answer.
+	current bool
+}
+
+// deposedTicks is how many of another's ticks a claimant that is outranked may miss, and still be its rival.
+const deposedTicks = 5
+
+// hasDeposed reports whether a claimant ranks below the stream's store, and has stopped ticking. It may never find out, and
+// meanwhile all its keys would be read at every tick. It is asked for them again if it does tick.
+func (s *Stream) hasDeposed(c claimant, rank storewire.Rank) bool {
+	return c.current && c.rank != 0 && c.rank < rank && c.tick.get() < s.recent[(s.ticks-deposedTicks)%silentTicks]
 }
 
 // About what a stretch of claims, a claimant and a word take.
@@ -101,7 +112,7 @@ func (f *Frontier) countClaims(c *claims, delta, bytes int) {
 
 // addClaim keeps what is known of the store from an earlier one.
 func (z *zone) addClaim(keys region.Range, c claimant) {
-	c.heard = max(z.frontier.newest.get(), 1)
+	c.heard, c.current = max(z.frontier.newest.get(), 1), c.answered
 	z.editClaims(keys, func(all *claims) {
 		i := all.index(c.store)
 		if i < 0 {
@@ -111,7 +122,7 @@ func (z *zone) addClaim(keys region.Range, c claimant) {
 		old := all.stores[i]
 		all.stores[i] = claimant{
 			source: c.source, since: old.since, rank: max(old.rank, c.rank), answered: old.answered || c.answered, heard: old.heard,
-			refused: old.refused || c.refused, unmappedIn: c.unmappedIn,
+			refused: old.refused || c.refused, unmappedIn: c.unmappedIn, current: c.current,
 		}
 	})
 }
@@ -192,13 +203,19 @@ func (z *zone) claim(keys region.Range, c claimant) {
 	}
 }
 
+// isStoppedBy reports whether claims keep the keys that the stream has at a rank from following its ticks.
+func (s *Stream) isStoppedBy(c *claims, rank storewire.Rank) bool {
+	return c.mapped.namesAnother(s.store) || c.mapped.afterAnother || slices.ContainsFunc(c.stores, func(c claimant) bool {
+		return c.store != s.store && c.cause() == Ticking && (!c.refused || !s.hasDeposed(c, rank))
+	})
+}
+
 // holdChallenged moves the keys that the map or a connected store still claims to a source that will never advance.
 func (s *Stream) holdChallenged() {
 	challenged, all := s.source.challenged.take()
 	if all {
 		challenged = []region.Range{{}}
 	}
-	isRival := func(c claimant) bool { return c.store != s.store && c.cause() == Ticking }
 	for _, keys := range challenged {
 		for z, keys := range s.frontier.zonesIn(keys) {
 			if !z.mayHave(s.source) {
@@ -206,11 +223,11 @@ func (s *Stream) holdChallenged() {
 			}
 			found := z.vaguelyClaimed(keys, s.source)
 			for keys, claims := range z.claims.Pieces(keys) {
-				if reported := claims.report(); !reported.namesAnother(s.store) && !reported.afterAnother && !slices.ContainsFunc(claims.all(), isRival) {
+				if claims == nil {
 					continue
 				}
 				for part, p := range z.pieces.Pieces(keys) {
-					if z.isOf(p, s.source) {
+					if z.isOf(p, s.source) && s.isStoppedBy(claims, p.rank) {
 						found = append(found, standing{keys: part, piece: p})
 					}
 				}

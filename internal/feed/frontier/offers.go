@@ -176,7 +176,7 @@ func (a *attaching) weighRivals(z *zone, at *standing, through region.Timestamp)
 		case c.since < through && c.rank.MayFollow(max(a.rank, a.word.rank)):
 			z.endClaim(at.keys, a.store, never)
 			return nil // That may be an heir whose report is on its way, so neither is believed.
-		case c.source != had && !left:
+		case c.source != had && !left && !a.hasDeposed(c, a.rank):
 			to = a.stillAt(Disputed, a.scan.answer.Tick)
 		}
 	}
