@@ -10,8 +10,8 @@ type Change struct {
 	Timestamp Timestamp
 	// Deleted says that the key was deleted. Value is then empty.
 	Deleted bool
-	// Before is nil unless the feed asked for previous values.
-	Before *Before
+	// Before is nil unless the feed asked for previous values. Stores that log changes as JSON write nothing for it.
+	Before *Before `json:",omitempty"`
 }
 
 // Before is what a key held just before a change.
