@@ -40,6 +40,21 @@ With 16 subscribers to every key and 200 narrow ones, none of which asks, in tur
 | Stores | 0.70; 0.82; 0.75 | 0.69; 0.77; 0.77 |
 | Core-seconds stolen | 0.9; 8.3; 1.0 | 1.6; 4.7; 3.6 |
 
+With one subscriber to every key that asks, beside eight that do not, in turn. At first a round ended at the first key that was moving, and dropped its other answers. It now waits for that key, and asks again only about what is unknown.
+
+| | At first | Now |
+|---|---|---|
+| Its delivery p99, in ms | 774; 1,262; 1,196 | 909; 477; 872 |
+| The others' | 108; 204; 383 | 123; 97; 110 |
+| Stores' cores | 1.54; 1.49; 1.51 | 1.46; 1.35; 1.43 |
+| Feed servers' cores | 1.06; 1.07; 0.99 | 1.05; 0.97; 1.07 |
+| Core-seconds stolen | 2.2; 1.5; 1.0 | 2.3; 0.5; 1.2 |
+
+So a previous value costs these stores about 13 µs. Without moves, one earlier run had a p99 of 266 ms. On a machine with a load average in the hundreds, the first version fell 3 to 6 s behind.
+In one run, 100 such subscribers to 1,000 writes a second took two cores of the feed servers, and had a p99 of 1.1 s. Thousands were not tried.
+
+Three runs of 40 s with kills, pauses and cuts of stores, feed servers and the leader, open writes and values of up to 3 MB checked 738,000 previous values, and none was wrong.
+
 ## What it costs
 
 - A store must tick past a change before it is asked, which is most of the delay.
