@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -24,6 +25,8 @@ type director struct {
 
 	loadEnded chan struct{}
 	endings   []ending
+	// replicasHit counts the times that a fault of one has begun or ended.
+	replicasHit atomic.Uint64
 	// checking are the checks of quiesces.
 	checking sync.WaitGroup
 

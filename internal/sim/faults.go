@@ -154,6 +154,9 @@ func (d *director) changeFault(p *process, fault string, change int) error {
 	if change < 0 {
 		d.noteCutoffs(false)
 	}
+	if p.role == localcluster.RoleMeta {
+		defer d.replicasHit.Add(1)
+	}
 	var err error
 	switch {
 	case fault == workload.Isolate:

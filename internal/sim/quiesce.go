@@ -89,9 +89,9 @@ func (r *run) checkQuiesce(ctx context.Context, q *quiet) {
 	}
 }
 
-// tryQuiesce records nothing if another event made a store report meanwhile, or froze a host.
+// tryQuiesce records nothing if another event made a store report meanwhile, froze a host, or took the replicas away.
 func (r *run) tryQuiesce(ctx context.Context, q *quiet) (disturbed bool, err error) {
-	c := r.checker
+	c, hitBefore := r.checker, r.director.awaitReplicas(ctx)
 	c.rounds(1)
 	c.locked(func() { *q, c.quiets = quiet{Mark: c.newestMark(), until: measure.Never}, append(c.quiets, q) })
 	var probing sync.WaitGroup
@@ -110,7 +110,7 @@ func (r *run) tryQuiesce(ctx context.Context, q *quiet) (disturbed bool, err err
 		}
 	})
 	// The probes have outlasted a frozen host, so the next try will find it thawed.
-	return newest.At != q.At || errors.Is(err, errIncomplete) && r.crew.whole(), err
+	return newest.At != q.At || errors.Is(err, errIncomplete) && r.crew.whole() || err != nil && r.director.replicasHit.Load() != hitBefore, err
 }
 
 // probeSizes asks every running replica for sizes until the answers are right, a store reports again,

@@ -50,3 +50,13 @@ func (d *director) awaitTurn(ctx context.Context, index int) {
 func (d *director) mayRefill(p *process) bool {
 	return len(d.those([]*process{p}, (*faults).sound)) > 0 && !d.tooFewRun(p.role)
 }
+
+// awaitReplicas precedes a check of the map, since an event's end only starts their processes. The limit replica_return_s
+// judges how long they then take. It returns replicasHit as of before they were found to serve.
+func (d *director) awaitReplicas(ctx context.Context) (hit uint64) {
+	for giveUp := d.clock.Now() + readyWait; ; time.Sleep(probePause) {
+		if hit = d.replicasHit.Load(); d.commits() || ctx.Err() != nil || d.clock.Now() > giveUp {
+			return hit
+		}
+	}
+}
