@@ -231,12 +231,13 @@ func (k *Kit) confirmEach(now region.Timestamp) {
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
+	through := now
 	for _, l := range k.led {
 		if l.confirmed != 0 {
-			now = min(now, l.confirmed)
+			through = min(through, l.confirmed)
 		}
 	}
-	k.promise(now)
+	k.promise(through)
 }
 
 // confirm asks the store about a region, unless there is no timestamp. It gives up in time even if the store does not.
