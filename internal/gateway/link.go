@@ -134,6 +134,9 @@ func dialTarget(ctx context.Context, to framed.Target, config Config) *link {
 		l.mu.Unlock()
 		l.write()
 	})
+	// The greeting's answer can come before Dial has returned.
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	l.conn = framed.Dial(ctx, to, framed.Options{TLS: config.TLS, AfterAnswers: l.flush})
 	return l
 }
