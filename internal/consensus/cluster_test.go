@@ -234,7 +234,20 @@ func newCluster(t testing.TB, size int) (c cluster) {
 		c = append(c, newReplica(t).start())
 	}
 	c.init()
+	// A founder that is still catching up would cause an election.
+	for _, r := range c {
+		r.read()
+	}
 	return c
+}
+
+// ledBy has this replica lead. A member that joins or restarts begins a new term, which any voter may win.
+func (c cluster) ledBy(r *replica) *Node {
+	eventually(r.t, func() bool {
+		leader := c.leader()
+		return leader == r || leader.node.TransferLeadership(r.t.Context(), r.node.Status().ID) == nil && c.leader() == r
+	})
+	return r.node
 }
 
 func (c cluster) addresses() (addresses []string) {

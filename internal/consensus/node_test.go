@@ -318,12 +318,13 @@ func TestAnEmptyReplicaGreetedWithOldMembersLearnsTheNewOnes(t *testing.T) {
 	for _, leaving := range old {
 		r := newReplica(t).start()
 		added = append(added, r)
-		id, err := first.node.AddMember(t.Context(), r.address, false)
+		all := slices.Concat(founders, added)
+		id, err := all.ledBy(first).AddMember(t.Context(), r.address, false)
 		require.NoError(t, err)
 		eventually(t, func() bool {
 			return slices.ContainsFunc(first.node.Status().Members, func(m Member) bool { return m.ID == id && !m.Learner })
 		})
-		eventually(t, func() bool { return first.node.RemoveMember(t.Context(), leaving.node.Status().ID) == nil })
+		eventually(t, func() bool { return all.ledBy(first).RemoveMember(t.Context(), leaving.node.Status().ID) == nil })
 		require.NoError(t, leaving.stop())
 	}
 	require.NoError(t, first.write(7))
