@@ -98,7 +98,8 @@ func requireTables(t *testing.T, c *client.Client, regions []region.Region) {
 func TestEarlierFormatsAreRead(t *testing.T) {
 	if *harness.AddFormat != "" {
 		require.Equal(t, fmt.Sprint("v", state.Newest), *harness.AddFormat)
-		c := harness.StartCluster(t, localcluster.Config{Replicas: 1, TLS: true})
+		// No other test listens on this host, where a restored sample will look for its old cluster.
+		c := harness.StartCluster(t, localcluster.Config{Replicas: 1, TLS: true, Host: "127.45.0.1"})
 		writeParts(t, c)
 		harness.WriteSample(c, filepath.Join(harness.FormatsDir, *harness.AddFormat), func() {
 			_, err := c.Client.RenewPlannerLease(t.Context(), 1, "sample", client.MoveSummary{})

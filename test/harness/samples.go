@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"regexp"
 	"testing"
 	"time"
 
@@ -118,7 +117,6 @@ func RequireSample(t *testing.T, dir string, found bool, want []region.Region) *
 	c := (&Rig{Cluster: started, T: t}).NewClient(replica.Addr)
 	if found {
 		Succeeds(t, "init", replica.Addr)
-		excuseStranger(t, c)
 	}
 	var got []region.Region
 	for _, span := range WholeMap(t, c) {
@@ -141,17 +139,4 @@ func SampleCopy(t *testing.T) (backup, data string) {
 	dir := t.TempDir()
 	require.NoError(t, os.CopyFS(dir, os.DirFS(filepath.Join(FormatsDir, "v1"))))
 	return filepath.Join(dir, "backup"), filepath.Join(dir, "data")
-}
-
-// excuseStranger opens a restored sample that has found another test's server at its old replica's address.
-func excuseStranger(t *testing.T, c *client.Client) {
-	closure, err := c.Closure(t.Context())
-	require.NoError(t, err)
-	if closure == nil {
-		return
-	}
-	err = c.Name(t.Context(), client.Naming{})
-	if advice := regexp.MustCompile(`--unrelated (\S+)`).FindStringSubmatch(fmt.Sprint(err)); advice != nil {
-		require.NoError(t, c.Name(t.Context(), client.Naming{Unrelated: advice[1:]}))
-	}
 }

@@ -11,11 +11,12 @@ import (
 	"strconv"
 )
 
-// Ports are drawn from below every system's ephemeral range. One inside it could be taken by an
-// outgoing connection while its process is being restarted.
+// Ports are drawn from below the ephemeral ranges of Linux and macOS. One inside those could be taken by an
+// outgoing connection while its process is being restarted. Earlier releases drew from 10000 to 16383, so a
+// cluster that is restored from one of their backups finds no stranger at its old addresses.
 const (
-	lowestPort = 10000
-	portCount  = 6384
+	lowestPort = 26500
+	portCount  = 6200
 	portTries  = 1000
 )
 
