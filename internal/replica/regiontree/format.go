@@ -101,11 +101,11 @@ func (c *Snapshotter) appendState(dst []byte, r *record) []byte {
 	heard := uint64(since<<1 ^ since>>63)
 	// Nearly every span is a region with three peers, no roles and modest numbers. This writes it as the rest would, in half the time.
 	if a, b, c, three := r.peers.Trio(); three && !r.hasRoles() {
-		if a, b, c := stores[a], stores[b], stores[c]; r.id|r.version|r.confVer|r.term|r.counter|r.bytes|r.keys|heard|a|b|c <= maxModest {
+		if a, b, c := stores[a], stores[b], stores[c]; r.version|r.confVer|r.term|r.bytes|r.keys|heard|a|b|c <= maxModest {
 			dst = slices.Grow(dst, len(scrap{}))
 			p := (*scrap)(dst[len(dst):cap(dst)])
-			at := p.put(p.put(p.put(p.put(p.put(0, shape+2*3), r.version), r.id), r.confVer), r.term)
-			at = p.put(p.put(p.put(p.put(at, r.counter), r.bytes), r.keys), heard)
+			at := p.put(p.put(p.putAny(p.put(p.put(0, shape+2*3), r.version), r.id), r.confVer), r.term)
+			at = p.put(p.put(p.put(p.putAny(at, r.counter), r.bytes), r.keys), heard)
 			p[at] = r.leader
 			return dst[:len(dst)+int(p.put(p.put(p.put(at+1, a), b), c))]
 		}

@@ -45,9 +45,8 @@ func TestNumbersAreCodedAsTheLibraryDoes(t *testing.T) {
 			cut := fields{data: one[:len(one)-1]}
 			cut.numbers(make([]uint64, 1))
 			require.True(t, cut.broken)
-			if p := new(scrap); n <= maxModest {
-				require.Equal(t, one, p[:p.put(0, n)])
-			}
+			var p scrap
+			require.Equal(t, one, p[:p.putAny(0, n)])
 		}
 	}
 	require.Equal(t, want, appendNumbers(nil, numbers...))

@@ -19,7 +19,7 @@ func (t *Tree) Pieces(pieces []region.Report, hints []Hint, verdicts []region.Ve
 
 // predateReset asks for all the pieces again, if one was sent before its keys were reset.
 func (t *Tree) predateReset(pieces []region.Report, verdicts []region.Verdict) bool {
-	for i := range pieces {
+	for i := 0; i < len(pieces) && t.resets.latest != 0; i++ {
 		if t.predatesReset(&pieces[i], 0) {
 			askAgain(verdicts[:len(pieces)])
 			return true

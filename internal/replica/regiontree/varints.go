@@ -27,6 +27,14 @@ func (p *scrap) put(at uint8, n uint64) uint8 {
 	return at + uint8(shape)
 }
 
+// putAny is put for an ID or a counter, which some clusters' all exceed.
+func (p *scrap) putAny(at uint8, n uint64) uint8 {
+	if n > maxModest {
+		return at + uint8(binary.PutUvarint(p[at:], n))
+	}
+	return p.put(at, n)
+}
+
 // modestShapes has, by the bits in a number, its length in the lowest byte, and above that the marks of the bytes that are continued.
 var modestShapes = func() (shapes [65]uint64) {
 	for length := range uint64(5) {

@@ -10,7 +10,7 @@ import (
 
 const (
 	// buildSlots is the work of one step of a build, and wakeSlots how many dirty slots are worth waking the worker for.
-	buildSlots, wakeSlots = 2048, 2048
+	buildSlots, wakeSlots = 2048, 8192
 	// tick is how often the index catches up unasked, and audits a few slots.
 	tick = 20 * time.Millisecond
 )
