@@ -50,7 +50,7 @@ func (c *Client) Lookup(ctx context.Context, queries []region.Query) ([]region.S
 	if err != nil {
 		return nil, err
 	}
-	return decodeSpans(new(wire.SpanList), body, len(queries))
+	return decodeSpans(&wire.SpanList{Spans: make([]region.Span, 0, len(queries))}, body, len(queries))
 }
 
 var spanLists = sync.Pool{New: func() any { return new(wire.SpanList) }}

@@ -32,6 +32,7 @@ const fewParts, laneRest = 16, 60 * time.Millisecond
 type link struct {
 	capture *Capture
 	store   uint64
+	began   time.Time
 	// listed and end belong to the roster.
 	listed client.Store
 	end    context.CancelFunc
@@ -70,6 +71,9 @@ func newBackoff() *backoff.ExponentialBackOff {
 	return &backoff.ExponentialBackOff{InitialInterval: firstRetry, MaxInterval: slowestRetry, Multiplier: 2, RandomizationFactor: 0.2}
 }
 
+// isNew reports whether the store may have yet to finish registering, so that a failure to reach it is no news.
+func (l *link) isNew() bool { return time.Since(l.began) < relistInterval }
+
 func (l *link) run(ctx context.Context) {
 	c := l.capture
 	defer func() {
@@ -90,10 +94,11 @@ func (l *link) run(ctx context.Context) {
 		if retry.MaxInterval = slowestRetry; !needed {
 			retry.MaxInterval = unneededRetry
 		}
-		if !complained {
+		if !complained && (heard || !l.isNew()) {
 			c.config.Logger.Info("lost a store, and will keep trying", "store", l.store, "cause", err)
+			complained = true
 		}
-		if complained = true; !wake.Sleep(ctx, firstRetry) || !l.alive.Wait(ctx, retry.NextBackOff()) {
+		if !wake.Sleep(ctx, firstRetry) || !l.alive.Wait(ctx, retry.NextBackOff()) {
 			return
 		}
 	}
@@ -193,7 +198,9 @@ func (l *link) scan(p *path, lane frontier.Lane, scan *frontier.Scan, endTurn fu
 		}
 	}
 	complain := func(cause any) {
-		p.complaint.Do(func() { c.config.Logger.Warn("a store's history could not be read", "store", l.store, "cause", cause) })
+		if err == nil || !l.isNew() {
+			p.complaint.Do(func() { c.config.Logger.Warn("a store's history could not be read", "store", l.store, "cause", cause) })
+		}
 	}
 	switch {
 	case err != nil && wake.Sleep(p.ctx, slowestRetry/5):

@@ -126,7 +126,7 @@ func (f *roster) link(ctx context.Context, stores []client.Store) {
 		l := f.links[store.ID]
 		if l == nil {
 			ctx, end := context.WithCancel(ctx)
-			l = &link{capture: f.capture, store: store.ID, alive: wake.NewSignal(), mail: make(chan *storewire.Batch, mailBatches), end: end}
+			l = &link{capture: f.capture, store: store.ID, began: time.Now(), alive: wake.NewSignal(), mail: make(chan *storewire.Batch, mailBatches), end: end}
 			l.mu.Lock()
 			l.stream = f.capture.Follow(l.store, l.wake)
 			l.unlock()

@@ -162,7 +162,7 @@ func (f *Frontier) Stop(keys region.Range) {
 			z.pieces.Set(keys, piece{source: stopped})
 		}
 		z.cutHolds(keys)
-		z.editClaims(keys, func(all *claims) { all.mapped = report{} })
+		z.claims.Set(keys, nil)
 		z.forgetGivers(keys)
 	}
 	f.mu.Lock()
@@ -170,9 +170,27 @@ func (f *Frontier) Stop(keys region.Range) {
 	f.captured.Set(keys, start{})
 	f.stopping, f.stoppedIn = nil, f.version.Add(1)
 	for _, s := range f.streams {
-		if len(s.tickets) > 0 {
-			s.wake(Backlog)
+		s.stop(keys)
+	}
+}
+
+// stop wants no more of keys, which would keep them from being attached by sum if they are started again. They may then stand further back.
+func (s *Stream) stop(keys region.Range) {
+	if s.source == nil {
+		return
+	}
+	for in := range Lanes {
+		for _, p := range s.lanes[in].prepared {
+			s.want(in, p.Keys, offered)
 		}
+		s.lanes[in].prepared = nil
+	}
+	s.source.deferred.remove(keys)
+	s.triage()
+	s.forget(keys)
+	s.shelved.remove(keys)
+	if len(s.tickets) > 0 {
+		s.wake(Backlog)
 	}
 }
 

@@ -76,6 +76,8 @@ type Scan struct {
 type needed struct {
 	need
 	doubt
+	// awaitsReport says of a prepared range that the map is not to be asked.
+	prepared, awaitsReport bool
 }
 
 // IsFresh reports whether the scan is only of keys that have had no store since they were started.
@@ -169,7 +171,7 @@ func (s *Stream) fill(scan *Scan, lane *lane) (rest []byte) {
 				case isFresh && f.Full(), !isFresh && (listed > laneScans*scan.MaxParts || s.share.bytesOf(listed) > offerRoom/4):
 					s.shelved.add(part, n)
 				case isFresh:
-					scan.add(storewire.Asked{Keys: part, Purpose: storewire.Attach, After: began.after}, needed{fresh, doubt{level: contested}})
+					scan.add(storewire.Asked{Keys: part, Purpose: storewire.Attach, After: began.after}, needed{need: fresh, doubt: doubt{level: contested}})
 				default:
 					scan.add(storewire.Asked{Keys: part, Purpose: storewire.List}, needed{need: n})
 				}

@@ -30,6 +30,8 @@ func (s *Stream) Overdue(scan *Scan, answered bool) bool {
 // Divide has the regions of an overdue scan read apart beside it, since only one of them may be stalled.
 // That lasts only as long as the scan does.
 func (s *Stream) Divide(scan *Scan, regions []region.Span) {
+	s.frontier.mu.RLock()
+	defer s.frontier.mu.RUnlock()
 	if scan.answer != nil || scan.arriving.Load() || !slices.Contains(s.scans, scan) {
 		return
 	}

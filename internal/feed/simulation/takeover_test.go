@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -9,16 +10,21 @@ import (
 	"quarry.example/quarry/server/internal/feed/frontier"
 )
 
-// takeOverLate gives the left region to c once it has fallen behind on a, which has frozen. The feed hears the offer, and asks nothing yet.
+// takeOverLate freezes a, and has c take over its two regions once they have fallen behind. The first shows the feed that
+// c's reports come in time. It hears the offer of the second, which has leftKey, and asks nothing yet.
 func (s *scene) takeOverLate() {
+	s.split(1)
 	s.a.paused = true
-	for range 30 {
-		s.step()
+	for _, lost := range slices.Clone(s.regions[:2]) {
+		for range 30 {
+			s.step()
+		}
+		s.depose(lost, true)
+		s.adopt(lost, s.c)
+		if s.hearEvents(); !lost.has(leftKey) {
+			s.announce(lost)
+		}
 	}
-	lost := s.regionOf(leftKey)
-	s.depose(lost, true)
-	s.adopt(lost, s.c)
-	s.hearEvents()
 }
 
 func TestAnHeirsKeysThatAreStartedAgainFromFurtherBackAreReadFromThere(t *testing.T) {
@@ -104,4 +110,74 @@ func TestADeposedStoreIsARivalAgainOnceItTicks(t *testing.T) {
 	s.step(s.a)
 	s.step(s.c)
 	require.Equal(t, frontier.Disputed, s.feed.frontier.Holders(s.left.keys(), 1)[0].Cause)
+}
+
+func TestAnHeirWhoseReportHasBeenHeardNeedsNoLookup(t *testing.T) {
+	s := newScene(t)
+	s.takeOverLate()
+	s.announce(s.regionOf(leftKey))
+	lookups, written := s.lookups, s.put(leftKey)
+	require.Equal(t, s.step(), s.whole.Resolved())
+	require.Equal(t, written, s.feed.keys[leftKey].delivered)
+	require.Equal(t, lookups, s.lookups)
+}
+
+// In each case the map has named b by the time that c answers, and c goes on ticking. The model checks that no write is passed.
+func TestAReportThatIsHeardGetsKeysOnlyForALoneHeirAtItsRank(t *testing.T) {
+	for name, hear := range map[string]func(s *scene, lost *modelRegion, replace func()){
+		"none is heard": func(_ *scene, _ *modelRegion, replace func()) { replace() },
+		"the next is too": func(s *scene, lost *modelRegion, replace func()) {
+			s.announce(lost)
+			replace()
+			s.announce(lost)
+		},
+		"the next is missed": func(s *scene, lost *modelRegion, replace func()) {
+			s.announce(lost)
+			replace()
+			s.feed.frontier.MissedReports()
+		},
+		"the next heir's offer is heard": func(s *scene, lost *modelRegion, replace func()) {
+			s.announce(lost)
+			replace()
+			s.hearEvents()
+			s.feed.links[s.b.id-1].drop()
+		},
+		"it is of an earlier tenure": func(s *scene, lost *modelRegion, replace func()) {
+			s.feed.frontier.Reported(region.Region{Range: lost.keys(), Leader: s.c.id, Epoch: region.Epoch{Version: lost.version}, Term: lost.term - 1})
+			replace()
+		},
+		"it is of some of the keys": func(s *scene, _ *modelRegion, replace func()) {
+			s.feed.frontier.Reported(s.mapped(1).Region)
+			replace()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScene(t)
+			s.takeOverLate()
+			lost := s.regionOf(leftKey)
+			hear(s, lost, func() {
+				s.recoverRegion(lost, true)
+				s.adopt(lost, s.b)
+			})
+			for range 5 {
+				require.Greater(t, s.write(leftKey, s.c), s.feed.keys[leftKey].resolved)
+				s.feed.progress(s.clock, 100)
+			}
+		})
+	}
+}
+
+// A server that started before the map was loaded has been attaching by name, and drops all its keys at the first cut.
+func TestKeysThatAreStoppedLeaveNothingThatKeepsThemFromBeingAttachedBySum(t *testing.T) {
+	s := newScene(t)
+	s.leaderOf = func(int) uint64 { return s.c.id }
+	s.feed = s.addFeed().start(region.Range{}, s.clock)
+	s.step()
+	s.tick()
+	s.hearEvents()
+	s.feed.stop(everything)
+	s.leaderOf, s.scans = s.ownerOf, 0
+	whole := s.feed.start(region.Range{}, s.clock).watch(everything)
+	require.Equal(t, s.step(), whole.Resolved())
+	require.Zero(t, s.scans)
 }

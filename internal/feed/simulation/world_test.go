@@ -72,6 +72,8 @@ type world struct {
 	noSums      func() bool
 	sums, scans int
 	named       []region.Range
+	// lookups counts the keys that the map has been asked about.
+	lookups int
 }
 
 type modelRegion struct {

@@ -128,7 +128,8 @@ type Part struct {
 
 // AppendScan appends s, without a frame's header.
 func AppendScan(buf []byte, s *Scan) []byte {
-	buf = wire.AppendUints(buf, uint64(s.Through), uint64(s.MaxBytes), uint64(s.MaxParts))
+	const aboutEach = 96
+	buf = wire.AppendUints(slices.Grow(buf, aboutEach*len(s.Ranges)), uint64(s.Through), uint64(s.MaxBytes), uint64(s.MaxParts))
 	for i := range s.Ranges {
 		r := s.Ranges[i]
 		if r.Unmapped {
