@@ -197,7 +197,9 @@ func (g *group) advance() {
 	}
 	raftLog{g}.add(ready.Entries)
 	for _, e := range ready.CommittedEntries {
+		// An entry can leave work for the next tick, as a freeze does.
 		g.apply(e)
+		g.wake()
 	}
 	if g.Unsure && g.Applied.Term == g.Hard.GetTerm() && g.raft.BasicStatus().Lead != raft.None {
 		g.setUnsure(false)
