@@ -46,3 +46,15 @@ The two slow runs on the kit were slow in every row, and stolen time was not yet
 ## What the kit cannot mend
 
 [ZS3](bugs/ZS3.md) and [KC22](bugs/KC22.md) are in the example's Raft. [LF1](bugs/LF1.md) is about stores that give no counts, and every store on the kit gives them. Its other half needs a store to say which regions it has, which the protocol cannot.
+
+## What others found
+
+The second store was written by a model from the manual alone, and passed the suite at its first run. It had to guess twelve things, which are now in the manual or the comments. The ones that could have lost data:
+
+- hashicorp/raft's `VerifyLeader` looks like `Confirm`, but counts learners and answers to earlier heartbeats.
+- A copy that is dropped and admitted again has forgotten its votes. The example had always handled that, and the kit's rules had left it out.
+
+It also lacked a client that keeps its connections, which is now `storehttp.KeptClient`, and had no use for a manifest in each step, which went.
+
+The outside checker's `-nodes -raft -tls -long -seed 41` twice broke "feeds recover" on a busy machine. A lone voter that was ticked between saving a freeze and applying it fell asleep, so its merge never ended. That code is older than the kit. A group now wakes for each entry that it applies, and `TestARegionThatFreezesJustAfterATickIsMerged` fails without that.
+Its logs also showed `storehttp.Guard` taking a caller that had hung up for one whose certificate was revoked. The kit hangs up on the voters that it no longer needs.

@@ -4,8 +4,11 @@ package storehttp
 import (
 	"context"
 	"crypto/tls"
+	"net"
 	"net/http"
+	"time"
 
+	"quarry.example/quarry/internal/transport/dial"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/security"
 )
@@ -31,6 +34,9 @@ func Guard(config *tls.Config, ownHost string, next http.Handler) http.Handler {
 		case err != nil:
 			security.LogHTTPDenial(r, security.Verified(r.TLS), err)
 			http.Error(w, err.Error(), http.StatusForbidden)
+		case r.Context().Err() != nil:
+			// The caller has hung up, and its certificate may not have been checked.
+			http.Error(w, r.Context().Err().Error(), http.StatusServiceUnavailable)
 		case ctx.Err() != nil:
 			// A caller that has renewed shows its new certificate only on a new connection.
 			w.Header().Set("Connection", "close")
@@ -50,5 +56,18 @@ func Client(config *tls.Config, store uint64) *http.Client {
 	if config != nil {
 		transport.TLSClientConfig = security.Expect(config, security.StoreID(store))
 	}
+	return &http.Client{Transport: transport}
+}
+
+// KeptClient is Client for many short calls, such as Raft's. It keeps its connections until ctx ends, or the store's certificate
+// expires or is revoked.
+func KeptClient(ctx context.Context, config *tls.Config, store uint64) *http.Client {
+	transport := &http.Transport{MaxIdleConnsPerHost: 32, IdleConnTimeout: time.Minute}
+	if config != nil {
+		transport.DialTLSContext = func(ctx context.Context, _, address string) (net.Conn, error) {
+			return dial.Framed(ctx, address, config, security.StoreID(store), "")
+		}
+	}
+	context.AfterFunc(ctx, transport.CloseIdleConnections)
 	return &http.Client{Transport: transport}
 }

@@ -22,7 +22,7 @@ type Manifest struct {
 	Horizons      []Horizon
 }
 
-// Manifest is for a snapshot. Call it after fixing what that has, since history may be discarded meanwhile.
+// Manifest is for the offer of a copy, or for a snapshot. Call it after fixing what that has, since history may be discarded meanwhile.
 func (k *Kit) Manifest() Manifest {
 	k.mu.Lock()
 	defer k.mu.Unlock()
@@ -46,7 +46,7 @@ func (k *Kit) Inherit(m Manifest) error {
 }
 
 // Admit says why the store may not take a copy of a region now, in which case the sender should try again. Otherwise it inherits
-// from the manifest, which must be a new one, and calls take, after which Copies must list the copy. take may be nil within a turn.
+// from the manifest, which must be a new one, and calls take, after which Copies must list the copy. take may call Synced, and may be nil within a turn.
 func (k *Kit) Admit(m Manifest, r region.Region, take func() error) error {
 	k.copying.Lock()
 	defer k.copying.Unlock()

@@ -116,7 +116,7 @@ func (k *Kit) beginStep(ctx context.Context, ordered client.Step, guards, pieces
 		err = k.hearVoters(ctx, &step)
 	case adds && !r.Names(step.Store):
 		// The step is given again under the new ConfVer.
-		step.Kind, step.Manifest = AddLearner, k.Manifest()
+		step.Kind = AddLearner
 	case slices.Contains(r.Lagging(), step.Store):
 		return ErrNotYet
 	case adds:

@@ -5,13 +5,16 @@
 // The store keeps these rules. A call that is seen to break one stops the kit, with an [ErrRule] that names it.
 //
 //  1. Sync. After each durable write of a vote, a log entry or a snapshot, call [Kit.Synced] before any other store hears of
-//     it. Make none before [Store.Open].
+//     it. Make none before [Store.Open]. If a write or Synced fails, send nothing more, and end the context that [New] was given.
 //  2. Lead. Call [Kit.Lead] once the store has won an election and has applied all that earlier leaders committed, and again when
 //     the region changes. Call [Kit.Resign] when it stops leading, and [Kit.Split] when it applies a split.
 //  3. Apply. Every write comes from [Store.Propose]. Apply it only if it [Write.Fits], and call [Kit.Applied] in the order of the log.
-//  4. Admit. Take a copy of keys that are new to the store only through [Kit.Admit], and call [Kit.Inherit] before saving a snapshot.
+//  4. Admit. Take a copy of keys that are new to the store only through [Kit.Admit], and call [Kit.Inherit] before Storage
+//     shows a snapshot. The store may have had that region before, and has forgotten its votes. So the new copy heeds no earlier term
+//     than the leader's who offers it, and does not vote until it has caught up.
 //
 // A region keeps its first key for life: the left piece of a split has its ID, and so has the left one of a merge.
+// A store whose regions are fixed needs none of Split, Replaced, Folder, Turn and ConfirmAll.
 // A store that keeps one copy of each region uses package storenode instead.
 package storekit
 
@@ -25,8 +28,8 @@ import (
 	"quarry.example/quarry/storefeed"
 )
 
-// Store is what the kit calls, from several goroutines at once. Its methods may call the kit, except that SaveRecord
-// may not, and that none but Obey may call Admit. An error from SaveRecord, Open, Create, Drop or Discard stops the kit.
+// Store is what the kit calls, from several goroutines at once. All but SaveRecord may call the kit, or wait for a goroutine
+// that does, as for Synced. Only Admit waits for Copies, Create and Drop, so those must not wait for it. An error from SaveRecord, Open, Create, Drop or Discard stops the kit.
 type Store interface {
 	// Storage yields what has been applied, with its history. The kit knows which history is gone, so the store need not.
 	storefeed.Storage
@@ -43,26 +46,30 @@ type Store interface {
 	//
 	// restored says that the folder comes from the cluster before. A peer may then be on an old copy of its folder, so a majority
 	// is not enough. First save, for each copy, that until it has had a leader again it may win an election only
-	// if every voter would vote for it, but for those that are [Kit.Absent].
+	// if every voter would vote for it, but for those that are [Kit.Absent] or have no copy.
 	Open(restored bool) error
-	// Copies lists the store's copies, whoever leads them.
+	// Copies lists the store's copies, whoever leads them. It is called from Open on, and may be before any has a leader or has
+	// replayed its log, so save their regions outside the logs. One that is still empty has the region that Admit was given.
 	Copies() []Copy
 	// CopyOn asks another store, over the network, for its copy of a key. That has ID 0 if it has none.
 	CopyOn(ctx context.Context, store uint64, key []byte) (Copy, error)
 	// Create makes an empty region, with this store as its only peer. That is how keys get their first owner.
+	// Keep its ID, range and Version. Its ConfVer and Term may start anywhere.
 	Create(r region.Region) error
 	// Drop deletes a copy and its data, since the region has gone on without the store. theirs is the copy on another store that
-	// shows so. Its ID is 0 if a survey has shown it instead.
+	// shows so. Its ID is 0 if a survey has shown it instead. The kit has just compared it with Copies.
 	Drop(id uint64, theirs Copy) error
 
 	// Propose adds a write to its region's log, behind those proposed before, and should not wait for it to commit. The
 	// store then calls Applied or Failed.
 	Propose(w Write)
-	// Confirm returns nil once a majority has shown that the store still led a region, in that term, at some moment
-	// after the call began, and the kit has been told of any split that was committed by then. It must ask them: a lease
-	// will not do. It is called for each read, and for each region every 100 ms. now was taken just before.
+	// Confirm returns nil once a majority of a region's voters have answered a question that was sent after the call began, and
+	// none of those has gone past term. The kit must by then have been told of any split that has been committed. A lease will not
+	// do, and nor will a call that counts learners or earlier heartbeats, as hashicorp/raft's VerifyLeader does.
+	// It is called for each read, and for each region every 100 ms. now was taken just before.
 	Confirm(ctx context.Context, id, term uint64, now region.Timestamp) error
-	// Obey proposes a step. It must take effect only at the epoch and term of step.Region, and otherwise Obey returns client.ErrOutdated.
+	// Obey proposes a step. It returns client.ErrOutdated unless the store leads step.Region at that epoch and term, and the
+	// entry must take effect only at that epoch.
 	// After ErrNotYet it is called again. That and any other error promise that this call will never take effect.
 	// So if a step may have been proposed, see it through or raise the region's ConfVer or term, and return nil.
 	Obey(ctx context.Context, step Step) error
@@ -125,7 +132,7 @@ type StepKind uint8
 
 // The kinds of step. Before each, the kit has waited for the peers that it needs to catch up.
 const (
-	// AddLearner gives Store a copy that does not vote, and raises ConfVer. Send that store the Manifest, for Admit.
+	// AddLearner gives Store a copy that does not vote, and raises ConfVer. Offer it with a Manifest, until its Admit agrees.
 	AddLearner StepKind = iota + 1
 	// Promote lets Store vote, and raises ConfVer. With Config.SwapsPeers, it also drops Leaving, unless that is 0.
 	Promote
@@ -143,9 +150,10 @@ const (
 type Step struct {
 	Kind StepKind
 	// Region is as the store last gave it to Lead.
-	Region         region.Region
+	Region region.Region
+	// Store is to get a copy, a vote or the lead, and Leaving is to be dropped. Either may be 0.
 	Store, Leaving uint64
-	Manifest       Manifest
-	Pieces         []region.Region
-	Right          region.Region
+	// Pieces are a split's, in key order, and Right is the neighbour in a merge.
+	Pieces []region.Region
+	Right  region.Region
 }

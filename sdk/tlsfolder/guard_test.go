@@ -7,6 +7,8 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -74,4 +76,35 @@ func TestAStoreServesABusyCallerThatRenewedInTime(t *testing.T) {
 			require.Equal(t, map[int]int{http.StatusOK: 119, http.StatusForbidden: 1}, statuses, "%s: one refusal ends the old connection", protocol)
 		})
 	}
+}
+
+func TestAKeptClientReusesItsConnectionToTheRightStore(t *testing.T) {
+	f := follow(t)
+	f.config.ServerName = "a.example"
+	var accepted atomic.Int64
+	server := httptest.NewUnstartedServer(storehttp.Guard(f.config, "", http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})))
+	server.Listener = tls.NewListener(server.Listener, f.config)
+	server.Config.ConnContext = func(ctx context.Context, _ net.Conn) context.Context { accepted.Add(1); return ctx }
+	server.Start()
+	defer server.Close()
+	post := func(caller *http.Client) error {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "https://"+server.Listener.Addr().String(), nil)
+		require.NoError(t, err)
+		_, err = storehttp.Call(caller, request)
+		return err
+	}
+	kept := storehttp.KeptClient(t.Context(), f.config, 7)
+	for range 20 {
+		require.NoError(t, post(kept))
+	}
+	require.Less(t, accepted.Load(), int64(10))
+	require.ErrorContains(t, post(storehttp.KeptClient(t.Context(), f.config, 8)), "store")
+}
+
+func TestACallerThatHangsUpIsNotDenied(t *testing.T) {
+	gone, hangUp := context.WithCancel(t.Context())
+	hangUp()
+	answer := httptest.NewRecorder()
+	storehttp.Guard(nil, "", http.NotFoundHandler()).ServeHTTP(answer, httptest.NewRequestWithContext(gone, http.MethodPost, "http://127.0.0.1/", nil))
+	require.Equal(t, http.StatusServiceUnavailable, answer.Code)
 }
