@@ -144,12 +144,11 @@ func (m *mux) run(ctx context.Context) error {
 
 // pacedRound returns when the next may come early.
 func (m *mux) pacedRound() (early <-chan struct{}) {
-	if !m.server.source.healthy() {
+	// The round needs the period that follows it, to tell whether a keep-alive can wait.
+	if m.pace.adjust(m.period()); !m.server.source.healthy() {
 		m.err = errGivingWay
 		return nil
 	}
-	// The round needs the period that follows it, to tell whether a keep-alive can wait.
-	m.pace.adjust(m.period())
 	m.written, m.roundAt, early = 0, time.Now(), m.server.nextEarly(&m.pace)
 	m.round()
 	m.flush()

@@ -137,3 +137,13 @@ func TestOnlyTheLossesOfAFullNetworkSlowAConnection(t *testing.T) {
 		require.Equal(t, test.slowed, p.wait(time.Now()) > longestRound, name)
 	}
 }
+
+func TestAConnectionToAServerThatGivesWayEndsAtItsFirstRound(t *testing.T) {
+	onBench(t, func(t *testing.T, b *bench) {
+		b.source.stuck = 0
+		b.source.view.Store(&view{now: logBase, directory: &quarryv1.ListFeedServersResponse{Servers: []*quarryv1.FeedServer{{Address: "other", Leased: true}}}})
+		m := newMux(b.Server, new(lossyConn))
+		defer m.close()
+		require.ErrorIs(t, m.run(b.ctx), errGivingWay)
+	})
+}
