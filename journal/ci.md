@@ -146,7 +146,7 @@ The figures are from one whole run each, beside other work. A run fell from 303 
 | `TestKafkaIsTriedAgainAfterAnErrorThatCanPass`, 5 times in 2,880 | The Kafka client kept a sequence number across an epoch. Its later release failed none of 4,320 |
 | `TestEarlierFormatsAreRead` hung | Another test listened at an address that a restored sample had for its old cluster |
 | `TestGatewayFeeds`, beside eight other builds | The feeds' backlog under moves, as under [starvation](stalls.md#starvation) |
-| `TestSlowServersGiveRightAnswers` and `TestAFleetSlowsItsOwnServers`, at the same moment | Both clusters had no leader for 10 s, after syncs of up to a second. The first then failed in the same way under `-race`, with its files in memory and no other work, at a load average of 450: the last scan of the map had no answer for 10 s. So it is not the disk. They had taken 13 to 19 s, and now take 27 to 111. **Not traced.** Ten starved runs passed. Suspects are the simulator's placing of cores, and jobs that give way |
+| `TestSlowServersGiveRightAnswers` and `TestAFleetSlowsItsOwnServers`, at the same moment | Both clusters had no leader for 10 s, after syncs of up to a second. The first then failed in the same way under `-race`, with its files in memory and no other work, at a load average of 450: the last scan of the map had no answer for 10 s. So it is not the disk. They had taken 13 to 19 s, and now take 27 to 111. Ten starved runs passed. See [below](#the-simulators-tests-on-a-busy-machine) |
 | `TestThirdPartyTableIsAlwaysTheRangeAtOneTimestamp` | The test took its last reading before its background reader had stopped |
 | `TestConsumersThatReadNothingHoldUpNoOther` | A feed server that was short of cores gave way, and the test took the repeat of a change for a third. It now compares the distinct keys |
 | `TestAHotRegionOfRealNodesIsSplitAndSharedOut`, under `-race` | The planner moved a piece 120 s after the split, just past the test's limit. Presumably its four writers offered no steady load, as with [PL23](bugs/PL23.md); that was not traced. It now runs as a crowding job, with the same limit |
@@ -179,3 +179,16 @@ Its jobs took 17,400 CPU-seconds, besides building. That alone is 545 s of 32 co
 | All others, most of them under the race detector | About 9,400 |
 
 The third row repeated what `go test ./...` had shown, and is gone. It would have noticed a test that fails only when it runs alone, as `test/planted/run` by hand still does.
+
+## The simulator's tests on a busy machine
+
+They were run under `-race` on two cores, beside 30 or 40 busy loops. That gave three failures, all the simulator's own.
+
+| Failure | Cause | Change | Result |
+|---|---|---|---|
+| `TestSlowServersGiveRightAnswers`: the last scan took over 90 s | It made a new client for each of 256 districts, and so a thousand TLS handshakes. Each also had only its first 10 s to connect in | Each scanner keeps one client | On two idle cores the last check fell from 37 s to 8, and the run from 110 CPU-seconds to 53. Three starved runs passed, and two of `TestAFleetSlowsItsOwnServers` |
+| `TestEveryEventOnOneMachine`, in two runs of two: no leader, for good | Events ran by the clock alone. A replica was rolled back before the wiped one had been refilled, so a majority had lost data, and the cluster rightly refused | A fault of replicas waits for the events that the workload ends before it, and a lost disk for the refill of the last | It then failed once more, as in the next row |
+| The same: the last scan had no answer for 10 s | It began as soon as the killed replicas' processes had been started, and they were still catching up | A check of the map waits until they serve, and is made anew if an event takes them away. `replica_return_s` still judges their return | Three starved runs of three passed |
+
+The suspects were wrong. A lane of eight cores pins nothing, and the starved replicas kept their leader all through the last check. With every sync and write held for 0.3 s, a killed leader cost 2.2 s, and with 1 s it cost 6.1, in one or two terms.
+The failure with no leader for 10 s on a real disk was not seen again. Its syncs of a second would explain it only with an election just then.
