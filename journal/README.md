@@ -38,6 +38,7 @@ says where its figures were taken. The product's own are in [performance.md](../
 | [raftstore.md](raftstore.md) | How a Raft store confirms all its leaders at once |
 | [raftstore-alive-and-timely.md](raftstore-alive-and-timely.md) | Why a live link does not make a timely peer |
 | [storekit.md](storekit.md) | A kit for stores that replicate, and what it costs |
+| [second-store.md](second-store.md) | The kit under another Raft library, from the manual alone |
 | [replication.md](replication.md) | The deterministic core around Raft, and how entries commit |
 | [raft-messages.md](raft-messages.md) | Reads in one round trip, and fewer messages for each commit |
 | [liveness.md](liveness.md) | Status and changes of membership rest on proof from after the request |

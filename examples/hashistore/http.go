@@ -1,0 +1,102 @@
+package main
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net"
+	"net/http"
+	"time"
+
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/storehttp"
+	"quarry.example/quarry/storekit"
+)
+
+const httpLabel = "http"
+
+// listen opens the port for users and other stores, and names it in the store's labels.
+func (s *store) listen() (net.Listener, error) {
+	listener, err := new(net.ListenConfig).Listen(s.life, "tcp", s.http)
+	if err != nil {
+		return nil, err
+	}
+	labels := map[string]string{httpLabel: listener.Addr().String()}
+	maps.Copy(labels, s.Labels)
+	if s.Labels = labels; s.TLS != nil {
+		return tls.NewListener(listener, s.TLS), nil
+	} else if !listener.Addr().(*net.TCPAddr).IP.IsLoopback() {
+		return nil, errors.Join(errors.New("without -tls, -http must be on loopback"), listener.Close())
+	}
+	return listener, nil
+}
+
+func (s *store) addressOf(ctx context.Context, id uint64) (string, error) {
+	peer, err := s.kit.Peer(ctx, id)
+	if s.TLS != nil {
+		return "https://" + peer.Labels[httpLabel], err
+	}
+	return "http://" + peer.Labels[httpLabel], err
+}
+
+func (s *store) serve(listener net.Listener) {
+	routes := http.NewServeMux()
+	routes.HandleFunc("/keys/{key...}", s.serveKey)
+	s.answerStores(routes)
+	host, _, _ := net.SplitHostPort(s.http)
+	server := &http.Server{Handler: storehttp.Guard(s.TLS, host, routes), ReadHeaderTimeout: 10 * time.Second}
+	context.AfterFunc(s.life, func() { _ = server.Close() })
+	s.stop(server.Serve(listener))
+}
+
+func (s *store) serveKey(w http.ResponseWriter, r *http.Request) {
+	key := []byte(r.PathValue("key"))
+	var body []byte
+	var found bool
+	var err error
+	switch r.Method {
+	case http.MethodGet:
+		if body, found, err = s.kit.Get(r.Context(), key); err == nil && !found {
+			http.NotFound(w, r)
+			return
+		}
+	case http.MethodPut, http.MethodDelete:
+		change := region.Change{Key: key, Deleted: r.Method == http.MethodDelete}
+		if !change.Deleted {
+			change.Value, err = io.ReadAll(http.MaxBytesReader(w, storehttp.Body(w, r), region.MaxValueBytes))
+		}
+		if err != nil {
+			http.Error(w, err.Error(), http.StatusBadRequest)
+			return
+		}
+		change.Timestamp, err = s.kit.Write(r.Context(), change)
+		body = fmt.Appendln(nil, uint64(change.Timestamp))
+	default:
+		http.Error(w, "use GET, PUT or DELETE", http.StatusMethodNotAllowed)
+		return
+	}
+	if errors.Is(err, storekit.ErrNotLeader) && s.redirect(w, r, key) {
+		return
+	} else if err != nil {
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	w.Header().Set("Content-Type", "application/octet-stream")
+	_, _ = w.Write(body)
+}
+
+// redirect reports whether the map names another leader.
+func (s *store) redirect(w http.ResponseWriter, r *http.Request, key []byte) bool {
+	span, err := s.kit.Client().Locate(r.Context(), key)
+	if err != nil || span.Leader == 0 || span.Leader == s.ID {
+		return false
+	}
+	leader, err := s.addressOf(r.Context(), span.Leader)
+	if err == nil {
+		http.Redirect(w, r, leader+r.URL.EscapedPath(), http.StatusTemporaryRedirect)
+	}
+	return err == nil
+}

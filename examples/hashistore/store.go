@@ -1,0 +1,260 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/storekit"
+)
+
+const (
+	copiesRecord = "copies"
+	// copiesFolder has a folder for each copy. Any that the record does not name is left over.
+	copiesFolder = "regions"
+)
+
+// settings are what a store is started with.
+type settings struct {
+	storekit.Config
+	dir, http string
+	// logEntries is how many a snapshot follows, and how many are kept behind it.
+	logEntries uint64
+	// Tests make disks fail and cut links with these. See storetest.Setting.
+	disk func(written bool) error
+	hear func(from uint64)
+}
+
+// store is a storekit.Store.
+type store struct {
+	settings
+	versions
+	kit     *storekit.Kit
+	life    context.Context
+	stop    context.CancelCauseFunc
+	running sync.WaitGroup
+	clients sync.Map // store ID to *http.Client
+
+	// saving is held from a change of the copies until that is on disk, and mu only while they are looked at.
+	saving, mu sync.Mutex
+	copies     map[uint64]copyRecord
+	groups     map[uint64]*group
+}
+
+// copyRecord is what the store must know of a copy before its log has been replayed.
+type copyRecord struct {
+	// Region has the peers that were last applied. Its ConfVer is the index of their entry.
+	Region region.Region
+	Folder string
+	// Founded says that this store wrote the log's first entry.
+	Founded bool
+	// The store may have had a copy before, whose promises are gone. So this one heeds no term before that of the
+	// leader who gave it, and does not vote until it has all that the leader had.
+	Joined position
+	// Restored says that the region has had no leader since the cluster was restored.
+	Restored bool
+}
+
+// start returns once the store has registered. It runs until ctx ends or it fails, and must then be waited for.
+func start(ctx context.Context, given settings) (s *store, err error) {
+	s = &store{settings: given, versions: newVersions(), copies: map[uint64]copyRecord{}, groups: map[uint64]*group{}}
+	s.life, s.stop = context.WithCancelCause(ctx)
+	s.FixedRegions, s.Logger = true, cmp.Or(s.Logger, slog.Default())
+	if err = s.begin(); err != nil {
+		s.stop(err)
+		return nil, s.wait()
+	}
+	return s, nil
+}
+
+func (s *store) begin() error {
+	if err := os.MkdirAll(filepath.Join(s.dir, copiesFolder), 0o700); err != nil {
+		return err
+	}
+	if saved, err := s.Record(copiesRecord); err != nil {
+		return err
+	} else if saved != nil {
+		if err := json.Unmarshal(saved, &s.copies); err != nil {
+			return fmt.Errorf("%s: %w", copiesRecord, err)
+		}
+	}
+	listener, err := s.listen()
+	if err != nil {
+		return err
+	}
+	if s.kit, err = storekit.New(s.life, s.Config, s); err != nil {
+		return errors.Join(err, listener.Close())
+	}
+	context.AfterFunc(s.kit.Context(), func() { s.stop(context.Cause(s.kit.Context())) })
+	err = s.kit.Start()
+	s.running.Go(func() { s.serve(listener) })
+	return err
+}
+
+// wait returns why the store has stopped, once it has let go of its folder.
+func (s *store) wait() error {
+	if <-s.life.Done(); s.kit != nil {
+		_ = s.kit.Wait()
+	}
+	s.running.Wait()
+	return context.Cause(s.life)
+}
+
+func (s *store) stopAt(err error) error {
+	if err != nil {
+		s.stop(err)
+	}
+	return err
+}
+
+// change saves what edit does to the copies, if it reports anything.
+func (s *store) change(edit func(map[uint64]copyRecord) bool) error {
+	s.saving.Lock()
+	defer s.saving.Unlock()
+	copies := maps.Clone(s.copies)
+	if !edit(copies) {
+		return nil
+	}
+	encoded, err := json.Marshal(copies)
+	if err == nil {
+		err = s.SaveRecord(copiesRecord, encoded)
+	}
+	if err == nil {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.copies = copies
+	}
+	return err
+}
+
+// find returns a nil group until Raft runs.
+func (s *store) find(id uint64) (*group, copyRecord) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if g := s.groups[id]; g != nil && g.raft.Load() != nil {
+		return g, s.copies[id]
+	}
+	return nil, s.copies[id]
+}
+
+func (s *store) Open(restored bool) error {
+	var all []copyRecord
+	err := s.change(func(copies map[uint64]copyRecord) bool {
+		for id, c := range copies {
+			c.Restored = c.Restored || restored
+			copies[id], all = c, append(all, c)
+		}
+		return restored
+	})
+	if err != nil {
+		return err
+	}
+	folders, err := os.ReadDir(filepath.Join(s.dir, copiesFolder))
+	for _, folder := range folders {
+		if !slices.ContainsFunc(all, func(c copyRecord) bool { return c.Folder == folder.Name() }) {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(s.dir, copiesFolder, folder.Name())))
+		}
+	}
+	for _, c := range all {
+		s.run(c)
+	}
+	return err
+}
+
+func (s *store) Copies() (all []storekit.Copy) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for id, c := range s.copies {
+		all = append(all, storekit.Copy{Region: c.Region, Leaderless: s.groups[id] == nil || !s.groups[id].hasLeader()})
+	}
+	return all
+}
+
+func (s *store) CopyOn(ctx context.Context, other uint64, key []byte) (storekit.Copy, error) {
+	return call[storekit.Copy](ctx, s, other, "copy", 0, key)
+}
+
+func (s *store) copyOf(key []byte) storekit.Copy {
+	for _, c := range s.Copies() {
+		if c.Range.Contains(key) {
+			return c
+		}
+	}
+	return storekit.Copy{}
+}
+
+func (s *store) Create(r region.Region) error { return s.add(copyRecord{Region: r, Founded: true}) }
+
+// admission is a leader's offer of a copy.
+type admission struct {
+	Manifest storekit.Manifest
+	Region   region.Region
+	Last     position
+}
+
+func (s *store) admit(a admission) error {
+	return s.kit.Admit(a.Manifest, a.Region, func() error { return s.add(copyRecord{Region: a.Region, Joined: a.Last}) })
+}
+
+// add starts an empty copy, unless the store has that one.
+func (s *store) add(c copyRecord) error {
+	c.Folder = fmt.Sprint(c.Region.ID, "-", rand.Text())
+	added := false
+	err := s.change(func(copies map[uint64]copyRecord) bool {
+		if _, has := copies[c.Region.ID]; !has {
+			copies[c.Region.ID], added = c, true
+		}
+		return added
+	})
+	if added && err == nil {
+		s.run(c)
+	}
+	return err
+}
+
+func (s *store) Drop(id uint64, _ storekit.Copy) error {
+	if err := s.change(func(copies map[uint64]copyRecord) bool { delete(copies, id); return true }); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	g := s.groups[id]
+	delete(s.groups, id)
+	s.mu.Unlock()
+	if g != nil {
+		g.drop()
+	}
+	return nil
+}
+
+func (s *store) Propose(w storekit.Write) {
+	if g, _ := s.find(w.Region); g == nil || !g.enqueue(w) {
+		s.kit.Failed(w, storekit.ErrNotLeader)
+	}
+}
+
+func (s *store) Confirm(ctx context.Context, id, term uint64, _ region.Timestamp) error {
+	g, _ := s.find(id)
+	if g == nil {
+		return storekit.ErrNotLeader
+	}
+	return g.confirm(ctx, term)
+}
+
+func (s *store) Obey(ctx context.Context, step storekit.Step) error {
+	g, _ := s.find(step.Region.ID)
+	if g == nil {
+		return client.ErrOutdated
+	}
+	return g.obey(ctx, step)
+}
