@@ -8,4 +8,7 @@
 
 **What was fixed.** The [listing](../attach-by-sum.md) that comes first had waited for such pages too, and held up every other store. It is now given up once it is slower than attaching by name.
 
-**What is left.** The 20 pages. It has no case, since it takes replicas that are starved of cores.
+**The 20 pages.** A stretch is now held against the map by lookups alone, which are not rationed. Each asks about the middle of some keys that are left, and so finds a new region and leaves two stretches.
+Up to 2,048 go in a round. Larger pages were turned down on paper: they are rationed by their cost. The replicas spend about five times as much on a region as in a listing.
+
+**Test.** `TestReplicasThatRationScansHoldUpNoStoreWithManyAdjacentRegions` answers no scan at all, and takes 100 ms over a lookup. It was not run again with the outside checker on starved cores.

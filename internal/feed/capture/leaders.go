@@ -1,10 +1,18 @@
 package capture
 
 import (
+	"bytes"
+	"cmp"
 	"context"
+	"encoding/binary"
+	"math"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
+	"quarry.example/quarry/internal/feed/keymap"
 	"quarry.example/quarry/internal/feed/storewire"
+	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/feed/frontier"
 )
@@ -13,90 +21,105 @@ const (
 	// askedParts are being looked up at once, lookupKeys to a call, which the replicas count as a small read.
 	// The bound is not on calls, since in a takeover hundreds of stores each have a few parts.
 	askedParts, lookupKeys = 2048, 128
-	// pageRegions is how many more regions of one part are asked for at a time.
+	// pageRegions is how many regions are listed at a time.
 	pageRegions = 1024
-	// listingCalls is how many lookups a listing is worth. It is a large read, and waits behind others' scans of the map.
-	listingCalls = 8
 )
 
-// unmapped is the keys of a part that have yet to be looked up.
+// unmapped is some keys of a part that have yet to be looked up, and the one to ask about.
 type unmapped struct {
-	part *storewire.Part
-	keys region.Range
+	part  *storewire.Part
+	keys  region.Range
+	query region.Query
 }
 
-// findLeaders tells a scan what the map has for the parts of its answer that are in doubt.
+// findLeaders tells a scan what the map has for the parts of its answer that are in doubt. It asks about the first key of each, since most
+// have one region, and then about the middle of whatever is left. A listing would be a large read, which busy replicas ration.
 func (c *Capture) findLeaders(ctx context.Context, scan *frontier.Scan, parts []storewire.Part) error {
-	var doubted []unmapped
+	var left []unmapped
 	for i := range parts {
-		if scan.Doubts(&parts[i]) {
-			doubted = append(doubted, unmapped{&parts[i], parts[i].Keys})
+		if part := &parts[i]; scan.Doubts(part) {
+			left = append(left, unmapped{part, part.Keys, FirstKey(part.Keys)})
 		}
 	}
-	for some := range slices.Chunk(doubted, lookupKeys) {
-		if err := c.askingMap.Acquire(ctx, int64(len(some))); err != nil {
-			return err
+	for len(left) > 0 {
+		asked := left[max(len(left)-askedParts, 0):]
+		left = slices.Clip(left[:len(left)-len(asked)])
+		spans, err := c.lookUp(ctx, asked)
+		for i := 0; i < len(asked) && err == nil; i++ {
+			left, err = c.pass(ctx, scan, &asked[i], &spans[i], left)
 		}
-		err := c.lookUp(ctx, scan, some)
-		if c.askingMap.Release(int64(len(some))); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// lookUp finds the next region of every part in one call, round after round, since most parts have few.
-// Once that has cost as much as listing the rest of each would, it does that. It also lists at a gap with a floor, which
-// may hide the store that a backup names: the keys of a true gap go to a store that claims them alone.
-func (c *Capture) lookUp(ctx context.Context, scan *frontier.Scan, left []unmapped) error {
-	var atGaps []unmapped
-	queries := make([]region.Query, len(left))
-	for calls := 0; len(left) > calls/listingCalls; calls++ {
-		for i := range left {
-			queries[i] = FirstKey(left[i].keys)
-		}
-		spans, err := c.config.Cluster.Lookup(ctx, queries[:len(left)])
 		if err != nil {
 			return err
 		}
-		asked := left
-		left = left[:0]
-		for i, rest := range asked {
-			if spans[i].IsGap() && spans[i].Epoch.Version > 0 {
-				atGaps = append(atGaps, rest)
-			} else if rest.pass(scan, spans[i:i+1]) {
-				left = append(left, rest)
-			}
-		}
-	}
-	for _, rest := range append(atGaps, left...) {
-		for some := true; some; {
-			spans, err := firstRegions(ctx, c.config.Cluster, rest.keys)
-			if err != nil {
-				return err
-			}
-			some = rest.pass(scan, spans)
-		}
 	}
 	return nil
+}
+
+func (c *Capture) lookUp(ctx context.Context, asked []unmapped) ([]region.Span, error) {
+	spans := make([]region.Span, len(asked))
+	var calls errgroup.Group
+	for from := 0; from < len(asked); from += lookupKeys {
+		queries := make([]region.Query, min(len(asked)-from, lookupKeys))
+		for i := range queries {
+			queries[i] = asked[from+i].query
+		}
+		if err := c.askingMap.Acquire(ctx, int64(len(queries))); err != nil {
+			return nil, cmp.Or(calls.Wait(), err)
+		}
+		calls.Go(func() error {
+			defer c.askingMap.Release(int64(len(queries)))
+			found, err := c.config.Cluster.Lookup(ctx, queries)
+			copy(spans[from:], found)
+			return err
+		})
+	}
+	return spans, calls.Wait()
+}
+
+// pass gives a scan the span that was found, and adds the keys on either side of it to left. It lists a gap with a floor, which
+// may hide the store that a backup names: the keys of a true gap go to a store that claims them alone.
+func (c *Capture) pass(ctx context.Context, scan *frontier.Scan, u *unmapped, found *region.Span, left []unmapped) (_ []unmapped, err error) {
+	spans := []region.Span{*found}
+	if found.IsGap() && found.Epoch.Version > 0 {
+		spans, err = firstRegions(ctx, c.config.Cluster, keymap.Clip(u.keys, found.Range))
+	}
+	if err != nil || len(spans) == 0 || !spans[0].Range.Overlaps(u.keys) {
+		return nil, cmp.Or(err, wire.ErrMalformed)
+	}
+	for i := range spans {
+		if spans[i].Range.Overlaps(u.keys) {
+			scan.Mapped(u.part, &spans[i])
+		}
+	}
+	if start := spans[0].Range.Start; bytes.Compare(u.keys.Start, start) < 0 {
+		left = append(left, u.within(region.Range{Start: u.keys.Start, End: start}))
+	}
+	if end := spans[len(spans)-1].Range.End; len(end) > 0 && u.keys.EndsAfter(end) {
+		left = append(left, u.within(region.Range{Start: end, End: u.keys.End}))
+	}
+	return left, nil
+}
+
+// within asks about a key halfway through some keys, by the eight bytes that follow those which their ends share.
+func (u *unmapped) within(keys region.Range) unmapped {
+	var from, to [8]byte
+	shared := keymap.SharedBytes(keys.Start, keys.End)
+	copy(from[:], keys.Start[shared:])
+	copy(to[:], keys.End[shared:])
+	low, high := binary.BigEndian.Uint64(from[:]), binary.BigEndian.Uint64(to[:])
+	if len(keys.End) == 0 {
+		high = math.MaxUint64
+	}
+	middle := binary.BigEndian.AppendUint64(slices.Clip(keys.Start[:shared]), low+(high-low)/2)
+	if len(middle) > region.MaxKeyBytes || !keys.Contains(middle) {
+		return unmapped{u.part, keys, FirstKey(keys)}
+	}
+	return unmapped{u.part, keys, region.Query{By: region.ByKey, Key: middle}}
 }
 
 // FirstKey returns the query for the region that keys begin in. The key after one of the longest finds the region of that one.
 func FirstKey(keys region.Range) region.Query {
 	return region.Query{By: region.ByKey, Key: keys.Start[:min(len(keys.Start), region.MaxKeyBytes)]}
-}
-
-// pass gives a scan the spans that the keys begin with, and reports whether any keys follow those.
-func (u *unmapped) pass(scan *frontier.Scan, spans []region.Span) (some bool) {
-	for i := range spans {
-		if span := &spans[i]; span.Range.Overlaps(u.keys) {
-			scan.Mapped(u.part, span)
-			if u.keys.Start = span.Range.End; len(u.keys.Start) == 0 || !u.keys.EndsAfter(u.keys.Start) {
-				return false
-			}
-		}
-	}
-	return true
 }
 
 // firstRegions asks the map for the regions that keys begin with.

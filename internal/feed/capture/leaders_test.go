@@ -3,6 +3,7 @@ package capture
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -12,6 +13,7 @@ import (
 
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/feed/frontier"
 	"quarry.example/quarry/storefeed"
 )
 
@@ -81,5 +83,32 @@ func TestStoresWithAFewRegionsEachDoNotQueueForTheMap(t *testing.T) {
 		now, began := c.tick(), time.Now()
 		startCapture(t, c, 1).through(now)
 		require.Less(t, time.Since(began), 4*time.Second)
+	})
+}
+
+func TestEveryRegionOfAStretchIsHeldAgainstTheMap(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const regions = 600
+		c, rng := newCluster(t, 2, regions, true), rand.New(rand.NewPCG(1, 0))
+		clear(c.leaders)
+		c.start()
+		r := startCapture(t, c, 1)
+		r.through(c.tick())
+		var watches []*frontier.Watch
+		c.mu.Lock()
+		for i := range regions {
+			c.leaders[i], watches = uint16(min(rng.IntN(10), 1)), append(watches, r.Watch(c.regions(i, i+1)))
+		}
+		c.mu.Unlock()
+		require.NoError(t, c.stores[1].Adopt(storefeed.Handover{}))
+		now := c.clock + 1
+		c.stores[1].Tick(now)
+		time.Sleep(time.Second)
+		for range 3 {
+			r.Advance()
+		}
+		for i, w := range watches {
+			require.Equal(t, c.leaders[i] == 1, w.Resolved() == now, "region %d", i)
+		}
 	})
 }

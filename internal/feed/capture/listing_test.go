@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"quarry.example/quarry/client"
 	"quarry.example/quarry/region"
 )
 
@@ -61,6 +62,22 @@ func (rationedMap) Scan(ctx context.Context, _ region.Range, _ region.Filter) it
 		<-ctx.Done()
 		yield(nil, ctx.Err())
 	}
+}
+
+func (rationedMap) ScanPage(ctx context.Context, _ region.Range, _ region.Filter, _ int) (client.Page, error) {
+	<-ctx.Done()
+	return client.Page{}, ctx.Err()
+}
+
+func TestReplicasThatRationScansHoldUpNoStoreWithManyAdjacentRegions(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const regions = 20_000
+		m := rationedMap{newCluster(t, 1, regions, true)}
+		m.lookupTakes = 100 * time.Millisecond
+		began, want := time.Now(), []region.Change{m.put(3, "first"), m.put(regions-1, "last")}
+		require.Equal(t, want, startCapture(t, m, 1).through(m.tick()))
+		require.Less(t, time.Since(began), 50*m.lookupTakes)
+	})
 }
 
 func TestReplicasThatRationScansHoldUpNoFewRegions(t *testing.T) {
