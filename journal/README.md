@@ -110,6 +110,7 @@ says where its figures were taken. The product's own are in [performance.md](../
 | [attach-by-sum.md](attach-by-sum.md) | Attaching a store at a time, by the sum of its keys; cutting shards once |
 | [early-rounds.md](early-rounds.md) | Few subscribers get their changes without waiting for the beat |
 | [attaching.md](attaching.md) | Attaching beside live events, and why a takeover stalled |
+| [takeovers.md](takeovers.md) | Where a takeover's time went, and a deposed store that still answers |
 | [report-again.md](report-again.md) | Why a takeover waited for late reports, and what it costs a region |
 | [feed-overload.md](feed-overload.md) | Turns in a relay's queue, and moves during a backlog |
 | [parallel-frontier.md](parallel-frontier.md) | The roofline of attaching; zones that work side by side, and lanes by who waits; gated imports |

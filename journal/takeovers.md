@@ -1,0 +1,62 @@
+# Takeovers at the speed of memory
+
+## The problem
+
+With [late reports asked for](report-again.md), `takeover` still had 9.6 s of lag where it forces 6, and `bench/badday/third.json` 11.7 where it forces 4. Each of the two servers attached 60,000 to 80,000 regions a second, and the second workload brings 220,000.
+
+## The limit
+
+A chase of pointers on these machines takes 14 ns a step within 1 MiB, 165 within 8, and 310 within 300, or 190 with huge pages. So whatever is not in a core's own cache costs the same, and the time is the number of misses that wait for each other.
+
+A region was visited four times: for its offer, its report, its request and its answer. Each visit was a chain of 25 to 30 misses, through the directory, the zone, and its maps of pieces, claims and givers.
+Three visits are needed, since an offer and a report must each stop the keys at once. With the 20 lines of a visit fetched seven at a time, that is 1.6 µs, and the rules themselves take about 4 with warm caches.
+
+## What each change gained
+
+`BenchmarkTakeover` in `frontier`, in µs a region on one core. These are single runs beside other work, and the first had the busiest machine, so its row overstates the gain.
+
+| | Offer | Report | Request | Answer | `Advance` | In all |
+|---|---|---|---|---|---|---|
+| Before. By CPU time, 33 in all | 10.5 | 7.5 | 8.5 | 15.8 | 3.4 | 45.7 |
+| Huge pages, a stretch's claims in one allocation, and no search for givers where there are none | 5.2 | 4.1 | 4.7 | 7.3 | 2.4 | 23.7 |
+| The misses of 16 visits overlap (`warm.go`) | 3.8 | 2.4 | 3.3 | 5.5 | 2.7 | 17.7 |
+| A zone's sources in a hash table, and its view told only what changed | 4.1 | 2.5 | 3.7 | 5.2 | 0.7 | 16.2 |
+| The offer's visit prepares the request | 4.1 | 2.3 | 0.5 | 4.7 | 0.7 | 12.3 |
+
+`Advance` also held the sources' lock throughout, which every answer needed. That was found by reading, and not timed alone.
+
+**Wrong guess: that cores were then the limit.** At full size this gave only 8.0 and 9.1 s, and the servers left cores idle once the takeovers were over. A server may have 2,048 keys in lookups, and its client about 1,700, so
+20 ms a round trip allow 85,000 regions a second. An heir's report is mostly on the watch before its answer comes, and now stands for the lookup. That guards no less than before: a lookup spoke for one moment, and from then on the keys depended on the watch.
+
+## Not built
+
+| Option | Why not |
+|---|---|
+| One sum for each heir, against a listing of the map | A listing is of all 2 million regions, and a sum of all that a store owns: about 5 core-seconds a pass, and a pass would be needed every few ticks |
+| One sum of all offers against all that the silent stores had | No visit at all. But an offer would stop no keys until later, one stuck region would hold every feed, and the pieces would still have to be rewritten |
+| An Offer that carries the handover | An heir has no handover, and does not know where each server's keys stand. Relays of v0.7.0 also refuse a longer event |
+| Claims inside the pieces | One search a visit. But claims would cut pieces, and the bounds on memory rest on their not doing so |
+| A short cut for a lone heir, with a record that other visitors expand | About 3 µs less, by count, for a second copy of the rules that decide between stores |
+| Deleting proofs of handover, now that reports can be asked for | 400 lines less. But each late report would hold wide feeds for three ticks, and for seconds with stores of v0.7.0 |
+
+**So the frontier has grown again,** by about 350 lines. Nothing that was added replaces a rule: it is the same rules with fewer misses.
+
+## A deposed store that still answers
+
+On a fleet, `zone` lagged until the zone thawed. A feed server is lost with the zone, so the others start new keys in the middle of the takeover. The frozen stores cannot tick, but answer for what they had, and that is a claim.
+Keys with two claims go only as far as each answer, so a third of the new keys were read again at every tick. On one machine eight servers took 14 cores for that, and lagged by 3 to 7 s. The fleet's standstill itself was not reproduced.
+
+A claimant that ranks below the store that the map names, and has missed five of its ticks, is now no rival. Rank alone was tried first, and `TestEachAdvanceOfDisputedKeysAsksTheMapAfresh` lost a write to it.
+What is left is the guard of an ordinary takeover, in which the old store makes no claim either.
+
+## Servers that start before the map
+
+In `tenfold` with feeds on a fleet, six servers attached in 9.5 s and two in 30 and 48. Those two had held all the keys of an empty map's shards, and been attaching by name. They dropped the keys at the first cut, but not the stores' claims to them,
+nor what they wanted of each store, and either takes keys off their ticket. `Stop` now forgets both. The model shows that, and it was not run again at that size.
+
+There, `Advance` took 0.4 cores of each server, three quarters of it in searching each zone's sorted sources. The hash table replaces that search.
+
+## Ticks
+
+Eight idle servers on 6,000 stores take 0.75 cores each on loopback, and took 1.3 on the fleet. Of the 0.75, a relay's 7,500 reads a second and their wake-ups are 0.33, taking 60,000 ticks from the relays 0.18, and `Advance` 0.06.
+Fewer wake-ups would need stores to send their ticks on the relays' beat, which was not tried.
