@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"quarry.example/quarry/internal/transport/poll"
@@ -20,7 +21,11 @@ import (
 // A gateway's connection carries reports too, so it is always read, and past gatewayReadBytes its reads are refused.
 const gatewayReadBytes = 8 << 20
 
+// mostCalls is how many of a connection's calls may have a goroutine. A store has one open, and a client may run several stores.
+const mostCalls = 32
+
 var (
+	errManyCalls    = refusal.Overloaded.Because("this connection has %d calls open", mostCalls)
 	errGatewayReads = refusal.Overloaded.Because("this replica has too many reads waiting from the gateway")
 	errLongCall     = refusal.Invalid.Because("a request of this kind and of over %d KiB must go over gRPC", framedserver.BriefBytes>>10)
 )
@@ -34,6 +39,7 @@ type session struct {
 	writer bool
 	// introduced says that a gateway's last announcement was answered with this replica's ID.
 	introduced bool
+	calls      atomic.Int32
 }
 
 func (s *Server) serveFrames(ctx context.Context, accepted net.Conn) {
@@ -131,9 +137,14 @@ func (c *session) call(ctx context.Context, op *operation, request []byte, ticke
 	if len(request) > framedserver.BriefBytes {
 		return errLongCall
 	}
+	if c.calls.Load() >= mostCalls {
+		return errManyCalls
+	}
+	c.calls.Add(1)
 	x := &framedExchange{request: bytes.Clone(request)}
 	go func() {
 		err := c.serve(ctx, op, x)
+		c.calls.Add(-1)
 		c.conn.Reply(ticket, append(wire.AppendUints(nil, c.server.state.Map.Position()), x.answer...), err)
 		c.conn.Flush()
 	}()
