@@ -13,19 +13,36 @@ const (
 	maxKeptBytes = 256 << 20
 	// readerPoll is how often the map looks for a reader to finish, in the rare cases that it must.
 	readerPoll = 100 * time.Microsecond
+	// keptForNext is the least time for which a snapshot's memory waits for the next. Under load that comes sooner.
+	keptForNext = time.Minute
 )
 
 // runChores sweeps, and keeps a snapshot that waits for its writer from holding on to an old state.
 func (m *Map) runChores(ctx context.Context) {
+	ticker := time.NewTicker(keptForNext)
+	defer ticker.Stop()
 	for ctx.Err() == nil {
 		if m.followSnapshot(); m.sweep() {
 			continue
 		}
 		select {
 		case <-m.chores:
+		case <-ticker.C:
+			m.freeSnapshotMemory()
 		case <-ctx.Done():
 		}
 	}
+}
+
+// freeSnapshotMemory does so if no snapshot has been open since its last call.
+func (m *Map) freeSnapshotMemory() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if !m.snapshotted && m.snapshot.Load() == nil {
+		// That takes milliseconds.
+		go m.tree.TakeSnapshotMemory().Free()
+	}
+	m.snapshotted = false
 }
 
 // sweep takes one short hold to clear away what wide reports have detached, and reports whether there was anything.

@@ -33,6 +33,8 @@ type Map struct {
 	tree     *regiontree.Tree
 	changes  changeLog
 	position uint64
+	// snapshotted says that a snapshot has lately been closed.
+	snapshotted bool
 	// maxKept is maxKeptBytes, except in tests.
 	maxKept uint64
 

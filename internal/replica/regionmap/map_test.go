@@ -184,3 +184,17 @@ func TestHotPathsDoNotAllocate(t *testing.T) {
 		}))
 	})
 }
+
+func TestAnOpenSnapshotKeepsItsMemoryHoweverLongItTakes(t *testing.T) {
+	r, _ := loaded(t, 1000)
+	snapshot := r.Snapshot()
+	defer snapshot.Close()
+	_, err := snapshot.WriteTo(io.Discard)
+	require.NoError(t, err)
+	for range 3 {
+		r.freeSnapshotMemory()
+	}
+	left := r.tree.TakeSnapshotMemory()
+	defer left.Free()
+	require.NotZero(t, left.Bytes())
+}

@@ -123,5 +123,6 @@ func (s *Snapshot) Close() {
 	defer s.m.mu.Unlock()
 	if s.m.snapshot.CompareAndSwap(s, nil) {
 		s.snapshotter.Detach()
+		s.m.snapshotted = true
 	}
 }

@@ -216,3 +216,20 @@ func FuzzRestore(f *testing.F) {
 		require.Equal(t, encoded, finish(again.NewSnapshotter()))
 	})
 }
+
+func TestARegionIsWrittenAlikeOnEitherPath(t *testing.T) {
+	tree := New()
+	defer tree.Free()
+	for field := range 10 {
+		for shift := range 62 {
+			for _, n := range [...]uint64{1 << shift, 1<<(shift+1) - 1} {
+				numbers := []uint64{1, 2, 3, 4, 5, 6, 7, 1 << 20, 1<<20 + 1, 1<<20 + 2}
+				numbers[field] = n + (1<<20)*bit(field > 6)*3
+				r := record{version: numbers[0], id: numbers[1], confVer: numbers[2], term: numbers[3], counter: numbers[4], load: load{numbers[5], numbers[6]}, heard: heardAt(40, true)}
+				tree.seat(&r, numbers[7:], numbers[8], nil)
+				c := Snapshotter{state: tree.Freeze(), tombstones: tombstones{began: 50}}
+				require.Equal(t, appendNumbers(nil, slices.Concat([]uint64{1 + 2*3}, numbers[:7], []uint64{19, 1}, numbers[7:])...), c.appendState(nil, &r))
+			}
+		}
+	}
+}

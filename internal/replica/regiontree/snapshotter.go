@@ -23,9 +23,8 @@ type Snapshotter struct {
 	slots uint32
 	walk  *keytree.Walk
 	// aside has, by slot, the encoded states in arena.
-	aside      slab.Array[slab.Block]
-	arena      *slab.Arena
-	asideCount uint64
+	aside slab.Array[slab.Block]
+	arena *slab.Arena
 
 	tombstones     tombstones
 	revoked        revocations
@@ -78,14 +77,14 @@ func (c *Snapshotter) AwaitsSweep() bool {
 // Detach lets the tree have another snapshotter, once this one is freed too. It counts as a change.
 func (c *Snapshotter) Detach() { c.tree.snapshotter = nil }
 
-// Free releases the snapshotter's memory. If the map changes so quickly that much was set aside, the next will soon need it.
-func (c *Snapshotter) Free() {
-	const busyShare = 16
-	if c.asideCount > c.spans/busyShare {
-		c.pool.Recycle()
-	} else {
-		c.pool.Free()
-	}
+// Free leaves the snapshotter's memory to the next.
+func (c *Snapshotter) Free() { c.pool.Recycle() }
+
+// TakeSnapshotMemory returns what the last snapshotter left, for the caller to free. None may be attached. It counts as a change.
+func (t *Tree) TakeSnapshotMemory() *slab.Pool {
+	left := t.snapshotPool
+	t.snapshotPool = slab.Pool{}
+	return &left
 }
 
 // Follow ends the snapshotter's need for any State before to.
@@ -114,7 +113,6 @@ func (c *Snapshotter) setAside(slots []uint32, former []*record) {
 			c.encoded = c.appendState(c.encoded[:0], former[i])
 			*block = c.arena.Alloc(len(c.encoded))
 			copy(c.arena.Bytes(*block), c.encoded)
-			c.asideCount++
 		}
 	}
 }
