@@ -17,6 +17,7 @@ says where its figures were taken. The product's own are in [performance.md](../
 | [frozen-states.md](frozen-states.md) | Readers, the index and snapshots on frozen states, with no lock |
 | [applying-at-tenfold.md](applying-at-tenfold.md) | Where applying spends its time in a real cluster, and what brought it under half full |
 | [long-splits.md](long-splits.md) | A split of thousands of pieces goes in parts, and appears at once |
+| [fewer-misses.md](fewer-misses.md) | What a heartbeat costs the state machine, what made that less, and what is in the way |
 | [longest-entries.md](longest-entries.md) | Which other entries take over 2 ms to apply, and what shortened them |
 | [overload.md](overload.md) | Why falling behind made reports dearer, and what goes first |
 | [tenfold.md](tenfold.md) | Two million heartbeats a second at 20 million regions |

@@ -29,6 +29,16 @@ In the two real runs the only such entries were those of the first load. **So my
 
 The last two rows' new times follow from their counts, and were not measured.
 
+Two more came later. Each figure is one run of `BenchmarkBadDay` on crowded cores, which were about 1.6 times as slow as those above.
+
+| Entry | Change | Before, ms | After |
+|---|---|---|---|
+| 4,300 outdated heartbeats | Past the first 128, whoever answers explains them, from the map as their entry left it | 5.1 | 1.4 |
+| 740 reports that each replace 16 regions | Once such reports have touched 512 spans, the entry asks for the rest again. This is a rule of cluster version 8 | 19, 24 | 2.7 |
+
+A real entry has at most 512 full reports. **The second change costs the stores that merge:** a tester, which is a model, timed 24,000 merges of 10 regions at 2.0 s against 0.75, since each message went about five times.
+Making evictions quicker would not have been enough: the profile is flat, with a quarter in the tombstones' map. And a new verdict would have broken stores, which all obey *send in full* already.
+
 ## What failed
 
 Decoding heartbeats without branches took 23 to 27 ns each, against 30 to 31. That is a seventieth of a core at `tenfold` for 40 lines, so it was dropped. In a cluster decoding takes 57 ns, so the rest is probably memory that another core wrote.
@@ -37,6 +47,5 @@ Decoding heartbeats without branches took 23 to 27 ns each, against 30 to 31. Th
 
 | Entry | ms | What would cure it |
 |---|---|---|
-| 4,300 outdated heartbeats | 3.2 | Explain them on the goroutine that answers, from the frozen state of their position |
-| 500 reports that each replace 16 regions or more | 12 to 16 | The leader prices reports before it knows what they replace. Charge the store afterwards, by the spans visited |
+| One split or merge whose 512 pieces each replace 16 regions | 12 or more, by its counts | It must appear at once. The leader could charge its store afterwards |
 | Beginning a snapshot, with 6,000 stores and 3,000 subscriptions | 1.7 | With the most of both it is 45 ms, and a tick 6.6. More sections could be captured and encoded later |
