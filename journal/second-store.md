@@ -12,5 +12,5 @@ from the manual and `go doc`. It passed `TestData` and `TestReplicatedNode` at i
 | A copy that is dropped and given again has forgotten its promises | It heeds no earlier term, and votes only once it has caught up | A tombstone with the vote, which would not cover the log |
 | It has no rule for the first election after a restore | The transport holds back pre-votes until no voter's log is ahead | Needing every pre-vote: a peer on an old folder refuses a candidate that it does not know |
 
-It found a data race in the kit, which needs two regions and a late confirmation, and that `storehttp.Client` makes a TLS handshake for every call.
+It found a data race in the kit, which needs two regions and a late confirmation, and that `storehttp.Client` makes a TLS handshake for every call, for which there is now `KeptClient`. Its author had to guess at twelve points, which the manual now answers.
 Its own test kills, pauses and cuts off each region's leader under writes, with TLS and snapshots, and checks the reads and a feed against what was acknowledged.

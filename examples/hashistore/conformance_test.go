@@ -52,7 +52,7 @@ func (n node) Obey(ctx context.Context, order client.Order) error { return n.kit
 
 func (n node) Stop() {
 	n.stop(nil)
-	_ = n.wait()
+	n.Logger.Info("stopped", "cause", n.wait())
 }
 
 func startNode(t *testing.T, s storetest.Setting) (*store, error) {

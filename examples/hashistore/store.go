@@ -194,7 +194,10 @@ func (s *store) copyOf(key []byte) storekit.Copy {
 	return storekit.Copy{}
 }
 
-func (s *store) Create(r region.Region) error { return s.add(copyRecord{Region: r, Founded: true}) }
+func (s *store) Create(r region.Region) error {
+	r.Epoch.ConfVer = 1
+	return s.add(copyRecord{Region: r, Founded: true})
+}
 
 // admission is a leader's offer of a copy.
 type admission struct {

@@ -80,15 +80,10 @@ func call[Reply any](ctx context.Context, s *store, to uint64, kind string, regi
 	return none, errNoCopy
 }
 
-// clientOf keeps its connections, where storehttp's own would make a handshake for each of Raft's messages.
 func (s *store) clientOf(other uint64) *http.Client {
 	client, known := s.clients.Load(other)
 	if !known {
-		made := storehttp.Client(s.TLS, other)
-		links := made.Transport.(*http.Transport)
-		links.DisableKeepAlives, links.MaxIdleConnsPerHost = false, 32
-		context.AfterFunc(s.life, links.CloseIdleConnections)
-		client, _ = s.clients.LoadOrStore(other, made)
+		client, _ = s.clients.LoadOrStore(other, storehttp.KeptClient(s.life, s.TLS, other))
 	}
 	return client.(*http.Client)
 }
