@@ -74,3 +74,15 @@ Waits are in ms: the median, the p99 of the run, and the worst window's p99.
 - **Four million a second held about 120 ms for ten seconds, and then collapsed.** Reports waited 166 ms at the median to be proposed, though applying was 59% busy. Store hosts lost up to half of their time.
 - The busiest gateway handled 109,000 segments a second, and the floor's relay 19,000.
 - A cut of power was not tried.
+
+## The second visit
+
+These questions were written first. They need the same 38 machines.
+
+| Question | Why one machine cannot answer it |
+|---|---|
+| Do the feeds now come through a frozen zone? | One machine showed 3 to 7 s of lag from the cause that was mended, and never the standstill |
+| Do `ingest`'s subscribers to every key keep up, now that the simulator checks them faster? Is a link with jitter taken for a full one? | One machine offers a third of the writes, and loopback has no jitter |
+| Does 4 million a second still collapse, now that the log's pipeline widens with the time of a commit? | The cap only binds when a commit takes 8 ms |
+| Does the last feed server still take 48 s to attach 20 million regions? | It took 11 s on one machine |
+| Is anything lost if all replicas lose power under `tenfold`, and how long do heartbeats wait? | A killed process keeps its unsynced writes |
