@@ -234,6 +234,7 @@ func (k *Kit) Client() *client.Client { return k.process.Client }
 func (k *Kit) broke(r rule, format string, args ...any) error {
 	err := k.process.Fatal(fmt.Errorf("%w (%s): %s", ErrRule, r, fmt.Sprintf(format, args...)))
 	k.feed.Close()
+	k.config.Logger.Error("the store stops", "cause", err)
 	return err
 }
 

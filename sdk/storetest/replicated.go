@@ -17,6 +17,9 @@ import (
 // TestReplicatedNode is TestNode for a node whose regions elect their leaders, and that registers a replicated folder. "elections"
 // has writes and feeds through every kind of order, a leader that is cut off, and failed disks. "recovery" has a leader with no
 // majority, an old folder, an empty one, a restore, a survey and a fence.
+//
+// It does not make the races in which these go wrong, so test them yourself: a write that is proposed after its term has ended, or whose outcome
+// is unknown; a confirmation that counts old answers; a snapshot that lacks discarded history; an old folder that is let in after a restore.
 func TestReplicatedNode(t *testing.T, config Config) {
 	t.Run("elections", func(t *testing.T) {
 		s := newReplicatedSuite(t, config, 4)
@@ -27,6 +30,7 @@ func TestReplicatedNode(t *testing.T, config Config) {
 		s.crashLeader(true)
 		traffic.awaitMore(5 * keyCount)
 		traffic.check()
+		s.awaitDrop(3)
 	})
 	t.Run("recovery", func(t *testing.T) {
 		s := newReplicatedSuite(t, config, 3)
@@ -37,6 +41,7 @@ func TestReplicatedNode(t *testing.T, config Config) {
 		s.forgetfulFolders()
 		s.restoreCopies(backup)
 		s.moveCopies(lastKey, 1, 2, 3)
+		s.awaitLagging(3)
 		s.fenceNow(1)
 	})
 }
@@ -182,6 +187,22 @@ func (s *suite) crashLeader(written bool) {
 	p.Stop()
 	s.start(s.stores[0])
 	s.moveCopies(lastKey, 1, 2, 4)
+}
+
+// awaitDrop is for a store that has left the region of lastKey.
+func (s *suite) awaitDrop(id uint64) {
+	if n, inspected := s.node(id).(Inspected); inspected {
+		await(s.T, "a store has deleted the data of a region that it has left", func() bool { return !n.Keeps([]byte(lastKey)) })
+	}
+}
+
+// awaitLagging cuts a follower off for a while. A planner that took it for healthy could remove the peer that a majority needs.
+func (s *suite) awaitLagging(id uint64) {
+	heal := s.cutOff(id)
+	await(s.T, "a peer that is cut off is reported as lagging", func() bool { return slices.Contains(new(s.at(lastKey)).Lagging(), id) })
+	heal()
+	await(s.T, "the peer has caught up again", func() bool { return new(s.at(lastKey)).CaughtUp(id) })
+	s.moveCopies(lastKey, 1, 2, 3)
 }
 
 // cutOffAll shows whether a leader confirms that it leads. None can here, and none can know that it has not been deposed.
