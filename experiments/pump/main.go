@@ -51,6 +51,7 @@ var (
 	join      = flag.Bool("join", false, "add a server in the third second")
 	busyStart = flag.Bool("busy-start", false, "write and move while the servers start")
 	surge     = flag.Float64("surge", 1, "multiplies the rate in seconds 3 to 8")
+	kill      = flag.Bool("kill", false, "kill the first shard's server in second 6")
 	sick      = flag.Bool("sick", false, "stop the last server for 90 ms of each 100, in seconds 3 to 13")
 	feedCPUs  = flag.String("feed-cpus", "", "for taskset")
 	otherCPUs = flag.String("other-cpus", "", "for taskset")
@@ -119,7 +120,7 @@ func usage() (cpu map[string]float64, peak int) {
 			cpu[kind] += float64(must(strconv.Atoi(stat[13]))+must(strconv.Atoi(stat[14]))) / 100
 			_, after, _ := strings.Cut(string(must(os.ReadFile(fmt.Sprintf("/proc/%d/status", c.Process.Pid)))), "VmHWM:")
 			var kib int
-			if must(fmt.Sscan(after, &kib)); kind == "feed" {
+			if _, _ = fmt.Sscan(after, &kib); kind == "feed" { // One that was killed has none.
 				peak = max(peak, kib>>10)
 			}
 		}
@@ -291,6 +292,7 @@ func timeLoad(c *client.Client, self []string) {
 	written, _ := tellHosts("1")
 	began := time.Now()
 	atStart, _ := usage()
+	var worst, lastLate int
 	for second := 1; second <= *seconds+*drain; second++ {
 		before, _ := usage()
 		time.Sleep(time.Until(began.Add(time.Duration(second) * time.Second)))
@@ -309,9 +311,18 @@ func timeLoad(c *client.Client, self []string) {
 				go starve(children["feed"][*servers-1].Process)
 			}
 		}
+		if second == 6 && *kill {
+			holder := must(c.FeedDirectory(ctx)).GetShards().GetShards()[0].GetServer()
+			check(children["feed"][holder[len(holder)-1]-'0'].Process.Kill())
+		}
 		total, late := tellHosts(order)
 		lags, history, cause := survey(true)
 		seen := subscribers.ask("")
+		var narrowLag, wideLag int
+		must(fmt.Sscanf(seen, "narrow delivery=%d lag=%d wide delivery=%d lag=%d", new(int), &narrowLag, new(int), &wideLag))
+		if worst = max(worst, narrowLag, wideLag); max(narrowLag, wideLag) >= 1000 {
+			lastLate = second
+		}
 		fmt.Printf("%2d w=%dk step=%d | %s | servers=%v hist=%d cuts=%d %s | %s\n", second, (total-written)/1000, late, seen, lags, history,
 			must(c.FeedDirectory(ctx)).GetShards().GetGeneration(), cause, since(before, 1))
 		if written = total; second == *seconds {
@@ -321,5 +332,6 @@ func timeLoad(c *client.Client, self []string) {
 			break
 		}
 	}
+	fmt.Printf("lag was %d ms at worst, and last over 1 s in second %d; cuts=%d\n", worst, lastLate, must(c.FeedDirectory(ctx)).GetShards().GetGeneration())
 	fmt.Println("written", written, subscribers.ask("totals"))
 }
