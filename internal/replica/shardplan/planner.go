@@ -18,8 +18,9 @@ import (
 )
 
 const (
-	// trials is how many later loads a plan must win on.
-	trials = 2
+	// trials is how many later loads a plan must win on, if the map has grown. Otherwise it takes writeTrials, by when a
+	// backlog shows. New servers would have to read that as history, so while there is one it takes backlogTrials.
+	trials, writeTrials, backlogTrials = 2, 4, 30
 	// To win, a plan takes leastGainShare off the heaviest shard, and no less than leastGain.
 	leastGainShare = 0.1
 	leastGain      = 200
@@ -108,8 +109,8 @@ func (p *Planner) Plan(directory *quarryv1.ListFeedServersResponse, regions []re
 		p.candidate, p.wins, p.tried = load.stepFrom(present), 0, weightOf(idle)
 		return nil
 	}
-	p.wins++
-	if p.wins < trials {
+	lags := slices.ContainsFunc(table.GetShards(), func(held *quarryv1.FeedShard) bool { return len(held.GetProgress().GetLagging()) > 0 })
+	if p.wins++; p.wins < trials || !grown && (p.wins < writeTrials || lags && p.wins < backlogTrials) {
 		return nil
 	}
 	p.known = p.tried
