@@ -18,6 +18,8 @@ const (
 	senderCost, subscriptionCost, changeCost = 10 * time.Microsecond, time.Microsecond, 3 * time.Microsecond
 	// Senders are in groups that take turns, so that a crowd's packets are spread out. Seals are at least leastStep apart.
 	senderGroups, leastStep = 8, time.Millisecond
+	// A timer that is later than timerSlack has waited for a core. Rounds are then lateCost times as much further apart.
+	timerSlack, lateCost = 1500 * time.Microsecond, 16
 	// The rate of changes is taken over rateSpan.
 	rateSpan = 250 * time.Millisecond
 )
@@ -32,6 +34,8 @@ type earlyRounds struct {
 	counted   uint64
 	countedAt time.Time
 	cores     float64
+	// late is how much its timers have been, lately.
+	late time.Duration
 }
 
 func budget() float64 { return min(float64(runtime.GOMAXPROCS(0))/budgetShare, mostCores) }
@@ -59,8 +63,9 @@ func (s *Server) startRounds(ctx context.Context) error {
 			e.cores, e.counted, e.countedAt = float64(changes-e.counted)*float64(changeCost)/float64(span), changes, time.Now()
 		}
 		gap := max(gapFor(s.senderCount.Load(), s.subscriberCount.Load(), e.cores), leastStep)
+		gap += lateCost * max(e.late-timerSlack, 0)
 		if gap >= s.usualPeriod() || s.senderCount.Load() == 0 {
-			wake.Sleep(ctx, rateSpan)
+			e.sleepUntil(ctx, time.Now().Add(rateSpan))
 			return nil
 		}
 		groups := int((senderGroups*leastStep + gap - 1) / gap)
@@ -72,7 +77,7 @@ func (s *Server) startRounds(ctx context.Context) error {
 		// A timer that is late shortens the next wait, by half at most.
 		step := gap * time.Duration(groups) / senderGroups
 		at = at.Add(max(step, time.Since(at)+step/2))
-		wake.Sleep(ctx, time.Until(at))
+		e.sleepUntil(ctx, at)
 		select {
 		case <-s.source.changed:
 			owed = senderGroups
@@ -80,6 +85,11 @@ func (s *Server) startRounds(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+func (e *earlyRounds) sleepUntil(ctx context.Context, at time.Time) {
+	wake.Sleep(ctx, time.Until(at))
+	e.late += (min(time.Since(at), 8*timerSlack) - e.late) / 8
 }
 
 // nextEarly returns when a sender should next have an early round, or nil. It must be called before the round in hand.
