@@ -42,6 +42,9 @@ func (l *Log) Base(keys region.Range) region.Timestamp {
 	return base
 }
 
+// Started returns the latest base of the cursor's keys that are not supplied, as of its last Read.
+func (c *Cursor) Started() region.Timestamp { return c.started }
+
 // rebase brings started up to date. The caller holds the log's mu.
 func (c *Cursor) rebase() {
 	c.started, c.rebased = 0, c.log.rebased

@@ -138,6 +138,9 @@ func (s *session) next(out *changelog.Batch) (more bool, err error) {
 		case s.overduePage != nil || available <= s.floor:
 			s.awaitStores()
 			return s.readAhead(out, progress.Base), nil
+		// Where keys were started is the same for all their readers, who then share the window. What the log has lost moves on.
+		case progress.Base <= s.cursor.Started():
+			s.startWindow(progress.Lacking, min(available, progress.Base))
 		default:
 			s.startWindow(progress.Lacking, min(available, (min(progress.Base, available)-1)|(grain-1)+1))
 		}

@@ -286,3 +286,15 @@ func TestNoShardsAreCutWhileTheMapIsLoaded(t *testing.T) {
 	}
 	require.Equal(t, 1, c.run(20))
 }
+
+func TestASurgeMovesNoShardWhileItsBacklogLasts(t *testing.T) {
+	rng := rand.New(rand.NewPCG(11, 12))
+	hot := func() uint64 { return rng.Uint64() >> 8 }
+	c := newCluster(t, 4, rng.Uint64)
+	c.run(30)
+	c.draw = hot
+	require.Zero(t, c.run(4))
+	c.directory.Shards.Shards[0].Progress = &quarryv1.CaptureProgress{Lagging: []*quarryv1.LaggingRange{{}}}
+	require.Zero(t, c.run(15))
+	require.NotZero(t, c.run(15), "a shard that stays hot is relieved")
+}
