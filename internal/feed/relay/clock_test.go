@@ -106,3 +106,19 @@ func TestALinkIsPassedOverForItsStallsButNotForTheReadersOwnPauses(t *testing.T)
 		})
 	}
 }
+
+func TestAChangeIsRelayedWithoutWaitingForTheBeat(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		w := pipedWorld(t, 2)
+		w.follow()
+		w.expect(w.servers...)
+		for range 30 {
+			time.Sleep(time.Millisecond)
+			began := time.Now()
+			w.expect(w.servers...)
+			// The stores look for changes every 5 ms, and the test for their arrival every 1.
+			require.LessOrEqual(t, time.Since(began), 6*time.Millisecond+2*leastPause)
+		}
+	})
+}
