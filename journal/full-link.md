@@ -1,0 +1,30 @@
+# A full link delays only those who fill it
+
+## The problem
+
+Two servers send at most 100 Mbit/s each, and 30 subscribers to every key want five times that. Fifty narrow ones then waited about 2 s for a change ([KF29](bugs/KF29.md)).
+TCP shares a link by connection, and fills its queue. So the relay, for which every feed waits, got the share of one subscriber, and each packet waited 160 ms or was lost.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Those who catch up rest between writes while the relay's sockets are clogged, as in v0.7.0 | Deleted. It began only once the relay was behind, needed three servers, and left live subscribers and keep-alives free |
+| Long writes are held to 70% of a rate that a flag gives | A prototype had 62 and 130 ms. It needs the flag, and wastes the rest of the link |
+| One bucket for all long writes | Not built. Every writer waits in it, and it takes a rule for what is long |
+| A small send buffer on each socket, as a window | Not built. It ends the kernel's tuning of that socket for good |
+| Each connection watches its own queue | Not built. It cuts those who take little as much as those who take much |
+| **One share for each connection, steered by the queue, and enforced by the kernel's pacing** | Ships. Those under the share never wait. It covers gRPC, TLS and what is in the socket already, and no write path changes |
+
+The link's rate is never known. The share starts at what is carried, divided among those with a backlog, and then follows the queue, which is the round trip less the shortest seen.
+
+## What failed
+
+| Guess | What happened | Rule |
+|---|---|---|
+| Long round trips on most paths show a queue | Acknowledgements that are put off look the same. Tests on loopback hung, probably paced to a few hundred bytes a second | It begins only if that many bytes are in flight, beyond two packets a path, or packets are lost in bursts |
+| Any share will do | The kernel sends 64 KiB at once, so a server would seem silent | At least 128 KiB/s. A crowd that fills the link even so is left to [the pacer](feed-network.md) |
+| The bytes acknowledged since the last look give the rate | Quiet connections are looked at seldom, and together. In the model the peak was 18 times the link | Each has its own rate |
+| Cutting ends at a floor | With noise it only ratcheted down | Under a quarter of the peak, the queue counts as another's, and the share grows |
+
+## Results
