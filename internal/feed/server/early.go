@@ -17,7 +17,7 @@ const (
 	// What a round takes of it for each sender and subscription, and what a change takes.
 	senderCost, subscriptionCost, changeCost = 10 * time.Microsecond, time.Microsecond, 3 * time.Microsecond
 	// Senders are in groups that take turns, so that a crowd's packets are spread out. Seals are at least leastStep apart.
-	senderGroups, leastStep = 8, time.Millisecond
+	senderGroups, leastStep = 8, 2 * time.Millisecond
 	// A timer that is later than timerSlack has waited for a core. Rounds are then lateCost times as much further apart.
 	timerSlack, lateCost = 1500 * time.Microsecond, 16
 	// The rate of changes is taken over rateSpan.

@@ -20,7 +20,7 @@ import (
 const (
 	// trials is how many later loads a plan must win on, if the map has grown. Otherwise it takes writeTrials, by when a
 	// backlog shows. New servers would have to read that as history, so while there is one it takes backlogTrials.
-	trials, writeTrials, backlogTrials = 2, 4, 30
+	trials, writeTrials, backlogTrials = 2, 6, 30
 	// To win, a plan takes leastGainShare off the heaviest shard, and no less than leastGain.
 	leastGainShare = 0.1
 	leastGain      = 200
