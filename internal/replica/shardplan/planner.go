@@ -18,9 +18,10 @@ import (
 )
 
 const (
-	// trials is how many later loads a plan must win on, if the map has grown. Otherwise it takes writeTrials, by when a
-	// backlog shows. New servers would have to read that as history, so while there is one it takes backlogTrials.
-	trials, writeTrials, backlogTrials = 2, 6, 30
+	// trials is how many later loads a plan must win on. New servers would have to read a backlog as history, so it takes
+	// backlogTrials while there is one, or a surge: writes of over easyLoad that are surge times those of the last surgePlans.
+	trials, backlogTrials = 2, 30
+	surge, surgePlans     = 1.5, 8
 	// To win, a plan takes leastGainShare off the heaviest shard, and no less than leastGain.
 	leastGainShare = 0.1
 	leastGain      = 200
@@ -43,6 +44,8 @@ type Planner struct {
 	// written is that load's writes to each holder's shard. mixed says that it is of both kinds of report, which do not add up.
 	written map[string]float64
 	mixed   bool
+	// usual is the writes a second, on average.
+	usual float64
 	// candidate is the first keys of the plan on trial, and wins is how often it has won.
 	candidate [][]byte
 	wins      int
@@ -109,12 +112,16 @@ func (p *Planner) Plan(directory *quarryv1.ListFeedServersResponse, regions []re
 		p.candidate, p.wins, p.tried = load.stepFrom(present), 0, weightOf(idle)
 		return nil
 	}
-	lags := slices.ContainsFunc(table.GetShards(), func(held *quarryv1.FeedShard) bool { return len(held.GetProgress().GetLagging()) > 0 })
-	if p.wins++; p.wins < trials || !grown && (p.wins < writeTrials || lags && p.wins < backlogTrials) {
+	if p.wins++; p.wins < trials || p.wins < backlogTrials && !grown && p.mayHaveBacklog(table) {
 		return nil
 	}
 	p.known = p.tried
 	return p.adopt(table, p.candidate, servers)
+}
+
+func (p *Planner) mayHaveBacklog(table *quarryv1.FeedShards) bool {
+	return weightOf(p.load.writes) > max(surge*p.usual, easyLoad) ||
+		slices.ContainsFunc(table.GetShards(), func(held *quarryv1.FeedShard) bool { return len(held.GetProgress().GetLagging()) > 0 })
 }
 
 // keepBoundaries gives each shard of a server that is away to its neighbour, so that no other server loses a key, and gives
@@ -188,6 +195,8 @@ func (p *Planner) gather(table *quarryv1.FeedShards, servers []string) (complete
 			delete(p.reports, address)
 		}
 	}
+	p.usual = cmp.Or(p.usual, weightOf(load.writes))
+	p.usual += (weightOf(load.writes) - p.usual) / surgePlans
 	p.load, p.mixed, p.written = load, len(kinds) > 1, map[string]float64{}
 	for _, held := range table.GetShards() {
 		keys := wire.RangeFromProto(held.GetRange())

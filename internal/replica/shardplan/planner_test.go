@@ -292,8 +292,8 @@ func TestASurgeMovesNoShardWhileItsBacklogLasts(t *testing.T) {
 	hot := func() uint64 { return rng.Uint64() >> 8 }
 	c := newCluster(t, 4, rng.Uint64)
 	c.run(30)
-	c.draw = hot
-	require.Zero(t, c.run(4))
+	c.draw, c.rate = hot, 5*c.rate
+	require.Zero(t, c.run(5))
 	c.directory.Shards.Shards[0].Progress = &quarryv1.CaptureProgress{Lagging: []*quarryv1.LaggingRange{{}}}
 	require.Zero(t, c.run(15))
 	require.NotZero(t, c.run(15), "a shard that stays hot is relieved")
