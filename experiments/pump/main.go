@@ -26,6 +26,7 @@ import (
 	"quarry.example/quarry/internal/feed/merge"
 	"quarry.example/quarry/internal/transport/dial"
 	"quarry.example/quarry/internal/transport/security"
+	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 )
 
@@ -51,7 +52,7 @@ var (
 	join      = flag.Bool("join", false, "add a server in the third second")
 	busyStart = flag.Bool("busy-start", false, "write and move while the servers start")
 	surge     = flag.Float64("surge", 1, "multiplies the rate in seconds 3 to 8")
-	kill      = flag.Bool("kill", false, "kill the first shard's server in second 6")
+	hard      = flag.Bool("hard", false, "the hot range jumps as the surge begins, and its server is killed in second 6")
 	sick      = flag.Bool("sick", false, "stop the last server for 90 ms of each 100, in seconds 3 to 13")
 	feedCPUs  = flag.String("feed-cpus", "", "for taskset")
 	otherCPUs = flag.String("other-cpus", "", "for taskset")
@@ -293,6 +294,7 @@ func timeLoad(c *client.Client, self []string) {
 	began := time.Now()
 	atStart, _ := usage()
 	var worst, lastLate int
+	var delays []int
 	for second := 1; second <= *seconds+*drain; second++ {
 		before, _ := usage()
 		time.Sleep(time.Until(began.Add(time.Duration(second) * time.Second)))
@@ -311,15 +313,19 @@ func timeLoad(c *client.Client, self []string) {
 				go starve(children["feed"][*servers-1].Process)
 			}
 		}
-		if second == 6 && *kill {
-			holder := must(c.FeedDirectory(ctx)).GetShards().GetShards()[0].GetServer()
-			check(children["feed"][holder[len(holder)-1]-'0'].Process.Kill())
+		if second == 6 && *hard {
+			for _, shard := range must(c.FeedDirectory(ctx)).GetShards().GetShards() {
+				if holder := shard.GetServer(); wire.RangeFromProto(shard.GetRange()).Contains(startOf(nil, jumpedTo())) {
+					check(children["feed"][holder[len(holder)-1]-'0'].Process.Kill())
+				}
+			}
 		}
 		total, late := tellHosts(order)
 		lags, history, cause := survey(true)
 		seen := subscribers.ask("")
-		var narrowLag, wideLag int
-		must(fmt.Sscanf(seen, "narrow delivery=%d lag=%d wide delivery=%d lag=%d", new(int), &narrowLag, new(int), &wideLag))
+		var delay, narrowLag, wideLag int
+		must(fmt.Sscanf(seen, "narrow delivery=%d lag=%d wide delivery=%d lag=%d", &delay, &narrowLag, new(int), &wideLag))
+		delays = append(delays, delay)
 		if worst = max(worst, narrowLag, wideLag); max(narrowLag, wideLag) >= 1000 {
 			lastLate = second
 		}
@@ -332,6 +338,8 @@ func timeLoad(c *client.Client, self []string) {
 			break
 		}
 	}
+	slices.Sort(delays)
+	fmt.Printf("narrow delivery was %d ms in the median second, and %d at worst\n", delays[len(delays)/2], slices.Max(delays))
 	fmt.Printf("lag was %d ms at worst, and last over 1 s in second %d; cuts=%d\n", worst, lastLate, must(c.FeedDirectory(ctx)).GetShards().GetGeneration())
 	fmt.Println("written", written, subscribers.ask("totals"))
 }

@@ -93,6 +93,8 @@ func (p *past) History(keys region.Range, after, through region.Timestamp, yield
 	return nil
 }
 
+func jumpedTo() int { return *regions * 11 / 20 }
+
 // runHost has one goroutine that takes a timestamp every 5 ms, makes the writes and moves that are due, and ticks a twentieth of its stores.
 func runHost() {
 	debug.SetGCPercent(300)
@@ -137,6 +139,7 @@ func runHost() {
 			}
 		}
 	}
+	jumped := slices.DeleteFunc(slices.Clone(all), func(l led) bool { return int(l.region) < jumpedTo() || int(l.region) >= jumpedTo()+*hot })
 	if *hot > 0 {
 		all = slices.DeleteFunc(all, func(l led) bool { return int(l.region) < *regions/20 || int(l.region) >= *regions/20+*hot })
 	}
@@ -154,6 +157,9 @@ func runHost() {
 			now, at := must(c.Timestamp(ctx)), time.Now()
 			longest.Store(max(longest.Load(), at.Sub(last).Milliseconds()))
 			share, f := min(at.Sub(last).Seconds(), 0.05)/float64(*hosts), math.Float64frombits(factor.Load())
+			if *hard && f > 1 {
+				all = jumped
+			}
 			writesDue, movesDue, last = writesDue+share*f*float64(*rate), movesDue+share*min(f, 1)*float64(*moves), at
 			for l := &all[rand.IntN(len(all))]; writesDue >= 1; writesDue-- {
 				if n%8 == 0 { // Eight writes in a row to one region spare the stores' cache misses.
