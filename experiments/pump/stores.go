@@ -93,6 +93,16 @@ func (p *past) History(keys region.Range, after, through region.Timestamp, yield
 	return nil
 }
 
+type led struct{ region, store, term, row int32 }
+
+// hotFrom returns the regions of a hot range, or all if there is none.
+func hotFrom(all []led, first int) []led {
+	if *hot == 0 {
+		return all
+	}
+	return slices.DeleteFunc(slices.Clone(all), func(l led) bool { return int(l.region) < first || int(l.region) >= first+*hot })
+}
+
 func jumpedTo() int { return *regions * 11 / 20 }
 
 // runHost has one goroutine that takes a timestamp every 5 ms, makes the writes and moves that are due, and ticks a twentieth of its stores.
@@ -121,7 +131,6 @@ func runHost() {
 		}
 		unanswered.Add(-int64(len(answers)))
 	}})
-	type led struct{ region, store, term, row int32 }
 	adopt := func(l *led, h storefeed.Handover) {
 		h.Epoch, h.Term = region.Epoch{Version: 1, ConfVer: uint64(l.term)}, uint64(l.term)
 		check(feeds[l.store].Adopt(h))
@@ -139,10 +148,7 @@ func runHost() {
 			}
 		}
 	}
-	jumped := slices.DeleteFunc(slices.Clone(all), func(l led) bool { return int(l.region) < jumpedTo() || int(l.region) >= jumpedTo()+*hot })
-	if *hot > 0 {
-		all = slices.DeleteFunc(all, func(l led) bool { return int(l.region) < *regions/20 || int(l.region) >= *regions/20+*hot })
-	}
+	all, jumped := hotFrom(all, *regions/20), hotFrom(all, jumpedTo())
 	for unanswered.Load() > 0 {
 		time.Sleep(time.Millisecond)
 	}

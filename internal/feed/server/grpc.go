@@ -105,10 +105,7 @@ func (s *Server) addStream(ctx context.Context, from *sender) (remove func(), er
 			removeSender()
 			return nil, errFull
 		}
-		c = new(grpcConn)
-		if socket, err := socketOf(port.ConnOf(ctx)); err == nil {
-			c.path = pathOf(socket)
-		}
+		c = &grpcConn{path: pathOf(port.ConnOf(ctx))}
 		c.remove, s.grpcConns[from.address] = s.uplink.add(c.path), c
 	}
 	c.streams, from.path = c.streams+1, c.path

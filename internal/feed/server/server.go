@@ -149,9 +149,7 @@ func Listen(config Config) (*Server, error) {
 		if security.PeerOf(ctx).May(security.OpCapture) == nil {
 			accept.AccountOf(ctx).Admit()
 		}
-		if socket, err := socketOf(conn); err == nil {
-			defer s.uplink.add(pathOf(socket).unpaced())()
-		}
+		defer s.uplink.add(pathOf(conn).unpaced())()
 		s.mesh.Serve(ctx, conn)
 	})
 	listening.Handle(feedwire.Protocol, s.serveFramed)
@@ -221,7 +219,7 @@ func (s *Server) Run(ctx context.Context) error {
 		s.repeatAfter(s.lease.every(renewEvery), "renewing the lease", s.renew),
 		s.repeat(refreshEvery, "checking who is in reach", s.source.checkReach),
 		s.repeat(passEvery, "freeing a pass", s.passes.free),
-		s.repeat(uplinkEvery, "sending at full speed", s.uplink.look),
+		s.repeat(uplinkEvery, "looking at the uplink", s.lookAtUplink),
 		s.repeat(reviewEvery, "reviewing the shards", s.source.review),
 	} {
 		running.Go(func() error {

@@ -20,10 +20,8 @@ func TestPathCountsThePacketsSent(t *testing.T) {
 	conn, err := listener.Accept()
 	require.NoError(t, err)
 	defer conn.Close()
-	socket, err := socketOf(conn)
-	require.NoError(t, err)
 
-	path, message := pathOf(socket).state, make([]byte, 100)
+	path, message := pathOf(conn).state, make([]byte, 100)
 	for sent := range uint32(5) {
 		require.Equal(t, sent, path().sent)
 		_, err = conn.Write(message)
@@ -43,7 +41,7 @@ func TestAPathIsPacedUntilItsLimitIsLifted(t *testing.T) {
 	socket, err := socketOf(conn)
 	require.NoError(t, err)
 	for pace, want := range map[float64]float64{leastShare: leastShare, 1e10: 1e10, 0: math.MaxUint64} {
-		pathOf(socket).pace(pace)
+		pathOf(conn).pace(pace)
 		require.NoError(t, socket.Control(func(fd uintptr) {
 			limit, err := unix.GetsockoptUint64(int(fd), unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE)
 			require.NoError(t, err)

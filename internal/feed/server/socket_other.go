@@ -2,7 +2,7 @@
 
 package server
 
-import "syscall"
+import "net"
 
 // pathOf returns nil: only Linux is asked.
-func pathOf(syscall.RawConn) *path { return nil }
+func pathOf(net.Conn) *path { return nil }

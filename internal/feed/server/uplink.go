@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"errors"
 	"math"
 	"slices"
 	"sync"
@@ -22,14 +21,12 @@ const (
 	// A queue that grows by response divides the share by e. So does one that stands that much too long for four times as long.
 	response = 100 * time.Millisecond
 	// While there is no queue the share grows ever faster, and after calmSpan there is none.
-	calmSpan = 2 * time.Second
+	calmSpan, memorySpan = 2 * time.Second, time.Minute
 	// A queue that stays though the subscribers are down to one part in leastPart is not theirs.
 	leastPart = 4
 	// The kernel sends up to 64 KiB at once, so with a smaller share than leastShare a server could seem silent.
 	leastShare = 128 << 10
 )
-
-var errLinkFull = errors.New("this server's network link is full, so the subscribers that take the most are slowed: add feed servers, or give them faster links")
 
 // uplink keeps the queue of this server's link short, since every feed waits in it. Once most paths show one, the kernel paces
 // the subscribers' connections to one share each, which follows the queue. So only those that want more are delayed, and
@@ -40,8 +37,10 @@ type uplink struct {
 
 	// The rest belongs to look. share is in bytes a second, and 0 while there is none. carried is what the subscribers get, and peak the most that they have.
 	share, carried, peak float64
-	queue, calm          time.Duration
-	lookedAt             time.Time
+	// all is with the relay's, and most is the highest of that, which fades over memorySpan.
+	all, most        float64
+	queue, calm      time.Duration
+	lookedAt, toldAt time.Time
 }
 
 // path is a connection to a subscriber, or the relay's to another server. A nil one is never paced.
@@ -97,44 +96,45 @@ func (p *path) look(now time.Time) {
 	p.before, p.lookedAt = state, now
 }
 
-func (u *uplink) look(context.Context) error {
+func (s *Server) lookAtUplink(context.Context) error {
+	if s.uplink.look(); s.uplink.full.Load() && time.Since(s.uplink.toldAt) > time.Minute {
+		s.uplink.toldAt = time.Now()
+		s.config.Logger.Warn("this server's network link is full, so the subscribers that take the most are slowed: add feed servers, or give them faster links")
+	}
+	return nil
+}
+
+func (u *uplink) look() {
 	now := time.Now()
 	span := max(now.Sub(u.lookedAt), uplinkEvery)
-	u.lookedAt = now
 	var relays, busy, paced []*path
-	var carried, backlogs, inFlight float64
+	var relayed, carried float64
 	for key := range u.paths.Range {
 		p := key.(*path)
 		if p.look(now); p.pace == nil {
-			relays = append(relays, p)
-			continue
-		}
-		if now.Sub(p.carriedAt) < lately {
-			busy, carried, inFlight = append(busy, p), carried+p.rate, inFlight+float64(p.before.inFlight)
-		}
-		if p.before.underWay {
-			backlogs++
+			relays, relayed = append(relays, p), relayed+p.rate
+		} else if now.Sub(p.carriedAt) < lately {
+			busy, carried = append(busy, p), carried+p.rate
 		}
 		if p.paced != 0 {
 			paced = append(paced, p)
 		}
 	}
 	steps := min(float64(span)/float64(4*response), 1)
-	u.carried += (carried - u.carried) * steps
+	u.carried, u.all, u.lookedAt = u.carried+(carried-u.carried)*steps, u.all+(carried+relayed-u.all)*steps, now
+	u.most = max(u.all, u.most*math.Exp(-span.Seconds()/memorySpan.Seconds()))
 	// If the other servers are reached without a wait, then the queues are at the subscribers' ends.
-	if carried > 0 && queueOf(busy) > shortQueue && (len(relays) == 0 || queueOf(relays) > shortQueue/3) {
-		// Round trips are long too while acknowledgements are put off, but then next to nothing is in flight.
-		loses := slices.ContainsFunc(busy, func(p *path) bool { return p.lostAt.Equal(now) })
-		if u.share == 0 && (inFlight > carried*shortQueue.Seconds()/2 || loses) {
-			u.share, u.queue, u.peak = carried/max(backlogs, 1), queueOf(busy), u.carried
-		}
+	queues := queueOf(busy) > shortQueue && (len(relays) == 0 || queueOf(relays) > shortQueue/3)
+	// A stall of the machine makes round trips long too. But a link that is full carries about as much as it ever has.
+	if queues && u.share == 0 && carried > 0 && carried+relayed > u.most*3/4 && span < 3*uplinkEvery {
+		u.begin(busy, carried, now)
+	}
+	if u.share != 0 {
 		for _, p := range busy {
-			if u.share != 0 && p.paced == 0 && p.queue > shortQueue {
+			if queues && p.paced == 0 && p.queue > shortQueue {
 				p.paced, paced = math.Inf(1), append(paced, p)
 			}
 		}
-	}
-	if u.share != 0 {
 		u.steer(min(queueOf(slices.DeleteFunc(busy, func(p *path) bool { return p.paced == 0 })), 3*response), span, steps)
 	}
 	for _, p := range paced {
@@ -143,10 +143,22 @@ func (u *uplink) look(context.Context) error {
 			p.pace(u.share)
 		}
 	}
-	if was := u.full.Swap(u.share != 0); u.share != 0 && !was {
-		return errLinkFull
+	u.full.Store(u.share != 0)
+}
+
+// begin shares out what is carried, unless next to nothing is in flight: acknowledgements are then only being put off.
+func (u *uplink) begin(busy []*path, carried float64, now time.Time) {
+	var backlogs, inFlight float64
+	loses := false
+	for _, p := range busy {
+		if p.before.underWay {
+			backlogs++
+		}
+		inFlight, loses = inFlight+float64(p.before.inFlight), loses || p.lostAt.Equal(now) && p.before.inFlight > 0
 	}
-	return nil
+	if inFlight > carried*shortQueue.Seconds()/2 || loses {
+		u.share, u.queue, u.peak = carried/max(backlogs, 1), queueOf(busy), u.carried
+	}
 }
 
 // queueOf returns a wait that two thirds of some paths have. A longer one is a path's own.

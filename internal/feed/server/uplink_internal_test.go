@@ -61,7 +61,7 @@ func (l *modelLink) run(d time.Duration) (longest time.Duration) {
 			}
 		}
 		time.Sleep(uplinkEvery)
-		_ = l.uplink.look(l.ctx)
+		l.uplink.look()
 		longest = max(longest, l.queue)
 	}
 	return longest
@@ -149,5 +149,15 @@ func TestAQueueThatOthersCauseDoesNotStarveSubscribers(t *testing.T) {
 		before := wide.now.carried
 		l.run(time.Minute)
 		require.Greater(t, float64(wide.now.carried-before)/60, wide.wants/(2*leastPart))
+	})
+}
+
+func TestAStallOfTheMachinePacesNobody(t *testing.T) {
+	onLink(t, func(t *testing.T, l *modelLink, _, _ *modelFlow) {
+		wide := l.add(1, linkRate/2, 0)
+		l.run(3 * time.Second)
+		wide.wants, l.foreign = wide.wants/4, 100*time.Millisecond
+		l.run(300 * time.Millisecond)
+		require.False(t, l.uplink.full.Load())
 	})
 }
