@@ -129,7 +129,7 @@ func (d *director) play(ctx context.Context, index int, at time.Duration, beginn
 		beginning.Done()
 		return nil
 	}
-	d.awaitTurn(ctx, index)
+	at += d.awaitTurn(ctx, index)
 	h, err := d.begin(ctx, index, at)
 	beginning.Done()
 	if err != nil {

@@ -17,11 +17,11 @@ func losesDisk(e *workload.Event) bool { return e.Do == workload.Wipe || e.Do ==
 
 // awaitTurn holds a fault of replicas back until the events that the workload ends before it are over, and the loss of a disk
 // until those lost before have been refilled. On a slow machine, faults that are harmless in turn would otherwise take a
-// majority's data, or fail a store host's return.
-func (d *director) awaitTurn(ctx context.Context, index int) {
+// majority's data, or fail a store host's return. The fault ends later by the time returned.
+func (d *director) awaitTurn(ctx context.Context, index int) (waited time.Duration) {
 	event, due := &d.Workload.Events[index], d.clock.Now()
 	if !event.HitsReplicas() || event.Ails() {
-		return
+		return 0
 	}
 	ctx, cancel := context.WithTimeout(ctx, readyWait)
 	defer cancel()
@@ -33,7 +33,7 @@ func (d *director) awaitTurn(ctx context.Context, index int) {
 		select {
 		case <-d.endings[i].undone:
 		case <-ctx.Done():
-			return
+			continue
 		}
 		for _, p := range d.endings[i].killed {
 			for losesDisk(earlier) && losesDisk(event) && d.mayRefill(p) && d.readFrom(ctx, p) != nil && ctx.Err() == nil {
@@ -41,9 +41,10 @@ func (d *director) awaitTurn(ctx context.Context, index int) {
 			}
 		}
 	}
-	if waited := d.clock.Now() - due; waited > time.Second {
+	if waited = d.clock.Now() - due; waited > time.Second {
 		d.notef("events[%d] began %.1f s late, since earlier ones were not over", index, waited.Seconds())
 	}
+	return waited
 }
 
 // mayRefill is false while the workload itself keeps a replica from that.
