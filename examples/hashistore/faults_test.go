@@ -195,9 +195,21 @@ func (tr *trial) awaitProgress(what string) {
 	})
 }
 
+// requireKeysApart is for keys that look like one path.
+func (tr *trial) requireKeysApart(keys ...string) {
+	for _, method := range []string{http.MethodPut, http.MethodGet} {
+		for _, key := range keys {
+			var answer string
+			tr.await(key+" is answered", func() (ok bool) { answer, ok = tr.call(tr.Context(), method, key, key); return ok })
+			require.True(tr, method == http.MethodPut || answer == key, "%s has the value of %s", key, answer)
+		}
+	}
+}
+
 func TestNothingIsMissedWhileLeadersAreKilledPausedAndCutOff(t *testing.T) {
 	t.Parallel()
 	tr := startTrial(t)
+	tr.requireKeysApart("a/b", "a//b", "x/../a/b", "a/./b")
 	feed, err := tr.client.Subscribe(t.Context(), client.SubscribeOptions{})
 	require.NoError(t, err)
 	var following, writing sync.WaitGroup

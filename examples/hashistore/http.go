@@ -9,6 +9,8 @@ import (
 	"maps"
 	"net"
 	"net/http"
+	"net/url"
+	"strings"
 	"time"
 
 	"quarry.example/quarry/region"
@@ -16,7 +18,7 @@ import (
 	"quarry.example/quarry/storekit"
 )
 
-const httpLabel = "http"
+const httpLabel, keysPath = "http", "/keys/"
 
 // listen opens the port for users and other stores, and names it in the store's labels.
 func (s *store) listen() (net.Listener, error) {
@@ -26,10 +28,11 @@ func (s *store) listen() (net.Listener, error) {
 	}
 	labels := map[string]string{httpLabel: listener.Addr().String()}
 	maps.Copy(labels, s.Labels)
-	if s.Labels = labels; s.TLS != nil {
+	s.Labels = labels
+	if host := listener.Addr().(*net.TCPAddr).IP; host.IsUnspecified() || s.TLS == nil && !host.IsLoopback() {
+		return nil, errors.Join(errors.New("-http must name one host, which without -tls is on loopback"), listener.Close())
+	} else if s.TLS != nil {
 		return tls.NewListener(listener, s.TLS), nil
-	} else if !listener.Addr().(*net.TCPAddr).IP.IsLoopback() {
-		return nil, errors.Join(errors.New("without -tls, -http must be on loopback"), listener.Close())
 	}
 	return listener, nil
 }
@@ -44,16 +47,22 @@ func (s *store) addressOf(ctx context.Context, id uint64) (string, error) {
 
 func (s *store) serve(listener net.Listener) {
 	routes := http.NewServeMux()
-	routes.HandleFunc("/keys/{key...}", s.serveKey)
 	s.answerStores(routes)
+	// A ServeMux would tidy a key such as a//b into another.
+	all := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if key, isKey := strings.CutPrefix(r.URL.Path, keysPath); isKey {
+			s.serveKey(w, r, []byte(key))
+		} else {
+			routes.ServeHTTP(w, r)
+		}
+	})
 	host, _, _ := net.SplitHostPort(s.http)
-	server := &http.Server{Handler: storehttp.Guard(s.TLS, host, routes), ReadHeaderTimeout: 10 * time.Second}
+	server := &http.Server{Handler: storehttp.Guard(s.TLS, host, all), ReadHeaderTimeout: 10 * time.Second}
 	context.AfterFunc(s.life, func() { _ = server.Close() })
 	s.stop(server.Serve(listener))
 }
 
-func (s *store) serveKey(w http.ResponseWriter, r *http.Request) {
-	key := []byte(r.PathValue("key"))
+func (s *store) serveKey(w http.ResponseWriter, r *http.Request, key []byte) {
 	var body []byte
 	var found bool
 	var err error
@@ -96,7 +105,7 @@ func (s *store) redirect(w http.ResponseWriter, r *http.Request, key []byte) boo
 	}
 	leader, err := s.addressOf(r.Context(), span.Leader)
 	if err == nil {
-		http.Redirect(w, r, leader+r.URL.EscapedPath(), http.StatusTemporaryRedirect)
+		http.Redirect(w, r, leader+keysPath+strings.ReplaceAll(url.PathEscape(string(key)), ".", "%2E"), http.StatusTemporaryRedirect)
 	}
 	return err == nil
 }

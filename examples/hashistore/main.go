@@ -13,6 +13,7 @@ import (
 	"errors"
 	"flag"
 	"log"
+	"log/slog"
 	"os"
 	"os/signal"
 	"strings"
@@ -35,6 +36,12 @@ func run(args []string, hear func(from uint64)) (err error) {
 	flags.StringVar(&given.Listen, "listen", "127.0.0.1:0", "address for feed servers")
 	flags.BoolVar(&given.First, "first", false, "take every key, if the cluster is new")
 	flags.Uint64Var(&given.logEntries, "log-entries", 4096, "entries of a region's log between two snapshots")
+	given.Labels = map[string]string{}
+	flags.Func("label", "`NAME=VALUE`, such as zone=a; may be repeated", func(label string) error {
+		name, value, _ := strings.Cut(label, "=")
+		given.Labels[name] = value
+		return nil
+	})
 	borders := flags.String("borders", "", "with -first, the keys at which regions begin, in order and with commas between")
 	endpoints := flags.String("endpoints", "127.0.0.1:7400", "addresses of replicas, with commas between")
 	credentials := flags.String("tls", "", "folder of this store's credentials")
@@ -44,13 +51,13 @@ func run(args []string, hear func(from uint64)) (err error) {
 	if given.Endpoints = strings.Split(*endpoints, ","); *borders != "" {
 		given.Borders = bytes.Split([]byte(*borders), []byte(","))
 	}
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
 	if *credentials != "" {
-		if given.TLS, err = tlsfolder.Load(*credentials); err != nil {
+		if given.TLS, err = tlsfolder.Follow(ctx, *credentials, slog.Default()); err != nil {
 			return err
 		}
 	}
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	defer stop()
 	s, err := start(ctx, given)
 	if err != nil {
 		return err
