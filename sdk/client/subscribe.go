@@ -46,6 +46,8 @@ type SubscribeOptions struct {
 	// Contents first delivers the range as it stood at the starting timestamp: each live key's last
 	// change, once, in key order. The first resolved timestamp marks their end.
 	Contents bool
+	// ContentsFrom leaves the earlier keys out of those. It is for going on with contents that were begun at the same After.
+	ContentsFrom []byte
 	// PreviousValues gives each change its Before. That is read from the key's store, so changes come a tick later, and
 	// all wait for a store that is down. A named subscription that was created with it always has it.
 	PreviousValues bool
@@ -114,6 +116,9 @@ func (c *Client) Subscribe(ctx context.Context, options SubscribeOptions) (*Subs
 	}
 	if options.Name == "" && (options.Peek || options.ManualCheckpoint || options.Part != nil || options.FencingToken != 0) {
 		return nil, refusal.Invalid.Because("FencingToken, Part, Peek and ManualCheckpoint are for a named subscription, and Name is empty")
+	}
+	if len(options.ContentsFrom) > 0 && options.After == 0 {
+		return nil, refusal.Invalid.Because("contents that go on from a key must be read at the same timestamp: give that as After")
 	}
 	if options.TransactionBytes < 0 {
 		return nil, refusal.Invalid.Because("TransactionBytes is negative")

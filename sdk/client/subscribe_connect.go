@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"math/rand/v2"
@@ -109,7 +110,7 @@ func (s *Subscription) open(after region.Timestamp, contents bool) {
 	if s.lookback.close(); s.options.PreviousValues {
 		s.lookback = new(lookback)
 	}
-	s.feed = s.follow(merge.Config{After: after, Contents: contents, ResolvedEvery: s.options.ResolvedEvery})
+	s.feed = s.follow(merge.Config{After: after, Contents: contents, ContentsFrom: bytes.Clone(s.options.ContentsFrom), ResolvedEvery: s.options.ResolvedEvery})
 }
 
 // follow opens a feed of the subscription's keys.

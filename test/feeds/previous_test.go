@@ -239,6 +239,20 @@ func TestSeveralPrefixesHaveOneCheckpoint(t *testing.T) {
 	require.Eventually(t, func() bool { return c.Checkpoint() >= last }, harness.Patience, 10*time.Millisecond)
 }
 
+func TestContentsOfSeveralRangesGoOnFromAKey(t *testing.T) {
+	t.Parallel()
+	c, _, store := harness.StartFed(t, "", 1)
+	at := store.Put(nil, []byte("a1"), []byte("c1"), []byte("c2"), []byte("d"), []byte("e1"))
+	ranges := []region.Range{keymap.Prefix([]byte("a")), keymap.Prefix([]byte("c")), keymap.Prefix([]byte("e"))}
+	for from, left := range map[string]int{"": 4, "b": 3, "c2": 2, "z": 0} {
+		feed, err := c.Client.Subscribe(t.Context(), client.SubscribeOptions{Ranges: ranges, After: at, Contents: true, ContentsFrom: []byte(from)})
+		require.NoError(t, err)
+		changes, err := harness.ReadThrough(feed, at)
+		require.NoError(t, err)
+		require.Equal(t, left, changes, from)
+	}
+}
+
 func TestOnlyASubscriberThatHeedsItsRangesAndPreviousValuesResumesOne(t *testing.T) {
 	t.Parallel()
 	c := harness.StartCluster(t, harness.Alone)

@@ -97,6 +97,7 @@ func (s *shared) rows() map[string][]row {
 		"SubscribeWithPrevious": {
 			{request: &pb.SubscribeRequest{Range: keys, Contents: true, After: uint64(s.written)}, names: true, own: "EARLY.*LATE"},
 			{request: &pb.SubscribeRequest{Contents: true, After: uint64(s.written)}, own: "EARLY.*LATE", all: "SECRET-1.*SECRET-4"},
+			{request: &pb.SubscribeRequest{Contents: true, After: uint64(s.written), ContentsFrom: []byte(acme + "F")}, names: true, own: "LATE", all: "SECRET-4"},
 		},
 		"SaveSubscription":  {{request: &pb.SaveSubscriptionRequest{Subscription: &pb.Subscription{Name: "EARLY", Range: keys}}, names: true, own: "t/acme0"}},
 		"DropSubscription":  {{request: &pb.DropSubscriptionRequest{Name: "theirs", Within: []*pb.KeyRange{{}}}, absent: true}},

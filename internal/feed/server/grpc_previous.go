@@ -1,7 +1,6 @@
 package server
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"slices"
@@ -71,7 +70,7 @@ func (p *previousStream) run(ctx context.Context, c *client.Client) error {
 	every := time.Duration(p.request.GetResolvedEveryMillis()) * time.Millisecond
 	feed, err := c.Subscribe(ctx, client.SubscribeOptions{
 		Range: wire.RangeFromProto(p.request.GetRange()), After: region.Timestamp(p.request.GetAfter()), Contents: p.request.GetContents(),
-		ResolvedEvery: min(every, streamKeepAlive), PreviousValues: true,
+		ContentsFrom: p.request.GetContentsFrom(), ResolvedEvery: min(every, streamKeepAlive), PreviousValues: true,
 	})
 	if err != nil {
 		return err
@@ -96,9 +95,6 @@ func (p *previousStream) run(ctx context.Context, c *client.Client) error {
 func (p *previousStream) pass(ctx context.Context, batch client.Batch, every time.Duration) error {
 	response, size := new(quarryv1.SubscribeResponse), 0
 	for _, c := range batch.Changes {
-		if c.Before.Contents && bytes.Compare(c.Key, p.request.GetContentsFrom()) < 0 {
-			continue
-		}
 		if size += c.Size(); size > room.ShortBytes && len(response.GetChanges()) > 0 {
 			if err := p.write(ctx, response); err != nil {
 				return err
