@@ -40,6 +40,8 @@ type Report struct {
 	generation uint64
 	// relayed says that its writes are some stores', and not its shard's.
 	relayed bool
+	// lags says that some of its shard is seconds behind.
+	lags bool
 	demand
 }
 
@@ -48,7 +50,8 @@ func ReadReport(request *quarryv1.RenewFeedLeaseRequest) (Report, error) {
 	writes, badWrites := pointsOf(request.GetWrites(), 1)
 	subscriptions, badSubscriptions := pointsOf(request.GetSubscriptions(), subscriptionCost)
 	stretches, badStretches := pointsOf(request.GetStretches(), regionCost)
-	return Report{request.GetGeneration(), request.GetWritesRelayed(), demand{writes, subscriptions, stretches}}, cmp.Or(badWrites, badSubscriptions, badStretches)
+	lags := len(request.GetProgress().GetLagging()) > 0
+	return Report{request.GetGeneration(), request.GetWritesRelayed(), lags, demand{writes, subscriptions, stretches}}, cmp.Or(badWrites, badSubscriptions, badStretches)
 }
 
 func pointsOf(load *quarryv1.KeyLoad, cost float64) (points []point, err error) {

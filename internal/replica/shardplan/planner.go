@@ -112,16 +112,15 @@ func (p *Planner) Plan(directory *quarryv1.ListFeedServersResponse, regions []re
 		p.candidate, p.wins, p.tried = load.stepFrom(present), 0, weightOf(idle)
 		return nil
 	}
-	if p.wins++; p.wins < trials || p.wins < backlogTrials && !grown && p.mayHaveBacklog(table) {
+	if p.wins++; p.wins < trials || p.wins < backlogTrials && !grown && p.mayHaveBacklog() {
 		return nil
 	}
 	p.known = p.tried
 	return p.adopt(table, p.candidate, servers)
 }
 
-func (p *Planner) mayHaveBacklog(table *quarryv1.FeedShards) bool {
-	return weightOf(p.load.writes) > max(surge*p.usual, easyLoad) ||
-		slices.ContainsFunc(table.GetShards(), func(held *quarryv1.FeedShard) bool { return len(held.GetProgress().GetLagging()) > 0 })
+func (p *Planner) mayHaveBacklog() bool {
+	return weightOf(p.load.writes) > max(surge*p.usual, easyLoad) || slices.ContainsFunc(slices.Collect(maps.Values(p.reports)), func(r Report) bool { return r.lags })
 }
 
 // keepBoundaries gives each shard of a server that is away to its neighbour, so that no other server loses a key, and gives

@@ -27,6 +27,7 @@ type cluster struct {
 	rate      float64
 	draw      func() uint64
 	regions   []region.Part
+	progress  *quarryv1.CaptureProgress
 	// shares is each holder's part of the last second's writes.
 	shares []float64
 }
@@ -57,7 +58,7 @@ func (c *cluster) run(seconds int) (changes int) {
 			for i := range min(len(own), shard.MaxQuantiles) {
 				load.Quantiles = append(load.Quantiles, own[i*len(own)/min(len(own), shard.MaxQuantiles)])
 			}
-			report, err := shardplan.ReadReport(&quarryv1.RenewFeedLeaseRequest{Generation: c.directory.GetShards().GetGeneration(), Writes: load})
+			report, err := shardplan.ReadReport(&quarryv1.RenewFeedLeaseRequest{Generation: c.directory.GetShards().GetGeneration(), Writes: load, Progress: c.progress})
 			require.NoError(c, err)
 			c.planner.Note(held.GetServer(), report)
 		}
@@ -294,7 +295,7 @@ func TestASurgeMovesNoShardWhileItsBacklogLasts(t *testing.T) {
 	c.run(30)
 	c.draw, c.rate = hot, 5*c.rate
 	require.Zero(t, c.run(5))
-	c.directory.Shards.Shards[0].Progress = &quarryv1.CaptureProgress{Lagging: []*quarryv1.LaggingRange{{}}}
+	c.progress = &quarryv1.CaptureProgress{Lagging: []*quarryv1.LaggingRange{{}}}
 	require.Zero(t, c.run(15))
 	require.NotZero(t, c.run(15), "a shard that stays hot is relieved")
 }
