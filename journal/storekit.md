@@ -58,3 +58,6 @@ It also lacked a client that keeps its connections, which is now `storehttp.Kept
 
 The outside checker's `-nodes -raft -tls -long -seed 41` twice broke "feeds recover" on a busy machine. A lone voter that was ticked between saving a freeze and applying it fell asleep, so its merge never ended. That code is older than the kit. A group now wakes for each entry that it applies, and `TestARegionThatFreezesJustAfterATickIsMerged` fails without that.
 Its logs also showed `storehttp.Guard` taking a caller that had hung up for one whose certificate was revoked. The kit hangs up on the voters that it no longer needs.
+
+A tester lost a confirmed write by giving `Write` two keys: the example logged only the first, and `Applied` published the kit's own copy. The example now logs them all, and `Applied` compares what it is given with what was proposed.
+Of eleven bugs planted in the second store, the suite missed seven. It now catches two more, and its comment names the races that it does not make.

@@ -14,7 +14,9 @@ import (
 // command is an entry of a region's log. Any but a write takes effect only at the epoch that is its Guard.
 type command struct {
 	Write *region.Change `json:",omitempty"`
-	Guard region.Epoch   `json:",omitzero"`
+	// With has the write's other changes.
+	With  []region.Change `json:",omitempty"`
+	Guard region.Epoch    `json:",omitzero"`
 
 	Split  *split  `json:",omitempty"`
 	Freeze *freeze `json:",omitempty"`
@@ -66,7 +68,7 @@ func (g *group) apply(e *pb.Entry) {
 		check(json.Unmarshal(e.GetData(), &c))
 	}
 	if c.Write != nil {
-		g.applyWrite(*c.Write)
+		g.applyWrite(append([]region.Change{*c.Write}, c.With...))
 	}
 	if c.Guard != g.Epoch {
 		return

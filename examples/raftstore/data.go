@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"log"
 	"sync"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -35,6 +37,9 @@ var exitOnFailure = pebble.EventListener{BackgroundError: func(err error) {
 func openData(dir string) (d *data, err error) {
 	d = new(data)
 	d.db, err = pebble.Open(dir, &pebble.Options{Logger: quietLogger{pebble.DefaultLogger}, EventListener: new(exitOnFailure)})
+	if errors.Is(err, syscall.EAGAIN) {
+		err = fmt.Errorf("another process is using the data folder %s: %w", dir, err)
+	}
 	return d, err
 }
 

@@ -175,7 +175,7 @@ func (s *store) read(ctx context.Context, key []byte) (region.Change, error) {
 // Propose checks the term in the loop, so no write needs that in its entry.
 func (q quarry) Propose(w storekit.Write) {
 	q.post(func() {
-		if g := q.groups[w.Region]; g != nil && g.serving && g.term == w.Term && g.propose(command{Write: &w.Changes[0]}) == nil {
+		if g := q.groups[w.Region]; g != nil && g.serving && g.term == w.Term && g.propose(command{Write: &w.Changes[0], With: w.Changes[1:]}) == nil {
 			g.writes[w.Changes[0].Timestamp] = w
 		} else {
 			q.kit.Failed(w, errNotLeader)
@@ -183,15 +183,17 @@ func (q quarry) Propose(w storekit.Write) {
 	})
 }
 
-func (g *group) applyWrite(change region.Change) {
+func (g *group) applyWrite(changes []region.Change) {
 	s, term := g.s, g.Applied.Term
-	w := storekit.Write{Region: g.ID, Term: term, Changes: []region.Change{change}}
-	delete(g.writes, change.Timestamp)
+	w := storekit.Write{Region: g.ID, Term: term, Changes: changes}
+	delete(g.writes, changes[0].Timestamp)
 	if g.Frozen != nil || !w.Fits(term, g.Range) {
 		s.kit.Failed(w, errNotLeader)
 		return
 	}
-	putChange(s.batch, change)
+	for _, change := range changes {
+		putChange(s.batch, change)
+	}
 	s.whenSaved(func() { _ = s.kit.Applied(term, w) })
 }
 

@@ -8,6 +8,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/storekit"
 )
 
 // The count has every line of quarry.go, blank or not. It has each line elsewhere that names the kit, its folder, or a
@@ -28,4 +31,19 @@ func TestAtMost300LinesDealWithQuarry(t *testing.T) {
 	}
 	t.Log(count, "lines")
 	require.LessOrEqual(t, count, 300)
+}
+
+func TestAWriteOfSeveralKeysIsLoggedWhole(t *testing.T) {
+	s := idleStore(t, stateOf(7, "a", "c", 1, 1, 1))
+	g := s.group(7)
+	require.NoError(t, g.raft.Campaign())
+	g.settle()
+	g.serving = true
+	changes := []region.Change{{Key: []byte("a"), Value: []byte("1"), Timestamp: 5}, {Key: []byte("b"), Value: []byte("2"), Timestamp: 5}}
+	quarry{store: s}.Propose(storekit.Write{Region: 7, Term: g.term, Changes: changes})
+	(<-s.events)()
+	g.settle()
+	for _, change := range changes {
+		require.NotNil(t, s.get(versionKey(change.Key, change.Timestamp)))
+	}
 }

@@ -1,6 +1,7 @@
 package storekit
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -60,10 +61,10 @@ func (w *write) answer(err error) {
 }
 
 // Write commits changes to different keys of one region, and returns their timestamp. It keeps their keys and values, which must not
-// change. After any error but ErrNotLeader, the write may have been made.
+// change. After any error but ErrNotLeader, client.ErrInvalid or client.ErrOverloaded, the write may have been made.
 func (k *Kit) Write(ctx context.Context, changes ...region.Change) (region.Timestamp, error) {
 	if err := duty.ValidateWrite(changes); err != nil || len(changes) == 0 {
-		return 0, cmp.Or(err, errors.New("a write needs a change"))
+		return 0, fmt.Errorf("%w: %w", client.ErrInvalid, cmp.Or(err, errors.New("a write needs a change")))
 	}
 	w := &write{Write: Write{Changes: slices.Clone(changes)}, done: make(chan error, 1)}
 	if err := k.begin(w); err != nil {
@@ -91,7 +92,7 @@ func (k *Kit) begin(w *write) error {
 	case l == nil:
 		return cmp.Or(context.Cause(k.process.Life), ErrNotLeader)
 	case !w.Fits(0, l.Range):
-		return fmt.Errorf("a write's keys must all be in one region, and region %d has only some", l.ID)
+		return fmt.Errorf("%w: a write's keys must all be in one region, and region %d has only some", client.ErrInvalid, l.ID)
 	case k.queued >= maxQueued:
 		return client.ErrOverloaded
 	}
@@ -187,6 +188,8 @@ func (k *Kit) Applied(term uint64, applied Write) error {
 	switch {
 	case term != applied.Term:
 		return k.broke(ruleApply, "a write of term %d was applied in term %d of region %d, where it does not fit", applied.Term, term, applied.Region)
+	case w != nil && !slices.EqualFunc(w.Changes, applied.Changes, sameChange):
+		return k.broke(ruleApply, "region %d applied other changes than the %d that were proposed at that timestamp", applied.Region, len(w.Changes))
 	case l == nil:
 	case term > l.Term:
 		// The call of Resign is on its way.
@@ -212,6 +215,10 @@ func (k *Kit) Applied(term uint64, applied Write) error {
 	}
 	w.answer(nil)
 	return nil
+}
+
+func sameChange(a, b region.Change) bool {
+	return a.Timestamp == b.Timestamp && a.Deleted == b.Deleted && bytes.Equal(a.Key, b.Key) && (a.Deleted || bytes.Equal(a.Value, b.Value))
 }
 
 // Failed gives a write's caller an error. ErrNotLeader promises that the write never takes effect. After any other, as when the store
@@ -243,7 +250,7 @@ func (k *Kit) Get(ctx context.Context, key []byte) (value []byte, found bool, er
 }
 
 // Read is Get for a store that reads some keys of one region by itself. read returns how many bytes it found. After an error, show none of them.
-func (k *Kit) Read(ctx context.Context, keys region.Range, read func() (bytes int, _ error)) error {
+func (k *Kit) Read(ctx context.Context, keys region.Range, read func() (size int, _ error)) error {
 	k.mu.Lock()
 	l := k.serverOf(keys)
 	if l == nil {
@@ -259,8 +266,8 @@ func (k *Kit) Read(ctx context.Context, keys region.Range, read func() (bytes in
 	if k.store.Confirm(ctx, id, term, now) != nil {
 		return cmp.Or(context.Cause(ctx), ErrNotLeader)
 	}
-	bytes, err := read()
-	k.meter.Read(id, keys.Start, bytes)
+	size, err := read()
+	k.meter.Read(id, keys.Start, size)
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	// The keys may have left meanwhile, and their data with them.

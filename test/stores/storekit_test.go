@@ -77,7 +77,11 @@ func (s *scripted) region(start string, term uint64) region.Region {
 
 func (s *scripted) lead(start string, term uint64) {
 	require.NoError(s.t, s.kit.Lead(s.region(start, term)))
-	require.Eventually(s.t, func() bool { return s.serves(start + "k") }, harness.Patience, time.Millisecond)
+	s.awaitServing(start + "k")
+}
+
+func (s *scripted) awaitServing(key string) {
+	require.Eventually(s.t, func() bool { return s.serves(key) }, harness.Patience, time.Millisecond)
 }
 
 func (s *scripted) serves(key string) bool {
@@ -97,8 +101,10 @@ func (s *scripted) begin(keys ...string) (storekit.Write, <-chan error) {
 	case w := <-s.proposed:
 		return w, answer
 	case err := <-answer:
-		require.FailNow(s.t, "the write was not proposed", "%v", err)
-		return storekit.Write{}, nil
+		// A stall can outlast a confirmation, and the region is then not served for a tick.
+		require.ErrorIs(s.t, err, storekit.ErrNotLeader)
+		s.awaitServing(keys[0])
+		return s.begin(keys...)
 	}
 }
 
@@ -222,6 +228,11 @@ func TestStorekitNamesTheRuleThatACallBreaks(t *testing.T) {
 			second, _ := s.begin("a")
 			return errors.Join(s.apply(2, second), s.apply(2, first))
 		},
+		"other changes than the 2": func(s *scripted) error {
+			w, _ := s.begin("a", "b")
+			w.Changes = w.Changes[:1]
+			return s.apply(2, w)
+		},
 		"did not come from Propose": func(s *scripted) error {
 			return s.apply(2, storekit.Write{Region: s.region("", 2).ID, Term: 2, Changes: []region.Change{{Key: []byte("a"), Timestamp: s.rig.Timestamp()}}})
 		},
@@ -317,7 +328,7 @@ func TestStorekitResignsForAStoreThatIsLateToSaySo(t *testing.T) {
 	s := startScripted(t)
 	require.NoError(t, s.apply(3, storekit.Write{Region: s.region("", 0).ID, Term: 3, Changes: []region.Change{{Key: []byte("a"), Timestamp: s.rig.Timestamp()}}}))
 	require.False(t, s.serves("a"))
-	require.True(t, s.serves("x"))
+	s.awaitServing("x")
 }
 
 func TestStorekitDeclinesWhatAStoreWithFixedRegionsCannotDo(t *testing.T) {
@@ -327,7 +338,10 @@ func TestStorekitDeclinesWhatAStoreWithFixedRegionsCannotDo(t *testing.T) {
 	require.ErrorContains(t, s.kit.Obey(t.Context(), split), "fixed")
 	split.Region.Term--
 	require.ErrorIs(t, s.kit.Obey(t.Context(), split), client.ErrOutdated)
-	require.ErrorContains(t, harness.ErrorOf(s.kit.Write(t.Context(), region.Change{Key: []byte("a")}, region.Change{Key: []byte("x")})), "one region")
+	require.Eventually(t, func() bool {
+		return errors.Is(harness.ErrorOf(s.kit.Write(t.Context(), region.Change{Key: []byte("a")}, region.Change{Key: []byte("x")})), client.ErrInvalid)
+	}, harness.Patience, time.Millisecond, "a write to two regions")
+	require.ErrorIs(t, harness.ErrorOf(s.kit.Write(t.Context(), region.Change{Key: make([]byte, region.MaxKeyBytes+1)})), client.ErrInvalid)
 }
 
 func TestStorekitHasStatusNameARegionThatIsStuckInASwap(t *testing.T) {
