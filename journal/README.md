@@ -31,6 +31,7 @@ says where its figures were taken. The product's own are in [performance.md](../
 | [serial-stages.md](serial-stages.md) | Measuring each step of a write, and a reading loop that lateness does not slow |
 | [rarer-snapshots.md](rarer-snapshots.md) | Cheaper snapshots, and so fewer at the same time to restart |
 | [leader-stalls.md](leader-stalls.md) | Why the whole leader stalls at ten times the load, and giving way to waking threads |
+| [busy-leader.md](busy-leader.md) | Why a leader that was behind got slower, fewer entries, and readers that give way |
 | [bad-day.md](bad-day.md) | Where heartbeats wait in takeovers and crowds |
 | [placement-rules.md](placement-rules.md) | Rules, cordons, the planners' lease, and repairs that take turns |
 | [tenant-borders.md](tenant-borders.md) | One rule for every tenant's border, and listing sizes and quotas |
