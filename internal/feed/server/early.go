@@ -16,6 +16,8 @@ const (
 	budgetShare, mostCores = 6, 0.6
 	// What a round takes of it for each sender and subscription, and what a change takes.
 	senderCost, subscriptionCost, changeCost = 10 * time.Microsecond, time.Microsecond, 3 * time.Microsecond
+	// A network may run out of packets first. All the servers together send one each packetCost at most.
+	packetCost = 9 * time.Microsecond
 	// Senders are in groups that take turns, so that a crowd's packets are spread out. Seals are at least leastStep apart.
 	senderGroups, leastStep = 8, 2 * time.Millisecond
 	// A timer that is later than timerSlack has waited for a core. Rounds are then lateCost times as much further apart.
@@ -63,8 +65,8 @@ func (s *Server) startRounds(ctx context.Context) error {
 			e.cores, e.counted, e.countedAt = float64(changes-e.counted)*float64(changeCost)/float64(span), changes, time.Now()
 		}
 		gap := max(gapFor(s.senderCount.Load(), s.subscriberCount.Load(), e.cores), leastStep)
-		gap += lateCost * max(e.late-timerSlack, 0)
-		if gap >= s.usualPeriod() || s.senderCount.Load() == 0 {
+		gap = max(gap, time.Duration(s.senderCount.Load()*int64(1+s.source.leasedPeers()))*packetCost) + lateCost*max(e.late-timerSlack, 0)
+		if gap >= s.usualPeriod() || s.uplink.full.Load() || s.senderCount.Load() == 0 {
 			e.sleepUntil(ctx, time.Now().Add(rateSpan))
 			return nil
 		}

@@ -66,3 +66,19 @@ func TestALoneChangeIsSentAtOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestMoreServersSendACrowdNoMorePackets(t *testing.T) {
+	onBench(t, func(t *testing.T, b *bench) {
+		others := slices.Repeat([]*quarryv1.FeedServer{{Address: "other", Leased: true}}, 29)
+		b.source.view.Store(&view{now: logBase, directory: &quarryv1.ListFeedServersResponse{Servers: others}})
+		b.senderCount.Add(99)
+		b.serving.Go(func() { b.repeat(0, "starting rounds", b.startRounds)(b.ctx) })
+		l := b.subscribe(&quarryv1.SubscribeRequest{After: logBase}, 0)
+		for range 500 {
+			b.source.append(feedwire.AppendChange(nil, &region.Change{Key: []byte("k"), Timestamp: b.tickFor(time.Millisecond) + 1}))
+			b.log.Seal()
+		}
+		gaps, _ := l.take()
+		require.Equal(t, b.usualPeriod(), slices.Min(gaps))
+	})
+}

@@ -40,7 +40,7 @@ func stateOf(fd int, local bool) pathState {
 	state := pathState{
 		sent: info.Data_segs_out - info.Total_retrans, lost: info.Total_retrans - info.Dsack_dups,
 		queued:  (time.Duration(info.Rtt) - time.Duration(info.Min_rtt)) * time.Microsecond,
-		carried: info.Bytes_acked, underWay: info.Unacked > 0 || info.Notsent_bytes > 0,
+		carried: info.Bytes_acked, underWay: info.Unacked > 0 || info.Notsent_bytes > 0, unsent: info.Notsent_bytes > 0,
 		inFlight: max(int64(info.Bytes_sent-info.Bytes_retrans-info.Bytes_acked)-2*int64(info.Snd_mss), 0),
 	}
 	// Within one machine, only what its traffic control holds is on a link. That is SO_MEMINFO's third word, as Gid is Ucred's.

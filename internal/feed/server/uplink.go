@@ -22,8 +22,9 @@ const (
 	response = 100 * time.Millisecond
 	// While there is no queue the share grows ever faster, and after calmSpan there is none.
 	calmSpan, memorySpan = 2 * time.Second, time.Minute
-	// A queue that stays though the subscribers are down to one part in leastPart is not theirs.
-	leastPart = 4
+	// A full link stays full when it is paced. So a queue that outlasts uselessSpan while the link carries less than fullPart of
+	// what it has is not one of bytes, or not this server's. Pacing then ends, for memorySpan.
+	fullPart, uselessSpan = 0.8, 300 * time.Millisecond
 	// The kernel sends up to 64 KiB at once, so with a smaller share than leastShare a server could seem silent.
 	leastShare = 128 << 10
 )
@@ -35,12 +36,12 @@ type uplink struct {
 	paths sync.Map // of *path
 	full  atomic.Bool
 
-	// The rest belongs to look. share is in bytes a second, and 0 while there is none. carried is what the subscribers get, and peak the most that they have.
-	share, carried, peak float64
-	// all is with the relay's, and most is the highest of that, which fades over memorySpan.
-	all, most        float64
-	queue, calm      time.Duration
-	lookedAt, toldAt time.Time
+	// The rest belongs to look. share is in bytes a second, and 0 while there is none.
+	share float64
+	// all is what the link carries, and most the highest of that, which fades over memorySpan.
+	all, most                  float64
+	queue, calm, useless       time.Duration
+	lookedAt, toldAt, gaveUpAt time.Time
 }
 
 // path is a connection to a subscriber, or the relay's to another server. A nil one is never paced.
@@ -121,12 +122,12 @@ func (u *uplink) look() {
 		}
 	}
 	steps := min(float64(span)/float64(4*response), 1)
-	u.carried, u.all, u.lookedAt = u.carried+(carried-u.carried)*steps, u.all+(carried+relayed-u.all)*steps, now
+	u.all, u.lookedAt = u.all+(carried+relayed-u.all)*steps, now
 	u.most = max(u.all, u.most*math.Exp(-span.Seconds()/memorySpan.Seconds()))
 	// If the other servers are reached without a wait, then the queues are at the subscribers' ends.
 	queues := queueOf(busy) > shortQueue && (len(relays) == 0 || queueOf(relays) > shortQueue/3)
 	// A stall of the machine makes round trips long too. But a link that is full carries about as much as it ever has.
-	if queues && u.share == 0 && carried > 0 && carried+relayed > u.most*3/4 && span < 3*uplinkEvery {
+	if queues && u.share == 0 && carried > 0 && carried+relayed > u.most*fullPart && span < 3*uplinkEvery && now.Sub(u.gaveUpAt) > memorySpan {
 		u.begin(busy, carried, now)
 	}
 	if u.share != 0 {
@@ -146,18 +147,20 @@ func (u *uplink) look() {
 	u.full.Store(u.share != 0)
 }
 
-// begin shares out what is carried, unless next to nothing is in flight: acknowledgements are then only being put off.
+// begin shares out what is carried, unless nobody waits to send, or next to nothing is in flight: acknowledgements are then only being put off.
 func (u *uplink) begin(busy []*path, carried float64, now time.Time) {
 	var backlogs, inFlight float64
-	loses := false
+	var loses, clogged bool
 	for _, p := range busy {
 		if p.before.underWay {
 			backlogs++
 		}
+		clogged = clogged || p.before.unsent
 		inFlight, loses = inFlight+float64(p.before.inFlight), loses || p.lostAt.Equal(now) && p.before.inFlight > 0
 	}
-	if inFlight > carried*shortQueue.Seconds()/2 || loses {
-		u.share, u.queue, u.peak = carried/max(backlogs, 1), queueOf(busy), u.carried
+	if clogged && (inFlight > carried*shortQueue.Seconds()/2 || loses) {
+		u.share, u.queue, u.most = carried/max(backlogs, 1), queueOf(busy), max(u.most, carried/2)
+		u.all = u.most
 	}
 }
 
@@ -171,8 +174,11 @@ func queueOf(paths []*path) time.Duration {
 }
 
 func (u *uplink) steer(queue, span time.Duration, steps float64) {
-	if u.peak = max(u.peak, u.carried); u.carried < u.peak/leastPart {
-		queue = 0
+	if u.useless += span; queue <= shortQueue || u.all >= u.most*fullPart {
+		u.useless = 0
+	} else if u.useless >= uselessSpan {
+		u.share, u.calm, u.useless, u.gaveUpAt = 0, 0, 0, u.lookedAt
+		return
 	}
 	if u.calm += span; queue > shortQueue/3 {
 		u.calm = 0

@@ -56,7 +56,7 @@ func (l *modelLink) run(d time.Duration) (longest time.Duration) {
 			f.now.carried += uint64(rate * uplinkEvery.Seconds())
 			f.now.inFlight = int64(rate * (l.queue + l.foreign + f.own).Seconds())
 			f.now.queued += (l.queue + l.foreign + f.own - f.now.queued) / 2
-			if f.now.underWay = rate < f.wants; l.queue == l.deepest {
+			if f.now.underWay, f.now.unsent = rate < f.wants, rate < f.wants || l.foreign > 0; l.queue == l.deepest {
 				f.now.lost += 3
 			}
 		}
@@ -141,14 +141,14 @@ func TestALoneServerPacesNoSubscriberThatHasNoQueue(t *testing.T) {
 	})
 }
 
-func TestAQueueThatOthersCauseDoesNotStarveSubscribers(t *testing.T) {
+func TestPacingEndsIfItOnlyCostsThroughput(t *testing.T) {
 	onLink(t, func(t *testing.T, l *modelLink, _, _ *modelFlow) {
 		wide := l.add(4, linkRate/6, 0)
 		l.run(time.Second)
 		l.foreign = 100 * time.Millisecond
 		before := wide.now.carried
 		l.run(time.Minute)
-		require.Greater(t, float64(wide.now.carried-before)/60, wide.wants/(2*leastPart))
+		require.Greater(t, float64(wide.now.carried-before)/60, 0.98*wide.wants)
 	})
 }
 
