@@ -12,4 +12,4 @@ What made the first design starve others was that a stalled stream kept its room
 A stream that waits for a feed server or a store is not, or on a busy machine they would all end each other in turn. It has a minute.
 With 60 consumers that read nothing and three values of 8 MiB, the server ended at 402 MiB, garbage included, and a healthy consumer had all three in 5.2 s, where it had taken 0.8. With previous values, each of which takes four times the room, that was 259 MiB and 25 s. Each is one run.
 
-**HC2.** The routes take the rest of the path, and cut the name from that. So a name's slashes need no escaping either. A replica's port says where to go.
+**HC2.** The routes take the rest of the path, and cut the name from that. So a slash inside a name needs no escaping either. A replica's port says where to go.
