@@ -61,3 +61,10 @@ Its logs also showed `storehttp.Guard` taking a caller that had hung up for one 
 
 A tester lost a confirmed write by giving `Write` two keys: the example logged only the first, and `Applied` published the kit's own copy. The example now logs them all, and `Applied` compares what it is given with what was proposed.
 Of eleven bugs planted in the second store, the suite missed seven. It now catches two more, and its comment names the races that it does not make.
+
+| The outside checker, `-nodes -raft` | Result |
+|---|---|
+| Seed 4, at the first version and twice later | Held |
+| `-tls -long`, seed 41, 21 runs before the fix of merges, most of them short | 15 held. Two had that stuck merge, the first by its signs alone. Three crashed a feed server, which has been fixed. In one a fenced subscriber's save gave `Canceled`, which was not explained |
+| `-tls -long -for 120s`, seeds 41 and 52, after it | Held |
+| The second store in its place: seed 4, and `-tls -surveys`, seed 7 | Held |
