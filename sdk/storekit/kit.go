@@ -131,12 +131,20 @@ func (k *Kit) start() (err error) {
 		return err
 	}
 	p.Running.Go(func() {
-		p.Stop(p.Client.RunStore(p.Life, client.StoreConfig{
+		p.Stop(k.explainFence(p.Client.RunStore(p.Life, client.StoreConfig{
 			ID: k.config.ID, Capacity: k.config.Capacity, SwapsPeers: k.config.SwapsPeers, Meter: &k.meter,
 			Obey: k.Obey, Keys: k.orders().Keys, Holder: holder{k, k.ready}, Vacant: k.stock.isVacant, Regions: k.stock.regions,
-		}))
+		}), restored))
 	})
 	return nil
+}
+
+// explainFence adds the likely cause, if the store is fenced before it has opened in a restored cluster.
+func (k *Kit) explainFence(err error, restored bool) error {
+	if restored && !k.saves.allowed.Load() && errors.Is(err, client.ErrFenced) {
+		return fmt.Errorf("%w. A restored cluster also fences a store whose folder proves to be an old copy: start it on its newest", err)
+	}
+	return err
 }
 
 func (k *Kit) isOpen() bool {
@@ -182,7 +190,7 @@ func (k *Kit) register() (_ *storefeed.Server, restored bool, err error) {
 func (k *Kit) open(server *storefeed.Server, restored bool) error {
 	p := k.process
 	// The opening may have fenced the store.
-	if err := p.Insist(func() error { return p.Client.SaveMark(p.Life, region.Mark{}) }); err != nil {
+	if err := p.Insist(func() error { return k.explainFence(p.Client.SaveMark(p.Life, region.Mark{}), restored) }); err != nil {
 		return err
 	}
 	k.saves.allowed.Store(true)
