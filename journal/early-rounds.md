@@ -31,3 +31,30 @@ The second run was void, with the simulator 9 ms late on a busy host. The three 
 
 **The aim of 10 ms is missed, and so is that of 40 ms for 3,000, who still wait 95.** The budget also undercounts: each server took 0.6 to 0.9 of a core more.
 Early rounds begin up to 3 s after the first subscribers come, since their count goes through the replicas. That may be all of the p99 of so short a run, but it was not shown.
+
+## A budget in place of a threshold
+
+The 21 ms were the first two seconds: from then on the same runs had 7 to 11. And a crowd had no early rounds at all. So the threshold went, with the counts from the replicas that it needed.
+
+- A server spends up to 0.6 of a core on rounds, less 3 µs for each change that it captures. That is one every 28 ms for 1,500 senders. It makes fewer when its timers wait for a core.
+- Senders are in eight groups that take turns, each just after a seal. An early round takes the place of the next usual one.
+- A relay passes on anything but a tick at once, and at most every half millisecond for each peer. It needs to know nothing of subscribers.
+- What comes from another server for a proxy starts a round too.
+
+[`few.json` and `many.json`](../experiments/delivery), for 8 s on 32 cores, in turn with the build above, on seeds 7701 to 7703. The second pair had 13 to 34 core-seconds stolen, and one of its runs was void.
+
+| | Before | After |
+|---|---|---|
+| 300 subscribers: delivery p99, ms | 19.8; 23.0; 23.2 | 7.6; 9.3; 8.6 |
+| Feed servers' cores | 2.8; 3.2; 3.0 | 3.2; 3.1; 2.9 |
+| 3,000 subscribers: delivery p99, ms | 104; 97; 88 | 33.5; 37.9; 36.4 |
+| Feed servers' cores | 2.6; 2.7; 2.5 | 5.2; 5.2; 4.7 |
+| Subscribers' cores | 2.1; 2.4; 2.1 | 4.8; 4.7; 4.3 |
+| Heartbeat p99, ms | 3.0; 10.2; 3.6 | 4.3; 5.9; 2.7 |
+
+**It costs twice the cores, and the budget undercounts by half:** a round takes about 20 µs a sender, where a bare socket takes 8 to 13. The limit for 3,000 is the round itself, 28 ms. Writers that sweep many sockets would save about 30%, and were not built.
+
+### Packets
+
+A budget for each server was wrong. On a fleet, eight servers with 375 senders each made a round every 7 ms. Each sent 40,000 packets a second, where it had sent 10,000 to 18,000, and the network gave way.
+So all servers together now send one packet every 9 µs at most, each reckoning that the others have as many senders as itself. With two servers that changes nothing.

@@ -74,3 +74,27 @@ A model that had not written this code or [the requests for reports](report-agai
 | One of four servers stopped for 90 ms of each 100, at 80,000 writes a second | The others' worst lag was 865, 626 and 435 ms. e305841f had 554 and 328 |
 | The model's tests of deposed stores and late reports on 1,000 to 2,000 new seeds each, and `TestAllAtOnce` on 40 with answers far ahead | Passed |
 | Five changes taken out, one at a time | Tests failed for four, the cause that `quarry lag` gives for a gap among them. None failed if an answer that is ahead is applied though the map names another store. The patch now has that test |
+
+## No shard moves for a surge
+
+Counting the bytes of streams, answers and the log showed where a hot range's surge goes. Streams are current again within 3 s of its end. The rest is history, at about 150 MB/s on a core.
+After a new cut, three more servers read the same backlog, and in some seconds threw away nine tenths of what they were sent.
+
+So a plan needs 30 wins, not 2, while a server reports lagging ranges, or while writes are half as many again as lately. A shard that stays hot is relieved that much later, and so is one with a long open transaction.
+
+| Tried | Result |
+|---|---|
+| Four or six wins, always | Four were too few. Six slowed every rebalancing, and failed two tests |
+| Lagging ranges as the planner's directory lists them | It lists none. Two of three hot surges were still cut, and outlasted the run |
+| Every first answer may be large | 6 s to recover, with and without, in one run each |
+| New servers start from the present, and old ones serve the backlog | Not built. Old servers, subscribers and retention would each need a rule for it |
+
+RESULTS
+
+**What stands in the way:** a region that moves while its stream is a second behind misses that stream. In a trace, 1.15 GB of a surge's 1.4 came twice, once to be dropped and once as history, and resolved timestamps stood still until the last of it.
+An Offer that carries its handover is still the cure, and is still not built.
+
+## A crowd just before a new log
+
+On a fleet under TLS, subscribers stood still for 18 and 28 s as they connected. One cause was found by reading. Those who start before a log's base read the gap from the stores, and each one's window ended at the resolved timestamp of its own moment.
+A hundred that came within a second had the stores visit every region 76 times, and now twice at most. That this is what happened on the fleet was not shown.

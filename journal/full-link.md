@@ -25,6 +25,29 @@ The link's rate is never known. The share starts at what is carried, divided amo
 | Long round trips on most paths show a queue | Acknowledgements that are put off look the same. Tests on loopback hung, probably paced to a few hundred bytes a second | It begins only if that many bytes are in flight, beyond two packets a path, or packets are lost in bursts |
 | Any share will do | The kernel sends 64 KiB at once, so a server would seem silent | At least 128 KiB/s. A crowd that fills the link even so is left to [the pacer](feed-network.md) |
 | The bytes acknowledged since the last look give the rate | Quiet connections are looked at seldom, and together. In the model the peak was 18 times the link | Each has its own rate |
-| Cutting ends at a floor | With noise it only ratcheted down | Under a quarter of the peak, the queue counts as another's, and the share grows |
+| That is evidence enough | A model that tested it saw pacing begin on loopback in 7 of 9 runs on a starved machine. Wide subscribers then waited 2 s | Within one machine, only what traffic control holds is in flight. Elsewhere the link must carry 80% of its best of the last minute, some bytes must be unsent, and the look must be on time |
+| A queue that stays may be cut against, down to a quarter of the peak | On a fleet that was [short of packets](early-rounds.md#packets), all eight servers paced, and half of the changes were delivered | A full link stays full when it is paced. If it carries under 80% of its best while the queue stays, pacing ends for a minute |
 
 ## Results
+
+[`full-link.sh`](../experiments/waits/full-link.sh) with [this workload](../experiments/delivery/full-link.json), in turn with v0.7.0's servers, on eight quiet cores and seeds 7711 to 7713. All but one run were void, with the simulator 2 to 6 ms late. They predate the last two rules.
+
+| | v0.7.0 | Now |
+|---|---|---|
+| Narrow subscribers' delivery p99, ms | 2,245; 967; 1,761 | 187; 197; 172 |
+| Their resolved lag, ms | 2,490; 1,090; 1,901 | 285; 340; 276 |
+| Wide subscribers' delivery p99, s | 23; 21; 20 | 19; 29; 23 |
+| Repeats, thousands | 27; 33; 17 | 0; 1; 2 |
+
+The wide ones could be done in about 17 s, if they were spread evenly. They stay where they began, and in one trace that was 22 on one server and 8 on the other.
+
+Single runs on a busy machine, all void:
+
+| | Narrow subscribers' delivery p99, ms |
+|---|---|
+| With all the rules | 174; 255 |
+| The wide ones use gRPC | 208 |
+| The link's queue holds 100 KB, so it loses packets instead | **352** |
+| Four servers under TLS | **510** |
+
+The last two miss 250 ms, and were not traced. Only Linux is asked about its sockets, so elsewhere nothing is paced.

@@ -101,3 +101,30 @@ Sampling at the relays has since shipped. A patch keeps [the other trials with t
 The next things to try are a relay that slows all of its stores alike, so that resolved timestamps go on rising, and a move that weighs what it would repeat.
 
 When these runs were short of cores instead, the simulated stores did half of their writes or fewer. Where the links had room, all four servers then lagged alike, which points at the stores' own ticks.
+
+## A million writes a second
+
+**Lag stays under 1 s, and a write was not made cheaper.** [The pump](../experiments/delivery/overload) wrote for 12 s to eight servers on 16 cores, with 2 million regions, 2,997 narrow subscribers and 3 to every key, in turn with v0.7.0's servers.
+
+| | v0.7.0 | Now |
+|---|---|---|
+| Lag p99 of the worst second, ms | 354; 352; 416 | 936; 385; 704 |
+| Narrow subscribers' delivery p99 in the median second, ms | 84; 72; 76 | 74; 68; 74 |
+| Servers' cores | 11.7; 12.0; 12.0 | 12.3; 12.4; 12.1 |
+
+The worst seconds are worse. They were not traced, and predate the fix for [pacing on loopback](full-link.md#what-failed).
+
+On a fleet, `ingest` itself made 970,000 writes a second, in one void run. Narrow subscribers had 532 ms for delivery and 938 for lag. Those to every key waited 10 s, since the simulator's check took 21 s of their one goroutine's 30.
+Eight servers spent 16 µs on a write between them:
+
+| | µs | Least |
+|---|---|---|
+| Sending to 6.6 subscribers | 3.5 | 1.0, for the sockets |
+| Saving it twice | 2.7, of which the kernel takes 2.0 | 0.7 |
+| Reading it from its store, and relaying it | 2.7 | 1.0 |
+| Applying and sealing it twice | 2.0 | 0.5 |
+| Waking threads | 1.8 | 0 |
+| Resolving | 1.3 | |
+
+The least is an estimate: 0.4 ns a byte for each socket or file, and two copies in memory. So the servers are five times above it, with no part over a quarter, and half of their cores idle.
+Writing past the kernel's cache would save an eighth, but the cache is what absorbs a surge and serves those who are just behind. Capturing each shard once would save a third, and cost failover.
