@@ -124,8 +124,13 @@ func (u *uplink) look() {
 	steps := min(float64(span)/float64(4*response), 1)
 	u.all, u.lookedAt = u.all+(carried+relayed-u.all)*steps, now
 	u.most = max(u.all, u.most*math.Exp(-span.Seconds()/memorySpan.Seconds()))
-	// If the other servers are reached without a wait, then the queues are at the subscribers' ends.
-	queues := queueOf(busy) > shortQueue && (len(relays) == 0 || queueOf(relays) > shortQueue/3)
+	// The link's queue is no longer than the other servers wait. Any more is at the subscribers' ends, or is out of date:
+	// a paced connection measures few round trips.
+	longest := 3 * response
+	if len(relays) > 0 {
+		longest = min(longest, queueOf(relays))
+	}
+	queues := queueOf(busy) > shortQueue && longest > shortQueue/3
 	// A stall of the machine makes round trips long too. But a link that is full carries about as much as it ever has.
 	if queues && u.share == 0 && carried > 0 && carried+relayed > u.most*fullPart && span < 3*uplinkEvery && now.Sub(u.gaveUpAt) > memorySpan {
 		u.begin(busy, carried, now)
@@ -136,7 +141,7 @@ func (u *uplink) look() {
 				p.paced, paced = math.Inf(1), append(paced, p)
 			}
 		}
-		u.steer(min(queueOf(slices.DeleteFunc(busy, func(p *path) bool { return p.paced == 0 })), 3*response), span, steps)
+		u.steer(min(queueOf(slices.DeleteFunc(busy, func(p *path) bool { return p.paced == 0 })), longest), span, steps)
 	}
 	for _, p := range paced {
 		if math.Abs(p.paced-u.share) > u.share/32 {
