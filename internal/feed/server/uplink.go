@@ -53,7 +53,7 @@ type path struct {
 
 	before                      pathState
 	lookedAt, lostAt, carriedAt time.Time
-	// queue and rate are as last seen. paced is its limit, which it has only once it has shown the link's queue itself.
+	// queue is as last seen, and rate is 0 unless that was just now. paced is its limit, which it has only once it has shown the link's queue itself.
 	queue       time.Duration
 	rate, paced float64
 }
@@ -79,7 +79,7 @@ func (u *uplink) add(p *path) (remove func()) {
 }
 
 func (p *path) look(now time.Time) {
-	if p.pace != nil && p.given.Load() < lookBytes && !p.before.underWay {
+	if p.rate = 0; p.pace != nil && p.given.Load() < lookBytes && !p.before.underWay {
 		return
 	}
 	p.given.Store(0)
@@ -189,7 +189,7 @@ func (u *uplink) steer(queue, span time.Duration, steps float64) {
 		u.calm = 0
 	}
 	excess := float64(queue-shortQueue) * (1 + float64(u.calm)/float64(2*response))
-	u.share = max(u.share*math.Exp((float64(u.queue-queue)-excess*steps)/float64(response)), leastShare)
+	u.share = max(min(u.share*math.Exp((float64(u.queue-queue)-excess*steps)/float64(response)), u.most), leastShare)
 	if u.queue = queue; u.calm >= calmSpan {
 		u.share, u.calm = 0, 0
 	}
