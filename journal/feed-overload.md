@@ -89,7 +89,16 @@ So a plan needs 30 wins, not 2, while a server reports lagging ranges, or while 
 | Every first answer may be large | 6 s to recover, with and without, in one run each |
 | New servers start from the present, and old ones serve the backlog | Not built. Old servers, subscribers and retention would each need a rule for it |
 
-RESULTS
+[`overload`](../experiments/delivery/overload) gives four servers two quiet cores. The surge lasts 5 s, and the target is 10. These are the seconds from its end until lag stays under 1 s, in turn with v0.7.0's servers, on seeds 7711 to 7713.
+
+| Surge | v0.7.0 | Now, but for the lagging ranges |
+|---|---|---|
+| 400 regions take 300 moves a second, and 700,000 writes in place of 50,000 | Over 22; over 22; 16 | Over 22; over 22; 9 |
+| The same, but the range jumps as the surge begins, and its server is killed at the peak | Over 22; 13; 16 | 6; 12; 7 |
+| All keys take 800,000 writes in place of 100,000, and 120 moves | Over 22; 18; 16 | 17; 13; 14 |
+
+With the lagging ranges, the first took 9 s in both of two runs on a busy machine. The last is bound by the cores: they take about 300,000 writes a second, so the backlog needs 12 s. The pump splits no regions.
+With one server stopped for 90 ms of each 100, the others' worst lag was 550 ms, and 599 with v0.7.0, in one run each.
 
 **What stands in the way:** a region that moves while its stream is a second behind misses that stream. In a trace, 1.15 GB of a surge's 1.4 came twice, once to be dropped and once as history, and resolved timestamps stood still until the last of it.
 An Offer that carries its handover is still the cure, and is still not built.

@@ -27,10 +27,12 @@ The link's rate is never known. The share starts at what is carried, divided amo
 | The bytes acknowledged since the last look give the rate | Quiet connections are looked at seldom, and together. In the model the peak was 18 times the link | Each has its own rate |
 | That is evidence enough | A model that tested it saw pacing begin on loopback in 7 of 9 runs on a starved machine. Wide subscribers then waited 2 s | Within one machine, only what traffic control holds is in flight. Elsewhere the link must carry 80% of its best of the last minute, some bytes must be unsent, and the look must be on time |
 | A queue that stays may be cut against, down to a quarter of the peak | On a fleet that was [short of packets](early-rounds.md#packets), all eight servers paced, and half of the changes were delivered | A full link stays full when it is paced. If it carries under 80% of its best while the queue stays, pacing ends for a minute |
+| Subscribers' round trips show when the queue has gone | A paced connection measures few, so they lag by a second. With four servers under TLS, pacing was given up as useless in three of six runs, and narrow subscribers waited 1 to 2 s | The queue is no longer than the relay's wait |
+| A connection's last rate holds until it is next looked at | Bursts were counted many times, and the link's best came to twice its rate | Only once |
 
 ## Results
 
-[`full-link.sh`](../experiments/waits/full-link.sh) with [this workload](../experiments/delivery/full-link.json), in turn with v0.7.0's servers, on eight quiet cores and seeds 7711 to 7713. All but one run were void, with the simulator 2 to 6 ms late. They predate the last two rules.
+[`full-link.sh`](../experiments/waits/full-link.sh) with [this workload](../experiments/delivery/full-link.json), in turn with v0.7.0's servers, on eight quiet cores and seeds 7711 to 7713. All but one run were void, with the simulator 2 to 6 ms late. They predate the last four rules.
 
 | | v0.7.0 | Now |
 |---|---|---|
@@ -45,9 +47,9 @@ Single runs on a busy machine, all void:
 
 | | Narrow subscribers' delivery p99, ms |
 |---|---|
-| With all the rules | 174; 255 |
+| Two servers, with all the rules | **432**, with the simulator 16 ms late. The link's queue stayed under 60 ms |
+| Four servers under TLS, with all the rules | 188; 204 |
 | The wide ones use gRPC | 208 |
-| The link's queue holds 100 KB, so it loses packets instead | **352** |
-| Four servers under TLS | **510** |
+| The link's queue holds 100 KB, so it loses packets instead | **352; 770**. In the second, too few paths lost packets at once, and pacing never began |
 
-The last two miss 250 ms, and were not traced. Only Linux is asked about its sockets, so elsewhere nothing is paced.
+**A link with next to no queue is not mended.** Only Linux is asked about its sockets, so elsewhere nothing is paced.

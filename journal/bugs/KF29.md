@@ -1,6 +1,6 @@
 # KF29: subscribers that fill a feed server's link delay the others
 
-**Found by** a model reading the project's records. **Mostly fixed,** as [full-link.md](../full-link.md) tells: what is left is a link with next to no queue, and one run under TLS. This is how it stood before. [feed-handover.md](../feed-handover.md#a-full-link) has the earlier remedies.
+**Found by** a model reading the project's records. **Mostly fixed,** as [full-link.md](../full-link.md) tells: what is left is a link with next to no queue. This is how it stood before. [feed-handover.md](../feed-handover.md#a-full-link) has the earlier remedies.
 
 **How it shows.** `experiments/waits/full-link.sh QUARRY`. Two servers send at most 100 Mbit/s each, and 30 subscribers to every key want five times what both can. Fifty narrow ones then wait for about 2 s.
 
