@@ -3,8 +3,8 @@ package hostcall
 import (
 	"context"
 	"net"
+	"sync/atomic"
 
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
@@ -12,6 +12,7 @@ import (
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/server/internal/sim/reuse"
 )
 
 // maxOpenCalls is far more than a host makes at once. A connection that has more is closed.
@@ -34,15 +35,20 @@ func (s *Server) RegisterService(description *grpc.ServiceDesc, service any) {
 // Serve is a port's handler for Protocol. It returns once the connection and all its calls have ended.
 func (s *Server) Serve(ctx context.Context, conn net.Conn) {
 	ctx, cancel := context.WithCancel(ctx)
-	var calls errgroup.Group
-	calls.SetLimit(maxOpenCalls)
+	calls := reuse.NewGroup(ctx)
+	var open atomic.Int32
 	_ = readFrames(ctx, conn, func() {}, func(request wire.Frame) {
-		if !calls.TryGo(func() error { return s.answer(ctx, conn, request) }) {
+		if open.Add(1) > maxOpenCalls {
 			cancel()
+			return
 		}
+		calls.Go(func() {
+			defer open.Add(-1)
+			_ = s.answer(ctx, conn, request) // The caller sees the same failure.
+		})
 	})
 	cancel()
-	_ = calls.Wait() // The caller sees the same failure.
+	calls.Wait()
 }
 
 func (s *Server) answer(ctx context.Context, conn net.Conn, request wire.Frame) error {

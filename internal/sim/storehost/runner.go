@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"quarry.example/quarry/server/internal/sim/reuse"
 )
 
 const (
@@ -24,7 +26,7 @@ type runner struct {
 	// ctx ends when the host closes or fails.
 	ctx        context.Context
 	fail       context.CancelCauseFunc
-	goroutines sync.WaitGroup
+	goroutines *reuse.Group
 
 	// turnstile gives the event loop priority: it holds this while it waits for mu, and yield must pass it.
 	turnstile sync.Mutex
@@ -49,6 +51,7 @@ type chore struct {
 func newRunner(ctx context.Context) *runner {
 	r := &runner{}
 	r.ctx, r.fail = context.WithCancelCause(context.WithoutCancel(ctx))
+	r.goroutines = reuse.NewGroup(r.ctx)
 	return r
 }
 
