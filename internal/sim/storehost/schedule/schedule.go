@@ -5,6 +5,7 @@ package schedule
 import (
 	"math"
 	"math/rand/v2"
+	"sort"
 	"time"
 )
 
@@ -75,6 +76,9 @@ func (s *Schedule) SkipTo(now time.Duration) {
 	}
 	s.start = roundUp(now, s.timing.Interval, s.timing.Offset) - s.timing.Interval
 	s.length, s.next = len(s.members), 0
+	if s.timing.Shuffle == nil {
+		s.next = sort.Search(s.length-1, func(turn int) bool { return s.timeOf(turn) >= now })
+	}
 	for s.turnTime() < now {
 		s.Take()
 	}
@@ -108,8 +112,10 @@ func (s *Schedule) Due() time.Duration {
 	return roundUp(s.turnTime(), s.timing.Tick, s.timing.TickOffset)
 }
 
-func (s *Schedule) turnTime() time.Duration {
-	return s.start + time.Duration(float64(s.timing.Window)*float64(s.next)/float64(max(s.length, 1)))
+func (s *Schedule) turnTime() time.Duration { return s.timeOf(s.next) }
+
+func (s *Schedule) timeOf(turn int) time.Duration {
+	return s.start + time.Duration(float64(s.timing.Window)*float64(turn)/float64(max(s.length, 1)))
 }
 
 // Take takes the next turn and returns its member, which may be Vacant.
