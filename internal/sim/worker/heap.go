@@ -81,8 +81,9 @@ func warmHeap() {
 
 // collectEarly collects garbage well before the runtime would. A collection that starts just short of
 // its goal makes whoever allocates wait for it, and that includes the goroutines that keep time.
+// The runtime begins from about three quarters on.
 func collectEarly() {
-	if room, used := heapRoom(); used > room*3/4 {
+	if room, used := heapRoom(); used > room*5/8 {
 		alarm.ExpectLongJob()
 		runtime.GC()
 	}

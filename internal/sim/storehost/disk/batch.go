@@ -66,8 +66,13 @@ func (b *Batch) Commit(host *simpb.SimHostRecord) error {
 		d.lastBlock++
 		b.err = cmp.Or(b.err, b.batch.Set(recordKey(blockPrefix, d.lastBlock), b.block, nil))
 	}
+	before := d.untilFlush
+	d.untilFlush -= b.batch.Len()
 	if b.err = cmp.Or(b.err, context.Cause(d.life)); b.err == nil {
 		b.err = b.batch.Commit(pebble.Sync)
+	}
+	if b.err == nil && before > 0 && d.untilFlush <= 0 {
+		_, b.err = d.db.AsyncFlush()
 	}
 	if b.err == nil && len(b.block) > 0 {
 		d.show(d.lastBlock, bytes.Clone(b.block))

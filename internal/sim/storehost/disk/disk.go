@@ -17,6 +17,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 
@@ -33,6 +34,8 @@ const (
 	// memtableBytes is large so that a host at full load flushes only every few seconds: it shares
 	// its disk with the replicas whose syncs are being measured.
 	memtableBytes = 32 << 20
+	// latestFirstFlush is in bytes of batches, and comes while the memtables are still small.
+	latestFirstFlush = memtableBytes / 8
 )
 
 // The first byte of a database key says what it holds.
@@ -55,6 +58,9 @@ type Disk struct {
 	// lastBlock is the number of the last block committed, and spare the memory that it was gathered in.
 	lastBlock uint64
 	spare     atomic.Pointer[[]byte]
+	// untilFlush is how many more bytes are committed before the first flush, which is drawn at random. All hosts fill their memtables
+	// at the same rate, and their new logs and flushes together would take the cores and the disk from the replicas.
+	untilFlush int
 	// sealing is held to make runs of young lists, and merging to replace runs.
 	sealing, merging sync.Mutex
 
@@ -82,7 +88,7 @@ func Open(dir, identity string, slotOf func(key []byte) int, logger *slog.Logger
 	if err != nil {
 		return nil, nil, fmt.Errorf("open %s: %w", dir, err)
 	}
-	d := &Disk{db: db, dir: dir, slotOf: slotOf, young: []*young{newYoung()}}
+	d := &Disk{db: db, dir: dir, slotOf: slotOf, young: []*young{newYoung()}, untilFlush: 1 + rand.N(latestFirstFlush)}
 	d.background, d.life = errgroup.WithContext(context.Background())
 	d.background.SetLimit(maxSealing)
 	host, err := d.beginIncarnation(identity)

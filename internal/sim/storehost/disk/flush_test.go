@@ -35,3 +35,18 @@ func TestAFlushTakesTheHostsProcessorsBack(t *testing.T) {
 	}
 	t.Fatal("the flushes ran on one processor")
 }
+
+func TestHostsThatSaveTheSameDoNotFlushTogether(t *testing.T) {
+	firsts := map[int]bool{}
+	for range 3 {
+		d, host, err := Open(t.TempDir(), "host 1", slotOf, discard)
+		require.NoError(t, err)
+		firsts[d.untilFlush], d.untilFlush = true, 1
+		require.NoError(t, d.NewBatch().Commit(host))
+		for d.db.Metrics().Flush.Count == 0 {
+			time.Sleep(time.Millisecond)
+		}
+		require.NoError(t, d.Close())
+	}
+	require.Greater(t, len(firsts), 1)
+}
