@@ -217,7 +217,8 @@ func (r *Run) events() []Event {
 		}
 		events[i].AckPauseMS = Millis(r.longestSilence(period))
 		for _, takeover := range r.Takeovers {
-			if event.Target == workload.TargetStores && period.Meets(takeover, takeover) {
+			// Those of the last event may outlast the load.
+			if event.Target == workload.TargetStores && period.From <= takeover && (takeover <= period.To || period.To == r.Schedule.Load.To) {
 				events[i].LastTakeoverS = Seconds(takeover - period.From)
 			}
 		}

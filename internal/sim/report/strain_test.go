@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/server/internal/sim/measure"
 )
 
 func TestASlowStepNamesWhereItsTimeWent(t *testing.T) {
@@ -30,4 +32,15 @@ func TestAPhaseSaysWhenHalfMostAndAllHadFinished(t *testing.T) {
 		took[fmt.Sprint("host-", i)] = time.Duration(i) * time.Second
 	}
 	require.Equal(t, Spread{Of: 20, Median: 10, P90: 18, Worst: 20, Who: "host-20"}, NewPhase("", took, nil).FinishedS)
+}
+
+func TestAnEventsLastTakeoverMayOutlastTheLoad(t *testing.T) {
+	r := Run{
+		Schedule:  &measure.Schedule{Load: measure.Period{To: 6 * time.Second}},
+		Events:    []Event{{Target: "stores", AtS: 1}, {Target: "leader", AtS: 3}, {Target: "stores", AtS: 4}},
+		Takeovers: []time.Duration{2 * time.Second, 9 * time.Second},
+	}
+	for i, want := range []float64{1, 0, 5} {
+		require.InDelta(t, want, r.events()[i].LastTakeoverS, 0, i)
+	}
 }
