@@ -25,8 +25,26 @@ Three visits are needed, since an offer and a report must each stop the keys at 
 
 `Advance` also held the sources' lock throughout, which every answer needed. That was found by reading, and not timed alone.
 
-**Wrong guess: that cores were then the limit.** At full size this gave only 8.0 and 9.1 s, and the servers left cores idle once the takeovers were over. A server may have 2,048 keys in lookups, and its client about 1,700, so
-20 ms a round trip allow 85,000 regions a second. An heir's report is mostly on the watch before its answer comes, and now stands for the lookup. That guards no less than before: a lookup spoke for one moment, and from then on the keys depended on the watch.
+**That did not carry over.** By profile at full size a region went from about 50 µs to 27, and the lags to 8.0 and 9.1 s. The servers left cores idle once the takeovers were over, so lookups were suspected: a server may have 2,048 keys in them, and its client about 1,700, and
+20 ms a round trip allow 85,000 regions a second. That is arithmetic, and the cure was not timed by itself. An heir's report is mostly on the watch before its answer comes, and now stands for the lookup. That guards no less than before: a lookup spoke for one moment, and from then on the keys depended on the watch.
+
+## At full size
+
+Worst lag in seconds, on 32 cores, with the seconds of the last takeover and the core-seconds that the host stole in brackets. The servers of v0.7.0 alternated with these under one simulator, for 13 s, with seeds 1451 to 1456. All runs were void, and none gave a wrong answer.
+A lag of 12.1 was still rising when the run ended.
+
+| | v0.7.0 | Now |
+|---|---|---|
+| `takeover` | 12.1 (6.0; 13), 12.1 (6.9; 118), 12.1 (6.0; 66) | 10.8 (6.2; 89), 8.3 (6.0; 72), 10.0 (6.4; 121) |
+| A third of the stores | 12.1 (5.5; 17), 12.1 (6.3; 53), 12.1 (8.0; 103) | 12.1 (7.9; 109), 12.1 (8.3; 108), 12.1 (6.1; 39) |
+| `takeover` under TLS, once | | 7.0 (6.0; 0.3). When the stores returned, 0.5 |
+| `zone` with eight servers, 100 subscribers and no readers of the map, once | | 6.8 (6.6; 0.2), and then 0.2 |
+
+**The target of half a second is met only in the last row, and the third shows no gain in these runs.** The host took up to three tenths of the machine in the first two rows, so they say little. With 2 core-seconds stolen, the third had 9.1 s before reports stood for lookups, and it has had no quiet run since.
+
+**What stands in the way.** The simulator and the replicas leave each server 1 to 1.5 cores beyond its subscribers, and a third at 27 µs would need 6. The simulator is itself a second or more late with those takeovers.
+A backlog also keeps about 600 bytes for each region, and in the third the servers of both builds peaked at 1,270 to 1,345 MiB, where the collector's limit is 1,344. So falling behind probably makes each region dearer, which was not profiled.
+A region allocates about 1.3 KB in the frontier, and the map's watch overflowed in both profiled runs, which costs a listing.
 
 ## Not built
 
@@ -44,7 +62,7 @@ Three visits are needed, since an offer and a report must each stop the keys at 
 ## A deposed store that still answers
 
 On a fleet, `zone` lagged until the zone thawed. A feed server is lost with the zone, so the others start new keys in the middle of the takeover. The frozen stores cannot tick, but answer for what they had, and that is a claim.
-Keys with two claims go only as far as each answer, so a third of the new keys were read again at every tick. On one machine eight servers took 14 cores for that, and lagged by 3 to 7 s. The fleet's standstill itself was not reproduced.
+Keys with two claims go only as far as each answer, so a third of the new keys were read again at every tick. On one machine eight servers took 14 cores, against 7 since, and lagged by 3 to 7 s. The fleet's standstill itself was not reproduced.
 
 A claimant that ranks below the store that the map names, and has missed five of its ticks, is now no rival. Rank alone was tried first, and `TestEachAdvanceOfDisputedKeysAsksTheMapAfresh` lost a write to it.
 What is left is the guard of an ordinary takeover, in which the old store makes no claim either.
