@@ -86,3 +86,25 @@ These questions were written first. They need the same 38 machines.
 | Does 4 million a second still collapse, now that the log's pipeline widens with the time of a commit? | The cap only binds when a commit takes 8 ms |
 | Does the last feed server still take 48 s to attach 20 million regions? | It took 11 s on one machine |
 | Is anything lost if all replicas lose power under `tenfold`, and how long do heartbeats wait? | A killed process keeps its unsynced writes |
+
+They were held for 24 minutes, or 81 core-hours. **This fleet was much worse than the first:** store hosts lost up to 67% of their time, and the floor had 14 and 65 ms at the rated load, and 22 and 67 at ten times that.
+Every run was void, and each row is one run. None that ended lost a report, gave a wrong answer or skipped a change.
+
+My script lost the first two runs, since the feed servers' time limit began 45 s before the others'. `tenfold` with feeds took 214 s to set up, had heartbeats of 0.6 to 2.4 s, and was stopped.
+So `ingest`, 4 million a second and the time to attach have **no answer**. The time went instead to a fault that the first run had shown: half of the changes were not delivered before anything had failed.
+
+| `rated-ticked`, 15 s, seed 90321 | Heartbeats | Delivery; lag | A feed server's packets a second, at most | Servers that found their link full |
+|---|---|---|---|---|
+| The first visit's build | 14, 50 | 913; 840 | 13,000 to 15,000 | |
+| ecb4b1b3: rounds by a budget of cores, and pacing when the link seems full | 20, 69 | **20,316; 13,435** | 39,000 to 47,000 | Both that were looked at |
+| Rounds also by a budget of packets, and a stricter test of the link | 20, 73 | 153; 602 | 22,000 to 35,000 | None |
+
+Loopback had shown only the gain of shorter rounds, since its packets are cheap and it has no jitter.
+
+**`zone` under TLS still stands still,** on the last of those builds (seed 90314). The lag's p99 rose by a second each second, from the freeze until ten seconds after the thaw, to 36 s. Its median was 2.4 s, so only some subscribers stood still.
+There were 37 million repeats and 1,553 reconnects, and heartbeats had 2.6 s in the worst window. All eight servers took their link for full three seconds into the load, before the fault, and delivery rose from 208 ms to 1,220. So pacing was taken out again.
+The standstill was there in the first visit too, without pacing, and is not traced.
+
+**A cut of power to all three replicas under `tenfold` lost nothing** (ecb4b1b3, seed 90316). It dropped their unsynced writes, and they started again a second later with no memos.
+They elected a leader within half a second, and served after 20 s, all of which went to loading the snapshot and replaying the log. The longest wait for an acknowledgement was 22.5 s. Lookups were still timing out 25 s later, and were back at 118 ms after 30.
+153 million reports and 3 million lookups were checked.
