@@ -156,6 +156,7 @@ says where its figures were taken. The product's own are in [performance.md](../
 | [feed-faults.md](feed-faults.md) | Making the simulator see a feed that stalls |
 | [simulator-lateness.md](simulator-lateness.md) | Keeping the simulator on time |
 | [simulator-stalls.md](simulator-stalls.md) | The simulator's own stalls on a bad day, and keeping it off the leader's cores |
+| [simulator-cores.md](simulator-cores.md) | Why `tenfold` and `takeover` are still void, and what cores of their own did for the workers |
 | [simulator-cost.md](simulator-cost.md) | What the simulator costs, and why that could not be halved |
 | [simulated-writes.md](simulated-writes.md) | What a simulated write costs, and how hosts keep history |
 | [misleading-verdicts.md](misleading-verdicts.md) | Lost hosts, gaps behind undrained subscribers, and stuck ones that seemed current |

@@ -199,7 +199,7 @@ The runs below have a quarter of `tenfold`'s stores and rates, no reads, and sev
 | **Two hosts on four processors.** This includes the client's cheaper reporter | 1.70 | 1.6 |
 | And a turn of 0.75 ms on the loop, not 0.25 | 1.77 | 7.5, from one bad second |
 | Three hosts on one processor each | 1.74 | 5.7 |
-| And a sync gives up its processor at once (`experiments/simcost/yielding-sync.patch`) | 1.55 | 2.7 |
+| And a sync gives up its processor at once (now in `experiments/simcost/own-cores.patch`) | 1.55 | 2.7 |
 | Four hosts on one each | 1.84 | 2.4 |
 
 **Wrong guess:** that more and smaller hosts would be both cheaper and on time. Each has its own sweeps, syncs and calls to every other. So a host of over 50,000 heartbeats a second keeps its processors.

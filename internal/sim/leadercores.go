@@ -32,9 +32,9 @@ func (s *seating) note(used float64) {
 	s.used += (used - s.used) / float64(s.looks)
 }
 
-// choose leaves out as many of the leader's cores as the others can spare.
+// choose leaves out as many of the leader's cores as the others can spare. They keep half, since their use is not known at first.
 func (s *seating) choose(leaders []int) []int {
-	spare := len(s.all) - max(int(math.Ceil(s.used/fullShare)), 1)
+	spare := len(s.all) - max(int(math.Ceil(s.used/fullShare)), (len(s.all)+1)/2)
 	kept := leaders[:min(max(spare, 0), len(leaders))]
 	return slices.DeleteFunc(slices.Clone(s.all), func(core int) bool { return slices.Contains(kept, core) })
 }

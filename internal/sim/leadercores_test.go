@@ -9,7 +9,7 @@ import (
 func TestTheLeaderHasToItselfTheCoresThatTheOthersCanSpare(t *testing.T) {
 	s := seating{all: []int{0, 1, 2, 3, 4, 5}}
 	require.Equal(t, []int{2, 3, 4, 5}, s.choose([]int{0, 1}))
-	require.Equal(t, []int{5}, s.choose(s.all), "a lone replica may have every core")
+	require.Equal(t, []int{3, 4, 5}, s.choose(s.all), "a lone replica may have every core")
 	after := func(looks int, used float64) []int {
 		for range looks {
 			s.note(used)
