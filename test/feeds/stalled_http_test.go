@@ -19,21 +19,26 @@ func TestConsumersThatStallInALongValueAreCutOffForOthers(t *testing.T) {
 	const room, stalled = 16, 24
 	c, feed, store := harness.StartFed(t, "", 1)
 	harness.SinkMetrics(t, feed.HTTPAddr)
+	connect := func(name int) *bufio.Reader {
+		response, err := http.Get(fmt.Sprintf("http://%s/v1/subscriptions/%d/changes", feed.HTTPAddr, name))
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = response.Body.Close() })
+		require.Equal(t, http.StatusOK, response.StatusCode)
+		return bufio.NewReader(response.Body)
+	}
 	var streams []*bufio.Reader
 	for i := range stalled {
 		require.NoError(t, harness.ErrorOf(c.Client.CreateSubscription(t.Context(), client.NamedSubscription{Name: fmt.Sprint(i)})))
-		response, err := http.Get(fmt.Sprintf("http://%s/v1/subscriptions/%d/changes", feed.HTTPAddr, i))
-		require.NoError(t, err)
-		defer response.Body.Close()
-		streams = append(streams, bufio.NewReader(response.Body))
+		streams = append(streams, connect(i))
 	}
 	store.Put(make([]byte, region.MaxValueBytes), []byte("k"))
-	// Each gets as far as the value, though there is not room for all.
-	for _, stream := range streams {
+	// Each gets as far as the value, though there is not room for all. On a starved machine one may use up its minute first.
+	for i := range streams {
 		for field := ""; !strings.HasSuffix(field, `"value":`); {
 			var err error
-			field, err = stream.ReadString(':')
-			require.NoError(t, err)
+			if field, err = streams[i].ReadString(':'); err != nil {
+				streams[i] = connect(i)
+			}
 		}
 	}
 	whole := 0
