@@ -111,7 +111,7 @@ says where its figures were taken. The product's own are in [performance.md](../
 | [store-safety.md](store-safety.md) | Discarded history after a move, replaced stores, and timestamps after a restore |
 | [attach-by-sum.md](attach-by-sum.md) | Attaching a store at a time, by the sum of its keys; cutting shards once |
 | [early-rounds.md](early-rounds.md) | Rounds as often as a budget of cores and packets allows |
-| [full-link.md](full-link.md) | A full link delays only those who fill it |
+| [full-link.md](full-link.md) | Pacing those who fill a link, and why it does not ship |
 | [attaching.md](attaching.md) | Attaching beside live events, and why a takeover stalled |
 | [takeovers.md](takeovers.md) | Where a takeover's time went, and a deposed store that still answers |
 | [report-again.md](report-again.md) | Why a takeover waited for late reports, and what it costs a region |

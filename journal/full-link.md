@@ -1,4 +1,6 @@
-# A full link delays only those who fill it
+# Pacing those who fill a link
+
+**It works under `tc`, misfired twice on the only real network, and does not ship.** [The patch](../experiments/delivery/pace-a-full-link.patch) has it, with its tests.
 
 ## The problem
 
@@ -9,12 +11,12 @@ TCP shares a link by connection, and fills its queue. So the relay, for which ev
 
 | Option | Verdict |
 |---|---|
-| Those who catch up rest between writes while the relay's sockets are clogged, as in v0.7.0 | Deleted. It began only once the relay was behind, needed three servers, and left live subscribers and keep-alives free |
+| Those who catch up rest between writes while the relay's sockets are clogged, as in v0.7.0 | Still ships. It begins only once the relay is behind, needs three servers, and leaves live subscribers and keep-alives free |
 | Long writes are held to 70% of a rate that a flag gives | A prototype had 62 and 130 ms. It needs the flag, and wastes the rest of the link |
 | One bucket for all long writes | Not built. Every writer waits in it, and it takes a rule for what is long |
 | A small send buffer on each socket, as a window | Not built. It ends the kernel's tuning of that socket for good |
 | Each connection watches its own queue | Not built. It cuts those who take little as much as those who take much |
-| **One share for each connection, steered by the queue, and enforced by the kernel's pacing** | Ships. Those under the share never wait. It covers gRPC, TLS and what is in the socket already, and no write path changes |
+| **One share for each connection, steered by the queue, and enforced by the kernel's pacing** | The patch. Those under the share never wait. It covers gRPC, TLS and what is in the socket already, and no write path changes |
 
 The link's rate is never known. The share starts at what is carried, divided among those with a backlog, and then follows the queue, which is the round trip less the shortest seen.
 
@@ -34,7 +36,7 @@ The link's rate is never known. The share starts at what is carried, divided amo
 
 [`full-link.sh`](../experiments/waits/full-link.sh) with [this workload](../experiments/delivery/full-link.json), in turn with v0.7.0's servers, on eight quiet cores and seeds 7711 to 7713. All but one run were void, with the simulator 2 to 6 ms late. They predate the last four rules.
 
-| | v0.7.0 | Now |
+| | v0.7.0 | The patch |
 |---|---|---|
 | Narrow subscribers' delivery p99, ms | 2,245; 967; 1,761 | 187; 197; 172 |
 | Their resolved lag, ms | 2,490; 1,090; 1,901 | 285; 340; 276 |
@@ -53,3 +55,16 @@ Single runs on a busy machine, all void:
 | The link's queue holds 100 KB, so it loses packets instead | **352; 770**. In the second, too few paths lost packets at once, and pacing never began |
 
 **A link with next to no queue is not mended.** Only Linux is asked about its sockets, so elsewhere nothing is paced.
+
+## On a fleet
+
+Eight servers carried the rated load, on machines whose network is a tunnel with much jitter. These are single void runs.
+
+| Build | What happened |
+|---|---|
+| The first, under TLS | All eight paced within 2 s, and half of the changes were delivered. Rounds were also too frequent |
+| With the rules above but the last two, plain | None paced. Delivery p99 was 153 ms, against 913 before rounds had a budget, and 20,316 before they had one of packets |
+| The same under TLS, in `zone` | All eight paced 3 s into the load, before any fault. Delivery went from 208 to 1,220 ms, and lag to 2.5 s |
+
+Whether pacing caused that delay, or only came with it, was not shown: there was no run without it. The fleet was gone before the last two rules could be tried.
+A crowd of subscribers that all want the same has nobody to protect but the relay, so the next thing to try is pacing only those who take several times the median.

@@ -112,7 +112,7 @@ When these runs were short of cores instead, the simulated stores did half of th
 | Narrow subscribers' delivery p99 in the median second, ms | 84; 72; 76 | 74; 68; 74 |
 | Servers' cores | 11.7; 12.0; 12.0 | 12.3; 12.4; 12.1 |
 
-The worst seconds are worse. They were not traced, and predate the fix for [pacing on loopback](full-link.md#what-failed).
+The worst seconds are worse. They were not traced, and that build had [pacing](full-link.md#what-failed), which could begin on loopback.
 
 On a fleet, `ingest` itself made 970,000 writes a second, in one void run. Narrow subscribers had 532 ms for delivery and 938 for lag. Those to every key waited 10 s, since the simulator's check took 21 s of their one goroutine's 30.
 Eight servers spent 16 µs on a write between them:

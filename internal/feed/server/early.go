@@ -66,7 +66,7 @@ func (s *Server) startRounds(ctx context.Context) error {
 		}
 		gap := max(gapFor(s.senderCount.Load(), s.subscriberCount.Load(), e.cores), leastStep)
 		gap = max(gap, time.Duration(s.senderCount.Load()*int64(1+s.source.leasedPeers()))*packetCost) + lateCost*max(e.late-timerSlack, 0)
-		if gap >= s.usualPeriod() || s.uplink.full.Load() || s.senderCount.Load() == 0 {
+		if gap >= s.usualPeriod() || s.uplink.isFull() || s.senderCount.Load() == 0 {
 			e.sleepUntil(ctx, time.Now().Add(rateSpan))
 			return nil
 		}

@@ -60,11 +60,8 @@ func (s *Server) runFramed(ctx context.Context, conn net.Conn) error {
 	m.call = security.AttemptOf(ctx, security.OpSubscribe)
 	if socket, err := socketOf(conn); err == nil {
 		limitUnsent(socket)
+		m.pace.path = pathOf(socket)
 	}
-	if m.path = pathOf(conn); m.path != nil {
-		m.pace.path = m.path.state
-	}
-	defer s.uplink.add(m.path)()
 	ctx, cancel := context.WithCancelCause(ctx)
 	m.reading.Go(func() { cancel(m.readRequests(ctx, conn)) })
 	cancel(m.run(ctx))

@@ -78,13 +78,6 @@ func firstResponse(request *quarryv1.SubscribeRequest) *quarryv1.SubscribeRespon
 	return &quarryv1.SubscribeResponse{After: request.GetAfter()}
 }
 
-// grpcConn is a connection that has subscribers.
-type grpcConn struct {
-	streams int
-	path    *path
-	remove  func()
-}
-
 // addStream is addSender for a gRPC stream, and for its connection if it is the first on that.
 func (s *Server) addStream(ctx context.Context, from *sender) (remove func(), err error) {
 	if !port.TryAdmit(ctx) {
@@ -99,23 +92,17 @@ func (s *Server) addStream(ctx context.Context, from *sender) (remove func(), er
 	if err != nil {
 		return nil, err
 	}
-	c := s.grpcConns[from.address]
-	if c == nil {
-		if !s.memory.subscribers.TryAcquire(connectionBytes) {
-			removeSender()
-			return nil, errFull
-		}
-		c = &grpcConn{path: pathOf(port.ConnOf(ctx))}
-		c.remove, s.grpcConns[from.address] = s.uplink.add(c.path), c
+	if s.grpcStreams[from.address] == 0 && !s.memory.subscribers.TryAcquire(connectionBytes) {
+		removeSender()
+		return nil, errFull
 	}
-	c.streams, from.path = c.streams+1, c.path
+	s.grpcStreams[from.address]++
 	return func() {
 		s.grpcMu.Lock()
 		defer s.grpcMu.Unlock()
 		removeSender()
-		if c.streams--; c.streams == 0 {
-			c.remove()
-			delete(s.grpcConns, from.address)
+		if s.grpcStreams[from.address]--; s.grpcStreams[from.address] == 0 {
+			delete(s.grpcStreams, from.address)
 			s.memory.subscribers.Release(connectionBytes)
 		}
 	}, nil
@@ -160,7 +147,7 @@ func (g *grpcSubscription) step(ctx context.Context) (more bool, err error) {
 	defer func() { buffers.giveBack(buf, err == nil) }()
 	now, goesOn := time.Now(), g.begun != nil
 	m, more, err := g.read((*buf)[:0:cap(*buf)-feedwire.ResolvedBytes], now)
-	if turn.end(); err != nil || goesOn && len(m.Changes) == 0 {
+	if turn.end(g.server.uplink.rest(len(m.Changes))); err != nil || goesOn && len(m.Changes) == 0 {
 		return more, err
 	}
 	if *buf = (*buf)[:len(m.Changes)]; goesOn {
@@ -207,7 +194,6 @@ func (g *grpcSubscription) send(ctx context.Context, data []byte, part *port.Par
 		g.sender.blockedSince.Store(0)
 		g.sentAt = time.Now()
 	}()
-	g.sender.path.give(len(data))
 	written := make(writtenSignal, 1)
 	encoded := mem.BufferSlice{mem.NewBuffer(&data, written)}
 	var message any = encoded

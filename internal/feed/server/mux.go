@@ -169,7 +169,10 @@ func (m *mux) catchUp() {
 	for steps, before := 0, m.written; steps < stepsPerTurn && len(m.behind) > 0 && m.written == before; steps++ {
 		m.step(dequeue(&m.behind), time.Now())
 	}
-	m.turn.end()
+	if m.server.uplink.isFull() {
+		m.flush()
+	}
+	m.turn.end(0)
 }
 
 // close dismisses every subscriber. Requests must no longer be read.

@@ -85,8 +85,7 @@ func (m *mux) flush() {
 
 func (m *mux) write(frames []byte) {
 	if m.err == nil && len(frames) > 0 {
-		m.turn.end()
-		m.path.give(len(frames))
+		m.turn.end(m.server.uplink.rest(len(frames)))
 		m.written += len(frames)
 		m.blockedSince.Store(time.Now().UnixNano())
 		_, m.err = m.conn.Write(frames)

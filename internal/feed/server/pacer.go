@@ -45,11 +45,8 @@ type pathState struct {
 	sent, lost uint32
 	// queued is how much longer round trips are than the shortest was.
 	queued time.Duration
-	// carried counts the bytes that have arrived, and underWay says that others have yet to, and unsent that some have not left.
-	carried          uint64
-	underWay, unsent bool
-	// inFlight is the bytes that are sent and unacknowledged, less the two packets whose acknowledgement may just be put off.
-	inFlight int64
+	// carried and unsent are bytes. unread grows while the other end has no room for more.
+	carried, unsent, unread uint64
 }
 
 // pacer times one sender's rounds.

@@ -23,7 +23,7 @@ func (s *Server) newProbe(request *quarryv1.SubscribeRequest, from *sender) (*pr
 		return s.passes.deal(request, from)
 	}
 	// A full link makes the other servers late before this one, and their subscribers would come and fill it more.
-	if s.uplink.full.Load() {
+	if s.uplink.isFull() {
 		return nil, merge.ErrFullLink
 	}
 	if request.GetMerges() && !s.source.reachesEveryShard() {

@@ -112,9 +112,9 @@ type Server struct {
 
 	subscribers                  sync.Map // of *subscriber
 	subscriberCount, senderCount atomic.Int64
-	// grpcConns are by address.
-	grpcMu    sync.Mutex
-	grpcConns map[string]*grpcConn
+	// grpcStreams counts the subscribers on each gRPC connection, by its address.
+	grpcMu      sync.Mutex
+	grpcStreams map[string]int
 }
 
 // Listen opens a server's port. The caller must then Run it.
@@ -149,7 +149,9 @@ func Listen(config Config) (*Server, error) {
 		if security.PeerOf(ctx).May(security.OpCapture) == nil {
 			accept.AccountOf(ctx).Admit()
 		}
-		defer s.uplink.add(pathOf(conn).unpaced())()
+		if socket, err := socketOf(conn); err == nil {
+			defer s.uplink.add(pathOf(socket))()
+		}
 		s.mesh.Serve(ctx, conn)
 	})
 	listening.Handle(feedwire.Protocol, s.serveFramed)
@@ -159,7 +161,7 @@ func Listen(config Config) (*Server, error) {
 func newServer(config Config) *Server {
 	config.Timeouts = cmp.Or(config.Timeouts, timeouts.Default)
 	s := &Server{
-		config: config, cluster: config.Cluster, grpcConns: map[string]*grpcConn{}, crowds: crowds{of: map[question]*crowd{}},
+		config: config, cluster: config.Cluster, grpcStreams: map[string]int{}, crowds: crowds{of: map[question]*crowd{}},
 		direct: capture.NewDirect(config.Cluster, config.TLS), log: changelog.New(config.Dir, changelog.Never, config.Limits),
 		memory: newMemory(Budget{Total: config.MemoryBytes, Log: config.Limits.MemoryBytes}), turns: newTurns(), passes: make(passes, sparePasses),
 	}
@@ -219,7 +221,7 @@ func (s *Server) Run(ctx context.Context) error {
 		s.repeatAfter(s.lease.every(renewEvery), "renewing the lease", s.renew),
 		s.repeat(refreshEvery, "checking who is in reach", s.source.checkReach),
 		s.repeat(passEvery, "freeing a pass", s.passes.free),
-		s.repeat(uplinkEvery, "looking at the uplink", s.lookAtUplink),
+		s.repeat(uplinkEvery, "looking at the uplink", s.uplink.look),
 		s.repeat(reviewEvery, "reviewing the shards", s.source.review),
 	} {
 		running.Go(func() error {

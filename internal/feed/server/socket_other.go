@@ -2,7 +2,7 @@
 
 package server
 
-import "net"
+import "syscall"
 
 // pathOf returns nil: only Linux is asked.
-func pathOf(net.Conn) *path { return nil }
+func pathOf(syscall.RawConn) func() pathState { return nil }

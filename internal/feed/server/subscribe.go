@@ -351,7 +351,6 @@ func (s *subscriber) describe() *quarryv1.Subscriber {
 // sender is a connection or a gRPC stream.
 type sender struct {
 	address string
-	path    *path
 	// limits are those of its certificate.
 	limits *security.Limits
 	// blockedSince is when the write in progress began, in Unix nanoseconds, or 0.

@@ -21,14 +21,6 @@ func TryAdmit(ctx context.Context) bool {
 	return conn == nil || conn.account.TryAdmit()
 }
 
-// ConnOf returns the connection of a gRPC call, for its socket's options. It is nil if the call did not come through a port.
-func ConnOf(ctx context.Context) net.Conn {
-	if conn := connOf(ctx); conn != nil {
-		return conn.Conn
-	}
-	return nil
-}
-
 // connOf returns nil for a call that did not come through a port.
 func connOf(ctx context.Context) *lentConn {
 	if caller, ok := peer.FromContext(ctx); ok {
