@@ -68,3 +68,4 @@ Eight servers carried the rated load, on machines whose network is a tunnel with
 
 Whether pacing caused that delay, or only came with it, was not shown: there was no run without it. The fleet was gone before the last two rules could be tried.
 A crowd of subscribers that all want the same has nobody to protect but the relay, so the next thing to try is pacing only those who take several times the median.
+The patch also misses a link that narrows under load, since that carries less than its best. A model that tested it saw narrow subscribers wait 1.3 s there.
