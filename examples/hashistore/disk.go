@@ -2,13 +2,23 @@ package main
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"github.com/hashicorp/raft"
 	boltdb "github.com/hashicorp/raft-boltdb/v2"
 )
+
+// lockFolder keeps a second process out, which the replicas would take for one on an old copy.
+func (s *store) lockFolder() (err error) {
+	if s.lock, err = os.Open(s.dir); err == nil && syscall.Flock(int(s.lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) != nil {
+		return fmt.Errorf("%s is in use by another process", s.dir)
+	}
+	return err
+}
 
 // durably makes one write to the folder. The store stops at the first that fails, since it cannot tell what the disk then has.
 func (s *store) durably(write func() error) error {

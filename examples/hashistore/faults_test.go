@@ -209,6 +209,8 @@ func (tr *trial) requireKeysApart(keys ...string) {
 func TestNothingIsMissedWhileLeadersAreKilledPausedAndCutOff(t *testing.T) {
 	t.Parallel()
 	tr := startTrial(t)
+	_, err := start(t.Context(), settings{dir: filepath.Join(tr.dir, "1")})
+	require.ErrorContains(t, err, "in use by another process")
 	tr.requireKeysApart("a/b", "a//b", "x/../a/b", "a/./b")
 	feed, err := tr.client.Subscribe(t.Context(), client.SubscribeOptions{})
 	require.NoError(t, err)

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"quarry.example/quarry/client"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/storehttp"
 	"quarry.example/quarry/storekit"
@@ -87,14 +88,15 @@ func (s *store) serveKey(w http.ResponseWriter, r *http.Request, key []byte) {
 		http.Error(w, "use GET, PUT or DELETE", http.StatusMethodNotAllowed)
 		return
 	}
-	if errors.Is(err, storekit.ErrNotLeader) && s.redirect(w, r, key) {
-		return
-	} else if err != nil {
+	switch {
+	case err == nil:
+		w.Header().Set("Content-Type", "application/octet-stream")
+		_, _ = w.Write(body)
+	case errors.Is(err, client.ErrInvalid):
+		http.Error(w, err.Error(), http.StatusBadRequest)
+	case !errors.Is(err, storekit.ErrNotLeader) || !s.redirect(w, r, key):
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
-		return
 	}
-	w.Header().Set("Content-Type", "application/octet-stream")
-	_, _ = w.Write(body)
 }
 
 // redirect reports whether the map names another leader.

@@ -44,6 +44,7 @@ type store struct {
 	life    context.Context
 	stop    context.CancelCauseFunc
 	running sync.WaitGroup
+	lock    *os.File
 	clients sync.Map // store ID to *http.Client
 
 	// saving is held from a change of the copies until that is on disk, and mu only while they are looked at.
@@ -82,6 +83,9 @@ func (s *store) begin() error {
 	if err := os.MkdirAll(filepath.Join(s.dir, copiesFolder), 0o700); err != nil {
 		return err
 	}
+	if err := s.lockFolder(); err != nil {
+		return err
+	}
 	if saved, err := s.Record(copiesRecord); err != nil {
 		return err
 	} else if saved != nil {
@@ -108,6 +112,7 @@ func (s *store) wait() error {
 		_ = s.kit.Wait()
 	}
 	s.running.Wait()
+	_ = s.lock.Close() // A nil one only fails.
 	return context.Cause(s.life)
 }
 
