@@ -62,7 +62,7 @@ A region allocates about 1.3 KB in the frontier, and the map's watch overflowed 
 ## A deposed store that still answers
 
 On a fleet, `zone` lagged until the zone thawed. A feed server is lost with the zone, so the others start new keys in the middle of the takeover. The frozen stores cannot tick, but answer for what they had, and that is a claim.
-Keys with two claims go only as far as each answer, so a third of the new keys were read again at every tick. On one machine eight servers took 14 cores, against 7 since, and lagged by 3 to 7 s. The fleet's standstill itself was not reproduced.
+Keys with two claims go only as far as each answer, so a third of the new keys were read again at every tick. On one machine eight servers took 14 cores, against 7 since, and lagged by 3 to 7 s. The fleet's standstill itself was not reproduced, and [came again](bugs/ZN1.md) after this fix.
 
 A claimant that ranks below the store that the map names, and has missed five of its ticks, is now no rival. Rank alone was tried first, and `TestEachAdvanceOfDisputedKeysAsksTheMapAfresh` lost a write to it.
 What is left is the guard of an ordinary takeover, in which the old store makes no claim either.
