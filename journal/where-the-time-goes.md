@@ -62,3 +62,25 @@ While the map loads, 18 cores are idle and the hosts wait for the leader, which 
 
 **What follows.** `rated-ticked` is within twice its limit in time, though not in cores. `tenfold` is three times over at p99, and the simulator is its largest part.
 Threads wait for a core while a quarter of the cores are idle, so both less work and better placing help. In the product, writing answers is the fullest stage, and the followers' waits for a core are the likely tail of lookups and sizes.
+
+## At e5aea5c0
+
+This has most of the later work on applying and serving. It is one run of `tenfold` for only 40 s, with seed 8611, on another virtual machine of the same kind. It was void, with 6 core-seconds stolen. `rated-ticked` was not run again.
+
+| | At 0b0801f9 | At e5aea5c0 | Busy, then and now |
+|---|---|---|---|
+| **A heartbeat** | 4.1 / 11.3 | **4.6 / 643** | |
+| Its windows' p99 | 8 to 14 | 7, 53, 41, 799 | |
+| The store is late | 0.48 / 4.9 | 0.45 / 8.0 | |
+| A sweep of the leader's sockets | 0.18 / 0.74 | 0.16 / 0.7 | 32%, 31% |
+| The wait to be proposed | 0.72 / 1.6 | 1.6 / 30 | |
+| The leader's write and sync | 0.49 / 1.9 | 0.56 / 1.9 | 64%, 38% |
+| Until a majority has the entry | 0.95 / 3.0 | 1.0 / 15 | |
+| Applying | 0.47 / 1.8 | 0.61 / 3.1 | 45%, 34% |
+| Writing an entry's answers | 0.61 / 1.7 | 0.61 / 2.1 | 72%, 34% |
+| Inside the leader | 2.1 / 5.3 | 2.6 / 195 | |
+| Cores of the replicas; store hosts | 10.4; 9.4 | 8.9; 9.2 | |
+
+**Every stage is now under half full, and the replicas are at 2.1 times their limit in cores.** The typical heartbeat waits half a millisecond longer, for its entry to be proposed.
+**This run's tail was the disk's.** Syncs took up to 175 ms, a commit 317, and an entry waited 535 to be proposed. The replicas and the store hosts share that disk, and what held it was not traced.
+The simulator is [still too late](simulator-cores.md) for a valid run.
