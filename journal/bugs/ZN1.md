@@ -9,4 +9,4 @@ The second run was also spoilt: every server had begun to pace its subscribers b
 
 **Suspect.** Those that left the frozen server get no resolved timestamp until they have caught up on another.
 
-**Not reproduced** on one machine, with 100 subscribers, no TLS and no readers of the map: feeds were current 0.3 s after the last takeover. So it has no case. Next, run that with all 3,000, and ask `quarry lag` during the freeze, as `experiments/takeover/run` can.
+**Not reproduced** on one machine, with 100 subscribers, no TLS and no readers of the map: feeds were current 0.3 s after the last takeover. With 3,000 on a few cores the simulator was too late to tell. So it has no case. Next, run that with all 3,000, and ask `quarry lag` during the freeze, as `experiments/takeover/run` can.
