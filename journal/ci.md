@@ -188,7 +188,7 @@ They were run under `-race` on two cores, beside 30 or 40 busy loops. That gave 
 |---|---|---|---|
 | `TestSlowServersGiveRightAnswers`: the last scan took over 90 s | It made a new client for each of 256 districts, and so a thousand TLS handshakes. Each also had only its first 10 s to connect in | Each scanner keeps one client | On two idle cores the last check fell from 37 s to 8, and the run from 110 CPU-seconds to 53. Three starved runs passed, and two of `TestAFleetSlowsItsOwnServers` |
 | `TestEveryEventOnOneMachine`, in two runs of two: no leader, for good | Events ran by the clock alone. A replica was rolled back before the wiped one had been refilled, so a majority had lost data, and the cluster rightly refused | A fault of replicas waits for the events that the workload ends before it, and a lost disk for the refill of the last | It then failed once more, as in the next row |
-| The same: the last scan had no answer for 10 s | It began as soon as the killed replicas' processes had been started, and they were still catching up | A check of the map waits until they serve, and is made anew if an event takes them away. `replica_return_s` still judges their return | Three starved runs of three passed |
+| The same: the last scan had no answer for 10 s | It began as soon as the killed replicas' processes had been started, and they were still catching up | A check of the map waits until they serve, and is made anew if an event takes them away. `replica_return_s` still judges their return | Three starved runs of three passed. A tester found that a fault which had waited was cut short. With that mended, this and the first test passed one more each |
 
 The suspects were wrong. A lane of eight cores pins nothing, and the starved replicas kept their leader all through the last check. With every sync and write held for 0.3 s, a killed leader cost 2.2 s, and with 1 s it cost 6.1, in one or two terms.
 The failure with no leader for 10 s on a real disk was not seen again. Its syncs of a second would explain it only with an election just then.

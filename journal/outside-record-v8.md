@@ -75,6 +75,29 @@ A model that wrote the [memos](memos.md), and none of the feeds, ran the checker
 
 `-big`, `-surveys` and servers built with `-race` were not run again.
 
+## The end of the release
+
+A model that wrote the fixes of [OR1](bugs/OR1.md) and RV1, and nothing else that these runs cover, ran the checker on 16 cores that much other work shared, at load averages of 100 to 230. **No run showed a lost, repeated or wrong answer. Four missed "feeds recover".**
+
+| Flags | At c7afd4eb, two at once | At 7e46513c, four at once |
+|---|---|---|
+| `-shards -held -stripe 1 -for 120s` | Seed 41 held: 168,465 | Seed 51 **broke it**: 48,169 |
+| `-shards -tls -gateways 2 -vouch -for 100s` | 43 held: 220,999 | 53 **broke it**: 50,707 |
+| `-shards -big -gateways 1 -for 100s` | 10 **broke it** after a storm | 10 **broke it** before any fault |
+| `-upgrade -vouch` | 42 held: 141,629 | 52 held: 178,137 |
+| `-nodes -raft` | 44 held: 15,003 | 54 held: 2,113 |
+| `-nodes -surveys -tls -gateways 2` | 45 held: 12,759 | 55 held: 2,690 |
+| `-vouch -blank` | 46 held | 56 held |
+| `-members -tls -gateways 2` | 47 held: 68,701 reads | 57 held: 117,806 reads |
+| `-wide 100000` | 48 held: 849,654 verdicts | 58 held: 852,893 verdicts |
+| `-members -beside 3`, and `4`, `-for 60s` | 49 and 50 held: 16 and 27 faults | |
+
+To tell overload from a fault between those commits, seeds 51 and 53 ran once more on the same programs, two at once. Both held, with 148,958 and 205,608 commits, and were calm within 16 s. That does not undo the misses.
+At cc1189f6, after the last change to the feed servers, the first two rows held for 45 s each, with seeds 62 and 61.
+`-big` still has no passing run of v0.8.0. Earlier, `-members -beside 3` and `4` held at bf4867bd, with seeds 33 and 34 and 28 faults each.
+
+A whole `faults` ran at a5433608 on 16 cores. It checked 44.8 million reports and 125.7 million changes, and nothing was lost or wrong. It was void, with 150 core-seconds stolen, and missed all five limits on latency: heartbeats took 156 ms, and feeds lagged by 7.8 s.
+
 ## Two leads of the last round
 
 4. **Feeds that stood still after an upgrade** were waiting for reports that the checker's stores had lost. The seed that broke then stood still again. All seven ranges that the servers waited for were in gaps of the map, and they went on once the reports were sent. `quarry lag` gave three causes for them: "the map does not name the store", "offered by two stores" and "in transit". Only the first leads an operator to the gap.

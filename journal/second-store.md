@@ -13,4 +13,7 @@ from the manual and `go doc`. It passed `TestData` and `TestReplicatedNode` at i
 | It has no rule for the first election after a restore | The transport holds back pre-votes until no voter's log is ahead | Needing every pre-vote: a peer on an old folder refuses a candidate that it does not know |
 
 It found a data race in the kit, which needs two regions and a late confirmation, and that `storehttp.Client` makes a TLS handshake for every call, for which there is now `KeptClient`. Its author had to guess at twelve points, which the manual now answers.
+Of eleven bugs planted in it, one run each, the suite caught four. It has since gained checks for lagging peers and dropped copies. It missed a store without `Fits`, `Inherit` or the rule after a restore,
+one that takes an unknown outcome for `ErrNotLeader`, and `VerifyLeader`. Two models that tested the store found keys such as `a//b` taken for others, and no lock on its folder. Both are mended.
+
 Its own test kills, pauses and cuts off each region's leader under writes, with TLS and snapshots, and checks the reads and a feed against what was acknowledged.

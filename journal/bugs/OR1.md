@@ -11,7 +11,7 @@
 | 0363e571, on four shared cores | 7 | Held, and was calm after 7 to 17 s. That commit ends another cause of slow recovery, in attaching |
 | aed4446b, on four cores of its own | 7 | Held. It was calm after 16, 9 and 31 s |
 
-**Cause.** A read of the past looks up the stores of up to 4,096 regions at once, and reads by itself any stretch that its answers then lack. That is meant for a region that has moved.
+**One cause.** A read of the past looks up the stores of up to 4,096 regions at once, and reads by itself any stretch that its answers then lack. That is meant for a region that has moved.
 But if a store was away at that moment, as after a kill, every one of its regions was such a stretch, long after it was back. Each cost a trip to the store and one to the replicas, one after another: 30 to 60 ms on starved cores.
 Readers that ask the same question share a read, which is why three stood at one timestamp.
 
@@ -26,3 +26,6 @@ It was found by having each read log its steps. Goroutine dumps had shown only r
 
 In `TestAStoreThatWasAwayAsAReadBeganCostsNoTripForEachRegion` a read took 941 trips, and now takes under 30. None of the four runs before the fix missed the limit, so that this caused the two that did is an inference.
 Storms still take up to 25 s to calm in this mode, since its stores keep transactions open for that long.
+
+**What is left.** The symptom [came back](../outside-record-v8.md#the-end-of-the-release) in two modes when four runs shared crowded cores, and in both runs of `-big`. Nothing was lost. Those two made about a quarter of their usual commits,
+and one took 22 s to calm before any fault. Their seeds and programs held with half as many runs at once. So this is taken for overload, but those reads were not traced. There is no case.
