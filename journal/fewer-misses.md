@@ -52,3 +52,38 @@ So the leader now gathers for longer, and an index that nobody asks is woken a q
 **Wrong guesses.** That a better layout would halve the cost: in the bare loop, neighbouring records take 12 ns against 19. And that the syncs of 55 to 103 ms, which made the first run's three worst seconds, came
 from snapshots filling the disk. It writes 1.7 GB a second. In a second run up to 395 MB a second were written, with three snapshots at once, and the one sync of 70 ms came with two. Their cause is still not known.
 
+## At full size
+
+All runs are on 32 virtual cores, and none is one of three alternating runs. The later builds also have the leader's changes of the same day, so they do not show these changes by themselves.
+
+| Work | Servers | Stolen | Windows' p99, ms | Replicas' cores | Applying busy | The follower's return, s |
+|---|---|---|---|---|---|---|
+| `tenfold`, 45 s | 8ee43060 | 3.6 | 160 62 13 13 17 | 10.5 | 41% | |
+| `tenfold`, whole, on a host that took 192 s to set it up | With these changes | 287 | 53 to 1,384 | 10.3 | 59% | |
+| `restart.json`, 62 s, seed 7631 | With these changes | 20 | 9 24 21 140 14 15 11 | 10.0 | 39% | 26.6 |
+| The same | v0.7.0 | 10 | 30 28 38 96 32 13 18 | 10.4 | | 24.3 |
+| The same, seed 7632 | With these changes | 2.3 | 8 8 9 1,991 1,458 10 10 | 8.9 | 35% | 28.6 |
+
+The follower is killed in the fourth window. [KC17](bugs/KC17.md) has the waits of seconds that followed in the last run.
+
+**The restart was 2 to 4 s longer than v0.7.0's.** Three runs cannot tell that from chance, since the last snapshot's age is random. But snapshots have been [a third rarer](rarer-snapshots.md) since then, which would explain it.
+[earlier-snapshots.patch](../experiments/tenfold/earlier-snapshots.patch) undoes that, and was not run. The aim of 15 s is missed either way. A snapshot took 9.2 to 10.2 s at most, against 11.2.
+
+## Giving way
+
+It was switched on and off every 4 s, in the three runs with these changes. These are the heartbeats' p99 in the median second, of those in which a snapshot was being written.
+
+| Stolen | Giving way | Not | Seconds of each |
+|---|---|---|---|
+| 2.3 | 10 | 10 | 8, 8 |
+| 20 | 11 | 13.5 | 13, 14 |
+| 287 | 67 | 60 | 43, 42 |
+
+Without a snapshot, the quiet run had 8 both ways. So a snapshot adds about 2 ms, and **giving way showed neither gain nor harm.** [no-giving-way.patch](../experiments/tenfold/no-giving-way.patch) deletes it, and should be taken.
+
+## What stands in the way
+
+- **The replicas take 8.9 to 10 cores, against an aim of 7.** The state machine is about half of that, and these changes save an eighth of its three steps. The rest is the six scattered steps, which the size index's design and an ID's hash both need.
+- **Four million a second** would keep applying 60 to 70% busy, by these figures, and a snapshot would be under way for most of the time. It was not run again.
+- **Compacting tombstones** was 8% of applying in the whole run, since each one unpacks and packs a block of runs.
+- **A long split's last step** still takes [4 to 6 ms](long-splits.md).

@@ -70,6 +70,19 @@ Part of that gain is that the store gets fewer splits through: each waits 2.75 s
 **The import still misses 20 ms.** Each piece counts as a heartbeat, so a window's p99 is the wait of its longest splits themselves. In the slowest seconds the simulator was 3 to 25 ms late, a split's last part waited 15 to 39 ms
 to be proposed, and the slowest entry took 8 to 19 ms with its wait. The others' heartbeats were not measured apart. The roofline for 16,000 pieces is about 8 ms: two for the bytes, one commit, and four to apply.
 
+A later run of the import, for 20 s had windows of 46 and 55 ms. It was void, with 4 core-seconds stolen. Parts were by then a third quicker to apply, since [ascending IDs](../sdk/internal/distinct) need no map.
+Four splits of about 11,000 pieces, and one that followed at once, were traced:
+
+| Step | ms |
+|---|---|
+| The simulator makes the split, holding up its host, and saves it | 43 to 97 |
+| The client checks and encodes it | 3, 4, 4, 28 and 32 |
+| The leader reads it and cuts it into parts | 2 to 5 |
+| The parts are committed and applied, but for the last | 10 to 24 |
+| The last step | 4 to 6 |
+
+So the leader alone takes 18 to 35 ms, against a roofline of about 6 at that size. The client's two slow turns were not traced. Fetching the keys ahead in the last step gained nothing.
+
 ## What is left
 
 - **The last step of the largest split is twice the aim of 2 ms,** which holds up to about 8,000 pieces. The roofline is about 100 ns a piece, and it takes 250. The profile is flat: the keys take 36%, and the ID table 35%.

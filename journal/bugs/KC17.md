@@ -21,3 +21,7 @@
 
 **Left.** A replay in a surge takes twice as long as in quiet, and a follower with under an eighth of the leader's speed still gains nothing.
 In `TestKC17_SometimesARestartedFollowerServesInASurge`, in test/known/core, the follower now gains 200 entries a second, but in one run began 4,000 behind and missed the case's 20 s.
+
+**At ten times the load** the yielding can hold up every store. In one of two runs of `bench/tenfold/restart.json`, two windows had a p99 of 2.0 and 1.5 s, from about 7 s after the restart, with 2 core-seconds stolen.
+Proposals waited up to 1.4 s while every other stage was quick, so I take it that the follower replayed under twice the load. That speed was not recorded. v0.7.0 has the same rule, and did not show it in its one run.
+A cure would yield only while the follower is losing ground. It was not tried.
