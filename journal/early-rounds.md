@@ -42,6 +42,7 @@ The 21 ms were the first two seconds: from then on the same runs had 7 to 11. An
 - What comes from another server for a proxy starts a round too.
 
 [`few.json` and `many.json`](../experiments/delivery), for 8 s on 32 cores, in turn with the build above, on seeds 7701 to 7703. The second pair had 13 to 34 core-seconds stolen, and one of its runs was void.
+They were not repeated after three later changes: seals 2 ms apart in place of 1, fewer rounds on full cores, and the budget of packets.
 
 | | Before | After |
 |---|---|---|
@@ -58,3 +59,4 @@ The 21 ms were the first two seconds: from then on the same runs had 7 to 11. An
 
 A budget for each server was wrong. On a fleet, eight servers with 375 senders each made a round every 7 ms. Each sent 40,000 packets a second, where it had sent 10,000 to 18,000, and the network gave way.
 So all servers together now send one packet every 9 µs at most, each reckoning that the others have as many senders as itself. With two servers that changes nothing.
+The fleet then had a delivery p99 of 153 ms under `rated`, against 20,316 without this rule and 913 before rounds had a budget, in single void runs.

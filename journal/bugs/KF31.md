@@ -16,3 +16,4 @@ Feed servers were current 15 s after the load should have ended, while the hosts
 **Not fixed.** No step of a feed server was found that waits needlessly. `go run ./test/known KF31` has the run on one core.
 
 **Since then** waits of the servers' own were found, and [two were removed](../feed-overload.md). A hot range still falls behind while it is read from history, above all if the shards are cut anew meanwhile.
+A surge [no longer moves the shards](../feed-overload.md#no-shard-moves-for-a-surge), and the case on one core still fails.
