@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -31,12 +32,14 @@ func TestConsumersThatStallInALongValueAreCutOffForOthers(t *testing.T) {
 		require.NoError(t, harness.ErrorOf(c.Client.CreateSubscription(t.Context(), client.NamedSubscription{Name: fmt.Sprint(i)})))
 		streams = append(streams, connect(i))
 	}
+	began := time.Now()
 	store.Put(make([]byte, region.MaxValueBytes), []byte("k"))
 	// Each gets as far as the value, though there is not room for all. On a starved machine one may use up its minute first.
 	for i := range streams {
 		for field := ""; !strings.HasSuffix(field, `"value":`); {
 			var err error
 			if field, err = streams[i].ReadString(':'); err != nil {
+				require.Greater(t, time.Since(began), time.Minute, "cut off early: %v", err)
 				streams[i] = connect(i)
 			}
 		}
