@@ -69,7 +69,7 @@ Waits are in ms: the median, the p99 of the run, and the worst window's p99.
 
 - `tenfold` is at this network's floor. The replicas took 5.7 cores in all, against 10 where they share a machine with the simulator. Applying was 32% busy and the log 52%.
 - `tenfold` with feeds runs, and misses only its lag among the feeds' limits. A feed server takes 2.5 cores for 1,000 writes a second.
-- `ingest` no longer collapses. The three subscribers to every key fall behind.
+- `ingest` no longer collapses. The three subscribers to every key fall behind, and their profile shows why: each spent 21 of its 30 s in the simulator's own check.
 - **When a zone froze, with the leader, a gateway, a feed server and 200 stores, some feeds stood still until it thawed.**
 - **Four million a second held about 120 ms for ten seconds, and then collapsed.** Reports waited 166 ms at the median to be proposed, though applying was 59% busy. Store hosts lost up to half of their time.
 - The busiest gateway handled 109,000 segments a second, and the floor's relay 19,000.
