@@ -26,7 +26,11 @@ Three visits are needed, since an offer and a report must each stop the keys at 
 `Advance` also held the sources' lock throughout, which every answer needed. That was found by reading, and not timed alone.
 
 **That did not carry over.** By profile at full size a region went from about 50 µs to 27, and the lags to 8.0 and 9.1 s. The servers left cores idle once the takeovers were over, so lookups were suspected: a server may have 2,048 keys in them, and its client about 1,700, and
-20 ms a round trip allow 85,000 regions a second. That is arithmetic, and the cure was not timed by itself. An heir's report is mostly on the watch before its answer comes, and now stands for the lookup. That guards no less than before: a lookup spoke for one moment, and from then on the keys depended on the watch.
+20 ms a round trip allow 85,000 regions a second. That was only arithmetic. An heir's report is mostly on the watch before its answer comes, and now stands for the lookup. That guards no less than before: a lookup spoke for one moment, and from then on the keys depended on the watch.
+
+**That was probably a wrong guess too.** Timed by itself afterwards, on half of the third with 16 cores, it was the slower in both of two pairs. Delivery's worst second was 2.9 and 1.7 s with it, and 1.9 and 0.8 with lookups.
+The second pair's lag was 5.6 s (last takeover 5.0) against 4.9 (4.6), and the first pair's runs ended too soon to tell. An answer that overtakes its report costs a second scan, and on full cores the watch is late.
+[A patch](../experiments/takeover/look-every-heir-up.patch) takes it out, and should be applied unless a fleet, where a lookup does take 20 ms, shows a gain.
 
 ## At full size
 
