@@ -102,3 +102,32 @@ Variants took turns of a second at full size, in six runs. A collection was forc
 
 So readers now pay eight times over whenever more than half of the leader's processors are running, which they all are in a collection. That stands for both the hold and the smaller share, and costs a leader with room nothing.
 A heap past 256 MiB also gets less garbage, down to half its size.
+
+**Whole runs were worse with that.** Servers of 8ee43060 and 7e46513c took turns for 20 s under the later simulator. All runs were void.
+
+| | Before | After |
+|---|---|---|
+| Worst window | 78, 32, 27 | **131, 82, 43** |
+| The second window | 25, 26, 18 | 36, 26, 29 |
+| The fourth second | 143, 51, 34 | 209, 160, 75 |
+| Stolen | 39, 22, 1 | 59, 1, 2 |
+| Largest replica, MiB, of 1,536 | 1,625, 1,620, 1,633 | 1,363, 1,400, 1,378 |
+| The replicas' cores | 9.5, 9.7, 10.0 | 8.1, 8.8, 8.8 |
+
+The fourth second is when gRPC connections that still wait to be set up pass their patience of 3 s, all at once, and a smaller share leaves more of them. That is my reading, and the turns above could not show it.
+The later seconds are worse too. More collections may be why, or the wider pipeline, or the state machine's changes: none was timed apart. [give-way-late.patch](../experiments/readbudget/give-way-late.patch) takes the last two changes back, and was not timed.
+Next I would let late connections in at a steady rate, and take back the smaller garbage by itself.
+
+## Where it stands
+
+*Half* for 12 s, on the same two builds with their own simulators, in turn:
+
+| | Before | After |
+|---|---|---|
+| The log, busy | 53%, 56%, 54% | 29%, 33%, 37% |
+| Answering | 44%, 49%, 48% | 25%, 28%, 31% |
+| The replicas' cores | 5.5, 5.7, 6.0 | 4.9, 5.8, 5.3 |
+| Worst window | 7.5, 13.0, 9.7 | 12.4, 7.5, 13.6 |
+
+**`twentyfold` still misses.** In one void run of 20 s on 32 cores, with 6 stolen, it saved 3.9 million reports a second, with windows of 795 and 1,524. Applying was 79% busy, the log 58% and each loop 55%.
+The machine was full: the replicas' threads waited for 8.5 cores, and the stores were 618 late. Whole `tenfold`, `rated --secure`, `takeover`, `third` and `hot-writes` were not run for this page.
