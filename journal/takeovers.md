@@ -30,7 +30,7 @@ Three visits are needed, since an offer and a report must each stop the keys at 
 
 **That was probably a wrong guess too.** Timed by itself afterwards, on half of the third with 16 cores, it was the slower in both of two pairs. Delivery's worst second was 2.9 and 1.7 s with it, and 1.9 and 0.8 with lookups.
 The second pair's lag was 5.6 s (last takeover 5.0) against 4.9 (4.6), and the first pair's runs ended too soon to tell. An answer that overtakes its report costs a second scan, and on full cores the watch is late.
-[A patch](../experiments/takeover/look-every-heir-up.patch) takes it out, and should be applied unless a fleet, where a lookup does take 20 ms, shows a gain.
+So it was taken out again, and is kept as [a patch](../experiments/takeover/heirs-by-report.patch) for a fleet, where a lookup does take 20 ms. The figures at full size below are with it.
 
 ## At full size
 

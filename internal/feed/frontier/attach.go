@@ -28,7 +28,7 @@ type attaching struct {
 	asked bool
 	// claims are those to the keys in hand, and before the doubt with which they were asked for.
 	claims *claims
-	before needed
+	before doubt
 	// lent, unless nil, is that for the keys in hand if the map still names their giver.
 	lent *source
 	// declined is a partial part that the stream may not take, and so must not go on reading.
@@ -134,7 +134,7 @@ func (a *attaching) applyPart(part *storewire.Part, keys region.Range) {
 // applyRead applies some of a part that has been read, or has expired, in stretches of which the map says one thing.
 func (a *attaching) applyRead(part *storewire.Part, keys region.Range) {
 	a.part, a.rank, a.word, a.asked = part, part.Rank, word{leader: a.store}, a.scan.Doubts(part)
-	a.before = a.scan.needs[part.Asked]
+	a.before = a.scan.needs[part.Asked].doubt
 	if a.scan.words == nil {
 		a.applyStretch(part, keys)
 		return
@@ -183,15 +183,11 @@ func (a *attaching) take(z *zone, at *standing, keys region.Range) *source {
 	if !a.lacks(at.piece) {
 		return nil
 	}
-	if a.before.prepared {
-		a.goByReport(at)
-	}
 	var to *source
-	unasked := len(a.unasked)
 	if fits := !a.overdrawn() || z.pieces.Around(at.keys).Equal(at.keys); fits && !a.frontier.vague.rival(a.store, at.keys, at.mark) {
 		to = a.award(z, at)
 	}
-	if (to == nil || to.cause() == Disputed || to == a.lent) && a.to.cause() != InTransit && len(a.unasked) == unasked {
+	if (to == nil || to.cause() == Disputed || to == a.lent) && a.to.cause() != InTransit {
 		a.source.postpone(keys)
 	}
 	return to

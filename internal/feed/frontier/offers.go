@@ -199,8 +199,8 @@ func (a *attaching) refuse(z *zone, at *standing) {
 // Doubts reports whether the map must be asked about a part of the scan's answer. If so, give
 // all that it has for those keys to Mapped, and only then call Answer.
 func (c *Scan) Doubts(part *storewire.Part) bool {
-	d := &c.needs[part.Asked]
-	return !c.IsSum() && !d.awaitsReport && (d.unnamed || !d.yields(part)) && (part.Outcome <= storewire.Partial || part.Outcome == storewire.Expired)
+	d := c.needs[part.Asked].doubt
+	return !c.IsSum() && (d.unnamed || !d.yields(part)) && (part.Outcome <= storewire.Partial || part.Outcome == storewire.Expired)
 }
 
 // Mapped notes a region or gap of the map that overlaps a part.

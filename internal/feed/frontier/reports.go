@@ -171,7 +171,7 @@ func (z *zone) addReport(at *standing, claim report, replace bool) {
 
 // unmappedIn returns what the store's claim to the keys in hand is to have.
 func (a *attaching) unmappedIn() uint64 {
-	if !a.asked && !a.before.awaitsReport || a.isNamed() {
+	if !a.asked || a.isNamed() {
 		return 0
 	}
 	return a.scan.reports + 1

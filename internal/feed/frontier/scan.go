@@ -76,8 +76,6 @@ type Scan struct {
 type needed struct {
 	need
 	doubt
-	// awaitsReport says of a prepared range that the map is not to be asked.
-	prepared, awaitsReport bool
 }
 
 // IsFresh reports whether the scan is only of keys that have had no store since they were started.

@@ -60,8 +60,6 @@ type Stream struct {
 	overdue int
 	// apart, unless nil, cuts the keys into stretches that are each read by themselves. regions has the IDs of those that have failed.
 	apart, regions *keymap.Map[uint64]
-	// reported is positive while the reports of most prepared ranges are heard before their answers.
-	reported int
 	// busy says that the last answer was full, and abilities are as that had them.
 	busy      bool
 	abilities storewire.Abilities

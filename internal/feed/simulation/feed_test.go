@@ -342,7 +342,6 @@ func (l *link) serve() {
 	for i := 0; err == nil && i < len(answer.Parts); i++ {
 		for key := range allKeys {
 			if part := &answer.Parts[i]; scan.Doubts(part) && (span{key, key + 1}).keys().Overlaps(part.Keys) {
-				w.lookups++
 				scan.Mapped(part, w.mapped(key))
 			}
 		}

@@ -10,8 +10,8 @@ import (
 	"quarry.example/quarry/server/internal/feed/frontier"
 )
 
-// takeOverLate freezes a, and has c take over its two regions once they have fallen behind. The first shows the feed that
-// c's reports come in time. It hears the offer of the second, which has leftKey, and asks nothing yet.
+// takeOverLate freezes a, and has c take over its two regions once they have fallen behind. The feed
+// hears the offer of the second, which has leftKey, and asks nothing yet.
 func (s *scene) takeOverLate() {
 	s.split(1)
 	s.a.paused = true
@@ -110,16 +110,6 @@ func TestADeposedStoreIsARivalAgainOnceItTicks(t *testing.T) {
 	s.step(s.a)
 	s.step(s.c)
 	require.Equal(t, frontier.Disputed, s.feed.frontier.Holders(s.left.keys(), 1)[0].Cause)
-}
-
-func TestAnHeirWhoseReportHasBeenHeardNeedsNoLookup(t *testing.T) {
-	s := newScene(t)
-	s.takeOverLate()
-	s.announce(s.regionOf(leftKey))
-	lookups, written := s.lookups, s.put(leftKey)
-	require.Equal(t, s.step(), s.whole.Resolved())
-	require.Equal(t, written, s.feed.keys[leftKey].delivered)
-	require.Equal(t, lookups, s.lookups)
 }
 
 // In each case the map has named b by the time that c answers, and c goes on ticking. The model checks that no write is passed.

@@ -72,8 +72,6 @@ type world struct {
 	noSums      func() bool
 	sums, scans int
 	named       []region.Range
-	// lookups counts the keys that the map has been asked about.
-	lookups int
 }
 
 type modelRegion struct {
