@@ -115,7 +115,7 @@ A heap past 256 MiB also gets less garbage, down to half its size.
 | The replicas' cores | 9.5, 9.7, 10.0 | 8.1, 8.8, 8.8 |
 
 The fourth second is when gRPC connections that still wait to be set up pass their patience of 3 s, all at once, and a smaller share leaves more of them. That is my reading, and the turns above could not show it.
-The later seconds are worse too. More collections may be why, or the wider pipeline, or the state machine's changes: none was timed apart. [give-way-late.patch](../experiments/readbudget/give-way-late.patch) takes the last two changes back, and was not timed.
+The later seconds are worse too. More collections may be why, or the wider pipeline, or the state machine's changes: none was timed apart. The last two changes were taken back, and are kept as [give-way-early.patch](../experiments/readbudget/give-way-early.patch). `crowd` was not timed after that, so it may still be worse than before.
 Next I would let late connections in at a steady rate, and take back the smaller garbage by itself.
 
 ## Where it stands

@@ -11,15 +11,12 @@ import (
 )
 
 const (
-	usualGCPercent, gcPercentStep = 100, 25
+	usualGCPercent, gcPercentStep = 100, 50
 	// A leader lets garbage build up to one part in garbageShare of its map's memory.
 	garbageShare = 5
-	// Otherwise there is as much garbage as live heap, up to usualGarbageBytes. Past that a crowd has filled the heap, and there is half as much.
-	usualGarbageBytes = 256 << 20
 )
 
-// spaceCollections keeps the garbage collections of a large map's leader over ten seconds apart, and a crowd
-// from doubling its own memory, unless GOGC is set.
+// spaceCollections keeps the garbage collections of a large map's leader over ten seconds apart, unless GOGC is set.
 //
 // With thousands of stores connected, one takes every idle processor for 50 ms, and two in ten seconds can make a hundredth
 // of the reports late. Most of the garbage is the Raft library's copy of each entry. See journal/leader-stalls.md.
@@ -38,18 +35,17 @@ func (s *Server) spaceCollections(ctx context.Context) {
 	defer set(usualGCPercent)
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}}
 	for wake.Sleep(ctx, time.Second) {
-		var mapBytes uint64
-		if _, _, leads := s.node.Leader(); leads {
-			mapBytes = uint64(s.state.Map.Stats().MemoryBytes)
+		if _, _, leads := s.node.Leader(); !leads {
+			set(usualGCPercent)
+			continue
 		}
 		metrics.Read(samples)
-		set(gcPercentFor(mapBytes, samples[0].Value.Uint64()+samples[1].Value.Uint64()))
+		set(gcPercentFor(uint64(s.state.Map.Stats().MemoryBytes), samples[0].Value.Uint64()+samples[1].Value.Uint64()))
 	}
 }
 
-// gcPercentFor returns the setting for a heap of which so much is in use. mapBytes is 0 on a follower.
+// gcPercentFor returns the setting for a heap of which so much is in use.
 func gcPercentFor(mapBytes, liveBytes uint64) int {
-	liveBytes = max(liveBytes, 32<<20)
-	percent := int(100 * max(mapBytes/garbageShare, min(liveBytes, usualGarbageBytes)) / liveBytes)
-	return max(percent-percent%gcPercentStep, usualGCPercent/2)
+	percent := int(100 * (mapBytes / garbageShare) / max(liveBytes, 32<<20))
+	return max(percent-percent%gcPercentStep, usualGCPercent)
 }

@@ -55,16 +55,11 @@ func (s *Service) adjustShares(ctx context.Context) {
 	}
 }
 
-// congested reports whether the cores are over half full just now, as they are during a garbage collection. Go has no priorities,
-// so each step of a report may then have to queue. A gRPC call costs several times its usual price at such times, and no fixed share allows for that.
+// congested reports whether goroutines are queueing for the cores. Go has no priorities, so each step of a report then queues too.
+// A gRPC call costs several times its usual price during a garbage collection, and no fixed share allows for that.
 func congested() bool {
-	goroutines := []metrics.Sample{{Name: "/sched/goroutines/running:goroutines"}, {Name: "/sched/goroutines/runnable:goroutines"}}
-	metrics.Read(goroutines)
-	return crowds(int(goroutines[0].Value.Uint64()), int(goroutines[1].Value.Uint64()), cores.Count())
-}
-
-// crowds allows for a few goroutines on any machine, since a small one is full with the caller's own.
-func crowds(running, waiting, cores int) bool {
-	const usualRunning, usualBurst = 4, 8
-	return running > max(cores/2, usualRunning) || waiting > max(cores, usualBurst)
+	const usualBurst = 8
+	waiting := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
+	metrics.Read(waiting)
+	return waiting[0].Value.Uint64() > uint64(max(cores.Count(), usualBurst))
 }
