@@ -84,3 +84,19 @@ This has most of the later work on applying and serving. It is one run of `tenfo
 **Every stage is now under half full, and the replicas are at 2.1 times their limit in cores.** The typical heartbeat waits half a millisecond longer, for its entry to be proposed.
 **This run's tail was the disk's.** Syncs took up to 175 ms, a commit 317, and an entry waited 535 to be proposed. The replicas and the store hosts share that disk, and what held it was not traced.
 The simulator is [still too late](simulator-cores.md) for a valid run.
+
+## Whole runs of `tenfold` at 0a655525, in turn with v0.7.0
+
+Each build ran its own simulator, and all six runs were void. Stolen time is in core-seconds, and includes setting up.
+
+| Seed | Build | Each window's p99 | Typical | Lookups; sizes | Replicas' cores | Stolen |
+|---|---|---|---|---|---|---|
+| 93101 | v0.7.0 | Collapsed | 8,454 | 2,408; 3,637 | 7.9 | 1,142 |
+| | New | 224 463 444 10 80 **2,023** 214 144 222 189 100 237 | 23 | 852; 1,794 | 9.4 | 942 |
+| 93102 | v0.7.0 | 35 35 34 39 39 **57** 41 44 47 45 31 40 | 5.8 | 27; 40 | 10.2 | 482 |
+| | New | 15 24 9 11 8 11 **39** 8 8 9 12 10 | 4.6 | 24; 46 | 9.2 | 19 |
+| 93103 | v0.7.0 | 33 40 46 42 60 **85** 47 49 44 55 45 40 | 7.4 | 38; 89 | 10.6 | 24 |
+| | New | 7 9 10 9 11 9 14 11 9 **58** 9 12 | 4.8 | 33; 70 | 9.5 | 10 |
+
+Only the last pair was quiet on both sides. There 11 of 12 windows held 20 ms, against none. **The worst window still misses in every run.**
+In the two quiet runs of the new build, the worst seconds had syncs of 36 to 40 ms, on the disk that replicas and store hosts share. That is what stands in the way, and it is not traced.
