@@ -192,3 +192,12 @@ They were run under `-race` on two cores, beside 30 or 40 busy loops. That gave 
 
 The suspects were wrong. A lane of eight cores pins nothing, and the starved replicas kept their leader all through the last check. With every sync and write held for 0.3 s, a killed leader cost 2.2 s, and with 1 s it cost 6.1, in one or two terms.
 The failure with no leader for 10 s on a real disk was not seen again. Its syncs of a second would explain it only with an election just then.
+
+| Commit | Cores | Result |
+|---|---|---|
+| 6bd8a1c6 | 16 | 1,273 s. A gateway used its link before that was set, which could crash it. A test of consensus lost its leader to a joining member's election. A restored sample found another test's server at its old address |
+| 2e80b63b | 16 | 1,388 s. A data race in the stores' kit, and a feed server's division by zero, both new |
+| 36c01b0b | 16 | Passed in 1,356 s |
+| 0a655525 | 30 | Passed in 879 s |
+| 39c99609 | 32 | 800 s. Local clusters now draw from ports that no sample has, and one drew MinIO's, which listens on 127.0.0.1 whatever address it is given |
+| 607aebd6 | 32 | Passed in 789 s |
