@@ -1,4 +1,4 @@
-// Command plot draws the figures of journal/figures-8bd4cbb.md from the CSV files in bench/results:
+// Command plot draws the figures of journal/measuring/figures-8bd4cbb.md from the CSV files in bench/results:
 //
 //	go run -C bench/plot .
 package main

@@ -26,7 +26,7 @@ type metaCmd struct {
 	Listen string `default:"127.0.0.1:7400" placeholder:"HOST:PORT" help:"Address for clients and the other replicas. Default: ${default}."`
 	memberFileFlag
 	MemoDir string `default:"${memo_dir}" placeholder:"FOLDER" help:"A folder on a tmpfs, or \"off\". The replica notes there where its log ends, so that it can vouch for its own disk after a crash. Default: ${default}."`
-	// It gains a return from a power cut that loses one voter of three. See core.Config.TrustDisk and journal/memos.md.
+	// It gains a return from a power cut that loses one voter of three. See core.Config.TrustDisk and journal/consensus/memos.md.
 	TrustDisk bool `help:"Take a data folder that matches its member file to have lost nothing, even after a power cut. If the two are ever put back together, acknowledged writes can be lost."`
 	joinFlags
 	httpFlags

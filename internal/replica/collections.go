@@ -19,7 +19,7 @@ const (
 // spaceCollections keeps the garbage collections of a large map's leader over ten seconds apart, unless GOGC is set.
 //
 // With thousands of stores connected, one takes every idle processor for 50 ms, and two in ten seconds can make a hundredth
-// of the reports late. Most of the garbage is the Raft library's copy of each entry. See journal/leader-stalls.md.
+// of the reports late. Most of the garbage is the Raft library's copy of each entry. See journal/requests/leader-stalls.md.
 func (s *Server) spaceCollections(ctx context.Context) {
 	if os.Getenv("GOGC") != "" {
 		return

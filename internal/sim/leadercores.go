@@ -40,7 +40,7 @@ func (s *seating) choose(leaders []int) []int {
 }
 
 // clearLeadersCores keeps every other process off the cores of whichever replica leads, until the load ends. The kernel would
-// often queue the leader's threads behind theirs, though cores are idle. See journal/simulator-stalls.md.
+// often queue the leader's threads behind theirs, though cores are idle. See journal/simulator/simulator-stalls.md.
 func (r *run) clearLeadersCores() {
 	cluster := r.crew.cluster
 	if cluster == nil || len(cluster.Replicas) == 0 || cluster.Replicas[0].Cores() == nil {

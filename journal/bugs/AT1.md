@@ -6,7 +6,7 @@
 
 **Cause.** The replicas took 1 to 2 s for each page of a scan (KF61). The store also owns keys that the map lacks, so its sum differs, and it is attached by name. Its one long range is then held against the map in 20 pages, as in v0.7.0.
 
-**What was fixed.** The [listing](../attach-by-sum.md) that comes first had waited for such pages too, and held up every other store. It is now given up once it is slower than attaching by name.
+**What was fixed.** The [listing](../capture/attach-by-sum.md) that comes first had waited for such pages too, and held up every other store. It is now given up once it is slower than attaching by name.
 
 **The 20 pages.** A stretch is now held against the map by lookups alone, which are not rationed. Each asks about the middle of some keys that are left, and so finds a new region and leaves two stretches.
 Up to 2,048 go in a round. Larger pages were turned down on paper: they are rationed by their cost. The replicas spend about five times as much on a region as in a listing.

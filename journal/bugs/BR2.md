@@ -14,6 +14,6 @@
 | A fixed margin | None is provably enough. A large one would also take a cluster that was once restored past the floor of its next restore |
 | Jump only if the table of reported IDs is full | It may have been full earlier. The state does not say |
 
-**Cost.** IDs jump to 18 digits, and so take nine bytes in a heartbeat. A cluster that v0.6.0 has already lowered cannot be told from any other, so [all take that floor](../jumps.md#a-counter-that-v060-lowered) on entering version 8.
+**Cost.** IDs jump to 18 digits, and so take nine bytes in a heartbeat. A cluster that v0.6.0 has already lowered cannot be told from any other, so [all take that floor](../ownership/jumps.md#a-counter-that-v060-lowered) on entering version 8.
 
 **Tests.** `TestUpgradeLowersNoMembersCounter`. `TestReplicasThatDifferedUnderVersion5HandOutTheSameIDsAfterIt` now lets the replica with the lower counter propose.

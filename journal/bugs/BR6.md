@@ -18,4 +18,4 @@ By reading, it would not be safe: after a reset, the map's report of a key may i
 
 ## Closed in v0.8.0
 
-The stores of v0.5.0 are now all stopped, upgraded and surveyed at once, and no store consults the map's past. [Refusing older programs](../older-programs.md) has the rule and its tests, which replace any known case named above.
+The stores of v0.5.0 are now all stopped, upgraded and surveyed at once, and no store consults the map's past. [Refusing older programs](../operating/older-programs.md) has the rule and its tests, which replace any known case named above.

@@ -7,7 +7,7 @@
 **Cause.** Subscribers to one range share an import, which starts where the first does. The holder read history for it, and sent nothing live until that was done.
 
 **Fix.** An import asks for the log only. Where that does not reach back far enough, the holder says where it begins (`OpSkip`) and goes on from there. The import then has that timestamp as
-its [gate](../parallel-frontier.md#imports-beside-a-held-one), so just those of its own subscribers that are further back read the stores' history, as they would at the holder.
+its [gate](../capture/parallel-frontier.md#imports-beside-a-held-one), so just those of its own subscribers that are further back read the stores' history, as they would at the holder.
 A server of v0.4.0 ignores the request's field, and reads history for the import as before.
 
 **Cost.** Such history is read by each importing server for the subscriber's whole range, where the holder read it for its own shard. That matters to a wide subscriber that has been

@@ -1,6 +1,6 @@
 # CK1: one clock that starts years fast leaves timestamps years ahead (open)
 
-The saved leads have since been replaced by [a majority's time](../quorum-time.md).
+The saved leads have since been replaced by [a majority's time](../consensus/quorum-time.md).
 
 **Found by** a model, from a lead in [TT1](TT1.md).
 
@@ -8,7 +8,7 @@ The saved leads have since been replaced by [a majority's time](../quorum-time.m
 So they did if it was the survivor of a forced recovery, and had not heard some lost member since its start.
 
 **What still held,** on real processes after such a leader: the order of timestamps, `After` with a timestamp, a named subscription and its expiry, a retention window of 5 s, a node's restart, a new node,
-and a restore with the nodes' bounds. What is lost is the date in a timestamp. A moment that is given as a time then selects too much, and timestamps come at the [lower rate](../counters.md#the-rule).
+and a restore with the nodes' bounds. What is lost is the date in a timestamp. A moment that is given as a time then selects too much, and timestamps come at the [lower rate](../ownership/counters.md#the-rule).
 
 **Cause.** Timestamps follow the leader's clock forwards only. A survivor that sees its clock put back takes lost members to have been as fast, which is the fix for [TS2](TS2.md).
 

@@ -12,6 +12,6 @@
 
 **Tests.** `TestAStoreDeclinesAPlannedCopyWhoseHistoryDoesNotFit`, `TestAfterACopyIsDeclinedThePlannerTriesAnotherStore`.
 
-**Later.** Copies to one store at the same time were each checked alone, until [room was reserved](../unattended-planner.md#room-for-a-copy). `drain` still accepts by the map's sizes ([XA2](XA2.md)).
+**Later.** Copies to one store at the same time were each checked alone, until [room was reserved](../placement/unattended-planner.md#room-for-a-copy). `drain` still accepts by the map's sizes ([XA2](XA2.md)).
 
 **Rejected.** Reporting sizes with history. Size queries promise the live bytes, and a region of one key would be split for ever.

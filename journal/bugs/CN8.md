@@ -6,7 +6,7 @@
 
 **Cause.** The command shares its flags with `rebalance`.
 
-**Fix.** It takes none of them from a file or the environment, and says so: see [settings.md](../settings.md).
+**Fix.** It takes none of them from a file or the environment, and says so: see [settings.md](../operating/settings.md).
 
 **Cost.** Its settings must be typed.
 

@@ -7,10 +7,10 @@ from one disk; or it won an election, and later writes vanished. It, or a learne
 
 **Cause.** The new history used the lost one's terms, indexes and versions of the membership again, and nothing told the two apart.
 
-**Fix.** A forced recovery without proof begins a [lineage](../lineages.md). Members of another are not heard, and are refilled once it serves. That page has the costs.
+**Fix.** A forced recovery without proof begins a [lineage](../consensus/lineages.md). Members of another are not heard, and are refilled once it serves. That page has the costs.
 
 **Test.** `TestSeedsWithForcedRecoveries`, which failed in 40 of 100 seeds before the fix; `TestWhoFoundsALineage`; the scenarios in `simulation/lineages_test.go`;
 `TestAReplicaThatMissedAForcedRecoverySetsItsLogAsideAndIsRefilled`.
 
 **What failed, and wrong guesses.** The first design let a member of the old lineage answer as an empty disk without any floor, which could drop the very log
-that the recovery had chosen. [lineages.md](../lineages.md#what-the-simulation-found) lists that and three stalls.
+that the recovery had chosen. [lineages.md](../consensus/lineages.md#what-the-simulation-found) lists that and three stalls.

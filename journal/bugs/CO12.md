@@ -12,4 +12,4 @@ The replacement now takes 4.0 s, against 3.8 s with member 3 dead. A recipient o
 **Test.** `TestASnapshotArrivesWhileTermsAndLeadersComeAndGo`.
 
 **Not changed.** A transfer whose connection breaks starts from its first byte. And a replica that receives more slowly than the log grows does not catch up (KL12): it would fall
-behind again after any snapshot, so only [slowing every write](../replication.md) to its pace could help.
+behind again after any snapshot, so only [slowing every write](../consensus/replication.md) to its pace could help.

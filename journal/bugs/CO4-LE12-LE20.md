@@ -8,7 +8,7 @@
 | A replica was stopped in the last rounds of its start | It passed its seal on, but the witness had seen it ask for a higher term | The seal lists such incarnations, requests carry the list, and witnesses forget them |
 | The leader died just after the fence, with an entry that only it held | That entry was the floor, and in the further attempt the replica did not count itself | A proved replica counts itself |
 
-[The rule](../clean-restarts.md) has the argument. It costs four optional fields in messages and seals, which earlier releases ignore.
+[The rule](../consensus/clean-restarts.md) has the argument. It costs four optional fields in messages and seals, which earlier releases ignore.
 The first two fixes need this release on both replicas.
 
 **Tests.** `TestSeedsWithStopsAtAnyStepOfAStart` (52 of 60 seeds failed before) and `TestACleanRestartOutlastsTheLeadersDeath`. For safety: the model,

@@ -1,6 +1,6 @@
 # CO7, TI9: four of five might not go on after clean stops (one order is open)
 
-Ended since: the operator can [vouch](../vouching.md), and nothing is lost.
+Ended since: the operator can [vouch](../consensus/vouching.md), and nothing is lost.
 
 **Found by** models acting as testers.
 
@@ -13,7 +13,7 @@ It was the same with a learner added after E's stop, or with E only slow to answ
 | At its fence A assumed that it had forgotten a later incarnation of whoever had not answered | A witness whose seal was proved inherits its own testimony, and adds its answerers' |
 | Any change of membership voided every seal | Only a change of voters does |
 
-[The rule](../clean-restarts.md) has the argument. It costs two optional fields, in a request and in the membership, which earlier releases ignore.
+[The rule](../consensus/clean-restarts.md) has the argument. It costs two optional fields, in a request and in the membership, which earlier releases ignore.
 A replica of an earlier release that is stopped between its fence and the next election now leaves a seal that this release does not vouch for.
 
 **Tests.** `TestSeedsWithAnyFourOfFiveAfterCleanStops` (27 of 60 seeds failed before) and `TestFourOfFiveComeBackThoughTheVotersChangedAfterTheFirstStop`.

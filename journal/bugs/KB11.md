@@ -1,6 +1,6 @@
 # KB11: a map watch once took 7.2 s to leave a frozen follower
 
-**Found by** a model running the [independent check](../independent-check.md) under `-race` on a loaded machine.
+**Found by** a model running the [independent check](../checking/independent-check.md) under `-race` on a loaded machine.
 
 **Cause.** The test's own process stood still. Beside the watch, a goroutine that only sleeps for 5 ms added up its delays of over 100 ms. All runs were under `-race` on two busy cores.
 

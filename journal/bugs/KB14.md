@@ -1,6 +1,6 @@
 # KB14: only the long check guarded the imports' gates
 
-**Found by** a model reading the records. The gates had lost or reordered changes in 3 runs of 55, were [fixed twice](../parallel-frontier.md#imports-beside-a-held-one), and CI's short check had never shown either fault.
+**Found by** a model reading the records. The gates had lost or reordered changes in 3 runs of 55, were [fixed twice](../capture/parallel-frontier.md#imports-beside-a-held-one), and CI's short check had never shown either fault.
 
 **Fix.** `TestNoInterleavingOfImportsLosesOrReordersAChange` drives a real source and log through 300 seeds, in about a second. Overlapping imports start, fall behind, reconnect and skip, while their keys are captured and let go.
 Every reader must get each key's changes in order, be resolved past none that it lacks, and catch up at the end.

@@ -1,6 +1,6 @@
 # KB15: a greedy router delayed the lookups of others behind its gateway
 
-**Found by** the model that wrote the [read budget](../read-budget.md), and shown on real processes by another.
+**Found by** the model that wrote the [read budget](../requests/read-budget.md), and shown on real processes by another.
 
 **How it showed.** Eight clients kept their windows full of lookups of 128 keys. A light client's median was 84 ms through their gateway, and 1.3 ms straight to the replica.
 

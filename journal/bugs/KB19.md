@@ -1,6 +1,6 @@
 # KB19: the simulator's last check of feeds hung on 600 machines
 
-**Found by** a run on the fleet. [simulator-checks.md](../simulator-checks.md) has the deadlines that were added, and the cause that was inferred.
+**Found by** a run on the fleet. [simulator-checks.md](../simulator/simulator-checks.md) has the deadlines that were added, and the cause that was inferred.
 
 **Tried again** on one machine, with 120 store hosts and 24 load workers, at a load of up to 300. All the last checks took 13 s together, so **it was not reproduced**. Nor was it with 20 store hosts on three cores, after six kills of the leader. No fleet was at hand.
 

@@ -1,6 +1,6 @@
 # KB2: every kind of abuse at once takes heartbeats past 20 ms
 
-**Found by** a model reading the project's records. **Still open.** [admission.md](../admission.md) has two earlier remedies, and [busy-leader.md](../busy-leader.md#crowd) the last.
+**Found by** a model reading the project's records. **Still open.** [admission.md](../requests/admission.md) has two earlier remedies, and [busy-leader.md](../requests/busy-leader.md#crowd) the last.
 
 **How it shows.** `bench/run "crowd --duration 10"`.
 

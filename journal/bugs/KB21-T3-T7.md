@@ -17,7 +17,7 @@ It is not proved that they were the cause, and the fleet was not run again.
 On real processes, six leaders were killed and brought back under 5,000 reports a second. The longest wait for an acknowledgement was 140 ms, and the slowest sync 36 ms. That was one run on three cores, which the simulator called void for its own lateness.
 
 **T3: `TestFloodOfReportsDrainsUnderOneLeader` lost its leader now and then.** It passed 40 of 40 runs, and 8 of 8 under `-race`, with its data on a disk and three copies sharing four cores
-with the simulation. Later it passed 6 of 6 under `-race` with 32 threads on three cores. So nothing was learnt beyond [the two causes that were mended](../fair-writes.md#the-flood-test).
+with the simulation. Later it passed 6 of 6 under `-race` with 32 threads on three cores. So nothing was learnt beyond [the two causes that were mended](../requests/fair-writes.md#the-flood-test).
 
 **T7: tests that pass by their seeds.**
 

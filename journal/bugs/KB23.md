@@ -1,6 +1,6 @@
 # KB23: a replica listed a gateway that could not yet carry its requests
 
-**Found by** a model that wrote the [independent check](../independent-check.md), as its finding 11.
+**Found by** a model that wrote the [independent check](../checking/independent-check.md), as its finding 11.
 
 **How it showed.** For up to 50 ms a listed gateway hung up on clients. `TestGatewayLimits` was made to wait for a first lookup.
 

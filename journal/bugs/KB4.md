@@ -1,6 +1,6 @@
 # KB4: many regions take a feed server past `--memory`
 
-**Found by** a model reading the records of [a run](../parallel-frontier.md#the-cases) with 20 million regions on eight servers. Two reached 1.9 GiB, against 1.5, with 7.8 million reported.
+**Found by** a model reading the records of [a run](../capture/parallel-frontier.md#the-cases) with 20 million regions on eight servers. Two reached 1.9 GiB, against 1.5, with 7.8 million reported.
 
 **Cause.** There are two. A server keeps a boundary for every region that the stores own in its two shards, with no limit. And shards were placed by the map's regions, which
 arrive in key order, so the last shard had all those yet to be reported.
@@ -37,7 +37,7 @@ The limit now holds back only keys that have had no store. What a store lists of
 **Offers and releases.** Each offer that waited for a scan was kept twice, as a claim and in a lane, and each release cut a piece. Nothing bounded either.
 
 - A store's wanted ranges may now take 8 MiB. Past that they are replaced by one request for a list, as after a gap in its stream, and its offers are not noted until it answers.
-- Its claims may take as much. Past that they become [vague](../vague-claims.md). At first further offers made none, which let a feed pass an heir's writes.
+- Its claims may take as much. Past that they become [vague](../ownership/vague-claims.md). At first further offers made none, which let a feed pass an heir's writes.
 - Pieces may go 64 MiB past their limit, and a store may take as much of that as it leaves. Then its pieces change source only as a whole. At first one store could do that to all.
 
 These runs were made before claims became vague.

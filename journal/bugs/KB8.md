@@ -1,6 +1,6 @@
 # KB8: a mass takeover takes heartbeats past 20 ms
 
-**Found by** a model reading the project's records. **Still open.** [Later work](../simulator-stalls.md#takeovers) cured the stores' return, and has newer figures.
+**Found by** a model reading the project's records. **Still open.** [Later work](../simulator/simulator-stalls.md#takeovers) cured the stores' return, and has newer figures.
 
 **How it shows.** `bench/run takeover`. The runs below move the stores' pause to the first seconds, and end soon after the takeovers. They are on 32 cores, whose host was often busy.
 

@@ -6,7 +6,7 @@
 
 **Cause.** It has promised no period for its reports. For those 30 s, the replicas hear just what they would from a live store with one region.
 
-**Open.** No verdict from the replicas can be right for both. [The options](../health.md#two-more-ways-to-be-wrongly-healthy) stand. A store that takes orders is missed after two of its reports.
+**Open.** No verdict from the replicas can be right for both. [The options](../operating/health.md#two-more-ways-to-be-wrongly-healthy) stand. A store that takes orders is missed after two of its reports.
 
 **Test.** `go run ./test/known KC13`.
 

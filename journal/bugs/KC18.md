@@ -1,12 +1,12 @@
 # KC18: a sound majority serves nothing until it is vouched for
 
-Ended since, where no machine was rebooted and for four voters: see [memos](../memos.md). The argument below still holds for a power cut among three, which is now in the manual's table of what failures cost.
+Ended since, where no machine was rebooted and for four voters: see [memos](../consensus/memos.md). The argument below still holds for a power cut among three, which is now in the manual's table of what failures cost.
 
 **Found by** a model reading the project's records, and shown by one acting as tester.
 
 **How it shows.** Two of three disks are sound, and there is no service: after a crash beside a dead voter, after all crash and two return, or after the witness of a clean stop dies.
 
-**Cause.** The rule of [clean restarts](../clean-restarts.md): a replica does not vote until its disk is shown to be current.
+**Cause.** The rule of [clean restarts](../consensus/clean-restarts.md): a replica does not vote until its disk is shown to be current.
 
 **Why it stays.** Voters 1 and 2 run, and 3 is silent. In one history, 2 crashed and has its own disk: they should serve. In the other, 2's machine was copied, 2 and 3 took writes while 1 was cut off, 3 died, and the copy was put back: serving would lose writes that an intact disk holds.
 1 and 2 have the same files and messages in both. After a clean stop it is the same if only 3 witnessed it.

@@ -4,7 +4,7 @@
 
 **How it shows.** With one peer of three down, two regions do not merge in a minute. raftstore also holds a whole snapshot in memory, which has no case.
 
-**Cause.** A merge waits for every copy ([raftstore](../raftstore.md)).
+**Cause.** A merge waits for every copy ([raftstore](../placement/raftstore.md)).
 
 **Still open.** One fix was worked out, and not built. A follower would refuse the merge's entry until its own copy is frozen, and one that is late would get a snapshot instead.
 It has two faults. With five peers, one that has applied the merge no longer votes in the right region, so a live majority can be unable either to freeze or to commit. And in a rolling upgrade, an old follower crashes on such an entry at every start.

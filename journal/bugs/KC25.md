@@ -1,6 +1,6 @@
 # KC25: a replica's certificate let its holder speak as any member
 
-**Found by** the model that wrote the [roles](../authorisation.md). It is also listed as KF22.
+**Found by** the model that wrote the [roles](../operating/authorisation.md). It is also listed as KF22.
 
 **How it showed.** A process with member 2's folder, and a certificate for some other host, had its messages taken as member 2's.
 

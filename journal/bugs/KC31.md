@@ -4,7 +4,7 @@
 
 **How it shows.** A lone voter's clock jumps 1,000 hours ahead, and is set right. Timestamps stay ahead.
 
-**Cause.** Timestamps follow most voters' clocks, and never fall ([quorum time](../quorum-time.md)).
+**Cause.** Timestamps follow most voters' clocks, and never fall ([quorum time](../consensus/quorum-time.md)).
 
 **Why it stays.** A timestamp that was handed out ahead may be held by anyone, so none may follow below it. Nor can the jump be refused: after a restart it looks just like the time that the voters were down.
 

@@ -15,4 +15,4 @@
 
 - Of 24 gates of version 7, each forced open, 15 pass the seeded logs and the state's own tests. All but one are of restores, folders and surveys. The tests with processes were not tried against them.
 - Three older changes pass too: holding an order in `Deliver` before version 5, `FreeFutureIDs` at every upgrade, and `Blank` without its check of the version. They may change nothing.
-- The simulator caught `acknowledge-in-a-minority` in 3 runs of 4, and `keep-a-removed-route` in 4 of 4. The patches go on naming seeded tests. Its other weak verdicts are [as they were](../misleading-verdicts.md).
+- The simulator caught `acknowledge-in-a-minority` in 3 runs of 4, and `keep-a-removed-route` in 4 of 4. The patches go on naming seeded tests. Its other weak verdicts are [as they were](../simulator/misleading-verdicts.md).

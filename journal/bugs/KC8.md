@@ -22,4 +22,4 @@ At first only the folder's own regions were looked up, so a copy whose regions h
 
 ## Closed in v0.8.0
 
-A folder without marks serves only once the operator has had a survey grant it its keys. [Refusing older programs](../older-programs.md) has the rule and its tests, which replace any known case named above.
+A folder without marks serves only once the operator has had a survey grant it its keys. [Refusing older programs](../operating/older-programs.md) has the rule and its tests, which replace any known case named above.

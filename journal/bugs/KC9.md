@@ -21,4 +21,4 @@ An upgraded leader also cannot tell a table that was never used from one that wa
 
 ## Closed in v0.8.0
 
-No replica of v0.5.0 can run beside a new one. [Refusing older programs](../older-programs.md) has the rule and its tests, which replace any known case named above.
+No replica of v0.5.0 can run beside a new one. [Refusing older programs](../operating/older-programs.md) has the rule and its tests, which replace any known case named above.

@@ -1,6 +1,6 @@
 # KF1, KC11: feeds followed a store that wrongly had keys, if it alone was heard
 
-**Found by** random histories ([heirs](../heirs.md)). A model acting as a tester then showed both ways with processes.
+**Found by** random histories ([heirs](../capture/heirs.md)). A model acting as a tester then showed both ways with processes.
 
 **How it showed.** Resolved timestamps passed the true leader's writes, with no error:
 

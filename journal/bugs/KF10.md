@@ -1,6 +1,6 @@
 # KF10: a backlog of transactions was read again and again
 
-**Found by** the [outside check](../independent-check.md): with 512 KiB of `TransactionBytes`, a subscriber was still 31 to 54 s behind half a minute after the faults.
+**Found by** the [outside check](../checking/independent-check.md): with 512 KiB of `TransactionBytes`, a subscriber was still 31 to 54 s behind half a minute after the faults.
 
 **Cause.** A backlog comes in key order, and is resolved only at its end. What did not fit in memory was forgotten, so a backlog of N times the limit was read N times.
 

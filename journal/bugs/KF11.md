@@ -1,6 +1,6 @@
 # KF11: a region that kept moving never advanced
 
-**Found by** starved runs of `TestGatewayFeeds` ([ranks](../ranks.md#the-stall-under-starvation)). A model acting as a tester then showed three ways, with a region that moved every 500 ms.
+**Found by** starved runs of `TestGatewayFeeds` ([ranks](../capture/ranks.md#the-stall-under-starvation)). A model acting as a tester then showed three ways, with a region that moved every 500 ms.
 
 | With | Cause | Now |
 |---|---|---|

@@ -1,8 +1,8 @@
 # KF24: a long run at the rated load has slow windows
 
-**Found by** a model reading the project's records. **The simulator's part is [fixed](../simulator-stalls.md#stalls-inside-a-host). The long run has not been repeated.**
+**Found by** a model reading the project's records. **The simulator's part is [fixed](../simulator/simulator-stalls.md#stalls-inside-a-host). The long run has not been repeated.**
 
-**How it shows.** `bench/run "rated-ticked --duration 630"`. [One run of 20 minutes](../slow-seconds.md#twenty-minutes-at-the-rated-load) had 42 ms in its worst window. Five minutes are too short to show it.
+**How it shows.** `bench/run "rated-ticked --duration 630"`. [One run of 20 minutes](../requests/slow-seconds.md#twenty-minutes-at-the-rated-load) had 42 ms in its worst window. Five minutes are too short to show it.
 
 ## The runs
 

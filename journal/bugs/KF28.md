@@ -1,6 +1,6 @@
 # KF28: a gRPC subscriber lags while both servers of a shard are cut off
 
-**Found by** a model's outside checker, [once, at 8.4 s](../independent-check.md). **Still open.**
+**Found by** a model's outside checker, [once, at 8.4 s](../checking/independent-check.md). **Still open.**
 
 **How it shows.** A shard's holder and standby lose the other feed servers for 9 s. A subscriber to every key, at a third server, then lags until that has captured the shard itself.
 With 1,000 changes a second on four cores, 18 such faults gave at most 4.4 s. The 8.4 did not repeat, also with neighbouring keys on different stores.

@@ -1,6 +1,6 @@
 # KF29: subscribers that fill a feed server's link delay the others
 
-**Found by** a model reading the project's records. **Still open.** [feed-handover.md](../feed-handover.md#a-full-link) has the earlier remedies, and [full-link.md](../full-link.md) one that meets the limit here and misfired on a fleet.
+**Found by** a model reading the project's records. **Still open.** [feed-handover.md](../delivery/feed-handover.md#a-full-link) has the earlier remedies, and [full-link.md](../delivery/full-link.md) one that meets the limit here and misfired on a fleet.
 
 **How it shows.** `experiments/waits/full-link.sh QUARRY`. Two servers send at most 100 Mbit/s each, and 30 subscribers to every key want five times what both can. Fifty narrow ones then wait for about 2 s.
 

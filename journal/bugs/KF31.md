@@ -1,6 +1,6 @@
 # KF31: subscribers took 71 s to catch up with a hot range that kept moving (open)
 
-**Found by** [runs of the simulator](../independent-check.md), under faults and short of cores.
+**Found by** [runs of the simulator](../checking/independent-check.md), under faults and short of cores.
 
 **Reproduced** after the fixes of [KF11](KF11.md), with 30,000 writes and 300 moves a second in 200 regions, while a feed server and stores were killed. All of the cluster and the simulator shared the cores.
 
@@ -15,5 +15,5 @@ Feed servers were current 15 s after the load should have ended, while the hosts
 
 **Not fixed.** No step of a feed server was found that waits needlessly. `go run ./test/known KF31` has the run on one core.
 
-**Since then** waits of the servers' own were found, and [two were removed](../feed-overload.md). A hot range still falls behind while it is read from history, above all if the shards are cut anew meanwhile.
-A surge [no longer moves the shards](../feed-overload.md#no-shard-moves-for-a-surge), and the case on one core still fails.
+**Since then** waits of the servers' own were found, and [two were removed](../delivery/feed-overload.md). A hot range still falls behind while it is read from history, above all if the shards are cut anew meanwhile.
+A surge [no longer moves the shards](../delivery/feed-overload.md#no-shard-moves-for-a-surge), and the case on one core still fails.

@@ -6,7 +6,7 @@
 
 **Cause.** Nothing at the destination refused it.
 
-**Fix.** Kafka: as [SK5](SK5.md). After a restore: Kafka and folders tell the sink their last marker, and it sends nothing at or before that. A webhook gets sequence numbers, by which it can refuse. No more is possible there: a request can be delayed after its sender has died. See [sinks.md](../sinks.md#fences-and-identity).
+**Fix.** Kafka: as [SK5](SK5.md). After a restore: Kafka and folders tell the sink their last marker, and it sends nothing at or before that. A webhook gets sequence numbers, by which it can refuse. No more is possible there: a request can be delayed after its sender has died. See [sinks.md](../subscriptions/sinks.md#fences-and-identity).
 
 **Cost.** A small file for each marker in a folder.
 

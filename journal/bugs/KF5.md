@@ -1,6 +1,6 @@
 # KF5: a subscriber left a healthy stream, and expired
 
-**Found by** runs on a full link ([ingest](../ingest.md)). Earlier changes made it rare. The way that remained was found by reading.
+**Found by** runs on a full link ([ingest](../capture/ingest.md)). Earlier changes made it rare. The way that remained was found by reading.
 
 **Cause.** A subscriber that is behind the retention point can go on from its server's log, but cannot start anywhere. A race asked the rival only about a later timestamp than the one that it would resume from.
 

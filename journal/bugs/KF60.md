@@ -12,4 +12,4 @@
 
 ## Closed in v0.8.0
 
-The programs of v0.5.0 are no longer run beside new ones. [Refusing older programs](../older-programs.md) has the rule and its tests, which replace any known case named above.
+The programs of v0.5.0 are no longer run beside new ones. [Refusing older programs](../operating/older-programs.md) has the rule and its tests, which replace any known case named above.

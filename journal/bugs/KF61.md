@@ -4,6 +4,6 @@
 
 **Cause.** While goroutines queue for the leader's cores, large reads and those over gRPC or HTTP are charged eight times their cost. That is what keeps heartbeats from waiting for them, since Go has no priorities.
 
-**Tried.** Nothing new. [Without the rule](../admission.md#readers-give-way-to-congestion), heartbeats beside a crowd had 40 to 59 ms, against 21 to 41 with it. Followers do not have it.
+**Tried.** Nothing new. [Without the rule](../requests/admission.md#readers-give-way-to-congestion), heartbeats beside a crowd had 40 to 59 ms, against 21 to 41 with it. Followers do not have it.
 
 **Case.** `TestKF61_ReadsKeepTheirShareOfABusyLeader`, in `test/known/core`, on a simulated clock.

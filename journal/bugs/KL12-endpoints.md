@@ -1,6 +1,6 @@
 # KL12: a process whose endpoints were all replaced finds no cluster
 
-**Found by** a model that wrote the [independent check](../independent-check.md), as its finding 3.
+**Found by** a model that wrote the [independent check](../checking/independent-check.md), as its finding 3.
 
 **How it showed.** A feed server or store restarted with the founders' addresses, after every founder had been replaced.
 

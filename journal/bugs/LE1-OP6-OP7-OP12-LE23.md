@@ -8,7 +8,7 @@
 **Cause.** The jump was a command that the leader owed only in memory, only if it had heard the right round, and only from cluster version 2. Reads and registrations
 did not wait for it. It was also a weaker copy of what a restore does.
 
-**Fix.** It is now the opening entry of a [lineage](../lineages.md), which the consensus core proposes until the state has it, and before which nothing is read or written.
+**Fix.** It is now the opening entry of a [lineage](../consensus/lineages.md), which the consensus core proposes until the state has it, and before which nothing is read or written.
 It shares `allowForLoss` with a restore, and raises the cluster version. It also moves the generation of the feed shards and the IDs of orders past any that were lost.
 Watches are marked with the lineage's ID. The cost is that every voter that takes part must run this release.
 

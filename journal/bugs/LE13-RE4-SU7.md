@@ -7,7 +7,7 @@ A first try that came after its call had returned deleted a new subscription, or
 
 **Cause.** The client retried every call, and the replicas took each try for a new write.
 
-**Fix.** Each write has an ID, under which the replicated state remembers its outcome, from cluster version 5. [writes-once.md](../writes-once.md) has the design, its costs, and what is left of it for handovers.
+**Fix.** Each write has an ID, under which the replicated state remembers its outcome, from cluster version 5. [writes-once.md](../requests/writes-once.md) has the design, its costs, and what is left of it for handovers.
 
 **Tests.** `TestEveryWriteHasOneOutcome` loses the answer to each kind of write, and delivers each late. Without the fix, 17 of its 18 writes failed:
 only removing a store was safe to repeat. Also `TestALateResumeFencesNobody`, `TestPlainGRPCHandsLeadershipOverOnce`, and the limits in `state/once_test.go`.

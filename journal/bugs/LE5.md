@@ -16,17 +16,17 @@
 
 **Cause.** Version 6 wrote a reset's tombstones one version lower, so that an owner which it took could return.
 
-**Fix.** The reset [revokes](../after-a-reset.md) the reports that it takes.
+**Fix.** The reset [revokes](../ownership/after-a-reset.md) the reports that it takes.
 
 **Cost.** Format 7 of the tree. One lookup in a table that is usually empty, for a report that changes a range, an epoch or a term.
 
 **Test.** `TestALateCopyOfWhatAResetTookStaysOut`, `TestAfterAResetTheOwnerGetsInAndTheWrongReportStaysOut`. The owner in `TestAnOldCopyDoesNotKeepOutARegionThatAResetTook` sent this bug's very messages, and now sends a newer report.
 
-A wrong report that another had replaced before the reset looked like an evicted owner. A report now [shows that it was sent after the reset](../after-a-reset.md):
+A wrong report that another had replaced before the reset looked like an evicted owner. A report now [shows that it was sent after the reset](../ownership/after-a-reset.md):
 `TestWhatAStoppedStoreLeftOnTheWayDoesNotUndoAReset`. The first case handed its "late" report to a running client after the reset, which is what an owner does, so it cannot pass.
 
 **Left.** The same, from a sender that gives no position. The known case shows it.
 
 ## Closed in v0.8.0
 
-A report without `seen` is invalid. [Refusing older programs](../older-programs.md) has the rule and its tests, which replace any known case named above.
+A report without `seen` is invalid. [Refusing older programs](../operating/older-programs.md) has the rule and its tests, which replace any known case named above.

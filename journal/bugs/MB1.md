@@ -3,7 +3,7 @@
 - **Found by** a model acting as tester, with real processes.
 - **How it showed.** A cluster grew from one voter to three. The first came back on a copy from before, elected itself beside the true leader, gave old epochs and repeated IDs.
 - **Cause.** The only membership that the copy knew was itself, so its own answer was enough.
-- **Fix.** The [member file](../member-file.md) remembers the growth. A lone voter that lacks its file waits to be vouched for.
+- **Fix.** The [member file](../consensus/member-file.md) remembers the growth. A lone voter that lacks its file waits to be vouched for.
 - **Cost.** A lone voter whose folder is moved without the file needs one `quarry member vouch`. One that is put back to an older copy needs `quarry recover`. The bug remains if the file is put back too, where no fix is possible.
 - **Test.** `TestACopyFromWhenThereWasOneVoterDoesNotServeAlone`, `TestSeedsWithGrowthAndShrinking`.
 
@@ -27,4 +27,4 @@ Another model tried to break the argument, on paper. It holds for a snapshot of 
 
 ## Since v0.8.0
 
-The voters no longer [grow from one](../member-file.md#a-machine-that-is-put-back-or-emptied-whole), so no such copy is of the same cluster. `TestTheOnlyVoterTakesNoOther` shows it. A copy from before v0.7.0 grew a cluster must be destroyed.
+The voters no longer [grow from one](../consensus/member-file.md#a-machine-that-is-put-back-or-emptied-whole), so no such copy is of the same cluster. `TestTheOnlyVoterTakesNoOther` shows it. A copy from before v0.7.0 grew a cluster must be destroyed.

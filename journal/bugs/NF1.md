@@ -4,7 +4,7 @@
 
 **How it showed.** A giver led on while cut off, and its feed rightly stood. The map then had a gap there for a second, and the giver's write was passed.
 
-**Cause.** [The rule](../givers-tick.md) waited only for a store that the map names. In a gap, a proof alone still attached the keys.
+**Cause.** [The rule](../ownership/givers-tick.md) waited only for a store that the map names. In a gap, a proof alone still attached the keys.
 
 **Fix.** A proof never attaches keys to a store that the map has not named. In a gap they go as far as all their givers have ticked.
 

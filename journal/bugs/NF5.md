@@ -6,6 +6,6 @@
 
 **Cause.** `keyedPartitions` takes anybody's markers, and those do not say whose keys a new subscription has.
 
-**Fix.** A subscription with no records of its own needs a topic whose records all give one number of partitions, or else `--partitions`. See [sinks-guess-nothing.md](../sinks-guess-nothing.md).
+**Fix.** A subscription with no records of its own needs a topic whose records all give one number of partitions, or else `--partitions`. See [sinks-guess-nothing.md](../subscriptions/sinks-guess-nothing.md).
 
 **Test.** `TestANewSubscriptionTakesNoTopicWhoseRecordsDisagree`.

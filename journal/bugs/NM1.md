@@ -4,7 +4,7 @@
 
 **How it shows.** A store with no counter repeats a split, or its client retries one whose answer was lost. One piece's keys have been reset since. A later report of another piece is acknowledged as saved, and the map then goes back to the split's size until the next report.
 
-**Cause.** Under [the rule for resets](../after-a-reset.md) a split is asked for again whole, while the later report is judged by its own keys. Both gave the same position, so the client holds nothing back, as it does for [WR1](WR1.md).
+**Cause.** Under [the rule for resets](../ownership/after-a-reset.md) a split is asked for again whole, while the later report is judged by its own keys. Both gave the same position, so the client holds nothing back, as it does for [WR1](WR1.md).
 
 **Fix.** The Go client has one message at a time in flight for a region with no counter, whatever positions the two give. That replaces the rule of WR1, which compared them. Other clients already must: two reports that are equal in the order of reports have to say the same.
 

@@ -1,6 +1,6 @@
 # OR1: subscribers were not current 30 s after a storm, though every feed server was (open)
 
-**Found by** the [outside checker](../outside-record-v8.md#late-in-the-release), with `-shards -held -stripe 1 -for 120s` on three shared cores. Nothing was lost or wrong.
+**Found by** the [outside checker](../checking/outside-record-v8.md#late-in-the-release), with `-shards -held -stripe 1 -for 120s` on three shared cores. Nothing was lost or wrong.
 
 | Commit | Seed | Result |
 |---|---|---|
@@ -27,5 +27,5 @@ It was found by having each read log its steps. Goroutine dumps had shown only r
 In `TestAStoreThatWasAwayAsAReadBeganCostsNoTripForEachRegion` a read took 941 trips, and now takes under 30. None of the four runs before the fix missed the limit, so that this caused the two that did is an inference.
 Storms still take up to 25 s to calm in this mode, since its stores keep transactions open for that long.
 
-**What is left.** The symptom [came back](../outside-record-v8.md#the-end-of-the-release) in two modes when four runs shared crowded cores, and in both runs of `-big`. Nothing was lost. Those two made about a quarter of their usual commits,
+**What is left.** The symptom [came back](../checking/outside-record-v8.md#the-end-of-the-release) in two modes when four runs shared crowded cores, and in both runs of `-big`. Nothing was lost. Those two made about a quarter of their usual commits,
 and one took 22 s to calm before any fault. Their seeds and programs held with half as many runs at once. So this is taken for overload, but those reads were not traced. There is no case.

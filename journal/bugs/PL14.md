@@ -1,6 +1,6 @@
 # PL14: a dead taker expired the feeds of a region that it never got
 
-**Found by** a model acting as a tester. It held in v0.5.0, came back with surveys, and was then [mended](../returning-claims.md) only for a taker that held nothing.
+**Found by** a model acting as a tester. It held in v0.5.0, came back with surveys, and was then [mended](../ownership/returning-claims.md) only for a taker that held nothing.
 
 **How it showed.** A store with other regions died for good before a byte of a new one reached it. The giver had every write, but the survey made the keys anew, and their feeds expired.
 

@@ -35,4 +35,4 @@ cannot tell a needless return from one that a cancelled drain calls for.
 
 Taking the largest region first was built too, since on identical machines that moves each job at most once. In 1,000 layouts for each size, with cuts at one move, it did end returns among regions of one peer,
 but left the lightest store 11% below the heaviest among 30 regions, against 7%. With two or three peers up to 2% of the moves still went back, against 8%, and with cuts at three up to 3%. One pass that takes any improving move, largest first, was no better, and
-copied more than `TestPlans` allows. Both were dropped. [Orders now have a purpose](../placement-rules.md#left-as-they-were), which does not cure it either.
+copied more than `TestPlans` allows. Both were dropped. [Orders now have a purpose](../placement/placement-rules.md#left-as-they-were), which does not cure it either.

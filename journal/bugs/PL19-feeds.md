@@ -1,6 +1,6 @@
 # Feeds skipped the true leader's writes when two stores owned the same keys
 
-This is the feed servers' side of PL19, and of what PL16 and PL20 lead to. [An heir](../heirs.md) has since been excused from the rule that is described here.
+This is the feed servers' side of PL19, and of what PL16 and PL20 lead to. [An heir](../capture/heirs.md) has since been excused from the rule that is described here.
 
 ## Who found it
 

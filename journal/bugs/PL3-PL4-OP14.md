@@ -15,7 +15,7 @@ No regions in the map was taken for nothing held. The planner passed over gaps, 
 ## Fix and cost
 
 A removal is refused while the store may hold keys of a gap or of an unconfirmed region. After a give-up those are made anew, once every remaining store has answered a roll call.
-So a store that is down holds that up, and one that cannot answer delays it by 30 s. [placement.md](../placement.md#destroying-only-on-a-record) has the options.
+So a store that is down holds that up, and one that cannot answer delays it by 30 s. [placement.md](../placement/placement.md#destroying-only-on-a-record) has the options.
 
 ## Test
 

@@ -5,7 +5,7 @@
   three old voters elected a leader that lacked acknowledged writes, and an ID was handed out again.
 - **Cause.** A replica learnt of a change of members only when it dispatched the entry, which waits for the snapshot to load and
   for all but 4 MB of the log to be applied. Recovery ended sooner, and took its floor from the old voters. The argument in
-  [recovery.md](../recovery.md) needs whoever holds a later entry to say that the change is committed, and it did not say so in time.
+  [recovery.md](../consensus/recovery.md) needs whoever holds a later entry to say that the change is committed, and it did not say so in time.
   The simulation's logs were too short to show it.
 - **Fix.** `members.learnFromLog` follows the commit index, at the start and at each save. A follower with a backlog had the same gap.
 - **Cost.** A loop over the undispatched changes, as a rule none, at each save.

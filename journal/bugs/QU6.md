@@ -3,7 +3,7 @@
 - **Found by** a model acting as tester, with real processes.
 - **How it showed.** A cluster had grown from one voter. That one's folder was emptied, and its script ran `quarry init` again before the others had dialled it.
 - **Cause.** An empty folder cannot tell whether it is new.
-- **Fix.** Its [member file](../member-file.md) names the other members, and founding is refused. For a machine without the file, `quarry init` first gives a running cluster 0.6 s to greet it.
+- **Fix.** Its [member file](../consensus/member-file.md) names the other members, and founding is refused. For a machine without the file, `quarry init` first gives a running cluster 0.6 s to greet it.
 - **Cost.** Each `quarry init` takes 0.6 s longer. To found a blank cluster at other addresses, the file must be deleted too. The bug remains if the file is gone and no other member is within reach, where no fix is possible.
 - **Test.** `TestAnEmptiedMemberFoundsNoSecondCluster`.
 
@@ -17,4 +17,4 @@ Another model tried to break the argument, on paper. It holds. Only something th
 
 ## Since v0.8.0
 
-The voters no longer [grow from one](../member-file.md#a-machine-that-is-put-back-or-emptied-whole), so a repeated `quarry init` names the other founders, and is refused unless they all answer as blank. What is left is an `init` that names only blank machines.
+The voters no longer [grow from one](../consensus/member-file.md#a-machine-that-is-put-back-or-emptied-whole), so a repeated `quarry init` names the other founders, and is refused unless they all answer as blank. What is left is an `init` that names only blank machines.

@@ -6,7 +6,7 @@
 
 **Cause.** The second report took the reset's mark off the keys, and the owner met its own tombstone.
 
-**Fix.** From version 7, [no earlier tombstone stands](../after-a-reset.md) on keys that were reset.
+**Fix.** From version 7, [no earlier tombstone stands](../ownership/after-a-reset.md) on keys that were reset.
 
 **Cost.** Format 7 of the tree. Any ID that left before the reset can return on those keys, if it is newer than all that holds them. `TestResetWaivesTombstonesOnlyInItsOwnRange` said otherwise, and now does so for version 6 and for later tombstones.
 

@@ -3,7 +3,7 @@
 - **Found by:** A model that read the code, and another that then showed it on the real programs.
 - **How it showed:** A store came back on a copy that was newer than the backup. A confirmed write was gone, even if that store was one Raft peer of three.
 - **Cause:** Only the backup's marks were checked.
-- **Fix:** Other stores keep marks in their [rolls](../rolls.md), and a new process of `storenode` confirms no write until one has its own. In `raftstore`, a region's first election after a restore needs a pre-vote from every peer that has come back, so it loses nothing that any of them has.
+- **Fix:** Other stores keep marks in their [rolls](../ownership/rolls.md), and a new process of `storenode` confirms no write until one has its own. In `raftstore`, a region's first election after a restore needs a pre-vote from every peer that has come back, so it loses nothing that any of them has.
   Unanimity of all peers was turned down: one that the operator has done without would stop the region.
 - **What is left:** a copy that no returning store's roll shows to be old. In one history a lone store is copied and does nothing more. In the other it then confirms a write. The backup, the copy and every other folder are the same, and the first must open.
   With other stores up, that leaves a copy of a running store from since their last rolls. Closing that too needs a sync on a second store for every write, which is replication.

@@ -6,5 +6,5 @@
 - **Fix:** As [RT18](RT18.md). The claims of a store that was given up also become spares, so that they serve only with consent.
 - **What is left:** only stores that were given up return. In one history store 1 stops after the backup, and nothing more happens. In the other it is then given up, and store 2 joins and gets its keys.
   The backup and store 1's folder are the same, and the first must open. Store 2 is refused if it comes later. The case is in `test/known/restores`.
-- **Cost:** That of [rolls](../rolls.md#cost).
+- **Cost:** That of [rolls](../ownership/rolls.md#cost).
 - **Test:** `TestARestoreLearnsFromStoresWithClaims`: "so does a list from before any has come" and "a store that was given up is no owner".

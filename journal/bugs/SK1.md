@@ -6,7 +6,7 @@
 
 **Cause.** Settings were matched to flags by name alone.
 
-**Fix.** A setting has one meaning: see [settings.md](../settings.md). `to` is a sink's if it is written as a URL or a path.
+**Fix.** A setting has one meaning: see [settings.md](../operating/settings.md). `to` is a sink's if it is written as a URL or a path.
 
 **Cost.** A range that a command saves must be typed. In a file, a range's end that looks like a destination must be in hex.
 

@@ -6,8 +6,8 @@
 
 **Cause.** A destination knew only the name.
 
-**Fix.** From cluster version 7 a subscription has an ID. A folder and Kafka's markers keep it with a hash of the range, and a sink refuses another's. It also refuses to send contents behind any marker that it knows of. A webhook gets the ID in a header. See [sinks.md](../sinks.md#fences-and-identity).
+**Fix.** From cluster version 7 a subscription has an ID. A folder and Kafka's markers keep it with a hash of the range, and a sink refuses another's. It also refuses to send contents behind any marker that it knows of. A webhook gets the ID in a header. See [sinks.md](../subscriptions/sinks.md#fences-and-identity).
 
-**Cost.** A field in the protocol and in snapshots. A Kafka sink must be allowed to read its topic. Not caught: a webhook that ignores the header. A trimmed topic and a folder of v0.6.0 [now need `--after`](../sinks-guess-nothing.md).
+**Cost.** A field in the protocol and in snapshots. A Kafka sink must be allowed to read its topic. Not caught: a webhook that ignores the header. A trimmed topic and a folder of v0.6.0 [now need `--after`](../subscriptions/sinks-guess-nothing.md).
 
 **Test.** `TestASubscriptionMadeAgainIsNotHiddenByOldMarkers`, `TestATopicsLastMarkerIsFoundBehindOthersRecords`.

@@ -6,7 +6,7 @@
 
 **Cause.** Each run was a new producer, so the broker had nothing to refuse it by.
 
-**Fix.** Each part has one transactional ID. The feed's own repeats are dropped too. See [sinks.md](../sinks.md#fences-and-identity).
+**Fix.** Each part has one transactional ID. The feed's own repeats are dropped too. See [sinks.md](../subscriptions/sinks.md#fences-and-identity).
 
 **Cost.** A commit for each portion, a right to the transactional IDs, and memory for each key changed since the last resolved timestamp. A sink of v0.6.0 is not fenced.
 

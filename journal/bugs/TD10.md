@@ -6,7 +6,7 @@
 
 **Cause.** Without `--peers` a region keeps its number of peers, so the draining one must be replaced.
 
-**Fix.** A planner [saves the number of peers](../unattended-planner.md#the-number-of-peers) where the map makes it evident. Elsewhere the plan gives the real cause, and `--peers` finishes the drain.
+**Fix.** A planner [saves the number of peers](../placement/unattended-planner.md#the-number-of-peers) where the map makes it evident. Elsewhere the plan gives the real cause, and `--peers` finishes the drain.
 
 **Test.** `TestADrainFinishesThoughAnOrderLeftAnExtraPeer`, `TestADrainThatWaitsOnlyForANumberOfPeersSaysSo`, `TestADrainDropsAPeerThatItCannotReplaceOnlyIfTheirNumberIsGiven`. The last
 has a map with a gap, and requires that the other regions move, that this one keeps its four, that the message names the flag, and that the flag ends the drain.

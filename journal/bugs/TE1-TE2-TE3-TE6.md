@@ -1,6 +1,6 @@
 # TE1, TE2, TE3, TE6: resuming a store picked the wrong process or address
 
-**Found by** a model acting as a tester, on the first version of [lineages](../lineages.md).
+**Found by** a model acting as a tester, on the first version of [lineages](../consensus/lineages.md).
 
 **How it showed.** After a forced recovery, a store whose new address was lost never got a timestamp, or stayed at the old one. A replaced process took its store back, after a second recovery or by asking first.
 

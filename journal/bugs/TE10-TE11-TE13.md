@@ -1,6 +1,6 @@
 # TE10, TE11, TE13: a resume undid what came after the recovery, or dropped a bound
 
-**Found by** a model acting as a tester, on the first version of [lineages](../lineages.md).
+**Found by** a model acting as a tester, on the first version of [lineages](../consensus/lineages.md).
 
 **How it showed.** A lost process fenced a successor with other labels, wiped an operator's new labels, or got timestamps below the bound of a store that it had just registered.
 

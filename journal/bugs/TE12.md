@@ -1,6 +1,6 @@
 # TE12: a store that only reports never registered again after a forced recovery
 
-**Found by** a model acting as a tester, on the first version of [lineages](../lineages.md).
+**Found by** a model acting as a tester, on the first version of [lineages](../consensus/lineages.md).
 
 **How it showed.** The recovery lost its registration, and its heartbeats were invalid until it restarted. A lost change of address showed nowhere: the map kept the old one.
 

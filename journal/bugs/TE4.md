@@ -1,6 +1,6 @@
 # TE4: a named subscriber ended with ErrFenced after a forced recovery
 
-**Found by** a model acting as a tester, on the first version of [lineages](../lineages.md). 94ca7c1 has it too.
+**Found by** a model acting as a tester, on the first version of [lineages](../consensus/lineages.md). 94ca7c1 has it too.
 
 **How it showed.** The recovery lost the subscriber's resume, and its next save said that another had taken over.
 

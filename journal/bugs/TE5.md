@@ -1,8 +1,8 @@
 # TE5: the absent served the history that a forced recovery had given up (partly open)
 
-Ended since, by [deleting the forced recovery](../vouching.md).
+Ended since, by [deleting the forced recovery](../consensus/vouching.md).
 
-**Found by** a model acting as a tester, on the first version of [lineages](../lineages.md).
+**Found by** a model acting as a tester, on the first version of [lineages](../consensus/lineages.md).
 
 **How it showed.** A forced recovery lost a growth from three voters to five. The three absent ones returned and served beside the two that were forced, which at their next restart set their later writes aside.
 

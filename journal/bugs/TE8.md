@@ -1,6 +1,6 @@
 # TE8: status took a lost member for the one that had its ID
 
-**Found by** a model acting as a tester, on the first version of [lineages](../lineages.md).
+**Found by** a model acting as a tester, on the first version of [lineages](../consensus/lineages.md).
 
 **How it showed.** A forced recovery lost a `member add`. The next one got the same ID, and waited for good while the first replica was among the endpoints.
 

@@ -7,7 +7,7 @@
 **Cause.** The check read only the map.
 
 **Fix.** A store that is up, and answers roll calls, is asked when it is to be removed. The removal waits for its next two reports. For one that is down, the replicas have kept
-[what was taken from it](../placement.md#displaced-regions) since it last answered, and refuse as they apply the removal. So a dead store also needs `--give-up-keys` if
+[what was taken from it](../placement/placement.md#displaced-regions) since it last answered, and refuse as they apply the removal. So a dead store also needs `--give-up-keys` if
 the map missed how its regions left it, as after a restore, or if any wide report came after its last answer. That flag costs no key which another store has reported.
 
 **Tests.** `TestAStoreIsNotRemovedWhileItHasACopyThatTheMapDoesNotShow`, `TestAStoreThatWasNotAskedAboutItsDisplacedRegionsGoesOnlyWithItsKeys`.

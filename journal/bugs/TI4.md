@@ -7,7 +7,7 @@ So it went with an old folder that first started after the reset, and with one t
 
 **Cause.** Only the process remembered that a region was outdated ([TF6](TF6.md)). The reset destroyed the one other record, the map's.
 
-**Fix.** The replicas keep the [displaced regions](../placement.md#displaced-regions) of each store until it has answered. A node serves what it has loaded only if no such region is newer, on a verdict
+**Fix.** The replicas keep the [displaced regions](../placement/placement.md#displaced-regions) of each store until it has answered. A node serves what it has loaded only if no such region is newer, on a verdict
 between two lists of the stores with no reset between them. One bit in its bounds carries "outdated" through a restore. A start costs two round trips more. After a reset it can wait for a
 store that is down, if that had over 256 regions there, or a wide report or a gap with a floor hid whose they were.
 

@@ -7,7 +7,7 @@ a piece that the leader had split off was refused on its return, and nobody serv
 
 **Cause.** TL6: rivals came only from verdicts, which name one store, or none if they are abridged. TL7: the copy's second report used up the reset's mark, and the reset's own tombstone then stood against the piece.
 
-**Fix.** An outdated copy also waits for each store from which a newer one was [displaced](../placement.md#displaced-regions). No tombstone stands against a store's report of its displaced keys, until it has answered the reset's roll call.
+**Fix.** An outdated copy also waits for each store from which a newer one was [displaced](../placement/placement.md#displaced-regions). No tombstone stands against a store's report of its displaced keys, until it has answered the reset's roll call.
 
 **Tests.** `TestAnOutdatedCopyWaitsForALeaderThatItHasNotHeardOf`, `TestADisplacedRegionReturnsHoweverOftenAnOlderCopyWasReported`.
 

@@ -1,6 +1,6 @@
 # TT1: a pause of the survivor's machine took timestamps back after a forced recovery
 
-The saved leads have since been replaced by [a majority's time](../quorum-time.md).
+The saved leads have since been replaced by [a majority's time](../consensus/quorum-time.md).
 
 **Found by** a model acting as a tester of the fixes.
 

@@ -1,6 +1,6 @@
 # UD3: two boots with an unset clock take timestamps back (partly fixed)
 
-The saved leads have since been replaced by [a majority's time](../quorum-time.md).
+The saved leads have since been replaced by [a majority's time](../consensus/quorum-time.md).
 
 **Found by** a model acting as a tester of the fixes.
 

@@ -1,6 +1,6 @@
 # UH1 to UH4: a saved lead was lost before a forced recovery
 
-The saved leads have since been replaced by [a majority's time](../quorum-time.md).
+The saved leads have since been replaced by [a majority's time](../consensus/quorum-time.md).
 
 **Found by** a model acting as a tester of the fixes.
 

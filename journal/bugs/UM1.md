@@ -7,6 +7,6 @@ their taker confirmed writes. The paused store resumed, and 18 of 27 of those wr
 
 **Cause.** A forced recovery ends pending orders, though their stores may be at work. So `Take` finds no order to refuse the region for, and the old giver names no copy.
 
-**Fix.** Only a [survey's plan](../surveys.md) makes keys anew, and silence is no answer to a survey. A store takes no region that was sent before its last plan, or in another cluster.
+**Fix.** Only a [survey's plan](../ownership/surveys.md) makes keys anew, and silence is no answer to a survey. A store takes no region that was sent before its last plan, or in another cluster.
 
 **Test.** `TestOwnership/UM1`. It replays a region from a store that was given up, before, during and after a restore through which the new owner is paused. Its nodes are all of this release.

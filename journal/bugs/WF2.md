@@ -6,6 +6,6 @@
 
 **Cause.** The frontier drops a report that names the store from which the keys are in transit.
 
-**Fix.** While the map names a giver, keys follow their taker [only as far as that giver has ticked](../givers-tick.md). That page has the cost.
+**Fix.** While the map names a giver, keys follow their taker [only as far as that giver has ticked](../ownership/givers-tick.md). That page has the cost.
 
 **Tests.** `TestAGiverThatTakesItsKeysBackIsNotPassed` and `TestNoWriteIsPassedForAStrayHandover`.

@@ -6,7 +6,7 @@
 
 **Cause.** A short report gave no position, and was asked for in full only if its term or epoch differed.
 
-**Fix.** It gives one, and [the rule for resets](../after-a-reset.md) covers it by the keys that the map holds for its ID.
+**Fix.** It gives one, and [the rule for resets](../ownership/after-a-reset.md) covers it by the keys that the map holds for its ID.
 
 **Cost.** One number in each batch of heartbeats, on the wire and in the log. A batch from before the last reset, of any keys, leaves the short path: each of its regions' keys are looked up.
 

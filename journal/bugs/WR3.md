@@ -1,6 +1,6 @@
 # WR3: with no counter and no position, a second late copy evicted the owner
 
-**Found by** two models acting as testers, on the programs of 68288a38. It came with [the rule for resets](../after-a-reset.md), and v0.6.0 kept that copy out.
+**Found by** two models acting as testers, on the programs of 68288a38. It came with [the rule for resets](../ownership/after-a-reset.md), and v0.6.0 kept that copy out.
 
 **Cause.** Coming again after a refusal was taken for an owner's sign, though a retry does that too.
 

@@ -10,6 +10,6 @@
 
 **Cost.** A look at the stores for each such region, while the drain is checked. Beside a planner that is told not to spread over zones, such a drain needs a rule that says the same.
 
-**Not covered.** Each region is judged alone against its zone's room, and status names a drain that halts so. A planner's own `--spread` was unknown to the replicas, until it was [saved as a rule](../unattended-planner.md#the-number-of-peers).
+**Not covered.** Each region is judged alone against its zone's room, and status names a drain that halts so. A planner's own `--spread` was unknown to the replicas, until it was [saved as a rule](../placement/unattended-planner.md#the-number-of-peers).
 
 **Test.** `TestADrainThatWouldWaitToKeepPeersApartIsRefused`, `TestADrainThatThePlannersOwnSpreadWouldHoldUpIsRefused`.

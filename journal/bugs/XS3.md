@@ -10,6 +10,6 @@
 
 **Cost.** A subscription made at cluster version 7, whose v0.6.0 sink is upgraded before its contents are through, needs a new folder.
 
-**Later.** One that was made again before version 7 has no ID, and got in. Now [every subscription needs `--after`](../sinks-guess-nothing.md) for such a folder.
+**Later.** One that was made again before version 7 has no ID, and got in. Now [every subscription needs `--after`](../subscriptions/sinks-guess-nothing.md) for such a folder.
 
 **Test.** `TestAFolderThatNamesNoSourceNeedsTheOperatorsWord`.

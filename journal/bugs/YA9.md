@@ -2,7 +2,7 @@
 
 - **Found by** a model acting as tester, with real processes.
 - **How it showed.** A slow leader handed over, and its links mended. Its successor turned as slow within a minute, and still led after 90 s.
-- **Cause.** A voter that is quick once it has handed over [takes leading for the cause](../slow-leaders.md), so that an overloaded cluster does not pass the lead round. Any slow leader in the next minute counted as proof.
+- **Cause.** A voter that is quick once it has handed over [takes leading for the cause](../consensus/slow-leaders.md), so that an overloaded cluster does not pass the lead round. Any slow leader in the next minute counted as proof.
 - **Fix.** Only a successor that is slow within 9 s counts, since one that led well at first has shown that leading is not the cause. Otherwise the presumption ends a minute after the handover, and the tester's case passes.
 - **Rejected.** Ending it after those 9 s: each burst of overload would then cost a handover.
 - **Cost.** Overload that comes in bursts can cost a handover a minute, where it cost one in ten.

@@ -10,6 +10,6 @@
 
 **Cost.** A subscription that was made at version 7, and first run by a sink of v0.6.0, needs `--after` once.
 
-**Later.** One that was made again before version 7 still got into a folder whose reader had deleted every marker. Now [every subscription needs `--after`](../sinks-guess-nothing.md) for a destination that names no source.
+**Later.** One that was made again before version 7 still got into a folder whose reader had deleted every marker. Now [every subscription needs `--after`](../subscriptions/sinks-guess-nothing.md) for a destination that names no source.
 
 **Tests.** `TestATopicThatNamesNoSourceNeedsTheOperatorsWordOnce`, `TestAFolderThatNamesNoSourceNeedsTheOperatorsWord`, `TestUpgradedSinkSkipsToNoMarkerThatMayBeAnothers`.

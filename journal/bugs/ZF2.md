@@ -10,7 +10,7 @@
 
 **Left.** An HTTPS port answers plain HTTP with 400, and so may a sound receiver that dislikes an empty request. Only a request with lines tells them apart, and that needs the subscription.
 
-**Later.** A subscription [remembers its destination](../sinks-guess-nothing.md#where-the-changes-go), so a sink with any other URL is refused before it takes over. One with the same URL, whose wrong header gets 400 or 5xx, still ends the healthy one.
+**Later.** A subscription [remembers its destination](../subscriptions/sinks-guess-nothing.md#where-the-changes-go), so a sink with any other URL is refused before it takes over. One with the same URL, whose wrong header gets 400 or 5xx, still ends the healthy one.
 
 **Cost.** A receiver that resets the connection at every empty request keeps a sink waiting.
 

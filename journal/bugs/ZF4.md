@@ -8,7 +8,7 @@
 
 **Fix.** The frontier keeps the givers of such keys. It ignores only their reports, and if it knows a giver's term, only at that term. Ignoring none would stop a region that moves faster than its reports arrive.
 
-**Since replaced** by [another rule](../givers-tick.md), because a giver that took the keys back looked like a late one.
+**Since replaced** by [another rule](../ownership/givers-tick.md), because a giver that took the keys back looked like a late one.
 
 **Cost.** About 150 bytes for a region, from its move until its report.
 

@@ -4,7 +4,7 @@
 
 **How it showed.** In both runs the lag's p99 rose by a second each second until after the thaw, to 34 and 40 s, though the takeovers end within about 7 s. There were 14 and 37 million repeats. No change was lost or out of order.
 
-**What is known.** A [deposed store's claims](../takeovers.md#a-deposed-store-that-still-answers) kept keys in dispute. That was mended between the runs, and was not enough.
+**What is known.** A [deposed store's claims](../capture/takeovers.md#a-deposed-store-that-still-answers) kept keys in dispute. That was mended between the runs, and was not enough.
 The second run was also spoilt: every server had begun to pace its subscribers before the freeze, and the host stole up to two thirds of the stores' machines. Its median lag was 2.4 s, so only some subscribers stood still.
 
 **Suspect.** Those that left the frozen server get no resolved timestamp until they have caught up on another.

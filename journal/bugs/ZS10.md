@@ -12,4 +12,4 @@
 
 ## Closed in v0.8.0
 
-A node of v0.5.0 cannot start beside new replicas, so none is left to give a region. [Refusing older programs](../older-programs.md) has the rule and its tests, which replace any known case named above.
+A node of v0.5.0 cannot start beside new replicas, so none is left to give a region. [Refusing older programs](../operating/older-programs.md) has the rule and its tests, which replace any known case named above.

@@ -6,7 +6,7 @@
 
 **Cause.** Since the fix for [OW1](OW1.md) any byte keeps a link up, and a follower on such a link lagged only if it lacked 1,152 entries, whatever their size or age.
 
-**Fix.** A follower also lags while beats take over a second there and back, for a second, or while it lacks an entry that was applied 2 s ago. See [the decision](../raftstore-alive-and-timely.md).
+**Fix.** A follower also lags while beats take over a second there and back, for a second, or while it lacks an entry that was applied 2 s ago. See [the decision](../placement/raftstore-alive-and-timely.md).
 
 **Cost.** One more field in each message, which v0.6.0 ignores. A peer that is always that late gets no vote or leadership by an order, and the planner replaces it.
 

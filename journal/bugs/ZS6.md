@@ -6,7 +6,7 @@
 
 **Cause.** A link's queue was bounded only by its count of messages. Since the fix for [OW1](OW1.md), nothing ended a swamped link.
 
-**Fix.** A queue with 32 MiB takes no more entries, and Raft is prompted to send them again only once in each round trip. See [the decision](../raftstore-alive-and-timely.md).
+**Fix.** A queue with 32 MiB takes no more entries, and Raft is prompted to send them again only once in each round trip. See [the decision](../placement/raftstore-alive-and-timely.md).
 
 **Cost.** Entries that follow a dropped one travel for nothing, up to a region's window of 16 MiB.
 

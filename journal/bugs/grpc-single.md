@@ -4,7 +4,7 @@
 
 **How it shows.** `bench/run "bench/crowd/grpc-single.json --duration 10"`.
 
-**It did not regress in v0.5.0,** as [three earlier runs](../cost-of-fixes.md) suggested. The suspects were the new accounts for each connection, but a message passes only an
+**It did not regress in v0.5.0,** as [three earlier runs](../measuring/cost-of-fixes.md) suggested. The suspects were the new accounts for each connection, but a message passes only an
 atomic load of those, and the leaders' profiles differ by no more than two runs of one build do. These are alternate runs on 32 cores, none of them void:
 
 | Build | Heartbeat p99, ms | The leader's cores |

@@ -17,14 +17,14 @@ import (
 )
 
 const (
-	// longestDelay is how long a heartbeat waits for others to share its message. See journal/sending.md.
+	// longestDelay is how long a heartbeat waits for others to share its message. See journal/requests/sending.md.
 	longestDelay      = 3 * time.Millisecond
 	defaultMaxPending = 1 << 18
 	// maxFrames is the most messages that a Reporter has unanswered, but for one of announcements behind heartbeats. A long
 	// split counts as several, since a server that has had its credit's worth would read no ping behind the next.
 	maxFrames = 8
 	// A message that takes lateAfter longer than the quickest has been waiting in a queue. More messages would only
-	// lengthen that, where no newer report can stand for an older, until they were refused. See journal/overload.md.
+	// lengthen that, where no newer report can stand for an older, until they were refused. See journal/requests/overload.md.
 	lateAfter = 50 * time.Millisecond
 	// A backlog that has lasted this long is coalesced, as after a failure. A leader that is slow and
 	// refuses nothing would otherwise be left with every report that it fell behind by.

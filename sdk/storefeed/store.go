@@ -34,7 +34,7 @@ var (
 const maxYoung = 1024
 
 // busyYoung is how many young writes a tick may pass, before it would rather stop short of them. Announcing a
-// write costs feed servers more than its change does. See journal/ingest.md.
+// write costs feed servers more than its change does. See journal/capture/ingest.md.
 const busyYoung = 16
 
 // Store is the feed state of one store.

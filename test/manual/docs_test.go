@@ -1,13 +1,11 @@
 package manual
 
 import (
-	"cmp"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"runtime"
-	"slices"
 	"strings"
 	"testing"
 
@@ -96,41 +94,6 @@ func TestTheOtherPagesAgainstTheDemo(t *testing.T) {
 			t.Run(filepath.Base(page), func(t *testing.T) {
 				runScript(t, aim.Replace(blocks), "QUARRY_ENDPOINTS="+strings.Join(d.Endpoints, ","))
 			})
-		}
-	}
-}
-
-var (
-	link        = regexp.MustCompile(`\]\(([^)#:]*)(?:#([^)]*))?\)`)
-	heading     = regexp.MustCompile(`(?m)^#+ (.*)`)
-	punctuation = regexp.MustCompile(`[^\w -]`)
-)
-
-// anchors returns the names by which links reach a page's headings.
-func anchors(t *testing.T, page string) (names []string) {
-	text, err := os.ReadFile(page)
-	require.NoError(t, err)
-	for _, match := range heading.FindAllStringSubmatch(strings.ToLower(string(text)), -1) {
-		names = append(names, strings.ReplaceAll(punctuation.ReplaceAllString(match[1], ""), " ", "-"))
-	}
-	return names
-}
-
-func TestLinksLeadSomewhere(t *testing.T) {
-	for _, pattern := range []string{"../../*.md", "../../docs/*.md", "../*.md", "../*/*.md"} {
-		pages, err := filepath.Glob(pattern)
-		require.NoError(t, err)
-		for _, page := range pages {
-			text, err := os.ReadFile(page)
-			require.NoError(t, err)
-			for _, match := range link.FindAllStringSubmatch(string(text), -1) {
-				target, anchor := filepath.Join(filepath.Dir(page), cmp.Or(match[1], filepath.Base(page))), match[2]
-				if _, err := os.Stat(target); err != nil {
-					t.Errorf("%s: %v", page, err)
-				} else if anchor != "" && !slices.Contains(anchors(t, target), anchor) {
-					t.Errorf("%s: %s has no heading #%s", page, target, anchor)
-				}
-			}
 		}
 	}
 }

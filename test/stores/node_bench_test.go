@@ -18,7 +18,7 @@ import (
 	"quarry.example/quarry/server/test/harness"
 )
 
-// BenchmarkNodeWrite times writes of 100 bytes to examples/node over HTTP, beside three replicas. journal/marks.md has results.
+// BenchmarkNodeWrite times writes of 100 bytes to examples/node over HTTP, beside three replicas. journal/ownership/marks.md has results.
 //
 //	go test ./test/stores -run '^$' -bench NodeWrite -benchtime 5s
 func BenchmarkNodeWrite(b *testing.B) {

@@ -57,7 +57,7 @@ type Config struct {
 	Memory Memory
 	// TrustDisk has a folder count as current if it matches its MemberFile, so that a majority comes back by itself
 	// from a power cut. It is off by default, because a machine that was put back to a snapshot looks the same, and can
-	// then erase acknowledged writes. Turn it on if that never happens and nobody will be there to vouch: see journal/memos.md.
+	// then erase acknowledged writes. Turn it on if that never happens and nobody will be there to vouch: see journal/consensus/memos.md.
 	TrustDisk bool
 	// AllowedFor reports whether the state has allowed for an earlier release's forced recovery. It is called beside ApplyQueue.
 	AllowedFor func(fork uint64) bool

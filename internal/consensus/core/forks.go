@@ -9,7 +9,7 @@ import (
 
 // Releases up to cluster version 5 could force a recovery, which forked the log under one cluster ID: the
 // same term and index then name different entries on the two sides. Nothing forks any more, but folders
-// with such a past still open. This file keeps the sides apart. journal/vouching.md has the cases.
+// with such a past still open. This file keeps the sides apart. journal/consensus/vouching.md has the cases.
 
 // fork is one forced recovery.
 type fork struct {

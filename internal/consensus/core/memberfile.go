@@ -25,7 +25,7 @@ type MemberFile interface {
 const memberFileTicks = 100
 
 // memberFile remembers what a folder cannot know of itself: that the members have changed since it was
-// copied, or whose it was before it was emptied. journal/member-file.md says why, and where that ends.
+// copied, or whose it was before it was emptied. journal/consensus/member-file.md says why, and where that ends.
 type memberFile struct {
 	file     MemberFile
 	host     Host

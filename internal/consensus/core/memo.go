@@ -21,7 +21,7 @@ type Memory interface {
 
 // Memo is a replica's claim that its disk is the one on which a process with a current disk ended, earlier in this boot.
 // That shows nothing if the replica has run elsewhere since, so the others must support it: see remembered.
-// journal/memos.md has the argument.
+// journal/consensus/memos.md has the argument.
 type Memo struct {
 	// Line names the incarnations that have passed it on, by the first of them.
 	Line uint64

@@ -10,7 +10,7 @@ const (
 
 // pipeline bounds what a leader has in its log and has not applied. Every later write waits for that, and every read for
 // the part that is committed. So it widens when commits are slow, for whatever reason, and not when applying is.
-// See journal/busy-leader.md.
+// See journal/requests/busy-leader.md.
 type pipeline struct {
 	depth uint64 // Config.PipelineDepth
 

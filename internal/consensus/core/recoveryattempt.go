@@ -72,7 +72,7 @@ func (r RecoveryResponse) whole() bool { return !r.Damaged && !r.Unserved }
 
 // recoveryAttempt is one try at learning what earlier incarnations of this replica
 // may have promised. It goes in rounds of requests and responses, and counts only
-// replicas that have answered every round without restarting. journal/recovery.md
+// replicas that have answered every round without restarting. journal/consensus/recovery.md
 // has the proof.
 //
 //  1. Learn the highest term.

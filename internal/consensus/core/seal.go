@@ -17,7 +17,7 @@ const sealFile = "seal"
 
 // Seal is a replica's claim that it stopped cleanly, and that this is the disk it left. A copy of
 // the disk claims the same, so witnesses must say that no later incarnation has been fenced: see
-// provedSeals. journal/clean-restarts.md has the proof.
+// provedSeals. journal/consensus/clean-restarts.md has the proof.
 type Seal struct {
 	// Term was held by a majority, so a later incarnation's fencing term is higher.
 	Term uint64

@@ -42,7 +42,7 @@ type Slowness struct {
 }
 
 // slowness compares this voter's waits with the others', to find a leader that is slow but not dead.
-// No answer's correctness depends on it. journal/slow-leaders.md has the reasons for its rule.
+// No answer's correctness depends on it. journal/consensus/slow-leaders.md has the reasons for its rule.
 //
 // An overloaded leader looks like a sick one, and so would each successor. So one that hands over
 // presumes that leading was the cause, and nobody hands over at such a wait until it proves slow as a follower too.

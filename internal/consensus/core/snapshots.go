@@ -81,7 +81,7 @@ func (s *snapshots) start(found SnapshotFile, logBytes int64) {
 func (s *snapshots) setCurrent(file SnapshotFile) {
 	s.discard(s.current.name)
 	s.current, s.damaged = file, false
-	// This weighs the cores that snapshots take against the time to restart: see journal/rarer-snapshots.md.
+	// This weighs the cores that snapshots take against the time to restart: see journal/map/rarer-snapshots.md.
 	// The jitter keeps replicas that share a disk from writing together.
 	least := max(s.minLogBytes, file.bytes*2/3)
 	s.dueAt = least + s.random.Int64N(least/2+1)

@@ -15,7 +15,7 @@ const (
 
 // electionTimeout is how long a leader may be silent before it is replaced. It adapts to
 // the delays between replicas, and only decides when to hold an election: no answer's
-// correctness depends on it. journal/elections.md has the reasons for its numbers.
+// correctness depends on it. journal/consensus/elections.md has the reasons for its numbers.
 //
 // A long delay is a stall if it was shorter than the timeout, and otherwise an outage.
 // An outage may be the start of congestion, so it raises the timeout at once, but

@@ -13,7 +13,7 @@ type Seen struct {
 }
 
 // statement is the operator's word that this replica's disk has lost nothing since it last served.
-// It lasts for this incarnation, and is never saved. journal/vouching.md has the argument.
+// It lasts for this incarnation, and is never saved. journal/consensus/vouching.md has the argument.
 type statement struct {
 	// crashed are witnesses of its last seal that can no longer testify.
 	crashed []uint64

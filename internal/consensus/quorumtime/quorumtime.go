@@ -1,5 +1,5 @@
 // Package quorumtime gives the time with which a leader stamps log entries, so that a minority of the
-// voters' clocks can move it neither forwards nor back. journal/quorum-time.md has the argument.
+// voters' clocks can move it neither forwards nor back. journal/consensus/quorum-time.md has the argument.
 //
 // It reads no clock itself. Times are Unix milliseconds, and elapsed is the caller's monotonic clock.
 package quorumtime

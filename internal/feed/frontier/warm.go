@@ -10,7 +10,7 @@ import (
 )
 
 // A visit to a region is about twenty cache misses, one after another, and little else. So whoever has many to visit tells
-// a warmer a few at a time, which has their misses overlap. That changes no result. See journal/takeovers.md.
+// a warmer a few at a time, which has their misses overlap. That changes no result. See journal/capture/takeovers.md.
 
 // warmer gathers the first keys of the ranges that are to be visited next.
 type warmer struct {

@@ -10,7 +10,7 @@ import (
 )
 
 // While changes come, rounds are as frequent as a budget of cores allows, each just after a seal. The usual period is for
-// resolved timestamps alone, and for a server whose changes take the budget themselves. See journal/early-rounds.md.
+// resolved timestamps alone, and for a server whose changes take the budget themselves. See journal/delivery/early-rounds.md.
 const (
 	// The budget is one core in budgetShare, and mostCores at most.
 	budgetShare, mostCores = 6, 0.6

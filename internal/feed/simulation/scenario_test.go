@@ -12,7 +12,7 @@ import (
 	"quarry.example/quarry/server/internal/feed/frontier"
 )
 
-// These are failures that other change feeds have had, as journal/capture-protocol.md lists them.
+// These are failures that other change feeds have had, as journal/capture/capture-protocol.md lists them.
 // Besides what each test asserts, the model checks every delivery and every resolved timestamp.
 
 // scene is a settled cluster: a owns the left half, b the right, and c nothing.

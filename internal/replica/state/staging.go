@@ -13,7 +13,7 @@ import (
 
 // A long split comes in parts, so that other entries can go between them. Each part is read, checked and paid for when it
 // comes, and then waits where no reader sees it. The last part puts all the pieces in the map, at one position.
-// Only one split waits at a time, and it is dropped if another has to wait. journal/long-splits.md has the reasons.
+// Only one split waits at a time, and it is dropped if another has to wait. journal/map/long-splits.md has the reasons.
 
 var errPartMissing = refusal.Unavailable.Because("the leader changed while the split was being saved: send it again")
 

@@ -27,7 +27,7 @@ const (
 	// commandOverhead is what a queued command takes beyond its payload.
 	commandOverhead = 64
 	// An entry of busyBytes from busyCommands or more is followed by no other for gatherFor, unless one fills. Each costs every
-	// replica a sync and a dozen wake-ups, whatever its size. See journal/busy-leader.md.
+	// replica a sync and a dozen wake-ups, whatever its size. See journal/requests/busy-leader.md.
 	busyBytes, busyCommands, gatherFor = 12 << 10, 16, 1250 * time.Microsecond
 )
 

@@ -25,7 +25,7 @@ var economy struct {
 }
 
 // Economize runs the process on one processor whenever that can carry its work, until ctx ends. With a second, Go wakes a
-// thread for each goroutine that becomes ready, which costs more than most of them do. See journal/simulator-cost.md.
+// thread for each goroutine that becomes ready, which costs more than most of them do. See journal/simulator/simulator-cost.md.
 func Economize(ctx context.Context) {
 	economy.Lock()
 	defer economy.Unlock()

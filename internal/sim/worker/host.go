@@ -141,7 +141,7 @@ func (h *Host) Start(zero time.Duration, _ *None) error {
 }
 
 // economize puts a host on one processor only where that saves much: if it sends without a tick, or takes many writes.
-// With many heartbeats it would save a tenth, and be over 2 ms late. See journal/simulator-stalls.md.
+// With many heartbeats it would save a tenth, and be over 2 ms late. See journal/simulator/simulator-stalls.md.
 func (h *Host) economize(zero time.Duration) {
 	const mostPerSecond, manyWrites = 50_000, 20_000
 	// The loop counts its answers, and not the sending, which is twice as much work.

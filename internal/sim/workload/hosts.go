@@ -6,7 +6,7 @@ import (
 )
 
 const (
-	// writesPerHost a second are what a host's one processor carries. See journal/simulated-writes.md.
+	// writesPerHost a second are what a host's one processor carries. See journal/simulator/simulated-writes.md.
 	writesPerHost = 50_000
 	// mostHosts is more than a machine of 32 cores has room for.
 	mostHosts = 32

@@ -10,7 +10,7 @@ const leastProcessors = 3
 func Count() int { return min(runtime.GOMAXPROCS(0), runtime.NumCPU()) }
 
 // ShareByThreads has the kernel share a very small machine among the process's goroutines. Go would give each
-// 10 ms in turn, read no socket meanwhile, and leave the core idle during a sync. See journal/overload.md.
+// 10 ms in turn, read no socket meanwhile, and leave the core idle during a sync. See journal/requests/overload.md.
 func ShareByThreads() {
 	if now := runtime.GOMAXPROCS(0); processorsFor(now, runtime.NumCPU()) != now {
 		runtime.GOMAXPROCS(leastProcessors)

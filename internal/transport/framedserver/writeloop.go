@@ -7,7 +7,7 @@ import (
 	"quarry.example/quarry/server/internal/transport/cores"
 )
 
-// A message takes a loop about 9 µs, so one alone is over 80% full at 60,000 a second. See journal/serial-stages.md.
+// A message takes a loop about 9 µs, so one alone is over 80% full at 60,000 a second. See journal/requests/serial-stages.md.
 const processorsPerLoop, mostLoops = 4, 4
 
 // WriteLoops returns the loops among which a replica divides the connections that carry writes. The first is poll.Main.

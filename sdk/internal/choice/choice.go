@@ -1,5 +1,5 @@
 // Package choice picks one of several ways to the same answers, by the waits that one client sees. It is a
-// pure state machine, and no answer's correctness may rest on it. journal/choosing-ways.md has the reasons for its rule.
+// pure state machine, and no answer's correctness may rest on it. journal/requests/choosing-ways.md has the reasons for its rule.
 //
 // An overdue call starts a race: the same harmless probe leaves at one moment on the way in use and on a rival. Whatever
 // slows both, such as the client itself, shows no difference. A way that keeps losing is shunned, until it has stopped losing.

@@ -10,7 +10,7 @@ import (
 const idleSpread = 10 * time.Second
 
 // thrift holds back the connections of a client that makes no framed calls, where each costs a handshake. Such clients come
-// in thousands, which start together and all hear of an election at once. See journal/handshakes.md.
+// in thousands, which start together and all hear of an election at once. See journal/requests/handshakes.md.
 type thrift struct {
 	writes bool
 	// stranded tells the next Step that a call needs a replica which has never been heard.

@@ -78,7 +78,7 @@ func Open(dir, identity string, slotOf func(key []byte) int, logger *slog.Logger
 		MemTableSize:          memtableBytes,
 		L0StopWritesThreshold: 100,
 		Logger:                pebbleLogger{logger},
-		// A new log comes with a new memtable. See journal/simulator-stalls.md.
+		// A new log comes with a new memtable. See journal/simulator/simulator-stalls.md.
 		EventListener: &pebble.EventListener{
 			WALCreated:      func(pebble.WALCreateInfo) { alarm.ExpectLongJob() },
 			FlushBegin:      func(pebble.FlushInfo) { alarm.ExpectLongJob() },

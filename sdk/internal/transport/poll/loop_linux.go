@@ -41,7 +41,7 @@ type Loop struct {
 	Sweeps stage.Meter
 
 	// cadence is the least time between two sweeps when it has fullLoad things to do in a second. With half as many,
-	// it is a quarter of that. It is added to a message's wait at most once at each end. See journal/lookup-waits.md.
+	// it is a quarter of that. It is added to a message's wait at most once at each end. See journal/requests/lookup-waits.md.
 	cadence  time.Duration
 	fullLoad float64
 
