@@ -13,8 +13,8 @@ replaying_tests='CleanStops|Map'
 crowding_packages=(./test/independent ./internal/sim)
 # The longest come first.
 computing_packages=(
-  ./internal/consensus/{simulation,model} ./internal/feed/simulation
-  ./internal/replica/{regiontree,state,regionmap,plan/model} ./internal/sim/ledger ./internal/ops/rebalance
+  ./internal/consensus/{raftsim,recoverymodel} ./internal/feed/feedsim
+  ./internal/replica/{regiontree,state,regionmap,plan/planmodel} ./internal/sim/ledger ./internal/planner
   ./sdk/internal/{choice,topology} ./internal/replica/{shardplan,sizeindex,keytree} ./internal/consensus/quorumtime
 )
 tags=known,thirdparty,upgrade

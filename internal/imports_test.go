@@ -20,19 +20,20 @@ import (
 // groups lists each folder of internal/, and what it may import from the others. All may import
 // sdk/, and ops/keytext for printing keys.
 var groups = map[string][]string{
-	"transport": {},
+	"serving":   {},
 	"consensus": {},
 	"hugepages": {},
 	"objects":   {},
-	"replica":   {"consensus", "feed/shard", "hugepages", "transport"},
-	"gateway":   {"transport"},
-	"feed":      {"transport"},
+	"replica":   {"consensus", "feed/shard", "hugepages", "serving"},
+	"gateway":   {"serving"},
+	"feed":      {"serving"},
 	"sink":      {"objects"},
+	"planner":   {},
 	// The simulator's checks share no logic with what they check.
-	"sim": {"hugepages", "transport", "ops/localcluster", "ops/survey"},
-	"ops": {"consensus", "feed", "gateway", "replica", "sink", "transport"},
+	"sim": {"hugepages", "serving", "ops/localcluster", "ops/survey"},
+	"ops": {"consensus", "feed", "gateway", "planner", "replica", "sink", "serving"},
 	// Nothing but the command line depends on the simulator.
-	"cli": {"consensus", "feed", "gateway", "hugepages", "objects", "ops", "replica", "sim", "sink", "transport"},
+	"cli": {"consensus", "feed", "gateway", "hugepages", "objects", "ops", "planner", "replica", "sim", "sink", "serving"},
 }
 
 // The pure packages reach no clock, lock, goroutine or I/O of their own. Memory comes from package slab.
@@ -114,4 +115,24 @@ func mayImport(file, imported string) bool {
 func groupOf(name string) string {
 	group, _, _ := strings.Cut(name, "/")
 	return group
+}
+
+// A name in a stack trace or a comment then means one package. The generator of the HTTP routes
+// names its package after the API's.
+func TestNoTwoPackagesShareAName(t *testing.T) {
+	t.Chdir("..")
+	folders := map[string]string{}
+	for _, root := range []string{"internal", "sdk"} {
+		require.NoError(t, filepath.WalkDir(root, func(name string, _ fs.DirEntry, err error) error {
+			if err != nil || !strings.HasSuffix(name, ".go") || strings.HasSuffix(name, ".pb.gw.go") {
+				return err
+			}
+			folder := filepath.Dir(name)
+			if other, found := folders[filepath.Base(folder)]; found {
+				assert.Equal(t, other, folder)
+			}
+			folders[filepath.Base(folder)] = folder
+			return nil
+		}))
+	}
 }

@@ -13,7 +13,7 @@ import (
 
 	"quarry.example/quarry/internal/transport/hostport"
 	"quarry.example/quarry/server/internal/ops/admin"
-	"quarry.example/quarry/server/internal/transport/port"
+	"quarry.example/quarry/server/internal/serving/port"
 )
 
 // httpFlags are for the servers that have an HTTP port.

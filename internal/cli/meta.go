@@ -14,7 +14,7 @@ import (
 	"quarry.example/quarry/server/internal/consensus"
 	"quarry.example/quarry/server/internal/ops/admin"
 	"quarry.example/quarry/server/internal/replica"
-	"quarry.example/quarry/server/internal/transport/cores"
+	"quarry.example/quarry/server/internal/serving/cores"
 )
 
 type memberFileFlag struct {

@@ -11,7 +11,7 @@ import (
 
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/region"
-	"quarry.example/quarry/server/internal/ops/rebalance"
+	"quarry.example/quarry/server/internal/planner"
 )
 
 type orderCmd struct {
@@ -158,7 +158,7 @@ func (cmd *orderMergeCmd) Run(ctx context.Context, env *Env) error {
 			return err
 		}
 		stores, err := c.Stores(ctx)
-		o.Other, o.Steps = other.Region, append(rebalance.Steps(&o.Region, other.Peers, other.Leader, stores), client.Step{Kind: client.Merge})
+		o.Other, o.Steps = other.Region, append(planner.Steps(&o.Region, other.Peers, other.Leader, stores), client.Step{Kind: client.Merge})
 		return err
 	})
 }
@@ -188,7 +188,7 @@ func (cmd *orderMoveCmd) steps(r *region.Region, stores []client.Store) ([]clien
 	if peers[at] = cmd.To; leader == cmd.From {
 		leader = cmd.To
 	}
-	return rebalance.Steps(r, peers, leader, stores), nil
+	return planner.Steps(r, peers, leader, stores), nil
 }
 
 type orderStoreArguments struct {

@@ -12,7 +12,7 @@ import (
 
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/region"
-	"quarry.example/quarry/server/internal/ops/rebalance"
+	"quarry.example/quarry/server/internal/planner"
 )
 
 type rebalanceCmd struct {
@@ -58,12 +58,12 @@ func (cmd *rebalanceCmd) Run(ctx context.Context, env *Env) error {
 	if err != nil {
 		return err
 	}
-	options := rebalance.Options{Range: keys, Drain: cmd.Drain, Peers: int(cmd.Peers), Spread: trimmed(cmd.Spread), SaveDefault: cmd.Apply, Given: new(cmd.settings())}
+	options := planner.Options{Range: keys, Drain: cmd.Drain, Peers: int(cmd.Peers), Spread: trimmed(cmd.Spread), SaveDefault: cmd.Apply, Given: new(cmd.settings())}
 	return cmd.withClient(env, func(c *client.Client) error {
 		if cmd.KeepRunning {
-			return rebalance.Run(ctx, c, options, env.Logger)
+			return planner.Run(ctx, c, options, env.Logger)
 		}
-		plan, err := rebalance.Make(ctx, c, options)
+		plan, err := planner.Make(ctx, c, options)
 		if err != nil {
 			return err
 		}
@@ -83,11 +83,11 @@ func (cmd *rebalanceCmd) Run(ctx context.Context, env *Env) error {
 	})
 }
 
-func applyPlan(ctx context.Context, env *Env, c *client.Client, plan *rebalance.Plan) error {
+func applyPlan(ctx context.Context, env *Env, c *client.Client, plan *planner.Plan) error {
 	bar := progressbar.NewOptions(len(plan.Moves), progressbar.OptionSetWriter(env.Stderr), progressbar.OptionSetVisibility(!env.JSON && len(plan.Moves) > 0),
 		progressbar.OptionSetDescription("Moving"), progressbar.OptionShowCount(), progressbar.OptionThrottle(200*time.Millisecond),
 		progressbar.OptionOnCompletion(func() { fmt.Fprintln(env.Stderr) }))
-	outcome, err := rebalance.Apply(ctx, c, plan, plan.Limits, func(o rebalance.Outcome) { _ = bar.Set64(int64(o.Moved + o.Skipped + o.Declined)) })
+	outcome, err := planner.Apply(ctx, c, plan, plan.Limits, func(o planner.Outcome) { _ = bar.Set64(int64(o.Moved + o.Skipped + o.Declined)) })
 	if err != nil || outcome.Left > 0 {
 		fmt.Fprintln(env.Stderr)
 	}

@@ -12,13 +12,13 @@ import (
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/ops/keytext"
-	"quarry.example/quarry/server/internal/ops/rebalance"
+	"quarry.example/quarry/server/internal/planner"
 )
 
 // shownRows is how many stores, and how many moves, a plan lists as text.
 const shownRows = 10
 
-func (cmd *rebalanceCmd) print(ctx context.Context, env *Env, c *client.Client, plan *rebalance.Plan) error {
+func (cmd *rebalanceCmd) print(ctx context.Context, env *Env, c *client.Client, plan *planner.Plan) error {
 	shown := plan.Moves
 	if !env.JSON {
 		shown = shown[:min(len(shown), shownRows)]
@@ -31,7 +31,7 @@ func (cmd *rebalanceCmd) print(ctx context.Context, env *Env, c *client.Client, 
 }
 
 // rangesOf looks up the keys of moves' regions, which a plan does not keep.
-func rangesOf(ctx context.Context, c *client.Client, moves []rebalance.Move) (ranges []region.Range, err error) {
+func rangesOf(ctx context.Context, c *client.Client, moves []planner.Move) (ranges []region.Range, err error) {
 	// The answer fits in a message, however long the keys.
 	const batch = 256
 	for moves := range slices.Chunk(moves, batch) {
@@ -50,7 +50,7 @@ func rangesOf(ctx context.Context, c *client.Client, moves []rebalance.Move) (ra
 	return ranges, nil
 }
 
-func planResult(plan *rebalance.Plan, ranges []region.Range) map[string]any {
+func planResult(plan *planner.Plan, ranges []region.Range) map[string]any {
 	stores, moves, blocked := []map[string]any{}, []map[string]any{}, []map[string]any{}
 	for _, s := range plan.Stores {
 		stores = append(stores, map[string]any{
@@ -70,7 +70,7 @@ func planResult(plan *rebalance.Plan, ranges []region.Range) map[string]any {
 	return map[string]any{"bytes": plan.Bytes, "regions": plan.Regions, "stores": stores, "moves": moves, "blocked": blocked, "complete": !plan.Cut}
 }
 
-func (cmd *rebalanceCmd) describe(w io.Writer, plan *rebalance.Plan, ranges []region.Range) {
+func (cmd *rebalanceCmd) describe(w io.Writer, plan *planner.Plan, ranges []region.Range) {
 	peers := plural(uint64(plan.Peers), "peer")
 	if plan.Rules > 0 && plan.Peers == 0 {
 		peers = "the peers that its rule asks for"
@@ -103,8 +103,8 @@ func (cmd *rebalanceCmd) describe(w io.Writer, plan *rebalance.Plan, ranges []re
 }
 
 // describeStores lists the heaviest stores, the lightest and those that are draining.
-func describeStores(w io.Writer, stores []rebalance.Store) {
-	stores = slices.SortedStableFunc(slices.Values(stores), func(a, b rebalance.Store) int { return cmp.Compare(b.Held, a.Held) })
+func describeStores(w io.Writer, stores []planner.Store) {
+	stores = slices.SortedStableFunc(slices.Values(stores), func(a, b planner.Store) int { return cmp.Compare(b.Held, a.Held) })
 	fmt.Fprintln(w, "STORE\tSTATE\tHOLDS\tAFTER\tLEADS\tAFTER")
 	for i, s := range stores {
 		switch {
@@ -117,7 +117,7 @@ func describeStores(w io.Writer, stores []rebalance.Store) {
 	}
 }
 
-func explainRegion(env *Env, plan *rebalance.Plan, id uint64) error {
+func explainRegion(env *Env, plan *planner.Plan, id uint64) error {
 	move, obstacle, found := plan.Why(id)
 	if !found {
 		return fmt.Errorf("%w: the range has no region %d", client.ErrNotFound, id)

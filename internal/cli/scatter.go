@@ -11,11 +11,11 @@ import (
 	"time"
 
 	"quarry.example/quarry/client"
-	"quarry.example/quarry/internal/feed/keymap"
+	"quarry.example/quarry/internal/changefeed/keymap"
 	"quarry.example/quarry/placement"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/ops/keytext"
-	"quarry.example/quarry/server/internal/ops/rebalance"
+	"quarry.example/quarry/server/internal/planner"
 )
 
 // waitFlags are for commands that wait for regions to move.
@@ -82,7 +82,7 @@ func (cmd *scatterCmd) Run(ctx context.Context, env *Env) error {
 			return err
 		}
 		return cmd.await(ctx, env, func(ctx context.Context, waiting func(string)) error {
-			plan, err := rebalance.AwaitScatter(ctx, c, keys, cuts, waiting)
+			plan, err := planner.AwaitScatter(ctx, c, keys, cuts, waiting)
 			if err != nil {
 				return fmt.Errorf("the rule %s is saved, and the command can be repeated: %w", rule.Name, err)
 			}

@@ -17,10 +17,10 @@ import (
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/replica/replicatest"
+	"quarry.example/quarry/server/internal/serving/port"
 	"quarry.example/quarry/server/internal/sim/keyspace"
 	"quarry.example/quarry/server/internal/sim/storehost"
 	"quarry.example/quarry/server/internal/sim/workload"
-	"quarry.example/quarry/server/internal/transport/port"
 )
 
 // unevenStores starts six quiet stores on two hosts, and returns a way to run commands on them.

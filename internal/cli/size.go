@@ -14,7 +14,7 @@ import (
 	"golang.org/x/text/transform"
 
 	"quarry.example/quarry/client"
-	"quarry.example/quarry/internal/feed/keymap"
+	"quarry.example/quarry/internal/changefeed/keymap"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/ops/keytext"
 )

@@ -8,7 +8,7 @@ import (
 	"strings"
 
 	"quarry.example/quarry/client"
-	"quarry.example/quarry/server/internal/ops/rebalance"
+	"quarry.example/quarry/server/internal/planner"
 )
 
 type storeCmd struct {
@@ -81,7 +81,7 @@ func (cmd *storeCordonCmd) Run(ctx context.Context, env *Env) error {
 			return err
 		}
 		err := cmd.await(ctx, env, func(ctx context.Context, waiting func(string)) error {
-			return rebalance.AwaitCordon(ctx, c, id, waiting)
+			return planner.AwaitCordon(ctx, c, id, waiting)
 		})
 		if err != nil {
 			return fmt.Errorf("store %d was cordoned, but is not ready to be stopped: %w", id, err)

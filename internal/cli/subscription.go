@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"quarry.example/quarry/client"
-	"quarry.example/quarry/internal/feed/keymap"
+	"quarry.example/quarry/internal/changefeed/keymap"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/ops/keytext"
 	"quarry.example/quarry/server/internal/sink"

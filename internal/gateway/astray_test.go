@@ -18,7 +18,7 @@ import (
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
-	"quarry.example/quarry/server/internal/transport/port"
+	"quarry.example/quarry/server/internal/serving/port"
 )
 
 // Each connection to the balancer reaches the next member, of which only the first leads.

@@ -15,7 +15,7 @@ import (
 	"quarry.example/quarry/internal/transport/poll"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
-	"quarry.example/quarry/server/internal/transport/framedserver"
+	"quarry.example/quarry/server/internal/serving/framedserver"
 )
 
 const (

@@ -12,8 +12,8 @@ import (
 	"quarry.example/quarry/internal/transport/poll"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
-	"quarry.example/quarry/server/internal/transport/framedserver"
-	"quarry.example/quarry/server/internal/transport/port"
+	"quarry.example/quarry/server/internal/serving/framedserver"
+	"quarry.example/quarry/server/internal/serving/port"
 )
 
 // arrival is a request that a replica has yet to answer.

@@ -10,7 +10,7 @@ import (
 
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
-	"quarry.example/quarry/server/internal/transport/port"
+	"quarry.example/quarry/server/internal/serving/port"
 )
 
 func TestAGatewayThatAReplicaHasNoRoomForWaitsOnOneConnection(t *testing.T) {

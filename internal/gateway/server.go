@@ -18,9 +18,9 @@ import (
 	"quarry.example/quarry/internal/transport/dial"
 	"quarry.example/quarry/internal/transport/poll"
 	"quarry.example/quarry/internal/transport/wire"
-	"quarry.example/quarry/server/internal/transport/budget"
-	"quarry.example/quarry/server/internal/transport/framedserver"
-	"quarry.example/quarry/server/internal/transport/port"
+	"quarry.example/quarry/server/internal/serving/budget"
+	"quarry.example/quarry/server/internal/serving/framedserver"
+	"quarry.example/quarry/server/internal/serving/port"
 )
 
 // unreadBytes is for the answers that clients have yet to read. A link is shared, so it is always read, and a

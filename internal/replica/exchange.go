@@ -12,9 +12,9 @@ import (
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/server/internal/consensus"
 	"quarry.example/quarry/server/internal/replica/reading"
-	"quarry.example/quarry/server/internal/transport/budget"
-	"quarry.example/quarry/server/internal/transport/buffers"
-	"quarry.example/quarry/server/internal/transport/port"
+	"quarry.example/quarry/server/internal/serving/budget"
+	"quarry.example/quarry/server/internal/serving/buffers"
+	"quarry.example/quarry/server/internal/serving/port"
 )
 
 // About what an open call takes: its goroutine and, on a stream of requests, what is read ahead.

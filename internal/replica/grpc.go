@@ -19,9 +19,9 @@ import (
 	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/server/internal/consensus"
 	"quarry.example/quarry/server/internal/replica/reading"
-	"quarry.example/quarry/server/internal/transport/budget"
-	"quarry.example/quarry/server/internal/transport/buffers"
-	"quarry.example/quarry/server/internal/transport/port"
+	"quarry.example/quarry/server/internal/serving/budget"
+	"quarry.example/quarry/server/internal/serving/buffers"
+	"quarry.example/quarry/server/internal/serving/port"
 )
 
 // readBufferBytes is what an idle connection holds. Longer frames are read past the buffer.

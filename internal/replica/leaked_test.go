@@ -8,7 +8,7 @@ import (
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/server/internal/replica/replicatest"
-	"quarry.example/quarry/server/internal/transport/budget"
+	"quarry.example/quarry/server/internal/serving/budget"
 )
 
 // crowded returns a replica with little room for open calls, and a connection to it.

@@ -33,9 +33,9 @@ import (
 	"quarry.example/quarry/server/internal/replica/surveying"
 	"quarry.example/quarry/server/internal/replica/timestamps"
 	"quarry.example/quarry/server/internal/replica/writing"
-	"quarry.example/quarry/server/internal/transport/budget"
-	"quarry.example/quarry/server/internal/transport/framedserver"
-	"quarry.example/quarry/server/internal/transport/port"
+	"quarry.example/quarry/server/internal/serving/budget"
+	"quarry.example/quarry/server/internal/serving/framedserver"
+	"quarry.example/quarry/server/internal/serving/port"
 )
 
 // peerProtocol opens a connection between two replicas.

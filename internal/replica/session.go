@@ -14,8 +14,8 @@ import (
 	"quarry.example/quarry/server/internal/replica/reading"
 	"quarry.example/quarry/server/internal/replica/state"
 	"quarry.example/quarry/server/internal/replica/writing"
-	"quarry.example/quarry/server/internal/transport/budget"
-	"quarry.example/quarry/server/internal/transport/framedserver"
+	"quarry.example/quarry/server/internal/serving/budget"
+	"quarry.example/quarry/server/internal/serving/framedserver"
 )
 
 // A gateway's connection carries reports too, so it is always read, and past gatewayReadBytes its reads are refused.

@@ -6,7 +6,7 @@ import (
 
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/server/internal/replica/state"
-	"quarry.example/quarry/server/internal/transport/framedserver"
+	"quarry.example/quarry/server/internal/serving/framedserver"
 )
 
 // uptimeStep is how often a replica looks whether the cluster has a leader.

@@ -14,11 +14,11 @@ import (
 
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/server/internal/ops/localcluster"
+	"quarry.example/quarry/server/internal/serving/port"
 	"quarry.example/quarry/server/internal/sim/keeper"
 	"quarry.example/quarry/server/internal/sim/measure"
 	"quarry.example/quarry/server/internal/sim/report"
 	"quarry.example/quarry/server/internal/sim/worker"
-	"quarry.example/quarry/server/internal/transport/port"
 )
 
 // connectWait is how long a worker that has been started may take to connect.

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"quarry.example/quarry/server/internal/ops/localcluster"
-	"quarry.example/quarry/server/internal/transport/cores"
+	"quarry.example/quarry/server/internal/serving/cores"
 )
 
 const (

@@ -1,10 +1,10 @@
 package client
 
 import (
-	"quarry.example/quarry/internal/feed/feedwire"
-	"quarry.example/quarry/internal/feed/merge"
-	"quarry.example/quarry/internal/feed/previous"
-	"quarry.example/quarry/internal/feed/room"
+	"quarry.example/quarry/internal/changefeed/feedwire"
+	"quarry.example/quarry/internal/changefeed/merge"
+	"quarry.example/quarry/internal/changefeed/previous"
+	"quarry.example/quarry/internal/changefeed/room"
 	"quarry.example/quarry/region"
 )
 

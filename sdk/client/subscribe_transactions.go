@@ -1,7 +1,7 @@
 package client
 
 import (
-	"quarry.example/quarry/internal/feed/feedwire"
+	"quarry.example/quarry/internal/changefeed/feedwire"
 	"quarry.example/quarry/internal/transport/refusal"
 )
 

@@ -12,7 +12,7 @@ import (
 	"time"
 	"unicode/utf8"
 
-	"quarry.example/quarry/internal/feed/keymap"
+	"quarry.example/quarry/internal/changefeed/keymap"
 	"quarry.example/quarry/internal/spread"
 	"quarry.example/quarry/region"
 )

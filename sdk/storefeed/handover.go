@@ -7,8 +7,8 @@ import (
 	"iter"
 	"slices"
 
-	"quarry.example/quarry/internal/feed/holdtree"
-	"quarry.example/quarry/internal/feed/storewire"
+	"quarry.example/quarry/internal/changefeed/holdtree"
+	"quarry.example/quarry/internal/changefeed/storewire"
 	"quarry.example/quarry/region"
 )
 

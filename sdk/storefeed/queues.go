@@ -1,8 +1,8 @@
 package storefeed
 
 import (
-	"quarry.example/quarry/internal/feed/holdtree"
-	"quarry.example/quarry/internal/feed/keymap"
+	"quarry.example/quarry/internal/changefeed/holdtree"
+	"quarry.example/quarry/internal/changefeed/keymap"
 )
 
 // A key can have more open writes than an answer has room for. Only the earliest holds it back. So the answer has that

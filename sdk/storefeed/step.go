@@ -3,8 +3,8 @@ package storefeed
 import (
 	"context"
 
-	"quarry.example/quarry/internal/feed/storestep"
-	"quarry.example/quarry/internal/feed/storewire"
+	"quarry.example/quarry/internal/changefeed/storestep"
+	"quarry.example/quarry/internal/changefeed/storewire"
 )
 
 func init() {

@@ -9,9 +9,9 @@ import (
 	"sync"
 	"time"
 
-	"quarry.example/quarry/internal/feed/holdtree"
-	"quarry.example/quarry/internal/feed/keymap"
-	"quarry.example/quarry/internal/feed/storewire"
+	"quarry.example/quarry/internal/changefeed/holdtree"
+	"quarry.example/quarry/internal/changefeed/keymap"
+	"quarry.example/quarry/internal/changefeed/storewire"
 	"quarry.example/quarry/region"
 )
 

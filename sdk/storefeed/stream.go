@@ -7,8 +7,8 @@ import (
 	"sort"
 	"time"
 
-	"quarry.example/quarry/internal/feed/storestep"
-	"quarry.example/quarry/internal/feed/storewire"
+	"quarry.example/quarry/internal/changefeed/storestep"
+	"quarry.example/quarry/internal/changefeed/storewire"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/internal/wake"

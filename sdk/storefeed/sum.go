@@ -3,7 +3,7 @@ package storefeed
 import (
 	"slices"
 
-	"quarry.example/quarry/internal/feed/storewire"
+	"quarry.example/quarry/internal/changefeed/storewire"
 )
 
 // A scan for a sum gives up past summedParts, which bounds its hold of the store's lock, or after sumTime.

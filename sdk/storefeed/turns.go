@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"quarry.example/quarry/internal/feed/keymap"
-	"quarry.example/quarry/internal/feed/stallgate"
+	"quarry.example/quarry/internal/changefeed/keymap"
+	"quarry.example/quarry/internal/changefeed/stallgate"
 	"quarry.example/quarry/region"
 )
 

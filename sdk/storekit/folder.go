@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/changefeed/keymap"
 	"quarry.example/quarry/internal/duty"
-	"quarry.example/quarry/internal/feed/keymap"
 	"quarry.example/quarry/region"
 )
 

@@ -10,8 +10,8 @@ import (
 	"slices"
 
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/changefeed/keymap"
 	"quarry.example/quarry/internal/duty"
-	"quarry.example/quarry/internal/feed/keymap"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/storefeed"
 )

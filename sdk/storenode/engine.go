@@ -4,7 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 
-	"quarry.example/quarry/internal/ledger"
+	"quarry.example/quarry/internal/holdings"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/storefeed"
 )
@@ -38,13 +38,13 @@ type Batch struct {
 }
 
 // Earlier is a folder from before stores kept claims. See Config.Earlier.
-type Earlier = ledger.Earlier
+type Earlier = holdings.Earlier
 
 // EarlierRegion is a region that such a folder led, or had released.
-type EarlierRegion = ledger.EarlierRegion
+type EarlierRegion = holdings.EarlierRegion
 
 // Horizon says that the history of some keys is whole only from Since on.
-type Horizon = ledger.Horizon
+type Horizon = holdings.Horizon
 
 // The names of records, whose values are JSON. A format that this release could misread must have another folderRecord.
 const (
@@ -74,7 +74,7 @@ func load[T any](engine Engine, prefix string) (values []T, err error) {
 }
 
 // batchOf returns what makes a folder that has old into one that has an edit. It is empty if they are the same.
-func batchOf(old *ledger.Ledger, edit *ledger.Edit) Batch {
+func batchOf(old *holdings.Ledger, edit *holdings.Edit) Batch {
 	records := map[string][]byte{}
 	if folder := encode(edit.Next.Folder); string(folder) != string(encode(old.Folder)) {
 		records[folderRecord] = folder

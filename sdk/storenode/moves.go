@@ -11,7 +11,7 @@ import (
 
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/internal/duty"
-	"quarry.example/quarry/internal/ledger"
+	"quarry.example/quarry/internal/holdings"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/region"
 )
@@ -50,14 +50,14 @@ func (n *Node) release(ctx context.Context, order *client.Order) error {
 	if err != nil {
 		return err
 	}
-	return n.change(ctx, func(l *ledger.Ledger) (ledger.Edit, error) {
+	return n.change(ctx, func(l *holdings.Ledger) (holdings.Edit, error) {
 		edit, err := l.Release(order.Region, order.Step().Store, rand.Uint64(), now)
 		return edit, cmp.Or(err, ctx.Err())
 	})
 }
 
 // deliver sends a claim until it has a receipt, and then forgets it. A plan can end that.
-func (n *Node) deliver(c *ledger.Claim) {
+func (n *Node) deliver(c *holdings.Claim) {
 	leaving := func(error) bool { return n.view.Load().Has(c) }
 	manifest := func() ([]byte, error) {
 		m, err := n.view.Load().Send(c)
@@ -80,7 +80,7 @@ func (n *Node) deliver(c *ledger.Claim) {
 	})
 	if err == nil {
 		_ = duty.Retry(n.life, mustWait, func() error {
-			return n.change(n.life, func(l *ledger.Ledger) (ledger.Edit, error) { return l.Forget(c) })
+			return n.change(n.life, func(l *holdings.Ledger) (holdings.Edit, error) { return l.Forget(c) })
 		})
 	}
 }
@@ -96,8 +96,8 @@ func (n *Node) tellNewestClaim(old, saved *view) error {
 	return duty.Retry(n.life, refusal.Retryable, func() error { return n.config.Client.SaveNewestClaim(n.life, newest) })
 }
 
-func decodeManifest(encoded []byte) (*ledger.Manifest, error) {
-	m := new(ledger.Manifest)
+func decodeManifest(encoded []byte) (*holdings.Manifest, error) {
+	m := new(holdings.Manifest)
 	if err := json.Unmarshal(encoded, m); err != nil {
 		return nil, fmt.Errorf("the manifest cannot be read, as when its sender has not been upgraded: %w", err)
 	}
@@ -131,10 +131,10 @@ func (n *Node) Take(ctx context.Context, manifest []byte, save func(Batch) (save
 	if _, err := n.Timestamp(ctx); err != nil {
 		return err
 	}
-	err = n.changeBy(ctx, save, func(l *ledger.Ledger) (ledger.Edit, error) {
+	err = n.changeBy(ctx, save, func(l *holdings.Ledger) (holdings.Edit, error) {
 		receipts, err := load[bool](n.config.Engine, receiptRecord(m.Move))
 		if err != nil {
-			return ledger.Edit{}, err
+			return holdings.Edit{}, err
 		}
 		return l.Take(m, len(receipts) > 0)
 	})

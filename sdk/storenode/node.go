@@ -20,7 +20,7 @@ import (
 
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/internal/duty"
-	"quarry.example/quarry/internal/ledger"
+	"quarry.example/quarry/internal/holdings"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/storefeed"
 )
@@ -118,7 +118,7 @@ func (n *Node) Done() <-chan struct{} { return n.life.Done() }
 // fatal stops the node if err is set, and returns it.
 func (n *Node) fatal(err error) error { return n.process.Fatal(err) }
 
-func mustWait(err error) bool { return errors.Is(err, ledger.ErrWait) }
+func mustWait(err error) bool { return errors.Is(err, holdings.ErrWait) }
 
 // Timestamp returns a new timestamp, which the saved bound covers.
 func (n *Node) Timestamp(ctx context.Context) (region.Timestamp, error) {

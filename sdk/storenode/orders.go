@@ -9,7 +9,7 @@ import (
 
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/internal/duty"
-	"quarry.example/quarry/internal/ledger"
+	"quarry.example/quarry/internal/holdings"
 	"quarry.example/quarry/region"
 )
 
@@ -37,7 +37,7 @@ func (n *Node) checkUndone(order *client.Order) error {
 	switch {
 	case n.life.Err() != nil:
 		return client.ErrOutdated
-	case errors.Is(err, ledger.ErrNoTrace):
+	case errors.Is(err, holdings.ErrNoTrace):
 		return n.explainAbsence(&order.Region)
 	case mustWait(err):
 		return nil
@@ -49,8 +49,8 @@ func (n *Node) checkUndone(order *client.Order) error {
 // explainAbsence declines an order for a region that the map wrongly gives to this store. No report would ever end that.
 func (n *Node) explainAbsence(guard *region.Region) error {
 	held, err := n.config.Client.Locate(n.life, guard.Range.Start)
-	if err != nil || !ledger.SameState(&held.Region, guard) {
-		return ledger.ErrNoTrace
+	if err != nil || !holdings.SameState(&held.Region, guard) {
+		return holdings.ErrNoTrace
 	}
 	return fmt.Errorf("store %d does not have region %d on its disk", n.config.Store.ID, guard.ID)
 }
@@ -88,7 +88,7 @@ func (n *Node) obey(ctx context.Context, order *client.Order) (err error) {
 	if err != nil {
 		return err
 	}
-	err = n.change(ctx, func(l *ledger.Ledger) (ledger.Edit, error) {
+	err = n.change(ctx, func(l *holdings.Ledger) (holdings.Edit, error) {
 		edit, err := l.Reshape(old, next)
 		return edit, cmp.Or(err, ctx.Err())
 	})

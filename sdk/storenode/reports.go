@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 
 	"quarry.example/quarry/client"
-	"quarry.example/quarry/internal/ledger"
+	"quarry.example/quarry/internal/holdings"
 	"quarry.example/quarry/region"
 )
 
@@ -27,7 +27,7 @@ type reports struct {
 
 // led is a region that the store owns. Its Claim never changes: a new epoch is a new led.
 type led struct {
-	*ledger.Claim
+	*holdings.Claim
 	counter, bytes, keys atomic.Uint64
 	// measured says that bytes and keys are up to date.
 	measured atomic.Bool
@@ -212,7 +212,7 @@ func (n *Node) onAnswers(answers []client.Answer) {
 // note records a verdict, which changes nothing that the store owns.
 func (n *Node) note(r *led, a *client.Answer) {
 	// A report is also outdated by a later one of the same region.
-	saved := a.Verdict == region.Saved || a.Held != nil && ledger.SameState(&a.Held.Region, &r.Region) && a.Held.Leader == r.Leader
+	saved := a.Verdict == region.Saved || a.Held != nil && holdings.SameState(&a.Held.Region, &r.Region) && a.Held.Leader == r.Leader
 	if saved {
 		r.known.Store(true)
 		if r.refusals.Swap(0) > 0 && n.view.Load().Has(r.Claim) {

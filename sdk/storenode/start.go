@@ -13,7 +13,7 @@ import (
 
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/internal/duty"
-	"quarry.example/quarry/internal/ledger"
+	"quarry.example/quarry/internal/holdings"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/storefeed"
 )
@@ -102,7 +102,7 @@ func (n *Node) vacant() (region.Mark, bool) {
 
 // folder is what a process finds on its disk.
 type folder struct {
-	ledger.Ledger
+	holdings.Ledger
 	saves uint64
 	bound region.Timestamp
 	roll  client.Roll
@@ -131,10 +131,10 @@ func (n *Node) load() (f folder, err error) {
 		}
 		return f, nil
 	}
-	folders, folderErr := load[ledger.Folder](engine, folderRecord)
+	folders, folderErr := load[holdings.Folder](engine, folderRecord)
 	bounds, boundErr := load[region.Timestamp](engine, boundRecord)
 	rolls, rollErr := load[client.Roll](engine, rollRecord)
-	f.Claims, err = load[*ledger.Claim](engine, claimPrefix)
+	f.Claims, err = load[*holdings.Claim](engine, claimPrefix)
 	if err := errors.Join(folderErr, boundErr, rollErr, err); err != nil {
 		return f, err
 	}
@@ -169,7 +169,7 @@ func (n *Node) register(store client.Store, stores []client.Store) error {
 		return err
 	}
 	f.Departures = claimed.DeparturesAfter(c.ClusterID(), registration)
-	edit := f.Register(ledger.Session{Store: store.ID, Cluster: c.ClusterID(), Registration: registration, Found: f.progress()}, closed)
+	edit := f.Register(holdings.Session{Store: store.ID, Cluster: c.ClusterID(), Registration: registration, Found: f.progress()}, closed)
 	n.bound.Store(uint64(f.bound))
 	n.view.Store(&view{Ledger: edit.Next, unsaved: &f})
 	if edit.Next.Standing().Doubts {
@@ -180,7 +180,7 @@ func (n *Node) register(store client.Store, stores []client.Store) error {
 		n.config.Logger.Warn("the cluster has been restored, so the store serves nothing until `quarry survey` has run", "store", store.ID)
 		return nil
 	}
-	return n.change(n.life, func(*ledger.Ledger) (ledger.Edit, error) { return edit, nil })
+	return n.change(n.life, func(*holdings.Ledger) (holdings.Edit, error) { return edit, nil })
 }
 
 // checkNewStore is for a folder that is empty, or another store's. If the ID has run before, its answer in a survey would

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"quarry.example/quarry/client"
-	"quarry.example/quarry/internal/ledger"
+	"quarry.example/quarry/internal/holdings"
 )
 
 // holder is the Node's client.Holder.
@@ -19,9 +19,9 @@ func (h holder) Standing() client.Standing {
 }
 
 func (h holder) Join(ctx context.Context, cluster, survey uint64) ([]client.Claim, error) {
-	err := h.change(ctx, func(l *ledger.Ledger) (ledger.Edit, error) {
+	err := h.change(ctx, func(l *holdings.Ledger) (holdings.Edit, error) {
 		if cluster != l.Session.Cluster {
-			return ledger.Edit{}, h.fatal(client.ErrWrongCluster)
+			return holdings.Edit{}, h.fatal(client.ErrWrongCluster)
 		}
 		return l.Join(survey)
 	})
@@ -29,11 +29,11 @@ func (h holder) Join(ctx context.Context, cluster, survey uint64) ([]client.Clai
 }
 
 func (h holder) Resume(ctx context.Context) error {
-	return h.change(ctx, func(l *ledger.Ledger) (ledger.Edit, error) { return l.Resume(), nil })
+	return h.change(ctx, func(l *holdings.Ledger) (holdings.Edit, error) { return l.Resume(), nil })
 }
 
 func (h holder) Adopt(ctx context.Context, plan client.Plan) error {
-	err := h.change(ctx, func(l *ledger.Ledger) (ledger.Edit, error) { return l.Adopt(&plan), nil })
+	err := h.change(ctx, func(l *holdings.Ledger) (holdings.Edit, error) { return l.Adopt(&plan), nil })
 	if err != nil {
 		return err
 	}

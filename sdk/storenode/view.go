@@ -6,15 +6,15 @@ import (
 	"slices"
 	"sort"
 
-	"quarry.example/quarry/internal/feed/keymap"
-	"quarry.example/quarry/internal/ledger"
+	"quarry.example/quarry/internal/changefeed/keymap"
+	"quarry.example/quarry/internal/holdings"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/storefeed"
 )
 
 // view is the folder as others may see it: the replicas have a mark that covers it. It never changes.
 type view struct {
-	ledger.Ledger
+	holdings.Ledger
 	mark region.Mark
 	// served has the regions that are reported, and take reads and writes, in key order.
 	served []*led
@@ -46,14 +46,14 @@ func (v *view) servedIn(ranges []region.Range) (found []*led) {
 }
 
 // after returns the view of the next ledger, but for its mark.
-func (v *view) after(next *ledger.Ledger) *view {
+func (v *view) after(next *holdings.Ledger) *view {
 	after := &view{Ledger: *next, mark: v.mark}
-	before := make(map[*ledger.Claim]*led, len(v.served))
+	before := make(map[*holdings.Claim]*led, len(v.served))
 	for _, r := range v.served {
 		before[r.Claim] = r
 	}
 	for _, c := range next.Claims {
-		if !next.Active() || c.State != ledger.Owned {
+		if !next.Active() || c.State != holdings.Owned {
 			continue
 		}
 		r := before[c]
@@ -66,9 +66,9 @@ func (v *view) after(next *ledger.Ledger) *view {
 }
 
 // leaving returns the claims that are to be sent.
-func (v *view) leaving() (claims []*ledger.Claim) {
+func (v *view) leaving() (claims []*holdings.Claim) {
 	for _, c := range v.Claims {
-		if c.State == ledger.Leaving && v.unsaved == nil {
+		if c.State == holdings.Leaving && v.unsaved == nil {
 			claims = append(claims, c)
 		}
 	}
@@ -76,11 +76,11 @@ func (v *view) leaving() (claims []*ledger.Claim) {
 }
 
 // change applies one of the ledger's rules. Once that has passed, only the node's end can fail it.
-func (n *Node) change(ctx context.Context, rule func(*ledger.Ledger) (ledger.Edit, error)) error {
+func (n *Node) change(ctx context.Context, rule func(*holdings.Ledger) (holdings.Edit, error)) error {
 	return n.changeBy(ctx, n.config.Engine.Save, rule)
 }
 
-func (n *Node) changeBy(ctx context.Context, save func(Batch) (uint64, error), rule func(*ledger.Ledger) (ledger.Edit, error)) error {
+func (n *Node) changeBy(ctx context.Context, save func(Batch) (uint64, error), rule func(*holdings.Ledger) (holdings.Edit, error)) error {
 	if err := n.changing.take(ctx); err != nil {
 		return err
 	}
@@ -93,7 +93,7 @@ func (n *Node) changeBy(ctx context.Context, save func(Batch) (uint64, error), r
 }
 
 // commit stops serving what an edit gives up, saves it, gives the replicas its mark, and only then shows it. The caller holds changing.
-func (n *Node) commit(edit ledger.Edit, save func(Batch) (uint64, error)) error {
+func (n *Node) commit(edit holdings.Edit, save func(Batch) (uint64, error)) error {
 	old := n.view.Load()
 	batch := batchOf(&old.Ledger, &edit)
 	if f := old.unsaved; f != nil && edit.Next.Cluster == edit.Next.Session.Cluster {
@@ -119,10 +119,10 @@ func (n *Node) commit(edit ledger.Edit, save func(Batch) (uint64, error)) error 
 }
 
 // firstBatch is batchOf for a process's first save.
-func (f *folder) firstBatch(edit ledger.Edit) Batch {
+func (f *folder) firstBatch(edit holdings.Edit) Batch {
 	onDisk := f.Ledger
 	if f.imported {
-		onDisk, edit.Receipts = ledger.Ledger{}, slices.Concat(f.receipts, edit.Receipts)
+		onDisk, edit.Receipts = holdings.Ledger{}, slices.Concat(f.receipts, edit.Receipts)
 	}
 	batch := batchOf(&onDisk, &edit)
 	batch.Records[folderRecord], batch.Records[boundRecord] = encode(edit.Next.Folder), encode(f.bound)

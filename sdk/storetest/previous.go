@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"testing"
 
-	"quarry.example/quarry/internal/feed/keymap"
+	"quarry.example/quarry/internal/changefeed/keymap"
 	"quarry.example/quarry/region"
 )
 

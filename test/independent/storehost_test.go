@@ -10,10 +10,10 @@ import (
 	"github.com/BurntSushi/toml"
 
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/server/internal/serving/port"
 	"quarry.example/quarry/server/internal/sim/keyspace"
 	"quarry.example/quarry/server/internal/sim/storehost"
 	"quarry.example/quarry/server/internal/sim/workload"
-	"quarry.example/quarry/server/internal/transport/port"
 )
 
 const (

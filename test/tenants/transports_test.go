@@ -24,7 +24,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoregistry"
 
 	pb "quarry.example/quarry/api/quarryv1"
-	"quarry.example/quarry/internal/feed/feedconn"
+	"quarry.example/quarry/internal/changefeed/feedconn"
 	"quarry.example/quarry/internal/transport/dial"
 	"quarry.example/quarry/internal/transport/framed"
 	"quarry.example/quarry/internal/transport/refusal"

@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quarry.example/quarry/api/quarryv1"
-	"quarry.example/quarry/internal/feed/feedconn"
+	"quarry.example/quarry/internal/changefeed/feedconn"
 	"quarry.example/quarry/internal/transport/dial"
 	"quarry.example/quarry/internal/transport/framed"
 	"quarry.example/quarry/internal/transport/refusal"

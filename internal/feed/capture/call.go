@@ -5,7 +5,7 @@ import (
 	"errors"
 	"io"
 
-	"quarry.example/quarry/internal/feed/storewire"
+	"quarry.example/quarry/internal/changefeed/storewire"
 )
 
 var errUncharged = errors.New("there is no memory for the answer yet")

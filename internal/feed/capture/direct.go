@@ -14,7 +14,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"quarry.example/quarry/client"
-	"quarry.example/quarry/internal/feed/storewire"
+	"quarry.example/quarry/internal/changefeed/storewire"
 	"quarry.example/quarry/internal/transport/dial"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/security"

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"time"
 
-	"quarry.example/quarry/internal/feed/storewire"
+	"quarry.example/quarry/internal/changefeed/storewire"
 )
 
 // One goroutine brings the batches of many stores, and must wait for none of them. So a batch that finds its

@@ -13,12 +13,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quarry.example/quarry/client"
-	"quarry.example/quarry/internal/feed/storewire"
+	"quarry.example/quarry/internal/changefeed/storewire"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/region"
 )
 
-// The model in package simulation takes one step at a time. Here the streams, their lanes and Advance
+// The model in package feedsim takes one step at a time. Here the streams, their lanes and Advance
 // really run side by side, while regions move with open writes and zones are cut and merged.
 func TestNoWatchPassesAChangeWhileStreamsWorkSideBySide(t *testing.T) {
 	const regions = 10_000

@@ -11,7 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"quarry.example/quarry/internal/feed/storewire"
+	"quarry.example/quarry/internal/changefeed/storewire"
 )
 
 const (

@@ -10,10 +10,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"quarry.example/quarry/internal/feed/feedwire"
-	"quarry.example/quarry/internal/feed/keymap"
-	"quarry.example/quarry/internal/feed/previous"
-	"quarry.example/quarry/internal/feed/storewire"
+	"quarry.example/quarry/internal/changefeed/feedwire"
+	"quarry.example/quarry/internal/changefeed/keymap"
+	"quarry.example/quarry/internal/changefeed/previous"
+	"quarry.example/quarry/internal/changefeed/storewire"
 	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/region"
 )

@@ -1,7 +1,7 @@
 package changelog
 
 import (
-	"quarry.example/quarry/internal/feed/keymap"
+	"quarry.example/quarry/internal/changefeed/keymap"
 	"quarry.example/quarry/region"
 )
 

@@ -7,7 +7,7 @@ import (
 	"math"
 	"sort"
 
-	"quarry.example/quarry/internal/feed/feedwire"
+	"quarry.example/quarry/internal/changefeed/feedwire"
 	"quarry.example/quarry/region"
 )
 

@@ -5,8 +5,8 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"quarry.example/quarry/internal/feed/feedwire"
-	"quarry.example/quarry/internal/feed/keymap"
+	"quarry.example/quarry/internal/changefeed/feedwire"
+	"quarry.example/quarry/internal/changefeed/keymap"
 	"quarry.example/quarry/internal/spoil"
 	"quarry.example/quarry/region"
 )

@@ -19,7 +19,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"quarry.example/quarry/internal/feed/keymap"
+	"quarry.example/quarry/internal/changefeed/keymap"
 	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/region"
 )

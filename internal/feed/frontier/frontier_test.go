@@ -10,12 +10,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"quarry.example/quarry/internal/feed/keymap"
-	"quarry.example/quarry/internal/feed/storewire"
+	"quarry.example/quarry/internal/changefeed/keymap"
+	"quarry.example/quarry/internal/changefeed/storewire"
 	"quarry.example/quarry/region"
 )
 
-// The frontier's answers are checked against a model in package simulation, where real stores drive
+// The frontier's answers are checked against a model in package feedsim, where real stores drive
 // it. These tests are of its size and cost.
 
 // cluster is a frontier with regions scattered over stores at random.

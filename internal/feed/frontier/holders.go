@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sort"
 
-	"quarry.example/quarry/internal/feed/keymap"
+	"quarry.example/quarry/internal/changefeed/keymap"
 	"quarry.example/quarry/region"
 )
 

@@ -1,8 +1,8 @@
 package frontier
 
 import (
-	"quarry.example/quarry/internal/feed/holdtree"
-	"quarry.example/quarry/internal/feed/storewire"
+	"quarry.example/quarry/internal/changefeed/holdtree"
+	"quarry.example/quarry/internal/changefeed/storewire"
 )
 
 // A store is full once its holds take takenPerFree times what all stores have left free of holdRoom. So whatever it takes,

@@ -1,7 +1,7 @@
 package frontier
 
 import (
-	"quarry.example/quarry/internal/feed/keymap"
+	"quarry.example/quarry/internal/changefeed/keymap"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 )

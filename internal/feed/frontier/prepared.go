@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"slices"
 
-	"quarry.example/quarry/internal/feed/storewire"
+	"quarry.example/quarry/internal/changefeed/storewire"
 	"quarry.example/quarry/region"
 )
 

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"sync"
 
-	"quarry.example/quarry/internal/feed/holdtree"
-	"quarry.example/quarry/internal/feed/keymap"
-	"quarry.example/quarry/internal/feed/storewire"
+	"quarry.example/quarry/internal/changefeed/holdtree"
+	"quarry.example/quarry/internal/changefeed/keymap"
+	"quarry.example/quarry/internal/changefeed/storewire"
 	"quarry.example/quarry/internal/spoil"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"

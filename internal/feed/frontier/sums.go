@@ -4,9 +4,9 @@ import (
 	"slices"
 	"sync"
 
-	"quarry.example/quarry/internal/feed/feedwire"
-	"quarry.example/quarry/internal/feed/holdtree"
-	"quarry.example/quarry/internal/feed/storewire"
+	"quarry.example/quarry/internal/changefeed/feedwire"
+	"quarry.example/quarry/internal/changefeed/holdtree"
+	"quarry.example/quarry/internal/changefeed/storewire"
 	"quarry.example/quarry/region"
 )
 

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"quarry.example/quarry/internal/feed/storewire"
+	"quarry.example/quarry/internal/changefeed/storewire"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/hugepages"
 )

@@ -5,8 +5,8 @@ import (
 	"runtime"
 	"slices"
 
-	"quarry.example/quarry/internal/feed/keymap"
-	"quarry.example/quarry/internal/feed/storewire"
+	"quarry.example/quarry/internal/changefeed/keymap"
+	"quarry.example/quarry/internal/changefeed/storewire"
 )
 
 // A visit to a region is about twenty cache misses, one after another, and little else. So whoever has many to visit tells

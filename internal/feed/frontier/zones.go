@@ -7,8 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"quarry.example/quarry/internal/feed/holdtree"
-	"quarry.example/quarry/internal/feed/keymap"
+	"quarry.example/quarry/internal/changefeed/holdtree"
+	"quarry.example/quarry/internal/changefeed/keymap"
 	"quarry.example/quarry/region"
 )
 

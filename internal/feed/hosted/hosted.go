@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"quarry.example/quarry/client"
-	"quarry.example/quarry/internal/feed/room"
+	"quarry.example/quarry/internal/changefeed/room"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/wake"
 )

@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"quarry.example/quarry/internal/feed/storewire"
+	"quarry.example/quarry/internal/changefeed/storewire"
 	"quarry.example/quarry/internal/wake"
 )
 

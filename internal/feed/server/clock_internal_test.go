@@ -23,7 +23,7 @@ import (
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/feed/changelog"
 	"quarry.example/quarry/server/internal/feed/frontier"
-	"quarry.example/quarry/server/internal/transport/port"
+	"quarry.example/quarry/server/internal/serving/port"
 )
 
 // logBase is where a bench's log begins, and how far it starts out resolved.

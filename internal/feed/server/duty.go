@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"quarry.example/quarry/api/quarryv1"
-	"quarry.example/quarry/internal/feed/merge"
+	"quarry.example/quarry/internal/changefeed/merge"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 )

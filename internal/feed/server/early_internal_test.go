@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quarry.example/quarry/api/quarryv1"
-	"quarry.example/quarry/internal/feed/feedwire"
+	"quarry.example/quarry/internal/changefeed/feedwire"
 	"quarry.example/quarry/region"
 )
 

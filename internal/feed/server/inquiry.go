@@ -4,7 +4,7 @@ import (
 	"crypto/sha256"
 
 	"quarry.example/quarry/api/quarryv1"
-	"quarry.example/quarry/internal/feed/previous"
+	"quarry.example/quarry/internal/changefeed/previous"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"

@@ -11,7 +11,7 @@ import (
 
 	"github.com/tidwall/btree"
 
-	"quarry.example/quarry/internal/feed/feedwire"
+	"quarry.example/quarry/internal/changefeed/feedwire"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/internal/transport/wire"

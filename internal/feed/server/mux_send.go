@@ -3,7 +3,7 @@ package server
 import (
 	"time"
 
-	"quarry.example/quarry/internal/feed/feedwire"
+	"quarry.example/quarry/internal/changefeed/feedwire"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 )

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"quarry.example/quarry/api/quarryv1"
-	"quarry.example/quarry/internal/feed/merge"
+	"quarry.example/quarry/internal/changefeed/merge"
 )
 
 // A late subscriber needs a pass to try another server. If all tried whenever all were late, their handshakes would keep them so.

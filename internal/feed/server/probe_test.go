@@ -8,7 +8,7 @@ import (
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/client"
-	"quarry.example/quarry/internal/feed/feedconn"
+	"quarry.example/quarry/internal/changefeed/feedconn"
 	"quarry.example/quarry/region"
 )
 

@@ -5,9 +5,9 @@ import (
 	"errors"
 	"hash/crc32"
 
-	"quarry.example/quarry/internal/feed/feedwire"
-	"quarry.example/quarry/internal/feed/keymap"
-	"quarry.example/quarry/internal/feed/merge"
+	"quarry.example/quarry/internal/changefeed/feedwire"
+	"quarry.example/quarry/internal/changefeed/keymap"
+	"quarry.example/quarry/internal/changefeed/merge"
 	"quarry.example/quarry/region"
 )
 

@@ -22,9 +22,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"quarry.example/quarry/api/quarryv1"
-	"quarry.example/quarry/internal/feed/feedconn"
-	"quarry.example/quarry/internal/feed/feedwire"
-	"quarry.example/quarry/internal/feed/storewire"
+	"quarry.example/quarry/internal/changefeed/feedconn"
+	"quarry.example/quarry/internal/changefeed/feedwire"
+	"quarry.example/quarry/internal/changefeed/storewire"
 	"quarry.example/quarry/internal/transport/accept"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/security"
@@ -35,7 +35,7 @@ import (
 	"quarry.example/quarry/server/internal/feed/hosted"
 	"quarry.example/quarry/server/internal/feed/relay"
 	"quarry.example/quarry/server/internal/feed/timeouts"
-	"quarry.example/quarry/server/internal/transport/port"
+	"quarry.example/quarry/server/internal/serving/port"
 )
 
 // DefaultDiskBytes is the default limit on the log's files: the default retention window, at 100 MiB a second.

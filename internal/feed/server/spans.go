@@ -5,7 +5,7 @@ import (
 	"cmp"
 	"sync/atomic"
 
-	"quarry.example/quarry/internal/feed/merge"
+	"quarry.example/quarry/internal/changefeed/merge"
 	"quarry.example/quarry/region"
 )
 

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"quarry.example/quarry/client"
-	"quarry.example/quarry/internal/feed/previous"
+	"quarry.example/quarry/internal/changefeed/previous"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/feed/capture"
 	"quarry.example/quarry/server/internal/feed/frontier"

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"quarry.example/quarry/region"
-	"quarry.example/quarry/server/internal/transport/budget"
+	"quarry.example/quarry/server/internal/serving/budget"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 	"quarry.example/quarry/server/internal/ops/dashboard"
 	"quarry.example/quarry/server/internal/ops/survey"
 	"quarry.example/quarry/server/internal/replica"
-	"quarry.example/quarry/server/internal/transport/budget"
+	"quarry.example/quarry/server/internal/serving/budget"
 )
 
 // ListenReplica opens the HTTP port of a metadata replica.

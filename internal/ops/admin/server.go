@@ -24,7 +24,7 @@ import (
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/internal/transport/dial"
 	"quarry.example/quarry/internal/transport/security"
-	"quarry.example/quarry/server/internal/transport/port"
+	"quarry.example/quarry/server/internal/serving/port"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/client"
-	"quarry.example/quarry/server/internal/ops/rebalance"
+	"quarry.example/quarry/server/internal/planner"
 )
 
 const (
@@ -125,7 +125,7 @@ func (seen Observation) placementProblems() (problems []Problem) {
 			StuckAfter.Minutes(), len(stuck), stuck[0].ID))
 	}
 	for _, n := range p.Planners.Plan.HeldUp {
-		if why, found := strings.CutPrefix(n.Why, rebalance.HoldsUpDrain); found && p.Planners.Active() {
+		if why, found := strings.CutPrefix(n.Why, planner.HoldsUpDrain); found && p.Planners.Active() {
 			problems = append(problems, Regions.problem("Regions that hold up a drain: %d, such as region %d, where %s.", n.Regions, n.Example, why))
 		}
 	}

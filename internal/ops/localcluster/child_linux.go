@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"quarry.example/quarry/server/internal/transport/cores"
+	"quarry.example/quarry/server/internal/serving/cores"
 )
 
 // startChild starts cmd on the given CPUs, or on any if there are none. The caller's goroutine must

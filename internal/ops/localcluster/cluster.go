@@ -23,7 +23,7 @@ import (
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/server/internal/ops/authority"
-	"quarry.example/quarry/server/internal/transport/cores"
+	"quarry.example/quarry/server/internal/serving/cores"
 	"quarry.example/quarry/tlsfolder"
 )
 

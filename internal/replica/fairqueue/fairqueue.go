@@ -12,7 +12,7 @@ package fairqueue
 import (
 	"time"
 
-	"quarry.example/quarry/server/internal/transport/bucket"
+	"quarry.example/quarry/server/internal/serving/bucket"
 )
 
 // Costs are in bytes of log, plus as many as would take the time that the step takes to apply.

@@ -6,7 +6,7 @@ import (
 
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/server/internal/consensus"
-	"quarry.example/quarry/server/internal/transport/budget"
+	"quarry.example/quarry/server/internal/serving/budget"
 )
 
 // Patience is how long a call waits for the budget before it is refused as overloaded. Streams and

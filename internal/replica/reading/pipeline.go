@@ -8,8 +8,8 @@ import (
 	"quarry.example/quarry/internal/spoil"
 	"quarry.example/quarry/internal/transport/poll"
 	"quarry.example/quarry/server/internal/consensus"
-	"quarry.example/quarry/server/internal/transport/budget"
-	"quarry.example/quarry/server/internal/transport/framedserver"
+	"quarry.example/quarry/server/internal/serving/budget"
+	"quarry.example/quarry/server/internal/serving/framedserver"
 )
 
 // keptRequestBytes is the largest buffer that is kept for later requests.

@@ -9,7 +9,7 @@ import (
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
-	"quarry.example/quarry/server/internal/transport/budget"
+	"quarry.example/quarry/server/internal/serving/budget"
 )
 
 const (

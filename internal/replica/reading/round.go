@@ -7,8 +7,8 @@ import (
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/replica/regionmap"
-	"quarry.example/quarry/server/internal/transport/budget"
-	"quarry.example/quarry/server/internal/transport/buffers"
+	"quarry.example/quarry/server/internal/serving/budget"
+	"quarry.example/quarry/server/internal/serving/buffers"
 )
 
 // scratchBytes is the largest buffer that is kept for later answers.

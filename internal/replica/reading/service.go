@@ -14,7 +14,7 @@ import (
 	"quarry.example/quarry/server/internal/consensus"
 	"quarry.example/quarry/server/internal/replica/regionmap"
 	"quarry.example/quarry/server/internal/replica/state"
-	"quarry.example/quarry/server/internal/transport/budget"
+	"quarry.example/quarry/server/internal/serving/budget"
 )
 
 // Service is one replica's.

@@ -7,8 +7,8 @@ import (
 
 	"quarry.example/quarry/internal/transport/accept"
 	"quarry.example/quarry/internal/wake"
-	"quarry.example/quarry/server/internal/transport/budget"
-	"quarry.example/quarry/server/internal/transport/cores"
+	"quarry.example/quarry/server/internal/serving/budget"
+	"quarry.example/quarry/server/internal/serving/cores"
 )
 
 const (

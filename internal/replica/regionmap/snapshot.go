@@ -10,7 +10,7 @@ import (
 	"quarry.example/quarry/internal/spoil"
 	"quarry.example/quarry/server/internal/replica/regiontree"
 	"quarry.example/quarry/server/internal/replica/slab"
-	"quarry.example/quarry/server/internal/transport/cores"
+	"quarry.example/quarry/server/internal/serving/cores"
 )
 
 // writeBytes is how much of a snapshot is gathered for one write. That takes about as long as a long job may keep its core.

@@ -5,7 +5,7 @@ import (
 	"math"
 	"time"
 
-	"quarry.example/quarry/server/internal/transport/cores"
+	"quarry.example/quarry/server/internal/serving/cores"
 )
 
 const (

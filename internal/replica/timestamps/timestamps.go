@@ -15,7 +15,7 @@ import (
 	"quarry.example/quarry/server/internal/consensus"
 	"quarry.example/quarry/server/internal/replica/state"
 	"quarry.example/quarry/server/internal/replica/writing"
-	"quarry.example/quarry/server/internal/transport/framedserver"
+	"quarry.example/quarry/server/internal/serving/framedserver"
 )
 
 // longestRequest has a count, a session and a mark.

@@ -23,7 +23,7 @@ import (
 	"quarry.example/quarry/server/internal/replica/state"
 	"quarry.example/quarry/server/internal/replica/timestamps"
 	"quarry.example/quarry/server/internal/replica/writing"
-	"quarry.example/quarry/server/internal/transport/framedserver"
+	"quarry.example/quarry/server/internal/serving/framedserver"
 )
 
 type replica struct {

@@ -10,7 +10,7 @@ import (
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/server/internal/replica/fairqueue"
 	"quarry.example/quarry/server/internal/replica/state"
-	"quarry.example/quarry/server/internal/transport/framedserver"
+	"quarry.example/quarry/server/internal/serving/framedserver"
 )
 
 // heavyQueueBytes is how much may wait in the fair queue, and as much again in large messages,

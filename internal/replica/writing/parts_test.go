@@ -16,7 +16,7 @@ import (
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/replica/state"
-	"quarry.example/quarry/server/internal/transport/framedserver"
+	"quarry.example/quarry/server/internal/serving/framedserver"
 )
 
 // applier applies what its proposals offer, one entry at a time.

@@ -16,7 +16,7 @@ import (
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/consensus"
 	"quarry.example/quarry/server/internal/replica/state"
-	"quarry.example/quarry/server/internal/transport/framedserver"
+	"quarry.example/quarry/server/internal/serving/framedserver"
 )
 
 func newTestProposals() *proposals {

@@ -21,8 +21,8 @@ import (
 	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/consensus"
-	"quarry.example/quarry/server/internal/transport/framedserver"
-	"quarry.example/quarry/server/internal/transport/port"
+	"quarry.example/quarry/server/internal/serving/framedserver"
+	"quarry.example/quarry/server/internal/serving/port"
 )
 
 // streamBytes and streamRequests are how much of a stream's reports may be unanswered before it is no longer read. A

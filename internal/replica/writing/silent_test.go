@@ -13,7 +13,7 @@ import (
 
 	"quarry.example/quarry/internal/transport/framed"
 	"quarry.example/quarry/internal/transport/poll"
-	"quarry.example/quarry/server/internal/transport/framedserver"
+	"quarry.example/quarry/server/internal/serving/framedserver"
 )
 
 // narrowStream carries so many bytes at 16 KiB a second, and is then silent until it is cut.

@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"quarry.example/quarry/server/internal/transport/cores"
+	"quarry.example/quarry/server/internal/serving/cores"
 )
 
 const (

@@ -12,8 +12,8 @@ import (
 
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/security"
+	"quarry.example/quarry/server/internal/serving/port"
 	"quarry.example/quarry/server/internal/sim/simpb"
-	"quarry.example/quarry/server/internal/transport/port"
 )
 
 // host objects to an offer with its key, and never finishes a copy.

@@ -11,7 +11,7 @@ import (
 	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/sim/simpb"
-	"quarry.example/quarry/server/internal/sim/storehost/disk"
+	"quarry.example/quarry/server/internal/sim/storehost/hostdisk"
 )
 
 // minSyncInterval is the least time between two syncs. On one machine the hosts share a disk with
@@ -22,14 +22,14 @@ const minSyncInterval = 10 * time.Millisecond
 // and syncs them one at a time.
 type batchWriter struct {
 	run      *runner
-	disk     *disk.Disk
+	disk     *hostdisk.Disk
 	dir      string
 	observer WriteObserver
 
 	// record is saved with every batch. Its number is that of the last batch to have been closed.
 	record *simpb.SimHostRecord
 	// open takes the updates. commits are the writes committed in it, and callbacks run once it is saved.
-	open      *disk.Batch
+	open      *hostdisk.Batch
 	commits   []*write
 	callbacks []func()
 	// spare is the commits of the last batch to have been closed, whose memory the next one reuses.
@@ -43,7 +43,7 @@ type batchWriter struct {
 	newestVersion atomic.Uint64
 }
 
-func newBatchWriter(run *runner, d *disk.Disk, dir string, record *simpb.SimHostRecord, observer WriteObserver) *batchWriter {
+func newBatchWriter(run *runner, d *hostdisk.Disk, dir string, record *simpb.SimHostRecord, observer WriteObserver) *batchWriter {
 	b := &batchWriter{
 		run: run, disk: d, dir: dir, observer: observer,
 		record: record, saved: record.GetBatch(), open: d.NewBatch(), wake: wake.NewSignal(),

@@ -7,9 +7,9 @@ import (
 	"log/slog"
 
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/server/internal/serving/port"
 	"quarry.example/quarry/server/internal/sim/keyspace"
 	"quarry.example/quarry/server/internal/sim/workload"
-	"quarry.example/quarry/server/internal/transport/port"
 )
 
 // Label marks a store in the registry as a simulated one. Its value is the index of the store's host.

@@ -3,8 +3,8 @@ package storehost
 import (
 	"context"
 
+	"quarry.example/quarry/server/internal/serving/port"
 	"quarry.example/quarry/server/internal/sim/storehost/table"
-	"quarry.example/quarry/server/internal/transport/port"
 	"quarry.example/quarry/storefeed"
 )
 

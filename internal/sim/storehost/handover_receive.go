@@ -12,7 +12,7 @@ import (
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/sim/simpb"
-	"quarry.example/quarry/server/internal/sim/storehost/disk"
+	"quarry.example/quarry/server/internal/sim/storehost/hostdisk"
 	"quarry.example/quarry/server/internal/sim/storehost/table"
 	"quarry.example/quarry/server/internal/sim/workload"
 	"quarry.example/quarry/storefeed"
@@ -37,7 +37,7 @@ type receiver struct {
 	receipts map[uint64]*simpb.SimReceipts
 }
 
-func (r *receiver) recover(d *disk.Disk) error {
+func (r *receiver) recover(d *hostdisk.Disk) error {
 	r.receipts = map[uint64]*simpb.SimReceipts{}
 	return d.Receipts(func(from uint64, receipts *simpb.SimReceipts) {
 		slices.Sort(receipts.GetNumbers())

@@ -10,7 +10,7 @@ import (
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/sim/keyspace"
-	"quarry.example/quarry/server/internal/sim/storehost/disk"
+	"quarry.example/quarry/server/internal/sim/storehost/hostdisk"
 	"quarry.example/quarry/storefeed"
 )
 
@@ -28,7 +28,7 @@ const (
 // catch-up scans. Its reads need no lock.
 type history struct {
 	run     *runner
-	disk    *disk.Disk
+	disk    *hostdisk.Disk
 	batches *batchWriter
 
 	// index is nil on a host without feeds.
@@ -39,7 +39,7 @@ type history struct {
 	served atomic.Uint64
 }
 
-func newHistory(run *runner, d *disk.Disk, batches *batchWriter) *history {
+func newHistory(run *runner, d *hostdisk.Disk, batches *batchWriter) *history {
 	h := &history{run: run, disk: d, batches: batches}
 	h.trimmed.Store(batches.record.GetTrimmed())
 	return h
@@ -63,7 +63,7 @@ func (h *history) buildIndex(keys *keyspace.Map) error {
 	h.index = &versionIndex{keys: keys, cells: make([]atomic.Uint64, min(keys.Regions(), maxIndexCells))}
 	var key []byte
 	cell := h.index.cell(0)
-	return h.disk.History(region.Range{}, 0, disk.Newest, func(change region.Change) error {
+	return h.disk.History(region.Range{}, 0, hostdisk.Newest, func(change region.Change) error {
 		if !bytes.Equal(key, change.Key) {
 			key, cell = append(key[:0], change.Key...), h.index.cell(keys.SlotOf(change.Key))
 		}
@@ -133,7 +133,7 @@ func (h *history) since(keys region.Range, after region.Timestamp, yield visitor
 	if !h.mayHave(keys, after) {
 		return nil
 	}
-	return h.disk.History(keys, after, disk.Newest, yield)
+	return h.disk.History(keys, after, hostdisk.Newest, yield)
 }
 
 func (h *history) History(keys region.Range, after, through region.Timestamp, yield visitor) error {

@@ -43,7 +43,7 @@ import (
 	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/server/internal/sim/hostcall"
 	"quarry.example/quarry/server/internal/sim/simpb"
-	"quarry.example/quarry/server/internal/sim/storehost/disk"
+	"quarry.example/quarry/server/internal/sim/storehost/hostdisk"
 	"quarry.example/quarry/server/internal/sim/storehost/table"
 	"quarry.example/quarry/server/internal/sim/workload"
 	"quarry.example/quarry/storefeed"
@@ -53,7 +53,7 @@ import (
 type Host struct {
 	run       *runner
 	clock     *clock
-	disk      *disk.Disk
+	disk      *hostdisk.Disk
 	peers     *peers
 	batches   *batchWriter
 	history   *history
@@ -75,7 +75,7 @@ type Host struct {
 // the stores and serves the port. ctx bounds only the opening.
 func Open(ctx context.Context, cfg Config) (*Host, error) {
 	cfg.setDefaults()
-	d, record, err := disk.Open(cfg.Dir, cfg.identity(), cfg.Keys.SlotOf, cfg.Logger)
+	d, record, err := hostdisk.Open(cfg.Dir, cfg.identity(), cfg.Keys.SlotOf, cfg.Logger)
 	if err != nil {
 		return nil, errors.Join(err, cfg.Port.Close())
 	}

@@ -9,7 +9,7 @@ import (
 
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/region"
-	"quarry.example/quarry/server/internal/sim/storehost/disk"
+	"quarry.example/quarry/server/internal/sim/storehost/hostdisk"
 	"quarry.example/quarry/server/internal/sim/storehost/table"
 )
 
@@ -19,7 +19,7 @@ var errStopped = errors.New("the store is stopped")
 type obeyer struct {
 	client   *client.Client
 	executor *executor
-	disk     *disk.Disk
+	disk     *hostdisk.Disk
 }
 
 // start has each store report on itself and take orders, for as long as the host runs.
@@ -45,7 +45,7 @@ func (o obeyer) start() {
 					return region.Mark{}, vacant
 				},
 				Keys: func(_ context.Context, keys region.Range, yield func([]byte) error) error {
-					return o.disk.Contents(keys, disk.Newest, func(live region.Change) error { return yield(live.Key) })
+					return o.disk.Contents(keys, hostdisk.Newest, func(live region.Change) error { return yield(live.Key) })
 				},
 				Obey: func(ctx context.Context, order client.Order) error { return o.obey(ctx, s, &order) },
 			})

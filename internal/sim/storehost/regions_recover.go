@@ -7,13 +7,13 @@ import (
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/sim/simpb"
-	"quarry.example/quarry/server/internal/sim/storehost/disk"
+	"quarry.example/quarry/server/internal/sim/storehost/hostdisk"
 	"quarry.example/quarry/server/internal/sim/storehost/table"
 )
 
 // recover fills the table from the initial map and the records of what has changed since, with
 // every term raised by the restarts in between. It returns the handovers that were under way.
-func (set *regionSet) recover(d *disk.Disk) (map[*table.Row]*simpb.SimHandover, error) {
+func (set *regionSet) recover(d *hostdisk.Disk) (map[*table.Row]*simpb.SimHandover, error) {
 	records := map[uint64]*simpb.SimRegionRecord{}
 	if err := d.Regions(func(id uint64, record *simpb.SimRegionRecord) { records[id] = record }); err != nil {
 		return nil, err

@@ -14,13 +14,13 @@ import (
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/hugepages"
+	"quarry.example/quarry/server/internal/serving/port"
 	"quarry.example/quarry/server/internal/sim/alarm"
 	"quarry.example/quarry/server/internal/sim/ledger"
 	"quarry.example/quarry/server/internal/sim/measure"
 	"quarry.example/quarry/server/internal/sim/storehost"
 	"quarry.example/quarry/server/internal/sim/workload"
 	"quarry.example/quarry/server/internal/sim/writetruth"
-	"quarry.example/quarry/server/internal/transport/port"
 )
 
 // journalProtocol asks a store host for its journal of the writes to a range, which follows in gob.

@@ -16,11 +16,11 @@ import (
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/server/internal/hugepages"
 	"quarry.example/quarry/server/internal/ops/localcluster"
+	"quarry.example/quarry/server/internal/serving/port"
 	"quarry.example/quarry/server/internal/sim/alarm"
 	"quarry.example/quarry/server/internal/sim/keyspace"
 	"quarry.example/quarry/server/internal/sim/measure"
 	"quarry.example/quarry/server/internal/sim/workload"
-	"quarry.example/quarry/server/internal/transport/port"
 )
 
 const (

@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"quarry.example/quarry/internal/feed/storestep"
-	"quarry.example/quarry/internal/feed/storewire"
+	"quarry.example/quarry/internal/changefeed/storestep"
+	"quarry.example/quarry/internal/changefeed/storewire"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/feed/frontier"
 	"quarry.example/quarry/storefeed"

@@ -1,0 +1,44 @@
+package raftsim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/server/internal/consensus/core"
+)
+
+// Whoever leads finishes it, though processes crash and the dead member returns.
+func TestSeedsWithAReplacement(t *testing.T) {
+	eachSeed(t, func(t *testing.T, seed uint64) {
+		size := 3 + int(seed%3)
+		w := newServingWorld(t, seed, size)
+		w.keepsMemory = true
+		if seed%5 == 0 {
+			w.join(true)
+		}
+		w.converge(w.replicas...)
+		dead, left := w.replicas[len(w.replicas)-1], slices.Clone(w.replicas[:len(w.replicas)-1])
+		dead.losePower()
+		stop := w.load(10 * ms)
+		added := w.addReplica()
+		w.order(func(c *core.Core, done func(error)) { c.ReplaceMember(dead.id, added.address, done) })
+		w.run(w.upTo(400 * ms))
+		crashed := pick(w, left)
+		crashed.kill()
+		crashed.start()
+		if w.chance(0.3) {
+			dead.start()
+		}
+		left = append(left, added)
+		w.await("the removal", func() bool { return added.process.core.Membership().Removed(dead.id) })
+		w.run(time.Second)
+		stop()
+		w.converge(left...)
+		members := added.process.core.Membership()
+		require.Len(t, members.Members, len(left))
+		require.Len(t, members.Voters(), size)
+	})
+}

@@ -1,0 +1,48 @@
+package raftsim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// restartInASurge has the leader take all that it can apply, and restarts a follower that is no quicker.
+func restartInASurge(t *testing.T, seed uint64) (w *world, follower *replica) {
+	w = newServingWorld(t, seed, 3)
+	w.snapshotBytes = 1 << 30
+	for _, r := range w.replicas {
+		r.kill()
+		r.start()
+		w.awaitServing(r)
+		r.applyDelay = 20 * ms
+	}
+	w.padding = 64 << 10
+	w.load(2 * ms)
+	w.run(4 * time.Second)
+	_, followers := w.leader()
+	followers[0].kill()
+	followers[0].start()
+	return w, followers[0]
+}
+
+func TestAFollowerThatRestartsInASurgeServesBeforeItEnds(t *testing.T) {
+	t.Parallel()
+	w, follower := restartInASurge(t, 1)
+	acks := w.oracle.acks
+	w.run(16 * time.Second)
+	require.True(t, follower.serving(), follower.status().Reason)
+	require.Greater(t, w.oracle.acks-acks, 400, "half of the 800 that the leader could take")
+}
+
+func TestALeaderDoesNotYieldToAFollowerWhoseReplayHangs(t *testing.T) {
+	t.Parallel()
+	w, follower := restartInASurge(t, 2)
+	w.run(3 * time.Second)
+	require.False(t, follower.serving())
+	follower.applyHangsUntil = w.now + time.Hour
+	w.run(5 * time.Second)
+	acks := w.oracle.acks
+	w.run(2 * time.Second)
+	require.Greater(t, w.oracle.acks-acks, 80, "of 100")
+}

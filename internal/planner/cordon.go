@@ -1,0 +1,171 @@
+package planner
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/ops/keytext"
+)
+
+// noticeTime is how long a leader may take to count a silent peer as lagging, and a store to count its regions.
+const noticeTime = 2 * time.Second
+
+// AwaitCordon waits until a cordoned store can be stopped: it leads nothing, no order will change that, and each of its
+// regions of three peers or more has a healthy majority elsewhere. The map may be late or wrong, so the store itself,
+// those regions' leaders and their other peers must all bear it out, in reports from at least noticeTime after the call began.
+// If no planner is running, it moves the leaders itself.
+func AwaitCordon(ctx context.Context, c *client.Client, store uint64, waiting func(what string)) error {
+	w := &cordonWait{store: store, noticed: time.Now().Add(noticeTime), heard: map[uint64]time.Time{}, words: map[uint64]int{}}
+	return await(ctx, waiting, func() (string, error) { return w.look(ctx, c) })
+}
+
+// cordonWait is what has been seen while waiting for one store.
+type cordonWait struct {
+	store uint64
+	roster
+	// counting is set by the first look that begins after noticed.
+	noticed  time.Time
+	counting bool
+	// words counts how often each store's time in heard has changed since that look. beganMillis is the latest time that it found.
+	heard       map[uint64]time.Time
+	words       map[uint64]int
+	beganMillis int64
+	// underWay has, by region, the orders whose present step can no longer be held back.
+	underWay map[uint64]*client.Order
+	// mapped is how many regions of the last scan have the store as a peer.
+	mapped uint64
+}
+
+func (w *cordonWait) look(ctx context.Context, c *client.Client) (awaited string, err error) {
+	late := time.Now().After(w.noticed)
+	// The orders come first, so that one which ends meanwhile is seen in the map.
+	orders, ordersErr := c.Orders(ctx)
+	stores, storesErr := c.Stores(ctx)
+	planners, err := c.Planners(ctx)
+	if err = cmp.Or(ordersErr, storesErr, err); err != nil {
+		return "", err
+	}
+	w.note(stores, orders)
+	w.counting = late
+	if !w.isCordoned(w.store) {
+		return "", errors.New("its cordon has been ended meanwhile")
+	}
+	leads, awaited, err := w.scan(ctx, c, region.Filter{Store: w.store})
+	coming := slices.IndexFunc(orders, func(o client.Order) bool {
+		return slices.ContainsFunc(o.Steps[o.Index:], func(s client.Step) bool { return s.Store == w.store && s.Kind != client.RemovePeer })
+	})
+	switch {
+	case err != nil:
+	case leads && !planners.Active():
+		_, err = lookAt(ctx, c, region.Range{}, Cordon, false)
+	case !leads && coming >= 0:
+		awaited = fmt.Sprintf("order %d, which brings it a region, to end", orders[coming].ID)
+	case awaited == "":
+		// Only a scan of everything shows the gaps.
+		_, awaited, err = w.scan(ctx, c, region.Filter{})
+	}
+	if err != nil || awaited != "" {
+		return awaited, err
+	}
+	return w.awaitedOfMap(ctx, c)
+}
+
+// awaitedOfMap says what is needed before the map can be believed, which a wrong report may have left without a gap.
+func (w *cordonWait) awaitedOfMap(ctx context.Context, c *client.Client) (string, error) {
+	const advice = ". If that lasts, `quarry status` says what to do"
+	survey, err := c.SurveyStatus(ctx)
+	switch own := w.byID[w.store]; {
+	case err != nil:
+		return "", err
+	case len(survey.Refused) > 0:
+		return fmt.Sprintf("the map to show the regions of store %d, which it keeps refusing"+advice, survey.Refused[0]), nil
+	case !own.TakesOrders || w.isSilent(w.store):
+		return "", nil
+	case !w.hasSpoken(w.store):
+		return "the store to be heard from", nil
+	case own.LeaderRegions > 0 || own.PeerRegions > w.mapped:
+		return "the map to show all the regions that the store says it has" + advice, nil
+	default:
+		return "", nil
+	}
+}
+
+func (w *cordonWait) note(stores []client.Store, orders []client.Order) {
+	for _, s := range stores {
+		if !w.counting {
+			w.beganMillis = max(w.beganMillis, s.Heard.UnixMilli())
+		} else if !s.Heard.Equal(w.heard[s.ID]) {
+			w.words[s.ID]++
+		}
+		w.heard[s.ID] = s.Heard
+	}
+	w.roster, w.underWay = newRoster(stores), map[uint64]*client.Order{}
+	for i := range orders {
+		if orders[i].Delivered {
+			w.underWay[orders[i].Region.ID] = &orders[i]
+		}
+	}
+}
+
+// scan returns whether the store leads a region, and what keeps it from being stopped.
+func (w *cordonWait) scan(ctx context.Context, c *client.Client, filter region.Filter) (leads bool, awaited string, _ error) {
+	w.mapped = 0
+	for span, err := range c.Scan(ctx, region.Range{}, filter) {
+		if err != nil {
+			return false, "", err
+		}
+		if slices.Contains(span.Peers, w.store) {
+			w.mapped++
+		}
+		switch {
+		case span.Leader == w.store && len(span.Peers) == 1:
+			return false, "", fmt.Errorf("region %d has no other peer to lead it: drain the store, or do without those keys while it is stopped", span.ID)
+		case span.Leader == w.store:
+			leads, awaited = true, "its regions to get other leaders"
+		case awaited == "":
+			awaited = w.awaitedBy(span)
+		}
+	}
+	return leads, awaited, nil
+}
+
+// awaitedBy says what a span that the store does not lead needs before that is stopped, or is empty.
+func (w *cordonWait) awaitedBy(span *region.Span) string {
+	if span.MayHide(w.byID[w.store].Unaccounted) {
+		return fmt.Sprintf("some store to report the keys %s, which it may hold", keytext.Range(span.Range))
+	}
+	if len(span.Peers) <= 2 || !slices.Contains(span.Peers, w.store) {
+		return ""
+	}
+	left := slices.Clone(span.Peers)
+	tooFewWithout := func(absent func(peer uint64) bool) bool {
+		left = slices.DeleteFunc(left, absent)
+		return 2*len(left) <= len(span.Peers)
+	}
+	if tooFewWithout(func(peer uint64) bool { return w.isSilent(peer) || w.isCordoned(peer) || !span.CaughtUp(peer) }) {
+		if at := slices.IndexFunc(span.Peers, func(peer uint64) bool { return peer != w.store && w.isCordoned(peer) }); at >= 0 {
+			return fmt.Sprintf("store %d to be uncordoned: region %d needs one of the two, so each cordon waits for the other to end", span.Peers[at], span.ID)
+		}
+		return fmt.Sprintf("region %d to have a majority without it: another peer is silent or lagging", span.ID)
+	}
+	if tooFewWithout(func(peer uint64) bool { return w.byID[peer].TakesOrders && !w.hasSpoken(peer) }) {
+		return "the other peers of its regions to be heard from"
+	}
+	// A peer may reach the replicas and not its leader, which only that leader can tell.
+	if !w.counting || span.HeardMillis <= w.beganMillis {
+		return "the next heartbeats of its regions"
+	}
+	if o := w.underWay[span.ID]; o != nil && o.Step().Kind == client.RemovePeer && slices.Contains(left, o.Step().Store) && 2*(len(left)-1) <= len(span.Peers)-1 {
+		return fmt.Sprintf("order %d, which drops a peer that region %d would need, to end or be cancelled", o.ID, span.ID)
+	}
+	return ""
+}
+
+// hasSpoken needs two words, since the first may have been on its way already.
+func (w *cordonWait) hasSpoken(store uint64) bool { return w.words[store] >= 2 }

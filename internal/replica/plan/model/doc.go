@@ -1,8 +1,0 @@
-// Package model has only tests. They check the rules of ownership in docs/store-rules.md by visiting every state of small clusters, in
-// which plans come from package plan itself. Each rule is also taken out, which must give a counterexample.
-//
-//	go test ./internal/replica/plan/model -v            prints the counterexamples
-//	go test ./internal/replica/plan/model -deep -timeout 1h    adds larger clusters, in about 9 GiB with GOMEMLIMIT=8GiB
-//
-// Raft, and the fencing of a store's earlier process, are taken as given.
-package model

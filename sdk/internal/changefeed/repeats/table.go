@@ -1,0 +1,95 @@
+package repeats
+
+import (
+	"context"
+	"encoding/binary"
+	"io"
+	"os"
+	"slices"
+
+	"quarry.example/quarry/internal/changefeed/tempfile"
+	"quarry.example/quarry/region"
+)
+
+// A slot has a digest and a timestamp.
+const slotBytes, bucketBytes = 24, 64 * slotBytes
+
+// table is a hash table in a temporary file, which lasts until all that it has is resolved.
+type table struct {
+	life    context.Context
+	discard func()
+	file    *os.File
+	// buckets is a power of two, and bucket the one that was last read.
+	buckets           uint64
+	bucket            []byte
+	highest, resolved region.Timestamp
+}
+
+func readSlot(slot []byte) (digest, region.Timestamp) {
+	order := binary.LittleEndian
+	return digest{order.Uint64(slot), order.Uint64(slot[8:])}, region.Timestamp(order.Uint64(slot[16:]))
+}
+
+func (t *table) offsetOf(key digest) int64 { return int64(key[0]&(t.buckets-1)) * bucketBytes }
+
+// get returns 0 for a key that it does not have.
+func (t *table) get(key digest) (region.Timestamp, error) {
+	if t.file == nil {
+		return 0, nil
+	}
+	_, err := t.file.ReadAt(t.bucket, t.offsetOf(key))
+	for slot := range slices.Chunk(t.bucket, slotBytes) {
+		if has, ts := readSlot(slot); has == key {
+			return ts, err
+		}
+	}
+	return 0, err
+}
+
+// set must follow the key's get.
+func (t *table) set(key digest, ts region.Timestamp) error {
+	slot := t.slotFor(key)
+	for ; slot == nil; slot = t.slotFor(key) {
+		if err := t.grow(); err != nil {
+			return err
+		}
+	}
+	for i, number := range [...]uint64{key[0], key[1], uint64(ts)} {
+		binary.LittleEndian.PutUint64(slot[8*i:], number)
+	}
+	t.highest = max(t.highest, ts)
+	_, err := t.file.WriteAt(t.bucket, t.offsetOf(key))
+	return err
+}
+
+// slotFor returns the key's slot in bucket, or else one that is free, or nil.
+func (t *table) slotFor(key digest) (free []byte) {
+	for slot := range slices.Chunk(t.bucket, slotBytes) {
+		if has, ts := readSlot(slot); has == key {
+			return slot
+		} else if ts <= t.resolved || t.offsetOf(has) != t.offsetOf(key) {
+			free = slot
+		}
+	}
+	return free
+}
+
+// grow appends a copy of the file to it. Each key is then in two buckets, and its slot in the wrong one is free.
+func (t *table) grow() (err error) {
+	if t.file == nil {
+		t.file, t.discard, err = tempfile.New(t.life, "quarry-repeats-")
+		t.buckets, t.bucket = 1, make([]byte, bucketBytes)
+		return err
+	}
+	size := int64(t.buckets) * bucketBytes
+	t.buckets *= 2
+	_, err = io.Copy(io.NewOffsetWriter(t.file, size), io.NewSectionReader(t.file, 0, size))
+	return err
+}
+
+func (t *table) resolve(through region.Timestamp) {
+	if t.resolved = through; t.file != nil && through >= t.highest {
+		t.discard()
+		*t = table{life: t.life}
+	}
+}
