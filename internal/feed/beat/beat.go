@@ -17,3 +17,6 @@ const (
 func Until(now time.Time, lead, every time.Duration) time.Duration {
 	return every - time.Duration(now.Add(lead).UnixNano())%every
 }
+
+// LongestRound is the longest usual time between two rounds of messages to a subscriber.
+const LongestRound = 5 * Every

@@ -18,10 +18,9 @@ func (s *Server) FeedStatus(context.Context, *quarryv1.FeedStatusRequest) (*quar
 	status := &quarryv1.FeedStatusResponse{
 		Address: s.Address(), ClusterId: s.cluster.ClusterID(), Started: uint64(s.started),
 		LogAfter: uint64(usage.Base), LogMemoryBytes: uint64(usage.MemoryBytes), LogDiskBytes: uint64(usage.DiskBytes),
-		Subscribers: uint32(s.subscriberCount.Load()), SentBytes: s.sentBytes.Load(), HistoryReads: s.past.reads.Load(),
 	}
-	status.ImportedRanges = uint32(s.passedOn.Load())
-	s.source.describe(status)
+	s.Describe(status)
+	s.source.Describe(status)
 	return status, nil
 }
 
@@ -33,17 +32,17 @@ func (s *Server) Lag(ctx context.Context, request *quarryv1.LagRequest) (*quarry
 	}
 	limit := wire.LagRows(request)
 	status, _ := s.FeedStatus(ctx, nil) // It cannot fail.
-	response := &quarryv1.LagResponse{Status: status, Subscribers: s.slowest(keys, limit)}
+	response := &quarryv1.LagResponse{Status: status, Subscribers: s.sessions.Slowest(keys, limit)}
 	// A stuck capture would not answer.
 	if response.GetStatus().GetGivingWay() {
 		return response, nil
 	}
-	holders := s.source.capture.Holders(keys, limit)
+	holders := s.source.Capture.Holders(keys, limit)
 	s.blameGaps(ctx, holders)
 	for _, holder := range holders {
 		response.Holders = append(response.Holders, &quarryv1.Holder{
 			Range: wire.RangeToProto(holder.Keys), Resolved: uint64(holder.Resolved), Store: holder.Store,
-			Cause: holder.Cause.String(), Transaction: holder.Txn, OvertakenMillis: s.source.sightings.overtaken(holder.Resolved),
+			Cause: holder.Cause.String(), Transaction: holder.Txn, OvertakenMillis: s.source.Sightings.Overtaken(holder.Resolved),
 		})
 	}
 	return response, nil

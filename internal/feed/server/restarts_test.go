@@ -8,6 +8,7 @@ import (
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/feed/frontier"
 	"quarry.example/quarry/server/internal/feed/server"
+	"quarry.example/quarry/server/internal/feed/source"
 )
 
 // neverCaughtUp is stores whose captures cannot tell how far their shard has come, until done is closed.
@@ -16,12 +17,12 @@ type neverCaughtUp struct {
 	done chan struct{}
 }
 
-func (n neverCaughtUp) NewCapture(out frontier.Output) server.Capture {
+func (n neverCaughtUp) NewCapture(out frontier.Output) source.Capture {
 	return unmeasured{n.world.NewCapture(out), n.done}
 }
 
 type unmeasured struct {
-	server.Capture
+	source.Capture
 	done chan struct{}
 }
 

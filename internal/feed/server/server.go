@@ -1,10 +1,13 @@
-// Package server is the feed server. It fills one shared log of changes, and serves subscribers
-// from it over gRPC and over the Go client's framed protocol.
+// Package server is the feed server: it divides the memory, opens the port, and runs these parts, each on the one before.
 //
-// A server captures the shard that it holds the lease of and one other, and its log has only those. For a subscriber
-// to more, a proxy merges the shards. A Go client that is sent much does so itself, with the same code. Leases only place work: any number of servers may capture one range.
-// A server keeps nothing that the stores cannot give again, so it may be
-// killed at any moment, and a subscriber may resume on any other.
+//   - Package source fills one shared log with the changes to this server's shards.
+//   - Package history reads from the stores what the log lacks.
+//   - Package session makes a subscriber's messages from those two.
+//   - Package proxy merges sessions here and on other servers.
+//   - Package delivery sends the messages.
+//
+// A server keeps nothing that the stores cannot give again, so it may be killed at any moment, and a subscriber may resume
+// on any other.
 package server
 
 import (
@@ -15,11 +18,10 @@ import (
 	"log/slog"
 	"net"
 	"os"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/changefeed/feedconn"
@@ -32,8 +34,12 @@ import (
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/feed/capture"
 	"quarry.example/quarry/server/internal/feed/changelog"
+	"quarry.example/quarry/server/internal/feed/delivery"
+	"quarry.example/quarry/server/internal/feed/history"
 	"quarry.example/quarry/server/internal/feed/hosted"
 	"quarry.example/quarry/server/internal/feed/relay"
+	"quarry.example/quarry/server/internal/feed/session"
+	"quarry.example/quarry/server/internal/feed/source"
 	"quarry.example/quarry/server/internal/feed/timeouts"
 	"quarry.example/quarry/server/internal/serving/port"
 )
@@ -51,11 +57,8 @@ const (
 // Cluster is what a feed server needs of the metadata service. A *client.Client has it.
 type Cluster interface {
 	capture.Cluster
-	Retention(ctx context.Context) (point region.Timestamp, window time.Duration, err error)
-	Timestamp(ctx context.Context) (region.Timestamp, error)
+	source.Cluster
 	RegisterFeedServer(ctx context.Context, address string) error
-	FeedDirectory(ctx context.Context) (*quarryv1.ListFeedServersResponse, error)
-	RenewFeedLease(ctx context.Context, request *quarryv1.RenewFeedLeaseRequest) (*quarryv1.RenewFeedLeaseResponse, error)
 }
 
 // Config sets up a Server.
@@ -81,40 +84,20 @@ type Config struct {
 
 // Server is one feed server.
 type Server struct {
-	quarryv1.UnimplementedFeedServiceServer
+	*delivery.Service
 
 	config  Config
 	cluster Cluster
 	port    *port.Server
 	started region.Timestamp
 
-	direct *capture.Direct
-	mesh   *relay.Mesh
-	source *source
-	// peers has the proxies' connections, which hangUp ends. passedOn counts their streams.
-	peers    *feedconn.Pool
-	passedOn atomic.Int64
-	crowds   crowds
-	hangUp   context.CancelFunc
-	lease    lease
-	measured atomic.Pointer[measurement]
-	writes   writeSample
-
-	log    *changelog.Log
-	past   *past
-	memory memory
-	turns  turns
-	passes passes
-	uplink uplink
-	early  earlyRounds
-
-	sentBytes atomic.Uint64
-
-	subscribers                  sync.Map // of *subscriber
-	subscriberCount, senderCount atomic.Int64
-	// grpcStreams counts the subscribers on each gRPC connection, by its address.
-	grpcMu      sync.Mutex
-	grpcStreams map[string]int
+	direct   *capture.Direct
+	mesh     *relay.Mesh
+	log      *changelog.Log
+	source   *source.Source
+	sessions *session.Registry
+	// hangUp ends the proxies' connections.
+	hangUp context.CancelFunc
 }
 
 // Listen opens a server's port. The caller must then Run it.
@@ -128,7 +111,7 @@ func Listen(config Config) (*Server, error) {
 	if err := os.MkdirAll(config.Dir, 0o750); err != nil {
 		return nil, err
 	}
-	listening, err := port.Listen(config.Listen, config.TLS, grpcOptions()...)
+	listening, err := port.Listen(config.Listen, config.TLS, delivery.GrpcOptions()...)
 	if err != nil {
 		return nil, err
 	}
@@ -136,7 +119,7 @@ func Listen(config Config) (*Server, error) {
 	s := newServer(config)
 	s.port = listening
 	// Each store is followed and scanned, and each peer relays and serves proxies.
-	listening.KeepBack = func() int { return 2 * (s.direct.Known() + len(s.source.view.Load().directory.GetServers())) }
+	listening.KeepBack = func() int { return 2 * (s.direct.Known() + len(s.source.View().Directory.GetServers())) }
 	// Contents go on from a key of a store's, which can be longer than a region's.
 	listening.GRPC.Allow(quarryv1.FeedService_Subscribe_FullMethodName, port.Allowance{RequestBytes: region.MaxMessageBytes, OwnAccount: true})
 	listening.GRPC.Allow(quarryv1.FeedService_SubscribeWithPrevious_FullMethodName, port.Allowance{OwnAccount: true})
@@ -149,39 +132,38 @@ func Listen(config Config) (*Server, error) {
 		if security.PeerOf(ctx).May(security.OpCapture) == nil {
 			accept.AccountOf(ctx).Admit()
 		}
-		if socket, err := socketOf(conn); err == nil {
-			defer s.uplink.add(pathOf(socket))()
-		}
+		defer s.Favour(conn)()
 		s.mesh.Serve(ctx, conn)
 	})
-	listening.Handle(feedwire.Protocol, s.serveFramed)
+	listening.Handle(feedwire.Protocol, s.ServeFramed)
 	return s, nil
 }
 
 func newServer(config Config) *Server {
 	config.Timeouts = cmp.Or(config.Timeouts, timeouts.Default)
 	s := &Server{
-		config: config, cluster: config.Cluster, grpcStreams: map[string]int{}, crowds: crowds{of: map[question]*crowd{}},
+		config: config, cluster: config.Cluster,
 		direct: capture.NewDirect(config.Cluster, config.TLS), log: changelog.New(config.Dir, changelog.Never, config.Limits),
-		memory: newMemory(Budget{Total: config.MemoryBytes, Log: config.Limits.MemoryBytes}), turns: newTurns(), passes: make(passes, sparePasses),
 	}
-	for group := range s.early.due {
-		s.early.due[group].Store(new(make(chan struct{})))
-	}
+	budget, writes := Budget{Total: config.MemoryBytes, Log: config.Limits.MemoryBytes}, new(source.WriteSample)
+	memory := semaphore.NewWeighted(3 * budget.share())
 	s.direct.Timeouts = config.Timeouts
 	s.mesh = relay.New(relay.Config{
 		Stores: s.direct, Address: config.Advertise, ClusterID: s.cluster.ClusterID, TLS: config.TLS, Timeouts: config.Timeouts, Logger: config.Logger,
-		Witness: s.writes.add,
+		Witness: writes.Add,
 	})
 	if config.Stores == nil {
-		regions := Budget{Total: config.MemoryBytes, Log: config.Limits.MemoryBytes}.regions(s.memory.subscribers, config.Logger)
+		regions := budget.regions(memory, config.Logger)
 		config.Stores = &realStores{config: capture.Config{Cluster: s.cluster, Routes: routes{s.mesh, s.direct}, Logger: config.Logger, Regions: regions}}
 	}
 	var life context.Context
 	life, s.hangUp = context.WithCancel(context.Background())
-	s.source, s.peers = newSource(config, s.log, s.mesh), feedconn.NewPool(life, config.TLS)
-	s.peers.OnChanges = s.source.changed.Raise
-	s.past = newPast(config.Stores, &s.memory)
+	s.source = source.New(source.Config{
+		Address: config.Advertise, Cluster: s.cluster, Timeouts: config.Timeouts, Logger: config.Logger,
+		Log: s.log, Mesh: s.mesh, Writes: writes, NewCapture: config.Stores.NewCapture,
+	})
+	s.sessions = &session.Registry{Source: s.source, Past: history.New(config.Stores, budget.share()), Memory: memory, Pins: session.NewPins(budget.share())}
+	s.Service = delivery.New(s.sessions, feedconn.NewPool(life, config.TLS), config.Host, budget.share())
 	return s
 }
 
@@ -205,24 +187,21 @@ func (s *Server) Run(ctx context.Context) error {
 		return fmt.Errorf("joining the cluster: %w", err)
 	}
 	defer s.mesh.Wait()
-	defer s.past.running.Wait()
+	defer s.sessions.Past.Wait()
 
 	running, alive := errgroup.WithContext(ctx)
-	s.lease.hurry()
-	running.Go(func() error { s.meetPeers(alive); return s.source.capture.Run(alive) })
-	running.Go(func() error { return s.source.advance(alive) })
+	s.source.Hurry()
+	running.Go(func() error { s.meetPeers(alive); return s.source.Capture.Run(alive) })
+	running.Go(func() error { return s.source.Advance(alive) })
 	for _, run := range []func(context.Context){
-		s.mesh.Run, s.port.Serve,
+		s.mesh.Run, s.port.Serve, s.Service.Run,
 		s.repeat(0, "saving the log to disk", s.saveLog),
-		s.repeatAfter(s.lease.every(refreshEvery), "reading the feed registry", s.refresh),
-		s.repeat(0, "starting rounds", s.startRounds),
+		s.repeatAfter(s.source.Every(refreshEvery), "reading the feed registry", s.source.Refresh),
 		s.repeat(registerEvery, "registering", s.register),
-		s.repeatAfter(s.lease.every(renewEvery), "measuring progress", s.measure),
-		s.repeatAfter(s.lease.every(renewEvery), "renewing the lease", s.renew),
-		s.repeat(refreshEvery, "checking who is in reach", s.source.checkReach),
-		s.repeat(passEvery, "freeing a pass", s.passes.free),
-		s.repeat(uplinkEvery, "looking at the uplink", s.uplink.look),
-		s.repeat(reviewEvery, "reviewing the shards", s.source.review),
+		s.repeatAfter(s.source.Every(source.RenewEvery), "measuring progress", s.source.Measure),
+		s.repeatAfter(s.source.Every(source.RenewEvery), "renewing the lease", s.source.Renew),
+		s.repeat(refreshEvery, "checking who is in reach", s.source.CheckReach),
+		s.repeat(source.ReviewEvery, "reviewing the shards", s.source.Review),
 	} {
 		running.Go(func() error {
 			run(alive)
@@ -240,7 +219,7 @@ func (s *Server) join(ctx context.Context) error {
 	for {
 		var err error
 		if s.started, err = s.cluster.Timestamp(ctx); err == nil {
-			err = s.refresh(ctx)
+			err = s.source.Refresh(ctx)
 		}
 		if err == nil {
 			err = s.register(ctx)
@@ -264,33 +243,6 @@ func (s *Server) saveLog(ctx context.Context) error {
 
 func (s *Server) register(ctx context.Context) error {
 	return s.cluster.RegisterFeedServer(ctx, s.Address())
-}
-
-func (s *Server) refresh(ctx context.Context) error {
-	var v view
-	var err error
-	if v.retention, _, err = s.cluster.Retention(ctx); err != nil {
-		return err
-	}
-	if v.directory, err = s.cluster.FeedDirectory(ctx); err != nil {
-		return err
-	}
-	if v.now, err = s.cluster.Timestamp(ctx); err != nil {
-		return err
-	}
-	s.source.sightings.note(v.now)
-	v.cutoff = s.source.sightings.ago(laggingAfter)
-	s.source.view.Store(&v)
-	s.log.Forget(v.retention)
-	s.source.servers.Update(v.directory)
-	var peers, lapsed []string
-	for _, server := range v.directory.GetServers() {
-		if peers = append(peers, server.GetAddress()); !server.GetLeased() {
-			lapsed = append(lapsed, server.GetAddress())
-		}
-	}
-	s.mesh.SetServers(peers, lapsed...)
-	return nil
 }
 
 // repeat returns a loop that does a chore until its context ends, and logs the first of each run of failures.

@@ -30,6 +30,7 @@ import (
 	"quarry.example/quarry/server/internal/feed/changelog"
 	"quarry.example/quarry/server/internal/feed/frontier"
 	"quarry.example/quarry/server/internal/feed/server"
+	"quarry.example/quarry/server/internal/feed/source"
 	"quarry.example/quarry/server/internal/feed/timeouts"
 	"quarry.example/quarry/server/internal/replica/replicatest"
 )
@@ -210,7 +211,7 @@ type fakeWatch struct {
 	resolved atomic.Uint64
 }
 
-func (w *world) NewCapture(out frontier.Output) server.Capture {
+func (w *world) NewCapture(out frontier.Output) source.Capture {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.newest = &fakeCapture{world: w, onChanges: out.Changes, onExpired: out.Expired, after: keymap.New[region.Timestamp](0, nil), watches: map[*fakeWatch]struct{}{}}
@@ -282,12 +283,12 @@ func (*fakeCapture) AttachedAt() time.Time { return time.Time{} }
 
 func (*fakeCapture) Stretches(region.Range, int) (int, [][]byte) { return 0, nil }
 
-func (c *fakeCapture) Follow(keys region.Range) server.Watch {
+func (c *fakeCapture) Follow(keys region.Range) source.Watch {
 	watch := &fakeWatch{keys: keys}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.watches[watch] = struct{}{}
-	return server.Watch{Resolved: func() region.Timestamp { return region.Timestamp(watch.resolved.Load()) }, Close: func() {
+	return source.Watch{Resolved: func() region.Timestamp { return region.Timestamp(watch.resolved.Load()) }, Close: func() {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		delete(c.watches, watch)

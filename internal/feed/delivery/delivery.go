@@ -1,0 +1,97 @@
+// Package delivery admits subscribers and sends them their messages, over gRPC and over the Go client's framed protocol.
+// Packages session and proxy make the messages, and this one decides when.
+//
+// A subscriber's backlog stays in the shared log: a connection holds one send buffer at most, and nobody waits for one.
+// Live subscribers are sent to in rounds. Those that are behind take turns, and never hold one while they wait for a store
+// or a socket. Whoever is admitted has the memory to finish.
+package delivery
+
+import (
+	"context"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/changefeed/feedconn"
+	"quarry.example/quarry/internal/changefeed/merge"
+	"quarry.example/quarry/internal/wake"
+	"quarry.example/quarry/server/internal/feed/hosted"
+	"quarry.example/quarry/server/internal/feed/proxy"
+	"quarry.example/quarry/server/internal/feed/session"
+	"quarry.example/quarry/server/internal/feed/source"
+)
+
+// What is set aside for as long as a connection or a gRPC stream lasts. It includes goroutines, gRPC's and TLS's own buffers,
+// and one narrow send buffer.
+const connectionBytes, streamBytes = 48 << 10, 16 << 10
+
+// Service admits subscribers, and sends them their messages.
+type Service struct {
+	quarryv1.UnimplementedFeedServiceServer
+
+	source   *source.Source
+	sessions *session.Registry
+	proxies  *proxy.Hub
+	host     *hosted.Host
+
+	framedBuffers, grpcBuffers *sendBuffers
+	turns                      turns
+	passes                     passes
+	uplink                     uplink
+	early                      earlyRounds
+
+	senderCount atomic.Int64
+	// grpcStreams counts the subscribers on each gRPC connection, by its address.
+	grpcMu      sync.Mutex
+	grpcStreams map[string]int
+}
+
+// New returns one that reaches the other servers through peers, and whose send buffers take under bufferBytes.
+// With a nil host it serves no previous values over gRPC.
+func New(sessions *session.Registry, peers *feedconn.Pool, host *hosted.Host, bufferBytes int64) *Service {
+	s := &Service{
+		source: sessions.Source, sessions: sessions, host: host, grpcStreams: map[string]int{}, turns: newTurns(), passes: make(passes, sparePasses),
+		framedBuffers: newSendBuffers(bufferBytes/8, framedBytes), grpcBuffers: newSendBuffers(bufferBytes/4, 32<<10),
+	}
+	for group := range s.early.due {
+		s.early.due[group].Store(new(make(chan struct{})))
+	}
+	peers.OnChanges = s.source.Changed.Raise
+	s.proxies = proxy.NewHub(sessions, peers, func(request *quarryv1.SubscribeRequest, from *session.Sender) (merge.Probe, error) {
+		return s.newProbe(request, from)
+	})
+	return s
+}
+
+// Run does the chores of delivery until ctx ends.
+func (s *Service) Run(ctx context.Context) {
+	var chores sync.WaitGroup
+	defer chores.Wait()
+	every := func(pause time.Duration, do func()) {
+		chores.Go(func() {
+			for alive := true; alive; alive = wake.Sleep(ctx, pause) {
+				do()
+			}
+		})
+	}
+	every(0, func() { s.startRounds(ctx) })
+	every(passEvery, s.passes.free)
+	every(uplinkEvery, s.uplink.look)
+}
+
+// Favour gives a connection of the relay's the first claim on this server's link, until done is called.
+func (s *Service) Favour(conn net.Conn) (done func()) {
+	socket, err := socketOf(conn)
+	if err != nil {
+		return func() {}
+	}
+	return s.uplink.add(pathOf(socket))
+}
+
+// Describe fills in delivery's part of a status.
+func (s *Service) Describe(status *quarryv1.FeedStatusResponse) {
+	status.Subscribers, status.SentBytes = uint32(s.sessions.SubscriberCount.Load()), s.sessions.SentBytes.Load()
+	status.HistoryReads, status.ImportedRanges = s.sessions.Past.Reads.Load(), uint32(s.proxies.PassedOn.Load())
+}

@@ -1,0 +1,8 @@
+//go:build !linux
+
+package delivery
+
+import "syscall"
+
+// pathOf returns nil: only Linux is asked.
+func pathOf(syscall.RawConn) func() pathState { return nil }

@@ -1,0 +1,78 @@
+package delivery
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/changefeed/feedwire"
+	"quarry.example/quarry/internal/wake"
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/feed/history"
+	"quarry.example/quarry/server/internal/feed/source"
+)
+
+// manyRegions are stores that take a minute to look at their regions, however little has changed.
+type manyRegions struct{ *bench }
+
+func (m manyRegions) History(ctx context.Context, keys region.Range, after, through region.Timestamp, yield func(*region.Change) error) error {
+	wake.Sleep(ctx, time.Minute)
+	return m.bench.History(ctx, keys, after, through, yield)
+}
+
+func TestHistoryIsReadFasterThanItWasWrittenThoughEachWindowCostsMuch(t *testing.T) {
+	onBench(t, func(t *testing.T, b *bench) {
+		b.sessions.Past = history.New(manyRegions{b}, share)
+		b.sessions.Past.WindowBytes = 64 << 10
+		b.store(32, 256, 1<<10)
+		l := b.subscribe(&quarryv1.SubscribeRequest{After: 1}, 0)
+		time.Sleep(region.Timestamp(logBase).Time().Sub(region.Timestamp(0).Time()) / 2)
+		l.requireCaughtUp(t, len(b.stored))
+	})
+}
+
+func TestAMovedBoundaryCostsHistoryOnlyForTheKeysThatMoved(t *testing.T) {
+	onBench(t, func(t *testing.T, b *bench) {
+		const moved, end = logBase + 40*history.Grain, logBase + 64*history.Grain
+		b.sessions.Past.WindowBytes = 64 << 10
+		b.store(4, 64, 10<<10)
+		b.log.Skip(region.Range{Start: []byte{3}}, moved)
+		for n := range b.stored {
+			c := &b.stored[n%4*64+n/4]
+			if c.Timestamp = logBase + region.Timestamp(n/4+1)*history.Grain; c.Key[0] != 3 || c.Timestamp > moved {
+				c.Value = nil
+				_, _ = b.log.AppendEncoded(feedwire.AppendChange(nil, c))
+				b.log.Seal()
+			}
+		}
+		b.beforeYield = func(ctx context.Context, c *region.Change) error {
+			if c.Key[0] != 3 {
+				t.Errorf("key %d was read from its store", c.Key[0])
+			}
+			return ctx.Err()
+		}
+		b.resolve(end)
+		b.source.SetView(&source.View{Now: end})
+		l := b.subscribe(&quarryv1.SubscribeRequest{After: logBase}, 0)
+		time.Sleep(time.Second)
+		require.Equal(t, len(b.stored), l.changes())
+		require.Equal(t, end, l.resolved)
+	})
+}
+
+func TestASlowReaderOfLongHistoryIsResolvedEarly(t *testing.T) {
+	onBench(t, func(t *testing.T, b *bench) {
+		// It takes a minute for the bytes of a usual window, and history is four times that.
+		b.sessions.Past.WindowBytes = 4 << 20
+		b.store(16, 256, 4<<10)
+		l := b.subscribe(&quarryv1.SubscribeRequest{After: 1}, 450*time.Millisecond)
+		time.Sleep(2 * time.Minute)
+		_, gaps := l.take()
+		require.Greater(t, len(gaps), 3)
+		time.Sleep(8 * time.Minute)
+		l.requireCaughtUp(t, len(b.stored))
+	})
+}

@@ -1,8 +1,0 @@
-//go:build !linux
-
-package server
-
-import "syscall"
-
-// pathOf returns nil: only Linux is asked.
-func pathOf(syscall.RawConn) func() pathState { return nil }
