@@ -22,9 +22,14 @@ type answer struct {
 	at   time.Time
 }
 
-func (g *group) hasLeader() bool {
+// leader returns the store that leads the region, or 0 if none is heard.
+func (g *group) leader() uint64 {
 	r := g.raft.Load()
-	return r != nil && r.Leader() != ""
+	if r == nil {
+		return 0
+	}
+	_, id := r.LeaderWithID()
+	return storeOf(id)
 }
 
 // leads reports whether the store is the leader of a term.
@@ -37,7 +42,7 @@ func (g *group) leads(term uint64) bool {
 func (g *group) tellOfLead() {
 	r, led := g.raft.Load(), uint64(0)
 	for ticks := time.Tick(lookEvery); g.ctx.Err() == nil; <-ticks {
-		if _, c := g.find(g.id); c.Restored && g.hasLeader() {
+		if _, c := g.find(g.id); c.Restored && g.leader() != 0 {
 			g.update(func(c *copyRecord) bool { c.Restored = false; return true })
 		}
 		if led != 0 && !g.leads(led) {

@@ -181,7 +181,11 @@ func (s *store) Copies() (all []storekit.Copy) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for id, c := range s.copies {
-		all = append(all, storekit.Copy{Region: c.Region, Leaderless: s.groups[id] == nil || !s.groups[id].hasLeader()})
+		r := c.Region
+		if r.Leader = 0; s.groups[id] != nil {
+			r.Leader = s.groups[id].leader()
+		}
+		all = append(all, storekit.Copy{Region: r})
 	}
 	return all
 }

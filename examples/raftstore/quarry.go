@@ -69,7 +69,11 @@ func (st *state) region() region.Region {
 
 func (q quarry) Copies() (copies []storekit.Copy) {
 	for _, g := range q.copies {
-		copies = append(copies, storekit.Copy{Region: g.region(), Leaderless: !g.hasLeader(), Swapping: g.swapping()})
+		c := storekit.Copy{Region: g.region(), Swapping: g.swapping()}
+		if g.hasLeader() {
+			c.Leader = g.raft.BasicStatus().Lead
+		}
+		copies = append(copies, c)
 	}
 	return copies
 }

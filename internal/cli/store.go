@@ -69,7 +69,8 @@ func (cmd *storeLabelCmd) Run(ctx context.Context, env *Env) error {
 type storeCordonCmd struct {
 	storeArgument
 	waitFlags
-	NoWait bool `env:"-" help:"Only save the cordon, and leave the rest to a running planner."`
+	NoWait   bool `env:"-" help:"Only save the cordon, and leave the rest to a running planner."`
+	TrustMap bool `env:"-" help:"Go by the map alone if the store cannot check it, as when it is down or older than v0.8.0."`
 }
 
 func (cmd *storeCordonCmd) Run(ctx context.Context, env *Env) error {
@@ -81,7 +82,7 @@ func (cmd *storeCordonCmd) Run(ctx context.Context, env *Env) error {
 			return err
 		}
 		err := cmd.await(ctx, env, func(ctx context.Context, waiting func(string)) error {
-			return planner.AwaitCordon(ctx, c, id, waiting)
+			return planner.AwaitCordon(ctx, c, id, cmd.TrustMap, waiting)
 		})
 		if err != nil {
 			return fmt.Errorf("store %d was cordoned, but is not ready to be stopped: %w", id, err)

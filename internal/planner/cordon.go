@@ -13,21 +13,23 @@ import (
 	"quarry.example/quarry/server/internal/ops/keytext"
 )
 
-// noticeTime is how long a leader may take to count a silent peer as lagging, and a store to count its regions.
+// noticeTime is how long a leader may take to count a silent peer as lagging.
 const noticeTime = 2 * time.Second
 
 // AwaitCordon waits until a cordoned store can be stopped: it leads nothing, no order will change that, and each of its
-// regions of three peers or more has a healthy majority elsewhere. The map may be late or wrong, so the store itself,
-// those regions' leaders and their other peers must all bear it out, in reports from at least noticeTime after the call began.
+// regions of three peers or more has a healthy majority elsewhere. The map may be late, so those regions' leaders and their
+// other peers must bear it out, in reports from at least noticeTime after the call began. It may be wrong too, so the store
+// itself must then find its regions there. With trustMap it does without that from a store that cannot say.
 // If no planner is running, it moves the leaders itself.
-func AwaitCordon(ctx context.Context, c *client.Client, store uint64, waiting func(what string)) error {
-	w := &cordonWait{store: store, noticed: time.Now().Add(noticeTime), heard: map[uint64]time.Time{}, words: map[uint64]int{}}
+func AwaitCordon(ctx context.Context, c *client.Client, store uint64, trustMap bool, waiting func(what string)) error {
+	w := &cordonWait{store: store, trustMap: trustMap, noticed: time.Now().Add(noticeTime), heard: map[uint64]time.Time{}, words: map[uint64]int{}}
 	return await(ctx, waiting, func() (string, error) { return w.look(ctx, c) })
 }
 
 // cordonWait is what has been seen while waiting for one store.
 type cordonWait struct {
-	store uint64
+	store    uint64
+	trustMap bool
 	roster
 	// counting is set by the first look that begins after noticed.
 	noticed  time.Time
@@ -38,8 +40,8 @@ type cordonWait struct {
 	beganMillis int64
 	// underWay has, by region, the orders whose present step can no longer be held back.
 	underWay map[uint64]*client.Order
-	// mapped is how many regions of the last scan have the store as a peer.
-	mapped uint64
+	// readySince is a position from which every look has found the map to allow the stop, or 0.
+	readySince uint64
 }
 
 func (w *cordonWait) look(ctx context.Context, c *client.Client) (awaited string, err error) {
@@ -71,7 +73,15 @@ func (w *cordonWait) look(ctx context.Context, c *client.Client) (awaited string
 		_, awaited, err = w.scan(ctx, c, region.Filter{})
 	}
 	if err != nil || awaited != "" {
+		w.readySince = 0
 		return awaited, err
+	}
+	if w.readySince == 0 {
+		now, err := c.Size(ctx, region.Range{})
+		if err != nil {
+			return "", err
+		}
+		w.readySince = now.Position
 	}
 	return w.awaitedOfMap(ctx, c)
 }
@@ -85,15 +95,28 @@ func (w *cordonWait) awaitedOfMap(ctx context.Context, c *client.Client) (string
 		return "", err
 	case len(survey.Refused) > 0:
 		return fmt.Sprintf("the map to show the regions of store %d, which it keeps refusing"+advice, survey.Refused[0]), nil
-	case !own.TakesOrders || w.isSilent(w.store):
+	case w.trustMap && w.isSilent(w.store):
 		return "", nil
-	case !w.hasSpoken(w.store):
+	case own.Down:
+		return "", errUnchecked("it is down")
+	case own.MapCheck == nil && (own.TakesOrders && !w.hasSpoken(w.store) || !w.counting):
 		return "the store to be heard from", nil
-	case own.LeaderRegions > 0 || own.PeerRegions > w.mapped:
-		return "the map to show all the regions that the store says it has" + advice, nil
+	case own.MapCheck == nil && w.trustMap:
+		return "", nil
+	case own.MapCheck == nil:
+		return "", errUnchecked("it does not list its regions, as no store or cluster from before v0.8.0 does")
+	case own.MapCheck.After <= w.readySince:
+		return "the store to check the map", nil
+	case own.MapCheck.Differing != 0:
+		return fmt.Sprintf("the map to show region %d as the store has it"+advice, own.MapCheck.Differing), nil
 	default:
 		return "", nil
 	}
+}
+
+func errUnchecked(cause string) error {
+	return fmt.Errorf("the map allows it, but a wrong report could be hiding its regions, and the store cannot rule that out: %s. "+
+		`If "quarry status" finds nothing wrong, accept that risk with --trust-map`, cause)
 }
 
 func (w *cordonWait) note(stores []client.Store, orders []client.Order) {
@@ -115,13 +138,9 @@ func (w *cordonWait) note(stores []client.Store, orders []client.Order) {
 
 // scan returns whether the store leads a region, and what keeps it from being stopped.
 func (w *cordonWait) scan(ctx context.Context, c *client.Client, filter region.Filter) (leads bool, awaited string, _ error) {
-	w.mapped = 0
 	for span, err := range c.Scan(ctx, region.Range{}, filter) {
 		if err != nil {
 			return false, "", err
-		}
-		if slices.Contains(span.Peers, w.store) {
-			w.mapped++
 		}
 		switch {
 		case span.Leader == w.store && len(span.Peers) == 1:

@@ -24,8 +24,10 @@ type trio struct {
 	stores [4]*client.Client
 	stop   [4]func()
 	// These are what the stores say of themselves.
-	leaderOf, peerOf [4]atomic.Int64
-	refused          [4]atomic.Bool
+	held    atomic.Pointer[[]region.Region]
+	refused [4]atomic.Bool
+	// mute has the stores that are next started list no regions, and trustMap is for the cordon.
+	mute, trustMap bool
 }
 
 // respondent is a store that no survey asks.
@@ -40,6 +42,7 @@ func newTrio(t *testing.T) *trio {
 	t.Parallel()
 	k := &trio{T: t, live: live{Cluster: replicatest.Start(t, 1)}}
 	k.client, k.regions = k.Client(), []region.Region{{ID: 1, Epoch: region.Epoch{Version: 1}, Leader: 1, Peers: []uint64{1, 2, 3}}}
+	k.hold(k.regions...)
 	for _, id := range k.regions[0].Peers {
 		k.stores[id] = k.Client()
 		require.NoError(t, k.stores[id].RegisterStore(t.Context(), client.Store{ID: id, Address: "127.0.0.1:1"}))
@@ -49,7 +52,13 @@ func newTrio(t *testing.T) *trio {
 	return k
 }
 
+func (k *trio) hold(regions ...region.Region) { k.held.Store(new(slices.Clone(regions))) }
+
 func (k *trio) start(id uint64) {
+	list := func() ([]region.Region, error) { return *k.held.Load(), nil }
+	if k.mute {
+		list = nil
+	}
 	ctx, cancel := context.WithCancel(k.Context())
 	starting, started := context.WithCancel(ctx)
 	var running sync.WaitGroup
@@ -57,7 +66,7 @@ func (k *trio) start(id uint64) {
 		defer started()
 		_ = k.stores[id].RunStore(ctx, client.StoreConfig{
 			ID: id, OnDraining: func(bool) { started() }, Holder: respondent{refused: &k.refused[id]},
-			Regions: func() (int, int) { return int(k.leaderOf[id].Load()), int(k.peerOf[id].Load()) },
+			Regions: list,
 			Obey: func(ctx context.Context, _ client.Order) error {
 				<-ctx.Done()
 				return ctx.Err()
@@ -84,7 +93,7 @@ func (k *trio) beat() {
 func (k *trio) requireCordonWaits(reason string, mend func()) {
 	require.NoError(k, k.client.CordonStore(k.Context(), 3))
 	mended := false
-	require.NoError(k, AwaitCordon(k.Context(), k.client, 3, func(what string) {
+	require.NoError(k, AwaitCordon(k.Context(), k.client, 3, k.trustMap, func(what string) {
 		if !mended && strings.Contains(what, reason) {
 			mended = true
 			mend()
@@ -106,7 +115,7 @@ func TestACordonWaitsForALeadersWordOnAPeerThatHasJustLostIt(t *testing.T) {
 	require.NoError(t, k.client.CordonStore(t.Context(), 3))
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	require.ErrorContains(t, AwaitCordon(ctx, k.client, 3, func(what string) {
+	require.ErrorContains(t, AwaitCordon(ctx, k.client, 3, k.trustMap, func(what string) {
 		if strings.Contains(what, "next heartbeats") {
 			k.regions[0].Roles = &region.Roles{Lagging: []uint64{2}}
 			require.NoError(t, k.announce(k.regions...))
@@ -121,22 +130,73 @@ func TestACordonGivesLeadersTimeToNoticeALostPeer(t *testing.T) {
 	k.beat()
 	require.NoError(t, k.client.CordonStore(t.Context(), 3))
 	began := time.Now()
-	require.NoError(t, AwaitCordon(t.Context(), k.client, 3, func(string) {}))
+	require.NoError(t, AwaitCordon(t.Context(), k.client, 3, k.trustMap, func(string) {}))
 	require.GreaterOrEqual(t, time.Since(began), 2*time.Second, "examples/raftstore notices after one")
 }
 
-func TestACordonWaitsWhileTheStoreSaysThatItLeads(t *testing.T) {
-	k := newTrio(t)
-	k.beat()
-	k.leaderOf[3].Store(1)
-	k.requireCordonWaits("says it has", func() { k.leaderOf[3].Store(0) })
+// In each case the map names store 3 in one region, and as a follower.
+func TestACordonWaitsWhileTheMapDiffersFromTheStore(t *testing.T) {
+	t.Parallel()
+	for name, change := range map[string]func(*region.Region){
+		"ID":       func(r *region.Region) { r.ID = 2 },
+		"version":  func(r *region.Region) { r.Epoch.Version++ },
+		"conf_ver": func(r *region.Region) { r.Epoch.ConfVer++ },
+		"peers":    func(r *region.Region) { r.Peers[1] = 4 },
+		"leader":   func(r *region.Region) { r.Leader = 2 },
+		"leads":    func(r *region.Region) { r.Leader = 3 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			k := newTrio(t)
+			k.beat()
+			own := k.regions[0].Clone()
+			change(&own)
+			k.hold(own)
+			k.trustMap = name == "leads"
+			k.requireCordonWaits("as the store has it", func() { k.hold(k.regions...) })
+		})
+	}
 }
 
 func TestACordonWaitsWhileTheStoreHasMoreThanTheMapShows(t *testing.T) {
 	k := newTrio(t)
 	k.beat()
-	k.peerOf[3].Store(2)
-	k.requireCordonWaits("says it has", func() { k.peerOf[3].Store(1) })
+	k.hold(k.regions[0], region.Region{ID: 2, Epoch: region.Epoch{Version: 1}, Leader: 1, Peers: []uint64{1, 2, 3}})
+	k.requireCordonWaits("region 2 as the store has it", func() { k.hold(k.regions...) })
+}
+
+// The store has found the map right for as long as that kept it from stopping.
+func TestACordonTakesNoCheckFromBeforeTheMapAllowedIt(t *testing.T) {
+	k := newTrio(t)
+	k.regions[0].Roles, k.regions[0].Term = &region.Roles{Lagging: []uint64{2}}, 1
+	require.NoError(t, k.announce(k.regions...))
+	require.NoError(t, k.client.CordonStore(t.Context(), 3))
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	began, waits := time.Now(), 0
+	require.ErrorContains(t, AwaitCordon(ctx, k.client, 3, false, func(what string) {
+		if waits++; waits == 1 {
+			for checked := false; !checked || time.Since(began) < noticeTime; pause(ctx, round) {
+				stores, err := k.client.Stores(ctx)
+				require.NoError(t, err)
+				checked = stores[2].MapCheck.After > 0
+			}
+			k.regions[0].Roles, k.regions[0].ID, k.regions[0].Epoch.Version = nil, 2, 2
+			k.beat()
+		} else if strings.Contains(what, "as the store has it") {
+			cancel()
+		}
+	}), "region 1 as the store has it")
+}
+
+func TestACordonRefusesAStoreThatCannotCheckTheMap(t *testing.T) {
+	k := newTrio(t)
+	k.beat()
+	k.stop[3]()
+	k.mute = true
+	k.start(3)
+	require.NoError(t, k.client.CordonStore(t.Context(), 3))
+	require.ErrorContains(t, AwaitCordon(t.Context(), k.client, 3, false, func(string) {}), "--trust-map")
+	require.NoError(t, AwaitCordon(t.Context(), k.client, 3, true, func(string) {}))
 }
 
 func TestACordonWaitsWhileTheMapRefusesAnotherStore(t *testing.T) {
@@ -146,11 +206,13 @@ func TestACordonWaitsWhileTheMapRefusesAnotherStore(t *testing.T) {
 	k.requireCordonWaits("keeps refusing", func() { k.refused[2].Store(false) })
 }
 
-func TestACordonDoesNotWaitForTheWordOfAStoreThatHasStopped(t *testing.T) {
+func TestACordonDoesWithoutTheWordOfAStoppedStoreOnlyIfToldTo(t *testing.T) {
 	k := newTrio(t)
 	k.beat()
-	k.leaderOf[3].Store(1)
-	k.requireCordonWaits("says it has", k.stop[3])
+	k.stop[3]()
+	k.requireCordonWaits("to check the map", func() { k.start(3) })
+	k.stop[3]()
+	require.NoError(t, AwaitCordon(t.Context(), k.client, 3, true, func(string) {}))
 }
 
 func TestACordonDoesNotTakeAGapForAStoreThatHoldsNothing(t *testing.T) {

@@ -12,6 +12,6 @@ That last word was there already, but comes only after two or three heartbeats, 
 
 **Cost.** Two numbers in a store's report, and section 148 of snapshots.
 
-**Not covered.** Until a leader says that it is refused: a store that gives no counts, and a follower that the wrong report names in as many regions as it truly has. That is [LF1](LF1.md).
+**Superseded.** The counts left a gap, and have made way for the check of [LF1](LF1.md).
 
 **Tests.** `TestACordonIsNotMisledByAWrongReportAboutStoresWithClaims`, its twin for Raft stores, and `TestACordonWaitsWhile*`.

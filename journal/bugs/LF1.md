@@ -1,9 +1,23 @@
-# LF1: `cordon` believes a wrong report about a store that gives no counts
+# LF1: `cordon` believed a wrong report about a store that gave no counts
 
-**Found by** reading the fix of [GC2](GC2.md).
+**Found by** reading the fix of [GC2](GC2.md). **Fixed.**
 
-**Cause.** Only a store's own counts, or a leader's word that it is refused, show that the map is wrong.
+**Cause.** Only a store's own counts, or a leader's word that it is refused, showed that the map was wrong. No store of v0.7.0 gives counts, and a wrong report can name a follower in as many regions as it has.
 
-**Why it is open.** No store of v0.7.0 gives counts, and its manual promises such stores a cordon. Refusing would break every rolling reboot of them, the one that upgrades them included. Waiting for two or three heartbeats would cost each cordon 30 s, and show nothing about a store that never says `Refused`.
+**The rule.** The command says that a store can be stopped only on that store's own word. While cordoned, a store lists the regions in which it votes, and looks each up. The map must have its ID, epoch, voters and leader.
+The word counts only if the check began after the map had come to allow the stop, which a log position shows. A store that is down, or gives no list, is refused, with `--trust-map` as the step that accepts the risk. That flag waives nothing for a store that can check.
 
-**Case.** `TestLF1_*`, whose control gives counts. The follower that is named in as many regions as it has is known only by reading.
+| Option | Why it lost |
+|---|---|
+| Counts, as before | They cannot tell one region from another |
+| One digest of the store's regions, compared by the command | A busy store's digest and a scan are never of the same moment. It also needs equal sets, where a peer that has yet to get its copy has fewer |
+| The store's whole list, kept by the leader | Up to megabytes a second for as long as a cordon lasts, and a call to fetch it |
+| Waiting two or three heartbeats for some leader to be refused | 30 s for each cordon, and nothing from a store that never says `Refused` |
+| Any check since the cordon began | A cordon can wait minutes for a lagging peer, with true checks all along. A wrong report would then end the wait before the next one |
+
+**Cost.** A cordon takes about two reports longer. A cordoned store looks up its regions once for each report. A script that reboots stores of v0.7.0 needs `--trust-map`. `storekit.Copy` names its leader, in place of saying whether it has one.
+
+**What is left** is in the fault model. A report in the name of a region's true leader, with its true epoch and voters, may leave out that a peer lags. Nothing tells it from that leader's own word: a follower does not know how far another has come.
+If the true leader's reports are then refused it says so after two heartbeats, and the cordon waits from then on. With TLS only the leader's own certificate can send such a report.
+
+**Tests.** `TestACordonWaitsWhileTheMapDiffersFromTheStore`, `TestACordonTakesNoCheckFromBeforeTheMapAllowedIt`, `TestACordonRefusesAStoreThatCannotCheckTheMap`, and GC2's with the example stores.

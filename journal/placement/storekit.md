@@ -45,7 +45,7 @@ The two slow runs on the kit were slow in every row, and stolen time was not yet
 
 ## What the kit cannot mend
 
-[ZS3](../bugs/ZS3.md) and [KC22](../bugs/KC22.md) are in the example's Raft. [LF1](../bugs/LF1.md) is about stores that give no counts, and every store on the kit gives them. Its other half needs a store to say which regions it has, which the protocol cannot.
+[ZS3](../bugs/ZS3.md) and [KC22](../bugs/KC22.md) are in the example's Raft.
 
 ## What others found
 

@@ -33,9 +33,9 @@ type StoreConfig struct {
 	ID uint64
 	// Capacity, if set, returns the size of the store's disk and the room left. While it fails, the store does not report.
 	Capacity func() (total, available uint64, err error)
-	// Regions, if set, returns how many regions the store leads, and of how many it is a voting peer, those included.
-	// A cordon waits while the map shows fewer, as it does after a wrong report. They may be a second old.
-	Regions func() (leader, peer int)
+	// Regions lists the regions of which the store is a voting peer, each with its ID, epoch, voters, and the leader that the store
+	// follows, if any. It is called while the store is cordoned, to check the map. Without it a cordon needs --trust-map.
+	Regions func() ([]region.Region, error)
 	// Meter, if set, gives the store's load, by which a planner cools hot spots and takes leaders off a slow store.
 	Meter *Meter
 	// OnDraining, if set, is called after each report with whether the store is being drained.
@@ -83,13 +83,16 @@ type storeRun struct {
 	finished wake.Signal
 	// warm says that the leader wants the warm regions, which are most of a report's bytes.
 	warm bool
+	// checkAfter starts a check of the map, and mapCheck is the latest that has ended. It stays nil without Regions.
+	checkAfter chan uint64
+	mapCheck   atomic.Pointer[quarryv1.MapCheck]
 }
 
 // RunStore tells the cluster that a store is alive and how full it is, and passes it its orders, each step
 // once. It outlasts any outage, and returns when ctx ends, the client is closed, or the store has been replaced
 // or removed, which is ErrFenced. It waits for its calls of Obey and of the Holder.
 func (c *Client) RunStore(ctx context.Context, config StoreConfig) error {
-	r := &storeRun{StoreConfig: config, steps: map[stepName]*obedience{}, finished: wake.NewSignal()}
+	r := &storeRun{StoreConfig: config, steps: map[stepName]*obedience{}, finished: wake.NewSignal(), checkAfter: make(chan uint64)}
 	if config.Obey != nil {
 		r.Obey = func(ctx context.Context, order Order) error {
 			c.awaitRoll(ctx, config.ID, config.Holder)
@@ -107,6 +110,10 @@ func (c *Client) RunStore(ctx context.Context, config StoreConfig) error {
 	told := wake.NewSignal()
 	if r.Holder != nil {
 		r.running.Go(func() { (&respondent{client: c, store: r.ID, holder: r.Holder}).run(ctx, told, &surveys) })
+	}
+	if r.Regions != nil {
+		r.mapCheck.Store(new(quarryv1.MapCheck))
+		r.running.Go(func() { r.checkMap(ctx, c) })
 	}
 	var orders []*quarryv1.Order
 	for period, pause := time.Second, time.Second; ; pause = min(2*pause, period) {
@@ -128,6 +135,7 @@ func (c *Client) RunStore(ctx context.Context, config StoreConfig) error {
 				}
 				surveys.Store(response.GetSurveys())
 				told.Raise()
+				r.askForCheck(response.GetCheckMapAfter())
 			case ctx.Err() == nil && !refusal.Retryable(err):
 				return err
 			}
@@ -184,7 +192,7 @@ func (c *Client) reportStore(ctx context.Context, request *quarryv1.ReportStoreR
 }
 
 func (r *storeRun) request(orders []*quarryv1.Order) (request *quarryv1.ReportStoreRequest, ok bool) {
-	request = &quarryv1.ReportStoreRequest{Store: r.ID, TakesOrders: r.Obey != nil, SwapsPeers: r.SwapsPeers, FindsTenants: r.Keys != nil}
+	request = &quarryv1.ReportStoreRequest{Store: r.ID, TakesOrders: r.Obey != nil, SwapsPeers: r.SwapsPeers, FindsTenants: r.Keys != nil, MapCheck: r.mapCheck.Load()}
 	if r.Holder != nil {
 		standing := r.Holder.Standing()
 		takers := slices.Compact(slices.Sorted(slices.Values(standing.Takers)))
@@ -196,10 +204,6 @@ func (r *storeRun) request(orders []*quarryv1.Order) (request *quarryv1.ReportSt
 			return nil, false
 		}
 		request.CapacityBytes, request.AvailableBytes = total, min(available, total)
-	}
-	if r.Regions != nil {
-		leader, peer := r.Regions()
-		request.LeaderRegions, request.PeerRegions = uint64(leader), uint64(peer)
 	}
 	if r.Meter != nil {
 		if request.Load = r.Meter.Report(); request.GetLoad() != nil && !r.warm {

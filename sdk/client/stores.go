@@ -51,18 +51,22 @@ type Store struct {
 	// These are what it last said through RunStore, less the room that orders have taken since. Capacity is 0 if that is unknown.
 	Capacity, Available                   uint64
 	TakesOrders, SwapsPeers, FindsTenants bool
-	// These are its own counts, from StoreConfig.Regions. StoreTotals has the map's.
-	LeaderRegions, PeerRegions uint64
+	// MapCheck is its latest, or nil if it gives no StoreConfig.Regions.
+	MapCheck *MapCheck
 }
 
 func storeFromProto(s *quarryv1.Store) Store {
+	var check *MapCheck
+	if c := s.GetMapCheck(); c != nil {
+		check = &MapCheck{After: c.GetAfter(), Differing: c.GetDiffering()}
+	}
 	return Store{
 		ID: s.GetId(), Address: s.GetAddress(), Labels: s.GetLabels(), Heard: time.UnixMilli(s.GetHeardMillis()),
 		InheritsExpiry: s.GetInheritsExpiry(), Unowned: s.GetUnowned(), Position: s.GetPosition(), Draining: s.GetDraining(), Removed: s.GetRemoved(),
 		Silent: time.Duration(s.GetSilentMillis()) * time.Millisecond, Down: s.GetDown(), Cordoned: s.GetCordoned(), Replicated: s.GetReplicatedFolder(),
 		Capacity: s.GetCapacityBytes(), Available: s.GetAvailableBytes(), TakesOrders: s.GetTakesOrders(), SwapsPeers: s.GetSwapsPeers(),
 		GivenUp: s.GetGivenUp(), Awaited: s.GetAwaited(), Unaccounted: s.GetUnaccounted(), Restored: s.GetRestored(), KeepsClaims: s.GetKeepsClaims(),
-		LeaderRegions: s.GetLeaderRegions(), PeerRegions: s.GetPeerRegions(), FindsTenants: s.GetFindsTenants(),
+		MapCheck: check, FindsTenants: s.GetFindsTenants(),
 	}
 }
 

@@ -87,8 +87,7 @@ func (k *Kit) Replaced(keys region.Range) {
 
 // stock is what takeStock last found, so that the store's reports never wait for a turn.
 type stock struct {
-	vacant      atomic.Bool
-	leads, vote atomic.Int64
+	vacant atomic.Bool
 	// strays are the copies that had no leader the last two times, and leaderless those that had none the last.
 	strays     atomic.Pointer[[]Copy]
 	leaderless map[uint64]bool
@@ -101,13 +100,24 @@ type stock struct {
 }
 
 func (s *stock) isVacant() (region.Mark, bool) { return region.Mark{}, s.vacant.Load() }
-func (s *stock) regions() (leader, peer int)   { return int(s.leads.Load()), int(s.vote.Load()) }
+
+// voted lists the regions in which the store votes.
+func (k *Kit) voted() (regions []region.Region, err error) {
+	err = k.withCopies(func(copies []Copy) error {
+		for _, c := range copies {
+			if slices.Contains(c.Peers, k.config.ID) {
+				regions = append(regions, c.Clone())
+			}
+		}
+		return nil
+	})
+	return regions, err
+}
 
 func (k *Kit) takeStock() {
 	_ = k.withCopies(func(copies []Copy) error {
 		var strays []Copy
 		var takers []uint64
-		var leads, votes int64
 		held, leaderless := make(map[uint64]bool, len(copies)), map[uint64]bool{}
 		for _, c := range copies {
 			if k.stock.leaderless == nil {
@@ -115,27 +125,18 @@ func (k *Kit) takeStock() {
 			} else if !k.stock.admitted.hasAll(c.Range) {
 				return k.broke(ruleAdmit, "the store has a copy of region %d, whose keys came neither by Admit nor by Create", c.ID)
 			}
-			if held[c.ID] = true; slices.Contains(c.Peers, k.config.ID) {
-				votes++
-			}
-			if c.Leaderless {
+			held[c.ID] = true
+			if c.Leader == 0 {
 				leaderless[c.ID] = true
 			}
-			if c.Leaderless && k.stock.leaderless[c.ID] {
+			if c.Leader == 0 && k.stock.leaderless[c.ID] {
 				strays, takers = append(strays, c), append(takers, c.Swapping...)
 			}
 		}
 		k.mu.Lock()
 		defer k.mu.Unlock()
-		for _, l := range k.led {
-			if l.confirmed != 0 {
-				leads++
-			}
-		}
 		k.forgetWrites(func(w *write) bool { return w.inDoubt && !held[w.Region] && k.led[w.Region] == nil })
 		k.stock.vacant.Store(len(copies) == 0 && !k.folder.Standing.Paused)
-		k.stock.leads.Store(leads)
-		k.stock.vote.Store(votes)
 		k.stock.strays.Store(&strays)
 		k.stock.takers.Store(&takers)
 		k.stock.leaderless = leaderless

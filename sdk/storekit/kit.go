@@ -133,7 +133,7 @@ func (k *Kit) start() (err error) {
 	p.Running.Go(func() {
 		p.Stop(k.explainFence(p.Client.RunStore(p.Life, client.StoreConfig{
 			ID: k.config.ID, Capacity: k.config.Capacity, SwapsPeers: k.config.SwapsPeers, Meter: &k.meter,
-			Obey: k.Obey, Keys: k.orders().Keys, Holder: holder{k, k.ready}, Vacant: k.stock.isVacant, Regions: k.stock.regions,
+			Obey: k.Obey, Keys: k.orders().Keys, Holder: holder{k, k.ready}, Vacant: k.stock.isVacant, Regions: k.voted,
 		}), restored))
 	})
 	return nil

@@ -77,10 +77,8 @@ type Store interface {
 
 // Copy is a store's copy of a region, as of the last entry that it has applied.
 type Copy struct {
-	// Region has the ID, range, epoch, voters and learners.
+	// Region has the ID, range, epoch, voters and learners. Its Leader is 0 unless the store leads or hears a leader.
 	region.Region
-	// Leaderless says that it neither leads nor hears a leader.
-	Leaderless bool
 	// Swapping has, during joint consensus, the voters that are in only one of the two configurations.
 	Swapping []uint64
 	// Own is for the store to pass whatever it likes from CopyOn to Drop.

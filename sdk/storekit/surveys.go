@@ -89,7 +89,7 @@ func (f *Folder) Join(cluster, survey uint64, copies, owed []Copy) (claims []cli
 		}
 	}
 	for _, c := range copies {
-		claim(c, c.Leaderless)
+		claim(c, c.Leader == 0)
 	}
 	f.Standing.Cluster, f.Standing.Survey, f.Standing.Paused = cluster, survey, true
 	return claims

@@ -88,10 +88,13 @@ func (n *Node) start() error {
 	return nil
 }
 
-// regions counts those that the store serves, of which it is the leader and the only peer.
-func (n *Node) regions() (leader, peer int) {
-	served := len(n.view.Load().served)
-	return served, served
+// regions lists those that the store serves, of which it is the leader and the only peer.
+func (n *Node) regions() (served []region.Region, _ error) {
+	id := n.config.Store.ID
+	for _, r := range n.view.Load().served {
+		served = append(served, region.Region{ID: r.ID, Epoch: r.Epoch, Leader: id, Peers: []uint64{id}})
+	}
+	return served, nil
 }
 
 // vacant is the store's word that it can be removed.

@@ -24,6 +24,9 @@ import (
 
 // scripted is a store on the kit whose logs do what the test says. It has two fixed regions, which meet at "m".
 type scripted struct {
+	// looks counts the calls of Copies.
+	looks atomic.Int64
+
 	*harness.MemoryFolder
 	t   *testing.T
 	rig *harness.Rig
@@ -166,10 +169,14 @@ func (s *scripted) SaveRecord(name string, value []byte) error {
 }
 
 func (s *scripted) Copies() (copies []storekit.Copy) {
+	s.looks.Add(1)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, r := range slices.Collect(maps.Values(s.copies)) {
-		copies = append(copies, storekit.Copy{Region: r, Leaderless: s.stuckWith != nil, Swapping: s.stuckWith})
+		if r.Leader = r.Peers[0]; s.stuckWith != nil {
+			r.Leader = 0
+		}
+		copies = append(copies, storekit.Copy{Region: r, Swapping: s.stuckWith})
 	}
 	return copies
 }
@@ -271,7 +278,9 @@ func TestStorekitStopsAStoreThatTakesACopyUnasked(t *testing.T) {
 	left := s.region("", 0)
 	left.Peers = []uint64{1, 2}
 	require.NoError(t, other.kit.Admit(s.kit.Manifest(), left, func() error { return other.Create(left) }))
-	s.rig.AwaitStore(2, func(store client.Store) bool { return store.PeerRegions == 1 })
+	// The kit takes what it finds at its first look for granted.
+	looks := other.looks.Load()
+	require.Eventually(t, func() bool { return other.looks.Load() > looks+1 }, harness.Patience, 10*time.Millisecond)
 	require.NoError(t, other.Create(s.region("m", 0)))
 	require.ErrorContains(t, other.kit.Wait(), "4, Admit")
 }

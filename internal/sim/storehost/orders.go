@@ -44,6 +44,17 @@ func (o obeyer) start() {
 					run.locked(func() { vacant = s.schedule.Len() == 0 })
 					return region.Mark{}, vacant
 				},
+				// A simulated follower keeps nothing of its regions.
+				Regions: func() (led []region.Region, _ error) {
+					run.locked(func() {
+						o.executor.regions.eachLedBy(s, func(row *table.Row) {
+							var report region.Report
+							o.executor.regions.describe(&report, row)
+							led = append(led, report.Clone())
+						})
+					})
+					return led, nil
+				},
 				Keys: func(_ context.Context, keys region.Range, yield func([]byte) error) error {
 					return o.disk.Contents(keys, hostdisk.Newest, func(live region.Change) error { return yield(live.Key) })
 				},

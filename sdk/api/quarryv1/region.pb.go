@@ -107,7 +107,7 @@ func (x Refusal_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Refusal_Reason.Descriptor instead.
 func (Refusal_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_quarry_v1_region_proto_rawDescGZIP(), []int{7, 0}
+	return file_quarry_v1_region_proto_rawDescGZIP(), []int{8, 0}
 }
 
 // The keys from start up to, but not including, end. Keys are arbitrary bytes, at most 16 KiB.
@@ -501,6 +501,61 @@ func (*Span_Region) isSpan_Kind() {}
 
 func (*Span_Gap) isSpan_Kind() {}
 
+// A cordoned store's word on the map. It lists the regions of which it is a voting peer, and then looks each up by its ID.
+type MapCheck struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The check_map_after that it had been given before it began.
+	After uint64 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
+	// A region that the map lacks, or shows with another epoch, leader or voters than the store has. It is 0 if there is none.
+	Differing     uint64 `protobuf:"varint,2,opt,name=differing,proto3" json:"differing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MapCheck) Reset() {
+	*x = MapCheck{}
+	mi := &file_quarry_v1_region_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MapCheck) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MapCheck) ProtoMessage() {}
+
+func (x *MapCheck) ProtoReflect() protoreflect.Message {
+	mi := &file_quarry_v1_region_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MapCheck.ProtoReflect.Descriptor instead.
+func (*MapCheck) Descriptor() ([]byte, []int) {
+	return file_quarry_v1_region_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *MapCheck) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *MapCheck) GetDiffering() uint64 {
+	if x != nil {
+		return x.Differing
+	}
+	return 0
+}
+
 // A storage node.
 type Store struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -530,13 +585,12 @@ type Store struct {
 	SilentMillis int64 `protobuf:"varint,10,opt,name=silent_millis,json=silentMillis,proto3" json:"silent_millis,omitempty"`
 	Down         bool  `protobuf:"varint,11,opt,name=down,proto3" json:"down,omitempty"`
 	// What it last said in ReportStore.
-	CapacityBytes  uint64 `protobuf:"varint,12,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
-	AvailableBytes uint64 `protobuf:"varint,13,opt,name=available_bytes,json=availableBytes,proto3" json:"available_bytes,omitempty"`
-	TakesOrders    bool   `protobuf:"varint,14,opt,name=takes_orders,json=takesOrders,proto3" json:"takes_orders,omitempty"`
-	SwapsPeers     bool   `protobuf:"varint,170,opt,name=swaps_peers,json=swapsPeers,proto3" json:"swaps_peers,omitempty"`
-	LeaderRegions  uint64 `protobuf:"varint,15,opt,name=leader_regions,json=leaderRegions,proto3" json:"leader_regions,omitempty"`
-	PeerRegions    uint64 `protobuf:"varint,16,opt,name=peer_regions,json=peerRegions,proto3" json:"peer_regions,omitempty"`
-	FindsTenants   bool   `protobuf:"varint,17,opt,name=finds_tenants,json=findsTenants,proto3" json:"finds_tenants,omitempty"`
+	CapacityBytes  uint64    `protobuf:"varint,12,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
+	AvailableBytes uint64    `protobuf:"varint,13,opt,name=available_bytes,json=availableBytes,proto3" json:"available_bytes,omitempty"`
+	TakesOrders    bool      `protobuf:"varint,14,opt,name=takes_orders,json=takesOrders,proto3" json:"takes_orders,omitempty"`
+	SwapsPeers     bool      `protobuf:"varint,170,opt,name=swaps_peers,json=swapsPeers,proto3" json:"swaps_peers,omitempty"`
+	MapCheck       *MapCheck `protobuf:"bytes,15,opt,name=map_check,json=mapCheck,proto3" json:"map_check,omitempty"`
+	FindsTenants   bool      `protobuf:"varint,17,opt,name=finds_tenants,json=findsTenants,proto3" json:"finds_tenants,omitempty"`
 	// It was removed with give_up_keys.
 	GivenUp bool `protobuf:"varint,65,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
 	// It is not removed, and has yet to register since a restore.
@@ -565,7 +619,7 @@ type Store struct {
 
 func (x *Store) Reset() {
 	*x = Store{}
-	mi := &file_quarry_v1_region_proto_msgTypes[5]
+	mi := &file_quarry_v1_region_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -577,7 +631,7 @@ func (x *Store) String() string {
 func (*Store) ProtoMessage() {}
 
 func (x *Store) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_region_proto_msgTypes[5]
+	mi := &file_quarry_v1_region_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -590,7 +644,7 @@ func (x *Store) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Store.ProtoReflect.Descriptor instead.
 func (*Store) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_region_proto_rawDescGZIP(), []int{5}
+	return file_quarry_v1_region_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Store) GetId() uint64 {
@@ -705,18 +759,11 @@ func (x *Store) GetSwapsPeers() bool {
 	return false
 }
 
-func (x *Store) GetLeaderRegions() uint64 {
+func (x *Store) GetMapCheck() *MapCheck {
 	if x != nil {
-		return x.LeaderRegions
+		return x.MapCheck
 	}
-	return 0
-}
-
-func (x *Store) GetPeerRegions() uint64 {
-	if x != nil {
-		return x.PeerRegions
-	}
-	return 0
+	return nil
 }
 
 func (x *Store) GetFindsTenants() bool {
@@ -837,7 +884,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_quarry_v1_region_proto_msgTypes[6]
+	mi := &file_quarry_v1_region_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -849,7 +896,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_region_proto_msgTypes[6]
+	mi := &file_quarry_v1_region_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -862,7 +909,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_region_proto_rawDescGZIP(), []int{6}
+	return file_quarry_v1_region_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Mark) GetRegistration() uint64 {
@@ -891,7 +938,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_quarry_v1_region_proto_msgTypes[7]
+	mi := &file_quarry_v1_region_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -903,7 +950,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_region_proto_msgTypes[7]
+	mi := &file_quarry_v1_region_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -916,7 +963,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_region_proto_rawDescGZIP(), []int{7}
+	return file_quarry_v1_region_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Refusal) GetReason() Refusal_Reason {
@@ -964,7 +1011,10 @@ const file_quarry_v1_region_proto_rawDesc = "" +
 	"\x04Span\x12+\n" +
 	"\x06region\x18\x01 \x01(\v2\x11.quarry.v1.RegionH\x00R\x06region\x12\"\n" +
 	"\x03gap\x18\x02 \x01(\v2\x0e.quarry.v1.GapH\x00R\x03gapB\x06\n" +
-	"\x04kind\"\xb1\t\n" +
+	"\x04kind\">\n" +
+	"\bMapCheck\x12\x14\n" +
+	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x1c\n" +
+	"\tdiffering\x18\x02 \x01(\x04R\tdiffering\"\x99\t\n" +
 	"\x05Store\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x124\n" +
@@ -983,9 +1033,8 @@ const file_quarry_v1_region_proto_rawDesc = "" +
 	"\x0favailable_bytes\x18\r \x01(\x04R\x0eavailableBytes\x12!\n" +
 	"\ftakes_orders\x18\x0e \x01(\bR\vtakesOrders\x12 \n" +
 	"\vswaps_peers\x18\xaa\x01 \x01(\bR\n" +
-	"swapsPeers\x12%\n" +
-	"\x0eleader_regions\x18\x0f \x01(\x04R\rleaderRegions\x12!\n" +
-	"\fpeer_regions\x18\x10 \x01(\x04R\vpeerRegions\x12#\n" +
+	"swapsPeers\x120\n" +
+	"\tmap_check\x18\x0f \x01(\v2\x13.quarry.v1.MapCheckR\bmapCheck\x12#\n" +
 	"\rfinds_tenants\x18\x11 \x01(\bR\ffindsTenants\x12\x19\n" +
 	"\bgiven_up\x18A \x01(\bR\agivenUp\x12\x18\n" +
 	"\aawaited\x18C \x01(\bR\aawaited\x12 \n" +
@@ -1039,7 +1088,7 @@ func file_quarry_v1_region_proto_rawDescGZIP() []byte {
 }
 
 var file_quarry_v1_region_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_quarry_v1_region_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_quarry_v1_region_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_quarry_v1_region_proto_goTypes = []any{
 	(Refusal_Reason)(0), // 0: quarry.v1.Refusal.Reason
 	(*KeyRange)(nil),    // 1: quarry.v1.KeyRange
@@ -1047,26 +1096,28 @@ var file_quarry_v1_region_proto_goTypes = []any{
 	(*Region)(nil),      // 3: quarry.v1.Region
 	(*Gap)(nil),         // 4: quarry.v1.Gap
 	(*Span)(nil),        // 5: quarry.v1.Span
-	(*Store)(nil),       // 6: quarry.v1.Store
-	(*Mark)(nil),        // 7: quarry.v1.Mark
-	(*Refusal)(nil),     // 8: quarry.v1.Refusal
-	nil,                 // 9: quarry.v1.Store.LabelsEntry
+	(*MapCheck)(nil),    // 6: quarry.v1.MapCheck
+	(*Store)(nil),       // 7: quarry.v1.Store
+	(*Mark)(nil),        // 8: quarry.v1.Mark
+	(*Refusal)(nil),     // 9: quarry.v1.Refusal
+	nil,                 // 10: quarry.v1.Store.LabelsEntry
 }
 var file_quarry_v1_region_proto_depIdxs = []int32{
-	1, // 0: quarry.v1.Region.range:type_name -> quarry.v1.KeyRange
-	2, // 1: quarry.v1.Region.epoch:type_name -> quarry.v1.Epoch
-	1, // 2: quarry.v1.Gap.range:type_name -> quarry.v1.KeyRange
-	3, // 3: quarry.v1.Span.region:type_name -> quarry.v1.Region
-	4, // 4: quarry.v1.Span.gap:type_name -> quarry.v1.Gap
-	9, // 5: quarry.v1.Store.labels:type_name -> quarry.v1.Store.LabelsEntry
-	3, // 6: quarry.v1.Store.kept:type_name -> quarry.v1.Region
-	3, // 7: quarry.v1.Store.displaced:type_name -> quarry.v1.Region
-	0, // 8: quarry.v1.Refusal.reason:type_name -> quarry.v1.Refusal.Reason
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	1,  // 0: quarry.v1.Region.range:type_name -> quarry.v1.KeyRange
+	2,  // 1: quarry.v1.Region.epoch:type_name -> quarry.v1.Epoch
+	1,  // 2: quarry.v1.Gap.range:type_name -> quarry.v1.KeyRange
+	3,  // 3: quarry.v1.Span.region:type_name -> quarry.v1.Region
+	4,  // 4: quarry.v1.Span.gap:type_name -> quarry.v1.Gap
+	10, // 5: quarry.v1.Store.labels:type_name -> quarry.v1.Store.LabelsEntry
+	6,  // 6: quarry.v1.Store.map_check:type_name -> quarry.v1.MapCheck
+	3,  // 7: quarry.v1.Store.kept:type_name -> quarry.v1.Region
+	3,  // 8: quarry.v1.Store.displaced:type_name -> quarry.v1.Region
+	0,  // 9: quarry.v1.Refusal.reason:type_name -> quarry.v1.Refusal.Reason
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_quarry_v1_region_proto_init() }
@@ -1084,7 +1135,7 @@ func file_quarry_v1_region_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quarry_v1_region_proto_rawDesc), len(file_quarry_v1_region_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

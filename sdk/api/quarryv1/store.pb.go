@@ -299,9 +299,8 @@ type ReportStoreRequest struct {
 	VacantAt *Mark `protobuf:"bytes,130,opt,name=vacant_at,json=vacantAt,proto3" json:"vacant_at,omitempty"`
 	// The revision of the roll that its folder has saved.
 	KeptRoll uint64 `protobuf:"varint,7,opt,name=kept_roll,json=keptRoll,proto3" json:"kept_roll,omitempty"`
-	// How many regions it leads, and of how many it is a voting peer, those included. A cordon waits while the map shows fewer.
-	LeaderRegions uint64 `protobuf:"varint,8,opt,name=leader_regions,json=leaderRegions,proto3" json:"leader_regions,omitempty"`
-	PeerRegions   uint64 `protobuf:"varint,9,opt,name=peer_regions,json=peerRegions,proto3" json:"peer_regions,omitempty"`
+	// Its latest check, or an empty one before the first. A cordon refuses a store that gives none.
+	MapCheck *MapCheck `protobuf:"bytes,8,opt,name=map_check,json=mapCheck,proto3" json:"map_check,omitempty"`
 	// Only the leader keeps this, and it is not saved.
 	Load          *LoadReport `protobuf:"bytes,380,opt,name=load,proto3" json:"load,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -429,18 +428,11 @@ func (x *ReportStoreRequest) GetKeptRoll() uint64 {
 	return 0
 }
 
-func (x *ReportStoreRequest) GetLeaderRegions() uint64 {
+func (x *ReportStoreRequest) GetMapCheck() *MapCheck {
 	if x != nil {
-		return x.LeaderRegions
+		return x.MapCheck
 	}
-	return 0
-}
-
-func (x *ReportStoreRequest) GetPeerRegions() uint64 {
-	if x != nil {
-		return x.PeerRegions
-	}
-	return 0
+	return nil
 }
 
 func (x *ReportStoreRequest) GetLoad() *LoadReport {
@@ -580,6 +572,8 @@ type ReportStoreResponse struct {
 	RollRevision uint64 `protobuf:"varint,4,opt,name=roll_revision,json=rollRevision,proto3" json:"roll_revision,omitempty"`
 	// No other store's roll has a mark of this process yet, and one that is live is about to save one.
 	Unwitnessed bool `protobuf:"varint,5,opt,name=unwitnessed,proto3" json:"unwitnessed,omitempty"`
+	// The store is cordoned, and is to begin a MapCheck with this as its after, unless one is under way. Otherwise it is 0.
+	CheckMapAfter uint64 `protobuf:"varint,6,opt,name=check_map_after,json=checkMapAfter,proto3" json:"check_map_after,omitempty"`
 	// The store is busier than most, so its next report of load should have its warm regions.
 	WantsWarm     bool `protobuf:"varint,380,opt,name=wants_warm,json=wantsWarm,proto3" json:"wants_warm,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -670,6 +664,13 @@ func (x *ReportStoreResponse) GetUnwitnessed() bool {
 		return x.Unwitnessed
 	}
 	return false
+}
+
+func (x *ReportStoreResponse) GetCheckMapAfter() uint64 {
+	if x != nil {
+		return x.CheckMapAfter
+	}
+	return 0
 }
 
 func (x *ReportStoreResponse) GetWantsWarm() bool {
@@ -1841,7 +1842,7 @@ const file_quarry_v1_store_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"4\n" +
 	"\x16SetStoreLabelsResponse\x12\x1a\n" +
-	"\bdiffered\x18A \x01(\bR\bdiffered\"\x8c\x05\n" +
+	"\bdiffered\x18A \x01(\bR\bdiffered\"\xf4\x04\n" +
 	"\x12ReportStoreRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x06R\asession\x12%\n" +
@@ -1857,9 +1858,8 @@ const file_quarry_v1_store_proto_rawDesc = "" +
 	"\x06answer\x18B \x01(\v2\x19.quarry.v1.RollCallAnswerR\x06answer\x120\n" +
 	"\asurveys\x18\x96\x01 \x01(\v2\x15.quarry.v1.RespondentR\asurveys\x12-\n" +
 	"\tvacant_at\x18\x82\x01 \x01(\v2\x0f.quarry.v1.MarkR\bvacantAt\x12\x1b\n" +
-	"\tkept_roll\x18\a \x01(\x04R\bkeptRoll\x12%\n" +
-	"\x0eleader_regions\x18\b \x01(\x04R\rleaderRegions\x12!\n" +
-	"\fpeer_regions\x18\t \x01(\x04R\vpeerRegions\x12*\n" +
+	"\tkept_roll\x18\a \x01(\x04R\bkeptRoll\x120\n" +
+	"\tmap_check\x18\b \x01(\v2\x13.quarry.v1.MapCheckR\bmapCheck\x12*\n" +
 	"\x04load\x18\xfc\x02 \x01(\v2\x15.quarry.v1.LoadReportR\x04loadJ\x06\b\x83\x01\x10\x84\x01\"T\n" +
 	"\x0eRollCallAnswer\x12\x1b\n" +
 	"\troll_call\x18\x01 \x01(\x04R\brollCall\x12%\n" +
@@ -1867,7 +1867,7 @@ const file_quarry_v1_store_proto_rawDesc = "" +
 	"\bDeclined\x12\x14\n" +
 	"\x05order\x18\x01 \x01(\x04R\x05order\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x14\n" +
-	"\x05cause\x18\x03 \x01(\tR\x05cause\"\xc5\x02\n" +
+	"\x05cause\x18\x03 \x01(\tR\x05cause\"\xed\x02\n" +
 	"\x13ReportStoreResponse\x12(\n" +
 	"\x06orders\x18\x01 \x03(\v2\x10.quarry.v1.OrderR\x06orders\x12\x1f\n" +
 	"\vnext_millis\x18\x02 \x01(\x03R\n" +
@@ -1877,7 +1877,8 @@ const file_quarry_v1_store_proto_rawDesc = "" +
 	"\troll_call\x18B \x01(\x04R\brollCall\x121\n" +
 	"\asurveys\x18\x96\x01 \x01(\v2\x16.quarry.v1.SurveyStateR\asurveys\x12#\n" +
 	"\rroll_revision\x18\x04 \x01(\x04R\frollRevision\x12 \n" +
-	"\vunwitnessed\x18\x05 \x01(\bR\vunwitnessed\x12\x1e\n" +
+	"\vunwitnessed\x18\x05 \x01(\bR\vunwitnessed\x12&\n" +
+	"\x0fcheck_map_after\x18\x06 \x01(\x04R\rcheckMapAfter\x12\x1e\n" +
 	"\n" +
 	"wants_warm\x18\xfc\x02 \x01(\bR\twantsWarm\"A\n" +
 	"\x11DrainStoreRequest\x12\x14\n" +
@@ -2037,22 +2038,23 @@ var file_quarry_v1_store_proto_goTypes = []any{
 	nil,                                 // 29: quarry.v1.SetStoreLabelsRequest.ExpectedEntry
 	(*Respondent)(nil),                  // 30: quarry.v1.Respondent
 	(*Mark)(nil),                        // 31: quarry.v1.Mark
-	(*LoadReport)(nil),                  // 32: quarry.v1.LoadReport
-	(*Region)(nil),                      // 33: quarry.v1.Region
-	(*SurveyState)(nil),                 // 34: quarry.v1.SurveyState
-	(Refusal_Reason)(0),                 // 35: quarry.v1.Refusal.Reason
-	(*SaveRuleRequest)(nil),             // 36: quarry.v1.SaveRuleRequest
-	(*DropRuleRequest)(nil),             // 37: quarry.v1.DropRuleRequest
-	(*SavePlannerSettingsRequest)(nil),  // 38: quarry.v1.SavePlannerSettingsRequest
-	(*GetPlacementRequest)(nil),         // 39: quarry.v1.GetPlacementRequest
-	(*RenewPlannerLeaseRequest)(nil),    // 40: quarry.v1.RenewPlannerLeaseRequest
-	(*ListPlannersRequest)(nil),         // 41: quarry.v1.ListPlannersRequest
-	(*SaveRuleResponse)(nil),            // 42: quarry.v1.SaveRuleResponse
-	(*DropRuleResponse)(nil),            // 43: quarry.v1.DropRuleResponse
-	(*SavePlannerSettingsResponse)(nil), // 44: quarry.v1.SavePlannerSettingsResponse
-	(*GetPlacementResponse)(nil),        // 45: quarry.v1.GetPlacementResponse
-	(*RenewPlannerLeaseResponse)(nil),   // 46: quarry.v1.RenewPlannerLeaseResponse
-	(*ListPlannersResponse)(nil),        // 47: quarry.v1.ListPlannersResponse
+	(*MapCheck)(nil),                    // 32: quarry.v1.MapCheck
+	(*LoadReport)(nil),                  // 33: quarry.v1.LoadReport
+	(*Region)(nil),                      // 34: quarry.v1.Region
+	(*SurveyState)(nil),                 // 35: quarry.v1.SurveyState
+	(Refusal_Reason)(0),                 // 36: quarry.v1.Refusal.Reason
+	(*SaveRuleRequest)(nil),             // 37: quarry.v1.SaveRuleRequest
+	(*DropRuleRequest)(nil),             // 38: quarry.v1.DropRuleRequest
+	(*SavePlannerSettingsRequest)(nil),  // 39: quarry.v1.SavePlannerSettingsRequest
+	(*GetPlacementRequest)(nil),         // 40: quarry.v1.GetPlacementRequest
+	(*RenewPlannerLeaseRequest)(nil),    // 41: quarry.v1.RenewPlannerLeaseRequest
+	(*ListPlannersRequest)(nil),         // 42: quarry.v1.ListPlannersRequest
+	(*SaveRuleResponse)(nil),            // 43: quarry.v1.SaveRuleResponse
+	(*DropRuleResponse)(nil),            // 44: quarry.v1.DropRuleResponse
+	(*SavePlannerSettingsResponse)(nil), // 45: quarry.v1.SavePlannerSettingsResponse
+	(*GetPlacementResponse)(nil),        // 46: quarry.v1.GetPlacementResponse
+	(*RenewPlannerLeaseResponse)(nil),   // 47: quarry.v1.RenewPlannerLeaseResponse
+	(*ListPlannersResponse)(nil),        // 48: quarry.v1.ListPlannersResponse
 }
 var file_quarry_v1_store_proto_depIdxs = []int32{
 	28, // 0: quarry.v1.SetStoreLabelsRequest.labels:type_name -> quarry.v1.SetStoreLabelsRequest.LabelsEntry
@@ -2061,59 +2063,60 @@ var file_quarry_v1_store_proto_depIdxs = []int32{
 	5,  // 3: quarry.v1.ReportStoreRequest.answer:type_name -> quarry.v1.RollCallAnswer
 	30, // 4: quarry.v1.ReportStoreRequest.surveys:type_name -> quarry.v1.Respondent
 	31, // 5: quarry.v1.ReportStoreRequest.vacant_at:type_name -> quarry.v1.Mark
-	32, // 6: quarry.v1.ReportStoreRequest.load:type_name -> quarry.v1.LoadReport
-	33, // 7: quarry.v1.RollCallAnswer.kept:type_name -> quarry.v1.Region
-	16, // 8: quarry.v1.ReportStoreResponse.orders:type_name -> quarry.v1.Order
-	34, // 9: quarry.v1.ReportStoreResponse.surveys:type_name -> quarry.v1.SurveyState
-	0,  // 10: quarry.v1.OrderStep.kind:type_name -> quarry.v1.OrderStep.Kind
-	15, // 11: quarry.v1.OrderStep.tenants:type_name -> quarry.v1.Tenants
-	33, // 12: quarry.v1.Order.region:type_name -> quarry.v1.Region
-	33, // 13: quarry.v1.Order.other:type_name -> quarry.v1.Region
-	14, // 14: quarry.v1.Order.steps:type_name -> quarry.v1.OrderStep
-	1,  // 15: quarry.v1.Order.outcome:type_name -> quarry.v1.Order.Outcome
-	17, // 16: quarry.v1.Order.reservations:type_name -> quarry.v1.Reservation
-	33, // 17: quarry.v1.Order.replaces:type_name -> quarry.v1.Region
-	16, // 18: quarry.v1.AddOrdersRequest.orders:type_name -> quarry.v1.Order
-	20, // 19: quarry.v1.AddOrdersRequest.plan:type_name -> quarry.v1.PlanBasis
-	35, // 20: quarry.v1.AddedOrder.reason:type_name -> quarry.v1.Refusal.Reason
-	22, // 21: quarry.v1.AddOrdersResponse.added:type_name -> quarry.v1.AddedOrder
-	20, // 22: quarry.v1.CancelOrderRequest.plan:type_name -> quarry.v1.PlanBasis
-	16, // 23: quarry.v1.ListOrdersResponse.orders:type_name -> quarry.v1.Order
-	2,  // 24: quarry.v1.StoreService.SetStoreLabels:input_type -> quarry.v1.SetStoreLabelsRequest
-	4,  // 25: quarry.v1.StoreService.ReportStore:input_type -> quarry.v1.ReportStoreRequest
-	8,  // 26: quarry.v1.StoreService.DrainStore:input_type -> quarry.v1.DrainStoreRequest
-	10, // 27: quarry.v1.StoreService.CordonStore:input_type -> quarry.v1.CordonStoreRequest
-	12, // 28: quarry.v1.StoreService.RemoveStore:input_type -> quarry.v1.RemoveStoreRequest
-	21, // 29: quarry.v1.StoreService.AddOrders:input_type -> quarry.v1.AddOrdersRequest
-	24, // 30: quarry.v1.StoreService.CancelOrder:input_type -> quarry.v1.CancelOrderRequest
-	18, // 31: quarry.v1.StoreService.ReserveRoom:input_type -> quarry.v1.ReserveRoomRequest
-	26, // 32: quarry.v1.StoreService.ListOrders:input_type -> quarry.v1.ListOrdersRequest
-	36, // 33: quarry.v1.StoreService.SaveRule:input_type -> quarry.v1.SaveRuleRequest
-	37, // 34: quarry.v1.StoreService.DropRule:input_type -> quarry.v1.DropRuleRequest
-	38, // 35: quarry.v1.StoreService.SavePlannerSettings:input_type -> quarry.v1.SavePlannerSettingsRequest
-	39, // 36: quarry.v1.StoreService.GetPlacement:input_type -> quarry.v1.GetPlacementRequest
-	40, // 37: quarry.v1.StoreService.RenewPlannerLease:input_type -> quarry.v1.RenewPlannerLeaseRequest
-	41, // 38: quarry.v1.StoreService.ListPlanners:input_type -> quarry.v1.ListPlannersRequest
-	3,  // 39: quarry.v1.StoreService.SetStoreLabels:output_type -> quarry.v1.SetStoreLabelsResponse
-	7,  // 40: quarry.v1.StoreService.ReportStore:output_type -> quarry.v1.ReportStoreResponse
-	9,  // 41: quarry.v1.StoreService.DrainStore:output_type -> quarry.v1.DrainStoreResponse
-	11, // 42: quarry.v1.StoreService.CordonStore:output_type -> quarry.v1.CordonStoreResponse
-	13, // 43: quarry.v1.StoreService.RemoveStore:output_type -> quarry.v1.RemoveStoreResponse
-	23, // 44: quarry.v1.StoreService.AddOrders:output_type -> quarry.v1.AddOrdersResponse
-	25, // 45: quarry.v1.StoreService.CancelOrder:output_type -> quarry.v1.CancelOrderResponse
-	19, // 46: quarry.v1.StoreService.ReserveRoom:output_type -> quarry.v1.ReserveRoomResponse
-	27, // 47: quarry.v1.StoreService.ListOrders:output_type -> quarry.v1.ListOrdersResponse
-	42, // 48: quarry.v1.StoreService.SaveRule:output_type -> quarry.v1.SaveRuleResponse
-	43, // 49: quarry.v1.StoreService.DropRule:output_type -> quarry.v1.DropRuleResponse
-	44, // 50: quarry.v1.StoreService.SavePlannerSettings:output_type -> quarry.v1.SavePlannerSettingsResponse
-	45, // 51: quarry.v1.StoreService.GetPlacement:output_type -> quarry.v1.GetPlacementResponse
-	46, // 52: quarry.v1.StoreService.RenewPlannerLease:output_type -> quarry.v1.RenewPlannerLeaseResponse
-	47, // 53: quarry.v1.StoreService.ListPlanners:output_type -> quarry.v1.ListPlannersResponse
-	39, // [39:54] is the sub-list for method output_type
-	24, // [24:39] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	32, // 6: quarry.v1.ReportStoreRequest.map_check:type_name -> quarry.v1.MapCheck
+	33, // 7: quarry.v1.ReportStoreRequest.load:type_name -> quarry.v1.LoadReport
+	34, // 8: quarry.v1.RollCallAnswer.kept:type_name -> quarry.v1.Region
+	16, // 9: quarry.v1.ReportStoreResponse.orders:type_name -> quarry.v1.Order
+	35, // 10: quarry.v1.ReportStoreResponse.surveys:type_name -> quarry.v1.SurveyState
+	0,  // 11: quarry.v1.OrderStep.kind:type_name -> quarry.v1.OrderStep.Kind
+	15, // 12: quarry.v1.OrderStep.tenants:type_name -> quarry.v1.Tenants
+	34, // 13: quarry.v1.Order.region:type_name -> quarry.v1.Region
+	34, // 14: quarry.v1.Order.other:type_name -> quarry.v1.Region
+	14, // 15: quarry.v1.Order.steps:type_name -> quarry.v1.OrderStep
+	1,  // 16: quarry.v1.Order.outcome:type_name -> quarry.v1.Order.Outcome
+	17, // 17: quarry.v1.Order.reservations:type_name -> quarry.v1.Reservation
+	34, // 18: quarry.v1.Order.replaces:type_name -> quarry.v1.Region
+	16, // 19: quarry.v1.AddOrdersRequest.orders:type_name -> quarry.v1.Order
+	20, // 20: quarry.v1.AddOrdersRequest.plan:type_name -> quarry.v1.PlanBasis
+	36, // 21: quarry.v1.AddedOrder.reason:type_name -> quarry.v1.Refusal.Reason
+	22, // 22: quarry.v1.AddOrdersResponse.added:type_name -> quarry.v1.AddedOrder
+	20, // 23: quarry.v1.CancelOrderRequest.plan:type_name -> quarry.v1.PlanBasis
+	16, // 24: quarry.v1.ListOrdersResponse.orders:type_name -> quarry.v1.Order
+	2,  // 25: quarry.v1.StoreService.SetStoreLabels:input_type -> quarry.v1.SetStoreLabelsRequest
+	4,  // 26: quarry.v1.StoreService.ReportStore:input_type -> quarry.v1.ReportStoreRequest
+	8,  // 27: quarry.v1.StoreService.DrainStore:input_type -> quarry.v1.DrainStoreRequest
+	10, // 28: quarry.v1.StoreService.CordonStore:input_type -> quarry.v1.CordonStoreRequest
+	12, // 29: quarry.v1.StoreService.RemoveStore:input_type -> quarry.v1.RemoveStoreRequest
+	21, // 30: quarry.v1.StoreService.AddOrders:input_type -> quarry.v1.AddOrdersRequest
+	24, // 31: quarry.v1.StoreService.CancelOrder:input_type -> quarry.v1.CancelOrderRequest
+	18, // 32: quarry.v1.StoreService.ReserveRoom:input_type -> quarry.v1.ReserveRoomRequest
+	26, // 33: quarry.v1.StoreService.ListOrders:input_type -> quarry.v1.ListOrdersRequest
+	37, // 34: quarry.v1.StoreService.SaveRule:input_type -> quarry.v1.SaveRuleRequest
+	38, // 35: quarry.v1.StoreService.DropRule:input_type -> quarry.v1.DropRuleRequest
+	39, // 36: quarry.v1.StoreService.SavePlannerSettings:input_type -> quarry.v1.SavePlannerSettingsRequest
+	40, // 37: quarry.v1.StoreService.GetPlacement:input_type -> quarry.v1.GetPlacementRequest
+	41, // 38: quarry.v1.StoreService.RenewPlannerLease:input_type -> quarry.v1.RenewPlannerLeaseRequest
+	42, // 39: quarry.v1.StoreService.ListPlanners:input_type -> quarry.v1.ListPlannersRequest
+	3,  // 40: quarry.v1.StoreService.SetStoreLabels:output_type -> quarry.v1.SetStoreLabelsResponse
+	7,  // 41: quarry.v1.StoreService.ReportStore:output_type -> quarry.v1.ReportStoreResponse
+	9,  // 42: quarry.v1.StoreService.DrainStore:output_type -> quarry.v1.DrainStoreResponse
+	11, // 43: quarry.v1.StoreService.CordonStore:output_type -> quarry.v1.CordonStoreResponse
+	13, // 44: quarry.v1.StoreService.RemoveStore:output_type -> quarry.v1.RemoveStoreResponse
+	23, // 45: quarry.v1.StoreService.AddOrders:output_type -> quarry.v1.AddOrdersResponse
+	25, // 46: quarry.v1.StoreService.CancelOrder:output_type -> quarry.v1.CancelOrderResponse
+	19, // 47: quarry.v1.StoreService.ReserveRoom:output_type -> quarry.v1.ReserveRoomResponse
+	27, // 48: quarry.v1.StoreService.ListOrders:output_type -> quarry.v1.ListOrdersResponse
+	43, // 49: quarry.v1.StoreService.SaveRule:output_type -> quarry.v1.SaveRuleResponse
+	44, // 50: quarry.v1.StoreService.DropRule:output_type -> quarry.v1.DropRuleResponse
+	45, // 51: quarry.v1.StoreService.SavePlannerSettings:output_type -> quarry.v1.SavePlannerSettingsResponse
+	46, // 52: quarry.v1.StoreService.GetPlacement:output_type -> quarry.v1.GetPlacementResponse
+	47, // 53: quarry.v1.StoreService.RenewPlannerLease:output_type -> quarry.v1.RenewPlannerLeaseResponse
+	48, // 54: quarry.v1.StoreService.ListPlanners:output_type -> quarry.v1.ListPlannersResponse
+	40, // [40:55] is the sub-list for method output_type
+	25, // [25:40] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_quarry_v1_store_proto_init() }

@@ -22,9 +22,6 @@ type status struct {
 // room leaves out the copies that the last report may have been measured without.
 func (s *status) room() uint64 { return s.available - min(s.available, s.takenBefore) }
 
-// counts are a store's own word on its regions, which no wrong report of the map can change.
-type counts struct{ leaderRegions, peerRegions uint64 }
-
 func errRemoved(id uint64) error {
 	return refusal.Fenced.Because("store %d has been removed, and its ID cannot be used again", id)
 }
@@ -85,7 +82,12 @@ func (t *Table) Report(at rules.Step, request *quarryv1.ReportStoreRequest) (*qu
 		}
 	}
 	if at.Version >= rules.Version8 {
-		s.counts, s.findsTenants = counts{request.GetLeaderRegions(), request.GetPeerRegions()}, request.GetFindsTenants()
+		s.findsTenants, s.mapCheck = request.GetFindsTenants(), nil
+		if check := request.GetMapCheck(); check != nil {
+			// A store cannot have been given a later position, except by another cluster.
+			s.mapCheck = &quarryv1.MapCheck{After: check.GetAfter() * rules.Bit(check.GetAfter() < at.Position), Differing: check.GetDiffering()}
+		}
+		response.CheckMapAfter = at.Position * rules.Bit(s.cordoned)
 	}
 	response.Orders, response.Cut = t.orders.Deliver(at, s.id)
 	response.NextMillis = wire.StoreReportPeriod(t.Count(), t.orders.Count() > 0).Milliseconds()

@@ -49,7 +49,7 @@ func (t *Table) Sections() []rules.Section {
 		{Number: 146, Since: rules.Version8, Save: t.saveOperatorsWord, Load: t.loadOperatorsWord},
 		{Number: 147, Since: rules.Version8, Save: t.saveSighting, Load: t.loadSighting},
 		{Number: 151, Since: rules.Version8, Save: t.saveSearch, Load: t.loadSearch},
-		{Number: 148, Since: rules.Version8, Save: t.saveCounts, Load: t.loadCounts},
+		{Number: 148, Since: rules.Version8, Save: t.saveChecks, Load: t.loadChecks},
 		{Number: 149, Since: rules.Version8, Save: t.saveUntold, Load: t.loadUntold},
 	}
 }
@@ -136,15 +136,18 @@ func (t *Table) loadArrivals(d *wire.Decoder) {
 	}
 }
 
-func (t *Table) saveCounts() (buf []byte) {
+func (t *Table) saveChecks() (buf []byte) {
 	for _, s := range t.sorted {
-		buf = wire.AppendUints(buf, s.leaderRegions, s.peerRegions, rules.Bit(s.findsTenants))
+		buf = wire.AppendUints(buf, s.mapCheck.GetAfter()+rules.Bit(s.mapCheck != nil), s.mapCheck.GetDiffering(), rules.Bit(s.findsTenants))
 	}
 	return buf
 }
 
-func (t *Table) loadCounts(d *wire.Decoder) {
+func (t *Table) loadChecks(d *wire.Decoder) {
 	for _, s := range t.sorted {
-		s.counts, s.findsTenants = counts{d.Uint(), d.Uint()}, d.Uint() != 0
+		if given, differing := d.Uint(), d.Uint(); given > 0 {
+			s.mapCheck = &quarryv1.MapCheck{After: given - 1, Differing: differing}
+		}
+		s.findsTenants = d.Uint() != 0
 	}
 }
