@@ -79,7 +79,7 @@ It was switched on and off every 4 s, in the three runs with these changes. Thes
 | 20 | 11 | 13.5 | 13, 14 |
 | 287 | 67 | 60 | 43, 42 |
 
-Without a snapshot, the quiet run had 8 both ways. So a snapshot adds about 2 ms, and **giving way showed neither gain nor harm.** [no-giving-way.patch](../../experiments/tenfold/no-giving-way.patch) deletes it, and should be taken.
+Without a snapshot, the quiet run had 8 both ways. So a snapshot adds about 2 ms, and **giving way showed neither gain nor harm.** It has been deleted.
 
 ## What stands in the way
 

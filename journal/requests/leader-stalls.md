@@ -1,7 +1,7 @@
 # What stalls the whole leader
 
 **The leader's threads wait for a core behind its own long jobs, while a fifth of its cores' time is idle.** Collections are a second cause.
-The snapshot and the size index now give way, and a large map's leader collects less often: see [what went in](#what-went-in). [A later trial](../map/fewer-misses.md#giving-way) found no gain from giving way. **The target is still missed** in [whole runs](#whole-runs-against-v070).
+A large map's leader now collects less often: see [what went in](#what-went-in). The snapshot and the size index gave way too, until [a later trial](../map/fewer-misses.md#giving-way) found no gain from it. **The target is still missed** in [whole runs](#whole-runs-against-v070).
 
 ## The problem
 

@@ -13,7 +13,7 @@ import (
 	"quarry.example/quarry/server/internal/serving/cores"
 )
 
-// writeBytes is how much of a snapshot is gathered for one write. That takes about as long as a long job may keep its core.
+// writeBytes is how much of a snapshot is gathered for one write.
 const writeBytes = 16 << 10
 
 // errSnapshotAbandoned ends a snapshot that was closed, or whose map was restored or closed,
@@ -52,8 +52,7 @@ func (s *Snapshot) WriteTo(w io.Writer) (written int64, err error) {
 		s.m.sweep()
 	}
 	var buffer []byte
-	var job cores.LongJob
-	for more := true; more; job.Step() {
+	for more := true; more; {
 		began := time.Now()
 		if buffer, more, err = s.step(buffer); err != nil {
 			return written, err

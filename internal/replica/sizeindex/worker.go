@@ -4,8 +4,6 @@ import (
 	"context"
 	"math"
 	"time"
-
-	"quarry.example/quarry/server/internal/serving/cores"
 )
 
 const (
@@ -19,14 +17,8 @@ const (
 func (x *Index) Run(ctx context.Context) {
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
-	var job cores.LongJob
 	for ctx.Err() == nil {
-		building := x.Step()
-		// On a crowded core, giving way can take milliseconds. So it is only for a worker that goes straight on, with no query waiting.
-		if (building || len(x.wake) > 0) && !x.wanted.Load() {
-			job.Step()
-		}
-		if building {
+		if x.Step() {
 			continue
 		}
 		select {
