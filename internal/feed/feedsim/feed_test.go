@@ -206,6 +206,18 @@ func (f *feed) firstOwed(key int) region.Timestamp {
 	return owed
 }
 
+// undelivered counts the committed changes that the feed owes.
+func (f *feed) undelivered() (count int) {
+	for key, k := range f.keys {
+		for _, change := range f.world.committed[key] {
+			if k.captured && change.Timestamp > k.delivered {
+				count++
+			}
+		}
+	}
+	return count
+}
+
 // connect opens a path that resumes where the feed stands.
 func (f *feed) connect(n *node) *link { return f.connectFrom(n, f.streams[n.id-1].Cursor()) }
 

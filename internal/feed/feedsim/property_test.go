@@ -328,8 +328,10 @@ func (s *storm) converge() {
 	}
 	for _, f := range s.feeds {
 		behind := slices.DeleteFunc(slices.Clone(healthy), func(key int) bool { return !f.keys[key].captured })
+		// A round gains about five changes on the writes, and those of the earlier feeds' turns have piled up for this one.
+		limit := 180 + f.undelivered()/4
 		for rounds := 0; len(behind) > 0; rounds++ {
-			require.Less(s.t, rounds, 300, "keys %v do not catch up", behind)
+			require.Less(s.t, rounds, limit, "keys %v do not catch up", behind)
 			s.put(pick(s, healthy))
 			now := s.tick()
 			for _, n := range s.nodes {
