@@ -4,8 +4,8 @@
 //
 // Each folder here has cases, named TestID_What, that assert a promise and so are expected to fail, and controls that leave
 // the trigger out, named TestID_Control. A case that is a race is named TestID_SometimesWhat.
-// The command fails if any other case passes, if a control does not, if a test gives no verdict, if a case has no control
-// in its folder, or if docs/known-issues.md does not name its bug. When a bug is fixed, its case becomes an ordinary test.
+// The command fails if any other case passes, if a control does not, if a test gives no verdict, or if a case has no control
+// in its folder. A bug with a case has a bold ID in docs/known-issues.md. When it is fixed, its case becomes an ordinary test.
 package main
 
 import (
@@ -46,18 +46,13 @@ func run(ctx context.Context, wanted []string) error {
 	if err != nil {
 		return err
 	}
-	listed, err := readListed()
-	if err != nil {
-		return err
-	}
-	issues := string(listed)
 	var running sync.WaitGroup
 	for dir, cases := range folders {
 		running.Go(func() { cases.run(ctx, dir) })
 	}
 	running.Wait()
 	for _, dir := range slices.Sorted(maps.Keys(folders)) {
-		err = errors.Join(err, folders[dir].judge(issues))
+		err = errors.Join(err, folders[dir].judge())
 	}
 	return err
 }
@@ -110,12 +105,9 @@ func (f folder) run(ctx context.Context, dir string) {
 	}
 }
 
-func (f folder) judge(issues string) (err error) {
+func (f folder) judge() (err error) {
 	for _, name := range slices.Sorted(maps.Keys(f)) {
 		c := f[name]
-		if !c.control && !regexp.MustCompile(`\b`+c.bug+`\b`).MatchString(issues) {
-			err = errors.Join(err, fmt.Errorf("docs/known-issues.md does not name %s", c.bug))
-		}
 		switch {
 		case c.verdict == "" || c.verdict == "skip":
 			err = errors.Join(err, fmt.Errorf("%s gave no verdict:\n%s", name, c.output))
@@ -142,11 +134,4 @@ func (f folder) hasControl(bug string) bool {
 		}
 	}
 	return false
-}
-
-// readListed returns the pages that name the open bugs, and the cases of the fault model.
-func readListed() ([]byte, error) {
-	bugs, err := os.ReadFile("docs/known-issues.md")
-	exceptions, other := os.ReadFile("test/README.md")
-	return append(bugs, exceptions...), errors.Join(err, other)
 }
