@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
@@ -114,18 +113,26 @@ func TestATenantConsumesItsSubscriptionOverHTTPAlone(t *testing.T) {
 func TestConsumersThatReadNothingHoldUpNoOther(t *testing.T) {
 	s := startShared(t, 1)
 	tenant := s.Tenant("acme", acme)
-	var healthy consumer
+	var consumers []consumer
 	for _, name := range []string{"a", "b", "c", "d", "e", "f", "g", ".."} {
 		_, err := tenant.CreateSubscription(t.Context(), client.NamedSubscription{Name: name})
 		require.NoError(t, err)
-		healthy, err = consume(t, tenant.TLS, s.feeds[0], strings.ReplaceAll(name, ".", "%2E")+"/changes")
+		c, err := consume(t, tenant.TLS, s.feeds[0], strings.ReplaceAll(name, ".", "%2E")+"/changes")
 		require.NoError(t, err)
+		consumers = append(consumers, c)
 	}
-	began := time.Now()
+	stalled, healthy := consumers[:7], consumers[7]
 	keys, _ := healthy.through(s.node.Put(make([]byte, region.MaxValueBytes), []byte(acme+"1"), []byte(acme+"2")))
 	// A change may come twice, as when a feed server that is short of cores gives way.
 	require.Equal(t, []string{acme + "1", acme + "2"}, slices.Compact(slices.Sorted(slices.Values(keys))))
-	require.Less(t, time.Since(began), time.Minute, "that is when the others are cut off")
+	// A value is longer than what a connection holds, so a consumer that had been cut off would get none.
+	for _, c := range stalled {
+		for length := 0; length < region.MaxValueBytes; {
+			line, err := c.lines.ReadBytes('\n')
+			require.NoError(t, err, "the healthy consumer got through only by the end of a stalled one")
+			length = len(line)
+		}
+	}
 }
 
 func TestAFeedServerLendsItsRightsToNoConsumer(t *testing.T) {
