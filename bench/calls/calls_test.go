@@ -1,7 +1,7 @@
-// Package calls times each call of the Go client, of gRPC and of HTTP/JSON, and each command, one
-// at a time on an otherwise idle cluster of three replicas. Every answer is checked.
+// Package calls times each call of the Go client, of gRPC and of HTTP/JSON, and each command, feed and
+// sink, one at a time on an otherwise idle cluster of three replicas. Every answer is checked.
 //
-//	go test ./bench/calls -run '^$' -benchtime 100ms -bench .
+//	go test ./bench/calls -run '^$' -benchtime 100ms -bench . -seed 7
 //	go test ./bench/calls -run '^$' -benchtime 100ms -bench 'Calls/20000000/quarry/scan' -regions 20000000
 package calls
 
@@ -19,6 +19,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
 
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/region"
@@ -41,15 +42,17 @@ func TestMain(m *testing.M) {
 
 const patience = 2 * time.Minute
 
-type shape struct{ regions, stores, subscriptions int }
+type shape struct{ regions, stores, subscriptions, changes int }
 
 var (
-	small   = shape{1000, 10, 10}
+	small   = shape{1000, 10, 10, 100}
 	regions = flag.Int("regions", 2_000_000, "the large cluster's regions")
+	changes = flag.Int("changes", 200_000, "the changes that its feeds and sinks read")
+	seed    = flag.Uint64("seed", 1, "decides the keys, sizes and values")
 )
 
 func BenchmarkCalls(b *testing.B) {
-	for _, s := range []shape{small, {*regions, max(*regions*3/10_000, small.stores), 10_000}} {
+	for _, s := range []shape{small, {*regions, max(*regions*3/10_000, small.stores), 10_000, *changes}} {
 		b.Run(strconv.Itoa(s.regions), func(b *testing.B) {
 			for _, c := range start(b, s).calls() {
 				b.Run(c.name, func(b *testing.B) {
@@ -110,6 +113,7 @@ type fixture struct {
 	// bytes is the size of the whole map, and held how many regions store 1 has a copy of.
 	bytes uint64
 	held  int
+	conns map[*localcluster.Process]*grpc.ClientConn
 }
 
 func start(tb testing.TB, s shape) *fixture {
@@ -117,11 +121,12 @@ func start(tb testing.TB, s shape) *fixture {
 	cluster, err := localcluster.Start(ctx, localcluster.Config{Binary: os.Args[0], Dir: tb.TempDir(), Unpinned: true})
 	require.NoError(tb, err)
 	tb.Cleanup(cluster.Close)
-	f := &fixture{shape: s, Cluster: cluster, tb: tb}
+	f := &fixture{shape: s, Cluster: cluster, tb: tb, conns: map[*localcluster.Process]*grpc.ClientConn{}}
 
 	w, err := workload.Open("map")
 	require.NoError(tb, err)
 	w.Cluster.Regions, w.Cluster.Stores, w.Cluster.StoreHosts, w.Load, w.Delivery = s.regions, s.stores, 1, nil, workload.Default().Delivery
+	w.Seed = *seed
 	firstID, err := f.Client.AllocateIDs(ctx, uint64(s.regions))
 	require.NoError(tb, err)
 	f.keys = keyspace.New(w, firstID)
@@ -162,10 +167,12 @@ func start(tb testing.TB, s shape) *fixture {
 
 // calls lists last what changes the map or the members.
 func (f *fixture) calls() []call {
-	return slices.Concat(f.clientReads(), f.protoCalls(), f.commands(), f.clientWrites(), f.memberCommands())
+	return slices.Concat(f.clientReads(), f.protoCalls(), f.commands(), f.feeds(), f.clientWrites(), f.imports(), f.memberCommands())
 }
 
 // spread returns the slot of the ith of some lookups, which jump about the map. It is never 0.
-func (f *fixture) spread(i int) int { return 1 + int(workload.Mix(uint64(i))%uint64(f.regions-1)) }
+func (f *fixture) spread(i int) int {
+	return 1 + int(workload.Mix(*seed<<32+uint64(i))%uint64(f.regions-1))
+}
 
 func (f *fixture) key(slot int) []byte { return f.keys.AppendStart(nil, slot) }

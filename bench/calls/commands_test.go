@@ -3,6 +3,7 @@ package calls
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/hex"
 	"fmt"
 	"os"
@@ -28,12 +29,17 @@ func (o *output) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
+func (f *fixture) command(ctx context.Context, line string) *exec.Cmd {
+	cmd := exec.CommandContext(ctx, os.Args[0], strings.Fields(line)...)
+	cmd.Env = append(os.Environ(), "QUARRY_ENDPOINTS="+strings.Join(f.Endpoints(), ","), "GORACE=atexit_sleep_ms=0")
+	return cmd
+}
+
 // quarry runs a command as a process, whose output is piped here. The start of that must match
 // pattern, and the whole have at least so many lines.
 func (f *fixture) quarry(line, pattern string, lines int) error {
 	var stdout, stderr output
-	cmd := exec.CommandContext(f.tb.Context(), os.Args[0], strings.Fields(line)...)
-	cmd.Env = append(os.Environ(), "QUARRY_ENDPOINTS="+strings.Join(f.Endpoints(), ","), "GORACE=atexit_sleep_ms=0")
+	cmd := f.command(f.tb.Context(), line)
 	cmd.Stdout, cmd.Stderr = &stdout, &stderr
 	if err := cmd.Run(); err != nil {
 		return fmt.Errorf("%w: %s", err, stderr.head)

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -27,10 +28,26 @@ import (
 )
 
 func (f *fixture) dial(server *localcluster.Process) *grpc.ClientConn {
-	conn, err := dial.GRPC(server.Addr, nil, security.Replica)
-	require.NoError(f.tb, err)
-	f.tb.Cleanup(func() { _ = conn.Close() })
-	return conn
+	if f.conns[server] == nil {
+		conn, err := dial.GRPC(server.Addr, nil, security.Replica)
+		require.NoError(f.tb, err)
+		f.tb.Cleanup(func() { _ = conn.Close() })
+		f.conns[server] = conn
+	}
+	return f.conns[server]
+}
+
+// atLeader looks for the leader again after an election, as any gRPC client must.
+func (f *fixture) atLeader(run func(quarryv1.MapServiceClient) error) error {
+	for began := time.Now(); ; {
+		err := run(quarryv1.NewMapServiceClient(f.dial(f.leader)))
+		if status.Code(err) != codes.Unavailable || time.Since(began) > patience {
+			return err
+		}
+		if f.leader, err = f.Leader(); err != nil {
+			return err
+		}
+	}
 }
 
 // route is a read over gRPC and over HTTP, where it is a GET if its request is empty.
@@ -145,8 +162,8 @@ func (f *fixture) readWatch(body io.Reader) error {
 
 // streams has the calls that the Go client makes in its compact form instead. It makes the rest over gRPC.
 func (f *fixture) streams() []call {
-	ctx, leader := f.tb.Context(), f.leader
-	service := quarryv1.NewMapServiceClient(f.dial(leader))
+	ctx := f.tb.Context()
+	var service quarryv1.MapServiceClient
 	calls := []call{
 		timed("grpc/AllocateIds", func() error {
 			answer, err := service.AllocateIds(ctx, &quarryv1.AllocateIdsRequest{Count: 1})
@@ -179,27 +196,21 @@ func (f *fixture) streams() []call {
 			return err
 		}, func() error {
 			return exchange(ctx, service.Report, 1, func(int) *quarryv1.ReportRequest { return request }, func(_ int, a *quarryv1.ReportResponse) bool {
-				verdicts := sum(a.GetAnswers(), func(a *quarryv1.ReportAnswer) uint64 { return uint64(a.GetVerdict()) })
-				return verdicts == uint64(len(request.GetReports()))*uint64(quarryv1.Verdict_VERDICT_SAVED)
+				return allSaved(a, len(request.GetReports()))
 			})
 		}})
 	}
-	// As any gRPC client must, these look for the leader again after an election.
 	for i, c := range calls {
 		calls[i].run = func() error {
-			for began := time.Now(); ; {
-				err := c.run()
-				if status.Code(err) != codes.Unavailable || time.Since(began) > patience {
-					return err
-				}
-				if leader, err = f.Leader(); err != nil {
-					return err
-				}
-				service = quarryv1.NewMapServiceClient(f.dial(leader))
-			}
+			return f.atLeader(func(leader quarryv1.MapServiceClient) error { service = leader; return c.run() })
 		}
 	}
 	return calls
+}
+
+func allSaved(a *quarryv1.ReportResponse, pieces int) bool {
+	return len(a.GetAnswers()) == pieces &&
+		!slices.ContainsFunc(a.GetAnswers(), func(a *quarryv1.ReportAnswer) bool { return a.GetVerdict() != quarryv1.Verdict_VERDICT_SAVED })
 }
 
 // exchange sends n requests on a new stream without waiting, and checks their answers.
