@@ -120,7 +120,7 @@ func (cmd *watchCmd) subscribe(ctx context.Context, c *client.Client, options cl
 var errEndsBeforeStart = errors.New("--until is earlier than the start, which is now unless --after or --name is given; a duration means that long ago")
 
 func (cmd *watchCmd) print(env *Env, feed *client.Subscription, until region.Timestamp) error {
-	out := bufio.NewWriter(env.Stdout)
+	out := bufio.NewWriterSize(env.Stdout, 64<<10)
 	lines := sink.NewEncoder(out)
 	for {
 		batch, err := feed.Next()
@@ -130,7 +130,7 @@ func (cmd *watchCmd) print(env *Env, feed *client.Subscription, until region.Tim
 		// A failed write sticks in out, and Flush returns it.
 		for _, c := range batch.Changes {
 			if c.Timestamp <= until {
-				_ = lines.Encode(sink.ChangeLine(c))
+				sink.WriteChange(out, &c)
 			}
 		}
 		resolved := min(batch.Resolved, until)

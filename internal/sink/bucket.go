@@ -232,8 +232,9 @@ func (b *bucket) Marked() region.Timestamp { return b.marked }
 func (*bucket) Covers(region.Change) bool  { return true }
 
 func (b *bucket) Write(ctx context.Context, changes []region.Change) error {
-	if err := b.source.Format.writeChanges(&b.lines, changes); err != nil || b.lines.Len() < objectBytes {
-		return err
+	b.source.Format.writeChanges(&b.lines, changes)
+	if b.lines.Len() < objectBytes {
+		return nil
 	}
 	return b.Sync(ctx, 0)
 }

@@ -43,11 +43,7 @@ type eventSource struct {
 	Timestamp region.Timestamp `json:"commit_timestamp,string"`
 }
 
-// line returns what to encode as a change's line.
-func (f Format) line(c region.Change) any {
-	if !f.Debezium {
-		return ChangeLine(c)
-	}
+func (f Format) event(c region.Change) *event {
 	key := keytext.Format(c.Key)
 	e := &event{Op: "c", Millis: time.Now().UnixMilli(), Source: eventSource{
 		Version: f.Release, Connector: "quarry", Name: f.Subscription, Millis: c.Timestamp.Time().UnixMilli(),
@@ -123,7 +119,7 @@ func (f Format) recordKey(key []byte) []byte {
 // recordValues returns those of a change's records in Kafka. A delete ends with a null one, which lets compaction forget the key.
 func (f Format) recordValues(c region.Change) (values [][]byte) {
 	if f.Debezium {
-		values = append(values, withSchema(eventOpening, f.line(c)))
+		values = append(values, withSchema(eventOpening, f.event(c)))
 	} else if !c.Deleted {
 		values = append(values, c.Value)
 	}

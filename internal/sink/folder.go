@@ -111,7 +111,9 @@ func (f *folder) Write(ctx context.Context, changes []region.Change) error {
 	if err := f.begin(); err != nil {
 		return err
 	}
-	if err := f.source.Format.writeChanges(f.buffer, changes); err != nil {
+	f.source.Format.writeChanges(f.buffer, changes)
+	// A failure sticks in the buffer, and any later write returns it.
+	if _, err := f.buffer.Write(nil); err != nil {
 		return err
 	}
 	for i := range changes {

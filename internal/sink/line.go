@@ -1,11 +1,11 @@
 package sink
 
 import (
-	"bufio"
-	"bytes"
 	"encoding/hex"
 	"encoding/json"
 	"io"
+	"slices"
+	"strconv"
 	"time"
 
 	"quarry.example/quarry/region"
@@ -26,20 +26,6 @@ type Line struct {
 	Receipt   *Receipt         `json:"receipt,omitempty"`
 }
 
-// ChangeLine has a key or value that is not printable text as hex after 0x.
-func ChangeLine(c region.Change) Line {
-	line := Line{Key: new(keytext.Format(c.Key)), Deleted: c.Deleted, Timestamp: c.Timestamp, Time: c.Timestamp.Time().UTC()}
-	if !c.Deleted {
-		line.Value = new(keytext.Format(c.Value))
-	}
-	if c.Before != nil {
-		if line.Before = new(*string); c.Before.Existed {
-			*line.Before = new(keytext.Format(c.Before.Value))
-		}
-	}
-	return line
-}
-
 // ResolvedLine is the line of a resolved timestamp.
 func ResolvedLine(resolved region.Timestamp) Line {
 	return Line{Resolved: resolved, Time: resolved.Time().UTC()}
@@ -52,53 +38,71 @@ func NewEncoder(w io.Writer) *json.Encoder {
 	return lines
 }
 
-// WriteInPieces writes the changes' lines, and makes no copy of a long value. It leaves a failure for Flush to report.
-func WriteInPieces(w *bufio.Writer, changes []region.Change) {
-	lines := NewEncoder(w)
-	for _, c := range changes {
-		if c.Size()-len(c.Key) <= w.Size() {
-			_ = lines.Encode(ChangeLine(c))
-			continue
-		}
-		value, before := c.Value, c.Before
-		if c.Value = nil; before != nil {
-			c.Before = &region.Before{Existed: before.Existed}
-		}
-		var line bytes.Buffer
-		_ = NewEncoder(&line).Encode(ChangeLine(c))
-		if !c.Deleted {
-			fillIn(w, &line, `,"value":"`, value)
-		}
-		if before != nil && before.Existed {
-			fillIn(w, &line, `,"before":"`, before.Value)
-		}
-		_, _ = w.Write(line.Bytes())
-	}
+// Buffer is a bufio.Writer or a bytes.Buffer.
+type Buffer interface {
+	io.Writer
+	AvailableBuffer() []byte
 }
 
-// fillIn writes a line as far as the opening of a field that is empty, and then that field's value.
-func fillIn(w *bufio.Writer, line *bytes.Buffer, opening string, value []byte) {
-	_, _ = w.Write(line.Next(bytes.LastIndex(line.Bytes(), []byte(opening)) + len(opening)))
-	if !keytext.IsText(value) {
-		_, _ = w.WriteString("0x")
-		_, _ = hex.NewEncoder(w).Write(value)
-		return
+// WriteChange writes a change's Line, in which a key or value that is not printable text is hex after 0x.
+// It makes no copy of a long value, and leaves a failure for the buffer's Flush to report.
+//
+// Package json takes over three times as long, which was most of what a sink or a consumer over HTTP cost.
+func WriteChange(w Buffer, c *region.Change) {
+	line := appendText(w, append(w.AvailableBuffer(), `{"key":`...), c.Key)
+	if c.Deleted {
+		line = append(line, `,"deleted":true`...)
+	} else {
+		line = appendText(w, append(line, `,"value":`...), c.Value)
 	}
-	// Printable text has nothing else that JSON escapes.
-	for _, b := range value {
-		if b == '"' || b == '\\' {
-			_ = w.WriteByte('\\')
-		}
-		_ = w.WriteByte(b)
+	if c.Before != nil && c.Before.Existed {
+		line = appendText(w, append(line, `,"before":`...), c.Before.Value)
+	} else if c.Before != nil {
+		line = append(line, `,"before":null`...)
 	}
+	line = strconv.AppendUint(append(line, `,"timestamp":"`...), uint64(c.Timestamp), 10)
+	line = c.Timestamp.Time().UTC().AppendFormat(append(line, `","time":"`...), time.RFC3339Nano)
+	_, _ = w.Write(append(line, "\"}\n"...))
 }
 
-func (f Format) writeChanges(w io.Writer, changes []region.Change) error {
-	lines := NewEncoder(w)
-	for _, c := range changes {
-		if err := lines.Encode(f.line(c)); err != nil {
-			return err
+// appendText adds a key or value to the unwritten part of a line, and writes that part whenever it gets long.
+func appendText(w Buffer, line, text []byte) []byte {
+	const pieceBytes = 2 << 10
+	encode, opening := appendEscaped, `"`
+	if !keytext.IsText(text) {
+		encode, opening = hex.AppendEncode, `"0x`
+	}
+	line = append(line, opening...)
+	for ; len(text) > pieceBytes; text = text[pieceBytes:] {
+		_, _ = w.Write(encode(line, text[:pieceBytes]))
+		line = w.AvailableBuffer()
+	}
+	return append(encode(line, text), '"')
+}
+
+// backslashes is how many go before each byte of printable text, which has nothing else that JSON escapes.
+var backslashes = [256]uint8{'"': 1, '\\': 1}
+
+// appendEscaped has no branch on the text, since in values that are JSON themselves one would often be mispredicted.
+func appendEscaped(line, text []byte) []byte {
+	end := len(line)
+	line = slices.Grow(line, 2*len(text))[:end+2*len(text)]
+	for _, b := range text {
+		line[end] = '\\'
+		end += int(backslashes[b])
+		line[end] = b
+		end++
+	}
+	return line[:end]
+}
+
+// writeChanges leaves a failure to write for the buffer's Flush to report.
+func (f Format) writeChanges(w Buffer, changes []region.Change) {
+	for i := range changes {
+		if f.Debezium {
+			_ = NewEncoder(w).Encode(f.event(changes[i])) // It has only text and numbers.
+		} else {
+			WriteChange(w, &changes[i])
 		}
 	}
-	return nil
 }

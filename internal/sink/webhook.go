@@ -101,12 +101,10 @@ func (w *webhook) Write(ctx context.Context, changes []region.Change) error {
 // writePortion halves a request that is rejected, is slow or keeps failing, which finds the change at fault, or a length that the webhook gets through.
 func (w *webhook) writePortion(ctx context.Context, changes []region.Change) (int, error) {
 	var body bytes.Buffer
-	count, lines := 0, NewEncoder(&body)
+	count := 0
 	for ; count < len(changes); count++ {
 		before := body.Len()
-		if err := lines.Encode(w.source.Format.line(changes[count])); err != nil {
-			return 0, backoff.Permanent(err)
-		}
+		w.source.Format.writeChanges(&body, changes[count:count+1])
 		if count > 0 && body.Len() > w.throttle.limit(w.portion.bytes) {
 			body.Truncate(before)
 			break

@@ -183,7 +183,9 @@ func (c *consumers) send(feed *client.Subscription, batch *client.Batch, out *li
 		c.encoders <- struct{}{}
 		defer func() { <-c.encoders }()
 		pieces := bufio.NewWriterSize(betweenTurns{w, c.encoders}, min(pieceBytes, length+1<<10))
-		sink.WriteInPieces(pieces, batch.Changes)
+		for i := range batch.Changes {
+			sink.WriteChange(pieces, &batch.Changes[i])
+		}
 		if batch.Resolved != 0 {
 			line := sink.ResolvedLine(batch.Resolved)
 			line.Receipt = &sink.Receipt{Checkpoint: batch.Resolved, Token: feed.FencingToken()}

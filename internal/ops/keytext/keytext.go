@@ -6,6 +6,7 @@ package keytext
 
 import (
 	"bytes"
+	"encoding/binary"
 	"encoding/hex"
 	"fmt"
 	"strings"
@@ -39,7 +40,21 @@ func Format(key []byte) string {
 
 // IsText says whether Format leaves key as it is.
 func IsText(key []byte) bool {
-	return !isHex(string(key[:min(len(key), 2)])) && utf8.Valid(key) && !bytes.ContainsFunc(key, func(r rune) bool { return !unicode.IsPrint(r) })
+	rest := pastPlainASCII(key)
+	return !isHex(string(key[:min(len(key), 2)])) && utf8.Valid(rest) && !bytes.ContainsFunc(rest, func(r rune) bool { return !unicode.IsPrint(r) })
+}
+
+// pastPlainASCII skips printable ASCII, eight bytes at a time.
+func pastPlainASCII(text []byte) []byte {
+	const eachByte = 0x0101010101010101
+	for ; len(text) >= 8; text = text[8:] {
+		// One of these sets the top bit of the first byte that is below a space or above a tilde.
+		word := binary.LittleEndian.Uint64(text)
+		if (word|(word+eachByte)|(word-' '*eachByte))&(0x80*eachByte) != 0 {
+			break
+		}
+	}
+	return text
 }
 
 // needsQuotes reports whether a shell might give r a meaning of its own.

@@ -1,9 +1,11 @@
 package keytext
 
 import (
+	"bytes"
 	"strings"
 	"testing"
 	"unicode"
+	"unicode/utf8"
 
 	"github.com/stretchr/testify/require"
 
@@ -46,4 +48,18 @@ func FuzzRoundTrip(f *testing.F) {
 			require.Equal(t, string(key), string(got))
 		}
 	})
+}
+
+func TestTextIsJudgedAlikeAtEveryOffset(t *testing.T) {
+	for pair := range 1 << 16 {
+		odd := []byte{byte(pair), byte(pair >> 8)}
+		want := utf8.Valid(odd) && !bytes.ContainsFunc(odd, func(r rune) bool { return !unicode.IsPrint(r) })
+		for at := 1; at < 11; at++ {
+			text := []byte(" ~ ~~  ~ ~~  ~ ~~")
+			copy(text[at:], odd)
+			if IsText(text) != want {
+				t.Fatalf("%q is text: got %v", text, !want)
+			}
+		}
+	}
 }
