@@ -73,6 +73,8 @@ func refuseUnreadQuery(ctx context.Context, _ http.ResponseWriter, _ proto.Messa
 	return nil
 }
 
+const apiPackage = "quarry.v1"
+
 var jsonFormat = jsonCodec{&runtime.JSONPb{MarshalOptions: protojson.MarshalOptions{EmitUnpopulated: true}}}
 
 type jsonCodec struct{ *runtime.JSONPb }
@@ -81,16 +83,20 @@ func (b jsonCodec) NewDecoder(r io.Reader) runtime.Decoder {
 	return b.JSONPb.NewDecoder(withoutBOM(r))
 }
 
-// Marshal wraps a stream's message itself, where the library would parse its JSON again to do so.
+// Marshal leaves only errors to the library.
 func (b jsonCodec) Marshal(v any) ([]byte, error) {
 	chunk, _ := v.(map[string]any)
-	result, streamed := chunk["result"].(proto.Message)
-	if !streamed {
-		return b.JSONPb.Marshal(v)
+	if result, streamed := chunk["result"].(proto.Message); streamed {
+		return append(appendMessage(append(bufferFor(result), `{"result":`...), result.ProtoReflect()), '}'), nil
 	}
-	text, err := b.MarshalAppend([]byte(`{"result":`), result)
-	return append(text, '}'), err
+	if answer, ok := v.(proto.Message); ok && answer.ProtoReflect().Descriptor().ParentFile().Package() == apiPackage {
+		return appendMessage(bufferFor(answer), answer.ProtoReflect()), nil
+	}
+	return b.JSONPb.Marshal(v)
 }
+
+// bufferFor has room for most messages' JSON, since growing it would be a third of the work.
+func bufferFor(message proto.Message) []byte { return make([]byte, 0, 64+4*proto.Size(message)) }
 
 func withoutBOM(r io.Reader) io.Reader {
 	return transform.NewReader(r, unicode.BOMOverride(transform.Nop))
