@@ -15,11 +15,21 @@ func (p *planner) resume(unordered []*Move) {
 		}
 	}
 	p.eachMovable(func(index int, r *entry) bool {
-		if m := byRegion[r.id]; m != nil && m.epoch == r.epoch && (m.Purpose != Cool || p.excessOf(r.leader) > 0) {
+		if m := byRegion[r.id]; m != nil && m.epoch == r.epoch && p.suitsLoad(m, r) {
 			p.resumeMove(index, m)
 		}
 		return true
 	})
+}
+
+// suitsLoad says whether a move still fits its store's load. On a hot store, a hot region is left free for cooling, which
+// would otherwise wait for the move's turn.
+func (p *planner) suitsLoad(m *Move, r *entry) bool {
+	storeIsHot := p.excessOf(r.leader) > 0
+	if m.Purpose == Cool {
+		return storeIsHot
+	}
+	return !storeIsHot || !r.hot
 }
 
 func (p *planner) resumeMove(index int, m *Move) {

@@ -4,8 +4,13 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/region"
 )
 
 func TestNothingMovesBackThoughEachPlanEndsAfterOneMove(t *testing.T) {
@@ -56,4 +61,28 @@ func TestAMoveIsNotResumedOnceItWouldDoHarm(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, w.plan(usual).Moves, plan.Moves, name)
 	}
+}
+
+// A long plan can take hours to reach a region's move.
+func TestAMoveThatWaitsDoesNotKeepAHotRegionFromBeingSplit(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		w := newBusyWorld(t, 6, 60)
+		for key := range keysPerRegion {
+			w.rates[key] = 20
+		}
+		for range 30 {
+			time.Sleep(shortestPlanLife)
+			w.report()
+		}
+		hot, l := &w.regions[0], w.layout()
+		follower := hot.Peers[slices.IndexFunc(hot.Peers, func(peer uint64) bool { return peer != hot.Leader })]
+		l.heat = newHeat(w.loads.Get(&quarryv1.GetLoadRequest{Regions: region.MaxBatch, Warm: true}))
+		l.unordered = []*Move{{Purpose: EvenLeaders, Region: hot.ID, Peers: hot.Peers, Leader: follower, epoch: hot.Epoch}}
+		plan, err := l.plan(w.options)
+		require.NoError(t, err)
+		require.NotEmpty(t, plan.Moves)
+		require.Equal(t, []any{Cool, hot.ID}, []any{plan.Moves[0].Purpose, plan.Moves[0].Region})
+		require.NotEmpty(t, plan.Moves[0].keys)
+	})
 }
