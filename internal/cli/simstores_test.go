@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"net"
 	"slices"
 	"strings"
 	"testing"
@@ -71,6 +72,25 @@ func TestPutAndDeleteCommitInOrder(t *testing.T) {
 	code, _, stderr := quarry("put", "k", strings.Repeat("v", 1<<20+1))
 	require.Equal(t, exitFailure, code)
 	require.Contains(t, stderr, "past the limit")
+}
+
+func TestPutRefusesARealStoreWithoutCallingIt(t *testing.T) {
+	cluster := replicatest.Start(t, 1)
+	silent, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer silent.Close()
+	c := cluster.Client()
+	require.NoError(t, c.RegisterStore(t.Context(), client.Store{ID: 1, Address: silent.Addr().String()}))
+	reporter := c.NewReporter(client.ReporterConfig{})
+	defer reporter.Close()
+	whole := region.Region{ID: 1, Epoch: region.Epoch{Version: 1, ConfVer: 1}, Leader: 1, Peers: []uint64{1}}
+	require.NoError(t, reporter.Announce([]region.Report{{Region: whole, Counter: 1}}, 0))
+	for _, args := range [][]string{{"put", "k", "v"}, {"delete", "k"}} {
+		var stdout, stderr bytes.Buffer
+		require.Equal(t, exitFailure, Run(t.Context(), append(args, "--timeout=1m", "--endpoints", cluster.Endpoints[0]), &stdout, &stderr))
+		require.Contains(t, stderr.String(), "store 1: ")
+		require.Contains(t, stderr.String(), "it is not a simulated store")
+	}
 }
 
 func TestRebalanceEvensOutAndDrains(t *testing.T) {

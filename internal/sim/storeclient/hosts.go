@@ -15,6 +15,9 @@ import (
 	"quarry.example/quarry/internal/transport/security"
 )
 
+// Label marks a store in the registry as a simulated one. Its value is the index of the store's host.
+const Label = "simulated_on_host"
+
 // relistGap is the least time between two readings of the store registry.
 const relistGap = time.Second
 
@@ -24,15 +27,15 @@ type Client struct {
 	cluster *client.Client
 	tls     *tls.Config
 
-	mu        sync.Mutex
-	addresses map[uint64]string
-	conns     map[string]*grpc.ClientConn
-	listed    time.Time
+	mu     sync.Mutex
+	stores map[uint64]client.Store
+	conns  map[string]*grpc.ClientConn
+	listed time.Time
 }
 
 // New returns a Client, which must be closed. With a nil tlsConfig, connections are plain TCP.
 func New(cluster *client.Client, tlsConfig *tls.Config) *Client {
-	return &Client{cluster: cluster, tls: tlsConfig, addresses: map[uint64]string{}, conns: map[string]*grpc.ClientConn{}}
+	return &Client{cluster: cluster, tls: tlsConfig, stores: map[uint64]client.Store{}, conns: map[string]*grpc.ClientConn{}}
 }
 
 // Close ends every call.
@@ -100,7 +103,15 @@ func (c *Client) hasMoved(ctx context.Context, store uint64) bool {
 func (c *Client) address(store uint64) string {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.addresses[store]
+	return c.stores[store].Address
+}
+
+// isReal reports whether a store was last listed without Label.
+func (c *Client) isReal(store uint64) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	s, listed := c.stores[store]
+	return listed && s.Labels[Label] == ""
 }
 
 func (c *Client) list(ctx context.Context) {
@@ -108,6 +119,6 @@ func (c *Client) list(ctx context.Context) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, s := range stores {
-		c.addresses[s.ID] = s.Address
+		c.stores[s.ID] = s
 	}
 }

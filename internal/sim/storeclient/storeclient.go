@@ -20,6 +20,8 @@ import (
 // retryPause is about how long a handover takes to show in the map.
 const retryPause = 20 * time.Millisecond
 
+var errNotSimulated = refusal.Invalid.Because(`it is not a simulated store. "quarry put" and "quarry delete" are only for those of "quarry up": write to a real store through its own API`)
+
 // Put writes a key, and returns its commit timestamp.
 func (c *Client) Put(ctx context.Context, key, value []byte) (committed region.Timestamp, err error) {
 	err = c.callLeader(ctx, key, func(store simpb.SimStoreServiceClient) error {
@@ -68,6 +70,9 @@ func (c *Client) tryLeader(ctx context.Context, key []byte, call func(simpb.SimS
 		return refusal.Unavailable.Because("no store has reported a region that holds the key %.64q", key)
 	}
 	err = c.Call(ctx, span.Leader, func(address string) error {
+		if c.isReal(span.Leader) {
+			return errNotSimulated
+		}
 		conn, err := c.connection(address)
 		if err != nil {
 			return err
@@ -79,7 +84,7 @@ func (c *Client) tryLeader(ctx context.Context, key []byte, call func(simpb.SimS
 		case c.hasMoved(ctx, span.Leader):
 			return refusal.Unavailable.Because("another server has its old address")
 		default:
-			return refusal.Invalid.Because("it is not a simulated store")
+			return errNotSimulated
 		}
 	})
 	if err != nil {

@@ -9,11 +9,12 @@ import (
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/server/internal/serving/port"
 	"quarry.example/quarry/server/internal/sim/keyspace"
+	"quarry.example/quarry/server/internal/sim/storeclient"
 	"quarry.example/quarry/server/internal/sim/workload"
 )
 
-// Label marks a store in the registry as a simulated one. Its value is the index of the store's host.
-const Label = "simulated_on_host"
+// Label marks a store in the registry as a simulated one.
+const Label = storeclient.Label
 
 // Config is what one host needs.
 type Config struct {

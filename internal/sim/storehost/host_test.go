@@ -296,7 +296,7 @@ func TestAStoreIsFoundAfterAnotherServerTakesItsAddress(t *testing.T) {
 	span, err := c.client.Locate(c.ctx, key)
 	require.NoError(t, err)
 	putWithStoreAt := func(address string) error {
-		require.NoError(t, c.client.RegisterStore(c.ctx, client.Store{ID: span.Leader, Address: address}))
+		require.NoError(t, c.client.RegisterStore(c.ctx, client.Store{ID: span.Leader, Address: address, Labels: map[string]string{Label: "0"}}))
 		_, err := stores.Put(c.ctx, key, nil)
 		return err
 	}
