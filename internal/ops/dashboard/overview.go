@@ -1,10 +1,12 @@
 package dashboard
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
@@ -13,6 +15,7 @@ import (
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/ops/health"
 	"quarry.example/quarry/server/internal/ops/survey"
 )
@@ -39,6 +42,8 @@ type overview struct {
 	Leader   *reading     `json:"leader"`
 	Replicas []replicaRow `json:"replicas"`
 	Feeds    []feedRow    `json:"feeds"`
+	// Late are the slowest subscribers of each feed server that answered, the furthest behind first.
+	Late []subscriberRow `json:"late"`
 	// OwnKeys are the ranges that the caller's certificate is limited to, if it is.
 	OwnKeys []json.RawMessage `json:"ownKeys,omitempty"`
 }
@@ -71,8 +76,35 @@ type feedRow struct {
 	HeldAt json.RawMessage `json:"heldAt"`
 }
 
+// subscriberRow is a subscriber that is behind what its feed server could have sent it.
+type subscriberRow struct {
+	// Name is its subscription's, or else its own address.
+	Name         string          `json:"name"`
+	Keys         json.RawMessage `json:"keys"`
+	UnreadMillis int64           `json:"unreadMillis"`
+	State        string          `json:"state"`
+}
+
+// lateSubscribers leaves out those that only wait for the next tick.
+func lateSubscribers(feeds []survey.Feed) []subscriberRow {
+	late := []subscriberRow{}
+	for _, feed := range feeds {
+		for _, s := range feed.Lag.GetSubscribers() {
+			unread := time.Duration(s.GetUnreadMillis()) * time.Millisecond
+			if s.GetResolved() != 0 {
+				unread = max(unread, region.Timestamp(s.GetAvailable()).Time().Sub(region.Timestamp(s.GetResolved()).Time()))
+			}
+			if unread > usualLag {
+				late = append(late, subscriberRow{cmp.Or(s.GetLabel(), s.GetAddress()), asJSON(s.GetRange()), unread.Milliseconds(), s.GetState()})
+			}
+		}
+	}
+	slices.SortStableFunc(late, func(a, b subscriberRow) int { return cmp.Compare(b.UnreadMillis, a.UnreadMillis) })
+	return late
+}
+
 func newOverview(seen health.Observation) overview {
-	result := overview{Problems: []string{}}
+	result := overview{Problems: []string{}, Late: lateSubscribers(seen.Feeds)}
 	for _, problem := range seen.Problems() {
 		result.Problems = append(result.Problems, problem.Text)
 	}

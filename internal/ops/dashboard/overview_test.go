@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/ops/health"
 	"quarry.example/quarry/server/internal/ops/survey"
@@ -36,4 +37,17 @@ func TestOnlyTheLatestTermHasALeader(t *testing.T) {
 	seen.Replicas[1].Status.Leader, seen.Replicas[1].Status.Term = 2, 6
 	rows := newOverview(seen).Replicas
 	require.Equal(t, []string{"deposed", "leader"}, []string{rows[0].State, rows[1].State})
+}
+
+func TestOnlySubscribersThatAreBehindAreListed(t *testing.T) {
+	seen, now := healthyCluster(), time.Now()
+	behind := func(label string, by time.Duration) *quarryv1.Subscriber {
+		return &quarryv1.Subscriber{Label: label, Address: "host:1", Available: uint64(region.TimestampAt(now)), Resolved: uint64(region.TimestampAt(now.Add(-by)))}
+	}
+	seen.Feeds[0].Lag.Subscribers = []*quarryv1.Subscriber{behind("slow", 5*time.Second), behind("live", 100*time.Millisecond)}
+	seen.Feeds = append(seen.Feeds, survey.Feed{Lag: &quarryv1.LagResponse{Subscribers: []*quarryv1.Subscriber{behind("", time.Minute)}}})
+	late := newOverview(seen).Late
+	require.Len(t, late, 2)
+	require.Equal(t, []any{"host:1", int64(60_000), "slow"}, []any{late[0].Name, late[0].UnreadMillis, late[1].Name})
+	require.Empty(t, newOverview(seen.Within(new(security.Limits))).Late, "a tenant is told of no subscriber")
 }

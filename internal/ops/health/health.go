@@ -24,6 +24,9 @@ import (
 // observeTimeout is how long a frozen server can hold up an observation.
 const observeTimeout = 1500 * time.Millisecond
 
+// slowestListed is how many of its slowest subscribers each feed server is asked for.
+const slowestListed = 8
+
 // Observation is what the servers said.
 type Observation struct {
 	Replicas survey.Replicas
@@ -125,7 +128,14 @@ func (o *Observer) feeds(ctx context.Context) ([]survey.Feed, []*quarryv1.FeedSe
 	for _, server := range directory.GetServers() {
 		addresses = append(addresses, server.GetAddress())
 	}
-	return survey.Feeds(ctx, addresses, o.TLS, &quarryv1.LagRequest{Limit: 1}), directory.GetMissing(), nil
+	feeds := survey.Feeds(ctx, addresses, o.TLS, &quarryv1.LagRequest{Limit: slowestListed})
+	for _, feed := range feeds {
+		// Only the keys that are furthest behind explain a server's lag.
+		if len(feed.Lag.GetHolders()) > 1 {
+			feed.Lag.Holders = feed.Lag.GetHolders()[:1]
+		}
+	}
+	return feeds, directory.GetMissing(), nil
 }
 
 func (o *Observer) stores(ctx context.Context) (stores []Store, removedLeaders []uint64, err error) {

@@ -25,9 +25,12 @@
  * @typedef {{id: number, address: string, state: string, trouble: string, syncMillis: number, status: Status | null}} Replica
  * @typedef {{address: string, trouble: string, shard: KeyRange | null, subscribers: number | null, lagMillis: number | null,
  *   heldBy: string, heldAt: KeyRange | null}} Feed
+ * @typedef {{name: string, keys: KeyRange, unreadMillis: number, state: string}} Subscriber
+ * @typedef {{name: string, range: KeyRange | null, ranges: KeyRange[], checkpoint: string, heldMillis: string, historyExpired: boolean,
+ *   parts: object[], workers: object[]}} Subscription
  * @typedef {{address: string, status: Status, ageMillis: number}} Leader
  * @typedef {{healthy: boolean, problems: string[], ownState: string, leader: Leader | null, replicas: Replica[], feeds: Feed[] | null,
- *   ownKeys?: KeyRange[]}} Overview
+ *   late: Subscriber[], ownKeys?: KeyRange[]}} Overview
  */
 
 const timeoutMillis = 3000;
@@ -131,4 +134,10 @@ export const planners = () => call("v1/planners");
 export async function orders(after = "0") {
   const page = await call(`v1/orders?after=${after}`);
   return page.more ? [...page.orders, ...(await orders(page.orders.at(-1).id))] : page.orders;
+}
+
+/** @returns {Promise<Subscription[]>} */
+export async function subscriptions(after = "") {
+  const page = await call(`v1/subscriptions?${new URLSearchParams({ after })}`);
+  return page.more ? [...page.subscriptions, ...(await subscriptions(page.subscriptions.at(-1).name))] : page.subscriptions;
 }

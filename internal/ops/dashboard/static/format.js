@@ -10,7 +10,11 @@ export const compact = (n) => n.toLocaleString("en-US", { notation: "compact", m
 export const threeDigits = (n) => (n >= 100 ? count(n) : n.toLocaleString("en-US", { maximumSignificantDigits: 3 }));
 
 /** @param {number} ms */
-export const millis = (ms) => (ms < 1000 ? `${threeDigits(ms)} ms` : `${threeDigits(ms / 1000)} s`);
+export function millis(ms) {
+  if (ms < 1000) return `${threeDigits(ms)} ms`;
+  if (ms < 120_000) return `${threeDigits(ms / 1000)} s`;
+  return ms < 7_200_000 ? `${threeDigits(ms / 60_000)} min` : `${threeDigits(ms / 3_600_000)} h`;
+}
 
 /** @param {number | string} n */
 export function bytes(n) {

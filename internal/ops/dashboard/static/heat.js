@@ -42,7 +42,7 @@ function draw([{ starts, moments }, { regions: [hottest] }]) {
   const ages = moments.map((moment) => Number(moment.ageMillis) / 60_000);
   const lead = (ages.at(-1) ?? 0) % momentMinutes;
   const most = Math.max(0, ...moments.flatMap((moment) => moment.loads));
-  chooser.chart = new Chart("heat-chart", { max: Math.min(10, Math.max(2, (ages[0] ?? 0) + momentMinutes)), label: (minutes) => (minutes ? `${minutes} min ago` : "now") });
+  chooser.chart = new Chart("heat-chart", { max: Math.min(10, Math.max(2, (ages[0] ?? 0) + momentMinutes)), label: (minutes) => (minutes ? `−${minutes} min` : "now") });
   chooser.chart.cells(
     chooser.bars.flatMap(({ from, to, loads }) => loads.map((load, i) => ({ from, to, value: ages[i] - lead, strength: Math.sqrt(load / most) }))),
     momentMinutes,

@@ -6,6 +6,7 @@ import { isAsked, lookup, refreshLookup } from "./lookup.js";
 import { moves, refreshMoves } from "./moves.js";
 import { clearOverview, refreshOverview } from "./overview.js";
 import { refreshStore, storePanel } from "./store.js";
+import { refreshSubscriptions, subscriptions } from "./subscribers.js";
 
 /**
  * Refreshes a part of the page for ever, one request at a time. While nobody is looking it clears
@@ -31,10 +32,10 @@ async function refreshCluster() {
   const before = outage;
   outage = await refreshOverview();
   if (outage) {
-    for (const panel of [keyspace, heat, moves, balance, storePanel]) panel.clear(`Unknown: ${outage}.`);
+    for (const panel of [subscriptions, keyspace, heat, moves, balance, storePanel]) panel.clear(`Unknown: ${outage}.`);
     lookup.clear(isAsked() ? `Unknown: ${outage}.` : "");
   } else if (before) {
-    for (const refresh of [refreshKeyspace, refreshHeat, unlessLimited(refreshMoves), unlessLimited(refreshBalance), refreshLookup, refreshStore]) void refresh();
+    for (const refresh of [refreshSubscriptions, refreshKeyspace, refreshHeat, unlessLimited(refreshMoves), unlessLimited(refreshBalance), refreshLookup, refreshStore]) void refresh();
   }
 }
 
@@ -42,6 +43,7 @@ async function refreshCluster() {
 const unlessOut = (refresh) => async () => (outage ? undefined : refresh());
 
 void poll(1000, refreshCluster, clearOverview);
+void poll(5000, unlessOut(refreshSubscriptions), () => subscriptions.clear());
 void poll(3000, unlessOut(refreshKeyspace), () => keyspace.clear());
 void poll(5000, unlessOut(refreshHeat), () => heat.clear());
 void poll(3000, unlessOut(unlessLimited(refreshMoves)), () => moves.clear());

@@ -5,6 +5,7 @@ import { byId, element, messageOf, remark, row, show } from "./dom.js";
 import * as format from "./format.js";
 import { showHeartbeats } from "./heartbeats.js";
 import * as keys from "./keys.js";
+import { showLate } from "./subscribers.js";
 
 /** @returns {Promise<string>} Why there are no figures, or nothing if there are. */
 export async function refreshOverview() {
@@ -16,7 +17,7 @@ export async function refreshOverview() {
     showHealth("this replica is unreachable", "bad", [messageOf(error), "The cluster may be working: try another replica's dashboard."]);
     return "this replica is unreachable";
   }
-  const { healthy, problems, ownState, leader, replicas, feeds } = overview;
+  const { healthy, problems, ownState, leader, replicas, feeds, late } = overview;
   if (ownState === "removed") {
     clearOverview();
     showHealth("this replica has been removed", "bad", ["Try the dashboard of a member."]);
@@ -32,6 +33,7 @@ export async function refreshOverview() {
   showMap(leader?.status);
   show("replicas", replicas.map(replicaRow));
   showFeeds(feeds);
+  showLate(late, feeds);
   return leader ? "" : "there is no leader";
 }
 
@@ -52,6 +54,7 @@ export function clearOverview() {
   showMap(undefined);
   show("replicas", row("replicas", remark("Unknown.", "quiet")));
   showFeeds(null);
+  showLate([], null);
 }
 
 /**
