@@ -19,7 +19,7 @@ import (
 const restartPause = 5 * time.Second
 
 type upCmd struct {
-	Demo        bool       `help:"Put the cluster under a simulated load sized to this machine, and print live figures."`
+	Demo        bool       `help:"Put the cluster under a simulated load sized to this machine, with a hot range and two subscribers, and print live figures."`
 	Keep        string     `type:"path" placeholder:"FOLDER" help:"Keep data and logs here, and restart from them next time. Default: a temporary folder."`
 	Replicas    uint8      `default:"3" positive:"" help:"Metadata replicas."`
 	FeedServers uint8      `default:"2" help:"Feed servers."`
@@ -89,13 +89,13 @@ func (cmd *upCmd) run(ctx context.Context, env *Env, dir string) error {
 					fmt.Fprintln(env.Stderr, err)
 				}
 			}
-			printWelcome(env, cluster, feeds)
+			printWelcome(env, cluster, feeds, cmd.Demo)
 		},
 		func(line string) { fmt.Fprintln(env.Stderr, line) })
 	return cmp.Or(context.Cause(cluster.Context()), err)
 }
 
-func printWelcome(env *Env, cluster *localcluster.Cluster, feeds []string) {
+func printWelcome(env *Env, cluster *localcluster.Cluster, feeds []string, demo bool) {
 	endpoints, dashboard := strings.Join(cluster.Endpoints(), ","), "http://"+cluster.Replicas[0].HTTPAddr
 	if cluster.TLS != nil {
 		dashboard = "https://" + cluster.Replicas[0].HTTPAddr
@@ -117,7 +117,11 @@ func printWelcome(env *Env, cluster *localcluster.Cluster, feeds []string) {
 		if cluster.TLS != nil {
 			fmt.Fprintf(w, "  export QUARRY_TLS=%s\n", shellWord(cluster.TLSDir))
 		}
-		for _, command := range []string{"status", "locate hello", "size", "watch --prefix hello", "put hello world"} {
+		commands := []string{"status", "locate hello", "size", "watch --prefix hello", "put hello world"}
+		if demo {
+			commands = append(commands, "hot", "planner", "lag")
+		}
+		for _, command := range commands {
 			fmt.Fprintf(w, "  %s %s\n", program(), command)
 		}
 		fmt.Fprintln(w)

@@ -4,12 +4,15 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"runtime"
+	"sync"
 	"time"
 
+	"quarry.example/quarry/client"
 	"quarry.example/quarry/server/internal/ops/localcluster"
 	"quarry.example/quarry/server/internal/sim/keyspace"
 	"quarry.example/quarry/server/internal/sim/workload"
@@ -18,12 +21,18 @@ import (
 // demoPeriod is how often a demo gives its figures.
 const demoPeriod = 2 * time.Second
 
+// demoCycle is how often a demo's slow subscriber falls behind and catches up.
+const demoCycle = 2 * time.Minute
+
+// demoSubscribers are the names of a demo's subscriptions, and how long the subscriber of each rests in a cycle.
+var demoSubscribers = map[string]time.Duration{"demo-cache": 0, "demo-slow-export": 90 * time.Second}
+
 // DemoConfig describes the simulated stores of a local cluster.
 type DemoConfig struct {
 	// Dir is the cluster's. The stores keep the shape that they were first given in it.
 	Dir string
-	// Load adds splits, merges, moves, writes and reads, sized to the machine. Without it the stores
-	// only send heartbeats, and take the writes that they are sent.
+	// Load adds splits, merges, moves, writes, reads and subscribers, sized to the machine. Without it the
+	// stores only send heartbeats, and take the writes that they are sent.
 	Load bool
 }
 
@@ -59,15 +68,45 @@ func Demo(ctx context.Context, cluster *localcluster.Cluster, config DemoConfig,
 		return os.WriteFile(shapePath, text, 0o600)
 	}
 	err = r.take(func() error { return r.spawnHere(cluster) }, claim, r.loadMap, r.startLoad, func() error {
+		var subscribers sync.WaitGroup
+		defer subscribers.Wait()
 		ready()
 		if config.Load {
 			r.Progress = figures
+			for name, rest := range demoSubscribers {
+				subscribers.Go(func() {
+					if err := demoSubscribe(r.ctx, r.client, name, rest); r.ctx.Err() == nil {
+						figures(fmt.Sprintf("The demo's subscriber %q has stopped: %v", name, err))
+					}
+				})
+			}
 		}
 		r.showProgress(demoPeriod)
 		return nil
 	})
 	if ctx.Err() != nil {
 		return nil
+	}
+	return err
+}
+
+// demoSubscribe consumes a named subscription to every key, and stops reading for rest in every demoCycle.
+func demoSubscribe(ctx context.Context, c *client.Client, name string, rest time.Duration) error {
+	// The TTL is short so that a cluster which is kept, and restarted without load, does not hold history for them.
+	if _, err := c.SaveSubscription(ctx, client.NamedSubscription{Name: name, TTL: 5 * demoCycle}); err != nil {
+		return err
+	}
+	feed, err := c.Subscribe(ctx, client.SubscribeOptions{Name: name})
+	if err != nil {
+		return err
+	}
+	defer feed.Close()
+	for began := time.Now(); err == nil; _, err = feed.Next() {
+		select {
+		case <-time.After(rest - time.Since(began)%demoCycle):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
 	}
 	return err
 }
@@ -114,5 +153,15 @@ func demoWorkload(shape demoShape, withLoad bool) *workload.Workload {
 		load.PerSecond, load.ValueBytes = l.perSecond, workload.Fixed(16)
 		w.Load = append(w.Load, load)
 	}
+	write := func(perSecond float64, where workload.Where) {
+		load := workload.NewLoad(workload.Write)
+		load.PerSecond, load.ValueBytes, load.Where = perSecond, workload.Fixed(16), where
+		load.Points = 1
+		w.Load = append(w.Load, load)
+	}
+	// A range with hot keys, a job that creeps along the keys, and for ten minutes one hot region, which the planner splits.
+	write(400, workload.Where{Span: workload.Span{0.46, 0.5}, Pick: workload.PickZipf, Skew: 1.1})
+	write(regions/4000, workload.Where{Span: workload.Span{0.6, 1}, Pick: workload.PickSweep})
+	write(300, workload.Where{Span: workload.Span{0.2, 0.2 + 1/regions}, Pick: workload.PickUniform, To: 600})
 	return w
 }
