@@ -116,6 +116,7 @@ func (s *Subscription) open(after region.Timestamp, contents bool) {
 // follow opens a feed of the subscription's keys.
 func (s *Subscription) follow(config merge.Config) merge.Reader {
 	config.Directory, config.Network, config.Seed, config.Lost = &s.client.feedServers.directory, feedNetwork{s}, rand.Uint64(), s.lost
+	config.Witness = merge.WitnessOf(s.ctx)
 	return merge.Follow(rangesOf(s.options.Range, s.options.Ranges), config, time.Now())
 }
 

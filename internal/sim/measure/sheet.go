@@ -138,6 +138,18 @@ type Sheet struct {
 	Waits    map[Metric]Series
 	Counts   map[Counter]uint64
 	Examples map[Counter][]string
+	Stalls   []Stall
+}
+
+// Stall is a moment at which live subscribers were seconds behind, rightly or not.
+type Stall struct {
+	AtS float64 `json:"at_s"`
+	// Waiting counts them, by the feed server that they waited for and how they came to it.
+	Waiting map[string]int `json:"waiting"`
+	// Worst describes the one that was furthest behind, by LagS. Servers has each feed server's account of its keys.
+	LagS    float64  `json:"lag_s"`
+	Worst   string   `json:"worst"`
+	Servers []string `json:"servers"`
 }
 
 // NewSheet returns an empty sheet.
@@ -172,6 +184,7 @@ func (s *Sheet) Merge(other *Sheet) {
 	for counter, count := range other.Counts {
 		s.Counts[counter] += count
 	}
+	s.Stalls = append(s.Stalls, other.Stalls...)
 	for counter, examples := range other.Examples {
 		room := maxExamples - len(s.Examples[counter])
 		s.Examples[counter] = append(s.Examples[counter], examples[:min(room, len(examples))]...)

@@ -24,6 +24,8 @@ type Feed struct {
 	Expired    uint64      `json:"expired"`
 	HistoryMiB float64     `json:"history_mib"`
 	Cohorts    []FeedWaits `json:"cohorts"`
+	// Stalls are in order of time.
+	Stalls []measure.Stall `json:"stalls"`
 }
 
 // FeedWaits is what all subscribers, or one cohort, waited. The p99s are those of the worst window.
@@ -62,7 +64,7 @@ func (r *Run) feed() Feed {
 	feed := Feed{
 		DeliveriesPerS: rate(counts[measure.Deliveries], r.Workload.Duration.Duration()), FeedWaits: r.feedWaits(everyone),
 		Repeats: counts[measure.RepeatedDeliveries], Reconnects: counts[measure.Reconnects], Expired: counts[measure.ExpiredSubscribers],
-		HistoryMiB: mebibytes(counts[measure.HistoryBytes]), Cohorts: []FeedWaits{},
+		HistoryMiB: mebibytes(counts[measure.HistoryBytes]), Cohorts: []FeedWaits{}, Stalls: joinStalls(r.Sheet.Stalls),
 	}
 	for i := range r.Workload.Subscribers {
 		feed.Cohorts = append(feed.Cohorts, r.feedWaits(audience(i)))

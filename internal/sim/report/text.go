@@ -25,6 +25,7 @@ func (r *Report) WriteText(w io.Writer) {
 		fmt.Fprintf(w, "\nFeeds: %s writes and %s deliveries a second, %d repeats, %d reconnects\n",
 			Figure(r.Feed.WritesPerS), Figure(r.Feed.DeliveriesPerS), r.Feed.Repeats, r.Feed.Reconnects)
 		r.Feed.writeWaits(w)
+		r.Feed.writeStalls(w)
 	}
 	if s := r.Surge; s != nil {
 		fmt.Fprintf(w, "\nSurge: %s reports a second were offered and %s saved, against %s at best\n", Figure(s.OfferedPerS), Figure(s.SavedPerS), Figure(s.BestPerS))

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/sim/measure"
 	"quarry.example/quarry/server/internal/sim/writetruth"
 )
 
@@ -45,6 +46,7 @@ type Result struct {
 	CheckedPrevious, WrongPrevious uint64
 	// Examples describes a few of the broken promises.
 	Examples []string
+	Stalls   []measure.Stall
 }
 
 // Check stops the subscribers and holds them against the journals of all store hosts.
@@ -243,7 +245,7 @@ func sumOf(digests []digest, in cells) (sum digest) {
 }
 
 func (a *audit) result() Result {
-	r := Result{Undrained: a.group.undrained}
+	r := Result{Undrained: a.group.undrained, Stalls: a.group.stalls}
 	for _, e := range a.cohorts {
 		e.contents = e.before.digests(len(a.cuts))
 		for stop := 1; stop < len(e.upTo); stop++ {
@@ -252,9 +254,11 @@ func (a *audit) result() Result {
 			}
 		}
 	}
-	// A gap is named before the examples are used up on those who are merely behind.
+	// A gap or a wrong order is named before the examples are used up on those who are merely behind.
 	for _, s := range a.group.subscribers {
-		a.judgeSettled(s, &r)
+		if a.judgeSettled(s, &r); s.stream.example != "" {
+			r.note(s, "%s", s.stream.example)
+		}
 	}
 	for _, s := range a.group.subscribers {
 		a.judgeChanges(s, &r)
@@ -298,9 +302,6 @@ func (a *audit) judgeChanges(s *subscriber, r *Result) {
 	if got != want || s.failure != nil {
 		r.Missing += shortfall(got, want)
 		r.note(s, "got %d changes with digest %x, of %d with digest %x", got.count, got.sum, want.count, want.sum)
-	}
-	if s.stream.example != "" {
-		r.note(s, "%s", s.stream.example)
 	}
 	r.Checked += want.count
 }

@@ -19,6 +19,7 @@ import (
 
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/sim/measure"
 	"quarry.example/quarry/server/internal/sim/workload"
 )
 
@@ -68,6 +69,9 @@ type Group struct {
 	// stride is how many deliveries each sample of latency stands for.
 	stride atomic.Int64
 	lags   []lagSample
+	// stalls and the last list of feed servers belong to watchStalls.
+	stalls  []measure.Stall
+	servers []string
 
 	mu  sync.Mutex
 	rng *rand.Rand
@@ -83,6 +87,7 @@ func Start(ctx context.Context, config Config) *Group {
 		g.running.Go(func() { s.run(ctx) })
 	}
 	g.running.Go(g.sample)
+	g.running.Go(g.watchStalls)
 	return g
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/changefeed/merge"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
@@ -118,7 +119,9 @@ func (f *grpcFeed) call() error {
 		}
 	}
 	f.turn++
-	conn, err := f.via.grpc.get(f.servers[f.turn%len(f.servers)], f.via.config.TLS)
+	server := f.servers[f.turn%len(f.servers)]
+	merge.WitnessOf(f.ctx)(merge.Holdup{Server: server, Keys: f.options.Range, Why: "over gRPC", OpenedAt: time.Now()})
+	conn, err := f.via.grpc.get(server, f.via.config.TLS)
 	if err != nil {
 		return err
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/changefeed/merge"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/ops/keytext"
@@ -49,6 +50,8 @@ type subscriber struct {
 	// untimed says that it was ever capped, rewound, paused or given contents.
 	untimed atomic.Bool
 	ended   atomic.Bool
+	// holdup is what it last waited for while it was late, or nil.
+	holdup atomic.Pointer[merge.Holdup]
 
 	mu            sync.Mutex
 	changed       sync.Cond
@@ -114,7 +117,7 @@ func (s *subscriber) live(ctx context.Context) error {
 	if s.contents.awaited {
 		s.contents.delivered = digest{}
 	}
-	feed, err := s.via.subscribe(ctx, options)
+	feed, err := s.via.subscribe(merge.WithWitness(ctx, func(held merge.Holdup) { s.holdup.Store(&held) }), options)
 	if err != nil {
 		return err
 	}

@@ -115,7 +115,7 @@ func (l *Load) CheckFeeds(journals []Journal, sheet *measure.Sheet) error {
 		measure.FeedResolvedBack: result.ResolvedBack, measure.FeedWrongContents: result.WrongContents, measure.FeedUndrained: result.Undrained,
 		measure.RepeatedDeliveries: result.Repeats, measure.Reconnects: result.Reconnects, measure.ExpiredSubscribers: result.Expired,
 	}
-	sheet.Examples[measure.Subscribers] = result.Examples
+	sheet.Examples[measure.Subscribers], sheet.Stalls = result.Examples, result.Stalls
 	return err
 }
 

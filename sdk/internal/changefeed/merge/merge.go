@@ -69,6 +69,8 @@ type Config struct {
 	Lost func(error)
 	// Unserved is told of keys that none of their servers gives. If it is nil, any other server is asked to get them.
 	Unserved func(region.Range)
+	// Witness, if set, is told a few times a second what a late feed waits for.
+	Witness func(Holdup)
 }
 
 // Feed is used by one goroutine at a time.
@@ -100,6 +102,8 @@ type Feed struct {
 // piece is some of a feed's keys, and where they come from.
 type piece struct {
 	place
+	// why is for a Holdup.
+	why string
 	// Every change to the keys at or before resolved has been given. newest is about the latest that has.
 	resolved, newest region.Timestamp
 	// stream is nil until retryAt.
@@ -120,7 +124,7 @@ func New(config Config, now time.Time) *Feed {
 	f := &Feed{config: config, told: config.After, inContents: config.Contents}
 	f.contentsFrom = slices.MaxFunc([][]byte{config.Keys.Start, config.ContentsFrom}, bytes.Compare)
 	f.config.PreviousOf = config.PreviousOf.Within(config.Keys)
-	f.pieces = []*piece{{place: place{keys: config.Keys}, resolved: config.After}}
+	f.pieces = []*piece{{place: place{keys: config.Keys}, why: whyFirst, resolved: config.After}}
 	f.homing.due = now.Add(f.homingPause())
 	f.reopen(f.pieces[0], now)
 	return f

@@ -79,7 +79,7 @@ func (f *Feed) check(p *piece, now time.Time) bool {
 		return true
 	}
 	p.search.began, p.search.tried = cmp.Or(p.search.began, now), append(slices.Clip(p.search.tried), p.offer)
-	switch p.retryAt = now; {
+	switch p.why, p.retryAt = whyFailed, now; {
 	case errors.Is(err, ErrElsewhere) && p.indirect:
 		p.search = search{apart: true}
 	case errors.Is(err, ErrShortLog):
@@ -107,7 +107,7 @@ func (f *Feed) check(p *piece, now time.Time) bool {
 func (f *Feed) reopen(p *piece, now time.Time) {
 	if len(f.pieces) > sparePieces {
 		if whole := f.choose(f.config.Keys, p.search.apart, now, isDirect); len(f.pieces) > len(whole)+sparePieces {
-			f.move(whole, piece{}, now)
+			f.move(whole, piece{why: p.why}, now)
 			return
 		}
 	}
@@ -120,7 +120,7 @@ func (f *Feed) reopen(p *piece, now time.Time) {
 			f.config.Unserved(left.keys)
 		}
 	}
-	f.move(places, piece{search: p.search}, now)
+	f.move(places, piece{why: p.why, search: p.search}, now)
 }
 
 func (f *Feed) cover(keys region.Range, now time.Time, allowed func(*offer) bool) []place {

@@ -58,7 +58,9 @@ func (f *Feed) review(now time.Time) {
 			f.reopen(p, now)
 		}
 	}
-	f.goHome(calm, now)
+	if f.goHome(calm, now); !calm {
+		f.tellWitness()
+	}
 }
 
 func (f *Feed) isLate(p *piece, now time.Time) bool {
@@ -217,7 +219,7 @@ func (f *Feed) flee(p *piece, now time.Time) {
 		p.race.rivals = f.choose(p.keys, false, now, p.isRival)
 	}
 	f.keepRetreat(p.race.rivals)
-	f.move(p.race.rivals, piece{fled: true}, now)
+	f.move(p.race.rivals, piece{why: whyFled, fled: true}, now)
 }
 
 func (p *piece) isRival(o *offer) bool { return isDirect(o) && o.server != p.server }
@@ -292,10 +294,12 @@ func (f *Feed) goHome(calm bool, now time.Time) {
 	shown := resolved != 0 && (urgent || !f.isOld(resolved, f.pieces[0], at)) || urgent && errors.Is(err, ErrFullLink)
 	if shown && calm && f.inParts == nil {
 		h.probes.close()
+		why := whyHome
 		if urgent {
+			why = whyHeavy
 			f.keepRetreat(h.places)
 		}
-		f.move(h.places, piece{}, now)
+		f.move(h.places, piece{why: why}, now)
 	}
 	if now.Before(h.due) {
 		return
