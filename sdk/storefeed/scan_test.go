@@ -62,18 +62,20 @@ func TestAScanHasNothingOfAnOpenWrite(t *testing.T) {
 		then      func(*Store)
 		meanwhile map[region.Timestamp]func(*Store)
 		want      []region.Change
+		// waits says that the key is left out, and that want comes only once the write has aborted.
+		waits bool
 	}{
-		"it is open": {want: []region.Change{old, later, other}},
+		"it is open": {waits: true, want: []region.Change{old, later, other}},
 		"so is the next": {want: []region.Change{old, other}, then: func(s *Store) {
 			require.NoError(t, s.Begin(2, later.Key))
 			require.NoError(t, s.Stamp(2, later.Key, later.Timestamp))
 		}},
-		"a tick has passed it": {want: []region.Change{old, later, other}, then: func(s *Store) { s.Tick(8) }},
+		"a tick has passed it": {waits: true, want: []region.Change{old, later, other}, then: func(s *Store) { s.Tick(8) }},
 		"a tick has passed it, and it has committed": {want: []region.Change{old, open, later, other}, then: func(s *Store) {
 			s.Tick(8)
 			require.NoError(t, s.Commit(1, open))
 		}},
-		"another write to its key aborts": {want: []region.Change{old, later, other}, then: func(s *Store) {
+		"another write to its key aborts": {waits: true, want: []region.Change{old, later, other}, then: func(s *Store) {
 			require.NoError(t, s.Begin(2, open.Key))
 			s.Abort(2, open.Key)
 		}},
@@ -104,6 +106,13 @@ func TestAScanHasNothingOfAnOpenWrite(t *testing.T) {
 		require.NoError(t, store.Stamp(1, open.Key, open.Timestamp))
 		if c.then != nil {
 			c.then(store)
+		}
+		if c.waits {
+			changes, waiting := attachAll(t, store)
+			require.Equal(t, encoded(other), changes, name)
+			require.Equal(t, []string{"a"}, waiting, name)
+			storage.changes = c.want
+			store.Abort(1, open.Key)
 		}
 		require.Equal(t, encoded(c.want...), attach(t, store, region.Range{}).Parts[0].Changes, name)
 	}

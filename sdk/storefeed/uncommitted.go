@@ -27,7 +27,8 @@ const (
 	give verdict = iota
 	// leaveOut is for one that never commits, or else comes in the stream after the scan's position.
 	leaveOut
-	// putOff is for one that may be a write's in doubt. Its key cannot be attached yet.
+	// putOff is for one that may be a write's in doubt. It is also for one that follows an open write's, which an heir that shares
+	// Storage may have committed. Its key cannot be attached yet.
 	putOff
 )
 
@@ -55,7 +56,7 @@ func (v *sieve) judge(s *Store, change *region.Change) verdict {
 		return leaveOut
 	case v.streamed != 0 && v.streamed <= change.Timestamp, slices.Contains(v.withdrawn, changeName{string(change.Key), change.Timestamp}):
 		return leaveOut
-	case mayBeOf(&s.doubted, change), mayBeOf(&v.doubted, change):
+	case len(v.skipped) > 0 && v.skipped[0].commit < change.Timestamp, mayBeOf(&s.doubted, change), mayBeOf(&v.doubted, change):
 		return putOff
 	default:
 		return give

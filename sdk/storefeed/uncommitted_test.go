@@ -152,3 +152,15 @@ func TestASlowPartBeginsAfterTheKeysInDoubtThatWereAnswered(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, new(storewire.Answer).Decode(storewire.AppendAnswer(nil, answer), c.request))
 }
+
+// A store that has yet to hear of a takeover may share its Storage with the heir, which commits the open write and then another.
+func TestAScanGivesNoChangeAfterOneThatItLeavesOut(t *testing.T) {
+	old, open, heirs, last := changeOf("k", 5), changeOf("k", 7), changeOf("k", 9), changeOf("z", 8)
+	store := New(1, &shown{changes: []region.Change{old, open, heirs, last}})
+	require.NoError(t, store.Adopt(Handover{}))
+	require.NoError(t, store.Begin(1, open.Key))
+	require.NoError(t, store.Stamp(1, open.Key, open.Timestamp))
+	changes, waiting := attachAll(t, store)
+	require.Equal(t, encoded(last), changes)
+	require.Equal(t, []string{"k"}, waiting)
+}
