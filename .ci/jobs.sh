@@ -1,15 +1,13 @@
 #!/usr/bin/env bash
-# Sourced by .ci/run and .ci/quick, which print jobs for .ci/lanes. A job is of one of five kinds:
+# Sourced by .ci/run and .ci/quick, which print jobs for .ci/lanes. A job is of one of four kinds:
 #
 #   spreads   runs many packages at once, on all cores
 #   crowds    keeps a dozen processes under steady load
 #   waits     mostly waits for processes and timers
 #   computes  has no real timers, and so can give way to all others
-#   replays   restarts replicas under a load that keeps applying nearly full, and so runs when all others have ended
 
 # shellcheck disable=SC2034 # The scripts that source this use it.
 crowding_tests='^Test(AHotRegionOfRealNodes|RaftStores|Chaos$|ThirdPartyBrowserFindsTrouble|UpgradeOnKubernetes)'
-replaying_tests='CleanStops|Map'
 crowding_packages=(./test/independent ./internal/sim)
 # The longest come first.
 computing_packages=(
@@ -17,6 +15,8 @@ computing_packages=(
   ./internal/replica/{regiontree,state,regionmap,plan/planmodel} ./internal/sim/ledger ./internal/planner
   ./sdk/internal/{choice,topology} ./internal/replica/{shardplan,sizeindex,keytree} ./internal/consensus/quorumtime
 )
+# Their heaps are so small that the collector would otherwise run all the time.
+computing_gogc=400
 tags=known,thirdparty,upgrade
 
 # kind_of PACKAGE prints the kind of the jobs that test it.
@@ -31,22 +31,20 @@ kind_of() {
 }
 
 # jobs_of KIND turns the commands on its input into jobs.
-jobs_of() { sed "s/^/$1 /"; }
+jobs_of() { awk -v kind="$1" '{ print kind, $0 }'; }
 
 modules() { git ls-files '*go.mod' | xargs dirname; }
 
 # tested [FLAG] PACKAGE... prints the folders of those that have tests.
 tested() { go list -f '{{if or .TestGoFiles .XTestGoFiles}}{{.Dir}}{{end}}' "$@" | sed "s|^$(pwd -P)|.|"; }
 
-# shards PATTERN FLAG PACKAGE... prints jobs for the tests that match, built with this flag, in the order of the packages.
+# shards PATTERN FLAG PACKAGE... prints jobs for the tests that match, built with this flag, about in the order of the packages.
 shards() {
-  local pattern=${1:?} flag=$2 dirs
+  local pattern=${1:?} flag=$2
   shift 2
   # The first compiles what they share. Both give way to the jobs that are running already.
-  nice -n 8 go list "$flag" -export -test -deps "$@" >/dev/null
-  dirs=$(tested "$flag" "$@")
-  nice -n 8 xargs -r -P "$(nproc)" -n 1 .ci/shards "${built:?}/$flag" "$pattern" "$flag" <<<"$dirs"
-  xargs -I {} cat "$built/$flag/{}/jobs" <<<"$dirs"
+  GOGC=$computing_gogc nice -n 5 go list "$flag" -export -deps "$@" >/dev/null
+  tested "$flag" "$@" | GOGC=$computing_gogc nice -n 5 xargs -r -P $(($(nproc) / 4 + 1)) -n 1 .ci/shards "${built:?}/$flag" "$pattern" "$flag"
 }
 
 # job_of_planted PATCH COMMAND prints a job of the kind of the package that catches the patch.

@@ -18,6 +18,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"os"
+	"runtime/debug"
 	"strconv"
 
 	"google.golang.org/protobuf/proto"
@@ -47,6 +48,8 @@ func must[T any](value T, err error) T {
 }
 
 func main() {
+	// Each new state takes most of a small heap, so collecting took two thirds of the time.
+	debug.SetGCPercent(800)
 	if os.Args[1] == "record" {
 		out := gob.NewEncoder(os.Stdout)
 		for seed := range must(strconv.ParseUint(os.Args[2], 10, 64)) {
