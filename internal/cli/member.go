@@ -267,7 +267,7 @@ func (r vouchResult) write(w io.Writer) {
 		fmt.Fprintf(w, "The disk of %s last served at %s.\n", r.Address, r.LastServed.Format(time.RFC3339))
 	}
 	if r.WaitsFor != "" {
-		fmt.Fprintf(w, "It counts until its process ends, but %s.\n", r.WaitsFor)
+		fmt.Fprintf(w, "Your word for it holds until that replica restarts. The cluster cannot go on yet: %s.\n", r.WaitsFor)
 		return
 	}
 	fmt.Fprintf(w, "%s goes on with the replicas that answer. Replace any that is gone for good, with \"quarry member replace\".\n", r.Address)

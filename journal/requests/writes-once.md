@@ -1,7 +1,7 @@
 # One outcome for all tries of a write
 
 The client retried every call, though few writes are safe to repeat: see [LE13](../bugs/LE13-RE4-SU7.md) and [LE10](../bugs/LE10.md).
-[api.md](../../docs/api.md#writes-take-effect-once) has the protocol and its limits.
+[api.md](../../proto/README.md#writes-take-effect-once) has the protocol and its limits.
 
 Each write carries an ID in gRPC metadata, which older servers ignore. The leader wraps the write's command in `Once`, and the state
 remembers the outcome. No command knows of this. A refusal that a handler reaches before the log is saved as the outcome too, unless there is one:

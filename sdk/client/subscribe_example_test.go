@@ -47,3 +47,27 @@ func ExampleClient_Subscribe() {
 		}
 	}
 }
+
+// Each process that runs this gets its share of the subscription's parts.
+func ExampleClient_Work() {
+	c, err := client.New(client.Config{Endpoints: []string{"127.0.0.1:7400"}})
+	if err != nil {
+		log.Print(err)
+		return
+	}
+	defer c.Close()
+	log.Print(c.Work(context.Background(), "orders", "worker-1", func(ctx context.Context, part *client.SubscriptionPart) error {
+		feed, err := c.Subscribe(ctx, client.SubscribeOptions{Name: "orders", Part: part})
+		if err != nil {
+			return err
+		}
+		defer feed.Close()
+		for {
+			batch, err := feed.Next() // It fails once the part is to move.
+			if err != nil {
+				return err
+			}
+			fmt.Println(len(batch.Changes), "changes")
+		}
+	}))
+}

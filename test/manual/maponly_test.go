@@ -18,10 +18,10 @@ import (
 
 func TestTheMapAloneTakesFortyLines(t *testing.T) {
 	t.Parallel()
-	page, err := os.ReadFile("../../docs/map-only.md")
-	require.NoError(t, err)
 	c := harness.StartCluster(t, localcluster.Config{Replicas: 3, Unpinned: true})
-	block := func(language, replicas string) string {
+	block := func(path, language, replicas string) string {
+		page, err := os.ReadFile(path)
+		require.NoError(t, err)
 		text := string(regexp.MustCompile("(?s)```" + language + "\n(.*?)```").FindSubmatch(page)[1])
 		require.LessOrEqual(t, strings.Count(text, "\n"), 40)
 		return strings.ReplaceAll(text, "127.0.0.1:7400", replicas)
@@ -39,12 +39,12 @@ func TestTheMapAloneTakesFortyLines(t *testing.T) {
 	}
 	dir := t.TempDir()
 	source, program := filepath.Join(dir, "main.go"), filepath.Join(dir, "store")
-	require.NoError(t, os.WriteFile(source, []byte(block("go", c.Endpoints()[0])), 0o600))
+	require.NoError(t, os.WriteFile(source, []byte(block("../../docs/map-only.md", "go", c.Endpoints()[0])), 0o600))
 	harness.Output(t, exec.CommandContext(t.Context(), "go", "build", "-o", program, source))
 	harness.StartProgram(t, program)
 	awaitRoute("apple", "127.0.0.1:9001")
 
-	script := block("bash", strings.Join(c.Endpoints(), " "))
+	script := block("../../proto/README.md", "bash", strings.Join(c.Endpoints(), " "))
 	for _, tool := range []string{"grpcurl", "jq"} {
 		if _, err := exec.LookPath(tool); err != nil {
 			t.Skipf("leaving out the gRPC calls: %v", err)

@@ -182,30 +182,18 @@ type SubscribeRequest struct {
 	// What Lag calls this subscriber. At most 256 bytes.
 	Label string `protobuf:"bytes,6,opt,name=label,proto3" json:"label,omitempty"`
 	// If not 0: refuse with FAILED_PRECONDITION unless the server belongs to this cluster.
-	ClusterId uint64 `protobuf:"varint,7,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	// For feed servers only: as direct, for a subscriber of the caller's.
-	Peer bool `protobuf:"varint,8,opt,name=peer,proto3" json:"peer,omitempty"`
-	// For the Go client's own protocol only: the server may hand back credit that it is not using.
-	TakesCreditBack bool `protobuf:"varint,9,opt,name=takes_credit_back,json=takesCreditBack,proto3" json:"takes_credit_back,omitempty"`
-	// These are for the Go client's own protocol too, since it can merge the shards itself.
-	// Refuse, now or later, unless this server captures the whole range.
-	Direct bool `protobuf:"varint,270,opt,name=direct,proto3" json:"direct,omitempty"`
-	// Send no changes, and only one timestamp: how far this server has the range resolved, once that is past after.
-	Probe bool `protobuf:"varint,271,opt,name=probe,proto3" json:"probe,omitempty"`
-	// Refuse if this server's log does not reach back to after, since another's may.
-	UnlessHistory bool `protobuf:"varint,272,opt,name=unless_history,json=unlessHistory,proto3" json:"unless_history,omitempty"`
-	// The subscriber can ask each shard's servers itself. So if this server reaches neither of those for some shard,
-	// it refuses the request or probe, and captures nothing for it.
-	Merges bool `protobuf:"varint,340,opt,name=merges,proto3" json:"merges,omitempty"`
-	// With probe: the subscriber is late, and asks to compare this server with another. Unless too many are doing so, it is answered at once.
-	AsksPass bool `protobuf:"varint,341,opt,name=asks_pass,json=asksPass,proto3" json:"asks_pass,omitempty"`
-	// With probe: the subscriber has left for a server that is on time, so more of the others should compare.
-	Left bool `protobuf:"varint,342,opt,name=left,proto3" json:"left,omitempty"`
-	// With contents: in their place, send these changes back, each with the value that it replaced. They are encoded as a
-	// SubscribeResponse's are, in order of key and timestamp, and are later than after.
-	PreviousOf    []byte `protobuf:"bytes,343,opt,name=previous_of,json=previousOf,proto3,oneof" json:"previous_of,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ClusterId       uint64 `protobuf:"varint,7,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Peer            bool   `protobuf:"varint,8,opt,name=peer,proto3" json:"peer,omitempty"`
+	TakesCreditBack bool   `protobuf:"varint,9,opt,name=takes_credit_back,json=takesCreditBack,proto3" json:"takes_credit_back,omitempty"`
+	Direct          bool   `protobuf:"varint,270,opt,name=direct,proto3" json:"direct,omitempty"`
+	Probe           bool   `protobuf:"varint,271,opt,name=probe,proto3" json:"probe,omitempty"`
+	UnlessHistory   bool   `protobuf:"varint,272,opt,name=unless_history,json=unlessHistory,proto3" json:"unless_history,omitempty"`
+	Merges          bool   `protobuf:"varint,340,opt,name=merges,proto3" json:"merges,omitempty"`
+	AsksPass        bool   `protobuf:"varint,341,opt,name=asks_pass,json=asksPass,proto3" json:"asks_pass,omitempty"`
+	Left            bool   `protobuf:"varint,342,opt,name=left,proto3" json:"left,omitempty"`
+	PreviousOf      []byte `protobuf:"bytes,343,opt,name=previous_of,json=previousOf,proto3,oneof" json:"previous_of,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SubscribeRequest) Reset() {

@@ -7,6 +7,21 @@
 //
 // Decoded keys and values point into the bytes they were decoded from: copy what must outlive
 // those.
+//
+// A SubscribeRequest has these internal fields, for the Go client, which can merge the shards itself, and for feed servers:
+//
+//   - direct: refuse, now or later, unless this server captures the whole range.
+//   - peer: as direct, from a feed server on behalf of its own subscriber.
+//   - takes_credit_back: the server may hand back credit that it is not using.
+//   - unless_history: refuse if this server's log does not reach back to after, since another's may.
+//   - merges: the subscriber can ask each shard's servers itself. So if this server reaches neither of those for some
+//     shard, it refuses the request or probe, and captures nothing for it.
+//   - probe: send no changes, and only one timestamp: how far this server has the range resolved, once that is past after.
+//   - asks_pass, with probe: the subscriber is late, and asks to compare this server with another. Unless too many are
+//     doing so, it is answered at once.
+//   - left, with probe: the subscriber has left for a server that is on time, so more of the others should compare.
+//   - previous_of, with contents: in their place, send these changes back, each with the value that it replaced. They are
+//     encoded as a SubscribeResponse's are, in order of key and timestamp, and are later than after.
 package feedwire
 
 import (

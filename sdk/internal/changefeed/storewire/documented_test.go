@@ -12,7 +12,7 @@ import (
 )
 
 func TestTheDocumentedBatchIsWhatAStoreSends(t *testing.T) {
-	page, err := os.ReadFile("../../../../docs/store-protocol.md")
+	page, err := os.ReadFile("../../../../proto/store-protocol.md")
 	if os.IsNotExist(err) {
 		t.Skip("the module is not in its repository")
 	}
