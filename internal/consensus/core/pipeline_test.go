@@ -14,8 +14,8 @@ type backlogRun struct {
 	leastCommit, applyBytes int
 }
 
-// run returns how much was applied in a millisecond, and the mean of what a read would have waited for.
-func (b backlogRun) run() (rate, queue int) {
+// run returns how much was applied in a millisecond, the mean of what a read would have waited for, and the most that the pipeline held.
+func (b backlogRun) run() (rate, queue, peak int) {
 	const length = 5000
 	p, random := pipeline{depth: 4}, rand.New(rand.NewPCG(1, 2))
 	var applied, commit, last uint64
@@ -32,9 +32,9 @@ func (b backlogRun) run() (rate, queue int) {
 			due = append(due, commits)
 			p.add(last+1, size(last+1))
 		}
-		queue += waiting
+		queue, peak = queue+waiting, max(peak, int(p.logged-p.applied))
 	}
-	return rate / length, queue / length
+	return rate / length, queue / length, peak
 }
 
 func TestThePipelineKeepsApplyingBusyAndItsQueueShort(t *testing.T) {
@@ -42,7 +42,7 @@ func TestThePipelineKeepsApplyingBusyAndItsQueueShort(t *testing.T) {
 		for _, leastCommit := range []int{1, 4, 8, 16} {
 			for _, applyBytes := range []int{10 << 10, 100 << 10} {
 				b := backlogRun{sizes, leastCommit, applyBytes}
-				rate, queue := b.run()
+				rate, queue, _ := b.run()
 				require.Greater(t, rate, applyBytes*9/10, "%+v", b)
 				require.Less(t, queue, queueBytes*3/2, "%+v", b)
 			}
@@ -51,7 +51,9 @@ func TestThePipelineKeepsApplyingBusyAndItsQueueShort(t *testing.T) {
 }
 
 func TestThePipelineIsBoundedHoweverSlowCommitsAre(t *testing.T) {
-	rate, _ := backlogRun{[]int{64 << 10}, 200, 1 << 20}.run()
+	_, _, peak := backlogRun{[]int{64 << 10}, 20, 1 << 20}.run()
+	require.LessOrEqual(t, peak, maxPipelineBytes+64<<10)
+	rate, _, _ := backlogRun{[]int{64 << 10}, 200, 1 << 20}.run()
 	require.LessOrEqual(t, rate, maxPipelineBytes/200)
 }
 
@@ -66,4 +68,8 @@ func TestSmallEntriesAreLeftToGather(t *testing.T) {
 	require.Equal(t, 3, p.smallUncommitted())
 	p.add(p.depth+1, LargeProposalBytes)
 	require.Zero(t, p.smallUncommitted(), "a backlog waits for nothing")
+	p.add(p.depth+2, maxPipelineBytes)
+	p.reset()
+	require.False(t, p.full(0, 0, 0), "a lost term's entries count no more")
+	require.True(t, p.full(0, 2*p.depth, 2*p.depth), "nor do small entries pile up before applying")
 }
