@@ -24,4 +24,13 @@ In `TestKC17_SometimesARestartedFollowerServesInASurge`, in test/known/core, the
 
 **At ten times the load** the yielding can hold up every store. In one of two runs of `bench/tenfold/restart.json`, two windows had a p99 of 2.0 and 1.5 s, from about 7 s after the restart, with 2 core-seconds stolen.
 Proposals waited up to 1.4 s while every other stage was quick, so I take it that the follower replayed under twice the load. That speed was not recorded. v0.7.0 has the same rule, and did not show it in its one run.
-A cure would yield only while the follower is losing ground. It was not tried.
+
+**So a leader now yields only in a true surge:** after a second in which it applied for two thirds of the time, and the member replayed under four thirds of what was added. It then goes on until the member serves.
+`TestALeaderYieldsNothingUnlessItIsSaturatedAndTheFollowerLosesGround` has three loads, of which the old rule let through 71%, 33% and 73%.
+
+| Option | Why not |
+|---|---|
+| Delete the yielding | A follower as quick as a saturated leader would wait out the surge, and a rolling restart with it |
+| Yield only while the member loses ground | Yielding makes it gain, which ends the yielding: it would stand still |
+| Begin whenever the member loses ground | One starved follower would take the heartbeats of a leader with room, and then fall behind again |
+| Add to the log at seven eighths of the member's speed | A replay in a surge would take eight times as long as in quiet |

@@ -8,6 +8,8 @@ import (
 const (
 	// replayWindow is the least time over which a replay's speed is measured.
 	replayWindow = 100 * time.Millisecond
+	// loadWindow is the time over which a leader judges its own load.
+	loadWindow = time.Second
 	// A leader that yields adds one byte to the log for every replayLead that the member applies.
 	replayLead = 2
 	// It always keeps one part in keptShare of its time for applying, so no member can hold up an ordinary load.
@@ -54,8 +56,9 @@ func (m *replayMeter) observeApplied(bytes int, took time.Duration, serving bool
 	}
 }
 
-// yielding holds a busy leader's proposals back while a member replays, which would
-// otherwise never gain on a leader that is as quick. It lasts only while that member makes progress.
+// yielding holds a saturated leader's proposals back while a member replays that would otherwise never gain on it.
+// It lasts only while that member makes progress. A leader with room never yields: its stores would begin to wait, and a
+// member that cannot gain on such a load could not keep up with it afterwards either. See journal/bugs/KC17.md.
 type yielding struct {
 	elapsed func() time.Duration
 
@@ -65,6 +68,12 @@ type yielding struct {
 	until   time.Duration
 	// The next proposal is due at the earlier of these: by the member's speed, and by this replica's keptShare.
 	byReplay, byShare time.Duration
+
+	// surge lasts from a window in which the leader was saturated and the member gained little, until the reports of replays end.
+	surge bool
+	// The window began at since. The leader has applied for so long in it, and proposed so many bytes.
+	since, applying time.Duration
+	proposed        int
 }
 
 func (y *yielding) receive(from uint64, r Replay) {
@@ -74,21 +83,33 @@ func (y *yielding) receive(from uint64, r Replay) {
 }
 
 func (y *yielding) tick() {
-	if y.member != 0 && y.elapsed() >= y.until {
+	now := y.elapsed()
+	if now >= y.until {
 		y.member = 0
+	}
+	if window := now - y.since; window >= loadWindow {
+		saturated, gains := y.applying > window*2/3, y.slowest.timeFor(y.proposed) < window*3/4
+		y.surge = y.until > y.since && (y.surge || saturated && !gains)
+		y.since, y.applying, y.proposed = now, 0, 0
 	}
 }
 
-func (y *yielding) holds() bool { return y.member != 0 && y.elapsed() < min(y.byReplay, y.byShare) }
+func (y *yielding) active() bool { return y.surge && y.member != 0 }
+
+func (y *yielding) holds() bool { return y.active() && y.elapsed() < min(y.byReplay, y.byShare) }
 
 func (y *yielding) observeProposed(bytes int) {
+	y.proposed += bytes
 	y.postpone(&y.byReplay, y.slowest.timeFor(replayLead*bytes))
 }
 
-func (y *yielding) observeApplied(took time.Duration) { y.postpone(&y.byShare, keptShare*took) }
+func (y *yielding) observeApplied(took time.Duration) {
+	y.applying += took
+	y.postpone(&y.byShare, keptShare*took)
+}
 
 func (y *yielding) postpone(due *time.Duration, by time.Duration) {
-	if y.member != 0 {
+	if y.active() {
 		now := y.elapsed()
 		*due = min(max(*due, now-longestYield)+by, now+longestYield)
 	}

@@ -9,6 +9,11 @@ import (
 
 // restartInASurge has the leader take all that it can apply, and restarts a follower that is no quicker.
 func restartInASurge(t *testing.T, seed uint64) (w *world, follower *replica) {
+	return restartUnder(t, seed, 2*ms, 0)
+}
+
+// restartUnder restarts a follower after it has been down for so long. Each write takes 20 ms to apply.
+func restartUnder(t *testing.T, seed uint64, every, down time.Duration) (w *world, follower *replica) {
 	w = newServingWorld(t, seed, 3)
 	w.snapshotBytes = 1 << 30
 	for _, r := range w.replicas {
@@ -18,10 +23,11 @@ func restartInASurge(t *testing.T, seed uint64) (w *world, follower *replica) {
 		r.applyDelay = 20 * ms
 	}
 	w.padding = 64 << 10
-	w.load(2 * ms)
+	w.load(every)
 	w.run(4 * time.Second)
 	_, followers := w.leader()
 	followers[0].kill()
+	w.run(down)
 	followers[0].start()
 	return w, followers[0]
 }
@@ -45,4 +51,24 @@ func TestALeaderDoesNotYieldToAFollowerWhoseReplayHangs(t *testing.T) {
 	acks := w.oracle.acks
 	w.run(2 * time.Second)
 	require.Greater(t, w.oracle.acks-acks, 80, "of 100")
+}
+
+func TestALeaderYieldsNothingUnlessItIsSaturatedAndTheFollowerLosesGround(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ every, followerTakes time.Duration }{
+		"a leader with room, and a follower that gains slowly": {50 * ms, 35 * ms},
+		"a leader with room, and a follower that loses ground": {50 * ms, 80 * ms},
+		"a busy leader, and a follower that gains":             {22 * ms, 15 * ms},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w, follower := restartUnder(t, 3, c.every, 15*time.Second)
+			follower.applyDelay = c.followerTakes
+			w.run(2 * time.Second)
+			acks := w.oracle.acks
+			w.run(6 * time.Second)
+			require.False(t, follower.serving())
+			require.Greater(t, w.oracle.acks-acks, int(6*time.Second/c.every)*85/100, "writes come at random, and yielding would leave under three quarters")
+		})
+	}
 }
