@@ -51,7 +51,7 @@ func TestThePipelineKeepsApplyingBusyAndItsQueueShort(t *testing.T) {
 }
 
 func TestThePipelineIsBoundedHoweverSlowCommitsAre(t *testing.T) {
-	_, _, peak := backlogRun{[]int{64 << 10}, 20, 1 << 20}.run()
+	_, _, peak := backlogRun{[]int{64 << 10}, 100, 100 << 10}.run()
 	require.LessOrEqual(t, peak, maxPipelineBytes+64<<10)
 	rate, _, _ := backlogRun{[]int{64 << 10}, 200, 1 << 20}.run()
 	require.LessOrEqual(t, rate, maxPipelineBytes/200)
