@@ -233,6 +233,7 @@ One that is marked *superseded* describes a design that a later entry replaced. 
 | [changed-tests](checking/changed-tests.md) | Whether the tests that changed along with fixes are as strict |
 | [stalls](checking/stalls.md) | Tests that a stall of the machine cannot fail, and those that it still can |
 | [independent-check](checking/independent-check.md) | The check from outside: its design, runs and findings |
+| [last-record-v8](checking/last-record-v8.md) | The promises of v0.8.0, the check of each, and the runs on its final code |
 | [outside-record-v8](checking/outside-record-v8.md) | Its runs on v0.8.0, and what broke |
 | [narrowed-promises](checking/narrowed-promises.md) | What those fixes took from the promises |
 
