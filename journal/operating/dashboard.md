@@ -28,3 +28,9 @@ None of these alternatives was built.
   says "serving, with no feed server", which is true in both cases. [That was later reversed](health.md).
 
 Silence and lag compare the serving replica's clock with the leader's, so 3 s of skew shows as a problem.
+
+## Who is behind
+
+A named subscriber that was frozen for 40 s showed nowhere on the page. It now has two tables, since neither alone finds every case. A checkpoint's age shows a subscriber that is gone, or a sink that reads and cannot write. What a feed server could not send shows a subscriber with no name.
+
+The verdict stays "healthy", because a subscriber's delay is no fault of the cluster until it holds history for too long. The page sorts the subscriptions itself, so it reads all of them every 5 s, which at the limit of 16,384 is 64 requests.

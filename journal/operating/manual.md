@@ -23,3 +23,18 @@ The guess that the comments already had the details was right for the servers an
 Following the new pages on real processes found two faults in them. The placement page sent readers to a cluster whose stores lack the labels of its rules.
 The recovery page, like the commands' own hints, gave the command that expires every feed before it mentioned `--keep-feeds`.
 It also showed a planner that moved one region of 9 bytes between nine example stores, with 50 orders in 75 s.
+
+## After v0.8.0's features
+
+The manual had grown to 25,150 words by `wc -w`, against a limit of 22,000. A model that tried the product as a new user could not understand eight passages, and found that *leader*, *learner*, *receipt* and *part* each had two meanings.
+
+| Option | Outcome |
+|---|---|
+| Tighten the sentences again | Rejected. The passages that failed were the ones that had been tightened most |
+| Say once what several pages said | Done, but the rewritten passages and the glossary took back about as much |
+| Move what only a client in another language needs beside the proto files | Done: the stores' protocol, write IDs, and the sizes of internal queues. **Most of the saving is this move, and not a cut** |
+| Move the rules for a store without a kit too | Rejected. The guarantees rest on them |
+
+The fault model was hard to read because its first column named two things that look alike. It now names what an operator does, and then what follows.
+
+Running the blocks that no test runs, on the example stores, found no wrong command. Giving the demo a hot region found a fault in the planner, which is [PL24](../bugs/PL24.md).
