@@ -53,7 +53,7 @@ func (f *fixture) quarry(line, pattern string, lines int) error {
 func (f *fixture) commands() (calls []call) {
 	ctx, dir, slot := f.tb.Context(), f.tb.TempDir(), f.spread(0)
 	var largest uint64
-	var drained int
+	var drained, scattered int
 	for slot := range f.regions {
 		largest = max(largest, f.keys.Bytes(slot))
 	}
@@ -110,6 +110,11 @@ func (f *fixture) commands() (calls []call) {
 		timed("quarry/rebalance/apply", func() error {
 			drained = drained%f.stores + 1
 			return f.quarry(fmt.Sprint("rebalance --apply --rate 1e6 --max-moves 20 --drain ", drained), "Moved 20 regions", 1)
+		}),
+		// An import begins so, in a new range each time.
+		timed("quarry/scatter", func() error {
+			scattered++
+			return f.quarry(fmt.Sprintf("scatter --pieces 16 --prefix %s%x", key, fmt.Sprintf("/import%d/", scattered)), "16 regions", 1)
 		}),
 	)
 }

@@ -109,6 +109,12 @@ func (f *fixture) protoCalls() (calls []call) {
 		add(both(f, f.leader, route{fmt.Sprint("Cut/", n), "MapService/Cut", "/v1/cut", &quarryv1.CutRequest{Parts: n}}, f.bytes,
 			func(a *quarryv1.CutResponse) uint64 { return sum(a.GetParts(), (*quarryv1.Part).GetBytes) })...)
 	}
+	sizes := new(quarryv1.SizesRequest)
+	for part := range 1000 {
+		sizes.Ranges = append(sizes.Ranges, wire.RangeToProto(f.keys.Range(part*f.regions/1000, (part+1)*f.regions/1000)))
+	}
+	add(both(f, f.leader, route{"Sizes/1000", "MapService/Sizes", "/v1/sizes", sizes}, f.bytes,
+		func(a *quarryv1.SizesResponse) uint64 { return sum(a.GetSizes(), (*quarryv1.SizeResponse).GetBytes) })...)
 	add(both(f, f.leader, route{"Size", "MapService/Size", "/v1/size", new(quarryv1.SizeRequest)}, f.bytes, (*quarryv1.SizeResponse).GetBytes)...)
 	add(both(f, f.leader, route{"StoreTotals", "MapService/StoreTotals", "/v1/store-totals", new(quarryv1.StoreTotalsRequest)}, f.bytes,
 		func(a *quarryv1.StoreTotalsResponse) uint64 {

@@ -1,8 +1,3 @@
-// Package planner is the planner. From one scan of the map it works out which regions to repair, move,
-// split and merge, and then carries that out as orders to stores. It uses only the public client.
-//
-// Its rules, settings and lease are in the cluster, so it may be killed at any moment: an order holds all
-// the steps of one move, and the next plan counts those that are pending as done.
 package planner
 
 import (

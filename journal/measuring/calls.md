@@ -85,3 +85,38 @@ Two were mended a little. These are three runs in turn, with 200,000 regions.
 | The watch over HTTP | 2,295, 2,969, 2,718 | 2,080, 2,214, 2,372 | The library parsed each message's JSON again, only to wrap it |
 | `scan --limit 0` | 818, 732, 816 | 687, 694, 794 | The next rows are fetched while the last are printed |
 | The same with `--json` | 656, 650, 793 | 532, 537, 621 | |
+
+## Feeds, sinks and imports
+
+For v0.8.0 the program also reads a backlog of changes through each interface, with and without previous values, and splits a region into 16,384.
+`-seed` decides the keys and values, which are rows of JSON text. The first run, with 1.7 million regions on an overloaded machine, showed three gaps.
+
+| Gap | Slower than frames by | Cause, and what was done |
+|---|---|---|
+| A change as a line of JSON: `watch`, HTTP, a folder, a webhook | 12 to 19 times | Each value was checked a character at a time, copied into a string, and escaped by package json. One writer now does it in place, in 0.63 µs for 2.2, and replaces the one for long values |
+| The whole map by a watch over HTTP | 12 times | protojson took 140 ns for each byte of protobuf, and the read budget paced the watch by its charge of 100. Our own walk of the descriptors takes 28, and the charge is 40 |
+| Previous values | 28 times; over gRPC 55 | Left. Each costs two reads at a store, [by design](../delivery/previous-values.md). Over gRPC and HTTP a question is also limited to 256 KiB, which bounds a feed server's memory for 128 consumers |
+
+The two fixes touch different calls, so each row shows one alone. These are three runs in turn, with seeds 501 to 503, on eight cores: 300,007 regions, and 60,000 changes of 300 bytes or 300 of 100 kB. A command's time includes its start, and a sink's its first checkpoint.
+
+| Call | Before | After |
+|---|---|---|
+| `http/Lookup/16384` | 442, 413, 472 | 278, 335, 264 |
+| `http/Scan/16384` | 184, 182, 246 | 130, 160, 131 |
+| `http/Watch/all` | 2,486, 2,971, 3,101 | 954, 1,014, 938 |
+| `http/feed/short` | 231, 355, 272 | 72, 93, 69 |
+| `quarry/watch/short` | 358, 479, 358 | 104, 167, 112 |
+| `quarry/sink/folder/short` | 389, 467, 409 | 210, 255, 202 |
+| `quarry/sink/webhook/short` | 374, 460, 449 | 240, 273, 211 |
+| `http/feed/short/diff` | 1,019, 1,309, 1,162 | 640, 981, 649 |
+| `quarry/watch/short/diff` | 776, 927, 746 | 416, 587, 341 |
+| `quarry/sink/folder/short/diff` | 678, 645, 571 | 484, 634, 274 |
+| `quarry/sink/webhook/short/diff` | 730, 679, 615 | 428, 452, 307 |
+| `quarry/sink/folder/long` | 404, 372, 395 | 217, 219, 180 |
+| `quarry/sink/webhook/long` | 513, 442, 466 | 254, 268, 192 |
+| `quarry/sink/folder/long/diff` | 598, 544, 502 | 364, 356, 243 |
+| `quarry/sink/webhook/long/diff` | 658, 661, 594 | 323, 330, 244 |
+
+The last section said that faster JSON meant writing each message's by hand. That was wrong: most of protojson's time is in sorting fields, allocating and growing its buffer, and a walk without those serves every message.
+A test holds it to protojson for every message of the API. A list of stores with labels still costs 200 ns a byte, where it cost 550, mostly in protobuf's maps. So the budget charges it a fifth of its cost, as before.
+A lookup or a scan over HTTP gains less. Both include decoding: the request by protojson at the replica, and the answer by the caller, which was not profiled.

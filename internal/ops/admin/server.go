@@ -2,6 +2,9 @@
 //
 // On a replica it runs each call in the process, with its caller's identity and within the read budget.
 // On other servers it is a gRPC client like any other. The caller checks the address with security.CheckListen first.
+//
+// The generated routes only read, since a feed server calls them with its own certificate. A field that is misspelt or
+// misplaced is refused, never passed over. The requests in progress are bounded, and more are refused at once.
 package admin
 
 import (

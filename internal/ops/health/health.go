@@ -1,5 +1,8 @@
 // Package health works out whether a cluster is healthy, and what is wrong if it is not. The status
 // command, the dashboard and the metrics all show its verdict.
+//
+// An Observer asks the servers, and Problems judges what they said. Observing needs no majority, and a frozen server
+// holds it up for a bounded time. What could not be checked is a problem too, so silence never passes for health.
 package health
 
 import (
