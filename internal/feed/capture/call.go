@@ -26,6 +26,8 @@ type call struct {
 
 	answer *storewire.Answer
 	failed error
+	// followed says for each of its parts whether capture followed the store for those keys as it came.
+	followed []bool
 }
 
 // run makes the scan. A head that finds no memory hangs up, so that the store keeps nothing for it, and asks again once it has some.
@@ -37,6 +39,15 @@ func (c *call) run(ctx context.Context) {
 			c.charge.missing.Store(0) // The time that the store takes to read is not that of a part.
 			c.answer, c.failed = c.ask(ctx)
 		}
+	}
+	if c.failed != nil {
+		return
+	}
+	c.followed = make([]bool, len(c.answer.Parts))
+	for i := range c.followed {
+		keys := c.answer.Parts[i].Keys
+		first := &c.owners(keys, c.request.Through, 1)[0]
+		c.followed[i] = first.Leader == c.store && first.Range.Equal(keys)
 	}
 }
 

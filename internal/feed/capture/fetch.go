@@ -21,12 +21,14 @@ const (
 	fewRegions, maxRegions, regionBytes = 128, 4096, 256
 	// Its first scans ask for firstFetchBytes between them.
 	firstFetchBytes, fetchGrowth = 32 << 10, 16
+	// It begins afresh once its misses have taken missedShare times as long as the rest.
+	missedShare = 4
 	// recheckEvery is how often a fetch that waits for a store looks whether it should go on waiting.
 	recheckEvery = 200 * time.Millisecond
 )
 
 // fetch asks each store for all that it has of some keys, side by side, and merges the answers. Each key is taken
-// from the store that capture follows for it, and only if that store's answer says that it had the key throughout.
+// from the store that capture follows for it, or did as the answer came, and only if that store's answer says that it had the key throughout.
 type fetch struct {
 	*reading
 	end []byte
@@ -49,14 +51,17 @@ type fetch struct {
 	share int
 	// shortagesBefore is the reader's count as the present wait began.
 	shortagesBefore uint64
-	// misses counts the stretches that have been read by themselves.
+	// misses counts the stretches that have been read by themselves since it began, and missed is how long those took.
 	misses int
+	began  time.Time
+	missed time.Duration
 }
 
 // run reads the keys, or some of them. Unless they are wide, which is more than one region, it needs no spare memory.
 func (f *fetch) run(ctx context.Context, wide bool) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	f.giveWay, f.visits, f.answered = func() { cancel(errNoRoom) }, map[uint64]*visit{}, make(chan *call, fewRegions)
+	f.began = time.Now()
 	located := f.newCharge()
 	defer func() {
 		for cancel(nil); f.asking > 0; {
@@ -87,9 +92,11 @@ func (f *fetch) run(ctx context.Context, wide bool) error {
 	return nil
 }
 
-// isStale says that its misses have cost more scans than a new fetch would. A store that was away when the keys
+// isStale says that its misses have cost more scans than a new fetch would, or much more time. A store that was away when the keys
 // were located, or asked for, would otherwise cost a round trip for each of its regions, one after another.
-func (f *fetch) isStale() bool { return f.misses > len(f.visits) }
+func (f *fetch) isStale() bool {
+	return f.misses > len(f.visits) || f.missed > missedShare*(time.Since(f.began)-f.missed)
+}
 
 func (f *fetch) newCharge() *charge { return &charge{pool: &f.memory, giveWay: f.giveWay} }
 
@@ -196,9 +203,12 @@ func (f *fetch) step(ctx context.Context, v *visit, keys region.Range) error {
 	return nil
 }
 
-// miss is for the next keys, up to end, when no answer has them. They have usually moved, so they are
-// read by themselves, and what has come of the others stays.
+// miss is for the next keys, up to end, when their store's answer lacks them. They have usually moved since their last store
+// answered. Otherwise they are read by themselves, which takes round trips in which more keys move, and what has come of the others stays.
 func (f *fetch) miss(ctx context.Context, end []byte, why error) error {
+	if part := f.formerPart(); part != nil {
+		return f.pass(part, keymap.Clip(part.Keys, region.Range{End: end}).End)
+	}
 	switch {
 	case errors.Is(why, errNoRoom) || errors.Is(why, refusal.Denied) && f.skip == nil || f.outer != nil:
 		return why
@@ -207,8 +217,21 @@ func (f *fetch) miss(ctx context.Context, end []byte, why error) error {
 		return nil
 	default:
 		f.misses, f.shortagesBefore = f.misses+1, f.shortages.Load()
+		defer func(began time.Time) { f.missed += time.Since(began) }(time.Now())
 		return f.readTo(ctx, end, f)
 	}
+}
+
+// formerPart returns one that has the next keys, from any store that capture followed for them, or nil.
+func (f *fetch) formerPart() *storewire.Part {
+	if f.skip == nil && f.resumeAfter == 0 {
+		for _, v := range f.visits {
+			if part := v.partFrom(f.left.Keys.Start); part != nil {
+				return part
+			}
+		}
+	}
+	return nil
 }
 
 // isInTheWay reports whether a fetch that waits has read ahead, and other reads have been short of memory meanwhile. f may be nil.

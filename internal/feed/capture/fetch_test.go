@@ -92,9 +92,18 @@ func (d *distant) WholeAfter(ctx context.Context) (region.Timestamp, bool, error
 
 func TestAStoreThatWasAwayAsAReadBeganCostsNoTripForEachRegion(t *testing.T) {
 	t.Parallel()
+	readWhileHalfAreAway(t, 2)
+}
+
+func TestStoresThatWereAwayAsAReadBeganCostNoTripEach(t *testing.T) {
+	t.Parallel()
+	readWhileHalfAreAway(t, 200)
+}
+
+func readWhileHalfAreAway(t *testing.T, stores int) {
 	synctest.Test(t, func(t *testing.T) {
 		const regions = 2000
-		c := &distant{testCluster: newCluster(t, 2, regions, true)}
+		c := &distant{testCluster: newCluster(t, stores, regions, true)}
 		for i := range regions {
 			c.put(i, "value")
 		}
@@ -102,7 +111,7 @@ func TestAStoreThatWasAwayAsAReadBeganCostsNoTripForEachRegion(t *testing.T) {
 		owners := func(keys region.Range, _ region.Timestamp, limit int) []region.Span {
 			spans := ownersIn(c)(keys, 0, limit)
 			for i := range spans {
-				if spans[i].Leader == 2 && !back.Load() && bytes.Compare(spans[i].Range.Start, keyOf(fewRegions)) > 0 {
+				if spans[i].Leader%2 == 0 && !back.Load() && bytes.Compare(spans[i].Range.Start, keyOf(fewRegions)) > 0 {
 					spans[i].Leader = 0
 				}
 			}
@@ -114,5 +123,32 @@ func TestAStoreThatWasAwayAsAReadBeganCostsNoTripForEachRegion(t *testing.T) {
 		require.NoError(t, NewReader(c, newTestRoutes(t, c.testCluster), owners).History(t.Context(), region.Range{}, 0, now, collect(&got)))
 		require.Equal(t, c.between(region.Range{}, 0, now), got)
 		require.Less(t, c.trips.Load(), int64(30))
+	})
+}
+
+// Each region that was read by itself would give others the time to move, and so on until the read had cost a trip for each store.
+func TestRegionsThatMoveAfterTheirStoreHasAnsweredCostNoTrip(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const regions = 30_000
+		c := &distant{testCluster: newCluster(t, 200, regions, true)}
+		for i := 0; i < regions; i += 300 {
+			c.put(i, "value")
+		}
+		var got []region.Change
+		var trips int64
+		now := c.tick()
+		require.NoError(t, NewReader(c, newTestRoutes(t, c.testCluster), ownersIn(c)).History(t.Context(), region.Range{}, 0, now, func(change *region.Change) error {
+			if got = append(got, cloned(change)); len(got) == 50 {
+				time.Sleep(time.Second)
+				trips = c.trips.Load()
+				for i := regions / 2; i < regions; i += 25 {
+					c.move(i)
+				}
+			}
+			return nil
+		}))
+		require.Equal(t, c.between(region.Range{}, 0, now), got)
+		require.Equal(t, trips, c.trips.Load())
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"sort"
 
 	"quarry.example/quarry/internal/changefeed/keymap"
 	"quarry.example/quarry/internal/changefeed/storewire"
@@ -35,6 +36,8 @@ type heldAnswer struct {
 	*charge
 	bytes int
 	parts []storewire.Part
+	// followed is the call's, of which the last are for parts.
+	followed []bool
 }
 
 func sizeOf(part *storewire.Part) int {
@@ -47,6 +50,20 @@ func (v *visit) nextPart() *storewire.Part {
 		return nil
 	}
 	return &v.answers[0].parts[0]
+}
+
+// partFrom returns the first part that ends after key, if it is complete, has that key, and came while capture followed the store for it.
+func (v *visit) partFrom(key []byte) *storewire.Part {
+	for _, answer := range v.answers {
+		if i := sort.Search(len(answer.parts), func(i int) bool { return answer.parts[i].Keys.EndsAfter(key) }); i < len(answer.parts) {
+			part, at := &answer.parts[i], len(answer.followed)-len(answer.parts)+i
+			if at < 0 || !answer.followed[at] || part.Outcome != storewire.Complete || !part.Keys.Contains(key) {
+				return nil
+			}
+			return part
+		}
+	}
+	return nil
 }
 
 // dropPart passes the next part, and returns how much memory that has freed.
@@ -67,7 +84,7 @@ func (v *visit) receive(c *call) (held int) {
 	if v.asking = false; c.failed == nil && len(answer.Parts) > 0 {
 		held = c.length + partBytes*len(answer.Parts)
 		c.charge.shrink(held)
-		v.answers = append(v.answers, heldAnswer{c.charge, held, answer.Parts})
+		v.answers = append(v.answers, heldAnswer{c.charge, held, answer.Parts, c.followed})
 	} else {
 		c.charge.release()
 	}
