@@ -205,15 +205,10 @@ func (f *Feed) spread(d time.Duration) time.Duration {
 }
 
 func (f *Feed) hangUp(p *piece) {
-	if p.race != nil {
-		p.race.end()
-		p.race.asked.close()
-		p.race.reach.close()
-	}
-	if p.stream != nil {
+	if p.endRace(); p.stream != nil {
 		p.stream.Close()
 	}
-	if p.stream, p.race = nil, nil; f.inParts == p {
+	if p.stream = nil; f.inParts == p {
 		f.inParts, f.begun, f.torn = nil, nil, true
 	}
 }

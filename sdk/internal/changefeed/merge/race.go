@@ -95,6 +95,8 @@ type race struct {
 	// deafUntil is the chooser's, and furthest the best answer of the last race.
 	deafUntil time.Time
 	furthest  region.Timestamp
+	// leaveAt, once the server in use has lost, is when the piece moves.
+	leaveAt time.Time
 }
 
 const inUse, rival = 0, 1
@@ -111,6 +113,10 @@ func (f *Feed) compare(p *piece, late bool, now time.Time) {
 		p.race = &race{chooser: choice.New[int](f.config.Seed)}
 	}
 	r, flowing := p.race, now.Sub(p.readAt) < dryAfter
+	if !r.leaveAt.IsZero() {
+		f.leave(p, flowing, now)
+		return
+	}
 	standing := f.collect(r) && now.Sub(r.began) < longestStand
 	if late && !standing && !r.running && !now.Before(r.deafUntil) && !f.excused(p, now) && f.mayGain(p, flowing, now) && f.hasPass(p, now) {
 		own := f.sample(p.place, now)
@@ -128,10 +134,12 @@ func (f *Feed) compare(p *piece, late bool, now time.Time) {
 	}
 	plan := r.chooser.Step([]int{inUse, rival}, now)
 	switch r.running, r.deafUntil = plan.Use == inUse && !plan.Next.IsZero(), plan.DeafUntil; {
-	case plan.Use == rival && f.inParts == p && flowing:
-		r.running = true
 	case plan.Use == rival:
-		f.flee(p, now)
+		// The server may be about to catch up, as after a takeover. It is given as long as a move would repeat.
+		if r.leaveAt = now; p.covered() != 0 {
+			r.leaveAt = now.Add(min(p.unresolved(), longestStand))
+		}
+		f.leave(p, flowing, now)
 	case plan.Race != 0:
 		r.end()
 		needed := p.resolved + 1
@@ -161,9 +169,12 @@ func (f *Feed) excused(p *piece, now time.Time) bool {
 	return now.Sub(p.openedAt) < settling || now.Sub(f.busyAt) < dryAfter && now.Sub(p.resolvedAt) < longestStand
 }
 
+// unresolved returns how long a stretch of changes a move would repeat.
+func (p *piece) unresolved() time.Duration { return p.newest.Time().Sub(p.resolved.Time()) }
+
 // covered returns how far a server must be resolved to cover half of what a move would repeat, or 0 if that is little.
 func (p *piece) covered() region.Timestamp {
-	if p.newest.Time().Sub(p.resolved.Time()) <= settling {
+	if p.unresolved() <= settling {
 		return 0
 	}
 	return p.resolved + (p.newest-p.resolved)/2
@@ -207,7 +218,30 @@ func (f *Feed) hasPass(p *piece, now time.Time) bool {
 	return r.passed && waited < PassTerm
 }
 
-// flee moves a piece whose server has lost its race.
+// leave is for a piece whose server has lost its race. It waits for leaveAt and for the end of a long value, unless the stream runs dry.
+func (f *Feed) leave(p *piece, flowing bool, now time.Time) {
+	r := p.race
+	switch r.running = f.inParts == p; {
+	case !flowing:
+		f.flee(p, now)
+	case now.Before(r.leaveAt):
+		if p.covered() == 0 || !f.mayGain(p, flowing, now) {
+			p.endRace()
+		}
+	case f.inParts != p:
+		f.flee(p, now)
+	}
+}
+
+func (p *piece) endRace() {
+	if p.race != nil {
+		p.race.end()
+		p.race.asked.close()
+		p.race.reach.close()
+	}
+	p.race = nil
+}
+
 func (f *Feed) flee(p *piece, now time.Time) {
 	if resolved, at, _ := p.race.probes[rival].answer(); !f.isOld(resolved, p, at) {
 		request := probeOf(p.keys, p.resolved)

@@ -66,6 +66,8 @@ type congested struct {
 	opened    []string
 	// rivalsKeep, unless it is 0, is how far the retention point that the others have heard of trails the present.
 	rivalsKeep time.Duration
+	// step, if set, changes the rest as time passes.
+	step func(elapsed time.Duration)
 }
 
 func (c *congested) ago(d time.Duration) region.Timestamp { return region.TimestampAt(c.now.Add(-d)) }
@@ -126,8 +128,10 @@ func (c *congested) follow(t *testing.T, config Config) *Feed {
 	config.After, config.Seed = c.ago(time.Minute), uint64(homingEvery-1)
 	config.Directory.Update(listing(1, true, "", "b", "c", "d", ""))
 	f := New(config, c.now)
-	for range 400 {
-		c.now = c.now.Add(50 * time.Millisecond)
+	for began := c.now; c.now.Sub(began) < 20*time.Second; {
+		if c.now = c.now.Add(50 * time.Millisecond); c.step != nil {
+			c.step(c.now.Sub(began))
+		}
 		for some := true; some; {
 			var err error
 			_, some, err = f.Read(c.now)
@@ -157,6 +161,24 @@ func TestAFeedWithABacklogMovesOnlyIfThatGains(t *testing.T) {
 			c.follow(t, Config{Keys: region.Range{End: []byte("a")}})
 			require.Equal(t, c.moves, len(c.opened) > 1)
 		})
+	}
+}
+
+// In a takeover all servers are late, and they catch up a few seconds apart.
+func TestAFeedWithABacklogWaitsForAServerThatIsOnlyALittleLater(t *testing.T) {
+	const held = 7 * time.Second
+	for later, moves := range map[time.Duration]bool{3 * time.Second: false, time.Minute: true} {
+		c := new(congested)
+		c.step = func(elapsed time.Duration) {
+			if c.lag, c.serverLag, c.rivalLag = elapsed, elapsed, elapsed; elapsed > held {
+				c.rivalLag = 0
+			}
+			if elapsed > held+later || len(c.opened) > 1 {
+				c.lag, c.serverLag = 0, 0
+			}
+		}
+		c.follow(t, Config{})
+		require.Equal(t, moves, len(c.opened) > 1)
 	}
 }
 
