@@ -3,7 +3,11 @@
 // between tries are not here, since a stall of the machine only delays those.
 package timeouts
 
-import "time"
+import (
+	"time"
+
+	"quarry.example/quarry/internal/changefeed/feedwire"
+)
 
 // Set is one server's timeouts.
 type Set struct {
@@ -28,7 +32,7 @@ type Set struct {
 }
 
 // Default is the Set of a server that is given none.
-var Default = From(3 * time.Second)
+var Default = From(feedwire.Failure)
 
 // From returns the timeouts that go with a failure timeout.
 func From(failure time.Duration) Set {

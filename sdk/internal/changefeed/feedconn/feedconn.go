@@ -20,7 +20,7 @@ import (
 
 const (
 	// dialTimeout leaves time for a lost SYN to be sent again.
-	dialTimeout = 1500 * time.Millisecond
+	dialTimeout = feedwire.Failure / 2
 	// longestOpening is how long a connection keeps its place at a server that has yet to speak. Its subscriptions
 	// leave sooner, but a crowd that dialled again each time would keep the server from ever catching up.
 	longestOpening = 10 * time.Second

@@ -28,6 +28,8 @@ const (
 )
 
 const (
+	// Failure is the timeout from which those of feed servers and subscribers follow.
+	Failure = 3 * time.Second
 	// KeepAlive is the longest that a feed server leaves a connection without a frame.
 	KeepAlive = 250 * time.Millisecond
 	// InitialCredit is what a new subscription may be sent.

@@ -16,9 +16,6 @@ import (
 	"quarry.example/quarry/region"
 )
 
-// How long a server is passed over. After a failure, that is long enough for its lease to lapse.
-const avoidFailed, avoidSlow = 6 * time.Second, 30 * time.Second
-
 // Directory is what the feeds of one process know of the servers. It is safe for concurrent use, and the zero value knows none.
 type Directory struct {
 	mu sync.RWMutex

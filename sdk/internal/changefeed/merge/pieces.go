@@ -14,17 +14,8 @@ import (
 	"quarry.example/quarry/region"
 )
 
-const (
-	// A search that has tried every server waits half as long as it has lasted, within these.
-	shortestPause, longestPause = 20 * time.Millisecond, 500 * time.Millisecond
-	// searchPatience is how long keys' own servers may all refuse, as they do until they have seen new shards.
-	searchPatience = time.Second
-	// resumePointEvery is the least often that resolved timestamps are asked for, whatever ResolvedEvery is.
-	// A piece resumes from the last one, and retention waits only for a point within a second of what was captured.
-	resumePointEvery = 500 * time.Millisecond
-	// sparePieces is how many more pieces than it needs a feed may have, after moves that only ever cut them.
-	sparePieces = 8
-)
+// sparePieces is how many more pieces than it needs a feed may have, after moves that only ever cut them.
+const sparePieces = 8
 
 // The refusals of a server that is well.
 var (
@@ -53,7 +44,7 @@ type search struct {
 }
 
 func (s *search) isPatient(now time.Time) bool {
-	return s.began.IsZero() || now.Sub(s.began) < searchPatience
+	return s.began.IsZero() || now.Sub(s.began) < dryAfter
 }
 
 func (s *search) untried(o *offer) bool {

@@ -52,7 +52,7 @@ func TestAFeedOfManyPiecesStaysApartWhileAShardHasNoServer(t *testing.T) {
 	d.Update(list)
 	network := &severed{mute: mute{pass: answer{err: ErrNoPass}}, unreached: Capturers(list.GetShards(), 5)}
 	f := New(Config{Directory: d, Network: network}, now)
-	for range 3 * searchPatience / shortestPause {
+	for range 3 * dryAfter / shortestPause {
 		now = now.Add(shortestPause)
 		_, _, err := f.Read(now)
 		require.NoError(t, err)

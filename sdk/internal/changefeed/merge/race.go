@@ -14,22 +14,6 @@ import (
 	"quarry.example/quarry/region"
 )
 
-const (
-	// lateAfter is how old a resolved timestamp gets, at most, while all is well: a store's tick and a server's round, with some to spare.
-	lateAfter   = 300 * time.Millisecond
-	reviewEvery = 200 * time.Millisecond
-	// A stream that has given nothing for dryAfter has nothing to lose by a move.
-	dryAfter = time.Second
-	// settling is how long a new stream has to catch up.
-	settling = 2 * time.Second
-	// Probes that nobody answers stand for so long. Keys that are held everywhere then cost the servers nothing more.
-	longestStand = 8 * time.Second
-	// PassTerm is how long a server's leave to race lasts.
-	PassTerm = 5 * time.Second
-	// homingEvery is about how often a feed checks that it is on the servers that it would choose now.
-	homingEvery = time.Second
-)
-
 // review does whatever is due besides reading.
 func (f *Feed) review(now time.Time) {
 	racing := func(p *piece) bool { return p.race != nil && p.race.running }
