@@ -26,7 +26,7 @@ type call struct {
 
 	answer *storewire.Answer
 	failed error
-	// followed says for each of its parts whether capture followed the store for those keys as it came.
+	// followed says which of its parts are complete, and came while capture followed the store for their keys.
 	followed []bool
 }
 
@@ -45,9 +45,10 @@ func (c *call) run(ctx context.Context) {
 	}
 	c.followed = make([]bool, len(c.answer.Parts))
 	for i := range c.followed {
-		keys := c.answer.Parts[i].Keys
-		first := &c.owners(keys, c.request.Through, 1)[0]
-		c.followed[i] = first.Leader == c.store && first.Range.Equal(keys)
+		if part := &c.answer.Parts[i]; part.Outcome == storewire.Complete {
+			first := &c.owners(part.Keys, c.request.Through, 1)[0]
+			c.followed[i] = first.Leader == c.store && first.Range.Equal(part.Keys)
+		}
 	}
 }
 

@@ -71,14 +71,13 @@ func TestContentsAtATimestamp(t *testing.T) {
 type onRetry struct {
 	Cluster
 	call func()
-	last *region.Range
+	last atomic.Pointer[region.Range]
 }
 
 func (o *onRetry) ScanPage(ctx context.Context, keys region.Range, filter region.Filter, limit int) (client.Page, error) {
-	if o.last != nil && o.last.Equal(keys) {
+	if last := o.last.Swap(&keys); last != nil && last.Equal(keys) {
 		o.call()
 	}
-	o.last = &keys
 	return o.Cluster.ScanPage(ctx, keys, filter, limit)
 }
 

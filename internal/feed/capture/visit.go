@@ -52,12 +52,12 @@ func (v *visit) nextPart() *storewire.Part {
 	return &v.answers[0].parts[0]
 }
 
-// partFrom returns the first part that ends after key, if it is complete, has that key, and came while capture followed the store for it.
+// partFrom returns the first part that ends after key, if it has that key and was followed.
 func (v *visit) partFrom(key []byte) *storewire.Part {
 	for _, answer := range v.answers {
 		if i := sort.Search(len(answer.parts), func(i int) bool { return answer.parts[i].Keys.EndsAfter(key) }); i < len(answer.parts) {
 			part, at := &answer.parts[i], len(answer.followed)-len(answer.parts)+i
-			if at < 0 || !answer.followed[at] || part.Outcome != storewire.Complete || !part.Keys.Contains(key) {
+			if !answer.followed[at] || !part.Keys.Contains(key) {
 				return nil
 			}
 			return part
