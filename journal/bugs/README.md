@@ -18,8 +18,8 @@ What fixes cost is in [cost-of-fixes.md](../measuring/cost-of-fixes.md) and [nar
 | [Clients, gateways and overload](#clients-gateways-and-overload) | 49 | [KB2](KB2.md), [KB5](KB5.md), [KB8](KB8.md), [KB15](KB15.md), [KF24](KF24.md), [KF61](KF61.md), [MA10](MA10.md), [VF11](VF11.md), [grpc-single](grpc-single.md) |
 | [Ownership of keys](#ownership-of-keys) | 59 | [LE21-PL14](LE21-PL14.md), [RT8](RT8.md) |
 | [Restores and recovery from a loss](#restores-and-recovery-from-a-loss) | 106 | [KC47](KC47.md), [ZR8](ZR8.md), [ZR14](ZR14.md) |
-| [Placement and the example stores](#placement-and-the-example-stores) | 91 | [KC22](KC22.md), [LF1](LF1.md), [PL18](PL18.md), [PL23](PL23.md), [XA2](XA2.md), [ZS3](ZS3.md) |
-| [Feeds](#feeds) | 101 | [FR3](FR3.md), [KC21](KC21.md), [KF5](KF5.md), [KF11](KF11.md), [KF16](KF16.md), [KF25-KF30](KF25-KF30.md), [KF28](KF28.md), [KF29](KF29.md), [KF31](KF31.md), [KF33](KF33.md), [OR1](OR1.md), [PL14](PL14.md), [TH1](TH1.md), [WF4](WF4.md), [ZN1](ZN1.md) |
+| [Placement and the example stores](#placement-and-the-example-stores) | 93 | [KC22](KC22.md), [PL18](PL18.md), [PL23](PL23.md), [XA2](XA2.md), [ZS3](ZS3.md) |
+| [Feeds](#feeds) | 102 | [FR3](FR3.md), [KC21](KC21.md), [KF5](KF5.md), [KF11](KF11.md), [KF16](KF16.md), [KF25-KF30](KF25-KF30.md), [KF28](KF28.md), [KF29](KF29.md), [KF31](KF31.md), [KF33](KF33.md), [OR1](OR1.md), [PL14](PL14.md), [TH1](TH1.md), [WF4](WF4.md), [ZN1](ZN1.md) |
 | [Sinks and named subscriptions](#sinks-and-named-subscriptions) | 92 | [KF32](KF32.md), [LF2](LF2.md), [ZF2](ZF2.md) |
 | [Security and operating](#security-and-operating) | 42 | [KC13](KC13.md), [KC25](KC25.md) |
 | [Tests and the simulator](#tests-and-the-simulator) | 28 | [KB19](KB19.md), [KC23](KC23.md) |
@@ -367,7 +367,6 @@ What fixes cost is in [cost-of-fixes.md](../measuring/cost-of-fixes.md) and [nar
 ## Placement and the example stores
 
 - [KC22](KC22.md) **Open.** raftstore cannot merge while a peer is down
-- [LF1](LF1.md) **Open.** `cordon` believes a wrong report about a store that gives no counts
 - [PL18](PL18.md) **Open.** The planner moved a region back
 - [PL23](PL23.md) **Open.** Under a steady load, some moves come late
 - [XA2](XA2.md) **Open.** A drain that stores declined was retried for ever beside "Healthy."
@@ -387,6 +386,7 @@ What fixes cost is in [cost-of-fixes.md](../measuring/cost-of-fixes.md) and [nar
 - [KB9](KB9.md) A step that happened was reported as cancelled
 - [KC33](KC33.md) A cancelled order can leave an extra peer
 - [LE4-TB1](LE4-TB1.md) The small example store hid its lost history
+- [LF1](LF1.md) `cordon` believed a wrong report about a store that gave no counts
 - [NC1](NC1.md) A planner with `--peers 3` over storenode kept its lease, and planned nothing
 - [NC2](NC2.md) A drain was refused because a cordoned store kept its copy
 - [NF12](NF12.md) A start that was refused had already claimed the folder
@@ -403,6 +403,7 @@ What fixes cost is in [cost-of-fixes.md](../measuring/cost-of-fixes.md) and [nar
 - [PL13](PL13.md) The planner filled a store to several times its room
 - [PL17](PL17.md) A drain was accepted without room for those under way
 - [PL22](PL22.md) An order brought a region to a draining store
+- [PL24](PL24.md) A move that was waiting kept a hot region from being cooled
 - [PN1](PN1.md) A drain that a rule made impossible was accepted
 - [PN2](PN2.md) A repair waited for good on a learner that could not catch up
 - [PN3](PN3.md) One peer too many hid a broken rule
@@ -443,6 +444,7 @@ What fixes cost is in [cost-of-fixes.md](../measuring/cost-of-fixes.md) and [nar
 - [XA3](XA3.md) A drain that a rule's `--spread` made impossible was accepted
 - [XR3](XR3.md) A peer that was left out stopped its regions
 - [YC3](YC3.md) An order took a cordon's majority by dropping another cordoned peer
+- [ZN2](ZN2.md) A deposed store gave a key's changes out of order
 - [ZP1](ZP1.md) A listing for an unknown store succeeded
 - [ZP2](ZP2.md) `rule drop` left an inner rule that could not be met
 - [ZP5](ZP5.md) A plan said nothing of regions that status said broke a rule
@@ -488,6 +490,7 @@ What fixes cost is in [cost-of-fixes.md](../measuring/cost-of-fixes.md) and [nar
 - [CC3-CC4](CC3-CC4.md) Subscribers on narrow or far links got nowhere
 - [CN14](CN14.md) The TypeScript subscriber needed its one replica
 - [DD1](DD1.md) `Deduplicate` took memory without limit
+- [FC1](FC1.md) A replaced subscriber's save gave `Canceled`
 - [FR1](FR1.md) An aborted write was delivered, if its region was adopted while it was open
 - [FR2](FR2.md) An heir that had been heard was passed, unless its term was later
 - [KB4](KB4.md) Many regions take a feed server past `--memory`
