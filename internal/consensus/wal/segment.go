@@ -11,6 +11,9 @@ import (
 // worth preparing the next one for.
 const quietShare = 64
 
+// The write that fills a segment ends past it, so one part in overrunShare more is prepared.
+const overrunShare = 32
+
 // zeroBytes is the size of Prepare's writes. Linux sizes its cache pages by the
 // write that creates them, and counts a whole one dirty at each later write.
 const zeroBytes = 16 << 10
@@ -103,8 +106,8 @@ func (l *Log) Prepare(pace disk.Pace) error {
 	}
 	zeros := make([]byte, min(zeroBytes, l.options.SegmentBytes))
 	w := disk.Trickle{File: s.file, Pace: pace}
-	for done := int64(0); err == nil && done < l.options.SegmentBytes; done += int64(len(zeros)) {
-		_, err = w.Write(zeros)
+	for length := l.options.SegmentBytes + l.options.SegmentBytes/overrunShare; err == nil && w.Written < length; {
+		_, err = w.Write(zeros[:min(int64(len(zeros)), length-w.Written)])
 	}
 	if err == nil {
 		err = s.file.Sync()
