@@ -108,3 +108,14 @@ The standstill was there in the first visit too, without pacing, and is not trac
 **A cut of power to all three replicas under `tenfold` lost nothing** (ecb4b1b3, seed 90316). It dropped their unsynced writes, and they started again a second later with no memos.
 They elected a leader within half a second, and served after 20 s, all of which went to loading the snapshot and replaying the log. The longest wait for an acknowledgement was 22.5 s. Lookups were still timing out 25 s later, and were back at 118 ms after 30.
 153 million reports and 3 million lookups were checked.
+
+## The third visit
+
+These questions were written first. They need the same 38 machines, and the floor is taken before anything else, so that a bad fleet can be given back.
+
+| Question | Why one machine cannot answer it |
+|---|---|
+| Do the feeds come through a frozen zone under TLS, now that reading history no longer costs a round trip for each moved region? | The standstill lasted as long as 600 round trips, which loopback makes short |
+| Do `ingest`'s subscribers to every key keep up? Does `tenfold` with feeds keep its lag, and how long does its last server attach? | Neither fits on one machine, and the second visit lost both runs |
+| Does 4 million a second still collapse? | The mended cap only binds when a commit takes 8 ms |
+| Is the floor steady enough to tell 20 ms, or 1.5 times itself, on 600 machines? | It is a property of the fleet |
