@@ -157,6 +157,7 @@ func TestSubscribersThatFillTheMemoryLimitAreAllAnswered(t *testing.T) {
 	w := newWorld(t)
 	w.write(10, 10, 10)
 	s := w.serveWith(server.Config{Cluster: stoppedClock{w.client, w}, Stores: w, MemoryBytes: 512 << 20})
+	s.awaitResolved(w.last()) // Until it has its keys, it refuses for another reason.
 	// No read begins before the range is resolved, so they all wait.
 	commit := w.begin(key(0), 10)
 	at := w.last()

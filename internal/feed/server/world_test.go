@@ -208,6 +208,7 @@ type fakeCapture struct {
 
 type fakeWatch struct {
 	keys     region.Range
+	stored   region.Timestamp
 	resolved atomic.Uint64
 }
 
@@ -259,7 +260,11 @@ func (c *fakeCapture) Advance() (lowest region.Timestamp) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for watch := range c.watches {
-		watch.resolved.Store(uint64(c.resolved(watch.keys)))
+		// Under -race an atomic store is so slow that 20,000 of them would fill a beat.
+		if resolved := c.resolved(watch.keys); resolved != watch.stored {
+			watch.stored = resolved
+			watch.resolved.Store(uint64(resolved))
+		}
 	}
 	for keys, after := range c.after.Pieces(region.Range{}) {
 		if resolved := c.resolved(keys); after != 0 {

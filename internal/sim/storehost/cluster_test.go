@@ -116,7 +116,35 @@ func (c *cluster) work() []Work {
 // workFor waits until each load entry has had so much more work done.
 func (c *cluster) workFor(more uint64) {
 	for i, before := range c.work() {
-		c.until(fmt.Sprint("load entry ", i, " is done more"), func() bool { return c.work()[i].Done >= before.Done+more })
+		c.until(fmt.Sprint("load entry ", i, " is done more"), func() bool {
+			c.spareSwampedHosts()
+			return c.work()[i].Done >= before.Done+more
+		})
+	}
+}
+
+// spareSwampedHosts puts off the load while far more is under way than on a machine that keeps up, or a host is a second late.
+// The load does not slow by itself, so hosts that a stall has put behind would spend all their time on retries.
+func (c *cluster) spareSwampedHosts() {
+	const swamped = 500
+	underWay, behind := 0, false
+	for _, h := range c.hosts {
+		h.run.locked(func() {
+			underWay += h.run.jobs + h.writes.queues.count
+			behind = behind || slices.ContainsFunc(h.generator.streams, func(s *stream) bool {
+				return s.next > h.clock.resumedAt && s.next < min(s.until, time.Since(c.zero)-time.Second)
+			})
+		})
+	}
+	if underWay <= swamped && !behind {
+		return
+	}
+	for _, h := range c.hosts {
+		h.run.locked(func() {
+			for _, s := range h.generator.streams {
+				s.next = max(s.next, time.Since(c.zero)+time.Second)
+			}
+		})
 	}
 }
 

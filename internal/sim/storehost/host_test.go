@@ -158,6 +158,7 @@ func TestStoppedStoresAreTakenOverAndReturnOutdated(t *testing.T) {
 					h.StopStores(stopped, pause, &takeover)
 				}
 				c.until("the stopped stores lead nothing", func() bool {
+					c.spareSwampedHosts()
 					return !slices.ContainsFunc(c.regions(), func(r region.Region) bool { return slices.Contains(stopped, r.Leader) })
 				})
 				c.workFor(10)
