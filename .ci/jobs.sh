@@ -7,7 +7,7 @@
 #   computes  has no real timers, and so can give way to all others
 
 # shellcheck disable=SC2034 # The scripts that source this use it.
-crowding_tests='^Test(AHotRegionOfRealNodes|RaftStores|Chaos$|TwentyThousandSubscriptions|ThirdPartyBrowserFindsTrouble|UpgradeOnKubernetes)'
+crowding_tests='^Test(AHotRegionOfRealNodes|RaftStores|Chaos$|TwentyThousandSubscriptions|CrashesLoseNoRegion|StoppedStoresAreTakenOver|ThirdPartyBrowserFindsTrouble|UpgradeOnKubernetes)'
 crowding_packages=(./test/independent ./internal/sim)
 # The longest come first.
 computing_packages=(

@@ -47,7 +47,7 @@ type Setting struct {
 	// Disk must be called before each durable write, and with written after it. It may be slow. If it fails, so has the write.
 	Disk func(written bool) error
 	// Hear is for TestReplicatedNode, and must be called once a message from another store has arrived, before it is
-	// heeded. It blocks while the two are cut off from each other.
+	// heeded. It blocks while that way is cut.
 	Hear func(from uint64)
 }
 
@@ -107,7 +107,7 @@ type suite struct {
 	stores []*store
 	// obeyed has the orders of one step that have been carried out.
 	obeyed []client.Order
-	// replicated says that regions elect their leaders. cuts has, for each store that was cut off, a context that ends with that.
+	// replicated says that regions elect their leaders. cuts has a context for each cut, which ends with it.
 	replicated bool
 	cuts       sync.Map
 }

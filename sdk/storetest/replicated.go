@@ -16,10 +16,10 @@ import (
 
 // TestReplicatedNode is TestNode for a node whose regions elect their leaders, and that registers a replicated folder. "elections"
 // has writes and feeds through every kind of order, a leader that is cut off, and failed disks. "recovery" has a leader with no
-// majority, an old folder, an empty one, a restore, a survey and a fence.
+// majority, an old folder, an empty one, a restore onto the old one, a survey and a fence.
 //
-// It does not make the races in which these go wrong, so test them yourself: a write that is proposed after its term has ended, or whose outcome
-// is unknown; a confirmation that counts old answers; a snapshot that lacks discarded history; an old folder that is let in after a restore.
+// It does not make the races in which these go wrong, so test them yourself: a write that is proposed after its term has ended;
+// a confirmation that counts learners or old answers; a snapshot that lacks discarded history.
 func TestReplicatedNode(t *testing.T, config Config) {
 	t.Run("elections", func(t *testing.T) {
 		s := newReplicatedSuite(t, config, 4)
@@ -38,8 +38,7 @@ func TestReplicatedNode(t *testing.T, config Config) {
 		s.split(lastKey)
 		s.commitAnywhere(firstKey)
 		s.cutOffAll()
-		s.forgetfulFolders()
-		s.restoreCopies(backup)
+		s.restoreCopies(backup, s.forgetfulFolders())
 		s.moveCopies(lastKey, 1, 2, 3)
 		s.awaitLagging(3)
 		s.fenceNow(1)
@@ -146,15 +145,22 @@ func (s *suite) reshapeCopies() {
 }
 
 // cutOff holds up all messages between a store and the others, but not the replicas or feed servers.
-func (s *suite) cutOff(id uint64) (heal func()) {
+func (s *suite) cutOff(id uint64) (heal func()) { return s.cut(way{from: id}, way{to: id}) }
+
+// way is that of all messages from one store, or of all to one.
+type way struct{ from, to uint64 }
+
+func (s *suite) cut(ways ...way) (heal func()) {
 	cut, heal := context.WithCancel(s.Context())
-	s.cuts.Store(id, cut)
+	for _, w := range ways {
+		s.cuts.Store(w, cut)
+	}
 	return heal
 }
 
-func (s *suite) hear(ends ...uint64) {
-	for _, id := range ends {
-		if cut, some := s.cuts.Load(id); some {
+func (s *suite) hear(from, to uint64) {
+	for _, w := range []way{{from: from}, {to: to}} {
+		if cut, some := s.cuts.Load(w); some {
 			<-cut.(context.Context).Done()
 		}
 	}
@@ -167,13 +173,16 @@ func (s *suite) awaitHeir(deposed uint64) {
 }
 
 // cutOffLeader leaves a deposed leader running, and in touch with the feed server, while its heir takes writes.
+// At first it is still heard, so the heir commits writes of whose outcome it learns nothing.
 func (s *suite) cutOffLeader(traffic *traffic) {
 	s.moveCopies(lastKey, 2, 1, 3)
-	heal := s.cutOff(2)
+	traffic.awaitMore(keyCount)
+	defer s.cut(way{to: 2})()
+	time.Sleep(moment / 2)
+	defer s.cut(way{from: 2})()
 	s.awaitHeir(2)
 	traffic.awaitMore(keyCount)
 	s.awaitFeed()
-	heal()
 }
 
 // crashLeader fails a leader's disk in the middle of a move.
@@ -237,7 +246,8 @@ func (s *suite) commitAnywhere(key string) {
 }
 
 // forgetfulFolders copies a folder within one run of its store, which then acknowledges a write that no majority has without it.
-func (s *suite) forgetfulFolders() {
+// It returns that copy, and leaves store 1 as the only other that has the write.
+func (s *suite) forgetfulFolders() (oldDir string) {
 	s.stores[2].process.Load().Stop()
 	store := s.stores[1]
 	old, empty := store.Setting, store.Setting
@@ -254,8 +264,7 @@ func (s *suite) forgetfulFolders() {
 			s.Fatalf("a node on an old or empty folder must fail with ErrOldFolder, not %v (obligation 9)", err)
 		}
 	}
-	s.start(store)
-	s.start(s.stores[2])
+	return old.Dir
 }
 
 // copyIfSteady copies a folder, and says whether it had the same files afterwards.
@@ -266,12 +275,17 @@ func copyIfSteady(to, from string) bool {
 	return errors.Join(beforeErr, copyErr, err) == nil && slices.Equal(before, after)
 }
 
-func (s *suite) restoreCopies(backup string) {
+// restoreCopies has a cluster that cannot know it let store 2 in on an old folder. With store 3 it is then a majority that lacks a write.
+func (s *suite) restoreCopies(backup, oldDir string) {
 	s.restoreAndName(backup)
+	s.stores[1].Dir = oldDir
+	heal := s.cutOff(1)
 	for _, store := range s.stores {
 		s.start(store)
 	}
 	must(s.T, s.command("survey", "--endpoints", s.endpoint).Run())
+	time.Sleep(5 * moment)
+	heal()
 	s.restartFeed()
 	s.awaitFeed()
 	if _, inspected := s.node(1).(Inspected); !inspected {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -31,6 +32,8 @@ type traffic struct {
 
 	mu           sync.Mutex
 	acknowledged history
+	// refused has the values of the writes that failed with NotLeader.
+	refused sync.Map
 }
 
 func (s *suite) now() region.Timestamp {
@@ -82,7 +85,9 @@ func (t *traffic) write(ctx context.Context, key int, deleted bool) {
 		t.mu.Lock()
 		defer t.mu.Unlock()
 		t.acknowledged = append(t.acknowledged, change)
-	case ctx.Err() == nil && p.failing.Load() == nil && !t.replicated && !errors.Is(err, t.NotLeader):
+	case errors.Is(err, t.NotLeader):
+		t.refused.Store(string(change.Value), true)
+	case ctx.Err() == nil && p.failing.Load() == nil && !t.replicated:
 		t.Errorf("a write failed though nothing was wrong (obligations 1 and 3): %v", err)
 		t.stop()
 	}
@@ -137,7 +142,12 @@ func (t *traffic) check() {
 	defer cancel()
 	stored, contents := t.follow(ctx, client.SubscribeOptions{After: t.began}), t.follow(ctx, client.SubscribeOptions{After: end, Contents: true})
 	t.acknowledged.sort()
+	madeThoughRefused := slices.DeleteFunc(slices.Clone(stored), func(c region.Change) bool {
+		_, refused := t.refused.Load(string(c.Value))
+		return !refused || c.Deleted
+	})
 	for complaint, wrong := range map[string]history{
+		"writes were made though they failed with NotLeader":                                madeThoughRefused,
 		"the live feed lacks writes that were acknowledged (obligations 1 to 3)":            t.acknowledged.without(live),
 		"the live feed was resolved past writes that the stores hold (obligations 2 and 5)": stored.without(live),
 		"the stores' history lacks changes that were published (obligations 2, 4 and 6)":    live.without(stored),
