@@ -107,6 +107,9 @@ func TestUpgradeAppliesOldLogsAsTheLastReleaseDoes(t *testing.T) {
 func logsAgree(t *testing.T, from earlierRelease) {
 	const program = "../testdata/programs/replay"
 	require.NoError(t, os.CopyFS(filepath.Join(from.source(t), "replay"), os.DirFS(program)))
+	if from.version < state.Version6 {
+		require.NoError(t, os.Remove(filepath.Join(from.source(t), "replay", "later.go")))
+	}
 	today := harness.Shared(t, "replay", func(binary string) *exec.Cmd { return exec.Command("go", "build", "-o", binary, program) })
 	pipeline := exec.CommandContext(t.Context(), "sh", "-c", `"$1" record "$2" | "$3" check`, "sh", from.program(t, "./replay"), *oldLogs, today)
 	require.Equal(t, *oldLogs+" logs agree\n", harness.Output(t, pipeline))

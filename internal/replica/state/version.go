@@ -75,6 +75,7 @@ func (m *Machine) enterVersion(version Version) {
 	}
 	if m.version < Version8 && version >= Version8 {
 		m.feeds.EnterVersion8(m.version)
+		m.surveys.EnterVersion8()
 	}
 	m.orders.Enter(version)
 	m.version = version

@@ -70,6 +70,12 @@ func (t *Table) Refound() {
 	t.restored = true
 }
 
+// EnterVersion8 forgets the lost stores of which nothing is known, which changes no plan. Replicas can differ in those, since
+// the snapshots of version 6 leave them out.
+func (t *Table) EnterVersion8() {
+	maps.DeleteFunc(t.lost, func(_ uint64, taken stores.Taken) bool { return taken.End() == 0 })
+}
+
 // State says which survey is under way, and which plan is the last.
 func (t *Table) State() *quarryv1.SurveyState {
 	return &quarryv1.SurveyState{Survey: t.running(), Generation: t.plan.generation}

@@ -19,6 +19,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"runtime/debug"
+	"slices"
 	"strconv"
 
 	"google.golang.org/protobuf/proto"
@@ -34,6 +35,7 @@ type history struct {
 }
 
 type entry struct {
+	// Data is nil where the cluster is restored. Only the release that wrote the log can do that as it did.
 	Data []byte
 	// Answers is empty before version 5. Snapshot is the state after the entry, if one was taken, and Reads what it shows.
 	Answers         string
@@ -81,20 +83,29 @@ func check(h history) {
 		if from > 0 {
 			m.restore(uint64(from), h.Entries[from-1].Snapshot)
 		}
+		same := func(what string, want, got []byte) {
+			at := 0
+			for at < min(len(want), len(got)) && want[at] == got[at] {
+				at++
+			}
+			if at = max(at-100, 0); !bytes.Equal(want, got) {
+				log.Fatalf("seed %d, replayed from %d: at %d the %s differ:\n%.250q\n%.250q", h.Seed, from, m.position, what, want[at:], got[at:])
+			}
+		}
+		sameState := func(what string, want []byte) {
+			if got := m.snapshot(); !bytes.Equal(want, got) {
+				same(what, bySection(want), bySection(got))
+			}
+		}
 		for _, e := range h.Entries[from:] {
-			same := func(what string, want, got []byte) {
-				at := 0
-				for at < min(len(want), len(got)) && want[at] == got[at] {
-					at++
-				}
-				if at = max(at-100, 0); !bytes.Equal(want, got) {
-					log.Fatalf("seed %d, replayed from %d: at %d the %s differ:\n%.400q\n%.400q", h.Seed, from, m.position, what, want[at:], got[at:])
-				}
+			if e.Data == nil {
+				m.restore(m.position+1, e.Snapshot)
+				continue
 			}
 			same("answers", []byte(e.Answers), []byte(m.apply(e.Data)))
 			if e.Reads != nil {
 				same("reads", e.Reads, m.reads())
-				same("snapshots", e.Snapshot, m.snapshot())
+				sameState("snapshots", e.Snapshot)
 			}
 			if from > 0 && random.IntN(50) == 0 {
 				m.restore(m.position, m.snapshot())
@@ -103,11 +114,10 @@ func check(h history) {
 		tick := state.AppendCommand(nil, state.Tick, nil)
 		state.Stamp(tick, state.Newest, startMillis)
 		m.apply(tick)
-		if last := m.snapshot(); first == nil {
-			first = last
-		} else if !bytes.Equal(first, last) {
-			log.Fatalf("seed %d: at the newest version, the replay from %d differs from the first", h.Seed, from)
+		if first == nil {
+			first = m.snapshot()
 		}
+		sameState("states at the newest version", first)
 		m.Map.Close()
 	}
 }
@@ -127,7 +137,12 @@ func (m *machine) apply(data []byte) (answers string) {
 		if m.Version() >= state.Version5 {
 			answers += fmt.Sprintf("%x %d", r.Body, r.Reports)
 			if r.Err != nil {
-				answers += fmt.Sprintf(" %q", wire.RefusalBody(r.Err))
+				cause := wire.RefusalBody(r.Err)
+				if m.Version() == state.Version5+1 {
+					// Version 7 gives other advice about an old folder, whichever version's log it replays.
+					cause, _, _ = bytes.Cut(cause, []byte("if that is lost"))
+				}
+				answers += fmt.Sprintf(" %q", cause)
 			}
 		}
 	}
@@ -150,7 +165,7 @@ func (m *machine) restore(position uint64, snapshot []byte) {
 }
 
 func (m *machine) reads() []byte {
-	all := []proto.Message{m.FeedDirectory(), m.DescribeRetention()}
+	all := append(laterReads(m), m.FeedDirectory(), m.DescribeRetention())
 	stores, _ := m.ListStores(0, true, math.MaxInt)
 	changed, _ := m.Stores(0, m.position/2, math.MaxInt)
 	for _, s := range append(stores, changed...) {
@@ -170,4 +185,23 @@ func (m *machine) reads() []byte {
 		text = append(must(proto.MarshalOptions{Deterministic: true}.MarshalAppend(text, message)), '\n')
 	}
 	return text
+}
+
+// bySection spells a snapshot's tables out, so that a difference shows where it is.
+func bySection(snapshot []byte) (text []byte) {
+	whole := wire.Decode(snapshot[1:])
+	d := wire.Decode(whole.Bytes())
+	text = fmt.Appendln(text, snapshot[0], d.Uint(), d.Uint(), d.Uint(), d.Uint(), d.Uint())
+	for list := range 3 {
+		for range d.Uint() {
+			text = fmt.Appendf(text, "list %d: %x\n", list, d.Bytes())
+		}
+	}
+	for d.More() {
+		number := d.Uint()
+		for line := range slices.Chunk(d.Bytes(), 24) {
+			text = fmt.Appendf(text, "section %d: %x\n", number, line)
+		}
+	}
+	return append(text, snapshot...)
 }

@@ -31,7 +31,19 @@ type author struct {
 	tokens              map[string]uint64
 	// quiet is a store that sends nothing.
 	quiet uint64
+	// folders is "claims" or "replicated" if the stores have those from version 6 on. marks has each one's last, and rolls its roll's revision.
+	folders  string
+	marks    [stores + 2][2]uint64
+	rolls    [stores + 2]uint64
+	restored bool
 }
+
+// These are set by later.go.
+var (
+	withFolder func(*author, *quarryv1.RegisterStoreRequest) *quarryv1.RegisterStoreRequest
+	refound    func(*author)
+	laterReads = func(*machine) []proto.Message { return nil }
+)
 
 type command struct {
 	kind  state.Kind
@@ -79,7 +91,7 @@ var usual = map[state.Kind]int{
 }
 
 func record(seed uint64) history {
-	a := &author{Rand: rand.New(rand.NewPCG(seed, 1)), machine: newMachine(), version: state.Version(1 + seed%5), now: startMillis, tokens: map[string]uint64{}}
+	a := &author{Rand: rand.New(rand.NewPCG(seed, 1)), machine: newMachine(), version: state.Version(1 + seed%uint64(state.Newest)), now: startMillis, tokens: map[string]uint64{}}
 	defer a.Map.Close()
 	var mix []command
 	for _, c := range commands {
@@ -88,14 +100,24 @@ func record(seed uint64) history {
 		}
 	}
 	h := history{Seed: seed}
-	// A release that knows a later version goes on under that.
-	length := logLength + logLength/2*int(bit(state.Newest > state.Version5))
+	a.folders = pick(a, "", "claims", "replicated")
+	// A log that starts before version 6 stays there for logLength entries, and as many follow in a release that knows a later one.
+	// Most pass through version 5.
+	early, skips := logLength*int(bit(a.version <= state.Version5)), state.Newest > state.Version5 && a.oneIn(4)
+	length := early + logLength*int(bit(state.Newest > state.Version5))
 	for i := range length {
-		if i >= logLength {
-			a.version = state.Newest
-		} else if i == logLength-50 {
+		switch {
+		case i >= early && a.version == state.Newest && i > early+stores && a.oneIn(200):
+			refound(a)
+			a.position++
+			h.Entries = append(h.Entries, entry{Snapshot: a.snapshot()})
+			a.restore(a.position, h.Entries[i].Snapshot)
+			continue
+		case i >= early && (a.version <= state.Version5 || a.oneIn(300)):
+			a.version = min(max(a.version, state.Version5)+pick[state.Version](a, 1, 1, 2), state.Newest)
+		case i == early-50 && !skips:
 			a.version = state.Version5
-		} else if a.oneIn(200) {
+		case i < early && a.oneIn(200):
 			a.version = min(a.version+pick[state.Version](a, 1, 1, 4), state.Version5)
 		}
 		if a.oneIn(100) {
@@ -109,7 +131,12 @@ func record(seed uint64) history {
 		for data == nil || a.oneIn(4) {
 			c := pick(a, mix...)
 			if i < stores {
-				c = command{state.RegisterStore, 1, func(a *author) any { return a.registration(uint64(i + 1)) }}
+				c = command{state.RegisterStore, 1, func(a *author) any {
+					if early == 0 {
+						return withFolder(a, a.registration(uint64(i+1)))
+					}
+					return a.registration(uint64(i + 1))
+				}}
 			}
 			for repeat := 1 + 12*bit(c.kind == state.Tick && a.oneIn(8)); repeat > 0 && c.since <= a.version; repeat-- {
 				requests = append(requests, c.payload(a))
@@ -133,7 +160,8 @@ func (a *author) appendCommand(data []byte, kind state.Kind, request any) []byte
 	payload, _ := request.([]byte)
 	if message, is := request.(proto.Message); is {
 		payload = must(proto.Marshal(later(a, message)))
-		if a.version >= state.Version5 && a.oneIn(4) {
+		// A wrapped command's answer is kept in the state, with its words.
+		if reworded := a.version == state.Version5+1 && kind == state.RegisterStore; a.version >= state.Version5 && !reworded && a.oneIn(4) {
 			key := fmt.Appendf(nil, "%16d", a.position/8*8+a.Uint64N(8))
 			try := wire.AppendBytes(wire.AppendBytes(wire.AppendUints(nil, uint64(kind), a.position+bit(a.oneIn(20))*5), key), key)
 			kind, payload = state.Once, wire.AppendBytes(try, payload)
@@ -167,6 +195,9 @@ func (a *author) learn(requests []any) {
 			var response quarryv1.ReportStoreResponse
 			_ = proto.Unmarshal(a.results[i].Body, &response)
 			a.rollCalls[request.GetStore()] = response.GetRollCall()
+			if field := response.ProtoReflect().Descriptor().Fields().ByName("roll_revision"); field != nil {
+				a.rolls[request.GetStore()] = response.ProtoReflect().Get(field).Uint()
+			}
 		case *quarryv1.RegisterStoreRequest:
 			if a.results[i].Err == nil {
 				a.sessions[request.GetStore().GetId()] = request.GetSession()
