@@ -16,7 +16,7 @@ import (
 	"quarry.example/quarry/server/internal/replica/regionmap"
 	"quarry.example/quarry/server/internal/replica/regionmodel"
 	"quarry.example/quarry/server/internal/replica/state/feeds"
-	"quarry.example/quarry/server/internal/replica/state/oldstores"
+	"quarry.example/quarry/server/internal/replica/state/legacy"
 )
 
 func TestCommandsThatLeaveTheMapAloneDoNotWaitForItsReaders(t *testing.T) {
@@ -106,7 +106,7 @@ func heaviestOnTables(b *testing.B) {
 	register := func(id uint64) {
 		require.NoError(b, l.message(RegisterStore, &quarryv1.RegisterStoreRequest{Store: &quarryv1.Store{Id: id, Address: "s:1"}, Session: id}))
 	}
-	for id := range uint64(oldstores.MaxStores - 4) {
+	for id := range uint64(legacy.MaxStores - 4) {
 		register(id + 5)
 	}
 	for i := range feeds.MaxSubscriptions {

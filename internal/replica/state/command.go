@@ -5,7 +5,6 @@ import (
 
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
-	"quarry.example/quarry/server/internal/replica/state/oldstores"
 	"quarry.example/quarry/server/internal/replica/state/rules"
 	"quarry.example/quarry/server/internal/replica/state/stores"
 )
@@ -28,7 +27,6 @@ const (
 	Tick               Kind = 30 // the uptime that it follows, as a varint, or nothing; nothing
 	ResetRange         Kind = 12
 	SplitPart          Kind = 13 // from AppendSplitPart; as for Reports, with the verdicts on all pieces after the last part
-	SkipAhead          Kind = 20 // only in logs from before version 5: the Raft term of a forced recovery, as a varint; nothing
 	SetStoreLabels     Kind = 40 // from here on, again the gRPC messages of the same name
 	ReportStore        Kind = 41
 	DrainStore         Kind = 42
@@ -36,11 +34,9 @@ const (
 	AddOrders          Kind = 44
 	CancelOrder        Kind = 45
 	DismissFeedServer  Kind = 50
-	OpenLineage        Kind = 60  // the lineage's ID and a lead in milliseconds, as varints; nothing
 	ReserveTimestamps  Kind = 70  // as AllocateTimestamps, but the first comes from the proposer's window
 	Once               Kind = 75  // from once.Write.Try; that of the command in it
 	Settle             Kind = 76  // a once.Outcome, or nothing; that outcome
-	CallStore          Kind = 80  // a store's ID, as a varint; nothing
 	NameStores         Kind = 130 // again the gRPC messages of the same name
 	RaiseFloors        Kind = 131
 	NoteSighting       Kind = 132 // nothing; nothing
@@ -68,18 +64,21 @@ const (
 // handler runs a command, and appends its reply to Machine.replies.
 type handler func(m *Machine, s rules.Step, payload []byte) error
 
-// commandTable says how each kind is run. Reports and the parts of a split take other paths, and Once is unwrapped.
-var commandTable = map[Kind]struct {
-	// since is the first version whose log may hold the kind, if that is later than version 5.
+// handling says how one kind is run.
+type handling struct {
+	// since is the first version whose log may hold the kind, if that is later than OldestLive.
 	since Version
 	// run is called with the tables locked.
 	run handler
 	// before, if set, is called with the tables locked. run is then called after the entry's other commands, with
 	// the map locked instead of the tables, and changes it through Machine.writer.
 	before func(m *Machine, s rules.Step, payload []byte)
-}{
+}
+
+// liveCommands has every kind. Reports and the parts of a split take other paths, and Once is unwrapped.
+var liveCommands = map[Kind]handling{
 	Reports:    {},
-	SplitPart:  {since: rules.Version8},
+	SplitPart:  {since: Version8},
 	Once:       {},
 	Settle:     {run: (*Machine).settleWrite},
 	Tick:       {run: (*Machine).tick},
@@ -87,36 +86,36 @@ var commandTable = map[Kind]struct {
 
 	AllocateIDs:        {run: (*Machine).allocateIDs},
 	AllocateTimestamps: {run: (*Machine).allocateTimestamps},
-	ReserveTimestamps:  {since: Version6, run: (*Machine).reserveTimestamps},
-	AdoptIDs:           {since: Version6, run: (*Machine).adoptIDs},
+	ReserveTimestamps:  {run: (*Machine).reserveTimestamps},
+	AdoptIDs:           {run: (*Machine).adoptIDs},
 
-	RegisterStore:  {run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.stores.Register) }},
-	SetStoreLabels: {run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.stores.SetLabels) }},
+	RegisterStore:  {run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.registry.Register) }},
+	SetStoreLabels: {run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.registry.SetLabels) }},
 	ReportStore:    {run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.reportStore) }},
-	DrainStore:     {run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.stores.Drain) }},
+	DrainStore:     {run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.registry.Drain) }},
 	RemoveStore:    {run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.removeStore) }},
-	NameStores:     {since: Version6, run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.registry.NameStores) }},
-	RaiseFloors:    {since: Version6, run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.registry.RaiseFloors) }},
-	NoteSighting:   {since: rules.Version8, run: (*Machine).noteSighting},
-	BeginSearch:    {since: rules.Version8, run: onSearch((*stores.Table).BeginSearch)},
-	EndSearch:      {since: rules.Version8, run: onSearch((*stores.Table).EndSearch)},
+	NameStores:     {run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.registry.NameStores) }},
+	RaiseFloors:    {run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.registry.RaiseFloors) }},
+	NoteSighting:   {since: Version8, run: (*Machine).noteSighting},
+	BeginSearch:    {since: Version8, run: onSearch((*stores.Table).BeginSearch)},
+	EndSearch:      {since: Version8, run: onSearch((*stores.Table).EndSearch)},
 
-	BeginSurvey:    {since: Version6, run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.surveys.Begin) }},
-	AbandonSurvey:  {since: Version6, run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.surveys.Abandon) }},
-	ClaimFirst:     {since: Version6, run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.surveys.ClaimFirst) }},
-	RenumberSurvey: {since: Version6, run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.surveys.Renumber) }},
-	AddPlanPiece:   {since: Version6, run: func(m *Machine, _ rules.Step, p []byte) error { return m.surveys.AddPiece(p) }},
-	CommitPlan:     {since: Version6, run: func(m *Machine, s rules.Step, p []byte) error { return m.surveys.Commit(m.timed(s), p) }},
+	BeginSurvey:    {run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.surveys.Begin) }},
+	AbandonSurvey:  {run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.surveys.Abandon) }},
+	ClaimFirst:     {run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.surveys.ClaimFirst) }},
+	RenumberSurvey: {run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.surveys.Renumber) }},
+	AddPlanPiece:   {run: func(m *Machine, _ rules.Step, p []byte) error { return m.surveys.AddPiece(p) }},
+	CommitPlan:     {run: func(m *Machine, s rules.Step, p []byte) error { return m.surveys.Commit(m.timed(s), p) }},
 
 	AddOrders:   {run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.orders.Add) }},
 	CancelOrder: {run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.orders.Cancel) }},
 	ReserveRoom: {since: Version8, run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.orders.Reserve) }},
 
-	CordonStore:         {since: Version6, run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.registry.Cordon) }},
-	SaveRule:            {since: Version6, run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.saveRule) }},
-	DropRule:            {since: Version6, run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.planning.DropRule) }},
-	SavePlannerSettings: {since: Version6, run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.planning.SaveSettings) }},
-	RenewPlannerLease:   {since: Version6, run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.planning.Renew) }},
+	CordonStore:         {run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.registry.Cordon) }},
+	SaveRule:            {run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.saveRule) }},
+	DropRule:            {run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.planning.DropRule) }},
+	SavePlannerSettings: {run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.planning.SaveSettings) }},
+	RenewPlannerLease:   {run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.planning.Renew) }},
 
 	RegisterFeedServer: {run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.feeds.RegisterServer) }},
 	DismissFeedServer:  {run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.feeds.DismissServer) }},
@@ -133,12 +132,8 @@ var commandTable = map[Kind]struct {
 	DropSubscription: {run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.feeds.DropSubscription) }},
 	SetRetention:     {run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.setRetention) }},
 
-	Revoke:     {since: rules.Version8, run: (*Machine).revoke},
-	SetMaxHold: {since: rules.Version8, run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.feeds.SetMaxHold) }},
-
-	SkipAhead:   {run: onOldStores((*oldstores.Table).SkipAhead)},
-	OpenLineage: {run: onOldStores((*oldstores.Table).OpenLineage)},
-	CallStore:   {run: onOldStores((*oldstores.Table).CallStore)},
+	Revoke:     {since: Version8, run: (*Machine).revoke},
+	SetMaxHold: {since: Version8, run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.feeds.SetMaxHold) }},
 }
 
 // KnownAt says whether the log may hold commands of a kind at a cluster version.
@@ -146,7 +141,7 @@ func KnownAt(kind Kind, version Version) bool {
 	if kind == Reports {
 		return true
 	}
-	row, known := commandTable[kind]
+	row, known := commandsOf(version)[kind]
 	return known && row.since <= version
 }
 

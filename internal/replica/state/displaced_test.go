@@ -10,7 +10,7 @@ import (
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
-	"quarry.example/quarry/server/internal/replica/state/oldstores"
+	"quarry.example/quarry/server/internal/replica/state/legacy"
 )
 
 func newer(r *region.Report) { r.Epoch, r.Term = region.Epoch{Version: 50, ConfVer: 1}, 1 }
@@ -87,7 +87,7 @@ func TestWhatAResetDisplacedIsListedUntilItsStoreAnswers(t *testing.T) {
 
 func TestManyDisplacedRegionsAreJoined(t *testing.T) {
 	l, _, _ := newHalvedLog(t)
-	l.cutUp(oldstores.MaxDisplaced)
+	l.cutUp(legacy.MaxDisplaced)
 	l.resetKeys("", "")
 	all := region.Region{Range: region.Range{Start: []byte("m"), End: []byte("m0256")}, Epoch: region.Epoch{Version: 2}}
 	require.Len(t, l.listed(2).GetDisplaced(), 1)

@@ -6,7 +6,6 @@ import (
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
-	"quarry.example/quarry/server/internal/replica/state/oldstores"
 	"quarry.example/quarry/server/internal/replica/state/rules"
 )
 
@@ -23,16 +22,6 @@ func runMessage[Request any, Pointer rules.Message[Request], Response proto.Mess
 		m.replies, err = proto.MarshalOptions{Deterministic: true}.MarshalAppend(m.replies, response)
 	}
 	return err
-}
-
-// onOldStores runs a command that ends with version 5. One may still have been on its way to the log then.
-func onOldStores(run func(*oldstores.Table, rules.Step, []byte) error) handler {
-	return func(m *Machine, s rules.Step, payload []byte) error {
-		if m.old == nil {
-			return refusal.Unavailable.Because("the cluster was upgraded during this call: try again")
-		}
-		return run(m.old, s, payload)
-	}
 }
 
 // timed returns the step with "now" as a timestamp.
@@ -53,14 +42,8 @@ func (m *Machine) allocateIDs(s rules.Step, payload []byte) error {
 	return err
 }
 
-func (m *Machine) allocateTimestamps(s rules.Step, payload []byte) (err error) {
-	var answerEnd []uint64
-	served := true
-	if m.old != nil {
-		answerEnd, err = m.old.AdmitTimestamps(s, payload)
-	} else {
-		served, err = m.registry.AdmitTimestamps(s, payload)
-	}
+func (m *Machine) allocateTimestamps(s rules.Step, payload []byte) error {
+	served, err := m.registry.AdmitTimestamps(s, payload)
 	if err != nil {
 		return err
 	}
@@ -70,7 +53,7 @@ func (m *Machine) allocateTimestamps(s rules.Step, payload []byte) (err error) {
 	}
 	first, err := m.counters.AllocateTimestamps(m.timed(s), payload)
 	if err == nil {
-		m.replies = wire.AppendUints(wire.AppendUints(m.replies, first), answerEnd...)
+		m.replies = wire.AppendUints(m.replies, first)
 	}
 	return err
 }
@@ -87,12 +70,8 @@ func (m *Machine) tick(s rules.Step, payload []byte) error {
 		return nil
 	}
 	m.feeds.Tick(m.timed(s))
-	if m.old != nil {
-		m.old.Tick(s, m.feeds.Uptime)
-	} else {
-		m.surveys.Tick()
-		m.planning.Tick()
-	}
+	m.surveys.Tick()
+	m.planning.Tick()
 	m.orders.SettleAll()
 	return nil
 }

@@ -22,7 +22,7 @@ func (l *log) open(lineage uint64) {
 // rankAt registers store 1.
 func (l *log) rankAt(address string, session uint64) uint64 {
 	require.NoError(l, l.registerAt(address, session))
-	rank := l.old.Rank(l.position)
+	rank := l.legacy.Rank(l.position)
 	require.NoError(l, l.timestampFor(session))
 	return rank
 }
@@ -137,7 +137,7 @@ func TestASubscriberWhoseResumeWasLostGoesOnUnlessAnotherResumedLater(t *testing
 	const earlier, lost, later = 11, 12, 13
 	resume := func(l *log, token uint64) (rank uint64) {
 		require.NoError(t, l.message(SaveSubscription, &quarryv1.SaveSubscriptionRequest{Subscription: &quarryv1.Subscription{Name: "s"}, ResumeToken: token}))
-		return l.old.Rank(l.position)
+		return l.legacy.Rank(l.position)
 	}
 	save := func(l *log, token, rank uint64) error {
 		l.reload()

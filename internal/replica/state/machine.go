@@ -5,6 +5,8 @@
 // Call Apply for every log position in order, and Apply, Snapshot and Restore from one goroutine.
 // Anything else may be called from any goroutine, and is as fresh as the last Apply: making a read
 // linearizable is the caller's job.
+//
+// Entries are written at version 7 or 8. What is older comes only from stored data, and goes through legacy.go.
 package state
 
 import (
@@ -97,23 +99,20 @@ func (m *Machine) Apply(position uint64, entry []byte, explain bool) ([]Result, 
 		return nil, fmt.Errorf("log entry %d cannot be applied: %w", position, err)
 	}
 	version, count := m.entryVersion, len(m.batch.Reports)
-	m.passLostIDs(version)
-	m.restartWatches(version, position)
-	m.enterVersion(version)
+	if version != m.version {
+		m.prepareForVersion(version, position)
+		m.enterVersion(version)
+	}
 	clear(m.breaks)
 	m.breaks, m.verdicts = m.breaks[:0], slices.Grow(m.verdicts[:0], count)[:count]
 	m.results = slices.Grow(m.results, len(m.commands))[:len(m.commands)]
 	s := rules.Step{Position: position, Version: version, Now: m.stamp}
-	if m.explaining = explain; version == Version5 {
-		s.Rank = m.old.Rank(position)
-	}
-	// The tables go first, so orders see the map as it was before the entry.
-	runOnTables := m.runOnTables
-	if version < Version5 {
-		runOnTables = m.replay
-	}
-	if runOnTables(s) {
-		m.changeMap(s)
+	m.explaining = explain
+	if version < OldestLive {
+		m.applyLegacy(s)
+	} else if m.runOnTables(s) {
+		m.Map.Apply(position, s.Now, func(w *regionmap.Writer) { m.runOnMap(s, w) })
+		m.holdForPostponed()
 	} else {
 		m.Map.Pass(position)
 	}
@@ -123,8 +122,8 @@ func (m *Machine) Apply(position uint64, entry []byte, explain bool) ([]Result, 
 	return m.results, nil
 }
 
-// runOnTables runs the commands that leave the map alone, and checks reports against the tables. It
-// reports whether any command is left for changeMap.
+// runOnTables runs the commands that leave the map alone, and checks reports against the tables. It reports whether any
+// command is left for runOnMap. The tables go first, so orders see the map as it was before the entry.
 func (m *Machine) runOnTables(s rules.Step) (forMap bool) {
 	if m.feeds.Swept == 0 {
 		m.mu.Lock()
@@ -132,9 +131,7 @@ func (m *Machine) runOnTables(s rules.Step) (forMap bool) {
 		m.mu.Unlock()
 	}
 	// Hear's atomic write would otherwise wait for each store's cache misses in turn.
-	if m.registry != nil {
-		m.registry.Warm(m.named)
-	}
+	m.registry.Warm(m.named)
 	for i := range m.commands {
 		m.unwrapTry(s, &m.commands[i])
 		c := &m.commands[i]
@@ -150,7 +147,7 @@ func (m *Machine) runOnTables(s rules.Step) (forMap bool) {
 			continue
 		}
 		m.mu.Lock()
-		if before := commandTable[c.kind].before; before != nil {
+		if before := m.handlings[c.kind].before; before != nil {
 			before(m, s, c.payload)
 			c.forMap, forMap = true, true
 		} else {
@@ -163,34 +160,23 @@ func (m *Machine) runOnTables(s rules.Step) (forMap bool) {
 	return forMap
 }
 
-// changeMap runs the rest of an entry, and then publishes the map.
-func (m *Machine) changeMap(s rules.Step) {
-	var displaced []region.Region
-	reset, reports := false, 0
-	m.Map.Apply(s.Position, s.Now, func(w *regionmap.Writer) {
-		m.writer, m.warmedBeats, m.warmedReports, m.unsavedInEntry = w, 0, 0, 0
-		w.Upgrade(regiontree.Rules(s.Version))
-		if s.Version >= Version8 {
-			w.Pace()
-		}
-		w.Pardon(m.pardons)
-		w.WarmStores(m.named)
-		for i := range m.commands {
-			if c := &m.commands[i]; c.forMap {
-				m.results[i] = m.run(s, c)
-				reports += m.results[i].Reports
-			}
-		}
-		displaced, reset = w.Displaced()
-		m.writer = nil
-	})
-	m.holdForPostponed()
-	m.reportCount.Add(uint64(reports))
-	if m.old != nil && (len(displaced) > 0 || reset && s.Version >= Version5) {
-		m.mu.Lock()
-		defer m.mu.Unlock()
-		m.old.NoteDisplaced(displaced, reset)
+// runOnMap runs the rest of an entry.
+func (m *Machine) runOnMap(s rules.Step, w *regionmap.Writer) {
+	m.writer, m.warmedBeats, m.warmedReports, m.unsavedInEntry = w, 0, 0, 0
+	w.Upgrade(regiontree.Rules(s.Version))
+	if s.Version >= Version8 {
+		w.Pace()
 	}
+	w.WarmStores(m.named)
+	reports := 0
+	for i := range m.commands {
+		if c := &m.commands[i]; c.forMap {
+			m.results[i] = m.run(s, c)
+			reports += m.results[i].Reports
+		}
+	}
+	m.reportCount.Add(uint64(reports))
+	m.writer = nil
 }
 
 // run appends the command's reply to m.replies.
@@ -204,7 +190,7 @@ func (m *Machine) run(s rules.Step, c *command) (result Result) {
 	case c.write != nil:
 		result.Err = m.runOnce(s, c)
 	default:
-		result.Err = commandTable[c.kind].run(m, s, c.payload)
+		result.Err = m.handlings[c.kind].run(m, s, c.payload)
 	}
 	if c.kind == Tick {
 		m.writes.Expire(m.feeds.Uptime)

@@ -12,7 +12,7 @@ func (m *Machine) unwrapTry(s rules.Step, c *command) {
 		return
 	}
 	w, kind, payload := once.ReadTry(c.payload)
-	if w == nil || commandTable[kind].run == nil || !KnownAt(kind, s.Version) {
+	if w == nil || m.handlings[kind].run == nil || !KnownAt(kind, s.Version) {
 		c.kind, c.payload = Settle, once.Outcome(nil, refusal.Invalid.Because("a write wraps no valid command"))
 	} else if outcome := m.writes.InsteadOf(w, s.Position); outcome != nil {
 		c.kind, c.payload = Settle, outcome
@@ -26,7 +26,7 @@ func (m *Machine) runOnce(s rules.Step, c *command) error {
 	if outcome := m.writes.InsteadOf(c.write, s.Position); outcome != nil {
 		return m.settleWrite(s, outcome)
 	}
-	err := commandTable[c.kind].run(m, s, c.payload)
+	err := m.handlings[c.kind].run(m, s, c.payload)
 	m.writes.Remember(c.write, s.Position, m.feeds.Uptime, m.replies[m.replyStart:], err)
 	return err
 }

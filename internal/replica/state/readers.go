@@ -38,7 +38,7 @@ func (m *Machine) StoreCount() int {
 	return m.stores.Count()
 }
 
-// CheckVacant says why a store may hold keys, as far as its own word goes. The cluster must be at version 6.
+// CheckVacant says why a store may hold keys, as far as its own word goes.
 func (m *Machine) CheckVacant(store uint64) error {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
@@ -117,7 +117,7 @@ func (m *Machine) DescribeRetention() *quarryv1.GetRetentionResponse {
 	defer m.mu.RUnlock()
 	answer := m.feeds.DescribeRetention(m.stores.InheritExpiry)
 	answer.RestoredFrom, answer.AheadUntil = m.ancestors, uint64(m.counters.Ahead.Until)
-	if m.registry != nil && m.registry.FeedsExpiredUntil() > m.feeds.Retention {
+	if m.registry.FeedsExpiredUntil() > m.feeds.Retention {
 		answer.DoubtfulUntil = max(answer.GetDoubtfulUntil(), uint64(m.registry.FeedsExpiredUntil()))
 	}
 	return answer

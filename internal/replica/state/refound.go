@@ -62,7 +62,7 @@ func (m *Machine) Refound(floors Floors, how Founding, now time.Time) {
 }
 
 // closed says whether the cluster has yet to open after a restore.
-func (t *tables) closed() bool { return t.registry != nil && t.registry.Closed() }
+func (t *tables) closed() bool { return t.registry.Closed() }
 
 // publishClosure follows whatever may have changed the tables.
 func (m *Machine) publishClosure() {
@@ -84,9 +84,6 @@ func (m *Machine) CheckRoutes() error {
 func (m *Machine) Closure() *quarryv1.Closure {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	if m.registry == nil {
-		return nil
-	}
 	return m.registry.Closure()
 }
 
@@ -94,7 +91,7 @@ func (m *Machine) Closure() *quarryv1.Closure {
 func (m *Machine) Roll(cluster, store uint64) *quarryv1.Roll {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	if m.version < Version7 || m.closed() {
+	if m.version < OldestLive || m.closed() {
 		return nil
 	}
 	roll := m.registry.Roll(store)
@@ -129,9 +126,6 @@ type Predecessors struct {
 func (m *Machine) Predecessors() Predecessors {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	if m.registry == nil {
-		return Predecessors{}
-	}
 	return Predecessors{stores.Kin{Clusters: m.kin(), Replicas: m.registry.Kin().Replicas}, m.registry.Unrelated(), m.registry.MayHaveStrays()}
 }
 
@@ -139,7 +133,7 @@ func (m *Machine) Predecessors() Predecessors {
 func (m *Machine) OpensByItself() bool {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	return m.registry != nil && m.registry.OpensByItself()
+	return m.registry.OpensByItself()
 }
 
 func (m *Machine) noteSighting(rules.Step, []byte) error {
@@ -159,19 +153,16 @@ func onSearch(note func(*stores.Table, uint64)) handler {
 func (m *Machine) IsLate(store uint64, folder *quarryv1.Folder) bool {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	return m.registry != nil && m.registry.IsLate(store, folder)
+	return m.registry.IsLate(store, folder)
 }
 
 func (t *tables) kin() []uint64 {
-	if t.registry == nil {
-		return t.ancestors
-	}
 	return slices.Concat(t.ancestors, t.registry.Kin().Clusters)
 }
 
 // setRetention takes no word on discarded history while feeds expire for another reason.
 func (m *Machine) setRetention(s rules.Step, request *quarryv1.SetRetentionRequest) (*quarryv1.SetRetentionResponse, error) {
-	if request.GetLostPoint() != 0 && m.registry != nil && m.registry.FeedsExpiredUntil() >= max(m.feeds.RestoredAt, m.feeds.Retention+1) {
+	if request.GetLostPoint() != 0 && m.registry.FeedsExpiredUntil() >= max(m.feeds.RestoredAt, m.feeds.Retention+1) {
 		return nil, refusal.Invalid.Because("no feed can go on from before the restore, since the stores were not named with --keep-feeds")
 	}
 	return m.feeds.SetRetention(s, request)

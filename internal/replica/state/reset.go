@@ -20,19 +20,19 @@ func keysToReset(request *quarryv1.ResetRangeRequest) (region.Range, error) {
 
 // beforeReset does the tables' part of a reset, which cannot be done while the map changes.
 func (m *Machine) beforeReset(_ rules.Step, payload []byte) {
-	request := new(quarryv1.ResetRangeRequest)
-	if proto.Unmarshal(payload, request) != nil {
-		return
-	}
-	if _, err := keysToReset(request); err != nil {
-		return
-	}
-	if m.old != nil {
-		m.old.Forget()
-	} else {
+	if isValidReset(payload) {
 		m.registry.NoteReset()
 		m.planning.NoteReset()
 	}
+}
+
+func isValidReset(payload []byte) bool {
+	request := new(quarryv1.ResetRangeRequest)
+	if proto.Unmarshal(payload, request) != nil {
+		return false
+	}
+	_, err := keysToReset(request)
+	return err == nil
 }
 
 func (m *Machine) resetRange(_ rules.Step, request *quarryv1.ResetRangeRequest) (*quarryv1.ResetRangeResponse, error) {

@@ -12,7 +12,7 @@ import (
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
-	"quarry.example/quarry/server/internal/replica/state/oldstores"
+	"quarry.example/quarry/server/internal/replica/state/legacy"
 	"quarry.example/quarry/server/internal/replica/state/orders"
 )
 
@@ -284,7 +284,7 @@ func TestAFenceOutlastsOthersThoughAnotherStoreListsItsSession(t *testing.T) {
 		return l.message(RegisterStore, &quarryv1.RegisterStoreRequest{Store: &quarryv1.Store{Id: store, Address: "s:1"}, Session: session, RegisteredBefore: again})
 	}
 	require.NoError(t, errors.Join(register(1, single, false), register(1, both, false), register(2, both, true), l.timestampFor(both), register(1, owner, false)))
-	for restart := range uint64(oldstores.MaxStores + 9) {
+	for restart := range uint64(legacy.MaxStores + 9) {
 		require.NoError(t, register(3, 100+restart, false))
 	}
 	require.ErrorIs(t, l.timestampFor(both), refusal.Fenced)

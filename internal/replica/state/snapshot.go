@@ -47,7 +47,7 @@ func (m *Machine) Snapshot() *Snapshot {
 	slices.SortFunc(sections, func(a, b rules.Section) int { return cmp.Compare(a.Number, b.Number) })
 	for _, section := range sections {
 		switch {
-		case m.version < section.Since:
+		case m.version < max(section.Since, legacySections[section.Number]):
 		case section.Capture != nil:
 			s.captured[section.Number] = section.Capture()
 		default:

@@ -11,7 +11,7 @@ import (
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
-	"quarry.example/quarry/server/internal/replica/state/oldstores"
+	"quarry.example/quarry/server/internal/replica/state/legacy"
 )
 
 func (l *log) registerAt(address string, session uint64) error {
@@ -41,7 +41,7 @@ func TestALiveStoreKeepsItsAddress(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			l := newLogAt(t, Version5)
 			require.NoError(t, l.registerAt("a:1", original))
-			for tool := range uint64(2 * oldstores.MaxStoreSessions) {
+			for tool := range uint64(2 * legacy.MaxStoreSessions) {
 				require.NoError(t, signOfLife(l))
 				require.NoError(t, l.relabel(100+tool))
 				l.now += time.Hour.Milliseconds()
@@ -60,7 +60,7 @@ func TestAStoreThatReportsKeepsItsAddressThoughOthersRegisterThere(t *testing.T)
 	heartbeat, _ := encode([]region.Report{report(1, "a", "b")})
 	l := newLogAt(t, Version5)
 	require.NoError(t, l.registerAt("a:1", 10))
-	for other := range uint64(2 * oldstores.MaxStoreSessions) {
+	for other := range uint64(2 * legacy.MaxStoreSessions) {
 		require.NoError(t, l.command(Reports, heartbeat).Err)
 		require.NoError(t, l.registerAt("a:1", 100+other))
 		l.now += time.Hour.Milliseconds()
@@ -103,7 +103,7 @@ func TestAStoreThatIsReplacedAtItsAddressGetsNoTimestamps(t *testing.T) {
 		"with the same labels": func(l *log) error { return l.registerAt("a:1", second) },
 		"with other labels":    func(l *log) error { return errors.Join(l.relabel(second), l.timestampFor(second)) },
 		"after many tools": func(l *log) (err error) {
-			for tool := range uint64(2 * oldstores.MaxStoreSessions) {
+			for tool := range uint64(2 * legacy.MaxStoreSessions) {
 				err = errors.Join(err, l.relabel(100+tool))
 			}
 			return errors.Join(err, l.registerAt("a:1", second), l.timestampFor(second))
@@ -162,7 +162,7 @@ func TestAFenceOutlastsAnyNumberOfOthers(t *testing.T) {
 	const original, second = 10, 20
 	l := newLogAt(t, Version5)
 	require.NoError(t, errors.Join(l.registerAt("a:1", original), l.timestampFor(original), l.registerAt("a:1", second)))
-	for restart := range uint64(oldstores.MaxStores + 2) {
+	for restart := range uint64(legacy.MaxStores + 2) {
 		sick := &quarryv1.RegisterStoreRequest{Store: &quarryv1.Store{Id: 2, Address: "s:1"}, Session: 100 + restart}
 		require.NoError(t, l.message(RegisterStore, sick))
 	}

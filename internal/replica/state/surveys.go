@@ -9,21 +9,21 @@ import (
 )
 
 func (m *Machine) reportStore(s rules.Step, request *quarryv1.ReportStoreRequest) (*quarryv1.ReportStoreResponse, error) {
-	response, err := m.stores.Report(s, request)
-	if err == nil && m.surveys != nil {
+	response, err := m.registry.Report(s, request)
+	if err == nil {
 		m.surveys.Hear(s, request, response)
 	}
 	return response, err
 }
 
 func (m *Machine) removeStore(s rules.Step, request *quarryv1.RemoveStoreRequest) (*quarryv1.RemoveStoreResponse, error) {
-	if m.surveys != nil && !request.GetGiveUpKeys() {
+	if !request.GetGiveUpKeys() {
 		if err := m.surveys.CheckSpares(request.GetStore()); err != nil {
 			return nil, err
 		}
 	}
-	response, err := m.stores.Remove(s, request)
-	if err == nil && m.surveys != nil {
+	response, err := m.registry.Remove(s, request)
+	if err == nil {
 		m.surveys.NoteRemoval(request)
 	}
 	return response, err
@@ -33,16 +33,13 @@ func (m *Machine) removeStore(s rules.Step, request *quarryv1.RemoveStoreRequest
 func (m *Machine) HasSpares(store uint64) bool {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	return m.registry != nil && m.registry.HasSpares(store)
+	return m.registry.HasSpares(store)
 }
 
 // SurveyDue says why a survey is needed, if the tables show that.
 func (m *Machine) SurveyDue() string {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	if m.surveys == nil {
-		return ""
-	}
 	return m.surveys.Due()
 }
 
@@ -50,9 +47,6 @@ func (m *Machine) SurveyDue() string {
 func (m *Machine) RefusedStores() []uint64 {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	if m.surveys == nil {
-		return nil
-	}
 	return m.surveys.Refused()
 }
 
@@ -74,13 +68,10 @@ type SurveyView struct {
 	AcceptsOld bool
 }
 
-// Survey is empty before version 6.
+// Survey returns the view of the present position.
 func (m *Machine) Survey() SurveyView {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	if m.surveys == nil {
-		return SurveyView{}
-	}
 	view := SurveyView{SurveyState: m.surveys.State(), Closed: m.registry.Closed(), HasClaims: m.registry.HasClaims(), IntactFrom: m.surveys.IntactFrom()}
 	if view.Summary = m.surveys.Summary(); view.GetSurvey() != 0 {
 		view.Roster, view.Unable = m.registry.Roster(), m.surveys.Unable()
@@ -94,9 +85,6 @@ func (m *Machine) Survey() SurveyView {
 func (m *Machine) Respondent(store, session uint64) (*quarryv1.SurveyState, stores.Member, error) {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	if m.surveys == nil {
-		return nil, stores.Member{}, refusal.NotFound.Because("there is no survey")
-	}
 	member, listed := m.registry.Member(store)
 	err := m.registry.CheckProcess(store, session)
 	if err == nil && (!listed || member.Registration == 0) {
@@ -108,10 +96,6 @@ func (m *Machine) Respondent(store, session uint64) (*quarryv1.SurveyState, stor
 // PlanPage returns a page of a store's part of the last plan. The state does not know its cluster's ID.
 func (m *Machine) PlanPage(cluster, store uint64, index int) *quarryv1.GetPlanResponse {
 	m.mu.RLock()
-	if m.surveys == nil {
-		m.mu.RUnlock()
-		return &quarryv1.GetPlanResponse{}
-	}
 	finish := m.surveys.Page(store, index)
 	m.mu.RUnlock()
 	return finish(cluster)

@@ -4,11 +4,10 @@ import (
 	"slices"
 
 	"quarry.example/quarry/api/quarryv1"
-	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/replica/regionmap"
 	"quarry.example/quarry/server/internal/replica/state/counters"
 	"quarry.example/quarry/server/internal/replica/state/feeds"
-	"quarry.example/quarry/server/internal/replica/state/oldstores"
+	"quarry.example/quarry/server/internal/replica/state/legacy"
 	"quarry.example/quarry/server/internal/replica/state/once"
 	"quarry.example/quarry/server/internal/replica/state/orders"
 	"quarry.example/quarry/server/internal/replica/state/planning"
@@ -28,14 +27,13 @@ type tables struct {
 	writes   *once.Table
 
 	revocations *revocations.Table
-	// stores is the store table in force: old up to version 5, and then registry. The other is nil.
-	stores   storeTable
-	old      *oldstores.Table
-	registry *stores.Table
-	// surveys is nil while registry is.
-	surveys *surveys.Table
-	// pardons is how the tree asks old about a report, and is nil with it.
-	pardons func(*region.Report) bool
+	registry    *stores.Table
+	surveys     *surveys.Table
+	// handlings are the commands of the version in force.
+	handlings map[Kind]handling
+	// stores is registry, unless a state of version 5 or earlier has been opened. Then it is legacy, and registry is empty.
+	stores storeTable
+	legacy *legacy.Table
 	// staged is the split whose last part has yet to come, if any. Only the applying goroutine uses it.
 	staged *stagedSplit
 	// ancestors are the IDs of the clusters that this one was restored from, oldest first.
@@ -44,16 +42,8 @@ type tables struct {
 	rescuedFrom []string
 }
 
-// storeTable is what the machine needs of a store table.
+// storeTable is what reports, readers and snapshots need of a store table.
 type storeTable interface {
-	orders.Stores
-
-	Register(rules.Step, *quarryv1.RegisterStoreRequest) (*quarryv1.RegisterStoreResponse, error)
-	SetLabels(rules.Step, *quarryv1.SetStoreLabelsRequest) (*quarryv1.SetStoreLabelsResponse, error)
-	Report(rules.Step, *quarryv1.ReportStoreRequest) (*quarryv1.ReportStoreResponse, error)
-	Drain(rules.Step, *quarryv1.DrainStoreRequest) (*quarryv1.DrainStoreResponse, error)
-	Remove(rules.Step, *quarryv1.RemoveStoreRequest) (*quarryv1.RemoveStoreResponse, error)
-
 	// Hear notes that a store has reported, and says whether it is registered and not removed. Known says whether it
 	// ever was. Both run for every heartbeat, and without the lock, so Hear may change only atomic values.
 	Hear(at rules.Step, id uint64) bool
@@ -75,21 +65,13 @@ func newTables(version Version, regions *regionmap.Map) tables {
 	t := tables{version: version, counters: new(counters.Table), feeds: feeds.New(), orders: orders.New(version, regions), writes: once.New(), revocations: revocations.New()}
 	t.planning = planning.New(t.feeds, t.orders)
 	t.orders.Planners = t.planning
-	if version >= Version6 {
-		t.useRegistry(regions)
-		return t
-	}
-	t.old = oldstores.New(version, regions, t.counters, t.feeds, t.orders)
-	t.stores, t.orders.Stores, t.orders.Recreations, t.pardons = t.old, t.old, t.old, t.old.ReturnsDisplaced
-	return t
-}
-
-// useRegistry puts an empty store table of version 6 in force.
-func (t *tables) useRegistry(regions *regionmap.Map) {
 	t.registry = stores.New(t.counters, t.feeds, t.orders)
 	t.surveys = surveys.New(t.registry, t.counters, t.feeds, regions)
-	t.stores, t.orders.Stores = t.registry, t.registry
-	t.old, t.orders.Recreations, t.pardons = nil, nil, nil
+	t.stores, t.orders.Stores, t.handlings = t.registry, t.registry, commandsOf(version)
+	if version < OldestLive {
+		t.openLegacy(regions)
+	}
+	return t
 }
 
 // sections are whatever a snapshot has beside its first numbers, its lists and the map.

@@ -38,46 +38,44 @@ func (m *Machine) IDsToShare(room int, nowMillis int64) []byte {
 }
 
 func (m *Machine) adoptIDs(s rules.Step, payload []byte) error {
-	if s.Version >= Version7 {
-		m.counters.DateAdoption(s.Now)
-	}
+	m.counters.DateAdoption(s.Now)
 	m.counters.AdoptIDs(payload, m.Map)
 	return nil
 }
 
-// restartWatches ends what watchers learnt from replicas of version 7, once none is left. Those gave a backup's regions
-// as routes, and did not count the report that confirms one as a change. Only a restore or a forced recovery leaves
-// such regions, so other clusters' watchers go on.
-func (m *Machine) restartWatches(version Version, position uint64) {
-	if m.version < Version8 && version >= Version8 && (m.feeds.RestoredAt != 0 || m.counters.Recovery != 0) {
+// prepareForVersion comes before the log's first entry of a version.
+func (m *Machine) prepareForVersion(version Version, position uint64) {
+	if version < Version8 {
+		return
+	}
+	// A cluster that comes from version 5 takes this step by AdoptIDs.
+	if m.legacy == nil {
+		m.mu.Lock()
+		m.counters.PassLostIDs(m.stamp)
+		m.mu.Unlock()
+	}
+	// Replicas of version 7 gave watchers a backup's regions as routes, and did not count the report that confirms one as a
+	// change. Only a restore or a forced recovery leaves such regions, so other clusters' watchers go on.
+	if m.feeds.RestoredAt != 0 || m.counters.Recovery != 0 {
 		m.Map.ForgetChangesBefore(position)
 	}
 }
 
-// enterVersion puts a version in force, between two entries.
+// enterVersion puts a later version in force, between two entries.
 func (m *Machine) enterVersion(version Version) {
 	if version == m.version {
 		return
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.leaveEarlyVersion()
-	if m.old != nil {
-		m.old.Enter(version)
+	if m.version < OldestLive {
+		m.leaveLegacy(version)
 	}
-	if m.version < Version6 && version >= Version6 {
-		if m.version == Version5 {
-			m.counters.SetIDsAside()
-		}
-		kept := m.old.Retire()
-		m.useRegistry(m.Map)
-		m.registry.Convert(kept)
-	}
-	if m.version < Version8 && version >= Version8 {
+	if version >= Version8 {
 		m.feeds.EnterVersion8(m.version)
-		m.surveys.EnterVersion8()
 	}
+	m.surveys.EnterVersion()
 	m.orders.Enter(version)
-	m.version = version
+	m.version, m.handlings = version, commandsOf(version)
 	m.publishedVersion.Store(uint32(version))
 }

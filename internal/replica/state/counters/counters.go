@@ -45,7 +45,7 @@ func (t *Table) Sections() []rules.Section {
 		{Number: 1, Save: t.saveCounters, Load: t.loadCounters},
 		{Number: 61, Save: t.saveAhead, Load: t.loadAhead},
 		{Number: 80, Capture: t.captureReportedIDs, Load: t.loadReportedIDs},
-		{Number: 300, Since: rules.Version6, Save: t.saveUnshared, Load: t.loadUnshared},
+		{Number: 300, Save: t.saveUnshared, Load: t.loadUnshared},
 	}
 }
 

@@ -167,8 +167,8 @@ func (t *Table) Placement() *quarryv1.GetPlacementResponse {
 // Sections are the table's part of a snapshot. They come after the one that has the uptime.
 func (t *Table) Sections() []rules.Section {
 	return []rules.Section{
-		{Number: 360, Since: rules.Version6, Capture: t.captureRules, Load: t.loadRules},
-		{Number: 361, Since: rules.Version6, Save: t.saveLease, Load: t.loadLease},
+		{Number: 360, Capture: t.captureRules, Load: t.loadRules},
+		{Number: 361, Save: t.saveLease, Load: t.loadLease},
 	}
 }
 

@@ -38,14 +38,14 @@ func (t *Table) LoadRecord(r *quarryv1.Store) {
 // Sections are the table's part of a snapshot, beside its records.
 func (t *Table) Sections() []rules.Section {
 	return []rules.Section{
-		{Number: 130, Since: rules.Version6, Save: t.saveStores, Load: t.loadStores},
-		{Number: 131, Since: rules.Version6, Save: t.saveGate, Load: t.loadGate},
-		{Number: 132, Since: rules.Version7, Save: t.saveArrivals, Load: t.loadArrivals},
-		{Number: 133, Since: rules.Version7, Save: t.kin.saveReplicas, Load: t.kin.loadReplicas},
-		{Number: 137, Since: rules.Version7, Save: t.saveClaimed, Load: t.loadClaimed},
-		{Number: 138, Since: rules.Version7, Save: t.saveHistories, Load: t.loadHistories},
-		{Number: 139, Since: rules.Version7, Save: t.kin.saveClusters, Load: t.kin.loadClusters},
-		{Number: 143, Since: rules.Version7, Save: t.saveBackupClock, Load: t.loadBackupClock},
+		{Number: 130, Save: t.saveStores, Load: t.loadStores},
+		{Number: 131, Save: t.saveGate, Load: t.loadGate},
+		{Number: 132, Save: t.saveArrivals, Load: t.loadArrivals},
+		{Number: 133, Save: t.kin.saveReplicas, Load: t.kin.loadReplicas},
+		{Number: 137, Save: t.saveClaimed, Load: t.loadClaimed},
+		{Number: 138, Save: t.saveHistories, Load: t.loadHistories},
+		{Number: 139, Save: t.kin.saveClusters, Load: t.kin.loadClusters},
+		{Number: 143, Save: t.saveBackupClock, Load: t.loadBackupClock},
 		{Number: 146, Since: rules.Version8, Save: t.saveOperatorsWord, Load: t.loadOperatorsWord},
 		{Number: 147, Since: rules.Version8, Save: t.saveSighting, Load: t.loadSighting},
 		{Number: 151, Since: rules.Version8, Save: t.saveSearch, Load: t.loadSearch},

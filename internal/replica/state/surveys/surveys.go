@@ -70,9 +70,9 @@ func (t *Table) Refound() {
 	t.restored = true
 }
 
-// EnterVersion8 forgets the lost stores of which nothing is known, which changes no plan. Replicas can differ in those, since
+// EnterVersion forgets the lost stores of which nothing is known, which changes no plan. Replicas can differ in those, since
 // the snapshots of version 6 leave them out.
-func (t *Table) EnterVersion8() {
+func (t *Table) EnterVersion() {
 	maps.DeleteFunc(t.lost, func(_ uint64, taken stores.Taken) bool { return taken.End() == 0 })
 }
 
@@ -243,14 +243,11 @@ func (t *Table) Refused() []uint64 {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(t.refused)), func(id uint64) bool { return t.stores.Standing(id).Down })
 }
 
-// Sections are the table's part of a snapshot. Before version 6 t is nil.
+// Sections are the table's part of a snapshot.
 func (t *Table) Sections() []rules.Section {
-	if t == nil {
-		return nil
-	}
 	return []rules.Section{
-		{Number: 150, Since: rules.Version6, Capture: t.capture, Load: t.load},
-		{Number: 157, Since: rules.Version7, Save: t.saveLosses, Load: t.loadLosses},
+		{Number: 150, Capture: t.capture, Load: t.load},
+		{Number: 157, Save: t.saveLosses, Load: t.loadLosses},
 	}
 }
 

@@ -114,6 +114,10 @@ func record(seed uint64) history {
 			a.restore(a.position, h.Entries[i].Snapshot)
 			continue
 		case i >= early && (a.version <= state.Version5 || a.oneIn(300)):
+			if a.version == state.Version5+1 {
+				// The release of version 7 keeps a little more of version 6 than a snapshot does.
+				a.restore(a.position, a.snapshot())
+			}
 			a.version = min(max(a.version, state.Version5)+pick[state.Version](a, 1, 1, 2), state.Newest)
 		case i == early-50 && !skips:
 			a.version = state.Version5

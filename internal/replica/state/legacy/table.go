@@ -1,7 +1,9 @@
-// Package oldstores is the store table of cluster versions 1 to 5, with all that hangs on it: roll calls, displaced
-// regions, recreation, the signs of tools, and resuming after a forced recovery. It applies stored logs, and serves
-// during a rolling upgrade, so it must go on doing exactly what release 30a1359 does.
-package oldstores
+// Package legacy is the store table of cluster versions 1 to 5, with all that hangs on it: roll calls, displaced
+// regions, recreation, the signs of tools, and resuming after a forced recovery.
+//
+// It only replays stored logs and opens stored snapshots, and must go on doing exactly what release 30a1359 does. The one way to it is
+// the file legacy.go of package state, and it is dropped on leaving version 5.
+package legacy
 
 import (
 	"slices"

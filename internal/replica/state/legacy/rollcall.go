@@ -1,4 +1,4 @@
-package oldstores
+package legacy
 
 import (
 	"quarry.example/quarry/api/quarryv1"

@@ -3,11 +3,47 @@ package stores
 import (
 	"slices"
 
-	"quarry.example/quarry/server/internal/replica/state/oldstores"
+	"quarry.example/quarry/api/quarryv1"
 )
 
+// Export is what version 6 takes over from the table of package legacy. Nothing else outlasts it.
+type Export struct {
+	// Stores is in order of ID, and includes those that were removed.
+	Stores []ExportedStore
+	// Changed is the last position at which any store's record changed.
+	Changed uint64
+	// Unaccounted says that some store has yet to say that the map shows all that it holds, since a reset or restore.
+	// Or one was given up, and only this table would keep an older copy of its keys from being served as if nothing were lost.
+	Unaccounted bool
+	// Leases has the uptime until which each session is live.
+	Leases map[uint64]int64
+	// Fenced has the sessions that were deposed, oldest first.
+	Fenced []FencedSession
+}
+
+// ExportedStore is one store. Its times are uptimes.
+type ExportedStore struct {
+	Record *quarryv1.Store
+	// Sessions have registered it at its present address, oldest first. Owned says that the first has taken a timestamp.
+	// No other has, and some may be fenced, or tools.
+	Sessions []uint64
+	Owned    bool
+	// LeasedUntil is how long its last report shows it to be live, and Registered its last registration that was a sign of life.
+	LeasedUntil, Registered int64
+	// BoundsKnown says that the counters are past all that it has used.
+	BoundsKnown bool
+	// Taken is the room that orders have taken since its last report, and TakenBefore what they took between its last two.
+	Capacity, Available, Taken, TakenBefore uint64
+	// TookOrders is TakesOrders as of its last report, which a new process does not clear.
+	TakesOrders, TookOrders   bool
+	AnswersRollCalls, GivenUp bool
+}
+
+// FencedSession is a session and the store that it lost, which is 0 if it never owned one.
+type FencedSession struct{ Session, Store uint64 }
+
 // Convert fills an empty table from that of version 5.
-func (t *Table) Convert(old oldstores.Export) {
+func (t *Table) Convert(old Export) {
 	t.gate.restored, t.gate.accepted = t.feeds.RestoredAt != 0, t.feeds.RestoredAt
 	t.mapForgot = old.Unaccounted
 	t.forgetful = len(old.Fenced) >= maxStores || t.counters.Recovery != 0
@@ -37,7 +73,7 @@ func (t *Table) Convert(old oldstores.Export) {
 
 // soleSession picks a store's process from those that version 5 kept in case the later ones were tools: the owner if it
 // is live, or else the last that is live, or else the owner, or else the last.
-func soleSession(from oldstores.ExportedStore, live func(uint64) bool) uint64 {
+func soleSession(from ExportedStore, live func(uint64) bool) uint64 {
 	candidates := slices.Clone(from.Sessions)
 	if from.Owned {
 		candidates = append(candidates[1:], candidates[0])
@@ -47,7 +83,7 @@ func soleSession(from oldstores.ExportedStore, live func(uint64) bool) uint64 {
 }
 
 // fenceRivals fences the sessions that were passed over. One that runs another store is spared, unless it owned this one.
-func (t *Table) fenceRivals(old oldstores.Export) {
+func (t *Table) fenceRivals(old Export) {
 	for _, from := range old.Stores {
 		s := t.byID[from.Record.GetId()]
 		for i, session := range from.Sessions {
