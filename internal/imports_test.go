@@ -24,7 +24,7 @@ var groups = map[string][]string{
 	"consensus": {},
 	"hugepages": {},
 	"objects":   {},
-	"replica":   {"consensus", "feed/shard", "hugepages", "serving"},
+	"replica":   {"consensus", "feed/shard", "hugepages", "planner", "serving"},
 	"gateway":   {"serving"},
 	"feed":      {"serving"},
 	"sink":      {"objects"},

@@ -137,7 +137,7 @@ func TestRebalanceEvensOutAndDrains(t *testing.T) {
 		"a drain is held up":        "rebalance --apply --drain 5",
 		"--rate must be above 0":    "rebalance --rate 0",
 		"is not a size":             "rebalance --split-above large",
-		"only 2 other stores":       "store drain 5",
+		"it needs another store":    "store drain 5",
 		"is not down, and holds":    "store remove 4",
 		"has been removed":          "store drain 2",
 		"is not NAME=VALUE":         "store label 1 zone",

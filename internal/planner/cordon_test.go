@@ -14,7 +14,6 @@ import (
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/placement"
 	"quarry.example/quarry/region"
-	"quarry.example/quarry/server/internal/replica/replicatest"
 )
 
 // trio is one region on three stores, of which the first leads. They never get round to an order.
@@ -40,7 +39,7 @@ func (r respondent) Standing() client.Standing { return client.Standing{Refused:
 
 func newTrio(t *testing.T) *trio {
 	t.Parallel()
-	k := &trio{T: t, live: live{Cluster: replicatest.Start(t, 1)}}
+	k := &trio{T: t, live: live{Cluster: StartReplica(t)}}
 	k.client, k.regions = k.Client(), []region.Region{{ID: 1, Epoch: region.Epoch{Version: 1}, Leader: 1, Peers: []uint64{1, 2, 3}}}
 	k.hold(k.regions...)
 	for _, id := range k.regions[0].Peers {

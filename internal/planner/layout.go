@@ -27,6 +27,8 @@ type layout struct {
 	heat   *heat
 	// regions is in key order.
 	regions []entry
+	// restBytes has what each store holds of the regions that a Rehearsal leaves out.
+	restBytes map[uint64]int64
 	// peers has every region's peers and then its learners, as indexes of stores.
 	peers []place
 	// places has each store's index. Those past the stores' are for stores that have been removed.

@@ -115,6 +115,7 @@ func (l *layout) plan(options Options) (*Plan, error) {
 	}
 	arriving := arrivals(l.orders)
 	for i, s := range l.stores {
+		p.loads[i].held += l.restBytes[s.ID]
 		plan.Stores = append(plan.Stores, Store{Store: s, Held: uint64(p.loads[i].held), Led: uint64(p.loads[i].led)})
 		p.loads[i].room, p.loads[i].queued = roomOf(&s)-arriving[s.ID], arriving[s.ID]
 	}

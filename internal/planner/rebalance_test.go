@@ -12,7 +12,6 @@ import (
 
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/region"
-	"quarry.example/quarry/server/internal/replica/replicatest"
 )
 
 const liveStores, liveRegions = 8, 2000
@@ -26,7 +25,7 @@ func key(n int) []byte {
 
 // live is a replica, and stores that take its orders. They decline those for the first region.
 type live struct {
-	*replicatest.Cluster
+	Cluster
 	client *client.Client
 	// regions are as they were at the start.
 	regions []region.Region
@@ -34,7 +33,7 @@ type live struct {
 
 // lopsided reports a map in which the low stores lead most, and the last leads nothing.
 func lopsided(t *testing.T) *live {
-	l := &live{Cluster: replicatest.Start(t, 1)}
+	l := &live{Cluster: StartReplica(t)}
 	l.client = l.Client()
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
@@ -217,3 +216,13 @@ func TestApplySkipsChangedRegionsAndStopsAtAFailure(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, pending)
 }
+
+// Cluster has one replica, in this process.
+type Cluster interface {
+	Client(replicas ...int) *client.Client
+	Stop(index int)
+	Restart(index int)
+}
+
+// StartReplica is set by replica_test.go.
+var StartReplica func(*testing.T) Cluster

@@ -94,7 +94,7 @@ func TestADrainThatThePlannersOwnSpreadWouldHoldUpIsRefused(t *testing.T) {
 	c.Typed("rule set default --all --peers 2")
 	startPlanner(c, "--spread=rack")
 	require.Eventually(t, func() bool { return len(savedRules(c)) == 2 }, harness.Patience, 50*time.Millisecond)
-	c.Refuses("such as store 3, have no room", "store", "drain", "1")
+	c.Refuses("full could keep its peers apart", "store", "drain", "1")
 }
 
 // Store 3 is back for a moment whenever it has come to count as down, and its peer never catches up.

@@ -193,7 +193,7 @@ func TestFeedsGoOnOnceTheKeysOfALostStoreAreGivenUp(t *testing.T) {
 	c.nodes[2].Kill()
 	harness.Fails(t, "is not down", c.Aimed("store", "remove", "3")...)
 	require.Eventually(t, func() bool { return strings.Contains(c.Quarry("stores"), "down") }, harness.Patience, 100*time.Millisecond)
-	harness.Fails(t, "is down or takes no orders", c.Aimed("store", "drain", "3")...)
+	harness.Fails(t, "its leader is down", c.Aimed("store", "drain", "3")...)
 	harness.Fails(t, "--give-up-keys", c.Aimed("store", "remove", "3")...)
 	// The planner runs throughout, and may have given each of the store's regions an order just as it died.
 	cause := "its leader is down"

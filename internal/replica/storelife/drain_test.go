@@ -21,8 +21,8 @@ func TestADrainLeavesRoomForThoseUnderWay(t *testing.T) {
 		require.NoError(t, CheckDrain(t.Context(), r.Machine, id+1))
 	}
 	r.send(state.DrainStore, &quarryv1.DrainStoreRequest{Store: 1})
-	require.ErrorContains(t, CheckDrain(t.Context(), r.Machine, 2), "have room for")
-	require.ErrorContains(t, CheckDrain(t.Context(), r.Machine, 3), "have room for", "it is empty, but the only taker")
+	require.ErrorContains(t, CheckDrain(t.Context(), r.Machine, 2), "1 of the 2 regions")
+	require.ErrorContains(t, CheckDrain(t.Context(), r.Machine, 3), "1 of the 1 regions", "it is empty, but the only taker")
 }
 
 func TestADrainCountsOnlyRoomThatItsRegionsCanUse(t *testing.T) {
@@ -35,7 +35,7 @@ func TestADrainCountsOnlyRoomThatItsRegionsCanUse(t *testing.T) {
 	give(1, 100*regionBytes)
 	give(2, 100*regionBytes)
 	give(3, 2*regionBytes)
-	require.ErrorContains(t, CheckDrain(t.Context(), r.Machine, 1), "have room for 100")
+	require.ErrorContains(t, CheckDrain(t.Context(), r.Machine, 1), "1 of the 2 regions")
 	give(3, 3*regionBytes)
 	require.NoError(t, CheckDrain(t.Context(), r.Machine, 1))
 }
@@ -51,7 +51,7 @@ func TestADrainCountsOnlyRoomThatWholeRegionsFitInto(t *testing.T) {
 	give(1, 0)
 	give(2, regionBytes*3/2)
 	give(3, regionBytes*3/2)
-	require.ErrorContains(t, CheckDrain(t.Context(), r.Machine, 1), "have room for 200")
+	require.ErrorContains(t, CheckDrain(t.Context(), r.Machine, 1), "1 of the 3 regions")
 	give(3, 2*regionBytes)
 	require.NoError(t, CheckDrain(t.Context(), r.Machine, 1))
 
@@ -60,5 +60,5 @@ func TestADrainCountsOnlyRoomThatWholeRegionsFitInto(t *testing.T) {
 		encoder.Add(&region.Report{Short: true, Counter: 1, Region: region.Region{ID: id, Epoch: region.Epoch{Version: 1}, Leader: 1, Bytes: bytes}}, false)
 	}
 	r.apply(state.Reports, encoder.Buf)
-	require.ErrorContains(t, CheckDrain(t.Context(), r.Machine, 1), "room for region 1,")
+	require.ErrorContains(t, CheckDrain(t.Context(), r.Machine, 1), "Region 1,")
 }

@@ -24,7 +24,7 @@ func TestADrainThatWouldWaitToKeepPeersApartIsRefused(t *testing.T) {
 	give(3, "b", 0)
 	give(4, "a", regionBytes/2)
 	r.send(state.SaveRule, &quarryv1.SaveRuleRequest{Rule: wire.RuleToProto(&placement.Rule{Name: "r", Peers: 2, Spread: []string{"zone"}})})
-	require.ErrorContains(t, CheckDrain(t.Context(), r.Machine, 1), "such as store 4")
+	require.ErrorContains(t, CheckDrain(t.Context(), r.Machine, 1), "keep its peers apart")
 	give(4, "a", 10*regionBytes)
 	require.NoError(t, CheckDrain(t.Context(), r.Machine, 1))
 	give(4, "b", regionBytes/2)

@@ -31,10 +31,6 @@ func survey(ctx context.Context, m *state.Machine) (cluster, error) {
 	return c, err
 }
 
-func (c cluster) obeys(store uint64) bool {
-	return c.stores[store].GetTakesOrders() && !c.stores[store].GetDown()
-}
-
 // findSpan returns the first span that is wanted, or nil.
 func findSpan(ctx context.Context, m *state.Machine, wanted func(*region.Span) bool) (found *region.Span, err error) {
 	m.Map.Walk(region.Range{}, func(span *region.Span) bool {

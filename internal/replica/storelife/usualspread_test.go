@@ -20,7 +20,7 @@ func TestADrainIsCheckedAgainstZonesUnlessARuleSaysOtherwise(t *testing.T) {
 		r.send(state.SetStoreLabels, &quarryv1.SetStoreLabelsRequest{Store: store, Labels: map[string]string{"zone": zone}})
 		r.send(state.ReportStore, &quarryv1.ReportStoreRequest{Store: store, TakesOrders: true, CapacityBytes: room, AvailableBytes: room})
 	}
-	require.ErrorContains(t, CheckDrain(t.Context(), r.Machine, 1), "such as store 4")
+	require.ErrorContains(t, CheckDrain(t.Context(), r.Machine, 1), "keep its peers apart")
 	r.send(state.SaveRule, &quarryv1.SaveRuleRequest{Rule: wire.RuleToProto(&placement.Rule{Name: "r", Spread: []string{}})})
 	require.NoError(t, CheckDrain(t.Context(), r.Machine, 1))
 }

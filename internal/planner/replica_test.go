@@ -1,0 +1,13 @@
+package planner_test
+
+import (
+	"testing"
+
+	"quarry.example/quarry/server/internal/planner"
+	"quarry.example/quarry/server/internal/replica/replicatest"
+)
+
+// A replica imports the planner, so the package's own tests cannot import a replica.
+func init() {
+	planner.StartReplica = func(t *testing.T) planner.Cluster { return replicatest.Start(t, 1) }
+}
