@@ -13,7 +13,7 @@ import (
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/consensus"
 	"quarry.example/quarry/server/internal/ops/health"
-	"quarry.example/quarry/server/internal/replica"
+	"quarry.example/quarry/server/internal/replica/restore"
 	"quarry.example/quarry/server/internal/replica/state"
 )
 
@@ -54,7 +54,7 @@ func (cmd *restoreCmd) Run(ctx context.Context, env *Env) error {
 }
 
 func (cmd *restoreCmd) restore(env *Env, file io.Reader, name string) error {
-	rescued, err := replica.ReadBackup(file, env.Logger)
+	rescued, err := restore.ReadBackup(file, env.Logger)
 	if err != nil {
 		return fmt.Errorf("%s cannot be read as a backup: %w", name, err)
 	}
@@ -87,7 +87,7 @@ func (cmd *recoverCmd) Run(env *Env) error {
 }
 
 func (cmd *recoverCmd) salvage(env *Env) error {
-	rescued, err := replica.ReadSurvivor(cmd.Survivor, cmd.MemberFile, cmd.Incomplete, env.Logger)
+	rescued, err := restore.ReadSurvivor(cmd.Survivor, cmd.MemberFile, cmd.Incomplete, env.Logger)
 	if errors.Is(err, consensus.ErrIncomplete) {
 		return fmt.Errorf("reading %s: %w. Copy it again, or take another replica's folder or a backup. If none has more, add --incomplete", cmd.Survivor, err)
 	}
@@ -133,7 +133,7 @@ func (f *seedFlags) check() error {
 	return nil
 }
 
-func (f *seedFlags) seed(env *Env, rescued *replica.Rescued) error {
+func (f *seedFlags) seed(env *Env, rescued *restore.Rescued) error {
 	now := time.Now()
 	floors, err := f.floors(rescued, now)
 	if err != nil {
@@ -161,12 +161,12 @@ func (f *seedFlags) seed(env *Env, rescued *replica.Rescued) error {
 }
 
 // floors lets the flags raise the suggested floors, and never lower them.
-func (f *seedFlags) floors(rescued *replica.Rescued, now time.Time) (replica.Floors, error) {
-	issued, suggested := rescued.Issued(), rescued.SafeFloors(replica.Floors{}, now)
+func (f *seedFlags) floors(rescued *restore.Rescued, now time.Time) (restore.Floors, error) {
+	issued, suggested := rescued.Issued(), rescued.SafeFloors(restore.Floors{}, now)
 	if err := errors.Join(f.checkIDFloor(issued, suggested), f.checkTimeFloor(issued, suggested)); err != nil {
-		return replica.Floors{}, err
+		return restore.Floors{}, err
 	}
-	var given replica.Floors
+	var given restore.Floors
 	if f.IDFloor != nil {
 		given.ID = *f.IDFloor
 	}
@@ -176,7 +176,7 @@ func (f *seedFlags) floors(rescued *replica.Rescued, now time.Time) (replica.Flo
 	return rescued.SafeFloors(given, now), nil
 }
 
-func (f *seedFlags) checkIDFloor(issued, suggested replica.Floors) error {
+func (f *seedFlags) checkIDFloor(issued, suggested restore.Floors) error {
 	switch {
 	case f.IDFloor == nil:
 	case *f.IDFloor < issued.ID:
@@ -187,7 +187,7 @@ func (f *seedFlags) checkIDFloor(issued, suggested replica.Floors) error {
 	return nil
 }
 
-func (f *seedFlags) checkTimeFloor(issued, suggested replica.Floors) error {
+func (f *seedFlags) checkTimeFloor(issued, suggested restore.Floors) error {
 	if f.TimeFloor.IsZero() {
 		return nil
 	}

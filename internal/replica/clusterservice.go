@@ -59,7 +59,7 @@ func (s clusterService) Status(ctx context.Context, request *quarryv1.StatusRequ
 func (s clusterService) Init(ctx context.Context, request *quarryv1.InitRequest) (*quarryv1.InitResponse, error) {
 	err := s.node.Init(ctx, request.GetAddresses())
 	if err == nil {
-		s.awaitVouchedOpening(ctx)
+		s.door.AwaitVouchedOpening(ctx)
 	}
 	return &quarryv1.InitResponse{ClusterId: s.node.ClusterID()}, consensus.Refusal(err)
 }

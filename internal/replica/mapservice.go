@@ -2,15 +2,12 @@ package replica
 
 import (
 	"context"
-	"fmt"
-	"slices"
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/hostport"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/server/internal/replica/reading"
 	"quarry.example/quarry/server/internal/replica/state"
-	"quarry.example/quarry/server/internal/replica/state/stores"
 	"quarry.example/quarry/server/internal/replica/writing"
 )
 
@@ -27,40 +24,16 @@ func (s mapService) RegisterStore(ctx context.Context, request *quarryv1.Registe
 			return nil, refusal.NotReady.Because("the replicas cannot keep a folder's marks until all of them have been upgraded")
 		}
 		folder.Foreign = folder.GetClusterId() != 0 && folder.GetClusterId() != s.node.ClusterID()
-		if err := s.checkKin(ctx, request.GetStore().GetId(), folder); err != nil {
+		if err := s.door.Admit(ctx, request.GetStore().GetId(), folder); err != nil {
 			return nil, err
 		}
 	}
-	release, err := s.guardRegistration(ctx, request)
+	release, err := s.door.GuardRegistration(ctx, request)
 	if err != nil {
 		return nil, err
 	}
 	defer release()
 	return writing.WriteMessage(ctx, s.writes, state.RegisterStore, request, new(quarryv1.RegisterStoreResponse))
-}
-
-// checkKin keeps out of a restored cluster the folders of those that share no ancestor with it, and what their rolls say.
-// A folder without a roll cannot show whether it comes from another restore of the same backup, so the operator must accept its cluster.
-func (s mapService) checkKin(ctx context.Context, store uint64, folder *quarryv1.Folder) error {
-	kin, lineage := s.state.Kin(), folder.GetRoll().GetClusters()
-	isKin := func(id uint64) bool { return slices.Contains(kin, id) }
-	if !slices.ContainsFunc(lineage, isKin) {
-		folder.Roll = nil
-	}
-	if !folder.GetForeign() || len(s.state.Ancestors()) == 0 || slices.ContainsFunc(stores.KinOf(folder).Clusters, isKin) {
-		return nil
-	}
-	if err := surveyService(s).lead(ctx); err != nil {
-		return err
-	}
-	var unless string
-	if len(lineage) == 0 && s.state.Closure() != nil {
-		unless = fmt.Sprintf(", or if you know that both were restored from the same cluster, add --accept-cluster %d when you name the stores, and start it again", folder.GetClusterId())
-	} else if len(lineage) == 0 {
-		unless = fmt.Sprintf(". If you know that both were restored from the same cluster, restore a new backup of this one with every store, and add --accept-cluster %d when you name them: "+
-			"this one has opened without it, and may serve the same keys", folder.GetClusterId())
-	}
-	return refusal.OldFolder.Because("store %d's folder belongs to another cluster, %d: check the endpoints%s", store, folder.GetClusterId(), unless)
 }
 
 func (s mapService) AllocateIDs(ctx context.Context, request *quarryv1.AllocateIdsRequest) (*quarryv1.AllocateIdsResponse, error) {

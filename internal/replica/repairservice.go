@@ -16,7 +16,7 @@ func (s repairService) ResetRange(ctx context.Context, request *quarryv1.ResetRa
 }
 
 func (s repairService) NameStores(ctx context.Context, request *quarryv1.NameStoresRequest) (*quarryv1.NameStoresResponse, error) {
-	release, err := s.guardNaming(ctx, request)
+	release, err := s.door.GuardNaming(ctx, request)
 	if err != nil {
 		return nil, err
 	}

@@ -16,7 +16,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/metadata"
 
 	"quarry.example/quarry/api/quarryv1"
@@ -28,6 +27,7 @@ import (
 	"quarry.example/quarry/server/internal/consensus"
 	"quarry.example/quarry/server/internal/replica/monitor"
 	"quarry.example/quarry/server/internal/replica/reading"
+	"quarry.example/quarry/server/internal/replica/restore"
 	"quarry.example/quarry/server/internal/replica/shardplan"
 	"quarry.example/quarry/server/internal/replica/state"
 	"quarry.example/quarry/server/internal/replica/surveying"
@@ -70,7 +70,7 @@ type Server struct {
 	gateways gateways
 	planner  shardplan.Planner
 	surveyor *surveying.Surveyor
-	opening  opening
+	door     *restore.Door
 	detours  detours
 	loads    monitor.Loads
 	censuses censuses
@@ -96,7 +96,6 @@ func Open(config Config) (*Server, error) {
 	s := &Server{tls: config.TLS, logger: config.Logger, state: state.New(config.Logger), operations: map[string]*operation{}, detours: detours{via: maps.Clone(config.PeerVia)}}
 	s.revocations.TLS = config.TLS
 	s.topology.seen = map[*framedserver.Conn]uint64{}
-	s.opening.tls, s.opening.turns = config.TLS, semaphore.NewWeighted(allTurns)
 	s.censuses.asked, s.newFeedServer = wake.NewSignal(), wake.NewSignal()
 	s.writes = writing.New(s.state)
 	var err error
@@ -118,6 +117,7 @@ func Open(config Config) (*Server, error) {
 	s.state.Map.PostponeIndex(s.node.Replaying)
 	s.state.Map.IsNews = s.node.IsNews
 	s.surveyor = surveying.New(s.state, surveyService{s})
+	s.door = restore.NewDoor(s.state, s.node, s.writes, config.TLS)
 	s.reads = reading.New(s.node, s.state)
 	s.timestamps = timestamps.New(s.node, s.state, s.writes)
 	s.topology.describe = s.routing
@@ -194,7 +194,7 @@ func (s *Server) Run(ctx context.Context) error {
 	running.Go(func() { s.keepHeat(serving) })
 	running.Go(func() { s.takeCensuses(serving) })
 	running.Go(func() { s.surveyor.Run(serving) })
-	running.Go(func() { s.openIfVouched(serving) })
+	running.Go(func() { s.door.OpenIfVouched(serving) })
 	running.Go(func() { s.enforceRevocations(serving) })
 	running.Go(func() { s.recallUntilServing(serving) })
 	running.Go(func() { s.spaceCollections(serving) })

@@ -54,7 +54,7 @@ func (s storeService) RemoveStore(ctx context.Context, request *quarryv1.RemoveS
 	if err != nil {
 		return nil, err
 	}
-	release, err := s.guardRemoval(ctx)
+	release, err := s.door.GuardRemoval(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -68,16 +68,10 @@ func (s storeService) beginCheck(ctx context.Context) error {
 	if err := s.checking.Acquire(ctx, 1); err != nil {
 		return refusal.Unavailable.If(err)
 	}
-	err := s.catchUp(ctx)
+	err := s.writes.CatchUp(ctx)
 	if err != nil {
 		s.checking.Release(1)
 	}
-	return err
-}
-
-// catchUp makes a write that changes nothing. It shows that this replica leads, and has applied all before it.
-func (s *Server) catchUp(ctx context.Context) error {
-	_, err := s.writes.Write(ctx, state.AddOrders, nil)
 	return err
 }
 

@@ -4,9 +4,7 @@ import (
 	"context"
 
 	"quarry.example/quarry/api/quarryv1"
-	"quarry.example/quarry/server/internal/consensus"
 	"quarry.example/quarry/server/internal/replica/state"
-	"quarry.example/quarry/server/internal/replica/state/stores"
 	"quarry.example/quarry/server/internal/replica/writing"
 )
 
@@ -21,15 +19,6 @@ func (s surveyService) ClusterID() uint64 { return s.node.ClusterID() }
 
 func (s surveyService) Leads() bool { return s.writes.MayPropose(state.CommitPlan) == nil }
 
-// lead fails unless this replica leads, and returns once it has applied all that was committed before.
-func (s surveyService) lead(ctx context.Context) error {
-	if err := s.writes.MayPropose(state.Tick); err != nil {
-		return err
-	}
-	_, err := s.node.Barrier(ctx)
-	return consensus.Refusal(err)
-}
-
 func (s surveyService) BeginSurvey(ctx context.Context, request *quarryv1.BeginSurveyRequest) (*quarryv1.BeginSurveyResponse, error) {
 	return writing.WriteMessage(ctx, s.writes, state.BeginSurvey, request, new(quarryv1.BeginSurveyResponse))
 }
@@ -39,26 +28,24 @@ func (s surveyService) AbandonSurvey(ctx context.Context, request *quarryv1.Aban
 }
 
 func (s surveyService) GetSurvey(ctx context.Context, _ *quarryv1.GetSurveyRequest) (*quarryv1.GetSurveyResponse, error) {
-	if err := s.lead(ctx); err != nil {
+	if err := s.writes.Lead(ctx); err != nil {
 		return nil, err
 	}
 	return s.surveyor.Status(), nil
 }
 
 func (s surveyService) FinishSurvey(ctx context.Context, request *quarryv1.FinishSurveyRequest) (*quarryv1.FinishSurveyResponse, error) {
-	if err := s.lead(ctx); err != nil {
+	if err := s.writes.Lead(ctx); err != nil {
 		return nil, err
 	}
-	if old := s.state.Predecessors(); old.Strays {
-		if err := s.checkStopped(ctx, old, stores.Kin{}, request.GetUnrelated()); err != nil {
-			return nil, err
-		}
+	if err := s.door.GuardPlan(ctx, request); err != nil {
+		return nil, err
 	}
 	return &quarryv1.FinishSurveyResponse{}, s.surveyor.Finish(request)
 }
 
 func (s surveyService) AnswerSurvey(ctx context.Context, request *quarryv1.AnswerSurveyRequest) (*quarryv1.AnswerSurveyResponse, error) {
-	if err := s.lead(ctx); err != nil {
+	if err := s.writes.Lead(ctx); err != nil {
 		return nil, err
 	}
 	return s.surveyor.Answer(ctx, request)

@@ -217,3 +217,18 @@ func (s *Service) Allocate(ctx context.Context, kind state.Kind, request ...uint
 	d := wire.Decode(body)
 	return d.Uint(), err
 }
+
+// Lead fails unless this replica leads, and returns once it has applied all that was committed before.
+func (s *Service) Lead(ctx context.Context) error {
+	if err := s.MayPropose(state.Tick); err != nil {
+		return err
+	}
+	_, err := s.node.Barrier(ctx)
+	return consensus.Refusal(err)
+}
+
+// CatchUp makes a write that changes nothing. It shows that this replica leads, and has applied all before it.
+func (s *Service) CatchUp(ctx context.Context) error {
+	_, err := s.Write(ctx, state.AddOrders, nil)
+	return err
+}

@@ -1,8 +1,4 @@
-// Package oldreplicas looks for the replicas of the clusters that a restored one replaces. While one of them runs, its
-// stores can confirm writes to the same keys. One that lacks a majority counts too, since it may regain it.
-//
-// A replica that is cut off looks like one that has stopped, so silence proves nothing: the operator must stop them.
-package oldreplicas
+package restore
 
 import (
 	"cmp"
@@ -21,11 +17,14 @@ import (
 	"quarry.example/quarry/internal/transport/security"
 )
 
-// Patience is how long an address has to accept a connection, and then again to answer. Both fit in a client's usual timeout.
-const Patience = 3 * time.Second
+// patience is how long an address has to accept a connection, and then again to answer. Both fit in a client's usual timeout.
+const patience = 3 * time.Second
 
-// Search says whom to look for, and where.
-type Search struct {
+// search looks for the replicas of the clusters that a restored one replaces. While one of them runs, its stores can confirm
+// writes to the same keys. One that lacks a majority counts too, since it may regain it.
+//
+// A replica that is cut off looks like one that has stopped, so silence proves nothing: the operator must stop them.
+type search struct {
 	// Own is the cluster that looks. Any other counts if it is among Kin, or was restored from one of them.
 	Own uint64
 	Kin []uint64
@@ -36,7 +35,7 @@ type Search struct {
 }
 
 // Check returns a refusal that names the next step, unless no such replica answers.
-func (s Search) Check(ctx context.Context) error {
+func (s search) Check(ctx context.Context) error {
 	var all sync.WaitGroup
 	running, doubts := make([]error, len(s.Addresses)), make([]error, len(s.Addresses))
 	for i, address := range s.Addresses {
@@ -46,8 +45,8 @@ func (s Search) Check(ctx context.Context) error {
 	return cmp.Or(cmp.Or(running...), refusal.Unavailable.If(ctx.Err()), cmp.Or(doubts...))
 }
 
-func (s Search) ask(ctx context.Context, address string) (running, doubt error) {
-	probe, err := (&net.Dialer{Timeout: Patience}).DialContext(ctx, "tcp", address)
+func (s search) ask(ctx context.Context, address string) (running, doubt error) {
+	probe, err := (&net.Dialer{Timeout: patience}).DialContext(ctx, "tcp", address)
 	if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) {
 		return nil, refusal.Unavailable.Because("the leader cannot ask whether an old replica runs at %s: %v", address, err)
 	}
@@ -66,8 +65,8 @@ func (s Search) ask(ctx context.Context, address string) (running, doubt error) 
 	return nil, nil
 }
 
-func (s Search) identify(ctx context.Context, address string) (*quarryv1.StatusResponse, error) {
-	ctx, cancel := context.WithTimeout(ctx, Patience)
+func (s search) identify(ctx context.Context, address string) (*quarryv1.StatusResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	conn, err := dial.GRPC(address, s.TLS, security.Replica)
 	if err != nil {
@@ -78,7 +77,7 @@ func (s Search) identify(ctx context.Context, address string) (*quarryv1.StatusR
 }
 
 // counts is false of a replica that belongs to no cluster yet.
-func (s Search) counts(status *quarryv1.StatusResponse) bool {
+func (s search) counts(status *quarryv1.StatusResponse) bool {
 	id := status.GetClusterId()
 	return id != 0 && id != s.Own && slices.ContainsFunc(s.Kin, func(kin uint64) bool { return kin == id || slices.Contains(status.GetAncestors(), kin) })
 }

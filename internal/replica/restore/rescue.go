@@ -1,4 +1,14 @@
-package replica
+// Package restore founds a new cluster on the state of a lost one, and keeps it closed until it is safe to serve. That has four phases.
+//
+//  1. Rescue (rescue.go) reads a backup, or a surviving replica's folder, of any released format.
+//  2. Seeding raises the floors of IDs and timestamps, closes the state, and writes it to a new folder.
+//  3. While the cluster is closed it hands out no ID or timestamp, and its stores register. Door.Admit keeps strangers' folders
+//     out. Whether a folder is new enough is replicated state, and so is judged by package state/stores, in gate.go and rolls.go.
+//  4. It opens by a naming, a registration, a removal or a survey's plan. Each passes the Door first (opening.go).
+//
+// A restored cluster never opens while a replica of one that it replaces answers (search.go), and its counters start above any
+// number that those can have handed out.
+package restore
 
 import (
 	"bufio"
