@@ -1,6 +1,7 @@
 package keytree
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 )
@@ -17,7 +18,9 @@ type Builder struct {
 	first Leaf
 	// key is the last key added.
 	key []byte
-	// separator and draft describe the leaf being gathered.
+	// The rest describes the leaf being gathered.
+	leaf      Leaf
+	summary   Summary
 	separator []byte
 	draft     page
 }
@@ -27,15 +30,25 @@ func NewBuilder(t *Tree) *Builder { return &Builder{tree: t, first: t.root} }
 
 // Add appends a key above all those added before. The slot must already have its summary.
 func (b *Builder) Add(key []byte, slot uint32) {
+	b.tree.owner.Place(slot, b.Load(key, slot, b.tree.owner.Summary(slot)))
+}
+
+// Load is Add without the tree's owner, whom the caller must tell of the slot's leaf.
+func (b *Builder) Load(key []byte, slot uint32, summary Summary) Leaf {
 	shared := SharedPrefix(b.key, key)
 	b.key = append(b.key[:shared], key[shared:]...)
 	if len(b.draft.headers) == 0 {
 		b.separator, shared = append(b.separator[:0], key[:min(shared+1, len(key))]...), 0
+		if b.leaf, b.summary = b.first, (Summary{}); b.last != 0 {
+			b.leaf = b.tree.addNode(node{})
+		}
 	}
+	b.summary = b.summary.with(summary)
 	b.draft.add(slot, shared, key[shared:])
 	if b.draft.reaches(builtKeys) {
 		b.Flush()
 	}
+	return b.leaf
 }
 
 // Flush puts every key added so far into the tree.
@@ -43,16 +56,14 @@ func (b *Builder) Flush() {
 	if len(b.draft.headers) == 0 {
 		return
 	}
-	if t, left := b.tree, b.last; left == 0 {
-		b.last = b.first
-		t.fill(b.last, &b.draft)
-		t.Add(t.table.At(b.last).parent, t.table.At(b.last).Summary)
-	} else {
-		b.last = t.addNode(node{})
-		t.fill(b.last, &b.draft)
-		t.Add(t.table.At(left).parent, t.table.At(b.last).Summary)
-		t.addAfter(left, b.last, b.separator)
+	t := b.tree
+	t.store(b.leaf, &b.draft)
+	t.table.At(b.leaf).Summary = b.summary
+	t.Add(t.table.At(cmp.Or(b.last, b.leaf)).parent, b.summary)
+	if b.last != 0 {
+		t.addAfter(b.last, b.leaf, b.separator)
 	}
+	b.last = b.leaf
 	b.draft.reset()
 }
 
@@ -64,6 +75,8 @@ func (t *Tree) Splice(slots []uint32, key func(i int) []byte) {
 		end := done + sort.Search(len(slots)-done, func(i int) bool { return !t.reaches(leaf, key(done+i)) })
 		old, n := t.page(leaf), t.table.At(leaf)
 		old = page{slices.Clone(old.headers), slices.Clone(old.suffixes)}
+		t.slots = old.appendSlots(t.slots[:0])
+		t.owner.Warm(t.slots)
 		at, _, _ := old.search(key(done))
 		t.Add(n.parent, Summary{Count: Count{}.Minus(n.Count)})
 		b := Builder{tree: t, first: leaf}

@@ -12,22 +12,35 @@ func restoreTree(position uint64, snapshot regiontree.Source) (*regiontree.Tree,
 	if err != nil {
 		return nil, err
 	}
-	// One batch is being decoded, one is being added, and the rest wait between the two.
 	var batches [16]regiontree.SpanBatch
-	decoded := make(chan *regiontree.SpanBatch, len(batches)-2)
 	var steps errgroup.Group
+	// The batches go round. A step that fails passes no more on, which ends those after it and then the reading.
+	first := make(chan *regiontree.SpanBatch, len(batches))
+	last := first
+	for _, step := range r.Steps() {
+		in, out := last, make(chan *regiontree.SpanBatch, len(batches))
+		last = out
+		steps.Go(func() error {
+			defer close(out)
+			for batch := range in {
+				if err := step(batch); err != nil {
+					return err
+				}
+				out <- batch
+			}
+			return nil
+		})
+	}
 	steps.Go(func() (err error) {
-		defer close(decoded)
-		for i, more := 0, true; more; i = (i + 1) % len(batches) {
-			if more, err = r.Decode(&batches[i]); err == nil {
-				decoded <- &batches[i]
+		defer close(first)
+		for i, more := 0, true; more && (i < len(batches) || <-last != nil); i++ {
+			batch := &batches[i%len(batches)]
+			if more, err = r.Read(batch); err == nil {
+				first <- batch
 			}
 		}
 		return err
 	})
-	for batch := range decoded {
-		r.Add(batch)
-	}
 	if steps.Wait() == nil {
 		for part := range uint32(regiontree.IDParts) {
 			steps.Go(func() error { return r.FileIDs(part) })

@@ -163,26 +163,23 @@ func (d *decoder) run() (r run, err error) {
 	return r, nil
 }
 
-// span reads the next span into an empty record, all but its key, peers and roles. A gap's holder is still an ID.
-func (d *decoder) span(r *record) error {
-	if err := d.loadFields(); err != nil {
-		return fmt.Errorf("span %d: %w", d.total.Regions+d.total.Gaps, err)
-	}
-	return d.loadedSpan(r)
-}
-
-// loadedSpan is span for one that is in d.fields.
+// loadedSpan reads the span in d.fields into an empty record, all but its key, peers and roles. A gap's holder is still an ID.
 func (d *decoder) loadedSpan(r *record) error {
 	number := d.total.Regions + d.total.Gaps
-	err := d.startKey(number == 0)
-	if err == nil {
-		err = d.state(r)
+	if err := d.startKey(number == 0); err != nil {
+		return fmt.Errorf("span %d: %w", number, err)
 	}
+	return d.loadedState(r)
+}
+
+// loadedState is loadedSpan once the key has been read.
+func (d *decoder) loadedState(r *record) error {
+	err := d.state(r)
 	if err == nil && (d.fields.broken || d.fields.at < len(d.fields.data)) {
 		err = errors.New("its fields do not match its length")
 	}
 	if err != nil {
-		return fmt.Errorf("span %d: %w", number, err)
+		return fmt.Errorf("span %d: %w", d.total.Regions+d.total.Gaps, err)
 	}
 	r.addTo(&d.total)
 	return nil

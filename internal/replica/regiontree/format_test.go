@@ -24,9 +24,12 @@ func restore(position uint64, source Source) (*Tree, error) {
 	if err != nil {
 		return nil, err
 	}
-	for batch, more := new(SpanBatch), true; more; {
-		if more, err = r.Decode(batch); err == nil {
-			r.Add(batch)
+	for batch, more := new(SpanBatch), true; more && err == nil; {
+		more, err = r.Read(batch)
+		for _, step := range r.Steps() {
+			if err == nil {
+				err = step(batch)
+			}
 		}
 	}
 	for part := uint32(0); part < IDParts && err == nil; part++ {

@@ -115,10 +115,11 @@ type records struct {
 
 func (r *records) Place(slot uint32, leaf keytree.Leaf) { r.Edit(slot).leaf = leaf }
 
-func (r *records) Summary(slot uint32) keytree.Summary {
-	span := r.At(slot)
-	regions := uint32(bit(span.id != 0))
-	return keytree.Summary{Count: keytree.Count{Regions: regions, Gaps: 1 - regions}, Highest: span.version}
+func (r *records) Summary(slot uint32) keytree.Summary { return r.At(slot).summary() }
+
+func (r *record) summary() keytree.Summary {
+	regions := uint32(bit(r.id != 0))
+	return keytree.Summary{Count: keytree.Count{Regions: regions, Gaps: 1 - regions}, Highest: r.version}
 }
 
 // How the order's count changes when a span changes its kind.

@@ -17,15 +17,17 @@ const IDParts = 4
 
 // Restorer builds the tree that a Snapshotter encoded, in steps that can share the work among cores. It reads nothing past the snapshot's end.
 //
-// The caller gives Add each batch from Decode, in order; then calls FileIDs for each part; and then Finish, even after an error.
-// Decode may run beside Add, and the calls of FileIDs beside each other.
+// The caller passes each batch from Read through the Steps; then calls FileIDs for each part; and then Finish, even after an error.
+// Read and the steps may run beside each other, if each takes the batches in order. So may the calls of FileIDs.
 type Restorer struct {
-	tree    *Tree
-	decoder *decoder
-	order   *keytree.Builder
-	// stretches has the slots that are kept for each store's regions, by its number, and slots those taken for a batch.
-	stretches []stretch
-	slots     []uint32
+	tree *Tree
+	// keys is for Read, which has read so many spans, and states for decode.
+	keys, states *decoder
+	read         uint64
+	order        *keytree.Builder
+	// stretches has the slots that are kept for each store's regions, by the last bits of its ID, and slots is above them all.
+	stretches [1 << 13]stretch
+	slots     uint32
 	// unfiled has the cells that found no room in their segments.
 	unfiled [IDParts][]cell
 }
@@ -40,10 +42,11 @@ type stretch struct{ next, end, length uint32 }
 func NewRestorer(position uint64, source Source) (*Restorer, error) {
 	t := newEmpty()
 	t.position = position
-	r := &Restorer{tree: t, decoder: newDecoder(source), order: keytree.NewBuilder(t.order)}
-	if err := t.restore(r.decoder); err != nil {
+	r := &Restorer{tree: t, keys: newDecoder(source), order: keytree.NewBuilder(t.order), slots: t.records.Len()}
+	if err := t.restore(r.keys); err != nil {
 		return nil, r.fail(err)
 	}
+	r.states = new(*r.keys)
 	return r, nil
 }
 
@@ -91,39 +94,48 @@ func (t *Tree) restore(d *decoder) error {
 }
 
 // A SpanBatch ends at either limit.
-const batchSpans, batchKeyBytes = 4096, 256 << 10
+const batchSpans, batchBytes = 4096, 512 << 10
 
-// SpanBatch has some decoded spans. Their keys, and their peers, learners and lagging stores, lie one after another.
+// SpanBatch has some spans. Their keys lie one after another, as do their encoded states, and their peers, learners and lagging stores.
 type SpanBatch struct {
-	spans  []decodedSpan
-	keys   []byte
-	stores []uint64
+	spans        []decodedSpan
+	slots        []uint32
+	keys, states []byte
+	stores       []uint64
+	// slotsEnd is above its slots, and last says that no batch follows.
+	slotsEnd uint32
+	last     bool
 }
 
 type decodedSpan struct {
 	record
-	// store is its leader, or 0.
-	store                     uint64
+	stateBytes                uint16
 	voters, learners, lagging uint8
 }
 
-// Decode replaces a batch by the next spans, and reports whether more follow.
-func (r *Restorer) Decode(b *SpanBatch) (more bool, _ error) {
-	d := r.decoder
-	b.spans, b.keys, b.stores = b.spans[:0], b.keys[:0], b.stores[:0]
-	for more = true; more && len(b.spans) < batchSpans && len(b.keys) < batchKeyBytes; more = d.total.Regions+d.total.Gaps < d.spans {
-		b.spans = append(b.spans, decodedSpan{})
-		s := &b.spans[len(b.spans)-1]
-		if err := d.span(&s.record); err != nil {
-			return false, err
+// Read replaces a batch by the next spans, and reports whether more follow.
+func (r *Restorer) Read(b *SpanBatch) (more bool, _ error) {
+	d := r.keys
+	b.spans, b.slots, b.keys, b.states, b.stores = b.spans[:0], b.slots[:0], b.keys[:0], b.states[:0], b.stores[:0]
+	for ; r.read < d.spans && len(b.spans) < batchSpans && len(b.keys)+len(b.states) < batchBytes; r.read++ {
+		err := d.loadFields()
+		if err == nil {
+			err = d.startKey(r.read == 0)
 		}
-		if len(d.peers) > 0 {
-			s.store = d.peers[s.leader]
+		if err != nil {
+			return false, fmt.Errorf("span %d: %w", r.read, err)
 		}
-		s.keyBytes, s.voters, s.learners, s.lagging = uint16(len(d.key)), uint8(len(d.peers)), uint8(len(d.roles.Learners)), uint8(len(d.roles.Lagging))
-		b.keys, b.stores = append(b.keys, d.key...), append(append(append(b.stores, d.peers...), d.roles.Learners...), d.roles.Lagging...)
+		state := d.fields.data[d.fields.at:]
+		b.spans = append(b.spans, decodedSpan{record: record{keyBytes: uint16(len(d.key))}, stateBytes: uint16(len(state))})
+		b.keys, b.states = append(b.keys, d.key...), append(b.states, state...)
 	}
-	return more, nil
+	b.last = r.read == d.spans
+	return !b.last, nil
+}
+
+// Steps each take about as long as Read.
+func (r *Restorer) Steps() []func(*SpanBatch) error {
+	return []func(*SpanBatch) error{r.decode, r.addKeys, r.addRecords}
 }
 
 func cutFirst[T any](list *[]T, count int) (first []T) {
@@ -131,60 +143,81 @@ func cutFirst[T any](list *[]T, count int) (first []T) {
 	return first
 }
 
-// Add enters a batch.
-func (r *Restorer) Add(b *SpanBatch) {
-	t := r.tree
-	r.slots = r.slots[:0]
+// decode reads the spans' states, and chooses their slots.
+func (r *Restorer) decode(b *SpanBatch) error {
+	d, states := r.states, b.states
 	for i := range b.spans {
-		r.slots = append(r.slots, r.takeSlot(t.stores.number(b.spans[i].store)))
+		s := &b.spans[i]
+		d.fields = fields{data: cutFirst(&states, int(s.stateBytes))}
+		if err := d.loadedState(&s.record); err != nil {
+			return err
+		}
+		var leader uint64
+		if len(d.peers) > 0 {
+			leader = d.peers[s.leader]
+		}
+		s.voters, s.learners, s.lagging = uint8(len(d.peers)), uint8(len(d.roles.Learners)), uint8(len(d.roles.Lagging))
+		b.slots, b.stores = append(b.slots, r.takeSlot(leader)), append(append(append(b.stores, d.peers...), d.roles.Learners...), d.roles.Lagging...)
 	}
-	if t.addSpans(*b, r.slots, r.order); t.spans() < r.decoder.spans {
-		return
+	b.slotsEnd = r.slots
+	return nil
+}
+
+func (r *Restorer) takeSlot(store uint64) uint32 {
+	s := &r.stretches[store%uint64(len(r.stretches))]
+	if s.next == s.end {
+		s.length = min(2*s.length+1, longestStretch)
+		s.next, s.end, r.slots = r.slots, r.slots+s.length, r.slots+s.length
 	}
-	r.order.Flush()
-	for _, s := range r.stretches {
+	s.next++
+	return s.next - 1
+}
+
+func (r *Restorer) addKeys(b *SpanBatch) error {
+	keys := b.keys
+	for i := range b.spans {
+		s := &b.spans[i]
+		s.leaf = r.order.Load(cutFirst(&keys, int(s.keyBytes)), b.slots[i], s.summary())
+	}
+	if b.last {
+		r.order.Flush()
+	}
+	return nil
+}
+
+func (r *Restorer) addRecords(b *SpanBatch) error {
+	t, stores := r.tree, b.stores
+	t.records.Grow(b.slotsEnd)
+	for i, slot := range b.slots {
+		if i%slab.WarmGroup == 0 {
+			t.records.Warm(b.slots[i:min(i+slab.WarmGroup, len(b.slots))])
+		}
+		s := &b.spans[i]
+		if s.voters > 0 {
+			peers := cutFirst(&stores, int(s.voters))
+			t.seat(&s.record, peers, peers[s.leader], &region.Roles{Learners: cutFirst(&stores, int(s.learners)), Lagging: cutFirst(&stores, int(s.lagging))})
+		} else {
+			s.counter = t.stores.number(s.counter)
+		}
+		t.count(&s.record)
+		t.charge(&s.record)
+		if t.rules == Rules1 {
+			t.trust(s.version)
+		}
+		t.highestID, t.ids.sum = max(t.highestID, s.id), t.ids.sum+s.id
+		*t.records.Edit(slot) = s.record
+	}
+	if !b.last {
+		return nil
+	}
+	for _, s := range &r.stretches {
 		for slot := s.next; slot < s.end; slot++ {
 			t.records.Release(slot)
 		}
 	}
 	t.ids.count = t.total.Regions
 	t.ids.reserve(t.ids.count)
-}
-
-func (r *Restorer) takeSlot(store storeNumber) uint32 {
-	for uint64(len(r.stretches)) <= store {
-		r.stretches = append(r.stretches, stretch{})
-	}
-	s, records := &r.stretches[store], &r.tree.records
-	if s.next == s.end {
-		s.length = min(2*s.length+1, longestStretch)
-		s.next, s.end = records.Len(), records.Len()+s.length
-		records.Grow(s.end)
-	}
-	s.next++
-	return s.next - 1
-}
-
-func (t *Tree) addSpans(b SpanBatch, slots []uint32, order *keytree.Builder) {
-	for i, slot := range slots {
-		if i%slab.WarmGroup == 0 {
-			t.records.Warm(slots[i:min(i+slab.WarmGroup, len(slots))])
-		}
-		s, r := &b.spans[i], t.records.Edit(slot)
-		if *r = s.record; s.voters > 0 {
-			peers := cutFirst(&b.stores, int(s.voters))
-			t.seat(r, peers, peers[r.leader], &region.Roles{Learners: cutFirst(&b.stores, int(s.learners)), Lagging: cutFirst(&b.stores, int(s.lagging))})
-		} else {
-			r.counter = t.stores.number(r.counter)
-		}
-		t.count(r)
-		t.charge(r)
-		if t.rules == Rules1 {
-			t.trust(r.version)
-		}
-		t.highestID, t.ids.sum = max(t.highestID, r.id), t.ids.sum+r.id
-		order.Add(cutFirst(&b.keys, int(r.keyBytes)), slot)
-	}
+	return nil
 }
 
 func (m *tombstones) restore(d *decoder) (err error) {

@@ -59,7 +59,7 @@ func (t *Tree) NewSnapshotter() *Snapshotter {
 	if t.snapshotter != nil {
 		panic("regiontree: a snapshot is already being taken")
 	}
-	c := &Snapshotter{tree: t, pool: &t.snapshotPool, state: t.Freeze(), slots: t.records.Len(), tombstones: t.tombstones, revoked: t.revoked, rules: t.rules, trusted: t.trusted, spans: t.spans()}
+	c := &Snapshotter{tree: t, pool: t.snapshotPool, state: t.Freeze(), slots: t.records.Len(), tombstones: t.tombstones, revoked: t.revoked, rules: t.rules, trusted: t.trusted, spans: t.spans()}
 	c.debt, c.books, c.refunds, c.lingering = t.sweeper.debt, slices.Clone(t.stores.books), t.sweeper.refunds.clone(), maps.Clone(t.sweeper.lingering)
 	c.resets, c.refused = t.resets, maps.Clone(t.refused)
 	c.census = census{total: t.total, reported: t.tombstones.reported, idSum: t.ids.sum}
@@ -83,8 +83,8 @@ func (c *Snapshotter) Free() { c.pool.Recycle() }
 // TakeSnapshotMemory returns what the last snapshotter left, for the caller to free. None may be attached. It counts as a change.
 func (t *Tree) TakeSnapshotMemory() *slab.Pool {
 	left := t.snapshotPool
-	t.snapshotPool = slab.Pool{}
-	return &left
+	t.snapshotPool = new(slab.Pool)
+	return left
 }
 
 // Follow ends the snapshotter's need for any State before to.

@@ -59,7 +59,7 @@ type Tree struct {
 	invalid     map[reportName]error
 	snapshotter *Snapshotter
 	// snapshotPool belongs to each snapshotter in turn.
-	snapshotPool slab.Pool
+	snapshotPool *slab.Pool
 
 	// admitted says that the reports are pieces which have met the stores' limits together.
 	admitted bool
@@ -112,7 +112,7 @@ func New() *Tree {
 }
 
 func newEmpty() *Tree {
-	t := &Tree{rules: Rules1, limits: usualLimits, floors: floors{}, invalid: map[reportName]error{}}
+	t := &Tree{rules: Rules1, limits: usualLimits, floors: floors{}, invalid: map[reportName]error{}, snapshotPool: new(slab.Pool)}
 	t.stores = stores{ids: []uint64{0}, books: []book{{}}, numbers: map[uint64]storeNumber{}}
 	t.records.Versioned = slab.NewVersioned[record](&t.pool)
 	t.peers = slab.NewArena(&t.pool)

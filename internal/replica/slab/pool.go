@@ -10,6 +10,7 @@ package slab
 import (
 	"fmt"
 	"os"
+	"sync"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -36,6 +37,8 @@ const (
 // heap, where the collector would let as much garbage pile up again as they hold. The zero Pool is
 // ready to use.
 type Pool struct {
+	// growing lets the structures of one pool grow on different goroutines.
+	growing sync.Mutex
 	// mappings are in use, and kept were before the last Recycle.
 	mappings, kept []mapping
 	unused         []byte
@@ -79,6 +82,8 @@ func (p *Pool) Recycle() {
 
 // borrow is take for memory that may be given back by itself, at the price of two system calls.
 func (p *Pool) borrow(size int) []byte {
+	p.growing.Lock()
+	defer p.growing.Unlock()
 	if p.lent == nil {
 		p.lent = map[*byte][]byte{}
 	}
@@ -88,6 +93,8 @@ func (p *Pool) borrow(size int) []byte {
 }
 
 func (p *Pool) giveBack(memory []byte) {
+	p.growing.Lock()
+	defer p.growing.Unlock()
 	delete(p.lent, &memory[0])
 	p.lentBytes -= len(memory)
 	unmap(memory)
@@ -108,6 +115,8 @@ func unmap(memory []byte) {
 }
 
 func (p *Pool) take(size int) []byte {
+	p.growing.Lock()
+	defer p.growing.Unlock()
 	size = (size + cacheLine - 1) &^ (cacheLine - 1)
 	p.taken += size
 	if p.spare == nil && p.taken > heapBytes/2 {
