@@ -70,7 +70,7 @@ type storeCordonCmd struct {
 	storeArgument
 	waitFlags
 	NoWait   bool `env:"-" help:"Only save the cordon, and leave the rest to a running planner."`
-	TrustMap bool `env:"-" help:"Go by the map alone if the store cannot check it, as when it is down or older than v0.8.0."`
+	TrustMap bool `env:"-" help:"Go by the map alone, for a store that cannot check it: one that is down, cut off, or older than v0.8.0."`
 }
 
 func (cmd *storeCordonCmd) Run(ctx context.Context, env *Env) error {

@@ -19,7 +19,7 @@ const noticeTime = 2 * time.Second
 // AwaitCordon waits until a cordoned store can be stopped: it leads nothing, no order will change that, and each of its
 // regions of three peers or more has a healthy majority elsewhere. The map may be late, so those regions' leaders and their
 // other peers must bear it out, in reports from at least noticeTime after the call began. It may be wrong too, so the store
-// itself must then find its regions there. With trustMap it does without that from a store that cannot say.
+// itself must then find its regions there. With trustMap it does without that.
 // If no planner is running, it moves the leaders itself.
 func AwaitCordon(ctx context.Context, c *client.Client, store uint64, trustMap bool, waiting func(what string)) error {
 	w := &cordonWait{store: store, trustMap: trustMap, noticed: time.Now().Add(noticeTime), heard: map[uint64]time.Time{}, words: map[uint64]int{}}
@@ -76,7 +76,7 @@ func (w *cordonWait) look(ctx context.Context, c *client.Client) (awaited string
 		w.readySince = 0
 		return awaited, err
 	}
-	if w.readySince == 0 {
+	if w.readySince == 0 && !w.trustMap {
 		now, err := c.Size(ctx, region.Range{})
 		if err != nil {
 			return "", err
@@ -88,27 +88,25 @@ func (w *cordonWait) look(ctx context.Context, c *client.Client) (awaited string
 
 // awaitedOfMap says what is needed before the map can be believed, which a wrong report may have left without a gap.
 func (w *cordonWait) awaitedOfMap(ctx context.Context, c *client.Client) (string, error) {
-	const advice = ". If that lasts, `quarry status` says what to do"
 	survey, err := c.SurveyStatus(ctx)
 	switch own := w.byID[w.store]; {
 	case err != nil:
 		return "", err
 	case len(survey.Refused) > 0:
-		return fmt.Sprintf("the map to show the regions of store %d, which it keeps refusing"+advice, survey.Refused[0]), nil
-	case w.trustMap && w.isSilent(w.store):
+		return fmt.Sprintf("the map to show the regions of store %d, which it keeps refusing. If that lasts, `quarry status` says what to do", survey.Refused[0]), nil
+	case w.trustMap:
 		return "", nil
 	case own.Down:
 		return "", errUnchecked("it is down")
 	case own.MapCheck == nil && (own.TakesOrders && !w.hasSpoken(w.store) || !w.counting):
 		return "the store to be heard from", nil
-	case own.MapCheck == nil && w.trustMap:
-		return "", nil
 	case own.MapCheck == nil:
 		return "", errUnchecked("it does not list its regions, as no store or cluster from before v0.8.0 does")
 	case own.MapCheck.After <= w.readySince:
 		return "the store to check the map", nil
 	case own.MapCheck.Differing != 0:
-		return fmt.Sprintf("the map to show region %d as the store has it"+advice, own.MapCheck.Differing), nil
+		return fmt.Sprintf("the map to show region %d as the store has it. "+
+			`If that lasts, and "quarry status" finds nothing wrong, the store may be cut off from its peers: --trust-map goes by the map alone`, own.MapCheck.Differing), nil
 	default:
 		return "", nil
 	}

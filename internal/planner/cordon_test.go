@@ -25,8 +25,8 @@ type trio struct {
 	// These are what the stores say of themselves.
 	held    atomic.Pointer[[]region.Region]
 	refused [4]atomic.Bool
-	// mute has the stores that are next started list no regions, and trustMap is for the cordon.
-	mute, trustMap bool
+	// mute has the stores that are next started list no regions.
+	mute bool
 }
 
 // respondent is a store that no survey asks.
@@ -92,7 +92,7 @@ func (k *trio) beat() {
 func (k *trio) requireCordonWaits(reason string, mend func()) {
 	require.NoError(k, k.client.CordonStore(k.Context(), 3))
 	mended := false
-	require.NoError(k, AwaitCordon(k.Context(), k.client, 3, k.trustMap, func(what string) {
+	require.NoError(k, AwaitCordon(k.Context(), k.client, 3, false, func(what string) {
 		if !mended && strings.Contains(what, reason) {
 			mended = true
 			mend()
@@ -114,7 +114,7 @@ func TestACordonWaitsForALeadersWordOnAPeerThatHasJustLostIt(t *testing.T) {
 	require.NoError(t, k.client.CordonStore(t.Context(), 3))
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	require.ErrorContains(t, AwaitCordon(ctx, k.client, 3, k.trustMap, func(what string) {
+	require.ErrorContains(t, AwaitCordon(ctx, k.client, 3, false, func(what string) {
 		if strings.Contains(what, "next heartbeats") {
 			k.regions[0].Roles = &region.Roles{Lagging: []uint64{2}}
 			require.NoError(t, k.announce(k.regions...))
@@ -129,7 +129,7 @@ func TestACordonGivesLeadersTimeToNoticeALostPeer(t *testing.T) {
 	k.beat()
 	require.NoError(t, k.client.CordonStore(t.Context(), 3))
 	began := time.Now()
-	require.NoError(t, AwaitCordon(t.Context(), k.client, 3, k.trustMap, func(string) {}))
+	require.NoError(t, AwaitCordon(t.Context(), k.client, 3, false, func(string) {}))
 	require.GreaterOrEqual(t, time.Since(began), 2*time.Second, "examples/raftstore notices after one")
 }
 
@@ -137,12 +137,13 @@ func TestACordonGivesLeadersTimeToNoticeALostPeer(t *testing.T) {
 func TestACordonWaitsWhileTheMapDiffersFromTheStore(t *testing.T) {
 	t.Parallel()
 	for name, change := range map[string]func(*region.Region){
-		"ID":       func(r *region.Region) { r.ID = 2 },
-		"version":  func(r *region.Region) { r.Epoch.Version++ },
-		"conf_ver": func(r *region.Region) { r.Epoch.ConfVer++ },
-		"peers":    func(r *region.Region) { r.Peers[1] = 4 },
-		"leader":   func(r *region.Region) { r.Leader = 2 },
-		"leads":    func(r *region.Region) { r.Leader = 3 },
+		"ID":        func(r *region.Region) { r.ID = 2 },
+		"version":   func(r *region.Region) { r.Epoch.Version++ },
+		"conf_ver":  func(r *region.Region) { r.Epoch.ConfVer++ },
+		"peers":     func(r *region.Region) { r.Peers[1] = 4 },
+		"leader":    func(r *region.Region) { r.Leader = 2 },
+		"no leader": func(r *region.Region) { r.Leader = 0 },
+		"leads":     func(r *region.Region) { r.Leader = 3 },
 	} {
 		t.Run(name, func(t *testing.T) {
 			k := newTrio(t)
@@ -150,10 +151,20 @@ func TestACordonWaitsWhileTheMapDiffersFromTheStore(t *testing.T) {
 			own := k.regions[0].Clone()
 			change(&own)
 			k.hold(own)
-			k.trustMap = name == "leads"
 			k.requireCordonWaits("as the store has it", func() { k.hold(k.regions...) })
 		})
 	}
+}
+
+func TestAStoreThatIsCutOffFromItsPeersCanBeCordonedOnceItsLeaderSaysSo(t *testing.T) {
+	k := newTrio(t)
+	own := k.regions[0].Clone()
+	own.Leader = 0
+	k.hold(own)
+	k.regions[0].Roles, k.regions[0].Epoch.Version = &region.Roles{Lagging: []uint64{3}}, 2
+	k.beat()
+	require.NoError(t, k.client.CordonStore(t.Context(), 3))
+	require.NoError(t, AwaitCordon(t.Context(), k.client, 3, false, func(string) {}))
 }
 
 func TestACordonWaitsWhileTheStoreHasMoreThanTheMapShows(t *testing.T) {

@@ -5,7 +5,8 @@
 **Cause.** Only a store's own counts, or a leader's word that it is refused, showed that the map was wrong. No store of v0.7.0 gives counts, and a wrong report can name a follower in as many regions as it has.
 
 **The rule.** The command says that a store can be stopped only on that store's own word. While cordoned, a store lists the regions in which it votes, and looks each up. The map must have its ID, epoch, voters and leader.
-The word counts only if the check began after the map had come to allow the stop, which a log position shows. A store that is down, or gives no list, is refused, with `--trust-map` as the step that accepts the risk. That flag waives nothing for a store that can check.
+The word counts only if the check began after the map had come to allow the stop, which a log position shows. A store that is down, or gives no list, is refused, with `--trust-map` as the step that accepts the risk.
+Where the map calls the store lagging, the store may be an epoch behind, or hear no leader. At first it could not, and the flag waived nothing for a store that could check. A model acting as a tester then found that a store which was cut off from its peers could never be cordoned.
 
 | Option | Why it lost |
 |---|---|
@@ -17,7 +18,7 @@ The word counts only if the check began after the map had come to allow the stop
 
 **Cost.** A cordon takes about two reports longer. A cordoned store looks up its regions once for each report. A script that reboots stores of v0.7.0 needs `--trust-map`. `storekit.Copy` names its leader, in place of saying whether it has one.
 
-**What is left** is in the fault model. A report in the name of a region's true leader, with its true epoch and voters, may leave out that a peer lags. Nothing tells it from that leader's own word: a follower does not know how far another has come.
-If the true leader's reports are then refused it says so after two heartbeats, and the cordon waits from then on. With TLS only the leader's own certificate can send such a report.
+**What is left** is in the fault model: a leader that leaves a lagging peer out of its report, or someone who reports in its name. A follower does not know how far another has come.
+The same tester attacked this. A forged report needs a higher counter or term, so the true leader is refused and says so after two heartbeats. But whoever can forge the report can forge that word and the store's check too: anyone without TLS, and with it an administrator, a gateway, or a certificate that covers those stores.
 
 **Tests.** `TestACordonWaitsWhileTheMapDiffersFromTheStore`, `TestACordonTakesNoCheckFromBeforeTheMapAllowedIt`, `TestACordonRefusesAStoreThatCannotCheckTheMap`, and GC2's with the example stores.

@@ -32,7 +32,7 @@ func (r *storeRun) checkMap(ctx context.Context, c *Client) {
 	for {
 		select {
 		case after := <-r.checkAfter:
-			if differing, err := c.firstDiffering(ctx, r.Regions); err == nil {
+			if differing, err := c.firstDiffering(ctx, r.ID, r.Regions); err == nil {
 				r.mapCheck.Store(&quarryv1.MapCheck{After: after, Differing: differing})
 			}
 		case <-ctx.Done():
@@ -41,7 +41,7 @@ func (r *storeRun) checkMap(ctx context.Context, c *Client) {
 	}
 }
 
-func (c *Client) firstDiffering(ctx context.Context, list func() ([]region.Region, error)) (id uint64, _ error) {
+func (c *Client) firstDiffering(ctx context.Context, store uint64, list func() ([]region.Region, error)) (id uint64, _ error) {
 	const atOnce = 1024
 	held, err := list()
 	if err != nil {
@@ -56,12 +56,21 @@ func (c *Client) firstDiffering(ctx context.Context, list func() ([]region.Regio
 		if err != nil {
 			return 0, err
 		}
-		for i, own := range some {
-			if mapped := &spans[i]; mapped.ID != own.ID || mapped.Epoch != own.Epoch || mapped.Leader != own.Leader ||
-				!slices.Equal(slices.Sorted(slices.Values(mapped.Peers)), slices.Sorted(slices.Values(own.Peers))) {
-				return own.ID, nil
+		for i := range some {
+			if !bearsOut(&spans[i].Region, &some[i], store) {
+				return some[i].ID, nil
 			}
 		}
 	}
 	return 0, nil
+}
+
+// bearsOut says whether the map shows a region as a store has it. A store that the map calls lagging may be an epoch behind,
+// or hear no leader.
+func bearsOut(mapped, own *region.Region, store uint64) bool {
+	if mapped.ID == own.ID && slices.Contains(mapped.Lagging(), store) {
+		return own.Leader == 0 || own.Leader == mapped.Leader
+	}
+	return mapped.ID == own.ID && mapped.Epoch == own.Epoch && mapped.Leader == own.Leader &&
+		slices.Equal(slices.Sorted(slices.Values(mapped.Peers)), slices.Sorted(slices.Values(own.Peers)))
 }

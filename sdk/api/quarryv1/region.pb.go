@@ -507,6 +507,7 @@ type MapCheck struct {
 	// The check_map_after that it had been given before it began.
 	After uint64 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
 	// A region that the map lacks, or shows with another epoch, leader or voters than the store has. It is 0 if there is none.
+	// Where the map calls the store lagging, only a leader that the store hears must be the same.
 	Differing     uint64 `protobuf:"varint,2,opt,name=differing,proto3" json:"differing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
