@@ -23,10 +23,11 @@ func TestKB3_NoEntryOfALongSplitWritesOver8000Regions(t *testing.T) { saveManyPi
 // The same regions, each reported by itself.
 func TestKB3_Control(t *testing.T) { saveManyPieces(t, false) }
 
-func saveManyPieces(t *testing.T, oneSplit bool) {
-	m := state.New(slog.New(slog.DiscardHandler))
-	defer m.Map.Close()
-	apply := func(kind state.Kind, payload []byte) {
+// newMachine has one store. apply runs a command as an entry, once the index has caught up.
+func newMachine(t *testing.T) (m *state.Machine, apply func(state.Kind, []byte)) {
+	m = state.New(slog.New(slog.DiscardHandler))
+	t.Cleanup(m.Map.Close)
+	apply = func(kind state.Kind, payload []byte) {
 		for m.Map.Step() {
 		}
 		entry := state.AppendCommand(nil, kind, payload)
@@ -34,12 +35,15 @@ func saveManyPieces(t *testing.T, oneSplit bool) {
 		results, err := m.Apply(m.Map.Position()+1, entry, true)
 		require.NoError(t, err)
 		require.NoError(t, results[0].Err)
-		require.LessOrEqual(t, m.Map.Stats().IndexBacklog, 8000, "regions that one entry wrote")
 	}
 	store, err := proto.Marshal(&quarryv1.RegisterStoreRequest{Store: &quarryv1.Store{Id: 1, Address: "s:1"}})
 	require.NoError(t, err)
 	apply(state.RegisterStore, store)
+	return m, apply
+}
 
+func saveManyPieces(t *testing.T, oneSplit bool) {
+	m, apply := newMachine(t)
 	pieces := make([]region.Report, region.MaxPieces)
 	for i := range pieces {
 		pieces[i] = report(uint64(i+1), "", 1)
@@ -56,6 +60,7 @@ func saveManyPieces(t *testing.T, oneSplit bool) {
 		} else {
 			apply(state.Reports, e.Buf)
 		}
+		require.LessOrEqual(t, m.Map.Stats().IndexBacklog, 8000, "regions that one entry wrote")
 		first += len(part)
 	}
 	require.EqualValues(t, len(pieces), m.Map.Stats().Regions)
