@@ -74,3 +74,24 @@ IDs on leaving versions 1 and 2. Those conditions are as 30a1359 had them. The l
 
 A replica names its newest version when it connects, so one before 30a1359 is refused. A store or client names none, and one of 94ca7c1
 makes the same calls as a new program that uses plain gRPC. They get no allowance any more, and are not tested.
+
+## One way in, since version 8
+
+The aim was that live code know only versions 7 and 8. The machine now nearly does, and the tables and the tree do not.
+
+`state/legacy.go` is the only way to an older version's commands. Each version is a table of those in which it differs from the next. `oldstores` became `state/legacy`, and each `replay.go` and `convert.go` a `legacy.go`.
+The live store table is always there, so the 24 tests of which one was in force went from the handlers and readers.
+
+| Lines that compare with a version before 8 | Before | Now | To move them, copy |
+|---|---|---|---|
+| The machine | 21 | 12 | |
+| Stores and surveys | 18 | 18 | 2,700 lines |
+| Orders | 17 | 17 | 1,100 |
+| Feeds | 13 | 13 | 1,500 |
+| The region tree | 54 | 54 | 4,900 |
+
+Those that stay are one condition each, inside a handler. Rewriting requests at the edge would remove 6 of the feeds' 13, for about 30 more lines and a second place to read. It was not built.
+
+**The replay test came first.** Its logs now have every command of versions 6 and 7, with folders, rolls, roles, parts and restores, and can start at either. They cover 89% of the store table's statements and 93% of the surveys'. 300 logs of each of three releases were checked, and CI runs 100.
+They found that a replica which had applied a give-up under version 6 kept an empty record of it, and one that had loaded a snapshot did not. No plan depends on it. Entering a version now drops such records.
+They also found that version 7 words one refusal of version 6 differently. The test leaves those words out.

@@ -115,3 +115,10 @@ It names the keys in its answer to a roll call instead. Reads take a timestamp a
 
 The suite sees a node from outside, and a mistake in the order of calls opens a window of microseconds. So the node passes each disk write through the suite, which stalls one in a hundred for two
 ticks, and fails some before or after they have happened. Failing the next call, whichever it was, let a planted write in doubt through, so the node now says which call it makes. It restarts its feed server before it reads the history again, or that would come from the server's own log, and not from the stores.
+
+## One check of a drain
+
+The replica predicted the planner with 340 lines of its own, which summed bytes by labels and keepers. It now gives the planner the regions that must move, and refuses if any is left.
+`TestADrainIsAcceptedIfAndOnlyIfThePlannerFinishesIt` compares the two on 400 seeded layouts. The old check's tests give the same verdicts.
+
+Refusals now give the planner's obstacle and the regions left, where they gave the room that was lacking. Planning 524,000 regions on 6,000 stores took 8 s of busy cores and allocated 590 MB, so a drain of over 65,536 copies is judged by a sample, in 0.7 s. The old sums were exact at any size.

@@ -1,0 +1,22 @@
+# RS8: a restart under ten times the load takes 24 s or more
+
+**Open:** the aim is 15 s. It was listed as having grown, from 24 s in one run of v0.7.0 to 27 and 29. That does not show in more runs.
+
+**Most of it is the snapshot's age.** By the formula of [restarting.md](../consensus/restarting.md), a kill just before a snapshot ends costs about 15 s more than one just after. Three runs could not show a change of 3.
+
+On 32 virtual cores, `bench/tenfold/restart.json` ran once for each build, on seed 8801, with a follower killed at 20, 56 and 92 s. Both were void, and the new build's had 188 core-seconds stolen. `BenchmarkRestart` took turns on 8 cores, with one snapshot of 20 million regions.
+
+| Seconds | v0.7.0 | Now |
+|---|---|---|
+| From a restart to the first lookup and size | 37.6, 37.0, 24.3 | **42.1**, 24.9, 24.3 |
+| Loading the snapshot | 3.9, 4.0, 3.6 | 3.4, 2.5, 2.9 |
+| Building the size index | 1.2, 1.1, 1.2 | 1.6, 1.1, 1.1 |
+
+During the first restart heartbeats waited for up to 7.7 s with v0.7.0, and 10.6 s now. That was not traced, and is probably [KC17](KC17.md).
+
+**What changed.** Loading had two goroutines, of 160 and 200 ns a region. It now has four: keys, states, the order and the records, of 50 to 100 ns each. It was not timed at full size against the commit before it. Each second saved there is worth 1.7 of a restart.
+I expected 2.2 s. Filing the IDs, and first touches of 2.6 GB, are most of the rest.
+
+**Not taken.** [earlier-snapshots.patch](../../experiments/tenfold/earlier-snapshots.patch) should save 2 s on average, for a third more snapshots, each of which adds 2 ms to heartbeats. It is still unrun.
+
+**What stands in the way.** Replaying is one goroutine at 5 million reports a second, against 2 million that arrive.

@@ -1,0 +1,14 @@
+# WP1: one change that replaces thousands of regions is one step
+
+**Found by** counting, in [longest-entries.md](../map/longest-entries.md). **Open.**
+
+**How it shows.** Each piece of a split or merge replaces up to 16 regions one by one, and all the pieces must appear at once. On busy cores, 512 such pieces took 5.1, 6.3 and 7.5 ms, and the most that a change may have, 16,384, took 208, 230 and 255. So it has a bound, but a high one.
+An honest store sends such a change only if the map has missed its merges, as a restored map may have. Each needs as many regions in the map as it replaces.
+
+| Option, none built | Why not |
+|---|---|
+| Refuse it as invalid | `storenode` joins neighbours that the map has never saved into one announcement, again at each heartbeat. Its regions would never get in |
+| Save the first pieces, and ask for the rest again | Readers would see half of a change |
+| Replace the whole range by one wide report, and divide that, as a series is | It holds only for pieces that are alike and have unused IDs, so the bound stays. It would also give the sweep, on which replicas must agree, a second way in |
+
+**Case.** `TestWP1_*`, in `test/known/core`.
