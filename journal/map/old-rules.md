@@ -84,7 +84,7 @@ The live store table is always there, so the 24 tests of which one was in force 
 
 | Lines that compare with a version before 8 | Before | Now | To move them, copy |
 |---|---|---|---|
-| The machine | 21 | 12 | |
+| The machine | 14 | 5, of which 4 read reports | |
 | Stores and surveys | 18 | 18 | 2,700 lines |
 | Orders | 17 | 17 | 1,100 |
 | Feeds | 13 | 13 | 1,500 |

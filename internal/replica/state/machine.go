@@ -108,12 +108,13 @@ func (m *Machine) Apply(position uint64, entry []byte, explain bool) ([]Result, 
 	m.results = slices.Grow(m.results, len(m.commands))[:len(m.commands)]
 	s := rules.Step{Position: position, Version: version, Now: m.stamp}
 	m.explaining = explain
-	if version < OldestLive {
+	switch {
+	case version < OldestLive:
 		m.applyLegacy(s)
-	} else if m.runOnTables(s) {
+	case m.runOnTables(s):
 		m.Map.Apply(position, s.Now, func(w *regionmap.Writer) { m.runOnMap(s, w) })
 		m.holdForPostponed()
-	} else {
+	default:
 		m.Map.Pass(position)
 	}
 	if !explain {
