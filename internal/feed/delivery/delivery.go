@@ -3,12 +3,11 @@
 //
 // A subscriber's backlog stays in the shared log: a connection holds one send buffer at most, and nobody waits for one.
 // Live subscribers are sent to in rounds. Those that are behind take turns, and never hold one while they wait for a store
-// or a socket. Whoever is admitted has the memory to finish.
+// or a socket. Whoever is admitted has the memory to finish. A connection that fills the network yields to those that do not.
 package delivery
 
 import (
 	"context"
-	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -39,7 +38,6 @@ type Service struct {
 	framedBuffers, grpcBuffers *sendBuffers
 	turns                      turns
 	passes                     passes
-	uplink                     uplink
 	early                      earlyRounds
 
 	senderCount atomic.Int64
@@ -78,16 +76,6 @@ func (s *Service) Run(ctx context.Context) {
 	}
 	every(0, func() { s.startRounds(ctx) })
 	every(passEvery, s.passes.free)
-	every(uplinkEvery, s.uplink.look)
-}
-
-// Favour gives a connection of the relay's the first claim on this server's link, until done is called.
-func (s *Service) Favour(conn net.Conn) (done func()) {
-	socket, err := socketOf(conn)
-	if err != nil {
-		return func() {}
-	}
-	return s.uplink.add(pathOf(socket))
 }
 
 // Describe fills in delivery's part of a status.

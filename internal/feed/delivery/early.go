@@ -66,7 +66,7 @@ func (s *Service) startRounds(ctx context.Context) {
 		}
 		gap := max(gapFor(s.senderCount.Load(), s.sessions.SubscriberCount.Load(), e.cores), leastStep)
 		gap = max(gap, time.Duration(s.senderCount.Load()*int64(1+s.source.LeasedPeers()))*packetCost) + lateCost*max(e.late-timerSlack, 0)
-		if gap >= s.usualPeriod() || s.uplink.isFull() || s.senderCount.Load() == 0 {
+		if gap >= s.usualPeriod() || s.senderCount.Load() == 0 {
 			e.sleepUntil(ctx, time.Now().Add(rateSpan))
 			return
 		}

@@ -26,8 +26,6 @@ import (
 const (
 	// refusalTimeout is how long a client has to take the refusal that ends its connection.
 	refusalTimeout = 10 * time.Second
-	// unsentBytes is the most that waits in a socket, ahead of every subscription on it.
-	unsentBytes = 256 << 10
 	// shortRequestBytes is the longest request that connectionBytes has room for.
 	shortRequestBytes = 8 << 10
 )
@@ -59,10 +57,8 @@ func (s *Service) runFramed(ctx context.Context, conn net.Conn) error {
 	m := newMux(s, conn)
 	m.Limits = security.PeerOf(ctx).Limits
 	m.call = security.AttemptOf(ctx, security.OpSubscribe)
-	if socket, err := socketOf(conn); err == nil {
-		limitUnsent(socket)
-		m.pace.path = pathOf(socket)
-	}
+	m.window = windowOn(conn)
+	m.pace.path = m.window.path
 	ctx, cancel := context.WithCancelCause(ctx)
 	m.reading.Go(func() { cancel(m.readRequests(ctx, conn)) })
 	cancel(m.run(ctx))

@@ -39,6 +39,7 @@ type grpcSubscription struct {
 	server *Service
 	sender *session.Sender
 	stream grpc.ServerStream
+	window window
 	// told is the last resolved timestamp sent, or the start.
 	told region.Timestamp
 	// sentAt is the time of the last message, and resumableAt of the last to carry a point to resume from.
@@ -65,7 +66,7 @@ func (s *Service) Subscribe(request *quarryv1.SubscribeRequest, stream quarryv1.
 	if err := stream.Send(firstResponse(request)); err != nil {
 		return err
 	}
-	g := &grpcSubscription{Proxy: sub, server: s, sender: from, stream: stream, told: region.Timestamp(request.GetAfter()), sentAt: time.Now()}
+	g := &grpcSubscription{Proxy: sub, server: s, sender: from, stream: stream, window: windowOn(port.ConnOf(ctx)), told: region.Timestamp(request.GetAfter()), sentAt: time.Now()}
 	err = g.run(ctx, wakeup)
 	// No refusal can be told within a message, so only a closed connection says to try again. A call that the client
 	// has ended needs neither.
@@ -151,8 +152,8 @@ func (g *grpcSubscription) step(ctx context.Context) (more bool, err error) {
 	buf := buffers.borrow()
 	defer func() { buffers.giveBack(buf, err == nil) }()
 	now, goesOn := time.Now(), g.InChange()
-	m, more, err := g.Read((*buf)[:0:cap(*buf)-feedwire.ResolvedBytes], now)
-	if turn.end(g.server.uplink.rest(len(m.Changes))); err != nil || goesOn && len(m.Changes) == 0 {
+	m, more, err := g.Read((*buf)[:0:g.window.fit(cap(*buf))-feedwire.ResolvedBytes], now)
+	if turn.end(); err != nil || goesOn && len(m.Changes) == 0 {
 		return more, err
 	}
 	if *buf = (*buf)[:len(m.Changes)]; goesOn {
@@ -199,6 +200,8 @@ func (g *grpcSubscription) send(ctx context.Context, data []byte, part *port.Par
 		g.sender.BlockedSince.Store(0)
 		g.sentAt = time.Now()
 	}()
+	// A message cannot be cut any more, but the next will fit.
+	g.window.take(len(data))
 	written := make(writtenSignal, 1)
 	encoded := mem.BufferSlice{mem.NewBuffer(&data, written)}
 	var message any = encoded

@@ -45,7 +45,7 @@ func (s *Service) SubscribeWithPrevious(request *quarryv1.SubscribeRequest, stre
 		return err
 	}
 	defer guest.Close()
-	out := &previousStream{grpcSubscription: grpcSubscription{sender: from, stream: stream}, guest: guest, request: request}
+	out := &previousStream{grpcSubscription: grpcSubscription{sender: from, stream: stream, window: windowOn(port.ConnOf(ctx))}, guest: guest, request: request}
 	err = out.run(ctx, s.host.Client)
 	if out.torn && stream.Context().Err() == nil {
 		port.Disconnect(ctx)

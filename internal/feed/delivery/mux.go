@@ -47,6 +47,7 @@ type mux struct {
 	// reading is the goroutines that send requests.
 	reading sync.WaitGroup
 	pace    pacer
+	window  window
 	// peer says that the connection is from another server's proxies, which have rounds of their own to wait for.
 	peer  bool
 	sweep changelog.Sweep
@@ -171,10 +172,7 @@ func (m *mux) catchUp() {
 	for steps, before := 0, m.written; steps < stepsPerTurn && len(m.behind) > 0 && m.written == before; steps++ {
 		m.step(dequeue(&m.behind), time.Now())
 	}
-	if m.server.uplink.isFull() {
-		m.flush()
-	}
-	m.turn.end(0)
+	m.turn.end()
 }
 
 // close dismisses every subscriber. Requests must no longer be read.

@@ -85,10 +85,14 @@ func (m *mux) flush() {
 
 func (m *mux) write(frames []byte) {
 	if m.err == nil && len(frames) > 0 {
-		m.turn.end(m.server.uplink.rest(len(frames)))
+		m.turn.end()
 		m.written += len(frames)
 		m.BlockedSince.Store(time.Now().UnixNano())
-		_, m.err = m.conn.Write(frames)
+		for m.err == nil && len(frames) > 0 {
+			n := m.window.take(len(frames))
+			_, m.err = m.conn.Write(frames[:n])
+			frames = frames[n:]
+		}
 		m.BlockedSince.Store(0)
 	}
 }

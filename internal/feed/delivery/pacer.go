@@ -43,10 +43,12 @@ func periodFor(senders, subscriptions int64) time.Duration {
 type pathState struct {
 	// sent and lost count packets of data, and wrap. lost falls when one turns out to have arrived.
 	sent, lost uint32
-	// queued is how much longer round trips are than the shortest was.
-	queued time.Duration
-	// carried and unsent are bytes. unread grows while the other end has no room for more.
-	carried, unsent, unread uint64
+	// shortest is the shortest round trip, and queued how much longer they have lately been.
+	shortest, queued time.Duration
+	// acked, unacked and packet are bytes. unread says that none of unacked is in flight, so that the reader holds it up.
+	acked           uint64
+	unacked, packet int
+	unread          bool
 }
 
 // pacer times one sender's rounds.

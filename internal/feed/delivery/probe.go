@@ -24,10 +24,6 @@ func (s *Service) newProbe(request *quarryv1.SubscribeRequest, from *session.Sen
 	if request.GetAsksPass() || request.GetLeft() {
 		return s.passes.deal(request, from)
 	}
-	// A full link makes the other servers late before this one, and their subscribers would come and fill it more.
-	if s.uplink.isFull() {
-		return nil, merge.ErrFullLink
-	}
 	if request.GetMerges() && !s.source.ReachesEveryShard() {
 		return nil, merge.ErrElsewhere
 	}

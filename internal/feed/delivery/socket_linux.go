@@ -14,13 +14,26 @@ func pathOf(socket syscall.RawConn) func() pathState {
 		if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
 			path = pathState{
 				sent: info.Data_segs_out - info.Total_retrans, lost: info.Total_retrans - info.Dsack_dups,
-				queued:  (time.Duration(info.Rtt) - time.Duration(info.Min_rtt)) * time.Microsecond,
-				carried: info.Bytes_acked, unsent: uint64(info.Notsent_bytes), unread: info.Rwnd_limited,
+				queued:   (time.Duration(info.Rtt) - time.Duration(info.Min_rtt)) * time.Microsecond,
+				shortest: time.Duration(info.Min_rtt) * time.Microsecond,
+				acked:    info.Bytes_acked, packet: int(info.Snd_mss), unread: info.Unacked == 0 && info.Notsent_bytes > 0,
 			}
+			path.unacked = int(info.Notsent_bytes) + max(int(int64(info.Bytes_sent-info.Bytes_retrans-info.Bytes_acked)), 0)
 		}
 	}
 	return func() pathState {
+		path = pathState{}
 		_ = socket.Control(read)
 		return path
 	}
+}
+
+// takeByLoss gives socket a congestion control that slows down only for lost packets. BBR would keep so little in flight
+// that a queue of others' packets holds it to the share of one of them. Any program may choose Reno.
+func takeByLoss(socket syscall.RawConn) {
+	_ = socket.Control(func(fd uintptr) {
+		if unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "cubic") != nil {
+			_ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")
+		}
+	})
 }

@@ -2,7 +2,6 @@ package delivery
 
 import (
 	"runtime"
-	"time"
 )
 
 const (
@@ -26,15 +25,11 @@ func newTurns() turns {
 // turn is one goroutine's hold on a turn. The zero turn holds none.
 type turn struct{ of turns }
 
-// end passes the turn on after a rest, if one is held, and lets whatever else is ready run first.
-func (t *turn) end(rest time.Duration) {
-	switch of := t.of; {
-	case of == nil:
-	case rest > 0:
-		time.AfterFunc(rest, func() { of <- struct{}{} })
-	default:
+// end passes the turn on, if one is held, and lets whatever else is ready run first.
+func (t *turn) end() {
+	if t.of != nil {
 		runtime.Gosched()
-		of <- struct{}{}
+		t.of <- struct{}{}
+		t.of = nil
 	}
-	t.of = nil
 }

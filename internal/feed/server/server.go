@@ -132,7 +132,7 @@ func Listen(config Config) (*Server, error) {
 		if security.PeerOf(ctx).May(security.OpCapture) == nil {
 			accept.AccountOf(ctx).Admit()
 		}
-		defer s.Favour(conn)()
+		delivery.Favour(conn)
 		s.mesh.Serve(ctx, conn)
 	})
 	listening.Handle(feedwire.Protocol, s.ServeFramed)

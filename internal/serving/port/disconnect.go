@@ -21,6 +21,14 @@ func TryAdmit(ctx context.Context) bool {
 	return conn == nil || conn.account.TryAdmit()
 }
 
+// ConnOf returns the connection of a gRPC call, or nil. It is for asking about, not for reading or writing.
+func ConnOf(ctx context.Context) net.Conn {
+	if conn := connOf(ctx); conn != nil {
+		return conn.Conn
+	}
+	return nil
+}
+
 // connOf returns nil for a call that did not come through a port.
 func connOf(ctx context.Context) *lentConn {
 	if caller, ok := peer.FromContext(ctx); ok {
