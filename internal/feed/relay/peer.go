@@ -2,6 +2,7 @@ package relay
 
 import (
 	"context"
+	"io"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -48,10 +49,18 @@ func (p *peer) catchUpLimit() int { return p.liveLimit() / 2 }
 // Serve is the handler of Protocol.
 func (m *Mesh) Serve(ctx context.Context, conn net.Conn) {
 	if err := security.PeerOf(ctx).May(security.OpCapture); err != nil {
-		_, _ = conn.Write(wire.AppendRefusal(nil, 0, security.LogIfDenied(ctx, security.OpCapture, err)))
+		m.refuse(conn, security.LogIfDenied(ctx, security.OpCapture, err))
 		return
 	}
 	m.servePeer(ctx, conn)
+}
+
+// refuse reads on until the other server hangs up. Closing a socket that has unread bytes resets it, and the refusal could be lost.
+func (m *Mesh) refuse(conn net.Conn, why error) {
+	_ = conn.SetDeadline(time.Now().Add(m.config.Timeouts.Failure))
+	if _, err := conn.Write(wire.AppendRefusal(nil, 0, why)); err == nil {
+		_, _ = io.Copy(io.Discard, conn)
+	}
 }
 
 // newPeer returns a peer, which must be closed once the context of its frames has ended.
@@ -80,7 +89,7 @@ func (m *Mesh) servePeer(ctx context.Context, conn net.Conn) {
 		}
 		if d := wire.Decode(frame.Body); frame.Op != opHello || d.Uint() != m.config.ClusterID() {
 			err := refusal.WrongCluster.Because("this feed server belongs to cluster %d", m.config.ClusterID())
-			_, _ = conn.Write(wire.AppendRefusal(nil, 0, err))
+			m.refuse(conn, err)
 			return err
 		}
 		greeted = true
