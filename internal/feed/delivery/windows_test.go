@@ -12,6 +12,7 @@ import (
 	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/feed/history"
+	"quarry.example/quarry/server/internal/feed/session"
 	"quarry.example/quarry/server/internal/feed/source"
 )
 
@@ -74,5 +75,28 @@ func TestASlowReaderOfLongHistoryIsResolvedEarly(t *testing.T) {
 		require.Greater(t, len(gaps), 3)
 		time.Sleep(8 * time.Minute)
 		l.requireCaughtUp(t, len(b.stored))
+	})
+}
+
+// A sink that keeps being restarted goes on from its last resolved timestamp.
+func TestAReaderWhoseEveryLifeIsShorterThanAWindowCatchesUp(t *testing.T) {
+	onBench(t, func(t *testing.T, b *bench) {
+		const keys, seconds, valueBytes, lifeBytes = 64, 64, 16 << 10, 16 << 20
+		b.sessions.Past.WindowBytes = 4 * lifeBytes
+		value, saved, sent := make([]byte, valueBytes), logBase-seconds*history.Grain, 0
+		for i := range region.Timestamp(keys * seconds) {
+			b.stored = append(b.stored, region.Change{Key: []byte{byte(i / seconds)}, Value: value, Timestamp: saved + (i%seconds+1)*history.Grain})
+		}
+		for saved < logBase {
+			require.Less(t, sent, 3*keys*seconds*valueBytes)
+			sub, err := b.admit(b.ctx, &quarryv1.SubscribeRequest{After: uint64(saved), Direct: true}, new(session.Sender), func() {})
+			require.NoError(t, err)
+			for room, end := make([]byte, 0, framedBytes), sent+lifeBytes; sent < end && saved < logBase; time.Sleep(time.Millisecond) {
+				m, _, err := sub.Read(room, time.Now())
+				require.NoError(t, err)
+				saved, sent = max(saved, m.Resolved), sent+len(m.Changes)
+			}
+			sub.Dismiss()
+		}
 	})
 }

@@ -17,13 +17,15 @@ const (
 	betterPace = 1.2
 	// A reader that would take over slowWindow for a usual window's bytes gets one part in slowShare of them.
 	slowWindow, slowShare = 10 * time.Second, 16
+	// firstBytes is the most that a first window gives before it is cut.
+	firstBytes = 4 << 20
 )
 
 // Windows chooses the stretches of time in which a session reads history. Each is read in key order, and resolved
 // only at its end, which speaks for short ones. But a store looks at each of its regions for every window, however
 // few have changed. So windows are kept short only while that does not cost the good pace.
 type Windows struct {
-	// reach is the longest window, a power of two. The first is as long as it can be.
+	// reach is the longest window, a power of two. The first is as long as it can be, in case little has changed, and is cut to a Grain if not.
 	reach region.Timestamp
 	// Given is what this one has given at that length, and waited how long the stores have taken over it.
 	Given  int
@@ -61,12 +63,15 @@ func (w *Windows) fit(bytes int) int {
 
 // ShortenWindow halves one that has given what fits, and returns its end. What has been given of the later half is given again.
 func (w *Windows) ShortenWindow(floor, through region.Timestamp, usual int) region.Timestamp {
-	bytes := w.fit(usual)
+	bytes, first := w.fit(usual), w.reach == longestReach
+	if first {
+		bytes = min(bytes, firstBytes)
+	}
 	if w.Given < bytes || w.pace(floor, through) < 2*goodPace {
 		return through
 	}
-	// Each halving costs a slow reader seconds, for every shard, before its first resolved timestamp. Each doubling gives it one.
-	if bytes < usual && w.reach == longestReach {
+	// Each halving repeats what was given, and a reader that is restarted meanwhile has gained nothing. Each doubling gives it a resolved timestamp.
+	if first {
 		w.reach = Grain
 	}
 	for w.earlier, w.Given = w.earlier+w.Given-bytes/4, bytes/4; w.reach > Grain && (w.reachEnd(floor) >= through || w.reach >= through-floor); {
