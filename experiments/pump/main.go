@@ -52,7 +52,7 @@ var (
 	join      = flag.Bool("join", false, "add a server in the third second")
 	busyStart = flag.Bool("busy-start", false, "write and move while the servers start")
 	surge     = flag.Float64("surge", 1, "multiplies the rate in seconds 3 to 8")
-	hard      = flag.Bool("hard", false, "the hot range jumps as the surge begins, and its server is killed in second 6")
+	hard      = flag.Bool("hard", false, "the hot range jumps as the surge begins, splits and merges as often as it moves meanwhile, and its server is killed in second 6")
 	sick      = flag.Bool("sick", false, "stop the last server for 90 ms of each 100, in seconds 3 to 13")
 	feedCPUs  = flag.String("feed-cpus", "", "for taskset")
 	otherCPUs = flag.String("other-cpus", "", "for taskset")
@@ -228,7 +228,7 @@ func main() {
 	time.Sleep(300 * time.Millisecond)
 	check(exec.Command(*quarry, "init", *ip+":7400").Run())
 	c, began := connect(), time.Now()
-	first := must(c.AllocateIDs(ctx, uint64(*regions)))
+	first := must(c.AllocateIDs(ctx, uint64(*regions*(1+mostSplits))))
 	self := append([]string{must(os.Executable())}, os.Args[1:]...)
 	for i := range *hosts {
 		start("host", *otherCPUs, append(slices.Clone(self), "-role=host", fmt.Sprint("-index=", i), fmt.Sprint("-first-id=", first))...)

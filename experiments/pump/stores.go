@@ -93,7 +93,8 @@ func (p *past) History(keys region.Range, after, through region.Timestamp, yield
 	return nil
 }
 
-type led struct{ region, store, term, row int32 }
+// led is a region. While its version is even it is split in two, which move together.
+type led struct{ region, store, term, row, version int32 }
 
 // hotFrom returns the regions of a hot range, or all if there is none.
 func hotFrom(all []led, first int) []led {
@@ -102,6 +103,9 @@ func hotFrom(all []led, first int) []led {
 	}
 	return slices.DeleteFunc(slices.Clone(all), func(l led) bool { return int(l.region) < first || int(l.region) >= first+*hot })
 }
+
+// mostSplits is how often one region may split.
+const mostSplits = 8
 
 func jumpedTo() int { return *regions * 11 / 20 }
 
@@ -131,18 +135,29 @@ func runHost() {
 		}
 		unanswered.Add(-int64(len(answers)))
 	}})
-	adopt := func(l *led, h storefeed.Handover) {
-		h.Epoch, h.Term = region.Epoch{Version: 1, ConfVer: uint64(l.term)}, uint64(l.term)
-		check(feeds[l.store].Adopt(h))
+	epochOf := func(l *led) region.Epoch { return region.Epoch{Version: uint64(l.version), ConfVer: uint64(l.term)} }
+	report := func(l *led) {
+		whole := region.Region{
+			ID: *firstID + uint64(l.region), Range: span(int(l.region), int(l.region)+1), Epoch: epochOf(l), Leader: idOf(l.store), Term: uint64(l.term), Peers: []uint64{idOf(l.store)},
+		}
+		reports := []region.Report{{Region: whole}}
+		if l.version%2 == 0 {
+			middle := keyOf(nil, int(l.region), 128)
+			reports[0].Range.End, whole.Range.Start, whole.ID = middle, middle, whole.ID+uint64(*regions)*uint64(l.version/2)
+			reports = append(reports, region.Report{Region: whole})
+		}
 		unanswered.Add(1)
-		check(reporter.Announce([]region.Report{{Region: region.Region{
-			ID: *firstID + uint64(l.region), Range: h.Range, Epoch: h.Epoch, Leader: idOf(l.store), Term: h.Term, Peers: []uint64{idOf(l.store)},
-		}}}, 0))
+		check(reporter.Announce(reports, 0))
+	}
+	adopt := func(l *led, h storefeed.Handover) {
+		h.Epoch, h.Term = epochOf(l), uint64(l.term)
+		check(feeds[l.store].Adopt(h))
+		report(l)
 	}
 	var all []led
 	for r := range *regions {
 		if s := int(mix(uint64(r)+mix(*seed)) % uint64(len(feeds)**hosts)); s%*hosts == *index {
-			all = append(all, led{int32(r), int32(s / *hosts), 1, 0})
+			all = append(all, led{int32(r), int32(s / *hosts), 1, 0, 1})
 			for adopt(&all[len(all)-1], storefeed.Handover{Range: span(r, r+1)}); unanswered.Load() > 8000; {
 				time.Sleep(time.Millisecond)
 			}
@@ -184,6 +199,10 @@ func runHost() {
 				handover := feeds[l.store].Release(span(int(l.region), int(l.region)+1))
 				l.store, l.term = (l.store+1+rand.Int32N(int32(len(feeds)-1)))%int32(len(feeds)), l.term+1
 				adopt(l, handover)
+				if other := &all[rand.IntN(len(all))]; *hard && f > 1 && other.version < 2*mostSplits {
+					other.version++
+					report(other)
+				}
 			}
 			due := int(at.Sub(start) * time.Duration(len(feeds)) / storefeed.TickInterval)
 			for ticked = max(ticked, due-len(feeds)); ticked < due; ticked++ {
