@@ -28,12 +28,10 @@ func pathOf(socket syscall.RawConn) func() pathState {
 	}
 }
 
-// takeByLoss gives socket a congestion control that slows down only for lost packets. BBR would keep so little in flight
-// that a queue of others' packets holds it to the share of one of them. Any program may choose Reno.
+// takeByLoss gives socket Reno, which any program may choose, and which slows down only for lost packets.
+// BBR and CUBIC's slow start yield to a queue of others' packets too.
 func takeByLoss(socket syscall.RawConn) {
 	_ = socket.Control(func(fd uintptr) {
-		if unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "cubic") != nil {
-			_ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")
-		}
+		_ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")
 	})
 }
