@@ -107,6 +107,31 @@ func hotFrom(all []led, first int) []led {
 // mostSplits is how often one region may split.
 const mostSplits = 8
 
+func (l *led) epoch() region.Epoch {
+	return region.Epoch{Version: uint64(l.version), ConfVer: uint64(l.term)}
+}
+
+func (l *led) reports(store uint64) []region.Report {
+	whole := region.Region{
+		ID: *firstID + uint64(l.region), Range: span(int(l.region), int(l.region)+1), Epoch: l.epoch(), Leader: store, Term: uint64(l.term), Peers: []uint64{store},
+	}
+	reports := []region.Report{{Region: whole}}
+	if l.version%2 == 0 {
+		middle := keyOf(nil, int(l.region), 128)
+		reports[0].Range.End, whole.Range.Start, whole.ID = middle, middle, whole.ID+uint64(*regions)*uint64(l.version/2)
+		reports = append(reports, region.Report{Region: whole})
+	}
+	return reports
+}
+
+// splitOrMerge does so in a hard surge.
+func splitOrMerge(l *led, factor float64, report func(*led)) {
+	if *hard && factor > 1 && l.version < 2*mostSplits {
+		l.version++
+		report(l)
+	}
+}
+
 func jumpedTo() int { return *regions * 11 / 20 }
 
 // runHost has one goroutine that takes a timestamp every 5 ms, makes the writes and moves that are due, and ticks a twentieth of its stores.
@@ -135,22 +160,12 @@ func runHost() {
 		}
 		unanswered.Add(-int64(len(answers)))
 	}})
-	epochOf := func(l *led) region.Epoch { return region.Epoch{Version: uint64(l.version), ConfVer: uint64(l.term)} }
 	report := func(l *led) {
-		whole := region.Region{
-			ID: *firstID + uint64(l.region), Range: span(int(l.region), int(l.region)+1), Epoch: epochOf(l), Leader: idOf(l.store), Term: uint64(l.term), Peers: []uint64{idOf(l.store)},
-		}
-		reports := []region.Report{{Region: whole}}
-		if l.version%2 == 0 {
-			middle := keyOf(nil, int(l.region), 128)
-			reports[0].Range.End, whole.Range.Start, whole.ID = middle, middle, whole.ID+uint64(*regions)*uint64(l.version/2)
-			reports = append(reports, region.Report{Region: whole})
-		}
 		unanswered.Add(1)
-		check(reporter.Announce(reports, 0))
+		check(reporter.Announce(l.reports(idOf(l.store)), 0))
 	}
 	adopt := func(l *led, h storefeed.Handover) {
-		h.Epoch, h.Term = epochOf(l), uint64(l.term)
+		h.Epoch, h.Term = l.epoch(), uint64(l.term)
 		check(feeds[l.store].Adopt(h))
 		report(l)
 	}
@@ -199,10 +214,7 @@ func runHost() {
 				handover := feeds[l.store].Release(span(int(l.region), int(l.region)+1))
 				l.store, l.term = (l.store+1+rand.Int32N(int32(len(feeds)-1)))%int32(len(feeds)), l.term+1
 				adopt(l, handover)
-				if other := &all[rand.IntN(len(all))]; *hard && f > 1 && other.version < 2*mostSplits {
-					other.version++
-					report(other)
-				}
+				splitOrMerge(&all[rand.IntN(len(all))], f, report)
 			}
 			due := int(at.Sub(start) * time.Duration(len(feeds)) / storefeed.TickInterval)
 			for ticked = max(ticked, due-len(feeds)); ticked < due; ticked++ {
