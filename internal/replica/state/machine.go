@@ -6,6 +6,9 @@
 // Anything else may be called from any goroutine, and is as fresh as the last Apply: making a read
 // linearizable is the caller's job.
 //
+// Replicas that have applied the same log answer alike, whichever snapshots they started from. So whatever a command reads
+// must be in the snapshot, and a change to what one does needs a new cluster version.
+//
 // Entries are written at version 7 or 8. What is older comes only from stored data, and goes through legacy.go.
 package state
 

@@ -1,4 +1,7 @@
 // Package counters hands out region IDs and timestamps, and knows how far they can have risen unseen.
+//
+// Both counters only rise, and no number is handed out twice. An ID that a store has reported is skipped. Apart from floors
+// that are raised, neither counter outruns a fixed rate, which is what lets a restore start above all that a lost cluster used.
 package counters
 
 import (

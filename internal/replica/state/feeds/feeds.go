@@ -1,5 +1,8 @@
 // Package feeds is what the replicas keep for change feeds: the feed servers and their shards, the named
 // subscriptions, and the retention point. It also counts uptime.
+//
+// Uptime and the retention point only rise, and so does a subscription's checkpoint. Expiry is measured in uptime, so an outage
+// expires nothing. A save whose fencing token has been replaced changes nothing.
 package feeds
 
 import (

@@ -1,4 +1,8 @@
 // Package orders holds the orders to stores, and follows each through its steps as the map changes.
+//
+// A region is reserved by at most one pending order. A step names the epoch and term at which it may be carried out. Once its
+// store has been told of it, cancelling only marks the order: the step may still happen, so it stays until the store declines
+// it or the map shows what became of it.
 package orders
 
 import (

@@ -1,5 +1,9 @@
-// Package stores is the store table from cluster version 6 on: each store's record, the process that runs it, the
+// Package stores is the store table: each store's record, the process that runs it, the
 // mark of its folder, and the gate that keeps a restored cluster closed until it has heard from its stores.
+//
+// A store has at most one process, and a session that has been fenced never gets another timestamp. A removed ID is never
+// used again. In an open cluster a store's mark only rises, so a folder below it is an old copy, and is refused. A closed
+// cluster hands out no timestamp. It opens once, and only another restore closes it again.
 package stores
 
 import (

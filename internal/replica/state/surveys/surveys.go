@@ -1,5 +1,8 @@
 // Package surveys is the replicated part of surveys: which one is under way, and the last plan. The stores' answers are not
 // in the log. The leader holds them, makes the plan, logs it in pieces, and commits those with one short command.
+//
+// At most one survey runs, and their numbers only rise. A plan takes effect whole, and only if the stores and their processes
+// are still those that answered. A plan that is in force is never changed.
 package surveys
 
 import (
