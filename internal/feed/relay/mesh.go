@@ -33,7 +33,7 @@ type Stores interface {
 	TryScan(ctx context.Context, store uint64, request []byte, receive storewire.Receive) ([]byte, error)
 }
 
-// detourTime is how long scans go through relays, once one has got through only that way.
+// detourTime is the longest that scans go through relays, once one has got through only that way.
 const detourTime = time.Minute
 
 // Config sets up a Mesh.
@@ -67,8 +67,9 @@ type Mesh struct {
 	peers atomic.Int64
 	// heard is the clock at the last word from any store or other server. It is 0 until a store is followed.
 	heard atomic.Int64
-	// detourUntil is the clock at which scans go straight to the stores again.
+	// detourUntil is the clock at which scans go straight to the stores again, and detouredFor the store that did not answer so.
 	detourUntil atomic.Int64
+	detouredFor atomic.Uint64
 
 	mu sync.Mutex
 	// want is the last opWant frame.
@@ -147,6 +148,7 @@ func (m *Mesh) Run(ctx context.Context) {
 	var running sync.WaitGroup
 	defer running.Wait()
 	running.Go(func() { m.Clock.Run(ctx) })
+	running.Go(func() { m.endDetours(ctx) })
 	running.Go(func() { m.connect(ctx, m.config.Address) })
 	stops := map[string]context.CancelFunc{}
 	for {

@@ -352,6 +352,20 @@ func TestAScanGoesThroughAnyServerThatCanDialItsStore(t *testing.T) {
 	}
 }
 
+func TestScansGoStraightAgainOnceTheirStoreAnswersThatWay(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 2)
+	s := w.servers[0]
+	links := s.members.Load().links
+	s.setPath(1, links[slices.IndexFunc(links, func(l *link) bool { return l.scans != nil })], false)
+	s.shutOut.Store(true)
+	_, err := s.Scan(t.Context(), 1, []byte("x"), storewire.ReceiveAll)
+	require.NoError(t, err)
+	require.Never(t, func() bool { return !s.detours() }, 2*timeouts.Default.Detour, time.Millisecond)
+	s.shutOut.Store(false)
+	w.await(func() bool { return s.detourUntil.Load() == 0 })
+}
+
 // relayedScan returns a long answer, a relay, and a scan for the one through the other.
 func relayedScan(t *testing.T) ([]byte, *server, func(storewire.Receive) ([]byte, error)) {
 	w, long := newWorld(t, 2), make([]byte, 32*storewire.PartBytes)

@@ -10,6 +10,7 @@ import (
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/changefeed/storewire"
 	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/wake"
 )
 
 // path is the way that a store's scans take: the relay that carries its events, or else none.
@@ -68,7 +69,7 @@ func (m *Mesh) scanOn(ctx context.Context, p *path, store uint64, request []byte
 	if err := p.via.awaitFilter(ctx); err != nil {
 		return nil, err
 	}
-	mayDetour := p.via.scans != nil && m.Clock.Now() >= time.Duration(m.detourUntil.Load())
+	mayDetour := p.via.scans != nil && !m.detours()
 	if mayDetour {
 		if answer, err := m.config.Stores.TryScan(ctx, store, request, receive); err == nil {
 			return answer, nil
@@ -77,6 +78,7 @@ func (m *Mesh) scanOn(ctx context.Context, p *path, store uint64, request []byte
 	answer, err := m.scanThrough(ctx, p.via, store, request, receive)
 	if err == nil {
 		if mayDetour {
+			m.detouredFor.Store(store)
 			m.detourUntil.Store(int64(m.Clock.Now() + detourTime))
 		}
 		return answer, nil
@@ -90,6 +92,21 @@ func (m *Mesh) scanOn(ctx context.Context, p *path, store uint64, request []byte
 		}
 	}
 	return nil, err
+}
+
+func (m *Mesh) detours() bool { return m.Clock.Now() < time.Duration(m.detourUntil.Load()) }
+
+// endDetours sends scans straight to the stores again once the one that caused a detour answers that way. It
+// may only have been slow for a moment, and a detour triples the cost of scans just when cores are short.
+func (m *Mesh) endDetours(ctx context.Context) {
+	for nothing := storewire.AppendScan(nil, new(storewire.Scan)); wake.Sleep(ctx, m.config.Timeouts.Detour); {
+		if !m.detours() {
+			continue
+		}
+		if _, err := m.config.Stores.TryScan(ctx, m.detouredFor.Load(), nothing, storewire.ReceiveAll); err == nil {
+			m.detourUntil.Store(0)
+		}
+	}
 }
 
 func (m *Mesh) scanThrough(ctx context.Context, relay *link, store uint64, request []byte, receive storewire.Receive) ([]byte, error) {
