@@ -197,6 +197,16 @@ func (s *Stream) stop(keys region.Range) {
 // isStopping is for a caller that shares mu.
 func (f *Frontier) isStopping(key []byte) bool { return f.stopping != nil && f.stopping.Contains(key) }
 
+// capturesAny is for such a caller too.
+func (f *Frontier) capturesAny(keys region.Range) bool {
+	for _, began := range f.captured.Pieces(keys) {
+		if began.captured {
+			return true
+		}
+	}
+	return false
+}
+
 // Newest returns the latest tick of any store.
 func (f *Frontier) Newest() region.Timestamp { return f.newest.get() }
 

@@ -197,15 +197,17 @@ func (s *Stream) apply(event *storewire.Event, encoded []byte) {
 		if s.wantDeferred(); s.apart != nil && s.settled() {
 			s.apart, s.regions = nil, nil
 		}
-	case storewire.Offer:
+	case storewire.Offer, storewire.Leave:
+		// Relays pass on the moves of all keys. The others' would all queue for the lock of one zone.
+		if !s.frontier.capturesAny(event.Keys) {
+			return
+		}
 		s.share.measure(event.Keys)
-		s.moved(event.Keys)
-		s.hearOffer(event.Keys)
-		s.boundOffers()
-	case storewire.Leave:
-		s.share.measure(event.Keys)
-		s.moved(event.Keys)
-		s.leave(event.Keys)
+		if s.moved(event.Keys); event.Kind == storewire.Offer {
+			s.hearOffer(event.Keys)
+		} else {
+			s.leave(event.Keys)
+		}
 		s.boundOffers()
 	}
 }

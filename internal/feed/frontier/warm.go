@@ -84,7 +84,7 @@ func (f *Frontier) warmMoves(events []byte) (cold []byte) {
 	var event storewire.Event
 	for more := true; more; {
 		size := event.Read(events)
-		events, more = events[size:], size > 0 && (event.Kind < storewire.Offer || w.add(event.Keys.Start))
+		events, more = events[size:], size > 0 && (event.Kind < storewire.Offer || !f.capturesAny(event.Keys) || w.add(event.Keys.Start))
 	}
 	f.warm(&w)
 	return events
