@@ -57,6 +57,7 @@ func TestOpenWritesPastTheLimitWaitAndHoldUpNoOtherStore(t *testing.T) {
 				c.tick()
 				commit()
 				now := c.tick()
+				synctest.Wait() // The first store's holds are counted in this step too.
 				r.await(func() bool { return other.Resolved() == now })
 			}
 		}
