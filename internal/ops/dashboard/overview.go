@@ -85,7 +85,7 @@ type subscriberRow struct {
 	State        string          `json:"state"`
 }
 
-// lateSubscribers leaves out those that only wait for the next tick.
+// lateSubscribers leaves out those that only wait for the next tick. One that reads from several servers is listed where it is worst.
 func lateSubscribers(feeds []survey.Feed) []subscriberRow {
 	late := []subscriberRow{}
 	for _, feed := range feeds {
@@ -100,7 +100,12 @@ func lateSubscribers(feeds []survey.Feed) []subscriberRow {
 		}
 	}
 	slices.SortStableFunc(late, func(a, b subscriberRow) int { return cmp.Compare(b.UnreadMillis, a.UnreadMillis) })
-	return late
+	listed := map[string]bool{}
+	return slices.DeleteFunc(late, func(s subscriberRow) bool {
+		again := listed[s.Name]
+		listed[s.Name] = true
+		return again
+	})
 }
 
 func newOverview(seen health.Observation) overview {

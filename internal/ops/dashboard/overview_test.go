@@ -45,9 +45,9 @@ func TestOnlySubscribersThatAreBehindAreListed(t *testing.T) {
 		return &quarryv1.Subscriber{Label: label, Address: "host:1", Available: uint64(region.TimestampAt(now)), Resolved: uint64(region.TimestampAt(now.Add(-by)))}
 	}
 	seen.Feeds[0].Lag.Subscribers = []*quarryv1.Subscriber{behind("slow", 5*time.Second), behind("live", 100*time.Millisecond)}
-	seen.Feeds = append(seen.Feeds, survey.Feed{Lag: &quarryv1.LagResponse{Subscribers: []*quarryv1.Subscriber{behind("", time.Minute)}}})
+	seen.Feeds = append(seen.Feeds, survey.Feed{Lag: &quarryv1.LagResponse{Subscribers: []*quarryv1.Subscriber{behind("", time.Minute), behind("slow", 9*time.Second)}}})
 	late := newOverview(seen).Late
 	require.Len(t, late, 2)
-	require.Equal(t, []any{"host:1", int64(60_000), "slow"}, []any{late[0].Name, late[0].UnreadMillis, late[1].Name})
+	require.Equal(t, []any{"host:1", int64(60_000), "slow", int64(9000)}, []any{late[0].Name, late[0].UnreadMillis, late[1].Name, late[1].UnreadMillis})
 	require.Empty(t, newOverview(seen.Within(new(security.Limits))).Late, "a tenant is told of no subscriber")
 }

@@ -33,7 +33,7 @@ const ageOf = ({ checkpoint, heldMillis }) => Math.max(api.clusterMillis() - Num
  * @param {number} age
  */
 function subscriptionRow({ name, range, ranges, historyExpired, parts, workers }, age) {
-  const state = historyExpired ? "its history has expired" : age > behindMillis ? "behind" : "saved recently";
+  const state = historyExpired ? "its history has expired" : age > behindMillis ? "behind" : "up to date";
   const made = row(
     "subscription-rows",
     element("td", name),
@@ -41,7 +41,7 @@ function subscriptionRow({ name, range, ranges, historyExpired, parts, workers }
     element("td", format.millis(age), "number"),
     element("td", parts.length > 0 ? `${state}, ${format.plural(workers.length, "worker")}` : state),
   );
-  made.classList.toggle("trouble", state !== "saved recently");
+  made.classList.toggle("trouble", state !== "up to date");
   return made;
 }
 
@@ -57,6 +57,7 @@ export function showLate(late, feeds) {
     element("td", format.millis(unreadMillis), "number bad"),
     element("td", state),
   ));
+  if (late.length >= listed) rows.push(row("late", remark(`These are the slowest. "quarry lag --limit 100" shows more.`, "quiet")));
   if (!feeds || feeds.some((feed) => feed.trouble)) rows.push(row("late", remark("Unknown for feed servers that do not answer.", "quiet")));
   show("late", rows.length > 0 ? rows : row("late", remark("There are none.", "quiet")));
 }
