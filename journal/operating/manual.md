@@ -38,3 +38,24 @@ The manual had grown to 25,150 words by `wc -w`, against a limit of 22,000. A mo
 The fault model was hard to read because its first column named two things that look alike. It now names what an operator does, and then what follows.
 
 Running the blocks that no test runs, on the example stores, found no wrong command. Giving the demo a hot region found a fault in the planner, which is [PL24](../bugs/PL24.md).
+
+## A newcomer's trial
+
+A model that had seen only the repository followed the rewritten manual on the real programs, at 044f3cce. It then mended the pages, so its mending had no second reader.
+
+It ran the demo and its dashboard in Chromium, and every block of the pages on running a cluster, tenants and recovery. On the example stores it replaced a dead replica, cordoned stores, gave one up, and restored with and without
+the feeds. It read previous values in a shell and over HTTP, sent changes to a webhook, a folder, PostgreSQL 15 and MinIO, ran the map alone, and built copies of two examples. It did not try Kafka, for want of a broker, or Kubernetes, systemd or an upgrade.
+
+No answer was wrong. It listed 18 open questions, 16 words that were used before they were explained, about 25 passages that it read twice, and five places where the programs did not do what the page said:
+
+| The page said | What happened |
+|---|---|
+| Copy an example, and run `go mod init` | `go mod tidy` failed, since one test of each imports a helper from the server's module. The page now says to delete that test |
+| A store is `unowned` if it registered over gRPC | So was the manual's own Go program for the map alone |
+| A healthy cluster has no gaps | The page's own cluster, which has no stores, had one and was healthy |
+| `quarry tenants` lists every tenant | It listed one of two until the planner had split them |
+| Recover from the highest `APPLIED` | The line came after the replicas had been stopped |
+
+The tests run the `sh` blocks, and every one of those succeeded. All five faults were in the sentences around them. One sentence said the opposite of what it meant: "your stores save no rolls, as those on a kit do".
+
+From the architecture page and the packages' comments, the reader gave the paths of a heartbeat, a change and a restore. The page had left out what the framed protocol is, where gRPC joins it, and who assigns shards.
