@@ -93,5 +93,6 @@ The live store table is always there, so the 24 tests of which one was in force 
 Those that stay are one condition each, inside a handler. Rewriting requests at the edge would remove 6 of the feeds' 13, for about 30 more lines and a second place to read. It was not built.
 
 **The replay test came first.** Its logs now have every command of versions 6 and 7, with folders, rolls, roles, parts and restores, and can start at either. They cover 89% of the store table's statements and 93% of the surveys'. 300 logs of each of three releases were checked, and CI runs 100.
-They found that a replica which had applied a give-up under version 6 kept an empty record of it, and one that had loaded a snapshot did not. No plan depends on it. Entering a version now drops such records.
+Each of the 46 comparisons with versions 5 to 7 in those tables, feeds and orders was then given its newest outcome, and 100 logs caught 35. Of the rest, eight are in orders, two in registering, and one needs thousands of subscriptions.
+The logs found that a replica which had applied a give-up under version 6 kept an empty record of it, and one that had loaded a snapshot did not. No plan depends on it. Entering a version now drops such records.
 They also found that version 7 words one refusal of version 6 differently. The test leaves those words out.

@@ -26,13 +26,16 @@ func init() {
 		{state.RegisterStore, 6, (*author).comeBack},
 		{state.Reports, 6, (*author).withRoles},
 		{state.ReportStore, 6, (*author).respond},
-		{state.SaveSubscription, 6, (*author).saveParts},
-		{state.AddOrders, 6, (*author).plannedOrder},
+		// A leader of version 5 logs the fields that it does not know.
+		{state.SaveSubscription, 5, (*author).saveParts},
+		{state.AddOrders, 5, (*author).plannedOrder},
 		{state.AllocateTimestamps, 6, (*author).mark},
 		{state.ReserveTimestamps, 6, (*author).mark},
 		{state.AdoptIDs, 6, func(a *author) any { return a.idsToShare() }},
 		{state.NameStores, 6, func(a *author) any {
-			return text(new(quarryv1.NameStoresRequest), "stores:%s keep_feeds:%t whole:%t accept_old_folders:%t kin:%s", a.someStores(), a.oneIn(2), a.oneIn(3), a.oneIn(3), a.someStores())
+			known := must(proto.Marshal(text(new(quarryv1.NameStoresRequest), "stores:%s keep_feeds:%t kin:%s", a.someStores(), a.oneIn(2), a.someStores())))
+			// These are whole and accept_old_folders, which a leader of version 6 logs unread.
+			return wire.AppendUints(known, 3<<3, bit(a.oneIn(3)), 4<<3, bit(a.oneIn(3)))
 		}},
 		{state.RaiseFloors, 6, func(a *author) any {
 			return &quarryv1.RaiseFloorsRequest{Timestamp: a.timestamp(), RegionId: pick(a, 0, a.Issued().ID+9, math.MaxUint64)}
