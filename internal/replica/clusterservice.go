@@ -43,7 +43,7 @@ func (s clusterService) Status(ctx context.Context, request *quarryv1.StatusRequ
 	if slow := node.Slowness; slow != nil {
 		status.Slowness = &quarryv1.Slowness{WaitMicros: uint32(slow.Wait.Microseconds()), QuickestMicros: uint32(slow.Quickest.Microseconds()), Distant: slow.Distant}
 	}
-	status.LastBackupMillis, status.Ancestors = s.lastBackupMillis.Load(), s.state.Ancestors()
+	status.LastBackupMillis, status.Ancestors, status.LastClusterId = s.lastBackupMillis.Load(), s.state.Ancestors(), node.LastCluster
 	if request.GetSyncs() {
 		status.ReportLatency, status.ReportLatencySumMicros = s.writes.Latency()
 		status.Stages = s.writes.Stages()

@@ -220,7 +220,8 @@ func (n *Node) note(r *led, a *client.Answer) {
 		}
 		return
 	}
-	if r.refusals.Add(1) == 1 && n.view.Load().Has(r.Claim) {
+	// A store in the wrong cluster is about to stop, and says why then.
+	if r.refusals.Add(1) == 1 && n.view.Load().Has(r.Claim) && !errors.Is(a.Err, client.ErrWrongCluster) {
 		n.config.Logger.Warn("the map refuses a region of this store, so routers cannot find it: if that lasts, run `quarry reset-range`",
 			"store", r.Leader, "region", r.ID, "from", string(r.Range.Start), "to", string(r.Range.End), "cause", a.Err)
 	}

@@ -325,6 +325,13 @@ func TestASightingOutlastsALeaderThatCouldNotSaveIt(t *testing.T) {
 	})
 }
 
+func TestAnOldReplicaOnAnEmptiedFolderKeepsTheClusterClosed(t *testing.T) {
+	b := restoreBeside(t)
+	b.old.Kill()
+	require.NoError(t, errors.Join(b.old.Wipe(), b.old.Start(), b.old.WaitListening(t.Context())))
+	b.requireOnlyAfterTheStop(func() error { return errors.Join(b.name(1), b.register(1, nil)) })
+}
+
 func TestTheLeaderAsksOldReplicasWithItsCertificate(t *testing.T) {
 	t.Parallel()
 	config := localcluster.Config{Dir: t.TempDir(), Replicas: 1, Unpinned: true, TLS: true}

@@ -49,6 +49,8 @@ type Status struct {
 	SnapshotIndex           uint64
 	// Incarnation is a random number, new at each start.
 	Incarnation uint64
+	// LastCluster is the one that the MemberFile names, while the replica belongs to none.
+	LastCluster uint64
 	// Seeded says that the folder holds state to found a cluster on.
 	Seeded bool
 	// Vouchable says that it has no leader, and that its disk was not found empty or damaged since it last served.
@@ -126,6 +128,7 @@ func (c *Core) Status() Status {
 		SnapshotBytes: c.snapshots.current.bytes, SnapshotIndex: c.snapshots.current.Index,
 	}
 	if !c.raft.started() {
+		s.LastCluster = c.memberFile.record.Load().Cluster
 		return s
 	}
 	s.Vouchable = !c.recovery.finishing && !c.raft.hasLeader() && c.identity.whole()

@@ -55,9 +55,9 @@ func (s search) ask(ctx context.Context, address string) (running, doubt error) 
 	}
 	_ = probe.Close()
 	switch status, err := s.identify(ctx, address); {
-	case err == nil && s.counts(status):
+	case err == nil && s.counts(address, status):
 		return refusal.Invalid.Because("the cluster that this one was restored from, or another restore of it, still runs at %s, as cluster %d, and both could confirm writes to one key: "+
-			"stop all its replicas for good, and try again. To try a backup out instead, do so on a network that cannot reach them", address, status.GetClusterId()), nil
+			"stop all its replicas for good, and try again. To try a backup out instead, do so on a network that cannot reach them", address, cmp.Or(status.GetClusterId(), status.GetLastClusterId())), nil
 	case err != nil && !slices.Contains(s.Excused, address):
 		return nil, refusal.Invalid.Because("%s, at %s (%.200s). If it is a replica of the old cluster, as one with other certificates may be, stop it for good, and try again. "+
 			"If it is not, add --unrelated %[2]s to `quarry survey`", refusal.ErrUnidentified.Cause, address, refusal.From(err).Cause)
@@ -76,8 +76,11 @@ func (s search) identify(ctx context.Context, address string) (*quarryv1.StatusR
 	return quarryv1.NewClusterServiceClient(conn).Status(ctx, new(quarryv1.StatusRequest))
 }
 
-// counts is false of a replica that belongs to no cluster yet.
-func (s search) counts(status *quarryv1.StatusResponse) bool {
+// counts is true of an emptied replica too, unless its address is excused, as it is if it is about to join this cluster.
+func (s search) counts(address string, status *quarryv1.StatusResponse) bool {
 	id := status.GetClusterId()
+	if id == 0 && !slices.Contains(s.Excused, address) {
+		id = status.GetLastClusterId()
+	}
 	return id != 0 && id != s.Own && slices.ContainsFunc(s.Kin, func(kin uint64) bool { return kin == id || slices.Contains(status.GetAncestors(), kin) })
 }

@@ -409,7 +409,9 @@ type StatusResponse struct {
 	ClusterId uint64 `protobuf:"varint,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// The clusters that this one was restored from, oldest first.
 	Ancestors []uint64 `protobuf:"fixed64,81,rep,packed,name=ancestors,proto3" json:"ancestors,omitempty"`
-	Id        uint64   `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
+	// While cluster_id is 0, the cluster that the member file says this replica last served, if any.
+	LastClusterId uint64 `protobuf:"varint,82,opt,name=last_cluster_id,json=lastClusterId,proto3" json:"last_cluster_id,omitempty"`
+	Id            uint64 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
 	// The member that leads, or 0.
 	Leader uint64 `protobuf:"varint,3,opt,name=leader,proto3" json:"leader,omitempty"`
 	Term   uint64 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
@@ -522,6 +524,13 @@ func (x *StatusResponse) GetAncestors() []uint64 {
 		return x.Ancestors
 	}
 	return nil
+}
+
+func (x *StatusResponse) GetLastClusterId() uint64 {
+	if x != nil {
+		return x.LastClusterId
+	}
+	return 0
 }
 
 func (x *StatusResponse) GetId() uint64 {
@@ -2040,11 +2049,12 @@ const file_quarry_v1_cluster_proto_rawDesc = "" +
 	"\fupper_micros\x18\x01 \x01(\x03R\vupperMicros\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\"%\n" +
 	"\rStatusRequest\x12\x14\n" +
-	"\x05syncs\x18\x01 \x01(\bR\x05syncs\"\x82\r\n" +
+	"\x05syncs\x18\x01 \x01(\bR\x05syncs\"\xaa\r\n" +
 	"\x0eStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x12\x1c\n" +
-	"\tancestors\x18Q \x03(\x06R\tancestors\x12\x0e\n" +
+	"\tancestors\x18Q \x03(\x06R\tancestors\x12&\n" +
+	"\x0flast_cluster_id\x18R \x01(\x04R\rlastClusterId\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06leader\x18\x03 \x01(\x04R\x06leader\x12\x12\n" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x18\n" +
