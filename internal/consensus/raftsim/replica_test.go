@@ -161,6 +161,7 @@ func (r *replica) kill() {
 	id := p.core.View().ID
 	// A connection's end arrives after what was sent on it.
 	r.after(maxLatency, func() {
+		p.app.machine = nil // Each process knows those that it greeted, so the dead are never collected.
 		for _, other := range r.replicas {
 			r.transmit(r, other, func(q *process) { q.do(func() { q.core.Disconnected(id) }) })
 		}

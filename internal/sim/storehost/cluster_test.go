@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/spoil"
 	"quarry.example/quarry/internal/changefeed/feedwire"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/feed/capture"
@@ -125,6 +126,7 @@ func (c *cluster) workFor(more uint64) {
 
 // spareSwampedHosts puts off the load while far more is under way than on a machine that keeps up, or a host is a second late.
 // The load does not slow by itself, so hosts that a stall has put behind would spend all their time on retries.
+// Only under -race, where keeping up takes most of a core. The plain build shows that the hosts bear the whole load.
 func (c *cluster) spareSwampedHosts() {
 	const swamped = 500
 	underWay, behind := 0, false
@@ -136,7 +138,7 @@ func (c *cluster) spareSwampedHosts() {
 			})
 		})
 	}
-	if underWay <= swamped && !behind {
+	if !spoil.Enabled || underWay <= swamped && !behind {
 		return
 	}
 	for _, h := range c.hosts {
