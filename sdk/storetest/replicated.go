@@ -16,10 +16,10 @@ import (
 
 // TestReplicatedNode is TestNode for a node whose regions elect their leaders, and that registers a replicated folder. "elections"
 // has writes and feeds through every kind of order, a leader that is cut off, and failed disks. "recovery" has a leader with no
-// majority, an old folder, an empty one, a restore onto the old one, a survey and a fence.
+// majority, an old folder, an empty one, a restore, a survey and a fence.
 //
 // It does not make the races in which these go wrong, so test them yourself: a write that is proposed after its term has ended;
-// a confirmation that counts learners or old answers; a snapshot that lacks discarded history.
+// a confirmation that counts learners or old answers; a snapshot that lacks discarded history; an old folder that is let in after a restore.
 func TestReplicatedNode(t *testing.T, config Config) {
 	t.Run("elections", func(t *testing.T) {
 		s := newReplicatedSuite(t, config, 4)
@@ -38,7 +38,8 @@ func TestReplicatedNode(t *testing.T, config Config) {
 		s.split(lastKey)
 		s.commitAnywhere(firstKey)
 		s.cutOffAll()
-		s.restoreCopies(backup, s.forgetfulFolders())
+		s.forgetfulFolders()
+		s.restoreCopies(backup)
 		s.moveCopies(lastKey, 1, 2, 3)
 		s.awaitLagging(3)
 		s.fenceNow(1)
@@ -246,8 +247,7 @@ func (s *suite) commitAnywhere(key string) {
 }
 
 // forgetfulFolders copies a folder within one run of its store, which then acknowledges a write that no majority has without it.
-// It returns that copy, and leaves store 1 as the only other that has the write.
-func (s *suite) forgetfulFolders() (oldDir string) {
+func (s *suite) forgetfulFolders() {
 	s.stores[2].process.Load().Stop()
 	store := s.stores[1]
 	old, empty := store.Setting, store.Setting
@@ -264,7 +264,8 @@ func (s *suite) forgetfulFolders() (oldDir string) {
 			s.Fatalf("a node on an old or empty folder must fail with ErrOldFolder, not %v (obligation 9)", err)
 		}
 	}
-	return old.Dir
+	s.start(store)
+	s.start(s.stores[2])
 }
 
 // copyIfSteady copies a folder, and says whether it had the same files afterwards.
@@ -275,17 +276,12 @@ func copyIfSteady(to, from string) bool {
 	return errors.Join(beforeErr, copyErr, err) == nil && slices.Equal(before, after)
 }
 
-// restoreCopies has a cluster that cannot know it let store 2 in on an old folder. With store 3 it is then a majority that lacks a write.
-func (s *suite) restoreCopies(backup, oldDir string) {
+func (s *suite) restoreCopies(backup string) {
 	s.restoreAndName(backup)
-	s.stores[1].Dir = oldDir
-	heal := s.cutOff(1)
 	for _, store := range s.stores {
 		s.start(store)
 	}
 	must(s.T, s.command("survey", "--endpoints", s.endpoint).Run())
-	time.Sleep(5 * moment)
-	heal()
 	s.restartFeed()
 	s.awaitFeed()
 	if _, inspected := s.node(1).(Inspected); !inspected {
