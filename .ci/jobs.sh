@@ -15,9 +15,10 @@ computing_packages=(
   ./internal/replica/{regiontree,state,regionmap,plan/planmodel} ./internal/sim/ledger ./internal/planner
   ./sdk/internal/{choice,topology} ./internal/replica/{shardplan,sizeindex,keytree} ./internal/consensus/quorumtime
 )
-# Their heaps are so small that the collector would otherwise run all the time.
-computing_gogc=400
 tags=known,thirdparty,upgrade
+
+# collect_seldom is for what computes, and mostly has a small heap. Without the limit, a starved collector lets one grow without end.
+collect_seldom() { export GOGC=400 GOMEMLIMIT=3GiB; }
 
 # kind_of PACKAGE prints the kind of the jobs that test it.
 kind_of() {
@@ -43,8 +44,8 @@ shards() {
   local pattern=${1:?} flag=$2
   shift 2
   # The first compiles what they share. Both give way to the jobs that are running already.
-  GOGC=$computing_gogc nice -n 5 go list "$flag" -export -deps "$@" >/dev/null
-  tested "$flag" "$@" | GOGC=$computing_gogc nice -n 5 xargs -r -P $(($(nproc) / 4 + 1)) -n 1 .ci/shards "${built:?}/$flag" "$pattern" "$flag"
+  nice -n 5 go list "$flag" -export -deps "$@" >/dev/null
+  tested "$flag" "$@" | nice -n 5 xargs -r -P $(($(nproc) / 4 + 1)) -n 1 .ci/shards "${built:?}/$flag" "$pattern" "$flag"
 }
 
 # job_of_planted PATCH COMMAND prints a job of the kind of the package that catches the patch.
