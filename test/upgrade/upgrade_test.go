@@ -3,12 +3,15 @@
 package upgrade
 
 import (
+	"crypto/rand"
+	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -48,16 +51,25 @@ func (r earlierRelease) unpackInto(dir string) *exec.Cmd {
 	return exec.Command("sh", "-ec", `mkdir -p "$2"; git -C ../.. archive "$1" | tar -x -C "$2"`, "sh", r.commit, dir)
 }
 
-// source is shared by all tests.
+// source is only to be read. It stays in the user's cache, since Go compiles it afresh at each new path.
 func (r earlierRelease) source(t *testing.T) (dir string) {
-	return harness.Shared(t, r.commit, r.unpackInto)
+	cache, err := os.UserCacheDir()
+	require.NoError(t, err)
+	dir = filepath.Join(cache, "quarry-releases", r.commit)
+	if _, err := os.Stat(dir); err != nil {
+		unpacked := dir + "." + rand.Text()
+		defer os.RemoveAll(unpacked)
+		harness.Output(t, r.unpackInto(unpacked))
+		_ = os.Rename(unpacked, dir) // Another test may have been first.
+	}
+	return dir
 }
 
 // program builds one of the release's once. With -trimpath every library would be compiled a second time.
-func (r earlierRelease) program(t *testing.T, folder string) (binary string) {
+func (r earlierRelease) program(t *testing.T, folder string, flags ...string) (binary string) {
 	dir := r.source(t)
 	return harness.Shared(t, filepath.Join(r.commit, "bin", filepath.Base(folder)), func(binary string) *exec.Cmd {
-		return exec.Command("go", "build", "-C", dir, "-o", binary, folder)
+		return exec.Command("go", slices.Concat([]string{"build", "-C", dir, "-o", binary}, flags, []string{folder})...)
 	})
 }
 
@@ -105,13 +117,21 @@ func TestUpgradeAppliesOldLogsAsTheLastReleaseDoes(t *testing.T) {
 }
 
 func logsAgree(t *testing.T, from earlierRelease) {
-	const program = "../testdata/programs/replay"
-	require.NoError(t, os.CopyFS(filepath.Join(from.source(t), "replay"), os.DirFS(program)))
-	if from.version < state.Version6 {
-		require.NoError(t, os.Remove(filepath.Join(from.source(t), "replay", "later.go")))
+	program, err := filepath.Abs("../testdata/programs/replay")
+	require.NoError(t, err)
+	files, err := os.ReadDir(program)
+	require.NoError(t, err)
+	added := map[string]string{}
+	for _, file := range files {
+		if file.Name() != "later.go" || from.version >= state.Version6 {
+			added[filepath.Join(from.source(t), "replay", file.Name())] = filepath.Join(program, file.Name())
+		}
 	}
+	overlay := filepath.Join(t.TempDir(), "overlay.json")
+	encoded, err := json.Marshal(map[string]any{"Replace": added})
+	require.NoError(t, errors.Join(err, os.WriteFile(overlay, encoded, 0o600)))
 	today := harness.Shared(t, "replay", func(binary string) *exec.Cmd { return exec.Command("go", "build", "-o", binary, program) })
-	pipeline := exec.CommandContext(t.Context(), "sh", "-c", `"$1" record "$2" | "$3" check`, "sh", from.program(t, "./replay"), *oldLogs, today)
+	pipeline := exec.CommandContext(t.Context(), "sh", "-c", `"$1" record "$2" | "$3" check`, "sh", from.program(t, "./replay", "-overlay", overlay), *oldLogs, today)
 	require.Equal(t, *oldLogs+" logs agree\n", harness.Output(t, pipeline))
 }
 
