@@ -52,12 +52,14 @@ func (c *Client) fetchBackup(ctx context.Context, to io.Writer) error {
 		if err == nil {
 			first, err = stream.Recv()
 		}
+		if err == nil && !beat.answered() {
+			err = errNoAnswer
+		}
 		if err != nil {
 			cause = refusal.From(err)
 			limit.Reset(time.Until(deadline()))
 			return err
 		}
-		beat.answered()
 		outcome = copyBackup(to, first, stream)
 		return nil
 	})

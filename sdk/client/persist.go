@@ -26,9 +26,10 @@ type pulse struct {
 
 func (p *pulse) waiting() { p.since.Store(new(time.Now())) }
 
-func (p *pulse) answered() {
-	p.since.Store(nil)
+// answered ends the wait, after which the try is not cut short. It is too late if that has been decided.
+func (p *pulse) answered() (inTime bool) {
 	p.answers.Store(true)
+	return p.since.Swap(nil) != nil
 }
 
 // persist tries a gRPC call until there is a final answer or ctx ends. With a nil pulse, a try is never cut short.
@@ -87,14 +88,15 @@ func (c *Client) tryOnce(ctx context.Context, who audience, replica framed.Targe
 	go func() {
 		for next := patience; wake.Sleep(trying, next); {
 			next = patience
-			if since := p.since.Load(); since != nil {
+			since := p.since.Load()
+			if since != nil {
 				next -= time.Since(*since)
 			}
 			if next > 0 {
 				continue
 			}
 			v := c.pool.doubt(wayOf(replica))
-			if better := v.choice(who); better.Err == nil && better.Direct.Address != replica.Address {
+			if better := v.choice(who); better.Err == nil && better.Direct.Address != replica.Address && p.since.CompareAndSwap(since, nil) {
 				cancel()
 			}
 			c.grpc.ping(c.life, replica.Address, c.config.Timeout, v.links[wayOf(replica)])
