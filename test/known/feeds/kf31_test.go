@@ -4,23 +4,14 @@ package cases
 
 import (
 	"fmt"
-	"os"
-	"os/exec"
-	"path/filepath"
-	"regexp"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"quarry.example/quarry/server/test/harness"
 )
 
 // Subscribers catch up within 15 s with a hot range that kept moving, under faults and on one core.
 func TestKF31_SometimesFeedsOfAHotMovingRangeCatchUp(t *testing.T) {
-	process, err := os.ReadFile("/proc/self/status")
-	require.NoError(t, err)
-	core := regexp.MustCompile(`Cpus_allowed_list:\s*(\d+)`).FindSubmatch(process)[1]
-	require.Regexp(t, `drain_s .* held`, moveHotRange(t, 30_000, "taskset", "-c", string(core)))
+	require.Regexp(t, `drain_s .* held`, moveHotRange(t, 30_000, onOneCore(t)...))
 }
 
 // The range is cool, and there are more cores. It asks only that they catch up, since it must pass however slow the machine is.
@@ -29,9 +20,7 @@ func TestKF31_Control(t *testing.T) {
 }
 
 func moveHotRange(t *testing.T, writes int, prefix ...string) (report string) {
-	dir := t.TempDir()
-	workload := filepath.Join(dir, "hot.json")
-	require.NoError(t, os.WriteFile(workload, fmt.Appendf(nil, `{
+	return simulate(t, fmt.Sprintf(`{
 		"name": "hot", "seed": 7, "duration_s": 16, "subscribers": [{"count": 6}], "limits": {"drain_s": 15},
 		"cluster": {"replicas": 1, "stores": 10, "feed_servers": 3, "regions": 2000},
 		"load": [
@@ -41,11 +30,5 @@ func moveHotRange(t *testing.T, writes int, prefix ...string) (report string) {
 		"events": [
 			{"at_s": 4, "do": "kill", "target": "feed_server", "for_s": 3, "grace_s": 8},
 			{"at_s": 10, "do": "kill", "target": "stores", "fraction": 0.1, "for_s": 4, "takeover_ms": {"min": 500, "max": 2000}, "grace_s": 5}
-		]}`, writes, writes/100), 0o600))
-	prefix = append(prefix, harness.Binary, "sim", "run", workload)
-	run := exec.CommandContext(t.Context(), prefix[0], prefix[1:]...)
-	run.Env = append(os.Environ(), "TMPDIR="+dir)
-	printed, _ := run.CombinedOutput() // A run on busy cores is void, and so ends with an error.
-	require.Regexp(t, `feed_missing .* held`, string(printed))
-	return string(printed)
+		]}`, writes, writes/100), prefix...)
 }

@@ -1,0 +1,34 @@
+//go:build known
+
+package cases
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/server/test/harness"
+)
+
+// simulate runs a workload under the command in prefix, if any. No change may be missing.
+func simulate(t *testing.T, workload string, prefix ...string) (report string) {
+	dir := t.TempDir()
+	file := filepath.Join(dir, "workload.json")
+	require.NoError(t, os.WriteFile(file, []byte(workload), 0o600))
+	prefix = append(prefix, harness.Binary, "sim", "run", file)
+	run := exec.CommandContext(t.Context(), prefix[0], prefix[1:]...)
+	run.Env = append(os.Environ(), "TMPDIR="+dir)
+	printed, _ := run.CombinedOutput() // A run on busy cores is void, and so ends with an error.
+	require.Regexp(t, `feed_missing .* held`, string(printed))
+	return string(printed)
+}
+
+func onOneCore(t *testing.T) (prefix []string) {
+	process, err := os.ReadFile("/proc/self/status")
+	require.NoError(t, err)
+	return []string{"taskset", "-c", string(regexp.MustCompile(`Cpus_allowed_list:\s*(\d+)`).FindSubmatch(process)[1])}
+}
