@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"errors"
 	"math"
 	"slices"
 
@@ -12,7 +13,9 @@ import (
 
 	"quarry.example/quarry/internal/changefeed/keymap"
 	"quarry.example/quarry/internal/changefeed/storewire"
+	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/feed/frontier"
 )
@@ -69,6 +72,10 @@ func (c *Capture) lookUp(ctx context.Context, asked []unmapped) ([]region.Span, 
 		calls.Go(func() error {
 			defer c.askingMap.Release(int64(len(queries)))
 			found, err := c.config.Cluster.Lookup(ctx, queries)
+			// To fail would throw the store's answer away, and the next would need the same lookups.
+			for errors.Is(err, refusal.Overloaded) && wake.Sleep(ctx, firstRetry) {
+				found, err = c.config.Cluster.Lookup(ctx, queries)
+			}
 			copy(spans[from:], found)
 			return err
 		})

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/feed/frontier"
 	"quarry.example/quarry/storefeed"
@@ -110,5 +111,34 @@ func TestEveryRegionOfAStretchIsHeldAgainstTheMap(t *testing.T) {
 		for i, w := range watches {
 			require.Equal(t, c.leaders[i] == 1, w.Resolved() == now, "region %d", i)
 		}
+	})
+}
+
+// crowdedMap refuses lookups while it has refusals left.
+type crowdedMap struct {
+	*testCluster
+	refusals atomic.Int64
+}
+
+func (c *crowdedMap) Lookup(ctx context.Context, queries []region.Query) ([]region.Span, error) {
+	if c.refusals.Add(-1) >= 0 {
+		return nil, refusal.Overloaded.Because("too many")
+	}
+	return c.testCluster.Lookup(ctx, queries)
+}
+
+func TestAnAnswerIsKeptWhileTheReplicasHaveNoTimeForItsLookups(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := &crowdedMap{testCluster: newCluster(t, 2, 2, true)}
+		var reads atomic.Int64
+		c.onRead = func(region.Range) { reads.Add(1) }
+		r := startCapture(t, c, 1)
+		r.through(c.tick())
+		before := reads.Load()
+		c.refusals.Store(5)
+		c.move(0)
+		r.through(c.tick())
+		require.Negative(t, c.refusals.Load())
+		require.Equal(t, before+1, reads.Load())
 	})
 }
