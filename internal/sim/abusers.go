@@ -1,8 +1,6 @@
 package sim
 
 import (
-	"slices"
-
 	"quarry.example/quarry/server/internal/ops/survey"
 	"quarry.example/quarry/server/internal/sim/measure"
 )
@@ -21,9 +19,4 @@ func (c *checker) finishAbusers() error {
 	return ask(c.ctx, c, c.crew.loads, "FinishAbusers", func(*process) any { return none }, func(sheet *measure.Sheet) {
 		c.locked(func() { c.sheet.Merge(sheet) })
 	})
-}
-
-// checkingLoads leaves out the workers that have only abusers, which may be slow to answer.
-func (c *crew) checkingLoads() []*process {
-	return slices.DeleteFunc(slices.Clone(c.loads), func(p *process) bool { return p.shares.OnlyAbusers() })
 }

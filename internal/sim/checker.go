@@ -91,7 +91,14 @@ func (c *checker) locked(do func()) {
 func (c *checker) admit(h *process) { c.locked(func() { c.hosts = append(c.hosts, h) }) }
 
 // start adds the load workers.
-func (c *checker) start() { c.locked(func() { c.started = true }) }
+func (c *checker) start() {
+	c.locked(func() { c.started = true })
+	for _, p := range c.crew.loads {
+		if !p.shares.HasRouters() {
+			go c.keepCounting(p)
+		}
+	}
+}
 
 func (c *checker) keepChecking() {
 	for c.sleepUntil(c.ctx, c.clock.Now()+roundPeriod) {
@@ -172,11 +179,40 @@ func (c *checker) checkGaps() {
 	}
 }
 
+// loads returns the load workers that take part in the rounds, which are those with routers.
 func (c *checker) loads() []*process {
 	if !c.started {
 		return nil
 	}
-	return c.crew.loads
+	return slices.DeleteFunc(slices.Clone(c.crew.loads), func(p *process) bool { return !p.shares.HasRouters() })
+}
+
+// keepCounting is the rounds of any other load worker. Those may be slow to answer, and nothing waits for them.
+func (c *checker) keepCounting(p *process) {
+	var found routers.Findings
+	clockSet := c.clock.Now()
+	count := func(p *process) error {
+		if c.Listen != "" && c.clock.Now() > clockSet+clockPeriod {
+			clockSet = c.clock.Now()
+			return c.setClock(c.ctx, p, laterPings)
+		}
+		var reply routers.Findings
+		err := p.call(c.ctx, "Sync", &routers.Briefing{}, &reply)
+		if err == nil {
+			found = reply
+		}
+		return err
+	}
+	for running := true; running; {
+		found = routers.Findings{}
+		_ = c.crew.tolerate([]*process{p}, count) // Neither call fails but by losing the worker.
+		running = c.sleepUntil(c.ctx, c.clock.Now()+roundPeriod)
+		c.locked(func() {
+			if running = running && c.sheet != nil; running {
+				c.sheet.Merge(found.Sheet)
+			}
+		})
+	}
 }
 
 // ask calls some workers, and gives their replies to take, one at a time.
@@ -329,12 +365,7 @@ func (c *checker) syncLoads(ctx context.Context, news []truth.News, marks []trut
 
 func (c *checker) briefLoads(ctx context.Context, b *routers.Briefing) error {
 	c.waiting, b.Partial = 0, !c.crew.whole()
-	return ask(ctx, c, c.crew.checkingLoads(), "Sync", func(p *process) any {
-		if !p.shares.HasRouters() {
-			return &routers.Briefing{}
-		}
-		return b
-	}, func(f *routers.Findings) {
+	return ask(ctx, c, c.loads(), "Sync", func(*process) any { return b }, func(f *routers.Findings) {
 		c.sheet.Merge(f.Sheet)
 		c.waiting += f.Waiting
 		c.timestamps.Add(f.Grants)

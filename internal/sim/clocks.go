@@ -89,6 +89,9 @@ func (c *checker) setClocks(ctx context.Context) (err error) {
 			err = c.crew.tolerate(workers, func(p *process) error { return c.setClock(ctx, p, laterPings) })
 		}
 	}
+	if c.started {
+		workers = slices.Concat(c.hosts, c.crew.loads)
+	}
 	for _, p := range workers {
 		c.clockError = max(c.clockError, time.Duration(p.clockError.Load())+drift)
 	}

@@ -88,9 +88,6 @@ type Shares struct {
 	Paced, Eager, Subscribers, Bystanders, Abusers workload.Share
 }
 
-// OnlyAbusers reports whether the worker has nothing to check, and nothing to do on time.
-func (s Shares) OnlyAbusers() bool { return s.Abusers.Of > 0 && s == Shares{Abusers: s.Abusers} }
-
 // HasRouters reports whether the worker issues any reads.
 func (s Shares) HasRouters() bool { return s.Paced.Of+s.Eager.Of > 0 }
 
