@@ -24,7 +24,7 @@ type waitFlags struct {
 }
 
 func (f *waitFlags) await(ctx context.Context, env *Env, wait func(ctx context.Context, waiting func(what string)) error) error {
-	ctx, cancel := context.WithTimeout(ctx, f.Wait)
+	ctx, cancel := context.WithTimeoutCause(ctx, f.Wait, fmt.Errorf("the --wait of %v is over", f.Wait))
 	defer cancel()
 	return wait(ctx, func(what string) { fmt.Fprintf(env.Stderr, "Waiting for %s.\n", what) })
 }

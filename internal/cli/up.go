@@ -20,7 +20,7 @@ const restartPause = 5 * time.Second
 
 type upCmd struct {
 	Demo        bool       `help:"Put the cluster under a simulated load sized to this machine, with a hot range and two subscribers, and print live figures."`
-	Keep        string     `type:"path" placeholder:"FOLDER" help:"Keep data and logs here, and restart from them next time. Default: a temporary folder."`
+	Keep        string     `type:"path" placeholder:"FOLDER" help:"Keep data and logs here, and restart from them next time, with the stores and regions of the first start. Default: a temporary folder."`
 	Replicas    uint8      `default:"3" positive:"" help:"Metadata replicas."`
 	FeedServers uint8      `default:"2" help:"Feed servers."`
 	Planners    uint8      `default:"1" help:"Planners, of which all but one stand by. With 0, regions move only when you say so."`

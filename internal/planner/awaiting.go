@@ -21,7 +21,7 @@ func await(ctx context.Context, waiting func(what string), look func() (awaited 
 		case err == nil && awaited == "":
 			return nil
 		case ctx.Err() != nil || errors.Is(err, context.DeadlineExceeded):
-			return fmt.Errorf("stopped waiting for %s: %w", cmp.Or(last, "the cluster"), cmp.Or(ctx.Err(), err))
+			return fmt.Errorf("stopped waiting for %s: %w", cmp.Or(last, "the cluster"), cmp.Or(context.Cause(ctx), err))
 		case err != nil:
 			return err
 		case awaited != last:
