@@ -3,6 +3,7 @@ package port
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"net"
 	"sync/atomic"
 	"time"
@@ -21,7 +22,10 @@ const grpcConnectionBytes = 24 << 10
 
 // Setting up a gRPC connection is paid for from the budget, since thousands at once would take every
 // core. Past its patience it goes ahead, as the client may be a store.
-const setUpCost, setUpPatience = 300 * time.Microsecond, 3 * time.Second
+const setUpCost, longestSetUpPatience = 300 * time.Microsecond, 3 * time.Second
+
+// setUpPatience differs for each connection, or a crowd that came together would also go ahead together.
+func setUpPatience() time.Duration { return longestSetUpPatience - rand.N(longestSetUpPatience*2/3) }
 
 func guardUnary(ctx context.Context, request any, info *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
 	if err := security.PeerOf(ctx).May(info.FullMethod); err != nil {
@@ -36,7 +40,7 @@ func (s *Server) serveGRPC(ctx context.Context, conn net.Conn, to *handoff, pace
 	defer closed()
 	client := budget.ClientOf(ctx)
 	if client != nil {
-		_ = client.Do(ctx, &budget.Job{Outside: setUpCost}, time.Now().Add(setUpPatience))
+		_ = client.Do(ctx, &budget.Job{Outside: setUpCost}, time.Now().Add(setUpPatience()))
 		client.Grow(grpcConnectionBytes)
 	}
 	to.lend(ctx, &lentConn{

@@ -38,3 +38,14 @@ func TestOpenCallsGetPastAnEmptyBudgetOnlyOneAtATime(t *testing.T) {
 	require.Greater(t, withoutTurn, uint64(1))
 	require.LessOrEqual(t, withoutTurn, uint64(time.Since(began)/callPatience))
 }
+
+func TestACrowdThatDialledTogetherDoesNotRunOutOfPatienceTogether(t *testing.T) {
+	const crowd, moment = 5000, 100 * time.Millisecond
+	together := map[time.Duration]int{}
+	for range crowd {
+		waited := setUpPatience()
+		require.LessOrEqual(t, waited, longestSetUpPatience)
+		together[waited/moment]++
+		require.Less(t, together[waited/moment], crowd/10)
+	}
+}
