@@ -14,9 +14,12 @@ const (
 	usualGCPercent, gcPercentStep = 100, 50
 	// A leader lets garbage build up to one part in garbageShare of its map's memory.
 	garbageShare = 5
+	// Only a crowd of clients fills a small map's heap past crowdedBytes. Garbage must not double what they take.
+	crowdedBytes, crowdedGCPercent = 320 << 20, 60
 )
 
-// spaceCollections keeps the garbage collections of a large map's leader over ten seconds apart, unless GOGC is set.
+// spaceCollections keeps the garbage collections of a large map's leader over ten seconds apart, and a crowded leader's
+// garbage small, unless GOGC is set.
 //
 // With thousands of stores connected, one takes every idle processor for 50 ms, and two in ten seconds can make a hundredth
 // of the reports late. Most of the garbage is the Raft library's copy of each entry. See journal/requests/leader-stalls.md.
@@ -47,5 +50,9 @@ func (s *Server) spaceCollections(ctx context.Context) {
 // gcPercentFor returns the setting for a heap of which so much is in use.
 func gcPercentFor(mapBytes, liveBytes uint64) int {
 	percent := int(100 * (mapBytes / garbageShare) / max(liveBytes, 32<<20))
-	return max(percent-percent%gcPercentStep, usualGCPercent)
+	least := usualGCPercent
+	if liveBytes > crowdedBytes {
+		least = crowdedGCPercent
+	}
+	return max(percent-percent%gcPercentStep, least)
 }

@@ -11,5 +11,7 @@ func TestOnlyALargeMapSpacesCollectionsOut(t *testing.T) {
 	require.Equal(t, usualGCPercent, gcPercentFor(0, 0))
 	require.Equal(t, usualGCPercent, gcPercentFor(320*mib, 120*mib), "the rated load")
 	require.Equal(t, 250, gcPercentFor(3200*mib, 240*mib), "ten times that")
-	require.Equal(t, usualGCPercent, gcPercentFor(3200*mib, 1000*mib), "a heap that an overload has filled")
+	require.Equal(t, crowdedGCPercent, gcPercentFor(3200*mib, 1000*mib), "a heap that an overload has filled")
+	require.Equal(t, crowdedGCPercent, gcPercentFor(500*mib, 500*mib), "a crowd")
+	require.Equal(t, 150, gcPercentFor(3200*mib, 400*mib), "a crowd beside a large map")
 }
