@@ -40,6 +40,9 @@ const (
 	// coordinatorProcessors keeps the garbage collector from taking a quarter of a big machine at
 	// once. It must be no fewer than a replica gets, since that is limited by its parent's.
 	coordinatorProcessors = 8
+	// calmProcessors are its own during a load without events, on a machine that it shares with the stores. Its heap grows with
+	// every change of the map, and a collection takes all of them for as long as it lasts. See journal/requests/slow-syncs.md.
+	calmProcessors = 3
 	// headStart lets every worker hear of the load's start, and connect its subscribers, before it comes.
 	headStart = time.Second
 	// crashNews is how long the news of a crash may take, after a connection has broken.
@@ -303,6 +306,9 @@ func (r *run) runLoad() error {
 	r.sleepUntil(r.ctx, load.From)
 	// Events may need proxies, which run here and must not wait for the checks.
 	if len(r.Workload.Events) == 0 {
+		if r.Listen == "" {
+			defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), calmProcessors)))
+		}
 		var economizing sync.WaitGroup
 		defer economizing.Wait()
 		ctx, cancel := context.WithCancel(r.ctx)
