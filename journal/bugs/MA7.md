@@ -19,4 +19,4 @@ for the last four rounds. The replica had between 864 and 1,886 MiB resident aft
 
 **Measured again,** with ten such rounds, in one run each. With keys that halved from 16,000 bytes to 2,000 and began again, the map stayed at 698 MiB and the replica's peak was 992.
 With short and long keys in turn, the map stayed at 940 and the peak was 1,376, from the fourth round on. That fits long leaves being mapped beside shared pages that lie free.
-Giving those pages back was not built: they are parts of huge pages, which the kernel would join again. There is no case yet.
+Giving those pages back was not built: they are parts of huge pages, which the kernel would join again. `TestMA7_FreedMemoryServesLongKeys` shows that cause.
