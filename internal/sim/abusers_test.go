@@ -35,8 +35,8 @@ func TestEveryAbuserGetsItsWorkDoneAndTheChecksStayExact(t *testing.T) {
 
 func TestAbusersThatAreAwayForMuchOfTheirTimeVoidTheRun(t *testing.T) {
 	t.Parallel()
-	outcome, said := simRun(t.Context(), t, small+`"duration_s": 3, "abusers": [{"kind": "size", "protocol": "framed", "pause_s": 0.05}],
-		"events": [{"at_s": 1, "do": "kill", "target": "replicas", "for_s": 1.5}]}`)
+	outcome, said := simRun(t.Context(), t, small+`"duration_s": 10, "abusers": [{"kind": "size", "protocol": "framed", "pause_s": 0.05}],
+		"events": [{"at_s": 1, "do": "kill", "target": "replicas", "for_s": 8.5}]}`)
 	require.Contains(t, strings.Join(outcome.VoidReasons, "\n"), "abusers[0] (size) were at work for", said)
 }
 

@@ -155,13 +155,13 @@ func reconnect(o *harness.Owners, taker uint64) {
 func loseNode(o *harness.Owners, step harness.MoveStep, newTaker bool) (victim uint64, led []region.Range) {
 	o.Calm.Store(true)
 	defer o.Calm.Store(false)
+	var spans []region.Span
 	o.Await("the orders to end, and the map to be whole", func() bool {
 		orders, err := o.Client().Orders(o.T.Context())
-		spans := o.Spans()
+		spans = o.Spans()
 		return err == nil && len(orders) == 0 && spans != nil && !slices.ContainsFunc(spans, func(s region.Span) bool { return s.IsGap() })
 	})
 	o.BackUp()
-	spans := o.Spans()
 	moving := spans[o.Rng.IntN(len(spans))].Region
 	taker := moving.Leader%3 + 1
 	if o.StartNode(ownersNodes); newTaker {
