@@ -16,10 +16,15 @@ import (
 
 // simulate runs a workload under the command in prefix, if any. No change may be missing.
 func simulate(t *testing.T, workload string, prefix ...string) (report string) {
+	return simulateWith(t, workload, prefix)
+}
+
+// simulateWith is simulate with flags.
+func simulateWith(t *testing.T, workload string, prefix []string, flags ...string) (report string) {
 	dir := t.TempDir()
 	file := filepath.Join(dir, "workload.json")
 	require.NoError(t, os.WriteFile(file, []byte(workload), 0o600))
-	prefix = append(prefix, harness.Binary, "sim", "run", file)
+	prefix = append(append(prefix, harness.Binary, "sim", "run", file), flags...)
 	run := exec.CommandContext(t.Context(), prefix[0], prefix[1:]...)
 	run.Env = append(os.Environ(), "TMPDIR="+dir)
 	printed, _ := run.CombinedOutput() // A run on busy cores is void, and so ends with an error.
