@@ -175,7 +175,7 @@ func survey(why bool) (lags []int64, history uint64, cause string) {
 	if worst := slices.Index(lags, slices.Max(lags)); why && lags[worst] > 700 {
 		lag, _ := feeds[worst].Lag(ctx, &quarryv1.LagRequest{Range: statuses[worst].GetShard(), Limit: 1})
 		for _, h := range lag.GetHolders() {
-			cause = fmt.Sprintf("%q store %d", h.GetCause(), h.GetStore())
+			cause = fmt.Sprintf("%q %d ms store %d", h.GetCause(), time.Since(region.Timestamp(h.GetResolved()).Time()).Milliseconds(), h.GetStore())
 		}
 	}
 	return lags, history, cause
