@@ -100,3 +100,26 @@ func TestAReaderWhoseEveryLifeIsShorterThanAWindowCatchesUp(t *testing.T) {
 		}
 	})
 }
+
+// largeMap is stores that take three seconds to look at their regions.
+type largeMap struct{ *bench }
+
+func (m largeMap) History(ctx context.Context, keys region.Range, after, through region.Timestamp, yield func(*region.Change) error) error {
+	wake.Sleep(ctx, 3*time.Second)
+	return m.bench.History(ctx, keys, after, through, yield)
+}
+
+func TestAMinuteOfLightHistoryCostsFewPassesOverALargeMap(t *testing.T) {
+	onBench(t, func(t *testing.T, b *bench) {
+		const keys, seconds, after = 64, 64, logBase - 64*history.Grain
+		b.sessions.Past = history.New(largeMap{b}, 128<<20)
+		value := make([]byte, 2<<10)
+		for i := range region.Timestamp(keys * seconds) {
+			b.stored = append(b.stored, region.Change{Key: []byte{byte(i / seconds)}, Value: value, Timestamp: after + (i%seconds+1)*history.Grain})
+		}
+		l := b.subscribe(&quarryv1.SubscribeRequest{After: uint64(after)}, 0)
+		time.Sleep(time.Minute)
+		l.requireCaughtUp(t, len(b.stored))
+		require.LessOrEqual(t, b.sessions.Past.Reads.Load(), uint64(3))
+	})
+}

@@ -25,7 +25,7 @@ const (
 // only at its end, which speaks for short ones. But a store looks at each of its regions for every window, however
 // few have changed. So windows are kept short only while that does not cost the good pace.
 type Windows struct {
-	// reach is the longest window, a power of two. The first is as long as it can be, in case little has changed, and is cut to a Grain if not.
+	// reach is the longest window, a power of two. The first is as long as it can be, in case little has changed, and is cut short if not.
 	reach region.Timestamp
 	// Given is what this one has given at that length, and waited how long the stores have taken over it.
 	Given  int
@@ -72,12 +72,21 @@ func (w *Windows) ShortenWindow(floor, through region.Timestamp, usual int) regi
 	}
 	// Each halving repeats what was given, and a reader that is restarted meanwhile has gained nothing. Each doubling gives it a resolved timestamp.
 	if first {
-		w.reach = Grain
+		w.reach = w.shortest(floor)
 	}
 	for w.earlier, w.Given = w.earlier+w.Given-bytes/4, bytes/4; w.reach > Grain && (w.reachEnd(floor) >= through || w.reach >= through-floor); {
 		w.reach /= 2
 	}
 	return min(through, w.reachEnd(floor))
+}
+
+// shortest returns the least reach that keeps twice the good pace, if each window takes the stores as long as this one has.
+func (w *Windows) shortest(floor region.Timestamp) region.Timestamp {
+	reach := Grain
+	for w.pace(floor, floor+reach) < 2*goodPace {
+		reach *= 2
+	}
+	return reach
 }
 
 // EndWindow doubles the next, if this one has given little, or if that may bring the good pace.
