@@ -1,3 +1,5 @@
+//go:build linux
+
 // Command syncs times three logs' syncs on one disk, beside each thing that a replica does to its other files.
 //
 //	go run ./experiments/syncs FOLDER SECONDS ROUNDS
