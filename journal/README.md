@@ -160,7 +160,8 @@ One that is marked *superseded* describes a design that a later entry replaced. 
 | [wide-crowds](delivery/wide-crowds.md) | One server for each wide subscriber |
 | [whole-transactions](delivery/whole-transactions.md) | Changes in commit order, in bounded memory |
 | [early-rounds](delivery/early-rounds.md) | Rounds as often as a budget of cores and packets allows |
-| [full-link](delivery/full-link.md) | Pacing those who fill a link, and why it does not ship |
+| [full-link](delivery/full-link.md) | Pacing those who fill a link, and why it does not ship. *Superseded by [yielding-to-a-queue](delivery/yielding-to-a-queue.md)* |
+| [yielding-to-a-queue](delivery/yielding-to-a-queue.md) | Subscribers keep a full link's queue short, and the relay goes first |
 | [feed-overload](delivery/feed-overload.md) | Turns in a relay's queue, and moves during a backlog |
 | [previous-values](delivery/previous-values.md) | Looking previous values up, several prefixes in one feed, and Debezium's format |
 | [feed-fanout](delivery/feed-fanout.md) | Serving thousands of subscribers from one log |

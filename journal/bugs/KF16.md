@@ -4,4 +4,5 @@
 
 **Cause.** A feed server admits subscribers by its memory and its descriptors alone.
 
-**Not fixed.** No fix was tried, and the run was not repeated. There is no case, since it would assert a real latency.
+**Not fixed.** Refusing newcomers while the server's timers are late was turned down on paper: after a failure it would refuse those who have just lost their server, on all the others at once.
+In `go run ./test/known KF16`, 5,000 subscribers of two servers on one core waited 2.4 s.

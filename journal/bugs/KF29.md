@@ -1,6 +1,6 @@
 # KF29: subscribers that fill a feed server's link delay the others
 
-**Found by** a model reading the project's records. **Still open.** [feed-handover.md](../delivery/feed-handover.md#a-full-link) has the earlier remedies, and [full-link.md](../delivery/full-link.md) one that meets the limit here and misfired on a fleet.
+**Found by** a model reading the project's records. **Mended for a link with a queue, by [yielding to that](../delivery/yielding-to-a-queue.md). It is still open for one that drops packets instead, for a hundred wide subscribers, and often for wide ones over gRPC.** What follows is from before. [feed-handover.md](../delivery/feed-handover.md#a-full-link) has the earlier remedies, and [full-link.md](../delivery/full-link.md) one that meets the limit here and misfired on a fleet.
 
 **How it shows.** `experiments/waits/full-link.sh QUARRY`. Two servers send at most 100 Mbit/s each, and 30 subscribers to every key want five times what both can. Fifty narrow ones then wait for about 2 s.
 
@@ -25,5 +25,4 @@ The wide subscribers took 45 s or more to drain. In one run of each of the first
 So the first two changes together take off about two thirds, and still miss. What is left was not traced, but the link's own queue holds 160 ms.
 They are not kept yet. The keep-alive's write is what saves a connection from starving in a long queue for turns, so it must first keep its place across rounds. Nor was any run made with more servers or a crowd.
 
-**Case.** None. The server learns of a full link only from the kernel's counts, and rightly takes a slow reader or proxy for trouble at the other end. So a case needs `tc`, and what it shows is a real latency.
-`TestOnlyItsOwnLinkMakesAServerFull` pins the first cause, from inside the package.
+**Case.** `go run ./test/known KF29` has the link that drops packets. It needs `tc` and a network namespace.

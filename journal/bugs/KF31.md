@@ -17,3 +17,7 @@ Feed servers were current 15 s after the load should have ended, while the hosts
 
 **Since then** waits of the servers' own were found, and [two were removed](../delivery/feed-overload.md). A hot range still falls behind while it is read from history, above all if the shards are cut anew meanwhile.
 A surge [no longer moves the shards](../delivery/feed-overload.md#no-shard-moves-for-a-surge), and the case on one core still fails.
+
+**Measured again** at the end of this release. With the feed servers on two cores of their own, such a range is current [5 to 14 s after a surge of 5](../delivery/feed-overload.md#at-the-end-of-the-release), and those cores are full until then.
+The case still fails. Its one core was shared with other work, the store hosts took three times as much of it as the feed servers, and after two minutes three subscribers had yet to catch up.
+With only the feed servers on that core, of which they got a third, it drained in 20 s.

@@ -5,4 +5,4 @@
 **Cause.** Memory for frames from stores is bounded. A frame of over 5 MiB cannot pass the queue for it, and turns go to the oldest waiter and the newest quick one. So one that comes in the middle of a crowd of such frames is served late.
 Any other order makes another of them last.
 
-**Case.** None. The queue is private to `internal/feed/capture`, and from outside it a reader's place depends on when the stores' answers arrive.
+**Case.** `go run ./test/known KF33`. A reader in the middle of 40 waited for 19 of them.

@@ -28,4 +28,8 @@ In `TestAStoreThatWasAwayAsAReadBeganCostsNoTripForEachRegion` a read took 941 t
 Storms still take up to 25 s to calm in this mode, since its stores keep transactions open for that long.
 
 **What is left.** The symptom [came back](../checking/outside-record-v8.md#the-end-of-the-release) in two modes when four runs shared crowded cores, and in both runs of `-big`. Nothing was lost. Those two made about a quarter of their usual commits,
-and one took 22 s to calm before any fault. Their seeds and programs held with half as many runs at once. So this is taken for overload, but those reads were not traced. There is no case.
+and one took 22 s to calm before any fault. Their seeds and programs held with half as many runs at once. So this is taken for overload, but those reads were not traced.
+
+**A second cause,** traced in `-big`: [the first window of history spanned the whole backlog](../delivery/feed-history.md#the-first-window), so a sink that was restarted every few seconds never saved a checkpoint.
+With that mended the sinks gain a minute in 30 s, where they had gained 0 to 15 s. `-big` still missed on busy cores, where the checker's own webhook is the limit, and about half of what came were repeats.
+A window is never cut while the stores give it under eight times as fast as it was written. That may be why one checkpoint still stood for 55 s, and `go run ./test/known OR1` shows it.

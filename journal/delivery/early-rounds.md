@@ -60,3 +60,14 @@ They were not repeated after three later changes: seals 2 ms apart in place of 1
 A budget for each server was wrong. On a fleet, eight servers with 375 senders each made a round every 7 ms. Each sent 40,000 packets a second, where it had sent 10,000 to 18,000, and the network gave way.
 So all servers together now send one packet every 9 µs at most, each reckoning that the others have as many senders as itself. With two servers that changes nothing.
 The fleet then had a delivery p99 of 153 ms under `rated`, against 20,316 without this rule and 913 before rounds had a budget, in single void runs.
+
+## With the budget of packets
+
+For 12 s on 32 quiet cores, in turn with v0.7.0's servers, on seeds 8801 to 8803. None was void, and under 0.9 core-seconds were stolen from each. The build was 9f7c4116, before [subscribers yielded to a queue](yielding-to-a-queue.md).
+
+| | v0.7.0 | Now |
+|---|---|---|
+| 300 subscribers: delivery p99, ms | 29.8; 29.8; 32.6 | 7.8; 7.5; 7.5 |
+| Feed servers' cores | 1.5; 1.5; 1.7 | 2.8; 3.1; 2.8 |
+| 3,000 subscribers: delivery p99, ms | 86.0; 87.6; 85.5 | 31.4; 31.1; 31.2 |
+| Feed servers' cores | 2.3; 2.5; 2.4 | 4.1; 4.2; 4.3 |

@@ -46,3 +46,14 @@ One server, 2 million regions, 200,000 writes a second, and a subscriber to ever
 | 30a1359 | 75 s behind after 40 s | 7, for 5 s of history |
 | Now | Caught up in 37 s | 7, for all of it |
 | Windows that grow up to eightfold at once | Caught up in 26 s | 7. It saved no pass, so the gain is put down to the machine, and it was dropped |
+
+## The first window
+
+It was as long as the backlog, and was halved only once it had given 64 MiB. The outside checker's sinks were killed every 4 s, two minutes behind 7 MB/s of writes. Each life got the same first keys again, and 86% of what they were sent were repeats.
+
+| Option | Result |
+|---|---|
+| Begin with a second, and double | Not built. Every short history would cost a pass over the regions for each doubling |
+| Cut the first window once it has given a sixteenth of the usual | With little memory, a crowd that rewinds read the stores 1.5 times, and failed its test |
+| Cut it to a second once it has given 4 MiB | A minute of light history on a map that takes 3 s to visit cost 8 passes |
+| **The same, but no shorter than the stores can give at eight times the pace of writing** | Ships. That case costs 3 passes at most, where it cost one. A reader that is restarted after each 16 MiB now catches up |

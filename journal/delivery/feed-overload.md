@@ -103,6 +103,30 @@ With one server stopped for 90 ms of each 100, the others' worst lag was 550 ms,
 **What stands in the way:** a region that moves while its stream is a second behind misses that stream. In a trace, 1.15 GB of a surge's 1.4 came twice, once to be dropped and once as history, and resolved timestamps stood still until the last of it.
 An Offer that carries its handover is still the cure, and is still not built.
 
+## At the end of the release
+
+The same three surges, in turn with v0.7.0's servers, on seeds 8811 to 8813. The second now also splits and merges its regions, 300 times a second. These are the seconds from a surge's end until lag stays under 1 s, and the target is 10.
+In the first pair the machine waited 54 and 15 core-seconds for its host, and in the others 1 to 6.
+
+| Surge | v0.7.0 | Now |
+|---|---|---|
+| A hot range that moves | Over 22; over 22; 19 | **14**; 7; 7 |
+| It also jumps, splits, and loses its server | Over 22; 18; 19 | **13**; 5; 8 |
+| All keys | Over 22; 18; 12 | **20**; 10; 9 |
+
+In a trace of the first, the streams were current 3 s after the surge, and history took 4 to 6 s more, with both cores full until the first server was done.
+Each server read at most the surge once as history: 0.8 to 1.3 GB. So what is left is the Offer that carries its handover, which is still not built.
+
+An answer that waits for a late stream may give way and be asked for again at once, and a fleet's logs showed answers giving way. [Asking again only once the stream has come as far](../../experiments/relays/ask-again-later.patch) was built.
+But no answer that had come whole gave way in these surges, so it could show no gain, and does not ship.
+
+At a million writes a second on eight servers, the worst lag was 442, 368 and 426 ms, against v0.7.0's 261, 294 and 349. Narrow subscribers' delivery was 62 to 67 ms in the median second, against 72 to 78, and 216 to 297 in the worst, against 141 to 175. That was not traced.
+
+## Relays keep their own rule for a slow peer
+
+Clients leave a slow server by racing a probe, in package `choice`. Using that for relays was turned down on paper. A narrow link answers a probe promptly once it carries nothing, and a relay may be slow for one store alone.
+So the bytes that each relay delivers would still be needed, and the race would come on top.
+
 ## A crowd just before a new log
 
 On a fleet under TLS, subscribers stood still for 18 and 28 s as they connected. One cause was found by reading. Those who start before a log's base read the gap from the stores, and each one's window ended at the resolved timestamp of its own moment.

@@ -32,7 +32,7 @@ func fillLink(t *testing.T, wide int) (summary string) {
 	require.NoError(t, os.WriteFile(workload, fmt.Appendf(nil, `{
 		"name": "link", "seed": 7, "duration_s": 5, "limits": {"drain_s": 60}, "load": [{"kind": "write", "per_s": 4000, "value_bytes": 1000}],
 		"cluster": {"replicas": 1, "stores": 30, "regions": 20000, "store_hosts": 2, "feed_servers": 2},
-		"subscribers": [{"count": 50, "width": {"min": 1, "max": 100}, "limits": {"delivery_p99_ms": 250}}, {"count": %d, "from_s": 2, "to_s": 3}]}`, wide), 0o600))
+		"subscribers": [{"count": 50, "width": {"min": 1, "max": 100}, "limits": {"delivery_p99_ms": 250}}, {"count": %d, "from_s": 2, "to_s": 4}]}`, wide), 0o600))
 	run := exec.CommandContext(t.Context(), "../../../experiments/waits/full-link.sh", harness.Binary)
 	run.Env = append(os.Environ(), "TMPDIR="+dir, "WORKLOAD="+workload, "QUEUE=100kb")
 	printed, err := run.CombinedOutput()
