@@ -1,6 +1,6 @@
 # KF25 and KF30: waits under TLS
 
-**Found by** a model reading the project's records. **Still open, and nothing has been tried beyond the remedies of [KB5](KB5.md).**
+**Found by** a model reading the project's records. **KF25 is counted under KB5 and TH1. KF30 is still open, and nothing has been tried beyond the remedies of [KB5](KB5.md).**
 
 | ID | How it showed | What is known of the cause |
 |---|---|---|

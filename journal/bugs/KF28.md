@@ -16,4 +16,4 @@ With 1,000 changes a second on four cores, 18 such faults gave at most 4.4 s. Th
 
 That halves the median, and is the lead to follow. It is not kept yet, since no test or load has been run with it. A stall of 0.5 s would then move every proxy, and could have each server capture every shard just when cores are short.
 
-**Case.** None. Every change arrives, and the wait is a sum of timeouts on real sockets, so only a clock shows it.
+**Case.** `go run ./test/known KF28` freezes two servers of three, and had 3.2 s. Every change arrives, and the wait is a sum of timeouts on real sockets, so only a clock shows it.

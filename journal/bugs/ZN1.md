@@ -1,12 +1,51 @@
-# ZN1: wide feeds stand still while a zone is frozen, on a fleet
+# ZN1: wide feeds stand still while a zone is frozen
 
-**Found by** running `zone` under TLS on 38 machines, with eight feed servers and 3,000 subscribers to every key. The leader, a gateway, a feed server and a third of the stores freeze for 30 s. **Still open, and the cause is unknown.**
+**Found by** running `zone` under TLS on 38 machines, with eight feed servers and 3,000 subscribers to every key. The leader, a gateway, a feed server and a third of the stores freeze for 30 s.
 
-**How it showed.** In both runs the lag's p99 rose by a second each second until after the thaw, to 34 and 40 s, though the takeovers end within about 7 s. There were 14 and 37 million repeats. No change was lost or out of order.
+**How it showed.** The lag's p99 rose by a second each second until after the thaw, to 34 and 40 s, though the takeovers end within about 7 s. There were 14 and 37 million repeats. No change was lost.
 
-**What is known.** A [deposed store's claims](../capture/takeovers.md#a-deposed-store-that-still-answers) kept keys in dispute. That was mended between the runs, and was not enough.
-The second run was also spoilt: every server had begun to pace its subscribers before the freeze, and the host stole up to two thirds of the stores' machines. Its median lag was 2.4 s, so only some subscribers stood still.
+**Reproduced** on 32 cores with all 3,000 subscribers and no readers of the map: 26.7 s of lag, and 13 million repeats. The simulator's report now says who stood still and on what, and `experiments/takeover/stalls` prints that for every moment.
+It had not shown with 100 subscribers, since those leave the cores free.
 
-**Suspect.** Those that left the frozen server get no resolved timestamp until they have caught up on another.
+## Causes
 
-**Not reproduced** on one machine, with 100 subscribers, no TLS and no readers of the map: feeds were current 0.3 s after the last takeover. With 3,000 on a few cores the simulator was too late to tell. So it has no case. Next, run that with all 3,000, and ask `quarry lag` during the freeze, as `experiments/takeover/run` can.
+No wait for a frozen peer was without a bound. The standstill is a chain, and each link is short while round trips are short and cores free.
+
+| Seconds after the freeze | What happened | Now |
+|---|---|---|
+| 3 to 17 | The lost server's two neighbours each start a shard in the middle of the takeover. One of them is also the only server left with the lost shard, so every wide feed waits for it | Less work, below. The double load stays |
+| 14 to 18 | Servers catch up seconds apart. Subscribers race them, and move to whichever is first, each with a repeat of all that is unresolved. At the thaw, 2,361 of 3,000 had moved | A server that has lost is given as long as the move would repeat, up to 8 s |
+| 16 to 26 | Those who moved needed two seconds of a new shard's history. That read took every region that had moved or been taken over by itself, one after another, until it had made a round trip for each store | A moved region is taken from its former store's answer. A read begins afresh once its misses have taken four times as long as the rest |
+
+The last link is the likely reason for the fleet's 40 s: 600 trips of 50 to 100 ms. That is arithmetic. It also feeds itself, since more regions move during each trip. On a calm machine with no fault, 212 misses took half of a read of 500,000 regions.
+
+Counters in the second run showed two wastes.
+
+- **Nine scans in ten went through a relay,** at three times the cost. One handshake of over 0.5 s began a minute's detour for all stores, and the first cold connection after it began the next. A detour now ends once its store answers directly.
+- **Every server worked through all 660,000 offers,** and as many leaves at the thaw. Three quarters were of keys that it did not capture, and queued for the lock of one part of its frontier. They are now passed over.
+
+A fleet then showed a third. When lookups waited over a second at a starved replica, the store's answer was thrown away and read again, 2,266 times. It is now kept.
+
+| In simulated time | Before | After |
+|---|---|---|
+| Trips for 600 regions that move during a read (`TestRegionsThatMoveAfterTheirStoreHasAnsweredCostNoTrip`) | 111 | 0 |
+| Trips for a read that waited for 100 stores (`TestStoresThatWereAwayAsAReadBeganCostNoTripEach`) | 176 | 8 or 9 |
+| A feed moves though its server is 3 s later than another, after 7 s (`TestAFeedWithABacklogWaitsForAServerThatIsOnlyALittleLater`) | Yes | No |
+
+## Results
+
+RESULTS
+
+## What is left
+
+**A crowd whose own machine is full can keep itself behind.** On a fleet one machine with 750 subscribers stopped answering after the freeze, and its handshakes timed out everywhere. Each subscriber that loses its server gets all that is unresolved again.
+With 200 subscribers behind a link of 45 Mbit/s and a queue of 60 KB, which the load fills by over half, a frozen server and a takeover brought 750 to 1,100 reconnects.
+
+| Lag p99 in the last second; drain, in s. On a busy machine, side by side | Unseeded | Seed 1 | Seed 2 |
+|---|---|---|---|
+| As it ships | 4.6; 2.3 | 3.0; 1.3 | 8.1; 2.9 |
+| [Up to four times the patience while no server is heard](../../experiments/takeover/patience-when-deaf.patch) | 18; 15 | 26; 19 | 27; 14 |
+
+**So patience was a wrong guess,** at least where packets are lost. Probably a new connection is the quickest way out of TCP's doubled timeouts. It was not tried where cores are short. A cure would have to spare the repeats, and a stream can resume only from a resolved timestamp.
+
+**The thaw.** Feeds lagged by 8 s after it in both runs. A simulated store that returns releases its lost regions before it ticks, which took 7 s on the full machine, and regions are moved to it meanwhile. That is probably the simulator's, and was not shown.

@@ -2,6 +2,13 @@
 // stream, attaches the keys that it has been told to Start, and gives out their changes and the
 // resolved timestamps of watched ranges. A Reader fetches older changes, and the contents of a range,
 // from the stores that a Capture follows. Both reach the stores by Routes.
+//
+// Package frontier makes every decision, and this one has the goroutines, timers and connections. It keeps to these rules:
+//
+//   - The map is asked about an answer only after the store has given it, and so is the retention point.
+//   - A Reader takes a key only from a store that the frontier has followed for it.
+//   - Each store has its own scans and connections, so a dead one delays only those who need its keys.
+//   - Long answers and batches are charged to a pool, in which slow ones give way to quick ones.
 package capture
 
 import (

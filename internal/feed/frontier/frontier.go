@@ -7,7 +7,15 @@
 // tick is one assignment, and a key whose source has ended stays where it was. A key changes source
 // only when a scan has replayed its history from where it stood. While the stores or the map disagree on its owner, it waits.
 //
-// The keys are cut into zones of a few thousand regions. Each has its own lock, and nobody but Advance holds
+// These hold at all times:
+//
+//   - Every change to a key, up to where the key stands, has been given out. Where it stands never falls while it is captured.
+//   - What has been given out of a key's changes is a prefix of them, apart from repeats.
+//   - No store gets keys on its own word, and none by another's silence. That takes the map, or a proof of their handover.
+//   - Keys that another connected store or the map claims stop before their source's next tick.
+//   - Every captured key that a store owns is attached to it, or else wanted of it, in one of its scans, or awaiting its sum.
+//
+// The keys are cut into zones of a few thousand regions, which have nothing to do with stores' labels. Each has its own lock, and nobody but Advance holds
 // two, so the streams work side by side. Each Stream is used by one goroutine at a time, and so are
 // Start and Stop. Everything else may be called at any time.
 //
