@@ -34,7 +34,14 @@ A fleet then showed a third. When lookups waited over a second at a starved repl
 
 ## Results
 
-RESULTS
+`experiments/takeover/zone` on 32 cores, under TLS, with seed 3101 and a third of the heartbeats. These are single void runs. The machine was full: each feed server had 0.6 cores beyond its subscribers, and waited for more.
+
+| Build | Last takeover, s | Worst lag, s | Repeats, millions | Stolen core-seconds |
+|---|---|---|---|---|
+| Before | 7.5 | 26.7 | 13.2 | 40 |
+| With the reads of history and the wait before a move | 9.1 | 25.7 | 4.0 | 51 |
+
+In the second no subscriber read history, but the neighbours took until 20 s after the freeze to attach.
 
 ## What is left
 

@@ -3,10 +3,12 @@
 package cases
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -36,4 +38,12 @@ func onOneCore(t *testing.T) (prefix []string) {
 	process, err := os.ReadFile("/proc/self/status")
 	require.NoError(t, err)
 	return []string{"taskset", "-c", string(regexp.MustCompile(`Cpus_allowed_list:\s*(\d+)`).FindSubmatch(process)[1])}
+}
+
+// feedsOnOneCore returns the flag that runs the feed servers so.
+func feedsOnOneCore(t *testing.T) string {
+	server := filepath.Join(t.TempDir(), "server")
+	script := fmt.Sprintf("#!/bin/sh\n[ \"$1\" = feed ] && exec %s %q \"$@\"\nexec %[2]q \"$@\"\n", strings.Join(onOneCore(t), " "), harness.Binary)
+	require.NoError(t, os.WriteFile(server, []byte(script), 0o700)) //nolint:gosec // It is run.
+	return "--server-binary=" + server
 }
