@@ -74,6 +74,7 @@ One that is marked *superseded* describes a design that a later entry replaced. 
 | [serial-stages](requests/serial-stages.md) | Measuring each step of a write, and a reading loop that lateness does not slow |
 | [leader-stalls](requests/leader-stalls.md) | Why the whole leader stalls at ten times the load, and giving way to waking threads |
 | [slow-syncs](requests/slow-syncs.md) | Slow syncs at ten times the load were waits for a core, or for others on the disk |
+| [one-quota](requests/one-quota.md) | Why the bounds on memory were not merged into one |
 | [busy-leader](requests/busy-leader.md) | Why a leader that was behind got slower, fewer entries, and readers that give way |
 | [bad-day](requests/bad-day.md) | Where heartbeats wait in takeovers and crowds |
 | [choosing-ways](requests/choosing-ways.md) | How a client finds the quick follower or gateway |

@@ -9,6 +9,13 @@
 //
 // Core only routes events. Each of its parts owns its state and holds the parts
 // that it uses; newCore builds them in that order.
+//
+// Its invariants:
+//   - A vote or an append is acknowledged only after the log has synced it.
+//   - Entries are applied once, in order, and only when they are committed. None is applied after one has failed.
+//   - The log is cut only up to a snapshot that is durable, so the folder alone can rebuild the state.
+//   - A replica that cannot show that its disk is current does not vote until it has caught up, or an operator vouches for it.
+//   - The log has a queue of its own, so none of its writes queues behind a snapshot's.
 package core
 
 import (

@@ -2,6 +2,12 @@
 // it has been applied.
 //
 // Give the Service to the consensus node as its application, and call Bind before the node runs.
+//
+// Its invariants:
+//   - Each write gets one answer: a refusal before it is queued, its result once it is applied, or word that its fate is unknown.
+//   - A connection's announcements enter the log in the order in which they came. Only a sender that allows it has them pass its heartbeats.
+//   - What waits is bounded in bytes, and a store that sends much is refused before one that sends little.
+//   - Applying never waits for a client: other goroutines write the answers.
 package writing
 
 import (
