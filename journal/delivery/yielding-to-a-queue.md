@@ -30,6 +30,8 @@ These are the narrow subscribers' p99 of delivery in ms, with [`full-link.sh`](.
 | Without that exception | 270; 154. On Reno 741; 922 | CUBIC left its slow start because of the others' queue, and held the relay at 53 packets |
 | **And the relay on Reno** | 152; 153. On Reno 210; 168 | |
 
+A connection that was reset while it waited went on waiting for good, and kept its subscribers' memory: its socket still counted the bytes as unacknowledged. Only a socket with packets in flight now waits.
+
 | Not built | Why |
 |---|---|
 | `SO_SNDBUF` as the window | The kernel fills 64 KiB at a time whatever it is, and stops tuning that socket |

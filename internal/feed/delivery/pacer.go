@@ -45,10 +45,9 @@ type pathState struct {
 	sent, lost uint32
 	// shortest is the shortest round trip, and queued how much longer they have lately been.
 	shortest, queued time.Duration
-	// acked, unacked and packet are bytes. unread says that none of unacked is in flight, so that the reader holds it up.
+	// acked, unacked and packet are bytes. unacked is 0 while nothing is in flight: then the reader holds up what is unsent, or has gone.
 	acked           uint64
 	unacked, packet int
-	unread          bool
 }
 
 // pacer times one sender's rounds.

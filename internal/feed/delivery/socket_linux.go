@@ -16,9 +16,11 @@ func pathOf(socket syscall.RawConn) func() pathState {
 				sent: info.Data_segs_out - info.Total_retrans, lost: info.Total_retrans - info.Dsack_dups,
 				queued:   (time.Duration(info.Rtt) - time.Duration(info.Min_rtt)) * time.Microsecond,
 				shortest: time.Duration(info.Min_rtt) * time.Microsecond,
-				acked:    info.Bytes_acked, packet: int(info.Snd_mss), unread: info.Unacked == 0 && info.Notsent_bytes > 0,
+				acked:    info.Bytes_acked, packet: int(info.Snd_mss),
 			}
-			path.unacked = int(info.Notsent_bytes) + max(int(int64(info.Bytes_sent-info.Bytes_retrans-info.Bytes_acked)), 0)
+			if info.Unacked > 0 {
+				path.unacked = int(info.Notsent_bytes) + max(int(int64(info.Bytes_sent-info.Bytes_retrans-info.Bytes_acked)), 0)
+			}
 		}
 	}
 	return func() pathState {

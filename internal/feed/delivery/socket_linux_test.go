@@ -4,20 +4,26 @@ import (
 	"io"
 	"net"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
 
-func TestPathCountsThePacketsSent(t *testing.T) {
+func connected(t *testing.T) (conn, subscriber net.Conn) {
 	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer listener.Close()
-	subscriber, err := new(net.Dialer).DialContext(t.Context(), "tcp", listener.Addr().String())
+	subscriber, err = new(net.Dialer).DialContext(t.Context(), "tcp", listener.Addr().String())
 	require.NoError(t, err)
-	defer subscriber.Close()
-	conn, err := listener.Accept()
+	t.Cleanup(func() { _ = subscriber.Close() })
+	conn, err = listener.Accept()
 	require.NoError(t, err)
-	defer conn.Close()
+	t.Cleanup(func() { _ = conn.Close() })
+	return conn, subscriber
+}
+
+func TestPathCountsThePacketsSent(t *testing.T) {
+	conn, subscriber := connected(t)
 	socket, err := socketOf(conn)
 	require.NoError(t, err)
 
@@ -29,4 +35,27 @@ func TestPathCountsThePacketsSent(t *testing.T) {
 		_, err = io.ReadFull(subscriber, message)
 		require.NoError(t, err)
 	}
+}
+
+// What was in flight is never acknowledged, and the socket goes on giving its last round trip.
+func TestAWindowDoesNotWaitForAConnectionThatWasReset(t *testing.T) {
+	conn, subscriber := connected(t)
+	w := windowOn(conn)
+	require.NoError(t, subscriber.Close())
+	for err := error(nil); err == nil; time.Sleep(time.Millisecond) {
+		_, err = conn.Write(make([]byte, 2*leastWindow))
+	}
+	path := w.path()
+	path.queued, path.packet = time.Second, 1500
+	require.Positive(t, w.room(path))
+}
+
+func TestAWindowLeavesItToTheSocketToWaitForAReader(t *testing.T) {
+	conn, _ := connected(t)
+	w := windowOn(conn)
+	require.NoError(t, conn.SetWriteDeadline(time.Now().Add(100*time.Millisecond)))
+	for err := error(nil); err == nil; {
+		_, err = conn.Write(make([]byte, framedBytes))
+	}
+	require.Eventually(t, func() bool { return w.path().unacked == 0 }, time.Minute, time.Millisecond)
 }

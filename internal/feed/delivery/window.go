@@ -72,7 +72,7 @@ func (w *window) room(path pathState) int {
 	if now.at.Sub(w.newer.at) >= span {
 		w.older, w.newer = w.newer, now
 	}
-	if path.queued < shortQueue || path.unread {
+	if path.queued < shortQueue {
 		return math.MaxInt
 	}
 	carried := float64(now.bytes-w.older.bytes) * span.Seconds() / now.at.Sub(w.older.at).Seconds()

@@ -101,9 +101,3 @@ func TestJitterOnAnEmptyLinkHoldsNobodyBackForLong(t *testing.T) {
 		})
 	}
 }
-
-func TestAWindowWaitsNeitherForAReaderNorForAConnectionThatHasEnded(t *testing.T) {
-	for _, path := range []pathState{{queued: time.Second, unacked: 1 << 20, unread: true}, {}} {
-		require.Positive(t, new(window).room(path))
-	}
-}
