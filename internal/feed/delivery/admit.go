@@ -29,7 +29,7 @@ const (
 type reader interface {
 	// Read puts the next message's changes at the start of room. more says that another call would get further at once.
 	Read(room []byte, now time.Time) (m feedwire.Message, more bool, err error)
-	// CatchingUp says whether the next read must wait for a turn.
+	// CatchingUp says whether the next read must wait for a permit.
 	CatchingUp() bool
 	Dismiss()
 }

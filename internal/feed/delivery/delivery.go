@@ -2,7 +2,7 @@
 // Packages session and proxy make the messages, and this one decides when.
 //
 // A subscriber's backlog stays in the shared log: a connection holds one send buffer at most, and nobody waits for one.
-// Live subscribers are sent to in rounds. Those that are behind take turns, and never hold one while they wait for a store
+// Live subscribers are sent to in rounds. Those that are behind take permits, and never hold one while they wait for a store
 // or a socket. Whoever is admitted has the memory to finish. A connection that fills the network yields to those that do not.
 package delivery
 
@@ -36,7 +36,7 @@ type Service struct {
 	host     *hosted.Host
 
 	framedBuffers, grpcBuffers *sendBuffers
-	turns                      turns
+	permits                    permits
 	passes                     passes
 	early                      earlyRounds
 
@@ -50,7 +50,7 @@ type Service struct {
 // With a nil host it serves no previous values over gRPC.
 func New(sessions *session.Registry, peers *feedconn.Pool, host *hosted.Host, bufferBytes int64) *Service {
 	s := &Service{
-		source: sessions.Source, sessions: sessions, host: host, grpcStreams: map[string]int{}, turns: newTurns(), passes: make(passes, sparePasses),
+		source: sessions.Source, sessions: sessions, host: host, grpcStreams: map[string]int{}, permits: newPermits(), passes: make(passes, sparePasses),
 		framedBuffers: newSendBuffers(bufferBytes/8, framedBytes), grpcBuffers: newSendBuffers(bufferBytes/4, 32<<10),
 	}
 	for group := range s.early.due {

@@ -147,13 +147,13 @@ func (g *grpcSubscription) run(ctx context.Context, wakeup <-chan struct{}) erro
 
 // step sends the next message or part, if there is one, and waits until gRPC has written it.
 func (g *grpcSubscription) step(ctx context.Context) (more bool, err error) {
-	turn := g.awaitTurn(ctx)
+	permit := g.awaitPermit(ctx)
 	buffers := g.server.grpcBuffers
 	buf := buffers.borrow()
 	defer func() { buffers.giveBack(buf, err == nil) }()
 	now, goesOn := time.Now(), g.InChange()
 	m, more, err := g.Read((*buf)[:0:g.window.fit(cap(*buf))-feedwire.ResolvedBytes], now)
-	if turn.end(); err != nil || goesOn && len(m.Changes) == 0 {
+	if permit.end(); err != nil || goesOn && len(m.Changes) == 0 {
 		return more, err
 	}
 	if *buf = (*buf)[:len(m.Changes)]; goesOn {
@@ -178,19 +178,19 @@ func (g *grpcSubscription) keepAliveAt() time.Time {
 	return g.sentAt.Add(streamKeepAlive - longestRound)
 }
 
-// awaitTurn waits for a turn if the stream is catching up, but not past the time for a keep-alive.
-func (g *grpcSubscription) awaitTurn(ctx context.Context) turn {
+// awaitPermit waits for a permit if the stream is catching up, but not past the time for a keep-alive.
+func (g *grpcSubscription) awaitPermit(ctx context.Context) permit {
 	patience := time.Until(g.keepAliveAt())
 	if !g.CatchingUp() || patience <= 0 {
-		return turn{}
+		return permit{}
 	}
 	select {
-	case <-g.server.turns:
-		return turn{g.server.turns}
+	case <-g.server.permits:
+		return permit{g.server.permits}
 	case <-time.After(patience):
 	case <-ctx.Done():
 	}
-	return turn{}
+	return permit{}
 }
 
 // send sends what is in a send buffer, as a part of a message unless that is nil.

@@ -28,8 +28,8 @@ const (
 	queuedRequests = 64
 	// leastRoom is the least that a batch is given of the send buffer.
 	leastRoom = narrowBytes / 2
-	// stepsPerTurn bounds a turn in which subscriptions find little to send.
-	stepsPerTurn = 16
+	// stepsPerPermit bounds the use of a permit while subscriptions find little to send.
+	stepsPerPermit = 16
 )
 
 var errStopping = refusal.Unavailable.Because("the feed server is stopping")
@@ -55,9 +55,9 @@ type mux struct {
 	byID    map[uint32]*subscription
 	byStart *btree.BTreeG[*subscription]
 	due     []*subscription
-	// Subscriptions with more to send wait in backlog, or in behind if they need one of the server's turns.
+	// Subscriptions with more to send wait in backlog, or in behind if they need one of the server's permits.
 	backlog, behind []*subscription
-	turn            turn
+	permit          permit
 
 	// buf is borrowed while there is something to write. err is the first failure to.
 	buf *[]byte
@@ -113,13 +113,13 @@ func (m *mux) run(ctx context.Context) error {
 	defer due.Stop()
 	var early <-chan struct{}
 	for m.err == nil {
-		var next, turns <-chan struct{}
+		var next, permits <-chan struct{}
 		if len(m.behind) > 0 {
-			turns = m.server.turns
+			permits = m.server.permits
 		}
 		if len(m.backlog) > 0 {
 			next = ready
-		} else if len(m.requests) == 0 && len(turns) == 0 {
+		} else if len(m.requests) == 0 && len(permits) == 0 {
 			m.flush()
 		}
 		select {
@@ -135,8 +135,8 @@ func (m *mux) run(ctx context.Context) error {
 			m.takeWoken()
 		case <-next:
 			m.step(dequeue(&m.backlog), time.Now())
-		case <-turns:
-			m.turn = turn{m.server.turns}
+		case <-permits:
+			m.permit = permit{m.server.permits}
 			m.catchUp()
 		case <-ctx.Done():
 			return errStopping
@@ -167,12 +167,12 @@ func (m *mux) period() time.Duration {
 	return min(m.server.usualPeriod(), max(filling.Truncate(beat.Every), beat.Every))
 }
 
-// catchUp serves the subscriptions that are behind, up to one write or stepsPerTurn, and ends the turn.
+// catchUp serves the subscriptions that are behind, up to one write or stepsPerPermit, and gives the permit back.
 func (m *mux) catchUp() {
-	for steps, before := 0, m.written; steps < stepsPerTurn && len(m.behind) > 0 && m.written == before; steps++ {
+	for steps, before := 0, m.written; steps < stepsPerPermit && len(m.behind) > 0 && m.written == before; steps++ {
 		m.step(dequeue(&m.behind), time.Now())
 	}
-	m.turn.end()
+	m.permit.end()
 }
 
 // close dismisses every subscriber. Requests must no longer be read.
@@ -270,7 +270,7 @@ func (m *mux) round() {
 		m.room()
 		*m.buf = wire.AppendFrame(*m.buf, 0, feedwire.OpKeepAlive, nil)
 		m.byStart.Scan(m.returnCredit)
-		// Each round costs the mux its place in the queue for turns, so in a long queue it would get none.
+		// Each round costs the mux its place in the queue for permits, so in a long queue it would get none.
 		m.catchUp()
 	}
 	due := m.dueSubscriptions()

@@ -85,7 +85,7 @@ func (m *mux) flush() {
 
 func (m *mux) write(frames []byte) {
 	if m.err == nil && len(frames) > 0 {
-		m.turn.end()
+		m.permit.end()
 		m.written += len(frames)
 		m.BlockedSince.Store(time.Now().UnixNano())
 		for m.err == nil && len(frames) > 0 {

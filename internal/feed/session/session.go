@@ -107,7 +107,7 @@ func (s *session) startContents(from []byte) {
 
 func (s *session) inContents() bool { return s.query != nil && s.query.Contents }
 
-// CatchingUp says whether the next step must wait for a turn.
+// CatchingUp says whether the next step must wait for a permit.
 func (s *session) CatchingUp() bool { return s.query != nil || s.late }
 
 // Available returns how far the session's range is resolved.

@@ -24,14 +24,14 @@ func (b *bench) appendMegabyte() {
 	b.log.Seal()
 }
 
-// takeTurns leaves the server none, as an endless crowd would, until giveBack is called.
-func (b *bench) takeTurns() (giveBack func()) {
-	for range cap(b.turns) {
-		<-b.turns
+// takePermits leaves the server none, as an endless crowd would, until giveBack is called.
+func (b *bench) takePermits() (giveBack func()) {
+	for range cap(b.permits) {
+		<-b.permits
 	}
 	return func() {
-		for range cap(b.turns) {
-			b.turns <- struct{}{}
+		for range cap(b.permits) {
+			b.permits <- struct{}{}
 		}
 	}
 }
@@ -79,11 +79,11 @@ var transports = map[string]func(*testing.T, *bench, *quarryv1.SubscribeRequest)
 	},
 }
 
-func TestOnlyThoseWhoCatchUpWaitForTurns(t *testing.T) {
+func TestOnlyThoseWhoCatchUpWaitForPermits(t *testing.T) {
 	for name, subscribe := range transports {
 		t.Run(name, func(t *testing.T) {
 			onBench(t, func(t *testing.T, b *bench) {
-				giveBack := b.takeTurns()
+				giveBack := b.takePermits()
 				live := subscribe(t, b, &quarryv1.SubscribeRequest{After: logBase})
 				b.appendMegabyte()
 				time.Sleep(longestRound)
@@ -104,11 +104,11 @@ func TestOnlyThoseWhoCatchUpWaitForTurns(t *testing.T) {
 	}
 }
 
-func TestThoseWhoStallHoldNoTurn(t *testing.T) {
+func TestThoseWhoStallHoldNoPermit(t *testing.T) {
 	onBench(t, func(t *testing.T, b *bench) {
 		b.appendMegabyte()
 		time.Sleep(time.Second)
-		for range cap(b.turns) {
+		for range cap(b.permits) {
 			b.subscribe(&quarryv1.SubscribeRequest{After: logBase}, time.Hour)
 			b.subscribeFramed(t, &quarryv1.SubscribeRequest{After: logBase}, true)
 			time.Sleep(time.Millisecond)
