@@ -201,3 +201,37 @@ The failure with no leader for 10 s on a real disk was not seen again. Its syncs
 | 0a655525 | 30 | Passed in 879 s |
 | 39c99609 | 32 | 800 s. Local clusters now draw from ports that no sample has, and one drew MinIO's, which listens on 127.0.0.1 whatever address it is given |
 | 607aebd6 | 32 | Passed in 789 s |
+
+## One stage in place of three
+
+**Problem.** A run was three stages in turn: `go test ./...`, the crowds, and two tests on an idle machine. On 16 busy cores the first took 626 s, of which the consensus simulation alone took 583.
+The whole took 1,599 s, with 15,900 CPU-seconds in jobs.
+
+| Change | What it gains by itself |
+|---|---|
+| `go test -exec` lowers the priority of the packages that only compute, and the crowds start at once | Not timed alone. They had waited 632 s |
+| `TestCleanStops` and `TestMap` are ordinary crowds | The last stage, of about a minute. Snapshots are now due by the time spent applying, and the first passed three times on 1.2 to 1.5 cores |
+| A lane that waits for every two cores, not three for eight | Not timed alone. Each such job uses about one core |
+| Packages with no goroutine or lock run with spoiled slices and checked pointers, in place of `-race`. The simulation of feeds does too, but for its concurrent test and ten seeds | The region tree fell from 274 CPU-seconds to 43, and that simulation from 616 to about 450 |
+| The two models run once. They have neither slices to spoil nor pointers to check | About 170 |
+| `GOGC=400` for jobs that compute | Plain: the region tree 70 to 34, the simulation of feeds 74 to 47, the state 34 to 24, the map 40 to 30, the planner 24 to 17. Compiling gains 7%, and the consensus simulation nothing |
+| The same in the program that replays old logs | 4.0 to 1.1 for ten logs, with fewer threads too. It runs 300 |
+| `regexp` is built without the detector | Parsing command lines was 11% of the tests with processes, and its patterns most of that |
+| Earlier releases are unpacked at one path, so Go's cache knows them | About 120 for each of five builds, but only once they have been built on that machine |
+| Only the step `lint` vets, and the SDK's plain tests run once | Not timed |
+| Planted bugs and other systems' vetting come early, and the smallest jobs last | One planted bug had been the last 113 s |
+
+**What failed.**
+
+- **Not checking libraries' pointers.** With `regexp` it saved 18% of a shard. But a generic function that hides a pointer then crashed a sound test.
+- **`GOGC=400` with no limit.** What is allocated during a collection counts as live, so a starved collector sets each goal higher than the last. The consensus simulation reached 88 GB. With `GOMEMLIMIT` it stays at 3.
+- **Looking for one costly function.** The profiles are flat. The kernel has 30%, mostly in switching threads, and the detector 20%. An idle replica's audit of its index is 5% of its time, and stays, since tests rely on it.
+- **Old releases without optimisation** compile 30% faster, but are not the programs that were released.
+
+**Two cores.** Plain `go test ./...` passed at d55206f4 in 41 minutes, on two cores of which other work took a quarter. The longest packages were the consensus simulation with 390 s, `internal/sim` with 311 and `test/ownership` with 306.
+
+| Commit | Cores | Result |
+|---|---|---|
+| d55206f4, before these changes | 16, shared | 1,599 s. Three tests that [a busy machine failed](stalls.md#beside-other-work) |
+| 044f3cce | 16 | Stopped. Eight planted bugs named a package that had moved |
+| 897cdc1e | 16, beside work on the others | 1,232 s. Two more such tests, [a new check](../bugs/SK8.md) that was a race, and a program that built only on Linux |
