@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"math/bits"
 	"slices"
 
 	"quarry.example/quarry/client"
@@ -11,8 +12,21 @@ import (
 	"quarry.example/quarry/region"
 )
 
-// mostRehearsed bounds a rehearsal's time and memory. A drain of more regions is judged by an even sample, with that share of each store's room.
-const mostRehearsed = 1 << 16
+// A drain of over mostRehearsed copies has regions of one sort moved in lumps, which bounds its time and memory. The first
+// fewOfASort of each go singly, so that no rare one is overlooked.
+const mostRehearsed, fewOfASort = 1 << 16, 8
+
+// likeness is what regions that may share a lump have in common.
+type likeness struct {
+	piece, peers, sizeBits int
+	held, leaderObeys      bool
+}
+
+// lumps counts the regions of a sort, and has the index of its last lump.
+type lumps struct {
+	regions uint64
+	last    int
+}
 
 // Rehearsal plans the whole of a drain, beside those under way, to learn whether it could finish. It leaves out what passes
 // by itself: orders, lagging peers and short silences. It takes a store that is down for lost.
@@ -20,8 +34,10 @@ type Rehearsal struct {
 	*layout
 	store   uint64
 	leaving []uint64
-	// One in every so many of the regions that must move is rehearsed. moving counts them.
+	// A lump has up to every regions. weights counts those of each, and moving all.
 	every, moving uint64
+	weights       []uint64
+	sorts         map[likeness]*lumps
 	// unruled counts the regions whose number of peers no rule gives, and copies their peers.
 	unruled, copies int
 }
@@ -29,12 +45,11 @@ type Rehearsal struct {
 // NewRehearsal is for the drain of one of the stores. copies is how many it and those that are draining have.
 // The caller gives Add every region of the map.
 func NewRehearsal(store, copies uint64, stores []client.Store, rules []placement.Rule) *Rehearsal {
-	r := &Rehearsal{layout: newLayout(stores, nil), store: store, every: 1 + copies/mostRehearsed}
+	r := &Rehearsal{layout: newLayout(stores, nil), store: store, every: 1 + copies/mostRehearsed, sorts: map[likeness]*lumps{}}
 	r.saved.Rules, r.index, r.restBytes = rules, placement.NewIndex(rules), map[uint64]int64{}
 	for i := range r.stores {
 		s := &r.stores[i]
-		s.Silent, s.Capacity, s.Available = 0, s.Capacity/r.every, s.Available/r.every
-		if s.Draining || s.ID == store {
+		if s.Silent = 0; s.Draining || s.ID == store {
 			r.leaving = append(r.leaving, s.ID)
 		}
 	}
@@ -49,19 +64,31 @@ func (r *Rehearsal) leaves(store uint64) bool {
 
 // Add only counts a region that stays where it is.
 func (r *Rehearsal) Add(held *region.Region) {
-	if piece, _ := r.index.Find(held.Range); r.index[piece].Peers == 0 {
+	piece, _ := r.index.Find(held.Range)
+	if r.index[piece].Peers == 0 {
 		r.unruled, r.copies = r.unruled+1, r.copies+len(held.Peers)
 	}
-	if slices.ContainsFunc(held.Peers, r.leaves) {
-		if r.moving%r.every == 0 {
-			r.add(&region.Region{ID: held.ID, Range: held.Range, Leader: held.Leader, Peers: held.Peers, Bytes: held.Bytes}, false)
+	if !slices.ContainsFunc(held.Peers, r.leaves) {
+		for _, peer := range held.Peers {
+			r.restBytes[peer] += int64(held.Bytes)
 		}
-		r.moving++
 		return
 	}
-	for _, peer := range held.Peers {
-		r.restBytes[peer] += int64(held.Bytes / r.every)
+	leader := int(r.placeOf(held.Leader))
+	obeys := leader < len(r.stores) && r.stores[leader].TakesOrders && !r.stores[leader].Down
+	own := likeness{piece, len(held.Peers), bits.Len64(held.Bytes), slices.Contains(held.Peers, r.store), obeys}
+	if r.sorts[own] == nil {
+		r.sorts[own] = new(lumps)
 	}
+	l := r.sorts[own]
+	if l.regions < fewOfASort || l.regions%r.every == 0 {
+		l.last, r.weights = len(r.regions), append(r.weights, 0)
+		r.add(&region.Region{ID: held.ID, Range: held.Range, Leader: held.Leader, Peers: held.Peers}, false)
+	}
+	r.regions[l.last].bytes += held.Bytes
+	r.weights[l.last]++
+	l.regions++
+	r.moving++
 }
 
 // usualPeers is the mean, which is rounded since a region has one peer more while it moves.
@@ -89,12 +116,12 @@ func (r *Rehearsal) Check() error {
 		noPlace := e.obstacle >= crowded && e.obstacle <= ruleUnmet && (held || r.index[e.piece].Require.Matches(r.stores[own].Labels))
 		noLeader := held && (e.obstacle == leaderTakesNoOrders || e.obstacle == leaderDown)
 		if noPlace && !emptied[e.id] || noLeader {
-			first, regions, bytes = cmp.Or(first, e), regions+r.every, bytes+e.bytes*r.every
+			first, regions, bytes = cmp.Or(first, e), regions+r.weights[i], bytes+e.bytes
 		}
 	}
 	if first == nil {
 		return nil
 	}
 	return fmt.Errorf("%d of the %d regions that must move could not, with %d bytes. Region %d, under the rule %q: %s",
-		min(regions, r.moving), r.moving, bytes, first.id, cmp.Or(r.index[first.piece].Name, placement.DefaultName), first.obstacle)
+		regions, r.moving, bytes, first.id, cmp.Or(r.index[first.piece].Name, placement.DefaultName), first.obstacle)
 }

@@ -50,7 +50,7 @@ func TestADrainIsAcceptedIfAndOnlyIfThePlannerFinishesIt(t *testing.T) {
 	require.Greater(t, min(outcomes[true], outcomes[false]), 50)
 }
 
-func TestALargeDrainIsJudgedByASample(t *testing.T) {
+func TestALargeDrainIsJudgedInLumps(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 3, 0, 0)
 	for id := range uint64(2 * mostRehearsed) {
@@ -61,6 +61,26 @@ func TestALargeDrainIsJudgedByASample(t *testing.T) {
 			w.stores[i].Capacity, w.stores[i].Available = 1e9, 1e9/region.SpareShare+mostRehearsed*10*percent
 		}
 		require.Equal(t, fits, w.rehearse(1) == nil)
+	}
+	w.stores[2].Capacity, w.stores[2].Available = 0, 0
+	w.join(1, 0)
+	w.stores[3].Down = true
+	w.rules = []placement.Rule{{Name: "r", Range: region.Range{Start: []byte("k")}, Require: placement.Selector{"disk": {"ssd"}}}}
+	for i := range w.regions {
+		w.regions[i].Range.End = []byte("a")
+	}
+	require.NoError(t, w.rehearse(1))
+	for name, spoil := range map[string]func(*region.Region){
+		"a rule":         func(r *region.Region) { r.Range = w.rules[0].Range },
+		"a dead leader":  func(r *region.Region) { r.Leader, r.Peers = 4, []uint64{1, 4} },
+		"too many bytes": func(r *region.Region) { r.Bytes, w.stores[2].Capacity, w.stores[2].Available = 1<<40, 1<<39, 1<<39 },
+	} {
+		for at := 1000; at < 1002; at++ {
+			was := w.regions[at]
+			spoil(&w.regions[at])
+			require.ErrorContains(t, w.rehearse(1), "1 of the", name)
+			w.regions[at] = was
+		}
 	}
 }
 

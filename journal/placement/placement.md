@@ -121,4 +121,5 @@ ticks, and fails some before or after they have happened. Failing the next call,
 The replica predicted the planner with 340 lines of its own, which summed bytes by labels and keepers. It now gives the planner the regions that must move, and refuses if any is left.
 `TestADrainIsAcceptedIfAndOnlyIfThePlannerFinishesIt` compares the two on 400 seeded layouts. The old check's tests give the same verdicts.
 
-Refusals now give the planner's obstacle and the regions left, where they gave the room that was lacking. Planning 524,000 regions on 6,000 stores took 8 s of busy cores and allocated 590 MB, so a drain of over 65,536 copies is judged by a sample, in 0.7 s. The old sums were exact at any size.
+Refusals now give the planner's obstacle and the regions left, where they gave the room that was lacking. Planning 524,000 regions on 6,000 stores took 8 s of busy cores and allocated 590 MB, so in a drain of over 65,536 copies, regions that are alike move in lumps, in about a second.
+I first took an even sample. A model acting as a tester found that it overlooked a rule for one region, in three drains of six. A lump still goes where its first region would, so a large drain that barely fits can be misjudged.
