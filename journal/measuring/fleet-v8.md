@@ -119,3 +119,45 @@ These questions were written first. They need the same 38 machines, and the floo
 | Do `ingest`'s subscribers to every key keep up? Does `tenfold` with feeds keep its lag, and how long does its last server attach? | Neither fits on one machine, and the second visit lost both runs |
 | Does 4 million a second still collapse? | The mended cap only binds when a commit takes 8 ms |
 | Is the floor steady enough to tell 20 ms, or 1.5 times itself, on 600 machines? | It is a property of the fleet |
+
+It took two fleets, held for 11 and 17 minutes, or 104 core-hours. **Both were worse than the first visit's.** Every run was void, and each row is one run. None that ended lost a report, gave a wrong answer or skipped a change.
+
+| The floor: median and p99, ms | 200,000 a second | 2 million |
+|---|---|---|
+| First visit, before and after | 14, 43; 14, 34 | 15, 51; 12, 34 |
+| Second visit | 14, 65 | 22, 67 |
+| This visit's first fleet | 16, 47 | 21, 56 |
+| Its second, as it came | 23, 67 | 40, 110 |
+| The same 15 minutes later, with the quietest machines as replicas | 16, 101 | 18, 80 |
+
+### The first fleet gave no verdict
+
+`zone` under TLS hung twice (d5fe1157, ae1d5f52). After the freeze one machine with 750 subscribers on 4 cores stopped completing handshakes, and the simulator's rounds waited for it. My time limits ended both runs, and one of `ingest`, before the simulator's own.
+The logs still showed two faults, both mended in 1de59fa2: workers with only subscribers were in those rounds, and a feed server threw a store's answer away whenever a busy replica refused its lookup.
+
+### The second fleet
+
+The build was ff417eab. Load workers had 8 cores. The three machines that had lost most to their hosts were left out, which left 10 store hosts and 5 gateways. That helped little, since the loss moves: in each run some machine lost 58 to 65% of its time.
+
+| Run | Seed | Heartbeats: median, p99, worst window | Delivery; lag, in the worst window | |
+|---|---|---|---|---|
+| `zone` under TLS, 50 s | 90411 | 20, 86, 122 | 7,045; **12,911** | 4.6 million repeats and 650 reconnects |
+| `takeover`, 28 s | 90413 | 15, 47, 61 | 344; **6,652** | The workload forces 6,000 |
+| `rated-ticked`, 20 s | 90412 | 50, 713, **819** | 350; 1,917 | A replica's machine lost 62% |
+| `ingest`, 25 s | 90415 | 13, 180, 332 | Narrow: 9,961; 3,113. To every key: 38,273; 22,784 | The stores made only 665,000 writes a second |
+| `tenfold` with feeds, 30 s | 90414 | 139 to 2,073 in spans of 5 s | | Setting up took 247 s, and my time limit ended its checks |
+
+- **Feeds no longer stand until the zone thaws.** The lag fell from 31 and 36 s to 12.9, and the repeats from 37 million to 4.6. That is still twice what the takeover forces.
+- **With a machine for each server, a fifth of the stores are taken over in 0.65 s more than is forced.** The target is 0.5. One full machine needs 2 to 5.
+- The subscribers' new rule for a full link did not misfire as pacing had: the typical delivery took 37 to 72 ms in the first three runs. Whether it slows the widest subscribers of `ingest` cannot be told from this fleet.
+- The map of 20 million took 120 s to load, and the shards were cut after 83, on part of it. One feed server then said that it had no memory for its regions, and the next cut came three minutes after the first.
+
+## The answers
+
+| Question | Answer |
+|---|---|
+| Does `tenfold` with feeds keep its limits? | On the best fleet, heartbeats had 1.2 times the floor's p99, delivery held, and the lag missed, with 860 ms against 500. The later fleets were too starved to say more |
+| Does `ingest`? | No. It carried 970,000 writes a second on the best fleet, where narrow subscribers lagged 938 ms and the widest 10 s |
+| TLS, a lost zone, a cut of power | Nothing was lost. A zone costs feeds 13 s, and a cut of power under `tenfold` costs heartbeats 22 s |
+| Does 4 million a second still collapse? | No answer. It was not run on fleets that could not hold 2 million |
+| Does the rated load keep 20 ms on 600 machines? | **Not asked.** The floor's p99 lay between 34 and 101 ms on 38 machines, and moved by half within one visit. Neither 20 ms nor 1.5 times the floor can be told there. It needs machines with cores of their own |
