@@ -26,3 +26,5 @@ the subscribers' process in the first 6 s, and the servers' halves 1.3 s between
 A third run with it did not finish in 100 s, for a reason not found. That build also had the patches tried for [KB2](KB2.md), [KB3](KB3.md) and [KB8](KB8.md).
 
 **Case.** None. What is left is the real time that handshakes take on a full machine, with no order of events to assert.
+
+**Measured again** at v0.8.0, in one void run of 20 s on 32 cores, with 1 core-second stolen: the windows had 15 and 12 ms, and the first second 23, in which the stores were 8 late. No limit was missed, but the aim of 12 was.

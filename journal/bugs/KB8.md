@@ -65,3 +65,15 @@ That had no bound: a small lookup's wait is not charged to the budget, and there
 
 **Still missed:** heartbeats' 20 ms, the lag's 8 s, and `drain_s`, with 13 to 15 s against 10. That was missed in two runs of three before the change, and its cause was not looked for.
 The largest cost left is writing answers to sockets. The load and the store hosts take 13 of the machine's cores.
+
+## At v0.8.0
+
+One void run each on 32 cores, before that release's last changes to feeds. Waits are in ms.
+
+| | Windows' p99 | In the leader, p99 | The stores' lateness, p99 | Lookups | Stolen, core-seconds |
+|---|---|---|---|---|---|
+| `takeover`, 40 s | 4, 19, 4, 8 | 5.0 | 4.4 | 23 | 2 |
+| `hot-writes`, 20 s | 28, 88 | 6.6 | 47 | 154 | 1 |
+
+**`hot-writes` measures the simulator.** In its worst seconds heartbeats had 360, 125 and 80, and the stores were 350, 114 and 75 late, while no stage of the leader took over 12.
+Routers and subscribers took 10.7 cores, and 35 of their threads were waiting for one. It had 24 in an earlier run. Shorter rounds of delivery may be why it has risen, but that was not tried.

@@ -34,3 +34,6 @@ Proposals waited up to 1.4 s while every other stage was quick, so I take it tha
 | Yield only while the member loses ground | Yielding makes it gain, which ends the yielding: it would stand still |
 | Begin whenever the member loses ground | One starved follower would take the heartbeats of a leader with room, and then fall behind again |
 | Add to the log at seven eighths of the member's speed | A replay in a surge would take eight times as long as in quiet |
+
+**What that costs.** A leader that is held by something other than applying no longer yields. On a starved machine the case failed under both rules, twice each, and its follower had applied about 2,000 entries after 20 s, against 3,500 and 4,100 before.
+`restart.json` was not run with the new rule.
