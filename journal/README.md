@@ -256,5 +256,7 @@ One that is marked *superseded* describes a design that a later entry replaced. 
 | [feed-scaling](measuring/feed-scaling.md) | Feeds on 1 to 8 machines |
 | [peers](measuring/peers.md) | Quarry beside etcd |
 | [cost-of-fixes](measuring/cost-of-fixes.md) | What the fixes of v0.5.0 cost |
+| [release-v8](measuring/release-v8.md) | The last runs of v0.8.0: beside v0.7.0 and PD, through each interface, and its upgrade |
+| [figures-v6](measuring/figures-v6.md) | The figures of v0.4.0 to v0.7.0, and of early builds of v0.8.0. *Superseded by [performance](../docs/performance.md)* |
 | [figures-8bd4cbb](measuring/figures-8bd4cbb.md) | What was published for 8bd4cbb and 5e95b76: targets, peers, single calls and fleets. *Superseded by [performance](../docs/performance.md)* |
 | [fleet](measuring/fleet.md) | Runs on many machines, and what they changed. *Superseded by [fleet-v8](measuring/fleet-v8.md)* |

@@ -180,17 +180,17 @@ def rehearse(stop):
     step("1. all old")
     time.sleep(25)
     assert "survey" not in quarry(OLD, "status", "--wait", "2m")
-    step("2. replicas, and one back again")
+    step("3. replicas, and one back again")
     for release, name in [(NEW, "meta1"), (NEW, "meta2"), (OLD, "meta1"), (NEW, "meta1"), (NEW, "meta3")]:
         restart(release, name)
         print(" ", name, version())
-    step("3. gateways, feed servers, planners and sinks")
+    step("4. gateways, feed servers, planners and sinks")
     for name in others:
         restart(NEW, name)
-    step("4. stores")
+    step("5. stores")
     for name in stores:
         restart(NEW, name)
-    step("5. --max-hold, and all new")
+    step("6. --max-hold, and all new")
     quarry(NEW, "subscription", "retention", "--max-hold", "72h")
     time.sleep(10)
     step("check")

@@ -287,5 +287,5 @@ The targets were 2× on each, 10× on heartbeats and deliveries, and 40× on hea
 
 ## At cluster version 6
 
-[Performance](../../docs/performance.md#peers) has the figures. etcd ran once with trials of 4 s: it held 58,800 heartbeats a second, and saved 116,000 at most. Quarry held 4 million at a p99 of 9.7 ms.
+[The figures of that release](figures-v6.md#peers) are apart. etcd ran once with trials of 4 s: it held 58,800 heartbeats a second, and saved 116,000 at most. Quarry held 4 million at a p99 of 9.7 ms.
 It also held 8 million at 17.9, but the driver was then 2.6 ms late, so that is not counted.

@@ -33,7 +33,7 @@ The manual's table is one run of [`bench/calls`](calls.md) on ff417eab, with `-r
 | Plain | 15; 100 | 11; 453 | 4.3; 328 | 40; 583 | 69; 618 | 68; 794 | 75; 777 |
 | With previous values | 12; 326 | 11; 1,504 | 4.8; 855 | 53; 914 | 92; 929 | 68; 1,078 | 72; 1,161 |
 
-The small backlog of the Go client includes the wait for the first resolved timestamp, since it is read first. `quarry status` took 1.6 s once. On a busy machine it took 1.8 s on a new map and then 0.12 three times, which fits the first count of the regions.
+The small backlog of the Go client probably includes the wait for the first resolved timestamp, since it is read first. `quarry status` took 1.6 s once. On a busy machine it took 1.8 s on a new map and then 0.12 three times, which fits the first count of the regions.
 The widest gaps that are left are previous values, at 26 times a plain feed in Go, the whole map over HTTP, at 4 times frames, and the contents of every key, which take 2.5 s for 2.3 million empty regions.
 
 ## Beside PD

@@ -102,6 +102,6 @@ The slow sizes were not traced. In both of those runs one follower took 1.2 core
 
 ## Twenty minutes at the rated load
 
-One valid run of `rated-ticked` on 32 cores gave no wrong answer, and [its memory and the replicas' disks levelled off](../../docs/performance.md#on-one-machine). I sampled folders' sizes, which misses the feed servers' logs, since those files have no names.
+One valid run of `rated-ticked` on 32 cores gave no wrong answer, and [its memory and the replicas' disks levelled off](../measuring/figures-v6.md#on-one-machine). I sampled folders' sizes, which misses the feed servers' logs, since those files have no names.
 Heartbeats' p99 was 6.9 ms in all, but 42 in the worst window. Nine of the 32 slow seconds fit a period of 120 s, as Go's forced collections would. Most others came in two bursts, and the slowest sync took 57 ms. Neither kind was traced then. [KF24](../bugs/KF24.md) has a later trace.
 The simulator's largest load worker grew to 2 GiB.
