@@ -30,7 +30,7 @@ var groups = map[string][]string{
 	"sink":      {"objects"},
 	"planner":   {},
 	// The simulator's checks share no logic with what they check.
-	"sim": {"hugepages", "serving", "ops/localcluster", "ops/survey"},
+	"sim": {"hugepages", "serving", "ops/localcluster", "ops/probe"},
 	"ops": {"consensus", "feed", "gateway", "planner", "replica", "sink", "serving"},
 	// Nothing but the command line depends on the simulator.
 	"cli": {"consensus", "feed", "gateway", "hugepages", "objects", "ops", "planner", "replica", "sim", "sink", "serving"},

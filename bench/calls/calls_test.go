@@ -25,7 +25,7 @@ import (
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/cli"
 	"quarry.example/quarry/server/internal/ops/localcluster"
-	"quarry.example/quarry/server/internal/ops/survey"
+	"quarry.example/quarry/server/internal/ops/probe"
 	"quarry.example/quarry/server/internal/serving/port"
 	"quarry.example/quarry/server/internal/sim/keyspace"
 	"quarry.example/quarry/server/internal/sim/storehost"
@@ -158,7 +158,7 @@ func start(tb testing.TB, s shape) *fixture {
 	f.feed, err = f.StartFeed()
 	require.NoError(tb, err)
 	require.NoError(tb, f.subscribe(region.Range{}))
-	_, err = f.WaitUntil(survey.Replicas.Healthy)
+	_, err = f.WaitUntil(probe.Replicas.Healthy)
 	require.NoError(tb, err)
 	f.leader, err = f.Leader()
 	require.NoError(tb, err)

@@ -14,7 +14,7 @@ import (
 
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/server/internal/ops/localcluster"
-	"quarry.example/quarry/server/internal/ops/survey"
+	"quarry.example/quarry/server/internal/ops/probe"
 )
 
 // output keeps the start of what a command prints, and counts its lines.
@@ -128,7 +128,7 @@ func (f *fixture) memberCommands() []call {
 	// renew starts an empty replica, once the one before it is out of the way.
 	renew := func() (err error) {
 		if spare != nil {
-			if id := survey.Take(f.tb.Context(), f.Client, f.Endpoints()).IDAt(spare.Addr); id != 0 {
+			if id := probe.Take(f.tb.Context(), f.Client, f.Endpoints()).IDAt(spare.Addr); id != 0 {
 				err = f.Client.RemoveMember(f.tb.Context(), id)
 			}
 			spare.Kill()
@@ -144,7 +144,7 @@ func (f *fixture) memberCommands() []call {
 			return err
 		}
 		err := add()
-		id = survey.Take(f.tb.Context(), f.Client, f.Endpoints()).IDAt(spare.Addr)
+		id = probe.Take(f.tb.Context(), f.Client, f.Endpoints()).IDAt(spare.Addr)
 		return err
 	}
 	recovered := filepath.Join(f.tb.TempDir(), "recovered")

@@ -7,7 +7,7 @@ import (
 
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/region"
-	"quarry.example/quarry/server/internal/ops/survey"
+	"quarry.example/quarry/server/internal/ops/probe"
 )
 
 // settleTimeout is how long a cluster has to get every member serving.
@@ -38,7 +38,7 @@ func (q *quarry) connect() (*client.Client, error) {
 func (q *quarry) leader(ctx context.Context) (int, error) {
 	ctx, cancel := context.WithTimeout(ctx, settleTimeout)
 	defer cancel()
-	replicas, err := survey.Until(ctx, q.client, q.endpoints, survey.Replicas.Healthy)
+	replicas, err := probe.Until(ctx, q.client, q.endpoints, probe.Replicas.Healthy)
 	if err != nil {
 		return 0, err
 	}

@@ -10,7 +10,7 @@ import (
 
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/server/internal/consensus"
-	"quarry.example/quarry/server/internal/ops/survey"
+	"quarry.example/quarry/server/internal/ops/probe"
 )
 
 type initCmd struct {
@@ -33,7 +33,7 @@ func (cmd *initCmd) Run(ctx context.Context, env *Env) error {
 	defer c.Close()
 	ctx, cancel := context.WithTimeoutCause(ctx, cmd.Timeout, errors.New("gave up waiting for the replicas"))
 	defer cancel()
-	before, err := survey.Until(ctx, c, addresses, survey.Replicas.Answered)
+	before, err := probe.Until(ctx, c, addresses, probe.Replicas.Answered)
 	if err != nil {
 		return err
 	}
@@ -43,7 +43,7 @@ func (cmd *initCmd) Run(ctx context.Context, env *Env) error {
 	if err != nil {
 		return err
 	}
-	if _, err := survey.Until(ctx, c, addresses, survey.Replicas.Healthy); err != nil {
+	if _, err := probe.Until(ctx, c, addresses, probe.Replicas.Healthy); err != nil {
 		return fmt.Errorf("cluster %d is founded but does not serve yet: %w", id, err)
 	}
 	return env.Print(map[string]string{"cluster_id": fmt.Sprint(id)}, func(w io.Writer) {

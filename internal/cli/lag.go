@@ -16,7 +16,7 @@ import (
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/ops/keytext"
-	"quarry.example/quarry/server/internal/ops/survey"
+	"quarry.example/quarry/server/internal/ops/probe"
 )
 
 type lagCmd struct {
@@ -134,7 +134,7 @@ func (cmd *lagCmd) Run(ctx context.Context, env *Env) error {
 		}
 		now := region.TimestampAt(agreed.now())
 		var report lagReport
-		for _, feed := range survey.Feeds(ctx, addresses, env.TLS, &quarryv1.LagRequest{Range: wire.RangeToProto(keys), Limit: cmd.Limit}) {
+		for _, feed := range probe.Feeds(ctx, addresses, env.TLS, &quarryv1.LagRequest{Range: wire.RangeToProto(keys), Limit: cmd.Limit}) {
 			report.add(feed.Address, feed.Lag, feed.Err, now)
 		}
 		slices.SortStableFunc(report.Subscribers, func(a, b lagSubscriber) int { return cmp.Compare(*b.Unread, *a.Unread) })

@@ -11,7 +11,7 @@ import (
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/server/internal/consensus"
 	"quarry.example/quarry/server/internal/ops/health"
-	"quarry.example/quarry/server/internal/ops/survey"
+	"quarry.example/quarry/server/internal/ops/probe"
 )
 
 // catchUpTimeout is how long a command waits for a new member to copy the map.
@@ -39,7 +39,7 @@ type memberListCmd struct{ clusterFlags }
 
 func (cmd *memberListCmd) Run(ctx context.Context, env *Env) error {
 	return cmd.withClient(env, func(c *client.Client) error {
-		replicas := survey.Take(ctx, c, cmd.Endpoints)
+		replicas := probe.Take(ctx, c, cmd.Endpoints)
 		if replicas.Newest() == nil {
 			return errNoReplica
 		}
@@ -80,7 +80,7 @@ func (cmd *memberAddCmd) add(ctx context.Context, env *Env, c *client.Client) (u
 	fmt.Fprintf(env.Stderr, "%s is member %d. Waiting for it to catch up.\n", cmd.Address, id)
 	ctx, cancel := context.WithTimeoutCause(ctx, catchUpTimeout, errors.New("gave up waiting; \"quarry member add\" waits again"))
 	defer cancel()
-	_, err = survey.Until(ctx, c, cmd.Endpoints, func(replicas survey.Replicas) bool {
+	_, err = probe.Until(ctx, c, cmd.Endpoints, func(replicas probe.Replicas) bool {
 		member, _ := replicas.Member(id)
 		return member.Status.GetServing() && (cmd.Learner || !member.Learner)
 	})
@@ -111,7 +111,7 @@ func (cmd *memberReplaceCmd) Run(ctx context.Context, env *Env) error {
 	return cmd.withClient(env, func(c *client.Client) error {
 		waiting, cancel := context.WithTimeoutCause(ctx, cmd.Timeout, errors.New(`no replica leads: see "quarry status"`))
 		defer cancel()
-		replicas, err := survey.Until(waiting, c, cmd.Endpoints, func(replicas survey.Replicas) bool { _, led := replicas.Leader(); return led })
+		replicas, err := probe.Until(waiting, c, cmd.Endpoints, func(replicas probe.Replicas) bool { _, led := replicas.Leader(); return led })
 		if err != nil {
 			return err
 		}
@@ -158,9 +158,9 @@ func (cmd *memberMoveCmd) Run(ctx context.Context, env *Env) error {
 		}
 		ctx, cancel := context.WithTimeoutCause(ctx, catchUpTimeout, errors.New("it has its new address, but does not serve yet"))
 		defer cancel()
-		var member survey.Replica
+		var member probe.Replica
 		moved := time.Now()
-		if _, err := survey.Until(ctx, c, []string{cmd.Address}, func(replicas survey.Replicas) bool {
+		if _, err := probe.Until(ctx, c, []string{cmd.Address}, func(replicas probe.Replicas) bool {
 			member, _ = replicas.Member(cmd.ID)
 			// It may need a voter whose own move is yet to be recorded.
 			needsOthers := member.Address == cmd.Address && member.State() == consensus.Recovering.String() && len(member.Status.GetUnreachable()) > 0
@@ -179,7 +179,7 @@ func (cmd *memberMoveCmd) Run(ctx context.Context, env *Env) error {
 func awaitStart(ctx context.Context, c *client.Client, address string, timeout time.Duration) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, timeout, errors.New(`no replica answers there: start "quarry meta" first`))
 	defer cancel()
-	_, err := survey.Until(ctx, c, []string{address}, func(found survey.Replicas) bool { return found.Newest() != nil })
+	_, err := probe.Until(ctx, c, []string{address}, func(found probe.Replicas) bool { return found.Newest() != nil })
 	return err
 }
 
@@ -193,7 +193,7 @@ func (cmd *memberTransferCmd) Run(ctx context.Context, env *Env) error {
 		var to uint64
 		if cmd.ID != nil {
 			to = *cmd.ID
-			if err := checkSuccessor(survey.Take(ctx, c, cmd.Endpoints), to); err != nil {
+			if err := checkSuccessor(probe.Take(ctx, c, cmd.Endpoints), to); err != nil {
 				return err
 			}
 		}
@@ -202,8 +202,8 @@ func (cmd *memberTransferCmd) Run(ctx context.Context, env *Env) error {
 		}
 		ctx, cancel := context.WithTimeoutCause(ctx, cmd.Timeout, errors.New("no replica leads since the handover"))
 		defer cancel()
-		var leader survey.Replica
-		if _, err := survey.Until(ctx, c, cmd.Endpoints, func(replicas survey.Replicas) (found bool) {
+		var leader probe.Replica
+		if _, err := probe.Until(ctx, c, cmd.Endpoints, func(replicas probe.Replicas) (found bool) {
 			leader, found = replicas.Leader()
 			return found
 		}); err != nil {
@@ -215,7 +215,7 @@ func (cmd *memberTransferCmd) Run(ctx context.Context, env *Env) error {
 
 // checkSuccessor refuses a member that would lead badly. The leader sees what it has saved, but
 // not how far behind it is in applying that.
-func checkSuccessor(replicas survey.Replicas, id uint64) error {
+func checkSuccessor(replicas probe.Replicas, id uint64) error {
 	_, led := replicas.Leader()
 	switch member, found := replicas.Member(id); {
 	case id == 0, led && !found:

@@ -14,7 +14,7 @@ import (
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/server/internal/ops/health"
-	"quarry.example/quarry/server/internal/ops/survey"
+	"quarry.example/quarry/server/internal/ops/probe"
 )
 
 // A heartbeat can wait out one round trip and then take another, so this much would use up its 20 ms.
@@ -89,8 +89,8 @@ func (cmd *statusCmd) Run(ctx context.Context, env *Env) error {
 	return cmd.withClient(env, func(c *client.Client) error {
 		waiting, cancel := context.WithTimeout(ctx, cmd.Wait)
 		defer cancel()
-		replicas, _ := survey.Until(waiting, c, cmd.Endpoints, survey.Replicas.Healthy) // The table says what is wrong.
-		observer := health.Observer{Client: c, TLS: env.TLS, Replicas: func(context.Context) survey.Replicas { return replicas }}
+		replicas, _ := probe.Until(waiting, c, cmd.Endpoints, probe.Replicas.Healthy) // The table says what is wrong.
+		observer := health.Observer{Client: c, TLS: env.TLS, Replicas: func(context.Context) probe.Replicas { return replicas }}
 		seen := observer.Observe(ctx)
 		for seen.Placement != nil && seen.Placement.Risk.GetCounting() && wake.Sleep(ctx, censusPoll) {
 			seen = observer.Observe(ctx)
@@ -164,7 +164,7 @@ func newStatusResult(seen health.Observation) *statusResult {
 		if slow := r.Status.GetSlowness(); slow.GetDistant() {
 			distance = health.Waits(slow)
 		}
-		sync, _ := survey.RecentSyncs(r.Status)
+		sync, _ := probe.RecentSyncs(r.Status)
 		result.Replicas = append(result.Replicas, replicaResult{
 			SyncMS: float64(sync.Microseconds()) / 1000,
 			ID:     r.ID, Address: r.Address, State: r.State(), Trouble: r.Trouble(), NewestVersion: newestVersion, Distance: distance,

@@ -1,7 +1,7 @@
 package sim
 
 import (
-	"quarry.example/quarry/server/internal/ops/survey"
+	"quarry.example/quarry/server/internal/ops/probe"
 	"quarry.example/quarry/server/internal/sim/measure"
 )
 
@@ -10,7 +10,7 @@ func (r *run) prepareAbusers() error {
 	if err := each(r.crew.loads, func(p *process) error { return p.call(r.ctx, "PrepareAbusers", none, nil) }); err != nil {
 		return err
 	}
-	_, err := r.waitUntil(survey.Replicas.Healthy)
+	_, err := r.waitUntil(probe.Replicas.Healthy)
 	return err
 }
 

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"quarry.example/quarry/server/internal/ops/localcluster"
-	"quarry.example/quarry/server/internal/ops/survey"
+	"quarry.example/quarry/server/internal/ops/probe"
 	"quarry.example/quarry/server/internal/sim/keeper"
 	"quarry.example/quarry/server/internal/sim/ledger"
 	"quarry.example/quarry/server/internal/sim/measure"
@@ -128,7 +128,7 @@ func (d *director) copyDisks() error {
 			}
 		}
 	}
-	_, err := d.waitUntil(survey.Replicas.Healthy)
+	_, err := d.waitUntil(probe.Replicas.Healthy)
 	return err
 }
 

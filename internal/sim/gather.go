@@ -13,7 +13,7 @@ import (
 
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/server/internal/ops/localcluster"
-	"quarry.example/quarry/server/internal/ops/survey"
+	"quarry.example/quarry/server/internal/ops/probe"
 	"quarry.example/quarry/server/internal/sim/keeper"
 	"quarry.example/quarry/server/internal/sim/worker"
 	"quarry.example/quarry/server/internal/sim/workload"
@@ -261,12 +261,12 @@ func (r *run) foundFleet(launch func(*process) error) error {
 	if err := each(r.crew.replicas, launch); err != nil {
 		return err
 	}
-	if _, err := r.waitUntil(survey.Replicas.Answered); err != nil {
+	if _, err := r.waitUntil(probe.Replicas.Answered); err != nil {
 		return err
 	}
 	if err := localcluster.Found(r.ctx, client.Config{Endpoints: endpoints, TLS: r.TLS}); err != nil {
 		return fmt.Errorf("founding the cluster: %w", err)
 	}
-	_, err := r.waitUntil(survey.Replicas.Healthy)
+	_, err := r.waitUntil(probe.Replicas.Healthy)
 	return err
 }

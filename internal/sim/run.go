@@ -23,7 +23,7 @@ import (
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/hugepages"
-	"quarry.example/quarry/server/internal/ops/survey"
+	"quarry.example/quarry/server/internal/ops/probe"
 	"quarry.example/quarry/server/internal/sim/alarm"
 	"quarry.example/quarry/server/internal/sim/keeper"
 	"quarry.example/quarry/server/internal/sim/keyspace"
@@ -189,10 +189,10 @@ func (r *run) connect(endpoints []string) (err error) {
 	return err
 }
 
-func (r *run) waitUntil(wanted func(survey.Replicas) bool) (survey.Replicas, error) {
+func (r *run) waitUntil(wanted func(probe.Replicas) bool) (probe.Replicas, error) {
 	ctx, cancel := context.WithTimeoutCause(r.ctx, readyWait, errors.New("gave up waiting for the replicas"))
 	defer cancel()
-	return survey.Until(ctx, r.client, r.assignment.Endpoints, wanted)
+	return probe.Until(ctx, r.client, r.assignment.Endpoints, wanted)
 }
 
 // awaitGateways waits until every replica lists the run's gateways, so that the workers use them
@@ -202,8 +202,8 @@ func (r *run) awaitGateways() error {
 	for _, gateway := range r.crew.gateways {
 		addresses[gateway.address] = true
 	}
-	_, err := r.waitUntil(func(replicas survey.Replicas) bool {
-		return !slices.ContainsFunc(replicas, func(replica survey.Replica) bool {
+	_, err := r.waitUntil(func(replicas probe.Replicas) bool {
+		return !slices.ContainsFunc(replicas, func(replica probe.Replica) bool {
 			return len(replica.Status.GetGateways()) < len(addresses)
 		})
 	})
@@ -260,7 +260,7 @@ func (r *run) loadMap() (err error) {
 	if err := r.timeHosts("loading the map", "ReportAll"); err != nil {
 		return err
 	}
-	if _, err := r.waitUntil(survey.Replicas.Healthy); err != nil {
+	if _, err := r.waitUntil(probe.Replicas.Healthy); err != nil {
 		return err
 	}
 	r.progressf("The replicas took %.1f s to save and index them.", (r.clock.Now() - began).Seconds())

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"quarry.example/quarry/api/quarryv1"
-	"quarry.example/quarry/server/internal/ops/survey"
+	"quarry.example/quarry/server/internal/ops/probe"
 	"quarry.example/quarry/server/internal/sim/keeper"
 	"quarry.example/quarry/server/internal/sim/measure"
 	"quarry.example/quarry/server/internal/sim/report"
@@ -33,7 +33,7 @@ type watcher struct {
 func newWatcher(r *run) *watcher { return &watcher{run: r, strains: newStrains()} }
 
 func (w *watcher) start() error {
-	replicas, err := w.waitUntil(survey.Replicas.Healthy)
+	replicas, err := w.waitUntil(probe.Replicas.Healthy)
 	if err != nil {
 		return err
 	}

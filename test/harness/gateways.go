@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quarry.example/quarry/server/internal/ops/localcluster"
-	"quarry.example/quarry/server/internal/ops/survey"
+	"quarry.example/quarry/server/internal/ops/probe"
 )
 
 // AddGateway returns once every replica lists it.
@@ -23,8 +23,8 @@ func (c *Rig) AddGateway() *localcluster.Process {
 
 func (c *Rig) AwaitListing(gateway *localcluster.Process, listed bool) {
 	c.T.Helper()
-	_, err := c.WaitUntil(func(replicas survey.Replicas) bool {
-		return !slices.ContainsFunc(replicas, func(r survey.Replica) bool { return slices.Contains(r.Status.GetGateways(), gateway.Addr) != listed })
+	_, err := c.WaitUntil(func(replicas probe.Replicas) bool {
+		return !slices.ContainsFunc(replicas, func(r probe.Replica) bool { return slices.Contains(r.Status.GetGateways(), gateway.Addr) != listed })
 	})
 	require.NoError(c.T, err)
 }

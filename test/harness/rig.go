@@ -19,7 +19,7 @@ import (
 
 	"quarry.example/quarry/server/internal/cli"
 	"quarry.example/quarry/server/internal/ops/localcluster"
-	"quarry.example/quarry/server/internal/ops/survey"
+	"quarry.example/quarry/server/internal/ops/probe"
 )
 
 // Patience bounds every wait. It is far above what any should take, on a busy machine too.
@@ -100,9 +100,9 @@ func (c *Rig) AwaitLeader() *localcluster.Process {
 	return leader
 }
 
-func (c *Rig) WaitHealthy() survey.Replicas {
+func (c *Rig) WaitHealthy() probe.Replicas {
 	c.T.Helper()
-	replicas, err := c.WaitUntil(survey.Replicas.Healthy)
+	replicas, err := c.WaitUntil(probe.Replicas.Healthy)
 	require.NoError(c.T, err)
 	return replicas
 }

@@ -19,7 +19,7 @@ import (
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/cli"
 	"quarry.example/quarry/server/internal/ops/localcluster"
-	"quarry.example/quarry/server/internal/ops/survey"
+	"quarry.example/quarry/server/internal/ops/probe"
 	"quarry.example/quarry/tlsfolder"
 )
 
@@ -47,7 +47,7 @@ func TestGatewayRoles(t *testing.T) {
 	g, err := c.StartGateway()
 	require.NoError(t, err)
 	require.NoError(t, c.Replicas[0].Start())
-	replicas, err := c.WaitUntil(func(r survey.Replicas) bool { return r.Healthy() && slices.Contains(r.Newest().GetGateways(), g.Addr) })
+	replicas, err := c.WaitUntil(func(r probe.Replicas) bool { return r.Healthy() && slices.Contains(r.Newest().GetGateways(), g.Addr) })
 	require.NoError(t, err)
 	direct := framed.Target{Address: c.Replicas[0].Addr, ID: 1, ClusterID: replicas.Newest().GetClusterId()}
 	through := direct

@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quarry.example/quarry/server/internal/ops/localcluster"
-	"quarry.example/quarry/server/internal/ops/survey"
+	"quarry.example/quarry/server/internal/ops/probe"
 	"quarry.example/quarry/server/test/harness"
 )
 
@@ -25,7 +25,7 @@ func startReplacement(c *harness.Rig, id, endpoint string) *localcluster.Process
 
 func awaitVoters(c *harness.Rig, wanted ...string) {
 	c.T.Helper()
-	_, err := c.WaitUntil(func(replicas survey.Replicas) bool {
+	_, err := c.WaitUntil(func(replicas probe.Replicas) bool {
 		var addresses []string
 		for _, m := range replicas.Newest().GetMembers() {
 			if addresses = append(addresses, m.GetAddress()); m.GetLearner() {

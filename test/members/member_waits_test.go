@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quarry.example/quarry/server/internal/ops/localcluster"
-	"quarry.example/quarry/server/internal/ops/survey"
+	"quarry.example/quarry/server/internal/ops/probe"
 	"quarry.example/quarry/server/test/harness"
 )
 
@@ -27,7 +27,7 @@ func TestASurveyFindsAMovedMemberBehindItsOldAddress(t *testing.T) {
 	c.Replicas[1].Stop()
 	address := startElsewhere(c, c.Replicas[1]).Addr
 	require.Eventually(t, func() bool {
-		member, _ := survey.Take(t.Context(), c.Client, append(c.Endpoints(), address)).Member(2)
+		member, _ := probe.Take(t.Context(), c.Client, append(c.Endpoints(), address)).Member(2)
 		return member.FoundAt == address
 	}, harness.Patience, 20*time.Millisecond)
 }
@@ -63,7 +63,7 @@ func TestTwoReplicasCanMoveAtOnce(t *testing.T) {
 func TestAReplacementWaitsForALeaderUntilItsTimeout(t *testing.T) {
 	c := harness.StartCluster(t, localcluster.Config{Replicas: 2})
 	c.Replicas[1].Kill()
-	_, err := c.WaitUntil(func(replicas survey.Replicas) bool { _, led := replicas.Leader(); return !led })
+	_, err := c.WaitUntil(func(replicas probe.Replicas) bool { _, led := replicas.Leader(); return !led })
 	require.NoError(t, err)
 	began := time.Now()
 	harness.Fails(t, "no replica leads", c.Aimed("member", "replace", "2", "127.0.0.1:1", "--timeout=3s")...)
@@ -79,7 +79,7 @@ func TestASurveyTakesNoMemberForTheOneWhoseAddressItHas(t *testing.T) {
 	require.NoError(t, os.CopyFS(second.DataDir, os.DirFS(third.DataDir)))
 	require.NoError(t, second.Start())
 	require.Eventually(t, func() bool {
-		replicas := survey.Take(t.Context(), c.Client, c.Endpoints())
+		replicas := probe.Take(t.Context(), c.Client, c.Endpoints())
 		absent, _ := replicas.Member(2)
 		moved, _ := replicas.Member(3)
 		return absent.Status == nil && moved.FoundAt == second.Addr

@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quarry.example/quarry/server/internal/ops/localcluster"
-	"quarry.example/quarry/server/internal/ops/survey"
+	"quarry.example/quarry/server/internal/ops/probe"
 	"quarry.example/quarry/server/test/harness"
 )
 
@@ -55,7 +55,7 @@ func TestAStartThatFailsKeepsTheSeal(t *testing.T) {
 		require.Contains(t, string(printed), "in use")
 	}
 	require.NoError(t, p.Start())
-	_, err := c.WaitUntil(func(replicas survey.Replicas) bool {
+	_, err := c.WaitUntil(func(replicas probe.Replicas) bool {
 		member, _ := replicas.Member(2)
 		return member.Status.GetServing()
 	})

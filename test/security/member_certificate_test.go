@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quarry.example/quarry/server/internal/ops/localcluster"
-	"quarry.example/quarry/server/internal/ops/survey"
+	"quarry.example/quarry/server/internal/ops/probe"
 	"quarry.example/quarry/server/test/harness"
 )
 
@@ -43,7 +43,7 @@ func TestACertificateSpeaksForAMemberOnlyOnceThatIsOnItsHost(t *testing.T) {
 			}
 			// The one that moved may be elected, and only its new address then finds a leader.
 			c.Replicas[1].Addr = address
-			_, err = c.WaitUntil(func(all survey.Replicas) bool { _, led := all.Leader(); return led })
+			_, err = c.WaitUntil(func(all probe.Replicas) bool { _, led := all.Leader(); return led })
 			require.NoError(t, err)
 			c.Quarry("member", "move", "2", address)
 			require.Contains(t, c.MemberAddresses(), address)

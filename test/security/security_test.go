@@ -24,7 +24,7 @@ import (
 	"quarry.example/quarry/placement"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/ops/localcluster"
-	"quarry.example/quarry/server/internal/ops/survey"
+	"quarry.example/quarry/server/internal/ops/probe"
 	"quarry.example/quarry/server/test/harness"
 	"quarry.example/quarry/tlsfolder"
 )
@@ -171,7 +171,7 @@ func TestEveryDiallerChecksWhomItReached(t *testing.T) {
 	require.ErrorContains(t, err, "must have the role gateway")
 
 	notFeed := startWrongServer(c, anywhere, security.Store)
-	require.ErrorContains(t, survey.Feeds(ctx, []string{notFeed.address}, c.TLS, nil)[0].Err, "must have the role feed")
+	require.ErrorContains(t, probe.Feeds(ctx, []string{notFeed.address}, c.TLS, nil)[0].Err, "must have the role feed")
 	notFeed = startWrongServer(c, anywhere, security.Store)
 	require.NoError(t, c.Client.RegisterFeedServer(ctx, notFeed.address))
 	subscribing, stop := context.WithCancel(ctx)

@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quarry.example/quarry/server/internal/ops/localcluster"
-	"quarry.example/quarry/server/internal/ops/survey"
+	"quarry.example/quarry/server/internal/ops/probe"
 	"quarry.example/quarry/server/test/harness"
 )
 
@@ -41,7 +41,7 @@ func TestUpgradeGivesAVoteToAnOldReplicaThatWasJoining(t *testing.T) {
 	spare.Stop()
 	spare.AddEnv("QUARRY_PEER_VIA=1=" + c.Replicas[0].Addr)
 	require.NoError(t, spare.Start())
-	_, err = c.WaitUntil(func(replicas survey.Replicas) bool {
+	_, err = c.WaitUntil(func(replicas probe.Replicas) bool {
 		member, _ := replicas.Member(id)
 		return member.Status.GetServing() && !member.Learner
 	})

@@ -8,7 +8,7 @@ import (
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/security"
-	"quarry.example/quarry/server/internal/ops/survey"
+	"quarry.example/quarry/server/internal/ops/probe"
 )
 
 const metricPrefix = "quarry_"
@@ -79,7 +79,7 @@ func measureReplica(m *meter, s *quarryv1.StatusResponse) {
 	m.gauge("applied_position", float64(s.GetApplied()), "The last log position applied to the map.")
 	m.gauge("gateways", float64(len(s.GetGateways())), "Gateways that can reach this replica.")
 	m.gauge("network_wait_seconds", float64(s.GetNetworkWaitMicros())/1e6, "How much of the median store's round trip is spent on the network and in gateways.")
-	mean, slowest := survey.RecentSyncs(s)
+	mean, slowest := probe.RecentSyncs(s)
 	m.gauge("mean_sync_seconds", mean.Seconds(), "The mean sync of this replica's log in the last minute.")
 	m.gauge("slowest_sync_seconds", slowest.Seconds(), "The slowest sync of the log in the last minute.")
 	m.gauge("cluster_version", float64(s.GetClusterVersion()), "The cluster version in force.")

@@ -7,7 +7,7 @@ import (
 
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/server/internal/ops/health"
-	"quarry.example/quarry/server/internal/ops/survey"
+	"quarry.example/quarry/server/internal/ops/probe"
 )
 
 // ownCluster looks at the cluster that a replica belongs to, as its client. It dials the members'
@@ -15,7 +15,7 @@ import (
 type ownCluster struct {
 	tls *tls.Config
 	// self asks the replica for its status, within the process.
-	self func(context.Context) survey.Replica
+	self func(context.Context) probe.Replica
 
 	mu       sync.Mutex
 	observer *health.Observer
@@ -33,12 +33,12 @@ func (c *ownCluster) connect(ctx context.Context) *health.Observer {
 	if err != nil {
 		return nil
 	}
-	c.observer = &health.Observer{Client: connected, TLS: c.tls, Replicas: func(ctx context.Context) survey.Replicas {
+	c.observer = &health.Observer{Client: connected, TLS: c.tls, Replicas: func(ctx context.Context) probe.Replicas {
 		self := c.self(ctx)
 		if self.Err != nil {
-			return survey.Replicas{self}
+			return probe.Replicas{self}
 		}
-		return survey.Take(ctx, connected, self.Members())
+		return probe.Take(ctx, connected, self.Members())
 	}}
 	return c.observer
 }
@@ -47,7 +47,7 @@ func (c *ownCluster) observe(ctx context.Context) health.Observation {
 	if observer := c.connect(ctx); observer != nil {
 		return observer.Observe(ctx)
 	}
-	return health.Observation{Replicas: survey.Replicas{c.self(ctx)}, FeedsErr: client.ErrNotReady}
+	return health.Observation{Replicas: probe.Replicas{c.self(ctx)}, FeedsErr: client.ErrNotReady}
 }
 
 func (c *ownCluster) close() {

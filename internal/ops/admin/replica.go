@@ -8,7 +8,7 @@ import (
 	"quarry.example/quarry/internal/transport/security"
 	routes "quarry.example/quarry/server/internal/ops/admin/quarryv1"
 	"quarry.example/quarry/server/internal/ops/dashboard"
-	"quarry.example/quarry/server/internal/ops/survey"
+	"quarry.example/quarry/server/internal/ops/probe"
 	"quarry.example/quarry/server/internal/replica"
 	"quarry.example/quarry/server/internal/serving/budget"
 )
@@ -31,9 +31,9 @@ func ListenReplica(ctx context.Context, config Config, local *replica.Server) (*
 		defer context.AfterFunc(ctx, cancel)()
 		return quarryv1.NewClusterServiceClient(s.self).Status(asking, request)
 	}
-	cluster.self = func(ctx context.Context) survey.Replica {
+	cluster.self = func(ctx context.Context) probe.Replica {
 		now, err := status(ctx, &quarryv1.StatusRequest{})
-		return survey.Replica{Address: config.Server, Status: now, Err: err}
+		return probe.Replica{Address: config.Server, Status: now, Err: err}
 	}
 	s.metrics.MustRegister(collector(func(ctx context.Context, m *meter) error {
 		measureBudget(m, local.Budget().Stats())
@@ -46,7 +46,7 @@ func ListenReplica(ctx context.Context, config Config, local *replica.Server) (*
 			// There may be no leader to say so.
 			measureVerdict(m, false)
 		}
-		if !(survey.Replica{Status: now}).Leads() {
+		if !(probe.Replica{Status: now}).Leads() {
 			return nil
 		}
 		if observer := cluster.connect(ctx); observer != nil {

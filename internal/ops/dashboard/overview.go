@@ -17,7 +17,7 @@ import (
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/ops/health"
-	"quarry.example/quarry/server/internal/ops/survey"
+	"quarry.example/quarry/server/internal/ops/probe"
 )
 
 // usualLag is more than a feed has that only waits for the next tick, which is not worth naming.
@@ -25,7 +25,7 @@ const usualLag = time.Second
 
 // Overview serves what the page shows of the other servers, which a browser may not ask by itself.
 // self is the replica that serves the page.
-func Overview(observe func(context.Context) health.Observation, self func(context.Context) survey.Replica) http.Handler {
+func Overview(observe func(context.Context) health.Observation, self func(context.Context) probe.Replica) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
 		w.Header().Set("Content-Type", "application/json")
 		answer := newOverview(observe(request.Context()).Within(security.PeerOf(request.Context()).Limits))
@@ -86,7 +86,7 @@ type subscriberRow struct {
 }
 
 // lateSubscribers leaves out those that only wait for the next tick. One that reads from several servers is listed where it is worst.
-func lateSubscribers(feeds []survey.Feed) []subscriberRow {
+func lateSubscribers(feeds []probe.Feed) []subscriberRow {
 	late := []subscriberRow{}
 	for _, feed := range feeds {
 		for _, s := range feed.Lag.GetSubscribers() {
@@ -124,7 +124,7 @@ func newOverview(seen health.Observation) overview {
 		result.Leader = &reading{Address: leader.Address, Status: statusJSON(leader.Status), AgeMillis: time.Since(leader.AnsweredAt).Milliseconds()}
 	}
 	for _, r := range seen.Replicas {
-		mean, _ := survey.RecentSyncs(r.Status)
+		mean, _ := probe.RecentSyncs(r.Status)
 		row := replicaRow{
 			ID: r.ID, Address: r.Address, State: r.State(), Trouble: r.Trouble(), SyncMillis: mean.Seconds() * 1000, Status: statusJSON(r.Status),
 		}
@@ -159,7 +159,7 @@ func asJSON(message proto.Message) json.RawMessage {
 	return text
 }
 
-func newFeedRow(feed survey.Feed) feedRow {
+func newFeedRow(feed probe.Feed) feedRow {
 	if feed.Err != nil {
 		return feedRow{Address: feed.Address, Trouble: "unreachable: " + feed.Trouble()}
 	}

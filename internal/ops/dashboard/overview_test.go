@@ -10,7 +10,7 @@ import (
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/ops/health"
-	"quarry.example/quarry/server/internal/ops/survey"
+	"quarry.example/quarry/server/internal/ops/probe"
 )
 
 // healthyCluster was observed a minute ago, as if another server had held up the survey.
@@ -18,10 +18,10 @@ func healthyCluster() (seen health.Observation) {
 	at := time.Now().Add(-time.Minute).Truncate(time.Millisecond)
 	for id := uint64(1); id <= 3; id++ {
 		status := &quarryv1.StatusResponse{Id: id, Leader: 1, Term: 5, Serving: true, IndexReady: true, Regions: 1000}
-		seen.Replicas = append(seen.Replicas, survey.Replica{ID: id, Status: status, AnsweredAt: at})
+		seen.Replicas = append(seen.Replicas, probe.Replica{ID: id, Status: status, AnsweredAt: at})
 	}
 	status := &quarryv1.FeedStatusResponse{Resolved: uint64(region.TimestampAt(at.Add(-200 * time.Millisecond)))}
-	seen.Feeds = []survey.Feed{{Lag: &quarryv1.LagResponse{Status: status}, AnsweredAt: at}}
+	seen.Feeds = []probe.Feed{{Lag: &quarryv1.LagResponse{Status: status}, AnsweredAt: at}}
 	return seen
 }
 
@@ -45,7 +45,7 @@ func TestOnlySubscribersThatAreBehindAreListed(t *testing.T) {
 		return &quarryv1.Subscriber{Label: label, Address: "host:1", Available: uint64(region.TimestampAt(now)), Resolved: uint64(region.TimestampAt(now.Add(-by)))}
 	}
 	seen.Feeds[0].Lag.Subscribers = []*quarryv1.Subscriber{behind("slow", 5*time.Second), behind("live", 100*time.Millisecond)}
-	seen.Feeds = append(seen.Feeds, survey.Feed{Lag: &quarryv1.LagResponse{Subscribers: []*quarryv1.Subscriber{behind("", time.Minute), behind("slow", 9*time.Second)}}})
+	seen.Feeds = append(seen.Feeds, probe.Feed{Lag: &quarryv1.LagResponse{Subscribers: []*quarryv1.Subscriber{behind("", time.Minute), behind("slow", 9*time.Second)}}})
 	late := newOverview(seen).Late
 	require.Len(t, late, 2)
 	require.Equal(t, []any{"host:1", int64(60_000), "slow", int64(9000)}, []any{late[0].Name, late[0].UnreadMillis, late[1].Name, late[1].UnreadMillis})

@@ -21,7 +21,7 @@ import (
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
-	"quarry.example/quarry/server/internal/ops/survey"
+	"quarry.example/quarry/server/internal/ops/probe"
 )
 
 // observeTimeout is how long a frozen server can hold up an observation.
@@ -32,9 +32,9 @@ const slowestListed = 8
 
 // Observation is what the servers said.
 type Observation struct {
-	Replicas survey.Replicas
+	Replicas probe.Replicas
 	// Feeds are the listed feed servers, and Missing those that fell silent without stopping cleanly.
-	Feeds   []survey.Feed
+	Feeds   []probe.Feed
 	Missing []*quarryv1.FeedServer
 	Stores  []Store
 	// RemovedLeaders are the stores that have been removed, and that the map still gives as leaders.
@@ -70,7 +70,7 @@ type Observer struct {
 	// TLS is for reaching the feed servers.
 	TLS *tls.Config
 	// Replicas surveys the replicas.
-	Replicas func(context.Context) survey.Replicas
+	Replicas func(context.Context) probe.Replicas
 
 	observations singleflight.Group
 }
@@ -78,7 +78,7 @@ type Observer struct {
 // Observe needs no majority, though without one it learns only of the replicas.
 func (o *Observer) Observe(ctx context.Context) Observation {
 	shared, _, _ := o.observations.Do("", func() (any, error) {
-		ctx, cancel := survey.WithPatience(context.WithoutCancel(ctx), observeTimeout)
+		ctx, cancel := probe.WithPatience(context.WithoutCancel(ctx), observeTimeout)
 		defer cancel()
 		var seen Observation
 		var asking sync.WaitGroup
@@ -122,7 +122,7 @@ func (seen *Observation) useClusterTime(asked time.Time) {
 	}
 }
 
-func (o *Observer) feeds(ctx context.Context) ([]survey.Feed, []*quarryv1.FeedServer, error) {
+func (o *Observer) feeds(ctx context.Context) ([]probe.Feed, []*quarryv1.FeedServer, error) {
 	directory, err := o.Client.FeedDirectory(ctx)
 	if err != nil {
 		return nil, nil, err
@@ -131,7 +131,7 @@ func (o *Observer) feeds(ctx context.Context) ([]survey.Feed, []*quarryv1.FeedSe
 	for _, server := range directory.GetServers() {
 		addresses = append(addresses, server.GetAddress())
 	}
-	feeds := survey.Feeds(ctx, addresses, o.TLS, &quarryv1.LagRequest{Limit: slowestListed})
+	feeds := probe.Feeds(ctx, addresses, o.TLS, &quarryv1.LagRequest{Limit: slowestListed})
 	for _, feed := range feeds {
 		// Only the keys that are furthest behind explain a server's lag.
 		if len(feed.Lag.GetHolders()) > 1 {

@@ -6,7 +6,7 @@ import (
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/internal/transport/security"
-	"quarry.example/quarry/server/internal/ops/survey"
+	"quarry.example/quarry/server/internal/ops/probe"
 )
 
 // Within returns what the holder of a certificate with these limits may learn: how the servers are, and nothing of the stores or of others' keys.
@@ -20,7 +20,7 @@ func (seen Observation) Within(limits *security.Limits) Observation {
 		status, _ := security.Answer(limits, new(quarryv1.FeedStatusRequest), func(*quarryv1.FeedStatusRequest) (*quarryv1.FeedStatusResponse, error) {
 			return feed.Lag.GetStatus(), nil
 		})
-		own.Feeds = append(own.Feeds, survey.Feed{Address: feed.Address, AnsweredAt: feed.AnsweredAt, Err: feed.Err, Lag: &quarryv1.LagResponse{Status: status}})
+		own.Feeds = append(own.Feeds, probe.Feed{Address: feed.Address, AnsweredAt: feed.AnsweredAt, Err: feed.Err, Lag: &quarryv1.LagResponse{Status: status}})
 	}
 	return own
 }

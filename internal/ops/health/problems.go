@@ -8,7 +8,7 @@ import (
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/wire"
-	"quarry.example/quarry/server/internal/ops/survey"
+	"quarry.example/quarry/server/internal/ops/probe"
 )
 
 const (
@@ -92,7 +92,7 @@ func (seen Observation) Problems() []Problem {
 }
 
 // majorityProblems names the way back when too few voters answer. One that is restarting has advice of its own.
-func majorityProblems(replicas survey.Replicas) []Problem {
+func majorityProblems(replicas probe.Replicas) []Problem {
 	var voters, answering int
 	for _, r := range replicas {
 		if r.ID != 0 && !r.Learner {
@@ -109,7 +109,7 @@ func majorityProblems(replicas survey.Replicas) []Problem {
 		"and found a new cluster with `quarry recover ITS_DATA_FOLDER --data EMPTY_FOLDER` on the one that has applied the most.", answering, voters)}
 }
 
-func replicaProblems(replicas survey.Replicas) (problems []Problem) {
+func replicaProblems(replicas probe.Replicas) (problems []Problem) {
 	leader, led := replicas.Leader()
 	for _, r := range replicas {
 		switch {
@@ -117,7 +117,7 @@ func replicaProblems(replicas survey.Replicas) (problems []Problem) {
 		case r.FoundAt != "" && !r.Status.GetServing() && slices.Contains(leader.Status.GetUnreachable(), r.ID):
 			problems = append(problems, Replicas.problem("Member %d answers at %s, but the others look for it at %s. If it has moved, run `quarry member move %[1]d %[2]s`.",
 				r.ID, r.FoundAt, r.Address))
-		case r.FoundAt != "" && !led && slices.ContainsFunc(replicas, func(other survey.Replica) bool { return slices.Contains(other.Status.GetUnreachable(), r.ID) }):
+		case r.FoundAt != "" && !led && slices.ContainsFunc(replicas, func(other probe.Replica) bool { return slices.Contains(other.Status.GetUnreachable(), r.ID) }):
 			problems = append(problems, Replicas.problem("Member %d answers at %s, but the others look for it at %s. If it has moved, start them once with `--peer-via %[1]d=%[2]s`, and run `quarry member move %[1]d %[2]s`.",
 				r.ID, r.FoundAt, r.Address))
 		case !r.Status.GetServing() && r.Trouble() != "":
@@ -147,7 +147,7 @@ func Waits(s *quarryv1.Slowness) string {
 	return fmt.Sprintf("it takes %.1f ms to reach a majority, and another voter %.1f ms", float64(s.GetWaitMicros())/1000, float64(s.GetQuickestMicros())/1000)
 }
 
-func clockError(r survey.Replica) time.Duration {
+func clockError(r probe.Replica) time.Duration {
 	return (time.Duration(r.Status.GetClockErrorMillis()) * time.Millisecond).Abs()
 }
 
@@ -220,7 +220,7 @@ func (seen Observation) feedProblems(storesAreSilent bool) (problems []Problem) 
 }
 
 // silentHolder returns the store that holds a feed server back, if the replicas do not hear from it either.
-func (seen Observation) silentHolder(feed survey.Feed) uint64 {
+func (seen Observation) silentHolder(feed probe.Feed) uint64 {
 	for _, holder := range feed.Lag.GetHolders() {
 		if slices.ContainsFunc(seen.Stores, func(s Store) bool { return s.ID == holder.GetStore() && s.Silence > maxFeedLag/2 }) {
 			return holder.GetStore()

@@ -10,7 +10,7 @@ import (
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/region"
-	"quarry.example/quarry/server/internal/ops/survey"
+	"quarry.example/quarry/server/internal/ops/probe"
 )
 
 func leading(id uint64, silence time.Duration) Store {
@@ -23,10 +23,10 @@ func healthyCluster() Observation {
 	seen := Observation{Stores: []Store{leading(7, 0), leading(8, 10*time.Second), {Silence: time.Hour}}}
 	for id := uint64(1); id <= 3; id++ {
 		status := &quarryv1.StatusResponse{Id: id, Leader: 1, Term: 5, Serving: true, IndexReady: true, Regions: 1000}
-		seen.Replicas = append(seen.Replicas, survey.Replica{ID: id, Status: status, AnsweredAt: at})
+		seen.Replicas = append(seen.Replicas, probe.Replica{ID: id, Status: status, AnsweredAt: at})
 	}
 	status := &quarryv1.FeedStatusResponse{Resolved: uint64(region.TimestampAt(at.Add(-200 * time.Millisecond)))}
-	seen.Feeds = []survey.Feed{{Lag: &quarryv1.LagResponse{Status: status}, AnsweredAt: at}}
+	seen.Feeds = []probe.Feed{{Lag: &quarryv1.LagResponse{Status: status}, AnsweredAt: at}}
 	return seen
 }
 
@@ -68,7 +68,7 @@ func TestEachFailureIsNamedOnceAndBlamedOnItsCause(t *testing.T) {
 		},
 		FeedServers: {
 			"servers' state is unknown":    func(o *Observation) { o.Feeds, o.FeedsErr = nil, client.ErrUnavailable },
-			"Feed server f is unreachable": func(o *Observation) { o.Feeds[0] = survey.Feed{Address: "f", Err: client.ErrUnavailable} },
+			"Feed server f is unreachable": func(o *Observation) { o.Feeds[0] = probe.Feed{Address: "f", Err: client.ErrUnavailable} },
 			"not yet heard":                func(o *Observation) { o.Feeds[0].Lag.Status = &quarryv1.FeedStatusResponse{CapturedRanges: 1} },
 			"5s behind":                    heldBy(7),
 			"`quarry dismiss f:1`":         func(o *Observation) { o.Missing = []*quarryv1.FeedServer{{Address: "f:1"}} },

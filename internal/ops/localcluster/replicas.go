@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"quarry.example/quarry/client"
-	"quarry.example/quarry/server/internal/ops/survey"
+	"quarry.example/quarry/server/internal/ops/probe"
 )
 
 // waitTimeout is long enough for replicas to load tens of millions of regions.
@@ -64,7 +64,7 @@ func (c *Cluster) found() (err error) {
 	if c.Client, err = client.New(client.Config{Endpoints: c.Endpoints(), TLS: c.TLS}); err != nil {
 		return err
 	}
-	replicas, err := c.WaitUntil(survey.Replicas.Answered)
+	replicas, err := c.WaitUntil(probe.Replicas.Answered)
 	if err != nil {
 		return err
 	}
@@ -73,7 +73,7 @@ func (c *Cluster) found() (err error) {
 			return fmt.Errorf("founding the cluster: %w", err)
 		}
 	}
-	_, err = c.WaitUntil(survey.Replicas.Healthy)
+	_, err = c.WaitUntil(probe.Replicas.Healthy)
 	return err
 }
 
@@ -89,17 +89,17 @@ func Found(ctx context.Context, config client.Config) error {
 	return err
 }
 
-// WaitUntil surveys the replicas until they are as wanted, for example survey.Replicas.Healthy.
-func (c *Cluster) WaitUntil(wanted func(survey.Replicas) bool) (survey.Replicas, error) {
+// WaitUntil surveys the replicas until they are as wanted, for example probe.Replicas.Healthy.
+func (c *Cluster) WaitUntil(wanted func(probe.Replicas) bool) (probe.Replicas, error) {
 	ctx, cancel := context.WithTimeoutCause(c.ctx, waitTimeout, errors.New("gave up waiting for the replicas"))
 	defer cancel()
-	return survey.Until(ctx, c.Client, c.Endpoints(), wanted)
+	return probe.Until(ctx, c.Client, c.Endpoints(), wanted)
 }
 
 // Leader waits until a replica leads, and returns it.
 func (c *Cluster) Leader() (*Process, error) {
-	var leader survey.Replica
-	if _, err := c.WaitUntil(func(replicas survey.Replicas) (found bool) {
+	var leader probe.Replica
+	if _, err := c.WaitUntil(func(replicas probe.Replicas) (found bool) {
 		leader, found = replicas.Leader()
 		return found
 	}); err != nil {

@@ -18,7 +18,7 @@ import (
 
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/internal/transport/refusal"
-	"quarry.example/quarry/server/internal/ops/survey"
+	"quarry.example/quarry/server/internal/ops/probe"
 	"quarry.example/quarry/server/internal/sim/keyspace"
 	"quarry.example/quarry/server/internal/sim/measure"
 	"quarry.example/quarry/server/internal/sim/workload"
@@ -47,7 +47,7 @@ type Config struct {
 type Group struct {
 	Config
 	abusers []*abuser
-	leader  atomic.Pointer[survey.Replica]
+	leader  atomic.Pointer[probe.Replica]
 	running sync.WaitGroup
 
 	mu     sync.Mutex
@@ -108,7 +108,7 @@ func Prepare(ctx context.Context, config Config) (*Group, error) {
 }
 
 func (g *Group) findLeader(ctx context.Context) error {
-	_, err := survey.Until(ctx, g.Client, g.Cluster.Endpoints, func(replicas survey.Replicas) bool {
+	_, err := probe.Until(ctx, g.Client, g.Cluster.Endpoints, func(replicas probe.Replicas) bool {
 		leader, found := replicas.Leader()
 		if found {
 			g.leader.Store(&leader)

@@ -17,7 +17,7 @@ import (
 	"quarry.example/quarry/internal/transport/poll"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
-	"quarry.example/quarry/server/internal/ops/survey"
+	"quarry.example/quarry/server/internal/ops/probe"
 )
 
 const (
@@ -163,7 +163,7 @@ func (r *Reporter) rewind() {
 
 // stream finds the leader, and reports to it until that fails.
 func (r *Reporter) stream(ctx context.Context) error {
-	leader, found := survey.Take(ctx, r.config.Client, r.config.Cluster.Endpoints).Leader()
+	leader, found := probe.Take(ctx, r.config.Client, r.config.Cluster.Endpoints).Leader()
 	if !found {
 		return errors.New("no replica leads")
 	}

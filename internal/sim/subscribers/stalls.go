@@ -13,7 +13,7 @@ import (
 	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/ops/keytext"
-	"quarry.example/quarry/server/internal/ops/survey"
+	"quarry.example/quarry/server/internal/ops/probe"
 	"quarry.example/quarry/server/internal/sim/measure"
 )
 
@@ -62,7 +62,7 @@ func (g *Group) askServers(ctx context.Context, keys region.Range) (lines []stri
 	if listed, err := g.config.Registry.FeedServers(listing); err == nil {
 		g.servers = listed
 	}
-	for _, feed := range survey.Feeds(ctx, g.servers, g.config.Client.TLS, &quarryv1.LagRequest{Range: wire.RangeToProto(keys), Limit: 1}) {
+	for _, feed := range probe.Feeds(ctx, g.servers, g.config.Client.TLS, &quarryv1.LagRequest{Range: wire.RangeToProto(keys), Limit: 1}) {
 		if feed.Err != nil {
 			lines = append(lines, feed.Address+": "+feed.Trouble())
 			continue

@@ -1,6 +1,6 @@
-// Package survey asks every replica or feed server how it is. It needs no majority, so it is what to
-// use when something is wrong. A survey is not a consistent read: each server speaks for itself.
-package survey
+// Package probe asks every replica or feed server how it is. It needs no majority, so it is what to
+// use when something is wrong. A probe is not a consistent read: each server speaks for itself.
+package probe
 
 import (
 	"cmp"
@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	// answerTimeout is how long a frozen replica can hold up a survey.
+	// answerTimeout is how long a frozen replica can hold up a probe.
 	answerTimeout = time.Second
 	retryPause    = 20 * time.Millisecond
 )
@@ -37,7 +37,7 @@ type Replica struct {
 	// Status is nil if the replica did not answer, and Err then says why.
 	Status *quarryv1.StatusResponse
 	Err    error
-	// AnsweredAt is when Status arrived, which a frozen replica can make long before the survey ends.
+	// AnsweredAt is when Status arrived, which a frozen replica can make long before the probe ends.
 	AnsweredAt time.Time
 }
 
@@ -92,7 +92,7 @@ func explain(err error) string {
 
 var grpcWrapping = regexp.MustCompile(`^.*connection error: desc = "(?:transport: )?(?:Error while dialing: )?(.*)"$`)
 
-// Replicas is the result of a survey, members first and in order of ID.
+// Replicas is the result of a probe, members first and in order of ID.
 type Replicas []Replica
 
 // Take asks the endpoints, and then the other members that they name.
@@ -160,11 +160,11 @@ func (rs Replicas) ask(ctx context.Context, c *client.Client) {
 	asking.Wait()
 }
 
-// Until takes surveys until one is good, and returns it. If ctx ends first, the error says what was
+// Until takes probes until one is good, and returns it. If ctx ends first, the error says what was
 // wrong with the replicas.
 func Until(ctx context.Context, c *client.Client, endpoints []string, good func(Replicas) bool) (Replicas, error) {
 	for {
-		// A survey cut short by ctx would blame the deadline, and hide the cause.
+		// A probe cut short by ctx would blame the deadline, and hide the cause.
 		found := Take(context.WithoutCancel(ctx), c, endpoints)
 		if good(found) {
 			return found, nil

@@ -1,4 +1,4 @@
-package survey
+package probe
 
 import (
 	"context"
@@ -21,7 +21,7 @@ type Feed struct {
 	Address string
 	Lag     *quarryv1.LagResponse
 	Err     error
-	// AnsweredAt is when Lag arrived, which a frozen server can make long before the survey ends.
+	// AnsweredAt is when Lag arrived, which a frozen server can make long before the probe ends.
 	AnsweredAt time.Time
 }
 

@@ -1,4 +1,4 @@
-package survey
+package probe
 
 import (
 	"context"
@@ -15,7 +15,7 @@ import (
 	"quarry.example/quarry/client"
 )
 
-// freezing stops this whole process, for longer than a survey waits, before it answers.
+// freezing stops this whole process, for longer than a probe waits, before it answers.
 type freezing struct {
 	quarryv1.UnimplementedClusterServiceServer
 }
