@@ -12,7 +12,7 @@ On 32 virtual cores, `bench/tenfold/restart.json` ran once for each build, on se
 | Loading the snapshot | 3.9, 4.0, 3.6 | 3.4, 2.5, 2.9 |
 | Building the size index | 1.2, 1.1, 1.2 | 1.6, 1.1, 1.1 |
 
-During the first restart heartbeats waited for up to 7.7 s with v0.7.0, and 10.6 s now. That was not traced, and is probably [KC17](KC17.md).
+During the first restart heartbeats waited for up to 7.7 s with v0.7.0, and 10.6 s now. That was not traced. It is probably [KC17](KC17.md), whose later fix this build lacked.
 
 **What changed.** Loading had two goroutines, of 160 and 200 ns a region. It now has four: keys, states, the order and the records, of 50 to 100 ns each. It was not timed at full size against the commit before it. Each second saved there is worth 1.7 of a restart.
 I expected 2.2 s. Filing the IDs, and first touches of 2.6 GB, are most of the rest.
