@@ -62,8 +62,9 @@ JOBS
 
 # run_jobs COMMAND... runs the jobs that it prints. If it fails, its log becomes that of a job that fails.
 run_jobs() {
-  built=$(mktemp -d)
-  trap 'rm -rf "$built"' EXIT
+  # Gigabytes of binaries on their way to the disk would hold up the tests' syncs.
+  built=$(mktemp -d "${CI_TMPDIR:-/dev/shm}/built.XXXX") disk=$(mktemp -d)
+  trap 'rm -rf "$built" "$disk"' EXIT
   echo "== installing and building"
   (
     exec 2>"$built/log"
