@@ -61,5 +61,12 @@ The last is beyond a rule that goes by delay. The other two were not traced to t
 
 **It costs an empty link nothing that three runs show.** At 500,000 writes a second on 16 cores, the servers took 5.1, 5.2 and 5.3 cores against 5.3, 5.2 and 5.1 before, and the worst lag was 154, 172 and 228 ms against 146, 173 and 161.
 
-**It was not tried with real jitter here,** since the kernel has no `netem`. In `TestJitterOnAnEmptyLinkHoldsNobodyBackForLong`, a model, 40 MB/s keeps nine tenths of its rate with delays of 12 ms and the odd 60.
+**It was not tried with jitter on one machine,** since the kernel has no `netem`. In `TestJitterOnAnEmptyLinkHoldsNobodyBackForLong`, a model, 40 MB/s keeps nine tenths of its rate with delays of 12 ms and the odd 60.
 A path whose round trips stay over 30 ms above their shortest does hold a heavy subscriber back, whatever the cause.
+
+## On a fleet
+
+These are single runs of ff417eab, with no control. All were void, and hosts stole up to 65% of a machine.
+`rated-ticked` delivered in 72 ms at the median and 350 in its worst window, in which run heartbeats had 819. `zone` had a median of 71. So nothing like the pacing's misfire showed.
+
+**Whether it costs heavy subscribers throughput there is not known.** In `ingest` those to every key were 38 s behind, but on a server that lost half of its time to its host.
