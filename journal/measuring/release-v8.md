@@ -22,7 +22,7 @@ Each release ran its own simulator, in turn with e305841f, on 32 cores that did 
 - **`rated` was void all three times,** with only 0.5 to 1.8 core-seconds stolen. The reasons were not printed. The whole machine worked a fifth harder than under v0.7.0, 1,390 core-seconds for 1,160, so the likely one is that the simulator is later beside the quicker feeds.
 - Each run of v0.8.0 was a program installed outside any checkout: from the release folder for the first and third seeds, and from a clone for the second. Earlier, on 16 cores, both ran `rated` with no wrong answer, but void and at 67 and 73.
 
-The manual's other workloads ran on earlier builds of this release: see [the page as it was](figures-v6.md), [slow-syncs](../requests/slow-syncs.md), [ZN1](../bugs/ZN1.md), [RS8](../bugs/RS8.md), [feed-overload](../delivery/feed-overload.md), [yielding-to-a-queue](../delivery/yielding-to-a-queue.md) and [fleet-v8](fleet-v8.md).
+The manual's other workloads ran on earlier builds of this release: see [the page as it was](figures-v6.md), [slow-syncs](../requests/slow-syncs.md), [KB5](../bugs/KB5.md), [KB8](../bugs/KB8.md), [takeovers](../capture/takeovers.md), [ZN1](../bugs/ZN1.md), [RS8](../bugs/RS8.md), [feed-overload](../delivery/feed-overload.md), [yielding-to-a-queue](../delivery/yielding-to-a-queue.md) and [fleet-v8](fleet-v8.md).
 
 ## Each interface
 
@@ -69,6 +69,11 @@ It upgrades two replicas, takes one back, and then upgrades everything in turn. 
 |---|---|---|---|---|
 | 72f0b0a9 | `node` | 11,231; 9,994 | 0 | 0.41; 0.37 |
 | | `raftstore` | 11,832; 10,500 | 0 | 0.12; 0.25 |
+| 5154b24d | `node` | 10,856; 9,537 | 0 | 0.33; 0.43 |
+| | `raftstore` | 4,867; 4,581 | 0 | 0.38; 0.43 |
 
-The machine was overloaded, so that is only 70 to 180 writes a second. The cluster's version rose after the last replica, and the old sink of the pair exited, as the manual says.
+The machine was overloaded, so that is only 40 to 270 writes a second. The cluster's version rose after the last replica, and the old sink of the pair exited, as the manual says.
+For more load, [`under-heartbeats`](../../experiments/upgrade/under-heartbeats) upgraded the replicas to c980f568 under the old simulator, with 40,000 heartbeats a second, and no TLS.
+It checked 2.4 million reports, 600,000 lookups and 1.2 million changes, and none was lost or wrong. It sets no limit on waits, and the run was void, since the routers were 8 s late on that machine.
+
 The data folders and backups of all 14 samples open. That of format 8 was made again after the last change to the state.
