@@ -25,7 +25,7 @@ regions on 100 stores, counters showed 96% of ranges attached at their first sca
 
 Feed servers now [ask for the late report](../capture/report-again.md), which has ended the wait. Taking a store that has not ticked for some time as gone would bring back the loss. While the cluster is being restored no store can tick, and a wrong owner may be the first that does.
 
-What is left now is [work](../capture/takeovers.md#at-full-size).
+What is left now is [work](../capture/takeovers.md#traced-again-without-heirs-by-report). `go run ./test/known TH1` shows it with two servers on one core.
 
 **Wrong guesses.** That lookups took the time: sharing lookups of 4,096 keys among stores, and taking recent leaders from the watch of the map, gained nothing. Then that
 `Stream.claim` did, since it is half of the frontier's profile. Both were read from runs on saturated cores.

@@ -43,6 +43,10 @@ A fleet then showed a third. When lookups waited over a second at a starved repl
 
 In the second no subscriber read history, but the neighbours took until 20 s after the freeze to attach.
 
+**On 38 machines, with all the changes** (ff417eab, one void run, with up to 58% stolen), the standstill was gone. The worst window's lag was 12.9 s against 31 and 36, with 4.6 million repeats and 650 reconnects. The last takeover came at 6.0 s.
+Nine seconds after the freeze every server was still attaching, also one with idle cores, which is [TH1](TH1.md). At 12 s only one of the lost server's neighbours was, and all subscribers waited for it. None read history.
+Two earlier runs on that fleet gave no report, for the reason below.
+
 ## What is left
 
 **A crowd whose own machine is full can keep itself behind.** On a fleet one machine with 750 subscribers stopped answering after the freeze, and its handshakes timed out everywhere. Each subscriber that loses its server gets all that is unresolved again.
@@ -54,5 +58,9 @@ With 200 subscribers behind a link of 45 Mbit/s and a queue of 60 KB, which the 
 | [Up to four times the patience while no server is heard](../../experiments/takeover/patience-when-deaf.patch) | 18; 15 | 26; 19 | 27; 14 |
 
 **So patience was a wrong guess,** at least where packets are lost. Probably a new connection is the quickest way out of TCP's doubled timeouts. It was not tried where cores are short. A cure would have to spare the repeats, and a stream can resume only from a resolved timestamp.
+
+Those runs hung too, since each part of a takeover's news waited for that machine in the coordinator's rounds. Workers without routers now take no part in those.
+
+**No case.** On one core with up to 500,000 regions and 600 subscribers, a busy machine slowed the simulated takeovers more than the feeds, so the check passed. TH1's case covers the slow attaching.
 
 **The thaw.** Feeds lagged by 8 s after it in both runs. A simulated store that returns releases its lost regions before it ticks, which took 7 s on the full machine, and regions are moved to it meanwhile. That is probably the simulator's, and was not shown.

@@ -50,6 +50,37 @@ A lag of 12.1 was still rising when the run ended.
 A backlog also keeps about 600 bytes for each region, and in the third the servers of both builds peaked at 1,270 to 1,345 MiB, where the collector's limit is 1,344. So falling behind probably makes each region dearer, which was not profiled.
 A region allocates about 1.3 KB in the frontier, and the map's watch overflowed in both profiled runs, which costs a listing.
 
+## Traced again, without heirs by report
+
+[Counters](../../experiments/takeover/counters.patch) in one run of `takeover` on 32 cores, which had 8.6 s of lag with the last takeover at 6.1. They are one server's, of two, in thousands a second. Stores offered 80.
+
+| Second of the takeover | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 |
+|---|---|---|---|---|---|---|---|---|
+| Offers heard | 36 | 65 | 74 | 58 | 49 | 91 | 35 | 0 |
+| Regions attached | 21 | 29 | 50 | 48 | 48 | 28 | 176 | 10 |
+| The server's cores, of which about 2.3 serve subscribers | 2.7 | 3.3 | 3.4 | 2.7 | 3.2 | 3.2 | 4.2 | 2.9 |
+
+Next to nothing was refused or read twice, and no store listed its regions. A scan took 25 to 75 ms and its lookups 12 to 31. **On one machine the limit is the server's share of the cores:** it attached 176,000 a second as soon as the stores had finished.
+A region cost about 30 µs, so 80,000 a second need 2.4 cores, and it had one.
+
+That host stole 66 core-seconds. On a quiet one, c8db449e then alternated with v0.7.0's servers under one simulator, for 16 s with seeds 3111 to 3113. All runs were void, and none gave a wrong answer.
+
+| Worst lag in s (last takeover; stolen core-seconds) | v0.7.0 | Now |
+|---|---|---|
+| `takeover` | 13.7 (6.0; 7.6), 14.0 (6.0; 1.0), 14.0 (6.0; 0.5) | 6.7 (6.0; 1.9), 6.9 (6.0; 0.4), 6.7 (6.0; 0.4) |
+| The same with the feed servers at `nice -15`, once | | 6.4 (6.1; 0.7) |
+| A third of the stores, once | | 7.5 (4.9; 0.3) |
+
+**So 6.5 s is missed by 0.2 to 0.4, and met only when the servers come first for the cores.** Heartbeats then took 72 ms. None of the changes for [ZN1](../bugs/ZN1.md) was aimed at two servers, which each capture every key. The earlier 8 to 11 s were probably their hosts'.
+
+**With a machine for each of eight servers,** `takeover` had 6.6 s in its worst window and 6.8 at most, with the last takeover at 6.0 (one void run, seed 90413). Each server then has 20,000 regions a second.
+In `zone` each has 33,000, and all were over 3 s late, with cores to spare. The suspect there is lookups again: 1,700 keys under way, at 60 ms, are 28,000 a second. With replicas 200 ms away on a very busy machine, lookups waited 2 to 3 s for their turn, and under 0.4 s with the patch, in one run each. A run of the counters with and without the patch on a fleet would settle it.
+
+### What the lag of `tenfold` with feeds consists of
+
+This is from the first fleet's report, and was not run again. The 860 ms were two seconds with 925 reconnects, when one feed server's machine lost 54% of its time. The other seconds had 350 to 620, as `rated-ticked` had on a fleet (290 to 720), so the map's size adds little.
+A subscriber to every key waits for the slowest of all moves. By reading, that is a tick of 100 ms, a scan and a lookup, one more tick if the report has not come, and two servers' rounds of up to 75 ms. Under TLS most scans also [went through a relay](../bugs/ZN1.md#causes).
+
 ## Not built
 
 | Option | Why not |
