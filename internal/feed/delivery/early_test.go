@@ -21,6 +21,7 @@ func TestRoundsAreAsFrequentAsTheBudgetAllows(t *testing.T) {
 		changes int
 		gap     time.Duration
 	}{
+		"fewest":       {senders: 200, changes: 1, gap: leastStep},
 		"few":          {senders: 400, changes: 1, gap: 4 * time.Millisecond},
 		"a crowd":      {senders: 3000, changes: 1, gap: 30 * time.Millisecond},
 		"too many":     {senders: 20_000, changes: 1, gap: longestRound},
