@@ -71,8 +71,10 @@ It upgrades two replicas, takes one back, and then upgrades everything in turn. 
 | | `raftstore` | 11,832; 10,500 | 0 | 0.12; 0.25 |
 | 5154b24d | `node` | 10,856; 9,537 | 0 | 0.33; 0.43 |
 | | `raftstore` | 4,867; 4,581 | 0 | 0.38; 0.43 |
+| 69eb1dfd | `node` | 29,671; 26,645 | 0 | 0.41; 0.41 |
+| | `raftstore` | 17,982; 17,174 | 0 | 0.15; 0.21 |
 
-The machine was overloaded, so that is only 40 to 270 writes a second. The cluster's version rose after the last replica, and the old sink of the pair exited, as the manual says.
+The machine was overloaded, so that is only 40 to 410 writes a second. The cluster's version rose after the last replica, and the old sink of the pair exited, as the manual says.
 For more load, [`under-heartbeats`](../../experiments/upgrade/under-heartbeats) upgraded the replicas to c980f568 under the old simulator, with 40,000 heartbeats a second, and no TLS.
 It checked 2.4 million reports, 600,000 lookups and 1.2 million changes, and none was lost or wrong. It sets no limit on waits, and the run was void, since the routers were 8 s late on that machine.
 
