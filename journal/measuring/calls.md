@@ -119,4 +119,5 @@ The two fixes touch different calls, so each row shows one alone. These are thre
 
 The last section said that faster JSON meant writing each message's by hand. That was wrong: most of protojson's time is in sorting fields, allocating and growing its buffer, and a walk without those serves every message.
 A test holds it to protojson for every message of the API. A list of stores with labels still costs 200 ns a byte, where it cost 550, mostly in protobuf's maps. So the budget charges it a fifth of its cost, as before.
+No run has put a crowd of readers over HTTP beside the rated load since the charge was lowered, so the new one rests on `BenchmarkAnswer` alone.
 A lookup or a scan over HTTP gains less. Both include decoding: the request by protojson at the replica, and the answer by the caller, which was not profiled.
