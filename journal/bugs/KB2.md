@@ -58,5 +58,7 @@ Two changes followed, and were timed together. A leader whose live heap is over 
 
 The machine is also full: the simulator's stores are 5 to 8 ms late. Next I would charge a heavy store for the time that its entries took, and keep fewer goroutines for each gRPC connection: 5,800 of them have about 29,000.
 
-**Tried.** Collecting early, at 60% of the room, so that no goroutine has to assist. Its runs on 32 cores lost over a quarter of their time to the host, and showed only the memory: 1,512 and 1,577 MiB, against 1,639 and 1,700.
+**Tried.** [Collecting early](../../experiments/bounds/early-collections.patch), at 60% of the room, so that no goroutine has to assist. Its runs on 32 cores lost over a quarter of their time to the host, and showed only the memory: 1,512 and 1,577 MiB, against 1,639 and 1,700.
 On 16 cores, one run had 46 ms against 57.
+
+By a tester's reading, a large map's leader gets the 60% too, once its live heap passes a fifth of the map's memory. That was not run.

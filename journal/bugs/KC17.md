@@ -37,3 +37,4 @@ Proposals waited up to 1.4 s while every other stage was quick, so I take it tha
 
 **What that costs.** A leader that is held by something other than applying no longer yields. On a starved machine the case failed under both rules, twice each, and its follower had applied about 2,000 entries after 20 s, against 3,500 and 4,100 before.
 `restart.json` was not run with the new rule.
+A tester, which is a model, found that no test shows that a surge ends: with that clause removed, the tests pass.
