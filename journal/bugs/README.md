@@ -13,16 +13,16 @@ What fixes cost is in [cost-of-fixes.md](../measuring/cost-of-fixes.md) and [nar
 
 | Part | Files | Open |
 |---|---|---|
-| [The map](#the-map) | 42 | [KB3](KB3.md), [KC14](KC14.md), [KF34](KF34.md), [MA7](MA7.md), [XA1](XA1.md) |
+| [The map](#the-map) | 43 | [KB3](KB3.md), [KC14](KC14.md), [KF34](KF34.md), [MA7](MA7.md), [WP1](WP1.md), [XA1](XA1.md) |
 | [Replicas](#replicas) | 69 | [KB21-T3-T7](KB21-T3-T7.md), [KC17](KC17.md), [KC31](KC31.md), [YA5](YA5.md), [YA9](YA9.md) |
-| [Clients, gateways and overload](#clients-gateways-and-overload) | 49 | [KB2](KB2.md), [KB5](KB5.md), [KB8](KB8.md), [KB15](KB15.md), [KF24](KF24.md), [KF61](KF61.md), [MA10](MA10.md), [VF11](VF11.md), [grpc-single](grpc-single.md) |
+| [Clients, gateways and overload](#clients-gateways-and-overload) | 51 | [KB2](KB2.md), [KB5](KB5.md), [KB8](KB8.md), [KB15](KB15.md), [KF24](KF24.md), [KF61](KF61.md), [MA10](MA10.md), [RS8](RS8.md), [SY1](SY1.md), [VF11](VF11.md), [grpc-single](grpc-single.md) |
 | [Ownership of keys](#ownership-of-keys) | 59 | [LE21-PL14](LE21-PL14.md), [RT8](RT8.md) |
-| [Restores and recovery from a loss](#restores-and-recovery-from-a-loss) | 106 | [KC47](KC47.md), [ZR8](ZR8.md), [ZR14](ZR14.md) |
-| [Placement and the example stores](#placement-and-the-example-stores) | 93 | [KC22](KC22.md), [PL18](PL18.md), [PL23](PL23.md), [XA2](XA2.md), [ZS3](ZS3.md) |
-| [Feeds](#feeds) | 102 | [FR3](FR3.md), [KC21](KC21.md), [KF5](KF5.md), [KF11](KF11.md), [KF16](KF16.md), [KF25-KF30](KF25-KF30.md), [KF28](KF28.md), [KF29](KF29.md), [KF31](KF31.md), [KF33](KF33.md), [OR1](OR1.md), [PL14](PL14.md), [TH1](TH1.md), [WF4](WF4.md), [ZN1](ZN1.md) |
+| [Restores and recovery from a loss](#restores-and-recovery-from-a-loss) | 107 | [KC47](KC47.md), [ZR8](ZR8.md), [ZR14](ZR14.md) |
+| [Placement and the example stores](#placement-and-the-example-stores) | 94 | [KC22](KC22.md), [PL18](PL18.md), [PL23](PL23.md), [SK8](SK8.md), [XA2](XA2.md), [ZS3](ZS3.md) |
+| [Feeds](#feeds) | 103 | [FR3](FR3.md), [KC21](KC21.md), [KF5](KF5.md), [KF11](KF11.md), [KF16](KF16.md), [KF25-KF30](KF25-KF30.md), [KF28](KF28.md), [KF29](KF29.md), [KF31](KF31.md), [KF33](KF33.md), [OR1](OR1.md), [PL14](PL14.md), [TH1](TH1.md), [WF4](WF4.md), [ZN1](ZN1.md), [ZN3](ZN3.md) |
 | [Sinks and named subscriptions](#sinks-and-named-subscriptions) | 92 | [KF32](KF32.md), [LF2](LF2.md), [ZF2](ZF2.md) |
 | [Security and operating](#security-and-operating) | 42 | [KC13](KC13.md), [KC25](KC25.md) |
-| [Tests and the simulator](#tests-and-the-simulator) | 28 | [KB19](KB19.md), [KC23](KC23.md) |
+| [Tests and the simulator](#tests-and-the-simulator) | 29 | [KB19](KB19.md), [KC23](KC23.md) |
 
 ## The map
 
@@ -30,6 +30,7 @@ What fixes cost is in [cost-of-fixes.md](../measuring/cost-of-fixes.md) and [nar
 - [KC14](KC14.md) **Open.** A run of departed IDs outdates a live region
 - [KF34](KF34.md) **Open.** A watch stays on a follower that loses packets
 - [MA7](MA7.md) **Open.** A store within its allowance exhausted a replica's memory
+- [WP1](WP1.md) **Open.** One change that replaces thousands of regions is one step
 - [XA1](XA1.md) **Open.** A slow watcher that was behind never caught up
 - [KC10](KC10.md) **Exception.** After a reset, a lookup can give an older epoch
 - [AN1](AN1.md) The tree kept keys that had left the map
@@ -150,6 +151,8 @@ What fixes cost is in [cost-of-fixes.md](../measuring/cost-of-fixes.md) and [nar
 - [KF24](KF24.md) **Open.** A long run at the rated load has slow windows
 - [KF61](KF61.md) **Open.** A busy leader cuts the share of some reads
 - [MA10](MA10.md) **Open.** One store on a slow link stopped others' heartbeats
+- [RS8](RS8.md) **Open.** A restart under ten times the load takes 24 s or more
+- [SY1](SY1.md) **Open.** Slow syncs at ten times the load
 - [VF11](VF11.md) **Open.** On a narrow link, `Scan` gives up on a page that is arriving
 - [grpc-single](grpc-single.md) **Open.** Stores that send each heartbeat alone over gRPC take heartbeats past 20 ms
 - [AN2](AN2.md) A lookup's answer held up the reports on a gateway's link
@@ -272,6 +275,7 @@ What fixes cost is in [cost-of-fixes.md](../measuring/cost-of-fixes.md) and [nar
 - [BR6](BR6.md) A restore long ago turned the stores' upgrade into an outage
 - [CN6](CN6.md) A restore took the operator's word from a file (also MN9)
 - [CO1-CO2-CO6-OP13-LE7](CO1-CO2-CO6-OP13-LE7.md) A forced recovery forked the log and left no mark
+- [ER1](ER1.md) A restored cluster opens beside an old member whose folder is empty
 - [KF2](KF2.md) An untrue --lost-point lets a feed miss changes
 - [LE1-OP6-OP7-OP12-LE23](LE1-OP6-OP7-OP12-LE23.md) The repair after a forced recovery came late, or never
 - [LE2](LE2.md) A store's process that ran through a forced recovery could never be fenced
@@ -369,6 +373,7 @@ What fixes cost is in [cost-of-fixes.md](../measuring/cost-of-fixes.md) and [nar
 - [KC22](KC22.md) **Open.** raftstore cannot merge while a peer is down
 - [PL18](PL18.md) **Open.** The planner moved a region back
 - [PL23](PL23.md) **Open.** Under a steady load, some moves come late
+- [SK8](SK8.md) **Open.** `storetest` passes stores that break some of the kit's rules
 - [XA2](XA2.md) **Open.** A drain that stores declined was retried for ever beside "Healthy."
 - [ZS3](ZS3.md) **Open.** A peer that missed a split hid the loss of one piece
 - [AN5](AN5.md) A store could read another's plan
@@ -476,7 +481,8 @@ What fixes cost is in [cost-of-fixes.md](../measuring/cost-of-fixes.md) and [nar
 - [PL14](PL14.md) **Open.** A dead taker expired the feeds of a region that it never got
 - [TH1](TH1.md) **Open.** A feed server started slowly where neighbouring regions share a store
 - [WF4](WF4.md) **Open.** Hung regions that each have a subscriber hold up a healthy one
-- [ZN1](ZN1.md) **Open.** Wide feeds stand still while a zone is frozen, on a fleet
+- [ZN1](ZN1.md) **Open.** Wide feeds stand still while a zone is frozen
+- [ZN3](ZN3.md) **Open.** Feed servers run out of memory while a large map is loaded
 - [KF1-KC11](KF1-KC11.md) **Exception.** Feeds followed a store that wrongly had keys, if it alone was heard
 - [AT1](AT1.md) Attaching waits for scans of the map that starved replicas ration
 - [CA1-CA3](CA1-CA3.md) A stalled or damaged region kept others from being attached
@@ -734,4 +740,5 @@ What fixes cost is in [cost-of-fixes.md](../measuring/cost-of-fixes.md) and [nar
 - [T13](T13.md) Tests of feed servers failed when a server rightly gave way
 - [T14](T14.md) Checks that were races, or had under a second to spare
 - [TF8](TF8.md) The conformance suite passed a fenced node that fell back on its clock
+- [TS8](TS8.md) Two tests failed a sound product
 - [TestTrials](TestTrials.md) `TestTrials` failed now and then on a busy machine

@@ -59,3 +59,5 @@ No answer was wrong. It listed 18 open questions, 16 words that were used before
 The tests run the `sh` blocks, and every one of those succeeded. All five faults were in the sentences around them. One sentence said the opposite of what it meant: "your stores save no rolls, as those on a kit do".
 
 From the architecture page and the packages' comments, the reader gave the paths of a heartbeat, a change and a restore. The page had left out what the framed protocol is, where gRPC joins it, and who assigns shards.
+
+Answering all this added about 430 words. Shorter lines for the known issues, and repeats cut elsewhere, took part of that back. With the page on performance cut too, `docs/` has 21968 words.
