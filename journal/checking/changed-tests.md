@@ -19,3 +19,18 @@ A model that had written none of these changes checked each.
 | `TestFeeds`, `TestGatewayFeeds` | Letting wandering subscribers stay was weaker, and is [undone](../bugs/KF42.md). `TestFeeds` still failed once with `-race` on two cores, beside four spinning processes and another test |
 | `TestALateCopyOfWhatAResetTookStaysOut`, `TestALateCopyEvictsNoOwnerBetweenItsEnds`, `TestRevokedReportStaysOutAfterASecondResetTakesItsID` | Giving their late copy a position was weaker, and hid [WR3](../bugs/WR3.md). They are put back |
 | `TestMessagesLeaveInOrderWhoeverFlushes`, and the flood on many connections | Stricter. They fail if the machine stops for 11 s, and pass if it stops for 4 |
+
+## Changes that were made to steady or shorten CI
+
+| Test | Change | Is it as strict? |
+|---|---|---|
+| `TestAnyInterleaving` and the others that converge | [The limit of rounds follows the backlog](../bugs/TS8.md) | Stricter for every default seed, and looser past 480 owed changes. Read by a second model |
+| `TestConsumersThatReadNothingHoldUpNoOther` | [The stalled consumers must still be served](../bugs/TS8.md), in place of a minute's limit | Stricter on the cause, with no bound on time. Read by a second model |
+| `TestCrashesLoseNoRegionAndNoWrite`, and the store hosts' other tests that wait for work | [The load waits while the hosts are swamped](stalls.md#beside-other-work), under `-race` | **Looser under `-race`.** The plain build is unchanged. Read by a second model |
+| `TestAbusersThatAreAwayForMuchOfTheirTimeVoidTheRun` | The replicas are away for 8.5 s of 10, not 1.5 of 3 | **Looser:** a ninth of the absence must be counted, where it was about a sixth |
+| `TestSubscribersThatFillTheMemoryLimitAreAllAnswered`, `TestNoKeyIsLostOrHasTwoOwners` | Each waits for what it had assumed | The same assertions. No second reader |
+| `TestTwentyThousandSubscriptionsShareAConnection` | Its stand-in for the stores skips stores of unchanged values | The same assertions. No second reader |
+| `storetest` | [No refused write may be stored](../bugs/SK8.md) | Stricter. Read by a second model |
+| The runner of the known cases | Its check that the docs name each bug is now a test, which also wants a case for each bold ID | Stricter. No second reader |
+| The tests of upgrades | Old sources stay in the user's cache | The same assertions. No second reader |
+| Packages with no goroutine or lock, and the simulation of feeds | [Spoiled slices and checked pointers](ci.md#one-stage-in-place-of-three) in place of `-race`, and the models run once | Every test and seed still runs. The detector no longer sees what their parallel subtests share, but for ten seeds of that simulation |
