@@ -79,3 +79,42 @@ For more load, [`under-heartbeats`](../../experiments/upgrade/under-heartbeats) 
 It checked 2.4 million reports, 600,000 lookups and 1.2 million changes, and none was lost or wrong. It sets no limit on waits, and the run was void, since the routers were 8 s late on that machine.
 
 The data folders and backups of all 14 samples open. That of format 8 was made again after the last change to the state.
+
+## The last changes, tried by a tester
+
+The tester is a model. It ran 3fbb678c on six cores that full CI was also using, with data in memory, so the waits are rough. It saw no loss and no wrong answer.
+
+**Readers over HTTP,** whose charge fell from 100 to 40 ns a byte. The leader had three cores, 300,000 regions and 30,000 heartbeats a second, which alone took half a core. Each crowd lasted 7 s, and retried 10 ms after a refusal. The builds took turns.
+
+| Crowd | Build | Leader's cores | MB/s answered | Peak MiB | Heartbeat p99 of the median second, ms |
+|---|---|---|---|---|---|
+| 64 scans | 3fbb678c | 0.79, 0.81, 0.86 | 26, 28, 27 | 281, 280, 274 | 5.9, 5.8, 12 |
+| | d55206f4 | 0.91, 0.95, 0.88 | 12, 12, 12 | 279, 281, 287 | 7.5, 5.6, 15 |
+| 200 watches | 3fbb678c | 0.73, 0.75, 0.80 | 12, 12, 10 | 313, 315, 320 | 2.4, 3.3, 3.8 |
+| | d55206f4 | 0.80, 0.86, 0.83 | 6.6, 6.8, 6.9 | 312, 312, 336 | 5.2, 4.6, 5.3 |
+| 32 lookups of 16,384 IDs | 3fbb678c | 1.01, 1.12, 1.07 | 13, 16, 14 | 314, 324, 315 | 14, 4.6, 16 |
+| | d55206f4 | 1.13, 1.25, 1.17 | 7.7, 8.5, 7.7 | 318, 314, 358 | 24, 15, 10 |
+| 512 such lookups | 3fbb678c | 1.67, 1.97 | None | 348, 360 | **41, 21** |
+| | d55206f4 | 1.53, 1.63 | None | 341, 351 | **41, 37** |
+
+So the lower charge did no harm that these runs could show. They do not show P11 either: the worst window of the first three runs was 39, 13 and 27 ms, against 35 (void), 12 and 28. Three more pairs, of lookups and a mixed crowd, gave 36 (void), 31 (void) and 4.4, against 23 (void), 29 and 6.8. Even without readers, some seconds passed 20 ms.
+
+**The crowd of 512 breaks P11 in both builds.** It drew 7,000 to 11,000 refusals a second and no answer, while the simulator was at most 7 ms late. One of the older build's runs was void. The likely cause is that `sizedBodies` reads 64 KiB and then refuses without pacing. That was not profiled, and has no case yet.
+
+**Yielding outlasts a surge.** A follower that ran a quarter of the time was restarted while the leader took 240,000 to 440,000 reports a second.
+
+| Then | The leader |
+|---|---|
+| The follower is killed, three times, or frozen, once | Stopped yielding in 1 to 3 s |
+| The load falls to 20,000 a second | Had caught up in 3 s |
+| It falls to 100,000, and the follower gets its full speed | Had caught up in 2 s |
+| It falls to 100,000, twice | **Still yielded after 22 s,** and mostly took 60,000 to 90,000 a second, with waits of up to 140 ms |
+| For comparison, 100,000 with no surge before | Never yielded, and waits during the replay were at most 13 ms |
+
+That is the rule of [KC17](../bugs/KC17.md) as written: it goes on until the member serves.
+
+**Backups.** All 134 that reported success restored: in a row, four at once, through a slow pipe and one that stalled for 15 s, during 23 freezes of replicas, and with the leader frozen throughout. One was also started, and had its 300,000 regions. Of 25 that got Ctrl-C, 9 had finished, and 16 failed and left the earlier file whole.
+
+**Cordons,** on three `raftstore`s under writes. A store that was killed or frozen was refused after 29 s, naming `--trust-map`, and passed with it in 7 to 8 s. One cut off from its peers passed either way, in 4 to 7 s. A second store never passed meanwhile, with or without the flag. All 7,334 confirmed writes were read back.
+
+**The demo** did what the quick start says. Its dashboard followed a frozen replica and its return, but once blamed TLS for it, in a cluster without TLS.
