@@ -31,7 +31,7 @@ Storms still take up to 25 s to calm in this mode, since its stores keep transac
 and one took 22 s to calm before any fault. Their seeds and programs held with half as many runs at once. So this is taken for overload, but those reads were not traced.
 
 **A second cause,** traced in `-big`: [the first window of history spanned the whole backlog](../delivery/feed-history.md#the-first-window), so a sink that was restarted every few seconds never saved a checkpoint.
-With that mended the sinks gain a minute in 30 s, where they had gained 0 to 15 s. `-big` still missed on busy cores, where the checker's own webhook is the limit, and about half of what came were repeats.
+With that mended the sinks gain a minute in 30 s, where three of four had gained 0 to 15 s, and one 64. `-big` still missed on busy cores, where the checker's own webhook is the limit, and about half of what came were repeats.
 A window is never cut while the stores give it under eight times as fast as it was written. That may be why one checkpoint still stood for 55 s, and `go run ./test/known OR1` shows it.
 
 **Capture can be what is behind.** `-shards -held -stripe 1 -splits -for 70s -seed 1431` missed at 7b21d5d0, on 16 cores shared by 250 runnable threads. Nothing was lost or wrong.

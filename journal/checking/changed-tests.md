@@ -34,3 +34,19 @@ A model that had written none of these changes checked each.
 | The runner of the known cases | Its check that the docs name each bug is now a test, which also wants a case for each bold ID | Stricter. No second reader |
 | The tests of upgrades | Old sources stay in the user's cache | The same assertions. No second reader |
 | Packages with no goroutine or lock, and the simulation of feeds | [Spoiled slices and checked pointers](ci.md#one-stage-in-place-of-three) in place of `-race`, and the models run once | Every test and seed still runs. The detector no longer sees what their parallel subtests share, but for ten seeds of that simulation |
+
+## At the end of v0.8.0
+
+The model that made [the last record](last-record-v8.md) read these, and planted bugs under the first two.
+
+| Tests | Verdict |
+|---|---|
+| The log pipeline's | **Weaker:** they passed without the cap of 4 MiB, which the old test required. They now fail without it |
+| Those of early rounds | As strict on each old case, by the new rule. One row had gone from 200 senders to 400 for no stated reason, and the shortest rounds are now tested again. Nothing in that package failed without the rules for a full link, late timers or a slowed sender |
+| Two checks in `TestReplicatedNode`, and its later check of refused writes | Stricter: nothing was dropped, and all three examples give `Keeps` |
+| `TestConsumersThatReadNothingHoldUpNoOther` | Stricter on keys, and allows the repeats that feeds may have. It now shows that no stalled consumer was cut off, but **no longer bounds the time** |
+| `TestConsumersThatStallInALongValueAreCutOffForOthers` | As strict for a minute. After that it forgives any cut-off |
+| `TestASettingMeansOneThing`, which exempts `--prefix` | **Looser:** a later `--prefix` with another meaning would pass. Today's agree. Each of six commands that were given a list it cannot take refused it by name |
+| `TestAbusersThatAreAwayForMuchOfTheirTimeVoidTheRun`, with its bound of 80% | As strict on the share of an absence that must be counted. **Looser on time:** an abuser may now take 6 s to notice, where it had about 1.5 |
+| Packages that no longer run with `-race` | Every test and seed still runs. **Looser for the two simulations,** of which only a few seeds meet the detector. The others start no goroutine |
+| The tests above that wait for what they had assumed, the stand-in for 20,000 subscriptions, and the browser's oldest subscription | As strict. The changes to the runner of known cases and to the upgrades' sources were not read |
