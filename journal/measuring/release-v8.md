@@ -99,9 +99,10 @@ The tester is a model. It ran 3fbb678c on six cores that full CI was also using,
 
 So the lower charge did no harm that these runs could show. They do not show P11 either: the worst window of the first three runs was 39, 13 and 27 ms, against 35 (void), 12 and 28. Three more pairs, of lookups and a mixed crowd, gave 36 (void), 31 (void) and 4.4, against 23 (void), 29 and 6.8. Even without readers, some seconds passed 20 ms.
 
-**The crowd of 512 breaks P11 in both builds.** It drew 7,000 to 11,000 refusals a second and no answer, while the simulator was at most 7 ms late. One of the older build's runs was void. The likely cause is that `sizedBodies` reads 64 KiB and then refuses without pacing. That was not profiled, and has no case yet.
+**The crowd of 512 breaks P11 in both builds.** It drew 7,000 to 11,000 refusals a second and no answer, while the simulator was at most 7 ms late. One of the older build's runs was void. Three more runs of 3fbb678c gave 25, 26 and 28 ms, with one answer in all. The same crowd gave 4.6, 7.3 and 2.7 when it waited a second after each refusal.
+In a profile, 30% of the leader's time went to `net/http` discarding the unread bodies of requests. It has no case yet.
 
-**Yielding outlasts a surge.** A follower that ran a quarter of the time was restarted while the leader took 240,000 to 440,000 reports a second.
+**Yielding outlasts a surge.** A follower that ran a quarter of the time was restarted while the leader took 150,000 to 440,000 reports a second.
 
 | Then | The leader |
 |---|---|
