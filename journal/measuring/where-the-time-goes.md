@@ -100,3 +100,48 @@ Each build ran its own simulator, and all six runs were void. Stolen time is in 
 
 Only the last pair was quiet on both sides. There 11 of 12 windows held 20 ms, against none. **The worst window still misses in every run.**
 In the two quiet runs of the new build, the worst seconds had syncs of 36 to 40 ms, on the disk that replicas and store hosts share. That is what stands in the way, and it is not traced.
+
+## Whole runs of `tenfold` at 516ae91b, the code of v0.8.0
+
+    GODEBUG=gctrace=1 bench/stages/run 94101 tenfold   # three times in each checkout, in turn with e305841f
+
+**All six runs missed the limits for heartbeats, lookups and sizes, and all were void,** since the simulator's stores were late. None was repeated. None missed a check for lost reports or wrong answers, or had an election.
+The host was quiet for the first three runs and busy for the rest, so only the first pair compares the builds. Stolen time is in core-seconds, as the host counted it with setting up, and in brackets as the simulator did during the load.
+
+| Seed | Build | Each window's p99 | Typical; whole p99 | Lookups; sizes | Replicas' cores | Peak MiB | Stolen |
+|---|---|---|---|---|---|---|---|
+| 94101 | v0.7.0 | 39 35 40 37 43 49 44 53 36 35 **168** 57 | 5.6; 52 | 37; 69 | 10.5 | 3,980 | 21 |
+| | v0.8.0 | 8 7 8 7 7 8 18 12 16 **26** 22 24 | 4.6; 15 | 30; 65 | 9.0 | 4,375 | 28 (27) |
+| 94102 | v0.7.0 | 29 29 31 34 44 60 **94** 80 49 43 34 36 | 5.1; 50 | 25; 41 | 10.1 | 3,958 | 9 |
+| | v0.8.0 | 3,490 7,700 15,532 17,039 19,792 19,792 19,792 19,530 25,821 **27,525** 20,447 13,394 | 13,631; 24,773 | Unanswered; 5,997 | 6.8 | 4,904 | 1,829 (1,642) |
+| 94103 | v0.7.0 | 230 647 614 2,097 6,980 21,889, and then six **unanswered** | 2,474; unanswered | 360; 926 | 8.0 | 4,615 | 1,388 |
+| | v0.8.0 | 21 20 30 29 26 37 45 57 32 101 125 **154** | 10; 70 | 167; 461 | 9.2 | 4,440 | 832 (640) |
+
+*Unanswered* means that over 1% of the work got no answer. Those two runs also missed the limit on unanswered work.
+
+| Phase in v0.8.0 | 94101 | Busy | 94102 | Busy | 94103 | Busy |
+|---|---|---|---|---|---|---|
+| The store is late (the simulator) | 0.44 / 5.0 | | 12,000 / 23,855 | | 1.0 / 50 | |
+| A sweep of the leader's sockets | 0.16 / 0.7 | 31%, 30% | 0.08 / 10 | 48%, 46% | 0.25 / 3.3 | 46%, twice |
+| The wait to be proposed | 1.6 / 3.2 | 0% | 630 / 2,474 | 4% | 1.7 / 5.2 | 1% |
+| The leader's write and sync | 0.56 / 4.3 | 38% | 7.9 / 47 | 68% | 1.5 / 7.7 | 79% |
+| A follower's | 0.64 / 4.9 | | 6.5 / 48 | | 1.7 / 8.6 | |
+| Until a majority has the entry | 1.0 / 6.1 | | 22 / 75 | | 3.6 / 12 | |
+| Applying | 0.64 / 2.6 | 37% | 12 / 66 | 67% | 1.0 / 7.5 | 44% |
+| Writing an entry's answers | 0.59 / 2.0 | 34% | 3.4 / 28 | 41% | 0.74 / 4.8 | 41% |
+| Inside the leader | 2.8 / 9.1 | | 630 / 1,000 or more | | 6.3 / 20 | |
+| A snapshot, the longest | 9,461 | 36% | 38,032 | 77% | 11,165 | 36% |
+| The slowest sync of any replica | 15 | | 144 | | 27 | |
+| Threads waiting for a core: replicas; store hosts | 2.8; 4.4 | | 8.2; 14.8 | | 5.5; 8.0 | |
+| Seconds over 20 ms, of 120 | 12 | | 120 | | 93 | |
+
+**What held each miss.**
+
+- **94101: the simulator's stores.** The four worst seconds, 99, 90, 103 and 111, had 91, 70, 52 and 44, and the stores were 82, 61, 45 and 36 late in them. No stage of the leader then took over 10, and no sync over 11. Nine windows held, against none of v0.7.0's.
+- **94102: the host,** which withheld 43% of the machine, and 18 of its 32 cores in the worst seconds. The load did not fit in the rest. The stores fell 26 s behind, and the leader was behind too: entries waited over a second to be proposed.
+- **94103: the host again,** with 17%. In the four worst seconds 4.6 to 7.8 cores were stolen, and the stores were 114 to 213 late, of 132 to 234.
+- **v0.7.0** had syncs of 36 to 89 in six of its quiet runs' eight worst seconds, and 59 and 53 slow seconds.
+
+**Is it still the [coordinator's collections](../requests/slow-syncs.md#the-worst-seconds)? That is not settled.** They cost as much as before, up to 3.5 core-seconds, but on three processors the last three took 2.0, 4.0 and 4.5 s, where v0.7.0's took about half a second.
+In 94101 they began near seconds 88, 98 and 109, so three of the four worst seconds fell inside one. But they touched 13 of the last 32 seconds and held only 6 of the 11 slow ones there, which is little more than chance.
+The three worst seconds also had 1.2 cores stolen, five times the run's mean. In 94103 none of the three worst fell inside a collection.
