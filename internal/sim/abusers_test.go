@@ -38,6 +38,7 @@ func TestAbusersThatAreAwayForMuchOfTheirTimeVoidTheRun(t *testing.T) {
 	outcome, said := simRun(t.Context(), t, small+`"duration_s": 10, "abusers": [{"kind": "size", "protocol": "framed", "pause_s": 0.05}],
 		"events": [{"at_s": 1, "do": "kill", "target": "replicas", "for_s": 8.5}]}`)
 	require.Contains(t, strings.Join(outcome.VoidReasons, "\n"), "abusers[0] (size) were at work for", said)
+	require.Less(t, outcome.Abusers[0].Pressure, 0.8, said)
 }
 
 func TestStoresOnPlainGRPCOutliveTheirLeader(t *testing.T) {
