@@ -27,7 +27,7 @@ A model that had written none of these changes checked each.
 | `TestAnyInterleaving` and the others that converge | [The limit of rounds follows the backlog](../bugs/TS8.md) | Stricter for every default seed, and looser past 480 owed changes. Read by a second model |
 | `TestConsumersThatReadNothingHoldUpNoOther` | [The stalled consumers must still be served](../bugs/TS8.md), in place of a minute's limit | Stricter on the cause, with no bound on time. Read by a second model |
 | `TestCrashesLoseNoRegionAndNoWrite`, and the store hosts' other tests that wait for work | [The load waits while the hosts are swamped](stalls.md#beside-other-work), under `-race` | **Looser under `-race`.** The plain build is unchanged. Read by a second model |
-| `TestAbusersThatAreAwayForMuchOfTheirTimeVoidTheRun` | The replicas are away for 8.5 s of 10, not 1.5 of 3 | **Looser:** a ninth of the absence must be counted, where it was about a sixth |
+| `TestAbusersThatAreAwayForMuchOfTheirTimeVoidTheRun` | The replicas are away for 8.5 s of 10, not 1.5 of 3, and the abuser must be at work for under 80% | As strict: over a fifth of the absence must be counted, where it was about a sixth |
 | `TestSubscribersThatFillTheMemoryLimitAreAllAnswered`, `TestNoKeyIsLostOrHasTwoOwners` | Each waits for what it had assumed | The same assertions. No second reader |
 | `TestTwentyThousandSubscriptionsShareAConnection` | Its stand-in for the stores skips stores of unchanged values | The same assertions. No second reader |
 | `storetest` | [No refused write may be stored](../bugs/SK8.md) | Stricter. Read by a second model |

@@ -212,7 +212,7 @@ Three whole runs failed six tests, each while it was starved or stalled.
 | `TestNoKeyIsLostOrHasTwoOwners` | It scanned the map a second time, with 2 s, and used the empty answer | It uses the scan that it had waited for |
 | `TestCrashesLoseNoRegionAndNoWrite` | The simulated stores' load does not slow by itself. After 40 s of starvation they spent all their time on calls that had been given up, and on two cores did not recover, in 2 of 2 runs | Under `-race` only, the load waits while over 500 tasks are under way. It then passed 2 of 2. A second reader found that too lax for the plain build, which is unchanged |
 | `TestTwentyThousandSubscriptionsShareAConnection` | Under `-race` the server's rounds alone take over half a core | It is a crowding job, and its stand-in for the stores does less in each beat |
-| `TestAbusersThatAreAwayForMuchOfTheirTimeVoidTheRun` | The abuser saw no failure in the 2 s after its replicas were killed. Presumably their sockets closed late | They are away for 8.5 s of 10, where it was 1.5 of 3. That is looser |
+| `TestAbusersThatAreAwayForMuchOfTheirTimeVoidTheRun` | The abuser saw no failure in the 2 s after its replicas were killed. Presumably their sockets closed late | They are away for 8.5 s of 10, where it was 1.5 of 3, with a tighter bound on its time at work |
 | `TestAFleetSlowsItsOwnServers` | Not traced. Its last scan had no answer for 10 s, from a bare majority whose syncs took up to 0.6 s. Twelve starved runs passed | None in the test. CI keeps its binaries off the disk, and gives the package its cores first |
 
 **Left.** Under `-race` the third and fourth still fail on a steady third of a core.
