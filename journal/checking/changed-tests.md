@@ -30,6 +30,7 @@ A model that had written none of these changes checked each.
 | `TestAbusersThatAreAwayForMuchOfTheirTimeVoidTheRun` | The replicas are away for 8.5 s of 10, not 1.5 of 3, and the abuser must be at work for under 80% | As strict: over a fifth of the absence must be counted, where it was about a sixth |
 | `TestSubscribersThatFillTheMemoryLimitAreAllAnswered`, `TestNoKeyIsLostOrHasTwoOwners` | Each waits for what it had assumed | The same assertions. No second reader |
 | `TestTwentyThousandSubscriptionsShareAConnection` | Its stand-in for the stores skips stores of unchanged values | The same assertions. No second reader |
+| `TestThirdPartyBrowserNamesTheSubscriptionThatIsBehind` | The other subscriptions start a second later. In a whole run one had tied with the oldest | The same assertions. No second reader |
 | `storetest` | [No refused write may be stored](../bugs/SK8.md) | Stricter. Read by a second model |
 | The runner of the known cases | Its check that the docs name each bug is now a test, which also wants a case for each bold ID | Stricter. No second reader |
 | The tests of upgrades | Old sources stay in the user's cache | The same assertions. No second reader |
