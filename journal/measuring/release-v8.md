@@ -115,6 +115,7 @@ In a profile, 30% of the leader's time went to `net/http` discarding the unread 
 That is the rule of [KC17](../bugs/KC17.md) as written: it goes on until the member serves.
 
 **Backups.** All 134 that reported success restored: in a row, four at once, through a slow pipe and one that stalled for 15 s, during 23 freezes of replicas, and with the leader frozen throughout. One was also started, and had its 300,000 regions. Of 25 that got Ctrl-C, 9 had finished, and 16 failed and left the earlier file whole.
+Another 434 restored while the leader was killed ten times and frozen once. With its replica frozen in mid-stream, a backup went on after 4 or 5 s and restored, or failed after 20 s. With that replica killed, it failed at once.
 
 **Cordons,** on three `raftstore`s under writes. A store that was killed or frozen was refused after 29 s, naming `--trust-map`, and passed with it in 7 to 8 s. One cut off from its peers passed either way, in 4 to 7 s. A second store never passed meanwhile, with or without the flag. All 7,334 confirmed writes were read back.
 
