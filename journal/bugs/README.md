@@ -15,7 +15,7 @@ What fixes cost is in [cost-of-fixes.md](../measuring/cost-of-fixes.md) and [nar
 |---|---|---|
 | [The map](#the-map) | 43 | [KB3](KB3.md), [KC14](KC14.md), [KF34](KF34.md), [MA7](MA7.md), [WP1](WP1.md), [XA1](XA1.md) |
 | [Replicas](#replicas) | 69 | [KB21-T3-T7](KB21-T3-T7.md), [KC17](KC17.md), [KC31](KC31.md), [YA5](YA5.md), [YA9](YA9.md) |
-| [Clients, gateways and overload](#clients-gateways-and-overload) | 51 | [KB2](KB2.md), [KB5](KB5.md), [KB8](KB8.md), [KB15](KB15.md), [KF24](KF24.md), [KF61](KF61.md), [MA10](MA10.md), [RS8](RS8.md), [SY1](SY1.md), [VF11](VF11.md), [grpc-single](grpc-single.md) |
+| [Clients, gateways and overload](#clients-gateways-and-overload) | 52 | [HP1](HP1.md), [KB2](KB2.md), [KB5](KB5.md), [KB8](KB8.md), [KB15](KB15.md), [KF24](KF24.md), [KF61](KF61.md), [MA10](MA10.md), [RS8](RS8.md), [SY1](SY1.md), [VF11](VF11.md), [grpc-single](grpc-single.md) |
 | [Ownership of keys](#ownership-of-keys) | 59 | [LE21-PL14](LE21-PL14.md), [RT8](RT8.md) |
 | [Restores and recovery from a loss](#restores-and-recovery-from-a-loss) | 107 | [KC47](KC47.md), [ZR8](ZR8.md), [ZR14](ZR14.md) |
 | [Placement and the example stores](#placement-and-the-example-stores) | 94 | [KC22](KC22.md), [PL18](PL18.md), [PL23](PL23.md), [SK8](SK8.md), [XA2](XA2.md), [ZS3](ZS3.md) |
@@ -147,6 +147,7 @@ What fixes cost is in [cost-of-fixes.md](../measuring/cost-of-fixes.md) and [nar
 - [KB2](KB2.md) **Open.** Every kind of abuse at once takes heartbeats past 20 ms
 - [KB5](KB5.md) **Open.** Thousands of TLS handshakes took heartbeats past 20 ms
 - [KB8](KB8.md) **Open.** A mass takeover takes heartbeats past 20 ms
+- [HP1](HP1.md) **Open.** Refusing a crowd over HTTP costs the leader more than its budget
 - [KB15](KB15.md) **Open.** A greedy router delayed the lookups of others behind its gateway
 - [KF24](KF24.md) **Open.** A long run at the rated load has slow windows
 - [KF61](KF61.md) **Open.** A busy leader cuts the share of some reads
