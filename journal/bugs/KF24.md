@@ -1,6 +1,6 @@
 # KF24: a long run at the rated load has slow windows
 
-**Found by** a model reading the project's records. **The simulator's part is [fixed](../simulator/simulator-stalls.md#stalls-inside-a-host). The long run has not been repeated.**
+**Found by** a model reading the project's records. **The simulator's part is [fixed](../simulator/simulator-stalls.md#stalls-inside-a-host). The one [long run since](../measuring/where-the-time-goes.md#a-long-run-of-rated-ticked-at-516ae91b) missed too, on a busy host.**
 
 **How it shows.** `bench/run "rated-ticked --duration 630"`. [One run of 20 minutes](../requests/slow-seconds.md#twenty-minutes-at-the-rated-load) had 42 ms in its worst window. Five minutes are too short to show it.
 

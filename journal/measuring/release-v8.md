@@ -22,7 +22,7 @@ Each release ran its own simulator, in turn with e305841f, on 32 cores that did 
 - **`rated` was void all three times,** with only 0.5 to 1.8 core-seconds stolen. The reasons were not printed. The whole machine worked a fifth harder than under v0.7.0, 1,390 core-seconds for 1,160, so the likely one is that the simulator is later beside the quicker feeds.
 - Each run of v0.8.0 was a program installed outside any checkout: from the release folder for the first and third seeds, and from a clone for the second. Earlier, on 16 cores, both ran `rated` with no wrong answer, but void and at 67 and 73.
 
-The manual's other workloads ran on earlier builds of this release: see [the page as it was](figures-v6.md), [slow-syncs](../requests/slow-syncs.md), [KB2](../bugs/KB2.md), [KB5](../bugs/KB5.md), [KB8](../bugs/KB8.md), [takeovers](../capture/takeovers.md), [ZN1](../bugs/ZN1.md), [RS8](../bugs/RS8.md), [feed-overload](../delivery/feed-overload.md), [yielding-to-a-queue](../delivery/yielding-to-a-queue.md) and [fleet-v8](fleet-v8.md).
+`tenfold` and the long run are in [where-the-time-goes](where-the-time-goes.md). The manual's other workloads ran on earlier builds of this release: see [the page as it was](figures-v6.md), [slow-syncs](../requests/slow-syncs.md), [KB2](../bugs/KB2.md), [KB5](../bugs/KB5.md), [KB8](../bugs/KB8.md), [takeovers](../capture/takeovers.md), [ZN1](../bugs/ZN1.md), [RS8](../bugs/RS8.md), [feed-overload](../delivery/feed-overload.md), [yielding-to-a-queue](../delivery/yielding-to-a-queue.md) and [fleet-v8](fleet-v8.md).
 
 ## Each interface
 

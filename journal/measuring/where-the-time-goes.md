@@ -145,3 +145,43 @@ The host was quiet for the first three runs and busy for the rest, so only the f
 **Is it still the [coordinator's collections](../requests/slow-syncs.md#the-worst-seconds)? That is not settled.** They cost as much as before, up to 3.5 core-seconds, but on three processors the last three took 2.0, 4.0 and 4.5 s, where v0.7.0's took about half a second.
 In 94101 they began near seconds 88, 98 and 109, so three of the four worst seconds fell inside one. But they touched 13 of the last 32 seconds and held only 6 of the 11 slow ones there, which is little more than chance.
 The three worst seconds also had 1.2 cores stolen, five times the run's mean. In 94103 none of the three worst fell inside a collection.
+
+## A long run of `rated-ticked` at 516ae91b
+
+    bench/stages/run 94201 rated-ticked --duration 810
+
+This is one run of 13.5 minutes, since the machine allowed a run 15 in all. Twenty minutes were not run, nor was v0.7.0. `crowd` was not timed again, for lack of time: its last runs are in [KB2](../bugs/KB2.md).
+
+**It missed, with 54 in its worst window, and was void:** the stores were 4.2 late and the routers 6.0. Of 81 windows 11 missed, and 96 seconds were over 20. The whole run's heartbeats took 2.0 / 20.4, and the slowest 122.
+Lookups missed with 74, and sizes with 65. Delivery held with 199, and lag with 403. No check for lost reports or wrong answers missed, and there was no election.
+The host withheld 1,273 core-seconds during the load. The replicas took 5.0 cores, and at most 711 MiB each.
+
+| From second | Each window's p99 |
+|---|---|
+| 0 | 6 4 5 4 4 9 18 17 33 28 24 54 33 36 30 19 22 22 22 21 15 15 9 5 4 4 4 |
+| 270 | 4 4 5 5 4 4 4 4 4 4 5 4 4 6 5 5 4 4 4 6 8 3 4 5 4 5 5 |
+| 540 | 11 4 4 5 4 4 4 3 4 4 4 4 4 4 5 3 4 4 4 4 4 5 4 5 4 4 4 |
+
+| The five worst, from second | Heartbeats | Lookups | Slowest sync | Stolen, of 320 |
+|---|---|---|---|---|
+| 110 | 54 | 74 | 43 | 117 |
+| 130 | 36 | 54 | 24 | 108 |
+| 80 | 33 | 43 | 26 | 98 |
+| 120 | 33 | 45 | 43 | 102 |
+| 140 | 30 | 46 | 23 | 93 |
+
+| Phase | Wait | Busy |
+|---|---|---|
+| The store is late (the simulator) | 0.11 / 4.2 | |
+| A sweep of the leader's sockets | 0.01 / 0.3 | 12%, 10% |
+| The wait to be proposed | 0.66 / 2.4 | 0% |
+| The leader's write and sync | 0.46 / 3.7 | 60% |
+| A follower's | 0.47 / 3.7 | |
+| Until a majority has the entry | 0.70 / 7.5 | |
+| Applying | 0.14 / 0.7 | 10% |
+| Writing an entry's answers | 0.20 / 1.9 | 28% |
+| Inside the leader | 1.4 / 13 | |
+
+**What held it: the host, as far as one run shows.** Every miss lies between seconds 80 and 200, and in the five worst windows about a third of the machine was stolen. The other six's stolen time was not printed.
+In the four worst seconds the stores were 27 to 37 late, syncs took 26 to 43, and the leader's log was busy for about 90% of the time.
+The last 58 windows, nearly ten minutes, had at most 11. Those from second 440 to 470, where the store hosts' flushes [once gave 23](../bugs/KF24.md), had 4, 4, 6. That is no pass: a quiet long run is still owed.
