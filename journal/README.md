@@ -202,6 +202,7 @@ One that is marked *superseded* describes a design that a later entry replaced. 
 | [authorisation](operating/authorisation.md) | Knowing who calls and who answers, without failing open |
 | [limited-certificates](operating/limited-certificates.md) | Certificates for a tenant's keys, and what an answer may show |
 | [modules](operating/modules.md) | A module of their own for the public packages |
+| [size-v8](operating/size-v8.md) | Why v0.8.0 is longer than v0.7.0, step by step |
 | [release](operating/release.md) | A release that `go install` takes |
 | [older-programs](operating/older-programs.md) | Three rules in place of the code that ran beside older programs |
 | [manual](operating/manual.md) | What the manual keeps, and where the rest went |
