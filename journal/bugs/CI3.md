@@ -1,4 +1,14 @@
-# CI3: a fleet's test had no answer to its last scan
+# CI3: tests that a busy machine failed, untraced
 
 `TestAFleetSlowsItsOwnServers` failed once at c21c0cb8. Its last scan had no answer for 10 s, from a bare majority whose syncs took up to 0.6 s. Twelve starved runs then passed, so it has no case.
 It is not traced, and has [happened before](../checking/ci.md#the-simulators-tests-on-a-busy-machine). CI now keeps its binaries off the disk, which only makes slow syncs rarer.
+
+Five more failed at 73a54814, on 32 cores beside 16 busy loops. The same product code had passed on an idle machine. None is traced.
+
+| Test | What happened |
+|---|---|
+| `TestRecoverRefusesACopyThatIsOlderThanTheMemberFileAfterACrash` | `quarry recover` accepted the copy, at log position 2. **Trace this first:** either the member file had not yet passed the copy, or the guard has a gap |
+| `TestEveryKindOfSubscriberUnderEveryFeedEvent`, under `-race` | A server stopped answering, so the map could not be checked. 20 subscribers had not caught up at the end, and lacked 2,863 changes |
+| `TestNoCallOpensARestoreWhileTheOldClusterAnswers` | A restore refused the test's time floor as too early |
+| `TestARestoreLearnsFromReplicatedStores`, under `-race` | The advice that the test runs still had `IDS` in place of the stores |
+| `TestKF29_Control` | Its run gave no figures |

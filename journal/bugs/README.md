@@ -717,7 +717,7 @@ What fixes cost is in [cost-of-fixes.md](../measuring/cost-of-fixes.md) and [nar
 - [KB19](KB19.md) **Open.** The simulator's last check of feeds hung on 600 machines
 - [KC23](KC23.md) **Open.** A simulator's worker grows in a long run
 - [CI1](CI1.md) `TestChaos` got stuck now and then
-- [CI3](CI3.md) **Open.** A fleet's test had no answer to its last scan
+- [CI3](CI3.md) **Open.** Tests that a busy machine failed, untraced
 - [KB13](KB13.md) A search for a linearization did not end
 - [KB14](KB14.md) Only the long check guarded the imports' gates
 - [KC19](KC19.md) A starved cluster did not recover in time

@@ -239,6 +239,7 @@ The whole took 1,599 s, with 15,900 CPU-seconds in jobs.
 | 516ae91b | 22, beside work on the others | Passed in 903 s, with 240 CPU-minutes. One crowding job had the last 80 s to itself |
 | 6838cbd2 | 16, beside a load on the others | 1,037 s. A browser's test assumed that two subscriptions could not get the same checkpoint |
 | 66cace1a | 32 | Passed in 488 s, with 206 CPU-minutes. The caches were warm |
+| 73a54814 | 32, beside 16 busy loops | 834 s. [Five tests failed](../bugs/CI3.md) |
 
 The run is now bound by CPU. Building takes about a fifth, and tests that wait use more the longer they are kept waiting. `.ci/quick` was not timed.
 A change that reaches the program has it run all the tests with processes, of which `test/ownership` alone takes 143 to 306 s.
