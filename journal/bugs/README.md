@@ -22,7 +22,7 @@ What fixes cost is in [cost-of-fixes.md](../measuring/cost-of-fixes.md) and [nar
 | [Feeds](#feeds) | 103 | [FR3](FR3.md), [KC21](KC21.md), [KF5](KF5.md), [KF11](KF11.md), [KF16](KF16.md), [KF25-KF30](KF25-KF30.md), [KF28](KF28.md), [KF29](KF29.md), [KF31](KF31.md), [KF33](KF33.md), [OR1](OR1.md), [PL14](PL14.md), [TH1](TH1.md), [WF4](WF4.md), [ZN1](ZN1.md), [ZN3](ZN3.md) |
 | [Sinks and named subscriptions](#sinks-and-named-subscriptions) | 92 | [KF32](KF32.md), [LF2](LF2.md), [ZF2](ZF2.md) |
 | [Security and operating](#security-and-operating) | 42 | [KC13](KC13.md), [KC25](KC25.md) |
-| [Tests and the simulator](#tests-and-the-simulator) | 30 | [CI3](CI3.md), [KB19](KB19.md), [KC23](KC23.md) |
+| [Tests and the simulator](#tests-and-the-simulator) | 31 | [SM8](SM8.md), [CI3](CI3.md), [KB19](KB19.md), [KC23](KC23.md) |
 
 ## The map
 
@@ -717,6 +717,7 @@ What fixes cost is in [cost-of-fixes.md](../measuring/cost-of-fixes.md) and [nar
 - [KB19](KB19.md) **Open.** The simulator's last check of feeds hung on 600 machines
 - [KC23](KC23.md) **Open.** A simulator's worker grows in a long run
 - [CI1](CI1.md) `TestChaos` got stuck now and then
+- [SM8](SM8.md) **Open.** Small faults of the dashboard, the examples and tests
 - [CI3](CI3.md) **Open.** Tests that a busy machine failed, untraced
 - [KB13](KB13.md) A search for a linearization did not end
 - [KB14](KB14.md) Only the long check guarded the imports' gates

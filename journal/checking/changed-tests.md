@@ -51,3 +51,11 @@ The model that made [the last record](last-record-v8.md) read these, and planted
 | `TestAbusersThatAreAwayForMuchOfTheirTimeVoidTheRun`, with its bound of 80% | As strict on the share of an absence that must be counted. **Looser on time:** an abuser may now take 6 s to notice, where it had about 1.5 |
 | Packages that no longer run with `-race` | Every test and seed still runs. **Looser for the two simulations,** of which only a few seeds meet the detector. The others start no goroutine |
 | The tests above that wait for what they had assumed, the stand-in for 20,000 subscriptions, and the browser's oldest subscription | As strict. The changes to the runner of known cases and to the upgrades' sources were not read |
+
+## Tests of v0.7.0 that are gone
+
+| Test | Why |
+|---|---|
+| `TestThePipelineGrowsWithDistanceAndNotWithQueues` | The pipeline's rule changed. Its successors were weaker, and were mended, as above |
+| `TestScansAtLeisureTakeTurnsAndRest` | Its file was deleted. No second reader is recorded |
+| `TestOnlyItsOwnLinkMakesAServerFull`, `TestThoseWhoCatchUpYieldAFullLinkUntilItHasRoom` | They went with the mechanism that [KF29](../bugs/KF29.md)'s rule replaced |
