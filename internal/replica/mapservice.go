@@ -20,7 +20,7 @@ func (s mapService) RegisterStore(ctx context.Context, request *quarryv1.Registe
 	}
 	if folder := request.GetFolder(); folder != nil {
 		// Older tables do not know their kin.
-		if s.state.Version() < state.OldestLive {
+		if s.state.Version() <= state.LastLegacy {
 			return nil, refusal.NotReady.Because("the replicas cannot keep a folder's marks until all of them have been upgraded")
 		}
 		folder.Foreign = folder.GetClusterId() != 0 && folder.GetClusterId() != s.node.ClusterID()

@@ -15,7 +15,7 @@ import (
 
 func TestUpgradedSinkSkipsToNoMarkerThatMayBeAnothers(t *testing.T) {
 	t.Parallel()
-	c := harness.StartCluster(t, localcluster.Config{Replicas: 1, Binary: lastRelease.build(t)})
+	c := harness.StartCluster(t, localcluster.Config{Replicas: 1, Binary: seventhRelease.build(t)})
 	_, err := c.StartFeed()
 	require.NoError(t, err)
 	store := c.StartNode(1)

@@ -78,7 +78,7 @@ func numbered(id uint64) region.Region {
 }
 
 func TestUpgradeOfAClusterThatCrashedWithThreeDifferentLogs(t *testing.T) {
-	fromEach(t, upgradeAfterACrash, fourthRelease, fifthRelease, sixthRelease, lastRelease)
+	fromEach(t, upgradeAfterACrash, fourthRelease, fifthRelease, sixthRelease, seventhRelease, lastRelease)
 }
 
 func upgradeAfterACrash(t *testing.T, from earlierRelease) {
@@ -130,7 +130,7 @@ func upgradeAfterACrash(t *testing.T, from earlierRelease) {
 }
 
 func TestUpgradeOfAStoppedClusterCanBeUndoneUntilTheLastReplica(t *testing.T) {
-	fromEach(t, undoUpgrade, fourthRelease, sixthRelease)
+	fromEach(t, undoUpgrade, fourthRelease, sixthRelease, seventhRelease)
 }
 
 func undoUpgrade(t *testing.T, from earlierRelease) {
@@ -160,7 +160,7 @@ func undoUpgrade(t *testing.T, from earlierRelease) {
 }
 
 func TestUpgradeOfOneReplicaIsRefusedBesideOlderOnesThanTheLastRelease(t *testing.T) {
-	fromEach(t, refusedBeside, fifthRelease, sixthRelease)
+	fromEach(t, refusedBeside, fifthRelease, sixthRelease, seventhRelease)
 }
 
 func refusedBeside(t *testing.T, from earlierRelease) {

@@ -28,11 +28,12 @@ type earlierRelease struct {
 }
 
 var (
-	fourthRelease = earlierRelease{"94ca7c1", state.Version4}
-	fifthRelease  = earlierRelease{"30a1359", state.Version5}
-	sixthRelease  = earlierRelease{"528707f1", state.Version6}
+	fourthRelease  = earlierRelease{"94ca7c1", state.Version4}
+	fifthRelease   = earlierRelease{"30a1359", state.Version5}
+	sixthRelease   = earlierRelease{"528707f1", state.Version6}
+	seventhRelease = earlierRelease{"e305841f", state.Version7}
 	// lastRelease is the only one that can be upgraded while it runs.
-	lastRelease = earlierRelease{"e305841f", state.Version7}
+	lastRelease = earlierRelease{"53a99d6f", state.Version8}
 )
 
 func fromEach(t *testing.T, test func(t *testing.T, from earlierRelease), releases ...earlierRelease) {
@@ -113,7 +114,7 @@ func TestUpgradeLeavesTheReleasedExampleStoreCompiling(t *testing.T) {
 }
 
 func TestUpgradeAppliesOldLogsAsTheLastReleaseDoes(t *testing.T) {
-	fromEach(t, logsAgree, fifthRelease, sixthRelease, lastRelease)
+	fromEach(t, logsAgree, fifthRelease, sixthRelease, seventhRelease, lastRelease)
 }
 
 func logsAgree(t *testing.T, from earlierRelease) {

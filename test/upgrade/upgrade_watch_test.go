@@ -22,7 +22,7 @@ func TestUpgradeTakesABackupsRegionsFromWatchers(t *testing.T) {
 	current, err := os.Executable()
 	require.NoError(t, err)
 	config, backup := harness.Alone, filepath.Join(t.TempDir(), "backup")
-	config.Binary = lastRelease.build(t)
+	config.Binary = seventhRelease.build(t)
 	lost := harness.StartCluster(t, config)
 	harness.Announce(t, lost.Client, numbered(1))
 	lost.Quarry("backup", backup)
@@ -49,7 +49,7 @@ func TestUpgradeTakesABackupsRegionsFromWatchers(t *testing.T) {
 		}), caughtUp)
 	}
 	watch()
-	require.Equal(t, 1, regions, "the last release gives the backup's region")
+	require.Equal(t, 1, regions, "that release gives the backup's region")
 
 	switchTo(c, current, c.Replicas...)
 	awaitVersion(c, state.Newest)

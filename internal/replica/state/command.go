@@ -66,7 +66,7 @@ type handler func(m *Machine, s rules.Step, payload []byte) error
 
 // handling says how one kind is run.
 type handling struct {
-	// since is the first version whose log may hold the kind, if that is later than OldestLive.
+	// since is the first version whose log may hold the kind, if that is later than version 7.
 	since Version
 	// run is called with the tables locked.
 	run handler

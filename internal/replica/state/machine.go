@@ -9,7 +9,7 @@
 // Replicas that have applied the same log answer alike, whichever snapshots they started from. So whatever a command reads
 // must be in the snapshot, and a change to what one does needs a new cluster version.
 //
-// Entries are written at version 7 or 8. What is older comes only from stored data, and goes through legacy.go.
+// Entries are written at version 8 or 9. What is older comes only from stored data, and up to version 6 goes through legacy.go.
 package state
 
 import (
@@ -112,7 +112,7 @@ func (m *Machine) Apply(position uint64, entry []byte, explain bool) ([]Result, 
 	s := rules.Step{Position: position, Version: version, Now: m.stamp}
 	m.explaining = explain
 	switch {
-	case version < OldestLive:
+	case version <= LastLegacy:
 		m.applyLegacy(s)
 	case m.runOnTables(s):
 		m.Map.Apply(position, s.Now, func(w *regionmap.Writer) { m.runOnMap(s, w) })

@@ -91,7 +91,7 @@ func (m *Machine) Closure() *quarryv1.Closure {
 func (m *Machine) Roll(cluster, store uint64) *quarryv1.Roll {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	if m.version < OldestLive || m.closed() {
+	if m.version <= LastLegacy || m.closed() {
 		return nil
 	}
 	roll := m.registry.Roll(store)

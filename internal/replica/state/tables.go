@@ -68,7 +68,7 @@ func newTables(version Version, regions *regionmap.Map) tables {
 	t.registry = stores.New(t.counters, t.feeds, t.orders)
 	t.surveys = surveys.New(t.registry, t.counters, t.feeds, regions)
 	t.stores, t.orders.Stores, t.handlings = t.registry, t.registry, commandsOf(version)
-	if version < OldestLive {
+	if version <= LastLegacy {
 		t.openLegacy(regions)
 	}
 	return t

@@ -15,7 +15,9 @@ const (
 	Version6 = rules.Version6
 	Version7 = rules.Version7
 	Version8 = rules.Version8
+	Version9 = rules.Version9
 
+	LastLegacy = rules.LastLegacy
 	OldestLive = rules.OldestLive
 	Newest     = rules.Newest
 )
@@ -43,9 +45,12 @@ func (m *Machine) adoptIDs(s rules.Step, payload []byte) error {
 	return nil
 }
 
+// reaches says whether entering next puts a version's rules in force for the first time.
+func (m *Machine) reaches(version, next Version) bool { return m.version < version && version <= next }
+
 // prepareForVersion comes before the log's first entry of a version.
 func (m *Machine) prepareForVersion(version Version, position uint64) {
-	if version < Version8 {
+	if !m.reaches(Version8, version) {
 		return
 	}
 	// A cluster that comes from version 5 takes this step by AdoptIDs.
@@ -68,10 +73,10 @@ func (m *Machine) enterVersion(version Version) {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.version < OldestLive {
+	if m.version <= LastLegacy {
 		m.leaveLegacy(version)
 	}
-	if version >= Version8 {
+	if m.reaches(Version8, version) {
 		m.feeds.EnterVersion8(m.version)
 	}
 	m.surveys.EnterVersion()

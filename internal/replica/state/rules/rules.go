@@ -30,10 +30,13 @@ const (
 	Version6
 	Version7
 	Version8
+	Version9
+	// LastLegacy is the last version whose entries have handlers of their own. Later ones share today's, which ask for the version.
+	LastLegacy = Version6
 	// OldestLive is the first version under which this binary writes entries, and the least that another replica must know.
-	OldestLive = Version7
+	OldestLive = Version8
 	// Newest is the last version that this binary knows.
-	Newest = Version8
+	Newest = Version9
 )
 
 // Check refuses a format that this binary cannot read.

@@ -10,7 +10,7 @@ import (
 // loaded in that order, after the lists of stores, feed servers and subscriptions.
 type Section struct {
 	Number uint64
-	// Since is the first version whose snapshots have it, if that is later than OldestLive.
+	// Since is the first version whose snapshots have it, if that is later than version 7.
 	Since Version
 	// Save is called between two entries, and must be quick.
 	Save func() []byte
