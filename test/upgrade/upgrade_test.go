@@ -123,8 +123,9 @@ func logsAgree(t *testing.T, from earlierRelease) {
 	files, err := os.ReadDir(program)
 	require.NoError(t, err)
 	added := map[string]string{}
+	since := map[string]state.Version{"later.go": state.Version6, "eighth.go": state.Version8}
 	for _, file := range files {
-		if file.Name() != "later.go" || from.version >= state.Version6 {
+		if from.version >= since[file.Name()] {
 			added[filepath.Join(from.source(t), "replay", file.Name())] = filepath.Join(program, file.Name())
 		}
 	}

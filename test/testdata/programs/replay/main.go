@@ -165,7 +165,7 @@ func (m *machine) restore(position uint64, snapshot []byte) {
 }
 
 func (m *machine) reads() []byte {
-	all := append(laterReads(m), m.FeedDirectory(), m.DescribeRetention())
+	all := append(slices.Concat(laterReads(m), eighthReads(m)), m.FeedDirectory(), m.DescribeRetention())
 	stores, _ := m.ListStores(0, true, math.MaxInt)
 	changed, _ := m.Stores(0, m.position/2, math.MaxInt)
 	for _, s := range append(stores, changed...) {

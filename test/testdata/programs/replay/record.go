@@ -29,6 +29,8 @@ type author struct {
 	// sessions has each store's latest, rollCalls what each was last asked, and tokens each subscription's.
 	sessions, rollCalls [stores + 2]uint64
 	tokens              map[string]uint64
+	// partTokens are the last that a worker was given.
+	partTokens []uint64
 	// quiet is a store that sends nothing.
 	quiet uint64
 	// folders is "claims" or "replicated" if the stores have those from version 6 on. marks has each one's last, and rolls its roll's revision.
@@ -38,11 +40,13 @@ type author struct {
 	restored bool
 }
 
-// These are set by later.go.
+// These are set by later.go and eighth.go.
 var (
-	withFolder func(*author, *quarryv1.RegisterStoreRequest) *quarryv1.RegisterStoreRequest
-	refound    func(*author)
-	laterReads = func(*machine) []proto.Message { return nil }
+	withFolder  func(*author, *quarryv1.RegisterStoreRequest) *quarryv1.RegisterStoreRequest
+	refound     func(*author)
+	laterReads  = func(*machine) []proto.Message { return nil }
+	eighthReads = func(*machine) []proto.Message { return nil }
+	partTokens  = func(*quarryv1.Subscription) []uint64 { return nil }
 )
 
 type command struct {
@@ -194,6 +198,9 @@ func (a *author) learn(requests []any) {
 			var response quarryv1.SaveSubscriptionResponse
 			if proto.Unmarshal(a.results[i].Body, &response) == nil && response.GetSubscription().GetFencingToken() != 0 {
 				a.tokens[request.GetSubscription().GetName()] = response.GetSubscription().GetFencingToken()
+			}
+			if given := partTokens(response.GetSubscription()); len(given) > 0 {
+				a.partTokens = given
 			}
 		case *quarryv1.ReportStoreRequest:
 			var response quarryv1.ReportStoreResponse
