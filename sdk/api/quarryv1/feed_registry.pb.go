@@ -871,7 +871,8 @@ type Subscription struct {
 	// With a part's token all that goes for the one part, and the others' saves still renew the subscription.
 	// In answers it is also set once the retention point has passed the checkpoint.
 	HistoryExpired bool `protobuf:"varint,8,opt,name=history_expired,json=historyExpired,proto3" json:"history_expired,omitempty"`
-	// Its subscriber is to begin with the range's contents. It is set when creating, and ends once the checkpoint has risen.
+	// Its subscriber is to begin with the range's contents. It is set when creating, and ends once the checkpoint has risen,
+	// or a save says contents_consumed.
 	WithContents bool `protobuf:"varint,210,opt,name=with_contents,json=withContents,proto3" json:"with_contents,omitempty"`
 	// Ranges for workers to share: at most 64, which cover the subscription's in key order. They are fixed when it is
 	// created, and only their ranges are read then. The subscription's checkpoint is the lowest of theirs.
@@ -879,13 +880,18 @@ type Subscription struct {
 	// In answers: the live workers, in the order in which they joined.
 	Workers []*SubscriptionWorker `protobuf:"bytes,401,rep,name=workers,proto3" json:"workers,omitempty"`
 	// In answers: tells it from any other that has had its name, here or in another cluster. It never changes, not even
-	// in a restore. It is 0 if the subscription was created before cluster version 7.
+	// in a restore. It is 0 if the subscription was created before cluster version 7. A subscriber's save that gives another is ABORTED.
 	Id uint64 `protobuf:"fixed64,402,opt,name=id,proto3" json:"id,omitempty"`
-	// An odd number that stands for where its changes go, or 0. From cluster version 8, a save with a fencing token sets
-	// it. While it is odd, a part's save is refused if it gives another, or gives 0 with a higher checkpoint. If a lone
-	// subscriber does the latter, it becomes even, since that destination has missed changes. When it changes, every part
-	// goes back to the subscription's checkpoint.
+	// An odd number that stands for where its changes go. It is 0 until a subscriber gives one, which it should do as it resumes or
+	// joins, and it becomes even once changes are consumed with none given. A resume, a worker or a part's save that gives another is
+	// refused, as is a part's that consumes and gives none while it is odd. Only a lone subscriber's save replaces it. Every part then
+	// goes back to the subscription's checkpoint, or the save is OUT_OF_RANGE if that has expired.
 	Destination uint64 `protobuf:"fixed64,403,opt,name=destination,proto3" json:"destination,omitempty"`
+	// How changes are written at the destination, in at most 256 bytes. It is given with that, and is kept by the same rules.
+	// It is empty until one is given, from cluster version 9.
+	Format string `protobuf:"bytes,407,opt,name=format,proto3" json:"format,omitempty"`
+	// In answers: how often it has been resumed or joined, from cluster version 9.
+	Takeovers uint64 `protobuf:"varint,408,opt,name=takeovers,proto3" json:"takeovers,omitempty"`
 	// In answers: how old the checkpoint is, in the time that the cluster has served since, at version 8 or later.
 	HeldMillis int64 `protobuf:"varint,404,opt,name=held_millis,json=heldMillis,proto3" json:"held_millis,omitempty"`
 	// If it is for only some keys of its range: 2 to 64 ranges, in order and apart, that reach from its start to its end. Subscribe to
@@ -1021,6 +1027,20 @@ func (x *Subscription) GetDestination() uint64 {
 	return 0
 }
 
+func (x *Subscription) GetFormat() string {
+	if x != nil {
+		return x.Format
+	}
+	return ""
+}
+
+func (x *Subscription) GetTakeovers() uint64 {
+	if x != nil {
+		return x.Takeovers
+	}
+	return 0
+}
+
 func (x *Subscription) GetHeldMillis() int64 {
 	if x != nil {
 		return x.HeldMillis
@@ -1046,7 +1066,7 @@ type SubscriptionPart struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Range *KeyRange              `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
 	// Every change to the range at or before this has been consumed. If it is the subscription's checkpoint,
-	// and that has with_contents, the holder is to begin with the part's contents.
+	// and that has with_contents, the holder is to begin with the part's contents, unless contents_consumed is set.
 	Checkpoint uint64 `protobuf:"varint,2,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	// Told only to the worker that is to run the part, at each of its renewals. A save with this as the subscription's
 	// fencing_token moves this part's checkpoint alone, and is ABORTED once the part has moved.
@@ -1057,8 +1077,10 @@ type SubscriptionPart struct {
 	Recalled bool `protobuf:"varint,5,opt,name=recalled,proto3" json:"recalled,omitempty"`
 	// The cluster's uptime when its history was reported as expired, if it has been. Only the replicas use it.
 	ExpiredMillis *int64 `protobuf:"varint,6,opt,name=expired_millis,json=expiredMillis,proto3,oneof" json:"expired_millis,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Its contents have been consumed, while another part's have not.
+	ContentsConsumed bool `protobuf:"varint,7,opt,name=contents_consumed,json=contentsConsumed,proto3" json:"contents_consumed,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SubscriptionPart) Reset() {
@@ -1131,6 +1153,13 @@ func (x *SubscriptionPart) GetExpiredMillis() int64 {
 		return *x.ExpiredMillis
 	}
 	return 0
+}
+
+func (x *SubscriptionPart) GetContentsConsumed() bool {
+	if x != nil {
+		return x.ContentsConsumed
+	}
+	return false
 }
 
 // Answers have only the name.
@@ -1218,11 +1247,18 @@ type SaveSubscriptionRequest struct {
 	//
 	// A worker repeats the call twice a second, with the tokens of the parts that are still running. It runs exactly those
 	// parts that have a token in the last answer, and pauses them once that answer's request is 2 seconds old. It subscribes to
-	// each part's range after its checkpoint, and saves with its token as fencing_token. It asks for the part's contents if the
-	// answer has with_contents, and the part's checkpoint is still the subscription's.
+	// each part's range after its checkpoint, and saves with its token as fencing_token. It asks for the part's contents as
+	// SubscriptionPart.checkpoint says.
 	Worker *SubscriptionWorker `protobuf:"bytes,400,opt,name=worker,proto3" json:"worker,omitempty"`
 	// With worker: the tokens of the parts that it has yet to stop. A recalled part moves once it is left out, or its lease ends.
 	Running []uint64 `protobuf:"fixed64,401,rep,packed,name=running,proto3" json:"running,omitempty"`
+	// With resume_token, or a worker's joining: the subscription's takeovers as last read. The call is ABORTED if it would replace
+	// anyone who has come since, so one that arrives late does no harm. Read the subscription again, and repeat it.
+	IfTakeovers *uint64 `protobuf:"varint,402,opt,name=if_takeovers,json=ifTakeovers,proto3,oneof" json:"if_takeovers,omitempty"`
+	// The checkpoint given is a resolved timestamp of this subscriber's feed, so any contents have been consumed.
+	ContentsConsumed bool `protobuf:"varint,403,opt,name=contents_consumed,json=contentsConsumed,proto3" json:"contents_consumed,omitempty"`
+	// With history_expired: the timestamp up to which the feed had come. The report is ignored if the checkpoint is past that.
+	ExpiredAfter uint64 `protobuf:"varint,404,opt,name=expired_after,json=expiredAfter,proto3" json:"expired_after,omitempty"`
 	// Only cluster version 5 reads this. Leave it unset.
 	Rank          uint64 `protobuf:"fixed64,60,opt,name=rank,proto3" json:"rank,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1320,6 +1356,27 @@ func (x *SaveSubscriptionRequest) GetRunning() []uint64 {
 		return x.Running
 	}
 	return nil
+}
+
+func (x *SaveSubscriptionRequest) GetIfTakeovers() uint64 {
+	if x != nil && x.IfTakeovers != nil {
+		return *x.IfTakeovers
+	}
+	return 0
+}
+
+func (x *SaveSubscriptionRequest) GetContentsConsumed() bool {
+	if x != nil {
+		return x.ContentsConsumed
+	}
+	return false
+}
+
+func (x *SaveSubscriptionRequest) GetExpiredAfter() uint64 {
+	if x != nil {
+		return x.ExpiredAfter
+	}
+	return 0
 }
 
 func (x *SaveSubscriptionRequest) GetRank() uint64 {
@@ -2002,7 +2059,7 @@ const file_quarry_v1_feed_registry_proto_rawDesc = "" +
 	"\aservers\x18\x01 \x03(\v2\x15.quarry.v1.FeedServerR\aservers\x12-\n" +
 	"\x06shards\x18\x02 \x01(\v2\x15.quarry.v1.FeedShardsR\x06shards\x12\x18\n" +
 	"\aregions\x18\x03 \x01(\x04R\aregions\x12/\n" +
-	"\amissing\x18\x04 \x03(\v2\x15.quarry.v1.FeedServerR\amissing\"\xd9\x04\n" +
+	"\amissing\x18\x04 \x03(\v2\x15.quarry.v1.FeedServerR\amissing\"\x91\x05\n" +
 	"\fSubscription\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
 	"\x05range\x18\x02 \x01(\v2\x13.quarry.v1.KeyRangeR\x05range\x12\x1e\n" +
@@ -2019,11 +2076,13 @@ const file_quarry_v1_feed_registry_proto_rawDesc = "" +
 	"\x05parts\x18\x90\x03 \x03(\v2\x1b.quarry.v1.SubscriptionPartR\x05parts\x128\n" +
 	"\aworkers\x18\x91\x03 \x03(\v2\x1d.quarry.v1.SubscriptionWorkerR\aworkers\x12\x0f\n" +
 	"\x02id\x18\x92\x03 \x01(\x06R\x02id\x12!\n" +
-	"\vdestination\x18\x93\x03 \x01(\x06R\vdestination\x12 \n" +
+	"\vdestination\x18\x93\x03 \x01(\x06R\vdestination\x12\x17\n" +
+	"\x06format\x18\x97\x03 \x01(\tR\x06format\x12\x1d\n" +
+	"\ttakeovers\x18\x98\x03 \x01(\x04R\ttakeovers\x12 \n" +
 	"\vheld_millis\x18\x94\x03 \x01(\x03R\n" +
 	"heldMillis\x12,\n" +
 	"\x06ranges\x18\x95\x03 \x03(\v2\x13.quarry.v1.KeyRangeR\x06ranges\x12(\n" +
-	"\x0fprevious_values\x18\x96\x03 \x01(\bR\x0epreviousValues\"\x94\x02\n" +
+	"\x0fprevious_values\x18\x96\x03 \x01(\bR\x0epreviousValues\"\xc1\x02\n" +
 	"\x10SubscriptionPart\x12)\n" +
 	"\x05range\x18\x01 \x01(\v2\x13.quarry.v1.KeyRangeR\x05range\x12\x1e\n" +
 	"\n" +
@@ -2032,12 +2091,13 @@ const file_quarry_v1_feed_registry_proto_rawDesc = "" +
 	"\rfencing_token\x18\x03 \x01(\x06R\ffencingToken\x125\n" +
 	"\x06holder\x18\x04 \x01(\v2\x1d.quarry.v1.SubscriptionWorkerR\x06holder\x12\x1a\n" +
 	"\brecalled\x18\x05 \x01(\bR\brecalled\x12*\n" +
-	"\x0eexpired_millis\x18\x06 \x01(\x03H\x00R\rexpiredMillis\x88\x01\x01B\x11\n" +
+	"\x0eexpired_millis\x18\x06 \x01(\x03H\x00R\rexpiredMillis\x88\x01\x01\x12+\n" +
+	"\x11contents_consumed\x18\a \x01(\bR\x10contentsConsumedB\x11\n" +
 	"\x0f_expired_millis\"_\n" +
 	"\x12SubscriptionWorker\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12%\n" +
-	"\x0erenewed_millis\x18\x03 \x01(\x03R\rrenewedMillis\"\xfd\x02\n" +
+	"\x0erenewed_millis\x18\x03 \x01(\x03R\rrenewedMillis\"\x8b\x04\n" +
 	"\x17SaveSubscriptionRequest\x12;\n" +
 	"\fsubscription\x18\x01 \x01(\v2\x17.quarry.v1.SubscriptionR\fsubscription\x12\x1d\n" +
 	"\n" +
@@ -2048,8 +2108,12 @@ const file_quarry_v1_feed_registry_proto_rawDesc = "" +
 	"\radministrator\x18K \x01(\tR\radministrator\x12$\n" +
 	"\x0emust_not_exist\x18P \x01(\bR\fmustNotExist\x126\n" +
 	"\x06worker\x18\x90\x03 \x01(\v2\x1d.quarry.v1.SubscriptionWorkerR\x06worker\x12\x19\n" +
-	"\arunning\x18\x91\x03 \x03(\x06R\arunning\x12\x12\n" +
-	"\x04rank\x18< \x01(\x06R\x04rank\"k\n" +
+	"\arunning\x18\x91\x03 \x03(\x06R\arunning\x12'\n" +
+	"\fif_takeovers\x18\x92\x03 \x01(\x04H\x00R\vifTakeovers\x88\x01\x01\x12,\n" +
+	"\x11contents_consumed\x18\x93\x03 \x01(\bR\x10contentsConsumed\x12$\n" +
+	"\rexpired_after\x18\x94\x03 \x01(\x04R\fexpiredAfter\x12\x12\n" +
+	"\x04rank\x18< \x01(\x06R\x04rankB\x0f\n" +
+	"\r_if_takeovers\"k\n" +
 	"\x18SaveSubscriptionResponse\x12;\n" +
 	"\fsubscription\x18\x01 \x01(\v2\x17.quarry.v1.SubscriptionR\fsubscription\x12\x12\n" +
 	"\x04rank\x18< \x01(\x06R\x04rank\"F\n" +
@@ -2208,6 +2272,7 @@ func file_quarry_v1_feed_registry_proto_init() {
 	}
 	file_quarry_v1_region_proto_init()
 	file_quarry_v1_feed_registry_proto_msgTypes[15].OneofWrappers = []any{}
+	file_quarry_v1_feed_registry_proto_msgTypes[17].OneofWrappers = []any{}
 	file_quarry_v1_feed_registry_proto_msgTypes[25].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
