@@ -281,7 +281,7 @@ func (r *Reporter) nextFrame() *frame {
 	if atRisk != nil && slices.ContainsFunc(r.frames, func(f *frame) bool { return slices.ContainsFunc(f.reports, atRisk) }) {
 		return nil
 	}
-	if couldPass(reports, r.frames) {
+	if couldPass(reports, r.frames) || sharesKeys(reports, r.frames) {
 		return nil
 	}
 	f := r.next

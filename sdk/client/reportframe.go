@@ -3,8 +3,10 @@ package client
 import (
 	"errors"
 	"slices"
+	"sort"
 	"sync"
 
+	"quarry.example/quarry/internal/changefeed/keymap"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
@@ -101,6 +103,28 @@ func couldPass(next []queued, sent []*frame) bool {
 		})
 	})
 }
+
+// sharesKeys reports whether a full report in next has keys of one that is still unanswered. That one may be asked for again,
+// and the replicas keep reports in their order only within a message.
+func sharesKeys(next []queued, sent []*frame) bool {
+	if !slices.ContainsFunc(sent, (*frame).announces) {
+		return false
+	}
+	var ranges []region.Range
+	for i := range next {
+		if !next[i].Short {
+			ranges = append(ranges, next[i].Range)
+		}
+	}
+	union := keymap.Union(ranges)
+	shares := func(q queued) bool {
+		at := sort.Search(len(union), func(i int) bool { return union[i].EndsAfter(q.Range.Start) })
+		return !q.Short && at < len(union) && union[at].Overlaps(q.Range)
+	}
+	return slices.ContainsFunc(sent, func(f *frame) bool { return f.announces() && slices.ContainsFunc(f.reports, shares) })
+}
+
+func (f *frame) announces() bool { return f.contents&announcements != 0 }
 
 // beforeRepeatedPiece ends a message before it reports again, with no counter, a piece of one of its own splits or merges. That
 // is asked for again whole if any piece's keys were reset, and would then be saved over the later report.

@@ -118,6 +118,9 @@ func (w *Writer) Upgrade(to regiontree.Rules) { w.tree.Upgrade(to) }
 // Pace is the tree's.
 func (w *Writer) Pace() { w.tree.Pace() }
 
+// KeepTurns is the tree's.
+func (w *Writer) KeepTurns() { w.tree.KeepTurns() }
+
 // Reset makes the map forget the first regions and gaps of the valid range keys, or all of them.
 func (w *Writer) Reset(keys region.Range) regiontree.Reset {
 	done := w.tree.Reset(keys)

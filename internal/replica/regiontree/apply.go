@@ -55,7 +55,7 @@ func (t *Tree) apply(r *region.Report, own uint32) ruling {
 	switch {
 	case ruling.effect == inPlace:
 		t.update(r, own)
-	case ruling.effect == reshapes && t.mustWait():
+	case ruling.effect == reshapes && t.mustWait(r):
 		ruling.verdict, ruling.effect = region.SendInFull, 0
 	case ruling.effect == reshapes:
 		t.reshape(r, own)
@@ -65,6 +65,9 @@ func (t *Tree) apply(r *region.Report, own uint32) ruling {
 		if t.noteRefusal(r); ruling.obstacle == 0 {
 			t.holdFloor(r.ID)
 		}
+	}
+	if ruling.verdict == region.SendInFull {
+		t.turns.note(r)
 	}
 	return ruling
 }

@@ -21,7 +21,7 @@ func (t *Tree) carve(reports []region.Report, start []byte) (count int) {
 	leaf := t.records.At(gap).leaf
 	for ; count < len(reports); count++ {
 		r := &reports[count]
-		if !bytes.Equal(r.Range.Start, start) || !t.surveyInside(r, gap, true) || t.judgeOverlap(r, 0).effect != reshapes {
+		if !bytes.Equal(r.Range.Start, start) || !t.surveyInside(r, gap, true) || t.judgeOverlap(r, 0).effect != reshapes || t.mustWait(r) {
 			break
 		}
 		t.reshape(r, 0)

@@ -21,9 +21,12 @@ func (t *Tree) broadCost() int {
 	return len(t.overlap.slots) * int(bit(len(t.overlap.slots) >= broadSpans))
 }
 
-// mustWait reports whether the report over t.overlap is left for a later entry.
-func (t *Tree) mustWait() bool {
-	return t.paced && t.broad >= broadPerEntry && t.broadCost() > 0 && !t.admitted && !t.prepaid
+// mustWait reports whether r, which is over t.overlap, is left for a later entry.
+func (t *Tree) mustWait(r *region.Report) bool {
+	if t.admitted || t.prepaid {
+		return false
+	}
+	return t.paced && t.broad >= broadPerEntry && t.broadCost() > 0 || t.turns.wouldOvertake(r)
 }
 
 // Eviction is a report that replaced many regions at once.

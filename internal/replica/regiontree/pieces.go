@@ -21,20 +21,21 @@ func (t *Tree) Pieces(pieces []region.Report, hints []Hint, verdicts []region.Ve
 func (t *Tree) predateReset(pieces []region.Report, verdicts []region.Verdict) bool {
 	for i := 0; i < len(pieces) && t.resets.latest != 0; i++ {
 		if t.predatesReset(&pieces[i], 0) {
-			askAgain(verdicts[:len(pieces)])
+			t.askAgain(pieces, verdicts)
 			return true
 		}
 	}
 	return false
 }
 
-func askAgain(verdicts []region.Verdict) {
-	for i := range verdicts {
+func (t *Tree) askAgain(pieces []region.Report, verdicts []region.Verdict) {
+	for i := range pieces {
 		verdicts[i] = region.SendInFull
+		t.turns.note(&pieces[i])
 	}
 }
 
-var errMustWait = errors.New("the entry has replaced as many regions as it may")
+var errMustWait = errors.New("it is left for a later entry")
 
 // savePieces takes pieces of which some may stand for series.
 func (t *Tree) savePieces(pieces []region.Report, hints []Hint, verdicts []region.Verdict, all []series) {
@@ -59,7 +60,7 @@ func (t *Tree) savePieces(pieces []region.Report, hints []Hint, verdicts []regio
 	}
 	t.near = min(hints[0], t.records.Len()-1)
 	if cause := t.judgeWhole(pieces, all); errors.Is(cause, errMustWait) {
-		askAgain(verdicts[:len(pieces)])
+		t.askAgain(pieces, verdicts)
 		return
 	} else if cause != nil {
 		for i := range pieces {
@@ -105,7 +106,7 @@ func (t *Tree) judgeWhole(pieces []region.Report, all []series) error {
 			return ruling.cause
 		}
 		if ruling.effect == reshapes {
-			if t.mustWait() {
+			if t.mustWait(piece) {
 				return errMustWait
 			}
 			if err := sum.addGrowth(t, piece, joined); err != nil {

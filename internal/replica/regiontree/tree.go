@@ -63,6 +63,7 @@ type Tree struct {
 
 	// admitted says that the reports are pieces which have met the stores' limits together.
 	admitted bool
+	turns    turns
 	// prepaid says that their tidying has been done.
 	prepaid bool
 	// unknown has IDs that no rule knows, as Prepay found them. A rule learns of an ID only after it has been filed. It may differ between replicas.
@@ -160,6 +161,7 @@ func (t *Tree) Begin(position uint64, nowMillis int64) {
 	t.position, t.now, t.rerouted = position, nowMillis, spoil.Slice(t.rerouted)
 	t.stamp, t.evictions, t.displaced = heardAt(nowMillis, t.tombstones.cycle), nil, nil
 	t.compactionCredit, t.compacted, t.broad, t.paced = 0, 0, 0, false
+	t.turns = turns{}
 	if len(t.invalid) > 0 {
 		clear(t.invalid)
 	}

@@ -155,3 +155,38 @@ func TestAnEntryReplacesOnlySoManyRegionsAndAsksForTheRestAgain(t *testing.T) {
 		}
 	}
 }
+
+// Each merge of four regions is followed, in the same message, by its split into two pieces that have no size of their own.
+func TestNoReportOvertakesOneOfItsKeysThatIsAskedForAgain(t *testing.T) {
+	const merges, width, size = 200, 4, 100
+	l := newLog(t)
+	piece := func(id, from, to int, version, bytes uint64) region.Report {
+		return report(uint64(id+1), fmt.Sprintf("%05d", from), fmt.Sprintf("%05d", to), func(r *region.Report) {
+			r.Epoch.Version, r.Bytes, r.Unmeasured = version, bytes, bytes == 0
+		})
+	}
+	var waiting [][]region.Report
+	for i := range merges * width {
+		l.announce(piece(i, i, i+1, 1, size))
+		if i%width == 0 {
+			waiting = append(waiting, []region.Report{piece(i, i, i+width, 2, width*size)}, []region.Report{piece(i, i, i+2, 3, 0), piece(10_000+i, i+2, i+width, 3, 0)})
+		}
+	}
+	entries := 0
+	for ; len(waiting) > 0; entries++ {
+		body, count := encode(waiting...)
+		_, again, err := wire.DecodeVerdicts(l.command(Reports, body).Body, count)
+		require.NoError(t, err)
+		saved := count - len(again)
+		for i, e := range again {
+			require.Equal(t, wire.Exception{Index: saved + i, Verdict: region.SendInFull}, e)
+		}
+		waiting = waiting[saved/3*2:]
+	}
+	require.Equal(t, 2, entries)
+	var total uint64
+	for i := 0; i < merges*width; i += width {
+		total += l.spanAt(fmt.Appendf(nil, "%05d", i)).Bytes
+	}
+	require.EqualValues(t, merges*width*size, total)
+}

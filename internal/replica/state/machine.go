@@ -171,6 +171,9 @@ func (m *Machine) runOnMap(s rules.Step, w *regionmap.Writer) {
 	if s.Version >= Version8 {
 		w.Pace()
 	}
+	if s.Version >= Version9 {
+		w.KeepTurns()
+	}
 	w.WarmStores(m.named)
 	reports := 0
 	for i := range m.commands {

@@ -29,7 +29,8 @@ const (
 	Verdict_VERDICT_SAVED Verdict = 1
 	// The map holds something newer.
 	Verdict_VERDICT_OUTDATED Verdict = 2
-	// Send it again, with its range, its peers and a new `seen`. It was short and the map needs the rest, or may be from before a reset.
+	// Send it again, with its range, its peers and a new `seen`. It was short and the map needs the rest, may be from before a reset,
+	// replaces more regions than there was time for, or follows such a report of its keys.
 	Verdict_VERDICT_SEND_IN_FULL Verdict = 3
 	// The report can never be saved as it is.
 	Verdict_VERDICT_INVALID Verdict = 4
