@@ -892,6 +892,8 @@ type Subscription struct {
 	Format string `protobuf:"bytes,407,opt,name=format,proto3" json:"format,omitempty"`
 	// In answers: how often it has been resumed or joined, from cluster version 9.
 	Takeovers uint64 `protobuf:"varint,408,opt,name=takeovers,proto3" json:"takeovers,omitempty"`
+	// In answers, once it has takeovers: it has live workers, or a subscriber that saves on time and has not released it.
+	InUse bool `protobuf:"varint,409,opt,name=in_use,json=inUse,proto3" json:"in_use,omitempty"`
 	// In answers: how old the checkpoint is, in the time that the cluster has served since, at version 8 or later.
 	HeldMillis int64 `protobuf:"varint,404,opt,name=held_millis,json=heldMillis,proto3" json:"held_millis,omitempty"`
 	// If it is for only some keys of its range: 2 to 64 ranges, in order and apart, that reach from its start to its end. Subscribe to
@@ -1039,6 +1041,13 @@ func (x *Subscription) GetTakeovers() uint64 {
 		return x.Takeovers
 	}
 	return 0
+}
+
+func (x *Subscription) GetInUse() bool {
+	if x != nil {
+		return x.InUse
+	}
+	return false
 }
 
 func (x *Subscription) GetHeldMillis() int64 {
@@ -2059,7 +2068,7 @@ const file_quarry_v1_feed_registry_proto_rawDesc = "" +
 	"\aservers\x18\x01 \x03(\v2\x15.quarry.v1.FeedServerR\aservers\x12-\n" +
 	"\x06shards\x18\x02 \x01(\v2\x15.quarry.v1.FeedShardsR\x06shards\x12\x18\n" +
 	"\aregions\x18\x03 \x01(\x04R\aregions\x12/\n" +
-	"\amissing\x18\x04 \x03(\v2\x15.quarry.v1.FeedServerR\amissing\"\x91\x05\n" +
+	"\amissing\x18\x04 \x03(\v2\x15.quarry.v1.FeedServerR\amissing\"\xa9\x05\n" +
 	"\fSubscription\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
 	"\x05range\x18\x02 \x01(\v2\x13.quarry.v1.KeyRangeR\x05range\x12\x1e\n" +
@@ -2078,7 +2087,8 @@ const file_quarry_v1_feed_registry_proto_rawDesc = "" +
 	"\x02id\x18\x92\x03 \x01(\x06R\x02id\x12!\n" +
 	"\vdestination\x18\x93\x03 \x01(\x06R\vdestination\x12\x17\n" +
 	"\x06format\x18\x97\x03 \x01(\tR\x06format\x12\x1d\n" +
-	"\ttakeovers\x18\x98\x03 \x01(\x04R\ttakeovers\x12 \n" +
+	"\ttakeovers\x18\x98\x03 \x01(\x04R\ttakeovers\x12\x16\n" +
+	"\x06in_use\x18\x99\x03 \x01(\bR\x05inUse\x12 \n" +
 	"\vheld_millis\x18\x94\x03 \x01(\x03R\n" +
 	"heldMillis\x12,\n" +
 	"\x06ranges\x18\x95\x03 \x03(\v2\x13.quarry.v1.KeyRangeR\x06ranges\x12(\n" +
