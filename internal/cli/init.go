@@ -13,6 +13,9 @@ import (
 	"quarry.example/quarry/server/internal/ops/probe"
 )
 
+const threeVotersRisk = `With three voters, the cluster stops if one restarts while another is dead, until you run "quarry member vouch". ` +
+	`Five go on by themselves: start two more replicas, and run "quarry member add" for each.`
+
 type initCmd struct {
 	Addresses []string      `arg:"" help:"HOST:PORT of each replica, as the others reach it. They become members 1, 2 and so on."`
 	Timeout   time.Duration `default:"30s" positive:"" help:"How long to wait for the replicas."`
@@ -52,5 +55,8 @@ func (cmd *initCmd) Run(ctx context.Context, env *Env) error {
 			outcome = "These replicas already form cluster %d."
 		}
 		fmt.Fprintf(w, outcome+" Reach it with --endpoints %s\n", id, strings.Join(addresses, ","))
+		if len(addresses) == 3 {
+			fmt.Fprintln(w, threeVotersRisk)
+		}
 	})
 }

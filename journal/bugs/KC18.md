@@ -1,6 +1,6 @@
 # KC18: a sound majority serves nothing until it is vouched for
 
-Ended since, where no machine was rebooted and for four voters: see [memos](../consensus/memos.md). The argument below still holds for a power cut among three, which is now in the manual's table of what failures cost.
+Memos ended it in v0.8.0 where no machine was rebooted, and lost writes. They and seals are [gone](../consensus/running-only.md), so it now holds for any restart beside a dead voter among three, and whenever all the living restart.
 
 **Found by** a model reading the project's records, and shown by one acting as tester.
 
@@ -13,7 +13,7 @@ Ended since, where no machine was rebooted and for four voters: see [memos](../c
 
 A member file that was synced at every commit would tell them apart only where it is not put back too, which no replica can know, and would double each commit's syncs. So the operator is asked.
 
-**Tests.** `TestProcessesThatCrashBesideADeadReplicaNeedNoOperator` and `TestACleanRestartOutlastsEitherOtherReplica` have its three cases.
+**Tests.** `go run ./test/known KC18` shows the wait. `TestEachOfThreeThatCrashesBesideADeadReplicaNeedsOneVouch` and `TestACleanRestartBesideEitherDeadReplicaNeedsOneVouch` show its end.
 
 ## A second reading
 

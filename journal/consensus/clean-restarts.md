@@ -1,5 +1,7 @@
 # Proving that a cleanly stopped disk is current
 
+Seals are gone: see [the rule since v0.8.0](running-only.md).
+
 ## The problem
 
 [Every start is a recovery](recovery.md), which needs a recovered majority of the *other* voters, or every voter. So with

@@ -1,5 +1,7 @@
 # Going on after a crash, with no operator
 
+Memos no longer prove anything, and the rule of four is gone: see [the rule since v0.8.0](running-only.md).
+
 ## The problem
 
 [Every start is a recovery](recovery.md), because an old copy of a disk looks like a restart. So with one of three voters dead, a crash of a second stopped the cluster until somebody [vouched](vouching.md) for its disk.

@@ -63,8 +63,8 @@ A majority of empty or detectably damaged disks is refused too, though every vot
 exception is a cluster that has committed nothing since its founding.
 
 Where no round can complete (three replicas, one dead, another restarting) the status says who is
-missing and names [`quarry member vouch`](vouching.md). After a
-clean stop, [a seal](clean-restarts.md) spares the operator that, and after a crash [a memo](memos.md). So do three whole disks of four.
+missing and names [`quarry member vouch`](vouching.md). Half of the voters
+[are now enough](running-only.md), if a majority answers.
 
 ## What it costs
 

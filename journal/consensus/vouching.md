@@ -1,5 +1,7 @@
 # Vouching for a disk, in place of a forced recovery
 
+Seals and their witnesses are gone: see [the rule since v0.8.0](running-only.md).
+
 ## The problem
 
 [Every start is a recovery](recovery.md), so with one replica of three dead, a crash of another stopped the cluster. The way on was a forced recovery, which had to assume

@@ -97,7 +97,7 @@ func (w *chaos) status() (v verdict) {
 
 // advised returns the first command of some kind that a text names, without its endpoints. For a gap, the status offers a survey.
 func advised(text any, kind string) []string {
-	return strings.Fields(regexp.MustCompile("quarry " + kind + "( [^-`\" ][^`\" ]*| --(stores|crashed|time-floor|id-floor)[ =][^`\" ]+| --yes)*").FindString(fmt.Sprint(text)))
+	return strings.Fields(regexp.MustCompile("quarry " + kind + "( [^-`\" ][^`\" ]*| --(stores|time-floor|id-floor)[ =][^`\" ]+| --yes)*").FindString(fmt.Sprint(text)))
 }
 
 func (w *chaos) closure() (closure *client.Closure) {
@@ -153,10 +153,8 @@ func (w *chaos) mendReplicas() {
 		case v.Leader != 0:
 			c.dead = nil
 		case len(line) == 0 || c.aged != nil && line[3] == c.aged.Addr:
-		case len(line) == 4 || c.dead != nil && line[5] == fmt.Sprint(1+slices.Index(c.Replicas, c.dead)):
-			if ok, refusal := w.operate(line[1:]...); !ok && c.dead != nil && strings.Contains(refusal, "--crashed "+fmt.Sprint(1+slices.Index(c.Replicas, c.dead))+"`") {
-				w.operate(advised(refusal, "member vouch")[1:]...)
-			}
+		default:
+			w.operate(line[1:]...)
 		}
 		return fmt.Sprint("the replicas: ", v.Problems)
 	})

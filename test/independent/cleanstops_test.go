@@ -4,14 +4,17 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/api/quarryv1"
 )
 
-// TestCleanStops is TestMap with the clean stops of "What restarts by itself" in docs/operations.md. What that says goes on by
-// itself must do so. A copy of a disk that was stopped cleanly looks the same, and must undo no write.
+// TestCleanStops is TestMap with the clean stops of "What restarts by itself" in docs/operations.md. Replicas must wait where
+// that says so, and go on once vouched for. A copy of a disk that was stopped cleanly looks the same, and must undo no write.
 func TestCleanStops(t *testing.T) {
 	t.Parallel()
 	for _, replicas := range clusterSizes() {
@@ -33,34 +36,30 @@ var cleanStopFaults = []fault{
 		for _, r := range m {
 			r.Stop()
 		}
-		// Of three only the first to stop may stay away, and of five any.
-		away := 0
-		if len(m) == 5 {
-			away = c.rng.IntN(len(m))
-		}
-		c.start(slices.Delete(slices.Clone(m), away, away+1)...)
+		c.start(m[1:]...)
+		c.vouchFor(m[1:][:spare(m)+1]...)
 		c.progress()
 		c.hold()
 		c.start(m...)
 	}},
-	{"sealed copies meet those who were cut off", true, func(c *cluster, m []*replica) {
-		sealedCopiesReturn(c, m, c.isolate(m[spare(m)+1:], m[:spare(m)+1]))
+	{"stopped copies meet those who were cut off", true, func(c *cluster, m []*replica) {
+		stoppedCopiesReturn(c, m, c.isolate(m[spare(m)+1:], m[:spare(m)+1]))
 	}},
-	{"sealed copies meet those who had stopped", true, func(c *cluster, m []*replica) {
+	{"stopped copies meet those who had stopped", true, func(c *cluster, m []*replica) {
 		for _, r := range m[spare(m)+1:] {
 			r.Stop()
 		}
-		sealedCopiesReturn(c, m, func() {})
+		stoppedCopiesReturn(c, m, func() {})
 	}},
-	{"sealed copies meet those who had crashed", false, func(c *cluster, m []*replica) {
+	{"stopped copies meet those who had crashed", false, func(c *cluster, m []*replica) {
 		c.kill(m[spare(m)+1:]...)
-		sealedCopiesReturn(c, m, func() {})
+		stoppedCopiesReturn(c, m, func() {})
 	}},
-	{"sealed copies meet their witnesses", true, sealedCopiesMeetWitnesses},
-	{"stops, crashes and sealed copies at random", false, stopsAtRandom},
+	{"stopped copies meet those who saw the stops", true, stoppedCopiesMeetOnlookers},
+	{"stops, crashes and stopped copies at random", false, stopsAtRandom},
 }
 
-// restartBesideDead requires service after each clean restart of one of a bare majority.
+// restartBesideDead requires one vouch to end the wait after each clean restart of one of a bare majority.
 func restartBesideDead(c *cluster, dead, living []*replica) {
 	c.kill(dead...)
 	for range 3 {
@@ -68,7 +67,7 @@ func restartBesideDead(c *cluster, dead, living []*replica) {
 		r := oneOf(c.rng, living)
 		r.Stop()
 		c.start(r)
-		c.awaitServing(r)
+		c.vouchFor(r)
 	}
 	c.progress()
 	c.start(dead...)
@@ -79,6 +78,19 @@ func (c *cluster) awaitServing(r *replica) {
 	c.await(r.Name+" serves after its restart", func() bool { return c.status(r).GetServing() })
 }
 
+// vouchFor requires each of some sound replicas to wait for the operator, and all of them to serve after one vouch each.
+func (c *cluster) vouchFor(waiting ...*replica) {
+	c.t.Helper()
+	for _, r := range waiting {
+		c.await(r.Name+" asks to be vouched for", func() bool { return strings.Contains(c.status(r).GetReason(), "member vouch") })
+		_, err := r.admin.Vouch(c.ctx, &quarryv1.VouchRequest{})
+		require.NoError(c.t, err)
+	}
+	for _, r := range waiting {
+		c.awaitServing(r)
+	}
+}
+
 // stopAndCopy keeps a copy of a replica's disk as a clean stop leaves it, for rollBack.
 func (c *cluster) stopAndCopy(r *replica) {
 	r.Stop()
@@ -86,20 +98,20 @@ func (c *cluster) stopAndCopy(r *replica) {
 	require.NoError(c.t, os.CopyFS(r.DataDir+".old", os.DirFS(r.DataDir)))
 }
 
-// sealedCopiesReturn has a bare majority restart cleanly and save writes, of which the rest, who are away, hear
+// stoppedCopiesReturn has a bare majority restart cleanly and save writes, of which the rest, who are away, hear
 // nothing. All but one of it then go back to the disks of their stops, that one dies, and the rest return.
-func sealedCopiesReturn(c *cluster, m []*replica, mend func()) {
+func stoppedCopiesReturn(c *cluster, m []*replica, mend func()) {
 	for _, r := range m[1:][:spare(m)] {
 		c.progress()
 		c.stopAndCopy(r)
 		c.start(r)
-		c.awaitServing(r)
+		c.vouchFor(r)
 	}
 	forgetAllButOne(c, m, mend)
 }
 
-// sealedCopiesMeetWitnesses leaves only those who will miss the writes to witness the stops. They do see the restarts.
-func sealedCopiesMeetWitnesses(c *cluster, m []*replica) {
+// stoppedCopiesMeetOnlookers leaves only those who will miss the writes to see the stops. They do see the restarts.
+func stoppedCopiesMeetOnlookers(c *cluster, m []*replica) {
 	saving, behind := m[:spare(m)+1], m[spare(m)+1:]
 	for _, r := range saving[1:] {
 		c.cutOneWay([]*replica{r}, saving)

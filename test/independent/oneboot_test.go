@@ -8,7 +8,7 @@ import (
 )
 
 // TestOneBoot is TestMap on machines that are never rebooted, so that replicas find their memos.
-// Crashes beside a dead minority must need no operator, and a folder that is put back must undo no write.
+// Crashes beside a dead minority must need one vouch each, and a folder that is put back must undo no write.
 func TestOneBoot(t *testing.T) {
 	t.Parallel()
 	for _, replicas := range clusterSizes() {
@@ -20,7 +20,7 @@ func TestOneBoot(t *testing.T) {
 			}
 			faults := slices.Concat(cleanStopFaults, oneBootFaults)
 			for i, f := range cleanStopFaults {
-				faults[i].short = f.short && strings.HasPrefix(f.name, "sealed copies")
+				faults[i].short = f.short && strings.HasPrefix(f.name, "stopped copies")
 			}
 			record := m.record(append(faults, replicaFault("isolate the leader"), replicaFault("transfer leadership")))
 			record.check().report(t)
@@ -38,6 +38,7 @@ var oneBootFaults = []fault{
 			c.progress()
 			c.kill(living[:crashing+1]...)
 			c.start(living...)
+			c.vouchFor(living[:crashing+1]...)
 			for _, r := range living {
 				c.awaitServing(r)
 			}

@@ -69,6 +69,7 @@ func TestAReplacementWaitsForALeader(t *testing.T) {
 	awaitLogged(t, c.Replicas[0], "this replica does not serve")
 	require.NotContains(t, awaitLogged(t, added, ""), "quarry init")
 	require.NoError(t, c.Replicas[1].Start())
+	vouchFor(c, c.Replicas[1])
 	awaitVoters(c, append(c.Endpoints()[:2], added.Addr)...)
 }
 

@@ -6,18 +6,19 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quarry.example/quarry/server/internal/ops/localcluster"
-	"quarry.example/quarry/server/internal/ops/probe"
 	"quarry.example/quarry/server/test/harness"
 )
 
 func TestOneReplicaIsLostAndTheOthersRestartCleanly(t *testing.T) {
 	c := harness.StartCluster(t, localcluster.Config{TLS: true})
 	load := c.StartLoad()
+	c.WaitHealthy()
 	c.Replicas[2].Kill()
 	for _, p := range c.Replicas[:2] {
 		load.WaitForProgress()
 		p.Stop()
 		require.NoError(t, p.Start())
+		vouchFor(c, p)
 	}
 	load.WaitForProgress()
 	load.Finish(c, c.Endpoints()[:2]...)
@@ -27,25 +28,30 @@ func TestFourOfFiveComeBackAfterACleanStop(t *testing.T) {
 	c := harness.StartCluster(t, localcluster.Config{Replicas: 5})
 	load := c.StartLoad()
 	load.Stop()
+	c.WaitHealthy()
 	for _, p := range c.Replicas {
 		p.Stop()
 	}
 	for _, p := range c.Replicas[:4] {
 		require.NoError(t, p.Start())
 	}
+	vouchFor(c, c.Replicas[:3]...)
 	load.Finish(c, c.Endpoints()[:4]...)
 }
 
 func TestInitCanBeRepeated(t *testing.T) {
 	c := harness.StartCluster(t, localcluster.Config{})
 	id := c.WaitHealthy().Newest().GetClusterId()
-	require.Contains(t, harness.Succeeds(t, append([]string{"init"}, c.Endpoints()...)...), "already")
+	said := harness.Succeeds(t, append([]string{"init"}, c.Endpoints()...)...)
+	require.Contains(t, said, "already")
+	require.Contains(t, said, "With three voters, the cluster stops if")
 	harness.Fails(t, "already initialised", "init", c.Replicas[0].Addr, c.Replicas[1].Addr)
 	require.Equal(t, id, c.WaitHealthy().Newest().GetClusterId())
 }
 
-func TestAStartThatFailsKeepsTheSeal(t *testing.T) {
+func TestAStartThatFailsLeavesTheFolderSound(t *testing.T) {
 	c := harness.StartCluster(t, localcluster.Config{})
+	c.WaitHealthy()
 	c.Replicas[2].Kill()
 	p, taken := c.Replicas[1], c.Replicas[0]
 	p.Stop()
@@ -55,9 +61,5 @@ func TestAStartThatFailsKeepsTheSeal(t *testing.T) {
 		require.Contains(t, string(printed), "in use")
 	}
 	require.NoError(t, p.Start())
-	_, err := c.WaitUntil(func(replicas probe.Replicas) bool {
-		member, _ := replicas.Member(2)
-		return member.Status.GetServing()
-	})
-	require.NoError(t, err)
+	vouchFor(c, p)
 }

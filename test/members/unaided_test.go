@@ -45,7 +45,21 @@ func awaitServing(c *harness.Rig, replicas ...*localcluster.Process) {
 	}
 }
 
-func TestProcessesThatCrashBesideADeadReplicaNeedNoOperator(t *testing.T) {
+// vouchFor requires each of some replicas to wait for the operator, and all of them to serve after one vouch each.
+func vouchFor(c *harness.Rig, waiting ...*localcluster.Process) {
+	c.T.Helper()
+	for _, p := range waiting {
+		require.Eventually(c.T, func() bool {
+			status, _ := c.Client.Status(c.T.Context(), p.Addr)
+			return strings.Contains(status.GetReason(), "quarry member vouch")
+		}, harness.Patience, 10*time.Millisecond, p.Name)
+		_, err := c.Client.Vouch(c.T.Context(), p.Addr)
+		require.NoError(c.T, err)
+	}
+	awaitServing(c, waiting...)
+}
+
+func TestEachOfThreeThatCrashesBesideADeadReplicaNeedsOneVouch(t *testing.T) {
 	t.Parallel()
 	c := inOneBoot(t, localcluster.Config{TLS: true})
 	load := c.StartLoad()
@@ -54,27 +68,44 @@ func TestProcessesThatCrashBesideADeadReplicaNeedNoOperator(t *testing.T) {
 	for _, crashing := range [][]*localcluster.Process{c.Replicas[:1], c.Replicas[1:2], c.Replicas[:2]} {
 		load.WaitForProgress()
 		harness.RestartAfterACrash(t, crashing...)
-		awaitServing(c, c.Replicas[:2]...)
+		vouchFor(c, crashing...)
 	}
 	load.WaitForProgress()
 	load.Finish(c, c.Endpoints()[:2]...)
 }
 
-func TestACleanRestartOutlastsEitherOtherReplica(t *testing.T) {
+func TestFourOrFiveRestartOneAtATimeBesideADeadReplicaWithNoOperator(t *testing.T) {
+	t.Parallel()
+	for _, size := range []int{4, 5} {
+		c := harness.StartCluster(t, localcluster.Config{Replicas: size, Unpinned: true})
+		load := c.StartLoad()
+		c.WaitHealthy()
+		c.Replicas[0].Kill()
+		for i, p := range c.Replicas[1:] {
+			load.WaitForProgress()
+			if i%2 == 0 {
+				p.Stop()
+			}
+			harness.RestartAfterACrash(t, p)
+			awaitServing(c, p)
+		}
+		load.WaitForProgress()
+		load.Finish(c, c.Endpoints()[1:]...)
+	}
+}
+
+func TestACleanRestartBesideEitherDeadReplicaNeedsOneVouch(t *testing.T) {
 	t.Parallel()
 	for dead := range 2 {
 		c := inOneBoot(t, localcluster.Config{})
 		load := c.StartLoad()
 		restarted := c.Replicas[2]
-		// One that is slow to answer the roll call is no witness.
-		for log := ""; !strings.Contains(log, `witnesses="[1 2]"`); log = awaitLogged(t, restarted, "") {
-			require.NoError(t, restarted.Start())
-			c.WaitHealthy()
-			restarted.Stop()
-		}
+		c.WaitHealthy()
+		restarted.Stop()
 		load.WaitForProgress()
 		c.Replicas[dead].Kill()
 		require.NoError(t, restarted.Start())
+		vouchFor(c, restarted)
 		load.Finish(c, restarted.Addr, c.Replicas[1-dead].Addr)
 	}
 }
@@ -116,7 +147,7 @@ func TestAReplicaAtANewAddressLogsHowToRecordIt(t *testing.T) {
 	awaitLogged(t, moved, "`quarry member move 3 ")
 }
 
-func TestThreeOfFourComeBackFromAPowerCut(t *testing.T) {
+func TestThreeOfFourComeBackFromAPowerCutAfterTwoVouches(t *testing.T) {
 	t.Parallel()
 	c := harness.StartCluster(t, localcluster.Config{Replicas: 4, Unpinned: true})
 	load := c.StartLoad()
@@ -124,6 +155,7 @@ func TestThreeOfFourComeBackFromAPowerCut(t *testing.T) {
 	load.WaitForProgress()
 	c.Lose()
 	harness.RestartAfterACrash(t, c.Replicas[1:]...)
+	vouchFor(c, c.Replicas[1:3]...)
 	load.WaitForProgress()
 	load.Finish(c, c.Endpoints()[1:]...)
 }

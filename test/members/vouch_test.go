@@ -125,7 +125,7 @@ func TestFourOfFiveComeBackThoughTheVotersChangedAfterTwoStops(t *testing.T) {
 	require.Eventually(t, func() bool {
 		code, table, _ := harness.Run(t, c.Aimed("status")...)
 		if advice := vouchAdvice.FindStringSubmatch(table); code != 0 && advice != nil {
-			harness.Run(t, append(strings.Fields(advice[1])[1:], "--crashed=3,6")...)
+			harness.Run(t, strings.Fields(advice[1])[1:]...)
 		}
 		return code == 0
 	}, harness.Patience, 10*time.Millisecond)
