@@ -35,7 +35,7 @@ require (
 	golang.org/x/time v0.16.0
 	google.golang.org/grpc v1.85.0
 	google.golang.org/protobuf v1.36.12
-	quarry.example/quarry v0.8.0
+	quarry.example/quarry v0.9.0
 )
 
 require (

@@ -5,7 +5,7 @@ namespace: quarry
 images:
   - name: quarry
     newName: registry.example/quarry
-    newTag: v0.8.0
+    newTag: v0.9.0
 resources: [rollout.yaml, meta.yaml, feed.yaml, planner.yaml, jobs.yaml]
 patches:
   # The root is read-only, and a sink or a watch that is far behind needs a temporary folder.

@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"strings"
 
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/placement"
 	"quarry.example/quarry/server/internal/planner"
 )
 
@@ -49,18 +49,16 @@ func checkStoreFilter(ctx context.Context, c *client.Client, id uint64) error {
 
 type storeLabelCmd struct {
 	storeArgument
-	Labels []string `arg:"" sep:"none" help:"NAME=VALUE sets a label, and NAME= deletes it."`
+	Labels []string `arg:"" sep:"none" help:"NAME=VALUE sets a label, and NAME= deletes it. Give several apart, or between commas."`
 }
 
 func (cmd *storeLabelCmd) Run(ctx context.Context, env *Env) error {
 	return cmd.change(ctx, env, func(c *client.Client, ctx context.Context, id uint64) error {
 		labels := map[string]string{}
 		for _, label := range cmd.Labels {
-			name, value, found := strings.Cut(label, "=")
-			if !found {
-				return fmt.Errorf("%q is not NAME=VALUE, or NAME= to delete one", label)
+			if err := placement.ParseLabels(labels, label); err != nil {
+				return err
 			}
-			labels[name] = value
 		}
 		return c.ChangeStoreLabels(ctx, id, labels)
 	}, "has its new labels, until it next starts")

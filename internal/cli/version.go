@@ -21,7 +21,7 @@ func (versionCmd) Run(env *Env) error {
 }
 
 // release is the version that this source is, or will become. go.mod requires the SDK at the same one.
-const release = "v0.8.0"
+const release = "v0.9.0"
 
 // version is the tag or commit that the Go toolchain stamped into the binary, if it did.
 func version() string {

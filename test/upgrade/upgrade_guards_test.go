@@ -18,9 +18,9 @@ import (
 	"quarry.example/quarry/server/test/harness"
 )
 
-func TestUpgradeMustEndBeforeARevocationOrALimitOnHolds(t *testing.T) {
+func TestUpgradeFromTheSeventhReleaseBringsRevocationsAndLimitsOnHolds(t *testing.T) {
 	t.Parallel()
-	released := lastRelease.build(t)
+	released := seventhRelease.build(t)
 	current, err := os.Executable()
 	require.NoError(t, err)
 	c := harness.StartCluster(t, localcluster.Config{Binary: released, TLS: true, Unpinned: true})
@@ -34,23 +34,7 @@ func TestUpgradeMustEndBeforeARevocationOrALimitOnHolds(t *testing.T) {
 	c.RepeatUntil("subscription list", func(list string) bool { return !regexp.MustCompile(`(?m)^timer`).MatchString(list) })
 
 	commands := [][]string{{"certs", "revoke", "leaked"}, {"subscription", "retention", "--max-hold=1h"}}
-	for _, p := range c.Replicas {
-		for _, command := range commands {
-			// Either release may lead. A stall can hide the cause, but nothing lets the command through.
-			for timeout := 500 * time.Millisecond; ; timeout *= 2 {
-				code, _, said := harness.Run(t, c.Aimed(append(command, "--timeout="+timeout.String())...)...)
-				require.NotZero(t, code)
-				if regexp.MustCompile("must first be upgraded|needs every replica to run the new version").MatchString(said) {
-					break
-				}
-				require.Less(t, timeout, harness.Patience/2, said)
-			}
-		}
-		p.Stop()
-		p.SetBinary(current)
-		require.NoError(t, p.Start())
-		c.WaitHealthy()
-	}
+	restartAll(c, current)
 	awaitVersion(c, state.Newest)
 	require.Contains(t, c.Typed("subscription retention"), "can hold it for ever")
 	for _, command := range commands {

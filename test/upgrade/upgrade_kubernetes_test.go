@@ -39,7 +39,7 @@ func (p pod) isReady() bool {
 	return slices.Contains(p.Status.Conditions, struct{ Type, Status string }{"Ready", "True"})
 }
 
-func (p pod) isOld() bool { return strings.HasSuffix(p.Spec.Containers[0].Image, ":v0.7.0") }
+func (p pod) isOld() bool { return strings.HasSuffix(p.Spec.Containers[0].Image, ":v0.8.0") }
 
 // kubelet runs the servers' pods as processes of a local cluster, by name and image. Other pods are only marked as ready.
 type kubelet struct {

@@ -15,8 +15,8 @@ import (
 
 func TestUpgradeLetsAPlannerRepairBeforeItCanSaveItsNumberOfPeers(t *testing.T) {
 	t.Parallel()
-	config := localcluster.Config{Replicas: 1, Unpinned: true, Binary: lastRelease.build(t)}
-	o := harness.PlaceOwners(t, lastRelease.program(t, "./examples/raftstore"), 0, config)
+	config := localcluster.Config{Replicas: 1, Unpinned: true, Binary: seventhRelease.build(t)}
+	o := harness.PlaceOwners(t, seventhRelease.program(t, "./examples/raftstore"), 0, config)
 	for id := range uint64(3) {
 		o.StartNode(id + 1)
 	}

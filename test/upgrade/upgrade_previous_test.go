@@ -15,9 +15,9 @@ import (
 	"quarry.example/quarry/storefeed"
 )
 
-func TestUpgradeFindsTheLastReleaseGivingNoWrongPreviousValue(t *testing.T) {
+func TestUpgradeFindsTheSeventhReleaseGivingNoWrongPreviousValue(t *testing.T) {
 	t.Parallel()
-	released := lastRelease.build(t)
+	released := seventhRelease.build(t)
 	current, err := os.Executable()
 	require.NoError(t, err)
 	c := harness.StartCluster(t, localcluster.Config{Binary: released, Replicas: 1})

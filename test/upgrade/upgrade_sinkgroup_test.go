@@ -21,7 +21,7 @@ import (
 
 func TestUpgradeAGroupOfSinksLosesNothingAsTheOldOnesStop(t *testing.T) {
 	t.Parallel()
-	released := lastRelease.build(t)
+	released := seventhRelease.build(t)
 	for name, to := range map[string]harness.Destination{
 		"folder":  harness.ToFolder(t, "part-00", "part-01", "part-02"),
 		"webhook": harness.ToWebhook(t, func([]byte) int { return http.StatusOK }),

@@ -23,10 +23,11 @@ import (
 	"quarry.example/quarry/server/test/harness"
 )
 
-// oldStore reports to one leader without `seen`. Releases before v0.7.0 cannot read what today's Go client sends.
+// oldStore reports to one leader, without `seen` unless that is set. Releases before v0.7.0 cannot read what today's Go client sends.
 type oldStore struct {
 	t      *testing.T
 	stream quarryv1.MapService_ReportClient
+	seen   uint64
 }
 
 func newOldStore(c *harness.Rig) oldStore {
@@ -35,14 +36,14 @@ func newOldStore(c *harness.Rig) oldStore {
 	c.T.Cleanup(func() { _ = conn.Close() })
 	stream, err := quarryv1.NewMapServiceClient(conn).Report(c.T.Context())
 	require.NoError(c.T, err)
-	return oldStore{c.T, stream}
+	return oldStore{t: c.T, stream: stream}
 }
 
 // send returns the worst verdict, or the error that ends the stream.
 func (s oldStore) send(regions ...region.Region) (worst quarryv1.Verdict, _ error) {
 	request := new(quarryv1.ReportRequest)
 	for _, r := range regions {
-		piece := &quarryv1.RegionReport{Region: wire.RegionToProto(&region.Span{Region: r}), Counter: 1}
+		piece := &quarryv1.RegionReport{Region: wire.RegionToProto(&region.Span{Region: r}), Counter: 1, Seen: s.seen}
 		request.Reports = append(request.Reports, &quarryv1.Report{Pieces: []*quarryv1.RegionReport{piece}})
 	}
 	require.NoError(s.t, s.stream.Send(request))
@@ -91,6 +92,9 @@ func upgradeAfterACrash(t *testing.T, from earlierRelease) {
 	c.WaitHealthy()
 	c.Quarry("member", "transfer", "1")
 	store := newOldStore(c)
+	if from.version >= state.Version8 {
+		store.seen = 1
+	}
 	for id := uint64(1); id <= saved; id++ {
 		if id == saved/2 {
 			// A backup makes one replica take a snapshot.

@@ -25,10 +25,10 @@ import (
 	"quarry.example/quarry/tlsfolder"
 )
 
-func TestUpgradeFindsTheLastReleaseRefusingLimitedCertificates(t *testing.T) {
+func TestUpgradeFindsTheSeventhReleaseRefusingLimitedCertificates(t *testing.T) {
 	t.Parallel()
 	dir, ctx := t.TempDir(), t.Context()
-	c := harness.StartCluster(t, localcluster.Config{Dir: dir, Replicas: 1, Binary: lastRelease.build(t), TLS: true})
+	c := harness.StartCluster(t, localcluster.Config{Dir: dir, Replicas: 1, Binary: seventhRelease.build(t), TLS: true})
 	harness.Announce(t, c.Client, harness.RegionOf(1, "", "SECRET", 1, 1), harness.RegionOf(2, "SECRET", "", 1, 1))
 	feed, err := c.StartFeed()
 	require.NoError(t, err)

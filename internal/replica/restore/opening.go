@@ -72,7 +72,6 @@ func (d *Door) checkStopped(ctx context.Context, old state.Predecessors, more st
 	if !d.state.OpensByItself() {
 		return asking.Check(ctx)
 	}
-	// A log of version 7 cannot take this, so such a cluster opens only once its upgrade is over.
 	round := d.join()
 	_, err := d.writes.Write(ctx, state.BeginSearch, wire.AppendUints(nil, round.id))
 	var sighting error
