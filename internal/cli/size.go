@@ -57,7 +57,7 @@ func printSize(ctx context.Context, env *Env, c *client.Client, keys region.Rang
 			fmt.Fprintf(w, "The regions at the ends count in full; those wholly inside the range hold %s.\n", humanize.IBytes(size.InsideBytes))
 		}
 		if size.HasGaps {
-			fmt.Fprintln(w, `Some of the range is in no region: see "quarry scan --gaps".`)
+			fmt.Fprintln(w, `Some of the range is a gap, so these figures may lack data or be a backup's: see "quarry scan --gaps".`)
 		}
 	})
 }
@@ -130,12 +130,12 @@ func printParts(ctx context.Context, env *Env, c *client.Client, keys region.Ran
 	if err != nil {
 		return err
 	}
-	return printRows(env, "SIZE\tKEYS\tREGIONS\tSTART\tEND", parts, func(p *region.Part) any {
+	return printRows(env, "SIZE\tKEYS\tREGIONS\tGAPS\tSTART\tEND", parts, func(p *region.Part) any {
 		return map[string]any{
-			"start": Key(p.Range.Start), "end": Key(p.Range.End), "bytes": p.Bytes, "keys": p.Keys, "regions": p.Regions, "position": jsonID(position),
+			"start": Key(p.Range.Start), "end": Key(p.Range.End), "bytes": p.Bytes, "keys": p.Keys, "regions": p.Regions, "has_gaps": p.HasGaps, "position": jsonID(position),
 		}
 	}, func(w io.Writer, p *region.Part) {
 		start, end := keytext.Bounds(p.Range)
-		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\n", humanize.IBytes(p.Bytes), count(p.Keys), count(p.Regions), start, end)
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\n", humanize.IBytes(p.Bytes), count(p.Keys), count(p.Regions), yesOrNo(p.HasGaps), start, end)
 	})
 }

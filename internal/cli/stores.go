@@ -68,7 +68,7 @@ func printStores(env *Env, agreed clusterClock, stores []client.Store, totals []
 		}
 		if !limited {
 			result["leader_regions"], result["leader_bytes"], result["leader_keys"] = t.LeaderRegions, t.LeaderBytes, t.LeaderKeys
-			result["peer_regions"], result["peer_bytes"] = t.PeerRegions, t.PeerBytes
+			result["peer_regions"], result["peer_bytes"], result["unconfirmed_regions"] = t.PeerRegions, t.PeerBytes, t.UnconfirmedRegions
 		}
 		return result
 	}, func(w io.Writer, s *client.Store) {
@@ -81,8 +81,12 @@ func printStores(env *Env, agreed clusterClock, stores []client.Store, totals []
 			free = humanize.IBytes(s.Available)
 		}
 		held := "-\t-\t-\t-"
+		holds := count(t.PeerRegions)
+		if t.UnconfirmedRegions > 0 {
+			holds += fmt.Sprintf(" (%s unconfirmed)", count(t.UnconfirmedRegions))
+		}
 		if !limited {
-			held = fmt.Sprintf("%s\t%s\t%s\t%s", count(t.LeaderRegions), humanize.IBytes(t.LeaderBytes), count(t.PeerRegions), humanize.IBytes(t.PeerBytes))
+			held = fmt.Sprintf("%s\t%s\t%s\t%s", count(t.LeaderRegions), humanize.IBytes(t.LeaderBytes), holds, humanize.IBytes(t.PeerBytes))
 		}
 		fmt.Fprintf(w, "%d\t%s\t%s\t%s\t%s\t%s\t%s\n", s.ID, describeState(s), text(s.Address), held, free, agreed.ago(s.Heard), strings.Join(labels, " "))
 	})

@@ -52,7 +52,7 @@ func (c *Client) Cut(ctx context.Context, keys region.Range, n int) (parts []reg
 	request := &quarryv1.CutRequest{Range: wire.RangeToProto(keys), Parts: uint32(n)}
 	response, err := unary(ctx, c, anyReplica, quarryv1.NewMapServiceClient, quarryv1.MapServiceClient.Cut, request)
 	for _, p := range response.GetParts() {
-		parts = append(parts, region.Part{Range: wire.RangeFromProto(p.GetRange()), Bytes: p.GetBytes(), Keys: p.GetKeys(), Regions: p.GetRegions()})
+		parts = append(parts, region.Part{Range: wire.RangeFromProto(p.GetRange()), Bytes: p.GetBytes(), Keys: p.GetKeys(), Regions: p.GetRegions(), HasGaps: p.GetHasGaps()})
 	}
 	return parts, response.GetPosition(), err
 }
@@ -63,7 +63,7 @@ func (c *Client) StoreTotals(ctx context.Context) (totals []region.StoreTotal, p
 	for _, t := range response.GetTotals() {
 		totals = append(totals, region.StoreTotal{
 			Store: t.GetStore(), LeaderBytes: t.GetLeaderBytes(), LeaderKeys: t.GetLeaderKeys(), LeaderRegions: t.GetLeaderRegions(),
-			PeerBytes: t.GetPeerBytes(), PeerRegions: t.GetPeerRegions(),
+			PeerBytes: t.GetPeerBytes(), PeerRegions: t.GetPeerRegions(), UnconfirmedRegions: t.GetUnconfirmedRegions(),
 		})
 	}
 	return totals, response.GetPosition(), err

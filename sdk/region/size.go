@@ -8,7 +8,7 @@ type Size struct {
 	Bytes, Keys, Regions uint64
 	// InsideBytes counts only the regions that lie wholly inside the range.
 	InsideBytes uint64
-	// HasGaps says that some key of the range is in no region.
+	// HasGaps says that some key of the range is in no region, or in one that nobody has reported since a restore, whose figures are the backup's.
 	HasGaps bool
 }
 
@@ -16,6 +16,8 @@ type Size struct {
 type Part struct {
 	Range                Range
 	Bytes, Keys, Regions uint64
+	// HasGaps is as for a Size.
+	HasGaps bool
 }
 
 // StoreTotal is how much one store holds.
@@ -25,4 +27,6 @@ type StoreTotal struct {
 	LeaderBytes, LeaderKeys, LeaderRegions uint64
 	// PeerBytes and PeerRegions count every region that has the store among its peers.
 	PeerBytes, PeerRegions uint64
+	// UnconfirmedRegions is how many of those nobody has reported since a restore. Their figures are the backup's.
+	UnconfirmedRegions uint64
 }

@@ -62,3 +62,13 @@ func TestReadingTheMap(t *testing.T) {
 		harness.Fails(t, cause, c.Aimed(strings.Fields(command)...)...)
 	}
 }
+
+func TestLabelsAreSavedAsMeantOrNotAtAll(t *testing.T) {
+	c := harness.StartCluster(t, localcluster.Config{Replicas: 1})
+	c.Registered(client.Store{ID: 1, Address: "127.0.0.1:1"})
+	c.Quarry("store", "label", "1", "zone=z1,rack=r1", " disk = ssd ")
+	c.Refuses("put a comma", "store", "label", "1", "disk=", "zone=z2 rack=r2")
+	stores, err := c.Client.Stores(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, map[string]string{"zone": "z1", "rack": "r1", "disk": "ssd"}, stores[0].Labels)
+}

@@ -100,12 +100,12 @@ func appendStores(out []byte, number protowire.Number, stores []uint64) []byte {
 
 func appendPart(out []byte, part *region.Part) []byte {
 	out, outer := beginField(out, 2)
-	return endField(appendUints(appendRange(out, 1, part.Range), 2, part.Bytes, part.Keys, part.Regions), outer)
+	return endField(appendUints(appendRange(out, 1, part.Range), 2, part.Bytes, part.Keys, part.Regions, protowire.EncodeBool(part.HasGaps)), outer)
 }
 
 func appendStoreTotal(out []byte, t *region.StoreTotal) []byte {
 	out, outer := beginField(out, 2)
-	return endField(appendUints(out, 1, t.Store, t.LeaderBytes, t.LeaderKeys, t.LeaderRegions, t.PeerBytes, t.PeerRegions), outer)
+	return endField(appendUints(out, 1, t.Store, t.LeaderBytes, t.LeaderKeys, t.LeaderRegions, t.PeerBytes, t.PeerRegions, t.UnconfirmedRegions), outer)
 }
 
 func appendRange(out []byte, number byte, keys region.Range) []byte {

@@ -41,11 +41,12 @@ func TestAnswersAreEncodedAsGeneratedCodeWould(t *testing.T) {
 		s := region.Size{Position: n(), Bytes: n(), Keys: n(), Regions: n(), InsideBytes: n(), HasGaps: n()%2 == 0}
 		same(&quarryv1.SizeResponse{Position: s.Position, Bytes: s.Bytes, Keys: s.Keys, Regions: s.Regions, InsideBytes: s.InsideBytes, HasGaps: s.HasGaps},
 			c.appendSize(nil, s))
-		p := region.Part{Range: keys, Bytes: n(), Keys: n(), Regions: n()}
-		same(&quarryv1.CutResponse{Parts: []*quarryv1.Part{{Range: wire.RangeToProto(keys), Bytes: p.Bytes, Keys: p.Keys, Regions: p.Regions}}}, appendPart(nil, &p))
-		o := region.StoreTotal{Store: n(), LeaderBytes: n(), LeaderKeys: n(), LeaderRegions: n(), PeerBytes: n(), PeerRegions: n()}
+		p := region.Part{Range: keys, Bytes: n(), Keys: n(), Regions: n(), HasGaps: n() > 0}
+		same(&quarryv1.CutResponse{Parts: []*quarryv1.Part{{Range: wire.RangeToProto(keys), Bytes: p.Bytes, Keys: p.Keys, Regions: p.Regions, HasGaps: p.HasGaps}}}, appendPart(nil, &p))
+		o := region.StoreTotal{Store: n(), LeaderBytes: n(), LeaderKeys: n(), LeaderRegions: n(), PeerBytes: n(), PeerRegions: n(), UnconfirmedRegions: n()}
 		same(&quarryv1.StoreTotalsResponse{Totals: []*quarryv1.StoreTotal{{
 			Store: o.Store, LeaderBytes: o.LeaderBytes, LeaderKeys: o.LeaderKeys, LeaderRegions: o.LeaderRegions, PeerBytes: o.PeerBytes, PeerRegions: o.PeerRegions,
+			UnconfirmedRegions: o.UnconfirmedRegions,
 		}}}, appendStoreTotal(nil, &o))
 	}
 }

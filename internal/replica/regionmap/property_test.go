@@ -102,7 +102,7 @@ func (t *trial) checkCut(keys region.Range, n int) {
 		require.NoError(t, part.Range.Validate())
 		require.True(t, bytes.Equal(at, part.Range.Start), "part %d does not start where the last ended", i)
 		size := t.model.Size(part.Range)
-		require.Equal(t, region.Part{Range: part.Range, Bytes: size.Bytes, Keys: size.Keys, Regions: size.Regions}, part)
+		require.Equal(t, region.Part{Range: part.Range, Bytes: size.Bytes, Keys: size.Keys, Regions: size.Regions, HasGaps: size.HasGaps}, part)
 		share := left / uint64(len(parts)-i)
 		require.LessOrEqual(t, max(share, part.Bytes)-min(share, part.Bytes), largest, "part %d is uneven", i)
 		at, left, regions = part.Range.End, left-part.Bytes, regions+part.Regions

@@ -17,7 +17,11 @@ type Place struct {
 
 func (r *record) place() Place {
 	p := Place{peers: r.peers, Leaf: r.leaf, Kind: r.kind(), leader: r.leader}
-	if p.Kind == Region && r.heard.unmeasured() {
+	switch {
+	case p.Kind != Region:
+	case r.unconfirmed():
+		p.Kind = UnconfirmedRegion
+	case r.heard.unmeasured():
 		p.Kind = UnmeasuredRegion
 	}
 	return p

@@ -16,6 +16,8 @@ const (
 	Region
 	// UnmeasuredRegion is a Region whose size is from before its last split or merge. Only a Place tells the two apart.
 	UnmeasuredRegion
+	// UnconfirmedRegion is a Region that only a backup tells of. Its keys count as a gap, and its size as unmeasured.
+	UnconfirmedRegion
 )
 
 // Weight returns what a span of this kind and size adds to the map's sums.
@@ -25,6 +27,8 @@ func (k Kind) Weight(bytes, keys uint64) keytree.Weight {
 		return keytree.Weight{Bytes: bytes, Keys: keys, Regions: 1}
 	case UnmeasuredRegion:
 		return keytree.Weight{Bytes: bytes, Keys: keys, Regions: 1, Gaps: keytree.OneUnmeasured}
+	case UnconfirmedRegion:
+		return keytree.Weight{Bytes: bytes, Keys: keys, Regions: 1, Gaps: keytree.OneUnmeasured + 1}
 	case Gap:
 		return keytree.Weight{Gaps: 1}
 	default:

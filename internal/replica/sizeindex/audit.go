@@ -33,7 +33,7 @@ func (x *Index) Audit() {
 
 func (s *sums) check() error {
 	state := s.from.State
-	if total := s.order.Total().Plain(); total != state.Total {
+	if total := s.order.Total().Plain().Minus(keytree.Weight{Gaps: s.unconfirmed}); total != state.Total {
 		return fmt.Errorf("the index adds up to %+v and the tree to %+v", total, state.Total)
 	}
 	for end := min(s.audited+auditSlots, state.Slots()); s.audited < end; s.audited++ {

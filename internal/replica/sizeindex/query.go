@@ -59,6 +59,7 @@ func (x *Index) StoreTotals(ctx context.Context, minPosition uint64) (totals []r
 				totals = append(totals, region.StoreTotal{
 					Store: s.from.Stores()[number], PeerBytes: s.ahead.peerBytes[number] + s.behind.peerBytes[number], PeerRegions: uint64(a.peerRegions + b.peerRegions),
 					LeaderBytes: a.leaderBytes + b.leaderBytes, LeaderKeys: a.leaderKeys + b.leaderKeys, LeaderRegions: uint64(a.leaderRegions + b.leaderRegions),
+					UnconfirmedRegions: uint64(a.unconfirmed + b.unconfirmed),
 				})
 			}
 		}
@@ -141,5 +142,5 @@ func bytesOf(w keytree.Weight) uint64 { return w.Bytes }
 func regionsOf(w keytree.Weight) uint64 { return w.Regions }
 
 func partOf(r region.Range, w keytree.Weight) region.Part {
-	return region.Part{Range: r, Bytes: w.Bytes, Keys: w.Keys, Regions: w.Regions}
+	return region.Part{Range: r, Bytes: w.Bytes, Keys: w.Keys, Regions: w.Regions, HasGaps: w.Plain().Gaps > 0}
 }

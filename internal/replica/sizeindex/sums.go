@@ -22,6 +22,8 @@ type sums struct {
 	auditedNodes uint32
 	// The build has reached these nodes and slots. Afterwards loaded is above all.
 	linked, loaded uint32
+	// unconfirmed counts the regions that weigh as gaps too.
+	unconfirmed uint64
 	// reloads counts the dirty slots taken, so that tests can bound the work.
 	reloads int
 }
@@ -35,6 +37,8 @@ type totals struct {
 type storeTotal struct {
 	leaderBytes, leaderKeys    uint64
 	peerRegions, leaderRegions uint32
+	// unconfirmed counts those of peerRegions.
+	unconfirmed uint32
 }
 
 func (t *totals) grow(stores int) {
@@ -140,6 +144,12 @@ func (s *sums) reload(state *regiontree.State, slots []uint32, places []regiontr
 			s.order.Add(was.Leaf, lost)
 			s.order.Add(place.Leaf, gained)
 			*s.sizes.kinds.At(slot) = place.Kind
+			if was.Kind == regiontree.UnconfirmedRegion {
+				s.unconfirmed--
+			}
+			if place.Kind == regiontree.UnconfirmedRegion {
+				s.unconfirmed++
+			}
 		}
 		*held[i] = keytree.Size{Bytes: bytes, Keys: keys}
 	}
@@ -173,6 +183,7 @@ func (t *totals) credit(state *regiontree.State, place regiontree.Place, delta k
 		store := state.Voter(place, i)
 		if t.peerBytes[store] += delta.Bytes; delta.Regions != 0 {
 			t.rest[store].peerRegions += uint32(delta.Regions)
+			t.rest[store].unconfirmed += uint32(delta.Gaps)
 		}
 	}
 	if count > 0 {

@@ -148,3 +148,32 @@ func TestAnUnmeasuredRegionAnywhereInATenantLeavesALowerBound(t *testing.T) {
 		require.False(t, size.HasGaps)
 	}
 }
+
+func TestARegionThatOnlyABackupTellsOfIsAGapUntilItIsReported(t *testing.T) {
+	r := newRig(t)
+	r.tree.Upgrade(regiontree.NewestRules)
+	reports := r.cutAt([]string{"t/a/", "t/a/1", "t/a0"}, func(int) uint64 { return 100 })
+	require.Zero(t, r.tree.Unconfirm(0))
+	r.apply()
+	r.build()
+	keys := prefix("t/a/")
+	for confirmed := range 3 {
+		r.auditPass()
+		size, err := r.Size(t.Context(), 0, keys)
+		require.NoError(t, err)
+		require.Equal(t, []any{uint64(200), confirmed < 2}, []any{size.Bytes, size.HasGaps})
+		parts, _, err := r.Cut(t.Context(), 0, keys, 2)
+		require.NoError(t, err)
+		require.Equal(t, []bool{confirmed < 1, confirmed < 2}, []bool{parts[0].HasGaps, parts[1].HasGaps})
+		totals, _, err := r.StoreTotals(t.Context(), 0)
+		require.NoError(t, err)
+		require.EqualValues(t, len(reports)-confirmed, totals[0].UnconfirmedRegions)
+		tenants, _, _ := r.tenants([]placement.Rule{{Name: "all", Range: prefix("t/"), SplitAfter: []byte("/")}}, false)
+		require.Equal(t, []any{uint64(100 * confirmed), confirmed == 2}, []any{tenants[0].Bytes, tenants[0].Exact})
+
+		next := reports[1+confirmed]
+		next.Counter++
+		r.apply(next)
+		r.Step()
+	}
+}

@@ -2013,7 +2013,7 @@ type SizeResponse struct {
 	Regions uint64 `protobuf:"varint,4,opt,name=regions,proto3" json:"regions,omitempty"`
 	// Only the regions wholly inside the range.
 	InsideBytes uint64 `protobuf:"varint,5,opt,name=inside_bytes,json=insideBytes,proto3" json:"inside_bytes,omitempty"`
-	// Some key of the range is in no region.
+	// Some key of the range is in no region, or in one that nobody has reported since a restore, whose figures are the backup's.
 	HasGaps       bool `protobuf:"varint,6,opt,name=has_gaps,json=hasGaps,proto3" json:"has_gaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2244,11 +2244,13 @@ func (x *CutRequest) GetPaged() bool {
 }
 
 type Part struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Range         *KeyRange              `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
-	Bytes         uint64                 `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	Keys          uint64                 `protobuf:"varint,3,opt,name=keys,proto3" json:"keys,omitempty"`
-	Regions       uint64                 `protobuf:"varint,4,opt,name=regions,proto3" json:"regions,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Range   *KeyRange              `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
+	Bytes   uint64                 `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Keys    uint64                 `protobuf:"varint,3,opt,name=keys,proto3" json:"keys,omitempty"`
+	Regions uint64                 `protobuf:"varint,4,opt,name=regions,proto3" json:"regions,omitempty"`
+	// As for a size.
+	HasGaps       bool `protobuf:"varint,5,opt,name=has_gaps,json=hasGaps,proto3" json:"has_gaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2309,6 +2311,13 @@ func (x *Part) GetRegions() uint64 {
 		return x.Regions
 	}
 	return 0
+}
+
+func (x *Part) GetHasGaps() bool {
+	if x != nil {
+		return x.HasGaps
+	}
+	return false
 }
 
 type CutResponse struct {
@@ -2639,10 +2648,12 @@ type StoreTotal struct {
 	LeaderKeys    uint64 `protobuf:"varint,3,opt,name=leader_keys,json=leaderKeys,proto3" json:"leader_keys,omitempty"`
 	LeaderRegions uint64 `protobuf:"varint,4,opt,name=leader_regions,json=leaderRegions,proto3" json:"leader_regions,omitempty"`
 	// Every region that has the store among its peers.
-	PeerBytes     uint64 `protobuf:"varint,5,opt,name=peer_bytes,json=peerBytes,proto3" json:"peer_bytes,omitempty"`
-	PeerRegions   uint64 `protobuf:"varint,6,opt,name=peer_regions,json=peerRegions,proto3" json:"peer_regions,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PeerBytes   uint64 `protobuf:"varint,5,opt,name=peer_bytes,json=peerBytes,proto3" json:"peer_bytes,omitempty"`
+	PeerRegions uint64 `protobuf:"varint,6,opt,name=peer_regions,json=peerRegions,proto3" json:"peer_regions,omitempty"`
+	// How many of those nobody has reported since a restore. Their figures are the backup's.
+	UnconfirmedRegions uint64 `protobuf:"varint,7,opt,name=unconfirmed_regions,json=unconfirmedRegions,proto3" json:"unconfirmed_regions,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *StoreTotal) Reset() {
@@ -2713,6 +2724,13 @@ func (x *StoreTotal) GetPeerBytes() uint64 {
 func (x *StoreTotal) GetPeerRegions() uint64 {
 	if x != nil {
 		return x.PeerRegions
+	}
+	return 0
+}
+
+func (x *StoreTotal) GetUnconfirmedRegions() uint64 {
+	if x != nil {
+		return x.UnconfirmedRegions
 	}
 	return 0
 }
@@ -2931,12 +2949,13 @@ const file_quarry_v1_map_proto_rawDesc = "" +
 	"CutRequest\x12)\n" +
 	"\x05range\x18\x01 \x01(\v2\x13.quarry.v1.KeyRangeR\x05range\x12\x14\n" +
 	"\x05parts\x18\x02 \x01(\rR\x05parts\x12\x14\n" +
-	"\x05paged\x18\x03 \x01(\bR\x05paged\"u\n" +
+	"\x05paged\x18\x03 \x01(\bR\x05paged\"\x90\x01\n" +
 	"\x04Part\x12)\n" +
 	"\x05range\x18\x01 \x01(\v2\x13.quarry.v1.KeyRangeR\x05range\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x12\n" +
 	"\x04keys\x18\x03 \x01(\x04R\x04keys\x12\x18\n" +
-	"\aregions\x18\x04 \x01(\x04R\aregions\"d\n" +
+	"\aregions\x18\x04 \x01(\x04R\aregions\x12\x19\n" +
+	"\bhas_gaps\x18\x05 \x01(\bR\ahasGaps\"d\n" +
 	"\vCutResponse\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12%\n" +
 	"\x05parts\x18\x02 \x03(\v2\x0f.quarry.v1.PartR\x05parts\x12\x12\n" +
@@ -2958,7 +2977,7 @@ const file_quarry_v1_map_proto_rawDesc = "" +
 	"\atenants\x18\x02 \x03(\v2\x11.quarry.v1.TenantR\atenants\x12)\n" +
 	"\x10unassigned_bytes\x18\x03 \x01(\x04R\x0funassignedBytes\x12\x12\n" +
 	"\x04next\x18\x04 \x01(\fR\x04next\"\x14\n" +
-	"\x12StoreTotalsRequest\"\xcf\x01\n" +
+	"\x12StoreTotalsRequest\"\x80\x02\n" +
 	"\n" +
 	"StoreTotal\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12!\n" +
@@ -2968,7 +2987,8 @@ const file_quarry_v1_map_proto_rawDesc = "" +
 	"\x0eleader_regions\x18\x04 \x01(\x04R\rleaderRegions\x12\x1d\n" +
 	"\n" +
 	"peer_bytes\x18\x05 \x01(\x04R\tpeerBytes\x12!\n" +
-	"\fpeer_regions\x18\x06 \x01(\x04R\vpeerRegions\"`\n" +
+	"\fpeer_regions\x18\x06 \x01(\x04R\vpeerRegions\x12/\n" +
+	"\x13unconfirmed_regions\x18\a \x01(\x04R\x12unconfirmedRegions\"`\n" +
 	"\x13StoreTotalsResponse\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12-\n" +
 	"\x06totals\x18\x02 \x03(\v2\x15.quarry.v1.StoreTotalR\x06totals*z\n" +
