@@ -894,6 +894,10 @@ type Subscription struct {
 	Takeovers uint64 `protobuf:"varint,408,opt,name=takeovers,proto3" json:"takeovers,omitempty"`
 	// In answers, once it has takeovers: it has live workers, or a subscriber that saves on time and has not released it.
 	InUse bool `protobuf:"varint,409,opt,name=in_use,json=inUse,proto3" json:"in_use,omitempty"`
+	// At most 64 bytes of a lone subscriber's own, which say what its destination held when the checkpoint was saved. From cluster
+	// version 9, a save with a fencing token replaces it, unless it gives none or a lower checkpoint. A part's token sets the part's.
+	// All are cleared when another odd destination or another format is given.
+	Bookmark []byte `protobuf:"bytes,410,opt,name=bookmark,proto3" json:"bookmark,omitempty"`
 	// In answers: how old the checkpoint is, in the time that the cluster has served since, at version 8 or later.
 	HeldMillis int64 `protobuf:"varint,404,opt,name=held_millis,json=heldMillis,proto3" json:"held_millis,omitempty"`
 	// If it is for only some keys of its range: 2 to 64 ranges, in order and apart, that reach from its start to its end. Subscribe to
@@ -1050,6 +1054,13 @@ func (x *Subscription) GetInUse() bool {
 	return false
 }
 
+func (x *Subscription) GetBookmark() []byte {
+	if x != nil {
+		return x.Bookmark
+	}
+	return nil
+}
+
 func (x *Subscription) GetHeldMillis() int64 {
 	if x != nil {
 		return x.HeldMillis
@@ -1088,8 +1099,10 @@ type SubscriptionPart struct {
 	ExpiredMillis *int64 `protobuf:"varint,6,opt,name=expired_millis,json=expiredMillis,proto3,oneof" json:"expired_millis,omitempty"`
 	// Its contents have been consumed, while another part's have not.
 	ContentsConsumed bool `protobuf:"varint,7,opt,name=contents_consumed,json=contentsConsumed,proto3" json:"contents_consumed,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// As a subscription's.
+	Bookmark      []byte `protobuf:"bytes,8,opt,name=bookmark,proto3" json:"bookmark,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubscriptionPart) Reset() {
@@ -1169,6 +1182,13 @@ func (x *SubscriptionPart) GetContentsConsumed() bool {
 		return x.ContentsConsumed
 	}
 	return false
+}
+
+func (x *SubscriptionPart) GetBookmark() []byte {
+	if x != nil {
+		return x.Bookmark
+	}
+	return nil
 }
 
 // Answers have only the name.
@@ -2068,7 +2088,7 @@ const file_quarry_v1_feed_registry_proto_rawDesc = "" +
 	"\aservers\x18\x01 \x03(\v2\x15.quarry.v1.FeedServerR\aservers\x12-\n" +
 	"\x06shards\x18\x02 \x01(\v2\x15.quarry.v1.FeedShardsR\x06shards\x12\x18\n" +
 	"\aregions\x18\x03 \x01(\x04R\aregions\x12/\n" +
-	"\amissing\x18\x04 \x03(\v2\x15.quarry.v1.FeedServerR\amissing\"\xa9\x05\n" +
+	"\amissing\x18\x04 \x03(\v2\x15.quarry.v1.FeedServerR\amissing\"\xc6\x05\n" +
 	"\fSubscription\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
 	"\x05range\x18\x02 \x01(\v2\x13.quarry.v1.KeyRangeR\x05range\x12\x1e\n" +
@@ -2088,11 +2108,12 @@ const file_quarry_v1_feed_registry_proto_rawDesc = "" +
 	"\vdestination\x18\x93\x03 \x01(\x06R\vdestination\x12\x17\n" +
 	"\x06format\x18\x97\x03 \x01(\tR\x06format\x12\x1d\n" +
 	"\ttakeovers\x18\x98\x03 \x01(\x04R\ttakeovers\x12\x16\n" +
-	"\x06in_use\x18\x99\x03 \x01(\bR\x05inUse\x12 \n" +
+	"\x06in_use\x18\x99\x03 \x01(\bR\x05inUse\x12\x1b\n" +
+	"\bbookmark\x18\x9a\x03 \x01(\fR\bbookmark\x12 \n" +
 	"\vheld_millis\x18\x94\x03 \x01(\x03R\n" +
 	"heldMillis\x12,\n" +
 	"\x06ranges\x18\x95\x03 \x03(\v2\x13.quarry.v1.KeyRangeR\x06ranges\x12(\n" +
-	"\x0fprevious_values\x18\x96\x03 \x01(\bR\x0epreviousValues\"\xc1\x02\n" +
+	"\x0fprevious_values\x18\x96\x03 \x01(\bR\x0epreviousValues\"\xdd\x02\n" +
 	"\x10SubscriptionPart\x12)\n" +
 	"\x05range\x18\x01 \x01(\v2\x13.quarry.v1.KeyRangeR\x05range\x12\x1e\n" +
 	"\n" +
@@ -2102,7 +2123,8 @@ const file_quarry_v1_feed_registry_proto_rawDesc = "" +
 	"\x06holder\x18\x04 \x01(\v2\x1d.quarry.v1.SubscriptionWorkerR\x06holder\x12\x1a\n" +
 	"\brecalled\x18\x05 \x01(\bR\brecalled\x12*\n" +
 	"\x0eexpired_millis\x18\x06 \x01(\x03H\x00R\rexpiredMillis\x88\x01\x01\x12+\n" +
-	"\x11contents_consumed\x18\a \x01(\bR\x10contentsConsumedB\x11\n" +
+	"\x11contents_consumed\x18\a \x01(\bR\x10contentsConsumed\x12\x1a\n" +
+	"\bbookmark\x18\b \x01(\fR\bbookmarkB\x11\n" +
 	"\x0f_expired_millis\"_\n" +
 	"\x12SubscriptionWorker\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
