@@ -1511,8 +1511,7 @@ type WatchRequest struct {
 	// Leave out the map as it stands: start from now, and answer a position that is too old with a
 	// clear and nothing else. For caches that fill themselves by lookups.
 	ChangesOnly bool `protobuf:"varint,2,opt,name=changes_only,json=changesOnly,proto3" json:"changes_only,omitempty"`
-	// The recovery of that same response. If the cluster has been forced to recover since, which can
-	// lose positions and use them again, the watch starts with a clear.
+	// The recovery of that same response. If it no longer holds, the watch starts with clear.
 	Recovery      uint64 `protobuf:"varint,3,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1587,7 +1586,8 @@ type WatchResponse struct {
 	Regions []*Region `protobuf:"bytes,4,rep,name=regions,proto3" json:"regions,omitempty"`
 	// Stores that are new, or whose address or labels changed.
 	Stores []*Store `protobuf:"bytes,5,rep,name=stores,proto3" json:"stores,omitempty"`
-	// Names the last forced recovery, which only releases before v0.6.0 made, or is 0. Keep it with the position.
+	// Stands for what else the copy depends on: the prefixes of the caller's certificate, and the last forced recovery,
+	// which only releases before v0.6.0 made. Keep it with the position.
 	Recovery      uint64 `protobuf:"varint,6,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
