@@ -65,7 +65,8 @@ func (cmd *restoreCmd) restore(env *Env, file io.Reader, name string) error {
 type recoverCmd struct {
 	Survivor string `arg:"" help:"Data folder of the surviving replica that is furthest ahead, stopped. It is only read."`
 	memberFileFlag
-	Incomplete bool `env:"-" help:"Accept a folder that is known to lack some of what its replica held."`
+	MayBeBehind bool `env:"-" help:"Accept a folder that cannot be shown to hold every acknowledged write, such as that of one voter of three."`
+	Incomplete  bool `env:"-" help:"Accept even a folder that is known to lack some of what its replica held."`
 	seedFlags
 }
 
@@ -86,8 +87,22 @@ func (cmd *recoverCmd) Run(env *Env) error {
 	return consensus.Restoring(cmd.Data, func() error { return cmd.salvage(env) })
 }
 
+func (cmd *recoverCmd) accepted() consensus.Acceptance {
+	switch {
+	case cmd.Incomplete:
+		return consensus.AcceptIncomplete
+	case cmd.MayBeBehind:
+		return consensus.AcceptMayBeBehind
+	}
+	return consensus.AcceptNewest
+}
+
 func (cmd *recoverCmd) salvage(env *Env) error {
-	rescued, err := restore.ReadSurvivor(cmd.Survivor, cmd.MemberFile, cmd.Incomplete, env.Logger)
+	rescued, err := restore.ReadSurvivor(cmd.Survivor, cmd.MemberFile, cmd.accepted(), env.Logger)
+	if errors.Is(err, consensus.ErrMayBeBehind) {
+		return fmt.Errorf(`reading %s: %w. If the cluster can still serve, leave it at most two voters with "quarry member remove", stop those cleanly, `+
+			"and take either folder. Otherwise take the survivor with the highest term, and then position, and add --may-be-behind", cmd.Survivor, err)
+	}
 	if errors.Is(err, consensus.ErrIncomplete) {
 		return fmt.Errorf("reading %s: %w. Copy it again, or take another replica's folder or a backup. If none has more, add --incomplete", cmd.Survivor, err)
 	}

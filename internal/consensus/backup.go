@@ -62,12 +62,21 @@ func FolderOrigin(dir string) (Origin, error) {
 	return origin, errors.Join(err, folder.Unlock())
 }
 
-// Salvage loads all that a stopped replica's data folder holds into a fresh
-// machine, and returns the last index. It is for when a majority is lost, and
-// leaves the folder exactly as it is. Unless incomplete is set, it may fail with ErrIncomplete.
-// It looks for the member file beside the folder, where the folder last had it, and at memberFiles.
-func Salvage(dir string, machine StateMachine, incomplete bool, memberFiles ...string) (uint64, error) {
-	file, err := findMemberFile(Config{Dir: dir})
+// Acceptance is the worst folder that Salvage takes.
+type Acceptance = core.Acceptance
+
+// The values of Acceptance.
+const (
+	AcceptNewest      = core.AcceptNewest
+	AcceptMayBeBehind = core.AcceptMayBeBehind
+	AcceptIncomplete  = core.AcceptIncomplete
+)
+
+// Salvage loads all that a stopped replica's data folder holds into a fresh machine, and returns the last index.
+// It leaves the folder exactly as it is. One that is worse than accepted gives ErrMayBeBehind or ErrIncomplete.
+// It looks for the member file beside the folder and where the folder last had it. One that is named must be there.
+func Salvage(dir string, machine StateMachine, accepted Acceptance, namedMemberFile string) (uint64, error) {
+	beside, err := findMemberFile(Config{Dir: dir})
 	if err != nil {
 		return 0, err
 	}
@@ -75,11 +84,11 @@ func Salvage(dir string, machine StateMachine, incomplete bool, memberFiles ...s
 	if err != nil {
 		return 0, err
 	}
-	files := []core.MemberFile{file, memberFile(core.LastMemberFile(folder))}
-	for _, path := range memberFiles {
-		files = append(files, memberFile(path))
+	survivor := core.Survivor{
+		Folder: folder, Beside: beside.String(), Named: namedMemberFile,
+		MemberFileAt: func(path string) core.MemberFile { return memberFile(path) },
 	}
-	index, err := core.Salvage(folder, files, machine, incomplete)
+	index, err := survivor.Salvage(machine, accepted)
 	return index, errors.Join(err, folder.Unlock())
 }
 

@@ -21,7 +21,7 @@ func TestASpentSealOfAnEarlierReleaseShowsNoDamage(t *testing.T) {
 	r.copyFolder()
 	require.NoError(t, r.stop())
 	require.NoError(t, os.WriteFile(filepath.Join(r.config.Dir, "seal"), seal.Bytes(), 0o600))
-	_, err := Salvage(r.config.Dir, &counter{}, false)
+	_, err := Salvage(r.config.Dir, &counter{}, AcceptMayBeBehind, "")
 	require.NoError(t, err)
 	r.start().read()
 }
@@ -32,7 +32,7 @@ func TestSalvageFindsAMemberFileThatIsKeptElsewhere(t *testing.T) {
 	r.config.MemberFile = filepath.Join(t.TempDir(), "member")
 	cluster{r.start()}.init()
 	r.copyFolder()()
-	_, err := Salvage(r.config.Dir, &counter{}, false)
+	_, err := Salvage(r.config.Dir, &counter{}, AcceptMayBeBehind, "")
 	require.ErrorIs(t, err, ErrIncomplete)
 }
 
@@ -44,7 +44,7 @@ func TestSalvageRefusesAFolderOfTheMachinesEarlierCluster(t *testing.T) {
 	c[0].start()
 	c.init()
 	putBack()
-	_, err := Salvage(c[0].config.Dir, &counter{}, false)
+	_, err := Salvage(c[0].config.Dir, &counter{}, AcceptMayBeBehind, "")
 	require.ErrorIs(t, err, ErrIncomplete)
 	_, err = Open(c[0].config, &counter{})
 	require.ErrorContains(t, err, "delete the member file", "the folder may be the later one")

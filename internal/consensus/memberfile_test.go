@@ -4,6 +4,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -50,7 +51,7 @@ func TestSalvageRefusesACopyThatItsMemberFileExposes(t *testing.T) {
 	t.Parallel()
 	r := newCluster(t, 1)[0]
 	r.copyFolder()()
-	_, err := Salvage(r.config.Dir, &counter{}, false)
+	_, err := Salvage(r.config.Dir, &counter{}, AcceptMayBeBehind, "")
 	require.ErrorIs(t, err, ErrIncomplete)
 }
 
@@ -69,10 +70,20 @@ func TestSalvageRefusesAShortLogByAnEarlierReleasesSeal(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, blockfile.Write(file, seal, nil))
 	require.NoError(t, file.Close())
-	_, err = Salvage(r.config.Dir, &counter{}, false)
+	_, err = Salvage(r.config.Dir, &counter{}, AcceptMayBeBehind, "")
 	require.NoError(t, err)
 
 	require.NoError(t, os.Remove(filepath.Join(r.config.Dir, "log-000002")))
-	_, err = Salvage(r.config.Dir, &counter{}, false)
+	_, err = Salvage(r.config.Dir, &counter{}, AcceptMayBeBehind, "")
 	require.ErrorIs(t, err, ErrIncomplete)
+}
+
+func TestADamagedStopMarkCountsAgainstItsFolder(t *testing.T) {
+	t.Parallel()
+	r := newCluster(t, 1)[0]
+	r.read()
+	require.NoError(t, r.stop())
+	require.NoError(t, os.Truncate(filepath.Join(r.config.Dir, "seal"), 20))
+	require.False(t, r.start().node.Status().Vouchable)
+	eventually(t, func() bool { return strings.Contains(r.node.Status().Reason, "have lost data") })
 }

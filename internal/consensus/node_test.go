@@ -215,7 +215,7 @@ func TestANewClusterIsFoundedOnABackupOrASalvagedFolder(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, written, index)
 	require.Equal(t, total, restored.total)
-	index, err = Salvage(survivor.config.Dir, salvaged, false)
+	index, err = Salvage(survivor.config.Dir, salvaged, AcceptMayBeBehind, "")
 	require.NoError(t, err)
 	require.ErrorIs(t, Seed(survivor.config.Dir, index, salvaged.Snapshot()), ErrAlreadyInitialised)
 

@@ -30,3 +30,7 @@ A segment that an earlier release wrote has neither mark, and a cut at just one 
 ## Since v0.8.0
 
 The member file records the commit index each second. If it survives, `recover` refuses a log that lacks more than that last second. `TestRecoverRefusesACopyThatIsOlderThanTheMemberFileAfterACrash` shows it.
+
+## After v0.8.0
+
+`recover` no longer calls a crashed folder [the newest](../consensus/recovering-a-folder.md), so a log whose end is zeros needs `--may-be-behind`. The case now shows what is left: an old folder beside a member file that is as old.

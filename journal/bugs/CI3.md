@@ -12,3 +12,8 @@ Five more failed at 73a54814, on 32 cores beside 16 busy loops. The same product
 | `TestNoCallOpensARestoreWhileTheOldClusterAnswers` | A restore refused the test's time floor as too early |
 | `TestARestoreLearnsFromReplicatedStores`, under `-race` | The advice that the test runs still had `IDS` in place of the stores |
 | `TestKF29_Control` | Its run gave no figures |
+
+## The copy that `recover` accepted
+
+That was the test's own race, as a model acting as tester showed by delaying each sync by 0.2 s, in 6 runs of 6. The copy was from before the folder had noted where its member file is, so `recover` found none.
+The test now names the file. The gap behind it, that a missing file passed for one that agrees, is [JO2](JO2.md).

@@ -77,7 +77,7 @@ func TestRecoveringAfterAMajorityIsLost(t *testing.T) {
 	}
 
 	// Any of the new replicas may be the one that holds the state.
-	harness.Succeeds(t, "recover", survivor.DataDir, "--data", filepath.Join(dir, "meta-3"))
+	harness.Succeeds(t, "recover", survivor.DataDir, "--may-be-behind", "--data", filepath.Join(dir, "meta-3"))
 	recovered := harness.StartCluster(t, localcluster.Config{Dir: dir})
 	load.Finish(recovered, recovered.Endpoints()...)
 	recovered.Open()

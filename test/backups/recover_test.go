@@ -32,7 +32,7 @@ func TestRecoverLeavesTheSurvivorAsItIs(t *testing.T) {
 
 	dir := t.TempDir()
 	harness.Fails(t, "empty", "recover", survivor, "--yes", "--data", survivor)
-	harness.Succeeds(t, "recover", survivor, harness.Vouched(), "--data", harness.FirstReplica(dir))
+	harness.Succeeds(t, "recover", survivor, "--may-be-behind", harness.Vouched(), "--data", harness.FirstReplica(dir))
 	require.Equal(t, before, contentsOf(t, survivor))
 	harness.RequireSample(t, dir, true, harness.SampleRegions)
 
@@ -45,7 +45,8 @@ func TestRecoverReadsASurvivorWhoseIdentityIsDamaged(t *testing.T) {
 	_, survivor := harness.SampleCopy(t)
 	require.NoError(t, os.WriteFile(filepath.Join(survivor, "identity"), []byte("damaged"), 0o600))
 	dir := t.TempDir()
-	harness.Succeeds(t, "recover", survivor, harness.Vouched(), "--data", harness.FirstReplica(dir))
+	harness.Fails(t, "--incomplete", "recover", survivor, "--may-be-behind", "--data", harness.FirstReplica(dir))
+	harness.Succeeds(t, "recover", survivor, "--incomplete", harness.Vouched(), "--data", harness.FirstReplica(dir))
 	harness.RequireSample(t, dir, true, harness.SampleRegions)
 }
 

@@ -59,7 +59,7 @@ func (c clockedCluster) recoverThird(bound region.Timestamp, flags ...string) re
 		p.Kill()
 	}
 	dir := c.T.TempDir()
-	recovering := harness.Command(c.T, "", "quarry", "recover", c.Replicas[2].DataDir, "--data", harness.FirstReplica(dir), "--yes")
+	recovering := harness.Command(c.T, "", "quarry", "recover", c.Replicas[2].DataDir, "--may-be-behind", "--data", harness.FirstReplica(dir), "--yes")
 	recovering.Args = append(recovering.Args, flags...)
 	recovering.Env = append(recovering.Environ(), c.clocks[2].Env...)
 	harness.Output(c.T, recovering)

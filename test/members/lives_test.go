@@ -64,7 +64,7 @@ func TestEachRestoreStartsAboveAllEarlierLives(t *testing.T) {
 
 		dir := t.TempDir()
 		if source == "" {
-			harness.Succeeds(t, "recover", life.Replicas[0].DataDir, "--yes", "--data", harness.FirstReplica(dir))
+			harness.Succeeds(t, "recover", life.Replicas[0].DataDir, "--may-be-behind", "--yes", "--data", harness.FirstReplica(dir))
 		} else {
 			harness.Succeeds(t, "restore", source, "--yes", "--data", harness.FirstReplica(dir))
 		}

@@ -88,6 +88,7 @@ func TestRecoverRefusesACopyThatIsOlderThanTheMemberFileAfterACrash(t *testing.T
 		}, harness.Patience, 10*time.Millisecond)
 	}
 	replica.Kill()
-	harness.Fails(t, "--incomplete", "recover", copied, "--data", t.TempDir())
-	harness.Succeeds(t, "recover", replica.DataDir, "--data", t.TempDir())
+	// A copy from a replica's first moments does not say where the file is.
+	harness.Fails(t, "shows that it is an old copy", "recover", copied, "--may-be-behind", "--member-file", replica.DataDir+consensus.MemberFileSuffix, "--data", t.TempDir())
+	harness.Succeeds(t, "recover", replica.DataDir, "--may-be-behind", "--data", t.TempDir())
 }

@@ -33,7 +33,7 @@ func TestAReplayOfTheLogPrintsNoOldEvent(t *testing.T) {
 	}
 
 	first.Kill()
-	_, _, said := harness.Run(t, "recover", first.DataDir, "--data", t.TempDir())
+	_, _, said := harness.Run(t, "recover", first.DataDir, "--may-be-behind", "--data", t.TempDir())
 	require.NoError(t, first.Start())
 	c.WaitHealthy()
 	// A server's last lines are written by the time that it has stopped.

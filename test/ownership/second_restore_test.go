@@ -109,7 +109,7 @@ func closedClusterIsRecovered(o *harness.Owners) {
 		survivor, config := harness.Restored(o.T, o.Backups[0]).Replicas[0], harness.Alone
 		survivor.Kill()
 		config.Dir = o.T.TempDir()
-		harness.Succeeds(o.T, "recover", survivor.DataDir, "--data", harness.FirstReplica(config.Dir))
+		harness.Succeeds(o.T, "recover", survivor.DataDir, "--may-be-behind", "--data", harness.FirstReplica(config.Dir))
 		dropRoll(o, 2)
 		return harness.StartCluster(o.T, config)
 	})

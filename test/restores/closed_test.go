@@ -153,7 +153,7 @@ func TestNoLostClockTakesAStoresTimestampsBack(t *testing.T) {
 
 			config := harness.Alone
 			config.Dir = t.TempDir()
-			require.Regexp(t, `(?s)"quarry status".*--keep-feeds`, harness.Succeeds(t, "recover", survivor.DataDir, "--data", harness.FirstReplica(config.Dir)))
+			require.Regexp(t, `(?s)"quarry status".*--keep-feeds`, harness.Succeeds(t, "recover", survivor.DataDir, "--may-be-behind", "--data", harness.FirstReplica(config.Dir)))
 			c := harness.StartCluster(t, config)
 			c.AwaitStatus("`quarry survey --stores 1.*--keep-feeds")
 			require.NoError(t, c.Client.NameStores(t.Context(), []uint64{1, 2}, false))

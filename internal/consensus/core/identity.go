@@ -45,6 +45,8 @@ type identity struct {
 	halfRestored bool
 }
 
+func (id identity) givenUp() bool { return id.GivenUpFor != nil || id.Aside != nil }
+
 // mended returns the identity of the same folder once it is whole.
 func (id identity) mended() identity {
 	return identity{Cluster: id.Cluster, ID: id.ID, Follows: id.Follows, HasMemberFile: id.HasMemberFile, MemberFile: id.MemberFile, Forks: id.Forks}
@@ -75,7 +77,7 @@ func (s *identityStore) load() error {
 		if errors.Is(err, disk.ErrDamaged) {
 			return fmt.Errorf("%w; %s", err, refillAdvice)
 		}
-		if s.GivenUpFor != nil || s.Aside != nil {
+		if s.givenUp() {
 			return errGivenUp
 		}
 		return err

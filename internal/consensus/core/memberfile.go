@@ -54,6 +54,9 @@ type memberFile struct {
 // load follows the identity's. It refuses a folder that has been put back after its machine went on to another cluster.
 func (f *memberFile) load() error {
 	r, err := readMemberRecord(f.file)
+	if err != nil {
+		return fmt.Errorf("%w; mend that, delete it or name another with --member-file", err)
+	}
 	f.record.Store(&r)
 	f.written = &r
 	if id := f.identity.identity; r.judge(id, 0, 0) == foreign {
@@ -61,7 +64,7 @@ func (f *memberFile) load() error {
 			"If the folder is an old copy, empty it. If it was moved here, bring its own member file. "+
 			"If an earlier release made it after that cluster's time, delete the member file", id.Cluster, f.file, r.Cluster)
 	}
-	return err
+	return nil
 }
 
 // membersOf returns what the file knows of a cluster's members, if anything.
@@ -90,7 +93,9 @@ func (f *memberFile) start() error {
 	}
 	f.missing, f.knewFolder = id.HasMemberFile && !f.isOwn(), f.isOwn() && r.Term != 0
 	if f.mayUpdate() {
-		_ = f.save() // It is reported, and repeated.
+		if err := f.save(); err != nil {
+			return err
+		}
 	}
 	f.markFolder()
 	return nil

@@ -53,7 +53,7 @@ func readMemberRecord(file MemberFile) (record memberRecord, err error) {
 		err = blockfile.Copy(io.Discard, bytes.NewReader(data), &record)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return memberRecord{}, fmt.Errorf("its member file %s cannot be read, so mend that, delete it or name another with --member-file: %w", file, err)
+		return memberRecord{}, fmt.Errorf("its member file %s cannot be read: %w", file, err)
 	}
 	return record, nil
 }

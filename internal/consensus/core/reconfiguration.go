@@ -16,11 +16,11 @@ const changeTicks = 500
 
 // The only voter asks nobody when it starts, so a copy of its machine would serve beside the voters that came later.
 var (
-	errGrowsFromOne = Refused("a cluster of one voter takes no other, since an old copy of its machine could then serve alone. To grow it, stop it, run %s, "+
+	errGrowsFromOne = Refused("a cluster of one voter takes no other, since an old copy of its machine could then serve alone. To grow it, stop it cleanly, run %s, "+
 		"start a replica on that folder and the others on empty ones, and run `quarry init` with all their addresses. "+
 		"To change its machine, use `quarry member move`. `quarry member add --learner` adds a replica that does not vote", recoverCommand)
 	errShrinksToOne = Refused("that would leave one voter, which could never take another: add a voter first, or use `quarry member replace`. "+
-		"For a cluster of one, stop every replica, run %s, start a replica on that folder, and run `quarry init` with its address", recoverCommand)
+		"For a cluster of one, stop both voters cleanly, run %s on either, start a replica on that folder, and run `quarry init` with its address", recoverCommand)
 )
 
 // reconfiguration changes the membership, one replica at a time: at the operator's

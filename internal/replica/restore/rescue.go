@@ -57,13 +57,13 @@ func ReadBackup(backup io.Reader, logger *slog.Logger) (*Rescued, error) {
 }
 
 // ReadSurvivor loads everything in a stopped replica's data folder, committed or not. The rest is as for consensus.Salvage.
-func ReadSurvivor(dir, memberFile string, incomplete bool, logger *slog.Logger) (*Rescued, error) {
+func ReadSurvivor(dir, memberFile string, accepted consensus.Acceptance, logger *slog.Logger) (*Rescued, error) {
 	origin, err := consensus.FolderOrigin(dir)
 	if err != nil {
 		return nil, err
 	}
 	return rescue(logger, origin, func(machine consensus.StateMachine) (uint64, error) {
-		return consensus.Salvage(dir, machine, incomplete, memberFile)
+		return consensus.Salvage(dir, machine, accepted, memberFile)
 	})
 }
 

@@ -2,30 +2,21 @@
 
 package cases
 
-import (
-	"os"
-	"path/filepath"
-	"testing"
+import "testing"
 
-	"github.com/stretchr/testify/require"
-)
-
-func TestBR7_RecoverRefusesALogWhoseEndIsBlankAfterACrash(t *testing.T) {
-	recoverACutLog(t, (*replica).Kill)
+func TestBR7_RecoverRefusesAnOldFolderBesideItsEquallyOldMemberFile(t *testing.T) {
+	recoverAnImage(t, true)
 }
-func TestBR7_Control(t *testing.T) { recoverACutLog(t, (*replica).Stop) }
+func TestBR7_Control(t *testing.T) { recoverAnImage(t, false) }
 
-func recoverACutLog(t *testing.T, end func(*replica)) {
+func recoverAnImage(t *testing.T, fileToo bool) {
 	k := newCluster(t, 1)
 	survivor := k.replicas[0]
-	k.saveVersion(1)
-	end(survivor)
-	require.NoError(t, os.Remove(survivor.folder+".member")) // A copy of the folder has none.
-	log := filepath.Join(survivor.folder, "log-000001")
-	whole, err := os.Stat(log)
-	require.NoError(t, err)
-	require.NoError(t, os.Truncate(log, 200))
-	require.NoError(t, os.Truncate(log, whole.Size())) // As a tool leaves it that sets the length first.
+	survivor.Stop()
+	image := survivor.image()
+	k.mustServe("after the copy", survivor.start())
+	k.stopAtVersion2()
+	survivor.revert(image, fileToo)
 	if output, err := k.run("recover", survivor.folder, "--data", t.TempDir()); err == nil {
 		t.Errorf("a log that lacks acknowledged writes was accepted: %s", output)
 	}
