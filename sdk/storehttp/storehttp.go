@@ -50,21 +50,29 @@ func Guard(config *tls.Config, ownHost string, next http.Handler) http.Handler {
 	})
 }
 
+// mostConnections bounds a KeptClient's, those that are being dialled included. Further calls wait for one.
+const mostConnections = 256
+
+// dialer gives up by itself, since net/http goes on dialling after a request has ended.
+var dialer = net.Dialer{Timeout: silence}
+
 // Client returns a client for one call to a store. With a config, it speaks only to that store's certificate.
 func Client(config *tls.Config, store uint64) *http.Client {
-	transport := &http.Transport{DisableKeepAlives: true}
+	transport := &http.Transport{DisableKeepAlives: true, DialContext: dialer.DialContext, TLSHandshakeTimeout: silence}
 	if config != nil {
 		transport.TLSClientConfig = security.Expect(config, security.StoreID(store))
 	}
 	return &http.Client{Transport: transport}
 }
 
-// KeptClient is Client for many short calls, such as Raft's. It keeps its connections until ctx ends, or the store's certificate
-// expires or is revoked.
+// KeptClient is Client for many short calls, such as Raft's, of which it makes 256 at a time. It keeps its connections until
+// ctx ends, or the store's certificate expires or is revoked.
 func KeptClient(ctx context.Context, config *tls.Config, store uint64) *http.Client {
-	transport := &http.Transport{MaxIdleConnsPerHost: 32, IdleConnTimeout: time.Minute}
+	transport := &http.Transport{MaxConnsPerHost: mostConnections, MaxIdleConnsPerHost: 32, IdleConnTimeout: time.Minute, DialContext: dialer.DialContext}
 	if config != nil {
 		transport.DialTLSContext = func(ctx context.Context, _, address string) (net.Conn, error) {
+			ctx, cancel := context.WithTimeout(ctx, silence)
+			defer cancel()
 			return dial.Framed(ctx, address, config, security.StoreID(store), "")
 		}
 	}

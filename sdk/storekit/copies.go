@@ -53,6 +53,8 @@ func (k *Kit) Admit(m Manifest, r region.Region, take func() error) error {
 	var f Folder
 	k.edit(func(held *Folder) { f = *held })
 	switch {
+	case k.opening.Load():
+		return errors.New("the store has yet to open")
 	case m.Cluster != 0 && m.Cluster != f.Cluster:
 		return client.ErrWrongCluster
 	case m.Plan != f.Standing.Plan.Generation, f.Standing.Paused && !keysOf(k.store.Copies(), f.Skipped).hasAll(r.Range):
@@ -152,7 +154,7 @@ func (k *Kit) sweep() {
 	}
 	if len(k.folder.Earlier) > 0 {
 		// Their elections may wait for stores that are absent.
-		_ = k.readBook(p.Life)
+		k.readBook()
 	}
 	byLeader := map[uint64][]Copy{}
 	for _, mine := range *strays {

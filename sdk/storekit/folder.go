@@ -180,6 +180,7 @@ func (k *Kit) writeFolder() error {
 		return err
 	}
 	defer k.meter.Saving()()
+	defer k.Saving()()
 	// The kit stops before the lock is free, so that nobody shares a save that failed.
 	if err := k.process.Fatal(k.store.SaveRecord(FolderRecord, record)); err != nil {
 		return err

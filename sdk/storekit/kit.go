@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -50,8 +49,10 @@ type Kit struct {
 	refusals refusals
 	saves    saves
 	book     book
-	// ready is closed once the store is open, and has the cluster's last plan.
-	ready chan struct{}
+	pulse    pulse
+	// ready is closed once the store is open, and has the cluster's last plan. opening is set from Start until then.
+	ready   chan struct{}
+	opening atomic.Bool
 	// copying is held, within a turn, to list the store's copies or to change which it has.
 	copying sync.Mutex
 	stock   stock
@@ -72,6 +73,8 @@ type Kit struct {
 	proposed      map[region.Timestamp]*write
 	queued        int
 	txns, reports uint64
+	// abandoned has each region's bytes of writes that nobody waits for.
+	abandoned map[uint64]int
 }
 
 // New reads the kit's records, and calls nothing else of the store until Start. The kit runs until ctx ends or it fails.
@@ -81,6 +84,7 @@ func New(ctx context.Context, config Config, store Store) (*Kit, error) {
 	k := &Kit{
 		config: config, store: store, ready: make(chan struct{}), refusals: refusals{logger: config.Logger, regions: map[uint64]refusal{}},
 		led: map[uint64]*led{}, ledAt: keymap.New[uint64](0, nil), unserved: map[*led]bool{}, unplanned: true, stock: stock{admitted: keysOf(nil, nil)}, proposed: map[region.Timestamp]*write{},
+		abandoned: map[uint64]int{},
 	}
 	for i, border := range config.Borders {
 		if err := region.ValidateKey(border); err != nil || len(border) == 0 || i > 0 && string(border) <= string(config.Borders[i-1]) {
@@ -100,6 +104,7 @@ func (k *Kit) Start() error {
 	if k.Client() != nil {
 		return k.broke(ruleSync, "Start was called twice")
 	}
+	k.opening.Store(true)
 	if k.process.Fatal(k.start()) != nil {
 		return context.Cause(k.process.Life)
 	}
@@ -194,6 +199,7 @@ func (k *Kit) open(server *storefeed.Server, restored bool) error {
 		return err
 	}
 	k.saves.allowed.Store(true)
+	k.pulse.tick()
 	if err := k.store.Open(restored); err != nil {
 		return err
 	}
@@ -204,6 +210,7 @@ func (k *Kit) open(server *storefeed.Server, restored bool) error {
 		return err
 	}
 	k.setUnplanned(false)
+	k.opening.Store(false)
 	close(k.ready)
 	server.Add(k.feed)
 	p.Every(storefeed.TickInterval, k.tick)
@@ -267,51 +274,4 @@ func (k *Kit) withCopies(work func([]Copy) error) error {
 		defer k.copying.Unlock()
 		return work(k.store.Copies())
 	})
-}
-
-// book is the list of stores, which is read at most once a second.
-type book struct {
-	reading sync.Mutex
-	read    time.Time
-	stores  atomic.Pointer[[]client.Store]
-}
-
-func (k *Kit) readBook(ctx context.Context) error {
-	k.book.reading.Lock()
-	defer k.book.reading.Unlock()
-	if time.Since(k.book.read) < time.Second {
-		return nil
-	}
-	stores, err := k.Client().AllStores(ctx)
-	if err == nil {
-		k.book.stores.Store(&stores)
-		k.book.read = time.Now()
-	}
-	return err
-}
-
-func (b *book) find(id uint64) client.Store {
-	if stores := b.stores.Load(); stores != nil {
-		if i := slices.IndexFunc(*stores, func(s client.Store) bool { return s.ID == id }); i >= 0 {
-			return (*stores)[i]
-		}
-	}
-	return client.Store{}
-}
-
-// Peer returns another store's address and labels, which may be a second old.
-func (k *Kit) Peer(ctx context.Context, id uint64) (client.Store, error) {
-	err := k.readBook(ctx)
-	store := k.book.find(id)
-	if err == nil && (store.ID == 0 || store.Removed) {
-		err = fmt.Errorf("the cluster does not list store %d", id)
-	}
-	return store, err
-}
-
-// Absent says that the operator has done without a store: it has been removed, or has not come back since a restore.
-// It is for the rule in Store.Open, and waits for nothing.
-func (k *Kit) Absent(id uint64) bool {
-	store := k.book.find(id)
-	return store.Awaited || store.Removed
 }

@@ -177,11 +177,13 @@ func (k *Kit) Split(pieces []region.Region) error {
 // tick promises the feeds what every region that serves has confirmed.
 func (k *Kit) tick() {
 	now, err := k.Timestamp(k.process.Life)
-	switch {
-	case err != nil:
-	case k.config.ConfirmAll != nil:
+	if err != nil {
+		return
+	}
+	k.pulse.tick()
+	if k.config.ConfirmAll != nil {
 		k.confirmAll(now)
-	default:
+	} else {
 		k.confirmEach(now)
 	}
 }

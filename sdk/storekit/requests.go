@@ -16,8 +16,12 @@ import (
 	"quarry.example/quarry/storefeed"
 )
 
-// maxQueued is how many writes may wait for timestamps.
-const maxQueued = 1 << 14
+const (
+	// maxQueued is how many writes may wait for timestamps.
+	maxQueued = 1 << 14
+	// A region takes no more writes while it has maxAbandonedBytes of some that nobody waits for. Each change counts for changeBytes more than it has.
+	maxAbandonedBytes, changeBytes = 32 << 20, 512
+)
 
 // ErrUnknown is the error of a write that may or may not have been made.
 var ErrUnknown = errors.New("the region has a new leader, and the write may or may not have been made")
@@ -50,6 +54,9 @@ type write struct {
 	done chan error
 	// inDoubt says that the store has lost track of it.
 	inDoubt bool
+	// ended says that the kit has let go of it, and abandoned is what it counts for until then, once its caller has left.
+	ended     bool
+	abandoned int
 }
 
 // answer does nothing if the caller has had its answer.
@@ -67,7 +74,8 @@ func (k *Kit) Write(ctx context.Context, changes ...region.Change) (region.Times
 		return 0, fmt.Errorf("%w: %w", client.ErrInvalid, cmp.Or(err, errors.New("a write needs a change")))
 	}
 	w := &write{Write: Write{Changes: slices.Clone(changes)}, done: make(chan error, 1)}
-	if err := k.begin(w); err != nil {
+	l, err := k.begin(w)
+	if err != nil {
 		return 0, err
 	}
 	select {
@@ -77,6 +85,7 @@ func (k *Kit) Write(ctx context.Context, changes ...region.Change) (region.Times
 		}
 		return w.timestamp(), nil
 	case <-ctx.Done():
+		k.abandon(l, w)
 		return 0, context.Cause(ctx)
 	case <-k.process.Life.Done():
 		return 0, context.Cause(k.process.Life)
@@ -84,23 +93,23 @@ func (k *Kit) Write(ctx context.Context, changes ...region.Change) (region.Times
 }
 
 // begin opens a write before it has a timestamp, so that no tick can resolve past it.
-func (k *Kit) begin(w *write) error {
+func (k *Kit) begin(w *write) (*led, error) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	l := k.serverOf(keymap.Point(w.Changes[0].Key))
 	switch {
 	case l == nil:
-		return cmp.Or(context.Cause(k.process.Life), ErrNotLeader)
+		return nil, cmp.Or(context.Cause(k.process.Life), ErrNotLeader)
 	case !w.Fits(0, l.Range):
-		return fmt.Errorf("%w: a write's keys must all be in one region, and region %d has only some", client.ErrInvalid, l.ID)
-	case k.queued >= maxQueued:
-		return client.ErrOverloaded
+		return nil, fmt.Errorf("%w: a write's keys must all be in one region, and region %d has only some", client.ErrInvalid, l.ID)
+	case k.queued >= maxQueued, k.abandoned[l.ID] >= maxAbandonedBytes:
+		return nil, client.ErrOverloaded
 	}
 	k.txns++
 	w.txn, w.Region, w.Term = k.txns, l.ID, l.Term
 	for _, c := range w.Changes {
 		if err := k.process.Fatal(k.feed.Begin(w.txn, c.Key)); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	l.queue, k.queued = append(l.queue, w), k.queued+1
@@ -108,7 +117,34 @@ func (k *Kit) begin(w *write) error {
 		l.stamping = true
 		k.spawn(func() { k.propose(l) })
 	}
-	return nil
+	return l, nil
+}
+
+// abandon takes back a write whose caller has left, or counts it if it is too late for that.
+func (k *Kit) abandon(l *led, w *write) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if i := slices.Index(l.queue, w); i >= 0 {
+		l.queue, k.queued = slices.Delete(l.queue, i, i+1), k.queued-1
+		k.abort(w, context.Canceled)
+	}
+	if w.ended {
+		return
+	}
+	for _, c := range w.Changes {
+		w.abandoned += len(c.Key) + len(c.Value) + changeBytes
+	}
+	k.abandoned[w.Region] += w.abandoned
+}
+
+// end lets go of a write, and gives its caller the outcome.
+func (k *Kit) end(w *write, err error) {
+	w.ended = true
+	k.abandoned[w.Region] -= w.abandoned
+	if k.abandoned[w.Region] == 0 {
+		delete(k.abandoned, w.Region)
+	}
+	w.answer(err)
 }
 
 // propose takes timestamps for all of a region's writes that wait, until none does. So its log has them in the order of those.
@@ -157,7 +193,7 @@ func (k *Kit) abort(w *write, err error) {
 	for _, c := range w.Changes {
 		k.feed.Abort(w.txn, c.Key)
 	}
-	w.answer(err)
+	k.end(w, err)
 }
 
 // forgetWrites ends some that were proposed, of regions that are not served.
@@ -213,7 +249,7 @@ func (k *Kit) Applied(term uint64, applied Write) error {
 			return err
 		}
 	}
-	w.answer(nil)
+	k.end(w, nil)
 	return nil
 }
 

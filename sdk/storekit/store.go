@@ -3,15 +3,22 @@
 // reports its regions, serves feed servers, paces the steps of orders, answers surveys, and refuses an old copy of the folder.
 //
 // The store keeps these rules. A call that is seen to break one stops the kit, with an [ErrRule] that names it.
+// Package storetest looks for the mistakes that the kit cannot see.
 //
 //  1. Sync. After each durable write of a vote, a log entry or a snapshot, call [Kit.Synced] before any other store hears of
 //     it. Make none before [Store.Open]. If a write or Synced fails, send nothing more, and end the context that [New] was given.
+//     The mark shows only that the kit's record is the newest. So before [Kit.Start], refuse a folder that lacks any other file that
+//     it needs: libraries make a missing log anew, or replay the logs that they find.
 //  2. Lead. Call [Kit.Lead] once the store has won an election and has applied all that earlier leaders committed, and again when
 //     the region changes. Call [Kit.Resign] when it stops leading, and [Kit.Split] when it applies a split.
 //  3. Apply. Every write comes from [Store.Propose]. Apply it only if it [Write.Fits], and call [Kit.Applied] in the order of the log.
 //  4. Admit. Take a copy of keys that are new to the store only through [Kit.Admit], and call [Kit.Inherit] before Storage
 //     shows a snapshot. The store may have had that region before, and has forgotten its votes. So the new copy heeds no earlier term
-//     than the leader's who offers it, and does not vote until it has caught up.
+//     than the leader's who offers it, and neither votes nor campaigns until it has caught up: the start of the log may name it
+//     as the only voter. No entry that conflicts with a snapshot may survive that, even through a crash.
+//  5. Serve. A sound majority of a region's peers must be able to go on. So vote for a candidate that the copy's own list of peers
+//     does not have yet, and send no heartbeat while [Kit.Stalled]. Bound a message by its bytes, and the wait for one by silence.
+//     Have no more calls under way to a silent peer when there are more reads.
 //
 // A region keeps its first key for life: the left piece of a split has its ID, and so has the left one of a merge.
 // A store whose regions are fixed needs none of Split, Replaced, Folder, Turn and ConfirmAll.
