@@ -7,9 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
-
-	"github.com/hashicorp/raft"
-	boltdb "github.com/hashicorp/raft-boltdb/v2"
 )
 
 // lockFolder keeps a second process out, which the replicas would take for one on an old copy.
@@ -22,6 +19,7 @@ func (s *store) lockFolder() (err error) {
 
 // durably makes one write to the folder. The store stops at the first that fails, since it cannot tell what the disk then has.
 func (s *store) durably(write func() error) error {
+	defer s.kit.Saving()()
 	err := s.life.Err()
 	for _, step := range []func() error{func() error { return s.disk(false) }, write, func() error { return s.disk(true) }} {
 		if err == nil {
@@ -65,45 +63,8 @@ func syncPath(path string) error {
 	return errors.Join(file.Sync(), file.Close())
 }
 
-// logFile has a group's entries, term and vote.
-type logFile struct {
-	*boltdb.BoltStore
-	store *store
+// incomplete refuses a folder that lacks a file.
+func (s *store) incomplete(cause error) error {
+	return fmt.Errorf("the data folder is not whole: %w: put that file back, or if it is lost, run `quarry store remove %d --give-up-keys`, "+
+		"and start an empty folder under a new ID", cause, s.ID)
 }
-
-func (f logFile) StoreLog(entry *raft.Log) error { return f.StoreLogs([]*raft.Log{entry}) }
-
-func (f logFile) StoreLogs(entries []*raft.Log) error {
-	return f.store.promise(func() error { return f.BoltStore.StoreLogs(entries) })
-}
-
-func (f logFile) DeleteRange(first, last uint64) error {
-	return f.store.durably(func() error { return f.BoltStore.DeleteRange(first, last) })
-}
-
-func (f logFile) Set(key, value []byte) error {
-	return f.store.promise(func() error { return f.BoltStore.Set(key, value) })
-}
-
-// SetUint64 hides its error, at which the library would panic. The store has stopped by then, and sends nothing more.
-func (f logFile) SetUint64(key []byte, value uint64) error {
-	_ = f.store.promise(func() error { return f.BoltStore.SetUint64(key, value) })
-	return nil
-}
-
-type snapshotFiles struct {
-	raft.SnapshotStore
-	store *store
-}
-
-func (f snapshotFiles) Create(version raft.SnapshotVersion, index, term uint64, peers raft.Configuration, peersAt uint64, t raft.Transport) (raft.SnapshotSink, error) {
-	sink, err := f.SnapshotStore.Create(version, index, term, peers, peersAt, t)
-	return snapshotFile{sink, f.store}, err
-}
-
-type snapshotFile struct {
-	raft.SnapshotSink
-	store *store
-}
-
-func (f snapshotFile) Close() error { return f.store.promise(f.SnapshotSink.Close) }

@@ -4,10 +4,10 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"os"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"sync"
@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"github.com/hashicorp/raft"
-	boltdb "github.com/hashicorp/raft-boltdb/v2"
 
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/storekit"
@@ -23,9 +22,7 @@ import (
 
 const mostQueued = 1024
 
-var errDropped = errors.New("the store has dropped its copy")
-
-// group is one region's Raft. It is the library's state machine and its transport.
+// group is one run of a region's Raft. It is the library's state machine and its transport.
 type group struct {
 	*store
 	id     uint64
@@ -33,12 +30,16 @@ type group struct {
 	ctx    context.Context
 	end    context.CancelCauseFunc
 	raft   atomic.Pointer[raft.Raft]
+	files  *files
 	calls  chan raft.RPC
 	writes chan storekit.Write
+	// arrived is the snapshot for which it has ended.
+	arrived atomic.Pointer[installation]
 	// applying keeps a copy that has been dropped from adding to the store's versions.
 	applying sync.Mutex
 	// answers has the last one of each peer that had caught up.
-	answers sync.Map // store ID to answer
+	answers   sync.Map // store ID to answer
+	questions sync.Map // store ID to *questions
 }
 
 func serverOf(store uint64) raft.Server {
@@ -52,51 +53,49 @@ func storeOf(id raft.ServerID) uint64 {
 	return store
 }
 
-// run starts a copy on a goroutine of its own, since Raft's first write waits for the replicas.
-func (s *store) run(c copyRecord) {
+// run starts a copy on a goroutine of its own, since Raft's first write waits for the replicas. The caller holds mu.
+func (s *store) run(c copyRecord, arrived *installation) {
 	g := &group{store: s, id: c.Region.ID, keys: c.Region.Range, calls: make(chan raft.RPC), writes: make(chan storekit.Write, mostQueued)}
 	g.ctx, g.end = context.WithCancelCause(s.life)
-	s.mu.Lock()
-	defer s.mu.Unlock()
 	s.groups[g.id] = g
 	s.running.Go(func() {
-		dir := filepath.Join(s.dir, copiesFolder, c.Folder)
-		if err := g.replicate(dir, c.Founded); errors.Is(context.Cause(g.ctx), errDropped) {
-			_ = os.RemoveAll(dir) // Or the next start does.
-		} else {
-			s.stop(err)
+		err := g.replicate(c, arrived)
+		s.mu.Lock()
+		dropped := s.groups[g.id] != g
+		if !dropped && s.stopAt(err) == nil && s.life.Err() == nil {
+			s.run(c, g.arrived.Load())
+		}
+		s.mu.Unlock()
+		if dropped {
+			_ = os.RemoveAll(s.folderOf(c)) // Or the next start does.
 		}
 	})
 }
 
-func (g *group) replicate(dir string, founded bool) error {
-	config, log := raft.DefaultConfig(), slog.NewLogLogger(g.Logger.Handler(), slog.LevelDebug).Writer()
-	config.LocalID, config.LogOutput, config.LogLevel, config.ShutdownOnRemove = serverOf(g.ID).ID, log, "info", false
-	config.LeaderLeaseTimeout, config.BatchApplyCh = config.HeartbeatTimeout, true
-	config.SnapshotThreshold, config.TrailingLogs, config.SnapshotInterval = g.logEntries, g.logEntries, time.Second
-	snapshots, err := raft.NewFileSnapshotStore(dir, 1, log)
-	if err != nil {
+func (g *group) replicate(c copyRecord, arrived *installation) (err error) {
+	if g.files, err = g.openFiles(c); err != nil {
 		return err
 	}
-	bolt, err := boltdb.NewBoltStore(filepath.Join(dir, "log"))
-	if err != nil {
+	defer g.files.Close()
+	if err := g.files.prepare(arrived, g); err != nil {
 		return err
 	}
-	defer bolt.Close()
-	file := logFile{bolt, g.store}
-	last, lastErr := file.LastIndex()
-	saved, listErr := snapshots.List()
-	if err = errors.Join(lastErr, listErr, syncPath(dir), syncPath(filepath.Dir(dir))); err == nil && founded && last == 0 && len(saved) == 0 {
+	last, err := g.files.LastIndex()
+	if err == nil && c.Founded && last == 0 {
 		// BootstrapCluster makes two writes, and could not go on after a crash between them.
 		alone := raft.Configuration{Servers: []raft.Server{serverOf(g.ID)}}
-		err = file.StoreLog(&raft.Log{Index: 1, Type: raft.LogConfiguration, Data: raft.EncodeConfiguration(alone)})
+		err = g.files.StoreLog(&raft.Log{Index: 1, Type: raft.LogConfiguration, Data: raft.EncodeConfiguration(alone)})
 	}
 	if err != nil {
 		return err
 	}
-	r, err := raft.NewRaft(config, g, file, file, snapshotFiles{snapshots, g.store}, g)
+	config, log := raft.DefaultConfig(), slog.NewLogLogger(g.Logger.Handler(), slog.LevelDebug).Writer()
+	config.LocalID, config.LogOutput, config.LogLevel, config.ShutdownOnRemove = serverOf(g.ID).ID, log, "info", false
+	config.HeartbeatTimeout, config.ElectionTimeout, config.LeaderLeaseTimeout, config.BatchApplyCh = never, never, electionAfter, true
+	config.SnapshotThreshold, config.TrailingLogs, config.SnapshotInterval = g.logEntries, g.logEntries, time.Second
+	r, err := raft.NewRaft(config, g, g.files, g.files, g.files, g)
 	if err != nil {
-		return err
+		return fmt.Errorf("%s: %w", g.files.dir, err)
 	}
 	g.raft.Store(r)
 	g.running.Go(g.propose)
@@ -106,10 +105,10 @@ func (g *group) replicate(dir string, founded bool) error {
 
 // drop waits for no Raft, which may be waiting for the kit.
 func (g *group) drop() {
-	g.end(errDropped)
+	g.end(nil)
 	g.applying.Lock()
 	defer g.applying.Unlock()
-	g.clear(g.keys)
+	g.replace(g.keys, nil)
 }
 
 // update changes the copy's record, if edit reports anything.
@@ -138,6 +137,9 @@ func (g *group) propose() {
 	for {
 		select {
 		case <-g.ctx.Done():
+			for range len(g.writes) {
+				g.kit.Failed(<-g.writes, storekit.ErrNotLeader)
+			}
 			return
 		case w := <-g.writes:
 			entry, _ := json.Marshal(w) // It is plain data.
@@ -235,8 +237,7 @@ func (g *group) Restore(from io.ReadCloser) error {
 	g.applying.Lock()
 	defer g.applying.Unlock()
 	if g.ctx.Err() == nil {
-		g.clear(g.keys)
-		g.versions.add(s.Changes)
+		g.replace(g.keys, s.Changes)
 	}
 	return g.ctx.Err()
 }

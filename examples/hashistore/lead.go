@@ -25,7 +25,8 @@ type answer struct {
 // leader returns the store that leads the region, or 0 if none is heard.
 func (g *group) leader() uint64 {
 	r := g.raft.Load()
-	if r == nil {
+	// The library forgets a silent leader only when it campaigns.
+	if r == nil || r.State() != raft.Leader && time.Since(r.LastContact()) > electionAfter {
 		return 0
 	}
 	_, id := r.LeaderWithID()
@@ -42,6 +43,7 @@ func (g *group) leads(term uint64) bool {
 func (g *group) tellOfLead() {
 	r, led := g.raft.Load(), uint64(0)
 	for ticks := time.Tick(lookEvery); g.ctx.Err() == nil; <-ticks {
+		_ = g.stopAt(g.campaignOnceCaughtUp())
 		if _, c := g.find(g.id); c.Restored && g.leader() != 0 {
 			g.update(func(c *copyRecord) bool { c.Restored = false; return true })
 		}
@@ -84,36 +86,6 @@ func (g *group) others() (voters []uint64) {
 		}
 	}
 	return voters
-}
-
-// confirm asks the voters for their terms. The library's VerifyLeader will not do: it counts learners, and the answers to
-// heartbeats that were sent before it was called.
-func (g *group) confirm(ctx context.Context, term uint64) error {
-	others := g.others()
-	agreed := make(chan bool, len(others))
-	for _, peer := range others {
-		go func() {
-			theirs, err := ask[standing](g, peer, "standing", nil)
-			agreed <- err == nil && theirs.Term <= term
-		}()
-	}
-	for needed, left := (len(others)+1)/2, len(others); needed > 0; left-- {
-		if left < needed {
-			return storekit.ErrNotLeader
-		}
-		select {
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		case yes := <-agreed:
-			if yes {
-				needed--
-			}
-		}
-	}
-	if !g.leads(term) {
-		return storekit.ErrNotLeader
-	}
-	return nil
 }
 
 // checkNoneIsAhead is the rule for the first election after a restore.

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"maps"
 	"os"
@@ -61,7 +62,7 @@ type copyRecord struct {
 	// Founded says that this store wrote the log's first entry.
 	Founded bool
 	// The store may have had a copy before, whose promises are gone. So this one heeds no term before that of the
-	// leader who gave it, and does not vote until it has all that the leader had.
+	// leader who gave it, and neither votes nor campaigns until it has all that the leader had.
 	Joined position
 	// Restored says that the region has had no leader since the cluster was restored.
 	Restored bool
@@ -80,18 +81,15 @@ func start(ctx context.Context, given settings) (s *store, err error) {
 }
 
 func (s *store) begin() error {
-	if err := os.MkdirAll(filepath.Join(s.dir, copiesFolder), 0o700); err != nil {
+	if err := os.MkdirAll(s.dir, 0o700); err != nil {
 		return err
 	}
 	if err := s.lockFolder(); err != nil {
 		return err
 	}
-	if saved, err := s.Record(copiesRecord); err != nil {
+	// A folder that is refused must not have registered, or the whole one would then pass for an old copy.
+	if err := s.loadCopies(); err != nil {
 		return err
-	} else if saved != nil {
-		if err := json.Unmarshal(saved, &s.copies); err != nil {
-			return fmt.Errorf("%s: %w", copiesRecord, err)
-		}
 	}
 	listener, err := s.listen()
 	if err != nil {
@@ -104,6 +102,26 @@ func (s *store) begin() error {
 	err = s.kit.Start()
 	s.running.Go(func() { s.serve(listener) })
 	return err
+}
+
+// loadCopies fails unless the folder has every file of theirs.
+func (s *store) loadCopies() error {
+	folders, _ := os.ReadDir(filepath.Join(s.dir, copiesFolder))
+	saved, err := os.ReadFile(filepath.Join(s.dir, copiesRecord))
+	if errors.Is(err, fs.ErrNotExist) && len(folders) == 0 {
+		return nil
+	} else if err != nil {
+		return s.incomplete(err)
+	}
+	if err := json.Unmarshal(saved, &s.copies); err != nil {
+		return fmt.Errorf("%s: %w", copiesRecord, err)
+	}
+	for _, c := range s.copies {
+		if err := s.checkFiles(c); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // wait returns why the store has stopped, once it has let go of its folder.
@@ -160,8 +178,12 @@ func (s *store) Open(restored bool) error {
 			c.Restored = c.Restored || restored
 			copies[id], all = c, append(all, c)
 		}
-		return restored
+		// The record is there before any copy's folder is.
+		return true
 	})
+	if err == nil {
+		err = os.MkdirAll(filepath.Join(s.dir, copiesFolder), 0o700)
+	}
 	if err != nil {
 		return err
 	}
@@ -171,8 +193,10 @@ func (s *store) Open(restored bool) error {
 			err = errors.Join(err, os.RemoveAll(filepath.Join(s.dir, copiesFolder, folder.Name())))
 		}
 	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	for _, c := range all {
-		s.run(c)
+		s.run(c, nil)
 	}
 	return err
 }
@@ -219,20 +243,22 @@ func (s *store) admit(a admission) error {
 	return s.kit.Admit(a.Manifest, a.Region, func() error { return s.add(copyRecord{Region: a.Region, Joined: a.Last}) })
 }
 
-// add starts an empty copy, unless the store has that one.
+// add starts an empty copy, unless the store has that one. The kit makes no two such calls at once.
 func (s *store) add(c copyRecord) error {
-	c.Folder = fmt.Sprint(c.Region.ID, "-", rand.Text())
-	added := false
-	err := s.change(func(copies map[uint64]copyRecord) bool {
-		if _, has := copies[c.Region.ID]; !has {
-			copies[c.Region.ID], added = c, true
-		}
-		return added
-	})
-	if added && err == nil {
-		s.run(c)
+	if _, held := s.find(c.Region.ID); held.Folder != "" {
+		return nil
 	}
-	return err
+	c.Folder = fmt.Sprint(c.Region.ID, "-", rand.Text())
+	if err := s.createFiles(c); err != nil {
+		return err
+	}
+	if err := s.change(func(copies map[uint64]copyRecord) bool { copies[c.Region.ID] = c; return true }); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.run(c, nil)
+	return nil
 }
 
 func (s *store) Drop(id uint64, _ storekit.Copy) error {

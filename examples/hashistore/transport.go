@@ -7,7 +7,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"strconv"
 	"time"
@@ -125,11 +124,6 @@ func answerGroup[Body any](s *store, routes *http.ServeMux, kind string, serve f
 	})
 }
 
-type installation struct {
-	raft.InstallSnapshotRequest
-	Data []byte
-}
-
 func (s *store) answerStores(routes *http.ServeMux) {
 	answerCalls(s, routes, "copy", func(_ context.Context, r request[[]byte]) (any, error) { return s.copyOf(r.Body), nil })
 	answerCalls(s, routes, "admit", func(_ context.Context, r request[admission]) (any, error) { return nil, s.admit(r.Body) })
@@ -138,50 +132,19 @@ func (s *store) answerStores(routes *http.ServeMux) {
 		own.Term = max(own.Term, g.joined().Term)
 		return own, nil
 	})
-	answerGroup(s, routes, "append", func(g *group, ctx context.Context, m *raft.AppendEntriesRequest) (any, error) {
-		return g.deliver(ctx, m.Term, raft.RPC{Command: m})
-	})
-	answerGroup(s, routes, "install", func(g *group, ctx context.Context, m *installation) (any, error) {
-		return g.deliver(ctx, m.Term, raft.RPC{Command: &m.InstallSnapshotRequest, Reader: bytes.NewReader(m.Data)})
-	})
-	answerGroup(s, routes, "take-over", func(g *group, ctx context.Context, m *takeOver) (any, error) {
-		// The library's message has no term, so a late one would start an election at any time.
-		if m.Term != g.raft.Load().CurrentTerm() {
-			return nil, errors.New("that term is over")
-		}
-		return g.deliver(ctx, m.Term, raft.RPC{Command: &m.TimeoutNowRequest})
-	})
-	answerGroup(s, routes, "pre-vote", func(g *group, ctx context.Context, m *raft.RequestPreVoteRequest) (any, error) {
-		return g.deliverVote(ctx, m.Term, m)
-	})
-	answerGroup(s, routes, "vote", func(g *group, ctx context.Context, m *raft.RequestVoteRequest) (any, error) {
-		return g.deliverVote(ctx, m.Term, m)
-	})
+	answerGroup(s, routes, "append", (*group).answerAppend)
+	answerGroup(s, routes, "install", (*group).answerInstall)
+	answerGroup(s, routes, "take-over", (*group).answerTakeOver)
+	answerGroup(s, routes, "pre-vote", (*group).answerPreVote)
+	answerGroup(s, routes, "vote", (*group).answerVote)
 }
 
-type takeOver struct {
-	raft.TimeoutNowRequest
-	Term uint64
-}
-
-func (g *group) joined() position {
-	_, c := g.find(g.id)
-	return c.Joined
-}
-
-func (g *group) deliverVote(ctx context.Context, term uint64, m any) (any, error) {
-	if g.standing().Last.compare(g.joined()) < 0 {
-		return nil, errors.New("the copy has yet to catch up")
-	}
-	return g.deliver(ctx, term, raft.RPC{Command: m})
-}
-
-func (g *group) deliver(ctx context.Context, term uint64, rpc raft.RPC) (any, error) {
+func (g *group) deliver(ctx context.Context, term uint64, m any) (any, error) {
 	if term < g.joined().Term {
 		return nil, errors.New("that term ended before the copy was made")
 	}
 	answered := make(chan raft.RPCResponse, 1)
-	rpc.RespChan = answered
+	rpc := raft.RPC{Command: m, RespChan: answered}
 	for calls := g.calls; ; calls = nil {
 		select {
 		case calls <- rpc:
@@ -193,57 +156,6 @@ func (g *group) deliver(ctx context.Context, term uint64, rpc raft.RPC) (any, er
 			return nil, g.ctx.Err()
 		}
 	}
-}
-
-func (g *group) AppendEntries(id raft.ServerID, _ raft.ServerAddress, m *raft.AppendEntriesRequest, response *raft.AppendEntriesResponse) (err error) {
-	to := storeOf(id)
-	*response, err = ask[raft.AppendEntriesResponse](g, to, "append", m)
-	// A heartbeat names no entry.
-	if through := m.PrevLogEntry + uint64(len(m.Entries)); response.Success && through > 0 && through >= m.LeaderCommitIndex {
-		g.answers.Store(to, answer{m.Term, time.Now()})
-	}
-	if errors.Is(err, errNoCopy) {
-		g.offerCopy(to, m.Term)
-	}
-	return err
-}
-
-// offerCopy is done again at each append until the peer has one, or has been removed.
-func (g *group) offerCopy(to, term uint64) {
-	g.answers.Delete(to)
-	if running, c := g.find(g.id); running == g && c.Region.Names(to) && g.confirm(g.ctx, term) == nil {
-		_, _ = ask[any](g, to, "admit", admission{g.kit.Manifest(), c.Region, position{term, g.raft.Load().LastIndex()}})
-	}
-}
-
-func (g *group) InstallSnapshot(id raft.ServerID, _ raft.ServerAddress, m *raft.InstallSnapshotRequest, response *raft.InstallSnapshotResponse, from io.Reader) error {
-	data, err := io.ReadAll(from)
-	if err == nil {
-		*response, err = call[raft.InstallSnapshotResponse](g.ctx, g.store, storeOf(id), "install", g.id, installation{*m, data})
-	}
-	return err
-}
-
-func (g *group) RequestPreVote(id raft.ServerID, _ raft.ServerAddress, m *raft.RequestPreVoteRequest, response *raft.RequestPreVoteResponse) (err error) {
-	if running, c := g.find(g.id); running != g {
-		return errors.New("the copy is not running")
-	} else if c.Restored {
-		err = g.checkNoneIsAhead()
-	}
-	if err == nil {
-		*response, err = ask[raft.RequestPreVoteResponse](g, storeOf(id), "pre-vote", m)
-	}
-	return err
-}
-
-func (g *group) RequestVote(id raft.ServerID, _ raft.ServerAddress, m *raft.RequestVoteRequest, response *raft.RequestVoteResponse) (err error) {
-	*response, err = ask[raft.RequestVoteResponse](g, storeOf(id), "vote", m)
-	return err
-}
-
-func (g *group) TimeoutNow(id raft.ServerID, _ raft.ServerAddress, m *raft.TimeoutNowRequest, response *raft.TimeoutNowResponse) (err error) {
-	*response, err = ask[raft.TimeoutNowResponse](g, storeOf(id), "take-over", takeOver{*m, g.raft.Load().CurrentTerm()})
-	return err
 }
 
 func (g *group) Consumer() <-chan raft.RPC     { return g.calls }

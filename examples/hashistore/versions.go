@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"cmp"
+	"sync"
 
 	"github.com/tidwall/btree"
 
@@ -10,12 +11,16 @@ import (
 )
 
 // versions has every key's changes, in memory. A restart fills it again from the snapshots and the logs.
-type versions struct{ tree *btree.BTreeG[region.Change] }
+type versions struct {
+	tree *btree.BTreeG[region.Change]
+	// replacing is held to take a snapshot or discard history, since either could undo part of the other.
+	replacing *sync.Mutex
+}
 
 func newVersions() versions {
 	return versions{btree.NewBTreeG(func(a, b region.Change) bool {
 		return cmp.Or(bytes.Compare(a.Key, b.Key), cmp.Compare(a.Timestamp, b.Timestamp)) < 0
-	})}
+	}), new(sync.Mutex)}
 }
 
 func (v versions) add(changes []region.Change) {
@@ -58,6 +63,8 @@ func (v versions) Contents(keys region.Range, at region.Timestamp, yield func(re
 }
 
 func (v versions) Discard(point region.Timestamp) error {
+	v.replacing.Lock()
+	defer v.replacing.Unlock()
 	return v.each(region.Range{}, point, func(c region.Change, standing bool) error {
 		if c.Timestamp <= point && (!standing || c.Deleted) {
 			v.tree.Delete(c)
@@ -74,8 +81,11 @@ func (v versions) all(keys region.Range) (changes []region.Change) {
 	return changes
 }
 
-func (v versions) clear(keys region.Range) {
+func (v versions) replace(keys region.Range, changes []region.Change) {
+	v.replacing.Lock()
+	defer v.replacing.Unlock()
 	for _, c := range v.all(keys) {
 		v.tree.Delete(c)
 	}
+	v.add(changes)
 }
