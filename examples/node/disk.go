@@ -16,6 +16,7 @@ import (
 const (
 	versionPrefix = 'v' // the user's key, escaped, and a timestamp
 	recordPrefix  = "n" // the name of one of storenode's records
+	batonPrefix   = 'c' // a batch's number
 	savesKey      = "m"
 )
 
@@ -32,14 +33,19 @@ type engine struct {
 	// ordering is held to put a batch in Pebble's log, but not while that is synced. saves counts those that are in it.
 	ordering sync.Mutex
 	saves    uint64
+	baton    baton
 }
 
 func openEngine(dir string) (*engine, error) {
+	baton, err := findBaton(dir)
+	if err != nil {
+		return nil, err
+	}
 	db, err := pebble.Open(dir, &pebble.Options{Logger: quietLogger{pebble.DefaultLogger}, EventListener: new(exitOnFailure)})
 	if err != nil {
 		return nil, err
 	}
-	e := &engine{db: db, aroundWrite: func(bool) error { return nil }}
+	e := &engine{db: db, baton: baton, aroundWrite: func(bool) error { return nil }}
 	e.saves, err = e.Saves()
 	return e, err
 }
@@ -128,6 +134,7 @@ func (e *engine) apply(b *batch, counted bool) (saves uint64, _ error) {
 		}
 		b.note(b.Set([]byte(savesKey), binary.BigEndian.AppendUint64(nil, saves), nil))
 	}
+	b.note(e.baton.pass(b.Batch))
 	if b.err == nil {
 		b.note(e.db.ApplyNoSyncWait(b.Batch, pebble.Sync))
 	}

@@ -20,6 +20,10 @@ type data struct {
 	// replacing is held to take a snapshot or discard history, since either could undo part of the other.
 	replacing sync.Mutex
 
+	// ordering is held to commit a batch.
+	ordering sync.Mutex
+	baton    baton
+
 	// open is held for reading by each read, since feed servers' may outlast the store.
 	open   sync.RWMutex
 	closed bool
@@ -36,11 +40,26 @@ var exitOnFailure = pebble.EventListener{BackgroundError: func(err error) {
 
 func openData(dir string) (d *data, err error) {
 	d = new(data)
-	d.db, err = pebble.Open(dir, &pebble.Options{Logger: quietLogger{pebble.DefaultLogger}, EventListener: new(exitOnFailure)})
+	if d.baton, err = findBaton(dir); err == nil {
+		d.db, err = pebble.Open(dir, &pebble.Options{Logger: quietLogger{pebble.DefaultLogger}, EventListener: new(exitOnFailure)})
+	}
 	if errors.Is(err, syscall.EAGAIN) {
 		err = fmt.Errorf("another process is using the data folder %s: %w", dir, err)
 	}
 	return d, err
+}
+
+// write commits a batch. The store stops after an error.
+func (d *data) write(b *pebble.Batch, how *pebble.WriteOptions) error {
+	if b.Empty() {
+		return nil
+	}
+	d.ordering.Lock()
+	defer d.ordering.Unlock()
+	if err := d.baton.pass(b); err != nil {
+		return err
+	}
+	return b.Commit(how)
 }
 
 func (d *data) close() {
@@ -175,5 +194,5 @@ func (d *data) discard(keys region.Range, point region.Timestamp) error {
 	if err != nil {
 		return err
 	}
-	return b.Commit(pebble.NoSync)
+	return d.write(b, pebble.NoSync)
 }

@@ -11,6 +11,7 @@ import (
 
 // The first byte of a Pebble key says what it holds.
 const (
+	batonPrefix   = 'c' // a batch's number
 	folderPrefix  = 'f'
 	groupPrefix   = 'g' // a region's ID
 	logPrefix     = 'l' // a region's ID and an index

@@ -110,12 +110,12 @@ func (s *store) commit(how *pebble.WriteOptions) error {
 	batch := s.batch
 	defer func() { _ = batch.Close(); s.batch, s.mustSync = s.data.db.NewIndexedBatch(), false }()
 	if !how.Sync {
-		return batch.Commit(how)
+		return s.data.write(batch, how)
 	}
 	if err := s.aroundSync(false); err != nil {
 		return err
 	}
-	if err := batch.Commit(how); err != nil {
+	if err := s.data.write(batch, how); err != nil {
 		return err
 	}
 	return s.aroundSync(true)
