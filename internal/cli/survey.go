@@ -77,6 +77,12 @@ func (cmd *surveyCmd) Run(ctx context.Context, env *Env) error {
 			closure, err = cmd.gather(ctx, c, closure, progress)
 		case len(cmd.Stores) > 0:
 			err = errors.New("the cluster is open, so a survey asks every store that has not been removed: leave out --stores")
+		case len(cmd.Unrelated) > 0 && !cmd.GiveUpKeys:
+			var stores []client.Store
+			stores, err = c.Stores(ctx)
+			if err == nil && !slices.ContainsFunc(stores, func(s client.Store) bool { return s.KeepsClaims }) {
+				return cmd.noteUnrelated(ctx, env, c)
+			}
 		}
 		if err != nil {
 			return err
@@ -103,6 +109,16 @@ func (cmd *surveyCmd) Run(ctx context.Context, env *Env) error {
 			return explainSurvey(err, status, closure != nil)
 		}
 		return printPlan(env, status, restored)
+	})
+}
+
+// noteUnrelated is for an open cluster without claims. A survey there would wait for the very store that this lets in.
+func (cmd *surveyCmd) noteUnrelated(ctx context.Context, env *Env, c *client.Client) error {
+	if err := c.Name(ctx, client.Naming{Unrelated: cmd.Unrelated}); err != nil {
+		return err
+	}
+	return env.Print(map[string]any{"unrelated": cmd.Unrelated}, func(w io.Writer) {
+		fmt.Fprintln(w, "No old replica is looked for there any more. Start any store again that was refused.")
 	})
 }
 

@@ -86,6 +86,7 @@ type Naming struct {
 
 // Name tells a closed cluster which stores are left. One without claims opens once they have all registered. In one
 // with claims a survey must ask them, and its plan gives up every other store. Until then, a later call replaces this one.
+// An open cluster takes only Unrelated, for the stores that come late.
 //
 // It is ErrInvalid while a replica of the old cluster, or of another restore of it, answers the leader, and can be ErrUnidentified.
 func (c *Client) Name(ctx context.Context, naming Naming) error {

@@ -219,6 +219,25 @@ func TestTheAdviceOnAStrangerThatComesAfterTheNamingLeadsOn(t *testing.T) {
 	require.True(t, isOpen(c))
 }
 
+// An old replica with other certificates looks the same, and the store may be serving beside it.
+func TestALateStoreIsKeptOutBesideAStrangerUntilTheOperatorsWord(t *testing.T) {
+	t.Parallel()
+	old := startOld(t, harness.Alone)
+	address := old.Endpoints()[0]
+	c := replace(old)
+	require.NoError(t, c.Client.NameStores(t.Context(), []uint64{1}, false))
+	c.Registered(client.Store{ID: 1, Address: "127.0.0.1:1"})
+	require.True(t, isOpen(c))
+	listenAsAStranger(t, address)
+	b := &beside{Rig: c}
+	b.connect()
+	folder := &quarryv1.Folder{ClusterId: c.WaitHealthy().Newest().GetAncestors()[0], Mark: &quarryv1.Mark{Registration: 1}, Replicated: true}
+	require.ErrorContains(t, b.register(3, folder), "quarry survey --unrelated "+address)
+	c.Quarry("survey", "--unrelated", address)
+	b.restart()
+	require.NoError(t, b.register(3, folder))
+}
+
 func TestATimeFloorBesideAStrangerNeedsOnlyTheOperatorsWord(t *testing.T) {
 	t.Parallel()
 	old := startOld(t, harness.Alone)

@@ -200,8 +200,8 @@ func (d *Door) GuardRegistration(ctx context.Context, request *quarryv1.Register
 	if err != nil || !d.state.IsLate(request.GetStore().GetId(), folder) {
 		return release, err
 	}
-	// An old cluster that was silent at the opening may be back. An open cluster can no longer be told that a server is unrelated.
-	if err := check(); err != nil && !errors.Is(err, refusal.ErrUnidentified) {
+	// An old cluster that was silent at the opening may be back.
+	if err := check(); err != nil {
 		release()
 		return nil, err
 	}

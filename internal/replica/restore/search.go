@@ -60,7 +60,7 @@ func (s search) ask(ctx context.Context, address string) (running, doubt error) 
 			"stop all its replicas for good, and try again. To try a backup out instead, do so on a network that cannot reach them", address, cmp.Or(status.GetClusterId(), status.GetLastClusterId())), nil
 	case err != nil && !slices.Contains(s.Excused, address):
 		return nil, refusal.Invalid.Because("%s, at %s (%.200s). If it is a replica of the old cluster, as one with other certificates may be, stop it for good, and try again. "+
-			"If it is not, add --unrelated %[2]s to `quarry survey`", refusal.ErrUnidentified.Cause, address, refusal.From(err).Cause)
+			"If it is not, add --unrelated %[2]s to `quarry survey`, or if a late store was refused, run `quarry survey --unrelated %[2]s` and start it again", refusal.ErrUnidentified.Cause, address, refusal.From(err).Cause)
 	}
 	return nil, nil
 }

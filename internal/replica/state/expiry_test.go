@@ -72,3 +72,14 @@ func TestARollKeepsWhatStoresHadDiscardedBeforeTheyInheritedExpiry(t *testing.T)
 	require.GreaterOrEqual(t, l.Roll(1, 1).GetFeedsExpiredUntil(), point)
 	require.Less(t, l.Roll(1, 1).GetFeedsExpiredUntil(), l.DescribeRetention().GetPoint())
 }
+
+func TestNoStoreThatInheritsNoExpiryJoinsWhereItWouldLeaveNoTrace(t *testing.T) {
+	register := func(l *log, id uint64, inherits bool, folder *quarryv1.Folder) error {
+		return l.message(RegisterStore, &quarryv1.RegisterStoreRequest{Store: &quarryv1.Store{Id: id, Address: "s:1", InheritsExpiry: inherits}, Session: id, Folder: folder})
+	}
+	l := newInheritingLog(t)
+	require.ErrorContains(t, register(l, 4, false, nil), "InheritsExpiry")
+	require.ErrorContains(t, l.message(RegisterStore, &quarryv1.RegisterStoreRequest{Store: &quarryv1.Store{Id: 3, Address: "s:1"}}), "InheritsExpiry")
+	require.NoError(t, register(l, 5, true, &quarryv1.Folder{Replicated: true}), "its roll will tell")
+	require.NoError(t, register(l, 4, false, nil))
+}

@@ -107,3 +107,10 @@ func TestALateStoreThatUsedTheLastIDCausesNoJump(t *testing.T) {
 	require.NoError(t, l.message(RegisterStore, &quarryv1.RegisterStoreRequest{Store: &quarryv1.Store{Id: 2, Address: "s:2"}, Session: 20, HighestRegionId: last}))
 	require.Equal(t, last+1, l.allocate(AllocateIDs, 1))
 }
+
+func TestVersion9RepeatsNoStepOfVersion8(t *testing.T) {
+	l := newLogAt(t, Version8)
+	first := l.allocate(AllocateIDs, 1)
+	l.version = Version9
+	require.Equal(t, first+1, l.allocate(AllocateIDs, 1))
+}

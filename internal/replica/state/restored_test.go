@@ -82,3 +82,14 @@ func TestHistoryFromBeforeARestoreIsInDoubtUntilSomeoneVouches(t *testing.T) {
 	require.Greater(t, doubt(), consumed, "the word was given for another loss")
 	require.Error(t, newLog(t).message(SetRetention, &quarryv1.SetRetentionRequest{LostPoint: consumed}))
 }
+
+func TestVersion9TakesBackAnEarlierWordOnALostPoint(t *testing.T) {
+	l := newLogAt(t, Version8)
+	l.serve(time.Second)
+	l.feeds.NoteLoss(l.counters.LastTimestamp + 1000)
+	require.NoError(t, l.message(SetRetention, &quarryv1.SetRetentionRequest{LostPoint: 1}))
+	require.Less(t, l.DescribeRetention().GetDoubtfulUntil(), l.DescribeRetention().GetRestoredAt())
+	l.version = Version9
+	l.allocate(AllocateIDs, 1)
+	require.Equal(t, l.DescribeRetention().GetRestoredAt(), l.DescribeRetention().GetDoubtfulUntil())
+}

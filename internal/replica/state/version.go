@@ -79,6 +79,9 @@ func (m *Machine) enterVersion(version Version) {
 	if m.reaches(Version8, version) {
 		m.feeds.EnterVersion8(m.version)
 	}
+	if m.reaches(Version9, version) {
+		m.feeds.ForgetLostPoint()
+	}
 	m.surveys.EnterVersion()
 	m.orders.Enter(version)
 	m.version, m.handlings = version, commandsOf(version)

@@ -3,6 +3,8 @@ package stores
 import (
 	"slices"
 
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/replica/state/rules"
@@ -12,6 +14,21 @@ import (
 // that is after the retention point.
 func (t *Table) InheritExpiry() bool {
 	return t.untoldUntil <= t.feeds.Retention && !slices.ContainsFunc(t.sorted, func(s *store) bool { return !s.inheritsExpiry && !s.removed })
+}
+
+// checkInheritsExpiry refuses a store that does not, where a backup would say that all do and no roll could say otherwise.
+// If that store were gone by a restore, nothing would show that its heirs lack history.
+func (t *Table) checkInheritsExpiry(at rules.Step, given *quarryv1.Store) error {
+	if at.Version < rules.Version9 || given.GetInheritsExpiry() || t.gate.closed {
+		return nil
+	}
+	present := func(s *store) bool { return !s.removed }
+	leavesATrace := func(s *store) bool { return present(s) && (!s.inheritsExpiry || s.keepsClaims || s.replicated) }
+	if !slices.ContainsFunc(t.sorted, present) || slices.ContainsFunc(t.sorted, leavesATrace) {
+		return nil
+	}
+	return refusal.Invalid.Because("every store so far registers with InheritsExpiry, and a restore relies on that: "+
+		"have store %d pass on with its keys how far their history was discarded, and set it too", given.GetId())
 }
 
 // noteUntold is called before a store begins to inherit expiry, or is removed. Until now, it may have passed keys

@@ -189,6 +189,10 @@ func (t *Table) awaited() (ids []uint64) {
 func (t *Table) NameStores(at rules.Step, request *quarryv1.NameStoresRequest) (*quarryv1.NameStoresResponse, error) {
 	named := slices.Compact(slices.Sorted(slices.Values(request.GetStores())))
 	switch {
+	case !t.gate.closed && at.Version >= rules.Version9 && len(named) == 0 && len(request.GetUnrelated()) > 0:
+		// A late store may be waiting for this word.
+		t.noteUnrelated(at, request.GetUnrelated())
+		return &quarryv1.NameStoresResponse{}, nil
 	case !t.gate.closed:
 		return nil, refusal.Invalid.Because("the cluster is open, so its stores are those that `quarry stores` lists")
 	case len(named) == 0 && t.isVouched():

@@ -20,7 +20,7 @@ func (t *Table) Register(at rules.Step, request *quarryv1.RegisterStoreRequest) 
 	given, folder := request.GetStore(), request.GetFolder()
 	s := t.byID[given.GetId()]
 	err := cmp.Or(t.checkRoomFor(given.GetId()), t.checkLabels(s, given.GetLabels()), rules.ValidateAddress(at.Version, given.GetAddress()),
-		t.checkCaller(s, request), t.checkFolder(at, s, request), t.checkLate(at, s, request), t.checkSuccession(s, request))
+		t.checkCaller(s, request), t.checkFolder(at, s, request), t.checkLate(at, s, request), t.checkSuccession(s, request), t.checkInheritsExpiry(at, given))
 	if errors.Is(err, refusal.OldFolder) && at.Version >= rules.Version7 {
 		t.learnOfFork(at, s, folder)
 	}
