@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 
@@ -66,6 +67,27 @@ func TestTheOperationsManual(t *testing.T) {
 		t.Skip("it needs a loopback address of its own, to stay clear of any cluster on the manual's ports")
 	}
 	runScript(t, strings.ReplaceAll(script(t, operationsPage)+script(t, recoveryPage), "127.0.0.1", harness.OwnLoopback()))
+}
+
+// blockWith returns the one sh block of a page that has some text.
+func blockWith(t *testing.T, page, text string) string {
+	whole, err := os.ReadFile(page)
+	require.NoError(t, err)
+	blocks := slices.DeleteFunc(shellBlock.FindAllStringSubmatch(string(whole), -1), func(block []string) bool { return !strings.Contains(block[1], text) })
+	require.Len(t, blocks, 1)
+	return blocks[0][1]
+}
+
+// A shell at a terminal goes on after a command has failed.
+func TestTheStepsToANewAuthorityCanBeRepeatedAndDestroyNothing(t *testing.T) {
+	issue, move := blockWith(t, operationsPage, "issue() {"), "set +e\n"+blockWith(t, operationsPage, "trust() {")+"set -e\n"
+	const allTrustIt = "for holder in certs/{meta?,feed,gateway,store7,admin}; do cmp $holder/ca.crt certs/ca/ca.crt; done\n"
+	const remember, moved = "cp -r certs before\n", "if cmp certs/ca/ca.crt before/ca/ca.crt; then exit 1; fi; rm -r before\n"
+	runScript(t, "sleep() { :; }\n"+issue+"quarry certs reader certs/reader\n"+
+		strings.Repeat(remember+move+allTrustIt+moved, 2)+
+		remember+"touch certs/ca2\n"+move+allTrustIt+"diff -r certs/ca before/ca; rm certs/ca2\n"+
+		"mv certs/feed/tls.key key; mkdir certs/feed/tls.key\n"+move+"diff -r certs/ca before/ca; rmdir certs/feed/tls.key; mv key certs/feed/tls.key\n"+
+		move+allTrustIt+moved)
 }
 
 const tenantsPage = "../../docs/tenants.md"
