@@ -1,6 +1,9 @@
 package cli
 
 import (
+	"bytes"
+	"context"
+	"io"
 	"net"
 	"os"
 	"testing"
@@ -54,6 +57,18 @@ func TestARefusedConnectionIsNotRetriedUnlessAsked(t *testing.T) {
 	code, output := run(t, append(locate, "--timeout=50ms")...)
 	require.Equal(t, exitFailure, code)
 	require.NotContains(t, output, "give --timeout")
+}
+
+func TestAPlannerThatKeepsRunningWaitsForReplicasThatAreLate(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	require.NoError(t, listener.Close())
+	ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
+	defer cancel()
+	var output bytes.Buffer
+	Run(ctx, []string{"rebalance", "--apply", "--keep-running", "--endpoints", listener.Addr().String()}, io.Discard, &output)
+	require.Error(t, ctx.Err(), output.String())
+	require.NotContains(t, output.String(), "give --timeout")
 }
 
 func TestASimulationRefusesACertificateThatItsProcessesCannotShare(t *testing.T) {

@@ -84,10 +84,15 @@ func (r Replica) Trouble() string {
 
 // explain says why a server gave no answer, without gRPC's wrapping.
 func explain(err error) string {
-	if strings.Contains(err.Error(), "reading server preface") {
+	_, cause, connected := strings.Cut(err.Error(), "reading server preface")
+	switch {
+	case connected && (strings.Contains(cause, "EOF") || strings.Contains(cause, "reset by peer")):
 		return "it hung up at once, as a server with TLS does when --tls is missing or the certificate is not from its authority"
+	case connected:
+		return "its machine took the connection, but it did not answer in time"
+	default:
+		return grpcWrapping.ReplaceAllString(err.Error(), "$1")
 	}
-	return grpcWrapping.ReplaceAllString(err.Error(), "$1")
 }
 
 var grpcWrapping = regexp.MustCompile(`^.*connection error: desc = "(?:transport: )?(?:Error while dialing: )?(.*)"$`)

@@ -114,6 +114,9 @@ func From(err error) *Error {
 	if refused, ok := errors.AsType[*Error](err); ok {
 		return refused
 	}
+	if reason, ok := errors.AsType[Reason](err); ok {
+		return &Error{Reason: reason, Cause: strings.TrimPrefix(err.Error(), reason.Error()+": ")}
+	}
 	st := status.Convert(err)
 	for _, detail := range st.Details() {
 		if d, ok := detail.(*quarryv1.Refusal); ok {
