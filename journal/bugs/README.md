@@ -5,7 +5,7 @@ A file is named for its bug's ID, or for several that had one cause. An ID is on
 
 | State | Means |
 |---|---|
-| **Open** | It is among the [known issues](../../docs/known-issues.md). That page is the authority, and has a few more, whose cause is in an entry on their design or is not known |
+| **Open** | It is among the [known issues](../../README.md#known-issues). That page is the authority, and has a few more, whose cause is in an entry on their design or is not known |
 | **Exception** | No system can prevent it, so the [fault model](../../docs/guarantees.md#exceptions) names it |
 | None | It is closed: fixed, or gone with the code that had it. Its file says which, and what was left |
 

@@ -641,7 +641,7 @@ Not checked: that plans obey rules and cordons, rules' expiry, moves by load, co
 27. **Hot faults on three shared cores missed `drain_s` again**, with 23.8 and 71 s against 15. Every change arrived in order, but half or more of the hot writes were never made, and store hosts
     kept the simulator waiting for up to 20 s. On 16 shared cores it drained in 0.5 s.
 28. **A subscriber with a `TransactionBytes` of 512 KiB did not catch up** after transactions that were held for up to 30 s. It was still 31 s behind, 30 s after the others had recovered. By reading, each
-    new pass over the feed gains only that much. Nothing was lost. It is among the [known issues](../../docs/known-issues.md), and that run was not repeated on 1bc3e185.
+    new pass over the feed gains only that much. Nothing was lost. It is among the [known issues](../../README.md#known-issues), and that run was not repeated on 1bc3e185.
 
 | Test that was changed | As strict? |
 |---|---|

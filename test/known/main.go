@@ -5,7 +5,10 @@
 // Each folder here has cases, named TestID_What, that assert a promise and so are expected to fail, and controls that leave
 // the trigger out, named TestID_Control. A case that is a race is named TestID_SometimesWhat.
 // The command fails if any other case passes, if a control does not, if a test gives no verdict, or if a case has no control
-// in its folder. A bug with a case has a bold ID in docs/known-issues.md. When it is fixed, its case becomes an ordinary test.
+// in its folder. A bug with a case has a bold ID in the README's known issues. When it is fixed, its case becomes an ordinary test.
+//
+// The cases under measured/ time the programs or weigh their memory, and need a quiet machine with 8 GiB to spare. So they
+// run only if they are named, one at a time.
 package main
 
 import (
@@ -24,7 +27,9 @@ import (
 	"sync"
 )
 
-var caseName = regexp.MustCompile(`(?m)^func (Test([A-Z]{2}\d+)_\w+)\(`)
+const measured = "test/known/measured/"
+
+var caseName = regexp.MustCompile(`(?m)^func (Test([A-Z]{2}\d+[ab]?)_\w+)\(`)
 
 // knownCase is one test, a case or a control, and what became of it.
 type knownCase struct {
@@ -46,19 +51,52 @@ func run(ctx context.Context, wanted []string) error {
 	if err != nil {
 		return err
 	}
+	if len(wanted) == 0 {
+		maps.DeleteFunc(folders, func(dir string, _ folder) bool { return isMeasured(dir) })
+	}
 	var running sync.WaitGroup
 	for dir, cases := range folders {
-		running.Go(func() { cases.run(ctx, dir) })
+		if !isMeasured(dir) {
+			running.Go(func() { cases.run(ctx, dir, 50) })
+		}
 	}
 	running.Wait()
+	if err := runMeasured(ctx, folders); err != nil {
+		return err
+	}
 	for _, dir := range slices.Sorted(maps.Keys(folders)) {
 		err = errors.Join(err, folders[dir].judge())
 	}
 	return err
 }
 
+func isMeasured(dir string) bool { return strings.HasPrefix(dir, measured) }
+
+// runMeasured builds the programs for those folders, whose cases find them by the environment.
+func runMeasured(ctx context.Context, folders map[string]folder) error {
+	dirs := slices.DeleteFunc(slices.Sorted(maps.Keys(folders)), func(dir string) bool { return !isMeasured(dir) })
+	if len(dirs) == 0 {
+		return nil
+	}
+	programs, err := os.MkdirTemp("", "quarry-known-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(programs)
+	said, err := exec.CommandContext(ctx, "go", "build", "-o", programs, "./cmd/quarry", "./examples/node", "./examples/store", "./examples/raftstore").CombinedOutput()
+	if err != nil {
+		return fmt.Errorf("%w: %s", err, said)
+	}
+	for _, dir := range dirs {
+		folders[dir].run(ctx, dir, 1, "QUARRY_BINS="+programs, "QUARRY_BIN="+filepath.Join(programs, "quarry"))
+	}
+	return nil
+}
+
 func findCases(wanted []string) (map[string]folder, error) {
 	files, err := filepath.Glob("test/known/*/*_test.go")
+	more, moreErr := filepath.Glob(measured + "*/*_test.go")
+	files, err = append(files, more...), errors.Join(err, moreErr)
 	folders := map[string]folder{}
 	for _, file := range files {
 		source, err := os.ReadFile(file)
@@ -82,10 +120,10 @@ func findCases(wanted []string) (map[string]folder, error) {
 	return folders, err
 }
 
-func (f folder) run(ctx context.Context, dir string) {
+func (f folder) run(ctx context.Context, dir string, parallel int, env ...string) {
 	names := "^(" + strings.Join(slices.Collect(maps.Keys(f)), "|") + ")$"
-	cmd := exec.CommandContext(ctx, "go", "test", "-C", dir, "-tags=known", "-json", "-count=1", "-timeout=30m", "-parallel=50", "-run", names, ".")
-	cmd.Stderr = os.Stderr
+	cmd := exec.CommandContext(ctx, "go", "test", "-C", dir, "-tags=known", "-json", "-count=1", "-timeout=30m", fmt.Sprint("-parallel=", parallel), "-run", names, ".")
+	cmd.Stderr, cmd.Env = os.Stderr, append(os.Environ(), env...)
 	events, _ := cmd.Output() // It is expected to fail, and a case with no verdict shows anything worse.
 	for line := range strings.Lines(string(events)) {
 		var event struct{ Action, Test, Output string }

@@ -38,7 +38,7 @@ func TestThePagesNameExactlyTheBugsThatHaveCases(t *testing.T) {
 		}
 		return ids
 	}
-	bold, exceptions := find("docs/known-issues.md", `\*\*([A-Z]{2}\d+)\*\*`), find("test/README.md", `\b([A-Z]{2}\d+)\b`)
+	bold, exceptions := find("README.md", `\*\*([A-Z]{2}\d+[ab]?)\*\*`), find("test/README.md", `\b([A-Z]{2}\d+)\b`)
 	folders, err := findCases(nil)
 	require.NoError(t, err)
 	var shown []string
@@ -46,9 +46,9 @@ func TestThePagesNameExactlyTheBugsThatHaveCases(t *testing.T) {
 		for name, c := range cases {
 			if !c.control {
 				shown = append(shown, c.bug)
-				require.Contains(t, slices.Concat(bold, exceptions), c.bug, "%s needs a bold ID in docs/known-issues.md, or an exception in test/README.md", name)
+				require.Contains(t, slices.Concat(bold, exceptions), c.bug, "%s needs a bold ID in README.md, or an exception in test/README.md", name)
 			}
 		}
 	}
-	require.Subset(t, shown, bold, "a bold ID in docs/known-issues.md needs a case")
+	require.Subset(t, shown, bold, "a bold ID in README.md needs a case")
 }
